@@ -1,0 +1,78 @@
+package netting
+
+import "slices"
+
+// byMember applies ByMember. Each member's obligations are visited once, so the
+// number of waves does not matter to the cost.
+func (d *draft) byMember(short []int32) []Shortfall {
+	start := make([]int32, d.members+1)
+	for i := range d.entries {
+		t := &d.entries[i][payment]
+		start[t.from+1]++
+		start[t.to+1]++
+	}
+	runningTotal(start)
+	party, next := make([]int32, 2*len(d.entries)), slices.Clone(start)
+	for i := range d.entries {
+		t := &d.entries[i][payment]
+		party[next[t.from]], party[next[t.to]] = int32(i), int32(i)
+		next[t.from]++
+		next[t.to]++
+	}
+
+	type exclusion struct{ wave, account int32 } // waves count from 1
+	excluded := make([]exclusion, d.members)
+	lacked := make([]int64, len(d.accounts))
+	leftOut := 0
+	for wave := int32(1); len(short) > 0; wave++ {
+		// A whole wave is judged on the same balances, before any of it is left out.
+		var members []int32
+		for _, a := range short {
+			if !d.balance[a].negative() {
+				continue
+			}
+			d.wanting[a], lacked[a] = true, -d.balance[a].capped()
+			m := int32(d.accounts[a].Member())
+			if excluded[m].wave == 0 {
+				excluded[m] = exclusion{wave, a}
+				members = append(members, m)
+			}
+			excluded[m].account = min(excluded[m].account, a)
+		}
+		short = short[:0]
+		for _, m := range members {
+			for _, i := range party[start[m]:start[m+1]] {
+				if d.out[i] {
+					continue
+				}
+				d.flip(i)
+				leftOut++
+				for _, t := range &d.entries[i] {
+					if d.balance[t.to].negative() {
+						short = append(short, t.to)
+					}
+				}
+			}
+		}
+	}
+
+	// The party that went first is blamed, and the seller if they went together.
+	// Its account is the one that this obligation draws on, if that was short.
+	shortfalls := make([]Shortfall, 0, leftOut)
+	for i, out := range d.out {
+		if !out {
+			continue
+		}
+		e := &d.entries[i]
+		buyer, seller := excluded[e[payment].from], excluded[e[payment].to]
+		drawn, blamed := e[delivery].from, seller.account
+		if seller.wave == 0 || buyer.wave != 0 && buyer.wave < seller.wave {
+			drawn, blamed = e[payment].from, buyer.account
+		}
+		if lacked[drawn] > 0 {
+			blamed = drawn
+		}
+		shortfalls = append(shortfalls, Shortfall{i, d.accounts[blamed], lacked[blamed]})
+	}
+	return shortfalls
+}
