@@ -1,0 +1,181 @@
+package workload
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+const (
+	specFile     = "workload.json"
+	badSignature = "bad_signature"
+)
+
+var (
+	openingTable = table{file: "balances.csv", columns: []string{"member", "asset", "amount"}}
+	tradesTable  = table{file: "trades.csv", columns: []string{"at_ms", "trade_id", "buyer", "seller", "isin", "quantity", "cash", "flaw"}}
+	eventsTable  = table{file: "events.csv", columns: []string{"at_ms", "event_id", "kind", "member", "asset", "amount", "ref"}, optional: true}
+	faultsTable  = table{file: "faults.csv", columns: []string{"at_ms", "action", "target"}, optional: true}
+)
+
+// Load reads a workload folder. Trades and events that are wrong in themselves are kept. A file that cannot
+// be understood is an error that names its line and column.
+func Load(dir string) (*Workload, error) {
+	spec, err := loadSpec(filepath.Join(dir, specFile))
+	if err != nil {
+		return nil, err
+	}
+	w := New(spec)
+	supply := make([]int64, len(w.Securities)+1)
+	if w.Balances, err = readTable(dir, openingTable, func(r *row) Balance { return w.parseBalance(r, supply) }); err != nil {
+		return nil, err
+	}
+	if w.Trades, err = readTable(dir, tradesTable, w.parseTrade); err != nil {
+		return nil, err
+	}
+	if w.Events, err = readTable(dir, eventsTable, w.parseEvent); err != nil {
+		return nil, err
+	}
+	if w.Faults, err = readTable(dir, faultsTable, parseFault); err != nil {
+		return nil, err
+	}
+	return w, nil
+}
+
+func loadSpec(path string) (Spec, error) {
+	var spec Spec
+	raw, err := os.ReadFile(path)
+	if err != nil {
+		return spec, err
+	}
+	if err := json.Unmarshal(raw, &spec); err != nil {
+		var offset int64
+		if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
+			offset = syntax.Offset
+		} else if mistyped, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+			offset = mistyped.Offset
+		}
+		before := raw[:min(int(offset), len(raw))]
+		line, column := 1+bytes.Count(before, []byte("\n")), len(before)-1-bytes.LastIndexByte(before, '\n')
+		return spec, fmt.Errorf("%s:%d:%d: %w", path, line, column, err)
+	}
+	distinct := func(names []string) bool {
+		return len(slices.Compact(slices.Sorted(slices.Values(names)))) == len(names)
+	}
+	var problem string
+	switch {
+	case spec.CycleMs < 1:
+		problem = "cycle_ms must be at least 1"
+	case spec.CarryCycles < 0:
+		problem = "carry_cycles must not be negative"
+	case spec.Exclusion != "" && spec.Exclusion != ExcludeMember && spec.Exclusion != ExcludeObligation:
+		problem = `exclusion must be "member" or "obligation"`
+	case !distinct(spec.Members):
+		problem = "members must all differ"
+	case !distinct(append([]string{CashName}, spec.Securities...)):
+		problem = "securities must differ from each other and from CASH"
+	default:
+		return spec, nil
+	}
+	return spec, fmt.Errorf("%s: %s", path, problem)
+}
+
+func (w *Workload) parseBalance(r *row, supply []int64) Balance {
+	b := Balance{w.InternMember(r.text(0)), w.InternAsset(r.text(1)), r.number(2)}
+	switch {
+	case b.Member < 0:
+		r.fail(0, "%q is not among the members in %s", r.text(0), specFile)
+	case b.Asset < 0:
+		r.fail(1, "%q is neither CASH nor among the securities in %s", r.text(1), specFile)
+	case b.Amount < 0:
+		r.fail(2, "%d is negative", b.Amount)
+	case b.Amount > math.MaxInt64-supply[b.Asset]:
+		r.fail(2, "the supply of %s passes 2^63-1", r.text(1))
+	default:
+		supply[b.Asset] += b.Amount
+	}
+	return b
+}
+
+func (w *Workload) parseTrade(r *row) Trade {
+	return Trade{
+		AtMs: r.sortedMs(0), ID: w.InternTradeID(r.text(1)),
+		Buyer: w.InternMember(r.text(2)), Seller: w.InternMember(r.text(3)), ISIN: w.InternAsset(r.text(4)),
+		Quantity: w.InternAmount(r.text(5)), Cash: w.InternAmount(r.text(6)),
+		BadSignature: r.text(7) != "" && oneOf(r, 7, "", badSignature) == badSignature,
+	}
+}
+
+func (w *Workload) parseEvent(r *row) Event {
+	return Event{
+		AtMs: r.sortedMs(0), ID: strings.Clone(r.text(1)), Kind: oneOf(r, 2, Deposit, Withdraw, Reserve, Release, Draw),
+		Member: w.InternMember(r.text(3)), Asset: w.InternAsset(r.text(4)), Amount: w.InternAmount(r.text(5)),
+		Ref: strings.Clone(r.text(6)),
+	}
+}
+
+func parseFault(r *row) Fault {
+	f := Fault{AtMs: r.sortedMs(0), Action: oneOf(r, 1, Kill, Start, Pause, Resume, Wipe, Backup, Rollback, Partition, Heal)}
+	if f.Action == Heal {
+		return f
+	}
+	for _, field := range strings.Fields(r.text(2)) {
+		group, node, _ := strings.Cut(field, "/")
+		n, err := strconv.ParseUint(node, 10, 16)
+		target := Target{group, int(n)}
+		if node == "leader" {
+			target.Node, err = Leader, nil
+		}
+		if err != nil || group != Authority && group != TitleNet && group != ReserveLedger {
+			r.fail(2, "%q is not authority, titlenet or reserve, then a slash, then a number or leader", field)
+		}
+		f.Targets = append(f.Targets, target)
+	}
+	if len(f.Targets) == 0 {
+		r.fail(2, "%s needs a target", f.Action)
+	}
+	return f
+}
+
+// Save writes the workload into dir, which it creates if need be.
+func (w *Workload) Save(dir string) error {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	spec, err := json.Marshal(w.Spec)
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		os.WriteFile(filepath.Join(dir, specFile), append(spec, '\n'), 0o644),
+		writeTable(dir, openingTable, w.Balances, func(l *line, b *Balance) {
+			l.text(w.MemberName(b.Member)).text(w.AssetName(b.Asset)).number(b.Amount)
+		}),
+		writeTable(dir, tradesTable, w.Trades, func(l *line, t *Trade) {
+			flaw := ""
+			if t.BadSignature {
+				flaw = badSignature
+			}
+			l.ms(t.AtMs).text(w.TradeID(t.ID)).text(w.MemberName(t.Buyer)).text(w.MemberName(t.Seller))
+			l.text(w.AssetName(t.ISIN)).text(w.AmountText(t.Quantity)).text(w.AmountText(t.Cash)).text(flaw)
+		}),
+		writeTable(dir, eventsTable, w.Events, func(l *line, e *Event) {
+			l.ms(e.AtMs).text(e.ID).text(string(e.Kind)).text(w.MemberName(e.Member))
+			l.text(w.AssetName(e.Asset)).text(w.AmountText(e.Amount)).text(e.Ref)
+		}),
+		writeTable(dir, faultsTable, w.Faults, func(l *line, f *Fault) {
+			targets := make([]string, len(f.Targets))
+			for i, t := range f.Targets {
+				targets[i] = t.String()
+			}
+			l.ms(f.AtMs).text(string(f.Action)).text(strings.Join(targets, " "))
+		}),
+	)
+}

@@ -1,0 +1,229 @@
+package workload
+
+import (
+	"errors"
+	"math"
+	"os"
+	"strings"
+)
+
+// Never is the time of something that did not happen. It is later than any other, and an empty field on disk.
+const Never = math.MaxFloat64
+
+// Record is a whole record folder: what the clients sent and got back.
+type Record struct {
+	Outcomes []Outcome
+	Events   []EventResult
+	Attempts []Attempt
+	Reads    []Read
+	Balances []FinalBalance
+}
+
+// Answer is what a row of trades.csv was told.
+type Answer uint8
+
+// The answers. Unanswered is an empty field, from a replay that gave up.
+const (
+	Unanswered Answer = iota
+	Acknowledged
+	Refused
+)
+
+// Fate is how an acknowledged obligation ended.
+type Fate uint8
+
+// The fates. NoFate is an empty field.
+const (
+	NoFate Fate = iota
+	Settled
+	Rejected
+)
+
+// Result is how an event ended.
+type Result uint8
+
+// The results. NoResult is an empty field.
+const (
+	NoResult Result = iota
+	EventApplied
+	EventRefused
+)
+
+// Verdict is what a certificate says.
+type Verdict uint8
+
+// The verdicts. NoVerdict is an empty field.
+const (
+	NoVerdict Verdict = iota
+	Commit
+	Abort
+)
+
+var (
+	answerWords  = []string{"", "acknowledged", "refused"}
+	fateWords    = []string{"", "settled", "rejected"}
+	resultWords  = []string{"", "applied", "refused"}
+	verdictWords = []string{"", "commit", "abort"}
+)
+
+// String spells the answer as a record does.
+func (a Answer) String() string { return answerWords[a] }
+
+// String spells the fate as a record does.
+func (f Fate) String() string { return fateWords[f] }
+
+// String spells the result as a record does.
+func (r Result) String() string { return resultWords[r] }
+
+// String spells the verdict as a record does.
+func (v Verdict) String() string { return verdictWords[v] }
+
+// Outcome is one line of outcomes.csv.
+type Outcome struct {
+	Row        int32 // From 1.
+	Answer     Answer
+	Fate       Fate
+	TradeID    string
+	AnsweredMs float64 // Saved only with an Answer.
+	Cycle      int64   // Saved only with a Fate.
+	Reason     string
+}
+
+// EventResult is one line of a record's events.csv.
+type EventResult struct {
+	ID         string
+	SentMs     float64
+	AnsweredMs float64 // Saved only with a Result.
+	Result     Result
+}
+
+// Applied is what one ledger reported of an attempt, and when the replay heard it.
+type Applied struct {
+	Verdict Verdict
+	Ms      float64 // Saved only with a Verdict.
+}
+
+// Attempt is one line of attempts.csv.
+type Attempt struct {
+	Cycle             int64
+	Attempt           int // From 1.
+	Digest            string
+	Verdict           Verdict
+	Legs              int
+	CutoffMs          float64
+	TitleNet, Reserve Applied
+}
+
+// Read is one line of reads.csv.
+type Read struct {
+	Reader             string
+	SentMs, AnsweredMs float64
+	Member, Asset      string
+	Cycle, Total       int64
+	Node               string
+}
+
+// FinalBalance is one line of a record's balances.csv.
+type FinalBalance struct {
+	Ledger            string // TitleNet or ReserveLedger.
+	Replica           int
+	Member, Asset     string
+	Available, Locked int64
+}
+
+var (
+	outcomesTable = table{file: "outcomes.csv", columns: []string{"row", "trade_id", "answered_ms", "answer", "outcome", "cycle", "reason"}}
+	resultsTable  = table{file: "events.csv", columns: []string{"event_id", "sent_ms", "answered_ms", "result"}}
+	attemptsTable = table{file: "attempts.csv", columns: []string{"cycle", "attempt", "digest", "verdict", "legs", "cutoff_ms", "titlenet_verdict", "titlenet_ms", "reserve_verdict", "reserve_ms"}}
+	readsTable    = table{file: "reads.csv", columns: []string{"reader", "sent_ms", "answered_ms", "member", "asset", "cycle", "total", "node"}}
+	finalTable    = table{file: "balances.csv", columns: []string{"ledger", "replica", "member", "asset", "available", "locked"}}
+)
+
+// LoadRecord reads a record folder. It judges only the form of each line, never whether it can be true.
+func LoadRecord(dir string) (*Record, error) {
+	var (
+		rec  Record
+		errs [5]error
+	)
+	// A record always gets an events.csv, but one without it can still be understood.
+	results := resultsTable
+	results.optional = true
+	rec.Outcomes, errs[0] = readTable(dir, outcomesTable, parseOutcome)
+	rec.Events, errs[1] = readTable(dir, results, func(r *row) EventResult {
+		return EventResult{strings.Clone(r.text(0)), r.msOrNever(1), r.msOrNever(2), Result(choice(r, 3, resultWords...))}
+	})
+	rec.Attempts, errs[2] = readTable(dir, attemptsTable, func(r *row) Attempt {
+		verdict := func(column int) Verdict { return Verdict(choice(r, column, verdictWords...)) }
+		return Attempt{
+			r.number(0), int(r.number(1)), r.text(2), verdict(3), int(r.number(4)), r.ms(5),
+			Applied{verdict(6), r.msOrNever(7)}, Applied{verdict(8), r.msOrNever(9)},
+		}
+	})
+	rec.Reads, errs[3] = readTable(dir, readsTable, func(r *row) Read {
+		return Read{r.name(0), r.ms(1), r.ms(2), r.name(3), r.name(4), r.number(5), r.number(6), r.name(7)}
+	})
+	rec.Balances, errs[4] = readTable(dir, finalTable, func(r *row) FinalBalance {
+		return FinalBalance{oneOf(r, 0, TitleNet, ReserveLedger), int(r.number(1)), r.name(2), r.name(3), r.number(4), r.number(5)}
+	})
+	for _, err := range errs {
+		if err != nil {
+			return nil, err
+		}
+	}
+	return &rec, nil
+}
+
+func parseOutcome(r *row) Outcome {
+	number := r.number(0)
+	if number != int64(int32(number)) {
+		r.fail(0, "%d is out of range", number)
+	}
+	o := Outcome{
+		Row: int32(number), TradeID: strings.Clone(r.text(1)), AnsweredMs: r.msOrNever(2),
+		Answer: Answer(choice(r, 3, answerWords...)), Fate: Fate(choice(r, 4, fateWords...)), Reason: r.name(6),
+	}
+	if o.Fate != NoFate {
+		o.Cycle = r.number(5)
+	}
+	return o
+}
+
+// Save writes the record into dir, which it creates if need be.
+func (rec *Record) Save(dir string) error {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	when := func(happened bool, ms float64) float64 {
+		if !happened {
+			return Never
+		}
+		return ms
+	}
+	return errors.Join(
+		writeTable(dir, outcomesTable, rec.Outcomes, func(l *line, o *Outcome) {
+			l.number(int64(o.Row)).text(o.TradeID).ms(when(o.Answer != Unanswered, o.AnsweredMs))
+			l.text(o.Answer.String()).text(o.Fate.String())
+			if o.Fate == NoFate {
+				l.text("")
+			} else {
+				l.number(o.Cycle)
+			}
+			l.text(o.Reason)
+		}),
+		writeTable(dir, resultsTable, rec.Events, func(l *line, e *EventResult) {
+			l.text(e.ID).ms(e.SentMs).ms(when(e.Result != NoResult, e.AnsweredMs)).text(e.Result.String())
+		}),
+		writeTable(dir, attemptsTable, rec.Attempts, func(l *line, a *Attempt) {
+			l.number(a.Cycle).number(int64(a.Attempt)).text(a.Digest).text(a.Verdict.String()).number(int64(a.Legs)).ms(a.CutoffMs)
+			for _, ledger := range []Applied{a.TitleNet, a.Reserve} {
+				l.text(ledger.Verdict.String()).ms(when(ledger.Verdict != NoVerdict, ledger.Ms))
+			}
+		}),
+		writeTable(dir, readsTable, rec.Reads, func(l *line, r *Read) {
+			l.text(r.Reader).ms(r.SentMs).ms(r.AnsweredMs).text(r.Member).text(r.Asset).number(r.Cycle).number(r.Total).text(r.Node)
+		}),
+		writeTable(dir, finalTable, rec.Balances, func(l *line, b *FinalBalance) {
+			l.text(b.Ledger).number(int64(b.Replica)).text(b.Member).text(b.Asset).number(b.Available).number(b.Locked)
+		}),
+	)
+}
