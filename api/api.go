@@ -1,0 +1,183 @@
+// Package api holds the schema of Korvane's public API, and converts between
+// its messages and the signed values of package protocol.
+package api
+
+//go:generate go run github.com/bufbuild/buf/cmd/buf@v1.75.0 generate
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"strings"
+
+	"connectrpc.com/connect/v2"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/protocol/edsig"
+)
+
+// The most that one call may carry.
+const (
+	MaxRows         = 4096 // obligations or identities
+	MaxRequests     = 1024 // reservation requests or orders
+	MaxPostings     = 2048 // over all the orders
+	MaxRequestBytes = 4 << 20
+)
+
+// Error returns the error with which a node turns down a whole call.
+func Error(reason protocol.Reason) error {
+	code, ok := map[protocol.Reason]connect.Code{
+		protocol.BadPass:    connect.CodeUnauthenticated,
+		protocol.RetryLater: connect.CodeResourceExhausted,
+		protocol.NotReady:   connect.CodeUnavailable,
+		protocol.NotKept:    connect.CodeOutOfRange,
+	}[reason]
+	if !ok {
+		code = connect.CodeInvalidArgument
+	}
+	return connect.NewError(code, string(reason)+": "+reason.Advice())
+}
+
+// ReasonOf undoes Error. For any other error it returns OK.
+func ReasonOf(err error) protocol.Reason {
+	if e, ok := errors.AsType[*connect.Error](err); ok {
+		if code, _, _ := strings.Cut(e.Message(), ":"); protocol.Reason(code).Advice() != "" {
+			return protocol.Reason(code)
+		}
+	}
+	return protocol.OK
+}
+
+// Refusal describes a reason, after any particulars. It returns nil for OK.
+func Refusal(reason protocol.Reason, particulars string) *pb.Refusal {
+	if reason == protocol.OK {
+		return nil
+	}
+	return &pb.Refusal{Reason: string(reason), Message: strings.TrimSpace(particulars + " " + reason.Advice())}
+}
+
+// signature turns one of the wrong length into one that cannot verify, so that
+// only its own row is refused.
+func signature(b []byte) (s edsig.Signature) {
+	if len(b) != 0 && len(b) != len(s) {
+		b = bytes.Repeat([]byte{0xff}, len(s))
+	}
+	copy(s[:], b)
+	return s
+}
+
+// small keeps an enum that is out of range from wrapping round into range.
+func small[T ~int32](v T) uint8 { return uint8(min(uint32(v), math.MaxUint8)) }
+
+// FromPass converts a pass to its message.
+func FromPass(p protocol.Pass) *pb.Pass {
+	return &pb.Pass{Member: p.Member, ExpiresMs: p.Expires, Signature: p.Signature[:]}
+}
+
+// ToPass converts a message that was sent to the group.
+func ToPass(m *pb.Pass, g protocol.Group) protocol.Pass {
+	return protocol.Pass{Member: m.GetMember(), Group: g, Expires: m.GetExpiresMs(), Signature: signature(m.GetSignature())}
+}
+
+// FromIdentity converts an identity to its message.
+func FromIdentity(id protocol.Identity) *pb.Identity {
+	return &pb.Identity{TradeDate: uint32(id.TradeDate), Buyer: id.Buyer, Seller: id.Seller, TradeId: id.TradeID}
+}
+
+// Identified is a message that holds an identity.
+type Identified interface {
+	GetTradeDate() uint32
+	GetBuyer() string
+	GetSeller() string
+	GetTradeId() string
+}
+
+// ToIdentity converts a message.
+func ToIdentity(m Identified) protocol.Identity {
+	return protocol.Identity{TradeDate: protocol.Date(m.GetTradeDate()), Buyer: m.GetBuyer(), Seller: m.GetSeller(), TradeID: m.GetTradeId()}
+}
+
+// FromObligation converts an obligation to a message that shares its signatures.
+func FromObligation(o *protocol.Obligation) *pb.Obligation {
+	return &pb.Obligation{
+		TradeDate: uint32(o.TradeDate), Buyer: o.Buyer, Seller: o.Seller, TradeId: o.TradeID,
+		Isin: o.ISIN, Quantity: o.Quantity, Cash: o.Cash,
+		BuyerSignature: o.BuyerSignature[:], SellerSignature: o.SellerSignature[:],
+	}
+}
+
+// ToObligation converts a message.
+func ToObligation(m *pb.Obligation) protocol.Obligation {
+	return protocol.Obligation{
+		Identity: ToIdentity(m), ISIN: m.GetIsin(), Quantity: m.GetQuantity(), Cash: m.GetCash(),
+		BuyerSignature: signature(m.GetBuyerSignature()), SellerSignature: signature(m.GetSellerSignature()),
+	}
+}
+
+// FromRequest converts a request to its message.
+func FromRequest(q protocol.Request) *pb.ReservationRequest {
+	return &pb.ReservationRequest{
+		Action: pb.ReservationRequest_Action(q.Action), Id: q.ID, Member: q.Member, Beneficiary: q.Beneficiary,
+		Asset: q.Asset, Amount: q.Amount, Reservation: q.Reservation, Signature: q.Signature[:],
+	}
+}
+
+// ToRequest converts a message.
+func ToRequest(m *pb.ReservationRequest) protocol.Request {
+	return protocol.Request{
+		Action: protocol.Action(small(m.GetAction())), ID: m.GetId(), Member: m.GetMember(), Beneficiary: m.GetBeneficiary(),
+		Asset: m.GetAsset(), Amount: m.GetAmount(), Reservation: m.GetReservation(), Signature: signature(m.GetSignature()),
+	}
+}
+
+// FromOrder converts an order to its message.
+func FromOrder(o protocol.Order) *pb.Order {
+	m := &pb.Order{Kind: pb.Order_Kind(o.Kind), Id: o.ID, From: o.From, Signature: o.Signature[:]}
+	for _, p := range o.Postings {
+		m.Postings = append(m.Postings, &pb.Posting{Member: p.Member, Asset: p.Asset, Amount: p.Amount})
+	}
+	return m
+}
+
+// ToOrder converts a message that was sent to the ledger.
+func ToOrder(m *pb.Order, ledger protocol.Group) protocol.Order {
+	o := protocol.Order{Ledger: ledger, Kind: protocol.OrderKind(small(m.GetKind())), ID: m.GetId(), From: m.GetFrom(), Signature: signature(m.GetSignature())}
+	for _, p := range m.GetPostings() {
+		o.Postings = append(o.Postings, protocol.Posting{Member: p.GetMember(), Asset: p.GetAsset(), Amount: p.GetAmount()})
+	}
+	return o
+}
+
+// FromPath joins the steps of a Merkle path.
+func FromPath(path []protocol.Hash) []byte {
+	b := make([]byte, 0, len(path)*len(protocol.Hash{}))
+	for _, h := range path {
+		b = append(b, h[:]...)
+	}
+	return b
+}
+
+// ToPath undoes FromPath.
+func ToPath(b []byte) ([]protocol.Hash, error) {
+	return wire.Parse(b, func(r *wire.Reader) []protocol.Hash {
+		path := make([]protocol.Hash, len(b)/len(protocol.Hash{}))
+		for i := range path {
+			path[i] = r.Hash()
+		}
+		return path
+	})
+}
+
+// FromProof converts a proof to its message.
+func FromProof(p protocol.Proof) *pb.Proof {
+	return &pb.Proof{Attestation: p.Attestation.Append(nil), Index: p.Index, Path: FromPath(p.Path)}
+}
+
+// ToProof converts a message. It does not verify it.
+func ToProof(m *pb.Proof) (protocol.Proof, error) {
+	attestation, errAttestation := wire.Parse(m.GetAttestation(), protocol.ReadAttestation)
+	path, errPath := ToPath(m.GetPath())
+	return protocol.Proof{Attestation: attestation, Index: m.GetIndex(), Path: path}, errors.Join(errAttestation, errPath)
+}

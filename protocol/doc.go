@@ -1,0 +1,62 @@
+// Package protocol defines every byte that is signed in Korvane, and verifies
+// it offline. It needs nothing but a [Genesis]. docs/PROTOCOL.md says the same
+// in prose, for clients in other languages.
+//
+// Members sign an [Obligation], an [Order] to a ledger, a [Request] about a
+// reservation, and a [Pass] to identify themselves. Nodes sign only a
+// [Statement]; with a quorum of its group's signatures that is an
+// [Attestation]. Most statements name a numbered list of items by its Merkle
+// root, so one round of signing covers many acknowledgements or certificates,
+// and a [Proof] shows any one of them alone.
+package protocol
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+
+	"korvane.example/korvane/internal/wire"
+)
+
+// A Hash is a SHA-256 value.
+type Hash = [32]byte
+
+// ErrMalformed reports bytes that are not the one encoding of any value.
+var ErrMalformed = wire.ErrMalformed
+
+// Each kind of digest has its own label, so a signature made for one purpose
+// means nothing for another.
+const (
+	labelNetwork    = "korvane/1/network"
+	labelGenesis    = "korvane/1/genesis"
+	labelObligation = "korvane/1/obligation"
+	labelOrder      = "korvane/1/order"
+	labelRequest    = "korvane/1/reservation"
+	labelPass       = "korvane/1/pass"
+	labelStatement  = "korvane/1/statement"
+	labelProposal   = "korvane/1/proposal"
+)
+
+// preamble starts the bytes of a digest: its label, then the network.
+func (n *Network) preamble(buf []byte, label string) []byte {
+	return append(wire.AppendBytes(buf, label), n.ID[:]...)
+}
+
+func (n *Network) digest(label string, body []byte) Hash {
+	return sha256.Sum256(append(n.preamble(make([]byte, 0, 64+len(body)), label), body...))
+}
+
+// A Key is an Ed25519 public key. It is written in hexadecimal.
+type Key [32]byte
+
+// MarshalText implements encoding.TextMarshaler.
+func (k Key) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (k *Key) UnmarshalText(text []byte) error {
+	if len(text) != hex.EncodedLen(len(k)) {
+		return fmt.Errorf("a key has 64 hexadecimal digits, not %d", len(text))
+	}
+	_, err := hex.Decode(k[:], text)
+	return err
+}

@@ -1,0 +1,272 @@
+package protocol
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol/edsig"
+)
+
+// Version is the version of the genesis file and of all that is signed under it.
+const Version = 1
+
+// The rules for a shortfall.
+const (
+	ExcludeObligation = "obligation" // leave out as little value as possible
+	ExcludeMember     = "member"     // leave out all business of a short member
+)
+
+// CashName is how Cash is written wherever an ISIN could stand.
+const CashName = "CASH"
+
+// MaxName is the most bytes in a trade id, a member's name, or any other name.
+const MaxName = 64
+
+// MaxShards bounds Genesis.Shards.
+const MaxShards = 256
+
+// Genesis is the public description of a network. It holds no secret.
+type Genesis struct {
+	Version int    `json:"version"`
+	Name    string `json:"name"`
+
+	// Cycle n is due to close at Origin + n*CycleMS, in Unix milliseconds.
+	Origin  int64 `json:"origin_ms"`
+	CycleMS int64 `json:"cycle_ms"`
+	// CarryCycles is how many more cycles try an obligation that was left out.
+	CarryCycles int    `json:"carry_cycles"`
+	Exclusion   string `json:"exclusion"`
+	// DeadlineMS is how long the authorities first wait for receipts before they abort.
+	DeadlineMS int64 `json:"deadline_ms"`
+	// TradeDays is how many days old the trade date of a new obligation may be.
+	TradeDays int `json:"trade_days"`
+	// Shards is the number of parts into which identities are divided for intake.
+	Shards int `json:"shards"`
+
+	Authorities []NodeInfo   `json:"authorities"`
+	TitleNet    LedgerInfo   `json:"titlenet"`
+	Reserve     LedgerInfo   `json:"reserve"`
+	Members     []MemberInfo `json:"members"`
+	Securities  []string     `json:"securities"`
+}
+
+// NodeInfo describes one node. Its three keys never stand in for each other.
+type NodeInfo struct {
+	AttestKey   Key    `json:"attest_key"` // signs statements
+	VoteKey     Key    `json:"vote_key"`   // signs votes in the group's log
+	LinkKey     Key    `json:"link_key"`   // identifies it in TLS
+	PeerAddress string `json:"peer_address"`
+	APIAddress  string `json:"api_address"`
+}
+
+// LedgerInfo describes one ledger.
+type LedgerInfo struct {
+	Issuer   Key        `json:"issuer_key"`
+	Replicas []NodeInfo `json:"replicas"`
+}
+
+// MemberInfo describes one member firm.
+type MemberInfo struct {
+	Name string `json:"name"`
+	Key  Key    `json:"key"`
+}
+
+// DefaultGenesis returns the rules of production, with nobody listed yet.
+func DefaultGenesis(name string) Genesis {
+	return Genesis{
+		Version: Version, Name: name, CycleMS: 300_000, CarryCycles: 3,
+		Exclusion: ExcludeObligation, DeadlineMS: 10_000, TradeDays: 5, Shards: 1,
+	}
+}
+
+// A Network is a genesis that has been checked and indexed. It is safe for
+// concurrent use, and must not be modified.
+type Network struct {
+	Genesis
+	// ID is part of everything signed. It covers the name and the nodes' and
+	// issuers' keys, but not the rules, the lists or the addresses.
+	ID Hash
+	// Hash covers the whole genesis except the addresses.
+	Hash Hash
+
+	nodes      []NodeInfo
+	attestKeys []*edsig.PublicKey
+	issuerKeys [len(Groups)]*edsig.PublicKey
+	memberKeys []*edsig.PublicKey
+	members    map[string]Member
+	assets     map[string]Asset
+	verified   memo
+}
+
+// ParseGenesis reads a genesis file.
+func ParseGenesis(data []byte) (*Network, error) {
+	var g Genesis
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&g); err != nil {
+		return nil, fmt.Errorf("genesis: %w", err)
+	}
+	return NewNetwork(g)
+}
+
+// NewNetwork checks and indexes a genesis.
+func NewNetwork(g Genesis) (*Network, error) {
+	n := &Network{Genesis: g}
+	for _, step := range []func() error{g.checkRules, n.indexNames, n.indexKeys} {
+		if err := step(); err != nil {
+			return nil, fmt.Errorf("genesis: %w", err)
+		}
+	}
+	n.hashGenesis()
+	return n, nil
+}
+
+func (g *Genesis) checkRules() error {
+	const day = 86_400_000
+	switch {
+	case g.Version != Version:
+		return fmt.Errorf("version is %d, and this program reads %d", g.Version, Version)
+	case !validName(g.Name):
+		return errors.New("name must have 1 to 64 bytes")
+	case g.Origin < 0 || g.Origin > 1<<46:
+		return errors.New("origin_ms must be a Unix time in milliseconds")
+	case g.CycleMS < 1 || g.CycleMS > day:
+		return errors.New("cycle_ms must be between a millisecond and a day")
+	case g.DeadlineMS < 1 || g.DeadlineMS > day:
+		return errors.New("deadline_ms must be between a millisecond and a day")
+	case g.CarryCycles < 0:
+		return errors.New("carry_cycles must not be negative")
+	case g.TradeDays < 1 || g.TradeDays > 3660:
+		return errors.New("trade_days must be between 1 and 3660")
+	case g.Shards < 1 || g.Shards > MaxShards:
+		return fmt.Errorf("shards must be between 1 and %d", MaxShards)
+	case g.Exclusion != ExcludeObligation && g.Exclusion != ExcludeMember:
+		return fmt.Errorf("exclusion must be %q or %q", ExcludeObligation, ExcludeMember)
+	case len(g.Authorities) != Authorities || len(g.TitleNet.Replicas) != Replicas || len(g.Reserve.Replicas) != Replicas:
+		return fmt.Errorf("there must be %d authorities, and %d replicas of each ledger", Authorities, Replicas)
+	}
+	return nil
+}
+
+func (n *Network) indexNames() error {
+	n.members = make(map[string]Member, len(n.Members))
+	for i, m := range n.Members {
+		if _, taken := n.members[m.Name]; taken || !validName(m.Name) {
+			return fmt.Errorf("member %q is listed twice, or is no valid name", m.Name)
+		}
+		n.members[m.Name] = Member(i)
+	}
+	n.assets = map[string]Asset{CashName: Cash}
+	for i, isin := range n.Securities {
+		if _, taken := n.assets[isin]; taken || !validName(isin) {
+			return fmt.Errorf("security %q is listed twice, or is no valid name", isin)
+		}
+		n.assets[isin] = Asset(i + 1)
+	}
+	return nil
+}
+
+// indexKeys refuses a key that is used twice: one signer would then count as two.
+func (n *Network) indexKeys() (err error) {
+	seen := map[Key]bool{}
+	parse := func(owner string, k Key) *edsig.PublicKey {
+		key, bad := edsig.ParsePublicKey(k[:])
+		if bad == nil && seen[k] {
+			bad = errors.New("it is used twice")
+		}
+		if seen[k] = true; bad != nil && err == nil {
+			err = fmt.Errorf("a key of %s: %w", owner, bad)
+		}
+		return key
+	}
+	n.nodes = append(append(append(n.nodes, n.Authorities...), n.TitleNet.Replicas...), n.Reserve.Replicas...)
+	for i, node := range n.nodes {
+		name := NodeID(i).String()
+		n.attestKeys = append(n.attestKeys, parse(name, node.AttestKey))
+		parse(name, node.VoteKey)
+		parse(name, node.LinkKey)
+	}
+	n.issuerKeys[TitleNet] = parse("TitleNet's issuer", n.TitleNet.Issuer)
+	n.issuerKeys[ReserveLedger] = parse("ReserveLedger's issuer", n.Reserve.Issuer)
+	for _, m := range n.Members {
+		n.memberKeys = append(n.memberKeys, parse(m.Name, m.Key))
+	}
+	return err
+}
+
+func (n *Network) hashGenesis() {
+	b := wire.AppendBytes(wire.AppendBytes(nil, labelNetwork), n.Name)
+	for _, node := range n.nodes {
+		b = append(append(append(b, node.AttestKey[:]...), node.VoteKey[:]...), node.LinkKey[:]...)
+	}
+	n.ID = sha256.Sum256(append(append(b, n.TitleNet.Issuer[:]...), n.Reserve.Issuer[:]...))
+
+	b = nil
+	for _, v := range []int64{n.Origin, n.CycleMS, int64(n.CarryCycles), n.DeadlineMS, int64(n.TradeDays), int64(n.Shards)} {
+		b = wire.AppendUint(b, uint64(v))
+	}
+	b = wire.AppendBytes(b, n.Exclusion)
+	b = wire.AppendList(b, n.Members, func(m MemberInfo, b []byte) []byte {
+		return append(wire.AppendBytes(b, m.Name), m.Key[:]...)
+	})
+	b = wire.AppendList(b, n.Securities, func(s string, b []byte) []byte { return wire.AppendBytes(b, s) })
+	n.Hash = n.digest(labelGenesis, b)
+}
+
+// Node describes a node.
+func (n *Network) Node(id NodeID) NodeInfo { return n.nodes[id] }
+
+// Member looks up a member by name.
+func (n *Network) Member(name string) (Member, bool) {
+	m, ok := n.members[name]
+	return m, ok
+}
+
+// MemberName returns a listed member's name.
+func (n *Network) MemberName(m Member) string { return n.Members[m].Name }
+
+// Asset looks up CashName or an ISIN.
+func (n *Network) Asset(name string) (Asset, bool) {
+	a, ok := n.assets[name]
+	return a, ok
+}
+
+// AssetName returns CashName or a listed security's ISIN.
+func (n *Network) AssetName(a Asset) string {
+	if a == Cash {
+		return CashName
+	}
+	return n.Securities[a-1]
+}
+
+// Holds reports whether the ledger has such an account.
+func (n *Network) Holds(ledger Group, a Account) bool {
+	return a.Asset().Ledger() == ledger && int(a.Asset()) <= len(n.Securities) && int(a.Member()) < len(n.Members)
+}
+
+// Cutoff returns when a cycle is due to close. The first cycle is number 1.
+func (n *Network) Cutoff(cycle uint64) time.Time {
+	return time.UnixMilli(n.Origin + int64(cycle)*n.CycleMS)
+}
+
+// Due returns the last cycle that is due to have closed at t, or 0.
+func (n *Network) Due(t time.Time) uint64 {
+	return uint64(max(t.UnixMilli()-n.Origin, 0) / n.CycleMS)
+}
+
+// validName accepts 1 to MaxName bytes of UTF-8 without control characters.
+func validName(s string) bool {
+	for _, r := range s {
+		if unicode.IsControl(r) {
+			return false
+		}
+	}
+	return len(s) > 0 && len(s) <= MaxName && utf8.ValidString(s)
+}

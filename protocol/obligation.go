@@ -1,0 +1,230 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"strings"
+	"time"
+
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol/edsig"
+)
+
+// A Date is a day in UTC, written as the number YYYYMMDD.
+type Date uint32
+
+// DateOf returns the day on which t falls.
+func DateOf(t time.Time) Date {
+	y, m, d := t.UTC().Date()
+	return Date(y*10000 + int(m)*100 + d)
+}
+
+// Valid reports whether there is such a day.
+func (d Date) Valid() bool {
+	return d >= 1970_01_01 && d <= 9999_12_31 &&
+		d == DateOf(time.Date(int(d/10000), time.Month(d/100%100), int(d%100), 0, 0, 0, 0, time.UTC))
+}
+
+// An Identity names an obligation. At most one obligation is saved under each.
+type Identity struct {
+	TradeDate Date
+	Buyer     string
+	Seller    string
+	TradeID   string
+}
+
+// Append appends the identity's encoding.
+func (id *Identity) Append(b []byte) []byte {
+	b = wire.AppendUint(b, id.TradeDate)
+	return wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(b, id.Buyer), id.Seller), id.TradeID)
+}
+
+// Shard returns the one shard that may take an obligation with this identity.
+func (n *Network) Shard(id *Identity) int {
+	if n.Shards == 1 {
+		return 0
+	}
+	h := sha256.Sum256(id.Append(make([]byte, 0, 256)))
+	return int(binary.BigEndian.Uint32(h[:]) % uint32(n.Shards))
+}
+
+// An Obligation binds the seller to deliver Quantity units of a security, and
+// the buyer to pay Cash cents. Both sign the same digest.
+type Obligation struct {
+	Identity
+	ISIN     string
+	Quantity uint64
+	Cash     uint64
+
+	BuyerSignature, SellerSignature edsig.Signature
+}
+
+// MinObligationSize is the fewest bytes that an obligation's encoding can have.
+const MinObligationSize = 7 + 2*len(edsig.Signature{})
+
+func (o *Obligation) appendTerms(b []byte) []byte {
+	b = wire.AppendBytes(o.Identity.Append(b), o.ISIN)
+	return wire.AppendUint(wire.AppendUint(b, o.Quantity), o.Cash)
+}
+
+// Append appends the obligation's encoding: its terms, then both signatures.
+func (o *Obligation) Append(b []byte) []byte {
+	return append(append(o.appendTerms(b), o.BuyerSignature[:]...), o.SellerSignature[:]...)
+}
+
+// ReadObligation undoes Append.
+func ReadObligation(r *wire.Reader) Obligation {
+	return Obligation{
+		Identity: Identity{TradeDate: Date(r.Uint32()), Buyer: r.Text(), Seller: r.Text(), TradeID: r.Text()},
+		ISIN:     r.Text(), Quantity: r.Uint(), Cash: r.Uint(),
+		BuyerSignature: r.Signature(), SellerSignature: r.Signature(),
+	}
+}
+
+// ObligationDigest returns what the buyer and the seller each sign.
+func (n *Network) ObligationDigest(o *Obligation) Hash {
+	return sha256.Sum256(o.appendTerms(n.preamble(make([]byte, 0, 384), labelObligation)))
+}
+
+// CheckObligations says what is wrong with each obligation in itself, whatever
+// has been saved before. It verifies all the signatures together.
+func (n *Network) CheckObligations(obligations []Obligation) []Reason {
+	return checkSigned(len(obligations), 2, func(i int, claims []edsig.Claim) ([]edsig.Claim, Reason) {
+		o := &obligations[i]
+		if reason := n.checkTerms(o); reason != OK {
+			return claims, reason
+		}
+		digest := n.ObligationDigest(o)
+		return append(claims,
+			edsig.Claim{Key: n.memberKeys[n.members[o.Buyer]], Digest: digest, Signature: o.BuyerSignature},
+			edsig.Claim{Key: n.memberKeys[n.members[o.Seller]], Digest: digest, Signature: o.SellerSignature}), OK
+	})
+}
+
+func (n *Network) checkTerms(o *Obligation) Reason {
+	asset, listed := n.assets[o.ISIN]
+	switch {
+	case !validName(o.TradeID):
+		return BadID
+	case !o.TradeDate.Valid():
+		return BadTradeDate
+	case !n.isMember(o.Buyer) || !n.isMember(o.Seller):
+		return UnknownMember
+	case o.Buyer == o.Seller:
+		return SameParty
+	case !listed || asset == Cash:
+		return unlisted(o.ISIN)
+	case !validAmount(o.Quantity) || !validAmount(o.Cash):
+		return BadAmount
+	}
+	return OK
+}
+
+// checkSigned asks examine for the faults and the signatures of count things,
+// and verifies the signatures of all that have no other fault in one batch.
+func checkSigned(count, each int, examine func(i int, claims []edsig.Claim) ([]edsig.Claim, Reason)) []Reason {
+	reasons := make([]Reason, count)
+	claims := make([]edsig.Claim, 0, count*each)
+	owners := make([]int, 0, count*each)
+	for i := range count {
+		claims, reasons[i] = examine(i, claims)
+		for _, c := range claims[len(owners):] {
+			if c.Signature == (edsig.Signature{}) {
+				reasons[i] = MissingSignature
+			}
+		}
+		if reasons[i] != OK {
+			claims = claims[:len(owners)]
+		}
+		for len(owners) < len(claims) {
+			owners = append(owners, i)
+		}
+	}
+	for j, good := range edsig.VerifyAll(claims) {
+		if !good {
+			reasons[owners[j]] = BadSignature
+		}
+	}
+	return reasons
+}
+
+func (n *Network) isMember(name string) bool {
+	_, ok := n.members[name]
+	return ok
+}
+
+func validAmount(v uint64) bool { return 1 <= v && v <= math.MaxInt64 }
+
+// unlisted tells a mistyped ISIN from a real one that this network lacks.
+func unlisted(isin string) Reason {
+	if len(isin) != 12 || isin[0] < 'A' || isin[1] < 'A' || isin[11] > '9' {
+		return BadISIN
+	}
+	var digits []int
+	for _, c := range []byte(isin) {
+		v := strings.IndexByte("0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ", c)
+		if v < 0 {
+			return BadISIN
+		}
+		if v >= 10 {
+			digits = append(digits, v/10)
+		}
+		digits = append(digits, v%10)
+	}
+	sum := 0
+	for i, d := range digits {
+		if (len(digits)-i)%2 == 0 {
+			d = d*2/10 + d*2%10
+		}
+		sum += d
+	}
+	if sum%10 != 0 {
+		return BadISIN
+	}
+	return UnknownSecurity
+}
+
+// Terms is a set of the terms in which two versions of an obligation differ.
+type Terms uint8
+
+// The terms that are not part of the identity.
+const (
+	TermISIN Terms = 1 << iota
+	TermQuantity
+	TermCash
+)
+
+// String lists the terms, as in "quantity, cash".
+func (t Terms) String() string {
+	var names []string
+	for i, name := range []string{"isin", "quantity", "cash"} {
+		if t&(1<<i) != 0 {
+			names = append(names, name)
+		}
+	}
+	return strings.Join(names, ", ")
+}
+
+// An Answer is what the council says of an obligation once it is ordered. If
+// Reason is OK it is an acknowledgement, and a retry gets the same one.
+type Answer struct {
+	Reason  Reason
+	Cycle   uint64 // the first cycle that will try it, if it is saved
+	Differs Terms  // how it differs from what is saved, in a Conflict
+}
+
+// AppendAnswer appends the item that stands for the answer in an Answers
+// statement. The signatures are in it so that a neighbour, who sees its hash in
+// a Merkle path, cannot guess at the terms.
+func AppendAnswer(b []byte, o *Obligation, a Answer) []byte {
+	return append(wire.AppendUint(wire.AppendBytes(o.Append(b), a.Reason), a.Cycle), byte(a.Differs))
+}
+
+// VerifyAnswer checks that five authorities gave this answer to this obligation.
+func (n *Network) VerifyAnswer(o *Obligation, a Answer, p *Proof) error {
+	if s := p.Statement; s.Kind != Answers || int(s.Stream) != n.Shard(&o.Identity) {
+		return ErrWrongStatement
+	}
+	return n.verifyItem(AppendAnswer(make([]byte, 0, 384), o, a), p)
+}

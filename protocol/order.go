@@ -1,0 +1,235 @@
+package protocol
+
+import (
+	"time"
+
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol/edsig"
+)
+
+// An OrderKind says what an Order does.
+type OrderKind uint8
+
+// The ledger's issuer signs Mint and Burn. The paying member signs Transfer.
+const (
+	Mint OrderKind = iota + 1
+	Burn
+	Transfer
+)
+
+// MaxPostings is the most postings in one order.
+const MaxPostings = 1024
+
+// An Order moves assets on one ledger, outside any cycle: all its postings or
+// none. The ledger answers each ID of a signer once, and repeats that answer.
+type Order struct {
+	Ledger    Group
+	Kind      OrderKind
+	ID        string
+	From      string // the paying member of a Transfer, and otherwise empty
+	Postings  []Posting
+	Signature edsig.Signature
+}
+
+// A Posting names who gets an amount, or who loses it in a Burn.
+type Posting struct {
+	Member string
+	Asset  string
+	Amount uint64
+}
+
+func (o *Order) appendTerms(b []byte) []byte {
+	b = wire.AppendBytes(wire.AppendBytes(append(b, byte(o.Ledger), byte(o.Kind)), o.ID), o.From)
+	return wire.AppendList(b, o.Postings, func(p Posting, b []byte) []byte {
+		return wire.AppendUint(wire.AppendBytes(wire.AppendBytes(b, p.Member), p.Asset), p.Amount)
+	})
+}
+
+// Append appends the order's encoding.
+func (o Order) Append(b []byte) []byte { return append(o.appendTerms(b), o.Signature[:]...) }
+
+// ReadOrder undoes Append.
+func ReadOrder(r *wire.Reader) Order {
+	return Order{
+		Ledger: Group(r.Byte()), Kind: OrderKind(r.Byte()), ID: r.Text(), From: r.Text(),
+		Postings: wire.List(r, 3, func(r *wire.Reader) Posting {
+			return Posting{Member: r.Text(), Asset: r.Text(), Amount: r.Uint()}
+		}),
+		Signature: r.Signature(),
+	}
+}
+
+// OrderDigest returns what the issuer or the paying member signs.
+func (n *Network) OrderDigest(o *Order) Hash { return n.digest(labelOrder, o.appendTerms(nil)) }
+
+// CheckOrders says what is wrong with each order in itself, for this ledger.
+func (n *Network) CheckOrders(ledger Group, orders []Order) []Reason {
+	return checkSigned(len(orders), 1, func(i int, claims []edsig.Claim) ([]edsig.Claim, Reason) {
+		o := &orders[i]
+		if reason := n.checkOrder(ledger, o); reason != OK {
+			return claims, reason
+		}
+		return append(claims, edsig.Claim{Key: n.signerKey(ledger, o.From), Digest: n.OrderDigest(o), Signature: o.Signature}), OK
+	})
+}
+
+func (n *Network) checkOrder(ledger Group, o *Order) Reason {
+	switch {
+	case o.Ledger != ledger:
+		return WrongLedger
+	case o.Kind < Mint || o.Kind > Transfer || len(o.Postings) == 0 || o.Kind != Transfer && o.From != "":
+		return Malformed
+	case len(o.Postings) > MaxPostings:
+		return TooLarge
+	case !validName(o.ID):
+		return BadID
+	case o.Kind == Transfer && !n.isMember(o.From):
+		return UnknownMember
+	}
+	for _, p := range o.Postings {
+		switch reason := n.checkHolding(p.Member, p.Asset, p.Amount); {
+		case reason != OK:
+			return reason
+		case n.assets[p.Asset].Ledger() != ledger:
+			return WrongLedger
+		case p.Member == o.From:
+			return SameParty
+		}
+	}
+	return OK
+}
+
+func (n *Network) checkHolding(member, asset string, amount uint64) Reason {
+	_, listed := n.assets[asset]
+	switch {
+	case !n.isMember(member):
+		return UnknownMember
+	case !listed:
+		return unlisted(asset)
+	case !validAmount(amount):
+		return BadAmount
+	}
+	return OK
+}
+
+// signerKey returns the member's key, the issuer's for no name, or nil.
+func (n *Network) signerKey(g Group, name string) *edsig.PublicKey {
+	if m, ok := n.members[name]; ok {
+		return n.memberKeys[m]
+	}
+	if name == "" && g.IsLedger() {
+		return n.issuerKeys[g]
+	}
+	return nil
+}
+
+// An Action says what a Request asks for.
+type Action uint8
+
+// The member signs Margin and Guarantee, which make a reservation. Only its
+// beneficiary can end it, by Draw or Release.
+const (
+	Margin Action = iota + 1
+	Guarantee
+	Draw
+	Release
+)
+
+// Reserves reports whether the action makes a new reservation.
+func (a Action) Reserves() bool { return a == Margin || a == Guarantee }
+
+// A Request asks the council to make or end a reservation. A Draw or Release
+// repeats the reservation's terms. The council answers each ID of a signer
+// once, and repeats that answer.
+type Request struct {
+	Action      Action
+	ID          string
+	Member      string
+	Beneficiary string
+	Asset       string
+	Amount      uint64
+	Reservation string // the ID of the reservation to end, and otherwise empty
+	Signature   edsig.Signature
+}
+
+// Signer returns the member who must sign the request.
+func (q *Request) Signer() string {
+	if q.Action.Reserves() {
+		return q.Member
+	}
+	return q.Beneficiary
+}
+
+func (q *Request) appendTerms(b []byte) []byte {
+	b = append(b, byte(q.Action))
+	for _, s := range []string{q.ID, q.Member, q.Beneficiary, q.Asset} {
+		b = wire.AppendBytes(b, s)
+	}
+	return wire.AppendBytes(wire.AppendUint(b, q.Amount), q.Reservation)
+}
+
+// Append appends the request's encoding.
+func (q Request) Append(b []byte) []byte { return append(q.appendTerms(b), q.Signature[:]...) }
+
+// ReadRequest undoes Append.
+func ReadRequest(r *wire.Reader) Request {
+	return Request{
+		Action: Action(r.Byte()), ID: r.Text(), Member: r.Text(), Beneficiary: r.Text(),
+		Asset: r.Text(), Amount: r.Uint(), Reservation: r.Text(), Signature: r.Signature(),
+	}
+}
+
+// RequestDigest returns what the request's Signer signs. For a reservation it
+// is also the digest that its certificate names.
+func (n *Network) RequestDigest(q *Request) Hash {
+	return n.digest(labelRequest, q.appendTerms(make([]byte, 0, 128)))
+}
+
+// CheckRequests says what is wrong with each request in itself.
+func (n *Network) CheckRequests(requests []Request) []Reason {
+	return checkSigned(len(requests), 1, func(i int, claims []edsig.Claim) ([]edsig.Claim, Reason) {
+		q := &requests[i]
+		if reason := n.CheckRequestTerms(q); reason != OK {
+			return claims, reason
+		}
+		return append(claims, edsig.Claim{Key: n.signerKey(Council, q.Signer()), Digest: n.RequestDigest(q), Signature: q.Signature}), OK
+	})
+}
+
+// CheckRequestTerms checks all of a request but its signature.
+func (n *Network) CheckRequestTerms(q *Request) Reason {
+	switch {
+	case q.Action < Margin || q.Action > Release || q.Action.Reserves() && q.Reservation != "":
+		return Malformed
+	case !validName(q.ID) || !q.Action.Reserves() && !validName(q.Reservation):
+		return BadID
+	case !n.isMember(q.Beneficiary):
+		return UnknownMember
+	}
+	return n.checkHolding(q.Member, q.Asset, q.Amount)
+}
+
+// MaxPassLife is how far ahead of a node's clock a pass may expire.
+const MaxPassLife = time.Hour
+
+// A Pass shows one group who is calling. It names the group, so a node that
+// sees it cannot use it to read another group's books.
+type Pass struct {
+	Member    string // empty for a ledger's issuer
+	Group     Group
+	Expires   uint64 // in Unix milliseconds
+	Signature edsig.Signature
+}
+
+// PassDigest returns what the holder signs.
+func (n *Network) PassDigest(p *Pass) Hash {
+	return n.digest(labelPass, wire.AppendUint(append(wire.AppendBytes(nil, p.Member), byte(p.Group)), p.Expires))
+}
+
+// CheckPass reports whether the pass is good for the group at this time.
+func (n *Network) CheckPass(p *Pass, g Group, now time.Time) bool {
+	key := n.signerKey(g, p.Member)
+	return key != nil && p.Group == g &&
+		uint64(now.UnixMilli()) < p.Expires && p.Expires <= uint64(now.Add(MaxPassLife).UnixMilli()) &&
+		n.verified.all([]edsig.Claim{{Key: key, Digest: n.PassDigest(p), Signature: p.Signature}})
+}

@@ -1,0 +1,73 @@
+package protocol
+
+// A Reason is a stable code that says why something was refused. Codes are
+// never renamed or reused. The empty Reason, OK, means that nothing was wrong.
+type Reason string
+
+// The reasons. Each has a sentence in the table below.
+const (
+	OK Reason = ""
+
+	Malformed        Reason = "MALFORMED"
+	BadID            Reason = "BAD_ID"
+	BadTradeDate     Reason = "BAD_TRADE_DATE"
+	UnknownMember    Reason = "UNKNOWN_MEMBER"
+	SameParty        Reason = "SAME_PARTY"
+	BadISIN          Reason = "BAD_ISIN"
+	UnknownSecurity  Reason = "UNKNOWN_SECURITY"
+	WrongLedger      Reason = "WRONG_LEDGER"
+	BadAmount        Reason = "BAD_AMOUNT"
+	MissingSignature Reason = "MISSING_SIGNATURE"
+	BadSignature     Reason = "BAD_SIGNATURE"
+
+	StaleTradeDate  Reason = "STALE_TRADE_DATE"
+	FutureTradeDate Reason = "FUTURE_TRADE_DATE"
+	Conflict        Reason = "CONFLICT"
+
+	Shortfall          Reason = "SHORTFALL"
+	SupplyLimit        Reason = "SUPPLY_LIMIT"
+	IDReused           Reason = "ID_REUSED"
+	UnknownReservation Reason = "UNKNOWN_RESERVATION"
+	NotHeld            Reason = "NOT_HELD"
+
+	BadPass    Reason = "BAD_PASS"
+	NotAParty  Reason = "NOT_A_PARTY"
+	TooLarge   Reason = "TOO_LARGE"
+	RetryLater Reason = "RETRY_LATER"
+	NotReady   Reason = "NOT_READY"
+	NotKept    Reason = "NOT_KEPT"
+)
+
+var advice = map[Reason]string{
+	Malformed:        "It does not have the form that docs/PROTOCOL.md describes; correct it and send it again.",
+	BadID:            "Use an id of 1 to 64 bytes of UTF-8 without control characters.",
+	BadTradeDate:     "Give the trade date as a real day in the form YYYYMMDD.",
+	UnknownMember:    "A party is not a member of this network; check the names against the genesis file.",
+	SameParty:        "Both sides are the same member; name two different members.",
+	BadISIN:          "That is not an ISIN; check its twelve characters and its check digit.",
+	UnknownSecurity:  "That security is not listed on this network; check it against the genesis file.",
+	WrongLedger:      "Send cash to ReserveLedger and securities to TitleNet.",
+	BadAmount:        "Use whole amounts from 1 to 9223372036854775807.",
+	MissingSignature: "A signature is missing; have each party sign, then send it again.",
+	BadSignature:     "A signature does not match; have each party sign these very terms for this network.",
+
+	StaleTradeDate:  "The trade date is too old for a new obligation; agree a current date and sign again.",
+	FutureTradeDate: "The trade date has not come yet; send it on that day, or agree a current date and sign again.",
+	Conflict:        "An obligation with this identity and other terms is already saved; use a new trade id for a new trade.",
+
+	Shortfall:          "Too little is available; fund the account, or wait until locks are released, and use a new id.",
+	SupplyLimit:        "The asset's supply would pass 9223372036854775807; mint less.",
+	IDReused:           "This id was already used for something else; use a new id.",
+	UnknownReservation: "No reservation has this id and these terms; check them with the member who made it.",
+	NotHeld:            "The reservation is not held: it was refused, is not yet locked, or was already drawn or released.",
+
+	BadPass:    "Sign a fresh pass for this group with your member key, and check your clock.",
+	NotAParty:  "A member may see only its own business; ask as one of the parties.",
+	TooLarge:   "The request is too large; split it.",
+	RetryLater: "The node is busy and did not take the request; send it again shortly, or to another node.",
+	NotReady:   "The node is catching up; ask another node.",
+	NotKept:    "The node no longer keeps that moment; read a later one.",
+}
+
+// Advice returns a sentence that says what to do.
+func (r Reason) Advice() string { return advice[r] }

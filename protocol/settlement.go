@@ -1,0 +1,224 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"math"
+
+	"korvane.example/korvane/internal/wire"
+)
+
+// A Proposal is one attempt to settle a cycle. Its digest is what both ledgers
+// lock against, and what the certificate names.
+type Proposal struct {
+	Epoch    uint32
+	Cycle    uint64
+	Attempt  uint32 // from 1
+	Previous Hash   // the digest that committed the cycle before, or zero
+	Intake   Hash   // names every obligation saved up to the cut
+	LeftOut  Hash   // names those that are due but not taken
+	Legs     uint64 // how many there are, on both ledgers
+	Bonds    Hash   // the root of TitleNet's part
+	Cash     Hash   // the root of ReserveLedger's part
+}
+
+// Root returns the root of one ledger's part. The other ledger sees only this.
+func (p *Proposal) Root(ledger Group) Hash {
+	if ledger == TitleNet {
+		return p.Bonds
+	}
+	return p.Cash
+}
+
+// Append appends the proposal's encoding.
+func (p *Proposal) Append(b []byte) []byte {
+	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, p.Epoch), p.Cycle), p.Attempt)
+	b = append(append(append(b, p.Previous[:]...), p.Intake[:]...), p.LeftOut[:]...)
+	return append(append(wire.AppendUint(b, p.Legs), p.Bonds[:]...), p.Cash[:]...)
+}
+
+// ReadProposal undoes Append.
+func ReadProposal(r *wire.Reader) Proposal {
+	return Proposal{
+		Epoch: r.Uint32(), Cycle: r.Uint(), Attempt: r.Uint32(),
+		Previous: r.Hash(), Intake: r.Hash(), LeftOut: r.Hash(),
+		Legs: r.Uint(), Bonds: r.Hash(), Cash: r.Hash(),
+	}
+}
+
+// ProposalDigest returns the proposal's digest.
+func (n *Network) ProposalDigest(p *Proposal) Hash { return n.digest(labelProposal, p.Append(nil)) }
+
+// A Part is one ledger's share of a proposal. Both lists are sorted by account.
+type Part struct {
+	Legs []Leg
+	// Cover asks the ledger to lock up to these amounts, as far as there is any,
+	// whether or not the legs fit. The next attempt then cannot fail.
+	Cover []Leg
+}
+
+// Append appends the part's encoding.
+func (p Part) Append(b []byte) []byte { return AppendLegs(AppendLegs(b, p.Legs), p.Cover) }
+
+// Root returns the hash that stands for the part in its proposal.
+func (p Part) Root() Hash { return sha256.Sum256(p.Append(nil)) }
+
+// AppendLegs appends legs that are sorted by account and not zero.
+func AppendLegs(b []byte, legs []Leg) []byte {
+	b = wire.AppendUint(b, len(legs))
+	var last Account
+	for _, leg := range legs {
+		b = wire.AppendInt(wire.AppendUint(b, leg.Account-last), leg.Amount)
+		last = leg.Account
+	}
+	return b
+}
+
+// ReadLegs undoes AppendLegs.
+func ReadLegs(r *wire.Reader) []Leg {
+	var last Account
+	first := true
+	return wire.List(r, 2, func(r *wire.Reader) Leg {
+		leg := Leg{Account: last + Account(r.Uint()), Amount: r.Int()}
+		r.Require((first || leg.Account > last) && leg.Amount != 0 && leg.Amount != math.MinInt64)
+		last, first = leg.Account, false
+		return leg
+	})
+}
+
+// A Verdict is the council's decision on a digest.
+type Verdict uint8
+
+// Commit applies a proposal's legs or draws a reservation. Abort only unlocks.
+const (
+	Commit Verdict = iota + 1
+	Abort
+)
+
+// String returns "commit", "abort", or nothing while there is no verdict.
+func (v Verdict) String() string {
+	return map[Verdict]string{Commit: "commit", Abort: "abort"}[v]
+}
+
+// A Step is an item of an instruction: a Lock, a Reserve or a Certificate. The
+// five signatures on the instruction are the authorities' approval of each.
+type Step interface {
+	// Append appends the step's encoding, which starts with its tag.
+	Append(b []byte) []byte
+}
+
+// The first byte of each item of an instruction or a receipt.
+const (
+	tagLock = iota + 1
+	tagReserve
+	tagCertificate
+	tagResult
+	tagChanges
+)
+
+// Lock asks a ledger to lock its part of a proposal.
+type Lock struct {
+	Proposal Proposal
+	Part     Part
+}
+
+// Append implements Step.
+func (l Lock) Append(b []byte) []byte { return l.Part.Append(l.Proposal.Append(append(b, tagLock))) }
+
+// Reserve asks a ledger to lock a reservation.
+type Reserve struct{ Request Request }
+
+// Append implements Step.
+func (s Reserve) Append(b []byte) []byte { return s.Request.Append(append(b, tagReserve)) }
+
+// A Certificate is the one verdict on a digest. Both ledgers get the same one.
+type Certificate struct {
+	Digest  Hash
+	Verdict Verdict
+}
+
+// Append implements Step.
+func (c Certificate) Append(b []byte) []byte {
+	return append(append(append(b, tagCertificate), c.Digest[:]...), byte(c.Verdict))
+}
+
+// ReadStep undoes the Append of any step.
+func ReadStep(r *wire.Reader) Step {
+	switch r.Byte() {
+	case tagLock:
+		return Lock{ReadProposal(r), Part{Legs: ReadLegs(r), Cover: ReadLegs(r)}}
+	case tagReserve:
+		return Reserve{ReadRequest(r)}
+	case tagCertificate:
+		c := Certificate{Digest: r.Hash(), Verdict: Verdict(r.Byte())}
+		r.Require(c.Verdict == Commit || c.Verdict == Abort)
+		return c
+	}
+	r.Require(false)
+	return nil
+}
+
+// VerifyCertificate checks that five authorities issued the certificate.
+func (n *Network) VerifyCertificate(c Certificate, p *Proof) error {
+	if p.Statement.Kind != Instruction {
+		return ErrWrongStatement
+	}
+	return n.verifyItem(c.Append(nil), p)
+}
+
+// An Outcome is what a ledger did with a step.
+type Outcome uint8
+
+// Locked and Refused answer a Lock or a Reserve; the others answer a Certificate.
+const (
+	Locked Outcome = iota + 1
+	Refused
+	Committed
+	Aborted
+)
+
+// A Result is a ledger's reply to one step.
+type Result struct {
+	Digest  Hash
+	Outcome Outcome
+}
+
+// A Report is the content of a receipt.
+type Report struct {
+	Results []Result // one for each step, in order
+	// Changes says by how much each account has grown or shrunk since the last
+	// report that had any, not counting what is reserved, nor cycles, which the
+	// council knows. From these the council follows what members can pay.
+	Changes []Leg
+}
+
+// Items returns the items of the receipt: the results, and then the changes.
+func (r Report) Items() [][]byte {
+	items := make([][]byte, 0, len(r.Results)+1)
+	for _, result := range r.Results {
+		items = append(items, append(append([]byte{tagResult}, result.Digest[:]...), byte(result.Outcome)))
+	}
+	return append(items, AppendLegs([]byte{tagChanges}, r.Changes))
+}
+
+// ParseReport undoes Items.
+func ParseReport(items [][]byte) (report Report, err error) {
+	if len(items) == 0 {
+		return Report{}, ErrMalformed
+	}
+	for i, item := range items {
+		r := wire.NewReader(item)
+		if i < len(items)-1 {
+			r.Require(r.Byte() == tagResult)
+			result := Result{Digest: r.Hash(), Outcome: Outcome(r.Byte())}
+			r.Require(Locked <= result.Outcome && result.Outcome <= Aborted)
+			report.Results = append(report.Results, result)
+		} else {
+			r.Require(r.Byte() == tagChanges)
+			report.Changes = ReadLegs(r)
+		}
+		if err := r.Done(); err != nil {
+			return Report{}, err
+		}
+	}
+	return report, nil
+}
