@@ -1,0 +1,222 @@
+package index
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"sort"
+
+	"golang.org/x/sys/unix"
+)
+
+// A run is an immutable file of sorted records:
+//
+//	one filter for each group of keys
+//	for each group: its blocks of records, then a directory of those blocks
+//	a directory of the groups
+//	a trailer
+//
+// A directory is itself records, from the last key of a part to its extent.
+// Blocks, directories and the trailer each end in a checksum.
+type run struct {
+	span
+	file    *os.File
+	size    int64
+	trailer trailer
+	groups  []group
+	filters []byte // Mapped, so that the kernel keeps only those in use.
+	merging bool   // Guarded by Index.mu.
+}
+
+const (
+	// blockSize bounds a block, unless it holds a single record.
+	blockSize = 4096
+	// format is the version of the layout. Any other counts as damage.
+	format = 1
+)
+
+// span says that a run holds the additions from first up to, not including, end.
+type span struct{ first, end int }
+
+const nameFormat = "%010d-%010d.run"
+
+func (s span) name() string { return fmt.Sprintf(nameFormat, s.first, s.end) }
+
+func parseSpan(name string) (span, bool) {
+	var s span
+	_, err := fmt.Sscanf(name, nameFormat, &s.first, &s.end)
+	return s, err == nil && s.name() == name && 0 <= s.first && s.first < s.end
+}
+
+type trailer struct {
+	Format, Salt     uint32
+	First, End, Keys int64
+	Groups           extent
+}
+
+// extent locates data in a run. Size leaves out the checksum that follows it.
+type extent struct{ Offset, Size int64 }
+
+const extentSize = 16
+
+func (e extent) encode() (b [extentSize]byte) {
+	binary.BigEndian.PutUint64(b[:], uint64(e.Offset))
+	binary.BigEndian.PutUint64(b[8:], uint64(e.Size))
+	return b
+}
+
+// decodeExtent turns nonsense into an extent that read refuses.
+func decodeExtent(b []byte) extent {
+	if len(b) != extentSize {
+		return extent{Offset: -1}
+	}
+	return extent{int64(binary.BigEndian.Uint64(b)), int64(binary.BigEndian.Uint64(b[8:]))}
+}
+
+type group struct {
+	last      []byte
+	directory extent
+}
+
+func openRun(dir string, s span) (*run, error) {
+	file, err := os.Open(filepath.Join(dir, s.name()))
+	if err != nil {
+		return nil, err
+	}
+	r := &run{span: s, file: file}
+	if err := r.load(); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return r, nil
+}
+
+func (r *run) load() error {
+	info, err := r.file.Stat()
+	if err != nil {
+		return err
+	}
+	r.size = info.Size()
+	t := &r.trailer
+	size := int64(binary.Size(t))
+	// The salt is still zero, which is what the trailer is checked with.
+	data, err := r.read(nil, extent{r.size - size - crc32.Size, size})
+	if err != nil {
+		return err
+	}
+	_, err = binary.Decode(data, binary.BigEndian, t)
+	if err != nil || t.Format != format || t.First != int64(r.first) || t.End != int64(r.end) {
+		return r.damaged("wrong trailer")
+	}
+	if data, err = r.read(nil, t.Groups); err != nil {
+		return err
+	}
+	for key, value, rest, ok := Cut(data); ok; key, value, rest, ok = Cut(rest) {
+		r.groups = append(r.groups, group{key, decodeExtent(value)})
+	}
+	if len(r.groups) > 0 {
+		r.filters, err = unix.Mmap(int(r.file.Fd()), 0, len(r.groups)*filterSize, unix.PROT_READ, unix.MAP_SHARED)
+	}
+	return os.NewSyscallError("mmap", err)
+}
+
+func (r *run) close() error {
+	if r.filters == nil {
+		return r.file.Close()
+	}
+	return errors.Join(unix.Munmap(r.filters), r.file.Close())
+}
+
+func (r *run) damaged(why any) error {
+	return fmt.Errorf("%w: %s: %v", ErrDamaged, r.file.Name(), why)
+}
+
+// read returns the verified data at e, in buffer if there is room.
+func (r *run) read(buffer []byte, e extent) ([]byte, error) {
+	if e.Offset < 0 || e.Size < 0 || e.Offset > r.size || e.Size > r.size-e.Offset {
+		return nil, r.damaged("extent outside the file")
+	}
+	size := int(e.Size) + crc32.Size
+	buffer = slices.Grow(buffer[:0], size)[:size]
+	if _, err := r.file.ReadAt(buffer, e.Offset); err != nil {
+		return nil, r.damaged(err)
+	}
+	data, ok := verify(r.trailer.Salt, e.Offset, buffer)
+	if !ok {
+		return nil, r.damaged(fmt.Sprint("wrong checksum at ", e.Offset))
+	}
+	return data, nil
+}
+
+func (r *run) get(key []byte, p *probe) ([]byte, bool, error) {
+	g := sort.Search(len(r.groups), func(i int) bool { return bytes.Compare(r.groups[i].last, key) >= 0 })
+	if g == len(r.groups) {
+		return nil, false, nil
+	}
+	if maybe, err := r.mayHold(g, p); !maybe {
+		return nil, false, err
+	}
+	data, err := r.read(nil, r.groups[g].directory)
+	if err != nil {
+		return nil, false, err
+	}
+	last, value, _ := seek(data, key)
+	block := decodeExtent(value)
+	if block.Size > blockSize && !bytes.Equal(last, key) {
+		return nil, false, nil // Spare ourselves reading another key's huge value.
+	}
+	if data, err = r.read(data, block); err != nil {
+		return nil, false, err
+	}
+	if found, value, ok := seek(data, key); ok && bytes.Equal(found, key) {
+		return value, true, nil
+	}
+	return nil, false, nil
+}
+
+// mayHold asks the filter of group g. A mapped page that cannot be read raises
+// a fault, which becomes an error like any other damage.
+func (r *run) mayHold(g int, p *probe) (maybe bool, err error) {
+	offset := g*filterSize + p.line
+	frame := r.filters[offset : offset+lineSize]
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if fault := recover(); fault != nil {
+			maybe, err = false, r.damaged(fault)
+		}
+	}()
+	line, ok := verify(r.trailer.Salt, int64(offset), frame)
+	if !ok {
+		return false, r.damaged(fmt.Sprint("wrong filter checksum at ", offset))
+	}
+	return p.in(line), nil
+}
+
+// blocks returns a source of the run's blocks in order.
+func (r *run) blocks() source {
+	groups := r.groups
+	var directory, block []byte
+	return func() (_ []byte, err error) {
+		if len(directory) == 0 {
+			if len(groups) == 0 {
+				return nil, nil
+			}
+			if directory, err = r.read(nil, groups[0].directory); err != nil {
+				return nil, err
+			}
+			groups = groups[1:]
+		}
+		var value []byte
+		_, value, directory, _ = Cut(directory)
+		if cap(block) > 2*blockSize {
+			block = nil // Let go of a huge value.
+		}
+		block, err = r.read(block, decodeExtent(value))
+		return block, err
+	}
+}

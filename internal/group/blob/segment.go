@@ -1,0 +1,151 @@
+package blob
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"korvane.example/korvane/internal/disk"
+	"korvane.example/korvane/internal/disk/index"
+)
+
+// A segment is a file of records: the segment's mark, a big-endian 32-bit
+// length, the hash, and the blob. The mark is random and is in the file's name.
+// It finds the next record after damage, and nobody can plant it in a blob.
+type segment struct {
+	number uint32
+	mark   uint64
+}
+
+const (
+	markSize   = 8
+	headerSize = markSize + 4 + sha256.Size
+	nameFormat = "%010d-%016x.seg"
+)
+
+func (s segment) name() string { return fmt.Sprintf(nameFormat, s.number, s.mark) }
+
+// listSegments returns the segments in dir, oldest first.
+func listSegments(dir string) ([]segment, error) {
+	entries, err := os.ReadDir(dir)
+	var found []segment
+	for _, entry := range entries {
+		var s segment
+		if _, err := fmt.Sscanf(entry.Name(), nameFormat, &s.number, &s.mark); err == nil && s.name() == entry.Name() {
+			found = append(found, s)
+		}
+	}
+	return found, err
+}
+
+func (s segment) appendRecord(dst []byte, e entry) []byte {
+	dst = binary.BigEndian.AppendUint64(dst, s.mark)
+	dst = binary.BigEndian.AppendUint32(dst, uint32(len(e.data)))
+	return append(append(dst, e.hash[:]...), e.data...)
+}
+
+// scan adds the intact records in a segment's contents to found.
+func (s segment) scan(contents []byte, found locations) {
+	mark := binary.BigEndian.AppendUint64(nil, s.mark)
+	for at := 0; ; {
+		skip := bytes.Index(contents[at:], mark)
+		if at += skip; skip < 0 || len(contents)-at < headerSize {
+			return
+		}
+		header, rest := contents[at:at+headerSize], contents[at+headerSize:]
+		size, hash := binary.BigEndian.Uint32(header[markSize:]), [32]byte(header[markSize+4:])
+		if size > smallSize || int(size) > len(rest) || sha256.Sum256(rest[:size]) != hash {
+			at++
+			continue
+		}
+		found[hash] = location{s, uint32(at + headerSize), size}
+		at += headerSize + int(size)
+	}
+}
+
+// recover adds the segment's intact records to found. It syncs the file first,
+// since a process that was killed may have left some only in the page cache.
+func (s segment) recover(dir string, found locations) error {
+	file, err := os.Open(filepath.Join(dir, s.name()))
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := disk.SyncData(file); err != nil {
+		return err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	// An unreadable stretch stays zero, and loses only the blobs in it.
+	const stretch = 256 << 10
+	contents := make([]byte, min(info.Size(), 2*segmentSize))
+	for at := 0; at < len(contents); at += stretch {
+		_, err := file.ReadAt(contents[at:min(at+stretch, len(contents))], int64(at))
+		if err != nil && err != io.EOF && !errors.Is(err, syscall.EIO) {
+			return err
+		}
+	}
+	s.scan(contents, found)
+	return nil
+}
+
+// location says where a blob's bytes are.
+type location struct {
+	segment
+	offset, size uint32
+}
+
+const locationSize = 20
+
+func (l location) append(dst []byte) []byte {
+	dst = binary.BigEndian.AppendUint32(dst, l.number)
+	dst = binary.BigEndian.AppendUint64(dst, l.mark)
+	dst = binary.BigEndian.AppendUint32(dst, l.offset)
+	return binary.BigEndian.AppendUint32(dst, l.size)
+}
+
+func decodeLocation(b []byte) (location, bool) {
+	if len(b) != locationSize {
+		return location{}, false
+	}
+	s := segment{binary.BigEndian.Uint32(b), binary.BigEndian.Uint64(b[4:])}
+	l := location{s, binary.BigEndian.Uint32(b[12:]), binary.BigEndian.Uint32(b[16:])}
+	return l, l.size <= smallSize
+}
+
+// read returns the bytes at l, unverified.
+func (l location) read(dir string) ([]byte, bool) {
+	file, err := os.Open(filepath.Join(dir, l.name()))
+	if err != nil {
+		return nil, false
+	}
+	defer file.Close()
+	data := make([]byte, l.size)
+	_, err = file.ReadAt(data, int64(l.offset))
+	return data, err == nil
+}
+
+type locations map[[32]byte]location
+
+// batch encodes the locations for the index.
+func (ls locations) batch() []byte {
+	var batch []byte
+	var value [locationSize]byte
+	for _, hash := range slices.SortedFunc(maps.Keys(ls), func(a, b [32]byte) int { return bytes.Compare(a[:], b[:]) }) {
+		batch = index.Append(batch, hash[:], ls[hash].append(value[:0]))
+	}
+	return batch
+}
