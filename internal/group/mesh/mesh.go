@@ -1,0 +1,325 @@
+// Package mesh gives the nodes authenticated, encrypted links to each other.
+//
+// A node dials each peer once for each lane, and sends only on connections that
+// it dialled. Nothing comes back on them but echoes: single bytes by which the
+// peer says that it still hears us. So each direction fails on its own, and two
+// nodes never have to agree which of two connections to keep.
+//
+// Delivery is in order and at most once. Messages may be lost whenever a link
+// breaks or its queue is full, and the protocols above must repeat what matters.
+//
+// Silence is counted in ticks, not by the clock, so a node that was itself
+// paused does not blame its peers. A silent connection is not closed at once: a
+// new one is dialled beside it, and takes over only if the old one stays silent
+// though the peer answers on the new. A slow peer thus keeps its connection,
+// and a connection that leads nowhere is replaced as soon as the path is back.
+package mesh
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"korvane.example/korvane/internal/pin"
+)
+
+// A Topic says which handler a message or request is for.
+type Topic uint8
+
+// A Lane is a connection of its own, so that votes never wait behind blobs.
+type Lane uint8
+
+// The lanes.
+const (
+	Urgent Lane = iota
+	Bulk
+	lanes
+)
+
+// String returns the lane's name.
+func (l Lane) String() string { return [lanes]string{"urgent", "bulk"}[l] }
+
+// MaxMessage is the most bytes in a message, request or reply.
+const MaxMessage = 64 << 20
+
+const (
+	tick = 100 * time.Millisecond
+
+	// These say how many ticks of silence it takes.
+	aliveTicks   = 4   // Alive turns false.
+	callTicks    = 12  // Calls fail.
+	abandonTicks = 100 // The connection is closed.
+)
+
+// Network is what the rest of a node sees of the mesh. Peers are named by their
+// position in [Config.Peers].
+type Network interface {
+	// Send queues msg and never blocks. The slice is shared, so nobody may modify
+	// it afterwards. It is dropped if the link is down, the queue is full, or to
+	// is this node or one that it has no link to.
+	Send(to int, lane Lane, topic Topic, msg []byte)
+	// Call sends a request on the bulk lane and waits for the reply. It fails
+	// promptly if either direction is or goes down. The request is shared as in
+	// Send. A handler must not wait for a call: the reply may be queued behind it.
+	Call(ctx context.Context, to int, topic Topic, request []byte) ([]byte, error)
+	// Handle sets the handler for a topic's messages, before Start. It owns msg.
+	// It runs on the reader of that peer's lane, which waits for it.
+	Handle(topic Topic, h func(from int, msg []byte))
+	// Serve sets the handler for a topic's requests, before Start. It runs on
+	// goroutines of its own, a bounded number for each peer. Its reply is shared
+	// as in Send, and the caller gets its error as a [RemoteError].
+	Serve(topic Topic, h func(from int, request []byte) ([]byte, error))
+	// Alive reports whether the peer was heard from in the last 300 to 400 ms.
+	// It turns false as soon as the peer's connection closes. A node is alive to itself.
+	Alive(peer int) bool
+	// Start listens and begins to dial. It does not wait for any peer.
+	Start() error
+	// Close ends all links, fails all calls, and waits for handlers to return.
+	Close() error
+}
+
+// A Peer is a node as genesis lists it.
+type Peer struct {
+	Key [32]byte
+	// Address is where to dial it. If it is empty, the peer is neither dialled nor accepted.
+	Address string
+}
+
+// Config describes one node's place in the mesh.
+type Config struct {
+	Self   int // This node's position in Peers.
+	Peers  []Peer
+	Key    ed25519.PrivateKey
+	Listen string
+	// Genesis is a hash that both ends of a link must agree on.
+	Genesis [32]byte
+	Log     *slog.Logger // Nil logs nothing.
+}
+
+// A Mesh is a [Network] over TCP and TLS.
+type Mesh struct {
+	config Config
+	log    *slog.Logger
+	// process tells this run of the node from earlier ones, and from a twin on its key.
+	process  uint64
+	tls      *tls.Config
+	peers    []*peer // Nil where there is no link.
+	byKey    map[[32]byte]*peer
+	handlers [256]func(from int, msg []byte)
+	servers  [256]func(from int, request []byte) ([]byte, error)
+
+	listener   net.Listener
+	lobby      lobby
+	strangers  throttle
+	ctx        context.Context
+	stop       context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+var _ Network = (*Mesh)(nil)
+
+// A peer is everything that we keep about one other node.
+type peer struct {
+	mesh       *Mesh
+	index      int
+	address    string
+	tls        *tls.Config
+	log        *slog.Logger
+	complaints throttle
+	out        [lanes]dialer
+
+	silence   atomic.Int32      // Ticks since anything came from it.
+	connected atomic.Bool       // Whether it has an urgent connection to us.
+	delivery  [lanes]sync.Mutex // Keeps a lane's handlers in turn, across connections.
+	calling   chan struct{}     // Holds a token for each call of ours.
+
+	mu           sync.Mutex
+	in           [lanes][]*inbound // Oldest first.
+	calls        map[uint64]chan<- result
+	lastCall     uint64
+	serving      int
+	servingBytes int
+}
+
+// New checks the configuration and returns a mesh that is not yet started.
+func New(c Config) (*Mesh, error) {
+	if c.Self < 0 || c.Self >= len(c.Peers) {
+		return nil, fmt.Errorf("mesh: node %d is not among the %d peers", c.Self, len(c.Peers))
+	}
+	if len(c.Key) != ed25519.PrivateKeySize || [32]byte(c.Key.Public().(ed25519.PublicKey)) != c.Peers[c.Self].Key {
+		return nil, fmt.Errorf("mesh: the private key is not that of node %d", c.Self)
+	}
+	m := &Mesh{
+		config:  c,
+		log:     c.Log,
+		process: rand.Uint64(),
+		peers:   make([]*peer, len(c.Peers)),
+		byKey:   map[[32]byte]*peer{},
+	}
+	if m.log == nil {
+		m.log = slog.New(slog.DiscardHandler)
+	}
+	m.tls = pin.MutualServer(c.Key, func(key [32]byte) bool { return m.byKey[key] != nil })
+	for i, other := range c.Peers {
+		if i == c.Self || other.Address == "" {
+			continue
+		}
+		if m.byKey[other.Key] != nil || other.Key == c.Peers[c.Self].Key {
+			return nil, fmt.Errorf("mesh: node %d shares its key with another", i)
+		}
+		p := &peer{
+			mesh:    m,
+			index:   i,
+			address: other.Address,
+			tls:     pin.MutualClient(c.Key, other.Key),
+			log:     m.log.With("peer", i),
+			calling: make(chan struct{}, maxCalls),
+			calls:   map[uint64]chan<- result{},
+			// A reply meant for our previous run must match no call of this one.
+			lastCall: rand.Uint64(),
+		}
+		p.tls.DynamicRecordSizingDisabled = true
+		for lane := range lanes {
+			p.out[lane] = dialer{peer: p, lane: lane, hurry: make(chan struct{}, 1)}
+		}
+		m.peers[i], m.byKey[other.Key] = p, p
+	}
+	m.ctx, m.stop = context.WithCancel(context.Background())
+	return m, nil
+}
+
+// Handle implements [Network].
+func (m *Mesh) Handle(topic Topic, h func(from int, msg []byte)) {
+	if m.listener != nil || m.handlers[topic] != nil {
+		panic(fmt.Sprintf("mesh: handler for topic %d set twice or after Start", topic))
+	}
+	m.handlers[topic] = h
+}
+
+// Serve implements [Network].
+func (m *Mesh) Serve(topic Topic, h func(from int, request []byte) ([]byte, error)) {
+	if m.listener != nil || m.servers[topic] != nil {
+		panic(fmt.Sprintf("mesh: server for topic %d set twice or after Start", topic))
+	}
+	m.servers[topic] = h
+}
+
+// Start implements [Network].
+func (m *Mesh) Start() error {
+	if m.listener != nil || m.ctx.Err() != nil {
+		return errors.New("mesh: started twice or after Close")
+	}
+	listener, err := net.Listen("tcp", m.config.Listen)
+	if err != nil {
+		return fmt.Errorf("listening for peers: %w", err)
+	}
+	m.listener = listener
+	m.goroutines.Go(m.accept)
+	m.goroutines.Go(m.keepTime)
+	for _, p := range m.byKey {
+		for lane := range lanes {
+			m.goroutines.Go(p.out[lane].run)
+		}
+	}
+	return nil
+}
+
+// Close implements [Network].
+func (m *Mesh) Close() error {
+	m.stop()
+	if m.listener != nil {
+		m.listener.Close()
+	}
+	m.goroutines.Wait()
+	return nil
+}
+
+// Send implements [Network].
+func (m *Mesh) Send(to int, lane Lane, topic Topic, msg []byte) {
+	p := m.peer(to)
+	if p == nil {
+		return
+	}
+	err := p.out[lane].push(frame{kind: kindMessage, topic: topic, body: msg}, queueBytes[lane])
+	if err != nil && err != ErrDown && p.complaints.allow() {
+		p.log.Warn("dropping messages", "lane", lane, "topic", topic, "err", err)
+	}
+}
+
+// Alive implements [Network].
+func (m *Mesh) Alive(peer int) bool {
+	p := m.peer(peer)
+	if p == nil {
+		return peer == m.config.Self
+	}
+	return p.connected.Load() && p.silence.Load() < aliveTicks
+}
+
+func (m *Mesh) peer(i int) *peer {
+	if i < 0 || i >= len(m.peers) {
+		return nil
+	}
+	return m.peers[i]
+}
+
+// keepTime is the one timer of a healthy mesh, so an idle node seldom wakes.
+func (m *Mesh) keepTime() {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-m.ctx.Done():
+			return
+		case <-ticker.C:
+			for _, p := range m.byKey {
+				p.tick()
+			}
+		}
+	}
+}
+
+func (p *peer) tick() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.connected.Load() {
+		p.silence.Add(1)
+	}
+	for lane := range lanes {
+		if out := p.out[lane].current.Load(); out != nil {
+			out.tick()
+		}
+		for _, in := range p.in[lane] {
+			in.tick()
+		}
+	}
+	if !p.callable() {
+		p.failCalls()
+	}
+}
+
+// A throttle keeps a recurring fault from flooding the log.
+type throttle struct{ last atomic.Pointer[time.Time] }
+
+func (t *throttle) allow() bool {
+	last := t.last.Load()
+	if last != nil && time.Since(*last) < 10*time.Second {
+		return false
+	}
+	return t.last.CompareAndSwap(last, new(time.Now()))
+}
+
+// signal wakes whoever waits on c, which has room for one.
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
