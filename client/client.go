@@ -1,0 +1,149 @@
+// Package client is the SDK for Korvane's members and issuers.
+//
+// One [Client] holds the connections. [Client.As] gives a [Handle] that acts
+// for one member:
+//
+//	c := client.New(network)
+//	defer c.Close()
+//	buyer := c.As("M0001", key)
+//
+//	o := protocol.Obligation{
+//		Identity: protocol.Identity{TradeDate: 20270104, Buyer: "M0001", Seller: "M0002", TradeID: "T1"},
+//		ISIN:     "XS0000000009", Quantity: 100, Cash: 9_950_00,
+//	}
+//	err := buyer.SignObligation(&o) // and the seller does the same
+//	answers, err := buyer.Submit(ctx, o)
+//	statuses, err := buyer.Status(ctx, o.Identity)
+//	positions, err := buyer.Positions(ctx, client.Query{})
+//
+// No node is believed alone. Whatever a method returns has a proof that was
+// verified here, or was said by three authorities or two replicas of a ledger.
+// The few exceptions have "Unconfirmed" in their names.
+//
+// A method keeps trying other nodes until it has such an answer or its context
+// ends, so give it a deadline. A refused row is a result with a
+// [protocol.Reason], and not an error. The errors are [RefusedError], for a
+// whole call, and [UnansweredError]. Every call is safe to repeat.
+package client
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/protocol/edsig"
+)
+
+// A Client holds connections to a network's nodes, and remembers which of them
+// answer well. It is safe for concurrent use, and so are its handles.
+type Client struct {
+	network  *protocol.Network
+	nodes    [protocol.Nodes]*node
+	failFast bool
+
+	turns [len(protocol.Groups)]atomic.Uint32
+	// Kinds of call that take different times each learn their own.
+	submitPace, reservePace, orderPace, readPace pace
+}
+
+// An Option changes how a Client behaves.
+type Option func(*Client)
+
+// FailFast makes a call give up as soon as no node of its group can be
+// connected to. That suits a person at a terminal. Without it, a call waits for
+// the nodes to come back.
+func FailFast() Option { return func(c *Client) { c.failFast = true } }
+
+// New returns a client of the network. It connects to each node on first use.
+func New(network *protocol.Network, options ...Option) *Client {
+	c := &Client{network: network}
+	for _, option := range options {
+		option(c)
+	}
+	for id := range c.nodes {
+		c.nodes[id] = newNode(network, protocol.NodeID(id))
+	}
+	return c
+}
+
+// Network returns the network that was given to New.
+func (c *Client) Network() *protocol.Network { return c.network }
+
+// Close closes the connections that no call is using.
+func (c *Client) Close() {
+	for _, n := range c.nodes {
+		n.transport.CloseIdleConnections()
+	}
+}
+
+// A Handle acts for one member or issuer. Its position reads never go
+// backwards, and they include the orders that it has placed.
+type Handle struct {
+	client *Client
+	name   string
+	signer edsig.Signer
+	seen   Reader
+
+	mu     sync.Mutex
+	passes [len(protocol.Groups)]*pb.Pass
+}
+
+// As returns a new handle for the named member. With no name, the handle is for
+// the issuer of the ledger whose genesis entry has the signer's key.
+func (c *Client) As(name string, signer edsig.Signer) *Handle {
+	return &Handle{client: c, name: name, signer: signer}
+}
+
+// Name returns the member's name, or nothing for an issuer.
+func (h *Handle) Name() string { return h.name }
+
+const passLife = 10 * time.Minute
+
+// pass returns a pass for the group with at least half its life left.
+func (h *Handle) pass(g protocol.Group) (*pb.Pass, error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	now := time.Now()
+	if h.passes[g].GetExpiresMs() < uint64(now.Add(passLife/2).UnixMilli()) {
+		p := protocol.Pass{Member: h.name, Group: g, Expires: uint64(now.Add(passLife).UnixMilli())}
+		if err := h.sign(h.client.network.PassDigest(&p), &p.Signature); err != nil {
+			return nil, err
+		}
+		h.passes[g] = api.FromPass(p)
+	}
+	return h.passes[g], nil
+}
+
+// SignObligation adds this member's signature, as buyer or as seller.
+func (h *Handle) SignObligation(o *protocol.Obligation) error {
+	switch digest := h.client.network.ObligationDigest(o); h.name {
+	case o.Buyer:
+		return h.sign(digest, &o.BuyerSignature)
+	case o.Seller:
+		return h.sign(digest, &o.SellerSignature)
+	}
+	return fmt.Errorf("%q is neither the buyer, %q, nor the seller, %q", h.name, o.Buyer, o.Seller)
+}
+
+// SignOrder signs a mint or burn as the issuer, or a transfer as its payer.
+func (h *Handle) SignOrder(o *protocol.Order) error {
+	return h.sign(h.client.network.OrderDigest(o), &o.Signature)
+}
+
+// SignRequest signs a reservation as its member, or a draw or release as its beneficiary.
+func (h *Handle) SignRequest(q *protocol.Request) error {
+	return h.sign(h.client.network.RequestDigest(q), &q.Signature)
+}
+
+func (h *Handle) sign(digest protocol.Hash, into *edsig.Signature) error {
+	signature, err := h.signer.Sign(digest)
+	if err != nil {
+		return signerError{err}
+	}
+	*into = signature
+	return nil
+}

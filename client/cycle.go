@@ -1,0 +1,122 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol"
+)
+
+// The states of a cycle.
+const (
+	Open      State = "open"     // its cut-off is not yet in the log
+	Settling  State = "settling" // closed, with no commit yet
+	Committed State = "committed"
+)
+
+// A Cycle describes one cycle.
+type Cycle struct {
+	Number   uint64
+	State    State
+	Cutoff   time.Time
+	Attempts []Attempt
+	// Once it is committed, these count the obligations that it settled, carried on and rejected.
+	Settled, Carried, Rejected uint64
+}
+
+// An Attempt is one proposal to settle a cycle. Its number and its count of legs are in the Proposal.
+type Attempt struct {
+	protocol.Proposal
+	Digest protocol.Hash
+	// Verdict is zero while undecided.
+	Verdict protocol.Verdict
+	// Cause says why it was aborted: "shortfall", "deposit" or "deadline".
+	Cause string
+	// Certificate is the verified proof of the verdict, and is there whenever a verdict is.
+	Certificate *protocol.Proof
+}
+
+// Cycle describes a cycle as three authorities do. An answer may lag.
+func (h *Handle) Cycle(ctx context.Context, number uint64) (Cycle, error) {
+	p := poll[Cycle]{
+		client: h.client, group: protocol.Council, pace: &h.client.readPace, rows: 1,
+		need: believed(protocol.Council), same: sameCycle,
+		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[Cycle], error) {
+			pass, err := h.pass(protocol.Council)
+			if err != nil {
+				return nil, err
+			}
+			response, err := n.clearing.GetCycle(ctx, &pb.GetCycleRequest{Pass: pass, Cycle: number})
+			if err != nil {
+				return nil, err
+			}
+			b, err := h.client.checkCycle(number, response)
+			if err != nil {
+				return nil, lie(err)
+			}
+			return []ballot[Cycle]{b}, nil
+		},
+	}
+	got, err := p.run(ctx)
+	return got[0], err
+}
+
+func (c *Client) checkCycle(number uint64, m *pb.GetCycleResponse) (ballot[Cycle], error) {
+	b := ballot[Cycle]{need: believed(protocol.Council), value: Cycle{
+		Number: number, State: stateOf(pb.GetCycleResponse_State_name, int32(m.State)), Cutoff: c.network.Cutoff(number),
+		Settled: m.Settled, Carried: m.Carried, Rejected: m.Rejected,
+	}}
+	for i, am := range m.Attempts {
+		proposal, err := wire.Parse(am.Proposal, protocol.ReadProposal)
+		if err != nil {
+			return b, err
+		}
+		a := Attempt{Proposal: proposal, Digest: c.network.ProposalDigest(&proposal), Cause: am.Cause}
+		if proposal.Cycle != number || int(proposal.Attempt) != i+1 || !bytes.Equal(am.Digest, a.Digest[:]) {
+			return b, errors.New("a proposal does not match its cycle, place or digest")
+		}
+		if a.Verdict, a.Certificate, err = c.checkVerdict(a.Digest, am.Verdict, am.Certificate); err != nil {
+			return b, err
+		}
+		b.partial = b.partial || a.Verdict != 0 && a.Certificate == nil
+		b.value.Attempts = append(b.value.Attempts, a)
+	}
+	return b, nil
+}
+
+// checkVerdict converts a verdict, and verifies its certificate if there is one.
+func (c *Client) checkVerdict(digest protocol.Hash, v pb.Verdict, m *pb.Proof) (protocol.Verdict, *protocol.Proof, error) {
+	verdict := verdictOf(v)
+	if m == nil {
+		return verdict, nil, nil
+	}
+	proof, err := api.ToProof(m)
+	if err == nil {
+		err = c.network.VerifyCertificate(protocol.Certificate{Digest: digest, Verdict: verdict}, &proof)
+	}
+	return verdict, &proof, err
+}
+
+func verdictOf(v pb.Verdict) protocol.Verdict {
+	switch v {
+	case pb.Verdict_VERDICT_COMMIT:
+		return protocol.Commit
+	case pb.Verdict_VERDICT_ABORT:
+		return protocol.Abort
+	}
+	return 0
+}
+
+// sameCycle ignores the proofs, since other signers do not make another certificate.
+func sameCycle(a, b Cycle) bool {
+	return a.State == b.State && a.Settled == b.Settled && a.Carried == b.Carried && a.Rejected == b.Rejected &&
+		slices.EqualFunc(a.Attempts, b.Attempts, func(a, b Attempt) bool {
+			return a.Digest == b.Digest && a.Verdict == b.Verdict && a.Cause == b.Cause
+		})
+}

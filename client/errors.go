@@ -1,0 +1,72 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+
+	"korvane.example/korvane/protocol"
+)
+
+// A RefusedError says that enough nodes to include an honest one turned down a
+// whole call for the same reason.
+type RefusedError struct{ Reason protocol.Reason }
+
+func (e *RefusedError) Error() string { return fmt.Sprintf("%s: %s", e.Reason, e.Reason.Advice()) }
+
+// An UnansweredError says that a call ended before it had an answer to believe.
+type UnansweredError struct {
+	Group protocol.Group
+	// MaybeSaved says that a write reached a node, so it may have taken effect or
+	// may yet. Send the same again to learn its fate. If MaybeSaved is false, the
+	// call changed nothing.
+	MaybeSaved bool
+	// Cause is the context's error, or ErrUnreachable.
+	Cause error
+	// Last is the last thing that went wrong with a node, if anything did. It is
+	// that node's word alone, so it is not unwrapped.
+	Last error
+
+	write bool
+}
+
+// ErrUnreachable is why a client made with FailFast gives up early.
+var ErrUnreachable = errors.New("no node can be reached")
+
+func (e *UnansweredError) Error() string {
+	s := fmt.Sprintf("no agreed answer from the %s nodes: %v", e.Group, e.Cause)
+	if e.Last != nil {
+		s += fmt.Sprintf(" (last: %.200q)", e.Last.Error())
+	}
+	switch {
+	case e.MaybeSaved:
+		s += "; some or all of it may have been saved, and sending the same again is safe"
+	case e.write:
+		s += "; nothing was sent, so nothing was saved"
+	}
+	return s
+}
+
+// Unwrap returns the cause.
+func (e *UnansweredError) Unwrap() error { return e.Cause }
+
+// afterEarlierWrites corrects the error of one part of a write when other parts were sent.
+func afterEarlierWrites(err error) error {
+	if e, ok := errors.AsType[*UnansweredError](err); ok {
+		e.MaybeSaved = true
+	}
+	return err
+}
+
+// A signerError is our own fault, so no other node would help.
+type signerError struct{ error }
+
+func (e signerError) Error() string { return "signing: " + e.error.Error() }
+func (e signerError) Unwrap() error { return e.error }
+
+// errLie marks a response that no honest node gives.
+var errLie = errors.New("the node's answer is false")
+
+func lie(what any) error { return fmt.Errorf("%w: %v", errLie, what) }
+
+// errNotLedger reports a call that only a ledger can take.
+func errNotLedger(g protocol.Group) error { return fmt.Errorf("%s is not a ledger", g) }

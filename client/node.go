@@ -1,0 +1,226 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
+	"korvane.example/korvane/internal/pin"
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// A node that failed is tried by one call this often, until it answers.
+	probeInterval = 2 * time.Second
+	// A node that lied is asked last for this long, however it behaves.
+	disgrace = time.Minute
+
+	maxResponseBytes = 8 << 20
+)
+
+// A node is the connection to one node, and what we think of it. Opinions only
+// decide who is asked first. They never decide what is believed.
+type node struct {
+	id        protocol.NodeID
+	transport *http.Transport
+	clearing  rpc.ClearingServiceClient
+	ledger    rpc.LedgerServiceClient
+	about     rpc.NodeServiceClient
+
+	mu        sync.Mutex
+	probeAt   time.Time // zero while it answers
+	liarUntil time.Time
+}
+
+func newNode(network *protocol.Network, id protocol.NodeID) *node {
+	info := network.Node(id)
+	transport := &http.Transport{
+		Protocols:              new(http.Protocols),
+		DialContext:            (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+		TLSClientConfig:        pin.Client(info.LinkKey),
+		TLSHandshakeTimeout:    10 * time.Second,
+		IdleConnTimeout:        time.Minute,
+		DisableCompression:     true,
+		MaxResponseHeaderBytes: 16 << 10,
+		// Pings find a connection whose other end has vanished.
+		HTTP2: &http.HTTP2Config{SendPingTimeout: 3 * time.Second, PingTimeout: 7 * time.Second},
+	}
+	transport.Protocols.SetHTTP2(true)
+	caller := connect.NewClient(connecthttp.NewTransport(direct{transport}, "https://"+info.APIAddress,
+		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(maxResponseBytes)))
+	return &node{
+		id: id, transport: transport,
+		clearing: rpc.NewClearingServiceClient(caller),
+		ledger:   rpc.NewLedgerServiceClient(caller),
+		about:    rpc.NewNodeServiceClient(caller),
+	}
+}
+
+// direct stands in for an http.Client, which would follow a liar's redirect.
+type direct struct{ *http.Transport }
+
+func (d direct) Do(r *http.Request) (*http.Response, error) { return d.RoundTrip(r) }
+
+func (n *node) answered() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.probeAt = time.Time{}
+}
+
+func (n *node) failed() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.probeAt = time.Now().Add(probeInterval)
+}
+
+func (n *node) lied() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.liarUntil = time.Now().Add(disgrace)
+}
+
+// How a node stands, from the first to be asked to the last.
+const (
+	dueForProbe = iota
+	healthy
+	failing
+	disgraced
+)
+
+// standing gives dueForProbe to only one caller in each interval, and only if it mayProbe.
+func (n *node) standing(now time.Time, mayProbe bool) int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	switch {
+	case now.Before(n.liarUntil):
+		return disgraced
+	case n.probeAt.IsZero():
+		return healthy
+	case now.Before(n.probeAt) || !mayProbe:
+		return failing
+	}
+	n.probeAt = now.Add(probeInterval)
+	return dueForProbe
+}
+
+// ranked returns the group's nodes in the order in which to ask them. The
+// healthy ones take turns at the front.
+func (c *Client) ranked(g protocol.Group) []*node {
+	var byStanding [disgraced + 1][]*node
+	now := time.Now()
+	for i := range g.Size() {
+		n := c.nodes[g.Node(i)]
+		s := n.standing(now, len(byStanding[dueForProbe]) == 0)
+		byStanding[s] = append(byStanding[s], n)
+	}
+	good := byStanding[healthy]
+	turn := 0
+	if len(good) > 0 {
+		turn = int(c.turns[g].Add(1) % uint32(len(good)))
+	}
+	return slices.Concat(byStanding[dueForProbe], good[turn:], good[:turn], byStanding[failing], byStanding[disgraced])
+}
+
+// A pace is a moving average of how long one kind of call takes.
+type pace struct{ mean atomic.Int64 }
+
+// The bounds keep a node that dawdles on purpose from making us wait long.
+const (
+	minPatience = 300 * time.Millisecond
+	maxPatience = 3 * time.Second
+)
+
+// observe may lose a sample to a concurrent one, which does no harm.
+func (p *pace) observe(took time.Duration) {
+	mean := p.mean.Load()
+	p.mean.Store(mean + (int64(min(took, maxPatience))-mean)/8)
+}
+
+// patience is how long to wait for a node before asking another as well.
+func (p *pace) patience() time.Duration {
+	return min(max(3*time.Duration(p.mean.Load()), minPatience), maxPatience)
+}
+
+// backoff returns the pause after the given number of tries, up to half a second.
+func backoff(tries int) time.Duration {
+	d := min(10*time.Millisecond<<min(tries, 6), 500*time.Millisecond)
+	return d/2 + rand.N(d/2)
+}
+
+func (c *Client) node(id protocol.NodeID) (*node, error) {
+	if id < 0 || id >= protocol.Nodes {
+		return nil, fmt.Errorf("there is no node %d", int(id))
+	}
+	return c.nodes[id], nil
+}
+
+// Info is what a node says of itself.
+type Info struct {
+	GenesisHash protocol.Hash
+	// Ready says that it has caught up, and so votes, signs and answers.
+	Ready bool
+	// Height is how far its group's log has come there, and Applied how much of that it has applied.
+	Height, Applied uint64
+	// Proposer names the node that proposes next in its group.
+	Proposer string
+	// ClosedCycle is known only to authorities.
+	ClosedCycle, SettledCycle uint64
+}
+
+// UnconfirmedInfo asks one node, once, how far it is.
+func (c *Client) UnconfirmedInfo(ctx context.Context, id protocol.NodeID) (Info, error) {
+	n, err := c.node(id)
+	if err != nil {
+		return Info{}, err
+	}
+	m, err := n.about.GetInfo(ctx, &pb.GetInfoRequest{})
+	if err != nil {
+		return Info{}, fmt.Errorf("%s: %w", id, err)
+	}
+	info := Info{
+		Ready: m.Ready, Height: m.Height, Applied: m.Applied, Proposer: m.Proposer,
+		ClosedCycle: m.ClosedCycle, SettledCycle: m.SettledCycle,
+	}
+	copy(info.GenesisHash[:], m.GenesisHash)
+	return info, nil
+}
+
+// A Conviction is evidence, and the nodes that it was found here to convict.
+type Conviction struct {
+	Liars    []protocol.NodeID
+	Evidence protocol.Evidence
+}
+
+// Evidence asks one node, once, for the contradictory signatures that it has
+// seen. The node may hold some back, but what convicts nobody is left out.
+func (c *Client) Evidence(ctx context.Context, id protocol.NodeID) ([]Conviction, error) {
+	n, err := c.node(id)
+	if err != nil {
+		return nil, err
+	}
+	m, err := n.about.GetEvidence(ctx, &pb.GetEvidenceRequest{})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", id, err)
+	}
+	var convictions []Conviction
+	for _, e := range m.Evidence {
+		if evidence, err := wire.Parse(e.GetProof(), protocol.ReadEvidence); err == nil {
+			if liars := c.network.Convicts(evidence); len(liars) > 0 {
+				convictions = append(convictions, Conviction{liars, evidence})
+			}
+		}
+	}
+	return convictions, nil
+}

@@ -1,0 +1,362 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http/httptrace"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"korvane.example/korvane/api"
+	"korvane.example/korvane/protocol"
+)
+
+// callLimit ends a call that a node sits on, so that it can be asked afresh.
+const callLimit = 20 * time.Second
+
+// A ballot is what one node says about one row.
+type ballot[V any] struct {
+	value V
+	// need is how many nodes must say the same: 1 if it has a proof, and 0 if the
+	// node has said nothing.
+	need int
+	// partial says that it supports an equal ballot, but lacks a proof that the caller is owed.
+	partial bool
+}
+
+// believed returns how many of the group's nodes must include an honest one.
+func believed(g protocol.Group) int { return g.Faults() + 1 }
+
+// A poll asks a group's nodes about some rows until each row has an answer to
+// believe. It is the one place that decides whom to ask, when, and whom to believe.
+//
+// It keeps as many calls under way as could still settle every row. A call that
+// fails is replaced at once. One that is overdue is left running, and replaced too.
+type poll[V any] struct {
+	client *Client
+	group  protocol.Group
+	pace   *pace
+	rows   int
+	// ask calls one node, and returns a ballot for each of the given rows.
+	ask  func(ctx context.Context, n *node, rows []int) ([]ballot[V], error)
+	same func(a, b V) bool
+
+	// need is how many ballots a row is expected to take, and spare how many more nodes to ask at first.
+	need, spare int
+	// write says that the call changes something, and that its answers do not change with time.
+	write bool
+	// whole sends every node all the rows, even those that are settled.
+	whole bool
+	// once asks each node at most once.
+	once bool
+	// nodes lists whom to ask, if not the whole group by rank.
+	nodes []*node
+
+	voters  []voter[V]
+	open    []int // the rows still unsettled; replaced and never changed, as calls share it
+	results []V
+	hedges  int
+	busy    int
+	resume  time.Time // no call starts before this, as the group is busy
+	last    error
+	sent    atomic.Bool
+}
+
+// A voter is one node's part in a poll.
+type voter[V any] struct {
+	*node
+	ballots []ballot[V] // its latest word on each row
+	refusal protocol.Reason
+	calls   int
+	// due is when the call under way becomes overdue, or zero without one.
+	due         time.Time
+	overdue     bool
+	unreachable bool
+	rest        time.Time // it is not asked again before this
+}
+
+type reply[V any] struct {
+	voter     *voter[V]
+	rows      []int
+	ballots   []ballot[V]
+	err       error
+	took      time.Duration
+	connected bool
+}
+
+var errNoAgreement = errors.New("every node was asked")
+
+// run returns an answer for each row. After an error, the unsettled rows have the zero value.
+func (p *poll[V]) run(ctx context.Context) ([]V, error) {
+	if p.nodes == nil {
+		p.nodes = p.client.ranked(p.group)
+	}
+	p.voters = make([]voter[V], len(p.nodes))
+	for i, n := range p.nodes {
+		p.voters[i].node = n
+	}
+	p.results, p.open = make([]V, p.rows), upTo(p.rows)
+
+	ctx, cancel := context.WithCancel(ctx)
+	var calls sync.WaitGroup
+	err := p.loop(ctx, &calls)
+	cancel()
+	if e, ok := err.(*UnansweredError); ok && p.write {
+		calls.Wait() // Only now is it certain whether anything left.
+		e.write, e.MaybeSaved = true, p.sent.Load()
+	}
+	return p.results, err
+}
+
+func (p *poll[V]) loop(ctx context.Context, calls *sync.WaitGroup) error {
+	all := p.open
+	replies := make(chan reply[V], len(p.voters))
+	timer := time.NewTimer(callLimit)
+	defer timer.Stop()
+	for wanted := p.need + p.spare; ctx.Err() == nil; {
+		now := time.Now()
+		for range wanted - p.underWay(now) {
+			v := p.next(now)
+			if v == nil {
+				break
+			}
+			rows := p.open
+			if p.whole {
+				rows = all
+			}
+			// As many as may be faulty get equal patience. Beyond that the whole group is slow.
+			v.calls, v.due = v.calls+1, now.Add(p.pace.patience()<<min(max(p.hedges-1, 0), 4))
+			calls.Go(func() { replies <- p.call(ctx, v, rows) })
+		}
+		timer.Reset(p.wake(now).Sub(now))
+
+		select {
+		case <-ctx.Done():
+		case <-timer.C:
+		case r := <-replies:
+			if r.err != nil && ctx.Err() != nil {
+				continue
+			}
+			if err := p.record(r); err != nil {
+				return err
+			}
+			if wanted = p.tally(); wanted == 0 {
+				p.blameSilent()
+				return nil
+			}
+			if cause := p.hopeless(); cause != nil {
+				return &UnansweredError{Group: p.group, Cause: cause, Last: p.last}
+			}
+		}
+	}
+	return &UnansweredError{Group: p.group, Cause: ctx.Err(), Last: p.last}
+}
+
+// underWay counts the calls that are not overdue.
+func (p *poll[V]) underWay(now time.Time) (count int) {
+	hedge := 0
+	for i := range p.voters {
+		switch v := &p.voters[i]; {
+		case v.due.IsZero() || v.overdue:
+		case now.Before(v.due):
+			count++
+		default:
+			v.overdue, hedge = true, 1
+		}
+	}
+	p.hedges += hedge
+	return count
+}
+
+// next picks, of the nodes that may be asked now, the first that was asked least.
+func (p *poll[V]) next(now time.Time) (best *voter[V]) {
+	for i := range p.voters {
+		v := &p.voters[i]
+		free := v.due.IsZero() && !now.Before(v.rest) && !now.Before(p.resume) && !(p.once && v.calls > 0)
+		if free && (best == nil || v.calls < best.calls) {
+			best = v
+		}
+	}
+	return best
+}
+
+// wake returns the next moment at which another call might start.
+func (p *poll[V]) wake(now time.Time) time.Time {
+	wake := now.Add(callLimit)
+	for i := range p.voters {
+		for _, t := range []time.Time{p.voters[i].due, p.voters[i].rest, p.resume} {
+			if t.After(now) && t.Before(wake) {
+				wake = t
+			}
+		}
+	}
+	return wake
+}
+
+func (p *poll[V]) call(ctx context.Context, v *voter[V], rows []int) reply[V] {
+	var connected atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
+		connected.Store(true)
+		p.sent.Store(true)
+	}})
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	start := time.Now()
+	ballots, err := p.ask(ctx, v.node, rows)
+	if err == nil && len(ballots) != len(rows) {
+		err = lie(fmt.Sprintf("%d answers to %d rows", len(ballots), len(rows)))
+	}
+	return reply[V]{v, rows, ballots, err, time.Since(start), connected.Load()}
+}
+
+// record notes a reply. It returns an error that ends the poll, if there is one.
+func (p *poll[V]) record(r reply[V]) error {
+	v, now := r.voter, time.Now()
+	v.due, v.overdue, v.rest = time.Time{}, false, now.Add(backoff(v.calls))
+	v.unreachable, v.refusal = r.err != nil && !r.connected, protocol.OK
+	if r.err == nil {
+		v.answered()
+		p.pace.observe(r.took)
+		if v.ballots == nil {
+			v.ballots = make([]ballot[V], p.rows)
+		}
+		for i, row := range r.rows {
+			v.ballots[row] = r.ballots[i]
+		}
+		return nil
+	}
+	if e, ok := errors.AsType[signerError](r.err); ok {
+		return e
+	}
+
+	p.last = fmt.Errorf("%s: %w", v.id, r.err)
+	switch reason := api.ReasonOf(r.err); {
+	case errors.Is(r.err, errLie):
+		v.lied()
+	case reason == protocol.RetryLater:
+		p.resume, p.busy = now.Add(backoff(p.busy)), p.busy+1
+	case final(reason):
+		v.refusal = reason
+		count := 0
+		for i := range p.voters {
+			if p.voters[i].refusal == reason {
+				count++
+			}
+		}
+		if count >= refusalsNeeded(p.group, reason) {
+			return &RefusedError{reason}
+		}
+	default:
+		v.failed()
+	}
+	return nil
+}
+
+// final reports whether an honest node that gives this reason would give it again.
+func final(reason protocol.Reason) bool {
+	return reason != protocol.OK && reason != protocol.RetryLater && reason != protocol.NotReady
+}
+
+// refusalsNeeded says how many nodes must turn down a whole call. Honest nodes
+// differ in what they keep, so for that it takes so many that the rest could not agree.
+func refusalsNeeded(g protocol.Group, reason protocol.Reason) int {
+	if reason == protocol.NotKept {
+		return g.Quorum()
+	}
+	return believed(g)
+}
+
+// tally settles the rows that it can, and returns how many more ballots the rest need.
+func (p *poll[V]) tally() (wanted int) {
+	var open []int
+	for _, row := range p.open {
+		winner, lacking := p.count(row)
+		if winner == nil {
+			open, wanted = append(open, row), max(wanted, lacking)
+			continue
+		}
+		p.results[row] = winner.value
+		for i := range p.voters {
+			if b := p.voters[i].on(row); p.write && b != nil && !p.same(b.value, winner.value) {
+				p.voters[i].lied()
+			}
+		}
+	}
+	p.open = open
+	return wanted
+}
+
+// count returns the row's winning ballot, or else the fewest more that could make one.
+func (p *poll[V]) count(row int) (winner *ballot[V], lacking int) {
+	for i := range p.voters {
+		b := p.voters[i].on(row)
+		if b == nil {
+			continue
+		}
+		short := b.need - 1
+		for j := 0; j < len(p.voters) && short > 0; j++ {
+			if other := p.voters[j].on(row); j != i && other != nil && p.same(b.value, other.value) {
+				short--
+			}
+		}
+		if short == 0 && !b.partial {
+			return b, 0
+		}
+		if lacking == 0 || short < lacking {
+			lacking = max(short, 1)
+		}
+	}
+	if lacking == 0 {
+		return nil, p.need
+	}
+	return nil, lacking
+}
+
+func (v *voter[V]) on(row int) *ballot[V] {
+	if v.ballots == nil || v.ballots[row].need == 0 {
+		return nil
+	}
+	return &v.ballots[row]
+}
+
+// blameSilent marks the nodes that are still overdue when others have answered.
+func (p *poll[V]) blameSilent() {
+	for i := range p.voters {
+		if p.voters[i].overdue {
+			p.voters[i].failed()
+		}
+	}
+}
+
+// hopeless says why there is no point in going on, if there is none.
+func (p *poll[V]) hopeless() error {
+	switch {
+	case p.client.failFast && !slices.ContainsFunc(p.voters, func(v voter[V]) bool { return !v.unreachable }):
+		return ErrUnreachable
+	case p.once && !slices.ContainsFunc(p.voters, func(v voter[V]) bool { return v.calls == 0 || !v.due.IsZero() }):
+		return errNoAgreement
+	}
+	return nil
+}
+
+func upTo(n int) []int {
+	rows := make([]int, n)
+	for i := range rows {
+		rows[i] = i
+	}
+	return rows
+}
+
+func equal[V comparable](a, b V) bool { return a == b }
+
+// pick returns the items at the given rows.
+func pick[T any](items []T, rows []int) []T {
+	picked := make([]T, len(rows))
+	for i, row := range rows {
+		picked[i] = items[row]
+	}
+	return picked
+}

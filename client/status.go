@@ -1,0 +1,115 @@
+package client
+
+import (
+	"context"
+	"strings"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/protocol"
+)
+
+// A State says how far an obligation, a cycle or a reservation has come.
+type State string
+
+// The states of an obligation. Unknown also serves for a reservation.
+const (
+	Unknown  State = "unknown" // not saved
+	Pending  State = "pending" // saved, and its first cycle is not yet decided
+	Carried  State = "carried" // left out so far, and to be tried again
+	Settled  State = "settled"
+	Rejected State = "rejected"
+)
+
+// stateOf turns the API's name of a state into ours.
+func stateOf(names map[int32]string, state int32) State {
+	if state == 0 {
+		return ""
+	}
+	return State(strings.ToLower(strings.TrimPrefix(names[state], "STATE_")))
+}
+
+// A Status says what became of an obligation.
+type Status struct {
+	// State is empty if the question was refused, or beside an error if it went unanswered.
+	State      State  `json:"state"`
+	FirstCycle uint64 `json:"first_cycle,omitzero"`
+	// Cycle is where it settled, was rejected, or was last left out.
+	Cycle uint64 `json:"cycle,omitzero"`
+	// Shortfall says why it is carried or rejected.
+	Shortfall Shortfall `json:"shortfall,omitzero"`
+	// Reason says why it was rejected, or why the question was refused.
+	Reason protocol.Reason `json:"reason,omitzero"`
+}
+
+// Final reports whether the obligation is settled or rejected.
+func (s Status) Final() bool { return s.State == Settled || s.State == Rejected }
+
+// A Shortfall says who lacked how much of what.
+type Shortfall struct {
+	Member string `json:"member"`
+	Asset  string `json:"asset"`
+	Lacked uint64 `json:"lacked"`
+}
+
+// Status says what became of any number of obligations to which the member is
+// party. Three authorities agree on each, and five on Unknown. An answer may lag.
+func (h *Handle) Status(ctx context.Context, identities ...protocol.Identity) ([]Status, error) {
+	statuses := make([]Status, len(identities))
+	messages := make([]*pb.Identity, len(identities))
+	var sendable []int
+	for i, id := range identities {
+		switch {
+		case !carriable(id.TradeID):
+			statuses[i].Reason = protocol.BadID
+		case !carriable(id.Buyer, id.Seller):
+			statuses[i].Reason = protocol.UnknownMember
+		default:
+			messages[i], sendable = api.FromIdentity(id), append(sendable, i)
+		}
+	}
+	return statuses, inCalls(ctx, sendable, func(ctx context.Context, part []int) error {
+		p := poll[Status]{
+			client: h.client, group: protocol.Council, pace: &h.client.readPace, rows: len(part),
+			need: believed(protocol.Council), same: equal[Status],
+			ask: func(ctx context.Context, n *node, rows []int) ([]ballot[Status], error) {
+				return h.statusAt(ctx, n, pick(messages, pick(part, rows)))
+			},
+		}
+		got, err := p.run(ctx)
+		for i, row := range part {
+			statuses[row] = got[i]
+		}
+		return err
+	})
+}
+
+func (h *Handle) statusAt(ctx context.Context, n *node, identities []*pb.Identity) ([]ballot[Status], error) {
+	pass, err := h.pass(protocol.Council)
+	if err != nil {
+		return nil, err
+	}
+	response, err := n.clearing.GetStatus(ctx, &pb.GetStatusRequest{Pass: pass, Identities: identities})
+	if err != nil {
+		return nil, err
+	}
+	ballots := make([]ballot[Status], len(response.Statuses))
+	for i, m := range response.Statuses {
+		s := Status{
+			State: stateOf(pb.Status_State_name, int32(m.State)), FirstCycle: m.FirstCycle, Cycle: m.Cycle,
+			Shortfall: Shortfall{m.Shortfall.GetMember(), m.Shortfall.GetAsset(), m.Shortfall.GetLacked()},
+			Reason:    reasonOf(m.Refusal),
+		}
+		ballots[i] = ballot[Status]{value: s, need: needFor(s.State)}
+	}
+	return ballots, nil
+}
+
+// needFor says how many authorities must report a state. Five have signed for
+// whatever is acknowledged, so any five include an honest one who knows of it.
+func needFor(s State) int {
+	if s == Unknown {
+		return protocol.Council.Quorum()
+	}
+	return believed(protocol.Council)
+}

@@ -1,0 +1,142 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"unicode/utf8"
+
+	"golang.org/x/sync/errgroup"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol"
+)
+
+// An Answer is the council's word on one obligation.
+type Answer struct {
+	protocol.Answer
+	// Answered is false only beside an error, for a row whose fate is not known.
+	Answered bool
+	// Proof is the verified proof, which is worth keeping. It is nil for a row that
+	// is wrong in itself.
+	Proof *protocol.Proof
+}
+
+// Saved reports whether the obligation is acknowledged.
+func (a Answer) Saved() bool { return a.Answered && a.Reason == protocol.OK }
+
+// Submit hands in any number of obligations that both parties have signed, and
+// returns an answer for each. The handle's member need not be a party. Beside an
+// error it still returns the answers that it has.
+func (h *Handle) Submit(ctx context.Context, obligations ...protocol.Obligation) ([]Answer, error) {
+	// Calls that we stop waiting for may outlive this one, and must not see the caller's changes.
+	obligations = slices.Clone(obligations)
+	answers := make([]Answer, len(obligations))
+	sendable := make([]int, 0, len(obligations))
+	for i := range obligations {
+		if o := &obligations[i]; carriable(o.Buyer, o.Seller, o.TradeID, o.ISIN) {
+			sendable = append(sendable, i)
+		} else {
+			reason := h.client.network.CheckObligations(obligations[i : i+1])[0]
+			answers[i] = Answer{Answer: protocol.Answer{Reason: reason}, Answered: true}
+		}
+	}
+
+	var sent atomic.Bool
+	err := inCalls(ctx, sendable, func(ctx context.Context, part []int) error {
+		p := poll[Answer]{
+			client: h.client, group: protocol.Council, pace: &h.client.submitPace, rows: len(part), need: 1, write: true,
+			same: func(a, b Answer) bool { return a.Answer == b.Answer },
+			ask: func(ctx context.Context, n *node, rows []int) ([]ballot[Answer], error) {
+				return h.submitTo(ctx, n, obligations, pick(part, rows))
+			},
+		}
+		got, err := p.run(ctx)
+		for i, row := range part {
+			answers[row] = got[i]
+		}
+		if p.sent.Load() {
+			sent.Store(true)
+		}
+		return err
+	})
+	if sent.Load() {
+		err = afterEarlierWrites(err)
+	}
+	return answers, err
+}
+
+func (h *Handle) submitTo(ctx context.Context, n *node, obligations []protocol.Obligation, rows []int) ([]ballot[Answer], error) {
+	pass, err := h.pass(protocol.Council)
+	if err != nil {
+		return nil, err
+	}
+	request := &pb.SubmitRequest{Pass: pass, Obligations: make([]*pb.Obligation, len(rows))}
+	for i, row := range rows {
+		request.Obligations[i] = api.FromObligation(&obligations[row])
+	}
+	response, err := n.clearing.Submit(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if len(response.Answers) != len(rows) {
+		return nil, lie("it has the wrong number of rows")
+	}
+	attestations := make([]protocol.Attestation, len(response.Attestations))
+	for i, b := range response.Attestations {
+		if attestations[i], err = wire.Parse(b, protocol.ReadAttestation); err != nil {
+			return nil, lie(err)
+		}
+	}
+	ballots := make([]ballot[Answer], len(rows))
+	for i, m := range response.Answers {
+		if ballots[i], err = h.client.checkAnswer(&obligations[rows[i]], m, attestations); err != nil {
+			return nil, lie(err)
+		}
+	}
+	return ballots, nil
+}
+
+func (c *Client) checkAnswer(o *protocol.Obligation, m *pb.Answer, attestations []protocol.Attestation) (ballot[Answer], error) {
+	a := Answer{Answer: protocol.Answer{Reason: reasonOf(m.GetRefusal())}, Answered: true}
+	switch {
+	case m.Attestation == nil && a.Reason != protocol.OK:
+		return ballot[Answer]{value: a, need: believed(protocol.Council)}, nil
+	case m.Attestation == nil || uint64(*m.Attestation) >= uint64(len(attestations)):
+		return ballot[Answer]{}, errors.New("an answer lacks its proof")
+	}
+	path, err := api.ToPath(m.Path)
+	if err != nil {
+		return ballot[Answer]{}, err
+	}
+	a.Cycle, a.Differs = m.Cycle, protocol.Terms(m.Differs)
+	a.Proof = &protocol.Proof{Attestation: attestations[*m.Attestation], Index: m.Index, Path: path}
+	return ballot[Answer]{value: a, need: 1}, c.network.VerifyAnswer(o, a.Answer, a.Proof)
+}
+
+func reasonOf(m *pb.Refusal) protocol.Reason { return protocol.Reason(m.GetReason()) }
+
+// carriable reports whether the texts can go in a call without spoiling it for
+// other rows. No text that fails is a valid name, so its row can be refused here.
+func carriable(texts ...string) bool {
+	for _, s := range texts {
+		if len(s) > protocol.MaxName || !utf8.ValidString(s) {
+			return false
+		}
+	}
+	return true
+}
+
+// inCalls runs call over parts of the rows that each fit one call, a few at a
+// time. The first error stops the rest.
+func inCalls(ctx context.Context, rows []int, call func(ctx context.Context, part []int) error) error {
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(protocol.Authorities)
+	for part := range slices.Chunk(rows, api.MaxRows) {
+		calls.Go(func() error { return call(ctx, part) })
+	}
+	return calls.Wait()
+}

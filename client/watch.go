@@ -1,0 +1,172 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"sync"
+	"time"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/protocol"
+)
+
+// An Applied is a certificate on a cycle that a ledger has applied.
+type Applied struct {
+	Cycle   uint64
+	Attempt uint32
+	Digest  protocol.Hash
+	Verdict protocol.Verdict
+	// Version is the version of the ledger that first reflects it.
+	Version uint64
+}
+
+func (a Applied) after(b Applied) bool {
+	return a.Cycle > b.Cycle || a.Cycle == b.Cycle && a.Attempt > b.Attempt
+}
+
+// WatchVerdicts yields each verdict that the ledger applies, in order from the
+// first attempt of fromCycle, as soon as two replicas report it. It outlasts lost
+// connections without a gap or a repeat. It ends after yielding an error, which
+// is the context's once that ends.
+func (h *Handle) WatchVerdicts(ctx context.Context, ledger protocol.Group, fromCycle uint64) iter.Seq2[Applied, error] {
+	return func(yield func(Applied, error) bool) {
+		if !ledger.IsLedger() {
+			yield(Applied{}, errNotLedger(ledger))
+			return
+		}
+		var followers sync.WaitGroup
+		defer followers.Wait()
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+
+		w := &watch{
+			handle: h, ledger: ledger, fail: cancel, agreed: make(chan Applied),
+			last: Applied{Cycle: max(fromCycle, 1)}, moved: make(chan struct{}),
+		}
+		for i := range protocol.Replicas {
+			followers.Go(func() { w.follow(ctx, h.client.nodes[ledger.Node(i)]) })
+		}
+		for {
+			select {
+			case a := <-w.agreed:
+				w.pass(a)
+				if !yield(a, nil) {
+					return
+				}
+			case <-ctx.Done():
+				yield(Applied{}, context.Cause(ctx))
+				return
+			}
+		}
+	}
+}
+
+// A watch holds one report from each replica: its first that is later than the
+// last yielded. No more is read from a replica until that one is passed, so a liar
+// cannot fill our memory. An honest replica leaves no gaps, so when two hold the
+// same report, it is the next.
+type watch struct {
+	handle *Handle
+	ledger protocol.Group
+	fail   context.CancelCauseFunc
+	agreed chan Applied
+
+	mu       sync.Mutex
+	last     Applied
+	moved    chan struct{} // closed and replaced when last changes
+	held     [protocol.Replicas]Applied
+	refusals [protocol.Replicas]protocol.Reason
+}
+
+func (w *watch) position() (last Applied, moved <-chan struct{}) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.last, w.moved
+}
+
+func (w *watch) pass(a Applied) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	close(w.moved)
+	w.last, w.moved = a, make(chan struct{})
+}
+
+// follow keeps a stream open to one replica.
+func (w *watch) follow(ctx context.Context, n *node) {
+	for tries := 0; ctx.Err() == nil; tries++ {
+		err := w.stream(ctx, n)
+		if e, ok := errors.AsType[signerError](err); ok {
+			w.fail(e)
+		} else if reason := api.ReasonOf(err); final(reason) && w.refuse(n, reason) {
+			w.fail(&RefusedError{reason})
+		}
+		select {
+		case <-time.After(backoff(min(tries, 4))):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (w *watch) stream(ctx context.Context, n *node) error {
+	pass, err := w.handle.pass(w.ledger)
+	if err != nil {
+		return err
+	}
+	last, _ := w.position()
+	ctx, cancel := context.WithCancel(ctx)
+	stream, err := n.ledger.WatchVerdicts(ctx, &pb.WatchVerdictsRequest{Pass: pass, FromCycle: last.Cycle})
+	if err != nil {
+		cancel()
+		return err
+	}
+	defer stream.Close()
+	defer cancel() // This runs first, so that Close does not wait for the node.
+	for {
+		m, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		a := Applied{Cycle: m.Cycle, Attempt: m.Attempt, Verdict: verdictOf(m.Verdict), Version: m.Version}
+		copy(a.Digest[:], m.Digest)
+		if w.hold(n, a) {
+			select {
+			case w.agreed <- a:
+			case <-ctx.Done():
+			}
+		}
+		for last, moved := w.position(); a.after(last); last, moved = w.position() {
+			select {
+			case <-moved:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	}
+}
+
+// hold notes a replica's report, and says whether it is the one that makes agreement.
+func (w *watch) hold(n *node, a Applied) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.held[n.id.Index()], w.refusals[n.id.Index()] = a, protocol.OK
+	return a.after(w.last) && occurrences(w.held[:], a) == believed(w.ledger)
+}
+
+// refuse notes a replica's refusal, and says whether enough have given it.
+func (w *watch) refuse(n *node, reason protocol.Reason) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.refusals[n.id.Index()] = reason
+	return occurrences(w.refusals[:], reason) >= refusalsNeeded(w.ledger, reason)
+}
+
+func occurrences[T comparable](items []T, item T) (count int) {
+	for _, other := range items {
+		if other == item {
+			count++
+		}
+	}
+	return count
+}
