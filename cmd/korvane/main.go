@@ -1,0 +1,68 @@
+// Korvane is the one program of the clearing service: its nodes, the commands
+// of members and issuers, and the tools that exercise and check a cluster.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// Exit codes. An error with an ExitCode method chooses its own.
+const (
+	exitFailed      = 1
+	exitUsage       = 2
+	exitInterrupted = 130
+)
+
+func commands() []*cobra.Command {
+	return []*cobra.Command{}
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// The first signal asks for a clean stop. A second one ends the process.
+	context.AfterFunc(ctx, stop)
+	os.Exit(run(ctx, os.Args[1:]))
+}
+
+func run(ctx context.Context, args []string) int {
+	// Cobra checks a command's flags and arguments before it starts it, so an
+	// earlier error is one of usage.
+	started := false
+	root := &cobra.Command{
+		Use:           "korvane",
+		Short:         "Clear trades, and settle them on two ledgers at once or not at all",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
+			err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
+			started = err == nil
+			return err
+		},
+	}
+	root.AddCommand(commands()...)
+	root.SetArgs(args)
+
+	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	fmt.Fprintf(os.Stderr, "%s: %v\n", cmd.CommandPath(), err)
+	var chosen interface{ ExitCode() int }
+	switch {
+	case errors.As(err, &chosen):
+		return chosen.ExitCode()
+	case !started:
+		fmt.Fprintf(os.Stderr, "Run '%s --help' to see how it is used.\n", cmd.CommandPath())
+		return exitUsage
+	case ctx.Err() != nil:
+		return exitInterrupted
+	}
+	return exitFailed
+}
