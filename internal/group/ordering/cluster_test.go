@@ -1,0 +1,319 @@
+package ordering
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// patienceOfTests only turns a hang into a failure.
+const patienceOfTests = 90 * time.Second
+
+// cluster runs real logs on real disks, over a network in memory. It checks that
+// all blocks read agree, and that no honest node signs twice.
+type cluster struct {
+	testing.TB
+	keys    []ed25519.PrivateKey
+	public  []ed25519.PublicKey
+	chain   *chain
+	nodes   []*node
+	delay   time.Duration
+	quiet   bool // Skips the checks, for benchmarks.
+	drop    atomic.Pointer[func(from, to *node, msg []byte) bool]
+	counter atomic.Int64
+
+	mu      sync.Mutex
+	blocks  map[uint64][][]byte
+	ordered map[[32]byte]int
+	signed  map[string]string
+}
+
+// node is one process. Twins are two nodes with one index.
+type node struct {
+	c      *cluster
+	id     int
+	index  int
+	dir    string
+	faulty atomic.Bool // It may sign twice, having a twin or having lost its disk.
+	log    atomic.Pointer[Log]
+	lanes  [][2]chan packet
+	fatal  chan error // If set, failures are expected.
+	wg     sync.WaitGroup
+}
+
+type packet struct {
+	due time.Time
+	msg []byte
+}
+
+// newCluster makes n stopped nodes, and then a twin for each index given.
+func newCluster(t testing.TB, n int, twins ...int) *cluster {
+	c := &cluster{TB: t, blocks: map[uint64][][]byte{}, ordered: map[[32]byte]int{}, signed: map[string]string{}}
+	var indexes []int
+	for i := range n {
+		key := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(i + 1)}, 32))
+		c.keys, c.public, indexes = append(c.keys, key), append(c.public, key.Public().(ed25519.PublicKey)), append(indexes, i)
+	}
+	var err error
+	c.chain, err = newChain("test", c.public)
+	c.check(err)
+	root := t.TempDir()
+	for id, index := range append(indexes, twins...) {
+		c.nodes = append(c.nodes, &node{c: c, id: id, index: index, dir: filepath.Join(root, fmt.Sprint(id))})
+		c.nodes[id].faulty.Store(slices.Contains(twins, index))
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var links sync.WaitGroup
+	for _, from := range c.nodes {
+		for _, to := range c.nodes {
+			lanes := [2]chan packet{make(chan packet, 1024), make(chan packet, 64)}
+			from.lanes = append(from.lanes, lanes)
+			for _, lane := range lanes {
+				links.Go(func() { carry(ctx, lane, from, to) })
+			}
+		}
+	}
+	t.Cleanup(func() {
+		for _, n := range c.nodes {
+			n.stop()
+		}
+		cancel()
+		links.Wait()
+	})
+	return c
+}
+
+func carry(ctx context.Context, lane <-chan packet, from, to *node) {
+	for {
+		select {
+		case p := <-lane:
+			time.Sleep(time.Until(p.due))
+			if l := to.log.Load(); l != nil {
+				l.Receive(from.index, bytes.Clone(p.msg))
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (c *cluster) check(err error) {
+	if err != nil {
+		c.Helper()
+		c.Fatal(err)
+	}
+}
+
+func (c *cluster) setDrop(drop func(from, to *node, msg []byte) bool) { c.drop.Store(&drop) }
+func (c *cluster) heal()                                              { c.drop.Store(nil) }
+
+func (n *node) Send(to int, bulk bool, msg []byte) {
+	if len(msg) > MaxMessage {
+		n.c.Errorf("node %d sent %d bytes", n.id, len(msg))
+	}
+	n.c.watch(n, msg)
+	lane := 0
+	if bulk {
+		lane = 1
+	}
+	for _, peer := range n.c.nodes {
+		if drop := n.c.drop.Load(); peer.index != to || drop != nil && (*drop)(n, peer, msg) {
+			continue
+		}
+		select {
+		case n.lanes[peer.id][lane] <- packet{time.Now().Add(n.c.delay), msg}:
+		default:
+		}
+	}
+}
+
+func (n *node) Alive(peer int) bool {
+	return slices.ContainsFunc(n.c.nodes, func(p *node) bool { return p.index == peer && p.log.Load() != nil })
+}
+
+// ballotIn returns the votes in a message, if any.
+func (c *cluster) ballotIn(msg []byte) ballot {
+	if msg[0] != kindVotes {
+		return nil
+	}
+	body, _ := c.chain.decode(msg)
+	votes, _ := body.(ballot)
+	return votes
+}
+
+func (c *cluster) watch(from *node, msg []byte) {
+	if c.quiet || from.faulty.Load() {
+		return
+	}
+	for _, vote := range c.ballotIn(msg) {
+		if c.chain.nodes[vote.ValidatorIndex] != from.index {
+			continue
+		}
+		key := fmt.Sprint(from.index, positionOf(vote))
+		c.mu.Lock()
+		if before, ok := c.signed[key]; ok && before != string(vote.Signature) {
+			c.Errorf("signed twice: %s", key)
+		}
+		c.signed[key] = string(vote.Signature)
+		c.mu.Unlock()
+	}
+}
+
+// admit refuses entries that begin with '?', and hurries those that begin with '!'.
+func admit(entry []byte) (key [32]byte, urgent, ok bool) {
+	return sha256.Sum256(entry[:min(len(entry), 32)]), bytes.HasPrefix(entry, []byte("!")), !bytes.HasPrefix(entry, []byte("?"))
+}
+
+// open starts a node that follows but does not vote.
+func (n *node) open() *Log {
+	c, fatal := n.c, n.fatal
+	l, err := Open(Config{
+		Dir: n.dir, Chain: "test", Self: n.index, Validators: c.public, Key: c.keys[n.index], Net: n, Admit: admit,
+		Fatal: func(err error) {
+			if fatal != nil {
+				fatal <- err
+			} else {
+				c.Errorf("node %d: %v", n.id, err)
+			}
+		},
+	})
+	c.check(err)
+	n.log.Store(l)
+	return l
+}
+
+func (n *node) start() {
+	l := n.open()
+	n.wg.Go(func() {
+		if _, err := l.CaughtUp(context.Background()); err == nil {
+			l.StartVoting()
+		}
+	})
+	if !n.c.quiet {
+		n.wg.Go(func() { n.follow(l) })
+	}
+}
+
+func (n *node) follow(l *Log) {
+	for height := uint64(1); ; height++ {
+		block, err := l.Read(context.Background(), height)
+		if pruned, ok := errors.AsType[PrunedError](err); ok {
+			height = pruned.Base - 1
+		} else if err != nil {
+			return
+		} else {
+			n.c.record(n, block)
+		}
+	}
+}
+
+func (c *cluster) record(n *node, block Block) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if first, ok := c.blocks[block.Height]; !ok {
+		c.blocks[block.Height] = block.Entries
+		for _, entry := range block.Entries {
+			key, _, _ := admit(entry)
+			c.ordered[key]++
+		}
+	} else if !slices.EqualFunc(first, block.Entries, bytes.Equal) {
+		c.Errorf("fork: node %d has another block %d", n.id, block.Height)
+	}
+}
+
+func (n *node) stop() {
+	if l := n.log.Swap(nil); l != nil {
+		if err := l.Close(); err != nil && n.fatal == nil {
+			n.c.Error(err)
+		}
+		n.wg.Wait()
+	}
+}
+
+func (c *cluster) startAll() *cluster {
+	for _, n := range c.nodes {
+		if n.log.Load() == nil {
+			n.start()
+		}
+	}
+	return c
+}
+
+func (c *cluster) entry(size int) []byte {
+	entry := make([]byte, max(size, 32))
+	copy(entry, fmt.Sprint("entry ", c.counter.Add(1)))
+	return entry
+}
+
+func (c *cluster) eventually(what string, done func() bool) {
+	c.Helper()
+	for deadline := time.Now().Add(patienceOfTests); !done(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(deadline) || c.Failed() {
+			for _, n := range c.nodes {
+				if l := n.log.Load(); l != nil {
+					c.Logf("node %d: %+v", n.id, l.Status())
+					if v := l.view.Load(); v != nil {
+						c.Log(v.step, v.votes)
+					}
+				}
+			}
+			c.Fatalf("never saw %s", what)
+		}
+	}
+}
+
+func (c *cluster) timesOrdered(entry []byte) int {
+	key, _, _ := admit(entry)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.ordered[key]
+}
+
+// order gets entries ordered through a node, one after another.
+func (n *node) order(count, size int) {
+	n.c.Helper()
+	for range count {
+		entry := n.c.entry(size)
+		n.c.eventually("an entry ordered", func() bool {
+			_ = n.log.Load().Submit(entry, true)
+			return n.c.timesOrdered(entry) > 0
+		})
+	}
+}
+
+// converge waits until every running node votes and has the latest block, and
+// compares all that they keep.
+func (c *cluster) converge() {
+	c.Helper()
+	var top uint64
+	for _, n := range c.nodes {
+		if l := n.log.Load(); l != nil {
+			top = max(top, l.Height())
+		}
+	}
+	for _, n := range c.nodes {
+		if l := n.log.Load(); l != nil {
+			c.eventually(fmt.Sprint("node ", n.id, " catch up"), func() bool { return l.Height() >= top && l.Status().Voting })
+			for height := l.Status().Base; height <= top; height++ {
+				c.record(n, n.read(height))
+			}
+		}
+	}
+}
+
+func (n *node) read(height uint64) Block {
+	ctx, cancel := context.WithTimeout(context.Background(), patienceOfTests)
+	defer cancel()
+	block, err := n.log.Load().Read(ctx, height)
+	n.c.check(err)
+	return block
+}

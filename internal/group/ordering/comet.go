@@ -1,0 +1,97 @@
+package ordering
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"strings"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmtlog "github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/proxy"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+)
+
+// These types fill the interfaces that CometBFT's consensus and executor expect. Most
+// embed a nil interface for the methods that only the rest of a CometBFT node calls.
+
+// cometBlocks is the block store. The consensus only ever asks for the last block.
+type cometBlocks struct {
+	sm.BlockStore
+	log  *Log
+	last *decided
+}
+
+func (b *cometBlocks) Height() int64 { return int64(b.log.Height()) }
+
+func (b *cometBlocks) LoadSeenCommit(int64) *types.Commit { return b.last.commit }
+
+func (b *cometBlocks) LoadBlockMeta(int64) *types.BlockMeta {
+	// The header is read for its app hash, which never changes, and for a metric.
+	return &types.BlockMeta{Header: b.last.block.Header}
+}
+
+func (b *cometBlocks) SaveBlock(block *types.Block, parts *types.PartSet, commit *types.Commit) {
+	b.last = newDecided(block, parts, commit)
+	if err := b.log.store.append(b.last.stored); err != nil {
+		b.log.fail(fmt.Errorf("storing block %d: %w", block.Height, err))
+		panic(err) // This is the only way to stop the consensus from here.
+	}
+	b.log.purge(b.last.Entries)
+}
+
+// cometStates stores nothing, since chain.stateAfter can derive it all.
+type cometStates struct {
+	sm.Store
+	set *types.ValidatorSet
+}
+
+func (s cometStates) LoadValidators(int64) (*types.ValidatorSet, error)                { return s.set, nil }
+func (cometStates) Save(sm.State) error                                                { return nil }
+func (cometStates) SaveFinalizeBlockResponse(int64, *abci.ResponseFinalizeBlock) error { return nil }
+
+// cometMempool is empty, since cometApp fills the blocks.
+type cometMempool = mempool.NopMempool
+
+// cometApp proposes what is in the pool, accepts anything, and executes nothing.
+type cometApp struct {
+	proxy.AppConnConsensus
+	pool *pool
+}
+
+func (a cometApp) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	return &abci.ResponsePrepareProposal{Txs: a.pool.oldest(int(req.MaxTxBytes))}, nil
+}
+
+func (cometApp) ProcessProposal(context.Context, *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
+}
+
+func (cometApp) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	return &abci.ResponseFinalizeBlock{TxResults: emptyResults(len(req.Txs))}, nil
+}
+
+func (cometApp) Commit(context.Context) (*abci.ResponseCommit, error) {
+	return &abci.ResponseCommit{}, nil
+}
+
+// cometLogger turns the failures that CometBFT only logs into fatal ones. Its other
+// errors are ones that peers can cause at will, so they are for debugging only.
+type cometLogger struct {
+	log      *Log
+	allFatal bool
+}
+
+func (cometLogger) Debug(string, ...any)        {}
+func (cometLogger) Info(string, ...any)         {}
+func (c cometLogger) With(...any) cmtlog.Logger { return c }
+
+func (c cometLogger) Error(msg string, keyvals ...any) {
+	if c.allFatal || strings.HasPrefix(msg, "CONSENSUS FAILURE") || strings.HasPrefix(msg, "error on catchup replay") {
+		c.log.fail(fmt.Errorf("%s: %v", msg, keyvals))
+	} else if c.log.cfg.Log.Enabled(c.log.ctx, slog.LevelDebug) {
+		c.log.cfg.Log.Debug("consensus: "+msg, "detail", fmt.Sprintln(keyvals...))
+	}
+}

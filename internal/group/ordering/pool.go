@@ -1,0 +1,155 @@
+package ordering
+
+import (
+	"container/list"
+	"sync"
+	"time"
+)
+
+const (
+	// Each node has this much room in the pool for urgent entries, and as much
+	// again for the rest. An entry weighs its length and entryWeight more.
+	maxShare    = 8 << 20
+	entryWeight = 1 << 10
+
+	forwardAfter = 50 * time.Millisecond
+	resendAfter  = 300 * time.Millisecond
+	// An ordered key is remembered for between one and two of these.
+	memorySpan = 600 * time.Millisecond
+)
+
+type pending struct {
+	entry     []byte
+	source    int
+	class     int       // 0 is urgent.
+	forwardAt time.Time // Only for this node's own entries.
+}
+
+func (p *pending) weight() int { return len(p.entry) + entryWeight }
+
+// pool holds the entries that wait to be ordered.
+type pool struct {
+	self    int
+	arrived chan struct{}
+
+	mu        sync.Mutex
+	queues    [2]list.List
+	byKey     map[[32]byte]*list.Element
+	shares    [][2]int
+	recent    [2]map[[32]byte]bool
+	rotatedAt time.Time
+}
+
+func newPool(self, nodes int) *pool {
+	return &pool{
+		self:    self,
+		arrived: make(chan struct{}, 1),
+		byKey:   map[[32]byte]*list.Element{},
+		shares:  make([][2]int, nodes),
+		recent:  [2]map[[32]byte]bool{{}, {}},
+	}
+}
+
+// add queues an entry, unless its key is waiting or was ordered a moment ago.
+func (p *pool) add(source int, key [32]byte, urgent bool, entry []byte, sent bool) (added, full bool) {
+	e := &pending{entry: entry, source: source, class: 1, forwardAt: time.Now().Add(forwardAfter)}
+	if urgent {
+		e.class = 0
+	}
+	if sent {
+		e.forwardAt = time.Now().Add(resendAfter)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.byKey[key] != nil || p.recent[0][key] || p.recent[1][key] {
+		return false, false
+	}
+	if p.shares[source][e.class]+e.weight() > maxShare {
+		return false, true
+	}
+	p.shares[source][e.class] += e.weight()
+	p.byKey[key] = p.queues[e.class].PushBack(e)
+	signal(p.arrived)
+	return true, false
+}
+
+func (p *pool) ordered(key [32]byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.recent[0][key] = true
+	if element := p.byKey[key]; element != nil {
+		e := element.Value.(*pending)
+		p.queues[e.class].Remove(element)
+		p.shares[e.source][e.class] -= e.weight()
+		delete(p.byKey, key)
+	}
+}
+
+func (p *pool) empty() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.byKey) == 0
+}
+
+// ready returns a channel that yields once the pool has an entry.
+func (p *pool) ready() <-chan struct{} {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.byKey) > 0 {
+		return now
+	}
+	select {
+	case <-p.arrived: // That entry has gone, and must not cause an empty block.
+	default:
+	}
+	return p.arrived
+}
+
+// oldest returns the entries for a block of the given size, leaving them queued.
+func (p *pool) oldest(room int) (entries [][]byte) {
+	const framing = 8
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for class := range p.queues {
+		for element := p.queues[class].Front(); element != nil; element = element.Next() {
+			entry := element.Value.(*pending).entry
+			if room -= len(entry) + framing; room < 0 {
+				return entries
+			}
+			entries = append(entries, entry)
+		}
+	}
+	return entries
+}
+
+// tick forgets old keys, and returns this node's entries that are due to be sent.
+// Peers' entries are not passed on: they get in when it is our turn to propose.
+func (p *pool) tick(t time.Time) (due [][]byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if t.Sub(p.rotatedAt) >= memorySpan {
+		p.recent, p.rotatedAt = [2]map[[32]byte]bool{{}, p.recent[0]}, t
+	}
+	room := MaxEntry + entryWeight
+	for class := range p.queues {
+		for element := p.queues[class].Front(); element != nil; element = element.Next() {
+			e := element.Value.(*pending)
+			if e.source != p.self || t.Before(e.forwardAt) {
+				continue
+			}
+			if room -= e.weight(); room < 0 {
+				return due
+			}
+			e.forwardAt = t.Add(resendAfter)
+			due = append(due, e.entry)
+		}
+	}
+	return due
+}
+
+// now is a channel that is always ready.
+var now = func() chan struct{} {
+	c := make(chan struct{})
+	close(c)
+	return c
+}()

@@ -1,0 +1,190 @@
+package ordering
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/libs/autofile"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	"github.com/cometbft/cometbft/types"
+)
+
+// The WAL is begun afresh at the first end of a height after it passes this weight.
+const maxWAL = 8 << 20
+
+// wal wraps CometBFT's write-ahead log, to bound it and to choose when it is synced.
+// CometBFT syncs before and after everything that it signs and at the end of each
+// height. Here the signer decides, and that is once a block if all goes well.
+type wal struct {
+	engine *engine
+	path   string
+	file   *consensus.BaseWAL
+	weight int
+
+	after  int64 // The height that the records to replay follow.
+	replay []consensus.WALMessage
+}
+
+// openWAL rewrites the WAL as the end-of-height marker for the last stored block,
+// and the whole records that followed it. So there is never a torn tail, nor a
+// missing marker that would make a later replay skip this height and its lock.
+func openWAL(e *engine, after int64) (*wal, error) {
+	w := &wal{engine: e, path: filepath.Join(e.log.cfg.Dir, "wal"), after: after}
+	data, err := os.ReadFile(w.path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	ended := int64(-1)
+	for decoder := consensus.NewWALDecoder(bytes.NewReader(data)); ; {
+		record, err := decoder.Decode()
+		if err != nil {
+			if err != io.EOF {
+				e.log.cfg.Log.Info("dropping the torn or damaged end of the consensus WAL", "err", err)
+			}
+			break
+		}
+		if end, ok := record.Msg.(consensus.EndHeightMessage); ok {
+			ended = end.Height
+		} else if ended == after {
+			w.replay = append(w.replay, record.Msg)
+			if vote := voteIn(peek(record.Msg)); vote != nil {
+				e.log.signer.recall(vote)
+			}
+		}
+	}
+	return w, w.rewrite(after, w.replay)
+}
+
+func (w *wal) rewrite(after int64, records []consensus.WALMessage) (err error) {
+	var data bytes.Buffer
+	for _, record := range append([]consensus.WALMessage{consensus.EndHeightMessage{Height: after}}, records...) {
+		if err := encodeWAL(&data, record); err != nil {
+			return err
+		}
+	}
+	if err := createSynced(w.path+"-new", data.Bytes()); err != nil {
+		return err
+	}
+	if err := os.Rename(w.path+"-new", w.path); err != nil {
+		return err
+	}
+	if err := syncDir(filepath.Dir(w.path)); err != nil {
+		return err
+	}
+	// CometBFT would cut the file at any point, and drop the old part by size alone.
+	file, err := consensus.NewWAL(w.path, autofile.GroupHeadSizeLimit(0), autofile.GroupTotalSizeLimit(0), autofile.GroupCheckDuration(time.Hour))
+	if err != nil {
+		return err
+	}
+	file.SetFlushInterval(time.Hour)
+	file.SetLogger(cometLogger{log: w.engine.log, allFatal: true})
+	if err := file.Start(); err != nil {
+		return err
+	}
+	w.file, w.weight = file, data.Len()
+	return nil
+}
+
+func encodeWAL(to io.Writer, record consensus.WALMessage) error {
+	return consensus.NewWALEncoder(to).Encode(&consensus.TimedWALMessage{Time: voteTime(0), Msg: record})
+}
+
+// peek returns the message in a record, whose own type is not exported, or nil.
+func peek(record consensus.WALMessage) *cmtcons.MsgInfo {
+	pb, _ := consensus.WALToProto(record) // Writing the record reports any error.
+	return pb.GetMsgInfo()
+}
+
+func voteIn(info *cmtcons.MsgInfo) *types.Vote {
+	if info == nil {
+		return nil
+	}
+	vote, _ := types.VoteFromProto(info.Msg.GetVote().GetVote())
+	return vote
+}
+
+// Write is called with each message and timeout just before CometBFT handles it.
+func (w *wal) Write(record consensus.WALMessage) error {
+	if _, ok := record.(types.EventDataRoundState); ok {
+		return nil // Replay only prints these.
+	}
+	w.weight += 256
+	if info := peek(record); info != nil {
+		w.weight += len(info.Msg.GetBlockPart().GetPart().Bytes)
+		w.engine.beforeHandling(info)
+	}
+	return w.check(w.file.Write(record))
+}
+
+// WriteSync is called with this node's own messages, which the signer has made safe
+// already, and with the end of a height, whose block is already synced.
+func (w *wal) WriteSync(record consensus.WALMessage) error {
+	if end, ok := record.(consensus.EndHeightMessage); ok && w.weight > maxWAL {
+		if err := w.Stop(); err != nil {
+			return w.check(err)
+		}
+		return w.check(w.rewrite(end.Height, nil))
+	}
+	if info := peek(record); info != nil {
+		w.engine.pushProposal(&info.Msg)
+	}
+	return w.Write(record)
+}
+
+// FlushAndSync is called before each signature. The signer calls sync if it must.
+func (w *wal) FlushAndSync() error { return nil }
+
+func (w *wal) sync() error { return w.check(w.file.FlushAndSync()) }
+
+// check is needed since CometBFT only logs most failures of its WAL.
+func (w *wal) check(err error) error {
+	if err != nil {
+		w.engine.log.fail(fmt.Errorf("writing the consensus WAL: %w", err))
+	}
+	return err
+}
+
+func (w *wal) SearchForEndHeight(height int64, _ *consensus.WALSearchOptions) (io.ReadCloser, bool, error) {
+	if height != w.after {
+		return nil, false, nil
+	}
+	return io.NopCloser(&replayer{wal: w}), true, nil
+}
+
+func (w *wal) Start() error { return nil }
+func (w *wal) Wait()        {}
+
+func (w *wal) Stop() error {
+	if !w.file.IsRunning() {
+		return nil
+	}
+	err := w.file.Stop()
+	w.file.Wait()
+	return err
+}
+
+// replayer hands over one record at a time, so that the engine can prepare for each
+// exactly as it did when the record was written.
+type replayer struct {
+	wal    *wal
+	record bytes.Buffer
+}
+
+func (r *replayer) Read(p []byte) (int, error) {
+	if w := r.wal; r.record.Len() == 0 && len(w.replay) > 0 {
+		if info := peek(w.replay[0]); info != nil {
+			w.engine.beforeHandling(info)
+		}
+		if err := encodeWAL(&r.record, w.replay[0]); err != nil {
+			return 0, err
+		}
+		w.replay = w.replay[1:]
+	}
+	return r.record.Read(p)
+}
