@@ -1,0 +1,92 @@
+package localnet
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"os"
+
+	"korvane.example/korvane/protocol"
+)
+
+// Nodes come back on the ports that they had, so those must stay free while a
+// node is down. A cluster therefore takes a block that the kernel will not hand
+// out for outgoing connections, and listens on the block's first port for as
+// long as it is open. Other clusters see that and keep away, and the claim ends
+// with the process, however that ends.
+const (
+	firstPort = 20000
+	blockSize = 100
+	blocks    = 120
+)
+
+// Where in a block each kind of port begins.
+const (
+	apiPort   = 10
+	peerPort  = 30
+	debugPort = 50
+)
+
+type portBlock struct {
+	net.Listener
+	base int
+}
+
+func (b *portBlock) address(kind int, id protocol.NodeID) string {
+	return loopback(b.base + kind + int(id))
+}
+
+func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
+
+// reservePorts claims the block of the previous address if it can, or else any.
+func reservePorts(previous string) (*portBlock, error) {
+	if a, err := netip.ParseAddrPort(previous); err == nil && a.Port() >= firstPort {
+		if b := claim(int(a.Port()) / blockSize * blockSize); b != nil {
+			return b, nil
+		}
+	}
+	// Where the whole range is ephemeral, a small risk is better than no cluster.
+	low, high := ephemeralPorts()
+	for _, careful := range []bool{true, false} {
+		for _, i := range rand.Perm(blocks) {
+			base := firstPort + i*blockSize
+			if careful && base+blockSize > low && base <= high {
+				continue
+			}
+			if b := claim(base); b != nil {
+				return b, nil
+			}
+		}
+	}
+	return nil, errors.New("no block of ports is free: stop some other local clusters")
+}
+
+func claim(base int) *portBlock {
+	guard, err := net.Listen("tcp", loopback(base))
+	if err != nil {
+		return nil
+	}
+	b := &portBlock{guard, base}
+	for _, kind := range []int{apiPort, peerPort, debugPort} {
+		for _, id := range All() {
+			l, err := net.Listen("tcp", b.address(kind, id))
+			if err != nil {
+				guard.Close()
+				return nil
+			}
+			l.Close()
+		}
+	}
+	return b
+}
+
+// ephemeralPorts returns the range from which outgoing connections get their ports.
+func ephemeralPorts() (low, high int) {
+	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	if _, err := fmt.Sscan(string(text), &low, &high); err != nil {
+		return 49152, 65535 // As IANA advises, and macOS does.
+	}
+	return low, high
+}

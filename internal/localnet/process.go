@@ -1,0 +1,258 @@
+package localnet
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"korvane.example/korvane/protocol"
+)
+
+// RestartCode is the exit code by which a node asks to be started again.
+const RestartCode = 75
+
+const (
+	// A node that keeps ending is started again after a wait that doubles between these.
+	minRestartWait = 50 * time.Millisecond
+	maxRestartWait = 5 * time.Second
+	// shutdownWait is how long a node has to stop politely.
+	shutdownWait = 3 * time.Second
+	// maxExits bounds the list of exits. It is the first few that explain a failure.
+	maxExits = 1000
+)
+
+// An Exit says that a node ended without being told to, or failed as it shut down.
+type Exit struct {
+	Node   protocol.NodeID
+	At     time.Time
+	Code   int    // -1 if a signal ended it.
+	Status string // As in "exit status 2".
+	Log    string // The last of its output, or the first of its panic.
+}
+
+// Crashed reports whether the node did anything but ask for a restart.
+func (e Exit) Crashed() bool { return e.Code != RestartCode }
+
+// String describes the exit in one line.
+func (e Exit) String() string {
+	if e.Crashed() {
+		return fmt.Sprintf("%s ended unexpectedly (%s)", e.Node, e.Status)
+	}
+	return fmt.Sprintf("%s asked to be restarted", e.Node)
+}
+
+// Usage is what a node has used in all its runs since the cluster was opened.
+// Outside Linux, CPU leaves out the present run and PeakRSS is zero.
+type Usage struct {
+	PID     int // Zero if it is not running.
+	CPU     time.Duration
+	PeakRSS int64 // In bytes.
+}
+
+// A node is the place of one process after another.
+type node struct {
+	cluster *Cluster
+	id      protocol.NodeID
+
+	// mu is held throughout each action on the node.
+	mu          sync.Mutex
+	options     NodeOptions
+	restartWait time.Duration
+	// process is the latest run, which may have ended. It is nil if the node is
+	// meant to be down. It may be read without mu.
+	process atomic.Pointer[process]
+
+	usageMu sync.Mutex
+	used    Usage // CPU counts finished runs only.
+}
+
+type process struct {
+	*os.Process
+	paused atomic.Bool
+	told   atomic.Bool // Whether it was told to end.
+	done   chan struct{}
+}
+
+func (p *process) alive() bool {
+	if p == nil {
+		return false
+	}
+	select {
+	case <-p.done:
+		return false
+	default:
+		return true
+	}
+}
+
+// Running lists the nodes that have a process which is not paused.
+func (c *Cluster) Running() []protocol.NodeID {
+	return slices.DeleteFunc(All(), func(id protocol.NodeID) bool {
+		p := c.nodes[id].process.Load()
+		return !p.alive() || p.paused.Load()
+	})
+}
+
+// Usage returns what a node has used.
+func (c *Cluster) Usage(id protocol.NodeID) Usage { return c.nodes[id].usage() }
+
+func (n *node) usage() Usage {
+	n.usageMu.Lock()
+	defer n.usageMu.Unlock()
+	p := n.process.Load()
+	if !p.alive() {
+		return n.used
+	}
+	cpu, peak := measure(p.Pid)
+	n.used.PeakRSS = max(n.used.PeakRSS, peak)
+	return Usage{p.Pid, n.used.CPU + cpu, n.used.PeakRSS}
+}
+
+// start needs n.mu.
+func (n *node) start() error {
+	c := n.cluster
+	if c.ctx.Err() != nil {
+		return errors.New("the cluster is closed")
+	}
+	if n.process.Load().alive() {
+		return nil
+	}
+	if err := n.saveConfig(); err != nil {
+		return err
+	}
+	log, err := os.OpenFile(c.LogPath(n.id), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	logStart, err := log.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	cmd := exec.Command(cmp.Or(n.options.Binary, c.options.Binary), "node", "--config", c.ConfigPath(n.id), "--exit-with-stdin")
+	cmd.Env = slices.Concat(os.Environ(), c.options.Env, n.options.Env)
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, childAttributes()
+	// The pipe is never written. It closes when this process ends, and the node then follows.
+	if _, err := cmd.StdinPipe(); err != nil {
+		return err
+	}
+	started := make(chan error)
+	c.goroutines.Go(func() { n.supervise(cmd, logStart, started) })
+	return <-started
+}
+
+// supervise sees one run through, and starts the next if the node ended by itself.
+func (n *node) supervise(cmd *exec.Cmd, logStart int64, started chan<- error) {
+	// Linux kills the child when the thread that started it ends, so that thread
+	// must last exactly as long as this process wants the child.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if err := cmd.Start(); err != nil {
+		started <- fmt.Errorf("starting %s: %w", n.id, err)
+		return
+	}
+	p, began := &process{Process: cmd.Process, done: make(chan struct{})}, time.Now()
+	n.process.Store(p)
+	started <- nil
+	cmd.Wait()
+	state, c := cmd.ProcessState, n.cluster
+
+	// A node may have failed just before it was told to end, and that still counts.
+	if code := state.ExitCode(); !p.told.Load() || code > 0 {
+		c.report(Exit{n.id, time.Now(), code, state.String(), excerpt(c.LogPath(n.id), logStart)})
+	}
+	n.usageMu.Lock()
+	n.used.CPU += state.UserTime() + state.SystemTime()
+	close(p.done)
+	n.usageMu.Unlock()
+	if !p.told.Load() {
+		n.restart(p, time.Since(began))
+	}
+}
+
+func (n *node) restart(ended *process, lasted time.Duration) {
+	n.mu.Lock()
+	if lasted > maxRestartWait {
+		n.restartWait = 0
+	}
+	n.restartWait = min(max(2*n.restartWait, minRestartWait), maxRestartWait)
+	wait := n.restartWait
+	n.mu.Unlock()
+	if !sleep(n.cluster.ctx, wait) {
+		return
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.process.Load() != ended {
+		return // It was killed or started meanwhile.
+	}
+	if err := n.start(); err != nil && n.cluster.ctx.Err() == nil {
+		n.cluster.report(Exit{Node: n.id, At: time.Now(), Code: -1, Status: err.Error()})
+	}
+}
+
+func (c *Cluster) report(e Exit) {
+	c.mu.Lock()
+	if len(c.exits) < maxExits || e.Crashed() && !slices.ContainsFunc(c.exits, Exit.Crashed) {
+		c.exits = append(c.exits, e)
+	}
+	c.mu.Unlock()
+	if c.options.OnExit != nil {
+		c.options.OnExit(e)
+	}
+}
+
+// kill returns once the process is gone. It needs n.mu.
+func (n *node) kill() {
+	n.usage() // The peak cannot be read afterwards.
+	if p := n.process.Swap(nil); p != nil {
+		p.told.Store(true)
+		p.Kill()
+		<-p.done
+	}
+}
+
+func (n *node) shutDown() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if p := n.process.Load(); p.alive() {
+		n.usage()
+		p.told.Store(true)
+		p.Signal(syscall.SIGTERM)
+		p.Signal(syscall.SIGCONT)
+		select {
+		case <-p.done:
+		case <-time.After(shutdownWait):
+		}
+	}
+	n.kill()
+}
+
+// excerpt returns the part of a run's output that best explains its end.
+func excerpt(path string, start int64) string {
+	const searched, kept = 4 << 20, 4 << 10
+	f, err := os.Open(path)
+	if err != nil {
+		return err.Error()
+	}
+	defer f.Close()
+	end, _ := f.Seek(0, io.SeekEnd)
+	text, _ := io.ReadAll(io.NewSectionReader(f, max(start, end-searched), searched))
+	from := max(0, len(text)-kept)
+	for _, mark := range []string{"panic: ", "fatal error: ", "WARNING: DATA RACE"} {
+		if i := bytes.Index(text, []byte(mark)); i >= 0 {
+			from = min(from, i)
+		}
+	}
+	return string(text[from:min(from+kept, len(text))])
+}
