@@ -45,3 +45,32 @@ func BenchmarkLatency(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkRecovery times the first entry after a fault ends, under load.
+func BenchmarkRecovery(b *testing.B) {
+	for name, fault := range map[string]func(*cluster){
+		"partition": func(c *cluster) {
+			c.setDrop(func(from, to *node, _ []byte) bool { return from.id < 4 != (to.id < 4) })
+		},
+		"rounds-spin": func(c *cluster) {
+			c.setDrop(func(_, _ *node, msg []byte) bool { return msg[0] == kindProposal })
+		},
+		"all-stopped": (*cluster).stopAll,
+	} {
+		b.Run(name, func(b *testing.B) {
+			c := newCluster(b, 7).startAll()
+			defer c.load()()
+			var worst time.Duration
+			for b.Loop() {
+				fault(c)
+				time.Sleep(5 * time.Second)
+				start := time.Now()
+				c.heal()
+				c.startAll().nodes[0].order(1, 100)
+				worst = max(worst, time.Since(start))
+			}
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(worst.Seconds()*1000, "worst-ms")
+		})
+	}
+}

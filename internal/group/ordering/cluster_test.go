@@ -7,12 +7,16 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 )
 
 // patienceOfTests only turns a hang into a failure.
@@ -34,7 +38,7 @@ type cluster struct {
 	mu      sync.Mutex
 	blocks  map[uint64][][]byte
 	ordered map[[32]byte]int
-	signed  map[string]string
+	signed  map[string]*types.Vote
 }
 
 // node is one process. Twins are two nodes with one index.
@@ -57,7 +61,7 @@ type packet struct {
 
 // newCluster makes n stopped nodes, and then a twin for each index given.
 func newCluster(t testing.TB, n int, twins ...int) *cluster {
-	c := &cluster{TB: t, blocks: map[uint64][][]byte{}, ordered: map[[32]byte]int{}, signed: map[string]string{}}
+	c := &cluster{TB: t, blocks: map[uint64][][]byte{}, ordered: map[[32]byte]int{}, signed: map[string]*types.Vote{}}
 	var indexes []int
 	for i := range n {
 		key := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(i + 1)}, 32))
@@ -83,9 +87,7 @@ func newCluster(t testing.TB, n int, twins ...int) *cluster {
 		}
 	}
 	t.Cleanup(func() {
-		for _, n := range c.nodes {
-			n.stop()
-		}
+		c.stopAll()
 		cancel()
 		links.Wait()
 	})
@@ -160,10 +162,10 @@ func (c *cluster) watch(from *node, msg []byte) {
 		}
 		key := fmt.Sprint(from.index, positionOf(vote))
 		c.mu.Lock()
-		if before, ok := c.signed[key]; ok && before != string(vote.Signature) {
+		if before, ok := c.signed[key]; ok && !bytes.Equal(before.Signature, vote.Signature) {
 			c.Errorf("signed twice: %s", key)
 		}
-		c.signed[key] = string(vote.Signature)
+		c.signed[key] = vote
 		c.mu.Unlock()
 	}
 }
@@ -316,4 +318,92 @@ func (n *node) read(height uint64) Block {
 	block, err := n.log.Load().Read(ctx, height)
 	n.c.check(err)
 	return block
+}
+
+func (c *cluster) stopAll() {
+	for _, n := range c.nodes {
+		n.stop()
+	}
+}
+
+func (n *node) wipe() {
+	n.faulty.Store(true)
+	n.c.check(os.RemoveAll(n.dir))
+}
+
+// cutPower drops from a stopped node's WAL what the signer did not ask to be synced,
+// in the cases where that is everything: no lock taken, and no step skipped.
+func (n *node) cutPower() {
+	s, err := openSigner(filepath.Join(n.dir, "signer"), n.c.chain, n.index, n.c.keys[n.index])
+	n.c.check(err)
+	defer s.close()
+	locked := slices.ContainsFunc(s.votes, func(v *types.Vote) bool { return positionOf(v).Step == stepPrecommit && !v.BlockID.IsZero() })
+	if all := int(2*s.last.Round + s.last.Step); !locked && s.last.Round < keptRounds && len(s.votes) == all {
+		n.c.check(os.RemoveAll(filepath.Join(n.dir, "wal")))
+	}
+}
+
+// flip damages one byte of a file, or mends it again.
+func (c *cluster) flip(path string, offset int64) {
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	c.check(err)
+	defer f.Close()
+	var b [1]byte
+	_, err = f.ReadAt(b[:], offset)
+	c.check(err)
+	_, err = f.WriteAt([]byte{^b[0]}, offset)
+	c.check(err)
+}
+
+// vote signs as any node.
+func (c *cluster) vote(index int, height int64, round int32, kind cmtproto.SignedMsgType, id types.BlockID) *types.Vote {
+	i := slices.Index(c.chain.nodes, index)
+	vote := &types.Vote{
+		Type: kind, Height: height, Round: round, BlockID: id, Timestamp: voteTime(height),
+		ValidatorIndex: int32(i), ValidatorAddress: c.chain.set.Validators[i].Address,
+	}
+	vote.Signature = ed25519.Sign(c.keys[index], types.VoteSignBytes(c.chain.id, vote.ToProto()))
+	return vote
+}
+
+// votes is a message with a vote at the first height from each of the nodes.
+func (c *cluster) votes(round int32, kind cmtproto.SignedMsgType, id types.BlockID, indexes ...int) []byte {
+	var votes ballot
+	for _, index := range c.chain.nodes {
+		if slices.Contains(indexes, index) {
+			votes = append(votes, c.vote(index, 1, round, kind, id))
+		}
+	}
+	return encodeVotes(votes...)
+}
+
+// propose signs a first block as the proposer of a round.
+func (c *cluster) propose(round int32, entry string, edits ...func(*types.Block)) proposed {
+	block, err := c.chain.genesis.MakeBlock(1, []types.Tx{types.Tx(entry)}, &types.Commit{}, nil, c.chain.set.Validators[0].Address)
+	c.check(err)
+	for _, edit := range edits {
+		edit(block)
+	}
+	parts, err := block.MakePartSet(types.BlockPartSizeBytes)
+	c.check(err)
+	proposal := types.NewProposal(1, round, -1, types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()})
+	proposal.Signature = ed25519.Sign(c.keys[c.chain.proposer(1, round)], types.ProposalSignBytes(c.chain.id, proposal.ToProto()))
+	return proposed{proposal, parts}
+}
+
+func (p proposed) message() []byte { return encodeProposal(p.proposal, blockBytes(p.parts)) }
+
+// sent waits for a node's vote at the first height, and returns the block that it names.
+func (n *node) sent(round int32, step int32) (id types.BlockID) {
+	n.c.Helper()
+	n.c.eventually(fmt.Sprintf("node %d vote at %d/%d", n.id, round, step), func() bool {
+		n.c.mu.Lock()
+		defer n.c.mu.Unlock()
+		vote := n.c.signed[fmt.Sprint(n.index, position{1, round, step})]
+		if vote != nil {
+			id = vote.BlockID
+		}
+		return vote != nil
+	})
+	return id
 }
