@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"korvane.example/korvane/protocol"
 )
@@ -33,6 +34,9 @@ type Book struct {
 	net      []sum   // by account, with nothing left out
 	outflow  []int64 // by account, gross and capped
 	entries  []entry // by age, oldest first
+
+	// postings is built when first needed, as a cycle with nobody short needs none.
+	postings func() postings
 }
 
 // An entry is an obligation as two transfers, indexed by payment and delivery.
@@ -82,6 +86,7 @@ func Open(due []Obligation) *Book {
 	}
 	b := &Book{members: int32(members), entries: make([]entry, len(due))}
 	b.number(due, assets)
+	b.postings = sync.OnceValue(b.post)
 
 	b.net, b.outflow = make([]sum, len(b.accounts)), make([]int64, len(b.accounts))
 	for i := range b.entries {
@@ -138,11 +143,40 @@ func (b *Book) number(due []Obligation, assets int) {
 		o := &due[i]
 		p := sorted[start[o.Security]]
 		start[o.Security]++
-		b.entries[i] = entry{
-			payment:  {int32(o.Buyer), int32(o.Seller), o.Cash},
-			delivery: {p.seller, p.buyer, o.Quantity},
+		cash, bonds := &b.entries[i][payment], &b.entries[i][delivery]
+		cash.from, cash.to, cash.amount = int32(o.Buyer), int32(o.Seller), o.Cash
+		bonds.from, bonds.to, bonds.amount = p.seller, p.buyer, o.Quantity
+	}
+}
+
+// postings lists the entries that debit and credit each account, youngest first.
+type postings struct {
+	start []int32 // two to an account
+	list  []int32
+}
+
+func (p postings) debits(a int32) []int32  { return p.list[p.start[2*int(a)]:p.start[2*int(a)+1]] }
+func (p postings) credits(a int32) []int32 { return p.list[p.start[2*int(a)+1]:p.start[2*int(a)+2]] }
+
+func (b *Book) post() postings {
+	end, list := make([]int32, 2*len(b.accounts)+1), make([]int32, 4*len(b.entries))
+	for i := range b.entries {
+		for _, t := range &b.entries[i] {
+			end[2*int(t.from)]++
+			end[2*int(t.to)+1]++
 		}
 	}
+	runningTotal(end)
+	// Each list fills from its end, which leaves the mark at its start.
+	for i := range b.entries {
+		for _, t := range &b.entries[i] {
+			debit, credit := &end[2*int(t.from)], &end[2*int(t.to)+1]
+			*debit--
+			*credit--
+			list[*debit], list[*credit] = int32(i), int32(i)
+		}
+	}
+	return postings{end, list}
 }
 
 func runningTotal(counts []int32) {

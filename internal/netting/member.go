@@ -5,21 +5,7 @@ import "slices"
 // byMember applies ByMember. Each member's obligations are visited once, so the
 // number of waves does not matter to the cost.
 func (d *draft) byMember(short []int32) []Shortfall {
-	start := make([]int32, d.members+1)
-	for i := range d.entries {
-		t := &d.entries[i][payment]
-		start[t.from+1]++
-		start[t.to+1]++
-	}
-	runningTotal(start)
-	party, next := make([]int32, 2*len(d.entries)), slices.Clone(start)
-	for i := range d.entries {
-		t := &d.entries[i][payment]
-		party[next[t.from]], party[next[t.to]] = int32(i), int32(i)
-		next[t.from]++
-		next[t.to]++
-	}
-
+	postings := d.postings()
 	type exclusion struct{ wave, account int32 } // waves count from 1
 	excluded := make([]exclusion, d.members)
 	lacked := make([]int64, len(d.accounts))
@@ -41,7 +27,7 @@ func (d *draft) byMember(short []int32) []Shortfall {
 		}
 		short = short[:0]
 		for _, m := range members {
-			for _, i := range party[start[m]:start[m+1]] {
+			for _, i := range slices.Concat(postings.debits(m), postings.credits(m)) {
 				if d.out[i] {
 					continue
 				}

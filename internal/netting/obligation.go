@@ -5,76 +5,198 @@ import (
 	"slices"
 )
 
-// byObligation applies ByObligation.
+// byObligation applies ByObligation. Keeping the most value is NP-hard, so it
+// finds a choice that fits and then improves it for as long as that pays.
+// Estimates only steer the search: whether a choice fits is decided on the
+// exact balances. journal/03-shortfalls.md has the figures behind each stage.
 func (d *draft) byObligation(short []int32) []Shortfall {
-	debits := make([][]int32, len(d.accounts))
-	for i := range d.entries {
-		for _, t := range &d.entries[i] {
-			debits[t.from] = append(debits[t.from], int32(i))
+	s := newSearch(d)
+	contested := s.contested(short)
+	s.auction(slices.Clone(short))
+	s.putBack()
+	s.exchange()
+	s.solve(contested)
+	rivals := s.rivals()
+	s.favourOlder(rivals, sameBuyer)
+	s.favourOlder(rivals, sameSeller)
+	s.putBack()
+	s.favourOlder(rivals, sameTerms) // moves no balance, so nothing more can fit after it
+	return s.blame(short)
+}
+
+// A search is a draft with the working state of ByObligation.
+type search struct {
+	*draft
+	postings
+	standings []standing // by account
+	steps     int64      // work done so far, in about the time to weigh one entry
+	outsized  []int32    // narrow's result, kept to save allocating it again
+}
+
+// A standing is what the search knows about one account.
+type standing struct {
+	level int64 // the balance, capped
+	price int64 // the value that lacking one unit is thought to cost, in 1/par
+	// surveyed is the lack at which it was last found to have no outsized debits.
+	surveyed int64
+	// debitsOut and creditsOut count its entries that are left out.
+	debitsOut, creditsOut int32
+	// nextDebit and nextCredit are where the next windows on its postings begin.
+	nextDebit, nextCredit int32
+}
+
+func newSearch(d *draft) *search {
+	s := &search{draft: d, postings: d.postings(), standings: make([]standing, len(d.accounts))}
+	for a, balance := range d.balance {
+		s.standings[a].level = balance.capped()
+	}
+	return s
+}
+
+// flip is draft.flip, keeping the standings up to date.
+func (s *search) flip(i int32) {
+	s.draft.flip(i)
+	change := int32(-1)
+	if s.out[i] {
+		change = 1
+	}
+	for _, t := range &s.entries[i] {
+		from, to := &s.standings[t.from], &s.standings[t.to]
+		from.level, to.level = s.balance[t.from].capped(), s.balance[t.to].capped()
+		from.debitsOut += change
+		to.creditsOut += change
+	}
+	s.steps++
+}
+
+func (s *search) short(a int32) bool { return s.standings[a].level < 0 }
+
+// covered reports whether the source of a left-out transfer could make it.
+func (s *search) covered(t transfer) bool { return s.standings[t.from].level >= t.amount }
+
+// fits reports whether a left-out entry could be put back on its own.
+func (s *search) fits(i int32) bool {
+	return s.covered(s.entries[i][delivery]) && s.covered(s.entries[i][payment])
+}
+
+// leftOut lists the entries that are left out, oldest first.
+func (s *search) leftOut() []int32 {
+	count := int32(0)
+	for m := range s.members {
+		count += s.standings[m].debitsOut
+	}
+	// Writing every entry, but moving on only from those left out, saves a branch
+	// that the processor cannot predict.
+	list, n := make([]int32, count+1), 0
+	for i, out := range s.out {
+		list[n] = int32(i)
+		step := 0
+		if out {
+			step = 1
 		}
+		n += step
 	}
-	wasShort := make([]bool, len(d.accounts))
-	for _, a := range short {
-		wasShort[a] = true
+	return list[:n]
+}
+
+// putBack restores entries until none fits on its own. Those that fit at once
+// go by value and age. The rest wait in a heap at an account that cannot cover
+// them, so a credit looks only at entries that it may have helped.
+func (s *search) putBack() {
+	left := s.leftOut()
+	ready := slices.DeleteFunc(slices.Clone(left), func(i int32) bool { return !s.fits(i) })
+	if len(ready) == 0 {
+		return
 	}
-	var left []int32
-	for k := 0; k < len(short); k++ {
-		a := short[k]
-		for d.balance[a].negative() {
-			wasShort[a] = true
-			i := debits[a][len(debits[a])-1]
-			debits[a] = debits[a][:len(debits[a])-1]
-			if !d.out[i] {
-				d.flip(i)
-				left = append(left, i)
-				short = append(short, d.entries[i][payment].to, d.entries[i][delivery].to)
-			}
-		}
-	}
-	slices.SortFunc(left, func(i, j int32) int {
-		return cmp.Or(cmp.Compare(d.entries[j].value(), d.entries[i].value()), cmp.Compare(i, j))
+	slices.SortFunc(ready, func(i, j int32) int {
+		return cmp.Or(cmp.Compare(s.entries[j].value(), s.entries[i].value()), cmp.Compare(i, j))
 	})
-	for before := -1; before != len(left); {
-		before = len(left)
-		left = slices.DeleteFunc(left, func(i int32) bool {
-			if d.lack(d.entries[i][payment]) == 0 && d.lack(d.entries[i][delivery]) == 0 {
-				d.flip(i)
-			}
-			return !d.out[i]
-		})
+	for _, i := range ready {
+		if s.fits(i) {
+			s.flip(i)
+		}
 	}
-	return d.blame(wasShort)
-}
 
-// lack returns how much more the source of a left-out transfer would need to make it.
-func (d *draft) lack(t transfer) int64 {
-	return max(0, -d.balance[t.from].plus(-t.amount).capped())
-}
-
-// blame explains each entry that is left out, and marks the wanting accounts.
-func (d *draft) blame(wasShort []bool) []Shortfall {
-	var shortfalls []Shortfall
-	rest := slices.Clone(d.balance) // after paying out all that is left out
-	for i, out := range d.out {
-		if !out {
-			continue
-		}
-		e := &d.entries[i]
+	waiting, waiters := make([]*waiter, len(s.accounts)), make([]waiter, len(left))
+	var credited []int32
+	try := func(w *waiter) {
+		e := &s.entries[w.entry]
 		for _, t := range e {
-			rest[t.from] = rest[t.from].plus(-t.amount)
-			if wasShort[t.from] && rest[t.from].negative() {
-				d.wanting[t.from] = true
+			if !s.covered(t) {
+				*w = waiter{entry: w.entry, amount: t.amount}
+				waiting[t.from] = merge(waiting[t.from], w)
+				return
 			}
 		}
-		t := e[delivery]
-		if d.lack(t) == 0 {
-			t = e[payment]
+		s.flip(w.entry)
+		credited = append(credited, e[payment].to, e[delivery].to)
+	}
+	for k, i := range left {
+		if s.out[i] {
+			waiters[k].entry = i
+			try(&waiters[k])
 		}
-		if d.lack(t) == 0 {
+	}
+	for k := 0; k < len(credited); k++ {
+		a := credited[k]
+		for w := waiting[a]; w != nil && w.amount <= s.standings[a].level; w = waiting[a] {
+			waiting[a] = merge(w.left, w.right)
+			try(w)
+		}
+	}
+}
+
+// A waiter is a node of a skew heap with the smallest amount, then the oldest, on top.
+type waiter struct {
+	entry       int32
+	amount      int64
+	left, right *waiter
+}
+
+func merge(a, b *waiter) *waiter {
+	var top *waiter
+	link := &top
+	for a != nil && b != nil {
+		if b.amount < a.amount || b.amount == a.amount && b.entry < a.entry {
+			a, b = b, a
+		}
+		*link, link = a, &a.left
+		a, a.right = a.right, a.left
+	}
+	*link = cmp.Or(a, b)
+	return top
+}
+
+// blame explains each entry that is left out, and settles which accounts are
+// wanting. The auction marked all that were ever short; one still binds if it
+// could not make all of its left-out transfers.
+func (s *search) blame(shortAtFirst []int32) []Shortfall {
+	left, unpaid := s.leftOut(), make([]uint64, len(s.accounts))
+	for _, i := range left {
+		for _, t := range &s.entries[i] {
+			unpaid[t.from] = min(unpaid[t.from]+uint64(t.amount), 1<<63)
+		}
+	}
+	for a, wasShort := range s.wanting {
+		s.wanting[a] = wasShort && unpaid[a] > uint64(s.standings[a].level)
+	}
+	cause := make([]bool, len(s.accounts))
+	for _, a := range shortAtFirst {
+		cause[a] = true
+	}
+	shortfalls := make([]Shortfall, len(left))
+	for k, i := range left {
+		// If both lack something, the seller is blamed, unless only the buyer
+		// was short before anything was left out.
+		t, other := s.entries[i][delivery], s.entries[i][payment]
+		if s.covered(t) || !s.covered(other) && cause[other.from] && !cause[t.from] {
+			t = other
+		}
+		if s.covered(t) {
 			panic("netting: an obligation that fits was left out")
 		}
-		d.wanting[t.from] = true
-		shortfalls = append(shortfalls, Shortfall{i, d.accounts[t.from], d.lack(t)})
+		s.wanting[t.from] = true
+		shortfalls[k] = Shortfall{int(i), s.accounts[t.from], t.amount - s.standings[t.from].level}
 	}
 	return shortfalls
 }

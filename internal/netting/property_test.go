@@ -23,8 +23,8 @@ func (m market) fit(rule Rule) Fit {
 	return Open(m.due).Fit(rule, func(a protocol.Account) int64 { return m.funds[a] })
 }
 
-// postings returns an obligation's two debits, then its two credits.
-func postings(o Obligation) [4]protocol.Leg {
+// movements returns an obligation's two debits, then its two credits.
+func movements(o Obligation) [4]protocol.Leg {
 	return [4]protocol.Leg{
 		{Account: protocol.AccountOf(o.Seller, o.Security), Amount: -o.Quantity},
 		{Account: protocol.AccountOf(o.Buyer, protocol.Cash), Amount: -o.Cash},
@@ -74,7 +74,7 @@ func (s totals) short() (accounts []protocol.Account) {
 func (m market) net(out map[int]bool) totals {
 	s := totals{}
 	for i, o := range m.due {
-		for _, p := range postings(o) {
+		for _, p := range movements(o) {
 			if out[i] {
 				p.Amount = 0
 			}
@@ -143,7 +143,7 @@ func (m market) check(t failer, rule Rule, fit Fit) {
 	}
 	// A true lack on each obligation also shows that none fits on its own.
 	for _, s := range fit.LeftOut {
-		p := postings(m.due[s.Index])
+		p := movements(m.due[s.Index])
 		k := slices.IndexFunc(p[:2], func(l protocol.Leg) bool { return l.Account == s.Account })
 		if k < 0 || s.Lacked < 1 || s.Lacked != -p[k].Amount-capBig(end[s.Account]) {
 			t.Fatalf("%+v is not a true shortfall of %+v", s, m.due[s.Index])
@@ -199,7 +199,7 @@ func markets(most int) *rapid.Generator[market] {
 				amount.Draw(t, "quantity"), amount.Draw(t, "cash"),
 			}
 			m.due = append(m.due, o)
-			for _, p := range postings(o) {
+			for _, p := range movements(o) {
 				if p.Amount < 0 && rapid.Bool().Draw(t, "funded") {
 					m.funds[p.Account] = cappedAdd(m.funds[p.Account], amount.Draw(t, "funds"))
 				}
@@ -223,7 +223,7 @@ func TestWholeAndOutflowsMatchTheObviousVersion(t *testing.T) {
 		}
 		gross := totals{}
 		for _, o := range m.due {
-			for _, p := range postings(o) {
+			for _, p := range movements(o) {
 				gross.add(p.Account, max(0, -p.Amount))
 			}
 		}

@@ -24,6 +24,8 @@ func (s sum) add(t sum) sum {
 
 func (s sum) negative() bool { return s.hi < 0 }
 
+func (s sum) less(t sum) bool { return s.hi < t.hi || s.hi == t.hi && s.lo < t.lo }
+
 // exact reports whether s is within ±(2^63-1).
 func (s sum) exact() bool {
 	return s.hi == int64(s.lo)>>63 && int64(s.lo) != math.MinInt64
@@ -42,3 +44,14 @@ func (s sum) capped() int64 {
 
 // cappedAdd adds two numbers that are not negative, stopping at 2^63-1.
 func cappedAdd(a, b int64) int64 { return int64(min(uint64(a)+uint64(b), math.MaxInt64)) }
+
+// cappedMulDiv returns a*b/c, rounded down and at most limit. No argument is
+// negative, and c is not zero.
+func cappedMulDiv(a, b, c, limit int64) int64 {
+	hi, lo := bits.Mul64(uint64(a), uint64(b))
+	if hi >= uint64(c) {
+		return limit
+	}
+	q, _ := bits.Div64(hi, lo, uint64(c))
+	return int64(min(q, uint64(limit)))
+}

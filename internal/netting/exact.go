@@ -1,0 +1,87 @@
+package netting
+
+import "slices"
+
+const (
+	// maxContested is the most entries on which solve is tried.
+	maxContested = 64
+	// solveSteps is enough to try every choice among 16 entries. Most are ruled
+	// out early, so it usually covers many more.
+	solveSteps = 1 << 17
+)
+
+// contested returns, oldest first, the entries that could ever be at risk: the
+// debits of short accounts, then those of accounts that would be short without
+// them, and so on. The best choice keeps all others. It returns nil if there
+// are more than maxContested. Nothing may have been left out yet.
+func (s *search) contested(short []int32) []int32 {
+	if len(short) > 2*maxContested {
+		return nil
+	}
+	atRisk, worst := slices.Clone(short), map[int32]sum{}
+	var entries []int32
+	for k := 0; k < len(atRisk); k++ {
+		for _, i := range s.debits(atRisk[k]) {
+			if slices.Contains(entries, i) {
+				continue
+			}
+			if entries = append(entries, i); len(entries) > maxContested {
+				return nil
+			}
+			for _, t := range &s.entries[i] {
+				worst[t.to] = worst[t.to].plus(-t.amount)
+				if s.balance[t.to].add(worst[t.to]).negative() && !slices.Contains(atRisk, t.to) {
+					atRisk = append(atRisk, t.to)
+				}
+			}
+		}
+	}
+	slices.Sort(entries)
+	return entries
+}
+
+// solve looks by branch and bound for the best choice among the contested
+// entries, and adopts it unless the draft is worth more. It decides the oldest
+// first and tries keeping before leaving out, so age breaks ties.
+func (s *search) solve(contested []int32) {
+	if len(contested) == 0 {
+		return
+	}
+	// Only a choice that loses less than toBeat is of use, so an equal one counts.
+	left, toBeat := s.leftOut(), sum{lo: 1}
+	for _, i := range left {
+		toBeat = toBeat.plus(s.entries[i].value())
+		s.flip(i)
+	}
+	// An undecided entry counts for its credits and not its debits, so an account
+	// that is short on these hopeful balances is short whatever comes next.
+	hope := slices.Clone(s.balance)
+	for _, i := range contested {
+		for _, t := range &s.entries[i] {
+			hope[t.from] = hope[t.from].plus(t.amount)
+		}
+	}
+	var decide func(rest, out []int32, lost sum)
+	steps := 0
+	branch := func(e *entry, cash, bonds int32, rest, out []int32, lost sum) {
+		cashWas, bondsWas := hope[cash], hope[bonds]
+		hope[cash], hope[bonds] = cashWas.plus(-e[payment].amount), bondsWas.plus(-e[delivery].amount)
+		if !hope[cash].negative() && !hope[bonds].negative() && lost.less(toBeat) {
+			decide(rest, out, lost)
+		}
+		hope[cash], hope[bonds] = cashWas, bondsWas
+	}
+	decide = func(rest, out []int32, lost sum) {
+		if len(rest) == 0 {
+			left, toBeat = append(left[:0], out...), lost
+		} else if steps++; steps <= solveSteps {
+			e := &s.entries[rest[0]]
+			branch(e, e[payment].from, e[delivery].from, rest[1:], out, lost)
+			branch(e, e[payment].to, e[delivery].to, rest[1:], append(out, rest[0]), lost.plus(e.value()))
+		}
+	}
+	decide(contested, make([]int32, 0, len(contested)), sum{})
+	for _, i := range left {
+		s.flip(i)
+	}
+}
