@@ -1,0 +1,77 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"korvane.example/korvane/internal/generate"
+)
+
+func generateCommand() *cobra.Command {
+	o := generate.Defaults(generate.Brief)
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "generate --workload DIR",
+		Short: "Make a seeded workload for korvane replay",
+		Long: `Generate writes a workload folder. The same flags always give the same files.
+
+Every shape has a few large dealers and busy securities, a few very large trades,
+and a burst before each cut-off. At the default size a cycle nets to about 12,000 legs.
+
+  brief      3% of each cycle's obligations are short, over all firms; deposits cure some
+  cascade    in each cycle, one shortfall spreads through 70 members in turn
+  dealer     the largest dealer buys more than it sells, and has no cash
+  tight      every account has 90% of its need (deposits keep it so after the first cycle)
+  gridlock   a tenth of the obligations are in rings that settle whole or not at all
+  margin     as brief, and a reservation or withdrawal for every 8 obligations races each
+             cut-off, followed by draws and releases
+  messy      as brief, with retries, conflicts, bad rows, bad signatures, huge amounts,
+             rings and every kind of event
+
+Faults, for a local cluster:
+
+  none
+  cutoff     a third of the way in, the leaders of the authorities and of both ledgers
+             die at a cut-off and stay dead
+  random     kills, pauses, wipes, rollbacks and partitions, many just after a cut-off,
+             within the fault budget and all undone by the last cut-off; it takes
+             about 35 gaps to meet every kind`,
+		Example: `  korvane generate --workload hour
+  korvane generate --workload day --cycles 288 --cycle-ms 2000 --seed 7
+  korvane generate --workload storm --shape messy --obligations 5000 --cycles 60 --cycle-ms 2000 --faults random`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if !cmd.Flags().Changed("short") {
+				o.Short = generate.Defaults(o.Shape).Short
+			}
+			w, err := generate.Workload(o)
+			if err != nil {
+				return err
+			}
+			if err := w.Save(dir); err != nil {
+				return err
+			}
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Wrote %d trades, %d events and %d faults over %d cycles to %s\n",
+				len(w.Trades), len(w.Events), len(w.Faults), o.Cycles, dir)
+			return err
+		},
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&dir, "workload", "", "folder to write")
+	flags.StringVar((*string)(&o.Shape), "shape", string(o.Shape), "kind of trading, from the list above")
+	flags.IntVar(&o.Members, "members", o.Members, "member firms")
+	flags.IntVar(&o.Securities, "securities", o.Securities, "securities")
+	flags.IntVar(&o.Obligations, "obligations", o.Obligations, "obligations in each cycle")
+	flags.IntVar(&o.Cycles, "cycles", o.Cycles, "cycles (a day has 288)")
+	flags.Int64Var(&o.CycleMs, "cycle-ms", o.CycleMs, "time between cut-offs")
+	flags.IntVar(&o.CarryCycles, "carry", o.CarryCycles, "further cycles in which an obligation is tried before it is rejected")
+	flags.StringVar(&o.Exclusion, "exclusion", o.Exclusion, "what a shortfall leaves out: obligation or member")
+	flags.Float64Var(&o.Short, "short", o.Short, "share of obligations short; unless given, 0 for cascade, dealer, tight and gridlock")
+	flags.Uint64Var(&o.Seed, "seed", o.Seed, "seed of all random choices")
+	flags.StringVar((*string)(&o.Faults), "faults", string(o.Faults), "fault schedule: none, cutoff or random")
+	flags.Int64Var(&o.FaultGapMs, "fault-gap-ms", 0, "usual time from one random fault to the next (default one cycle)")
+	cobra.CheckErr(cmd.MarkFlagRequired("workload"))
+	return cmd
+}
