@@ -2,12 +2,19 @@ package archive
 
 import (
 	"bytes"
+	"errors"
 	"maps"
+	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"korvane.example/korvane/internal/disk/index"
 )
 
 type fataler interface {
@@ -110,4 +117,79 @@ func TestAgainstAMap(t *testing.T) {
 			},
 		})
 	})
+}
+
+func TestReadersNeverMissARecordOnItsWayToDisk(t *testing.T) {
+	a := open(t, t.TempDir())
+	defer a.Close()
+	var written atomic.Int64
+	var stop atomic.Bool
+	var wg sync.WaitGroup
+	for range 2 {
+		wg.Go(func() {
+			for !stop.Load() {
+				if n := int(written.Load()); n > 0 {
+					key := identity(nil, n-1-rand.N(min(n, 2000)))
+					if got, _ := a.Get(key); !bytes.Equal(got, key) {
+						t.Errorf("key %x: %x", key, got)
+						return
+					}
+				}
+			}
+		})
+	}
+	sealed := make(chan *Sealed, 2)
+	wg.Go(func() {
+		defer stop.Store(true)
+		for s := range sealed {
+			if err := a.Index(a.Indexed(), s.Volumes()...); err != nil {
+				t.Error(err)
+			}
+			a.Release(s)
+		}
+	})
+	for i := range 20_000 {
+		key := identity(nil, i)
+		a.Put(key, key)
+		if written.Add(1)%500 == 0 {
+			sealed <- a.Seal()
+		}
+	}
+	close(sealed)
+	wg.Wait()
+}
+
+func TestDamageIsFatalAndThenDiscarded(t *testing.T) {
+	dir, key := t.TempDir(), []byte("key")
+	var reported error
+	a, err := Open(dir, func(err error) { reported = err })
+	must(t, err)
+	a.Put(key, []byte("right"))
+	volumes := a.Seal().Volumes()
+	must(t, a.Index(0, volumes...))
+	a.DropUnindexed()
+
+	paths, _ := filepath.Glob(filepath.Join(dir, "index", "*"))
+	data, err := os.ReadFile(paths[0])
+	must(t, err)
+	must(t, os.WriteFile(paths[0], bytes.Replace(data, []byte("right"), []byte("wrong"), 1), 0o600))
+	func() {
+		defer func() { _ = recover() }()
+		value, ok := a.Get(key)
+		t.Errorf("answered %q, %v", value, ok)
+	}()
+	if !errors.Is(reported, index.ErrDamaged) {
+		t.Fatalf("reported %v", reported)
+	}
+	must(t, a.Close())
+
+	a = open(t, dir)
+	defer a.Close()
+	if a.Index(1, volumes...) == nil || a.Index(0, volumes[0], []byte("junk")) == nil {
+		t.Fatal("indexed the wrong volume")
+	}
+	must(t, a.Index(0, volumes...))
+	if got, _ := a.Get(key); string(got) != "right" {
+		t.Fatalf("got %q", got)
+	}
 }

@@ -18,9 +18,10 @@ import (
 	"korvane.example/korvane/internal/disk/index"
 )
 
-// A segment is a file of records: the segment's mark, a big-endian 32-bit
-// length, the hash, and the blob. The mark is random and is in the file's name.
-// It finds the next record after damage, and nobody can plant it in a blob.
+// A segment is a file of records: the segment's mark, the blob's offset and
+// length as big-endian 32-bit numbers, its hash, and the blob. The mark is
+// random and is in the file's name. It finds the next record after damage, and
+// nobody can plant it in a blob. The offset tells a record from a stray copy.
 type segment struct {
 	number uint32
 	mark   uint64
@@ -28,7 +29,7 @@ type segment struct {
 
 const (
 	markSize   = 8
-	headerSize = markSize + 4 + sha256.Size
+	headerSize = markSize + 4 + 4 + sha256.Size
 	nameFormat = "%010d-%016x.seg"
 )
 
@@ -47,10 +48,14 @@ func listSegments(dir string) ([]segment, error) {
 	return found, err
 }
 
-func (s segment) appendRecord(dst []byte, e entry) []byte {
-	dst = binary.BigEndian.AppendUint64(dst, s.mark)
-	dst = binary.BigEndian.AppendUint32(dst, uint32(len(e.data)))
-	return append(append(dst, e.hash[:]...), e.data...)
+// locate says where a blob is if its record starts at the given offset.
+func (s segment) locate(at int, data []byte) location {
+	return location{s, uint32(at + headerSize), uint32(len(data))}
+}
+
+// appendRecord adds a record that will start at the given offset in the file.
+func (s segment) appendRecord(dst []byte, at int, e entry) []byte {
+	return append(s.locate(at, e.data).appendHeader(dst, e.hash), e.data...)
 }
 
 // scan adds the intact records in a segment's contents to found.
@@ -62,13 +67,14 @@ func (s segment) scan(contents []byte, found locations) {
 			return
 		}
 		header, rest := contents[at:at+headerSize], contents[at+headerSize:]
-		size, hash := binary.BigEndian.Uint32(header[markSize:]), [32]byte(header[markSize+4:])
-		if size > smallSize || int(size) > len(rest) || sha256.Sum256(rest[:size]) != hash {
+		l := location{s, binary.BigEndian.Uint32(header[markSize:]), binary.BigEndian.Uint32(header[markSize+4:])}
+		hash := [32]byte(header[markSize+8:])
+		if int(l.offset) != at+headerSize || int(l.size) > min(len(rest), smallSize) || sha256.Sum256(rest[:l.size]) != hash {
 			at++
 			continue
 		}
-		found[hash] = location{s, uint32(at + headerSize), size}
-		at += headerSize + int(size)
+		found[hash] = l
+		at += headerSize + int(l.size)
 	}
 }
 
@@ -126,16 +132,24 @@ func decodeLocation(b []byte) (location, bool) {
 	return l, l.size <= smallSize
 }
 
-// read returns the bytes at l, unverified.
-func (l location) read(dir string) ([]byte, bool) {
+func (l location) appendHeader(dst []byte, hash [32]byte) []byte {
+	dst = binary.BigEndian.AppendUint64(dst, l.mark)
+	dst = binary.BigEndian.AppendUint32(dst, l.offset)
+	dst = binary.BigEndian.AppendUint32(dst, l.size)
+	return append(dst, hash[:]...)
+}
+
+// read returns the bytes at l, unverified. A damaged header counts as absence,
+// so that it is repaired: otherwise the blob would vanish with the index.
+func (l location) read(dir string, hash [32]byte) ([]byte, bool) {
 	file, err := os.Open(filepath.Join(dir, l.name()))
 	if err != nil {
 		return nil, false
 	}
 	defer file.Close()
-	data := make([]byte, l.size)
-	_, err = file.ReadAt(data, int64(l.offset))
-	return data, err == nil
+	record := make([]byte, headerSize+l.size)
+	_, err = file.ReadAt(record, int64(l.offset)-headerSize)
+	return record[headerSize:], err == nil && bytes.HasPrefix(record, l.appendHeader(make([]byte, 0, headerSize), hash))
 }
 
 type locations map[[32]byte]location

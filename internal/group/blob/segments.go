@@ -71,7 +71,7 @@ func (s *segments) read(hash [32]byte) ([]byte, bool) {
 			return nil, false
 		}
 	}
-	return l.read(s.dir)
+	return l.read(s.dir, hash)
 }
 
 // append returns once entries are synced. A long list goes a round at a time,
@@ -128,12 +128,16 @@ func (s *segments) write(round []request) error {
 	s.buffer = s.buffer[:0]
 	for _, r := range round {
 		for _, e := range r.entries {
-			s.buffer = s.active.appendRecord(s.buffer, e)
+			s.buffer = s.active.appendRecord(s.buffer, s.size+len(s.buffer), e)
 		}
 	}
 	_, err := s.file.WriteAt(s.buffer, int64(s.size))
 	if err == nil {
 		err = disk.SyncData(s.file)
+	}
+	if err == nil {
+		// A file that has been removed still takes writes, but keeps none.
+		_, err = os.Stat(s.file.Name())
 	}
 	if err != nil {
 		// Otherwise the next Open could find these blobs in the page cache,
@@ -145,7 +149,7 @@ func (s *segments) write(round []request) error {
 	defer s.mu.Unlock()
 	for _, r := range round {
 		for _, e := range r.entries {
-			s.current[e.hash] = location{s.active, uint32(s.size + headerSize), uint32(len(e.data))}
+			s.current[e.hash] = s.active.locate(s.size, e.data)
 			s.size += headerSize + len(e.data)
 		}
 	}
