@@ -1,0 +1,137 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"korvane.example/korvane/internal/localnet"
+	"korvane.example/korvane/protocol"
+)
+
+// upReadyWait allows for nodes that have a long history to take up again.
+const upReadyWait = 5 * time.Minute
+
+// upFlags describe the cluster that korvane up is to run.
+type upFlags struct {
+	dir, exclusion              string
+	cycle                       time.Duration
+	members, securities, shards int
+}
+
+func upCommand() *cobra.Command {
+	var f upFlags
+	cmd := &cobra.Command{
+		Use:   "up",
+		Short: "Run a whole network on this machine",
+		Long: `Run seven authorities and both ledgers' replicas as 15 local processes, until
+interrupted.
+
+The first run makes the keys and the genesis in --dir. Later runs go on with the
+data that is there, under the rules with which it was made.`,
+		Args: cobra.NoArgs,
+		RunE: f.run,
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.dir, "dir", "korvane-data", "folder for keys, data and logs")
+	flags.DurationVar(&f.cycle, "cycle", 5*time.Second, "time between cut-offs")
+	flags.IntVar(&f.members, "members", 600, "number of members")
+	flags.IntVar(&f.securities, "securities", 3000, "number of securities")
+	flags.StringVar(&f.exclusion, "exclusion", protocol.ExcludeObligation, `what a shortfall leaves out: "obligation" or "member"`)
+	flags.IntVar(&f.shards, "shards", 1, "number of intake shards")
+	return cmd
+}
+
+func (f *upFlags) run(cmd *cobra.Command, _ []string) error {
+	ctx := cmd.Context()
+	cluster, err := f.open(localnet.Options{OnExit: func(e localnet.Exit) { cmd.PrintErrln(e) }})
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	if err := f.checkAgainst(cluster.Network(), cmd.Flags().Changed); err != nil {
+		return err
+	}
+	cmd.PrintErrf("Starting %d nodes in %s ...\n", protocol.Nodes, f.dir)
+	ready, cancel := context.WithTimeout(ctx, upReadyWait)
+	defer cancel()
+	if err := cluster.Start(ready, time.Now()); ctx.Err() == nil {
+		if err != nil {
+			return err
+		}
+		describeCluster(cmd.OutOrStdout(), cluster)
+	}
+	<-ctx.Done()
+	cmd.PrintErrln("Stopping. The data stays in", f.dir)
+	return cluster.Close()
+}
+
+func (f *upFlags) open(options localnet.Options) (*localnet.Cluster, error) {
+	if localnet.Exists(f.dir) {
+		return localnet.Open(f.dir, options)
+	}
+	if f.members < 2 || f.securities < 1 {
+		return nil, errors.New("a network needs at least 2 members and 1 security")
+	}
+	g := protocol.DefaultGenesis("local")
+	g.CycleMS, g.Exclusion, g.Shards = f.cycle.Milliseconds(), f.exclusion, f.shards
+	for i := range f.members {
+		g.Members = append(g.Members, protocol.MemberInfo{Name: fmt.Sprintf("M%04d", i+1)})
+	}
+	for i := range f.securities {
+		g.Securities = append(g.Securities, exampleISIN(i))
+	}
+	return localnet.Create(f.dir, g, options)
+}
+
+// checkAgainst refuses a flag that asks for something other than the cluster has.
+func (f *upFlags) checkAgainst(n *protocol.Network, given func(flag string) bool) error {
+	for _, c := range []struct {
+		flag      string
+		want, has any
+	}{
+		{"cycle", f.cycle.Truncate(time.Millisecond), time.Duration(n.CycleMS) * time.Millisecond},
+		{"members", f.members, len(n.Members)},
+		{"securities", f.securities, len(n.Securities)},
+		{"exclusion", f.exclusion, n.Exclusion},
+		{"shards", f.shards, n.Shards},
+	} {
+		if given(c.flag) && c.want != c.has {
+			return fmt.Errorf("the cluster in %s was made with --%s %v: leave that flag out, or use another --dir", f.dir, c.flag, c.has)
+		}
+	}
+	return nil
+}
+
+// exampleISIN numbers a made-up security, and adds the Luhn check digit.
+func exampleISIN(n int) string {
+	const country = 3328 // "XS", with letters counted from A = 10.
+	sum := 0
+	for digits, weight := country*1e9+n, 2; digits > 0; digits, weight = digits/10, 3-weight {
+		product := digits % 10 * weight
+		sum += product/10 + product%10
+	}
+	return fmt.Sprintf("XS%09d%d", n, (10-sum%10)%10)
+}
+
+func describeCluster(out io.Writer, c *localnet.Cluster) {
+	n := c.Network()
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(w, "Ready: %d members, %d securities, and a cut-off every %v.\n\n",
+		len(n.Members), len(n.Securities), time.Duration(n.CycleMS)*time.Millisecond)
+	fmt.Fprintf(w, "genesis\t%s\n", c.GenesisPath())
+	fmt.Fprintf(w, "members' keys\t%s\n", filepath.Dir(c.MemberKeyPath("")))
+	fmt.Fprintf(w, "issuers' keys\t%s\n\n", filepath.Dir(c.IssuerKeyPath(protocol.TitleNet)))
+	fmt.Fprintln(w, "node\tAPI\tpid\tlog")
+	for _, id := range localnet.All() {
+		fmt.Fprintf(w, "%s\thttps://%s\t%d\t%s\n", id, n.Node(id).APIAddress, c.Usage(id).PID, c.LogPath(id))
+	}
+	fmt.Fprintln(w, "\nPress Ctrl-C to stop.")
+	w.Flush()
+}
