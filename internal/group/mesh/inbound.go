@@ -64,7 +64,7 @@ func (m *Mesh) admit(raw net.Conn) *inbound {
 		return nil
 	}
 	socket := &buffered{raw, io.LimitReader(raw, maxHandshakeBytes)}
-	in := &inbound{raw: raw, secure: tls.Server(socket, m.tls)}
+	in := &inbound{raw: raw, secure: tls.Server(socket, m.tls), evicted: make(chan struct{})}
 	if err := in.secure.Handshake(); err != nil {
 		if errors.Is(err, pin.ErrWrongKey) && m.strangers.allow() {
 			m.log.Warn("refused a stranger", "address", raw.RemoteAddr(), "err", err)
@@ -134,11 +134,11 @@ type inbound struct {
 	raw    net.Conn
 	secure *tls.Conn
 
-	silence  atomic.Int32 // Ticks since anything came.
-	handling atomic.Bool  // Whether the reader is away in a handler.
-	echoing  atomic.Bool  // Whether an echo is being sent on the reader's behalf.
-	evicted  atomic.Bool
-	echoed   time.Time // The reader's own last echo.
+	silence  atomic.Int32  // Ticks since anything came.
+	handling atomic.Bool   // Whether the reader is away in a handler.
+	echoing  atomic.Bool   // Whether an echo is being sent on the reader's behalf.
+	evicted  chan struct{} // Closed once the connection is out of use.
+	echoed   time.Time     // The reader's own last echo.
 }
 
 // attach makes in the connection of its process, unless that has a newer one.
@@ -167,15 +167,24 @@ func (in *inbound) attach() bool {
 func (in *inbound) detach() {
 	in.peer.mu.Lock()
 	defer in.peer.mu.Unlock()
-	if !in.evicted.Load() {
+	if in.current() {
 		in.evict()
 		in.peer.inboundChanged(in.Lane)
 	}
 }
 
+func (in *inbound) current() bool {
+	select {
+	case <-in.evicted:
+		return false
+	default:
+		return true
+	}
+}
+
 // evict needs peer.mu.
 func (in *inbound) evict() {
-	in.evicted.Store(true)
+	close(in.evicted)
 	in.raw.Close()
 	list := &in.peer.in[in.Lane]
 	*list = slices.DeleteFunc(*list, func(o *inbound) bool { return o == in })
@@ -214,9 +223,13 @@ func (in *inbound) deliver(f frame) {
 	}
 	in.handling.Store(true)
 	defer in.handling.Store(false)
-	in.peer.delivery[in.Lane].Lock()
-	defer in.peer.delivery[in.Lane].Unlock()
-	if !in.evicted.Load() { // Its successor may have delivered later messages.
+	select {
+	case in.peer.delivery[in.Lane] <- struct{}{}:
+		defer func() { <-in.peer.delivery[in.Lane] }()
+	case <-in.evicted:
+		return // Otherwise a peer could pile up readers behind a slow handler by dialling again.
+	}
+	if in.current() { // Its successor may have delivered later messages.
 		h(in.peer.index, f.body)
 	}
 }

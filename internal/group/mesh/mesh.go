@@ -136,10 +136,10 @@ type peer struct {
 	complaints throttle
 	out        [lanes]dialer
 
-	silence   atomic.Int32      // Ticks since anything came from it.
-	connected atomic.Bool       // Whether it has an urgent connection to us.
-	delivery  [lanes]sync.Mutex // Keeps a lane's handlers in turn, across connections.
-	calling   chan struct{}     // Holds a token for each call of ours.
+	silence   atomic.Int32         // Ticks since anything came from it.
+	connected atomic.Bool          // Whether it has an urgent connection to us.
+	delivery  [lanes]chan struct{} // Holds a token while a lane's handler runs, whatever the connection.
+	calling   chan struct{}        // Holds a token for each call of ours.
 
 	mu           sync.Mutex
 	in           [lanes][]*inbound // Oldest first.
@@ -189,6 +189,7 @@ func New(c Config) (*Mesh, error) {
 		p.tls.DynamicRecordSizingDisabled = true
 		for lane := range lanes {
 			p.out[lane] = dialer{peer: p, lane: lane, hurry: make(chan struct{}, 1)}
+			p.delivery[lane] = make(chan struct{}, 1)
 		}
 		m.peers[i], m.byKey[other.Key] = p, p
 	}
