@@ -20,12 +20,14 @@ const (
 	// maxBatch bounds the memory of one sum. Larger sums are no cheaper by the row.
 	maxBatch = 8192
 	// minBatch is the fewest rows for which a sum beats single checks.
-	minBatch = 3
+	minBatch = 4
 	// sumOverhead is the fixed cost of a sum, counted in rows.
 	sumOverhead = 4
 	// searchBudget is how many times over a batch may be summed again in the
 	// search for bad rows. Past that, single checks are the cheaper way.
 	searchBudget = 2
+	// shortRun is the most rows that are checked singly once both halves are known to fail.
+	shortRun = 32
 )
 
 // VerifyAll reports for each claim what [PublicKey.Verify] would, but several
@@ -139,6 +141,10 @@ func (b *batch) search(rows []row, sum *curve.EdwardsPoint) {
 		b.budget -= half + sumOverhead
 		left := b.sum(rows[:half])
 		right := new(curve.EdwardsPoint).Sub(sum, left)
+		if len(rows) <= shortRun && !left.IsSmallOrder() && !right.IsSmallOrder() {
+			b.checkSingly(rows)
+			return
+		}
 		b.search(rows[:half], left)
 		b.search(rows[half:], right)
 	}

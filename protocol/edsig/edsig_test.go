@@ -118,7 +118,7 @@ func TestWeakKeysAreRefused(t *testing.T) {
 }
 
 func TestBadRowsAreFoundAndGoodOnesKept(t *testing.T) {
-	for _, n := range []int{0, 1, 2, 3, 7, 64, 500} {
+	for _, n := range []int{0, 1, 3, 4, 9, 64, 500} {
 		claims := market(t, n)
 		for _, bad := range []int{0, min(1, n), n / 10, n / 2, n} {
 			if valid := checkAgreement(t, spoil(claims, bad)); valid != n-bad {
@@ -201,7 +201,7 @@ func FuzzAgreement(f *testing.F) {
 }
 
 func BenchmarkVerifyAll(b *testing.B) {
-	for _, c := range [][2]int{{2, 0}, {3, 0}, {5, 0}, {8, 0}, {32, 0}, {128, 0}, {512, 0}, {2048, 0}, {8192, 0},
+	for _, c := range [][2]int{{2, 0}, {4, 0}, {8, 0}, {32, 0}, {128, 0}, {512, 0}, {2048, 0}, {8192, 0},
 		{32, 1}, {32, 32}, {2048, 1}, {2048, 4}, {2048, 20}, {2048, 200}, {2048, 2048}} {
 		b.Run(fmt.Sprintf("rows=%d/bad=%d", c[0], c[1]), func(b *testing.B) {
 			claims := spoil(market(b, c[0]), c[1])
