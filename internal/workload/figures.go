@@ -26,7 +26,7 @@ type Figures struct {
 	Settled     int `json:"settled"`
 	Rejected    int `json:"rejected"`
 	Attempts    int `json:"attempts"`
-	MeanLegs    int `json:"mean_legs"` // Over the commits that have any.
+	MeanLegs    int `json:"mean_legs"` // Leaves out the cycles after the last row, which only finish what was carried.
 
 	Finality        Spread `json:"finality"`        // From the cut-off until the later ledger applied the commit.
 	Acknowledgement Spread `json:"acknowledgement"` // From at_ms, over acknowledged rows.
@@ -63,7 +63,7 @@ func Summarize(w *Workload, rec *Record) Figures {
 			continue
 		}
 		waits = append(waits, final-a.CutoffMs)
-		if a.Legs > 0 {
+		if n := len(w.Trades); n > 0 && a.CutoffMs-float64(w.CycleMs) <= w.Trades[n-1].AtMs {
 			legs, busy = legs+a.Legs, busy+1
 		}
 	}
