@@ -58,11 +58,12 @@ type cometMempool = mempool.NopMempool
 // cometApp proposes what is in the pool, accepts anything, and executes nothing.
 type cometApp struct {
 	proxy.AppConnConsensus
-	pool *pool
+	engine *engine
 }
 
 func (a cometApp) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	return &abci.ResponsePrepareProposal{Txs: a.pool.oldest(int(req.MaxTxBytes))}, nil
+	room := min(a.engine.blockRoom(), int(req.MaxTxBytes))
+	return &abci.ResponsePrepareProposal{Txs: a.engine.log.pool.oldest(room)}, nil
 }
 
 func (cometApp) ProcessProposal(context.Context, *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {

@@ -29,13 +29,14 @@ type message struct {
 
 // peer is what the driver knows about another node.
 type peer struct {
-	status   status
-	height   uint64 // The last block that it seems to have.
-	heardAt  time.Time
-	fresh    bool   // It has answered since this node started.
-	lowest   uint64 // The lowest height that it has reported since then.
-	repairAt time.Time
-	failedAt time.Time // When it last left a request unanswered.
+	status      status
+	height      uint64 // The last block that it seems to have.
+	heardAt     time.Time
+	fresh       bool   // It has answered since this node started.
+	lowest      uint64 // The lowest height that it has reported since then.
+	repairAt    time.Time
+	nextBlockAt time.Time // When repair may next send it a block.
+	failedAt    time.Time // When it last left a request unanswered.
 
 	held       []message // For heights and rounds that we have not reached.
 	heldWeight int64

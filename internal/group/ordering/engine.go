@@ -36,11 +36,12 @@ func (v *view) hasBlock() bool { return v.proposal != nil && v.complete }
 // engine is one run of CometBFT's consensus.State. A node that falls far behind
 // stops it, fetches, and starts another.
 type engine struct {
-	log   *Log
-	cs    *consensus.State
-	wal   *wal
-	timer *timer
-	done  chan struct{}
+	log    *Log
+	cs     *consensus.State
+	wal    *wal
+	blocks *cometBlocks
+	timer  *timer
+	done   chan struct{}
 
 	// This node's proposal, while CometBFT hands over its parts one by one.
 	proposal *types.Proposal
@@ -64,9 +65,10 @@ func startEngine(l *Log, last *decided) (e *engine, err error) {
 	if err := errors.Join(bus.Start(), bus.Stop()); err != nil {
 		return nil, err
 	}
-	logger, blocks := cometLogger{log: l}, &cometBlocks{log: l, last: last}
-	executor := sm.NewBlockExecutor(cometStates{set: l.chain.set.Copy()}, logger, cometApp{pool: l.pool}, &cometMempool{}, sm.EmptyEvidencePool{}, blocks)
-	e.cs = consensus.NewState(&config.ConsensusConfig{}, state, executor, blocks, e, sm.EmptyEvidencePool{})
+	logger := cometLogger{log: l}
+	e.blocks = &cometBlocks{log: l, last: last}
+	executor := sm.NewBlockExecutor(cometStates{set: l.chain.set.Copy()}, logger, cometApp{engine: e}, &cometMempool{}, sm.EmptyEvidencePool{}, e.blocks)
+	e.cs = consensus.NewState(&config.ConsensusConfig{}, state, executor, e.blocks, e, sm.EmptyEvidencePool{})
 	e.cs.SetLogger(logger)
 	e.cs.SetEventBus(bus)
 	executor.SetEventBus(types.NopEventBus{})
@@ -153,6 +155,22 @@ func (e *engine) beforeHandling(info *cmtcons.MsgInfo) {
 		_, _ = e.cs.Votes.AddVote(&types.Vote{Type: vote.Type, Round: vote.Round}, p2p.ID(info.PeerID), false)
 		_ = e.cs.Votes.SetPeerMaj23(vote.Round, vote.Type, majority, vote.BlockID)
 	}
+}
+
+// blockRoom is how many bytes to propose. Blocks grow while they get through, and
+// shrink with each round that fails. Otherwise a backlog on slow machines or links
+// makes every block too big to arrive in time, and only adds to itself.
+func (e *engine) blockRoom() int {
+	room := 128 << 10
+	if last := e.blocks.last; last != nil {
+		room += 2 * len(last.record)
+	}
+	for round := range e.cs.Round {
+		if !e.log.absent(e.cs.Height, round) {
+			room /= 2
+		}
+	}
+	return max(room, 16<<10)
 }
 
 // pushProposal sends this node's proposal as soon as its last part is seen.

@@ -351,3 +351,18 @@ func FuzzReceive(f *testing.F) {
 		}
 	})
 }
+
+// TestBacklogOverSlowLinks loses big proposals, as if they always came too late.
+func TestBacklogOverSlowLinks(t *testing.T) {
+	c := newCluster(t, 4)
+	c.setDrop(func(_, _ *node, msg []byte) bool { return msg[0] == kindProposal && len(msg) > 100_000 })
+	c.startAll()
+	var last []byte
+	for range 100 {
+		last = c.entry(2000)
+		for _, n := range c.nodes {
+			c.check(n.log.Load().Submit(last, false))
+		}
+	}
+	c.eventually("the backlog ordered", func() bool { return c.timesOrdered(last) > 0 })
+}

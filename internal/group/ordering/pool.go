@@ -13,7 +13,9 @@ const (
 	entryWeight = 1 << 10
 
 	forwardAfter = 50 * time.Millisecond
-	resendAfter  = 300 * time.Millisecond
+	resendAfter  = 300 * time.Millisecond // It doubles each time, up to maxDoublings.
+	maxDoublings = 4
+	maxForward   = 128 << 10 // The weight sent in one tick.
 	// An ordered key is remembered for between one and two of these.
 	memorySpan = 600 * time.Millisecond
 )
@@ -23,6 +25,7 @@ type pending struct {
 	source    int
 	class     int       // 0 is urgent.
 	forwardAt time.Time // Only for this node's own entries.
+	resends   int
 }
 
 func (p *pending) weight() int { return len(p.entry) + entryWeight }
@@ -106,6 +109,7 @@ func (p *pool) ready() <-chan struct{} {
 }
 
 // oldest returns the entries for a block of the given size, leaving them queued.
+// The first is taken whatever its size.
 func (p *pool) oldest(room int) (entries [][]byte) {
 	const framing = 8
 	p.mu.Lock()
@@ -113,7 +117,7 @@ func (p *pool) oldest(room int) (entries [][]byte) {
 	for class := range p.queues {
 		for element := p.queues[class].Front(); element != nil; element = element.Next() {
 			entry := element.Value.(*pending).entry
-			if room -= len(entry) + framing; room < 0 {
+			if room -= len(entry) + framing; room < 0 && len(entries) > 0 {
 				return entries
 			}
 			entries = append(entries, entry)
@@ -130,17 +134,18 @@ func (p *pool) tick(t time.Time) (due [][]byte) {
 	if t.Sub(p.rotatedAt) >= memorySpan {
 		p.recent, p.rotatedAt = [2]map[[32]byte]bool{{}, p.recent[0]}, t
 	}
-	room := MaxEntry + entryWeight
+	room := maxForward
 	for class := range p.queues {
 		for element := p.queues[class].Front(); element != nil; element = element.Next() {
 			e := element.Value.(*pending)
 			if e.source != p.self || t.Before(e.forwardAt) {
 				continue
 			}
-			if room -= e.weight(); room < 0 {
+			if room -= e.weight(); room < 0 && len(due) > 0 {
 				return due
 			}
-			e.forwardAt = t.Add(resendAfter)
+			e.forwardAt = t.Add(resendAfter << min(e.resends, maxDoublings))
+			e.resends++
 			due = append(due, e.entry)
 		}
 	}

@@ -71,6 +71,15 @@ func (d *driver) repair(to int, s status) {
 		}
 	}
 	if v.hasBlock() && s.Round == v.round && !s.HasBlock && v.parts.HasHeader(v.proposal.BlockID.PartSetHeader) {
+		d.repairBlock(to, v)
+	}
+}
+
+// repairBlock sends a peer a megabyte a second at most, since it may only be slow,
+// and everyone else is sending it the same block.
+func (d *driver) repairBlock(to int, v *view) {
+	if p := &d.known[to]; time.Now().After(p.nextBlockAt) {
+		p.nextBlockAt = time.Now().Add(time.Duration(v.parts.ByteSize()) * time.Microsecond)
 		d.send(to, encodeProposal(v.proposal, blockBytes(v.parts)))
 	}
 }
