@@ -21,7 +21,10 @@ const (
 )
 
 func commands() []*cobra.Command {
-	return []*cobra.Command{}
+	return []*cobra.Command{
+		demoCommand(),
+		replayCommand(),
+	}
 }
 
 func main() {

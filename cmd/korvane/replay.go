@@ -1,0 +1,91 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"korvane.example/korvane/internal/replay"
+	"korvane.example/korvane/internal/workload"
+)
+
+func replayCommand() *cobra.Command {
+	var (
+		o                      replay.Options
+		workloadDir, recordDir string
+		asJSON                 bool
+	)
+	cmd := &cobra.Command{
+		Use:   "replay --workload DIR --record DIR",
+		Short: "Play a workload against a cluster, and record what members saw",
+		Long: `Replay plays a workload through the public API, as members would, and writes a
+record for korvane check. Each row is sent when it is due, whether or not earlier
+ones were answered.
+
+It starts a fresh local cluster of 15 processes, and removes it afterwards. With
+--cluster it uses one that is running. That must have the workload's rules, members
+and securities, and empty accounts, and its keys must lie beside its genesis file
+as korvane up leaves them.
+
+If a node crashes, or the cluster stops making progress, replay writes what it has
+and fails.`,
+		Example: `  korvane replay --workload hour --record hour-record
+  korvane replay --workload hour --record hour-record --rtt 30ms
+  korvane replay --workload hour --record hour-record --cluster cluster/genesis.json`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			w, err := workload.Load(workloadDir)
+			if err != nil {
+				return err
+			}
+			if err := checkRecordDir(recordDir, workloadDir); err != nil {
+				return err
+			}
+			o.Progress = cmd.ErrOrStderr()
+			result, failure := replay.Run(cmd.Context(), w, o)
+			if result == nil {
+				return failure
+			}
+			if err := result.Record.Save(recordDir); err != nil {
+				return errors.Join(failure, err)
+			}
+			if failure != nil {
+				return fmt.Errorf("%w\nWhat there is of the record is in %s", failure, recordDir)
+			}
+			if asJSON {
+				encoder := json.NewEncoder(cmd.OutOrStdout())
+				encoder.SetIndent("", "  ")
+				return encoder.Encode(result)
+			}
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "\n%s", result)
+			return err
+		},
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&workloadDir, "workload", "", "folder to play")
+	flags.StringVar(&recordDir, "record", "", "folder to write")
+	flags.DurationVar(&o.RTT, "rtt", 0, "round trip between any two sites, such as 30ms")
+	flags.StringVar(&o.Cluster, "cluster", "", "genesis file of a running cluster to use")
+	flags.StringVar(&o.Data, "data", "", "folder in which to make the cluster and keep it, with its logs")
+	flags.IntVar(&o.Shards, "shards", 0, "intake shards at each authority (default 1)")
+	flags.BoolVar(&asJSON, "json", false, "print the figures as JSON")
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("workload"), cmd.MarkFlagRequired("record")))
+	return cmd
+}
+
+// checkRecordDir makes the record's folder, so that a bad path shows before the replay and not after.
+func checkRecordDir(recordDir, workloadDir string) error {
+	if err := os.MkdirAll(recordDir, 0o755); err != nil {
+		return err
+	}
+	a, errRecord := os.Stat(recordDir)
+	b, errWorkload := os.Stat(workloadDir)
+	if err := errors.Join(errRecord, errWorkload); err != nil || !os.SameFile(a, b) {
+		return err
+	}
+	return errors.New("the record would overwrite the workload's balances.csv and events.csv; give it a folder of its own")
+}

@@ -1,0 +1,82 @@
+package replay
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// slice is the least time between two bulk calls. What falls due meanwhile shares the next.
+	slice = 3 * time.Millisecond
+	// callsPerSlice is how many unanswered calls lengthen the wait by one more slice. During an
+	// outage rows then still go out, but in hundreds of calls rather than tens of thousands.
+	callsPerSlice = 32
+)
+
+// A clock tells the time in milliseconds since time 0.
+type clock struct{ zero time.Time }
+
+// clockFrom anchors a time of day to the monotonic clock, which no adjustment moves.
+func clockFrom(zero time.Time) clock {
+	now := time.Now()
+	return clock{now.Add(zero.Sub(now))}
+}
+
+func (c clock) now() float64 { return float64(time.Since(c.zero)) / float64(time.Millisecond) }
+
+func (c clock) at(ms float64) time.Time {
+	return c.zero.Add(time.Duration(ms * float64(time.Millisecond)))
+}
+
+func (c clock) waitFor(ctx context.Context, ms float64) error {
+	return sleep(ctx, time.Until(c.at(ms)))
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	if d <= 0 {
+		return ctx.Err()
+	}
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// A pacer makes bulk calls in an open loop: none waits for the answer to another.
+type pacer struct {
+	calls      *errgroup.Group
+	unanswered atomic.Int64
+}
+
+func (p *pacer) call(f func() error) {
+	p.unanswered.Add(1)
+	p.calls.Go(func() error {
+		defer p.unanswered.Add(-1)
+		return f()
+	})
+}
+
+// rest lets the next call's rows gather.
+func (p *pacer) rest(ctx context.Context) error {
+	return sleep(ctx, slice*time.Duration(1+p.unanswered.Load()/callsPerSlice))
+}
+
+// inParallel calls work for each run of at most size numbers below n, on that many workers.
+func inParallel(ctx context.Context, n, size, workers int, work func(ctx context.Context, from, to int) error) error {
+	group, running := errgroup.WithContext(ctx)
+	group.SetLimit(workers)
+	for from := 0; from < n && running.Err() == nil; from += size {
+		group.Go(func() error { return work(running, from, min(from+size, n)) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}

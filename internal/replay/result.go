@@ -1,0 +1,74 @@
+package replay
+
+import (
+	"fmt"
+	"strings"
+
+	"korvane.example/korvane/internal/localnet"
+	"korvane.example/korvane/internal/workload"
+	"korvane.example/korvane/protocol"
+)
+
+// A Result is what a replay saw.
+type Result struct {
+	Record *workload.Record `json:"-"`
+	workload.Figures
+	AttemptsPerCycle float64 `json:"attempts_per_cycle"`
+	MostAttempts     int     `json:"most_attempts"`
+	// Processes is empty unless the cluster was local.
+	Processes []Process `json:"processes,omitempty"`
+}
+
+// A Process says what one node used. Its processor time runs from time 0 until
+// the last obligation was decided, and its peak memory is that of its whole life.
+type Process struct {
+	Node       string  `json:"node"`
+	CPUSeconds float64 `json:"cpu_seconds"`
+	// CPUMicrosPerObligation is given for authorities only.
+	CPUMicrosPerObligation float64 `json:"cpu_us_per_obligation,omitempty"`
+	PeakBytes              int64   `json:"peak_bytes"`
+}
+
+// usage returns what each local node has used so far.
+func (r *replay) usage() (all []localnet.Usage) {
+	if r.Local != nil {
+		for _, id := range localnet.All() {
+			all = append(all, r.Local.Usage(id))
+		}
+	}
+	return all
+}
+
+func (r *replay) result(rec *workload.Record, before, after []localnet.Usage) *Result {
+	result := &Result{Record: rec, Figures: workload.Summarize(r.w, rec)}
+	for _, a := range rec.Attempts {
+		result.AttemptsPerCycle = float64(len(rec.Attempts)) / float64(a.Cycle)
+		result.MostAttempts = max(result.MostAttempts, a.Attempt)
+	}
+	for i, last := range r.usage() {
+		id := protocol.NodeID(i)
+		p := Process{Node: id.String(), CPUSeconds: (after[i].CPU - before[i].CPU).Seconds(), PeakBytes: last.PeakRSS}
+		if id.Group() == protocol.Council && result.Obligations > 0 {
+			p.CPUMicrosPerObligation = 1e6 * p.CPUSeconds / float64(result.Obligations)
+		}
+		result.Processes = append(result.Processes, p)
+	}
+	return result
+}
+
+// String lays the result out for a terminal.
+func (r *Result) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "%s%-24s%.2f on average, %d at most\n", r.Figures, "Attempts a cycle", r.AttemptsPerCycle, r.MostAttempts)
+	if len(r.Processes) > 0 {
+		fmt.Fprintf(&b, "\n%-14s%10s%15s%22s\n", "Process", "CPU", "Peak memory", "CPU an obligation")
+	}
+	for _, p := range r.Processes {
+		fmt.Fprintf(&b, "%-14s%8.1f s%12d MB", p.Node, p.CPUSeconds, p.PeakBytes/1e6)
+		if p.CPUMicrosPerObligation > 0 {
+			fmt.Fprintf(&b, "%19.1f µs", p.CPUMicrosPerObligation)
+		}
+		b.WriteByte('\n')
+	}
+	return b.String()
+}
