@@ -13,7 +13,9 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
+	"connectrpc.com/connect/v2/connectproto"
 
+	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/internal/pin"
@@ -26,8 +28,6 @@ const (
 	probeInterval = 2 * time.Second
 	// A node that lied is asked last for this long, however it behaves.
 	disgrace = time.Minute
-
-	maxResponseBytes = 8 << 20
 )
 
 // A node is the connection to one node, and what we think of it. Opinions only
@@ -58,8 +58,11 @@ func newNode(network *protocol.Network, id protocol.NodeID) *node {
 		HTTP2: &http.HTTP2Config{SendPingTimeout: 3 * time.Second, PingTimeout: 7 * time.Second},
 	}
 	transport.Protocols.SetHTTP2(true)
+	// The longest honest responses have a proof for each row, or a position in each security.
+	fields := max(2*api.MaxRows, len(network.Securities)) + 16
 	caller := connect.NewClient(connecthttp.NewTransport(direct{transport}, "https://"+info.APIAddress,
-		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(maxResponseBytes)))
+		connecthttp.WithCodecs(boundedCodec{connectproto.NewBinaryCodec(), fields}),
+		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(max(8<<20, 128*fields))))
 	return &node{
 		id: id, transport: transport,
 		clearing: rpc.NewClearingServiceClient(caller),

@@ -15,7 +15,7 @@ type Result struct {
 	Answered bool
 	// Reason says why it was refused.
 	Reason protocol.Reason
-	// Version is the version of the ledger that first reflects an order.
+	// Version is the version of the ledger that first reflects an applied order.
 	Version uint64
 }
 
@@ -76,7 +76,7 @@ func (h *Handle) write(ctx context.Context, g protocol.Group, pace *pace, parts 
 				messages, err := call(ctx, n, pass, part)
 				ballots := make([]ballot[Result], len(messages))
 				for j, m := range messages {
-					ballots[j] = ballot[Result]{value: Result{true, reasonOf(m.Refusal), m.Version}, need: believed(g)}
+					ballots[j] = resultBallot(g, m)
 				}
 				return ballots, err
 			},
@@ -92,4 +92,15 @@ func (h *Handle) write(ctx context.Context, g protocol.Group, pace *pace, parts 
 		}
 	}
 	return nil
+}
+
+func resultBallot(g protocol.Group, m *pb.Result) ballot[Result] {
+	switch reason := reasonOf(m.Refusal); {
+	case passing(reason):
+		return ballot[Result]{}
+	case reason != protocol.OK:
+		// A refusal changes nothing, so replicas need not agree on when they gave it.
+		return ballot[Result]{value: Result{Answered: true, Reason: reason}, need: believed(g)}
+	}
+	return ballot[Result]{value: Result{Answered: true, Version: m.Version}, need: believed(g)}
 }

@@ -256,8 +256,11 @@ func (p *poll[V]) record(r reply[V]) error {
 }
 
 // final reports whether an honest node that gives this reason would give it again.
-func final(reason protocol.Reason) bool {
-	return reason != protocol.OK && reason != protocol.RetryLater && reason != protocol.NotReady
+func final(reason protocol.Reason) bool { return reason != protocol.OK && !passing(reason) }
+
+// passing reports whether the reason is about the node, and not about what it was asked.
+func passing(reason protocol.Reason) bool {
+	return reason == protocol.RetryLater || reason == protocol.NotReady
 }
 
 // refusalsNeeded says how many nodes must turn down a whole call. Honest nodes

@@ -196,6 +196,9 @@ func (c *Client) selectAssets(ledger protocol.Group, assets []string) (s selecti
 		}
 	}
 	s.none = len(assets) > 0 && len(s.assets) == 0
+	if s.none && ledger == protocol.TitleNet && len(c.network.Securities) > 0 {
+		s.assets = c.network.Securities[:1] // To name none would fetch them all.
+	}
 	return s, nil
 }
 

@@ -103,6 +103,8 @@ func (h *Handle) submitTo(ctx context.Context, n *node, obligations []protocol.O
 func (c *Client) checkAnswer(o *protocol.Obligation, m *pb.Answer, attestations []protocol.Attestation) (ballot[Answer], error) {
 	a := Answer{Answer: protocol.Answer{Reason: reasonOf(m.GetRefusal())}, Answered: true}
 	switch {
+	case passing(a.Reason):
+		return ballot[Answer]{}, nil
 	case m.Attestation == nil && a.Reason != protocol.OK:
 		return ballot[Answer]{value: a, need: believed(protocol.Council)}, nil
 	case m.Attestation == nil || uint64(*m.Attestation) >= uint64(len(attestations)):

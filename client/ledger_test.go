@@ -1,0 +1,212 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	bonds = protocol.TitleNet
+	cash  = protocol.ReserveLedger
+)
+
+func (w *world) setVersions(ledger protocol.Group, versions ...uint64) {
+	for i, v := range versions {
+		w.fakes[ledger.Node(i)].version.Store(v)
+	}
+}
+
+func (w *world) forgetBefore(ledger protocol.Group, version uint64, replicas ...int) {
+	for _, i := range replicas {
+		w.fakes[ledger.Node(i)].oldest.Store(version)
+	}
+}
+
+func TestPlaceOrders(t *testing.T) {
+	against(t, cash, map[string]vice{
+		"claims success": lying(func(m *pb.PlaceOrdersResponse) { m.Results[0].Refusal = nil }),
+		"wrong version":  lying(func(m *pb.PlaceOrdersResponse) { m.Results[1].Version = math.MaxUint64 }),
+		"too few rows":   lying(func(m *pb.PlaceOrdersResponse) { m.Results = m.Results[1:] }),
+	}, func(t *testing.T, w *world) {
+		orders := make([]protocol.Order, 8)
+		for i := range orders {
+			orders[i] = protocol.Order{Ledger: cash, Kind: protocol.Mint, ID: fmt.Sprint(i), Postings: make([]protocol.Posting, 1000)}
+		}
+		orders[0].ID, orders[2].Ledger, orders[3].Postings = "short", bonds, make([]protocol.Posting, 5000)
+		want := map[int]protocol.Reason{0: protocol.Shortfall, 2: protocol.WrongLedger, 3: protocol.TooLarge}
+		results, err := w.As("", key("cash")).PlaceOrders(w.ctx, cash, orders...)
+		w.must(err)
+		for i, r := range results {
+			if !r.Answered || r.Reason != want[i] || r.Applied() != (r.Version == 28) {
+				t.Fatalf("row %d: %+v", i, r)
+			}
+		}
+	})
+}
+
+func TestLedgerPositions(t *testing.T) {
+	against(t, bonds, map[string]vice{
+		"wrong amount":   lying(func(m *pb.GetPositionsResponse) { m.Positions[0].Available++ }),
+		"hides":          lying(func(m *pb.GetPositionsResponse) { m.Positions = nil }),
+		"wrong cycle":    lying(func(m *pb.GetPositionsResponse) { m.Cycle++ }),
+		"future version": lying(func(m *pb.GetPositionsResponse) { m.Version = math.MaxUint64 }),
+		"true but old":   lying(func(m *pb.GetPositionsResponse) { m.Version, m.Positions[0].Available = 21, 21 }),
+	}, func(t *testing.T, w *world) {
+		w.alice.seen.advance(bonds, floor{version: 22})
+		got, err := w.alice.LedgerPositions(w.ctx, bonds, Query{})
+		if w.must(err); got.Version != 25 || got.Cycle != 2 || got.Of(bond).Available != 25 || got.Node == bonds.Node(0) {
+			t.Fatalf("%+v", got)
+		}
+	})
+}
+
+func TestOneReplicaIsNotBelieved(t *testing.T) {
+	w := newWorld(t)
+	w.give(refusing(protocol.NotReady), bonds, 1, 2, 3)
+	if got, err := w.alice.LedgerPositions(w.briefly(), bonds, Query{}); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("%+v, %v", got, err)
+	}
+	got, err := w.alice.UnconfirmedPositions(w.ctx, bonds.Node(0), Query{})
+	if w.must(err); got.Version != 25 {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestCallerChoosesTheFirstReplica(t *testing.T) {
+	w := newWorld(t)
+	for i := range protocol.Replicas {
+		w.patient()
+		got, err := w.alice.LedgerPositions(w.ctx, cash, Query{Replica: &i})
+		if w.must(err); got.Node != cash.Node(i) {
+			t.Errorf("asked %d: %+v", i, got)
+		}
+	}
+}
+
+func TestReadsNeverGoBack(t *testing.T) {
+	w := newWorld(t)
+	read := func(h *Handle, ledger protocol.Group, q Query, want uint64) {
+		t.Helper()
+		w.patient()
+		got, err := h.LedgerPositions(w.ctx, ledger, q)
+		if w.must(err); got.Version != want {
+			t.Errorf("read version %d, not %d", got.Version, want)
+		}
+	}
+	lagging, ahead := new(0), new(3)
+
+	w.setVersions(cash, 25, 25, 28, 28)
+	_, err := w.alice.PlaceOrders(w.ctx, cash, protocol.Order{Ledger: cash})
+	w.must(err)
+	read(w.alice, cash, Query{Replica: lagging}, 28) // her own write
+	read(w.bob, cash, Query{Replica: lagging}, 25)
+
+	var reader Reader
+	w.setVersions(bonds, 25, 25, 31, 31)
+	w.setVersions(cash, 25, 25, 34, 34)
+	read(w.alice, bonds, Query{Replica: ahead, Reader: &reader}, 31)
+	read(w.alice, cash, Query{Replica: lagging}, 34)                // from one ledger to the other
+	read(w.bob, cash, Query{Replica: lagging, Reader: &reader}, 34) // from one handle to another
+	read(w.alice, bonds, Query{Cycle: new(uint64(1))}, 19)          // but for asking
+	read(w.alice, bonds, Query{Replica: lagging}, 31)
+}
+
+func TestBothLedgersAsOfOneCycle(t *testing.T) {
+	w := newWorld(t)
+	read := func(q Query, wantBonds, wantCash uint64) Portfolio {
+		t.Helper()
+		got, err := w.alice.Positions(w.ctx, q)
+		if w.must(err); got.Bonds.Version != wantBonds || got.Cash.Version != wantCash || got.Cycle != wantCash/10 {
+			t.Fatalf("%+v", got)
+		}
+		return got
+	}
+	catchUp := func(v uint64) {
+		time.AfterFunc(100*time.Millisecond, func() { w.setVersions(cash, v, v, v, v) })
+	}
+	if got := read(Query{Assets: []string{protocol.CashName}}, 25, 25); len(got.Bonds.Positions) != 0 || len(got.Cash.Positions) != 1 {
+		t.Errorf("%+v", got)
+	}
+
+	w.setVersions(bonds, 33, 33, 33, 33)
+	read(Query{}, 29, 25) // It steps back while cash is stalled.
+
+	w.forgetBefore(bonds, 30, 0, 1, 2, 3)
+	catchUp(31)
+	read(Query{}, 33, 31) // It waits if that moment is gone.
+
+	w.setVersions(bonds, 44, 44, 44, 44)
+	w.alice.seen.advance(bonds, floor{version: 42})
+	catchUp(41)
+	read(Query{}, 44, 41) // It waits if stepping back would hide a write.
+
+	read(Query{Cycle: new(uint64(3))}, 39, 39)
+}
+
+func TestNotKept(t *testing.T) {
+	w := newWorld(t)
+	q := Query{Cycle: new(uint64(1))}
+	w.forgetBefore(bonds, 20, 0, 1)
+	w.eachTurn(bonds, func() {
+		_, err := w.alice.LedgerPositions(w.ctx, bonds, q)
+		w.must(err)
+	})
+	w.forgetBefore(bonds, 20, 2)
+	_, err := w.alice.LedgerPositions(w.ctx, bonds, q)
+	if e, ok := errors.AsType[*RefusedError](err); !ok || e.Reason != protocol.NotKept {
+		t.Error(err)
+	}
+}
+
+func (w *world) watch(count uint64) {
+	next := uint64(4)
+	for got, err := range w.alice.WatchVerdicts(w.ctx, bonds, 3) {
+		if w.must(err); got != verdictAt(next) {
+			w.Fatalf("got %+v, not %+v", got, verdictAt(next))
+		}
+		if next++; next == 4+count {
+			return
+		}
+	}
+}
+
+func TestWatchVerdicts(t *testing.T) {
+	against(t, bonds, map[string]vice{
+		"honest":        nil,
+		"wrong verdict": lying(func(m *pb.WatchVerdictsResponse) { m.Verdict = 3 - m.Verdict }),
+		"short digest":  lying(func(m *pb.WatchVerdictsResponse) { m.Digest = nil }),
+		"runs ahead":    lying(func(m *pb.WatchVerdictsResponse) { m.Cycle += 1000 }),
+		"repeats":       lying(func(m *pb.WatchVerdictsResponse) { m.Cycle = 3 }),
+	}, func(t *testing.T, w *world) { w.watch(50) })
+}
+
+func TestWatchOutlastsBrokenStreams(t *testing.T) {
+	w := newWorld(t)
+	w.fakes[bonds.Node(0)].server.Close()
+	w.give(lying(func(m *pb.WatchVerdictsResponse) { m.Version++ }), bonds, 1)
+	w.fakes[bonds.Node(2)].streamLimit.Store(5)
+	w.fakes[bonds.Node(3)].streamLimit.Store(8)
+	w.watch(30)
+}
+
+func TestWatchEndsWithAnError(t *testing.T) {
+	w := newWorld(t)
+	for _, err := range w.As("alice", key("mallory")).WatchVerdicts(w.ctx, bonds, 1) {
+		if e, ok := errors.AsType[*RefusedError](err); !ok || e.Reason != protocol.BadPass {
+			t.Error(err)
+		}
+	}
+	w.give(silent, bonds, 1, 2, 3)
+	for got, err := range w.alice.WatchVerdicts(w.briefly(), bonds, 1) {
+		if !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("one replica was believed: %+v, %v", got, err)
+		}
+	}
+}
