@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
@@ -61,6 +62,11 @@ type (
 func frame(kind byte, fields ...[]byte) []byte { return join([]byte{kind}, fields...) }
 
 func join(dst []byte, fields ...[]byte) []byte {
+	size := 0
+	for _, field := range fields {
+		size += 4 + len(field)
+	}
+	dst = slices.Grow(dst, size)
 	for _, field := range fields {
 		dst = append(binary.BigEndian.AppendUint32(dst, uint32(len(field))), field...)
 	}
@@ -104,6 +110,9 @@ func encodeProposal(proposal *types.Proposal, block []byte) []byte {
 }
 
 func blockBytes(parts *types.PartSet) []byte {
+	if parts.Total() == 1 {
+		return parts.GetPart(0).Bytes
+	}
 	data := make([]byte, 0, parts.ByteSize())
 	for i := range int(parts.Total()) {
 		data = append(data, parts.GetPart(i).Bytes...)
