@@ -1,0 +1,160 @@
+// Package council is the pure state machine of the seven authorities. It closes
+// cycles, nets them, instructs both ledgers, and decides each verdict.
+//
+// These hold after every block:
+//
+//   - At most one attempt is undecided, and it belongs to the oldest cycle
+//     without a commit. Cycles therefore lock and settle in order.
+//   - A digest gets one verdict: the first that the log justifies. Commit needs
+//     "locked" from both ledgers. Nothing is signed until the log has decided it.
+//   - A saved obligation is due in its first cycle, is carried, or has one outcome.
+//
+// Every authority nets for itself, behind the log. The netting is a function of
+// the log alone, so approving a proposal takes no further round of ordering:
+// five signatures on the instruction are five approvals of its digest.
+package council
+
+import (
+	"math"
+
+	"korvane.example/korvane/internal/intake"
+	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/protocol"
+)
+
+// The first byte of each kind of record.
+const (
+	keyCycle   = 'c' // a committed cycle: its attempts and counts
+	keyEnding  = 'e' // a reservation: its certificate
+	keyOutcome = 'o' // an obligation that was once left out: its outcome
+	keyRequest = 'q' // a signer and an id: the request, and its answer
+)
+
+// Intake returns each shard's share of a cycle that the log has cut. The answer
+// is a function of the log, though the caller may have to wait for it.
+type Intake func(cycle uint64) []intake.Cycle
+
+// A Council is the state that the authorities share.
+type Council struct {
+	net     *protocol.Network
+	records machine.Records
+	intake  Intake
+	state
+}
+
+type state struct {
+	closed   uint64        // the last cycle cut
+	settled  uint64        // the last cycle committed
+	previous protocol.Hash // and its digest
+	carried  []carried     // oldest first
+	settling *settlement   // cycle settled+1, once it has an attempt
+
+	// funds is what each account can pay: its total less its reservations, by the
+	// ledgers' latest receipts and the commits since. It guides the fitting of a
+	// proposal, but only a ledger's lock can promise that the money is there.
+	funds   map[protocol.Account]int64
+	streams [len(protocol.Groups)]stream // by ledger
+
+	open     map[requestKey]*openRequest
+	awaiting map[protocol.Hash]*openRequest // the same, by the digest that the ledger will name
+}
+
+// A stream is the numbered exchange with one ledger.
+type stream struct {
+	issued, received uint64
+	// The steps of the instruction that the present block will issue. Those of the
+	// cycle go last and together, so that no reservation can slip between an abort
+	// and the next lock, and a receipt shows the funds as the lock found them.
+	forReservations, forCycle [][]byte
+}
+
+// next returns the number of the instruction that the present block will issue.
+func (s *stream) next() uint64 { return s.issued + 1 }
+
+// New returns the council as it is at genesis.
+func New(net *protocol.Network, records machine.Records, in Intake) *Council {
+	return &Council{net: net, records: records, intake: in, state: newState()}
+}
+
+func newState() state {
+	return state{funds: map[protocol.Account]int64{}, open: map[requestKey]*openRequest{}, awaiting: map[protocol.Hash]*openRequest{}}
+}
+
+// Reads implements machine.Machine. Batches are for the shards.
+func (c *Council) Reads(slot protocol.Slot) bool { return slot.Kind != protocol.BatchStored }
+
+// Apply implements machine.Machine. It returns at most one instruction for each ledger.
+func (c *Council) Apply(_ uint64, entries []machine.Entry) (instructions []machine.Bulletin) {
+	for _, e := range entries {
+		switch e.Statement.Kind {
+		case protocol.Cut:
+			c.closed = max(c.closed, e.Statement.Number)
+		case protocol.Receipt:
+			c.receive(e)
+		case protocol.Deadline:
+			c.expire(e.Statement.Root)
+		default:
+			c.request(machine.FromMembers(e, protocol.ReadRequest))
+		}
+	}
+	c.advance()
+
+	for _, ledger := range protocol.Ledgers {
+		s := &c.streams[ledger]
+		if items := append(s.forReservations, s.forCycle...); len(items) > 0 {
+			s.issued, s.forReservations, s.forCycle = s.next(), nil, nil
+			instruction := machine.Bulletin{Statement: protocol.TreeOf(items).Statement(instructionSlot(ledger, s.issued)), Items: items}
+			machine.Publish(c.records, instruction)
+			instructions = append(instructions, instruction)
+		}
+	}
+	return instructions
+}
+
+func instructionSlot(ledger protocol.Group, number uint64) protocol.Slot {
+	return protocol.Slot{Kind: protocol.Instruction, Stream: uint16(ledger), Number: number}
+}
+
+// receive takes a ledger's next receipt. A whole ledger may be corrupt, so
+// nothing in it may do more than stall cycles or misstate that ledger's own books.
+func (c *Council) receive(e machine.Entry) {
+	ledger := e.Statement.Speaker()
+	s := &c.streams[ledger]
+	if e.Statement.Number != s.received+1 || e.Statement.Number > s.issued {
+		return
+	}
+	s.received++
+	machine.Take(c.records, e.Attestation)
+
+	report, _ := protocol.ParseReport(e.Items) // one that cannot be read locks nothing
+	for _, change := range report.Changes {
+		if c.net.Holds(ledger, change.Account) {
+			c.fund(change)
+		}
+	}
+	for _, result := range report.Results {
+		c.closeRequest(ledger, result)
+	}
+	c.hear(ledger, report.Results)
+}
+
+// fund moves an account's funds. Only a lying ledger can push them out of range.
+func (c *Council) fund(leg protocol.Leg) {
+	switch before := c.funds[leg.Account]; {
+	case leg.Amount <= -before:
+		delete(c.funds, leg.Account)
+	case leg.Amount > math.MaxInt64-before:
+		c.funds[leg.Account] = math.MaxInt64
+	default:
+		c.funds[leg.Account] = before + leg.Amount
+	}
+}
+
+// Closed returns the last cycle that was cut.
+func (c *Council) Closed() uint64 { return c.closed }
+
+// Settled returns the last cycle that has a commit certificate.
+func (c *Council) Settled() uint64 { return c.settled }
+
+// Received returns the number of the last receipt taken from a ledger.
+func (c *Council) Received(ledger protocol.Group) uint64 { return c.streams[ledger].received }

@@ -1,0 +1,300 @@
+package council
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"korvane.example/korvane/internal/intake"
+	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/netting"
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol"
+)
+
+// A round is an attempt's place among the three that shortfalls may cost.
+type round uint8
+
+const (
+	hopeful round = iota // locks only the net debits
+	covered              // is fitted to the receipts, and locks cover as well
+	certain              // is fitted inside that cover, and so cannot fail
+)
+
+// maxDoublings keeps a deadline within what a Duration can hold.
+const maxDoublings = 16
+
+// A settlement is the cycle that is being settled.
+type settlement struct {
+	attempts  []Attempt
+	round     round  // of the undecided attempt, or else of the next
+	deadlines uint8  // how many have passed
+	notBefore uint64 // the next attempt waits until this cycle is cut
+
+	// These describe the last attempt.
+	fit     netting.Fit
+	wanting []protocol.Leg              // the accounts that held the fit back, with one more than their funds
+	replies [len(protocol.Groups)]reply // by ledger
+
+	due *due // built when first needed; not part of a snapshot
+}
+
+type reply struct {
+	to      uint64 // the instruction whose receipt is awaited: the lock, or an abort to be taken first
+	outcome protocol.Outcome
+	cover   []protocol.Leg // what the ledger holds after a covered attempt
+}
+
+// undecided returns the attempt that awaits its verdict, if there is one.
+func (s *settlement) undecided() *Attempt {
+	if s == nil || len(s.attempts) == 0 || s.attempts[len(s.attempts)-1].Verdict != 0 {
+		return nil
+	}
+	return &s.attempts[len(s.attempts)-1]
+}
+
+// due is all that a cycle has to try: what was carried, then each shard's own.
+type due struct {
+	obligations []netting.Obligation
+	starts      []int // where each shard's begin
+	intake      protocol.Hash
+	book        *netting.Book
+}
+
+func (c *Council) due() *due {
+	s := c.settling
+	if s.due != nil {
+		return s.due
+	}
+	shards, total := c.intake(c.settled+1), len(c.carried)
+	for _, shard := range shards {
+		total += len(shard.Obligations)
+	}
+	d := &due{obligations: make([]netting.Obligation, 0, total)}
+	for _, old := range c.carried {
+		d.obligations = append(d.obligations, old.terms)
+	}
+	var chains []byte
+	for _, shard := range shards {
+		d.starts = append(d.starts, len(d.obligations))
+		d.obligations = append(d.obligations, shard.Obligations...)
+		chains = append(chains, shard.Chain[:]...)
+	}
+	d.intake, d.book = sha256.Sum256(chains), netting.Open(d.obligations)
+	s.due = d
+	return d
+}
+
+// ref says where the i'th obligation that is due was saved.
+func (c *Council) ref(i int) intake.Ref {
+	if i < len(c.carried) {
+		return c.carried[i].ref
+	}
+	starts := c.due().starts
+	after, _ := slices.BinarySearch(starts, i+1)
+	return intake.Ref{Cycle: c.settled + 1, Shard: uint16(after - 1), Index: uint32(i - starts[after-1])}
+}
+
+// advance makes the next attempt, if one can be made.
+func (c *Council) advance() {
+	if c.settling == nil && c.closed > c.settled {
+		c.settling = &settlement{}
+	}
+	s := c.settling
+	if s == nil || s.undecided() != nil || c.closed < s.notBefore {
+		return
+	}
+	for _, ledger := range protocol.Ledgers {
+		if c.streams[ledger].received < s.replies[ledger].to {
+			return
+		}
+	}
+	c.propose()
+}
+
+func (c *Council) propose() {
+	s, d := c.settling, c.due()
+	c.fit()
+	var cover []protocol.Leg
+	if s.round == covered {
+		cover = d.book.Outflows()
+	}
+	part := func(ledger protocol.Group) protocol.Part {
+		return protocol.Part{Legs: legsOf(ledger, s.fit.Legs), Cover: legsOf(ledger, cover)}
+	}
+	leftOut := wire.AppendList(nil, s.fit.LeftOut, func(short netting.Shortfall, b []byte) []byte {
+		return appendRef(b, c.ref(short.Index))
+	})
+	p := protocol.Proposal{
+		Cycle: c.settled + 1, Attempt: uint32(len(s.attempts) + 1), Previous: c.previous,
+		Intake: d.intake, LeftOut: sha256.Sum256(leftOut), Legs: uint64(len(s.fit.Legs)),
+		Bonds: part(protocol.TitleNet).Root(), Cash: part(protocol.ReserveLedger).Root(),
+	}
+	s.attempts = append(s.attempts, Attempt{Proposal: p, Digest: c.net.ProposalDigest(&p)})
+	for _, ledger := range protocol.Ledgers {
+		stream := &c.streams[ledger]
+		stream.forCycle = append(stream.forCycle, protocol.Lock{Proposal: p, Part: part(ledger)}.Append(nil))
+		s.replies[ledger] = reply{to: stream.next()}
+	}
+}
+
+// fit chooses what the next attempt takes.
+func (c *Council) fit() {
+	s, book := c.settling, c.due().book
+	s.wanting = nil
+	funds := c.funds
+	switch s.round {
+	case hopeful:
+		if legs, ok := book.Whole(); ok {
+			s.fit = netting.Fit{Legs: legs}
+			return
+		}
+	case certain:
+		funds = machine.LegMap(slices.Concat(s.replies[protocol.ReserveLedger].cover, s.replies[protocol.TitleNet].cover))
+	}
+	rule := netting.ByObligation
+	if c.net.Exclusion == protocol.ExcludeMember {
+		rule = netting.ByMember
+	}
+	s.fit = book.Fit(rule, func(a protocol.Account) int64 { return funds[a] })
+
+	// Later rounds rest on receipts from after the cut-off. This one does not, so
+	// it must not commit if it has missed a deposit that would have helped.
+	if s.round == hopeful {
+		for _, a := range s.fit.Wanting {
+			if more := funds[a] + 1; more > 0 {
+				s.wanting = append(s.wanting, protocol.Leg{Account: a, Amount: more})
+			}
+		}
+	}
+	s.fit.Wanting = nil
+}
+
+// legsOf returns one ledger's share of sorted legs, in which cash comes first.
+func legsOf(ledger protocol.Group, legs []protocol.Leg) []protocol.Leg {
+	bonds, _ := slices.BinarySearchFunc(legs, protocol.AccountOf(0, protocol.Cash+1), func(l protocol.Leg, a protocol.Account) int {
+		return cmp.Compare(l.Account, a)
+	})
+	if ledger == protocol.TitleNet {
+		return legs[bonds:]
+	}
+	return legs[:bonds]
+}
+
+// hear takes a ledger's reply to the lock, if this receipt is the one, and
+// decides once both have replied.
+func (c *Council) hear(ledger protocol.Group, results []protocol.Result) {
+	s := c.settling
+	attempt := s.undecided()
+	if attempt == nil || s.replies[ledger].to != c.streams[ledger].received {
+		return
+	}
+	reply := &s.replies[ledger]
+	reply.outcome = protocol.Refused
+	if slices.Contains(results, protocol.Result{Digest: attempt.Digest, Outcome: protocol.Locked}) {
+		reply.outcome = protocol.Locked
+	}
+	if s.round == covered {
+		for _, cover := range legsOf(ledger, c.due().book.Outflows()) {
+			if cover.Amount = min(cover.Amount, c.funds[cover.Account]); cover.Amount > 0 {
+				reply.cover = append(reply.cover, cover)
+			}
+		}
+	}
+
+	bonds, cash := s.replies[protocol.TitleNet].outcome, s.replies[protocol.ReserveLedger].outcome
+	switch {
+	case bonds == 0 || cash == 0:
+	case bonds != protocol.Locked || cash != protocol.Locked:
+		c.retry(CauseShortfall)
+	case slices.ContainsFunc(s.wanting, func(w protocol.Leg) bool { return c.funds[w.Account] >= w.Amount }):
+		c.retry(CauseDeposit)
+	default:
+		c.decide(protocol.Commit, NoCause)
+		c.commit()
+	}
+}
+
+// retry aborts, and lets the next round's lock travel in the same instruction.
+func (c *Council) retry(cause Cause) {
+	s := c.settling
+	if s.round == certain {
+		// An honest ledger cannot refuse what it already holds. Do not spin on a liar.
+		c.startOver(cause)
+		s.notBefore = c.closed + 1
+		return
+	}
+	c.decide(protocol.Abort, cause)
+	s.round++
+}
+
+// expire takes five authorities' word that a proposal's deadline has passed.
+func (c *Council) expire(digest protocol.Hash) {
+	if attempt := c.settling.undecided(); attempt != nil && attempt.Digest == digest {
+		c.startOver(CauseDeadline)
+		c.settling.deadlines = min(c.settling.deadlines+1, maxDoublings)
+	}
+}
+
+// startOver aborts, and makes the next attempt wait until both ledgers have
+// taken the abort: while one is out of reach, the other is left unlocked.
+func (c *Council) startOver(cause Cause) {
+	c.decide(protocol.Abort, cause)
+	c.settling.round = hopeful
+	for _, ledger := range protocol.Ledgers {
+		c.settling.replies[ledger] = reply{to: c.streams[ledger].next()}
+	}
+}
+
+// decide issues the one certificate of the undecided attempt.
+func (c *Council) decide(verdict protocol.Verdict, cause Cause) {
+	attempt := c.settling.undecided()
+	attempt.Verdict, attempt.Cause = verdict, cause
+	attempt.Instruction = instructionSlot(protocol.ReserveLedger, c.streams[protocol.ReserveLedger].next())
+	step := protocol.Certificate{Digest: attempt.Digest, Verdict: verdict}.Append(nil)
+	for _, ledger := range protocol.Ledgers {
+		c.streams[ledger].forCycle = append(c.streams[ledger].forCycle, step)
+	}
+}
+
+// commit gives every obligation that was due its outcome, or carries it on.
+func (c *Council) commit() {
+	s, d, cycle := c.settling, c.due(), c.settled+1
+	for _, leg := range s.fit.Legs {
+		c.fund(leg)
+	}
+	summary := Cycle{Attempts: s.attempts, Settled: uint64(len(d.obligations) - len(s.fit.LeftOut))}
+	stillOut := make([]bool, len(c.carried))
+	var next []carried
+	for _, short := range s.fit.LeftOut {
+		if short.Index < len(stillOut) {
+			stillOut[short.Index] = true
+		}
+		out := carried{c.ref(short.Index), d.obligations[short.Index], protocol.Leg{Account: short.Account, Amount: short.Lacked}}
+		if cycle-out.ref.Cycle < uint64(c.net.CarryCycles) {
+			next = append(next, out)
+		} else {
+			c.conclude(out.ref, Status{State: Rejected, Cycle: cycle, Lacked: out.lacked})
+			summary.Rejected++
+		}
+	}
+	for i, old := range c.carried {
+		if !stillOut[i] {
+			c.conclude(old.ref, Status{State: Settled, Cycle: cycle})
+		}
+	}
+	summary.Carried = uint64(len(next))
+	c.records.Put(cycleKey(cycle), summary.append(nil))
+	c.settled, c.previous, c.carried, c.settling = cycle, s.attempts[len(s.attempts)-1].Digest, next, nil
+}
+
+// Undecided returns the proposal that awaits receipts, and how long an
+// authority should wait for them before it says that the deadline has passed.
+func (c *Council) Undecided() (digest protocol.Hash, patience time.Duration, ok bool) {
+	attempt := c.settling.undecided()
+	if attempt == nil {
+		return digest, 0, false
+	}
+	return attempt.Digest, time.Duration(c.net.DeadlineMS) * time.Millisecond << c.settling.deadlines, true
+}

@@ -1,0 +1,86 @@
+package council
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"korvane.example/korvane/internal/intake"
+	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/netting"
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol"
+)
+
+// Busy implements machine.Machine.
+func (c *Council) Busy() bool { return c.settling != nil }
+
+// Snapshot implements machine.Machine.
+func (c *Council) Snapshot() []byte {
+	b := append(wire.AppendUint(wire.AppendUint(nil, c.closed), c.settled), c.previous[:]...)
+	b = wire.AppendList(b, c.carried, func(o carried, b []byte) []byte {
+		return appendLeg(intake.AppendTerms(o.terms, appendRef(b, o.ref)), o.lacked)
+	})
+	b = protocol.AppendLegs(b, machine.SortedLegs(c.funds))
+	for _, ledger := range protocol.Ledgers {
+		b = wire.AppendUint(wire.AppendUint(b, c.streams[ledger].issued), c.streams[ledger].received)
+	}
+	open := slices.SortedFunc(maps.Values(c.open), func(a, b *openRequest) int { return bytes.Compare(a.digest[:], b.digest[:]) })
+	b = wire.AppendList(b, open, func(o *openRequest, b []byte) []byte { return append(o.request.Append(b), o.digest[:]...) })
+	if b = wire.AppendBool(b, c.settling != nil); c.settling != nil {
+		b = c.settling.append(b)
+	}
+	return b
+}
+
+// Restore implements machine.Machine.
+func (c *Council) Restore(snapshot []byte) error {
+	s, r := newState(), wire.NewReader(snapshot)
+	s.closed, s.settled, s.previous = r.Uint(), r.Uint(), r.Hash()
+	s.carried = wire.List(r, 10, func(r *wire.Reader) carried {
+		ref := intake.Ref{Cycle: r.Uint(), Shard: uint16(r.UpTo(protocol.MaxShards)), Index: r.Uint32()}
+		return carried{ref, intake.ReadTerms(r), readLeg(r)}
+	})
+	s.funds = machine.LegMap(protocol.ReadLegs(r))
+	for _, ledger := range protocol.Ledgers {
+		s.streams[ledger] = stream{issued: r.Uint(), received: r.Uint()}
+	}
+	for range r.Count(100) {
+		s.await(&openRequest{protocol.ReadRequest(r), r.Hash()})
+	}
+	if r.Bool() {
+		s.settling = readSettlement(r)
+	}
+	if err := r.Done(); err != nil {
+		return err
+	}
+	c.state = s
+	return nil
+}
+
+func (s *settlement) append(b []byte) []byte {
+	b = wire.AppendList(b, s.attempts, Attempt.append)
+	b = wire.AppendUint(append(b, byte(s.round), s.deadlines), s.notBefore)
+	b = protocol.AppendLegs(protocol.AppendLegs(b, s.fit.Legs), s.wanting)
+	b = wire.AppendList(b, s.fit.LeftOut, func(short netting.Shortfall, b []byte) []byte {
+		return appendLeg(wire.AppendUint(b, short.Index), protocol.Leg{Account: short.Account, Amount: short.Lacked})
+	})
+	for _, ledger := range protocol.Ledgers {
+		reply := s.replies[ledger]
+		b = protocol.AppendLegs(append(wire.AppendUint(b, reply.to), byte(reply.outcome)), reply.cover)
+	}
+	return b
+}
+
+func readSettlement(r *wire.Reader) *settlement {
+	s := &settlement{attempts: wire.List(r, 1, readAttempt), round: round(r.Byte()), deadlines: r.Byte(), notBefore: r.Uint()}
+	s.fit.Legs, s.wanting = protocol.ReadLegs(r), protocol.ReadLegs(r)
+	s.fit.LeftOut = wire.List(r, 3, func(r *wire.Reader) netting.Shortfall {
+		index, lacked := int(r.Uint32()), readLeg(r)
+		return netting.Shortfall{Index: index, Account: lacked.Account, Lacked: lacked.Amount}
+	})
+	for _, ledger := range protocol.Ledgers {
+		s.replies[ledger] = reply{r.Uint(), protocol.Outcome(r.Byte()), protocol.ReadLegs(r)}
+	}
+	return s
+}

@@ -1,0 +1,52 @@
+package intake
+
+import (
+	"encoding/binary"
+
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol"
+)
+
+// MaxBatch is the most obligations in one batch.
+const MaxBatch = 4096
+
+// A Batch is obligations of one shard that one authority took in together.
+type Batch struct {
+	Shard  int
+	Origin int // the authority whose members await the answers
+	// Nonce makes a retry a new batch, for each batch is answered only once.
+	Nonce       uint64
+	Obligations []protocol.Obligation
+}
+
+// Encode returns the batch as a blob.
+func (b *Batch) Encode() []byte {
+	data := make([]byte, 0, 16+len(b.Obligations)*(protocol.MinObligationSize+64))
+	data = binary.AppendUvarint(wire.AppendUint(wire.AppendUint(data, b.Shard), b.Origin), b.Nonce)
+	data = wire.AppendUint(data, len(b.Obligations))
+	for i := range b.Obligations {
+		data = b.Obligations[i].Append(data)
+	}
+	return data
+}
+
+// ParseBatch undoes Encode. It refuses a batch with a row of another shard:
+// two shards would each take that row as new, and it would settle twice.
+func ParseBatch(net *protocol.Network, data []byte) (Batch, error) {
+	return wire.Parse(data, func(r *wire.Reader) Batch {
+		b := Batch{
+			Shard: int(r.UpTo(uint64(net.Shards - 1))), Origin: int(r.UpTo(protocol.Authorities - 1)), Nonce: r.Uint(),
+			Obligations: wire.List(r, protocol.MinObligationSize, protocol.ReadObligation),
+		}
+		r.Require(0 < len(b.Obligations) && len(b.Obligations) <= MaxBatch)
+		for i := range b.Obligations {
+			r.Require(net.Shard(&b.Obligations[i].Identity) == b.Shard)
+		}
+		return b
+	})
+}
+
+// StoredStatement says that an authority has checked every row of a batch, and synced it.
+func StoredStatement(shard int, batch protocol.Hash) protocol.Statement {
+	return protocol.Statement{Slot: protocol.Slot{Kind: protocol.BatchStored, Stream: uint16(shard)}, Root: batch}
+}

@@ -1,0 +1,277 @@
+// Package intake is the pure state machine that decides which obligations are
+// saved. A shard follows the council's log, sorts new obligations from retries
+// and conflicts in log order, and hands each closed cycle to the council.
+// Shards share nothing, and none of them ever waits for settlement.
+package intake
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/netting"
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol"
+)
+
+// The first byte of each kind of record.
+const (
+	keyBatch    = 'b' // a batch's hash: it has been answered
+	keyCycle    = 'c' // a closed cycle: its span
+	keyIdentity = 'i' // an identity: where it is saved, and its terms
+	keyRows     = 'r' // a batch's number: what it saved
+)
+
+// recentCycles is how many closed cycles stay in memory for the council to collect.
+const recentCycles = 2
+
+// A Ref says where an obligation is saved. Refs sort by age.
+type Ref struct {
+	Cycle uint64 // the first that tries it
+	Shard uint16
+	Index uint32 // among the shard's obligations of that cycle
+}
+
+// A Cycle is one shard's share of a closed cycle.
+type Cycle struct {
+	Obligations []netting.Obligation // oldest first
+	// Chain is a hash over every statement of answers that the shard had made by the cut.
+	Chain protocol.Hash
+}
+
+// An Answered batch has one answer, and one leaf, for each of its obligations.
+type Answered struct {
+	Batch     protocol.Hash
+	Origin    int
+	Statement protocol.Statement
+	Answers   []protocol.Answer
+	Tree      protocol.Tree
+}
+
+// span names the batches of a cycle: those numbered after one, up to the other.
+type span struct {
+	after, last uint64
+	chain       protocol.Hash
+}
+
+func (s span) append(b []byte) []byte {
+	return append(wire.AppendUint(wire.AppendUint(b, s.after), s.last), s.chain[:]...)
+}
+
+func readSpan(r *wire.Reader) span { return span{r.Uint(), r.Uint(), r.Hash()} }
+
+// A Shard is the intake of one part of all identities.
+type Shard struct {
+	net     *protocol.Network
+	index   int
+	records machine.Records
+
+	closed uint64 // the last cycle that was cut
+	open   span   // of the cycle after it
+
+	// These only repeat what is in the records.
+	saved  []netting.Obligation // in the open cycle
+	recent map[uint64]Cycle
+}
+
+// NewShard returns a shard as it is at genesis.
+func NewShard(net *protocol.Network, index int, records machine.Records) *Shard {
+	return &Shard{net: net, index: index, records: records, recent: map[uint64]Cycle{}}
+}
+
+// Reads implements machine.Machine.
+func (s *Shard) Reads(slot protocol.Slot) bool {
+	return slot.Kind == protocol.Cut || slot.Kind == protocol.BatchStored && int(slot.Stream) == s.index
+}
+
+// Apply implements machine.Machine.
+func (s *Shard) Apply(_ uint64, entries []machine.Entry) (answered []Answered) {
+	for _, e := range entries {
+		if e.Statement.Kind == protocol.Cut {
+			for s.closed < e.Statement.Number {
+				s.cut()
+			}
+			continue
+		}
+		hash := e.Statement.Root
+		key := append([]byte{keyBatch}, hash[:]...)
+		if _, again := s.records.Get(key); !again {
+			s.records.Put(key, nil)
+			s.records.Keep(hash)
+			answered = append(answered, s.answer(hash, e.Items[0]))
+		}
+	}
+	return answered
+}
+
+func (s *Shard) cut() {
+	s.closed++
+	s.records.Put(numberKey(keyCycle, s.closed), s.open.append(nil))
+	s.recent[s.closed] = Cycle{s.saved, s.open.chain}
+	delete(s.recent, s.closed-recentCycles)
+	s.open.after, s.saved = s.open.last, nil
+}
+
+// answer takes a batch whose rows and signatures five authorities have checked.
+func (s *Shard) answer(hash protocol.Hash, data []byte) Answered {
+	batch, err := ParseBatch(s.net, data)
+	if err != nil || batch.Shard != s.index {
+		panic(fmt.Sprintf("five authorities vouched for batch %x, which is not one of shard %d", hash, s.index))
+	}
+	// The window of dates follows the schedule, not a clock, so that all agree on it.
+	cutoff := s.net.Cutoff(s.closed + 1).UTC()
+	earliest, latest := protocol.DateOf(cutoff.AddDate(0, 0, -s.net.TradeDays)), protocol.DateOf(cutoff.AddDate(0, 0, 1))
+
+	before := len(s.saved)
+	answers := make([]protocol.Answer, len(batch.Obligations))
+	leaves := make([]protocol.Hash, len(batch.Obligations))
+	var scratch []byte
+	for i := range batch.Obligations {
+		o := &batch.Obligations[i]
+		answers[i] = s.save(o, earliest, latest, &scratch)
+		scratch = protocol.AppendAnswer(scratch[:0], o, answers[i])
+		leaves[i] = protocol.Leaf(scratch)
+	}
+
+	s.open.last++
+	tree := protocol.NewTree(leaves)
+	statement := tree.Statement(protocol.Slot{Kind: protocol.Answers, Stream: uint16(s.index), Number: s.open.last})
+	s.open.chain = sha256.Sum256(statement.Append(s.open.chain[:]))
+	s.records.Put(numberKey(keyRows, s.open.last), wire.AppendList(scratch[:0], s.saved[before:], AppendTerms))
+	machine.Publish(s.records, machine.Bulletin{Statement: statement})
+	return Answered{Batch: hash, Origin: batch.Origin, Statement: statement, Answers: answers, Tree: tree}
+}
+
+// save looks for the identity before it looks at the date, so that a late
+// retry of something saved is never mistaken for a refusal.
+func (s *Shard) save(o *protocol.Obligation, earliest, latest protocol.Date, scratch *[]byte) protocol.Answer {
+	terms := netting.Obligation{Quantity: int64(o.Quantity), Cash: int64(o.Cash)}
+	terms.Buyer, _ = s.net.Member(o.Buyer)
+	terms.Seller, _ = s.net.Member(o.Seller)
+	terms.Security, _ = s.net.Asset(o.ISIN)
+	key := identityKey((*scratch)[:0], o.TradeDate, terms.Buyer, terms.Seller, o.TradeID)
+
+	if first, ok := machine.Lookup(s.records, key, readEntry); ok {
+		answer := protocol.Answer{Cycle: first.cycle, Differs: first.differs(terms)}
+		if answer.Differs != 0 {
+			answer.Reason, answer.Cycle = protocol.Conflict, 0
+		}
+		return answer
+	}
+	switch {
+	case o.TradeDate < earliest:
+		return protocol.Answer{Reason: protocol.StaleTradeDate}
+	case o.TradeDate > latest:
+		return protocol.Answer{Reason: protocol.FutureTradeDate}
+	}
+	*scratch = entry{s.closed + 1, uint32(len(s.saved)), terms.Security, terms.Quantity, terms.Cash}.append(key)
+	s.records.Put(key, (*scratch)[len(key):])
+	s.saved = append(s.saved, terms)
+	return protocol.Answer{Cycle: s.closed + 1}
+}
+
+// Find says where the obligation with this identity is saved.
+func (s *Shard) Find(id *protocol.Identity) (Ref, bool) {
+	buyer, knownBuyer := s.net.Member(id.Buyer)
+	seller, knownSeller := s.net.Member(id.Seller)
+	if !knownBuyer || !knownSeller {
+		return Ref{}, false
+	}
+	e, ok := machine.Lookup(s.records, identityKey(nil, id.TradeDate, buyer, seller, id.TradeID), readEntry)
+	return Ref{e.cycle, uint16(s.index), e.index}, ok
+}
+
+// Closed returns a cycle once it is cut. The caller must not modify it.
+func (s *Shard) Closed(cycle uint64) (Cycle, bool) {
+	if c, ok := s.recent[cycle]; ok || cycle > s.closed {
+		return c, ok
+	}
+	span, ok := machine.Lookup(s.records, numberKey(keyCycle, cycle), readSpan)
+	return Cycle{s.load(span), span.chain}, ok
+}
+
+func (s *Shard) load(batches span) (saved []netting.Obligation) {
+	for number := batches.after + 1; number <= batches.last; number++ {
+		rows, ok := machine.Lookup(s.records, numberKey(keyRows, number), func(r *wire.Reader) []netting.Obligation {
+			return wire.List(r, 5, ReadTerms)
+		})
+		if !ok {
+			panic(fmt.Sprintf("shard %d has no record of its batch %d", s.index, number))
+		}
+		saved = append(saved, rows...)
+	}
+	return saved
+}
+
+// Busy implements machine.Machine. A shard's snapshot is a few bytes.
+func (s *Shard) Busy() bool { return false }
+
+// Snapshot implements machine.Machine.
+func (s *Shard) Snapshot() []byte { return s.open.append(wire.AppendUint(nil, s.closed)) }
+
+// Restore implements machine.Machine.
+func (s *Shard) Restore(snapshot []byte) error {
+	r := wire.NewReader(snapshot)
+	closed, open := r.Uint(), readSpan(r)
+	if err := r.Done(); err != nil {
+		return err
+	}
+	s.closed, s.open, s.saved = closed, open, s.load(open)
+	clear(s.recent)
+	return nil
+}
+
+func numberKey(kind byte, number uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{kind}, number)
+}
+
+// identityKey holds the identity whole, not a hash of it, so two can never be confused.
+func identityKey(b []byte, date protocol.Date, buyer, seller protocol.Member, tradeID string) []byte {
+	b = binary.BigEndian.AppendUint32(append(b, keyIdentity), uint32(date))
+	return append(wire.AppendUint(wire.AppendUint(b, buyer), seller), tradeID...)
+}
+
+// An entry of the index holds all that is needed to answer a retry or a conflict.
+type entry struct {
+	cycle          uint64
+	index          uint32
+	security       protocol.Asset
+	quantity, cash int64
+}
+
+func (e entry) append(b []byte) []byte {
+	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, e.cycle), e.index), e.security)
+	return wire.AppendInt(wire.AppendInt(b, e.quantity), e.cash)
+}
+
+func readEntry(r *wire.Reader) entry {
+	return entry{r.Uint(), r.Uint32(), protocol.Asset(r.Uint32()), r.Int(), r.Int()}
+}
+
+func (e entry) differs(o netting.Obligation) (terms protocol.Terms) {
+	if e.security != o.Security {
+		terms |= protocol.TermISIN
+	}
+	if e.quantity != o.Quantity {
+		terms |= protocol.TermQuantity
+	}
+	if e.cash != o.Cash {
+		terms |= protocol.TermCash
+	}
+	return terms
+}
+
+// AppendTerms appends what netting needs to know of an obligation.
+func AppendTerms(o netting.Obligation, b []byte) []byte {
+	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, o.Buyer), o.Seller), o.Security)
+	return wire.AppendInt(wire.AppendInt(b, o.Quantity), o.Cash)
+}
+
+// ReadTerms undoes AppendTerms.
+func ReadTerms(r *wire.Reader) netting.Obligation {
+	return netting.Obligation{
+		Buyer: protocol.Member(r.Uint32()), Seller: protocol.Member(r.Uint32()), Security: protocol.Asset(r.Uint32()),
+		Quantity: r.Int(), Cash: r.Int(),
+	}
+}

@@ -1,0 +1,280 @@
+// Package ledger is the pure state machine of TitleNet and of ReserveLedger.
+//
+// A ledger takes one numbered stream of instructions from the council, and
+// number k+1 only after k. That one rule answers replays, an abort that
+// overtakes its lock, and cycles out of order. It has no clock: what it has
+// locked stays locked until an instruction brings the certificate.
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/bits"
+
+	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol"
+)
+
+// The first byte of each kind of record.
+const (
+	keyCommit  = 'c' // a cycle: the version in which it was committed
+	keyOrder   = 'o' // a signer and an id: the answer
+	keyVerdict = 'v' // a cycle and an attempt: the certificate applied
+)
+
+// A Ledger holds the accounts of cash, or of all securities.
+type Ledger struct {
+	net     *protocol.Network
+	group   protocol.Group
+	records machine.Records
+
+	books
+	taken        uint64        // the number of the last instruction
+	previous     protocol.Hash // the digest of the last commit
+	pending      *pending
+	reservations map[protocol.Hash]reservation
+}
+
+// pending is the one proposal that awaits its certificate. The council decides
+// each attempt before it makes the next, so there are never two.
+type pending struct {
+	digest  protocol.Hash
+	cycle   uint64
+	attempt uint32
+	locked  bool           // whether the ledger has promised to take a commit
+	legs    []protocol.Leg // what a commit applies
+	held    []protocol.Leg // what either verdict unlocks
+}
+
+type reservation struct {
+	account     protocol.Account
+	beneficiary protocol.Member
+	amount      int64
+}
+
+// New returns a ledger as it is at genesis.
+func New(net *protocol.Network, group protocol.Group, records machine.Records) *Ledger {
+	return &Ledger{net: net, group: group, records: records, books: newBooks(net), reservations: map[protocol.Hash]reservation{}}
+}
+
+// Reads implements machine.Machine.
+func (l *Ledger) Reads(protocol.Slot) bool { return true }
+
+// Taken returns the number of the last instruction carried out.
+func (l *Ledger) Taken() uint64 { return l.taken }
+
+// Apply implements machine.Machine. It returns a receipt for each instruction taken.
+func (l *Ledger) Apply(height uint64, entries []machine.Entry) (receipts []machine.Bulletin) {
+	l.begin(height)
+	for _, e := range entries {
+		if e.Statement.Kind != protocol.Instruction {
+			l.place(machine.FromMembers(e, protocol.ReadOrder))
+		} else if steps, ok := l.read(e); ok {
+			machine.Take(l.records, e.Attestation)
+			receipts = append(receipts, l.carryOut(steps))
+		}
+	}
+	l.end()
+	return receipts
+}
+
+// read drops, with no receipt and no number used, an instruction that is out of
+// turn or whose legs are not the ones approved. A relayer cannot cause an abort.
+func (l *Ledger) read(e machine.Entry) ([]protocol.Step, bool) {
+	if e.Statement.Number != l.taken+1 {
+		return nil, false
+	}
+	steps := make([]protocol.Step, len(e.Items))
+	for i, item := range e.Items {
+		var err error
+		if steps[i], err = wire.Parse(item, protocol.ReadStep); err != nil {
+			return nil, false
+		}
+		if lock, ok := steps[i].(protocol.Lock); ok && lock.Part.Root() != lock.Proposal.Root(l.group) {
+			return nil, false
+		}
+	}
+	return steps, true
+}
+
+func (l *Ledger) carryOut(steps []protocol.Step) machine.Bulletin {
+	var report protocol.Report
+	for _, step := range steps {
+		var result protocol.Result
+		switch step := step.(type) {
+		case protocol.Lock:
+			result = l.lock(step)
+		case protocol.Reserve:
+			result = l.reserve(&step.Request)
+		case protocol.Certificate:
+			result = protocol.Result{Digest: step.Digest, Outcome: l.obey(step)}
+		}
+		report.Results = append(report.Results, result)
+	}
+	report.Changes = l.report()
+
+	l.taken++
+	items := report.Items()
+	slot := protocol.Slot{Kind: protocol.Receipt, Stream: uint16(l.group), Number: l.taken}
+	receipt := machine.Bulletin{Statement: protocol.TreeOf(items).Statement(slot), Items: items}
+	machine.Publish(l.records, receipt)
+	return receipt
+}
+
+// lock locks all the debits or none. It checks everything that could ever stand
+// in the way of a commit, because after "locked" nothing may.
+func (l *Ledger) lock(step protocol.Lock) protocol.Result {
+	p, part := &step.Proposal, step.Part
+	result := protocol.Result{Digest: l.net.ProposalDigest(p), Outcome: protocol.Refused}
+	if _, decided := l.Verdict(p.Cycle, p.Attempt); decided || l.pending != nil || p.Cycle != l.settled+1 || p.Previous != l.previous {
+		return result
+	}
+	l.pending = &pending{digest: result.Digest, cycle: p.Cycle, attempt: p.Attempt}
+	if !l.sound(part) {
+		return result
+	}
+
+	if l.affords(part.Legs) {
+		l.pending.locked, l.pending.legs, result.Outcome = true, part.Legs, protocol.Locked
+	}
+	l.pending.held = l.toHold(l.pending.legs, part.Cover)
+	for _, held := range l.pending.held {
+		l.update(held.Account, func(h *holding) { h.locked += held.Amount })
+	}
+	return result
+}
+
+// sound reports whether all the accounts exist and each asset sums to zero. No
+// credit can then overflow, since no asset's supply does.
+func (l *Ledger) sound(part protocol.Part) bool {
+	var high, low uint64
+	for i, leg := range part.Legs {
+		var carry uint64
+		low, carry = bits.Add64(low, uint64(leg.Amount), 0)
+		high += uint64(leg.Amount>>63) + carry
+		lastOfAsset := i+1 == len(part.Legs) || part.Legs[i+1].Account.Asset() != leg.Account.Asset()
+		if !l.net.Holds(l.group, leg.Account) || lastOfAsset && high|low != 0 {
+			return false
+		}
+	}
+	for _, cover := range part.Cover {
+		if !l.net.Holds(l.group, cover.Account) || cover.Amount < 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func (l *Ledger) affords(legs []protocol.Leg) bool {
+	for _, leg := range legs {
+		if leg.Amount < 0 && l.holding(leg.Account).available() < -leg.Amount {
+			return false
+		}
+	}
+	return true
+}
+
+// toHold returns, for each account, its debit or what it has of its cover,
+// whichever is more.
+func (l *Ledger) toHold(legs, cover []protocol.Leg) []protocol.Leg {
+	held := make([]protocol.Leg, 0, max(len(legs)/2, len(cover)))
+	for len(legs) > 0 || len(cover) > 0 {
+		var h protocol.Leg
+		fromLegs := len(cover) == 0 || len(legs) > 0 && legs[0].Account <= cover[0].Account
+		if fromLegs {
+			h, legs = protocol.Leg{Account: legs[0].Account, Amount: -legs[0].Amount}, legs[1:]
+		}
+		if len(cover) > 0 && (!fromLegs || cover[0].Account == h.Account) {
+			h.Account = cover[0].Account
+			h.Amount, cover = max(h.Amount, min(cover[0].Amount, l.holding(h.Account).available())), cover[1:]
+		}
+		if h.Amount > 0 {
+			held = append(held, h)
+		}
+	}
+	return held
+}
+
+func (l *Ledger) reserve(q *protocol.Request) protocol.Result {
+	result := protocol.Result{Digest: l.net.RequestDigest(q), Outcome: protocol.Refused}
+	if _, again := l.reservations[result.Digest]; again || !q.Action.Reserves() || l.net.CheckRequestTerms(q) != protocol.OK {
+		return result
+	}
+	r := reservation{account: l.account(q.Member, q.Asset), amount: int64(q.Amount)}
+	r.beneficiary, _ = l.net.Member(q.Beneficiary)
+	if l.net.Holds(l.group, r.account) && l.holding(r.account).available() >= r.amount {
+		l.reservations[result.Digest], result.Outcome = r, protocol.Locked
+		l.change(r.account, func(h *holding) { h.reserved += r.amount })
+	}
+	return result
+}
+
+// obey applies a certificate. It is the only way in which anything is unlocked.
+func (l *Ledger) obey(c protocol.Certificate) protocol.Outcome {
+	commit := c.Verdict == protocol.Commit
+	if r, ok := l.reservations[c.Digest]; ok {
+		delete(l.reservations, c.Digest)
+		l.change(r.account, func(h *holding) { h.reserved -= r.amount })
+		if commit {
+			l.move(r.account, -r.amount)
+			l.move(protocol.AccountOf(r.beneficiary, r.account.Asset()), r.amount)
+		}
+	} else if p := l.pending; p != nil && p.digest == c.Digest && (p.locked || !commit) {
+		l.settle(p, c)
+	} else if commit {
+		// No quorum with an honest majority signs this, and no book could be right after it.
+		panic(fmt.Sprintf("the council certified commit for %x, which this ledger has not locked", c.Digest))
+	}
+	if commit {
+		return protocol.Committed
+	}
+	return protocol.Aborted
+}
+
+func (l *Ledger) settle(p *pending, c protocol.Certificate) {
+	for _, held := range p.held {
+		l.update(held.Account, func(h *holding) { h.locked -= held.Amount })
+	}
+	if c.Verdict == protocol.Commit {
+		for _, leg := range p.legs {
+			l.update(leg.Account, func(h *holding) { h.total += leg.Amount })
+		}
+		l.settled, l.previous = p.cycle, p.digest
+		l.records.Put(cycleKey(keyCommit, p.cycle), wire.AppendUint(nil, l.version))
+	}
+	l.pending = nil
+	l.records.Put(verdictKey(p.cycle, p.attempt), wire.AppendUint(c.Append(nil), l.version))
+}
+
+// Applied is a certificate on a cycle, and the version of the ledger that first reflects it.
+type Applied struct {
+	protocol.Certificate
+	Version uint64
+}
+
+// Verdict returns the certificate that the ledger applied to an attempt.
+func (l *Ledger) Verdict(cycle uint64, attempt uint32) (Applied, bool) {
+	if cycle > l.settled+1 || l.pending != nil && cycle == l.pending.cycle && attempt >= l.pending.attempt {
+		return Applied{}, false
+	}
+	return machine.Lookup(l.records, verdictKey(cycle, attempt), func(r *wire.Reader) Applied {
+		c, _ := protocol.ReadStep(r).(protocol.Certificate)
+		return Applied{c, r.Uint()}
+	})
+}
+
+// account resolves names that have been checked.
+func (l *Ledger) account(member, asset string) protocol.Account {
+	m, _ := l.net.Member(member)
+	a, _ := l.net.Asset(asset)
+	return protocol.AccountOf(m, a)
+}
+
+func cycleKey(kind byte, cycle uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{kind}, cycle)
+}
+
+func verdictKey(cycle uint64, attempt uint32) []byte {
+	return binary.BigEndian.AppendUint32(cycleKey(keyVerdict, cycle), attempt)
+}

@@ -1,0 +1,90 @@
+package ledger
+
+import (
+	"math"
+	"slices"
+
+	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol"
+)
+
+// An Answer says what became of an order. It never changes, not even a
+// refusal: a copy that arrives late must not succeed behind the sender's back.
+type Answer struct {
+	Reason  protocol.Reason
+	Version uint64 // of the ledger, that first reflects it
+}
+
+func orderKey(o *protocol.Order) []byte {
+	return append(wire.AppendBytes([]byte{keyOrder}, o.From), o.ID...)
+}
+
+// Answer returns the answer to an order, once its id has been used.
+func (l *Ledger) Answer(o *protocol.Order) (Answer, bool) {
+	return machine.Lookup(l.records, orderKey(o), func(r *wire.Reader) Answer {
+		digest, answer := r.Hash(), Answer{protocol.Reason(r.Text()), r.Uint()}
+		if digest != l.net.OrderDigest(o) {
+			answer.Reason = protocol.IDReused
+		}
+		return answer
+	})
+}
+
+func (l *Ledger) place(orders []protocol.Order) {
+	answered := func(o protocol.Order) bool {
+		_, ok := l.records.Get(orderKey(&o))
+		return ok
+	}
+	// Several replicas may hand in the same order, and its signature need be checked only once.
+	orders = slices.DeleteFunc(orders, answered)
+	for i, reason := range l.net.CheckOrders(l.group, orders) {
+		if o := &orders[i]; reason == protocol.OK && !answered(*o) {
+			digest := l.net.OrderDigest(o)
+			l.records.Put(orderKey(o), wire.AppendUint(wire.AppendBytes(digest[:], l.execute(o)), l.version))
+		}
+	}
+}
+
+// execute makes all the postings of an order or none.
+func (l *Ledger) execute(o *protocol.Order) protocol.Reason {
+	if reason := l.obstacle(o); reason != protocol.OK {
+		return reason
+	}
+	for _, p := range o.Postings {
+		account, amount := l.account(p.Member, p.Asset), int64(p.Amount)
+		switch o.Kind {
+		case protocol.Mint:
+			l.move(account, amount)
+			l.supply[account.Asset()] += amount
+		case protocol.Burn:
+			l.move(account, -amount)
+			l.supply[account.Asset()] -= amount
+		case protocol.Transfer:
+			l.move(l.account(o.From, p.Asset), -amount)
+			l.move(account, amount)
+		}
+	}
+	return protocol.OK
+}
+
+// obstacle finds the first source that the order would overdraw. The source of
+// a mint is the room left in the asset's supply.
+func (l *Ledger) obstacle(o *protocol.Order) protocol.Reason {
+	drawn := map[protocol.Account]int64{}
+	for _, p := range o.Postings {
+		source, reason := l.account(p.Member, p.Asset), protocol.Shortfall
+		if o.Kind == protocol.Transfer {
+			source = l.account(o.From, p.Asset)
+		}
+		room := l.holding(source).available()
+		if o.Kind == protocol.Mint {
+			source, room, reason = protocol.AccountOf(0, source.Asset()), math.MaxInt64-l.supply[source.Asset()], protocol.SupplyLimit
+		}
+		if int64(p.Amount) > room-drawn[source] {
+			return reason
+		}
+		drawn[source] += int64(p.Amount)
+	}
+	return protocol.OK
+}

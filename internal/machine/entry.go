@@ -1,0 +1,151 @@
+package machine
+
+import (
+	"crypto/sha256"
+
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol"
+)
+
+// An Entry is what a log orders. The log does not look inside, and a lying
+// proposer may order anything, so a machine sees only what [Load] lets through.
+type Entry struct {
+	// Attestation vouches for the entry. It is zero when the items come from
+	// members, and carry their own signatures.
+	protocol.Attestation
+	// Items is what the statement lists, a batch, or members' orders or requests.
+	Items [][]byte
+	// Stored stands in for items that are too long for the log. It says that a
+	// quorum of this group has them, as one blob.
+	Stored *protocol.Attestation
+}
+
+const (
+	fromMembers = iota
+	attested
+	attestedAndStored
+)
+
+// Encode returns the entry as it goes into the log.
+func (e Entry) Encode() []byte {
+	switch {
+	case e.Statement.Kind == 0:
+		return wire.AppendChunks([]byte{fromMembers}, e.Items)
+	case e.Stored == nil:
+		return wire.AppendChunks(e.Attestation.Append([]byte{attested}), e.Items)
+	}
+	return e.Stored.Append(e.Attestation.Append([]byte{attestedAndStored}))
+}
+
+// ParseEntry undoes Encode.
+func ParseEntry(data []byte) (Entry, error) {
+	return wire.Parse(data, func(r *wire.Reader) (e Entry) {
+		form := r.UpTo(attestedAndStored)
+		if form != fromMembers {
+			e.Attestation = protocol.ReadAttestation(r)
+		}
+		if form == attestedAndStored {
+			e.Stored = new(protocol.ReadAttestation(r))
+		} else {
+			e.Items = r.Chunks()
+		}
+		return e
+	})
+}
+
+// Lists reports whether these are the items that the statement lists.
+func Lists(s protocol.Statement, items [][]byte) bool {
+	return len(items) > 0 && len(items) == int(s.Count) && protocol.TreeOf(items).Statement(s.Slot) == s
+}
+
+// belongs reports whether statements for the slot have a place in the group's log.
+func belongs(g protocol.Group, slot protocol.Slot) bool {
+	switch slot.Kind {
+	case protocol.Instruction:
+		return slot.Stream == uint16(g)
+	case protocol.Receipt, protocol.BatchStored, protocol.Cut, protocol.Deadline:
+		return g == protocol.Council
+	}
+	return false
+}
+
+// genuine checks all that can be checked without a blob.
+func (e Entry) genuine(net *protocol.Network, g protocol.Group) bool {
+	s := e.Statement
+	switch {
+	case s.Kind == 0:
+		return len(e.Items) > 0
+	case !belongs(g, s.Slot) || net.Verify(e.Attestation) != nil:
+		return false
+	case e.Stored != nil:
+		return s.Kind.Lists() && e.Stored.Statement == StoredStatement(g, e.Stored.Statement.Root) && net.Verify(*e.Stored) == nil
+	case s.Kind.Lists():
+		return Lists(s, e.Items)
+	}
+	return len(e.Items) == 0
+}
+
+// StoredStatement says that a node of the group has the items of a long entry.
+func StoredStatement(g protocol.Group, blob protocol.Hash) protocol.Statement {
+	return protocol.Statement{Slot: protocol.Slot{Kind: protocol.EntryStored, Stream: uint16(g)}, Root: blob}
+}
+
+// Admit decides whether an entry is worth ordering. Entries that differ only in
+// their signers get one key. Whatever a cycle waits for is urgent.
+func Admit(net *protocol.Network, g protocol.Group, data []byte) (key protocol.Hash, urgent, ok bool) {
+	e, err := ParseEntry(data)
+	switch {
+	case err != nil || !e.genuine(net, g):
+		return key, false, false
+	case e.Statement.Kind == 0:
+		return sha256.Sum256(data), false, true
+	}
+	meaning := e.Statement.Append(nil)
+	if e.Stored != nil {
+		meaning = e.Stored.Statement.Append(meaning)
+	}
+	return sha256.Sum256(meaning), e.Statement.Kind != protocol.BatchStored, true
+}
+
+// Load returns those entries of a block that are genuine and that a machine
+// reads, each with its items in place. It asks fetch only for blobs that a
+// quorum has said it holds, so a liar cannot make it wait for one that is not there.
+func Load(net *protocol.Network, g protocol.Group, block [][]byte, reads func(protocol.Slot) bool,
+	fetch func(protocol.Hash) ([]byte, error)) ([]Entry, error) {
+	var entries []Entry
+	for _, data := range block {
+		e, err := ParseEntry(data)
+		if err != nil || !reads(e.Statement.Slot) || !e.genuine(net, g) {
+			continue
+		}
+		switch {
+		case e.Statement.Kind == protocol.BatchStored:
+			batch, err := fetch(e.Statement.Root)
+			if err != nil {
+				return nil, err
+			}
+			e.Items = [][]byte{batch}
+		case e.Stored != nil:
+			blob, err := fetch(e.Stored.Statement.Root)
+			if err != nil {
+				return nil, err
+			}
+			if e.Items, _ = wire.Parse(blob, (*wire.Reader).Chunks); !Lists(e.Statement, e.Items) {
+				continue
+			}
+		}
+		entries = append(entries, e)
+	}
+	return entries, nil
+}
+
+// FromMembers decodes the items of a members' entry, skipping what is malformed.
+func FromMembers[T any](e Entry, read func(*wire.Reader) T) []T {
+	values := make([]T, 0, len(e.Items))
+	for _, item := range e.Items {
+		if v, err := wire.Parse(item, read); err == nil {
+			values = append(values, v)
+		}
+	}
+	return values
+}

@@ -1,0 +1,108 @@
+// Package machine is the contract between a replicated log and the pure state
+// machines that follow it: a shard of intake, the council, and a ledger.
+//
+// A machine reads no clock and touches no socket or file. It is given the
+// entries of each block in order, keeps its history in [Records], and returns
+// what its group now has to say. Every honest replica therefore says the same,
+// byte for byte, which is why signing its output can never be a mistake.
+package machine
+
+import (
+	"fmt"
+
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol"
+)
+
+// A Machine turns blocks into output of type Out.
+type Machine[Out any] interface {
+	// Reads reports whether entries with such a statement concern the machine.
+	// Members' entries have the zero Slot. It may be called at any time.
+	Reads(protocol.Slot) bool
+	// Apply takes the entries of the next block that it Reads and that Load accepted.
+	Apply(height uint64, entries []Entry) Out
+	// Busy asks that a checkpoint be put off, because time matters just now.
+	Busy() bool
+	// Snapshot encodes the state, identically on every replica.
+	Snapshot() []byte
+	// Restore replaces the state by a snapshot. Records must be as of the same block.
+	Restore(snapshot []byte) error
+}
+
+// Records is a machine's history. It is too large for memory, and never changes
+// once written. Keys that start with a byte below 'A' belong to this package.
+type Records interface {
+	// Get returns a value that the caller must not modify.
+	Get(key []byte) ([]byte, bool)
+	// Put copies a record. Each key is put at most once.
+	Put(key, value []byte)
+	// Keep notes that history is incomplete without this blob.
+	Keep(blob protocol.Hash)
+}
+
+// Lookup reads a record that the machine wrote itself.
+func Lookup[T any](records Records, key []byte, read func(*wire.Reader) T) (v T, ok bool) {
+	value, ok := records.Get(key)
+	if !ok {
+		return v, false
+	}
+	v, err := wire.Parse(value, read)
+	if err != nil {
+		panic(fmt.Sprintf("record %x cannot be read: %v", key, err))
+	}
+	return v, true
+}
+
+// A Bulletin is a decided list of items, ready to be signed.
+type Bulletin struct {
+	Statement protocol.Statement
+	Items     [][]byte
+}
+
+const (
+	keyPublished = iota
+	keyTaken
+)
+
+// Publish records a bulletin, so that it can be signed and sent again later.
+func Publish(records Records, b Bulletin) {
+	records.Put(b.Statement.Slot.Append([]byte{keyPublished}), wire.AppendChunks(b.Statement.Append(nil), b.Items))
+}
+
+// Published returns what Publish recorded for a slot.
+func Published(records Records, slot protocol.Slot) (Bulletin, bool) {
+	return Lookup(records, slot.Append([]byte{keyPublished}), func(r *wire.Reader) Bulletin {
+		return Bulletin{protocol.ReadStatement(r), r.Chunks()}
+	})
+}
+
+// Take records the signatures on which the machine acted. They prove afterwards
+// that it was right to, and convict a signer who later says otherwise.
+func Take(records Records, a protocol.Attestation) {
+	records.Put(a.Statement.Slot.Append([]byte{keyTaken}), a.Append(nil))
+}
+
+// Taken returns what Take recorded for a slot.
+func Taken(records Records, slot protocol.Slot) (protocol.Attestation, bool) {
+	return Lookup(records, slot.Append([]byte{keyTaken}), protocol.ReadAttestation)
+}
+
+// Memory is Records in a map, for machines that run without a disk.
+type Memory map[string][]byte
+
+// Get implements Records.
+func (m Memory) Get(key []byte) ([]byte, bool) {
+	value, ok := m[string(key)]
+	return value, ok
+}
+
+// Put implements Records.
+func (m Memory) Put(key, value []byte) {
+	if _, exists := m[string(key)]; exists {
+		panic(fmt.Sprintf("record %x is written twice", key))
+	}
+	m[string(key)] = append([]byte{}, value...)
+}
+
+// Keep implements Records.
+func (Memory) Keep(protocol.Hash) {}
