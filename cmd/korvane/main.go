@@ -24,10 +24,23 @@ func commands() []*cobra.Command {
 	return []*cobra.Command{
 		demoCommand(),
 		replayCommand(),
+		upCommand(),
+		nodeCommand(),
+		generateCommand(),
+		checkCommand(),
+	}
+}
+
+func addGroup(root *cobra.Command, title string, group []*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, cmd := range group {
+		cmd.GroupID = title
+		root.AddCommand(cmd)
 	}
 }
 
 func main() {
+	cobra.EnableCommandSorting = false
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal asks for a clean stop. A second one ends the process.
 	context.AfterFunc(ctx, stop)
@@ -49,7 +62,8 @@ func run(ctx context.Context, args []string) int {
 			return err
 		},
 	}
-	root.AddCommand(commands()...)
+	addGroup(root, "Run and test a network:", commands())
+	addGroup(root, "Use it, as a member or an issuer:", memberCommands())
 	root.SetArgs(args)
 
 	cmd, err := root.ExecuteContextC(ctx)

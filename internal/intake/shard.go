@@ -94,15 +94,19 @@ func (s *Shard) Apply(_ uint64, entries []machine.Entry) (answered []Answered) {
 			}
 			continue
 		}
-		hash := e.Statement.Root
-		key := append([]byte{keyBatch}, hash[:]...)
-		if _, again := s.records.Get(key); !again {
-			s.records.Put(key, nil)
+		if hash := e.Statement.Root; !s.Answered(hash) {
+			s.records.Put(batchKey(hash), nil)
 			s.records.Keep(hash)
 			answered = append(answered, s.answer(hash, e.Items[0]))
 		}
 	}
 	return answered
+}
+
+// Answered reports whether a batch has been ordered. That is not done twice.
+func (s *Shard) Answered(batch protocol.Hash) bool {
+	_, ok := s.records.Get(batchKey(batch))
+	return ok
 }
 
 func (s *Shard) cut() {
@@ -221,6 +225,8 @@ func (s *Shard) Restore(snapshot []byte) error {
 	clear(s.recent)
 	return nil
 }
+
+func batchKey(batch protocol.Hash) []byte { return append([]byte{keyBatch}, batch[:]...) }
 
 func numberKey(kind byte, number uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{kind}, number)

@@ -1,0 +1,26 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"korvane.example/korvane/internal/node"
+)
+
+func nodeCommand() *cobra.Command {
+	var process node.Process
+	command := &cobra.Command{
+		Use:   "node --config FILE",
+		Short: "Run one authority, or one replica of a ledger",
+		Long: `Run one authority, or one replica of a ledger, as its configuration says.
+
+The node may be killed at any moment. After every start it catches up with its
+peers before it votes, signs or answers, even if its disk is old, empty or damaged.
+It exits with code 75 when it has found damage that starting again will repair.`,
+		Example: "  korvane node --config /etc/korvane/node.toml",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return process.Run(command.Context()) },
+	}
+	command.Flags().StringVar(&process.ConfigFile, "config", "node.toml", "the node's configuration `file`")
+	command.Flags().BoolVar(&process.ExitWithStdin, "exit-with-stdin", false, "exit when standard input closes, so as not to outlive a supervisor")
+	return command
+}

@@ -1,0 +1,91 @@
+// Package authority is the process of one of the seven authorities. Behind the
+// council's log it runs a worker for each shard of intake, and the council
+// itself, each at its own pace. It also keeps the clock, and serves the API.
+package authority
+
+import (
+	"context"
+
+	"connectrpc.com/connect/v2"
+
+	"korvane.example/korvane/api/korvane/v1/korvanev1connect"
+	"korvane.example/korvane/internal/council"
+	"korvane.example/korvane/internal/group"
+	"korvane.example/korvane/internal/intake"
+	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/serve"
+	"korvane.example/korvane/protocol"
+)
+
+type authority struct {
+	node    *group.Node
+	workers []*worker
+	council *group.Follower[*council.Council, []machine.Bulletin]
+	checker *checker
+}
+
+// Run runs the authority until ctx ends or it fails.
+func Run(ctx context.Context, options group.Options) error {
+	n, err := group.Open(options)
+	if err != nil {
+		return err
+	}
+	a := &authority{node: n, checker: newChecker(n.Net)}
+	for shard := range n.Net.Shards {
+		w, err := newWorker(n, shard)
+		if err != nil {
+			return err
+		}
+		a.workers = append(a.workers, w)
+	}
+	witness(n, a.checker)
+	if err := a.convene(ctx); err != nil {
+		return err
+	}
+	s := newService(a)
+	serve.API(n, s.cycles, func(server *connect.Server) { korvanev1connect.RegisterClearingServiceHandler(server, s) })
+	return n.Run(ctx)
+}
+
+// convene sets up the council, with its streams to and from the ledgers.
+func (a *authority) convene(ctx context.Context) (err error) {
+	n := a.node
+	a.council, err = group.Follow(n, "council", func(records machine.Records) *council.Council {
+		return council.New(n.Net, records, func(cycle uint64) []intake.Cycle { return a.collect(ctx, cycle) })
+	})
+	if err != nil {
+		return err
+	}
+	var receipts [len(protocol.Groups)]*group.Inbox
+	for _, ledger := range protocol.Ledgers {
+		n.Publishes(protocol.Instruction, int(ledger), a.council.Records())
+		receipts[ledger] = n.Inbox(protocol.Receipt, ledger, a.council.Records())
+	}
+	clock := newClock(n)
+	a.council.Emit = func(c *council.Council, instructions []machine.Bulletin, _ bool) {
+		for _, instruction := range instructions {
+			n.Announce(instruction)
+		}
+		clock.observe(c)
+		for _, ledger := range protocol.Ledgers {
+			receipts[ledger].Taken(c.Received(ledger))
+		}
+	}
+	return nil
+}
+
+// collect waits until every worker has reached a cut that the council has seen.
+func (a *authority) collect(ctx context.Context, cycle uint64) []intake.Cycle {
+	shares := make([]intake.Cycle, len(a.workers))
+	for i, w := range a.workers {
+		if err := w.shard.Await(ctx, func(s *intake.Shard) (ok bool) {
+			shares[i], ok = s.Closed(cycle)
+			return ok
+		}); err != nil {
+			// The process is about to exit. Any answer but the true one would have the
+			// council net, and perhaps sign, a wrong cycle, so its block is left unfinished.
+			select {}
+		}
+	}
+	return shares
+}

@@ -1,0 +1,245 @@
+package authority
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/council"
+	"korvane.example/korvane/internal/intake"
+	"korvane.example/korvane/internal/serve"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// maxOpenRequests bounds what piles up while a ledger is out of reach.
+	maxOpenRequests = 1 << 16
+	// proofPatience is how long a read waits for five signatures on a certificate.
+	proofPatience = time.Second
+)
+
+type service struct {
+	*authority
+	submissions, requests, reads *serve.Gate
+}
+
+func newService(a *authority) *service {
+	return &service{a, serve.NewGate(a.node, 32<<10), serve.NewGate(a.node, 32<<10), serve.NewGate(a.node, 128<<10)}
+}
+
+func (s *service) cycles() (closed, settled uint64) {
+	s.council.View(func(c *council.Council) { closed, settled = c.Closed(), c.Settled() })
+	return closed, settled
+}
+
+// A parcel is the rows of one call that belong to one shard.
+type parcel struct {
+	rows        []int
+	obligations []protocol.Obligation
+	batch       *batch
+	first       int // where they start in the batch
+}
+
+func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.SubmitResponse, error) {
+	leave, err := s.submissions.Enter(request.Pass, len(request.Obligations), api.MaxRows)
+	if err != nil {
+		return nil, err
+	}
+	obligations := make([]protocol.Obligation, len(request.Obligations))
+	for i, o := range request.Obligations {
+		obligations[i] = api.ToObligation(o)
+	}
+
+	response := &pb.SubmitResponse{Answers: make([]*pb.Answer, len(obligations))}
+	parcels := make([]parcel, len(s.workers))
+	for i, reason := range s.checker.check(obligations) {
+		if reason != protocol.OK {
+			response.Answers[i] = &pb.Answer{Refusal: api.Refusal(reason, "")}
+			continue
+		}
+		p := &parcels[s.node.Net.Shard(&obligations[i].Identity)]
+		p.rows, p.obligations = append(p.rows, i), append(p.obligations, obligations[i])
+	}
+	var sent []parcel
+	for shard, p := range parcels {
+		if len(p.rows) > 0 {
+			p.batch, p.first = s.workers[shard].add(p.obligations)
+			sent = append(sent, parcel{rows: p.rows, batch: p.batch, first: p.first})
+		}
+	}
+
+	// The room stays taken until the batches are through, or hanging up would lift the limit.
+	finish := func() {
+		for _, p := range sent {
+			<-p.batch.done
+		}
+		leave()
+	}
+	for _, p := range sent {
+		select {
+		case <-p.batch.done:
+		case <-ctx.Done():
+			go finish()
+			return nil, ctx.Err()
+		}
+	}
+	finish()
+
+	for _, p := range sent {
+		if len(p.batch.attestation.Shares) == 0 {
+			return nil, api.Error(protocol.NotReady)
+		}
+		p.answer(response)
+	}
+	return response, nil
+}
+
+func (p parcel) answer(response *pb.SubmitResponse) {
+	attestation := uint32(len(response.Attestations))
+	response.Attestations = append(response.Attestations, p.batch.attestation.Append(nil))
+	for i, row := range p.rows {
+		index := p.first + i
+		a, particulars := p.batch.answered.Answers[index], ""
+		if a.Differs != 0 {
+			particulars = fmt.Sprintf("It differs in: %s.", a.Differs)
+		}
+		response.Answers[row] = &pb.Answer{
+			Refusal: api.Refusal(a.Reason, particulars), Cycle: a.Cycle, Differs: uint32(a.Differs),
+			Attestation: &attestation, Index: uint32(index), Path: api.FromPath(p.batch.answered.Tree.Path(index)),
+		}
+	}
+}
+
+func (s *service) GetStatus(_ context.Context, request *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+	leave, err := s.reads.Enter(request.Pass, len(request.Identities), api.MaxRows)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	response := &pb.GetStatusResponse{Statuses: make([]*pb.Status, len(request.Identities))}
+	for i, id := range request.Identities {
+		response.Statuses[i] = s.status(request.Pass.Member, api.ToIdentity(id))
+	}
+	return response, nil
+}
+
+func (s *service) status(caller string, id protocol.Identity) *pb.Status {
+	net := s.node.Net
+	if caller != id.Buyer && caller != id.Seller {
+		return &pb.Status{Refusal: api.Refusal(protocol.NotAParty, "")}
+	}
+	var ref intake.Ref
+	var saved bool
+	if s.workers[net.Shard(&id)].shard.View(func(shard *intake.Shard) { ref, saved = shard.Find(&id) }); !saved {
+		return &pb.Status{State: pb.Status_STATE_UNKNOWN}
+	}
+	var status council.Status
+	s.council.View(func(c *council.Council) { status = c.Status(ref) })
+
+	m := &pb.Status{State: pb.Status_STATE_UNKNOWN + pb.Status_State(status.State), FirstCycle: ref.Cycle, Cycle: status.Cycle}
+	if lacked := status.Lacked; lacked.Amount > 0 {
+		m.Shortfall = &pb.Shortfall{Member: net.MemberName(lacked.Account.Member()), Asset: net.AssetName(lacked.Account.Asset()), Lacked: uint64(lacked.Amount)}
+	}
+	if short := m.Shortfall; status.State == council.Rejected {
+		m.Refusal = api.Refusal(protocol.Shortfall, fmt.Sprintf("%s lacked %d of %s in cycle %d.", short.GetMember(), short.GetLacked(), short.GetAsset(), status.Cycle))
+	}
+	return m
+}
+
+func (s *service) GetCycle(ctx context.Context, request *pb.GetCycleRequest) (*pb.GetCycleResponse, error) {
+	leave, err := s.reads.Enter(request.Pass, api.MaxRows/16, api.MaxRows)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	net := s.node.Net
+	if request.Cycle == 0 || request.Cycle > uint64((math.MaxInt64-net.Origin)/net.CycleMS) {
+		return nil, api.Error(protocol.Malformed)
+	}
+
+	response := &pb.GetCycleResponse{State: pb.GetCycleResponse_STATE_OPEN, CutoffMs: net.Cutoff(request.Cycle).UnixMilli()}
+	var cycle council.Cycle
+	s.council.View(func(c *council.Council) {
+		if cycle = c.Cycle(request.Cycle); request.Cycle <= c.Settled() {
+			response.State = pb.GetCycleResponse_STATE_COMMITTED
+		} else if request.Cycle <= c.Closed() {
+			response.State = pb.GetCycleResponse_STATE_SETTLING
+		}
+	})
+	response.Settled, response.Carried, response.Rejected = cycle.Settled, cycle.Carried, cycle.Rejected
+	var proofs sync.WaitGroup
+	for _, a := range cycle.Attempts {
+		attempt := &pb.Attempt{
+			Number: a.Proposal.Attempt, Digest: a.Digest[:], Proposal: a.Proposal.Append(nil), Legs: a.Proposal.Legs,
+			Verdict: pb.Verdict(a.Verdict), Cause: string(a.Cause),
+		}
+		proofs.Go(func() {
+			attempt.Certificate = s.prove(ctx, a.Instruction, protocol.Certificate{Digest: a.Digest, Verdict: a.Verdict})
+		})
+		response.Attempts = append(response.Attempts, attempt)
+	}
+	proofs.Wait()
+	return response, nil
+}
+
+// prove returns nil while there is no verdict, or five signatures cannot be had.
+func (s *service) prove(ctx context.Context, instruction protocol.Slot, c protocol.Certificate) *pb.Proof {
+	if c.Verdict == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, proofPatience)
+	defer cancel()
+	proof, err := s.node.Prove(ctx, instruction, c.Append(nil))
+	if err != nil {
+		return nil
+	}
+	return api.FromProof(proof)
+}
+
+func (s *service) Reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.ReserveResponse, error) {
+	leave, err := s.requests.Enter(request.Pass, len(request.Requests), api.MaxRequests)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	var open int
+	if s.council.View(func(c *council.Council) { open = c.OpenRequests() }); open > maxOpenRequests {
+		return nil, api.Error(protocol.RetryLater)
+	}
+
+	requests := make([]protocol.Request, len(request.Requests))
+	for i, q := range request.Requests {
+		requests[i] = api.ToRequest(q)
+	}
+	faults := s.node.Net.CheckRequests(requests)
+	results, err := serve.Decide(ctx, s.node, s.council, requests, faults, func(c *council.Council, q *protocol.Request) (*pb.Result, bool) {
+		reason, ordered, final := c.Answer(q)
+		if !final {
+			return nil, ordered
+		}
+		return &pb.Result{Refusal: api.Refusal(reason, "")}, true
+	})
+	return &pb.ReserveResponse{Results: results}, err
+}
+
+func (s *service) GetReservation(ctx context.Context, request *pb.GetReservationRequest) (*pb.GetReservationResponse, error) {
+	leave, err := s.reads.Enter(request.Pass, api.MaxRows/16, api.MaxRows)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	var r council.Reservation
+	s.council.View(func(c *council.Council) { r = c.Reservation(request.Member, request.Id) })
+	if caller := request.Pass.Member; caller != r.Request.Member && caller != r.Request.Beneficiary {
+		return &pb.GetReservationResponse{State: pb.GetReservationResponse_STATE_UNKNOWN}, nil
+	}
+	certificate := protocol.Certificate{Digest: s.node.Net.RequestDigest(&r.Request), Verdict: r.Verdict}
+	return &pb.GetReservationResponse{
+		State: pb.GetReservationResponse_State(r.Stage), Request: api.FromRequest(r.Request),
+		Verdict: pb.Verdict(r.Verdict), Certificate: s.prove(ctx, r.Instruction, certificate),
+	}, nil
+}

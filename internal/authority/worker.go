@@ -1,0 +1,170 @@
+package authority
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"korvane.example/korvane/internal/group"
+	"korvane.example/korvane/internal/group/mesh"
+	"korvane.example/korvane/internal/intake"
+	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/serve"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// batchInterval is the least time between two batches. Longer is cheaper, and slower.
+	batchInterval = 5 * time.Millisecond
+	// resendAfter is how long peers get to vouch for a batch before it is sent again.
+	resendAfter = 400 * time.Millisecond
+)
+
+// A worker takes one shard's obligations from members to their answers: it
+// batches them, has five authorities store the batch, has the log order its
+// hash, and gathers five signatures on what the shard then answers.
+type worker struct {
+	node  *group.Node
+	index int
+	shard *group.Follower[*intake.Shard, []intake.Answered]
+	wake  chan struct{}
+
+	mu      sync.Mutex
+	filling []*batch                 // not yet sent; only the last may have room
+	sent    map[protocol.Hash]*batch // not yet ordered
+}
+
+// A batch on its way. It goes on to the end even if its members have hung up.
+type batch struct {
+	obligations []protocol.Obligation
+
+	ordered  chan struct{} // closed once answered is set
+	answered intake.Answered
+	done     chan struct{} // closed once attestation is set, or it is given up
+	// attestation is empty if this node jumped over the batch to a checkpoint, and so never saw its answers.
+	attestation protocol.Attestation
+}
+
+func newWorker(n *group.Node, index int) (w *worker, err error) {
+	w = &worker{node: n, index: index, wake: make(chan struct{}, 1), sent: map[protocol.Hash]*batch{}}
+	w.shard, err = group.Follow(n, fmt.Sprintf("shard-%d", index), func(records machine.Records) *intake.Shard {
+		return intake.NewShard(n.Net, index, records)
+	})
+	if err != nil {
+		return nil, err
+	}
+	w.shard.Emit = w.emit
+	n.Publishes(protocol.Answers, index, w.shard.Records())
+	n.Go(w.run)
+	return w, nil
+}
+
+// add puts checked obligations in a batch, and says where they start in it.
+func (w *worker) add(obligations []protocol.Obligation) (b *batch, first int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.filling) == 0 || len(w.filling[len(w.filling)-1].obligations)+len(obligations) > intake.MaxBatch {
+		w.filling = append(w.filling, &batch{ordered: make(chan struct{}), done: make(chan struct{})})
+	}
+	b = w.filling[len(w.filling)-1]
+	first, b.obligations = len(b.obligations), append(b.obligations, obligations...)
+	select {
+	case w.wake <- struct{}{}:
+	default:
+	}
+	return b, first
+}
+
+func (w *worker) run(ctx context.Context) error {
+	for {
+		select {
+		case <-w.wake:
+		case <-ctx.Done():
+			return nil
+		}
+		w.mu.Lock()
+		full := w.filling
+		w.filling = nil
+		w.mu.Unlock()
+		for _, b := range full {
+			go func() {
+				defer close(b.done)
+				if err := w.carry(ctx, b); err != nil && ctx.Err() == nil {
+					w.node.Fatal(fmt.Errorf("storing a batch: %w", err))
+				}
+			}()
+		}
+		group.Sleep(ctx, batchInterval)
+	}
+}
+
+// carry takes one batch all the way.
+func (w *worker) carry(ctx context.Context, b *batch) error {
+	n := w.node
+	data := (&intake.Batch{Shard: w.index, Origin: n.ID.Index(), Nonce: rand.Uint64(), Obligations: b.obligations}).Encode()
+	hash := sha256.Sum256(data)
+	w.mu.Lock()
+	w.sent[hash], b.obligations = b, nil
+	w.mu.Unlock()
+
+	statement := intake.StoredStatement(w.index, hash)
+	send := func(to []protocol.NodeID) {
+		for _, id := range to {
+			if id == n.ID {
+				n.Say(statement, id)
+			} else {
+				n.Links.Send(int(id), mesh.Bulk, group.TopicBatch, data)
+			}
+		}
+	}
+	send(n.Peers(protocol.Council))
+	if _, err := n.Blobs.Put(data); err != nil {
+		return err
+	}
+	n.Say(statement, n.ID)
+	stored, err := n.AwaitQuorum(ctx, statement, resendAfter, send)
+	if err != nil {
+		return err
+	}
+
+	submit := func() { _ = n.Submit(machine.Entry{Attestation: stored}) } // if the pool is full, the next turn tries again
+	err = serve.Insist(ctx, submit, func(ctx context.Context) error {
+		select {
+		case <-b.ordered:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	})
+	if err == nil && b.answered.Answers != nil {
+		b.attestation, err = n.Attest(ctx, b.answered.Statement, 2*group.RetryInterval)
+	}
+	return err
+}
+
+// emit sends this authority's share of each acknowledgement to where the members wait.
+func (w *worker) emit(shard *intake.Shard, answered []intake.Answered, restored bool) {
+	for _, a := range answered {
+		w.node.Say(a.Statement, protocol.Council.Node(a.Origin))
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, a := range answered {
+		if b := w.sent[a.Batch]; b != nil {
+			b.answered = a
+			close(b.ordered)
+			delete(w.sent, a.Batch)
+		}
+	}
+	if restored {
+		for hash, b := range w.sent {
+			if shard.Answered(hash) {
+				close(b.ordered)
+				delete(w.sent, hash)
+			}
+		}
+	}
+}

@@ -1,0 +1,373 @@
+package group
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"korvane.example/korvane/internal/disk"
+	"korvane.example/korvane/internal/group/archive"
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// keptCheckpoints lets peers that are a little apart still have one in common.
+	keptCheckpoints = 3
+	pieceSize       = 4 << 20
+	// indexBytes is how much of the archive is indexed in one go.
+	indexBytes = 64 << 20
+)
+
+// A checkpoint is a machine as of one block. Its hash vouches for the whole
+// history: it names the volumes of records, and they name the blobs.
+type checkpoint struct {
+	height   uint64
+	volumes  []protocol.Hash
+	snapshot []byte
+}
+
+func (c checkpoint) encode() []byte {
+	return append(appendHashes(wire.AppendUint(nil, c.height), c.volumes), c.snapshot...)
+}
+
+func readCheckpoint(r *wire.Reader) checkpoint { return checkpoint{r.Uint(), readHashes(r), r.Rest()} }
+
+// An offer says that a node has a checkpoint.
+type offer struct {
+	height, size uint64
+	hash         protocol.Hash
+}
+
+func (o offer) append(b []byte) []byte {
+	return append(wire.AppendUint(wire.AppendUint(b, o.height), o.size), o.hash[:]...)
+}
+
+func readOffer(r *wire.Reader) offer { return offer{r.Uint(), r.Uint(), r.Hash()} }
+
+// checkpoints is the durable side of a follower, whatever its machine.
+type checkpoints struct {
+	node    *Node
+	name    string
+	dir     string
+	archive *archive.Archive
+	applied mark
+	saving  sync.WaitGroup
+
+	mu      sync.Mutex
+	offers  []offer         // oldest first
+	volumes []protocol.Hash // those that are indexed
+}
+
+func openCheckpoints(n *Node, name string) (*checkpoints, error) {
+	c := &checkpoints{node: n, name: name, dir: filepath.Join(n.Config.DataDir, name, "checkpoints")}
+	if err := disk.MkdirAll(c.dir); err != nil {
+		return nil, err
+	}
+	files, err := os.ReadDir(c.dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range files {
+		path := filepath.Join(c.dir, file.Name())
+		data, err := readSealed(path)
+		saved, malformed := wire.Parse(data, readCheckpoint)
+		if err == nil && malformed == nil && path == c.path(saved.height) {
+			c.offers = append(c.offers, offer{saved.height, uint64(len(data)), sha256.Sum256(data)})
+			continue
+		}
+		n.Log.Warn("discarding a checkpoint that is unfinished or damaged", "file", path)
+		if err := os.RemoveAll(path); err != nil {
+			return nil, err
+		}
+	}
+	damaged := func(err error) { n.Fatal(fmt.Errorf("%w: %w", ErrDamaged, err)) }
+	if c.archive, err = archive.Open(filepath.Join(n.Config.DataDir, name, "index"), damaged); err != nil {
+		return nil, err
+	}
+	n.followers[name] = c
+	n.Go(c.scrub)
+	return c, nil
+}
+
+func (c *checkpoints) path(height uint64) string {
+	return filepath.Join(c.dir, fmt.Sprintf("%020d", height))
+}
+
+func (c *checkpoints) offered() []offer {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.offers)
+}
+
+// newest returns the latest checkpoint on this disk, or that of the genesis.
+func (c *checkpoints) newest() checkpoint {
+	for _, o := range slices.Backward(c.offered()) {
+		data, _ := readSealed(c.path(o.height))
+		if saved, err := wire.Parse(data, readCheckpoint); err == nil {
+			return saved
+		}
+	}
+	return checkpoint{}
+}
+
+// take seals the records so far, and saves the checkpoint in the background.
+func (c *checkpoints) take(next checkpoint) {
+	c.saving.Wait()
+	sealed := c.archive.Seal()
+	c.saving.Go(func() {
+		if err := c.save(next, sealed); err != nil {
+			c.node.Fatal(fmt.Errorf("saving a checkpoint of %s: %w", c.name, err))
+		}
+	})
+}
+
+// save writes the volumes, then the checkpoint, then the index, so that after a
+// crash each can be brought up to the one before it.
+func (c *checkpoints) save(next checkpoint, sealed *archive.Sealed) error {
+	volumes := sealed.Volumes()
+	hashes, err := c.node.Blobs.Put(volumes...)
+	if err != nil {
+		return err
+	}
+	before := c.indexed()
+	next.volumes = slices.Concat(before, hashes)
+	if err := c.write(next); err != nil {
+		return err
+	}
+	if len(volumes) > 0 {
+		if err := c.archive.Index(len(before), volumes...); err != nil {
+			return err
+		}
+	}
+	c.archive.Release(sealed)
+	c.setIndexed(next.volumes)
+	c.node.prune()
+	return nil
+}
+
+func (c *checkpoints) indexed() []protocol.Hash {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.volumes
+}
+
+func (c *checkpoints) setIndexed(volumes []protocol.Hash) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.volumes = volumes
+}
+
+func (c *checkpoints) write(next checkpoint) error {
+	data := next.encode()
+	if err := writeSealed(c.path(next.height), data); err != nil {
+		return err
+	}
+	added := offer{next.height, uint64(len(data)), sha256.Sum256(data)}
+	c.mu.Lock()
+	offers := append(slices.DeleteFunc(c.offers, func(o offer) bool { return o.height == next.height }), added)
+	stale := slices.Clone(offers[:max(0, len(offers)-keptCheckpoints)])
+	c.offers = offers[len(stale):]
+	c.mu.Unlock()
+	for _, o := range stale {
+		if err := os.RemoveAll(c.path(o.height)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// prune keeps the log since every machine's oldest checkpoint, so that any
+// checkpoint on offer can be used, here or by a peer.
+func (n *Node) prune() {
+	below := uint64(math.MaxUint64)
+	for _, f := range n.followers {
+		offers := f.offered()
+		if len(offers) < keptCheckpoints {
+			return
+		}
+		below = min(below, offers[0].height+1)
+	}
+	n.log.Prune(below)
+}
+
+// index makes the archive hold exactly these volumes.
+func (c *checkpoints) index(ctx context.Context, volumes []protocol.Hash) error {
+	c.archive.DropUnindexed()
+	if c.archive.Indexed() > len(volumes) {
+		if err := c.archive.Reset(); err != nil {
+			return err
+		}
+	}
+	var some [][]byte
+	for _, hash := range volumes[c.archive.Indexed():] {
+		volume, err := c.node.Blob(ctx, hash)
+		if err != nil {
+			return err
+		}
+		if some = append(some, volume); size(some) >= indexBytes || c.archive.Indexed()+len(some) == len(volumes) {
+			if err := c.archive.Index(c.archive.Indexed(), some...); err != nil {
+				return err
+			}
+			some = nil
+		}
+	}
+	c.setIndexed(volumes)
+	return nil
+}
+
+// obtain gets a checkpoint of at least this height from the peers, with all the
+// history behind it, and puts them on this disk.
+func (c *checkpoints) obtain(ctx context.Context, height uint64) (checkpoint, error) {
+	c.saving.Wait()
+	n := c.node
+	var data []byte
+	for data == nil {
+		if o, holders := c.agreed(ctx); len(holders) > 0 && o.height >= height {
+			data = c.download(ctx, o, holders)
+		}
+		if data == nil && !Sleep(ctx, RetryInterval) {
+			return checkpoint{}, ctx.Err()
+		}
+	}
+	next, err := wire.Parse(data, readCheckpoint)
+	if err != nil {
+		return next, fmt.Errorf("the group's checkpoint: %w", err)
+	}
+	n.Log.Info("rebuilding from the peers' checkpoint", "machine", c.name, "height", next.height, "volumes", len(next.volumes))
+
+	fresh := next.volumes[min(len(c.indexed()), len(next.volumes)):]
+	if err := n.gather(ctx, fresh, 4); err != nil {
+		return next, err
+	}
+	var kept []protocol.Hash
+	for i, hash := range fresh {
+		more, err := c.kept(ctx, hash)
+		if kept = append(kept, more...); err == nil && (len(kept) >= 1<<16 || i == len(fresh)-1) {
+			kept, err = nil, n.gather(ctx, kept, blobsPerCall)
+		}
+		if err != nil {
+			return next, err
+		}
+	}
+	return next, c.write(next)
+}
+
+func (c *checkpoints) kept(ctx context.Context, volume protocol.Hash) ([]protocol.Hash, error) {
+	data, err := c.node.Blob(ctx, volume)
+	if err != nil {
+		return nil, err
+	}
+	return archive.Kept(data)
+}
+
+// agreed returns the latest checkpoint that more peers offer than could be lying.
+func (c *checkpoints) agreed(ctx context.Context) (best offer, holders []protocol.NodeID) {
+	n := c.node
+	ctx, cancel := context.WithTimeout(ctx, bulkPatience)
+	defer cancel()
+	peers := n.Peers(n.Group)
+	offers := make([][]offer, len(peers))
+	var calls sync.WaitGroup
+	for i, peer := range peers {
+		calls.Go(func() {
+			reply, _ := n.Links.Call(ctx, int(peer), TopicOffers, []byte(c.name))
+			offers[i], _ = wire.Parse(reply, func(r *wire.Reader) []offer { return wire.List(r, 34, readOffer) })
+		})
+	}
+	calls.Wait()
+	for _, some := range offers {
+		for _, o := range some[:min(len(some), keptCheckpoints)] {
+			var have []protocol.NodeID
+			for i, peer := range peers {
+				if slices.Contains(offers[i], o) {
+					have = append(have, peer)
+				}
+			}
+			if len(have) > n.Group.Faults() && o.height > best.height {
+				best, holders = o, have
+			}
+		}
+	}
+	return best, holders
+}
+
+// download takes all the pieces from one holder, so that a liar spoils only its own turn.
+func (c *checkpoints) download(ctx context.Context, o offer, holders []protocol.NodeID) []byte {
+	for _, peer := range holders {
+		var data []byte
+		for uint64(len(data)) < o.size {
+			call, cancel := context.WithTimeout(ctx, 3*bulkPatience)
+			request := wire.AppendUint(wire.AppendUint(wire.AppendBytes(nil, c.name), o.height), len(data))
+			piece, _ := c.node.Links.Call(call, int(peer), TopicCheckpoint, request)
+			if cancel(); uint64(len(piece)) < min(pieceSize, o.size-uint64(len(data))) {
+				break
+			}
+			data = append(data, piece...)
+		}
+		if data = data[:min(uint64(len(data)), o.size)]; sha256.Sum256(data) == o.hash {
+			return data
+		}
+	}
+	return nil
+}
+
+var errNoSuchMachine = errors.New("there is no such machine")
+
+func (n *Node) serveOffers(name []byte) ([]byte, error) {
+	c := n.followers[string(name)]
+	if c == nil {
+		return nil, errNoSuchMachine
+	}
+	return wire.AppendList(nil, c.offered(), offer.append), nil
+}
+
+func (n *Node) serveCheckpoint(request []byte) ([]byte, error) {
+	r := wire.NewReader(request)
+	c, height, offset := n.followers[r.Text()], r.Uint(), r.UpTo(math.MaxInt64-pieceSize)
+	if r.Done() != nil || c == nil {
+		return nil, errNoSuchMachine
+	}
+	file, err := os.Open(c.path(height))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.NewSectionReader(file, int64(offset), pieceSize))
+}
+
+// scrub reads the whole history, slowly and over and over. Reading a blob checks
+// it, and repairs it from a peer, so damage is found while there are good copies.
+func (c *checkpoints) scrub(ctx context.Context) error {
+	const bytesPerSecond, firstPause, pause = 16 << 20, 2 * time.Second, time.Hour
+	for wait := firstPause; Sleep(ctx, wait); wait = pause {
+		for !c.node.Ready() && Sleep(ctx, firstPause) {
+		}
+		read := 0
+		for _, volume := range c.indexed() {
+			kept, err := c.kept(ctx, volume)
+			if err != nil {
+				return err
+			}
+			for _, hash := range append(kept, volume) {
+				data, err := c.node.Blob(ctx, hash)
+				if err != nil {
+					return err
+				}
+				if read += len(data); read >= bytesPerSecond/16 {
+					Sleep(ctx, time.Duration(read)*time.Second/bytesPerSecond)
+					read = 0
+				}
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,249 @@
+package group
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"korvane.example/korvane/internal/group/ordering"
+	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol"
+)
+
+// maxInline leaves room in an entry for the attestation.
+const maxInline = ordering.MaxEntry - 4<<10
+
+// An Inbox brings one numbered stream from another group into this group's log,
+// in order. Every node does the same, so none can hold anything back.
+type Inbox struct {
+	node    *Node
+	stream  protocol.Slot
+	records machine.Records
+	fetch   chan protocol.Attestation // the next entry, when it takes slow work
+
+	mu       sync.Mutex
+	taken    uint64 // the last number that the machine has taken
+	offered  uint64 // the last number given to the log
+	moved    time.Time
+	contents map[protocol.Statement]*content
+}
+
+// content is a statement's items, or the word that they are stored as a blob.
+type content struct {
+	items  [][]byte
+	stored protocol.Statement
+}
+
+// Inbox starts to gather a stream for the machine that keeps these records.
+func (n *Node) Inbox(kind protocol.Kind, ledger protocol.Group, records machine.Records) *Inbox {
+	in := &Inbox{
+		node: n, stream: protocol.Slot{Kind: kind, Stream: uint16(ledger)}, records: records,
+		fetch: make(chan protocol.Attestation, 1), contents: map[protocol.Statement]*content{},
+	}
+	n.inboxes[in.stream] = in
+	n.Go(in.repair)
+	n.Go(in.fetchLong)
+	return in
+}
+
+func (in *Inbox) slot(number uint64) protocol.Slot {
+	slot := in.stream
+	slot.Number = number
+	return slot
+}
+
+// Taken tells the inbox how far the machine has come.
+func (in *Inbox) Taken(number uint64) {
+	in.mu.Lock()
+	before := in.taken
+	if number == before {
+		in.mu.Unlock()
+		return
+	}
+	in.taken, in.offered, in.moved = number, max(in.offered, number), time.Now()
+	maps.DeleteFunc(in.contents, func(s protocol.Statement, _ *content) bool { return s.Number <= number })
+	in.mu.Unlock()
+	in.pump()
+
+	// The log may have taken something other than what this node was sent.
+	for number := min(number, before+window); number > before; number-- {
+		if a, ok := machine.Taken(in.records, in.slot(number)); ok {
+			in.node.mu.Lock()
+			evidence := in.node.tally.Against(a)
+			in.node.mu.Unlock()
+			in.node.report(evidence...)
+		}
+	}
+}
+
+// receive takes a share, which has been verified if it is fresh, and any items with it.
+func (in *Inbox) receive(e machine.Entry, fresh bool) {
+	n, s := in.node, e.Statement
+	if fresh {
+		n.count(e.Attestation)
+	}
+	n.mu.Lock()
+	a, _ := n.tally.Attested(s)
+	// Only items that are attested, or their sender's first word, may take up memory.
+	credible := a.Statement == s || n.tally.Said(s, int(e.Shares[0].Signer))
+	n.mu.Unlock()
+
+	in.mu.Lock()
+	old := s.Number <= in.taken
+	wanted := !old && s.Number <= in.taken+window && in.contents[s] == nil
+	in.mu.Unlock()
+
+	if old && fresh {
+		if taken, ok := machine.Taken(in.records, s.Slot); ok && taken.Statement != s {
+			n.report(protocol.Evidence{A: taken, B: e.Attestation})
+		}
+	}
+	if wanted && credible && size(e.Items) <= maxAttached && machine.Lists(s, e.Items) && encodedSize(e.Items) <= maxInline {
+		in.keep(s, &content{items: e.Items})
+	}
+	if !old {
+		in.pump()
+	}
+}
+
+// encodedSize is at least what items take in an entry.
+func encodedSize(items [][]byte) int { return size(items) + 3*len(items) }
+
+func (in *Inbox) keep(s protocol.Statement, c *content) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if s.Number > in.taken {
+		in.contents[s] = c
+	}
+}
+
+// pump gives the log every entry that is complete and next in line.
+func (in *Inbox) pump() {
+	n := in.node
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for n.Ready() && in.offered < in.taken+window {
+		a, ok := in.attested(in.offered + 1)
+		if !ok {
+			return
+		}
+		e, c := machine.Entry{Attestation: a}, in.contents[a.Statement]
+		if c == nil {
+			// A share that brings the items may still be on its way in; fetchLong looks again.
+			select {
+			case in.fetch <- a:
+			default:
+			}
+			return
+		}
+		if e.Items = c.items; c.items == nil {
+			stored, ok := n.attested(c.stored)
+			if !ok {
+				return
+			}
+			e.Stored = &stored
+		}
+		n.submitCommon(e)
+		if in.offered == in.taken {
+			in.moved = time.Now()
+		}
+		in.offered++
+	}
+}
+
+func (in *Inbox) attested(number uint64) (protocol.Attestation, bool) {
+	in.node.mu.Lock()
+	defer in.node.mu.Unlock()
+	return in.node.tally.Attested(protocol.Statement{Slot: in.slot(number)})
+}
+
+// fetchLong fetches items that did not come with the shares. If they are too long
+// for the log it stores them, and says so: they are ordered once a quorum has them.
+func (in *Inbox) fetchLong(ctx context.Context) error {
+	n := in.node
+	for {
+		var s protocol.Statement
+		select {
+		case a := <-in.fetch:
+			s = a.Statement
+		case <-ctx.Done():
+			return nil
+		}
+		needed := func() bool {
+			in.mu.Lock()
+			defer in.mu.Unlock()
+			return s.Number > in.taken && in.contents[s] == nil
+		}
+		var c content
+		var blob []byte
+		for needed() && c.items == nil && ctx.Err() == nil {
+			n.askAround(ctx, s.Speaker(), TopicItems, s.Slot.Append(nil), RetryInterval, func(reply []byte) bool {
+				if items, _ := wire.Parse(reply, (*wire.Reader).Chunks); machine.Lists(s, items) {
+					c.items, blob = items, reply
+				}
+				return c.items != nil
+			})
+		}
+		if encodedSize(c.items) > maxInline && len(blob) <= maxBlob {
+			hashes, err := n.Blobs.Put(blob)
+			if err != nil {
+				return err
+			}
+			c = content{stored: machine.StoredStatement(n.Group, hashes[0])}
+			in.keep(s, &c)
+			n.SayToAll(c.stored)
+		} else if c.items != nil {
+			in.keep(s, &c)
+		}
+		in.pump()
+	}
+}
+
+// repair makes up for lost messages: it offers again what the log has not
+// taken, and asks the other group for the first shares that are missing.
+func (in *Inbox) repair(ctx context.Context) error {
+	n := in.node
+	for Sleep(ctx, RetryInterval) {
+		if !n.Ready() {
+			continue
+		}
+		var stored []protocol.Statement
+		in.mu.Lock()
+		if time.Since(in.moved) > 2*RetryInterval {
+			in.offered = in.taken
+		}
+		for _, c := range in.contents {
+			if c.items == nil {
+				stored = append(stored, c.stored)
+			}
+		}
+		first, limit := in.taken+1, in.taken+window
+		in.mu.Unlock()
+
+		for _, s := range stored {
+			n.SayToAll(s)
+		}
+		in.pump()
+		for ; first <= limit; first++ {
+			if _, ok := in.attested(first); !ok {
+				in.ask(in.slot(first), int(limit-first+1))
+				break
+			}
+		}
+	}
+	return nil
+}
+
+func (in *Inbox) ask(first protocol.Slot, count int) {
+	n := in.node
+	for _, id := range n.Peers(first.Speaker()) {
+		n.mu.Lock()
+		heard := n.tally.Heard(first, id.Index())
+		n.mu.Unlock()
+		if !heard {
+			n.want(id, first, count)
+		}
+	}
+}

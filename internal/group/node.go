@@ -1,0 +1,288 @@
+// Package group is the building block that the council and both ledgers share:
+// one node of a Byzantine-tolerant log that feeds pure state machines.
+//
+//   - A [Follower] runs a machine behind the log, and takes and restores its checkpoints.
+//   - What a machine decides, the node signs, and a quorum of shares is an attestation.
+//   - An [Inbox] gathers another group's attestations, and has the log order them.
+//   - Bulk travels beside the log, as blobs named by their hash.
+//
+// Any message may be lost. Whoever needs something asks again until it has it,
+// and whoever is asked answers from its records, so a restart needs no special care.
+//
+// A node cannot tell that its disk is old. After every start it therefore neither
+// votes, signs nor answers until it has caught up with its peers.
+package group
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"korvane.example/korvane/internal/config"
+	"korvane.example/korvane/internal/disk"
+	"korvane.example/korvane/internal/group/blob"
+	"korvane.example/korvane/internal/group/mesh"
+	"korvane.example/korvane/internal/group/ordering"
+	"korvane.example/korvane/internal/group/tally"
+	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/protocol"
+)
+
+// The topics of the messages between nodes.
+const (
+	TopicLog        mesh.Topic = iota + 1 // the log's own
+	TopicShare                            // a machine.Entry with one share, and perhaps its items
+	TopicWant                             // a slot and a count: send those shares again
+	TopicItems                            // call: a slot, for its items
+	TopicBlobs                            // call: hashes, for their blobs
+	TopicOffers                           // call: a machine's name, for the checkpoints that there are
+	TopicCheckpoint                       // call: a piece of a checkpoint
+	TopicBatch                            // a batch of obligations, to check and store
+)
+
+// RetryInterval is how long a node waits before it asks for something again.
+const RetryInterval = 100 * time.Millisecond
+
+// ErrDamaged is wrapped by a fatal error that starting again will repair.
+var ErrDamaged = errors.New("damage that a restart will repair")
+
+// Options is what a process gives its node.
+type Options struct {
+	Config *config.Node
+	Log    *slog.Logger
+	// Links joins it to the other nodes. See [Connect].
+	Links mesh.Network
+	// Fatal ends the process. A node that cannot store what it would sign, or
+	// finds an invariant broken, must not carry on half alive.
+	Fatal func(error)
+}
+
+// Connect returns the links that a node's configuration describes.
+func Connect(c *config.Node, log *slog.Logger) (mesh.Network, error) {
+	peers := make([]mesh.Peer, protocol.Nodes)
+	for id := range peers {
+		peers[id] = mesh.Peer{Key: c.Network.Node(protocol.NodeID(id)).LinkKey, Address: c.PeerAddresses[id]}
+	}
+	return mesh.New(mesh.Config{Self: int(c.ID), Peers: peers, Key: c.Keys.Link, Listen: c.PeerListen, Genesis: c.Network.Hash, Log: log})
+}
+
+// A Node is one member of a group.
+type Node struct {
+	Options
+	ID    protocol.NodeID
+	Group protocol.Group
+	Net   *protocol.Network
+	Blobs *blob.Store
+
+	lock     io.Closer // on the data folder
+	log      *ordering.Log
+	evidence *evidenceFile
+	ready    atomic.Bool
+
+	// These are fixed before Run.
+	followers map[string]*checkpoints
+	inboxes   map[protocol.Slot]*Inbox          // by stream, with Number 0
+	records   map[protocol.Slot]machine.Records // where each of our own streams is published
+	tasks     []func(context.Context) error
+
+	mu      sync.Mutex
+	tally   tally.Tally
+	waiting map[protocol.Statement]chan struct{}
+}
+
+// Open opens the node's data folder. Add followers and inboxes, then call Run.
+func Open(o Options) (*Node, error) {
+	c := o.Config
+	n := &Node{
+		Options: o, ID: c.ID, Group: c.ID.Group(), Net: c.Network,
+		followers: map[string]*checkpoints{}, inboxes: map[protocol.Slot]*Inbox{},
+		records: map[protocol.Slot]machine.Records{}, waiting: map[protocol.Statement]chan struct{}{},
+	}
+	var err error
+	if n.lock, err = claim(c); err != nil {
+		return nil, err
+	}
+	n.evidence = openEvidence(filepath.Join(c.DataDir, "evidence"), n.Net)
+	if n.Blobs, err = blob.Open(filepath.Join(c.DataDir, "blobs")); err != nil {
+		return nil, err
+	}
+	var validators []ed25519.PublicKey
+	for i := range n.Group.Size() {
+		key := n.Net.Node(n.Group.Node(i)).VoteKey
+		validators = append(validators, key[:])
+	}
+	n.log, err = ordering.Open(ordering.Config{
+		Dir: filepath.Join(c.DataDir, "log"), Chain: fmt.Sprintf("%s-%x", n.Group, n.Net.Hash[:16]),
+		Self: n.ID.Index(), Validators: validators, Key: c.Keys.Vote, Net: logLinks{n},
+		Admit: func(entry []byte) ([32]byte, bool, bool) { return machine.Admit(n.Net, n.Group, entry) },
+		Fatal: o.Fatal, Log: o.Log,
+	})
+	if err != nil {
+		return nil, err
+	}
+
+	n.Links.Handle(TopicLog, n.FromPeers(n.log.Receive))
+	n.Links.Handle(TopicShare, n.onShare)
+	n.Links.Handle(TopicWant, n.onWant)
+	n.Links.Serve(TopicItems, n.serveItems)
+	n.Links.Serve(TopicBlobs, n.forPeers(n.serveBlobs))
+	n.Links.Serve(TopicOffers, n.forPeers(n.serveOffers))
+	n.Links.Serve(TopicCheckpoint, n.forPeers(n.serveCheckpoint))
+	return n, nil
+}
+
+// Go adds a task that runs as long as the node does. An error from it stops the node.
+func (n *Node) Go(task func(context.Context) error) { n.tasks = append(n.tasks, task) }
+
+// Run runs the node until ctx ends or a task fails, and then the process must
+// exit. Nothing is closed or flushed: since a node has to survive being killed,
+// that is the only way in which it stops, and so the way that is always tested.
+func (n *Node) Run(ctx context.Context) error {
+	if err := n.Links.Start(); err != nil {
+		return err
+	}
+	for _, task := range append(n.tasks, n.catchUp) {
+		go func() {
+			if err := task(ctx); err != nil && ctx.Err() == nil {
+				n.Fatal(err)
+			}
+		}()
+	}
+	<-ctx.Done()
+	return nil
+}
+
+// catchUp is the signing guard.
+func (n *Node) catchUp(ctx context.Context) error {
+	started := time.Now()
+	height, err := n.log.CaughtUp(ctx)
+	// The log moves on while the machines work through it, so they go round twice.
+	for range 2 {
+		for _, f := range n.followers {
+			if err == nil {
+				err = f.applied.Await(ctx, height)
+			}
+		}
+		height = n.log.Height()
+	}
+	if err != nil {
+		return err
+	}
+	n.ready.Store(true)
+	n.log.StartVoting()
+	n.Log.Info("caught up", "height", height, "took", time.Since(started).Round(time.Millisecond))
+	return nil
+}
+
+// Ready reports whether the node has caught up, and so may sign and answer.
+func (n *Node) Ready() bool { return n.ready.Load() }
+
+// Now returns the time by this node's clock.
+func (n *Node) Now() time.Time { return time.Now().Add(n.Config.ClockOffset) }
+
+// Progress returns the height of the log, how much of it every machine has
+// applied, and who proposes next.
+func (n *Node) Progress() (height, applied uint64, proposer protocol.NodeID) {
+	status := n.log.Status()
+	applied = status.Height
+	for _, f := range n.followers {
+		applied = min(applied, f.applied.Load())
+	}
+	return status.Height, applied, n.Group.Node(status.Proposer)
+}
+
+// Submit asks the log to order an entry that only this node has. It may be
+// lost, or ordered twice: submit again until the machine shows its effect.
+func (n *Node) Submit(e machine.Entry) error { return n.log.Submit(e.Encode(), true) }
+
+// submitCommon is Submit for an entry that each peer puts together for itself.
+func (n *Node) submitCommon(e machine.Entry) {
+	if err := n.log.Submit(e.Encode(), false); err != nil {
+		n.Log.Debug("the log did not take an entry", "slot", e.Statement.Slot, "err", err)
+	}
+}
+
+// Peers returns the other nodes of a group.
+func (n *Node) Peers(g protocol.Group) []protocol.NodeID {
+	peers := make([]protocol.NodeID, 0, g.Size())
+	for i := range g.Size() {
+		if id := g.Node(i); id != n.ID {
+			peers = append(peers, id)
+		}
+	}
+	return peers
+}
+
+// FromPeers makes a handler that hears only this group, and is told the sender's place in it.
+func (n *Node) FromPeers(handle func(peer int, msg []byte)) func(int, []byte) {
+	return func(from int, msg []byte) {
+		if id := protocol.NodeID(from); id.Group() == n.Group {
+			handle(id.Index(), msg)
+		}
+	}
+}
+
+var errNotYours = errors.New("that is not the caller's business")
+
+// forPeers keeps a group's books from the other groups.
+func (n *Node) forPeers(serve func(request []byte) ([]byte, error)) func(int, []byte) ([]byte, error) {
+	return func(from int, request []byte) ([]byte, error) {
+		if protocol.NodeID(from).Group() != n.Group {
+			return nil, errNotYours
+		}
+		return serve(request)
+	}
+}
+
+// logLinks is the log's view of the links.
+type logLinks struct{ *Node }
+
+func (l logLinks) Alive(peer int) bool { return l.Links.Alive(int(l.Group.Node(peer))) }
+
+func (l logLinks) Send(peer int, bulk bool, msg []byte) {
+	lane := mesh.Urgent
+	if bulk {
+		lane = mesh.Bulk
+	}
+	l.Links.Send(int(l.Group.Node(peer)), lane, TopicLog, msg)
+}
+
+// Sleep waits for d, and reports whether ctx is still alive.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// claim locks the data folder, and makes sure that it is this node's.
+func claim(c *config.Node) (io.Closer, error) {
+	if err := disk.MkdirAll(c.DataDir); err != nil {
+		return nil, err
+	}
+	lock, err := disk.Lock(c.DataDir)
+	if err != nil {
+		return nil, err
+	}
+	path := filepath.Join(c.DataDir, "owner")
+	owner := fmt.Sprintf("%s of genesis %x, in format %d", c.ID, c.Network.Hash, diskFormat)
+	// A label that is missing or damaged says nothing, and is written afresh.
+	switch found, err := readSealed(path); {
+	case err != nil:
+		return lock, writeSealed(path, []byte(owner))
+	case string(found) != owner:
+		return nil, fmt.Errorf("%s belongs to %s, but this is %s: correct data_dir, or give it an empty folder", c.DataDir, found, owner)
+	}
+	return lock, nil
+}

@@ -1,0 +1,136 @@
+// Package tally gathers nodes' shares into attestations, and notices when they
+// contradict each other. It is pure, and trusts its caller to verify shares.
+package tally
+
+import (
+	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/protocol/edsig"
+)
+
+// perSigner is how many of a signer's latest shares are kept. A liar can push
+// out only its own, and whoever still needs an older one asks for it again.
+const perSigner = 4096
+
+// A Tally holds recent shares. The zero value is empty.
+type Tally struct {
+	boxes  map[protocol.Statement]*box // by question
+	recent [protocol.Nodes][]protocol.Statement
+}
+
+// A box holds each signer's first answer to one question.
+type box struct {
+	votes    [protocol.Authorities]*vote
+	count    int
+	attested *protocol.Attestation
+}
+
+type vote struct {
+	statement protocol.Statement
+	signature edsig.Signature
+}
+
+// question is what a statement answers. There is one true list for each slot.
+func question(s protocol.Statement) protocol.Statement {
+	if s.Kind.Lists() {
+		return protocol.Statement{Slot: s.Slot}
+	}
+	return s
+}
+
+func (v *vote) by(signer int) protocol.Attestation {
+	return protocol.Attestation{Statement: v.statement, Shares: []protocol.Share{{Signer: uint8(signer), Signature: v.signature}}}
+}
+
+// Needs reports whether a share would tell anything new, and so is worth verifying.
+func (t *Tally) Needs(s protocol.Statement, signer int) bool {
+	b := t.boxes[question(s)]
+	return b == nil || !(b.attested != nil && b.attested.Statement == s || b.votes[signer] != nil && b.votes[signer].statement == s)
+}
+
+// Heard reports whether the signer has said anything for a slot that Lists.
+func (t *Tally) Heard(slot protocol.Slot, signer int) bool {
+	b := t.boxes[protocol.Statement{Slot: slot}]
+	return b != nil && b.votes[signer] != nil
+}
+
+// Said reports whether this statement is the one counted for the signer.
+func (t *Tally) Said(s protocol.Statement, signer int) bool {
+	b := t.boxes[question(s)]
+	return b != nil && b.votes[signer] != nil && b.votes[signer].statement == s
+}
+
+// Attested returns the attestation of a statement. For a kind that Lists, only
+// the slot is looked at, and the attestation may be of another list.
+func (t *Tally) Attested(s protocol.Statement) (protocol.Attestation, bool) {
+	if b := t.boxes[question(s)]; b != nil && b.attested != nil {
+		return *b.attested, true
+	}
+	return protocol.Attestation{}, false
+}
+
+// Add counts a verified share. It reports whether this one made a quorum.
+func (t *Tally) Add(s protocol.Statement, share protocol.Share) (completed bool, evidence []protocol.Evidence) {
+	q, signer, v := question(s), int(share.Signer), &vote{s, share.Signature}
+	b := t.boxes[q]
+	if b == nil {
+		if b = new(box); t.boxes == nil {
+			t.boxes = map[protocol.Statement]*box{}
+		}
+		t.boxes[q] = b
+	}
+	if first := b.votes[signer]; first != nil {
+		if first.statement != s {
+			evidence = append(evidence, protocol.Evidence{A: first.by(signer), B: v.by(signer)})
+		}
+		return false, evidence
+	}
+	b.votes[signer] = v
+	b.count++
+	t.remember(s.Speaker().Node(signer), q)
+
+	if b.attested != nil {
+		if b.attested.Statement != s {
+			evidence = append(evidence, protocol.Evidence{A: *b.attested, B: v.by(signer)})
+		}
+		return false, evidence
+	}
+	if b.count < s.Speaker().Quorum() {
+		return false, nil
+	}
+	a := protocol.Attestation{Statement: s}
+	for i, v := range b.votes {
+		if v != nil && v.statement == s {
+			a.Shares = append(a.Shares, protocol.Share{Signer: uint8(i), Signature: v.signature})
+		}
+	}
+	if len(a.Shares) < s.Speaker().Quorum() {
+		return false, nil
+	}
+	b.attested = &a
+	return true, t.Against(a)
+}
+
+// Against returns the shares that contradict an attestation.
+func (t *Tally) Against(a protocol.Attestation) (evidence []protocol.Evidence) {
+	if b := t.boxes[question(a.Statement)]; b != nil {
+		for i, v := range b.votes {
+			if v != nil && v.statement != a.Statement {
+				evidence = append(evidence, protocol.Evidence{A: a, B: v.by(i)})
+			}
+		}
+	}
+	return evidence
+}
+
+func (t *Tally) remember(signer protocol.NodeID, q protocol.Statement) {
+	recent := append(t.recent[signer], q)
+	if len(recent) > perSigner {
+		b := t.boxes[recent[0]]
+		b.votes[signer.Index()] = nil
+		if b.count--; b.count == 0 {
+			delete(t.boxes, recent[0])
+		}
+		recent = recent[1:]
+	}
+	t.recent[signer] = recent
+}

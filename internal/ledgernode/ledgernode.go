@@ -1,0 +1,43 @@
+// Package ledgernode is the process of one replica of TitleNet or ReserveLedger:
+// a ledger behind its group's log, the council's instructions coming in, its
+// receipts going out, and its public API.
+package ledgernode
+
+import (
+	"context"
+
+	"connectrpc.com/connect/v2"
+
+	"korvane.example/korvane/api/korvane/v1/korvanev1connect"
+	"korvane.example/korvane/internal/group"
+	"korvane.example/korvane/internal/ledger"
+	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/serve"
+	"korvane.example/korvane/protocol"
+)
+
+// Run runs the replica until ctx ends or it fails.
+func Run(ctx context.Context, options group.Options) error {
+	n, err := group.Open(options)
+	if err != nil {
+		return err
+	}
+	books, err := group.Follow(n, "ledger", func(records machine.Records) *ledger.Ledger {
+		return ledger.New(n.Net, n.Group, records)
+	})
+	if err != nil {
+		return err
+	}
+	n.Publishes(protocol.Receipt, int(n.Group), books.Records())
+	instructions := n.Inbox(protocol.Instruction, n.Group, books.Records())
+	books.Emit = func(l *ledger.Ledger, receipts []machine.Bulletin, _ bool) {
+		for _, receipt := range receipts {
+			n.Announce(receipt)
+		}
+		instructions.Taken(l.Taken())
+	}
+
+	s := newService(n, books)
+	serve.API(n, s.cycles, func(server *connect.Server) { korvanev1connect.RegisterLedgerServiceHandler(server, s) })
+	return n.Run(ctx)
+}

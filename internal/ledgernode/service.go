@@ -1,0 +1,141 @@
+package ledgernode
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/api/korvane/v1/korvanev1connect"
+	"korvane.example/korvane/internal/group"
+	"korvane.example/korvane/internal/ledger"
+	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/serve"
+	"korvane.example/korvane/protocol"
+)
+
+// readPatience is how long a read waits for a version or cycle that is to come.
+const readPatience = time.Second
+
+type follower = group.Follower[*ledger.Ledger, []machine.Bulletin]
+
+type service struct {
+	node                   *group.Node
+	books                  *follower
+	orders, reads, watches *serve.Gate
+}
+
+func newService(n *group.Node, books *follower) *service {
+	return &service{n, books, serve.NewGate(n, 32<<10), serve.NewGate(n, 4<<10), serve.NewGate(n, 32<<10)}
+}
+
+func (s *service) cycles() (closed, settled uint64) {
+	s.books.View(func(l *ledger.Ledger) { settled = l.Settled() })
+	return 0, settled
+}
+
+func (s *service) PlaceOrders(ctx context.Context, request *pb.PlaceOrdersRequest) (*pb.PlaceOrdersResponse, error) {
+	postings := 0
+	for _, order := range request.Orders {
+		postings += len(order.GetPostings())
+	}
+	if len(request.Orders) > api.MaxRequests {
+		return nil, api.Error(protocol.TooLarge)
+	}
+	leave, err := s.orders.Enter(request.Pass, max(postings, len(request.Orders)), api.MaxPostings)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+
+	orders := make([]protocol.Order, len(request.Orders))
+	for i, order := range request.Orders {
+		orders[i] = api.ToOrder(order, s.node.Group)
+	}
+	faults := s.node.Net.CheckOrders(s.node.Group, orders)
+	results, err := serve.Decide(ctx, s.node, s.books, orders, faults, func(l *ledger.Ledger, o *protocol.Order) (*pb.Result, bool) {
+		answer, ok := l.Answer(o)
+		if !ok {
+			return nil, false
+		}
+		return &pb.Result{Refusal: api.Refusal(answer.Reason, ""), Version: answer.Version}, true
+	})
+	return &pb.PlaceOrdersResponse{Results: results}, err
+}
+
+func (s *service) GetPositions(ctx context.Context, request *pb.GetPositionsRequest) (*pb.GetPositionsResponse, error) {
+	leave, err := s.reads.Enter(request.Pass, len(request.Assets)/serve.RowsPerView, api.MaxRows/serve.RowsPerView)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	net := s.node.Net
+	member, ok := net.Member(request.Pass.GetMember())
+	if !ok {
+		return nil, api.Error(protocol.NotAParty)
+	}
+
+	var positions []ledger.Position
+	response, kept := new(pb.GetPositionsResponse), false
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
+	err = s.books.Await(ctx, func(l *ledger.Ledger) bool {
+		if l.Version() < max(request.MinVersion, request.GetVersion()) || l.Settled() < max(request.MinCycle, request.GetCycle()) {
+			return false
+		}
+		switch asOf := request.AsOf.(type) {
+		case *pb.GetPositionsRequest_Version:
+			response.Version = asOf.Version
+		case *pb.GetPositionsRequest_Cycle:
+			response.Version = l.LastVersionOf(asOf.Cycle)
+		default:
+			response.Version = l.Version()
+		}
+		positions, response.Cycle, kept = l.Positions(member, response.Version)
+		return true
+	})
+	switch {
+	case err != nil:
+		return nil, api.Error(protocol.NotReady)
+	case !kept || response.Version < request.MinVersion || response.Cycle < request.MinCycle:
+		return nil, api.Error(protocol.NotKept)
+	}
+
+	slices.Sort(request.Assets)
+	for _, p := range positions {
+		asset := net.AssetName(p.Asset)
+		if _, asked := slices.BinarySearch(request.Assets, asset); asked || len(request.Assets) == 0 {
+			response.Positions = append(response.Positions, &pb.Position{Asset: asset, Available: uint64(p.Available), Locked: uint64(p.Locked)})
+		}
+	}
+	return response, nil
+}
+
+func (s *service) WatchVerdicts(ctx context.Context, request *pb.WatchVerdictsRequest, stream korvanev1connect.LedgerServiceWatchVerdictsServerStream) error {
+	leave, err := s.watches.Enter(request.Pass, 0, 0)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	if err := stream.SendHeaders(); err != nil {
+		return err
+	}
+	for cycle, attempt := max(request.FromCycle, 1), uint32(1); ; {
+		var applied ledger.Applied
+		if err := s.books.Await(ctx, func(l *ledger.Ledger) (ok bool) {
+			applied, ok = l.Verdict(cycle, attempt)
+			return ok
+		}); err != nil {
+			return err
+		}
+		if err := stream.Send(&pb.WatchVerdictsResponse{
+			Cycle: cycle, Attempt: attempt, Digest: applied.Digest[:], Verdict: pb.Verdict(applied.Verdict), Version: applied.Version,
+		}); err != nil {
+			return err
+		}
+		if attempt++; applied.Verdict == protocol.Commit {
+			cycle, attempt = cycle+1, 1
+		}
+	}
+}

@@ -1,0 +1,71 @@
+// Package node is the process of any one node: it reads the configuration, and
+// runs an authority or a ledger's replica until it is told to stop or must.
+package node
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	_ "net/http/pprof" // served only on debug_listen
+	"os"
+	"time"
+
+	"korvane.example/korvane/internal/authority"
+	"korvane.example/korvane/internal/config"
+	"korvane.example/korvane/internal/group"
+	"korvane.example/korvane/internal/ledgernode"
+	"korvane.example/korvane/protocol"
+)
+
+// exitRestart is EX_TEMPFAIL: starting again will put things right.
+const exitRestart = 75
+
+// A Process says how to run a node.
+type Process struct {
+	ConfigFile    string
+	ExitWithStdin bool
+	// Adjust may change how the node is wired before it starts. Tests that need a
+	// lying node build their own program round it.
+	Adjust func(*group.Options)
+}
+
+// Run runs the node. The process must exit when it returns.
+func (p Process) Run(ctx context.Context) error {
+	c, err := config.Load(p.ConfigFile)
+	if err != nil {
+		return err
+	}
+	log := slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", c.ID.String())
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	if p.ExitWithStdin {
+		go func() {
+			_, _ = io.Copy(io.Discard, os.Stdin) // an error means the same as the end
+			stop()
+		}()
+	}
+	if c.DebugListen != "" {
+		server := &http.Server{Addr: c.DebugListen, ReadHeaderTimeout: 10 * time.Second}
+		go func() { log.Warn("profiles are not served", "err", server.ListenAndServe()) }()
+	}
+
+	options := group.Options{Config: c, Log: log, Fatal: func(err error) {
+		log.Error("stopping, so as not to sign or answer anything wrong", "err", err)
+		if errors.Is(err, group.ErrDamaged) {
+			os.Exit(exitRestart)
+		}
+		os.Exit(1)
+	}}
+	if options.Links, err = group.Connect(c, log); err != nil {
+		return err
+	}
+	if p.Adjust != nil {
+		p.Adjust(&options)
+	}
+	if c.ID.Group() == protocol.Council {
+		return authority.Run(ctx, options)
+	}
+	return ledgernode.Run(ctx, options)
+}

@@ -1,0 +1,100 @@
+// Package serve is what the public API of an authority and of a ledger have in
+// common: the listener, passes, a fair share of capacity, and the node's own service.
+package serve
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+	"golang.org/x/net/netutil"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/api/korvane/v1/korvanev1connect"
+	"korvane.example/korvane/internal/group"
+	"korvane.example/korvane/internal/pin"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	maxConnections = 8192
+	// RowsPerView is how many rows a call looks up before it lets the machine take a block.
+	RowsPerView = 64
+	// ResubmitInterval is how long a call waits to see its entry ordered before it submits it again.
+	ResubmitInterval = 500 * time.Millisecond
+)
+
+// Cycles says which cycles a node has seen closed and committed.
+type Cycles func() (closed, settled uint64)
+
+// API has the node serve its own service and those that register adds, on one port.
+func API(n *group.Node, cycles Cycles, register func(*connect.Server)) {
+	services := connect.NewServer()
+	korvanev1connect.RegisterNodeServiceHandler(services, nodeService{n, cycles})
+	register(services)
+
+	mux := http.NewServeMux()
+	// Signatures do not compress, and a compressed request could hide its size.
+	connecthttp.Mount(mux, services, connecthttp.WithReadMaxBytes(api.MaxRequestBytes), connecthttp.WithCompressors())
+	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if !n.Ready() {
+			http.Error(w, protocol.NotReady.Advice(), http.StatusServiceUnavailable)
+		}
+	})
+
+	n.Go(func(ctx context.Context) error {
+		listener, err := net.Listen("tcp", n.Config.APIListen)
+		if err != nil {
+			return err
+		}
+		server := &http.Server{
+			Handler: mux, TLSConfig: pin.Server(n.Config.Keys.Link),
+			ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: 16 << 10,
+			HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: 1024, MaxReceiveBufferPerConnection: 4<<20 - 1, SendPingTimeout: time.Minute},
+			BaseContext: func(net.Listener) context.Context { return ctx },
+			ErrorLog:    slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug),
+		}
+		defer context.AfterFunc(ctx, func() { server.Close() })()
+		if err := server.ServeTLS(netutil.LimitListener(listener, maxConnections), "", ""); !errors.Is(err, http.ErrServerClosed) {
+			return err
+		}
+		return nil
+	})
+}
+
+type nodeService struct {
+	node   *group.Node
+	cycles Cycles
+}
+
+func (s nodeService) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoResponse, error) {
+	n := s.node
+	height, applied, proposer := n.Progress()
+	info := &pb.GetInfoResponse{
+		Node: n.ID.String(), GenesisHash: n.Net.Hash[:], Ready: n.Ready(),
+		Height: height, Applied: applied, Proposer: proposer.String(),
+	}
+	if info.Ready {
+		info.ClosedCycle, info.SettledCycle = s.cycles()
+	}
+	return info, nil
+}
+
+func (s nodeService) GetEvidence(context.Context, *pb.GetEvidenceRequest) (*pb.GetEvidenceResponse, error) {
+	response := new(pb.GetEvidenceResponse)
+	for _, e := range s.node.Evidence() {
+		evidence := &pb.Evidence{Slot: e.A.Statement.Slot.String(), Proof: e.Append(nil)}
+		for _, liar := range s.node.Net.Convicts(e) {
+			evidence.Liars = append(evidence.Liars, liar.String())
+		}
+		response.Evidence = append(response.Evidence, evidence)
+	}
+	return response, nil
+}
