@@ -17,6 +17,10 @@ const (
 	// window is how many of an account's entries are weighed for one choice. It
 	// keeps a choice as cheap for the largest dealer as for anyone else.
 	window = 32
+	// largeBook is the most obligations that get the full search. A larger book
+	// overflows the processor's caches, so its bids weigh half a window
+	// and its budget for exchanges stops growing.
+	largeBook = 250_000
 	// auctionSteps, for each obligation, is how long the auction may change its mind.
 	auctionSteps = 8
 	// maxFlips keeps two accounts from spending those steps on one entry.
@@ -129,8 +133,12 @@ func (s *search) bid(a int32, debits []int32, flips []uint8, mayPutBack bool) (b
 
 	// A short account always has a debit that is kept. The next window starts
 	// after the one chosen, so that equals are left out strictly by age.
+	width := window
+	if len(s.entries) > largeBook {
+		width /= 2
+	}
 	at, weighed := min(int(own.nextDebit), len(debits)), 0
-	for n := 0; n < len(debits) && weighed < window && (n < 4*window || weighed == 0); n++ {
+	for n := 0; n < len(debits) && weighed < width && (n < 4*width || weighed == 0); n++ {
 		if at == len(debits) {
 			at = 0
 		}
@@ -138,7 +146,7 @@ func (s *search) bid(a int32, debits []int32, flips []uint8, mayPutBack bool) (b
 		at++
 		if !s.out[i] {
 			weighed++
-			if rate := weigh(i); rate < paid || rate == paid && i > best {
+			if rate := weigh(i); rate < paid || rate == paid && s.older(best, i) {
 				best, paid, own.nextDebit = i, rate, int32(at)
 			}
 			if side == payment && paid <= par {
@@ -147,9 +155,9 @@ func (s *search) bid(a int32, debits []int32, flips []uint8, mayPutBack bool) (b
 		}
 	}
 	if mayPutBack && own.creditsOut > 0 {
-		for _, i := range slide(s.credits(a), &own.nextCredit, 4*window) {
+		for _, i := range slide(s.credits(a), &own.nextCredit, 4*width) {
 			if s.out[i] && flips[i] < maxFlips {
-				if rate := weigh(i); rate < paid || rate == paid && s.out[best] && i < best {
+				if rate := weigh(i); rate < paid || rate == paid && s.out[best] && s.older(i, best) {
 					best, paid = i, rate
 				}
 			}

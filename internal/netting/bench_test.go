@@ -38,7 +38,7 @@ func BenchmarkByMember(b *testing.B) {
 	}
 }
 
-// BenchmarkMarketTier needs about 10 GB for its largest size.
+// BenchmarkMarketTier needs several gigabytes and some minutes for its largest size.
 func BenchmarkMarketTier(b *testing.B) {
 	for _, size := range []struct {
 		name        string

@@ -33,7 +33,12 @@ type Book struct {
 	members  int32
 	net      []sum   // by account, with nothing left out
 	outflow  []int64 // by account, gross and capped
-	entries  []entry // by age, oldest first
+
+	// Entries are sorted by security and then by age, so that work on one
+	// security stays within a small part of memory.
+	entries []entry
+	index   []int32 // by entry: its position in what Open was given
+	byAge   []int32 // the entries, oldest first
 
 	// postings is built when first needed, as a cycle with nobody short needs none.
 	postings func() postings
@@ -84,8 +89,8 @@ func Open(due []Obligation) *Book {
 		members = max(members, int(o.Buyer)+1, int(o.Seller)+1)
 		assets = max(assets, int(o.Security)+1)
 	}
-	b := &Book{members: int32(members), entries: make([]entry, len(due))}
-	b.number(due, assets)
+	b := &Book{members: int32(members)}
+	b.number(b.enter(due, assets))
 	b.postings = sync.OnceValue(b.post)
 
 	b.net, b.outflow = make([]sum, len(b.accounts)), make([]int64, len(b.accounts))
@@ -99,31 +104,40 @@ func Open(due []Obligation) *Book {
 	return b
 }
 
-// number fills in the accounts and entries. A counting sort brings each
-// security's trades together, so one table by member can number its holders.
-func (b *Book) number(due []Obligation, assets int) {
-	start := make([]int32, assets+1)
+// enter fills in the entries by a counting sort, with members' numbers standing
+// in for their securities accounts. It returns where each asset's entries end.
+func (b *Book) enter(due []Obligation, assets int) []int32 {
+	next := make([]int32, assets+1)
 	for i := range due {
-		start[due[i].Security+1]++
+		next[due[i].Security+1]++
 	}
-	runningTotal(start)
-	type parties struct{ seller, buyer int32 }
-	sorted, next := make([]parties, len(due)), slices.Clone(start)
-	for i := range due {
-		o := &due[i]
-		sorted[next[o.Security]] = parties{int32(o.Seller), int32(o.Buyer)}
+	runningTotal(next)
+	b.entries, b.index, b.byAge = make([]entry, len(due)), make([]int32, len(due)), make([]int32, len(due))
+	for index := range due {
+		o := &due[index]
+		i := next[o.Security]
 		next[o.Security]++
+		b.index[i], b.byAge[index] = int32(index), i
+		cash, bonds := &b.entries[i][payment], &b.entries[i][delivery]
+		cash.from, cash.to, cash.amount = int32(o.Buyer), int32(o.Seller), o.Cash
+		bonds.from, bonds.to, bonds.amount = int32(o.Seller), int32(o.Buyer), o.Quantity
 	}
+	return next[:assets]
+}
 
-	b.accounts = make([]protocol.Account, b.members, int(b.members)+len(due)/3)
+// number lists the accounts and puts their numbers in the entries. It takes one
+// security at a time, so a single table by member serves them all.
+func (b *Book) number(ends []int32) {
+	b.accounts = make([]protocol.Account, b.members, int(b.members)+len(b.entries)/3)
 	for m := range b.accounts {
 		b.accounts[m] = protocol.AccountOf(protocol.Member(m), protocol.Cash)
 	}
-	latest := make([]int32, b.members) // each member's highest account so far
-	for asset := range assets {
-		run, first := sorted[start[asset]:start[asset+1]], int32(len(b.accounts))
-		for _, p := range run {
-			for _, m := range [...]int32{p.seller, p.buyer} {
+	latest, start := make([]int32, b.members), int32(0) // each member's highest account so far
+	for asset, end := range ends {
+		run, first := b.entries[start:end], int32(len(b.accounts))
+		start = end
+		for i := range run {
+			for _, m := range [...]int32{run[i][delivery].from, run[i][delivery].to} {
 				if latest[m] < first {
 					latest[m] = first
 					b.accounts = append(b.accounts, protocol.AccountOf(protocol.Member(m), protocol.Asset(asset)))
@@ -134,20 +148,15 @@ func (b *Book) number(due []Obligation, assets int) {
 		for k, account := range b.accounts[first:] {
 			latest[account.Member()] = first + int32(k)
 		}
-		for k, p := range run {
-			run[k] = parties{latest[p.seller], latest[p.buyer]}
+		for i := range run {
+			bonds := &run[i][delivery]
+			bonds.from, bonds.to = latest[bonds.from], latest[bonds.to]
 		}
 	}
-
-	for i := range due {
-		o := &due[i]
-		p := sorted[start[o.Security]]
-		start[o.Security]++
-		cash, bonds := &b.entries[i][payment], &b.entries[i][delivery]
-		cash.from, cash.to, cash.amount = int32(o.Buyer), int32(o.Seller), o.Cash
-		bonds.from, bonds.to, bonds.amount = p.seller, p.buyer, o.Quantity
-	}
 }
+
+// older reports whether entry i is older than entry j.
+func (b *Book) older(i, j int32) bool { return b.index[i] < b.index[j] }
 
 // postings lists the entries that debit and credit each account, youngest first.
 type postings struct {
@@ -168,13 +177,17 @@ func (b *Book) post() postings {
 	}
 	runningTotal(end)
 	// Each list fills from its end, which leaves the mark at its start.
+	add := func(i int32, t *transfer) {
+		debit, credit := &end[2*int(t.from)], &end[2*int(t.to)+1]
+		*debit--
+		*credit--
+		list[*debit], list[*credit] = i, i
+	}
+	for _, i := range b.byAge {
+		add(i, &b.entries[i][payment])
+	}
 	for i := range b.entries {
-		for _, t := range &b.entries[i] {
-			debit, credit := &end[2*int(t.from)], &end[2*int(t.to)+1]
-			*debit--
-			*credit--
-			list[*debit], list[*credit] = int32(i), int32(i)
-		}
+		add(int32(i), &b.entries[i][delivery])
 	}
 	return postings{end, list}
 }

@@ -36,7 +36,7 @@ func (s *search) contested(short []int32) []int32 {
 			}
 		}
 	}
-	slices.Sort(entries)
+	slices.SortFunc(entries, func(i, j int32) int { return int(s.index[i] - s.index[j]) })
 	return entries
 }
 

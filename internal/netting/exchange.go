@@ -35,13 +35,13 @@ func (s *search) exchange() {
 			total = total.plus(s.entries[i].value())
 		}
 	}
-	n := int64(len(s.entries))
-	average := max(1, total.capped()/n)
+	average := max(1, total.capped()/int64(len(s.entries)))
+	n := min(int64(len(s.entries)), largeBook)
 	budget, limit := s.steps+leastSteps+exchangeSteps*n, s.steps+leastSteps+maxExchangeSteps*n
-	x := exchanger{search: s, inChain: make([]bool, n)}
+	x := exchanger{search: s, inChain: make([]bool, len(s.entries))}
 	for gained := true; gained; {
 		gained = false
-		for _, i := range s.leftOut() {
+		for _, i := range s.leftOutByAge() {
 			if s.steps >= min(budget, limit) {
 				return
 			}

@@ -45,8 +45,8 @@ func (d *draft) byMember(short []int32) []Shortfall {
 	// The party that went first is blamed, and the seller if they went together.
 	// Its account is the one that this obligation draws on, if that was short.
 	shortfalls := make([]Shortfall, 0, leftOut)
-	for i, out := range d.out {
-		if !out {
+	for index, i := range d.byAge {
+		if !d.out[i] {
 			continue
 		}
 		e := &d.entries[i]
@@ -58,7 +58,7 @@ func (d *draft) byMember(short []int32) []Shortfall {
 		if lacked[drawn] > 0 {
 			blamed = drawn
 		}
-		shortfalls = append(shortfalls, Shortfall{i, d.accounts[blamed], lacked[blamed]})
+		shortfalls = append(shortfalls, Shortfall{index, d.accounts[blamed], lacked[blamed]})
 	}
 	return shortfalls
 }

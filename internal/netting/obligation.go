@@ -14,13 +14,12 @@ func (d *draft) byObligation(short []int32) []Shortfall {
 	contested := s.contested(short)
 	s.auction(slices.Clone(short))
 	s.putBack()
+	s.closeRings()
 	s.exchange()
 	s.solve(contested)
-	rivals := s.rivals()
-	s.favourOlder(rivals, sameBuyer)
-	s.favourOlder(rivals, sameSeller)
+	s.favourOlder()
 	s.putBack()
-	s.favourOlder(rivals, sameTerms) // moves no balance, so nothing more can fit after it
+	s.favourOlderTwins() // moves no balance, so nothing more can fit after it
 	return s.blame(short)
 }
 
@@ -79,24 +78,26 @@ func (s *search) fits(i int32) bool {
 	return s.covered(s.entries[i][delivery]) && s.covered(s.entries[i][payment])
 }
 
-// leftOut lists the entries that are left out, oldest first.
+// leftOut lists the entries that are left out, in the book's order.
 func (s *search) leftOut() []int32 {
-	count := int32(0)
-	for m := range s.members {
-		count += s.standings[m].debitsOut
-	}
-	// Writing every entry, but moving on only from those left out, saves a branch
-	// that the processor cannot predict.
-	list, n := make([]int32, count+1), 0
+	var list []int32
 	for i, out := range s.out {
-		list[n] = int32(i)
-		step := 0
 		if out {
-			step = 1
+			list = append(list, int32(i))
 		}
-		n += step
 	}
-	return list[:n]
+	return list
+}
+
+// leftOutByAge lists the entries that are left out, oldest first.
+func (s *search) leftOutByAge() []int32 {
+	var list []int32
+	for _, i := range s.byAge {
+		if s.out[i] {
+			list = append(list, i)
+		}
+	}
+	return list
 }
 
 // putBack restores entries until none fits on its own. Those that fit at once
@@ -109,7 +110,7 @@ func (s *search) putBack() {
 		return
 	}
 	slices.SortFunc(ready, func(i, j int32) int {
-		return cmp.Or(cmp.Compare(s.entries[j].value(), s.entries[i].value()), cmp.Compare(i, j))
+		return cmp.Or(cmp.Compare(s.entries[j].value(), s.entries[i].value()), cmp.Compare(s.index[i], s.index[j]))
 	})
 	for _, i := range ready {
 		if s.fits(i) {
@@ -123,7 +124,7 @@ func (s *search) putBack() {
 		e := &s.entries[w.entry]
 		for _, t := range e {
 			if !s.covered(t) {
-				*w = waiter{entry: w.entry, amount: t.amount}
+				*w = waiter{entry: w.entry, index: s.index[w.entry], amount: t.amount}
 				waiting[t.from] = merge(waiting[t.from], w)
 				return
 			}
@@ -148,16 +149,16 @@ func (s *search) putBack() {
 
 // A waiter is a node of a skew heap with the smallest amount, then the oldest, on top.
 type waiter struct {
-	entry       int32
-	amount      int64
-	left, right *waiter
+	entry, index int32
+	amount       int64
+	left, right  *waiter
 }
 
 func merge(a, b *waiter) *waiter {
 	var top *waiter
 	link := &top
 	for a != nil && b != nil {
-		if b.amount < a.amount || b.amount == a.amount && b.entry < a.entry {
+		if b.amount < a.amount || b.amount == a.amount && b.index < a.index {
 			a, b = b, a
 		}
 		*link, link = a, &a.left
@@ -171,7 +172,7 @@ func merge(a, b *waiter) *waiter {
 // wanting. The auction marked all that were ever short; one still binds if it
 // could not make all of its left-out transfers.
 func (s *search) blame(shortAtFirst []int32) []Shortfall {
-	left, unpaid := s.leftOut(), make([]uint64, len(s.accounts))
+	left, unpaid := s.leftOutByAge(), make([]uint64, len(s.accounts))
 	for _, i := range left {
 		for _, t := range &s.entries[i] {
 			unpaid[t.from] = min(unpaid[t.from]+uint64(t.amount), 1<<63)
@@ -196,7 +197,7 @@ func (s *search) blame(shortAtFirst []int32) []Shortfall {
 			panic("netting: an obligation that fits was left out")
 		}
 		s.wanting[t.from] = true
-		shortfalls[k] = Shortfall{int(i), s.accounts[t.from], t.amount - s.standings[t.from].level}
+		shortfalls[k] = Shortfall{int(s.index[i]), s.accounts[t.from], t.amount - s.standings[t.from].level}
 	}
 	return shortfalls
 }

@@ -91,6 +91,20 @@ func TestKnotsInALargeBook(t *testing.T) {
 	}
 }
 
+func TestALongRingSurvivesABadSaleBesideIt(t *testing.T) {
+	const members = 1000
+	m := market{
+		due:   []Obligation{{members, 0, 1, 5, 5000}},
+		funds: map[protocol.Account]int64{protocol.AccountOf(members, protocol.Cash): 5000},
+	}
+	for k := range protocol.Member(members) {
+		m.due = append(m.due, Obligation{(k + 1) % members, k, 1, 5, 50})
+	}
+	if got := m.fit(ByObligation).LeftOut; len(got) != 1 || got[0].Index != 0 {
+		t.Errorf("%d are left out, want only the bad sale", len(got))
+	}
+}
+
 // TestBriefSizedCycles holds full cycles to every promise, and to a least share
 // of value. The journal has the upper bounds for these same markets.
 func TestBriefSizedCycles(t *testing.T) {
@@ -112,6 +126,12 @@ func TestBriefSizedCycles(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALargeBookKeepsItsPromises(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 0))
+	m := fails(r, tier{2000, 10_000, largeBook + 1, 1.3, true}.trades(r), 0)
+	m.check(t, ByObligation, m.fit(ByObligation))
 }
 
 // TestAbsurdTradesHurtNobodyElse adds trades that can never settle to a market

@@ -1,0 +1,55 @@
+package netting
+
+import "slices"
+
+// closeRings puts back rings of left-out entries that pass one quantity of one
+// security round, if the cash allows. Such a ring needs no bonds, though none of
+// it fits alone. One depth-first walk finds rings of any length, and uses each
+// entry once.
+func (s *search) closeRings() {
+	type stop struct {
+		account  int32
+		quantity int64
+	}
+	var starts []stop
+	onward := map[stop][]int32{} // the deliveries not yet walked, oldest first
+	for _, i := range s.leftOut() {
+		t := s.entries[i][delivery]
+		if s.standings[t.from].creditsOut > 0 && s.standings[t.to].debitsOut > 0 {
+			from := stop{t.from, t.amount}
+			starts, onward[from] = append(starts, from), append(onward[from], i)
+		}
+	}
+	var path []int32
+	depth := map[int32]int{} // by account on the path: where its delivery is
+	for _, at := range starts {
+		for len(onward[at]) > 0 || len(path) > 0 {
+			back := len(path) - 1 // from a dead end
+			if next := onward[at]; len(next) > 0 {
+				onward[at], depth[at.account] = next[1:], len(path)
+				path, at.account = append(path, next[0]), s.entries[next[0]][delivery].to
+				var closed bool
+				if back, closed = depth[at.account]; !closed {
+					continue
+				}
+				s.tryRing(path[back:])
+			}
+			for _, i := range path[back:] {
+				delete(depth, s.entries[i][delivery].from)
+			}
+			path, at.account = path[:back], s.entries[path[back]][delivery].from
+		}
+	}
+}
+
+// tryRing puts back a whole ring, unless that leaves a buyer short of cash.
+func (s *search) tryRing(ring []int32) {
+	for _, i := range ring {
+		s.flip(i)
+	}
+	if slices.ContainsFunc(ring, func(i int32) bool { return s.short(s.entries[i][payment].from) }) {
+		for _, i := range ring {
+			s.flip(i)
+		}
+	}
+}
