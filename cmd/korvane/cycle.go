@@ -1,0 +1,88 @@
+package main
+
+import (
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"korvane.example/korvane/client"
+)
+
+func cycleCommand() *cobra.Command {
+	var c caller
+	cmd := &cobra.Command{
+		Use:   "cycle [NUMBER]",
+		Short: "Describe a cycle, with its attempts and their certificates",
+		Long: `Cycle describes a cycle, by default the last that was due to close. Each digest and
+certificate is verified here, and --json prints them in full.`,
+		Example: "  korvane cycle --member M0001 12",
+		Args:    cobra.MaximumNArgs(1),
+	}
+	return c.bind(cmd, func(ctx context.Context, args []string) (err error) {
+		number := max(c.network.Due(time.Now()), 1)
+		if len(args) > 0 {
+			if number, err = strconv.ParseUint(args[0], 10, 64); err != nil || number == 0 {
+				return memberError{fmt.Errorf("%q is no cycle: they are numbered from 1", args[0]), exitUsage}
+			}
+		}
+		ctx, cancel := c.limit(ctx)
+		defer cancel()
+		cycle, err := c.Cycle(ctx, number)
+		if err != nil {
+			return err
+		}
+		return c.print(cycleJSON(cycle), func(w io.Writer) { cycleText(w, cycle) })
+	})
+}
+
+func cycleJSON(c client.Cycle) any {
+	type attempt struct {
+		Number      uint32          `json:"number"`
+		Digest      string          `json:"digest"`
+		Proposal    []byte          `json:"proposal"`
+		Legs        uint64          `json:"legs"`
+		Verdict     string          `json:"verdict,omitzero"`
+		Cause       string          `json:"cause,omitzero"`
+		Certificate json.RawMessage `json:"certificate,omitzero"`
+	}
+	attempts := []attempt{}
+	for _, a := range c.Attempts {
+		attempts = append(attempts, attempt{
+			a.Attempt, hex.EncodeToString(a.Digest[:]), a.Proposal.Append(nil), a.Legs, a.Verdict.String(), a.Cause, proofJSON(a.Certificate),
+		})
+	}
+	return struct {
+		Cycle    uint64       `json:"cycle"`
+		State    client.State `json:"state"`
+		CutoffMS int64        `json:"cutoff_ms"`
+		Settled  uint64       `json:"settled"`
+		Carried  uint64       `json:"carried"`
+		Rejected uint64       `json:"rejected"`
+		Attempts []attempt    `json:"attempts"`
+	}{c.Number, c.State, c.Cutoff.UnixMilli(), c.Settled, c.Carried, c.Rejected, attempts}
+}
+
+func cycleText(w io.Writer, c client.Cycle) {
+	fmt.Fprintf(w, "cycle %d, cut-off %s: %s", c.Number, c.Cutoff.UTC().Format(time.RFC3339Nano), c.State)
+	if c.State == client.Committed {
+		fmt.Fprintf(w, " (%d settled, %d carried, %d rejected)", c.Settled, c.Carried, c.Rejected)
+	}
+	fmt.Fprintln(w)
+	for _, a := range c.Attempts {
+		verdict := "undecided"
+		if a.Certificate != nil {
+			verdict = a.Verdict.String()
+			if a.Cause != "" {
+				verdict += " (" + a.Cause + ")"
+			}
+			verdict += "\t" + certifiedBy(a.Certificate)
+		}
+		fmt.Fprintf(w, "attempt %d\t%x\t%d legs\t%s\n", a.Attempt, a.Digest[:8], a.Legs, verdict)
+	}
+}

@@ -1,0 +1,107 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/protocol"
+)
+
+func positionsCommand() *cobra.Command {
+	var c caller
+	var q client.Query
+	var cycle uint64
+	cmd := &cobra.Command{
+		Use:   "positions",
+		Short: "Show what you hold on both ledgers, as of one cycle",
+		Long: `Positions shows what is available and what is locked: cash in cents, and bonds in units.
+Two replicas of each ledger agree on it. Empty accounts are left out.`,
+		Example: `  korvane positions --member M0001
+  korvane positions --member M0001 --asset CASH --cycle 12`,
+		Args: cobra.NoArgs,
+	}
+	cmd.Flags().StringSliceVar(&q.Assets, "asset", nil, "only these: CASH, or ISINs")
+	cmd.Flags().Uint64Var(&cycle, "cycle", 0, "as of this cycle, if it is still kept (default the latest)")
+	return c.bind(cmd, func(ctx context.Context, _ []string) error {
+		if cmd.Flags().Changed("cycle") {
+			q.Cycle = &cycle
+		}
+		ctx, cancel := c.limit(ctx)
+		defer cancel()
+		got, err := c.Positions(ctx, q)
+		if err != nil {
+			return err
+		}
+		positions := append(append([]client.Position{}, got.Cash.Positions...), got.Bonds.Positions...)
+		return c.print(struct {
+			Member    string            `json:"member"`
+			Cycle     uint64            `json:"cycle"`
+			Positions []client.Position `json:"positions"`
+		}{c.member, got.Cycle, positions}, func(w io.Writer) {
+			fmt.Fprintf(w, "%s, after cycle %d\nasset\tavailable\tlocked\n", c.member, got.Cycle)
+			for _, p := range positions {
+				fmt.Fprintf(w, "%s\t%d\t%d\n", p.Asset, p.Available, p.Locked)
+			}
+		})
+	})
+}
+
+func mintCommand() *cobra.Command {
+	return orderCommand(protocol.Mint, "to", "minted %d of %s to %s", &cobra.Command{
+		Use:     "mint",
+		Short:   "As a ledger's issuer, create cash or bonds in a member's account",
+		Long:    "Mint adds to the supply of cash on ReserveLedger, or of a security on TitleNet.",
+		Example: "  korvane mint --to M0001 --asset CASH --amount 1000000",
+	})
+}
+
+func burnCommand() *cobra.Command {
+	return orderCommand(protocol.Burn, "from", "burned %d of %s from %s", &cobra.Command{
+		Use:     "burn",
+		Short:   "As a ledger's issuer, withdraw cash or bonds from a member's account",
+		Long:    "Burn takes an amount out of the supply. It cannot take what is locked.",
+		Example: "  korvane burn --from M0001 --asset CASH --amount 5000",
+	})
+}
+
+func transferCommand() *cobra.Command {
+	return orderCommand(protocol.Transfer, "to", "transferred %d of %s to %s", &cobra.Command{
+		Use:     "transfer",
+		Short:   "Pay cash or bonds to another member, outside any cycle",
+		Long:    "Transfer moves an amount on one ledger at once. It cannot move what is locked.",
+		Example: "  korvane transfer --member M0001 --to M0002 --asset CASH --amount 2500",
+	})
+}
+
+func amountFlags(cmd *cobra.Command, asset *string, amount *uint64) {
+	cmd.Flags().StringVar(asset, "asset", "", "CASH, or an ISIN")
+	cmd.Flags().Uint64Var(amount, "amount", 0, "cents of cash, or units of a security")
+}
+
+// orderCommand makes cmd place an order with one posting, whose member is given by accountFlag.
+func orderCommand(kind protocol.OrderKind, accountFlag, done string, cmd *cobra.Command) *cobra.Command {
+	var c caller
+	var p protocol.Posting
+	var id requestID
+	if kind != protocol.Transfer {
+		c.issues = &p.Asset
+	}
+	cmd.Args = cobra.NoArgs
+	cmd.Flags().StringVar(&p.Member, accountFlag, "", "the member whose account it is")
+	amountFlags(cmd, &p.Asset, &p.Amount)
+	id.flag(cmd)
+	return c.bind(cmd, func(ctx context.Context, _ []string) error {
+		o := protocol.Order{Ledger: ledgerOf(p.Asset), Kind: kind, ID: id.value(), From: c.member, Postings: []protocol.Posting{p}}
+		if err := c.SignOrder(&o); err != nil {
+			return err
+		}
+		ctx, cancel := c.limit(ctx)
+		defer cancel()
+		results, err := c.PlaceOrders(ctx, o.Ledger, o)
+		return c.report(o.ID, fmt.Sprintf(done, p.Amount, p.Asset, p.Member), results, err)
+	}, accountFlag, "asset", "amount")
+}

@@ -1,0 +1,205 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"path/filepath"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/config"
+	"korvane.example/korvane/protocol"
+)
+
+// The exit codes of members' and issuers' commands.
+const (
+	exitRefused    = 3
+	exitNoAnswer   = 4
+	exitMaybeSaved = 5
+)
+
+const memberExitHelp = `
+
+Exit codes: 0 done; 1 failed here; 2 wrong usage; 3 refused; 4 no answer, and nothing
+was saved; 5 no answer, and something may have been saved.`
+
+// memberCommands lists the commands of members and issuers, in the order of their use.
+func memberCommands() []*cobra.Command {
+	return []*cobra.Command{
+		signCommand(), countersignCommand(), submitCommand(), statusCommand(), cycleCommand(), positionsCommand(),
+		reserveCommand(), drawCommand(), releaseCommand(), reservationCommand(),
+		mintCommand(), burnCommand(), transferCommand(),
+	}
+}
+
+// A caller is the member or issuer for whom a command acts.
+type caller struct {
+	genesis, key, member string
+	timeout              time.Duration
+	json                 bool
+	// issues is set for an issuer's command, and names the asset.
+	issues *string
+
+	cmd     *cobra.Command
+	network *protocol.Network
+	*client.Handle
+}
+
+// bind gives the command the flags that all callers share, and has it run act.
+func (c *caller) bind(cmd *cobra.Command, act func(ctx context.Context, args []string) error, required ...string) *cobra.Command {
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	keyDefault := "issuers/LEDGER.key"
+	if c.issues == nil {
+		flags.StringVar(&c.member, "member", "", "the member to act as")
+		keyDefault, required = "members/NAME.key", append(required, "member")
+	}
+	flags.StringVar(&c.genesis, "genesis", filepath.Join("korvane-data", "genesis.json"), "the network's genesis `file`")
+	flags.StringVar(&c.key, "key", "", "private key `file` (default "+keyDefault+" beside the genesis)")
+	flags.DurationVar(&c.timeout, "timeout", 15*time.Second, "how long to keep trying")
+	flags.BoolVar(&c.json, "json", false, "print JSON, one object to a line")
+	for _, name := range required {
+		cobra.CheckErr(cmd.MarkFlagRequired(name))
+	}
+	c.cmd = cmd
+	cmd.Long += memberExitHelp
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		connections, err := c.connect()
+		if err != nil {
+			return err
+		}
+		defer connections.Close()
+		return withExitCode(act(cmd.Context(), args))
+	}
+	return cmd
+}
+
+// limit bounds a step that waits for nodes. Waiting for input is not bounded.
+func (c *caller) limit(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, c.timeout)
+}
+
+func (c *caller) connect() (_ *client.Client, err error) {
+	if c.network, err = config.ReadGenesis(c.genesis); errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: give --genesis, or start a network with 'korvane up'", err)
+	} else if err != nil {
+		return nil, err
+	}
+
+	var listed protocol.Key
+	var owner, path string
+	if c.issues != nil {
+		ledger := ledgerOf(*c.issues)
+		owner, path = "the issuer on "+ledger.String(), filepath.Join("issuers", ledger.String()+".key")
+		if listed = c.network.Reserve.Issuer; ledger == protocol.TitleNet {
+			listed = c.network.TitleNet.Issuer
+		}
+	} else if m, ok := c.network.Member(c.member); ok {
+		owner, path, listed = c.member, filepath.Join("members", url.PathEscape(c.member)+".key"), c.network.Members[m].Key
+	} else {
+		return nil, fmt.Errorf("%q is not a member: check --member against %s", c.member, c.genesis)
+	}
+	if c.key == "" {
+		c.key = filepath.Join(filepath.Dir(c.genesis), path)
+	}
+	key, err := config.ReadKey(c.key)
+	if err != nil {
+		return nil, fmt.Errorf("the key of %s: %w", owner, err)
+	}
+	if key.Public() != listed {
+		return nil, fmt.Errorf("%s is not the key of %s: check --key and --genesis", c.key, owner)
+	}
+	connections := client.New(c.network, client.FailFast())
+	c.Handle = connections.As(c.member, key)
+	return connections, nil
+}
+
+func ledgerOf(asset string) protocol.Group {
+	if asset == protocol.CashName {
+		return protocol.ReserveLedger
+	}
+	return protocol.TitleNet
+}
+
+// print writes the value as JSON if that was asked for, and otherwise has text
+// write it. Tabs in the text make columns.
+func (c *caller) print(value any, text func(w io.Writer)) error {
+	if c.json {
+		return json.NewEncoder(c.cmd.OutOrStdout()).Encode(value)
+	}
+	w := tabwriter.NewWriter(c.cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+	text(w)
+	return w.Flush()
+}
+
+// requestID is the id under which an order or a reservation request is answered once.
+type requestID string
+
+func (id *requestID) flag(cmd *cobra.Command) {
+	cmd.Flags().StringVar((*string)(id), "id", "", "your id for this request; repeating it is safe (default a new random one)")
+}
+
+func (id *requestID) value() string {
+	if *id == "" {
+		*id = requestID(rand.Text())
+	}
+	return string(*id)
+}
+
+// report prints the result of one order or request, and turns a refusal into an error.
+func (c *caller) report(id, done string, results []client.Result, err error) error {
+	if e, ok := errors.AsType[*client.UnansweredError](err); ok && e.MaybeSaved {
+		return fmt.Errorf("%w: repeat the command with --id %q", err, id)
+	} else if err != nil {
+		return err
+	}
+	r := results[0]
+	err = c.print(struct {
+		ID      string          `json:"id"`
+		Applied bool            `json:"applied"`
+		Version uint64          `json:"version,omitzero"`
+		Reason  protocol.Reason `json:"reason,omitzero"`
+		Advice  string          `json:"advice,omitzero"`
+	}{id, r.Applied(), r.Version, r.Reason, r.Reason.Advice()}, func(w io.Writer) {
+		if r.Applied() {
+			fmt.Fprintf(w, "%s (id %s)\n", done, id)
+		}
+	})
+	if err == nil && !r.Applied() {
+		err = &client.RefusedError{Reason: r.Reason}
+	}
+	return err
+}
+
+// A memberError is an error with one of the exit codes above.
+type memberError struct {
+	error
+	code int
+}
+
+func (e memberError) ExitCode() int { return e.code }
+
+func withExitCode(err error) error {
+	if _, ok := errors.AsType[*client.RefusedError](err); ok {
+		return memberError{err, exitRefused}
+	}
+	if e, ok := errors.AsType[*client.UnansweredError](err); ok {
+		if errors.Is(e, client.ErrUnreachable) {
+			err = fmt.Errorf("%w\nCheck that the network is running, and that --genesis has its addresses", err)
+		}
+		if e.MaybeSaved {
+			return memberError{err, exitMaybeSaved}
+		}
+		return memberError{err, exitNoAnswer}
+	}
+	return err
+}

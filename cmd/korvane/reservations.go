@@ -1,0 +1,153 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/protocol"
+)
+
+func reserveCommand() *cobra.Command {
+	var c caller
+	var q protocol.Request
+	var id requestID
+	var guarantee bool
+	cmd := &cobra.Command{
+		Use:   "reserve",
+		Short: "Lock cash or bonds as margin or guarantee in favour of another member",
+		Long: `Reserve locks an amount until its beneficiary draws or releases it. Nothing else
+unlocks it, not even you. The beneficiary will need its id.`,
+		Example: "  korvane reserve --member M0001 --beneficiary M0002 --asset CASH --amount 50000 --id margin-7",
+		Args:    cobra.NoArgs,
+	}
+	cmd.Flags().StringVar(&q.Beneficiary, "beneficiary", "", "the member who may draw or release it")
+	amountFlags(cmd, &q.Asset, &q.Amount)
+	cmd.Flags().BoolVar(&guarantee, "guarantee", false, "make it a guarantee, and not margin")
+	id.flag(cmd)
+	return c.bind(cmd, func(ctx context.Context, _ []string) error {
+		q.Action, q.ID, q.Member = protocol.Margin, id.value(), c.member
+		if guarantee {
+			q.Action = protocol.Guarantee
+		}
+		return c.request(ctx, q, fmt.Sprintf("reserved %d of %s for %s", q.Amount, q.Asset, q.Beneficiary))
+	}, "beneficiary", "asset", "amount")
+}
+
+func (c *caller) request(ctx context.Context, q protocol.Request, done string) error {
+	if err := c.SignRequest(&q); err != nil {
+		return err
+	}
+	ctx, cancel := c.limit(ctx)
+	defer cancel()
+	results, err := c.Reserve(ctx, q)
+	return c.report(q.ID, done, results, err)
+}
+
+func (c *caller) findReservation(ctx context.Context, holder, id string) (client.Reservation, error) {
+	ctx, cancel := c.limit(ctx)
+	defer cancel()
+	r, err := c.Reservation(ctx, holder, id)
+	if err == nil && r.State == client.Unknown {
+		err = &client.RefusedError{Reason: protocol.UnknownReservation}
+	}
+	return r, err
+}
+
+func drawCommand() *cobra.Command {
+	return endingCommand(protocol.Draw, "drew %d of %s from %s", &cobra.Command{
+		Use:     "draw RESERVATION",
+		Short:   "As its beneficiary, take what a reservation holds",
+		Long:    "Draw has the authorities certify a commit, on which the ledger pays you the whole amount.",
+		Example: "  korvane draw --member M0002 --holder M0001 margin-7",
+	})
+}
+
+func releaseCommand() *cobra.Command {
+	return endingCommand(protocol.Release, "released %d of %s to %s", &cobra.Command{
+		Use:     "release RESERVATION",
+		Short:   "As its beneficiary, give back what a reservation holds",
+		Long:    "Release has the authorities certify an abort, on which the ledger unlocks the whole amount.",
+		Example: "  korvane release --member M0002 --holder M0001 margin-7",
+	})
+}
+
+// endingCommand makes cmd look up a reservation's terms, and ask to end it.
+func endingCommand(action protocol.Action, done string, cmd *cobra.Command) *cobra.Command {
+	var c caller
+	var holder string
+	var id requestID
+	cmd.Args = cobra.ExactArgs(1)
+	cmd.Flags().StringVar(&holder, "holder", "", "the member who made the reservation")
+	id.flag(cmd)
+	return c.bind(cmd, func(ctx context.Context, args []string) error {
+		r, err := c.findReservation(ctx, holder, args[0])
+		if err != nil {
+			return err
+		}
+		q := r.Request
+		if q.Beneficiary != c.member {
+			return memberError{fmt.Errorf("only its beneficiary, %s, can end this reservation", q.Beneficiary), exitRefused}
+		}
+		q.Action, q.ID, q.Reservation = action, id.value(), args[0]
+		return c.request(ctx, q, fmt.Sprintf(done, q.Amount, q.Asset, q.Member))
+	}, "holder")
+}
+
+func reservationCommand() *cobra.Command {
+	var c caller
+	var holder string
+	cmd := &cobra.Command{
+		Use:   "reservation RESERVATION",
+		Short: "Describe a reservation that you made, or that is in your favour",
+		Long: `Reservation says whether one is locking, refused, held, ending, drawn or released. Its
+certificate is verified here, and --json prints it.`,
+		Example: "  korvane reservation --member M0002 --holder M0001 margin-7",
+		Args:    cobra.ExactArgs(1),
+	}
+	cmd.Flags().StringVar(&holder, "holder", "", "the member who made the reservation (default you)")
+	return c.bind(cmd, func(ctx context.Context, args []string) error {
+		r, err := c.findReservation(ctx, cmp.Or(holder, c.member), args[0])
+		if err != nil {
+			return err
+		}
+		q, kind, digest := r.Request, "margin", c.network.RequestDigest(&r.Request)
+		if q.Action == protocol.Guarantee {
+			kind = "guarantee"
+		}
+		return c.print(struct {
+			ID          string          `json:"id"`
+			Kind        string          `json:"kind"`
+			State       client.State    `json:"state"`
+			Holder      string          `json:"holder"`
+			Beneficiary string          `json:"beneficiary"`
+			Asset       string          `json:"asset"`
+			Amount      uint64          `json:"amount"`
+			Digest      string          `json:"digest"`
+			Verdict     string          `json:"verdict,omitzero"`
+			Certificate json.RawMessage `json:"certificate,omitzero"`
+		}{
+			q.ID, kind, r.State, q.Member, q.Beneficiary, q.Asset, q.Amount,
+			hex.EncodeToString(digest[:]), r.Verdict.String(), proofJSON(r.Certificate),
+		}, func(w io.Writer) {
+			fmt.Fprintf(w, "%s %q, %d of %s from %s in favour of %s: %s\n", kind, q.ID, q.Amount, q.Asset, q.Member, q.Beneficiary, r.State)
+			if r.Certificate != nil {
+				fmt.Fprintln(w, r.Verdict, certifiedBy(r.Certificate))
+			}
+		})
+	})
+}
+
+func certifiedBy(p *protocol.Proof) string {
+	text := "certified by authorities"
+	for _, share := range p.Shares {
+		text += fmt.Sprint(" ", share.Signer)
+	}
+	return text
+}
