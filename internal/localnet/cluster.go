@@ -55,6 +55,8 @@ type NodeOptions struct {
 	Binary      string   // Takes the place of Options.Binary.
 	Env         []string // Comes after Options.Env.
 	ClockOffset time.Duration
+	// MayFail says that the node is meant to end with an error. Exits lists that, but not as a crash.
+	MayFail bool
 }
 
 // A Cluster is a local network. It holds its folder and its ports until it is

@@ -38,14 +38,16 @@ type Exit struct {
 	Code   int    // -1 if a signal ended it.
 	Status string // As in "exit status 2".
 	Log    string // The last of its output, or the first of its panic.
+	// Meant says that the node was set up to fail. See [NodeOptions.MayFail].
+	Meant bool
 }
 
-// Crashed reports whether the node did anything but ask for a restart.
-func (e Exit) Crashed() bool { return e.Code != RestartCode }
+// Crashed reports whether the node did anything but ask for a restart, or fail as it was meant to.
+func (e Exit) Crashed() bool { return e.Code != RestartCode && !e.Meant }
 
 // String describes the exit in one line.
 func (e Exit) String() string {
-	if e.Crashed() {
+	if e.Code != RestartCode {
 		return fmt.Sprintf("%s ended unexpectedly (%s)", e.Node, e.Status)
 	}
 	return fmt.Sprintf("%s asked to be restarted", e.Node)
@@ -146,13 +148,13 @@ func (n *node) start() error {
 	if _, err := cmd.StdinPipe(); err != nil {
 		return err
 	}
-	started := make(chan error)
-	c.goroutines.Go(func() { n.supervise(cmd, logStart, started) })
+	started, mayFail := make(chan error), n.options.MayFail
+	c.goroutines.Go(func() { n.supervise(cmd, logStart, mayFail, started) })
 	return <-started
 }
 
 // supervise sees one run through, and starts the next if the node ended by itself.
-func (n *node) supervise(cmd *exec.Cmd, logStart int64, started chan<- error) {
+func (n *node) supervise(cmd *exec.Cmd, logStart int64, mayFail bool, started chan<- error) {
 	// Linux kills the child when the thread that started it ends, so that thread
 	// must last exactly as long as this process wants the child.
 	runtime.LockOSThread()
@@ -169,7 +171,7 @@ func (n *node) supervise(cmd *exec.Cmd, logStart int64, started chan<- error) {
 
 	// A node may have failed just before it was told to end, and that still counts.
 	if code := state.ExitCode(); !p.told.Load() || code > 0 {
-		c.report(Exit{n.id, time.Now(), code, state.String(), excerpt(c.LogPath(n.id), logStart)})
+		c.report(Exit{n.id, time.Now(), code, state.String(), excerpt(c.LogPath(n.id), logStart), mayFail})
 	}
 	n.usageMu.Lock()
 	n.used.CPU += state.UserTime() + state.SystemTime()

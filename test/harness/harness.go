@@ -1,0 +1,116 @@
+// Package harness is what the tests on real processes share. It builds the
+// program once, plays a workload against 15 processes of it, and holds the
+// record against the promises.
+//
+//	func TestMain(m *testing.M) { harness.Main(m) }
+//
+//	func TestSomething(t *testing.T) {
+//		t.Parallel()
+//		harness.Play(t, harness.Workload(t, generate.Messy, nil), harness.Options{})
+//	}
+//
+// A run that fails leaves its workload, record, logs and disks behind, and says where.
+package harness
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"runtime"
+	"testing"
+
+	"korvane.example/korvane/internal/check"
+	"korvane.example/korvane/internal/generate"
+	"korvane.example/korvane/internal/localnet"
+	"korvane.example/korvane/internal/replay"
+	"korvane.example/korvane/internal/workload"
+	"korvane.example/korvane/protocol"
+)
+
+// coresPerCluster is generous, since other packages are tested at the same time.
+const coresPerCluster = 4
+
+var clusters = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerCluster))
+
+// AwaitRoom waits until the machine has room for one more cluster, and holds it
+// until the test ends. Play calls it, so a test may play only once.
+func AwaitRoom(t testing.TB) {
+	clusters <- struct{}{}
+	t.Cleanup(func() { <-clusters })
+}
+
+// Workload generates six small cycles of a second each. Change may be nil.
+func Workload(t testing.TB, shape generate.Shape, change func(*generate.Options)) *workload.Workload {
+	t.Helper()
+	o := generate.Defaults(shape)
+	o.Members, o.Securities, o.Obligations, o.Cycles, o.CycleMs, o.CarryCycles = 60, 100, 500, 6, 1000, 1
+	if change != nil {
+		change(&o)
+	}
+	w, err := generate.Workload(o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return w
+}
+
+// Options say how a workload is played and checked. The hooks are Adjust and During.
+type Options struct {
+	replay.Options
+	// OutsideFaults says that the hooks make nodes or links fail. See [check.Options].
+	OutsideFaults bool
+}
+
+// A Run is a replay that kept every promise.
+type Run struct {
+	*replay.Result
+	// Dir is the cluster's folder, which lasts until the test ends.
+	Dir string
+}
+
+// Play replays a workload on a fresh cluster. It ends the test if a node crashes,
+// the replay does not finish, or the record breaks a promise.
+func Play(t testing.TB, w *workload.Workload, o Options) Run {
+	t.Helper()
+	binary, adjust := Korvane(t), o.Adjust
+	AwaitRoom(t)
+	dir := Dir(t)
+	o.Data = filepath.Join(dir, "cluster")
+	o.Adjust = func(g *protocol.Genesis, local *localnet.Options) {
+		local.Binary, local.Env = binary, []string{"GOMAXPROCS=4"}
+		local.Nodes = map[protocol.NodeID]localnet.NodeOptions{}
+		if adjust != nil {
+			adjust(g, local)
+		}
+	}
+	result, err := replay.Run(t.Context(), w, o.Options)
+	if result != nil {
+		if report := check.Record(w, result.Record, check.Options{OutsideFaults: o.OutsideFaults}); err == nil && !report.Passed {
+			err = errors.New(report.String())
+		}
+		if err != nil {
+			err = errors.Join(err, w.Save(filepath.Join(dir, "workload")), result.Record.Save(filepath.Join(dir, "record")))
+		}
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return Run{result, o.Data}
+}
+
+// Dir returns a temporary folder that is kept if the test fails.
+func Dir(t testing.TB) string {
+	t.Helper()
+	dir, err := os.MkdirTemp("", "korvane-test-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("what is left of the run is in %s", dir)
+		} else if err := os.RemoveAll(dir); err != nil {
+			t.Error(err)
+		}
+	})
+	return dir
+}
