@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 	"unicode"
 	"unicode/utf8"
@@ -112,6 +113,9 @@ func ParseGenesis(data []byte) (*Network, error) {
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&g); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
+	}
+	if _, err := decoder.Token(); err != io.EOF {
+		return nil, errors.New("genesis: there is more text after its closing brace")
 	}
 	return NewNetwork(g)
 }

@@ -1,0 +1,190 @@
+package protocol
+
+import (
+	"slices"
+	"testing"
+)
+
+func attestOn(n *Network, by Group, s Statement, signers ...uint8) Attestation {
+	a := Attestation{Statement: s}
+	for _, i := range signers {
+		a.Shares = append(a.Shares, Share{i, sign(by.Node(int(i)).String()+" attest", n.StatementDigest(s))})
+	}
+	return a
+}
+
+func attest(s Statement, signers ...uint8) Attestation {
+	return attestOn(home, s.Speaker(), s, signers...)
+}
+
+func statement(kind Kind, stream uint16, content string) Statement {
+	return TreeOf([][]byte{[]byte(content)}).Statement(Slot{kind, stream, 17})
+}
+
+// A claim is something attested, with the error that it must get.
+type claim[T any] struct {
+	name  string
+	value T
+	want  error
+}
+
+func attestationSamples() []claim[Attestation] {
+	order, receipt := statement(Instruction, uint16(TitleNet), "a"), statement(Receipt, uint16(TitleNet), "a")
+	altered := func(change func(*Attestation)) Attestation {
+		a := attest(order, 0, 1, 2, 3, 4)
+		change(&a)
+		return a
+	}
+	later := order
+	later.Epoch = 1
+	return []claim[Attestation]{
+		{"five authorities", attest(order, 0, 1, 2, 3, 4), nil},
+		{"another five", attest(order, 1, 3, 4, 5, 6), nil},
+		{"all seven", attest(order, 0, 1, 2, 3, 4, 5, 6), nil},
+		{"three replicas", attest(receipt, 0, 2, 3), nil},
+		{"cut", attest(Statement{Slot: Slot{Kind: Cut, Number: 300}}, 2, 3, 4, 5, 6), nil},
+		{"four authorities", attest(order, 0, 1, 2, 3), ErrNoQuorum},
+		{"two replicas", attest(receipt, 0, 1), ErrNoQuorum},
+		{"a signer twice", attest(order, 0, 1, 2, 3, 3), ErrBadShare},
+		{"signers out of order", attest(order, 0, 1, 2, 4, 3), ErrBadShare},
+		{"an eighth authority", attest(order, 0, 1, 2, 3, 7), ErrBadShare},
+		{"a fifth replica", attest(receipt, 0, 1, 4), ErrBadShare},
+		{"the other ledger's replicas", attestOn(home, ReserveLedger, receipt, 0, 1, 2), ErrBadShare},
+		{"authorities on a receipt", attestOn(home, Council, receipt, 0, 1, 2), ErrBadShare},
+		{"another network", attestOn(foreign, Council, order, 0, 1, 2, 3, 4), ErrBadShare},
+		{"a bad share beside a quorum", altered(func(a *Attestation) { a.Shares = append(a.Shares, Share{5, a.Shares[0].Signature}) }), ErrBadShare},
+		{"a vote key", altered(func(a *Attestation) { a.Shares[0].Signature = sign("authority/0 vote", home.StatementDigest(order)) }), ErrBadShare},
+		{"kind changed", altered(func(a *Attestation) { a.Statement.Kind = Answers }), ErrBadShare},
+		{"ledger changed", altered(func(a *Attestation) { a.Statement.Stream = uint16(ReserveLedger) }), ErrBadShare},
+		{"number changed", altered(func(a *Attestation) { a.Statement.Number++ }), ErrBadShare},
+		{"count changed", altered(func(a *Attestation) { a.Statement.Count++ }), ErrBadShare},
+		{"root changed", altered(func(a *Attestation) { a.Statement.Root[31]++ }), ErrBadShare},
+		{"unknown roster", attest(later, 0, 1, 2, 3, 4), ErrWrongStatement},
+	}
+}
+
+func TestVerify(t *testing.T) {
+	impossible := attestOn(home, Council, statement(Receipt, uint16(Council), "a"), 0, 1, 2, 3, 4)
+	samples := append(attestationSamples(), claim[Attestation]{"the council's receipt", impossible, ErrWrongStatement})
+	// The second round meets remembered signatures.
+	for _, s := range slices.Repeat(samples, 2) {
+		if err := home.Verify(s.value); err != s.want {
+			t.Errorf("%s: got %v, want %v", s.name, err, s.want)
+		}
+	}
+}
+
+// prove puts the item fourth of five, in a statement that five authorities sign.
+func prove(item []byte, kind Kind, stream uint16) Proof {
+	tree := TreeOf([][]byte{{0}, {1}, {2}, item, {4}})
+	return Proof{attest(tree.Statement(Slot{kind, stream, 17}), 0, 2, 3, 5, 6), 3, tree.Path(3)}
+}
+
+type answered struct {
+	obligation Obligation
+	answer     Answer
+	proof      Proof
+}
+
+func answerSamples() []claim[answered] {
+	o, saved := obligationSamples()[0].value, Answer{Cycle: 300}
+	shard := uint16(home.Shard(&o.Identity))
+	given := func(a Answer, kind Kind, stream uint16) answered {
+		return answered{o, a, prove(AppendAnswer(nil, &o, a), kind, stream)}
+	}
+	altered := func(change func(*answered)) answered {
+		a := given(saved, Answers, shard)
+		change(&a)
+		return a
+	}
+	return []claim[answered]{
+		{"acknowledgement", given(saved, Answers, shard), nil},
+		{"conflict", given(Answer{Reason: Conflict, Differs: TermQuantity | TermCash}, Answers, shard), nil},
+		{"another shard", given(saved, Answers, (shard+1)%4), ErrWrongStatement},
+		{"only stored", given(saved, BatchStored, shard), ErrWrongStatement},
+		{"another cycle", altered(func(a *answered) { a.answer.Cycle++ }), ErrBadPath},
+		{"made a refusal", altered(func(a *answered) { a.answer.Reason = Conflict }), ErrBadPath},
+		{"other terms", altered(func(a *answered) { a.obligation.Cash++ }), ErrBadPath},
+		{"another index", altered(func(a *answered) { a.proof.Index-- }), ErrBadPath},
+		{"four signatures", altered(func(a *answered) { a.proof.Shares = a.proof.Shares[1:] }), ErrNoQuorum},
+	}
+}
+
+func TestVerifyAnswer(t *testing.T) {
+	for _, s := range answerSamples() {
+		if err := home.VerifyAnswer(&s.value.obligation, s.value.answer, &s.value.proof); err != s.want {
+			t.Errorf("%s: got %v, want %v", s.name, err, s.want)
+		}
+	}
+}
+
+var (
+	bondsPart = Part{Legs: []Leg{{AccountOf(0, 1), 100}, {AccountOf(1, 1), -100}}, Cover: []Leg{{AccountOf(1, 1), 150}}}
+	cashPart  = Part{Legs: []Leg{{AccountOf(0, Cash), -995_000}, {AccountOf(1, Cash), 995_000}}}
+	proposal  = Proposal{
+		Cycle: 300, Attempt: 2, Previous: Hash{1}, Intake: Hash{2}, LeftOut: Hash{3}, Legs: 4, Bonds: bondsPart.Root(), Cash: cashPart.Root(),
+	}
+	report = Report{Results: []Result{{Hash{4}, Aborted}, {home.ProposalDigest(&proposal), Locked}}, Changes: []Leg{{AccountOf(2, 1), -7}}}
+)
+
+type certified struct {
+	certificate Certificate
+	proof       Proof
+}
+
+func certificateSamples() []claim[certified] {
+	digest := home.ProposalDigest(&proposal)
+	commit, abort := Certificate{digest, Commit}, Certificate{digest, Abort}
+	receipt := prove(commit.Append(nil), Receipt, uint16(TitleNet))
+	receipt.Attestation = attest(receipt.Statement, 0, 1, 2)
+	return []claim[certified]{
+		{"commit", certified{commit, prove(commit.Append(nil), Instruction, uint16(TitleNet))}, nil},
+		{"abort", certified{abort, prove(abort.Append(nil), Instruction, uint16(ReserveLedger))}, nil},
+		{"the other verdict", certified{abort, prove(commit.Append(nil), Instruction, uint16(TitleNet))}, ErrBadPath},
+		{"another digest", certified{Certificate{Hash{9}, Commit}, prove(commit.Append(nil), Instruction, uint16(TitleNet))}, ErrBadPath},
+		{"among answers", certified{commit, prove(commit.Append(nil), Answers, 1)}, ErrWrongStatement},
+		{"from a whole ledger", certified{commit, receipt}, ErrWrongStatement},
+	}
+}
+
+func TestVerifyCertificate(t *testing.T) {
+	for _, s := range certificateSamples() {
+		if err := home.VerifyCertificate(s.value.certificate, &s.value.proof); err != s.want {
+			t.Errorf("%s: got %v, want %v", s.name, err, s.want)
+		}
+	}
+}
+
+type accusation struct {
+	name     string
+	evidence Evidence
+	liars    []NodeID
+}
+
+func evidenceSamples() []accusation {
+	a, b := statement(Instruction, uint16(TitleNet), "a"), statement(Instruction, uint16(TitleNet), "b")
+	ra, rb := statement(Receipt, uint16(ReserveLedger), "a"), statement(Receipt, uint16(ReserveLedger), "b")
+	next := b
+	next.Number++
+	return []accusation{
+		{"signed both", Evidence{attest(a, 1, 2), attest(b, 2, 3)}, []NodeID{2}},
+		{"signed against a quorum", Evidence{attest(a, 0, 1, 2, 3, 4), attest(b, 4, 6)}, []NodeID{4, 6}},
+		{"two quorums", Evidence{attest(ra, 0, 1, 2), attest(rb, 1, 2, 3)}, []NodeID{12, 13}},
+		{"one's word against another's", Evidence{attest(a, 1), attest(b, 2)}, nil},
+		{"the same statement", Evidence{attest(a, 0, 1, 2, 3, 4), attest(a, 4, 6)}, nil},
+		{"different slots", Evidence{attest(a, 1), attest(next, 1)}, nil},
+		{"two stored batches", Evidence{attest(statement(BatchStored, 0, "a"), 1), attest(statement(BatchStored, 0, "b"), 1)}, nil},
+		{"forged", Evidence{attest(a, 0, 1, 2, 3, 4), attestOn(foreign, Council, b, 1)}, nil},
+		{"a quorum by repetition", Evidence{attest(a, 0, 0, 0, 0, 0), attest(b, 1)}, nil},
+	}
+}
+
+func TestConvicts(t *testing.T) {
+	for _, s := range evidenceSamples() {
+		for _, e := range []Evidence{s.evidence, {s.evidence.B, s.evidence.A}} {
+			if got := home.Convicts(e); !slices.Equal(got, s.liars) {
+				t.Errorf("%s: got %v, want %v", s.name, got, s.liars)
+			}
+		}
+	}
+}

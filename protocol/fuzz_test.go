@@ -1,0 +1,121 @@
+package protocol
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+	"testing"
+
+	"korvane.example/korvane/internal/wire"
+)
+
+// roundTrip demands that whatever parses encodes back to the same bytes, and
+// that use can be given it without a panic.
+func roundTrip[T any](f *testing.F, read func(*wire.Reader) T, encode func(T, []byte) []byte, use func(T), seeds ...T) {
+	for _, seed := range seeds {
+		b := encode(seed, nil)
+		if _, err := wire.Parse(b, read); err != nil {
+			f.Fatalf("%+v does not parse: %v", seed, err)
+		}
+		f.Add(b)
+	}
+	f.Fuzz(func(t *testing.T, b []byte) {
+		v, err := wire.Parse(b, read)
+		if err != nil {
+			return
+		}
+		if again := encode(v, nil); !bytes.Equal(again, b) {
+			t.Fatalf("%x came back as %x", b, again)
+		}
+		if use != nil {
+			use(v)
+		}
+	})
+}
+
+func valuesOf[T any](samples []sample[T]) (values []T) {
+	for _, s := range samples {
+		values = append(values, s.value)
+	}
+	return values
+}
+
+func FuzzObligation(f *testing.F) {
+	roundTrip(f, ReadObligation, func(o Obligation, b []byte) []byte { return o.Append(b) },
+		func(o Obligation) { home.CheckObligations([]Obligation{o}) }, valuesOf(obligationSamples())...)
+}
+
+func FuzzOrder(f *testing.F) {
+	roundTrip(f, ReadOrder, Order.Append, func(o Order) { home.CheckOrders(ReserveLedger, []Order{o}) }, valuesOf(orderSamples())...)
+}
+
+func FuzzRequest(f *testing.F) {
+	roundTrip(f, ReadRequest, Request.Append, func(q Request) { home.CheckRequests([]Request{q}) }, valuesOf(requestSamples())...)
+}
+
+func FuzzSlot(f *testing.F) {
+	roundTrip(f, ReadSlot, Slot.Append, nil, Slot{Answers, 255, 1 << 63}, Slot{Receipt, 2, 1})
+}
+
+func FuzzStatement(f *testing.F) {
+	roundTrip(f, ReadStatement, Statement.Append, nil, statement(EntryStored, 2, "a"))
+}
+
+func FuzzAttestation(f *testing.F) {
+	var seeds []Attestation
+	for _, s := range attestationSamples() {
+		seeds = append(seeds, s.value)
+	}
+	roundTrip(f, ReadAttestation, Attestation.Append, func(a Attestation) { _ = home.Verify(a) }, seeds...)
+}
+
+func FuzzEvidence(f *testing.F) {
+	var seeds []Evidence
+	for _, s := range evidenceSamples() {
+		seeds = append(seeds, s.evidence)
+	}
+	roundTrip(f, ReadEvidence, Evidence.Append, func(e Evidence) { home.Convicts(e) }, seeds...)
+}
+
+func FuzzProposal(f *testing.F) {
+	roundTrip(f, ReadProposal, func(p Proposal, b []byte) []byte { return p.Append(b) }, nil, proposal)
+}
+
+func FuzzLegs(f *testing.F) {
+	roundTrip(f, ReadLegs, func(legs []Leg, b []byte) []byte { return AppendLegs(b, legs) }, nil, nil, cashPart.Legs, bondsPart.Legs)
+}
+
+func stepSamples() []Step {
+	return []Step{
+		Lock{proposal, bondsPart}, Lock{proposal, cashPart}, Reserve{requestSamples()[0].value}, certificateSamples()[0].value.certificate,
+	}
+}
+
+func FuzzStep(f *testing.F) { roundTrip(f, ReadStep, Step.Append, nil, stepSamples()...) }
+
+func FuzzReport(f *testing.F) {
+	f.Add(wire.AppendChunks(nil, report.Items()))
+	f.Add(wire.AppendChunks(nil, Report{}.Items()))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		items, _ := wire.Parse(b, (*wire.Reader).Chunks)
+		if r, err := ParseReport(items); err == nil && !slices.EqualFunc(r.Items(), items, bytes.Equal) {
+			t.Fatalf("%x came back as %x", items, r.Items())
+		}
+	})
+}
+
+// A genesis is JSON and has many spellings, so it is its hash that must come back.
+func FuzzGenesis(f *testing.F) {
+	seed, _ := json.Marshal(testGenesis())
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, b []byte) {
+		n, err := ParseGenesis(b)
+		if err != nil {
+			return
+		}
+		text, _ := json.Marshal(n.Genesis)
+		if again, err := ParseGenesis(text); err != nil || again.Hash != n.Hash {
+			t.Fatalf("%s came back as %s: %v", b, text, err)
+		}
+	})
+}

@@ -1,0 +1,153 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"korvane.example/korvane/protocol/edsig"
+)
+
+const (
+	bond     = "XS0000000009"
+	realISIN = "US0378331005" // a real ISIN that the test network lacks
+)
+
+// keyOf derives the test key with this name, as docs/PROTOCOL.md tells.
+func keyOf(name string) *edsig.PrivateKey { return edsig.NewKey(sha256.Sum256([]byte(name))) }
+
+func sign(name string, digest Hash) edsig.Signature {
+	signature, _ := keyOf(name).Sign(digest)
+	return signature
+}
+
+func testGenesis() Genesis {
+	g := DefaultGenesis("vectors")
+	g.Origin, g.Shards, g.Securities = 1_798_761_600_000, 4, []string{bond, "XS0000000017"}
+	var nodes []NodeInfo
+	for id := range NodeID(Nodes) {
+		nodes = append(nodes, NodeInfo{
+			AttestKey: keyOf(id.String() + " attest").Public(), VoteKey: keyOf(id.String() + " vote").Public(), LinkKey: keyOf(id.String() + " link").Public(),
+			PeerAddress: fmt.Sprint("127.0.0.1:", 7000+int(id)), APIAddress: fmt.Sprint("127.0.0.1:", 8000+int(id)),
+		})
+	}
+	g.Authorities = nodes[:7]
+	g.TitleNet = LedgerInfo{keyOf("titlenet issuer").Public(), nodes[7:11]}
+	g.Reserve = LedgerInfo{keyOf("reserve issuer").Public(), nodes[11:]}
+	for _, name := range []string{"alice", "bob", "carol"} {
+		g.Members = append(g.Members, MemberInfo{name, keyOf(name).Public()})
+	}
+	return g
+}
+
+func networkWith(change func(*Genesis)) *Network {
+	g := testGenesis()
+	change(&g)
+	n, err := NewNetwork(g)
+	if err != nil {
+		panic(err)
+	}
+	return n
+}
+
+// The two networks have all their keys in common.
+var (
+	home    = networkWith(func(*Genesis) {})
+	foreign = networkWith(func(g *Genesis) { g.Name = "another" })
+)
+
+func TestBadGenesisIsRefused(t *testing.T) {
+	for want, change := range map[string]func(*Genesis){
+		"version":       func(g *Genesis) { g.Version++ },
+		"name":          func(g *Genesis) { g.Name = "" },
+		"origin_ms":     func(g *Genesis) { g.Origin = -1 },
+		"cycle_ms":      func(g *Genesis) { g.CycleMS = 0 },
+		"deadline_ms":   func(g *Genesis) { g.DeadlineMS = 0 },
+		"carry_cycles":  func(g *Genesis) { g.CarryCycles = -1 },
+		"trade_days":    func(g *Genesis) { g.TradeDays = 0 },
+		"shards":        func(g *Genesis) { g.Shards = MaxShards + 1 },
+		"exclusion":     func(g *Genesis) { g.Exclusion = "nobody" },
+		"7 authorities": func(g *Genesis) { g.Authorities = g.Authorities[:6] },
+		"4 replicas":    func(g *Genesis) { g.Reserve.Replicas = nil },
+		`"alice"`:       func(g *Genesis) { g.Members[1].Name = "alice" },
+		`member ""`:     func(g *Genesis) { g.Members[1].Name = "" },
+		`"CASH"`:        func(g *Genesis) { g.Securities[0] = CashName },
+		"used twice":    func(g *Genesis) { g.Authorities[1].AttestKey = g.Authorities[0].AttestKey },
+		"a key of bob":  func(g *Genesis) { g.Members[1].Key = g.Reserve.Replicas[0].LinkKey },
+		"small order":   func(g *Genesis) { g.TitleNet.Issuer = Key{1} },
+	} {
+		g := testGenesis()
+		change(&g)
+		if _, err := NewNetwork(g); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v", want, err)
+		}
+	}
+	good, _ := json.Marshal(testGenesis())
+	for name, text := range map[string]string{
+		"an unknown field":  `{"cycle":1,` + string(good[1:]),
+		"a short key":       strings.Replace(string(good), `"key":"`, `"key":"00`, 1),
+		"text after it all": string(good) + `{"cycle_ms":1}`,
+	} {
+		if _, err := ParseGenesis([]byte(text)); err == nil {
+			t.Errorf("a genesis with %s was accepted", name)
+		}
+	}
+}
+
+func TestWhatTheIDAndTheHashCover(t *testing.T) {
+	other := Key(keyOf("other").Public())
+	for i, c := range []struct {
+		id, hash bool
+		change   func(*Genesis)
+	}{
+		{true, true, func(g *Genesis) { g.Name = "x" }},
+		{true, true, func(g *Genesis) { g.Authorities[6].AttestKey = other }},
+		{true, true, func(g *Genesis) { g.TitleNet.Replicas[0].VoteKey = other }},
+		{true, true, func(g *Genesis) { g.Reserve.Replicas[3].LinkKey = other }},
+		{true, true, func(g *Genesis) { g.TitleNet.Issuer = other }},
+		{true, true, func(g *Genesis) { g.Reserve.Issuer = other }},
+		{false, true, func(g *Genesis) { g.Origin++ }},
+		{false, true, func(g *Genesis) { g.CycleMS++ }},
+		{false, true, func(g *Genesis) { g.CarryCycles++ }},
+		{false, true, func(g *Genesis) { g.DeadlineMS++ }},
+		{false, true, func(g *Genesis) { g.TradeDays++ }},
+		{false, true, func(g *Genesis) { g.Shards++ }},
+		{false, true, func(g *Genesis) { g.Exclusion = ExcludeMember }},
+		{false, true, func(g *Genesis) { g.Members[0].Key = other }},
+		{false, true, func(g *Genesis) { slices.Reverse(g.Members) }},
+		{false, true, func(g *Genesis) { slices.Reverse(g.Securities) }},
+		{false, false, func(g *Genesis) { g.Authorities[0].APIAddress, g.Authorities[0].PeerAddress = "a:1", "b:2" }},
+	} {
+		if n := networkWith(c.change); (n.ID != home.ID) != c.id || (n.Hash != home.Hash) != c.hash {
+			t.Errorf("change %d: the ID changed: %v; the hash changed: %v", i, n.ID != home.ID, n.Hash != home.Hash)
+		}
+	}
+}
+
+func TestSchedule(t *testing.T) {
+	for cycle := uint64(1); cycle < 4; cycle++ {
+		if at := home.Cutoff(cycle); home.Due(at) != cycle || home.Due(at.Add(-time.Millisecond)) != cycle-1 {
+			t.Errorf("cycle %d is not due at its cut-off", cycle)
+		}
+	}
+	if home.Due(time.Unix(0, 0)) != 0 {
+		t.Error("a cycle was due before the origin")
+	}
+}
+
+func TestNodeNames(t *testing.T) {
+	for id := range NodeID(Nodes) {
+		if got, err := ParseNodeID(id.String()); got != id || err != nil || id.Group().Node(id.Index()) != id {
+			t.Errorf("%s: got %d, %v", id, got, err)
+		}
+	}
+	for _, name := range []string{"", "authority", "authority/7", "reserve/4", "titlenet/-1", "ledger/0"} {
+		if _, err := ParseNodeID(name); err == nil {
+			t.Errorf("%q names a node", name)
+		}
+	}
+}

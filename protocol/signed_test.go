@@ -1,0 +1,223 @@
+package protocol
+
+import (
+	"math"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"korvane.example/korvane/protocol/edsig"
+)
+
+// A sample is a signed value with the reason that it must get. The samples of
+// this file are also published as test vectors.
+type sample[T any] struct {
+	name  string
+	value T
+	want  Reason
+}
+
+func signedObligation(n *Network, change func(*Obligation)) Obligation {
+	o := Obligation{Identity: Identity{20270104, "alice", "bob", "T1"}, ISIN: bond, Quantity: 100, Cash: 995_000}
+	change(&o)
+	o.BuyerSignature, o.SellerSignature = sign(o.Buyer, n.ObligationDigest(&o)), sign(o.Seller, n.ObligationDigest(&o))
+	return o
+}
+
+// plusOrder adds the order of the group to S. Lax verifiers accept the result.
+func plusOrder(s edsig.Signature) edsig.Signature {
+	order := [32]byte{0xed, 0xd3, 0xf5, 0x5c, 0x1a, 0x63, 0x12, 0x58, 0xd6, 0x9c, 0xf7, 0xa2, 0xde, 0xf9, 0xde, 0x14, 31: 0x10}
+	carry := 0
+	for i, b := range order {
+		carry += int(s[32+i]) + int(b)
+		s[32+i], carry = byte(carry), carry>>8
+	}
+	return s
+}
+
+func obligationSamples() []sample[Obligation] {
+	type o = *Obligation
+	signed := func(change func(o)) Obligation { return signedObligation(home, change) }
+	tampered := func(change func(o)) Obligation {
+		good := signed(func(o) {})
+		change(&good)
+		return good
+	}
+	return []sample[Obligation]{
+		{"good", signed(func(o) {}), OK},
+		{"largest amounts", signed(func(o o) { o.Quantity, o.Cash = math.MaxInt64, math.MaxInt64 }), OK},
+		{"id of 64 bytes", signed(func(o o) { o.TradeID = strings.Repeat("é", 32) }), OK},
+		{"leap day", signed(func(o o) { o.TradeDate = 20280229 }), OK},
+		{"empty id", signed(func(o o) { o.TradeID = "" }), BadID},
+		{"id of 65 bytes", signed(func(o o) { o.TradeID = strings.Repeat("é", 32) + "x" }), BadID},
+		{"control character", signed(func(o o) { o.TradeID = "T\u0085" }), BadID},
+		{"no such day", signed(func(o o) { o.TradeDate = 20270229 }), BadTradeDate},
+		{"no date", signed(func(o o) { o.TradeDate = 0 }), BadTradeDate},
+		{"unknown buyer", signed(func(o o) { o.Buyer = "mallory" }), UnknownMember},
+		{"unknown seller", signed(func(o o) { o.Seller = "" }), UnknownMember},
+		{"same party", signed(func(o o) { o.Seller = "alice" }), SameParty},
+		{"wrong check digit", signed(func(o o) { o.ISIN = "US0378331006" }), BadISIN},
+		{"lower case", signed(func(o o) { o.ISIN = "us0378331005" }), BadISIN},
+		{"cash as a security", signed(func(o o) { o.ISIN = CashName }), BadISIN},
+		{"unlisted", signed(func(o o) { o.ISIN = realISIN }), UnknownSecurity},
+		{"unlisted, with letters", signed(func(o o) { o.ISIN = "AU0000XVGZA3" }), UnknownSecurity},
+		{"no quantity", signed(func(o o) { o.Quantity = 0 }), BadAmount},
+		{"too much cash", signed(func(o o) { o.Cash = math.MaxInt64 + 1 }), BadAmount},
+		{"buyer has not signed", tampered(func(o o) { o.BuyerSignature = edsig.Signature{} }), MissingSignature},
+		{"seller has not signed", tampered(func(o o) { o.SellerSignature = edsig.Signature{} }), MissingSignature},
+		{"buyer signed twice", tampered(func(o o) { o.SellerSignature = o.BuyerSignature }), BadSignature},
+		{"cash changed", tampered(func(o o) { o.Cash++ }), BadSignature},
+		{"S is not reduced", tampered(func(o o) { o.BuyerSignature = plusOrder(o.BuyerSignature) }), BadSignature},
+		{"another network", signedObligation(foreign, func(o) {}), BadSignature},
+	}
+}
+
+func orderSamples() []sample[Order] {
+	type o = *Order
+	by := func(n *Network, signer string, change func(o)) Order {
+		order := Order{Ledger: ReserveLedger, Kind: Mint, ID: "O1", Postings: []Posting{{"alice", CashName, 500}, {"bob", CashName, 1}}}
+		change(&order)
+		if signer != "" {
+			order.Signature = sign(signer, n.OrderDigest(&order))
+		}
+		return order
+	}
+	issued := func(change func(o)) Order { return by(home, "reserve issuer", change) }
+	transfer := func(from string) func(o) { return func(o o) { o.Kind, o.From = Transfer, from } }
+	return []sample[Order]{
+		{"mint", issued(func(o) {}), OK},
+		{"burn", issued(func(o o) { o.Kind = Burn }), OK},
+		{"transfer", by(home, "carol", transfer("carol")), OK},
+		{"for the other ledger", issued(func(o o) { o.Ledger = TitleNet }), WrongLedger},
+		{"the other ledger's asset", issued(func(o o) { o.Postings[1].Asset = bond }), WrongLedger},
+		{"no such kind", issued(func(o o) { o.Kind = 4 }), Malformed},
+		{"no postings", issued(func(o o) { o.Postings = nil }), Malformed},
+		{"a member's mint", by(home, "carol", func(o o) { o.From = "carol" }), Malformed},
+		{"no id", issued(func(o o) { o.ID = "" }), BadID},
+		{"the issuer's transfer", issued(transfer("")), UnknownMember},
+		{"unknown payee", issued(func(o o) { o.Postings[1].Member = "mallory" }), UnknownMember},
+		{"unlisted", issued(func(o o) { o.Postings[1].Asset = realISIN }), UnknownSecurity},
+		{"no amount", issued(func(o o) { o.Postings[1].Amount = 0 }), BadAmount},
+		{"transfer to oneself", by(home, "bob", transfer("bob")), SameParty},
+		{"unsigned", by(home, "", func(o) {}), MissingSignature},
+		{"the other ledger's issuer", by(home, "titlenet issuer", func(o) {}), BadSignature},
+		{"signed by the payee", by(home, "alice", transfer("carol")), BadSignature},
+		{"another network", by(foreign, "reserve issuer", func(o) {}), BadSignature},
+	}
+}
+
+func requestSamples() []sample[Request] {
+	type q = *Request
+	by := func(n *Network, signer string, change func(q)) Request {
+		request := Request{Action: Margin, ID: "R1", Member: "alice", Beneficiary: "bob", Asset: CashName, Amount: 300}
+		change(&request)
+		if signer != "" {
+			request.Signature = sign(signer, n.RequestDigest(&request))
+		}
+		return request
+	}
+	ending := func(a Action) func(q) { return func(q q) { q.Action, q.ID, q.Reservation = a, "R2", "R1" } }
+	return []sample[Request]{
+		{"margin", by(home, "alice", func(q) {}), OK},
+		{"guarantee", by(home, "alice", func(q q) { q.Action, q.Asset = Guarantee, bond }), OK},
+		{"draw", by(home, "bob", ending(Draw)), OK},
+		{"release", by(home, "bob", ending(Release)), OK},
+		{"no such action", by(home, "alice", func(q q) { q.Action = 5 }), Malformed},
+		{"margin that names a reservation", by(home, "alice", ending(Margin)), Malformed},
+		{"no id", by(home, "alice", func(q q) { q.ID = "" }), BadID},
+		{"draw that names none", by(home, "bob", func(q q) { q.Action = Draw }), BadID},
+		{"unknown beneficiary", by(home, "alice", func(q q) { q.Beneficiary = "mallory" }), UnknownMember},
+		{"unknown member", by(home, "alice", func(q q) { q.Member = "" }), UnknownMember},
+		{"bad asset", by(home, "alice", func(q q) { q.Asset = "cash" }), BadISIN},
+		{"no amount", by(home, "alice", func(q q) { q.Amount = 0 }), BadAmount},
+		{"unsigned", by(home, "", func(q) {}), MissingSignature},
+		{"margin taken by its beneficiary", by(home, "bob", func(q) {}), BadSignature},
+		{"released by its own member", by(home, "alice", ending(Release)), BadSignature},
+		{"another network", by(foreign, "alice", func(q) {}), BadSignature},
+	}
+}
+
+// Passes are shown to TitleNet at passTime.
+var passTime = time.UnixMilli(1_799_000_000_000)
+
+func passSamples() []sample[Pass] {
+	pass := func(n *Network, member, signer string, g Group, life time.Duration) Pass {
+		p := Pass{Member: member, Group: g, Expires: uint64(passTime.Add(life).UnixMilli())}
+		p.Signature = sign(signer, n.PassDigest(&p))
+		return p
+	}
+	relabelled := pass(home, "alice", "alice", Council, time.Minute)
+	relabelled.Group = TitleNet
+	return []sample[Pass]{
+		{"member", pass(home, "alice", "alice", TitleNet, time.Minute), OK},
+		{"issuer", pass(home, "", "titlenet issuer", TitleNet, time.Minute), OK},
+		{"longest life", pass(home, "alice", "alice", TitleNet, MaxPassLife), OK},
+		{"too long a life", pass(home, "alice", "alice", TitleNet, MaxPassLife+time.Millisecond), BadPass},
+		{"just expired", pass(home, "alice", "alice", TitleNet, 0), BadPass},
+		{"for another group", pass(home, "alice", "alice", Council, time.Minute), BadPass},
+		{"relabelled", relabelled, BadPass},
+		{"another's key", pass(home, "alice", "bob", TitleNet, time.Minute), BadPass},
+		{"no member", pass(home, "mallory", "mallory", TitleNet, time.Minute), BadPass},
+		{"the other ledger's issuer", pass(home, "", "reserve issuer", TitleNet, time.Minute), BadPass},
+		{"another network", pass(foreign, "alice", "alice", TitleNet, time.Minute), BadPass},
+	}
+}
+
+// checkSamples checks them alone and all together, since bad rows must not hurt good ones.
+func checkSamples[T any](t *testing.T, samples []sample[T], check func([]T) []Reason) {
+	var values []T
+	for _, s := range samples {
+		values = append(values, s.value)
+	}
+	together := check(values)
+	for i, s := range samples {
+		if alone := check(values[i : i+1])[0]; alone != s.want || together[i] != s.want {
+			t.Errorf("%s: got %q alone and %q together, want %q", s.name, alone, together[i], s.want)
+		}
+	}
+}
+
+func TestCheckObligations(t *testing.T) {
+	invalid := signedObligation(home, func(o *Obligation) { o.TradeID = "\xff" })
+	checkSamples(t, append(obligationSamples(), sample[Obligation]{"not UTF-8", invalid, BadID}), home.CheckObligations)
+}
+
+func TestCheckOrders(t *testing.T) {
+	long := orderSamples()[0].value
+	long.Postings = slices.Repeat(long.Postings[:1], MaxPostings+1)
+	checkSamples(t, append(orderSamples(), sample[Order]{"too long", long, TooLarge}), func(orders []Order) []Reason {
+		return home.CheckOrders(ReserveLedger, orders)
+	})
+}
+
+func TestCheckRequests(t *testing.T) { checkSamples(t, requestSamples(), home.CheckRequests) }
+
+func TestCheckPass(t *testing.T) {
+	for _, s := range passSamples() {
+		if home.CheckPass(&s.value, TitleNet, passTime) != (s.want == OK) {
+			t.Errorf("%s: want %q", s.name, s.want)
+		}
+	}
+	remembered := passSamples()[0].value
+	if home.CheckPass(&remembered, TitleNet, passTime.Add(time.Hour)) {
+		t.Error("a pass outlived its time because its signature was remembered")
+	}
+	issuer := Pass{Group: Council, Expires: remembered.Expires}
+	if issuer.Signature = sign("titlenet issuer", home.PassDigest(&issuer)); home.CheckPass(&issuer, Council, passTime) {
+		t.Error("the council let an issuer in")
+	}
+}
+
+func TestEveryReasonIsDocumented(t *testing.T) {
+	doc, err := os.ReadFile("../docs/PROTOCOL.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for reason := range advice {
+		if !strings.Contains(string(doc), "\n| `"+string(reason)+"` |") {
+			t.Errorf("%s is not in the table", reason)
+		}
+	}
+}
