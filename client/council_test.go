@@ -32,6 +32,7 @@ func identity(id string) protocol.Identity {
 func denying(m *pb.GetStatusResponse) { m.Statuses[0] = &pb.Status{State: pb.Status_STATE_UNKNOWN} }
 
 func TestStatus(t *testing.T) {
+	t.Parallel()
 	against(t, council, map[string]vice{
 		"denies":       lying(denying),
 		"wrong cycle":  lying(func(m *pb.GetStatusResponse) { m.Statuses[0].Cycle++ }),
@@ -48,6 +49,7 @@ func TestStatus(t *testing.T) {
 
 // Two liars and the two honest nodes that did not sign may all deny what is saved.
 func TestUnknownNeedsFive(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.give(lying(denying), council, 0, 1, 2, 3)
 	w.eachTurn(council, func() {
@@ -79,6 +81,7 @@ func checkCycle(t *testing.T, w *world) {
 }
 
 func TestCycle(t *testing.T) {
+	t.Parallel()
 	against(t, council, map[string]vice{
 		"wrong count":      lying(func(m *pb.GetCycleResponse) { m.Settled++ }),
 		"wrong cause":      lying(func(m *pb.GetCycleResponse) { m.Attempts[0].Cause = "deadline" }),
@@ -94,12 +97,14 @@ func TestCycle(t *testing.T) {
 }
 
 func TestOneNodeWithTheCertificateIsEnough(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.give(lying(uncertified), council, 0, 1, 2, 3, 4, 5)
 	w.eachTurn(council, func() { checkCycle(t, w) })
 }
 
 func TestReserve(t *testing.T) {
+	t.Parallel()
 	against(t, council, map[string]vice{
 		"claims success": lying(func(m *pb.ReserveResponse) { m.Results[0].Refusal = nil }),
 		"too many rows":  lying(func(m *pb.ReserveResponse) { m.Results = append(m.Results, nil) }),
@@ -121,6 +126,7 @@ func TestReserve(t *testing.T) {
 }
 
 func TestReservation(t *testing.T) {
+	t.Parallel()
 	against(t, council, map[string]vice{
 		"denies":       lying(func(m *pb.GetReservationResponse) { *m = pb.GetReservationResponse{State: 1} }),
 		"wrong amount": lying(func(m *pb.GetReservationResponse) { m.Request.Amount++ }),
@@ -137,6 +143,7 @@ func TestReservation(t *testing.T) {
 }
 
 func TestEvidenceIsJudgedHere(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	got, err := w.Evidence(w.ctx, 0)
 	if w.must(err); len(got) != 1 || !slices.Equal(got[0].Liars, []protocol.NodeID{0}) {

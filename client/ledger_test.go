@@ -30,6 +30,7 @@ func (w *world) forgetBefore(ledger protocol.Group, version uint64, replicas ...
 }
 
 func TestPlaceOrders(t *testing.T) {
+	t.Parallel()
 	against(t, cash, map[string]vice{
 		"claims success": lying(func(m *pb.PlaceOrdersResponse) { m.Results[0].Refusal = nil }),
 		"wrong version":  lying(func(m *pb.PlaceOrdersResponse) { m.Results[1].Version = math.MaxUint64 }),
@@ -52,6 +53,7 @@ func TestPlaceOrders(t *testing.T) {
 }
 
 func TestLedgerPositions(t *testing.T) {
+	t.Parallel()
 	against(t, bonds, map[string]vice{
 		"wrong amount":   lying(func(m *pb.GetPositionsResponse) { m.Positions[0].Available++ }),
 		"hides":          lying(func(m *pb.GetPositionsResponse) { m.Positions = nil }),
@@ -68,6 +70,7 @@ func TestLedgerPositions(t *testing.T) {
 }
 
 func TestOneReplicaIsNotBelieved(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.give(refusing(protocol.NotReady), bonds, 1, 2, 3)
 	if got, err := w.alice.LedgerPositions(w.briefly(), bonds, Query{}); !errors.Is(err, context.DeadlineExceeded) {
@@ -80,6 +83,7 @@ func TestOneReplicaIsNotBelieved(t *testing.T) {
 }
 
 func TestCallerChoosesTheFirstReplica(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	for i := range protocol.Replicas {
 		w.patient()
@@ -91,6 +95,7 @@ func TestCallerChoosesTheFirstReplica(t *testing.T) {
 }
 
 func TestReadsNeverGoBack(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	read := func(h *Handle, ledger protocol.Group, q Query, want uint64) {
 		t.Helper()
@@ -119,6 +124,7 @@ func TestReadsNeverGoBack(t *testing.T) {
 }
 
 func TestBothLedgersAsOfOneCycle(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	read := func(q Query, wantBonds, wantCash uint64) Portfolio {
 		t.Helper()
@@ -151,6 +157,7 @@ func TestBothLedgersAsOfOneCycle(t *testing.T) {
 }
 
 func TestNotKept(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	q := Query{Cycle: new(uint64(1))}
 	w.forgetBefore(bonds, 20, 0, 1)
@@ -178,6 +185,7 @@ func (w *world) watch(count uint64) {
 }
 
 func TestWatchVerdicts(t *testing.T) {
+	t.Parallel()
 	against(t, bonds, map[string]vice{
 		"honest":        nil,
 		"wrong verdict": lying(func(m *pb.WatchVerdictsResponse) { m.Verdict = 3 - m.Verdict }),
@@ -188,6 +196,7 @@ func TestWatchVerdicts(t *testing.T) {
 }
 
 func TestWatchOutlastsBrokenStreams(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.fakes[bonds.Node(0)].server.Close()
 	w.give(lying(func(m *pb.WatchVerdictsResponse) { m.Version++ }), bonds, 1)
@@ -197,6 +206,7 @@ func TestWatchOutlastsBrokenStreams(t *testing.T) {
 }
 
 func TestWatchEndsWithAnError(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	for _, err := range w.As("alice", key("mallory")).WatchVerdicts(w.ctx, bonds, 1) {
 		if e, ok := errors.AsType[*RefusedError](err); !ok || e.Reason != protocol.BadPass {

@@ -27,6 +27,7 @@ func forging(change func(*pb.Answer)) vice {
 }
 
 func TestSubmitOutlastsTwoFaultyAuthorities(t *testing.T) {
+	t.Parallel()
 	for name, v := range map[string]vice{
 		"honest":            nil,
 		"silent":            silent,
@@ -91,6 +92,7 @@ func (w *world) rowsSent() (rows int64) {
 }
 
 func TestOnlyRefusedRowsGoToOthers(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.patient()
 	rows := []protocol.Obligation{w.obligation("a"), w.obligation("b"), w.obligation("c")}
@@ -102,6 +104,7 @@ func TestOnlyRefusedRowsGoToOthers(t *testing.T) {
 }
 
 func TestSubmitSplitsAndRefusesWhatCannotTravel(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	rows := make([]protocol.Obligation, 2*api.MaxRows+10)
 	template := w.obligation("")
@@ -124,6 +127,7 @@ func TestSubmitSplitsAndRefusesWhatCannotTravel(t *testing.T) {
 }
 
 func TestCallsAreSpreadAndAvoidBadNodes(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.give(forging(func(a *pb.Answer) { a.Cycle++ }), council, 0)
 	w.give(silent, council, 1)
@@ -149,6 +153,7 @@ func TestCallsAreSpreadAndAvoidBadNodes(t *testing.T) {
 }
 
 func TestHedgingLeavesTheFirstCallRunning(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	var calls atomic.Int64
 	hedged := make(chan struct{})
@@ -167,6 +172,7 @@ func TestHedgingLeavesTheFirstCallRunning(t *testing.T) {
 }
 
 func TestDeadNodesAreReplacedWithoutHedging(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.patient()
 	for _, f := range w.fakes[:6] {
@@ -186,6 +192,7 @@ func TestDeadNodesAreReplacedWithoutHedging(t *testing.T) {
 }
 
 func TestBusyGroupIsAskedSparingly(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.give(refusing(protocol.RetryLater), council, everyone...)
 	o := w.obligation("a")
@@ -198,6 +205,7 @@ func TestBusyGroupIsAskedSparingly(t *testing.T) {
 }
 
 func TestErrorSaysWhetherAnythingMayBeSaved(t *testing.T) {
+	t.Parallel()
 	check := func(w *world, ctx context.Context, cause error, maybe bool) {
 		t.Helper()
 		answers, err := w.alice.Submit(ctx, w.obligation("a"))
@@ -225,6 +233,7 @@ func TestErrorSaysWhetherAnythingMayBeSaved(t *testing.T) {
 }
 
 func TestWholeCallIsRefusedOnlyByThree(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	_, err := w.As("alice", key("mallory")).Submit(w.ctx, w.obligation("a"))
 	if e, ok := errors.AsType[*RefusedError](err); !ok || e.Reason != protocol.BadPass || w.rowsSent() < 3 {
@@ -240,6 +249,7 @@ func (brokenSigner) Public() (k [32]byte)            { return k }
 func (brokenSigner) Sign([32]byte) ([64]byte, error) { return [64]byte{}, errBroken }
 
 func TestSignerErrorsEndACall(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	o := w.obligation("a")
 	if _, err := w.As("alice", brokenSigner{}).Submit(w.ctx, o); !errors.Is(err, errBroken) {
