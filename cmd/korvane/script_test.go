@@ -1,0 +1,75 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"korvane.example/korvane/internal/localnet"
+	"korvane.example/korvane/protocol"
+)
+
+// TestMain puts this test binary on the path as korvane.
+func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"korvane": main}) }
+
+type clusterKey struct{}
+
+// TestScripts runs each file in testdata beside a folder as korvane up makes it.
+func TestScripts(t *testing.T) {
+	testscript.Run(t, testscript.Params{
+		Dir:   "testdata",
+		Setup: makeCluster,
+		Cmds:  map[string]func(*testscript.TestScript, bool, []string){"cluster": controlCluster, "exits": exits},
+	})
+}
+
+func makeCluster(env *testscript.Env) error {
+	binary, err := exec.LookPath("korvane")
+	if err != nil {
+		return err
+	}
+	up := upFlags{
+		dir: filepath.Join(env.WorkDir, "korvane-data"), exclusion: protocol.ExcludeObligation,
+		cycle: 500 * time.Millisecond, members: 3, securities: 2, shards: 2,
+	}
+	cluster, err := up.open(localnet.Options{Binary: binary})
+	if err != nil {
+		return err
+	}
+	env.Values[clusterKey{}] = cluster
+	env.Defer(func() {
+		if err := errors.Join(cluster.Close(), cluster.Err()); err != nil {
+			env.T().Fatal(err)
+		}
+	})
+	return nil
+}
+
+// controlCluster does "cluster start" and "cluster kill NODE...".
+func controlCluster(ts *testscript.TestScript, _ bool, args []string) {
+	cluster := ts.Value(clusterKey{}).(*localnet.Cluster)
+	if args[0] == "start" {
+		ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
+		defer cancel()
+		ts.Check(cluster.Start(ctx, time.Now()))
+	}
+	for _, name := range args[1:] {
+		id, err := protocol.ParseNodeID(name)
+		ts.Check(err)
+		ts.Check(cluster.Kill(id))
+	}
+}
+
+// exits does "exits CODE korvane ARG...".
+func exits(ts *testscript.TestScript, _ bool, args []string) {
+	err := ts.Exec(args[1], args[2:]...)
+	if e, ok := errors.AsType[*exec.ExitError](err); !ok || strconv.Itoa(e.ExitCode()) != args[0] {
+		ts.Fatalf("want exit code %s, got %v", args[0], err)
+	}
+}
