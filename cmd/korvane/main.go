@@ -25,6 +25,7 @@ func commands() []*cobra.Command {
 		demoCommand(),
 		replayCommand(),
 		upCommand(),
+		initCommand(),
 		nodeCommand(),
 		generateCommand(),
 		checkCommand(),

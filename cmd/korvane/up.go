@@ -18,7 +18,7 @@ import (
 // upReadyWait allows for nodes that have a long history to take up again.
 const upReadyWait = 5 * time.Minute
 
-// upFlags describe the cluster that korvane up is to run.
+// upFlags describe the cluster that korvane up is to run, or korvane init to lay out.
 type upFlags struct {
 	dir, exclusion              string
 	cycle                       time.Duration
@@ -38,6 +38,11 @@ data that is there, under the rules with which it was made.`,
 		Args: cobra.NoArgs,
 		RunE: f.run,
 	}
+	f.define(cmd)
+	return cmd
+}
+
+func (f *upFlags) define(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.dir, "dir", "korvane-data", "folder for keys, data and logs")
 	flags.DurationVar(&f.cycle, "cycle", 5*time.Second, "time between cut-offs")
@@ -45,7 +50,6 @@ data that is there, under the rules with which it was made.`,
 	flags.IntVar(&f.securities, "securities", 3000, "number of securities")
 	flags.StringVar(&f.exclusion, "exclusion", protocol.ExcludeObligation, `what a shortfall leaves out: "obligation" or "member"`)
 	flags.IntVar(&f.shards, "shards", 1, "number of intake shards")
-	return cmd
 }
 
 func (f *upFlags) run(cmd *cobra.Command, _ []string) error {
@@ -76,8 +80,17 @@ func (f *upFlags) open(options localnet.Options) (*localnet.Cluster, error) {
 	if localnet.Exists(f.dir) {
 		return localnet.Open(f.dir, options)
 	}
+	g, err := f.genesis()
+	if err != nil {
+		return nil, err
+	}
+	return localnet.Create(f.dir, g, options)
+}
+
+// genesis returns the rules and the lists, without keys or addresses.
+func (f *upFlags) genesis() (protocol.Genesis, error) {
 	if f.members < 2 || f.securities < 1 {
-		return nil, errors.New("a network needs at least 2 members and 1 security")
+		return protocol.Genesis{}, errors.New("a network needs at least 2 members and 1 security")
 	}
 	g := protocol.DefaultGenesis("local")
 	g.CycleMS, g.Exclusion, g.Shards = f.cycle.Milliseconds(), f.exclusion, f.shards
@@ -87,7 +100,7 @@ func (f *upFlags) open(options localnet.Options) (*localnet.Cluster, error) {
 	for i := range f.securities {
 		g.Securities = append(g.Securities, exampleISIN(i))
 	}
-	return localnet.Create(f.dir, g, options)
+	return g, nil
 }
 
 // checkAgainst refuses a flag that asks for something other than the cluster has.

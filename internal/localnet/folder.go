@@ -141,17 +141,8 @@ func (c *Cluster) saveGenesis(g protocol.Genesis) error {
 func (n *node) saveConfig() error {
 	c := n.cluster
 	info := c.network.Node(n.id)
-	f := config.File{
-		Name:        n.id.String(),
-		Genesis:     filepath.Join("..", genesisFile),
-		KeyFile:     keyFile,
-		DataDir:     dataDir,
-		PeerListen:  info.PeerAddress,
-		APIListen:   info.APIAddress,
-		DebugListen: c.DebugAddress(n.id),
-		ClockOffset: n.options.ClockOffset.String(),
-		Peers:       map[string]string{},
-	}
+	f := nodeFile(n.id, info.PeerAddress, info.APIAddress)
+	f.DebugListen, f.ClockOffset = c.DebugAddress(n.id), n.options.ClockOffset.String()
 	for to, r := range c.relays[n.id] {
 		if r != nil {
 			f.Peers[protocol.NodeID(to).String()] = r.listener.Addr().String()

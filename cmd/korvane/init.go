@@ -1,0 +1,60 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"korvane.example/korvane/internal/localnet"
+)
+
+func initCommand() *cobra.Command {
+	var (
+		f         upFlags
+		hostsFile string
+	)
+	cmd := &cobra.Command{
+		Use:   "init --hosts FILE",
+		Short: "Lay out a test network for separate machines",
+		Long: `Init makes the folder that korvane up would, for nodes on other machines, and starts
+nothing. The schedule of cut-offs begins at once. Whoever runs it holds every key,
+so it is for tests and trials.
+
+The hosts file has a line for each of authority/0-6, titlenet/0-3 and reserve/0-3, with
+the address at which its peers reach it, and the one at which members do:
+
+  authority/0  a0.example:7000  a0.example:7001
+
+Give each machine genesis.json and, beside it, its node's folder. Run korvane node
+there, and run it again whenever it exits with code 75. A machine that is to run
+korvane replay --cluster needs genesis.json, members/ and issuers/.`,
+		Example: "  korvane init --hosts hosts.txt --dir cluster --cycle 2s",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			text, err := os.ReadFile(hostsFile)
+			if err != nil {
+				return err
+			}
+			hosts, err := localnet.ParseHosts(string(text))
+			if err != nil {
+				return fmt.Errorf("%s: %w", hostsFile, err)
+			}
+			g, err := f.genesis()
+			if err != nil {
+				return err
+			}
+			g.Origin = time.Now().UnixMilli()
+			if err := localnet.LayOut(f.dir, g, hosts); err != nil {
+				return err
+			}
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Wrote the genesis, the keys and %d nodes' folders to %s\n", len(hosts), f.dir)
+			return err
+		},
+	}
+	f.define(cmd)
+	cmd.Flags().StringVar(&hostsFile, "hosts", "", "`file` of the nodes' addresses")
+	cobra.CheckErr(cmd.MarkFlagRequired("hosts"))
+	return cmd
+}

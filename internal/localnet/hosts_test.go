@@ -1,0 +1,60 @@
+package localnet
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"korvane.example/korvane/internal/config"
+	"korvane.example/korvane/protocol"
+)
+
+func hostsText() string {
+	text := "# name, peers, members\n\n"
+	for _, id := range All() {
+		text += fmt.Sprintf("%s host%d.example:7000 [2001:db8::%[2]d]:7001 # a comment\n", id, int(id))
+	}
+	return text
+}
+
+func TestLayOutMakesFoldersThatNodesCanLoad(t *testing.T) {
+	hosts, err := ParseHosts(hostsText())
+	if err != nil {
+		t.Fatal(err)
+	}
+	g := protocol.DefaultGenesis("apart")
+	g.Origin, g.Members, g.Securities = 1234, []protocol.MemberInfo{{Name: "A"}, {Name: "B"}}, []string{"XS0000000009"}
+	c := &Cluster{dir: t.TempDir()}
+	if err := LayOut(c.dir, g, hosts); err != nil {
+		t.Fatal(err)
+	}
+	for _, id := range All()[1:] {
+		n, err := config.Load(c.ConfigPath(id))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if n.ID != id || n.Network.Origin != 1234 || n.PeerListen != ":7000" || n.APIListen != ":7001" ||
+			n.PeerAddresses[0] != "host0.example:7000" || n.Network.Node(id).APIAddress != hosts[id].API {
+			t.Errorf("%s has %+v", id, n)
+		}
+	}
+	if LayOut(c.dir, g, hosts) == nil {
+		t.Error("a second cluster was laid over the first")
+	}
+}
+
+func TestParseHostsNamesTheMistake(t *testing.T) {
+	for _, c := range []struct{ old, new, want string }{
+		{"reserve/3", "#", "no line for reserve/3"},
+		{"authority/1", "authority/0", "line 4: authority/0 is given twice"},
+		{"host1.", "host0.", "line 4: host0.example:7000 is given twice"},
+		{"host0.example:7000", "", "line 3: write a node's name and two addresses"},
+		{"host0.example:7000", "host0.example", "line 3: write host:port"},
+		{"host0.example:7000", ":7000", "line 3: write host:port"},
+		{"authority/0", "authority/7", "line 3"},
+	} {
+		if _, err := ParseHosts(strings.Replace(hostsText(), c.old, c.new, 1)); err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("got %v, want %q", err, c.want)
+		}
+	}
+}
