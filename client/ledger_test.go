@@ -154,6 +154,12 @@ func TestBothLedgersAsOfOneCycle(t *testing.T) {
 	read(Query{}, 44, 41) // It waits if stepping back would hide a write.
 
 	read(Query{Cycle: new(uint64(3))}, 39, 39)
+
+	w.setVersions(bonds, 55, 55, 55, 55)
+	w.forgetBefore(bonds, 50, 0, 1)
+	w.fakes[bonds.Node(2)].server.Close()
+	catchUp(52)
+	read(Query{}, 55, 52) // It reads afresh if the replicas can neither give that moment nor deny it.
 }
 
 func TestNotKept(t *testing.T) {

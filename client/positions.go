@@ -139,11 +139,9 @@ func (h *Handle) Positions(ctx context.Context, q Query) (Portfolio, error) {
 		}
 		if latest := got[ahead].Cycle; latest > got[behind].Cycle {
 			// Stepping back on the ledger that is ahead works even while the other is stalled.
-			back, cycle := q, got[behind].Cycle
-			back.Cycle = &cycle
-			earlier, err := h.read(ctx, ahead, back, floor{})
-			if e, ok := errors.AsType[*RefusedError](err); err != nil && !(ok && e.Reason == protocol.NotKept) {
-				return Portfolio{}, err
+			earlier, err := h.stepBack(ctx, ahead, q, got[behind].Cycle)
+			if _, unanswered := errors.AsType[*UnansweredError](err); unanswered {
+				continue
 			}
 			if err != nil || earlier.Version < floors[ahead].version {
 				floors[ahead].cycle, floors[behind].cycle = latest, latest
@@ -156,6 +154,15 @@ func (h *Handle) Positions(ctx context.Context, q Query) (Portfolio, error) {
 		}
 		return Portfolio{Cycle: got[behind].Cycle, Bonds: got[protocol.TitleNet], Cash: got[protocol.ReserveLedger]}, nil
 	}
+}
+
+// stepBack reads an earlier cycle, but not for long: with a replica down, too few
+// may keep it to agree, and too few lack it to say so.
+func (h *Handle) stepBack(ctx context.Context, ledger protocol.Group, q Query, cycle uint64) (Holdings, error) {
+	ctx, cancel := context.WithTimeout(ctx, maxPatience)
+	defer cancel()
+	q.Cycle = &cycle
+	return h.read(ctx, ledger, q, floor{})
 }
 
 // UnconfirmedPositions asks one replica, once, and takes its word. It is for
