@@ -182,9 +182,6 @@ func (d *demo) tell(ctx context.Context, stage *replay.Stage) error {
 			}
 			say(text)
 			left -= int(cycle.Settled + cycle.Rejected)
-			if n > d.size.Cycles+d.size.CarryCycles {
-				break
-			}
 		}
 		say("Trading is over. Reading every outcome and every replica's books, to hold them against the promises...")
 		return nil
@@ -234,8 +231,8 @@ func (d *demo) describeLots(ctx context.Context, stage *replay.Stage, number uin
 		if short.Asset == protocol.CashName {
 			lacked = money(int(short.Lacked)) + " in cash"
 		}
-		return fmt.Sprintf("\n%s lacked %s, so the cycle was netted without %d of its purchases. Those are carried on.",
-			short.Member, lacked, leftOut), err
+		return fmt.Sprintf("\nThe cycle was netted without %d of %s's purchases, which are carried on.\nThe status of the last says why: %s lacked %s for it.",
+			leftOut, buyer.Name(), short.Member, lacked), err
 	case settled > 0:
 		return fmt.Sprintf("\n%d of %s's purchases settled with it.", settled, buyer.Name()), err
 	}

@@ -237,7 +237,7 @@ func (r *replay) awaitZero(ctx context.Context) error {
 		if err != nil || cycle.State != client.Open {
 			return err
 		}
-		if err := sleep(ctx, slice); err != nil {
+		if err := sleep(ctx, 2*time.Millisecond); err != nil {
 			return err
 		}
 	}

@@ -2,19 +2,20 @@ package replay
 
 import (
 	"context"
+	"runtime"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 )
 
-const (
-	// slice is the least time between two bulk calls. What falls due meanwhile shares the next.
-	slice = 3 * time.Millisecond
-	// callsPerSlice is how many unanswered calls lengthen the wait by one more slice. During an
-	// outage rows then still go out, but in hundreds of calls rather than tens of thousands.
-	callsPerSlice = 32
-)
+// slice is the least time between two bulk calls. What falls due meanwhile shares the next. A call
+// costs every authority a batch however few rows it has, so a small machine needs longer slices.
+var slice = max(3*time.Millisecond, 128*time.Millisecond/time.Duration(runtime.GOMAXPROCS(0)))
+
+// callsPerSlice is how many unanswered calls lengthen the wait by one more slice. During an
+// outage rows then still go out, but in hundreds of calls rather than tens of thousands.
+const callsPerSlice = 32
 
 // A clock tells the time in milliseconds since time 0.
 type clock struct{ zero time.Time }

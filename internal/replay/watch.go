@@ -14,8 +14,7 @@ import (
 )
 
 const (
-	readers   = 4
-	readEvery = 50 * time.Millisecond
+	readers = 4
 	// readLimit ends a read that a ledger cannot answer, so that its reader goes on to the other.
 	readLimit = 2 * time.Second
 )
@@ -74,6 +73,7 @@ func (s *Stage) AwaitCycle(ctx context.Context, n int) (cycle client.Cycle, fina
 func (r *replay) read(ctx context.Context, number int) {
 	name, seen := fmt.Sprint("reader", number), new(client.Reader)
 	random := rand.New(rand.NewPCG(uint64(number), 0))
+	readEvery := max(50*time.Millisecond, 4*slice)
 	for turn := number; sleep(ctx, readEvery/2+time.Duration(random.Int64N(int64(readEvery)))) == nil; turn++ {
 		member, asset := r.busyAccount(random)
 		if turn%2 == 0 {
