@@ -45,8 +45,12 @@ func (c *Council) Restore(snapshot []byte) error {
 	for _, ledger := range protocol.Ledgers {
 		s.streams[ledger] = stream{issued: r.Uint(), received: r.Uint()}
 	}
+	var last protocol.Hash
 	for range r.Count(100) {
-		s.await(&openRequest{protocol.ReadRequest(r), r.Hash()})
+		o := &openRequest{protocol.ReadRequest(r), r.Hash()}
+		r.Require(bytes.Compare(last[:], o.digest[:]) < 0 && s.open[keyOf(&o.request)] == nil)
+		s.await(o)
+		last = o.digest
 	}
 	if r.Bool() {
 		s.settling = readSettlement(r)

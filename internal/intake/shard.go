@@ -192,20 +192,24 @@ func (s *Shard) Closed(cycle uint64) (Cycle, bool) {
 		return c, ok
 	}
 	span, ok := machine.Lookup(s.records, numberKey(keyCycle, cycle), readSpan)
-	return Cycle{s.load(span), span.chain}, ok
+	saved, err := s.load(span)
+	if err != nil {
+		panic(err)
+	}
+	return Cycle{saved, span.chain}, ok
 }
 
-func (s *Shard) load(batches span) (saved []netting.Obligation) {
+func (s *Shard) load(batches span) (saved []netting.Obligation, _ error) {
 	for number := batches.after + 1; number <= batches.last; number++ {
 		rows, ok := machine.Lookup(s.records, numberKey(keyRows, number), func(r *wire.Reader) []netting.Obligation {
 			return wire.List(r, 5, ReadTerms)
 		})
 		if !ok {
-			panic(fmt.Sprintf("shard %d has no record of its batch %d", s.index, number))
+			return nil, fmt.Errorf("shard %d has no record of its batch %d", s.index, number)
 		}
 		saved = append(saved, rows...)
 	}
-	return saved
+	return saved, nil
 }
 
 // Busy implements machine.Machine. A shard's snapshot is a few bytes.
@@ -221,7 +225,11 @@ func (s *Shard) Restore(snapshot []byte) error {
 	if err := r.Done(); err != nil {
 		return err
 	}
-	s.closed, s.open, s.saved = closed, open, s.load(open)
+	saved, err := s.load(open)
+	if err != nil {
+		return err
+	}
+	s.closed, s.open, s.saved = closed, open, saved
 	clear(s.recent)
 	return nil
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"maps"
+	"math"
 	"slices"
 
 	"korvane.example/korvane/internal/machine"
@@ -44,7 +45,9 @@ func (l *Ledger) Restore(snapshot []byte) error {
 			r.Require(false)
 			return
 		}
-		h := n.holding(a)
+		// One field of by is set. Totals come first, so what is held must already be there.
+		h, held := n.holding(a), by.reserved+by.locked
+		r.Require(by.total+held > 0 && by.total <= math.MaxInt64-n.supply[a.Asset()] && held <= h.available())
 		n.set(a, holding{h.total + by.total, h.reserved + by.reserved, h.locked + by.locked})
 		n.supply[a.Asset()] += by.total
 	}
@@ -52,13 +55,19 @@ func (l *Ledger) Restore(snapshot []byte) error {
 	n.version, n.settled, n.taken, n.previous = r.Uint(), r.Uint(), r.Uint(), r.Hash()
 	n.oldest, n.changes = n.version, machine.LegMap(protocol.ReadLegs(r))
 	for m := range n.holdings {
-		for range r.Count(2) {
-			edit(protocol.AccountOf(protocol.Member(m), protocol.Asset(r.Uint32())), holding{total: r.Int()})
+		var last protocol.Asset
+		for i := range r.Count(2) {
+			asset := protocol.Asset(r.Uint32())
+			r.Require(i == 0 || last < asset)
+			edit(protocol.AccountOf(protocol.Member(m), asset), holding{total: r.Int()})
+			last = asset
 		}
 	}
+	var last protocol.Hash
 	for range r.Count(35) {
 		digest, res := r.Hash(), reservation{protocol.Account(r.Uint()), protocol.Member(r.Uint32()), r.Int()}
-		n.reservations[digest] = res
+		r.Require(bytes.Compare(last[:], digest[:]) < 0)
+		n.reservations[digest], last = res, digest
 		edit(res.account, holding{reserved: res.amount})
 	}
 	if r.Bool() {
