@@ -207,13 +207,16 @@ func (c *Cluster) Cut(from, to []protocol.NodeID) error {
 	return nil
 }
 
-// Heal ends every cut and partition.
-func (c *Cluster) Heal() {
-	for from := range c.relays {
-		for _, r := range c.relays[from] {
-			if r != nil {
+// Mend undoes Cut.
+func (c *Cluster) Mend(from, to []protocol.NodeID) {
+	for _, a := range from {
+		for _, b := range to {
+			if r := c.relays[a][b]; r != nil {
 				r.heal()
 			}
 		}
 	}
 }
+
+// Heal ends every cut and partition.
+func (c *Cluster) Heal() { c.Mend(All(), All()) }
