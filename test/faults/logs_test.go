@@ -1,0 +1,71 @@
+package faults
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"korvane.example/korvane/internal/group/ordering"
+	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/protocol"
+)
+
+// noLinks is the network of a log that is only being read.
+type noLinks struct{}
+
+func (noLinks) Send(int, bool, []byte) {}
+func (noLinks) Alive(int) bool         { return false }
+
+// blocks returns the blocks on a node's disk. It reads a copy, so the node may be running.
+func (s *story) blocks(id protocol.NodeID) (blocks []ordering.Block) {
+	dir, err := os.MkdirTemp("", "korvane-log-")
+	s.must(err)
+	defer os.RemoveAll(dir)
+	s.must(os.Mkdir(filepath.Join(dir, "blocks"), 0o700))
+	for _, path := range s.files(id, "log/blocks/*.blocks") {
+		data, err := os.ReadFile(path)
+		if !errors.Is(err, fs.ErrNotExist) { // It may just have been pruned.
+			s.must(errors.Join(err, os.WriteFile(filepath.Join(dir, "blocks", filepath.Base(path)), data, 0o600)))
+		}
+	}
+
+	public, key, _ := ed25519.GenerateKey(nil)
+	log, err := ordering.Open(ordering.Config{
+		Dir: dir, Chain: "copy", Validators: []ed25519.PublicKey{public}, Key: key, Net: noLinks{}, Fatal: func(error) {},
+	})
+	s.must(err)
+	defer log.Close()
+	for height := log.Status().Base; height <= log.Height(); height++ {
+		block, err := log.Read(s.ctx, height)
+		s.must(err)
+		blocks = append(blocks, block)
+	}
+	return blocks
+}
+
+// entries returns what is in the longest log of a group.
+func (s *story) entries(g protocol.Group) (entries []machine.Entry) {
+	var longest []ordering.Block
+	for _, id := range members(g) {
+		if blocks := s.blocks(id); len(blocks) > len(longest) {
+			longest = blocks
+		}
+	}
+	for _, block := range longest {
+		for _, data := range block.Entries {
+			e, err := machine.ParseEntry(data)
+			s.must(err)
+			entries = append(entries, e)
+		}
+	}
+	return entries
+}
+
+// files lists what matches a pattern on a node's disk, in order of name.
+func (s *story) files(id protocol.NodeID, pattern string) []string {
+	paths, err := filepath.Glob(filepath.Join(s.Local.DataDir(id), pattern))
+	s.must(err)
+	return paths
+}

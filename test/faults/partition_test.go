@@ -1,0 +1,223 @@
+package faults
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/generate"
+	"korvane.example/korvane/internal/localnet"
+	"korvane.example/korvane/internal/workload"
+	"korvane.example/korvane/protocol"
+)
+
+// deadline is short, so that a test can outlast it several times.
+const deadline = time.Second
+
+func shortDeadline(g *protocol.Genesis, _ *localnet.Options) { g.DeadlineMS = deadline.Milliseconds() }
+
+// lockedAt adds up what the workload's members have locked at one replica.
+func (s *story) lockedAt(id protocol.NodeID) (sum uint64) {
+	for m := range s.w.Members {
+		held, err := s.Member(workload.Member(m)).UnconfirmedPositions(s.ctx, id, client.Query{})
+		s.must(err)
+		for _, p := range held.Positions {
+			sum += p.Locked
+		}
+	}
+	return sum
+}
+
+// holdLocked keeps a cycle from its verdict once TitleNet has its lock, by keeping ReserveLedger's receipts from the council.
+func (s *story) holdLocked() (cycle uint64) {
+	s.cut(reserve, authorities)
+	s.await("a cycle to be held up", func() bool {
+		cycle = s.settled(authorities...) + 1
+		return s.closed() > cycle && s.step(cycle).bonds == reported && s.step(cycle).cash == locked
+	})
+	return cycle
+}
+
+func TestCutOffsPassWhileACycleIsLocked(t *testing.T) {
+	t.Parallel()
+	tell(t, cycles(t, generate.Margin, 9), noDeadline, func(s *story) {
+		s.awaitCycle(s.CyclesBefore + 1)
+		cycle := s.holdLocked()
+		s.await("four more cut-offs", func() bool { return s.closed() >= cycle+4 })
+		if got := s.settled(everyone...); got >= cycle {
+			s.failf("cycle %d settled without ReserveLedger's receipt", got)
+		}
+		s.Local.Heal()
+	})
+}
+
+func TestFourAuthoritiesAreOutOfReachPastTheDeadline(t *testing.T) {
+	t.Parallel()
+	// The workload has no reservations, so all that is locked is the cycle's.
+	w := cycles(t, generate.Gridlock, 9)
+	w.Events = nil
+	tell(t, w, shortDeadline, func(s *story) {
+		var cycle, before uint64
+		// The receipts are held back, so that the partition falls while a cycle is locked.
+		s.await("a cycle to be locked when the partition falls", func() bool {
+			s.Local.Heal()
+			s.awaitCycle(s.closed())
+			s.cut(replicas, authorities)
+			cycle = s.settled(authorities...) + 1
+			if !s.within(2*deadline, func() bool { return s.lockedAt(reserve[0]) > 0 }) {
+				return false
+			}
+			s.must(s.Local.Partition(authorities[:4]...))
+			s.Local.Mend(replicas, authorities[4:])
+			s.sleep(deadline) // What was decided before may still be on its way.
+			before = s.lockedAt(reserve[0])
+			return before > 0
+		})
+		s.sleep(3 * deadline)
+		if after := s.lockedAt(reserve[0]); after != before || s.settled(everyone...) > cycle {
+			s.failf("without a quorum, locked cash went from %d to %d, and cycle %d became %d", before, after, cycle, s.settled(everyone...)+1)
+		}
+		s.Local.Heal()
+	})
+}
+
+func TestALedgerIsOutOfReachPastTheDeadline(t *testing.T) {
+	t.Parallel()
+	for _, away := range []nodes{titleNet, reserve} {
+		t.Run(away[0].Group().String(), func(t *testing.T) {
+			t.Parallel()
+			tell(t, cycles(t, generate.Margin, 7), shortDeadline, func(s *story) {
+				s.awaitCycle(s.CyclesBefore + 1)
+				s.must(s.Local.Partition(away...))
+				var cycle client.Cycle
+				s.await("an abort for the deadline", func() bool {
+					cycle = s.cycle(s.settled(authorities...) + 1)
+					n := len(cycle.Attempts)
+					return n > 0 && cycle.Attempts[n-1].Cause == "deadline" && s.closed() > cycle.Number+2
+				})
+				s.sleep(2 * deadline)
+				if later := s.cycle(cycle.Number); len(later.Attempts) > len(cycle.Attempts) {
+					s.failf("cycle %d was tried again before both ledgers had its abort", cycle.Number)
+				}
+				s.Local.Heal()
+			})
+		})
+	}
+}
+
+func TestPartitions(t *testing.T) {
+	t.Parallel()
+	four, three := authorities[:4], authorities[4:]
+	tell(t, cycles(t, generate.Messy, 20), shortDeadline, func(s *story) {
+		for _, c := range []struct {
+			name   string
+			cuts   [][2]nodes // From, to.
+			goesOn bool
+		}{
+			{"4|3, and both sides reach the ledgers", [][2]nodes{{four, three}, {three, four}}, false},
+			{"4|3, and each side has one ledger", [][2]nodes{
+				{slices.Concat(four, titleNet), slices.Concat(three, reserve)}, {slices.Concat(three, reserve), slices.Concat(four, titleNet)},
+			}, false},
+			{"four hear three, but not the reverse", [][2]nodes{{three, four}}, false},
+			{"the ledgers hear nothing", [][2]nodes{{authorities, replicas}}, false},
+			{"as many as may fail are deaf", [][2]nodes{{everyone, nodes{0, 1, titleNet[0], reserve[0]}}}, true},
+			{"as many as may fail are mute", [][2]nodes{{nodes{2, 3, titleNet[1], reserve[1]}, everyone}}, true},
+		} {
+			s.t.Log(c.name)
+			s.sleep(time.Until(s.Network.Cutoff(s.next()).Add(20 * time.Millisecond)))
+			for _, cut := range c.cuts {
+				s.cut(cut[0], cut[1])
+			}
+			if cycle := s.next(); c.goesOn {
+				s.awaitCycle(cycle + 1)
+			} else if s.sleep(2 * deadline); s.settled(everyone...) >= cycle {
+				s.failf("%s, and yet cycle %d settled", c.name, cycle)
+			}
+			s.Local.Heal()
+			s.awaitCycle(s.next() - 1)
+		}
+	})
+}
+
+func TestEverythingDiesAndABareQuorumRestarts(t *testing.T) {
+	t.Parallel()
+	tell(t, cycles(t, generate.Messy, 10), nil, func(s *story) {
+		s.awaitCycle(s.CyclesBefore + 1)
+		// The second quorum includes all who missed what the first one did.
+		for _, quorum := range []nodes{
+			slices.Concat(authorities[:5], titleNet[:3], reserve[:3]), slices.Concat(authorities[2:], titleNet[1:], reserve[1:]),
+		} {
+			s.sleep(time.Until(s.Network.Cutoff(s.next()).Add(30 * time.Millisecond)))
+			s.kill(everyone...)
+			s.start(quorum...)
+			s.settles()
+		}
+	})
+}
+
+func TestSkewedClocks(t *testing.T) {
+	t.Parallel()
+	skew := func(s *story, offsets map[protocol.NodeID]time.Duration) {
+		for id, offset := range offsets {
+			s.Local.Configure(id, localnet.NodeOptions{ClockOffset: offset})
+			s.kill(id)
+			s.start(id)
+		}
+	}
+	tell(t, cycles(t, generate.Messy, 10), nil, func(s *story) {
+		// The check sees a cut-off that comes early. One that never comes ends the story.
+		for _, offsets := range []map[protocol.NodeID]time.Duration{
+			{0: 24 * time.Hour, 1: time.Minute, titleNet[0]: 24 * time.Hour, reserve[0]: -24 * time.Hour},
+			{0: -24 * time.Hour, 1: -time.Minute},
+			{0: 700 * time.Millisecond, 1: 300 * time.Millisecond, 2: 100 * time.Millisecond, 3: -200 * time.Millisecond, 4: -600 * time.Millisecond},
+		} {
+			skew(s, offsets)
+			s.settles()
+			if closed := s.closed(); closed >= s.next() {
+				s.failf("cycle %d was cut before its time", closed)
+			}
+		}
+	})
+}
+
+// TestOneNodeAloneSeesADecision is the schedule that forked SmartBFT: one node decides a
+// block, and the rest restart while they change rounds without it. Package ordering
+// scripts it message by message. Here it is done to real processes, by their links.
+func TestOneNodeAloneSeesADecision(t *testing.T) {
+	t.Parallel()
+	tell(t, cycles(t, generate.Margin, 12), nil, func(s *story) {
+		for _, group := range []nodes{authorities, reserve} {
+			lone, rest := group[:1], group[1:]
+			var height uint64
+			s.await("one node to be ahead of all the rest", func() bool {
+				// Votes reach the rest only when the one passes them on, so it is the first to have a quorum.
+				s.Local.Heal()
+				s.sleep(100 * time.Millisecond)
+				s.cut(rest, rest)
+				s.sleep(100 * time.Millisecond)
+				before := s.height(group...)
+				for end := time.Now().Add(5 * time.Second); s.height(lone...) <= before && time.Now().Before(end); {
+				}
+				s.cut(lone, rest)
+				s.sleep(100 * time.Millisecond)
+				height = s.height(lone...)
+				return height > s.height(rest...)
+			})
+			s.must(s.Local.Partition(lone...))
+			for _, lasts := range []time.Duration{0, 50 * time.Millisecond, 300 * time.Millisecond} {
+				s.sleep(lasts)
+				s.kill(rest...)
+				s.Local.Mend(rest, rest)
+				s.start(rest...)
+			}
+			s.await("the rest to go on", func() bool { return s.height(rest[0]) >= height })
+			if a, b := s.blocks(lone[0])[height-1], s.blocks(rest[0])[height-1]; !slices.EqualFunc(a.Entries, b.Entries, bytes.Equal) {
+				s.failf("%s and %s decided different blocks at height %d", lone[0], rest[0], height)
+			}
+			s.Local.Heal()
+			s.leanOn(lone, nil)
+		}
+	})
+}
