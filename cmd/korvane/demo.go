@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"runtime"
 	"slices"
 	"strings"
@@ -35,9 +34,9 @@ const (
 	// demoWithdrawLeadMs is too late for the council to hear of the withdrawal before it
 	// proposes, and early enough for ReserveLedger to take it before the lock.
 	demoWithdrawLeadMs = 5
-	// demoTradingShare is the part of each cycle in which trades arrive, so that
-	// even a small machine has taken them all in by the cut-off.
-	demoTradingShare = 0.75
+	// demoTradingShare is the part of each cycle in which trades arrive, evenly, so
+	// that even a small machine has taken them all in by the cut-off.
+	demoTradingShare = 0.85
 )
 
 var demoVictims = []workload.Target{{Group: workload.Authority, Node: 2}, {Group: workload.Authority, Node: 5}}
@@ -81,8 +80,8 @@ type remark struct {
 func newDemo(out io.Writer, cores int) (*demo, error) {
 	// Every authority checks every signature, so a cycle costs the same processor time on any machine.
 	o := generate.Defaults(generate.Brief)
-	o.CycleMs, o.Short = int64(min(max(20/cores, 3), 10))*1000, 0
-	o.Cycles = int(min(40_000/o.CycleMs, 6))
+	o.CycleMs, o.Short = int64(3+20/cores)*1000, 0
+	o.Cycles = int(min(max(40_000/o.CycleMs, 3), 6))
 	d := &demo{size: o, out: out}
 
 	// The last member is added here, so that all that it holds and owes is known.
@@ -96,9 +95,9 @@ func newDemo(out io.Writer, cores int) (*demo, error) {
 	w, cycleMs := workload.New(spec), float64(o.CycleMs)
 	d.w, d.short = w, workload.Member(o.Members)
 
-	for _, t := range market.Trades {
+	for i, t := range market.Trades {
 		t.ID = w.InternTradeID(market.TradeID(t.ID))
-		t.AtMs -= math.Mod(t.AtMs, cycleMs) * (1 - demoTradingShare)
+		t.AtMs = cycleMs * (float64(i/o.Obligations) + demoTradingShare*float64(i%o.Obligations)/float64(o.Obligations))
 		w.Trades = append(w.Trades, t)
 	}
 	w.Balances = append(market.Balances, workload.Balance{Member: d.short, Asset: workload.Cash, Amount: demoLots * demoLotCents})

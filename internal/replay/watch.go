@@ -73,7 +73,7 @@ func (s *Stage) AwaitCycle(ctx context.Context, n int) (cycle client.Cycle, fina
 func (r *replay) read(ctx context.Context, number int) {
 	name, seen := fmt.Sprint("reader", number), new(client.Reader)
 	random := rand.New(rand.NewPCG(uint64(number), 0))
-	readEvery := max(50*time.Millisecond, 4*slice)
+	readEvery := max(50*time.Millisecond, slice)
 	for turn := number; sleep(ctx, readEvery/2+time.Duration(random.Int64N(int64(readEvery)))) == nil; turn++ {
 		member, asset := r.busyAccount(random)
 		if turn%2 == 0 {
