@@ -29,6 +29,7 @@ func commands() []*cobra.Command {
 		nodeCommand(),
 		generateCommand(),
 		checkCommand(),
+		evidenceCommand(),
 	}
 }
 

@@ -1,0 +1,117 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/config"
+	"korvane.example/korvane/protocol"
+)
+
+// exitConvicted means that some node has signed contradictory statements.
+const exitConvicted = 3
+
+// A charge is one lie of one node.
+type charge struct {
+	Liar string `json:"liar"`
+	Slot string `json:"slot"`
+	// Proof is two encoded attestations, which anyone can check against the genesis.
+	Proof     []byte   `json:"proof"`
+	Witnesses []string `json:"witnesses"`
+}
+
+func evidenceCommand() *cobra.Command {
+	var genesis string
+	var timeout time.Duration
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "evidence",
+		Short: "List the nodes that have signed contradictory statements",
+		Long: `Evidence asks every node for the contradictory signatures that it has seen, checks
+them against the genesis, and lists the nodes that they convict. It needs no key.
+With --json each line has the proof, which is worth keeping.
+
+Exit codes: 0 nobody is convicted; 1 failed here; 2 wrong usage; 3 somebody is
+convicted; 4 no node answered.`,
+		Example: "  korvane evidence --genesis korvane-data/genesis.json",
+		Args:    cobra.NoArgs,
+	}
+	cmd.Flags().StringVar(&genesis, "genesis", filepath.Join("korvane-data", "genesis.json"), "the network's genesis `file`")
+	cmd.Flags().DurationVar(&timeout, "timeout", 5*time.Second, "how long to wait for the nodes")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON, one object to a line")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		network, err := config.ReadGenesis(genesis)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
+		defer cancel()
+		charges, silent := gatherCharges(ctx, network)
+
+		out := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+		for _, c := range charges {
+			if asJSON {
+				err = errors.Join(err, json.NewEncoder(out).Encode(c))
+			} else {
+				fmt.Fprintf(out, "%s\tlied in %s\treported by %v\n", c.Liar, c.Slot, c.Witnesses)
+			}
+		}
+		if len(silent) > 0 {
+			fmt.Fprintf(cmd.ErrOrStderr(), "No answer from %v.\n", silent)
+		}
+		switch err = errors.Join(err, out.Flush()); {
+		case err != nil:
+			return err
+		case len(charges) > 0:
+			return memberError{errors.New("some nodes have lied: keep the proofs (--json), and stop those nodes"), exitConvicted}
+		case len(silent) == protocol.Nodes:
+			return memberError{errors.New("no node answered: check that the network is running"), exitNoAnswer}
+		}
+		fmt.Fprintln(cmd.ErrOrStderr(), "No node that answered has seen a contradiction.")
+		return nil
+	}
+	return cmd
+}
+
+// gatherCharges asks all the nodes at once, and lists what they prove by liar.
+func gatherCharges(ctx context.Context, network *protocol.Network) (charges []*charge, silent []protocol.NodeID) {
+	c := client.New(network)
+	defer c.Close()
+	var reports [protocol.Nodes][]client.Conviction
+	var errs [protocol.Nodes]error
+	var calls sync.WaitGroup
+	for id := range protocol.NodeID(protocol.Nodes) {
+		calls.Go(func() { reports[id], errs[id] = c.Evidence(ctx, id) })
+	}
+	calls.Wait()
+
+	var against [protocol.Nodes][]*charge
+	for witness := range protocol.NodeID(protocol.Nodes) {
+		if errs[witness] != nil {
+			silent = append(silent, witness)
+		}
+		for _, conviction := range reports[witness] {
+			slot := conviction.Evidence.A.Statement.Slot.String()
+			for _, liar := range conviction.Liars {
+				i := slices.IndexFunc(against[liar], func(c *charge) bool { return c.Slot == slot })
+				if i < 0 {
+					i, against[liar] = len(against[liar]), append(against[liar], &charge{Liar: liar.String(), Slot: slot, Proof: conviction.Evidence.Append(nil)})
+				}
+				if c := against[liar][i]; !slices.Contains(c.Witnesses, witness.String()) {
+					c.Witnesses = append(c.Witnesses, witness.String())
+				}
+			}
+		}
+	}
+	return slices.Concat(against[:]...), silent
+}
