@@ -1,0 +1,164 @@
+package main
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"korvane.example/korvane/internal/group"
+	"korvane.example/korvane/internal/group/mesh"
+	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol"
+)
+
+// traffic gathers what the node sends, and what honest nodes send to it, by topic.
+func (l *liar) traffic() map[mesh.Topic]*scrapbook[[]byte] {
+	books := map[mesh.Topic]*scrapbook[[]byte]{}
+	for topic := group.TopicLog; topic <= group.TopicBatch; topic++ {
+		books[topic] = newScrapbook[[]byte]()
+	}
+	l.sending = append(l.sending, func(m message) []message {
+		books[m.topic].add(m.body)
+		return []message{m}
+	})
+	l.hearing = append(l.hearing, func(m message) bool {
+		if l.honest(m.peer) {
+			books[m.topic].add(slices.Clone(m.body))
+		}
+		return true
+	})
+	return books
+}
+
+// replayOldMessages sends everybody what was said before, and has old entries ordered again.
+func replayOldMessages(l *liar) {
+	books, old := l.traffic(), l.oldEntries()
+	l.propose("old-block", everyone, func([][]byte) [][]byte { return old.pick(32) })
+	l.every(20*time.Millisecond, func() {
+		for topic, book := range books {
+			for _, body := range book.pick(2) {
+				l.tell("old-message", topic, body, protocol.Groups[:]...)
+			}
+		}
+		if entries := old.pick(4); entries != nil {
+			l.tell("old-entries", group.TopicLog, frame(kindEntries, entries...), l.group)
+		}
+	})
+}
+
+// mutate damages a message in a few places.
+func mutate(random *rand.Rand, b []byte) []byte {
+	b = slices.Clone(b)
+	for range 1 + random.IntN(3) {
+		// The start of a message has most of its structure.
+		at := random.IntN(1 + min(len(b), 1<<random.IntN(12)))
+		switch way := random.IntN(6); {
+		case way == 0:
+			b = b[:at]
+		case way == 1:
+			b = slices.Insert(b, at, wire.AppendUint(nil, ^uint64(0)>>random.IntN(64))...)
+		case at == len(b):
+			b = append(b, byte(random.Uint32()))
+		case way == 2:
+			b = slices.Delete(b, at, at+1)
+		case way == 3:
+			b[at] = []byte{0, 1, 0x7f, 0x80, 0xff}[random.IntN(5)]
+		default:
+			b[at] ^= 1 << random.IntN(8)
+		}
+	}
+	return b
+}
+
+// sendNoise sends damaged messages and calls on every topic, and signs statements of every shape.
+func sendNoise(l *liar) {
+	books, random := l.traffic(), rand.New(rand.NewPCG(seed, uint64(l.ID)))
+	number := func() uint64 { return []uint64{0, 1, random.Uint64N(40), 1<<63 - 1, 1<<64 - 1}[random.IntN(5)] }
+	l.every(5*time.Millisecond, func() {
+		slot := protocol.Slot{Kind: protocol.Kind(random.IntN(9)), Stream: uint16(random.IntN(4)), Number: number()}
+		items := [][]byte{mutate(random, protocol.Lock{}.Append(nil)), {}}[:1+random.IntN(2)]
+		signed := l.shareOf(slot, items)
+		if random.IntN(4) == 0 {
+			signed.Stored = &signed.Attestation
+		}
+		l.tell("signed-noise", group.TopicShare, signed.Encode(), protocol.Groups[:]...)
+
+		machines := []string{"council", "shard-0", "ledger", "../log", ""}
+		name := machines[random.IntN(len(machines))]
+		for topic, request := range map[mesh.Topic][]byte{
+			group.TopicWant:       wire.AppendUint(slot.Append(nil), random.IntN(70)),
+			group.TopicItems:      slot.Append(nil),
+			group.TopicBlobs:      append([]byte{2}, make([]byte, 64)...),
+			group.TopicOffers:     []byte(name),
+			group.TopicCheckpoint: wire.AppendUint(wire.AppendUint(wire.AppendBytes(nil, name), number()), number()),
+		} {
+			books[topic].add(request)
+		}
+		peers := l.reachable(protocol.Groups[:]...)
+		for topic := group.TopicLog; topic <= group.TopicBatch && len(peers) > 0; topic++ {
+			for _, body := range books[topic].pick(4) {
+				if random.IntN(8) != 0 {
+					body = mutate(random, body)
+				}
+				to := int(peers[random.IntN(len(peers))])
+				l.Network.Send(to, mesh.Lane(random.IntN(2)), topic, body)
+				go func() {
+					ctx, cancel := context.WithTimeout(context.Background(), 100*time.Millisecond)
+					defer cancel()
+					_, _ = l.Call(ctx, to, topic, body) // only the peer's survival matters
+				}()
+				l.told("noise")
+			}
+		}
+	})
+	l.replying = append(l.replying, func(_ mesh.Topic, _, reply []byte) []byte {
+		return mutate(rand.New(rand.NewPCG(seed, uint64(len(reply)))), reply)
+	})
+}
+
+// bloat tries to fill the memory of one node that takes its statements: with a message
+// that grows when it is decoded, and with ever new lists for the numbers to come.
+func bloat(l *liar) {
+	victim, slot := protocol.TitleNet.Node(protocol.Replicas-1), protocol.Slot{Kind: protocol.Instruction, Stream: uint16(protocol.TitleNet)}
+	if l.group.IsLedger() {
+		victim, slot = protocol.Council.Node(protocol.Authorities-1), protocol.Slot{Kind: protocol.Receipt, Stream: uint16(l.group)}
+	}
+	// A call waits behind the messages on its lane, so it keeps the queue from overflowing.
+	send := func(bodies ...[]byte) {
+		for {
+			if _, err := l.Call(context.Background(), int(victim), 0, nil); err != mesh.ErrDown && err != mesh.ErrBusy {
+				break
+			}
+			time.Sleep(group.RetryInterval)
+		}
+		for _, body := range bodies {
+			l.Network.Send(int(victim), mesh.Bulk, group.TopicShare, body)
+		}
+	}
+	l.tasks = append(l.tasks, func() {
+		const rounds, numbers, forgotten = 16, 40, 4096
+		head := l.share(protocol.Statement{Slot: slot}, nil).Encode()
+		send(append(wire.AppendUint(head[:len(head)-1], 32<<20), make([]byte, 32<<20)...))
+
+		// A node remembers only so many shares of each signer, and these push out the rest.
+		var filler [][]byte
+		for i := range uint64(forgotten) {
+			slot.Number = 1<<32 + i
+			filler = append(filler, l.share(protocol.Statement{Slot: slot}, nil).Encode())
+		}
+		for round := range rounds {
+			var lists [][]byte
+			for i := range uint64(numbers) {
+				slot.Number = 64 - i
+				item := make([]byte, 500<<10)
+				item[0] = byte(round)
+				lists = append(lists, l.shareOf(slot, [][]byte{item}).Encode())
+			}
+			send(append(lists, filler...)...)
+		}
+		send(machine.Entry{}.Encode())
+		l.told("bloat")
+	})
+}
