@@ -54,6 +54,8 @@ func newNode(network *protocol.Network, id protocol.NodeID) *node {
 		IdleConnTimeout:        time.Minute,
 		DisableCompression:     true,
 		MaxResponseHeaderBytes: 16 << 10,
+		// Until a handshake is through, each call would otherwise dial for itself.
+		MaxConnsPerHost: 2,
 		// Pings find a connection whose other end has vanished.
 		HTTP2: &http.HTTP2Config{SendPingTimeout: 3 * time.Second, PingTimeout: 7 * time.Second},
 	}
