@@ -38,7 +38,7 @@ func Run(ctx context.Context, options group.Options) error {
 		}
 		a.workers = append(a.workers, w)
 	}
-	witness(n, a.checker)
+	bearWitness(n, a.checker)
 	if err := a.convene(ctx); err != nil {
 		return err
 	}

@@ -28,7 +28,7 @@ type service struct {
 }
 
 func newService(a *authority) *service {
-	return &service{a, serve.NewGate(a.node, 32<<10), serve.NewGate(a.node, 32<<10), serve.NewGate(a.node, 128<<10)}
+	return &service{a, serve.NewGate(a.node, 32<<10).Paced(), serve.NewGate(a.node, 32<<10), serve.NewGate(a.node, 128<<10)}
 }
 
 func (s *service) cycles() (closed, settled uint64) {

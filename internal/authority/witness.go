@@ -2,6 +2,7 @@ package authority
 
 import (
 	"context"
+	"crypto/sha256"
 	"runtime"
 	"slices"
 	"sync"
@@ -16,9 +17,10 @@ const (
 	// price, and little enough that nobody waits long behind it.
 	checkRows = 256
 	// Each peer has so many of its batches being checked, and so many more waiting.
-	checkingPerPeer = 8
-	waitingPerPeer  = 64
-	maxBatchBytes   = intake.MaxBatch * 512
+	checkingPerPeer   = 8
+	waitingPerPeer    = 64
+	rememberedPerPeer = 1024
+	maxBatchBytes     = intake.MaxBatch * 512
 )
 
 // A checker verifies obligations on all but a few of the cores, so that however
@@ -51,57 +53,99 @@ func (c *checker) check(obligations []protocol.Obligation) []protocol.Reason {
 	return reasons
 }
 
-// witness has the node check and store the batches of the other authorities.
-// Each has its own queue, so one that floods crowds out only itself.
-func witness(n *group.Node, c *checker) {
-	var queues [protocol.Authorities]chan []byte
-	for _, peer := range n.Peers(protocol.Council) {
-		queue := make(chan []byte, waitingPerPeer)
-		queues[peer.Index()] = queue
-		for range checkingPerPeer {
-			n.Go(func(ctx context.Context) error {
-				for {
-					select {
-					case data := <-queue:
-						if err := vouch(n, c, peer, data); err != nil {
-							return err
-						}
-					case <-ctx.Done():
-						return nil
-					}
-				}
-			})
-		}
-	}
-	n.Links.Handle(group.TopicBatch, n.FromPeers(func(peer int, data []byte) {
-		if len(data) <= maxBatchBytes {
-			select {
-			case queues[peer] <- data:
-			default: // it is sent again if our word is needed, and fetched if it is ordered
-			}
-		}
-	}))
+// A witness checks and stores the batches of one other authority. Each has its
+// own queue, so one that floods crowds out only itself.
+type witness struct {
+	node    *group.Node
+	checker *checker
+	origin  protocol.NodeID
+	queue   chan arrival
+
+	// An origin sends a batch again when we are slow. To check it again would make us slower.
+	mu     sync.Mutex
+	seen   map[protocol.Hash]*protocol.Statement // what we said, or nil until we have
+	oldest []protocol.Hash
 }
 
-// vouch tells a batch's origin that every row is good, and on this disk.
-func vouch(n *group.Node, c *checker, origin protocol.NodeID, data []byte) error {
-	batch, err := intake.ParseBatch(n.Net, data)
-	if err != nil || batch.Origin != origin.Index() {
-		n.Log.Warn("a peer sent a malformed batch", "peer", origin.String())
+type arrival struct {
+	hash protocol.Hash
+	data []byte
+}
+
+// bearWitness gives the node a witness for each of its peers.
+func bearWitness(n *group.Node, c *checker) {
+	var witnesses [protocol.Authorities]*witness
+	for _, peer := range n.Peers(protocol.Council) {
+		w := &witness{node: n, checker: c, origin: peer, queue: make(chan arrival, waitingPerPeer), seen: map[protocol.Hash]*protocol.Statement{}}
+		witnesses[peer.Index()] = w
+		for range checkingPerPeer {
+			n.Go(w.run)
+		}
+	}
+	n.Links.Handle(group.TopicBatch, n.FromPeers(func(peer int, data []byte) { witnesses[peer].receive(data) }))
+}
+
+func (w *witness) receive(data []byte) {
+	if len(data) > maxBatchBytes {
+		return
+	}
+	hash := sha256.Sum256(data)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if said, again := w.seen[hash]; again {
+		if said != nil {
+			w.node.Say(*said, w.origin)
+		}
+		return
+	}
+	select {
+	case w.queue <- arrival{hash, data}:
+		if w.seen[hash], w.oldest = nil, append(w.oldest, hash); len(w.oldest) > rememberedPerPeer {
+			delete(w.seen, w.oldest[0])
+			w.oldest = w.oldest[1:]
+		}
+	default: // it is sent again if our word is needed, and fetched if it is ordered
+	}
+}
+
+func (w *witness) run(ctx context.Context) error {
+	for {
+		select {
+		case a := <-w.queue:
+			if err := w.vouch(a); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// vouch tells the origin that every row of a batch is good, and on this disk.
+func (w *witness) vouch(a arrival) error {
+	n := w.node
+	batch, err := intake.ParseBatch(n.Net, a.data)
+	if err != nil || batch.Origin != w.origin.Index() {
+		n.Log.Warn("a peer sent a malformed batch", "peer", w.origin.String())
 		return nil
 	}
 	// The disk works meanwhile. Others may get the batch ordered before we have checked it.
-	var hashes []protocol.Hash
 	var storing sync.WaitGroup
-	storing.Go(func() { hashes, err = n.Blobs.Put(data) })
-	bad := slices.ContainsFunc(c.check(batch.Obligations), func(r protocol.Reason) bool { return r != protocol.OK })
-	switch storing.Wait(); {
-	case err != nil:
+	storing.Go(func() { _, err = n.Blobs.Put(a.data) })
+	bad := slices.ContainsFunc(w.checker.check(batch.Obligations), func(r protocol.Reason) bool { return r != protocol.OK })
+	if storing.Wait(); err != nil {
 		return err
-	case bad:
-		n.Log.Warn("a peer sent a batch with a bad row", "peer", origin.String())
-	default:
-		n.Say(intake.StoredStatement(batch.Shard, hashes[0]), origin)
+	}
+	if bad {
+		n.Log.Warn("a peer sent a batch with a bad row", "peer", w.origin.String())
+		return nil
+	}
+	statement := intake.StoredStatement(batch.Shard, a.hash)
+	n.Say(statement, w.origin)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if _, remembered := w.seen[a.hash]; remembered {
+		w.seen[a.hash] = &statement
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,6 +20,9 @@ import (
 const (
 	// batchInterval is the least time between two batches. Longer is cheaper, and slower.
 	batchInterval = 5 * time.Millisecond
+	// maxStoring is how many batches may await their five witnesses. When those are
+	// slow, rows gather into fewer and larger batches, which cost less for each row.
+	maxStoring = 3
 	// resendAfter is how long peers get to vouch for a batch before it is sent again.
 	resendAfter = 400 * time.Millisecond
 )
@@ -27,10 +31,11 @@ const (
 // batches them, has five authorities store the batch, has the log order its
 // hash, and gathers five signatures on what the shard then answers.
 type worker struct {
-	node  *group.Node
-	index int
-	shard *group.Follower[*intake.Shard, []intake.Answered]
-	wake  chan struct{}
+	node    *group.Node
+	index   int
+	shard   *group.Follower[*intake.Shard, []intake.Answered]
+	wake    chan struct{}
+	storing chan struct{} // holds a token for each batch that awaits its witnesses
 
 	mu      sync.Mutex
 	filling []*batch                 // not yet sent; only the last may have room
@@ -49,7 +54,7 @@ type batch struct {
 }
 
 func newWorker(n *group.Node, index int) (w *worker, err error) {
-	w = &worker{node: n, index: index, wake: make(chan struct{}, 1), sent: map[protocol.Hash]*batch{}}
+	w = &worker{node: n, index: index, wake: make(chan struct{}, 1), storing: make(chan struct{}, maxStoring), sent: map[protocol.Hash]*batch{}}
 	w.shard, err = group.Follow(n, fmt.Sprintf("shard-%d", index), func(records machine.Records) *intake.Shard {
 		return intake.NewShard(n.Net, index, records)
 	})
@@ -81,23 +86,42 @@ func (w *worker) add(obligations []protocol.Obligation) (b *batch, first int) {
 func (w *worker) run(ctx context.Context) error {
 	for {
 		select {
-		case <-w.wake:
+		case w.storing <- struct{}{}:
 		case <-ctx.Done():
 			return nil
 		}
-		w.mu.Lock()
-		full := w.filling
-		w.filling = nil
-		w.mu.Unlock()
-		for _, b := range full {
-			go func() {
-				defer close(b.done)
-				if err := w.carry(ctx, b); err != nil && ctx.Err() == nil {
-					w.node.Fatal(fmt.Errorf("storing a batch: %w", err))
-				}
-			}()
+		b, more := w.next(ctx)
+		if b == nil {
+			return nil
 		}
-		group.Sleep(ctx, batchInterval)
+		go func() {
+			defer close(b.done)
+			if err := w.carry(ctx, b); err != nil && ctx.Err() == nil {
+				w.node.Fatal(fmt.Errorf("storing a batch: %w", err))
+			}
+		}()
+		if !more {
+			group.Sleep(ctx, batchInterval)
+		}
+	}
+}
+
+// next waits for a batch with something in it, and says whether another waits behind.
+func (w *worker) next(ctx context.Context) (b *batch, more bool) {
+	for {
+		w.mu.Lock()
+		if len(w.filling) > 0 {
+			defer w.mu.Unlock()
+			b = w.filling[0]
+			w.filling = slices.Delete(w.filling, 0, 1)
+			return b, len(w.filling) > 0
+		}
+		w.mu.Unlock()
+		select {
+		case <-w.wake:
+		case <-ctx.Done():
+			return nil, false
+		}
 	}
 }
 
@@ -126,7 +150,7 @@ func (w *worker) carry(ctx context.Context, b *batch) error {
 	}
 	n.Say(statement, n.ID)
 	stored, err := n.AwaitQuorum(ctx, statement, resendAfter, send)
-	if err != nil {
+	if <-w.storing; err != nil {
 		return err
 	}
 

@@ -2,7 +2,7 @@ package serve
 
 import (
 	"context"
-	"sync"
+	"time"
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
@@ -13,20 +13,21 @@ import (
 // minCost makes many small calls count for their overhead.
 const minCost = 4
 
-// A Gate lets in the calls of one kind, up to a number of rows in progress.
-// A caller may hold no more than is left for the others, so one that floods
-// gets half at most, and a prompt "retry later" for the rest.
+// A Gate lets in the calls of one kind, up to a number of rows in progress that
+// it shares fairly between callers. The rest get a prompt "retry later".
 type Gate struct {
 	node *group.Node
-
-	mu   sync.Mutex
-	free int
-	held map[string]int
+	room *room
 }
 
 // NewGate returns a gate with room for so many rows.
-func NewGate(n *group.Node, capacity int) *Gate {
-	return &Gate{node: n, free: capacity, held: map[string]int{}}
+func NewGate(n *group.Node, capacity int) *Gate { return &Gate{n, newRoom(capacity)} }
+
+// Paced makes the gate let in less while calls are slow. That suits calls which
+// wait for this group's own work, and not for anybody else.
+func (g *Gate) Paced() *Gate {
+	g.room.paced = true
+	return g
 }
 
 // Enter checks the caller's pass and the call's size, and takes room for it.
@@ -42,20 +43,11 @@ func (g *Gate) Enter(pass *pb.Pass, rows, maxRows int) (leave func(), err error)
 		return nil, api.Error(protocol.TooLarge)
 	}
 
-	caller, cost := pass.GetMember(), max(rows, minCost)
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.held[caller]+cost > g.free-cost {
+	caller, cost, entered := pass.GetMember(), max(rows, minCost), time.Now()
+	if !g.room.take(caller, cost) {
 		return nil, api.Error(protocol.RetryLater)
 	}
-	g.held[caller], g.free = g.held[caller]+cost, g.free-cost
-	return func() {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		if g.held[caller], g.free = g.held[caller]-cost, g.free+cost; g.held[caller] == 0 {
-			delete(g.held, caller)
-		}
-	}, nil
+	return func() { g.room.give(caller, cost, entered, time.Now()) }, nil
 }
 
 // Insist calls submit, and again at intervals, until await succeeds or ctx ends.
