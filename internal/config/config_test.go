@@ -31,7 +31,7 @@ func folder(t *testing.T) string {
 		must(t, GenerateNodeKeys(path))
 		keys, err := ReadNodeKeys(path)
 		must(t, err)
-		nodes = append(nodes, keys.Info(fmt.Sprintf("node%d:1", i), fmt.Sprintf("node%d:2", i)))
+		nodes = append(nodes, keys.Info(fmt.Sprintf("host%d:1", i), fmt.Sprintf("host%d:2", i)))
 	}
 	g := protocol.DefaultGenesis("test")
 	g.Authorities = nodes[:7]
@@ -56,7 +56,7 @@ func TestLoad(t *testing.T) {
 		n.PeerListen != ":1" || n.APIListen != ":2" || n.DebugListen != "" {
 		t.Errorf("loaded %+v", n)
 	}
-	want := "node0:1,node1:1,relay:3,node3:1,node4:1,node5:1,node6:1,node7:1,,node9:1,node10:1,,,,"
+	want := "host0:1,host1:1,relay:3,host3:1,host4:1,host5:1,host6:1,host7:1,,host9:1,host10:1,,,,"
 	if got := strings.Join(n.PeerAddresses, ","); got != want {
 		t.Errorf("peers are %s, want %s", got, want)
 	}
