@@ -105,6 +105,9 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block ordering.Block) erro
 	f.mu.Unlock()
 	f.applied.raise(block.Height)
 	f.Emit(f.machine, out, false)
+	for _, inbox := range n.inboxes {
+		inbox.applied(entries)
+	}
 	return nil
 }
 

@@ -26,6 +26,7 @@ type Inbox struct {
 	mu       sync.Mutex
 	taken    uint64 // the last number that the machine has taken
 	offered  uint64 // the last number given to the log
+	early    uint64 // the highest number that the log has ordered before its turn
 	moved    time.Time
 	contents map[protocol.Statement]*content
 }
@@ -75,6 +76,27 @@ func (in *Inbox) Taken(number uint64) {
 			in.node.mu.Unlock()
 			in.node.report(evidence...)
 		}
+	}
+}
+
+// applied is told the entries of each block, after Taken. The machine ignores one
+// that comes before its turn, and so all that follow it. Unless they are offered
+// again at once, a busy stream never gets back in step.
+func (in *Inbox) applied(entries []machine.Entry) {
+	var highest uint64
+	for _, e := range entries {
+		if streamOf(e.Statement.Slot) == in.stream {
+			highest = max(highest, e.Statement.Number)
+		}
+	}
+	in.mu.Lock()
+	early := highest > in.taken
+	if early {
+		in.early, in.offered = max(in.early, highest), in.taken
+	}
+	in.mu.Unlock()
+	if early {
+		in.pump()
 	}
 }
 
@@ -145,7 +167,11 @@ func (in *Inbox) pump() {
 			}
 			e.Stored = &stored
 		}
-		n.submitCommon(e)
+		if a.Statement.Number > in.early {
+			n.submitCommon(e)
+		} else if err := n.log.Resubmit(e.Encode()); err != nil {
+			n.Log.Debug("the log did not take an entry again", "slot", a.Statement.Slot, "err", err)
+		}
 		if in.offered == in.taken {
 			in.moved = time.Now()
 		}

@@ -230,6 +230,15 @@ func (l *Log) Submit(entry []byte, forward bool) error {
 	return nil
 }
 
+// Resubmit is Submit, without forward, for an entry that was ordered to no effect.
+// Submit would take it for a late copy, and drop it for about a second.
+func (l *Log) Resubmit(entry []byte) error {
+	if key, _, ok := l.cfg.Admit(entry); ok {
+		l.pool.forget(key)
+	}
+	return l.Submit(entry, false)
+}
+
 // Read waits until the block at a height is decided and synced here. Heights start
 // at 1. A block that is no longer kept gives a [PrunedError].
 func (l *Log) Read(ctx context.Context, height uint64) (Block, error) {

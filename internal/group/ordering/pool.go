@@ -88,6 +88,14 @@ func (p *pool) ordered(key [32]byte) {
 	}
 }
 
+// forget lets a key that was ordered a moment ago be added again.
+func (p *pool) forget(key [32]byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.recent[0], key)
+	delete(p.recent[1], key)
+}
+
 func (p *pool) empty() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
