@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,7 +85,7 @@ func (f *Follower[M, Out]) run(ctx context.Context) error {
 		}
 
 		height := f.applied.Load()
-		due := max(int((height-last.height)/checkpointBlocks), f.archive.OpenSize()/checkpointBytes)
+		due := max(int((height-last.height)/cmp.Or(f.node.CheckpointBlocks, checkpointBlocks)), f.archive.OpenSize()/checkpointBytes)
 		if due > 1 || due == 1 && !f.machine.Busy() {
 			last = checkpoint{height: height, snapshot: f.machine.Snapshot()}
 			f.take(last)

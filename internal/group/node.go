@@ -62,6 +62,9 @@ type Options struct {
 	// Fatal ends the process. A node that cannot store what it would sign, or
 	// finds an invariant broken, must not carry on half alive.
 	Fatal func(error)
+	// CheckpointBlocks, unless zero, replaces the number of blocks between checkpoints,
+	// so that a test can prune a log in seconds. A whole group must have the same.
+	CheckpointBlocks uint64
 }
 
 // Connect returns the links that a node's configuration describes.
