@@ -179,6 +179,8 @@ func TestSkewedClocks(t *testing.T) {
 				s.failf("cycle %d was cut before its time", closed)
 			}
 		}
+		// A node that is a day out takes every pass for expired or forged, and these two have yet to show their books.
+		skew(s, map[protocol.NodeID]time.Duration{titleNet[0]: 0, reserve[0]: 0})
 	})
 }
 
