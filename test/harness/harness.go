@@ -27,10 +27,13 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// coresPerCluster is generous, since other packages are tested at the same time.
-const coresPerCluster = 4
+const (
+	coresPerCluster = 6
+	// maxClusters keeps the relays, which hold thousands of sockets for each, within a process's limit on files.
+	maxClusters = 5
+)
 
-var clusters = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerCluster))
+var clusters = make(chan struct{}, min(max(1, runtime.GOMAXPROCS(0)/coresPerCluster), maxClusters))
 
 // AwaitRoom waits until the machine has room for one more cluster, and holds it
 // until the test ends. Play calls it, so a test may play only once.
