@@ -21,7 +21,8 @@ type authority struct {
 	node    *group.Node
 	workers []*worker
 	council *group.Follower[*council.Council, []machine.Bulletin]
-	checker *checker
+	// checkers verify obligations, whether members or peers send them.
+	checkers *serve.Cores
 }
 
 // Run runs the authority until ctx ends or it fails.
@@ -30,7 +31,7 @@ func Run(ctx context.Context, options group.Options) error {
 	if err != nil {
 		return err
 	}
-	a := &authority{node: n, checker: newChecker(n.Net)}
+	a := &authority{node: n, checkers: serve.NewCores(0.75)}
 	for shard := range n.Net.Shards {
 		w, err := newWorker(n, shard)
 		if err != nil {
@@ -38,7 +39,7 @@ func Run(ctx context.Context, options group.Options) error {
 		}
 		a.workers = append(a.workers, w)
 	}
-	bearWitness(n, a.checker)
+	a.bearWitness()
 	if err := a.convene(ctx); err != nil {
 		return err
 	}

@@ -25,10 +25,19 @@ const (
 type service struct {
 	*authority
 	submissions, requests, reads *serve.Gate
+	// Reads may wait for the council, which intake never does, so they have cores of their own.
+	requestCores, readCores *serve.Cores
 }
 
 func newService(a *authority) *service {
-	return &service{a, serve.NewGate(a.node, 32<<10).Paced(), serve.NewGate(a.node, 32<<10), serve.NewGate(a.node, 128<<10)}
+	return &service{
+		authority:   a,
+		submissions: serve.NewGate(a.node, 32<<10).Paced(),
+		// Requests go through the log, where a cut-off queues behind them, so one member gets few.
+		requests:     serve.NewGate(a.node, 32<<10).Share(2 * api.MaxRequests),
+		reads:        serve.NewGate(a.node, 128<<10).Share(32 << 10),
+		requestCores: serve.NewCores(0.5), readCores: serve.NewCores(0.5),
+	}
 }
 
 func (s *service) cycles() (closed, settled uint64) {
@@ -45,7 +54,7 @@ type parcel struct {
 }
 
 func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.SubmitResponse, error) {
-	leave, err := s.submissions.Enter(request.Pass, len(request.Obligations), api.MaxRows)
+	leave, err := s.submissions.Enter(ctx, request.Pass, len(request.Obligations), api.MaxRows)
 	if err != nil {
 		return nil, err
 	}
@@ -56,7 +65,7 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 
 	response := &pb.SubmitResponse{Answers: make([]*pb.Answer, len(obligations))}
 	parcels := make([]parcel, len(s.workers))
-	for i, reason := range s.checker.check(obligations) {
+	for i, reason := range serve.Map(s.checkers, request.Pass.Member, obligations, s.node.Net.CheckObligations) {
 		if reason != protocol.OK {
 			response.Answers[i] = &pb.Answer{Refusal: api.Refusal(reason, "")}
 			continue
@@ -114,17 +123,20 @@ func (p parcel) answer(response *pb.SubmitResponse) {
 	}
 }
 
-func (s *service) GetStatus(_ context.Context, request *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
-	leave, err := s.reads.Enter(request.Pass, len(request.Identities), api.MaxRows)
+func (s *service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+	leave, err := s.reads.Enter(ctx, request.Pass, len(request.Identities), api.MaxRows)
 	if err != nil {
 		return nil, err
 	}
 	defer leave()
-	response := &pb.GetStatusResponse{Statuses: make([]*pb.Status, len(request.Identities))}
-	for i, id := range request.Identities {
-		response.Statuses[i] = s.status(request.Pass.Member, api.ToIdentity(id))
-	}
-	return response, nil
+	caller := request.Pass.Member
+	return &pb.GetStatusResponse{Statuses: serve.Map(s.readCores, caller, request.Identities, func(identities []*pb.Identity) []*pb.Status {
+		statuses := make([]*pb.Status, len(identities))
+		for i, id := range identities {
+			statuses[i] = s.status(caller, api.ToIdentity(id))
+		}
+		return statuses
+	})}, nil
 }
 
 func (s *service) status(caller string, id protocol.Identity) *pb.Status {
@@ -151,7 +163,7 @@ func (s *service) status(caller string, id protocol.Identity) *pb.Status {
 }
 
 func (s *service) GetCycle(ctx context.Context, request *pb.GetCycleRequest) (*pb.GetCycleResponse, error) {
-	leave, err := s.reads.Enter(request.Pass, api.MaxRows/16, api.MaxRows)
+	leave, err := s.reads.Enter(ctx, request.Pass, api.MaxRows/16, api.MaxRows)
 	if err != nil {
 		return nil, err
 	}
@@ -201,13 +213,13 @@ func (s *service) prove(ctx context.Context, instruction protocol.Slot, c protoc
 }
 
 func (s *service) Reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.ReserveResponse, error) {
-	leave, err := s.requests.Enter(request.Pass, len(request.Requests), api.MaxRequests)
+	leave, err := s.requests.Enter(ctx, request.Pass, len(request.Requests), api.MaxRequests)
 	if err != nil {
 		return nil, err
 	}
-	defer leave()
 	var open int
 	if s.council.View(func(c *council.Council) { open = c.OpenRequests() }); open > maxOpenRequests {
+		leave()
 		return nil, api.Error(protocol.RetryLater)
 	}
 
@@ -215,19 +227,19 @@ func (s *service) Reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.
 	for i, q := range request.Requests {
 		requests[i] = api.ToRequest(q)
 	}
-	faults := s.node.Net.CheckRequests(requests)
+	faults := serve.Map(s.requestCores, request.Pass.Member, requests, s.node.Net.CheckRequests)
 	results, err := serve.Decide(ctx, s.node, s.council, requests, faults, func(c *council.Council, q *protocol.Request) (*pb.Result, bool) {
 		reason, ordered, final := c.Answer(q)
 		if !final {
 			return nil, ordered
 		}
 		return &pb.Result{Refusal: api.Refusal(reason, "")}, true
-	})
+	}, leave)
 	return &pb.ReserveResponse{Results: results}, err
 }
 
 func (s *service) GetReservation(ctx context.Context, request *pb.GetReservationRequest) (*pb.GetReservationResponse, error) {
-	leave, err := s.reads.Enter(request.Pass, api.MaxRows/16, api.MaxRows)
+	leave, err := s.reads.Enter(ctx, request.Pass, api.MaxRows/16, api.MaxRows)
 	if err != nil {
 		return nil, err
 	}

@@ -3,19 +3,16 @@ package authority
 import (
 	"context"
 	"crypto/sha256"
-	"runtime"
 	"slices"
 	"sync"
 
 	"korvane.example/korvane/internal/group"
 	"korvane.example/korvane/internal/intake"
+	"korvane.example/korvane/internal/serve"
 	"korvane.example/korvane/protocol"
 )
 
 const (
-	// checkRows is a piece of work: enough to verify signatures at the best
-	// price, and little enough that nobody waits long behind it.
-	checkRows = 256
 	// Each peer has so many of its batches being checked, and so many more waiting.
 	checkingPerPeer   = 8
 	waitingPerPeer    = 64
@@ -23,43 +20,13 @@ const (
 	maxBatchBytes     = intake.MaxBatch * 512
 )
 
-// A checker verifies obligations on all but a few of the cores, so that however
-// many arrive, the log and the council still run.
-type checker struct {
-	net   *protocol.Network
-	cores chan struct{}
-}
-
-func newChecker(net *protocol.Network) *checker {
-	return &checker{net, make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/4))}
-}
-
-func (c *checker) check(obligations []protocol.Obligation) []protocol.Reason {
-	reasons := make([]protocol.Reason, len(obligations))
-	var pieces sync.WaitGroup
-	for from := 0; from < len(obligations); from += checkRows {
-		to := min(from+checkRows, len(obligations))
-		piece := func() {
-			copy(reasons[from:], c.net.CheckObligations(obligations[from:to]))
-			<-c.cores
-		}
-		if c.cores <- struct{}{}; to == len(obligations) {
-			piece()
-		} else {
-			pieces.Go(piece)
-		}
-	}
-	pieces.Wait()
-	return reasons
-}
-
 // A witness checks and stores the batches of one other authority. Each has its
 // own queue, so one that floods crowds out only itself.
 type witness struct {
-	node    *group.Node
-	checker *checker
-	origin  protocol.NodeID
-	queue   chan arrival
+	node     *group.Node
+	checkers *serve.Cores
+	origin   protocol.NodeID
+	queue    chan arrival
 
 	// An origin sends a batch again when we are slow. To check it again would make us slower.
 	mu     sync.Mutex
@@ -73,10 +40,11 @@ type arrival struct {
 }
 
 // bearWitness gives the node a witness for each of its peers.
-func bearWitness(n *group.Node, c *checker) {
+func (a *authority) bearWitness() {
+	n := a.node
 	var witnesses [protocol.Authorities]*witness
 	for _, peer := range n.Peers(protocol.Council) {
-		w := &witness{node: n, checker: c, origin: peer, queue: make(chan arrival, waitingPerPeer), seen: map[protocol.Hash]*protocol.Statement{}}
+		w := &witness{node: n, checkers: a.checkers, origin: peer, queue: make(chan arrival, waitingPerPeer), seen: map[protocol.Hash]*protocol.Statement{}}
 		witnesses[peer.Index()] = w
 		for range checkingPerPeer {
 			n.Go(w.run)
@@ -132,7 +100,7 @@ func (w *witness) vouch(a arrival) error {
 	// The disk works meanwhile. Others may get the batch ordered before we have checked it.
 	var storing sync.WaitGroup
 	storing.Go(func() { _, err = n.Blobs.Put(a.data) })
-	bad := slices.ContainsFunc(w.checker.check(batch.Obligations), func(r protocol.Reason) bool { return r != protocol.OK })
+	bad := slices.ContainsFunc(serve.Map(w.checkers, w.origin.String(), batch.Obligations, n.Net.CheckObligations), func(r protocol.Reason) bool { return r != protocol.OK })
 	if storing.Wait(); err != nil {
 		return err
 	}

@@ -15,8 +15,12 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// readPatience is how long a read waits for a version or cycle that is to come.
-const readPatience = time.Second
+const (
+	// readPatience is how long a read waits for a version or cycle that is to come.
+	readPatience = time.Second
+	// postingsPerRow is how many postings cost as much as an order's signature.
+	postingsPerRow = 8
+)
 
 type follower = group.Follower[*ledger.Ledger, []machine.Bulletin]
 
@@ -24,10 +28,17 @@ type service struct {
 	node                   *group.Node
 	books                  *follower
 	orders, reads, watches *serve.Gate
+	orderCores, readCores  *serve.Cores
 }
 
 func newService(n *group.Node, books *follower) *service {
-	return &service{n, books, serve.NewGate(n, 32<<10), serve.NewGate(n, 4<<10), serve.NewGate(n, 32<<10)}
+	return &service{
+		node: n, books: books,
+		// Orders go through the log, where a lock queues behind them, so one member gets few.
+		orders: serve.NewGate(n, 32<<10).Share(2 * api.MaxRequests),
+		reads:  serve.NewGate(n, 16<<10).Share(1 << 10), watches: serve.NewGate(n, 32<<10).Share(4 << 10),
+		orderCores: serve.NewCores(0.5), readCores: serve.NewCores(0.5),
+	}
 }
 
 func (s *service) cycles() (closed, settled uint64) {
@@ -40,32 +51,33 @@ func (s *service) PlaceOrders(ctx context.Context, request *pb.PlaceOrdersReques
 	for _, order := range request.Orders {
 		postings += len(order.GetPostings())
 	}
-	if len(request.Orders) > api.MaxRequests {
+	if postings > api.MaxPostings {
 		return nil, api.Error(protocol.TooLarge)
 	}
-	leave, err := s.orders.Enter(request.Pass, max(postings, len(request.Orders)), api.MaxPostings)
+	leave, err := s.orders.Enter(ctx, request.Pass, max(postings/postingsPerRow, len(request.Orders)), api.MaxRequests)
 	if err != nil {
 		return nil, err
 	}
-	defer leave()
 
 	orders := make([]protocol.Order, len(request.Orders))
 	for i, order := range request.Orders {
 		orders[i] = api.ToOrder(order, s.node.Group)
 	}
-	faults := s.node.Net.CheckOrders(s.node.Group, orders)
+	faults := serve.Map(s.orderCores, request.Pass.GetMember(), orders, func(some []protocol.Order) []protocol.Reason {
+		return s.node.Net.CheckOrders(s.node.Group, some)
+	})
 	results, err := serve.Decide(ctx, s.node, s.books, orders, faults, func(l *ledger.Ledger, o *protocol.Order) (*pb.Result, bool) {
 		answer, ok := l.Answer(o)
 		if !ok {
 			return nil, false
 		}
 		return &pb.Result{Refusal: api.Refusal(answer.Reason, ""), Version: answer.Version}, true
-	})
+	}, leave)
 	return &pb.PlaceOrdersResponse{Results: results}, err
 }
 
 func (s *service) GetPositions(ctx context.Context, request *pb.GetPositionsRequest) (*pb.GetPositionsResponse, error) {
-	leave, err := s.reads.Enter(request.Pass, len(request.Assets)/serve.RowsPerView, api.MaxRows/serve.RowsPerView)
+	leave, err := s.reads.Enter(ctx, request.Pass, len(request.Assets)/serve.RowsPerView, api.MaxRows/serve.RowsPerView)
 	if err != nil {
 		return nil, err
 	}
@@ -81,9 +93,9 @@ func (s *service) GetPositions(ctx context.Context, request *pb.GetPositionsRequ
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
 	err = s.books.Await(ctx, func(l *ledger.Ledger) bool {
-		if l.Version() < max(request.MinVersion, request.GetVersion()) || l.Settled() < max(request.MinCycle, request.GetCycle()) {
-			return false
-		}
+		return l.Version() >= max(request.MinVersion, request.GetVersion()) && l.Settled() >= max(request.MinCycle, request.GetCycle())
+	})
+	read := func(l *ledger.Ledger) {
 		switch asOf := request.AsOf.(type) {
 		case *pb.GetPositionsRequest_Version:
 			response.Version = asOf.Version
@@ -93,8 +105,10 @@ func (s *service) GetPositions(ctx context.Context, request *pb.GetPositionsRequ
 			response.Version = l.Version()
 		}
 		positions, response.Cycle, kept = l.Positions(member, response.Version)
-		return true
-	})
+	}
+	if err == nil {
+		err = s.readCores.Do(ctx, request.Pass.Member, func() { s.books.View(read) })
+	}
 	switch {
 	case err != nil:
 		return nil, api.Error(protocol.NotReady)
@@ -113,7 +127,7 @@ func (s *service) GetPositions(ctx context.Context, request *pb.GetPositionsRequ
 }
 
 func (s *service) WatchVerdicts(ctx context.Context, request *pb.WatchVerdictsRequest, stream korvanev1connect.LedgerServiceWatchVerdictsServerStream) error {
-	leave, err := s.watches.Enter(request.Pass, 0, 0)
+	leave, err := s.watches.Enter(ctx, request.Pass, 0, 0)
 	if err != nil {
 		return err
 	}

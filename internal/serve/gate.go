@@ -2,6 +2,7 @@ package serve
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"korvane.example/korvane/api"
@@ -30,10 +31,17 @@ func (g *Gate) Paced() *Gate {
 	return g
 }
 
+// Share bounds what one member may hold, where half of the room would be too much.
+func (g *Gate) Share(rows int) *Gate {
+	g.room.share = rows
+	return g
+}
+
 // Enter checks the caller's pass and the call's size, and takes room for it.
 // Call leave once the work is over, even if that is after the caller has gone.
-func (g *Gate) Enter(pass *pb.Pass, rows, maxRows int) (leave func(), err error) {
-	n := g.node
+// The room is free when the response has been sent as well.
+func (g *Gate) Enter(ctx context.Context, pass *pb.Pass, rows, maxRows int) (leave func(), err error) {
+	n, v := g.node, visitOf(ctx)
 	switch p := api.ToPass(pass, n.Group); {
 	case !n.Ready():
 		return nil, api.Error(protocol.NotReady)
@@ -44,10 +52,21 @@ func (g *Gate) Enter(pass *pb.Pass, rows, maxRows int) (leave func(), err error)
 	}
 
 	caller, cost, entered := pass.GetMember(), max(rows, minCost), time.Now()
-	if !g.room.take(caller, cost) {
+	if !v.identify(caller) || !g.room.take(caller, cost) {
 		return nil, api.Error(protocol.RetryLater)
 	}
-	return func() { g.room.give(caller, cost, entered, time.Now()) }, nil
+	// Only the work sets the pace, or a slow reader could shrink the room for everybody.
+	var took time.Duration
+	var halfDone atomic.Bool
+	v.leaveGate = func() {
+		if halfDone.Swap(true) {
+			g.room.give(caller, cost, entered, entered.Add(took))
+		}
+	}
+	return func() {
+		took = time.Since(entered)
+		v.leaveGate()
+	}, nil
 }
 
 // Insist calls submit, and again at intervals, until await succeeds or ctx ends.

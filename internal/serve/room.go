@@ -17,6 +17,8 @@ const (
 // is left for the others, so one that floods gets half at most.
 type room struct {
 	full int
+	// share is the most that one caller may hold.
+	share int
 	// paced makes the size follow how long answers take, since no fixed number of
 	// rows suits both a large machine and a small one. It halves while they are slow,
 	// and grows again by each row that is answered in good time.
@@ -29,12 +31,14 @@ type room struct {
 	halvedAt time.Time
 }
 
-func newRoom(size int) *room { return &room{full: size, size: size, held: map[string]int{}} }
+func newRoom(size int) *room {
+	return &room{full: size, share: size, size: size, held: map[string]int{}}
+}
 
 func (r *room) take(caller string, rows int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.held[caller]+rows > r.size-r.used-rows && !r.squeezesIn(caller) {
+	if r.held[caller]+rows > min(r.share, r.size-r.used-rows) && !r.squeezesIn(caller) {
 		return false
 	}
 	r.held[caller], r.used = r.held[caller]+rows, r.used+rows

@@ -16,9 +16,9 @@ type Row interface{ Append([]byte) []byte }
 
 // Decide has the log order each row that has no fault in itself, and waits for
 // all their results. Look says whether a machine has seen a row, and gives its
-// result once there is one.
+// result once there is one. Decide calls leave when the work is over.
 func Decide[R Row, M machine.Machine[Out], Out any](ctx context.Context, n *group.Node, f *group.Follower[M, Out],
-	rows []R, faults []protocol.Reason, look func(M, *R) (result *pb.Result, ordered bool)) ([]*pb.Result, error) {
+	rows []R, faults []protocol.Reason, look func(M, *R) (result *pb.Result, ordered bool), leave func()) ([]*pb.Result, error) {
 	results := make([]*pb.Result, len(rows))
 	var open []int
 	for i, fault := range faults {
@@ -29,6 +29,7 @@ func Decide[R Row, M machine.Machine[Out], Out any](ctx context.Context, n *grou
 		}
 	}
 
+	submitted := false
 	submit := func() {
 		var entry machine.Entry
 		for some := range slices.Chunk(open, RowsPerView) {
@@ -41,6 +42,7 @@ func Decide[R Row, M machine.Machine[Out], Out any](ctx context.Context, n *grou
 			})
 		}
 		if len(entry.Items) > 0 {
+			submitted = true
 			_ = n.Submit(entry) // if the pool is full, the next turn tries again
 		}
 	}
@@ -61,5 +63,17 @@ func Decide[R Row, M machine.Machine[Out], Out any](ctx context.Context, n *grou
 		}
 		return err
 	}
-	return results, Insist(ctx, submit, await)
+	err := Insist(ctx, submit, await)
+	if err == nil {
+		leave()
+		return results, nil
+	}
+	// Rows that this call set going keep their room, or hanging up would lift the limit.
+	go func() {
+		defer leave()
+		if submitted {
+			_ = Insist(context.WithoutCancel(ctx), submit, await)
+		}
+	}()
+	return nil, err
 }

@@ -4,15 +4,17 @@ package serve
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime/debug"
 	"time"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
-	"golang.org/x/net/netutil"
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
@@ -23,7 +25,8 @@ import (
 )
 
 const (
-	maxConnections = 8192
+	// readTimeout is how long a request may take to arrive.
+	readTimeout = 30 * time.Second
 	// RowsPerView is how many rows a call looks up before it lets the machine take a block.
 	RowsPerView = 64
 	// ResubmitInterval is how long a call waits to see its entry ordered before it submits it again.
@@ -35,13 +38,13 @@ type Cycles func() (closed, settled uint64)
 
 // API has the node serve its own service and those that register adds, on one port.
 func API(n *group.Node, cycles Cycles, register func(*connect.Server)) {
-	services := connect.NewServer()
+	services := connect.NewServer(crashOnPanic(n), withReasons)
 	korvanev1connect.RegisterNodeServiceHandler(services, nodeService{n, cycles})
 	register(services)
 
 	mux := http.NewServeMux()
 	// Signatures do not compress, and a compressed request could hide its size.
-	connecthttp.Mount(mux, services, connecthttp.WithReadMaxBytes(api.MaxRequestBytes), connecthttp.WithCompressors())
+	connecthttp.Mount(mux, services, connecthttp.WithReadMaxBytes(api.MaxRequestBytes), connecthttp.WithCompressors(), connecthttp.WithCodecs(codecs()...))
 	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if !n.Ready() {
@@ -50,23 +53,45 @@ func API(n *group.Node, cycles Cycles, register func(*connect.Server)) {
 	})
 
 	n.Go(func(ctx context.Context) error {
-		listener, err := net.Listen("tcp", n.Config.APIListen)
+		port, err := net.Listen("tcp", n.Config.APIListen)
 		if err != nil {
 			return err
 		}
 		server := &http.Server{
-			Handler: mux, TLSConfig: pin.Server(n.Config.Keys.Link),
-			ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: 16 << 10,
+			Handler:           newDoor(mux, n.Group, func(p *protocol.Pass) bool { return n.Net.CheckPass(p, n.Group, n.Now()) }),
+			TLSConfig:         pin.Server(n.Config.Keys.Link),
+			ReadHeaderTimeout: 10 * time.Second, ReadTimeout: readTimeout, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: 16 << 10,
 			HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: 1024, MaxReceiveBufferPerConnection: 4<<20 - 1, SendPingTimeout: time.Minute},
 			BaseContext: func(net.Listener) context.Context { return ctx },
+			ConnContext: withConnection,
 			ErrorLog:    slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug),
 		}
 		defer context.AfterFunc(ctx, func() { server.Close() })()
-		if err := server.ServeTLS(netutil.LimitListener(listener, maxConnections), "", ""); !errors.Is(err, http.ErrServerClosed) {
+		if err := server.ServeTLS(newListener(port), "", ""); !errors.Is(err, http.ErrServerClosed) {
 			return err
 		}
 		return nil
 	})
+}
+
+func withConnection(ctx context.Context, c net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, c.(*tls.Conn).NetConn())
+}
+
+// crashOnPanic keeps net/http from swallowing a broken invariant, which could leave
+// a lock held and the node half alive.
+func crashOnPanic(n *group.Node) connect.ServerInterceptor {
+	return func(next connect.ServerFunc) connect.ServerFunc {
+		return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) (err error) {
+			defer func() {
+				if r := recover(); r != nil {
+					err = fmt.Errorf("panic: in %s: %v\n%s", spec.Procedure, r, debug.Stack())
+					n.Fatal(err)
+				}
+			}()
+			return next(ctx, spec, stream)
+		}
+	}
 }
 
 type nodeService struct {

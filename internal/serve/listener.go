@@ -1,0 +1,62 @@
+package serve
+
+import (
+	"net"
+	"sync"
+)
+
+// So many connections are kept of those that have shown a good pass, and of those that have not.
+const (
+	maxMemberConnections   = 8192
+	maxStrangerConnections = 2048
+)
+
+// A listener always accepts. It makes room by closing an old connection of the
+// member, or the stranger's address, that has the most.
+type listener struct {
+	net.Listener
+	members, strangers *crowd
+}
+
+func newListener(l net.Listener) listener {
+	return listener{l, newCrowd(maxMemberConnections), newCrowd(maxStrangerConnections)}
+}
+
+// A connection knows its place with the listener.
+type connection struct {
+	net.Conn
+	listener             listener
+	address              string
+	asMember, asStranger place
+	known                sync.Once
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	raw, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	// One party usually has a whole /64 of IPv6.
+	address := raw.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
+	prefix, _ := address.Prefix(min(address.BitLen(), 64))
+	c := &connection{Conn: raw, listener: l, address: prefix.String()}
+	c.asMember.evict = func() { go raw.Close() }
+	c.asStranger.evict = c.asMember.evict
+	l.strangers.join(&c.asStranger, c.address, 1)
+	return c, nil
+}
+
+// belongsTo counts the connection as that of the first member to use it.
+func (c *connection) belongsTo(member string) {
+	c.known.Do(func() {
+		c.listener.strangers.leave(&c.asStranger)
+		c.listener.members.join(&c.asMember, member, 1)
+	})
+}
+
+func (c *connection) Close() error {
+	c.known.Do(func() {}) // A call that is still running must not find it a new place.
+	c.listener.strangers.leave(&c.asStranger)
+	c.listener.members.leave(&c.asMember)
+	return c.Conn.Close()
+}
