@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// An edit replaces the one place in a file that has some text.
+type edit struct{ file, old, new string }
+
+// Each of these bugs is compiled into a copy of this test, by an overlay that
+// leaves the source alone. The named checker must then complain.
+var planted = []struct {
+	name   string
+	breaks promise
+	edits  []edit
+}{
+	{"signing before deciding", oneCertificate, []edit{
+		{"log.go", "\tif !l.healed && l.chance(15) {", "\tl.signEarly(block, voters)\n\tif !l.healed && l.chance(15) {"},
+	}},
+	{"a lock with a timer", lockHolds, []edit{
+		{"../ledger/ledger.go", "\tl.begin(height)\n", `	l.begin(height)
+			if p := l.pending; p != nil && len(l.past) > 0 && height > l.past[len(l.past)-1].version+1 {
+				l.settle(p, protocol.Certificate{Digest: p.digest, Verdict: protocol.Abort})
+			}
+		`},
+	}},
+	{"commit on one receipt", oneCertificate, []edit{
+		{"../council/cycle.go", "case bonds == 0 || cash == 0:", "case bonds == 0 && cash == 0:"},
+		{"../council/cycle.go", "bonds != protocol.Locked || cash != protocol.Locked", "bonds != protocol.Locked && cash != protocol.Locked"},
+	}},
+	{"no cover", threeAttempts, []edit{
+		{"../council/cycle.go", "cover = d.book.Outflows()", "cover = nil"},
+	}},
+	{"instructions out of order", cycleOrder, []edit{
+		{"../ledger/ledger.go", "e.Statement.Number != l.taken+1", "e.Statement.Number <= l.taken"},
+	}},
+	{"forgetting identities", exactlyOnce, []edit{
+		{"../intake/shard.go", "machine.Lookup(s.records, key, readEntry); ok {", "machine.Lookup(s.records, key, readEntry); ok && first.cycle > s.closed {"},
+		{"../intake/shard.go", "s.records.Put(key, (*scratch)[len(key):])", "if _, ok := s.records.Get(key); !ok { s.records.Put(key, (*scratch)[len(key):]) }"},
+	}},
+	{"dropping what was carried", exactlyOnce, []edit{
+		{"../council/cycle.go", "next = append(next, out)", "_ = out"},
+	}},
+	{"a draw that pays nobody", conservation, []edit{
+		{"../ledger/ledger.go", "l.move(protocol.AccountOf(r.beneficiary, r.account.Asset()), r.amount)", ""},
+	}},
+	{"a release by anyone", lockHolds, []edit{
+		{"../council/reservation.go", "made.Beneficiary != q.Beneficiary || ", ""},
+	}},
+	{"one signer counted five times", noPanic, []edit{
+		{"../../protocol/attestation.go", "s.Signer <= a.Shares[i-1].Signer", "s.Signer < a.Shares[i-1].Signer"},
+	}},
+	{"a snapshot that omits the round", agreement, []edit{
+		{"../council/snapshot.go", "byte(s.round)", "0"},
+	}},
+	{"a read that names too early a cycle", cycleOrder, []edit{
+		{"../ledger/books.go", "return next - 1", "return next"},
+	}},
+	{"no attempt after a deadline", progress, []edit{
+		{"../council/cycle.go", "received < s.replies[ledger].to", "received < s.replies[ledger].to+uint64(s.deadlines)"},
+	}},
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it compiles the simulator once for each bug")
+	}
+	for _, bug := range planted {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-ldflags=-s -w", "-overlay", overlay(t, bug.edits),
+				"-run=^TestSeeds$", "-cpu=1", ".", "-seeds=3000", "-find="+string(bug.breaks))
+			out, _ := run.CombinedOutput()
+			caught := regexp.MustCompile(`(?s)(seed \d+) \(.*?(` + string(bug.breaks) + `: at [^\n]*)`).FindSubmatch(out)
+			if caught == nil {
+				t.Fatalf("no seed broke %q:\n%s", bug.breaks, out)
+			}
+			t.Logf("%s: %s", caught[1], caught[2])
+		})
+	}
+}
+
+// overlay writes the edited files, and the list of them that the go command reads.
+func overlay(t *testing.T, edits []edit) string {
+	dir := t.TempDir()
+	replace := map[string]string{"early.go": filepath.Join("testdata", "early.go")}
+	write := func(name string, data []byte) string {
+		path := filepath.Join(dir, name)
+		if err := os.WriteFile(path, data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return path
+	}
+	for _, e := range edits {
+		from := e.file
+		if edited, ok := replace[e.file]; ok {
+			from = edited
+		}
+		source, err := os.ReadFile(from)
+		if err != nil || strings.Count(string(source), e.old) != 1 {
+			t.Fatalf("%s no longer has %q exactly once: plant the same bug in the code as it is now (%v)", e.file, e.old, err)
+		}
+		replace[e.file] = write(filepath.Base(e.file), []byte(strings.Replace(string(source), e.old, e.new, 1)))
+	}
+	list, _ := json.Marshal(map[string]any{"Replace": replace})
+	return write("overlay.json", list)
+}
