@@ -224,19 +224,22 @@ func (c *checkpoints) index(ctx context.Context, volumes []protocol.Hash) error 
 	return nil
 }
 
+var errNoCheckpoint = errors.New("the peers have no such checkpoint just now")
+
 // obtain gets a checkpoint of at least this height from the peers, with all the
-// history behind it, and puts them on this disk.
+// history behind it, and puts them on this disk. It may fail with errNoCheckpoint.
 func (c *checkpoints) obtain(ctx context.Context, height uint64) (checkpoint, error) {
 	c.saving.Wait()
 	n := c.node
 	var data []byte
-	for data == nil {
-		if o, holders := c.agreed(ctx); len(holders) > 0 && o.height >= height {
-			data = c.download(ctx, o, holders)
-		}
-		if data == nil && !Sleep(ctx, RetryInterval) {
-			return checkpoint{}, ctx.Err()
-		}
+	if o, holders := c.agreed(ctx); len(holders) > 0 && o.height >= height {
+		data = c.download(ctx, o, holders)
+	} else {
+		// Peers prune only below their checkpoints, so the gap in our log may be damage.
+		n.log.Refetch()
+	}
+	if data == nil {
+		return checkpoint{}, errNoCheckpoint
 	}
 	next, err := wire.Parse(data, readCheckpoint)
 	if err != nil {

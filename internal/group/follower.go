@@ -12,13 +12,20 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A checkpoint is due after so many blocks, or so many bytes of records. These
-// bound the time of a restart. They are part of the protocol, because a rebuilt
-// node trusts a checkpoint only if several peers have the very same.
+// A checkpoint is due after so many blocks, bytes in them, or bytes of records. These
+// bound the log and the time of a restart. They are part of the protocol, because a
+// rebuilt node trusts a checkpoint only if several peers have the very same.
 const (
-	checkpointBlocks = 2048
-	checkpointBytes  = 8 << 20
+	checkpointBlocks   = 2048
+	checkpointLogBytes = 16 << 20
+	checkpointBytes    = 8 << 20
 )
+
+// A stretch measures the log since a checkpoint.
+type stretch struct {
+	blocks uint64
+	bytes  int
+}
 
 // A Follower runs one machine behind the log. The machine's state lives in
 // memory: after a crash it is its last checkpoint and the blocks since.
@@ -27,6 +34,8 @@ type Follower[M machine.Machine[Out], Out any] struct {
 	// Emit is called after each block, and with no output after a checkpoint is
 	// restored. It may read the machine. Set it before the node runs.
 	Emit func(m M, out Out, restored bool)
+
+	since stretch
 
 	mu      sync.RWMutex
 	machine M
@@ -67,16 +76,13 @@ func (f *Follower[M, Out]) Await(ctx context.Context, done func(M) bool) error {
 }
 
 func (f *Follower[M, Out]) run(ctx context.Context) error {
-	last := f.newest()
-	if err := f.restore(ctx, last); err != nil {
+	if err := f.restore(ctx, f.newest()); err != nil {
 		return err
 	}
 	for {
 		block, err := f.node.log.Read(ctx, f.applied.Load()+1)
 		if pruned, ok := errors.AsType[ordering.PrunedError](err); ok {
-			if last, err = f.obtain(ctx, pruned.Base-1); err == nil {
-				err = f.restore(ctx, last)
-			}
+			err = f.jump(ctx, pruned.Base-1)
 		} else if err == nil {
 			err = f.apply(ctx, block)
 		}
@@ -84,13 +90,26 @@ func (f *Follower[M, Out]) run(ctx context.Context) error {
 			return fmt.Errorf("%s: %w", f.name, err)
 		}
 
-		height := f.applied.Load()
-		due := max(int((height-last.height)/cmp.Or(f.node.CheckpointBlocks, checkpointBlocks)), f.archive.OpenSize()/checkpointBytes)
+		blocks := cmp.Or(f.node.CheckpointBlocks, checkpointBlocks)
+		due := max(int(f.since.blocks/blocks), f.since.bytes/checkpointLogBytes, f.archive.OpenSize()/checkpointBytes)
 		if due > 1 || due == 1 && !f.machine.Busy() {
-			last = checkpoint{height: height, snapshot: f.machine.Snapshot()}
-			f.take(last)
+			f.take(checkpoint{height: f.applied.Load(), snapshot: f.machine.Snapshot()})
+			f.since = stretch{}
 		}
 	}
+}
+
+// jump restores the peers' checkpoint, if they have one of at least this height.
+// If not, it pauses, and the log is worth reading again.
+func (f *Follower[M, Out]) jump(ctx context.Context, height uint64) error {
+	c, err := f.obtain(ctx, height)
+	if errors.Is(err, errNoCheckpoint) {
+		Sleep(ctx, RetryInterval)
+		return ctx.Err()
+	} else if err != nil {
+		return err
+	}
+	return f.restore(ctx, c)
 }
 
 func (f *Follower[M, Out]) apply(ctx context.Context, block ordering.Block) error {
@@ -104,6 +123,7 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block ordering.Block) erro
 	f.mu.Lock()
 	out := f.machine.Apply(block.Height, entries)
 	f.mu.Unlock()
+	f.since = stretch{f.since.blocks + 1, f.since.bytes + size(block.Entries)}
 	f.applied.raise(block.Height)
 	f.Emit(f.machine, out, false)
 	for _, inbox := range n.inboxes {
@@ -124,6 +144,7 @@ func (f *Follower[M, Out]) restore(ctx context.Context, c checkpoint) error {
 		return fmt.Errorf("restoring height %d: %w", c.height, err)
 	}
 	f.mu.Unlock()
+	f.since = stretch{}
 	f.applied.raise(c.height)
 	var nothing Out
 	f.Emit(f.machine, nothing, true)

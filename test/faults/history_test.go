@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	"korvane.example/korvane/client"
@@ -362,4 +363,42 @@ func (s *story) allFiles(id protocol.NodeID) (paths []string) {
 		return err
 	}))
 	return paths
+}
+
+// TestALogLosesItsFirstBlocks damages a log at a point that no checkpoint has passed yet. A node that
+// took the gap for pruning would wait for the next checkpoint, which a bare quorum cannot reach without it.
+func TestALogLosesItsFirstBlocks(t *testing.T) {
+	t.Parallel()
+	tell(t, cycles(t, generate.Margin, 8), func(g *protocol.Genesis, _ *localnet.Options) { addOutsiders(g, 1) }, func(s *story) {
+		for _, id := range victims {
+			s.await("a second segment of blocks", func() bool {
+				s.pad(id.Group())
+				return len(s.files(id, "log/blocks/*.blocks")) > 1
+			})
+		}
+		s.kill(authorities[0], authorities[1], titleNet[0], reserve[0])
+		s.settles()
+		s.kill(victims...)
+		for _, id := range victims {
+			s.must(os.Remove(s.files(id, "log/blocks/*.blocks")[0]))
+		}
+		s.start(victims...)
+		s.settles()
+	})
+}
+
+// TestLongRefusedOrdersDoNotFillALog orders long entries that leave almost no record, in far fewer blocks than make a checkpoint.
+func TestLongRefusedOrdersDoNotFillALog(t *testing.T) {
+	t.Parallel()
+	tell(t, cycles(t, generate.Margin, 8), func(g *protocol.Genesis, _ *localnet.Options) { addOutsiders(g, 1) }, func(s *story) {
+		// Each is 56 KB, so these are five checkpoints' worth.
+		for range 1500 / 10 {
+			var orders sync.WaitGroup
+			for range 10 {
+				orders.Go(func() { s.pad(protocol.ReserveLedger) })
+			}
+			orders.Wait()
+		}
+		s.await("the log to be pruned", func() bool { return s.base(reserve[0]) > 1 })
+	})
 }

@@ -104,7 +104,7 @@ func TestCrashAtEveryStep(t *testing.T) {
 			s.sleep(100 * time.Millisecond)
 			s.cut(authorities, authorities)
 			cycle = s.closed() + 1
-			return s.within(time.Second, func() bool { return s.step(cycle-1).done() }) && !s.step(cycle).cut
+			return s.within(time.Second, func() bool { return s.step(cycle - 1).done() }) && !s.step(cycle).cut
 		})
 		s.sleep(time.Until(s.Network.Cutoff(cycle)))
 

@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -64,7 +65,9 @@ type story struct {
 	ctx    context.Context
 	w      *workload.Workload
 	client *client.Client
-	err    error
+
+	failure sync.Once
+	err     error
 }
 
 // tell plays a workload on a cluster whose links can be cut. Adjust may be nil.
@@ -94,7 +97,7 @@ func tell(t testing.TB, w *workload.Workload, adjust func(*protocol.Genesis, *lo
 }
 
 func (s *story) failf(format string, args ...any) {
-	s.err = fmt.Errorf(format, args...)
+	s.failure.Do(func() { s.err = fmt.Errorf(format, args...) })
 	runtime.Goexit()
 }
 

@@ -99,6 +99,9 @@ func (d *driver) review() {
 	if height := d.damagedAt.Swap(0); height != 0 {
 		d.dropDamaged(height)
 	}
+	if d.refetch.Swap(false) {
+		d.startOver()
+	}
 	d.guard()
 	d.fetch()
 	if d.engine == nil && d.mayVote.Load() && !d.farBehind() {
@@ -169,7 +172,7 @@ func (d *driver) guard() {
 		}
 	}
 	if reached >= d.chain.quorum {
-		d.guarded = true
+		d.guarded, d.reached = true, height
 		close(d.caughtUp)
 	}
 }

@@ -32,6 +32,7 @@ type fetcher struct {
 	behindSince time.Time
 	passedUpTo  uint64 // The last block passed to the consensus, at passedAt.
 	passedAt    time.Time
+	startedOver bool
 }
 
 // serve answers a request. An empty answer saves the peer its timeout.
@@ -178,6 +179,25 @@ func (d *driver) storeFetched(blocks fetched) {
 		if len(fresh)-i <= nearBlocks || !d.pool.empty() {
 			d.purge(b.Entries)
 		}
+	}
+}
+
+// startOver empties the store if an honest peer can fill it again from further back.
+func (d *driver) startOver() {
+	base, height := d.store.span()
+	fuller := 0
+	for i, p := range d.known {
+		if d.reachable(i) && p.status.Base < base && p.status.Height >= height {
+			fuller++
+		}
+	}
+	if fuller <= d.chain.faults || d.startedOver || d.mayVote.Load() {
+		return
+	}
+	d.cfg.Log.Warn("the first blocks are missing, so all will be fetched again", "below", base)
+	d.startedOver, d.askedFor = true, 0
+	if err := d.store.truncate(0); err != nil {
+		d.fail(fmt.Errorf("clearing the block store: %w", err))
 	}
 }
 

@@ -31,6 +31,8 @@ const (
 	MaxMessage = maxBlock + 1<<16
 
 	maxBlock = 3 << 20
+	// Every entry of a block has to be checked, however short it is.
+	maxEntries = 2048
 	// Longer messages take the bulk lane, so that votes do not queue behind them.
 	maxPromptMessage = 128 << 10
 )
@@ -76,6 +78,9 @@ type Config struct {
 	// Admit checks an entry, and must be safe for concurrent use. Entries with one
 	// key mean the same, though their bytes may differ. Urgent ones go first.
 	Admit func(entry []byte) (key [32]byte, urgent, ok bool)
+	// Vet, if set, may turn down an admitted entry that a peer forwards. Unlike
+	// Admit it is asked only once, and its answer may change with time.
+	Vet func(entry []byte) bool
 	// Fatal reports a failed write or sync, a dead consensus or a broken invariant.
 	// It is called once at most, and should end the process, not call Close.
 	Fatal func(error)
@@ -113,7 +118,9 @@ type Log struct {
 	view      atomic.Pointer[view]
 	mayVote   atomic.Bool
 	damagedAt atomic.Uint64 // A height that failed its checksum, or zero.
+	refetch   atomic.Bool
 	caughtUp  chan struct{}
+	reached   uint64 // The height when caughtUp was closed.
 
 	ctx      context.Context
 	stop     context.CancelCauseFunc
@@ -189,7 +196,8 @@ func (l *Log) Receive(from int, msg []byte) {
 	switch body := body.(type) {
 	case forwarded:
 		for _, entry := range body {
-			if key, urgent, ok := l.cfg.Admit(entry); ok {
+			key, urgent, ok := l.cfg.Admit(entry)
+			if ok && !l.pool.knows(key) && (l.cfg.Vet == nil || l.cfg.Vet(entry)) {
 				l.pool.add(from, key, urgent, entry, false)
 			}
 		}
@@ -275,13 +283,22 @@ func (l *Log) Prune(below uint64) {
 	}
 }
 
+// Refetch says that a reader cannot get past a [PrunedError]. This disk may have lost
+// its first blocks, which looks just like pruning. If peers have older blocks, and all
+// that are here, the log then starts again from theirs. It does so once at most, and
+// only before StartVoting.
+func (l *Log) Refetch() {
+	l.refetch.Store(true)
+	signal(l.nudge)
+}
+
 // CaughtUp is the signing guard. It waits until enough peers to make a quorum with
 // this node have each reported, since Open, a height that this node has reached.
 // It returns the height reached.
 func (l *Log) CaughtUp(ctx context.Context) (uint64, error) {
 	select {
 	case <-l.caughtUp:
-		return l.Height(), nil
+		return max(l.reached, l.Height()), nil
 	case <-ctx.Done():
 		return 0, ctx.Err()
 	case <-l.ctx.Done():
@@ -332,10 +349,13 @@ func (l *Log) reportDamage(height uint64) {
 // purge takes the entries of a decided block out of the pool.
 func (l *Log) purge(entries [][]byte) {
 	for _, entry := range entries {
-		// A forged entry must not be able to push out the real one with its key.
-		if key, _, ok := l.cfg.Admit(entry); ok {
-			l.pool.ordered(key)
+		// A forged entry must not be able to push out the real one with its key. Nor may
+		// a block full of them hold up the consensus: the rest can be ordered again.
+		key, _, ok := l.cfg.Admit(entry)
+		if !ok {
+			return
 		}
+		l.pool.ordered(key)
 	}
 }
 
