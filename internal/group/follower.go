@@ -12,19 +12,21 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A checkpoint is due after so many blocks, bytes in them, or bytes of records. These
-// bound the log and the time of a restart. They are part of the protocol, because a
-// rebuilt node trusts a checkpoint only if several peers have the very same.
+// A checkpoint is due after so many blocks, bytes in them, bytes of records, or
+// busy spells, each of which is a cycle to net or to book again. These bound the
+// log and the time of a restart. They are part of the protocol, because a rebuilt
+// node trusts a checkpoint only if several peers have the very same.
 const (
 	checkpointBlocks   = 2048
 	checkpointLogBytes = 16 << 20
 	checkpointBytes    = 8 << 20
+	checkpointSpells   = 16
 )
 
 // A stretch measures the log since a checkpoint.
 type stretch struct {
-	blocks uint64
-	bytes  int
+	blocks        uint64
+	bytes, spells int
 }
 
 // A Follower runs one machine behind the log. The machine's state lives in
@@ -91,7 +93,7 @@ func (f *Follower[M, Out]) run(ctx context.Context) error {
 		}
 
 		blocks := cmp.Or(f.node.CheckpointBlocks, checkpointBlocks)
-		due := max(int(f.since.blocks/blocks), f.since.bytes/checkpointLogBytes, f.archive.OpenSize()/checkpointBytes)
+		due := max(int(f.since.blocks/blocks), f.since.bytes/checkpointLogBytes, f.archive.OpenSize()/checkpointBytes, f.since.spells/checkpointSpells)
 		if due > 1 || due == 1 && !f.machine.Busy() {
 			f.take(checkpoint{height: f.applied.Load(), snapshot: f.machine.Snapshot()})
 			f.since = stretch{}
@@ -120,10 +122,14 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block ordering.Block) erro
 	if err != nil {
 		return err
 	}
+	wasBusy := f.machine.Busy()
 	f.mu.Lock()
 	out := f.machine.Apply(block.Height, entries)
 	f.mu.Unlock()
-	f.since = stretch{f.since.blocks + 1, f.since.bytes + size(block.Entries)}
+	f.since.blocks, f.since.bytes = f.since.blocks+1, f.since.bytes+size(block.Entries)
+	if wasBusy && !f.machine.Busy() {
+		f.since.spells++
+	}
 	f.applied.raise(block.Height)
 	f.Emit(f.machine, out, false)
 	for _, inbox := range n.inboxes {

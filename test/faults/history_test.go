@@ -402,3 +402,18 @@ func TestLongRefusedOrdersDoNotFillALog(t *testing.T) {
 		s.await("the log to be pruned", func() bool { return s.base(reserve[0]) > 1 })
 	})
 }
+
+// TestARestartHasFewCyclesToRedo uses cycles with next to no business, so that only their number can call for a checkpoint.
+func TestARestartHasFewCyclesToRedo(t *testing.T) {
+	t.Parallel()
+	w := harness.Workload(t, generate.Brief, func(o *generate.Options) { o.CycleMs, o.Obligations, o.Short = 250, 10, 0 })
+	tell(t, w, nil, func(s *story) {
+		s.await("a checkpoint of the council and of each ledger", func() bool {
+			return len(s.files(authorities[0], "council/checkpoints/*[0-9]")) > 0 &&
+				len(s.files(titleNet[0], "ledger/checkpoints/*[0-9]")) > 0 && len(s.files(reserve[0], "ledger/checkpoints/*[0-9]")) > 0
+		})
+		if height := s.height(everyone...); height >= 2048 {
+			s.failf("the first checkpoints took %d blocks", height)
+		}
+	})
+}

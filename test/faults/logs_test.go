@@ -45,11 +45,17 @@ func (s *story) blocks(id protocol.NodeID) (blocks []ordering.Block) {
 	return blocks
 }
 
+// block returns one of them.
+func (s *story) block(id protocol.NodeID, height uint64) ordering.Block {
+	blocks := s.blocks(id)
+	return blocks[height-blocks[0].Height]
+}
+
 // entries returns what is in the longest log of a group.
 func (s *story) entries(g protocol.Group) (entries []machine.Entry) {
 	var longest []ordering.Block
 	for _, id := range members(g) {
-		if blocks := s.blocks(id); len(blocks) > len(longest) {
+		if blocks := s.blocks(id); len(longest) == 0 || len(blocks) > 0 && blocks[len(blocks)-1].Height > longest[len(longest)-1].Height {
 			longest = blocks
 		}
 	}

@@ -215,7 +215,7 @@ func TestOneNodeAloneSeesADecision(t *testing.T) {
 				s.start(rest...)
 			}
 			s.await("the rest to go on", func() bool { return s.height(rest[0]) >= height })
-			if a, b := s.blocks(lone[0])[height-1], s.blocks(rest[0])[height-1]; !slices.EqualFunc(a.Entries, b.Entries, bytes.Equal) {
+			if a, b := s.block(lone[0], height), s.block(rest[0], height); !slices.EqualFunc(a.Entries, b.Entries, bytes.Equal) {
 				s.failf("%s and %s decided different blocks at height %d", lone[0], rest[0], height)
 			}
 			s.Local.Heal()

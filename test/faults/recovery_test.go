@@ -43,8 +43,23 @@ func (s *story) report(name string, value float64, unit string) {
 	s.t.(*testing.B).ReportMetric(value, unit+"/"+strings.ReplaceAll(name, " ", "-"))
 }
 
-func (s *story) reportSince(name string, start time.Time) {
-	s.report(name, time.Since(start).Seconds(), "s")
+// stopwatch returns a function that reports the time since. Beside it goes the most processor
+// time that any node has used meanwhile, which says more when the machine is shared.
+func (s *story) stopwatch() (lap func(name string)) {
+	var before [protocol.Nodes]time.Duration
+	for _, id := range everyone {
+		before[id] = s.Local.Usage(id).CPU
+	}
+	start := time.Now()
+	return func(name string) {
+		s.report(name, time.Since(start).Seconds(), "s")
+		var most time.Duration
+		for _, id := range everyone {
+			most = max(most, s.Local.Usage(id).CPU-before[id])
+		}
+		load, _ := os.ReadFile("/proc/loadavg")
+		s.t.Logf("\tthe busiest node used %.2f s of processor time; load %.6s", most.Seconds(), load)
+	}
 }
 
 // outage begins just after a cut-off, while that cycle is being settled, and lasts at least until another is due. It
@@ -59,12 +74,12 @@ func (s *story) outage(name string, lasts time.Duration, begin, end func()) {
 	if len(s.Local.Running()) == 0 && s.step(cycle).bonds != unsent {
 		first = cycle + 1 // That one may need nothing but the ledgers' own disks.
 	}
-	ended := time.Now()
+	lap := s.stopwatch()
 	end()
 	s.awaitCycle(first)
-	s.reportSince(name, ended)
+	lap(name)
 	s.awaitCycle(last)
-	s.reportSince(name+" backlog", ended)
+	lap(name + " backlog")
 }
 
 func (s *story) restartEverything(name string) {
@@ -101,9 +116,12 @@ func BenchmarkAfterADay(b *testing.B) {
 	const extraCycles, stretch = 2, 60
 	w := brief(b, *dayCycles+extraCycles, *dayCycle)
 	dayMs := float64(int64(*dayCycles) * w.CycleMs)
+	var dayTrades uint64
 	for i := range w.Trades {
 		if t := &w.Trades[i]; t.AtMs > dayMs {
 			t.AtMs = dayMs + stretch*(t.AtMs-dayMs)
+		} else {
+			dayTrades++
 		}
 	}
 	run := tell(b, w, allCores, func(s *story) {
@@ -114,13 +132,19 @@ func BenchmarkAfterADay(b *testing.B) {
 				s.report(fmt.Sprintf("%s log at quarter %d", id.Group(), quarter), s.megabytes(id, "log"), "MB")
 			}
 			s.kill(victims[0])
-			killed := time.Now()
+			lap := s.stopwatch()
 			s.start(victims[0])
-			s.reportSince(fmt.Sprint("one authority restarts at quarter ", quarter), killed)
+			lap(fmt.Sprint("one authority restarts at quarter ", quarter))
 		}
-		last := w.Trades[len(w.Trades)*(*dayCycles)/(*dayCycles+extraCycles)-1]
-		s.submit([]protocol.Obligation{s.sign(last)}) // Intake may have fallen behind.
-		s.settles()
+		// Intake may have fallen behind the schedule.
+		for n, tried, decided := 1, uint64(0), uint64(0); tried < dayTrades; n++ {
+			cycle, _, err := s.AwaitCycle(s.ctx, n)
+			s.must(err)
+			decided += cycle.Settled + cycle.Rejected
+			if tried = decided + cycle.Carried; tried >= dayTrades {
+				b.Logf("%d obligations were in by cycle %d", tried, n)
+			}
+		}
 		for i := range 2 {
 			s.restartEverything(fmt.Sprint("restart ", i+1))
 			s.awaitReady(everyone...)
@@ -129,14 +153,14 @@ func BenchmarkAfterADay(b *testing.B) {
 		for _, id := range victims[:2] {
 			s.report(fmt.Sprint(id.Group(), " disk"), s.megabytes(id, ""), "MB")
 			s.must(s.Local.Wipe(id))
-			wiped := time.Now()
+			lap := s.stopwatch()
 			s.start(id)
-			s.reportSince(fmt.Sprint("wiped ", id.Group(), " ready"), wiped)
+			lap(fmt.Sprint("wiped ", id.Group(), " ready"))
 			s.leanOn(nodes{id}, func() {
 				if answer := s.submit([]protocol.Obligation{s.sign(w.Trades[0])})[0]; !answer.Saved() || answer.Cycle > s.CyclesBefore+uint64(*dayCycles)/2 {
 					s.failf("a retry of the day's first obligation got %+v", answer.Answer)
 				}
-				s.reportSince(fmt.Sprint("wiped ", id.Group(), " needed"), wiped)
+				lap(fmt.Sprint("wiped ", id.Group(), " needed"))
 			})
 		}
 	})
