@@ -64,7 +64,7 @@ func (p *pool) add(source int, key [32]byte, urgent bool, entry []byte, sent boo
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.byKey[key] != nil || p.recent[0][key] || p.recent[1][key] {
+	if p.known(key) {
 		return false, false
 	}
 	if p.shares[source][e.class]+e.weight() > maxShare {
@@ -74,6 +74,17 @@ func (p *pool) add(source int, key [32]byte, urgent bool, entry []byte, sent boo
 	p.byKey[key] = p.queues[e.class].PushBack(e)
 	signal(p.arrived)
 	return true, false
+}
+
+// knows reports whether add would ignore the key.
+func (p *pool) knows(key [32]byte) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.known(key)
+}
+
+func (p *pool) known(key [32]byte) bool {
+	return p.byKey[key] != nil || p.recent[0][key] || p.recent[1][key]
 }
 
 func (p *pool) ordered(key [32]byte) {
@@ -125,7 +136,7 @@ func (p *pool) oldest(room int) (entries [][]byte) {
 	for class := range p.queues {
 		for element := p.queues[class].Front(); element != nil; element = element.Next() {
 			entry := element.Value.(*pending).entry
-			if room -= len(entry) + framing; room < 0 && len(entries) > 0 {
+			if room -= len(entry) + framing; room < 0 && len(entries) > 0 || len(entries) == maxEntries {
 				return entries
 			}
 			entries = append(entries, entry)
