@@ -1,0 +1,198 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+)
+
+// callTimeout is when a caller gives up on one node. Nothing is judged by it.
+const callTimeout = 8 * time.Second
+
+// A caller speaks the Connect protocol in JSON to single nodes, and records every exchange.
+type caller struct {
+	net     *network
+	record  *recorder
+	clients [nodeCount]*http.Client
+	streams atomic.Int64
+	// calls counts the calls that outlive whoever made them, so that late answers are recorded too.
+	calls sync.WaitGroup
+}
+
+func newCaller(n *network, record *recorder) *caller {
+	c := &caller{net: n, record: record}
+	for i, node := range n.nodes {
+		c.clients[i] = &http.Client{Transport: &http.Transport{
+			ForceAttemptHTTP2:   true,
+			DisableCompression:  true,
+			TLSHandshakeTimeout: callTimeout,
+			MaxConnsPerHost:     4,
+			TLSClientConfig: &tls.Config{
+				MinVersion:         tls.VersionTLS13,
+				InsecureSkipVerify: true, // The key is pinned instead.
+				VerifyConnection: func(s tls.ConnectionState) error {
+					if !ed25519.PublicKey(node.Link).Equal(s.PeerCertificates[0].PublicKey) {
+						return errors.New("that is not the node's link key")
+					}
+					return nil
+				},
+			},
+		}}
+	}
+	return c
+}
+
+func (c *caller) close() {
+	c.calls.Wait()
+	for _, client := range c.clients {
+		client.CloseIdleConnections()
+	}
+}
+
+func (c *caller) post(ctx context.Context, node int, method, contentType string, body []byte) (*http.Response, error) {
+	url := "https://" + c.net.nodes[node].Address + "/korvane.v1." + methods[method].service + "/" + method
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", contentType)
+	return c.clients[node].Do(request)
+}
+
+type connectError struct{ Code, Message string }
+
+// methodOf names the call to which a request belongs.
+func methodOf(request proto.Message) string {
+	name := string(proto.MessageName(request).Name())
+	return name[:len(name)-len("Request")]
+}
+
+// call asks one node once, and returns nil if that failed.
+func (c *caller) call(ctx context.Context, node int, request proto.Message) proto.Message {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	e := entry{Kind: methodOf(request), Node: node, Request: toJSON(request), Sent: now()}
+	defer func() { c.record.add(e) }()
+
+	var body []byte
+	response, err := c.post(ctx, node, e.Kind, "application/json", e.Request)
+	if err == nil {
+		body, err = io.ReadAll(response.Body)
+		response.Body.Close()
+	}
+	if err != nil {
+		e.Text = err.Error()
+		return nil
+	}
+	if response.StatusCode == http.StatusOK {
+		if m, err := fromJSON(body, methods[e.Kind].response); err == nil {
+			e.Response = body
+			return m
+		}
+	}
+	failure := connectError{"unreadable", string(body)}
+	_ = json.Unmarshal(body, &failure) // What is not a Connect error stays "unreadable".
+	e.Code, e.Text = failure.Code, failure.Message
+	return nil
+}
+
+// insist sends a request to several of the nodes at once, and goes on to the others until enough have answered.
+// It returns the last answer, or nil if the context ends first.
+func (c *caller) insist(ctx context.Context, nodes []int, atOnce, enough int, request proto.Message) proto.Message {
+	type result struct {
+		node     int
+		response proto.Message
+	}
+	results := make(chan result, len(nodes))
+	var idle []int
+	for _, i := range rand.Perm(len(nodes)) {
+		idle = append(idle, nodes[i])
+	}
+	askNext := func() {
+		if len(idle) > 0 {
+			node := idle[0]
+			idle = idle[1:]
+			c.calls.Go(func() { results <- result{node, c.call(ctx, node, request)} })
+		}
+	}
+	for range atOnce {
+		askNext()
+	}
+	for wait, failures := 300*time.Millisecond, 0; ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(wait):
+			wait = min(wait*3/2, 1500*time.Millisecond)
+			askNext()
+		case r := <-results:
+			if r.response == nil {
+				idle = append(idle, r.node)
+				if failures++; failures < min(3, len(nodes)) {
+					askNext()
+				}
+			} else if enough--; enough == 0 {
+				return r.response
+			}
+		}
+	}
+}
+
+// watch follows one replica's verdicts until the stream breaks, or each returns false.
+func (c *caller) watch(ctx context.Context, node int, request *pb.WatchVerdictsRequest, each func(*pb.WatchVerdictsResponse) bool) {
+	e := entry{Kind: "WatchVerdicts", Node: node, Stream: c.streams.Add(1), Request: toJSON(request), Sent: now()}
+	envelope := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(e.Request))), e.Request...)
+	response, err := c.post(ctx, node, e.Kind, "application/connect+json", envelope)
+	if err == nil {
+		defer response.Body.Close()
+	}
+	for err == nil {
+		var head [5]byte
+		if _, err = io.ReadFull(response.Body, head[:]); err != nil {
+			break
+		}
+		body := make([]byte, min(binary.BigEndian.Uint32(head[1:]), 1<<20))
+		if _, err = io.ReadFull(response.Body, body); err != nil {
+			break
+		}
+		verdict := new(pb.WatchVerdictsResponse)
+		m, bad := fromJSON(body, verdict)
+		if head[0] != 0 || bad != nil {
+			end := struct{ Error connectError }{connectError{"unreadable", string(body)}}
+			_ = json.Unmarshal(body, &end) // A stream has no end but an error.
+			e.Code, err = end.Error.Code, errors.New(end.Error.Message)
+			break
+		}
+		message := e
+		message.Response = body
+		c.record.add(message)
+		if !each(m.(*pb.WatchVerdictsResponse)) {
+			return
+		}
+	}
+	e.Text = err.Error()
+	c.record.add(e)
+}
+
+// sleep reports whether the context is still alive after the wait.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}

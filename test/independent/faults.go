@@ -1,0 +1,291 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/protocol"
+)
+
+// A fault is a kind of episode. It does its harm, which is undone a little later.
+type fault struct {
+	name    string
+	inflict func(*episode)
+}
+
+var (
+	// basicFaults are the fewest that use each means of harm.
+	basicFaults = []fault{
+		{"two of three means on minorities", func(e *episode) { e.kill(e.minority()); e.linger(); e.pause(e.minority()) }},
+		{"4|3 and one-way partitions", func(e *episode) {
+			e.partition(some(e.dice, groups[council], 3))
+			e.linger()
+			e.heal()
+			e.oneWay(e.minority())
+		}},
+		{"a ledger out of reach", (*episode).ledgerOut},
+		{"empty and old disks", func(e *episode) {
+			nodes := some(e.dice, e.minority(), 4)
+			e.rollback(nodes[:2])
+			e.wipe(nodes[2:])
+		}},
+		{"everything killed at once", func(e *episode) { e.kill(everyNode) }},
+	}
+	allFaults = append([]fault{
+		{"any nodes killed", func(e *episode) { e.kill(e.any()) }},
+		{"any nodes paused", func(e *episode) { e.pause(e.any()) }},
+		{"any partition", func(e *episode) { e.partition(e.any()) }},
+		{"any one-way partition", func(e *episode) { e.oneWay(e.any()) }},
+		{"the council out of reach", func(e *episode) { e.partition(groups[council]); e.linger() }},
+		{"kills in quick succession", func(e *episode) {
+			for range 5 {
+				nodes := e.any()
+				e.kill(nodes)
+				e.each("start", nodes, e.cluster.StartNode)
+				sleep(e.ctx, upTo(e.dice, cycle))
+			}
+		}},
+		{"empty disks", func(e *episode) { e.wipe(e.minority()) }},
+		{"old disks", func(e *episode) { e.rollback(e.minority()) }},
+		{"damaged disks", func(e *episode) { e.damage(e.minority()) }},
+		{"empty disks, and everything killed", func(e *episode) { e.kill(everyNode); e.wipe(e.minority()) }},
+		{"a bit of everything", func(e *episode) {
+			forgetful := e.minority()
+			e.rollback(forgetful)
+			e.partition(e.any())
+			e.each("start", forgetful, e.cluster.StartNode)
+			e.linger()
+			e.oneWay(e.any())
+			e.pause(e.minority())
+			e.linger()
+			e.kill(e.any())
+		}},
+		{"a flooding member", (*episode).flood},
+	}, basicFaults...)
+
+	everyNode = slices.Concat(groups[:]...)
+)
+
+// inflictFaults deals the faults like cards: each once, in a seeded order, and again until the time is up.
+func (r *run) inflictFaults() error {
+	start := time.Now()
+	for round := 0; ; round++ {
+		for _, f := range some(r.dice(fmt.Sprint("round", round)), r.faults, len(r.faults)) {
+			if round > 0 && time.Since(start) >= r.duration {
+				return nil
+			}
+			e := &episode{run: r, dice: r.dice(fmt.Sprint(f.name, round))}
+			sleep(r.ctx, cycle/2+upTo(e.dice, 2*cycle))
+			fmt.Fprintf(r.log, "%6.1fs %s\n", time.Since(start).Seconds(), f.name)
+			f.inflict(e)
+			e.linger()
+			if e.undo(); e.err != nil {
+				return e.err
+			}
+		}
+	}
+}
+
+// An episode is one fault from start to recovery.
+type episode struct {
+	*run
+	dice      *rand.Rand
+	forgetful []int
+	err       error
+}
+
+func (e *episode) note(action string, nodes []int) {
+	e.record.add(entry{Kind: noteFault, Text: action, Nodes: nodes})
+}
+
+// each does one thing to all the nodes at once.
+func (e *episode) each(action string, nodes []int, do func(protocol.NodeID) error) {
+	e.note(action, nodes)
+	errs := make([]error, len(nodes))
+	var all sync.WaitGroup
+	for i, node := range nodes {
+		all.Go(func() { errs[i] = do(protocol.NodeID(node)) })
+	}
+	all.Wait()
+	e.err = errors.Join(e.err, errors.Join(errs...))
+}
+
+// minority picks as many nodes as may lose their memory at once.
+func (e *episode) minority() []int {
+	return slices.Concat(some(e.dice, groups[council], 2), some(e.dice, groups[titleNet], 1), some(e.dice, groups[reserve], 1))
+}
+
+func (e *episode) any() []int { return some(e.dice, everyNode, 1+e.dice.IntN(9)) }
+
+// linger lets a fault last, at times past a cycle's deadline.
+func (e *episode) linger() { sleep(e.ctx, cycle/5+upTo(e.dice, 2*cycle)) }
+
+func (e *episode) kill(nodes []int)  { e.each("kill", nodes, e.cluster.Kill) }
+func (e *episode) pause(nodes []int) { e.each("pause", nodes, e.cluster.Pause) }
+
+func (e *episode) heal() {
+	e.note("heal", nil)
+	e.cluster.Heal()
+}
+
+func ids(nodes []int) (list []protocol.NodeID) {
+	for _, node := range nodes {
+		list = append(list, protocol.NodeID(node))
+	}
+	return list
+}
+
+func (e *episode) partition(nodes []int) {
+	e.note("partition", nodes)
+	e.err = errors.Join(e.err, e.cluster.Partition(ids(nodes)...))
+}
+
+func (e *episode) oneWay(nodes []int) {
+	from, to, action := nodes, slices.DeleteFunc(slices.Clone(everyNode), func(n int) bool { return slices.Contains(nodes, n) }), "mute"
+	if e.dice.IntN(2) == 0 {
+		from, to, action = to, from, "deafen"
+	}
+	e.note(action, nodes)
+	e.err = errors.Join(e.err, e.cluster.Cut(ids(from), ids(to)))
+}
+
+func (e *episode) forgot(nodes []int) {
+	e.forgetful = append(e.forgetful, nodes...)
+	e.record.add(entry{Kind: noteForgot, Nodes: nodes})
+}
+
+func (e *episode) wipe(nodes []int) {
+	e.each("wipe", nodes, e.cluster.Wipe)
+	e.forgot(nodes)
+}
+
+// rollback puts back a copy of a moment ago, or one from an earlier episode.
+func (e *episode) rollback(nodes []int) {
+	e.each("backup", slices.DeleteFunc(slices.Clone(nodes), func(node int) bool {
+		keep := e.dice.IntN(2) == 0 && e.backups[node]
+		e.backups[node] = true
+		return keep
+	}), e.cluster.Backup)
+	e.linger()
+	e.each("rollback", nodes, e.cluster.Rollback)
+	e.forgot(nodes)
+}
+
+// damage flips a bit in, cuts short or removes about a fifth of each node's files.
+func (e *episode) damage(nodes []int) {
+	e.kill(nodes)
+	seed := e.dice.Uint64()
+	e.each("damage", nodes, func(id protocol.NodeID) error {
+		dice := rand.New(rand.NewPCG(seed, uint64(id)))
+		return filepath.WalkDir(e.cluster.DataDir(id), func(path string, file fs.DirEntry, err error) error {
+			if err != nil || file.IsDir() || dice.IntN(5) != 0 {
+				return err
+			}
+			data, err := os.ReadFile(path)
+			if err != nil || len(data) == 0 {
+				return err
+			}
+			switch at := dice.IntN(len(data)); dice.IntN(4) {
+			case 0:
+				return os.Remove(path)
+			case 1:
+				data = data[:at]
+			default:
+				data[at] ^= 0x10
+			}
+			return os.WriteFile(path, data, 0o600)
+		})
+	})
+	e.forgot(nodes)
+}
+
+// whileIntakeGoesOn lasts until an obligation that is sent from now on has been acknowledged, or patience ends.
+func (e *episode) whileIntakeGoesOn(note entry) {
+	note.Sent = now()
+	ctx, cancel := context.WithTimeout(e.ctx, patience)
+	defer cancel()
+	sleep(ctx, 2*cycle)
+	// It must also outlast a cut-off, after which the cycle cannot settle.
+	for e.newestSaved.Load() < e.net.cutoff(e.net.open(note.Sent)) && sleep(ctx, 20*time.Millisecond) {
+	}
+	e.record.add(note)
+}
+
+func (e *episode) ledgerOut() {
+	ledger := groups[pick(e.dice, ledgers)]
+	pick(e.dice, []func([]int){e.kill, e.pause, e.partition})(some(e.dice, ledger, 2))
+	e.whileIntakeGoesOn(entry{Kind: noteLedgerOut})
+}
+
+// flood sends one batch over and over on many calls at once, while the others go on.
+func (e *episode) flood() {
+	request := &pb.SubmitRequest{Pass: e.pass(flooder, council)}
+	for range 16 {
+		request.Obligations = append(request.Obligations, e.obligation(rich[0], flooder, securities[0], 1, 1))
+	}
+	e.submit(flooder, request.Obligations...)
+	ctx, stop := context.WithCancel(e.ctx)
+	var all sync.WaitGroup
+	for i := range 700 {
+		all.Go(func() {
+			for sleep(ctx, 200*time.Millisecond) {
+				e.call(ctx, i%len(groups[council]), request)
+			}
+		})
+	}
+	e.whileIntakeGoesOn(entry{Kind: noteFlood, Text: flooder})
+	stop()
+	all.Wait()
+}
+
+// undo ends every fault, and waits until the network settles again and the fault budget is whole.
+func (e *episode) undo() {
+	e.heal()
+	e.each("resume", everyNode, e.cluster.Resume)
+	e.each("start", everyNode, e.cluster.StartNode)
+	if e.err != nil {
+		return
+	}
+	e.err = e.await("recovery at every node", func(ctx context.Context) {
+		// Two blocks above any height seen now, a block was certainly first proposed after the restart.
+		var heights [3]uint64
+		for node := range nodeCount {
+			e.until(ctx, node, func(info *pb.GetInfoResponse) bool {
+				heights[groupOf(node)] = max(heights[groupOf(node)], info.Height)
+				return true
+			})
+		}
+		for _, node := range e.forgetful {
+			e.until(ctx, node, func(info *pb.GetInfoResponse) bool { return info.Applied >= heights[groupOf(node)]+2 })
+		}
+		// Half the time the next fault finds a backlog.
+		if e.dice.IntN(2) == 0 {
+			e.settled(ctx, e.net.open(now())-1)
+		}
+	})
+}
+
+// faultSummary counts the faults of a record.
+func faultSummary(entries []*entry) string {
+	counts := map[string]int{}
+	for _, e := range entries {
+		if e.Kind == noteFault {
+			counts[e.Text] += len(e.Nodes)
+		}
+	}
+	var parts []string
+	for _, action := range []string{"kill", "pause", "wipe", "rollback", "damage", "partition", "mute", "deafen"} {
+		parts = append(parts, fmt.Sprint(action, " ", counts[action]))
+	}
+	return strings.Join(parts, ", ")
+}

@@ -1,0 +1,248 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+)
+
+// A judge holds a record against the promises. It knows nothing of the load but what the record says.
+//
+// No node in a run lies, so every answer of every single node must be true, though it may lag. The judge works out
+// what is true from the proofs and the final reads, and then holds all the other answers against that.
+type judge struct {
+	report
+	net     *network
+	entries []*entry
+	quiet   int64 // from when reads are final, or 0 if the run never came to rest
+
+	statements map[slot]attestation
+	certified  map[hash]pb.Verdict
+	trades     map[identity]*trade
+	cycles     []*cycleFacts // from 1
+	orders     map[hash]*outcome
+	requests   map[hash]*outcome
+	holds      map[usedID]*hold
+	books      map[account]*book
+}
+
+func judgeRecord(n *network, entries []*entry) *report {
+	j := &judge{
+		net: n, entries: entries, statements: map[slot]attestation{}, certified: map[hash]pb.Verdict{},
+		trades: map[identity]*trade{}, holds: map[usedID]*hold{}, books: map[account]*book{},
+	}
+	j.notes()
+	j.calls()
+	j.submissions()
+	j.ordersAndRequests()
+	j.certificates()
+	j.intakeUnderStress()
+	j.afterForgetting()
+	// The rest needs to know how everything ended.
+	if j.hold(locksHold, "the run comes to rest", j.quiet != 0, "the rules that need the final state were not applied") &&
+		j.attempts() && j.verdicts() && j.statuses() && j.reservations() {
+		j.netting()
+		j.keepBooks()
+		j.positions()
+		j.supply()
+		j.refusals()
+		j.leftOut()
+	}
+	return &j.report
+}
+
+// An exchange is an entry with its messages. The response is nil if none came.
+type exchange[Q, R proto.Message] struct {
+	*entry
+	q Q
+	r R
+}
+
+// sent yields the exchanges of one kind of call, and answered those that have a response.
+func sent[Q, R proto.Message](j *judge) iter.Seq[exchange[Q, R]] {
+	return func(yield func(exchange[Q, R]) bool) {
+		for _, e := range j.entries {
+			if q, ok := e.request.(Q); ok {
+				r, _ := e.response.(R)
+				if !yield(exchange[Q, R]{e, q, r}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func answered[Q, R proto.Message](j *judge) iter.Seq[exchange[Q, R]] {
+	return func(yield func(exchange[Q, R]) bool) {
+		for x := range sent[Q, R](j) {
+			if x.response != nil && !yield(x) {
+				return
+			}
+		}
+	}
+}
+
+func (j *judge) notesOf(kind string) (notes []*entry) {
+	for _, e := range j.entries {
+		if e.Kind == kind {
+			notes = append(notes, e)
+		}
+	}
+	return notes
+}
+
+func (j *judge) notes() {
+	for _, e := range j.notesOf(noteQuiet) {
+		j.quiet = e.Got
+	}
+	for _, e := range j.notesOf(noteStall) {
+		j.hold(locksHold, "with every fault undone, the network goes on", false, "gave up waiting for", e.Text, "at", e.Got)
+		j.quiet = 0
+	}
+	crashes := j.notesOf(noteCrash)
+	for node := range nodeCount {
+		i := slices.IndexFunc(crashes, func(e *entry) bool { return e.Node == node })
+		text := ""
+		if i >= 0 {
+			text = crashes[i].Text
+		}
+		j.hold(staysUp, "a node ends only when it is killed, or to start again", i < 0, text)
+	}
+	span := time.Duration(j.entries[len(j.entries)-1].Got-j.entries[0].Got) * time.Microsecond
+	j.heading = fmt.Sprintf("A run with %s: %d entries over %s.\nNodes hit: %s.",
+		j.notesOf(noteGenesis)[0].Text, len(j.entries), span.Round(time.Second), faultSummary(j.entries))
+}
+
+// errorCodes are those of docs/PROTOCOL.md for a call that is well formed.
+var errorCodes = map[string]string{
+	"BAD_PASS": "unauthenticated", "RETRY_LATER": "resource_exhausted", "NOT_READY": "unavailable",
+	"NOT_KEPT": "out_of_range", "NOT_A_PARTY": "invalid_argument",
+}
+
+// calls checks what is the same for every call: its pass, and its failure as a whole.
+func (j *judge) calls() {
+	for _, e := range j.entries {
+		if e.request == nil || e.Kind == sdkPositions || e.response == nil && e.Code == "" {
+			continue
+		}
+		reason, sentence, _ := strings.Cut(e.Text, ": ")
+		if e.response == nil {
+			j.hold(badInput, "a failed call has a reason, its code and a sentence", errorCodes[reason] == e.Code && sentence != "", e, e.Code, e.Text)
+			j.saw(overload, "RETRY_LATER", reason == "RETRY_LATER")
+			j.saw(catchesUp, "NOT_READY", reason == "NOT_READY")
+		}
+		request, ok := e.request.(interface{ GetPass() *pb.Pass })
+		if !ok {
+			continue
+		}
+		// Some clocks are wrong by seconds, so near its limits a pass may go either way.
+		const slack, hour = 10e6, 3600e6
+		pass, group := request.GetPass(), groupOf(e.Node)
+		signed := j.net.verify(j.net.key(pass.GetMember(), group), j.net.passDigest(pass, group), pass.GetSignature())
+		switch expires := int64(pass.GetExpiresMs()) * 1000; {
+		case !signed || expires < e.Sent-slack || expires > e.Got+hour+slack:
+			j.hold(ownBusiness, "a bad pass gets nothing", e.response == nil, e, pass)
+		case pass.Member == "" && e.Kind == "GetPositions":
+			j.hold(ownBusiness, "an issuer has no positions", e.response == nil, e)
+		case expires > e.Got+slack && expires < e.Sent+hour-slack:
+			j.hold(badInput, "a good pass is taken", reason != "BAD_PASS" && reason != "NOT_A_PARTY", e, e.Text)
+		}
+	}
+	for x := range answered[*pb.GetInfoRequest, *pb.GetInfoResponse](j) {
+		j.hold(readsTrue, "a node gives its name and the genesis hash", x.r.Node == nodeName(x.Node) && bytes.Equal(x.r.GenesisHash, j.net.hash[:]), x.entry)
+		j.hold(cutoffCounts, "no cycle closes before its cut-off", max(x.r.ClosedCycle, x.r.SettledCycle) < j.net.open(x.Got), x.entry, x.r)
+	}
+	for x := range answered[*pb.GetEvidenceRequest, *pb.GetEvidenceResponse](j) {
+		j.hold(evidence, "no node has evidence against an honest one", len(x.r.Evidence) == 0, x.entry, x.r)
+	}
+}
+
+// statement holds an attestation against all the others.
+func (j *judge) statement(a attestation, e *entry) {
+	if first, ok := j.statements[a.slot]; ok {
+		j.hold(evidence, "a slot has one statement", first.root == a.root && first.count == a.count, e, a.slot)
+	} else {
+		j.statements[a.slot] = a
+	}
+}
+
+// wrongInItself checks the answer to a row against the reason that it has earned, and reports whether it has one.
+func (j *judge) wrongInItself(earned string, refusal *pb.Refusal, e *entry, row proto.Message) bool {
+	if refusal != nil {
+		j.hold(badInput, "a refusal has a reason and a sentence", refusal.Reason != "" && refusal.Message != "", e, refusal)
+	}
+	if earned == "" {
+		return false
+	}
+	j.hold(badInput, "a bad row gets the reason of the first check that it fails", refusal.GetReason() == earned, e, row, "got", refusal, "for", earned)
+	if earned == "BAD_SIGNATURE" {
+		j.hold(ownBusiness, "nothing is done on another's signature", refusal != nil, e, row)
+	}
+	return true
+}
+
+// intakeUnderStress looks for an acknowledgement, of something sent after a cut-off, inside each outage and flood.
+func (j *judge) intakeUnderStress() {
+	during := func(note *entry) bool {
+		for _, t := range j.trades {
+			if t.saved != nil && t.saved.Seller != note.Text && t.firstSent >= j.net.cutoff(j.net.open(note.Sent)) && t.acknowledged <= note.Got {
+				return true
+			}
+		}
+		return false
+	}
+	for _, note := range j.notesOf(noteLedgerOut) {
+		j.hold(intakeGoesOn, "obligations are acknowledged while a ledger has no quorum", during(note), "from", note.Sent, "to", note.Got)
+	}
+	for _, note := range j.notesOf(noteFlood) {
+		j.hold(overload, "others are acknowledged during a flood", during(note), "from", note.Sent, "to", note.Got)
+	}
+}
+
+// afterForgetting checks that a node that lost its memory never answers from before where all the others had come by then.
+func (j *judge) afterForgetting() {
+	type progress struct{ version, cycle uint64 }
+	var said, floor [nodeCount]progress
+	var since [nodeCount]int64
+	for _, e := range j.entries {
+		if e.Kind == noteForgot {
+			for _, node := range e.Nodes {
+				said[node] = progress{}
+			}
+			for _, node := range e.Nodes {
+				floor[node], since[node] = progress{maxAmount, maxAmount}, e.Got
+				for _, other := range groups[groupOf(node)] {
+					if since[other] < e.Got-1e6 && !slices.Contains(e.Nodes, other) {
+						floor[node] = progress{min(floor[node].version, said[other].version), min(floor[node].cycle, said[other].cycle)}
+					}
+				}
+				j.saw(catchesUp, "an old, empty or damaged disk", true)
+			}
+		}
+		if info, ok := e.response.(*pb.GetInfoResponse); ok && info.Ready && e.Sent > since[e.Node] {
+			said[e.Node] = progress{max(said[e.Node].version, info.Applied), max(said[e.Node].cycle, info.SettledCycle)}
+		}
+		if e.response == nil || since[e.Node] == 0 || e.Sent < since[e.Node] || e.Kind == sdkPositions {
+			continue
+		}
+		const rule = "it answers from no earlier than its peers were when it forgot"
+		least := floor[e.Node]
+		switch r := e.response.(type) {
+		case *pb.GetPositionsResponse:
+			if e.request.(*pb.GetPositionsRequest).AsOf == nil {
+				j.hold(catchesUp, rule, r.Version >= least.version && r.Cycle >= least.cycle, e, "has version", r.Version, "and cycle", r.Cycle, "before", least)
+			}
+		case *pb.GetCycleResponse:
+			if number := e.request.(*pb.GetCycleRequest).Cycle; number <= least.cycle {
+				j.hold(catchesUp, rule, r.State == pb.GetCycleResponse_STATE_COMMITTED, e, "cycle", number, r.State, "before", least)
+			}
+		}
+	}
+}

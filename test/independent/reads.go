@@ -1,0 +1,232 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/protocol/edsig"
+)
+
+// startReaders gives every node readers of its own, so that one that is down holds up no other's.
+func (r *run) startReaders(ctx context.Context, readers *sync.WaitGroup) {
+	const ms = time.Millisecond
+	for node := range nodeCount {
+		name := nodeName(node)
+		r.every(ctx, readers, name+" info", r.paced(150*ms), func(*rand.Rand) { r.call(ctx, node, &pb.GetInfoRequest{}) })
+		r.every(ctx, readers, name+" snoop", 2*cycle, func(dice *rand.Rand) { r.snoop(ctx, dice, node) })
+		if groupOf(node) == council {
+			r.every(ctx, readers, name, r.paced(40*ms), func(dice *rand.Rand) { r.readAuthority(ctx, dice, node) })
+			continue
+		}
+		var latest [2]uint64
+		r.every(ctx, readers, name, r.paced(50*ms), func(dice *rand.Rand) { r.readReplica(ctx, dice, node, &latest) })
+		from := uint64(1)
+		r.every(ctx, readers, name+" verdicts", 100*ms, func(dice *rand.Rand) { r.follow(ctx, dice, node, &from) })
+	}
+	for _, ledger := range ledgers {
+		r.every(ctx, readers, fmt.Sprint("census", ledger), r.paced(cycle), func(dice *rand.Rand) { r.census(ctx, dice, ledger) })
+	}
+
+	sdk := client.New(r.cluster.Network())
+	context.AfterFunc(ctx, sdk.Close)
+	for _, member := range []string{rich[0], thin[0]} {
+		handle, reader := sdk.As(member, edsig.NewKey([32]byte(r.keys[member].Seed()))), r.streams.Add(1)
+		r.every(ctx, readers, member, r.paced(60*ms), func(dice *rand.Rand) { r.readThroughSDK(ctx, dice, handle, reader) })
+	}
+}
+
+// recent picks the newest of a list, one of the last few hundred, or any.
+func recent[T any](dice *rand.Rand, from []T) T {
+	return pick(dice, from[max(0, len(from)-pick(dice, []int{1, 300, len(from)})):])
+}
+
+func (r *run) readAuthority(ctx context.Context, dice *rand.Rand, node int) {
+	open := r.net.open(now())
+	number := open - min(open-1, dice.Uint64N(pick(dice, []uint64{3, 8, open})))
+	var request proto.Message = &pb.GetCycleRequest{Pass: r.pass(pick(dice, members), council), Cycle: number}
+	r.mu.Lock()
+	switch choice := dice.IntN(4); {
+	case choice < 2 && len(r.identities) > 0:
+		// Thin firms have the outcomes that are worth watching. Rows of others show what the caller may not see.
+		id := recent(dice, r.identities)
+		caller := pick(dice, []string{id.buyer, id.seller, pick(dice, thin)})
+		status := &pb.GetStatusRequest{Pass: r.pass(caller, council), Identities: []*pb.Identity{id.message()}}
+		for range 200 {
+			if id := recent(dice, r.identities); len(status.Identities) < 12 && (id.buyer == caller || id.seller == caller) {
+				status.Identities = append(status.Identities, id.message())
+			}
+		}
+		request = status
+	case choice == 2 && len(r.reservations) > 0:
+		q := recent(dice, r.reservations)
+		caller := pick(dice, []string{q.Member, q.Member, q.Beneficiary, flooder})
+		request = &pb.GetReservationRequest{Pass: r.pass(caller, council), Member: q.Member, Id: q.Id}
+	}
+	r.mu.Unlock()
+	r.call(ctx, node, request)
+}
+
+// readReplica reads positions in each of the ways that there are. It keeps the latest version and cycle that it has seen.
+func (r *run) readReplica(ctx context.Context, dice *rand.Rand, node int, latest *[2]uint64) {
+	ledger := groupOf(node)
+	request := &pb.GetPositionsRequest{Pass: r.pass(pick(dice, slices.Concat(rich[:2], thin, []string{pick(dice, members)})), ledger)}
+	switch dice.IntN(8) {
+	case 0:
+		r.mu.Lock()
+		request.MinVersion = r.versions[ledger]
+		r.mu.Unlock()
+	case 1:
+		request.MinCycle = latest[1] + dice.Uint64N(8)/7
+	case 2:
+		request.AsOf = &pb.GetPositionsRequest_Version{Version: latest[0] - min(latest[0], dice.Uint64N(40))}
+	case 3:
+		request.AsOf = &pb.GetPositionsRequest_Cycle{Cycle: latest[1] - min(latest[1], dice.Uint64N(3))}
+	}
+	if response, ok := r.call(ctx, node, request).(*pb.GetPositionsResponse); ok {
+		*latest = [2]uint64{max(latest[0], response.Version), max(latest[1], response.Cycle)}
+	}
+}
+
+func (r *run) positionsAt(ctx context.Context, node int, member string, version uint64) proto.Message {
+	return r.call(ctx, node, &pb.GetPositionsRequest{Pass: r.pass(member, groupOf(node)), AsOf: &pb.GetPositionsRequest_Version{Version: version}})
+}
+
+// follow watches a replica's verdicts, and looks at the locks as they stood just before each.
+func (r *run) follow(ctx context.Context, dice *rand.Rand, node int, from *uint64) {
+	r.watch(ctx, node, &pb.WatchVerdictsRequest{Pass: r.pass(rich[0], groupOf(node)), FromCycle: *from}, func(v *pb.WatchVerdictsResponse) bool {
+		*from = v.Cycle
+		member := pick(dice, slices.Concat(rich[:2], thin[:2]))
+		for back := range uint64(2) {
+			r.positionsAt(ctx, node, member, v.Version-1-back)
+		}
+		return true
+	})
+}
+
+// census reads every member's positions at one version of one replica.
+func (r *run) census(ctx context.Context, dice *rand.Rand, ledger int) {
+	node := pick(dice, groups[ledger])
+	first, ok := r.call(ctx, node, &pb.GetPositionsRequest{Pass: r.pass(members[0], ledger)}).(*pb.GetPositionsResponse)
+	for i := 1; ok && i < len(members); i++ {
+		ok = r.positionsAt(ctx, node, members[i], first.Version) != nil
+	}
+}
+
+// snoop tries to read with a pass that is not good.
+func (r *run) snoop(ctx context.Context, dice *rand.Rand, node int) {
+	group, victim := groupOf(node), rich[0]
+	forged := proto.CloneOf(r.pass(victim, group))
+	forged.Signature = r.sign(thin[0], group, r.net.passDigest(forged, group))
+	pass := pick(dice, []*pb.Pass{
+		nil, forged, r.pass(victim, (group+1)%3), r.pass("", group),
+		r.passUntil(victim, group, time.Now().Add(-time.Minute)), r.passUntil(victim, group, time.Now().Add(2*time.Hour)),
+	})
+	if group == council {
+		r.call(ctx, node, &pb.GetCycleRequest{Pass: pass, Cycle: 1})
+	} else {
+		r.call(ctx, node, &pb.GetPositionsRequest{Pass: pass})
+	}
+}
+
+// readThroughSDK records what the SDK says, in the form of two replicas' answers. Here the SDK is under test.
+func (r *run) readThroughSDK(ctx context.Context, dice *rand.Rand, handle *client.Handle, reader int64) {
+	sent := now()
+	portfolio, err := handle.Positions(ctx, client.Query{Replica: new(dice.IntN(4))})
+	if err != nil {
+		return
+	}
+	for i, holdings := range []client.Holdings{portfolio.Bonds, portfolio.Cash} {
+		response := &pb.GetPositionsResponse{Version: holdings.Version, Cycle: holdings.Cycle}
+		for _, p := range holdings.Positions {
+			response.Positions = append(response.Positions, &pb.Position{Asset: p.Asset, Available: p.Available, Locked: p.Locked})
+		}
+		request := &pb.GetPositionsRequest{Pass: &pb.Pass{Member: handle.Name()}, AsOf: &pb.GetPositionsRequest_Cycle{Cycle: portfolio.Cycle}}
+		r.record.add(entry{Kind: sdkPositions, Sent: sent, Node: groups[ledgers[i]][0], Stream: reader, Request: toJSON(request), Response: toJSON(response)})
+	}
+}
+
+// audit asks every single node for everything, once the given cycle has settled everywhere and the load has stopped.
+func (r *run) audit(quiet uint64) error {
+	r.record.add(entry{Kind: noteQuiet})
+	fmt.Fprintln(r.log, "reading everything from every node")
+	// everywhere gives each node all the requests. Patience is for each one, as a long run has many.
+	everywhere := func(group int, what string, requests []proto.Message) error {
+		errs := make([]error, nodeCount)
+		var all sync.WaitGroup
+		for _, node := range groups[group] {
+			all.Go(func() {
+				for i := 0; i < len(requests) && errs[node] == nil; i++ {
+					errs[node] = r.await(what+" at "+nodeName(node), func(ctx context.Context) { r.insist(ctx, []int{node}, 1, 1, requests[i]) })
+				}
+			})
+		}
+		all.Wait()
+		if slices.Contains(errs, errStalled) {
+			return errStalled
+		}
+		return nil
+	}
+
+	for _, ledger := range ledgers {
+		requests := []proto.Message{&pb.GetEvidenceRequest{}}
+		for _, member := range members {
+			requests = append(requests, &pb.GetPositionsRequest{Pass: r.pass(member, ledger), MinCycle: quiet, MinVersion: r.versions[ledger]})
+		}
+		if err := everywhere(ledger, "final positions", requests); err != nil {
+			return err
+		}
+	}
+
+	// No read so far can have seen a cycle as late as this.
+	last := r.net.open(now())
+	if err := r.await("every replica's verdicts", func(ctx context.Context) {
+		r.settled(ctx, last)
+		for _, node := range slices.Concat(groups[titleNet], groups[reserve]) {
+			for done := false; !done && sleep(ctx, 10*time.Millisecond); {
+				r.watch(ctx, node, &pb.WatchVerdictsRequest{Pass: r.pass(rich[0], groupOf(node)), FromCycle: 1}, func(v *pb.WatchVerdictsResponse) bool {
+					done = v.Cycle >= last && v.Verdict == pb.Verdict_VERDICT_COMMIT
+					return !done
+				})
+			}
+		}
+	}); err != nil {
+		return err
+	}
+
+	requests := []proto.Message{&pb.GetEvidenceRequest{}}
+	byBuyer := map[string][]*pb.Identity{}
+	for _, id := range r.identities {
+		byBuyer[id.buyer] = append(byBuyer[id.buyer], id.message())
+	}
+	for _, buyer := range members {
+		for ids := range slices.Chunk(byBuyer[buyer], 2048) {
+			requests = append(requests, &pb.GetStatusRequest{Pass: r.pass(buyer, council), Identities: ids})
+		}
+	}
+	for _, q := range r.reservations {
+		requests = append(requests, &pb.GetReservationRequest{Pass: r.pass(q.Member, council), Member: q.Member, Id: q.Id})
+	}
+	for number := range last {
+		requests = append(requests, &pb.GetCycleRequest{Pass: r.pass(rich[0], council), Cycle: number + 1})
+	}
+	if err := everywhere(council, "final statuses", requests); err != nil {
+		return err
+	}
+	// A verdict may come before its certificate, and the last is the likeliest to have.
+	return r.await("the last certificate", func(ctx context.Context) {
+		for sleep(ctx, 10*time.Millisecond) {
+			c, _ := r.insist(ctx, groups[council], 1, 1, requests[len(requests)-1]).(*pb.GetCycleResponse)
+			if !slices.ContainsFunc(c.GetAttempts(), func(a *pb.Attempt) bool { return a.Certificate == nil }) {
+				return
+			}
+		}
+	})
+}

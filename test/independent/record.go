@@ -1,0 +1,165 @@
+package main
+
+import (
+	"cmp"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+)
+
+// The kinds of entry that are not named after a call.
+const (
+	noteGenesis   = "genesis"    // Request is the genesis file, and Text says how the run was made.
+	noteFault     = "fault"      // Text says what was done to Nodes.
+	noteForgot    = "forgot"     // Nodes were down at Sent, with an old, empty or damaged disk.
+	noteLedgerOut = "ledger out" // From Sent to Got a ledger had no quorum, and the council was left alone.
+	noteFlood     = "flood"      // From Sent to Got the member in Text flooded the authorities.
+	noteCrash     = "crash"      // A node ended by itself.
+	noteStall     = "stall"      // With every fault undone, the run gave up waiting for Text.
+	noteQuiet     = "quiet"      // Everything is answered and settled, so reads from here on are final.
+	sdkPositions  = "SDK"        // One ledger's half of a read through the SDK, by the reader in Stream.
+)
+
+// An entry is one line of a record: a call and its answer, a message of a stream, or a note.
+type entry struct {
+	Kind string `json:"kind"`
+	// Sent and Got are Unix microseconds.
+	Sent int64 `json:"sent"`
+	Got  int64 `json:"got"`
+	Node int   `json:"node"`
+	// Stream is shared by the messages of one stream.
+	Stream int64 `json:"stream,omitempty"`
+	// Request and Response are the JSON that went over the wire.
+	Request  json.RawMessage `json:"request,omitempty"`
+	Response json.RawMessage `json:"response,omitempty"`
+	// Code is a node's error code. Text is its message, or why nothing came back.
+	Code  string `json:"code,omitempty"`
+	Text  string `json:"text,omitempty"`
+	Nodes []int  `json:"nodes,omitempty"`
+
+	request, response proto.Message
+}
+
+func (e *entry) String() string {
+	return fmt.Sprintf("%s at %s (sent %d)", e.Kind, nodeName(e.Node), e.Sent)
+}
+
+// methods gives each call's service and the types of its messages.
+var methods = map[string]struct {
+	service           string
+	request, response proto.Message
+}{
+	"Submit":         {"ClearingService", &pb.SubmitRequest{}, &pb.SubmitResponse{}},
+	"GetStatus":      {"ClearingService", &pb.GetStatusRequest{}, &pb.GetStatusResponse{}},
+	"GetCycle":       {"ClearingService", &pb.GetCycleRequest{}, &pb.GetCycleResponse{}},
+	"Reserve":        {"ClearingService", &pb.ReserveRequest{}, &pb.ReserveResponse{}},
+	"GetReservation": {"ClearingService", &pb.GetReservationRequest{}, &pb.GetReservationResponse{}},
+	"PlaceOrders":    {"LedgerService", &pb.PlaceOrdersRequest{}, &pb.PlaceOrdersResponse{}},
+	"GetPositions":   {"LedgerService", &pb.GetPositionsRequest{}, &pb.GetPositionsResponse{}},
+	"WatchVerdicts":  {"LedgerService", &pb.WatchVerdictsRequest{}, &pb.WatchVerdictsResponse{}},
+	"GetInfo":        {"NodeService", &pb.GetInfoRequest{}, &pb.GetInfoResponse{}},
+	"GetEvidence":    {"NodeService", &pb.GetEvidenceRequest{}, &pb.GetEvidenceResponse{}},
+	sdkPositions:     {"", &pb.GetPositionsRequest{}, &pb.GetPositionsResponse{}},
+}
+
+func now() int64 { return time.Now().UnixMicro() }
+
+func toJSON(m proto.Message) []byte {
+	data, err := protojson.Marshal(m)
+	if err != nil {
+		panic(err) // Only invalid UTF-8 does this, and the load makes none.
+	}
+	return data
+}
+
+// fromJSON decodes a message of the same type as like. It returns nil for no data.
+func fromJSON(data []byte, like proto.Message) (proto.Message, error) {
+	if data == nil {
+		return nil, nil
+	}
+	m := like.ProtoReflect().New().Interface()
+	return m, protojson.Unmarshal(data, m)
+}
+
+// A recorder writes a record, as lines of JSON in gzip.
+type recorder struct {
+	mu   sync.Mutex
+	file *os.File
+	zip  *gzip.Writer
+	err  error
+}
+
+func newRecorder(path string) (*recorder, error) {
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	zip, err := gzip.NewWriterLevel(file, gzip.BestSpeed)
+	return &recorder{file: file, zip: zip}, err
+}
+
+// add writes an entry that ends now.
+func (r *recorder) add(e entry) {
+	e.Got = now()
+	e.Sent = cmp.Or(e.Sent, e.Got)
+	line, err := json.Marshal(e)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err == nil {
+		_, err = r.zip.Write(append(line, '\n'))
+	}
+	r.err = cmp.Or(r.err, err)
+}
+
+func (r *recorder) close() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return errors.Join(r.err, r.zip.Close(), r.file.Close())
+}
+
+// readRecord returns a record's network, and its entries in the order in which they ended.
+func readRecord(path string) (n *network, entries []*entry, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer file.Close()
+	zip, err := gzip.NewReader(file)
+	if err != nil {
+		return nil, nil, err
+	}
+	for lines := json.NewDecoder(zip); ; {
+		e := new(entry)
+		if err = lines.Decode(e); err == io.EOF {
+			break
+		}
+		if m, ok := methods[e.Kind]; ok && err == nil {
+			if e.request, err = fromJSON(e.Request, m.request); err == nil {
+				e.response, err = fromJSON(e.Response, m.response)
+			}
+		} else if e.Kind == noteGenesis {
+			n, err = parseGenesis(e.Request)
+		}
+		if err != nil {
+			return nil, nil, fmt.Errorf("%s, line %d: %w", path, len(entries)+1, err)
+		}
+		e.Request, e.Response = nil, nil
+		entries = append(entries, e)
+	}
+	if n == nil {
+		return nil, nil, fmt.Errorf("%s has no genesis", path)
+	}
+	slices.SortStableFunc(entries, func(a, b *entry) int { return cmp.Compare(a.Got, b.Got) })
+	return n, entries, nil
+}

@@ -1,0 +1,142 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// A promise is a row of the table in README.md. Up to 20 they are numbered as in docs/PROMISES.md.
+type promise int
+
+const (
+	oneCertificate promise = iota + 1
+	savedOnce
+	conserved
+	locksHold
+	inOrder
+	ackProved
+	retriesSame
+	cutoffCounts
+	intakeGoesOn
+	threeAttempts
+	leftOutFairly
+	neverOverdrawn
+	endedOnce
+	badInput
+	ownBusiness
+	sdkReads
+	catchesUp
+	diskFailure
+	overload
+	evidence
+	digestBinds
+	readsTrue
+	staysUp
+	promiseEnd
+)
+
+var titles = [promiseEnd]string{
+	oneCertificate: "One certificate, and every leg ends matching it",
+	savedOnce:      "Acknowledged means settled once or rejected",
+	conserved:      "Nothing is made or lost",
+	locksHold:      "Only a certificate releases a lock, and it resolves",
+	inOrder:        "Cycles in order",
+	ackProved:      "Five authorities stand behind an acknowledgement",
+	retriesSame:    "Retries and conflicts",
+	cutoffCounts:   "Every cut-off makes a cycle, and what came before it counts",
+	intakeGoesOn:   "Intake never waits for settlement",
+	threeAttempts:  "Three attempts at most",
+	leftOutFairly:  "What is left out did not fit, is carried, and is rejected with a reason",
+	neverOverdrawn: "No overdraft, no wrap, no withdrawal of what is locked",
+	endedOnce:      "A reservation ends once, by certificate, at its beneficiary's request",
+	badInput:       "Bad input gets its reason and hurts nothing",
+	ownBusiness:    "A member reads and moves only its own",
+	sdkReads:       "The SDK's reads never go back, and are of one cycle",
+	catchesUp:      "A node that has forgotten catches up before it answers",
+	diskFailure:    "A node that cannot write stops",
+	overload:       "A flood starves nobody",
+	evidence:       "No contradictory signatures",
+	digestBinds:    "The digest binds the cycle's legs and the commit before",
+	readsTrue:      "An honest node's answer is true, and is to the question",
+	staysUp:        "No node crashes",
+}
+
+// A tally is one rule of a promise, or one situation that puts it to the test.
+type tally struct {
+	times, failures int
+	examples        []string
+}
+
+// A report holds the tallies of each promise by name.
+type report struct {
+	heading string
+	tallies [promiseEnd]map[string]*tally
+}
+
+// hold applies a rule once, and returns ok. The evidence is printed if it fails.
+func (r *report) hold(p promise, rule string, ok bool, evidence ...any) bool {
+	if r.tallies[p] == nil {
+		r.tallies[p] = map[string]*tally{}
+	}
+	t := r.tallies[p][rule]
+	if t == nil {
+		t = new(tally)
+		r.tallies[p][rule] = t
+	}
+	t.times++
+	if !ok {
+		if t.failures++; t.failures <= 3 {
+			t.examples = append(t.examples, strings.TrimSpace(fmt.Sprintln(evidence...)))
+		}
+	}
+	return ok
+}
+
+// saw counts a situation, if it has arisen.
+func (r *report) saw(p promise, situation string, arose bool) {
+	if arose {
+		r.hold(p, "seen: "+situation, true)
+	}
+}
+
+func (r *report) broken() (promises []promise) {
+	for p, tallies := range r.tallies {
+		for _, t := range tallies {
+			if t.failures > 0 {
+				promises = append(promises, promise(p))
+				break
+			}
+		}
+	}
+	return promises
+}
+
+func (r *report) String() string {
+	var b strings.Builder
+	fmt.Fprintln(&b, r.heading)
+	broken := r.broken()
+	for p := oneCertificate; p < promiseEnd; p++ {
+		verdict := "kept"
+		if slices.Contains(broken, p) {
+			verdict = "BROKEN"
+		} else if r.tallies[p] == nil {
+			verdict = "NOT EXERCISED"
+		}
+		fmt.Fprintf(&b, "\n%2d. %s: %s\n", p, titles[p], verdict)
+		for _, rule := range slices.Sorted(maps.Keys(r.tallies[p])) {
+			t := r.tallies[p][rule]
+			fmt.Fprintf(&b, "%12d  %s\n", t.times, rule)
+			if t.failures > 0 {
+				fmt.Fprintf(&b, "%12d  FAILED, such as:\n\t\t%s\n", t.failures, strings.Join(t.examples, "\n\t\t"))
+			}
+		}
+	}
+	if len(broken) > 0 {
+		fmt.Fprintf(&b, "\nBROKEN: %v\n", broken)
+	} else {
+		fmt.Fprintln(&b, "\nNo promise was broken.")
+	}
+	return b.String()
+}

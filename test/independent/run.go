@@ -1,0 +1,264 @@
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/localnet"
+	"korvane.example/korvane/protocol" // Only to describe a cluster to localnet, and to start the SDK.
+)
+
+const (
+	recordName = "record.jsonl.gz"
+	cycle      = time.Second
+	// patience is how long a network with no fault left in it may take to do anything, before that is a stall.
+	patience = 2 * time.Minute
+)
+
+type settings struct {
+	seed     uint64
+	duration time.Duration
+	rate     int
+	faults   []fault
+	dir      string
+	log      io.Writer
+}
+
+// A run is the cluster and everybody who uses it.
+type run struct {
+	settings
+	*caller
+	cluster *localnet.Cluster
+	keys    map[string]ed25519.PrivateKey
+	issuers [3]ed25519.PrivateKey
+	today   time.Time
+
+	// ctx ends only if the run is abandoned. Writers insist on their answers until then.
+	ctx      context.Context
+	writers  sync.WaitGroup
+	inFlight chan struct{}
+	passes   sync.Map
+	ids      atomic.Int64
+	// newestSaved is when the newest obligation to be acknowledged was first sent.
+	newestSaved atomic.Int64
+
+	mu           sync.Mutex
+	identities   []identity
+	reservations []*pb.ReservationRequest
+	past         []sentBefore
+	versions     [3]uint64 // the highest that each ledger has given an order
+	backups      map[int]bool
+}
+
+// play makes a cluster, uses it while it fails, and leaves the record and the logs in the folder.
+func play(ctx context.Context, s settings) (err error) {
+	if err := os.MkdirAll(s.dir, 0o755); err != nil {
+		return err
+	}
+	binary, err := filepath.Abs(filepath.Join(s.dir, "korvane"))
+	if err != nil {
+		return err
+	}
+	if out, err := exec.CommandContext(ctx, "go", "build", "-o", binary, "korvane.example/korvane/cmd/korvane").CombinedOutput(); err != nil {
+		return fmt.Errorf("building korvane: %w\n%s", err, out)
+	}
+	defer os.Remove(binary)
+	record, err := newRecorder(filepath.Join(s.dir, recordName))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, record.close()) }()
+
+	cluster, err := localnet.Create(filepath.Join(s.dir, "cluster"), genesis(), localnet.Options{
+		Binary: binary,
+		Env:    []string{"GOMAXPROCS=2"},
+		Relays: true,
+		// Two wrong clocks are within the promises.
+		Nodes: map[protocol.NodeID]localnet.NodeOptions{2: {ClockOffset: 3 * cycle / 2}, 5: {ClockOffset: -cycle / 2}},
+		OnExit: func(exit localnet.Exit) {
+			if exit.Crashed() {
+				record.add(entry{Kind: noteCrash, Node: int(exit.Node), Text: exit.String() + "\n" + exit.Log})
+			}
+		},
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, cluster.Close()) }()
+	starting, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if err := cluster.Start(starting, time.Now()); err != nil {
+		return err
+	}
+	r, err := newRun(s, cluster, record)
+	if err != nil {
+		return err
+	}
+	return r.perform(ctx)
+}
+
+func genesis() protocol.Genesis {
+	g := protocol.DefaultGenesis("independent")
+	g.CycleMS, g.DeadlineMS = cycle.Milliseconds(), 3*cycle.Milliseconds()/2
+	g.CarryCycles, g.Shards, g.Exclusion = 2, 2, "obligation"
+	g.Securities = securities
+	for _, name := range members {
+		g.Members = append(g.Members, protocol.MemberInfo{Name: name})
+	}
+	return g
+}
+
+func newRun(s settings, cluster *localnet.Cluster, record *recorder) (*run, error) {
+	file, err := os.ReadFile(cluster.GenesisPath())
+	if err != nil {
+		return nil, err
+	}
+	n, err := parseGenesis(file)
+	if err != nil {
+		return nil, err
+	}
+	record.add(entry{Kind: noteGenesis, Request: file, Text: fmt.Sprintf("-seed %d -duration %s -rate %d", s.seed, s.duration, s.rate)})
+	r := &run{
+		settings: s, caller: newCaller(n, record), cluster: cluster, today: time.Now(),
+		keys: map[string]ed25519.PrivateKey{}, inFlight: make(chan struct{}, 300), backups: map[int]bool{},
+	}
+	for _, name := range members {
+		if r.keys[name], err = readKey(cluster.MemberKeyPath(name)); err != nil {
+			return nil, err
+		}
+	}
+	for _, ledger := range ledgers {
+		if r.issuers[ledger], err = readKey(cluster.IssuerKeyPath(protocol.Group(ledger))); err != nil {
+			return nil, err
+		}
+	}
+	return r, nil
+}
+
+func readKey(path string) (ed25519.PrivateKey, error) {
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	match := regexp.MustCompile(`seed = "([0-9a-f]{64})"`).FindSubmatch(file)
+	if match == nil {
+		return nil, fmt.Errorf("%s has no seed", path)
+	}
+	seed, err := hex.DecodeString(string(match[1]))
+	return ed25519.NewKeyFromSeed(seed), err
+}
+
+// perform runs the load and the faults, lets everything come to rest, and reads all that there is to read.
+// A stall ends it early, and is for the judge to report.
+func (r *run) perform(outer context.Context) error {
+	ctx, abandon := context.WithCancel(outer)
+	r.ctx = ctx
+	writing, stopWriting := context.WithCancel(ctx)
+	reading, stopReading := context.WithCancel(ctx)
+	var readers sync.WaitGroup
+	defer func() {
+		stopWriting()
+		stopReading()
+		abandon()
+		r.writers.Wait()
+		readers.Wait()
+		r.close()
+	}()
+
+	err := r.await("the opening balances", r.fund)
+	if err == nil {
+		r.startWriters(writing)
+		r.startReaders(reading, &readers)
+		err = r.inflictFaults()
+	}
+	if err == nil {
+		stopWriting()
+		err = r.await("an answer to every request", func(ctx context.Context) {
+			defer context.AfterFunc(ctx, abandon)()
+			r.writers.Wait()
+		})
+	}
+	if err == nil {
+		// Whatever was saved has been tried for the last time by this cycle.
+		last := r.net.open(now()) + r.net.Carry + 1
+		err = r.await("the last cycle to settle at every node", func(ctx context.Context) { r.settled(ctx, last) })
+		stopReading()
+		readers.Wait()
+		if err == nil {
+			err = r.audit(last)
+		}
+	}
+	if errors.Is(err, errStalled) {
+		return outer.Err()
+	}
+	if err == nil {
+		// The disks are large, and of no use once the run has come to rest.
+		for node := range nodeCount {
+			err = errors.Join(err, r.cluster.Wipe(protocol.NodeID(node)))
+		}
+	}
+	return err
+}
+
+var errStalled = errors.New("stalled")
+
+// await runs something that must come to an end, and records a stall if it does not.
+func (r *run) await(what string, f func(context.Context)) error {
+	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	defer cancel()
+	if f(ctx); ctx.Err() == nil {
+		return nil
+	}
+	r.record.add(entry{Kind: noteStall, Text: what})
+	fmt.Fprintln(r.log, "gave up waiting for", what)
+	return errStalled
+}
+
+// until polls a node until it is ready and says what is wanted.
+func (r *run) until(ctx context.Context, node int, wanted func(*pb.GetInfoResponse) bool) {
+	for {
+		info, ok := r.call(ctx, node, &pb.GetInfoRequest{}).(*pb.GetInfoResponse)
+		if ok && info.Ready && wanted(info) || !sleep(ctx, 100*time.Millisecond) {
+			return
+		}
+	}
+}
+
+func (r *run) settled(ctx context.Context, cycle uint64) {
+	for node := range nodeCount {
+		r.until(ctx, node, func(info *pb.GetInfoResponse) bool { return info.SettledCycle >= cycle })
+	}
+}
+
+// dice returns the random numbers of one actor. What it draws follows from the seed, but not when it does.
+func (r *run) dice(actor string) *rand.Rand {
+	return rand.New(rand.NewChaCha8(enc{}.uint(r.seed).text(actor).sum()))
+}
+
+func pick[T any](dice *rand.Rand, from []T) T { return from[dice.IntN(len(from))] }
+
+// some picks n different ones.
+func some[T any](dice *rand.Rand, from []T, n int) []T {
+	var picked []T
+	for _, i := range dice.Perm(len(from))[:n] {
+		picked = append(picked, from[i])
+	}
+	return picked
+}
+
+func upTo(dice *rand.Rand, d time.Duration) time.Duration {
+	return time.Duration(dice.Int64N(int64(d)))
+}

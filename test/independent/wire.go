@@ -1,0 +1,358 @@
+package main
+
+// This file is docs/PROTOCOL.md in Go, written from that page and sharing nothing with the service.
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+)
+
+// The groups, by their numbers in the protocol.
+const (
+	council  = 0
+	titleNet = 1
+	reserve  = 2
+)
+
+const (
+	cash      = "CASH"
+	nodeCount = 15
+	maxAmount = math.MaxInt64
+
+	kindAnswers     = 1
+	kindInstruction = 2
+)
+
+var (
+	// groups lists each group's nodes, which are numbered in the order of the genesis.
+	groups  = [3][]int{{0, 1, 2, 3, 4, 5, 6}, {7, 8, 9, 10}, {11, 12, 13, 14}}
+	ledgers = []int{titleNet, reserve}
+)
+
+func groupOf(node int) int {
+	return slices.IndexFunc(groups[:], func(g []int) bool { return slices.Contains(g, node) })
+}
+
+func nodeName(node int) string {
+	g := groupOf(node)
+	return fmt.Sprintf("%s/%d", []string{"authority", "titlenet", "reserve"}[g], node-groups[g][0])
+}
+
+func ledgerOf(asset string) int {
+	if asset == cash {
+		return reserve
+	}
+	return titleNet
+}
+
+type hash = [32]byte
+
+// enc builds an encoding.
+type enc []byte
+
+func (e enc) byte(b int) enc    { return append(e, byte(b)) }
+func (e enc) uint(n uint64) enc { return binary.AppendUvarint(e, n) }
+func (e enc) int(n int64) enc   { return binary.AppendVarint(e, n) }
+func (e enc) raw(b []byte) enc  { return append(e, b...) }
+func (e enc) text(s string) enc { return append(e.uint(uint64(len(s))), s...) }
+func (e enc) sum() hash         { return sha256.Sum256(e) }
+
+// dec takes an encoding apart, and remembers whether anything was wrong with it.
+type dec struct {
+	rest []byte
+	bad  bool
+}
+
+func (d *dec) raw(n int) []byte {
+	if len(d.rest) < n {
+		d.bad = true
+		return make([]byte, n)
+	}
+	b := d.rest[:n]
+	d.rest = d.rest[n:]
+	return b
+}
+
+func (d *dec) uint() uint64 {
+	v, n := binary.Uvarint(d.rest)
+	if n != len(enc{}.uint(v)) {
+		d.bad = true
+		return 0
+	}
+	d.rest = d.rest[n:]
+	return v
+}
+
+func (d *dec) whole() bool { return !d.bad && len(d.rest) == 0 }
+
+type hexBytes []byte
+
+func (h *hexBytes) UnmarshalText(text []byte) (err error) {
+	*h, err = hex.DecodeString(string(text))
+	return err
+}
+
+type genesisNode struct {
+	Attest  hexBytes `json:"attest_key"`
+	Vote    hexBytes `json:"vote_key"`
+	Link    hexBytes `json:"link_key"`
+	Address string   `json:"api_address"`
+}
+
+type genesisLedger struct {
+	Issuer   hexBytes `json:"issuer_key"`
+	Replicas []genesisNode
+}
+
+// A network is a genesis file and what follows from it.
+type network struct {
+	Name              string
+	Origin            int64  `json:"origin_ms"`
+	CycleMS           int64  `json:"cycle_ms"`
+	Carry             uint64 `json:"carry_cycles"`
+	DeadlineMS        uint64 `json:"deadline_ms"`
+	TradeDays         int    `json:"trade_days"`
+	Shards            uint32
+	Exclusion         string
+	Authorities       []genesisNode
+	TitleNet, Reserve genesisLedger
+	Members           []struct {
+		Name string
+		Key  hexBytes
+	}
+	Securities []string
+
+	id, hash hash
+	nodes    []genesisNode
+	member   map[string]int
+	asset    map[string]int
+	// verified remembers signatures, as a record repeats most of them. It makes verify unsafe for concurrent use.
+	verified map[hash]bool
+}
+
+func parseGenesis(data []byte) (*network, error) {
+	n := &network{member: map[string]int{}, asset: map[string]int{cash: 0}, verified: map[hash]bool{}}
+	if err := json.Unmarshal(data, n); err != nil {
+		return nil, fmt.Errorf("genesis: %w", err)
+	}
+	n.nodes = slices.Concat(n.Authorities, n.TitleNet.Replicas, n.Reserve.Replicas)
+	if len(n.nodes) != nodeCount {
+		return nil, fmt.Errorf("genesis: it has %d nodes", len(n.nodes))
+	}
+	e := enc{}.text("korvane/1/network").text(n.Name)
+	for _, node := range n.nodes {
+		e = e.raw(node.Attest).raw(node.Vote).raw(node.Link)
+	}
+	n.id = e.raw(n.TitleNet.Issuer).raw(n.Reserve.Issuer).sum()
+
+	e = enc{}.uint(uint64(n.Origin)).uint(uint64(n.CycleMS)).uint(n.Carry).uint(n.DeadlineMS).
+		uint(uint64(n.TradeDays)).uint(uint64(n.Shards)).text(n.Exclusion).uint(uint64(len(n.Members)))
+	for i, m := range n.Members {
+		n.member[m.Name] = i
+		e = e.text(m.Name).raw(m.Key)
+	}
+	e = e.uint(uint64(len(n.Securities)))
+	for i, s := range n.Securities {
+		n.asset[s] = i + 1
+		e = e.text(s)
+	}
+	n.hash = n.digest("genesis", e)
+	return n, nil
+}
+
+// cutoff returns when a cycle is due to close, in Unix microseconds like every time in a record.
+func (n *network) cutoff(cycle uint64) int64 { return (n.Origin + int64(cycle)*n.CycleMS) * 1000 }
+
+// open returns the first cycle that is not yet due at a time.
+func (n *network) open(at int64) uint64 { return uint64(max(0, at/1000-n.Origin)/n.CycleMS) + 1 }
+
+func (n *network) digest(label string, body []byte) hash {
+	return enc{}.text("korvane/1/" + label).raw(n.id[:]).raw(body).sum()
+}
+
+// key returns a member's public key, or for no name that of the group's issuer. It is nil if there is none.
+func (n *network) key(name string, group int) []byte {
+	if i, ok := n.member[name]; ok {
+		return n.Members[i].Key
+	}
+	if name != "" {
+		return nil
+	}
+	return [][]byte{nil, n.TitleNet.Issuer, n.Reserve.Issuer}[group]
+}
+
+// verify uses the standard library's rule, which the protocol says accepts whatever an honest signer makes.
+func (n *network) verify(key []byte, digest hash, signature []byte) bool {
+	claim := enc{}.raw(key).raw(digest[:]).raw(signature).sum()
+	good, known := n.verified[claim]
+	if !known {
+		good = len(key) == ed25519.PublicKeySize && ed25519.Verify(key, digest[:], signature)
+		n.verified[claim] = good
+	}
+	return good
+}
+
+// An identity is what names an obligation.
+type identity struct {
+	date                 uint32
+	buyer, seller, trade string
+}
+
+func identityOf(o *pb.Obligation) identity {
+	return identity{o.TradeDate, o.Buyer, o.Seller, o.TradeId}
+}
+
+func (id identity) encode() enc {
+	return enc{}.uint(uint64(id.date)).text(id.buyer).text(id.seller).text(id.trade)
+}
+
+func (id identity) message() *pb.Identity {
+	return &pb.Identity{TradeDate: id.date, Buyer: id.buyer, Seller: id.seller, TradeId: id.trade}
+}
+
+func (n *network) shard(id identity) uint64 {
+	h := id.encode().sum()
+	return uint64(binary.BigEndian.Uint32(h[:]) % n.Shards)
+}
+
+func obligationTerms(o *pb.Obligation) enc {
+	return identityOf(o).encode().text(o.Isin).uint(o.Quantity).uint(o.Cash)
+}
+
+func (n *network) obligationDigest(o *pb.Obligation) hash {
+	return n.digest("obligation", obligationTerms(o))
+}
+
+func (n *network) orderDigest(o *pb.Order, ledger int) hash {
+	e := enc{}.byte(ledger).byte(int(o.Kind)).text(o.Id).text(o.From).uint(uint64(len(o.Postings)))
+	for _, p := range o.Postings {
+		e = e.text(p.Member).text(p.Asset).uint(p.Amount)
+	}
+	return n.digest("order", e)
+}
+
+func (n *network) requestDigest(q *pb.ReservationRequest) hash {
+	return n.digest("reservation", enc{}.byte(int(q.Action)).text(q.Id).text(q.Member).text(q.Beneficiary).
+		text(q.Asset).uint(q.Amount).text(q.Reservation))
+}
+
+func (n *network) passDigest(p *pb.Pass, group int) hash {
+	return n.digest("pass", enc{}.text(p.GetMember()).byte(group).uint(p.GetExpiresMs()))
+}
+
+// A slot is a place in a stream of statements, which only one statement may ever fill.
+type slot struct{ kind, stream, number uint64 }
+
+// An attestation is a statement of the council whose signatures hold.
+type attestation struct {
+	slot
+	count   uint64
+	root    hash
+	signers []int
+}
+
+// attested verifies an attestation of the council, which is all that a member is ever shown.
+func (n *network) attested(encoded []byte) (a attestation, err error) {
+	d := dec{rest: encoded}
+	a.kind, a.stream, a.number = uint64(d.raw(1)[0]), d.uint(), d.uint()
+	epoch := d.uint()
+	a.count, a.root = d.uint(), hash(d.raw(32))
+	digest := n.digest("statement", encoded[:len(encoded)-len(d.rest)])
+	for range min(d.uint(), nodeCount) {
+		signer, signature := int(d.raw(1)[0]), d.raw(64)
+		if signer >= len(n.Authorities) || len(a.signers) > 0 && signer <= a.signers[len(a.signers)-1] {
+			return a, errors.New("the signers are not authorities in rising order")
+		}
+		if !n.verify(n.Authorities[signer].Attest, digest, signature) {
+			return a, fmt.Errorf("the signature of authority %d is bad", signer)
+		}
+		a.signers = append(a.signers, signer)
+	}
+	if !d.whole() || epoch != 0 || len(a.signers) < 5 {
+		return a, fmt.Errorf("it is malformed, of epoch %d, or has only %d signers", epoch, len(a.signers))
+	}
+	return a, nil
+}
+
+// proves verifies that an item is in a list that the council has signed.
+func (n *network) proves(p *pb.Proof, item []byte) (attestation, error) {
+	a, err := n.attested(p.GetAttestation())
+	if err != nil {
+		return a, err
+	}
+	h, path := enc{0}.raw(item).sum(), dec{rest: p.Path}
+	for i, width := uint64(p.Index), a.count; width > 1; i, width = i/2, (width+1)/2 {
+		if i%2 == 1 {
+			h = enc{1}.raw(path.raw(32)).raw(h[:]).sum()
+		} else if i+1 < width {
+			h = enc{1}.raw(h[:]).raw(path.raw(32)).sum()
+		}
+	}
+	if uint64(p.Index) >= a.count || !path.whole() || !bytes.Equal(h[:], a.root[:]) {
+		return a, errors.New("the path does not lead to the root")
+	}
+	return a, nil
+}
+
+func (n *network) provesAnswer(p *pb.Proof, o *pb.Obligation, answer *pb.Answer) (attestation, error) {
+	a, err := n.proves(p, obligationTerms(o).raw(o.BuyerSignature).raw(o.SellerSignature).
+		text(answer.GetRefusal().GetReason()).uint(answer.Cycle).byte(int(answer.Differs)))
+	if err == nil && (a.kind != kindAnswers || a.stream != n.shard(identityOf(o))) {
+		err = fmt.Errorf("the statement is of kind %d and stream %d", a.kind, a.stream)
+	}
+	return a, err
+}
+
+func (n *network) provesVerdict(p *pb.Proof, digest []byte, verdict pb.Verdict) (attestation, error) {
+	a, err := n.proves(p, enc{3}.raw(digest).byte(int(verdict)))
+	if err == nil && (a.kind != kindInstruction || a.stream != titleNet && a.stream != reserve) {
+		err = fmt.Errorf("the statement is of kind %d and stream %d", a.kind, a.stream)
+	}
+	return a, err
+}
+
+type proposal struct {
+	epoch, cycle, attempt, legs uint64
+	previous, intake, leftOut   hash
+	parts                       [3]hash // by ledger
+}
+
+func parseProposal(encoded []byte) (p proposal, ok bool) {
+	d := dec{rest: encoded}
+	p.epoch, p.cycle, p.attempt = d.uint(), d.uint(), d.uint()
+	p.previous, p.intake, p.leftOut = hash(d.raw(32)), hash(d.raw(32)), hash(d.raw(32))
+	p.legs = d.uint()
+	p.parts[titleNet], p.parts[reserve] = hash(d.raw(32)), hash(d.raw(32))
+	return p, d.whole()
+}
+
+type account struct{ member, asset string }
+
+// legs encodes those of the amounts that belong to one ledger.
+func (n *network) legs(amounts map[account]int64, ledger int) enc {
+	numbered := map[uint64]int64{}
+	var numbers []uint64
+	for a, amount := range amounts {
+		if amount != 0 && ledgerOf(a.asset) == ledger {
+			number := uint64(n.asset[a.asset])<<32 + uint64(n.member[a.member])
+			numbered[number] = amount
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	e, before := enc{}.uint(uint64(len(numbers))), uint64(0)
+	for _, number := range numbers {
+		e, before = e.uint(number-before).int(numbered[number]), number
+	}
+	return e
+}

@@ -1,0 +1,61 @@
+package main
+
+import (
+	"encoding/json"
+	"os"
+	"slices"
+	"testing"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+)
+
+// TestVectors shows that the checker's own verification refuses what the published vectors say it must.
+func TestVectors(t *testing.T) {
+	file, err := os.ReadFile("../../protocol/testdata/vectors.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var vectors struct {
+		Genesis      json.RawMessage
+		NetworkID    hexBytes `json:"network_id"`
+		GenesisHash  hexBytes `json:"genesis_hash"`
+		Attestations []struct {
+			Name     string
+			Encoding hexBytes
+			Valid    bool
+		}
+		Certificates []struct {
+			Name    string
+			Digest  hexBytes
+			Verdict int32
+			Valid   bool
+			Proof   struct {
+				Attestation hexBytes
+				Index       uint32
+				Path        []hexBytes
+			}
+		}
+	}
+	if err := json.Unmarshal(file, &vectors); err != nil {
+		t.Fatal(err)
+	}
+	n, err := parseGenesis(vectors.Genesis)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if n.id != hash(vectors.NetworkID) || n.hash != hash(vectors.GenesisHash) {
+		t.Errorf("the network is %x and the genesis %x", n.id, n.hash)
+	}
+	for _, v := range vectors.Attestations {
+		const receipt = 3 // No member is shown one.
+		if _, err := n.attested(v.Encoding); v.Encoding[0] != receipt && v.Valid != (err == nil) {
+			t.Errorf("attestation %q: %v", v.Name, err)
+		}
+	}
+	for _, v := range vectors.Certificates {
+		proof := &pb.Proof{Attestation: v.Proof.Attestation, Index: v.Proof.Index, Path: slices.Concat(v.Proof.Path...)}
+		if _, err := n.provesVerdict(proof, v.Digest, pb.Verdict(v.Verdict)); v.Valid != (err == nil) {
+			t.Errorf("certificate %q: %v", v.Name, err)
+		}
+	}
+}
