@@ -23,6 +23,8 @@ type counter struct {
 
 func (c *counter) Reads(protocol.Slot) bool { return true }
 
+func (c *counter) Busy() bool { return false }
+
 func (c *counter) Apply(_ uint64, entries []machine.Entry) uint64 {
 	for _, e := range entries {
 		if e.Statement.Number == c.taken+1 {
