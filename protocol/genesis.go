@@ -104,6 +104,8 @@ type Network struct {
 	members    map[string]Member
 	assets     map[string]Asset
 	verified   memo
+	// Orders and requests have their own, so that a storm of them pushes out no share.
+	verifiedRows memo
 }
 
 // ParseGenesis reads a genesis file.

@@ -90,7 +90,7 @@ func (n *Network) ObligationDigest(o *Obligation) Hash {
 // CheckObligations says what is wrong with each obligation in itself, whatever
 // has been saved before. It verifies all the signatures together.
 func (n *Network) CheckObligations(obligations []Obligation) []Reason {
-	return checkSigned(len(obligations), 2, func(i int, claims []edsig.Claim) ([]edsig.Claim, Reason) {
+	return checkSigned(len(obligations), 2, edsig.VerifyAll, func(i int, claims []edsig.Claim) ([]edsig.Claim, Reason) {
 		o := &obligations[i]
 		if reason := n.checkTerms(o); reason != OK {
 			return claims, reason
@@ -123,7 +123,7 @@ func (n *Network) checkTerms(o *Obligation) Reason {
 
 // checkSigned asks examine for the faults and the signatures of count things,
 // and verifies the signatures of all that have no other fault in one batch.
-func checkSigned(count, each int, examine func(i int, claims []edsig.Claim) ([]edsig.Claim, Reason)) []Reason {
+func checkSigned(count, each int, verify func([]edsig.Claim) []bool, examine func(i int, claims []edsig.Claim) ([]edsig.Claim, Reason)) []Reason {
 	reasons := make([]Reason, count)
 	claims := make([]edsig.Claim, 0, count*each)
 	owners := make([]int, 0, count*each)
@@ -141,7 +141,7 @@ func checkSigned(count, each int, examine func(i int, claims []edsig.Claim) ([]e
 			owners = append(owners, i)
 		}
 	}
-	for j, good := range edsig.VerifyAll(claims) {
+	for j, good := range verify(claims) {
 		if !good {
 			reasons[owners[j]] = BadSignature
 		}

@@ -64,7 +64,7 @@ func (n *Network) OrderDigest(o *Order) Hash { return n.digest(labelOrder, o.app
 
 // CheckOrders says what is wrong with each order in itself, for this ledger.
 func (n *Network) CheckOrders(ledger Group, orders []Order) []Reason {
-	return checkSigned(len(orders), 1, func(i int, claims []edsig.Claim) ([]edsig.Claim, Reason) {
+	return checkSigned(len(orders), 1, n.verifiedRows.each, func(i int, claims []edsig.Claim) ([]edsig.Claim, Reason) {
 		o := &orders[i]
 		if reason := n.checkOrder(ledger, o); reason != OK {
 			return claims, reason
@@ -187,7 +187,7 @@ func (n *Network) RequestDigest(q *Request) Hash {
 
 // CheckRequests says what is wrong with each request in itself.
 func (n *Network) CheckRequests(requests []Request) []Reason {
-	return checkSigned(len(requests), 1, func(i int, claims []edsig.Claim) ([]edsig.Claim, Reason) {
+	return checkSigned(len(requests), 1, n.verifiedRows.each, func(i int, claims []edsig.Claim) ([]edsig.Claim, Reason) {
 		q := &requests[i]
 		if reason := n.CheckRequestTerms(q); reason != OK {
 			return claims, reason

@@ -85,6 +85,8 @@ func (c *Council) Reads(slot protocol.Slot) bool { return slot.Kind != protocol.
 
 // Apply implements machine.Machine. It returns at most one instruction for each ledger.
 func (c *Council) Apply(_ uint64, entries []machine.Entry) (instructions []machine.Bulletin) {
+	// Only a liar proposes a bad row, and each is costly to check, so the block's later rows are ignored.
+	honest := true
 	for _, e := range entries {
 		switch e.Statement.Kind {
 		case protocol.Cut:
@@ -94,7 +96,7 @@ func (c *Council) Apply(_ uint64, entries []machine.Entry) (instructions []machi
 		case protocol.Deadline:
 			c.expire(e.Statement.Root)
 		default:
-			c.request(machine.FromMembers(e, protocol.ReadRequest))
+			honest = honest && c.request(machine.FromMembers(e, protocol.ReadRequest))
 		}
 	}
 	c.advance()

@@ -48,7 +48,9 @@ func (c *Council) answer(q *protocol.Request, reason protocol.Reason) {
 	c.records.Put(keyOf(q).record(keyRequest), wire.AppendBytes(q.Append(nil), reason))
 }
 
-func (c *Council) request(requests []protocol.Request) {
+// request takes the requests that are good in themselves, and reports whether all were.
+func (c *Council) request(requests []protocol.Request) bool {
+	good := true
 	used := func(q protocol.Request) bool {
 		_, _, ok := c.lookup(keyOf(&q))
 		return ok
@@ -57,13 +59,16 @@ func (c *Council) request(requests []protocol.Request) {
 	requests = slices.DeleteFunc(requests, used)
 	for i, reason := range c.net.CheckRequests(requests) {
 		switch q := &requests[i]; {
-		case reason != protocol.OK || used(*q):
+		case reason != protocol.OK:
+			good = false
+		case used(*q):
 		case q.Action.Reserves():
 			c.pass(q, c.net.RequestDigest(q), protocol.Reserve{Request: *q})
 		default:
 			c.end(q)
 		}
 	}
+	return good
 }
 
 // end certifies a draw or a release. Whichever is first in the log stands.

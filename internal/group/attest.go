@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/group/mesh"
+	"korvane.example/korvane/internal/group/ordering"
 	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol"
@@ -113,6 +114,9 @@ func (n *Node) attaches(b machine.Bulletin, to protocol.NodeID) bool {
 }
 
 func (n *Node) onShare(from int, msg []byte) {
+	if len(msg) > ordering.MaxEntry {
+		return
+	}
 	sender := protocol.NodeID(from)
 	e, err := machine.ParseEntry(msg)
 	s := e.Statement

@@ -35,6 +35,8 @@ type Inbox struct {
 type content struct {
 	items  [][]byte
 	stored protocol.Statement
+	// rumour is the share that brought the items, if they were not attested then.
+	rumour []protocol.Share
 }
 
 // Inbox starts to gather a stream for the machine that keeps these records.
@@ -123,7 +125,11 @@ func (in *Inbox) receive(e machine.Entry, fresh bool) {
 		}
 	}
 	if wanted && credible && size(e.Items) <= maxAttached && machine.Lists(s, e.Items) && encodedSize(e.Items) <= maxInline {
-		in.keep(s, &content{items: e.Items})
+		c := &content{items: e.Items}
+		if a.Statement != s {
+			c.rumour = e.Shares
+		}
+		in.keep(s, c)
 	}
 	if !old {
 		in.pump()
@@ -136,9 +142,21 @@ func encodedSize(items [][]byte) int { return size(items) + 3*len(items) }
 func (in *Inbox) keep(s protocol.Statement, c *content) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if s.Number > in.taken {
-		in.contents[s] = c
+	if s.Number <= in.taken {
+		return
 	}
+	// The tally forgets, so a liar can have many first words. Only its last is kept.
+	maps.DeleteFunc(in.contents, func(other protocol.Statement, old *content) bool {
+		return other.Number == s.Number && old.rumour != nil && (c.rumour == nil || old.rumour[0].Signer == c.rumour[0].Signer)
+	})
+	in.contents[s] = c
+}
+
+// awaits reports whether the machine has yet to take a number.
+func (in *Inbox) awaits(number uint64) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return number > in.taken
 }
 
 // pump gives the log every entry that is complete and next in line.
@@ -206,7 +224,7 @@ func (in *Inbox) fetchLong(ctx context.Context) error {
 		var blob []byte
 		for needed() && c.items == nil && ctx.Err() == nil {
 			n.askAround(ctx, s.Speaker(), TopicItems, s.Slot.Append(nil), RetryInterval, func(reply []byte) bool {
-				if items, _ := wire.Parse(reply, (*wire.Reader).Chunks); machine.Lists(s, items) {
+				if items, _ := wire.Parse(reply, machine.ReadItems); machine.Lists(s, items) {
 					c.items, blob = items, reply
 				}
 				return c.items != nil

@@ -83,6 +83,9 @@ type Node struct {
 	Group protocol.Group
 	Net   *protocol.Network
 	Blobs *blob.Store
+	// Spent, if it is set before Run, says whether a statement that no inbox gathers has
+	// already had its effect.
+	Spent func(protocol.Statement) bool
 
 	lock     io.Closer // on the data folder
 	log      *ordering.Log
@@ -125,7 +128,7 @@ func Open(o Options) (*Node, error) {
 		Dir: filepath.Join(c.DataDir, "log"), Chain: fmt.Sprintf("%s-%x", n.Group, n.Net.Hash[:16]),
 		Self: n.ID.Index(), Validators: validators, Key: c.Keys.Vote, Net: logLinks{n},
 		Admit: func(entry []byte) ([32]byte, bool, bool) { return machine.Admit(n.Net, n.Group, entry) },
-		Fatal: o.Fatal, Log: o.Log,
+		Vet:   n.vet, Fatal: o.Fatal, Log: o.Log,
 	})
 	if err != nil {
 		return nil, err
@@ -204,6 +207,19 @@ func (n *Node) Progress() (height, applied uint64, proposer protocol.NodeID) {
 // Submit asks the log to order an entry that only this node has. It may be
 // lost, or ordered twice: submit again until the machine shows its effect.
 func (n *Node) Submit(e machine.Entry) error { return n.log.Submit(e.Encode(), true) }
+
+// vet keeps a lying peer from filling the pool, and so honest proposers' blocks, with
+// forged rows or with entries from the past.
+func (n *Node) vet(data []byte) bool {
+	e, _ := machine.ParseEntry(data)
+	switch in := n.inboxes[streamOf(e.Statement.Slot)]; {
+	case e.Statement.Kind == 0:
+		return machine.Signed(n.Net, n.Group, e)
+	case in != nil:
+		return in.awaits(e.Statement.Number)
+	}
+	return n.Spent == nil || !n.Spent(e.Statement)
+}
 
 // submitCommon is Submit for an entry that each peer puts together for itself.
 func (n *Node) submitCommon(e machine.Entry) {

@@ -67,9 +67,11 @@ func (l *Ledger) Taken() uint64 { return l.taken }
 // Apply implements machine.Machine. It returns a receipt for each instruction taken.
 func (l *Ledger) Apply(height uint64, entries []machine.Entry) (receipts []machine.Bulletin) {
 	l.begin(height)
+	// Only a liar proposes a bad row, and each is costly to check, so the block's later rows are ignored.
+	honest := true
 	for _, e := range entries {
 		if e.Statement.Kind != protocol.Instruction {
-			l.place(machine.FromMembers(e, protocol.ReadOrder))
+			honest = honest && l.place(machine.FromMembers(e, protocol.ReadOrder))
 		} else if steps, ok := l.read(e); ok {
 			machine.Take(l.records, e.Attestation)
 			receipts = append(receipts, l.carryOut(steps))

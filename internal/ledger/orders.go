@@ -31,7 +31,9 @@ func (l *Ledger) Answer(o *protocol.Order) (Answer, bool) {
 	})
 }
 
-func (l *Ledger) place(orders []protocol.Order) {
+// place answers the orders that are good in themselves, and reports whether all were.
+func (l *Ledger) place(orders []protocol.Order) bool {
+	good := true
 	answered := func(o protocol.Order) bool {
 		_, ok := l.records.Get(orderKey(&o))
 		return ok
@@ -39,11 +41,14 @@ func (l *Ledger) place(orders []protocol.Order) {
 	// Several replicas may hand in the same order, and its signature need be checked only once.
 	orders = slices.DeleteFunc(orders, answered)
 	for i, reason := range l.net.CheckOrders(l.group, orders) {
-		if o := &orders[i]; reason == protocol.OK && !answered(*o) {
+		if o := &orders[i]; reason != protocol.OK {
+			good = false
+		} else if !answered(*o) {
 			digest := l.net.OrderDigest(o)
 			l.records.Put(orderKey(o), wire.AppendUint(wire.AppendBytes(digest[:], l.execute(o)), l.version))
 		}
 	}
+	return good
 }
 
 // execute makes all the postings of an order or none.

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol"
@@ -47,10 +48,22 @@ func ParseEntry(data []byte) (Entry, error) {
 		if form == attestedAndStored {
 			e.Stored = new(protocol.ReadAttestation(r))
 		} else {
-			e.Items = r.Chunks()
+			e.Items = ReadItems(r)
 		}
 		return e
 	})
+}
+
+// MaxRows is the most orders or requests in one members' entry.
+const MaxRows = 1024
+
+// ReadItems takes a list of items. Nearly every true item has a hash or a signature
+// in it, so a long list of short ones, which would grow 24-fold in memory, is malformed.
+func ReadItems(r *wire.Reader) [][]byte {
+	ahead := *r
+	count := ahead.Uint()
+	r.Require(count <= uint64(MaxRows+len(ahead.Rest())/len(protocol.Hash{})))
+	return r.Chunks()
 }
 
 // Lists reports whether these are the items that the statement lists.
@@ -74,7 +87,7 @@ func (e Entry) genuine(net *protocol.Network, g protocol.Group) bool {
 	s := e.Statement
 	switch {
 	case s.Kind == 0:
-		return len(e.Items) > 0
+		return 0 < len(e.Items) && len(e.Items) <= MaxRows
 	case !belongs(g, s.Slot) || net.Verify(e.Attestation) != nil:
 		return false
 	case e.Stored != nil:
@@ -110,12 +123,21 @@ func Admit(net *protocol.Network, g protocol.Group, data []byte) (key protocol.H
 // Load returns those entries of a block that are genuine and that a machine
 // reads, each with its items in place. It asks fetch only for blobs that a
 // quorum has said it holds, so a liar cannot make it wait for one that is not there.
+//
+// Only a liar proposes a forgery, and each is costly to check, so the first ends the
+// block for its stream. All machines that read a stream therefore still see the same.
 func Load(net *protocol.Network, g protocol.Group, block [][]byte, reads func(protocol.Slot) bool,
 	fetch func(protocol.Hash) ([]byte, error)) ([]Entry, error) {
 	var entries []Entry
+	var forged []protocol.Slot
 	for _, data := range block {
 		e, err := ParseEntry(data)
-		if err != nil || !reads(e.Statement.Slot) || !e.genuine(net, g) {
+		stream := protocol.Slot{Kind: e.Statement.Kind, Stream: e.Statement.Stream}
+		if err != nil || !reads(e.Statement.Slot) || slices.Contains(forged, stream) {
+			continue
+		}
+		if !e.genuine(net, g) {
+			forged = append(forged, stream)
 			continue
 		}
 		switch {
@@ -130,13 +152,25 @@ func Load(net *protocol.Network, g protocol.Group, block [][]byte, reads func(pr
 			if err != nil {
 				return nil, err
 			}
-			if e.Items, _ = wire.Parse(blob, (*wire.Reader).Chunks); !Lists(e.Statement, e.Items) {
+			if e.Items, _ = wire.Parse(blob, ReadItems); !Lists(e.Statement, e.Items) {
 				continue
 			}
 		}
 		entries = append(entries, e)
 	}
 	return entries, nil
+}
+
+// Signed reports whether every row of a members' entry is good in itself. An honest
+// node hands in no others. The network remembers the signatures for the machine.
+func Signed(net *protocol.Network, g protocol.Group, e Entry) bool {
+	var reasons []protocol.Reason
+	if g.IsLedger() {
+		reasons = net.CheckOrders(g, FromMembers(e, protocol.ReadOrder))
+	} else {
+		reasons = net.CheckRequests(FromMembers(e, protocol.ReadRequest))
+	}
+	return len(reasons) == len(e.Items) && !slices.ContainsFunc(reasons, func(r protocol.Reason) bool { return r != protocol.OK })
 }
 
 // FromMembers decodes the items of a members' entry, skipping what is malformed.

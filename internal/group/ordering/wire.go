@@ -239,7 +239,7 @@ func decodeBlock(data []byte, id types.BlockID) (*types.Block, *types.PartSet, e
 	if err := pb.Unmarshal(data); err != nil {
 		return nil, nil, err
 	}
-	if len(pb.Evidence.Evidence) > 0 {
+	if len(pb.Evidence.Evidence) > 0 || len(pb.Data.Txs) > maxEntries {
 		return nil, nil, errMalformed
 	}
 	block, err := types.BlockFromProto(&pb)
