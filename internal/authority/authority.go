@@ -63,6 +63,12 @@ func (a *authority) convene(ctx context.Context) (err error) {
 		receipts[ledger] = n.Inbox(protocol.Receipt, ledger, a.council.Records())
 	}
 	clock := newClock(n)
+	n.Spent = func(s protocol.Statement) bool {
+		if s.Kind == protocol.BatchStored {
+			return a.ordered(int(s.Stream), s.Root)
+		}
+		return clock.spent(s)
+	}
 	a.council.Emit = func(c *council.Council, instructions []machine.Bulletin, _ bool) {
 		for _, instruction := range instructions {
 			n.Announce(instruction)
@@ -73,6 +79,11 @@ func (a *authority) convene(ctx context.Context) (err error) {
 		}
 	}
 	return nil
+}
+
+// ordered reports whether the log has taken a batch.
+func (a *authority) ordered(shard int, batch protocol.Hash) bool {
+	return shard < len(a.workers) && intake.Ordered(a.workers[shard].shard.Records(), batch)
 }
 
 // collect waits until every worker has reached a cut that the council has seen.

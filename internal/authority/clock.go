@@ -40,6 +40,16 @@ func (c *clock) observe(state *council.Council) {
 	}
 }
 
+// spent reports whether a cut or a deadline would change nothing now.
+func (c *clock) spent(s protocol.Statement) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s.Kind == protocol.Cut {
+		return s.Number <= c.closed
+	}
+	return s.Root != c.undecided
+}
+
 func (c *clock) run(ctx context.Context) error {
 	n := c.node
 	for {

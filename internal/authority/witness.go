@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"slices"
 	"sync"
+	"time"
 
 	"korvane.example/korvane/internal/group"
 	"korvane.example/korvane/internal/intake"
@@ -26,12 +27,15 @@ type witness struct {
 	node     *group.Node
 	checkers *serve.Cores
 	origin   protocol.NodeID
+	credit   *credit
 	queue    chan arrival
 
 	// An origin sends a batch again when we are slow. To check it again would make us slower.
 	mu     sync.Mutex
 	seen   map[protocol.Hash]*protocol.Statement // what we said, or nil until we have
 	oldest []protocol.Hash
+	// complained keeps a liar from filling the disk by way of the log.
+	complained time.Time
 }
 
 type arrival struct {
@@ -44,7 +48,8 @@ func (a *authority) bearWitness() {
 	n := a.node
 	var witnesses [protocol.Authorities]*witness
 	for _, peer := range n.Peers(protocol.Council) {
-		w := &witness{node: n, checkers: a.checkers, origin: peer, queue: make(chan arrival, waitingPerPeer), seen: map[protocol.Hash]*protocol.Statement{}}
+		w := &witness{node: n, checkers: a.checkers, origin: peer, credit: newCredit(a.ordered),
+			queue: make(chan arrival, waitingPerPeer), seen: map[protocol.Hash]*protocol.Statement{}}
 		witnesses[peer.Index()] = w
 		for range checkingPerPeer {
 			n.Go(w.run)
@@ -89,12 +94,29 @@ func (w *witness) run(ctx context.Context) error {
 	}
 }
 
+func (w *witness) complain(what string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if time.Since(w.complained) > 10*time.Second {
+		w.complained = time.Now()
+		w.node.Log.Warn(what, "peer", w.origin.String())
+	}
+}
+
 // vouch tells the origin that every row of a batch is good, and on this disk.
 func (w *witness) vouch(a arrival) error {
 	n := w.node
 	batch, err := intake.ParseBatch(n.Net, a.data)
 	if err != nil || batch.Origin != w.origin.Index() {
-		n.Log.Warn("a peer sent a malformed batch", "peer", w.origin.String())
+		w.complain("a peer sent a malformed batch")
+		return nil
+	}
+	defer func() { w.credit.review(time.Now()) }()
+	if !w.credit.take(batch.Shard, a.hash, len(a.data), time.Now()) {
+		w.complain("a peer has had too many batches stored that are not ordered")
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		delete(w.seen, a.hash) // It may try again.
 		return nil
 	}
 	// The disk works meanwhile. Others may get the batch ordered before we have checked it.
@@ -105,7 +127,7 @@ func (w *witness) vouch(a arrival) error {
 		return err
 	}
 	if bad {
-		n.Log.Warn("a peer sent a batch with a bad row", "peer", w.origin.String())
+		w.complain("a peer sent a batch with a bad row")
 		return nil
 	}
 	statement := intake.StoredStatement(batch.Shard, a.hash)

@@ -104,8 +104,11 @@ func (s *Shard) Apply(_ uint64, entries []machine.Entry) (answered []Answered) {
 }
 
 // Answered reports whether a batch has been ordered. That is not done twice.
-func (s *Shard) Answered(batch protocol.Hash) bool {
-	_, ok := s.records.Get(batchKey(batch))
+func (s *Shard) Answered(batch protocol.Hash) bool { return Ordered(s.records, batch) }
+
+// Ordered is Answered for one who has only the shard's records, and need not wait for the shard.
+func Ordered(records machine.Records, batch protocol.Hash) bool {
+	_, ok := records.Get(batchKey(batch))
 	return ok
 }
 
