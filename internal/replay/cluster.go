@@ -197,6 +197,9 @@ func (r *replay) openAccounts(ctx context.Context) error {
 			if reason := results[0].Reason; reason != protocol.OK {
 				return fmt.Errorf("%s refused opening balances: %s: %s", o.Ledger, reason, reason.Advice())
 			}
+			r.mu.Lock()
+			r.opened[o.Ledger] = max(r.opened[o.Ledger], results[0].Version)
+			r.mu.Unlock()
 			s.done.Add(int64(len(o.Postings)))
 			return nil
 		})

@@ -92,6 +92,7 @@ type replay struct {
 	memberKeys []edsig.Signer
 	issuerKeys [len(protocol.Groups)]edsig.Signer
 	issuers    [len(protocol.Groups)]*client.Handle
+	opened     [len(protocol.Groups)]uint64 // the first version of each ledger with all the opening balances
 
 	// Each row and event is written only by the call that carries it.
 	rows   []row

@@ -73,6 +73,7 @@ func (s *Stage) AwaitCycle(ctx context.Context, n int) (cycle client.Cycle, fina
 func (r *replay) read(ctx context.Context, number int) {
 	name, seen := fmt.Sprint("reader", number), new(client.Reader)
 	random := rand.New(rand.NewPCG(uint64(number), 0))
+	var begun [len(protocol.Groups)]bool
 	readEvery := max(50*time.Millisecond, slice)
 	for turn := number; sleep(ctx, readEvery/2+time.Duration(random.Int64N(int64(readEvery)))) == nil; turn++ {
 		member, asset := r.busyAccount(random)
@@ -88,6 +89,12 @@ func (r *replay) read(ctx context.Context, number int) {
 		cancel()
 		if err != nil {
 			continue
+		}
+		// A new reader may be shown any moment, but the record begins with the opening balances.
+		if ledger := ledgerOf(asset); !begun[ledger] {
+			if begun[ledger] = got.Version >= r.opened[ledger]; !begun[ledger] {
+				continue
+			}
 		}
 		position := got.Of(read.Asset)
 		read.AnsweredMs, read.Node = r.clock.now(), got.Node.String()

@@ -23,7 +23,7 @@ func TestMembersAreNotDeceived(t *testing.T) {
 	plot{
 		roles: []role{
 			{nodes: authorities, lies: "members", told: "false-refusal false-acknowledgement false-status false-cycle false-result"},
-			{nodes: replicas, lies: "members", told: "false-position false-verdict false-result"},
+			{nodes: replicas, lies: "members", told: "false-position stale-position false-verdict false-result"},
 		},
 		// The replay's client soon learns to avoid the liars, so new ones go on asking.
 		during: func(ctx context.Context, s *replay.Stage) error {

@@ -125,7 +125,7 @@ func otherVerdict(v pb.Verdict) pb.Verdict {
 type falseLedger struct {
 	truth rpc.LedgerServiceClient
 	*liar
-	turn atomic.Uint32
+	turn, stale atomic.Uint32
 }
 
 func (s *falseLedger) PlaceOrders(_ context.Context, request *pb.PlaceOrdersRequest) (*pb.PlaceOrdersResponse, error) {
@@ -136,6 +136,11 @@ func (s *falseLedger) PlaceOrders(_ context.Context, request *pb.PlaceOrdersRequ
 // GetPositions lies to a member who asks for an asset. The replay compares all the
 // replicas unconfirmed at its end, so a read of everything gets the truth.
 func (s *falseLedger) GetPositions(ctx context.Context, request *pb.GetPositionsRequest) (*pb.GetPositionsResponse, error) {
+	if len(request.Assets) > 0 && request.MinVersion == 0 && request.AsOf == nil && s.stale.Add(1) <= 2 {
+		// This is true, of the moment before anything was minted, so others will confirm it.
+		s.told("stale-position")
+		return &pb.GetPositionsResponse{}, nil
+	}
 	response, err := s.truth.GetPositions(ctx, request)
 	if err != nil || len(request.Assets) == 0 {
 		return response, err
