@@ -45,7 +45,7 @@ type checker struct {
 	verdicts               map[protocol.Hash]protocol.Verdict
 
 	// What members have really signed.
-	orders   map[string]protocol.Order // by encoding
+	orders   map[string]bool // by encoding
 	requests []protocol.Request
 
 	books [len(protocol.Groups)]*books
@@ -55,7 +55,7 @@ type checker struct {
 func newChecker(w *world) *checker {
 	c := &checker{
 		world: w, signers: map[protocol.Statement]uint8{}, verdicts: map[protocol.Hash]protocol.Verdict{},
-		orders: map[string]protocol.Order{}, register: newRegister(),
+		orders: map[string]bool{}, register: newRegister(),
 	}
 	for _, g := range protocol.Groups {
 		c.replicas[g] = newReplica(w.Net, g, nil)
@@ -102,7 +102,8 @@ func (c *checker) decided(g protocol.Group, height uint64, block [][]byte) {
 }
 
 // genuine returns the members' entries, and those that a quorum really signed.
-// It knows every key, so it compares signatures and need not verify them.
+// It knows every key, so it compares signatures and need not verify them. A
+// forgery ends the block for its stream.
 func (c *checker) genuine(block [][]byte) (entries []machine.Entry) {
 	quorum := func(a protocol.Attestation) bool {
 		g, last := a.Statement.Speaker(), -1
@@ -115,15 +116,25 @@ func (c *checker) genuine(block [][]byte) (entries []machine.Entry) {
 		}
 		return len(a.Shares) >= g.Quorum()
 	}
+	ended := map[protocol.Slot]bool{}
 	for _, data := range block {
 		e, err := machine.ParseEntry(data)
-		if err != nil || e.Statement.Kind != 0 && !quorum(e.Attestation) || e.Stored != nil && !quorum(*e.Stored) {
+		if err != nil {
 			continue
 		}
-		if e.Stored != nil {
+		if e.Stored != nil && quorum(*e.Stored) {
 			e.Items, _ = wire.Parse(c.blobs[e.Stored.Statement.Root], (*wire.Reader).Chunks)
 		}
-		entries = append(entries, e)
+		s, good := e.Statement, len(e.Items) > 0
+		if s.Kind.Lists() {
+			good = good && quorum(e.Attestation) && protocol.TreeOf(e.Items).Statement(s.Slot) == s
+		} else if s.Kind != 0 {
+			good = !good && quorum(e.Attestation) && e.Stored == nil
+		}
+		stream := protocol.Slot{Kind: s.Kind, Stream: s.Stream}
+		if ended[stream] = ended[stream] || !good; !ended[stream] {
+			entries = append(entries, e)
+		}
 	}
 	return entries
 }

@@ -61,7 +61,6 @@ func (c *checker) takeIn(entries []machine.Entry, answered []intake.Answered) {
 	batches := 0
 	for _, e := range entries {
 		switch s := e.Statement; {
-		case len(e.Items) > 0:
 		case s.Kind == protocol.Cut:
 			c.closed = max(c.closed, s.Number)
 		case s.Kind == protocol.BatchStored && !c.batches[s.Root]:

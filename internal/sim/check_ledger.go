@@ -1,14 +1,13 @@
 package sim
 
 import (
-	"bytes"
 	"math"
 	"math/big"
-	"slices"
 
 	"korvane.example/korvane/internal/council"
 	"korvane.example/korvane/internal/ledger"
 	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol"
 )
 
@@ -56,22 +55,34 @@ func newBooks(c *checker, g protocol.Group) *books {
 
 // follow applies a block to the model, and holds the ledger against it.
 func (b *books) follow(entries []machine.Entry) {
-	issued := b.instructions[b.ledger]
+	issued, spoilt := b.instructions[b.ledger], false
 	for _, e := range entries {
 		if e.Statement.Kind == 0 {
-			for _, item := range e.Items {
-				if o, ok := b.orders[string(item)]; ok && o.Ledger == b.ledger && !b.usedIDs[[2]string{o.From, o.ID}] {
-					b.order(o)
-				}
-			}
-		} else if b.taken < uint64(len(issued)) && e.Statement == issued[b.taken].Statement && slices.EqualFunc(e.Items, issued[b.taken].Items, bytes.Equal) &&
-			(e.Stored == nil || e.Stored.Statement.Speaker() == b.ledger) {
+			spoilt = spoilt || !b.rows(e.Items)
+		} else if b.taken < uint64(len(issued)) && e.Statement == issued[b.taken].Statement {
 			b.taken++
 			b.instruction(stepsOf(e.Items))
 		}
 	}
 	b.history = append(b.history, b.sheet)
 	b.compare(b.replicas[b.ledger].ledger)
+}
+
+// rows carries out new orders, and reports whether none was forged. A forged one
+// ends the block for members' entries.
+func (b *books) rows(items [][]byte) bool {
+	good := true
+	for _, item := range items {
+		o, err := wire.Parse(item, protocol.ReadOrder)
+		switch {
+		case err != nil || b.usedIDs[[2]string{o.From, o.ID}]:
+		case b.orders[string(item)] && o.Ledger == b.ledger:
+			b.order(o)
+		default:
+			good = false
+		}
+	}
+	return good
 }
 
 func (b *books) order(o protocol.Order) {

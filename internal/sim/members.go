@@ -155,7 +155,7 @@ func (m *members) insist(g protocol.Group, entry []byte, answered func() bool) {
 
 func (m *members) place(o protocol.Order) {
 	o = m.Order(o)
-	m.check.orders[string(o.Append(nil))] = o
+	m.check.orders[string(o.Append(nil))] = true
 	m.note("order", o.Ledger, o.Kind, o.ID, o.From, o.Postings)
 	m.insist(o.Ledger, cast.FromMembers(o), func() bool {
 		_, ok := m.check.replicas[o.Ledger].ledger.Answer(&o)
