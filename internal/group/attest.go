@@ -78,6 +78,7 @@ func (n *Node) SayToAll(s protocol.Statement) { n.Say(s, append(n.Peers(n.Group)
 // Announce sends an instruction or a receipt straight to each node that must act
 // on it. This group hears too, so that each can prove it, and check itself.
 func (n *Node) Announce(b machine.Bulletin) {
+	n.trace("announced", b.Statement.Slot)
 	n.send(b, slices.Concat(n.Peers(addressee(b.Statement.Slot)), n.Peers(n.Group), []protocol.NodeID{n.ID}))
 }
 
@@ -152,6 +153,9 @@ func (n *Node) count(share protocol.Attestation) {
 	}
 	n.mu.Unlock()
 	n.report(evidence...)
+	if completed && addressee(s.Slot) == n.Group {
+		n.trace("attested", s.Slot)
+	}
 
 	switch {
 	case attested && (s.Kind == protocol.Cut || s.Kind == protocol.Deadline):
@@ -273,4 +277,11 @@ func (n *Node) serveItems(from int, request []byte) ([]byte, error) {
 	}
 	b, _ := n.published(slot)
 	return wire.AppendChunks(nil, b.Items), nil
+}
+
+// trace logs a step that a cycle waits for. bench/trace.py makes a timeline of these.
+func (n *Node) trace(step string, slot protocol.Slot, more ...any) {
+	if k := slot.Kind; k == protocol.Cut || k == protocol.Instruction || k == protocol.Receipt {
+		n.Log.Debug(step, append([]any{"kind", k.String(), "stream", slot.Stream, "number", slot.Number}, more...)...)
+	}
 }

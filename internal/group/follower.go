@@ -123,6 +123,9 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block ordering.Block) erro
 		return err
 	}
 	wasBusy := f.machine.Busy()
+	for _, e := range entries {
+		n.trace("ordered", e.Statement.Slot, "machine", f.name)
+	}
 	f.mu.Lock()
 	out := f.machine.Apply(block.Height, entries)
 	f.mu.Unlock()

@@ -37,7 +37,7 @@ func (p Process) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	log := slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", c.ID.String())
+	log := newLog().With("node", c.ID.String())
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	if p.ExitWithStdin {
@@ -68,4 +68,17 @@ func (p Process) Run(ctx context.Context) error {
 		return authority.Run(ctx, options)
 	}
 	return ledgernode.Run(ctx, options)
+}
+
+// newLog writes to standard error. KORVANE_LOG=debug adds a line for each step of
+// a cycle, and those are a fraction of a millisecond apart.
+func newLog() *slog.Logger {
+	var level slog.Level
+	_ = level.UnmarshalText([]byte(os.Getenv("KORVANE_LOG"))) // anything else leaves it at info
+	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level, ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+		if a.Key == slog.TimeKey && a.Value.Kind() == slog.KindTime {
+			return slog.String(a.Key, a.Value.Time().UTC().Format("2006-01-02T15:04:05.000000Z"))
+		}
+		return a
+	}}))
 }
