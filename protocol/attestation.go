@@ -26,11 +26,13 @@ const (
 	Cut
 	// Deadline says that the signer has waited long enough for the receipts of proposal Root.
 	Deadline
+	// Eve says that, by the signer's clock, cycle Number is about to close.
+	Eve
 
 	kindLimit
 )
 
-var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline"}
+var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve"}
 
 // String names the kind.
 func (k Kind) String() string {

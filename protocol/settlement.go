@@ -99,8 +99,8 @@ func (v Verdict) String() string {
 	return map[Verdict]string{Commit: "commit", Abort: "abort"}[v]
 }
 
-// A Step is an item of an instruction: a Lock, a Reserve or a Certificate. The
-// five signatures on the instruction are the authorities' approval of each.
+// A Step is an item of an instruction: a Lock, a Reserve, a Certificate or a
+// Survey. The five signatures on the instruction are the authorities' approval of each.
 type Step interface {
 	// Append appends the step's encoding, which starts with its tag.
 	Append(b []byte) []byte
@@ -113,6 +113,7 @@ const (
 	tagCertificate
 	tagResult
 	tagChanges
+	tagSurvey
 )
 
 // Lock asks a ledger to lock its part of a proposal.
@@ -141,6 +142,12 @@ func (c Certificate) Append(b []byte) []byte {
 	return append(append(append(b, tagCertificate), c.Digest[:]...), byte(c.Verdict))
 }
 
+// Survey asks a ledger for nothing but a receipt, for the sake of the changes in it.
+type Survey struct{}
+
+// Append implements Step.
+func (Survey) Append(b []byte) []byte { return append(b, tagSurvey) }
+
 // ReadStep undoes the Append of any step.
 func ReadStep(r *wire.Reader) Step {
 	switch r.Byte() {
@@ -152,6 +159,8 @@ func ReadStep(r *wire.Reader) Step {
 		c := Certificate{Digest: r.Hash(), Verdict: Verdict(r.Byte())}
 		r.Require(c.Verdict == Commit || c.Verdict == Abort)
 		return c
+	case tagSurvey:
+		return Survey{}
 	}
 	r.Require(false)
 	return nil
@@ -184,7 +193,7 @@ type Result struct {
 
 // A Report is the content of a receipt.
 type Report struct {
-	Results []Result // one for each step, in order
+	Results []Result // one for each step but a Survey, in order
 	// Changes says by how much each account has grown or shrunk since the last
 	// report that had any, not counting what is reserved, nor cycles, which the
 	// council knows. From these the council follows what members can pay.

@@ -2,6 +2,7 @@ package authority
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,19 +11,29 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// maxCutsAhead bounds how many overdue cuts are said at once after an outage.
-const maxCutsAhead = 32
+const (
+	// maxCutsAhead bounds how many overdue cuts are said at once after an outage.
+	maxCutsAhead = 32
+	// A cycle's eve is between these two times before its cut-off.
+	minLead, maxLead = 30 * time.Millisecond, 2 * time.Second
+)
 
-// A clock is the only way in which time enters the council. It says that a
-// cut-off or a deadline has come, and keeps saying so until the log has it.
+// A clock is the only way in which time enters the council. It says that a cycle's
+// eve, its cut-off or a deadline has come, and keeps saying so until the log has it.
 // That takes five clocks, so two that are wrong can neither hurry nor delay it.
 type clock struct {
 	node *group.Node
 
-	mu        sync.Mutex
-	closed    uint64
-	undecided protocol.Hash // zero if there is none
-	deadline  time.Time
+	mu               sync.Mutex
+	surveyed, closed uint64
+	undecided        protocol.Hash // zero if there is none
+	deadline         time.Time
+
+	// The eve is as late as lets the answers come back in time, since whatever
+	// members do after it can cost an attempt. Only recent surveys can tell when that is.
+	eve     uint64    // the last that was said
+	eveSaid time.Time // zero once that survey is answered
+	took    []time.Duration
 }
 
 func newClock(n *group.Node) *clock {
@@ -33,39 +44,74 @@ func newClock(n *group.Node) *clock {
 
 func (c *clock) observe(state *council.Council) {
 	digest, patience, _ := state.Undecided()
+	surveyed, answered := state.Surveyed()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.closed = state.Closed(); digest != c.undecided {
+	if c.surveyed, c.closed = surveyed, state.Closed(); digest != c.undecided {
 		c.undecided, c.deadline = digest, time.Now().Add(patience)
+	}
+	if !c.eveSaid.IsZero() && (surveyed >= c.eve && answered || c.closed >= c.eve) {
+		const remembered = 8
+		c.took, c.eveSaid = append(c.took[max(0, len(c.took)+1-remembered):], time.Since(c.eveSaid)), time.Time{}
 	}
 }
 
-// spent reports whether a cut or a deadline would change nothing now.
+// spent reports whether an eve, a cut or a deadline would change nothing now.
 func (c *clock) spent(s protocol.Statement) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if s.Kind == protocol.Cut {
+	switch s.Kind {
+	case protocol.Eve:
+		return s.Number <= max(c.surveyed, c.closed)
+	case protocol.Cut:
 		return s.Number <= c.closed
 	}
 	return s.Root != c.undecided
 }
 
-func (c *clock) run(ctx context.Context) error {
-	n := c.node
-	for {
-		c.mu.Lock()
-		closed, undecided, deadline := c.closed, c.undecided, c.deadline
-		c.mu.Unlock()
+func (c *clock) lead() time.Duration {
+	lead := maxLead
+	if len(c.took) > 0 {
+		lead = min(max(2*slices.Max(c.took), minLead), maxLead)
+	}
+	return min(lead, time.Duration(c.node.Net.CycleMS)*time.Millisecond/2)
+}
 
-		due := n.Net.Due(n.Now())
-		for cycle := closed + 1; cycle <= min(due, closed+maxCutsAhead); cycle++ {
-			n.SayToAll(protocol.Statement{Slot: protocol.Slot{Kind: protocol.Cut, Number: cycle}})
+func (c *clock) run(ctx context.Context) error {
+	for {
+		say, next := c.read()
+		for _, s := range say {
+			c.node.SayToAll(s)
 		}
-		if undecided != (protocol.Hash{}) && time.Now().After(deadline) {
-			n.SayToAll(protocol.Statement{Slot: protocol.Slot{Kind: protocol.Deadline}, Root: undecided})
-		}
-		if !group.Sleep(ctx, min(group.RetryInterval, n.Net.Cutoff(due+1).Sub(n.Now()))) {
+		if !group.Sleep(ctx, min(group.RetryInterval, next.Sub(c.node.Now()))) {
 			return nil
 		}
 	}
+}
+
+// read returns what there is to say now, and when there will be more.
+func (c *clock) read() (say []protocol.Statement, next time.Time) {
+	net, now := c.node.Net, c.node.Now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+
+	due := net.Due(now)
+	for cycle := c.closed + 1; cycle <= min(due, c.closed+maxCutsAhead); cycle++ {
+		say = append(say, protocol.Statement{Slot: protocol.Slot{Kind: protocol.Cut, Number: cycle}})
+	}
+	if c.undecided != (protocol.Hash{}) && time.Now().After(c.deadline) {
+		say = append(say, protocol.Statement{Slot: protocol.Slot{Kind: protocol.Deadline}, Root: c.undecided})
+	}
+
+	next = net.Cutoff(due + 1)
+	if eve := next.Add(-c.lead()); now.Before(eve) {
+		return say, eve
+	}
+	if max(c.surveyed, c.closed) <= due {
+		say = append(say, protocol.Statement{Slot: protocol.Slot{Kind: protocol.Eve, Number: due + 1}})
+		if c.eve != due+1 {
+			c.eve, c.eveSaid = due+1, time.Now()
+		}
+	}
+	return say, next
 }

@@ -43,6 +43,7 @@ type Council struct {
 }
 
 type state struct {
+	surveyed uint64        // the last cycle on whose eve the ledgers were asked for their changes
 	closed   uint64        // the last cycle cut
 	settled  uint64        // the last cycle committed
 	previous protocol.Hash // and its digest
@@ -91,6 +92,8 @@ func (c *Council) Apply(_ uint64, entries []machine.Entry) (instructions []machi
 		switch e.Statement.Kind {
 		case protocol.Cut:
 			c.closed = max(c.closed, e.Statement.Number)
+		case protocol.Eve:
+			c.survey(e.Statement.Number)
 		case protocol.Receipt:
 			c.receive(e)
 		case protocol.Deadline:
@@ -115,6 +118,21 @@ func (c *Council) Apply(_ uint64, entries []machine.Entry) (instructions []machi
 
 func instructionSlot(ledger protocol.Group, number uint64) protocol.Slot {
 	return protocol.Slot{Kind: protocol.Instruction, Stream: uint16(ledger), Number: number}
+}
+
+// survey asks both ledgers for a receipt just before a cut-off, so that the first
+// attempt can be fitted to what members have. Nothing waits for the answers.
+func (c *Council) survey(cycle uint64) {
+	if cycle <= max(c.surveyed, c.closed) {
+		return
+	}
+	c.surveyed = cycle
+	for _, ledger := range protocol.Ledgers {
+		// If a receipt is awaited anyway, it will do: a ledger that is away gets no pile of surveys.
+		if s := &c.streams[ledger]; s.issued-s.received <= 1 {
+			s.forReservations = append(s.forReservations, protocol.Survey{}.Append(nil))
+		}
+	}
 }
 
 // receive takes a ledger's next receipt. A whole ledger may be corrupt, so
@@ -150,6 +168,13 @@ func (c *Council) fund(leg protocol.Leg) {
 	default:
 		c.funds[leg.Account] = before + leg.Amount
 	}
+}
+
+// Surveyed returns the last cycle whose eve was ordered, and whether every
+// instruction so far has its receipt.
+func (c *Council) Surveyed() (cycle uint64, answered bool) {
+	bonds, cash := &c.streams[protocol.TitleNet], &c.streams[protocol.ReserveLedger]
+	return c.surveyed, bonds.received == bonds.issued && cash.received == cash.issued
 }
 
 // Closed returns the last cycle that was cut.

@@ -17,7 +17,7 @@ import (
 type round uint8
 
 const (
-	hopeful round = iota // locks only the net debits
+	hopeful round = iota // is fitted to the survey, and locks only the net debits
 	covered              // is fitted to the receipts, and locks cover as well
 	certain              // is fitted inside that cover, and so cannot fail
 )
@@ -146,6 +146,10 @@ func (c *Council) fit() {
 	funds := c.funds
 	switch s.round {
 	case hopeful:
+		if c.surveyed > c.settled {
+			break
+		}
+		// The figures may be a whole cycle old, and the ledgers will give better.
 		if legs, ok := book.Whole(); ok {
 			s.fit = netting.Fit{Legs: legs}
 			return

@@ -17,7 +17,8 @@ func (c *Council) Busy() bool { return c.settling != nil }
 
 // Snapshot implements machine.Machine.
 func (c *Council) Snapshot() []byte {
-	b := append(wire.AppendUint(wire.AppendUint(nil, c.closed), c.settled), c.previous[:]...)
+	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, c.surveyed), c.closed), c.settled)
+	b = append(b, c.previous[:]...)
 	b = wire.AppendList(b, c.carried, func(o carried, b []byte) []byte {
 		return appendLeg(intake.AppendTerms(o.terms, appendRef(b, o.ref)), o.lacked)
 	})
@@ -36,7 +37,7 @@ func (c *Council) Snapshot() []byte {
 // Restore implements machine.Machine.
 func (c *Council) Restore(snapshot []byte) error {
 	s, r := newState(), wire.NewReader(snapshot)
-	s.closed, s.settled, s.previous = r.Uint(), r.Uint(), r.Hash()
+	s.surveyed, s.closed, s.settled, s.previous = r.Uint(), r.Uint(), r.Uint(), r.Hash()
 	s.carried = wire.List(r, 10, func(r *wire.Reader) carried {
 		ref := intake.Ref{Cycle: r.Uint(), Shard: uint16(r.UpTo(protocol.MaxShards)), Index: r.Uint32()}
 		return carried{ref, intake.ReadTerms(r), readLeg(r)}

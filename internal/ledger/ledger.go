@@ -111,6 +111,8 @@ func (l *Ledger) carryOut(steps []protocol.Step) machine.Bulletin {
 			result = l.reserve(&step.Request)
 		case protocol.Certificate:
 			result = protocol.Result{Digest: step.Digest, Outcome: l.obey(step)}
+		case protocol.Survey:
+			continue
 		}
 		report.Results = append(report.Results, result)
 	}

@@ -76,7 +76,7 @@ func belongs(g protocol.Group, slot protocol.Slot) bool {
 	switch slot.Kind {
 	case protocol.Instruction:
 		return slot.Stream == uint16(g)
-	case protocol.Receipt, protocol.BatchStored, protocol.Cut, protocol.Deadline:
+	case protocol.Receipt, protocol.BatchStored, protocol.Cut, protocol.Deadline, protocol.Eve:
 		return g == protocol.Council
 	}
 	return false
