@@ -128,7 +128,7 @@ func (c *Council) survey(cycle uint64) {
 	}
 	c.surveyed = cycle
 	for _, ledger := range protocol.Ledgers {
-		// If a receipt is awaited anyway, it will do: a ledger that is away gets no pile of surveys.
+		// A ledger that owes receipts will report anyway, and one that is away needs no pile of surveys.
 		if s := &c.streams[ledger]; s.issued-s.received <= 1 {
 			s.forReservations = append(s.forReservations, protocol.Survey{}.Append(nil))
 		}
