@@ -295,3 +295,40 @@ func TestSeveralShards(t *testing.T) {
 	wantStates(t, w, council.Settled, bad...)
 	w.Holds("bob", cash, 160, 0)
 }
+
+// surveyed has Ada owe 100 for two purchases, and the council hear on the eve that she has 60.
+func surveyed(t *testing.T) (w *story.World, large, small protocol.Obligation) {
+	w = story.New(t)
+	w.Deposit("ada", cash, 60)
+	w.Deposit("bob", "GILT", 2)
+	large, small = w.Trade("ada", "bob", "GILT", 1, 60), w.Trade("ada", "bob", "GILT", 1, 40)
+	w.Eve()
+	w.Run()
+	return w, large, small
+}
+
+func TestAShortfallKnownOnTheEveCostsNoAttempt(t *testing.T) {
+	w, large, small := surveyed(t)
+	w.Deposit("bob", cash, 5) // which would not have helped
+	w.Settle()
+	wantAttempts(t, w, 1, "commit")
+	wantStates(t, w, council.Settled, large)
+	wantStates(t, w, council.Carried, small)
+}
+
+func TestADepositAfterTheEveStillCounts(t *testing.T) {
+	w, large, small := surveyed(t)
+	w.Deposit("ada", cash, 40)
+	w.Settle()
+	wantAttempts(t, w, 1, "deposit", "commit")
+	wantStates(t, w, council.Settled, large, small)
+}
+
+func TestAWithdrawalAfterTheEveCostsAnAttempt(t *testing.T) {
+	w, large, small := surveyed(t)
+	w.Withdraw("ada", cash, 1)
+	w.Settle()
+	wantAttempts(t, w, 1, "shortfall", "commit")
+	wantStates(t, w, council.Carried, large)
+	wantStates(t, w, council.Settled, small)
+}

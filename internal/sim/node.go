@@ -191,6 +191,10 @@ func (n *node) readClock() {
 	for cycle := closed + 1; cycle <= due; cycle++ {
 		n.say(cast.Cut(cycle), n.peers()...)
 	}
+	// Eves are early for some cycles, late for others, and too late for the rest.
+	if surveyed, _ := n.council.Surveyed(); surveyed <= due && (n.now+n.skew+millis(due%4)*cycleTime/6)/cycleTime > millis(due) {
+		n.say(cast.Eve(due+1), n.peers()...)
+	}
 	if n.undecided != (protocol.Hash{}) && (n.now > n.deadline || hasty) {
 		n.say(cast.Deadline(n.undecided), n.peers()...)
 	}

@@ -204,6 +204,12 @@ func (w *World) Submit(obligations ...protocol.Obligation) []protocol.Answer {
 	return w.Answered[len(w.Answered)-1].Answers
 }
 
+// Eve says that the open cycle is about to close.
+func (w *World) Eve() {
+	w.t.Helper()
+	w.Block(protocol.Council, w.Entry(cast.Eve(w.Council.Closed()+1)))
+}
+
 // Cut closes the open cycle.
 func (w *World) Cut() {
 	w.t.Helper()
