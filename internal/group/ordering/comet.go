@@ -80,17 +80,14 @@ func (cometApp) Commit(context.Context) (*abci.ResponseCommit, error) {
 
 // cometLogger turns the failures that CometBFT only logs into fatal ones. Its other
 // errors are ones that peers can cause at will, so they are for debugging only.
-type cometLogger struct {
-	log      *Log
-	allFatal bool
-}
+type cometLogger struct{ log *Log }
 
 func (cometLogger) Debug(string, ...any)        {}
 func (cometLogger) Info(string, ...any)         {}
 func (c cometLogger) With(...any) cmtlog.Logger { return c }
 
 func (c cometLogger) Error(msg string, keyvals ...any) {
-	if c.allFatal || strings.HasPrefix(msg, "CONSENSUS FAILURE") || strings.HasPrefix(msg, "error on catchup replay") {
+	if strings.HasPrefix(msg, "CONSENSUS FAILURE") || strings.HasPrefix(msg, "error on catchup replay") {
 		c.log.fail(fmt.Errorf("%s: %v", msg, keyvals))
 	} else if c.log.cfg.Log.Enabled(c.log.ctx, slog.LevelDebug) {
 		c.log.cfg.Log.Debug("consensus: "+msg, "detail", fmt.Sprintln(keyvals...))

@@ -7,25 +7,26 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/cometbft/cometbft/consensus"
-	"github.com/cometbft/cometbft/libs/autofile"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	"github.com/cometbft/cometbft/types"
 )
 
-// The WAL is begun afresh at the first end of a height after it passes this weight.
-const maxWAL = 8 << 20
+// maxWAL is the size of the file between heights. It is filled with zeros, so that
+// a sync changes nothing but its contents: an append costs three times as much.
+const maxWAL = 1 << 20
 
-// wal wraps CometBFT's write-ahead log, to bound it and to choose when it is synced.
+// wal is CometBFT's write-ahead log, in CometBFT's encoding. It holds one height,
+// and the next overwrites it, since a stored block makes those records useless.
 // CometBFT syncs before and after everything that it signs and at the end of each
 // height. Here the signer decides, and that is once a block if all goes well.
 type wal struct {
 	engine *engine
 	path   string
-	file   *consensus.BaseWAL
-	weight int
+	file   *os.File
+	end    int64        // Where the records of this height stop in the file.
+	unsent bytes.Buffer // Those that are not yet in the file.
 
 	after  int64 // The height that the records to replay follow.
 	replay []consensus.WALMessage
@@ -44,10 +45,7 @@ func openWAL(e *engine, after int64) (*wal, error) {
 	for decoder := consensus.NewWALDecoder(bytes.NewReader(data)); ; {
 		record, err := decoder.Decode()
 		if err != nil {
-			if err != io.EOF {
-				e.log.cfg.Log.Info("dropping the torn or damaged end of the consensus WAL", "err", err)
-			}
-			break
+			break // At the zeros, or where a write was torn.
 		}
 		if end, ok := record.Msg.(consensus.EndHeightMessage); ok {
 			ended = end.Height
@@ -68,6 +66,8 @@ func (w *wal) rewrite(after int64, records []consensus.WALMessage) (err error) {
 			return err
 		}
 	}
+	w.end = int64(data.Len())
+	data.Write(make([]byte, max(0, maxWAL-data.Len())))
 	if err := createSynced(w.path+"-new", data.Bytes()); err != nil {
 		return err
 	}
@@ -77,18 +77,30 @@ func (w *wal) rewrite(after int64, records []consensus.WALMessage) (err error) {
 	if err := syncDir(filepath.Dir(w.path)); err != nil {
 		return err
 	}
-	// CometBFT would cut the file at any point, and drop the old part by size alone.
-	file, err := consensus.NewWAL(w.path, autofile.GroupHeadSizeLimit(0), autofile.GroupTotalSizeLimit(0), autofile.GroupCheckDuration(time.Hour))
-	if err != nil {
-		return err
+	w.file, err = os.OpenFile(w.path, os.O_WRONLY, 0)
+	return err
+}
+
+// begin starts the next height. Until its first sync the file still shows the last.
+func (w *wal) begin(end consensus.EndHeightMessage) error {
+	grown := w.end > maxWAL
+	if w.unsent.Reset(); grown {
+		w.unsent = bytes.Buffer{}
+		return errors.Join(w.file.Close(), w.rewrite(end.Height, nil))
 	}
-	file.SetFlushInterval(time.Hour)
-	file.SetLogger(cometLogger{log: w.engine.log, allFatal: true})
-	if err := file.Start(); err != nil {
-		return err
-	}
-	w.file, w.weight = file, data.Len()
-	return nil
+	w.end = 0
+	return encodeWAL(&w.unsent, end)
+}
+
+// flush ends the records with zeros, so that what older heights left behind is not read.
+func (w *wal) flush() error {
+	const header = 8
+	size := int64(w.unsent.Len())
+	w.unsent.Write(make([]byte, header))
+	_, err := w.file.WriteAt(w.unsent.Bytes(), w.end)
+	w.end += size
+	w.unsent.Reset()
+	return err
 }
 
 func encodeWAL(to io.Writer, record consensus.WALMessage) error {
@@ -114,22 +126,21 @@ func (w *wal) Write(record consensus.WALMessage) error {
 	if _, ok := record.(types.EventDataRoundState); ok {
 		return nil // Replay only prints these.
 	}
-	w.weight += 256
 	if info := peek(record); info != nil {
-		w.weight += len(info.Msg.GetBlockPart().GetPart().Bytes)
 		w.engine.beforeHandling(info)
 	}
-	return w.check(w.file.Write(record))
+	err := encodeWAL(&w.unsent, record)
+	if err == nil && w.unsent.Len() > maxWAL {
+		err = w.flush()
+	}
+	return w.check(err)
 }
 
 // WriteSync is called with this node's own messages, which the signer has made safe
 // already, and with the end of a height, whose block is already synced.
 func (w *wal) WriteSync(record consensus.WALMessage) error {
-	if end, ok := record.(consensus.EndHeightMessage); ok && w.weight > maxWAL {
-		if err := w.Stop(); err != nil {
-			return w.check(err)
-		}
-		return w.check(w.rewrite(end.Height, nil))
+	if end, ok := record.(consensus.EndHeightMessage); ok {
+		return w.check(w.begin(end))
 	}
 	if info := peek(record); info != nil {
 		w.engine.pushProposal(&info.Msg)
@@ -140,7 +151,12 @@ func (w *wal) WriteSync(record consensus.WALMessage) error {
 // FlushAndSync is called before each signature. The signer calls sync if it must.
 func (w *wal) FlushAndSync() error { return nil }
 
-func (w *wal) sync() error { return w.check(w.file.FlushAndSync()) }
+func (w *wal) sync() error {
+	if err := w.flush(); err != nil {
+		return w.check(err)
+	}
+	return w.check(syncData(w.file))
+}
 
 // check is needed since CometBFT only logs most failures of its WAL.
 func (w *wal) check(err error) error {
@@ -160,12 +176,13 @@ func (w *wal) SearchForEndHeight(height int64, _ *consensus.WALSearchOptions) (i
 func (w *wal) Start() error { return nil }
 func (w *wal) Wait()        {}
 
+// Stop may be called twice.
 func (w *wal) Stop() error {
-	if !w.file.IsRunning() {
+	if w.file == nil {
 		return nil
 	}
-	err := w.file.Stop()
-	w.file.Wait()
+	err := errors.Join(w.flush(), w.file.Close())
+	w.file = nil
 	return err
 }
 
