@@ -63,7 +63,7 @@ var planted = []struct {
 		{"../ledger/books.go", "return next - 1", "return next"},
 	}},
 	{"no attempt after a deadline", progress, []edit{
-		{"../council/cycle.go", "received < s.replies[ledger].to", "received < s.replies[ledger].to+uint64(s.deadlines)"},
+		{"../council/cycle.go", "received < s.replies[ledger].to", "received < s.replies[ledger].to || s.deadlines > 0"},
 	}},
 }
 
