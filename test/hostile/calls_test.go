@@ -1,0 +1,222 @@
+package hostile
+
+import (
+	"bytes"
+	"context"
+	encoding "encoding/binary"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
+	"korvane.example/korvane/protocol"
+)
+
+func (d dialect) encode(m proto.Message) []byte {
+	if d.isJSON() {
+		return must(protojson.Marshal(m))
+	}
+	return must(proto.Marshal(m))
+}
+
+func (d dialect) frame(message []byte) []byte {
+	if !d.enveloped() {
+		return message
+	}
+	return append(encoding.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...)
+}
+
+// post sends any bytes, and returns all that comes back as one text.
+func (l *line) post(ctx context.Context, procedure string, body io.Reader) (string, error) {
+	request := must(http.NewRequestWithContext(ctx, http.MethodPost, l.url+procedure, body))
+	request.Header.Set("Content-Type", l.contentType)
+	response, err := l.http.Do(request)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	message, _ := url.PathUnescape(response.Header.Get("Grpc-Message") + response.Trailer.Get("Grpc-Message"))
+	return fmt.Sprintf("%s %s %s", response.Status, message, text), err
+}
+
+// everyCall makes each call that needs a pass, for Ada's business.
+func everyCall(ctx context.Context, l *line, g protocol.Group, pass *pb.Pass) map[string]error {
+	errs := map[string]error{}
+	if g == protocol.Council {
+		_, errs["Submit"] = l.Submit(ctx, &pb.SubmitRequest{Pass: pass})
+		_, errs["GetStatus"] = l.GetStatus(ctx, &pb.GetStatusRequest{Pass: pass, Identities: []*pb.Identity{{Buyer: ada}}})
+		_, errs["GetCycle"] = l.GetCycle(ctx, &pb.GetCycleRequest{Pass: pass, Cycle: 1})
+		_, errs["Reserve"] = l.Reserve(ctx, &pb.ReserveRequest{Pass: pass})
+		_, errs["GetReservation"] = l.GetReservation(ctx, &pb.GetReservationRequest{Pass: pass, Member: ada, Id: "held"})
+		return errs
+	}
+	_, errs["PlaceOrders"] = l.PlaceOrders(ctx, &pb.PlaceOrdersRequest{Pass: pass})
+	_, errs["GetPositions"] = l.GetPositions(ctx, &pb.GetPositionsRequest{Pass: pass})
+	stream, err := l.WatchVerdicts(ctx, &pb.WatchVerdictsRequest{Pass: pass})
+	if err == nil {
+		_, err = stream.Receive()
+		defer stream.Close()
+	}
+	errs["WatchVerdicts"] = err
+	return errs
+}
+
+func TestBadCallsAreRefusedWhole(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	for _, d := range dialects {
+		t.Run(d.name, func(t *testing.T) {
+			badPasses(t, c, d)
+			oversizeCalls(t, c, d)
+			malformedCalls(t, c, d)
+		})
+	}
+	t.Run("a member sees only its own", func(t *testing.T) { prying(t, c) })
+	c.holds(t, mallory, opening, 0, opening)
+}
+
+func badPasses(t *testing.T, c *cluster, d dialect) {
+	for _, id := range []protocol.NodeID{authority, cashier} {
+		g, l := id.Group(), c.dial(t, id, d)
+		good := protocol.Pass{Member: ada, Group: g, Expires: inMinutes(10)}
+		renamed, prolonged := c.pass(mallory, g), c.signPass(good, ada)
+		renamed.Member, prolonged.ExpiresMs = ada, inMinutes(20)
+		for name, pass := range map[string]*pb.Pass{
+			"no pass":              nil,
+			"an empty pass":        {},
+			"a forged pass":        c.signPass(good, mallory),
+			"a renamed pass":       renamed,
+			"a prolonged pass":     prolonged,
+			"another group's":      c.pass(ada, protocol.TitleNet),
+			"another network's":    c.elsewhere().signPass(good, ada),
+			"an expired pass":      c.signPass(protocol.Pass{Member: ada, Group: g, Expires: inMinutes(-1)}, ada),
+			"an everlasting pass":  c.signPass(protocol.Pass{Member: ada, Group: g, Expires: 1<<64 - 1}, ada),
+			"a stranger's":         c.signPass(protocol.Pass{Member: strings.Repeat("x", 2000), Group: g, Expires: good.Expires}, mallory),
+			"the other's issuer's": c.signPass(protocol.Pass{Group: g, Expires: good.Expires}, protocol.TitleNet.String()),
+		} {
+			for call, err := range everyCall(t.Context(), l, g, pass) {
+				refused(t, call+" with "+name, err, protocol.BadPass)
+			}
+		}
+	}
+}
+
+func oversizeCalls(t *testing.T, c *cluster, d dialect) {
+	ctx, council, ledger := t.Context(), c.dial(t, authority, d), c.dial(t, cashier, d)
+	pass, ledgerPass := c.pass(mallory, protocol.Council), c.pass(mallory, protocol.ReserveLedger)
+	trade := api.FromObligation(new(c.signTrade(c.trade(mallory, trudy, "oversize"), mallory, trudy)))
+	order := api.FromOrder(c.signOrder(transfer(mallory, trudy, "oversize"), mallory))
+	request := api.FromRequest(c.signRequest(margin(mallory, trudy, "oversize"), mallory))
+
+	errs := map[string]error{}
+	_, errs["rows"] = council.Submit(ctx, &pb.SubmitRequest{Pass: pass, Obligations: slices.Repeat([]*pb.Obligation{trade}, api.MaxRows+1)})
+	_, errs["empty rows"] = council.Submit(ctx, &pb.SubmitRequest{Pass: pass, Obligations: slices.Repeat([]*pb.Obligation{{}}, 1<<20)})
+	_, errs["bytes"] = council.Submit(ctx, &pb.SubmitRequest{Pass: pass, Obligations: []*pb.Obligation{trade, {Isin: strings.Repeat("x", api.MaxRequestBytes)}}})
+	_, errs["identities"] = council.GetStatus(ctx, &pb.GetStatusRequest{Pass: pass, Identities: slices.Repeat([]*pb.Identity{{}}, api.MaxRows+1)})
+	_, errs["requests"] = council.Reserve(ctx, &pb.ReserveRequest{Pass: pass, Requests: slices.Repeat([]*pb.ReservationRequest{request}, api.MaxRequests+1)})
+	_, errs["orders"] = ledger.PlaceOrders(ctx, &pb.PlaceOrdersRequest{Pass: ledgerPass, Orders: slices.Repeat([]*pb.Order{order}, api.MaxRequests+1)})
+	for _, postings := range []int{api.MaxPostings, 1 << 20} {
+		_, errs[fmt.Sprint(postings, " postings")] = ledger.PlaceOrders(ctx, &pb.PlaceOrdersRequest{
+			Pass: ledgerPass, Orders: []*pb.Order{order, {Postings: slices.Repeat([]*pb.Posting{{}}, postings)}},
+		})
+	}
+	_, errs["assets"] = ledger.GetPositions(ctx, &pb.GetPositionsRequest{Pass: ledgerPass, Assets: make([]string, 1<<20)})
+	for what, err := range errs {
+		refused(t, "too many "+what, err, protocol.TooLarge)
+	}
+
+	// The most that is allowed is taken, however its text is escaped.
+	awkward := &pb.Obligation{TradeId: strings.Repeat(`{,"\[`, 12), Buyer: "x", Seller: "x", Isin: "x", TradeDate: 1, Quantity: 1, Cash: 1, BuyerSignature: trade.BuyerSignature, SellerSignature: trade.SellerSignature}
+	_, err := council.Submit(ctx, &pb.SubmitRequest{Pass: pass, Obligations: slices.Repeat([]*pb.Obligation{awkward}, api.MaxRows)})
+	check(t, err)
+}
+
+func malformedCalls(t *testing.T, c *cluster, d dialect) {
+	l, pass := c.dial(t, authority, d), c.pass(mallory, protocol.Council)
+	trade := api.FromObligation(new(c.signTrade(c.trade(mallory, trudy, "malformed"), mallory, trudy)))
+	good := d.encode(&pb.SubmitRequest{Pass: pass, Obligations: []*pb.Obligation{trade}})
+	bodies := map[string][]byte{
+		"noise":             d.frame(bytes.Repeat([]byte{0xff}, 100)),
+		"cut short":         d.frame(good[:len(good)-5]),
+		"text that is none": d.frame(bytes.Replace(good, []byte("malformed"), []byte("malform\xff\xfe"), 1)),
+	}
+	if d.enveloped() {
+		bodies["no message"], bodies["half a message"] = nil, d.frame(good)[:len(good)/2]
+		bodies["compressed"] = append([]byte{1}, d.frame(good)[1:]...)
+	}
+	if d.isJSON() {
+		row := func(text string) []byte {
+			return fmt.Appendf(nil, `{"pass":%s,"obligations":[%s,%s]}`, d.encode(pass), d.encode(trade), text)
+		}
+		bodies["nothing"], bodies["no row"] = nil, row("null")
+		bodies["a negative amount"], bodies["a fraction"], bodies["2^64"] = row(`{"cash":-1}`), row(`{"cash":0.5}`), row(`{"cash":"18446744073709551616"}`)
+	}
+	expect := func(name string, body io.Reader, want protocol.Reason) {
+		t.Helper()
+		if got, err := l.post(t.Context(), rpc.ClearingServiceSubmitProcedure, body); err != nil || !strings.Contains(got, string(want)+": "+want.Advice()) {
+			t.Errorf("%s: got %.200q and %v, want %s", name, got, err, want)
+		}
+	}
+	for name, body := range bodies {
+		expect(name, bytes.NewReader(body), protocol.Malformed)
+	}
+	// A reader of this type is sent without a length.
+	expect("an endless body", io.MultiReader(bytes.NewReader(d.frame(append(good, bytes.Repeat([]byte(" "), api.MaxRequestBytes)...)))), protocol.TooLarge)
+}
+
+func prying(t *testing.T, c *cluster) {
+	ctx, council, ledger := t.Context(), c.dial(t, authority, binary), c.dial(t, cashier, binary)
+	trade := c.signTrade(c.trade(ada, bob, "private"), ada, bob)
+	must(c.as(ada).Submit(ctx, trade))
+	must(c.as(ada).Reserve(ctx, c.signRequest(margin(ada, bob, "held"), ada)))
+	c.holds(t, ada, opening-2, 1, opening+1)
+
+	// What exists and what does not must look the same.
+	pass, absent := c.pass(mallory, protocol.Council), c.trade(ada, bob, "absent")
+	statuses := must(council.GetStatus(ctx, &pb.GetStatusRequest{Pass: pass, Identities: []*pb.Identity{api.FromIdentity(trade.Identity), api.FromIdentity(absent.Identity)}}))
+	for _, status := range statuses.Statuses {
+		if !proto.Equal(status, &pb.Status{Refusal: api.Refusal(protocol.NotAParty, "")}) {
+			t.Errorf("Mallory is told %v", status)
+		}
+	}
+	for _, id := range []string{"held", "absent"} {
+		got := must(council.GetReservation(ctx, &pb.GetReservationRequest{Pass: pass, Member: ada, Id: id}))
+		if !proto.Equal(got, &pb.GetReservationResponse{State: pb.GetReservationResponse_STATE_UNKNOWN}) {
+			t.Errorf("Mallory is told %v", got)
+		}
+	}
+	guess := c.signTrade(trade, mallory, mallory)
+	answer := must(council.Submit(ctx, &pb.SubmitRequest{Pass: pass, Obligations: []*pb.Obligation{api.FromObligation(&guess)}})).Answers[0]
+	if !proto.Equal(answer, &pb.Answer{Refusal: api.Refusal(protocol.BadSignature, "")}) {
+		t.Errorf("Mallory, who guesses a trade's terms, is told %v", answer)
+	}
+
+	issuer := c.signPass(protocol.Pass{Group: protocol.ReserveLedger, Expires: inMinutes(10)}, protocol.ReserveLedger.String())
+	_, err := ledger.GetPositions(ctx, &pb.GetPositionsRequest{Pass: issuer})
+	refused(t, "the issuer's read", err, protocol.NotAParty)
+	if got := must(ledger.GetPositions(ctx, &pb.GetPositionsRequest{Pass: c.pass(mallory, protocol.ReserveLedger)})); got.Positions[0].Available != opening {
+		t.Errorf("Mallory reads %v", got)
+	}
+
+	// The pass that a node sees first is not the one that the request decodes to.
+	twoPasses := slices.Concat(binary.encode(&pb.GetPositionsRequest{Pass: c.pass(mallory, protocol.ReserveLedger)}), binary.encode(&pb.GetPositionsRequest{Pass: &pb.Pass{Member: ada}}))
+	if got := must(ledger.post(ctx, rpc.LedgerServiceGetPositionsProcedure, bytes.NewReader(twoPasses))); !strings.Contains(got, string(protocol.BadPass)) {
+		t.Errorf("a second pass in Ada's name gets %q", got)
+	}
+	// JSON with sorted keys has the pass last, and that is no fault.
+	asJSON := c.dial(t, cashier, dialects[3])
+	passLast := fmt.Sprintf(`{"assets":["CASH"],"pass":%s}`, asJSON.encode(c.pass(mallory, protocol.ReserveLedger)))
+	if got := must(asJSON.post(ctx, rpc.LedgerServiceGetPositionsProcedure, strings.NewReader(passLast))); !strings.Contains(got, fmt.Sprint(opening)) {
+		t.Errorf("a request with its pass last gets %q", got)
+	}
+}
