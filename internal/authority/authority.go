@@ -75,6 +75,7 @@ func (a *authority) convene(ctx context.Context) (err error) {
 		}
 		clock.observe(c)
 		for _, ledger := range protocol.Ledgers {
+			receipts[ledger].Limit(c.Issued(ledger))
 			receipts[ledger].Taken(c.Received(ledger))
 		}
 	}

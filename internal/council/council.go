@@ -183,5 +183,8 @@ func (c *Council) Closed() uint64 { return c.closed }
 // Settled returns the last cycle that has a commit certificate.
 func (c *Council) Settled() uint64 { return c.settled }
 
+// Issued returns the number of the last instruction to a ledger.
+func (c *Council) Issued(ledger protocol.Group) uint64 { return c.streams[ledger].issued }
+
 // Received returns the number of the last receipt taken from a ledger.
 func (c *Council) Received(ledger protocol.Group) uint64 { return c.streams[ledger].received }

@@ -3,6 +3,7 @@ package group
 import (
 	"context"
 	"maps"
+	"math"
 	"sync"
 	"time"
 
@@ -25,6 +26,7 @@ type Inbox struct {
 
 	mu       sync.Mutex
 	taken    uint64 // the last number that the machine has taken
+	limit    uint64 // the last number that the machine could take
 	offered  uint64 // the last number given to the log
 	early    uint64 // the highest number that the log has ordered before its turn
 	moved    time.Time
@@ -42,7 +44,7 @@ type content struct {
 // Inbox starts to gather a stream for the machine that keeps these records.
 func (n *Node) Inbox(kind protocol.Kind, ledger protocol.Group, records machine.Records) *Inbox {
 	in := &Inbox{
-		node: n, stream: protocol.Slot{Kind: kind, Stream: uint16(ledger)}, records: records,
+		node: n, stream: protocol.Slot{Kind: kind, Stream: uint16(ledger)}, records: records, limit: math.MaxUint64,
 		fetch: make(chan protocol.Attestation, 1), contents: map[protocol.Statement]*content{},
 	}
 	n.inboxes[in.stream] = in
@@ -55,6 +57,18 @@ func (in *Inbox) slot(number uint64) protocol.Slot {
 	slot := in.stream
 	slot.Number = number
 	return slot
+}
+
+// Limit tells the inbox that the machine would ignore any later number for now. A corrupt
+// ledger could otherwise keep the log busy for ever with receipts that nobody asked for.
+func (in *Inbox) Limit(number uint64) {
+	in.mu.Lock()
+	raised := number > in.limit
+	in.limit = number
+	in.mu.Unlock()
+	if raised {
+		in.pump()
+	}
 }
 
 // Taken tells the inbox how far the machine has come.
@@ -164,7 +178,7 @@ func (in *Inbox) pump() {
 	n := in.node
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	for n.Ready() && in.offered < in.taken+window {
+	for n.Ready() && in.offered < min(in.taken+window, in.limit) {
 		a, ok := in.attested(in.offered + 1)
 		if !ok {
 			return
