@@ -98,6 +98,10 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		r.Body = http.MaxBytesReader(w, io.NopCloser(body), int64(v.size))
 		d.next.ServeHTTP(w, r)
 	} else {
+		// An HTTP/1 client that is still writing would see a broken connection, and not the reason.
+		if r.ProtoMajor == 1 {
+			_, _ = io.CopyN(io.Discard, r.Body, 2*api.MaxRequestBytes)
+		}
 		_ = d.refusals.Write(w, r, api.Error(reason)) // it fails only if the caller has gone
 	}
 	// A caller that does not read must go on paying for its call. gRPC flushes for
