@@ -28,6 +28,13 @@ func (d dialect) encode(m proto.Message) []byte {
 	return must(proto.Marshal(m))
 }
 
+func (d dialect) decode(data []byte, m proto.Message) error {
+	if d.isJSON() {
+		return protojson.Unmarshal(data, m)
+	}
+	return proto.Unmarshal(data, m)
+}
+
 func (d dialect) frame(message []byte) []byte {
 	if !d.enveloped() {
 		return message

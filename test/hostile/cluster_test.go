@@ -166,7 +166,7 @@ func (c *cluster) holds(t testing.TB, member string, wantCash, wantLocked, wantB
 	t.Helper()
 	cycle := c.net.Due(time.Now()) + 1
 	for {
-		got, err := c.as(member).Positions(t.Context(), client.Query{})
+		got, err := c.as(member).Positions(context.WithoutCancel(t.Context()), client.Query{})
 		if check(t, err); got.Cycle >= cycle {
 			if money, bonds := got.Cash.Of(cash), got.Bonds.Of(bond); money.Available != wantCash || money.Locked != wantLocked || bonds.Available != wantBonds {
 				t.Errorf("%s holds %+v and %+v, want %d cents, %d locked and %d bonds", member, money, bonds, wantCash, wantLocked, wantBonds)

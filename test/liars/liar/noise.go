@@ -11,6 +11,7 @@ import (
 	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/mutate"
 )
 
 // traffic gathers what the node sends, and what honest nodes send to it, by topic.
@@ -48,37 +49,13 @@ func replayOldMessages(l *liar) {
 	})
 }
 
-// mutate damages a message in a few places.
-func mutate(random *rand.Rand, b []byte) []byte {
-	b = slices.Clone(b)
-	for range 1 + random.IntN(3) {
-		// The start of a message has most of its structure.
-		at := random.IntN(1 + min(len(b), 1<<random.IntN(12)))
-		switch way := random.IntN(6); {
-		case way == 0:
-			b = b[:at]
-		case way == 1:
-			b = slices.Insert(b, at, wire.AppendUint(nil, ^uint64(0)>>random.IntN(64))...)
-		case at == len(b):
-			b = append(b, byte(random.Uint32()))
-		case way == 2:
-			b = slices.Delete(b, at, at+1)
-		case way == 3:
-			b[at] = []byte{0, 1, 0x7f, 0x80, 0xff}[random.IntN(5)]
-		default:
-			b[at] ^= 1 << random.IntN(8)
-		}
-	}
-	return b
-}
-
 // sendNoise sends damaged messages and calls on every topic, and signs statements of every shape.
 func sendNoise(l *liar) {
 	books, random := l.traffic(), rand.New(rand.NewPCG(seed, uint64(l.ID)))
 	number := func() uint64 { return []uint64{0, 1, random.Uint64N(40), 1<<63 - 1, 1<<64 - 1}[random.IntN(5)] }
 	l.every(5*time.Millisecond, func() {
 		slot := protocol.Slot{Kind: protocol.Kind(random.IntN(9)), Stream: uint16(random.IntN(4)), Number: number()}
-		items := [][]byte{mutate(random, protocol.Lock{}.Append(nil)), {}}[:1+random.IntN(2)]
+		items := [][]byte{mutate.Bytes(random, protocol.Lock{}.Append(nil)), {}}[:1+random.IntN(2)]
 		signed := l.shareOf(slot, items)
 		if random.IntN(4) == 0 {
 			signed.Stored = &signed.Attestation
@@ -100,7 +77,7 @@ func sendNoise(l *liar) {
 		for topic := group.TopicLog; topic <= group.TopicBatch && len(peers) > 0; topic++ {
 			for _, body := range books[topic].pick(4) {
 				if random.IntN(8) != 0 {
-					body = mutate(random, body)
+					body = mutate.Bytes(random, body)
 				}
 				to := int(peers[random.IntN(len(peers))])
 				l.Network.Send(to, mesh.Lane(random.IntN(2)), topic, body)
@@ -114,7 +91,7 @@ func sendNoise(l *liar) {
 		}
 	})
 	l.replying = append(l.replying, func(_ mesh.Topic, _, reply []byte) []byte {
-		return mutate(rand.New(rand.NewPCG(seed, uint64(len(reply)))), reply)
+		return mutate.Bytes(rand.New(rand.NewPCG(seed, uint64(len(reply)))), reply)
 	})
 }
 

@@ -1,0 +1,255 @@
+package hostile
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
+	authoritynode "korvane.example/korvane/internal/authority"
+	"korvane.example/korvane/internal/config"
+	"korvane.example/korvane/internal/group"
+	"korvane.example/korvane/internal/group/mesh"
+	"korvane.example/korvane/internal/ledgernode"
+	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/mutate"
+)
+
+// Each worker of a fuzzing run starts a cluster, so run these with -parallel 1 or 2:
+//
+//	go test ./test/hostile -run '^$' -fuzz Endpoints -parallel 1
+
+// A patient is a node of the cluster that runs in this process, so that the fuzzer sees
+// what its inputs reach, and can speak to it as any peer.
+type patient struct {
+	mesh.Network
+	handlers [256]func(int, []byte)
+	servers  [256]func(int, []byte) ([]byte, error)
+
+	mu    sync.Mutex
+	heard map[mesh.Topic][][]byte // the last few messages
+}
+
+func (p *patient) Handle(topic mesh.Topic, handle func(int, []byte)) {
+	p.handlers[topic] = handle
+	p.Network.Handle(topic, func(from int, msg []byte) {
+		p.mu.Lock()
+		p.heard[topic] = append(p.heard[topic][max(0, len(p.heard[topic])-40):], slices.Clone(msg))
+		p.mu.Unlock()
+		handle(from, msg)
+	})
+}
+
+func (p *patient) Serve(topic mesh.Topic, serve func(int, []byte) ([]byte, error)) {
+	p.servers[topic] = serve
+	p.Network.Serve(topic, serve)
+}
+
+// admit moves a node into this process.
+func (c *cluster) admit(t testing.TB, id protocol.NodeID) *patient {
+	check(t, c.Kill(id))
+	settings, log := must(config.Load(c.ConfigPath(id))), slog.New(slog.DiscardHandler)
+	p := &patient{Network: must(group.Connect(settings, log)), heard: map[mesh.Topic][][]byte{}}
+	ctx, stop := context.WithCancel(context.Background())
+	fatal := func(err error) {
+		if ctx.Err() == nil {
+			panic(err)
+		}
+	}
+	run := ledgernode.Run
+	if id.Group() == protocol.Council {
+		run = authoritynode.Run
+	}
+	go func() { fatal(run(ctx, group.Options{Config: settings, Log: log, Links: p, Fatal: fatal})) }()
+	t.Cleanup(func() {
+		stop()
+		check(t, p.Close())
+	})
+	check(t, c.WaitReady(t.Context(), id))
+	return p
+}
+
+// ward starts a cluster with two patients and a little history. When the fuzzing is over it
+// checks that both still serve, and that Bob, whose key the fuzzer lacks, has lost nothing.
+func ward(f *testing.F) (*cluster, map[protocol.NodeID]*patient) {
+	c := start(f)
+	patients := map[protocol.NodeID]*patient{authority: c.admit(f, authority), cashier: c.admit(f, cashier)}
+	trade := func(ctx context.Context, id protocol.NodeID, buyer, seller string) {
+		o := c.signTrade(c.trade(buyer, seller, id), buyer, seller)
+		must(c.dial(f, id, binary).Submit(ctx, &pb.SubmitRequest{Pass: c.pass(buyer, protocol.Council), Obligations: []*pb.Obligation{api.FromObligation(&o)}}))
+	}
+	trade(f.Context(), protocol.Council.Node(0), ada, bob)
+	must(c.as(ada).Reserve(f.Context(), c.signRequest(margin(ada, bob, "held"), ada)))
+	f.Cleanup(func() {
+		ctx := context.Background()
+		trade(ctx, authority, bob, ada)
+		order := api.FromOrder(c.signOrder(transfer(bob, ada, "last"), bob))
+		must(c.dial(f, cashier, binary).PlaceOrders(ctx, &pb.PlaceOrdersRequest{Pass: c.pass(bob, protocol.ReserveLedger), Orders: []*pb.Order{order}}))
+		c.holds(f, bob, opening-1, 0, opening)
+	})
+	return c, patients
+}
+
+// mutations is how many damaged copies of its input each run of a target also tries.
+const mutations = 40
+
+// withMutations gives the seed corpus some reach in an ordinary test run. The input decides the damage.
+func withMutations(data []byte, try func([]byte)) {
+	random := rand.New(rand.NewPCG(uint64(len(data)), 9))
+	try(slices.Clone(data))
+	for range mutations {
+		try(mutate.Bytes(random, data))
+	}
+}
+
+// FuzzEndpoints calls each endpoint with any bytes. If they decode, it calls again with
+// Mallory's good pass, and with hers and Trudy's signatures on every row.
+func FuzzEndpoints(f *testing.F) {
+	c, _ := ward(f)
+	trade := c.trade(mallory, trudy, "t")
+	endpoints := []struct {
+		procedure string
+		node      protocol.NodeID
+		example   proto.Message
+	}{
+		{rpc.ClearingServiceSubmitProcedure, authority, &pb.SubmitRequest{Obligations: []*pb.Obligation{api.FromObligation(&trade), api.FromObligation(new(c.trade(bob, trudy, "t")))}}},
+		{rpc.ClearingServiceGetStatusProcedure, authority, &pb.GetStatusRequest{Identities: []*pb.Identity{api.FromIdentity(trade.Identity)}}},
+		{rpc.ClearingServiceGetCycleProcedure, authority, &pb.GetCycleRequest{Cycle: 1}},
+		{rpc.ClearingServiceReserveProcedure, authority, &pb.ReserveRequest{Requests: []*pb.ReservationRequest{api.FromRequest(margin(mallory, trudy, "m")), api.FromRequest(margin(bob, mallory, "m"))}}},
+		{rpc.ClearingServiceGetReservationProcedure, authority, &pb.GetReservationRequest{Member: ada, Id: "held"}},
+		{rpc.LedgerServicePlaceOrdersProcedure, cashier, &pb.PlaceOrdersRequest{Orders: []*pb.Order{api.FromOrder(transfer(mallory, trudy, "o")), api.FromOrder(transfer(bob, mallory, "o"))}}},
+		{rpc.LedgerServiceGetPositionsProcedure, cashier, &pb.GetPositionsRequest{Assets: []string{cash}, MinVersion: 1, AsOf: &pb.GetPositionsRequest_Version{Version: 2}}},
+		{rpc.LedgerServiceWatchVerdictsProcedure, cashier, &pb.WatchVerdictsRequest{FromCycle: 1}},
+		{rpc.NodeServiceGetInfoProcedure, cashier, &pb.GetInfoRequest{}},
+		{rpc.NodeServiceGetEvidenceProcedure, authority, &pb.GetEvidenceRequest{}},
+	}
+	var lines [protocol.Nodes][]*line
+	for i, d := range dialects[:4] {
+		lines[authority], lines[cashier] = append(lines[authority], c.dial(f, authority, d)), append(lines[cashier], c.dial(f, cashier, d))
+		for j, e := range endpoints {
+			f.Add(uint8(j), uint8(i), d.encode(c.signAsMallory(e.example, e.node.Group())))
+		}
+	}
+
+	f.Fuzz(func(t *testing.T, endpoint, dialect uint8, data []byte) {
+		e := endpoints[int(endpoint)%len(endpoints)]
+		l := lines[e.node][int(dialect)%len(lines[e.node])]
+		var calls sync.WaitGroup
+		call := func(message []byte) {
+			calls.Go(func() {
+				// Streams, and reads of the future, have no end worth waiting for.
+				ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+				defer cancel()
+				got, _ := l.post(ctx, e.procedure, bytes.NewReader(l.frame(message)))
+				if strings.HasPrefix(got, "500 ") || strings.Contains(got, ada) && strings.Contains(got, "held") {
+					t.Errorf("%s answers %x with %.300q", e.procedure, message, got)
+				}
+			})
+		}
+		withMutations(data, func(data []byte) {
+			call(data)
+			if m := e.example.ProtoReflect().New().Interface(); l.decode(data, m) == nil {
+				call(l.encode(c.signAsMallory(m, e.node.Group())))
+			}
+		})
+		calls.Wait()
+	})
+}
+
+// signAsMallory returns a request with all the signatures that she and Trudy can make.
+func (c *cluster) signAsMallory(request proto.Message, g protocol.Group) proto.Message {
+	request = proto.Clone(request)
+	as := func(name string, digest protocol.Hash) []byte {
+		if name != trudy {
+			name = mallory
+		}
+		return new(c.sign(name, digest))[:]
+	}
+	switch request := request.(type) {
+	case *pb.SubmitRequest:
+		for _, m := range request.Obligations {
+			digest := c.net.ObligationDigest(new(api.ToObligation(m)))
+			m.BuyerSignature, m.SellerSignature = as(m.Buyer, digest), as(m.Seller, digest)
+		}
+	case *pb.ReserveRequest:
+		for _, m := range request.Requests {
+			q := api.ToRequest(m)
+			m.Signature = as(q.Signer(), c.net.RequestDigest(&q))
+		}
+	case *pb.PlaceOrdersRequest:
+		for _, m := range request.Orders {
+			// Gifts are allowed, and would spoil the count at the end.
+			if !slices.ContainsFunc(m.Postings, func(p *pb.Posting) bool { return p.Member == bob }) {
+				m.Signature = as(m.From, c.net.OrderDigest(new(api.ToOrder(m, g))))
+			}
+		}
+	}
+	if m := request.ProtoReflect(); m.Descriptor().Fields().ByName("pass") != nil {
+		proto.Merge(m.Mutable(m.Descriptor().Fields().ByName("pass")).Message().Interface(), c.pass(mallory, g))
+	}
+	return request
+}
+
+// FuzzPeerTopics has the nodes that may lie send any bytes on any topic. A share is sent
+// a second time, signed by its sender.
+func FuzzPeerTopics(f *testing.F) {
+	c, patients := ward(f)
+	pairs := [][2]protocol.NodeID{
+		{protocol.Council.Node(0), authority}, {protocol.TitleNet.Node(0), authority},
+		{protocol.Council.Node(0), cashier}, {protocol.ReserveLedger.Node(0), cashier},
+	}
+	slot := protocol.Slot{Kind: protocol.Instruction, Stream: uint16(protocol.ReserveLedger), Number: 1}
+	keys := map[protocol.NodeID]config.Keys{}
+	for i, pair := range pairs {
+		keys[pair[0]] = must(config.Load(c.ConfigPath(pair[0]))).Keys
+		p := patients[pair[1]]
+		p.mu.Lock()
+		for topic := group.TopicLog; topic <= group.TopicBatch; topic++ {
+			for _, msg := range p.heard[topic] {
+				f.Add(uint8(i), uint8(topic), msg)
+			}
+		}
+		p.mu.Unlock()
+		f.Add(uint8(i), uint8(group.TopicItems), slot.Append(nil))
+		f.Add(uint8(i), uint8(group.TopicWant), wire.AppendUint(slot.Append(nil), 64))
+		f.Add(uint8(i), uint8(group.TopicBlobs), append([]byte{1}, make([]byte, 32)...))
+		for _, name := range []string{"council", "ledger"} {
+			f.Add(uint8(i), uint8(group.TopicOffers), []byte(name))
+			f.Add(uint8(i), uint8(group.TopicCheckpoint), append(wire.AppendBytes(nil, name), 0, 0))
+		}
+	}
+
+	f.Fuzz(func(t *testing.T, pair, topic uint8, data []byte) {
+		from, to := pairs[int(pair)%len(pairs)][0], pairs[int(pair)%len(pairs)][1]
+		p := patients[to]
+		withMutations(data, func(data []byte) {
+			if serve := p.servers[topic]; serve != nil {
+				asked, _ := wire.Parse(data, protocol.ReadSlot)
+				reply, err := serve(int(from), data)
+				own := mesh.Topic(topic) == group.TopicItems && (from.Group() == protocol.Council || asked.Stream == uint16(from.Group()))
+				if err == nil && from.Group() != to.Group() && !own {
+					t.Errorf("%s tells %s %x, when asked %x on topic %d", to, from, reply, data, topic)
+				}
+			}
+			if handle := p.handlers[topic]; handle != nil {
+				handle(int(from), slices.Clone(data))
+			}
+			if e, err := machine.ParseEntry(data); err == nil && mesh.Topic(topic) == group.TopicShare {
+				e.Shares = []protocol.Share{{Signer: uint8(from.Index()), Signature: must(keys[from].Attest.Sign(c.net.StatementDigest(e.Statement)))}}
+				p.handlers[topic](int(from), e.Encode())
+			}
+		})
+	})
+}
