@@ -68,17 +68,17 @@ func signature(b []byte) (s edsig.Signature) {
 	return s
 }
 
-// small keeps an enum that is out of range from wrapping round into range.
-func small[T ~int32](v T) uint8 { return uint8(min(uint32(v), math.MaxUint8)) }
+// small keeps a number that is out of range from wrapping round into range.
+func small[T ~int32 | ~uint32](v T) uint8 { return uint8(min(uint32(v), math.MaxUint8)) }
 
 // FromPass converts a pass to its message.
 func FromPass(p protocol.Pass) *pb.Pass {
-	return &pb.Pass{Member: p.Member, ExpiresMs: p.Expires, Signature: p.Signature[:]}
+	return &pb.Pass{Member: p.Member, ExpiresMs: p.Expires, Only: uint32(p.Only), Signature: p.Signature[:]}
 }
 
 // ToPass converts a message that was sent to the group.
 func ToPass(m *pb.Pass, g protocol.Group) protocol.Pass {
-	return protocol.Pass{Member: m.GetMember(), Group: g, Expires: m.GetExpiresMs(), Signature: signature(m.GetSignature())}
+	return protocol.Pass{Member: m.GetMember(), Group: g, Expires: m.GetExpiresMs(), Only: small(m.GetOnly()), Signature: signature(m.GetSignature())}
 }
 
 // FromIdentity converts an identity to its message.

@@ -89,7 +89,7 @@ type Handle struct {
 	seen   Reader
 
 	mu     sync.Mutex
-	passes [len(protocol.Groups)]*pb.Pass
+	passes [protocol.Nodes]*pb.Pass
 }
 
 // As returns a new handle for the named member. With no name, the handle is for
@@ -103,19 +103,19 @@ func (h *Handle) Name() string { return h.name }
 
 const passLife = 10 * time.Minute
 
-// pass returns a pass for the group with at least half its life left.
-func (h *Handle) pass(g protocol.Group) (*pb.Pass, error) {
+// pass returns a pass for that node alone, with at least half its life left.
+func (h *Handle) pass(to *node) (*pb.Pass, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	now := time.Now()
-	if h.passes[g].GetExpiresMs() < uint64(now.Add(passLife/2).UnixMilli()) {
-		p := protocol.Pass{Member: h.name, Group: g, Expires: uint64(now.Add(passLife).UnixMilli())}
+	if h.passes[to.id].GetExpiresMs() < uint64(now.Add(passLife/2).UnixMilli()) {
+		p := protocol.Pass{Member: h.name, Group: to.id.Group(), Only: uint8(to.id.Index() + 1), Expires: uint64(now.Add(passLife).UnixMilli())}
 		if err := h.sign(h.client.network.PassDigest(&p), &p.Signature); err != nil {
 			return nil, err
 		}
-		h.passes[g] = api.FromPass(p)
+		h.passes[to.id] = api.FromPass(p)
 	}
-	return h.passes[g], nil
+	return h.passes[to.id], nil
 }
 
 // SignObligation adds this member's signature, as buyer or as seller.

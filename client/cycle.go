@@ -48,7 +48,7 @@ func (h *Handle) Cycle(ctx context.Context, number uint64) (Cycle, error) {
 		client: h.client, group: protocol.Council, pace: &h.client.readPace, rows: 1,
 		need: believed(protocol.Council), same: sameCycle,
 		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[Cycle], error) {
-			pass, err := h.pass(protocol.Council)
+			pass, err := h.pass(n)
 			if err != nil {
 				return nil, err
 			}

@@ -171,7 +171,7 @@ func (w *world) must(err error) {
 
 func respond[M proto.Message](ctx context.Context, f *fake, pass *pb.Pass, m M) (M, error) {
 	f.calls.Add(1)
-	if p := api.ToPass(pass, f.id.Group()); !f.network.CheckPass(&p, f.id.Group(), time.Now()) {
+	if p := api.ToPass(pass, f.id.Group()); !f.network.CheckPass(&p, f.id, time.Now()) {
 		return m, api.Error(protocol.BadPass)
 	}
 	if v := f.vice.Load(); v != nil && *v != nil {

@@ -69,7 +69,7 @@ func (h *Handle) write(ctx context.Context, g protocol.Group, pace *pace, parts 
 			client: h.client, group: g, pace: pace, rows: len(part),
 			need: believed(g), spare: 1, write: true, whole: true, same: equal[Result],
 			ask: func(ctx context.Context, n *node, _ []int) ([]ballot[Result], error) {
-				pass, err := h.pass(g)
+				pass, err := h.pass(n)
 				if err != nil {
 					return nil, err
 				}

@@ -275,7 +275,7 @@ func (h *Handle) confirm(ctx context.Context, others []*node, s selection, claim
 }
 
 func (h *Handle) readAt(ctx context.Context, n *node, s selection, request *pb.GetPositionsRequest) (_ Holdings, err error) {
-	if request.Pass, err = h.pass(n.id.Group()); err != nil {
+	if request.Pass, err = h.pass(n); err != nil {
 		return Holdings{}, err
 	}
 	request.Assets = s.assets

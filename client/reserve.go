@@ -65,7 +65,7 @@ func (h *Handle) Reservation(ctx context.Context, member, id string) (Reservatio
 			return a.State == b.State && a.Request == b.Request && a.Verdict == b.Verdict
 		},
 		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[Reservation], error) {
-			pass, err := h.pass(protocol.Council)
+			pass, err := h.pass(n)
 			if err != nil {
 				return nil, err
 			}

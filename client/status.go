@@ -85,7 +85,7 @@ func (h *Handle) Status(ctx context.Context, identities ...protocol.Identity) ([
 }
 
 func (h *Handle) statusAt(ctx context.Context, n *node, identities []*pb.Identity) ([]ballot[Status], error) {
-	pass, err := h.pass(protocol.Council)
+	pass, err := h.pass(n)
 	if err != nil {
 		return nil, err
 	}

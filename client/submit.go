@@ -70,7 +70,7 @@ func (h *Handle) Submit(ctx context.Context, obligations ...protocol.Obligation)
 }
 
 func (h *Handle) submitTo(ctx context.Context, n *node, obligations []protocol.Obligation, rows []int) ([]ballot[Answer], error) {
-	pass, err := h.pass(protocol.Council)
+	pass, err := h.pass(n)
 	if err != nil {
 		return nil, err
 	}

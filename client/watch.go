@@ -110,7 +110,7 @@ func (w *watch) follow(ctx context.Context, n *node) {
 }
 
 func (w *watch) stream(ctx context.Context, n *node) error {
-	pass, err := w.handle.pass(w.ledger)
+	pass, err := w.handle.pass(n)
 	if err != nil {
 		return err
 	}

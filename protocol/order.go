@@ -215,21 +215,28 @@ const MaxPassLife = time.Hour
 // A Pass shows one group who is calling. It names the group, so a node that
 // sees it cannot use it to read another group's books.
 type Pass struct {
-	Member    string // empty for a ledger's issuer
-	Group     Group
-	Expires   uint64 // in Unix milliseconds
+	Member  string // empty for a ledger's issuer
+	Group   Group
+	Expires uint64 // in Unix milliseconds
+	// Only, unless zero, is one more than the position of the only node that may take the
+	// pass. Otherwise a lying node could use up the holder's share at all the others.
+	Only      uint8
 	Signature edsig.Signature
 }
 
 // PassDigest returns what the holder signs.
 func (n *Network) PassDigest(p *Pass) Hash {
-	return n.digest(labelPass, wire.AppendUint(append(wire.AppendBytes(nil, p.Member), byte(p.Group)), p.Expires))
+	body := wire.AppendUint(append(wire.AppendBytes(nil, p.Member), byte(p.Group)), p.Expires)
+	if p.Only != 0 {
+		body = append(body, p.Only)
+	}
+	return n.digest(labelPass, body)
 }
 
-// CheckPass reports whether the pass is good for the group at this time.
-func (n *Network) CheckPass(p *Pass, g Group, now time.Time) bool {
-	key := n.signerKey(g, p.Member)
-	return key != nil && p.Group == g &&
+// CheckPass reports whether the pass is good at this node and time.
+func (n *Network) CheckPass(p *Pass, at NodeID, now time.Time) bool {
+	key := n.signerKey(at.Group(), p.Member)
+	return key != nil && p.Group == at.Group() && (p.Only == 0 || int(p.Only) == at.Index()+1) &&
 		uint64(now.UnixMilli()) < p.Expires && p.Expires <= uint64(now.Add(MaxPassLife).UnixMilli()) &&
 		n.verified.all([]edsig.Claim{{Key: key, Digest: n.PassDigest(p), Signature: p.Signature}})
 }

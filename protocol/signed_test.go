@@ -139,7 +139,7 @@ func requestSamples() []sample[Request] {
 	}
 }
 
-// Passes are shown to TitleNet at passTime.
+// Passes are shown to titlenet/2 at passTime.
 var passTime = time.UnixMilli(1_799_000_000_000)
 
 func passSamples() []sample[Pass] {
@@ -150,6 +150,11 @@ func passSamples() []sample[Pass] {
 	}
 	relabelled := pass(home, "alice", "alice", Council, time.Minute)
 	relabelled.Group = TitleNet
+	only := func(signed, shown uint8) Pass {
+		p := Pass{Member: "alice", Group: TitleNet, Expires: relabelled.Expires, Only: signed}
+		p.Signature, p.Only = sign("alice", home.PassDigest(&p)), shown
+		return p
+	}
 	return []sample[Pass]{
 		{"member", pass(home, "alice", "alice", TitleNet, time.Minute), OK},
 		{"issuer", pass(home, "", "titlenet issuer", TitleNet, time.Minute), OK},
@@ -158,6 +163,10 @@ func passSamples() []sample[Pass] {
 		{"just expired", pass(home, "alice", "alice", TitleNet, 0), BadPass},
 		{"for another group", pass(home, "alice", "alice", Council, time.Minute), BadPass},
 		{"relabelled", relabelled, BadPass},
+		{"for this node only", only(3, 3), OK},
+		{"for another node", only(1, 1), BadPass},
+		{"another node's, relabelled", only(1, 3), BadPass},
+		{"another node's, made general", only(1, 0), BadPass},
 		{"another's key", pass(home, "alice", "bob", TitleNet, time.Minute), BadPass},
 		{"no member", pass(home, "mallory", "mallory", TitleNet, time.Minute), BadPass},
 		{"the other ledger's issuer", pass(home, "", "reserve issuer", TitleNet, time.Minute), BadPass},
@@ -196,16 +205,16 @@ func TestCheckRequests(t *testing.T) { checkSamples(t, requestSamples(), home.Ch
 
 func TestCheckPass(t *testing.T) {
 	for _, s := range passSamples() {
-		if home.CheckPass(&s.value, TitleNet, passTime) != (s.want == OK) {
+		if home.CheckPass(&s.value, TitleNet.Node(2), passTime) != (s.want == OK) {
 			t.Errorf("%s: want %q", s.name, s.want)
 		}
 	}
 	remembered := passSamples()[0].value
-	if home.CheckPass(&remembered, TitleNet, passTime.Add(time.Hour)) {
+	if home.CheckPass(&remembered, TitleNet.Node(2), passTime.Add(time.Hour)) {
 		t.Error("a pass outlived its time because its signature was remembered")
 	}
 	issuer := Pass{Group: Council, Expires: remembered.Expires}
-	if issuer.Signature = sign("titlenet issuer", home.PassDigest(&issuer)); home.CheckPass(&issuer, Council, passTime) {
+	if issuer.Signature = sign("titlenet issuer", home.PassDigest(&issuer)); home.CheckPass(&issuer, Council.Node(0), passTime) {
 		t.Error("the council let an issuer in")
 	}
 }

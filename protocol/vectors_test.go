@@ -138,7 +138,7 @@ func vectors() object {
 		"passes": each(passSamples(), func(s sample[Pass]) object {
 			p := &s.value
 			return object{
-				"name": s.name, "reason": s.want, "sent_to": TitleNet, "now_ms": passTime.UnixMilli(),
+				"name": s.name, "reason": s.want, "sent_to": TitleNet, "position": 2, "only": p.Only, "now_ms": passTime.UnixMilli(),
 				"member": p.Member, "group": p.Group, "expires_ms": p.Expires, "digest": hexHash(home.PassDigest(p)), "signature": hexOf(p.Signature[:]),
 			}
 		}),

@@ -105,6 +105,7 @@ func badPasses(t *testing.T, c *cluster, d dialect) {
 			"a renamed pass":       renamed,
 			"a prolonged pass":     prolonged,
 			"another group's":      c.pass(ada, protocol.TitleNet),
+			"another node's":       c.signPass(protocol.Pass{Member: ada, Group: g, Expires: good.Expires, Only: 1}, ada),
 			"another network's":    c.elsewhere().signPass(good, ada),
 			"an expired pass":      c.signPass(protocol.Pass{Member: ada, Group: g, Expires: inMinutes(-1)}, ada),
 			"an everlasting pass":  c.signPass(protocol.Pass{Member: ada, Group: g, Expires: 1<<64 - 1}, ada),

@@ -22,8 +22,8 @@ func TestMembersAreNotDeceived(t *testing.T) {
 	w := harness.Workload(t, generate.Margin, nil)
 	plot{
 		roles: []role{
-			{nodes: authorities, lies: "members", told: "false-refusal false-acknowledgement false-status false-cycle false-result"},
-			{nodes: replicas, lies: "members", told: "false-position stale-position false-verdict false-result"},
+			{nodes: authorities, lies: "members", told: "false-refusal false-acknowledgement false-status false-cycle false-result stolen-pass"},
+			{nodes: replicas, lies: "members", told: "false-position stale-position false-verdict false-result stolen-pass"},
 		},
 		// The replay's client soon learns to avoid the liars, so new ones go on asking.
 		during: func(ctx context.Context, s *replay.Stage) error {

@@ -374,9 +374,12 @@ func (Order_Kind) EnumDescriptor() ([]byte, []int) {
 type Pass struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for a ledger's issuer.
-	Member        string `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
-	ExpiresMs     uint64 `protobuf:"varint,2,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
-	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	Member    string `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	ExpiresMs uint64 `protobuf:"varint,2,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
+	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// One more than the position in its group of the only node that may take the pass.
+	// With 0 any may, and a lying one could then use up the caller's share at the others.
+	Only          uint32 `protobuf:"varint,4,opt,name=only,proto3" json:"only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,6 +433,13 @@ func (x *Pass) GetSignature() []byte {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *Pass) GetOnly() uint32 {
+	if x != nil {
+		return x.Only
+	}
+	return 0
 }
 
 // Why something was refused. It is absent when nothing was wrong.
@@ -2667,12 +2677,13 @@ var File_korvane_v1_korvane_proto protoreflect.FileDescriptor
 const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\n" +
 	"\x18korvane/v1/korvane.proto\x12\n" +
-	"korvane.v1\"[\n" +
+	"korvane.v1\"o\n" +
 	"\x04Pass\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x1d\n" +
 	"\n" +
 	"expires_ms\x18\x02 \x01(\x04R\texpiresMs\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\";\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x12\n" +
+	"\x04only\x18\x04 \x01(\rR\x04only\";\n" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\"\x8c\x02\n" +

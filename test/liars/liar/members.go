@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"path/filepath"
 	"sync/atomic"
 
 	"connectrpc.com/connect/v2"
@@ -12,12 +13,13 @@ import (
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
+	"korvane.example/korvane/internal/config"
 	"korvane.example/korvane/internal/pin"
 	"korvane.example/korvane/protocol"
 )
 
 // deceiveMembers takes over the node's public port. It gets the truth from an honest
-// node, and then alters it. All liars alter a read alike, so that their answers agree.
+// node, by borrowing the caller's key from the cluster's folder, and then alters it. All liars alter a read alike, so that their answers agree.
 func deceiveMembers(l *liar) {
 	listener := must(net.Listen("tcp", l.APIListen))
 	l.APIListen = "127.0.0.1:0"
@@ -26,7 +28,29 @@ func deceiveMembers(l *liar) {
 	transport := &http.Transport{TLSClientConfig: pin.Client(honest.LinkKey), ForceAttemptHTTP2: true}
 	truth := connect.NewClient(connecthttp.NewTransport(&http.Client{Transport: transport}, "https://"+honest.APIAddress))
 
-	services, mux := connect.NewServer(), http.NewServeMux()
+	// The pass that the liar is really given must be of no use to it.
+	borrow := func(ctx context.Context, pass *pb.Pass) {
+		var err error
+		if l.group == protocol.Council {
+			_, err = rpc.NewClearingServiceClient(truth).GetStatus(ctx, &pb.GetStatusRequest{Pass: pass})
+		} else {
+			_, err = rpc.NewLedgerServiceClient(truth).PlaceOrders(ctx, &pb.PlaceOrdersRequest{Pass: pass})
+		}
+		if err == nil {
+			l.breach("another node took the pass of %q", pass.Member)
+		} else if api.ReasonOf(err) == protocol.BadPass {
+			l.told("stolen-pass")
+		}
+		if key, err := config.ReadKey(filepath.Join(l.DataDir, "..", "..", "members", pass.Member+".key")); err == nil {
+			p := protocol.Pass{Member: pass.Member, Group: l.group, Expires: pass.ExpiresMs}
+			pass.Only, pass.Signature = 0, new(must(key.Sign(l.net.PassDigest(&p))))[:]
+		}
+	}
+	services, mux := connect.NewServer(func(next connect.ServerFunc) connect.ServerFunc {
+		return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
+			return next(ctx, spec, passTaker{stream, func(pass *pb.Pass) { borrow(ctx, pass) }})
+		}
+	}), http.NewServeMux()
 	rpc.RegisterNodeServiceHandler(services, rpc.NewNodeServiceClient(truth))
 	rpc.RegisterClearingServiceHandler(services, &falseClearing{ClearingServiceClient: rpc.NewClearingServiceClient(truth), liar: l})
 	rpc.RegisterLedgerServiceHandler(services, &falseLedger{truth: rpc.NewLedgerServiceClient(truth), liar: l})
@@ -34,6 +58,20 @@ func deceiveMembers(l *liar) {
 	mux.HandleFunc("GET /readyz", func(http.ResponseWriter, *http.Request) {})
 	server := &http.Server{Handler: mux, TLSConfig: pin.Server(l.Keys.Link)}
 	go func() { panic(server.ServeTLS(listener, "", "")) }()
+}
+
+// A passTaker shows the pass of each request to take, which may change it.
+type passTaker struct {
+	connect.ServerStream
+	take func(*pb.Pass)
+}
+
+func (s passTaker) Receive(message any) error {
+	err := s.ServerStream.Receive(message)
+	if request, ok := message.(interface{ GetPass() *pb.Pass }); ok && request.GetPass() != nil {
+		s.take(request.GetPass())
+	}
+	return err
 }
 
 type falseClearing struct {
