@@ -72,7 +72,7 @@ The two slowest need a race or a restart in a later attempt. That is the thinnes
 
 **The model follows the rules of a block.** When a forgery came to end a block for its stream, seeds 6 and 7 failed:
 the model still took the good entries after it. It now has that same rule, exactly, and the seeds and faults are as
-they were.
+they were. Seeds 1 to 100,000 then passed again, in 5 min 51 s (33 ms each). The first table is from before that change.
 
 ## The Spin model
 
