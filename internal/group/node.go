@@ -250,12 +250,21 @@ func (n *Node) FromPeers(handle func(peer int, msg []byte)) func(int, []byte) {
 
 var errNotYours = errors.New("that is not the caller's business")
 
+// servingPerPeer bounds the replies of one kind that are being made for a peer. Each can take many megabytes.
+const servingPerPeer = 4
+
 // forPeers keeps a group's books from the other groups.
 func (n *Node) forPeers(serve func(request []byte) ([]byte, error)) func(int, []byte) ([]byte, error) {
+	var serving [protocol.Nodes]chan struct{}
+	for id := range serving {
+		serving[id] = make(chan struct{}, servingPerPeer)
+	}
 	return func(from int, request []byte) ([]byte, error) {
 		if protocol.NodeID(from).Group() != n.Group {
 			return nil, errNotYours
 		}
+		serving[from] <- struct{}{}
+		defer func() { <-serving[from] }()
 		return serve(request)
 	}
 }

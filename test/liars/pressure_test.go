@@ -38,6 +38,18 @@ func TestALiarCannotFillMemory(t *testing.T) {
 	}
 }
 
+func TestALiarCannotAskForEverythingAtOnce(t *testing.T) {
+	t.Parallel()
+	// The 64 replies would take 1.3 GB to make. A link's queue holds 144 MB, and garbage doubles that.
+	const limit = 700 << 20
+	run := plot{roles: []role{{nodes: authorities[:1], lies: "drain", told: "drain"}}}.play(t, harness.Workload(t, generate.Brief, func(o *generate.Options) { o.Cycles = 2 }))
+	if peak := run.Processes[protocol.Council.Node(protocol.Authorities-2)].PeakBytes; peak > limit {
+		t.Errorf("the victim grew to %d MB", peak>>20)
+	} else {
+		t.Logf("the victim grew to %d MB", peak>>20)
+	}
+}
+
 func TestALiarCannotFillADisk(t *testing.T) {
 	t.Parallel()
 	// The liar sends over 200 MB of batches that it never has ordered.

@@ -279,3 +279,24 @@ func TestPrivateFields(t *testing.T) {
 		t.Error("consensus.State has changed")
 	}
 }
+
+// A liar's block of a million empty entries took every node seconds to hash and check.
+func TestABlockHasOnlySoManyEntries(t *testing.T) {
+	c := newCluster(t, 4)
+	for count, good := range map[int]bool{maxEntries: true, maxEntries + 1: false} {
+		p := c.propose(0, "x", func(b *types.Block) {
+			b.Data = types.Data{Txs: make(types.Txs, count)}
+			b.DataHash = b.Data.Hash()
+		})
+		if _, err := c.chain.decode(p.message()); (err == nil) != good {
+			t.Errorf("a block of %d entries gets %v", count, err)
+		}
+	}
+	l := c.nodes[0].open()
+	for range maxEntries + 1 {
+		c.check(l.Submit(c.entry(100), false))
+	}
+	if proposed := len(l.pool.oldest(maxBlock)); proposed != maxEntries {
+		t.Errorf("%d entries would be proposed", proposed)
+	}
+}

@@ -118,6 +118,28 @@ func hoard(l *liar) {
 	})
 }
 
+// drain has an authority store one large batch, and then asks for it thousands of times at once.
+func drain(l *liar) {
+	const victim, calls, rounds = protocol.Authorities - 2, 64, 3
+	data := (&intake.Batch{Origin: l.ID.Index(), Obligations: []protocol.Obligation{{ISIN: string(make([]byte, 2000<<10))}}}).Encode()
+	hash := sha256.Sum256(data)
+	request := append(wire.AppendUint(nil, 256), slices.Repeat(hash[:], 256)...)
+	l.tasks = append(l.tasks, func() {
+		for reply := []byte(nil); len(reply) < len(data); time.Sleep(group.RetryInterval) {
+			l.Network.Send(victim, mesh.Bulk, group.TopicBatch, data)
+			reply, _ = l.Call(context.Background(), victim, group.TopicBlobs, request)
+		}
+		for range rounds {
+			var all sync.WaitGroup
+			for range calls {
+				all.Go(func() { _, _ = l.Call(context.Background(), victim, group.TopicBlobs, request) })
+			}
+			all.Wait()
+		}
+		l.told("drain")
+	})
+}
+
 // spy is for a ledger's replica. It asks the authorities, in every way that there is,
 // for the other ledger's legs and for the obligations behind them.
 func spy(l *liar) {

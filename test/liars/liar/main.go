@@ -42,6 +42,7 @@ var lies = map[string]func(*liar){
 	"bloat":      bloat,
 	"blobs":      spoilBulk,
 	"shards":     sendBadBatches,
+	"drain":      drain,
 	"hoard":      hoard,
 	"spy":        spy,
 	"members":    deceiveMembers,
