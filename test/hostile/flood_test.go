@@ -37,6 +37,8 @@ type flood struct {
 	// request makes the call with this number. Calls are sent again once fresh ones are used up.
 	request func(c *cluster, g protocol.Group, number int) proto.Message
 	fresh   int
+	// small says that calls may be answered so fast that none has to be turned away.
+	small bool
 }
 
 var atCouncil = []protocol.Group{protocol.Council}
@@ -58,30 +60,33 @@ func trades(spoil bool) func(*cluster, protocol.Group, int) proto.Message {
 }
 
 var floods = []flood{
-	{"good rows", rpc.ClearingServiceSubmitProcedure, atCouncil, trades(false), 1 << 20},
-	{"bad signatures", rpc.ClearingServiceSubmitProcedure, atCouncil, trades(true), 1},
-	{"retries", rpc.ClearingServiceSubmitProcedure, atCouncil, trades(false), 1},
+	{"good rows", rpc.ClearingServiceSubmitProcedure, atCouncil, trades(false), 1 << 20, false},
+	{"bad signatures", rpc.ClearingServiceSubmitProcedure, atCouncil, trades(true), 1, false},
+	{"retries", rpc.ClearingServiceSubmitProcedure, atCouncil, trades(false), 1, false},
 	{"reads", rpc.ClearingServiceGetStatusProcedure, atCouncil, func(c *cluster, g protocol.Group, _ int) proto.Message {
 		request := &pb.GetStatusRequest{Pass: c.pass(mallory, g)}
 		for i := range api.MaxRows {
 			request.Identities = append(request.Identities, api.FromIdentity(c.trade(mallory, trudy, i).Identity))
 		}
 		return request
-	}, 1},
+	}, 1, false},
+	{"reads of a cycle", rpc.ClearingServiceGetCycleProcedure, atCouncil, func(c *cluster, g protocol.Group, _ int) proto.Message {
+		return &pb.GetCycleRequest{Pass: c.pass(mallory, g), Cycle: max(1, c.net.Due(time.Now()))}
+	}, 1, true},
 	{"reservations", rpc.ClearingServiceReserveProcedure, atCouncil, func(c *cluster, g protocol.Group, number int) proto.Message {
 		request := &pb.ReserveRequest{Pass: c.pass(mallory, g)}
 		for i := range api.MaxRequests {
 			request.Requests = append(request.Requests, api.FromRequest(c.signRequest(margin(mallory, trudy, number*api.MaxRequests+i), mallory)))
 		}
 		return request
-	}, 1 << 20},
+	}, 1 << 20, false},
 	{"transfers", rpc.LedgerServicePlaceOrdersProcedure, []protocol.Group{protocol.ReserveLedger}, func(c *cluster, g protocol.Group, number int) proto.Message {
 		request := &pb.PlaceOrdersRequest{Pass: c.pass(mallory, g)}
 		for i := range api.MaxRequests {
 			request.Orders = append(request.Orders, api.FromOrder(c.signOrder(transfer(mallory, trudy, number*api.MaxRequests+i), mallory)))
 		}
 		return request
-	}, 1 << 20},
+	}, 1 << 20, false},
 }
 
 // run keeps many calls under way at each node until ctx ends, and counts their answers.
@@ -192,7 +197,7 @@ func TestAFloodStarvesNobody(t *testing.T) {
 				all.Go(func() { f.run(flooding, t, c, &taken, &retries) })
 				all.Go(func() { slowest, probed = c.probe(flooding, t) })
 				all.Go(func() { latestCut = watchCuts(flooding, c.sdk, s) })
-				for n := 1; err == nil && (n <= *floodCycles || taken.Load() == 0 || retries.Load() == 0); n++ {
+				for n := 1; err == nil && (n <= *floodCycles || taken.Load() == 0 || retries.Load() == 0 && !f.small); n++ {
 					_, _, err = s.AwaitCycle(ctx, n)
 				}
 				stop()
