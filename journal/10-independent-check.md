@@ -1,0 +1,67 @@
+# Checking the promises from outside
+
+## The problem
+
+The service's own tests share its code and its authors' reading of the brief. So
+[test/independent](../test/independent) was written from the brief, `docs/` and the schema by somebody who had not read
+the service. It also tests the claim that PROTOCOL.md is enough to write a client. It was: the signatures, proofs and
+hashes of legs agreed with the nodes on the first run.
+
+## Choices
+
+These were argued, not measured.
+
+- **Judge each node alone.** No node lies in these runs, so each single answer must be true. Believing three of seven, as
+  the SDK does, would hide a replica that has diverged.
+- **Keep the books, and search for no linearisation.** Orders and commits carry the version that reflects them, so each
+  read has one right answer. Only reservations have no version. Each gets a window, from the highest version seen
+  before it was sent to the lowest of anything sent after it was answered.
+- **Net again.** Statuses could agree with each other and still not be what was certified. The checker nets what each
+  cycle is said to have settled, and must get both hashes in the certified proposal.
+- **Bound what members cannot see.** Nobody outside knows the balances to which a cycle was fitted. "Would not fit" is
+  held against the least that an account can have had, so it misses close cases but raises no false alarm.
+- **JSON on the wire**, so that the record holds the very bodies. It costs about 25 MB a minute, compressed.
+
+## Runs
+
+On a shared machine with a load of 60 to 130 on 32 cores, with two threads a node. "Nodes hit" counts each node that
+each fault touched. **No promise was broken**, and no node crashed.
+
+| seed | commit | length | nodes hit | of them disks | cycles | attempts | obligations | orders and requests | reads of positions |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1, at half rate | 7082069 | 1m48s | 143 | 24 | 106 | 187 | 27,278 | 7,489 | 16,558 |
+| 2 | 7082069 | 6m35s | 487 | 84 | 370 | 724 | 173,999 | 41,423 | 97,933 |
+| 3 | b080b86 | 4m15s | 334 | 56 | 247 | 498 | 116,486 | 28,983 | 65,149 |
+
+In seed 2, 66 cycles needed all three attempts, 6 attempts met their deadline, 2,171 obligations were rejected, 533 debits
+hung on a deposit from the last fifth of a cycle, and 3,239 reservations were drawn or released, each in a race of the two.
+
+The short run also plants 28 wrongs in its record, one at a time, and each must break the promise that it aims at. One
+did not at first: it carried an obligation of cycle 1, which the judge rightly put down to promise 8 and not 11, as
+the opening balances were deposits of that cycle. It now picks a later one. At 100 obligations a second the short run passed but
+took 184 s on two busy cores; at 30 it takes 45 s.
+
+## Slow, though not wrong
+
+1. **A second for each round trip to TitleNet, for 20 s after a restart** (seed 1). `titlenet/0` and `/2` were killed at
+   1.1 s and started at 4.0 s, and both caught up within 0.1 s. Until 23.6 s, each attempt then took about a second (30 ms
+   afterwards), and reservations of bonds up to 1.3 s. Meanwhile orders took 12 ms and reservations of cash 40 ms, at the
+   median. Settling fell 16 cycles behind. It looks like instructions or receipts arriving only by a resend. The cause
+   is not known: it did not come back in seeds 2 and 3, nor in 50 s of killing the same two replicas.
+2. **Two wiped authorities took 34 s to catch up on 87 s of history** (seed 2, at 88.6 s). They applied the log from its start,
+   at about 125 blocks a second, while it grew by 20.
+
+## Where the documents fell short
+
+| where | what |
+| --- | --- |
+| promise 14 | `GetPositions` takes a misspelt asset, or the other ledger's, and answers as if the account were empty. `GetStatus` says `UNKNOWN` of an identity that is malformed. Neither gives a reason. |
+| `NOT_KEPT` | It is also the answer when `as_of.version` is below `min_version`, where asking the others cannot help. |
+| `Attempt.cause` | Nothing says what "deposit" means, or whether it counts among the three attempts. The checker counts it. |
+| Proposal | PROTOCOL.md does not say which attempts have cover, or its sign and amounts. Every commit had either none, or the gross outflow of all that was due, positive and capped at 2^63-1. |
+| `Shortfall.lacked` | It is not defined, so it cannot be checked. |
+| Pass | Any member's pass may carry another's order or reservation request. The schema says so only of obligations. |
+| Checks | Not stated: a signature of the wrong length is `BAD_SIGNATURE`, cycle 0 is `MALFORMED`, and a member may be its own beneficiary. `BAD_ID` does not name an obligation's fields. |
+| `WatchVerdicts` | Nothing says how far back it reaches. It reached cycle 1 at every replica, also after a wipe. |
+| key files | Their format (`seed = "HEX"`, an RFC 8032 seed) is not described, and a client must read them. |
+| PROMISES.md | It does not name the test of each promise, though the README says that it does. |
