@@ -32,6 +32,7 @@ each fault touched. **No promise was broken**, and no node crashed.
 | 1, at half rate | 7082069 | 1m48s | 143 | 24 | 106 | 187 | 27,278 | 7,489 | 16,558 |
 | 2 | 7082069 | 6m35s | 487 | 84 | 370 | 724 | 173,999 | 41,423 | 97,933 |
 | 3 | b080b86 | 4m15s | 334 | 56 | 247 | 498 | 116,486 | 28,983 | 65,149 |
+| 4 | 8b1fef4 | 1m48s | 149 | 24 | 102 | 184 | 49,632 | 9,704 | 26,253 |
 
 In seed 2, 66 cycles needed all three attempts, 6 attempts met their deadline, 2,171 obligations were rejected, 533 debits
 hung on a deposit from the last fifth of a cycle, and 3,239 reservations were drawn or released, each in a race of the two.

@@ -146,8 +146,9 @@ func (j *judge) calls() {
 		const slack, hour = 10e6, 3600e6
 		pass, group := request.GetPass(), groupOf(e.Node)
 		signed := j.net.verify(j.net.key(pass.GetMember(), group), j.net.passDigest(pass, group), pass.GetSignature())
+		here := pass.GetOnly() == 0 || int(pass.Only) == slices.Index(groups[group], e.Node)+1
 		switch expires := int64(pass.GetExpiresMs()) * 1000; {
-		case !signed || expires < e.Sent-slack || expires > e.Got+hour+slack:
+		case !signed || !here || expires < e.Sent-slack || expires > e.Got+hour+slack:
 			j.hold(ownBusiness, "a bad pass gets nothing", e.response == nil, e, pass)
 		case pass.Member == "" && e.Kind == "GetPositions":
 			j.hold(ownBusiness, "an issuer has no positions", e.response == nil, e)

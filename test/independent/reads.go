@@ -120,12 +120,22 @@ func (r *run) census(ctx context.Context, dice *rand.Rand, ledger int) {
 	}
 }
 
-// snoop tries to read with a pass that is not good.
+// snoop tries to read with passes of which few are good.
 func (r *run) snoop(ctx context.Context, dice *rand.Rand, node int) {
 	group, victim := groupOf(node), rich[0]
 	forged := proto.CloneOf(r.pass(victim, group))
 	forged.Signature = r.sign(thin[0], group, r.net.passDigest(forged, group))
+	// A pass for one node is good at that node alone, and cannot be widened.
+	narrow := func(node int) *pb.Pass {
+		p := proto.CloneOf(r.pass(victim, group))
+		p.Only = uint32(slices.Index(groups[group], node) + 1)
+		p.Signature = r.sign(victim, group, r.net.passDigest(p, group))
+		return p
+	}
+	widened := narrow(node)
+	widened.Only = 0
 	pass := pick(dice, []*pb.Pass{
+		narrow(node), narrow(pick(dice, groups[group])), widened,
 		nil, forged, r.pass(victim, (group+1)%3), r.pass("", group),
 		r.passUntil(victim, group, time.Now().Add(-time.Minute)), r.passUntil(victim, group, time.Now().Add(2*time.Hour)),
 	})

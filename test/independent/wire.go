@@ -247,7 +247,11 @@ func (n *network) requestDigest(q *pb.ReservationRequest) hash {
 }
 
 func (n *network) passDigest(p *pb.Pass, group int) hash {
-	return n.digest("pass", enc{}.text(p.GetMember()).byte(group).uint(p.GetExpiresMs()))
+	e := enc{}.text(p.GetMember()).byte(group).uint(p.GetExpiresMs())
+	if p.GetOnly() != 0 {
+		e = e.byte(int(p.Only))
+	}
+	return n.digest("pass", e)
 }
 
 // A slot is a place in a stream of statements, which only one statement may ever fill.
