@@ -44,14 +44,7 @@ func TestEntriesTooLongForTheLog(t *testing.T) {
 	w := spread(44, 3000)
 	tell(t, w, func(g *protocol.Genesis, _ *localnet.Options) { addOutsiders(g, outsiders) }, func(s *story) {
 		// Three slow clocks put off every cut-off, so that all the business falls in one cycle.
-		setClocks := func(offset time.Duration) {
-			for _, id := range authorities[:3] {
-				s.Local.Configure(id, localnet.NodeOptions{ClockOffset: offset})
-			}
-			s.kill(authorities[:3]...)
-			s.start(authorities[:3]...)
-		}
-		setClocks(-30 * time.Minute)
+		s.setClocks(-30*time.Minute, authorities[:3]...)
 		for i := range outsiders {
 			for isins := range slices.Chunk(w.Securities, protocol.MaxPostings) {
 				mint := protocol.Order{Ledger: protocol.TitleNet, Kind: protocol.Mint, ID: fmt.Sprint(i, isins[0])}
@@ -72,7 +65,7 @@ func TestEntriesTooLongForTheLog(t *testing.T) {
 
 		// The victims miss the long entries, and later find their copies damaged.
 		s.kill(victims...)
-		setClocks(0)
+		s.setClocks(0, authorities[:3]...)
 		s.settles()
 		for _, g := range []protocol.Group{protocol.Council, protocol.TitleNet} {
 			if !slices.ContainsFunc(s.entries(g), func(e machine.Entry) bool { return e.Stored != nil }) {

@@ -161,9 +161,7 @@ func TestSkewedClocks(t *testing.T) {
 	t.Parallel()
 	skew := func(s *story, offsets map[protocol.NodeID]time.Duration) {
 		for id, offset := range offsets {
-			s.Local.Configure(id, localnet.NodeOptions{ClockOffset: offset})
-			s.kill(id)
-			s.start(id)
+			s.setClocks(offset, id)
 		}
 	}
 	tell(t, cycles(t, generate.Messy, 10), nil, func(s *story) {
@@ -196,7 +194,7 @@ func TestOneNodeAloneSeesADecision(t *testing.T) {
 			s.await("one node to be ahead of all the rest", func() bool {
 				// Votes reach the rest only when the one passes them on, so it is the first to have a quorum.
 				s.Local.Heal()
-				s.sleep(100 * time.Millisecond)
+				s.awaitCycle(s.closed() + 1)
 				s.cut(rest, rest)
 				s.sleep(100 * time.Millisecond)
 				before := s.height(group...)

@@ -96,17 +96,19 @@ func (s *story) isolate() {
 func TestCrashAtEveryStep(t *testing.T) {
 	t.Parallel()
 	tell(t, cycles(t, generate.Margin, 8), noDeadline, func(s *story) {
-		// The cycle before must be over, and this one not yet cut.
-		s.settles()
+		// Slow clocks hold the cut-off back until the cycles before it are over, however long they take.
+		s.awaitCycle(s.CyclesBefore + 1)
+		s.setClocks(-30*time.Minute, authorities[:3]...)
 		var cycle uint64
-		s.await("a moment between two cycles", func() bool {
-			s.Local.Heal()
-			s.sleep(100 * time.Millisecond)
-			s.cut(authorities, authorities)
+		s.await("a cycle that is due and not cut, with none before it", func() bool {
 			cycle = s.closed() + 1
-			return s.within(time.Second, func() bool { return s.step(cycle - 1).done() }) && !s.step(cycle).cut
+			s.awaitCycle(cycle - 1)
+			s.sleep(max(time.Until(s.Network.Cutoff(cycle)), 200*time.Millisecond))
+			return !s.step(cycle).cut
 		})
-		s.sleep(time.Until(s.Network.Cutoff(cycle)))
+		for _, id := range authorities {
+			s.Local.Configure(id, localnet.NodeOptions{})
+		}
 
 		var crashes []step
 		crashIfMoved := func() {
@@ -123,7 +125,7 @@ func TestCrashAtEveryStep(t *testing.T) {
 		crashIfMoved()
 
 		turns := [][2]nodes{{titleNet, authorities}, {authorities, titleNet}, {reserve, authorities}, {authorities, reserve}}
-		for turn := 0; !crashes[len(crashes)-1].done(); turn++ {
+		for turn, idle := 0, 0; !crashes[len(crashes)-1].done(); turn++ {
 			if turn == 100 {
 				s.failf("cycle %d is stuck at: %v", cycle, s.step(cycle))
 			}
@@ -131,7 +133,10 @@ func TestCrashAtEveryStep(t *testing.T) {
 			s.cut(speaker, speaker)
 			s.Local.Mend(hearer, speaker)
 			s.Local.Mend(speaker, hearer)
-			s.within(time.Second, func() bool { return s.step(cycle) != crashes[len(crashes)-1] })
+			// Some turns have no step to take. If a whole round has none, the machine needs longer ones.
+			if idle++; s.within(time.Duration(1+idle/len(turns))*time.Second, func() bool { return s.step(cycle) != crashes[len(crashes)-1] }) {
+				idle = 0
+			}
 			crashIfMoved()
 			s.isolate()
 			crashIfMoved()

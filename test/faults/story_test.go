@@ -163,6 +163,15 @@ func (s *story) awaitReady(ids ...protocol.NodeID) {
 	})
 }
 
+// setClocks restarts the nodes with their clocks so far out.
+func (s *story) setClocks(offset time.Duration, ids ...protocol.NodeID) {
+	for _, id := range ids {
+		s.Local.Configure(id, localnet.NodeOptions{ClockOffset: offset})
+	}
+	s.kill(ids...)
+	s.start(ids...)
+}
+
 func (s *story) cut(from, to nodes) { s.must(s.Local.Cut(from, to)) }
 
 // infos says how far the nodes are. One that does not answer has got nowhere.
