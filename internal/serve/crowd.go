@@ -34,7 +34,8 @@ type place struct {
 func newCrowd(limit int) *crowd { return &crowd{limit: limit, owners: map[string]*owner{}} }
 
 // join puts a place at the back of its owner's, whether or not it was in the crowd already.
-func (c *crowd) join(p *place, name string, weight int) {
+// It returns how many places the owner then has.
+func (c *crowd) join(p *place, name string, weight int) (places int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.remove(p)
@@ -43,7 +44,7 @@ func (c *crowd) join(p *place, name string, weight int) {
 		c.owners[name] = p.owner
 	}
 	p.weight, p.element = weight, p.owner.places.PushBack(p)
-	p.owner.weight += weight
+	p.owner.weight, places = p.owner.weight+weight, p.owner.places.Len()
 	for c.weight += weight; c.weight > c.limit; {
 		var heaviest *owner
 		for _, o := range c.owners {
@@ -55,6 +56,7 @@ func (c *crowd) join(p *place, name string, weight int) {
 		c.remove(oldest)
 		oldest.evict()
 	}
+	return places
 }
 
 func (c *crowd) leave(p *place) {

@@ -27,13 +27,12 @@ const (
 	envelopeSize = 5
 
 	// These bound the bytes of the requests in progress: of all members, of one, and
-	// of callers who have not shown a pass. A call counts for callBytes more.
+	// of callers who have not shown a pass. A call counts for callBytes more, for its
+	// headers, buffers and goroutine.
 	allMembersBytes = 256 << 20
 	oneMemberBytes  = 20 << 20
 	strangersBytes  = 32 << 20
-	callBytes       = 4 << 10
-	// A stranger's call counts for what it may really cost, with its headers and its goroutine.
-	strangerCallBytes = 16 << 10
+	callBytes       = 16 << 10
 )
 
 // A door decides, from the start of a request, whose memory it is to take up.
@@ -82,7 +81,7 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		past := time.Unix(1, 0)
 		_, _ = control.SetReadDeadline(past), control.SetWriteDeadline(past) // they fail only if it has gone
 	}
-	d.strangers.join(&v.place, v.connection.address, strangerCallBytes)
+	d.strangers.join(&v.place, v.connection.address, callBytes)
 	defer func() {
 		if d.strangers.leave(&v.place); v.known {
 			d.members.give(v.member, callBytes+v.size, time.Time{}, time.Time{})
@@ -104,9 +103,10 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		_ = d.refusals.Write(w, r, api.Error(reason)) // it fails only if the caller has gone
 	}
-	// A caller that does not read must go on paying for its call. gRPC flushes for
-	// itself, and HTTP/1 has only one call to a connection.
-	if r.ProtoMajor > 1 && !strings.HasPrefix(w.Header().Get("Content-Type"), "application/grpc") {
+	// A caller that does not read must go on paying for its call. To wait here costs a
+	// frame, which is spared where the number of connections is bound enough.
+	// gRPC waits anyway, and HTTP/1 has only one call to a connection.
+	if r.ProtoMajor > 1 && !(v.known && v.connection.usual) && !strings.HasPrefix(w.Header().Get("Content-Type"), "application/grpc") {
 		_ = control.Flush()
 	}
 }
@@ -136,7 +136,7 @@ func (v *visit) begin(r *http.Request) (io.Reader, protocol.Reason) {
 
 	switch m := leadingPass(message, strings.Contains(kind, "json")); {
 	case m == nil:
-		v.door.strangers.join(&v.place, v.connection.address, strangerCallBytes+v.size)
+		v.door.strangers.join(&v.place, v.connection.address, callBytes+v.size)
 	case !v.door.good(new(api.ToPass(m, v.door.group))):
 		return nil, protocol.BadPass
 	case !v.identify(m.Member):

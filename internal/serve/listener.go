@@ -11,6 +11,9 @@ const (
 	maxStrangerConnections = 2048
 )
 
+// usualConnections is more than a member needs, since each carries a thousand calls at once.
+const usualConnections = 4
+
 // A listener always accepts. It makes room by closing an old connection of the
 // member, or the stranger's address, that has the most.
 type listener struct {
@@ -29,6 +32,8 @@ type connection struct {
 	address              string
 	asMember, asStranger place
 	known                sync.Once
+	// usual says that it is one of a member's first few. It is set by belongsTo.
+	usual bool
 }
 
 func (l listener) Accept() (net.Conn, error) {
@@ -50,7 +55,7 @@ func (l listener) Accept() (net.Conn, error) {
 func (c *connection) belongsTo(member string) {
 	c.known.Do(func() {
 		c.listener.strangers.leave(&c.asStranger)
-		c.listener.members.join(&c.asMember, member, 1)
+		c.usual = c.listener.members.join(&c.asMember, member, 1) <= usualConnections
 	})
 }
 

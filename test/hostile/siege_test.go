@@ -13,6 +13,9 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
@@ -53,6 +56,40 @@ func stall(ctx context.Context, l *line, calls int, body []byte) (retries *atomi
 	}
 	started.Wait()
 	return retries
+}
+
+// deaf makes a thousand calls on a connection that has no room for any answer's body.
+func deaf(ctx context.Context, t *testing.T, c *cluster, body []byte) {
+	info := c.net.Node(authority)
+	settings := pin.Client(info.LinkKey)
+	settings.NextProtos = []string{"h2"}
+	conn, err := tls.Dial("tcp", info.APIAddress, settings)
+	check(t, err)
+	context.AfterFunc(ctx, func() { conn.Close() })
+
+	var frames, headers bytes.Buffer
+	for _, field := range [][2]string{
+		{":method", "POST"}, {":scheme", "https"}, {":authority", info.APIAddress},
+		{":path", rpc.ClearingServiceGetStatusProcedure}, {"content-type", binary.contentType},
+	} {
+		check(t, hpack.NewEncoder(&headers).WriteField(hpack.HeaderField{Name: field[0], Value: field[1], Sensitive: true}))
+	}
+	const calls = 1000
+	framer := http2.NewFramer(&frames, conn)
+	frames.WriteString(http2.ClientPreface)
+	check(t, framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize}))
+	for stream := uint32(1); stream < 2*calls; stream += 2 {
+		check(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: stream, BlockFragment: headers.Bytes(), EndHeaders: true}))
+		check(t, framer.WriteData(stream, true, body))
+	}
+	go frames.WriteTo(conn)
+	for answered := map[uint32]bool{}; len(answered) < calls; {
+		frame, err := framer.ReadFrame()
+		if check(t, err); frame.Header().Type == http2.FrameHeaders || frame.Header().Type == http2.FrameRSTStream {
+			answered[frame.Header().StreamID] = true
+		}
+	}
+	go io.Copy(io.Discard, conn)
 }
 
 func TestANodeUnderSiegeStillServes(t *testing.T) {
@@ -96,6 +133,11 @@ func TestANodeUnderSiegeStillServes(t *testing.T) {
 				l := c.dial(t, authority, binary)
 				must(l.GetInfo(ctx, &pb.GetInfoRequest{})) // The rest then share its connection.
 				stall(ctx, l, 1000, nil)
+			}
+		}},
+		{"answers that are never read", func(ctx context.Context, t *testing.T) {
+			for range 40 {
+				deaf(ctx, t, c, binary.encode(&pb.GetStatusRequest{Pass: c.pass(mallory, protocol.Council), Identities: []*pb.Identity{{}}}))
 			}
 		}},
 		{"idle connections", func(ctx context.Context, t *testing.T) {
