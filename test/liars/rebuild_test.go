@@ -60,7 +60,8 @@ func TestANodeRebuildsAmongLiars(t *testing.T) {
 			{nodes: authorities, told: "spoilt-blob withheld-batch"},
 		},
 		during: func(ctx context.Context, s *replay.Stage) error {
-			// They lose their disks until the others have pruned enough that only a checkpoint will do.
+			// They lose their disks until the others have pruned enough that only a checkpoint
+			// will do, and each liar has been asked for one.
 			for cycle, waiting := 3, wiped; len(waiting) > 0; cycle++ {
 				_, _, err := s.AwaitCycle(ctx, cycle)
 				for _, id := range waiting {
@@ -70,7 +71,11 @@ func TestANodeRebuildsAmongLiars(t *testing.T) {
 					return err
 				}
 				waiting = slices.DeleteFunc(slices.Clone(waiting), func(id protocol.NodeID) bool {
-					return strings.Contains(logOf(filepath.Dir(s.Local.GenesisPath()), id), "rebuilding from the peers' checkpoint")
+					unasked := func(liar protocol.NodeID) bool {
+						return liar.Group() == id.Group() && !told(s.Local, liar, "spoilt-checkpoint")
+					}
+					return !slices.ContainsFunc(budget, unasked) &&
+						strings.Contains(logOf(filepath.Dir(s.Local.GenesisPath()), id), "rebuilding from the peers' checkpoint")
 				})
 				cycle = max(cycle, int(s.Network.Due(time.Now())-s.CyclesBefore)+2)
 			}
