@@ -69,9 +69,14 @@ func (a *authority) convene(ctx context.Context) (err error) {
 		}
 		return clock.spent(s)
 	}
+	var held protocol.Slot // so that an attempt holds the log only once
 	a.council.Emit = func(c *council.Council, instructions []machine.Bulletin, _ bool) {
 		for _, instruction := range instructions {
 			n.Announce(instruction)
+		}
+		if awaited := c.Awaited(); len(awaited) > 0 && awaited[0] != held {
+			held = awaited[0]
+			n.HoldFor(maxHold, awaited...)
 		}
 		clock.observe(c)
 		for _, ledger := range protocol.Ledgers {

@@ -16,6 +16,8 @@ const (
 	maxCutsAhead = 32
 	// A cycle's eve is between these two times before its cut-off.
 	minLead, maxLead = 30 * time.Millisecond, 2 * time.Second
+	// maxHold is the longest that intake gives way, each time, to a step of settlement.
+	maxHold = 100 * time.Millisecond
 )
 
 // A clock is the only way in which time enters the council. It says that a cycle's
@@ -34,6 +36,7 @@ type clock struct {
 	eve     uint64    // the last that was said
 	eveSaid time.Time // zero once that survey is answered
 	took    []time.Duration
+	held    uint64 // the last cycle for whose cut the log was held
 }
 
 func newClock(n *group.Node) *clock {
@@ -77,6 +80,15 @@ func (c *clock) lead() time.Duration {
 	return min(lead, time.Duration(c.node.Net.CycleMS)*time.Millisecond/2)
 }
 
+// blockTime is about how long the council takes over a block. A survey waits for
+// two half blocks, and takes two whole ones and a ledger's.
+func (c *clock) blockTime() time.Duration {
+	if len(c.took) == 0 {
+		return 0
+	}
+	return min(slices.Min(c.took)/3, maxHold*3/4)
+}
+
 func (c *clock) run(ctx context.Context) error {
 	for {
 		say, next := c.read()
@@ -112,6 +124,13 @@ func (c *clock) read() (say []protocol.Statement, next time.Time) {
 		if c.eve != due+1 {
 			c.eve, c.eveSaid = due+1, time.Now()
 		}
+	}
+	if last := next.Add(-c.blockTime()); now.Before(last) {
+		return say, last
+	}
+	if c.held <= due {
+		c.held = due + 1
+		c.node.HoldFor(min(next.Sub(now)+minLead, maxHold), protocol.Slot{Kind: protocol.Cut, Number: c.held})
 	}
 	return say, next
 }

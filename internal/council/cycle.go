@@ -302,3 +302,13 @@ func (c *Council) Undecided() (digest protocol.Hash, patience time.Duration, ok 
 	}
 	return attempt.Digest, time.Duration(c.net.DeadlineMS) * time.Millisecond << c.settling.deadlines, true
 }
+
+// Awaited returns the receipts that will decide the undecided proposal, if there is one.
+func (c *Council) Awaited() (receipts []protocol.Slot) {
+	if c.settling.undecided() != nil {
+		for _, ledger := range protocol.Ledgers {
+			receipts = append(receipts, protocol.Slot{Kind: protocol.Receipt, Stream: uint16(ledger), Number: c.settling.replies[ledger].to})
+		}
+	}
+	return receipts
+}

@@ -125,6 +125,7 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block ordering.Block) erro
 	wasBusy := f.machine.Busy()
 	for _, e := range entries {
 		n.trace("ordered", e.Statement.Slot, "machine", f.name)
+		n.arrived(e.Statement.Slot)
 	}
 	f.mu.Lock()
 	out := f.machine.Apply(block.Height, entries)

@@ -91,6 +91,7 @@ type Node struct {
 	log      *ordering.Log
 	evidence *evidenceFile
 	ready    atomic.Bool
+	hold     hold
 
 	// These are fixed before Run.
 	followers map[string]*checkpoints
@@ -127,8 +128,8 @@ func Open(o Options) (*Node, error) {
 	n.log, err = ordering.Open(ordering.Config{
 		Dir: filepath.Join(c.DataDir, "log"), Chain: fmt.Sprintf("%s-%x", n.Group, n.Net.Hash[:16]),
 		Self: n.ID.Index(), Validators: validators, Key: c.Keys.Vote, Net: logLinks{n},
-		Admit: func(entry []byte) ([32]byte, bool, bool) { return machine.Admit(n.Net, n.Group, entry) },
-		Vet:   n.vet, Fatal: o.Fatal, Log: o.Log,
+		Admit:  func(entry []byte) ([32]byte, bool, bool) { return machine.Admit(n.Net, n.Group, entry) },
+		Closes: machine.IsCut, Vet: n.vet, Fatal: o.Fatal, Log: o.Log,
 	})
 	if err != nil {
 		return nil, err
@@ -226,6 +227,7 @@ func (n *Node) submitCommon(e machine.Entry) {
 	if err := n.log.Submit(e.Encode(), false); err != nil {
 		n.Log.Debug("the log did not take an entry", "slot", e.Statement.Slot, "err", err)
 	}
+	n.arrived(e.Statement.Slot)
 }
 
 // Peers returns the other nodes of a group.

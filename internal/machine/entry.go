@@ -54,6 +54,12 @@ func ParseEntry(data []byte) (Entry, error) {
 	})
 }
 
+// IsCut reports whether an encoded entry closes a cycle. Such an entry goes last in
+// its block, so that the batches beside it still count for that cycle.
+func IsCut(data []byte) bool {
+	return len(data) > 1 && data[0] == attested && protocol.Kind(data[1]) == protocol.Cut
+}
+
 // MaxRows is the most orders or requests in one members' entry.
 const MaxRows = 1024
 

@@ -63,7 +63,15 @@ type cometApp struct {
 
 func (a cometApp) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
 	room := min(a.engine.blockRoom(), int(req.MaxTxBytes))
-	return &abci.ResponsePrepareProposal{Txs: a.engine.log.pool.oldest(room)}, nil
+	var entries, closing [][]byte
+	for _, entry := range a.engine.log.pool.oldest(room) {
+		if closes := a.engine.log.cfg.Closes; closes != nil && closes(entry) {
+			closing = append(closing, entry)
+		} else {
+			entries = append(entries, entry)
+		}
+	}
+	return &abci.ResponsePrepareProposal{Txs: append(entries, closing...)}, nil
 }
 
 func (cometApp) ProcessProposal(context.Context, *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {

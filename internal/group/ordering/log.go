@@ -81,6 +81,8 @@ type Config struct {
 	// Vet, if set, may turn down an admitted entry that a peer forwards. Unlike
 	// Admit it is asked only once, and its answer may change with time.
 	Vet func(entry []byte) bool
+	// Closes, if set, picks out entries that go at the end of their block.
+	Closes func(entry []byte) bool
 	// Fatal reports a failed write or sync, a dead consensus or a broken invariant.
 	// It is called once at most, and should end the process, not call Close.
 	Fatal func(error)
@@ -246,6 +248,10 @@ func (l *Log) Resubmit(entry []byte) error {
 	}
 	return l.Submit(entry, false)
 }
+
+// Hold keeps this node from beginning a block, or lets it again. It still takes
+// part in one that a peer begins. The caller must not hold it for long.
+func (l *Log) Hold(held bool) { l.pool.hold(held) }
 
 // Read waits until the block at a height is decided and synced here. Heights start
 // at 1. A block that is no longer kept gives a [PrunedError].

@@ -41,6 +41,7 @@ type pool struct {
 	shares    [][2]int
 	recent    [2]map[[32]byte]bool
 	rotatedAt time.Time
+	held      bool
 }
 
 func newPool(self, nodes int) *pool {
@@ -72,7 +73,9 @@ func (p *pool) add(source int, key [32]byte, urgent bool, entry []byte, sent boo
 	}
 	p.shares[source][e.class] += e.weight()
 	p.byKey[key] = p.queues[e.class].PushBack(e)
-	signal(p.arrived)
+	if !p.held {
+		signal(p.arrived)
+	}
 	return true, false
 }
 
@@ -113,11 +116,19 @@ func (p *pool) empty() bool {
 	return len(p.byKey) == 0
 }
 
-// ready returns a channel that yields once the pool has an entry.
+func (p *pool) hold(held bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.held = held; !held && len(p.byKey) > 0 {
+		signal(p.arrived)
+	}
+}
+
+// ready returns a channel that yields once the pool has an entry, and is not held.
 func (p *pool) ready() <-chan struct{} {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.byKey) > 0 {
+	if len(p.byKey) > 0 && !p.held {
 		return now
 	}
 	select {
