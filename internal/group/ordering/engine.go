@@ -227,7 +227,7 @@ func (e *engine) SignVote(_ string, pb *cmtproto.Vote) error {
 	if err != nil {
 		return err
 	}
-	if err := e.signing(func() error { return e.log.signer.signVote(vote, e.wal.sync) }); err != nil {
+	if err := e.signing(func() error { return e.log.signer.signVote(vote, func() error { return e.wal.syncWith(vote) }) }); err != nil {
 		return err
 	}
 	pb.Timestamp, pb.Signature = vote.Timestamp, vote.Signature

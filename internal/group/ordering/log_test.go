@@ -300,3 +300,32 @@ func TestABlockHasOnlySoManyEntries(t *testing.T) {
 		t.Errorf("%d entries would be proposed", proposed)
 	}
 }
+
+// A precommit that locks is synced only in the WAL, so a power cut may take it from the signer's file.
+func TestPrecommitSurvivesInTheWALAlone(t *testing.T) {
+	c := newCluster(t, 4)
+	a, b, d := c.chain.proposer(1, 0), c.chain.proposer(1, 1), c.chain.proposer(1, 2)
+	n := c.nodes[c.chain.proposer(1, 3)]
+	c.setDrop(func(*node, *node, []byte) bool { return true })
+	l, first := n.open(), c.propose(0, "first")
+	id := first.proposal.BlockID
+	c.nodes[a].open() // So that the proposer seems alive.
+	l.Receive(a, first.message())
+	l.StartVoting()
+	n.sent(0, stepPrevote)
+	path := filepath.Join(n.dir, "signer")
+	synced, err := os.ReadFile(path)
+	c.check(err)
+	l.Receive(a, c.votes(0, cmtproto.PrevoteType, id, a, d, n.index))
+	n.sent(0, stepPrecommit)
+
+	n.stop()
+	c.check(os.WriteFile(path, synced, 0o600))
+	l = n.open()
+	l.Receive(b, c.propose(1, "second").message())
+	l.Receive(b, c.votes(0, cmtproto.PrecommitType, types.BlockID{}, a, b, d))
+	l.StartVoting()
+	if !n.sent(1, stepPrevote).Equals(id) || !n.sent(0, stepPrecommit).Equals(id) {
+		t.Fatal("forgot its lock")
+	}
+}

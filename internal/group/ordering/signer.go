@@ -117,7 +117,7 @@ func (s *signer) advance(to position, vote *types.Vote) {
 	}
 }
 
-// recall notes a vote found in the WAL, in case the signer's file is damaged.
+// recall notes a vote found in the WAL, in case the signer's file lacks it.
 func (s *signer) recall(vote *types.Vote) {
 	if vote.ValidatorIndex == s.index && positionOf(vote).after(s.last) &&
 		vote.Verify(s.chain.id, s.chain.set.Validators[s.index].PubKey) == nil {
@@ -125,11 +125,20 @@ func (s *signer) recall(vote *types.Vote) {
 	}
 }
 
-func (s *signer) save() error {
+// note writes the state, and leaves it to the next save to sync. That save takes the
+// same slot, so the other stays whole meanwhile.
+func (s *signer) note() error {
 	state := must(binary.Append(nil, binary.BigEndian, s.last))
-	slot := s.slot
-	s.slot = 1 - slot
-	return writeSynced(s.file, seal(nil, state, encodeVotes(s.votes...)[1:]), slot*slotSize)
+	_, err := s.file.WriteAt(seal(nil, state, encodeVotes(s.votes...)[1:]), s.slot*slotSize)
+	return err
+}
+
+func (s *signer) save() error {
+	if err := s.note(); err != nil {
+		return err
+	}
+	s.slot = 1 - s.slot
+	return syncData(s.file)
 }
 
 // holdsAllBefore reports whether the file has a vote for each earlier step of the
@@ -139,7 +148,8 @@ func (s *signer) holdsAllBefore(at position) bool {
 	return earlier == 0 || at.Height == s.last.Height && at.Round < keptRounds && len(s.votes) == earlier
 }
 
-// signVote fills in the vote's time and signature, once they are safe to send.
+// signVote fills in the vote's time and signature. It is safe to send if that
+// succeeds. syncWAL must put the signed vote in the WAL, from which recall can get it back.
 func (s *signer) signVote(vote *types.Vote, syncWAL func() error) (err error) {
 	at := positionOf(vote)
 	vote.Timestamp = voteTime(vote.Height)
@@ -152,16 +162,19 @@ func (s *signer) signVote(vote *types.Vote, syncWAL func() error) (err error) {
 		}
 		return errSignedBefore
 	}
+	if vote.Signature, err = s.sign(types.VoteSignBytes(s.chain.id, vote.ToProto())); err != nil {
+		return err
+	}
 	// A precommit for a block takes a lock, which only the WAL can bring back.
-	if at.Step == stepPrecommit && !vote.BlockID.IsZero() || !s.holdsAllBefore(at) {
+	locks, inTurn := at.Step == stepPrecommit && !vote.BlockID.IsZero(), s.holdsAllBefore(at)
+	if locks || !inTurn {
 		if err := syncWAL(); err != nil {
 			return err
 		}
 	}
-	if vote.Signature, err = s.sign(types.VoteSignBytes(s.chain.id, vote.ToProto())); err != nil {
-		return err
+	if s.advance(at, vote); locks && inTurn {
+		return s.note() // One sync has saved both the lock and the vote.
 	}
-	s.advance(at, vote)
 	return s.save()
 }
 
@@ -178,8 +191,10 @@ func (s *signer) signProposal(proposal *cmtproto.Proposal, syncWAL func() error)
 	if proposal.Signature, err = s.sign(types.ProposalSignBytes(s.chain.id, proposal)); err != nil {
 		return err
 	}
+	// The prevote that follows syncs this. A power cut in between can lead to a second
+	// proposal, which costs a round at worst: safety rests on the votes alone.
 	s.advance(at, nil)
-	return s.save()
+	return s.note()
 }
 
 func (s *signer) sign(msg []byte) ([]byte, error) {

@@ -151,6 +151,19 @@ func (w *wal) WriteSync(record consensus.WALMessage) error {
 // FlushAndSync is called before each signature. The signer calls sync if it must.
 func (w *wal) FlushAndSync() error { return nil }
 
+// syncWith syncs the WAL with this node's vote at its end, after all that led to it.
+func (w *wal) syncWith(vote *types.Vote) error {
+	message := cmtcons.Message{Sum: &cmtcons.Message_Vote{Vote: &cmtcons.Vote{Vote: vote.ToProto()}}}
+	record, err := consensus.WALFromProto(&cmtcons.WALMessage{Sum: &cmtcons.WALMessage_MsgInfo{MsgInfo: &cmtcons.MsgInfo{Msg: message}}})
+	if err == nil {
+		err = encodeWAL(&w.unsent, record)
+	}
+	if err != nil {
+		return w.check(err)
+	}
+	return w.sync()
+}
+
 func (w *wal) sync() error {
 	if err := w.flush(); err != nil {
 		return w.check(err)
