@@ -3,6 +3,7 @@ package protocol
 import (
 	"crypto/sha256"
 	"math"
+	"slices"
 
 	"korvane.example/korvane/internal/wire"
 )
@@ -64,7 +65,8 @@ func (p Part) Root() Hash { return sha256.Sum256(p.Append(nil)) }
 
 // AppendLegs appends legs that are sorted by account and not zero.
 func AppendLegs(b []byte, legs []Leg) []byte {
-	b = wire.AppendUint(b, len(legs))
+	const usualSize = 8
+	b = wire.AppendUint(slices.Grow(b, usualSize*len(legs)), len(legs))
 	var last Account
 	for _, leg := range legs {
 		b = wire.AppendInt(wire.AppendUint(b, leg.Account-last), leg.Amount)

@@ -53,8 +53,11 @@ type state struct {
 	// funds is what each account can pay: its total less its reservations, by the
 	// ledgers' latest receipts and the commits since. It guides the fitting of a
 	// proposal, but only a ledger's lock can promise that the money is there.
-	funds   map[protocol.Account]int64
-	streams [len(protocol.Groups)]stream // by ledger
+	funds map[protocol.Account]int64
+	// unbooked is the legs of the last commit, until they are in funds. That is left
+	// for the next receipt, so that the certificate need not wait for it.
+	unbooked []protocol.Leg
+	streams  [len(protocol.Groups)]stream // by ledger
 
 	open     map[requestKey]*openRequest
 	awaiting map[protocol.Hash]*openRequest // the same, by the digest that the ledger will name
@@ -147,6 +150,7 @@ func (c *Council) receive(e machine.Entry) {
 	machine.Take(c.records, e.Attestation)
 
 	report, _ := protocol.ParseReport(e.Items) // one that cannot be read locks nothing
+	c.book()
 	for _, change := range report.Changes {
 		if c.net.Holds(ledger, change.Account) {
 			c.fund(change)
@@ -156,6 +160,13 @@ func (c *Council) receive(e machine.Entry) {
 		c.closeRequest(ledger, result)
 	}
 	c.hear(ledger, report.Results)
+}
+
+func (c *Council) book() {
+	for _, leg := range c.unbooked {
+		c.fund(leg)
+	}
+	c.unbooked = nil
 }
 
 // fund moves an account's funds. Only a lying ledger can push them out of range.

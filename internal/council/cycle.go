@@ -142,6 +142,7 @@ func (c *Council) propose() {
 // fit chooses what the next attempt takes.
 func (c *Council) fit() {
 	s, book := c.settling, c.due().book
+	c.book()
 	s.wanting = nil
 	funds := c.funds
 	switch s.round {
@@ -265,9 +266,7 @@ func (c *Council) decide(verdict protocol.Verdict, cause Cause) {
 // commit gives every obligation that was due its outcome, or carries it on.
 func (c *Council) commit() {
 	s, d, cycle := c.settling, c.due(), c.settled+1
-	for _, leg := range s.fit.Legs {
-		c.fund(leg)
-	}
+	c.unbooked = s.fit.Legs
 	summary := Cycle{Attempts: s.attempts, Settled: uint64(len(d.obligations) - len(s.fit.LeftOut))}
 	stillOut := make([]bool, len(c.carried))
 	var next []carried

@@ -22,7 +22,7 @@ func (c *Council) Snapshot() []byte {
 	b = wire.AppendList(b, c.carried, func(o carried, b []byte) []byte {
 		return appendLeg(intake.AppendTerms(o.terms, appendRef(b, o.ref)), o.lacked)
 	})
-	b = protocol.AppendLegs(b, machine.SortedLegs(c.funds))
+	b = protocol.AppendLegs(protocol.AppendLegs(b, machine.SortedLegs(c.funds)), c.unbooked)
 	for _, ledger := range protocol.Ledgers {
 		b = wire.AppendUint(wire.AppendUint(b, c.streams[ledger].issued), c.streams[ledger].received)
 	}
@@ -42,7 +42,7 @@ func (c *Council) Restore(snapshot []byte) error {
 		ref := intake.Ref{Cycle: r.Uint(), Shard: uint16(r.UpTo(protocol.MaxShards)), Index: r.Uint32()}
 		return carried{ref, intake.ReadTerms(r), readLeg(r)}
 	})
-	s.funds = machine.LegMap(protocol.ReadLegs(r))
+	s.funds, s.unbooked = machine.LegMap(protocol.ReadLegs(r)), protocol.ReadLegs(r)
 	for _, ledger := range protocol.Ledgers {
 		s.streams[ledger] = stream{issued: r.Uint(), received: r.Uint()}
 	}

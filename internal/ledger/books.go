@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
 	"korvane.example/korvane/internal/machine"
@@ -27,11 +26,11 @@ const (
 // books are the accounts, and enough of their recent past that two replicas, or
 // two ledgers, can be read as of the same moment.
 type books struct {
-	version  uint64                       // the last height applied
-	settled  uint64                       // the last cycle committed
-	holdings []map[protocol.Asset]holding // by member
-	supply   []int64                      // by asset
-	changes  map[protocol.Account]int64   // not yet reported to the council
+	version  uint64                        // the last height applied
+	settled  uint64                        // the last cycle committed
+	holdings []map[protocol.Asset]*holding // by member; one that is emptied stays, to be used again
+	supply   []int64                       // by asset
+	changes  map[protocol.Account]int64    // not yet reported to the council
 
 	// The past is not part of a snapshot: losing it only makes a reader ask elsewhere.
 	oldest      uint64 // the earliest version that can be read
@@ -54,7 +53,7 @@ type former struct {
 
 func newBooks(net *protocol.Network) books {
 	return books{
-		holdings: make([]map[protocol.Asset]holding, len(net.Members)),
+		holdings: make([]map[protocol.Asset]*holding, len(net.Members)),
 		supply:   make([]int64, len(net.Securities)+1),
 		changes:  map[protocol.Account]int64{},
 	}
@@ -75,28 +74,37 @@ func (b *books) end() {
 	}
 }
 
-func (b *books) holding(a protocol.Account) holding { return b.holdings[a.Member()][a.Asset()] }
+func (b *books) holding(a protocol.Account) holding {
+	if h := b.holdings[a.Member()][a.Asset()]; h != nil {
+		return *h
+	}
+	return holding{}
+}
 
-func (b *books) set(a protocol.Account, h holding) {
-	switch m := a.Member(); {
-	case h == holding{}:
-		delete(b.holdings[m], a.Asset())
-	case b.holdings[m] == nil:
-		b.holdings[m] = map[protocol.Asset]holding{a.Asset(): h}
-	default:
+// open returns the account itself, which it makes if need be.
+func (b *books) open(a protocol.Account) *holding {
+	m := a.Member()
+	h := b.holdings[m][a.Asset()]
+	if h == nil {
+		if h = new(holding); b.holdings[m] == nil {
+			b.holdings[m] = map[protocol.Asset]*holding{}
+		}
 		b.holdings[m][a.Asset()] = h
 	}
+	return h
 }
 
 // update edits an account on behalf of a cycle, whose legs the council knows.
 func (b *books) update(a protocol.Account, edit func(*holding)) {
-	h := b.holding(a)
-	b.current.before = append(b.current.before, former{a, h})
-	if edit(&h); h.total < 0 || h.reserved < 0 || h.locked < 0 || h.available() < 0 {
-		panic(fmt.Sprintf("account %x would be %+v", a, h))
+	h := b.open(a)
+	b.current.before = append(b.current.before, former{a, *h})
+	if edit(h); h.total < 0 || h.reserved < 0 || h.locked < 0 || h.available() < 0 {
+		panic(fmt.Sprintf("account %x would be %+v", a, *h))
 	}
-	b.set(a, h)
 }
+
+// expect makes room for the past of so many more updates.
+func (b *books) expect(updates int) { b.current.before = slices.Grow(b.current.before, updates) }
 
 // change edits an account for any other cause, and notes that for the council.
 func (b *books) change(a protocol.Account, edit func(*holding)) {
@@ -137,7 +145,9 @@ func (b *books) Positions(m protocol.Member, version uint64) (positions []Positi
 		return nil, 0, false
 	}
 	holdings := make(map[protocol.Asset]holding, len(b.holdings[m]))
-	maps.Copy(holdings, b.holdings[m])
+	for asset, h := range b.holdings[m] {
+		holdings[asset] = *h
+	}
 	cycle = b.settled
 	for _, u := range slices.Backward(b.past) {
 		if u.version <= version {

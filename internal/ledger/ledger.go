@@ -143,6 +143,7 @@ func (l *Ledger) lock(step protocol.Lock) protocol.Result {
 		l.pending.locked, l.pending.legs, result.Outcome = true, part.Legs, protocol.Locked
 	}
 	l.pending.held = l.toHold(l.pending.legs, part.Cover)
+	l.expect(len(l.pending.held))
 	for _, held := range l.pending.held {
 		l.update(held.Account, func(h *holding) { h.locked += held.Amount })
 	}
@@ -237,6 +238,7 @@ func (l *Ledger) obey(c protocol.Certificate) protocol.Outcome {
 }
 
 func (l *Ledger) settle(p *pending, c protocol.Certificate) {
+	l.expect(len(p.held) + len(p.legs))
 	for _, held := range p.held {
 		l.update(held.Account, func(h *holding) { h.locked -= held.Amount })
 	}

@@ -20,7 +20,8 @@ func (l *Ledger) Snapshot() []byte {
 	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, l.version), l.settled), l.taken)
 	b = protocol.AppendLegs(append(b, l.previous[:]...), machine.SortedLegs(l.changes))
 	for _, holdings := range l.holdings {
-		b = wire.AppendList(b, slices.Sorted(maps.Keys(holdings)), func(a protocol.Asset, b []byte) []byte {
+		assets := slices.DeleteFunc(slices.Sorted(maps.Keys(holdings)), func(a protocol.Asset) bool { return holdings[a].total == 0 })
+		b = wire.AppendList(b, assets, func(a protocol.Asset, b []byte) []byte {
 			return wire.AppendInt(wire.AppendUint(b, a), holdings[a].total)
 		})
 	}
@@ -48,7 +49,7 @@ func (l *Ledger) Restore(snapshot []byte) error {
 		// One field of by is set. Totals come first, so what is held must already be there.
 		h, held := n.holding(a), by.reserved+by.locked
 		r.Require(by.total+held > 0 && by.total <= math.MaxInt64-n.supply[a.Asset()] && held <= h.available())
-		n.set(a, holding{h.total + by.total, h.reserved + by.reserved, h.locked + by.locked})
+		*n.open(a) = holding{h.total + by.total, h.reserved + by.reserved, h.locked + by.locked}
 		n.supply[a.Asset()] += by.total
 	}
 
