@@ -22,8 +22,12 @@ const (
 	certain              // is fitted inside that cover, and so cannot fail
 )
 
-// maxDoublings keeps a deadline within what a Duration can hold.
-const maxDoublings = 16
+// A deadline stops doubling at maxPatience, or a corrupt ledger that never answers
+// could keep the other's locks standing for days. maxDoublings only bounds the count.
+const (
+	maxPatience  = 10 * time.Minute
+	maxDoublings = 16
+)
 
 // A settlement is the cycle that is being settled.
 type settlement struct {
@@ -299,7 +303,8 @@ func (c *Council) Undecided() (digest protocol.Hash, patience time.Duration, ok 
 	if attempt == nil {
 		return digest, 0, false
 	}
-	return attempt.Digest, time.Duration(c.net.DeadlineMS) * time.Millisecond << c.settling.deadlines, true
+	first := time.Duration(c.net.DeadlineMS) * time.Millisecond
+	return attempt.Digest, max(first, min(first<<c.settling.deadlines, maxPatience)), true
 }
 
 // Awaited returns the receipts that will decide the undecided proposal, if there is one.

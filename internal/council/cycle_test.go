@@ -256,6 +256,7 @@ func TestDeadlinesDouble(t *testing.T) {
 			t.Fatalf("patience fell from %v to %v", before, patience())
 		}
 	}
+	story.Want(t, "the most patience", patience(), 10*time.Minute)
 	w.Run()
 	w.Cut()
 	story.Want(t, "patience in the next cycle", patience(), 10*time.Second)
