@@ -46,3 +46,10 @@ for name in {name for cycle in cycles for name in cycle}:
 print(f"{'ms after cut-off':30} median  slowest three")
 for median, name in sorted(rows):
     print(f"{name:30} {median:6.1f} " + "".join(f"{c[name]:6.1f}" if name in c else "     -" for c in slowest))
+
+# What settlement keeps from other uses: the cash that one replica holds locked, and for how long.
+log = next(path for path in glob.glob(f"{data}/**/*.log", recursive=True) if "node=reserve/" in open(path, errors="replace").read())
+held = [(datetime.datetime.fromisoformat(at.replace("Z", "+00:00")).timestamp(), int(cents))
+        for at, cents in re.findall(r"time=(\S+) level=DEBUG msg=held \S+ cents=(\d+)", open(log).read())]
+area = sum(cents * (until - at) for (at, cents), (until, _) in zip(held, held[1:]))
+print(f"cash locked: at most {max(c for _, c in held) / 1e8:,.0f} million, {area / 1e8 / len(cycles):,.1f} million-seconds a cycle")

@@ -64,6 +64,14 @@ func (l *Ledger) Reads(protocol.Slot) bool { return true }
 // Taken returns the number of the last instruction carried out.
 func (l *Ledger) Taken() uint64 { return l.taken }
 
+// Held returns what is locked for the pending proposal. The caller must not modify it.
+func (l *Ledger) Held() []protocol.Leg {
+	if l.pending == nil {
+		return nil
+	}
+	return l.pending.held
+}
+
 // Apply implements machine.Machine. It returns a receipt for each instruction taken.
 func (l *Ledger) Apply(height uint64, entries []machine.Entry) (receipts []machine.Bulletin) {
 	l.begin(height)

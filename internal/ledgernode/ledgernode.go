@@ -35,6 +35,13 @@ func Run(ctx context.Context, options group.Options) error {
 			n.Announce(receipt)
 		}
 		instructions.Taken(l.Taken())
+		if len(receipts) > 0 && n.Group == protocol.ReserveLedger {
+			var cents int64
+			for _, held := range l.Held() {
+				cents += held.Amount
+			}
+			n.Log.Debug("held", "cents", cents)
+		}
 	}
 
 	s := newService(n, books)

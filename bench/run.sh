@@ -1,0 +1,48 @@
+#!/usr/bin/env bash
+# Reproduces the table in docs/PERFORMANCE.md. Use a quiet machine with 32 cores and 40 GB of free disk.
+#
+#   bench/run.sh                  every case: about half an hour
+#   bench/run.sh dealer margin    only these
+#
+# SEED     the workloads' seed. The default is a fresh one.
+# CYCLES   the length of every case, in place of its own.
+# KORVANE  the program to measure. The default is built from this checkout.
+# PEER     a command that is given each workload's folder as well, such as "../peers/postgres/run.sh -paced".
+# OUT      a folder in which to keep each record's attempts.csv, for bench/plot.py.
+set -euo pipefail
+
+declare -A shape=(
+	[day]="--cycles 288"
+	[day-rtt]="--cycles 288"
+	[cascade]="--shape cascade"
+	[dealer]="--shape dealer"
+	[tight]="--shape tight --cycles 3"
+	[margin]="--shape margin"
+	[deaths]="--faults cutoff"
+	[intake]="--obligations 120000"
+)
+(($#)) || set -- day day-rtt cascade dealer tight margin deaths intake
+
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+seed=${SEED:-$RANDOM}
+korvane=${KORVANE:-$work/korvane}
+[[ -n ${KORVANE:-} ]] || go build -C "$(dirname "$0")/.." -o "$korvane" ./cmd/korvane
+
+for case in "$@"; do
+	[[ -v shape[$case] ]] || { echo "no such case: $case" >&2; exit 2; }
+	rm -rf "$work/workload" "$work/record"
+	# shellcheck disable=SC2086
+	"$korvane" generate --workload "$work/workload" --seed "$seed" --cycle-ms 2000 ${shape[$case]} ${CYCLES:+--cycles $CYCLES} >/dev/null
+	rtt=0ms
+	[[ $case != *-rtt ]] || rtt=30ms
+	"$korvane" replay --workload "$work/workload" --record "$work/record" --rtt $rtt >"$work/figures" 2>"$work/log" || { tail "$work/log"; exit 1; }
+	"$korvane" check --workload "$work/workload" --record "$work/record" >"$work/log" || { cat "$work/log"; exit 1; }
+
+	echo "== $case, seed $seed: the record keeps every promise"
+	grep -E '^(Time|Ackn|Through|Settled|Event|Attempts)' "$work/figures" | sed 's/ (a p99.*//' | tr -s ' '
+	awk '/^authority/ && $6 > cpu { cpu = $6 } /^(authority|titlenet|reserve)/ && $4 > mb { mb = $4 }
+		END { print "Largest process " mb " MB; busiest authority " cpu " µs an obligation" }' "$work/figures"
+	[[ -z ${OUT:-} ]] || cp "$work/record/attempts.csv" "$OUT/$case-$seed.csv"
+	[[ -z ${PEER:-} ]] || echo "Peer $($PEER "$work/workload" 2>/dev/null | tail -1 | grep -oE '"(finality|settled_value)[^,}]*' | xargs)"
+done
