@@ -19,7 +19,7 @@ import (
 
 const (
 	// batchInterval is the least time between two batches. Longer is cheaper, and slower.
-	batchInterval = 5 * time.Millisecond
+	batchInterval = 10 * time.Millisecond
 	// maxStoring is how many batches may await their five witnesses. When those are
 	// slow, rows gather into fewer and larger batches, which cost less for each row.
 	maxStoring = 3

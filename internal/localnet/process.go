@@ -142,7 +142,7 @@ func (n *node) start() error {
 		return err
 	}
 	cmd := exec.Command(cmp.Or(n.options.Binary, c.options.Binary), "node", "--config", c.ConfigPath(n.id), "--exit-with-stdin")
-	cmd.Env = slices.Concat(os.Environ(), c.options.Env, n.options.Env)
+	cmd.Env = slices.Concat(os.Environ(), runtimeSettings(), c.options.Env, n.options.Env)
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, childAttributes()
 	// The pipe is never written. It closes when this process ends, and the node then follows.
 	if _, err := cmd.StdinPipe(); err != nil {
@@ -257,4 +257,16 @@ func excerpt(path string, start int64) string {
 		}
 	}
 	return string(text[from:min(from+kept, len(text))])
+}
+
+// runtimeSettings suit the Go runtime of a node to a machine that it shares.
+func runtimeSettings() []string {
+	return []string{
+		// A node leaves some of its cores free for the log. That does no good if each
+		// of the seven authorities takes all the machine's to be its own.
+		fmt.Sprint("GOMAXPROCS=", max(2, (runtime.GOMAXPROCS(0)+3)/protocol.Authorities)),
+		// Freed memory stays mapped until the system wants it. Otherwise every
+		// netting begins with some 700 page faults, which a virtual machine makes slow.
+		"GODEBUG=madvdontneed=0," + os.Getenv("GODEBUG"),
+	}
 }

@@ -8,7 +8,7 @@ import (
 
 // pieceRows is a piece of work: enough to verify signatures at the best price, and
 // little enough that nobody waits long behind it.
-const pieceRows = 256
+const pieceRows = 1024
 
 // Cores runs one kind of work on only some of the cores, so that however much
 // arrives, the log and the machines still run. One caller may use them all, but
