@@ -117,6 +117,12 @@ func (f *Follower[M, Out]) jump(ctx context.Context, height uint64) error {
 func (f *Follower[M, Out]) apply(ctx context.Context, block ordering.Block) error {
 	n := f.node
 	entries, err := machine.Load(n.Net, n.Group, block.Entries, f.machine.Reads, func(hash protocol.Hash) ([]byte, error) {
+		if data, err := n.Blobs.Get(hash); err == nil {
+			return data, nil
+		}
+		if err := f.fetchAhead(ctx, block.Height); err != nil {
+			return nil, err
+		}
 		return n.Blob(ctx, hash)
 	})
 	if err != nil {
@@ -140,6 +146,30 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block ordering.Block) erro
 		inbox.applied(entries)
 	}
 	return nil
+}
+
+// fetchAhead gets the blobs of the next many blocks together, if the machine is
+// behind. One at a time, each with its own round trip and sync, it would hardly
+// gain on a busy log.
+func (f *Follower[M, Out]) fetchAhead(ctx context.Context, from uint64) error {
+	const behind, blocks, perCall = 16, 256, 32
+	n := f.node
+	last := min(n.log.Height(), from+blocks)
+	if last < from+behind {
+		return nil
+	}
+	var hashes []protocol.Hash
+	for height := from; height <= last; height++ {
+		block, err := n.log.Read(ctx, height)
+		if err != nil {
+			break // The machine meets the same error when it gets there.
+		}
+		_, _ = machine.Load(n.Net, n.Group, block.Entries, f.machine.Reads, func(hash protocol.Hash) ([]byte, error) {
+			hashes = append(hashes, hash)
+			return nil, nil
+		})
+	}
+	return n.gather(ctx, hashes, perCall)
 }
 
 // restore brings the records and the machine to a checkpoint that is on this disk.
