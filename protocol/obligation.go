@@ -102,17 +102,37 @@ func (n *Network) CheckObligations(obligations []Obligation) []Reason {
 	})
 }
 
+// CheckIdentity says why no obligation could have this identity.
+func (n *Network) CheckIdentity(id *Identity) Reason {
+	switch {
+	case !validName(id.TradeID):
+		return BadID
+	case !id.TradeDate.Valid():
+		return BadTradeDate
+	case !n.isMember(id.Buyer) || !n.isMember(id.Seller):
+		return UnknownMember
+	case id.Buyer == id.Seller:
+		return SameParty
+	}
+	return OK
+}
+
+// CheckAsset says why a ledger holds no asset of this name.
+func (n *Network) CheckAsset(ledger Group, name string) Reason {
+	switch asset, listed := n.assets[name]; {
+	case !listed:
+		return unlisted(name)
+	case asset.Ledger() != ledger:
+		return WrongLedger
+	}
+	return OK
+}
+
 func (n *Network) checkTerms(o *Obligation) Reason {
 	asset, listed := n.assets[o.ISIN]
-	switch {
-	case !validName(o.TradeID):
-		return BadID
-	case !o.TradeDate.Valid():
-		return BadTradeDate
-	case !n.isMember(o.Buyer) || !n.isMember(o.Seller):
-		return UnknownMember
-	case o.Buyer == o.Seller:
-		return SameParty
+	switch reason := n.CheckIdentity(&o.Identity); {
+	case reason != OK:
+		return reason
 	case !listed || asset == Cash:
 		return unlisted(o.ISIN)
 	case !validAmount(o.Quantity) || !validAmount(o.Cash):

@@ -144,6 +144,9 @@ func (s *service) status(caller string, id protocol.Identity) *pb.Status {
 	if caller != id.Buyer && caller != id.Seller {
 		return &pb.Status{Refusal: api.Refusal(protocol.NotAParty, "")}
 	}
+	if reason := net.CheckIdentity(&id); reason != protocol.OK {
+		return &pb.Status{Refusal: api.Refusal(reason, "")}
+	}
 	var ref intake.Ref
 	var saved bool
 	if s.workers[net.Shard(&id)].shard.View(func(shard *intake.Shard) { ref, saved = shard.Find(&id) }); !saved {

@@ -87,6 +87,12 @@ func (s *service) GetPositions(ctx context.Context, request *pb.GetPositionsRequ
 	if !ok {
 		return nil, api.Error(protocol.NotAParty)
 	}
+	// A misspelt asset must not look like an empty account.
+	for _, asset := range request.Assets {
+		if reason := net.CheckAsset(s.node.Group, asset); reason != protocol.OK {
+			return nil, api.Error(reason)
+		}
+	}
 
 	var positions []ledger.Position
 	response, kept := new(pb.GetPositionsResponse), false

@@ -183,6 +183,7 @@ func malformedCalls(t *testing.T, c *cluster, d dialect) {
 }
 
 func prying(t *testing.T, c *cluster) {
+	misspelt(t, c)
 	ctx, council, ledger := t.Context(), c.dial(t, authority, binary), c.dial(t, cashier, binary)
 	trade := c.signTrade(c.trade(ada, bob, "private"), ada, bob)
 	must(c.as(ada).Submit(ctx, trade))
@@ -226,5 +227,19 @@ func prying(t *testing.T, c *cluster) {
 	passLast := fmt.Sprintf(`{"assets":["CASH"],"pass":%s}`, asJSON.encode(c.pass(mallory, protocol.ReserveLedger)))
 	if got := must(asJSON.post(ctx, rpc.LedgerServiceGetPositionsProcedure, strings.NewReader(passLast))); !strings.Contains(got, fmt.Sprint(opening)) {
 		t.Errorf("a request with its pass last gets %q", got)
+	}
+}
+
+// misspelt reads must get a reason, and not look like an empty account or a lost obligation.
+func misspelt(t *testing.T, c *cluster) {
+	request := &pb.GetPositionsRequest{Pass: c.pass(mallory, protocol.ReserveLedger), Assets: []string{"CAHS"}}
+	_, err := c.dial(t, cashier, binary).GetPositions(t.Context(), request)
+	refused(t, "a misspelt asset", err, protocol.BadISIN)
+
+	id := c.trade(mallory, trudy, "misspelt").Identity
+	id.Seller += "x"
+	response := must(c.dial(t, authority, binary).GetStatus(t.Context(), &pb.GetStatusRequest{Pass: c.pass(mallory, protocol.Council), Identities: []*pb.Identity{api.FromIdentity(id)}}))
+	if got := response.Statuses[0]; got.GetRefusal().GetReason() != string(protocol.UnknownMember) {
+		t.Errorf("the status of a misspelt identity is %v", got)
 	}
 }
