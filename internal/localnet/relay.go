@@ -13,7 +13,9 @@ import (
 )
 
 const (
-	chunkSize = 64 << 10
+	// A buffer starts small, since most connections to a node in trouble carry nothing.
+	firstChunkSize = 2 << 10
+	chunkSize      = 64 << 10
 	// maxInFlight is how many chunks a slow link holds, as a TCP window would.
 	maxInFlight = 512
 )
@@ -108,10 +110,14 @@ type chunk struct {
 
 // forward copies until the source has ended and the news of that has got through.
 func (r *relay) forward(ctx context.Context, to io.Writer, from io.Reader) {
-	buffer := make([]byte, chunkSize)
+	buffer := make([]byte, firstChunkSize)
 	next := func() []byte {
 		n, _ := from.Read(buffer) // A socket gives data or an error, never both.
-		return buffer[:n]
+		data := buffer[:n]
+		if n == firstChunkSize && len(buffer) < chunkSize {
+			buffer = make([]byte, chunkSize)
+		}
+		return data
 	}
 	if r.delay > 0 {
 		next = delayed(ctx, r.delay, next)

@@ -19,8 +19,13 @@ const (
 	redialAfter = 100 * time.Millisecond
 	// knockEvery is the wait before another attempt starts beside unanswered ones.
 	// They overlap because TCP takes a second or more to repeat what was lost.
+	// The wait grows, and a late answer still counts: the peer may only be overloaded,
+	// and would stay so if each attempt were replaced before it came to it.
 	knockEvery   = 200 * time.Millisecond
-	knockTimeout = 2 * time.Second
+	knockAtMost  = 600 * time.Millisecond
+	knockTimeout = 5 * time.Second
+	// handshakeAlone is how long a handshake goes on before another may start beside it.
+	handshakeAlone = 2 * time.Second
 	// handshakeTimeout allows for a long way and a busy machine.
 	handshakeTimeout = 5 * time.Second
 	// misconfiguredWait is the wait after the wrong party answered.
@@ -107,7 +112,7 @@ func (d *dialer) connect(old *outbound) *outbound {
 	var turn handshakeTurn
 	knock := time.NewTimer(0)
 	defer knock.Stop()
-	for {
+	for wait := knockEvery; ; {
 		select {
 		case <-ctx.Done():
 			return nil
@@ -118,9 +123,12 @@ func (d *dialer) connect(old *outbound) *outbound {
 		case <-d.hurry:
 			knock.Reset(0)
 		case <-knock.C:
-			knock.Reset(knockEvery)
-			attempts.Go(func() { d.attempt(ctx, &turn, ready, failed) })
+			if knock.Reset(wait); !turn.busy() {
+				wait = min(2*wait, knockAtMost)
+				attempts.Go(func() { d.attempt(ctx, &turn, ready, failed) })
+			}
 		case err := <-failed:
+			turn.release()
 			if errors.Is(err, errGenesis) || errors.Is(err, errGreeting) || errors.Is(err, pin.ErrWrongKey) {
 				if d.peer.complaints.allow() {
 					d.peer.log.Error("cannot link to peer", "address", d.peer.address, "err", err)
@@ -223,11 +231,23 @@ type handshakeTurn struct {
 func (t *handshakeTurn) take() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if time.Since(t.taken) < knockEvery {
+	if time.Since(t.taken) < handshakeAlone {
 		return false
 	}
 	t.taken = time.Now()
 	return true
+}
+
+func (t *handshakeTurn) busy() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return time.Since(t.taken) < handshakeAlone
+}
+
+func (t *handshakeTurn) release() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.taken = time.Time{}
 }
 
 func sleep(ctx context.Context, d time.Duration) {
