@@ -78,9 +78,11 @@ func openCheckpoints(n *Node, name string) (*checkpoints, error) {
 	}
 	for _, file := range files {
 		path := filepath.Join(c.dir, file.Name())
-		data, err := readSealed(path)
-		saved, malformed := wire.Parse(data, readCheckpoint)
-		if err == nil && malformed == nil && path == c.path(saved.height) {
+		var data []byte
+		if file.Type().IsRegular() {
+			data, _ = readSealed(path) // Nothing does not parse.
+		}
+		if saved, err := wire.Parse(data, readCheckpoint); err == nil && path == c.path(saved.height) {
 			c.offers = append(c.offers, offer{saved.height, uint64(len(data)), sha256.Sum256(data)})
 			continue
 		}
