@@ -14,12 +14,15 @@ package harness
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
 	"testing"
+	"time"
 
 	"korvane.example/korvane/internal/check"
+	"korvane.example/korvane/internal/disk"
 	"korvane.example/korvane/internal/generate"
 	"korvane.example/korvane/internal/localnet"
 	"korvane.example/korvane/internal/replay"
@@ -31,15 +34,45 @@ const (
 	coresPerCluster = 6
 	// maxClusters keeps the relays, which hold thousands of sockets for each, within a process's limit on files.
 	maxClusters = 5
+	// longestTest is what a test may need on two cores.
+	longestTest = 4 * time.Minute
 )
 
 var clusters = make(chan struct{}, min(max(1, runtime.GOMAXPROCS(0)/coresPerCluster), maxClusters))
 
 // AwaitRoom waits until the machine has room for one more cluster, and holds it
 // until the test ends. Play calls it, so a test may play only once.
+//
+// A small machine runs one cluster at a time, and cannot get through them all within
+// the ten minutes that go test allows. Give it -timeout 1h, or the last are skipped.
 func AwaitRoom(t testing.TB) {
+	t.Helper()
 	clusters <- struct{}{}
 	t.Cleanup(func() { <-clusters })
+	if cap(clusters) > 1 {
+		return
+	}
+	// Other packages are tested at the same time, by other processes.
+	turn := filepath.Join(os.TempDir(), fmt.Sprint("korvane-turn-", os.Getuid()))
+	if err := disk.MkdirAll(turn); err != nil {
+		t.Fatal(err)
+	}
+	for {
+		time.Sleep(100 * time.Millisecond) // First, or this process would never let another in.
+		if test, ok := t.(*testing.T); ok {
+			if end, limited := test.Deadline(); limited && time.Until(end) < longestTest {
+				t.Skip("too little time is left on so small a machine: use -timeout 1h")
+			}
+		}
+		lock, err := disk.Lock(turn)
+		if err == nil {
+			t.Cleanup(func() { lock.Close() })
+			return
+		}
+		if !errors.Is(err, disk.ErrLocked) {
+			t.Fatal(err)
+		}
+	}
 }
 
 // Workload generates six small cycles of a second each. Change may be nil.
