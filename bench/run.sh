@@ -8,6 +8,7 @@
 # CYCLES   the length of every case, in place of its own.
 # KORVANE  the program to measure. The default is built from this checkout.
 # PEER     a command that is given each workload's folder as well, such as "../peers/postgres/run.sh -paced".
+# BOUND    the same for the value cases: a command that prints what could settle at best.
 # OUT      a folder in which to keep each record's attempts.csv, for bench/plot.py.
 set -euo pipefail
 
@@ -16,12 +17,13 @@ declare -A shape=(
 	[day-rtt]="--cycles 288"
 	[cascade]="--shape cascade"
 	[dealer]="--shape dealer"
-	[tight]="--shape tight --cycles 3"
+	[value]="--cycles 1 --carry 0"
+	[value-tight]="--cycles 1 --carry 0 --shape tight"
 	[margin]="--shape margin"
 	[deaths]="--faults cutoff"
 	[intake]="--obligations 120000"
 )
-(($#)) || set -- day day-rtt cascade dealer tight margin deaths intake
+(($#)) || set -- day day-rtt cascade dealer value value-tight margin deaths intake
 
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
@@ -34,6 +36,11 @@ for case in "$@"; do
 	rm -rf "$work/workload" "$work/record"
 	# shellcheck disable=SC2086
 	"$korvane" generate --workload "$work/workload" --seed "$seed" --cycle-ms 2000 ${shape[$case]} ${CYCLES:+--cycles $CYCLES} >/dev/null
+	if [[ $case == value* ]]; then
+		# A bound is for the whole book and the opening balances, so no row may miss the cut-off.
+		rm -f "$work/workload/events.csv"
+		sed -i -E 's/("cycle_ms": ?)2000/\14000/' "$work/workload/workload.json"
+	fi
 	rtt=0ms
 	[[ $case != *-rtt ]] || rtt=30ms
 	"$korvane" replay --workload "$work/workload" --record "$work/record" --rtt $rtt >"$work/figures" 2>"$work/log" || { tail "$work/log"; exit 1; }
@@ -44,5 +51,6 @@ for case in "$@"; do
 	awk '/^authority/ && $6 > cpu { cpu = $6 } /^(authority|titlenet|reserve)/ && $4 > mb { mb = $4 }
 		END { print "Largest process " mb " MB; busiest authority " cpu " µs an obligation" }' "$work/figures"
 	[[ -z ${OUT:-} ]] || cp "$work/record/attempts.csv" "$OUT/$case-$seed.csv"
-	[[ -z ${PEER:-} ]] || echo "Peer $($PEER "$work/workload" 2>/dev/null | tail -1 | grep -oE '"(finality|settled_value)[^,}]*' | xargs)"
+	[[ -z ${BOUND:-} || $case != value* ]] || echo "Bound $($BOUND "$work/workload")"
+	[[ -z ${PEER:-} || $case == value* ]] || echo "Peer $($PEER "$work/workload" 2>/dev/null | tail -1 | grep -oE '"(finality|settled_value)[^,}]*' | xargs)"
 done
