@@ -239,11 +239,7 @@ func TestLockSurvivesRestarts(t *testing.T) {
 			}
 			for round := int32(1); round <= 2; round++ {
 				n.stop()
-				f, err := os.OpenFile(filepath.Join(n.dir, "wal"), os.O_WRONLY|os.O_APPEND, 0)
-				c.check(err)
-				_, err = f.WriteString("a torn record")
-				c.check(err)
-				c.check(f.Close())
+				n.tearWAL()
 				l = n.open()
 				l.Receive(b, c.propose(round, "second").message())
 				l.Receive(b, c.votes(round-1, cmtproto.PrecommitType, none, a, b, liar))

@@ -2,6 +2,7 @@ package ordering
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -17,14 +18,21 @@ import (
 // a sync changes nothing but its contents: an append costs three times as much.
 const maxWAL = 1 << 20
 
+// fromSigner marks the copy of a vote that is written as it is signed. It is for the
+// signer alone: the consensus counts that vote later, and a replay must do the same.
+const fromSigner = "signer"
+
 // wal is CometBFT's write-ahead log, in CometBFT's encoding. It holds one height,
 // and the next overwrites it, since a stored block makes those records useless.
+// Each height seals its records with a new salt, so that nothing which an older one
+// left behind, in a hole of a torn write or inside a liar's block, is read as a record.
 // CometBFT syncs before and after everything that it signs and at the end of each
 // height. Here the signer decides, and that is once a block if all goes well.
 type wal struct {
 	engine *engine
 	path   string
 	file   *os.File
+	salt   [8]byte
 	end    int64        // Where the records of this height stop in the file.
 	unsent bytes.Buffer // Those that are not yet in the file.
 
@@ -42,10 +50,18 @@ func openWAL(e *engine, after int64) (*wal, error) {
 		return nil, err
 	}
 	ended := int64(-1)
-	for decoder := consensus.NewWALDecoder(bytes.NewReader(data)); ; {
-		record, err := decoder.Decode()
+	first, _ := unseal(data)
+	copy(w.salt[:], first)
+	for {
+		contents, _ := unseal(data)
+		encoded, ours := bytes.CutPrefix(contents, w.salt[:])
+		if !ours {
+			break // After the last record, or where a write was torn.
+		}
+		data = data[sealSize+len(contents):]
+		record, err := consensus.NewWALDecoder(bytes.NewReader(encoded)).Decode()
 		if err != nil {
-			break // At the zeros, or where a write was torn.
+			break
 		}
 		if end, ok := record.Msg.(consensus.EndHeightMessage); ok {
 			ended = end.Height
@@ -61,8 +77,9 @@ func openWAL(e *engine, after int64) (*wal, error) {
 
 func (w *wal) rewrite(after int64, records []consensus.WALMessage) (err error) {
 	var data bytes.Buffer
+	rand.Read(w.salt[:])
 	for _, record := range append([]consensus.WALMessage{consensus.EndHeightMessage{Height: after}}, records...) {
-		if err := encodeWAL(&data, record); err != nil {
+		if err := w.add(&data, record); err != nil {
 			return err
 		}
 	}
@@ -89,16 +106,22 @@ func (w *wal) begin(end consensus.EndHeightMessage) error {
 		return errors.Join(w.file.Close(), w.rewrite(end.Height, nil))
 	}
 	w.end = 0
-	return encodeWAL(&w.unsent, end)
+	rand.Read(w.salt[:])
+	return w.add(&w.unsent, end)
 }
 
-// flush ends the records with zeros, so that what older heights left behind is not read.
+func (w *wal) add(to *bytes.Buffer, record consensus.WALMessage) error {
+	var encoded bytes.Buffer
+	if err := encodeWAL(&encoded, record); err != nil {
+		return err
+	}
+	to.Write(seal(to.AvailableBuffer(), w.salt[:], encoded.Bytes()))
+	return nil
+}
+
 func (w *wal) flush() error {
-	const header = 8
-	size := int64(w.unsent.Len())
-	w.unsent.Write(make([]byte, header))
 	_, err := w.file.WriteAt(w.unsent.Bytes(), w.end)
-	w.end += size
+	w.end += int64(w.unsent.Len())
 	w.unsent.Reset()
 	return err
 }
@@ -129,7 +152,7 @@ func (w *wal) Write(record consensus.WALMessage) error {
 	if info := peek(record); info != nil {
 		w.engine.beforeHandling(info)
 	}
-	err := encodeWAL(&w.unsent, record)
+	err := w.add(&w.unsent, record)
 	if err == nil && w.unsent.Len() > maxWAL {
 		err = w.flush()
 	}
@@ -154,9 +177,9 @@ func (w *wal) FlushAndSync() error { return nil }
 // syncWith syncs the WAL with this node's vote at its end, after all that led to it.
 func (w *wal) syncWith(vote *types.Vote) error {
 	message := cmtcons.Message{Sum: &cmtcons.Message_Vote{Vote: &cmtcons.Vote{Vote: vote.ToProto()}}}
-	record, err := consensus.WALFromProto(&cmtcons.WALMessage{Sum: &cmtcons.WALMessage_MsgInfo{MsgInfo: &cmtcons.MsgInfo{Msg: message}}})
+	record, err := consensus.WALFromProto(&cmtcons.WALMessage{Sum: &cmtcons.WALMessage_MsgInfo{MsgInfo: &cmtcons.MsgInfo{Msg: message, PeerID: fromSigner}}})
 	if err == nil {
-		err = encodeWAL(&w.unsent, record)
+		err = w.add(&w.unsent, record)
 	}
 	if err != nil {
 		return w.check(err)
@@ -207,14 +230,15 @@ type replayer struct {
 }
 
 func (r *replayer) Read(p []byte) (int, error) {
-	if w := r.wal; r.record.Len() == 0 && len(w.replay) > 0 {
-		if info := peek(w.replay[0]); info != nil {
+	for w := r.wal; r.record.Len() == 0 && len(w.replay) > 0; w.replay = w.replay[1:] {
+		if info := peek(w.replay[0]); info.GetPeerID() == fromSigner {
+			continue
+		} else if info != nil {
 			w.engine.beforeHandling(info)
 		}
 		if err := encodeWAL(&r.record, w.replay[0]); err != nil {
 			return 0, err
 		}
-		w.replay = w.replay[1:]
 	}
 	return r.record.Read(p)
 }
