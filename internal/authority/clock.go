@@ -128,7 +128,8 @@ func (c *clock) read() (say []protocol.Statement, next time.Time) {
 	if last := next.Add(-c.blockTime()); now.Before(last) {
 		return say, last
 	}
-	if c.held <= due {
+	// A cut that is too far ahead to be said will not come, and short cycles would chain their holds for ever.
+	if c.held <= due && due < c.closed+maxCutsAhead {
 		c.held = due + 1
 		c.node.HoldFor(min(next.Sub(now)+minLead, maxHold), protocol.Slot{Kind: protocol.Cut, Number: c.held})
 	}

@@ -1,0 +1,22 @@
+package authority
+
+import (
+	"testing"
+	"time"
+
+	"korvane.example/korvane/internal/config"
+	"korvane.example/korvane/internal/group"
+	"korvane.example/korvane/protocol"
+)
+
+// With cycles shorter than a hold, each hold would begin before the last had ended.
+func TestNoHoldForACutThatIsNotSaid(t *testing.T) {
+	n := &group.Node{Options: group.Options{Config: &config.Node{}}, Net: &protocol.Network{}}
+	n.Net.CycleMS = 50
+	c := &clock{node: n, took: []time.Duration{time.Second}}
+	for n.Config.ClockOffset = 0; n.Config.ClockOffset < 100*time.Millisecond; n.Config.ClockOffset += time.Millisecond {
+		if c.read(); c.held != 0 {
+			t.Fatalf("the log is held for cut %d, with none closed", c.held)
+		}
+	}
+}
