@@ -40,7 +40,7 @@ hung on a deposit from the last fifth of a cycle, and 3,239 reservations were dr
 The short run also plants 28 wrongs in its record, one at a time, and each must break the promise that it aims at. One
 did not at first: it carried an obligation of cycle 1, which the judge rightly put down to promise 8 and not 11, as
 the opening balances were deposits of that cycle. It now picks a later one. At 100 obligations a second the short run passed but
-took 184 s on two busy cores; at 30 it takes 45 s.
+took 184 s on two busy cores; at 30 it took 45 s. It stays at 100, since a test's load is not cut to save time.
 
 ## Slow, though not wrong
 

@@ -91,12 +91,12 @@ func (r *replay) read(ctx context.Context, number int) {
 			continue
 		}
 		// A new reader may be shown any moment, but the record begins with the opening balances.
-		if ledger := ledgerOf(asset); !begun[ledger] {
-			if begun[ledger] = got.Version >= r.opened[ledger]; !begun[ledger] {
-				continue
-			}
+		// Only an account that is not yet open is passed over: any other answer is judged.
+		ledger, position := ledgerOf(asset), got.Of(read.Asset)
+		begun[ledger] = begun[ledger] || got.Version >= r.opened[ledger]
+		if !begun[ledger] && got.Cycle <= r.CyclesBefore && position.Available == 0 && position.Locked == 0 {
+			continue
 		}
-		position := got.Of(read.Asset)
 		read.AnsweredMs, read.Node = r.clock.now(), got.Node.String()
 		read.Cycle, read.Total = r.recordCycle(max(got.Cycle, r.CyclesBefore)), int64(position.Available+position.Locked)
 		r.mu.Lock()

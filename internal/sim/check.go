@@ -87,7 +87,7 @@ func (c *checker) decided(g protocol.Group, height uint64, block [][]byte) {
 		c.states[g][i] = append(c.states[g][i], state)
 		all.bulletins, all.answered = append(all.bulletins, out.bulletins...), append(all.answered, out.answered...)
 	}
-	entries := c.genuine(block)
+	entries := c.genuine(g, block)
 	if g.IsLedger() {
 		c.receipts[g] = append(c.receipts[g], all.bulletins...)
 		c.books[g].follow(entries)
@@ -104,7 +104,7 @@ func (c *checker) decided(g protocol.Group, height uint64, block [][]byte) {
 // genuine returns the members' entries, and those that a quorum really signed.
 // It knows every key, so it compares signatures and need not verify them. A
 // forgery ends the block for its stream.
-func (c *checker) genuine(block [][]byte) (entries []machine.Entry) {
+func (c *checker) genuine(log protocol.Group, block [][]byte) (entries []machine.Entry) {
 	quorum := func(a protocol.Attestation) bool {
 		g, last := a.Statement.Speaker(), -1
 		for _, share := range a.Shares {
@@ -122,7 +122,7 @@ func (c *checker) genuine(block [][]byte) (entries []machine.Entry) {
 		if err != nil {
 			continue
 		}
-		if e.Stored != nil && quorum(*e.Stored) {
+		if e.Stored != nil && e.Stored.Statement.Speaker() == log && quorum(*e.Stored) {
 			e.Items, _ = wire.Parse(c.blobs[e.Stored.Statement.Root], (*wire.Reader).Chunks)
 		}
 		s, good := e.Statement, len(e.Items) > 0

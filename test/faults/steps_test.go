@@ -133,8 +133,9 @@ func TestCrashAtEveryStep(t *testing.T) {
 			s.cut(speaker, speaker)
 			s.Local.Mend(hearer, speaker)
 			s.Local.Mend(speaker, hearer)
-			// Some turns have no step to take. If a whole round has none, the machine needs longer ones.
-			if idle++; s.within(time.Duration(1+idle/len(turns))*time.Second, func() bool { return s.step(cycle) != crashes[len(crashes)-1] }) {
+			// Some turns have no step to take. If a whole round has none, the machine needs longer ones,
+			// up to the three seconds in which settlement is meant to resume.
+			if idle++; s.within(time.Duration(min(1+idle/len(turns), 3))*time.Second, func() bool { return s.step(cycle) != crashes[len(crashes)-1] }) {
 				idle = 0
 			}
 			crashIfMoved()

@@ -14,6 +14,7 @@ package harness
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -45,6 +46,7 @@ var clusters = make(chan struct{}, min(max(1, runtime.GOMAXPROCS(0)/coresPerClus
 //
 // A small machine runs one cluster at a time, and cannot get through them all within
 // the ten minutes that go test allows. Give it -timeout 1h, or the last are skipped.
+// With any limit but that default none is skipped: one that finds no time fails.
 func AwaitRoom(t testing.TB) {
 	t.Helper()
 	clusters <- struct{}{}
@@ -61,6 +63,9 @@ func AwaitRoom(t testing.TB) {
 		time.Sleep(100 * time.Millisecond) // First, or this process would never let another in.
 		if test, ok := t.(*testing.T); ok {
 			if end, limited := test.Deadline(); limited && time.Until(end) < longestTest {
+				if flag.Lookup("test.timeout").Value.String() != (10 * time.Minute).String() {
+					t.Fatal("too little time is left: give a longer -timeout")
+				}
 				t.Skip("too little time is left on so small a machine: use -timeout 1h")
 			}
 		}

@@ -27,7 +27,7 @@ func TestShortRun(t *testing.T) {
 			os.RemoveAll(dir)
 		}
 	}()
-	if err := play(t.Context(), settings{seed: 1, rate: 30, faults: basicFaults, dir: dir, log: t.Output()}); err != nil {
+	if err := play(t.Context(), settings{seed: 1, rate: 100, faults: basicFaults, dir: dir, log: t.Output()}); err != nil {
 		t.Error(err)
 	}
 	n, entries, err := readRecord(filepath.Join(dir, recordName))
