@@ -33,10 +33,11 @@ type clock struct {
 
 	// The eve is as late as lets the answers come back in time, since whatever
 	// members do after it can cost an attempt. Only recent surveys can tell when that is.
-	eve     uint64    // the last that was said
-	eveSaid time.Time // zero once that survey is answered
-	took    []time.Duration
-	held    uint64 // the last cycle for whose cut the log was held
+	// They are timed from the log, and not from when this clock spoke: the earliest
+	// clock waits for the fifth, and would take that as a reason to be earlier still.
+	asked time.Time // zero once that survey is answered
+	took  []time.Duration
+	held  uint64 // the last cycle for whose cut the log was held
 }
 
 func newClock(n *group.Node) *clock {
@@ -50,12 +51,15 @@ func (c *clock) observe(state *council.Council) {
 	surveyed, answered := state.Surveyed()
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if surveyed > c.surveyed && c.node.Ready() {
+		c.asked = time.Now()
+	}
 	if c.surveyed, c.closed = surveyed, state.Closed(); digest != c.undecided {
 		c.undecided, c.deadline = digest, time.Now().Add(patience)
 	}
-	if !c.eveSaid.IsZero() && (surveyed >= c.eve && answered || c.closed >= c.eve) {
+	if !c.asked.IsZero() && (answered || c.closed >= surveyed) {
 		const remembered = 8
-		c.took, c.eveSaid = append(c.took[max(0, len(c.took)+1-remembered):], time.Since(c.eveSaid)), time.Time{}
+		c.took, c.asked = append(c.took[max(0, len(c.took)+1-remembered):], time.Since(c.asked)), time.Time{}
 	}
 }
 
@@ -75,18 +79,18 @@ func (c *clock) spent(s protocol.Statement) bool {
 func (c *clock) lead() time.Duration {
 	lead := maxLead
 	if len(c.took) > 0 {
-		lead = min(max(2*slices.Max(c.took), minLead), maxLead)
+		lead = min(max(3*slices.Max(c.took), minLead), maxLead)
 	}
 	return min(lead, time.Duration(c.node.Net.CycleMS)*time.Millisecond/2)
 }
 
-// blockTime is about how long the council takes over a block. A survey waits for
-// two half blocks, and takes two whole ones and a ledger's.
+// blockTime is about how long the council takes over a block. The quickest
+// survey takes one of those, and about as long at a ledger.
 func (c *clock) blockTime() time.Duration {
 	if len(c.took) == 0 {
 		return 0
 	}
-	return min(slices.Min(c.took)/3, maxHold*3/4)
+	return min(slices.Min(c.took)/2, maxHold*3/4)
 }
 
 func (c *clock) run(ctx context.Context) error {
@@ -121,9 +125,6 @@ func (c *clock) read() (say []protocol.Statement, next time.Time) {
 	}
 	if max(c.surveyed, c.closed) <= due {
 		say = append(say, protocol.Statement{Slot: protocol.Slot{Kind: protocol.Eve, Number: due + 1}})
-		if c.eve != due+1 {
-			c.eve, c.eveSaid = due+1, time.Now()
-		}
 	}
 	if last := next.Add(-c.blockTime()); now.Before(last) {
 		return say, last
