@@ -61,6 +61,7 @@ type checkpoints struct {
 	archive *archive.Archive
 	applied mark
 	saving  sync.WaitGroup
+	hurry   context.CancelFunc // ends the wait before the last save
 
 	mu      sync.Mutex
 	offers  []offer         // oldest first
@@ -123,13 +124,31 @@ func (c *checkpoints) newest() checkpoint {
 
 // take seals the records so far, and saves the checkpoint in the background.
 func (c *checkpoints) take(next checkpoint) {
-	c.saving.Wait()
+	c.finishSaving()
 	sealed := c.archive.Seal()
+	leisure, hurry := context.WithCancel(context.Background())
+	c.hurry = hurry
 	c.saving.Go(func() {
+		Sleep(leisure, c.node.untilCalm())
 		if err := c.save(next, sealed); err != nil {
 			c.node.Fatal(fmt.Errorf("saving a checkpoint of %s: %w", c.name, err))
 		}
 	})
+}
+
+func (c *checkpoints) finishSaving() {
+	if c.hurry != nil {
+		c.hurry()
+	}
+	c.saving.Wait()
+}
+
+// untilCalm says how long to put off a burst of writing, so that it does not fall
+// on a cut-off. Most checkpoints are due then, since that is when trades bunch up.
+func (n *Node) untilCalm() time.Duration {
+	now, cycle := n.Now(), time.Duration(n.Net.CycleMS)*time.Millisecond
+	before, after := min(cycle/3, time.Second), min(cycle/8, time.Second)
+	return max(0, n.Net.Cutoff(n.Net.Due(now.Add(before))).Add(after).Sub(now))
 }
 
 // save writes the volumes, then the checkpoint, then the index, so that after a
@@ -231,7 +250,7 @@ var errNoCheckpoint = errors.New("the peers have no such checkpoint just now")
 // obtain gets a checkpoint of at least this height from the peers, with all the
 // history behind it, and puts them on this disk. It may fail with errNoCheckpoint.
 func (c *checkpoints) obtain(ctx context.Context, height uint64) (checkpoint, error) {
-	c.saving.Wait()
+	c.finishSaving()
 	n := c.node
 	var data []byte
 	if o, holders := c.agreed(ctx); len(holders) > 0 && o.height >= height {

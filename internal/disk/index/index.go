@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
@@ -248,12 +249,34 @@ func (x *Index) startMerge() {
 	})
 }
 
+// A merge is in no hurry until runs pile up. The replicas of a group all begin the
+// same one at the same moment, and at full speed it gets in the way of their logs.
+const (
+	mergeBytesPerSecond = 16 << 20
+	hurryAtRuns         = 3 * fanIn
+)
+
 func (x *Index) merge(ctx context.Context, inputs []*run) error {
+	read := 0
+	leisurely := func(next source) source {
+		return func() ([]byte, error) {
+			block, err := next()
+			if read += len(block); read >= disk.PaceSize {
+				x.mu.RLock()
+				hurry := len(x.runs) >= hurryAtRuns
+				x.mu.RUnlock()
+				if read = 0; !hurry {
+					time.Sleep(time.Second * disk.PaceSize / mergeBytesPerSecond)
+				}
+			}
+			return block, err
+		}
+	}
 	var keys int64
 	var sources []source
 	for _, r := range inputs {
 		keys += r.trailer.Keys
-		sources = append(sources, r.blocks())
+		sources = append(sources, leisurely(r.blocks()))
 	}
 	output, err := writeRun(ctx, x.dir, span{inputs[0].first, inputs[len(inputs)-1].end}, keys, sources)
 
