@@ -121,7 +121,7 @@ func (c *Council) propose() {
 	s, d := c.settling, c.due()
 	c.fit()
 	var cover []protocol.Leg
-	if s.round == covered {
+	if c.covers() {
 		cover = d.book.Outflows()
 	}
 	part := func(ledger protocol.Group) protocol.Part {
@@ -141,6 +141,11 @@ func (c *Council) propose() {
 		stream.forCycle = append(stream.forCycle, protocol.Lock{Proposal: p, Part: part(ledger)}.Append(nil))
 		s.replies[ledger] = reply{to: stream.next()}
 	}
+}
+
+// covers reports whether the present round locks cover.
+func (c *Council) covers() bool {
+	return c.settling.round == covered || c.CoverFirst && c.settling.round == hopeful
 }
 
 // fit chooses what the next attempt takes.
@@ -204,7 +209,7 @@ func (c *Council) hear(ledger protocol.Group, results []protocol.Result) {
 	if slices.Contains(results, protocol.Result{Digest: attempt.Digest, Outcome: protocol.Locked}) {
 		reply.outcome = protocol.Locked
 	}
-	if s.round == covered {
+	if c.covers() {
 		for _, cover := range legsOf(ledger, c.due().book.Outflows()) {
 			if cover.Amount = min(cover.Amount, c.funds[cover.Account]); cover.Amount > 0 {
 				reply.cover = append(reply.cover, cover)
@@ -235,7 +240,9 @@ func (c *Council) retry(cause Cause) {
 		return
 	}
 	c.decide(protocol.Abort, cause)
-	s.round++
+	if s.round++; c.CoverFirst {
+		s.round = certain
+	}
 }
 
 // expire takes five authorities' word that a proposal's deadline has passed.
