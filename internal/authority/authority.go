@@ -5,7 +5,6 @@ package authority
 
 import (
 	"context"
-	"os"
 
 	"connectrpc.com/connect/v2"
 
@@ -53,9 +52,7 @@ func Run(ctx context.Context, options group.Options) error {
 func (a *authority) convene(ctx context.Context) (err error) {
 	n := a.node
 	a.council, err = group.Follow(n, "council", func(records machine.Records) *council.Council {
-		c := council.New(n.Net, records, func(cycle uint64) []intake.Cycle { return a.collect(ctx, cycle) })
-		c.CoverFirst = os.Getenv("KORVANE_COVER_FIRST") != ""
-		return c
+		return council.New(n.Net, records, func(cycle uint64) []intake.Cycle { return a.collect(ctx, cycle) })
 	})
 	if err != nil {
 		return err

@@ -36,10 +36,6 @@ type Intake func(cycle uint64) []intake.Cycle
 
 // A Council is the state that the authorities share.
 type Council struct {
-	// CoverFirst locks cover from the first attempt, so that shortfalls cost two at
-	// most. All seven authorities must have the same.
-	CoverFirst bool
-
 	net     *protocol.Network
 	records machine.Records
 	intake  Intake

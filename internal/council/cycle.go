@@ -121,7 +121,7 @@ func (c *Council) propose() {
 	s, d := c.settling, c.due()
 	c.fit()
 	var cover []protocol.Leg
-	if c.covers() {
+	if s.round == covered {
 		cover = d.book.Outflows()
 	}
 	part := func(ledger protocol.Group) protocol.Part {
@@ -141,11 +141,6 @@ func (c *Council) propose() {
 		stream.forCycle = append(stream.forCycle, protocol.Lock{Proposal: p, Part: part(ledger)}.Append(nil))
 		s.replies[ledger] = reply{to: stream.next()}
 	}
-}
-
-// covers reports whether the present round locks cover.
-func (c *Council) covers() bool {
-	return c.settling.round == covered || c.CoverFirst && c.settling.round == hopeful
 }
 
 // fit chooses what the next attempt takes.
@@ -209,7 +204,7 @@ func (c *Council) hear(ledger protocol.Group, results []protocol.Result) {
 	if slices.Contains(results, protocol.Result{Digest: attempt.Digest, Outcome: protocol.Locked}) {
 		reply.outcome = protocol.Locked
 	}
-	if c.covers() {
+	if s.round == covered {
 		for _, cover := range legsOf(ledger, c.due().book.Outflows()) {
 			if cover.Amount = min(cover.Amount, c.funds[cover.Account]); cover.Amount > 0 {
 				reply.cover = append(reply.cover, cover)
@@ -240,9 +235,7 @@ func (c *Council) retry(cause Cause) {
 		return
 	}
 	c.decide(protocol.Abort, cause)
-	if s.round++; c.CoverFirst {
-		s.round = certain
-	}
+	s.round++
 }
 
 // expire takes five authorities' word that a proposal's deadline has passed.
