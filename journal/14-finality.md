@@ -40,7 +40,8 @@ The loser is the first design on main, and 6a1eb47 replaced it. A cycle that had
 
 The figures of the eve can be stale. A withdrawal then costs an attempt, as before. A *deposit* is the trap: the lock
 succeeds, and an obligation that should have settled is left out. So the council remembers which accounts held the fit back,
-and aborts if the receipts show more in any. Over a whole day with 15,000 deposits that happened in 3% of cycles.
+and aborts if the receipts show more in any. Our generator makes its deposits in the middle of a cycle, so its days
+hardly show this. A market that funds in the last 100 ms would take two attempts in most cycles.
 
 Two other ways were thought through and not built:
 
@@ -116,6 +117,15 @@ The first run on a fresh virtual machine was always 20 ms slower at netting, whi
 page faults: 600 to 1,200 in each netting, at up to 20 µs each on memory that the host has not yet backed. Go had returned
 those pages between cycles. With `GODEBUG=madvdontneed=0`, which local clusters now set, they stop once the heap has grown,
 after six cycles. Those first six still pay. Keeping netting's tables from cycle to cycle would end that, and is not done.
+
+## The slowest cycles
+
+The first whole day had a median of 64.5 ms, and a p99 of 270. Twenty-three of its 24 slowest cycles fell between cycles
+217 and 284, with every round slow. That is when all seven authorities merge 64 volumes of their index, 400 MB each, at the
+same moment. Checkpoints also tend to fall due in the burst before a cut-off. Merges now go at 16 MB/s unless they fall behind,
+and a checkpoint waits for the middle of the cycle (a51fd8e). The next whole day, with the eve's fix too and on another machine (a
+Xeon), had a median of 50.6 ms and a p99 of 65.8. We changed three things and the machine, so we cannot say how much each did; the
+host's disk may also have been busy the first time.
 
 ## Processor time
 
