@@ -46,9 +46,12 @@ type node struct {
 
 func newNode(network *protocol.Network, id protocol.NodeID) *node {
 	info := network.Node(id)
+	// A handshake sends no pings. These probes tell it that the machine has restarted,
+	// and the kernel of one that is only busy answers them.
+	probes := net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 10}
 	transport := &http.Transport{
 		Protocols:              new(http.Protocols),
-		DialContext:            (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+		DialContext:            (&net.Dialer{Timeout: 5 * time.Second, KeepAliveConfig: probes}).DialContext,
 		TLSClientConfig:        pin.Client(info.LinkKey),
 		TLSHandshakeTimeout:    10 * time.Second,
 		IdleConnTimeout:        time.Minute,
