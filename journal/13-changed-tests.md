@@ -22,6 +22,11 @@ that changed or removed lines of a test, a model, the harness, or the replay and
 | 7b13f5a, abfc4f5, a27cf07, 3ccd309, 7ec279a, b2bbfdc, ed1d693 | New cases, and renaming. | Yes. |
 | 2611ff8 changed no test, but emptied one | | **No.** A "torn record" was appended to the WAL, and so now lay behind a megabyte of zeros. It is written after the last record again. |
 
+The repairs above are 6f3fe46 and ad61008. Somebody who wrote neither then read them: **each change is at least as strict as
+what it replaced.** The model refuses more, the replay judges every read that it did and more, turns are no longer, a skip became
+a failure, the load is higher, the liar has one more kind, and the torn record lies where recovery reads it. Two things are still
+looser than at first, as the table says: a turn may take 3 s, and a small machine may skip under a limit of ten minutes.
+
 ## What reading the quicker code found
 
 None of these was seen in a run. Each has a test of its mechanism.
