@@ -51,6 +51,8 @@ func (p Process) Run(ctx context.Context) error {
 		go func() { log.Warn("profiles are not served", "err", server.ListenAndServe()) }()
 	}
 
+	go warmHeap(c.Network, c.ID.Group())
+
 	options := group.Options{Config: c, Log: log, Fatal: func(err error) {
 		log.Error("stopping, so as not to sign or answer anything wrong", "err", err)
 		if errors.Is(err, group.ErrDamaged) {
