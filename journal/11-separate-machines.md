@@ -93,3 +93,31 @@ the two runs of A, such as more frequent checkpoints.
 - These power cuts never tear a block of 4 KiB, and any sync saves all renames. So they cannot show a torn write or a
   missing sync of a folder.
 - A frozen node finishes the system call that it is in, so B cuts between calls, not within one.
+
+## Again, with fewer syncs
+
+After the WAL became one overwritten file, checkpoints were put off past cut-offs, and batches were fetched many at once,
+A, B and D were repeated with the same workloads, seeds and plans, on new machines with a round trip of about 2 ms.
+"Fixed" is 9231cf4 with only f5b711e added. No node exited or logged an error, and no checkpoints differed.
+
+| run | commit | verdict | acknowledged | finality p50 / worst | acknowledgement p50 / p99 | after a cut of all 15: resumed, and level, median / worst |
+| --- | --- | --- | --- | --- | --- | --- |
+| A, 34 cuts | 9231cf4 | passed | 3,019,500 | 110 ms / 2.9 s | 94 ms / 4.1 s | 1.1 / 2.3 s, and 1.2 / 2.7 s |
+| B, 16 cuts | 9231cf4 | passed, but see the bug | 2,240,000 | 3.0 / 19.2 s | 7.1 / 68.8 s | 2.1 / 6.1 s, and 3.1 / 17 s |
+| B, 16 cuts | fixed | passed | 2,240,000 | 4.1 / 20.0 s | 8.2 / 79.1 s | 2.6 / 4.1 s, and 4.5 / 22 s |
+| D | 9231cf4 | passed | 1,761,375 | 108 ms / 2.2 s | 74 ms / 1.4 s | 1.3 s, and 1.5 s |
+
+Each B froze 122 nodes, more than before, and 35 and 32 unfinished checkpoints were discarded. Its waits are longer, and
+so are A's. Whether the machines or the code made A slower was not measured.
+
+**The bug: a client did not see a node come back.** In the restart of 6.1 s all eight replicas were ready within a second,
+but no client reached them until 20 s after they had frozen: 10 s for pings to fail, and 10 s in a handshake whose other
+end had lost power. The unexplained 7.3 s above has the same 20 s, and the council had settled a cycle after 2 s. The client now
+sends TCP probes each second (f5b711e, `TestHandshakeWithAMachineThatRestartedIsGivenUp`). Of 240 starts in B, 28 had
+taken over 2 s to answer a client, and the worst 7.3 s. With the fix the worst took 0.6 s.
+
+**A lagging authority still does not always catch up promptly. Not fixed.** In D the two that had been off for 16 s needed 2.5
+and 3.4 s for about 730 blocks, against 5.2 s for 1,110 before, so the time for each block is little better. In the last B one
+authority was not ready for 139 s, frozen again about 5 s after each of seven starts. Left alone, it then needed 20 s, though
+its log was only 82 blocks behind. In the B before, the figures were 43 s and 6.6 s. The cause is not known. A guess: outages make
+few and large blocks, and its machines must redo all of them since its last whole checkpoint.
