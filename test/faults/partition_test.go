@@ -56,17 +56,20 @@ func TestCutOffsPassWhileACycleIsLocked(t *testing.T) {
 func TestFourAuthoritiesAreOutOfReachPastTheDeadline(t *testing.T) {
 	t.Parallel()
 	// The workload has no reservations, so all that is locked is the cycle's.
-	w := cycles(t, generate.Gridlock, 9)
+	// It is long, since a try can miss, and an empty cycle locks nothing.
+	w := cycles(t, generate.Gridlock, 30)
 	w.Events = nil
 	tell(t, w, shortDeadline, func(s *story) {
 		var cycle, before uint64
 		// The receipts are held back, so that the partition falls while a cycle is locked.
 		s.await("a cycle to be locked when the partition falls", func() bool {
 			s.Local.Heal()
-			s.awaitCycle(s.closed())
+			// The cycles that a missed try has held up may be empty, so one more is let through.
+			s.awaitCycle(s.next())
 			s.cut(replicas, authorities)
 			cycle = s.settled(authorities...) + 1
-			if !s.within(2*deadline, func() bool { return s.lockedAt(reserve[0]) > 0 }) {
+			// The log tells of the lock at once. Reading every member can take as long as the deadline.
+			if !s.within(2*deadline, func() bool { return s.step(cycle).cash == locked }) {
 				return false
 			}
 			s.must(s.Local.Partition(authorities[:4]...))
