@@ -105,3 +105,8 @@ These are as designed, but easy to overlook:
 - A refusal for a future trade date is not remembered. Whoever holds that signed row can have it saved once the day comes.
 - A corrupt ledger that takes aborts but never answers locks makes the deadline double sixteen times. Each attempt
   then holds the honest ledger's locks for 7.6 days, at the default of 10 s.
+
+## After the work on speed
+
+With eves and surveys in the simulated clocks, the 100,000 seeds passed again on c4a84ab, in 283 s on 12 cores: 356,697
+commits, 8,254 third attempts and 926,555 crashes.

@@ -54,6 +54,7 @@ or one partition. Every promise was kept, and no node crashed.
 | before any fix | 1 | 1,240 | 970,080 | 507 ms | 92 s |
 | before the fix to dialling | 1 | 1,240 | 970,080 | 438 ms | 123 s |
 | after the last fix | 2 | 1,282 | 970,080 | 69 ms | 8.1 s |
+| c4a84ab, after the work on speed, on a quieter machine | 3 | 1,229 | 970,080 | 36 ms | 1.4 s |
 
 The two long stalls came while the load average was over 200. They are probably the dialling storm, but their logs
 did not prove it. Seed 2 was also begun before that fix, on seven cores, and stopped after 100 s with 195,000 rows
