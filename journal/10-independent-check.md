@@ -33,6 +33,7 @@ each fault touched. **No promise was broken**, and no node crashed.
 | 2 | 7082069 | 6m35s | 487 | 84 | 370 | 724 | 173,999 | 41,423 | 97,933 |
 | 3 | b080b86 | 4m15s | 334 | 56 | 247 | 498 | 116,486 | 28,983 | 65,149 |
 | 4 | 8b1fef4 | 1m48s | 149 | 24 | 102 | 184 | 49,632 | 9,704 | 26,253 |
+| 11 | 695bd8e | 5m18s | 503 | 88 | 308 | 531 | 155,371 | 44,239 | 82,442 |
 
 In seed 2, 66 cycles needed all three attempts, 6 attempts met their deadline, 2,171 obligations were rejected, 533 debits
 hung on a deposit from the last fifth of a cycle, and 3,239 reservations were drawn or released, each in a race of the two.
@@ -41,6 +42,24 @@ The short run also plants 28 wrongs in its record, one at a time, and each must 
 did not at first: it carried an obligation of cycle 1, which the judge rightly put down to promise 8 and not 11, as
 the opening balances were deposits of that cycle. It now picks a later one. At 100 obligations a second the short run passed but
 took 184 s on two busy cores; at 30 it took 45 s. It stays at 100, since a test's load is not cut to save time.
+
+## Again, after the last fixes
+
+Seed 11 was run once, from a clean export, by somebody who wrote neither the service nor the check. The machine's load was
+20 at its start and 149 at its end. In 62 faults **no promise was broken**: 22 of the 23 rows were kept, and 18 was not exercised.
+Eighteen cycles needed all three attempts, 5 attempts met their deadline, 1,997 obligations were rejected, and 3,750
+reservations were drawn or released.
+
+The promises were also listed afresh from the brief, PROMISES.md, ARCHITECTURE.md and PROTOCOL.md. Each of the brief's five and
+of the twenty has its row. The run says nothing of what follows, though other tests may.
+
+| not covered | what |
+| --- | --- |
+| as the check's README says | Liars (16, 20, and the lying half of the fault budget). Failed writes and loss of power (18, and the disks of 6). Votes and signatures while catching up (17). What a ledger sees of the other (15). All timing: the five-minute window, "prompt" (19), and the 100 ms that 9 now allows. The amount in `lacked`, the lists behind `intake` and `left_out`, and the `member` rule. |
+| the brief's size | A cycle here has about 500 obligations, not 40,000 among 600 members and 3,000 securities. So entries over a megabyte are not aimed at. |
+| promised since it was written | The reason for a misspelt asset or a malformed identity in a read. `NOT_KEPT` below a call's own minimum. That *only* the attempt after a first abort has cover: the check takes none or gross cover on any commit. That an attempt's `cause` is the true one. |
+| PROTOCOL.md | Malformed or oversized calls as a whole, and cycle 0. gRPC, gRPC-Web and binary bodies, but for the SDK's reads. Crafted signatures under ZIP-215. The refusal of a bad genesis. Receipts, eves and surveys, which members never see. The SDK's calls other than reads of positions. |
+| ARCHITECTURE.md | That the scrub repairs history which rots under a running node, that the log is pruned, and that a checkpoint needs more offers than could be lies. That what is carried goes oldest first. |
 
 ## Slow, though not wrong
 
@@ -53,6 +72,9 @@ took 184 s on two busy cores; at 30 it took 45 s. It stays at 100, since a test'
    at about 125 blocks a second, while it grew by 20.
 
 ## Where the documents fell short
+
+All ten have since been closed: the first nine in PROTOCOL.md (268dc45, which also made misspelt reads fail with a reason), and
+the last in PROMISES.md (160b071). That was confirmed by reading the documents at 695bd8e.
 
 | where | what |
 | --- | --- |

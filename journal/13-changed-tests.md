@@ -21,6 +21,7 @@ that changed or removed lines of a test, a model, the harness, or the replay and
 | 715c4f1, 133a9e9, 75d0c0e: the replay's slices | They are not repairs of a test. | The same rows and checks, in fewer calls. Under six cores there are fewer reads. |
 | 7b13f5a, abfc4f5, a27cf07, 3ccd309, 7ec279a, b2bbfdc, ed1d693 | New cases, and renaming. | Yes. |
 | 2611ff8 changed no test, but emptied one | | **No.** A "torn record" was appended to the WAL, and so now lay behind a megabyte of zeros. It is written after the last record again. |
+| 695bd8e (later, and checked by another reader): `TestFourAuthoritiesAreOutOfReachPastTheDeadline` sees the lock in the log, lets one more cycle through between tries, and has 30 cycles, not 9 | Yes. It had to read 60 members within a lock's one second, which nothing promises, and after nine cycles no try could succeed. It gave up before its precondition, with all 15 nodes ready and 120 of 122 cycles settled. That run's folder is gone, so its three misses are the author's account. | Yes. The deadline, the partition, the waits after it and the demands are the same, and members' reads must still show locked cash before the watch begins. It passed its one run. With the partition healed before the watch, it failed as it should. |
 
 The repairs above are 6f3fe46 and ad61008. Somebody who wrote neither then read them: **each change is at least as strict as
 what it replaced.** The model refuses more, the replay judges every read that it did and more, turns are no longer, a skip became
