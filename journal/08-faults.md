@@ -78,6 +78,9 @@ until both ledgers apply a cycle that was held up, and in brackets until they ha
 The load was 100 to 140 during the first run's restarts and 70 to 85 during the last's, so not all of that gain is the
 fixes'. A short split of the council is slower to heal than a long one, and has the least room. The cause is not known.
 
+It was run once more on c6015e7, after the work on speed, on 24 cores with a load of about 15. Four authorities away for 5 s
+and for 60 s took 0.19 and 0.67 s, a ledger away for 60 s took 0.69 s, and three restarts took 0.86, 1.97 and 1.63 s.
+
     go test ./test/faults -run '^$' -bench AfterADay -benchtime 1x -v -timeout 1h -day-cycle 1200ms
 
 It was run once, before the fix to dialling: 11,520,576 obligations in 289 cycles, and 3.0 GB on each authority.
