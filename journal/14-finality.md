@@ -116,7 +116,8 @@ twice the memory.
 The first run on a fresh virtual machine was always 20 ms slower at netting, which we first took for a flaw in the hold. It is
 page faults: 600 to 1,200 in each netting, at up to 20 µs each on memory that the host has not yet backed. Go had returned
 those pages between cycles. With `GODEBUG=madvdontneed=0`, which local clusters now set, they stop once the heap has grown,
-after six cycles. Those first six still pay. Keeping netting's tables from cycle to cycle would end that, and is not done.
+after six cycles. So that those six do not pay, a node touches its heap at start (c4a84ab). We did not time that step alone.
+Keeping netting's tables from cycle to cycle would need neither, and is not done.
 
 ## The slowest cycles
 
