@@ -9,6 +9,8 @@ import (
 
 	"korvane.example/korvane/internal/group/ordering"
 	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/tape"
+	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol"
 )
 
@@ -38,6 +40,7 @@ type Follower[M machine.Machine[Out], Out any] struct {
 	Emit func(m M, out Out, restored bool)
 
 	since stretch
+	tape  *tape.Tape
 
 	mu      sync.RWMutex
 	machine M
@@ -49,13 +52,16 @@ func Follow[M machine.Machine[Out], Out any](n *Node, name string, build func(ma
 	if err != nil {
 		return nil, err
 	}
-	f := &Follower[M, Out]{checkpoints: c, machine: build(c.archive)}
+	f := &Follower[M, Out]{checkpoints: c, machine: build(c.archive), tape: tape.New(name, c.archive)}
 	n.Go(f.run)
 	return f, nil
 }
 
 // Records returns the machine's history.
 func (f *Follower[M, Out]) Records() machine.Records { return f.archive }
+
+// Tape returns all that the machine has been given.
+func (f *Follower[M, Out]) Tape() *tape.Tape { return f.tape }
 
 // View reads the machine between two blocks. The next block waits, so be brief.
 func (f *Follower[M, Out]) View(read func(M)) {
@@ -95,7 +101,7 @@ func (f *Follower[M, Out]) run(ctx context.Context) error {
 		blocks := cmp.Or(f.node.CheckpointBlocks, checkpointBlocks)
 		due := max(int(f.since.blocks/blocks), f.since.bytes/checkpointLogBytes, f.archive.OpenSize()/checkpointBytes, f.since.spells/checkpointSpells)
 		if due > 1 || due == 1 && !f.machine.Busy() {
-			f.take(checkpoint{height: f.applied.Load(), snapshot: f.machine.Snapshot()})
+			f.take(checkpoint{height: f.applied.Load(), snapshot: append(f.tape.Head().Append(nil), f.machine.Snapshot()...)})
 			f.since = stretch{}
 		}
 	}
@@ -116,7 +122,9 @@ func (f *Follower[M, Out]) jump(ctx context.Context, height uint64) error {
 
 func (f *Follower[M, Out]) apply(ctx context.Context, block ordering.Block) error {
 	n := f.node
+	var blobs []protocol.Hash
 	entries, err := machine.Load(n.Net, n.Group, block.Entries, f.machine.Reads, func(hash protocol.Hash) ([]byte, error) {
+		blobs = append(blobs, hash)
 		if data, err := n.Blobs.Get(hash); err == nil {
 			return data, nil
 		}
@@ -145,6 +153,7 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block ordering.Block) erro
 	for _, inbox := range n.inboxes {
 		inbox.applied(entries)
 	}
+	f.tape.Record(block.Height, entries, blobs) // Last, for no cycle waits for it.
 	return nil
 }
 
@@ -177,7 +186,9 @@ func (f *Follower[M, Out]) restore(ctx context.Context, c checkpoint) error {
 	f.mu.Lock()
 	err := f.index(ctx, c.volumes)
 	if err == nil && c.height > 0 {
-		err = f.machine.Restore(c.snapshot)
+		r := wire.NewReader(c.snapshot)
+		f.tape.Restore(tape.ReadHead(r))
+		err = f.machine.Restore(r.Rest())
 	}
 	if err != nil {
 		// The lock is kept, for nobody may read a machine that does not match its records.
