@@ -159,8 +159,10 @@ func (s *service) status(caller string, id protocol.Identity) *pb.Status {
 	if lacked := status.Lacked; lacked.Amount > 0 {
 		m.Shortfall = &pb.Shortfall{Member: net.MemberName(lacked.Account.Member()), Asset: net.AssetName(lacked.Account.Asset()), Lacked: uint64(lacked.Amount)}
 	}
-	if short := m.Shortfall; status.State == council.Rejected {
+	if short := m.Shortfall; status.Reason == protocol.Shortfall {
 		m.Refusal = api.Refusal(protocol.Shortfall, fmt.Sprintf("%s lacked %d of %s in cycle %d.", short.GetMember(), short.GetLacked(), short.GetAsset(), status.Cycle))
+	} else {
+		m.Refusal = api.Refusal(status.Reason, "")
 	}
 	return m
 }

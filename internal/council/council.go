@@ -15,7 +15,7 @@
 package council
 
 import (
-	"math"
+	"slices"
 
 	"korvane.example/korvane/internal/intake"
 	"korvane.example/korvane/internal/machine"
@@ -24,10 +24,11 @@ import (
 
 // The first byte of each kind of record.
 const (
-	keyCycle   = 'c' // a committed cycle: its attempts and counts
-	keyEnding  = 'e' // a reservation: its certificate
-	keyOutcome = 'o' // an obligation that was once left out: its outcome
-	keyRequest = 'q' // a signer and an id: the request, and its answer
+	keyCycle    = 'c' // a committed cycle: its attempts and counts
+	keyEnding   = 'e' // a reservation: its certificate
+	keyContents = 'n' // a committed cycle and a shard: its pages of outcomes
+	keyOutcome  = 'o' // a committed cycle and a page: what it did with those that are exceptions
+	keyRequest  = 'q' // a signer and an id: the request, and its answer
 )
 
 // Intake returns each shard's share of a cycle that the log has cut. The answer
@@ -47,13 +48,13 @@ type state struct {
 	closed   uint64        // the last cycle cut
 	settled  uint64        // the last cycle committed
 	previous protocol.Hash // and its digest
-	carried  []carried     // oldest first
-	settling *settlement   // cycle settled+1, once it has an attempt
+	carried  carried
+	settling *settlement // cycle settled+1, once it has an attempt
 
 	// funds is what each account can pay: its total less its reservations, by the
 	// ledgers' latest receipts and the commits since. It guides the fitting of a
 	// proposal, but only a ledger's lock can promise that the money is there.
-	funds map[protocol.Account]int64
+	funds funds
 	// unbooked is the legs of the last commit, until they are in funds. That is left
 	// for the next receipt, so that the certificate need not wait for it.
 	unbooked []protocol.Leg
@@ -81,7 +82,7 @@ func New(net *protocol.Network, records machine.Records, in Intake) *Council {
 }
 
 func newState() state {
-	return state{funds: map[protocol.Account]int64{}, open: map[requestKey]*openRequest{}, awaiting: map[protocol.Hash]*openRequest{}}
+	return state{open: map[requestKey]*openRequest{}, awaiting: map[protocol.Hash]*openRequest{}}
 }
 
 // Reads implements machine.Machine. Batches are for the shards.
@@ -151,11 +152,7 @@ func (c *Council) receive(e machine.Entry) {
 
 	report, _ := protocol.ParseReport(e.Items) // one that cannot be read locks nothing
 	c.book()
-	for _, change := range report.Changes {
-		if c.net.Holds(ledger, change.Account) {
-			c.fund(change)
-		}
-	}
+	c.funds.move(slices.DeleteFunc(report.Changes, func(change protocol.Leg) bool { return !c.net.Holds(ledger, change.Account) }))
 	for _, result := range report.Results {
 		c.closeRequest(ledger, result)
 	}
@@ -163,22 +160,8 @@ func (c *Council) receive(e machine.Entry) {
 }
 
 func (c *Council) book() {
-	for _, leg := range c.unbooked {
-		c.fund(leg)
-	}
+	c.funds.move(c.unbooked)
 	c.unbooked = nil
-}
-
-// fund moves an account's funds. Only a lying ledger can push them out of range.
-func (c *Council) fund(leg protocol.Leg) {
-	switch before := c.funds[leg.Account]; {
-	case leg.Amount <= -before:
-		delete(c.funds, leg.Account)
-	case leg.Amount > math.MaxInt64-before:
-		c.funds[leg.Account] = math.MaxInt64
-	default:
-		c.funds[leg.Account] = before + leg.Amount
-	}
 }
 
 // Surveyed returns the last cycle whose eve was ordered, and whether every

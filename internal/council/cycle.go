@@ -2,14 +2,11 @@ package council
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"slices"
+	"sync"
 	"time"
 
-	"korvane.example/korvane/internal/intake"
-	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/internal/netting"
-	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol"
 )
 
@@ -41,7 +38,9 @@ type settlement struct {
 	wanting []protocol.Leg              // the accounts that held the fit back, with one more than their funds
 	replies [len(protocol.Groups)]reply // by ledger
 
-	due *due // built when first needed; not part of a snapshot
+	// These are built when first needed, and are not part of a snapshot.
+	due        *due
+	conclusion func() conclusion
 }
 
 type reply struct {
@@ -56,48 +55,6 @@ func (s *settlement) undecided() *Attempt {
 		return nil
 	}
 	return &s.attempts[len(s.attempts)-1]
-}
-
-// due is all that a cycle has to try: what was carried, then each shard's own.
-type due struct {
-	obligations []netting.Obligation
-	starts      []int // where each shard's begin
-	intake      protocol.Hash
-	book        *netting.Book
-}
-
-func (c *Council) due() *due {
-	s := c.settling
-	if s.due != nil {
-		return s.due
-	}
-	shards, total := c.intake(c.settled+1), len(c.carried)
-	for _, shard := range shards {
-		total += len(shard.Obligations)
-	}
-	d := &due{obligations: make([]netting.Obligation, 0, total)}
-	for _, old := range c.carried {
-		d.obligations = append(d.obligations, old.terms)
-	}
-	var chains []byte
-	for _, shard := range shards {
-		d.starts = append(d.starts, len(d.obligations))
-		d.obligations = append(d.obligations, shard.Obligations...)
-		chains = append(chains, shard.Chain[:]...)
-	}
-	d.intake, d.book = sha256.Sum256(chains), netting.Open(d.obligations)
-	s.due = d
-	return d
-}
-
-// ref says where the i'th obligation that is due was saved.
-func (c *Council) ref(i int) intake.Ref {
-	if i < len(c.carried) {
-		return c.carried[i].ref
-	}
-	starts := c.due().starts
-	after, _ := slices.BinarySearch(starts, i+1)
-	return intake.Ref{Cycle: c.settled + 1, Shard: uint16(after - 1), Index: uint32(i - starts[after-1])}
 }
 
 // advance makes the next attempt, if one can be made.
@@ -127,12 +84,9 @@ func (c *Council) propose() {
 	part := func(ledger protocol.Group) protocol.Part {
 		return protocol.Part{Legs: legsOf(ledger, s.fit.Legs), Cover: legsOf(ledger, cover)}
 	}
-	leftOut := wire.AppendList(nil, s.fit.LeftOut, func(short netting.Shortfall, b []byte) []byte {
-		return appendRef(b, c.ref(short.Index))
-	})
 	p := protocol.Proposal{
 		Cycle: c.settled + 1, Attempt: uint32(len(s.attempts) + 1), Previous: c.previous,
-		Intake: d.intake, LeftOut: sha256.Sum256(leftOut), Legs: uint64(len(s.fit.Legs)),
+		Intake: d.intake, LeftOut: d.hashLeftOut(s.fit.LeftOut), Legs: uint64(len(s.fit.Legs)),
 		Bonds: part(protocol.TitleNet).Root(), Cash: part(protocol.ReserveLedger).Root(),
 	}
 	s.attempts = append(s.attempts, Attempt{Proposal: p, Digest: c.net.ProposalDigest(&p)})
@@ -141,6 +95,8 @@ func (c *Council) propose() {
 		stream.forCycle = append(stream.forCycle, protocol.Lock{Proposal: p, Part: part(ledger)}.Append(nil))
 		s.replies[ledger] = reply{to: stream.next()}
 	}
+	s.conclusion = nil
+	go c.conclusion()()
 }
 
 // fit chooses what the next attempt takes.
@@ -160,19 +116,19 @@ func (c *Council) fit() {
 			return
 		}
 	case certain:
-		funds = machine.LegMap(slices.Concat(s.replies[protocol.ReserveLedger].cover, s.replies[protocol.TitleNet].cover))
+		funds = fundsOf(slices.Concat(s.replies[protocol.ReserveLedger].cover, s.replies[protocol.TitleNet].cover))
 	}
 	rule := netting.ByObligation
 	if c.net.Exclusion == protocol.ExcludeMember {
 		rule = netting.ByMember
 	}
-	s.fit = book.Fit(rule, func(a protocol.Account) int64 { return funds[a] })
+	s.fit = book.Fit(rule, funds.of)
 
 	// Later rounds rest on receipts from after the cut-off. This one does not, so
 	// it must not commit if it has missed a deposit that would have helped.
 	if s.round == hopeful {
 		for _, a := range s.fit.Wanting {
-			if more := funds[a] + 1; more > 0 {
+			if more := funds.of(a) + 1; more > 0 {
 				s.wanting = append(s.wanting, protocol.Leg{Account: a, Amount: more})
 			}
 		}
@@ -206,7 +162,7 @@ func (c *Council) hear(ledger protocol.Group, results []protocol.Result) {
 	}
 	if s.round == covered {
 		for _, cover := range legsOf(ledger, c.due().book.Outflows()) {
-			if cover.Amount = min(cover.Amount, c.funds[cover.Account]); cover.Amount > 0 {
+			if cover.Amount = min(cover.Amount, c.funds.of(cover.Account)); cover.Amount > 0 {
 				reply.cover = append(reply.cover, cover)
 			}
 		}
@@ -217,7 +173,7 @@ func (c *Council) hear(ledger protocol.Group, results []protocol.Result) {
 	case bonds == 0 || cash == 0:
 	case bonds != protocol.Locked || cash != protocol.Locked:
 		c.retry(CauseShortfall)
-	case slices.ContainsFunc(s.wanting, func(w protocol.Leg) bool { return c.funds[w.Account] >= w.Amount }):
+	case slices.ContainsFunc(s.wanting, func(w protocol.Leg) bool { return c.funds.of(w.Account) >= w.Amount }):
 		c.retry(CauseDeposit)
 	default:
 		c.decide(protocol.Commit, NoCause)
@@ -267,33 +223,26 @@ func (c *Council) decide(verdict protocol.Verdict, cause Cause) {
 	}
 }
 
+// conclusion works out what a commit of the last attempt would do. It reads nothing that
+// changes, so it is begun while the ledgers lock, and the certificate need not wait for it.
+func (c *Council) conclusion() func() conclusion {
+	s := c.settling
+	if s.conclusion == nil {
+		d, leftOut, carryCycles := c.due(), s.fit.LeftOut, uint64(c.net.CarryCycles)
+		s.conclusion = sync.OnceValue(func() conclusion { return d.conclude(leftOut, carryCycles) })
+	}
+	return s.conclusion
+}
+
 // commit gives every obligation that was due its outcome, or carries it on.
 func (c *Council) commit() {
-	s, d, cycle := c.settling, c.due(), c.settled+1
-	c.unbooked = s.fit.Legs
-	summary := Cycle{Attempts: s.attempts, Settled: uint64(len(d.obligations) - len(s.fit.LeftOut))}
-	stillOut := make([]bool, len(c.carried))
-	var next []carried
-	for _, short := range s.fit.LeftOut {
-		if short.Index < len(stillOut) {
-			stillOut[short.Index] = true
-		}
-		out := carried{c.ref(short.Index), d.obligations[short.Index], protocol.Leg{Account: short.Account, Amount: short.Lacked}}
-		if cycle-out.ref.Cycle < uint64(c.net.CarryCycles) {
-			next = append(next, out)
-		} else {
-			c.conclude(out.ref, Status{State: Rejected, Cycle: cycle, Lacked: out.lacked})
-			summary.Rejected++
-		}
+	s, end := c.settling, c.conclusion()()
+	c.settled, c.previous, c.settling = c.settled+1, s.attempts[len(s.attempts)-1].Digest, nil
+	c.unbooked, c.carried, end.summary.Attempts = s.fit.Legs, end.carried, s.attempts
+	for _, r := range end.records {
+		c.records.Put(r.key, r.value)
 	}
-	for i, old := range c.carried {
-		if !stillOut[i] {
-			c.conclude(old.ref, Status{State: Settled, Cycle: cycle})
-		}
-	}
-	summary.Carried = uint64(len(next))
-	c.records.Put(cycleKey(cycle), summary.append(nil))
-	c.settled, c.previous, c.carried, c.settling = cycle, s.attempts[len(s.attempts)-1].Digest, next, nil
+	c.records.Put(cycleKey(c.settled), end.summary.append(nil))
 }
 
 // Undecided returns the proposal that awaits receipts, and how long an

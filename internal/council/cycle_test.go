@@ -194,7 +194,7 @@ func TestCarryThenReject(t *testing.T) {
 	w.Settle()
 	story.Want(t, "status", w.Status(late), council.Status{State: council.Settled, Cycle: 2})
 	w.Settle()
-	rejected := council.Status{State: council.Rejected, Cycle: 3, Lacked: lacked}
+	rejected := council.Status{State: council.Rejected, Reason: protocol.Shortfall, Cycle: 3, Lacked: lacked}
 	story.Want(t, "status", w.Status(poor), rejected)
 	story.Want(t, "rejected in cycle 3", w.Council.Cycle(3).Rejected, 1)
 

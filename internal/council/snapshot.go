@@ -6,11 +6,13 @@ import (
 	"slices"
 
 	"korvane.example/korvane/internal/intake"
-	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/internal/netting"
 	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol"
 )
+
+// maxAsset keeps a damaged snapshot from asking for a table of billions of assets.
+const maxAsset = 1 << 24
 
 // Busy implements machine.Machine.
 func (c *Council) Busy() bool { return c.settling != nil }
@@ -19,10 +21,11 @@ func (c *Council) Busy() bool { return c.settling != nil }
 func (c *Council) Snapshot() []byte {
 	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, c.surveyed), c.closed), c.settled)
 	b = append(b, c.previous[:]...)
-	b = wire.AppendList(b, c.carried, func(o carried, b []byte) []byte {
-		return appendLeg(intake.AppendTerms(o.terms, appendRef(b, o.ref)), o.lacked)
-	})
-	b = protocol.AppendLegs(protocol.AppendLegs(b, machine.SortedLegs(c.funds)), c.unbooked)
+	b = wire.AppendUint(b, len(c.carried.refs))
+	for i, ref := range c.carried.refs {
+		b = intake.AppendTerms(c.carried.terms[i], appendRef(b, ref))
+	}
+	b = protocol.AppendLegs(protocol.AppendLegs(b, c.funds.legs()), c.unbooked)
 	for _, ledger := range protocol.Ledgers {
 		b = wire.AppendUint(wire.AppendUint(b, c.streams[ledger].issued), c.streams[ledger].received)
 	}
@@ -38,11 +41,12 @@ func (c *Council) Snapshot() []byte {
 func (c *Council) Restore(snapshot []byte) error {
 	s, r := newState(), wire.NewReader(snapshot)
 	s.surveyed, s.closed, s.settled, s.previous = r.Uint(), r.Uint(), r.Uint(), r.Hash()
-	s.carried = wire.List(r, 10, func(r *wire.Reader) carried {
-		ref := intake.Ref{Cycle: r.Uint(), Shard: uint16(r.UpTo(protocol.MaxShards)), Index: r.Uint32()}
-		return carried{ref, intake.ReadTerms(r), readLeg(r)}
-	})
-	s.funds, s.unbooked = machine.LegMap(protocol.ReadLegs(r)), protocol.ReadLegs(r)
+	for range r.Count(8) {
+		s.carried.refs, s.carried.terms = append(s.carried.refs, readRef(r)), append(s.carried.terms, intake.ReadTerms(r))
+	}
+	funds := protocol.ReadLegs(r)
+	r.Require(!slices.ContainsFunc(funds, func(l protocol.Leg) bool { return l.Amount < 0 || l.Account.Asset() > maxAsset }))
+	s.unbooked = protocol.ReadLegs(r)
 	for _, ledger := range protocol.Ledgers {
 		s.streams[ledger] = stream{issued: r.Uint(), received: r.Uint()}
 	}
@@ -59,6 +63,7 @@ func (c *Council) Restore(snapshot []byte) error {
 	if err := r.Done(); err != nil {
 		return err
 	}
+	s.funds = fundsOf(funds)
 	c.state = s
 	return nil
 }

@@ -5,6 +5,7 @@
 package intake
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -33,9 +34,21 @@ type Ref struct {
 	Index uint32 // among the shard's obligations of that cycle
 }
 
+// Compare orders Refs by age.
+func (r Ref) Compare(other Ref) int {
+	switch {
+	case r.Cycle != other.Cycle:
+		return cmp.Compare(r.Cycle, other.Cycle)
+	case r.Shard != other.Shard:
+		return cmp.Compare(r.Shard, other.Shard)
+	}
+	return cmp.Compare(r.Index, other.Index)
+}
+
 // A Cycle is one shard's share of a closed cycle.
 type Cycle struct {
-	Obligations []netting.Obligation // oldest first
+	// Runs holds its obligations, oldest first, divided wherever was convenient.
+	Runs [][]netting.Obligation
 	// Chain is a hash over every statement of answers that the shard had made by the cut.
 	Chain protocol.Hash
 }
@@ -115,7 +128,7 @@ func Ordered(records machine.Records, batch protocol.Hash) bool {
 func (s *Shard) cut() {
 	s.closed++
 	s.records.Put(numberKey(keyCycle, s.closed), s.open.append(nil))
-	s.recent[s.closed] = Cycle{s.saved, s.open.chain}
+	s.recent[s.closed] = Cycle{[][]netting.Obligation{s.saved}, s.open.chain}
 	delete(s.recent, s.closed-recentCycles)
 	s.open.after, s.saved = s.open.last, nil
 }
@@ -199,7 +212,7 @@ func (s *Shard) Closed(cycle uint64) (Cycle, bool) {
 	if err != nil {
 		panic(err)
 	}
-	return Cycle{saved, span.chain}, ok
+	return Cycle{[][]netting.Obligation{saved}, span.chain}, ok
 }
 
 func (s *Shard) load(batches span) (saved []netting.Obligation, _ error) {

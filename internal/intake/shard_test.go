@@ -1,6 +1,7 @@
 package intake_test
 
 import (
+	"slices"
 	"testing"
 
 	"korvane.example/korvane/internal/intake"
@@ -14,7 +15,7 @@ func wantSaved(t *testing.T, w *story.World, cycle uint64, want int) {
 	t.Helper()
 	saved := 0
 	for _, share := range w.Intake(cycle) {
-		saved += len(share.Obligations)
+		saved += len(slices.Concat(share.Runs...))
 	}
 	story.Want(t, "obligations saved", saved, want)
 }

@@ -76,7 +76,8 @@ const maxObligations = math.MaxInt32 / 4
 // nor changes due. Intake has checked every obligation against genesis, so Open
 // panics on one that is invalid, and sizes its tables by the highest member and
 // security that it sees.
-func Open(due []Obligation) *Book {
+func Open(lists ...[]Obligation) *Book {
+	due := slices.Concat(lists...)
 	if len(due) > maxObligations {
 		panic("netting: too many obligations for one cycle")
 	}

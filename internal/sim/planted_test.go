@@ -45,7 +45,7 @@ var planted = []struct {
 		{"../intake/shard.go", "s.records.Put(key, (*scratch)[len(key):])", "if _, ok := s.records.Get(key); !ok { s.records.Put(key, (*scratch)[len(key):]) }"},
 	}},
 	{"dropping what was carried", exactlyOnce, []edit{
-		{"../council/cycle.go", "next = append(next, out)", "_ = out"},
+		{"../council/cycle.go", "s.fit.Legs, end.carried, s.attempts", "s.fit.Legs, carried{}, s.attempts"},
 	}},
 	{"a draw that pays nobody", conservation, []edit{
 		{"../ledger/ledger.go", "l.move(protocol.AccountOf(r.beneficiary, r.account.Asset()), r.amount)", ""},

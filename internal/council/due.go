@@ -1,0 +1,166 @@
+package council
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"korvane.example/korvane/internal/intake"
+	"korvane.example/korvane/internal/netting"
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol"
+)
+
+// carried is the obligations that every cycle so far has left out, oldest first.
+type carried struct {
+	refs  []intake.Ref
+	terms []netting.Obligation
+}
+
+// due is all that a cycle has to try: what was carried, then each shard's own.
+// It is never copied into one list, for that can be a gigabyte. It does not change.
+type due struct {
+	cycle   uint64
+	carried carried
+	runs    []run
+	count   int      // of the obligations in the book
+	struck  Outcomes // those rejected untried, which the book does not have
+	intake  protocol.Hash
+	book    *netting.Book
+}
+
+// A run is obligations that one shard saved one after another.
+type run struct {
+	start int // the first one's position in the book
+	first intake.Ref
+	terms []netting.Obligation
+}
+
+// A bar says why an obligation may not be tried at all, or returns OK.
+type bar func(intake.Ref, *netting.Obligation) protocol.Reason
+
+// bar returns what strikes obligations from a cycle, or nil if nothing does.
+func (c *Council) bar(cycle uint64, shards []intake.Cycle) bar { return nil }
+
+func (c *Council) due() *due {
+	s := c.settling
+	if s.due == nil {
+		shards := c.intake(c.settled + 1)
+		s.due = newDue(c.settled+1, c.carried, shards, c.bar(c.settled+1, shards))
+	}
+	return s.due
+}
+
+func newDue(cycle uint64, old carried, shards []intake.Cycle, bar bar) *due {
+	d := &due{cycle: cycle, carried: old}
+	strikes := func(ref intake.Ref, o *netting.Obligation) bool {
+		reason := bar(ref, o)
+		if reason != protocol.OK {
+			d.struck = append(d.struck, Outcome{ref, Status{State: Rejected, Cycle: cycle, Reason: reason}})
+		}
+		return reason != protocol.OK
+	}
+	if bar != nil {
+		d.carried = carried{}
+		for i, ref := range old.refs {
+			if !strikes(ref, &old.terms[i]) {
+				d.carried.refs, d.carried.terms = append(d.carried.refs, ref), append(d.carried.terms, old.terms[i])
+			}
+		}
+	}
+	d.count = len(d.carried.refs)
+	lists, chains := [][]netting.Obligation{d.carried.terms}, []byte(nil)
+	for shard, share := range shards {
+		chains = append(chains, share.Chain[:]...)
+		next := intake.Ref{Cycle: cycle, Shard: uint16(shard)}
+		for _, terms := range share.Runs {
+			for len(terms) > 0 {
+				n := len(terms)
+				if bar != nil {
+					for n = 0; n < len(terms) && !strikes(after(next, n), &terms[n]); {
+						n++
+					}
+				}
+				if n > 0 {
+					d.runs, lists = append(d.runs, run{d.count, next, terms[:n]}), append(lists, terms[:n])
+					d.count += n
+				}
+				n = min(n+1, len(terms)) // past the one that was struck, if any
+				next, terms = after(next, n), terms[n:]
+			}
+		}
+	}
+	d.intake, d.book = sha256.Sum256(chains), netting.Open(lists...)
+	return d
+}
+
+func after(ref intake.Ref, n int) intake.Ref {
+	ref.Index += uint32(n)
+	return ref
+}
+
+// leftOut visits, oldest first, all that an attempt does not take: what was struck,
+// which has no terms, and what the fit left out.
+func (d *due) leftOut(shortfalls []netting.Shortfall, visit func(Outcome, *netting.Obligation)) {
+	struck, runs := d.struck, d.runs
+	for _, short := range shortfalls {
+		var ref intake.Ref
+		var terms *netting.Obligation
+		if i := short.Index; i < len(d.carried.refs) {
+			ref, terms = d.carried.refs[i], &d.carried.terms[i]
+		} else {
+			for i >= runs[0].start+len(runs[0].terms) {
+				runs = runs[1:]
+			}
+			ref, terms = after(runs[0].first, i-runs[0].start), &runs[0].terms[i-runs[0].start]
+		}
+		for ; len(struck) > 0 && struck[0].Ref.Compare(ref) < 0; struck = struck[1:] {
+			visit(struck[0], nil)
+		}
+		visit(Outcome{ref, Status{State: Carried, Cycle: d.cycle, Lacked: protocol.Leg{Account: short.Account, Amount: short.Lacked}}}, terms)
+	}
+	for _, o := range struck {
+		visit(o, nil)
+	}
+}
+
+// hashLeftOut returns the proposal's hash of what is due but not taken.
+func (d *due) hashLeftOut(shortfalls []netting.Shortfall) protocol.Hash {
+	count := len(d.struck) + len(shortfalls)
+	list := wire.AppendUint(make([]byte, 0, 10+8*count), count)
+	d.leftOut(shortfalls, func(o Outcome, _ *netting.Obligation) { list = appendRef(list, o.Ref) })
+	return sha256.Sum256(list)
+}
+
+// A conclusion is what a commit makes of all that was due.
+type conclusion struct {
+	summary Cycle
+	carried carried
+	records []record
+}
+
+func (d *due) conclude(shortfalls []netting.Shortfall, carryCycles uint64) conclusion {
+	c := conclusion{summary: Cycle{Settled: uint64(d.count - len(shortfalls))}}
+	c.carried = carried{slices.Grow([]intake.Ref(nil), len(shortfalls)), slices.Grow([]netting.Obligation(nil), len(shortfalls))}
+	pages, old := pager{cycle: d.cycle}, d.carried.refs
+	settleOlder := func(than intake.Ref) {
+		for ; len(old) > 0 && old[0].Compare(than) <= 0; old = old[1:] {
+			if old[0] != than {
+				pages.add(Outcome{old[0], Status{State: Settled, Cycle: d.cycle}})
+			}
+		}
+	}
+	d.leftOut(shortfalls, func(o Outcome, terms *netting.Obligation) {
+		settleOlder(o.Ref)
+		if o.State == Carried && d.cycle-o.Ref.Cycle >= carryCycles {
+			o.State, o.Reason = Rejected, protocol.Shortfall
+		}
+		if pages.add(o); o.State == Carried {
+			c.carried.refs, c.carried.terms = append(c.carried.refs, o.Ref), append(c.carried.terms, *terms)
+		} else {
+			c.summary.Rejected++
+		}
+	})
+	settleOlder(intake.Ref{Cycle: d.cycle})
+	c.summary.Carried, c.records = uint64(len(c.carried.refs)), pages.finish()
+	return c
+}
