@@ -55,7 +55,7 @@ func (d *dialer) push(f frame, limit int) error {
 }
 
 func (d *dialer) run() {
-	ctx := d.peer.mesh.ctx
+	ctx := d.peer.ctx
 	for ctx.Err() == nil {
 		old := d.current.Load()
 		if old != nil {
@@ -81,7 +81,7 @@ func (d *dialer) replace(old, next *outbound) {
 	p := d.peer
 	if old != nil {
 		old.close(errors.New("it fell silent, but the peer answers on a new connection"))
-		if p.mesh.ctx.Err() == nil {
+		if p.ctx.Err() == nil {
 			p.log.Info("link down", "lane", d.lane, "err", context.Cause(old.ctx))
 		}
 	}
@@ -102,7 +102,7 @@ func (d *dialer) replace(old, next *outbound) {
 func (d *dialer) connect(old *outbound) *outbound {
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
-	ctx, cancel := context.WithCancel(d.peer.mesh.ctx)
+	ctx, cancel := context.WithCancel(d.peer.ctx)
 	defer cancel()
 	var recovered, ended <-chan struct{}
 	if old != nil {
@@ -131,7 +131,7 @@ func (d *dialer) connect(old *outbound) *outbound {
 			turn.release()
 			if errors.Is(err, errGenesis) || errors.Is(err, errGreeting) || errors.Is(err, pin.ErrWrongKey) {
 				if d.peer.complaints.allow() {
-					d.peer.log.Error("cannot link to peer", "address", d.peer.address, "err", err)
+					d.peer.log.Error("cannot link to peer", "address", d.peer.Address, "err", err)
 				}
 				sleep(ctx, misconfiguredWait)
 			}
@@ -172,7 +172,7 @@ var errOvertaken = errors.New("another attempt is ahead")
 
 func (d *dialer) dial(ctx context.Context, turn *handshakeTurn) (*outbound, error) {
 	deadline := time.Now().Add(knockTimeout)
-	raw, err := (&net.Dialer{Deadline: deadline, KeepAlive: -1}).DialContext(ctx, "tcp", d.peer.address)
+	raw, err := (&net.Dialer{Deadline: deadline, KeepAlive: -1}).DialContext(ctx, "tcp", d.peer.Address)
 	if err != nil {
 		return nil, err
 	}
@@ -208,7 +208,7 @@ func (d *dialer) handshake(raw net.Conn, secure *tls.Conn, turn *handshakeTurn) 
 	}
 	raw.SetDeadline(time.Now().Add(handshakeTimeout))
 	m := d.peer.mesh
-	if err := binary.Write(secure, binary.BigEndian, hello{m.config.Genesis, m.process, d.dials.Add(1), d.lane}); err != nil {
+	if err := binary.Write(secure, binary.BigEndian, hello{m.config.Genesis, m.process, d.dials.Add(1), d.lane, uint8(m.config.Worker)}); err != nil {
 		return err
 	}
 	var genesis [32]byte

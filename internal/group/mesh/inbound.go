@@ -49,6 +49,7 @@ func (m *Mesh) accept() {
 			m.lobby.leave(raw)
 			if in != nil && in.attach() {
 				defer in.detach()
+				defer context.AfterFunc(in.peer.ctx, func() { raw.Close() })()
 				if err := in.read(); errors.Is(err, errMalformed) && in.peer.complaints.allow() {
 					in.peer.log.Warn("closing the peer's connection", "err", err)
 				}
@@ -72,9 +73,11 @@ func (m *Mesh) admit(raw net.Conn) *inbound {
 		return nil
 	}
 	key, _ := pin.PeerKey(in.secure.ConnectionState())
-	in.peer = m.byKey[key]
 	socket.r = bufio.NewReaderSize(raw, socketBuffer)
 	if binary.Read(in.secure, binary.BigEndian, &in.hello) != nil || in.Lane >= lanes {
+		return nil
+	}
+	if in.peer = m.caller(key, int(in.Worker)); in.peer == nil {
 		return nil
 	}
 	if _, err := in.secure.Write(m.config.Genesis[:]); err != nil {

@@ -60,7 +60,7 @@ const (
 )
 
 // Network is what the rest of a node sees of the mesh. Peers are named by their
-// position in [Config.Peers].
+// position in [Config.Peers], and their workers by [At].
 type Network interface {
 	// Send queues msg and never blocks. The slice is shared, so nobody may modify
 	// it afterwards. It is dropped if the link is down, the queue is full, or to
@@ -80,6 +80,9 @@ type Network interface {
 	// Alive reports whether the peer was heard from in the last 300 to 400 ms.
 	// It turns false as soon as the peer's connection closes. A node is alive to itself.
 	Alive(peer int) bool
+	// Link sets a peer's key and address, at any time. If either changes, the old
+	// connections end. With no address, the peer is neither dialled nor accepted.
+	Link(peer int, to Peer)
 	// Start listens and begins to dial. It does not wait for any peer.
 	Start() error
 	// Close ends all links, fails all calls, and waits for handlers to return.
@@ -96,6 +99,7 @@ type Peer struct {
 // Config describes one node's place in the mesh.
 type Config struct {
 	Self   int // This node's position in Peers.
+	Worker int // Which of the node's workers this process is, or 0.
 	Peers  []Peer
 	Key    ed25519.PrivateKey
 	Listen string
@@ -107,12 +111,13 @@ type Config struct {
 // A Mesh is a [Network] over TCP and TLS.
 type Mesh struct {
 	config Config
+	key    [32]byte
 	log    *slog.Logger
 	// process tells this run of the node from earlier ones, and from a twin on its key.
 	process  uint64
 	tls      *tls.Config
-	peers    []*peer // Nil where there is no link.
-	byKey    map[[32]byte]*peer
+	peers    atomic.Pointer[table]
+	linking  sync.Mutex // Held to replace peers, and to start or close.
 	handlers [256]func(from int, msg []byte)
 	servers  [256]func(from int, request []byte) ([]byte, error)
 
@@ -126,11 +131,13 @@ type Mesh struct {
 
 var _ Network = (*Mesh)(nil)
 
-// A peer is everything that we keep about one other node.
+// A peer is everything that we keep about one other process.
 type peer struct {
+	Peer
 	mesh       *Mesh
-	index      int
-	address    string
+	index      int // Of its node.
+	ctx        context.Context
+	drop       context.CancelFunc
 	tls        *tls.Config
 	log        *slog.Logger
 	complaints throttle
@@ -157,43 +164,19 @@ func New(c Config) (*Mesh, error) {
 	if len(c.Key) != ed25519.PrivateKeySize || [32]byte(c.Key.Public().(ed25519.PublicKey)) != c.Peers[c.Self].Key {
 		return nil, fmt.Errorf("mesh: the private key is not that of node %d", c.Self)
 	}
-	m := &Mesh{
-		config:  c,
-		log:     c.Log,
-		process: rand.Uint64(),
-		peers:   make([]*peer, len(c.Peers)),
-		byKey:   map[[32]byte]*peer{},
-	}
+	m := &Mesh{config: c, key: c.Peers[c.Self].Key, log: c.Log, process: rand.Uint64()}
 	if m.log == nil {
 		m.log = slog.New(slog.DiscardHandler)
 	}
-	m.tls = pin.MutualServer(c.Key, func(key [32]byte) bool { return m.byKey[key] != nil })
+	m.ctx, m.stop = context.WithCancel(context.Background())
+	m.tls = pin.MutualServer(c.Key, m.knows)
+	m.peers.Store(&table{})
 	for i, other := range c.Peers {
-		if i == c.Self || other.Address == "" {
-			continue
-		}
-		if m.byKey[other.Key] != nil || other.Key == c.Peers[c.Self].Key {
+		if i != c.Self && other.Address != "" && m.knows(other.Key) {
 			return nil, fmt.Errorf("mesh: node %d shares its key with another", i)
 		}
-		p := &peer{
-			mesh:    m,
-			index:   i,
-			address: other.Address,
-			tls:     pin.MutualClient(c.Key, other.Key),
-			log:     m.log.With("peer", i),
-			calling: make(chan struct{}, maxCalls),
-			calls:   map[uint64]chan<- result{},
-			// A reply meant for our previous run must match no call of this one.
-			lastCall: rand.Uint64(),
-		}
-		p.tls.DynamicRecordSizingDisabled = true
-		for lane := range lanes {
-			p.out[lane] = dialer{peer: p, lane: lane, hurry: make(chan struct{}, 1)}
-			p.delivery[lane] = make(chan struct{}, 1)
-		}
-		m.peers[i], m.byKey[other.Key] = p, p
+		m.Link(i, other)
 	}
-	m.ctx, m.stop = context.WithCancel(context.Background())
 	return m, nil
 }
 
@@ -222,20 +205,22 @@ func (m *Mesh) Start() error {
 	if err != nil {
 		return fmt.Errorf("listening for peers: %w", err)
 	}
+	m.linking.Lock()
+	defer m.linking.Unlock()
 	m.listener = listener
 	m.goroutines.Go(m.accept)
 	m.goroutines.Go(m.keepTime)
-	for _, p := range m.byKey {
-		for lane := range lanes {
-			m.goroutines.Go(p.out[lane].run)
-		}
+	for _, p := range m.table() {
+		p.start()
 	}
 	return nil
 }
 
 // Close implements [Network].
 func (m *Mesh) Close() error {
+	m.linking.Lock()
 	m.stop()
+	m.linking.Unlock()
 	if m.listener != nil {
 		m.listener.Close()
 	}
@@ -259,16 +244,9 @@ func (m *Mesh) Send(to int, lane Lane, topic Topic, msg []byte) {
 func (m *Mesh) Alive(peer int) bool {
 	p := m.peer(peer)
 	if p == nil {
-		return peer == m.config.Self
+		return peer == m.self()
 	}
 	return p.connected.Load() && p.silence.Load() < aliveTicks
-}
-
-func (m *Mesh) peer(i int) *peer {
-	if i < 0 || i >= len(m.peers) {
-		return nil
-	}
-	return m.peers[i]
 }
 
 // keepTime is the one timer of a healthy mesh, so an idle node seldom wakes.
@@ -280,7 +258,7 @@ func (m *Mesh) keepTime() {
 		case <-m.ctx.Done():
 			return
 		case <-ticker.C:
-			for _, p := range m.byKey {
+			for _, p := range m.table() {
 				p.tick()
 			}
 		}

@@ -146,7 +146,7 @@ func (p *pair) linked(setUp ...func(*Mesh)) (a, b *node) {
 }
 
 func (n *node) reaches(peer int) bool {
-	urgent := n.peers[peer].out[Urgent].current.Load()
+	urgent := n.peer(peer).out[Urgent].current.Load()
 	_, err := n.Call(context.Background(), peer, topicInbox, nil)
 	return err == nil && n.Alive(peer) && urgent != nil && !urgent.silent()
 }
@@ -306,7 +306,7 @@ func TestSlowHandlerKeepsItsConnectionAndTheQueueIsBounded(t *testing.T) {
 	setUp, _, release := blocking()
 	defer release()
 	a, b := newPair(t).linked(setUp)
-	before := a.peers[1].out[Bulk].current.Load()
+	before := a.peer(1).out[Bulk].current.Load()
 	msg := make([]byte, 1<<20)
 	for range 1000 {
 		a.Send(1, Bulk, topicTest, msg)
@@ -320,7 +320,7 @@ func TestSlowHandlerKeepsItsConnectionAndTheQueueIsBounded(t *testing.T) {
 	time.Sleep(2 * callTicks * tick)
 	release()
 	getsThrough(t, a, b, Bulk, "afterwards")
-	if a.peers[1].out[Bulk].current.Load() != before {
+	if a.peer(1).out[Bulk].current.Load() != before {
 		t.Error("the connection was replaced")
 	}
 }
@@ -361,7 +361,7 @@ func TestTwinsAreBothHeard(t *testing.T) {
 func TestMalformedFrameCostsOnlyTheConnection(t *testing.T) {
 	t.Parallel()
 	a, b := newPair(t).linked()
-	a.peers[1].out[Urgent].push(frame{kind: kinds}, MaxMessage)
+	a.peer(1).out[Urgent].push(frame{kind: kinds}, MaxMessage)
 	eventually(t, "it is logged", func() bool { return b.logged("malformed frame") })
 	getsThrough(t, a, b, Urgent, "forgiven")
 }

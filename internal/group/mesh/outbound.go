@@ -53,7 +53,7 @@ func newOutbound(d *dialer, socket *corked, secure *tls.Conn) *outbound {
 		suspect:   make(chan struct{}, 1),
 		recovered: make(chan struct{}, 1),
 	}
-	o.ctx, o.close = context.WithCancelCause(o.mesh.ctx)
+	o.ctx, o.close = context.WithCancelCause(d.peer.ctx)
 	context.AfterFunc(o.ctx, func() { socket.Close() })
 	o.push(frame{kind: kindHeartbeat}, 1)
 	return o

@@ -34,6 +34,7 @@ type hello struct {
 	Process uint64
 	Dial    uint64 // Rises with each connection that the process opens on the lane.
 	Lane    Lane
+	Worker  uint8
 }
 
 type kind uint8
