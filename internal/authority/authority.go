@@ -19,7 +19,7 @@ import (
 
 type authority struct {
 	node    *group.Node
-	workers []*worker
+	seats   []*seat
 	council *group.Follower[*council.Council, []machine.Bulletin]
 	// checkers verify obligations, whether members or peers send them.
 	checkers *serve.Cores
@@ -33,11 +33,11 @@ func Run(ctx context.Context, options group.Options) error {
 	}
 	a := &authority{node: n, checkers: serve.NewCores(0.75)}
 	for shard := range n.Net.Shards {
-		w, err := newWorker(n, shard)
+		w, err := newSeat(n, shard)
 		if err != nil {
 			return err
 		}
-		a.workers = append(a.workers, w)
+		a.seats = append(a.seats, w)
 	}
 	a.bearWitness()
 	if err := a.convene(ctx); err != nil {
@@ -89,13 +89,13 @@ func (a *authority) convene(ctx context.Context) (err error) {
 
 // ordered reports whether the log has taken a batch.
 func (a *authority) ordered(shard int, batch protocol.Hash) bool {
-	return shard < len(a.workers) && intake.Ordered(a.workers[shard].shard.Records(), batch)
+	return shard < len(a.seats) && intake.Ordered(a.seats[shard].shard.Records(), batch)
 }
 
-// collect waits until every worker has reached a cut that the council has seen.
+// collect waits until every seat has reached a cut that the council has seen.
 func (a *authority) collect(ctx context.Context, cycle uint64) []intake.Cycle {
-	shares := make([]intake.Cycle, len(a.workers))
-	for i, w := range a.workers {
+	shares := make([]intake.Cycle, len(a.seats))
+	for i, w := range a.seats {
 		if err := w.shard.Await(ctx, func(s *intake.Shard) (ok bool) {
 			shares[i], ok = s.Closed(cycle)
 			return ok

@@ -64,7 +64,7 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 	}
 
 	response := &pb.SubmitResponse{Answers: make([]*pb.Answer, len(obligations))}
-	parcels := make([]parcel, len(s.workers))
+	parcels := make([]parcel, len(s.seats))
 	for i, reason := range serve.Map(s.checkers, request.Pass.Member, obligations, s.node.Net.CheckObligations) {
 		if reason != protocol.OK {
 			response.Answers[i] = &pb.Answer{Refusal: api.Refusal(reason, "")}
@@ -76,7 +76,7 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 	var sent []parcel
 	for shard, p := range parcels {
 		if len(p.rows) > 0 {
-			p.batch, p.first = s.workers[shard].add(p.obligations)
+			p.batch, p.first = s.seats[shard].add(p.obligations)
 			sent = append(sent, parcel{rows: p.rows, batch: p.batch, first: p.first})
 		}
 	}
@@ -149,7 +149,7 @@ func (s *service) status(caller string, id protocol.Identity) *pb.Status {
 	}
 	var ref intake.Ref
 	var saved bool
-	if s.workers[net.Shard(&id)].shard.View(func(shard *intake.Shard) { ref, saved = shard.Find(&id) }); !saved {
+	if s.seats[net.Shard(&id)].shard.View(func(shard *intake.Shard) { ref, saved = shard.Find(&id) }); !saved {
 		return &pb.Status{State: pb.Status_STATE_UNKNOWN}
 	}
 	var status council.Status

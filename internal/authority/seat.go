@@ -27,10 +27,10 @@ const (
 	resendAfter = 400 * time.Millisecond
 )
 
-// A worker takes one shard's obligations from members to their answers: it
+// A seat takes one shard's obligations from members to their answers: it
 // batches them, has five authorities store the batch, has the log order its
 // hash, and gathers five signatures on what the shard then answers.
-type worker struct {
+type seat struct {
 	node    *group.Node
 	index   int
 	shard   *group.Follower[*intake.Shard, []intake.Answered]
@@ -53,51 +53,51 @@ type batch struct {
 	attestation protocol.Attestation
 }
 
-func newWorker(n *group.Node, index int) (w *worker, err error) {
-	w = &worker{node: n, index: index, wake: make(chan struct{}, 1), storing: make(chan struct{}, maxStoring), sent: map[protocol.Hash]*batch{}}
-	w.shard, err = group.Follow(n, fmt.Sprintf("shard-%d", index), func(records machine.Records) *intake.Shard {
+func newSeat(n *group.Node, index int) (st *seat, err error) {
+	st = &seat{node: n, index: index, wake: make(chan struct{}, 1), storing: make(chan struct{}, maxStoring), sent: map[protocol.Hash]*batch{}}
+	st.shard, err = group.Follow(n, fmt.Sprintf("shard-%d", index), func(records machine.Records) *intake.Shard {
 		return intake.NewShard(n.Net, index, records)
 	})
 	if err != nil {
 		return nil, err
 	}
-	w.shard.Emit = w.emit
-	n.Publishes(protocol.Answers, index, w.shard.Records())
-	n.Go(w.run)
-	return w, nil
+	st.shard.Emit = st.emit
+	n.Publishes(protocol.Answers, index, st.shard.Records())
+	n.Go(st.run)
+	return st, nil
 }
 
 // add puts checked obligations in a batch, and says where they start in it.
-func (w *worker) add(obligations []protocol.Obligation) (b *batch, first int) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if len(w.filling) == 0 || len(w.filling[len(w.filling)-1].obligations)+len(obligations) > intake.MaxBatch {
-		w.filling = append(w.filling, &batch{ordered: make(chan struct{}), done: make(chan struct{})})
+func (st *seat) add(obligations []protocol.Obligation) (b *batch, first int) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if len(st.filling) == 0 || len(st.filling[len(st.filling)-1].obligations)+len(obligations) > intake.MaxBatch {
+		st.filling = append(st.filling, &batch{ordered: make(chan struct{}), done: make(chan struct{})})
 	}
-	b = w.filling[len(w.filling)-1]
+	b = st.filling[len(st.filling)-1]
 	first, b.obligations = len(b.obligations), append(b.obligations, obligations...)
 	select {
-	case w.wake <- struct{}{}:
+	case st.wake <- struct{}{}:
 	default:
 	}
 	return b, first
 }
 
-func (w *worker) run(ctx context.Context) error {
+func (st *seat) run(ctx context.Context) error {
 	for {
 		select {
-		case w.storing <- struct{}{}:
+		case st.storing <- struct{}{}:
 		case <-ctx.Done():
 			return nil
 		}
-		b, more := w.next(ctx)
+		b, more := st.next(ctx)
 		if b == nil {
 			return nil
 		}
 		go func() {
 			defer close(b.done)
-			if err := w.carry(ctx, b); err != nil && ctx.Err() == nil {
-				w.node.Fatal(fmt.Errorf("storing a batch: %w", err))
+			if err := st.carry(ctx, b); err != nil && ctx.Err() == nil {
+				st.node.Fatal(fmt.Errorf("storing a batch: %w", err))
 			}
 		}()
 		if !more {
@@ -107,18 +107,18 @@ func (w *worker) run(ctx context.Context) error {
 }
 
 // next waits for a batch with something in it, and says whether another waits behind.
-func (w *worker) next(ctx context.Context) (b *batch, more bool) {
+func (st *seat) next(ctx context.Context) (b *batch, more bool) {
 	for {
-		w.mu.Lock()
-		if len(w.filling) > 0 {
-			defer w.mu.Unlock()
-			b = w.filling[0]
-			w.filling = slices.Delete(w.filling, 0, 1)
-			return b, len(w.filling) > 0
+		st.mu.Lock()
+		if len(st.filling) > 0 {
+			defer st.mu.Unlock()
+			b = st.filling[0]
+			st.filling = slices.Delete(st.filling, 0, 1)
+			return b, len(st.filling) > 0
 		}
-		w.mu.Unlock()
+		st.mu.Unlock()
 		select {
-		case <-w.wake:
+		case <-st.wake:
 		case <-ctx.Done():
 			return nil, false
 		}
@@ -126,15 +126,15 @@ func (w *worker) next(ctx context.Context) (b *batch, more bool) {
 }
 
 // carry takes one batch all the way.
-func (w *worker) carry(ctx context.Context, b *batch) error {
-	n := w.node
-	data := (&intake.Batch{Shard: w.index, Origin: n.ID.Index(), Nonce: rand.Uint64(), Obligations: b.obligations}).Encode()
+func (st *seat) carry(ctx context.Context, b *batch) error {
+	n := st.node
+	data := (&intake.Batch{Shard: st.index, Origin: n.ID.Index(), Nonce: rand.Uint64(), Obligations: b.obligations}).Encode()
 	hash := sha256.Sum256(data)
-	w.mu.Lock()
-	w.sent[hash], b.obligations = b, nil
-	w.mu.Unlock()
+	st.mu.Lock()
+	st.sent[hash], b.obligations = b, nil
+	st.mu.Unlock()
 
-	statement := intake.StoredStatement(w.index, hash)
+	statement := intake.StoredStatement(st.index, hash)
 	send := func(to []protocol.NodeID) {
 		for _, id := range to {
 			if id == n.ID {
@@ -150,7 +150,7 @@ func (w *worker) carry(ctx context.Context, b *batch) error {
 	}
 	n.Say(statement, n.ID)
 	stored, err := n.AwaitQuorum(ctx, statement, resendAfter, send)
-	if <-w.storing; err != nil {
+	if <-st.storing; err != nil {
 		return err
 	}
 
@@ -170,24 +170,24 @@ func (w *worker) carry(ctx context.Context, b *batch) error {
 }
 
 // emit sends this authority's share of each acknowledgement to where the members wait.
-func (w *worker) emit(shard *intake.Shard, answered []intake.Answered, restored bool) {
+func (st *seat) emit(shard *intake.Shard, answered []intake.Answered, restored bool) {
 	for _, a := range answered {
-		w.node.Say(a.Statement, protocol.Council.Node(a.Origin))
+		st.node.Say(a.Statement, protocol.Council.Node(a.Origin))
 	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
+	st.mu.Lock()
+	defer st.mu.Unlock()
 	for _, a := range answered {
-		if b := w.sent[a.Batch]; b != nil {
+		if b := st.sent[a.Batch]; b != nil {
 			b.answered = a
 			close(b.ordered)
-			delete(w.sent, a.Batch)
+			delete(st.sent, a.Batch)
 		}
 	}
 	if restored {
-		for hash, b := range w.sent {
+		for hash, b := range st.sent {
 			if shard.Answered(hash) {
 				close(b.ordered)
-				delete(w.sent, hash)
+				delete(st.sent, hash)
 			}
 		}
 	}
