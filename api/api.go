@@ -103,7 +103,7 @@ func ToIdentity(m Identified) protocol.Identity {
 func FromObligation(o *protocol.Obligation) *pb.Obligation {
 	return &pb.Obligation{
 		TradeDate: uint32(o.TradeDate), Buyer: o.Buyer, Seller: o.Seller, TradeId: o.TradeID,
-		Isin: o.ISIN, Quantity: o.Quantity, Cash: o.Cash,
+		Isin: o.ISIN, Quantity: o.Quantity, Cash: o.Cash, Cancel: o.Cancel,
 		BuyerSignature: o.BuyerSignature[:], SellerSignature: o.SellerSignature[:],
 	}
 }
@@ -111,7 +111,7 @@ func FromObligation(o *protocol.Obligation) *pb.Obligation {
 // ToObligation converts a message.
 func ToObligation(m *pb.Obligation) protocol.Obligation {
 	return protocol.Obligation{
-		Identity: ToIdentity(m), ISIN: m.GetIsin(), Quantity: m.GetQuantity(), Cash: m.GetCash(),
+		Identity: ToIdentity(m), ISIN: m.GetIsin(), Quantity: m.GetQuantity(), Cash: m.GetCash(), Cancel: m.GetCancel(),
 		BuyerSignature: signature(m.GetBuyerSignature()), SellerSignature: signature(m.GetSellerSignature()),
 	}
 }

@@ -30,6 +30,7 @@ const (
 	labelNetwork    = "korvane/1/network"
 	labelGenesis    = "korvane/1/genesis"
 	labelObligation = "korvane/1/obligation"
+	labelCancel     = "korvane/1/cancellation"
 	labelOrder      = "korvane/1/order"
 	labelRequest    = "korvane/1/reservation"
 	labelPass       = "korvane/1/pass"

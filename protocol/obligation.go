@@ -56,6 +56,9 @@ type Obligation struct {
 	ISIN     string
 	Quantity uint64
 	Cash     uint64
+	// Cancel makes this the obligation's cancellation. That has a digest of its
+	// own, so both parties sign afresh, and is then handed in like any other row.
+	Cancel bool
 
 	BuyerSignature, SellerSignature edsig.Signature
 }
@@ -68,23 +71,43 @@ func (o *Obligation) appendTerms(b []byte) []byte {
 	return wire.AppendUint(wire.AppendUint(b, o.Quantity), o.Cash)
 }
 
+// cancelMark begins the encoding of a cancellation. It is no date.
+const cancelMark = 1
+
 // Append appends the obligation's encoding: its terms, then both signatures.
 func (o *Obligation) Append(b []byte) []byte {
+	if o.Cancel {
+		b = append(b, cancelMark)
+	}
 	return append(append(o.appendTerms(b), o.BuyerSignature[:]...), o.SellerSignature[:]...)
 }
 
 // ReadObligation undoes Append.
 func ReadObligation(r *wire.Reader) Obligation {
+	date := r.Uint32()
+	cancel := date == cancelMark
+	if cancel {
+		date = r.Uint32()
+	}
 	return Obligation{
-		Identity: Identity{TradeDate: Date(r.Uint32()), Buyer: r.Text(), Seller: r.Text(), TradeID: r.Text()},
-		ISIN:     r.Text(), Quantity: r.Uint(), Cash: r.Uint(),
+		Identity: Identity{TradeDate: Date(date), Buyer: r.Text(), Seller: r.Text(), TradeID: r.Text()},
+		ISIN:     r.Text(), Quantity: r.Uint(), Cash: r.Uint(), Cancel: cancel,
 		BuyerSignature: r.Signature(), SellerSignature: r.Signature(),
 	}
 }
 
 // ObligationDigest returns what the buyer and the seller each sign.
 func (n *Network) ObligationDigest(o *Obligation) Hash {
-	return sha256.Sum256(o.appendTerms(n.preamble(make([]byte, 0, 384), labelObligation)))
+	label := labelObligation
+	if o.Cancel {
+		label = labelCancel
+	}
+	return sha256.Sum256(o.appendTerms(n.preamble(make([]byte, 0, 384), label)))
+}
+
+// Cancellation returns the cancellation of this obligation, not yet signed.
+func (o *Obligation) Cancellation() Obligation {
+	return Obligation{Identity: o.Identity, ISIN: o.ISIN, Quantity: o.Quantity, Cash: o.Cash, Cancel: true}
 }
 
 // CheckObligations says what is wrong with each obligation in itself, whatever
@@ -230,7 +253,7 @@ func (t Terms) String() string {
 // Reason is OK it is an acknowledgement, and a retry gets the same one.
 type Answer struct {
 	Reason  Reason
-	Cycle   uint64 // the first cycle that will try it, if it is saved
+	Cycle   uint64 // the first cycle that will try it, or that a cancellation strikes it from
 	Differs Terms  // how it differs from what is saved, in a Conflict
 }
 

@@ -23,6 +23,7 @@ const (
 	StaleTradeDate  Reason = "STALE_TRADE_DATE"
 	FutureTradeDate Reason = "FUTURE_TRADE_DATE"
 	Conflict        Reason = "CONFLICT"
+	Cancelled       Reason = "CANCELLED"
 
 	Shortfall          Reason = "SHORTFALL"
 	SupplyLimit        Reason = "SUPPLY_LIMIT"
@@ -54,6 +55,7 @@ var advice = map[Reason]string{
 	StaleTradeDate:  "The trade date is too old for a new obligation; agree a current date and sign again.",
 	FutureTradeDate: "The trade date has not come yet; send it on that day, or agree a current date and sign again.",
 	Conflict:        "An obligation with this identity and other terms is already saved; use a new trade id for a new trade.",
+	Cancelled:       "Both parties cancelled it before it settled; use a new trade id for a new trade.",
 
 	Shortfall:          "Too little is available; fund the account, or wait until locks are released, and use a new id.",
 	SupplyLimit:        "The asset's supply would pass 9223372036854775807; mint less.",

@@ -50,6 +50,8 @@ func obligationSamples() []sample[Obligation] {
 		{"largest amounts", signed(func(o o) { o.Quantity, o.Cash = math.MaxInt64, math.MaxInt64 }), OK},
 		{"id of 64 bytes", signed(func(o o) { o.TradeID = strings.Repeat("é", 32) }), OK},
 		{"leap day", signed(func(o o) { o.TradeDate = 20280229 }), OK},
+		{"a cancellation", signed(func(o o) { o.Cancel = true }), OK},
+		{"an obligation passed off as its cancellation", tampered(func(o o) { o.Cancel = true }), BadSignature},
 		{"empty id", signed(func(o o) { o.TradeID = "" }), BadID},
 		{"id of 65 bytes", signed(func(o o) { o.TradeID = strings.Repeat("é", 32) + "x" }), BadID},
 		{"control character", signed(func(o o) { o.TradeID = "T\u0085" }), BadID},

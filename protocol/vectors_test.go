@@ -113,7 +113,7 @@ func vectors() object {
 			o := &s.value
 			return object{
 				"name": s.name, "reason": s.want, "trade_date": o.TradeDate, "buyer": o.Buyer, "seller": o.Seller, "trade_id": o.TradeID,
-				"isin": o.ISIN, "quantity": decimal(o.Quantity), "cash": decimal(o.Cash),
+				"isin": o.ISIN, "quantity": decimal(o.Quantity), "cash": decimal(o.Cash), "cancel": o.Cancel,
 				"shard": home.Shard(&o.Identity), "digest": hexHash(home.ObligationDigest(o)), "encoding": hexOf(o.Append(nil)),
 			}
 		}),

@@ -35,7 +35,7 @@ was saved; 5 no answer, and something may have been saved.`
 // memberCommands lists the commands of members and issuers, in the order of their use.
 func memberCommands() []*cobra.Command {
 	return []*cobra.Command{
-		signCommand(), countersignCommand(), submitCommand(), statusCommand(), cycleCommand(), positionsCommand(),
+		signCommand(), countersignCommand(), submitCommand(), obligationCommand(), cycleCommand(), positionsCommand(),
 		reserveCommand(), drawCommand(), releaseCommand(), reservationCommand(),
 		mintCommand(), burnCommand(), transferCommand(),
 	}

@@ -165,18 +165,18 @@ func (s submitted) text(w io.Writer) {
 	fmt.Fprintln(w)
 }
 
-func statusCommand() *cobra.Command {
+func obligationCommand() *cobra.Command {
 	var c caller
 	var id protocol.Identity
 	var wait bool
 	cmd := &cobra.Command{
-		Use:   "status [FILE]",
+		Use:   "obligation [FILE]",
 		Short: "Say what became of obligations to which you are party",
-		Long: `Status says whether an obligation is unknown, pending, carried, settled or rejected,
+		Long: `Obligation says whether one is unknown, pending, carried, settled or rejected,
 and who lacked what if it was left out. Name one by its flags, or give obligations in
 FILE or standard input as for submit.`,
-		Example: `  korvane status --member M0001 --wait trade.json
-  korvane status --member M0001 --buyer M0001 --seller M0002 --trade-id T1`,
+		Example: `  korvane obligation --member M0001 --wait trade.json
+  korvane obligation --member M0001 --buyer M0001 --seller M0002 --trade-id T1`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	identityFlags(cmd, &id)

@@ -35,11 +35,33 @@ type run struct {
 	terms []netting.Obligation
 }
 
-// A bar says why an obligation may not be tried at all, or returns OK.
+// A bar says why an obligation may not be tried at all, or returns OK. It is asked in order of age.
 type bar func(intake.Ref, *netting.Obligation) protocol.Reason
 
 // bar returns what strikes obligations from a cycle, or nil if nothing does.
-func (c *Council) bar(cycle uint64, shards []intake.Cycle) bar { return nil }
+func (c *Council) bar(cycle uint64, shards []intake.Cycle) bar { return cancellations(shards) }
+
+// cancellations strikes what was cancelled during the cycle, if it is still due. One that
+// was cancelled after its outcome is never asked about, which decides the race.
+func cancellations(shards []intake.Cycle) bar {
+	var refs []intake.Ref
+	for _, share := range shards {
+		refs = append(refs, share.Cancelled...)
+	}
+	if len(refs) == 0 {
+		return nil
+	}
+	slices.SortFunc(refs, intake.Ref.Compare)
+	return func(ref intake.Ref, _ *netting.Obligation) protocol.Reason {
+		for len(refs) > 0 && refs[0].Compare(ref) < 0 {
+			refs = refs[1:]
+		}
+		if len(refs) > 0 && refs[0] == ref {
+			return protocol.Cancelled
+		}
+		return protocol.OK
+	}
+}
 
 func (c *Council) due() *due {
 	s := c.settling

@@ -18,10 +18,12 @@ import (
 
 // The first byte of each kind of record.
 const (
-	keyBatch    = 'b' // a batch's hash: it has been answered
-	keyCycle    = 'c' // a closed cycle: its span
-	keyIdentity = 'i' // an identity: where it is saved, and its terms
-	keyRows     = 'r' // a batch's number: what it saved
+	keyBatch     = 'b' // a batch's hash: it has been answered
+	keyCycle     = 'c' // a closed cycle: its span
+	keyFiling    = 'f' // a batch's number: what became of its rows
+	keyIdentity  = 'i' // an identity: where it is saved, and its terms
+	keyRows      = 'r' // a batch's number: what it saved
+	keyCancelled = 'x' // a Ref: the cycle in which its cancellation was saved
 )
 
 // recentCycles is how many closed cycles stay in memory for the council to collect.
@@ -49,6 +51,9 @@ func (r Ref) Compare(other Ref) int {
 type Cycle struct {
 	// Runs holds its obligations, oldest first, divided wherever was convenient.
 	Runs [][]netting.Obligation
+	// Cancelled names, in log order, the obligations whose cancellations were saved in
+	// this cycle. They may be of any age, and may have had their outcome long ago.
+	Cancelled []Ref
 	// Chain is a hash over every statement of answers that the shard had made by the cut.
 	Chain protocol.Hash
 }
@@ -84,8 +89,9 @@ type Shard struct {
 	open   span   // of the cycle after it
 
 	// These only repeat what is in the records.
-	saved  []netting.Obligation // in the open cycle
-	recent map[uint64]Cycle
+	saved     []netting.Obligation // in the open cycle
+	cancelled []Ref                // in the open cycle
+	recent    map[uint64]Cycle
 }
 
 // NewShard returns a shard as it is at genesis.
@@ -128,9 +134,9 @@ func Ordered(records machine.Records, batch protocol.Hash) bool {
 func (s *Shard) cut() {
 	s.closed++
 	s.records.Put(numberKey(keyCycle, s.closed), s.open.append(nil))
-	s.recent[s.closed] = Cycle{[][]netting.Obligation{s.saved}, s.open.chain}
+	s.recent[s.closed] = Cycle{[][]netting.Obligation{s.saved}, s.cancelled, s.open.chain}
 	delete(s.recent, s.closed-recentCycles)
-	s.open.after, s.saved = s.open.last, nil
+	s.open.after, s.saved, s.cancelled = s.open.last, nil, nil
 }
 
 // answer takes a batch whose rows and signatures five authorities have checked.
@@ -144,12 +150,19 @@ func (s *Shard) answer(hash protocol.Hash, data []byte) Answered {
 	earliest, latest := protocol.DateOf(cutoff.AddDate(0, 0, -s.net.TradeDays)), protocol.DateOf(cutoff.AddDate(0, 0, 1))
 
 	before := len(s.saved)
+	filing := Filing{Batch: hash, First: Ref{s.closed + 1, uint16(s.index), uint32(before)}}
 	answers := make([]protocol.Answer, len(batch.Obligations))
 	leaves := make([]protocol.Hash, len(batch.Obligations))
 	var scratch []byte
 	for i := range batch.Obligations {
 		o := &batch.Obligations[i]
-		answers[i] = s.save(o, earliest, latest, &scratch)
+		had := len(s.saved)
+		if answers[i] = s.save(o, earliest, latest, &scratch); len(s.saved) == had {
+			filing.Passed = append(filing.Passed, uint32(i))
+		}
+		if o.Cancel && answers[i].Reason == protocol.OK {
+			answers[i].Cycle = s.cancel(o, uint32(i), &filing)
+		}
 		scratch = protocol.AppendAnswer(scratch[:0], o, answers[i])
 		leaves[i] = protocol.Leaf(scratch)
 	}
@@ -159,12 +172,14 @@ func (s *Shard) answer(hash protocol.Hash, data []byte) Answered {
 	statement := tree.Statement(protocol.Slot{Kind: protocol.Answers, Stream: uint16(s.index), Number: s.open.last})
 	s.open.chain = sha256.Sum256(statement.Append(s.open.chain[:]))
 	s.records.Put(numberKey(keyRows, s.open.last), wire.AppendList(scratch[:0], s.saved[before:], AppendTerms))
+	s.records.Put(numberKey(keyFiling, s.open.last), filing.append(scratch[:0]))
 	machine.Publish(s.records, machine.Bulletin{Statement: statement})
 	return Answered{Batch: hash, Origin: batch.Origin, Statement: statement, Answers: answers, Tree: tree}
 }
 
 // save looks for the identity before it looks at the date, so that a late
-// retry of something saved is never mistaken for a refusal.
+// retry of something saved is never mistaken for a refusal. A cancellation that
+// overtakes its obligation saves it here, so that a late copy finds it cancelled.
 func (s *Shard) save(o *protocol.Obligation, earliest, latest protocol.Date, scratch *[]byte) protocol.Answer {
 	terms := netting.Obligation{Quantity: int64(o.Quantity), Cash: int64(o.Cash)}
 	terms.Buyer, _ = s.net.Member(o.Buyer)
@@ -212,7 +227,7 @@ func (s *Shard) Closed(cycle uint64) (Cycle, bool) {
 	if err != nil {
 		panic(err)
 	}
-	return Cycle{[][]netting.Obligation{saved}, span.chain}, ok
+	return Cycle{[][]netting.Obligation{saved}, s.cancelledIn(span), span.chain}, ok
 }
 
 func (s *Shard) load(batches span) (saved []netting.Obligation, _ error) {
@@ -245,7 +260,7 @@ func (s *Shard) Restore(snapshot []byte) error {
 	if err != nil {
 		return err
 	}
-	s.closed, s.open, s.saved = closed, open, saved
+	s.closed, s.open, s.saved, s.cancelled = closed, open, saved, s.cancelledIn(open)
 	clear(s.recent)
 	return nil
 }

@@ -26,15 +26,17 @@ type register struct {
 
 type saved struct {
 	protocol.Obligation
-	first uint64         // the cycle that must first try it
-	final council.Status // zero until it is settled or rejected
+	first     uint64         // the cycle that must first try it
+	cancelled uint64         // the cycle in which its cancellation was saved, if one was
+	final     council.Status // zero until it is settled or rejected
 }
 
 type cycle struct {
-	whole   nets // of all that is due
-	short   bool // whether a ledger could not have paid that at one of its locks
-	digest  protocol.Hash
-	settled nets // of the obligations that the council says it settled
+	whole     nets   // of all that is due
+	short     bool   // whether a ledger could not have paid that at one of its locks
+	cancelled uint64 // how many obligations it must strike
+	digest    protocol.Hash
+	settled   nets // of the obligations that the council says it settled
 }
 
 // nets are what accounts gain, in numbers that cannot overflow.
@@ -72,6 +74,9 @@ func (c *checker) takeIn(entries []machine.Entry, answered []intake.Answered) {
 					c.identities[o.Identity] = &saved{Obligation: o, first: c.closed + 1}
 					c.saved = append(c.saved, c.identities[o.Identity])
 				}
+				if o.Cancel && c.answerTo(o) == (protocol.Answer{}) {
+					c.cancel(c.identities[o.Identity])
+				}
 				want = append(want, c.answerTo(o))
 			}
 			if !slices.ContainsFunc(answered, func(a intake.Answered) bool { return a.Batch == s.Root && slices.Equal(a.Answers, want) }) {
@@ -81,6 +86,17 @@ func (c *checker) takeIn(entries []machine.Entry, answered []intake.Answered) {
 	}
 	if batches != len(answered) {
 		c.fail(exactlyOnce, "%d batches are new, but %d were answered", batches, len(answered))
+	}
+}
+
+func (c *checker) cancel(o *saved) {
+	switch o.cancelled = c.closed + 1; {
+	case o.Cancel:
+		c.note("cancellation overtakes", o.Identity)
+	case o.final.State != 0:
+		c.note("cancellation comes late", o.Identity)
+	case o.first <= c.closed && c.committed < c.closed:
+		c.note("cancellation races settlement", o.Identity)
 	}
 }
 
@@ -97,6 +113,9 @@ func (c *checker) answerTo(o protocol.Obligation) protocol.Answer {
 	}
 	if differs != 0 {
 		return protocol.Answer{Reason: protocol.Conflict, Differs: differs}
+	}
+	if o.Cancel {
+		return protocol.Answer{Cycle: first.cancelled}
 	}
 	return protocol.Answer{Cycle: first.first}
 }
@@ -125,6 +144,13 @@ func (c *checker) conclude() {
 		case !found:
 			c.fail(exactlyOnce, "%v is lost", o.Identity)
 		case o.final.State != 0 && status == o.final:
+		case o.final.State == 0 && fresh && o.cancelled == number:
+			if status != (council.Status{State: council.Rejected, Cycle: number, Reason: protocol.Cancelled}) {
+				c.fail(exactlyOnce, "%v was cancelled while it was due in cycle %d, but is %+v", o.Identity, number, status)
+			}
+			c.note("obligation cancelled", o.Identity)
+			o.final = status
+			c.cycles[number-1].cancelled++
 		case o.final.State == 0 && o.first > number && status.State == council.Pending:
 		case o.final.State == 0 && o.first <= number && number < last && status.State == council.Carried && explained:
 		case o.final.State == 0 && fresh && number == last && status.State == council.Rejected && explained:
@@ -182,7 +208,7 @@ func (c *checker) checkCommit(model *cycle, story council.Cycle) {
 			run = 0
 		}
 	}
-	if !model.short && c.rogue == nil && story.Carried+story.Rejected > 0 {
+	if !model.short && c.rogue == nil && story.Carried+story.Rejected > model.cancelled {
 		c.fail(fundedSettles, "cycle %d left something out, though everyone could pay at every lock", c.committed)
 	}
 }
@@ -217,7 +243,7 @@ func (c *checker) proposed(g protocol.Group, lock protocol.Lock) {
 		model := new(cycle)
 		c.cycles = append(c.cycles, model)
 		for _, o := range c.saved {
-			if o.first <= p.Cycle && o.final.State == 0 {
+			if o.first <= p.Cycle && o.final.State == 0 && o.cancelled != p.Cycle {
 				c.net(&model.whole, o)
 			}
 		}

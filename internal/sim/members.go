@@ -41,8 +41,8 @@ func newMembers(w *world) *members {
 		}
 		m.place(opening)
 	}
-	for kind, do := range []func(){m.trade, m.order, m.request, m.read} {
-		for range []int{2 + w.IntN(5), w.IntN(4), w.IntN(4), 30}[kind] {
+	for kind, do := range []func(){m.trade, m.order, m.request, m.read, m.cancel} {
+		for range []int{2 + w.IntN(5), w.IntN(4), w.IntN(4), 30, w.IntN(3)}[kind] {
 			w.after(w.between(0, w.healsAt-1), do)
 		}
 	}
@@ -110,6 +110,24 @@ func (m *members) trade() {
 		rows, m.trades, m.unacked = append(rows, o), append(m.trades, o), append(m.unacked, o)
 	}
 	m.submit(rows)
+}
+
+// cancel withdraws a trade, which may be on its way, due, carried or long settled. Now
+// and then the parties cancel one that they have yet to send.
+func (m *members) cancel() {
+	if len(m.trades) == 0 {
+		return
+	}
+	o := pick(m.world, m.trades...)
+	if m.chance(25) {
+		o.TradeID = "late " + o.TradeID
+		late := m.Obligation(o)
+		m.unacked = append(m.unacked, late)
+		m.after(m.between(0, cycleTime), func() { m.submit([]protocol.Obligation{late}) })
+	}
+	cancellation := m.Obligation(o.Cancellation())
+	m.unacked = append(m.unacked, cancellation)
+	m.submit([]protocol.Obligation{cancellation})
 }
 
 func (m *members) submit(rows []protocol.Obligation) {

@@ -47,6 +47,12 @@ var planted = []struct {
 	{"dropping what was carried", exactlyOnce, []edit{
 		{"../council/cycle.go", "s.fit.Legs, end.carried, s.attempts", "s.fit.Legs, carried{}, s.attempts"},
 	}},
+	{"a cancellation that a restart forgets", agreement, []edit{
+		{"../intake/shard.go", "saved, s.cancelledIn(open)", "saved, nil"},
+	}},
+	{"a cancellation that misses what was carried", exactlyOnce, []edit{
+		{"../intake/filing.go", "s.cancelled = append(s.cancelled, ref)", "if ref.Cycle == cycle { s.cancelled = append(s.cancelled, ref) }"},
+	}},
 	{"a draw that pays nobody", conservation, []edit{
 		{"../ledger/ledger.go", "l.move(protocol.AccountOf(r.beneficiary, r.account.Asset()), r.amount)", ""},
 	}},

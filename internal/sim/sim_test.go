@@ -25,6 +25,7 @@ var (
 var expected = []string{
 	"commit", "abort for shortfall", "abort for deadline", "abort for deposit", "third attempt",
 	"obligation settled", "obligation rejected", "answer CONFLICT", "answer STALE_TRADE_DATE",
+	"obligation cancelled", "cancellation overtakes", "cancellation comes late", "cancellation races settlement",
 	"reservation ended by commit", "reservation ended by abort", "read", "evidence", "tampered block", "spoilt batch",
 	"corrupt ledger", "partition", "power cut", "empty disk", "old disk", "rebuilt from a peer", "crash between deciding and signing",
 }

@@ -510,8 +510,10 @@ type Obligation struct {
 	Cash            uint64 `protobuf:"varint,7,opt,name=cash,proto3" json:"cash,omitempty"`
 	BuyerSignature  []byte `protobuf:"bytes,8,opt,name=buyer_signature,json=buyerSignature,proto3" json:"buyer_signature,omitempty"`
 	SellerSignature []byte `protobuf:"bytes,9,opt,name=seller_signature,json=sellerSignature,proto3" json:"seller_signature,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Makes this the cancellation of the obligation with these terms. The signatures are then on that.
+	Cancel        bool `protobuf:"varint,10,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Obligation) Reset() {
@@ -605,6 +607,13 @@ func (x *Obligation) GetSellerSignature() []byte {
 		return x.SellerSignature
 	}
 	return nil
+}
+
+func (x *Obligation) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
 }
 
 type SubmitRequest struct {
@@ -718,7 +727,7 @@ func (x *SubmitResponse) GetAttestations() [][]byte {
 type Answer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Refusal *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	// The first cycle that will try a saved obligation.
+	// The first cycle that will try a saved obligation, or from which a cancellation strikes it if it is still due.
 	Cycle uint64 `protobuf:"varint,2,opt,name=cycle,proto3" json:"cycle,omitempty"`
 	// In a CONFLICT, the terms that differ: 1 isin, 2 quantity, 4 cash.
 	Differs uint32 `protobuf:"varint,3,opt,name=differs,proto3" json:"differs,omitempty"`
@@ -2686,7 +2695,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x04only\x18\x04 \x01(\rR\x04only\";\n" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\x8c\x02\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xa4\x02\n" +
 	"\n" +
 	"Obligation\x12\x1d\n" +
 	"\n" +
@@ -2698,7 +2707,9 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\bquantity\x18\x06 \x01(\x04R\bquantity\x12\x12\n" +
 	"\x04cash\x18\a \x01(\x04R\x04cash\x12'\n" +
 	"\x0fbuyer_signature\x18\b \x01(\fR\x0ebuyerSignature\x12)\n" +
-	"\x10seller_signature\x18\t \x01(\fR\x0fsellerSignature\"o\n" +
+	"\x10seller_signature\x18\t \x01(\fR\x0fsellerSignature\x12\x16\n" +
+	"\x06cancel\x18\n" +
+	" \x01(\bR\x06cancel\"o\n" +
 	"\rSubmitRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x128\n" +
 	"\vobligations\x18\x02 \x03(\v2\x16.korvane.v1.ObligationR\vobligations\"b\n" +

@@ -102,7 +102,7 @@ var (
 
 // ClearingServiceClient is a client for the korvane.v1.ClearingService service.
 type ClearingServiceClient interface {
-	// Saves up to 4,096 obligations. Any member may hand in any signed obligation.
+	// Saves up to 4,096 obligations or cancellations. Any member may hand in any that is signed.
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
 	// Says what became of up to 4,096 obligations to which the caller is party.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
@@ -122,7 +122,7 @@ func NewClearingServiceClient(client *connect.Client) ClearingServiceClient {
 
 // ClearingServiceHandler is an implementation of the korvane.v1.ClearingService service.
 type ClearingServiceHandler interface {
-	// Saves up to 4,096 obligations. Any member may hand in any signed obligation.
+	// Saves up to 4,096 obligations or cancellations. Any member may hand in any that is signed.
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
 	// Says what became of up to 4,096 obligations to which the caller is party.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)

@@ -1,0 +1,87 @@
+package intake
+
+import (
+	"fmt"
+
+	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol"
+)
+
+// A Filing says what a shard did with one batch. With the batch itself it gives the
+// identity behind each Ref, at the cost of nothing for a row that was simply saved.
+type Filing struct {
+	Batch protocol.Hash
+	// First is where the first row that it saved went. The others follow in order.
+	First Ref
+	// Passed lists the rows that saved no obligation, in order.
+	Passed []uint32
+	// Cancellations lists, in order, the rows that were the first to cancel an obligation.
+	Cancellations []Cancellation
+}
+
+// A Cancellation is a row of a batch, and the obligation that it cancels.
+type Cancellation struct {
+	Row uint32
+	Of  Ref
+}
+
+func (r Ref) append(b []byte) []byte {
+	return wire.AppendUint(wire.AppendUint(wire.AppendUint(b, r.Cycle), r.Shard), r.Index)
+}
+
+func readRef(r *wire.Reader) Ref {
+	return Ref{r.Uint(), uint16(r.UpTo(protocol.MaxShards)), r.Uint32()}
+}
+
+func (f *Filing) append(b []byte) []byte {
+	b = wire.AppendList(f.First.append(append(b, f.Batch[:]...)), f.Passed, func(row uint32, b []byte) []byte { return wire.AppendUint(b, row) })
+	return wire.AppendList(b, f.Cancellations, func(c Cancellation, b []byte) []byte { return c.Of.append(wire.AppendUint(b, c.Row)) })
+}
+
+// Filed returns the filing of the batch with this number, once there is one. Like
+// [Batches], it needs only the shard's records, and so does not make the shard wait.
+func Filed(records machine.Records, number uint64) (Filing, bool) {
+	return machine.Lookup(records, numberKey(keyFiling, number), func(r *wire.Reader) Filing {
+		return Filing{r.Hash(), readRef(r), wire.List(r, 1, (*wire.Reader).Uint32), wire.List(r, 4, func(r *wire.Reader) Cancellation {
+			return Cancellation{r.Uint32(), readRef(r)}
+		})}
+	})
+}
+
+// Batches returns the number of the last batch before a cycle's cut, once it is cut.
+func Batches(records machine.Records, cycle uint64) (last uint64, closed bool) {
+	span, closed := machine.Lookup(records, numberKey(keyCycle, cycle), readSpan)
+	return span.last, closed || cycle == 0
+}
+
+// LastBatch returns the number of the last batch that was answered.
+func (s *Shard) LastBatch() uint64 { return s.open.last }
+
+// cancel saves the cancellation of an obligation that is saved, and returns the cycle from
+// which it strikes it. Only the council knows whether the obligation is still due by then.
+func (s *Shard) cancel(o *protocol.Obligation, row uint32, filing *Filing) (cycle uint64) {
+	ref, _ := s.Find(&o.Identity)
+	key := ref.append([]byte{keyCancelled})
+	if cycle, again := machine.Lookup(s.records, key, (*wire.Reader).Uint); again {
+		return cycle
+	}
+	cycle = s.closed + 1
+	s.records.Put(key, wire.AppendUint(nil, cycle))
+	s.cancelled = append(s.cancelled, ref)
+	filing.Cancellations = append(filing.Cancellations, Cancellation{row, ref})
+	return cycle
+}
+
+func (s *Shard) cancelledIn(batches span) (refs []Ref) {
+	for number := batches.after + 1; number <= batches.last; number++ {
+		filing, ok := Filed(s.records, number)
+		if !ok {
+			panic(fmt.Sprintf("shard %d has no filing of its batch %d", s.index, number))
+		}
+		for _, c := range filing.Cancellations {
+			refs = append(refs, c.Of)
+		}
+	}
+	return refs
+}
