@@ -41,7 +41,7 @@ import (
 // A Client holds connections to a network's nodes, and remembers which of them
 // answer well. It is safe for concurrent use, and so are its handles.
 type Client struct {
-	network  *protocol.Network
+	network  atomic.Pointer[protocol.Network]
 	nodes    [protocol.Nodes]*node
 	failFast bool
 
@@ -60,7 +60,8 @@ func FailFast() Option { return func(c *Client) { c.failFast = true } }
 
 // New returns a client of the network. It connects to each node on first use.
 func New(network *protocol.Network, options ...Option) *Client {
-	c := &Client{network: network}
+	c := new(Client)
+	c.network.Store(network)
 	for _, option := range options {
 		option(c)
 	}
@@ -70,8 +71,8 @@ func New(network *protocol.Network, options ...Option) *Client {
 	return c
 }
 
-// Network returns the network that was given to New.
-func (c *Client) Network() *protocol.Network { return c.network }
+// Network returns the latest edition that the client has learnt of.
+func (c *Client) Network() *protocol.Network { return c.network.Load() }
 
 // Close closes the connections that no call is using.
 func (c *Client) Close() {
@@ -110,7 +111,7 @@ func (h *Handle) pass(to *node) (*pb.Pass, error) {
 	now := time.Now()
 	if h.passes[to.id].GetExpiresMs() < uint64(now.Add(passLife/2).UnixMilli()) {
 		p := protocol.Pass{Member: h.name, Group: to.id.Group(), Only: uint8(to.id.Index() + 1), Expires: uint64(now.Add(passLife).UnixMilli())}
-		if err := h.sign(h.client.network.PassDigest(&p), &p.Signature); err != nil {
+		if err := h.sign(h.client.Network().PassDigest(&p), &p.Signature); err != nil {
 			return nil, err
 		}
 		h.passes[to.id] = api.FromPass(p)
@@ -120,7 +121,7 @@ func (h *Handle) pass(to *node) (*pb.Pass, error) {
 
 // SignObligation adds this member's signature, as buyer or as seller.
 func (h *Handle) SignObligation(o *protocol.Obligation) error {
-	switch digest := h.client.network.ObligationDigest(o); h.name {
+	switch digest := h.client.Network().ObligationDigest(o); h.name {
 	case o.Buyer:
 		return h.sign(digest, &o.BuyerSignature)
 	case o.Seller:
@@ -131,12 +132,12 @@ func (h *Handle) SignObligation(o *protocol.Obligation) error {
 
 // SignOrder signs a mint or burn as the issuer, or a transfer as its payer.
 func (h *Handle) SignOrder(o *protocol.Order) error {
-	return h.sign(h.client.network.OrderDigest(o), &o.Signature)
+	return h.sign(h.client.Network().OrderDigest(o), &o.Signature)
 }
 
 // SignRequest signs a reservation as its member, or a draw or release as its beneficiary.
 func (h *Handle) SignRequest(q *protocol.Request) error {
-	return h.sign(h.client.network.RequestDigest(q), &q.Signature)
+	return h.sign(h.client.Network().RequestDigest(q), &q.Signature)
 }
 
 func (h *Handle) sign(digest protocol.Hash, into *edsig.Signature) error {

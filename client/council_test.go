@@ -76,7 +76,7 @@ func checkCycle(t *testing.T, w *world) {
 		if a.Verdict != v || a.Cycle != 6 || a.Legs != 4 || a.Cause != "" || a.Certificate == nil {
 			t.Fatalf("%+v", a)
 		}
-		w.must(w.network.VerifyCertificate(protocol.Certificate{Digest: a.Digest, Verdict: v}, a.Certificate))
+		w.must(w.Network().VerifyCertificate(protocol.Certificate{Digest: a.Digest, Verdict: v}, a.Certificate))
 	}
 }
 
@@ -138,7 +138,7 @@ func TestReservation(t *testing.T) {
 		if w.must(err); r.State != Drawn || r.Request.Amount != 7 || r.Certificate == nil {
 			t.Fatalf("%+v", r)
 		}
-		w.must(w.network.VerifyCertificate(protocol.Certificate{Digest: w.network.RequestDigest(&r.Request), Verdict: protocol.Commit}, r.Certificate))
+		w.must(w.Network().VerifyCertificate(protocol.Certificate{Digest: w.Network().RequestDigest(&r.Request), Verdict: protocol.Commit}, r.Certificate))
 	})
 }
 

@@ -69,7 +69,7 @@ func (h *Handle) Cycle(ctx context.Context, number uint64) (Cycle, error) {
 
 func (c *Client) checkCycle(number uint64, m *pb.GetCycleResponse) (ballot[Cycle], error) {
 	b := ballot[Cycle]{need: believed(protocol.Council), value: Cycle{
-		Number: number, State: stateOf(pb.GetCycleResponse_State_name, int32(m.State)), Cutoff: c.network.Cutoff(number),
+		Number: number, State: stateOf(pb.GetCycleResponse_State_name, int32(m.State)), Cutoff: c.Network().Cutoff(number),
 		Settled: m.Settled, Carried: m.Carried, Rejected: m.Rejected,
 	}}
 	for i, am := range m.Attempts {
@@ -77,7 +77,7 @@ func (c *Client) checkCycle(number uint64, m *pb.GetCycleResponse) (ballot[Cycle
 		if err != nil {
 			return b, err
 		}
-		a := Attempt{Proposal: proposal, Digest: c.network.ProposalDigest(&proposal), Cause: am.Cause}
+		a := Attempt{Proposal: proposal, Digest: c.Network().ProposalDigest(&proposal), Cause: am.Cause}
 		if proposal.Cycle != number || int(proposal.Attempt) != i+1 || !bytes.Equal(am.Digest, a.Digest[:]) {
 			return b, errors.New("a proposal does not match its cycle, place or digest")
 		}
@@ -98,7 +98,7 @@ func (c *Client) checkVerdict(digest protocol.Hash, v pb.Verdict, m *pb.Proof) (
 	}
 	proof, err := api.ToProof(m)
 	if err == nil {
-		err = c.network.VerifyCertificate(protocol.Certificate{Digest: digest, Verdict: verdict}, &proof)
+		err = c.Network().VerifyCertificate(protocol.Certificate{Digest: digest, Verdict: verdict}, &proof)
 	}
 	return verdict, &proof, err
 }

@@ -85,6 +85,9 @@ func newWorld(t testing.TB, options ...Option) *world {
 	g := protocol.DefaultGenesis("test")
 	g.Securities = []string{bond}
 	g.Members = []protocol.MemberInfo{{Name: "alice", Key: key("alice").Public()}, {Name: "bob", Key: key("bob").Public()}}
+	for id := range protocol.NodeID(protocol.Authorities) {
+		g.Operators = append(g.Operators, key(id.String()+" operator").Public())
+	}
 	g.TitleNet.Issuer, g.Reserve.Issuer = key("bonds").Public(), key("cash").Public()
 	var nodes []protocol.NodeInfo
 	var listeners []net.Listener

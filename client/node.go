@@ -225,7 +225,7 @@ func (c *Client) Evidence(ctx context.Context, id protocol.NodeID) ([]Conviction
 	var convictions []Conviction
 	for _, e := range m.Evidence {
 		if evidence, err := wire.Parse(e.GetProof(), protocol.ReadEvidence); err == nil {
-			if liars := c.network.Convicts(evidence); len(liars) > 0 {
+			if liars := c.Network().Convicts(evidence); len(liars) > 0 {
 				convictions = append(convictions, Conviction{liars, evidence})
 			}
 		}

@@ -35,7 +35,7 @@ func (h *Handle) PlaceOrders(ctx context.Context, ledger protocol.Group, orders 
 	postings := 0
 	for i, o := range orders {
 		if !carriableOrder(ledger, o) {
-			results[i] = Result{Answered: true, Reason: h.client.network.CheckOrders(ledger, orders[i:i+1])[0]}
+			results[i] = Result{Answered: true, Reason: h.client.Network().CheckOrders(ledger, orders[i:i+1])[0]}
 			continue
 		}
 		if len(parts) == 0 || len(parts[len(parts)-1]) == api.MaxRequests || postings+len(o.Postings) > api.MaxPostings {

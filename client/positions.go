@@ -194,7 +194,7 @@ type selection struct {
 
 func (c *Client) selectAssets(ledger protocol.Group, assets []string) (s selection, err error) {
 	for _, name := range assets {
-		asset, listed := c.network.Asset(name)
+		asset, listed := c.Network().Asset(name)
 		if !listed {
 			return s, &RefusedError{protocol.UnknownSecurity}
 		}
@@ -203,8 +203,8 @@ func (c *Client) selectAssets(ledger protocol.Group, assets []string) (s selecti
 		}
 	}
 	s.none = len(assets) > 0 && len(s.assets) == 0
-	if s.none && ledger == protocol.TitleNet && len(c.network.Securities) > 0 {
-		s.assets = c.network.Securities[:1] // To name none would fetch them all.
+	if s.none && ledger == protocol.TitleNet && len(c.Network().Securities) > 0 {
+		s.assets = c.Network().Securities[:1] // To name none would fetch them all.
 	}
 	return s, nil
 }

@@ -21,7 +21,7 @@ func (h *Handle) Reserve(ctx context.Context, requests ...protocol.Request) ([]R
 		if carriable(q.ID, q.Member, q.Beneficiary, q.Asset, q.Reservation) {
 			messages[i], sendable = api.FromRequest(q), append(sendable, i)
 		} else {
-			results[i] = Result{Answered: true, Reason: h.client.network.CheckRequestTerms(&q)}
+			results[i] = Result{Answered: true, Reason: h.client.Network().CheckRequestTerms(&q)}
 		}
 	}
 	parts := slices.Collect(slices.Chunk(sendable, api.MaxRequests))
@@ -74,7 +74,7 @@ func (h *Handle) Reservation(ctx context.Context, member, id string) (Reservatio
 				return nil, err
 			}
 			r := Reservation{State: stateOf(pb.GetReservationResponse_State_name, int32(m.State)), Request: api.ToRequest(m.Request)}
-			r.Verdict, r.Certificate, err = h.client.checkVerdict(h.client.network.RequestDigest(&r.Request), m.Verdict, m.Certificate)
+			r.Verdict, r.Certificate, err = h.client.checkVerdict(h.client.Network().RequestDigest(&r.Request), m.Verdict, m.Certificate)
 			if err != nil {
 				return nil, lie(err)
 			}

@@ -40,7 +40,7 @@ func (h *Handle) Submit(ctx context.Context, obligations ...protocol.Obligation)
 		if o := &obligations[i]; carriable(o.Buyer, o.Seller, o.TradeID, o.ISIN) {
 			sendable = append(sendable, i)
 		} else {
-			reason := h.client.network.CheckObligations(obligations[i : i+1])[0]
+			reason := h.client.Network().CheckObligations(obligations[i : i+1])[0]
 			answers[i] = Answer{Answer: protocol.Answer{Reason: reason}, Answered: true}
 		}
 	}
@@ -116,7 +116,7 @@ func (c *Client) checkAnswer(o *protocol.Obligation, m *pb.Answer, attestations 
 	}
 	a.Cycle, a.Differs = m.Cycle, protocol.Terms(m.Differs)
 	a.Proof = &protocol.Proof{Attestation: attestations[*m.Attestation], Index: m.Index, Path: path}
-	return ballot[Answer]{value: a, need: 1}, c.network.VerifyAnswer(o, a.Answer, a.Proof)
+	return ballot[Answer]{value: a, need: 1}, c.Network().VerifyAnswer(o, a.Answer, a.Proof)
 }
 
 func reasonOf(m *pb.Refusal) protocol.Reason { return protocol.Reason(m.GetReason()) }

@@ -71,7 +71,7 @@ func TestSubmitOutlastsTwoFaultyAuthorities(t *testing.T) {
 						t.Fatalf("row %d: %+v", i, a)
 					}
 				}
-				w.must(w.network.VerifyAnswer(&rows[0], answers[0].Answer, answers[0].Proof))
+				w.must(w.Network().VerifyAnswer(&rows[0], answers[0].Answer, answers[0].Proof))
 			})
 		})
 	}
@@ -219,7 +219,7 @@ func TestErrorSaysWhetherAnythingMayBeSaved(t *testing.T) {
 	check(w, ctx, context.Canceled, true)
 
 	// Each address leads to a node with another key, which must be told nothing.
-	g := w.network.Genesis
+	g := w.Network().Genesis
 	g.Authorities = append([]protocol.NodeInfo(nil), g.Authorities...)
 	for i := range g.Authorities {
 		g.Authorities[i].APIAddress = g.TitleNet.Replicas[0].APIAddress

@@ -28,11 +28,15 @@ const (
 	Deadline
 	// Eve says that, by the signer's clock, cycle Number is about to close.
 	Eve
+	// Moved marks an entry of the council's log that holds an operator's Ballot. No node signs it.
+	Moved
+	// Enacted says that the amendment with the leaf Root made edition Number.
+	Enacted
 
 	kindLimit
 )
 
-var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve"}
+var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve", "ballot", "amendment"}
 
 // String names the kind.
 func (k Kind) String() string {
@@ -118,6 +122,10 @@ type Share struct {
 	Signature edsig.Signature
 }
 
+func (s Share) append(b []byte) []byte { return append(append(b, s.Signer), s.Signature[:]...) }
+
+func readShare(r *wire.Reader) Share { return Share{Signer: r.Byte(), Signature: r.Signature()} }
+
 // An Attestation is a statement with shares, in rising order of signer. It is
 // known by its statement: other signers do not make it another attestation.
 type Attestation struct {
@@ -127,16 +135,12 @@ type Attestation struct {
 
 // Append appends the attestation's encoding.
 func (a Attestation) Append(b []byte) []byte {
-	return wire.AppendList(a.Statement.Append(b), a.Shares, func(s Share, b []byte) []byte {
-		return append(append(b, s.Signer), s.Signature[:]...)
-	})
+	return wire.AppendList(a.Statement.Append(b), a.Shares, Share.append)
 }
 
 // ReadAttestation undoes Append.
 func ReadAttestation(r *wire.Reader) Attestation {
-	return Attestation{Statement: ReadStatement(r), Shares: wire.List(r, 65, func(r *wire.Reader) Share {
-		return Share{Signer: r.Byte(), Signature: r.Signature()}
-	})}
+	return Attestation{Statement: ReadStatement(r), Shares: wire.List(r, 65, readShare)}
 }
 
 // Why an attestation or a proof does not hold.

@@ -8,6 +8,9 @@
 // [Attestation]. Most statements name a numbered list of items by its Merkle
 // root, so one round of signing covers many acknowledgements or certificates,
 // and a [Proof] shows any one of them alone.
+//
+// The authorities' operators sign a [Motion]. With five approvals it becomes an
+// [Amendment], which makes the next edition of the [Network].
 package protocol
 
 import (
@@ -36,6 +39,8 @@ const (
 	labelPass       = "korvane/1/pass"
 	labelStatement  = "korvane/1/statement"
 	labelProposal   = "korvane/1/proposal"
+	labelMotion     = "korvane/1/motion"
+	labelConsent    = "korvane/1/consent"
 )
 
 // preamble starts the bytes of a digest: its label, then the network.

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -38,7 +37,7 @@ type Genesis struct {
 	Version int    `json:"version"`
 	Name    string `json:"name"`
 
-	// Cycle n is due to close at Origin + n*CycleMS, in Unix milliseconds.
+	// Until an amendment changes CycleMS, cycle n is due to close at Origin + n*CycleMS, in Unix milliseconds.
 	Origin  int64 `json:"origin_ms"`
 	CycleMS int64 `json:"cycle_ms"`
 	// CarryCycles is how many more cycles try an obligation that was left out.
@@ -51,11 +50,14 @@ type Genesis struct {
 	// Shards is the number of parts into which identities are divided for intake.
 	Shards int `json:"shards"`
 
-	Authorities []NodeInfo   `json:"authorities"`
-	TitleNet    LedgerInfo   `json:"titlenet"`
-	Reserve     LedgerInfo   `json:"reserve"`
-	Members     []MemberInfo `json:"members"`
-	Securities  []string     `json:"securities"`
+	Authorities []NodeInfo `json:"authorities"`
+	// Operators has, for each authority, the key with which its people approve motions.
+	// No node holds one, so whoever takes over nodes still cannot change the rules.
+	Operators  []Key        `json:"operator_keys"`
+	TitleNet   LedgerInfo   `json:"titlenet"`
+	Reserve    LedgerInfo   `json:"reserve"`
+	Members    []MemberInfo `json:"members"`
+	Securities []string     `json:"securities"`
 }
 
 // NodeInfo describes one node. Its three keys never stand in for each other.
@@ -87,25 +89,36 @@ func DefaultGenesis(name string) Genesis {
 	}
 }
 
-// A Network is a genesis that has been checked and indexed. It is safe for
-// concurrent use, and must not be modified.
+// A Network is one edition of a network: a genesis that has been checked and indexed, and
+// the amendments so far. It is safe for concurrent use, and must not be modified.
 type Network struct {
+	// Genesis has the rules and lists as amended. Members and securities keep their places for ever.
 	Genesis
+	// Edition counts the amendments, and Since is the first cycle under the last of them.
+	Edition uint32
+	Since   uint64
+	// Halted says that the council makes no attempt to settle any cycle.
+	Halted bool
 	// ID is part of everything signed. It covers the name and the nodes' and
 	// issuers' keys, but not the rules, the lists or the addresses.
 	ID Hash
-	// Hash covers the whole genesis except the addresses.
+	// Hash covers the whole genesis except the addresses. Amendments change neither this nor ID.
 	Hash Hash
 
-	nodes      []NodeInfo
-	attestKeys []*edsig.PublicKey
-	issuerKeys [len(Groups)]*edsig.PublicKey
-	memberKeys []*edsig.PublicKey
-	members    map[string]Member
-	assets     map[string]Asset
-	verified   memo
+	nodes        []NodeInfo
+	attestKeys   []*edsig.PublicKey
+	issuerKeys   [len(Groups)]*edsig.PublicKey
+	memberKeys   []*edsig.PublicKey
+	members      map[string]Member
+	assets       map[string]Asset
+	operatorKeys [Authorities]*edsig.PublicKey
+	genesisKeys  map[Key]bool
+	schedule     []period // those that amendments have begun
+	amended
+
+	verified *memo
 	// Orders and requests have their own, so that a storm of them pushes out no share.
-	verifiedRows memo
+	verifiedRows *memo
 }
 
 // ParseGenesis reads a genesis file.
@@ -124,7 +137,7 @@ func ParseGenesis(data []byte) (*Network, error) {
 
 // NewNetwork checks and indexes a genesis.
 func NewNetwork(g Genesis) (*Network, error) {
-	n := &Network{Genesis: g}
+	n := &Network{Genesis: g, Since: 1, verified: new(memo), verifiedRows: new(memo)}
 	for _, step := range []func() error{g.checkRules, n.indexNames, n.indexKeys} {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("genesis: %w", err)
@@ -135,17 +148,16 @@ func NewNetwork(g Genesis) (*Network, error) {
 }
 
 func (g *Genesis) checkRules() error {
-	const day = 86_400_000
 	switch {
 	case g.Version != Version:
 		return fmt.Errorf("version is %d, and this program reads %d", g.Version, Version)
 	case !validName(g.Name):
 		return errors.New("name must have 1 to 64 bytes")
-	case g.Origin < 0 || g.Origin > 1<<46:
+	case g.Origin < 0 || g.Origin > maxTime:
 		return errors.New("origin_ms must be a Unix time in milliseconds")
-	case g.CycleMS < 1 || g.CycleMS > day:
+	case g.CycleMS < 1 || g.CycleMS > maxPeriod:
 		return errors.New("cycle_ms must be between a millisecond and a day")
-	case g.DeadlineMS < 1 || g.DeadlineMS > day:
+	case g.DeadlineMS < 1 || g.DeadlineMS > maxPeriod:
 		return errors.New("deadline_ms must be between a millisecond and a day")
 	case g.CarryCycles < 0:
 		return errors.New("carry_cycles must not be negative")
@@ -157,6 +169,8 @@ func (g *Genesis) checkRules() error {
 		return fmt.Errorf("exclusion must be %q or %q", ExcludeObligation, ExcludeMember)
 	case len(g.Authorities) != Authorities || len(g.TitleNet.Replicas) != Replicas || len(g.Reserve.Replicas) != Replicas:
 		return fmt.Errorf("there must be %d authorities, and %d replicas of each ledger", Authorities, Replicas)
+	case len(g.Operators) != Authorities:
+		return fmt.Errorf("there must be %d operator_keys, one for each authority", Authorities)
 	}
 	return nil
 }
@@ -182,6 +196,7 @@ func (n *Network) indexNames() error {
 // indexKeys refuses a key that is used twice: one signer would then count as two.
 func (n *Network) indexKeys() (err error) {
 	seen := map[Key]bool{}
+	n.genesisKeys = seen
 	parse := func(owner string, k Key) *edsig.PublicKey {
 		key, bad := edsig.ParsePublicKey(k[:])
 		if bad == nil && seen[k] {
@@ -198,6 +213,9 @@ func (n *Network) indexKeys() (err error) {
 		n.attestKeys = append(n.attestKeys, parse(name, node.AttestKey))
 		parse(name, node.VoteKey)
 		parse(name, node.LinkKey)
+	}
+	for i, k := range n.Operators {
+		n.operatorKeys[i] = parse("the operator of "+NodeID(i).String(), k)
 	}
 	n.issuerKeys[TitleNet] = parse("TitleNet's issuer", n.TitleNet.Issuer)
 	n.issuerKeys[ReserveLedger] = parse("ReserveLedger's issuer", n.Reserve.Issuer)
@@ -219,6 +237,9 @@ func (n *Network) hashGenesis() {
 		b = wire.AppendUint(b, uint64(v))
 	}
 	b = wire.AppendBytes(b, n.Exclusion)
+	for _, k := range n.Operators {
+		b = append(b, k[:]...)
+	}
 	b = wire.AppendList(b, n.Members, func(m MemberInfo, b []byte) []byte {
 		return append(wire.AppendBytes(b, m.Name), m.Key[:]...)
 	})
@@ -232,15 +253,21 @@ func (n *Network) Node(id NodeID) NodeInfo { return n.nodes[id] }
 // Member looks up a member by name.
 func (n *Network) Member(name string) (Member, bool) {
 	m, ok := n.members[name]
+	if !ok {
+		m, ok = n.admitted[name]
+	}
 	return m, ok
 }
 
 // MemberName returns a listed member's name.
 func (n *Network) MemberName(m Member) string { return n.Members[m].Name }
 
-// Asset looks up CashName or an ISIN.
+// Asset looks up CashName or an ISIN, even one that has been delisted.
 func (n *Network) Asset(name string) (Asset, bool) {
 	a, ok := n.assets[name]
+	if !ok {
+		a, ok = n.listed[name]
+	}
 	return a, ok
 }
 
@@ -255,16 +282,6 @@ func (n *Network) AssetName(a Asset) string {
 // Holds reports whether the ledger has such an account.
 func (n *Network) Holds(ledger Group, a Account) bool {
 	return a.Asset().Ledger() == ledger && int(a.Asset()) <= len(n.Securities) && int(a.Member()) < len(n.Members)
-}
-
-// Cutoff returns when a cycle is due to close. The first cycle is number 1.
-func (n *Network) Cutoff(cycle uint64) time.Time {
-	return time.UnixMilli(n.Origin + int64(cycle)*n.CycleMS)
-}
-
-// Due returns the last cycle that is due to have closed at t, or 0.
-func (n *Network) Due(t time.Time) uint64 {
-	return uint64(max(t.UnixMilli()-n.Origin, 0) / n.CycleMS)
 }
 
 // validName accepts 1 to MaxName bytes of UTF-8 without control characters.

@@ -36,6 +36,9 @@ func testGenesis() Genesis {
 		})
 	}
 	g.Authorities = nodes[:7]
+	for id := range NodeID(Authorities) {
+		g.Operators = append(g.Operators, keyOf(id.String()+" operator").Public())
+	}
 	g.TitleNet = LedgerInfo{keyOf("titlenet issuer").Public(), nodes[7:11]}
 	g.Reserve = LedgerInfo{keyOf("reserve issuer").Public(), nodes[11:]}
 	for _, name := range []string{"alice", "bob", "carol"} {
@@ -62,23 +65,25 @@ var (
 
 func TestBadGenesisIsRefused(t *testing.T) {
 	for want, change := range map[string]func(*Genesis){
-		"version":       func(g *Genesis) { g.Version++ },
-		"name":          func(g *Genesis) { g.Name = "" },
-		"origin_ms":     func(g *Genesis) { g.Origin = -1 },
-		"cycle_ms":      func(g *Genesis) { g.CycleMS = 0 },
-		"deadline_ms":   func(g *Genesis) { g.DeadlineMS = 0 },
-		"carry_cycles":  func(g *Genesis) { g.CarryCycles = -1 },
-		"trade_days":    func(g *Genesis) { g.TradeDays = 0 },
-		"shards":        func(g *Genesis) { g.Shards = MaxShards + 1 },
-		"exclusion":     func(g *Genesis) { g.Exclusion = "nobody" },
-		"7 authorities": func(g *Genesis) { g.Authorities = g.Authorities[:6] },
-		"4 replicas":    func(g *Genesis) { g.Reserve.Replicas = nil },
-		`"alice"`:       func(g *Genesis) { g.Members[1].Name = "alice" },
-		`member ""`:     func(g *Genesis) { g.Members[1].Name = "" },
-		`"CASH"`:        func(g *Genesis) { g.Securities[0] = CashName },
-		"used twice":    func(g *Genesis) { g.Authorities[1].AttestKey = g.Authorities[0].AttestKey },
-		"a key of bob":  func(g *Genesis) { g.Members[1].Key = g.Reserve.Replicas[0].LinkKey },
-		"small order":   func(g *Genesis) { g.TitleNet.Issuer = Key{1} },
+		"version":                     func(g *Genesis) { g.Version++ },
+		"name":                        func(g *Genesis) { g.Name = "" },
+		"origin_ms":                   func(g *Genesis) { g.Origin = -1 },
+		"cycle_ms":                    func(g *Genesis) { g.CycleMS = 0 },
+		"deadline_ms":                 func(g *Genesis) { g.DeadlineMS = 0 },
+		"carry_cycles":                func(g *Genesis) { g.CarryCycles = -1 },
+		"trade_days":                  func(g *Genesis) { g.TradeDays = 0 },
+		"shards":                      func(g *Genesis) { g.Shards = MaxShards + 1 },
+		"exclusion":                   func(g *Genesis) { g.Exclusion = "nobody" },
+		"7 authorities":               func(g *Genesis) { g.Authorities = g.Authorities[:6] },
+		"4 replicas":                  func(g *Genesis) { g.Reserve.Replicas = nil },
+		`"alice"`:                     func(g *Genesis) { g.Members[1].Name = "alice" },
+		`member ""`:                   func(g *Genesis) { g.Members[1].Name = "" },
+		`"CASH"`:                      func(g *Genesis) { g.Securities[0] = CashName },
+		"used twice":                  func(g *Genesis) { g.Authorities[1].AttestKey = g.Authorities[0].AttestKey },
+		"a key of bob":                func(g *Genesis) { g.Members[1].Key = g.Reserve.Replicas[0].LinkKey },
+		"operator_keys":               func(g *Genesis) { g.Operators = nil },
+		"the operator of authority/2": func(g *Genesis) { g.Operators[2] = g.Authorities[2].AttestKey },
+		"small order":                 func(g *Genesis) { g.TitleNet.Issuer = Key{1} },
 	} {
 		g := testGenesis()
 		change(&g)
@@ -111,6 +116,7 @@ func TestWhatTheIDAndTheHashCover(t *testing.T) {
 		{true, true, func(g *Genesis) { g.TitleNet.Issuer = other }},
 		{true, true, func(g *Genesis) { g.Reserve.Issuer = other }},
 		{false, true, func(g *Genesis) { g.Origin++ }},
+		{false, true, func(g *Genesis) { g.Operators[6] = other }},
 		{false, true, func(g *Genesis) { g.CycleMS++ }},
 		{false, true, func(g *Genesis) { g.CarryCycles++ }},
 		{false, true, func(g *Genesis) { g.DeadlineMS++ }},

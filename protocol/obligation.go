@@ -113,15 +113,22 @@ func (o *Obligation) Cancellation() Obligation {
 // CheckObligations says what is wrong with each obligation in itself, whatever
 // has been saved before. It verifies all the signatures together.
 func (n *Network) CheckObligations(obligations []Obligation) []Reason {
+	return n.CheckObligationsAt(n.Edition, obligations)
+}
+
+// CheckObligationsAt is CheckObligations with the keys that members had in this or an earlier edition.
+func (n *Network) CheckObligationsAt(edition uint32, obligations []Obligation) []Reason {
 	return checkSigned(len(obligations), 2, edsig.VerifyAll, func(i int, claims []edsig.Claim) ([]edsig.Claim, Reason) {
 		o := &obligations[i]
 		if reason := n.checkTerms(o); reason != OK {
 			return claims, reason
 		}
 		digest := n.ObligationDigest(o)
+		buyer, _ := n.Member(o.Buyer)
+		seller, _ := n.Member(o.Seller)
 		return append(claims,
-			edsig.Claim{Key: n.memberKeys[n.members[o.Buyer]], Digest: digest, Signature: o.BuyerSignature},
-			edsig.Claim{Key: n.memberKeys[n.members[o.Seller]], Digest: digest, Signature: o.SellerSignature}), OK
+			edsig.Claim{Key: n.memberKey(buyer, edition), Digest: digest, Signature: o.BuyerSignature},
+			edsig.Claim{Key: n.memberKey(seller, edition), Digest: digest, Signature: o.SellerSignature}), OK
 	})
 }
 
@@ -142,7 +149,7 @@ func (n *Network) CheckIdentity(id *Identity) Reason {
 
 // CheckAsset says why a ledger holds no asset of this name.
 func (n *Network) CheckAsset(ledger Group, name string) Reason {
-	switch asset, listed := n.assets[name]; {
+	switch asset, listed := n.Asset(name); {
 	case !listed:
 		return unlisted(name)
 	case asset.Ledger() != ledger:
@@ -152,7 +159,7 @@ func (n *Network) CheckAsset(ledger Group, name string) Reason {
 }
 
 func (n *Network) checkTerms(o *Obligation) Reason {
-	asset, listed := n.assets[o.ISIN]
+	asset, listed := n.Asset(o.ISIN)
 	switch reason := n.CheckIdentity(&o.Identity); {
 	case reason != OK:
 		return reason
@@ -193,7 +200,7 @@ func checkSigned(count, each int, verify func([]edsig.Claim) []bool, examine fun
 }
 
 func (n *Network) isMember(name string) bool {
-	_, ok := n.members[name]
+	_, ok := n.Member(name)
 	return ok
 }
 

@@ -87,10 +87,11 @@ func (n *Network) checkOrder(ledger Group, o *Order) Reason {
 		return UnknownMember
 	}
 	for _, p := range o.Postings {
+		asset, _ := n.Asset(p.Asset)
 		switch reason := n.checkHolding(p.Member, p.Asset, p.Amount); {
 		case reason != OK:
 			return reason
-		case n.assets[p.Asset].Ledger() != ledger:
+		case asset.Ledger() != ledger:
 			return WrongLedger
 		case p.Member == o.From:
 			return SameParty
@@ -100,7 +101,7 @@ func (n *Network) checkOrder(ledger Group, o *Order) Reason {
 }
 
 func (n *Network) checkHolding(member, asset string, amount uint64) Reason {
-	_, listed := n.assets[asset]
+	_, listed := n.Asset(asset)
 	switch {
 	case !n.isMember(member):
 		return UnknownMember
@@ -114,7 +115,7 @@ func (n *Network) checkHolding(member, asset string, amount uint64) Reason {
 
 // signerKey returns the member's key, the issuer's for no name, or nil.
 func (n *Network) signerKey(g Group, name string) *edsig.PublicKey {
-	if m, ok := n.members[name]; ok {
+	if m, ok := n.Member(name); ok {
 		return n.memberKeys[m]
 	}
 	if name == "" && g.IsLedger() {

@@ -31,6 +31,15 @@ const (
 	UnknownReservation Reason = "UNKNOWN_RESERVATION"
 	NotHeld            Reason = "NOT_HELD"
 
+	MemberSuspended  Reason = "MEMBER_SUSPENDED"
+	SecurityDelisted Reason = "SECURITY_DELISTED"
+	KeyReplaced      Reason = "KEY_REPLACED"
+
+	UnknownMotion  Reason = "UNKNOWN_MOTION"
+	MotionClosed   Reason = "MOTION_CLOSED"
+	TooManyMotions Reason = "TOO_MANY_MOTIONS"
+	BadLapse       Reason = "BAD_LAPSE"
+
 	BadPass    Reason = "BAD_PASS"
 	NotAParty  Reason = "NOT_A_PARTY"
 	TooLarge   Reason = "TOO_LARGE"
@@ -62,6 +71,15 @@ var advice = map[Reason]string{
 	IDReused:           "This id was already used for something else; use a new id.",
 	UnknownReservation: "No reservation has this id and these terms; check them with the member who made it.",
 	NotHeld:            "The reservation is not held: it was refused, is not yet locked, or was already drawn or released.",
+
+	MemberSuspended:  "A party has been suspended by the authorities; nothing new can be done with it until it is reinstated.",
+	SecurityDelisted: "The security has been delisted by the authorities; settle the trade elsewhere.",
+	KeyReplaced:      "It was signed with a key that has since been replaced; sign it again with the new key.",
+
+	UnknownMotion:  "No such motion is open; its mover must propose it before others can approve it.",
+	MotionClosed:   "The motion has been enacted, has lapsed, or is void; propose a new one.",
+	TooManyMotions: "This authority has too many motions open; wait until one is enacted or lapses.",
+	BadLapse:       "A motion must lapse within 30 days; check your clock.",
 
 	BadPass:    "Sign a fresh pass for this group with your member key, and check your clock.",
 	NotAParty:  "A member may see only its own business; ask as one of the parties.",

@@ -101,8 +101,8 @@ func (v Verdict) String() string {
 	return map[Verdict]string{Commit: "commit", Abort: "abort"}[v]
 }
 
-// A Step is an item of an instruction: a Lock, a Reserve, a Certificate or a
-// Survey. The five signatures on the instruction are the authorities' approval of each.
+// A Step is an item of an instruction: a Lock, a Reserve, a Certificate, a Survey
+// or an Amendment. The five signatures on the instruction are the authorities' approval of each.
 type Step interface {
 	// Append appends the step's encoding, which starts with its tag.
 	Append(b []byte) []byte
@@ -116,6 +116,7 @@ const (
 	tagResult
 	tagChanges
 	tagSurvey
+	tagAmendment
 )
 
 // Lock asks a ledger to lock its part of a proposal.
@@ -163,6 +164,8 @@ func ReadStep(r *wire.Reader) Step {
 		return c
 	case tagSurvey:
 		return Survey{}
+	case tagAmendment:
+		return readAmendment(r)
 	}
 	r.Require(false)
 	return nil
@@ -195,7 +198,7 @@ type Result struct {
 
 // A Report is the content of a receipt.
 type Report struct {
-	Results []Result // one for each step but a Survey, in order
+	Results []Result // one for each step but a Survey or an Amendment, in order
 	// Changes says by how much each account has grown or shrunk since the last
 	// report that had any, not counting what is reserved, nor cycles, which the
 	// council knows. From these the council follows what members can pay.

@@ -70,7 +70,7 @@ func malformedSamples() []malformed {
 		{"a byte too many", "obligation", append(o.Append(nil), 0)},
 		{"a date of 33 bits", "obligation", slices.Concat(wire.AppendUint(nil, uint64(1<<32+20270104)), o.Append(nil)[4:])},
 		{"kind 0", "statement", slot(0, 0)},
-		{"kind 9", "statement", slot(9, 0)},
+		{"kind 99", "statement", slot(99, 0)},
 		{"shard 256", "statement", slot(byte(Answers), 0x80, 2)},
 		{"an instruction to the council", "statement", slot(byte(Instruction), 0)},
 		{"a cut with a stream", "statement", slot(byte(Cut), 1)},

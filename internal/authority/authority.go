@@ -32,7 +32,7 @@ func Run(ctx context.Context, options group.Options) error {
 		return err
 	}
 	a := &authority{node: n, checkers: serve.NewCores(0.75)}
-	for shard := range n.Net.Shards {
+	for shard := range n.Net().Shards {
 		w, err := newSeat(n, shard)
 		if err != nil {
 			return err
@@ -52,7 +52,7 @@ func Run(ctx context.Context, options group.Options) error {
 func (a *authority) convene(ctx context.Context) (err error) {
 	n := a.node
 	a.council, err = group.Follow(n, "council", func(records machine.Records) *council.Council {
-		return council.New(n.Net, records, func(cycle uint64) []intake.Cycle { return a.collect(ctx, cycle) })
+		return council.New(n.Net(), records, func(cycle uint64) []intake.Cycle { return a.collect(ctx, cycle) })
 	})
 	if err != nil {
 		return err

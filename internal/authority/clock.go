@@ -81,7 +81,7 @@ func (c *clock) lead() time.Duration {
 	if len(c.took) > 0 {
 		lead = min(max(3*slices.Max(c.took), minLead), maxLead)
 	}
-	return min(lead, time.Duration(c.node.Net.CycleMS)*time.Millisecond/2)
+	return min(lead, time.Duration(c.node.Net().CycleMS)*time.Millisecond/2)
 }
 
 // blockTime is about how long the council takes over a block. The quickest
@@ -107,7 +107,7 @@ func (c *clock) run(ctx context.Context) error {
 
 // read returns what there is to say now, and when there will be more.
 func (c *clock) read() (say []protocol.Statement, next time.Time) {
-	net, now := c.node.Net, c.node.Now()
+	net, now := c.node.Net(), c.node.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 

@@ -11,8 +11,8 @@ import (
 
 // With cycles shorter than a hold, each hold would begin before the last had ended.
 func TestNoHoldForACutThatIsNotSaid(t *testing.T) {
-	n := &group.Node{Options: group.Options{Config: &config.Node{}}, Net: &protocol.Network{}}
-	n.Net.CycleMS = 50
+	n := &group.Node{Options: group.Options{Config: &config.Node{Network: &protocol.Network{}}}}
+	n.Net().CycleMS = 50
 	c := &clock{node: n, took: []time.Duration{time.Second}}
 	for n.Config.ClockOffset = 0; n.Config.ClockOffset < 100*time.Millisecond; n.Config.ClockOffset += time.Millisecond {
 		if c.read(); c.held != 0 {

@@ -56,7 +56,7 @@ type batch struct {
 func newSeat(n *group.Node, index int) (st *seat, err error) {
 	st = &seat{node: n, index: index, wake: make(chan struct{}, 1), storing: make(chan struct{}, maxStoring), sent: map[protocol.Hash]*batch{}}
 	st.shard, err = group.Follow(n, fmt.Sprintf("shard-%d", index), func(records machine.Records) *intake.Shard {
-		return intake.NewShard(n.Net, index, records)
+		return intake.NewShard(n.Net(), index, records)
 	})
 	if err != nil {
 		return nil, err

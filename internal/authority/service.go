@@ -3,7 +3,6 @@ package authority
 import (
 	"context"
 	"fmt"
-	"math"
 	"sync"
 	"time"
 
@@ -65,12 +64,12 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 
 	response := &pb.SubmitResponse{Answers: make([]*pb.Answer, len(obligations))}
 	parcels := make([]parcel, len(s.seats))
-	for i, reason := range serve.Map(s.checkers, request.Pass.Member, obligations, s.node.Net.CheckObligations) {
+	for i, reason := range serve.Map(s.checkers, request.Pass.Member, obligations, s.node.Net().CheckObligations) {
 		if reason != protocol.OK {
 			response.Answers[i] = &pb.Answer{Refusal: api.Refusal(reason, "")}
 			continue
 		}
-		p := &parcels[s.node.Net.Shard(&obligations[i].Identity)]
+		p := &parcels[s.node.Net().Shard(&obligations[i].Identity)]
 		p.rows, p.obligations = append(p.rows, i), append(p.obligations, obligations[i])
 	}
 	var sent []parcel
@@ -140,7 +139,7 @@ func (s *service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 }
 
 func (s *service) status(caller string, id protocol.Identity) *pb.Status {
-	net := s.node.Net
+	net := s.node.Net()
 	if caller != id.Buyer && caller != id.Seller {
 		return &pb.Status{Refusal: api.Refusal(protocol.NotAParty, "")}
 	}
@@ -173,8 +172,8 @@ func (s *service) GetCycle(ctx context.Context, request *pb.GetCycleRequest) (*p
 		return nil, err
 	}
 	defer leave()
-	net := s.node.Net
-	if request.Cycle == 0 || request.Cycle > uint64((math.MaxInt64-net.Origin)/net.CycleMS) {
+	net := s.node.Net()
+	if request.Cycle == 0 || request.Cycle > net.LastCycle() {
 		return nil, api.Error(protocol.Malformed)
 	}
 
@@ -232,7 +231,7 @@ func (s *service) Reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.
 	for i, q := range request.Requests {
 		requests[i] = api.ToRequest(q)
 	}
-	faults := serve.Map(s.requestCores, request.Pass.Member, requests, s.node.Net.CheckRequests)
+	faults := serve.Map(s.requestCores, request.Pass.Member, requests, s.node.Net().CheckRequests)
 	results, err := serve.Decide(ctx, s.node, s.council, requests, faults, func(c *council.Council, q *protocol.Request) (*pb.Result, bool) {
 		reason, ordered, final := c.Answer(q)
 		if !final {
@@ -254,7 +253,7 @@ func (s *service) GetReservation(ctx context.Context, request *pb.GetReservation
 	if caller := request.Pass.Member; caller != r.Request.Member && caller != r.Request.Beneficiary {
 		return &pb.GetReservationResponse{State: pb.GetReservationResponse_STATE_UNKNOWN}, nil
 	}
-	certificate := protocol.Certificate{Digest: s.node.Net.RequestDigest(&r.Request), Verdict: r.Verdict}
+	certificate := protocol.Certificate{Digest: s.node.Net().RequestDigest(&r.Request), Verdict: r.Verdict}
 	return &pb.GetReservationResponse{
 		State: pb.GetReservationResponse_State(r.Stage), Request: api.FromRequest(r.Request),
 		Verdict: pb.Verdict(r.Verdict), Certificate: s.prove(ctx, r.Instruction, certificate),

@@ -106,7 +106,7 @@ func (w *witness) complain(what string) {
 // vouch tells the origin that every row of a batch is good, and on this disk.
 func (w *witness) vouch(a arrival) error {
 	n := w.node
-	batch, err := intake.ParseBatch(n.Net, a.data)
+	batch, err := intake.ParseBatch(n.Net(), a.data)
 	if err != nil || batch.Origin != w.origin.Index() {
 		w.complain("a peer sent a malformed batch")
 		return nil
@@ -122,7 +122,7 @@ func (w *witness) vouch(a arrival) error {
 	// The disk works meanwhile. Others may get the batch ordered before we have checked it.
 	var storing sync.WaitGroup
 	storing.Go(func() { _, err = n.Blobs.Put(a.data) })
-	bad := slices.ContainsFunc(serve.Map(w.checkers, w.origin.String(), batch.Obligations, n.Net.CheckObligations), func(r protocol.Reason) bool { return r != protocol.OK })
+	bad := slices.ContainsFunc(serve.Map(w.checkers, w.origin.String(), batch.Obligations, n.Net().CheckObligations), func(r protocol.Reason) bool { return r != protocol.OK })
 	if storing.Wait(); err != nil {
 		return err
 	}

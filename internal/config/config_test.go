@@ -35,6 +35,9 @@ func folder(t *testing.T) string {
 	}
 	g := protocol.DefaultGenesis("test")
 	g.Authorities = nodes[:7]
+	for range protocol.Authorities {
+		g.Operators = append(g.Operators, edsig.NewKey(NewSeed()).Public())
+	}
 	g.TitleNet = protocol.LedgerInfo{Issuer: edsig.NewKey(NewSeed()).Public(), Replicas: nodes[7:11]}
 	g.Reserve = protocol.LedgerInfo{Issuer: edsig.NewKey(NewSeed()).Public(), Replicas: nodes[11:]}
 	text, err := json.Marshal(g)

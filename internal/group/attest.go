@@ -59,7 +59,7 @@ func (n *Node) sign(s protocol.Statement) (protocol.Attestation, bool) {
 	if !n.Ready() {
 		return protocol.Attestation{}, false
 	}
-	signature, err := n.Config.Keys.Attest.Sign(n.Net.StatementDigest(s))
+	signature, err := n.Config.Keys.Attest.Sign(n.Net().StatementDigest(s))
 	if err != nil {
 		n.Fatal(fmt.Errorf("signing %s: %w", s.Slot, err))
 	}
@@ -131,7 +131,7 @@ func (n *Node) onShare(from int, msg []byte) {
 	n.mu.Lock()
 	needed := n.tally.Needs(s, sender.Index())
 	n.mu.Unlock()
-	if needed && n.Net.VerifyShares(e.Attestation) != nil {
+	if needed && n.Net().VerifyShares(e.Attestation) != nil {
 		return
 	}
 	if inbox != nil {

@@ -146,9 +146,9 @@ func (c *checkpoints) finishSaving() {
 // untilCalm says how long to put off a burst of writing, so that it does not fall
 // on a cut-off. Most checkpoints are due then, since that is when trades bunch up.
 func (n *Node) untilCalm() time.Duration {
-	now, cycle := n.Now(), time.Duration(n.Net.CycleMS)*time.Millisecond
+	now, cycle := n.Now(), time.Duration(n.Net().CycleMS)*time.Millisecond
 	before, after := min(cycle/3, time.Second), min(cycle/8, time.Second)
-	return max(0, n.Net.Cutoff(n.Net.Due(now.Add(before))).Add(after).Sub(now))
+	return max(0, n.Net().Cutoff(n.Net().Due(now.Add(before))).Add(after).Sub(now))
 }
 
 // save writes the volumes, then the checkpoint, then the index, so that after a

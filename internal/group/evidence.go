@@ -47,7 +47,7 @@ func (f *evidenceFile) add(e protocol.Evidence, liars []protocol.NodeID) (kept b
 // report keeps evidence, and tells the operator.
 func (n *Node) report(evidence ...protocol.Evidence) {
 	for _, e := range evidence {
-		liars, f := n.Net.Convicts(e), n.evidence
+		liars, f := n.Net().Convicts(e), n.evidence
 		f.mu.Lock()
 		if f.add(e, liars) {
 			n.Log.Error("contradictory signatures", "liars", fmt.Sprint(liars), "slot", e.A.Statement.Slot.String())

@@ -14,6 +14,7 @@
 package group
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -81,13 +82,13 @@ type Node struct {
 	Options
 	ID    protocol.NodeID
 	Group protocol.Group
-	Net   *protocol.Network
 	Blobs *blob.Store
 	// Spent, if it is set before Run, says whether a statement that no inbox gathers has
 	// already had its effect.
 	Spent func(protocol.Statement) bool
 
-	lock     io.Closer // on the data folder
+	edition  atomic.Pointer[protocol.Network] // see Net
+	lock     io.Closer                        // on the data folder
 	log      *ordering.Log
 	evidence *evidenceFile
 	ready    atomic.Bool
@@ -108,7 +109,7 @@ type Node struct {
 func Open(o Options) (*Node, error) {
 	c := o.Config
 	n := &Node{
-		Options: o, ID: c.ID, Group: c.ID.Group(), Net: c.Network,
+		Options: o, ID: c.ID, Group: c.ID.Group(),
 		followers: map[string]*checkpoints{}, inboxes: map[protocol.Slot]*Inbox{},
 		records: map[protocol.Slot]machine.Records{}, waiting: map[protocol.Statement]chan struct{}{},
 	}
@@ -116,19 +117,19 @@ func Open(o Options) (*Node, error) {
 	if n.lock, err = claim(c); err != nil {
 		return nil, err
 	}
-	n.evidence = openEvidence(filepath.Join(c.DataDir, "evidence"), n.Net)
+	n.evidence = openEvidence(filepath.Join(c.DataDir, "evidence"), n.Net())
 	if n.Blobs, err = blob.Open(filepath.Join(c.DataDir, "blobs")); err != nil {
 		return nil, err
 	}
 	var validators []ed25519.PublicKey
 	for i := range n.Group.Size() {
-		key := n.Net.Node(n.Group.Node(i)).VoteKey
+		key := n.Net().Node(n.Group.Node(i)).VoteKey
 		validators = append(validators, key[:])
 	}
 	n.log, err = ordering.Open(ordering.Config{
-		Dir: filepath.Join(c.DataDir, "log"), Chain: fmt.Sprintf("%s-%x", n.Group, n.Net.Hash[:16]),
+		Dir: filepath.Join(c.DataDir, "log"), Chain: fmt.Sprintf("%s-%x", n.Group, n.Net().Hash[:16]),
 		Self: n.ID.Index(), Validators: validators, Key: c.Keys.Vote, Net: logLinks{n},
-		Admit:  func(entry []byte) ([32]byte, bool, bool) { return machine.Admit(n.Net, n.Group, entry) },
+		Admit:  func(entry []byte) ([32]byte, bool, bool) { return machine.Admit(n.Net(), n.Group, entry) },
 		Closes: machine.IsCut, Vet: n.vet, Fatal: o.Fatal, Log: o.Log,
 	})
 	if err != nil {
@@ -143,6 +144,17 @@ func Open(o Options) (*Node, error) {
 	n.Links.Serve(TopicOffers, n.forPeers(n.serveOffers))
 	n.Links.Serve(TopicCheckpoint, n.forPeers(n.serveCheckpoint))
 	return n, nil
+}
+
+// Net returns the latest edition that any machine of this node has reached. A machine keeps
+// its own, and so nothing that all replicas must agree on may depend on this.
+func (n *Node) Net() *protocol.Network { return cmp.Or(n.edition.Load(), n.Config.Network) }
+
+// Learn tells the node which edition one of its machines has reached.
+func (n *Node) Learn(net *protocol.Network) {
+	for known := n.edition.Load(); known == nil || known.Edition < net.Edition; known = n.edition.Load() {
+		n.edition.CompareAndSwap(known, net)
+	}
 }
 
 // Go adds a task that runs as long as the node does. An error from it stops the node.
@@ -215,7 +227,7 @@ func (n *Node) vet(data []byte) bool {
 	e, _ := machine.ParseEntry(data)
 	switch in := n.inboxes[streamOf(e.Statement.Slot)]; {
 	case e.Statement.Kind == 0:
-		return machine.Signed(n.Net, n.Group, e)
+		return machine.Signed(n.Net(), n.Group, e)
 	case in != nil:
 		return in.awaits(e.Statement.Number)
 	}

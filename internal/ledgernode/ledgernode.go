@@ -23,7 +23,7 @@ func Run(ctx context.Context, options group.Options) error {
 		return err
 	}
 	books, err := group.Follow(n, "ledger", func(records machine.Records) *ledger.Ledger {
-		return ledger.New(n.Net, n.Group, records)
+		return ledger.New(n.Net(), n.Group, records)
 	})
 	if err != nil {
 		return err

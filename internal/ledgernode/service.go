@@ -64,7 +64,7 @@ func (s *service) PlaceOrders(ctx context.Context, request *pb.PlaceOrdersReques
 		orders[i] = api.ToOrder(order, s.node.Group)
 	}
 	faults := serve.Map(s.orderCores, request.Pass.GetMember(), orders, func(some []protocol.Order) []protocol.Reason {
-		return s.node.Net.CheckOrders(s.node.Group, some)
+		return s.node.Net().CheckOrders(s.node.Group, some)
 	})
 	results, err := serve.Decide(ctx, s.node, s.books, orders, faults, func(l *ledger.Ledger, o *protocol.Order) (*pb.Result, bool) {
 		answer, ok := l.Answer(o)
@@ -82,7 +82,7 @@ func (s *service) GetPositions(ctx context.Context, request *pb.GetPositionsRequ
 		return nil, err
 	}
 	defer leave()
-	net := s.node.Net
+	net := s.node.Net()
 	member, ok := net.Member(request.Pass.GetMember())
 	if !ok {
 		return nil, api.Error(protocol.NotAParty)

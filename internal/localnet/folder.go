@@ -3,6 +3,7 @@ package localnet
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"net/url"
 	"path/filepath"
@@ -37,6 +38,11 @@ func (c *Cluster) MemberKeyPath(name string) string {
 // IssuerKeyPath returns where the key file of a ledger's issuer is.
 func (c *Cluster) IssuerKeyPath(ledger protocol.Group) string {
 	return filepath.Join(c.dir, "issuers", ledger.String()+".key")
+}
+
+// OperatorKeyPath returns where the key file of an authority's operator is. It is not in the node's folder.
+func (c *Cluster) OperatorKeyPath(authority int) string {
+	return filepath.Join(c.dir, "operators", fmt.Sprintf("authority-%d.key", authority))
 }
 
 // ConfigPath returns where a node's node.toml is.
@@ -74,6 +80,7 @@ func (c *Cluster) generate(g protocol.Genesis) (protocol.Genesis, error) {
 	g.Origin = 0
 	g.Members = slices.Clone(g.Members)
 	g.Authorities = make([]protocol.NodeInfo, protocol.Authorities)
+	g.Operators = make([]protocol.Key, protocol.Authorities)
 	g.TitleNet.Replicas = make([]protocol.NodeInfo, protocol.Replicas)
 	g.Reserve.Replicas = make([]protocol.NodeInfo, protocol.Replicas)
 
@@ -84,6 +91,9 @@ func (c *Cluster) generate(g protocol.Genesis) (protocol.Genesis, error) {
 	}
 	writes.Go(func() error { return generateKey(c.IssuerKeyPath(protocol.TitleNet), &g.TitleNet.Issuer) })
 	writes.Go(func() error { return generateKey(c.IssuerKeyPath(protocol.ReserveLedger), &g.Reserve.Issuer) })
+	for i := range g.Operators {
+		writes.Go(func() error { return generateKey(c.OperatorKeyPath(i), &g.Operators[i]) })
+	}
 	for i := range g.Members {
 		writes.Go(func() error { return generateKey(c.MemberKeyPath(g.Members[i].Name), &g.Members[i].Key) })
 	}

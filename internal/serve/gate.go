@@ -45,7 +45,7 @@ func (g *Gate) Enter(ctx context.Context, pass *pb.Pass, rows, maxRows int) (lea
 	switch p := api.ToPass(pass, n.Group); {
 	case !n.Ready():
 		return nil, api.Error(protocol.NotReady)
-	case !n.Net.CheckPass(&p, n.ID, n.Now()):
+	case !n.Net().CheckPass(&p, n.ID, n.Now()):
 		return nil, api.Error(protocol.BadPass)
 	case rows > maxRows:
 		return nil, api.Error(protocol.TooLarge)

@@ -58,7 +58,7 @@ func API(n *group.Node, cycles Cycles, register func(*connect.Server)) {
 			return err
 		}
 		server := &http.Server{
-			Handler:           newDoor(mux, n.Group, func(p *protocol.Pass) bool { return n.Net.CheckPass(p, n.ID, n.Now()) }),
+			Handler:           newDoor(mux, n.Group, func(p *protocol.Pass) bool { return n.Net().CheckPass(p, n.ID, n.Now()) }),
 			TLSConfig:         pin.Server(n.Config.Keys.Link),
 			ReadHeaderTimeout: 10 * time.Second, ReadTimeout: readTimeout, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: 16 << 10,
 			HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: 1024, MaxReceiveBufferPerConnection: 4<<20 - 1, SendPingTimeout: time.Minute},
@@ -103,7 +103,7 @@ func (s nodeService) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoRe
 	n := s.node
 	height, applied, proposer := n.Progress()
 	info := &pb.GetInfoResponse{
-		Node: n.ID.String(), GenesisHash: n.Net.Hash[:], Ready: n.Ready(),
+		Node: n.ID.String(), GenesisHash: n.Net().Hash[:], Ready: n.Ready(),
 		Height: height, Applied: applied, Proposer: proposer.String(),
 	}
 	if info.Ready {
@@ -116,7 +116,7 @@ func (s nodeService) GetEvidence(context.Context, *pb.GetEvidenceRequest) (*pb.G
 	response := new(pb.GetEvidenceResponse)
 	for _, e := range s.node.Evidence() {
 		evidence := &pb.Evidence{Slot: e.A.Statement.Slot.String(), Proof: e.Append(nil)}
-		for _, liar := range s.node.Net.Convicts(e) {
+		for _, liar := range s.node.Net().Convicts(e) {
 			evidence.Liars = append(evidence.Liars, liar.String())
 		}
 		response.Evidence = append(response.Evidence, evidence)

@@ -125,6 +125,7 @@ type network struct {
 	Shards            uint32
 	Exclusion         string
 	Authorities       []genesisNode
+	Operators         []hexBytes `json:"operator_keys"`
 	TitleNet, Reserve genesisLedger
 	Members           []struct {
 		Name string
@@ -156,7 +157,11 @@ func parseGenesis(data []byte) (*network, error) {
 	n.id = e.raw(n.TitleNet.Issuer).raw(n.Reserve.Issuer).sum()
 
 	e = enc{}.uint(uint64(n.Origin)).uint(uint64(n.CycleMS)).uint(n.Carry).uint(n.DeadlineMS).
-		uint(uint64(n.TradeDays)).uint(uint64(n.Shards)).text(n.Exclusion).uint(uint64(len(n.Members)))
+		uint(uint64(n.TradeDays)).uint(uint64(n.Shards)).text(n.Exclusion)
+	for _, key := range n.Operators {
+		e = e.raw(key)
+	}
+	e = e.uint(uint64(len(n.Members)))
 	for i, m := range n.Members {
 		n.member[m.Name] = i
 		e = e.text(m.Name).raw(m.Key)

@@ -57,6 +57,10 @@ var attestKeys = sync.OnceValue(func() (list [protocol.Nodes]*edsig.PrivateKey) 
 
 func issuer(ledger protocol.Group) *edsig.PrivateKey { return key(ledger.String() + " issuer") }
 
+func operator(authority int) *edsig.PrivateKey {
+	return key(protocol.Council.Node(authority).String() + " operator")
+}
+
 // New returns a network with the rules of production, as changed by the edits.
 func New(edits ...func(*protocol.Genesis)) *Cast {
 	g := protocol.DefaultGenesis("cast")
@@ -74,6 +78,9 @@ func New(edits ...func(*protocol.Genesis)) *Cast {
 		return list
 	}
 	g.Authorities = nodes(protocol.Council)
+	for i := range protocol.Authorities {
+		g.Operators = append(g.Operators, operator(i).Public())
+	}
 	g.TitleNet = protocol.LedgerInfo{Issuer: issuer(protocol.TitleNet).Public(), Replicas: nodes(protocol.TitleNet)}
 	g.Reserve = protocol.LedgerInfo{Issuer: issuer(protocol.ReserveLedger).Public(), Replicas: nodes(protocol.ReserveLedger)}
 	for _, edit := range edits {

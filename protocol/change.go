@@ -1,0 +1,484 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"time"
+
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol/edsig"
+)
+
+// A Change is one of the things that a motion can do.
+type Change interface {
+	// Append appends the change's encoding, which starts with its tag.
+	Append(b []byte) []byte
+	// String says in plain words all that the change does. Operators approve on the strength of it.
+	String() string
+
+	// check finds faults of form, and apply all others. Apply edits a new edition,
+	// and must copy whatever that still shares with the old one.
+	check() error
+	apply(n *Network) error
+}
+
+// The first byte of each change.
+const (
+	tagAdmit = iota + 1
+	tagSuspend
+	tagReinstate
+	tagReplaceKey
+	tagList
+	tagDelist
+	tagSetCycle
+	tagSetExclusion
+	tagSetCarry
+	tagSetDeadline
+	tagHalt
+	tagResume
+	tagReplaceOperator
+	tagReplaceNode
+)
+
+func readChange(r *wire.Reader) Change {
+	switch r.Byte() {
+	case tagAdmit:
+		return Admit{r.Text(), r.Hash()}
+	case tagSuspend:
+		return Suspend{r.Text()}
+	case tagReinstate:
+		return Reinstate{r.Text()}
+	case tagReplaceKey:
+		return ReplaceKey{r.Text(), r.Hash()}
+	case tagList:
+		return List{r.Text()}
+	case tagDelist:
+		return Delist{r.Text()}
+	case tagSetCycle:
+		return SetCycle{int64(r.Uint32())}
+	case tagSetExclusion:
+		return SetExclusion{r.Text()}
+	case tagSetCarry:
+		return SetCarry{int(r.UpTo(maxCarry))}
+	case tagSetDeadline:
+		return SetDeadline{int64(r.Uint32())}
+	case tagHalt:
+		return Halt{}
+	case tagResume:
+		return Resume{}
+	case tagReplaceOperator:
+		return ReplaceOperator{r.Byte(), r.Hash()}
+	case tagReplaceNode:
+		return ReplaceNode{NodeID(r.Byte()), NodeInfo{r.Hash(), r.Hash(), r.Hash(), r.Text(), r.Text()}, r.Signature()}
+	}
+	r.Require(false)
+	return nil
+}
+
+func appendNamed(b []byte, tag byte, name string) []byte {
+	return wire.AppendBytes(append(b, tag), name)
+}
+
+func checkName(name string) error {
+	if !validName(name) {
+		return fmt.Errorf("%+q is no name: use 1 to %d bytes without control characters", name, MaxName)
+	}
+	return nil
+}
+
+// Admit adds a member, under a name that has never been used.
+type Admit struct {
+	Member string
+	Key    Key
+}
+
+// Append implements Change.
+func (c Admit) Append(b []byte) []byte {
+	return append(appendNamed(b, tagAdmit, c.Member), c.Key[:]...)
+}
+
+// String implements Change.
+func (c Admit) String() string {
+	return fmt.Sprintf("Admit %+q as a member, with the key %x.", c.Member, c.Key)
+}
+
+func (c Admit) check() error { return checkName(c.Member) }
+
+func (c Admit) apply(n *Network) error {
+	if n.isMember(c.Member) {
+		return fmt.Errorf("%+q is a member already", c.Member)
+	}
+	key, err := n.takeKey(c.Key)
+	n.admitted = with(n.admitted, c.Member, Member(len(n.Members)))
+	n.Members = append(n.Members, MemberInfo{c.Member, c.Key})
+	n.memberKeys = append(n.memberKeys, key)
+	return err
+}
+
+// Suspend stops a member's new business, and rejects its obligations that are carried.
+type Suspend struct{ Member string }
+
+// Append implements Change.
+func (c Suspend) Append(b []byte) []byte { return appendNamed(b, tagSuspend, c.Member) }
+
+// String implements Change.
+func (c Suspend) String() string {
+	return fmt.Sprintf("Suspend the member %+q: refuse its new business, and reject its carried obligations.", c.Member)
+}
+
+func (c Suspend) check() error { return checkName(c.Member) }
+
+func (c Suspend) apply(n *Network) error {
+	m, ok := n.Member(c.Member)
+	if !ok || n.Suspended(m) {
+		return fmt.Errorf("%+q is no member, or is suspended already", c.Member)
+	}
+	n.suspended = with(n.suspended, m, true)
+	return nil
+}
+
+// Reinstate ends a suspension.
+type Reinstate struct{ Member string }
+
+// Append implements Change.
+func (c Reinstate) Append(b []byte) []byte { return appendNamed(b, tagReinstate, c.Member) }
+
+// String implements Change.
+func (c Reinstate) String() string {
+	return fmt.Sprintf("Reinstate the suspended member %+q.", c.Member)
+}
+
+func (c Reinstate) check() error { return checkName(c.Member) }
+
+func (c Reinstate) apply(n *Network) error {
+	m, ok := n.Member(c.Member)
+	if !ok || !n.Suspended(m) {
+		return fmt.Errorf("%+q is not a suspended member", c.Member)
+	}
+	n.suspended = without(n.suspended, m)
+	return nil
+}
+
+// ReplaceKey gives a member a new key. The old one then authorises nothing new.
+type ReplaceKey struct {
+	Member string
+	Key    Key
+}
+
+// Append implements Change.
+func (c ReplaceKey) Append(b []byte) []byte {
+	return append(appendNamed(b, tagReplaceKey, c.Member), c.Key[:]...)
+}
+
+// String implements Change.
+func (c ReplaceKey) String() string {
+	return fmt.Sprintf("Replace the key of the member %+q by %x, whose holder then controls all its assets.", c.Member, c.Key)
+}
+
+func (c ReplaceKey) check() error { return checkName(c.Member) }
+
+func (c ReplaceKey) apply(n *Network) (err error) {
+	m, ok := n.Member(c.Member)
+	if !ok {
+		return fmt.Errorf("%+q is no member", c.Member)
+	}
+	n.formerKeys = with(n.formerKeys, m, append(slices.Clip(n.formerKeys[m]), formerKey{n.memberKeys[m], n.Edition - 1}))
+	n.Members, n.memberKeys = slices.Clone(n.Members), slices.Clone(n.memberKeys)
+	n.Members[m].Key = c.Key
+	n.memberKeys[m], err = n.takeKey(c.Key)
+	return err
+}
+
+// List adds a security, or brings back one that was delisted.
+type List struct{ ISIN string }
+
+// Append implements Change.
+func (c List) Append(b []byte) []byte { return appendNamed(b, tagList, c.ISIN) }
+
+// String implements Change.
+func (c List) String() string { return fmt.Sprintf("List the security %+q.", c.ISIN) }
+
+func (c List) check() error { return checkName(c.ISIN) }
+
+func (c List) apply(n *Network) error {
+	switch a, known := n.Asset(c.ISIN); {
+	case known && n.Delisted(a):
+		n.delisted = without(n.delisted, a)
+	case known:
+		return fmt.Errorf("%+q is listed already", c.ISIN)
+	case unlisted(c.ISIN) == BadISIN:
+		return fmt.Errorf("%+q is not an ISIN: check its check digit", c.ISIN)
+	default:
+		n.Securities = append(n.Securities, c.ISIN)
+		n.listed = with(n.listed, c.ISIN, Asset(len(n.Securities)))
+	}
+	return nil
+}
+
+// Delist stops new business in a security, and rejects the obligations in it that are carried.
+type Delist struct{ ISIN string }
+
+// Append implements Change.
+func (c Delist) Append(b []byte) []byte { return appendNamed(b, tagDelist, c.ISIN) }
+
+// String implements Change.
+func (c Delist) String() string {
+	return fmt.Sprintf("Delist the security %+q: refuse new business in it, and reject its carried obligations.", c.ISIN)
+}
+
+func (c Delist) check() error { return checkName(c.ISIN) }
+
+func (c Delist) apply(n *Network) error {
+	a, ok := n.Asset(c.ISIN)
+	if !ok || a == Cash || n.Delisted(a) {
+		return fmt.Errorf("%+q is not a listed security", c.ISIN)
+	}
+	n.delisted = with(n.delisted, a, true)
+	return nil
+}
+
+func checkPeriod(what string, ms int64) error {
+	if ms < 1 || ms > maxPeriod {
+		return fmt.Errorf("%s must be between a millisecond and a day", what)
+	}
+	return nil
+}
+
+// SetCycle changes the length of the cycles to come.
+type SetCycle struct{ MS int64 }
+
+// Append implements Change.
+func (c SetCycle) Append(b []byte) []byte {
+	return wire.AppendUint(append(b, tagSetCycle), uint64(c.MS))
+}
+
+// String implements Change.
+func (c SetCycle) String() string {
+	return fmt.Sprintf("Make each cycle last %v.", time.Duration(c.MS)*time.Millisecond)
+}
+
+func (c SetCycle) check() error { return checkPeriod("a cycle", c.MS) }
+
+func (c SetCycle) apply(n *Network) error {
+	after := n.Since - 1
+	n.schedule = append(n.schedule, period{after: after, start: n.Cutoff(after).UnixMilli(), ms: c.MS})
+	n.CycleMS = c.MS
+	return nil
+}
+
+// SetExclusion changes the rule for a shortfall.
+type SetExclusion struct{ Rule string }
+
+// Append implements Change.
+func (c SetExclusion) Append(b []byte) []byte { return appendNamed(b, tagSetExclusion, c.Rule) }
+
+// String implements Change.
+func (c SetExclusion) String() string {
+	if c.Rule == ExcludeMember {
+		return "In a shortfall, leave out all business of the member who is short."
+	}
+	return "In a shortfall, leave out single obligations, of as little value as possible."
+}
+
+func (c SetExclusion) check() error {
+	if c.Rule != ExcludeObligation && c.Rule != ExcludeMember {
+		return fmt.Errorf("exclusion must be %q or %q", ExcludeObligation, ExcludeMember)
+	}
+	return nil
+}
+
+func (c SetExclusion) apply(n *Network) error {
+	n.Exclusion = c.Rule
+	return nil
+}
+
+const maxCarry = 1 << 20
+
+// SetCarry changes how many more cycles try an obligation that was left out.
+type SetCarry struct{ Cycles int }
+
+// Append implements Change.
+func (c SetCarry) Append(b []byte) []byte { return wire.AppendUint(append(b, tagSetCarry), c.Cycles) }
+
+// String implements Change.
+func (c SetCarry) String() string {
+	return fmt.Sprintf("Set to %d the number of further cycles that try an obligation which was left out.", c.Cycles)
+}
+
+func (c SetCarry) check() error {
+	if c.Cycles < 0 || c.Cycles > maxCarry {
+		return fmt.Errorf("the carry limit must be between 0 and %d", maxCarry)
+	}
+	return nil
+}
+
+func (c SetCarry) apply(n *Network) error {
+	n.CarryCycles = c.Cycles
+	return nil
+}
+
+// SetDeadline changes how long the authorities first wait for receipts.
+type SetDeadline struct{ MS int64 }
+
+// Append implements Change.
+func (c SetDeadline) Append(b []byte) []byte {
+	return wire.AppendUint(append(b, tagSetDeadline), uint64(c.MS))
+}
+
+// String implements Change.
+func (c SetDeadline) String() string {
+	return fmt.Sprintf("Wait %v for the ledgers' receipts before aborting an attempt.", time.Duration(c.MS)*time.Millisecond)
+}
+
+func (c SetDeadline) check() error { return checkPeriod("the deadline", c.MS) }
+
+func (c SetDeadline) apply(n *Network) error {
+	n.DeadlineMS = c.MS
+	return nil
+}
+
+// Halt stops the council from making attempts. One that is under way still gets its certificate.
+type Halt struct{}
+
+// Append implements Change.
+func (Halt) Append(b []byte) []byte { return append(b, tagHalt) }
+
+// String implements Change.
+func (Halt) String() string { return "Halt settlement. Obligations are still taken in, and wait." }
+
+func (Halt) check() error { return nil }
+
+func (Halt) apply(n *Network) error {
+	if n.Halted {
+		return errors.New("settlement is halted already")
+	}
+	n.Halted = true
+	return nil
+}
+
+// Resume ends a halt.
+type Resume struct{}
+
+// Append implements Change.
+func (Resume) Append(b []byte) []byte { return append(b, tagResume) }
+
+// String implements Change.
+func (Resume) String() string {
+	return "Resume settlement, beginning with the cycles that have waited."
+}
+
+func (Resume) check() error { return nil }
+
+func (Resume) apply(n *Network) error {
+	if !n.Halted {
+		return errors.New("settlement is not halted")
+	}
+	n.Halted = false
+	return nil
+}
+
+// ReplaceOperator gives an authority's vote on motions to another key.
+type ReplaceOperator struct {
+	Authority uint8
+	Key       Key
+}
+
+// Append implements Change.
+func (c ReplaceOperator) Append(b []byte) []byte {
+	return append(append(b, tagReplaceOperator, c.Authority), c.Key[:]...)
+}
+
+// String implements Change.
+func (c ReplaceOperator) String() string {
+	return fmt.Sprintf("Give the vote of %s on motions to the operator with the key %x.", NodeID(c.Authority), c.Key)
+}
+
+func (c ReplaceOperator) check() error {
+	if c.Authority >= Authorities {
+		return errors.New("only an authority has an operator's key")
+	}
+	return nil
+}
+
+func (c ReplaceOperator) apply(n *Network) (err error) {
+	n.Operators = slices.Clone(n.Operators)
+	n.Operators[c.Authority] = c.Key
+	n.operatorKeys[c.Authority], err = n.takeKey(c.Key)
+	return err
+}
+
+// ReplaceNode gives a node's place in its group to three new keys.
+type ReplaceNode struct {
+	Node NodeID
+	Info NodeInfo
+	// Consent is the issuer's signature of ConsentDigest if the node is a ledger's, and otherwise
+	// zero. The council only accepts a ledger's choice of replicas, or it could take the ledger over.
+	Consent edsig.Signature
+}
+
+func (c ReplaceNode) appendTerms(b []byte) []byte {
+	b = append(append(append(append(b, byte(c.Node)), c.Info.AttestKey[:]...), c.Info.VoteKey[:]...), c.Info.LinkKey[:]...)
+	return wire.AppendBytes(wire.AppendBytes(b, c.Info.PeerAddress), c.Info.APIAddress)
+}
+
+// ConsentDigest returns what a ledger's issuer signs to ask for a change of replicas.
+// That can be acted on only once, because no key is ever listed twice.
+func (n *Network) ConsentDigest(c ReplaceNode) Hash {
+	return n.digest(labelConsent, c.appendTerms(nil))
+}
+
+// Append implements Change.
+func (c ReplaceNode) Append(b []byte) []byte {
+	return append(c.appendTerms(append(b, tagReplaceNode)), c.Consent[:]...)
+}
+
+// String implements Change.
+func (c ReplaceNode) String() string {
+	return fmt.Sprintf("Replace the node %s by one at %+q for peers and %+q for members, with the attest key %x, the vote key %x and the link key %x.",
+		c.Node, c.Info.PeerAddress, c.Info.APIAddress, c.Info.AttestKey, c.Info.VoteKey, c.Info.LinkKey)
+}
+
+func (c ReplaceNode) check() error {
+	const maxAddress = 300
+	if c.Node < 0 || c.Node >= Nodes {
+		return errors.New("there is no such node")
+	}
+	if c.Node.Group().IsLedger() == (c.Consent == edsig.Signature{}) {
+		return errors.New("a ledger's replica is replaced with its issuer's consent, and an authority without")
+	}
+	for _, address := range []string{c.Info.PeerAddress, c.Info.APIAddress} {
+		if _, _, err := net.SplitHostPort(address); err != nil || len(address) > maxAddress {
+			return fmt.Errorf("write an address as host:port, not %+q", address)
+		}
+	}
+	return nil
+}
+
+func (c ReplaceNode) apply(n *Network) error {
+	if g := c.Node.Group(); g.IsLedger() && !n.verified.all([]edsig.Claim{{Key: n.issuerKeys[g], Digest: n.ConsentDigest(c), Signature: c.Consent}}) {
+		return fmt.Errorf("the issuer has not asked for this change of %s", c.Node)
+	}
+	for _, k := range []Key{c.Info.AttestKey, c.Info.VoteKey, c.Info.LinkKey} {
+		if _, err := n.takeKey(k); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// with and without return an edited copy of a map, which older editions still read.
+func with[K comparable, V any](m map[K]V, key K, value V) map[K]V {
+	edited := make(map[K]V, len(m)+1)
+	maps.Copy(edited, m)
+	edited[key] = value
+	return edited
+}
+
+func without[K comparable, V any](m map[K]V, key K) map[K]V {
+	m = maps.Clone(m)
+	delete(m, key)
+	return m
+}

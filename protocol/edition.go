@@ -1,0 +1,171 @@
+package protocol
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol/edsig"
+)
+
+// amended is what an edition has besides the indexes of its genesis. Those are large,
+// and all editions share them.
+type amended struct {
+	original   *Network // nil in the genesis itself
+	amendments []Amendment
+	motions    []Hash // the digest of each amendment's motion
+
+	admitted   map[string]Member
+	listed     map[string]Asset
+	suspended  map[Member]bool
+	delisted   map[Asset]bool
+	newKeys    map[Key]bool
+	formerKeys map[Member][]formerKey // oldest first
+}
+
+// A formerKey was a member's up to an edition, inclusive.
+type formerKey struct {
+	key   *edsig.PublicKey
+	until uint32
+}
+
+// Amend returns the next edition. It checks that five of this edition's operators approved
+// the motion, that it has not been enacted before, and that all its changes can be made.
+func (n *Network) Amend(a Amendment) (*Network, error) {
+	digest := n.MotionDigest(a.Motion)
+	switch {
+	case a.Edition != n.Edition+1 || a.Cycle < max(n.Since, 2) || a.Cycle > n.LastCycle():
+		return nil, fmt.Errorf("amendment %d, from cycle %d, cannot follow edition %d, from cycle %d", a.Edition, a.Cycle, n.Edition, n.Since)
+	case len(a.Approvals) < Council.Quorum():
+		return nil, errors.New("fewer than five operators have approved it")
+	case !n.Approves(digest, a.Approvals...):
+		return nil, errors.New("an approval is wrong, repeated, or not an operator's")
+	case n.Enacted(digest):
+		return nil, errors.New("the motion has been enacted before")
+	}
+	return n.amend(a)
+}
+
+// Allows says why a motion could not be enacted on this edition, even with five approvals.
+func (n *Network) Allows(m Motion) error {
+	_, err := n.amend(Amendment{Edition: n.Edition + 1, Cycle: n.Since + 1, Motion: m})
+	return err
+}
+
+func (n *Network) amend(a Amendment) (*Network, error) {
+	if err := a.Motion.Check(); err != nil {
+		return nil, err
+	}
+	next := *n
+	next.Edition, next.Since, next.original = a.Edition, a.Cycle, n.Original()
+	next.amendments = append(slices.Clip(n.amendments), a)
+	next.motions = append(slices.Clip(n.motions), n.MotionDigest(a.Motion))
+	// The first append to each of these then makes a copy.
+	next.Members, next.memberKeys = slices.Clip(n.Members), slices.Clip(n.memberKeys)
+	next.Securities, next.schedule = slices.Clip(n.Securities), slices.Clip(n.schedule)
+	for _, c := range a.Motion.Changes {
+		if err := c.apply(&next); err != nil {
+			return nil, err
+		}
+	}
+	return &next, nil
+}
+
+// takeKey lists a new key. None is ever listed twice, so a replaced key is dead for good.
+func (n *Network) takeKey(k Key) (*edsig.PublicKey, error) {
+	key, err := edsig.ParsePublicKey(k[:])
+	if err != nil {
+		return nil, fmt.Errorf("the key %x: %w", k, err)
+	}
+	if n.genesisKeys[k] || n.newKeys[k] {
+		return nil, fmt.Errorf("the key %x has been used before", k)
+	}
+	n.newKeys = with(n.newKeys, k, true)
+	return key, nil
+}
+
+// Original returns edition 0, the genesis.
+func (n *Network) Original() *Network { return cmp.Or(n.original, n) }
+
+// Amendments returns all that lead from the genesis to this edition. The caller must not modify them.
+func (n *Network) Amendments() []Amendment { return n.amendments }
+
+// Enacted reports whether the motion with this digest is among the amendments.
+func (n *Network) Enacted(motion Hash) bool { return slices.Contains(n.motions, motion) }
+
+// ForCycle returns the edition in force for a cycle, as far as this edition knows. It works
+// forward from an earlier edition, if one is given that is not too late, or else from the genesis.
+func (n *Network) ForCycle(cycle uint64, earlier *Network) *Network {
+	if cycle >= n.Since {
+		return n
+	}
+	if earlier == nil || earlier.Since > cycle {
+		earlier = n.Original()
+	}
+	for _, a := range n.amendments[earlier.Edition:] {
+		if a.Cycle > cycle {
+			break
+		}
+		var err error
+		if earlier, err = earlier.amend(a); err != nil {
+			panic(fmt.Sprintf("amendment %d cannot be made a second time: %v", a.Edition, err))
+		}
+	}
+	return earlier
+}
+
+// AppendAmendments appends what ReadEdition needs to make this edition again.
+func (n *Network) AppendAmendments(b []byte) []byte {
+	return wire.AppendList(b, n.amendments, Amendment.Append)
+}
+
+// ReadEdition undoes the AppendAmendments of any edition of this network, and checks each amendment.
+func (n *Network) ReadEdition(r *wire.Reader) *Network {
+	n = n.Original()
+	for range r.Count(65) {
+		next, err := n.Amend(ReadAmendment(r))
+		if r.Require(err == nil); err != nil {
+			break
+		}
+		n = next
+	}
+	return n
+}
+
+// Suspended reports whether a member is suspended.
+func (n *Network) Suspended(m Member) bool { return n.suspended[m] }
+
+// Delisted reports whether a security has been delisted. It keeps its number, and its holders their units.
+func (n *Network) Delisted(a Asset) bool { return n.delisted[a] }
+
+// BarsAny reports whether any member is suspended, or any security delisted.
+func (n *Network) BarsAny() bool { return len(n.suspended)+len(n.delisted) > 0 }
+
+// Bars says why there may be no business between two members in an asset.
+func (n *Network) Bars(one, other Member, a Asset) Reason {
+	switch {
+	case n.suspended[one] || n.suspended[other]:
+		return MemberSuspended
+	case n.delisted[a]:
+		return SecurityDelisted
+	}
+	return OK
+}
+
+// KeyReplaced reports whether the key that a member had in an earlier edition is its key no longer.
+func (n *Network) KeyReplaced(m Member, edition uint32) bool {
+	former := n.formerKeys[m]
+	return len(former) > 0 && former[len(former)-1].until >= edition
+}
+
+// memberKey returns the key that a member had in an edition.
+func (n *Network) memberKey(m Member, edition uint32) *edsig.PublicKey {
+	for _, former := range n.formerKeys[m] {
+		if former.until >= edition {
+			return former.key
+		}
+	}
+	return n.memberKeys[m]
+}

@@ -1,0 +1,156 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol/edsig"
+)
+
+// The bounds of a motion.
+const (
+	MaxChanges = 256
+	MaxNote    = 512
+	// MaxMotionLife is how long after the cut-off of the open cycle a new motion may lapse.
+	MaxMotionLife = 30 * 24 * time.Hour
+)
+
+// A Motion asks for changes to the network: all of them, in order, or none.
+// It is enacted at the first cut after five authorities' operators have approved it.
+type Motion struct {
+	Mover uint8 // the authority whose operator proposes it, and so approves it first
+	// Lapses is in Unix milliseconds. The motion ends with the first cycle whose
+	// cut-off is not earlier. It also tells a motion from a like one that went before.
+	Lapses  int64
+	Note    string // the mover's reasons
+	Changes []Change
+}
+
+// Append appends the motion's encoding.
+func (m Motion) Append(b []byte) []byte {
+	b = wire.AppendBytes(wire.AppendUint(append(b, m.Mover), uint64(m.Lapses)), m.Note)
+	return wire.AppendList(b, m.Changes, Change.Append)
+}
+
+// ReadMotion undoes Append. It accepts only a motion that passes Check.
+func ReadMotion(r *wire.Reader) Motion {
+	m := Motion{Mover: r.Byte(), Lapses: int64(r.UpTo(maxTime)), Note: r.Text()}
+	for range r.UpTo(MaxChanges) {
+		m.Changes = append(m.Changes, readChange(r))
+	}
+	r.Require(m.Check() == nil)
+	return m
+}
+
+// Check says what is wrong with the form of a motion, on any network.
+func (m Motion) Check() error {
+	switch {
+	case m.Mover >= Authorities:
+		return errors.New("the mover is no authority")
+	case m.Lapses < 1 || m.Lapses > maxTime:
+		return errors.New("the time at which it lapses is no Unix time in milliseconds")
+	case len(m.Note) > MaxNote || !legible(m.Note):
+		return fmt.Errorf("the note must be one line of at most %d bytes", MaxNote)
+	case len(m.Changes) == 0 || len(m.Changes) > MaxChanges:
+		return fmt.Errorf("a motion has from 1 to %d changes", MaxChanges)
+	}
+	for _, c := range m.Changes {
+		if c == nil {
+			return ErrMalformed
+		} else if err := c.check(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// legible refuses text that could make a terminal show something other than what is signed.
+func legible(s string) bool {
+	for _, r := range s {
+		if !unicode.IsPrint(r) {
+			return false
+		}
+	}
+	return utf8.ValidString(s)
+}
+
+// MotionDigest returns what an operator signs to approve a motion, and by which it is known.
+// It covers the whole genesis, because the network's ID does not cover the operators.
+func (n *Network) MotionDigest(m Motion) Hash {
+	return n.digest(labelMotion, m.Append(append([]byte(nil), n.Hash[:]...)))
+}
+
+// A Ballot is one operator's approval, with the motion that it approves.
+type Ballot struct {
+	Motion   Motion
+	Approval Share // Signer is the operator's authority
+}
+
+// Append appends the ballot's encoding.
+func (v Ballot) Append(b []byte) []byte { return v.Approval.append(v.Motion.Append(b)) }
+
+// ReadBallot undoes Append.
+func ReadBallot(r *wire.Reader) Ballot {
+	v := Ballot{ReadMotion(r), readShare(r)}
+	r.Require(v.Approval.Signer < Authorities)
+	return v
+}
+
+// Approves reports whether the approvals, in rising order of signer, are all
+// by this edition's operators, of the motion with this digest.
+func (n *Network) Approves(motion Hash, approvals ...Share) bool {
+	claims := make([]edsig.Claim, 0, Authorities)
+	for i, s := range approvals {
+		if s.Signer >= Authorities || i > 0 && s.Signer <= approvals[i-1].Signer {
+			return false
+		}
+		claims = append(claims, edsig.Claim{Key: n.operatorKeys[s.Signer], Digest: motion, Signature: s.Signature})
+	}
+	return n.verified.all(claims)
+}
+
+// An Amendment is a motion that has been enacted.
+type Amendment struct {
+	Edition   uint32 // that it makes; the genesis is edition 0
+	Cycle     uint64 // the first under that edition
+	Motion    Motion
+	Approvals []Share // in rising order of signer
+}
+
+// Append implements Step, for that is how a ledger learns an amendment.
+func (a Amendment) Append(b []byte) []byte {
+	b = wire.AppendUint(wire.AppendUint(append(b, tagAmendment), a.Edition), a.Cycle)
+	return wire.AppendList(a.Motion.Append(b), a.Approvals, Share.append)
+}
+
+// ReadAmendment undoes Append.
+func ReadAmendment(r *wire.Reader) Amendment {
+	r.Require(r.Byte() == tagAmendment)
+	return readAmendment(r)
+}
+
+func readAmendment(r *wire.Reader) Amendment {
+	return Amendment{Edition: r.Uint32(), Cycle: r.Uint(), Motion: ReadMotion(r), Approvals: wire.List(r, 65, readShare)}
+}
+
+// Statement returns what the authorities sign to say that the amendment was enacted.
+// Approvals alone do not show that, nor when: the motion may have lapsed, or clashed with another.
+func (a Amendment) Statement() Statement {
+	return Statement{Slot: Slot{Kind: Enacted, Number: uint64(a.Edition)}, Root: Leaf(a.Append(nil))}
+}
+
+// AmendSealed is Amend for one who does not follow a log, and so needs the
+// seal: the council's attestation of the amendment's Statement.
+func (n *Network) AmendSealed(a Amendment, seal Attestation) (*Network, error) {
+	if want := a.Statement(); seal.Statement.Slot != want.Slot || seal.Statement.Root != want.Root {
+		return nil, ErrWrongStatement
+	}
+	if err := n.Verify(seal); err != nil {
+		return nil, err
+	}
+	return n.Amend(a)
+}
