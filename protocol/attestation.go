@@ -3,6 +3,7 @@ package protocol
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol/edsig"
@@ -32,11 +33,13 @@ const (
 	Moved
 	// Enacted says that the amendment with the leaf Root made edition Number.
 	Enacted
+	// NewRoster lists the one ReplaceNode with which epoch Number begins.
+	NewRoster
 
 	kindLimit
 )
 
-var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve", "ballot", "amendment"}
+var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve", "ballot", "amendment", "roster"}
 
 // String names the kind.
 func (k Kind) String() string {
@@ -48,7 +51,7 @@ func (k Kind) String() string {
 
 // Lists reports whether statements of this kind name a list of items. Those are
 // numbered from 1 in each stream, and an honest node signs one for each number.
-func (k Kind) Lists() bool { return k == Answers || k == Instruction || k == Receipt }
+func (k Kind) Lists() bool { return k == Answers || k == Instruction || k == Receipt || k == NewRoster }
 
 // A Slot is a place in a numbered stream of statements.
 type Slot struct {
@@ -93,22 +96,22 @@ func (s Slot) Speaker() Group {
 }
 
 // A Statement is the only thing that a node signs for outsiders. Fields that
-// its Kind does not use are zero.
+// its Kind does not use are zero. It does not depend on who signs it, so a later
+// roster can attest the same again.
 type Statement struct {
 	Slot
-	Epoch uint32 // of the roster that signs; the one in the genesis is 0
 	Count uint32 // of the items listed
 	Root  Hash
 }
 
 // Append appends the statement's encoding.
 func (s Statement) Append(b []byte) []byte {
-	return append(wire.AppendUint(wire.AppendUint(s.Slot.Append(b), s.Epoch), s.Count), s.Root[:]...)
+	return append(wire.AppendUint(s.Slot.Append(b), s.Count), s.Root[:]...)
 }
 
 // ReadStatement undoes Append.
 func ReadStatement(r *wire.Reader) Statement {
-	return Statement{Slot: ReadSlot(r), Epoch: r.Uint32(), Count: r.Uint32(), Root: r.Hash()}
+	return Statement{Slot: ReadSlot(r), Count: r.Uint32(), Root: r.Hash()}
 }
 
 // StatementDigest returns what a node signs.
@@ -130,17 +133,20 @@ func readShare(r *wire.Reader) Share { return Share{Signer: r.Byte(), Signature:
 // known by its statement: other signers do not make it another attestation.
 type Attestation struct {
 	Statement Statement
-	Shares    []Share
+	// Epoch names the roster whose keys verify the shares. It is not signed: a share
+	// is good in every epoch in which its key holds the seat.
+	Epoch  uint32
+	Shares []Share
 }
 
 // Append appends the attestation's encoding.
 func (a Attestation) Append(b []byte) []byte {
-	return wire.AppendList(a.Statement.Append(b), a.Shares, Share.append)
+	return wire.AppendList(wire.AppendUint(a.Statement.Append(b), a.Epoch), a.Shares, Share.append)
 }
 
 // ReadAttestation undoes Append.
 func ReadAttestation(r *wire.Reader) Attestation {
-	return Attestation{Statement: ReadStatement(r), Shares: wire.List(r, 65, readShare)}
+	return Attestation{Statement: ReadStatement(r), Epoch: r.Uint32(), Shares: wire.List(r, 65, readShare)}
 }
 
 // Why an attestation or a proof does not hold.
@@ -151,7 +157,9 @@ var (
 	ErrBadPath        = errors.New("the item is not in the statement")
 )
 
-// Verify checks that a quorum of distinct nodes of the right group signed.
+// Verify checks that a quorum of distinct nodes of the right group signed, by the
+// roster that the attestation names. What once held therefore holds for ever. To act
+// on something new, set its Epoch to the present one first, so that no retired key counts.
 func (n *Network) Verify(a Attestation) error {
 	if len(a.Shares) < a.Statement.Speaker().Quorum() {
 		return ErrNoQuorum
@@ -161,8 +169,12 @@ func (n *Network) Verify(a Attestation) error {
 
 // VerifyShares checks the shares that there are, however few.
 func (n *Network) VerifyShares(a Attestation) error {
-	if !a.Statement.valid() || a.Statement.Epoch != 0 {
+	if !a.Statement.valid() {
 		return ErrWrongStatement
+	}
+	roster, ok := n.RosterOf(a.Epoch)
+	if !ok {
+		return ErrUnknownEpoch
 	}
 	group, digest := a.Statement.Speaker(), n.StatementDigest(a.Statement)
 	claims := make([]edsig.Claim, 0, Authorities)
@@ -170,7 +182,7 @@ func (n *Network) VerifyShares(a Attestation) error {
 		if int(s.Signer) >= group.Size() || i > 0 && s.Signer <= a.Shares[i-1].Signer {
 			return ErrBadShare
 		}
-		claims = append(claims, edsig.Claim{Key: n.attestKeys[group.Node(int(s.Signer))], Digest: digest, Signature: s.Signature})
+		claims = append(claims, edsig.Claim{Key: roster.attestKeys[group.Node(int(s.Signer))], Digest: digest, Signature: s.Signature})
 	}
 	if !n.verified.all(claims) {
 		return ErrBadShare
@@ -202,30 +214,39 @@ func (e Evidence) Append(b []byte) []byte { return e.B.Append(e.A.Append(b)) }
 // ReadEvidence undoes Append.
 func ReadEvidence(r *wire.Reader) Evidence { return Evidence{ReadAttestation(r), ReadAttestation(r)} }
 
-// Convicts returns the nodes that the evidence shows to have lied.
-func (n *Network) Convicts(e Evidence) []NodeID {
+// Convicts returns the seats whose present holders the evidence shows to have lied.
+func (n *Network) Convicts(e Evidence) []NodeID { return n.ConvictsOf(n.Roster(), e) }
+
+// ConvictsOf is Convicts for the holders in any roster. Nobody answers for another holder of its seat.
+func (n *Network) ConvictsOf(accused *Roster, e Evidence) []NodeID {
 	a, b := e.A.Statement, e.B.Statement
 	if a == b || a.Slot != b.Slot || !a.Kind.Lists() || n.VerifyShares(e.A) != nil || n.VerifyShares(e.B) != nil {
 		return nil
 	}
 	group := a.Speaker()
 	quorumA, quorumB := len(e.A.Shares) >= group.Quorum(), len(e.B.Shares) >= group.Quorum()
+	// Retired keys may sign anything, so a quorum shows what is true only while an honest signer must be left in it.
+	trueA := quorumA && !quorumB && len(n.signers(n.Roster(), e.A)) > group.Faults()
+	trueB := quorumB && !quorumA && len(n.signers(n.Roster(), e.B)) > group.Faults()
+	signersA, signersB := n.signers(accused, e.A), n.signers(accused, e.B)
 	var liars []NodeID
 	for i := range group.Size() {
-		inA, inB := e.A.SignedBy(i), e.B.SignedBy(i)
-		if inA && inB || inA && quorumB && !quorumA || inB && quorumA && !quorumB {
-			liars = append(liars, group.Node(i))
+		id := group.Node(i)
+		inA, inB := slices.Contains(signersA, id), slices.Contains(signersB, id)
+		if inA && inB || inA && trueB || inB && trueA {
+			liars = append(liars, id)
 		}
 	}
 	return liars
 }
 
-// SignedBy reports whether the attestation has a share from the group's i'th node.
-func (a Attestation) SignedBy(i int) bool {
+// signers returns those of a roster's nodes that signed an attestation which has been verified.
+func (n *Network) signers(of *Roster, a Attestation) (ids []NodeID) {
+	named, _ := n.RosterOf(a.Epoch)
 	for _, s := range a.Shares {
-		if int(s.Signer) == i {
-			return true
+		if id := a.Statement.Speaker().Node(int(s.Signer)); of.Keeps(named, id) {
+			ids = append(ids, id)
 		}
 	}
-	return false
+	return ids
 }

@@ -35,8 +35,6 @@ func attestationSamples() []claim[Attestation] {
 		change(&a)
 		return a
 	}
-	later := order
-	later.Epoch = 1
 	return []claim[Attestation]{
 		{"five authorities", attest(order, 0, 1, 2, 3, 4), nil},
 		{"another five", attest(order, 1, 3, 4, 5, 6), nil},
@@ -59,7 +57,7 @@ func attestationSamples() []claim[Attestation] {
 		{"number changed", altered(func(a *Attestation) { a.Statement.Number++ }), ErrBadShare},
 		{"count changed", altered(func(a *Attestation) { a.Statement.Count++ }), ErrBadShare},
 		{"root changed", altered(func(a *Attestation) { a.Statement.Root[31]++ }), ErrBadShare},
-		{"unknown roster", attest(later, 0, 1, 2, 3, 4), ErrWrongStatement},
+		{"unknown roster", altered(func(a *Attestation) { a.Epoch = 1 }), ErrUnknownEpoch},
 	}
 }
 

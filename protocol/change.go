@@ -457,9 +457,17 @@ func (c ReplaceNode) check() error {
 	return nil
 }
 
-func (c ReplaceNode) apply(n *Network) error {
+func (n *Network) checkConsent(c ReplaceNode) error {
 	if g := c.Node.Group(); g.IsLedger() && !n.verified.all([]edsig.Claim{{Key: n.issuerKeys[g], Digest: n.ConsentDigest(c), Signature: c.Consent}}) {
 		return fmt.Errorf("the issuer has not asked for this change of %s", c.Node)
+	}
+	return nil
+}
+
+// apply only uses up the keys. The seat changes hands later, by a [Handover].
+func (c ReplaceNode) apply(n *Network) error {
+	if err := n.checkConsent(c); err != nil {
+		return err
 	}
 	for _, k := range []Key{c.Info.AttestKey, c.Info.VoteKey, c.Info.LinkKey} {
 		if _, err := n.takeKey(k); err != nil {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"unicode"
 	"unicode/utf8"
 
@@ -58,6 +59,10 @@ type Genesis struct {
 	Reserve    LedgerInfo   `json:"reserve"`
 	Members    []MemberInfo `json:"members"`
 	Securities []string     `json:"securities"`
+
+	// Handovers may bring the file up to date, so that its reader need not learn them
+	// from nodes that have since been replaced. They prove themselves, and no hash covers them.
+	Handovers []Handover `json:"handovers,omitempty"`
 }
 
 // NodeInfo describes one node. Its three keys never stand in for each other.
@@ -105,8 +110,7 @@ type Network struct {
 	// Hash covers the whole genesis except the addresses. Amendments change neither this nor ID.
 	Hash Hash
 
-	nodes        []NodeInfo
-	attestKeys   []*edsig.PublicKey
+	rosters      *rosters // shared by all editions
 	issuerKeys   [len(Groups)]*edsig.PublicKey
 	memberKeys   []*edsig.PublicKey
 	members      map[string]Member
@@ -144,6 +148,9 @@ func NewNetwork(g Genesis) (*Network, error) {
 		}
 	}
 	n.hashGenesis()
+	if err := n.Learn(g.Handovers...); err != nil {
+		return nil, fmt.Errorf("genesis: %w", err)
+	}
 	return n, nil
 }
 
@@ -207,10 +214,11 @@ func (n *Network) indexKeys() (err error) {
 		}
 		return key
 	}
-	n.nodes = append(append(append(n.nodes, n.Authorities...), n.TitleNet.Replicas...), n.Reserve.Replicas...)
-	for i, node := range n.nodes {
+	first := &Roster{nodes: [Nodes]NodeInfo(slices.Concat(n.Authorities, n.TitleNet.Replicas, n.Reserve.Replicas))}
+	n.rosters = newRosters(first)
+	for i, node := range first.nodes {
 		name := NodeID(i).String()
-		n.attestKeys = append(n.attestKeys, parse(name, node.AttestKey))
+		first.attestKeys[i] = parse(name, node.AttestKey)
 		parse(name, node.VoteKey)
 		parse(name, node.LinkKey)
 	}
@@ -227,7 +235,7 @@ func (n *Network) indexKeys() (err error) {
 
 func (n *Network) hashGenesis() {
 	b := wire.AppendBytes(wire.AppendBytes(nil, labelNetwork), n.Name)
-	for _, node := range n.nodes {
+	for _, node := range n.Roster().nodes {
 		b = append(append(append(b, node.AttestKey[:]...), node.VoteKey[:]...), node.LinkKey[:]...)
 	}
 	n.ID = sha256.Sum256(append(append(b, n.TitleNet.Issuer[:]...), n.Reserve.Issuer[:]...))
@@ -246,9 +254,6 @@ func (n *Network) hashGenesis() {
 	b = wire.AppendList(b, n.Securities, func(s string, b []byte) []byte { return wire.AppendBytes(b, s) })
 	n.Hash = n.digest(labelGenesis, b)
 }
-
-// Node describes a node.
-func (n *Network) Node(id NodeID) NodeInfo { return n.nodes[id] }
 
 // Member looks up a member by name.
 func (n *Network) Member(name string) (Member, bool) {

@@ -58,7 +58,14 @@ func (m Motion) Check() error {
 	case len(m.Changes) == 0 || len(m.Changes) > MaxChanges:
 		return fmt.Errorf("a motion has from 1 to %d changes", MaxChanges)
 	}
+	seats := 0
 	for _, c := range m.Changes {
+		if _, ok := c.(ReplaceNode); ok {
+			seats++
+		}
+		if seats > 1 {
+			return errors.New("a motion replaces one node at most, since each newcomer is a fault until it has caught up")
+		}
 		if c == nil {
 			return ErrMalformed
 		} else if err := c.check(); err != nil {

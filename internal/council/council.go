@@ -59,6 +59,7 @@ type state struct {
 	// for the next receipt, so that the certificate need not wait for it.
 	unbooked []protocol.Leg
 	streams  [len(protocol.Groups)]stream // by ledger
+	roster   succession
 
 	open     map[requestKey]*openRequest
 	awaiting map[protocol.Hash]*openRequest // the same, by the digest that the ledger will name
@@ -102,11 +103,14 @@ func (c *Council) Apply(_ uint64, entries []machine.Entry) (instructions []machi
 			c.receive(e)
 		case protocol.Deadline:
 			c.expire(e.Statement.Root)
+		case protocol.NewRoster:
+			c.handOver(e)
 		default:
 			honest = honest && c.request(machine.FromMembers(e, protocol.ReadRequest))
 		}
 	}
 	c.advance()
+	c.succeed()
 
 	for _, ledger := range protocol.Ledgers {
 		s := &c.streams[ledger]

@@ -85,7 +85,7 @@ func (c *Council) propose() {
 		return protocol.Part{Legs: legsOf(ledger, s.fit.Legs), Cover: legsOf(ledger, cover)}
 	}
 	p := protocol.Proposal{
-		Cycle: c.settled + 1, Attempt: uint32(len(s.attempts) + 1), Previous: c.previous,
+		Epoch: c.roster.epoch, Cycle: c.settled + 1, Attempt: uint32(len(s.attempts) + 1), Previous: c.previous,
 		Intake: d.intake, LeftOut: d.hashLeftOut(s.fit.LeftOut), Legs: uint64(len(s.fit.Legs)),
 		Bonds: part(protocol.TitleNet).Root(), Cash: part(protocol.ReserveLedger).Root(),
 	}

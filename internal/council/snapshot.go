@@ -29,6 +29,7 @@ func (c *Council) Snapshot() []byte {
 	for _, ledger := range protocol.Ledgers {
 		b = wire.AppendUint(wire.AppendUint(b, c.streams[ledger].issued), c.streams[ledger].received)
 	}
+	b = c.roster.append(b)
 	open := slices.SortedFunc(maps.Values(c.open), func(a, b *openRequest) int { return bytes.Compare(a.digest[:], b.digest[:]) })
 	b = wire.AppendList(b, open, func(o *openRequest, b []byte) []byte { return append(o.request.Append(b), o.digest[:]...) })
 	if b = wire.AppendBool(b, c.settling != nil); c.settling != nil {
@@ -50,6 +51,7 @@ func (c *Council) Restore(snapshot []byte) error {
 	for _, ledger := range protocol.Ledgers {
 		s.streams[ledger] = stream{issued: r.Uint(), received: r.Uint()}
 	}
+	s.roster = readSuccession(r)
 	var last protocol.Hash
 	for range r.Count(100) {
 		o := &openRequest{protocol.ReadRequest(r), r.Hash()}

@@ -123,7 +123,7 @@ func (f *Follower[M, Out]) jump(ctx context.Context, height uint64) error {
 func (f *Follower[M, Out]) apply(ctx context.Context, block ordering.Block) error {
 	n := f.node
 	var blobs []protocol.Hash
-	entries, err := machine.Load(n.Net(), n.Group, block.Entries, f.machine.Reads, func(hash protocol.Hash) ([]byte, error) {
+	entries, err := machine.Load(n.Net(), n.Group, block.Epoch, block.Entries, f.machine.Reads, func(hash protocol.Hash) ([]byte, error) {
 		blobs = append(blobs, hash)
 		if data, err := n.Blobs.Get(hash); err == nil {
 			return data, nil
@@ -153,7 +153,7 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block ordering.Block) erro
 	for _, inbox := range n.inboxes {
 		inbox.applied(entries)
 	}
-	f.tape.Record(block.Height, entries, blobs) // Last, for no cycle waits for it.
+	f.tape.Record(block.Height, block.Epoch, entries, blobs) // Last, for no cycle waits for it.
 	return nil
 }
 
@@ -173,7 +173,7 @@ func (f *Follower[M, Out]) fetchAhead(ctx context.Context, from uint64) error {
 		if err != nil {
 			break // The machine meets the same error when it gets there.
 		}
-		_, _ = machine.Load(n.Net(), n.Group, block.Entries, f.machine.Reads, func(hash protocol.Hash) ([]byte, error) {
+		_, _ = machine.Load(n.Net(), n.Group, block.Epoch, block.Entries, f.machine.Reads, func(hash protocol.Hash) ([]byte, error) {
 			hashes = append(hashes, hash)
 			return nil, nil
 		})

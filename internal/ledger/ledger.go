@@ -58,8 +58,8 @@ func New(net *protocol.Network, group protocol.Group, records machine.Records) *
 	return &Ledger{net: net, group: group, records: records, books: newBooks(net), reservations: map[protocol.Hash]reservation{}}
 }
 
-// Reads implements machine.Machine.
-func (l *Ledger) Reads(protocol.Slot) bool { return true }
+// Reads implements machine.Machine. A handover is for the log, which counts the epochs.
+func (l *Ledger) Reads(slot protocol.Slot) bool { return slot.Kind != protocol.NewRoster }
 
 // Taken returns the number of the last instruction carried out.
 func (l *Ledger) Taken() uint64 { return l.taken }

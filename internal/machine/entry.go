@@ -88,9 +88,39 @@ func belongs(g protocol.Group, slot protocol.Slot) bool {
 	return false
 }
 
-// genuine checks all that can be checked without a blob.
-func (e Entry) genuine(net *protocol.Network, g protocol.Group) bool {
+// HandoverEntry returns a handover as an entry, which every group's log orders.
+func HandoverEntry(h protocol.Handover) Entry {
+	return Entry{Attestation: h.Attestation, Items: [][]byte{h.Change.Append(nil)}}
+}
+
+// ParseHandover undoes HandoverEntry and Encode. It is quick to turn down any other entry.
+func ParseHandover(data []byte) (protocol.Handover, bool) {
+	if len(data) < 2 || data[0] != attested || protocol.Kind(data[1]) != protocol.NewRoster {
+		return protocol.Handover{}, false
+	}
+	e, _ := ParseEntry(data)
+	return e.handover()
+}
+
+func (e *Entry) handover() (protocol.Handover, bool) {
+	if len(e.Items) != 1 {
+		return protocol.Handover{}, false
+	}
+	r, err := wire.Parse(e.Items[0], protocol.ReadReplaceNode)
+	return protocol.Handover{Attestation: e.Attestation, Change: r}, err == nil
+}
+
+// genuine checks all that can be checked without a blob. Whatever roster the entry
+// names, its signers must hold their seats in this epoch, which it then names instead.
+func (e *Entry) genuine(net *protocol.Network, g protocol.Group, epoch uint32) bool {
 	s := e.Statement
+	if s.Kind == protocol.NewRoster {
+		h, ok := e.handover()
+		return ok && net.CheckHandover(h) == nil
+	}
+	if e.Epoch = epoch; e.Stored != nil {
+		e.Stored.Epoch = epoch
+	}
 	switch {
 	case s.Kind == 0:
 		return 0 < len(e.Items) && len(e.Items) <= MaxRows
@@ -110,20 +140,21 @@ func StoredStatement(g protocol.Group, blob protocol.Hash) protocol.Statement {
 }
 
 // Admit decides whether an entry is worth ordering. Entries that differ only in
-// their signers get one key. Whatever a cycle waits for is urgent.
+// their signers get one key. Whatever a cycle waits for is urgent. It goes by the
+// latest roster that is known, which the log is about to reach if it has not.
 func Admit(net *protocol.Network, g protocol.Group, data []byte) (key protocol.Hash, urgent, ok bool) {
 	e, err := ParseEntry(data)
 	switch {
-	case err != nil || !e.genuine(net, g):
+	case err != nil:
 		return key, false, false
 	case e.Statement.Kind == 0:
-		return sha256.Sum256(data), false, true
+		return sha256.Sum256(data), false, e.genuine(net, g, net.Epoch())
 	}
 	meaning := e.Statement.Append(nil)
 	if e.Stored != nil {
 		meaning = e.Stored.Statement.Append(meaning)
 	}
-	return sha256.Sum256(meaning), e.Statement.Kind != protocol.BatchStored, true
+	return sha256.Sum256(meaning), e.Statement.Kind != protocol.BatchStored, e.genuine(net, g, net.Epoch())
 }
 
 // Load returns those entries of a block that are genuine and that a machine
@@ -132,17 +163,26 @@ func Admit(net *protocol.Network, g protocol.Group, data []byte) (key protocol.H
 //
 // Only a liar proposes a forgery, and each is costly to check, so the first ends the
 // block for its stream. All machines that read a stream therefore still see the same.
-func Load(net *protocol.Network, g protocol.Group, block [][]byte, reads func(protocol.Slot) bool,
+//
+// The epoch is the number of handovers that the log has ordered before this block, and
+// the network must know its roster. The next counts only as the first entry of a block.
+func Load(net *protocol.Network, g protocol.Group, epoch uint32, block [][]byte, reads func(protocol.Slot) bool,
 	fetch func(protocol.Hash) ([]byte, error)) ([]Entry, error) {
 	var entries []Entry
 	var forged []protocol.Slot
-	for _, data := range block {
+	if epoch > net.Epoch() {
+		return nil, protocol.ErrUnknownEpoch
+	}
+	for i, data := range block {
 		e, err := ParseEntry(data)
 		stream := protocol.Slot{Kind: e.Statement.Kind, Stream: e.Statement.Stream}
 		if err != nil || !reads(e.Statement.Slot) || slices.Contains(forged, stream) {
 			continue
 		}
-		if !e.genuine(net, g) {
+		if e.Statement.Kind == protocol.NewRoster && (i > 0 || e.Statement.Number != uint64(epoch)+1) {
+			continue
+		}
+		if !e.genuine(net, g, epoch) {
 			forged = append(forged, stream)
 			continue
 		}

@@ -33,8 +33,6 @@ func TestOnlyGenuineEntriesReachAMachine(t *testing.T) {
 	with := func(b machine.Bulletin, items ...[]byte) []byte {
 		return c.Entry(machine.Bulletin{Statement: b.Statement, Items: items})
 	}
-	nextEpoch := cast.Cut(1)
-	nextEpoch.Statement.Epoch = 1
 	const nowhere = protocol.Group(9)
 	for name, entry := range map[string]struct {
 		data []byte
@@ -51,7 +49,6 @@ func TestOnlyGenuineEntriesReachAMachine(t *testing.T) {
 		"an item more":              {with(instruction, instruction.Items[0], instruction.Items[0]), nowhere},
 		"no items":                  {with(instruction), nowhere},
 		"a cut with items":          {with(cast.Cut(1), []byte{1}), nowhere},
-		"another epoch":             {c.Entry(nextEpoch), nowhere},
 		"a blob that too few have":  {long(c, blob, protocol.TitleNet, 0, 1), nowhere},
 		"a blob of the other group": {long(c, blob, protocol.ReserveLedger), nowhere},
 		"a batch that too few have": {c.Entry(machine.Bulletin{Statement: intake.StoredStatement(0, protocol.Hash{1})}, 0, 1), nowhere},
@@ -60,7 +57,7 @@ func TestOnlyGenuineEntriesReachAMachine(t *testing.T) {
 	} {
 		for _, g := range protocol.Groups {
 			want := g == entry.in
-			entries, err := machine.Load(c.Net, g, [][]byte{entry.data}, all, func(protocol.Hash) ([]byte, error) {
+			entries, err := machine.Load(c.Net, g, 0, [][]byte{entry.data}, all, func(protocol.Hash) ([]byte, error) {
 				if !want {
 					t.Errorf("%s makes %s wait for a blob", name, g)
 				}
@@ -77,14 +74,14 @@ func TestABlobMustHoldTheListedItems(t *testing.T) {
 	c := cast.New()
 	blob := wire.AppendChunks(nil, receipt.Items)
 	block := [][]byte{long(c, blob, protocol.TitleNet)}
-	entries, err := machine.Load(c.Net, protocol.TitleNet, block, all, func(protocol.Hash) ([]byte, error) { return blob, nil })
+	entries, err := machine.Load(c.Net, protocol.TitleNet, 0, block, all, func(protocol.Hash) ([]byte, error) { return blob, nil })
 	if len(entries) != 0 || err != nil {
 		t.Errorf("got %d entries and error %v", len(entries), err)
 	}
 
 	// To skip an entry whose blob is out of reach would part this replica from the rest.
 	lost := errors.New("lost")
-	_, err = machine.Load(c.Net, protocol.TitleNet, block, all, func(protocol.Hash) ([]byte, error) { return nil, lost })
+	_, err = machine.Load(c.Net, protocol.TitleNet, 0, block, all, func(protocol.Hash) ([]byte, error) { return nil, lost })
 	story.Want(t, "error", err, lost)
 }
 
@@ -111,7 +108,7 @@ func FuzzParseEntry(f *testing.F) {
 			story.Want(t, "the encoding", e.Encode(), data)
 		}
 		for _, g := range protocol.Groups {
-			entries, _ := machine.Load(c.Net, g, [][]byte{data}, all, func(protocol.Hash) ([]byte, error) { return data, nil })
+			entries, _ := machine.Load(c.Net, g, 0, [][]byte{data}, all, func(protocol.Hash) ([]byte, error) { return data, nil })
 			if _, _, admitted := machine.Admit(c.Net, g, data); len(entries) > 0 && !admitted {
 				t.Fatal("Load takes what Admit refuses")
 			}

@@ -47,17 +47,18 @@ func ReadHead(r *wire.Reader) Head { return Head{r.Uint(), r.Hash()} }
 // A frame is the entries of one block as the log had them, and the blobs that they name.
 type frame struct {
 	height  uint64
+	epoch   uint32
 	entries [][]byte
 	blobs   []protocol.Hash
 }
 
 func (f frame) append(b []byte) []byte {
-	b = wire.AppendChunks(wire.AppendUint(b, f.height), f.entries)
+	b = wire.AppendChunks(wire.AppendUint(wire.AppendUint(b, f.height), f.epoch), f.entries)
 	return wire.AppendList(b, f.blobs, func(h protocol.Hash, b []byte) []byte { return append(b, h[:]...) })
 }
 
 func readFrame(r *wire.Reader) frame {
-	return frame{r.Uint(), machine.ReadItems(r), wire.List(r, sha256.Size, (*wire.Reader).Hash)}
+	return frame{r.Uint(), r.Uint32(), machine.ReadItems(r), wire.List(r, sha256.Size, (*wire.Reader).Hash)}
 }
 
 func frameKey(number uint64) []byte { return binary.BigEndian.AppendUint64([]byte{keyFrame}, number) }
@@ -83,11 +84,11 @@ func (t *Tape) Head() Head { return *t.head.Load() }
 func (t *Tape) Restore(h Head) { t.head.Store(&h) }
 
 // Record adds what [machine.Load] returned for a block, and the blobs that it fetched.
-func (t *Tape) Record(height uint64, entries []machine.Entry, blobs []protocol.Hash) {
+func (t *Tape) Record(height uint64, epoch uint32, entries []machine.Entry, blobs []protocol.Hash) {
 	if len(entries) == 0 {
 		return
 	}
-	f := frame{height: height, blobs: blobs}
+	f := frame{height: height, epoch: epoch, blobs: blobs}
 	for _, e := range entries {
 		if e.Statement.Kind == protocol.BatchStored {
 			e.Items = nil // The batch is among the blobs.

@@ -274,9 +274,9 @@ type attestation struct {
 func (n *network) attested(encoded []byte) (a attestation, err error) {
 	d := dec{rest: encoded}
 	a.kind, a.stream, a.number = uint64(d.raw(1)[0]), d.uint(), d.uint()
-	epoch := d.uint()
 	a.count, a.root = d.uint(), hash(d.raw(32))
 	digest := n.digest("statement", encoded[:len(encoded)-len(d.rest)])
+	epoch := d.uint()
 	for range min(d.uint(), nodeCount) {
 		signer, signature := int(d.raw(1)[0]), d.raw(64)
 		if signer >= len(n.Authorities) || len(a.signers) > 0 && signer <= a.signers[len(a.signers)-1] {

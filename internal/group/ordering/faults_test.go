@@ -169,7 +169,7 @@ func TestLoneDecisionSurvivesRestarts(t *testing.T) {
 				}
 			}
 			c.stopAll()
-			c.record(c.nodes[lone], Block{1, [][]byte{[]byte("first")}})
+			c.record(c.nodes[lone], Block{Height: 1, Entries: [][]byte{[]byte("first")}})
 
 			// Nothing of the first round's prevotes or block gets through, so only
 			// the locks protect the decision. Precommits stop until both restarts.

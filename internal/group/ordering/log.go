@@ -93,7 +93,9 @@ type Config struct {
 // it, and an entry may be ordered more than once, so readers check for themselves.
 // It may be empty. Its bytes are shared, and must not be modified.
 type Block struct {
-	Height  uint64
+	Height uint64
+	// Epoch is the number of handovers in the blocks before it.
+	Epoch   uint32
 	Entries [][]byte
 }
 

@@ -122,7 +122,7 @@ func blockBytes(parts *types.PartSet) []byte {
 
 func newDecided(block *types.Block, parts *types.PartSet, commit *types.Commit) *decided {
 	record := join(nil, must(commit.ToProto().Marshal()), blockBytes(parts))
-	return &decided{stored{Block{uint64(block.Height), block.Txs.ToSliceOfBytes()}, record}, block, parts, commit}
+	return &decided{stored{Block{Height: uint64(block.Height), Entries: block.Txs.ToSliceOfBytes()}, record}, block, parts, commit}
 }
 
 // decode makes every check that needs no state, so that what it returns is safe to

@@ -72,7 +72,7 @@ func play[M machine.Machine[[]Out], Out any](w *World, g protocol.Group, said *[
 		if err := understudy.Restore(lead.Snapshot()); err != nil {
 			w.t.Fatalf("%T cannot restore its own snapshot: %v", lead, err)
 		}
-		entries, _ := machine.Load(w.Net, g, block, lead.Reads, func(h protocol.Hash) ([]byte, error) { return w.blobs[h], nil })
+		entries, _ := machine.Load(w.Net, g, 0, block, lead.Reads, func(h protocol.Hash) ([]byte, error) { return w.blobs[h], nil })
 		out := lead.Apply(height, entries)
 		if !reflect.DeepEqual(out, understudy.Apply(height, entries)) || !bytes.Equal(lead.Snapshot(), understudy.Snapshot()) {
 			w.t.Fatalf("%T goes another way if it restarts before block %d", lead, height)

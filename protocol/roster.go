@@ -1,0 +1,182 @@
+package protocol
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol/edsig"
+)
+
+// Statement returns what the outgoing roster signs to begin an epoch with this change.
+func (c ReplaceNode) Statement(epoch uint32) Statement {
+	return TreeOf([][]byte{c.Append(nil)}).Statement(Slot{Kind: NewRoster, Number: uint64(epoch)})
+}
+
+// ReadReplaceNode undoes Append.
+func ReadReplaceNode(r *wire.Reader) ReplaceNode {
+	c, ok := readChange(r).(ReplaceNode)
+	r.Require(ok && c.check() == nil)
+	return c
+}
+
+// A Handover begins an epoch. It is signed by the council of the epoch before, so
+// anyone who has the genesis can follow the handovers to the present roster.
+type Handover struct {
+	Attestation Attestation
+	Change      ReplaceNode
+}
+
+// Append appends the handover's encoding.
+func (h Handover) Append(b []byte) []byte { return h.Change.Append(h.Attestation.Append(b)) }
+
+// ReadHandover undoes Append.
+func ReadHandover(r *wire.Reader) Handover { return Handover{ReadAttestation(r), ReadReplaceNode(r)} }
+
+// MarshalText implements encoding.TextMarshaler.
+func (h Handover) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h.Append(nil)), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (h *Handover) UnmarshalText(text []byte) error {
+	data, err := hex.AppendDecode(nil, text)
+	if err == nil {
+		*h, err = wire.Parse(data, ReadHandover)
+	}
+	return err
+}
+
+// A Roster says who holds each seat in one epoch. It never changes.
+type Roster struct {
+	// Epoch counts the handovers since the genesis.
+	Epoch uint32
+
+	nodes      [Nodes]NodeInfo
+	since      [Nodes]uint32
+	attestKeys [Nodes]*edsig.PublicKey
+	handover   Handover
+	before     *Roster
+}
+
+// Node describes the holder of a seat.
+func (r *Roster) Node(id NodeID) NodeInfo { return r.nodes[id] }
+
+// Since returns the epoch in which the holder of a seat took it.
+func (r *Roster) Since(id NodeID) uint32 { return r.since[id] }
+
+// Keeps reports whether a seat has the same holder in both rosters.
+func (r *Roster) Keeps(other *Roster, id NodeID) bool { return r.since[id] == other.since[id] }
+
+// lists reports whether a node has held a key, in this epoch or before.
+func (r *Roster) lists(k Key) bool {
+	for ; r != nil; r = r.before {
+		if slices.ContainsFunc(r.nodes[:], func(n NodeInfo) bool { return k == n.AttestKey || k == n.VoteKey || k == n.LinkKey }) {
+			return true
+		}
+	}
+	return false
+}
+
+// rosters is the chain of rosters as far as it is known. It only ever grows, and
+// what it says of an epoch never changes, so all who share it can rely on it.
+type rosters struct {
+	mu    sync.Mutex // is held to add one
+	known atomic.Pointer[[]*Roster]
+}
+
+func newRosters(first *Roster) *rosters {
+	r := new(rosters)
+	r.known.Store(&[]*Roster{first})
+	return r
+}
+
+// Roster returns the latest roster that is known.
+func (n *Network) Roster() *Roster {
+	known := *n.rosters.known.Load()
+	return known[len(known)-1]
+}
+
+// RosterOf returns an epoch's roster, if that is known.
+func (n *Network) RosterOf(epoch uint32) (*Roster, bool) {
+	if known := *n.rosters.known.Load(); uint64(epoch) < uint64(len(known)) {
+		return known[epoch], true
+	}
+	return nil, false
+}
+
+// Epoch returns the latest epoch that is known.
+func (n *Network) Epoch() uint32 { return n.Roster().Epoch }
+
+// Node describes the latest known holder of a seat.
+func (n *Network) Node(id NodeID) NodeInfo { return n.Roster().nodes[id] }
+
+// HandoversAfter returns the known handovers that follow an epoch, oldest first.
+func (n *Network) HandoversAfter(epoch uint32) (handovers []Handover) {
+	for _, r := range *n.rosters.known.Load() {
+		if r.Epoch > epoch {
+			handovers = append(handovers, r.handover)
+		}
+	}
+	return handovers
+}
+
+// ErrUnknownEpoch means that a handover has yet to be learned.
+var ErrUnknownEpoch = errors.New("the roster of that epoch is not known")
+
+// CheckHandover verifies a handover under the roster that it ends, which must be known.
+func (n *Network) CheckHandover(h Handover) error {
+	a, c := h.Attestation, h.Change
+	if a.Statement != c.Statement(a.Epoch+1) || c.check() != nil {
+		return ErrWrongStatement
+	}
+	if err := n.Verify(a); err != nil {
+		return err
+	}
+	// The amendment was checked likewise. This holds even against a corrupt council.
+	if err := n.checkConsent(c); err != nil {
+		return err
+	}
+	outgoing, _ := n.RosterOf(a.Epoch)
+	keys := []Key{c.Info.AttestKey, c.Info.VoteKey, c.Info.LinkKey}
+	for i, k := range keys {
+		if _, err := edsig.ParsePublicKey(k[:]); err != nil || outgoing.lists(k) || slices.Contains(keys[:i], k) {
+			return fmt.Errorf("the key %x is no good, or has been used before", k)
+		}
+	}
+	return nil
+}
+
+// Learn verifies handovers, oldest first, and adds the rosters that are new. Every
+// edition of the network then knows them.
+func (n *Network) Learn(handovers ...Handover) error {
+	for _, h := range handovers {
+		if err := n.learn(h); err != nil {
+			return fmt.Errorf("the handover to epoch %d: %w", h.Attestation.Statement.Number, err)
+		}
+	}
+	return nil
+}
+
+func (n *Network) learn(h Handover) error {
+	if err := n.CheckHandover(h); err != nil {
+		return err
+	}
+	n.rosters.mu.Lock()
+	defer n.rosters.mu.Unlock()
+	if known, ok := n.RosterOf(h.Attestation.Epoch + 1); ok {
+		if known.handover.Change != h.Change {
+			return errors.New("another is known already, so five keys of the roster before it have lied")
+		}
+		return nil
+	}
+	known, c := *n.rosters.known.Load(), h.Change
+	next := *known[len(known)-1]
+	next.Epoch, next.handover, next.before = next.Epoch+1, h, known[len(known)-1]
+	next.nodes[c.Node], next.since[c.Node] = c.Info, next.Epoch
+	next.attestKeys[c.Node], _ = edsig.ParsePublicKey(c.Info.AttestKey[:]) // It has been checked.
+	n.rosters.known.Store(new(append(known[:len(known):len(known)], &next)))
+	return nil
+}
