@@ -93,6 +93,20 @@ func New(edits ...func(*protocol.Genesis)) *Cast {
 	return &Cast{Net: net, signed: map[signing]edsig.Signature{}}
 }
 
+// Sized returns a network with so many members and securities.
+func Sized(members, securities int) *Cast {
+	return New(func(g *protocol.Genesis) {
+		g.Members, g.Securities = nil, nil
+		for i := range members {
+			name := fmt.Sprint("member ", i)
+			g.Members = append(g.Members, protocol.MemberInfo{Name: name, Key: key(name).Public()})
+		}
+		for i := range securities {
+			g.Securities = append(g.Securities, fmt.Sprintf("XS%010d", i))
+		}
+	})
+}
+
 func (c *Cast) sign(k *edsig.PrivateKey, digest protocol.Hash) edsig.Signature {
 	signature, ok := c.signed[signing{k, digest}]
 	if !ok {
