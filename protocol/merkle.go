@@ -7,10 +7,7 @@ func Leaf(item []byte) Hash {
 	if len(item) < 512 {
 		return sha256.Sum256(append(make([]byte, 1, 512), item...))
 	}
-	h := sha256.New()
-	h.Write([]byte{0})
-	h.Write(item)
-	return Hash(h.Sum(nil))
+	return OutlineOf(item).Leaf()
 }
 
 func branch(left, right Hash) Hash {

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"slices"
+
 	"time"
 
 	"korvane.example/korvane/internal/wire"
@@ -39,6 +41,8 @@ type Posting struct {
 }
 
 func (o *Order) appendTerms(b []byte) []byte {
+	const usualPosting = 40
+	b = slices.Grow(b, usualPosting*len(o.Postings))
 	b = wire.AppendBytes(wire.AppendBytes(append(b, byte(o.Ledger), byte(o.Kind)), o.ID), o.From)
 	return wire.AppendList(b, o.Postings, func(p Posting, b []byte) []byte {
 		return wire.AppendUint(wire.AppendBytes(wire.AppendBytes(b, p.Member), p.Asset), p.Amount)

@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"crypto/sha256"
 	"math"
 	"slices"
 
@@ -61,7 +60,19 @@ type Part struct {
 func (p Part) Append(b []byte) []byte { return AppendLegs(AppendLegs(b, p.Legs), p.Cover) }
 
 // Root returns the hash that stands for the part in its proposal.
-func (p Part) Root() Hash { return sha256.Sum256(p.Append(nil)) }
+func (p Part) Root() Hash { return p.Encode().Root() }
+
+// Encode returns the part's encoding.
+func (p Part) Encode() EncodedPart { return p.Append(nil) }
+
+// An EncodedPart spares encoding millions of legs twice, for the root and for the lock.
+type EncodedPart []byte
+
+// Root is [Part.Root].
+func (e EncodedPart) Root() Hash { return Leaf(e) }
+
+// Lock returns the encoding of the step that locks this part of a proposal.
+func (e EncodedPart) Lock(p *Proposal) []byte { return slices.Concat(p.Append([]byte{tagLock}), e) }
 
 // AppendLegs appends legs that are sorted by account and not zero.
 func AppendLegs(b []byte, legs []Leg) []byte {
@@ -77,14 +88,21 @@ func AppendLegs(b []byte, legs []Leg) []byte {
 
 // ReadLegs undoes AppendLegs.
 func ReadLegs(r *wire.Reader) []Leg {
+	count := r.Count(2)
+	if count == 0 {
+		return nil
+	}
+	legs := make([]Leg, count)
 	var last Account
-	first := true
-	return wire.List(r, 2, func(r *wire.Reader) Leg {
+	for i := range legs {
 		leg := Leg{Account: last + Account(r.Uint()), Amount: r.Int()}
-		r.Require((first || leg.Account > last) && leg.Amount != 0 && leg.Amount != math.MinInt64)
-		last, first = leg.Account, false
-		return leg
-	})
+		if i > 0 && leg.Account <= last || leg.Amount == 0 || leg.Amount == math.MinInt64 {
+			r.Require(false)
+			return nil
+		}
+		legs[i], last = leg, leg.Account
+	}
+	return legs
 }
 
 // A Verdict is the council's decision on a digest.
@@ -127,6 +145,9 @@ type Lock struct {
 
 // Append implements Step.
 func (l Lock) Append(b []byte) []byte { return l.Part.Append(l.Proposal.Append(append(b, tagLock))) }
+
+// PartIn returns the part as it is encoded in the item from which the lock was read.
+func (l Lock) PartIn(item []byte) EncodedPart { return item[len(l.Proposal.Append([]byte{tagLock})):] }
 
 // Reserve asks a ledger to lock a reservation.
 type Reserve struct{ Request Request }

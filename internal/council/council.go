@@ -116,9 +116,7 @@ func (c *Council) Apply(_ uint64, entries []machine.Entry) (instructions []machi
 		s := &c.streams[ledger]
 		if items := append(s.forReservations, s.forCycle...); len(items) > 0 {
 			s.issued, s.forReservations, s.forCycle = s.next(), nil, nil
-			instruction := machine.Bulletin{Statement: protocol.TreeOf(items).Statement(instructionSlot(ledger, s.issued)), Items: items}
-			machine.Publish(c.records, instruction)
-			instructions = append(instructions, instruction)
+			instructions = append(instructions, machine.Issue(c.records, instructionSlot(ledger, s.issued), items))
 		}
 	}
 	return instructions

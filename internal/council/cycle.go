@@ -81,18 +81,19 @@ func (c *Council) propose() {
 	if s.round == covered {
 		cover = d.book.Outflows()
 	}
-	part := func(ledger protocol.Group) protocol.Part {
-		return protocol.Part{Legs: legsOf(ledger, s.fit.Legs), Cover: legsOf(ledger, cover)}
+	var parts [len(protocol.Groups)]protocol.EncodedPart
+	for _, ledger := range protocol.Ledgers {
+		parts[ledger] = protocol.Part{Legs: legsOf(ledger, s.fit.Legs), Cover: legsOf(ledger, cover)}.Encode()
 	}
 	p := protocol.Proposal{
 		Epoch: c.roster.epoch, Cycle: c.settled + 1, Attempt: uint32(len(s.attempts) + 1), Previous: c.previous,
 		Intake: d.intake, LeftOut: d.hashLeftOut(s.fit.LeftOut), Legs: uint64(len(s.fit.Legs)),
-		Bonds: part(protocol.TitleNet).Root(), Cash: part(protocol.ReserveLedger).Root(),
+		Bonds: parts[protocol.TitleNet].Root(), Cash: parts[protocol.ReserveLedger].Root(),
 	}
 	s.attempts = append(s.attempts, Attempt{Proposal: p, Digest: c.net.ProposalDigest(&p)})
 	for _, ledger := range protocol.Ledgers {
 		stream := &c.streams[ledger]
-		stream.forCycle = append(stream.forCycle, protocol.Lock{Proposal: p, Part: part(ledger)}.Append(nil))
+		stream.forCycle = append(stream.forCycle, parts[ledger].Lock(&p))
 		s.replies[ledger] = reply{to: stream.next()}
 	}
 	s.conclusion = nil

@@ -38,7 +38,7 @@ func (c *Council) succeed() {
 		}
 	}
 	s.signing = true
-	machine.Publish(c.records, machine.Bulletin{Statement: s.waiting[0].Statement(s.epoch + 1), Items: [][]byte{s.waiting[0].Append(nil)}})
+	machine.Issue(c.records, s.waiting[0].Statement(s.epoch+1).Slot, [][]byte{s.waiting[0].Append(nil)})
 }
 
 // handOver takes the handover that the log has ordered. An honest authority signs

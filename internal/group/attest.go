@@ -47,11 +47,23 @@ func (n *Node) Publishes(kind protocol.Kind, stream int, records machine.Records
 	n.records[protocol.Slot{Kind: kind, Stream: uint16(stream)}] = records
 }
 
-func (n *Node) published(slot protocol.Slot) (machine.Bulletin, bool) {
+func (n *Node) outlined(slot protocol.Slot) (s protocol.Statement, outlines machine.Outlines, ok bool) {
 	if records := n.records[streamOf(slot)]; records != nil && n.Ready() {
-		return machine.Published(records, slot)
+		return machine.Outlined(records, slot)
 	}
-	return machine.Bulletin{}, false
+	return s, nil, false
+}
+
+// published leaves out items that are too long to go with a share.
+func (n *Node) published(slot protocol.Slot) (machine.Bulletin, bool) {
+	s, outlines, ok := n.outlined(slot)
+	b := machine.Bulletin{Statement: s}
+	if outlines.Size() <= maxAttached {
+		for _, o := range outlines {
+			b.Items = append(b.Items, o.Body)
+		}
+	}
+	return b, ok
 }
 
 // sign is the only place where this node signs a statement.
@@ -234,15 +246,15 @@ func (n *Node) Attest(ctx context.Context, s protocol.Statement, patience time.D
 	})
 }
 
-// Prove returns the proof that an item is in what this group published in a slot.
+// Prove returns the proof that a short item is in what this group published in a slot.
 func (n *Node) Prove(ctx context.Context, slot protocol.Slot, item []byte) (protocol.Proof, error) {
-	b, _ := n.published(slot)
-	i := slices.IndexFunc(b.Items, func(other []byte) bool { return bytes.Equal(item, other) })
+	s, outlines, _ := n.outlined(slot)
+	i := slices.IndexFunc(outlines, func(o protocol.Outline) bool { return o.Size == len(item) && bytes.Equal(o.Body, item) })
 	if i < 0 {
 		return protocol.Proof{}, fmt.Errorf("the item is not in %s", slot)
 	}
-	a, err := n.Attest(ctx, b.Statement, 0)
-	return protocol.Proof{Attestation: a, Index: uint32(i), Path: protocol.TreeOf(b.Items).Path(i)}, err
+	a, err := n.Attest(ctx, s, 0)
+	return protocol.Proof{Attestation: a, Index: uint32(i), Path: outlines.Tree().Path(i)}, err
 }
 
 func (n *Node) want(from protocol.NodeID, first protocol.Slot, count int) {
@@ -275,8 +287,8 @@ func (n *Node) serveItems(from int, request []byte) ([]byte, error) {
 	if err != nil || !n.mayRead(protocol.NodeID(from), slot) {
 		return nil, errNotYours
 	}
-	b, _ := n.published(slot)
-	return wire.AppendChunks(nil, b.Items), nil
+	_, outlines, _ := n.outlined(slot)
+	return outlines.Append(nil), nil
 }
 
 // trace logs a step that a cycle waits for. bench/trace.py makes a timeline of these.

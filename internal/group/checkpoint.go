@@ -2,10 +2,8 @@ package group
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"os"
 	"path/filepath"
@@ -22,7 +20,6 @@ import (
 const (
 	// keptCheckpoints lets peers that are a little apart still have one in common.
 	keptCheckpoints = 3
-	pieceSize       = 4 << 20
 	// indexBytes is how much of the archive is indexed in one go.
 	indexBytes = 64 << 20
 )
@@ -41,10 +38,17 @@ func (c checkpoint) encode() []byte {
 
 func readCheckpoint(r *wire.Reader) checkpoint { return checkpoint{r.Uint(), readHashes(r), r.Rest()} }
 
-// An offer says that a node has a checkpoint.
+// An offer says that a node has a checkpoint. Its hash is that of a leaf, so it vouches for each piece.
 type offer struct {
 	height, size uint64
 	hash         protocol.Hash
+}
+
+// describe offers a checkpoint's bytes, and keeps their outline for whoever asks.
+func (c *checkpoints) describe(height uint64, data []byte) offer {
+	outline := protocol.OutlineOf(data)
+	c.outlines.Store(height, outline.Append(nil))
+	return offer{height, uint64(len(data)), outline.Leaf()}
 }
 
 func (o offer) append(b []byte) []byte {
@@ -62,6 +66,8 @@ type checkpoints struct {
 	applied mark
 	saving  sync.WaitGroup
 	hurry   context.CancelFunc // ends the wait before the last save
+
+	outlines sync.Map // of the checkpoints on offer, encoded, by height
 
 	mu      sync.Mutex
 	offers  []offer         // oldest first
@@ -84,7 +90,7 @@ func openCheckpoints(n *Node, name string) (*checkpoints, error) {
 			data, _ = readSealed(path) // Nothing does not parse.
 		}
 		if saved, err := wire.Parse(data, readCheckpoint); err == nil && path == c.path(saved.height) {
-			c.offers = append(c.offers, offer{saved.height, uint64(len(data)), sha256.Sum256(data)})
+			c.offers = append(c.offers, c.describe(saved.height, data))
 			continue
 		}
 		n.Log.Warn("discarding a checkpoint that is unfinished or damaged", "file", path)
@@ -192,13 +198,14 @@ func (c *checkpoints) write(next checkpoint) error {
 	if err := writeSealed(c.path(next.height), data); err != nil {
 		return err
 	}
-	added := offer{next.height, uint64(len(data)), sha256.Sum256(data)}
+	added := c.describe(next.height, data)
 	c.mu.Lock()
 	offers := append(slices.DeleteFunc(c.offers, func(o offer) bool { return o.height == next.height }), added)
 	stale := slices.Clone(offers[:max(0, len(offers)-keptCheckpoints)])
 	c.offers = offers[len(stale):]
 	c.mu.Unlock()
 	for _, o := range stale {
+		c.outlines.Delete(o.height)
 		if err := os.RemoveAll(c.path(o.height)); err != nil {
 			return err
 		}
@@ -324,24 +331,40 @@ func (c *checkpoints) agreed(ctx context.Context) (best offer, holders []protoco
 	return best, holders
 }
 
-// download takes all the pieces from one holder, so that a liar spoils only its own turn.
+// download gets a checkpoint's outline, and then its pieces from all the holders at once.
 func (c *checkpoints) download(ctx context.Context, o offer, holders []protocol.NodeID) []byte {
-	for _, peer := range holders {
-		var data []byte
-		for uint64(len(data)) < o.size {
-			call, cancel := context.WithTimeout(ctx, 3*bulkPatience)
-			request := wire.AppendUint(wire.AppendUint(wire.AppendBytes(nil, c.name), o.height), len(data))
-			piece, _ := c.node.Links.Call(call, int(peer), TopicCheckpoint, request)
-			if cancel(); uint64(len(piece)) < min(pieceSize, o.size-uint64(len(data))) {
-				break
-			}
-			data = append(data, piece...)
-		}
-		if data = data[:min(uint64(len(data)), o.size)]; sha256.Sum256(data) == o.hash {
-			return data
-		}
+	ask := func(ctx context.Context, peer protocol.NodeID, part int) []byte {
+		request := wire.AppendUint(wire.AppendUint(wire.AppendBytes(nil, c.name), o.height), part)
+		reply, _ := c.node.Links.Call(ctx, int(peer), TopicCheckpoint, request)
+		return reply
 	}
-	return nil
+	var outline protocol.Outline
+	var first sync.Once
+	if !pull(ctx, holders, 1, func(ctx context.Context, peer protocol.NodeID, _ int) bool {
+		got, err := wire.Parse(ask(ctx, peer, 0), protocol.ReadOutline)
+		if err != nil || got.Leaf() != o.hash {
+			return false
+		}
+		first.Do(func() { outline = got })
+		return true
+	}) {
+		return nil
+	}
+	if outline.Pieces() == 0 {
+		return outline.Body
+	}
+	data, placed := make([]byte, outline.Size), make([]sync.Once, outline.Pieces())
+	if !pull(ctx, holders, len(placed), func(ctx context.Context, peer protocol.NodeID, i int) bool {
+		piece := ask(ctx, peer, i+1)
+		if !outline.IsPiece(i, piece) {
+			return false
+		}
+		placed[i].Do(func() { copy(protocol.Piece(data, i), piece) })
+		return true
+	}) {
+		return nil
+	}
+	return data
 }
 
 var errNoSuchMachine = errors.New("there is no such machine")
@@ -354,18 +377,35 @@ func (n *Node) serveOffers(name []byte) ([]byte, error) {
 	return wire.AppendList(nil, c.offered(), offer.append), nil
 }
 
+// serveCheckpoint gives a checkpoint's outline as part 0, and then its pieces.
 func (n *Node) serveCheckpoint(request []byte) ([]byte, error) {
 	r := wire.NewReader(request)
-	c, height, offset := n.followers[r.Text()], r.Uint(), r.UpTo(math.MaxInt64-pieceSize)
+	c, height, part := n.followers[r.Text()], r.Uint(), int64(r.Uint32())
 	if r.Done() != nil || c == nil {
 		return nil, errNoSuchMachine
+	}
+	offers := c.offered()
+	i := slices.IndexFunc(offers, func(o offer) bool { return o.height == height })
+	outline, ok := c.outlines.Load(height)
+	if i < 0 || !ok {
+		return nil, errNoCheckpoint
+	}
+	if part == 0 {
+		return outline.([]byte), nil
+	}
+	start := (part - 1) * protocol.PieceSize
+	size := min(protocol.PieceSize, int64(offers[i].size)-start)
+	if size <= 0 {
+		return nil, errNoSuchPiece
 	}
 	file, err := os.Open(c.path(height))
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	return io.ReadAll(io.NewSectionReader(file, int64(offset), pieceSize))
+	piece := make([]byte, size)
+	_, err = file.ReadAt(piece, start)
+	return piece, err
 }
 
 // scrub reads the whole history, slowly and over and over. Reading a blob checks

@@ -23,6 +23,7 @@ const (
 	checkpointLogBytes = 16 << 20
 	checkpointBytes    = 8 << 20
 	checkpointSpells   = 16
+	maxOpenBytes       = 512 << 20
 )
 
 // A stretch measures the log since a checkpoint.
@@ -98,13 +99,22 @@ func (f *Follower[M, Out]) run(ctx context.Context) error {
 			return fmt.Errorf("%s: %w", f.name, err)
 		}
 
-		blocks := cmp.Or(f.node.CheckpointBlocks, checkpointBlocks)
-		due := max(int(f.since.blocks/blocks), f.since.bytes/checkpointLogBytes, f.archive.OpenSize()/checkpointBytes, f.since.spells/checkpointSpells)
-		if due > 1 || due == 1 && !f.machine.Busy() {
+		if f.due() {
 			f.take(checkpoint{height: f.applied.Load(), snapshot: append(f.tape.Head().Append(nil), f.machine.Snapshot()...)})
 			f.since = stretch{}
 		}
 	}
+}
+
+// due reports whether to take a checkpoint now. A busy machine may put it off until
+// it is twice due, and for longer if the cause is records: one long lock makes many.
+func (f *Follower[M, Out]) due() bool {
+	blocks, records := cmp.Or(f.node.CheckpointBlocks, checkpointBlocks), f.archive.OpenSize()
+	times := max(int(f.since.blocks/blocks), f.since.bytes/checkpointLogBytes, f.since.spells/checkpointSpells)
+	if f.machine.Busy() {
+		return times > 1 || records >= maxOpenBytes
+	}
+	return times > 0 || records >= checkpointBytes
 }
 
 // jump restores the peers' checkpoint, if they have one of at least this height.

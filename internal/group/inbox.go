@@ -33,7 +33,7 @@ type Inbox struct {
 	contents map[protocol.Statement]*content
 }
 
-// content is a statement's items, or the word that they are stored as a blob.
+// content is a statement's items, or the word that they are stored as blobs.
 type content struct {
 	items  [][]byte
 	stored protocol.Statement
@@ -220,43 +220,68 @@ func (in *Inbox) attested(number uint64) (protocol.Attestation, bool) {
 // fetchLong fetches items that did not come with the shares. If they are too long
 // for the log it stores them, and says so: they are ordered once a quorum has them.
 func (in *Inbox) fetchLong(ctx context.Context) error {
-	n := in.node
 	for {
-		var s protocol.Statement
 		select {
 		case a := <-in.fetch:
-			s = a.Statement
+			if err := in.fetchItems(ctx, a.Statement); err != nil {
+				return err
+			}
+			in.pump()
 		case <-ctx.Done():
 			return nil
 		}
-		needed := func() bool {
-			in.mu.Lock()
-			defer in.mu.Unlock()
-			return s.Number > in.taken && in.contents[s] == nil
-		}
-		var c content
-		var blob []byte
-		for needed() && c.items == nil && ctx.Err() == nil {
-			n.askAround(ctx, s.Speaker(), TopicItems, s.Slot.Append(nil), RetryInterval, func(reply []byte) bool {
-				if items, _ := wire.Parse(reply, machine.ReadItems); machine.Lists(s, items) {
-					c.items, blob = items, reply
-				}
-				return c.items != nil
-			})
-		}
-		if encodedSize(c.items) > maxInline && len(blob) <= maxBlob {
-			hashes, err := n.Blobs.Put(blob)
-			if err != nil {
-				return err
-			}
-			c = content{stored: machine.StoredStatement(n.Group, hashes[0])}
-			in.keep(s, &c)
-			n.SayToAll(c.stored)
-		} else if c.items != nil {
-			in.keep(s, &c)
-		}
-		in.pump()
 	}
+}
+
+func (in *Inbox) fetchItems(ctx context.Context, s protocol.Statement) error {
+	n := in.node
+	needed := func() bool {
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		return s.Number > in.taken && in.contents[s] == nil && ctx.Err() == nil
+	}
+	var outlines machine.Outlines
+	var blob []byte
+	for blob == nil {
+		if !needed() {
+			return nil
+		}
+		n.askAround(ctx, s.Speaker(), TopicItems, s.Slot.Append(nil), RetryInterval, func(reply []byte) bool {
+			if outlines, _ = wire.Parse(reply, machine.ReadOutlines); outlines.ListedBy(s) {
+				blob = reply
+			}
+			return blob != nil
+		})
+	}
+	switch {
+	case len(blob) > maxBlob || outlines.Size() > n.longest():
+		n.Log.Error("a group has attested more than can be true", "slot", s.Slot, "bytes", outlines.Size())
+		Sleep(ctx, callTimeout)
+		return nil
+	case outlines.Size() <= maxInline && len(blob) <= maxInline:
+		items, _ := wire.Parse(blob, machine.ReadItems)
+		in.keep(s, &content{items: items})
+		return nil
+	}
+
+	for all := false; !all; {
+		if !needed() {
+			return nil
+		}
+		var err error
+		if all, err = n.storePieces(ctx, s, outlines); err != nil {
+			return err
+		}
+	}
+	hashes, err := n.Blobs.Put(blob)
+	if err != nil {
+		return err
+	}
+	n.trace("stored", s.Slot, "bytes", outlines.Size())
+	stored := machine.StoredStatement(n.Group, hashes[0])
+	in.keep(s, &content{stored: stored})
+	n.SayToAll(stored)
+	return nil
 }
 
 // repair makes up for lost messages: it offers again what the log has not

@@ -41,7 +41,7 @@ const (
 	TopicLog        mesh.Topic = iota + 1 // the log's own
 	TopicShare                            // a machine.Entry with one share, and perhaps its items
 	TopicWant                             // a slot and a count: send those shares again
-	TopicItems                            // call: a slot, for its items
+	TopicItems                            // call: a slot, for the outlines of its items
 	TopicBlobs                            // call: hashes, for their blobs
 	TopicOffers                           // call: a machine's name, for the checkpoints that there are
 	TopicCheckpoint                       // call: a piece of a checkpoint
@@ -140,6 +140,7 @@ func Open(o Options) (*Node, error) {
 	n.Links.Handle(TopicShare, n.onShare)
 	n.Links.Handle(TopicWant, n.onWant)
 	n.Links.Serve(TopicItems, n.serveItems)
+	n.Links.Serve(TopicPiece, n.servePiece)
 	n.Links.Serve(TopicBlobs, n.forPeers(n.serveBlobs))
 	n.Links.Serve(TopicOffers, n.forPeers(n.serveOffers))
 	n.Links.Serve(TopicCheckpoint, n.forPeers(n.serveCheckpoint))

@@ -173,7 +173,7 @@ func (s *Shard) answer(hash protocol.Hash, data []byte) Answered {
 	s.open.chain = sha256.Sum256(statement.Append(s.open.chain[:]))
 	s.records.Put(numberKey(keyRows, s.open.last), wire.AppendList(scratch[:0], s.saved[before:], AppendTerms))
 	s.records.Put(numberKey(keyFiling, s.open.last), filing.append(scratch[:0]))
-	machine.Publish(s.records, machine.Bulletin{Statement: statement})
+	machine.Publish(s.records, statement)
 	return Answered{Batch: hash, Origin: batch.Origin, Statement: statement, Answers: answers, Tree: tree}
 }
 

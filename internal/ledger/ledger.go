@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
+	"sync/atomic"
 
 	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/internal/wire"
@@ -32,6 +33,7 @@ type Ledger struct {
 	books
 	taken        uint64        // the number of the last instruction
 	previous     protocol.Hash // the digest of the last commit
+	surveyed     bool          // whether the eve of a cycle has come since then
 	pending      *pending
 	reservations map[protocol.Hash]reservation
 }
@@ -42,9 +44,8 @@ type pending struct {
 	digest  protocol.Hash
 	cycle   uint64
 	attempt uint32
-	locked  bool           // whether the ledger has promised to take a commit
-	legs    []protocol.Leg // what a commit applies
-	held    []protocol.Leg // what either verdict unlocks
+	locked  bool   // whether the ledger has promised to take a commit
+	legs    spread // what a commit applies
 }
 
 type reservation struct {
@@ -64,14 +65,6 @@ func (l *Ledger) Reads(slot protocol.Slot) bool { return slot.Kind != protocol.N
 // Taken returns the number of the last instruction carried out.
 func (l *Ledger) Taken() uint64 { return l.taken }
 
-// Held returns what is locked for the pending proposal. The caller must not modify it.
-func (l *Ledger) Held() []protocol.Leg {
-	if l.pending == nil {
-		return nil
-	}
-	return l.pending.held
-}
-
 // Apply implements machine.Machine. It returns a receipt for each instruction taken.
 func (l *Ledger) Apply(height uint64, entries []machine.Entry) (receipts []machine.Bulletin) {
 	l.begin(height)
@@ -85,7 +78,7 @@ func (l *Ledger) Apply(height uint64, entries []machine.Entry) (receipts []machi
 			receipts = append(receipts, l.carryOut(steps))
 		}
 	}
-	l.end()
+	l.past.end()
 	return receipts
 }
 
@@ -101,7 +94,7 @@ func (l *Ledger) read(e machine.Entry) ([]protocol.Step, bool) {
 		if steps[i], err = wire.Parse(item, protocol.ReadStep); err != nil {
 			return nil, false
 		}
-		if lock, ok := steps[i].(protocol.Lock); ok && lock.Part.Root() != lock.Proposal.Root(l.group) {
+		if lock, ok := steps[i].(protocol.Lock); ok && lock.PartIn(item).Root() != lock.Proposal.Root(l.group) {
 			return nil, false
 		}
 	}
@@ -120,6 +113,7 @@ func (l *Ledger) carryOut(steps []protocol.Step) machine.Bulletin {
 		case protocol.Certificate:
 			result = protocol.Result{Digest: step.Digest, Outcome: l.obey(step)}
 		case protocol.Survey:
+			l.surveyed = true
 			continue
 		}
 		report.Results = append(report.Results, result)
@@ -127,11 +121,7 @@ func (l *Ledger) carryOut(steps []protocol.Step) machine.Bulletin {
 	report.Changes = l.report()
 
 	l.taken++
-	items := report.Items()
-	slot := protocol.Slot{Kind: protocol.Receipt, Stream: uint16(l.group), Number: l.taken}
-	receipt := machine.Bulletin{Statement: protocol.TreeOf(items).Statement(slot), Items: items}
-	machine.Publish(l.records, receipt)
-	return receipt
+	return machine.Issue(l.records, protocol.Slot{Kind: protocol.Receipt, Stream: uint16(l.group), Number: l.taken}, report.Items())
 }
 
 // lock locks all the debits or none. It checks everything that could ever stand
@@ -147,14 +137,14 @@ func (l *Ledger) lock(step protocol.Lock) protocol.Result {
 		return result
 	}
 
-	if l.affords(part.Legs) {
-		l.pending.locked, l.pending.legs, result.Outcome = true, part.Legs, protocol.Locked
+	if legs := spreadOut(part.Legs, len(l.holders)); l.affords(legs) {
+		l.pending.locked, l.pending.legs, result.Outcome = true, legs, protocol.Locked
 	}
-	l.pending.held = l.toHold(l.pending.legs, part.Cover)
-	l.expect(len(l.pending.held))
-	for _, held := range l.pending.held {
-		l.update(held.Account, func(h *holding) { h.locked += held.Amount })
-	}
+	held, cover := make(spread, len(l.holders)), spreadOut(part.Cover, len(l.holders))
+	eachMember(len(held), len(part.Legs)+len(part.Cover), func(m protocol.Member) {
+		held[m] = l.holders[m].toHold(l.pending.legs.of(m), cover[m])
+	})
+	l.hold(held)
 	return result
 }
 
@@ -179,18 +169,23 @@ func (l *Ledger) sound(part protocol.Part) bool {
 	return true
 }
 
-func (l *Ledger) affords(legs []protocol.Leg) bool {
-	for _, leg := range legs {
-		if leg.Amount < 0 && l.holding(leg.Account).available() < -leg.Amount {
-			return false
+// affords reports whether every debit is there, when nothing is held.
+func (l *Ledger) affords(legs spread) bool {
+	var short atomic.Bool
+	eachMember(len(legs), legs.count(), func(m protocol.Member) {
+		for _, leg := range legs[m] {
+			if leg.Amount < 0 && l.holders[m].free(leg.Account.Asset()) < -leg.Amount {
+				short.Store(true)
+				return
+			}
 		}
-	}
-	return true
+	})
+	return !short.Load()
 }
 
-// toHold returns, for each account, its debit or what it has of its cover,
+// toHold returns, for each of the member's accounts, its debit or what it has of its cover,
 // whichever is more.
-func (l *Ledger) toHold(legs, cover []protocol.Leg) []protocol.Leg {
+func (member *holder) toHold(legs, cover []protocol.Leg) []protocol.Leg {
 	held := make([]protocol.Leg, 0, max(len(legs)/2, len(cover)))
 	for len(legs) > 0 || len(cover) > 0 {
 		var h protocol.Leg
@@ -200,7 +195,7 @@ func (l *Ledger) toHold(legs, cover []protocol.Leg) []protocol.Leg {
 		}
 		if len(cover) > 0 && (!fromLegs || cover[0].Account == h.Account) {
 			h.Account = cover[0].Account
-			h.Amount, cover = max(h.Amount, min(cover[0].Amount, l.holding(h.Account).available())), cover[1:]
+			h.Amount, cover = max(h.Amount, min(cover[0].Amount, member.free(h.Account.Asset()))), cover[1:]
 		}
 		if h.Amount > 0 {
 			held = append(held, h)
@@ -216,9 +211,9 @@ func (l *Ledger) reserve(q *protocol.Request) protocol.Result {
 	}
 	r := reservation{account: l.account(q.Member, q.Asset), amount: int64(q.Amount)}
 	r.beneficiary, _ = l.net.Member(q.Beneficiary)
-	if l.net.Holds(l.group, r.account) && l.holding(r.account).available() >= r.amount {
+	if l.net.Holds(l.group, r.account) && l.available(r.account) >= r.amount {
 		l.reservations[result.Digest], result.Outcome = r, protocol.Locked
-		l.change(r.account, func(h *holding) { h.reserved += r.amount })
+		l.change(r.account, 0, r.amount)
 	}
 	return result
 }
@@ -228,7 +223,7 @@ func (l *Ledger) obey(c protocol.Certificate) protocol.Outcome {
 	commit := c.Verdict == protocol.Commit
 	if r, ok := l.reservations[c.Digest]; ok {
 		delete(l.reservations, c.Digest)
-		l.change(r.account, func(h *holding) { h.reserved -= r.amount })
+		l.change(r.account, 0, -r.amount)
 		if commit {
 			l.move(r.account, -r.amount)
 			l.move(protocol.AccountOf(r.beneficiary, r.account.Asset()), r.amount)
@@ -246,15 +241,10 @@ func (l *Ledger) obey(c protocol.Certificate) protocol.Outcome {
 }
 
 func (l *Ledger) settle(p *pending, c protocol.Certificate) {
-	l.expect(len(p.held) + len(p.legs))
-	for _, held := range p.held {
-		l.update(held.Account, func(h *holding) { h.locked -= held.Amount })
-	}
+	l.hold(nil)
 	if c.Verdict == protocol.Commit {
-		for _, leg := range p.legs {
-			l.update(leg.Account, func(h *holding) { h.total += leg.Amount })
-		}
-		l.settled, l.previous = p.cycle, p.digest
+		l.commit(p.cycle, p.legs)
+		l.previous, l.surveyed = p.digest, false
 		l.records.Put(cycleKey(keyCommit, p.cycle), wire.AppendUint(nil, l.version))
 	}
 	l.pending = nil

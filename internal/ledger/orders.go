@@ -53,43 +53,48 @@ func (l *Ledger) place(orders []protocol.Order) bool {
 
 // execute makes all the postings of an order or none.
 func (l *Ledger) execute(o *protocol.Order) protocol.Reason {
-	if reason := l.obstacle(o); reason != protocol.OK {
+	postings := make([]protocol.Leg, len(o.Postings))
+	for i, p := range o.Postings {
+		postings[i] = protocol.Leg{Account: l.account(p.Member, p.Asset), Amount: int64(p.Amount)}
+	}
+	payer, _ := l.net.Member(o.From)
+	if reason := l.obstacle(o.Kind, payer, postings); reason != protocol.OK {
 		return reason
 	}
-	for _, p := range o.Postings {
-		account, amount := l.account(p.Member, p.Asset), int64(p.Amount)
-		switch o.Kind {
+	for _, p := range postings {
+		switch asset := p.Account.Asset(); o.Kind {
 		case protocol.Mint:
-			l.move(account, amount)
-			l.supply[account.Asset()] += amount
+			l.move(p.Account, p.Amount)
+			l.supply[asset] += p.Amount
 		case protocol.Burn:
-			l.move(account, -amount)
-			l.supply[account.Asset()] -= amount
+			l.move(p.Account, -p.Amount)
+			l.supply[asset] -= p.Amount
 		case protocol.Transfer:
-			l.move(l.account(o.From, p.Asset), -amount)
-			l.move(account, amount)
+			l.move(protocol.AccountOf(payer, asset), -p.Amount)
+			l.move(p.Account, p.Amount)
 		}
 	}
 	return protocol.OK
 }
 
-// obstacle finds the first source that the order would overdraw. The source of
+// obstacle finds the first source that an order would overdraw. The source of
 // a mint is the room left in the asset's supply.
-func (l *Ledger) obstacle(o *protocol.Order) protocol.Reason {
+func (l *Ledger) obstacle(kind protocol.OrderKind, payer protocol.Member, postings []protocol.Leg) protocol.Reason {
 	drawn := map[protocol.Account]int64{}
-	for _, p := range o.Postings {
-		source, reason := l.account(p.Member, p.Asset), protocol.Shortfall
-		if o.Kind == protocol.Transfer {
-			source = l.account(o.From, p.Asset)
+	for _, p := range postings {
+		source, room, reason := p.Account, int64(0), protocol.Shortfall
+		if kind != protocol.Burn {
+			source = protocol.AccountOf(payer, source.Asset())
 		}
-		room := l.holding(source).available()
-		if o.Kind == protocol.Mint {
-			source, room, reason = protocol.AccountOf(0, source.Asset()), math.MaxInt64-l.supply[source.Asset()], protocol.SupplyLimit
+		if kind == protocol.Mint {
+			room, reason = math.MaxInt64-l.supply[source.Asset()], protocol.SupplyLimit
+		} else {
+			room = l.available(source)
 		}
-		if int64(p.Amount) > room-drawn[source] {
+		if p.Amount > room-drawn[source] {
 			return reason
 		}
-		drawn[source] += int64(p.Amount)
+		drawn[source] += p.Amount
 	}
 	return protocol.OK
 }

@@ -6,25 +6,19 @@ import (
 	"math"
 	"slices"
 
-	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol"
 )
 
-// Busy implements machine.Machine.
-func (l *Ledger) Busy() bool { return l.pending != nil }
+// Busy implements machine.Machine. It holds from the eve of a cycle until its commit.
+func (l *Ledger) Busy() bool { return l.surveyed || l.pending != nil }
 
 // Snapshot implements machine.Machine. It holds only each account's total: what
 // is reserved and locked follows from the reservations and the pending proposal.
 func (l *Ledger) Snapshot() []byte {
 	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, l.version), l.settled), l.taken)
-	b = protocol.AppendLegs(append(b, l.previous[:]...), machine.SortedLegs(l.changes))
-	for _, holdings := range l.holdings {
-		assets := slices.DeleteFunc(slices.Sorted(maps.Keys(holdings)), func(a protocol.Asset) bool { return holdings[a].total == 0 })
-		b = wire.AppendList(b, assets, func(a protocol.Asset, b []byte) []byte {
-			return wire.AppendInt(wire.AppendUint(b, a), holdings[a].total)
-		})
-	}
+	b = wire.AppendBool(append(b, l.previous[:]...), l.surveyed)
+	b = l.appendTotals(protocol.AppendLegs(b, l.changes.sum()))
 	digests := slices.SortedFunc(maps.Keys(l.reservations), func(a, b protocol.Hash) int { return bytes.Compare(a[:], b[:]) })
 	b = wire.AppendList(b, digests, func(digest protocol.Hash, b []byte) []byte {
 		r := l.reservations[digest]
@@ -33,54 +27,91 @@ func (l *Ledger) Snapshot() []byte {
 	if b = wire.AppendBool(b, l.pending != nil); l.pending != nil {
 		p := l.pending
 		b = wire.AppendBool(wire.AppendUint(wire.AppendUint(append(b, p.digest[:]...), p.cycle), p.attempt), p.locked)
-		b = protocol.AppendLegs(protocol.AppendLegs(b, p.legs), p.held)
+		b = protocol.AppendLegs(protocol.AppendLegs(b, p.legs.byAccount()), l.held.byAccount())
 	}
 	return b
+}
+
+// appendTotals appends a list for each member, of assets and totals.
+func (b *books) appendTotals(snapshot []byte) []byte {
+	accounts := 0
+	for _, h := range b.holders {
+		accounts += len(h.totals)
+	}
+	lists := make([][]byte, len(b.holders))
+	eachMember(len(lists), accounts, func(m protocol.Member) {
+		totals := b.holders[m].totals
+		assets := slices.AppendSeq(make([]protocol.Asset, 0, len(totals)), maps.Keys(totals))
+		slices.Sort(assets)
+		lists[m] = wire.AppendList(make([]byte, 0, 8*len(assets)), assets, func(a protocol.Asset, b []byte) []byte {
+			return wire.AppendInt(wire.AppendUint(b, a), totals[a])
+		})
+	})
+	return slices.Concat(append([][]byte{snapshot}, lists...)...)
 }
 
 // Restore implements machine.Machine.
 func (l *Ledger) Restore(snapshot []byte) error {
 	n, r := New(l.net, l.group, l.records), wire.NewReader(snapshot)
-	edit := func(a protocol.Account, by holding) {
-		if !l.net.Holds(l.group, a) {
-			r.Require(false)
-			return
-		}
-		// One field of by is set. Totals come first, so what is held must already be there.
-		h, held := n.holding(a), by.reserved+by.locked
-		r.Require(by.total+held > 0 && by.total <= math.MaxInt64-n.supply[a.Asset()] && held <= h.available())
-		*n.open(a) = holding{h.total + by.total, h.reserved + by.reserved, h.locked + by.locked}
-		n.supply[a.Asset()] += by.total
+	n.version, n.settled, n.taken, n.previous, n.surveyed = r.Uint(), r.Uint(), r.Uint(), r.Hash(), r.Bool()
+	n.past.oldest = n.version
+	n.changes.legs = n.readLegs(r)
+	n.changes.summed = len(n.changes.legs)
+	for m := range protocol.Member(len(n.holders)) {
+		n.readTotals(r, m)
 	}
-
-	n.version, n.settled, n.taken, n.previous = r.Uint(), r.Uint(), r.Uint(), r.Hash()
-	n.oldest, n.changes = n.version, machine.LegMap(protocol.ReadLegs(r))
-	for m := range n.holdings {
-		var last protocol.Asset
-		for i := range r.Count(2) {
-			asset := protocol.Asset(r.Uint32())
-			r.Require(i == 0 || last < asset)
-			edit(protocol.AccountOf(protocol.Member(m), asset), holding{total: r.Int()})
-			last = asset
-		}
+	// Totals come first, so what is reserved or held must already be there.
+	spare := func(a protocol.Account, amount int64) bool {
+		ok := l.net.Holds(l.group, a) && 0 < amount && amount <= n.available(a)
+		r.Require(ok)
+		return ok
 	}
 	var last protocol.Hash
 	for range r.Count(35) {
 		digest, res := r.Hash(), reservation{protocol.Account(r.Uint()), protocol.Member(r.Uint32()), r.Int()}
 		r.Require(bytes.Compare(last[:], digest[:]) < 0)
-		n.reservations[digest], last = res, digest
-		edit(res.account, holding{reserved: res.amount})
+		if n.reservations[digest], last = res, digest; spare(res.account, res.amount) {
+			n.holders[res.account.Member()].reserved.add(res.account.Asset(), res.amount)
+		}
 	}
 	if r.Bool() {
-		n.pending = &pending{r.Hash(), r.Uint(), r.Uint32(), r.Bool(), protocol.ReadLegs(r), protocol.ReadLegs(r)}
-		for _, held := range n.pending.held {
-			edit(held.Account, holding{locked: held.Amount})
+		n.pending = &pending{r.Hash(), r.Uint(), r.Uint32(), r.Bool(), spreadOut(n.readLegs(r), len(n.holders))}
+		held := n.readLegs(r)
+		for _, leg := range held {
+			spare(leg.Account, leg.Amount)
 		}
+		n.held = spreadOut(held, len(n.holders))
 	}
 	if err := r.Done(); err != nil {
 		return err
 	}
 	// Reads may be called at any time, so the fields that never change are left alone.
-	l.books, l.taken, l.previous, l.pending, l.reservations = n.books, n.taken, n.previous, n.pending, n.reservations
+	l.books, l.taken, l.previous, l.surveyed, l.pending, l.reservations = n.books, n.taken, n.previous, n.surveyed, n.pending, n.reservations
 	return nil
+}
+
+// readLegs takes legs on this ledger's accounts.
+func (l *Ledger) readLegs(r *wire.Reader) []protocol.Leg {
+	legs := protocol.ReadLegs(r)
+	if slices.ContainsFunc(legs, func(leg protocol.Leg) bool { return !l.net.Holds(l.group, leg.Account) }) {
+		r.Require(false)
+		return nil
+	}
+	return legs
+}
+
+func (l *Ledger) readTotals(r *wire.Reader, m protocol.Member) {
+	count := r.Count(2)
+	totals := make(amounts, count)
+	var last protocol.Asset
+	for i := range count {
+		asset, total := protocol.Asset(r.Uint32()), r.Int()
+		if i > 0 && asset <= last || !l.net.Holds(l.group, protocol.AccountOf(m, asset)) || total <= 0 || total > math.MaxInt64-l.supply[asset] {
+			r.Require(false)
+			return
+		}
+		totals[asset], last = total, asset
+		l.supply[asset] += total
+	}
+	l.holders[m].totals = totals
 }

@@ -36,11 +36,7 @@ func Run(ctx context.Context, options group.Options) error {
 		}
 		instructions.Taken(l.Taken())
 		if len(receipts) > 0 && n.Group == protocol.ReserveLedger {
-			var cents int64
-			for _, held := range l.Held() {
-				cents += held.Amount
-			}
-			n.Log.Debug("held", "cents", cents)
+			n.Log.Debug("held", "cents", l.Held())
 		}
 	}
 

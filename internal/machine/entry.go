@@ -17,7 +17,7 @@ type Entry struct {
 	// Items is what the statement lists, a batch, or members' orders or requests.
 	Items [][]byte
 	// Stored stands in for items that are too long for the log. It says that a
-	// quorum of this group has them, as one blob.
+	// quorum of this group has their [Outlines] as one blob, and each piece as another.
 	Stored *protocol.Attestation
 }
 
@@ -63,18 +63,23 @@ func IsCut(data []byte) bool {
 // MaxRows is the most orders or requests in one members' entry.
 const MaxRows = 1024
 
-// ReadItems takes a list of items. Nearly every true item has a hash or a signature
-// in it, so a long list of short ones, which would grow 24-fold in memory, is malformed.
+// ReadItems takes a list of items.
 func ReadItems(r *wire.Reader) [][]byte {
+	requireFewItems(r)
+	return r.Chunks()
+}
+
+// requireFewItems looks ahead at a list. Nearly every true item has a hash or a signature
+// in it, so a long list of short ones, which would grow 24-fold in memory, is malformed.
+func requireFewItems(r *wire.Reader) {
 	ahead := *r
 	count := ahead.Uint()
 	r.Require(count <= uint64(MaxRows+len(ahead.Rest())/len(protocol.Hash{})))
-	return r.Chunks()
 }
 
 // Lists reports whether these are the items that the statement lists.
 func Lists(s protocol.Statement, items [][]byte) bool {
-	return len(items) > 0 && len(items) == int(s.Count) && protocol.TreeOf(items).Statement(s.Slot) == s
+	return len(items) == int(s.Count) && OutlinesOf(items).ListedBy(s)
 }
 
 // belongs reports whether statements for the slot have a place in the group's log.
@@ -198,8 +203,12 @@ func Load(net *protocol.Network, g protocol.Group, epoch uint32, block [][]byte,
 			if err != nil {
 				return nil, err
 			}
-			if e.Items, _ = wire.Parse(blob, ReadItems); !Lists(e.Statement, e.Items) {
+			outlines, _ := wire.Parse(blob, ReadOutlines)
+			if !outlines.ListedBy(e.Statement) {
 				continue
+			}
+			if e.Items, err = outlines.Items(fetch); err != nil {
+				return nil, err
 			}
 		}
 		entries = append(entries, e)

@@ -9,6 +9,7 @@ package machine
 
 import (
 	"fmt"
+	"io"
 
 	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol"
@@ -62,18 +63,60 @@ type Bulletin struct {
 const (
 	keyPublished = iota
 	keyTaken
+	keyPiece
 )
 
-// Publish records a bulletin, so that it can be signed and sent again later.
-func Publish(records Records, b Bulletin) {
-	records.Put(b.Statement.Slot.Append([]byte{keyPublished}), wire.AppendChunks(b.Statement.Append(nil), b.Items))
+// Issue puts items in a slot, and records them so that they can be signed and sent again later.
+// Each piece of a long item is a record of its own, so no record is long.
+func Issue(records Records, slot protocol.Slot, items [][]byte) Bulletin {
+	outlines := OutlinesOf(items)
+	b := Bulletin{Statement: outlines.Tree().Statement(slot), Items: items}
+	records.Put(slot.Append([]byte{keyPublished}), outlines.Append(b.Statement.Append(nil)))
+	for i, o := range outlines {
+		for j := range o.Pieces() {
+			// Two items may have a piece in common.
+			key := pieceKey(slot, o.PieceHash(j))
+			if _, again := records.Get(key); !again {
+				records.Put(key, protocol.Piece(items[i], j))
+			}
+		}
+	}
+	return b
 }
 
-// Published returns what Publish recorded for a slot.
-func Published(records Records, slot protocol.Slot) (Bulletin, bool) {
-	return Lookup(records, slot.Append([]byte{keyPublished}), func(r *wire.Reader) Bulletin {
-		return Bulletin{protocol.ReadStatement(r), r.Chunks()}
+// Publish is Issue for a statement whose items are kept in some other way.
+func Publish(records Records, s protocol.Statement) {
+	records.Put(s.Slot.Append([]byte{keyPublished}), Outlines{}.Append(s.Append(nil)))
+}
+
+func pieceKey(slot protocol.Slot, hash protocol.Hash) []byte {
+	return append(slot.Append([]byte{keyPiece}), hash[:]...)
+}
+
+// Outlined returns what was published in a slot, without reading the pieces of long items.
+func Outlined(records Records, slot protocol.Slot) (s protocol.Statement, outlines Outlines, ok bool) {
+	outlines, ok = Lookup(records, slot.Append([]byte{keyPublished}), func(r *wire.Reader) Outlines {
+		s = protocol.ReadStatement(r)
+		return wire.List(r, 1, protocol.ReadOutline)
 	})
+	return s, outlines, ok
+}
+
+// Piece returns a piece of a long item that was published in a slot.
+func Piece(records Records, slot protocol.Slot, hash protocol.Hash) ([]byte, bool) {
+	return records.Get(pieceKey(slot, hash))
+}
+
+// Published returns all that was published in a slot.
+func Published(records Records, slot protocol.Slot) (Bulletin, bool) {
+	s, outlines, ok := Outlined(records, slot)
+	items, err := outlines.Items(func(hash protocol.Hash) ([]byte, error) {
+		if piece, ok := Piece(records, slot, hash); ok {
+			return piece, nil
+		}
+		return nil, io.ErrUnexpectedEOF
+	})
+	return Bulletin{s, items}, ok && err == nil
 }
 
 // Take records the signatures on which the machine acted. They prove afterwards

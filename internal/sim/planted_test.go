@@ -25,7 +25,7 @@ var planted = []struct {
 	}},
 	{"a lock with a timer", lockHolds, []edit{
 		{"../ledger/ledger.go", "\tl.begin(height)\n", `	l.begin(height)
-			if p := l.pending; p != nil && len(l.past) > 0 && height > l.past[len(l.past)-1].version+1 {
+			if p := l.pending; p != nil && len(l.past.blocks) > 0 && height > l.past.blocks[len(l.past.blocks)-1].version+1 {
 				l.settle(p, protocol.Certificate{Digest: p.digest, Verdict: protocol.Abort})
 			}
 		`},
@@ -66,7 +66,7 @@ var planted = []struct {
 		{"../council/snapshot.go", "byte(s.round)", "0"},
 	}},
 	{"a read that names too early a cycle", cycleOrder, []edit{
-		{"../ledger/books.go", "return next - 1", "return next"},
+		{"../ledger/past.go", "return next - 1", "return next"},
 	}},
 	{"no attempt after a deadline", progress, []edit{
 		{"../council/cycle.go", "received < s.replies[ledger].to", "received < s.replies[ledger].to || s.deadlines > 0"},

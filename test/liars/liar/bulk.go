@@ -19,7 +19,7 @@ import (
 // spoilBulk gives nobody a blob, a list of items or a checkpoint as it is. It offers
 // a checkpoint that does not exist, and keeps its batches from two honest authorities.
 func spoilBulk(l *liar) {
-	names := map[mesh.Topic]string{group.TopicBlobs: "blob", group.TopicItems: "items", group.TopicCheckpoint: "checkpoint"}
+	names := map[mesh.Topic]string{group.TopicBlobs: "blob", group.TopicItems: "items", group.TopicPiece: "piece", group.TopicCheckpoint: "checkpoint"}
 	var turns [256]atomic.Uint32
 	l.replying = append(l.replying, func(topic mesh.Topic, _, reply []byte) []byte {
 		switch {
@@ -184,6 +184,7 @@ func spy(l *liar) {
 			} {
 				l.Network.Send(int(id), mesh.Bulk, group.TopicWant, wire.AppendUint(slot.Append(nil), 8))
 				call(id, group.TopicItems, slot.Append(nil))
+				call(id, group.TopicPiece, append(slot.Append(nil), make([]byte, 32)...))
 			}
 			call(id, group.TopicBlobs, append([]byte{1}, make([]byte, 32)...))
 			call(id, group.TopicOffers, []byte("council"))

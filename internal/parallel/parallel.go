@@ -1,0 +1,25 @@
+// Package parallel spreads work that has no order over the processor's cores.
+package parallel
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+)
+
+// Each calls work once for every number below n, several at a time, and returns when
+// all are done. If each call writes only what is its own, the result is deterministic.
+func Each(n int, work func(i int)) {
+	var next atomic.Int64
+	take := func() {
+		for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
+			work(i)
+		}
+	}
+	var others sync.WaitGroup
+	for range min(n, runtime.GOMAXPROCS(0)) - 1 {
+		others.Go(take)
+	}
+	take()
+	others.Wait()
+}
