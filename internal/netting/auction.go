@@ -3,6 +3,9 @@ package netting
 import (
 	"math"
 	"math/bits"
+	"slices"
+
+	"korvane.example/korvane/internal/parallel"
 )
 
 const (
@@ -37,15 +40,12 @@ const (
 // accounts that are dear to mend and towards those with something to spare.
 //
 // Once the budget is spent nothing more is put back, so the auction ends.
-func (s *search) auction(short []int32) {
-	for a := range int32(len(s.accounts)) {
-		s.standings[a].price = s.faceValue(a)
-	}
-	queued, flips := make([]bool, len(s.accounts)), make([]uint8, len(s.entries))
+func (s *search) auction(short []int32, entries int) {
+	queued, flips := s.queued, s.flips
 	for _, a := range short {
 		queued[a], s.wanting[a] = true, true
 	}
-	budget := s.steps + leastSteps + auctionSteps*int64(len(s.entries))
+	budget := s.steps + leastSteps + auctionSteps*int64(entries)
 	var next []int32
 	for len(short) > 0 {
 		for _, a := range short {
@@ -63,7 +63,7 @@ func (s *search) auction(short []int32) {
 			own.price = min(ceiling, max(own.price, min(paid, 2*own.price+face))+face/20)
 			s.flip(i)
 			flips[i] = min(flips[i]+1, maxFlips)
-			for _, t := range &s.entries[i] {
+			for _, t := range s.entries[i][s.moved:] {
 				for _, b := range [...]int32{t.from, t.to} {
 					if s.short(b) && !queued[b] {
 						queued[b], s.wanting[b] = true, true
@@ -74,6 +74,33 @@ func (s *search) auction(short []int32) {
 		}
 		short, next = next, short[:0]
 	}
+}
+
+// auctionInLanes lets every lane mend its securities accounts, side by side. They
+// all see the cash as it was at the start. It returns who is then short of cash.
+func (s *search) auctionInLanes(short []int32) []int32 {
+	left := make([][]int32, len(s.lanes))
+	parallel.Each(len(s.lanes), func(l int) {
+		lane, own := &s.lanes[l], *s
+		first, _ := slices.BinarySearch(short, lane.accounts.start)
+		end, _ := slices.BinarySearch(short, lane.accounts.end)
+		own.moved, own.outsized = delivery, nil
+		own.auction(slices.Clone(short[first:end]), int(lane.entries.len()))
+		left[l] = s.leftOutOf(lane.entries)
+	})
+	for _, entries := range left {
+		for _, i := range entries {
+			s.move(s.entries[i][payment], true)
+		}
+	}
+	var stillShort []int32
+	for a := range s.members {
+		// One that was short at first is wanting, even if the lanes have happened to mend it.
+		if _, was := slices.BinarySearch(short, a); was || s.short(a) {
+			stillShort = append(stillShort, a)
+		}
+	}
+	return stillShort
 }
 
 // faceValue is an account's opening price. For a security it is the price of

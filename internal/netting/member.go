@@ -5,7 +5,6 @@ import "slices"
 // byMember applies ByMember. Each member's obligations are visited once, so the
 // number of waves does not matter to the cost.
 func (d *draft) byMember(short []int32) []Shortfall {
-	postings := d.postings()
 	type exclusion struct{ wave, account int32 } // waves count from 1
 	excluded := make([]exclusion, d.members)
 	lacked := make([]int64, len(d.accounts))
@@ -27,7 +26,7 @@ func (d *draft) byMember(short []int32) []Shortfall {
 		}
 		short = short[:0]
 		for _, m := range members {
-			for _, i := range slices.Concat(postings.debits(m), postings.credits(m)) {
+			for _, i := range slices.Concat(d.debits(m), d.credits(m)) {
 				if d.out[i] {
 					continue
 				}

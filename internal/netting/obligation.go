@@ -2,7 +2,10 @@ package netting
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
+
+	"korvane.example/korvane/internal/parallel"
 )
 
 // byObligation applies ByObligation. Keeping the most value is NP-hard, so it
@@ -12,7 +15,11 @@ import (
 func (d *draft) byObligation(short []int32) []Shortfall {
 	s := newSearch(d)
 	contested := s.contested(short)
-	s.auction(slices.Clone(short))
+	if len(s.entries) > largeBook {
+		s.auction(s.auctionInLanes(short), len(s.entries))
+	} else {
+		s.auction(slices.Clone(short), len(s.entries))
+	}
 	s.putBack()
 	s.closeRings()
 	s.exchange()
@@ -26,10 +33,13 @@ func (d *draft) byObligation(short []int32) []Shortfall {
 // A search is a draft with the working state of ByObligation.
 type search struct {
 	*draft
-	postings
 	standings []standing // by account
-	steps     int64      // work done so far, in about the time to weigh one entry
-	outsized  []int32    // narrow's result, kept to save allocating it again
+	queued    []bool     // by account: whether it awaits a turn in the auction
+	flips     []uint8    // by entry: how often the auction has changed its mind
+	// moved is the first side whose transfers a flip moves. A lane leaves payments for later.
+	moved    int
+	steps    int64   // work done so far, in about the time to weigh one entry
+	outsized []int32 // narrow's result, kept to save allocating it again
 }
 
 // A standing is what the search knows about one account.
@@ -45,27 +55,38 @@ type standing struct {
 }
 
 func newSearch(d *draft) *search {
-	s := &search{draft: d, postings: d.postings(), standings: make([]standing, len(d.accounts))}
-	for a, balance := range d.balance {
-		s.standings[a].level = balance.capped()
+	s := &search{draft: d, standings: make([]standing, len(d.accounts))}
+	s.queued, s.flips = make([]bool, len(d.accounts)), make([]uint8, len(d.entries))
+	open := func(accounts span) {
+		for a := accounts.start; a < accounts.end; a++ {
+			s.standings[a].level, s.standings[a].price = s.balance[a].capped(), s.faceValue(a)
+		}
 	}
+	open(span{0, s.members})
+	parallel.Each(len(s.lanes), func(l int) { open(s.lanes[l].accounts) })
 	return s
 }
 
 // flip is draft.flip, keeping the standings up to date.
 func (s *search) flip(i int32) {
-	s.draft.flip(i)
-	change := int32(-1)
-	if s.out[i] {
-		change = 1
-	}
-	for _, t := range &s.entries[i] {
-		from, to := &s.standings[t.from], &s.standings[t.to]
-		from.level, to.level = s.balance[t.from].capped(), s.balance[t.to].capped()
-		from.debitsOut += change
-		to.creditsOut += change
+	s.out[i] = !s.out[i]
+	for _, t := range s.entries[i][s.moved:] {
+		s.move(t, s.out[i])
 	}
 	s.steps++
+}
+
+// move undoes a transfer that is now left out, or makes one that is put back.
+func (s *search) move(t transfer, out bool) {
+	change := int32(-1)
+	if out {
+		t.amount, change = -t.amount, 1
+	}
+	paid, got := s.balance[t.from].plus(-t.amount), s.balance[t.to].plus(t.amount)
+	s.balance[t.from], s.balance[t.to] = paid, got
+	from, to := &s.standings[t.from], &s.standings[t.to]
+	from.level, from.debitsOut = paid.capped(), from.debitsOut+change
+	to.level, to.creditsOut = got.capped(), to.creditsOut+change
 }
 
 func (s *search) short(a int32) bool { return s.standings[a].level < 0 }
@@ -79,22 +100,35 @@ func (s *search) fits(i int32) bool {
 }
 
 // leftOut lists the entries that are left out, in the book's order.
-func (s *search) leftOut() []int32 {
-	var list []int32
-	for i, out := range s.out {
-		if out {
-			list = append(list, int32(i))
+func (s *search) leftOut() []int32 { return s.leftOutOf(span{0, int32(len(s.entries))}) }
+
+func (s *search) leftOutOf(entries span) (list []int32) {
+	// A branch on each entry would often be mispredicted, so they are sifted a block at a time.
+	var block [256]int32
+	for start := entries.start; start < entries.end; start += int32(len(block)) {
+		n := 0
+		for k, out := range s.out[start:min(start+int32(len(block)), entries.end)] {
+			var step int
+			if block[uint8(n)] = start + int32(k); out {
+				step = 1
+			}
+			n += step
 		}
+		list = append(list, block[:n]...)
 	}
 	return list
 }
 
 // leftOutByAge lists the entries that are left out, oldest first.
 func (s *search) leftOutByAge() []int32 {
-	var list []int32
-	for _, i := range s.byAge {
-		if s.out[i] {
-			list = append(list, i)
+	list, ages := s.leftOut(), make([]uint64, len(s.entries)/64+1)
+	for _, i := range list {
+		ages[uint32(s.index[i])/64] |= 1 << (uint32(s.index[i]) % 64)
+	}
+	list = list[:0]
+	for w, word := range ages {
+		for ; word != 0; word &= word - 1 {
+			list = append(list, s.byAge[w*64+bits.TrailingZeros64(word)])
 		}
 	}
 	return list
@@ -173,7 +207,7 @@ func merge(a, b *waiter) *waiter {
 // could not make all of its left-out transfers.
 func (s *search) blame(shortAtFirst []int32) []Shortfall {
 	left, unpaid := s.leftOutByAge(), make([]uint64, len(s.accounts))
-	for _, i := range left {
+	for _, i := range s.leftOut() {
 		for _, t := range &s.entries[i] {
 			unpaid[t.from] = min(unpaid[t.from]+uint64(t.amount), 1<<63)
 		}
@@ -185,19 +219,24 @@ func (s *search) blame(shortAtFirst []int32) []Shortfall {
 	for _, a := range shortAtFirst {
 		cause[a] = true
 	}
-	shortfalls := make([]Shortfall, len(left))
-	for k, i := range left {
-		// If both lack something, the seller is blamed, unless only the buyer
-		// was short before anything was left out.
-		t, other := s.entries[i][delivery], s.entries[i][payment]
-		if s.covered(t) || !s.covered(other) && cause[other.from] && !cause[t.from] {
-			t = other
+	shortfalls, blamed := make([]Shortfall, len(left)), make([]int32, len(left))
+	parallel.Each(len(left)/leastShare+1, func(share int) {
+		for k := share * leastShare; k < min(len(left), (share+1)*leastShare); k++ {
+			// If both lack something, the seller is blamed, unless only the buyer
+			// was short before anything was left out.
+			i := left[k]
+			t, other := s.entries[i][delivery], s.entries[i][payment]
+			if s.covered(t) || !s.covered(other) && cause[other.from] && !cause[t.from] {
+				t = other
+			}
+			if s.covered(t) {
+				panic("netting: an obligation that fits was left out")
+			}
+			shortfalls[k], blamed[k] = Shortfall{int(s.index[i]), s.accounts[t.from], t.amount - s.standings[t.from].level}, t.from
 		}
-		if s.covered(t) {
-			panic("netting: an obligation that fits was left out")
-		}
-		s.wanting[t.from] = true
-		shortfalls[k] = Shortfall{int(s.index[i]), s.accounts[t.from], t.amount - s.standings[t.from].level}
+	})
+	for _, a := range blamed {
+		s.wanting[a] = true
 	}
 	return shortfalls
 }

@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"math/rand/v2"
 	"reflect"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -132,6 +133,28 @@ func TestALargeBookKeepsItsPromises(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 0))
 	m := fails(r, tier{2000, 10_000, largeBook + 1, 1.3, true}.trades(r), 0)
 	m.check(t, ByObligation, m.fit(ByObligation))
+}
+
+// Authorities have different machines, and get a cycle's obligations in different pieces.
+func TestCoresAndPiecesMakeNoDifference(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	for _, size := range []int{3 * leastShare, largeBook + 1} {
+		r := rand.New(rand.NewPCG(2, 0))
+		m := fails(r, tier{2000, 10_000, size, 1.3, true}.trades(r), 0)
+		m.funds[protocol.AccountOf(3, protocol.Cash)] = 0
+		var first Fit
+		for _, cores := range []int{1, 2, 7, 32} {
+			runtime.GOMAXPROCS(cores)
+			pieces := slices.Collect(slices.Chunk(m.due, 1+r.IntN(size/cores)))
+			fit := Open(append(pieces, nil)...).Fit(ByObligation, func(a protocol.Account) int64 { return m.funds[a] })
+			if cores == 1 {
+				first = fit
+				m.check(t, ByObligation, fit)
+			} else if !reflect.DeepEqual(fit, first) {
+				t.Errorf("%d obligations get another answer on %d cores", size, cores)
+			}
+		}
+	}
 }
 
 // TestAbsurdTradesHurtNobodyElse adds trades that can never settle to a market
