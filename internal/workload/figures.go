@@ -67,7 +67,7 @@ func Summarize(w *Workload, rec *Record) Figures {
 			legs, busy = legs+a.Legs, busy+1
 		}
 	}
-	f.Finality, f.MeanLegs = spread(waits), legs/max(busy, 1)
+	f.Finality, f.MeanLegs = SpreadOf(waits), legs/max(busy, 1)
 	return f
 }
 
@@ -88,7 +88,7 @@ func (f *Figures) addOutcomes(w *Workload, rec *Record) {
 			*e = o
 		}
 	}
-	f.Acknowledgement = spread(waits)
+	f.Acknowledgement = SpreadOf(waits)
 
 	first := rec.FirstCycle(w.CycleMs)
 	var prompt, promptValue, value, lastMs float64
@@ -135,10 +135,11 @@ func (f *Figures) addEvents(w *Workload, rec *Record) {
 			reservations = append(reservations, r.AnsweredMs-from)
 		}
 	}
-	f.Event, f.Reservation = spread(all), spread(reservations)
+	f.Event, f.Reservation = SpreadOf(all), SpreadOf(reservations)
 }
 
-func spread(waits []float64) Spread {
+// SpreadOf sums up some waits, which it sorts.
+func SpreadOf(waits []float64) Spread {
 	if len(waits) == 0 {
 		return Spread{}
 	}

@@ -2,9 +2,11 @@ package workload
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"os"
 	"path/filepath"
@@ -20,7 +22,7 @@ const (
 
 var (
 	openingTable = table{file: "balances.csv", columns: []string{"member", "asset", "amount"}}
-	tradesTable  = table{file: "trades.csv", columns: []string{"at_ms", "trade_id", "buyer", "seller", "isin", "quantity", "cash", "flaw"}}
+	tradesTable  = table{file: "trades.csv", columns: []string{"at_ms", "trade_id", "buyer", "seller", "isin", "quantity", "cash", "flaw"}, long: true}
 	eventsTable  = table{file: "events.csv", columns: []string{"at_ms", "event_id", "kind", "member", "asset", "amount", "ref"}, optional: true}
 	faultsTable  = table{file: "faults.csv", columns: []string{"at_ms", "action", "target"}, optional: true}
 )
@@ -37,7 +39,7 @@ func Load(dir string) (*Workload, error) {
 	if w.Balances, err = readTable(dir, openingTable, func(r *row) Balance { return w.parseBalance(r, supply) }); err != nil {
 		return nil, err
 	}
-	if w.Trades, err = readTable(dir, tradesTable, w.parseTrade); err != nil {
+	if err = w.loadTrades(dir); err != nil {
 		return nil, err
 	}
 	if w.Events, err = readTable(dir, eventsTable, w.parseEvent); err != nil {
@@ -104,9 +106,27 @@ func (w *Workload) parseBalance(r *row, supply []int64) Balance {
 	return b
 }
 
+// loadTrades reads trades.csv, and joins the trade ids that its parts kept.
+func (w *Workload) loadTrades(dir string) error {
+	parts, trades, err := readParts(dir, tradesTable, w.parseTrade)
+	size := 0
+	for _, p := range parts {
+		size += len(p.kept)
+	}
+	w.text.Grow(size)
+	for _, p := range parts {
+		for i := range p.rows {
+			p.rows[i].ID += newTradeID(w.text.Len(), "")
+		}
+		w.text.Write(p.kept)
+	}
+	w.Trades = trades
+	return err
+}
+
 func (w *Workload) parseTrade(r *row) Trade {
 	return Trade{
-		AtMs: r.sortedMs(0), ID: w.InternTradeID(r.text(1)),
+		AtMs: r.sortedMs(0), ID: r.keep(1),
 		Buyer: w.InternMember(r.text(2)), Seller: w.InternMember(r.text(3)), ISIN: w.InternAsset(r.text(4)),
 		Quantity: w.InternAmount(r.text(5)), Cash: w.InternAmount(r.text(6)),
 		BadSignature: r.text(7) != "" && oneOf(r, 7, "", badSignature) == badSignature,
@@ -149,16 +169,35 @@ func (w *Workload) Save(dir string) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
+	return w.write(folderSink(dir))
+}
+
+// Digest returns a hash of the files that Save would write.
+func (w *Workload) Digest() (digest [sha256.Size]byte, err error) {
+	hash := sha256.New()
+	err = w.write(func(file string, write func(io.Writer) error) error {
+		if fmt.Fprintf(hash, "\x00%s\x00", file); write == nil {
+			return nil
+		}
+		return write(hash)
+	})
+	return [sha256.Size]byte(hash.Sum(nil)), err
+}
+
+func (w *Workload) write(to sink) error {
 	spec, err := json.Marshal(w.Spec)
 	if err != nil {
 		return err
 	}
 	return errors.Join(
-		os.WriteFile(filepath.Join(dir, specFile), append(spec, '\n'), 0o644),
-		writeTable(dir, openingTable, w.Balances, func(l *line, b *Balance) {
+		to(specFile, func(out io.Writer) error {
+			_, err := out.Write(append(spec, '\n'))
+			return err
+		}),
+		writeTable(to, openingTable, w.Balances, func(l *line, b *Balance) {
 			l.text(w.MemberName(b.Member)).text(w.AssetName(b.Asset)).number(b.Amount)
 		}),
-		writeTable(dir, tradesTable, w.Trades, func(l *line, t *Trade) {
+		writeTable(to, tradesTable, w.Trades, func(l *line, t *Trade) {
 			flaw := ""
 			if t.BadSignature {
 				flaw = badSignature
@@ -166,11 +205,11 @@ func (w *Workload) Save(dir string) error {
 			l.ms(t.AtMs).text(w.TradeID(t.ID)).text(w.MemberName(t.Buyer)).text(w.MemberName(t.Seller))
 			l.text(w.AssetName(t.ISIN)).text(w.AmountText(t.Quantity)).text(w.AmountText(t.Cash)).text(flaw)
 		}),
-		writeTable(dir, eventsTable, w.Events, func(l *line, e *Event) {
+		writeTable(to, eventsTable, w.Events, func(l *line, e *Event) {
 			l.ms(e.AtMs).text(e.ID).text(string(e.Kind)).text(w.MemberName(e.Member))
 			l.text(w.AssetName(e.Asset)).text(w.AmountText(e.Amount)).text(e.Ref)
 		}),
-		writeTable(dir, faultsTable, w.Faults, func(l *line, f *Fault) {
+		writeTable(to, faultsTable, w.Faults, func(l *line, f *Fault) {
 			targets := make([]string, len(f.Targets))
 			for i, t := range f.Targets {
 				targets[i] = t.String()

@@ -132,11 +132,11 @@ type FinalBalance struct {
 }
 
 var (
-	outcomesTable = table{file: "outcomes.csv", columns: []string{"row", "trade_id", "answered_ms", "answer", "outcome", "cycle", "reason"}}
+	outcomesTable = table{file: "outcomes.csv", columns: []string{"row", "trade_id", "answered_ms", "answer", "outcome", "cycle", "reason"}, long: true}
 	resultsTable  = table{file: "events.csv", columns: []string{"event_id", "sent_ms", "answered_ms", "result"}}
 	attemptsTable = table{file: "attempts.csv", columns: []string{"cycle", "attempt", "digest", "verdict", "legs", "cutoff_ms", "titlenet_verdict", "titlenet_ms", "reserve_verdict", "reserve_ms"}}
 	readsTable    = table{file: "reads.csv", columns: []string{"reader", "sent_ms", "answered_ms", "member", "asset", "cycle", "total", "node"}}
-	finalTable    = table{file: "balances.csv", columns: []string{"ledger", "replica", "member", "asset", "available", "locked"}}
+	finalTable    = table{file: "balances.csv", columns: []string{"ledger", "replica", "member", "asset", "available", "locked"}, long: true}
 )
 
 // LoadRecord reads a record folder. It judges only the form of each line, never whether it can be true.
@@ -193,6 +193,7 @@ func (rec *Record) Save(dir string) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
+	to := folderSink(dir)
 	when := func(happened bool, ms float64) float64 {
 		if !happened {
 			return Never
@@ -200,7 +201,7 @@ func (rec *Record) Save(dir string) error {
 		return ms
 	}
 	return errors.Join(
-		writeTable(dir, outcomesTable, rec.Outcomes, func(l *line, o *Outcome) {
+		writeTable(to, outcomesTable, rec.Outcomes, func(l *line, o *Outcome) {
 			l.number(int64(o.Row)).text(o.TradeID).ms(when(o.Answer != Unanswered, o.AnsweredMs))
 			l.text(o.Answer.String()).text(o.Fate.String())
 			if o.Fate == NoFate {
@@ -210,19 +211,19 @@ func (rec *Record) Save(dir string) error {
 			}
 			l.text(o.Reason)
 		}),
-		writeTable(dir, resultsTable, rec.Events, func(l *line, e *EventResult) {
+		writeTable(to, resultsTable, rec.Events, func(l *line, e *EventResult) {
 			l.text(e.ID).ms(e.SentMs).ms(when(e.Result != NoResult, e.AnsweredMs)).text(e.Result.String())
 		}),
-		writeTable(dir, attemptsTable, rec.Attempts, func(l *line, a *Attempt) {
+		writeTable(to, attemptsTable, rec.Attempts, func(l *line, a *Attempt) {
 			l.number(a.Cycle).number(int64(a.Attempt)).text(a.Digest).text(a.Verdict.String()).number(int64(a.Legs)).ms(a.CutoffMs)
 			for _, ledger := range []Applied{a.TitleNet, a.Reserve} {
 				l.text(ledger.Verdict.String()).ms(when(ledger.Verdict != NoVerdict, ledger.Ms))
 			}
 		}),
-		writeTable(dir, readsTable, rec.Reads, func(l *line, r *Read) {
+		writeTable(to, readsTable, rec.Reads, func(l *line, r *Read) {
 			l.text(r.Reader).ms(r.SentMs).ms(r.AnsweredMs).text(r.Member).text(r.Asset).number(r.Cycle).number(r.Total).text(r.Node)
 		}),
-		writeTable(dir, finalTable, rec.Balances, func(l *line, b *FinalBalance) {
+		writeTable(to, finalTable, rec.Balances, func(l *line, b *FinalBalance) {
 			l.text(b.Ledger).number(int64(b.Replica)).text(b.Member).text(b.Asset).number(b.Available).number(b.Locked)
 		}),
 	)

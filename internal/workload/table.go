@@ -20,6 +20,8 @@ type table struct {
 	file     string
 	columns  []string
 	optional bool
+	// long says that the file may have millions of rows, and that these can be parsed in any order.
+	long bool
 }
 
 // row is the line being read. Its methods take an index into the table's columns, and keep the first error.
@@ -30,69 +32,88 @@ type row struct {
 	at     []int // Where the file has each of the table's columns.
 	fields []string
 	names  map[string]string
+	kept   []byte
 	lastMs float64
 	err    error
 }
 
+// part is what one reader made of a run of rows.
+type part[T any] struct {
+	rows            []T
+	kept            []byte  // What the rows gave to keep.
+	firstMs, lastMs float64 // The ends of the column by which they are sorted, if there is one.
+}
+
 // readTable parses every line after the header.
 func readTable[T any](dir string, t table, parse func(*row) T) ([]T, error) {
+	_, rows, err := readParts(dir, t, parse)
+	return rows, err
+}
+
+// readParts is like readTable, and also returns the rows part by part.
+func readParts[T any](dir string, t table, parse func(*row) T) ([]part[T], []T, error) {
 	path := filepath.Join(dir, t.file)
 	f, err := os.Open(path)
 	if t.optional && errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return nil, nil, nil
 	} else if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer f.Close()
-	in := bufio.NewReaderSize(f, 1<<20)
+	in, skipped := bufio.NewReaderSize(f, 1<<20), 0
 	const byteOrderMark = "\uFEFF"
 	if start, _ := in.Peek(len(byteOrderMark)); string(start) == byteOrderMark {
-		in.Discard(len(byteOrderMark))
+		skipped, _ = in.Discard(len(byteOrderMark))
 	}
-	r := &row{table: t, path: path, reader: csv.NewReader(in), names: map[string]string{}}
-	r.reader.ReuseRecord = true
-	r.reader.FieldsPerRecord = -1
+	r := &row{table: t, path: path, reader: newReader(in)}
 	header, err := r.reader.Read()
 	if err == io.EOF && t.optional {
-		return nil, nil
+		return nil, nil, nil
 	} else if err != nil && err != io.EOF {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
 	for _, name := range t.columns {
 		at := slices.Index(header, name)
 		if at < 0 {
-			return nil, fmt.Errorf("%s:1: column %s: not in the header", path, name)
+			return nil, nil, fmt.Errorf("%s:1: column %s: not in the header", path, name)
 		}
 		r.at = append(r.at, at)
 	}
-	last := slices.Index(r.at, slices.Max(r.at))
-	var rows []T
-	for {
+	if t.long {
+		if parts, rows, ok := readBlocks(f, int64(skipped)+r.reader.InputOffset(), *r, parse); ok {
+			return parts, rows, nil
+		}
+	}
+	whole, err := readRows(r, nil, parse)
+	return []part[T]{whole}, whole.rows, err
+}
+
+func newReader(in io.Reader) *csv.Reader {
+	reader := csv.NewReader(bufio.NewReaderSize(in, 64<<10))
+	reader.ReuseRecord, reader.FieldsPerRecord = true, -1
+	return reader
+}
+
+// readRows parses all that the row's reader has left, and appends it to rows.
+func readRows[T any](r *row, rows []T, parse func(*row) T) (p part[T], err error) {
+	r.names = map[string]string{}
+	for last := slices.Index(r.at, slices.Max(r.at)); ; {
 		if r.fields, err = r.reader.Read(); err == io.EOF {
-			return rows, nil
+			return part[T]{rows, r.kept, p.firstMs, r.lastMs}, nil
 		} else if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
+			return p, fmt.Errorf("%s: %w", r.path, err)
 		}
 		if len(r.fields) <= r.at[last] {
 			r.fail(last, "the line ends before it")
-			return nil, r.err
-		}
-		if len(rows) == cap(rows) && len(rows) >= 1<<16 {
-			rows = slices.Grow(rows, linesLeft(f, r.reader.InputOffset(), len(rows)))
+			return p, r.err
 		}
 		if rows = append(rows, parse(r)); r.err != nil {
-			return nil, r.err
+			return p, r.err
+		}
+		if len(rows) == 1 {
+			p.firstMs = r.lastMs
 		}
 	}
-}
-
-// linesLeft estimates generously from the lines so far, to save growing a day's rows many times over.
-func linesLeft(f *os.File, offset int64, lines int) int {
-	info, err := f.Stat()
-	if err != nil {
-		return 0
-	}
-	return max(0, int(1.05*float64(info.Size()-offset)/float64(offset)*float64(lines)))
 }
 
 func (r *row) fail(column int, format string, args ...any) {
@@ -113,6 +134,13 @@ func (r *row) name(column int) string {
 		r.names[name] = name
 	}
 	return name
+}
+
+// keep adds a field to the part's text, and names it as if that were all the workload's.
+func (r *row) keep(column int) TradeID {
+	id := newTradeID(len(r.kept), r.text(column))
+	r.kept = append(r.kept, r.text(column)[:id.length()]...)
+	return id
 }
 
 func (r *row) number(column int) int64 {
@@ -163,8 +191,11 @@ func oneOf[T ~string](r *row, column int, words ...T) T { return words[choice(r,
 type line struct{ b []byte }
 
 func (l *line) text(s string) *line {
-	if strings.ContainsAny(s, ",\"\r\n") {
-		s = `"` + strings.ReplaceAll(s, `"`, `""`) + `"`
+	for _, c := range []byte(s) {
+		if c <= ',' && (c == ',' || c == '"' || c == '\r' || c == '\n') {
+			s = `"` + strings.ReplaceAll(s, `"`, `""`) + `"`
+			break
+		}
 	}
 	l.b = append(append(l.b, s...), ',')
 	return l
@@ -187,28 +218,36 @@ func (l *line) ms(ms float64) *line {
 	return l
 }
 
-// writeTable writes the header and rows. An optional table without rows leaves no file, not even an old one.
-func writeTable[T any](dir string, t table, rows []T, format func(*line, *T)) error {
-	path := filepath.Join(dir, t.file)
-	if t.optional && len(rows) == 0 {
-		if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+// A sink takes a file by its name, and has write fill it. If write is nil there is to be no such file.
+type sink func(file string, write func(io.Writer) error) error
+
+// folderSink puts files into a folder, and leaves no old one in place of a file that there is not to be.
+func folderSink(dir string) sink {
+	return func(file string, write func(io.Writer) error) error {
+		path := filepath.Join(dir, file)
+		if write == nil {
+			if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+			return nil
+		}
+		f, err := os.Create(path)
+		if err != nil {
 			return err
 		}
-		return nil
+		return errors.Join(write(f), f.Close())
 	}
-	f, err := os.Create(path)
-	if err != nil {
-		return err
+}
+
+// writeTable writes the header and rows. An optional table without rows has no file.
+func writeTable[T any](to sink, t table, rows []T, format func(*line, *T)) error {
+	if t.optional && len(rows) == 0 {
+		return to(t.file, nil)
 	}
-	// The buffer remembers a failed write, and Flush reports it.
-	out := bufio.NewWriterSize(f, 1<<20)
-	out.WriteString(strings.Join(t.columns, ",") + "\n")
-	var l line
-	for i := range rows {
-		l.b = l.b[:0]
-		format(&l, &rows[i])
-		l.b[len(l.b)-1] = '\n'
-		out.Write(l.b)
-	}
-	return errors.Join(out.Flush(), f.Close())
+	return to(t.file, func(out io.Writer) error {
+		if _, err := io.WriteString(out, strings.Join(t.columns, ",")+"\n"); err != nil {
+			return err
+		}
+		return writeRows(out, rows, format)
+	})
 }

@@ -8,8 +8,10 @@ package workload
 import (
 	"hash/maphash"
 	"math/bits"
+	"runtime"
 	"strconv"
 	"strings"
+	"sync"
 	"unicode"
 	"unicode/utf8"
 )
@@ -40,9 +42,13 @@ type Workload struct {
 
 	// Trades point into text instead of holding strings, so that the garbage collector need not scan a day of them.
 	text    strings.Builder
-	odd     []string // What a negative Member, Asset or Amount stands for.
 	members map[string]Member
 	assets  map[string]Asset
+
+	// Rows are parsed on all cores, and the few that are wrong in themselves add to these under the lock.
+	oddLock  sync.Mutex
+	odd      []string // What a negative Member, Asset or Amount stands for.
+	oddIndex map[string]int
 }
 
 // Member is an index into Members. A negative one stands for a name that is not listed there.
@@ -156,7 +162,7 @@ type Fault struct {
 
 // New returns a workload with no rows.
 func New(spec Spec) *Workload {
-	w := &Workload{Spec: spec, members: map[string]Member{}, assets: map[string]Asset{CashName: Cash}}
+	w := &Workload{Spec: spec, members: map[string]Member{}, assets: map[string]Asset{CashName: Cash}, oddIndex: map[string]int{}}
 	if w.Exclusion == "" {
 		w.Exclusion = ExcludeObligation
 	}
@@ -172,33 +178,29 @@ func New(spec Spec) *Workload {
 // FindMember returns the listed member with this name.
 func (w *Workload) FindMember(name string) (Member, bool) {
 	m, ok := w.members[name]
-	return m, ok && m >= 0
+	return m, ok
 }
 
 // FindAsset returns cash or the listed security with this name.
 func (w *Workload) FindAsset(name string) (Asset, bool) {
 	a, ok := w.assets[name]
-	return a, ok && a >= 0
+	return a, ok
 }
 
 // InternMember returns the Member for any name, listed or not. It may change the workload.
 func (w *Workload) InternMember(name string) Member {
-	m, ok := w.members[name]
-	if !ok {
-		m = Member(w.keepOdd(name))
-		w.members[w.MemberName(m)] = m
+	if m, ok := w.members[name]; ok {
+		return m
 	}
-	return m
+	return Member(w.keepOdd(name))
 }
 
 // InternAsset returns the Asset for any name, listed or not. It may change the workload.
 func (w *Workload) InternAsset(name string) Asset {
-	a, ok := w.assets[name]
-	if !ok {
-		a = Asset(w.keepOdd(name))
-		w.assets[w.AssetName(a)] = a
+	if a, ok := w.assets[name]; ok {
+		return a
 	}
-	return a
+	return Asset(w.keepOdd(name))
 }
 
 // InternAmount returns the Amount for any text. It may change the workload.
@@ -211,15 +213,28 @@ func (w *Workload) InternAmount(text string) Amount {
 
 // InternTradeID adds a trade id to the workload. Equal ids need not get equal values.
 func (w *Workload) InternTradeID(id string) TradeID {
-	id = id[:min(len(id), 1<<idLengthBits-1)]
-	offset := w.text.Len()
-	w.text.WriteString(id)
-	return TradeID(offset)<<idLengthBits | TradeID(len(id))
+	kept := newTradeID(w.text.Len(), id)
+	w.text.WriteString(id[:kept.length()])
+	return kept
 }
 
+// newTradeID names an id that is kept at an offset, or as much of it as a TradeID can.
+func newTradeID(offset int, id string) TradeID {
+	return TradeID(offset)<<idLengthBits | TradeID(min(len(id), 1<<idLengthBits-1))
+}
+
+func (id TradeID) length() TradeID { return id & (1<<idLengthBits - 1) }
+
+// keepOdd returns the negative number that stands for a text.
 func (w *Workload) keepOdd(text string) int {
-	w.odd = append(w.odd, strings.Clone(text))
-	return -len(w.odd)
+	w.oddLock.Lock()
+	defer w.oddLock.Unlock()
+	if w.oddIndex[text] == 0 {
+		text = strings.Clone(text)
+		w.odd = append(w.odd, text)
+		w.oddIndex[text] = -len(w.odd)
+	}
+	return w.oddIndex[text]
 }
 
 // MemberName spells a member, listed or not.
@@ -252,7 +267,7 @@ func (w *Workload) AmountText(a Amount) string {
 // TradeID spells a trade id, without allocating.
 func (w *Workload) TradeID(id TradeID) string {
 	offset := id >> idLengthBits
-	return w.text.String()[offset : offset+id&(1<<idLengthBits-1)]
+	return w.text.String()[offset : offset+id.length()]
 }
 
 // Wrong says what is wrong with a row in itself, or returns "" if nothing is. It ignores BadSignature.
@@ -275,23 +290,52 @@ func (w *Workload) Wrong(t *Trade) string {
 
 // Identities returns, for each index into Trades, the lowest index with the same buyer, seller and trade id.
 func (w *Workload) Identities() []int32 {
+	hashes, seed := make([]uint32, len(w.Trades)), maphash.MakeSeed()
+	OnAllCores(func(core, cores int) {
+		for i := len(hashes) * core / cores; i < len(hashes)*(core+1)/cores; i++ {
+			t := &w.Trades[i]
+			hashes[i] = uint32(maphash.String(seed, w.TradeID(t.ID)) ^ maphash.Comparable(seed, [2]Member{t.Buyer, t.Seller}))
+		}
+	})
 	first := make([]int32, len(w.Trades))
-	// An open-addressed table of indexes takes a fifth of the memory of a map, which matters for a whole day.
-	slots := make([]int32, 2<<bits.Len(uint(len(w.Trades))))
-	mask, seed := uint64(len(slots)-1), maphash.MakeSeed()
-	for i := range w.Trades {
-		t := &w.Trades[i]
-		id := w.TradeID(t.ID)
-		s := maphash.String(seed, id) ^ maphash.Comparable(seed, [2]Member{t.Buyer, t.Seller})
-		for ; slots[s&mask] != 0; s++ {
-			if u := &w.Trades[slots[s&mask]-1]; u.Buyer == t.Buyer && u.Seller == t.Seller && w.TradeID(u.ID) == id {
-				break
+	OnAllCores(func(core, cores int) {
+		mine := func(hash uint32) bool { return int(uint64(hash)*uint64(cores)>>32) == core }
+		count := 0
+		for _, hash := range hashes {
+			if mine(hash) {
+				count++
 			}
 		}
-		if slots[s&mask] == 0 {
-			slots[s&mask] = int32(i + 1)
+		// An open-addressed table of indexes takes a fifth of the memory of a map, which matters for a whole day.
+		slots := make([]int32, 2<<bits.Len(uint(count)))
+		mask := uint32(len(slots) - 1)
+		for i, hash := range hashes {
+			if !mine(hash) {
+				continue
+			}
+			s, t := hash, &w.Trades[i]
+			for ; slots[s&mask] != 0; s++ {
+				j := slots[s&mask] - 1
+				if u := &w.Trades[j]; hashes[j] == hash && u.Buyer == t.Buyer && u.Seller == t.Seller && w.TradeID(u.ID) == w.TradeID(t.ID) {
+					break
+				}
+			}
+			if slots[s&mask] == 0 {
+				slots[s&mask] = int32(i + 1)
+			}
+			first[i] = slots[s&mask] - 1
 		}
-		first[i] = slots[s&mask] - 1
-	}
+	})
 	return first
+}
+
+// OnAllCores calls work once for each core, all at once. Work that reads every row to find its own gains nothing
+// from a great many cores, so there are eight at most.
+func OnAllCores(work func(core, cores int)) {
+	var all sync.WaitGroup
+	cores := min(runtime.GOMAXPROCS(0), 8)
+	for core := range cores {
+		all.Go(func() { work(core, cores) })
+	}
+	all.Wait()
 }

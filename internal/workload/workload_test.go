@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -92,6 +93,47 @@ func TestErrorsSayWhere(t *testing.T) {
 		if _, err := Load(folder(t, files)); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("got %v, want an error with %q", err, c.want)
 		}
+	}
+}
+
+// longTrades returns a trades.csv of several blocks, in which every row spans two lines.
+func longTrades(rows int, atMs func(row int) int) map[string]string {
+	var text strings.Builder
+	text.WriteString("\uFEFFat_ms,trade_id,buyer,seller,isin,quantity,cash,flaw\n")
+	for i := range rows {
+		fmt.Fprintf(&text, "%07d,\"\"\"\n%07d\",A,Z%d,XS0000000009,1,1,\n", atMs(i), i, i%7)
+	}
+	files := maps.Clone(foreign)
+	files["trades.csv"] = text.String()
+	return files
+}
+
+func TestALongFileLoadsAndSavesInOrder(t *testing.T) {
+	const rows = 100_000
+	first, dir := load(t, folder(t, longTrades(rows, func(row int) int { return row }))), t.TempDir()
+	if err := first.Save(dir); err != nil {
+		t.Fatal(err)
+	}
+	w := load(t, dir)
+	if len(w.Trades) != rows {
+		t.Fatalf("got %d rows", len(w.Trades))
+	}
+	for i, row := range w.Trades {
+		if row.AtMs != float64(i) || w.TradeID(row.ID) != fmt.Sprintf("\"\n%07d", i) || w.MemberName(row.Seller) != fmt.Sprint("Z", i%7) {
+			t.Fatalf("row %d is %+v, with the id %q", i+1, row, w.TradeID(row.ID))
+		}
+	}
+	a, _ := first.Digest()
+	if b, err := w.Digest(); err != nil || a != b {
+		t.Errorf("saving and loading changed the digest: %v", err)
+	}
+}
+
+func TestTimeMayNotGoBackBetweenBlocks(t *testing.T) {
+	const perBlock = blockBytes / len("0000000,'''\n0000000',A,Z0,XS0000000009,1,1,\n")
+	_, err := Load(folder(t, longTrades(2*perBlock, func(row int) int { return row % perBlock })))
+	if want := fmt.Sprintf("trades.csv:%d: column at_ms", 2+2*perBlock); err == nil || !strings.Contains(err.Error(), want) {
+		t.Errorf("got %v, want an error with %q", err, want)
 	}
 }
 
