@@ -32,13 +32,13 @@ func (c *checker) checkFinalBalances() {
 		}
 		ledger[line.Replica][a] = line
 	}
-	books := c.sortedBooks()
 	for l, ledger := range listed {
+		books := c.sortedBooks(func(b *book) bool { return b.ledger() == l })
 		for _, replica := range slices.Sorted(maps.Keys(ledger)) {
 			c.checkReplica(l, replica, ledger[replica], books)
 		}
 		// A ledger on which nobody holds anything may have no lines at all.
-		holds := slices.ContainsFunc(books, func(b *book) bool { return b.ledger() == l && b.closing() != (sum{}) })
+		holds := slices.ContainsFunc(books, func(b *book) bool { return b.closing() != (sum{}) })
 		if running := c.running(ledgerNames[l]); holds && len(ledger) < running {
 			c.broke(Certificates, "there are final balances from %d replicas of %s, but %d should be running", len(ledger), ledgerNames[l], running)
 		}
@@ -52,12 +52,9 @@ func (b *book) closing() sum {
 func (c *checker) checkReplica(ledger, replica int, lines map[account]*workload.FinalBalance, books []*book) {
 	node, supply := workload.Target{Group: ledgerNames[ledger], Node: replica}, make([]sum, len(c.supply))
 	for _, b := range books {
-		if b.ledger() != ledger {
-			continue
-		}
 		var line workload.FinalBalance
-		if lines[b.account] != nil {
-			line = *lines[b.account]
+		if listed := lines[b.account]; listed != nil {
+			line = *listed
 		}
 		total := wide(line.Available).plus(wide(line.Locked))
 		supply[b.asset()] = supply[b.asset()].plus(total)

@@ -1,8 +1,9 @@
 package check
 
 import (
-	"maps"
+	"cmp"
 	"slices"
+	"sync"
 
 	"korvane.example/korvane/internal/workload"
 )
@@ -56,12 +57,19 @@ func (b *book) flows() *eventFlows {
 	return b.eventFlows
 }
 
-// sortedBooks gives an order to reports that would otherwise follow a map's.
-func (c *checker) sortedBooks() []*book {
-	books := make([]*book, 0, len(c.books))
-	for _, key := range slices.Sorted(maps.Keys(c.books)) {
-		books = append(books, c.books[key])
+// sortBooks gives an order to reports that would otherwise follow a map's.
+func sortBooks(books []*book) {
+	slices.SortFunc(books, func(a, b *book) int { return cmp.Compare(a.account, b.account) })
+}
+
+// sortedBooks returns the wanted books in order.
+func (c *checker) sortedBooks(wanted func(*book) bool) (books []*book) {
+	for _, b := range c.books {
+		if wanted(b) {
+			books = append(books, b)
+		}
 	}
+	sortBooks(books)
 	return books
 }
 
@@ -101,24 +109,52 @@ func (c *checker) transfers(i int32) [2]transfer {
 	}
 }
 
+// postSettled posts what settled in a cycle to the books, and returns those that it touched.
+func (c *checker) postSettled(index int) (moved []*book) {
+	// Each core sums accounts of its own.
+	type movement struct {
+		account
+		amount sum
+	}
+	var mu sync.Mutex
+	workload.OnAllCores(func(core, cores int) {
+		var movements []movement
+		at := map[account]int32{}
+		post := func(m workload.Member, a workload.Asset, amount workload.Amount) {
+			if int((uint32(m)+uint32(a))%uint32(cores)) != core {
+				return
+			}
+			i, ok := at[accountOf(m, a)]
+			if !ok {
+				i, movements = int32(len(movements)), append(movements, movement{account: accountOf(m, a)})
+				at[accountOf(m, a)] = i
+			}
+			movements[i].amount = movements[i].amount.plus(wide(amount))
+		}
+		for _, i := range c.cycles[index].settled {
+			t := c.obligations[i].Trade
+			post(t.Seller, t.ISIN, -t.Quantity)
+			post(t.Buyer, t.ISIN, t.Quantity)
+			post(t.Buyer, workload.Cash, -t.Cash)
+			post(t.Seller, workload.Cash, t.Cash)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		for _, m := range movements {
+			b := c.book(m.member(), m.asset())
+			b.settled.add(index, m.amount)
+			moved = append(moved, b)
+		}
+	})
+	sortBooks(moved)
+	return moved
+}
+
 // checkSettlement posts each cycle's settled obligations to the books, and holds the cycle against them.
 func (c *checker) checkSettlement() {
-	var moved []*book
 	for index := range c.cycles {
 		y := &c.cycles[index]
-		moved = moved[:0]
-		post := func(b *book, amount sum) {
-			if n := len(b.settled); n == 0 || b.settled[n-1].index != index {
-				moved = append(moved, b)
-			}
-			b.settled.add(index, amount)
-		}
-		for _, i := range y.settled {
-			for _, t := range c.transfers(i) {
-				post(t.from, t.amount.negated())
-				post(t.to, t.amount)
-			}
-		}
+		moved := c.postSettled(index)
 		legs := 0
 		for _, b := range moved {
 			leg := b.after(index).minus(b.after(index - 1))
@@ -139,10 +175,7 @@ func (c *checker) checkSettlement() {
 // checkDebitEvents finds withdrawals and reservations that were applied without cover, even if they raced a
 // cycle for it. It takes every credit as early, and every debit as late, as it can have been.
 func (c *checker) checkDebitEvents() {
-	for _, b := range c.sortedBooks() {
-		if len(b.taken.byEnd) == 0 {
-			continue
-		}
+	for _, b := range c.sortedBooks(func(b *book) bool { return len(b.taken.byEnd) > 0 }) {
 		credits, debits := flow{byStart: slices.Clone(b.freed.byStart)}, flow{byStart: slices.Clone(b.taken.byStart)}
 		for i, point := range b.settled {
 			leg, when := point.total.minus(b.settled[:i].total()), c.cycles[point.index].applied(b.ledger())

@@ -80,9 +80,6 @@ type checker struct {
 
 // Record checks a record against its workload.
 func Record(w *workload.Workload, rec *workload.Record, o Options) Report {
-	figures := make(chan workload.Figures, 1)
-	go func() { figures <- workload.Summarize(w, rec) }()
-
 	report := Report{Passed: true, Findings: append([]Finding(nil), promises...)}
 	c := &checker{Options: o, w: w, rec: rec, findings: map[Promise]*Finding{}, books: map[account]*book{}}
 	for i := range report.Findings {
@@ -90,6 +87,9 @@ func Record(w *workload.Workload, rec *workload.Record, o Options) Report {
 	}
 	c.checkAttempts()
 	c.checkOutcomes()
+	// The figures take as much memory as checking the outcomes does, so they come after it.
+	figures := make(chan workload.Figures, 1)
+	go func() { figures <- workload.Summarize(w, rec) }()
 	c.openBooks()
 	c.checkEvents()
 	c.checkSettlement()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 
 	"korvane.example/korvane/internal/workload"
 )
@@ -14,11 +15,13 @@ type usage struct{ spent, need int64 }
 type usages map[account]*usage
 
 func (u usages) spend(a account, amount workload.Amount) *usage {
-	if u[a] == nil {
-		u[a] = new(usage)
+	used := u[a]
+	if used == nil {
+		used = new(usage)
+		u[a] = used
 	}
-	u[a].spent += int64(amount)
-	return u[a]
+	used.spent += int64(amount)
+	return used
 }
 
 func (u usages) receive(t *workload.Trade) {
@@ -29,24 +32,36 @@ func (u usages) receive(t *workload.Trade) {
 // fundForAnyCut gives each ordinary account the least that covers its outflows if every inflow comes half a
 // cycle late. It is then never short, wherever a cut falls, unless rows overtake each other by more than that.
 func (m *market) fundForAnyCut() {
-	used, trades, received := usages{}, m.w.Trades, 0
-	for i := range trades {
-		t := &trades[i]
-		for ; trades[received].AtMs < t.AtMs-float64(m.CycleMs)/2; received++ {
-			if m.prospects[received] == certain {
-				used.receive(&trades[received])
+	var mu sync.Mutex
+	workload.OnAllCores(func(core, cores int) {
+		used, trades, received := usages{}, m.w.Trades, 0
+		spend := func(a account, amount workload.Amount) {
+			if int((uint32(a.member)+uint32(a.asset))%uint32(cores)) == core {
+				u := used.spend(a, amount)
+				u.need = max(u.need, u.spent)
 			}
 		}
-		if m.prospects[i] != unfunded {
-			bonds, cash := used.spend(account{t.Seller, t.ISIN}, t.Quantity), used.spend(account{t.Buyer, workload.Cash}, t.Cash)
-			bonds.need, cash.need = max(bonds.need, bonds.spent), max(cash.need, cash.spent)
+		for i := range trades {
+			t := &trades[i]
+			for ; trades[received].AtMs < t.AtMs-float64(m.CycleMs)/2; received++ {
+				if r := &trades[received]; m.prospects[received] == certain {
+					spend(account{r.Buyer, r.ISIN}, -r.Quantity)
+					spend(account{r.Seller, workload.Cash}, -r.Cash)
+				}
+			}
+			if m.prospects[i] != unfunded {
+				spend(account{t.Seller, t.ISIN}, t.Quantity)
+				spend(account{t.Buyer, workload.Cash}, t.Cash)
+			}
 		}
-	}
-	for a, u := range used {
-		if m.role(a) == ordinary {
-			m.opening[a] += u.need
+		mu.Lock()
+		defer mu.Unlock()
+		for a, u := range used {
+			if u.need > 0 && m.role(a) == ordinary {
+				m.opening[a] += u.need
+			}
 		}
-	}
+	})
 	if m.Shape == Dealer {
 		delete(m.opening, account{0, workload.Cash})
 	}

@@ -112,9 +112,11 @@ func Workload(o Options) (*workload.Workload, error) {
 	w := workload.New(spec)
 	w.Trades = make([]workload.Trade, 0, o.Obligations*o.Cycles)
 	m := newMarket(o, w)
+	m.prospects = make([]prospect, 0, cap(w.Trades))
 	for m.cycle = range o.Cycles {
 		m.tradeCycle()
 	}
+	m.drafts = nil
 	if o.Shape == Tight {
 		m.fundTightly()
 	} else {
@@ -129,6 +131,7 @@ func Workload(o Options) (*workload.Workload, error) {
 // tradeCycle makes one cycle's rows and events.
 func (m *market) tradeCycle() {
 	full := len(m.drafts) + m.Obligations
+	m.drafts = slices.Grow(m.drafts, m.Obligations)
 	m.stageShortfalls(int(math.Ceil(m.Short * float64(m.Obligations))))
 	switch m.Shape {
 	case Cascade:
@@ -149,8 +152,40 @@ func (m *market) tradeCycle() {
 		m.makeMess(ordinary)
 	}
 
-	// Rows that are due in a later cycle stay behind as drafts.
-	slices.SortFunc(m.drafts, func(a, b draft) int { return cmp.Or(cmp.Compare(a.AtMs, b.AtMs), cmp.Compare(a.ID, b.ID)) })
+	m.listDue()
+}
+
+// listDue moves the present cycle's drafts into the workload, in order of time. Those due later stay behind.
+func (m *market) listDue() {
+	// The rows are dealt into stretches of the cycle, which are then sorted on all cores. Only a messy cycle has
+	// rows that tie, and it is one stretch, so that the same seed always orders them the same way.
+	stretches := 1 + len(m.drafts)>>14
+	if m.Shape == Messy {
+		stretches = 1
+	}
+	startMs, perMs := m.cutoffMs()-float64(m.CycleMs), float64(stretches)/float64(m.CycleMs)
+	stretch := func(d *draft) int { return min(int((d.AtMs-startMs)*perMs), stretches-1) }
+	ends := make([]int, stretches+1)
+	for i := range m.drafts {
+		ends[stretch(&m.drafts[i])+1]++
+	}
+	for s := range stretches {
+		ends[s+1] += ends[s]
+	}
+	next := slices.Clone(ends)
+	for s := range stretches {
+		for next[s] < ends[s+1] {
+			d := &m.drafts[next[s]]
+			home := &next[stretch(d)]
+			*d, m.drafts[*home] = m.drafts[*home], *d
+			*home++
+		}
+	}
+	workload.OnAllCores(func(core, cores int) {
+		for s := core; s < stretches; s += cores {
+			slices.SortFunc(m.drafts[ends[s]:ends[s+1]], func(a, b draft) int { return cmp.Or(cmp.Compare(a.AtMs, b.AtMs), cmp.Compare(a.ID, b.ID)) })
+		}
+	})
 	due := 0
 	for ; due < len(m.drafts) && m.drafts[due].AtMs < m.cutoffMs(); due++ {
 		m.w.Trades = append(m.w.Trades, m.drafts[due].Trade)

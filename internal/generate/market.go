@@ -60,7 +60,7 @@ type market struct {
 	traders, cashless int
 	// Securities up to liquid have only ordinary accounts.
 	liquid                   int
-	memberOdds, securityOdds []float64
+	memberOdds, securityOdds *odds
 	prices                   []int64
 
 	drafts    []draft
@@ -89,28 +89,43 @@ func newMarket(o Options, w *workload.Workload) *market {
 	return m
 }
 
-// zipf returns the running sum of the odds of n ranks.
-func zipf(n int) []float64 {
-	odds, sum := make([]float64, n), 0.0
-	for i := range odds {
-		sum += math.Pow(float64(i+1), -skew)
-		odds[i] = sum
-	}
-	return odds
+// odds are those of ranks under a Zipf law.
+type odds struct {
+	sums []float64 // Running.
+	// guide has the rank at each of some equal steps of the sums, so that a draw searches only within one step.
+	guide []int32
+	step  float64
 }
 
-func (m *market) rank(odds []float64) int {
-	return sort.SearchFloat64s(odds, m.random.Float64()*odds[len(odds)-1])
+func zipf(n int) *odds {
+	o, sum := &odds{sums: make([]float64, n), guide: make([]int32, 1<<12)}, 0.0
+	for i := range o.sums {
+		sum += math.Pow(float64(i+1), -skew)
+		o.sums[i] = sum
+	}
+	// A power of two divides without rounding.
+	o.step = math.Exp2(math.Ceil(math.Log2(sum / float64(len(o.guide)-2))))
+	for i := range o.guide {
+		o.guide[i] = int32(sort.SearchFloat64s(o.sums, float64(i)*o.step))
+	}
+	return o
+}
+
+// rank draws one of the first n ranks.
+func (m *market) rank(o *odds, n int) int {
+	sum := m.random.Float64() * o.sums[n-1]
+	from, to := o.guide[int(sum/o.step)], o.guide[int(sum/o.step)+1]
+	return int(from) + sort.SearchFloat64s(o.sums[from:to], sum)
 }
 
 func (m *market) chance(p float64) bool { return m.random.Float64() < p }
 
 // trader draws a member by size, and anyTrader draws each as often as any other.
-func (m *market) trader() workload.Member    { return workload.Member(m.rank(m.memberOdds)) }
+func (m *market) trader() workload.Member    { return workload.Member(m.rank(m.memberOdds, m.traders)) }
 func (m *market) anyTrader() workload.Member { return workload.Member(m.random.IntN(m.traders)) }
 
 func (m *market) liquidSecurity() workload.Asset {
-	return workload.Asset(1 + m.rank(m.securityOdds[:m.liquid]))
+	return workload.Asset(1 + m.rank(m.securityOdds, m.liquid))
 }
 
 func (m *market) illiquidSecurity() workload.Asset {
@@ -163,7 +178,7 @@ func (m *market) lot() int64 {
 
 func (m *market) nextID(prefix string) string {
 	m.serial++
-	return prefix + strconv.FormatInt(m.serial, 10)
+	return string(strconv.AppendInt(append(make([]byte, 0, 32), prefix...), m.serial, 10))
 }
 
 // sale prices a trade within half a percent of the security's price.
@@ -176,7 +191,7 @@ func (m *market) sale(atMs float64, from account, buyer workload.Member, quantit
 
 func (m *market) ordinaryTrade() workload.Trade {
 	for {
-		from, buyer := account{m.trader(), workload.Asset(1 + m.rank(m.securityOdds))}, m.trader()
+		from, buyer := account{m.trader(), workload.Asset(1 + m.rank(m.securityOdds, m.Securities))}, m.trader()
 		if buyer == from.member || m.role(from) != ordinary || m.role(account{buyer, from.asset}) != ordinary {
 			continue
 		}
