@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"runtime"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -42,6 +43,8 @@ Where requests raced, it accepts any order that the recorded times allow.`,
 			if err != nil {
 				return err
 			}
+			spareMemory(len(w.Trades))
+			runtime.GC()
 			report := check.Record(w, rec, options)
 			if asJSON {
 				out := json.NewEncoder(cmd.OutOrStdout())

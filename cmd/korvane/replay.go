@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -30,20 +31,28 @@ It starts a fresh local cluster of 15 processes, and removes it afterwards. With
 and securities, and empty accounts, and its keys must lie beside its genesis file
 as korvane up leaves them.
 
+Several machines can drive one such cluster. Give each the same workload and keys,
+and the same --drivers and --first, and number them with --driver. Each plays its
+share of the trades and hands what it saw to driver 0, which writes the record.
+
 If a node crashes, or the cluster stops making progress, replay writes what it has
 and fails.`,
 		Example: `  korvane replay --workload hour --record hour-record
   korvane replay --workload hour --record hour-record --rtt 30ms
-  korvane replay --workload hour --record hour-record --cluster cluster/genesis.json`,
+  korvane replay --workload hour --record hour-record --cluster cluster/genesis.json
+  korvane replay --workload hour --cluster cluster/genesis.json --drivers 3 --driver 1 --first d0.example:7100`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			w, err := workload.Load(workloadDir)
 			if err != nil {
 				return err
 			}
-			if err := checkRecordDir(recordDir, workloadDir); err != nil {
-				return err
+			if o.Drivers.Number == 0 {
+				if err := checkRecordDir(recordDir, workloadDir); err != nil {
+					return err
+				}
 			}
+			spareMemory(len(w.Trades))
 			o.Progress = cmd.ErrOrStderr()
 			result, failure := replay.Run(cmd.Context(), w, o)
 			if result == nil {
@@ -70,15 +79,29 @@ and fails.`,
 	flags.StringVar(&recordDir, "record", "", "folder to write")
 	flags.DurationVar(&o.RTT, "rtt", 0, "round trip between any two sites, such as 30ms")
 	flags.StringVar(&o.Cluster, "cluster", "", "genesis file of a running cluster to use")
+	flags.IntVar(&o.Drivers.Count, "drivers", 1, "number of machines that drive the running cluster")
+	flags.IntVar(&o.Drivers.Number, "driver", 0, "which of them this is, from 0")
+	flags.StringVar(&o.Drivers.First, "first", "", "`host:port` of driver 0, which listens on that port")
 	flags.StringVar(&o.Data, "data", "", "folder in which to make the cluster and keep it, with its logs")
 	flags.IntVar(&o.Shards, "shards", 0, "intake shards at each authority (default 1)")
 	flags.BoolVar(&asJSON, "json", false, "print the figures as JSON")
-	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("workload"), cmd.MarkFlagRequired("record")))
+	cobra.CheckErr(cmd.MarkFlagRequired("workload"))
 	return cmd
+}
+
+// spareMemory keeps the heap of a very large workload from doubling between collections. They cost little, since
+// little of it holds pointers.
+func spareMemory(rows int) {
+	if rows > 20e6 && os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(15)
+	}
 }
 
 // checkRecordDir makes the record's folder, so that a bad path shows before the replay and not after.
 func checkRecordDir(recordDir, workloadDir string) error {
+	if recordDir == "" {
+		return errors.New(`required flag(s) "record" not set`)
+	}
 	if err := os.MkdirAll(recordDir, 0o755); err != nil {
 		return err
 	}

@@ -221,9 +221,9 @@ func (r *replay) warmUp(ctx context.Context) error {
 	})
 }
 
-// setClock puts time 0 on the origin, or failing that on the first cut-off that is still safely ahead.
-func (r *replay) setClock() {
-	if soon := time.Now().Add(50 * time.Millisecond); soon.After(r.Network.Cutoff(0)) {
+// setClock puts time 0 on the origin, or failing that on the first cut-off that is still a margin ahead.
+func (r *replay) setClock(margin time.Duration) {
+	if soon := time.Now().Add(margin); soon.After(r.Network.Cutoff(0)) {
 		r.CyclesBefore = r.Network.Due(soon) + 1
 	}
 	r.clock = clockFrom(r.Network.Cutoff(r.CyclesBefore))

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"context"
+	"errors"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -42,6 +43,23 @@ func TestOnRealProcesses(t *testing.T) {
 		}
 		if _, err := Run(t.Context(), w, running); err == nil || !strings.Contains(err.Error(), "already holds") {
 			t.Errorf("a second replay on the same accounts got %v", err)
+		}
+	})
+
+	t.Run("three drivers make one record", func(t *testing.T) {
+		w := messy(t)
+		owner := &replay{Options: local, Stage: Stage{w: w}}
+		must(t, owner.createCluster(t.TempDir(), func(localnet.Exit) {}))
+		defer owner.Local.Close()
+		must(t, owner.Local.Start(t.Context(), time.Now()))
+
+		results, errs := drive(t, owner.Local.GenesisPath(), w, w, w)
+		must(t, errors.Join(errs...))
+		if results[1] != nil || results[2] != nil {
+			t.Error("a driver other than the first has a result")
+		}
+		if report := check.Record(w, results[0].Record, check.Options{}); !report.Passed {
+			t.Error(report)
 		}
 	})
 

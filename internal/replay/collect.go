@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"time"
@@ -22,6 +23,8 @@ const (
 	nodeLimit = 2 * time.Second
 	// askers is how many small questions are under way at once.
 	askers = 32
+	// quietBeforeCutoff is how long before a cut-off the replay stops asking for statuses.
+	quietBeforeCutoff = 15 * time.Second
 )
 
 // until calls done until it reports true or an error, or the context ends.
@@ -37,7 +40,7 @@ func until(ctx context.Context, done func() (bool, error)) error {
 }
 
 // awaitSettlement waits until both ledgers have applied the last cycle that can hold one of our
-// obligations. It asks for no statuses, since millions of those would slow the cycles that are left.
+// obligations. Millions of statuses would slow those cycles, so it asks for them only far from a cut-off.
 func (r *replay) awaitSettlement(ctx context.Context) error {
 	if r.lastIntake <= r.CyclesBefore {
 		return nil
@@ -58,6 +61,12 @@ func (r *replay) awaitSettlement(ctx context.Context) error {
 				return err
 			} else if cycle.Carried == 0 {
 				break
+			}
+			if lull := r.Network.Cutoff(number + 1).Add(-quietBeforeCutoff); number < last && time.Until(lull) > 0 {
+				// What fails here is asked again at the end.
+				brief, cancel := context.WithDeadline(ctx, lull)
+				r.askUnknown(brief, new(step))
+				cancel()
 			}
 		}
 		s.done.Store(int64(s.total))
@@ -118,70 +127,82 @@ func (r *replay) awaitReplicas(ctx context.Context, replicas []protocol.NodeID) 
 	})
 }
 
-// startRecord puts into a record all that was heard while the clock ran, and lets go of the signatures.
-func (r *replay) startRecord() *workload.Record {
-	rec := &workload.Record{
-		Outcomes: make([]workload.Outcome, len(r.rows)), Events: make([]workload.EventResult, len(r.events)), Reads: r.reads,
-	}
-	for i := range r.rows {
+// fillRecord puts into a record all that was heard of rows, events and positions.
+func (r *replay) fillRecord(rec *workload.Record) {
+	rec.Outcomes, rec.Events, rec.Reads = make([]workload.Outcome, len(r.rows)), make([]workload.EventResult, len(r.events)), r.reads
+	for i, row := range r.rows {
 		rec.Outcomes[i] = workload.Outcome{
-			Row: int32(i + 1), TradeID: r.w.TradeID(r.w.Trades[i].ID), Answer: r.rows[i].answer, AnsweredMs: r.rows[i].answeredMs,
+			Row: int32(i + 1), TradeID: r.w.TradeID(r.w.Trades[i].ID), Answer: row.Answer, AnsweredMs: row.AnsweredMs,
+			Fate: row.Fate, Cycle: int64(row.Cycle),
 		}
 	}
-	for i, reason := range r.refusals {
-		rec.Outcomes[i].Reason = string(reason)
+	for i, reason := range r.reasons {
+		rec.Outcomes[i].Reason = reason
 	}
 	for i, e := range r.events {
 		rec.Events[i] = workload.EventResult{ID: r.w.Events[i].ID, SentMs: e.sentMs, AnsweredMs: e.answeredMs, Result: e.result}
 	}
 	slices.SortStableFunc(rec.Reads, func(a, b workload.Read) int { return cmp.Compare(a.SentMs, b.SentMs) })
-	r.rows, r.events = nil, nil
-	return rec
+	r.rows, r.reasons = nil, nil
+}
+
+// listUnknown shares out the acknowledged rows between calls, in each of which one buyer asks.
+func (r *replay) listUnknown() {
+	byBuyer := make([][]int32, len(r.members))
+	for _, i := range r.share {
+		if buyer := r.w.Trades[i].Buyer; r.rows[i].Answer == workload.Acknowledged && buyer >= 0 {
+			byBuyer[buyer] = append(byBuyer[buyer], i)
+		}
+	}
+	for _, rows := range byBuyer {
+		r.unknown = slices.AppendSeq(r.unknown, slices.Chunk(rows, api.MaxRows))
+	}
+	// A node lets one member have only so many questions open.
+	rand.Shuffle(len(r.unknown), func(i, j int) { r.unknown[i], r.unknown[j] = r.unknown[j], r.unknown[i] })
 }
 
 // collectOutcomes has each buyer ask what became of its obligations.
-func (r *replay) collectOutcomes(ctx context.Context, rec *workload.Record) error {
-	byBuyer, total := make([][]int32, len(r.members)), 0
-	for i := range rec.Outcomes {
-		if buyer := r.w.Trades[i].Buyer; rec.Outcomes[i].Answer == workload.Acknowledged && buyer >= 0 {
-			byBuyer[buyer], total = append(byBuyer[buyer], int32(i)), total+1
-		}
+func (r *replay) collectOutcomes(ctx context.Context) error {
+	s := r.step("Reading outcomes", 0)
+	for _, rows := range r.unknown {
+		s.total += len(rows)
 	}
-	var calls [][]int32
-	for _, rows := range byBuyer {
-		calls = slices.AppendSeq(calls, slices.Chunk(rows, api.MaxRows))
-	}
-	s := r.step("Reading outcomes", total)
 	return s.run(ctx, r.Progress, func(ctx context.Context) error {
 		// Each round asks about all that is open, so that one stuck obligation hides no other's outcome.
 		return until(ctx, func() (bool, error) {
-			err := inParallel(ctx, len(calls), 1, max(8, runtime.GOMAXPROCS(0)), func(ctx context.Context, c, _ int) (err error) {
-				asked := len(calls[c])
-				calls[c], err = r.askStatus(ctx, rec, calls[c])
-				s.done.Add(int64(asked - len(calls[c])))
-				return err
-			})
-			calls = slices.DeleteFunc(calls, func(rows []int32) bool { return len(rows) == 0 })
-			return len(calls) == 0, err
+			err := r.askUnknown(ctx, s)
+			return len(r.unknown) == 0, err
 		})
 	})
 }
 
+// askUnknown asks once about each row whose outcome is not yet known.
+func (r *replay) askUnknown(ctx context.Context, s *step) error {
+	err := inParallel(ctx, len(r.unknown), 1, max(16, runtime.GOMAXPROCS(0)), func(ctx context.Context, c, _ int) (err error) {
+		asked := len(r.unknown[c])
+		r.unknown[c], err = r.askStatus(ctx, r.unknown[c])
+		s.done.Add(int64(asked - len(r.unknown[c])))
+		return err
+	})
+	r.unknown = slices.DeleteFunc(r.unknown, func(rows []int32) bool { return len(rows) == 0 })
+	return err
+}
+
 // askStatus notes the outcomes of some of one buyer's rows, and returns the rows that have none yet.
-func (r *replay) askStatus(ctx context.Context, rec *workload.Record, rows []int32) (open []int32, err error) {
+func (r *replay) askStatus(ctx context.Context, rows []int32) (open []int32, err error) {
 	identities := make([]protocol.Identity, len(rows))
 	for j, i := range rows {
 		identities[j] = r.Identity(&r.w.Trades[i])
 	}
 	statuses, err := r.members[r.w.Trades[rows[0]].Buyer].Status(ctx, identities...)
 	for j, status := range statuses {
-		switch o := &rec.Outcomes[rows[j]]; status.State {
+		switch o := &r.rows[rows[j]]; status.State {
 		case client.Settled:
-			o.Fate, o.Cycle = workload.Settled, r.recordCycle(status.Cycle)
+			o.Fate, o.Cycle = workload.Settled, int32(r.recordCycle(status.Cycle))
 		case client.Rejected:
 			short := status.Shortfall
-			o.Fate, o.Cycle = workload.Rejected, r.recordCycle(status.Cycle)
-			o.Reason = fmt.Sprintf("%s: %s lacked %d of %s", protocol.Shortfall, short.Member, short.Lacked, short.Asset)
+			o.Fate, o.Cycle = workload.Rejected, int32(r.recordCycle(status.Cycle))
+			r.noteReason(rows[j], fmt.Sprintf("%s: %s lacked %d of %s", protocol.Shortfall, short.Member, short.Lacked, short.Asset))
 		default:
 			open = append(open, rows[j])
 		}
@@ -250,16 +271,20 @@ func (r *replay) collectBalances(ctx context.Context, rec *workload.Record, repl
 	s := r.step("Reading balances", len(lines))
 	err := s.run(ctx, r.Progress, func(ctx context.Context) error {
 		return inParallel(ctx, len(lines), 1, askers, func(ctx context.Context, i, _ int) error {
-			id, member := replicas[i/len(r.members)], r.members[i%len(r.members)]
+			// The replicas are asked side by side, and listed one after another.
+			replica, m := i%len(replicas), i/len(replicas)
+			id, member, own := replicas[replica], r.members[m], &lines[replica*len(r.members)+m]
 			return until(ctx, func() (bool, error) {
-				limited, cancel := context.WithTimeout(ctx, nodeLimit)
+				// A large dealer holds most securities, and is asked for along with the others.
+				limited, cancel := context.WithTimeout(ctx, nodeLimit+time.Duration(len(r.w.Securities))*100*time.Microsecond)
 				defer cancel()
 				got, err := member.UnconfirmedPositions(limited, id, client.Query{})
 				if err != nil {
 					return false, nil
 				}
+				*own = make([]workload.FinalBalance, 0, len(got.Positions))
 				for _, p := range got.Positions {
-					lines[i] = append(lines[i], workload.FinalBalance{
+					*own = append(*own, workload.FinalBalance{
 						Ledger: id.Group().String(), Replica: id.Index(), Member: member.Name(), Asset: p.Asset,
 						Available: int64(p.Available), Locked: int64(p.Locked),
 					})

@@ -130,7 +130,7 @@ type gate struct {
 
 // sendEvents sends each event when it is due and free to go, and leaves the calls to the pacer.
 func (r *replay) sendEvents(ctx context.Context, p *pacer, answered *step) error {
-	events := r.w.Events
+	events := r.w.Events[:len(r.events)] // Only the first driver has any.
 	g := &gate{waiting: map[int][]int{}, wake: make(chan struct{}, 1)}
 	for next, sent, call := 0, 0, 0; sent < len(events); {
 		var due <-chan time.Time
@@ -171,7 +171,7 @@ func (r *replay) sendEvents(ctx context.Context, p *pacer, answered *step) error
 			}
 		}
 		sent += len(ready)
-		if err := p.rest(ctx); err != nil {
+		if err := sleep(ctx, p.gap()); err != nil {
 			return err
 		}
 	}

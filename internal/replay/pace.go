@@ -54,6 +54,7 @@ func sleep(ctx context.Context, d time.Duration) error {
 // A pacer makes bulk calls in an open loop: none waits for the answer to another.
 type pacer struct {
 	calls      *errgroup.Group
+	slice      time.Duration
 	unanswered atomic.Int64
 }
 
@@ -65,9 +66,9 @@ func (p *pacer) call(f func() error) {
 	})
 }
 
-// rest lets the next call's rows gather.
-func (p *pacer) rest(ctx context.Context) error {
-	return sleep(ctx, slice*time.Duration(1+p.unanswered.Load()/callsPerSlice))
+// gap returns how long to let the next call's rows gather.
+func (p *pacer) gap() time.Duration {
+	return p.slice * time.Duration(1+p.unanswered.Load()/callsPerSlice)
 }
 
 // inParallel calls work for each run of at most size numbers below n, on that many workers.

@@ -1,10 +1,9 @@
 // Package replay plays a workload against a cluster through the public SDK, as
 // members would, and records what they sent and what they got back.
 //
-// All that is costly happens before time 0 or after the last obligation is
-// decided: signing comes first, and statuses and balances last. In between, the
-// replay only sends what is due, listens to the ledgers, reads a few positions
-// and inflicts the faults.
+// What is costly is kept away from the cut-offs. Signing runs ahead of the clock,
+// and statuses and balances are read last. In between, the replay only sends what
+// is due, listens to the ledgers, reads a few positions and inflicts the faults.
 package replay
 
 import (
@@ -40,6 +39,8 @@ const (
 type Options struct {
 	// Cluster is the genesis file of a running cluster to use, with the keys beside it.
 	Cluster string
+	// Drivers shares the playing on that cluster between several machines.
+	Drivers Drivers
 
 	// Data is a folder in which to make the local cluster and leave it. Otherwise it is temporary.
 	Data string
@@ -94,27 +95,51 @@ type replay struct {
 	issuers    [len(protocol.Groups)]*client.Handle
 	opened     [len(protocol.Groups)]uint64 // the first version of each ledger with all the opening balances
 
+	share  []int32 // the indexes of the trades that this driver plays
+	ahead  int     // how many of them may be signed and not yet sent
+	signer signer
+	links  []*link // to the other drivers, or from one of those to the first
+
 	// Each row and event is written only by the call that carries it.
 	rows   []row
 	events []event
+	// unknown lists the acknowledged rows whose outcomes are yet to be read, in the calls that will ask.
+	unknown [][]int32
 
 	// The stage's lock guards these too.
-	refusals   map[int]protocol.Reason // by row
-	lastIntake uint64                  // the latest first cycle of any acknowledged obligation
+	reasons    map[int32]string // by row, for those refused or rejected
+	lastIntake uint64           // the latest first cycle of any acknowledged obligation
+	lateMs     []float64        // by how much each call left later than the pace had it
 	reads      []workload.Read
 }
 
+func newReplay(w *workload.Workload, o Options) *replay {
+	r := &replay{
+		Options: o, Stage: Stage{w: w, tradeDate: protocol.DateOf(time.Now())},
+		patience: cmp.Or(o.Patience, defaultPatience) + time.Duration(w.CycleMs)*time.Millisecond,
+		share:    shares(w, max(o.Drivers.Count, 1))[o.Drivers.Number], ahead: aheadOfLocal,
+		rows: make([]row, len(w.Trades)), reasons: map[int32]string{},
+	}
+	if o.Cluster != "" {
+		r.ahead = aheadOfRunning
+	}
+	if r.first() {
+		r.events = newEvents(w)
+	}
+	return r
+}
+
+// first reports whether this is the only driver, or the first of several.
+func (r *replay) first() bool { return r.Drivers.Number == 0 }
+
 // Run plays a workload. If it fails after time 0, it returns what it has beside the error,
 // unless the context has ended. It leaves no process behind, and no file outside Options.Data.
+// Of several drivers, only the first has a result.
 func Run(ctx context.Context, w *workload.Workload, o Options) (result *Result, err error) {
 	if err := o.check(w); err != nil {
 		return nil, err
 	}
-	r := &replay{
-		Options: o, Stage: Stage{w: w, tradeDate: protocol.DateOf(time.Now())},
-		patience: cmp.Or(o.Patience, defaultPatience) + time.Duration(w.CycleMs)*time.Millisecond,
-		rows:     make([]row, len(w.Trades)), events: newEvents(w), refusals: map[int]protocol.Reason{},
-	}
+	r := newReplay(w, o)
 	// A failure ends only the playing, so that what there is can still be collected.
 	playing, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
@@ -148,6 +173,9 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (result *Result, 
 		if r.client != nil {
 			r.client.Close()
 		}
+		for _, l := range r.links {
+			l.Close()
+		}
 	}()
 	if err := r.prepare(playing); err != nil {
 		return nil, err
@@ -165,8 +193,10 @@ func (o *Options) check(w *workload.Workload) error {
 		return errors.New("the workload has faults, and those can be played only on a fresh local cluster")
 	case o.Cluster != "" && (o.RTT != 0 || o.Shards != 0 || o.Data != ""):
 		return errors.New("a round trip, shards and a data folder can be set only for a fresh local cluster")
+	case o.Cluster == "" && o.Drivers.Count > 1:
+		return errors.New("several drivers need a cluster that is already running")
 	}
-	return checkFaults(w.Faults)
+	return cmp.Or(o.Drivers.check(), checkFaults(w.Faults))
 }
 
 func (r *replay) step(name string, total int) *step {
@@ -175,14 +205,19 @@ func (r *replay) step(name string, total int) *step {
 
 // prepare does all that comes before time 0.
 func (r *replay) prepare(ctx context.Context) error {
+	if err := r.join(ctx); err != nil {
+		return err
+	}
 	if r.Local == nil {
 		r.connect()
+	}
+	if r.Local == nil && r.first() {
 		if err := r.checkUnused(ctx); err != nil {
 			return err
 		}
 	}
-	// Signatures do not cover the origin, so a local cluster's is fixed only once they are made.
-	if err := r.signAll(ctx); err != nil {
+	// Signatures do not cover the origin, so a local cluster's is fixed only once the first are made.
+	if err := r.startSigning(ctx); err != nil {
 		return err
 	}
 	runtime.GC()
@@ -192,13 +227,18 @@ func (r *replay) prepare(ctx context.Context) error {
 		}
 		r.connect()
 	}
-	if err := r.openAccounts(ctx); err != nil {
-		return err
+	if r.first() {
+		if err := r.openAccounts(ctx); err != nil {
+			return err
+		}
 	}
 	if err := r.warmUp(ctx); err != nil {
 		return err
 	}
-	r.setClock()
+	if len(r.links) > 0 {
+		return r.startTogether(ctx)
+	}
+	r.setClock(50 * time.Millisecond)
 	return nil
 }
 
@@ -215,13 +255,19 @@ func (r *replay) playAndCollect(ctx, playing context.Context, fail context.Cance
 		})
 	}
 
+	if wait := time.Until(r.clock.at(0)); r.Progress != nil && wait > lineEvery {
+		fmt.Fprintf(r.Progress, "Time 0 is the cut-off at %s, in %.0f s\n", r.clock.at(0).Format(time.TimeOnly), wait.Seconds())
+	}
 	r.clock.waitFor(playing, 0) // If this ends early, so does the play.
 	before := r.usage()
 	readsWanted, stopReading := context.WithCancel(playing)
 	for number := range readers {
-		reading.Go(func() { r.read(readsWanted, number) })
+		if r.first() {
+			reading.Go(func() { r.read(readsWanted, number) })
+		}
 	}
 	err := r.play(playing)
+	r.listUnknown()
 	if err == nil {
 		err = r.awaitSettlement(playing)
 	}
@@ -232,12 +278,27 @@ func (r *replay) playAndCollect(ctx, playing context.Context, fail context.Cance
 	stopReading()
 	reading.Wait()
 
-	rec := r.startRecord()
-	for _, collect := range []func() error{
-		func() error { return r.collectOutcomes(ctx, rec) },
-		func() error { return r.collectAttempts(ctx, rec) },
+	rec := new(workload.Record)
+	steps := []func() error{
+		func() error { return r.collectOutcomes(ctx) },
+		func() error { return r.gather(ctx) },
+		func() error {
+			r.fillRecord(rec)
+			return r.collectAttempts(ctx, rec)
+		},
+		func() error {
+			// Another driver's last rows may have taken a cycle more than this one's.
+			if len(r.links) == 0 {
+				return nil
+			}
+			return r.awaitReplicas(ctx, replicas)
+		},
 		func() error { return r.collectBalances(ctx, rec, replicas) },
-	} {
+	}
+	if !r.first() {
+		steps = append(steps[:1], func() error { return r.handOver(ctx, err) })
+	}
+	for _, collect := range steps {
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
@@ -249,6 +310,8 @@ func (r *replay) playAndCollect(ctx, playing context.Context, fail context.Cance
 	}
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
+	} else if !r.first() {
+		return nil, err
 	}
 	return r.result(rec, before, after), err
 }
@@ -265,17 +328,18 @@ func (r *replay) play(ctx context.Context) error {
 	if n := len(r.w.Faults); n > 0 {
 		lastMs = max(lastMs, r.w.Faults[n-1].AtMs)
 	}
-	answered := r.step("Playing", len(r.rows)+len(r.events))
+	answered := r.step("Playing", len(r.share)+len(r.events))
 	answered.quietUntil = r.clock.at(lastMs)
 	return answered.run(ctx, r.Progress, func(ctx context.Context) error {
 		all, ctx := errgroup.WithContext(ctx)
 		all.Go(func() error { return r.playFaults(ctx) })
-		all.Go(func() error { return r.sendEvents(ctx, &pacer{calls: all}, answered) })
+		all.Go(func() error { return r.sendEvents(ctx, &pacer{calls: all, slice: slice}, answered) })
 		all.Go(func() error {
 			if err := r.awaitZero(ctx); err != nil {
 				return err
 			}
-			return r.sendTrades(ctx, &pacer{calls: all}, answered)
+			// However many drivers there are, together they make as many calls as one would.
+			return r.sendTrades(ctx, &pacer{calls: all, slice: slice * time.Duration(max(r.Drivers.Count, 1))}, answered)
 		})
 		if r.During != nil {
 			all.Go(func() error { return r.During(ctx, &r.Stage) })

@@ -3,7 +3,11 @@ package replay
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net"
+	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -31,10 +35,7 @@ func messy(t *testing.T) *workload.Workload {
 
 // unstarted returns a replay with keys, whose nodes never run.
 func unstarted(t *testing.T, w *workload.Workload) *replay {
-	r := &replay{
-		Stage: Stage{w: w, tradeDate: protocol.DateOf(time.Now())}, patience: time.Minute,
-		rows: make([]row, len(w.Trades)), events: newEvents(w),
-	}
+	r := newReplay(w, Options{})
 	must(t, r.createCluster(t.TempDir(), func(localnet.Exit) {}))
 	t.Cleanup(func() { r.Local.Close() })
 	must(t, r.readKeys(r.Local.GenesisPath()))
@@ -44,11 +45,14 @@ func unstarted(t *testing.T, w *workload.Workload) *replay {
 func TestRowsAreGoodUnlessTheWorkloadSaysOtherwise(t *testing.T) {
 	w := messy(t)
 	r := unstarted(t, w)
-	must(t, r.signAll(t.Context()))
+	r.ahead = sheetRows // Most rows are then signed only as others are taken.
+	must(t, r.startSigning(t.Context()))
+	rows, err := r.signer.take(t.Context(), len(w.Trades))
+	must(t, err)
 	reasons := map[protocol.Reason]bool{}
 	for i := range w.Trades {
 		reason := protocol.BadAmount
-		if o, carriable := r.obligation(i); carriable {
+		if o, carriable := r.obligation(&rows[i]); carriable {
 			reason = r.Network.CheckObligations([]protocol.Obligation{o})[0]
 		}
 		reasons[reason] = true
@@ -75,7 +79,7 @@ func TestEachEventIsSignedByWhoeverMayAskForIt(t *testing.T) {
 		{ID: "stray", Kind: workload.Release, Amount: 5, Ref: "none"},
 	}
 	r := unstarted(t, w)
-	must(t, r.signAll(t.Context()))
+	must(t, r.startSigning(t.Context()))
 	for i, ledger := range protocol.Ledgers {
 		if reason := r.Network.CheckOrders(ledger, []protocol.Order{r.order(i)})[0]; reason != protocol.OK {
 			t.Errorf("event %d gets %s", i, reason)
@@ -105,6 +109,56 @@ func TestAClusterThatDoesNotFitIsTurnedDown(t *testing.T) {
 	}
 	if _, err := Run(t.Context(), w, Options{Cluster: genesis}); err == nil || !strings.Contains(err.Error(), "is the cluster running?") {
 		t.Errorf("with no node running, got %v", err)
+	}
+}
+
+// drive runs a driver for each workload.
+func drive(t *testing.T, genesis string, workloads ...*workload.Workload) ([]*Result, []error) {
+	// A port below the range that the kernel deals out stays free until the first driver takes it.
+	var first string
+	for port := 9000 + os.Getpid()%1000; first == ""; port++ {
+		if l, err := net.Listen("tcp", fmt.Sprint(":", port)); err == nil {
+			first = fmt.Sprint("127.0.0.1:", port)
+			l.Close()
+		}
+	}
+	results, errs := make([]*Result, len(workloads)), make([]error, len(workloads))
+	var all sync.WaitGroup
+	for i, w := range workloads {
+		all.Go(func() {
+			results[i], errs[i] = Run(t.Context(), w, Options{Cluster: genesis, Drivers: Drivers{len(workloads), i, first}})
+		})
+	}
+	all.Wait()
+	return results, errs
+}
+
+func TestDriversMustHaveTheSameWorkload(t *testing.T) {
+	w, other := messy(t), messy(t)
+	other.Trades[len(other.Trades)-1].AtMs++
+	_, errs := drive(t, unstarted(t, w).Local.GenesisPath(), w, other)
+	for _, err := range errs {
+		if err == nil || !strings.Contains(err.Error(), "driver 1 has another workload") {
+			t.Errorf("got %v", err)
+		}
+	}
+}
+
+func TestAnIdentitysRowsStayWithOneDriver(t *testing.T) {
+	w := messy(t)
+	driver := map[int32]int{}
+	for d, share := range shares(w, 3) {
+		if len(share) < len(w.Trades)/4 {
+			t.Errorf("driver %d has only %d of %d rows", d, len(share), len(w.Trades))
+		}
+		for _, i := range share {
+			driver[i] = d + 1
+		}
+	}
+	for i, first := range w.Identities() {
+		if d := driver[int32(i)]; d == 0 || d != driver[first] {
+			t.Errorf("row %d is not with row %d", i+1, first+1)
+		}
 	}
 }
 

@@ -9,12 +9,18 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
+// fallenBehindMs is the lateness from which a result warns of it.
+const fallenBehindMs = 100
+
 // A Result is what a replay saw.
 type Result struct {
 	Record *workload.Record `json:"-"`
 	workload.Figures
 	AttemptsPerCycle float64 `json:"attempts_per_cycle"`
 	MostAttempts     int     `json:"most_attempts"`
+	// Lateness is by how much calls left later than the replay's pace had them. It is part of the wait for
+	// acknowledgements, and if it is large then the drivers were measured and not the cluster.
+	Lateness workload.Spread `json:"driver_lateness"`
 	// Processes is empty unless the cluster was local.
 	Processes []Process `json:"processes,omitempty"`
 }
@@ -40,7 +46,7 @@ func (r *replay) usage() (all []localnet.Usage) {
 }
 
 func (r *replay) result(rec *workload.Record, before, after []localnet.Usage) *Result {
-	result := &Result{Record: rec, Figures: workload.Summarize(r.w, rec)}
+	result := &Result{Record: rec, Figures: workload.Summarize(r.w, rec), Lateness: workload.SpreadOf(r.lateMs)}
 	for _, a := range rec.Attempts {
 		result.AttemptsPerCycle = float64(len(rec.Attempts)) / float64(a.Cycle)
 		result.MostAttempts = max(result.MostAttempts, a.Attempt)
@@ -60,6 +66,10 @@ func (r *replay) result(rec *workload.Record, before, after []localnet.Usage) *R
 func (r *Result) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%s%-24s%.2f on average, %d at most\n", r.Figures, "Attempts a cycle", r.AttemptsPerCycle, r.MostAttempts)
+	fmt.Fprintf(&b, "%-24sp99 %.1f ms, worst %.1f ms\n", "Driver lateness", r.Lateness.P99Ms, r.Lateness.WorstMs)
+	if r.Lateness.P99Ms > fallenBehindMs {
+		b.WriteString("The replay itself fell behind, and that is in the wait for acknowledgements. Give it more cores or drivers.\n")
+	}
 	if len(r.Processes) > 0 {
 		fmt.Fprintf(&b, "\n%-14s%10s%15s%22s\n", "Process", "CPU", "Peak memory", "CPU an obligation")
 	}
