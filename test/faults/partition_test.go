@@ -2,6 +2,9 @@ package faults
 
 import (
 	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -11,12 +14,24 @@ import (
 	"korvane.example/korvane/internal/localnet"
 	"korvane.example/korvane/internal/workload"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/harness"
 )
 
 // deadline is short, so that a test can outlast it several times.
 const deadline = time.Second
 
 func shortDeadline(g *protocol.Genesis, _ *localnet.Options) { g.DeadlineMS = deadline.Milliseconds() }
+
+const gaggedProgram = "korvane.example/korvane/test/faults/gagged"
+
+// gag tells nodes that run gaggedProgram what to lose from now on.
+func (s *story) gag(what string, ids ...protocol.NodeID) {
+	for _, id := range ids {
+		path := filepath.Join(s.Local.DataDir(id), "..", "gag")
+		s.must(os.WriteFile(path+".new", []byte(what), 0o600))
+		s.must(os.Rename(path+".new", path))
+	}
+}
 
 // lockedAt adds up what the workload's members have locked at one replica.
 func (s *story) lockedAt(id protocol.NodeID) (sum uint64) {
@@ -56,30 +71,29 @@ func TestCutOffsPassWhileACycleIsLocked(t *testing.T) {
 func TestFourAuthoritiesAreOutOfReachPastTheDeadline(t *testing.T) {
 	t.Parallel()
 	// The workload has no reservations, so all that is locked is the cycle's.
-	// It is long, since a try can miss, and an empty cycle locks nothing.
 	w := cycles(t, generate.Gridlock, 30)
 	w.Events = nil
-	tell(t, w, shortDeadline, func(s *story) {
+	program := harness.Build(t, gaggedProgram)
+	tell(t, w, func(g *protocol.Genesis, o *localnet.Options) { shortDeadline(g, o); o.Binary = program }, func(s *story) {
 		var cycle, before uint64
-		// The receipts are held back, so that the partition falls while a cycle is locked.
-		s.await("a cycle to be locked when the partition falls", func() bool {
+		// Receipts and word of the deadline are held back, so a cycle stays locked however late the partition falls.
+		s.gag("patient", authorities...)
+		s.await("a cycle that is not empty to be locked", func() bool {
 			s.Local.Heal()
-			// The cycles that a missed try has held up may be empty, so one more is let through.
-			s.awaitCycle(s.next())
-			s.cut(replicas, authorities)
-			cycle = s.settled(authorities...) + 1
-			// The log tells of the lock at once. Reading every member can take as long as the deadline.
-			if !s.within(2*deadline, func() bool { return s.step(cycle).cash == locked }) {
-				return false
-			}
-			s.must(s.Local.Partition(authorities[:4]...))
-			s.Local.Mend(replicas, authorities[4:])
-			s.sleep(deadline) // What was decided before may still be on its way.
+			s.awaitCycle(s.closed() + 1)
+			cycle = s.holdLocked()
+			s.await("a replica to apply its log", func() bool {
+				info := s.infos(reserve)[0]
+				return info.Applied >= s.height(reserve...)
+			})
 			before = s.lockedAt(reserve[0])
 			return before > 0
 		})
+		s.must(s.Local.Partition(authorities[:4]...))
+		s.Local.Mend(replicas, authorities[4:])
+		s.gag("", authorities...)
 		s.sleep(3 * deadline)
-		if after := s.lockedAt(reserve[0]); after != before || s.settled(everyone...) > cycle {
+		if after := s.lockedAt(reserve[0]); after != before || s.settled(everyone...) >= cycle {
 			s.failf("without a quorum, locked cash went from %d to %d, and cycle %d became %d", before, after, cycle, s.settled(everyone...)+1)
 		}
 		s.Local.Heal()
@@ -188,37 +202,62 @@ func TestSkewedClocks(t *testing.T) {
 // TestOneNodeAloneSeesADecision is the schedule that forked SmartBFT: one node decides a
 // block, and the rest restart while they change rounds without it. Package ordering
 // scripts it message by message. Here it is done to real processes, by their links.
+//
+// As many as may fail never see the block, so just a quorum votes for it. The vote of one of
+// those reaches nobody. It alone can decide, and only the others' locks protect its decision.
 func TestOneNodeAloneSeesADecision(t *testing.T) {
 	t.Parallel()
-	tell(t, cycles(t, generate.Margin, 12), nil, func(s *story) {
+	program := harness.Build(t, gaggedProgram)
+	tell(t, cycles(t, generate.Margin, 12), func(_ *protocol.Genesis, o *localnet.Options) { o.Binary = program }, func(s *story) {
 		for _, group := range []nodes{authorities, reserve} {
 			lone, rest := group[:1], group[1:]
+			blind := rest[:group[0].Group().Faults()]
+			s.awaitCycle(s.closed() + 1)
+
+			// The gags go on while the group is down, for a height at which nobody can have voted.
+			s.kill(group...)
 			var height uint64
-			s.await("one node to be ahead of all the rest", func() bool {
-				// Votes reach the rest only when the one passes them on, so it is the first to have a quorum.
-				s.Local.Heal()
-				s.awaitCycle(s.closed() + 1)
-				s.cut(rest, rest)
-				s.sleep(100 * time.Millisecond)
-				before := s.height(group...)
-				for end := time.Now().Add(5 * time.Second); s.height(lone...) <= before && time.Now().Before(end); {
+			for _, id := range group {
+				if blocks := s.blocks(id); len(blocks) > 0 {
+					height = max(height, blocks[len(blocks)-1].Height+3)
 				}
-				s.cut(lone, rest)
-				s.sleep(100 * time.Millisecond)
-				height = s.height(lone...)
-				return height > s.height(rest...)
-			})
+			}
+			s.gag(fmt.Sprint("lone ", height), lone...)
+			s.gag(fmt.Sprint("blind ", height), blind...)
+			s.start(group...)
+			s.await("one node to decide", func() bool { return s.height(lone...) == height })
 			s.must(s.Local.Partition(lone...))
+
+			changingRounds := func() {
+				proposers := map[string]bool{}
+				s.await("the rest to change rounds", func() bool {
+					if info := s.infos(rest[len(blind):])[0]; info.Ready && info.Height == height-1 {
+						proposers[info.Proposer] = true
+					}
+					return len(proposers) > 2
+				})
+				if got := s.height(rest...); got >= height {
+					s.failf("the rest are at height %d, so %s did not decide block %d alone", got, lone[0], height)
+				}
+			}
+			// The first restart is sure to fall between rounds that fail. After it they are free to decide.
+			changingRounds()
+			s.kill(rest...)
+			s.start(rest...)
+			changingRounds()
 			for _, lasts := range []time.Duration{0, 50 * time.Millisecond, 300 * time.Millisecond} {
 				s.sleep(lasts)
 				s.kill(rest...)
-				s.Local.Mend(rest, rest)
+				s.gag("", blind...)
 				s.start(rest...)
 			}
-			s.await("the rest to go on", func() bool { return s.height(rest[0]) >= height })
-			if a, b := s.block(lone[0], height), s.block(rest[0], height); !slices.EqualFunc(a.Entries, b.Entries, bytes.Equal) {
-				s.failf("%s and %s decided different blocks at height %d", lone[0], rest[0], height)
+			for _, id := range rest {
+				s.await("the rest to go on", func() bool { return s.height(id) >= height })
+				if a, b := s.block(lone[0], height), s.block(id, height); !slices.EqualFunc(a.Entries, b.Entries, bytes.Equal) {
+					s.failf("%s and %s decided different blocks at height %d", lone[0], id, height)
+				}
 			}
+			s.gag("", lone...)
 			s.Local.Heal()
 			s.leanOn(lone, nil)
 		}

@@ -1,0 +1,104 @@
+// Command gagged is a node that loses chosen messages, so that a test can put a cluster in a
+// state that it would otherwise have to catch in passing. It alters and invents nothing.
+//
+// The file "gag", beside its data folder, says what to lose. Without one it is korvane node.
+//
+//	lone HEIGHT    nobody learns from it that this block is decided, or that it voted to decide it
+//	blind HEIGHT   it is shown no proposal at this height, and shows none
+//	patient        nobody hears it say that a deadline has passed
+package main
+
+import (
+	"context"
+	"encoding/binary"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"path/filepath"
+	"slices"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
+	"korvane.example/korvane/internal/group"
+	"korvane.example/korvane/internal/group/mesh"
+	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/node"
+	"korvane.example/korvane/protocol"
+)
+
+// The kinds of the log's messages, as package ordering numbers them.
+const (
+	kindProposal = 3
+	kindVotes    = 4
+	kindBlocks   = 6
+)
+
+func main() {
+	process := node.Process{Adjust: func(o *group.Options) {
+		o.Links = gagged{o.Links, filepath.Join(o.Config.DataDir, "..", "gag")}
+	}}
+	flags := flag.NewFlagSet("node", flag.ExitOnError)
+	flags.StringVar(&process.ConfigFile, "config", "", "the node's configuration")
+	flags.BoolVar(&process.ExitWithStdin, "exit-with-stdin", false, "exit when standard input closes")
+	_ = flags.Parse(os.Args[min(2, len(os.Args)):]) // It exits on an error.
+	if err := process.Run(context.Background()); err != nil {
+		log.Fatal(err)
+	}
+}
+
+type gagged struct {
+	mesh.Network
+	file string
+}
+
+func (g gagged) Send(to int, lane mesh.Lane, topic mesh.Topic, msg []byte) {
+	if !g.loses(topic, msg, true) {
+		g.Network.Send(to, lane, topic, msg)
+	}
+}
+
+func (g gagged) Handle(topic mesh.Topic, handle func(int, []byte)) {
+	g.Network.Handle(topic, func(from int, msg []byte) {
+		if !g.loses(topic, msg, false) {
+			handle(from, msg)
+		}
+	})
+}
+
+func (g gagged) loses(topic mesh.Topic, msg []byte, sending bool) bool {
+	var part string
+	var height int64
+	text, _ := os.ReadFile(g.file)
+	_, _ = fmt.Sscan(string(text), &part, &height) // What is not there stays empty.
+	switch {
+	case part == "patient" && topic == group.TopicShare:
+		e, err := machine.ParseEntry(msg)
+		return err == nil && e.Statement.Kind == protocol.Deadline
+	case topic != group.TopicLog:
+		return false
+	case part == "blind" && msg[0] == kindProposal:
+		var p cmtproto.Proposal
+		return p.Unmarshal(split(msg[1:])[0]) == nil && p.Height == height
+	case part == "lone" && sending && msg[0] == kindVotes:
+		return slices.ContainsFunc(split(msg[1:]), func(field []byte) bool {
+			var v cmtproto.Vote
+			return v.Unmarshal(field) == nil && v.Height == height && v.Type == cmtproto.PrecommitType && len(v.BlockID.Hash) > 0
+		})
+	case part == "lone" && sending && msg[0] == kindBlocks:
+		return slices.ContainsFunc(split(msg[1:]), func(record []byte) bool {
+			var c cmtproto.Commit
+			return c.Unmarshal(split(record)[0]) == nil && c.Height == height
+		})
+	}
+	return false
+}
+
+// split returns the fields of one of the log's messages, each of which begins with its length.
+func split(b []byte) (fields [][]byte) {
+	for len(b) > 0 {
+		end := 4 + int(binary.BigEndian.Uint32(b))
+		fields, b = append(fields, b[4:end]), b[end:]
+	}
+	return fields
+}
