@@ -125,9 +125,11 @@ type Share struct {
 	Signature edsig.Signature
 }
 
-func (s Share) append(b []byte) []byte { return append(append(b, s.Signer), s.Signature[:]...) }
+// Append appends the share's encoding.
+func (s Share) Append(b []byte) []byte { return append(append(b, s.Signer), s.Signature[:]...) }
 
-func readShare(r *wire.Reader) Share { return Share{Signer: r.Byte(), Signature: r.Signature()} }
+// ReadShare undoes Append.
+func ReadShare(r *wire.Reader) Share { return Share{Signer: r.Byte(), Signature: r.Signature()} }
 
 // An Attestation is a statement with shares, in rising order of signer. It is
 // known by its statement: other signers do not make it another attestation.
@@ -141,12 +143,12 @@ type Attestation struct {
 
 // Append appends the attestation's encoding.
 func (a Attestation) Append(b []byte) []byte {
-	return wire.AppendList(wire.AppendUint(a.Statement.Append(b), a.Epoch), a.Shares, Share.append)
+	return wire.AppendList(wire.AppendUint(a.Statement.Append(b), a.Epoch), a.Shares, Share.Append)
 }
 
 // ReadAttestation undoes Append.
 func ReadAttestation(r *wire.Reader) Attestation {
-	return Attestation{Statement: ReadStatement(r), Epoch: r.Uint32(), Shares: wire.List(r, 65, readShare)}
+	return Attestation{Statement: ReadStatement(r), Epoch: r.Uint32(), Shares: wire.List(r, 65, ReadShare)}
 }
 
 // Why an attestation or a proof does not hold.

@@ -169,3 +169,55 @@ func (n *Network) memberKey(m Member, edition uint32) *edsig.PublicKey {
 	}
 	return n.memberKeys[m]
 }
+
+// keyChanges returns the editions in which these members last had each of their former keys.
+func (n *Network) keyChanges(names ...string) (editions []uint32) {
+	for _, name := range names {
+		if m, ok := n.Member(name); ok {
+			for _, former := range n.formerKeys[m] {
+				editions = append(editions, former.until)
+			}
+		}
+	}
+	return editions
+}
+
+// A Finding says what is wrong with an obligation, or else in which edition its signatures are good.
+type Finding struct {
+	Reason  Reason
+	Edition uint32
+}
+
+// ExamineObligations is CheckObligations for intake, which also takes what was signed with keys that have
+// since been replaced. That may be a retry of something saved, and only the shard can tell.
+func (n *Network) ExamineObligations(obligations []Obligation) []Finding {
+	findings := make([]Finding, len(obligations))
+	for i, reason := range n.CheckObligations(obligations) {
+		if findings[i] = (Finding{reason, n.Edition}); reason != BadSignature {
+			continue
+		}
+		for _, edition := range n.keyChanges(obligations[i].Buyer, obligations[i].Seller) {
+			if n.CheckObligationsAt(edition, obligations[i:i+1])[0] == OK {
+				findings[i] = Finding{OK, edition}
+				break
+			}
+		}
+	}
+	return findings
+}
+
+// blameKeys turns each BadSignature that a former key of the signer has made into KeyReplaced.
+func (n *Network) blameKeys(reasons []Reason, signed func(i int) (signer string, digest Hash, signature edsig.Signature)) []Reason {
+	for i, reason := range reasons {
+		if reason != BadSignature || len(n.formerKeys) == 0 {
+			continue
+		}
+		signer, digest, signature := signed(i)
+		if m, ok := n.Member(signer); ok && slices.ContainsFunc(n.formerKeys[m], func(former formerKey) bool {
+			return n.verifiedRows.all([]edsig.Claim{{Key: former.key, Digest: digest, Signature: signature}})
+		}) {
+			reasons[i] = KeyReplaced
+		}
+	}
+	return reasons
+}

@@ -98,11 +98,11 @@ type Ballot struct {
 }
 
 // Append appends the ballot's encoding.
-func (v Ballot) Append(b []byte) []byte { return v.Approval.append(v.Motion.Append(b)) }
+func (v Ballot) Append(b []byte) []byte { return v.Approval.Append(v.Motion.Append(b)) }
 
 // ReadBallot undoes Append.
 func ReadBallot(r *wire.Reader) Ballot {
-	v := Ballot{ReadMotion(r), readShare(r)}
+	v := Ballot{ReadMotion(r), ReadShare(r)}
 	r.Require(v.Approval.Signer < Authorities)
 	return v
 }
@@ -131,7 +131,7 @@ type Amendment struct {
 // Append implements Step, for that is how a ledger learns an amendment.
 func (a Amendment) Append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(append(b, tagAmendment), a.Edition), a.Cycle)
-	return wire.AppendList(a.Motion.Append(b), a.Approvals, Share.append)
+	return wire.AppendList(a.Motion.Append(b), a.Approvals, Share.Append)
 }
 
 // ReadAmendment undoes Append.
@@ -141,7 +141,7 @@ func ReadAmendment(r *wire.Reader) Amendment {
 }
 
 func readAmendment(r *wire.Reader) Amendment {
-	return Amendment{Edition: r.Uint32(), Cycle: r.Uint(), Motion: ReadMotion(r), Approvals: wire.List(r, 65, readShare)}
+	return Amendment{Edition: r.Uint32(), Cycle: r.Uint(), Motion: ReadMotion(r), Approvals: wire.List(r, 65, ReadShare)}
 }
 
 // Statement returns what the authorities sign to say that the amendment was enacted.

@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"slices"
-
 	"time"
 
 	"korvane.example/korvane/internal/wire"
@@ -49,6 +48,9 @@ func (o *Order) appendTerms(b []byte) []byte {
 	})
 }
 
+// Signer returns the member who must sign the order, or nothing if the issuer must.
+func (o Order) Signer() string { return o.From }
+
 // Append appends the order's encoding.
 func (o Order) Append(b []byte) []byte { return append(o.appendTerms(b), o.Signature[:]...) }
 
@@ -68,12 +70,15 @@ func (n *Network) OrderDigest(o *Order) Hash { return n.digest(labelOrder, o.app
 
 // CheckOrders says what is wrong with each order in itself, for this ledger.
 func (n *Network) CheckOrders(ledger Group, orders []Order) []Reason {
-	return checkSigned(len(orders), 1, n.verifiedRows.each, func(i int, claims []edsig.Claim) ([]edsig.Claim, Reason) {
+	reasons := checkSigned(len(orders), 1, n.verifiedRows.each, func(i int, claims []edsig.Claim) ([]edsig.Claim, Reason) {
 		o := &orders[i]
 		if reason := n.checkOrder(ledger, o); reason != OK {
 			return claims, reason
 		}
 		return append(claims, edsig.Claim{Key: n.signerKey(ledger, o.From), Digest: n.OrderDigest(o), Signature: o.Signature}), OK
+	})
+	return n.blameKeys(reasons, func(i int) (string, Hash, edsig.Signature) {
+		return orders[i].From, n.OrderDigest(&orders[i]), orders[i].Signature
 	})
 }
 
@@ -158,7 +163,7 @@ type Request struct {
 }
 
 // Signer returns the member who must sign the request.
-func (q *Request) Signer() string {
+func (q Request) Signer() string {
 	if q.Action.Reserves() {
 		return q.Member
 	}
@@ -192,12 +197,15 @@ func (n *Network) RequestDigest(q *Request) Hash {
 
 // CheckRequests says what is wrong with each request in itself.
 func (n *Network) CheckRequests(requests []Request) []Reason {
-	return checkSigned(len(requests), 1, n.verifiedRows.each, func(i int, claims []edsig.Claim) ([]edsig.Claim, Reason) {
+	reasons := checkSigned(len(requests), 1, n.verifiedRows.each, func(i int, claims []edsig.Claim) ([]edsig.Claim, Reason) {
 		q := &requests[i]
 		if reason := n.CheckRequestTerms(q); reason != OK {
 			return claims, reason
 		}
 		return append(claims, edsig.Claim{Key: n.signerKey(Council, q.Signer()), Digest: n.RequestDigest(q), Signature: q.Signature}), OK
+	})
+	return n.blameKeys(reasons, func(i int) (string, Hash, edsig.Signature) {
+		return requests[i].Signer(), n.RequestDigest(&requests[i]), requests[i].Signature
 	})
 }
 

@@ -91,3 +91,8 @@ var advice = map[Reason]string{
 
 // Advice returns a sentence that says what to do.
 func (r Reason) Advice() string { return advice[r] }
+
+// Dated reports whether an amendment could put the fault right, so that a node which lags may find it wrongly.
+func (r Reason) Dated() bool {
+	return r == UnknownMember || r == UnknownSecurity || r == BadSignature || r == BadPass
+}

@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sync"
@@ -23,6 +24,7 @@ const (
 // A clock is the only way in which time enters the council. It says that a cycle's
 // eve, its cut-off or a deadline has come, and keeps saying so until the log has it.
 // That takes five clocks, so two that are wrong can neither hurry nor delay it.
+// An amendment's seal is said in the same way.
 type clock struct {
 	node *group.Node
 
@@ -30,6 +32,8 @@ type clock struct {
 	surveyed, closed uint64
 	undecided        protocol.Hash // zero if there is none
 	deadline         time.Time
+	editions         uint32             // how many amendments have their seals
+	unsealed         protocol.Statement // of the next, or zero
 
 	// The eve is as late as lets the answers come back in time, since whatever
 	// members do after it can cost an attempt. Only recent surveys can tell when that is.
@@ -51,6 +55,8 @@ func (c *clock) observe(state *council.Council) {
 	surveyed, answered := state.Surveyed()
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.unsealed, _ = state.Unsealed()
+	c.editions = uint32(len(state.Seals()))
 	if surveyed > c.surveyed && c.node.Ready() {
 		c.asked = time.Now()
 	}
@@ -63,7 +69,7 @@ func (c *clock) observe(state *council.Council) {
 	}
 }
 
-// spent reports whether an eve, a cut or a deadline would change nothing now.
+// spent reports whether an eve, a cut, a seal or a deadline would change nothing now.
 func (c *clock) spent(s protocol.Statement) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -71,7 +77,11 @@ func (c *clock) spent(s protocol.Statement) bool {
 	case protocol.Eve:
 		return s.Number <= max(c.surveyed, c.closed)
 	case protocol.Cut:
-		return s.Number <= c.closed
+		// Its root counts schedules, and this node may be the one that has yet to see the latest.
+		ours := c.node.Net().CutStatement(s.Number)
+		return s.Number <= c.closed || bytes.Compare(s.Root[:], ours.Root[:]) < 0
+	case protocol.Enacted:
+		return s.Number <= uint64(c.editions)
 	}
 	return s.Root != c.undecided
 }
@@ -113,7 +123,10 @@ func (c *clock) read() (say []protocol.Statement, next time.Time) {
 
 	due := net.Due(now)
 	for cycle := c.closed + 1; cycle <= min(due, c.closed+maxCutsAhead); cycle++ {
-		say = append(say, protocol.Statement{Slot: protocol.Slot{Kind: protocol.Cut, Number: cycle}})
+		say = append(say, net.CutStatement(cycle))
+	}
+	if c.unsealed.Kind != 0 {
+		say = append(say, c.unsealed)
 	}
 	if c.undecided != (protocol.Hash{}) && time.Now().After(c.deadline) {
 		say = append(say, protocol.Statement{Slot: protocol.Slot{Kind: protocol.Deadline}, Root: c.undecided})

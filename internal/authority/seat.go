@@ -38,12 +38,13 @@ type seat struct {
 	storing chan struct{} // holds a token for each batch that awaits its witnesses
 
 	mu      sync.Mutex
-	filling []*batch                 // not yet sent; only the last may have room
+	filling []*batch                 // not yet sent; only the last of each edition is added to
 	sent    map[protocol.Hash]*batch // not yet ordered
 }
 
 // A batch on its way. It goes on to the end even if its members have hung up.
 type batch struct {
+	edition     uint32 // by whose keys they are signed
 	obligations []protocol.Obligation
 
 	ordered  chan struct{} // closed once answered is set
@@ -68,13 +69,18 @@ func newSeat(n *group.Node, index int) (st *seat, err error) {
 }
 
 // add puts checked obligations in a batch, and says where they start in it.
-func (st *seat) add(obligations []protocol.Obligation) (b *batch, first int) {
+func (st *seat) add(edition uint32, obligations []protocol.Obligation) (b *batch, first int) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	if len(st.filling) == 0 || len(st.filling[len(st.filling)-1].obligations)+len(obligations) > intake.MaxBatch {
-		st.filling = append(st.filling, &batch{ordered: make(chan struct{}), done: make(chan struct{})})
+	for _, other := range st.filling {
+		if other.edition == edition {
+			b = other
+		}
 	}
-	b = st.filling[len(st.filling)-1]
+	if b == nil || len(b.obligations)+len(obligations) > intake.MaxBatch {
+		b = &batch{edition: edition, ordered: make(chan struct{}), done: make(chan struct{})}
+		st.filling = append(st.filling, b)
+	}
 	first, b.obligations = len(b.obligations), append(b.obligations, obligations...)
 	select {
 	case st.wake <- struct{}{}:
@@ -128,7 +134,7 @@ func (st *seat) next(ctx context.Context) (b *batch, more bool) {
 // carry takes one batch all the way.
 func (st *seat) carry(ctx context.Context, b *batch) error {
 	n := st.node
-	data := (&intake.Batch{Shard: st.index, Origin: n.ID.Index(), Nonce: rand.Uint64(), Obligations: b.obligations}).Encode()
+	data := (&intake.Batch{Shard: st.index, Origin: n.ID.Index(), Nonce: rand.Uint64(), Edition: b.edition, Obligations: b.obligations}).Encode()
 	hash := sha256.Sum256(data)
 	st.mu.Lock()
 	st.sent[hash], b.obligations = b, nil
@@ -171,6 +177,7 @@ func (st *seat) carry(ctx context.Context, b *batch) error {
 
 // emit sends this authority's share of each acknowledgement to where the members wait.
 func (st *seat) emit(shard *intake.Shard, answered []intake.Answered, restored bool) {
+	st.node.Learn(shard.Network())
 	for _, a := range answered {
 		st.node.Say(a.Statement, protocol.Council.Node(a.Origin))
 	}

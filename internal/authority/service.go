@@ -3,6 +3,7 @@ package authority
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -44,12 +45,21 @@ func (s *service) cycles() (closed, settled uint64) {
 	return closed, settled
 }
 
-// A parcel is the rows of one call that belong to one shard.
+// A parcel is the rows of one call that belong to one shard, and are signed by the keys of one edition.
 type parcel struct {
+	edition     uint32
 	rows        []int
 	obligations []protocol.Obligation
 	batch       *batch
 	first       int // where they start in the batch
+}
+
+func parcelFor(parcels *[]parcel, edition uint32) *parcel {
+	i := slices.IndexFunc(*parcels, func(p parcel) bool { return p.edition == edition })
+	if i < 0 {
+		i, *parcels = len(*parcels), append(*parcels, parcel{edition: edition})
+	}
+	return &(*parcels)[i]
 }
 
 func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.SubmitResponse, error) {
@@ -63,19 +73,19 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 	}
 
 	response := &pb.SubmitResponse{Answers: make([]*pb.Answer, len(obligations))}
-	parcels := make([]parcel, len(s.seats))
-	for i, reason := range serve.Map(s.checkers, request.Pass.Member, obligations, s.node.Net().CheckObligations) {
-		if reason != protocol.OK {
-			response.Answers[i] = &pb.Answer{Refusal: api.Refusal(reason, "")}
+	net, parcels := s.node.Net(), make([][]parcel, len(s.seats))
+	for i, found := range serve.Map(s.checkers, request.Pass.Member, obligations, net.ExamineObligations) {
+		if found.Reason != protocol.OK {
+			response.Answers[i] = &pb.Answer{Refusal: api.Refusal(serve.Sure(net, request.Pass, found.Reason), "")}
 			continue
 		}
-		p := &parcels[s.node.Net().Shard(&obligations[i].Identity)]
+		p := parcelFor(&parcels[net.Shard(&obligations[i].Identity)], found.Edition)
 		p.rows, p.obligations = append(p.rows, i), append(p.obligations, obligations[i])
 	}
 	var sent []parcel
-	for shard, p := range parcels {
-		if len(p.rows) > 0 {
-			p.batch, p.first = s.seats[shard].add(p.obligations)
+	for shard := range parcels {
+		for _, p := range parcels[shard] {
+			p.batch, p.first = s.seats[shard].add(p.edition, p.obligations)
 			sent = append(sent, parcel{rows: p.rows, batch: p.batch, first: p.first})
 		}
 	}
@@ -132,19 +142,19 @@ func (s *service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 	return &pb.GetStatusResponse{Statuses: serve.Map(s.readCores, caller, request.Identities, func(identities []*pb.Identity) []*pb.Status {
 		statuses := make([]*pb.Status, len(identities))
 		for i, id := range identities {
-			statuses[i] = s.status(caller, api.ToIdentity(id))
+			statuses[i] = s.status(request.Pass, api.ToIdentity(id))
 		}
 		return statuses
 	})}, nil
 }
 
-func (s *service) status(caller string, id protocol.Identity) *pb.Status {
-	net := s.node.Net()
+func (s *service) status(pass *pb.Pass, id protocol.Identity) *pb.Status {
+	net, caller := s.node.Net(), pass.Member
 	if caller != id.Buyer && caller != id.Seller {
 		return &pb.Status{Refusal: api.Refusal(protocol.NotAParty, "")}
 	}
 	if reason := net.CheckIdentity(&id); reason != protocol.OK {
-		return &pb.Status{Refusal: api.Refusal(reason, "")}
+		return &pb.Status{Refusal: api.Refusal(serve.Sure(net, pass, reason), "")}
 	}
 	var ref intake.Ref
 	var saved bool
@@ -152,7 +162,7 @@ func (s *service) status(caller string, id protocol.Identity) *pb.Status {
 		return &pb.Status{State: pb.Status_STATE_UNKNOWN}
 	}
 	var status council.Status
-	s.council.View(func(c *council.Council) { status = c.Status(ref) })
+	s.council.View(func(c *council.Council) { status, net = c.Status(ref), c.Network() })
 
 	m := &pb.Status{State: pb.Status_STATE_UNKNOWN + pb.Status_State(status.State), FirstCycle: ref.Cycle, Cycle: status.Cycle}
 	if lacked := status.Lacked; lacked.Amount > 0 {
@@ -231,8 +241,10 @@ func (s *service) Reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.
 	for i, q := range request.Requests {
 		requests[i] = api.ToRequest(q)
 	}
-	faults := serve.Map(s.requestCores, request.Pass.Member, requests, s.node.Net().CheckRequests)
-	results, err := serve.Decide(ctx, s.node, s.council, requests, faults, func(c *council.Council, q *protocol.Request) (*pb.Result, bool) {
+	check := func(net *protocol.Network) []protocol.Reason {
+		return serve.Map(s.requestCores, request.Pass.Member, requests, net.CheckRequests)
+	}
+	results, err := serve.Decide(ctx, s.node, s.council, request.Pass, requests, check, func(c *council.Council, q *protocol.Request) (*pb.Result, bool) {
 		reason, ordered, final := c.Answer(q)
 		if !final {
 			return nil, ordered

@@ -85,7 +85,7 @@ func (w *witness) run(ctx context.Context) error {
 	for {
 		select {
 		case a := <-w.queue:
-			if err := w.vouch(a); err != nil {
+			if err := w.vouch(ctx, a); err != nil {
 				return err
 			}
 		case <-ctx.Done():
@@ -103,26 +103,47 @@ func (w *witness) complain(what string) {
 	}
 }
 
+// forget lets the origin try a batch again.
+func (w *witness) forget(batch protocol.Hash) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	delete(w.seen, batch)
+}
+
+// edition waits a little for this node to reach an edition, since the origin may have seen the cut a moment sooner.
+func (w *witness) edition(ctx context.Context, edition uint32) (net *protocol.Network, reached bool) {
+	const pause = 2 * time.Millisecond
+	for waited := time.Duration(0); ; waited += pause {
+		if net = w.node.Net(); net.Edition >= edition || waited >= resendAfter/2 || !group.Sleep(ctx, pause) {
+			return net, net.Edition >= edition
+		}
+	}
+}
+
 // vouch tells the origin that every row of a batch is good, and on this disk.
-func (w *witness) vouch(a arrival) error {
+func (w *witness) vouch(ctx context.Context, a arrival) error {
 	n := w.node
 	batch, err := intake.ParseBatch(n.Net(), a.data)
 	if err != nil || batch.Origin != w.origin.Index() {
 		w.complain("a peer sent a malformed batch")
 		return nil
 	}
+	net, reached := w.edition(ctx, batch.Edition)
+	if !reached {
+		w.forget(a.hash)
+		return nil
+	}
 	defer func() { w.credit.review(time.Now()) }()
 	if !w.credit.take(batch.Shard, a.hash, len(a.data), time.Now()) {
 		w.complain("a peer has had too many batches stored that are not ordered")
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		delete(w.seen, a.hash) // It may try again.
+		w.forget(a.hash)
 		return nil
 	}
 	// The disk works meanwhile. Others may get the batch ordered before we have checked it.
 	var storing sync.WaitGroup
 	storing.Go(func() { _, err = n.Blobs.Put(a.data) })
-	bad := slices.ContainsFunc(serve.Map(w.checkers, w.origin.String(), batch.Obligations, n.Net().CheckObligations), func(r protocol.Reason) bool { return r != protocol.OK })
+	check := func(rows []protocol.Obligation) []protocol.Reason { return net.CheckObligationsAt(batch.Edition, rows) }
+	bad := slices.ContainsFunc(serve.Map(w.checkers, w.origin.String(), batch.Obligations, check), func(r protocol.Reason) bool { return r != protocol.OK })
 	if storing.Wait(); err != nil {
 		return err
 	}

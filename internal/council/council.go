@@ -17,6 +17,7 @@ package council
 import (
 	"slices"
 
+	"korvane.example/korvane/internal/charter"
 	"korvane.example/korvane/internal/intake"
 	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/protocol"
@@ -37,13 +38,17 @@ type Intake func(cycle uint64) []intake.Cycle
 
 // A Council is the state that the authorities share.
 type Council struct {
-	net     *protocol.Network
 	records machine.Records
 	intake  Intake
 	state
 }
 
 type state struct {
+	charter *charter.Charter
+	net     *protocol.Network      // the charter's edition
+	rules   *protocol.Network      // the edition of cycle settled+1
+	seals   []protocol.Attestation // of the amendments, in order
+
 	surveyed uint64        // the last cycle on whose eve the ledgers were asked for their changes
 	closed   uint64        // the last cycle cut
 	settled  uint64        // the last cycle committed
@@ -79,24 +84,29 @@ func (s *stream) next() uint64 { return s.issued + 1 }
 
 // New returns the council as it is at genesis.
 func New(net *protocol.Network, records machine.Records, in Intake) *Council {
-	return &Council{net: net, records: records, intake: in, state: newState()}
+	return &Council{records: records, intake: in, state: newState(charter.New(net))}
 }
 
-func newState() state {
-	return state{open: map[requestKey]*openRequest{}, awaiting: map[protocol.Hash]*openRequest{}}
+func newState(ch *charter.Charter) state {
+	return state{
+		charter: ch, net: ch.Network(), rules: ch.Network().Original(), closed: ch.Closed(),
+		open: map[requestKey]*openRequest{}, awaiting: map[protocol.Hash]*openRequest{},
+	}
 }
 
 // Reads implements machine.Machine. Batches are for the shards.
 func (c *Council) Reads(slot protocol.Slot) bool { return slot.Kind != protocol.BatchStored }
 
 // Apply implements machine.Machine. It returns at most one instruction for each ledger.
-func (c *Council) Apply(_ uint64, entries []machine.Entry) (instructions []machine.Bulletin) {
+func (c *Council) Apply(height uint64, entries []machine.Entry) (instructions []machine.Bulletin) {
 	// Only a liar proposes a bad row, and each is costly to check, so the block's later rows are ignored.
 	honest := true
 	for _, e := range entries {
 		switch e.Statement.Kind {
-		case protocol.Cut:
-			c.closed = max(c.closed, e.Statement.Number)
+		case protocol.Cut, protocol.Moved:
+			c.govern(height, e)
+		case protocol.Enacted:
+			c.seal(e.Attestation)
 		case protocol.Eve:
 			c.survey(e.Statement.Number)
 		case protocol.Receipt:

@@ -59,6 +59,13 @@ func (s *settlement) undecided() *Attempt {
 
 // advance makes the next attempt, if one can be made.
 func (c *Council) advance() {
+	if c.net.Halted {
+		// An abort that goes without the next lock lets go of the cover, on which later rounds rest.
+		if s := c.settling; s != nil && s.undecided() == nil {
+			s.round = hopeful
+		}
+		return
+	}
 	if c.settling == nil && c.closed > c.settled {
 		c.settling = &settlement{}
 	}
@@ -120,7 +127,7 @@ func (c *Council) fit() {
 		funds = fundsOf(slices.Concat(s.replies[protocol.ReserveLedger].cover, s.replies[protocol.TitleNet].cover))
 	}
 	rule := netting.ByObligation
-	if c.net.Exclusion == protocol.ExcludeMember {
+	if c.rules.Exclusion == protocol.ExcludeMember {
 		rule = netting.ByMember
 	}
 	s.fit = book.Fit(rule, funds.of)
@@ -229,7 +236,7 @@ func (c *Council) decide(verdict protocol.Verdict, cause Cause) {
 func (c *Council) conclusion() func() conclusion {
 	s := c.settling
 	if s.conclusion == nil {
-		d, leftOut, carryCycles := c.due(), s.fit.LeftOut, uint64(c.net.CarryCycles)
+		d, leftOut, carryCycles := c.due(), s.fit.LeftOut, uint64(c.rules.CarryCycles)
 		s.conclusion = sync.OnceValue(func() conclusion { return d.conclude(leftOut, carryCycles) })
 	}
 	return s.conclusion
@@ -244,6 +251,7 @@ func (c *Council) commit() {
 		c.records.Put(r.key, r.value)
 	}
 	c.records.Put(cycleKey(c.settled), end.summary.append(nil))
+	c.updateRules()
 }
 
 // Undecided returns the proposal that awaits receipts, and how long an
@@ -253,7 +261,7 @@ func (c *Council) Undecided() (digest protocol.Hash, patience time.Duration, ok 
 	if attempt == nil {
 		return digest, 0, false
 	}
-	first := time.Duration(c.net.DeadlineMS) * time.Millisecond
+	first := time.Duration(c.rules.DeadlineMS) * time.Millisecond
 	return attempt.Digest, max(first, min(first<<c.settling.deadlines, maxPatience)), true
 }
 

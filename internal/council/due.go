@@ -39,7 +39,9 @@ type run struct {
 type bar func(intake.Ref, *netting.Obligation) protocol.Reason
 
 // bar returns what strikes obligations from a cycle, or nil if nothing does.
-func (c *Council) bar(cycle uint64, shards []intake.Cycle) bar { return cancellations(shards) }
+func (c *Council) bar(cycle uint64, shards []intake.Cycle) bar {
+	return barredBy(c.rules, cycle, cancellations(shards))
+}
 
 // cancellations strikes what was cancelled during the cycle, if it is still due. One that
 // was cancelled after its outcome is never asked about, which decides the race.

@@ -62,6 +62,8 @@ func (c *Council) request(requests []protocol.Request) bool {
 		case reason != protocol.OK:
 			good = false
 		case used(*q):
+		case c.barsRequest(q) != protocol.OK:
+			c.answer(q, c.barsRequest(q))
 		case q.Action.Reserves():
 			c.pass(q, c.net.RequestDigest(q), protocol.Reserve{Request: *q})
 		default:

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"korvane.example/korvane/internal/charter"
 	"korvane.example/korvane/internal/intake"
 	"korvane.example/korvane/internal/netting"
 	"korvane.example/korvane/internal/wire"
@@ -19,7 +20,8 @@ func (c *Council) Busy() bool { return c.settling != nil }
 
 // Snapshot implements machine.Machine.
 func (c *Council) Snapshot() []byte {
-	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, c.surveyed), c.closed), c.settled)
+	b := wire.AppendList(c.charter.Append(nil), c.seals, protocol.Attestation.Append)
+	b = wire.AppendUint(wire.AppendUint(b, c.surveyed), c.settled)
 	b = append(b, c.previous[:]...)
 	b = wire.AppendUint(b, len(c.carried.refs))
 	for i, ref := range c.carried.refs {
@@ -40,8 +42,11 @@ func (c *Council) Snapshot() []byte {
 
 // Restore implements machine.Machine.
 func (c *Council) Restore(snapshot []byte) error {
-	s, r := newState(), wire.NewReader(snapshot)
-	s.surveyed, s.closed, s.settled, s.previous = r.Uint(), r.Uint(), r.Uint(), r.Hash()
+	r := wire.NewReader(snapshot)
+	s := newState(charter.Read(c.net, r))
+	s.seals = wire.List(r, 65, protocol.ReadAttestation)
+	r.Require(len(s.seals) <= int(s.net.Edition))
+	s.surveyed, s.settled, s.previous = r.Uint(), r.Uint(), r.Hash()
 	for range r.Count(8) {
 		s.carried.refs, s.carried.terms = append(s.carried.refs, readRef(r)), append(s.carried.terms, intake.ReadTerms(r))
 	}
@@ -66,6 +71,7 @@ func (c *Council) Restore(snapshot []byte) error {
 		return err
 	}
 	s.funds = fundsOf(funds)
+	s.updateRules()
 	c.state = s
 	return nil
 }

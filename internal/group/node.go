@@ -229,6 +229,9 @@ func (n *Node) vet(data []byte) bool {
 	switch in := n.inboxes[streamOf(e.Statement.Slot)]; {
 	case e.Statement.Kind == 0:
 		return machine.Signed(n.Net(), n.Group, e)
+	case e.Statement.Kind == protocol.Moved:
+		ballot, ok := machine.BallotIn(e)
+		return ok && n.Net().Approves(n.Net().MotionDigest(ballot.Motion), ballot.Approval)
 	case in != nil:
 		return in.awaits(e.Statement.Number)
 	}

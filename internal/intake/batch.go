@@ -15,7 +15,9 @@ type Batch struct {
 	Shard  int
 	Origin int // the authority whose members await the answers
 	// Nonce makes a retry a new batch, for each batch is answered only once.
-	Nonce       uint64
+	Nonce uint64
+	// Edition is the one by whose keys every row is signed. A later one may be in force when the batch is ordered.
+	Edition     uint32
 	Obligations []protocol.Obligation
 }
 
@@ -23,7 +25,7 @@ type Batch struct {
 func (b *Batch) Encode() []byte {
 	data := make([]byte, 0, 16+len(b.Obligations)*(protocol.MinObligationSize+64))
 	data = binary.AppendUvarint(wire.AppendUint(wire.AppendUint(data, b.Shard), b.Origin), b.Nonce)
-	data = wire.AppendUint(data, len(b.Obligations))
+	data = wire.AppendUint(wire.AppendUint(data, b.Edition), len(b.Obligations))
 	for i := range b.Obligations {
 		data = b.Obligations[i].Append(data)
 	}
@@ -35,7 +37,7 @@ func (b *Batch) Encode() []byte {
 func ParseBatch(net *protocol.Network, data []byte) (Batch, error) {
 	return wire.Parse(data, func(r *wire.Reader) Batch {
 		b := Batch{
-			Shard: int(r.UpTo(uint64(net.Shards - 1))), Origin: int(r.UpTo(protocol.Authorities - 1)), Nonce: r.Uint(),
+			Shard: int(r.UpTo(uint64(net.Shards - 1))), Origin: int(r.UpTo(protocol.Authorities - 1)), Nonce: r.Uint(), Edition: r.Uint32(),
 			Obligations: wire.List(r, protocol.MinObligationSize, protocol.ReadObligation),
 		}
 		r.Require(0 < len(b.Obligations) && len(b.Obligations) <= MaxBatch)

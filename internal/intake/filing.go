@@ -58,19 +58,24 @@ func Batches(records machine.Records, cycle uint64) (last uint64, closed bool) {
 // LastBatch returns the number of the last batch that was answered.
 func (s *Shard) LastBatch() uint64 { return s.open.last }
 
-// cancel saves the cancellation of an obligation that is saved, and returns the cycle from
+// cancel saves the cancellation of an obligation that is saved, and answers with the cycle from
 // which it strikes it. Only the council knows whether the obligation is still due by then.
-func (s *Shard) cancel(o *protocol.Obligation, row uint32, filing *Filing) (cycle uint64) {
+func (s *Shard) cancel(o *protocol.Obligation, signedIn, row uint32, filing *Filing) protocol.Answer {
 	ref, _ := s.Find(&o.Identity)
 	key := ref.append([]byte{keyCancelled})
 	if cycle, again := machine.Lookup(s.records, key, (*wire.Reader).Uint); again {
-		return cycle
+		return protocol.Answer{Cycle: cycle}
 	}
-	cycle = s.closed + 1
+	buyer, _ := s.net.Member(o.Buyer)
+	seller, _ := s.net.Member(o.Seller)
+	if s.keyReplaced(buyer, seller, signedIn) {
+		return protocol.Answer{Reason: protocol.KeyReplaced}
+	}
+	cycle := s.closed + 1
 	s.records.Put(key, wire.AppendUint(nil, cycle))
 	s.cancelled = append(s.cancelled, ref)
 	filing.Cancellations = append(filing.Cancellations, Cancellation{row, ref})
-	return cycle
+	return protocol.Answer{Cycle: cycle}
 }
 
 func (s *Shard) cancelledIn(batches span) (refs []Ref) {

@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"korvane.example/korvane/internal/charter"
 	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/internal/netting"
 	"korvane.example/korvane/internal/wire"
@@ -81,7 +82,8 @@ func readSpan(r *wire.Reader) span { return span{r.Uint(), r.Uint(), r.Hash()} }
 
 // A Shard is the intake of one part of all identities.
 type Shard struct {
-	net     *protocol.Network
+	charter *charter.Charter
+	net     *protocol.Network // the charter's edition
 	index   int
 	records machine.Records
 
@@ -96,19 +98,20 @@ type Shard struct {
 
 // NewShard returns a shard as it is at genesis.
 func NewShard(net *protocol.Network, index int, records machine.Records) *Shard {
-	return &Shard{net: net, index: index, records: records, recent: map[uint64]Cycle{}}
+	return &Shard{charter: charter.New(net), net: net.Original(), index: index, records: records, recent: map[uint64]Cycle{}}
 }
 
 // Reads implements machine.Machine.
 func (s *Shard) Reads(slot protocol.Slot) bool {
-	return slot.Kind == protocol.Cut || slot.Kind == protocol.BatchStored && int(slot.Stream) == s.index
+	return charter.Reads(slot) || slot.Kind == protocol.BatchStored && int(slot.Stream) == s.index
 }
 
 // Apply implements machine.Machine.
-func (s *Shard) Apply(_ uint64, entries []machine.Entry) (answered []Answered) {
+func (s *Shard) Apply(height uint64, entries []machine.Entry) (answered []Answered) {
 	for _, e := range entries {
-		if e.Statement.Kind == protocol.Cut {
-			for s.closed < e.Statement.Number {
+		if charter.Reads(e.Statement.Slot) {
+			s.charter.Apply(height, e)
+			for s.net = s.charter.Network(); s.closed < s.charter.Closed(); {
 				s.cut()
 			}
 			continue
@@ -121,6 +124,9 @@ func (s *Shard) Apply(_ uint64, entries []machine.Entry) (answered []Answered) {
 	}
 	return answered
 }
+
+// Network returns the edition of the open cycle.
+func (s *Shard) Network() *protocol.Network { return s.net }
 
 // Answered reports whether a batch has been ordered. That is not done twice.
 func (s *Shard) Answered(batch protocol.Hash) bool { return Ordered(s.records, batch) }
@@ -139,7 +145,8 @@ func (s *Shard) cut() {
 	s.open.after, s.saved, s.cancelled = s.open.last, nil, nil
 }
 
-// answer takes a batch whose rows and signatures five authorities have checked.
+// answer takes a batch whose rows and signatures five authorities have checked. The honest ones had
+// reached no later edition than this shard has, and no name is ever withdrawn, so it knows them all.
 func (s *Shard) answer(hash protocol.Hash, data []byte) Answered {
 	batch, err := ParseBatch(s.net, data)
 	if err != nil || batch.Shard != s.index {
@@ -157,11 +164,11 @@ func (s *Shard) answer(hash protocol.Hash, data []byte) Answered {
 	for i := range batch.Obligations {
 		o := &batch.Obligations[i]
 		had := len(s.saved)
-		if answers[i] = s.save(o, earliest, latest, &scratch); len(s.saved) == had {
+		if answers[i] = s.save(o, batch.Edition, earliest, latest, &scratch); len(s.saved) == had {
 			filing.Passed = append(filing.Passed, uint32(i))
 		}
 		if o.Cancel && answers[i].Reason == protocol.OK {
-			answers[i].Cycle = s.cancel(o, uint32(i), &filing)
+			answers[i] = s.cancel(o, batch.Edition, uint32(i), &filing)
 		}
 		scratch = protocol.AppendAnswer(scratch[:0], o, answers[i])
 		leaves[i] = protocol.Leaf(scratch)
@@ -177,10 +184,10 @@ func (s *Shard) answer(hash protocol.Hash, data []byte) Answered {
 	return Answered{Batch: hash, Origin: batch.Origin, Statement: statement, Answers: answers, Tree: tree}
 }
 
-// save looks for the identity before it looks at the date, so that a late
+// save looks for the identity before the date or the edition, so that a late
 // retry of something saved is never mistaken for a refusal. A cancellation that
 // overtakes its obligation saves it here, so that a late copy finds it cancelled.
-func (s *Shard) save(o *protocol.Obligation, earliest, latest protocol.Date, scratch *[]byte) protocol.Answer {
+func (s *Shard) save(o *protocol.Obligation, signedIn uint32, earliest, latest protocol.Date, scratch *[]byte) protocol.Answer {
 	terms := netting.Obligation{Quantity: int64(o.Quantity), Cash: int64(o.Cash)}
 	terms.Buyer, _ = s.net.Member(o.Buyer)
 	terms.Seller, _ = s.net.Member(o.Seller)
@@ -194,7 +201,11 @@ func (s *Shard) save(o *protocol.Obligation, earliest, latest protocol.Date, scr
 		}
 		return answer
 	}
-	switch {
+	switch barred := s.net.Bars(terms.Buyer, terms.Seller, terms.Security); {
+	case s.keyReplaced(terms.Buyer, terms.Seller, signedIn):
+		return protocol.Answer{Reason: protocol.KeyReplaced}
+	case barred != protocol.OK:
+		return protocol.Answer{Reason: barred}
 	case o.TradeDate < earliest:
 		return protocol.Answer{Reason: protocol.StaleTradeDate}
 	case o.TradeDate > latest:
@@ -204,6 +215,11 @@ func (s *Shard) save(o *protocol.Obligation, earliest, latest protocol.Date, scr
 	s.records.Put(key, (*scratch)[len(key):])
 	s.saved = append(s.saved, terms)
 	return protocol.Answer{Cycle: s.closed + 1}
+}
+
+// keyReplaced reports whether a row that was signed in an earlier edition has lost a party's authority.
+func (s *Shard) keyReplaced(buyer, seller protocol.Member, signedIn uint32) bool {
+	return signedIn != s.net.Edition && (s.net.KeyReplaced(buyer, signedIn) || s.net.KeyReplaced(seller, signedIn))
 }
 
 // Find says where the obligation with this identity is saved.
@@ -243,16 +259,16 @@ func (s *Shard) load(batches span) (saved []netting.Obligation, _ error) {
 	return saved, nil
 }
 
-// Busy implements machine.Machine. A shard's snapshot is a few bytes.
+// Busy implements machine.Machine. A shard's snapshot is small.
 func (s *Shard) Busy() bool { return false }
 
 // Snapshot implements machine.Machine.
-func (s *Shard) Snapshot() []byte { return s.open.append(wire.AppendUint(nil, s.closed)) }
+func (s *Shard) Snapshot() []byte { return s.open.append(s.charter.Append(nil)) }
 
 // Restore implements machine.Machine.
 func (s *Shard) Restore(snapshot []byte) error {
 	r := wire.NewReader(snapshot)
-	closed, open := r.Uint(), readSpan(r)
+	ch, open := charter.Read(s.net, r), readSpan(r)
 	if err := r.Done(); err != nil {
 		return err
 	}
@@ -260,7 +276,8 @@ func (s *Shard) Restore(snapshot []byte) error {
 	if err != nil {
 		return err
 	}
-	s.closed, s.open, s.saved, s.cancelled = closed, open, saved, s.cancelledIn(open)
+	s.charter, s.net = ch, ch.Network()
+	s.closed, s.open, s.saved, s.cancelled = ch.Closed(), open, saved, s.cancelledIn(open)
 	clear(s.recent)
 	return nil
 }

@@ -83,7 +83,7 @@ func (l *Ledger) Apply(height uint64, entries []machine.Entry) (receipts []machi
 }
 
 // read drops, with no receipt and no number used, an instruction that is out of
-// turn or whose legs are not the ones approved. A relayer cannot cause an abort.
+// turn, or whose legs or amendments are not the ones approved. A relayer cannot cause an abort.
 func (l *Ledger) read(e machine.Entry) ([]protocol.Step, bool) {
 	if e.Statement.Number != l.taken+1 {
 		return nil, false
@@ -98,7 +98,7 @@ func (l *Ledger) read(e machine.Entry) ([]protocol.Step, bool) {
 			return nil, false
 		}
 	}
-	return steps, true
+	return steps, l.mayAmend(steps)
 }
 
 func (l *Ledger) carryOut(steps []protocol.Step) machine.Bulletin {
@@ -112,6 +112,9 @@ func (l *Ledger) carryOut(steps []protocol.Step) machine.Bulletin {
 			result = l.reserve(&step.Request)
 		case protocol.Certificate:
 			result = protocol.Result{Digest: step.Digest, Outcome: l.obey(step)}
+		case protocol.Amendment:
+			l.amend(step)
+			continue
 		case protocol.Survey:
 			l.surveyed = true
 			continue

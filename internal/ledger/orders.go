@@ -53,6 +53,9 @@ func (l *Ledger) place(orders []protocol.Order) bool {
 
 // execute makes all the postings of an order or none.
 func (l *Ledger) execute(o *protocol.Order) protocol.Reason {
+	if reason := l.bars(o); reason != protocol.OK {
+		return reason
+	}
 	postings := make([]protocol.Leg, len(o.Postings))
 	for i, p := range o.Postings {
 		postings[i] = protocol.Leg{Account: l.account(p.Member, p.Asset), Amount: int64(p.Amount)}

@@ -16,7 +16,7 @@ func (l *Ledger) Busy() bool { return l.surveyed || l.pending != nil }
 // Snapshot implements machine.Machine. It holds only each account's total: what
 // is reserved and locked follows from the reservations and the pending proposal.
 func (l *Ledger) Snapshot() []byte {
-	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, l.version), l.settled), l.taken)
+	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(l.net.AppendAmendments(nil), l.version), l.settled), l.taken)
 	b = wire.AppendBool(append(b, l.previous[:]...), l.surveyed)
 	b = l.appendTotals(protocol.AppendLegs(b, l.changes.sum()))
 	digests := slices.SortedFunc(maps.Keys(l.reservations), func(a, b protocol.Hash) int { return bytes.Compare(a[:], b[:]) })
@@ -52,7 +52,8 @@ func (b *books) appendTotals(snapshot []byte) []byte {
 
 // Restore implements machine.Machine.
 func (l *Ledger) Restore(snapshot []byte) error {
-	n, r := New(l.net, l.group, l.records), wire.NewReader(snapshot)
+	r := wire.NewReader(snapshot)
+	n := New(l.net.ReadEdition(r), l.group, l.records)
 	n.version, n.settled, n.taken, n.previous, n.surveyed = r.Uint(), r.Uint(), r.Uint(), r.Hash(), r.Bool()
 	n.past.oldest = n.version
 	n.changes.legs = n.readLegs(r)
@@ -62,7 +63,7 @@ func (l *Ledger) Restore(snapshot []byte) error {
 	}
 	// Totals come first, so what is reserved or held must already be there.
 	spare := func(a protocol.Account, amount int64) bool {
-		ok := l.net.Holds(l.group, a) && 0 < amount && amount <= n.available(a)
+		ok := n.net.Holds(l.group, a) && 0 < amount && amount <= n.available(a)
 		r.Require(ok)
 		return ok
 	}
@@ -86,6 +87,7 @@ func (l *Ledger) Restore(snapshot []byte) error {
 		return err
 	}
 	// Reads may be called at any time, so the fields that never change are left alone.
+	l.net = n.net
 	l.books, l.taken, l.previous, l.surveyed, l.pending, l.reservations = n.books, n.taken, n.previous, n.surveyed, n.pending, n.reservations
 	return nil
 }

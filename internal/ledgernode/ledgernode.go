@@ -23,7 +23,7 @@ func Run(ctx context.Context, options group.Options) error {
 		return err
 	}
 	books, err := group.Follow(n, "ledger", func(records machine.Records) *ledger.Ledger {
-		return ledger.New(n.Net(), n.Group, records)
+		return ledger.New(n.Config.Network, n.Group, records)
 	})
 	if err != nil {
 		return err
@@ -31,6 +31,7 @@ func Run(ctx context.Context, options group.Options) error {
 	n.Publishes(protocol.Receipt, int(n.Group), books.Records())
 	instructions := n.Inbox(protocol.Instruction, n.Group, books.Records())
 	books.Emit = func(l *ledger.Ledger, receipts []machine.Bulletin, _ bool) {
+		n.Learn(l.Network())
 		for _, receipt := range receipts {
 			n.Announce(receipt)
 		}

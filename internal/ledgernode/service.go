@@ -63,10 +63,12 @@ func (s *service) PlaceOrders(ctx context.Context, request *pb.PlaceOrdersReques
 	for i, order := range request.Orders {
 		orders[i] = api.ToOrder(order, s.node.Group)
 	}
-	faults := serve.Map(s.orderCores, request.Pass.GetMember(), orders, func(some []protocol.Order) []protocol.Reason {
-		return s.node.Net().CheckOrders(s.node.Group, some)
-	})
-	results, err := serve.Decide(ctx, s.node, s.books, orders, faults, func(l *ledger.Ledger, o *protocol.Order) (*pb.Result, bool) {
+	check := func(net *protocol.Network) []protocol.Reason {
+		return serve.Map(s.orderCores, request.Pass.GetMember(), orders, func(some []protocol.Order) []protocol.Reason {
+			return net.CheckOrders(s.node.Group, some)
+		})
+	}
+	results, err := serve.Decide(ctx, s.node, s.books, request.Pass, orders, check, func(l *ledger.Ledger, o *protocol.Order) (*pb.Result, bool) {
 		answer, ok := l.Answer(o)
 		if !ok {
 			return nil, false
@@ -90,7 +92,7 @@ func (s *service) GetPositions(ctx context.Context, request *pb.GetPositionsRequ
 	// A misspelt asset must not look like an empty account.
 	for _, asset := range request.Assets {
 		if reason := net.CheckAsset(s.node.Group, asset); reason != protocol.OK {
-			return nil, api.Error(reason)
+			return nil, api.Error(serve.Sure(net, request.Pass, reason))
 		}
 	}
 
@@ -111,6 +113,7 @@ func (s *service) GetPositions(ctx context.Context, request *pb.GetPositionsRequ
 			response.Version = l.Version()
 		}
 		positions, response.Cycle, kept = l.Positions(member, response.Version)
+		net = l.Network() // which may have listed a security meanwhile
 	}
 	if err == nil {
 		err = s.readCores.Do(ctx, request.Pass.Member, func() { s.books.View(read) })

@@ -87,7 +87,7 @@ func belongs(g protocol.Group, slot protocol.Slot) bool {
 	switch slot.Kind {
 	case protocol.Instruction:
 		return slot.Stream == uint16(g)
-	case protocol.Receipt, protocol.BatchStored, protocol.Cut, protocol.Deadline, protocol.Eve:
+	case protocol.Receipt, protocol.BatchStored, protocol.Cut, protocol.Deadline, protocol.Eve, protocol.Enacted:
 		return g == protocol.Council
 	}
 	return false
@@ -129,6 +129,9 @@ func (e *Entry) genuine(net *protocol.Network, g protocol.Group, epoch uint32) b
 	switch {
 	case s.Kind == 0:
 		return 0 < len(e.Items) && len(e.Items) <= MaxRows
+	case s.Kind == protocol.Moved:
+		_, ok := BallotIn(*e)
+		return ok && g == protocol.Council
 	case !belongs(g, s.Slot) || net.Verify(e.Attestation) != nil:
 		return false
 	case e.Stored != nil:
@@ -159,7 +162,8 @@ func Admit(net *protocol.Network, g protocol.Group, data []byte) (key protocol.H
 	if e.Stored != nil {
 		meaning = e.Stored.Statement.Append(meaning)
 	}
-	return sha256.Sum256(meaning), e.Statement.Kind != protocol.BatchStored, e.genuine(net, g, net.Epoch())
+	urgent = e.Statement.Kind != protocol.BatchStored && e.Statement.Kind != protocol.Moved
+	return sha256.Sum256(meaning), urgent, e.genuine(net, g, net.Epoch())
 }
 
 // Load returns those entries of a block that are genuine and that a machine

@@ -43,17 +43,16 @@ const (
 // pushed out by newer ones.
 type door struct {
 	next      http.Handler
-	group     protocol.Group
-	good      func(*protocol.Pass) bool
+	check     func(*pb.Pass) protocol.Reason
 	refusals  *connecthttp.ErrorWriter
 	members   *room
 	strangers *crowd
 }
 
-func newDoor(next http.Handler, g protocol.Group, good func(*protocol.Pass) bool) *door {
+func newDoor(next http.Handler, check func(*pb.Pass) protocol.Reason) *door {
 	members := newRoom(allMembersBytes)
 	members.share = oneMemberBytes
-	return &door{next, g, good, connecthttp.NewErrorWriter(), members, newCrowd(strangersBytes)}
+	return &door{next, check, connecthttp.NewErrorWriter(), members, newCrowd(strangersBytes)}
 }
 
 // A visit is one call, from its first byte until its response is sent.
@@ -134,12 +133,11 @@ func (v *visit) begin(r *http.Request) (io.Reader, protocol.Reason) {
 		v.size = int(size)
 	}
 
-	switch m := leadingPass(message, strings.Contains(kind, "json")); {
-	case m == nil:
+	if m := leadingPass(message, strings.Contains(kind, "json")); m == nil {
 		v.door.strangers.join(&v.place, v.connection.address, callBytes+v.size)
-	case !v.door.good(new(api.ToPass(m, v.door.group))):
-		return nil, protocol.BadPass
-	case !v.identify(m.Member):
+	} else if reason := v.door.check(m); reason != protocol.OK {
+		return nil, reason
+	} else if !v.identify(m.Member) {
 		return nil, protocol.RetryLater
 	}
 	return io.MultiReader(bytes.NewReader(head), r.Body), protocol.OK

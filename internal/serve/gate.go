@@ -42,11 +42,11 @@ func (g *Gate) Share(rows int) *Gate {
 // The room is free when the response has been sent as well.
 func (g *Gate) Enter(ctx context.Context, pass *pb.Pass, rows, maxRows int) (leave func(), err error) {
 	n, v := g.node, visitOf(ctx)
-	switch p := api.ToPass(pass, n.Group); {
+	switch fault := checkPass(n, pass); {
 	case !n.Ready():
 		return nil, api.Error(protocol.NotReady)
-	case !n.Net().CheckPass(&p, n.ID, n.Now()):
-		return nil, api.Error(protocol.BadPass)
+	case fault != protocol.OK:
+		return nil, api.Error(fault)
 	case rows > maxRows:
 		return nil, api.Error(protocol.TooLarge)
 	}
@@ -67,6 +67,13 @@ func (g *Gate) Enter(ctx context.Context, pass *pb.Pass, rows, maxRows int) (lea
 		took = time.Since(entered)
 		v.leaveGate()
 	}, nil
+}
+
+func checkPass(n *group.Node, pass *pb.Pass) protocol.Reason {
+	if net := n.Net(); !net.CheckPass(new(api.ToPass(pass, n.Group)), n.ID, n.Now()) {
+		return Sure(net, pass, protocol.BadPass)
+	}
+	return protocol.OK
 }
 
 // Insist calls submit, and again at intervals, until await succeeds or ctx ends.

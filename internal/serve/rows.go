@@ -12,20 +12,49 @@ import (
 )
 
 // A Row is something that a member signed for a log: an order or a request.
-type Row interface{ Append([]byte) []byte }
+type Row interface {
+	Append([]byte) []byte
+	Signer() string
+}
 
-// Decide has the log order each row that has no fault in itself, and waits for
+// A Governed machine knows which edition it has reached.
+type Governed[Out any] interface {
+	machine.Machine[Out]
+	Network() *protocol.Network
+}
+
+// Sure turns a refusal into NotReady if it may be wrong, because the caller knows a later edition.
+func Sure(net *protocol.Network, pass *pb.Pass, reason protocol.Reason) protocol.Reason {
+	if reason.Dated() && pass.GetEdition() > net.Edition {
+		return protocol.NotReady
+	}
+	return reason
+}
+
+// Decide has the log order each row in which check finds no fault, and waits for
 // all their results. Look says whether a machine has seen a row, and gives its
 // result once there is one. Decide calls leave when the work is over.
-func Decide[R Row, M machine.Machine[Out], Out any](ctx context.Context, n *group.Node, f *group.Follower[M, Out],
-	rows []R, faults []protocol.Reason, look func(M, *R) (result *pb.Result, ordered bool), leave func()) ([]*pb.Result, error) {
+func Decide[R Row, M Governed[Out], Out any](ctx context.Context, n *group.Node, f *group.Follower[M, Out], pass *pb.Pass,
+	rows []R, check func(*protocol.Network) []protocol.Reason, look func(M, *R) (result *pb.Result, ordered bool), leave func()) ([]*pb.Result, error) {
+	var net *protocol.Network
+	f.View(func(m M) { net = m.Network() })
+	faults := check(net)
+	// A row whose key is replaced keeps the result that it has. If it has none, it never will.
+	follow := func(m M, i int) (*pb.Result, bool) {
+		result, ordered := look(m, &rows[i])
+		if signer, ok := net.Member(rows[i].Signer()); ok && !ordered && (faults[i] == protocol.KeyReplaced || m.Network().KeyReplaced(signer, net.Edition)) {
+			return &pb.Result{Refusal: api.Refusal(protocol.KeyReplaced, "")}, true
+		}
+		return result, ordered
+	}
+
 	results := make([]*pb.Result, len(rows))
 	var open []int
 	for i, fault := range faults {
-		if fault == protocol.OK {
+		if fault == protocol.OK || fault == protocol.KeyReplaced {
 			open = append(open, i)
 		} else {
-			results[i] = &pb.Result{Refusal: api.Refusal(fault, "")}
+			results[i] = &pb.Result{Refusal: api.Refusal(Sure(net, pass, fault), "")}
 		}
 	}
 
@@ -35,7 +64,7 @@ func Decide[R Row, M machine.Machine[Out], Out any](ctx context.Context, n *grou
 		for some := range slices.Chunk(open, RowsPerView) {
 			f.View(func(m M) {
 				for _, i := range some {
-					if _, ordered := look(m, &rows[i]); !ordered {
+					if _, ordered := follow(m, i); !ordered {
 						entry.Items = append(entry.Items, rows[i].Append(nil))
 					}
 				}
@@ -53,7 +82,7 @@ func Decide[R Row, M machine.Machine[Out], Out any](ctx context.Context, n *grou
 					if len(open) == 0 {
 						break
 					}
-					if results[open[0]], _ = look(m, &rows[open[0]]); results[open[0]] == nil {
+					if results[open[0]], _ = follow(m, open[0]); results[open[0]] == nil {
 						return false
 					}
 					open = open[1:]

@@ -58,7 +58,7 @@ func API(n *group.Node, cycles Cycles, register func(*connect.Server)) {
 			return err
 		}
 		server := &http.Server{
-			Handler:           newDoor(mux, n.Group, func(p *protocol.Pass) bool { return n.Net().CheckPass(p, n.ID, n.Now()) }),
+			Handler:           newDoor(mux, func(pass *pb.Pass) protocol.Reason { return checkPass(n, pass) }),
 			TLSConfig:         pin.Server(n.Config.Keys.Link),
 			ReadHeaderTimeout: 10 * time.Second, ReadTimeout: readTimeout, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: 16 << 10,
 			HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: 1024, MaxReceiveBufferPerConnection: 4<<20 - 1, SendPingTimeout: time.Minute},

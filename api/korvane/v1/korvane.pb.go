@@ -379,7 +379,10 @@ type Pass struct {
 	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	// One more than the position in its group of the only node that may take the pass.
 	// With 0 any may, and a lying one could then use up the caller's share at the others.
-	Only          uint32 `protobuf:"varint,4,opt,name=only,proto3" json:"only,omitempty"`
+	Only uint32 `protobuf:"varint,4,opt,name=only,proto3" json:"only,omitempty"`
+	// The latest edition that the caller knows. It is not signed. A node that has not reached it
+	// says NOT_READY rather than that a member, a security or a key is unknown.
+	Edition       uint32 `protobuf:"varint,5,opt,name=edition,proto3" json:"edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +441,13 @@ func (x *Pass) GetSignature() []byte {
 func (x *Pass) GetOnly() uint32 {
 	if x != nil {
 		return x.Only
+	}
+	return 0
+}
+
+func (x *Pass) GetEdition() uint32 {
+	if x != nil {
+		return x.Edition
 	}
 	return 0
 }
@@ -2686,13 +2696,14 @@ var File_korvane_v1_korvane_proto protoreflect.FileDescriptor
 const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\n" +
 	"\x18korvane/v1/korvane.proto\x12\n" +
-	"korvane.v1\"o\n" +
+	"korvane.v1\"\x89\x01\n" +
 	"\x04Pass\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x1d\n" +
 	"\n" +
 	"expires_ms\x18\x02 \x01(\x04R\texpiresMs\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x12\n" +
-	"\x04only\x18\x04 \x01(\rR\x04only\";\n" +
+	"\x04only\x18\x04 \x01(\rR\x04only\x12\x18\n" +
+	"\aedition\x18\x05 \x01(\rR\aedition\";\n" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\"\xa4\x02\n" +

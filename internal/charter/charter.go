@@ -1,0 +1,222 @@
+// Package charter is the pure state machine of governance. It counts operators'
+// approvals, and at each cut enacts the motions that have five.
+//
+// It reads only ballots and cuts, so the council and every shard each keep a copy,
+// and agree on the edition at every place in the log without waiting for one another.
+// Since the schedule is among the things that it changes, it also says what a cut closes.
+package charter
+
+import (
+	"cmp"
+	"slices"
+
+	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// MaxOpen is how many motions one authority may have open. One that floods crowds out only itself.
+	MaxOpen = 16
+	// maxEnded is how many motions are remembered past their time, for operators to look back on.
+	maxEnded = 32
+)
+
+// A State is how far a motion has come.
+type State uint8
+
+// The states, in the order of the API's. All but Open are final.
+const (
+	Open State = iota + 1
+	Enacted
+	Lapsed
+	// Void means that it could not be carried out when its turn came, or that its mover's key was replaced.
+	Void
+)
+
+// A Docket is a motion and what has become of it.
+type Docket struct {
+	Motion    protocol.Motion
+	Digest    protocol.Hash
+	Approvals []protocol.Share // in rising order of signer; replaced, and never changed
+	State     State
+	Cycle     uint64 // the one with whose cut it ended
+}
+
+func (d *Docket) approvedBy(authority uint8) bool {
+	return slices.ContainsFunc(d.Approvals, func(s protocol.Share) bool { return s.Signer == authority })
+}
+
+// A Charter is the edition in force, and the motions that may change it.
+type Charter struct {
+	net     *protocol.Network
+	closed  uint64
+	dockets []*Docket // in the order in which they were proposed
+	// spoilt is one more than the height of the last block with a forged ballot. It matters only within that block.
+	spoilt uint64
+}
+
+// New returns the charter as it is at genesis.
+func New(net *protocol.Network) *Charter { return &Charter{net: net.Original()} }
+
+// Reads reports whether a charter must be given the entries with such a statement.
+func Reads(slot protocol.Slot) bool { return slot.Kind == protocol.Cut || slot.Kind == protocol.Moved }
+
+// Network returns the edition in force for the open cycle.
+func (c *Charter) Network() *protocol.Network { return c.net }
+
+// Closed returns the last cycle that was cut.
+func (c *Charter) Closed() uint64 { return c.closed }
+
+// Dockets returns the motions that are open or have lately ended, oldest first.
+func (c *Charter) Dockets() []Docket {
+	dockets := make([]Docket, len(c.dockets))
+	for i, d := range c.dockets {
+		dockets[i] = *d
+	}
+	return dockets
+}
+
+// Apply takes the next entry that the charter Reads, and returns the amendments that it brings about.
+func (c *Charter) Apply(height uint64, e machine.Entry) []protocol.Amendment {
+	if e.Statement.Kind == protocol.Cut {
+		return c.cut(e.Statement)
+	}
+	// Each forgery is costly to check, so the block's later ballots are ignored. They are sent again.
+	if ballot, ok := machine.BallotIn(e); ok && c.spoilt != height+1 {
+		if reason, counted := c.Judge(ballot); reason == protocol.BadSignature {
+			c.spoilt = height + 1
+		} else if reason == protocol.OK && !counted {
+			c.count(ballot)
+		}
+	}
+	return nil
+}
+
+// Judge says why a ballot would not count if it were ordered now, and whether its operator's approval has been counted.
+func (c *Charter) Judge(b protocol.Ballot) (reason protocol.Reason, counted bool) {
+	digest := c.net.MotionDigest(b.Motion)
+	switch d := c.find(digest); {
+	case d != nil && d.approvedBy(b.Approval.Signer) && (d.State == Open || d.State == Enacted):
+		return protocol.OK, true
+	case d != nil && d.State != Open || d == nil && c.over(b.Motion):
+		return protocol.MotionClosed, false
+	case d != nil:
+	case b.Approval.Signer != b.Motion.Mover:
+		return protocol.UnknownMotion, false
+	case b.Motion.Lapses > c.net.Cutoff(c.closed+1).Add(protocol.MaxMotionLife).UnixMilli():
+		return protocol.BadLapse, false
+	case c.openBy(b.Motion.Mover) >= MaxOpen:
+		return protocol.TooManyMotions, false
+	}
+	if !c.net.Approves(digest, b.Approval) {
+		return protocol.BadSignature, false
+	}
+	return protocol.OK, false
+}
+
+// over reports whether a motion's time has passed. Until then its docket is kept,
+// so its ballots can never open it a second time.
+func (c *Charter) over(m protocol.Motion) bool { return m.Lapses <= c.net.Cutoff(c.closed).UnixMilli() }
+
+func (c *Charter) find(digest protocol.Hash) *Docket {
+	if i := slices.IndexFunc(c.dockets, func(d *Docket) bool { return d.Digest == digest }); i >= 0 {
+		return c.dockets[i]
+	}
+	return nil
+}
+
+func (c *Charter) openBy(mover uint8) (count int) {
+	for _, d := range c.dockets {
+		if d.State == Open && d.Motion.Mover == mover {
+			count++
+		}
+	}
+	return count
+}
+
+func (c *Charter) count(b protocol.Ballot) {
+	digest := c.net.MotionDigest(b.Motion)
+	d := c.find(digest)
+	if d == nil {
+		d = &Docket{Motion: b.Motion, Digest: digest, State: Open}
+		c.dockets = append(c.dockets, d)
+	}
+	d.Approvals = append(slices.Clone(d.Approvals), b.Approval)
+	slices.SortFunc(d.Approvals, func(a, b protocol.Share) int { return cmp.Compare(a.Signer, b.Signer) })
+}
+
+// cut closes every cycle up to the statement's under the old edition, and only then enacts anything.
+func (c *Charter) cut(s protocol.Statement) (amendments []protocol.Amendment) {
+	if s.Number <= c.closed || s.Root != c.net.CutStatement(s.Number).Root {
+		return nil
+	}
+	c.closed = s.Number
+	for _, d := range c.dockets {
+		if d.State != Open || len(d.Approvals) < protocol.Council.Quorum() {
+			continue
+		}
+		a := protocol.Amendment{Edition: c.net.Edition + 1, Cycle: c.closed + 1, Motion: d.Motion, Approvals: d.Approvals}
+		next, err := c.net.Amend(a)
+		if d.State, d.Cycle = Void, c.closed; err == nil {
+			d.State, amendments = Enacted, append(amendments, a)
+			c.adopt(next)
+		}
+	}
+	c.tidy()
+	return amendments
+}
+
+// adopt moves to the next edition, in which what a replaced operator has said counts no more.
+func (c *Charter) adopt(next *protocol.Network) {
+	replaced := func(s protocol.Share) bool { return next.Operators[s.Signer] != c.net.Operators[s.Signer] }
+	for _, d := range c.dockets {
+		if d.State != Open {
+			continue
+		}
+		if d.Approvals = slices.DeleteFunc(slices.Clone(d.Approvals), replaced); !d.approvedBy(d.Motion.Mover) {
+			d.State, d.Cycle = Void, c.closed
+		}
+	}
+	c.net = next
+}
+
+// tidy lets motions lapse, and forgets the oldest of those whose time has passed.
+func (c *Charter) tidy() {
+	surplus := -maxEnded
+	for _, d := range c.dockets {
+		if c.over(d.Motion) {
+			if surplus++; d.State == Open {
+				d.State, d.Cycle = Lapsed, c.closed
+			}
+		}
+	}
+	c.dockets = slices.DeleteFunc(c.dockets, func(d *Docket) bool {
+		if surplus <= 0 || !c.over(d.Motion) {
+			return false
+		}
+		surplus--
+		return true
+	})
+}
+
+// Append appends the state, for the snapshot of the machine that keeps this copy.
+func (c *Charter) Append(b []byte) []byte {
+	return wire.AppendList(wire.AppendUint(c.net.AppendAmendments(b), c.closed), c.dockets, func(d *Docket, b []byte) []byte {
+		b = wire.AppendList(d.Motion.Append(b), d.Approvals, protocol.Share.Append)
+		return wire.AppendUint(append(b, byte(d.State)), d.Cycle)
+	})
+}
+
+// Read undoes Append.
+func Read(net *protocol.Network, r *wire.Reader) *Charter {
+	c := &Charter{net: net.ReadEdition(r), closed: r.Uint()}
+	c.dockets = wire.List(r, 8, func(r *wire.Reader) *Docket {
+		d := &Docket{Motion: protocol.ReadMotion(r), Approvals: wire.List(r, 65, protocol.ReadShare), State: State(r.Byte()), Cycle: r.Uint()}
+		r.Require(Open <= d.State && d.State <= Void)
+		r.Require(!slices.ContainsFunc(d.Approvals, func(s protocol.Share) bool { return s.Signer >= protocol.Authorities }))
+		d.Digest = net.MotionDigest(d.Motion)
+		return d
+	})
+	return c
+}

@@ -1,0 +1,95 @@
+package council
+
+import (
+	"korvane.example/korvane/internal/charter"
+	"korvane.example/korvane/internal/intake"
+	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/netting"
+	"korvane.example/korvane/protocol"
+)
+
+// The council goes by two editions. Reservations, the schedule and a halt follow the latest.
+// A cycle is settled under the edition in which it was open, however late that is done.
+
+// govern hands a ballot or a cut to the charter.
+func (c *Council) govern(height uint64, e machine.Entry) {
+	amendments := c.charter.Apply(height, e)
+	c.net, c.closed = c.charter.Network(), c.charter.Closed()
+	for _, a := range amendments {
+		c.enact(a)
+	}
+}
+
+// enact tells both ledgers at once, and so before any step that names a new account. A
+// replaced key must not stay good there for as long as settlement lags or is halted.
+func (c *Council) enact(a protocol.Amendment) {
+	for _, ledger := range protocol.Ledgers {
+		s := &c.streams[ledger]
+		s.forReservations = append(s.forReservations, a.Append(nil))
+	}
+	for _, change := range a.Motion.Changes {
+		if seat, ok := change.(protocol.ReplaceNode); ok {
+			c.replace(seat)
+		}
+	}
+}
+
+// updateRules finds the edition of the oldest cycle without a commit.
+func (s *state) updateRules() { s.rules = s.net.ForCycle(s.settled+1, s.rules) }
+
+// barredBy strikes the obligations of a suspended member or in a delisted security, unless another
+// bar does. Intake goes by the same edition, so only what is carried into its first cycle can be hit.
+func barredBy(rules *protocol.Network, cycle uint64, other bar) bar {
+	if rules.Since != cycle || !rules.BarsAny() {
+		return other
+	}
+	return func(ref intake.Ref, o *netting.Obligation) (reason protocol.Reason) {
+		if other != nil {
+			reason = other(ref, o)
+		}
+		if reason == protocol.OK && ref.Cycle < cycle {
+			reason = rules.Bars(o.Buyer, o.Seller, o.Security)
+		}
+		return reason
+	}
+}
+
+// barsRequest says why a request that is good in itself may not be carried out. What a suspended
+// member has pledged can still be drawn, for that is what it was pledged for, and anything can be released.
+func (c *Council) barsRequest(q *protocol.Request) protocol.Reason {
+	member, _ := c.net.Member(q.Member)
+	beneficiary, _ := c.net.Member(q.Beneficiary)
+	asset, _ := c.net.Asset(q.Asset)
+	switch {
+	case q.Action.Reserves():
+		return c.net.Bars(member, beneficiary, asset)
+	case q.Action == protocol.Draw && c.net.Suspended(beneficiary):
+		return protocol.MemberSuspended
+	}
+	return protocol.OK
+}
+
+// seal keeps the authorities' signatures on the next amendment that lacks them. They are ordered,
+// and not gathered when asked for, so that they outlast the keys that made them.
+func (c *Council) seal(a protocol.Attestation) {
+	if want, ok := c.Unsealed(); ok && a.Statement == want {
+		c.seals = append(c.seals, a)
+	}
+}
+
+// Unsealed returns what the authorities have yet to sign of the oldest amendment without a seal.
+func (c *Council) Unsealed() (protocol.Statement, bool) {
+	if amendments := c.net.Amendments(); len(c.seals) < len(amendments) {
+		return amendments[len(c.seals)].Statement(), true
+	}
+	return protocol.Statement{}, false
+}
+
+// Seals returns the seal of each amendment, as far as they have one. The caller must not modify them.
+func (c *Council) Seals() []protocol.Attestation { return c.seals }
+
+// Network returns the latest edition.
+func (c *Council) Network() *protocol.Network { return c.net }
+
+// Charter returns the council's copy of the charter, to be read.
+func (c *Council) Charter() *charter.Charter { return c.charter }

@@ -1,0 +1,49 @@
+package ledger
+
+import (
+	"fmt"
+
+	"korvane.example/korvane/protocol"
+)
+
+// Network returns the edition that the council's instructions have brought so far.
+func (l *Ledger) Network() *protocol.Network { return l.net }
+
+// mayAmend reports whether the amendments among the steps can be made. The ledger checks the
+// operators' approvals for itself, so that not even five stolen nodes can change its rules.
+func (l *Ledger) mayAmend(steps []protocol.Step) bool {
+	net := l.net
+	var err error
+	for _, step := range steps {
+		if a, ok := step.(protocol.Amendment); ok && err == nil {
+			net, err = net.Amend(a)
+		}
+	}
+	return err == nil
+}
+
+// amend moves to the next edition, and opens the books of its new members and securities.
+func (l *Ledger) amend(a protocol.Amendment) {
+	net, err := l.net.Amend(a)
+	if err != nil {
+		panic(fmt.Sprintf("amendment %d was checked, and yet: %v", a.Edition, err))
+	}
+	l.net = net
+	l.holders, l.supply = lengthened(l.holders, len(net.Members)), lengthened(l.supply, len(net.Securities)+1)
+}
+
+func lengthened[T any](s []T, length int) []T { return append(s, make([]T, length-len(s))...) }
+
+// bars says why the edition forbids an order. A suspended member may be paid, but moves nothing
+// out. A delisted security may be moved and redeemed, but no more of it is issued.
+func (l *Ledger) bars(o *protocol.Order) protocol.Reason {
+	if payer, ok := l.net.Member(o.From); ok && l.net.Suspended(payer) {
+		return protocol.MemberSuspended
+	}
+	for _, p := range o.Postings {
+		if asset, _ := l.net.Asset(p.Asset); o.Kind == protocol.Mint && l.net.Delisted(asset) {
+			return protocol.SecurityDelisted
+		}
+	}
+	return protocol.OK
+}
