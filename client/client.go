@@ -47,7 +47,7 @@ type Client struct {
 
 	turns [len(protocol.Groups)]atomic.Uint32
 	// Kinds of call that take different times each learn their own.
-	submitPace, reservePace, orderPace, readPace pace
+	submitPace, reservePace, orderPace, readPace, pagePace pace
 }
 
 // An Option changes how a Client behaves.
@@ -84,10 +84,11 @@ func (c *Client) Close() {
 // A Handle acts for one member or issuer. Its position reads never go
 // backwards, and they include the orders that it has placed.
 type Handle struct {
-	client *Client
-	name   string
-	signer edsig.Signer
-	seen   Reader
+	client       *Client
+	name         string
+	signer       edsig.Signer
+	seen         Reader
+	acknowledged acknowledged
 
 	mu     sync.Mutex
 	passes [protocol.Nodes]*pb.Pass

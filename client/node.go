@@ -33,11 +33,13 @@ const (
 // A node is the connection to one node, and what we think of it. Opinions only
 // decide who is asked first. They never decide what is believed.
 type node struct {
-	id        protocol.NodeID
-	transport *http.Transport
-	clearing  rpc.ClearingServiceClient
-	ledger    rpc.LedgerServiceClient
-	about     rpc.NodeServiceClient
+	id         protocol.NodeID
+	transport  *http.Transport
+	clearing   rpc.ClearingServiceClient
+	ledger     rpc.LedgerServiceClient
+	feed       rpc.FeedServiceClient
+	statements rpc.StatementServiceClient
+	about      rpc.NodeServiceClient
 
 	mu        sync.Mutex
 	probeAt   time.Time // zero while it answers
@@ -70,9 +72,11 @@ func newNode(network *protocol.Network, id protocol.NodeID) *node {
 		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(max(8<<20, 128*fields))))
 	return &node{
 		id: id, transport: transport,
-		clearing: rpc.NewClearingServiceClient(caller),
-		ledger:   rpc.NewLedgerServiceClient(caller),
-		about:    rpc.NewNodeServiceClient(caller),
+		clearing:   rpc.NewClearingServiceClient(caller),
+		ledger:     rpc.NewLedgerServiceClient(caller),
+		feed:       rpc.NewFeedServiceClient(caller),
+		statements: rpc.NewStatementServiceClient(caller),
+		about:      rpc.NewNodeServiceClient(caller),
 	}
 }
 

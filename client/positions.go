@@ -32,6 +32,8 @@ type Position struct {
 	Asset     string `json:"asset"`
 	Available uint64 `json:"available"`
 	Locked    uint64 `json:"locked"`
+	// Reserved is the part of what is locked that is margin or guarantee.
+	Reserved uint64 `json:"reserved,omitzero"`
 }
 
 // Holdings are a member's positions on one ledger at one version.
@@ -286,7 +288,7 @@ func (h *Handle) readAt(ctx context.Context, n *node, s selection, request *pb.G
 	got := Holdings{Version: m.Version, Cycle: m.Cycle, Node: n.id}
 	if !s.none {
 		for _, p := range m.Positions {
-			got.Positions = append(got.Positions, Position{p.Asset, p.Available, p.Locked})
+			got.Positions = append(got.Positions, Position{p.Asset, p.Available, p.Locked, p.Reserved})
 		}
 	}
 	return got, nil

@@ -95,14 +95,23 @@ func (h *Handle) statusAt(ctx context.Context, n *node, identities []*pb.Identit
 	}
 	ballots := make([]ballot[Status], len(response.Statuses))
 	for i, m := range response.Statuses {
-		s := Status{
-			State: stateOf(pb.Status_State_name, int32(m.State)), FirstCycle: m.FirstCycle, Cycle: m.Cycle,
-			Shortfall: Shortfall{m.Shortfall.GetMember(), m.Shortfall.GetAsset(), m.Shortfall.GetLacked()},
-			Reason:    reasonOf(m.Refusal),
-		}
+		s := toStatus(m)
 		ballots[i] = ballot[Status]{value: s, need: needFor(s.State)}
 	}
 	return ballots, nil
+}
+
+func toStatus(m *pb.Status) Status {
+	short := m.GetShortfall()
+	return Status{
+		State: statesOfStatus[m.GetState()], FirstCycle: m.GetFirstCycle(), Cycle: m.GetCycle(),
+		Shortfall: Shortfall{short.GetMember(), short.GetAsset(), short.GetLacked()}, Reason: reasonOf(m.GetRefusal()),
+	}
+}
+
+var statesOfStatus = map[pb.Status_State]State{
+	pb.Status_STATE_UNKNOWN: Unknown, pb.Status_STATE_PENDING: Pending, pb.Status_STATE_CARRIED: Carried,
+	pb.Status_STATE_SETTLED: Settled, pb.Status_STATE_REJECTED: Rejected,
 }
 
 // needFor says how many authorities must report a state. Five have signed for

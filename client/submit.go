@@ -63,7 +63,7 @@ func (h *Handle) Submit(ctx context.Context, obligations ...protocol.Obligation)
 		}
 		return err
 	})
-	if sent.Load() {
+	if h.acknowledged.note(answers); sent.Load() {
 		err = afterEarlierWrites(err)
 	}
 	return answers, err

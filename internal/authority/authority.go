@@ -43,8 +43,15 @@ func Run(ctx context.Context, options group.Options) error {
 	if err := a.convene(ctx); err != nil {
 		return err
 	}
+	feeds, err := newFeedService(a)
+	if err != nil {
+		return err
+	}
 	s := newService(a)
-	serve.API(n, s.cycles, func(server *connect.Server) { korvanev1connect.RegisterClearingServiceHandler(server, s) })
+	serve.API(n, s.cycles, func(server *connect.Server) {
+		korvanev1connect.RegisterClearingServiceHandler(server, s)
+		korvanev1connect.RegisterFeedServiceHandler(server, feeds)
+	})
 	return n.Run(ctx)
 }
 

@@ -163,8 +163,11 @@ func (s *service) status(pass *pb.Pass, id protocol.Identity) *pb.Status {
 	}
 	var status council.Status
 	s.council.View(func(c *council.Council) { status, net = c.Status(ref), c.Network() })
+	return statusMessage(net, ref.Cycle, status)
+}
 
-	m := &pb.Status{State: pb.Status_STATE_UNKNOWN + pb.Status_State(status.State), FirstCycle: ref.Cycle, Cycle: status.Cycle}
+func statusMessage(net *protocol.Network, first uint64, status council.Status) *pb.Status {
+	m := &pb.Status{State: pb.Status_STATE_UNKNOWN + pb.Status_State(status.State), FirstCycle: first, Cycle: status.Cycle}
 	if lacked := status.Lacked; lacked.Amount > 0 {
 		m.Shortfall = &pb.Shortfall{Member: net.MemberName(lacked.Account.Member()), Asset: net.AssetName(lacked.Account.Asset()), Lacked: uint64(lacked.Amount)}
 	}

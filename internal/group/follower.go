@@ -64,6 +64,21 @@ func (f *Follower[M, Out]) Records() machine.Records { return f.archive }
 // Tape returns all that the machine has been given.
 func (f *Follower[M, Out]) Tape() *tape.Tape { return f.tape }
 
+// History is Records for a reader to whom a missing record means something. While a checkpoint
+// is being restored some are missing for a moment, and it waits that out.
+func (f *Follower[M, Out]) History() machine.Records { return steady{f.archive, &f.mu} }
+
+type steady struct {
+	machine.Records
+	mu *sync.RWMutex
+}
+
+func (s steady) Get(key []byte) ([]byte, bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.Records.Get(key)
+}
+
 // View reads the machine between two blocks. The next block waits, so be brief.
 func (f *Follower[M, Out]) View(read func(M)) {
 	f.mu.RLock()

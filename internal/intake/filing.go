@@ -16,14 +16,8 @@ type Filing struct {
 	First Ref
 	// Passed lists the rows that saved no obligation, in order.
 	Passed []uint32
-	// Cancellations lists, in order, the rows that were the first to cancel an obligation.
-	Cancellations []Cancellation
-}
-
-// A Cancellation is a row of a batch, and the obligation that it cancels.
-type Cancellation struct {
-	Row uint32
-	Of  Ref
+	// Cancelled names the obligations that it was the first to cancel.
+	Cancelled []Ref
 }
 
 func (r Ref) append(b []byte) []byte {
@@ -36,16 +30,14 @@ func readRef(r *wire.Reader) Ref {
 
 func (f *Filing) append(b []byte) []byte {
 	b = wire.AppendList(f.First.append(append(b, f.Batch[:]...)), f.Passed, func(row uint32, b []byte) []byte { return wire.AppendUint(b, row) })
-	return wire.AppendList(b, f.Cancellations, func(c Cancellation, b []byte) []byte { return c.Of.append(wire.AppendUint(b, c.Row)) })
+	return wire.AppendList(b, f.Cancelled, Ref.append)
 }
 
 // Filed returns the filing of the batch with this number, once there is one. Like
 // [Batches], it needs only the shard's records, and so does not make the shard wait.
 func Filed(records machine.Records, number uint64) (Filing, bool) {
 	return machine.Lookup(records, numberKey(keyFiling, number), func(r *wire.Reader) Filing {
-		return Filing{r.Hash(), readRef(r), wire.List(r, 1, (*wire.Reader).Uint32), wire.List(r, 4, func(r *wire.Reader) Cancellation {
-			return Cancellation{r.Uint32(), readRef(r)}
-		})}
+		return Filing{r.Hash(), readRef(r), wire.List(r, 1, (*wire.Reader).Uint32), wire.List(r, 3, readRef)}
 	})
 }
 
@@ -58,23 +50,33 @@ func Batches(records machine.Records, cycle uint64) (last uint64, closed bool) {
 // LastBatch returns the number of the last batch that was answered.
 func (s *Shard) LastBatch() uint64 { return s.open.last }
 
+// A Cancellation says when an obligation's cancellation was saved.
+type Cancellation struct {
+	Cycle uint64 // from which it strikes the obligation, if that is still due
+	Batch uint64
+}
+
+func cancellationKey(ref Ref) []byte { return ref.append(append(make([]byte, 0, 16), keyCancelled)) }
+
+// CancellationOf returns an obligation's cancellation, if one is saved.
+func CancellationOf(records machine.Records, ref Ref) (Cancellation, bool) {
+	return machine.Lookup(records, cancellationKey(ref), func(r *wire.Reader) Cancellation { return Cancellation{r.Uint(), r.Uint()} })
+}
+
 // cancel saves the cancellation of an obligation that is saved, and answers with the cycle from
 // which it strikes it. Only the council knows whether the obligation is still due by then.
-func (s *Shard) cancel(o *protocol.Obligation, signedIn, row uint32, filing *Filing) protocol.Answer {
+func (s *Shard) cancel(o *protocol.Obligation, signedIn uint32, filing *Filing) protocol.Answer {
 	ref, _ := s.Find(&o.Identity)
-	key := ref.append([]byte{keyCancelled})
-	if cycle, again := machine.Lookup(s.records, key, (*wire.Reader).Uint); again {
-		return protocol.Answer{Cycle: cycle}
+	if first, again := CancellationOf(s.records, ref); again {
+		return protocol.Answer{Cycle: first.Cycle}
 	}
-	buyer, _ := s.net.Member(o.Buyer)
-	seller, _ := s.net.Member(o.Seller)
-	if s.keyReplaced(buyer, seller, signedIn) {
+	if terms := TermsOf(s.net, o); s.keyReplaced(terms.Buyer, terms.Seller, signedIn) {
 		return protocol.Answer{Reason: protocol.KeyReplaced}
 	}
 	cycle := s.closed + 1
-	s.records.Put(key, wire.AppendUint(nil, cycle))
+	s.records.Put(cancellationKey(ref), wire.AppendUint(wire.AppendUint(nil, cycle), s.open.last+1))
 	s.cancelled = append(s.cancelled, ref)
-	filing.Cancellations = append(filing.Cancellations, Cancellation{row, ref})
+	filing.Cancelled = append(filing.Cancelled, ref)
 	return protocol.Answer{Cycle: cycle}
 }
 
@@ -84,9 +86,7 @@ func (s *Shard) cancelledIn(batches span) (refs []Ref) {
 		if !ok {
 			panic(fmt.Sprintf("shard %d has no filing of its batch %d", s.index, number))
 		}
-		for _, c := range filing.Cancellations {
-			refs = append(refs, c.Of)
-		}
+		refs = append(refs, filing.Cancelled...)
 	}
 	return refs
 }

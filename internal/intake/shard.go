@@ -24,7 +24,7 @@ const (
 	keyFiling    = 'f' // a batch's number: what became of its rows
 	keyIdentity  = 'i' // an identity: where it is saved, and its terms
 	keyRows      = 'r' // a batch's number: what it saved
-	keyCancelled = 'x' // a Ref: the cycle in which its cancellation was saved
+	keyCancelled = 'x' // a Ref: when its cancellation was saved
 )
 
 // recentCycles is how many closed cycles stay in memory for the council to collect.
@@ -168,7 +168,7 @@ func (s *Shard) answer(hash protocol.Hash, data []byte) Answered {
 			filing.Passed = append(filing.Passed, uint32(i))
 		}
 		if o.Cancel && answers[i].Reason == protocol.OK {
-			answers[i] = s.cancel(o, batch.Edition, uint32(i), &filing)
+			answers[i] = s.cancel(o, batch.Edition, &filing)
 		}
 		scratch = protocol.AppendAnswer(scratch[:0], o, answers[i])
 		leaves[i] = protocol.Leaf(scratch)
@@ -188,10 +188,7 @@ func (s *Shard) answer(hash protocol.Hash, data []byte) Answered {
 // retry of something saved is never mistaken for a refusal. A cancellation that
 // overtakes its obligation saves it here, so that a late copy finds it cancelled.
 func (s *Shard) save(o *protocol.Obligation, signedIn uint32, earliest, latest protocol.Date, scratch *[]byte) protocol.Answer {
-	terms := netting.Obligation{Quantity: int64(o.Quantity), Cash: int64(o.Cash)}
-	terms.Buyer, _ = s.net.Member(o.Buyer)
-	terms.Seller, _ = s.net.Member(o.Seller)
-	terms.Security, _ = s.net.Asset(o.ISIN)
+	terms := TermsOf(s.net, o)
 	key := identityKey((*scratch)[:0], o.TradeDate, terms.Buyer, terms.Seller, o.TradeID)
 
 	if first, ok := machine.Lookup(s.records, key, readEntry); ok {
@@ -321,6 +318,15 @@ func (e entry) differs(o netting.Obligation) (terms protocol.Terms) {
 	if e.cash != o.Cash {
 		terms |= protocol.TermCash
 	}
+	return terms
+}
+
+// TermsOf returns what netting needs to know of an obligation that has been checked.
+func TermsOf(net *protocol.Network, o *protocol.Obligation) netting.Obligation {
+	terms := netting.Obligation{Quantity: int64(o.Quantity), Cash: int64(o.Cash)}
+	terms.Buyer, _ = net.Member(o.Buyer)
+	terms.Seller, _ = net.Member(o.Seller)
+	terms.Security, _ = net.Asset(o.ISIN)
 	return terms
 }
 

@@ -19,9 +19,11 @@ import (
 
 // The first byte of each kind of record.
 const (
-	keyCommit  = 'c' // a cycle: the version in which it was committed
-	keyOrder   = 'o' // a signer and an id: the answer
-	keyVerdict = 'v' // a cycle and an attempt: the certificate applied
+	keyBalances = 'b' // a cycle and a member: all that it held, now and then
+	keyCommit   = 'c' // a cycle: the version in which it was committed
+	keyEntry    = 'e' // a cycle, a member and a step: an entry of the journal
+	keyOrder    = 'o' // a signer and an id: the answer
+	keyVerdict  = 'v' // a cycle and an attempt: the certificate applied
 )
 
 // A Ledger holds the accounts of cash, or of all securities.
@@ -36,6 +38,7 @@ type Ledger struct {
 	surveyed     bool          // whether the eve of a cycle has come since then
 	pending      *pending
 	reservations map[protocol.Hash]reservation
+	journal      journal
 }
 
 // pending is the one proposal that awaits its certificate. The council decides
@@ -52,6 +55,7 @@ type reservation struct {
 	account     protocol.Account
 	beneficiary protocol.Member
 	amount      int64
+	id          string
 }
 
 // New returns a ledger as it is at genesis.
@@ -67,6 +71,7 @@ func (l *Ledger) Taken() uint64 { return l.taken }
 
 // Apply implements machine.Machine. It returns a receipt for each instruction taken.
 func (l *Ledger) Apply(height uint64, entries []machine.Entry) (receipts []machine.Bulletin) {
+	l.File()
 	l.begin(height)
 	// Only a liar proposes a bad row, and each is costly to check, so the block's later rows are ignored.
 	honest := true
@@ -212,7 +217,7 @@ func (l *Ledger) reserve(q *protocol.Request) protocol.Result {
 	if _, again := l.reservations[result.Digest]; again || !q.Action.Reserves() || l.net.CheckRequestTerms(q) != protocol.OK {
 		return result
 	}
-	r := reservation{account: l.account(q.Member, q.Asset), amount: int64(q.Amount)}
+	r := reservation{account: l.account(q.Member, q.Asset), amount: int64(q.Amount), id: q.ID}
 	r.beneficiary, _ = l.net.Member(q.Beneficiary)
 	if l.net.Holds(l.group, r.account) && l.available(r.account) >= r.amount {
 		l.reservations[result.Digest], result.Outcome = r, protocol.Locked
@@ -230,6 +235,7 @@ func (l *Ledger) obey(c protocol.Certificate) protocol.Outcome {
 		if commit {
 			l.move(r.account, -r.amount)
 			l.move(protocol.AccountOf(r.beneficiary, r.account.Asset()), r.amount)
+			l.noteDraw(r)
 		}
 	} else if p := l.pending; p != nil && p.digest == c.Digest && (p.locked || !commit) {
 		l.settle(p, c)
@@ -246,7 +252,9 @@ func (l *Ledger) obey(c protocol.Certificate) protocol.Outcome {
 func (l *Ledger) settle(p *pending, c protocol.Certificate) {
 	l.hold(nil)
 	if c.Verdict == protocol.Commit {
+		l.File()
 		l.commit(p.cycle, p.legs)
+		l.journal.unfiled = p.legs
 		l.previous, l.surveyed = p.digest, false
 		l.records.Put(cycleKey(keyCommit, p.cycle), wire.AppendUint(nil, l.version))
 	}

@@ -77,6 +77,7 @@ func (l *Ledger) execute(o *protocol.Order) protocol.Reason {
 			l.move(p.Account, p.Amount)
 		}
 	}
+	l.noteOrder(o)
 	return protocol.OK
 }
 

@@ -88,10 +88,10 @@ func (p *past) end() {
 	}
 }
 
-// A Position is what a member holds of one asset. Locked includes reservations.
+// A Position is what a member holds of one asset. What is reserved is part of what is locked.
 type Position struct {
-	Asset             protocol.Asset
-	Available, Locked int64
+	Asset                       protocol.Asset
+	Available, Locked, Reserved int64
 }
 
 // Positions returns all that a member held at a version, and the last cycle
@@ -100,7 +100,7 @@ func (b *books) Positions(m protocol.Member, version uint64) (positions []Positi
 	if version < b.past.oldest || version > b.version {
 		return nil, 0, false
 	}
-	totals, locked := maps.Clone(b.holders[m].totals), maps.Clone(b.holders[m].reserved)
+	totals, reserved := maps.Clone(b.holders[m].totals), maps.Clone(b.holders[m].reserved)
 	cycle, held := b.settled, b.held
 	for _, u := range slices.Backward(b.past.blocks) {
 		if u.version <= version {
@@ -118,14 +118,15 @@ func (b *books) Positions(m protocol.Member, version uint64) (positions []Positi
 			break
 		}
 		totals.add(c.asset, -c.total)
-		locked.add(c.asset, -c.reserved)
+		reserved.add(c.asset, -c.reserved)
 	}
+	locked := maps.Clone(reserved)
 	for _, leg := range held.of(m) {
 		locked.add(leg.Account.Asset(), leg.Amount)
 	}
 	positions = slices.Grow(positions, len(totals))
 	for asset, total := range totals {
-		positions = append(positions, Position{asset, total - locked[asset], locked[asset]})
+		positions = append(positions, Position{asset, total - locked[asset], locked[asset], reserved[asset]})
 	}
 	slices.SortFunc(positions, func(a, b Position) int { return cmp.Compare(a.Asset, b.Asset) })
 	return positions, cycle, true

@@ -16,13 +16,15 @@ func (l *Ledger) Busy() bool { return l.surveyed || l.pending != nil }
 // Snapshot implements machine.Machine. It holds only each account's total: what
 // is reserved and locked follows from the reservations and the pending proposal.
 func (l *Ledger) Snapshot() []byte {
+	l.File()
 	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(l.net.AppendAmendments(nil), l.version), l.settled), l.taken)
 	b = wire.AppendBool(append(b, l.previous[:]...), l.surveyed)
 	b = l.appendTotals(protocol.AppendLegs(b, l.changes.sum()))
 	digests := slices.SortedFunc(maps.Keys(l.reservations), func(a, b protocol.Hash) int { return bytes.Compare(a[:], b[:]) })
 	b = wire.AppendList(b, digests, func(digest protocol.Hash, b []byte) []byte {
 		r := l.reservations[digest]
-		return wire.AppendInt(wire.AppendUint(wire.AppendUint(append(b, digest[:]...), r.account), r.beneficiary), r.amount)
+		b = wire.AppendUint(wire.AppendUint(append(b, digest[:]...), r.account), r.beneficiary)
+		return wire.AppendBytes(wire.AppendInt(b, r.amount), r.id)
 	})
 	if b = wire.AppendBool(b, l.pending != nil); l.pending != nil {
 		p := l.pending
@@ -69,7 +71,7 @@ func (l *Ledger) Restore(snapshot []byte) error {
 	}
 	var last protocol.Hash
 	for range r.Count(35) {
-		digest, res := r.Hash(), reservation{protocol.Account(r.Uint()), protocol.Member(r.Uint32()), r.Int()}
+		digest, res := r.Hash(), reservation{protocol.Account(r.Uint()), protocol.Member(r.Uint32()), r.Int(), r.Text()}
 		r.Require(bytes.Compare(last[:], digest[:]) < 0)
 		if n.reservations[digest], last = res, digest; spare(res.account, res.amount) {
 			n.holders[res.account.Member()].reserved.add(res.account.Asset(), res.amount)
@@ -89,6 +91,7 @@ func (l *Ledger) Restore(snapshot []byte) error {
 	// Reads may be called at any time, so the fields that never change are left alone.
 	l.net = n.net
 	l.books, l.taken, l.previous, l.surveyed, l.pending, l.reservations = n.books, n.taken, n.previous, n.surveyed, n.pending, n.reservations
+	l.journal.resume(l.settled)
 	return nil
 }
 

@@ -39,9 +39,13 @@ func Run(ctx context.Context, options group.Options) error {
 		if len(receipts) > 0 && n.Group == protocol.ReserveLedger {
 			n.Log.Debug("held", "cents", l.Held())
 		}
+		l.File()
 	}
 
 	s := newService(n, books)
-	serve.API(n, s.cycles, func(server *connect.Server) { korvanev1connect.RegisterLedgerServiceHandler(server, s) })
+	serve.API(n, s.cycles, func(server *connect.Server) {
+		korvanev1connect.RegisterLedgerServiceHandler(server, s)
+		korvanev1connect.RegisterStatementServiceHandler(server, newStatements(n, books))
+	})
 	return n.Run(ctx)
 }

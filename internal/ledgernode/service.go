@@ -129,7 +129,7 @@ func (s *service) GetPositions(ctx context.Context, request *pb.GetPositionsRequ
 	for _, p := range positions {
 		asset := net.AssetName(p.Asset)
 		if _, asked := slices.BinarySearch(request.Assets, asset); asked || len(request.Assets) == 0 {
-			response.Positions = append(response.Positions, &pb.Position{Asset: asset, Available: uint64(p.Available), Locked: uint64(p.Locked)})
+			response.Positions = append(response.Positions, &pb.Position{Asset: asset, Available: uint64(p.Available), Locked: uint64(p.Locked), Reserved: uint64(p.Reserved)})
 		}
 	}
 	return response, nil

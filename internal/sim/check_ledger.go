@@ -66,6 +66,7 @@ func (b *books) follow(entries []machine.Entry) {
 	}
 	b.history = append(b.history, b.sheet)
 	b.compare(b.replicas[b.ledger].ledger)
+	b.compareJournal()
 }
 
 // rows carries out new orders, and reports whether none was forged. A forged one
@@ -189,7 +190,7 @@ func (b *books) obey(c protocol.Certificate) {
 func positions(l *ledger.Ledger, m protocol.Member, version uint64) (row [assets]balance, cycle uint64, ok bool) {
 	list, cycle, ok := l.Positions(m, version)
 	for _, p := range list {
-		row[p.Asset] = balance{total: p.Available + p.Locked, locked: p.Locked}
+		row[p.Asset] = balance{total: p.Available + p.Locked, reserved: p.Reserved, locked: p.Locked}
 	}
 	return row, cycle, ok
 }
@@ -197,7 +198,7 @@ func positions(l *ledger.Ledger, m protocol.Member, version uint64) (row [assets
 func (s *sheet) row(m protocol.Member) (row [assets]balance) {
 	for asset := range row {
 		b := s.accounts[asset][m]
-		row[asset] = balance{total: b.total, locked: b.reserved + b.locked}
+		row[asset] = balance{total: b.total, reserved: b.reserved, locked: b.reserved + b.locked}
 	}
 	return row
 }
@@ -220,6 +221,24 @@ func (b *books) compare(l *ledger.Ledger) {
 	}
 	if supply != b.supply {
 		b.fail(conservation, "%s holds %v in all, but %v were issued", b.ledger, supply, b.supply)
+	}
+}
+
+// compareJournal checks, when a block has committed a cycle, that a statement would end with the model's balances.
+func (b *books) compareJournal() {
+	if b.cycle == b.history[len(b.history)-2].cycle {
+		return
+	}
+	for m := range protocol.Member(firms) {
+		var got [assets]int64
+		for _, held := range ledger.Balances(&b.replicas[b.ledger].main().records, m, b.cycle) {
+			got[held.Asset] = held.Amount
+		}
+		for asset, want := range b.row(m) {
+			if got[asset] != want.total {
+				b.fail(conservation, "member %d's journal comes to %d of asset %d in cycle %d, not %d", m, got[asset], asset, b.cycle, want.total)
+			}
+		}
 	}
 }
 

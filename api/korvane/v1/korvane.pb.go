@@ -2219,10 +2219,12 @@ func (x *GetPositionsResponse) GetPositions() []*Position {
 }
 
 type Position struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Asset         string                 `protobuf:"bytes,1,opt,name=asset,proto3" json:"asset,omitempty"`
-	Available     uint64                 `protobuf:"varint,2,opt,name=available,proto3" json:"available,omitempty"`
-	Locked        uint64                 `protobuf:"varint,3,opt,name=locked,proto3" json:"locked,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Asset     string                 `protobuf:"bytes,1,opt,name=asset,proto3" json:"asset,omitempty"`
+	Available uint64                 `protobuf:"varint,2,opt,name=available,proto3" json:"available,omitempty"`
+	Locked    uint64                 `protobuf:"varint,3,opt,name=locked,proto3" json:"locked,omitempty"`
+	// The part of what is locked that is margin or guarantee. The rest is for a cycle.
+	Reserved      uint64 `protobuf:"varint,4,opt,name=reserved,proto3" json:"reserved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2274,6 +2276,13 @@ func (x *Position) GetAvailable() uint64 {
 func (x *Position) GetLocked() uint64 {
 	if x != nil {
 		return x.Locked
+	}
+	return 0
+}
+
+func (x *Position) GetReserved() uint64 {
+	if x != nil {
+		return x.Reserved
 	}
 	return 0
 }
@@ -2868,11 +2877,12 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x14GetPositionsResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05cycle\x18\x02 \x01(\x04R\x05cycle\x122\n" +
-	"\tpositions\x18\x03 \x03(\v2\x14.korvane.v1.PositionR\tpositions\"V\n" +
+	"\tpositions\x18\x03 \x03(\v2\x14.korvane.v1.PositionR\tpositions\"r\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\tR\x05asset\x12\x1c\n" +
 	"\tavailable\x18\x02 \x01(\x04R\tavailable\x12\x16\n" +
-	"\x06locked\x18\x03 \x01(\x04R\x06locked\"[\n" +
+	"\x06locked\x18\x03 \x01(\x04R\x06locked\x12\x1a\n" +
+	"\breserved\x18\x04 \x01(\x04R\breserved\"[\n" +
 	"\x14WatchVerdictsRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x1d\n" +
 	"\n" +

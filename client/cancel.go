@@ -1,0 +1,71 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"korvane.example/korvane/protocol"
+)
+
+// A Cancellation says how an attempt to cancel an obligation ended.
+type Cancellation struct {
+	// Answer says whether the cancellation was saved, and for which cycle.
+	Answer
+	// Decided is false if it was refused, or beside an error.
+	Decided bool
+	// Won says that the obligation will never settle: the answer's cycle rejects it, or has.
+	Won bool
+	// Status is the obligation's when that was decided. If the cancellation lost, it says to what.
+	Status Status
+}
+
+// Cancel hands in cancellations that both parties have signed, and says of each whether it won. The
+// member must be party to them all. If one comes while its obligation is in a cycle that is being
+// settled, Cancel waits for that cycle. Beside an error it still returns what it knows.
+//
+//	c := o.Cancellation()
+//	err := buyer.SignObligation(&c) // and the seller does the same
+//	results, err := buyer.Cancel(ctx, c)
+func (h *Handle) Cancel(ctx context.Context, cancellations ...protocol.Obligation) ([]Cancellation, error) {
+	results := make([]Cancellation, len(cancellations))
+	for _, c := range cancellations {
+		if !c.Cancel || h.name != c.Buyer && h.name != c.Seller {
+			return results, fmt.Errorf("trade %q is not a cancellation to which %q is party", c.TradeID, h.name)
+		}
+	}
+	answers, err := h.Submit(ctx, cancellations...)
+	identities := make([]protocol.Identity, len(cancellations))
+	var open []int
+	for i, answer := range answers {
+		if results[i].Answer, identities[i] = answer, cancellations[i].Identity; answer.Saved() {
+			open = append(open, i)
+		}
+	}
+	for tries := 0; err == nil && len(open) > 0; tries++ {
+		if tries > 0 {
+			_ = sleep(ctx, backoff(tries)) // Status says so, if the context has ended.
+		}
+		var statuses []Status
+		statuses, err = h.Status(ctx, pick(identities, open)...)
+		for i, row := range open {
+			results[row].decide(statuses[i])
+		}
+		open = slices.DeleteFunc(open, func(row int) bool { return results[row].Decided })
+		if e, ok := errors.AsType[*UnansweredError](err); ok {
+			e.MaybeSaved = true
+		}
+	}
+	return results, err
+}
+
+// decide applies the rule: a cancellation wins if its obligation is still due in the cancellation's cycle.
+func (c *Cancellation) decide(s Status) {
+	switch {
+	case s.Final():
+		c.Decided, c.Won, c.Status = true, s.Reason == protocol.Cancelled, s
+	case s.State == Pending && s.FirstCycle == c.Cycle, s.State == Carried && s.Cycle+1 == c.Cycle:
+		c.Decided, c.Won, c.Status = true, true, s
+	}
+}

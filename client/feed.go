@@ -1,0 +1,233 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/protocol"
+)
+
+// Forever is the last cycle of a feed that has no end.
+const Forever = math.MaxUint64
+
+// shardsAtOnce is how many shards one method asks side by side.
+const shardsAtOnce = 8
+
+// A Cursor is a place in one member's feed, which is in the order of these fields. It means
+// the same at every node and at any time. The zero Cursor is the beginning, and one with
+// only a Cycle is the beginning of that cycle.
+type Cursor struct {
+	Cycle      uint64
+	Shard      uint32
+	FirstCycle uint64
+	Row        uint32
+}
+
+// String writes the cursor as four numbers with dots between.
+func (c Cursor) String() string {
+	return fmt.Sprintf("%d.%d.%d.%d", c.Cycle, c.Shard, c.FirstCycle, c.Row)
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (c Cursor) MarshalText() ([]byte, error) { return []byte(c.String()), nil }
+
+// UnmarshalText undoes String. It also takes the number of a cycle alone.
+func (c *Cursor) UnmarshalText(text []byte) error {
+	var got Cursor
+	_, _ = fmt.Sscanf(string(text), "%d.%d.%d.%d", &got.Cycle, &got.Shard, &got.FirstCycle, &got.Row) // The text is compared below.
+	if string(text) != got.String() && string(text) != fmt.Sprint(got.Cycle) {
+		return fmt.Errorf("%q is neither a cycle nor a cursor such as 12.0.11.40", text)
+	}
+	*c = got
+	return nil
+}
+
+// An Outcome is one of the member's obligations, and what a cycle did with it.
+type Outcome struct {
+	protocol.Identity
+	ISIN           string
+	Quantity, Cash uint64
+	Status
+	// Next is where a feed goes on after this outcome.
+	Next Cursor
+}
+
+// A Page is some outcomes of one cycle. A cycle's last page has none, and its Next is the following cycle.
+type Page struct {
+	Outcomes []Outcome
+	// Next is where to resume. Store it together with whatever was made of the page.
+	Next Cursor
+}
+
+// Outcomes yields what each cycle did with the member's obligations, from the cursor to the end
+// of the last cycle, and waits for cycles to come. An obligation appears once for each cycle that
+// carried it, and then once as settled or rejected. Three authorities agree on every page, and
+// which three does not matter, so there is no gap or repeat however nodes come and go. It ends after
+// yielding an error.
+func (h *Handle) Outcomes(ctx context.Context, from Cursor, last uint64) iter.Seq2[Page, error] {
+	return func(yield func(Page, error) bool) {
+		from := from
+		if from.Cycle == 0 {
+			from = Cursor{Cycle: 1}
+		}
+		shards := make([]shardFeed, h.client.Network().Shards)
+		if int(from.Shard) >= len(shards) || from.Cycle > h.client.Network().LastCycle() {
+			yield(Page{}, &RefusedError{protocol.Malformed})
+			return
+		}
+		for i := range shards {
+			shards[i] = shardFeed{handle: h, last: last, next: Cursor{Cycle: from.Cycle, Shard: uint32(i)}}
+			if i < int(from.Shard) {
+				shards[i].next.Cycle++
+			}
+		}
+		shards[from.Shard].next = from
+
+		for cycle := from.Cycle; cycle <= last; cycle++ {
+			fills, fillCtx := errgroup.WithContext(ctx)
+			fills.SetLimit(shardsAtOnce)
+			for i := range shards {
+				if s := &shards[i]; s.lacks(cycle) {
+					fills.Go(func() error { return s.fill(fillCtx) })
+				}
+			}
+			err := fills.Wait()
+			for i := 0; i < len(shards) && err == nil; {
+				s := &shards[i]
+				if some := s.take(cycle); len(some) > 0 && !yield(Page{some, some[len(some)-1].Next}, nil) {
+					return
+				}
+				if s.lacks(cycle) {
+					err = s.fill(ctx)
+				} else {
+					i++
+				}
+			}
+			if err != nil {
+				yield(Page{}, err)
+				return
+			}
+			if !yield(Page{Next: Cursor{Cycle: cycle + 1}}, nil) {
+				return
+			}
+		}
+	}
+}
+
+// A shardFeed holds at most one page of a shard's outcomes.
+type shardFeed struct {
+	handle *Handle
+	last   uint64
+	held   []Outcome
+	next   Cursor // after those
+}
+
+func (s *shardFeed) lacks(cycle uint64) bool { return len(s.held) == 0 && s.next.Cycle <= cycle }
+
+func (s *shardFeed) take(cycle uint64) (some []Outcome) {
+	n := 0
+	for n < len(s.held) && s.held[n].Cycle == cycle {
+		n++
+	}
+	some, s.held = s.held[:n:n], s.held[n:]
+	return some
+}
+
+// fill gets the next page. It asks for all the cycles that should be committed by now, and for fewer if they are not.
+func (s *shardFeed) fill(ctx context.Context) error {
+	h, from := s.handle, s.next
+	net := h.client.Network()
+	// Feeds ask when settlement should be over, and not all at once.
+	spread := min(net.Cutoff(from.Cycle).Sub(net.Cutoff(from.Cycle-1))/4, time.Second)
+	delay := min(spread, 250*time.Millisecond) + rand.N(spread+1)
+	// A change of schedule that this client has not learnt of must not put it to sleep for long.
+	wait := min(time.Until(net.Cutoff(from.Cycle).Add(delay)), 30*time.Second)
+	to := max(from.Cycle, min(s.last, net.Due(time.Now().Add(-delay))))
+	for tries := 0; ; {
+		if err := sleep(ctx, wait); err != nil {
+			return &UnansweredError{Group: protocol.Council, Cause: err, Last: fmt.Errorf("cycle %d is not committed yet", from.Cycle)}
+		}
+		asked := to // Calls that are not waited for may outlive this turn.
+		page, err := h.agreeOnPage(ctx, from.Shard, func(ctx context.Context, n *node, pass *pb.Pass) (pageMessage, error) {
+			return n.feed.GetOutcomes(ctx, &pb.GetOutcomesRequest{Pass: pass, Shard: from.Shard, From: from.message(), ToCycle: asked})
+		})
+		switch {
+		case err != nil || !page.early:
+			s.held, s.next = page.outcomes, page.next
+			return err
+		case to > from.Cycle:
+			to, wait = from.Cycle+(to-from.Cycle)/2, 0
+		default:
+			tries++
+			wait = max(min(time.Until(net.Cutoff(from.Cycle).Add(delay)), 30*time.Second), 4*backoff(tries+1))
+		}
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	if d > 0 {
+		select {
+		case <-time.After(d):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+func (c Cursor) message() *pb.Cursor {
+	return &pb.Cursor{Cycle: c.Cycle, FirstCycle: c.FirstCycle, Row: c.Row}
+}
+
+type pageMessage interface {
+	GetOutcomes() []*pb.Outcome
+	GetNext() *pb.Cursor
+	GetEarly() bool
+}
+
+// A shardPage is one answer about one shard.
+type shardPage struct {
+	outcomes []Outcome
+	next     Cursor
+	early    bool
+}
+
+// agreeOnPage returns the page that three authorities give. If they say that it is early, one of
+// them may only be lagging, so that is no more than a reason to ask again.
+func (h *Handle) agreeOnPage(ctx context.Context, shard uint32, call func(context.Context, *node, *pb.Pass) (pageMessage, error)) (shardPage, error) {
+	p := poll[shardPage]{
+		client: h.client, group: protocol.Council, pace: &h.client.pagePace, rows: 1, need: believed(protocol.Council),
+		same: func(a, b shardPage) bool {
+			return a.early == b.early && a.next == b.next && slices.Equal(a.outcomes, b.outcomes)
+		},
+		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[shardPage], error) {
+			pass, err := h.pass(n)
+			if err != nil {
+				return nil, err
+			}
+			m, err := call(ctx, n, pass)
+			if err != nil {
+				return nil, err
+			}
+			next := m.GetNext()
+			page := shardPage{make([]Outcome, len(m.GetOutcomes())), Cursor{next.GetCycle(), shard, next.GetFirstCycle(), next.GetRow()}, m.GetEarly()}
+			for i, outcome := range m.GetOutcomes() {
+				o, status := outcome.GetObligation(), toStatus(outcome.GetStatus())
+				page.outcomes[i] = Outcome{
+					api.ToIdentity(o), o.GetIsin(), o.GetQuantity(), o.GetCash(), status, Cursor{status.Cycle, shard, status.FirstCycle, outcome.GetRow() + 1},
+				}
+			}
+			return []ballot[shardPage]{{value: page, need: believed(protocol.Council)}}, nil
+		},
+	}
+	got, err := p.run(ctx)
+	return got[0], err
+}

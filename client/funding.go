@@ -1,0 +1,245 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"maps"
+	"math/big"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/protocol"
+)
+
+// Funding says what a member must have for all its unsettled obligations to settle, at one moment.
+type Funding struct {
+	// After is the last cycle that had settled. What it carried counts, and all that was saved since.
+	After       uint64
+	Obligations int
+	// Needs has every asset that those obligations move, in the genesis order.
+	Needs []Need
+
+	handle  *Handle
+	batches []uint64 // by shard
+}
+
+// A Need is a member's standing in one asset. Its sums may pass 64 bits.
+type Need struct {
+	Asset string `json:"asset"`
+	// Holds is what the account has, less its reservations.
+	Holds uint64 `json:"holds"`
+	// Out is what the member is to pay or deliver, and In what it is to receive.
+	Out *big.Int `json:"out"`
+	In  *big.Int `json:"in"`
+	// Short is what to deposit if every counterparty performs, and Worst is what to deposit if none does.
+	Short *big.Int `json:"short"`
+	Worst *big.Int `json:"worst"`
+}
+
+// Funding works out what the member needs to fund. It counts all that was acknowledged through this
+// handle, and otherwise may lag by a moment, like any read. If cycles are late it counts them all as
+// one. It cannot know whether counterparties are short.
+func (h *Handle) Funding(ctx context.Context) (*Funding, error) {
+	f := &Funding{handle: h, batches: make([]uint64, h.client.Network().Shards)}
+	held, err := h.Positions(ctx, Query{})
+	if err != nil {
+		return nil, err
+	}
+	f.After = held.Cycle
+
+	var mu sync.Mutex
+	var amount big.Int
+	needs := map[string]*Need{}
+	of := func(asset string) *Need {
+		if needs[asset] == nil {
+			needs[asset] = &Need{Asset: asset, Out: new(big.Int), In: new(big.Int)}
+		}
+		return needs[asset]
+	}
+	count := func(some []Outcome) bool {
+		mu.Lock()
+		defer mu.Unlock()
+		for i := range some {
+			o := &some[i]
+			cash, units := of(protocol.CashName).Out, of(o.ISIN).In
+			if o.Seller == h.name {
+				cash, units = of(protocol.CashName).In, of(o.ISIN).Out
+			}
+			cash.Add(cash, amount.SetUint64(o.Cash))
+			units.Add(units, amount.SetUint64(o.Quantity))
+		}
+		f.Obligations += len(some)
+		return true
+	}
+	shards, shardCtx := errgroup.WithContext(ctx)
+	shards.SetLimit(shardsAtOnce)
+	for shard := range uint32(len(f.batches)) {
+		shards.Go(func() (err error) {
+			if f.batches[shard], err = h.lastBatch(shardCtx, shard); err != nil {
+				return err
+			}
+			return f.unsettled(shardCtx, shard, count)
+		})
+	}
+	if err := shards.Wait(); err != nil {
+		return nil, err
+	}
+
+	// What a cycle in progress has locked is there for these very obligations.
+	for _, p := range slices.Concat(held.Cash.Positions, held.Bonds.Positions) {
+		if need := needs[p.Asset]; need != nil {
+			need.Holds = p.Available + p.Locked - p.Reserved
+		}
+	}
+	net := h.client.Network()
+	for _, asset := range slices.SortedFunc(maps.Keys(needs), func(a, b string) int {
+		i, _ := net.Asset(a)
+		j, _ := net.Asset(b)
+		return cmp.Or(cmp.Compare(i, j), cmp.Compare(a, b))
+	}) {
+		need := needs[asset]
+		worst := new(big.Int).Sub(need.Out, amount.SetUint64(need.Holds))
+		need.Short, need.Worst = positive(new(big.Int).Sub(worst, need.In)), positive(worst)
+		f.Needs = append(f.Needs, *need)
+	}
+	return f, nil
+}
+
+func positive(n *big.Int) *big.Int {
+	if n.Sign() < 0 {
+		n.SetInt64(0)
+	}
+	return n
+}
+
+// A Risk is an unsettled obligation that may be left out of the next cycle. If it was carried,
+// its Shortfall says who lacked what the last time.
+type Risk struct {
+	Outcome
+	// ShortOf is the asset of which the member has too little for it, or empty if it only was carried.
+	ShortOf string
+}
+
+// AtRisk yields those of the same obligations that were carried, or that take from an account
+// which is short. Which of the latter the council would leave out depends on everybody's business.
+// Under the "member" rule it would be all of the member's. They are read again, not kept in memory.
+func (f *Funding) AtRisk(ctx context.Context) iter.Seq2[Risk, error] {
+	short, anyShort := map[string]bool{}, ""
+	for _, need := range slices.Backward(f.Needs) {
+		if need.Short.Sign() > 0 {
+			short[need.Asset], anyShort = true, need.Asset
+		}
+	}
+	if f.handle.client.Network().Exclusion != protocol.ExcludeMember {
+		anyShort = ""
+	}
+	return func(yield func(Risk, error) bool) {
+		more := true
+		for shard := uint32(0); more && int(shard) < len(f.batches); shard++ {
+			err := f.unsettled(ctx, shard, func(some []Outcome) bool {
+				for i := 0; more && i < len(some); i++ {
+					risk, owed := Risk{some[i], anyShort}, protocol.CashName
+					if risk.Seller == f.handle.name {
+						owed = risk.ISIN
+					}
+					if risk.Next = (Cursor{}); short[owed] {
+						risk.ShortOf = owed
+					}
+					if risk.ShortOf != "" || risk.State == Carried {
+						more = yield(risk, nil)
+					}
+				}
+				return more
+			})
+			if err != nil {
+				yield(Risk{}, err)
+				return
+			}
+		}
+	}
+}
+
+// unsettled visits one shard's pages for as long as more are wanted.
+func (f *Funding) unsettled(ctx context.Context, shard uint32, visit func([]Outcome) (more bool)) error {
+	for next, tries := (Cursor{Cycle: f.After}), 0; next.Cycle == f.After; {
+		from := next
+		page, err := f.handle.agreeOnPage(ctx, shard, func(ctx context.Context, n *node, pass *pb.Pass) (pageMessage, error) {
+			return n.feed.GetUnsettled(ctx, &pb.GetUnsettledRequest{Pass: pass, Shard: shard, From: from.message(), ToBatch: f.batches[shard]})
+		})
+		switch {
+		case err != nil:
+			return err
+		case page.early:
+			_ = sleep(ctx, backoff(tries)) // The next poll says so, if the context has ended.
+			tries++
+		case !visit(page.outcomes):
+			return nil
+		default:
+			next = page.next
+		}
+	}
+	return nil
+}
+
+// lastBatch returns the third highest of five authorities' answers. That lies between the answers
+// of two honest ones, so liars can neither hide obligations nor name a batch that never comes.
+func (h *Handle) lastBatch(ctx context.Context, shard uint32) (uint64, error) {
+	var mu sync.Mutex
+	said := map[protocol.NodeID]uint64{}
+	quorum := protocol.Council.Quorum()
+	p := poll[bool]{
+		client: h.client, group: protocol.Council, pace: &h.client.readPace, rows: 1, need: quorum, same: equal[bool],
+		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[bool], error) {
+			pass, err := h.pass(n)
+			if err != nil {
+				return nil, err
+			}
+			m, err := n.feed.GetLastBatch(ctx, &pb.GetLastBatchRequest{Pass: pass, Shard: shard})
+			if err != nil {
+				return nil, err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			said[n.id] = m.Batch
+			return []ballot[bool]{{value: true, need: quorum}}, nil
+		},
+	}
+	if _, err := p.run(ctx); err != nil {
+		return 0, err
+	}
+	mu.Lock()
+	defer mu.Unlock()
+	batches := slices.Sorted(maps.Values(said))
+	return max(batches[len(batches)-believed(protocol.Council)], h.acknowledged.last(shard)), nil
+}
+
+// acknowledged remembers, by shard, the last batch of which a handle has seen proof.
+type acknowledged struct {
+	mu      sync.Mutex
+	batches map[uint32]uint64
+}
+
+func (a *acknowledged) note(answers []Answer) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.batches == nil {
+		a.batches = map[uint32]uint64{}
+	}
+	var last protocol.Slot
+	for _, answer := range answers {
+		if answer.Proof != nil && answer.Proof.Statement.Slot != last {
+			last = answer.Proof.Statement.Slot
+			a.batches[uint32(last.Stream)] = max(a.batches[uint32(last.Stream)], last.Number)
+		}
+	}
+}
+
+func (a *acknowledged) last(shard uint32) uint64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.batches[shard]
+}

@@ -1,0 +1,183 @@
+package authority
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/council"
+	"korvane.example/korvane/internal/feed"
+	"korvane.example/korvane/internal/group"
+	"korvane.example/korvane/internal/intake"
+	"korvane.example/korvane/internal/serve"
+	"korvane.example/korvane/protocol"
+)
+
+// feedService serves members the feeds of the shards that this process holds.
+type feedService struct {
+	*authority
+	feeds map[int]*feed.Feed
+	gate  *serve.Gate
+	cores *serve.Cores
+}
+
+func newFeedService(a *authority) (*feedService, error) {
+	n := a.node
+	s := &feedService{authority: a, feeds: map[int]*feed.Feed{}, gate: serve.NewGate(n, 16<<10).Share(128), cores: serve.NewCores(0.25)}
+	for _, st := range a.seats {
+		f, err := feed.Open(feed.Source{
+			Network: st.network, Records: st.shard.History(), Blob: n.Blob, Turn: s.turn,
+			Outcomes: func(_ context.Context, cycle uint64) (council.Outcomes, error) {
+				return council.OutcomesIn(a.council.History(), cycle, st.index), nil
+			},
+		}, filepath.Join(n.Config.DataDir, "feed", fmt.Sprint(st.index)))
+		if err != nil {
+			return nil, err
+		}
+		s.feeds[st.index] = f
+	}
+	return s, nil
+}
+
+// network returns the shard's edition, which knows every name in its records.
+func (st *seat) network() (net *protocol.Network) {
+	st.shard.View(func(shard *intake.Shard) { net = shard.Network() })
+	return net
+}
+
+func (s *feedService) settled() (cycle uint64) {
+	s.council.View(func(c *council.Council) { cycle = c.Settled() })
+	return cycle
+}
+
+// turn runs a piece of a feed's work on a few of the cores, and never near a cut-off.
+func (s *feedService) turn(ctx context.Context, work func()) error {
+	for done := false; !done; {
+		for wait := s.untilLull(); wait > 0 && ctx.Err() == nil; wait = s.untilLull() {
+			group.Sleep(ctx, wait)
+		}
+		if err := s.cores.Do(ctx, "", func() {
+			if done = s.untilLull() == 0 && ctx.Err() == nil; done {
+				work()
+			}
+		}); err != nil || !done && ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (s *feedService) untilLull() time.Duration {
+	return untilLull(s.node.Net(), s.node.Now(), s.settled)
+}
+
+// untilLull returns how long to keep out of settlement's way before asking again. That is from
+// just before a cut-off until the ledgers should be done, and longer while the council is not.
+// It is always less than half of a cycle, so feeds go on even if cycles do not.
+func untilLull(net *protocol.Network, now time.Time, settled func() uint64) time.Duration {
+	due := net.Due(now)
+	last, next := net.Cutoff(due), net.Cutoff(due+1)
+	cycle, since := next.Sub(last), now.Sub(last)
+	switch brief := min(cycle/4, 250*time.Millisecond); {
+	case next.Sub(now) <= min(cycle/10, 100*time.Millisecond):
+		return next.Sub(now)
+	case due == 0:
+	case since < brief:
+		return brief - since
+	case since < min(cycle/3, 5*time.Second) && settled() < due:
+		return brief / 10
+	}
+	return 0
+}
+
+// enter admits a member's call about a shard.
+func (s *feedService) enter(ctx context.Context, pass *pb.Pass, shard uint32) (f *feed.Feed, member protocol.Member, leave func(), err error) {
+	if leave, err = s.gate.Enter(ctx, pass, 0, 0); err != nil {
+		return nil, 0, nil, err
+	}
+	member, isMember := s.node.Net().Member(pass.GetMember())
+	switch f = s.feeds[int(shard)]; {
+	case !isMember:
+		err = api.Error(protocol.NotAParty)
+	case f == nil:
+		err = api.Error(protocol.Malformed)
+	default:
+		return f, member, leave, nil
+	}
+	leave()
+	return nil, 0, nil, err
+}
+
+func (s *feedService) GetOutcomes(ctx context.Context, request *pb.GetOutcomesRequest) (*pb.GetOutcomesResponse, error) {
+	f, member, leave, err := s.enter(ctx, request.Pass, request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	if request.From.GetCycle() == 0 {
+		return nil, api.Error(protocol.Malformed)
+	}
+	response := new(pb.GetOutcomesResponse)
+	response.Outcomes, response.Next, response.Early, err = s.page(ctx, request.Shard, request.ToCycle, func() (feed.Page, error) {
+		return f.Outcomes(ctx, member, toCursor(request.From), request.ToCycle)
+	})
+	return response, err
+}
+
+func (s *feedService) GetUnsettled(ctx context.Context, request *pb.GetUnsettledRequest) (*pb.GetUnsettledResponse, error) {
+	f, member, leave, err := s.enter(ctx, request.Pass, request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	response := new(pb.GetUnsettledResponse)
+	response.Outcomes, response.Next, response.Early, err = s.page(ctx, request.Shard, request.From.GetCycle(), func() (feed.Page, error) {
+		return f.Unsettled(ctx, member, toCursor(request.From), request.ToBatch)
+	})
+	return response, err
+}
+
+func (s *feedService) GetLastBatch(ctx context.Context, request *pb.GetLastBatchRequest) (*pb.GetLastBatchResponse, error) {
+	_, _, leave, err := s.enter(ctx, request.Pass, request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	response := new(pb.GetLastBatchResponse)
+	s.seats[request.Shard].shard.View(func(shard *intake.Shard) { response.Batch = shard.LastBatch() })
+	return response, nil
+}
+
+func toCursor(m *pb.Cursor) feed.Cursor {
+	return feed.Cursor{Cycle: m.GetCycle(), First: m.GetFirstCycle(), Row: m.GetRow()}
+}
+
+// page reads a page that needs a cycle to be committed, and converts it.
+func (s *feedService) page(ctx context.Context, shard uint32, committed uint64, read func() (feed.Page, error)) (outcomes []*pb.Outcome, next *pb.Cursor, early bool, err error) {
+	if committed > s.settled() {
+		return nil, nil, true, nil
+	}
+	page, err := read()
+	switch {
+	case errors.Is(err, feed.ErrEarly):
+		return nil, nil, true, nil
+	case err != nil:
+		if ctx.Err() == nil {
+			s.node.Log.Warn("a feed cannot be read", "error", err)
+		}
+		return nil, nil, false, api.Error(protocol.NotReady)
+	}
+	net := s.seats[shard].network()
+	outcomes = make([]*pb.Outcome, len(page.Outcomes))
+	for i, o := range page.Outcomes {
+		outcomes[i] = &pb.Outcome{Row: o.Position, Status: statusMessage(net, o.Ref.Cycle, o.Status), Obligation: &pb.Obligation{
+			TradeDate: uint32(o.TradeDate), Buyer: net.MemberName(o.Terms.Buyer), Seller: net.MemberName(o.Terms.Seller), TradeId: o.TradeID,
+			Isin: net.AssetName(o.Terms.Security), Quantity: uint64(o.Terms.Quantity), Cash: uint64(o.Terms.Cash),
+		}}
+	}
+	return outcomes, &pb.Cursor{Cycle: page.Next.Cycle, FirstCycle: page.Next.First, Row: page.Next.Row}, false, nil
+}

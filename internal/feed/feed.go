@@ -1,0 +1,236 @@
+// Package feed answers a member's questions about all its obligations in one shard: what
+// each cycle did with them, and which have yet to settle.
+//
+// Intake keeps nothing by member, and this asks nothing of it. When somebody first asks
+// about a cycle, its batches are read back and sorted by member into a scratch file,
+// which serves everybody else. The files are only a cache.
+//
+// A page follows from the question and the log alone, whatever is cached. So honest
+// authorities give equal pages, and a member may take the next one from any of them.
+package feed
+
+import (
+	"context"
+	"errors"
+	"os"
+	"sort"
+
+	"korvane.example/korvane/internal/council"
+	"korvane.example/korvane/internal/intake"
+	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/protocol"
+)
+
+// A page ends when it has so many outcomes, or when so many rows have been looked at for
+// it, or so many batches might have had to be read. These are part of the protocol.
+const (
+	pageOutcomes = 4096
+	pageRows     = 1 << 17
+	pageBatches  = 1024
+	// cycleBatches is what a cycle counts for besides its batches.
+	cycleBatches = 4
+)
+
+// ErrEarly says that the shard has not yet come to what was asked about.
+var ErrEarly = errors.New("the shard has not come so far")
+
+// A Source is where a feed finds a shard's history.
+type Source struct {
+	// Network returns the latest. Members and securities never change their numbers.
+	Network func() *protocol.Network
+	Records machine.Records
+	Blob    func(context.Context, protocol.Hash) ([]byte, error)
+	// Outcomes returns the exceptions of a committed cycle.
+	Outcomes func(ctx context.Context, cycle uint64) (council.Outcomes, error)
+	// Turn runs a short piece of work when that is in nobody's way, unless ctx ends first.
+	Turn func(ctx context.Context, work func()) error
+}
+
+// A Feed is safe for concurrent use.
+type Feed struct {
+	source     Source
+	dir        string
+	runBytes   int
+	indexes    *cache[index]
+	exceptions *cache[exceptions]
+}
+
+// Open returns a feed whose scratch files are in dir, which it empties.
+func Open(source Source, dir string) (*Feed, error) {
+	// A cycle's outcomes reach back as far as obligations are carried, and the open cycle is asked about too.
+	needed := source.Network().CarryCycles + 3
+	return &Feed{
+		source: source, dir: dir, runBytes: 8 << 20,
+		indexes:    newCache(needed, weight{memory: 64 << 20, disk: 2 << 30}, (*index).weigh, (*index).discard),
+		exceptions: newCache(2, weight{memory: 32 << 20}, (*exceptions).weigh, func(*exceptions) {}),
+	}, errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700))
+}
+
+// A Cursor is a place among one member's outcomes, which are in the order of its fields.
+type Cursor struct {
+	Cycle uint64 // that had the outcome
+	First uint64 // the obligation's first cycle
+	Row   uint32 // its position among the member's obligations of that first cycle
+}
+
+// An Outcome is what a cycle did with an obligation, or else that it is pending.
+type Outcome struct {
+	Row
+	Status council.Status
+}
+
+// A Page is some outcomes, and where to go on.
+type Page struct {
+	Outcomes []Outcome
+	Next     Cursor
+}
+
+// A reading fills a page.
+type reading struct {
+	*Feed
+	member protocol.Member
+	page   Page
+	rows   int // that it has looked at
+}
+
+func (r *reading) full() bool { return len(r.page.Outcomes) >= pageOutcomes || r.rows >= pageRows }
+
+// Outcomes returns a page of what cycles did with a member's obligations. The
+// council must have committed the last cycle.
+func (f *Feed) Outcomes(ctx context.Context, member protocol.Member, from Cursor, last uint64) (Page, error) {
+	r := reading{Feed: f, member: member, page: Page{Next: from}}
+	for batches := uint64(0); r.page.Next.Cycle <= last && batches < pageBatches; {
+		cycle := r.page.Next.Cycle
+		before, _ := intake.Batches(f.source.Records, cycle-1)
+		through, closed := intake.Batches(f.source.Records, cycle)
+		if !closed {
+			return Page{}, ErrEarly
+		}
+		batches += cycleBatches + through - before
+		if err := r.decided(ctx, func(*Row, council.Status) bool { return true }); err != nil || r.full() {
+			return r.page, err
+		}
+		r.page.Next = Cursor{Cycle: cycle + 1}
+	}
+	return r.page, nil
+}
+
+// Unsettled returns a page of a member's obligations that were carried on from the
+// cursor's cycle, or saved since by a batch up to the last. It leaves out those whose
+// cancellation is sure to win. The council must have committed that cycle.
+func (f *Feed) Unsettled(ctx context.Context, member protocol.Member, from Cursor, lastBatch uint64) (Page, error) {
+	records, settled := f.source.Records, from.Cycle
+	lastCycle := settled
+	if lastBatch > 0 {
+		filing, ok := intake.Filed(records, lastBatch)
+		if !ok {
+			return Page{}, ErrEarly
+		}
+		lastCycle = filing.First.Cycle
+	}
+	stands := func(row *Row) bool {
+		c, cancelled := intake.CancellationOf(records, row.Ref)
+		return !cancelled || c.Batch > lastBatch || c.Cycle > max(row.Ref.Cycle, settled+1)
+	}
+
+	r := reading{Feed: f, member: member, page: Page{Next: from}}
+	if settled > 0 {
+		err := r.decided(ctx, func(row *Row, s council.Status) bool { return s.State == council.Carried && stands(row) })
+		if err != nil || r.full() {
+			return r.page, err
+		}
+	}
+	for first, batches := max(from.First, settled+1), uint64(0); first <= lastCycle; first++ {
+		if batches >= pageBatches {
+			r.page.Next = Cursor{Cycle: settled, First: first}
+			return r.page, nil
+		}
+		before, _ := intake.Batches(records, first-1)
+		through, closed := intake.Batches(records, first)
+		if first == lastCycle {
+			through = lastBatch
+		} else if !closed {
+			return Page{}, ErrEarly
+		}
+		batches += cycleBatches + through - before
+		err := r.visit(ctx, first, through, func(row *Row) (council.Status, bool) { return council.Status{State: council.Pending}, stands(row) })
+		if err != nil || r.full() {
+			return r.page, err
+		}
+	}
+	r.page.Next = Cursor{Cycle: settled + 1}
+	return r.page, nil
+}
+
+// decided adds the wanted outcomes of the cursor's cycle, from the cursor on.
+func (r *reading) decided(ctx context.Context, wanted func(*Row, council.Status) bool) error {
+	cycle := r.page.Next.Cycle
+	if r.page.Next.First > cycle {
+		return nil
+	}
+	rest, err := r.exceptionsOf(ctx, cycle)
+	if err != nil {
+		return err
+	}
+	for from := r.page.Next.First; from <= cycle && !r.full(); {
+		// An older cycle matters only if something of it was still due, which would be an exception.
+		rest = rest[sort.Search(len(rest), func(i int) bool { return rest[i].Ref.Cycle >= from }):]
+		first := cycle
+		if len(rest) > 0 {
+			first = rest[0].Ref.Cycle
+		}
+		through, closed := intake.Batches(r.source.Records, first)
+		if !closed {
+			return ErrEarly
+		}
+		if err := r.visit(ctx, first, through, func(row *Row) (council.Status, bool) {
+			status, exception := rest.Find(row.Ref)
+			if !exception {
+				status = council.Status{State: council.Settled, Cycle: cycle}
+			}
+			return status, (exception || first == cycle) && wanted(row, status)
+		}); err != nil {
+			return err
+		}
+		from = first + 1
+	}
+	return nil
+}
+
+// visit moves the cursor over the member's rows of one first cycle, as far as a batch,
+// and adds those to which judge gives a status. It stops when the page is full.
+func (r *reading) visit(ctx context.Context, first, through uint64, judge func(*Row) (council.Status, bool)) error {
+	next := &r.page.Next
+	if next.First != first {
+		next.First, next.Row = first, 0
+	}
+	return r.rowsOf(ctx, first, through, r.member, next.Row, func(row *Row) bool {
+		if status, wanted := judge(row); wanted {
+			r.page.Outcomes = append(r.page.Outcomes, Outcome{*row, status})
+		}
+		next.Row, r.rows = row.Position+1, r.rows+1
+		return !r.full()
+	})
+}
+
+// exceptions are those of one cycle, once they have been fetched.
+type exceptions struct {
+	list    council.Outcomes
+	fetched bool
+}
+
+func (e *exceptions) weigh() weight { return weight{memory: 64 * int64(cap(e.list))} }
+
+func (f *Feed) exceptionsOf(ctx context.Context, cycle uint64) (list council.Outcomes, err error) {
+	entry := f.exceptions.take(cycle)
+	defer entry.release()
+	err = entry.use(ctx, func(e *exceptions) (err error) {
+		if !e.fetched {
+			e.list, err = f.source.Outcomes(ctx, cycle)
+			e.fetched = err == nil
+		}
+		list = e.list
+		return err
+	})
+	return list, err
+}

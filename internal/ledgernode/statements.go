@@ -1,0 +1,75 @@
+package ledgernode
+
+import (
+	"context"
+	"time"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/group"
+	"korvane.example/korvane/internal/ledger"
+	"korvane.example/korvane/internal/serve"
+	"korvane.example/korvane/protocol"
+)
+
+// statements serves members the history of their accounts. It has a gate and cores of
+// its own, so that the end of a day does not crowd out reads of the present.
+type statements struct {
+	node  *group.Node
+	books *follower
+	filed func() uint64
+	gate  *serve.Gate
+	cores *serve.Cores
+}
+
+func newStatements(n *group.Node, books *follower) *statements {
+	s := &statements{node: n, books: books, gate: serve.NewGate(n, 4<<10).Share(32), cores: serve.NewCores(0.125)}
+	books.View(func(l *ledger.Ledger) { s.filed = l.Filed })
+	return s
+}
+
+// read lets a member read its journal up to a cycle.
+func (s *statements) read(ctx context.Context, pass *pb.Pass, cycle uint64, work func(*protocol.Network, protocol.Member)) error {
+	leave, err := s.gate.Enter(ctx, pass, 0, 0)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	member, ok := s.node.Net().Member(pass.GetMember())
+	if !ok {
+		return api.Error(protocol.NotAParty)
+	}
+	for until := time.Now().Add(readPatience); s.filed() < cycle; group.Sleep(ctx, readPatience/20) {
+		if time.Now().After(until) || ctx.Err() != nil {
+			return api.Error(protocol.NotReady)
+		}
+	}
+	var net *protocol.Network
+	s.books.View(func(l *ledger.Ledger) { net = l.Network() })
+	return s.cores.Do(ctx, pass.Member, func() { work(net, member) })
+}
+
+func (s *statements) GetBalances(ctx context.Context, request *pb.GetBalancesRequest) (*pb.GetBalancesResponse, error) {
+	response := new(pb.GetBalancesResponse)
+	return response, s.read(ctx, request.Pass, request.Cycle, func(net *protocol.Network, member protocol.Member) {
+		for _, b := range ledger.Balances(s.books.History(), member, request.Cycle) {
+			response.Balances = append(response.Balances, &pb.Balance{Asset: net.AssetName(b.Asset), Amount: uint64(b.Amount)})
+		}
+	})
+}
+
+func (s *statements) GetMovements(ctx context.Context, request *pb.GetMovementsRequest) (*pb.GetMovementsResponse, error) {
+	response := new(pb.GetMovementsResponse)
+	return response, s.read(ctx, request.Pass, request.ToCycle, func(net *protocol.Network, member protocol.Member) {
+		entries, next := ledger.Entries(s.books.History(), member, ledger.Place{Cycle: request.Cycle, Step: request.Step}, request.ToCycle)
+		response.NextCycle, response.NextStep = next.Cycle, next.Step
+		for _, e := range entries {
+			for _, change := range e.Changes {
+				response.Movements = append(response.Movements, &pb.Movement{
+					Cycle: e.Cycle, Kind: pb.Movement_Kind(e.Cause), Id: e.ID, Counterparty: e.Counterparty,
+					Asset: net.AssetName(change.Asset), Amount: change.Amount,
+				})
+			}
+		}
+	})
+}
