@@ -35,11 +35,13 @@ const (
 	Enacted
 	// NewRoster lists the one ReplaceNode with which epoch Number begins.
 	NewRoster
+	// Anchor says that Root is the hash of the first Number frames of a machine's history. Stream is the group.
+	Anchor
 
 	kindLimit
 )
 
-var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve", "ballot", "amendment", "roster"}
+var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve", "ballot", "amendment", "roster", "anchor"}
 
 // String names the kind.
 func (k Kind) String() string {
@@ -81,7 +83,7 @@ func (s Slot) valid() bool {
 		return s.Stream < MaxShards
 	case Instruction, Receipt:
 		return s.Stream == uint16(TitleNet) || s.Stream == uint16(ReserveLedger)
-	case EntryStored:
+	case EntryStored, Anchor:
 		return int(s.Stream) < len(Groups)
 	}
 	return s.Kind != 0 && s.Kind < kindLimit && s.Stream == 0
@@ -89,7 +91,7 @@ func (s Slot) valid() bool {
 
 // Speaker returns the group whose signatures count for this slot.
 func (s Slot) Speaker() Group {
-	if s.Kind == Receipt || s.Kind == EntryStored {
+	if s.Kind == Receipt || s.Kind == EntryStored || s.Kind == Anchor {
 		return Group(s.Stream)
 	}
 	return Council

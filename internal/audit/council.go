@@ -1,0 +1,232 @@
+package audit
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"korvane.example/korvane/internal/council"
+	"korvane.example/korvane/internal/intake"
+	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol"
+)
+
+// A councilAudit holds the council to one certificate for each digest, to commits
+// that both ledgers had locked, and to legs that are the sum of what settled.
+type councilAudit struct {
+	*reel
+	*council.Council
+	shards []*shardAudit
+	ended  chan struct{}
+
+	said  [len(protocol.Groups)][]gist
+	heard [len(protocol.Groups)][]hearing
+
+	shares    map[uint64][]share // of the cycles that are collected, and not yet committed
+	collected uint64
+	carried   []due
+	previous  protocol.Hash
+	attempts  map[protocol.Hash]*attempt // of the cycle that is being settled
+	certified map[protocol.Hash]bool
+
+	commits, aborts, settled, rejected, legs uint64
+}
+
+type due struct {
+	ref intake.Ref
+	trade
+}
+
+// An attempt is a proposal, and what each ledger was told and has said of it.
+type attempt struct {
+	proposal protocol.Proposal
+	legs     [len(protocol.Groups)][]protocol.Leg
+	locked   [len(protocol.Groups)]bool
+}
+
+func newCouncil(r *reel) *councilAudit {
+	r.cycle = 1
+	c := &councilAudit{
+		reel: r, ended: make(chan struct{}), shares: map[uint64][]share{},
+		attempts: map[protocol.Hash]*attempt{}, certified: map[protocol.Hash]bool{},
+	}
+	c.Council = council.New(r.audit.genesis, machine.Memory{}, c.intake)
+	return c
+}
+
+func (c *councilAudit) run(ctx context.Context) {
+	c.reel.run(ctx, c)
+	close(c.ended)
+}
+
+// intake waits for the shards, as the council does in a node.
+func (c *councilAudit) intake(cycle uint64) (cycles []intake.Cycle) {
+	for ; c.collected < cycle; c.collected++ {
+		for _, s := range c.shards {
+			share, ok := <-s.closed
+			switch {
+			case !ok && s.finding != nil:
+				panic(blocked{errBlocked})
+			case !ok:
+				panic(blocked{fmt.Errorf("%s ends before this cycle's cut: a piece is missing", s.name.File())})
+			}
+			c.shares[c.collected+1] = append(c.shares[c.collected+1], share)
+		}
+	}
+	for _, share := range c.shares[cycle] {
+		cycles = append(cycles, share.Cycle)
+	}
+	return cycles
+}
+
+// vet has nothing to do, because the council verifies members' requests itself.
+func (c *councilAudit) vet(*protocol.Network, []*loaded) {}
+
+func (c *councilAudit) play(b *loaded) error {
+	for _, e := range b.entries {
+		if e.Statement.Kind != protocol.Receipt {
+			continue
+		}
+		ledger := e.Statement.Speaker()
+		c.heard[ledger] = append(c.heard[ledger], c.hear(e.Statement))
+		report, _ := protocol.ParseReport(e.Items) // One that cannot be read locks nothing.
+		for _, result := range report.Results {
+			if a := c.attempts[result.Digest]; a != nil && result.Outcome == protocol.Locked {
+				a.locked[ledger] = true
+			}
+		}
+	}
+
+	// A cycle's certificates must go to both ledgers alike, and a reservation's to one.
+	var verdicts [len(protocol.Groups)][]protocol.Certificate
+	for _, instruction := range c.Apply(b.Height, b.entries) {
+		ledger := protocol.Group(instruction.Statement.Stream)
+		c.said[ledger] = append(c.said[ledger], gistOf(instruction.Statement))
+		for _, item := range instruction.Items {
+			step, _ := wire.Parse(item, protocol.ReadStep)
+			switch step := step.(type) {
+			case protocol.Lock:
+				c.propose(ledger, step)
+			case protocol.Certificate:
+				if c.attempts[step.Digest] != nil {
+					verdicts[ledger] = append(verdicts[ledger], step)
+				} else if err := c.certify(step.Digest); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	if !slices.Equal(verdicts[protocol.TitleNet], verdicts[protocol.ReserveLedger]) {
+		return errors.New("the two ledgers are given different certificates")
+	}
+	for _, certificate := range verdicts[protocol.TitleNet] {
+		if err := c.decide(certificate); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *councilAudit) propose(ledger protocol.Group, lock protocol.Lock) {
+	digest := c.audit.genesis.ProposalDigest(&lock.Proposal)
+	if c.attempts[digest] == nil {
+		c.attempts[digest] = &attempt{proposal: lock.Proposal}
+	}
+	c.attempts[digest].legs[ledger] = lock.Part.Legs
+}
+
+func (c *councilAudit) certify(digest protocol.Hash) error {
+	if c.certified[digest] {
+		return fmt.Errorf("digest %x has a second certificate", digest)
+	}
+	c.certified[digest] = true
+	return nil
+}
+
+func (c *councilAudit) decide(certificate protocol.Certificate) error {
+	if err := c.certify(certificate.Digest); err != nil {
+		return err
+	}
+	a := c.attempts[certificate.Digest]
+	delete(c.attempts, certificate.Digest)
+	switch p := &a.proposal; {
+	case certificate.Verdict == protocol.Abort:
+		c.aborts++
+		return nil
+	case p.Cycle != c.cycle || p.Previous != c.previous:
+		return fmt.Errorf("attempt %d of cycle %d is committed out of turn", p.Attempt, p.Cycle)
+	case !a.locked[protocol.TitleNet] || !a.locked[protocol.ReserveLedger]:
+		return fmt.Errorf("attempt %d is committed, though a ledger had not locked it", p.Attempt)
+	}
+	if err := c.addUp(a); err != nil {
+		return err
+	}
+	delete(c.shares, c.cycle)
+	c.cycle, c.previous, c.commits, c.legs = c.cycle+1, certificate.Digest, c.commits+1, c.legs+a.proposal.Legs
+	return nil
+}
+
+// addUp asks the council what became of each obligation that was due, as a member
+// would. The answers must be just those that the committed proposal implies.
+func (c *councilAudit) addUp(a *attempt) error {
+	sums := make(tally, a.proposal.Legs)
+	var carried []due
+	var leftOut []intake.Ref
+	outcome := func(d due) error {
+		status := c.Status(d.ref)
+		switch {
+		case status.Cycle != c.cycle || status.State == council.Pending:
+			return fmt.Errorf("obligation %d that shard %d saved for cycle %d is due, and has no outcome", d.ref.Index, d.ref.Shard, d.ref.Cycle)
+		case status.State == council.Settled:
+			sums.add(protocol.AccountOf(d.buyer, protocol.Cash), -d.cash)
+			sums.add(protocol.AccountOf(d.seller, protocol.Cash), d.cash)
+			sums.add(protocol.AccountOf(d.buyer, d.security), d.quantity)
+			sums.add(protocol.AccountOf(d.seller, d.security), -d.quantity)
+			c.settled++
+			return nil
+		case status.State == council.Carried:
+			carried = append(carried, d)
+		default:
+			c.rejected++
+		}
+		leftOut = append(leftOut, d.ref)
+		return nil
+	}
+	for _, d := range c.carried {
+		if err := outcome(d); err != nil {
+			return err
+		}
+	}
+	for shard, share := range c.shares[c.cycle] {
+		for i, t := range share.trades {
+			if err := outcome(due{intake.Ref{Cycle: c.cycle, Shard: uint16(shard), Index: uint32(i)}, t}); err != nil {
+				return err
+			}
+		}
+	}
+	c.carried = carried
+
+	list := wire.AppendList(nil, leftOut, func(ref intake.Ref, b []byte) []byte {
+		return wire.AppendUint(wire.AppendUint(wire.AppendUint(b, ref.Cycle), ref.Shard), ref.Index)
+	})
+	if sha256.Sum256(list) != a.proposal.LeftOut {
+		return errors.New("the obligations that did not settle are not those that the committed proposal leaves out")
+	}
+	for _, leg := range slices.Concat(a.legs[:]...) {
+		sums.add(leg.Account, -leg.Amount)
+	}
+	if account, found := sums.uneven(); found {
+		return fmt.Errorf("the leg of %s is not the sum of the obligations that settled", describeAccount(c.audit.genesis, account))
+	}
+	return nil
+}
+
+func describeAccount(net *protocol.Network, a protocol.Account) string {
+	if !net.Holds(a.Asset().Ledger(), a) {
+		return fmt.Sprintf("account %x", uint64(a))
+	}
+	return net.MemberName(a.Member()) + " in " + net.AssetName(a.Asset())
+}

@@ -1,0 +1,197 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+
+	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/tape"
+	"korvane.example/korvane/protocol"
+)
+
+// A stretch of a tape has its signatures checked by one core, in one go.
+const (
+	stretchBytes  = 512 << 10
+	stretchFrames = 256
+)
+
+// A reel is one tape under audit.
+type reel struct {
+	audit *Audit
+	name  tape.Name
+	path  string
+
+	frame, cycle uint64 // how far the audit has come
+	anchor       protocol.Attestation
+	finished     bool // whether the machine has been given all of it
+	attestations uint64
+	finding      *Finding
+}
+
+// note keeps the earliest finding.
+func (r *reel) note(f *Finding) {
+	if f.File = r.name.File(); r.finding == nil || f.Frame < r.finding.Frame {
+		r.finding = f
+	}
+}
+
+// errBlocked ends the audit of a tape that needs another, in which something is wrong.
+var errBlocked = errors.New("another tape is at fault")
+
+func (r *reel) fail(err error) {
+	if err != nil && !errors.Is(err, errBlocked) {
+		r.note(&Finding{Frame: r.frame, Cycle: r.cycle, What: err.Error()})
+	}
+}
+
+// read gives each block to more, until that has had enough. It returns the frame that it has reached.
+func (r *reel) read(ctx context.Context, more func(*tape.Block) bool) (frame uint64, err error) {
+	file, err := os.Open(r.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, errors.New("the file is missing")
+	} else if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	blocks, err := tape.NewReader(file, r.audit.genesis.Hash, r.name)
+	if err != nil {
+		return 0, err
+	}
+	r.anchor = blocks.Anchor
+	for ctx.Err() == nil {
+		b, err := blocks.Next()
+		if err == io.EOF || err == nil && !more(b) {
+			return 0, nil
+		} else if err != nil {
+			return min(blocks.Frames()+1, r.anchor.Statement.Number), err
+		}
+	}
+	return 0, ctx.Err()
+}
+
+func (r *reel) skim(ctx context.Context) {
+	if frame, err := r.read(ctx, func(*tape.Block) bool { return true }); err != nil {
+		r.note(&Finding{Frame: frame, What: err.Error()})
+	}
+}
+
+// A player is a machine under audit, with the books that are kept beside it.
+type player interface {
+	Reads(protocol.Slot) bool
+	// vet checks signatures that the machine takes on trust. Several calls may run at once.
+	vet(net *protocol.Network, blocks []*loaded)
+	// play applies a block, and checks what comes of it.
+	play(b *loaded) error
+}
+
+// A loaded block has had its signatures checked.
+type loaded struct {
+	*tape.Block
+	entries []machine.Entry
+	// batches has the obligations of each entry that orders a batch.
+	batches [][]protocol.Obligation
+	err     error
+}
+
+type stretch struct {
+	blocks []*loaded
+	bytes  int
+	ready  chan struct{}
+}
+
+// run plays the whole tape. Signatures are most of the work, so other cores check them ahead.
+func (r *reel) run(ctx context.Context, p player) {
+	ctx, stop := context.WithCancel(ctx)
+	ahead := make(chan *stretch, max(2, 2*cap(r.audit.cores)/r.audit.genesis.Shards))
+	var unread error
+	go func() {
+		defer close(ahead)
+		unread = r.readAhead(ctx, p, ahead)
+	}()
+	err := r.playAll(p, ahead)
+	stop()
+	for range ahead {
+	}
+	if err == nil {
+		err = unread
+	}
+	if r.finished = err == nil; r.finished {
+		r.frame = 0
+		if bad := r.audit.genesis.Verify(r.anchor); bad != nil {
+			r.cycle, err = 0, fmt.Errorf("its anchor does not hold: %w", bad)
+		}
+	}
+	r.fail(err)
+}
+
+func (r *reel) readAhead(ctx context.Context, p player, ahead chan<- *stretch) error {
+	s := new(stretch)
+	send := func() {
+		full := s
+		s, full.ready = new(stretch), make(chan struct{})
+		go func() {
+			r.audit.cores <- struct{}{}
+			r.load(r.audit.genesis, p, full.blocks)
+			<-r.audit.cores
+			close(full.ready)
+		}()
+		ahead <- full
+	}
+	_, err := r.read(ctx, func(b *tape.Block) bool {
+		if s.blocks, s.bytes = append(s.blocks, &loaded{Block: b}), s.bytes+b.Size; s.bytes >= stretchBytes || len(s.blocks) == stretchFrames {
+			send()
+		}
+		return true
+	})
+	send()
+	return err
+}
+
+func (r *reel) load(net *protocol.Network, p player, blocks []*loaded) {
+	for _, b := range blocks {
+		b.entries, b.err = b.Load(net, r.name.Group, p.Reads)
+	}
+	p.vet(net, blocks)
+}
+
+func (r *reel) playAll(p player, ahead <-chan *stretch) (err error) {
+	// A machine crashes on what no honest quorum signs. Here that is a finding.
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case blocked:
+			err = cause.error
+		default:
+			err = fmt.Errorf("no machine can take this: %v", cause)
+		}
+	}()
+	for s := range ahead {
+		<-s.ready
+		for _, b := range s.blocks {
+			if r.frame = b.Frame; b.err != nil {
+				return b.err
+			}
+			if err := p.play(b); err != nil {
+				return err
+			}
+			for _, e := range b.entries {
+				if e.Statement.Kind != 0 {
+					r.attestations++
+				}
+			}
+		}
+		r.audit.Done.Add(int64(s.bytes))
+	}
+	return nil
+}
+
+// blocked carries an error out of a machine that has called back, and cannot be answered.
+type blocked struct{ error }
+
+func (r *reel) hear(s protocol.Statement) hearing {
+	return hearing{gistOf(s), s.Number, r.frame, r.cycle}
+}

@@ -1,0 +1,85 @@
+package audit
+
+import (
+	"fmt"
+	"strings"
+	"text/tabwriter"
+
+	"korvane.example/korvane/protocol"
+)
+
+// A Report is the outcome of an audit. It has either a finding or figures.
+type Report struct {
+	Passed  bool         `json:"passed"`
+	Genesis protocol.Key `json:"genesis_hash"`
+	Finding *Finding     `json:"finding,omitempty"`
+	Figures *Figures     `json:"figures,omitempty"`
+}
+
+// Figures say what a sound history holds.
+type Figures struct {
+	// Cycles counts those that are followed from their obligations to both ledgers' books.
+	Cycles uint64 `json:"cycles"`
+	// LastCommit is the digest that committed the last cycle on the council's tape.
+	LastCommit protocol.Key `json:"last_commit"`
+	Commits    uint64       `json:"commits"`
+	Aborts     uint64       `json:"aborts"`
+	Legs       uint64       `json:"legs"`
+
+	// Every obligation that was saved is settled, rejected, or still open where the export ends.
+	Saved    uint64 `json:"saved"`
+	Settled  uint64 `json:"settled"`
+	Rejected uint64 `json:"rejected"`
+	Open     uint64 `json:"open"`
+
+	Orders       uint64 `json:"orders"`
+	Reservations uint64 `json:"reservations"`
+	// Cash is ReserveLedger's supply at the end, in cents.
+	Cash int64 `json:"cash"`
+
+	// Signatures counts those of members on obligations, and Attestations those of quorums.
+	Signatures   uint64 `json:"signatures"`
+	Attestations uint64 `json:"attestations"`
+	// Beyond counts instructions that the ledgers took after the council's tape ends.
+	// Their signatures and effects are checked, but they cannot be worked out again.
+	Beyond uint64 `json:"instructions_beyond"`
+}
+
+func figures(c *councilAudit, ledgers []*ledgerAudit) *Figures {
+	f := &Figures{
+		Cycles: c.commits, LastCommit: c.previous, Commits: c.commits, Aborts: c.aborts, Legs: c.legs,
+		Settled: c.settled, Rejected: c.rejected,
+	}
+	for _, r := range c.audit.reels {
+		f.Attestations += r.attestations + 1
+	}
+	for _, s := range c.shards {
+		f.Saved, f.Signatures = f.Saved+uint64(len(s.saved)), f.Signatures+s.signatures
+	}
+	f.Open = f.Saved - f.Settled - f.Rejected
+	for _, l := range ledgers {
+		f.Cycles, f.Beyond = min(f.Cycles, l.cycle-1), f.Beyond+uint64(max(0, len(l.said)-len(c.said[l.name.Group])))
+		f.Orders, f.Reservations, f.Cash = f.Orders+l.orders, f.Reservations+l.reservations, f.Cash+l.supply[protocol.Cash]
+	}
+	return f
+}
+
+// String gives the report in words.
+func (r *Report) String() string {
+	if !r.Passed {
+		return fmt.Sprintf("FAILED: %v\n", r.Finding)
+	}
+	var text strings.Builder
+	f, w := r.Figures, tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(w, "PASSED: the history is sound, from the genesis to the end of cycle %d.\n\n", f.Cycles)
+	fmt.Fprintf(w, "Genesis\t%x\nLast commit\t%x\n", r.Genesis[:], f.LastCommit[:])
+	fmt.Fprintf(w, "Obligations\t%d saved: %d settled, %d rejected, %d still open\n", f.Saved, f.Settled, f.Rejected, f.Open)
+	fmt.Fprintf(w, "Cycles\t%d commits with %d legs, and %d aborts\n", f.Commits, f.Legs, f.Aborts)
+	fmt.Fprintf(w, "Ledgers\t%d orders and %d reservations; %d cents of cash at the end\n", f.Orders, f.Reservations, f.Cash)
+	fmt.Fprintf(w, "Verified\t%d members' signatures on obligations, and %d attestations\n", f.Signatures, f.Attestations)
+	if f.Beyond > 0 {
+		fmt.Fprintf(w, "Not recomputed\t%d instructions that the ledgers took after the council's tape ends\n", f.Beyond)
+	}
+	w.Flush()
+	return text.String()
+}

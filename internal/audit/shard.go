@@ -1,0 +1,136 @@
+package audit
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+
+	"korvane.example/korvane/internal/intake"
+	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/protocol"
+)
+
+// cyclesAhead is how many closed cycles a shard may keep waiting for the council.
+const cyclesAhead = 4
+
+// A trade is a saved obligation in the audit's own books.
+type trade struct {
+	buyer, seller  protocol.Member
+	security       protocol.Asset
+	quantity, cash int64
+}
+
+// A share is one shard's part of a closed cycle: as its machine has it, and as its answers said.
+type share struct {
+	intake.Cycle
+	trades []trade
+}
+
+// A shardAudit holds a shard to its acknowledgements: each identity is saved once, for the open cycle.
+type shardAudit struct {
+	*reel
+	*intake.Shard
+	closed       chan share
+	councilEnded <-chan struct{}
+
+	// saved has the cycle for which each identity was acknowledged, by half of its hash.
+	saved      map[[16]byte]uint64
+	open       []trade
+	signatures uint64
+}
+
+func newShard(r *reel, index int, councilEnded <-chan struct{}) *shardAudit {
+	r.cycle = 1
+	return &shardAudit{
+		reel: r, Shard: intake.NewShard(r.audit.genesis, index, machine.Memory{}),
+		closed: make(chan share, cyclesAhead), councilEnded: councilEnded, saved: map[[16]byte]uint64{},
+	}
+}
+
+func (s *shardAudit) run(ctx context.Context) {
+	s.reel.run(ctx, s)
+	close(s.closed)
+}
+
+// vet verifies the members' signatures, for which the machine takes five authorities' word.
+func (s *shardAudit) vet(net *protocol.Network, blocks []*loaded) {
+	var all []protocol.Obligation
+	var owners []*loaded
+	for _, b := range blocks {
+		b.batches = make([][]protocol.Obligation, len(b.entries))
+		for i, e := range b.entries {
+			if e.Statement.Kind != protocol.BatchStored {
+				continue
+			}
+			batch, err := intake.ParseBatch(net, e.Items[0])
+			if err != nil {
+				b.err = fmt.Errorf("five authorities vouched for batch %x, which is malformed", e.Statement.Root)
+			}
+			b.batches[i], all = batch.Obligations, append(all, batch.Obligations...)
+			for range batch.Obligations {
+				owners = append(owners, b)
+			}
+		}
+	}
+	for i, reason := range net.CheckObligations(all) {
+		if reason != protocol.OK && owners[i].err == nil {
+			owners[i].err = fmt.Errorf("five authorities vouched for %s, which has %s", describe(&all[i]), reason)
+		}
+	}
+}
+
+func describe(o *protocol.Obligation) string {
+	return fmt.Sprintf("trade %q of %d, in which %q buys from %q", o.TradeID, o.TradeDate, o.Buyer, o.Seller)
+}
+
+func (s *shardAudit) play(b *loaded) error {
+	answered := s.Apply(b.Height, b.entries)
+	for i, e := range b.entries {
+		switch {
+		case e.Statement.Kind == protocol.Cut:
+			for s.cycle <= e.Statement.Number {
+				s.cut()
+			}
+		case len(answered) > 0 && answered[0].Batch == e.Statement.Root:
+			if err := s.book(b.batches[i], answered[0].Answers); err != nil {
+				return err
+			}
+			answered = answered[1:]
+		}
+		s.signatures += 2 * uint64(len(b.batches[i]))
+	}
+	return nil
+}
+
+func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.Answer) error {
+	net, scratch := s.audit.genesis, make([]byte, 0, 256)
+	for i, answer := range answers {
+		o := &obligations[i]
+		hash := sha256.Sum256(o.Identity.Append(scratch))
+		identity := [16]byte(hash[:16])
+		switch first, known := s.saved[identity]; {
+		case answer.Reason != protocol.OK:
+		case known && answer.Cycle != first:
+			return fmt.Errorf("%s is acknowledged for cycle %d, and again for cycle %d", describe(o), first, answer.Cycle)
+		case known:
+		case answer.Cycle != s.cycle:
+			return fmt.Errorf("%s is acknowledged for cycle %d, which is not the open one", describe(o), answer.Cycle)
+		default:
+			t := trade{quantity: int64(o.Quantity), cash: int64(o.Cash)}
+			t.buyer, _ = net.Member(o.Buyer)
+			t.seller, _ = net.Member(o.Seller)
+			t.security, _ = net.Asset(o.ISIN)
+			s.saved[identity], s.open = s.cycle, append(s.open, t)
+		}
+	}
+	return nil
+}
+
+func (s *shardAudit) cut() {
+	cycle, _ := s.Closed(s.cycle)
+	select {
+	case s.closed <- share{cycle, s.open}:
+	case <-s.councilEnded:
+	}
+	s.cycle, s.open = s.cycle+1, nil
+}

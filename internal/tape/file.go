@@ -1,0 +1,235 @@
+package tape
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol"
+)
+
+// A tape's file is a line with the magic and the version, the hash of the genesis,
+// and then pieces, each after its length in four bytes: first the anchor, and then
+// each frame with its chain, followed by its blobs. Nothing else is allowed, so
+// there is no byte that the anchor does not vouch for.
+const (
+	magic    = "korvane tape "
+	version  = "1\n"
+	maxPiece = 64 << 20
+)
+
+// A Name says whose tape it is.
+type Name struct {
+	Group   protocol.Group
+	Machine string // as its follower is called
+}
+
+// Council names the tape of the council itself.
+var Council = Name{protocol.Council, "council"}
+
+// Shard names the tape of a shard of intake.
+func Shard(i int) Name { return Name{protocol.Council, fmt.Sprint("shard-", i)} }
+
+// Ledger names the tape of a ledger.
+func Ledger(g protocol.Group) Name { return Name{g, "ledger"} }
+
+// Names lists a group's tapes. The council's own comes before those of its shards.
+func Names(net *protocol.Network, g protocol.Group) []Name {
+	if g.IsLedger() {
+		return []Name{Ledger(g)}
+	}
+	names := []Name{Council}
+	for i := range net.Shards {
+		names = append(names, Shard(i))
+	}
+	return names
+}
+
+// File returns the name of the tape's file in an export.
+func (n Name) File() string {
+	if n.Group.IsLedger() {
+		return n.Group.String() + ".tape"
+	}
+	return n.Machine + ".tape"
+}
+
+// Anchor returns the statement by which a group vouches for a tape up to this head.
+func (h Head) Anchor(g protocol.Group) protocol.Statement {
+	return protocol.Statement{Slot: protocol.Slot{Kind: protocol.Anchor, Stream: uint16(g), Number: h.Frames}, Root: h.Chain}
+}
+
+func writePiece(w io.Writer, piece []byte) error {
+	if _, err := w.Write(binary.BigEndian.AppendUint32(nil, uint32(len(piece)))); err != nil {
+		return err
+	}
+	_, err := w.Write(piece)
+	return err
+}
+
+// Header returns the start of a file, which [Tape.Copy] completes.
+func Header(genesis protocol.Hash, anchor protocol.Attestation) []byte {
+	header := bytes.NewBufferString(magic + version + string(genesis[:]))
+	_ = writePiece(header, anchor.Append(nil)) // A buffer never fails.
+	return header.Bytes()
+}
+
+// Copy writes the first so many frames, with their blobs.
+func (t *Tape) Copy(w io.Writer, frames uint64, blob func(protocol.Hash) ([]byte, error)) error {
+	for number := uint64(1); number <= frames; number++ {
+		record, ok := t.records.Get(frameKey(number))
+		if !ok {
+			return fmt.Errorf("the tape has no frame %d", number)
+		}
+		if err := writePiece(w, record); err != nil {
+			return err
+		}
+		for _, hash := range readFrame(wire.NewReader(record)).blobs {
+			data, err := blob(hash)
+			if err == nil {
+				err = writePiece(w, data)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// A Block is one frame of a file, with its blobs.
+type Block struct {
+	Frame  uint64 // from 1
+	Height uint64
+	Size   int // in the file
+
+	entries [][]byte
+	hashes  []protocol.Hash
+	blobs   [][]byte
+}
+
+// Load checks the entries as a follower does, and returns them. A tape holds none that fail.
+func (b *Block) Load(net *protocol.Network, g protocol.Group, reads func(protocol.Slot) bool) ([]machine.Entry, error) {
+	entries, err := machine.Load(net, g, b.entries, reads, func(hash protocol.Hash) ([]byte, error) {
+		if i := slices.Index(b.hashes, hash); i >= 0 {
+			return b.blobs[i], nil
+		}
+		return nil, fmt.Errorf("blob %x is missing", hash)
+	})
+	if err == nil && len(entries) != len(b.entries) {
+		err = errors.New("an entry lacks a quorum's signatures, or does not belong on this tape")
+	}
+	return entries, err
+}
+
+// A Reader reads a file, and checks each frame against the chain, and the end
+// against the anchor. Whether the anchor's signatures hold is for the caller to check.
+type Reader struct {
+	Anchor protocol.Attestation
+	from   *bufio.Reader
+	head   Head
+	height uint64
+}
+
+// NewReader reads the header of a tape of this genesis.
+func NewReader(file io.Reader, genesis protocol.Hash, name Name) (*Reader, error) {
+	r := &Reader{from: bufio.NewReaderSize(file, 256<<10), head: start(name.Machine)}
+	line, _ := r.from.ReadSlice('\n')
+	switch found, isTape := bytes.CutPrefix(line, []byte(magic)); {
+	case !isTape:
+		return nil, errors.New("it is not a tape")
+	case string(found) != version:
+		return nil, fmt.Errorf("its format is %.8q, and this program reads %s", bytes.TrimSpace(found), version[:1])
+	}
+	var of protocol.Hash
+	if _, err := io.ReadFull(r.from, of[:]); err != nil || of != genesis {
+		return nil, fmt.Errorf("it is of genesis %x, and not of %x", of, genesis)
+	}
+	piece, err := r.piece()
+	if err != nil {
+		return nil, err
+	}
+	r.Anchor, err = wire.Parse(piece, protocol.ReadAttestation)
+	if s := r.Anchor.Statement; err != nil || s.Kind != protocol.Anchor || s.Speaker() != name.Group {
+		return nil, errors.New("its anchor is malformed")
+	}
+	return r, nil
+}
+
+var errCutShort = errors.New("the file is cut short, or a length in it is damaged")
+
+func (r *Reader) piece() ([]byte, error) {
+	var length [4]byte
+	_, err := io.ReadFull(r.from, length[:])
+	size := binary.BigEndian.Uint32(length[:])
+	if size > maxPiece {
+		return nil, errCutShort
+	}
+	piece := make([]byte, size)
+	if err == nil {
+		_, err = io.ReadFull(r.from, piece)
+	}
+	if err == io.EOF || err == io.ErrUnexpectedEOF {
+		err = errCutShort
+	}
+	return piece, err
+}
+
+// Frames returns how many frames have been read.
+func (r *Reader) Frames() uint64 { return r.head.Frames }
+
+// Next returns the next block. It returns io.EOF only at an end that the anchor names.
+func (r *Reader) Next() (*Block, error) {
+	if s := r.Anchor.Statement; r.head.Frames == s.Number {
+		if r.head.Chain != s.Root {
+			return nil, errors.New("the frames are not those that the anchor vouches for")
+		}
+		if _, err := r.from.ReadByte(); err != nil {
+			return nil, err
+		}
+		return nil, errors.New("there is more after the last frame")
+	}
+	record, err := r.piece()
+	if err != nil {
+		return nil, err
+	}
+	data := record[:max(0, len(record)-sha256.Size)]
+	head := r.head.next(data)
+	if !bytes.Equal(head.Chain[:], record[len(data):]) {
+		return nil, errors.New("the frame does not match its hash, or is out of its place")
+	}
+	f, err := wire.Parse(data, readFrame)
+	if err != nil || f.height <= r.height {
+		return nil, errors.New("the frame is malformed")
+	}
+	b := &Block{Frame: head.Frames, Height: f.height, Size: 4 + len(record), entries: f.entries, hashes: f.blobs}
+	for _, hash := range f.blobs {
+		blob, err := r.piece()
+		if err != nil {
+			return nil, err
+		}
+		if sha256.Sum256(blob) != hash {
+			return nil, fmt.Errorf("blob %x does not match its hash", hash)
+		}
+		b.blobs, b.Size = append(b.blobs, blob), b.Size+4+len(blob)
+	}
+	r.head, r.height = head, f.height
+	return b, nil
+}
+
+// Skim reads to the end, only to see that the file is whole.
+func (r *Reader) Skim() error {
+	for {
+		if _, err := r.Next(); err == io.EOF {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
