@@ -41,6 +41,9 @@ type node struct {
 	statements rpc.StatementServiceClient
 	about      rpc.NodeServiceClient
 
+	history     rpc.HistoryServiceClient
+	conclusions rpc.ConclusionServiceClient
+
 	mu        sync.Mutex
 	probeAt   time.Time // zero while it answers
 	liarUntil time.Time
@@ -77,6 +80,9 @@ func newNode(network *protocol.Network, id protocol.NodeID) *node {
 		feed:       rpc.NewFeedServiceClient(caller),
 		statements: rpc.NewStatementServiceClient(caller),
 		about:      rpc.NewNodeServiceClient(caller),
+
+		history:     rpc.NewHistoryServiceClient(caller),
+		conclusions: rpc.NewConclusionServiceClient(caller),
 	}
 }
 

@@ -37,11 +37,13 @@ const (
 	NewRoster
 	// Anchor says that Root is the hash of the first Number frames of a machine's history. Stream is the group.
 	Anchor
+	// Concluded says that the Conclusion with the leaf Root is true. Number is its cycle.
+	Concluded
 
 	kindLimit
 )
 
-var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve", "ballot", "amendment", "roster", "anchor"}
+var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve", "ballot", "amendment", "roster", "anchor", "conclusion"}
 
 // String names the kind.
 func (k Kind) String() string {

@@ -2,6 +2,8 @@ package protocol
 
 import (
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"korvane.example/korvane/internal/wire"
@@ -133,6 +135,22 @@ func (n *Network) signerKey(g Group, name string) *edsig.PublicKey {
 	return nil
 }
 
+// operatorPrefix starts with a control character, so no member can have such a name.
+const operatorPrefix = "\x01operator/"
+
+// OperatorName returns the name in a pass of an authority's operator. Only the council takes one.
+func OperatorName(authority int) string { return operatorPrefix + strconv.Itoa(authority) }
+
+// OperatorOf undoes OperatorName.
+func OperatorOf(name string) (authority int, ok bool) {
+	for authority := range Authorities {
+		if strings.HasPrefix(name, operatorPrefix) && name == OperatorName(authority) {
+			return authority, true
+		}
+	}
+	return 0, false
+}
+
 // An Action says what a Request asks for.
 type Action uint8
 
@@ -249,6 +267,9 @@ func (n *Network) PassDigest(p *Pass) Hash {
 // CheckPass reports whether the pass is good at this node and time.
 func (n *Network) CheckPass(p *Pass, at NodeID, now time.Time) bool {
 	key := n.signerKey(at.Group(), p.Member)
+	if i, ok := OperatorOf(p.Member); ok && at.Group() == Council {
+		key = n.operatorKeys[i]
+	}
 	return key != nil && p.Group == at.Group() && (p.Only == 0 || int(p.Only) == at.Index()+1) &&
 		uint64(now.UnixMilli()) < p.Expires && p.Expires <= uint64(now.Add(MaxPassLife).UnixMilli()) &&
 		n.verified.all([]edsig.Claim{{Key: key, Digest: n.PassDigest(p), Signature: p.Signature}})

@@ -169,17 +169,29 @@ func (c *councilAudit) decide(certificate protocol.Certificate) error {
 	return nil
 }
 
-// addUp asks the council what became of each obligation that was due, as a member
-// would. The answers must be just those that the committed proposal implies.
+// addUp goes through what members are told of the obligations that were due. Each
+// must have one outcome, and those must be just what the committed proposal implies.
 func (c *councilAudit) addUp(a *attempt) error {
 	sums := make(tally, a.proposal.Legs)
 	var carried []due
 	var leftOut []intake.Ref
+	exceptions, cancelled := make([]council.Outcomes, len(c.shards)), map[intake.Ref]bool{}
+	for shard, share := range c.shares[c.cycle] {
+		exceptions[shard] = c.Outcomes(c.cycle, shard)
+		for _, ref := range share.cancelled {
+			cancelled[ref] = true
+		}
+	}
 	outcome := func(d due) error {
-		status := c.Status(d.ref)
+		status := council.Status{State: council.Settled}
+		if next := exceptions[d.ref.Shard]; len(next) > 0 && next[0].Ref == d.ref {
+			status, exceptions[d.ref.Shard] = next[0].Status, next[1:]
+		}
 		switch {
-		case status.Cycle != c.cycle || status.State == council.Pending:
-			return fmt.Errorf("obligation %d that shard %d saved for cycle %d is due, and has no outcome", d.ref.Index, d.ref.Shard, d.ref.Cycle)
+		case cancelled[d.ref] && status.State != council.Rejected:
+			return fmt.Errorf("%s was cancelled in time, and is not rejected", describeRef(d.ref))
+		case !cancelled[d.ref] && status.Reason == protocol.Cancelled:
+			return fmt.Errorf("%s is rejected as cancelled, and was not", describeRef(d.ref))
 		case status.State == council.Settled:
 			sums.add(protocol.AccountOf(d.buyer, protocol.Cash), -d.cash)
 			sums.add(protocol.AccountOf(d.seller, protocol.Cash), d.cash)
@@ -208,6 +220,9 @@ func (c *councilAudit) addUp(a *attempt) error {
 		}
 	}
 	c.carried = carried
+	if others := slices.Concat(exceptions...); len(others) > 0 {
+		return fmt.Errorf("%s is not due, and is given an outcome", describeRef(others[0].Ref))
+	}
 
 	list := wire.AppendList(nil, leftOut, func(ref intake.Ref, b []byte) []byte {
 		return wire.AppendUint(wire.AppendUint(wire.AppendUint(b, ref.Cycle), ref.Shard), ref.Index)
@@ -222,6 +237,10 @@ func (c *councilAudit) addUp(a *attempt) error {
 		return fmt.Errorf("the leg of %s is not the sum of the obligations that settled", describeAccount(c.audit.genesis, account))
 	}
 	return nil
+}
+
+func describeRef(ref intake.Ref) string {
+	return fmt.Sprintf("obligation %d of those that shard %d saved for cycle %d", ref.Index, ref.Shard, ref.Cycle)
 }
 
 func describeAccount(net *protocol.Network, a protocol.Account) string {

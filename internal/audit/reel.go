@@ -57,7 +57,7 @@ func (r *reel) read(ctx context.Context, more func(*tape.Block) bool) (frame uin
 		return 0, err
 	}
 	defer file.Close()
-	blocks, err := tape.NewReader(file, r.audit.genesis.Hash, r.name)
+	blocks, err := tape.NewReader(file, r.audit.genesis, r.name)
 	if err != nil {
 		return 0, err
 	}

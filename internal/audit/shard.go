@@ -23,7 +23,8 @@ type trade struct {
 // A share is one shard's part of a closed cycle: as its machine has it, and as its answers said.
 type share struct {
 	intake.Cycle
-	trades []trade
+	trades    []trade
+	cancelled []intake.Ref
 }
 
 // A shardAudit holds a shard to its acknowledgements: each identity is saved once, for the open cycle.
@@ -33,9 +34,10 @@ type shardAudit struct {
 	closed       chan share
 	councilEnded <-chan struct{}
 
-	// saved has the cycle for which each identity was acknowledged, by half of its hash.
-	saved      map[[16]byte]uint64
-	open       []trade
+	index uint16
+
+	saved      map[[16]byte]intake.Ref // by half of the identity's hash
+	open       share
 	signatures uint64
 }
 
@@ -43,7 +45,7 @@ func newShard(r *reel, index int, councilEnded <-chan struct{}) *shardAudit {
 	r.cycle = 1
 	return &shardAudit{
 		reel: r, Shard: intake.NewShard(r.audit.genesis, index, machine.Memory{}),
-		closed: make(chan share, cyclesAhead), councilEnded: councilEnded, saved: map[[16]byte]uint64{},
+		closed: make(chan share, cyclesAhead), councilEnded: councilEnded, index: uint16(index), saved: map[[16]byte]intake.Ref{},
 	}
 }
 
@@ -108,10 +110,12 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 		o := &obligations[i]
 		hash := sha256.Sum256(o.Identity.Append(scratch))
 		identity := [16]byte(hash[:16])
-		switch first, known := s.saved[identity]; {
+		ref, known := s.saved[identity]
+		switch {
 		case answer.Reason != protocol.OK:
-		case known && answer.Cycle != first:
-			return fmt.Errorf("%s is acknowledged for cycle %d, and again for cycle %d", describe(o), first, answer.Cycle)
+			continue
+		case known && !o.Cancel && answer.Cycle != ref.Cycle:
+			return fmt.Errorf("%s is acknowledged for cycle %d, and again for cycle %d", describe(o), ref.Cycle, answer.Cycle)
 		case known:
 		case answer.Cycle != s.cycle:
 			return fmt.Errorf("%s is acknowledged for cycle %d, which is not the open one", describe(o), answer.Cycle)
@@ -120,17 +124,21 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 			t.buyer, _ = net.Member(o.Buyer)
 			t.seller, _ = net.Member(o.Seller)
 			t.security, _ = net.Asset(o.ISIN)
-			s.saved[identity], s.open = s.cycle, append(s.open, t)
+			ref = intake.Ref{Cycle: s.cycle, Shard: s.index, Index: uint32(len(s.open.trades))}
+			s.saved[identity], s.open.trades = ref, append(s.open.trades, t)
+		}
+		if o.Cancel {
+			s.open.cancelled = append(s.open.cancelled, ref)
 		}
 	}
 	return nil
 }
 
 func (s *shardAudit) cut() {
-	cycle, _ := s.Closed(s.cycle)
+	s.open.Cycle, _ = s.Closed(s.cycle)
 	select {
-	case s.closed <- share{cycle, s.open}:
+	case s.closed <- s.open:
 	case <-s.councilEnded:
 	}
-	s.cycle, s.open = s.cycle+1, nil
+	s.cycle, s.open = s.cycle+1, share{}
 }

@@ -51,6 +51,8 @@ func Run(ctx context.Context, options group.Options) error {
 	serve.API(n, s.cycles, func(server *connect.Server) {
 		korvanev1connect.RegisterClearingServiceHandler(server, s)
 		korvanev1connect.RegisterFeedServiceHandler(server, feeds)
+		korvanev1connect.RegisterConclusionServiceHandler(server, s)
+		korvanev1connect.RegisterHistoryServiceHandler(server, serve.History(n, a.tape))
 	})
 	return n.Run(ctx)
 }

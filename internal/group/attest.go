@@ -66,8 +66,8 @@ func (n *Node) published(slot protocol.Slot) (machine.Bulletin, bool) {
 	return b, ok
 }
 
-// sign is the only place where this node signs a statement.
-func (n *Node) sign(s protocol.Statement) (protocol.Attestation, bool) {
+// Sign returns this node's share, unless it has yet to catch up. Nothing else signs a statement.
+func (n *Node) Sign(s protocol.Statement) (protocol.Attestation, bool) {
 	if !n.Ready() {
 		return protocol.Attestation{}, false
 	}
@@ -95,7 +95,7 @@ func (n *Node) Announce(b machine.Bulletin) {
 }
 
 func (n *Node) send(b machine.Bulletin, to []protocol.NodeID) {
-	share, ok := n.sign(b.Statement)
+	share, ok := n.Sign(b.Statement)
 	if !ok {
 		return
 	}

@@ -230,6 +230,14 @@ func (s *Shard) Find(id *protocol.Identity) (Ref, bool) {
 	return Ref{e.cycle, uint16(s.index), e.index}, ok
 }
 
+// Terms returns the terms of an obligation that Find has found.
+func (s *Shard) Terms(id *protocol.Identity) netting.Obligation {
+	buyer, _ := s.net.Member(id.Buyer)
+	seller, _ := s.net.Member(id.Seller)
+	e, _ := machine.Lookup(s.records, identityKey(nil, id.TradeDate, buyer, seller, id.TradeID), readEntry)
+	return netting.Obligation{Buyer: buyer, Seller: seller, Security: e.security, Quantity: e.quantity, Cash: e.cash}
+}
+
 // Closed returns a cycle once it is cut. The caller must not modify it.
 func (s *Shard) Closed(cycle uint64) (Cycle, bool) {
 	if c, ok := s.recent[cycle]; ok || cycle > s.closed {

@@ -13,6 +13,7 @@ import (
 	"korvane.example/korvane/internal/ledger"
 	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/internal/serve"
+	"korvane.example/korvane/internal/tape"
 	"korvane.example/korvane/protocol"
 )
 
@@ -46,6 +47,7 @@ func Run(ctx context.Context, options group.Options) error {
 	serve.API(n, s.cycles, func(server *connect.Server) {
 		korvanev1connect.RegisterLedgerServiceHandler(server, s)
 		korvanev1connect.RegisterStatementServiceHandler(server, newStatements(n, books))
+		korvanev1connect.RegisterHistoryServiceHandler(server, serve.History(n, func(*uint32) *tape.Tape { return books.Tape() }))
 	})
 	return n.Run(ctx)
 }

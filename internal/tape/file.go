@@ -74,8 +74,8 @@ func writePiece(w io.Writer, piece []byte) error {
 }
 
 // Header returns the start of a file, which [Tape.Copy] completes.
-func Header(genesis protocol.Hash, anchor protocol.Attestation) []byte {
-	header := bytes.NewBufferString(magic + version + string(genesis[:]))
+func Header(net *protocol.Network, anchor protocol.Attestation) []byte {
+	header := bytes.NewBufferString(magic + version + string(net.Hash[:]))
 	_ = writePiece(header, anchor.Append(nil)) // A buffer never fails.
 	return header.Bytes()
 }
@@ -137,8 +137,8 @@ type Reader struct {
 	height uint64
 }
 
-// NewReader reads the header of a tape of this genesis.
-func NewReader(file io.Reader, genesis protocol.Hash, name Name) (*Reader, error) {
+// NewReader reads the header of a tape of this network.
+func NewReader(file io.Reader, net *protocol.Network, name Name) (*Reader, error) {
 	r := &Reader{from: bufio.NewReaderSize(file, 256<<10), head: start(name.Machine)}
 	line, _ := r.from.ReadSlice('\n')
 	switch found, isTape := bytes.CutPrefix(line, []byte(magic)); {
@@ -148,8 +148,8 @@ func NewReader(file io.Reader, genesis protocol.Hash, name Name) (*Reader, error
 		return nil, fmt.Errorf("its format is %.8q, and this program reads %s", bytes.TrimSpace(found), version[:1])
 	}
 	var of protocol.Hash
-	if _, err := io.ReadFull(r.from, of[:]); err != nil || of != genesis {
-		return nil, fmt.Errorf("it is of genesis %x, and not of %x", of, genesis)
+	if _, err := io.ReadFull(r.from, of[:]); err != nil || of != net.Hash {
+		return nil, fmt.Errorf("it is of genesis %x, and not of %x", of, net.Hash)
 	}
 	piece, err := r.piece()
 	if err != nil {
@@ -221,15 +221,4 @@ func (r *Reader) Next() (*Block, error) {
 	}
 	r.head, r.height = head, f.height
 	return b, nil
-}
-
-// Skim reads to the end, only to see that the file is whole.
-func (r *Reader) Skim() error {
-	for {
-		if _, err := r.Next(); err == io.EOF {
-			return nil
-		} else if err != nil {
-			return err
-		}
-	}
 }

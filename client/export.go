@@ -1,0 +1,235 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/disk"
+	"korvane.example/korvane/internal/tape"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// anchorPatience is how long a quorum gets to sign for a length of tape that one node has claimed.
+	anchorPatience = 10 * time.Second
+	// exportsAtOnce bounds how many shards' tapes are fetched together.
+	exportsAtOnce = 8
+)
+
+// An Export says where a group's history is to go.
+type Export struct {
+	Dir string
+	// Patience is how long any one step may get nowhere. Zero means a minute.
+	Patience time.Duration
+	// Progress, unless nil, is told of frames as they are expected and as they arrive. Calls may overlap.
+	Progress func(expected, arrived int64)
+}
+
+// Export saves a group's part of the history, for an audit. The handle must be
+// an operator's for the council, and the issuer's for a ledger. Export the
+// council before the ledgers, so that their tapes explain all its receipts.
+//
+// Each tape ends where a quorum has signed for it, and is checked against that
+// as it arrives. A file that is there already is replaced only by a whole one.
+func (h *Handle) Export(ctx context.Context, g protocol.Group, e Export) error {
+	if err := disk.MkdirAll(e.Dir); err != nil {
+		return err
+	}
+	if e.Patience = cmp.Or(e.Patience, time.Minute); e.Progress == nil {
+		e.Progress = func(int64, int64) {}
+	}
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(exportsAtOnce)
+	// The council's own tape is anchored first, so that the shards' hold all its cuts.
+	for i, name := range tape.Names(h.client.Network(), g) {
+		x := &exporter{Export: e, handle: h, name: name}
+		if i > 0 {
+			x.shard = new(uint32(i - 1))
+		}
+		if err := x.anchor(ctx); err != nil {
+			return cmp.Or(all.Wait(), err)
+		}
+		e.Progress(int64(x.end.Statement.Number), 0)
+		all.Go(func() error { return x.save(ctx) })
+	}
+	return all.Wait()
+}
+
+// An exporter fetches one tape.
+type exporter struct {
+	Export
+	handle *Handle
+	name   tape.Name
+	shard  *uint32
+	end    protocol.Attestation
+}
+
+// anchor finds the longest tape that a quorum will sign for. A liar may claim any length.
+func (x *exporter) anchor(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, x.Patience)
+	defer cancel()
+	for {
+		lengths, err := x.lengths(ctx)
+		if err != nil {
+			return err
+		}
+		for _, frames := range lengths {
+			if x.end, err = x.sign(ctx, frames); err == nil || ctx.Err() != nil {
+				return err
+			}
+		}
+	}
+}
+
+// ask has one node sign for so many frames, or for all that it has.
+func (x *exporter) ask(ctx context.Context, n *node, frames *uint64, shares *petition) (protocol.Statement, error) {
+	pass, err := x.handle.pass(n)
+	if err != nil {
+		return protocol.Statement{}, err
+	}
+	m, err := n.history.SignTape(ctx, &pb.SignTapeRequest{Pass: pass, Shard: x.shard, Frames: frames})
+	if err != nil {
+		return protocol.Statement{}, err
+	}
+	return shares.add(n, m.Attestation)
+}
+
+// lengths returns how long at least a quorum of nodes say the tape is, longest first.
+func (x *exporter) lengths(ctx context.Context) ([]uint64, error) {
+	c, g := x.handle.client, x.name.Group
+	var mu sync.Mutex
+	claimed := map[protocol.NodeID]uint64{}
+	p := poll[struct{}]{
+		client: c, group: g, pace: &c.readPace, rows: 1, need: g.Quorum(), same: equal[struct{}],
+		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[struct{}], error) {
+			s, err := x.ask(ctx, n, nil, c.petition())
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil {
+				claimed[n.id] = s.Number
+			}
+			return []ballot[struct{}]{{need: g.Quorum()}}, err
+		},
+	}
+	_, err := p.run(ctx)
+	mu.Lock()
+	defer mu.Unlock()
+	lengths := slices.Sorted(maps.Values(claimed))
+	slices.Reverse(lengths)
+	// One more than may be lying includes an honest node.
+	return slices.Compact(lengths[:min(len(lengths), believed(g))]), err
+}
+
+func (x *exporter) sign(ctx context.Context, frames uint64) (protocol.Attestation, error) {
+	ctx, cancel := context.WithTimeout(ctx, anchorPatience)
+	defer cancel()
+	c, g := x.handle.client, x.name.Group
+	shares := c.petition()
+	p := poll[protocol.Statement]{
+		client: c, group: g, pace: &c.readPace, rows: 1, need: g.Quorum(), same: equal[protocol.Statement],
+		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[protocol.Statement], error) {
+			s, err := x.ask(ctx, n, &frames, shares)
+			return []ballot[protocol.Statement]{{value: s, need: g.Quorum()}}, err
+		},
+	}
+	got, err := p.run(ctx)
+	if err != nil {
+		return protocol.Attestation{}, err
+	}
+	return shares.attestation(got[0])
+}
+
+// save takes the whole tape from one node, so that a liar spoils only its own turn.
+func (x *exporter) save(ctx context.Context) error {
+	path := filepath.Join(x.Dir, x.name.File())
+	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	defer file.Close()
+	var last error
+	for _, n := range slices.Repeat(x.handle.client.ranked(x.name.Group), 2) {
+		if err := file.Truncate(0); err != nil {
+			return err
+		}
+		last = x.download(ctx, n, io.NewOffsetWriter(file, 0))
+		if _, local := errors.AsType[*os.PathError](last); local {
+			return last
+		} else if last == nil {
+			if err := file.Sync(); err != nil {
+				return err
+			}
+			return errors.Join(os.Rename(file.Name(), path), disk.SyncDir(x.Dir))
+		}
+		last = fmt.Errorf("%s: %w", n.id, last)
+	}
+	return &UnansweredError{Group: x.name.Group, Cause: cmp.Or(ctx.Err(), errNoAgreement), Last: last}
+}
+
+func (x *exporter) download(ctx context.Context, n *node, file io.Writer) (err error) {
+	pass, err := x.handle.pass(n)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stalled := time.AfterFunc(x.Patience, cancel)
+	defer stalled.Stop()
+	stream, err := n.history.ReadTape(ctx, &pb.ReadTapeRequest{Pass: pass, Shard: x.shard, Frames: x.end.Statement.Number})
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	defer cancel() // This runs first, so that Close does not wait for the node.
+
+	network := x.handle.client.Network()
+	body := &tapeReceiver{receive: stream.Receive, data: tape.Header(network, x.end)}
+	blocks, err := tape.NewReader(io.TeeReader(body, file), network, x.name)
+	if err != nil {
+		return err
+	}
+	for {
+		if _, err := blocks.Next(); err == io.EOF {
+			return nil
+		} else if err != nil {
+			x.Progress(0, -int64(blocks.Frames()))
+			return err
+		}
+		stalled.Reset(x.Patience)
+		x.Progress(0, 1)
+	}
+}
+
+// A tapeReceiver reads some data, and then a stream's.
+type tapeReceiver struct {
+	receive func() (*pb.ReadTapeResponse, error)
+	data    []byte
+}
+
+func (r *tapeReceiver) Read(into []byte) (int, error) {
+	for len(r.data) == 0 {
+		m, err := r.receive()
+		if errors.Is(err, io.EOF) {
+			return 0, io.EOF
+		} else if err != nil {
+			return 0, err
+		}
+		r.data = m.Data
+	}
+	n := copy(into, r.data)
+	r.data = r.data[n:]
+	return n, nil
+}

@@ -1,0 +1,52 @@
+package client
+
+import (
+	"sync"
+
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol"
+)
+
+// A petition gathers signatures that nodes give one by one, on request.
+type petition struct {
+	client *Client
+
+	mu sync.Mutex
+	// shares has all that each node has signed, for a liar might take its word back.
+	shares map[protocol.Statement]*[protocol.Authorities][]protocol.Share
+}
+
+func (c *Client) petition() *petition {
+	return &petition{client: c, shares: map[protocol.Statement]*[protocol.Authorities][]protocol.Share{}}
+}
+
+// add verifies a node's share, and returns what it has signed.
+func (p *petition) add(n *node, encoded []byte) (protocol.Statement, error) {
+	a, err := wire.Parse(encoded, protocol.ReadAttestation)
+	switch {
+	case err != nil || len(a.Shares) != 1 || a.Statement.Speaker() != n.id.Group() || int(a.Shares[0].Signer) != n.id.Index():
+		return protocol.Statement{}, lie("the share is malformed, or another's")
+	case p.client.Network().VerifyShares(a) != nil:
+		return protocol.Statement{}, lie(protocol.ErrBadShare)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.shares[a.Statement] == nil {
+		p.shares[a.Statement] = new([protocol.Authorities][]protocol.Share)
+	}
+	p.shares[a.Statement][n.id.Index()] = a.Shares
+	return a.Statement, nil
+}
+
+// attestation puts together the shares on a statement that a quorum has signed.
+func (p *petition) attestation(s protocol.Statement) (protocol.Attestation, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	whole := protocol.Attestation{Statement: s}
+	for _, share := range p.shares[s] {
+		if len(whole.Shares) < s.Speaker().Quorum() {
+			whole.Shares = append(whole.Shares, share...)
+		}
+	}
+	return whole, p.client.Network().Verify(whole)
+}

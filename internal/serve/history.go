@@ -1,0 +1,104 @@
+package serve
+
+import (
+	"bufio"
+	"context"
+	"slices"
+	"time"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/api/korvane/v1/korvanev1connect"
+	"korvane.example/korvane/internal/group"
+	"korvane.example/korvane/internal/tape"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// tapePatience is how long a node that lags may take to reach a frame that it is to sign for.
+	tapePatience = 5 * time.Second
+	// tapeMessage is the most bytes in one message of a tape.
+	tapeMessage = 1 << 20
+	// Each caller may have so many calls about tapes under way.
+	tapeCalls = 16
+)
+
+// Tapes returns the tape of a shard, or for nil the node's main one. It returns nil if there is none.
+type Tapes func(shard *uint32) *tape.Tape
+
+// History serves a node's tapes to those who run its group.
+func History(n *group.Node, tapes Tapes) korvanev1connect.HistoryServiceHandler {
+	return &history{n, tapes, NewGate(n, 2*protocol.Authorities*tapeCalls*minCost).Share(tapeCalls * minCost)}
+}
+
+type history struct {
+	node  *group.Node
+	tapes Tapes
+	gate  *Gate
+}
+
+func (h *history) enter(ctx context.Context, pass *pb.Pass, shard *uint32) (t *tape.Tape, leave func(), err error) {
+	// The name is only claimed, but a member must not take up room even with a good pass.
+	if _, operator := protocol.OperatorOf(pass.GetMember()); !operator && pass.GetMember() != "" {
+		return nil, nil, api.Error(protocol.NotAParty)
+	}
+	if leave, err = h.gate.Enter(ctx, pass, 0, 0); err != nil {
+		return nil, nil, err
+	}
+	if t = h.tapes(shard); t == nil {
+		leave()
+		return nil, nil, api.Error(protocol.Malformed)
+	}
+	return t, leave, nil
+}
+
+func (h *history) SignTape(ctx context.Context, request *pb.SignTapeRequest) (*pb.SignTapeResponse, error) {
+	t, leave, err := h.enter(ctx, request.Pass, request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	head, reached := t.Head(), true
+	if request.Frames != nil {
+		ctx, cancel := context.WithTimeout(ctx, tapePatience)
+		defer cancel()
+		for t.Head().Frames < *request.Frames && group.Sleep(ctx, group.RetryInterval/10) {
+		}
+		head, reached = t.HeadAt(*request.Frames)
+	}
+	if reached {
+		if share, ok := h.node.Sign(head.Anchor(h.node.Group)); ok {
+			return &pb.SignTapeResponse{Attestation: share.Append(nil)}, nil
+		}
+	}
+	return nil, api.Error(protocol.NotReady)
+}
+
+func (h *history) ReadTape(ctx context.Context, request *pb.ReadTapeRequest, stream korvanev1connect.HistoryServiceReadTapeServerStream) error {
+	t, leave, err := h.enter(ctx, request.Pass, request.Shard)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	if t.Head().Frames < request.Frames {
+		return api.Error(protocol.NotReady)
+	}
+	w := bufio.NewWriterSize(tapeSender{stream}, tapeMessage)
+	if err := t.Copy(w, request.Frames, func(hash protocol.Hash) ([]byte, error) { return h.node.Blob(ctx, hash) }); err != nil {
+		return err
+	}
+	return w.Flush()
+}
+
+type tapeSender struct {
+	stream korvanev1connect.HistoryServiceReadTapeServerStream
+}
+
+func (s tapeSender) Write(data []byte) (int, error) {
+	for part := range slices.Chunk(data, tapeMessage) {
+		if err := s.stream.Send(&pb.ReadTapeResponse{Data: part}); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}
