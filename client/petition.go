@@ -10,6 +10,7 @@ import (
 // A petition gathers signatures that nodes give one by one, on request.
 type petition struct {
 	client *Client
+	epoch  uint32 // whose roster must sign
 
 	mu sync.Mutex
 	// shares has all that each node has signed, for a liar might take its word back.
@@ -17,12 +18,13 @@ type petition struct {
 }
 
 func (c *Client) petition() *petition {
-	return &petition{client: c, shares: map[protocol.Statement]*[protocol.Authorities][]protocol.Share{}}
+	return &petition{client: c, epoch: c.Network().Epoch(), shares: map[protocol.Statement]*[protocol.Authorities][]protocol.Share{}}
 }
 
 // add verifies a node's share, and returns what it has signed.
 func (p *petition) add(n *node, encoded []byte) (protocol.Statement, error) {
 	a, err := wire.Parse(encoded, protocol.ReadAttestation)
+	a.Epoch = p.epoch
 	switch {
 	case err != nil || len(a.Shares) != 1 || a.Statement.Speaker() != n.id.Group() || int(a.Shares[0].Signer) != n.id.Index():
 		return protocol.Statement{}, lie("the share is malformed, or another's")
@@ -42,7 +44,7 @@ func (p *petition) add(n *node, encoded []byte) (protocol.Statement, error) {
 func (p *petition) attestation(s protocol.Statement) (protocol.Attestation, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	whole := protocol.Attestation{Statement: s}
+	whole := protocol.Attestation{Statement: s, Epoch: p.epoch}
 	for _, share := range p.shares[s] {
 		if len(whole.Shares) < s.Speaker().Quorum() {
 			whole.Shares = append(whole.Shares, share...)

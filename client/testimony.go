@@ -60,6 +60,7 @@ func (h *Handle) Prove(ctx context.Context, id protocol.Identity) (*protocol.Tes
 		if cycle.State == Committed {
 			last := cycle.Attempts[len(cycle.Attempts)-1]
 			t.Proposal, t.Certificate = last.Proposal, *last.Certificate
+			t.Handovers = h.client.Network().HandoversAfter(0)[:max(t.Attestation.Epoch, t.Certificate.Epoch)]
 			return t, h.client.Network().VerifyTestimony(t)
 		}
 	}

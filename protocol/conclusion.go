@@ -44,6 +44,8 @@ type Testimony struct {
 	// Proposal is the one that committed its cycle, and Certificate the proof of that.
 	Proposal    Proposal
 	Certificate Proof
+	// Handovers lead from the genesis to the roster that signed.
+	Handovers []Handover
 }
 
 const testimonyFormat = "korvane testimony 1\n"
@@ -52,7 +54,8 @@ const testimonyFormat = "korvane testimony 1\n"
 func (t *Testimony) Encode() []byte {
 	b := t.Proposal.Append(t.Attestation.Append(t.Conclusion.Append([]byte(testimonyFormat))))
 	b = wire.AppendUint(t.Certificate.Attestation.Append(b), t.Certificate.Index)
-	return wire.AppendList(b, t.Certificate.Path, func(h Hash, b []byte) []byte { return append(b, h[:]...) })
+	b = wire.AppendList(b, t.Certificate.Path, func(h Hash, b []byte) []byte { return append(b, h[:]...) })
+	return wire.AppendList(b, t.Handovers, Handover.Append)
 }
 
 // ParseTestimony undoes Encode. It verifies nothing.
@@ -61,12 +64,19 @@ func ParseTestimony(data []byte) (*Testimony, error) {
 	if string(r.Take(len(testimonyFormat))) != testimonyFormat {
 		return nil, fmt.Errorf("it does not begin with %q, which is the format that this program reads", testimonyFormat)
 	}
-	t := &Testimony{ReadConclusion(r), ReadAttestation(r), ReadProposal(r), Proof{ReadAttestation(r), r.Uint32(), wire.List(r, 32, (*wire.Reader).Hash)}}
+	t := &Testimony{
+		ReadConclusion(r), ReadAttestation(r), ReadProposal(r),
+		Proof{ReadAttestation(r), r.Uint32(), wire.List(r, 32, (*wire.Reader).Hash)}, ReadHandovers(r),
+	}
 	return t, r.Done()
 }
 
-// VerifyTestimony checks that five authorities vouch for the conclusion, and that its cycle was committed.
+// VerifyTestimony checks that five authorities vouch for the conclusion, and that its cycle
+// was committed. The network learns the rosters that it takes.
 func (n *Network) VerifyTestimony(t *Testimony) error {
+	if err := n.Learn(t.Handovers...); err != nil {
+		return err
+	}
 	if t.Attestation.Statement != t.Statement() {
 		return errors.New("the signatures are on another conclusion")
 	}

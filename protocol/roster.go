@@ -37,6 +37,17 @@ func (h Handover) Append(b []byte) []byte { return h.Change.Append(h.Attestation
 // ReadHandover undoes Append.
 func ReadHandover(r *wire.Reader) Handover { return Handover{ReadAttestation(r), ReadReplaceNode(r)} }
 
+// ReadHandovers takes a list of all the handovers from the genesis to some epoch.
+func ReadHandovers(r *wire.Reader) []Handover {
+	var epoch uint32
+	return wire.List(r, 64, func(r *wire.Reader) Handover {
+		h := ReadHandover(r)
+		r.Require(h.Attestation.Epoch == epoch)
+		epoch++
+		return h
+	})
+}
+
 // MarshalText implements encoding.TextMarshaler.
 func (h Handover) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h.Append(nil)), nil }
 

@@ -30,6 +30,8 @@ func commands() []*cobra.Command {
 		generateCommand(),
 		checkCommand(),
 		evidenceCommand(),
+		exportCommand(),
+		auditCommand(),
 	}
 }
 

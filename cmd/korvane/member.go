@@ -37,6 +37,7 @@ func memberCommands() []*cobra.Command {
 	return []*cobra.Command{
 		signCommand(), countersignCommand(), submitCommand(), obligationCommand(), cycleCommand(), positionsCommand(),
 		reserveCommand(), drawCommand(), releaseCommand(), reservationCommand(),
+		proveCommand(), verifyCommand(),
 		mintCommand(), burnCommand(), transferCommand(),
 	}
 }

@@ -82,6 +82,7 @@ and fails.`,
 	flags.IntVar(&o.Drivers.Count, "drivers", 1, "number of machines that drive the running cluster")
 	flags.IntVar(&o.Drivers.Number, "driver", 0, "which of them this is, from 0")
 	flags.StringVar(&o.Drivers.First, "first", "", "`host:port` of driver 0, which listens on that port")
+	flags.StringVar(&o.History, "history", "", "folder to which to export the history afterwards, with the genesis, for korvane audit")
 	flags.StringVar(&o.Data, "data", "", "folder in which to make the cluster and keep it, with its logs")
 	flags.IntVar(&o.Shards, "shards", 0, "intake shards at each authority (default 1)")
 	flags.BoolVar(&asJSON, "json", false, "print the figures as JSON")

@@ -26,8 +26,7 @@ type reel struct {
 	path  string
 
 	frame, cycle uint64 // how far the audit has come
-	anchor       protocol.Attestation
-	finished     bool // whether the machine has been given all of it
+	finished     bool   // whether the machine has been given all of it
 	attestations uint64
 	finding      *Finding
 }
@@ -61,13 +60,12 @@ func (r *reel) read(ctx context.Context, more func(*tape.Block) bool) (frame uin
 	if err != nil {
 		return 0, err
 	}
-	r.anchor = blocks.Anchor
 	for ctx.Err() == nil {
 		b, err := blocks.Next()
 		if err == io.EOF || err == nil && !more(b) {
 			return 0, nil
 		} else if err != nil {
-			return min(blocks.Frames()+1, r.anchor.Statement.Number), err
+			return min(blocks.Frames()+1, blocks.Anchor.Statement.Number), err
 		}
 	}
 	return 0, ctx.Err()
@@ -119,12 +117,7 @@ func (r *reel) run(ctx context.Context, p player) {
 	if err == nil {
 		err = unread
 	}
-	if r.finished = err == nil; r.finished {
-		r.frame = 0
-		if bad := r.audit.genesis.Verify(r.anchor); bad != nil {
-			r.cycle, err = 0, fmt.Errorf("its anchor does not hold: %w", bad)
-		}
-	}
+	r.finished = err == nil
 	r.fail(err)
 }
 

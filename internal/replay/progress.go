@@ -4,20 +4,15 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/vbauerster/mpb/v8"
-	"github.com/vbauerster/mpb/v8/decor"
+	"korvane.example/korvane/internal/progress"
 )
 
-const (
-	redrawEvery = 200 * time.Millisecond
-	// lineEvery is how often progress is printed where there is no terminal to draw on.
-	lineEvery = 10 * time.Second
-)
+// watchEvery is how often a step's count is looked at.
+const watchEvery = 200 * time.Millisecond
 
 // A step is one stage of a replay, with a count of how far it has come.
 type step struct {
@@ -48,55 +43,14 @@ func (s *step) run(ctx context.Context, out io.Writer, work func(context.Context
 }
 
 func (s *step) watch(ctx context.Context, out io.Writer, giveUp context.CancelCauseFunc) {
-	show, end := s.display(out)
-	defer end()
+	defer progress.Show(out, s.name, func() (int64, int64) { return s.done.Load(), int64(s.total) })()
 	count, moved := int64(0), time.Now()
-	for sleep(ctx, redrawEvery) == nil {
+	for sleep(ctx, watchEvery) == nil {
 		if now := s.done.Load(); now != count || time.Now().Before(s.quietUntil) {
 			count, moved = now, time.Now()
 		}
-		show(count)
 		if time.Since(moved) > s.patience {
 			giveUp(fmt.Errorf("gave up at %d of %d, after %v without progress", count, s.total, s.patience))
 		}
 	}
-}
-
-// display returns functions that show the count, and that end the showing.
-func (s *step) display(out io.Writer) (show func(int64), end func()) {
-	if out == nil {
-		return func(int64) {}, func() {}
-	}
-	began := time.Now()
-	line := func() {
-		fmt.Fprintf(out, "%-24s%d of %d in %.1f s\n", s.name, s.done.Load(), s.total, time.Since(began).Seconds())
-	}
-	if !isTerminal(out) {
-		printed := began
-		return func(int64) {
-			if time.Since(printed) >= lineEvery {
-				printed = time.Now()
-				line()
-			}
-		}, line
-	}
-	bars := mpb.New(mpb.WithOutput(out), mpb.WithWidth(32), mpb.WithRefreshRate(redrawEvery))
-	// The bar is one short of complete until the step ends, so that it can always be dropped.
-	bar := bars.AddBar(int64(s.total)+1,
-		mpb.PrependDecorators(decor.Name(fmt.Sprintf("%-23s", s.name))),
-		mpb.AppendDecorators(decor.Any(func(st decor.Statistics) string { return fmt.Sprintf("%d of %d", st.Current, s.total) })))
-	return func(count int64) { bar.SetCurrent(min(count, int64(s.total))) }, func() {
-		bar.Abort(true)
-		bars.Wait()
-		line()
-	}
-}
-
-func isTerminal(out io.Writer) bool {
-	file, ok := out.(*os.File)
-	if !ok {
-		return false
-	}
-	info, err := file.Stat()
-	return err == nil && info.Mode()&os.ModeCharDevice != 0
 }

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"runtime"
 	"sync"
 	"time"
@@ -20,8 +21,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/audit"
 	"korvane.example/korvane/internal/config"
 	"korvane.example/korvane/internal/localnet"
+	"korvane.example/korvane/internal/progress"
 	"korvane.example/korvane/internal/workload"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/protocol/edsig"
@@ -41,6 +44,9 @@ type Options struct {
 	Cluster string
 	// Drivers shares the playing on that cluster between several machines.
 	Drivers Drivers
+
+	// History is a folder to which to export the cluster's history at the end, with its genesis.
+	History string
 
 	// Data is a folder in which to make the local cluster and leave it. Otherwise it is temporary.
 	Data string
@@ -180,7 +186,21 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (result *Result, 
 	if err := r.prepare(playing); err != nil {
 		return nil, err
 	}
-	return r.playAndCollect(ctx, playing, fail)
+	if result, err = r.playAndCollect(ctx, playing, fail); err == nil && o.History != "" && r.first() {
+		err = r.export(ctx, genesisPath)
+	}
+	return result, err
+}
+
+func (r *replay) export(ctx context.Context, genesisPath string) error {
+	if err := audit.Export(ctx, r.client, r.History, audit.AllParts(genesisPath), r.patience, r.Progress); err != nil {
+		return err
+	}
+	genesis, err := os.ReadFile(genesisPath)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(r.History, "genesis.json"), genesis, 0o600)
 }
 
 func (o *Options) check(w *workload.Workload) error {
@@ -255,7 +275,7 @@ func (r *replay) playAndCollect(ctx, playing context.Context, fail context.Cance
 		})
 	}
 
-	if wait := time.Until(r.clock.at(0)); r.Progress != nil && wait > lineEvery {
+	if wait := time.Until(r.clock.at(0)); r.Progress != nil && wait > progress.LineEvery {
 		fmt.Fprintf(r.Progress, "Time 0 is the cut-off at %s, in %.0f s\n", r.clock.at(0).Format(time.TimeOnly), wait.Seconds())
 	}
 	r.clock.waitFor(playing, 0) // If this ends early, so does the play.

@@ -163,7 +163,7 @@ func TestAnIdentitysRowsStayWithOneDriver(t *testing.T) {
 }
 
 func TestAStepGivesUpOnlyAfterItsQuietTime(t *testing.T) {
-	s := &step{name: "Waiting", total: 1, patience: time.Millisecond, quietUntil: time.Now().Add(2 * redrawEvery)}
+	s := &step{name: "Waiting", total: 1, patience: time.Millisecond, quietUntil: time.Now().Add(2 * watchEvery)}
 	err := s.run(t.Context(), nil, func(ctx context.Context) error { return sleep(ctx, time.Hour) })
 	if err == nil || errors.Is(err, context.Canceled) || time.Now().Before(s.quietUntil) {
 		t.Errorf("got %v, %v before the quiet time ended", err, time.Until(s.quietUntil))

@@ -16,9 +16,9 @@ import (
 )
 
 // A tape's file is a line with the magic and the version, the hash of the genesis,
-// and then pieces, each after its length in four bytes: first the anchor, and then
-// each frame with its chain, followed by its blobs. Nothing else is allowed, so
-// there is no byte that the anchor does not vouch for.
+// and then pieces, each after its length in four bytes: first the anchor, with the
+// handovers that lead to its roster, and then each frame with its chain, followed by
+// its blobs. Nothing else is allowed, so a quorum has vouched for every byte.
 const (
 	magic    = "korvane tape "
 	version  = "1\n"
@@ -76,7 +76,8 @@ func writePiece(w io.Writer, piece []byte) error {
 // Header returns the start of a file, which [Tape.Copy] completes.
 func Header(net *protocol.Network, anchor protocol.Attestation) []byte {
 	header := bytes.NewBufferString(magic + version + string(net.Hash[:]))
-	_ = writePiece(header, anchor.Append(nil)) // A buffer never fails.
+	handovers := net.HandoversAfter(0)[:anchor.Epoch]
+	_ = writePiece(header, wire.AppendList(anchor.Append(nil), handovers, protocol.Handover.Append)) // A buffer never fails.
 	return header.Bytes()
 }
 
@@ -109,6 +110,7 @@ type Block struct {
 	Height uint64
 	Size   int // in the file
 
+	epoch   uint32
 	entries [][]byte
 	hashes  []protocol.Hash
 	blobs   [][]byte
@@ -116,7 +118,7 @@ type Block struct {
 
 // Load checks the entries as a follower does, and returns them. A tape holds none that fail.
 func (b *Block) Load(net *protocol.Network, g protocol.Group, reads func(protocol.Slot) bool) ([]machine.Entry, error) {
-	entries, err := machine.Load(net, g, b.entries, reads, func(hash protocol.Hash) ([]byte, error) {
+	entries, err := machine.Load(net, g, b.epoch, b.entries, reads, func(hash protocol.Hash) ([]byte, error) {
 		if i := slices.Index(b.hashes, hash); i >= 0 {
 			return b.blobs[i], nil
 		}
@@ -129,7 +131,7 @@ func (b *Block) Load(net *protocol.Network, g protocol.Group, reads func(protoco
 }
 
 // A Reader reads a file, and checks each frame against the chain, and the end
-// against the anchor. Whether the anchor's signatures hold is for the caller to check.
+// against the anchor.
 type Reader struct {
 	Anchor protocol.Attestation
 	from   *bufio.Reader
@@ -137,7 +139,7 @@ type Reader struct {
 	height uint64
 }
 
-// NewReader reads the header of a tape of this network.
+// NewReader verifies the header of a tape of this network, which learns the rosters in it.
 func NewReader(file io.Reader, net *protocol.Network, name Name) (*Reader, error) {
 	r := &Reader{from: bufio.NewReaderSize(file, 256<<10), head: start(name.Machine)}
 	line, _ := r.from.ReadSlice('\n')
@@ -155,9 +157,17 @@ func NewReader(file io.Reader, net *protocol.Network, name Name) (*Reader, error
 	if err != nil {
 		return nil, err
 	}
-	r.Anchor, err = wire.Parse(piece, protocol.ReadAttestation)
-	if s := r.Anchor.Statement; err != nil || s.Kind != protocol.Anchor || s.Speaker() != name.Group {
+	rest := wire.NewReader(piece)
+	r.Anchor = protocol.ReadAttestation(rest)
+	handovers := protocol.ReadHandovers(rest)
+	if s := r.Anchor.Statement; rest.Done() != nil || s.Kind != protocol.Anchor || s.Speaker() != name.Group || len(handovers) != int(r.Anchor.Epoch) {
 		return nil, errors.New("its anchor is malformed")
+	}
+	if err := net.Learn(handovers...); err != nil {
+		return nil, err
+	}
+	if err := net.Verify(r.Anchor); err != nil {
+		return nil, fmt.Errorf("its anchor does not hold: %w", err)
 	}
 	return r, nil
 }
@@ -208,7 +218,10 @@ func (r *Reader) Next() (*Block, error) {
 	if err != nil || f.height <= r.height {
 		return nil, errors.New("the frame is malformed")
 	}
-	b := &Block{Frame: head.Frames, Height: f.height, Size: 4 + len(record), entries: f.entries, hashes: f.blobs}
+	if f.epoch > r.Anchor.Epoch {
+		return nil, errors.New("the roster that signed the anchor had retired by this frame")
+	}
+	b := &Block{Frame: head.Frames, Height: f.height, Size: 4 + len(record), epoch: f.epoch, entries: f.entries, hashes: f.blobs}
 	for _, hash := range f.blobs {
 		blob, err := r.piece()
 		if err != nil {

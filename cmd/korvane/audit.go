@@ -1,0 +1,153 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/audit"
+	"korvane.example/korvane/internal/config"
+	"korvane.example/korvane/internal/progress"
+	"korvane.example/korvane/internal/tape"
+	"korvane.example/korvane/protocol"
+)
+
+// exitUnsound means that a history or a testimony was read, and does not hold.
+const exitUnsound = 3
+
+func genesisFlag(cmd *cobra.Command, path *string) {
+	cmd.Flags().SortFlags = false
+	cmd.Flags().StringVar(path, "genesis", filepath.Join("korvane-data", "genesis.json"), "the network's genesis `file`")
+}
+
+// printEither writes the value as JSON if that was asked for, and otherwise the text.
+func printEither(cmd *cobra.Command, asJSON bool, value any, text string) error {
+	if asJSON {
+		return json.NewEncoder(cmd.OutOrStdout()).Encode(value)
+	}
+	_, err := io.WriteString(cmd.OutOrStdout(), text)
+	return err
+}
+
+// parseOperator reads "authority/3", "titlenet" or "reserve".
+func parseOperator(name string) (g protocol.Group, authority int, err error) {
+	for _, g := range protocol.Ledgers {
+		if name == g.String() {
+			return g, 0, nil
+		}
+	}
+	id, err := protocol.ParseNodeID(name)
+	if err != nil || id.Group() != protocol.Council {
+		return 0, 0, memberError{fmt.Errorf("%q is no operator: use authority/0-6, titlenet or reserve", name), exitUsage}
+	}
+	return protocol.Council, id.Index(), nil
+}
+
+func exportCommand() *cobra.Command {
+	var genesis, dir, as, key string
+	var timeout time.Duration
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "export --history DIR [--as OPERATOR --key FILE]",
+		Short: "Save a running network's history, for an audit",
+		Long: `Export saves all that the council or a ledger has done since the genesis, up to a
+point for which a quorum of its nodes has signed. It holds everybody's business, so
+only an authority's operator gets the council's part, and only a ledger's issuer that
+ledger's. An audit needs all three parts in one folder. Export the council's first.
+
+Without --as it exports all three, with the keys that lie beside a test network's genesis.
+
+Exit codes: 0 done; 1 failed here; 2 wrong usage; 3 refused; 4 no answer.`,
+		Example: `  korvane export --history history
+  korvane export --history history --genesis genesis.json --as authority/3 --key operator.key
+  korvane export --history history --genesis genesis.json --as reserve --key issuer.key`,
+		Args: cobra.NoArgs,
+	}
+	genesisFlag(cmd, &genesis)
+	cmd.Flags().StringVar(&dir, "history", "", "`folder` to write")
+	cmd.Flags().StringVar(&as, "as", "", "authority/0-6, titlenet or reserve")
+	cmd.Flags().StringVar(&key, "key", "", "`file` with the operator's key, or the issuer's")
+	cmd.Flags().DurationVar(&timeout, "timeout", time.Minute, "how long to wait without progress")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print the list of files as JSON")
+	cmd.MarkFlagsRequiredTogether("as", "key")
+	cobra.CheckErr(cmd.MarkFlagRequired("history"))
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		parts := audit.AllParts(genesis)
+		if as != "" {
+			g, authority, err := parseOperator(as)
+			if err != nil {
+				return err
+			}
+			parts = []audit.Part{{Group: g, Authority: authority, KeyFile: key}}
+		}
+		network, err := config.ReadGenesis(genesis)
+		if err != nil {
+			return err
+		}
+		c := client.New(network, client.FailFast())
+		defer c.Close()
+		if err := audit.Export(cmd.Context(), c, dir, parts, timeout, cmd.ErrOrStderr()); err != nil {
+			return withExitCode(err)
+		}
+		var files []string
+		text := ""
+		for _, part := range parts {
+			for _, name := range tape.Names(network, part.Group) {
+				path := filepath.Join(dir, name.File())
+				files, text = append(files, path), text+"Wrote "+path+"\n"
+			}
+		}
+		return printEither(cmd, asJSON, map[string][]string{"files": files}, text)
+	}
+	return cmd
+}
+
+func auditCommand() *cobra.Command {
+	var genesis, dir string
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "audit --history DIR",
+		Short: "Check an exported history offline, from the genesis",
+		Long: `Audit needs no key and no network. It verifies every signature in what korvane export
+wrote, nets every cycle again, and follows each certificate to both ledgers' receipts,
+balances and supply, through every amendment and change of roster. It names the first
+thing that is wrong. A changed byte or a missing piece is wrong too.
+
+An older export is sound as far as it goes, so look at the cycle in which it ends.
+
+Exit codes: 0 sound; 1 failed here; 2 wrong usage; 3 something is wrong with the history.`,
+		Example: `  korvane audit --history history
+  korvane audit --history history --genesis genesis.json --json | jq .finding`,
+		Args: cobra.NoArgs,
+	}
+	genesisFlag(cmd, &genesis)
+	cmd.Flags().StringVar(&dir, "history", "", "`folder` that korvane export wrote")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")
+	cobra.CheckErr(cmd.MarkFlagRequired("history"))
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		network, err := config.ReadGenesis(genesis)
+		if err != nil {
+			return err
+		}
+		a, err := audit.New(network, dir)
+		if err != nil {
+			return err
+		}
+		end := progress.Show(cmd.ErrOrStderr(), "Auditing kilobytes", func() (int64, int64) { return a.Done.Load() / 1000, a.Size / 1000 })
+		report, err := a.Run(cmd.Context())
+		if end(); err != nil {
+			return err
+		}
+		if err := printEither(cmd, asJSON, report, report.String()); err != nil || report.Passed {
+			return err
+		}
+		return memberError{errors.New("the history is not sound"), exitUnsound}
+	}
+	return cmd
+}
