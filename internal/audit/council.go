@@ -82,9 +82,6 @@ func (c *councilAudit) intake(cycle uint64) (cycles []intake.Cycle) {
 	return cycles
 }
 
-// vet has nothing to do, because the council verifies members' requests itself.
-func (c *councilAudit) vet(*protocol.Network, []*loaded) {}
-
 func (c *councilAudit) play(b *loaded) error {
 	for _, e := range b.entries {
 		if e.Statement.Kind != protocol.Receipt {
@@ -131,7 +128,7 @@ func (c *councilAudit) play(b *loaded) error {
 }
 
 func (c *councilAudit) propose(ledger protocol.Group, lock protocol.Lock) {
-	digest := c.audit.genesis.ProposalDigest(&lock.Proposal)
+	digest := c.Network().ProposalDigest(&lock.Proposal)
 	if c.attempts[digest] == nil {
 		c.attempts[digest] = &attempt{proposal: lock.Proposal}
 	}
@@ -234,7 +231,7 @@ func (c *councilAudit) addUp(a *attempt) error {
 		sums.add(leg.Account, -leg.Amount)
 	}
 	if account, found := sums.uneven(); found {
-		return fmt.Errorf("the leg of %s is not the sum of the obligations that settled", describeAccount(c.audit.genesis, account))
+		return fmt.Errorf("the leg of %s is not the sum of the obligations that settled", describeAccount(c.Network(), account))
 	}
 	return nil
 }

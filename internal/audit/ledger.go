@@ -46,9 +46,6 @@ func (l *ledgerAudit) run(ctx context.Context) {
 	}
 }
 
-// vet has nothing to do, because a ledger verifies orders itself.
-func (l *ledgerAudit) vet(*protocol.Network, []*loaded) {}
-
 func (l *ledgerAudit) play(b *loaded) error {
 	receipts := l.Apply(b.Height, b.entries)
 	placed := map[[2]string]bool{}
@@ -76,7 +73,7 @@ func (l *ledgerAudit) play(b *loaded) error {
 	}
 	for _, a := range l.debited {
 		if l.balances[a] < 0 {
-			return fmt.Errorf("%s is overdrawn", describeAccount(l.audit.genesis, a))
+			return fmt.Errorf("%s is overdrawn", describeAccount(l.Network(), a))
 		}
 	}
 	l.debited = l.debited[:0]
@@ -84,8 +81,8 @@ func (l *ledgerAudit) play(b *loaded) error {
 }
 
 func (l *ledgerAudit) account(member, asset string) protocol.Account {
-	m, _ := l.audit.genesis.Member(member)
-	a, _ := l.audit.genesis.Asset(asset)
+	m, _ := l.Network().Member(member)
+	a, _ := l.Network().Asset(asset)
 	return protocol.AccountOf(m, a)
 }
 
@@ -125,7 +122,7 @@ func (l *ledgerAudit) follow(instruction, receipt [][]byte) error {
 			l.locks[digest] = what
 		}
 	}
-	net := l.audit.genesis
+	net := l.Network()
 	for _, item := range instruction {
 		step, _ := wire.Parse(item, protocol.ReadStep)
 		switch step := step.(type) {
@@ -171,7 +168,7 @@ func (l *ledgerAudit) obey(c protocol.Certificate) error {
 		l.move(leg.Account, leg.Amount)
 	}
 	if a, found := byAsset.uneven(); found {
-		return fmt.Errorf("the commit of %x changes the supply of %s", c.Digest, l.audit.genesis.AssetName(a.Asset()))
+		return fmt.Errorf("the commit of %x changes the supply of %s", c.Digest, l.Network().AssetName(a.Asset()))
 	}
 	if held.cycle != 0 {
 		l.cycle++
@@ -181,7 +178,7 @@ func (l *ledgerAudit) obey(c protocol.Certificate) error {
 
 // balance compares the two sets of books at the end, account by account and asset by asset.
 func (l *ledgerAudit) balance() error {
-	net := l.audit.genesis
+	net := l.Network()
 	byAccount, byAsset := make(tally, len(l.balances)), tally{}
 	for m := range protocol.Member(len(net.Members)) {
 		positions, _, _ := l.Positions(m, l.Version())

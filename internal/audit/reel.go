@@ -24,6 +24,8 @@ type reel struct {
 	audit *Audit
 	name  tape.Name
 	path  string
+	// vetter is nil unless it is a shard's. The other machines verify members' signatures themselves.
+	vetter *vetter
 
 	frame, cycle uint64 // how far the audit has come
 	finished     bool   // whether the machine has been given all of it
@@ -80,8 +82,6 @@ func (r *reel) skim(ctx context.Context) {
 // A player is a machine under audit, with the books that are kept beside it.
 type player interface {
 	Reads(protocol.Slot) bool
-	// vet checks signatures that the machine takes on trust. Several calls may run at once.
-	vet(net *protocol.Network, blocks []*loaded)
 	// play applies a block, and checks what comes of it.
 	play(b *loaded) error
 }
@@ -90,9 +90,12 @@ type player interface {
 type loaded struct {
 	*tape.Block
 	entries []machine.Entry
-	// batches has the obligations of each entry that orders a batch.
-	batches [][]protocol.Obligation
 	err     error
+
+	// A vetter sets these.
+	edition *protocol.Network
+	closed  []uint64                // the last closed cycle after each cut
+	batches [][]protocol.Obligation // by entry
 }
 
 type stretch struct {
@@ -128,14 +131,18 @@ func (r *reel) readAhead(ctx context.Context, p player, ahead chan<- *stretch) e
 		s, full.ready = new(stretch), make(chan struct{})
 		go func() {
 			r.audit.cores <- struct{}{}
-			r.load(r.audit.genesis, p, full.blocks)
+			r.load(p, full.blocks)
 			<-r.audit.cores
 			close(full.ready)
 		}()
 		ahead <- full
 	}
 	_, err := r.read(ctx, func(b *tape.Block) bool {
-		if s.blocks, s.bytes = append(s.blocks, &loaded{Block: b}), s.bytes+b.Size; s.bytes >= stretchBytes || len(s.blocks) == stretchFrames {
+		next := &loaded{Block: b}
+		if r.vetter != nil {
+			r.vetter.foresee(next)
+		}
+		if s.blocks, s.bytes = append(s.blocks, next), s.bytes+b.Size; s.bytes >= stretchBytes || len(s.blocks) == stretchFrames {
 			send()
 		}
 		return true
@@ -144,11 +151,15 @@ func (r *reel) readAhead(ctx context.Context, p player, ahead chan<- *stretch) e
 	return err
 }
 
-func (r *reel) load(net *protocol.Network, p player, blocks []*loaded) {
+func (r *reel) load(p player, blocks []*loaded) {
 	for _, b := range blocks {
-		b.entries, b.err = b.Load(net, r.name.Group, p.Reads)
+		if b.entries, b.err = b.Load(r.audit.genesis, r.name.Group, p.Reads); b.err == nil && len(b.entries) != b.Len() {
+			b.err = errors.New("an entry lacks a quorum's signatures, or does not belong on this tape")
+		}
 	}
-	p.vet(net, blocks)
+	if r.vetter != nil {
+		r.vetter.vet(blocks)
+	}
 }
 
 func (r *reel) playAll(p player, ahead <-chan *stretch) (err error) {
@@ -172,7 +183,7 @@ func (r *reel) playAll(p player, ahead <-chan *stretch) (err error) {
 				return err
 			}
 			for _, e := range b.entries {
-				if e.Statement.Kind != 0 {
+				if len(e.Shares) > 0 {
 					r.attestations++
 				}
 			}

@@ -37,6 +37,9 @@ type Figures struct {
 	// Cash is ReserveLedger's supply at the end, in cents.
 	Cash int64 `json:"cash"`
 
+	Amendments uint32 `json:"amendments"`
+	Handovers  uint32 `json:"handovers"`
+
 	// Signatures counts those of members on obligations, and Attestations those of quorums.
 	Signatures   uint64 `json:"signatures"`
 	Attestations uint64 `json:"attestations"`
@@ -48,7 +51,7 @@ type Figures struct {
 func figures(c *councilAudit, ledgers []*ledgerAudit) *Figures {
 	f := &Figures{
 		Cycles: c.commits, LastCommit: c.previous, Commits: c.commits, Aborts: c.aborts, Legs: c.legs,
-		Settled: c.settled, Rejected: c.rejected,
+		Settled: c.settled, Rejected: c.rejected, Amendments: c.Network().Edition, Handovers: c.Network().Epoch(),
 	}
 	for _, r := range c.audit.reels {
 		f.Attestations += r.attestations + 1
@@ -76,6 +79,7 @@ func (r *Report) String() string {
 	fmt.Fprintf(w, "Obligations\t%d saved: %d settled, %d rejected, %d still open\n", f.Saved, f.Settled, f.Rejected, f.Open)
 	fmt.Fprintf(w, "Cycles\t%d commits with %d legs, and %d aborts\n", f.Commits, f.Legs, f.Aborts)
 	fmt.Fprintf(w, "Ledgers\t%d orders and %d reservations; %d cents of cash at the end\n", f.Orders, f.Reservations, f.Cash)
+	fmt.Fprintf(w, "Governance\t%d amendments, and %d seats handed over\n", f.Amendments, f.Handovers)
 	fmt.Fprintf(w, "Verified\t%d members' signatures on obligations, and %d attestations\n", f.Signatures, f.Attestations)
 	if f.Beyond > 0 {
 		fmt.Fprintf(w, "Not recomputed\t%d instructions that the ledgers took after the council's tape ends\n", f.Beyond)

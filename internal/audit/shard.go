@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 
+	"korvane.example/korvane/internal/charter"
 	"korvane.example/korvane/internal/intake"
 	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/protocol"
@@ -42,7 +43,7 @@ type shardAudit struct {
 }
 
 func newShard(r *reel, index int, councilEnded <-chan struct{}) *shardAudit {
-	r.cycle = 1
+	r.cycle, r.vetter = 1, &vetter{charter.New(r.audit.genesis)}
 	return &shardAudit{
 		reel: r, Shard: intake.NewShard(r.audit.genesis, index, machine.Memory{}),
 		closed: make(chan share, cyclesAhead), councilEnded: councilEnded, index: uint16(index), saved: map[[16]byte]intake.Ref{},
@@ -54,33 +55,6 @@ func (s *shardAudit) run(ctx context.Context) {
 	close(s.closed)
 }
 
-// vet verifies the members' signatures, for which the machine takes five authorities' word.
-func (s *shardAudit) vet(net *protocol.Network, blocks []*loaded) {
-	var all []protocol.Obligation
-	var owners []*loaded
-	for _, b := range blocks {
-		b.batches = make([][]protocol.Obligation, len(b.entries))
-		for i, e := range b.entries {
-			if e.Statement.Kind != protocol.BatchStored {
-				continue
-			}
-			batch, err := intake.ParseBatch(net, e.Items[0])
-			if err != nil {
-				b.err = fmt.Errorf("five authorities vouched for batch %x, which is malformed", e.Statement.Root)
-			}
-			b.batches[i], all = batch.Obligations, append(all, batch.Obligations...)
-			for range batch.Obligations {
-				owners = append(owners, b)
-			}
-		}
-	}
-	for i, reason := range net.CheckObligations(all) {
-		if reason != protocol.OK && owners[i].err == nil {
-			owners[i].err = fmt.Errorf("five authorities vouched for %s, which has %s", describe(&all[i]), reason)
-		}
-	}
-}
-
 func describe(o *protocol.Obligation) string {
 	return fmt.Sprintf("trade %q of %d, in which %q buys from %q", o.TradeID, o.TradeDate, o.Buyer, o.Seller)
 }
@@ -90,9 +64,10 @@ func (s *shardAudit) play(b *loaded) error {
 	for i, e := range b.entries {
 		switch {
 		case e.Statement.Kind == protocol.Cut:
-			for s.cycle <= e.Statement.Number {
+			for s.cycle <= b.closed[0] {
 				s.cut()
 			}
+			b.closed = b.closed[1:]
 		case len(answered) > 0 && answered[0].Batch == e.Statement.Root:
 			if err := s.book(b.batches[i], answered[0].Answers); err != nil {
 				return err
@@ -105,7 +80,7 @@ func (s *shardAudit) play(b *loaded) error {
 }
 
 func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.Answer) error {
-	net, scratch := s.audit.genesis, make([]byte, 0, 256)
+	net, scratch := s.Network(), make([]byte, 0, 256)
 	for i, answer := range answers {
 		o := &obligations[i]
 		hash := sha256.Sum256(o.Identity.Append(scratch))

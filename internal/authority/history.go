@@ -29,7 +29,7 @@ func (s *service) SignConclusion(ctx context.Context, request *pb.SignConclusion
 	}
 	defer leave()
 	id := api.ToIdentity(request.Identity)
-	status := s.status(request.Pass.Member, id)
+	status := s.status(request.Pass, id)
 	if status.State != pb.Status_STATE_SETTLED && status.State != pb.Status_STATE_REJECTED {
 		return &pb.SignConclusionResponse{Status: status}, nil
 	}

@@ -116,18 +116,17 @@ type Block struct {
 	blobs   [][]byte
 }
 
-// Load checks the entries as a follower does, and returns them. A tape holds none that fail.
+// Len returns the number of entries. On a true tape, Load returns them all to its machine.
+func (b *Block) Len() int { return len(b.entries) }
+
+// Load checks the entries as a follower does.
 func (b *Block) Load(net *protocol.Network, g protocol.Group, reads func(protocol.Slot) bool) ([]machine.Entry, error) {
-	entries, err := machine.Load(net, g, b.epoch, b.entries, reads, func(hash protocol.Hash) ([]byte, error) {
+	return machine.Load(net, g, b.epoch, b.entries, reads, func(hash protocol.Hash) ([]byte, error) {
 		if i := slices.Index(b.hashes, hash); i >= 0 {
 			return b.blobs[i], nil
 		}
 		return nil, fmt.Errorf("blob %x is missing", hash)
 	})
-	if err == nil && len(entries) != len(b.entries) {
-		err = errors.New("an entry lacks a quorum's signatures, or does not belong on this tape")
-	}
-	return entries, err
 }
 
 // A Reader reads a file, and checks each frame against the chain, and the end
