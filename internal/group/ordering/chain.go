@@ -6,6 +6,8 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -14,14 +16,14 @@ import (
 	"github.com/cometbft/cometbft/types"
 )
 
-// chain is what never changes about a group.
+// chain is what does not change about a group from one block to the next.
 type chain struct {
-	id      string
-	genesis sm.State
-	set     *types.ValidatorSet
-	nodes   []int // CometBFT sorts validators by address. This gives our index for each of its.
-	quorum  int
-	faults  int
+	id                   string
+	genesis              sm.State
+	size, quorum, faults int
+
+	terms  atomic.Pointer[[]*term] // By epoch. The list only grows.
+	adding sync.Mutex
 }
 
 func newChain(name string, keys []ed25519.PublicKey) (*chain, error) {
@@ -32,23 +34,20 @@ func newChain(name string, keys []ed25519.PublicKey) (*chain, error) {
 	doc := &types.GenesisDoc{ChainID: name, GenesisTime: voteTime(0), ConsensusParams: types.DefaultConsensusParams()}
 	doc.ConsensusParams.Block.MaxBytes = maxBlock
 	doc.ConsensusParams.Evidence.MaxBytes = 0
-	index := map[string]int{}
-	for i, key := range keys {
-		if _, repeated := index[string(key)]; repeated || len(key) != ed25519.PublicKeySize {
-			return nil, errors.New("validators need distinct Ed25519 keys")
-		}
-		index[string(key)] = i
-		doc.Validators = append(doc.Validators, types.GenesisValidator{PubKey: cmted25519.PubKey(key), Power: 10})
+	first, err := newTerm(keys)
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range keys {
+		doc.Validators = append(doc.Validators, types.GenesisValidator{PubKey: cmted25519.PubKey(key), Power: power})
 	}
 	genesis, err := sm.MakeGenesisState(doc)
 	if err != nil {
 		return nil, err
 	}
-	c := &chain{id: name, genesis: genesis, set: genesis.Validators.Copy(), quorum: len(keys)*2/3 + 1}
-	c.faults = len(keys) - c.quorum
-	for _, v := range c.set.Validators {
-		c.nodes = append(c.nodes, index[string(v.PubKey.Bytes())])
-	}
+	c := &chain{id: name, genesis: genesis, size: len(keys), quorum: len(keys)*2/3 + 1}
+	c.faults = c.size - c.quorum
+	c.terms.Store(&[]*term{first})
 	return c, nil
 }
 
@@ -59,20 +58,18 @@ func voteTime(height int64) time.Time { return time.UnixMilli(height).UTC() }
 
 // proposer relies on equal powers, under which validators simply take turns.
 func (c *chain) proposer(height int64, round int32) int {
-	return c.nodes[(height-1+int64(round))%int64(len(c.nodes))]
+	return c.at(height).nodes[(height-1+int64(round))%int64(c.size)]
 }
 
-// stateAfter derives CometBFT's state from the last block, so none is stored.
+// stateAfter derives CometBFT's state from the last block and the terms, so none is stored.
 func (c *chain) stateAfter(last *decided) sm.State {
 	state := c.genesis.Copy()
 	if last == nil {
 		return state
 	}
-	for range (last.block.Height-1)%int64(len(c.nodes)) + 1 {
-		state.LastValidators, state.Validators = state.Validators, state.NextValidators
-		state.NextValidators = state.NextValidators.CopyIncrementProposerPriority(1)
-	}
-	state.LastBlockHeight = last.block.Height
+	height := last.block.Height
+	state.LastValidators, state.Validators, state.NextValidators = c.validators(height), c.validators(height+1), c.validators(height+2)
+	state.LastBlockHeight, state.AppHash = height, appHash(c.after(height).epoch)
 	state.LastBlockID = last.commit.BlockID
 	state.LastBlockTime = last.block.Time
 	state.LastResultsHash = sm.TxResultsHash(emptyResults(len(last.Entries)))
@@ -90,11 +87,12 @@ func emptyResults(n int) []*abci.ExecTxResult {
 // verifyCommit also checks the addresses, which the signatures do not cover and
 // over which CometBFT would panic when it next starts.
 func (c *chain) verifyCommit(id types.BlockID, height int64, commit *types.Commit) error {
-	if err := c.set.VerifyCommit(c.id, id, height, commit); err != nil {
+	set := c.at(height).set
+	if err := set.VerifyCommit(c.id, id, height, commit); err != nil {
 		return err
 	}
 	for i, sig := range commit.Signatures {
-		if sig.BlockIDFlag != types.BlockIDFlagAbsent && !bytes.Equal(sig.ValidatorAddress, c.set.Validators[i].Address) {
+		if sig.BlockIDFlag != types.BlockIDFlagAbsent && !bytes.Equal(sig.ValidatorAddress, set.Validators[i].Address) {
 			return errors.New("wrong address in commit")
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 )
@@ -34,6 +35,9 @@ type cluster struct {
 	quiet   bool // Skips the checks, for benchmarks.
 	drop    atomic.Pointer[func(from, to *node, msg []byte) bool]
 	counter atomic.Int64
+	// rosters has the validators of each epoch, if they change. So many handovers are announced.
+	rosters   [][]ed25519.PublicKey
+	announced atomic.Uint32
 
 	mu      sync.Mutex
 	blocks  map[uint64][][]byte
@@ -46,6 +50,7 @@ type node struct {
 	c      *cluster
 	id     int
 	index  int
+	key    ed25519.PrivateKey
 	dir    string
 	faulty atomic.Bool // It may sign twice, having a twin or having lost its disk.
 	log    atomic.Pointer[Log]
@@ -72,7 +77,7 @@ func newCluster(t testing.TB, n int, twins ...int) *cluster {
 	c.check(err)
 	root := t.TempDir()
 	for id, index := range append(indexes, twins...) {
-		c.nodes = append(c.nodes, &node{c: c, id: id, index: index, dir: filepath.Join(root, fmt.Sprint(id))})
+		c.nodes = append(c.nodes, &node{c: c, id: id, index: index, key: c.keys[index], dir: filepath.Join(root, fmt.Sprint(id))})
 		c.nodes[id].faulty.Store(slices.Contains(twins, index))
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -100,7 +105,7 @@ func carry(ctx context.Context, lane <-chan packet, from, to *node) {
 		case p := <-lane:
 			time.Sleep(time.Until(p.due))
 			if l := to.log.Load(); l != nil {
-				l.Receive(from.index, bytes.Clone(p.msg))
+				l.Receive(to.calls(from), bytes.Clone(p.msg))
 			}
 		case <-ctx.Done():
 			return
@@ -128,7 +133,7 @@ func (n *node) Send(to int, bulk bool, msg []byte) {
 		lane = 1
 	}
 	for _, peer := range n.c.nodes {
-		if drop := n.c.drop.Load(); peer.index != to || drop != nil && (*drop)(n, peer, msg) {
+		if drop := n.c.drop.Load(); n.calls(peer) != to || peer.calls(n) < 0 || drop != nil && (*drop)(n, peer, msg) {
 			continue
 		}
 		select {
@@ -139,7 +144,7 @@ func (n *node) Send(to int, bulk bool, msg []byte) {
 }
 
 func (n *node) Alive(peer int) bool {
-	return slices.ContainsFunc(n.c.nodes, func(p *node) bool { return p.index == peer && p.log.Load() != nil })
+	return slices.ContainsFunc(n.c.nodes, func(p *node) bool { return n.calls(p) == peer && p.log.Load() != nil && p.calls(n) >= 0 })
 }
 
 // ballotIn returns the votes in a message, if any.
@@ -157,7 +162,7 @@ func (c *cluster) watch(from *node, msg []byte) {
 		return
 	}
 	for _, vote := range c.ballotIn(msg) {
-		if c.chain.nodes[vote.ValidatorIndex] != from.index {
+		if !bytes.Equal(vote.ValidatorAddress, cmted25519.PrivKey(from.key).PubKey().Address()) {
 			continue
 		}
 		key := fmt.Sprint(from.index, positionOf(vote))
@@ -179,7 +184,8 @@ func admit(entry []byte) (key [32]byte, urgent, ok bool) {
 func (n *node) open() *Log {
 	c, fatal := n.c, n.fatal
 	l, err := Open(Config{
-		Dir: n.dir, Chain: "test", Self: n.index, Validators: c.public, Key: c.keys[n.index], Net: n, Admit: admit,
+		Dir: n.dir, Chain: "test", Self: n.index, Validators: c.public, Key: n.key, Net: n, Admit: admit,
+		Handover: c.handover, Retired: c.retired,
 		Fatal: func(err error) {
 			if fatal != nil {
 				fatal <- err
@@ -334,7 +340,7 @@ func (n *node) wipe() {
 // cutPower drops from a stopped node's WAL what the signer did not ask to be synced,
 // in the cases where that is everything: no lock taken, and no step skipped.
 func (n *node) cutPower() {
-	s, err := openSigner(filepath.Join(n.dir, "signer"), n.c.chain, n.index, n.c.keys[n.index])
+	s, err := openSigner(filepath.Join(n.dir, "signer"), n.c.chain, n.key)
 	n.c.check(err)
 	defer s.close()
 	locked := slices.ContainsFunc(s.votes, func(v *types.Vote) bool { return positionOf(v).Step == stepPrecommit && !v.BlockID.IsZero() })
@@ -357,10 +363,10 @@ func (c *cluster) flip(path string, offset int64) {
 
 // vote signs as any node.
 func (c *cluster) vote(index int, height int64, round int32, kind cmtproto.SignedMsgType, id types.BlockID) *types.Vote {
-	i := slices.Index(c.chain.nodes, index)
+	i := slices.Index(c.chain.at(1).nodes, index)
 	vote := &types.Vote{
 		Type: kind, Height: height, Round: round, BlockID: id, Timestamp: voteTime(height),
-		ValidatorIndex: int32(i), ValidatorAddress: c.chain.set.Validators[i].Address,
+		ValidatorIndex: int32(i), ValidatorAddress: c.chain.at(1).set.Validators[i].Address,
 	}
 	vote.Signature = ed25519.Sign(c.keys[index], types.VoteSignBytes(c.chain.id, vote.ToProto()))
 	return vote
@@ -369,7 +375,7 @@ func (c *cluster) vote(index int, height int64, round int32, kind cmtproto.Signe
 // votes is a message with a vote at the first height from each of the nodes.
 func (c *cluster) votes(round int32, kind cmtproto.SignedMsgType, id types.BlockID, indexes ...int) []byte {
 	var votes ballot
-	for _, index := range c.chain.nodes {
+	for _, index := range c.chain.at(1).nodes {
 		if slices.Contains(indexes, index) {
 			votes = append(votes, c.vote(index, 1, round, kind, id))
 		}
@@ -379,7 +385,7 @@ func (c *cluster) votes(round int32, kind cmtproto.SignedMsgType, id types.Block
 
 // propose signs a first block as the proposer of a round.
 func (c *cluster) propose(round int32, entry string, edits ...func(*types.Block)) proposed {
-	block, err := c.chain.genesis.MakeBlock(1, []types.Tx{types.Tx(entry)}, &types.Commit{}, nil, c.chain.set.Validators[0].Address)
+	block, err := c.chain.genesis.MakeBlock(1, []types.Tx{types.Tx(entry)}, &types.Commit{}, nil, c.chain.at(1).set.Validators[0].Address)
 	c.check(err)
 	for _, edit := range edits {
 		edit(block)

@@ -1,6 +1,7 @@
 package ordering
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -29,13 +30,18 @@ func (b *cometBlocks) Height() int64 { return int64(b.log.Height()) }
 func (b *cometBlocks) LoadSeenCommit(int64) *types.Commit { return b.last.commit }
 
 func (b *cometBlocks) LoadBlockMeta(int64) *types.BlockMeta {
-	// The header is read for its app hash, which never changes, and for a metric.
+	// The header is read for a metric, and for its app hash: a new one makes CometBFT
+	// begin the next block at once, which is the last that the old validators decide.
 	return &types.BlockMeta{Header: b.last.block.Header}
 }
 
 func (b *cometBlocks) SaveBlock(block *types.Block, parts *types.PartSet, commit *types.Commit) {
 	b.last = newDecided(block, parts, commit)
-	if err := b.log.store.append(b.last.stored); err != nil {
+	err := b.log.noteTerm(b.last)
+	if err == nil {
+		err = b.log.store.append(b.last.stored)
+	}
+	if err != nil {
 		b.log.fail(fmt.Errorf("storing block %d: %w", block.Height, err))
 		panic(err) // This is the only way to stop the consensus from here.
 	}
@@ -45,17 +51,32 @@ func (b *cometBlocks) SaveBlock(block *types.Block, parts *types.PartSet, commit
 // cometStates stores nothing, since chain.stateAfter can derive it all.
 type cometStates struct {
 	sm.Store
-	set *types.ValidatorSet
+	chain *chain
 }
 
-func (s cometStates) LoadValidators(int64) (*types.ValidatorSet, error)                { return s.set, nil }
-func (cometStates) Save(sm.State) error                                                { return nil }
+func (s cometStates) LoadValidators(height int64) (*types.ValidatorSet, error) {
+	return s.chain.at(height).set, nil
+}
+
+// Save puts a changed set back in plain turns. CometBFT sends a newcomer to the back of
+// the queue, by priorities that no header covers and that only a replay could derive.
+func (s cometStates) Save(state sm.State) error {
+	if height := state.LastBlockHeight + 2; state.LastHeightValidatorsChanged == height {
+		inTurn := s.chain.validators(height)
+		if !bytes.Equal(inTurn.Hash(), state.NextValidators.Hash()) {
+			return fmt.Errorf("the consensus has other validators for height %d than the log", height)
+		}
+		*state.NextValidators = *inTurn
+	}
+	return nil
+}
+
 func (cometStates) SaveFinalizeBlockResponse(int64, *abci.ResponseFinalizeBlock) error { return nil }
 
 // cometMempool is empty, since cometApp fills the blocks.
 type cometMempool = mempool.NopMempool
 
-// cometApp proposes what is in the pool, accepts anything, and executes nothing.
+// cometApp proposes what is in the pool, accepts anything, and executes nothing but handovers.
 type cometApp struct {
 	proxy.AppConnConsensus
 	engine *engine
@@ -71,6 +92,7 @@ func (a cometApp) PrepareProposal(_ context.Context, req *abci.RequestPreparePro
 			entries = append(entries, entry)
 		}
 	}
+	a.engine.log.handoverFirst(req.Height, entries)
 	return &abci.ResponsePrepareProposal{Txs: append(entries, closing...)}, nil
 }
 
@@ -78,8 +100,11 @@ func (cometApp) ProcessProposal(context.Context, *abci.RequestProcessProposal) (
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
 }
 
-func (cometApp) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
-	return &abci.ResponseFinalizeBlock{TxResults: emptyResults(len(req.Txs))}, nil
+func (a cometApp) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	c := a.engine.log.chain
+	return &abci.ResponseFinalizeBlock{
+		TxResults: emptyResults(len(req.Txs)), ValidatorUpdates: c.updates(req.Height), AppHash: appHash(c.after(req.Height).epoch),
+	}, nil
 }
 
 func (cometApp) Commit(context.Context) (*abci.ResponseCommit, error) {

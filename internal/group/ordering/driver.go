@@ -38,6 +38,10 @@ type peer struct {
 	nextBlockAt time.Time // When repair may next send it a block.
 	failedAt    time.Time // When it last left a request unanswered.
 
+	termAt  time.Time     // When it was last sent a term.
+	term    types.BlockID // The block of the last term that it sent.
+	claimed fetched       // Its answer, while that is in doubt.
+
 	held       []message // For heights and rounds that we have not reached.
 	heldWeight int64
 }
@@ -73,6 +77,9 @@ type driver struct {
 func newDriver(l *Log) *driver {
 	return &driver{Log: l, nonce: rand.Uint64() | 1, known: make([]peer, len(l.peers)), given: map[given]bool{}}
 }
+
+// members leaves out the guest.
+func (d *driver) members() []peer { return d.known[:d.chain.size] }
 
 func (d *driver) run() {
 	defer close(d.stopped)
@@ -139,6 +146,12 @@ func (d *driver) startEngine() {
 		if err == nil {
 			last, err = d.chain.decodeDecided(b.record)
 		}
+		if errors.Is(err, errUnknownTerm) {
+			return // Its term was lost, and peers will send it again.
+		}
+		if err == nil {
+			err = d.noteTerm(last)
+		}
 		if err != nil {
 			d.fail(fmt.Errorf("loading block %d, which may belong to another group: %w", height, err))
 			return
@@ -166,7 +179,7 @@ func (d *driver) guard() {
 		return
 	}
 	reached, height := 1, d.Height()
-	for _, p := range d.known {
+	for _, p := range d.members() {
 		if p.fresh && p.lowest <= height {
 			reached++
 		}
@@ -183,6 +196,8 @@ func (d *driver) handle(m message) {
 		d.onStatus(m.from, body)
 	case fetched:
 		d.onFetched(m.from, body)
+	case *decided:
+		d.onTerm(m.from, body)
 	default:
 		p := &d.known[m.from]
 		p.height = max(p.height, uint64(m.height()-1))
@@ -298,7 +313,7 @@ func (d *driver) deliverBallot(from int, votes ballot) bool {
 }
 
 func (d *driver) forged(vote *types.Vote) bool {
-	return vote.Verify(d.chain.id, d.chain.set.Validators[vote.ValidatorIndex].PubKey) != nil
+	return vote.Verify(d.chain.id, d.chain.at(vote.Height).set.Validators[vote.ValidatorIndex].PubKey) != nil
 }
 
 func (d *driver) once(key given) bool {

@@ -67,7 +67,7 @@ func startEngine(l *Log, last *decided) (e *engine, err error) {
 	}
 	logger := cometLogger{log: l}
 	e.blocks = &cometBlocks{log: l, last: last}
-	executor := sm.NewBlockExecutor(cometStates{set: l.chain.set.Copy()}, logger, cometApp{engine: e}, &cometMempool{}, sm.EmptyEvidencePool{}, e.blocks)
+	executor := sm.NewBlockExecutor(cometStates{chain: l.chain}, logger, cometApp{engine: e}, &cometMempool{}, sm.EmptyEvidencePool{}, e.blocks)
 	e.cs = consensus.NewState(&config.ConsensusConfig{}, state, executor, e.blocks, e, sm.EmptyEvidencePool{})
 	e.cs.SetLogger(logger)
 	e.cs.SetEventBus(bus)
@@ -219,7 +219,7 @@ func (e *engine) TxsAvailable() <-chan struct{} {
 }
 
 func (e *engine) GetPubKey() (crypto.PubKey, error) {
-	return e.log.chain.set.Validators[e.log.signer.index].PubKey, nil
+	return e.log.signer.public, nil
 }
 
 func (e *engine) SignVote(_ string, pb *cmtproto.Vote) error {

@@ -33,6 +33,9 @@ type fetcher struct {
 	passedUpTo  uint64 // The last block passed to the consensus, at passedAt.
 	passedAt    time.Time
 	startedOver bool
+
+	doubted   uint64 // Unless zero, the height from which peers must bear each other out.
+	doubtedAt time.Time
 }
 
 // serve answers a request. An empty answer saves the peer its timeout.
@@ -54,7 +57,7 @@ func (l *Log) serve(to int, from uint64) {
 // farBehind reports whether some honest peer is well ahead.
 func (d *driver) farBehind() bool {
 	ahead, height := 0, d.Height()
-	for i := range d.known {
+	for i := range d.members() {
 		if d.reachable(i) && d.known[i].height > height+nearBlocks {
 			ahead++
 		}
@@ -74,8 +77,11 @@ func (d *driver) fetch() {
 		d.known[d.asked].failedAt, d.askedFor = time.Now(), 0
 	}
 	next := d.Height() + 1
-	source, from := d.source(next)
+	source, from := d.source(max(next, d.doubted))
 	if source < 0 {
+		if d.doubted != 0 && time.Since(d.doubtedAt) > fetchTimeout {
+			d.forgetDoubts()
+		}
 		return
 	}
 	if d.behindAt != next {
@@ -98,7 +104,7 @@ func (d *driver) source(next uint64) (source int, from uint64) {
 	for turn := range d.known {
 		i := (d.asked + 1 + turn) % len(d.known)
 		p := &d.known[i]
-		if p.height < next || !d.reachable(i) {
+		if p.height < next || !d.reachable(i) || p.claimed != nil && d.doubted == next {
 			continue
 		}
 		switch sinceFailure := time.Since(p.failedAt); {
@@ -108,14 +114,15 @@ func (d *driver) source(next uint64) (source int, from uint64) {
 			}
 		case p.status.Base <= next:
 			return i, next
-		default:
+		case i < d.chain.size:
 			if pruned++; lowest < 0 || p.status.Base < d.known[lowest].status.Base {
 				lowest = i
 			}
 		}
 	}
 	// One of so many is honest, so liars cannot make us skip more than it has pruned.
-	if pruned > d.chain.faults {
+	// Blocks that nobody is left to bear out are no use, so then any may.
+	if pruned > d.chain.faults || pruned > 0 && distrusted < 0 && d.doubted == next {
 		return lowest, d.known[lowest].status.Base
 	}
 	return distrusted, next
@@ -130,6 +137,7 @@ func (d *driver) onFetched(from int, blocks fetched) {
 			d.known[from].failedAt = time.Now()
 		}
 	}
+	blocks = d.corroborate(from, blocks, expected)
 	next := d.Height() + 1
 	if len(blocks) == 0 || blocks[len(blocks)-1].Height < next {
 		return
@@ -163,9 +171,14 @@ func (d *driver) storeFetched(blocks fetched) {
 	var fresh []stored
 	height := d.Height()
 	for _, b := range blocks {
-		if b.Height > height {
-			fresh = append(fresh, b.stored)
+		if b.Height <= height {
+			continue
 		}
+		if err := d.noteTerm(b); err != nil {
+			d.fail(fmt.Errorf("storing a term: %w", err))
+			return
+		}
+		fresh = append(fresh, b.stored)
 	}
 	if len(fresh) == 0 {
 		return
@@ -186,7 +199,7 @@ func (d *driver) storeFetched(blocks fetched) {
 func (d *driver) startOver() {
 	base, height := d.store.span()
 	fuller := 0
-	for i, p := range d.known {
+	for i, p := range d.members() {
 		if d.reachable(i) && p.status.Base < base && p.status.Height >= height {
 			fuller++
 		}

@@ -1,4 +1,5 @@
-// Package ordering is a Byzantine-tolerant log of opaque entries for a fixed group.
+// Package ordering is a Byzantine-tolerant log of opaque entries for a group of fixed size,
+// whose validators change by handovers that the log itself orders (terms.go).
 //
 // The consensus is CometBFT's consensus.State, unchanged. This package gives it a
 // network, a block store, a signer and timers, and only orders: state machines
@@ -58,6 +59,10 @@ func (e PrunedError) Error() string {
 // Network carries messages between the nodes, which it names by their index in
 // Config.Validators. It is authenticated, keeps order within a lane, may lose
 // messages when a link is down or full, and never blocks.
+//
+// An index always stands for its latest known holder. One more, after the last, is for the
+// guest: a retired validator whose term has blocks left to decide. It is sent all that the
+// others are, and its signatures count for those blocks, but its word counts for nothing.
 type Network interface {
 	// Send queues msg, which nobody modifies afterwards.
 	Send(to int, bulk bool, msg []byte)
@@ -71,18 +76,26 @@ type Config struct {
 	Dir        string              // A directory for this log alone.
 	Chain      string              // Names the group in every signature.
 	Self       int                 // This node's index in Validators.
-	Validators []ed25519.PublicKey // The whole group.
-	Key        crypto.Signer       // The Ed25519 key of Validators[Self].
+	Validators []ed25519.PublicKey // The whole group, as it began.
+	Key        crypto.Signer       // Its Ed25519 key, which votes in the terms that list it.
 	Net        Network
 
 	// Admit checks an entry, and must be safe for concurrent use. Entries with one
-	// key mean the same, though their bytes may differ. Urgent ones go first.
+	// key mean the same, though their bytes may differ. Urgent ones go first. It gives the
+	// key even of an entry that it turns down. Call Sweep when it has become stricter.
 	Admit func(entry []byte) (key [32]byte, urgent, ok bool)
 	// Vet, if set, may turn down an admitted entry that a peer forwards. Unlike
 	// Admit it is asked only once, and its answer may change with time.
 	Vet func(entry []byte) bool
 	// Closes, if set, picks out entries that go at the end of their block.
 	Closes func(entry []byte) bool
+	// Handover, if set, reports whether an entry begins this epoch, and who then validates.
+	// It is asked about an epoch only after it has said yes for the one before. All
+	// nodes must get the same answer, and it must be safe for concurrent use.
+	Handover func(epoch uint32, entry []byte) (validators []ed25519.PublicKey, ok bool)
+	// Retired, if set, reports whether a key is known to have lost its place, even
+	// by a handover that this node has not found in the log.
+	Retired func(node int, key ed25519.PublicKey) bool
 	// Fatal reports a failed write or sync, a dead consensus or a broken invariant.
 	// It is called once at most, and should end the process, not call Close.
 	Fatal func(error)
@@ -141,8 +154,8 @@ type link struct {
 
 // Open starts a node. It follows the group, and signs nothing until StartVoting.
 func Open(cfg Config) (*Log, error) {
-	if cfg.Self < 0 || cfg.Self >= len(cfg.Validators) || !cfg.Validators[cfg.Self].Equal(cfg.Key.Public()) {
-		return nil, errors.New("ordering: the key is not that of this node")
+	if _, ok := cfg.Key.Public().(ed25519.PublicKey); !ok || cfg.Self < 0 || cfg.Self >= len(cfg.Validators) {
+		return nil, errors.New("ordering: a node needs an Ed25519 key, and a place in the group")
 	}
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
@@ -152,10 +165,10 @@ func Open(cfg Config) (*Log, error) {
 		return nil, fmt.Errorf("ordering: %w", err)
 	}
 	blocks := filepath.Join(cfg.Dir, "blocks")
-	if err := os.MkdirAll(blocks, 0o700); err != nil {
+	if err := errors.Join(os.MkdirAll(blocks, 0o700), os.MkdirAll(filepath.Join(cfg.Dir, "terms"), 0o700)); err != nil {
 		return nil, fmt.Errorf("ordering: %w", err)
 	}
-	signer, err := openSigner(filepath.Join(cfg.Dir, "signer"), chain, cfg.Self, cfg.Key)
+	signer, err := openSigner(filepath.Join(cfg.Dir, "signer"), chain, cfg.Key)
 	if err != nil {
 		return nil, fmt.Errorf("ordering: opening the signer's state: %w", err)
 	}
@@ -166,7 +179,7 @@ func Open(cfg Config) (*Log, error) {
 	if err := errors.Join(syncDir(cfg.Dir), syncDir(filepath.Dir(cfg.Dir))); err != nil {
 		return nil, errors.Join(fmt.Errorf("ordering: %w", err), signer.close(), store.close())
 	}
-	n := len(cfg.Validators)
+	n := chain.size + 1 // With the guest.
 	l := &Log{
 		cfg: cfg, chain: chain, store: store, signer: signer,
 		pool:     newPool(cfg.Self, n),
@@ -182,6 +195,7 @@ func Open(cfg Config) (*Log, error) {
 		<-l.stopped
 		return errors.Join(store.close(), signer.close())
 	})
+	l.loadTerms()
 	go newDriver(l).run()
 	return l, nil
 }
@@ -249,6 +263,15 @@ func (l *Log) Resubmit(entry []byte) error {
 		l.pool.forget(key)
 	}
 	return l.Submit(entry, false)
+}
+
+// Sweep drops the waiting entries that Admit now turns down.
+func (l *Log) Sweep() {
+	for _, entry := range l.pool.all() {
+		if key, _, ok := l.cfg.Admit(entry); !ok {
+			l.pool.discard(key, entry)
+		}
+	}
 }
 
 // Hold keeps this node from beginning a block, or lets it again. It still takes
@@ -361,6 +384,7 @@ func (l *Log) purge(entries [][]byte) {
 		// a block full of them hold up the consensus: the rest can be ordered again.
 		key, _, ok := l.cfg.Admit(entry)
 		if !ok {
+			l.pool.discard(key, entry) // It was good when it came.
 			return
 		}
 		l.pool.ordered(key)

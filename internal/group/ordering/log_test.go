@@ -212,7 +212,7 @@ func TestSigner(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "signer")
 	syncs := 0
 	sign := func(round int32, kind cmtproto.SignedMsgType, id types.BlockID) ([]byte, error) {
-		s, err := openSigner(path, c.chain, 0, c.keys[0])
+		s, err := openSigner(path, c.chain, c.keys[0])
 		c.check(err)
 		defer s.close()
 		vote := c.vote(0, 5, round, kind, id)
@@ -264,7 +264,7 @@ func TestProposersTakeTurns(t *testing.T) {
 			}
 			for round := int32(1); round < 30; round++ {
 				index, _ := set.GetByAddress(set.CopyIncrementProposerPriority(round).GetProposer().Address)
-				if c.nodes[index] != c.proposer(height, round) {
+				if c.at(1).nodes[index] != c.proposer(height, round) {
 					t.Fatalf("wrong proposer at %d/%d of %d nodes", height, round, n)
 				}
 			}

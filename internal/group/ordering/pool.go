@@ -1,6 +1,7 @@
 package ordering
 
 import (
+	"bytes"
 	"container/list"
 	"sync"
 	"time"
@@ -94,6 +95,28 @@ func (p *pool) ordered(key [32]byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.recent[0][key] = true
+	p.remove(key)
+}
+
+// discard takes out exactly this entry, and lets another with its key be added.
+func (p *pool) discard(key [32]byte, entry []byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if element := p.byKey[key]; element != nil && bytes.Equal(element.Value.(*pending).entry, entry) {
+		p.remove(key)
+	}
+}
+
+func (p *pool) all() (entries [][]byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, element := range p.byKey {
+		entries = append(entries, element.Value.(*pending).entry)
+	}
+	return entries
+}
+
+func (p *pool) remove(key [32]byte) {
 	if element := p.byKey[key]; element != nil {
 		e := element.Value.(*pending)
 		p.queues[e.class].Remove(element)

@@ -18,7 +18,7 @@ func (d *driver) announce() {
 }
 
 func (d *driver) sendStatus(to int) {
-	s := status{Nonce: d.nonce, Echo: d.known[to].status.Nonce}
+	s := status{Nonce: d.nonce, Echo: d.known[to].status.Nonce, Epoch: d.chain.latest().epoch}
 	s.Base, s.Height = d.store.span()
 	if v := d.view.Load(); v != nil {
 		s.Voting = true
@@ -40,6 +40,7 @@ func (d *driver) onStatus(from int, s status) {
 	if s.Nonce != before.Nonce {
 		d.sendStatus(from) // It has just started, and its guard is waiting.
 	}
+	d.offerTerm(from, before.Epoch)
 	stuck := s.Height == before.Height && s.Round == before.Round && s.Step == before.Step
 	if s.Voting && stuck && time.Since(p.repairAt) >= repairEvery {
 		p.repairAt = time.Now()

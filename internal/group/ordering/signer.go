@@ -3,12 +3,14 @@ package ordering
 import (
 	"cmp"
 	"crypto"
+	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"io"
 	"os"
 
+	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 )
@@ -49,27 +51,22 @@ func (p position) after(q position) bool {
 // signer never signs twice at one position. Its file has two slots that are written
 // in turn, so a torn write leaves the state before it.
 type signer struct {
-	chain *chain
-	key   crypto.Signer
-	index int32 // In CometBFT's order.
-	file  *os.File
-	slot  int64 // The one to write next.
+	chain  *chain
+	key    crypto.Signer
+	public cmted25519.PubKey
+	file   *os.File
+	slot   int64 // The one to write next.
 
 	last  position
 	votes []*types.Vote // The latest at last.Height, oldest first.
 }
 
-func openSigner(path string, c *chain, self int, key crypto.Signer) (*signer, error) {
+func openSigner(path string, c *chain, key crypto.Signer) (*signer, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	s := &signer{chain: c, key: key, file: file}
-	for i, node := range c.nodes {
-		if node == self {
-			s.index = int32(i)
-		}
-	}
+	s := &signer{chain: c, key: key, public: cmted25519.PubKey(key.Public().(ed25519.PublicKey)), file: file}
 	data := make([]byte, 2*slotSize)
 	if _, err := file.ReadAt(data, 0); err != nil && err != io.EOF {
 		return nil, errors.Join(err, file.Close())
@@ -119,8 +116,7 @@ func (s *signer) advance(to position, vote *types.Vote) {
 
 // recall notes a vote found in the WAL, in case the signer's file lacks it.
 func (s *signer) recall(vote *types.Vote) {
-	if vote.ValidatorIndex == s.index && positionOf(vote).after(s.last) &&
-		vote.Verify(s.chain.id, s.chain.set.Validators[s.index].PubKey) == nil {
+	if positionOf(vote).after(s.last) && vote.Verify(s.chain.id, s.public) == nil {
 		s.advance(positionOf(vote), vote)
 	}
 }

@@ -39,7 +39,7 @@ func (l *Log) patience(t timeout) time.Duration {
 	switch {
 	case pointless:
 		// Even this grows, in case the proposer only seems to be absent.
-		return round / time.Duration(len(l.peers)) * 10 * time.Millisecond
+		return round / time.Duration(l.chain.size) * 10 * time.Millisecond
 	case t.Step == cstypes.RoundStepPropose:
 		return (250 + 75*growth) * time.Millisecond
 	default:
@@ -50,6 +50,9 @@ func (l *Log) patience(t timeout) time.Duration {
 // absent reports whether a round's proposer is known not to be taking part.
 func (l *Log) absent(height int64, round int32) bool {
 	p := l.chain.proposer(height, round)
+	if p != l.cfg.Self && l.retired(l.chain.at(height), p) {
+		p = l.chain.size // The guest.
+	}
 	return p != l.cfg.Self && (l.peers[p].following.Load() || !l.cfg.Net.Alive(p))
 }
 

@@ -19,6 +19,7 @@ const (
 	kindVotes                    // Votes of one height, round and type.
 	kindRequest                  // The height from which decided blocks are wanted.
 	kindBlocks                   // Records of consecutive decided blocks.
+	kindTerm                     // The record of a block that holds a handover.
 )
 
 // maxHeight keeps arithmetic on what a peer claims from overflowing.
@@ -32,6 +33,7 @@ type status struct {
 	Echo     uint64 // The receiver's nonce, which shows that this status is fresh.
 	Base     uint64
 	Height   uint64 // The last block that is synced.
+	Epoch    uint32 // Of the last term that it knows.
 	Round    int32
 	Step     uint8
 	Voting   bool
@@ -122,10 +124,10 @@ func blockBytes(parts *types.PartSet) []byte {
 
 func newDecided(block *types.Block, parts *types.PartSet, commit *types.Commit) *decided {
 	record := join(nil, must(commit.ToProto().Marshal()), blockBytes(parts))
-	return &decided{stored{Block{Height: uint64(block.Height), Entries: block.Txs.ToSliceOfBytes()}, record}, block, parts, commit}
+	return &decided{stored{Block{Height: uint64(block.Height), Epoch: epochIn(block.AppHash), Entries: block.Txs.ToSliceOfBytes()}, record}, block, parts, commit}
 }
 
-// decode makes every check that needs no state, so that what it returns is safe to
+// decode makes every check that needs no state but the terms, so that what it returns is safe to
 // give to CometBFT. The signatures on votes and proposals are checked later.
 func (c *chain) decode(msg []byte) (any, error) {
 	if len(msg) == 0 || len(msg) > MaxMessage {
@@ -162,7 +164,9 @@ func (c *chain) decode(msg []byte) (any, error) {
 	case kind == kindBlocks && len(fields) <= maxFetchBlocks:
 		blocks := make(fetched, len(fields))
 		for i, record := range fields {
-			if blocks[i], err = c.decodeDecided(record); err != nil {
+			if blocks[i], err = c.decodeDecided(record); errors.Is(err, errUnknownTerm) {
+				return blocks[:i], nil // The rest can be checked once these are stored.
+			} else if err != nil {
 				return nil, err
 			}
 			if blocks[i].Height != blocks[0].Height+uint64(i) {
@@ -170,6 +174,8 @@ func (c *chain) decode(msg []byte) (any, error) {
 			}
 		}
 		return blocks, nil
+	case kind == kindTerm && len(fields) == 1:
+		return c.decodeDecided(fields[0])
 	}
 	return nil, errMalformed
 }
@@ -188,7 +194,7 @@ func (c *chain) decodeBallot(fields [][]byte) (ballot, error) {
 		if err := vote.ValidateBasic(); err != nil {
 			return nil, err
 		}
-		if vote.Height > maxHeight || int(vote.ValidatorIndex) >= len(c.nodes) || !vote.Timestamp.Equal(voteTime(vote.Height)) ||
+		if vote.Height > maxHeight || int(vote.ValidatorIndex) >= c.size || !vote.Timestamp.Equal(voteTime(vote.Height)) ||
 			len(vote.Extension)+len(vote.ExtensionSignature) > 0 {
 			return nil, errMalformed
 		}
@@ -224,7 +230,7 @@ func (c *chain) decodeProposal(header, data []byte) (proposed, error) {
 		return proposed{}, errMalformed
 	}
 	if last := block.LastCommit; block.Height > 1 {
-		err = c.set.VerifyCommitLight(c.id, block.LastBlockID, block.Height-1, last)
+		err = c.at(block.Height-1).set.VerifyCommitLight(c.id, block.LastBlockID, block.Height-1, last)
 	} else if last.Height != 0 || last.Round != 0 || !last.BlockID.IsZero() {
 		err = errMalformed
 	}
@@ -272,6 +278,12 @@ func (c *chain) decodeDecided(record []byte) (*decided, error) {
 	block, parts, err := decodeBlock(fields[1], commit.BlockID)
 	if err != nil {
 		return nil, err
+	}
+	if epochIn(block.AppHash) > c.latest().epoch {
+		return nil, errUnknownTerm
+	}
+	if block.Height > maxHeight || !bytes.Equal(block.AppHash, appHash(c.after(block.Height-1).epoch)) {
+		return nil, errMalformed
 	}
 	if err := c.verifyCommit(commit.BlockID, block.Height, commit); err != nil {
 		return nil, err
