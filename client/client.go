@@ -41,9 +41,10 @@ import (
 // A Client holds connections to a network's nodes, and remembers which of them
 // answer well. It is safe for concurrent use, and so are its handles.
 type Client struct {
-	network  atomic.Pointer[protocol.Network]
-	nodes    [protocol.Nodes]*node
-	failFast bool
+	network   atomic.Pointer[protocol.Network]
+	nodes     [protocol.Nodes]*node
+	failFast  bool
+	refreshes refreshes
 
 	turns [len(protocol.Groups)]atomic.Uint32
 	// Kinds of call that take different times each learn their own.
@@ -62,6 +63,7 @@ func FailFast() Option { return func(c *Client) { c.failFast = true } }
 func New(network *protocol.Network, options ...Option) *Client {
 	c := new(Client)
 	c.network.Store(network)
+	c.refreshes.turn = make(chan struct{}, 1)
 	for _, option := range options {
 		option(c)
 	}
@@ -109,13 +111,14 @@ const passLife = 10 * time.Minute
 func (h *Handle) pass(to *node) (*pb.Pass, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	now := time.Now()
-	if h.passes[to.id].GetExpiresMs() < uint64(now.Add(passLife/2).UnixMilli()) {
+	now, edition := time.Now(), h.client.Network().Edition
+	if old := h.passes[to.id]; old.GetExpiresMs() < uint64(now.Add(passLife/2).UnixMilli()) || old.GetEdition() != edition {
 		p := protocol.Pass{Member: h.name, Group: to.id.Group(), Only: uint8(to.id.Index() + 1), Expires: uint64(now.Add(passLife).UnixMilli())}
 		if err := h.sign(h.client.Network().PassDigest(&p), &p.Signature); err != nil {
 			return nil, err
 		}
 		h.passes[to.id] = api.FromPass(p)
+		h.passes[to.id].Edition = edition
 	}
 	return h.passes[to.id], nil
 }

@@ -22,8 +22,9 @@ const (
 
 // A Cycle describes one cycle.
 type Cycle struct {
-	Number   uint64
-	State    State
+	Number uint64
+	State  State
+	// Cutoff may still change for a cycle after the open one, if an amendment changes the length of cycles.
 	Cutoff   time.Time
 	Attempts []Attempt
 	// Once it is committed, these count the obligations that it settled, carried on and rejected.
@@ -69,7 +70,7 @@ func (h *Handle) Cycle(ctx context.Context, number uint64) (Cycle, error) {
 
 func (c *Client) checkCycle(number uint64, m *pb.GetCycleResponse) (ballot[Cycle], error) {
 	b := ballot[Cycle]{need: believed(protocol.Council), value: Cycle{
-		Number: number, State: stateOf(pb.GetCycleResponse_State_name, int32(m.State)), Cutoff: c.Network().Cutoff(number),
+		Number: number, State: stateOf(pb.GetCycleResponse_State_name, int32(m.State)), Cutoff: time.UnixMilli(m.CutoffMs),
 		Settled: m.Settled, Carried: m.Carried, Rejected: m.Rejected,
 	}}
 	for i, am := range m.Attempts {
@@ -115,7 +116,7 @@ func verdictOf(v pb.Verdict) protocol.Verdict {
 
 // sameCycle ignores the proofs, since other signers do not make another certificate.
 func sameCycle(a, b Cycle) bool {
-	return a.State == b.State && a.Settled == b.Settled && a.Carried == b.Carried && a.Rejected == b.Rejected &&
+	return a.State == b.State && a.Cutoff.Equal(b.Cutoff) && a.Settled == b.Settled && a.Carried == b.Carried && a.Rejected == b.Rejected &&
 		slices.EqualFunc(a.Attempts, b.Attempts, func(a, b Attempt) bool {
 			return a.Digest == b.Digest && a.Verdict == b.Verdict && a.Cause == b.Cause
 		})

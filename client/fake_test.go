@@ -77,6 +77,7 @@ type fake struct {
 	oldest, version atomic.Uint64
 	// The stream of verdicts breaks after this many, unless it is 0.
 	streamLimit atomic.Int64
+	charter     fakeCharter
 	// submit, if set, replaces the honest answer.
 	submit func(*pb.SubmitRequest) *pb.SubmitResponse
 }
@@ -120,6 +121,7 @@ func newWorld(t testing.TB, options ...Option) *world {
 		rpc.RegisterClearingServiceHandler(services, f)
 		rpc.RegisterLedgerServiceHandler(services, f)
 		rpc.RegisterNodeServiceHandler(services, f)
+		rpc.RegisterGovernanceServiceHandler(services, &f.charter)
 		connecthttp.Mount(mux, services)
 		link := seed("link", i)
 		f.server = &http.Server{Handler: mux, TLSConfig: pin.Server(ed25519.NewKeyFromSeed(link[:])), ErrorLog: log.New(io.Discard, "", 0)}
@@ -260,7 +262,7 @@ func (f *fake) GetStatus(ctx context.Context, r *pb.GetStatusRequest) (*pb.GetSt
 }
 
 func (f *fake) GetCycle(ctx context.Context, r *pb.GetCycleRequest) (*pb.GetCycleResponse, error) {
-	response := &pb.GetCycleResponse{State: pb.GetCycleResponse_STATE_COMMITTED, Settled: 9}
+	response := &pb.GetCycleResponse{State: pb.GetCycleResponse_STATE_COMMITTED, Settled: 9, CutoffMs: f.network.Cutoff(r.Cycle).UnixMilli()}
 	for i, v := range []protocol.Verdict{protocol.Abort, protocol.Commit} {
 		p := protocol.Proposal{Cycle: r.Cycle, Attempt: uint32(i + 1), Legs: 4}
 		digest := f.network.ProposalDigest(&p)

@@ -40,6 +40,7 @@ type node struct {
 	feed       rpc.FeedServiceClient
 	statements rpc.StatementServiceClient
 	about      rpc.NodeServiceClient
+	governance rpc.GovernanceServiceClient
 
 	history     rpc.HistoryServiceClient
 	conclusions rpc.ConclusionServiceClient
@@ -69,7 +70,8 @@ func newNode(network *protocol.Network, id protocol.NodeID) *node {
 	}
 	transport.Protocols.SetHTTP2(true)
 	// The longest honest responses have a proof for each row, or a position in each security.
-	fields := max(2*api.MaxRows, len(network.Securities)) + 16
+	// The sum leaves room for securities that are listed while the client runs.
+	fields := 2*api.MaxRows + len(network.Securities) + 16
 	caller := connect.NewClient(connecthttp.NewTransport(direct{transport}, "https://"+info.APIAddress,
 		connecthttp.WithCodecs(boundedCodec{connectproto.NewBinaryCodec(), fields}),
 		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(max(8<<20, 128*fields))))
@@ -80,6 +82,7 @@ func newNode(network *protocol.Network, id protocol.NodeID) *node {
 		feed:       rpc.NewFeedServiceClient(caller),
 		statements: rpc.NewStatementServiceClient(caller),
 		about:      rpc.NewNodeServiceClient(caller),
+		governance: rpc.NewGovernanceServiceClient(caller),
 
 		history:     rpc.NewHistoryServiceClient(caller),
 		conclusions: rpc.NewConclusionServiceClient(caller),

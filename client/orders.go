@@ -100,7 +100,7 @@ func resultBallot(g protocol.Group, m *pb.Result) ballot[Result] {
 		return ballot[Result]{}
 	case reason != protocol.OK:
 		// A refusal changes nothing, so replicas need not agree on when they gave it.
-		return ballot[Result]{value: Result{Answered: true, Reason: reason}, need: believed(g)}
+		return ballot[Result]{value: Result{Answered: true, Reason: reason}, need: believed(g), dated: reason.Dated()}
 	}
 	return ballot[Result]{value: Result{Answered: true, Version: m.Version}, need: believed(g)}
 }

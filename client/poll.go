@@ -25,6 +25,8 @@ type ballot[V any] struct {
 	need int
 	// partial says that it supports an equal ballot, but lacks a proof that the caller is owed.
 	partial bool
+	// dated says that it is a refusal which a later edition of the network might not give.
+	dated bool
 }
 
 // believed returns how many of the group's nodes must include an honest one.
@@ -58,6 +60,7 @@ type poll[V any] struct {
 	voters  []voter[V]
 	open    []int // the rows still unsettled; replaced and never changed, as calls share it
 	results []V
+	dated   []int // the rows that dated ballots have settled
 	hedges  int
 	busy    int
 	resume  time.Time // no call starts before this, as the group is busy
@@ -89,8 +92,8 @@ type reply[V any] struct {
 
 var errNoAgreement = errors.New("every node was asked")
 
-// run returns an answer for each row. After an error, the unsettled rows have the zero value.
-func (p *poll[V]) run(ctx context.Context) ([]V, error) {
+// gather is run, but for its doubts about editions.
+func (p *poll[V]) gather(ctx context.Context) ([]V, error) {
 	if p.nodes == nil {
 		p.nodes = p.client.ranked(p.group)
 	}
@@ -98,7 +101,7 @@ func (p *poll[V]) run(ctx context.Context) ([]V, error) {
 	for i, n := range p.nodes {
 		p.voters[i].node = n
 	}
-	p.results, p.open = make([]V, p.rows), upTo(p.rows)
+	p.results, p.open, p.dated = make([]V, p.rows), upTo(p.rows), nil
 
 	ctx, cancel := context.WithCancel(ctx)
 	var calls sync.WaitGroup
@@ -281,9 +284,11 @@ func (p *poll[V]) tally() (wanted int) {
 			open, wanted = append(open, row), max(wanted, lacking)
 			continue
 		}
-		p.results[row] = winner.value
+		if p.results[row] = winner.value; winner.dated {
+			p.dated = append(p.dated, row)
+		}
 		for i := range p.voters {
-			if b := p.voters[i].on(row); p.write && b != nil && !p.same(b.value, winner.value) {
+			if b := p.voters[i].on(row); p.write && b != nil && !b.dated && !p.same(b.value, winner.value) {
 				p.voters[i].lied()
 			}
 		}

@@ -175,7 +175,7 @@ func (h *Handle) UnconfirmedPositions(ctx context.Context, replica protocol.Node
 	if err != nil {
 		return Holdings{}, err
 	}
-	s, err := h.client.selectAssets(replica.Group(), q.Assets)
+	s, err := h.client.selectAssets(ctx, replica.Group(), q.Assets)
 	if err != nil {
 		return Holdings{}, err
 	}
@@ -194,7 +194,13 @@ type selection struct {
 	none bool
 }
 
-func (c *Client) selectAssets(ledger protocol.Group, assets []string) (s selection, err error) {
+func (c *Client) selectAssets(ctx context.Context, ledger protocol.Group, assets []string) (s selection, err error) {
+	unknown := func(name string) bool { return c.Network().CheckAsset(ledger, name) == protocol.UnknownSecurity }
+	if slices.ContainsFunc(assets, unknown) {
+		if err := c.Refresh(ctx); err != nil {
+			return s, err
+		}
+	}
 	for _, name := range assets {
 		asset, listed := c.Network().Asset(name)
 		if !listed {
@@ -222,7 +228,7 @@ func question(q Query, f floor) *pb.GetPositionsRequest {
 // read returns the first answer that a second replica confirms. A liar that names
 // a version which never comes is passed over like any other silent node.
 func (h *Handle) read(ctx context.Context, ledger protocol.Group, q Query, f floor) (Holdings, error) {
-	s, err := h.client.selectAssets(ledger, q.Assets)
+	s, err := h.client.selectAssets(ctx, ledger, q.Assets)
 	if err != nil {
 		return Holdings{}, err
 	}

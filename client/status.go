@@ -96,7 +96,9 @@ func (h *Handle) statusAt(ctx context.Context, n *node, identities []*pb.Identit
 	ballots := make([]ballot[Status], len(response.Statuses))
 	for i, m := range response.Statuses {
 		s := toStatus(m)
-		ballots[i] = ballot[Status]{value: s, need: needFor(s.State)}
+		if !passing(s.Reason) {
+			ballots[i] = ballot[Status]{value: s, need: needFor(s.State), dated: s.Reason.Dated()}
+		}
 	}
 	return ballots, nil
 }

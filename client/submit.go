@@ -106,7 +106,7 @@ func (c *Client) checkAnswer(o *protocol.Obligation, m *pb.Answer, attestations 
 	case passing(a.Reason):
 		return ballot[Answer]{}, nil
 	case m.Attestation == nil && a.Reason != protocol.OK:
-		return ballot[Answer]{value: a, need: believed(protocol.Council)}, nil
+		return ballot[Answer]{value: a, need: believed(protocol.Council), dated: a.Reason.Dated()}, nil
 	case m.Attestation == nil || uint64(*m.Attestation) >= uint64(len(attestations)):
 		return ballot[Answer]{}, errors.New("an answer lacks its proof")
 	}

@@ -50,6 +50,7 @@ func Run(ctx context.Context, options group.Options) error {
 	s := newService(a)
 	serve.API(n, s.cycles, func(server *connect.Server) {
 		korvanev1connect.RegisterClearingServiceHandler(server, s)
+		korvanev1connect.RegisterGovernanceServiceHandler(server, newGovernance(a))
 		korvanev1connect.RegisterFeedServiceHandler(server, feeds)
 		korvanev1connect.RegisterConclusionServiceHandler(server, s)
 		korvanev1connect.RegisterHistoryServiceHandler(server, serve.History(n, a.tape))

@@ -99,6 +99,11 @@ func (f *Follower[M, Out]) Await(ctx context.Context, done func(M) bool) error {
 	}
 }
 
+// Reach waits until the machine has applied the block of this height.
+func (f *Follower[M, Out]) Reach(ctx context.Context, height uint64) error {
+	return f.applied.Await(ctx, height)
+}
+
 func (f *Follower[M, Out]) run(ctx context.Context) error {
 	if err := f.restore(ctx, f.newest()); err != nil {
 		return err

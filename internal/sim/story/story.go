@@ -189,8 +189,13 @@ func (w *World) Trade(buyer, seller, isin string, quantity, cash uint64) protoco
 
 // Batch stores obligations of one shard, and returns the entry that orders them.
 func (w *World) Batch(obligations ...protocol.Obligation) []byte {
+	return w.BatchOf(w.Council.Network().ExamineObligations(obligations[:1])[0].Edition, obligations...)
+}
+
+// BatchOf is Batch for obligations that were checked by the keys of an edition.
+func (w *World) BatchOf(edition uint32, obligations ...protocol.Obligation) []byte {
 	w.serial++
-	batch := intake.Batch{Shard: w.Net.Shard(&obligations[0].Identity), Nonce: w.serial, Obligations: obligations}
+	batch := intake.Batch{Shard: w.Net.Shard(&obligations[0].Identity), Nonce: w.serial, Edition: edition, Obligations: obligations}
 	data := batch.Encode()
 	hash := sha256.Sum256(data)
 	w.blobs[hash] = data
@@ -213,7 +218,7 @@ func (w *World) Eve() {
 // Cut closes the open cycle.
 func (w *World) Cut() {
 	w.t.Helper()
-	w.Block(protocol.Council, w.Entry(cast.Cut(w.Council.Closed()+1)))
+	w.Block(protocol.Council, w.Entry(machine.Bulletin{Statement: w.Council.Network().CutStatement(w.Council.Closed() + 1)}))
 }
 
 // Undecided returns the digest that awaits its verdict.
@@ -295,6 +300,13 @@ func (w *World) Status(o protocol.Obligation) council.Status {
 		w.t.Fatalf("trade %s is not saved", o.TradeID)
 	}
 	return w.Council.Status(ref)
+}
+
+// Account names a holding, even of a member or in a security that an amendment has added.
+func (w *World) Account(member, asset string) protocol.Account {
+	m, _ := w.Council.Network().Member(member)
+	a, _ := w.Council.Network().Asset(asset)
+	return protocol.AccountOf(m, a)
 }
 
 // Holding returns an account as its ledger has it now.

@@ -1,0 +1,120 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol"
+)
+
+// refreshes lets one refresh serve all the callers who were waiting when it began.
+type refreshes struct {
+	turn      chan struct{}
+	begun     atomic.Uint64
+	succeeded uint64 // the number of the last that did, under turn
+}
+
+// Refresh brings [Client.Network] up to date. It checks each amendment from the genesis on: five
+// operators' approvals, and five authorities' seal. It ends once five authorities have no later
+// edition. Those include an honest signer of anything that was done under a later one, so there was nothing.
+//
+// Calls refresh by themselves before they believe that a member, a security or a key is unknown.
+func (c *Client) Refresh(ctx context.Context) error {
+	r := &c.refreshes
+	before := r.begun.Load()
+	select {
+	case r.turn <- struct{}{}:
+		defer func() { <-r.turn }()
+	case <-ctx.Done():
+		return &UnansweredError{Group: protocol.Council, Cause: ctx.Err()}
+	}
+	if r.succeeded > before {
+		return nil
+	}
+	number, quorum := r.begun.Add(1), protocol.Council.Quorum()
+	p := poll[struct{}]{
+		client: c, group: protocol.Council, pace: &c.readPace, rows: 1, need: quorum, same: equal[struct{}],
+		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[struct{}], error) {
+			theirs, err := c.learnFrom(ctx, n)
+			if err != nil || theirs > c.Network().Edition {
+				return []ballot[struct{}]{{}}, err
+			}
+			return []ballot[struct{}]{{need: quorum}}, nil
+		},
+	}
+	_, err := p.gather(ctx)
+	if err == nil {
+		r.succeeded = number
+	}
+	return err
+}
+
+// learnFrom takes all the amendments that a node can prove, and returns the edition that it claims.
+func (c *Client) learnFrom(ctx context.Context, n *node) (edition uint32, _ error) {
+	for {
+		net := c.Network()
+		response, err := n.governance.GetAmendments(ctx, &pb.GetAmendmentsRequest{After: net.Edition})
+		if err != nil {
+			return 0, err
+		}
+		for _, m := range response.Amendments {
+			amendment, badAmendment := wire.Parse(m.GetAmendment(), protocol.ReadAmendment)
+			seal, badSeal := wire.Parse(m.GetSeal(), protocol.ReadAttestation)
+			if err = errors.Join(badAmendment, badSeal); err == nil {
+				net, err = net.AmendSealed(amendment, seal)
+			}
+			if err != nil {
+				return 0, lie(err)
+			}
+			c.adopt(net)
+		}
+		if len(response.Amendments) == 0 || response.Edition <= net.Edition {
+			return response.Edition, nil
+		}
+	}
+}
+
+func (c *Client) adopt(net *protocol.Network) {
+	for known := c.Network(); known.Edition < net.Edition; known = c.Network() {
+		c.network.CompareAndSwap(known, net)
+	}
+}
+
+// run returns an answer for each row. After an error, the unsettled rows have the zero value.
+//
+// Two liars and one authority that lags can agree that a new member is unknown. So passes say which
+// edition the client has, and no honest node gives such a refusal by an earlier one. If there turns
+// out to be no later one either, the refusal is true. Otherwise the poll starts again.
+func (p *poll[V]) run(ctx context.Context) ([]V, error) {
+	for {
+		edition := p.client.Network().Edition
+		results, err := p.gather(ctx)
+		refused, _ := errors.AsType[*RefusedError](err)
+		if refused != nil && refused.Reason.Dated() || err == nil && len(p.dated) > 0 {
+			if failure := p.client.Refresh(ctx); failure != nil {
+				err = p.unconfirmed(failure)
+			} else if p.client.Network().Edition > edition {
+				continue
+			} else {
+				return results, err
+			}
+		}
+		for _, row := range p.dated {
+			results[row] = *new(V)
+		}
+		return results, err
+	}
+}
+
+// unconfirmed returns the error of a poll whose refusals could not be held against the latest edition.
+func (p *poll[V]) unconfirmed(failure error) error {
+	e, ok := errors.AsType[*UnansweredError](failure)
+	if !ok {
+		e = &UnansweredError{Group: protocol.Council, Cause: failure}
+	}
+	e.write, e.MaybeSaved = p.write, p.write
+	return e
+}

@@ -1,0 +1,150 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/protocol/edsig"
+)
+
+// An Operator votes on motions for one authority.
+type Operator struct {
+	handle    *Handle
+	authority uint8
+}
+
+// AsOperator returns the operator of the authority with this position, from 0 to 6.
+func (c *Client) AsOperator(authority int, signer edsig.Signer) *Operator {
+	return &Operator{c.As(protocol.OperatorName(authority), signer), uint8(authority)}
+}
+
+// The states of a motion, beside Open.
+const (
+	Enacted State = "enacted"
+	Lapsed  State = "lapsed"
+	Void    State = "void" // it could not be carried out when its turn came, or its mover's key was replaced
+)
+
+// A Docket is a motion, and what has become of it.
+type Docket struct {
+	// Digest names the motion. It is worked out here, from the same bytes as Motion.
+	Digest protocol.Hash
+	Motion protocol.Motion
+	State  State
+	// Approvers lists the authorities whose approvals count, in order.
+	Approvers []int
+	// Cycle is the one with whose cut the motion ended, if it has.
+	Cycle uint64
+}
+
+// Approve signs a motion, and returns once five authorities have counted the approval. The mover's
+// approval proposes the motion, and must come first. A refusal is a [RefusedError].
+func (o *Operator) Approve(ctx context.Context, m protocol.Motion) error {
+	if err := m.Check(); err != nil {
+		return err
+	}
+	h, quorum := o.handle, protocol.Council.Quorum()
+	signed := protocol.Ballot{Motion: m, Approval: protocol.Share{Signer: o.authority}}
+	if err := h.sign(h.client.Network().MotionDigest(m), &signed.Approval.Signature); err != nil {
+		return err
+	}
+	// Five, so that whoever asks five later hears of it. Authorities differ for a moment
+	// on whether a motion is open, so what they say may change, though this is a write.
+	p := poll[protocol.Reason]{
+		client: h.client, group: protocol.Council, pace: &h.client.reservePace, rows: 1, need: quorum, same: equal[protocol.Reason],
+		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[protocol.Reason], error) {
+			pass, err := h.pass(n)
+			if err != nil {
+				return nil, err
+			}
+			response, err := n.governance.CastBallot(ctx, &pb.CastBallotRequest{Pass: pass, Ballot: signed.Append(nil)})
+			if reason := reasonOf(response.GetRefusal()); !passing(reason) {
+				return []ballot[protocol.Reason]{{value: reason, need: quorum, dated: reason.Dated()}}, err
+			}
+			return []ballot[protocol.Reason]{{}}, err
+		},
+	}
+	got, err := p.run(ctx)
+	if e, ok := err.(*UnansweredError); ok {
+		e.write, e.MaybeSaved = true, p.sent.Load() || e.Cause != ErrUnreachable
+	} else if err == nil && got[0] != protocol.OK {
+		err = &RefusedError{got[0]}
+	}
+	return err
+}
+
+// Motions lists the motions that are open or have lately ended, oldest first, as five authorities do.
+func (o *Operator) Motions(ctx context.Context) ([]Docket, error) {
+	h, quorum := o.handle, protocol.Council.Quorum()
+	p := poll[[]Docket]{
+		client: h.client, group: protocol.Council, pace: &h.client.readPace, rows: 1, need: quorum,
+		same: func(a, b []Docket) bool { return slices.EqualFunc(a, b, sameDocket) },
+		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[[]Docket], error) {
+			pass, err := h.pass(n)
+			if err != nil {
+				return nil, err
+			}
+			response, err := n.governance.GetMotions(ctx, &pb.GetMotionsRequest{Pass: pass})
+			if err != nil {
+				return nil, err
+			}
+			dockets := make([]Docket, len(response.Dockets))
+			for i, m := range response.Dockets {
+				if dockets[i], err = h.client.toDocket(m); err != nil {
+					return nil, lie(err)
+				}
+			}
+			return []ballot[[]Docket]{{value: dockets, need: quorum}}, nil
+		},
+	}
+	got, err := p.run(ctx)
+	return got[0], err
+}
+
+func (c *Client) toDocket(m *pb.Docket) (Docket, error) {
+	motion, err := wire.Parse(m.GetMotion(), protocol.ReadMotion)
+	d := Docket{Digest: c.Network().MotionDigest(motion), Motion: motion, State: stateOf(pb.Docket_State_name, int32(m.GetState())), Cycle: m.GetCycle()}
+	for i := range protocol.Authorities {
+		if m.GetApprovers()&(1<<i) != 0 {
+			d.Approvers = append(d.Approvers, i)
+		}
+	}
+	return d, err
+}
+
+func sameDocket(a, b Docket) bool {
+	return a.Digest == b.Digest && a.State == b.State && a.Cycle == b.Cycle && slices.Equal(a.Approvers, b.Approvers)
+}
+
+// Motion returns the motion with this digest, or a [RefusedError] if it is not among Motions.
+func (o *Operator) Motion(ctx context.Context, digest protocol.Hash) (Docket, error) {
+	dockets, err := o.Motions(ctx)
+	if i := slices.IndexFunc(dockets, func(d Docket) bool { return d.Digest == digest }); i >= 0 {
+		return dockets[i], nil
+	} else if err == nil {
+		err = &RefusedError{protocol.UnknownMotion}
+	}
+	return Docket{}, err
+}
+
+// Await returns a motion's docket once it has ended. If it was enacted, [Client.Network] then has it.
+func (o *Operator) Await(ctx context.Context, digest protocol.Hash) (Docket, error) {
+	for tries := 0; ; tries++ {
+		d, err := o.Motion(ctx, digest)
+		if err == nil && d.State == Enacted {
+			err = o.handle.client.Refresh(ctx)
+		}
+		if err != nil || d.State != Open {
+			return d, err
+		}
+		select {
+		case <-time.After(backoff(tries)):
+		case <-ctx.Done():
+			return d, &UnansweredError{Group: protocol.Council, Cause: ctx.Err()}
+		}
+	}
+}

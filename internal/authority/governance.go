@@ -1,0 +1,108 @@
+package authority
+
+import (
+	"context"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/charter"
+	"korvane.example/korvane/internal/council"
+	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/serve"
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol"
+)
+
+// amendmentsPage is the size in bytes past which a response takes no more amendments. Anybody may ask for one.
+const amendmentsPage = 32 << 10
+
+// governance serves operators' ballots, and tells everybody of amendments.
+type governance struct {
+	*authority
+	// operators is a gate of their own, so that no flood from members can keep them from voting.
+	operators *serve.Gate
+}
+
+func newGovernance(a *authority) *governance {
+	return &governance{a, serve.NewGate(a.node, 1024).Share(128)}
+}
+
+func (g *governance) enter(ctx context.Context, pass *pb.Pass) (leave func(), err error) {
+	if leave, err = g.operators.Enter(ctx, pass, 0, 0); err != nil {
+		return nil, err
+	}
+	if _, ok := protocol.OperatorOf(pass.Member); !ok {
+		leave()
+		return nil, api.Error(protocol.NotAParty)
+	}
+	return leave, nil
+}
+
+func (g *governance) CastBallot(ctx context.Context, request *pb.CastBallotRequest) (*pb.CastBallotResponse, error) {
+	leave, err := g.enter(ctx, request.Pass)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	ballot, err := wire.Parse(request.Ballot, protocol.ReadBallot)
+	if err != nil {
+		return nil, api.Error(protocol.Malformed)
+	}
+
+	var reason protocol.Reason
+	decided := func(c *council.Council) (counted bool) {
+		reason, counted = c.Charter().Judge(ballot)
+		reason = serve.Sure(c.Network(), request.Pass, reason)
+		return counted || reason != protocol.OK
+	}
+	submit := func() {
+		var done bool
+		if g.council.View(func(c *council.Council) { done = decided(c) }); !done {
+			_ = g.node.Submit(machine.BallotEntry(ballot)) // if the pool is full, the next turn tries again
+		}
+	}
+	if err := serve.Insist(ctx, submit, func(ctx context.Context) error { return g.council.Await(ctx, decided) }); err != nil {
+		return nil, err
+	}
+	return &pb.CastBallotResponse{Refusal: api.Refusal(reason, "")}, nil
+}
+
+func (g *governance) GetMotions(ctx context.Context, request *pb.GetMotionsRequest) (*pb.GetMotionsResponse, error) {
+	leave, err := g.enter(ctx, request.Pass)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	var dockets []charter.Docket
+	g.council.View(func(c *council.Council) { dockets = c.Charter().Dockets() })
+	response := new(pb.GetMotionsResponse)
+	for _, d := range dockets {
+		m := &pb.Docket{Motion: d.Motion.Append(nil), State: pb.Docket_State(d.State), Cycle: d.Cycle}
+		for _, approval := range d.Approvals {
+			m.Approvers |= 1 << approval.Signer
+		}
+		response.Dockets = append(response.Dockets, m)
+	}
+	return response, nil
+}
+
+func (g *governance) GetAmendments(ctx context.Context, request *pb.GetAmendmentsRequest) (*pb.GetAmendmentsResponse, error) {
+	if !g.node.Ready() {
+		return nil, api.Error(protocol.NotReady)
+	}
+	// A shard may be ahead of the council, and the edition must be as late as anything that this authority has signed.
+	height, _, _ := g.node.Progress()
+	if err := g.council.Reach(ctx, height); err != nil {
+		return nil, err
+	}
+	var net *protocol.Network
+	var seals []protocol.Attestation
+	g.council.View(func(c *council.Council) { net, seals = c.Network(), c.Seals() })
+
+	response := &pb.GetAmendmentsResponse{Edition: net.Edition}
+	for i, size := uint64(request.After), 0; i < uint64(len(seals)) && size < amendmentsPage; i++ {
+		m := &pb.SealedAmendment{Amendment: net.Amendments()[i].Append(nil), Seal: seals[i].Append(nil)}
+		response.Amendments, size = append(response.Amendments, m), size+len(m.Amendment)+len(m.Seal)
+	}
+	return response, nil
+}

@@ -1,0 +1,29 @@
+package story
+
+import (
+	"time"
+
+	"korvane.example/korvane/protocol"
+)
+
+// Motion returns a new motion of the first authority, which lapses in a day.
+func (w *World) Motion(changes ...protocol.Change) protocol.Motion {
+	lapses := w.Council.Network().Cutoff(w.Council.Closed()).Add(24 * time.Hour)
+	return protocol.Motion{Lapses: lapses.UnixMilli(), Note: w.id(), Changes: changes}
+}
+
+// Approve has the council's log order these authorities' approvals.
+func (w *World) Approve(m protocol.Motion, authorities ...int) {
+	w.t.Helper()
+	w.Block(protocol.Council, w.Ballots(m, authorities...)...)
+}
+
+// Enact has five approve the changes, and closes the open cycle. The ledgers have yet to be instructed.
+func (w *World) Enact(changes ...protocol.Change) {
+	w.t.Helper()
+	m := w.Motion(changes...)
+	w.Approve(m, 0, 1, 2, 3, 4)
+	if w.Cut(); !w.Council.Network().Enacted(w.Net.MotionDigest(m)) {
+		w.t.Fatalf("%v was not enacted: %v", changes, w.Council.Network().Allows(m))
+	}
+}
