@@ -26,6 +26,8 @@ const (
 	largeBook = 250_000
 	// auctionSteps, for each obligation, is how long the auction may change its mind.
 	auctionSteps = 8
+	// An account that has left out wholesale debits stops looking for a credit to put back instead.
+	wholesale = 1024
 	// maxFlips keeps two accounts from spending those steps on one entry.
 	maxFlips = 10
 	// leastSteps is added to every budget, so that a small book is searched well.
@@ -86,7 +88,7 @@ func (s *search) auctionInLanes(short []int32) []int32 {
 		end, _ := slices.BinarySearch(short, lane.accounts.end)
 		own.moved, own.outsized = delivery, nil
 		own.auction(slices.Clone(short[first:end]), int(lane.entries.len()))
-		left[l] = s.leftOutOf(lane.entries)
+		left[l] = s.appendLeftOut(nil, lane.entries)
 	})
 	for _, entries := range left {
 		for _, i := range entries {
@@ -177,7 +179,9 @@ func (s *search) bid(a int32, debits []int32, flips []uint8, mayPutBack bool) (b
 				best, paid, own.nextDebit = i, rate, int32(at)
 			}
 			if side == payment && paid <= par {
-				break // a payment that harms nobody is hard to beat
+				// A payment that harms nobody is hard to beat, and a dealer may have to find thousands.
+				mayPutBack = mayPutBack && own.debitsOut < wholesale
+				break
 			}
 		}
 	}

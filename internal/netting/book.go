@@ -28,6 +28,7 @@ type Book struct {
 	// a cash account, whose number is therefore the member's own.
 	accounts []protocol.Account
 	members  int32
+	value    sum     // of all the obligations
 	net      []sum   // by account, with nothing left out
 	outflow  []int64 // by account, gross and capped
 

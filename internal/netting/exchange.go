@@ -8,10 +8,9 @@ import (
 const (
 	// maxChain is the most entries that one exchange flips to make room.
 	maxChain = 32
-	// Exchanges start with exchangeSteps for each obligation. Gaining the value
+	// Exchanges start with a step for each obligation kept. Gaining the value
 	// of an average obligation earns stepsPerGain more, up to maxExchangeSteps
 	// for each obligation. So locks wait only while the search is paying.
-	exchangeSteps    = 1
 	maxExchangeSteps = 16
 	stepsPerGain     = 3000
 )
@@ -29,15 +28,13 @@ type exchanger struct {
 // result if it is worth more. That finds two small obligations to replace one
 // large, and pairs and rings that only fit together.
 func (s *search) exchange() {
-	var total sum
-	for i := range s.entries {
-		if !s.out[i] {
-			total = total.plus(s.entries[i].value())
-		}
+	total := s.value
+	for _, i := range s.leftOut() {
+		total = total.plus(-s.entries[i].value())
 	}
 	average := max(1, total.capped()/int64(len(s.entries)))
 	n := min(int64(len(s.entries)), largeBook)
-	budget, limit := s.steps+leastSteps+exchangeSteps*n, s.steps+leastSteps+maxExchangeSteps*n
+	budget, limit := s.steps+leastSteps+min(n, int64(len(s.entries)-len(s.leftOut()))), s.steps+leastSteps+maxExchangeSteps*n
 	x := exchanger{search: s, inChain: make([]bool, len(s.entries))}
 	for gained := true; gained; {
 		gained = false

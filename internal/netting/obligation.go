@@ -39,6 +39,7 @@ type search struct {
 	// moved is the first side whose transfers a flip moves. A lane leaves payments for later.
 	moved    int
 	steps    int64   // work done so far, in about the time to weigh one entry
+	left     []int32 // what leftOut returned, until that changes
 	outsized []int32 // narrow's result, kept to save allocating it again
 }
 
@@ -74,6 +75,7 @@ func (s *search) flip(i int32) {
 		s.move(t, s.out[i])
 	}
 	s.steps++
+	s.left = nil
 }
 
 // move undoes a transfer that is now left out, or makes one that is put back.
@@ -99,10 +101,19 @@ func (s *search) fits(i int32) bool {
 	return s.covered(s.entries[i][delivery]) && s.covered(s.entries[i][payment])
 }
 
-// leftOut lists the entries that are left out, in the book's order.
-func (s *search) leftOut() []int32 { return s.leftOutOf(span{0, int32(len(s.entries))}) }
+// leftOut lists the entries that are left out, in the book's order. The list is shared.
+func (s *search) leftOut() []int32 {
+	if s.left == nil {
+		count := 0
+		for a := range s.members {
+			count += int(s.standings[a].debitsOut)
+		}
+		s.left = s.appendLeftOut(make([]int32, 0, count), span{0, int32(len(s.entries))})
+	}
+	return s.left
+}
 
-func (s *search) leftOutOf(entries span) (list []int32) {
+func (s *search) appendLeftOut(list []int32, entries span) []int32 {
 	// A branch on each entry would often be mispredicted, so they are sifted a block at a time.
 	var block [256]int32
 	for start := entries.start; start < entries.end; start += int32(len(block)) {
@@ -125,7 +136,7 @@ func (s *search) leftOutByAge() []int32 {
 	for _, i := range list {
 		ages[uint32(s.index[i])/64] |= 1 << (uint32(s.index[i]) % 64)
 	}
-	list = list[:0]
+	list = make([]int32, 0, len(list))
 	for w, word := range ages {
 		for ; word != 0; word &= word - 1 {
 			list = append(list, s.byAge[w*64+bits.TrailingZeros64(word)])
@@ -134,21 +145,29 @@ func (s *search) leftOutByAge() []int32 {
 	return list
 }
 
-// putBack restores entries until none fits on its own. Those that fit at once
-// go by value and age. The rest wait in a heap at an account that cannot cover
-// them, so a credit looks only at entries that it may have helped.
+// putBack restores entries until none fits on its own. Those that fit at once go
+// by value and age, which is nearly always the end of it. Otherwise the rest wait
+// in a heap at an account that cannot cover them, so that a credit looks only at
+// entries that it may have helped.
 func (s *search) putBack() {
 	left := s.leftOut()
-	ready := slices.DeleteFunc(slices.Clone(left), func(i int32) bool { return !s.fits(i) })
-	if len(ready) == 0 {
-		return
-	}
-	slices.SortFunc(ready, func(i, j int32) int {
-		return cmp.Or(cmp.Compare(s.entries[j].value(), s.entries[i].value()), cmp.Compare(s.index[i], s.index[j]))
-	})
-	for _, i := range ready {
-		if s.fits(i) {
-			s.flip(i)
+	for range 3 {
+		var ready []int32
+		for _, i := range left {
+			if s.out[i] && s.fits(i) {
+				ready = append(ready, i)
+			}
+		}
+		if len(ready) == 0 {
+			return
+		}
+		slices.SortFunc(ready, func(i, j int32) int {
+			return cmp.Or(cmp.Compare(s.entries[j].value(), s.entries[i].value()), cmp.Compare(s.index[i], s.index[j]))
+		})
+		for _, i := range ready {
+			if s.fits(i) {
+				s.flip(i)
+			}
 		}
 	}
 

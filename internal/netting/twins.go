@@ -35,6 +35,7 @@ func (s *search) favourOlderTwins() {
 			suspects = suspects[twins:]
 		}
 	})
+	s.left = nil
 }
 
 // mayBeTwins returns every entry that has a twin with the other fate, and a few more.
@@ -43,7 +44,7 @@ func (s *search) mayBeTwins(entries span) []int32 {
 		e := &s.entries[i]
 		return uint64(e.value()) + uint64(e[delivery].from)<<40 + uint64(e[delivery].to)<<20
 	}
-	left := s.leftOutOf(entries)
+	left := s.appendLeftOut(nil, entries)
 	if len(left) == 0 {
 		return nil
 	}
