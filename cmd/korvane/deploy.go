@@ -1,0 +1,182 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"korvane.example/korvane/internal/config"
+	"korvane.example/korvane/internal/deploy"
+	"korvane.example/korvane/protocol"
+)
+
+// operatorCommands lists what the parties to a real network do, in the order of their use.
+func operatorCommands() []*cobra.Command {
+	return []*cobra.Command{keygenCommand(), genesisCommand(), joinCommand(), exportCommand(), auditCommand()}
+}
+
+func keygenCommand() *cobra.Command {
+	var d deploy.Description
+	var dir string
+	var addresses []string
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "keygen --dir DIR (--as OPERATOR --address PEER,API... | --member NAME)",
+		Short: "Make your own keys, and the public description of them",
+		Long: `Keygen makes the keys of one party in a folder, and writes public.json there. That file
+is all that you give to anyone. It never replaces a key.
+
+An authority gets operator.key, with which its people approve motions, and a folder with
+its node's keys. A ledger gets issuer.key, and a folder for each of its four replicas.
+Keep the first key off the nodes' machines. A member gets member.key.
+
+Give an --address for each node: where other nodes reach it, and where members do.`,
+		Example: `  korvane keygen --dir ours --as authority/3 --address a3.example:7000,a3.example:7001
+  korvane keygen --dir ours --member "Northern Bank"`,
+		Args: cobra.NoArgs,
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&dir, "dir", "", "your `folder`")
+	flags.StringVar(&d.Operator, "as", "", "authority/0-6, titlenet or reserve")
+	flags.StringArrayVar(&addresses, "address", nil, "`host:port,host:port` of a node, for peers and for members")
+	flags.StringVar(&d.Member, "member", "", "the member's name")
+	flags.BoolVar(&asJSON, "json", false, "print the description")
+	cmd.MarkFlagsOneRequired("as", "member")
+	cmd.MarkFlagsMutuallyExclusive("as", "member")
+	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		for _, pair := range addresses {
+			peer, api, _ := strings.Cut(pair, ",")
+			d.Nodes = append(d.Nodes, protocol.NodeInfo{PeerAddress: peer, APIAddress: api})
+		}
+		if err := d.Generate(dir); err != nil {
+			return err
+		}
+		return printEither(cmd, asJSON, d, fmt.Sprintf("Made the keys of %s in %s. Publish %s, and nothing else.\n",
+			d.Name(), dir, filepath.Join(dir, deploy.DescriptionFile)))
+	}
+	return cmd
+}
+
+func genesisCommand() *cobra.Command {
+	g := protocol.DefaultGenesis("")
+	var origin, securities, out string
+	var cycle, deadline time.Duration
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "genesis --name NAME --origin TIME --securities FILE DESCRIPTION...",
+		Short: "Assemble a network's genesis from public descriptions",
+		Long: `Genesis takes the descriptions of the nine operators and of the members, as files or as
+folders of .json files, and the rules that they have agreed. It needs no key. Whoever
+runs it on the same gets the same, in any order. Every operator should, and all should
+then compare the hash, by some other way than the one by which the files came.`,
+		Example: "  korvane genesis --name bonds --origin 2027-03-01T00:00:00Z --securities isins.txt published/",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&g.Name, "name", "", "the network's name")
+	flags.StringVar(&origin, "origin", "", "when the first cycle opens, as in 2027-03-01T00:00:00Z")
+	flags.StringVar(&securities, "securities", "", "`file` with one ISIN to a line")
+	flags.DurationVar(&cycle, "cycle", time.Duration(g.CycleMS)*time.Millisecond, "time between cut-offs")
+	flags.DurationVar(&deadline, "deadline", time.Duration(g.DeadlineMS)*time.Millisecond, "how long the authorities first wait for the ledgers")
+	flags.IntVar(&g.CarryCycles, "carry", g.CarryCycles, "how many more cycles try what was left out")
+	flags.StringVar(&g.Exclusion, "exclusion", g.Exclusion, `what a shortfall leaves out: "obligation" or "member"`)
+	flags.IntVar(&g.TradeDays, "trade-days", g.TradeDays, "how many days old a new obligation's trade date may be")
+	flags.IntVar(&g.Shards, "shards", g.Shards, "number of intake shards, which can never be changed")
+	flags.StringVar(&out, "out", deploy.GenesisFile, "`file` to write")
+	flags.BoolVar(&asJSON, "json", false, "print the hash as JSON")
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("name"), cmd.MarkFlagRequired("origin"), cmd.MarkFlagRequired("securities")))
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		start, err := time.Parse(time.RFC3339, origin)
+		if err != nil {
+			return memberError{fmt.Errorf("--origin: write a time such as 2027-03-01T00:00:00Z, not %q", origin), exitUsage}
+		}
+		list, errList := os.ReadFile(securities)
+		parties, errParties := readDescriptions(args)
+		if err := errors.Join(errList, errParties); err != nil {
+			return err
+		}
+		g.Origin, g.CycleMS, g.DeadlineMS, g.Securities = start.UnixMilli(), cycle.Milliseconds(), deadline.Milliseconds(), strings.Fields(string(list))
+		network, err := deploy.Assemble(g, parties)
+		if err != nil {
+			return err
+		}
+		if err := deploy.WritePublic(out, network.Genesis); err != nil {
+			return err
+		}
+		return printEither(cmd, asJSON, map[string]protocol.Key{"genesis_hash": network.Hash},
+			fmt.Sprintf("Wrote %s, with %d members and %d securities. Its hash is\n%x\n", out, len(network.Members), len(network.Securities), network.Hash))
+	}
+	return cmd
+}
+
+func readDescriptions(paths []string) (parties []*deploy.Description, _ error) {
+	for _, path := range paths {
+		files := []string{path}
+		if entries, err := os.ReadDir(path); err == nil {
+			files = nil
+			for _, e := range entries {
+				if filepath.Ext(e.Name()) == ".json" {
+					files = append(files, filepath.Join(path, e.Name()))
+				}
+			}
+		}
+		for _, file := range files {
+			d, err := deploy.Read(file)
+			if err != nil {
+				return nil, err
+			}
+			parties = append(parties, d)
+		}
+	}
+	return parties, nil
+}
+
+func joinCommand() *cobra.Command {
+	var j deploy.Joining
+	var genesis, hash string
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "join --dir DIR --genesis FILE --hash HASH",
+		Short: "Check your entry in a genesis, and configure your nodes",
+		Long: `Join makes sure that the genesis has the hash on which all have agreed, and that it lists
+your own keys and addresses. It then puts a copy in your folder, and writes a commented
+node.toml for each of your nodes. One that is there already is only checked.`,
+		Example: "  korvane join --dir ours --genesis genesis.json --hash $AGREED --data /var/lib/korvane",
+		Args:    cobra.NoArgs,
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&j.Dir, "dir", "", "the `folder` that korvane keygen made")
+	flags.StringVar(&genesis, "genesis", deploy.GenesisFile, "the network's genesis `file`")
+	flags.StringVar(&hash, "hash", "", "the hash that the parties have compared")
+	flags.StringVar(&j.DataDir, "data", "", "`folder` for the nodes' data folders (default beside their keys)")
+	flags.BoolVar(&asJSON, "json", false, "print the list of configurations as JSON")
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("dir"), cmd.MarkFlagRequired("hash")))
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if (*protocol.Key)(&j.Hash).UnmarshalText([]byte(hash)) != nil {
+			return memberError{errors.New("--hash must be all 64 hexadecimal digits"), exitUsage}
+		}
+		network, err := config.ReadGenesis(genesis)
+		if err != nil {
+			return err
+		}
+		configs, err := deploy.Join(network, j)
+		if err != nil {
+			return err
+		}
+		text := "The genesis is in order.\n"
+		for _, path := range configs {
+			text += "Start with: korvane node --config " + path + "\n"
+		}
+		return printEither(cmd, asJSON, map[string][]string{"configs": configs}, text)
+	}
+	return cmd
+}
