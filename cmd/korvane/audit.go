@@ -3,7 +3,6 @@ package main
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"path/filepath"
 	"time"
@@ -13,9 +12,9 @@ import (
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/audit"
 	"korvane.example/korvane/internal/config"
+	"korvane.example/korvane/internal/deploy"
 	"korvane.example/korvane/internal/progress"
 	"korvane.example/korvane/internal/tape"
-	"korvane.example/korvane/protocol"
 )
 
 // exitUnsound means that a history or a testimony was read, and does not hold.
@@ -33,20 +32,6 @@ func printEither(cmd *cobra.Command, asJSON bool, value any, text string) error 
 	}
 	_, err := io.WriteString(cmd.OutOrStdout(), text)
 	return err
-}
-
-// parseOperator reads "authority/3", "titlenet" or "reserve".
-func parseOperator(name string) (g protocol.Group, authority int, err error) {
-	for _, g := range protocol.Ledgers {
-		if name == g.String() {
-			return g, 0, nil
-		}
-	}
-	id, err := protocol.ParseNodeID(name)
-	if err != nil || id.Group() != protocol.Council {
-		return 0, 0, memberError{fmt.Errorf("%q is no operator: use authority/0-6, titlenet or reserve", name), exitUsage}
-	}
-	return protocol.Council, id.Index(), nil
 }
 
 func exportCommand() *cobra.Command {
@@ -80,11 +65,11 @@ Exit codes: 0 done; 1 failed here; 2 wrong usage; 3 refused; 4 no answer.`,
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		parts := audit.AllParts(genesis)
 		if as != "" {
-			g, authority, err := parseOperator(as)
+			operator, err := deploy.ParseOperator(as)
 			if err != nil {
-				return err
+				return memberError{err, exitUsage}
 			}
-			parts = []audit.Part{{Group: g, Authority: authority, KeyFile: key}}
+			parts = []audit.Part{{Operator: operator, KeyFile: key}}
 		}
 		network, err := config.ReadGenesis(genesis)
 		if err != nil {

@@ -30,8 +30,6 @@ func commands() []*cobra.Command {
 		generateCommand(),
 		checkCommand(),
 		evidenceCommand(),
-		exportCommand(),
-		auditCommand(),
 	}
 }
 
@@ -67,6 +65,7 @@ func run(ctx context.Context, args []string) int {
 		},
 	}
 	addGroup(root, "Run and test a network:", commands())
+	addGroup(root, "Set one up and audit it, as one of its parties:", operatorCommands())
 	addGroup(root, "Use it, as a member or an issuer:", memberCommands())
 	root.SetArgs(args)
 

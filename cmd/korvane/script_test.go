@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"testing"
 	"time"
@@ -25,7 +26,7 @@ func TestScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{
 		Dir:   "testdata",
 		Setup: makeCluster,
-		Cmds:  map[string]func(*testscript.TestScript, bool, []string){"cluster": controlCluster, "exits": exits},
+		Cmds:  map[string]func(*testscript.TestScript, bool, []string){"cluster": controlCluster, "exits": exits, "remember": remember},
 	})
 }
 
@@ -64,6 +65,11 @@ func controlCluster(ts *testscript.TestScript, _ bool, args []string) {
 		ts.Check(err)
 		ts.Check(cluster.Kill(id))
 	}
+}
+
+// remember does "remember NAME PATTERN", which sets a variable to that part of the last output.
+func remember(ts *testscript.TestScript, _ bool, args []string) {
+	ts.Setenv(args[0], regexp.MustCompile(args[1]).FindString(ts.ReadFile("stdout")))
 }
 
 // exits does "exits CODE korvane ARG...".

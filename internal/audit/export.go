@@ -10,16 +10,15 @@ import (
 
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/config"
+	"korvane.example/korvane/internal/deploy"
 	"korvane.example/korvane/internal/progress"
 	"korvane.example/korvane/protocol"
 )
 
 // A Part is one group's share of an export, and who may ask for it.
 type Part struct {
-	Group protocol.Group
-	// Authority says whose operator asks for the council's part.
-	Authority int
-	// KeyFile has the key of that operator, or of the ledger's issuer.
+	deploy.Operator
+	// KeyFile has the key of the authority's operator, or of the ledger's issuer.
 	KeyFile string
 }
 
@@ -28,7 +27,7 @@ func AllParts(genesisFile string) []Part {
 	dir := filepath.Dir(genesisFile)
 	parts := []Part{{KeyFile: filepath.Join(dir, "operators", "authority-0.key")}}
 	for _, g := range protocol.Ledgers {
-		parts = append(parts, Part{Group: g, KeyFile: filepath.Join(dir, "issuers", g.String()+".key")})
+		parts = append(parts, Part{deploy.Operator{Group: g}, filepath.Join(dir, "issuers", g.String()+".key")})
 	}
 	return parts
 }

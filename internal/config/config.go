@@ -50,6 +50,17 @@ type File struct {
 	Peers       map[string]string `toml:"peers"`
 }
 
+// FileBeside returns the settings of a node whose folder holds its keys and data, and lies beside the genesis file.
+func FileBeside(id protocol.NodeID, peerListen, apiListen string) File {
+	return File{
+		Name: id.String(), Genesis: filepath.Join("..", "genesis.json"), KeyFile: "node.key", DataDir: "data",
+		PeerListen: peerListen, APIListen: apiListen, ClockOffset: "0s", Peers: map[string]string{},
+	}
+}
+
+// AnyInterface keeps only the port, since a machine may not own the address by which others know it.
+func AnyInterface(address string) string { return address[strings.LastIndexByte(address, ':'):] }
+
 //go:embed node.toml.tmpl
 var fileText string
 
@@ -153,7 +164,7 @@ func (f File) check() error {
 		if s.value == "" && s.required {
 			return fmt.Errorf("%s is missing", s.key)
 		}
-		if s.value != "" && s.address && !isAddress(s.value) {
+		if s.value != "" && s.address && !IsAddress(s.value) {
 			return fmt.Errorf("%s: write host:port, not %q", s.key, s.value)
 		}
 	}
@@ -178,14 +189,15 @@ func (f File) peerAddresses(self protocol.NodeID, network *protocol.Network) ([]
 			continue
 		}
 		addresses[id] = cmp.Or(overrides[id], network.Node(id).PeerAddress)
-		if !isAddress(addresses[id]) {
+		if !IsAddress(addresses[id]) {
 			return nil, fmt.Errorf("the address of %s is %q: give a host:port in genesis or under [peers]", id, addresses[id])
 		}
 	}
 	return addresses, nil
 }
 
-func isAddress(s string) bool {
+// IsAddress reports whether s is written host:port. The host may be left out.
+func IsAddress(s string) bool {
 	_, port, splitErr := net.SplitHostPort(s)
 	_, portErr := strconv.ParseUint(port, 10, 16)
 	return splitErr == nil && portErr == nil

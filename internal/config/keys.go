@@ -1,6 +1,7 @@
 package config
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/hex"
@@ -8,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"korvane.example/korvane/internal/disk"
@@ -17,8 +19,11 @@ import (
 
 // Keys are a node's private keys. [protocol.NodeInfo] says what each is for.
 type Keys struct {
-	Attest     *edsig.PrivateKey
-	Vote, Link ed25519.PrivateKey
+	// Attest and Vote sign what others rely on. A node only ever asks them to sign,
+	// so either may be in a hardware module.
+	Attest edsig.Signer
+	Vote   crypto.Signer
+	Link   ed25519.PrivateKey
 }
 
 // Info returns the entry in genesis of the node with these keys and addresses.
@@ -68,10 +73,33 @@ func ReadNodeKeys(path string) (Keys, error) {
 	return Keys{edsig.NewKey([32]byte(seeds[0])), ed25519.NewKeyFromSeed(seeds[1]), ed25519.NewKeyFromSeed(seeds[2])}, nil
 }
 
+// EnsureKey returns the public half of the key in a file, which it makes if there is none.
+func EnsureKey(path string) (protocol.Key, error) {
+	if err := WriteKey(path, NewSeed()); err != nil && !errors.Is(err, fs.ErrExist) {
+		return protocol.Key{}, err
+	}
+	key, err := ReadKey(path)
+	if err != nil {
+		return protocol.Key{}, err
+	}
+	return key.Public(), nil
+}
+
+// EnsureNodeKeys returns the keys in a node's file, which it makes if there is none.
+func EnsureNodeKeys(path string) (Keys, error) {
+	if err := GenerateNodeKeys(path); err != nil && !errors.Is(err, fs.ErrExist) {
+		return Keys{}, err
+	}
+	return ReadNodeKeys(path)
+}
+
 func writeSecret(path, text string) error {
 	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("%s: %w, and a key is never overwritten", path, fs.ErrExist)
 	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := disk.MkdirAll(filepath.Dir(path)); err != nil {
 		return err
 	}
 	return disk.WriteFile(path, []byte(text))

@@ -22,6 +22,7 @@ import (
 	"io"
 	"log/slog"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -322,11 +323,14 @@ func claim(c *config.Node) (io.Closer, error) {
 		return nil, err
 	}
 	path := filepath.Join(c.DataDir, "owner")
-	owner := fmt.Sprintf("%s of genesis %x, in format %d", c.ID, c.Network.Hash, diskFormat)
+	format := fmt.Sprint(", in format ", diskFormat)
+	owner := fmt.Sprintf("%s of genesis %x%s", c.ID, c.Network.Hash, format)
 	// A label that is missing or damaged says nothing, and is written afresh.
 	switch found, err := readSealed(path); {
 	case err != nil:
 		return lock, writeSealed(path, []byte(owner))
+	case !strings.HasSuffix(string(found), format):
+		return nil, fmt.Errorf("%s belongs to %s, and this program reads format %d: run the version that wrote it, or give it an empty folder to rebuild from its peers", c.DataDir, found, diskFormat)
 	case string(found) != owner:
 		return nil, fmt.Errorf("%s belongs to %s, but this is %s: correct data_dir, or give it an empty folder", c.DataDir, found, owner)
 	}

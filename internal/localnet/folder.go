@@ -2,9 +2,7 @@ package localnet
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"net/url"
 	"path/filepath"
 	"slices"
@@ -102,30 +100,15 @@ func (c *Cluster) generate(g protocol.Genesis) (protocol.Genesis, error) {
 }
 
 func generateNodeKeys(path string, info *protocol.NodeInfo) error {
-	if err := disk.MkdirAll(filepath.Dir(path)); err != nil {
-		return err
-	}
-	if err := config.GenerateNodeKeys(path); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	keys, err := config.ReadNodeKeys(path)
+	keys, err := config.EnsureNodeKeys(path)
 	if err == nil {
 		*info = keys.Info("", "")
 	}
 	return err
 }
 
-func generateKey(path string, public *protocol.Key) error {
-	if err := disk.MkdirAll(filepath.Dir(path)); err != nil {
-		return err
-	}
-	if err := config.WriteKey(path, config.NewSeed()); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	key, err := config.ReadKey(path)
-	if err == nil {
-		*public = key.Public()
-	}
+func generateKey(path string, public *protocol.Key) (err error) {
+	*public, err = config.EnsureKey(path)
 	return err
 }
 
@@ -151,7 +134,7 @@ func (c *Cluster) saveGenesis(g protocol.Genesis) error {
 func (n *node) saveConfig() error {
 	c := n.cluster
 	info := c.network.Node(n.id)
-	f := nodeFile(n.id, info.PeerAddress, info.APIAddress)
+	f := config.FileBeside(n.id, info.PeerAddress, info.APIAddress)
 	f.DebugListen, f.ClockOffset = c.DebugAddress(n.id), n.options.ClockOffset.String()
 	for to, r := range c.relays[n.id] {
 		if r != nil {

@@ -3,7 +3,6 @@ package localnet
 import (
 	"fmt"
 	"net"
-	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -73,20 +72,9 @@ func LayOut(dir string, g protocol.Genesis, hosts Hosts) error {
 	for _, id := range All() {
 		info := entry(&g, id)
 		info.PeerAddress, info.APIAddress = hosts[id].Peer, hosts[id].API
-		if err := nodeFile(id, anyInterface(info.PeerAddress), anyInterface(info.APIAddress)).Write(c.ConfigPath(id)); err != nil {
+		if err := config.FileBeside(id, config.AnyInterface(info.PeerAddress), config.AnyInterface(info.APIAddress)).Write(c.ConfigPath(id)); err != nil {
 			return err
 		}
 	}
 	return c.saveGenesis(g)
-}
-
-// anyInterface keeps only the port, since a machine may not own the address by which others know it.
-func anyInterface(address string) string { return address[strings.LastIndexByte(address, ':'):] }
-
-// nodeFile returns the settings of a node whose folder lies beside the genesis file.
-func nodeFile(id protocol.NodeID, peerListen, apiListen string) config.File {
-	return config.File{
-		Name: id.String(), Genesis: filepath.Join("..", genesisFile), KeyFile: keyFile, DataDir: dataDir,
-		PeerListen: peerListen, APIListen: apiListen, ClockOffset: "0s", Peers: map[string]string{},
-	}
 }

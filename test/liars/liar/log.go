@@ -86,7 +86,7 @@ func (l *liar) refill(p *proposal, entries [][]byte) (messages [][]byte) {
 	block.DataHash = block.Data.Hash()
 	id := types.BlockID{Hash: block.Hash(), PartSetHeader: must(block.MakePartSet(types.BlockPartSizeBytes)).Header()}
 	p.header.BlockID = id.ToProto()
-	p.header.Signature = ed25519.Sign(l.Keys.Vote, p.signBytes())
+	p.header.Signature = ed25519.Sign(l.Keys.Vote.(ed25519.PrivateKey), p.signBytes())
 	messages = append(messages, frame(kindProposal, must(p.header.Marshal()), must(must(block.ToProto()).Marshal())))
 
 	// With equal powers, validators propose in the order of their numbers.
@@ -96,7 +96,7 @@ func (l *liar) refill(p *proposal, entries [][]byte) (messages [][]byte) {
 			Type: step, Height: block.Height, Round: p.header.Round, BlockID: p.header.BlockID,
 			Timestamp: time.UnixMilli(block.Height).UTC(), ValidatorAddress: block.ProposerAddress, ValidatorIndex: index,
 		}
-		vote.Signature = ed25519.Sign(l.Keys.Vote, types.VoteSignBytes(block.ChainID, &vote))
+		vote.Signature = ed25519.Sign(l.Keys.Vote.(ed25519.PrivateKey), types.VoteSignBytes(block.ChainID, &vote))
 		messages = append(messages, frame(kindVotes, must(vote.Marshal())))
 	}
 	return messages
