@@ -80,6 +80,7 @@ func (c *Client) Network() *protocol.Network { return c.network.Load() }
 func (c *Client) Close() {
 	for _, n := range c.nodes {
 		n.transport.CloseIdleConnections()
+		n.routes.close()
 	}
 }
 

@@ -76,6 +76,14 @@ type exporter struct {
 	end    protocol.Attestation
 }
 
+// holder returns the shard, as a poll takes it.
+func (x *exporter) holder() *int {
+	if x.shard == nil {
+		return nil
+	}
+	return new(int(*x.shard))
+}
+
 // anchor finds the longest tape that a quorum will sign for. A liar may claim any length.
 func (x *exporter) anchor(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, x.Patience)
@@ -112,7 +120,7 @@ func (x *exporter) lengths(ctx context.Context) ([]uint64, error) {
 	var mu sync.Mutex
 	claimed := map[protocol.NodeID]uint64{}
 	p := poll[struct{}]{
-		client: c, group: g, pace: &c.readPace, rows: 1, need: g.Quorum(), same: equal[struct{}],
+		client: c, group: g, shard: x.holder(), pace: &c.readPace, rows: 1, need: g.Quorum(), same: equal[struct{}],
 		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[struct{}], error) {
 			s, err := x.ask(ctx, n, nil, c.petition())
 			mu.Lock()
@@ -138,7 +146,7 @@ func (x *exporter) sign(ctx context.Context, frames uint64) (protocol.Attestatio
 	c, g := x.handle.client, x.name.Group
 	shares := c.petition()
 	p := poll[protocol.Statement]{
-		client: c, group: g, pace: &c.readPace, rows: 1, need: g.Quorum(), same: equal[protocol.Statement],
+		client: c, group: g, shard: x.holder(), pace: &c.readPace, rows: 1, need: g.Quorum(), same: equal[protocol.Statement],
 		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[protocol.Statement], error) {
 			s, err := x.ask(ctx, n, &frames, shares)
 			return []ballot[protocol.Statement]{{value: s, need: g.Quorum()}}, err
@@ -164,6 +172,9 @@ func (x *exporter) save(ctx context.Context) error {
 	for _, n := range slices.Repeat(x.handle.client.ranked(x.name.Group), 2) {
 		if err := file.Truncate(0); err != nil {
 			return err
+		}
+		if x.shard != nil {
+			n = x.handle.client.holder(n.id, int(*x.shard))
 		}
 		last = x.download(ctx, n, io.NewOffsetWriter(file, 0))
 		if _, local := errors.AsType[*os.PathError](last); local {

@@ -204,7 +204,7 @@ type shardPage struct {
 // them may only be lagging, so that is no more than a reason to ask again.
 func (h *Handle) agreeOnPage(ctx context.Context, shard uint32, call func(context.Context, *node, *pb.Pass) (pageMessage, error)) (shardPage, error) {
 	p := poll[shardPage]{
-		client: h.client, group: protocol.Council, pace: &h.client.pagePace, rows: 1, need: believed(protocol.Council),
+		client: h.client, group: protocol.Council, shard: new(int(shard)), pace: &h.client.pagePace, rows: 1, need: believed(protocol.Council),
 		same: func(a, b shardPage) bool {
 			return a.early == b.early && a.next == b.next && slices.Equal(a.outcomes, b.outcomes)
 		},

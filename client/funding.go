@@ -192,7 +192,7 @@ func (h *Handle) lastBatch(ctx context.Context, shard uint32) (uint64, error) {
 	said := map[protocol.NodeID]uint64{}
 	quorum := protocol.Council.Quorum()
 	p := poll[bool]{
-		client: h.client, group: protocol.Council, pace: &h.client.readPace, rows: 1, need: quorum, same: equal[bool],
+		client: h.client, group: protocol.Council, shard: new(int(shard)), pace: &h.client.readPace, rows: 1, need: quorum, same: equal[bool],
 		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[bool], error) {
 			pass, err := h.pass(n)
 			if err != nil {

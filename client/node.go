@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -33,7 +34,12 @@ const (
 // A node is the connection to one node, and what we think of it. Opinions only
 // decide who is asked first. They never decide what is believed.
 type node struct {
-	id         protocol.NodeID
+	id      protocol.NodeID
+	address string
+	// owner is the authority's listed address, if this is one of its workers.
+	owner      *node
+	routes     routes
+	router     rpc.RouteServiceClient
 	transport  *http.Transport
 	clearing   rpc.ClearingServiceClient
 	ledger     rpc.LedgerServiceClient
@@ -51,6 +57,10 @@ type node struct {
 }
 
 func newNode(network *protocol.Network, id protocol.NodeID) *node {
+	return newNodeAt(network, id, network.Node(id).APIAddress)
+}
+
+func newNodeAt(network *protocol.Network, id protocol.NodeID, address string) *node {
 	info := network.Node(id)
 	// A handshake sends no pings. These probes tell it that the machine has restarted,
 	// and the kernel of one that is only busy answers them.
@@ -72,11 +82,12 @@ func newNode(network *protocol.Network, id protocol.NodeID) *node {
 	// The longest honest responses have a proof for each row, or a position in each security.
 	// The sum leaves room for securities that are listed while the client runs.
 	fields := 2*api.MaxRows + len(network.Securities) + 16
-	caller := connect.NewClient(connecthttp.NewTransport(direct{transport}, "https://"+info.APIAddress,
+	caller := connect.NewClient(connecthttp.NewTransport(direct{transport}, "https://"+address,
 		connecthttp.WithCodecs(boundedCodec{connectproto.NewBinaryCodec(), fields}),
 		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(max(8<<20, 128*fields))))
 	return &node{
-		id: id, transport: transport,
+		id: id, address: address, transport: transport,
+		router:     rpc.NewRouteServiceClient(caller),
 		clearing:   rpc.NewClearingServiceClient(caller),
 		ledger:     rpc.NewLedgerServiceClient(caller),
 		feed:       rpc.NewFeedServiceClient(caller),
@@ -106,7 +117,9 @@ func (n *node) failed() {
 	n.probeAt = time.Now().Add(probeInterval)
 }
 
+// lied disgraces the whole authority, or it could escape by naming another address.
 func (n *node) lied() {
+	n = cmp.Or(n.owner, n)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.liarUntil = time.Now().Add(disgrace)
@@ -122,6 +135,9 @@ const (
 
 // standing gives dueForProbe to only one caller in each interval, and only if it mayProbe.
 func (n *node) standing(now time.Time, mayProbe bool) int {
+	if n.owner != nil && n.owner.standing(now, false) == disgraced {
+		return disgraced
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	switch {
@@ -139,17 +155,20 @@ func (n *node) standing(now time.Time, mayProbe bool) int {
 // ranked returns the group's nodes in the order in which to ask them. The
 // healthy ones take turns at the front.
 func (c *Client) ranked(g protocol.Group) []*node {
+	return rank(c.nodes[g.Node(0):][:g.Size()], uint64(c.turns[g].Add(1)))
+}
+
+func rank(nodes []*node, turns uint64) []*node {
 	var byStanding [disgraced + 1][]*node
 	now := time.Now()
-	for i := range g.Size() {
-		n := c.nodes[g.Node(i)]
+	for _, n := range nodes {
 		s := n.standing(now, len(byStanding[dueForProbe]) == 0)
 		byStanding[s] = append(byStanding[s], n)
 	}
 	good := byStanding[healthy]
 	turn := 0
 	if len(good) > 0 {
-		turn = int(c.turns[g].Add(1) % uint32(len(good)))
+		turn = int(turns % uint64(len(good)))
 	}
 	return slices.Concat(byStanding[dueForProbe], good[turn:], good[:turn], byStanding[failing], byStanding[disgraced])
 }

@@ -54,6 +54,8 @@ type poll[V any] struct {
 	whole bool
 	// once asks each node at most once.
 	once bool
+	// shard, unless it is nil, has each authority asked where it holds that shard.
+	shard *int
 	// nodes lists whom to ask, if not the whole group by rank.
 	nodes []*node
 
@@ -94,7 +96,9 @@ var errNoAgreement = errors.New("every node was asked")
 
 // gather is run, but for its doubts about editions.
 func (p *poll[V]) gather(ctx context.Context) ([]V, error) {
-	if p.nodes == nil {
+	if p.nodes == nil && p.shard != nil {
+		p.nodes = p.client.rankedFor(*p.shard, p.write)
+	} else if p.nodes == nil {
 		p.nodes = p.client.ranked(p.group)
 	}
 	p.voters = make([]voter[V], len(p.nodes))
@@ -132,6 +136,9 @@ func (p *poll[V]) loop(ctx context.Context, calls *sync.WaitGroup) error {
 			}
 			// As many as may be faulty get equal patience. Beyond that the whole group is slow.
 			v.calls, v.due = v.calls+1, now.Add(p.pace.patience()<<min(max(p.hedges-1, 0), 4))
+			if p.shard != nil {
+				v.node = p.client.holder(v.id, *p.shard) // The shard may have moved since the last try.
+			}
 			calls.Go(func() { replies <- p.call(ctx, v, rows) })
 		}
 		timer.Reset(p.wake(now).Sub(now))
@@ -253,7 +260,7 @@ func (p *poll[V]) record(r reply[V]) error {
 			return &RefusedError{reason}
 		}
 	default:
-		v.failed()
+		p.blame(v)
 	}
 	return nil
 }
@@ -334,8 +341,14 @@ func (v *voter[V]) on(row int) *ballot[V] {
 func (p *poll[V]) blameSilent() {
 	for i := range p.voters {
 		if p.voters[i].overdue {
-			p.voters[i].failed()
+			p.blame(&p.voters[i])
 		}
+	}
+}
+
+func (p *poll[V]) blame(v *voter[V]) {
+	if v.failed(); p.shard != nil {
+		p.client.refresh(p.client.nodes[v.id], routesAfterFailure)
 	}
 }
 

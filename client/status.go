@@ -68,9 +68,10 @@ func (h *Handle) Status(ctx context.Context, identities ...protocol.Identity) ([
 			messages[i], sendable = api.FromIdentity(id), append(sendable, i)
 		}
 	}
-	return statuses, inCalls(ctx, sendable, func(ctx context.Context, part []int) error {
+	identity := func(row int) *protocol.Identity { return &identities[row] }
+	return statuses, h.client.byShard(ctx, sendable, identity, func(ctx context.Context, shard int, part []int) error {
 		p := poll[Status]{
-			client: h.client, group: protocol.Council, pace: &h.client.readPace, rows: len(part),
+			client: h.client, group: protocol.Council, shard: &shard, pace: &h.client.readPace, rows: len(part),
 			need: believed(protocol.Council), same: equal[Status],
 			ask: func(ctx context.Context, n *node, rows []int) ([]ballot[Status], error) {
 				return h.statusAt(ctx, n, pick(messages, pick(part, rows)))

@@ -46,9 +46,10 @@ func (h *Handle) Submit(ctx context.Context, obligations ...protocol.Obligation)
 	}
 
 	var sent atomic.Bool
-	err := inCalls(ctx, sendable, func(ctx context.Context, part []int) error {
+	identity := func(row int) *protocol.Identity { return &obligations[row].Identity }
+	err := h.client.byShard(ctx, sendable, identity, func(ctx context.Context, shard int, part []int) error {
 		p := poll[Answer]{
-			client: h.client, group: protocol.Council, pace: &h.client.submitPace, rows: len(part), need: 1, write: true,
+			client: h.client, group: protocol.Council, shard: &shard, pace: &h.client.submitPace, rows: len(part), need: 1, write: true,
 			same: func(a, b Answer) bool { return a.Answer == b.Answer },
 			ask: func(ctx context.Context, n *node, rows []int) ([]ballot[Answer], error) {
 				return h.submitTo(ctx, n, obligations, pick(part, rows))

@@ -32,7 +32,8 @@ func (h *Handle) Prove(ctx context.Context, id protocol.Identity) (*protocol.Tes
 	}
 	shares, quorum := h.client.petition(), protocol.Council.Quorum()
 	p := poll[word]{
-		client: h.client, group: protocol.Council, pace: &h.client.readPace, rows: 1, need: quorum, same: equal[word],
+		client: h.client, group: protocol.Council, shard: new(h.client.Network().Shard(&id)),
+		pace: &h.client.readPace, rows: 1, need: quorum, same: equal[word],
 		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[word], error) {
 			w, err := h.conclusionAt(ctx, n, id, shares)
 			return []ballot[word]{{value: w, need: quorum}}, err

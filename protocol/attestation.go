@@ -57,6 +57,9 @@ func (k Kind) String() string {
 // numbered from 1 in each stream, and an honest node signs one for each number.
 func (k Kind) Lists() bool { return k == Answers || k == Instruction || k == Receipt || k == NewRoster }
 
+// OfShard reports whether the stream of such a statement is a shard.
+func (k Kind) OfShard() bool { return k == Answers || k == BatchStored }
+
 // A Slot is a place in a numbered stream of statements.
 type Slot struct {
 	Kind   Kind

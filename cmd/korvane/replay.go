@@ -84,7 +84,8 @@ and fails.`,
 	flags.StringVar(&o.Drivers.First, "first", "", "`host:port` of driver 0, which listens on that port")
 	flags.StringVar(&o.History, "history", "", "folder to which to export the history afterwards, with the genesis, for korvane audit")
 	flags.StringVar(&o.Data, "data", "", "folder in which to make the cluster and keep it, with its logs")
-	flags.IntVar(&o.Shards, "shards", 0, "intake shards at each authority (default 1)")
+	flags.IntVar(&o.Shards, "shards", 0, "intake shards at each authority (default 1, or one for each worker)")
+	flags.IntVar(&o.Workers, "workers", 0, "worker processes at each authority; with 0 it is one process")
 	flags.BoolVar(&asJSON, "json", false, "print the figures as JSON")
 	cobra.CheckErr(cmd.MarkFlagRequired("workload"))
 	return cmd

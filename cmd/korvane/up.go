@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,7 @@ type upFlags struct {
 	dir, exclusion              string
 	cycle                       time.Duration
 	members, securities, shards int
+	workers                     int
 }
 
 func upCommand() *cobra.Command {
@@ -39,6 +41,7 @@ data that is there, under the rules with which it was made.`,
 		RunE: f.run,
 	}
 	f.define(cmd)
+	cmd.Flags().IntVar(&f.workers, "workers", 0, "worker processes at each authority; with 0 it is one process")
 	return cmd
 }
 
@@ -49,12 +52,12 @@ func (f *upFlags) define(cmd *cobra.Command) {
 	flags.IntVar(&f.members, "members", 600, "number of members")
 	flags.IntVar(&f.securities, "securities", 3000, "number of securities")
 	flags.StringVar(&f.exclusion, "exclusion", protocol.ExcludeObligation, `what a shortfall leaves out: "obligation" or "member"`)
-	flags.IntVar(&f.shards, "shards", 1, "number of intake shards")
+	flags.IntVar(&f.shards, "shards", 0, "number of intake shards (default 1, or one for each worker)")
 }
 
 func (f *upFlags) run(cmd *cobra.Command, _ []string) error {
 	ctx := cmd.Context()
-	cluster, err := f.open(localnet.Options{OnExit: func(e localnet.Exit) { cmd.PrintErrln(e) }})
+	cluster, err := f.open(localnet.Options{Workers: f.workers, OnExit: func(e localnet.Exit) { cmd.PrintErrln(e) }})
 	if err != nil {
 		return err
 	}
@@ -93,7 +96,7 @@ func (f *upFlags) genesis() (protocol.Genesis, error) {
 		return protocol.Genesis{}, errors.New("a network needs at least 2 members and 1 security")
 	}
 	g := protocol.DefaultGenesis("local")
-	g.CycleMS, g.Exclusion, g.Shards = f.cycle.Milliseconds(), f.exclusion, f.shards
+	g.CycleMS, g.Exclusion, g.Shards = f.cycle.Milliseconds(), f.exclusion, cmp.Or(f.shards, f.workers, 1)
 	for i := range f.members {
 		g.Members = append(g.Members, protocol.MemberInfo{Name: fmt.Sprintf("M%04d", i+1)})
 	}
@@ -143,7 +146,10 @@ func describeCluster(out io.Writer, c *localnet.Cluster) {
 	fmt.Fprintf(w, "issuers' keys\t%s\n\n", filepath.Dir(c.IssuerKeyPath(protocol.TitleNet)))
 	fmt.Fprintln(w, "node\tAPI\tpid\tlog")
 	for _, id := range localnet.All() {
-		fmt.Fprintf(w, "%s\thttps://%s\t%d\t%s\n", id, n.Node(id).APIAddress, c.Usage(id).PID, c.LogPath(id))
+		for _, name := range c.Processes(id) {
+			p, _ := c.Process(name)
+			fmt.Fprintf(w, "%s\thttps://%s\t%d\t%s\n", name, p.APIAddress(), p.Usage().PID, p.LogPath())
+		}
 	}
 	fmt.Fprintln(w, "\nPress Ctrl-C to stop.")
 	w.Flush()

@@ -1,15 +1,21 @@
-// Package authority is the process of one of the seven authorities. Behind the
-// council's log it runs a worker for each shard of intake, and the council
-// itself, each at its own pace. It also keeps the clock, and serves the API.
+// Package authority is the processes of one of the seven authorities. Its council
+// process has the log, runs the council behind it, keeps the clock, and serves the API.
+// Each shard of intake has a seat, in that process or in a worker on another machine.
+// A worker reads the log from its council process, and deals with members and with
+// the other authorities' workers directly.
 package authority
 
 import (
 	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect/v2"
 
 	"korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/internal/council"
+	"korvane.example/korvane/internal/crew"
 	"korvane.example/korvane/internal/group"
 	"korvane.example/korvane/internal/intake"
 	"korvane.example/korvane/internal/machine"
@@ -18,29 +24,40 @@ import (
 )
 
 type authority struct {
-	node    *group.Node
-	seats   []*seat
-	council *group.Follower[*council.Council, []machine.Bulletin]
+	node     *group.Node
+	seats    []*seat // by shard; nil where this process is not set up to run it
+	routes   atomic.Pointer[crew.Routes]
+	verdicts *verdicts
+	// These are nil in a worker.
+	council    *group.Follower[*council.Council, []machine.Bulletin]
+	foreman    *foreman
+	forwarders sync.Map    // a *connect.Client for each worker's address
+	relays     *serve.Gate // for calls about one shard that are passed on to a worker
 	// checkers verify obligations, whether members or peers send them.
 	checkers *serve.Cores
 }
 
-// Run runs the authority until ctx ends or it fails.
+// Run runs one process of the authority until ctx ends or it fails.
 func Run(ctx context.Context, options group.Options) error {
 	n, err := group.Open(options)
 	if err != nil {
 		return err
 	}
-	a := &authority{node: n, checkers: serve.NewCores(0.75)}
-	for shard := range n.Net().Shards {
-		w, err := newSeat(n, shard)
-		if err != nil {
+	a := &authority{node: n, checkers: serve.NewCores(0.75), relays: serve.NewGate(n, 16<<10).Share(256)}
+	a.seats, a.verdicts = make([]*seat, n.Net().Shards), newVerdicts(a)
+	a.routes.Store(new(crew.Routes))
+	for _, shard := range n.Config.Shards {
+		if a.seats[shard], err = newSeat(n, shard); err != nil {
 			return err
 		}
-		a.seats = append(a.seats, w)
 	}
 	a.bearWitness()
-	if err := a.convene(ctx); err != nil {
+	var filters []connect.ServerInterceptor
+	if n.Config.Worker != 0 {
+		n.Go(a.work)
+		n.Links.Serve(TopicPiece, n.ForOwn(a.servePiece))
+		filters = append(filters, onlyShardCalls)
+	} else if err := a.convene(ctx); err != nil {
 		return err
 	}
 	feeds, err := newFeedService(a)
@@ -48,21 +65,29 @@ func Run(ctx context.Context, options group.Options) error {
 		return err
 	}
 	s := newService(a)
-	serve.API(n, s.cycles, func(server *connect.Server) {
+	serve.API(n, a.verdicts.cycles, func(server *connect.Server) {
 		korvanev1connect.RegisterClearingServiceHandler(server, s)
+		korvanev1connect.RegisterRouteServiceHandler(server, s)
 		korvanev1connect.RegisterGovernanceServiceHandler(server, newGovernance(a))
-		korvanev1connect.RegisterFeedServiceHandler(server, feeds)
-		korvanev1connect.RegisterConclusionServiceHandler(server, s)
-		korvanev1connect.RegisterHistoryServiceHandler(server, serve.History(n, a.tape))
-	})
+		korvanev1connect.RegisterFeedServiceHandler(server, routedFeeds{feeds})
+		korvanev1connect.RegisterConclusionServiceHandler(server, routedConclusions{s})
+		korvanev1connect.RegisterHistoryServiceHandler(server, routedHistory{a, serve.History(n, a.tape)})
+	}, filters...)
 	return n.Run(ctx)
 }
 
 // convene sets up the council, with its streams to and from the ledgers.
 func (a *authority) convene(ctx context.Context) (err error) {
 	n := a.node
+	a.foreman = newForeman(a)
+	n.Links.Serve(TopicPiece, n.ForPeers(a.foreman.servePeerPiece))
+	n.Links.Serve(TopicOutcomes, n.ForOwn(a.verdicts.serveOutcomes))
+	collectors := make([]*collector, len(a.seats))
+	for shard := range collectors {
+		collectors[shard] = newCollector(a.foreman, shard)
+	}
 	a.council, err = group.Follow(n, "council", func(records machine.Records) *council.Council {
-		return council.New(n.Net(), records, func(cycle uint64) []intake.Cycle { return a.collect(ctx, cycle) })
+		return council.New(n.Net(), records, func(cycle uint64) []intake.Cycle { return collect(ctx, collectors, cycle) })
 	})
 	if err != nil {
 		return err
@@ -94,23 +119,39 @@ func (a *authority) convene(ctx context.Context) (err error) {
 			receipts[ledger].Limit(c.Issued(ledger))
 			receipts[ledger].Taken(c.Received(ledger))
 		}
+		for _, collector := range collectors {
+			collector.want(c.Settled() + 1)
+		}
+		if a.verdicts.learn(c.Closed(), c.Settled()) {
+			a.foreman.announce()
+		}
 	}
 	return nil
 }
 
-// ordered reports whether the log has taken a batch.
-func (a *authority) ordered(shard int, batch protocol.Hash) bool {
-	return shard < len(a.seats) && intake.Ordered(a.seats[shard].shard.Records(), batch)
+// seated returns the seats that this process has.
+func (a *authority) seated() []*seat {
+	return slices.DeleteFunc(slices.Clone(a.seats), func(st *seat) bool { return st == nil })
 }
 
-// collect waits until every seat has reached a cut that the council has seen.
-func (a *authority) collect(ctx context.Context, cycle uint64) []intake.Cycle {
-	shares := make([]intake.Cycle, len(a.seats))
-	for i, w := range a.seats {
-		if err := w.shard.Await(ctx, func(s *intake.Shard) (ok bool) {
-			shares[i], ok = s.Closed(cycle)
-			return ok
-		}); err != nil {
+// ordered reports whether the log is known to have taken a batch.
+func (a *authority) ordered(shard int, batch protocol.Hash) bool {
+	if shard >= len(a.seats) {
+		return false
+	}
+	st := a.seats[shard]
+	return st != nil && intake.Ordered(st.shard.Records(), batch) || a.foreman != nil && a.foreman.takenByWorker(batch)
+}
+
+// collect waits for every shard's share of a cycle that the council has seen cut.
+func collect(ctx context.Context, collectors []*collector, cycle uint64) []intake.Cycle {
+	for _, c := range collectors {
+		c.expect(cycle)
+	}
+	shares := make([]intake.Cycle, len(collectors))
+	for i, c := range collectors {
+		var err error
+		if shares[i], err = c.collect(ctx, cycle); err != nil {
 			// The process is about to exit. Any answer but the true one would have the
 			// council net, and perhaps sign, a wrong cycle, so its block is left unfinished.
 			select {}

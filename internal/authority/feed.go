@@ -28,11 +28,14 @@ type feedService struct {
 func newFeedService(a *authority) (*feedService, error) {
 	n := a.node
 	s := &feedService{authority: a, feeds: map[int]*feed.Feed{}, gate: serve.NewGate(n, 16<<10).Share(128), cores: serve.NewCores(0.25)}
-	for _, st := range a.seats {
+	for _, st := range a.seated() {
 		f, err := feed.Open(feed.Source{
-			Network: st.network, Records: st.shard.History(), Blob: n.Blob, Turn: s.turn,
-			Outcomes: func(_ context.Context, cycle uint64) (council.Outcomes, error) {
-				return council.OutcomesIn(a.council.History(), cycle, st.index), nil
+			Network: st.network, Records: st.shard.History(), Turn: s.turn,
+			Blob: func(ctx context.Context, hash protocol.Hash) ([]byte, error) {
+				return n.Blob(group.About(ctx, st.index), hash)
+			},
+			Outcomes: func(ctx context.Context, cycle uint64) (council.Outcomes, error) {
+				return a.verdicts.outcomes(ctx, cycle, st.index)
 			},
 		}, filepath.Join(n.Config.DataDir, "feed", fmt.Sprint(st.index)))
 		if err != nil {
@@ -47,11 +50,6 @@ func newFeedService(a *authority) (*feedService, error) {
 func (st *seat) network() (net *protocol.Network) {
 	st.shard.View(func(shard *intake.Shard) { net = shard.Network() })
 	return net
-}
-
-func (s *feedService) settled() (cycle uint64) {
-	s.council.View(func(c *council.Council) { cycle = c.Settled() })
-	return cycle
 }
 
 // turn runs a piece of a feed's work on a few of the cores, and never near a cut-off.
@@ -72,7 +70,7 @@ func (s *feedService) turn(ctx context.Context, work func()) error {
 }
 
 func (s *feedService) untilLull() time.Duration {
-	return untilLull(s.node.Net(), s.node.Now(), s.settled)
+	return untilLull(s.node.Net(), s.node.Now(), s.verdicts.settled)
 }
 
 // untilLull returns how long to keep out of settlement's way before asking again. That is from
@@ -158,7 +156,7 @@ func toCursor(m *pb.Cursor) feed.Cursor {
 
 // page reads a page that needs a cycle to be committed, and converts it.
 func (s *feedService) page(ctx context.Context, shard uint32, committed uint64, read func() (feed.Page, error)) (outcomes []*pb.Outcome, next *pb.Cursor, early bool, err error) {
-	if committed > s.settled() {
+	if committed > s.verdicts.settled() {
 		return nil, nil, true, nil
 	}
 	page, err := read()

@@ -14,9 +14,9 @@ import (
 // tape implements serve.Tapes.
 func (a *authority) tape(shard *uint32) *tape.Tape {
 	switch {
-	case shard == nil:
+	case shard == nil && a.council != nil:
 		return a.council.Tape()
-	case int(*shard) < len(a.seats):
+	case shard != nil && int(*shard) < len(a.seats) && a.seats[*shard] != nil:
 		return a.seats[*shard].shard.Tape()
 	}
 	return nil
@@ -29,15 +29,19 @@ func (s *service) SignConclusion(ctx context.Context, request *pb.SignConclusion
 	}
 	defer leave()
 	id := api.ToIdentity(request.Identity)
-	status := s.status(request.Pass, id)
+	st, statuses := s.seats[s.node.Net().Shard(&id)], make([]*pb.Status, 1)
+	if err := s.lookUp(ctx, st, request.Pass, []protocol.Identity{id}, []int{0}, statuses); err != nil {
+		return nil, fromWorker(err)
+	}
+	status := statuses[0]
 	if status.State != pb.Status_STATE_SETTLED && status.State != pb.Status_STATE_REJECTED {
 		return &pb.SignConclusionResponse{Status: status}, nil
 	}
 
 	var terms netting.Obligation
-	s.seats[s.node.Net().Shard(&id)].shard.View(func(shard *intake.Shard) { terms = shard.Terms(&id) })
+	st.shard.View(func(shard *intake.Shard) { terms = shard.Terms(&id) })
 	c := protocol.Conclusion{
-		Identity: id, ISIN: s.node.Net().AssetName(terms.Security), Quantity: uint64(terms.Quantity), Cash: uint64(terms.Cash),
+		Identity: id, ISIN: st.network().AssetName(terms.Security), Quantity: uint64(terms.Quantity), Cash: uint64(terms.Cash),
 		Cycle: status.Cycle, Reason: protocol.Reason(status.Refusal.GetReason()),
 	}
 	share, ok := s.node.Sign(c.Statement())

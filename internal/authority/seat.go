@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"korvane.example/korvane/internal/group"
@@ -20,6 +21,11 @@ import (
 const (
 	// batchInterval is the least time between two batches. Longer is cheaper, and slower.
 	batchInterval = 10 * time.Millisecond
+	// batchesPerSecond is about the most that all shards and origins together give the log.
+	// Every authority checks five signatures on each, in the one process that cannot be divided.
+	batchesPerSecond = 800
+	// activeFor is how long an origin counts as taking part after each of its batches.
+	activeFor = 100 * time.Millisecond
 	// maxStoring is how many batches may await their five witnesses. When those are
 	// slow, rows gather into fewer and larger batches, which cost less for each row.
 	maxStoring = 3
@@ -37,9 +43,14 @@ type seat struct {
 	wake    chan struct{}
 	storing chan struct{} // holds a token for each batch that awaits its witnesses
 
+	tenure         atomic.Pointer[tenure] // nil unless this process holds the shard
+	runs, caughtUp atomic.Bool
+
 	mu      sync.Mutex
-	filling []*batch                 // not yet sent; only the last of each edition is added to
-	sent    map[protocol.Hash]*batch // not yet ordered
+	filling []*batch                        // not yet sent; only the last of each edition is added to
+	sent    map[protocol.Hash]*batch        // not yet ordered
+	taken   []protocol.Hash                 // ordered since a worker's last report
+	active  [protocol.Authorities]time.Time // when each origin last had a batch ordered
 }
 
 // A batch on its way. It goes on to the end even if its members have hung up.
@@ -50,13 +61,14 @@ type batch struct {
 	ordered  chan struct{} // closed once answered is set
 	answered intake.Answered
 	done     chan struct{} // closed once attestation is set, or it is given up
-	// attestation is empty if this node jumped over the batch to a checkpoint, and so never saw its answers.
+	// attestation is empty if this node jumped over the batch to a checkpoint, and so never saw its answers,
+	// or if it gave up the shard meanwhile.
 	attestation protocol.Attestation
 }
 
 func newSeat(n *group.Node, index int) (st *seat, err error) {
 	st = &seat{node: n, index: index, wake: make(chan struct{}, 1), storing: make(chan struct{}, maxStoring), sent: map[protocol.Hash]*batch{}}
-	st.shard, err = group.Follow(n, fmt.Sprintf("shard-%d", index), func(records machine.Records) *intake.Shard {
+	st.shard, err = group.FollowShard(n, index, fmt.Sprintf("shard-%d", index), func(records machine.Records) *intake.Shard {
 		return intake.NewShard(n.Net(), index, records)
 	})
 	if err != nil {
@@ -102,14 +114,29 @@ func (st *seat) run(ctx context.Context) error {
 		}
 		go func() {
 			defer close(b.done)
-			if err := st.carry(ctx, b); err != nil && ctx.Err() == nil {
+			if t := st.tenure.Load(); t == nil {
+				<-st.storing
+			} else if err := st.carry(t.ctx, b); err != nil && t.ctx.Err() == nil {
 				st.node.Fatal(fmt.Errorf("storing a batch: %w", err))
 			}
 		}()
 		if !more {
-			group.Sleep(ctx, batchInterval)
+			group.Sleep(ctx, st.interval())
 		}
 	}
+}
+
+// interval gives this origin its part of the batches that the log can take.
+func (st *seat) interval() time.Duration {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	streams := 0
+	for _, last := range st.active {
+		if time.Since(last) < activeFor {
+			streams += st.node.Net().Shards
+		}
+	}
+	return min(max(batchInterval, time.Duration(streams)*time.Second/batchesPerSecond), activeFor)
 }
 
 // next waits for a batch with something in it, and says whether another waits behind.
@@ -139,6 +166,11 @@ func (st *seat) carry(ctx context.Context, b *batch) error {
 	st.mu.Lock()
 	st.sent[hash], b.obligations = b, nil
 	st.mu.Unlock()
+	defer func() {
+		st.mu.Lock()
+		defer st.mu.Unlock()
+		delete(st.sent, hash)
+	}()
 
 	statement := intake.StoredStatement(st.index, hash)
 	send := func(to []protocol.NodeID) {
@@ -179,11 +211,16 @@ func (st *seat) carry(ctx context.Context, b *batch) error {
 func (st *seat) emit(shard *intake.Shard, answered []intake.Answered, restored bool) {
 	st.node.Learn(shard.Network())
 	for _, a := range answered {
-		st.node.Say(a.Statement, protocol.Council.Node(a.Origin))
+		if st.tenure.Load() != nil {
+			st.node.Say(a.Statement, protocol.Council.Node(a.Origin))
+		}
 	}
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	for _, a := range answered {
+		if st.active[a.Origin] = time.Now(); st.node.Config.Worker != 0 && len(st.taken) < maxTaken {
+			st.taken = append(st.taken, a.Batch)
+		}
 		if b := st.sent[a.Batch]; b != nil {
 			b.answered = a
 			close(b.ordered)

@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
+	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/internal/council"
 	"korvane.example/korvane/internal/intake"
 	"korvane.example/korvane/internal/serve"
@@ -40,11 +42,6 @@ func newService(a *authority) *service {
 	}
 }
 
-func (s *service) cycles() (closed, settled uint64) {
-	s.council.View(func(c *council.Council) { closed, settled = c.Closed(), c.Settled() })
-	return closed, settled
-}
-
 // A parcel is the rows of one call that belong to one shard, and are signed by the keys of one edition.
 type parcel struct {
 	edition     uint32
@@ -73,13 +70,23 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 	}
 
 	response := &pb.SubmitResponse{Answers: make([]*pb.Answer, len(obligations))}
+	rows, err := s.split(len(obligations), func(row int) *protocol.Identity { return &obligations[row].Identity })
+	if err != nil {
+		leave()
+		return nil, err
+	}
+	forwarded := rows.forward(ctx, func(ctx context.Context, worker rpc.ClearingServiceClient, rows []int) (func(), error) {
+		theirs, err := worker.Submit(ctx, &pb.SubmitRequest{Pass: request.Pass, Obligations: pick(request.Obligations, rows)})
+		return func() { mergeAnswers(response, theirs, rows) }, err
+	})
 	net, parcels := s.node.Net(), make([][]parcel, len(s.seats))
-	for i, found := range serve.Map(s.checkers, request.Pass.Member, obligations, net.ExamineObligations) {
+	for j, found := range serve.Map(s.checkers, request.Pass.Member, pick(obligations, rows.here), net.ExamineObligations) {
+		i := rows.here[j]
 		if found.Reason != protocol.OK {
 			response.Answers[i] = &pb.Answer{Refusal: api.Refusal(serve.Sure(net, request.Pass, found.Reason), "")}
 			continue
 		}
-		p := parcelFor(&parcels[net.Shard(&obligations[i].Identity)], found.Edition)
+		p := parcelFor(&parcels[rows.shard[i]], found.Edition)
 		p.rows, p.obligations = append(p.rows, i), append(p.obligations, obligations[i])
 	}
 	var sent []parcel
@@ -91,11 +98,12 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 	}
 
 	// The room stays taken until the batches are through, or hanging up would lift the limit.
-	finish := func() {
+	finish := func() error {
+		defer leave()
 		for _, p := range sent {
 			<-p.batch.done
 		}
-		leave()
+		return forwarded()
 	}
 	for _, p := range sent {
 		select {
@@ -105,7 +113,9 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 			return nil, ctx.Err()
 		}
 	}
-	finish()
+	if err := finish(); err != nil {
+		return nil, err
+	}
 
 	for _, p := range sent {
 		if len(p.batch.attestation.Shares) == 0 {
@@ -114,6 +124,16 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 		p.answer(response)
 	}
 	return response, nil
+}
+
+// mergeAnswers adds a worker's answers to some of the rows.
+func mergeAnswers(response, theirs *pb.SubmitResponse, rows []int) {
+	for i, answer := range theirs.Answers {
+		if response.Answers[rows[i]] = answer; answer.Attestation != nil {
+			*answer.Attestation += uint32(len(response.Attestations))
+		}
+	}
+	response.Attestations = append(response.Attestations, theirs.Attestations...)
 }
 
 func (p parcel) answer(response *pb.SubmitResponse) {
@@ -138,32 +158,83 @@ func (s *service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 		return nil, err
 	}
 	defer leave()
-	caller := request.Pass.Member
-	return &pb.GetStatusResponse{Statuses: serve.Map(s.readCores, caller, request.Identities, func(identities []*pb.Identity) []*pb.Status {
-		statuses := make([]*pb.Status, len(identities))
-		for i, id := range identities {
-			statuses[i] = s.status(request.Pass, api.ToIdentity(id))
+	identities := make([]protocol.Identity, len(request.Identities))
+	for i, id := range request.Identities {
+		identities[i] = api.ToIdentity(id)
+	}
+	rows, err := s.split(len(identities), func(row int) *protocol.Identity { return &identities[row] })
+	if err != nil {
+		return nil, err
+	}
+	statuses := make([]*pb.Status, len(identities))
+	forwarded := rows.forward(ctx, func(ctx context.Context, worker rpc.ClearingServiceClient, rows []int) (func(), error) {
+		theirs, err := worker.GetStatus(ctx, &pb.GetStatusRequest{Pass: request.Pass, Identities: pick(request.Identities, rows)})
+		return func() {
+			for i, status := range theirs.Statuses {
+				statuses[rows[i]] = status
+			}
+		}, err
+	})
+	byShard := make([][]int, len(s.seats))
+	for _, row := range rows.here {
+		byShard[rows.shard[row]] = append(byShard[rows.shard[row]], row)
+	}
+	for shard, some := range byShard {
+		if len(some) > 0 && err == nil {
+			err = s.lookUp(ctx, s.seats[shard], request.Pass, identities, some, statuses)
 		}
-		return statuses
-	})}, nil
+	}
+	if err := cmp.Or(forwarded(), fromWorker(err)); err != nil {
+		return nil, err
+	}
+	return &pb.GetStatusResponse{Statuses: statuses}, nil
 }
 
-func (s *service) status(pass *pb.Pass, id protocol.Identity) *pb.Status {
-	net, caller := s.node.Net(), pass.Member
-	if caller != id.Buyer && caller != id.Seller {
-		return &pb.Status{Refusal: api.Refusal(protocol.NotAParty, "")}
+// lookUp fills in the statuses of some rows, all of one shard.
+func (s *service) lookUp(ctx context.Context, st *seat, pass *pb.Pass, identities []protocol.Identity, rows []int, statuses []*pb.Status) error {
+	net := s.node.Net()
+	found := serve.Map(s.readCores, pass.Member, rows, func(rows []int) (refs []intake.Ref) {
+		for some := range slices.Chunk(rows, serve.RowsPerView) {
+			st.shard.View(func(shard *intake.Shard) {
+				for _, row := range some {
+					var ref intake.Ref
+					ref, statuses[row] = find(net, shard, pass, &identities[row])
+					refs = append(refs, ref)
+				}
+			})
+		}
+		return refs
+	})
+	var saved []int
+	for i, row := range rows {
+		if statuses[row] == nil {
+			saved = append(saved, i)
+		}
 	}
-	if reason := net.CheckIdentity(&id); reason != protocol.OK {
-		return &pb.Status{Refusal: api.Refusal(serve.Sure(net, pass, reason), "")}
+	outcomes, err := s.verdicts.statuses(ctx, pick(found, saved))
+	net = st.network()
+	for j, outcome := range outcomes {
+		if lacked := outcome.Lacked; lacked.Amount > 0 && !net.Holds(lacked.Account.Asset().Ledger(), lacked.Account) {
+			return api.Error(protocol.NotReady) // The council is an edition ahead of the shard.
+		}
+		statuses[rows[saved[j]]] = statusMessage(net, found[saved[j]].Cycle, outcome)
 	}
-	var ref intake.Ref
-	var saved bool
-	if s.seats[net.Shard(&id)].shard.View(func(shard *intake.Shard) { ref, saved = shard.Find(&id) }); !saved {
-		return &pb.Status{State: pb.Status_STATE_UNKNOWN}
+	return err
+}
+
+// find returns where an obligation is saved, or else its status.
+func find(net *protocol.Network, shard *intake.Shard, pass *pb.Pass, id *protocol.Identity) (ref intake.Ref, _ *pb.Status) {
+	if pass.Member != id.Buyer && pass.Member != id.Seller {
+		return ref, &pb.Status{Refusal: api.Refusal(protocol.NotAParty, "")}
 	}
-	var status council.Status
-	s.council.View(func(c *council.Council) { status, net = c.Status(ref), c.Network() })
-	return statusMessage(net, ref.Cycle, status)
+	if reason := net.CheckIdentity(id); reason != protocol.OK {
+		return ref, &pb.Status{Refusal: api.Refusal(serve.Sure(net, pass, reason), "")}
+	}
+	ref, saved := shard.Find(id)
+	if !saved {
+		return ref, &pb.Status{State: pb.Status_STATE_UNKNOWN}
+	}
+	return ref, nil
 }
 
 func statusMessage(net *protocol.Network, first uint64, status council.Status) *pb.Status {

@@ -25,6 +25,7 @@ const (
 // own queue, so one that floods crowds out only itself.
 type witness struct {
 	node     *group.Node
+	seats    []*seat
 	checkers *serve.Cores
 	origin   protocol.NodeID
 	credit   *credit
@@ -48,7 +49,7 @@ func (a *authority) bearWitness() {
 	n := a.node
 	var witnesses [protocol.Authorities]*witness
 	for _, peer := range n.Peers(protocol.Council) {
-		w := &witness{node: n, checkers: a.checkers, origin: peer, credit: newCredit(a.ordered),
+		w := &witness{node: n, seats: a.seats, checkers: a.checkers, origin: peer, credit: newCredit(a.ordered),
 			queue: make(chan arrival, waitingPerPeer), seen: map[protocol.Hash]*protocol.Statement{}}
 		witnesses[peer.Index()] = w
 		for range checkingPerPeer {
@@ -103,13 +104,6 @@ func (w *witness) complain(what string) {
 	}
 }
 
-// forget lets the origin try a batch again.
-func (w *witness) forget(batch protocol.Hash) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	delete(w.seen, batch)
-}
-
 // edition waits a little for this node to reach an edition, since the origin may have seen the cut a moment sooner.
 func (w *witness) edition(ctx context.Context, edition uint32) (net *protocol.Network, reached bool) {
 	const pause = 2 * time.Millisecond
@@ -118,6 +112,13 @@ func (w *witness) edition(ctx context.Context, edition uint32) (net *protocol.Ne
 			return net, net.Edition >= edition
 		}
 	}
+}
+
+// forget lets the origin try a batch again.
+func (w *witness) forget(batch protocol.Hash) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	delete(w.seen, batch)
 }
 
 // vouch tells the origin that every row of a batch is good, and on this disk.
@@ -131,6 +132,10 @@ func (w *witness) vouch(ctx context.Context, a arrival) error {
 	net, reached := w.edition(ctx, batch.Edition)
 	if !reached {
 		w.forget(a.hash)
+		return nil
+	}
+	if st := w.seats[batch.Shard]; st == nil || st.tenure.Load() == nil {
+		w.forget(a.hash) // The origin has yet to hear where the shard is.
 		return nil
 	}
 	defer func() { w.credit.review(time.Now()) }()

@@ -24,17 +24,25 @@ import (
 
 // A Node is all that a node needs to start.
 type Node struct {
-	ID      protocol.NodeID
+	ID protocol.NodeID
+	// Worker is 0 unless this process is one of an authority's workers.
+	Worker int
+	// Shards lists those that this process of an authority offers to run.
+	Shards  []int
 	Network *protocol.Network
 	Keys    Keys
 	// DataDir is absolute, and need not exist yet.
 	DataDir string
 	// DebugListen is empty unless profiles are to be served.
 	PeerListen, APIListen, DebugListen string
-	// PeerAddresses says, by NodeID, where to dial. It is empty for this node
-	// and, at a ledger, for the other ledger's nodes.
+	// PeerAddress and APIAddress say where others reach a worker.
+	PeerAddress, APIAddress string
+	// PeerAddresses says, by NodeID, where to dial. It is empty for this node, unless this
+	// is one of its workers, and at a ledger it is empty for the other ledger's nodes.
 	PeerAddresses []string
-	ClockOffset   time.Duration
+	// WorkerAddresses says where to dial a worker, if not where its authority says.
+	WorkerAddresses map[WorkerID]string
+	ClockOffset     time.Duration
 }
 
 // A File is node.toml as it is written. node.toml.tmpl explains each setting.
@@ -46,6 +54,9 @@ type File struct {
 	PeerListen  string            `toml:"peer_listen"`
 	APIListen   string            `toml:"api_listen"`
 	DebugListen string            `toml:"debug_listen"`
+	Shards      string            `toml:"shards"`
+	PeerAddress string            `toml:"peer_address"`
+	APIAddress  string            `toml:"api_address"`
 	ClockOffset string            `toml:"clock_offset"`
 	Peers       map[string]string `toml:"peers"`
 }
@@ -125,10 +136,11 @@ func (f File) load(dir string) (*Node, error) {
 		return filepath.Join(dir, path)
 	}
 	n := &Node{DataDir: resolve(f.DataDir), PeerListen: f.PeerListen, APIListen: f.APIListen, DebugListen: f.DebugListen}
-	var err error
-	if n.ID, err = protocol.ParseNodeID(f.Name); err != nil {
+	process, err := ParseWorkerID(f.Name)
+	if err != nil {
 		return nil, fmt.Errorf("name: %w", err)
 	}
+	n.ID, n.Worker = process.Node, process.Worker
 	if n.ClockOffset, err = time.ParseDuration(cmp.Or(f.ClockOffset, "0")); err != nil {
 		return nil, fmt.Errorf(`clock_offset: write a duration such as "-1.5s", not %q`, f.ClockOffset)
 	}
@@ -142,7 +154,10 @@ func (f File) load(dir string) (*Node, error) {
 	if n.Keys.Info(listed.PeerAddress, listed.APIAddress) != listed {
 		return nil, fmt.Errorf("%s does not hold the keys that genesis lists for %s: check name, key_file and genesis", f.KeyFile, n.ID)
 	}
-	if n.PeerAddresses, err = f.peerAddresses(n.ID, n.Network); err != nil {
+	if err := f.loadShards(n); err != nil {
+		return nil, err
+	}
+	if n.PeerAddresses, err = f.peerAddresses(n); err != nil {
 		return nil, err
 	}
 	return n, nil
@@ -171,21 +186,26 @@ func (f File) check() error {
 	return nil
 }
 
-func (f File) peerAddresses(self protocol.NodeID, network *protocol.Network) ([]string, error) {
+func (f File) peerAddresses(n *Node) ([]string, error) {
+	self, network := n.ID, n.Network
+	dials := func(id protocol.NodeID) bool { return Linked(self, id) || id == self && n.Worker != 0 }
 	overrides := map[protocol.NodeID]string{}
+	n.WorkerAddresses = map[WorkerID]string{}
 	for name, address := range f.Peers {
-		id, err := protocol.ParseNodeID(name)
-		if err != nil {
+		switch id, err := ParseWorkerID(name); {
+		case err != nil:
 			return nil, fmt.Errorf("peers: %w", err)
-		}
-		if !Linked(self, id) {
+		case id.Worker != 0 && self.Group() == protocol.Council:
+			n.WorkerAddresses[id] = address
+		case id.Worker != 0 || !dials(id.Node):
 			return nil, fmt.Errorf("peers: %s never dials %s", self, id)
+		default:
+			overrides[id.Node] = address
 		}
-		overrides[id] = address
 	}
 	addresses := make([]string, protocol.Nodes)
 	for id := range protocol.NodeID(protocol.Nodes) {
-		if !Linked(self, id) {
+		if !dials(id) {
 			continue
 		}
 		addresses[id] = cmp.Or(overrides[id], network.Node(id).PeerAddress)

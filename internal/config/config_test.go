@@ -70,9 +70,9 @@ func TestMistakesAreExplained(t *testing.T) {
 	good, err := os.ReadFile(path)
 	must(t, err)
 	for _, c := range [][3]string{
-		{"data_dir =", "datadir =", `line 14: there is no setting named "datadir"`},
+		{"data_dir =", "datadir =", `line 15: there is no setting named "datadir"`},
 		{`data_dir = "data"`, "", "data_dir is missing"},
-		{`"data"`, "data", "line 14"},
+		{`"data"`, "data", "line 15"},
 		{`"titlenet/1"`, `"titlenet/4"`, "is no node"},
 		{`"titlenet/1"`, `"titlenet/2"`, "keys that genesis lists for titlenet/2"},
 		{`":2"`, `"2"`, "api_listen: write host:port"},

@@ -164,7 +164,7 @@ func (n *Node) count(share protocol.Attestation) {
 		delete(n.waiting, s)
 	}
 	n.mu.Unlock()
-	n.report(evidence...)
+	n.Report(evidence...)
 	if completed && addressee(s.Slot) == n.Group {
 		n.trace("attested", s.Slot)
 	}

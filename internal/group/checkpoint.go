@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"korvane.example/korvane/internal/disk"
@@ -64,6 +64,7 @@ type checkpoints struct {
 	dir     string
 	archive *archive.Archive
 	applied mark
+	resting atomic.Bool
 	saving  sync.WaitGroup
 	hurry   context.CancelFunc // ends the wait before the last save
 
@@ -211,20 +212,6 @@ func (c *checkpoints) write(next checkpoint) error {
 		}
 	}
 	return nil
-}
-
-// prune keeps the log since every machine's oldest checkpoint, so that any
-// checkpoint on offer can be used, here or by a peer.
-func (n *Node) prune() {
-	below := uint64(math.MaxUint64)
-	for _, f := range n.followers {
-		offers := f.offered()
-		if len(offers) < keptCheckpoints {
-			return
-		}
-		below = min(below, offers[0].height+1)
-	}
-	n.log.Prune(below)
 }
 
 // index makes the archive hold exactly these volumes.

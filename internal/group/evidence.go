@@ -44,8 +44,8 @@ func (f *evidenceFile) add(e protocol.Evidence, liars []protocol.NodeID) (kept b
 	return kept
 }
 
-// report keeps evidence, and tells the operator.
-func (n *Node) report(evidence ...protocol.Evidence) {
+// Report keeps evidence, and tells the operator.
+func (n *Node) Report(evidence ...protocol.Evidence) {
 	for _, e := range evidence {
 		liars, f := n.Net().Convicts(e), n.evidence
 		f.mu.Lock()

@@ -26,10 +26,10 @@ const (
 	bulkPatience = time.Second
 )
 
-// askAround calls the nodes of a group in random order until accept likes a
+// AskAround calls the nodes of a group in random order until accept likes a
 // reply. One that is slow is not given up, but the next is asked as well.
 // If nobody could help, it pauses before it returns, so callers may simply loop.
-func (n *Node) askAround(ctx context.Context, g protocol.Group, topic mesh.Topic, request []byte, patience time.Duration, accept func(reply []byte) bool) {
+func (n *Node) AskAround(ctx context.Context, g protocol.Group, topic mesh.Topic, request []byte, patience time.Duration, accept func(reply []byte) bool) {
 	calls, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	peers := slices.DeleteFunc(n.Peers(g), func(id protocol.NodeID) bool { return !n.Links.Alive(int(id)) })
@@ -78,7 +78,7 @@ func (n *Node) Blob(ctx context.Context, hash protocol.Hash) ([]byte, error) {
 func (n *Node) fetchBlobs(ctx context.Context, hashes []protocol.Hash, patience time.Duration) ([]protocol.Hash, error) {
 	var got [][]byte
 	missing := hashes
-	n.askAround(ctx, n.Group, TopicBlobs, appendHashes(nil, hashes), patience, func(reply []byte) bool {
+	n.AskAround(ctx, n.Group, TopicBlobs, appendHashes(nil, hashes), patience, func(reply []byte) bool {
 		blobs, _ := wire.Parse(reply, func(r *wire.Reader) [][]byte {
 			blobs := make([][]byte, r.UpTo(uint64(len(hashes))))
 			for i := range blobs {

@@ -109,6 +109,8 @@ func (f *Follower[M, Out]) run(ctx context.Context) error {
 		return err
 	}
 	for {
+		for f.resting.Load() && Sleep(ctx, RetryInterval) {
+		}
 		block, err := f.node.log.Read(ctx, f.applied.Load()+1)
 		if pruned, ok := errors.AsType[ordering.PrunedError](err); ok {
 			err = f.jump(ctx, pruned.Base-1)

@@ -90,7 +90,7 @@ func (in *Inbox) Taken(number uint64) {
 			in.node.mu.Lock()
 			evidence := in.node.tally.Against(a)
 			in.node.mu.Unlock()
-			in.node.report(evidence...)
+			in.node.Report(evidence...)
 		}
 	}
 }
@@ -135,7 +135,7 @@ func (in *Inbox) receive(e machine.Entry, fresh bool) {
 
 	if old && fresh {
 		if taken, ok := machine.Taken(in.records, s.Slot); ok && taken.Statement != s {
-			n.report(protocol.Evidence{A: taken, B: e.Attestation})
+			n.Report(protocol.Evidence{A: taken, B: e.Attestation})
 		}
 	}
 	if wanted && credible && size(e.Items) <= maxAttached && machine.Lists(s, e.Items) && encodedSize(e.Items) <= maxInline {
@@ -246,7 +246,7 @@ func (in *Inbox) fetchItems(ctx context.Context, s protocol.Statement) error {
 		if !needed() {
 			return nil
 		}
-		n.askAround(ctx, s.Speaker(), TopicItems, s.Slot.Append(nil), RetryInterval, func(reply []byte) bool {
+		n.AskAround(ctx, s.Speaker(), TopicItems, s.Slot.Append(nil), RetryInterval, func(reply []byte) bool {
 			if outlines, _ = wire.Parse(reply, machine.ReadOutlines); outlines.ListedBy(s) {
 				blob = reply
 			}

@@ -10,6 +10,7 @@ import (
 
 	"korvane.example/korvane/internal/config"
 	"korvane.example/korvane/internal/group/mesh"
+	"korvane.example/korvane/internal/group/ordering"
 	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/internal/sim/cast"
 	"korvane.example/korvane/protocol"
@@ -36,7 +37,7 @@ func (c *counter) Apply(_ uint64, entries []machine.Entry) uint64 {
 
 // logWires carries the log's messages between the nodes of one process.
 type logWires struct {
-	mesh.Network
+	Network
 	self   protocol.NodeID
 	queues *[protocol.Nodes]chan wired
 }
@@ -96,7 +97,7 @@ func TestEntryOrderedBeforeItsTurnIsOrderedAgain(t *testing.T) {
 			for {
 				select {
 				case w := <-queues[id]:
-					n.log.Receive(w.from.Index(), w.msg)
+					n.log.(*ordering.Log).Receive(w.from.Index(), w.msg)
 				case <-ctx.Done():
 					return
 				}

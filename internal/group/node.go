@@ -60,7 +60,7 @@ type Options struct {
 	Config *config.Node
 	Log    *slog.Logger
 	// Links joins it to the other nodes. See [Connect].
-	Links mesh.Network
+	Links Network
 	// Fatal ends the process. A node that cannot store what it would sign, or
 	// finds an invariant broken, must not carry on half alive.
 	Fatal func(error)
@@ -70,15 +70,24 @@ type Options struct {
 }
 
 // Connect returns the links that a node's configuration describes.
-func Connect(c *config.Node, log *slog.Logger) (mesh.Network, error) {
+func Connect(c *config.Node, log *slog.Logger) (Network, error) {
 	peers := make([]mesh.Peer, protocol.Nodes)
 	for id := range peers {
 		peers[id] = mesh.Peer{Key: c.Network.Node(protocol.NodeID(id)).LinkKey, Address: c.PeerAddresses[id]}
+		if c.Worker != 0 && id != int(c.ID) {
+			peers[id].Address = "" // Its council process says whom else it needs.
+		}
 	}
-	return mesh.New(mesh.Config{Self: int(c.ID), Peers: peers, Key: c.Keys.Link, Listen: c.PeerListen, Genesis: c.Network.Hash, Log: log})
+	links, err := mesh.New(mesh.Config{
+		Self: int(c.ID), Worker: c.Worker, Peers: peers, Key: c.Keys.Link, Listen: c.PeerListen, Genesis: c.Network.Hash, Log: log,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return newSwitchboard(links, c), nil
 }
 
-// A Node is one member of a group.
+// A Node is one member of a group, or one worker of an authority.
 type Node struct {
 	Options
 	ID    protocol.NodeID
@@ -87,10 +96,13 @@ type Node struct {
 	// Spent, if it is set before Run, says whether a statement that no inbox gathers has
 	// already had its effect.
 	Spent func(protocol.Statement) bool
+	// Floor, if it is set before Run, returns the first block that machines in other processes need.
+	Floor func() uint64
 
 	edition  atomic.Pointer[protocol.Network] // see Net
 	lock     io.Closer                        // on the data folder
-	log      *ordering.Log
+	log      journal
+	tail     *tail // the log, if this is a worker
 	evidence *evidenceFile
 	ready    atomic.Bool
 	hold     hold
@@ -122,30 +134,44 @@ func Open(o Options) (*Node, error) {
 	if n.Blobs, err = blob.Open(filepath.Join(c.DataDir, "blobs")); err != nil {
 		return nil, err
 	}
+	if c.Worker != 0 {
+		n.tail = newTail(n)
+		n.log = n.tail
+	} else if err := n.openLog(); err != nil {
+		return nil, err
+	}
+
+	n.Links.Handle(TopicShare, n.onShare)
+	n.Links.Handle(TopicWant, n.onWant)
+	n.Links.Serve(TopicItems, n.serveItems)
+	n.Links.Serve(TopicPiece, n.servePiece)
+	n.Links.Serve(TopicBlobs, n.ForPeers(n.serveBlobs))
+	n.Links.Serve(TopicOffers, n.ForPeers(n.serveOffers))
+	n.Links.Serve(TopicCheckpoint, n.ForPeers(n.serveCheckpoint))
+	return n, nil
+}
+
+func (n *Node) openLog() error {
+	c := n.Config
 	var validators []ed25519.PublicKey
 	for i := range n.Group.Size() {
 		key := n.Net().Node(n.Group.Node(i)).VoteKey
 		validators = append(validators, key[:])
 	}
-	n.log, err = ordering.Open(ordering.Config{
+	log, err := ordering.Open(ordering.Config{
 		Dir: filepath.Join(c.DataDir, "log"), Chain: fmt.Sprintf("%s-%x", n.Group, n.Net().Hash[:16]),
 		Self: n.ID.Index(), Validators: validators, Key: c.Keys.Vote, Net: logLinks{n},
 		Admit:  func(entry []byte) ([32]byte, bool, bool) { return machine.Admit(n.Net(), n.Group, entry) },
-		Closes: machine.IsCut, Vet: n.vet, Fatal: o.Fatal, Log: o.Log,
+		Closes: machine.IsCut, Vet: n.vet, Fatal: n.Fatal, Log: n.Log,
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
-
-	n.Links.Handle(TopicLog, n.FromPeers(n.log.Receive))
-	n.Links.Handle(TopicShare, n.onShare)
-	n.Links.Handle(TopicWant, n.onWant)
-	n.Links.Serve(TopicItems, n.serveItems)
-	n.Links.Serve(TopicPiece, n.servePiece)
-	n.Links.Serve(TopicBlobs, n.forPeers(n.serveBlobs))
-	n.Links.Serve(TopicOffers, n.forPeers(n.serveOffers))
-	n.Links.Serve(TopicCheckpoint, n.forPeers(n.serveCheckpoint))
-	return n, nil
+	n.log = log
+	n.Links.Handle(TopicLog, n.FromPeers(log.Receive))
+	n.Links.Serve(TopicTail, n.ForOwn(n.serveTail))
+	n.Links.Handle(TopicSubmit, n.FromOwn(func(entry []byte) { _ = log.Submit(entry, true) })) // the worker tries again
+	return nil
 }
 
 // Net returns the latest edition that any machine of this node has reached. A machine keeps
@@ -188,7 +214,7 @@ func (n *Node) catchUp(ctx context.Context) error {
 	for range 2 {
 		for _, f := range n.followers {
 			if err == nil {
-				err = f.applied.Await(ctx, height)
+				err = f.reach(ctx, height)
 			}
 		}
 		height = n.log.Height()
@@ -203,7 +229,8 @@ func (n *Node) catchUp(ctx context.Context) error {
 }
 
 // Ready reports whether the node has caught up, and so may sign and answer.
-func (n *Node) Ready() bool { return n.ready.Load() }
+// A worker is ready only for as long as its council process says that it is.
+func (n *Node) Ready() bool { return n.ready.Load() && (n.tail == nil || n.tail.current()) }
 
 // Now returns the time by this node's clock.
 func (n *Node) Now() time.Time { return time.Now().Add(n.Config.ClockOffset) }
@@ -214,7 +241,9 @@ func (n *Node) Progress() (height, applied uint64, proposer protocol.NodeID) {
 	status := n.log.Status()
 	applied = status.Height
 	for _, f := range n.followers {
-		applied = min(applied, f.applied.Load())
+		if !f.resting.Load() {
+			applied = min(applied, f.applied.Load())
+		}
 	}
 	return status.Height, applied, n.Group.Node(status.Proposer)
 }
@@ -261,7 +290,7 @@ func (n *Node) Peers(g protocol.Group) []protocol.NodeID {
 // FromPeers makes a handler that hears only this group, and is told the sender's place in it.
 func (n *Node) FromPeers(handle func(peer int, msg []byte)) func(int, []byte) {
 	return func(from int, msg []byte) {
-		if id := protocol.NodeID(from); id.Group() == n.Group {
+		if id := protocol.NodeID(from); id.Group() == n.Group && id != n.ID {
 			handle(id.Index(), msg)
 		}
 	}
@@ -272,8 +301,8 @@ var errNotYours = errors.New("that is not the caller's business")
 // servingPerPeer bounds the replies of one kind that are being made for a peer. Each can take many megabytes.
 const servingPerPeer = 4
 
-// forPeers keeps a group's books from the other groups.
-func (n *Node) forPeers(serve func(request []byte) ([]byte, error)) func(int, []byte) ([]byte, error) {
+// ForPeers keeps a group's books from the other groups.
+func (n *Node) ForPeers(serve func(request []byte) ([]byte, error)) func(int, []byte) ([]byte, error) {
 	var serving [protocol.Nodes]chan struct{}
 	for id := range serving {
 		serving[id] = make(chan struct{}, servingPerPeer)

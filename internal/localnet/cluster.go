@@ -7,6 +7,7 @@
 //	members/NAME.key
 //	issuers/titlenet.key, issuers/reserve.key
 //	authority-0/ and so on, each with node.toml, node.key, node.log and data/
+//	authority-0-1/ and so on for workers, each with node.toml and data/
 //
 // Each node.toml is written afresh whenever its node starts.
 package localnet
@@ -40,6 +41,10 @@ type Options struct {
 	Env []string
 	// Nodes holds what is special about single nodes.
 	Nodes map[protocol.NodeID]NodeOptions
+	// Workers is how many workers each authority runs its shards in, and WorkersAt lists
+	// those that have another number. With none, an authority is one process.
+	Workers   int
+	WorkersAt map[protocol.NodeID]int
 	// Relays sends the traffic between nodes through this process, so that it can be cut.
 	Relays bool
 	// RTT is the round trip between sites. Each authority is a site, and so is
@@ -68,15 +73,17 @@ type Cluster struct {
 	lock    io.Closer
 	ports   *portBlock
 	nodes   [protocol.Nodes]*node
-	relays  [protocol.Nodes][protocol.Nodes]*relay // By dialler, then by peer. Nil where there is none.
+	relays  [protocol.Nodes][protocol.Nodes][]*relay // By dialler, then by peer, then by its worker.
 
 	ctx        context.Context
 	stop       context.CancelFunc
 	goroutines sync.WaitGroup
 
-	mu      sync.Mutex
-	exits   []Exit
-	lastHit map[workload.Target]protocol.NodeID
+	mu          sync.Mutex
+	workers     [protocol.Nodes][]*node
+	workerPorts [protocol.Nodes]*portBlock
+	exits       []Exit
+	lastHit     map[workload.Target]protocol.NodeID
 }
 
 // Exists reports whether dir holds a cluster.
@@ -148,6 +155,9 @@ func open(dir string, options Options, genesis func(*Cluster) (protocol.Genesis,
 	if err := c.saveGenesis(g); err != nil {
 		return nil, err
 	}
+	if err := c.hire(); err != nil {
+		return nil, err
+	}
 	if options.Relays || options.RTT > 0 {
 		if err := c.startRelays(); err != nil {
 			return nil, err
@@ -192,29 +202,33 @@ func (c *Cluster) Start(ctx context.Context, origin time.Time) error {
 	return c.WaitReady(ctx, All()...)
 }
 
-// WaitReady waits until each of the nodes has said that it is ready. It gives up
+// WaitReady waits until every process of the nodes has said that it is ready. It gives up
 // as soon as any node has crashed.
 func (c *Cluster) WaitReady(ctx context.Context, ids ...protocol.NodeID) error {
 	waits, ctx := errgroup.WithContext(ctx)
 	for _, id := range ids {
-		waits.Go(func() error {
-			info := c.network.Node(id)
-			transport := &http.Transport{TLSClientConfig: pin.Client(info.LinkKey)}
-			defer transport.CloseIdleConnections()
-			for {
-				notReady := probe(ctx, transport, info.APIAddress)
-				if err := c.Err(); err != nil || notReady == nil {
-					return err
-				}
-				select {
-				case <-ctx.Done():
-					return fmt.Errorf("%s is not ready (see %s): %v: %w", id, c.LogPath(id), notReady, ctx.Err())
-				case <-time.After(50 * time.Millisecond):
-				}
-			}
-		})
+		for _, n := range c.processes(id) {
+			waits.Go(func() error { return n.waitReady(ctx) })
+		}
 	}
 	return waits.Wait()
+}
+
+func (n *node) waitReady(ctx context.Context) error {
+	c := n.cluster
+	transport := &http.Transport{TLSClientConfig: pin.Client(c.network.Node(n.id).LinkKey)}
+	defer transport.CloseIdleConnections()
+	for {
+		notReady := probe(ctx, transport, n.address(apiPort))
+		if err := c.Err(); err != nil || notReady == nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%s is not ready (see %s): %v: %w", n.name(), c.LogPath(n.id), notReady, ctx.Err())
+		case <-time.After(50 * time.Millisecond):
+		}
+	}
 }
 
 func probe(ctx context.Context, transport *http.Transport, address string) error {
@@ -261,13 +275,17 @@ func (c *Cluster) Close() error {
 	}
 	c.stop()
 	var stops sync.WaitGroup
-	for _, n := range c.nodes {
-		stops.Go(n.shutDown)
+	for _, id := range All() {
+		for _, n := range c.processes(id) {
+			stops.Go(n.shutDown)
+		}
 	}
 	stops.Wait()
 	c.goroutines.Wait()
-	if c.ports != nil {
-		c.ports.Close()
+	for _, ports := range append(c.workerPorts[:], c.ports) {
+		if ports != nil {
+			ports.Close()
+		}
 	}
 	return c.lock.Close()
 }

@@ -53,8 +53,10 @@ func (c *Cluster) LogPath(id protocol.NodeID) string { return c.nodePath(id, log
 func (c *Cluster) DataDir(id protocol.NodeID) string { return c.nodePath(id, dataDir) }
 
 func (c *Cluster) nodePath(id protocol.NodeID, name string) string {
-	return filepath.Join(c.dir, strings.Replace(id.String(), "/", "-", 1), name)
+	return filepath.Join(c.dir, folderOf(config.WorkerID{Node: id}), name)
 }
+
+func folderOf(id config.WorkerID) string { return strings.ReplaceAll(id.String(), "/", "-") }
 
 // MemberKeys reads all members' keys, in the order of genesis.
 func (c *Cluster) MemberKeys() (keys []*edsig.PrivateKey, err error) {
@@ -133,13 +135,22 @@ func (c *Cluster) saveGenesis(g protocol.Genesis) error {
 
 func (n *node) saveConfig() error {
 	c := n.cluster
-	info := c.network.Node(n.id)
-	f := config.FileBeside(n.id, info.PeerAddress, info.APIAddress)
-	f.DebugListen, f.ClockOffset = c.DebugAddress(n.id), n.options.ClockOffset.String()
-	for to, r := range c.relays[n.id] {
-		if r != nil {
-			f.Peers[protocol.NodeID(to).String()] = r.listener.Addr().String()
+	f := config.FileBeside(n.id, n.address(peerPort), n.address(apiPort))
+	f.DebugListen, f.ClockOffset, f.Shards = n.address(debugPort), n.options.ClockOffset.String(), n.shards
+	if n.worker != 0 {
+		f = workerFile(f, n.name(), f.PeerListen, f.APIListen)
+	}
+	for to, relays := range c.relays[n.id] {
+		for worker, r := range relays {
+			f.Peers[config.WorkerID{Node: protocol.NodeID(to), Worker: worker}.String()] = r.listener.Addr().String()
 		}
 	}
-	return f.Write(c.ConfigPath(n.id))
+	return f.Write(n.path(configFile))
+}
+
+// workerFile turns an authority's settings into those of a worker whose folder lies beside its own.
+func workerFile(f config.File, id config.WorkerID, peerAddress, apiAddress string) config.File {
+	f.Name, f.PeerAddress, f.APIAddress = id.String(), peerAddress, apiAddress
+	f.KeyFile = filepath.Join("..", folderOf(config.WorkerID{Node: id.Node}), keyFile)
+	return f
 }

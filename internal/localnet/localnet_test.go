@@ -264,7 +264,7 @@ func TestFaults(t *testing.T) {
 func TestSitesAreApart(t *testing.T) {
 	const rtt = 60 * time.Millisecond
 	c := running(t, Options{RTT: rtt})
-	if c.relays[7][8].delay != 0 {
+	if c.relays[7][8][0].delay != 0 {
 		t.Error("a ledger's replicas are apart")
 	}
 	for _, peer := range []string{"1", "7"} {

@@ -17,12 +17,12 @@ import (
 // long as it is open. Other clusters see that and keep away, and the claim ends
 // with the process, however that ends.
 const (
-	firstPort = 20000
+	firstPort = 12000
 	blockSize = 100
-	blocks    = 120
+	blocks    = 200
 )
 
-// Where in a block each kind of port begins.
+// Where in a block each kind of port begins. The workers of each authority have a block of their own.
 const (
 	apiPort   = 10
 	peerPort  = 30
@@ -70,8 +70,8 @@ func claim(base int) *portBlock {
 	}
 	b := &portBlock{guard, base}
 	for _, kind := range []int{apiPort, peerPort, debugPort} {
-		for _, id := range All() {
-			l, err := net.Listen("tcp", b.address(kind, id))
+		for i := range max(protocol.Nodes, MaxWorkers+1) {
+			l, err := net.Listen("tcp", loopback(base+kind+i))
 			if err != nil {
 				guard.Close()
 				return nil

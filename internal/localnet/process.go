@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"korvane.example/korvane/internal/config"
 	"korvane.example/korvane/protocol"
 )
 
@@ -34,6 +35,7 @@ const (
 // An Exit says that a node ended without being told to, or failed as it shut down.
 type Exit struct {
 	Node   protocol.NodeID
+	Worker int // 0 unless it was one of the node's workers.
 	At     time.Time
 	Code   int    // -1 if a signal ended it.
 	Status string // As in "exit status 2".
@@ -47,10 +49,11 @@ func (e Exit) Crashed() bool { return e.Code != RestartCode && !e.Meant }
 
 // String describes the exit in one line.
 func (e Exit) String() string {
+	name := config.WorkerID{Node: e.Node, Worker: e.Worker}
 	if e.Code != RestartCode {
-		return fmt.Sprintf("%s ended unexpectedly (%s)", e.Node, e.Status)
+		return fmt.Sprintf("%s ended unexpectedly (%s)", name, e.Status)
 	}
-	return fmt.Sprintf("%s asked to be restarted", e.Node)
+	return fmt.Sprintf("%s asked to be restarted", name)
 }
 
 // Usage is what a node has used in all its runs since the cluster was opened.
@@ -65,6 +68,9 @@ type Usage struct {
 type node struct {
 	cluster *Cluster
 	id      protocol.NodeID
+	worker  int
+	shards  string     // As in node.toml.
+	ports   *portBlock // Of a worker.
 
 	// mu is held throughout each action on the node.
 	mu          sync.Mutex
@@ -105,7 +111,7 @@ func (c *Cluster) Running() []protocol.NodeID {
 	})
 }
 
-// Usage returns what a node has used.
+// Usage returns what a node's own process has used.
 func (c *Cluster) Usage(id protocol.NodeID) Usage { return c.nodes[id].usage() }
 
 func (n *node) usage() Usage {
@@ -141,7 +147,7 @@ func (n *node) start() error {
 	if err != nil {
 		return err
 	}
-	cmd := exec.Command(cmp.Or(n.options.Binary, c.options.Binary), "node", "--config", c.ConfigPath(n.id), "--exit-with-stdin")
+	cmd := exec.Command(cmp.Or(n.options.Binary, c.options.Binary), "node", "--config", n.path(configFile), "--exit-with-stdin")
 	cmd.Env = slices.Concat(os.Environ(), runtimeSettings(), c.options.Env, n.options.Env)
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, childAttributes()
 	// The pipe is never written. It closes when this process ends, and the node then follows.
@@ -160,7 +166,7 @@ func (n *node) supervise(cmd *exec.Cmd, logStart int64, mayFail bool, started ch
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	if err := cmd.Start(); err != nil {
-		started <- fmt.Errorf("starting %s: %w", n.id, err)
+		started <- fmt.Errorf("starting %s: %w", n.name(), err)
 		return
 	}
 	p, began := &process{Process: cmd.Process, done: make(chan struct{})}, time.Now()
@@ -171,7 +177,7 @@ func (n *node) supervise(cmd *exec.Cmd, logStart int64, mayFail bool, started ch
 
 	// A node may have failed just before it was told to end, and that still counts.
 	if code := state.ExitCode(); !p.told.Load() || code > 0 {
-		c.report(Exit{n.id, time.Now(), code, state.String(), excerpt(c.LogPath(n.id), logStart), mayFail})
+		c.report(Exit{n.id, n.worker, time.Now(), code, state.String(), excerpt(c.LogPath(n.id), logStart), mayFail})
 	}
 	n.usageMu.Lock()
 	n.used.CPU += state.UserTime() + state.SystemTime()
@@ -199,7 +205,7 @@ func (n *node) restart(ended *process, lasted time.Duration) {
 		return // It was killed or started meanwhile.
 	}
 	if err := n.start(); err != nil && n.cluster.ctx.Err() == nil {
-		n.cluster.report(Exit{Node: n.id, At: time.Now(), Code: -1, Status: err.Error()})
+		n.cluster.report(Exit{Node: n.id, Worker: n.worker, At: time.Now(), Code: -1, Status: err.Error()})
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/config"
+	"korvane.example/korvane/protocol"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 	maxInFlight = 512
 )
 
-// A relay carries the connections that one node dials to one other.
+// A relay carries the connections that one node dials to one process of another.
 //
 // While it is cut it is a black hole. A new connection leads nowhere, as if its
 // first packet were lost. An old one carries nothing, not even the news that an
@@ -38,17 +39,22 @@ func (c *Cluster) startRelays() error {
 			if !config.Linked(from, to) {
 				continue
 			}
-			// Any port will do, since it is held until the cluster closes.
-			listener, err := net.Listen("tcp", loopback(0))
-			if err != nil {
-				return err
+			for _, n := range c.processes(to) {
+				if n.worker != 0 && from.Group() != protocol.Council {
+					break
+				}
+				// Any port will do, since it is held until the cluster closes.
+				listener, err := net.Listen("tcp", loopback(0))
+				if err != nil {
+					return err
+				}
+				r := &relay{listener: listener, target: n.address(peerPort)}
+				if sameSite := from.Group() == to.Group() && from.Group().IsLedger(); !sameSite {
+					r.delay = c.options.RTT / 2
+				}
+				c.relays[from][to] = append(c.relays[from][to], r)
+				c.goroutines.Go(func() { r.run(c.ctx) })
 			}
-			r := &relay{listener: listener, target: c.network.Node(to).PeerAddress}
-			if sameSite := from.Group() == to.Group() && from.Group().IsLedger(); !sameSite {
-				r.delay = c.options.RTT / 2
-			}
-			c.relays[from][to] = r
-			c.goroutines.Go(func() { r.run(c.ctx) })
 		}
 	}
 	return nil

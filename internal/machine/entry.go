@@ -60,6 +60,14 @@ func IsCut(data []byte) bool {
 	return len(data) > 1 && data[0] == attested && protocol.Kind(data[1]) == protocol.Cut
 }
 
+// SlotOnward returns an encoded entry from the slot of its statement on, or nothing if it has none.
+func SlotOnward(data []byte) []byte {
+	if len(data) == 0 || data[0] == fromMembers {
+		return nil
+	}
+	return data[1:]
+}
+
 // MaxRows is the most orders or requests in one members' entry.
 const MaxRows = 1024
 

@@ -37,7 +37,7 @@ func (p Process) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	log := newLog().With("node", c.ID.String())
+	log := newLog().With("node", c.Process().String())
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	if p.ExitWithStdin {

@@ -24,13 +24,14 @@ import (
 func (r *replay) createCluster(dir string, crashed func(localnet.Exit)) (err error) {
 	g := protocol.DefaultGenesis("replay")
 	g.CycleMS, g.CarryCycles, g.Exclusion, g.Securities = r.w.CycleMs, r.w.CarryCycles, r.w.Exclusion, r.w.Securities
-	g.Shards = cmp.Or(r.Shards, g.Shards)
+	g.Shards = cmp.Or(r.Shards, r.Workers, g.Shards)
 	for _, name := range r.w.Members {
 		g.Members = append(g.Members, protocol.MemberInfo{Name: name})
 	}
 	options := localnet.Options{
-		RTT:    r.RTT,
-		Relays: slices.ContainsFunc(r.w.Faults, func(f workload.Fault) bool { return f.Action == workload.Partition }),
+		RTT:     r.RTT,
+		Workers: r.Workers,
+		Relays:  slices.ContainsFunc(r.w.Faults, func(f workload.Fault) bool { return f.Action == workload.Partition }),
 		OnExit: func(e localnet.Exit) {
 			if e.Crashed() {
 				crashed(e)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"korvane.example/korvane/internal/config"
 	"korvane.example/korvane/internal/localnet"
 	"korvane.example/korvane/internal/workload"
 	"korvane.example/korvane/protocol"
@@ -35,26 +36,35 @@ type Process struct {
 	PeakBytes              int64   `json:"peak_bytes"`
 }
 
-// usage returns what each local node has used so far.
-func (r *replay) usage() (all []localnet.Usage) {
-	if r.Local != nil {
-		for _, id := range localnet.All() {
-			all = append(all, r.Local.Usage(id))
-		}
+// usage returns what each local process has used so far.
+func (r *replay) usage() map[config.WorkerID]localnet.Usage {
+	all := map[config.WorkerID]localnet.Usage{}
+	for _, name := range r.processes() {
+		p, _ := r.Local.Process(name)
+		all[name] = p.Usage()
 	}
 	return all
 }
 
-func (r *replay) result(rec *workload.Record, before, after []localnet.Usage) *Result {
+func (r *replay) processes() (names []config.WorkerID) {
+	if r.Local != nil {
+		for _, id := range localnet.All() {
+			names = append(names, r.Local.Processes(id)...)
+		}
+	}
+	return names
+}
+
+func (r *replay) result(rec *workload.Record, before, after map[config.WorkerID]localnet.Usage) *Result {
 	result := &Result{Record: rec, Figures: workload.Summarize(r.w, rec), Lateness: workload.SpreadOf(r.lateMs)}
 	for _, a := range rec.Attempts {
 		result.AttemptsPerCycle = float64(len(rec.Attempts)) / float64(a.Cycle)
 		result.MostAttempts = max(result.MostAttempts, a.Attempt)
 	}
-	for i, last := range r.usage() {
-		id := protocol.NodeID(i)
-		p := Process{Node: id.String(), CPUSeconds: (after[i].CPU - before[i].CPU).Seconds(), PeakBytes: last.PeakRSS}
-		if id.Group() == protocol.Council && result.Obligations > 0 {
+	last := r.usage()
+	for _, id := range r.processes() {
+		p := Process{Node: id.String(), CPUSeconds: (after[id].CPU - before[id].CPU).Seconds(), PeakBytes: last[id].PeakRSS}
+		if id.Node.Group() == protocol.Council && result.Obligations > 0 {
 			p.CPUMicrosPerObligation = 1e6 * p.CPUSeconds / float64(result.Obligations)
 		}
 		result.Processes = append(result.Processes, p)

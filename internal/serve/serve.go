@@ -37,8 +37,9 @@ const (
 type Cycles func() (closed, settled uint64)
 
 // API has the node serve its own service and those that register adds, on one port.
-func API(n *group.Node, cycles Cycles, register func(*connect.Server)) {
-	services := connect.NewServer(crashOnPanic(n), withReasons)
+// Every call passes the filters first.
+func API(n *group.Node, cycles Cycles, register func(*connect.Server), filters ...connect.ServerInterceptor) {
+	services := connect.NewServer(append(filters, crashOnPanic(n), withReasons)...)
 	korvanev1connect.RegisterNodeServiceHandler(services, nodeService{n, cycles})
 	register(services)
 

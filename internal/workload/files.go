@@ -148,8 +148,12 @@ func parseFault(r *row) Fault {
 	}
 	for _, field := range strings.Fields(r.text(2)) {
 		group, node, _ := strings.Cut(field, "/")
+		node, worker, single := strings.Cut(node, "/")
 		n, err := strconv.ParseUint(node, 10, 16)
-		target := Target{group, int(n)}
+		target := Target{Group: group, Node: int(n)}
+		if target.Worker, _ = strconv.Atoi(worker); single && (target.Worker < 1 || group != Authority || node == "leader") {
+			r.fail(2, "%q is no worker: write one as authority/2/1, counting workers from 1", field)
+		}
 		if node == "leader" {
 			target.Node, err = Leader, nil
 		}

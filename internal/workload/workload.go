@@ -143,14 +143,20 @@ const Leader = -1
 type Target struct {
 	Group string
 	Node  int
+	// Worker picks one worker of an authority, from 1. With 0 all the node's processes are hit.
+	Worker int
 }
 
 // String spells the target as faults.csv does.
 func (t Target) String() string {
+	name := t.Group + "/" + strconv.Itoa(t.Node)
 	if t.Node == Leader {
-		return t.Group + "/leader"
+		name = t.Group + "/leader"
 	}
-	return t.Group + "/" + strconv.Itoa(t.Node)
+	if t.Worker != 0 {
+		name += "/" + strconv.Itoa(t.Worker)
+	}
+	return name
 }
 
 // Fault is one row of faults.csv. Heal has no targets, and every other action has at least one.

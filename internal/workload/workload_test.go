@@ -67,7 +67,7 @@ func TestWrongRowsLoadAndSurviveSaving(t *testing.T) {
 		{w.Exclusion, ExcludeObligation},
 		{w.Balances, []Balance{{0, Cash, 100}}},
 		{w.Events, []Event{{5, "e1", Reserve, 0, Cash, 7, "B"}}},
-		{w.Faults, []Fault{{1, Partition, []Target{{Authority, Leader}, {ReserveLedger, 3}}}, {2, Heal, nil}}},
+		{w.Faults, []Fault{{1, Partition, []Target{{Authority, Leader, 0}, {ReserveLedger, 3, 0}}}, {2, Heal, nil}}},
 	} {
 		if !reflect.DeepEqual(c.got, c.want) {
 			t.Errorf("got %v, want %v", c.got, c.want)

@@ -34,7 +34,7 @@ import (
 // A patient is a node of the cluster that runs in this process, so that the fuzzer sees
 // what its inputs reach, and can speak to it as any peer.
 type patient struct {
-	mesh.Network
+	group.Network
 	handlers [256]func(int, []byte)
 	servers  [256]func(int, []byte) ([]byte, error)
 

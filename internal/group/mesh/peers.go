@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"math/rand/v2"
+	"slices"
 
 	"korvane.example/korvane/internal/pin"
 )
@@ -98,7 +99,8 @@ func (m *Mesh) knows(key [32]byte) bool {
 			return true
 		}
 	}
-	return key == m.key
+	// A node may dial a worker a moment before that is told to link to it, and is no stranger.
+	return key == m.key || m.config.Worker != 0 && slices.ContainsFunc(m.config.Peers, func(p Peer) bool { return p.Key == key })
 }
 
 // caller returns the peer that has dialled us, or nil. A node hears its own workers

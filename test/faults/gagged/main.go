@@ -48,7 +48,7 @@ func main() {
 }
 
 type gagged struct {
-	mesh.Network
+	group.Network
 	file string
 }
 

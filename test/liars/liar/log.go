@@ -297,7 +297,7 @@ func ballot(m message) bool { return fieldsOf(m, kindProposal) != nil || fieldsO
 
 // A twin sends on links of its own. Peers dial only the first, which passes on what they say.
 type twin struct {
-	mesh.Network
+	group.Network
 	first    *liar
 	handlers [256]func(int, []byte)
 	started  chan struct{}

@@ -92,7 +92,7 @@ func (m message) with(body []byte) message {
 
 // A liar stands between a node and its links.
 type liar struct {
-	mesh.Network // the real links
+	group.Network // the real links
 	*config.Node
 	net     *protocol.Network
 	group   protocol.Group

@@ -1,0 +1,134 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// An authority is asked for its routes this often while it is in use, and sooner after a failure.
+	routesEvery, routesAfterFailure = 10 * time.Second, 250 * time.Millisecond
+	routesTimeout                   = 5 * time.Second
+	// originTurn is how long all clients prefer one authority for a shard. It then fills a few
+	// large batches where seven would each fill small ones, and the turns spread its work.
+	originTurn = 200 * time.Millisecond
+)
+
+// routes is what one authority has said of where its shards are. It speaks only for
+// itself, and whatever listens there must show its key, so nothing here needs checking.
+type routes struct {
+	mu      sync.Mutex
+	holders []*node // by shard; nil for the authority's listed address
+	asked   time.Time
+	asking  bool
+}
+
+// holder returns the connection to an authority that takes a shard's calls. It never waits:
+// until the routes are known, the authority's listed address passes calls on.
+func (c *Client) holder(id protocol.NodeID, shard int) *node {
+	n := c.nodes[id]
+	c.refresh(n, routesEvery)
+	r := &n.routes
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if shard < len(r.holders) && r.holders[shard] != nil {
+		return r.holders[shard]
+	}
+	return n
+}
+
+// refresh asks an authority for its routes in the background, unless it was asked lately.
+func (c *Client) refresh(n *node, lately time.Duration) {
+	r := &n.routes
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.asking || time.Since(r.asked) < lately {
+		return
+	}
+	r.asking = true
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), routesTimeout)
+		defer cancel()
+		response, err := n.router.GetRoutes(ctx, &pb.GetRoutesRequest{})
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if r.asking, r.asked = false, time.Now(); err == nil && len(response.Addresses) == c.Network().Shards {
+			c.reroute(n, response.Addresses)
+		}
+	}()
+}
+
+// reroute keeps the connections that are still of use. It needs n.routes.mu.
+func (c *Client) reroute(n *node, addresses []string) {
+	old, byAddress := n.routes.holders, map[string]*node{}
+	for _, worker := range old {
+		if worker != nil {
+			byAddress[worker.address] = worker
+		}
+	}
+	n.routes.holders = make([]*node, len(addresses))
+	for shard, address := range addresses {
+		if address != "" && byAddress[address] == nil {
+			byAddress[address] = newNodeAt(c.Network(), n.id, address)
+			byAddress[address].owner = n
+		}
+		n.routes.holders[shard] = byAddress[address]
+	}
+	for _, worker := range old {
+		if worker != nil && !slices.Contains(n.routes.holders, worker) {
+			worker.transport.CloseIdleConnections()
+		}
+	}
+}
+
+func (r *routes) close() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, worker := range r.holders {
+		if worker != nil {
+			worker.transport.CloseIdleConnections()
+		}
+	}
+}
+
+// rankedFor is ranked for the holders of a shard.
+func (c *Client) rankedFor(shard int, write bool) []*node {
+	holders := make([]*node, protocol.Authorities)
+	for i := range holders {
+		holders[i] = c.holder(protocol.Council.Node(i), shard)
+	}
+	if write && c.Network().Shards > 1 {
+		return rank(holders, uint64(shard)+uint64(time.Now().UnixMilli()/originTurn.Milliseconds()))
+	}
+	return rank(holders, uint64(c.turns[protocol.Council].Add(1)))
+}
+
+// byShard runs call over parts of the rows that each fit one call and one shard, a few
+// for each shard at a time. The first error stops the rest.
+func (c *Client) byShard(ctx context.Context, rows []int, identity func(row int) *protocol.Identity, call func(ctx context.Context, shard int, part []int) error) error {
+	network := c.Network()
+	shards := make([][]int, network.Shards)
+	for _, row := range rows {
+		shard := network.Shard(identity(row))
+		shards[shard] = append(shards[shard], row)
+	}
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(protocol.Authorities + 2*(len(shards)-1))
+	for left := len(rows); left > 0; {
+		for shard, rows := range shards {
+			if part := rows[:min(len(rows), api.MaxRows)]; len(part) > 0 {
+				shards[shard], left = rows[len(part):], left-len(part)
+				calls.Go(func() error { return call(ctx, shard, part) })
+			}
+		}
+	}
+	return calls.Wait()
+}

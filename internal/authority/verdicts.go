@@ -1,0 +1,152 @@
+package authority
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"korvane.example/korvane/internal/council"
+	"korvane.example/korvane/internal/intake"
+	"korvane.example/korvane/internal/wire"
+)
+
+const (
+	// outcomesPerCall keeps a reply to some megabytes.
+	outcomesPerCall = 1 << 19
+	// keptOutcomes bounds what is cached, at 64 bytes each. A list counts for listOverhead more.
+	keptOutcomes, listOverhead = 1 << 21, 16
+	outcomesTimeout            = 10 * time.Second
+)
+
+// verdicts is what the council has decided, as any process of the authority sees it.
+// A settled cycle's outcomes never change, so each list is fetched once.
+type verdicts struct {
+	*authority
+	closedCycle, settledCycle atomic.Uint64
+	// fetching lets one list be fetched at a time, however members ask.
+	fetching chan struct{}
+
+	mu     sync.Mutex
+	lists  map[listKey]council.Outcomes
+	oldest []listKey
+	size   int
+}
+
+type listKey struct {
+	cycle uint64
+	shard int
+}
+
+func newVerdicts(a *authority) *verdicts {
+	return &verdicts{authority: a, fetching: make(chan struct{}, 1), lists: map[listKey]council.Outcomes{}}
+}
+
+// learn reports whether a cycle has settled. It has one caller at a time. A council
+// process that has restarted may be behind what it said before.
+func (v *verdicts) learn(closed, settled uint64) bool {
+	v.closedCycle.Store(max(closed, v.closedCycle.Load()))
+	return v.settledCycle.Swap(max(settled, v.settled())) < settled
+}
+
+func (v *verdicts) settled() uint64 { return v.settledCycle.Load() }
+
+func (v *verdicts) cycles() (closed, settled uint64) {
+	settled = v.settled()
+	return max(v.closedCycle.Load(), settled), settled
+}
+
+// statuses says what became of some saved obligations of one shard.
+func (v *verdicts) statuses(ctx context.Context, refs []intake.Ref) (statuses []council.Status, err error) {
+	statuses = make([]council.Status, len(refs))
+	settled, lists := v.settled(), map[uint64]council.Outcomes{}
+	for i, ref := range refs {
+		statuses[i] = council.StatusOf(ref, settled, func(cycle uint64) (council.Status, bool) {
+			list, known := lists[cycle]
+			if !known && err == nil {
+				list, err = v.outcomes(ctx, cycle, int(ref.Shard))
+				lists[cycle] = list
+			}
+			return list.Find(ref)
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return statuses, nil
+}
+
+// outcomes returns the exceptions of a settled cycle, for one shard.
+func (v *verdicts) outcomes(ctx context.Context, cycle uint64, shard int) (council.Outcomes, error) {
+	key := listKey{cycle, shard}
+	if list, ok := v.cached(key); ok {
+		return list, nil
+	}
+	select {
+	case v.fetching <- struct{}{}:
+		defer func() { <-v.fetching }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if list, ok := v.cached(key); ok {
+		return list, nil
+	}
+	list, err := v.fetch(key)
+	if err != nil {
+		return nil, err
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for v.size += len(list) + listOverhead; v.size > keptOutcomes && len(v.oldest) > 0; v.oldest = v.oldest[1:] {
+		v.size -= len(v.lists[v.oldest[0]]) + listOverhead
+		delete(v.lists, v.oldest[0])
+	}
+	v.lists[key], v.oldest = list, append(v.oldest, key)
+	return list, nil
+}
+
+func (v *verdicts) cached(key listKey) (council.Outcomes, bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	list, ok := v.lists[key]
+	return list, ok
+}
+
+var errUnsettled = errors.New("that cycle has not settled here")
+
+// fetch goes on even if the member has gone, since others will ask the same.
+func (v *verdicts) fetch(key listKey) (list council.Outcomes, err error) {
+	if v.council != nil {
+		var settled uint64
+		if v.council.View(func(c *council.Council) { settled = c.Settled() }); key.cycle > settled {
+			return nil, errUnsettled
+		}
+		return council.OutcomesIn(v.council.History(), key.cycle, key.shard), nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), outcomesTimeout)
+	defer cancel()
+	for {
+		request := wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, key.cycle), key.shard), len(list))
+		reply, err := v.node.Links.Call(ctx, int(v.node.ID), TopicOutcomes, request)
+		if err != nil {
+			return nil, err
+		}
+		more, err := wire.Parse(reply, func(r *wire.Reader) council.Outcomes { return council.ReadOutcomes(r, key.cycle) })
+		if list = append(list, more...); err != nil || len(more) < outcomesPerCall {
+			return list, err
+		}
+	}
+}
+
+func (v *verdicts) serveOutcomes(request []byte) ([]byte, error) {
+	r := wire.NewReader(request)
+	key, from := listKey{r.Uint(), int(r.UpTo(uint64(len(v.seats) - 1)))}, int(r.UpTo(math.MaxInt32))
+	if err := r.Done(); err != nil {
+		return nil, err
+	}
+	list, err := v.fetch(key)
+	list = list[min(from, len(list)):]
+	return list[:min(outcomesPerCall, len(list))].Append(nil), err
+}

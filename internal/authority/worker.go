@@ -1,0 +1,64 @@
+package authority
+
+import (
+	"context"
+	"time"
+
+	"korvane.example/korvane/internal/crew"
+	"korvane.example/korvane/internal/group"
+	"korvane.example/korvane/internal/group/mesh"
+	"korvane.example/korvane/internal/wire"
+)
+
+// reportTimeout ends a report that the council process sits on.
+const reportTimeout = 5 * time.Second
+
+// work is a worker's side of the crew. It reports, and does as it is told.
+func (a *authority) work(ctx context.Context) error {
+	n, c := a.node, a.node.Config
+	report := crew.Report{Place: crew.Place{Worker: c.Worker, Peer: c.PeerAddress, API: c.APIAddress}}
+	for ctx.Err() == nil {
+		report.Seats, report.Evidence, report.Ordered = a.progress(), n.Evidence(), nil
+		for _, st := range a.seated() {
+			report.Ordered = append(report.Ordered, st.drainTaken()...)
+		}
+		msg := report.Append(nil)
+		call, cancel := context.WithTimeout(ctx, reportTimeout)
+		reply, err := n.Links.Call(call, int(n.ID), TopicReport, msg)
+		if cancel(); err != nil {
+			// The council process cannot answer until it knows where this one is.
+			n.Links.Send(int(n.ID), mesh.Urgent, TopicReport, msg)
+			group.Sleep(ctx, group.RetryInterval/2)
+			continue
+		}
+		briefing, err := wire.Parse(reply, crew.ReadBriefing)
+		if err != nil {
+			return err
+		}
+		report.Seen = briefing.Version
+		a.verdicts.learn(briefing.Closed, briefing.Settled)
+		a.obey(briefing.Map, briefing.Height)
+	}
+	return nil
+}
+
+// progress says how far this process is with each of its shards.
+func (a *authority) progress() (seats []crew.Seat) {
+	for _, st := range a.seated() {
+		seats = append(seats, st.progress())
+	}
+	return seats
+}
+
+// obey has this process run what the routes give it. Height is how far the log had come by then.
+func (a *authority) obey(routes crew.Map, height uint64) {
+	n := a.node
+	own := routes[n.ID]
+	n.Links.Route(routes)
+	for _, st := range a.seated() {
+		if st.index < len(own.Posts) {
+			st.obey(own.Posts[st.index], height)
+		}
+	}
+	a.routes.Store(&own)
+}

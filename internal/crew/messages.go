@@ -1,0 +1,74 @@
+package crew
+
+import (
+	"crypto/sha256"
+
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol"
+)
+
+// A Seat is how far one process has come with a shard that it is set up to run.
+type Seat struct {
+	Shard int
+	// CaughtUp says that it has been level with the log since it last began to follow it.
+	CaughtUp       bool
+	Applied, Floor uint64
+}
+
+// A Report is what a worker tells its council process, several times a second.
+type Report struct {
+	Place
+	Seats []Seat
+	// Seen is the version of the last briefing. The next is held back a moment, unless there is news.
+	Seen uint64
+	// Ordered lists the batches that its shards have taken since the last report.
+	Ordered  []protocol.Hash
+	Evidence []protocol.Evidence
+}
+
+// Append appends the report's encoding.
+func (p Report) Append(b []byte) []byte {
+	b = wire.AppendList(p.Place.append(b), p.Seats, func(s Seat, b []byte) []byte {
+		return wire.AppendUint(wire.AppendUint(wire.AppendBool(wire.AppendUint(b, s.Shard), s.CaughtUp), s.Applied), s.Floor)
+	})
+	b = wire.AppendList(wire.AppendUint(b, p.Seen), p.Ordered, func(h protocol.Hash, b []byte) []byte { return append(b, h[:]...) })
+	return wire.AppendList(b, p.Evidence, protocol.Evidence.Append)
+}
+
+// ReadReport undoes Append.
+func ReadReport(r *wire.Reader) Report {
+	return Report{
+		Place: readPlace(r),
+		Seats: wire.List(r, 4, func(r *wire.Reader) Seat {
+			return Seat{int(r.UpTo(protocol.MaxShards - 1)), r.Bool(), r.Uint(), r.Uint()}
+		}),
+		Seen: r.Uint(), Ordered: wire.List(r, sha256.Size, (*wire.Reader).Hash), Evidence: wire.List(r, 64, protocol.ReadEvidence),
+	}
+}
+
+// A Briefing is the answer to a report.
+type Briefing struct {
+	Version uint64
+	// Height is how far the log had come when it was given.
+	Height          uint64
+	Closed, Settled uint64
+	Map             Map
+}
+
+// Append appends the briefing's encoding.
+func (f Briefing) Append(b []byte) []byte {
+	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, f.Version), f.Height), f.Closed), f.Settled)
+	for _, routes := range f.Map {
+		b = routes.Append(b)
+	}
+	return b
+}
+
+// ReadBriefing undoes Append.
+func ReadBriefing(r *wire.Reader) Briefing {
+	f := Briefing{Version: r.Uint(), Height: r.Uint(), Closed: r.Uint(), Settled: r.Uint()}
+	for i := range f.Map {
+		f.Map[i] = ReadRoutes(r)
+	}
+	return f
+}

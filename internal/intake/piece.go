@@ -1,0 +1,97 @@
+package intake
+
+import (
+	"fmt"
+	"sort"
+
+	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/netting"
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol"
+)
+
+// A Piece is a stretch of a shard's share of a cycle. The share is counted as one
+// sequence: its obligations, and then its cancellations. Obligations are only ever added
+// at the end, so most pieces exist long before the cut, and are alike at every authority.
+type Piece struct {
+	Terms     []netting.Obligation
+	Cancelled []Ref
+	// Last says that the share ends inside this piece. Only then is Chain set.
+	Last  bool
+	Chain protocol.Hash
+}
+
+// Len returns how much of the sequence the piece covers.
+func (p Piece) Len() int { return len(p.Terms) + len(p.Cancelled) }
+
+// Encode returns the piece in about a dozen bytes for each obligation.
+func (p Piece) Encode() []byte {
+	b := wire.AppendList(make([]byte, 0, 64+16*p.Len()), p.Terms, AppendTerms)
+	return append(wire.AppendBool(wire.AppendList(b, p.Cancelled, Ref.append), p.Last), p.Chain[:]...)
+}
+
+// ReadPiece undoes Encode.
+func ReadPiece(r *wire.Reader) Piece {
+	return Piece{wire.List(r, 5, ReadTerms), wire.List(r, 3, readRef), r.Bool(), r.Hash()}
+}
+
+// Add puts the next piece at the end of a share.
+func (c *Cycle) Add(p Piece) {
+	c.Runs, c.Cancelled, c.Chain = append(c.Runs, p.Terms), append(c.Cancelled, p.Cancelled...), p.Chain
+}
+
+// Piece returns count items of a cycle's share, starting at from. It returns fewer only
+// at the end of the share, and nothing until it can. The caller must not modify them.
+func (s *Shard) Piece(cycle uint64, from, count int) (p Piece, ok bool) {
+	if cycle == 0 || cycle > s.closed {
+		if ok = cycle == s.closed+1 && from+count <= len(s.saved); ok {
+			p.Terms = s.saved[from : from+count]
+		}
+		return p, ok
+	}
+	var cancelled []Ref
+	var chain protocol.Hash
+	var saved int // how many obligations the share has, if they end inside the piece
+	if c, recent := s.recent[cycle]; recent {
+		p.Terms, saved, cancelled, chain = window(c.Runs[0], from, count), len(c.Runs[0]), c.Cancelled, c.Chain
+	} else {
+		batches, found := machine.Lookup(s.records, numberKey(keyCycle, cycle), readSpan)
+		if !found {
+			return p, false
+		}
+		if p.Terms, saved = s.loadPiece(batches, from, count); len(p.Terms) < count {
+			cancelled, chain = s.cancelledIn(batches), batches.chain
+		}
+	}
+	p.Cancelled = window(cancelled, max(from-saved, 0), count-len(p.Terms))
+	if p.Last = p.Len() < count; p.Last {
+		p.Chain = chain
+	}
+	return p, true
+}
+
+// loadPiece reads only the batches that it needs. It also says how far those reach.
+func (s *Shard) loadPiece(batches span, from, count int) (terms []netting.Obligation, end int) {
+	start := func(i int) int {
+		filing, ok := Filed(s.records, batches.after+1+uint64(i))
+		if !ok {
+			panic(fmt.Sprintf("shard %d has no filing of its batch %d", s.index, batches.after+1+uint64(i)))
+		}
+		return int(filing.First.Index)
+	}
+	total := int(batches.last - batches.after)
+	if total == 0 {
+		return nil, 0
+	}
+	first := sort.Search(total, func(i int) bool { return start(i) > from }) - 1
+	last := sort.Search(total, func(i int) bool { return start(i) >= from+count })
+	saved, err := s.load(span{after: batches.after + uint64(first), last: batches.after + uint64(last)})
+	if err != nil {
+		panic(err)
+	}
+	return window(saved, from-start(first), count), start(first) + len(saved)
+}
+
+func window[T any](items []T, from, count int) []T {
+	return items[min(from, len(items)):min(from+count, len(items))]
+}
