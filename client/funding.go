@@ -45,6 +45,10 @@ type Need struct {
 // one. It cannot know whether counterparties are short.
 func (h *Handle) Funding(ctx context.Context) (*Funding, error) {
 	f := &Funding{handle: h, batches: make([]uint64, h.client.Network().Shards)}
+	// The worst case depends on the rule of exclusion.
+	if err := h.client.Refresh(ctx); err != nil {
+		return nil, err
+	}
 	held, err := h.Positions(ctx, Query{})
 	if err != nil {
 		return nil, err

@@ -25,11 +25,15 @@ certificate is verified here, and --json prints them in full.`,
 		Args:    cobra.MaximumNArgs(1),
 	}
 	return c.bind(cmd, func(ctx context.Context, args []string) (err error) {
-		number := max(c.network.Due(time.Now()), 1)
-		if len(args) > 0 {
-			if number, err = strconv.ParseUint(args[0], 10, 64); err != nil || number == 0 {
-				return memberError{fmt.Errorf("%q is no cycle: they are numbered from 1", args[0]), exitUsage}
+		var number uint64
+		if len(args) == 0 {
+			// An amendment may have changed the schedule.
+			if err := c.refresh(ctx); err != nil {
+				return err
 			}
+			number = max(c.network.Due(time.Now()), 1)
+		} else if number, err = strconv.ParseUint(args[0], 10, 64); err != nil || number == 0 {
+			return memberError{fmt.Errorf("%q is no cycle: they are numbered from 1", args[0]), exitUsage}
 		}
 		ctx, cancel := c.limit(ctx)
 		defer cancel()

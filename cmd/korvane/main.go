@@ -66,6 +66,7 @@ func run(ctx context.Context, args []string) int {
 	}
 	addGroup(root, "Run and test a network:", commands())
 	addGroup(root, "Set one up and audit it, as one of its parties:", operatorCommands())
+	addGroup(root, "Change it, as an authority's operator:", governanceCommands())
 	addGroup(root, "Use it, as a member or an issuer:", memberCommands())
 	root.SetArgs(args)
 

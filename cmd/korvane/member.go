@@ -50,8 +50,9 @@ type caller struct {
 	// issues is set for an issuer's command, and names the asset.
 	issues *string
 
-	cmd     *cobra.Command
-	network *protocol.Network
+	cmd         *cobra.Command
+	network     *protocol.Network // the genesis, unless refresh has been called
+	connections *client.Client
 	*client.Handle
 }
 
@@ -74,11 +75,15 @@ func (c *caller) bind(cmd *cobra.Command, act func(ctx context.Context, args []s
 	c.cmd = cmd
 	cmd.Long += memberExitHelp
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		connections, err := c.connect()
-		if err != nil {
+		var err error
+		if c.network, err = readGenesis(c.genesis); err != nil {
 			return err
 		}
-		defer connections.Close()
+		c.connections = client.New(c.network, client.FailFast())
+		defer c.connections.Close()
+		if err := c.amended(cmd.Context(), c.identify); err != nil {
+			return err
+		}
 		return withExitCode(act(cmd.Context(), args))
 	}
 	return cmd
@@ -89,13 +94,38 @@ func (c *caller) limit(ctx context.Context) (context.Context, context.CancelFunc
 	return context.WithTimeout(ctx, c.timeout)
 }
 
-func (c *caller) connect() (_ *client.Client, err error) {
-	if c.network, err = config.ReadGenesis(c.genesis); errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: give --genesis, or start a network with 'korvane up'", err)
-	} else if err != nil {
-		return nil, err
+func readGenesis(path string) (*protocol.Network, error) {
+	network, err := config.ReadGenesis(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w: give --genesis, or start a network with 'korvane up'", err)
 	}
+	return network, err
+}
 
+// refresh learns of the network's amendments.
+func (c *caller) refresh(ctx context.Context) error {
+	ctx, cancel := c.limit(ctx)
+	defer cancel()
+	err := c.connections.Refresh(ctx)
+	c.network = c.connections.Network()
+	return err
+}
+
+// amended runs a check, and again by the latest edition if it fails. So what
+// the genesis alone allows needs no network, and can be signed offline.
+func (c *caller) amended(ctx context.Context, check func() error) error {
+	fault := check()
+	if refused, ok := errors.AsType[*client.RefusedError](fault); fault == nil || ok && !refused.Reason.Dated() {
+		return fault
+	}
+	if c.refresh(ctx) != nil {
+		return fmt.Errorf("%w\n(The authorities could not be asked whether an amendment has changed that)", fault)
+	}
+	return check()
+}
+
+// identify reads the caller's key, and checks that it is the one listed.
+func (c *caller) identify() error {
 	var listed protocol.Key
 	var owner, path string
 	if c.issues != nil {
@@ -107,21 +137,20 @@ func (c *caller) connect() (_ *client.Client, err error) {
 	} else if m, ok := c.network.Member(c.member); ok {
 		owner, path, listed = c.member, filepath.Join("members", url.PathEscape(c.member)+".key"), c.network.Members[m].Key
 	} else {
-		return nil, fmt.Errorf("%q is not a member: check --member against %s", c.member, c.genesis)
+		return fmt.Errorf("%q is not a member: check --member against %s", c.member, c.genesis)
 	}
 	if c.key == "" {
 		c.key = filepath.Join(filepath.Dir(c.genesis), path)
 	}
 	key, err := config.ReadKey(c.key)
 	if err != nil {
-		return nil, fmt.Errorf("the key of %s: %w", owner, err)
+		return fmt.Errorf("the key of %s: %w", owner, err)
 	}
 	if key.Public() != listed {
-		return nil, fmt.Errorf("%s is not the key of %s: check --key and --genesis", c.key, owner)
+		return fmt.Errorf("%s is not the key of %s: check --key and --genesis", c.key, owner)
 	}
-	connections := client.New(c.network, client.FailFast())
-	c.Handle = connections.As(c.member, key)
-	return connections, nil
+	c.Handle = c.connections.As(c.member, key)
+	return nil
 }
 
 func ledgerOf(asset string) protocol.Group {

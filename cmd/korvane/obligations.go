@@ -44,12 +44,17 @@ party to countersign. It sends nothing.`,
 	cmd.Flags().StringVar(&o.ISIN, "isin", "", "the security")
 	cmd.Flags().Uint64Var(&o.Quantity, "quantity", 0, "units that the seller delivers")
 	cmd.Flags().Uint64Var(&o.Cash, "cash", 0, "cents that the buyer pays")
-	return c.bind(cmd, func(context.Context, []string) error {
+	return c.bind(cmd, func(ctx context.Context, _ []string) error {
 		if err := c.SignObligation(&o); err != nil {
 			return err
 		}
-		if reason := c.network.CheckObligations([]protocol.Obligation{o})[0]; reason != protocol.MissingSignature {
-			return &client.RefusedError{Reason: reason}
+		if err := c.amended(ctx, func() error {
+			if reason := c.network.CheckObligations([]protocol.Obligation{o})[0]; reason != protocol.MissingSignature {
+				return &client.RefusedError{Reason: reason}
+			}
+			return nil
+		}); err != nil {
+			return err
 		}
 		return writeObligations(cmd.OutOrStdout(), o)
 	}, "buyer", "seller", "trade-id", "isin", "quantity", "cash")
@@ -66,7 +71,7 @@ you. If any is wrong, or lacks the other party's signature, it prints none. It s
 		Example: "  korvane countersign --member M0002 half.json > trade.json",
 		Args:    cobra.MaximumNArgs(1),
 	}
-	return c.bind(cmd, func(_ context.Context, args []string) error {
+	return c.bind(cmd, func(ctx context.Context, args []string) error {
 		obligations, err := readWholeObligations(cmd, args)
 		if err != nil {
 			return err
@@ -76,10 +81,15 @@ you. If any is wrong, or lacks the other party's signature, it prints none. It s
 				return fmt.Errorf("row %d: %w", i+1, err)
 			}
 		}
-		for i, reason := range c.network.CheckObligations(obligations) {
-			if reason != protocol.OK {
-				return fmt.Errorf("row %d: %w", i+1, &client.RefusedError{Reason: reason})
+		if err := c.amended(ctx, func() error {
+			for i, reason := range c.network.CheckObligations(obligations) {
+				if reason != protocol.OK {
+					return fmt.Errorf("row %d: %w", i+1, &client.RefusedError{Reason: reason})
+				}
 			}
+			return nil
+		}); err != nil {
+			return err
 		}
 		return writeObligations(cmd.OutOrStdout(), obligations...)
 	})

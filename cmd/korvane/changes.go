@@ -1,0 +1,159 @@
+package main
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"korvane.example/korvane/internal/deploy"
+	"korvane.example/korvane/protocol"
+)
+
+// A changeForm is how one kind of change is written on the command line.
+type changeForm struct {
+	// usage is a verb, and then a word for each argument.
+	usage, help string
+	parse       func(args []string) (protocol.Change, error)
+}
+
+var changeForms = []changeForm{
+	{"admit MEMBER KEY", "admit a member, with its public key", func(args []string) (protocol.Change, error) {
+		key, err := parseKey(args[1])
+		return protocol.Admit{Member: args[0], Key: key}, err
+	}},
+	{"suspend MEMBER", "refuse its new business, and reject its carried obligations", func(args []string) (protocol.Change, error) {
+		return protocol.Suspend{Member: args[0]}, nil
+	}},
+	{"reinstate MEMBER", "end a suspension", func(args []string) (protocol.Change, error) {
+		return protocol.Reinstate{Member: args[0]}, nil
+	}},
+	{"replace-key MEMBER KEY", "give a member a new key", func(args []string) (protocol.Change, error) {
+		key, err := parseKey(args[1])
+		return protocol.ReplaceKey{Member: args[0], Key: key}, err
+	}},
+	{"list ISIN", "list a security", func(args []string) (protocol.Change, error) {
+		return protocol.List{ISIN: args[0]}, nil
+	}},
+	{"delist ISIN", "refuse new business in it, and reject what is carried", func(args []string) (protocol.Change, error) {
+		return protocol.Delist{ISIN: args[0]}, nil
+	}},
+	{"cycle DURATION", "change the length of a cycle", func(args []string) (protocol.Change, error) {
+		ms, err := parseMilliseconds(args[0])
+		return protocol.SetCycle{MS: ms}, err
+	}},
+	{"exclusion RULE", "in a shortfall, leave out by obligation or by member", func(args []string) (protocol.Change, error) {
+		return protocol.SetExclusion{Rule: args[0]}, nil
+	}},
+	{"carry CYCLES", "change how many more cycles try what was left out", func(args []string) (protocol.Change, error) {
+		cycles, err := strconv.Atoi(args[0])
+		return protocol.SetCarry{Cycles: cycles}, err
+	}},
+	{"deadline DURATION", "change how long the council waits for receipts", func(args []string) (protocol.Change, error) {
+		ms, err := parseMilliseconds(args[0])
+		return protocol.SetDeadline{MS: ms}, err
+	}},
+	{"halt", "stop settling; intake goes on", func([]string) (protocol.Change, error) { return protocol.Halt{}, nil }},
+	{"resume", "settle again, the waiting cycles first", func([]string) (protocol.Change, error) { return protocol.Resume{}, nil }},
+	{"replace-operator AUTHORITY KEY", "give an authority's vote to another key", func(args []string) (protocol.Change, error) {
+		authority, badAuthority := parseAuthority(args[0])
+		key, badKey := parseKey(args[1])
+		return protocol.ReplaceOperator{Authority: uint8(authority), Key: key}, errors.Join(badAuthority, badKey)
+	}},
+	{"replace-node FILE", "give a node's seat to the keys that FILE describes", func(args []string) (protocol.Change, error) {
+		return readReplacement(args[0])
+	}},
+}
+
+func changesHelp() string {
+	var help strings.Builder
+	for _, form := range changeForms {
+		fmt.Fprintf(&help, "\n  %-31s %s", form.usage, form.help)
+	}
+	return help.String()
+}
+
+// parseChanges reads changes that follow each other with nothing between them.
+func parseChanges(args []string) (changes []protocol.Change, _ error) {
+	for len(args) > 0 {
+		i := slices.IndexFunc(changeForms, func(f changeForm) bool { return strings.Fields(f.usage)[0] == args[0] })
+		if i < 0 {
+			return nil, fmt.Errorf("%q is no change: see --help", args[0])
+		}
+		form := changeForms[i]
+		words := len(strings.Fields(form.usage))
+		if len(args) < words {
+			return nil, fmt.Errorf("write %s", form.usage)
+		}
+		change, err := form.parse(args[1:words])
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", form.usage, err)
+		}
+		changes, args = append(changes, change), args[words:]
+	}
+	return changes, nil
+}
+
+// parseKey reads a key in hexadecimal, or from the description that its owner has published.
+func parseKey(text string) (key protocol.Key, _ error) {
+	if key.UnmarshalText([]byte(text)) == nil {
+		return key, nil
+	}
+	d, err := deploy.Read(text)
+	if err != nil {
+		return key, fmt.Errorf("give 64 hexadecimal digits, or a public description: %w", err)
+	}
+	return d.Key, nil
+}
+
+func parseMilliseconds(text string) (int64, error) {
+	d, err := time.ParseDuration(text)
+	if err != nil || d%time.Millisecond != 0 {
+		return 0, fmt.Errorf(`write whole milliseconds, as in "90s" or "1500ms", not %q`, text)
+	}
+	return d.Milliseconds(), nil
+}
+
+// parseAuthority reads "3" or "authority/3".
+func parseAuthority(text string) (int, error) {
+	id, err := protocol.ParseNodeID("authority/" + strings.TrimPrefix(text, "authority/"))
+	if err != nil {
+		return 0, fmt.Errorf("%q is no authority: they are numbered from 0 to 6", text)
+	}
+	return id.Index(), nil
+}
+
+// A replacement is the file that describes a node's successor.
+type replacement struct {
+	Node string `json:"node"`
+	protocol.NodeInfo
+	// Consent is the issuer's signature in hexadecimal, for a ledger's replica.
+	Consent string `json:"consent,omitzero"`
+}
+
+func readReplacement(path string) (change protocol.ReplaceNode, _ error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return change, err
+	}
+	var r replacement
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&r); err != nil {
+		return change, err
+	}
+	consent, err := hex.DecodeString(r.Consent)
+	if err != nil || len(consent) != 0 && len(consent) != len(change.Consent) {
+		return change, errors.New("consent must be a signature in hexadecimal")
+	}
+	copy(change.Consent[:], consent)
+	change.Info = r.NodeInfo
+	change.Node, err = protocol.ParseNodeID(r.Node)
+	return change, err
+}

@@ -1,0 +1,331 @@
+package main
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/config"
+	"korvane.example/korvane/protocol"
+)
+
+// governanceCommands lists the commands by which the network is changed.
+func governanceCommands() []*cobra.Command {
+	motion := &cobra.Command{
+		Use:   "motion",
+		Short: "Propose, read and approve changes to the network",
+		Long: `A motion changes the members, the securities, the rules or the nodes. One authority's
+operator proposes it, the others read it and approve it with their own keys, and it takes
+effect at the first cut after five have. With fewer it does nothing, and lapses.`,
+		Example: `  korvane motion propose --authority 0 suspend M0003
+  korvane motion list --authority 1
+  korvane motion approve --authority 1 MOTION`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	motion.AddCommand(proposeCommand(), listMotionsCommand(), showMotionCommand(), approveCommand())
+	return []*cobra.Command{motion, amendmentsCommand()}
+}
+
+// A voter is the operator for whom a command acts.
+type voter struct {
+	caller
+	authority string
+	wait      bool
+
+	seat     int
+	operator *client.Operator
+}
+
+// bind gives the command an operator's flags, and has it run act under the latest edition.
+func (v *voter) bind(cmd *cobra.Command, act func(ctx context.Context, args []string) error) *cobra.Command {
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&v.authority, "authority", "", "the `number` of the authority whose operator you are, from 0 to 6")
+	flags.StringVar(&v.key, "key", "", "the operator's private key `file` (default operators/authority-N.key beside the genesis)")
+	cobra.CheckErr(cmd.MarkFlagRequired("authority"))
+	return v.bindReader(cmd, func(ctx context.Context, args []string) (err error) {
+		if v.seat, err = parseAuthority(v.authority); err != nil {
+			return memberError{err, exitUsage}
+		}
+		if v.key == "" {
+			v.key = filepath.Join(filepath.Dir(v.genesis), "operators", fmt.Sprintf("authority-%d.key", v.seat))
+		}
+		key, err := config.ReadKey(v.key)
+		if err != nil {
+			return fmt.Errorf("the operator's key: %w", err)
+		}
+		if key.Public() != v.connections.Network().Operators[v.seat] {
+			return fmt.Errorf("%s is not the key of the operator of %s: check --key and --authority", v.key, protocol.Council.Node(v.seat))
+		}
+		v.operator = v.connections.AsOperator(v.seat, key)
+		return act(ctx, args)
+	})
+}
+
+// bindReader is bind for a command that needs no key.
+func (v *voter) bindReader(cmd *cobra.Command, act func(ctx context.Context, args []string) error) *cobra.Command {
+	flags := cmd.Flags()
+	flags.StringVar(&v.genesis, "genesis", filepath.Join("korvane-data", "genesis.json"), "the network's genesis `file`")
+	flags.DurationVar(&v.timeout, "timeout", 15*time.Second, "how long to keep trying")
+	flags.BoolVar(&v.json, "json", false, "print JSON, one object to a line")
+	v.cmd = cmd
+	cmd.Long += memberExitHelp
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		network, err := readGenesis(v.genesis)
+		if err != nil {
+			return err
+		}
+		v.connections = client.New(network, client.FailFast())
+		defer v.connections.Close()
+		ctx, cancel := v.limit(cmd.Context())
+		defer cancel()
+		if err = v.connections.Refresh(ctx); err == nil {
+			err = act(ctx, args)
+		}
+		return withExitCode(err)
+	}
+	return cmd
+}
+
+func (v *voter) waitFlag(cmd *cobra.Command) {
+	cmd.Flags().BoolVar(&v.wait, "wait", false, "wait, however long, for the motion to end; exit with 3 unless it is enacted")
+}
+
+func proposeCommand() *cobra.Command {
+	var v voter
+	var m protocol.Motion
+	var life time.Duration
+	cmd := &cobra.Command{
+		Use:   "propose CHANGE...",
+		Short: "Propose a motion, and be the first to approve it",
+		Long: `Propose signs a motion and puts it before the other operators. It makes all its changes,
+in order, or none. Each CHANGE is one of:
+` + changesHelp() + `
+
+A KEY is the public.json that its owner has made with korvane keygen, or the key in hexadecimal.`,
+		Example: `  korvane motion propose --authority 0 --note "board minute 41" suspend M0003
+  korvane motion propose --authority 0 --lapse 2h cycle 1m deadline 5s`,
+		Args: func(_ *cobra.Command, args []string) (err error) {
+			if life <= 0 || life > protocol.MaxMotionLife {
+				return fmt.Errorf("--lapse must be above 0 and at most %v", protocol.MaxMotionLife)
+			}
+			m.Lapses = time.Now().Add(life).UnixMilli()
+			if m.Changes, err = parseChanges(args); err != nil {
+				return err
+			}
+			return m.Check()
+		},
+	}
+	cmd.Flags().StringVar(&m.Note, "note", "", "your reasons, in a line; once the motion is enacted, anybody can read it")
+	cmd.Flags().DurationVar(&life, "lapse", 24*time.Hour, "how long the motion stays open")
+	v.waitFlag(cmd)
+	return v.bind(cmd, func(ctx context.Context, _ []string) error {
+		m.Mover = uint8(v.seat)
+		if err := v.connections.Network().Allows(m); err != nil {
+			return memberError{fmt.Errorf("it could not be enacted: %w", err), exitRefused}
+		}
+		return v.approve(ctx, m)
+	})
+}
+
+func approveCommand() *cobra.Command {
+	var v voter
+	var digest protocol.Hash
+	cmd := &cobra.Command{
+		Use:   "approve MOTION",
+		Short: "Approve a motion with your key",
+		Long: `Approve signs the motion whose digest is MOTION, and no other can have that digest. Read it
+first with korvane motion show: an approval cannot be taken back. Approving again is safe.`,
+		Example: "  korvane motion approve --authority 3 --wait MOTION",
+		Args:    motionArg(&digest),
+	}
+	v.waitFlag(cmd)
+	return v.bind(cmd, func(ctx context.Context, _ []string) error {
+		d, err := v.operator.Motion(ctx, digest)
+		if err != nil {
+			return err
+		}
+		return v.approve(ctx, d.Motion)
+	})
+}
+
+func showMotionCommand() *cobra.Command {
+	var v voter
+	var digest protocol.Hash
+	cmd := &cobra.Command{
+		Use:   "show MOTION",
+		Short: "Say in plain words what a motion does, and who has approved it",
+		Long: `Show describes the motion whose digest is MOTION. The words are made here, from the very
+bytes that you would sign. Only the note is the mover's own.`,
+		Example: "  korvane motion show --authority 3 MOTION",
+		Args:    motionArg(&digest),
+	}
+	v.waitFlag(cmd)
+	return v.bind(cmd, func(ctx context.Context, _ []string) error { return v.show(ctx, digest) })
+}
+
+func listMotionsCommand() *cobra.Command {
+	var v voter
+	var all bool
+	cmd := &cobra.Command{
+		Use:     "list",
+		Short:   "List the open motions",
+		Long:    `List describes each open motion as korvane motion show does, oldest first.`,
+		Example: "  korvane motion list --authority 3 --all",
+		Args:    cobra.NoArgs,
+	}
+	cmd.Flags().BoolVar(&all, "all", false, "also list those that have lately ended")
+	return v.bind(cmd, func(ctx context.Context, _ []string) error {
+		dockets, err := v.operator.Motions(ctx)
+		dockets = slices.DeleteFunc(dockets, func(d client.Docket) bool { return !all && d.State != client.Open })
+		if err == nil && len(dockets) == 0 && !v.json {
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), "No motion is open.")
+		}
+		for _, d := range dockets {
+			err = errors.Join(err, v.printDocket(d))
+		}
+		return err
+	})
+}
+
+// motionArg takes only a whole digest, for a mover could grind two motions that begin alike.
+func motionArg(digest *protocol.Hash) cobra.PositionalArgs {
+	return func(_ *cobra.Command, args []string) error {
+		if len(args) != 1 || (*protocol.Key)(digest).UnmarshalText([]byte(args[0])) != nil {
+			return errors.New("give the motion's digest, all 64 hexadecimal digits of it")
+		}
+		return nil
+	}
+}
+
+func (v *voter) approve(ctx context.Context, m protocol.Motion) error {
+	digest := v.connections.Network().MotionDigest(m)
+	if err := v.operator.Approve(ctx, m); err != nil {
+		return fmt.Errorf("motion %x: %w", digest, err)
+	}
+	if err := v.show(ctx, digest); err != nil {
+		if e, ok := errors.AsType[*client.UnansweredError](err); ok {
+			return memberError{fmt.Errorf("your approval of motion %x is counted, but: %w", digest, e), exitMaybeSaved}
+		}
+		return err
+	}
+	return nil
+}
+
+func (v *voter) show(ctx context.Context, digest protocol.Hash) error {
+	look := v.operator.Motion
+	if v.wait {
+		ctx, look = v.cmd.Context(), v.operator.Await
+	}
+	d, err := look(ctx, digest)
+	if err == nil {
+		err = v.printDocket(d)
+	}
+	if err == nil && v.wait && d.State != client.Enacted {
+		err = memberError{fmt.Errorf("the motion is %s", d.State), exitRefused}
+	}
+	return err
+}
+
+// A motionView is what is printed of a motion.
+type motionView struct {
+	Motion    string       `json:"motion"`
+	State     client.State `json:"state"`
+	Edition   uint32       `json:"edition,omitzero"`
+	FromCycle uint64       `json:"from_cycle,omitzero"`
+	Mover     uint8        `json:"mover"`
+	Approvers []int        `json:"approvers"`
+	Lapses    time.Time    `json:"lapses"`
+	Note      string       `json:"note,omitzero"`
+	Changes   []string     `json:"changes"`
+	// Obstacle says why an open motion would be void if it were enacted now.
+	Obstacle string `json:"obstacle,omitzero"`
+}
+
+func (v *voter) printDocket(d client.Docket) error {
+	view := motionView{
+		Motion: hex.EncodeToString(d.Digest[:]), State: d.State, Mover: d.Motion.Mover, Approvers: d.Approvers,
+		Lapses: time.UnixMilli(d.Motion.Lapses).UTC(), Note: d.Motion.Note,
+	}
+	for _, change := range d.Motion.Changes {
+		view.Changes = append(view.Changes, change.String())
+	}
+	net := v.connections.Network()
+	switch d.State {
+	case client.Enacted:
+		view.FromCycle = d.Cycle + 1
+		view.Edition = uint32(1 + slices.IndexFunc(net.Amendments(), func(a protocol.Amendment) bool {
+			return a.Cycle == view.FromCycle && net.MotionDigest(a.Motion) == d.Digest
+		}))
+	case client.Open:
+		if err := net.Allows(d.Motion); err != nil && !net.Enacted(d.Digest) {
+			view.Obstacle = err.Error()
+		}
+	}
+	return v.print(view, view.text)
+}
+
+func (m motionView) text(w io.Writer) {
+	fmt.Fprintf(w, "Motion %s\n", m.Motion)
+	for _, change := range m.Changes {
+		fmt.Fprintf(w, "  * %s\n", change)
+	}
+	if m.Note != "" {
+		fmt.Fprintf(w, "  The mover's note, which changes nothing: %q\n", m.Note)
+	}
+	approvers := strings.ReplaceAll(strings.Trim(fmt.Sprint(m.Approvers), "[]"), " ", ", ")
+	fmt.Fprintf(w, "  Moved by authority %d. Approved by %d of the 5 needed: %s.\n", m.Mover, len(m.Approvers), approvers)
+	switch {
+	case m.State == client.Enacted:
+		fmt.Fprintf(w, "  It is enacted, and in force from cycle %d.\n", m.FromCycle)
+	case m.State == client.Lapsed:
+		fmt.Fprintln(w, "  It has lapsed.")
+	case m.State == client.Void:
+		fmt.Fprintln(w, "  It is void: it could not be carried out, or its mover's key was replaced.")
+	case len(m.Approvers) >= protocol.Council.Quorum():
+		fmt.Fprintln(w, "  It is open, and will be enacted at the next cut.")
+	default:
+		fmt.Fprintf(w, "  It is open, and lapses at the first cut from %s.\n", m.Lapses.Format(time.RFC3339))
+	}
+	if m.Obstacle != "" {
+		fmt.Fprintf(w, "  As things stand it would be void: %s.\n", m.Obstacle)
+	}
+}
+
+func amendmentsCommand() *cobra.Command {
+	var v voter
+	cmd := &cobra.Command{
+		Use:   "amendments",
+		Short: "List the motions that have been enacted",
+		Long: `Amendments lists all that has changed since the genesis, oldest first. It needs no key.
+Each is verified here: five operators' approvals, and five authorities' word that it was enacted.`,
+		Example: "  korvane amendments --json",
+		Args:    cobra.NoArgs,
+	}
+	return v.bindReader(cmd, func(context.Context, []string) (err error) {
+		net := v.connections.Network()
+		for _, a := range net.Amendments() {
+			d := client.Docket{Digest: net.MotionDigest(a.Motion), Motion: a.Motion, State: client.Enacted, Cycle: a.Cycle - 1}
+			for _, approval := range a.Approvals {
+				d.Approvers = append(d.Approvers, int(approval.Signer))
+			}
+			err = errors.Join(err, v.printDocket(d))
+		}
+		if err == nil && !v.json {
+			settlement := map[bool]string{false: "running", true: "halted"}[net.Halted]
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Edition %d: cycles of %v, exclusion by %s, carry limit %d, deadline %v. Settlement is %s.\n",
+				net.Edition, time.Duration(net.CycleMS)*time.Millisecond, net.Exclusion, net.CarryCycles, time.Duration(net.DeadlineMS)*time.Millisecond, settlement)
+		}
+		return err
+	})
+}
