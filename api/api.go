@@ -26,6 +26,12 @@ const (
 	MaxRequestBytes = 4 << 20
 )
 
+// MaxHandovers is the most that one response lists.
+const MaxHandovers = 1024
+
+// EpochHeader names, in each response, the latest epoch that the node knows, unless that is 0.
+const EpochHeader = "Korvane-Epoch"
+
 // Error returns the error with which a node turns down a whole call.
 func Error(reason protocol.Reason) error {
 	code, ok := map[protocol.Reason]connect.Code{

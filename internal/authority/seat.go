@@ -192,7 +192,15 @@ func (st *seat) carry(ctx context.Context, b *batch) error {
 		return err
 	}
 
-	submit := func() { _ = n.Submit(machine.Entry{Attestation: stored}) } // if the pool is full, the next turn tries again
+	submit := func() {
+		if stored.Epoch < n.Net().Epoch() {
+			// A witness may have lost its seat since, and then another must be found.
+			if again, err := n.AwaitQuorum(ctx, statement, group.RetryInterval, send); err == nil {
+				stored = again
+			}
+		}
+		_ = n.Submit(machine.Entry{Attestation: stored}) // if the pool is full, the next turn tries again
+	}
 	err = serve.Insist(ctx, submit, func(ctx context.Context) error {
 		select {
 		case <-b.ordered:

@@ -43,6 +43,8 @@ type Node struct {
 	// WorkerAddresses says where to dial a worker, if not where its authority says.
 	WorkerAddresses map[WorkerID]string
 	ClockOffset     time.Duration
+
+	overridden map[protocol.NodeID]bool // under [peers]
 }
 
 // A File is node.toml as it is written. node.toml.tmpl explains each setting.
@@ -50,6 +52,7 @@ type File struct {
 	Name        string            `toml:"name"`
 	Genesis     string            `toml:"genesis"`
 	KeyFile     string            `toml:"key_file"`
+	Newcomer    bool              `toml:"newcomer"`
 	DataDir     string            `toml:"data_dir"`
 	PeerListen  string            `toml:"peer_listen"`
 	APIListen   string            `toml:"api_listen"`
@@ -150,15 +153,18 @@ func (f File) load(dir string) (*Node, error) {
 	if n.Keys, err = ReadNodeKeys(resolve(f.KeyFile)); err != nil {
 		return nil, err
 	}
-	listed := n.Network.Node(n.ID)
-	if n.Keys.Info(listed.PeerAddress, listed.APIAddress) != listed {
-		return nil, fmt.Errorf("%s does not hold the keys that genesis lists for %s: check name, key_file and genesis", f.KeyFile, n.ID)
+	if _, listed := n.Tenure(); !listed && !f.Newcomer {
+		return nil, fmt.Errorf("%s does not hold the keys that genesis lists for %s: check name, key_file and genesis, or set newcomer", f.KeyFile, n.ID)
 	}
 	if err := f.loadShards(n); err != nil {
 		return nil, err
 	}
 	if n.PeerAddresses, err = f.peerAddresses(n); err != nil {
 		return nil, err
+	}
+	n.overridden = map[protocol.NodeID]bool{}
+	for id := range protocol.NodeID(protocol.Nodes) {
+		n.overridden[id] = f.Peers[id.String()] != ""
 	}
 	return n, nil
 }

@@ -68,14 +68,15 @@ func (n *Node) published(slot protocol.Slot) (machine.Bulletin, bool) {
 
 // Sign returns this node's share, unless it has yet to catch up. Nothing else signs a statement.
 func (n *Node) Sign(s protocol.Statement) (protocol.Attestation, bool) {
-	if !n.Ready() {
+	roster := n.Net().Roster()
+	if !n.Ready() || roster.Node(n.ID).AttestKey != n.Config.Keys.Attest.Public() {
 		return protocol.Attestation{}, false
 	}
 	signature, err := n.Config.Keys.Attest.Sign(n.Net().StatementDigest(s))
 	if err != nil {
 		n.Fatal(fmt.Errorf("signing %s: %w", s.Slot, err))
 	}
-	return protocol.Attestation{Statement: s, Shares: []protocol.Share{{Signer: uint8(n.ID.Index()), Signature: signature}}}, err == nil
+	return protocol.Attestation{Statement: s, Epoch: roster.Epoch, Shares: []protocol.Share{{Signer: uint8(n.ID.Index()), Signature: signature}}}, err == nil
 }
 
 // Say signs a statement, and sends the share to these nodes, which may include
@@ -142,6 +143,7 @@ func (n *Node) onShare(from int, msg []byte) {
 	}
 	n.mu.Lock()
 	needed := n.tally.Needs(s, sender.Index())
+	e.Epoch = n.tally.Epoch()
 	n.mu.Unlock()
 	if needed && n.Net().VerifyShares(e.Attestation) != nil {
 		return
@@ -157,6 +159,10 @@ func (n *Node) onShare(from int, msg []byte) {
 func (n *Node) count(share protocol.Attestation) {
 	s := share.Statement
 	n.mu.Lock()
+	if !n.stillHolds(share) {
+		n.mu.Unlock()
+		return
+	}
 	completed, evidence := n.tally.Add(s, share.Shares[0])
 	a, attested := n.tally.Attested(s)
 	if done := n.waiting[s]; completed && done != nil {
@@ -178,6 +184,13 @@ func (n *Node) count(share protocol.Attestation) {
 			inbox.pump()
 		}
 	}
+}
+
+// stillHolds reports whether the signer of a share has its seat in the tally's epoch. It needs n.mu.
+func (n *Node) stillHolds(share protocol.Attestation) bool {
+	then, _ := n.Net().RosterOf(share.Epoch)
+	now, _ := n.Net().RosterOf(n.tally.Epoch())
+	return now.Keeps(then, share.Statement.Speaker().Node(int(share.Shares[0].Signer)))
 }
 
 // attested returns the attestation of exactly this statement.

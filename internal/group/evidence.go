@@ -26,9 +26,18 @@ func openEvidence(path string, net *protocol.Network) *evidenceFile {
 	data, _ := readSealed(path) // there is usually none, and peers have seen the same lies
 	kept, _ := wire.Parse(data, func(r *wire.Reader) []protocol.Evidence { return wire.List(r, 1, protocol.ReadEvidence) })
 	for _, e := range kept {
-		f.add(e, net.Convicts(e))
+		if !f.add(e, net.Convicts(e)) {
+			f.kept = append(f.kept, e) // It is against a node that has since been replaced.
+		}
 	}
 	return f
+}
+
+// forgive makes room for evidence against a seat's new holder.
+func (f *evidenceFile) forgive(seat protocol.NodeID) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.against[seat] = nil
 }
 
 // add reports whether the evidence was worth keeping.

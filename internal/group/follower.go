@@ -154,6 +154,9 @@ func (f *Follower[M, Out]) jump(ctx context.Context, height uint64) error {
 
 func (f *Follower[M, Out]) apply(ctx context.Context, block ordering.Block) error {
 	n := f.node
+	if err := n.awaitEpoch(ctx, block.Epoch); err != nil {
+		return err
+	}
 	var blobs []protocol.Hash
 	entries, err := machine.Load(n.Net(), n.Group, block.Epoch, block.Entries, f.machine.Reads, func(hash protocol.Hash) ([]byte, error) {
 		blobs = append(blobs, hash)

@@ -16,7 +16,6 @@ package group
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
@@ -73,11 +72,12 @@ type Options struct {
 func Connect(c *config.Node, log *slog.Logger) (Network, error) {
 	peers := make([]mesh.Peer, protocol.Nodes)
 	for id := range peers {
-		peers[id] = mesh.Peer{Key: c.Network.Node(protocol.NodeID(id)).LinkKey, Address: c.PeerAddresses[id]}
+		peers[id] = mesh.Peer{Key: c.Network.Node(protocol.NodeID(id)).LinkKey, Address: c.Dials(protocol.NodeID(id))}
 		if c.Worker != 0 && id != int(c.ID) {
 			peers[id].Address = "" // Its council process says whom else it needs.
 		}
 	}
+	peers[c.ID].Key = c.Keys.Info("", "").LinkKey // It may be retired, and still have blocks to decide.
 	links, err := mesh.New(mesh.Config{
 		Self: int(c.ID), Worker: c.Worker, Peers: peers, Key: c.Keys.Link, Listen: c.PeerListen, Genesis: c.Network.Hash, Log: log,
 	})
@@ -107,6 +107,9 @@ type Node struct {
 	ready    atomic.Bool
 	hold     hold
 
+	registrar *registrar
+	retired   atomic.Bool // its seat has gone to other keys
+
 	// These are fixed before Run.
 	followers map[string]*checkpoints
 	inboxes   map[protocol.Slot]*Inbox          // by stream, with Number 0
@@ -134,6 +137,7 @@ func Open(o Options) (*Node, error) {
 	if n.Blobs, err = blob.Open(filepath.Join(c.DataDir, "blobs")); err != nil {
 		return nil, err
 	}
+	n.registrar = newRegistrar(n)
 	if c.Worker != 0 {
 		n.tail = newTail(n)
 		n.log = n.tail
@@ -153,22 +157,18 @@ func Open(o Options) (*Node, error) {
 
 func (n *Node) openLog() error {
 	c := n.Config
-	var validators []ed25519.PublicKey
-	for i := range n.Group.Size() {
-		key := n.Net().Node(n.Group.Node(i)).VoteKey
-		validators = append(validators, key[:])
-	}
 	log, err := ordering.Open(ordering.Config{
 		Dir: filepath.Join(c.DataDir, "log"), Chain: fmt.Sprintf("%s-%x", n.Group, n.Net().Hash[:16]),
-		Self: n.ID.Index(), Validators: validators, Key: c.Keys.Vote, Net: logLinks{n},
+		Self: n.ID.Index(), Validators: n.validators(0), Handover: n.registrar.handover, Retired: n.registrar.retiredKey,
+		Key: c.Keys.Vote, Net: logLinks{n},
 		Admit:  func(entry []byte) ([32]byte, bool, bool) { return machine.Admit(n.Net(), n.Group, entry) },
 		Closes: machine.IsCut, Vet: n.vet, Fatal: n.Fatal, Log: n.Log,
 	})
 	if err != nil {
 		return err
 	}
-	n.log = log
-	n.Links.Handle(TopicLog, n.FromPeers(log.Receive))
+	n.log, n.registrar.ordering = log, log
+	n.Links.Handle(TopicLog, logLinks{n}.hear(log))
 	n.Links.Serve(TopicTail, n.ForOwn(n.serveTail))
 	n.Links.Handle(TopicSubmit, n.FromOwn(func(entry []byte) { _ = log.Submit(entry, true) })) // the worker tries again
 	return nil
@@ -228,9 +228,11 @@ func (n *Node) catchUp(ctx context.Context) error {
 	return nil
 }
 
-// Ready reports whether the node has caught up, and so may sign and answer.
+// Ready reports whether the node has caught up and still has its seat, and so may sign and answer.
 // A worker is ready only for as long as its council process says that it is.
-func (n *Node) Ready() bool { return n.ready.Load() && (n.tail == nil || n.tail.current()) }
+func (n *Node) Ready() bool {
+	return n.ready.Load() && !n.retired.Load() && (n.tail == nil || n.tail.current())
+}
 
 // Now returns the time by this node's clock.
 func (n *Node) Now() time.Time { return time.Now().Add(n.Config.ClockOffset) }
@@ -262,6 +264,8 @@ func (n *Node) vet(data []byte) bool {
 	case e.Statement.Kind == protocol.Moved:
 		ballot, ok := machine.BallotIn(e)
 		return ok && n.Net().Approves(n.Net().MotionDigest(ballot.Motion), ballot.Approval)
+	case e.Statement.Kind == protocol.NewRoster:
+		return n.registrar.awaits(e.Statement.Number)
 	case in != nil:
 		return in.awaits(e.Statement.Number)
 	}
@@ -320,14 +324,35 @@ func (n *Node) ForPeers(serve func(request []byte) ([]byte, error)) func(int, []
 // logLinks is the log's view of the links.
 type logLinks struct{ *Node }
 
-func (l logLinks) Alive(peer int) bool { return l.Links.Alive(int(l.Group.Node(peer))) }
+func (l logLinks) address(peer int) int {
+	if peer == l.Group.Size() {
+		return guest
+	}
+	return int(l.Group.Node(peer))
+}
+
+func (l logLinks) hear(log *ordering.Log) func(int, []byte) {
+	fromPeers := l.FromPeers(log.Receive)
+	return func(from int, msg []byte) {
+		if from == guest {
+			log.Receive(l.Group.Size(), msg)
+		} else {
+			fromPeers(from, msg)
+		}
+	}
+}
+
+func (l logLinks) Alive(peer int) bool { return l.Links.Alive(l.address(peer)) }
 
 func (l logLinks) Send(peer int, bulk bool, msg []byte) {
+	if peer == l.Group.Size() && !l.registrar.hosting.Load() {
+		return
+	}
 	lane := mesh.Urgent
 	if bulk {
 		lane = mesh.Bulk
 	}
-	l.Links.Send(int(l.Group.Node(peer)), lane, TopicLog, msg)
+	l.Links.Send(l.address(peer), lane, TopicLog, msg)
 }
 
 // Sleep waits for d, and reports whether ctx is still alive.

@@ -117,7 +117,7 @@ func (s *switchboard) Route(routes crew.Map) {
 			case placed:
 				peer.Address = cmp.Or(c.WorkerAddresses[config.WorkerID{Node: id, Worker: worker}], place.Peer)
 			case worker == 0 && c.Worker != 0:
-				peer.Address = c.PeerAddresses[id]
+				peer.Address = c.Dials(id)
 			default:
 				continue
 			}

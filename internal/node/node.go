@@ -22,6 +22,9 @@ import (
 // exitRestart is EX_TEMPFAIL: starting again will put things right.
 const exitRestart = 75
 
+// exitRetired is EX_CONFIG: the seat has gone to other keys, and starting again is useless.
+const exitRetired = 78
+
 // A Process says how to run a node.
 type Process struct {
 	ConfigFile    string
@@ -54,12 +57,19 @@ func (p Process) Run(ctx context.Context) error {
 	go warmHeap(c.Network, c.ID.Group())
 
 	options := group.Options{Config: c, Log: log, Fatal: func(err error) {
+		if errors.Is(err, group.ErrRetired) {
+			log.Warn("stopping for good", "err", err)
+			os.Exit(exitRetired)
+		}
 		log.Error("stopping, so as not to sign or answer anything wrong", "err", err)
 		if errors.Is(err, group.ErrDamaged) {
 			os.Exit(exitRestart)
 		}
 		os.Exit(1)
 	}}
+	if err := group.AwaitSeat(ctx, c, log); err != nil {
+		return nil // It was told to stop.
+	}
 	if options.Links, err = group.Connect(c, log); err != nil {
 		return err
 	}

@@ -41,6 +41,7 @@ type Cycles func() (closed, settled uint64)
 func API(n *group.Node, cycles Cycles, register func(*connect.Server), filters ...connect.ServerInterceptor) {
 	services := connect.NewServer(append(filters, crashOnPanic(n), withReasons)...)
 	korvanev1connect.RegisterNodeServiceHandler(services, nodeService{n, cycles})
+	korvanev1connect.RegisterRosterServiceHandler(services, rosterService{n.Net()})
 	register(services)
 
 	mux := http.NewServeMux()
@@ -59,7 +60,7 @@ func API(n *group.Node, cycles Cycles, register func(*connect.Server), filters .
 			return err
 		}
 		server := &http.Server{
-			Handler:           newDoor(mux, func(pass *pb.Pass) protocol.Reason { return checkPass(n, pass) }),
+			Handler:           newDoor(withEpoch(n.Net(), mux), func(pass *pb.Pass) protocol.Reason { return checkPass(n, pass) }),
 			TLSConfig:         pin.Server(n.Config.Keys.Link),
 			ReadHeaderTimeout: 10 * time.Second, ReadTimeout: readTimeout, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: 16 << 10,
 			HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: 1024, MaxReceiveBufferPerConnection: 4<<20 - 1, SendPingTimeout: time.Minute},

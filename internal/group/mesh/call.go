@@ -113,7 +113,7 @@ func (p *peer) finish(id uint64, r result) {
 // serve never blocks, since replies to our own calls come by the same reader.
 func (p *peer) serve(f frame) {
 	h := p.mesh.servers[f.topic]
-	if h == nil {
+	if h == nil || p.Only != 0 {
 		p.reply(f.call, nil, fmt.Errorf("nothing serves topic %d", f.topic))
 		return
 	}

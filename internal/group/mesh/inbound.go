@@ -64,7 +64,11 @@ func (m *Mesh) admit(raw net.Conn) *inbound {
 	if _, err := raw.Write(greeting[:]); err != nil {
 		return nil
 	}
-	socket := &buffered{raw, io.LimitReader(raw, maxHandshakeBytes)}
+	rest, answered := m.answerEnquiry(raw)
+	if answered {
+		return nil
+	}
+	socket := &buffered{raw, io.LimitReader(rest, maxHandshakeBytes)}
 	in := &inbound{raw: raw, secure: tls.Server(socket, m.tls), evicted: make(chan struct{})}
 	if err := in.secure.Handshake(); err != nil {
 		if errors.Is(err, pin.ErrWrongKey) && m.strangers.allow() {
@@ -221,7 +225,7 @@ func (in *inbound) read() error {
 
 func (in *inbound) deliver(f frame) {
 	h := in.peer.mesh.handlers[f.topic]
-	if h == nil {
+	if h == nil || in.peer.Only != 0 && f.topic != in.peer.Only {
 		return
 	}
 	in.handling.Store(true)

@@ -83,6 +83,8 @@ type Network interface {
 	// Link sets a peer's key and address, at any time. If either changes, the old
 	// connections end. With no address, the peer is neither dialled nor accepted.
 	Link(peer int, to Peer)
+	// Post sets the notice that anyone may read with [Enquire], at any time.
+	Post(notice []byte)
 	// Start listens and begins to dial. It does not wait for any peer.
 	Start() error
 	// Close ends all links, fails all calls, and waits for handlers to return.
@@ -94,6 +96,8 @@ type Peer struct {
 	Key [32]byte
 	// Address is where to dial it. If it is empty, the peer is neither dialled nor accepted.
 	Address string
+	// Only, unless zero, is the one topic on which the peer is heard. It can then make no calls.
+	Only Topic
 }
 
 // Config describes one node's place in the mesh.
@@ -123,6 +127,7 @@ type Mesh struct {
 
 	listener   net.Listener
 	lobby      lobby
+	notice     atomic.Pointer[[]byte]
 	strangers  throttle
 	ctx        context.Context
 	stop       context.CancelFunc

@@ -113,7 +113,7 @@ func keyOf(i int) ed25519.PrivateKey {
 func (p *pair) config(self int) Config {
 	c := Config{Self: self, Key: keyOf(self), Listen: "127.0.0.1:0"}
 	for i, proxy := range p.proxies {
-		c.Peers = append(c.Peers, Peer{[32]byte(keyOf(i)[32:]), proxy.Addr().String()})
+		c.Peers = append(c.Peers, Peer{Key: [32]byte(keyOf(i)[32:]), Address: proxy.Addr().String()})
 	}
 	return c
 }

@@ -13,7 +13,7 @@ func TestAWorkerIsLinkedAndDroppedAtRunTime(t *testing.T) {
 	c.Worker, c.Peers[0].Address = 3, a.listener.Addr().String()
 	elsewhere := newPair(t)
 	worker, at := elsewhere.start(c), At(0, 3)
-	place := Peer{c.Peers[0].Key, elsewhere.proxies[0].Addr().String()}
+	place := Peer{Key: c.Peers[0].Key, Address: elsewhere.proxies[0].Addr().String()}
 
 	getsThrough(t, worker, a, Urgent, "to its own node, which has no link to it yet")
 	a.Link(at, place)

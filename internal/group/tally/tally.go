@@ -13,6 +13,7 @@ const perSigner = 4096
 
 // A Tally holds recent shares. The zero value is empty.
 type Tally struct {
+	epoch  uint32
 	boxes  map[protocol.Statement]*box // by question
 	recent [protocol.Nodes][]protocol.Statement
 }
@@ -37,8 +38,8 @@ func question(s protocol.Statement) protocol.Statement {
 	return s
 }
 
-func (v *vote) by(signer int) protocol.Attestation {
-	return protocol.Attestation{Statement: v.statement, Shares: []protocol.Share{{Signer: uint8(signer), Signature: v.signature}}}
+func (v *vote) by(signer int, epoch uint32) protocol.Attestation {
+	return protocol.Attestation{Statement: v.statement, Epoch: epoch, Shares: []protocol.Share{{Signer: uint8(signer), Signature: v.signature}}}
 }
 
 // Needs reports whether a share would tell anything new, and so is worth verifying.
@@ -68,7 +69,7 @@ func (t *Tally) Attested(s protocol.Statement) (protocol.Attestation, bool) {
 	return protocol.Attestation{}, false
 }
 
-// Add counts a verified share. It reports whether this one made a quorum.
+// Add counts a share that holds in the tally's epoch. It reports whether this one made a quorum.
 func (t *Tally) Add(s protocol.Statement, share protocol.Share) (completed bool, evidence []protocol.Evidence) {
 	q, signer, v := question(s), int(share.Signer), &vote{s, share.Signature}
 	b := t.boxes[q]
@@ -80,7 +81,7 @@ func (t *Tally) Add(s protocol.Statement, share protocol.Share) (completed bool,
 	}
 	if first := b.votes[signer]; first != nil {
 		if first.statement != s {
-			evidence = append(evidence, protocol.Evidence{A: first.by(signer), B: v.by(signer)})
+			evidence = append(evidence, protocol.Evidence{A: first.by(signer, t.epoch), B: v.by(signer, t.epoch)})
 		}
 		return false, evidence
 	}
@@ -90,24 +91,50 @@ func (t *Tally) Add(s protocol.Statement, share protocol.Share) (completed bool,
 
 	if b.attested != nil {
 		if b.attested.Statement != s {
-			evidence = append(evidence, protocol.Evidence{A: *b.attested, B: v.by(signer)})
+			evidence = append(evidence, protocol.Evidence{A: *b.attested, B: v.by(signer, t.epoch)})
 		}
 		return false, evidence
 	}
-	if b.count < s.Speaker().Quorum() {
+	if !t.attest(b, s) {
 		return false, nil
 	}
-	a := protocol.Attestation{Statement: s}
+	return true, t.Against(*b.attested)
+}
+
+// attest reports whether a box has a quorum for a statement, and if so keeps the attestation.
+func (t *Tally) attest(b *box, s protocol.Statement) bool {
+	if b.count < s.Speaker().Quorum() {
+		return false
+	}
+	a := protocol.Attestation{Statement: s, Epoch: t.epoch}
 	for i, v := range b.votes {
 		if v != nil && v.statement == s {
 			a.Shares = append(a.Shares, protocol.Share{Signer: uint8(i), Signature: v.signature})
 		}
 	}
 	if len(a.Shares) < s.Speaker().Quorum() {
-		return false, nil
+		return false
 	}
 	b.attested = &a
-	return true, t.Against(a)
+	return true
+}
+
+// Epoch returns the epoch in which all the shares hold.
+func (t *Tally) Epoch() uint32 { return t.epoch }
+
+// Succeed begins the next epoch, in which a seat has new keys. What the old ones
+// signed is forgotten, and whatever needed them is attested no longer.
+func (t *Tally) Succeed(seat protocol.NodeID) {
+	t.epoch++
+	for len(t.recent[seat]) > 0 {
+		t.forgetOldest(seat)
+	}
+	for _, b := range t.boxes {
+		if old := b.attested; old != nil {
+			b.attested = nil
+			t.attest(b, old.Statement)
+		}
+	}
 }
 
 // Against returns the shares that contradict an attestation.
@@ -115,7 +142,7 @@ func (t *Tally) Against(a protocol.Attestation) (evidence []protocol.Evidence) {
 	if b := t.boxes[question(a.Statement)]; b != nil {
 		for i, v := range b.votes {
 			if v != nil && v.statement != a.Statement {
-				evidence = append(evidence, protocol.Evidence{A: a, B: v.by(i)})
+				evidence = append(evidence, protocol.Evidence{A: a, B: v.by(i, t.epoch)})
 			}
 		}
 	}
@@ -123,14 +150,17 @@ func (t *Tally) Against(a protocol.Attestation) (evidence []protocol.Evidence) {
 }
 
 func (t *Tally) remember(signer protocol.NodeID, q protocol.Statement) {
-	recent := append(t.recent[signer], q)
-	if len(recent) > perSigner {
-		b := t.boxes[recent[0]]
-		b.votes[signer.Index()] = nil
-		if b.count--; b.count == 0 {
-			delete(t.boxes, recent[0])
-		}
-		recent = recent[1:]
+	if t.recent[signer] = append(t.recent[signer], q); len(t.recent[signer]) > perSigner {
+		t.forgetOldest(signer)
 	}
-	t.recent[signer] = recent
+}
+
+func (t *Tally) forgetOldest(signer protocol.NodeID) {
+	q := t.recent[signer][0]
+	b := t.boxes[q]
+	b.votes[signer.Index()] = nil
+	if b.count--; b.count == 0 {
+		delete(t.boxes, q)
+	}
+	t.recent[signer] = t.recent[signer][1:]
 }

@@ -1,0 +1,27 @@
+package config
+
+import "korvane.example/korvane/protocol"
+
+// Tenure reports whether some known roster gives the seat to this node's keys, and
+// the epoch in which it went to others, or 0.
+func (n *Node) Tenure() (until uint32, listed bool) {
+	for epoch := range n.Network.Epoch() + 1 {
+		roster, _ := n.Network.RosterOf(epoch)
+		holder := roster.Node(n.ID)
+		if n.Keys.Info(holder.PeerAddress, holder.APIAddress) == holder {
+			listed = true
+		} else if listed {
+			return epoch, true
+		}
+	}
+	return 0, listed
+}
+
+// Dials returns where to reach the present holder of a seat. An address under [peers]
+// stands for the seat, whoever holds it.
+func (n *Node) Dials(id protocol.NodeID) string {
+	if roster := n.Network.Roster(); n.PeerAddresses[id] != "" && roster.Since(id) > 0 && !n.overridden[id] {
+		return roster.Node(id).PeerAddress
+	}
+	return n.PeerAddresses[id]
+}

@@ -1,0 +1,31 @@
+package serve
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/protocol"
+)
+
+type rosterService struct{ net *protocol.Network }
+
+func (s rosterService) GetHandovers(_ context.Context, request *pb.GetHandoversRequest) (*pb.GetHandoversResponse, error) {
+	response, handovers := new(pb.GetHandoversResponse), s.net.HandoversAfter(request.After)
+	for _, h := range handovers[:min(len(handovers), api.MaxHandovers)] {
+		response.Handovers = append(response.Handovers, h.Append(nil))
+	}
+	return response, nil
+}
+
+// withEpoch lets any honest answer tell a client that its roster is out of date.
+func withEpoch(net *protocol.Network, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if epoch := net.Epoch(); epoch > 0 {
+			w.Header().Set(api.EpochHeader, strconv.FormatUint(uint64(epoch), 10))
+		}
+		next.ServeHTTP(w, r)
+	})
+}
