@@ -140,7 +140,7 @@ type Reader struct {
 
 // NewReader verifies the header of a tape of this network, which learns the rosters in it.
 func NewReader(file io.Reader, net *protocol.Network, name Name) (*Reader, error) {
-	r := &Reader{from: bufio.NewReaderSize(file, 256<<10), head: start(name.Machine)}
+	r := &Reader{from: bufio.NewReaderSize(file, 64<<10), head: start(name.Machine)}
 	line, _ := r.from.ReadSlice('\n')
 	switch found, isTape := bytes.CutPrefix(line, []byte(magic)); {
 	case !isTape:

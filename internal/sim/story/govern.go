@@ -1,6 +1,7 @@
 package story
 
 import (
+	"korvane.example/korvane/internal/machine"
 	"time"
 
 	"korvane.example/korvane/protocol"
@@ -25,5 +26,23 @@ func (w *World) Enact(changes ...protocol.Change) {
 	w.Approve(m, 0, 1, 2, 3, 4)
 	if w.Cut(); !w.Council.Network().Enacted(w.Net.MotionDigest(m)) {
 		w.t.Fatalf("%v was not enacted: %v", changes, w.Council.Network().Allows(m))
+	}
+}
+
+// HandOver has the council sign the handover that is due, and all three logs order it.
+func (w *World) HandOver() {
+	w.t.Helper()
+	change, ok := w.Council.Handover()
+	if !ok {
+		w.t.Fatal("no handover is due")
+	}
+	h := protocol.Handover{Attestation: w.Attest(change.Statement(w.Net.Epoch() + 1)), Change: change}
+	h.Attestation.Epoch = w.Net.Epoch()
+	if err := w.Net.Learn(h); err != nil {
+		w.t.Fatal(err)
+	}
+	for _, g := range protocol.Groups {
+		w.Block(g, machine.HandoverEntry(h).Encode())
+		w.epochs[g]++
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"korvane.example/korvane/internal/ledger"
 	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/internal/sim/cast"
+	"korvane.example/korvane/internal/tape"
 	"korvane.example/korvane/protocol"
 )
 
@@ -31,24 +32,27 @@ type World struct {
 	Instructions, Receipts [len(protocol.Groups)][]machine.Bulletin
 	// Answered holds every batch that a shard has answered.
 	Answered []intake.Answered
+	// Tapes holds what each machine has been given.
+	Tapes map[tape.Name]*tape.Tape
 
 	t       testing.TB
 	roles   [len(protocol.Groups)][]func(height uint64, block [][]byte)
 	heights [len(protocol.Groups)]uint64
+	epochs  [len(protocol.Groups)]uint32
 	blobs   map[protocol.Hash][]byte
 	serial  uint64
 }
 
 // New returns a world at genesis, under the rules of production as changed by the edits.
 func New(t testing.TB, edits ...func(*protocol.Genesis)) *World {
-	w := &World{Cast: cast.New(edits...), t: t, blobs: map[protocol.Hash][]byte{}}
+	w := &World{Cast: cast.New(edits...), Tapes: map[tape.Name]*tape.Tape{}, t: t, blobs: map[protocol.Hash][]byte{}}
 	for i := range w.Net.Shards {
-		w.Shards = append(w.Shards, play(w, protocol.Council, &w.Answered, func(r machine.Records) *intake.Shard {
+		w.Shards = append(w.Shards, play(w, tape.Shard(i), &w.Answered, func(r machine.Records) *intake.Shard {
 			return intake.NewShard(w.Net, i, r)
 		}))
 	}
 	var issued []machine.Bulletin
-	w.Council = play(w, protocol.Council, &issued, func(r machine.Records) *council.Council {
+	w.Council = play(w, tape.Council, &issued, func(r machine.Records) *council.Council {
 		return council.New(w.Net, r, w.Intake)
 	})
 	w.roles[protocol.Council] = append(w.roles[protocol.Council], func(uint64, [][]byte) {
@@ -58,21 +62,27 @@ func New(t testing.TB, edits ...func(*protocol.Genesis)) *World {
 		issued = nil
 	})
 	for _, g := range protocol.Ledgers {
-		w.Ledgers[g] = play(w, g, &w.Receipts[g], func(r machine.Records) *ledger.Ledger { return ledger.New(w.Net, g, r) })
+		w.Ledgers[g] = play(w, tape.Ledger(g), &w.Receipts[g], func(r machine.Records) *ledger.Ledger { return ledger.New(w.Net, g, r) })
 	}
 	return w
 }
 
 // play has a machine and its understudy follow a group's log, and collects the output.
-func play[M machine.Machine[[]Out], Out any](w *World, g protocol.Group, said *[]Out, build func(machine.Records) M) M {
-	lead, spare := build(machine.Memory{}), machine.Memory{}
+func play[M machine.Machine[[]Out], Out any](w *World, name tape.Name, said *[]Out, build func(machine.Records) M) M {
+	g, lead, spare := name.Group, build(machine.Memory{}), machine.Memory{}
+	w.Tapes[name] = tape.New(name.Machine, machine.Memory{})
 	w.roles[g] = append(w.roles[g], func(height uint64, block [][]byte) {
 		w.t.Helper()
 		understudy := build(spare)
 		if err := understudy.Restore(lead.Snapshot()); err != nil {
 			w.t.Fatalf("%T cannot restore its own snapshot: %v", lead, err)
 		}
-		entries, _ := machine.Load(w.Net, g, 0, block, lead.Reads, func(h protocol.Hash) ([]byte, error) { return w.blobs[h], nil })
+		var blobs []protocol.Hash
+		entries, _ := machine.Load(w.Net, g, w.epochs[g], block, lead.Reads, func(h protocol.Hash) ([]byte, error) {
+			blobs = append(blobs, h)
+			return w.Blob(h)
+		})
+		w.Tapes[name].Record(height, w.epochs[g], entries, blobs)
 		out := lead.Apply(height, entries)
 		if !reflect.DeepEqual(out, understudy.Apply(height, entries)) || !bytes.Equal(lead.Snapshot(), understudy.Snapshot()) {
 			w.t.Fatalf("%T goes another way if it restarts before block %d", lead, height)
@@ -81,6 +91,9 @@ func play[M machine.Machine[[]Out], Out any](w *World, g protocol.Group, said *[
 	})
 	return lead
 }
+
+// Blob returns a batch that has been stored.
+func (w *World) Blob(hash protocol.Hash) ([]byte, error) { return w.blobs[hash], nil }
 
 // Intake is the council's view of the shards.
 func (w *World) Intake(cycle uint64) (shares []intake.Cycle) {

@@ -1,0 +1,270 @@
+package audit_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"korvane.example/korvane/internal/audit"
+	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/sim/cast"
+	"korvane.example/korvane/internal/sim/story"
+	"korvane.example/korvane/internal/tape"
+	"korvane.example/korvane/protocol"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// small is one cycle that settles, after a change of roster.
+func small(t *testing.T) *story.World {
+	w := story.New(t, func(g *protocol.Genesis) { g.Shards, g.CarryCycles = 2, 1 })
+	w.Deposit("ada", "CASH", 1000)
+	w.Deposit("bob", "GILT", 100)
+	w.Enact(protocol.ReplaceNode{Node: protocol.Council.Node(6), Info: protocol.NodeInfo{
+		AttestKey: cast.Key("new attest"), VoteKey: cast.Key("new vote"), LinkKey: cast.Key("new link"), PeerAddress: "new:1", APIAddress: "new:2",
+	}})
+	w.Run()
+	w.HandOver()
+	w.Trade("ada", "bob", "GILT", 10, 100)
+	w.Settle()
+	return w
+}
+
+// eventful goes on from small with some of everything.
+func eventful(t *testing.T) *story.World {
+	w := small(t)
+	w.Withdraw("ada", "CASH", 50)
+	w.Place(w.NewOrder(protocol.Transfer, "ada", "cyd", "CASH", 25))
+	drawn, released := w.Reserve("ada", "cyd", "CASH", 75), w.Reserve("bob", "cyd", "GILT", 5)
+	w.Run()
+	w.End(protocol.Draw, drawn)
+	w.End(protocol.Release, released)
+	w.Run()
+
+	w.Submit(w.Trade("ada", "bob", "GILT", 1, 10)) // and its retry
+	w.Trade("ada", "bob", "BUND", 5, 50)           // settles late
+	w.Trade("dee", "bob", "OAT", 5, 50)            // is rejected
+	cancelled := w.Trade("ada", "bob", "GILT", 2, 20)
+	w.Submit(w.Obligation(cancelled.Cancellation()))
+	w.Settle()
+	w.Deposit("bob", "BUND", 5)
+	w.Enact(protocol.Admit{Member: "fay", Key: cast.Key("fay")})
+	w.Expire()
+	w.Run()
+
+	w.Deposit("fay", "CASH", 30)
+	w.Trade("fay", "bob", "GILT", 3, 30)
+	// What bob signed before must still be verified by the key that he had then.
+	w.Enact(protocol.ReplaceKey{Member: "bob", Key: cast.Key("bob again")})
+	w.Run()
+	w.Trade("ada", "cyd", "GILT", 1, 1) // stays open
+	return w
+}
+
+// file returns a tape as far as it has come, anchored by these signers or else by a quorum.
+func file(t *testing.T, w *story.World, name tape.Name, signers ...int) []byte {
+	head := w.Tapes[name].Head()
+	anchor := w.Attest(head.Anchor(name.Group), signers...)
+	anchor.Epoch = w.Net.Epoch()
+	data := bytes.NewBuffer(tape.Header(w.Net, anchor))
+	must(t, w.Tapes[name].Copy(data, head.Frames, w.Blob))
+	return data.Bytes()
+}
+
+// An export is a world's tapes in a folder.
+type export struct {
+	t       *testing.T
+	dir     string
+	network *protocol.Network
+}
+
+func exportOf(t *testing.T, w *story.World) export {
+	network, err := protocol.NewNetwork(w.Net.Genesis) // It has yet to learn any roster.
+	must(t, err)
+	e := export{t, t.TempDir(), network}
+	for name := range w.Tapes {
+		e.put(name, file(t, w, name))
+	}
+	return e
+}
+
+func (e export) put(name tape.Name, data []byte) {
+	must(e.t, os.WriteFile(filepath.Join(e.dir, name.File()), data, 0o600))
+}
+
+func (e export) audit() *audit.Report {
+	a, err := audit.New(e.network, e.dir)
+	must(e.t, err)
+	report, err := a.Run(e.t.Context())
+	must(e.t, err)
+	return report
+}
+
+func (e export) fails(name tape.Name, words string) {
+	e.t.Helper()
+	if r := e.audit(); r.Passed || r.Finding.File != name.File() || !strings.Contains(r.String(), words) {
+		e.t.Fatalf("want %q in %s, and got: %s", words, name.File(), r)
+	}
+}
+
+func TestASoundHistoryPasses(t *testing.T) {
+	report := exportOf(t, eventful(t)).audit()
+	if !report.Passed {
+		t.Fatal(report)
+	}
+	got := *report.Figures
+	got.LastCommit, got.Attestations, got.Aborts = protocol.Key{}, 0, min(got.Aborts, 1)
+	story.Want(t, "figures", got, audit.Figures{
+		Cycles: 5, Commits: 5, Aborts: 1, Legs: 16, Saved: 7, Settled: 4, Rejected: 2, Open: 1,
+		Orders: 6, Reservations: 2, Cash: 980, Amendments: 3, Handovers: 1, Signatures: 18,
+	})
+}
+
+func TestAnEmptyHistoryPasses(t *testing.T) {
+	if report := exportOf(t, story.New(t)).audit(); !report.Passed {
+		t.Fatal(report)
+	}
+}
+
+func TestEveryChangedByteAndEveryTruncationFails(t *testing.T) {
+	w := small(t)
+	for name := range w.Tapes {
+		whole := file(t, w, name)
+		e := exportOf(t, w)
+		t.Run(name.File(), func(t *testing.T) {
+			t.Parallel()
+			e.t = t
+			for at := range whole {
+				changed := slices.Clone(whole)
+				changed[at] ^= 1 // This turns an epoch or a signer into its neighbour, which is the hardest to notice.
+				for _, data := range [][]byte{changed, whole[:at]} {
+					e.put(name, data)
+					e.fails(name, "")
+				}
+			}
+			e.put(name, append(whole, 0))
+			e.fails(name, "more after the last frame")
+			if e.put(name, whole); !e.audit().Passed {
+				t.Error("the history does not pass when it is whole")
+			}
+		})
+	}
+}
+
+func TestAnExportMustBeWholeAndAnchored(t *testing.T) {
+	reserve := tape.Ledger(protocol.ReserveLedger)
+	for name, spoil := range map[string]func(*testing.T, *story.World){
+		"four signatures": func(t *testing.T, w *story.World) {
+			e := exportOf(t, w)
+			e.put(tape.Council, file(t, w, tape.Council, 0, 1, 2, 3))
+			e.fails(tape.Council, "too few")
+		},
+		"a retired key": func(t *testing.T, w *story.World) {
+			e := exportOf(t, w)
+			e.put(tape.Council, file(t, w, tape.Council, 0, 1, 2, 3, 6))
+			e.fails(tape.Council, "anchor does not hold")
+		},
+		"a retired roster": func(t *testing.T, w *story.World) {
+			e, head := exportOf(t, w), w.Tapes[tape.Council].Head()
+			data := bytes.NewBuffer(tape.Header(w.Net, w.Attest(head.Anchor(protocol.Council), 0, 1, 2, 3, 6)))
+			must(t, w.Tapes[tape.Council].Copy(data, head.Frames, w.Blob))
+			e.put(tape.Council, data.Bytes())
+			e.fails(tape.Council, "had retired")
+		},
+		"a missing shard": func(t *testing.T, w *story.World) {
+			e := exportOf(t, w)
+			must(t, os.Remove(filepath.Join(e.dir, tape.Shard(1).File())))
+			e.fails(tape.Shard(1), "missing")
+		},
+		"one shard for another": func(t *testing.T, w *story.World) {
+			e := exportOf(t, w)
+			e.put(tape.Shard(1), file(t, w, tape.Shard(0)))
+			e.fails(tape.Shard(1), "frame 1")
+		},
+		"an older export of a shard": func(t *testing.T, w *story.World) {
+			older := file(t, w, tape.Shard(0))
+			w.Settle()
+			e := exportOf(t, w)
+			e.put(tape.Shard(0), older)
+			e.fails(tape.Council, "cycle 3: shard-0.tape ends before")
+		},
+		"an older export of a ledger": func(t *testing.T, w *story.World) {
+			older := file(t, w, reserve)
+			w.Settle()
+			e := exportOf(t, w)
+			e.put(reserve, older)
+			e.fails(tape.Council, "cycle 3: reserve.tape ends before")
+		},
+		"another genesis": func(t *testing.T, w *story.World) {
+			e := exportOf(t, w)
+			e.network = cast.New(func(g *protocol.Genesis) { g.Shards = 2 }).Net
+			e.fails(tape.Shard(0), "it is of genesis")
+		},
+	} {
+		t.Run(name, func(t *testing.T) { spoil(t, small(t)) })
+	}
+}
+
+func TestLedgersMayRunOnPastTheCouncilsEnd(t *testing.T) {
+	w := small(t)
+	older := file(t, w, tape.Council)
+	w.Trade("ada", "bob", "GILT", 1, 10)
+	w.Settle()
+	e := exportOf(t, w)
+	e.put(tape.Council, older)
+	if r := e.audit(); !r.Passed || r.Figures.Cycles != 2 || r.Figures.Beyond != 4 || r.Figures.Open != 1 {
+		t.Fatal(r)
+	}
+}
+
+// In each of these a whole quorum has lied, so every hash and every anchor is in order.
+func TestWhatAQuorumShouldNotHaveSignedIsNamed(t *testing.T) {
+	cash, reserve := protocol.ReserveLedger, tape.Ledger(protocol.ReserveLedger)
+	t.Run("an obligation that its buyer never signed", func(t *testing.T) {
+		w := small(t)
+		o := w.NewTrade("ada", "bob", "GILT", 1, 500)
+		o.BuyerSignature = o.SellerSignature
+		w.Block(protocol.Council, w.BatchOf(1, o))
+		w.Settle()
+		exportOf(t, w).fails(tape.Shard(w.Net.Shard(&o.Identity)), `cycle 3: five authorities vouched for trade "`+o.TradeID)
+	})
+	t.Run("a receipt for money that is not there", func(t *testing.T) {
+		w := small(t)
+		w.Eve()
+		w.Instruct(cash)
+		made := protocol.Report{Changes: []protocol.Leg{{Account: w.Account("eve", "CASH"), Amount: 1e6}}}
+		w.Block(protocol.Council, w.Entry(cast.Receipt(cash, w.Ledgers[cash].Taken(), made)))
+		exportOf(t, w).fails(tape.Council, "is not what follows from reserve.tape")
+	})
+	t.Run("legs that are not the netting of the obligations", func(t *testing.T) {
+		w := small(t)
+		w.Trade("ada", "bob", "GILT", 1, 10)
+		w.Cut()
+		part := protocol.Part{Legs: []protocol.Leg{{Account: w.Account("ada", "CASH"), Amount: -10}, {Account: w.Account("eve", "CASH"), Amount: 10}}}
+		lock := protocol.Lock{Proposal: w.Council.Cycle(3).Attempts[0].Proposal, Part: part}
+		lock.Proposal.Cash = part.Root()
+		commit := protocol.Certificate{Digest: w.Net.ProposalDigest(&lock.Proposal), Verdict: protocol.Commit}
+		w.Block(cash, w.Entry(cast.Instruction(cash, w.Ledgers[cash].Taken()+1, lock, commit)))
+		w.Holds("eve", "CASH", 10, 0)
+		exportOf(t, w).fails(reserve, "is not what follows from council.tape")
+	})
+	t.Run("a commit of what was never locked", func(t *testing.T) {
+		w := small(t)
+		commit := cast.Instruction(cash, w.Ledgers[cash].Taken()+1, protocol.Certificate{Verdict: protocol.Commit})
+		w.Tapes[reserve].Record(1000, 1, []machine.Entry{{Attestation: w.Attest(commit.Statement), Items: commit.Items}}, nil)
+		exportOf(t, w).fails(reserve, "has not locked")
+	})
+	t.Run("a cut with four signatures", func(t *testing.T) {
+		w := small(t)
+		w.Tapes[tape.Council].Record(1000, 1, []machine.Entry{{Attestation: w.Attest(w.Net.CutStatement(3), 0, 1, 2, 3)}}, nil)
+		exportOf(t, w).fails(tape.Council, "lacks a quorum")
+	})
+}
