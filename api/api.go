@@ -23,6 +23,7 @@ const (
 	MaxRows         = 4096 // obligations or identities
 	MaxRequests     = 1024 // reservation requests or orders
 	MaxPostings     = 2048 // over all the orders
+	MaxTimelines    = 64   // cycles
 	MaxRequestBytes = 4 << 20
 )
 

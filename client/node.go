@@ -47,6 +47,7 @@ type node struct {
 	statements rpc.StatementServiceClient
 	about      rpc.NodeServiceClient
 	governance rpc.GovernanceServiceClient
+	operator   rpc.OperatorServiceClient
 
 	history     rpc.HistoryServiceClient
 	conclusions rpc.ConclusionServiceClient
@@ -94,6 +95,7 @@ func newNodeAt(network *protocol.Network, id protocol.NodeID, address string) *n
 		statements: rpc.NewStatementServiceClient(caller),
 		about:      rpc.NewNodeServiceClient(caller),
 		governance: rpc.NewGovernanceServiceClient(caller),
+		operator:   rpc.NewOperatorServiceClient(caller),
 
 		history:     rpc.NewHistoryServiceClient(caller),
 		conclusions: rpc.NewConclusionServiceClient(caller),
@@ -217,6 +219,14 @@ type Info struct {
 	Proposer string
 	// ClosedCycle is known only to authorities.
 	ClosedCycle, SettledCycle uint64
+	// Due is the cut-off of the cycle after SettledCycle. Halted says that governance has halted settlement.
+	Due    time.Time
+	Halted bool
+	// Hears says, by NodeID, which others it has heard from in the last moment.
+	Hears [protocol.Nodes]bool
+	// An authority has so many workers, of which those listed are silent. No process of its answers for an unserved shard.
+	Workers                       uint32
+	SilentWorkers, UnservedShards []uint32
 }
 
 // UnconfirmedInfo asks one node, once, how far it is.
@@ -231,7 +241,13 @@ func (c *Client) UnconfirmedInfo(ctx context.Context, id protocol.NodeID) (Info,
 	}
 	info := Info{
 		Ready: m.Ready, Height: m.Height, Applied: m.Applied, Proposer: m.Proposer,
-		ClosedCycle: m.ClosedCycle, SettledCycle: m.SettledCycle,
+		ClosedCycle: m.ClosedCycle, SettledCycle: m.SettledCycle, Due: time.UnixMilli(m.DueMs), Halted: m.Halted,
+		Workers: m.Workers, SilentWorkers: m.SilentWorkers, UnservedShards: m.UnservedShards,
+	}
+	for _, name := range m.Hears {
+		if other, err := protocol.ParseNodeID(name); err == nil {
+			info.Hears[other] = true
+		}
 	}
 	copy(info.GenesisHash[:], m.GenesisHash)
 	return info, nil

@@ -264,12 +264,24 @@ func (n *Network) PassDigest(p *Pass) Hash {
 	return n.digest(labelPass, body)
 }
 
-// CheckPass reports whether the pass is good at this node and time.
+// Watcher is the name in the pass of whoever holds an authority's watch key. No member can have it.
+const Watcher = "\twatcher"
+
+// CheckPass reports whether a member's, an issuer's or an operator's pass is good at this node and time.
 func (n *Network) CheckPass(p *Pass, at NodeID, now time.Time) bool {
 	key := n.signerKey(at.Group(), p.Member)
 	if i, ok := OperatorOf(p.Member); ok && at.Group() == Council {
 		key = n.operatorKeys[i]
 	}
+	return n.checkPass(p, key, at, now)
+}
+
+// CheckWatchPass is CheckPass for the holder of the node's own watch key.
+func (n *Network) CheckWatchPass(p *Pass, key *edsig.PublicKey, at NodeID, now time.Time) bool {
+	return p.Member == Watcher && n.checkPass(p, key, at, now)
+}
+
+func (n *Network) checkPass(p *Pass, key *edsig.PublicKey, at NodeID, now time.Time) bool {
 	return key != nil && p.Group == at.Group() && (p.Only == 0 || int(p.Only) == at.Index()+1) &&
 		uint64(now.UnixMilli()) < p.Expires && p.Expires <= uint64(now.Add(MaxPassLife).UnixMilli()) &&
 		n.verified.all([]edsig.Claim{{Key: key, Digest: n.PassDigest(p), Signature: p.Signature}})

@@ -20,6 +20,11 @@ const (
 	exitInterrupted = 130
 )
 
+// reported is an error that the command has already told of, in its own form.
+type reported struct{ error }
+
+func (r reported) Unwrap() error { return r.error }
+
 func commands() []*cobra.Command {
 	return []*cobra.Command{
 		demoCommand(),
@@ -74,7 +79,9 @@ func run(ctx context.Context, args []string) int {
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintf(os.Stderr, "%s: %v\n", cmd.CommandPath(), err)
+	if _, told := errors.AsType[reported](err); !told {
+		fmt.Fprintf(os.Stderr, "%s: %v\n", cmd.CommandPath(), err)
+	}
 	var chosen interface{ ExitCode() int }
 	switch {
 	case errors.As(err, &chosen):

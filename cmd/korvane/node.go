@@ -15,12 +15,22 @@ func nodeCommand() *cobra.Command {
 
 The node may be killed at any moment. After every start it catches up with its
 peers before it votes, signs or answers, even if its disk is old, empty or damaged.
-It exits with code 75 when it has found damage that starting again will repair.`,
-		Example: "  korvane node --config /etc/korvane/node.toml",
+It exits with code 75 when it has found damage that starting again will repair.
+
+Exit codes: 0 stopped when asked; 1 failed; 2 wrong usage; 75 start it again.`,
+		Example: "  korvane node --config /etc/korvane/node.toml --json",
 		Args:    cobra.NoArgs,
-		RunE:    func(command *cobra.Command, _ []string) error { return process.Run(command.Context()) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			err := process.Run(command.Context())
+			if err != nil && process.JSON {
+				process.NewLog().Error("stopped", "err", err)
+				return reported{err}
+			}
+			return err
+		},
 	}
 	command.Flags().StringVar(&process.ConfigFile, "config", "node.toml", "the node's configuration `file`")
 	command.Flags().BoolVar(&process.ExitWithStdin, "exit-with-stdin", false, "exit when standard input closes, so as not to outlive a supervisor")
+	command.Flags().BoolVar(&process.JSON, "json", false, "write the log as JSON, one object to a line")
 	return command
 }

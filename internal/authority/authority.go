@@ -31,6 +31,7 @@ type authority struct {
 	// These are nil in a worker.
 	council    *group.Follower[*council.Council, []machine.Bulletin]
 	foreman    *foreman
+	watch      *watch
 	forwarders sync.Map    // a *connect.Client for each worker's address
 	relays     *serve.Gate // for calls about one shard that are passed on to a worker
 	// checkers verify obligations, whether members or peers send them.
@@ -69,6 +70,7 @@ func Run(ctx context.Context, options group.Options) error {
 		korvanev1connect.RegisterClearingServiceHandler(server, s)
 		korvanev1connect.RegisterRouteServiceHandler(server, s)
 		korvanev1connect.RegisterGovernanceServiceHandler(server, newGovernance(a))
+		korvanev1connect.RegisterOperatorServiceHandler(server, newOperatorService(s))
 		korvanev1connect.RegisterFeedServiceHandler(server, routedFeeds{feeds})
 		korvanev1connect.RegisterConclusionServiceHandler(server, routedConclusions{s})
 		korvanev1connect.RegisterHistoryServiceHandler(server, routedHistory{a, serve.History(n, a.tape)})
@@ -100,6 +102,8 @@ func (a *authority) convene(ctx context.Context) (err error) {
 	n.Publishes(protocol.NewRoster, 0, a.council.Records())
 	n.Go(a.handOver)
 	clock := newClock(n)
+	a.watch = newWatch(n, a.council.History())
+	a.foreman.export()
 	n.Spent = func(s protocol.Statement) bool {
 		if s.Kind == protocol.BatchStored {
 			return a.ordered(int(s.Stream), s.Root)
@@ -107,7 +111,7 @@ func (a *authority) convene(ctx context.Context) (err error) {
 		return clock.spent(s)
 	}
 	var held protocol.Slot // so that an attempt holds the log only once
-	a.council.Emit = func(c *council.Council, instructions []machine.Bulletin, _ bool) {
+	a.council.Emit = func(c *council.Council, instructions []machine.Bulletin, restored bool) {
 		n.Learn(c.Network())
 		for _, instruction := range instructions {
 			n.Announce(instruction)
@@ -127,6 +131,7 @@ func (a *authority) convene(ctx context.Context) (err error) {
 		if a.verdicts.learn(c.Closed(), c.Settled()) {
 			a.foreman.announce()
 		}
+		a.watch.observe(c, restored)
 	}
 	return nil
 }

@@ -27,7 +27,7 @@ var atWorkers = []string{
 	rpc.ClearingServiceSubmitProcedure, rpc.ClearingServiceGetStatusProcedure,
 	rpc.FeedServiceGetOutcomesProcedure, rpc.FeedServiceGetUnsettledProcedure, rpc.FeedServiceGetLastBatchProcedure,
 	rpc.ConclusionServiceSignConclusionProcedure, rpc.HistoryServiceSignTapeProcedure, rpc.HistoryServiceReadTapeProcedure,
-	rpc.NodeServiceGetInfoProcedure, rpc.NodeServiceGetEvidenceProcedure,
+	rpc.NodeServiceGetInfoProcedure, rpc.NodeServiceGetEvidenceProcedure, rpc.OperatorServiceFindObligationProcedure,
 }
 
 func onlyShardCalls(next connect.ServerFunc) connect.ServerFunc {

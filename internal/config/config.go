@@ -35,6 +35,8 @@ type Node struct {
 	DataDir string
 	// DebugListen is empty unless profiles are to be served.
 	PeerListen, APIListen, DebugListen string
+	// MetricsListen is empty unless metrics and probes are to be served without the profiles.
+	MetricsListen string
 	// PeerAddress and APIAddress say where others reach a worker.
 	PeerAddress, APIAddress string
 	// PeerAddresses says, by NodeID, where to dial. It is empty for this node, unless this
@@ -49,19 +51,20 @@ type Node struct {
 
 // A File is node.toml as it is written. node.toml.tmpl explains each setting.
 type File struct {
-	Name        string            `toml:"name"`
-	Genesis     string            `toml:"genesis"`
-	KeyFile     string            `toml:"key_file"`
-	Newcomer    bool              `toml:"newcomer"`
-	DataDir     string            `toml:"data_dir"`
-	PeerListen  string            `toml:"peer_listen"`
-	APIListen   string            `toml:"api_listen"`
-	DebugListen string            `toml:"debug_listen"`
-	Shards      string            `toml:"shards"`
-	PeerAddress string            `toml:"peer_address"`
-	APIAddress  string            `toml:"api_address"`
-	ClockOffset string            `toml:"clock_offset"`
-	Peers       map[string]string `toml:"peers"`
+	Name          string            `toml:"name"`
+	Genesis       string            `toml:"genesis"`
+	KeyFile       string            `toml:"key_file"`
+	Newcomer      bool              `toml:"newcomer"`
+	DataDir       string            `toml:"data_dir"`
+	PeerListen    string            `toml:"peer_listen"`
+	APIListen     string            `toml:"api_listen"`
+	DebugListen   string            `toml:"debug_listen"`
+	MetricsListen string            `toml:"metrics_listen"`
+	Shards        string            `toml:"shards"`
+	PeerAddress   string            `toml:"peer_address"`
+	APIAddress    string            `toml:"api_address"`
+	ClockOffset   string            `toml:"clock_offset"`
+	Peers         map[string]string `toml:"peers"`
 }
 
 // FileBeside returns the settings of a node whose folder holds its keys and data, and lies beside the genesis file.
@@ -138,7 +141,7 @@ func (f File) load(dir string) (*Node, error) {
 		}
 		return filepath.Join(dir, path)
 	}
-	n := &Node{DataDir: resolve(f.DataDir), PeerListen: f.PeerListen, APIListen: f.APIListen, DebugListen: f.DebugListen}
+	n := &Node{DataDir: resolve(f.DataDir), PeerListen: f.PeerListen, APIListen: f.APIListen, DebugListen: f.DebugListen, MetricsListen: f.MetricsListen}
 	process, err := ParseWorkerID(f.Name)
 	if err != nil {
 		return nil, fmt.Errorf("name: %w", err)
@@ -181,6 +184,7 @@ func (f File) check() error {
 		{"peer_listen", f.PeerListen, true, true},
 		{"api_listen", f.APIListen, true, true},
 		{"debug_listen", f.DebugListen, false, true},
+		{"metrics_listen", f.MetricsListen, false, true},
 	} {
 		if s.value == "" && s.required {
 			return fmt.Errorf("%s is missing", s.key)

@@ -107,14 +107,7 @@ func writeSecret(path, text string) error {
 
 // readSeeds returns the named seeds from a file that holds those and no more.
 func readSeeds(path string, names ...string) ([][]byte, error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return nil, err
-	}
-	if info.Mode().Perm()&0o077 != 0 {
-		return nil, fmt.Errorf("others have access to a private key: run chmod 600 %s", path)
-	}
-	text, err := os.ReadFile(path)
+	text, err := readSecret(path)
 	if err != nil {
 		return nil, err
 	}

@@ -64,7 +64,12 @@ func (c *Council) Cycle(cycle uint64) Cycle {
 	if cycle == c.settled+1 && c.settling != nil {
 		return Cycle{Attempts: slices.Clone(c.settling.attempts)}
 	}
-	story, _ := machine.Lookup(c.records, cycleKey(cycle), func(r *wire.Reader) Cycle {
+	return CycleIn(c.records, cycle)
+}
+
+// CycleIn tells the story of a settled cycle, to one who has the council's records.
+func CycleIn(records machine.Records, cycle uint64) Cycle {
+	story, _ := machine.Lookup(records, cycleKey(cycle), func(r *wire.Reader) Cycle {
 		return Cycle{wire.List(r, 1, readAttempt), r.Uint(), r.Uint(), r.Uint()}
 	})
 	return story

@@ -99,8 +99,7 @@ func (c *Council) Outcomes(cycle uint64, shard int) Outcomes {
 // OutcomesIn is [Council.Outcomes] for one who has the council's records, and knows that the
 // cycle is settled. There may be millions, so it is better not to make the council wait.
 func OutcomesIn(records machine.Records, cycle uint64, shard int) (list Outcomes) {
-	pages, _ := machine.Lookup(records, contentsKey(cycle, uint16(shard)), func(r *wire.Reader) []intake.Ref { return wire.List(r, 3, readRef) })
-	for _, page := range pages {
+	for _, page := range pagesIn(records, cycle, shard) {
 		readPage(records, cycle, page, func(o Outcome) bool {
 			list = append(list, o)
 			return true

@@ -114,7 +114,12 @@ func (c *Council) closeRequest(ledger protocol.Group, result protocol.Result) {
 		return
 	}
 	reason := protocol.OK
-	if o.request.Action.Reserves() && result.Outcome != protocol.Locked {
+	switch {
+	case !o.request.Action.Reserves():
+		delete(c.held, o.digest)
+	case result.Outcome == protocol.Locked:
+		c.hold(o)
+	default:
 		reason = protocol.Shortfall
 	}
 	c.answer(&o.request, reason)

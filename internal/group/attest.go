@@ -306,6 +306,9 @@ func (n *Node) serveItems(from int, request []byte) ([]byte, error) {
 
 // trace logs a step that a cycle waits for. bench/trace.py makes a timeline of these.
 func (n *Node) trace(step string, slot protocol.Slot, more ...any) {
+	if n.Saw != nil && (slot.Kind == protocol.Cut && step == "ordered" || slot.Kind == protocol.Receipt && step == "attested") {
+		n.Saw(slot)
+	}
 	if k := slot.Kind; k == protocol.Cut || k == protocol.Instruction || k == protocol.Receipt {
 		n.Log.Debug(step, append([]any{"kind", k.String(), "stream", slot.Stream, "number", slot.Number}, more...)...)
 	}

@@ -33,6 +33,7 @@ import (
 	"korvane.example/korvane/internal/group/ordering"
 	"korvane.example/korvane/internal/group/tally"
 	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/monitor"
 	"korvane.example/korvane/protocol"
 )
 
@@ -63,6 +64,8 @@ type Options struct {
 	// Fatal ends the process. A node that cannot store what it would sign, or
 	// finds an invariant broken, must not carry on half alive.
 	Fatal func(error)
+	// Monitor takes the node's metrics. If it is nil, nobody sees them.
+	Monitor *monitor.Monitor
 	// CheckpointBlocks, unless zero, replaces the number of blocks between checkpoints,
 	// so that a test can prune a log in seconds. A whole group must have the same.
 	CheckpointBlocks uint64
@@ -98,6 +101,10 @@ type Node struct {
 	Spent func(protocol.Statement) bool
 	// Floor, if it is set before Run, returns the first block that machines in other processes need.
 	Floor func() uint64
+	// Saw, if it is set before Run, is told when a cut is ordered and when a receipt has its quorum.
+	Saw func(protocol.Slot)
+	// Staffing, if it is set before Run, tells of an authority's workers.
+	Staffing func() Staffing
 
 	edition  atomic.Pointer[protocol.Network] // see Net
 	lock     io.Closer                        // on the data folder
@@ -124,6 +131,9 @@ type Node struct {
 // Open opens the node's data folder. Add followers and inboxes, then call Run.
 func Open(o Options) (*Node, error) {
 	c := o.Config
+	if o.Monitor == nil {
+		o.Monitor = monitor.New()
+	}
 	n := &Node{
 		Options: o, ID: c.ID, Group: c.ID.Group(),
 		followers: map[string]*checkpoints{}, inboxes: map[protocol.Slot]*Inbox{},
@@ -195,6 +205,7 @@ func (n *Node) Run(ctx context.Context) error {
 	if err := n.Links.Start(); err != nil {
 		return err
 	}
+	n.export()
 	for _, task := range append(n.tasks, n.catchUp) {
 		go func() {
 			if err := task(ctx); err != nil && ctx.Err() == nil {

@@ -69,6 +69,14 @@ func (l *Ledger) Reads(slot protocol.Slot) bool { return slot.Kind != protocol.N
 // Taken returns the number of the last instruction carried out.
 func (l *Ledger) Taken() uint64 { return l.taken }
 
+// Pending returns the digest of the proposal that awaits its certificate, or zero.
+func (l *Ledger) Pending() protocol.Hash {
+	if l.pending == nil {
+		return protocol.Hash{}
+	}
+	return l.pending.digest
+}
+
 // Apply implements machine.Machine. It returns a receipt for each instruction taken.
 func (l *Ledger) Apply(height uint64, entries []machine.Entry) (receipts []machine.Bulletin) {
 	l.File()

@@ -31,12 +31,15 @@ func Run(ctx context.Context, options group.Options) error {
 	}
 	n.Publishes(protocol.Receipt, int(n.Group), books.Records())
 	instructions := n.Inbox(protocol.Instruction, n.Group, books.Records())
+	progress := new(progress)
+	n.ExportSettlement(progress.read)
 	books.Emit = func(l *ledger.Ledger, receipts []machine.Bulletin, _ bool) {
 		n.Learn(l.Network())
 		for _, receipt := range receipts {
 			n.Announce(receipt)
 		}
 		instructions.Taken(l.Taken())
+		progress.observe(l)
 		if len(receipts) > 0 && n.Group == protocol.ReserveLedger {
 			n.Log.Debug("held", "cents", l.Held())
 		}
@@ -44,7 +47,7 @@ func Run(ctx context.Context, options group.Options) error {
 	}
 
 	s := newService(n, books)
-	serve.API(n, s.cycles, func(server *connect.Server) {
+	serve.API(n, progress.cycles, func(server *connect.Server) {
 		korvanev1connect.RegisterLedgerServiceHandler(server, s)
 		korvanev1connect.RegisterStatementServiceHandler(server, newStatements(n, books))
 		korvanev1connect.RegisterHistoryServiceHandler(server, serve.History(n, func(*uint32) *tape.Tape { return books.Tape() }))

@@ -41,11 +41,6 @@ func newService(n *group.Node, books *follower) *service {
 	}
 }
 
-func (s *service) cycles() (closed, settled uint64) {
-	s.books.View(func(l *ledger.Ledger) { settled = l.Settled() })
-	return 0, settled
-}
-
 func (s *service) PlaceOrders(ctx context.Context, request *pb.PlaceOrdersRequest) (*pb.PlaceOrdersResponse, error) {
 	postings := 0
 	for _, order := range request.Orders {

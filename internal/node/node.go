@@ -7,15 +7,19 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	_ "net/http/pprof" // served only on debug_listen
 	"os"
 	"time"
 
+	"golang.org/x/net/netutil"
+
 	"korvane.example/korvane/internal/authority"
 	"korvane.example/korvane/internal/config"
 	"korvane.example/korvane/internal/group"
 	"korvane.example/korvane/internal/ledgernode"
+	"korvane.example/korvane/internal/monitor"
 	"korvane.example/korvane/protocol"
 )
 
@@ -25,10 +29,15 @@ const exitRestart = 75
 // exitRetired is EX_CONFIG: the seat has gone to other keys, and starting again is useless.
 const exitRetired = 78
 
+// maxScrapers keeps callers of the metrics from using up the files that the node needs.
+const maxScrapers = 64
+
 // A Process says how to run a node.
 type Process struct {
 	ConfigFile    string
 	ExitWithStdin bool
+	// JSON makes each line of the log a JSON object.
+	JSON bool
 	// Adjust may change how the node is wired before it starts. Tests that need a
 	// lying node build their own program round it.
 	Adjust func(*group.Options)
@@ -40,7 +49,7 @@ func (p Process) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	log := newLog().With("node", c.Process().String())
+	log := p.NewLog().With("node", c.Process().String())
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	if p.ExitWithStdin {
@@ -49,14 +58,27 @@ func (p Process) Run(ctx context.Context) error {
 			stop()
 		}()
 	}
+	watched := monitor.New()
+	if c.MetricsListen != "" {
+		// A node that its supervisor cannot see should not start.
+		port, err := net.Listen("tcp", c.MetricsListen)
+		if err != nil {
+			return err
+		}
+		server := &http.Server{Handler: watched, ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: 5 * time.Minute}
+		go func() {
+			log.Warn("metrics are not served", "err", server.Serve(netutil.LimitListener(port, maxScrapers)))
+		}()
+	}
 	if c.DebugListen != "" {
+		http.Handle("/", watched)
 		server := &http.Server{Addr: c.DebugListen, ReadHeaderTimeout: 10 * time.Second}
 		go func() { log.Warn("profiles are not served", "err", server.ListenAndServe()) }()
 	}
 
 	go warmHeap(c.Network, c.ID.Group())
 
-	options := group.Options{Config: c, Log: log, Fatal: func(err error) {
+	options := group.Options{Config: c, Log: log, Monitor: watched, Fatal: func(err error) {
 		if errors.Is(err, group.ErrRetired) {
 			log.Warn("stopping for good", "err", err)
 			os.Exit(exitRetired)
@@ -82,15 +104,19 @@ func (p Process) Run(ctx context.Context) error {
 	return ledgernode.Run(ctx, options)
 }
 
-// newLog writes to standard error. KORVANE_LOG=debug adds a line for each step of
+// NewLog writes to standard error. KORVANE_LOG=debug adds a line for each step of
 // a cycle, and those are a fraction of a millisecond apart.
-func newLog() *slog.Logger {
+func (p Process) NewLog() *slog.Logger {
 	var level slog.Level
 	_ = level.UnmarshalText([]byte(os.Getenv("KORVANE_LOG"))) // anything else leaves it at info
-	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level, ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+	options := &slog.HandlerOptions{Level: level, ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
 		if a.Key == slog.TimeKey && a.Value.Kind() == slog.KindTime {
 			return slog.String(a.Key, a.Value.Time().UTC().Format("2006-01-02T15:04:05.000000Z"))
 		}
 		return a
-	}}))
+	}}
+	if p.JSON {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
 }

@@ -9,6 +9,7 @@ import (
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/group"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/protocol/edsig"
 )
 
 // minCost makes many small calls count for their overhead.
@@ -17,12 +18,19 @@ const minCost = 4
 // A Gate lets in the calls of one kind, up to a number of rows in progress that
 // it shares fairly between callers. The rest get a prompt "retry later".
 type Gate struct {
-	node *group.Node
-	room *room
+	node  *group.Node
+	room  *room
+	check func(*pb.Pass) protocol.Reason
 }
 
 // NewGate returns a gate with room for so many rows.
-func NewGate(n *group.Node, capacity int) *Gate { return &Gate{n, newRoom(capacity)} }
+func NewGate(n *group.Node, capacity int) *Gate { return &Gate{n, newRoom(capacity), memberPass(n)} }
+
+// ForWatcher makes the gate let in the node's own operator, and nobody else.
+func (g *Gate) ForWatcher() *Gate {
+	g.check = watchPass(g.node)
+	return g
+}
 
 // Paced makes the gate let in less while calls are slow. That suits calls which
 // wait for this group's own work, and not for anybody else.
@@ -42,7 +50,7 @@ func (g *Gate) Share(rows int) *Gate {
 // The room is free when the response has been sent as well.
 func (g *Gate) Enter(ctx context.Context, pass *pb.Pass, rows, maxRows int) (leave func(), err error) {
 	n, v := g.node, visitOf(ctx)
-	switch fault := checkPass(n, pass); {
+	switch fault := g.check(pass); {
 	case !n.Ready():
 		return nil, api.Error(protocol.NotReady)
 	case fault != protocol.OK:
@@ -69,11 +77,35 @@ func (g *Gate) Enter(ctx context.Context, pass *pb.Pass, rows, maxRows int) (lea
 	}, nil
 }
 
-func checkPass(n *group.Node, pass *pb.Pass) protocol.Reason {
-	if net := n.Net(); !net.CheckPass(new(api.ToPass(pass, n.Group)), n.ID, n.Now()) {
-		return Sure(net, pass, protocol.BadPass)
+func memberPass(n *group.Node) func(*pb.Pass) protocol.Reason {
+	return func(pass *pb.Pass) protocol.Reason {
+		if net := n.Net(); !net.CheckPass(new(api.ToPass(pass, n.Group)), n.ID, n.Now()) {
+			return Sure(net, pass, protocol.BadPass)
+		}
+		return protocol.OK
 	}
-	return protocol.OK
+}
+
+func watchPass(n *group.Node) func(*pb.Pass) protocol.Reason {
+	public := n.Config.Keys.Watch(n.ID).Signer().Public()
+	key, _ := edsig.ParsePublicKey(public[:]) // one that was just made is good
+	return func(pass *pb.Pass) protocol.Reason {
+		if !n.Net().CheckWatchPass(new(api.ToPass(pass, n.Group)), key, n.ID, n.Now()) {
+			return protocol.BadPass
+		}
+		return protocol.OK
+	}
+}
+
+// anyPass takes the pass of anyone whom some gate would let in.
+func anyPass(n *group.Node) func(*pb.Pass) protocol.Reason {
+	member, watcher := memberPass(n), watchPass(n)
+	return func(pass *pb.Pass) protocol.Reason {
+		if pass.GetMember() == protocol.Watcher {
+			return watcher(pass)
+		}
+		return member(pass)
+	}
 }
 
 // Insist calls submit, and again at intervals, until await succeeds or ctx ends.

@@ -3,6 +3,7 @@
 package serve
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -10,11 +11,13 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"path"
 	"runtime/debug"
 	"time"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
@@ -33,13 +36,13 @@ const (
 	ResubmitInterval = 500 * time.Millisecond
 )
 
-// Cycles says which cycles a node has seen closed and committed.
+// Cycles says which cycles a node has seen closed and committed. It must not wait for a machine.
 type Cycles func() (closed, settled uint64)
 
 // API has the node serve its own service and those that register adds, on one port.
 // Every call passes the filters first.
 func API(n *group.Node, cycles Cycles, register func(*connect.Server), filters ...connect.ServerInterceptor) {
-	services := connect.NewServer(append(filters, crashOnPanic(n), withReasons)...)
+	services := connect.NewServer(append(filters, crashOnPanic(n), countCalls(n), withReasons)...)
 	korvanev1connect.RegisterNodeServiceHandler(services, nodeService{n, cycles})
 	korvanev1connect.RegisterRosterServiceHandler(services, rosterService{n.Net()})
 	register(services)
@@ -60,7 +63,7 @@ func API(n *group.Node, cycles Cycles, register func(*connect.Server), filters .
 			return err
 		}
 		server := &http.Server{
-			Handler:           newDoor(withEpoch(n.Net(), mux), func(pass *pb.Pass) protocol.Reason { return checkPass(n, pass) }),
+			Handler:           newDoor(withEpoch(n.Net(), mux), anyPass(n)),
 			TLSConfig:         pin.Server(n.Config.Keys.Link),
 			ReadHeaderTimeout: 10 * time.Second, ReadTimeout: readTimeout, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: 16 << 10,
 			HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: 1024, MaxReceiveBufferPerConnection: 4<<20 - 1, SendPingTimeout: time.Minute},
@@ -96,6 +99,24 @@ func crashOnPanic(n *group.Node) connect.ServerInterceptor {
 	}
 }
 
+// countCalls leaves out those that the door turned away, which never named a procedure.
+func countCalls(n *group.Node) connect.ServerInterceptor {
+	calls := n.Monitor.NewCounterVec(prometheus.CounterOpts{
+		Name: "calls_total", Help: "Calls to the API that have ended: OK, FAILED, or the reason for which they were refused as a whole.",
+	}, []string{"procedure", "result"})
+	return func(next connect.ServerFunc) connect.ServerFunc {
+		return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
+			err := next(ctx, spec, stream)
+			result := "OK"
+			if err != nil {
+				result = cmp.Or(string(api.ReasonOf(err)), "FAILED")
+			}
+			calls.WithLabelValues(path.Base(spec.Procedure), result).Inc()
+			return err
+		}
+	}
+}
+
 type nodeService struct {
 	node   *group.Node
 	cycles Cycles
@@ -110,6 +131,14 @@ func (s nodeService) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoRe
 	}
 	if info.Ready {
 		info.ClosedCycle, info.SettledCycle = s.cycles()
+		info.DueMs, info.Halted = n.Net().Cutoff(info.SettledCycle+1).UnixMilli(), n.Net().Halted
+	}
+	if n.Staffing != nil {
+		staff := n.Staffing()
+		info.Workers, info.SilentWorkers, info.UnservedShards = staff.Workers, staff.Silent, staff.Unserved
+	}
+	for _, id := range n.Hears() {
+		info.Hears = append(info.Hears, id.String())
 	}
 	return info, nil
 }

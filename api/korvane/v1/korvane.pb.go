@@ -2466,10 +2466,19 @@ type GetInfoResponse struct {
 	// The node that proposes next in its group.
 	Proposer string `protobuf:"bytes,6,opt,name=proposer,proto3" json:"proposer,omitempty"`
 	// The last cycle that is closed (authorities only), and the last that is committed.
-	ClosedCycle   uint64 `protobuf:"varint,7,opt,name=closed_cycle,json=closedCycle,proto3" json:"closed_cycle,omitempty"`
-	SettledCycle  uint64 `protobuf:"varint,8,opt,name=settled_cycle,json=settledCycle,proto3" json:"settled_cycle,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClosedCycle  uint64 `protobuf:"varint,7,opt,name=closed_cycle,json=closedCycle,proto3" json:"closed_cycle,omitempty"`
+	SettledCycle uint64 `protobuf:"varint,8,opt,name=settled_cycle,json=settledCycle,proto3" json:"settled_cycle,omitempty"`
+	// The other nodes that it has heard from in the last moment.
+	Hears []string `protobuf:"bytes,20,rep,name=hears,proto3" json:"hears,omitempty"`
+	// The cut-off of the cycle after the last that is committed, and whether governance has halted settlement.
+	DueMs  int64 `protobuf:"varint,21,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"`
+	Halted bool  `protobuf:"varint,22,opt,name=halted,proto3" json:"halted,omitempty"`
+	// How many workers an authority has, which of them are silent, and for which shards none of its processes answers.
+	Workers        uint32   `protobuf:"varint,23,opt,name=workers,proto3" json:"workers,omitempty"`
+	SilentWorkers  []uint32 `protobuf:"varint,24,rep,packed,name=silent_workers,json=silentWorkers,proto3" json:"silent_workers,omitempty"`
+	UnservedShards []uint32 `protobuf:"varint,25,rep,packed,name=unserved_shards,json=unservedShards,proto3" json:"unserved_shards,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetInfoResponse) Reset() {
@@ -2556,6 +2565,48 @@ func (x *GetInfoResponse) GetSettledCycle() uint64 {
 		return x.SettledCycle
 	}
 	return 0
+}
+
+func (x *GetInfoResponse) GetHears() []string {
+	if x != nil {
+		return x.Hears
+	}
+	return nil
+}
+
+func (x *GetInfoResponse) GetDueMs() int64 {
+	if x != nil {
+		return x.DueMs
+	}
+	return 0
+}
+
+func (x *GetInfoResponse) GetHalted() bool {
+	if x != nil {
+		return x.Halted
+	}
+	return false
+}
+
+func (x *GetInfoResponse) GetWorkers() uint32 {
+	if x != nil {
+		return x.Workers
+	}
+	return 0
+}
+
+func (x *GetInfoResponse) GetSilentWorkers() []uint32 {
+	if x != nil {
+		return x.SilentWorkers
+	}
+	return nil
+}
+
+func (x *GetInfoResponse) GetUnservedShards() []uint32 {
+	if x != nil {
+		return x.UnservedShards
+	}
+	return nil
 }
 
 type GetEvidenceRequest struct {
@@ -2893,7 +2944,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12-\n" +
 	"\averdict\x18\x04 \x01(\x0e2\x13.korvane.v1.VerdictR\averdict\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\"\x10\n" +
-	"\x0eGetInfoRequest\"\xf4\x01\n" +
+	"\x0eGetInfoRequest\"\xa3\x03\n" +
 	"\x0fGetInfoResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\fgenesis_hash\x18\x02 \x01(\fR\vgenesisHash\x12\x14\n" +
@@ -2902,7 +2953,13 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\aapplied\x18\x05 \x01(\x04R\aapplied\x12\x1a\n" +
 	"\bproposer\x18\x06 \x01(\tR\bproposer\x12!\n" +
 	"\fclosed_cycle\x18\a \x01(\x04R\vclosedCycle\x12#\n" +
-	"\rsettled_cycle\x18\b \x01(\x04R\fsettledCycle\"\x14\n" +
+	"\rsettled_cycle\x18\b \x01(\x04R\fsettledCycle\x12\x14\n" +
+	"\x05hears\x18\x14 \x03(\tR\x05hears\x12\x15\n" +
+	"\x06due_ms\x18\x15 \x01(\x03R\x05dueMs\x12\x16\n" +
+	"\x06halted\x18\x16 \x01(\bR\x06halted\x12\x18\n" +
+	"\aworkers\x18\x17 \x01(\rR\aworkers\x12%\n" +
+	"\x0esilent_workers\x18\x18 \x03(\rR\rsilentWorkers\x12'\n" +
+	"\x0funserved_shards\x18\x19 \x03(\rR\x0eunservedShards\"\x14\n" +
 	"\x12GetEvidenceRequest\"G\n" +
 	"\x13GetEvidenceResponse\x120\n" +
 	"\bevidence\x18\x01 \x03(\v2\x14.korvane.v1.EvidenceR\bevidence\"J\n" +

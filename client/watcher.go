@@ -1,0 +1,71 @@
+package client
+
+import (
+	"context"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
+	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/protocol/edsig"
+)
+
+// A Watcher reads what one authority tells its own operator. It asks once, and takes that node's word.
+type Watcher struct {
+	Node   protocol.NodeID
+	handle *Handle
+}
+
+// AsWatcher returns a reader for the holder of an authority's watch key.
+func (c *Client) AsWatcher(authority protocol.NodeID, key edsig.Signer) *Watcher {
+	return &Watcher{authority, c.As(protocol.Watcher, key)}
+}
+
+func askOwn[R any](w *Watcher, call func(rpc.OperatorServiceClient, *pb.Pass) (*R, error)) (*R, error) {
+	n, err := w.handle.client.node(w.Node)
+	if err != nil {
+		return nil, err
+	}
+	pass, err := w.handle.pass(n)
+	if err != nil {
+		return nil, err
+	}
+	return call(n.operator, pass)
+}
+
+// Overview says where settlement stands.
+func (w *Watcher) Overview(ctx context.Context) (*pb.GetOverviewResponse, error) {
+	return askOwn(w, func(s rpc.OperatorServiceClient, pass *pb.Pass) (*pb.GetOverviewResponse, error) {
+		return s.GetOverview(ctx, &pb.GetOverviewRequest{Pass: pass})
+	})
+}
+
+// Timelines returns those of up to [api.MaxTimelines] cycles.
+func (w *Watcher) Timelines(ctx context.Context, first uint64, count int) ([]*pb.Timeline, error) {
+	response, err := askOwn(w, func(s rpc.OperatorServiceClient, pass *pb.Pass) (*pb.ListTimelinesResponse, error) {
+		return s.ListTimelines(ctx, &pb.ListTimelinesRequest{Pass: pass, FirstCycle: first, Count: uint32(count)})
+	})
+	return response.GetTimelines(), err
+}
+
+// Exposure says what is locked and reserved, and which motions are open.
+func (w *Watcher) Exposure(ctx context.Context) (*pb.GetExposureResponse, error) {
+	return askOwn(w, func(s rpc.OperatorServiceClient, pass *pb.Pass) (*pb.GetExposureResponse, error) {
+		return s.GetExposure(ctx, &pb.GetExposureRequest{Pass: pass})
+	})
+}
+
+// Shortfalls says who lacked what in a settled cycle.
+func (w *Watcher) Shortfalls(ctx context.Context, cycle uint64) (*pb.ListShortfallsResponse, error) {
+	return askOwn(w, func(s rpc.OperatorServiceClient, pass *pb.Pass) (*pb.ListShortfallsResponse, error) {
+		return s.ListShortfalls(ctx, &pb.ListShortfallsRequest{Pass: pass, Cycle: cycle})
+	})
+}
+
+// Find says what became of any member's obligation.
+func (w *Watcher) Find(ctx context.Context, id protocol.Identity) (*pb.Status, error) {
+	response, err := askOwn(w, func(s rpc.OperatorServiceClient, pass *pb.Pass) (*pb.FindObligationResponse, error) {
+		return s.FindObligation(ctx, &pb.FindObligationRequest{Pass: pass, Identity: api.FromIdentity(id)})
+	})
+	return response.GetStatus(), err
+}

@@ -1,0 +1,64 @@
+// Elements are only ever built here, from text, so nothing that a member has named can become markup.
+
+const drawn = new Set(["svg", "g", "rect", "line", "text", "circle", "title"]);
+
+// h("td.number", {title: "x"}, "text", child) makes an element. The attributes may be left out.
+export function h(name, ...parts) {
+  const [tag, ...classes] = name.split(".").filter(Boolean);
+  const element = drawn.has(tag) ? document.createElementNS("http://www.w3.org/2000/svg", tag) : document.createElement(tag);
+  element.classList.add(...classes);
+  for (const part of parts.flat(Infinity)) {
+    if (part?.constructor === Object) {
+      for (const [key, value] of Object.entries(part)) element.setAttribute(key, value);
+    } else if (part || part === 0) {
+      element.append(part);
+    }
+  }
+  return element;
+}
+
+// show changes only what differs, so that news does not disturb a click, the focus or a scroll.
+export function show(id, ...children) {
+  patch(document.getElementById(id), h("div", children));
+}
+
+function patch(old, fresh) {
+  const wanted = [...fresh.childNodes];
+  wanted.forEach((node, i) => {
+    const there = old.childNodes[i];
+    if (!there) old.append(node);
+    else if (there.nodeName !== node.nodeName) there.replaceWith(node);
+    else if (there.isEqualNode(node)) return;
+    else if (node.nodeType === Node.TEXT_NODE) there.data = node.data;
+    else {
+      for (const name of there.getAttributeNames()) if (!node.hasAttribute(name)) there.removeAttribute(name);
+      for (const { name, value } of node.attributes) if (there.getAttribute(name) !== value) there.setAttribute(name, value);
+      patch(there, node);
+    }
+  });
+  while (old.childNodes.length > wanted.length) old.lastChild.remove();
+}
+
+// A column whose heading starts with # holds numbers. A row is its cells, after any attributes.
+export function table(headings, rows) {
+  const cell = (tag, i, content) => h(headings[i].startsWith("#") ? tag + ".number" : tag, content);
+  return h("div.scroll", h("table",
+    h("thead", h("tr", headings.map((text, i) => cell("th", i, text.replace("#", ""))))),
+    h("tbody", rows.map(row => {
+      const attributes = row.length > headings.length ? row[0] : {};
+      return h("tr", attributes, row.slice(-headings.length).map((content, i) => cell("td", i, content)));
+    }))));
+}
+
+// Amounts come as text, for they can be too large for a JavaScript number.
+export const count = n => BigInt(n).toLocaleString("en-US");
+export const amount = (n, asset) => asset === "CASH" ? `${count(BigInt(n) / 100n)}.${String(BigInt(n) % 100n).padStart(2, "0")}` : count(n);
+export const hex = base64 => [...atob(base64).slice(0, 5)].map(c => c.charCodeAt(0).toString(16).padStart(2, "0")).join("");
+export const clock = ms => new Date(ms).toISOString().slice(11, 19);
+export const percent = share => share === 1 ? "100%" : `${(Math.floor(share * 1000) / 10).toFixed(1)}%`;
+
+export function duration(ms) {
+  if (ms < 1000) return `${Math.round(ms)} ms`;
+  if (ms < 120_000) return `${+(ms / 1000).toFixed(ms < 10_000 ? 1 : 0)} s`;
+  return `${Math.round(ms / 60_000)} min`;
+}

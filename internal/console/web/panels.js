@@ -1,0 +1,138 @@
+// Each panel is a function of what the page knows.
+
+import { h, table, count, amount, hex, clock, percent, duration } from "./dom.js";
+import { bars, timeline, signers, step } from "./charts.js";
+
+const none = text => h("p.none", text);
+const heading = (title, ...aside) => h("h2", title, h("span.aside", aside));
+const ledgers = { titlenet: "TitleNet", reserve: "ReserveLedger" };
+const tried = c => Number(c.settled) + Number(c.carried) + Number(c.rejected);
+const shareOf = c => tried(c) ? c.settled / tried(c) : undefined;
+const isCommitted = c => c.attempts.at(-1)?.verdict === "VERDICT_COMMIT";
+
+function finalityOf(c) {
+  const last = c.attempts.at(-1);
+  if (c.final && last?.titlenet.applied_ms && last.reserve.applied_ms) return Math.max(last.titlenet.applied_ms, last.reserve.applied_ms, c.cutoff_ms + 1) - c.cutoff_ms;
+}
+
+export function account({ state }) {
+  return [
+    h("span.muted", state.status.network), h("span.spacer"),
+    h("span.muted", state.status.council ? `as ${state.status.council.source} sees it` : "no authority of ours answers, so cycles and locks may be old"),
+    state.demo ? h("span.pill.undecided", "demo") : [h("span", state.user), h("button", { "data-logout": "" }, "Log out")],
+  ];
+}
+
+export function verdict({ state: { status }, cycles }) {
+  const tone = status.state !== "settling" ? "bad" : status.warnings.length ? "warn" : "good";
+  const last = cycles.findLast(c => c.final), next = Date.parse(status.due) - Date.parse(status.at);
+  const figure = (label, value) => h("div.figure", h("strong", value ?? "–"), h("span", label));
+  return h(`section.card.verdict.${tone}`,
+    h("div.words", { role: "status" },
+      h("p.headline", h("span.state", status.state), status.headline),
+      h("ul", [...status.waiting_for, ...status.warnings].map(line => h("li", line)))),
+    figure("last finality", last && finalityOf(last) && duration(finalityOf(last))),
+    figure("obligations settled", last && count(last.settled)),
+    figure("carried", status.council && count(status.council.carried)),
+    status.closed_cycle - status.committed_cycle > 1
+      ? figure("cycles waiting", status.closed_cycle - status.committed_cycle)
+      : figure("to the next cut-off", next > 0 ? `${Math.ceil(next / 1000)} s` : undefined));
+}
+
+export function groups({ state: { status, harmed, demo } }) {
+  const control = (node, action, label) => h("button", { "data-node": node.name, "data-action": action, "aria-label": `${label} ${node.name}` }, label);
+  return [status.groups.map(g => h("section.card",
+    heading(g.name, `${g.signing} of ${g.nodes.length} signing`,
+      h(`span.pill.${g.spare > 0 ? "commit" : g.spare ? "abort" : "risk"}`, g.spare > 0 ? `can lose ${g.spare}` : g.spare ? `lacks ${-g.spare}` : "none to spare")),
+    h("div.nodes", g.nodes.map((node, i) => h(`div.node.${{ "signing": "good", "catching up": "warn", "behind": "warn" }[node.health] ?? "bad"}`,
+      { "data-name": node.name, title: node.error ?? `${node.name}: block ${node.height}, cycle ${node.settled_cycle}` },
+      h("strong", i), h("span.health", node.health),
+      node.workers > 0 && h("div.workers", `${node.live_workers ?? 0}/${node.workers} workers`),
+      harmed && h("div.controls", harmed.includes(node.name) ? control(node, "restore", "bring back") : [control(node, "kill", "kill"), control(node, "cut", "cut")])))))),
+  demo && h("p.hint", harmed ? "Kill a node or cut its links, and watch. With fewer than a quorum, cycles wait; bring one back, and they all settle."
+    : "When the demo has told its story, you can kill nodes and cut them off here.")];
+}
+
+export function finality({ cycles, selected }, width) {
+  const done = cycles.filter(c => c.final), times = done.map(finalityOf).filter(Boolean).sort((a, b) => a - b);
+  if (!times.length) return [heading("Cut-off to finality"), none("No cycle has been timed yet.")];
+  const rank = share => duration(times[Math.ceil(share * times.length) - 1]), most = times.at(-1);
+  // After an outage, only a logarithmic scale still shows the ordinary cycles.
+  const wide = most > 20 * times[0], low = Math.ceil(Math.log10(times[0])) - 1, high = Math.ceil(Math.log10(most)), gap = step(most, 4);
+  const ticks = wide ? Array.from({ length: high - low + 1 }, (_, i) => 10 ** (low + i)) : Array.from({ length: Math.ceil(most / gap) + 1 }, (_, i) => i * gap);
+  return [heading("Cut-off to finality", `median ${rank(0.5)} · p99 ${rank(0.99)}`, h("span.legend", h("span.retried", "several attempts"))), bars({
+    width, ticks, format: duration, selected: selected?.cycle,
+    scale: ms => wide ? (Math.log10(ms) - low) / (high - low) : ms / ticks.at(-1),
+    points: done.map(c => ({ cycle: c.cycle, value: finalityOf(c), kind: c.attempts.length > 1 ? "retried" : "lock", label: finalityOf(c) ? duration(finalityOf(c)) : "not timed" })),
+  })];
+}
+
+export function share({ cycles, selected }, width) {
+  const done = cycles.filter(c => c.final), shares = done.map(shareOf).filter(s => s !== undefined);
+  if (!shares.length) return [heading("Share settled"), none("No cycle has had an obligation yet.")];
+  const sum = field => done.reduce((total, c) => total + Number(c[field]), 0);
+  return [heading("Share settled", `${count(sum("settled"))} settled · ${count(sum("rejected"))} rejected · least ${percent(Math.min(...shares))}`), bars({
+    width, ticks: [0, 0.25, 0.5, 0.75, 1], scale: s => s, format: s => `${s * 100}%`, selected: selected?.cycle,
+    points: done.map(c => ({ cycle: c.cycle, value: shareOf(c), kind: "commit", label: tried(c) ? `${percent(shareOf(c))} of ${count(tried(c))}` : "empty" })),
+  })];
+}
+
+export function story({ selected: c, pinned, state }, width) {
+  if (!c) return [heading("Timeline"), none("No cycle has been cut yet.")];
+  const outcome = finalityOf(c) ? `final after ${duration(finalityOf(c))}` : c.final ? "final" : "under way";
+  return [
+    heading(`Cycle ${c.cycle}`, `cut-off ${clock(c.cutoff_ms)} UTC · ${outcome}`, pinned && h("button", { "data-cycle": "" }, "Follow the latest")),
+    c.attempts.some(a => !a.proposed_ms) && none("This authority was away or catching up then, so it lacks some times and signers."),
+    timeline(c, Math.max(width, 480), Date.parse(state.status.at)),
+  ];
+}
+
+export function list({ cycles, selected }) {
+  return [heading("Cycles", `the last ${cycles.length}`), table(["Cycle", "#Finality", "#Tries", "#Settled", "#Left out"], cycles.toReversed().map(c => [
+    { "data-cycle": c.cycle, "aria-current": c === selected }, h("button.link", c.cycle), finalityOf(c) ? duration(finalityOf(c)) : c.final ? "–" : "waiting",
+    c.attempts.length, isCommitted(c) ? count(c.settled) : "", isCommitted(c) ? count(tried(c) - c.settled) : "",
+  ]))];
+}
+
+export function shortfalls({ shortfalls: s }) {
+  if (!s) return [heading("Shortfalls"), none("No cycle has settled yet.")];
+  const title = `Shortfalls in cycle ${s.cycle}`;
+  if (!s.accounts?.length) return [heading(title), none(s.error ?? "Nobody was short.")];
+  return [heading(title, `${count(s.total)} ${s.total === "1" ? "account" : "accounts"}`), table(["Member", "Asset", "#Lacked up to", "#Carried", "#Rejected"],
+    s.accounts.map(a => [a.member, a.asset, amount(a.lacked, a.asset), count(a.carried), count(a.rejected)]))];
+}
+
+export function exposure({ state: { exposure: e, status: { council } } }) {
+  if (!e) return [heading("Open locks and reservations"), none("Not known.")];
+  const age = council?.lock_age_seconds * 1000;
+  return [
+    heading("Open locks and reservations", council && `${count(council.reservations)} held · ${amount(e.reserved_cash, "CASH")} in cash`),
+    e.locks.map(l => h("p.lock-line", h(`span.pill.${{ locked: "commit", refused: "abort" }[l.state] ?? "risk"}`, l.state),
+      `${ledgers[l.ledger]}, cycle ${l.cycle}, attempt ${l.attempt}: ${count(l.legs)} legs`, l.cash !== "0" && `, ${amount(l.cash, "CASH")} in cash`)),
+    h("p.lock-line.muted", age ? `The oldest lock that a ledger may hold is ${duration(age)} old.` : e.locks.length ? "" : "Nothing is locked for a cycle."),
+    e.reservations.length ? table(["Member", "For", "Id", "Asset", "#Amount", "#Since"],
+      e.reservations.map(r => [r.member, r.beneficiary, r.id, r.asset, amount(r.amount, r.asset), r.since_cycle])) : none("No reservation is held."),
+  ];
+}
+
+export function governance({ state: { exposure: e } }) {
+  return [heading("Pending governance"), !e?.motions.length ? none(e ? "No motion is open." : "Not known.") : h("div.scroll", e.motions.map(m => h("div.motion",
+    h("h3", h("code", hex(m.digest)), h("span.pill.risk", `${m.approvals.length} of 5 approvals`), h("span.spacer"), signers(m.approvals, 7)),
+    h("ul", m.changes.map(change => h("li", change))),
+    h("p.muted", `Moved by authority/${m.mover}, and lapses ${new Date(m.lapses_ms).toISOString().slice(0, 16).replace("T", " ")} UTC. `, m.note && h("q", m.note)))))];
+}
+
+export function found({ found: f }) {
+  if (!f) return null;
+  if (f.error || f.state === "STATE_UNSPECIFIED") return h("p.bad", f.error ?? f.refusal.message);
+  const link = n => h("button.link", { "data-cycle": n }, `cycle ${n}`), short = f.shortfall;
+  const [tone, ...words] = {
+    STATE_UNKNOWN: ["undecided", "No obligation is saved under that identity."],
+    STATE_PENDING: ["risk", "Saved for ", link(f.first_cycle), ", which has no verdict yet."],
+    STATE_CARRIED: ["risk", "Saved for ", link(f.first_cycle), ", and last left out of ", link(f.cycle), "."],
+    STATE_SETTLED: ["commit", "Saved for ", link(f.first_cycle), ", and settled in ", link(f.cycle), "."],
+    STATE_REJECTED: ["abort", "Saved for ", link(f.first_cycle), ", and rejected in ", link(f.cycle), "."],
+  }[f.state];
+  return h("p", h(`span.pill.${tone}`, f.state.slice(6).toLowerCase()), " ", words, " ",
+    short ? `${short.member} lacked ${amount(short.lacked, short.asset)} of ${short.asset}.` : f.refusal?.message);
+}

@@ -1,0 +1,232 @@
+package status
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/protocol"
+)
+
+// A cycle is late a tenth of its length after its cut-off, within these bounds.
+const minGrace, maxGrace = 2 * time.Second, 30 * time.Second
+
+var titles = [...]string{protocol.Council: "Council", protocol.TitleNet: "TitleNet", protocol.ReserveLedger: "ReserveLedger"}
+
+func nodesOf(g protocol.Group, keep func(protocol.NodeID) bool) (ids []protocol.NodeID) {
+	for i := range g.Size() {
+		if keep(g.Node(i)) {
+			ids = append(ids, g.Node(i))
+		}
+	}
+	return ids
+}
+
+func (s *survey) ready(id protocol.NodeID) bool {
+	return s.errs[id] == nil && s.infos[id].Ready && s.infos[id].GenesisHash == s.network.Hash
+}
+
+// vouched returns the highest figure that some honest node has reached. If too few answer
+// for that, it is the lowest that any gives.
+func (s *survey) vouched(g protocol.Group, figure func(client.Info) uint64) uint64 {
+	var figures []uint64
+	for _, id := range nodesOf(g, s.ready) {
+		figures = append(figures, figure(s.infos[id]))
+	}
+	if len(figures) == 0 {
+		return 0
+	}
+	slices.Sort(figures)
+	return figures[max(0, len(figures)-1-g.Faults())]
+}
+
+func (s *survey) settled(g protocol.Group) uint64 {
+	return s.vouched(g, func(i client.Info) uint64 { return i.SettledCycle })
+}
+
+func (s *survey) health(id protocol.NodeID) Health {
+	g, info := id.Group(), s.infos[id]
+	answering := nodesOf(g, func(other protocol.NodeID) bool { return s.errs[other] == nil })
+	linked := nodesOf(g, func(other protocol.NodeID) bool { return other == id || info.Hears[other] && s.infos[other].Hears[id] })
+	switch {
+	case s.convicted[id]:
+		return Convicted
+	case s.errs[id] != nil:
+		return Down
+	case info.GenesisHash != s.network.Hash:
+		return Stranger
+	case !info.Ready:
+		return CatchingUp
+	case 2*len(linked) <= len(answering): // Those on the larger side are not to blame.
+		return CutOff
+	case info.SettledCycle+1 < s.settled(g):
+		return Behind
+	}
+	return Signing
+}
+
+func (s *survey) judge() Report {
+	r := Report{Network: s.network.Name, At: s.at, State: Settling, WaitingFor: []string{}, Warnings: []string{}}
+	r.Closed = s.vouched(protocol.Council, func(i client.Info) uint64 { return i.ClosedCycle })
+	r.Committed = s.settled(protocol.Council)
+	// A ledger that is wholly silent leaves only the other to go by, and the report says that it is.
+	r.Final = ^uint64(0)
+	for _, g := range protocol.Groups {
+		r.addGroup(s, g)
+		if len(nodesOf(g, s.ready)) == 0 {
+			continue
+		}
+		due := time.UnixMilli(int64(s.vouched(g, func(i client.Info) uint64 { return uint64(i.Due.UnixMilli()) })))
+		if r.Final = min(r.Final, s.settled(g)); r.Due.IsZero() || due.Before(r.Due) {
+			r.Due = due
+		}
+	}
+	if r.Due.IsZero() {
+		r.Final = 0
+	}
+	overview := r.addCouncil(s)
+	r.addShards(s)
+
+	late := s.at.Sub(r.Due)
+	overdue := !r.Due.IsZero() && late > min(max(time.Duration(s.network.CycleMS)*time.Millisecond/10, minGrace), maxGrace)
+	when := "Nothing can settle."
+	if overdue {
+		when = fmt.Sprintf("Cycle %d is %v past its cut-off.", r.Final+1, late.Round(time.Second))
+	}
+	halted := s.vouched(protocol.Council, func(i client.Info) uint64 { return map[bool]uint64{true: 1}[i.Halted] }) == 1
+	switch {
+	case !slices.Contains(s.errs[:], nil):
+		r.State, r.Headline = Unreachable, "No node answers."
+		r.WaitingFor = []string{fmt.Sprintf("The network is not running, or cannot be reached from here: %v", s.errs[0])}
+	case r.State == Stalled:
+		r.Headline = when
+	case halted:
+		r.State, r.Headline = Halted, "Governance has halted settlement."
+		r.WaitingFor = append(r.WaitingFor, "Five authorities' operators must approve a motion to resume.")
+	case overdue:
+		r.State, r.Headline = Late, when
+		r.WaitingFor = append(s.brokenLinks(), s.step(&r, overview))
+	case r.Final == 0:
+		r.Headline = "The first cycle is open."
+	default:
+		r.Headline = fmt.Sprintf("Cycle %d is final on both ledgers.", r.Final)
+	}
+	return r
+}
+
+func (r *Report) addGroup(s *survey, g protocol.Group) {
+	group := Group{Name: titles[g], Quorum: g.Quorum()}
+	var missing []string
+	for i := range g.Size() {
+		id := g.Node(i)
+		n := Node{Name: id.String(), Health: s.health(id), Height: s.infos[id].Height, Settled: s.infos[id].SettledCycle}
+		n.Workers = int(s.infos[id].Workers)
+		n.LiveWorkers = max(0, n.Workers-len(s.infos[id].SilentWorkers))
+		if s.errs[id] != nil {
+			n.Error = s.errs[id].Error()
+		}
+		if group.Nodes = append(group.Nodes, n); n.Health == Signing {
+			group.Signing++
+		} else {
+			missing = append(missing, fmt.Sprintf("%s (%s)", id, n.Health))
+		}
+		if n.Health == Convicted {
+			r.Warnings = append(r.Warnings, fmt.Sprintf("%s has signed contradictory statements. Keep the proof: korvane evidence --json", id))
+		}
+	}
+	group.Spare = group.Signing - group.Quorum
+	switch {
+	case group.Spare < 0:
+		r.State = Stalled
+		r.WaitingFor = append(r.WaitingFor, fmt.Sprintf("%s needs %d more of: %s.", group.Name, -group.Spare, strings.Join(missing, ", ")))
+	case group.Spare == 0:
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%s has no signer to spare, for want of %s.", group.Name, strings.Join(missing, ", ")))
+	}
+	r.Groups = append(r.Groups, group)
+}
+
+// addShards tells of workers that are lost. Intake needs five authorities for each shard.
+func (r *Report) addShards(s *survey) {
+	signing := nodesOf(protocol.Council, func(id protocol.NodeID) bool { return s.health(id) == Signing })
+	for _, id := range signing {
+		if silent := s.infos[id].SilentWorkers; len(silent) > 0 {
+			r.Warnings = append(r.Warnings, fmt.Sprintf("%s does not hear its workers %v.", id, silent[:min(len(silent), 16)]))
+		}
+	}
+	var stuck, bare []int
+	for shard := range s.network.Shards {
+		serving := len(slices.DeleteFunc(slices.Clone(signing), func(id protocol.NodeID) bool {
+			return slices.Contains(s.infos[id].UnservedShards, uint32(shard))
+		}))
+		switch spare := serving - protocol.Council.Quorum(); {
+		case serving == len(signing):
+		case spare < 0:
+			stuck = append(stuck, shard)
+		case spare == 0:
+			bare = append(bare, shard)
+		}
+	}
+	if len(stuck) > 0 {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("Shards %v take no obligations, for fewer than five authorities run them.", stuck))
+	}
+	if len(bare) > 0 {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("Shards %v have no signer to spare, for only five authorities run them.", bare))
+	}
+}
+
+// addCouncil takes the word of the first authority that signs or, if none does, that answered.
+func (r *Report) addCouncil(s *survey) *pb.GetOverviewResponse {
+	for _, id := range nodesOf(protocol.Council, func(id protocol.NodeID) bool { return s.refused[id] }) {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%s refuses the watch key: it is not that node's, or one of the two clocks is wrong.", id))
+	}
+	told := nodesOf(protocol.Council, func(id protocol.NodeID) bool { return s.overviews[id] != nil })
+	if len(told) == 0 {
+		return nil
+	}
+	id := told[max(0, slices.IndexFunc(told, func(id protocol.NodeID) bool { return s.health(id) == Signing }))]
+	o := s.overviews[id]
+	r.Council = &Council{id.String(), o.LockAgeMs / 1000, o.Carried, o.Reservations, o.OpenRequests}
+	return o
+}
+
+// brokenLinks tells of groups that are well in themselves, and too few of which hear enough of another.
+func (s *survey) brokenLinks() (broken []string) {
+	for _, ledger := range protocol.Ledgers {
+		for _, pair := range [][2]protocol.Group{{protocol.Council, ledger}, {ledger, protocol.Council}} {
+			hearer, speaker := pair[0], pair[1]
+			if len(nodesOf(hearer, func(id protocol.NodeID) bool {
+				return len(nodesOf(speaker, func(other protocol.NodeID) bool { return s.infos[id].Hears[other] })) >= speaker.Quorum()
+			})) < hearer.Quorum() {
+				broken = append(broken, fmt.Sprintf("%s does not hear %s: check the links between them.", titles[hearer], titles[speaker]))
+			}
+		}
+	}
+	return broken
+}
+
+// step says what has to happen next to the oldest cycle that is not final.
+func (s *survey) step(r *Report, o *pb.GetOverviewResponse) string {
+	cycle := r.Final + 1
+	var ledgers []string
+	for _, ledger := range protocol.Ledgers {
+		if r.Committed >= cycle && s.settled(ledger) < cycle || r.Committed < cycle && slices.Contains(o.GetAwaited(), ledger.String()) {
+			ledgers = append(ledgers, titles[ledger])
+		}
+	}
+	switch who := strings.Join(ledgers, " and "); {
+	case r.Committed >= cycle:
+		return fmt.Sprintf("Cycle %d is committed, and waits for %s to apply it.", cycle, who)
+	case r.Closed < cycle:
+		return fmt.Sprintf("Cycle %d waits to be cut and netted. A cut takes five authorities whose clocks say that it is due.", cycle)
+	case o == nil:
+		return fmt.Sprintf("Cycle %d is cut, and has no verdict. With an authority's watch key, this would say whose answer it waits for.", cycle)
+	case o.Attempt != 0 && who != "":
+		return fmt.Sprintf("Attempt %d at cycle %d waits for %s to answer the lock.", o.Attempt, cycle, who)
+	case who != "":
+		return fmt.Sprintf("An attempt at cycle %d was aborted, and the next waits for %s to take the abort.", cycle, who)
+	}
+	return fmt.Sprintf("Cycle %d waits for the council's next attempt.", cycle)
+}

@@ -1,0 +1,67 @@
+package status
+
+import (
+	"fmt"
+	"strings"
+	"text/tabwriter"
+	"time"
+)
+
+// String lays the report out in one screen.
+func (r Report) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "%s: %s", strings.ToUpper(string(r.State)), r.Headline)
+	if next := r.Due.Sub(r.At); r.State == Settling && next > 0 {
+		fmt.Fprintf(&b, " The next cut-off is in %v.", next.Round(time.Second/10))
+	}
+	b.WriteString("\n")
+	for _, line := range r.WaitingFor {
+		fmt.Fprintf(&b, "  > %s\n", line)
+	}
+	if r.State == Unreachable {
+		return b.String()
+	}
+	for _, line := range r.Warnings {
+		fmt.Fprintf(&b, "  ! %s\n", line)
+	}
+
+	w := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
+	fmt.Fprint(w, "\n\tsigning\tquorum\tcan lose\tnodes\n")
+	for _, g := range r.Groups {
+		var nodes, others []string
+		for i, n := range g.Nodes {
+			if n.Health == Signing {
+				nodes = append(nodes, fmt.Sprint(i))
+			} else {
+				nodes, others = append(nodes, "-"), append(others, fmt.Sprintf("%d %s", i, n.Health))
+			}
+		}
+		spare := fmt.Sprint(g.Spare, " more")
+		if g.Spare < 0 {
+			spare = fmt.Sprint("lacks ", -g.Spare)
+		}
+		list := fmt.Sprintf("%-13s  %s", strings.Join(nodes, " "), strings.Join(others, ", "))
+		fmt.Fprintf(w, "%s\t%d of %d\t%d\t%s\t%s\n", g.Name, g.Signing, len(g.Nodes), g.Quorum, spare, strings.TrimSpace(list))
+	}
+	_ = w.Flush() // A builder takes everything.
+
+	fmt.Fprintf(&b, "\nCycles: %d cut, %d committed, %d final.\n", r.Closed, r.Committed, r.Final)
+	var workers []string
+	for i, n := range r.Groups[0].Nodes {
+		if n.Workers > 0 {
+			workers = append(workers, fmt.Sprintf("%d: %d/%d", i, n.LiveWorkers, n.Workers))
+		}
+	}
+	if len(workers) > 0 {
+		fmt.Fprintf(&b, "Workers live, by authority:  %s\n", strings.Join(workers, "  "))
+	}
+	if c := r.Council; c != nil {
+		locks := "nothing is locked for a cycle"
+		if c.LockAgeSeconds > 0 {
+			locks = fmt.Sprintf("the oldest lock is %.1f s old", c.LockAgeSeconds)
+		}
+		fmt.Fprintf(&b, "By %s, %s.\nObligations carried: %d. Reservations held: %d, with %d requests open.\n",
+			c.Source, locks, c.Carried, c.Reservations, c.OpenRequests)
+	}
+	return b.String()
+}

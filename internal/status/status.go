@@ -1,0 +1,138 @@
+// Package status says whether a network is settling and, if not, what it waits for.
+//
+// It goes by what all 15 nodes tell anybody, so it needs no key and works when they
+// cannot agree on anything. A figure counts only if more nodes vouch for it than may lie.
+// An authority's watch key adds what the council is doing just now.
+package status
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/protocol"
+)
+
+// A State is the verdict on a network.
+type State string
+
+// Only Settling means that no cycle is being held up.
+const (
+	Settling    State = "settling"
+	Late        State = "late"    // every group has its quorum, and yet a cycle is overdue
+	Stalled     State = "stalled" // some group has no quorum
+	Halted      State = "halted"  // by governance
+	Unreachable State = "unreachable"
+)
+
+// A Health is the verdict on a node. Only one that is Signing counts towards a quorum.
+type Health string
+
+// The kinds of health.
+const (
+	Signing    Health = "signing"
+	Down       Health = "no answer"
+	CatchingUp Health = "catching up"
+	Behind     Health = "behind"
+	CutOff     Health = "cut off"
+	Stranger   Health = "other genesis"
+	Convicted  Health = "has lied"
+)
+
+// A Report is one look at a network.
+type Report struct {
+	Network  string    `json:"network"`
+	At       time.Time `json:"at"`
+	State    State     `json:"state"`
+	Headline string    `json:"headline"`
+	// WaitingFor says what holds settlement up, and Warnings what may come to.
+	WaitingFor []string `json:"waiting_for"`
+	Warnings   []string `json:"warnings"`
+
+	// The last cycles that the council has cut and committed, and that both ledgers have applied.
+	Closed    uint64 `json:"closed_cycle"`
+	Committed uint64 `json:"committed_cycle"`
+	Final     uint64 `json:"final_cycle"`
+	// Due is the cut-off of the cycle after Final.
+	Due time.Time `json:"due,omitzero"`
+
+	Groups []Group `json:"groups"`
+	// Council is nil without a watch key that an authority takes.
+	Council *Council `json:"council,omitempty"`
+}
+
+// A Group is the health of the council or of a ledger.
+type Group struct {
+	Name    string `json:"name"`
+	Quorum  int    `json:"quorum"`
+	Signing int    `json:"signing"`
+	// Spare is how many more signers can be lost. Below zero, so many must come back.
+	Spare int    `json:"spare"`
+	Nodes []Node `json:"nodes"`
+}
+
+// A Node is what one node says of itself, and the verdict on it.
+type Node struct {
+	Name    string `json:"name"`
+	Health  Health `json:"health"`
+	Height  uint64 `json:"height"`
+	Settled uint64 `json:"settled_cycle"`
+	// An authority has so many workers, and so many of them report to it.
+	Workers     int `json:"workers,omitempty"`
+	LiveWorkers int `json:"live_workers,omitempty"`
+	// Error says why it gave no answer.
+	Error string `json:"error,omitempty"`
+}
+
+// Council is what one authority has told its operator.
+type Council struct {
+	Source         string  `json:"source"`
+	LockAgeSeconds float64 `json:"lock_age_seconds"`
+	Carried        uint64  `json:"carried"`
+	Reservations   uint64  `json:"reservations"`
+	OpenRequests   uint64  `json:"open_requests"`
+}
+
+// A survey is the answers from which a report is made.
+type survey struct {
+	network   *protocol.Network
+	at        time.Time
+	infos     [protocol.Nodes]client.Info
+	errs      [protocol.Nodes]error
+	convicted [protocol.Nodes]bool
+	overviews [protocol.Authorities]*pb.GetOverviewResponse
+	refused   [protocol.Authorities]bool
+}
+
+// Take asks every node at once, and waits for those that are silent until ctx ends.
+func Take(ctx context.Context, c *client.Client, watchers ...*client.Watcher) Report {
+	s := survey{network: c.Network(), at: time.Now()}
+	var calls sync.WaitGroup
+	var mu sync.Mutex
+	for id := range protocol.NodeID(protocol.Nodes) {
+		calls.Go(func() { s.infos[id], s.errs[id] = c.UnconfirmedInfo(ctx, id) })
+		calls.Go(func() {
+			convictions, _ := c.Evidence(ctx, id) // The other call tells of a node that is silent.
+			mu.Lock()
+			defer mu.Unlock()
+			for _, conviction := range convictions {
+				for _, liar := range conviction.Liars {
+					s.convicted[liar] = true
+				}
+			}
+		})
+	}
+	for _, o := range watchers {
+		calls.Go(func() {
+			overview, err := o.Overview(ctx)
+			mu.Lock()
+			defer mu.Unlock()
+			s.overviews[o.Node], s.refused[o.Node] = overview, api.ReasonOf(err) == protocol.BadPass
+		})
+	}
+	calls.Wait()
+	return s.judge()
+}

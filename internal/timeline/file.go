@@ -1,0 +1,52 @@
+package timeline
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"os"
+)
+
+// A File keeps finished timelines across restarts, one to a line. It is never synced: to lose
+// it costs only the times in a plot, and a sync would compete with the log's.
+type File struct {
+	path  string
+	lines int
+}
+
+// OpenFile returns the timelines that can still be read from a file, which need not exist.
+func OpenFile(path string) (*File, []Times) {
+	f := &File{path: path}
+	var all []Times
+	for _, name := range []string{path + ".old", path} {
+		data, _ := os.ReadFile(name)
+		f.lines = 0
+		for line := range bytes.Lines(data) {
+			var t Times
+			if json.Unmarshal(line, &t) == nil && len(t.Attempts) > 0 {
+				all, f.lines = append(all, t), f.lines+1
+			}
+		}
+	}
+	return f, all[max(0, len(all)-Kept):]
+}
+
+// Append adds a timeline.
+func (f *File) Append(t Times) error {
+	if f.lines++; f.lines > Kept {
+		if f.lines = 1; os.Rename(f.path, f.path+".old") != nil {
+			_ = os.Remove(f.path) // It must not grow for ever.
+		}
+	}
+	line, err := json.Marshal(t)
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	// The line's break comes first, so that one which was torn spoils no other.
+	_, err = file.Write(append([]byte{'\n'}, line...))
+	return errors.Join(err, file.Close())
+}
