@@ -27,7 +27,13 @@ the address at which its peers reach it, and the one at which members do:
 
   authority/0  a0.example:7000  a0.example:7001
 
-Give each machine genesis.json and, beside it, its node's folder. Run korvane node
+An authority's workers, numbered from 1, get lines of their own. Its shards are dealt
+out to them. With --workers, an authority that has no such lines gets so many on its
+own machine, on ports that are 100 apart.
+
+  authority/0/1  a0w1.example:7000  a0w1.example:7001
+
+Give each machine genesis.json and, beside it, its process's folder. Run korvane node
 there, and run it again whenever it exits with code 75. A machine that is to run
 korvane replay --cluster needs genesis.json, members/ and issuers/.`,
 		Example: "  korvane init --hosts hosts.txt --dir cluster --cycle 2s",
@@ -41,6 +47,8 @@ korvane replay --cluster needs genesis.json, members/ and issuers/.`,
 			if err != nil {
 				return fmt.Errorf("%s: %w", hostsFile, err)
 			}
+			hosts.AddWorkers(f.workers)
+			f.workers = hosts.MostWorkers()
 			g, err := f.genesis()
 			if err != nil {
 				return err

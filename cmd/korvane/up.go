@@ -36,12 +36,12 @@ func upCommand() *cobra.Command {
 interrupted.
 
 The first run makes the keys and the genesis in --dir. Later runs go on with the
-data that is there, under the rules with which it was made.`,
+data that is there, under the rules with which it was made. Give the same --workers
+each time: a shard that finds itself in another process has to be built again.`,
 		Args: cobra.NoArgs,
 		RunE: f.run,
 	}
 	f.define(cmd)
-	cmd.Flags().IntVar(&f.workers, "workers", 0, "worker processes at each authority; with 0 it is one process")
 	return cmd
 }
 
@@ -53,6 +53,7 @@ func (f *upFlags) define(cmd *cobra.Command) {
 	flags.IntVar(&f.securities, "securities", 3000, "number of securities")
 	flags.StringVar(&f.exclusion, "exclusion", protocol.ExcludeObligation, `what a shortfall leaves out: "obligation" or "member"`)
 	flags.IntVar(&f.shards, "shards", 0, "number of intake shards (default 1, or one for each worker)")
+	flags.IntVar(&f.workers, "workers", 0, "worker processes at each authority; with 0 it is one process")
 }
 
 func (f *upFlags) run(cmd *cobra.Command, _ []string) error {

@@ -76,6 +76,12 @@ func ParseShards(text string, count int) (shards []int, _ error) {
 	return slices.Compact(shards), nil
 }
 
+// ForWorker turns an authority's settings into those of a worker that is reached at these addresses.
+func (f File) ForWorker(id WorkerID, shards []int, peerAddress, apiAddress string) File {
+	f.Name, f.Shards, f.PeerAddress, f.APIAddress = id.String(), FormatShards(shards), peerAddress, apiAddress
+	return f
+}
+
 func (f File) loadShards(n *Node) (err error) {
 	switch {
 	case n.Worker != 0 && (f.Shards == "" || !IsAddress(f.PeerAddress) || !IsAddress(f.APIAddress)):

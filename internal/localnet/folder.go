@@ -136,9 +136,12 @@ func (c *Cluster) saveGenesis(g protocol.Genesis) error {
 func (n *node) saveConfig() error {
 	c := n.cluster
 	f := config.FileBeside(n.id, n.address(peerPort), n.address(apiPort))
-	f.DebugListen, f.ClockOffset, f.Shards = n.address(debugPort), n.options.ClockOffset.String(), n.shards
+	f.DebugListen, f.ClockOffset = n.address(debugPort), n.options.ClockOffset.String()
 	if n.worker != 0 {
-		f = workerFile(f, n.name(), f.PeerListen, f.APIListen)
+		f = f.ForWorker(n.name(), n.shards, f.PeerListen, f.APIListen)
+		f.KeyFile = filepath.Join("..", folderOf(config.WorkerID{Node: n.id}), keyFile)
+	} else if n.delegates {
+		f.Shards = config.FormatShards(nil)
 	}
 	for to, relays := range c.relays[n.id] {
 		for worker, r := range relays {
@@ -146,11 +149,4 @@ func (n *node) saveConfig() error {
 		}
 	}
 	return f.Write(n.path(configFile))
-}
-
-// workerFile turns an authority's settings into those of a worker whose folder lies beside its own.
-func workerFile(f config.File, id config.WorkerID, peerAddress, apiAddress string) config.File {
-	f.Name, f.PeerAddress, f.APIAddress = id.String(), peerAddress, apiAddress
-	f.KeyFile = filepath.Join("..", folderOf(config.WorkerID{Node: id.Node}), keyFile)
-	return f
 }

@@ -1,20 +1,27 @@
 package localnet
 
 import (
+	"errors"
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 
 	"korvane.example/korvane/internal/config"
+	"korvane.example/korvane/internal/disk"
 	"korvane.example/korvane/protocol"
 )
 
-// Hosts says, by NodeID, where each node is reached by its peers and by members.
-type Hosts [protocol.Nodes]struct{ Peer, API string }
+// A Host says where one process is reached by its peers and by members.
+type Host struct{ Peer, API string }
 
-// ParseHosts reads a line for each node: its name, its address for peers and its
-// address for members. A # begins a comment.
+// Hosts lists, by NodeID, the host of each node's own process and then those of its workers.
+type Hosts [protocol.Nodes][]Host
+
+// ParseHosts reads a line for each node and each worker: its name, its address for
+// peers and its address for members. A # begins a comment.
 func ParseHosts(text string) (hosts Hosts, err error) {
 	taken := map[string]bool{}
 	for i, line := range strings.Split(text, "\n") {
@@ -26,8 +33,10 @@ func ParseHosts(text string) (hosts Hosts, err error) {
 		}
 	}
 	for _, id := range All() {
-		if hosts[id].Peer == "" {
-			return hosts, fmt.Errorf("there is no line for %s", id)
+		for worker := range max(len(hosts[id]), 1) {
+			if worker == len(hosts[id]) || hosts[id][worker] == (Host{}) {
+				return hosts, fmt.Errorf("there is no line for %s", config.WorkerID{Node: id, Worker: worker})
+			}
 		}
 	}
 	return hosts, nil
@@ -37,7 +46,7 @@ func (h *Hosts) add(fields []string, taken map[string]bool) error {
 	if len(fields) != 3 {
 		return fmt.Errorf("write a node's name and two addresses, not %q", strings.Join(fields, " "))
 	}
-	id, err := protocol.ParseNodeID(fields[0])
+	id, err := config.ParseWorkerID(fields[0])
 	if err != nil {
 		return err
 	}
@@ -53,12 +62,38 @@ func (h *Hosts) add(fields []string, taken map[string]bool) error {
 		}
 		taken[field] = true
 	}
-	h[id].Peer, h[id].API = fields[1], fields[2]
+	for len(h[id.Node]) <= id.Worker {
+		h[id.Node] = append(h[id.Node], Host{})
+	}
+	h[id.Node][id.Worker] = Host{fields[1], fields[2]}
 	return nil
 }
 
-// LayOut makes the folder that [Create] would, but for nodes that others will
-// start on the given hosts. It keeps the origin that g has.
+// AddWorkers gives so many workers to each authority that has none. They share
+// its machine, on ports that are a hundred apart.
+func (h *Hosts) AddWorkers(count int) {
+	shift := func(address string, worker int) string {
+		host, port, _ := net.SplitHostPort(address)
+		number, _ := strconv.Atoi(port)
+		return net.JoinHostPort(host, strconv.Itoa(number+100*worker))
+	}
+	for id, hosts := range h[:protocol.Authorities] {
+		for worker := 1; worker <= count && len(hosts) == 1; worker++ {
+			h[id] = append(h[id], Host{shift(hosts[0].Peer, worker), shift(hosts[0].API, worker)})
+		}
+	}
+}
+
+// MostWorkers returns the number of workers at the authority that has most.
+func (h *Hosts) MostWorkers() (most int) {
+	for _, hosts := range h {
+		most = max(most, len(hosts)-1)
+	}
+	return most
+}
+
+// LayOut makes the folder that [Create] would, but for processes that others will start on
+// the given hosts. Each worker's folder has its own copy of the keys. It keeps the origin that g has.
 func LayOut(dir string, g protocol.Genesis, hosts Hosts) error {
 	if Exists(dir) {
 		return fmt.Errorf("%s already holds a cluster", dir)
@@ -71,10 +106,35 @@ func LayOut(dir string, g protocol.Genesis, hosts Hosts) error {
 	g.Origin = origin
 	for _, id := range All() {
 		info := entry(&g, id)
-		info.PeerAddress, info.APIAddress = hosts[id].Peer, hosts[id].API
-		if err := config.FileBeside(id, config.AnyInterface(info.PeerAddress), config.AnyInterface(info.APIAddress)).Write(c.ConfigPath(id)); err != nil {
+		info.PeerAddress, info.APIAddress = hosts[id][0].Peer, hosts[id][0].API
+		if err := c.layOutNode(id, hosts[id], g.Shards); err != nil {
 			return err
 		}
 	}
 	return c.saveGenesis(g)
+}
+
+func (c *Cluster) layOutNode(id protocol.NodeID, hosts []Host, shards int) error {
+	hands, errHands := Divide(shards, len(hosts)-1)
+	keys, errKeys := os.ReadFile(c.nodePath(id, keyFile))
+	if err := errors.Join(errHands, errKeys); err != nil {
+		return fmt.Errorf("%s: %w", id, err)
+	}
+	for worker, host := range hosts {
+		name := config.WorkerID{Node: id, Worker: worker}
+		folder := filepath.Join(c.dir, folderOf(name))
+		f := config.FileBeside(id, config.AnyInterface(host.Peer), config.AnyInterface(host.API))
+		if worker > 0 {
+			f = f.ForWorker(name, hands[worker-1], host.Peer, host.API)
+			if err := errors.Join(disk.MkdirAll(folder), disk.WriteFile(filepath.Join(folder, keyFile), keys)); err != nil {
+				return err
+			}
+		} else if len(hands) > 0 {
+			f.Shards = config.FormatShards(nil)
+		}
+		if err := f.Write(filepath.Join(folder, configFile)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

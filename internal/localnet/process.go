@@ -66,11 +66,12 @@ type Usage struct {
 
 // A node is the place of one process after another.
 type node struct {
-	cluster *Cluster
-	id      protocol.NodeID
-	worker  int
-	shards  string     // As in node.toml.
-	ports   *portBlock // Of a worker.
+	cluster   *Cluster
+	id        protocol.NodeID
+	worker    int
+	shards    []int      // Of a worker.
+	delegates bool       // Whether it leaves all shards to workers.
+	ports     *portBlock // Of a worker.
 
 	// mu is held throughout each action on the node.
 	mu          sync.Mutex

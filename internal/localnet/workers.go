@@ -38,7 +38,7 @@ func (c *Cluster) hire() error {
 			return err
 		}
 		for _, shards := range hands {
-			c.nodes[id].shards = "none"
+			c.nodes[id].delegates = true
 			if _, err := c.AddWorker(id, shards...); err != nil {
 				return err
 			}
@@ -62,7 +62,7 @@ func (c *Cluster) AddWorker(id protocol.NodeID, shards ...int) (config.WorkerID,
 			return process, err
 		}
 	}
-	n := &node{cluster: c, id: id, worker: process.Worker, shards: config.FormatShards(shards), ports: c.workerPorts[id], options: c.options.Nodes[id]}
+	n := &node{cluster: c, id: id, worker: process.Worker, shards: shards, ports: c.workerPorts[id], options: c.options.Nodes[id]}
 	c.workers[id] = append(c.workers[id], n)
 	return process, os.MkdirAll(n.path(""), 0o700)
 }

@@ -145,14 +145,18 @@ func (p *past) recall() {
 // awaitBatches waits until an authority has every old batch on its disk again. Nothing reads them but a repair.
 func (p *past) awaitBatches(id protocol.NodeID) {
 	p.await(fmt.Sprint(id, " to hold every old batch"), func() bool {
-		dir, err := os.MkdirTemp("", "korvane-blobs-")
-		p.must(err)
-		defer os.RemoveAll(dir)
-		p.must(os.CopyFS(filepath.Join(dir, "segments"), os.DirFS(filepath.Join(p.Local.DataDir(id), "blobs", "segments"))))
-		store, err := blob.Open(dir)
-		p.must(err)
-		defer store.Close()
-		return !slices.ContainsFunc(p.batches, func(hash protocol.Hash) bool { return !store.Has(hash) })
+		missing := slices.Clone(p.batches)
+		for _, segments := range p.files(id, "blobs/segments") {
+			dir, err := os.MkdirTemp("", "korvane-blobs-")
+			p.must(err)
+			defer os.RemoveAll(dir)
+			p.must(os.CopyFS(filepath.Join(dir, "segments"), os.DirFS(segments)))
+			store, err := blob.Open(dir)
+			p.must(err)
+			defer store.Close()
+			missing = slices.DeleteFunc(missing, func(hash protocol.Hash) bool { return store.Has(hash) })
+		}
+		return len(missing) == 0
 	})
 }
 
@@ -353,15 +357,17 @@ func TestDamagedFiles(t *testing.T) {
 }
 
 func (s *story) allFiles(id protocol.NodeID) (paths []string) {
-	s.must(filepath.WalkDir(s.Local.DataDir(id), func(path string, entry os.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() {
-			paths = append(paths, path)
-		}
-		if errors.Is(err, os.ErrNotExist) {
-			return nil // A running node removes files.
-		}
-		return err
-	}))
+	for _, p := range s.processes(id) {
+		s.must(filepath.WalkDir(p.DataDir(), func(path string, entry os.DirEntry, err error) error {
+			if err == nil && entry.Type().IsRegular() {
+				paths = append(paths, path)
+			}
+			if errors.Is(err, os.ErrNotExist) {
+				return nil // A running node removes files.
+			}
+			return err
+		}))
+	}
 	return paths
 }
 

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"korvane.example/korvane/internal/group/ordering"
+	"korvane.example/korvane/internal/localnet"
 	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/protocol"
 )
@@ -69,9 +70,22 @@ func (s *story) entries(g protocol.Group) (entries []machine.Entry) {
 	return entries
 }
 
-// files lists what matches a pattern on a node's disk, in order of name.
-func (s *story) files(id protocol.NodeID, pattern string) []string {
-	paths, err := filepath.Glob(filepath.Join(s.Local.DataDir(id), pattern))
-	s.must(err)
+// files lists what matches a pattern on a node's disks, in order of process and then of name.
+func (s *story) files(id protocol.NodeID, pattern string) (paths []string) {
+	for _, p := range s.processes(id) {
+		more, err := filepath.Glob(filepath.Join(p.DataDir(), pattern))
+		s.must(err)
+		paths = append(paths, more...)
+	}
 	return paths
+}
+
+// processes returns a node's own process, and then its workers.
+func (s *story) processes(id protocol.NodeID) (all []localnet.Process) {
+	for _, name := range s.Local.Processes(id) {
+		p, err := s.Local.Process(name)
+		s.must(err)
+		all = append(all, p)
+	}
+	return all
 }

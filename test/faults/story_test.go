@@ -161,6 +161,13 @@ func (s *story) awaitReady(ids ...protocol.NodeID) {
 	s.await(fmt.Sprint(ids, " to be ready"), func() bool {
 		return !slices.ContainsFunc(s.infos(ids), func(info client.Info) bool { return !info.Ready })
 	})
+	ctx, cancel := context.WithTimeout(s.ctx, hung)
+	defer cancel()
+	for _, id := range ids {
+		for _, worker := range s.processes(id)[1:] {
+			s.must(worker.WaitReady(ctx))
+		}
+	}
 }
 
 // setClocks restarts the nodes with their clocks so far out.

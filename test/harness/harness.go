@@ -39,6 +39,11 @@ const (
 	longestTest = 4 * time.Minute
 )
 
+// Workers has every test run its shards in worker processes:
+//
+//	go test ./test/faults ./test/liars -timeout 1h -workers 2
+var Workers = flag.Int("workers", 0, "give each authority so many worker processes, unless the test has a layout of its own")
+
 var clusters = make(chan struct{}, min(max(1, runtime.GOMAXPROCS(0)/coresPerCluster), maxClusters))
 
 // AwaitRoom waits until the machine has room for one more cluster, and holds it
@@ -122,6 +127,9 @@ func Play(t testing.TB, w *workload.Workload, o Options) Run {
 		local.Nodes = map[protocol.NodeID]localnet.NodeOptions{}
 		if adjust != nil {
 			adjust(g, local)
+		}
+		if local.Workers == 0 && local.WorkersAt == nil {
+			local.Workers, g.Shards = *Workers, max(g.Shards, *Workers)
 		}
 	}
 	result, err := replay.Run(t.Context(), w, o.Options)

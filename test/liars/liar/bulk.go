@@ -122,17 +122,20 @@ func hoard(l *liar) {
 func drain(l *liar) {
 	const victim, calls, rounds = protocol.Authorities - 2, 64, 3
 	data := (&intake.Batch{Origin: l.ID.Index(), Obligations: []protocol.Obligation{{ISIN: string(make([]byte, 2000<<10))}}}).Encode()
-	hash := sha256.Sum256(data)
+	if !slices.Contains(l.Shards, 0) {
+		return
+	}
+	ctx, hash := group.About(context.Background(), 0), sha256.Sum256(data)
 	request := append(wire.AppendUint(nil, 256), slices.Repeat(hash[:], 256)...)
 	l.tasks = append(l.tasks, func() {
 		for reply := []byte(nil); len(reply) < len(data); time.Sleep(group.RetryInterval) {
 			l.Network.Send(victim, mesh.Bulk, group.TopicBatch, data)
-			reply, _ = l.Call(context.Background(), victim, group.TopicBlobs, request)
+			reply, _ = l.Call(ctx, victim, group.TopicBlobs, request)
 		}
 		for range rounds {
 			var all sync.WaitGroup
 			for range calls {
-				all.Go(func() { _, _ = l.Call(context.Background(), victim, group.TopicBlobs, request) })
+				all.Go(func() { _, _ = l.Call(ctx, victim, group.TopicBlobs, request) })
 			}
 			all.Wait()
 		}

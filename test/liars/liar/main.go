@@ -13,6 +13,7 @@ import (
 	"math/bits"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -46,7 +47,12 @@ var lies = map[string]func(*liar){
 	"hoard":      hoard,
 	"spy":        spy,
 	"members":    deceiveMembers,
+	"shares":     offerWrongShares,
+	"routes":     misroute,
 }
+
+// atWorkers lists the lies that a worker can tell. The rest need the log or the council.
+var atWorkers = []string{"answers", "replay", "noise", "blobs", "shards", "drain", "hoard"}
 
 func main() {
 	var process node.Process
@@ -62,7 +68,9 @@ func main() {
 		o.Links = l
 		watchSignatures(l)
 		for name := range strings.FieldsSeq(os.Getenv("KORVANE_LIES")) {
-			lies[name](l)
+			if l.Worker == 0 || slices.Contains(atWorkers, name) {
+				lies[name](l)
+			}
 		}
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
@@ -154,6 +162,10 @@ func (l *liar) tell(lie string, topic mesh.Topic, body []byte, groups ...protoco
 }
 
 func (l *liar) Send(to int, lane mesh.Lane, topic mesh.Topic, body []byte) {
+	if to == int(l.ID) {
+		l.Network.Send(to, lane, topic, body)
+		return
+	}
 	messages := []message{{protocol.NodeID(to), lane, topic, body}}
 	for _, change := range l.sending {
 		var changed []message
@@ -171,7 +183,7 @@ func (l *liar) Handle(topic mesh.Topic, handle func(int, []byte)) {
 	l.Network.Handle(topic, func(from int, body []byte) {
 		heard := true
 		for _, hear := range l.hearing {
-			heard = hear(message{peer: protocol.NodeID(from), topic: topic, body: body}) && heard
+			heard = from == int(l.ID) || hear(message{peer: protocol.NodeID(from), topic: topic, body: body}) && heard
 		}
 		if heard {
 			handle(from, body)
@@ -184,7 +196,9 @@ func (l *liar) Serve(topic mesh.Topic, serve func(int, []byte) ([]byte, error)) 
 	l.Network.Serve(topic, func(from int, request []byte) ([]byte, error) {
 		reply, err := serve(from, request)
 		for _, change := range l.replying {
-			reply = change(topic, request, reply)
+			if from != int(l.ID) { // It does not lie to its own workers.
+				reply = change(topic, request, reply)
+			}
 		}
 		return reply, err
 	})
