@@ -46,13 +46,16 @@ func (r *replay) usage() map[config.WorkerID]localnet.Usage {
 	return all
 }
 
-func (r *replay) processes() (names []config.WorkerID) {
+// processes lists the nodes' own processes by NodeID, and then the workers.
+func (r *replay) processes() []config.WorkerID {
+	var own, workers []config.WorkerID
 	if r.Local != nil {
 		for _, id := range localnet.All() {
-			names = append(names, r.Local.Processes(id)...)
+			all := r.Local.Processes(id)
+			own, workers = append(own, all[0]), append(workers, all[1:]...)
 		}
 	}
-	return names
+	return append(own, workers...)
 }
 
 func (r *replay) result(rec *workload.Record, before, after map[config.WorkerID]localnet.Usage) *Result {

@@ -42,8 +42,8 @@ type role struct {
 
 // A plot is a run with liars in it.
 type plot struct {
-	roles  []role
-	shards int
+	roles           []role
+	shards, workers int
 	// program takes the place of every node's, if it is set.
 	program string
 	during  func(context.Context, *replay.Stage) error
@@ -68,7 +68,7 @@ func (p plot) play(t *testing.T, w *workload.Workload) harness.Run {
 	}
 	liar := harness.Build(t, liarProgram)
 	o := harness.Options{OutsideFaults: p.outsideBudget}
-	o.Shards = p.shards
+	o.Shards, o.Workers = p.shards, p.workers
 	o.Adjust = func(g *protocol.Genesis, local *localnet.Options) {
 		// No deadline passes by an honest clock, so any that does is the liars' work.
 		g.DeadlineMS = time.Hour.Milliseconds()

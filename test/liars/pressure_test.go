@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"korvane.example/korvane/internal/config"
 	"korvane.example/korvane/internal/generate"
 	"korvane.example/korvane/internal/replay"
 	"korvane.example/korvane/protocol"
@@ -22,6 +23,16 @@ func TestCyclesSettleInASwamp(t *testing.T) {
 	}}.play(t, harness.Workload(t, generate.Messy, nil))
 }
 
+// peakOf returns the memory of the largest of a node's processes.
+func peakOf(run harness.Run, id protocol.NodeID) (peak int64) {
+	for _, p := range run.Processes {
+		if name, err := config.ParseWorkerID(p.Node); err == nil && name.Node == id {
+			peak = max(peak, p.PeakBytes)
+		}
+	}
+	return peak
+}
+
 func TestALiarCannotFillMemory(t *testing.T) {
 	t.Parallel()
 	// Each sends 320 MB of lists, and a message that would take 768 MB to decode.
@@ -30,7 +41,7 @@ func TestALiarCannotFillMemory(t *testing.T) {
 		{nodes: []protocol.NodeID{authorities[0], replicas[0]}, lies: "bloat", told: "bloat"},
 	}}.play(t, harness.Workload(t, generate.Brief, func(o *generate.Options) { o.Cycles, o.CycleMs = 2, 3000 }))
 	for _, id := range []protocol.NodeID{protocol.Council.Node(protocol.Authorities - 1), protocol.TitleNet.Node(protocol.Replicas - 1)} {
-		if peak := run.Processes[id].PeakBytes; peak > limit {
+		if peak := peakOf(run, id); peak > limit {
 			t.Errorf("%s grew to %d MB", id, peak>>20)
 		} else {
 			t.Logf("%s grew to %d MB", id, peak>>20)
@@ -43,7 +54,7 @@ func TestALiarCannotAskForEverythingAtOnce(t *testing.T) {
 	// The 64 replies would take 1.3 GB to make. A link's queue holds 144 MB, and garbage doubles that.
 	const limit = 700 << 20
 	run := plot{roles: []role{{nodes: authorities[:1], lies: "drain", told: "drain"}}}.play(t, harness.Workload(t, generate.Brief, func(o *generate.Options) { o.Cycles = 2 }))
-	if peak := run.Processes[protocol.Council.Node(protocol.Authorities-2)].PeakBytes; peak > limit {
+	if peak := peakOf(run, protocol.Council.Node(protocol.Authorities-2)); peak > limit {
 		t.Errorf("the victim grew to %d MB", peak>>20)
 	} else {
 		t.Logf("the victim grew to %d MB", peak>>20)
@@ -62,14 +73,17 @@ func TestALiarCannotFillADisk(t *testing.T) {
 				time.Sleep(100 * time.Millisecond)
 			}
 			var size int64
-			_ = filepath.WalkDir(filepath.Join(s.Local.DataDir(victim), "blobs"), func(_ string, entry fs.DirEntry, err error) error {
-				if err == nil {
-					if info, err := entry.Info(); err == nil {
-						size += info.Size()
+			for _, name := range s.Local.Processes(victim) {
+				p, _ := s.Local.Process(name)
+				_ = filepath.WalkDir(filepath.Join(p.DataDir(), "blobs"), func(_ string, entry fs.DirEntry, err error) error {
+					if err == nil {
+						if info, err := entry.Info(); err == nil {
+							size += info.Size()
+						}
 					}
-				}
-				return nil // files come and go
-			})
+					return nil // files come and go
+				})
+			}
 			complaints := strings.Count(logOf(filepath.Dir(s.Local.GenesisPath()), victim), "peer="+authorities[0].String())
 			if t.Logf("%s has %d MB of blobs, and complained %d times", victim, size>>20, complaints); size > limit || complaints == 0 || complaints > 50 {
 				return fmt.Errorf("%s has %d MB of blobs, and complained %d times", victim, size>>20, complaints)

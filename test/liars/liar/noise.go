@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"korvane.example/korvane/internal/authority"
 	"korvane.example/korvane/internal/group"
 	"korvane.example/korvane/internal/group/mesh"
 	"korvane.example/korvane/internal/machine"
@@ -14,19 +15,27 @@ import (
 	"korvane.example/korvane/test/mutate"
 )
 
+// topics lists those on which the liar repeats and damages messages.
+var topics = []mesh.Topic{
+	group.TopicLog, group.TopicShare, group.TopicWant, group.TopicItems, group.TopicBlobs, group.TopicOffers, group.TopicCheckpoint, group.TopicBatch,
+	group.TopicTail, group.TopicSubmit, authority.TopicRoutes, authority.TopicReport, authority.TopicPiece, authority.TopicOutcomes,
+}
+
 // traffic gathers what the node sends, and what honest nodes send to it, by topic.
 func (l *liar) traffic() map[mesh.Topic]*scrapbook[[]byte] {
 	books := map[mesh.Topic]*scrapbook[[]byte]{}
-	for topic := group.TopicLog; topic <= group.TopicBatch; topic++ {
+	for _, topic := range topics {
 		books[topic] = newScrapbook[[]byte]()
 	}
 	l.sending = append(l.sending, func(m message) []message {
-		books[m.topic].add(m.body)
+		if book := books[m.topic]; book != nil {
+			book.add(m.body)
+		}
 		return []message{m}
 	})
 	l.hearing = append(l.hearing, func(m message) bool {
-		if l.honest(m.peer) {
-			books[m.topic].add(slices.Clone(m.body))
+		if book := books[m.topic]; book != nil && l.honest(m.peer) {
+			book.add(slices.Clone(m.body))
 		}
 		return true
 	})
@@ -70,11 +79,16 @@ func sendNoise(l *liar) {
 			group.TopicBlobs:      append([]byte{2}, make([]byte, 64)...),
 			group.TopicOffers:     []byte(name),
 			group.TopicCheckpoint: wire.AppendUint(wire.AppendUint(wire.AppendBytes(nil, name), number()), number()),
+			authority.TopicPiece:  append(wire.AppendUint(wire.AppendUint(wire.AppendUint([]byte{0}, number()), number()), number()), byte(random.IntN(2)), 1),
+			group.TopicTail:       append(wire.AppendUint(nil, number()), 0),
 		} {
 			books[topic].add(request)
 		}
 		peers := l.reachable(protocol.Groups[:]...)
-		for topic := group.TopicLog; topic <= group.TopicBatch && len(peers) > 0; topic++ {
+		if len(peers) == 0 {
+			return
+		}
+		for _, topic := range topics {
 			for _, body := range books[topic].pick(4) {
 				if random.IntN(8) != 0 {
 					body = mutate.Bytes(random, body)
@@ -84,7 +98,7 @@ func sendNoise(l *liar) {
 				go func() {
 					ctx, cancel := context.WithTimeout(context.Background(), 100*time.Millisecond)
 					defer cancel()
-					_, _ = l.Call(ctx, to, topic, body) // only the peer's survival matters
+					_, _ = l.Call(group.About(ctx, 0), to, topic, body) // only the peer's survival matters
 				}()
 				l.told("noise")
 			}
