@@ -42,9 +42,10 @@ import (
 // answer well. It is safe for concurrent use, and so are its handles.
 type Client struct {
 	network   atomic.Pointer[protocol.Network]
-	nodes     [protocol.Nodes]*node
+	nodes     [protocol.Nodes]atomic.Pointer[node] // see seat
 	failFast  bool
 	refreshes refreshes
+	surveys   surveys
 
 	turns [len(protocol.Groups)]atomic.Uint32
 	// Kinds of call that take different times each learn their own.
@@ -59,7 +60,8 @@ type Option func(*Client)
 // the nodes to come back.
 func FailFast() Option { return func(c *Client) { c.failFast = true } }
 
-// New returns a client of the network. It connects to each node on first use.
+// New returns a client of the network. It connects to each node on first use, and
+// follows seats as they change hands. The network learns those handovers too.
 func New(network *protocol.Network, options ...Option) *Client {
 	c := new(Client)
 	c.network.Store(network)
@@ -68,7 +70,7 @@ func New(network *protocol.Network, options ...Option) *Client {
 		option(c)
 	}
 	for id := range c.nodes {
-		c.nodes[id] = newNode(network, protocol.NodeID(id))
+		c.nodes[id].Store(newNode(network, protocol.NodeID(id)))
 	}
 	return c
 }
@@ -78,9 +80,8 @@ func (c *Client) Network() *protocol.Network { return c.network.Load() }
 
 // Close closes the connections that no call is using.
 func (c *Client) Close() {
-	for _, n := range c.nodes {
-		n.transport.CloseIdleConnections()
-		n.routes.close()
+	for id := range c.nodes {
+		c.nodes[id].Load().close()
 	}
 }
 

@@ -66,7 +66,12 @@ func (e signerError) Unwrap() error { return e.error }
 // errLie marks a response that no honest node gives.
 var errLie = errors.New("the node's answer is false")
 
-func lie(what any) error { return fmt.Errorf("%w: %v", errLie, what) }
+func lie(what any) error {
+	if err, ok := what.(error); ok {
+		return fmt.Errorf("%w: %w", errLie, err)
+	}
+	return fmt.Errorf("%w: %v", errLie, what)
+}
 
 // errNotLedger reports a call that only a ledger can take.
 func errNotLedger(g protocol.Group) error { return fmt.Errorf("%s is not a ledger", g) }

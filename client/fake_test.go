@@ -141,7 +141,8 @@ func (w *world) give(v vice, g protocol.Group, nodes ...int) {
 // eachTurn runs f so that each node of the group, whatever it did before, is asked first once.
 func (w *world) eachTurn(g protocol.Group, f func()) {
 	for turn := range g.Size() {
-		for _, n := range w.nodes {
+		for id := range w.nodes {
+			n := w.nodes[id].Load()
 			n.mu.Lock()
 			n.probeAt, n.liarUntil = time.Time{}, time.Time{}
 			n.mu.Unlock()

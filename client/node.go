@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -36,9 +37,13 @@ const (
 type node struct {
 	id      protocol.NodeID
 	address string
+	network *protocol.Network
+	roster  *protocol.Roster // in which it held the seat
+	heard   atomic.Int64     // when it last answered, in Unix nanoseconds
 	// owner is the authority's listed address, if this is one of its workers.
 	owner      *node
 	routes     routes
+	rosters    rpc.RosterServiceClient
 	router     rpc.RouteServiceClient
 	transport  *http.Transport
 	clearing   rpc.ClearingServiceClient
@@ -58,18 +63,30 @@ type node struct {
 }
 
 func newNode(network *protocol.Network, id protocol.NodeID) *node {
-	return newNodeAt(network, id, network.Node(id).APIAddress)
+	roster := network.Roster()
+	return dial(network, roster, id, roster.Node(id).APIAddress, pin.Client(roster.Node(id).LinkKey))
 }
 
-func newNodeAt(network *protocol.Network, id protocol.NodeID, address string) *node {
-	info := network.Node(id)
+// worker returns a connection to another process of the same authority.
+func (n *node) worker(address string) *node {
+	w := dial(n.network, n.roster, n.id, address, pin.Client(n.roster.Node(n.id).LinkKey))
+	w.owner = n
+	return w
+}
+
+func (n *node) close() {
+	n.transport.CloseIdleConnections()
+	n.routes.close()
+}
+
+func dial(network *protocol.Network, roster *protocol.Roster, id protocol.NodeID, address string, trust *tls.Config) *node {
 	// A handshake sends no pings. These probes tell it that the machine has restarted,
 	// and the kernel of one that is only busy answers them.
 	probes := net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 10}
 	transport := &http.Transport{
 		Protocols:              new(http.Protocols),
 		DialContext:            (&net.Dialer{Timeout: 5 * time.Second, KeepAliveConfig: probes}).DialContext,
-		TLSClientConfig:        pin.Client(info.LinkKey),
+		TLSClientConfig:        trust,
 		TLSHandshakeTimeout:    10 * time.Second,
 		IdleConnTimeout:        time.Minute,
 		DisableCompression:     true,
@@ -83,11 +100,13 @@ func newNodeAt(network *protocol.Network, id protocol.NodeID, address string) *n
 	// The longest honest responses have a proof for each row, or a position in each security.
 	// The sum leaves room for securities that are listed while the client runs.
 	fields := 2*api.MaxRows + len(network.Securities) + 16
-	caller := connect.NewClient(connecthttp.NewTransport(direct{transport}, "https://"+address,
+	n := new(node)
+	caller := connect.NewClient(connecthttp.NewTransport(direct{n}, "https://"+address,
 		connecthttp.WithCodecs(boundedCodec{connectproto.NewBinaryCodec(), fields}),
 		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(max(8<<20, 128*fields))))
-	return &node{
-		id: id, address: address, transport: transport,
+	*n = node{
+		id: id, address: address, network: network, roster: roster, transport: transport,
+		rosters:    rpc.NewRosterServiceClient(caller),
 		router:     rpc.NewRouteServiceClient(caller),
 		clearing:   rpc.NewClearingServiceClient(caller),
 		ledger:     rpc.NewLedgerServiceClient(caller),
@@ -100,12 +119,23 @@ func newNodeAt(network *protocol.Network, id protocol.NodeID, address string) *n
 		history:     rpc.NewHistoryServiceClient(caller),
 		conclusions: rpc.NewConclusionServiceClient(caller),
 	}
+	return n
 }
 
 // direct stands in for an http.Client, which would follow a liar's redirect.
-type direct struct{ *http.Transport }
+type direct struct{ *node }
 
-func (d direct) Do(r *http.Request) (*http.Response, error) { return d.RoundTrip(r) }
+func (d direct) Do(r *http.Request) (*http.Response, error) {
+	response, err := d.transport.RoundTrip(r)
+	if err != nil {
+		return nil, err
+	}
+	if err := d.heed(r, response); err != nil {
+		response.Body.Close()
+		return nil, err
+	}
+	return response, nil
+}
 
 func (n *node) answered() {
 	n.mu.Lock()
@@ -157,7 +187,7 @@ func (n *node) standing(now time.Time, mayProbe bool) int {
 // ranked returns the group's nodes in the order in which to ask them. The
 // healthy ones take turns at the front.
 func (c *Client) ranked(g protocol.Group) []*node {
-	return rank(c.nodes[g.Node(0):][:g.Size()], uint64(c.turns[g].Add(1)))
+	return rank(c.seats(g), uint64(c.turns[g].Add(1)))
 }
 
 func rank(nodes []*node, turns uint64) []*node {
@@ -205,7 +235,7 @@ func (c *Client) node(id protocol.NodeID) (*node, error) {
 	if id < 0 || id >= protocol.Nodes {
 		return nil, fmt.Errorf("there is no node %d", int(id))
 	}
-	return c.nodes[id], nil
+	return c.seat(id), nil
 }
 
 // Info is what a node says of itself.

@@ -10,7 +10,6 @@ import (
 // A petition gathers signatures that nodes give one by one, on request.
 type petition struct {
 	client *Client
-	epoch  uint32 // whose roster must sign
 
 	mu sync.Mutex
 	// shares has all that each node has signed, for a liar might take its word back.
@@ -18,13 +17,13 @@ type petition struct {
 }
 
 func (c *Client) petition() *petition {
-	return &petition{client: c, epoch: c.Network().Epoch(), shares: map[protocol.Statement]*[protocol.Authorities][]protocol.Share{}}
+	return &petition{client: c, shares: map[protocol.Statement]*[protocol.Authorities][]protocol.Share{}}
 }
 
 // add verifies a node's share, and returns what it has signed.
 func (p *petition) add(n *node, encoded []byte) (protocol.Statement, error) {
 	a, err := wire.Parse(encoded, protocol.ReadAttestation)
-	a.Epoch = p.epoch
+	a.Epoch = p.client.Network().Epoch()
 	switch {
 	case err != nil || len(a.Shares) != 1 || a.Statement.Speaker() != n.id.Group() || int(a.Shares[0].Signer) != n.id.Index():
 		return protocol.Statement{}, lie("the share is malformed, or another's")
@@ -44,9 +43,11 @@ func (p *petition) add(n *node, encoded []byte) (protocol.Statement, error) {
 func (p *petition) attestation(s protocol.Statement) (protocol.Attestation, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	whole := protocol.Attestation{Statement: s, Epoch: p.epoch}
+	whole := protocol.Attestation{Statement: s, Epoch: p.client.Network().Epoch()}
 	for _, share := range p.shares[s] {
-		if len(whole.Shares) < s.Speaker().Quorum() {
+		// Its signer may have been replaced meanwhile.
+		current := p.client.Network().VerifyShares(protocol.Attestation{Statement: s, Epoch: whole.Epoch, Shares: share}) == nil
+		if current && len(whole.Shares) < s.Speaker().Quorum() {
 			whole.Shares = append(whole.Shares, share...)
 		}
 	}

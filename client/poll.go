@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -96,6 +97,7 @@ var errNoAgreement = errors.New("every node was asked")
 
 // gather is run, but for its doubts about editions.
 func (p *poll[V]) gather(ctx context.Context) ([]V, error) {
+	p.client.confirmRoster(ctx, p.group)
 	if p.nodes == nil && p.shard != nil {
 		p.nodes = p.client.rankedFor(*p.shard, p.write)
 	} else if p.nodes == nil {
@@ -125,6 +127,7 @@ func (p *poll[V]) loop(ctx context.Context, calls *sync.WaitGroup) error {
 	defer timer.Stop()
 	for wanted := p.need + p.spare; ctx.Err() == nil; {
 		now := time.Now()
+		p.forgetRetired()
 		for range wanted - p.underWay(now) {
 			v := p.next(now)
 			if v == nil {
@@ -216,6 +219,9 @@ func (p *poll[V]) call(ctx context.Context, v *voter[V], rows []int) reply[V] {
 	defer cancel()
 	start := time.Now()
 	ballots, err := p.ask(ctx, v.node, rows)
+	if errors.Is(err, protocol.ErrUnknownEpoch) {
+		err = cmp.Or(v.learn(ctx), protocol.ErrUnknownEpoch) // The epoch may have begun during the call.
+	}
 	if err == nil && len(ballots) != len(rows) {
 		err = lie(fmt.Sprintf("%d answers to %d rows", len(ballots), len(rows)))
 	}
@@ -227,6 +233,14 @@ func (p *poll[V]) record(r reply[V]) error {
 	v, now := r.voter, time.Now()
 	v.due, v.overdue, v.rest = time.Time{}, false, now.Add(backoff(v.calls))
 	v.unreachable, v.refusal = r.err != nil && !r.connected, protocol.OK
+	gone := v.retired()
+	if p.forgetRetired(); gone {
+		p.last = fmt.Errorf("%s: %w", v.id, errRetired)
+		return nil
+	}
+	if p.outOfReach() > p.group.Faults() {
+		p.client.survey(p.group, surveyAgain)
+	}
 	if r.err == nil {
 		v.answered()
 		p.pace.observe(r.took)
@@ -348,14 +362,23 @@ func (p *poll[V]) blameSilent() {
 
 func (p *poll[V]) blame(v *voter[V]) {
 	if v.failed(); p.shard != nil {
-		p.client.refresh(p.client.nodes[v.id], routesAfterFailure)
+		p.client.refresh(p.client.seat(v.id), routesAfterFailure)
 	}
+}
+
+func (p *poll[V]) outOfReach() (count int) {
+	for i := range p.voters {
+		if p.voters[i].unreachable {
+			count++
+		}
+	}
+	return count
 }
 
 // hopeless says why there is no point in going on, if there is none.
 func (p *poll[V]) hopeless() error {
 	switch {
-	case p.client.failFast && !slices.ContainsFunc(p.voters, func(v voter[V]) bool { return !v.unreachable }):
+	case p.client.failFast && p.outOfReach() == len(p.voters):
 		return ErrUnreachable
 	case p.once && !slices.ContainsFunc(p.voters, func(v voter[V]) bool { return v.calls == 0 || !v.due.IsZero() }):
 		return errNoAgreement

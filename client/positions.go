@@ -254,7 +254,7 @@ func (h *Handle) read(ctx context.Context, ledger protocol.Group, q Query, f flo
 			if got.Version < f.version || got.Cycle < f.cycle || q.Cycle != nil && got.Cycle != *q.Cycle {
 				return nil, lie("it is not from the moment that was asked for")
 			}
-			others := slices.DeleteFunc(slices.Clone(nodes), func(other *node) bool { return other == n })
+			others := slices.DeleteFunc(slices.Clone(nodes), func(other *node) bool { return other.id == n.id })
 			return []ballot[Holdings]{{value: got, need: 1}}, h.confirm(ctx, others, s, got)
 		},
 	}

@@ -34,7 +34,7 @@ type routes struct {
 // holder returns the connection to an authority that takes a shard's calls. It never waits:
 // until the routes are known, the authority's listed address passes calls on.
 func (c *Client) holder(id protocol.NodeID, shard int) *node {
-	n := c.nodes[id]
+	n := c.seat(id)
 	c.refresh(n, routesEvery)
 	r := &n.routes
 	r.mu.Lock()
@@ -77,8 +77,7 @@ func (c *Client) reroute(n *node, addresses []string) {
 	n.routes.holders = make([]*node, len(addresses))
 	for shard, address := range addresses {
 		if address != "" && byAddress[address] == nil {
-			byAddress[address] = newNodeAt(c.Network(), n.id, address)
-			byAddress[address].owner = n
+			byAddress[address] = n.worker(address)
 		}
 		n.routes.holders[shard] = byAddress[address]
 	}

@@ -117,7 +117,13 @@ func (c *Client) checkAnswer(o *protocol.Obligation, m *pb.Answer, attestations 
 	}
 	a.Cycle, a.Differs = m.Cycle, protocol.Terms(m.Differs)
 	a.Proof = &protocol.Proof{Attestation: attestations[*m.Attestation], Index: m.Index, Path: path}
-	return ballot[Answer]{value: a, need: 1}, c.Network().VerifyAnswer(o, a.Answer, a.Proof)
+	// An answer is news, so no retired key may count. It may have been signed just before a handover.
+	network, named := c.Network(), a.Proof.Epoch
+	a.Proof.Epoch = max(named, network.Epoch())
+	if err = network.VerifyAnswer(o, a.Answer, a.Proof); err == protocol.ErrBadShare && named < a.Proof.Epoch {
+		return ballot[Answer]{}, nil
+	}
+	return ballot[Answer]{value: a, need: 1}, err
 }
 
 func reasonOf(m *pb.Refusal) protocol.Reason { return protocol.Reason(m.GetReason()) }

@@ -145,7 +145,7 @@ func TestCallsAreSpreadAndAvoidBadNodes(t *testing.T) {
 	}
 
 	w.give(nil, council, 1)
-	for w.nodes[1].standing(time.Now(), false) != healthy {
+	for w.seat(1).standing(time.Now(), false) != healthy {
 		_, err := w.alice.Submit(w.ctx, o)
 		w.must(err)
 		time.Sleep(10 * time.Millisecond)

@@ -45,9 +45,11 @@ func (h *Handle) WatchVerdicts(ctx context.Context, ledger protocol.Group, fromC
 			handle: h, ledger: ledger, fail: cancel, agreed: make(chan Applied),
 			last: Applied{Cycle: max(fromCycle, 1)}, moved: make(chan struct{}),
 		}
+		h.client.confirmRoster(ctx, ledger)
 		for i := range protocol.Replicas {
-			followers.Go(func() { w.follow(ctx, h.client.nodes[ledger.Node(i)]) })
+			followers.Go(func() { w.follow(ctx, ledger.Node(i)) })
 		}
+		followers.Go(func() { w.keepRoster(ctx) })
 		for {
 			select {
 			case a := <-w.agreed:
@@ -75,7 +77,8 @@ type watch struct {
 
 	mu       sync.Mutex
 	last     Applied
-	moved    chan struct{} // closed and replaced when last changes
+	moved    chan struct{}            // closed and replaced when last changes
+	voices   [protocol.Replicas]*node // who said these
 	held     [protocol.Replicas]Applied
 	refusals [protocol.Replicas]protocol.Reason
 }
@@ -93,10 +96,30 @@ func (w *watch) pass(a Applied) {
 	w.last, w.moved = a, make(chan struct{})
 }
 
-// follow keeps a stream open to one replica.
-func (w *watch) follow(ctx context.Context, n *node) {
+// keepRoster asks for handovers, since a stream that began before one does not tell of it.
+func (w *watch) keepRoster(ctx context.Context) {
+	const every = rosterLife / 6
+	for {
+		select {
+		case <-time.After(every):
+			w.handle.client.survey(w.ledger, every)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// follow keeps a stream open to whichever replica holds a seat.
+func (w *watch) follow(ctx context.Context, id protocol.NodeID) {
 	for tries := 0; ctx.Err() == nil; tries++ {
+		n := w.handle.client.seat(id)
 		err := w.stream(ctx, n)
+		if n.retired() {
+			continue
+		}
+		if tries == 0 && ctx.Err() == nil {
+			w.handle.client.survey(w.ledger, surveyAgain) // It may have stopped because it was replaced.
+		}
 		if e, ok := errors.AsType[signerError](err); ok {
 			w.fail(e)
 		} else if reason := api.ReasonOf(err); final(reason) && w.refuse(n, reason) {
@@ -128,6 +151,9 @@ func (w *watch) stream(ctx context.Context, n *node) error {
 		if err != nil {
 			return err
 		}
+		if n.retired() {
+			return errRetired
+		}
 		a := Applied{Cycle: m.Cycle, Attempt: m.Attempt, Verdict: verdictOf(m.Verdict), Version: m.Version}
 		copy(a.Digest[:], m.Digest)
 		if w.hold(n, a) {
@@ -151,6 +177,7 @@ func (w *watch) hold(n *node, a Applied) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.held[n.id.Index()], w.refusals[n.id.Index()] = a, protocol.OK
+	w.heard(n)
 	return a.after(w.last) && occurrences(w.held[:], a) == believed(w.ledger)
 }
 
@@ -159,7 +186,18 @@ func (w *watch) refuse(n *node, reason protocol.Reason) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.refusals[n.id.Index()] = reason
+	w.heard(n)
 	return occurrences(w.refusals[:], reason) >= refusalsNeeded(w.ledger, reason)
+}
+
+// heard notes who has just spoken, and forgets what retired replicas have said. It needs w.mu.
+func (w *watch) heard(n *node) {
+	w.voices[n.id.Index()] = n
+	for i, voice := range w.voices {
+		if voice != nil && voice.retired() {
+			w.held[i], w.refusals[i] = Applied{}, protocol.OK
+		}
+	}
 }
 
 func occurrences[T comparable](items []T, item T) (count int) {

@@ -8,11 +8,13 @@
 //	issuers/titlenet.key, issuers/reserve.key
 //	authority-0/ and so on, each with node.toml, node.key, node.log and data/
 //	authority-0-1/ and so on for workers, each with node.toml and data/
+//	authority-0.1/ and so on for those who have taken over a seat, and authority-0-1.1/ for their workers
 //
 // Each node.toml is written afresh whenever its node starts.
 package localnet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -79,11 +81,13 @@ type Cluster struct {
 	stop       context.CancelFunc
 	goroutines sync.WaitGroup
 
-	mu          sync.Mutex
-	workers     [protocol.Nodes][]*node
-	workerPorts [protocol.Nodes]*portBlock
-	exits       []Exit
-	lastHit     map[workload.Target]protocol.NodeID
+	mu             sync.Mutex
+	workers        [protocol.Nodes][]*node
+	workerPorts    [protocol.Nodes]*portBlock
+	successors     []*Successor
+	successorPorts []*portBlock
+	exits          []Exit
+	lastHit        map[workload.Target]protocol.NodeID
 }
 
 // Exists reports whether dir holds a cluster.
@@ -158,6 +162,9 @@ func open(dir string, options Options, genesis func(*Cluster) (protocol.Genesis,
 	if err := c.hire(); err != nil {
 		return nil, err
 	}
+	if err := c.reseat(); err != nil {
+		return nil, err
+	}
 	if options.Relays || options.RTT > 0 {
 		if err := c.startRelays(); err != nil {
 			return nil, err
@@ -181,7 +188,7 @@ func All() []protocol.NodeID {
 func (c *Cluster) Network() *protocol.Network { return c.network }
 
 // DebugAddress returns where a node serves its profiles.
-func (c *Cluster) DebugAddress(id protocol.NodeID) string { return c.ports.address(debugPort, id) }
+func (c *Cluster) DebugAddress(id protocol.NodeID) string { return c.own(id).address(debugPort) }
 
 // Start runs all nodes and waits until they are ready. If the cluster has never
 // run, its schedule of cut-offs begins at origin.
@@ -216,7 +223,7 @@ func (c *Cluster) WaitReady(ctx context.Context, ids ...protocol.NodeID) error {
 
 func (n *node) waitReady(ctx context.Context) error {
 	c := n.cluster
-	transport := &http.Transport{TLSClientConfig: pin.Client(c.network.Node(n.id).LinkKey)}
+	transport := &http.Transport{TLSClientConfig: pin.Client(cmp.Or(n.linkKey, entry(&c.network.Genesis, n.id).LinkKey))}
 	defer transport.CloseIdleConnections()
 	for {
 		notReady := probe(ctx, transport, n.address(apiPort))
@@ -280,9 +287,14 @@ func (c *Cluster) Close() error {
 			stops.Go(n.shutDown)
 		}
 	}
+	for _, s := range c.successors {
+		for _, n := range s.aside() {
+			stops.Go(n.shutDown)
+		}
+	}
 	stops.Wait()
 	c.goroutines.Wait()
-	for _, ports := range append(c.workerPorts[:], c.ports) {
+	for _, ports := range slices.Concat(c.workerPorts[:], c.successorPorts, []*portBlock{c.ports}) {
 		if ports != nil {
 			ports.Close()
 		}

@@ -53,7 +53,14 @@ func (c *Cluster) LogPath(id protocol.NodeID) string { return c.nodePath(id, log
 func (c *Cluster) DataDir(id protocol.NodeID) string { return c.nodePath(id, dataDir) }
 
 func (c *Cluster) nodePath(id protocol.NodeID, name string) string {
-	return filepath.Join(c.dir, folderOf(config.WorkerID{Node: id}), name)
+	return filepath.Join(c.dir, c.folder(id), name)
+}
+
+func (c *Cluster) folder(id protocol.NodeID) string {
+	if own := c.own(id); own != nil {
+		return own.folder(0)
+	}
+	return folderOf(config.WorkerID{Node: id}) // It is only being laid out.
 }
 
 func folderOf(id config.WorkerID) string { return strings.ReplaceAll(id.String(), "/", "-") }
@@ -139,10 +146,11 @@ func (n *node) saveConfig() error {
 	f.DebugListen, f.ClockOffset = n.address(debugPort), n.options.ClockOffset.String()
 	if n.worker != 0 {
 		f = f.ForWorker(n.name(), n.shards, f.PeerListen, f.APIListen)
-		f.KeyFile = filepath.Join("..", folderOf(config.WorkerID{Node: n.id}), keyFile)
+		f.KeyFile = filepath.Join("..", n.folder(0), keyFile)
 	} else if n.delegates {
 		f.Shards = config.FormatShards(nil)
 	}
+	f.Newcomer = n.holder > 0
 	for to, relays := range c.relays[n.id] {
 		for worker, r := range relays {
 			f.Peers[config.WorkerID{Node: protocol.NodeID(to), Worker: worker}.String()] = r.listener.Addr().String()

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -44,12 +45,15 @@ type Exit struct {
 	Meant bool
 }
 
-// Crashed reports whether the node did anything but ask for a restart, or fail as it was meant to.
-func (e Exit) Crashed() bool { return e.Code != RestartCode && !e.Meant }
+// Crashed reports whether the node did anything but ask for a restart, retire, or fail as it was meant to.
+func (e Exit) Crashed() bool { return e.Code != RestartCode && e.Code != RetiredCode && !e.Meant }
 
 // String describes the exit in one line.
 func (e Exit) String() string {
 	name := config.WorkerID{Node: e.Node, Worker: e.Worker}
+	if e.Code == RetiredCode {
+		return fmt.Sprintf("%s has been replaced", name)
+	}
 	if e.Code != RestartCode {
 		return fmt.Sprintf("%s ended unexpectedly (%s)", name, e.Status)
 	}
@@ -69,9 +73,11 @@ type node struct {
 	cluster   *Cluster
 	id        protocol.NodeID
 	worker    int
-	shards    []int      // Of a worker.
-	delegates bool       // Whether it leaves all shards to workers.
-	ports     *portBlock // Of a worker.
+	shards    []int        // Of a worker.
+	delegates bool         // Whether it leaves all shards to workers.
+	ports     *portBlock   // Of a worker, or of a successor.
+	holder    int          // How many have held the seat before.
+	linkKey   protocol.Key // Of a successor.
 
 	// mu is held throughout each action on the node.
 	mu          sync.Mutex
@@ -107,13 +113,13 @@ func (p *process) alive() bool {
 // Running lists the nodes that have a process which is not paused.
 func (c *Cluster) Running() []protocol.NodeID {
 	return slices.DeleteFunc(All(), func(id protocol.NodeID) bool {
-		p := c.nodes[id].process.Load()
+		p := c.own(id).process.Load()
 		return !p.alive() || p.paused.Load()
 	})
 }
 
 // Usage returns what a node's own process has used.
-func (c *Cluster) Usage(id protocol.NodeID) Usage { return c.nodes[id].usage() }
+func (c *Cluster) Usage(id protocol.NodeID) Usage { return c.own(id).usage() }
 
 func (n *node) usage() Usage {
 	n.usageMu.Lock()
@@ -127,6 +133,8 @@ func (n *node) usage() Usage {
 	return Usage{p.Pid, n.used.CPU + cpu, n.used.PeakRSS}
 }
 
+func (n *node) logPath() string { return filepath.Join(n.cluster.dir, n.folder(0), logFile) }
+
 // start needs n.mu.
 func (n *node) start() error {
 	c := n.cluster
@@ -139,7 +147,7 @@ func (n *node) start() error {
 	if err := n.saveConfig(); err != nil {
 		return err
 	}
-	log, err := os.OpenFile(c.LogPath(n.id), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	log, err := os.OpenFile(n.logPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
@@ -178,13 +186,13 @@ func (n *node) supervise(cmd *exec.Cmd, logStart int64, mayFail bool, started ch
 
 	// A node may have failed just before it was told to end, and that still counts.
 	if code := state.ExitCode(); !p.told.Load() || code > 0 {
-		c.report(Exit{n.id, n.worker, time.Now(), code, state.String(), excerpt(c.LogPath(n.id), logStart), mayFail})
+		c.report(Exit{n.id, n.worker, time.Now(), code, state.String(), excerpt(n.logPath(), logStart), mayFail})
 	}
 	n.usageMu.Lock()
 	n.used.CPU += state.UserTime() + state.SystemTime()
 	close(p.done)
 	n.usageMu.Unlock()
-	if !p.told.Load() {
+	if !p.told.Load() && state.ExitCode() != RetiredCode {
 		n.restart(p, time.Since(began))
 	}
 }

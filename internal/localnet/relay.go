@@ -28,7 +28,7 @@ const (
 // end has closed, and goes on where it stopped once the cut is healed, as TCP does.
 type relay struct {
 	listener net.Listener
-	target   string
+	target   func() string                 // Whoever holds the seat.
 	delay    time.Duration                 // Each way.
 	healed   atomic.Pointer[chan struct{}] // Nil unless the relay is cut.
 }
@@ -48,7 +48,7 @@ func (c *Cluster) startRelays() error {
 				if err != nil {
 					return err
 				}
-				r := &relay{listener: listener, target: n.address(peerPort)}
+				r := &relay{listener: listener, target: func() string { return c.processes(to)[n.worker].address(peerPort) }}
 				if sameSite := from.Group() == to.Group() && from.Group().IsLedger(); !sameSite {
 					r.delay = c.options.RTT / 2
 				}
@@ -90,7 +90,7 @@ func (r *relay) carry(ctx context.Context, near net.Conn) {
 		io.Copy(io.Discard, near)
 		return
 	}
-	far, err := new(net.Dialer).DialContext(ctx, "tcp", r.target)
+	far, err := new(net.Dialer).DialContext(ctx, "tcp", r.target())
 	if err != nil {
 		return
 	}

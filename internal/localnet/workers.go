@@ -63,6 +63,7 @@ func (c *Cluster) AddWorker(id protocol.NodeID, shards ...int) (config.WorkerID,
 		}
 	}
 	n := &node{cluster: c, id: id, worker: process.Worker, shards: shards, ports: c.workerPorts[id], options: c.options.Nodes[id]}
+	n.holder, n.linkKey = c.nodes[id].holder, c.nodes[id].linkKey
 	c.workers[id] = append(c.workers[id], n)
 	return process, os.MkdirAll(n.path(""), 0o700)
 }
@@ -121,11 +122,20 @@ func (p Process) Usage() Usage { return p.n.usage() }
 func (n *node) name() config.WorkerID { return config.WorkerID{Node: n.id, Worker: n.worker} }
 
 func (n *node) path(name string) string {
-	return filepath.Join(n.cluster.dir, folderOf(n.name()), name)
+	return filepath.Join(n.cluster.dir, n.folder(n.worker), name)
+}
+
+// folder names the folder of one of the same holder's processes.
+func (n *node) folder(worker int) string {
+	folder := folderOf(config.WorkerID{Node: n.id, Worker: worker})
+	if n.holder > 0 {
+		return fmt.Sprint(folder, ".", n.holder)
+	}
+	return folder
 }
 
 func (n *node) address(kind int) string {
-	if n.worker == 0 {
+	if n.ports == nil {
 		return n.cluster.ports.address(kind, n.id)
 	}
 	return loopback(n.ports.base + kind + n.worker)

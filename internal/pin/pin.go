@@ -40,6 +40,13 @@ func Client(server [32]byte) *tls.Config {
 	}
 }
 
+// Anyone accepts a server with any key. It is only for fetching what proves itself.
+func Anyone() *tls.Config {
+	c := Client([32]byte{})
+	c.VerifyConnection = require(func([32]byte) bool { return true })
+	return c
+}
+
 // MutualServer accepts only clients that hold a key for which known is true.
 func MutualServer(key ed25519.PrivateKey, known func(client [32]byte) bool) *tls.Config {
 	c := Server(key)

@@ -1,0 +1,189 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
+	"korvane.example/korvane/internal/pin"
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol"
+)
+
+// Handovers prove themselves, so the client takes them from anyone. What matters is that it
+// hears of them, for until then a retired key is one more that could lie to it. Each response
+// says what epoch its node knows, so one honest answer is enough. A client that has not
+// lately heard from a quorum asks everyone before it believes a few.
+const (
+	// rosterLife is how long a node's word on the epoch is taken to be current.
+	rosterLife = 30 * time.Second
+	// A call waits so long for a survey, which may go on for longer.
+	surveyPatience, surveyTimeout = 500 * time.Millisecond, 5 * time.Second
+	// surveyAgain is the pause between surveys while much of a group is out of reach.
+	surveyAgain = time.Second
+)
+
+var errRetired = errors.New("it has been replaced")
+
+// seat returns the connection to the latest known holder of a seat.
+func (c *Client) seat(id protocol.NodeID) *node {
+	for {
+		n := c.nodes[id].Load()
+		if !n.retired() {
+			return n
+		}
+		if c.nodes[id].CompareAndSwap(n, newNode(c.Network(), id)) {
+			n.close()
+		}
+	}
+}
+
+func (c *Client) seats(g protocol.Group) []*node {
+	nodes := make([]*node, g.Size())
+	for i := range nodes {
+		nodes[i] = c.seat(g.Node(i))
+	}
+	return nodes
+}
+
+func (n *node) retired() bool { return !n.network.Roster().Keeps(n.roster, n.id) }
+
+// heed learns the handovers that a response tells of, before anything in it is believed.
+func (n *node) heed(request *http.Request, response *http.Response) error {
+	epoch, _ := strconv.ParseUint(response.Header.Get(api.EpochHeader), 10, 32) // Without one it is 0.
+	if request.URL.Path == rpc.RosterServiceGetHandoversProcedure {
+		return nil
+	}
+	if uint32(epoch) > n.network.Epoch() {
+		if err := n.learn(request.Context()); err != nil {
+			return err
+		}
+	}
+	n.hear()
+	return nil
+}
+
+func (n *node) hear() { cmp.Or(n.owner, n).heard.Store(time.Now().UnixNano()) }
+
+// learn takes all the handovers that the node can prove.
+func (n *node) learn(ctx context.Context) error {
+	for {
+		known := n.network.Epoch()
+		response, err := n.rosters.GetHandovers(ctx, &pb.GetHandoversRequest{After: known})
+		if err != nil {
+			return err
+		}
+		for _, encoded := range response.Handovers {
+			h, err := wire.Parse(encoded, protocol.ReadHandover)
+			if err == nil {
+				err = n.network.Learn(h)
+			}
+			if err != nil {
+				return lie(err)
+			}
+		}
+		if len(response.Handovers) < api.MaxHandovers || n.network.Epoch() == known {
+			n.hear()
+			return nil
+		}
+	}
+}
+
+// surveys is the last survey for each group.
+type surveys struct {
+	mu    sync.Mutex
+	begun [len(protocol.Groups)]time.Time
+	done  [len(protocol.Groups)]chan struct{}
+}
+
+// confirmRoster gives the group a moment to tell of handovers, unless a quorum has had the chance lately.
+func (c *Client) confirmRoster(ctx context.Context, g protocol.Group) {
+	if c.heardLately(g) {
+		return
+	}
+	select {
+	case <-c.survey(g, rosterLife):
+	case <-ctx.Done():
+	}
+}
+
+func (c *Client) heardLately(g protocol.Group) bool {
+	count, since := 0, time.Now().Add(-rosterLife).UnixNano()
+	for i := range g.Size() {
+		if c.seat(g.Node(i)).heard.Load() > since {
+			count++
+		}
+	}
+	return count >= g.Quorum()
+}
+
+// survey asks a group for handovers, unless that was done lately. If much of it is out of
+// reach, or was, it asks the other groups too. The channel is closed once waiting is of no more use.
+func (c *Client) survey(g protocol.Group, lately time.Duration) <-chan struct{} {
+	s := &c.surveys
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.begun[g]) < lately {
+		return s.done[g]
+	}
+	done := make(chan struct{})
+	s.begun[g], s.done[g] = time.Now(), done
+	finish := sync.OnceFunc(func() { close(done) })
+	patience := time.AfterFunc(surveyPatience, finish)
+	go func() {
+		defer patience.Stop()
+		defer finish()
+		if answers := c.canvass(c.seats(g), g.Quorum(), finish); answers < g.Quorum() {
+			others := slices.DeleteFunc(slices.Concat(c.seats(protocol.Council), c.seats(protocol.TitleNet), c.seats(protocol.ReserveLedger)),
+				func(n *node) bool { return n.id.Group() == g })
+			c.canvass(others, protocol.Council.Quorum(), finish)
+		}
+	}()
+	return done
+}
+
+// canvass learns from all these nodes at once, and calls finish as soon as enough have answered.
+func (c *Client) canvass(nodes []*node, enough int, finish func()) (answers int) {
+	ctx, cancel := context.WithTimeout(context.Background(), surveyTimeout)
+	defer cancel()
+	replies := make(chan error, len(nodes))
+	for _, n := range nodes {
+		go func() {
+			err := n.learn(ctx)
+			if errors.Is(err, pin.ErrWrongKey) {
+				// Its successor may have kept the address, and be the only one left to ask.
+				stranger := dial(n.network, n.roster, n.id, n.address, pin.Anyone())
+				defer stranger.close()
+				_ = stranger.learn(ctx) // Only what it proves counts, and not that it answered.
+			}
+			replies <- err
+		}()
+	}
+	for range nodes {
+		if <-replies == nil {
+			if answers++; answers == enough {
+				finish()
+			}
+		}
+	}
+	return answers
+}
+
+// forgetRetired drops all that has been said by nodes which have since been replaced.
+func (p *poll[V]) forgetRetired() {
+	for i := range p.voters {
+		if v := &p.voters[i]; v.retired() {
+			if v.ballots, v.refusal = nil, protocol.OK; v.due.IsZero() {
+				*v = voter[V]{node: p.client.seat(v.id)}
+			}
+		}
+	}
+}
