@@ -17,15 +17,36 @@ type batch struct {
 	answered *intake.Answered // nil until it is ordered
 }
 
-// take starts a batch of one shard. Only a liar's can have a bad row.
+// take starts a batch of one shard for each edition by whose keys some rows are signed.
+// It drops those that need a later edition than this node has reached.
 func (n *node) take(shard int, rows []protocol.Obligation) {
 	if !n.ready {
 		return
 	}
+	if !n.Governed {
+		n.begin(shard, 0, rows)
+		return
+	}
+	net := n.shards[shard].Network()
+	byEdition := make([][]protocol.Obligation, net.Edition+1)
+	for i, found := range net.ExamineObligations(rows) {
+		if found.Reason == protocol.OK {
+			byEdition[found.Edition] = append(byEdition[found.Edition], rows[i])
+		}
+	}
+	for edition, some := range byEdition {
+		if len(some) > 0 {
+			n.begin(shard, uint32(edition), some)
+		}
+	}
+}
+
+// begin starts a batch. Only a liar's can have a bad row.
+func (n *node) begin(shard int, edition uint32, rows []protocol.Obligation) {
 	if n.liar && n.chance(50) {
 		shard, rows = n.spoil(shard, rows)
 	}
-	b := &batch{Batch: intake.Batch{Shard: shard, Origin: n.id.Index(), Nonce: n.Uint64(), Obligations: rows}}
+	b := &batch{Batch: intake.Batch{Shard: shard, Origin: n.id.Index(), Nonce: n.Uint64(), Edition: edition, Obligations: rows}}
 	b.stored = intake.StoredStatement(shard, n.newBlob(b.Encode()))
 	n.batches = append(n.batches, b)
 	n.spread(b)
@@ -49,7 +70,11 @@ func (n *node) spread(b *batch) {
 // vouch tells a batch's origin that every row is good, and on this disk.
 func (n *node) vouch(data []byte) {
 	b, err := intake.ParseBatch(n.Net, data)
-	if err != nil || slices.ContainsFunc(b.Obligations, n.faulty) {
+	if err != nil {
+		return
+	}
+	net := n.shards[b.Shard].Network()
+	if b.Edition > net.Edition || slices.ContainsFunc(b.Obligations, func(o protocol.Obligation) bool { return n.faulty(net, b.Edition, o) }) {
 		return
 	}
 	hash := sha256.Sum256(data)
@@ -57,8 +82,12 @@ func (n *node) vouch(data []byte) {
 	n.say(machine.Bulletin{Statement: intake.StoredStatement(b.Shard, hash)}, n.nodes[b.Origin])
 }
 
-// faulty checks an obligation once for all nodes and seeds, whose networks differ only in their rules.
-func (w *world) faulty(o protocol.Obligation) bool {
+// faulty checks an obligation by an edition's keys. It does so once for all nodes and
+// seeds that are still at the genesis, since those differ only in their rules.
+func (w *world) faulty(net *protocol.Network, edition uint32, o protocol.Obligation) bool {
+	if net.Edition > 0 {
+		return net.CheckObligationsAt(edition, []protocol.Obligation{o})[0] != protocol.OK
+	}
 	reason, ok := w.checked[o]
 	if !ok {
 		if w.checked == nil || len(w.checked) > 1<<15 {

@@ -26,6 +26,7 @@ const (
 	agreement     promise = "replicas agree" // byte for byte, and no honest node is convicted
 	threeAttempts promise = "three attempts" // are all that shortfalls may cost
 	fundedSettles promise = "funded settles" // nothing is left out of a cycle that everyone could pay for
+	fiveApprove   promise = "five approve"   // or nothing changes, and what they approve is obeyed
 	progress      promise = "progress"       // after healing
 	noPanic       promise = "no panic"
 )
@@ -50,12 +51,13 @@ type checker struct {
 
 	books [len(protocol.Groups)]*books
 	register
+	statute
 }
 
 func newChecker(w *world) *checker {
 	c := &checker{
 		world: w, signers: map[protocol.Statement]uint8{}, verdicts: map[protocol.Hash]protocol.Verdict{},
-		orders: map[string]bool{}, register: newRegister(),
+		orders: map[string]bool{}, register: newRegister(), statute: newStatute(w),
 	}
 	for _, g := range protocol.Groups {
 		c.replicas[g] = newReplica(w.Net, g, nil)
@@ -93,11 +95,13 @@ func (c *checker) decided(g protocol.Group, height uint64, block [][]byte) {
 		c.books[g].follow(entries)
 		return
 	}
+	first := len(c.laws) - 1
 	c.takeIn(entries, all.answered)
+	c.compareEditions()
 	c.conclude()
 	for _, b := range all.bulletins {
 		c.instructions[b.Statement.Stream] = append(c.instructions[b.Statement.Stream], b)
-		c.issued(b)
+		c.issued(b, c.laws[first:])
 	}
 }
 
@@ -126,7 +130,9 @@ func (c *checker) genuine(log protocol.Group, block [][]byte) (entries []machine
 			e.Items, _ = wire.Parse(c.blobs[e.Stored.Statement.Root], (*wire.Reader).Chunks)
 		}
 		s, good := e.Statement, len(e.Items) > 0
-		if s.Kind.Lists() {
+		if s.Kind == protocol.Moved {
+			good = len(e.Items) == 1 && len(e.Shares) == 0 && s == protocol.Statement{Slot: protocol.Slot{Kind: protocol.Moved}, Root: protocol.Leaf(e.Items[0])}
+		} else if s.Kind.Lists() {
 			good = good && quorum(e.Attestation) && protocol.TreeOf(e.Items).Statement(s.Slot) == s
 		} else if s.Kind != 0 {
 			good = !good && quorum(e.Attestation) && e.Stored == nil
@@ -203,8 +209,8 @@ func (c *checker) unresolved() string {
 			return fmt.Sprintf("%s is behind", n.id)
 		}
 	}
-	if c.rogue != nil {
-		return ""
+	if waiting := c.ungoverned(); waiting != "" || c.rogue != nil {
+		return waiting
 	}
 	if i := slices.IndexFunc(c.saved, func(o *saved) bool { return o.final.State == 0 }); i >= 0 {
 		return fmt.Sprintf("%v is neither settled nor rejected", c.saved[i].Identity)
@@ -217,10 +223,16 @@ func (c *checker) unresolved() string {
 
 // ending checks that the council and the ledgers tell one story of reservations, and returns their states.
 func (c *checker) ending() (states []byte) {
+	c.checkSeals()
 	for _, q := range c.requests {
 		g := c.Account(q.Member, q.Asset).Asset().Ledger()
 		if r := c.council.Reservation(q.Member, q.ID); r.Request == q && !c.isRogue(g) {
-			if want := c.books[g].stages[c.Net.RequestDigest(&q)]; r.Stage != want {
+			want := c.books[g].stages[c.Net.RequestDigest(&q)]
+			if reason, _, _ := c.council.Answer(&q); want == 0 && (reason == protocol.MemberSuspended || reason == protocol.SecurityDelisted) {
+				c.note("reservation barred", q.ID)
+				want = council.Refused
+			}
+			if r.Stage != want {
 				c.fail(oneCertificate, "the council has reservation %s at stage %d, and its ledger at %d", q.ID, r.Stage, want)
 			}
 		}

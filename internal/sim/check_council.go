@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/big"
 	"slices"
+	"strings"
 
 	"korvane.example/korvane/internal/council"
 	"korvane.example/korvane/internal/intake"
@@ -32,11 +33,12 @@ type saved struct {
 }
 
 type cycle struct {
-	whole     nets   // of all that is due
-	short     bool   // whether a ledger could not have paid that at one of its locks
-	cancelled uint64 // how many obligations it must strike
-	digest    protocol.Hash
-	settled   nets // of the obligations that the council says it settled
+	whole   nets   // of all that is due
+	short   bool   // whether a ledger could not have paid that at one of its locks
+	struck  uint64 // how many obligations it must reject untried
+	halts   int    // how many times settlement was halted after its first attempt
+	digest  protocol.Hash
+	settled nets // of the obligations that the council says it settled
 }
 
 // nets are what accounts gain, in numbers that cannot overflow.
@@ -60,16 +62,22 @@ func newRegister() register {
 
 // takeIn works out the answers to a block's batches, and compares the shards'.
 func (c *checker) takeIn(entries []machine.Entry, answered []intake.Answered) {
-	batches := 0
+	batches, honest := 0, true
 	for _, e := range entries {
 		switch s := e.Statement; {
 		case s.Kind == protocol.Cut:
-			c.closed = max(c.closed, s.Number)
+			c.cut(s)
+		case s.Kind == protocol.Moved:
+			honest = honest && c.count(e)
 		case s.Kind == protocol.BatchStored && !c.batches[s.Root]:
 			c.batches[s.Root], batches = true, batches+1
 			batch, _ := intake.ParseBatch(c.Net, c.blobs[s.Root])
 			var want []protocol.Answer
 			for _, o := range batch.Obligations {
+				if reason := c.forbids(o); reason != protocol.OK {
+					c.refused[refusal{o, reason}], want = true, append(want, protocol.Answer{Reason: reason})
+					continue
+				}
 				if c.identities[o.Identity] == nil && o.TradeDate == cast.Today {
 					c.identities[o.Identity] = &saved{Obligation: o, first: c.closed + 1}
 					c.saved = append(c.saved, c.identities[o.Identity])
@@ -123,7 +131,7 @@ func (c *checker) answerTo(o protocol.Obligation) protocol.Answer {
 // acknowledged checks an answer that a member has been able to verify.
 func (c *checker) acknowledged(o protocol.Obligation, answer protocol.Answer) {
 	c.note("answer "+cmp.Or(string(answer.Reason), "saved"), o.Identity, o.ISIN, o.Quantity, o.Cash)
-	if want := c.answerTo(o); answer != want {
+	if want := c.answerTo(o); answer != want && !c.refused[refusal{o, answer.Reason}] {
 		c.fail(exactlyOnce, "%v was answered with %v, not %v", o.Identity, answer, want)
 	}
 }
@@ -137,23 +145,23 @@ func (c *checker) conclude() {
 	}
 	for _, o := range c.saved {
 		ref, found := c.replicas[protocol.Council].shards[c.Net.Shard(&o.Identity)].Find(&o.Identity)
-		status, last := c.council.Status(ref), o.first+uint64(c.Net.CarryCycles)
-		blamed := c.Net.MemberName(status.Lacked.Account.Member())
+		status, last := c.council.Status(ref), o.first+c.lawOf(number).carry
+		blamed, struck := cast.Members[status.Lacked.Account.Member()], c.strikes(o, number)
 		explained := status.Lacked.Amount > 0 && (blamed == o.Buyer || blamed == o.Seller) && status.Cycle == number
 		switch {
 		case !found:
 			c.fail(exactlyOnce, "%v is lost", o.Identity)
 		case o.final.State != 0 && status == o.final:
-		case o.final.State == 0 && fresh && o.cancelled == number:
-			if status != (council.Status{State: council.Rejected, Cycle: number, Reason: protocol.Cancelled}) {
-				c.fail(exactlyOnce, "%v was cancelled while it was due in cycle %d, but is %+v", o.Identity, number, status)
+		case o.final.State == 0 && fresh && o.first <= number && struck != protocol.OK:
+			if status != (council.Status{State: council.Rejected, Cycle: number, Reason: struck}) {
+				c.fail(exactlyOnce, "%v must be rejected in cycle %d with %s, but is %+v", o.Identity, number, struck, status)
 			}
-			c.note("obligation cancelled", o.Identity)
+			c.note("obligation "+strings.ToLower(string(struck)), o.Identity)
 			o.final = status
-			c.cycles[number-1].cancelled++
+			c.cycles[number-1].struck++
 		case o.final.State == 0 && o.first > number && status.State == council.Pending:
 		case o.final.State == 0 && o.first <= number && number < last && status.State == council.Carried && explained:
-		case o.final.State == 0 && fresh && number == last && status.State == council.Rejected && explained:
+		case o.final.State == 0 && fresh && number >= last && status.State == council.Rejected && explained:
 			c.note("obligation rejected", o.Identity)
 			o.final = status
 		case o.final.State == 0 && fresh && o.first <= number && status == council.Status{State: council.Settled, Cycle: number}:
@@ -201,20 +209,20 @@ func (c *checker) checkCommit(model *cycle, story council.Cycle) {
 		if run++; run == 3 {
 			c.note("third attempt")
 		}
-		if run > 3 && c.rogue == nil {
+		if run > 3*(1+model.halts) && c.rogue == nil {
 			c.fail(threeAttempts, "cycle %d took %d attempts with no deadline between", c.committed, run)
 		}
 		if a.Cause == council.CauseDeadline {
 			run = 0
 		}
 	}
-	if !model.short && c.rogue == nil && story.Carried+story.Rejected > model.cancelled {
+	if !model.short && c.rogue == nil && story.Carried+story.Rejected > model.struck {
 		c.fail(fundedSettles, "cycle %d left something out, though everyone could pay at every lock", c.committed)
 	}
 }
 
-// issued checks an instruction as the council decides it.
-func (c *checker) issued(b machine.Bulletin) {
+// issued checks an instruction as the council decides it, in a block that has seen these laws.
+func (c *checker) issued(b machine.Bulletin, laws []law) {
 	g := protocol.Group(b.Statement.Stream)
 	for _, step := range stepsOf(b.Items) {
 		switch step := step.(type) {
@@ -224,6 +232,7 @@ func (c *checker) issued(b machine.Bulletin) {
 			if !slices.Contains(c.requests, step.Request) {
 				c.fail(lockHolds, "a reservation is made that its member did not sign")
 			}
+			c.checkReserve(step.Request, laws)
 		case protocol.Certificate:
 			if _, ofCycle := c.parts[step.Digest]; !ofCycle && !c.requested(step) {
 				c.fail(lockHolds, "reservation %.4x gets a certificate that its beneficiary did not ask for", step.Digest)
@@ -235,6 +244,9 @@ func (c *checker) issued(b machine.Bulletin) {
 func (c *checker) proposed(g protocol.Group, lock protocol.Lock) {
 	p, digest := lock.Proposal, c.Net.ProposalDigest(&lock.Proposal)
 	c.note("lock", g, p.Cycle, p.Attempt, lock.Part)
+	if c.law().halted {
+		c.fail(fiveApprove, "cycle %d is proposed while settlement is halted", p.Cycle)
+	}
 	c.parts[digest] = append(c.parts[digest], lock.Part.Legs...)
 	if p.Cycle != c.committed+1 || p.Cycle > c.closed || p.Cycle > 1 && p.Previous != c.cycles[p.Cycle-2].digest {
 		c.fail(cycleOrder, "cycle %d is proposed when %d are closed and %d committed", p.Cycle, c.closed, c.committed)
@@ -243,7 +255,7 @@ func (c *checker) proposed(g protocol.Group, lock protocol.Lock) {
 		model := new(cycle)
 		c.cycles = append(c.cycles, model)
 		for _, o := range c.saved {
-			if o.first <= p.Cycle && o.final.State == 0 && o.cancelled != p.Cycle {
+			if o.first <= p.Cycle && o.final.State == 0 && c.strikes(o, p.Cycle) == protocol.OK {
 				c.net(&model.whole, o)
 			}
 		}

@@ -3,6 +3,7 @@ package sim
 import (
 	"math"
 	"math/big"
+	"slices"
 
 	"korvane.example/korvane/internal/council"
 	"korvane.example/korvane/internal/ledger"
@@ -21,6 +22,7 @@ type books struct {
 
 	supply       [assets]int64
 	taken        uint64
+	edition      int // that its instructions have brought
 	lock         *lock
 	usedIDs      map[[2]string]bool
 	reservations map[protocol.Hash]protocol.Request
@@ -77,13 +79,19 @@ func (b *books) rows(items [][]byte) bool {
 		o, err := wire.Parse(item, protocol.ReadOrder)
 		switch {
 		case err != nil || b.usedIDs[[2]string{o.From, o.ID}]:
-		case b.orders[string(item)] && o.Ledger == b.ledger:
+		case b.orders[string(item)] && o.Ledger == b.ledger && b.knows(o, b.signedBy[string(item)]):
 			b.order(o)
 		default:
 			good = false
 		}
 	}
 	return good
+}
+
+// knows reports whether the ledger's edition has an order's accounts, and the key that signed it.
+func (b *books) knows(o protocol.Order, signer string) bool {
+	l := &b.laws[b.edition]
+	return l.key(o.From) == signer && !slices.ContainsFunc(o.Postings, func(p protocol.Posting) bool { return !l.has(b.Account(p.Member, p.Asset)) })
 }
 
 func (b *books) order(o protocol.Order) {
@@ -93,7 +101,7 @@ func (b *books) order(o protocol.Order) {
 		account, amount := b.Account(p.Member, p.Asset), int64(p.Amount)
 		switch o.Kind {
 		case protocol.Mint:
-			ok = ok && amount <= math.MaxInt64-supply[account.Asset()]
+			ok = ok && amount <= math.MaxInt64-supply[account.Asset()] && !b.laws[b.edition].delisted[account.Asset()]
 			supply[account.Asset()] += amount
 			after.at(account).total += amount
 		case protocol.Burn:
@@ -102,7 +110,7 @@ func (b *books) order(o protocol.Order) {
 			after.at(account).total -= amount
 		case protocol.Transfer:
 			from := after.at(b.Account(o.From, p.Asset))
-			ok = ok && amount <= from.available()
+			ok = ok && amount <= from.available() && !b.laws[b.edition].suspended[b.Account(o.From, p.Asset).Member()]
 			from.total -= amount
 			after.at(account).total += amount
 		}
@@ -118,6 +126,8 @@ func (b *books) order(o protocol.Order) {
 func (b *books) instruction(steps []protocol.Step) {
 	for _, step := range steps {
 		switch step := step.(type) {
+		case protocol.Amendment:
+			b.edition++
 		case protocol.Lock:
 			b.hold(step)
 		case protocol.Reserve:
@@ -188,6 +198,9 @@ func (b *books) obey(c protocol.Certificate) {
 
 // positions reads a member's positions into a row of balances, all that is held counting as locked.
 func positions(l *ledger.Ledger, m protocol.Member, version uint64) (row [assets]balance, cycle uint64, ok bool) {
+	if int(m) >= len(l.Network().Members) {
+		return row, 0, false
+	}
 	list, cycle, ok := l.Positions(m, version)
 	for _, p := range list {
 		row[p.Asset] = balance{total: p.Available + p.Locked, reserved: p.Reserved, locked: p.Locked}

@@ -32,7 +32,7 @@ func newMembers(w *world) *members {
 	wealth := pick(w, 2, 5, 15)
 	for _, ledger := range protocol.Ledgers {
 		opening := protocol.Order{Ledger: ledger, Kind: protocol.Mint, ID: "opening"}
-		for _, account := range accountsOf(ledger) {
+		for _, account := range m.accounts(ledger) {
 			amount := uint64(1+w.IntN(wealth)) * 10
 			if m.huge && account.Member() == 0 {
 				amount = math.MaxInt64 - 300
@@ -41,12 +41,18 @@ func newMembers(w *world) *members {
 		}
 		m.place(opening)
 	}
-	for kind, do := range []func(){m.trade, m.order, m.request, m.read, m.cancel} {
-		for range []int{2 + w.IntN(5), w.IntN(4), w.IntN(4), 30, w.IntN(3)}[kind] {
-			w.after(w.between(0, w.healsAt-1), do)
-		}
+	if m.plan(); w.Governed {
+		m.plan() // The run is longer.
 	}
 	return m
+}
+
+func (m *members) plan() {
+	for kind, do := range []func(){m.trade, m.order, m.request, m.read, m.cancel} {
+		for range []int{2 + m.IntN(5), m.IntN(4), m.IntN(4), 30, m.IntN(3)}[kind] {
+			m.after(m.between(0, m.healsAt-1), do)
+		}
+	}
 }
 
 func accountsOf(ledger protocol.Group) (accounts []protocol.Account) {
@@ -60,8 +66,30 @@ func accountsOf(ledger protocol.Group) (accounts []protocol.Account) {
 	return accounts
 }
 
+// accounts returns those that the council has come to know.
+func (m *members) accounts(ledger protocol.Group) []protocol.Account {
+	return slices.DeleteFunc(accountsOf(ledger), func(a protocol.Account) bool { return !m.check.law().has(a) })
+}
+
 func (m *members) posting(a protocol.Account, amount uint64) protocol.Posting {
-	return protocol.Posting{Member: m.Net.MemberName(a.Member()), Asset: m.Net.AssetName(a.Asset()), Amount: amount}
+	return protocol.Posting{Member: cast.Members[a.Member()], Asset: append([]string{protocol.CashName}, m.securities...)[a.Asset()], Amount: amount}
+}
+
+// keys returns the law by whose keys to sign: the latest, but now and then an earlier one.
+func (m *members) keys(signers ...string) *law {
+	if laws := m.check.laws; len(laws) > 1 && m.chance(25) {
+		if old := &laws[m.IntN(len(laws))]; !slices.ContainsFunc(signers, func(name string) bool { return old.key(name) == "" }) {
+			return old
+		}
+	}
+	return m.check.law()
+}
+
+func (m *members) sign(o protocol.Obligation) protocol.Obligation {
+	l, digest := m.keys(o.Buyer, o.Seller), m.Net.ObligationDigest(&o)
+	o.BuyerSignature, o.SellerSignature = m.SignAs(l.key(o.Buyer), digest), m.SignAs(l.key(o.Seller), digest)
+	m.check.parties[o] = [2]string{l.key(o.Buyer), l.key(o.Seller)}
+	return o
 }
 
 func (m *members) amount() uint64 {
@@ -72,11 +100,12 @@ func (m *members) amount() uint64 {
 }
 
 func (m *members) anyAccount() protocol.Account {
-	return pick(m.world, accountsOf(pick(m.world, protocol.Ledgers[:]...))...)
+	return pick(m.world, m.accounts(pick(m.world, protocol.Ledgers[:]...))...)
 }
 
 func (m *members) other(member protocol.Member) protocol.Member {
-	return (member + 1 + protocol.Member(m.IntN(firms-1))) % firms
+	admitted := m.check.law().firms
+	return protocol.Member((int(member) + 1 + m.IntN(admitted-1)) % admitted)
 }
 
 // id returns a fresh id, or now and then one that has been used.
@@ -91,10 +120,10 @@ func (m *members) id() string {
 func (m *members) trade() {
 	var rows []protocol.Obligation
 	for range 1 + m.IntN(6) {
-		buyer := protocol.Member(m.IntN(firms))
+		buyer := protocol.Member(m.IntN(m.check.law().firms))
 		o := protocol.Obligation{
 			Identity: protocol.Identity{TradeDate: cast.Today, Buyer: cast.Members[buyer], Seller: cast.Members[m.other(buyer)], TradeID: fmt.Sprint(m.IntN(6))},
-			ISIN:     cast.Securities[m.IntN(assets-1)], Quantity: m.amount(), Cash: m.amount(),
+			ISIN:     m.securities[m.IntN(m.check.law().assets-1)], Quantity: m.amount(), Cash: m.amount(),
 		}
 		if len(m.trades) > 0 && m.chance(30) {
 			switch o = pick(m.world, m.trades...); m.IntN(5) {
@@ -106,7 +135,7 @@ func (m *members) trade() {
 				o.Buyer, o.Seller = o.Seller, o.Buyer
 			}
 		}
-		o = m.Obligation(o)
+		o = m.sign(o)
 		rows, m.trades, m.unacked = append(rows, o), append(m.trades, o), append(m.unacked, o)
 	}
 	m.submit(rows)
@@ -121,11 +150,11 @@ func (m *members) cancel() {
 	o := pick(m.world, m.trades...)
 	if m.chance(25) {
 		o.TradeID = "late " + o.TradeID
-		late := m.Obligation(o)
+		late := m.sign(o)
 		m.unacked = append(m.unacked, late)
 		m.after(m.between(0, cycleTime), func() { m.submit([]protocol.Obligation{late}) })
 	}
-	cancellation := m.Obligation(o.Cancellation())
+	cancellation := m.sign(o.Cancellation())
 	m.unacked = append(m.unacked, cancellation)
 	m.submit([]protocol.Obligation{cancellation})
 }
@@ -173,11 +202,16 @@ func (m *members) insist(g protocol.Group, entry []byte, answered func() bool) {
 
 func (m *members) place(o protocol.Order) {
 	o = m.Order(o)
+	signer, books := m.keys(o.From).key(o.From), m.check.books[o.Ledger]
+	if signer != "" {
+		o.Signature = m.SignAs(signer, m.Net.OrderDigest(&o))
+	}
+	m.check.signedBy[string(o.Append(nil))] = signer
 	m.check.orders[string(o.Append(nil))] = true
 	m.note("order", o.Ledger, o.Kind, o.ID, o.From, o.Postings)
 	m.insist(o.Ledger, cast.FromMembers(o), func() bool {
 		_, ok := m.check.replicas[o.Ledger].ledger.Answer(&o)
-		return ok
+		return ok || books.edition == len(m.check.laws)-1 && signer != m.check.law().key(o.From)
 	})
 }
 
@@ -195,12 +229,14 @@ func (m *members) move(kind protocol.OrderKind, a protocol.Account, amount uint6
 
 func (m *members) ask(q protocol.Request) protocol.Request {
 	q.ID = m.id()
-	q = m.Request(q)
+	signer := m.keys(q.Signer()).key(q.Signer())
+	q.Signature = m.SignAs(signer, m.Net.RequestDigest(&q))
+	m.check.signedBy[string(q.Append(nil))] = signer
 	m.check.requests = append(m.check.requests, q)
 	m.note("request", q.Action, q.ID, q.Member, q.Beneficiary, q.Asset, q.Amount, q.Reservation)
 	m.insist(protocol.Council, cast.FromMembers(q), func() bool {
 		_, ordered, _ := m.check.council.Answer(&q)
-		return ordered
+		return ordered || signer != m.check.law().key(q.Signer())
 	})
 	return q
 }

@@ -183,13 +183,17 @@ func (n *node) emit(out output) {
 
 // readClock is the only way in which time enters the council.
 func (n *node) readClock() {
-	closed, due := n.council.Closed(), n.Net.Due(time.UnixMilli(n.Net.Origin+int64(n.now+n.skew)))
+	net := n.council.Network()
+	closed, due := n.council.Closed(), net.Due(time.UnixMilli(n.Net.Origin+int64(n.now+n.skew)))
 	hasty := n.liar && n.chance(20)
 	if hasty {
 		due++
 	}
 	for cycle := closed + 1; cycle <= due; cycle++ {
-		n.say(cast.Cut(cycle), n.peers()...)
+		n.say(machine.Bulletin{Statement: net.CutStatement(cycle)}, n.peers()...)
+	}
+	if s, ok := n.council.Unsealed(); ok {
+		n.say(machine.Bulletin{Statement: s}, n.peers()...)
 	}
 	// Eves are early for some cycles, late for others, and too late for the rest.
 	if surveyed, _ := n.council.Surveyed(); surveyed <= due && (n.now+n.skew+millis(due%4)*cycleTime/6)/cycleTime > millis(due) {

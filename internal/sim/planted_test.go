@@ -13,13 +13,15 @@ import (
 // An edit replaces the one place in a file that has some text.
 type edit struct{ file, old, new string }
 
-// Each of these bugs is compiled into a copy of this test, by an overlay that
-// leaves the source alone. The named checker must then complain.
-var planted = []struct {
+type bug struct {
 	name   string
 	breaks promise
 	edits  []edit
-}{
+}
+
+// Each of these bugs is compiled into a copy of this test, by an overlay that
+// leaves the source alone. The named checker must then complain.
+var planted = []bug{
 	{"signing before deciding", oneCertificate, []edit{
 		{"log.go", "\tif !l.healed && l.chance(15) {", "\tl.signEarly(block, voters)\n\tif !l.healed && l.chance(15) {"},
 	}},
@@ -73,7 +75,30 @@ var planted = []struct {
 	}},
 }
 
-func TestPlantedBugsAreCaught(t *testing.T) {
+// These show only in a governed run.
+var plantedInGovernance = []bug{
+	{"four approvals", fiveApprove, []edit{
+		{"../charter/charter.go", "len(d.Approvals) < protocol.Council.Quorum()", "len(d.Approvals) < 4"},
+		{"../../protocol/edition.go", "len(a.Approvals) < Council.Quorum()", "len(a.Approvals) < 4"},
+	}},
+	{"a cut by the old schedule", fiveApprove, []edit{
+		{"../charter/charter.go", " || s.Root != c.net.CutStatement(s.Number).Root", ""},
+	}},
+	{"a replaced key that still saves", exactlyOnce, []edit{
+		{"../intake/shard.go", "return signedIn != s.net.Edition &&", "return false &&"},
+	}},
+	{"a late cycle under the latest rules", exactlyOnce, []edit{
+		{"../council/govern.go", "s.net.ForCycle(s.settled+1, s.rules)", "s.net"},
+	}},
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) { catch(t, "^TestSeeds$", planted) }
+
+func TestPlantedBugsOfGovernanceAreCaught(t *testing.T) {
+	catch(t, "^TestGovernedSeeds$", plantedInGovernance)
+}
+
+func catch(t *testing.T, test string, planted []bug) {
 	if testing.Short() {
 		t.Skip("it compiles the simulator once for each bug")
 	}
@@ -81,7 +106,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-ldflags=-s -w", "-overlay", overlay(t, bug.edits),
-				"-run=^TestSeeds$", "-cpu=1", ".", "-seeds=3000", "-find="+string(bug.breaks))
+				"-run="+test, "-cpu=1", ".", "-seeds=3000", "-find="+string(bug.breaks))
 			out, _ := run.CombinedOutput()
 			caught := regexp.MustCompile(`(?s)(seed \d+) \(.*?(` + string(bug.breaks) + `: at [^\n]*)`).FindSubmatch(out)
 			if caught == nil {

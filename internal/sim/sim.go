@@ -2,7 +2,7 @@
 // goroutine, over a simulated log, network, disk and clock. One seed decides
 // everything, so a failure can be replayed at will.
 //
-// What is real: intake, netting, the council, both ledgers, machine.Admit and
+// What is real: intake, netting, the charter, the council, both ledgers, machine.Admit and
 // machine.Load, the tally, and every signature. What is simulated: the log's
 // agreement, and the goroutines of package group that carry shares about. Those
 // are tested on real processes.
@@ -12,7 +12,7 @@
 // everything must come to an end. A checker for each promise watches every block.
 //
 //	go test ./internal/sim                              # a few hundred seeds
-//	go test ./internal/sim -run Seeds -v -seed 17       # one, with its story
+//	go test ./internal/sim -run Seeds -v -seed 17       # one, with its story: as it is, and governed
 //	go test ./internal/sim -run Seeds -v -seeds 100000 -timeout 0
 package sim
 
@@ -55,6 +55,8 @@ var rules = [...]struct {
 type Simulator struct {
 	// Story, if it is set, is told what happens.
 	Story io.Writer
+	// Governed adds operators, who change the network while all else goes on. Set it before the first run.
+	Governed bool
 
 	casts   [len(rules)]*cast.Cast
 	checked map[protocol.Obligation]protocol.Reason
@@ -84,11 +86,12 @@ type world struct {
 	nodes [protocol.Nodes]*node
 	logs  [len(protocol.Groups)]*log
 	// blobs has every blob that was ever made. Only the checker may rely on it.
-	blobs   map[protocol.Hash][]byte
-	weather weather
-	rogue   *rogue // nil unless a whole ledger has turned corrupt
-	members *members
-	check   *checker
+	blobs      map[protocol.Hash][]byte
+	weather    weather
+	rogue      *rogue // nil unless a whole ledger has turned corrupt
+	members    *members
+	securities []string // all that a run can come to trade
+	check      *checker
 
 	healsAt      millis
 	healed, done bool
@@ -107,7 +110,10 @@ func (s *Simulator) Run(seed uint64) (result Result) {
 	}()
 
 	w.Cast = s.network(w.IntN(len(rules)))
-	w.healsAt = w.between(2*cycleTime, 4*cycleTime)
+	w.healsAt, w.securities = w.between(2*cycleTime, 4*cycleTime), cast.Securities
+	if s.Governed {
+		w.healsAt, w.securities = w.healsAt+2*cycleTime, []string{cast.Securities[0], newISIN}
+	}
 	w.check = newChecker(w)
 	for _, g := range protocol.Groups {
 		w.logs[g] = &log{world: w, group: g}
@@ -116,7 +122,9 @@ func (s *Simulator) Run(seed uint64) (result Result) {
 		w.nodes[id] = newNode(w, protocol.NodeID(id))
 	}
 	w.members = newMembers(w)
-	w.planFaults()
+	if w.planFaults(); s.Governed {
+		planMotions(w)
+	}
 	w.after(w.healsAt, w.awaitEnd)
 
 	for !w.done {
@@ -133,6 +141,9 @@ func (s *Simulator) network(i int) *cast.Cast {
 		s.casts[i] = cast.New(func(g *protocol.Genesis) {
 			r := rules[i]
 			g.CycleMS, g.DeadlineMS, g.Exclusion, g.Shards, g.CarryCycles = int64(cycleTime), int64(r.deadline), r.exclusion, r.shards, r.carry
+			if s.Governed {
+				g.Members, g.Securities = g.Members[:firms-1], g.Securities[:1]
+			}
 		})
 	}
 	return s.casts[i]
@@ -165,6 +176,11 @@ func (w *world) note(what string, details ...any) {
 	if w.Counts[what]++; w.Story != nil {
 		fmt.Fprintln(w.Story, append([]any{fmt.Sprintf("%6d ms  %s", w.now, what)}, details...)...)
 	}
+}
+
+// Account names a holding, even one that no amendment has yet brought about.
+func (w *world) Account(member, asset string) protocol.Account {
+	return protocol.AccountOf(protocol.Member(slices.Index(cast.Members, member)), protocol.Asset(1+slices.Index(w.securities, asset)))
 }
 
 func (w *world) chance(percent int) bool { return w.IntN(100) < percent }

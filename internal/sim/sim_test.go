@@ -30,9 +30,23 @@ var expected = []string{
 	"corrupt ledger", "partition", "power cut", "empty disk", "old disk", "rebuilt from a peer", "crash between deciding and signing",
 }
 
-func TestSeeds(t *testing.T) {
+// And these in a governed run.
+var expectedOfGovernance = []string{
+	"enacted protocol.Admit", "enacted protocol.Suspend", "enacted protocol.Reinstate", "enacted protocol.ReplaceKey",
+	"enacted protocol.List", "enacted protocol.Delist", "enacted protocol.SetCycle", "enacted protocol.SetExclusion",
+	"enacted protocol.SetCarry", "enacted protocol.SetDeadline", "enacted protocol.Halt", "enacted protocol.Resume", "enacted protocol.ReplaceOperator",
+	"lapsed with 4", "void motion", "approval dropped", "cut by an old schedule", "enacted by a cut of several cycles",
+	"obligation member_suspended", "obligation security_delisted", "reservation barred", "retry that would now be refused",
+	"answer MEMBER_SUSPENDED", "answer SECURITY_DELISTED", "answer KEY_REPLACED",
+}
+
+func TestSeeds(t *testing.T) { runSeeds(t, false, expected) }
+
+func TestGovernedSeeds(t *testing.T) { runSeeds(t, true, expectedOfGovernance) }
+
+func runSeeds(t *testing.T, governed bool, expected []string) {
 	if *oneSeed != 0 {
-		for _, complaint := range (&Simulator{Story: os.Stdout}).Run(*oneSeed).Broken {
+		for _, complaint := range (&Simulator{Story: os.Stdout, Governed: governed}).Run(*oneSeed).Broken {
 			t.Error(complaint)
 		}
 		return
@@ -48,7 +62,7 @@ func TestSeeds(t *testing.T) {
 	)
 	for range min(runtime.GOMAXPROCS(0), int(*seedCount/50+1)) {
 		workers.Go(func() {
-			var s Simulator
+			s := Simulator{Governed: governed}
 			for i := next.Add(1) - 1; i < *seedCount && !t.Failed(); i = next.Add(1) - 1 {
 				seed := *firstSeed + i
 				result := s.Run(seed)
