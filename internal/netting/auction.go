@@ -62,7 +62,13 @@ func (s *search) auction(short []int32, entries int) {
 			i, paid := s.bid(a, debits, flips, s.steps < budget)
 			own := &s.standings[a]
 			face := s.faceValue(a)
-			own.price = min(ceiling, max(own.price, min(paid, 2*own.price+face))+face/20)
+			own.price = max(own.price, min(paid, 2*own.price+face))
+			// Cash that is mended at par time after time is no dearer for that. If its price crept up,
+			// those who needed a dealer's payments could never have them put back.
+			if s.side(a) == delivery || paid > par || own.debitsOut < window/2 {
+				own.price += face / 20
+			}
+			own.price = min(own.price, ceiling)
 			s.flip(i)
 			flips[i] = min(flips[i]+1, maxFlips)
 			for _, t := range s.entries[i][s.moved:] {
@@ -156,6 +162,10 @@ func (s *search) bid(a int32, debits []int32, flips []uint8, mayPutBack bool) (b
 		cost, relief := s.cost(i), min(lack, s.entries[i][side].amount)
 		if cost < 0 {
 			return -cappedMulDiv(-cost, par, relief, ceiling)
+		}
+		// Most lose, and it takes no division to see that.
+		if paid < ceiling && (paid < 0 || !product(cost, par).less(product(paid+1, relief))) {
+			return ceiling
 		}
 		return cappedMulDiv(cost, par, relief, ceiling)
 	}

@@ -8,10 +8,10 @@ import (
 const (
 	// maxChain is the most entries that one exchange flips to make room.
 	maxChain = 32
-	// Exchanges start with a step for each obligation kept. Gaining the value
-	// of an average obligation earns stepsPerGain more, up to maxExchangeSteps
-	// for each obligation. So locks wait only while the search is paying.
-	maxExchangeSteps = 16
+	// Exchanges start with a step for each obligation kept. Gaining the value of an
+	// average obligation earns stepsPerGain more, up to maxExchangeSteps for each one
+	// kept. So locks wait only while the search is paying.
+	maxExchangeSteps = 4
 	stepsPerGain     = 3000
 )
 
@@ -33,8 +33,8 @@ func (s *search) exchange() {
 		total = total.plus(-s.entries[i].value())
 	}
 	average := max(1, total.capped()/int64(len(s.entries)))
-	n := min(int64(len(s.entries)), largeBook)
-	budget, limit := s.steps+leastSteps+min(n, int64(len(s.entries)-len(s.leftOut()))), s.steps+leastSteps+maxExchangeSteps*n
+	n := int64(min(len(s.entries)-len(s.leftOut()), largeBook))
+	budget, limit := s.steps+leastSteps+n, s.steps+leastSteps+maxExchangeSteps*n
 	x := exchanger{search: s, inChain: make([]bool, len(s.entries))}
 	for gained := true; gained; {
 		gained = false

@@ -42,6 +42,12 @@ func (s sum) capped() int64 {
 	return math.MaxInt64
 }
 
+// product multiplies two numbers that are not negative.
+func product(a, b int64) sum {
+	hi, lo := bits.Mul64(uint64(a), uint64(b))
+	return sum{int64(hi), lo}
+}
+
 // cappedAdd adds two numbers that are not negative, stopping at 2^63-1.
 func cappedAdd(a, b int64) int64 { return int64(min(uint64(a)+uint64(b), math.MaxInt64)) }
 
