@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"runtime"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -32,6 +31,7 @@ Where requests raced, it accepts any order that the recorded times allow.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			cmd.SilenceUsage = true
+			spareMemory()
 			var (
 				loads errgroup.Group
 				w     *workload.Workload
@@ -43,8 +43,6 @@ Where requests raced, it accepts any order that the recorded times allow.`,
 			if err != nil {
 				return err
 			}
-			spareMemory(len(w.Trades))
-			runtime.GC()
 			report := check.Record(w, rec, options)
 			if asJSON {
 				out := json.NewEncoder(cmd.OutOrStdout())

@@ -45,7 +45,7 @@ Faults, for a local cluster:
 			if !cmd.Flags().Changed("short") {
 				o.Short = generate.Defaults(o.Shape).Short
 			}
-			spareMemory(o.Obligations * o.Cycles)
+			spareMemory()
 			w, err := generate.Workload(o)
 			if err != nil {
 				return err

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -43,6 +42,7 @@ and fails.`,
   korvane replay --workload hour --cluster cluster/genesis.json --drivers 3 --driver 1 --first d0.example:7100`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			spareMemory()
 			w, err := workload.Load(workloadDir)
 			if err != nil {
 				return err
@@ -52,7 +52,6 @@ and fails.`,
 					return err
 				}
 			}
-			spareMemory(len(w.Trades))
 			o.Progress = cmd.ErrOrStderr()
 			result, failure := replay.Run(cmd.Context(), w, o)
 			if result == nil {
@@ -89,14 +88,6 @@ and fails.`,
 	flags.BoolVar(&asJSON, "json", false, "print the figures as JSON")
 	cobra.CheckErr(cmd.MarkFlagRequired("workload"))
 	return cmd
-}
-
-// spareMemory keeps the heap of a very large workload from doubling between collections. They cost little, since
-// little of it holds pointers.
-func spareMemory(rows int) {
-	if rows > 20e6 && os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(15)
-	}
 }
 
 // checkRecordDir makes the record's folder, so that a bad path shows before the replay and not after.
