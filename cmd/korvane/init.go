@@ -14,13 +14,14 @@ func initCommand() *cobra.Command {
 	var (
 		f         upFlags
 		hostsFile string
+		beginIn   time.Duration
 	)
 	cmd := &cobra.Command{
 		Use:   "init --hosts FILE",
 		Short: "Lay out a test network for separate machines",
 		Long: `Init makes the folder that korvane up would, for nodes on other machines, and starts
-nothing. The schedule of cut-offs begins at once. Whoever runs it holds every key,
-so it is for tests and trials.
+nothing. The schedule of cut-offs begins at once, or after --begin-in.
+Whoever runs it holds every key, so it is for tests and trials.
 
 The hosts file has a line for each of authority/0-6, titlenet/0-3 and reserve/0-3, with
 the address at which its peers reach it, and the one at which members do:
@@ -53,7 +54,7 @@ korvane replay --cluster needs genesis.json, members/ and issuers/.`,
 			if err != nil {
 				return err
 			}
-			g.Origin = time.Now().UnixMilli()
+			g.Origin = time.Now().Add(beginIn).UnixMilli()
 			if err := localnet.LayOut(f.dir, g, hosts); err != nil {
 				return err
 			}
@@ -63,6 +64,7 @@ korvane replay --cluster needs genesis.json, members/ and issuers/.`,
 	}
 	f.define(cmd)
 	cmd.Flags().StringVar(&hostsFile, "hosts", "", "`file` of the nodes' addresses")
+	cmd.Flags().DurationVar(&beginIn, "begin-in", 0, "time from now at which the first cycle opens")
 	cobra.CheckErr(cmd.MarkFlagRequired("hosts"))
 	return cmd
 }

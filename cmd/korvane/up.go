@@ -24,7 +24,7 @@ type upFlags struct {
 	dir, exclusion              string
 	cycle                       time.Duration
 	members, securities, shards int
-	workers                     int
+	workers, carry              int
 }
 
 func upCommand() *cobra.Command {
@@ -54,6 +54,7 @@ func (f *upFlags) define(cmd *cobra.Command) {
 	flags.StringVar(&f.exclusion, "exclusion", protocol.ExcludeObligation, `what a shortfall leaves out: "obligation" or "member"`)
 	flags.IntVar(&f.shards, "shards", 0, "number of intake shards (default 1, or one for each worker)")
 	flags.IntVar(&f.workers, "workers", 0, "worker processes at each authority; with 0 it is one process")
+	flags.IntVar(&f.carry, "carry", protocol.DefaultGenesis("").CarryCycles, "further cycles in which an obligation is tried before it is rejected")
 }
 
 func (f *upFlags) run(cmd *cobra.Command, _ []string) error {
@@ -98,6 +99,7 @@ func (f *upFlags) genesis() (protocol.Genesis, error) {
 	}
 	g := protocol.DefaultGenesis("local")
 	g.CycleMS, g.Exclusion, g.Shards = f.cycle.Milliseconds(), f.exclusion, cmp.Or(f.shards, f.workers, 1)
+	g.CarryCycles = f.carry
 	for i := range f.members {
 		g.Members = append(g.Members, protocol.MemberInfo{Name: fmt.Sprintf("M%04d", i+1)})
 	}
@@ -117,6 +119,7 @@ func (f *upFlags) checkAgainst(n *protocol.Network, given func(flag string) bool
 		{"members", f.members, len(n.Members)},
 		{"securities", f.securities, len(n.Securities)},
 		{"exclusion", f.exclusion, n.Exclusion},
+		{"carry", f.carry, n.CarryCycles},
 		{"shards", f.shards, n.Shards},
 	} {
 		if given(c.flag) && c.want != c.has {
