@@ -172,14 +172,16 @@ func (s *story) base(id protocol.NodeID) uint64 {
 }
 
 // prune pads each log with long requests that are refused, until no running node has any block that exists now.
-func (s *story) prune() {
+func (s *story) prune() { s.pruneLogs(protocol.Groups[:]...) }
+
+func (s *story) pruneLogs(groups ...protocol.Group) {
 	var heights [len(protocol.Groups)]uint64
 	for _, g := range protocol.Groups {
 		heights[g] = s.height(members(g)...)
 	}
 	// A node that was stopped may have more on its disk than it has reported.
 	const margin = 32
-	for _, g := range protocol.Groups {
+	for _, g := range groups {
 		s.await(fmt.Sprint("the log of ", g, " to be pruned"), func() bool {
 			for range 8 {
 				s.pad(g)
