@@ -1,0 +1,179 @@
+package statement
+
+import (
+	"crypto/sha256"
+	"encoding/base32"
+	"encoding/xml"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"korvane.example/korvane/protocol"
+)
+
+// maxAmount is the largest whole number with the 18 digits that ISO 20022 gives an amount or a quantity.
+const maxAmount = 999_999_999_999_999_999
+
+// issuer is who issues the proprietary ids and codes.
+const issuer = "KORVANE"
+
+// An element is one of XML. The zero element stands for one that is left out.
+type element struct {
+	// path may name several elements, each inside the last, as in "FinInstrmId/ISIN".
+	path     string
+	attr     []xml.Attr
+	text     string
+	children []element
+}
+
+func leaf(path, text string) element { return element{path: path, text: text} }
+
+func tree(path string, children ...element) element { return element{path: path, children: children} }
+
+// when leaves an element out unless it is wanted.
+func when(wanted bool, e element) element {
+	if !wanted {
+		return element{}
+	}
+	return e
+}
+
+func (e element) with(name, value string) element {
+	e.attr = append(e.attr, xml.Attr{Name: xml.Name{Local: name}, Value: value})
+	return e
+}
+
+// A document is being written. It remembers its first error.
+type document struct {
+	encoder *xml.Encoder
+	open    []string
+	err     error
+}
+
+// newDocument begins a message, and the element inside it that has all the rest.
+func newDocument(w io.Writer, schema, root string) *document {
+	d := &document{encoder: xml.NewEncoder(w)}
+	_, d.err = io.WriteString(w, xml.Header)
+	d.encoder.Indent("", "  ")
+	d.begin(tree("Document").with("xmlns", "urn:iso:std:iso:20022:tech:xsd:"+schema))
+	d.begin(tree(root))
+	return d
+}
+
+func (d *document) token(t xml.Token) {
+	if d.err == nil {
+		d.err = d.encoder.EncodeToken(t)
+	}
+}
+
+// begin writes an element but for its end, so that more can be added inside it.
+func (d *document) begin(e element) {
+	names := strings.Split(e.path, "/")
+	for i, name := range names {
+		start := xml.StartElement{Name: xml.Name{Local: name}}
+		if i == len(names)-1 {
+			start.Attr = e.attr
+		}
+		d.token(start)
+	}
+	d.open = append(d.open, names...)
+	d.token(xml.CharData(e.text))
+	d.add(e.children...)
+}
+
+func (d *document) add(elements ...element) {
+	for _, e := range elements {
+		if depth := len(d.open); e.path != "" {
+			d.begin(e)
+			d.endTo(depth)
+		}
+	}
+}
+
+func (d *document) endTo(depth int) {
+	for _, name := range slices.Backward(d.open[depth:]) {
+		d.token(xml.EndElement{Name: xml.Name{Local: name}})
+	}
+	d.open = d.open[:depth]
+}
+
+// finish adds the last elements, and ends all that are open.
+func (d *document) finish(elements ...element) error {
+	d.add(elements...)
+	d.endTo(0)
+	d.token(xml.CharData("\n"))
+	if d.err != nil {
+		return d.err
+	}
+	return d.encoder.Close()
+}
+
+// digest returns 32 characters that stand for something too long for a reference.
+func digest(data []byte) string {
+	hash := sha256.Sum256(data)
+	return base32.StdEncoding.EncodeToString(hash[:20])
+}
+
+// Reference returns what stands for an obligation in messages, the same for both its parties.
+func Reference(id *protocol.Identity) string { return digest(id.Append(nil)) }
+
+// fits reports whether a name can stand, unchanged, in a field of so many characters.
+func fits(name string, characters int) bool {
+	return utf8.RuneCountInString(name) <= characters && !strings.ContainsAny(name, "\ufffe\uffff")
+}
+
+// accountID returns a member's name, or its digest if that is too long for the id of an account.
+func accountID(member string) string {
+	if fits(member, 34) {
+		return member
+	}
+	return digest([]byte(member))
+}
+
+func partyID(path, member string) element {
+	return tree(path+"/PrtryId", leaf("Id", accountID(member)), leaf("Issr", issuer))
+}
+
+// id returns the id of one of the statement's messages or entries. It is the same whenever that is written.
+func (s *Statement) id(what ...any) string {
+	return digest(fmt.Appendf(nil, "%x %q %#v", s.Network.ID, s.Source.Name(), what))
+}
+
+func (s *Statement) cutoff(cycle uint64) string {
+	return s.Network.Cutoff(cycle).UTC().Format("2006-01-02T15:04:05.000Z")
+}
+
+func (s *Statement) money(path string, cents uint64) element {
+	return leaf(path, fmt.Sprintf("%d.%02d", cents/100, cents%100)).with("Ccy", s.Currency)
+}
+
+func side(credit bool) element {
+	if credit {
+		return leaf("CdtDbtInd", "CRDT")
+	}
+	return leaf("CdtDbtInd", "DBIT")
+}
+
+func direction(receives bool) element {
+	if receives {
+		return leaf("SctiesMvmntTp", "RECE")
+	}
+	return leaf("SctiesMvmntTp", "DELI")
+}
+
+// quantity gives 19 digits as units of a token, which may have 30.
+func quantity(path string, units uint64) element {
+	if units > maxAmount {
+		return leaf(path+"/DgtlTknUnit", number(units))
+	}
+	return leaf(path+"/Unit", number(units))
+}
+
+// supplement holds, exactly, what the standard's fields cannot.
+func supplement(name string, children ...element) element {
+	return tree("SplmtryData/Envlp/"+name, children...).with("xmlns", "urn:korvane:statement:1")
+}
+
+var onlyPage = tree("Pgntn", leaf("PgNb", "1"), leaf("LastPgInd", "true"))

@@ -1,0 +1,156 @@
+package statement
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"math/big"
+	"slices"
+	"time"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/protocol"
+)
+
+// eachMessage writes a file for each outcome that is wanted, in a folder for each cycle.
+func (s *Statement) eachMessage(ctx context.Context, format string, wanted func(*client.Outcome) bool, write func(io.Writer, *client.Outcome) error) error {
+	return s.eachPage(ctx, func(page client.Page) error {
+		for i := range page.Outcomes {
+			if o := &page.Outcomes[i]; wanted(o) {
+				name := fmt.Sprintf("%s/cycle-%d/%s.xml", format, o.Cycle, Reference(&o.Identity))
+				if err := s.file(name, func(w io.Writer) error { return write(w, o) }); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// A trade is the elements that both messages about an obligation have.
+type trade struct {
+	ownID, reference, date, security, account, direction, payment, kind, deliverer, receiver, exact element
+}
+
+func (s *Statement) trade(o *client.Outcome) trade {
+	ownID := "NONREF" // which is the standard's word for none
+	if fits(o.TradeID, 35) {
+		ownID = o.TradeID
+	}
+	return trade{
+		ownID: leaf("AcctOwnrTxId", ownID), reference: leaf("MktInfrstrctrTxId", Reference(&o.Identity)),
+		date: leaf("TradDt/Dt/Dt", midnight(o.TradeDate).Format(time.DateOnly)), security: leaf("FinInstrmId/ISIN", o.ISIN),
+		account: leaf("SfkpgAcct/Id", accountID(s.Source.Name())), direction: direction(o.Buyer == s.Source.Name()),
+		payment: leaf("Pmt", "APMT"), kind: leaf("SttlmParams/SctiesTxTp/Cd", "TRAD"),
+		deliverer: partyID("DlvrgSttlmPties/Pty1/Id", o.Seller), receiver: partyID("RcvgSttlmPties/Pty1/Id", o.Buyer),
+		exact: supplement("Obligation", leaf("TradeId", o.TradeID), leaf("Buyer", o.Buyer), leaf("Seller", o.Seller),
+			leaf("Cents", number(o.Cash)), leaf("Cycle", number(o.Cycle))),
+	}
+}
+
+// price leaves out an amount that has too many digits. It is in the supplement.
+func (s *Statement) price(path string, o *client.Outcome) element {
+	return when(o.Cash <= maxAmount, tree(path, s.money("Amt", o.Cash), side(o.Seller == s.Source.Name())))
+}
+
+// confirmation writes a sese.025 for an obligation that settled.
+func (s *Statement) confirmation(w io.Writer, o *client.Outcome) error {
+	t := s.trade(o)
+	return newDocument(w, "sese.025.001.11", "SctiesSttlmTxConf").finish(
+		tree("TxIdDtls", t.ownID, t.reference, t.direction, t.payment),
+		tree("TradDtls", t.date, leaf("FctvSttlmDt/Dt/DtTm", s.cutoff(o.Cycle))),
+		t.security, tree("QtyAndAcctDtls", quantity("SttldQty/Qty", o.Quantity), t.account),
+		t.kind, t.deliverer, t.receiver, s.price("SttldAmt", o), t.exact)
+}
+
+// statusAdvice writes a sese.024 for an obligation that was carried or rejected.
+func (s *Statement) statusAdvice(w io.Writer, o *client.Outcome) error {
+	t := s.trade(o)
+	return newDocument(w, "sese.024.001.12", "SctiesSttlmTxStsAdvc").finish(
+		tree("TxId", t.ownID, t.reference), s.status(o),
+		tree("TxDtls", t.account, t.security, quantity("SttlmQty/Qty", o.Quantity), s.price("SttlmAmt", o),
+			leaf("SttlmDt/Dt/DtTm", s.cutoff(o.FirstCycle)), t.date, t.direction, t.payment, t.kind, t.receiver, t.deliverer),
+		t.exact)
+}
+
+// status says that a carried obligation is failing. To the standard, one that was
+// accepted and will never settle is not rejected but cancelled.
+func (s *Statement) status(o *client.Outcome) element {
+	short, why := o.Shortfall, string(o.Reason)
+	if short.Lacked > 0 {
+		why = fmt.Sprintf("%s: %s lacked %d of %s", protocol.Shortfall, short.Member, short.Lacked, short.Asset)
+	}
+	path, code := "PrcgSts/Canc/Rsn", "CANS"
+	switch own, cash := short.Member == s.Source.Name(), short.Asset == protocol.CashName; {
+	case o.Reason == protocol.Cancelled:
+		code = "CANI"
+	case o.State == client.Carried:
+		path = "SttlmSts/Flng/Rsn"
+		code = map[[2]bool]string{{true, true}: "MONY", {true, false}: "LACK", {false, true}: "CMON", {false, false}: "CLAC"}[[2]bool{own, cash}]
+	}
+	return tree(path, leaf("Cd/Cd", code), leaf("AddtlRsnInf", why))
+}
+
+// A net is what a member gains in one security in one cycle, and in cash for it. Either may pass 64 bits.
+type net struct{ units, cents big.Int }
+
+// obligationReports writes a secl.010 for each cycle in which the member's settled obligations come to anything.
+func (s *Statement) obligationReports(ctx context.Context) error {
+	nets := map[string]*net{}
+	var amount big.Int
+	return s.eachPage(ctx, func(page client.Page) error {
+		for i := range page.Outcomes {
+			o := &page.Outcomes[i]
+			if o.State != client.Settled {
+				continue
+			}
+			if nets[o.ISIN] == nil {
+				nets[o.ISIN] = new(net)
+			}
+			n, units, cents := nets[o.ISIN], int64(o.Quantity), -int64(o.Cash)
+			if o.Seller == s.Source.Name() {
+				units, cents = -units, -cents
+			}
+			n.units.Add(&n.units, amount.SetInt64(units))
+			n.cents.Add(&n.cents, amount.SetInt64(cents))
+		}
+		if len(page.Outcomes) > 0 {
+			return nil
+		}
+		defer clear(nets)
+		if maps.DeleteFunc(nets, func(_ string, n *net) bool { return n.units.Sign() == 0 && n.cents.Sign() == 0 }); len(nets) == 0 {
+			return nil
+		}
+		cycle := page.Next.Cycle - 1
+		return s.file(fmt.Sprintf("secl.010/cycle-%d.xml", cycle), func(w io.Writer) error { return s.obligationReport(w, cycle, nets) })
+	})
+}
+
+func (s *Statement) obligationReport(w io.Writer, cycle uint64, nets map[string]*net) error {
+	d := newDocument(w, "secl.010.001.03", "SttlmOblgtnRpt")
+	d.add(tree("RptParams", leaf("RptId", s.id("secl.010", cycle)), leaf("RptDtAndTm/DtTm", s.cutoff(cycle))), onlyPage, partyID("ClrMmb", s.Source.Name()))
+	d.begin(tree("RptDtls"))
+	day := s.Network.Cutoff(cycle).UTC().Format(time.DateOnly)
+	for _, isin := range slices.Sorted(maps.Keys(nets)) {
+		n := nets[isin]
+		receives, isPaid := n.units.Sign() >= 0, n.cents.Sign() >= 0
+		for part := 1; n.units.Sign() != 0 || n.cents.Sign() != 0; part++ {
+			units, cents := leaf("Qty/Unit", number(takePart(&n.units))), tree("SttlmAmt", s.money("Amt", takePart(&n.cents)), side(isPaid))
+			d.add(tree("SttlmOblgtnDtls", leaf("SttlmOblgtnId", s.id("net", cycle, isin, part)), leaf("FinInstrmId/ISIN", isin),
+				leaf("IntnddSttlmDt/Dt/DtTm", s.cutoff(cycle)), units, cents, leaf("PlcOfTrad/Tp/Cd", "VARI"), leaf("Pmt", "APMT"),
+				tree("AddtlSttlmOblgtnDtls", units, cents, leaf("SttlmDt", day), direction(receives), leaf("Pmt", "APMT"))))
+		}
+	}
+	return d.finish()
+}
+
+// takePart moves a number towards zero by as much as one field can hold, and returns how much that was.
+func takePart(n *big.Int) uint64 {
+	part := big.NewInt(maxAmount * int64(n.Sign()))
+	if n.CmpAbs(part) < 0 {
+		part.Set(n)
+	}
+	n.Sub(n, part)
+	return part.Abs(part).Uint64()
+}

@@ -1,0 +1,167 @@
+// Package statement writes a member's statements for a run of cycles, as CSV and as
+// ISO 20022 messages. It streams what the SDK has had confirmed, and holds no more in
+// memory than a sum for each asset. docs/STATEMENTS.md describes the files.
+package statement
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"os"
+	"path/filepath"
+	"time"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/protocol"
+)
+
+// A Source is a member's view of the service, such as a [client.Handle].
+type Source interface {
+	Name() string
+	Balances(ctx context.Context, ledger protocol.Group, cycle uint64) ([]client.Balance, error)
+	Movements(ctx context.Context, ledger protocol.Group, first, last uint64) iter.Seq2[client.Movement, error]
+	Outcomes(ctx context.Context, from client.Cursor, last uint64) iter.Seq2[client.Page, error]
+}
+
+// A Period is the cycles that a statement covers.
+type Period struct {
+	First, Last uint64
+	// Day is zero unless these are the cycles of one day.
+	Day protocol.Date
+	// Interim says that the day has more cycles, which have not settled yet.
+	Interim bool
+}
+
+// Day returns the cycles that close on a day in UTC, as far as they have settled. It reports false if there are none.
+func Day(net *protocol.Network, day protocol.Date, settled uint64) (Period, bool) {
+	start := midnight(day)
+	last := net.Due(start.AddDate(0, 0, 1).Add(-time.Millisecond))
+	p := Period{First: net.Due(start.Add(-time.Millisecond)) + 1, Last: min(last, settled), Day: day, Interim: settled < last}
+	return p, p.First <= p.Last
+}
+
+func midnight(d protocol.Date) time.Time {
+	return time.Date(int(d/10000), time.Month(d/100%100), int(d%100), 0, 0, 0, 0, time.UTC)
+}
+
+// A Statement says what to write.
+type Statement struct {
+	Source  Source
+	Network *protocol.Network
+	Period
+	// Currency is the ISO 4217 code of the network's cash, which has two decimals.
+	Currency string
+	// Dir is the folder to write in.
+	Dir string
+	// Reached is told each cycle that reading has come to, again and again. It may be nil.
+	Reached func(cycle uint64)
+
+	// Files counts those that have been written.
+	Files int
+}
+
+// Formats lists what can be written.
+var Formats = []string{"csv", "sese.024", "sese.025", "secl.010", "semt.002", "camt.053"}
+
+// Write writes the files of one format. After an error, some of them may be incomplete.
+func (s *Statement) Write(ctx context.Context, format string) error {
+	switch format {
+	case "csv":
+		if err := s.file("accounts.csv", func(w io.Writer) error { return s.accountsCSV(ctx, w) }); err != nil {
+			return err
+		}
+		return s.file("outcomes.csv", func(w io.Writer) error { return s.outcomesCSV(ctx, w) })
+	case "sese.024":
+		return s.eachMessage(ctx, format, func(o *client.Outcome) bool { return o.State != client.Settled }, s.statusAdvice)
+	case "sese.025":
+		return s.eachMessage(ctx, format, func(o *client.Outcome) bool { return o.State == client.Settled }, s.confirmation)
+	case "secl.010":
+		return s.obligationReports(ctx)
+	case "semt.002":
+		return s.file("semt.002.xml", func(w io.Writer) error { return s.custodyReport(ctx, w) })
+	case "camt.053":
+		return s.file("camt.053.xml", func(w io.Writer) error { return s.cashStatement(ctx, w) })
+	}
+	return fmt.Errorf("there is no format %q", format)
+}
+
+func (s *Statement) file(name string, write func(io.Writer) error) error {
+	path := filepath.Join(s.Dir, name)
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	w := bufio.NewWriter(file)
+	if err = write(w); err == nil {
+		err = w.Flush()
+	}
+	s.Files++
+	return errors.Join(err, file.Close())
+}
+
+func (s *Statement) reached(cycle uint64) {
+	if s.Reached != nil {
+		s.Reached(cycle)
+	}
+}
+
+// eachPage visits the period's outcomes. A cycle ends with an empty page.
+func (s *Statement) eachPage(ctx context.Context, visit func(client.Page) error) error {
+	for page, err := range s.Source.Outcomes(ctx, client.Cursor{Cycle: s.First}, s.Last) {
+		if err == nil {
+			s.reached(page.Next.Cycle)
+			err = visit(page)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// books are a member's balances on one ledger at both ends of the period.
+type books struct {
+	ledger           protocol.Group
+	opening, closing []client.Balance
+}
+
+func (s *Statement) open(ctx context.Context, ledger protocol.Group) (b books, err error) {
+	b.ledger = ledger
+	if b.opening, err = s.Source.Balances(ctx, ledger, s.First-1); err == nil {
+		b.closing, err = s.Source.Balances(ctx, ledger, s.Last)
+	}
+	return b, err
+}
+
+// eachMovement visits the period's movements, and fails unless they lead from the opening balances to the closing ones.
+func (s *Statement) eachMovement(ctx context.Context, b books, visit func(client.Movement) error) error {
+	unexplained := map[string]int64{}
+	for _, balance := range b.opening {
+		unexplained[balance.Asset] = int64(balance.Amount)
+	}
+	for m, err := range s.Source.Movements(ctx, b.ledger, s.First, s.Last) {
+		if err == nil {
+			s.reached(m.Cycle)
+			unexplained[m.Asset] += m.Amount
+			err = visit(m)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, balance := range b.closing {
+		unexplained[balance.Asset] -= int64(balance.Amount)
+	}
+	for asset, amount := range unexplained {
+		if amount != 0 {
+			return fmt.Errorf("what %s says of %s does not add up, by %d: tell its operators", b.ledger, asset, amount)
+		}
+	}
+	return nil
+}

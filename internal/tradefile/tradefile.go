@@ -1,0 +1,266 @@
+// Package tradefile reads and writes the files in which members pass obligations and
+// cancellations to each other: CSV with a header, or the API's JSON with one to a line.
+package tradefile
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/csv"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/protocol/edsig"
+)
+
+// A Column is one of a CSV file. A file may have them in any order, and others beside.
+type Column int
+
+// The columns. A file must have those from TradeID to Cash.
+const (
+	TradeDate Column = iota
+	TradeID
+	Buyer
+	Seller
+	ISIN
+	Quantity
+	Cash
+	Cancel
+	BuyerSignature
+	SellerSignature
+	columns
+)
+
+var names = [columns]string{"trade_date", "trade_id", "buyer", "seller", "isin", "quantity", "cash", "cancel", "buyer_signature", "seller_signature"}
+
+// A File is some rows, each an obligation or a fault.
+type File struct {
+	Name string
+	CSV  bool
+	Rows []Row
+
+	fields [columns]int // where each column is, from 1, or 0 if it is absent
+}
+
+// A Row is one obligation or cancellation.
+type Row struct {
+	protocol.Obligation
+	Line int
+	// Fault says where and why the row cannot be read, or is nil.
+	Fault error
+}
+
+// Errorf returns an error that names the file, the row's line and, in CSV, the column.
+func (f *File) Errorf(row *Row, c Column, format string, args ...any) error {
+	where := fmt.Sprintf("%s, line %d", f.Name, row.Line)
+	if f.fields[c] > 0 {
+		where += fmt.Sprintf(", column %d (%s)", f.fields[c], names[c])
+	}
+	return fmt.Errorf("%s: %w", where, fmt.Errorf(format, args...))
+}
+
+// Blame returns the column that a refusal is about.
+func Blame(net *protocol.Network, o *protocol.Obligation, reason protocol.Reason) Column {
+	_, knownBuyer := net.Member(o.Buyer)
+	switch {
+	case reason == protocol.BadTradeDate, reason == protocol.StaleTradeDate, reason == protocol.FutureTradeDate:
+		return TradeDate
+	case reason == protocol.UnknownMember && !knownBuyer:
+		return Buyer
+	case reason == protocol.UnknownMember, reason == protocol.SameParty:
+		return Seller
+	case reason == protocol.BadISIN, reason == protocol.UnknownSecurity:
+		return ISIN
+	case reason == protocol.BadAmount && int64(o.Quantity) <= 0:
+		return Quantity
+	case reason == protocol.BadAmount:
+		return Cash
+	}
+	return TradeID
+}
+
+// Parse reads a file. A CSV file without trade dates takes the given one, unless that is 0.
+// It fails only if it cannot tell the rows apart, or finds none.
+func Parse(name string, data []byte, date protocol.Date) (*File, error) {
+	data = bytes.TrimPrefix(data, []byte("\ufeff")) // as spreadsheets write
+	text := bytes.TrimSpace(data)
+	f := &File{Name: name, CSV: len(text) > 0 && text[0] != '{'}
+	if !f.CSV {
+		f.parseJSON(data)
+	} else if err := f.parseCSV(data, date); err != nil {
+		return nil, err
+	}
+	if len(f.Rows) == 0 {
+		return nil, fmt.Errorf("%s has no obligations", name)
+	}
+	return f, nil
+}
+
+func (f *File) parseJSON(data []byte) {
+	var row Row
+	for line := range bytes.Lines(data) {
+		if row = (Row{Line: row.Line + 1}); len(bytes.TrimSpace(line)) == 0 {
+			continue
+		}
+		var m pb.Obligation
+		if err := protojson.Unmarshal(line, &m); err != nil {
+			row.Fault = f.Errorf(&row, TradeID, "write one obligation to a line, as 'korvane sign' does (%w)", err)
+		} else {
+			row.Obligation = api.ToObligation(&m)
+		}
+		f.Rows = append(f.Rows, row)
+	}
+}
+
+func (f *File) parseCSV(data []byte, date protocol.Date) error {
+	r := csv.NewReader(bytes.NewReader(data))
+	r.FieldsPerRecord, r.ReuseRecord = -1, true
+	for width := 0; ; {
+		record, err := r.Read()
+		if e, ok := errors.AsType[*csv.ParseError](err); ok {
+			return fmt.Errorf("%s, line %d, column %d: %w", f.Name, e.StartLine, len(record)+1, e.Err)
+		} else if err != nil {
+			return nil // That is the end, for nothing else can go wrong in memory.
+		}
+		row := Row{}
+		row.Line, _ = r.FieldPos(0)
+		switch row.TradeDate = date; {
+		case width == 0:
+			if err := f.parseHeader(record, row.Line, date != 0); err != nil {
+				return err
+			}
+			width = len(record)
+			continue
+		case len(record) != width:
+			row.Fault = fmt.Errorf("%s, line %d, column %d: the row has %d columns, and the header %d", f.Name, row.Line, min(len(record), width)+1, len(record), width)
+		default:
+			f.parseRecord(&row, record)
+		}
+		f.Rows = append(f.Rows, row)
+	}
+}
+
+func (f *File) parseHeader(record []string, line int, dated bool) error {
+	for i, name := range record {
+		if c := slices.Index(names[:], strings.ToLower(strings.TrimSpace(name))); c >= 0 && f.fields[c] > 0 {
+			return fmt.Errorf("%s, line %d, column %d: %s is there twice", f.Name, line, i+1, names[c])
+		} else if c >= 0 {
+			f.fields[c] = i + 1
+		}
+	}
+	for c := range Cash + 1 {
+		if f.fields[c] == 0 && (c != TradeDate || !dated) {
+			return fmt.Errorf("%s, line %d, column %d: the header has no %s; it needs %s",
+				f.Name, line, len(record)+1, names[c], strings.Join(names[:Cash+1], ","))
+		}
+	}
+	return nil
+}
+
+func (f *File) parseRecord(row *Row, record []string) {
+	for c, field := range f.fields {
+		if field == 0 {
+			continue
+		}
+		if want := set(&row.Obligation, Column(c), record[field-1]); want != "" && row.Fault == nil {
+			row.Fault = f.Errorf(row, Column(c), "%.80q is not %s", record[field-1], want)
+		}
+	}
+}
+
+// set sets one of an obligation's fields, or says what the text should have been.
+func set(o *protocol.Obligation, c Column, text string) (want string) {
+	var err error
+	switch c {
+	case TradeDate:
+		if len(text) == len("2006-01-02") && text[4] == '-' && text[7] == '-' {
+			text = text[:4] + text[5:7] + text[8:]
+		}
+		var date uint64
+		date, err = strconv.ParseUint(text, 10, 32)
+		o.TradeDate, want = protocol.Date(date), "a date such as 20270104 or 2027-01-04"
+	case TradeID:
+		o.TradeID = text
+	case Buyer:
+		o.Buyer = text
+	case Seller:
+		o.Seller = text
+	case ISIN:
+		o.ISIN = text
+	case Quantity:
+		o.Quantity, err = strconv.ParseUint(text, 10, 64)
+		want = "a whole number of units, in at most 19 digits and nothing else"
+	case Cash:
+		o.Cash, err = strconv.ParseUint(text, 10, 64)
+		want = "a whole number of cents, in at most 19 digits and nothing else"
+	case Cancel:
+		if want = "true or false"; text != "" {
+			o.Cancel, err = strconv.ParseBool(text)
+		}
+	case BuyerSignature, SellerSignature:
+		signature := &o.BuyerSignature
+		if c == SellerSignature {
+			signature = &o.SellerSignature
+		}
+		decoded, err := base64.StdEncoding.DecodeString(text)
+		if copy(signature[:], decoded); err != nil || text != "" && len(decoded) != len(signature) {
+			return "a signature: 64 bytes in base64"
+		}
+	}
+	if err != nil {
+		return want
+	}
+	return ""
+}
+
+// given returns a signature, or nil if it is missing.
+func given(s *edsig.Signature) []byte {
+	if *s == (edsig.Signature{}) {
+		return nil
+	}
+	return s[:]
+}
+
+// Write writes the rows, none of which may have a fault.
+func (f *File) Write(out io.Writer) error {
+	if !f.CSV {
+		return f.writeJSON(out)
+	}
+	w := csv.NewWriter(out)
+	_ = w.Write(names[:]) // It remembers its first error.
+	for i := range f.Rows {
+		o, encode := &f.Rows[i], base64.StdEncoding.EncodeToString
+		_ = w.Write([]string{
+			fmt.Sprint(o.TradeDate), o.TradeID, o.Buyer, o.Seller, o.ISIN, fmt.Sprint(o.Quantity), fmt.Sprint(o.Cash),
+			fmt.Sprint(o.Cancel), encode(given(&o.BuyerSignature)), encode(given(&o.SellerSignature)),
+		})
+	}
+	w.Flush()
+	return w.Error()
+}
+
+func (f *File) writeJSON(out io.Writer) error {
+	for i := range f.Rows {
+		o := &f.Rows[i].Obligation
+		m := api.FromObligation(o)
+		m.BuyerSignature, m.SellerSignature = given(&o.BuyerSignature), given(&o.SellerSignature)
+		text, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(m)
+		if err == nil {
+			// This takes out the spaces that protojson varies on purpose.
+			err = json.NewEncoder(out).Encode(json.RawMessage(text))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
