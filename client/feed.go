@@ -19,8 +19,12 @@ import (
 // Forever is the last cycle of a feed that has no end.
 const Forever = math.MaxUint64
 
-// shardsAtOnce is how many shards one method asks side by side.
-const shardsAtOnce = 8
+const (
+	// shardsAtOnce is how many shards one method asks side by side.
+	shardsAtOnce = 8
+	// longestNap is how long a feed trusts the schedule that it knows, which may have been amended.
+	longestNap = 30 * time.Second
+)
 
 // A Cursor is a place in one member's feed, which is in the order of these fields. It means
 // the same at every node and at any time. The zero Cursor is the beginning, and one with
@@ -127,6 +131,7 @@ func (h *Handle) Outcomes(ctx context.Context, from Cursor, last uint64) iter.Se
 type shardFeed struct {
 	handle *Handle
 	last   uint64
+	begun  bool
 	held   []Outcome
 	next   Cursor // after those
 }
@@ -149,28 +154,48 @@ func (s *shardFeed) fill(ctx context.Context) error {
 	// Feeds ask when settlement should be over, and not all at once.
 	spread := min(net.Cutoff(from.Cycle).Sub(net.Cutoff(from.Cycle-1))/4, time.Second)
 	delay := min(spread, 250*time.Millisecond) + rand.N(spread+1)
-	// A change of schedule that this client has not learnt of must not put it to sleep for long.
-	wait := min(time.Until(net.Cutoff(from.Cycle).Add(delay)), 30*time.Second)
-	to := max(from.Cycle, min(s.last, net.Due(time.Now().Add(-delay))))
-	for tries := 0; ; {
+	untilDue := func() time.Duration {
+		return min(time.Until(h.client.Network().Cutoff(from.Cycle).Add(delay)), longestNap)
+	}
+	var wait time.Duration
+	if s.begun {
+		wait = untilDue()
+	}
+	s.begun = true
+	for to, tries := max(from.Cycle, min(s.last, net.Due(time.Now().Add(-delay)))), 0; ; {
 		if err := sleep(ctx, wait); err != nil {
-			return &UnansweredError{Group: protocol.Council, Cause: err, Last: fmt.Errorf("cycle %d is not committed yet", from.Cycle)}
+			return &UnansweredError{Group: protocol.Council, Cause: err}
 		}
 		asked := to // Calls that are not waited for may outlive this turn.
 		page, err := h.agreeOnPage(ctx, from.Shard, func(ctx context.Context, n *node, pass *pb.Pass) (pageMessage, error) {
 			return n.feed.GetOutcomes(ctx, &pb.GetOutcomesRequest{Pass: pass, Shard: from.Shard, From: from.message(), ToCycle: asked})
 		})
 		switch {
-		case err != nil || !page.early:
-			s.held, s.next = page.outcomes, page.next
+		case err != nil:
 			return err
+		case !page.early:
+			if s.held, s.next = page.outcomes, page.next; untilDue() > delay {
+				s.doubtSchedule(ctx)
+			}
+			return nil
 		case to > from.Cycle:
 			to, wait = from.Cycle+(to-from.Cycle)/2, 0
 		default:
-			tries++
-			wait = max(min(time.Until(net.Cutoff(from.Cycle).Add(delay)), 30*time.Second), 4*backoff(tries+1))
+			if wait = untilDue(); wait <= 0 {
+				if tries++; tries%8 == 0 {
+					s.doubtSchedule(ctx)
+				}
+				wait = 4 * backoff(tries)
+			}
 		}
 	}
+}
+
+// doubtSchedule looks for an amendment when cycles come early or late. Without it, the feed is only slower.
+func (s *shardFeed) doubtSchedule(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, maxPatience)
+	defer cancel()
+	_ = s.handle.client.Refresh(ctx)
 }
 
 func sleep(ctx context.Context, d time.Duration) error {

@@ -23,8 +23,9 @@ type Funding struct {
 	// Needs has every asset that those obligations move, in the genesis order.
 	Needs []Need
 
-	handle  *Handle
-	batches []uint64 // by shard
+	handle   *Handle
+	progress func(int)
+	batches  []uint64 // by shard
 }
 
 // A Need is a member's standing in one asset. Its sums may pass 64 bits.
@@ -43,9 +44,12 @@ type Need struct {
 // Funding works out what the member needs to fund. It counts all that was acknowledged through this
 // handle, and otherwise may lag by a moment, like any read. If cycles are late it counts them all as
 // one. It cannot know whether counterparties are short.
-func (h *Handle) Funding(ctx context.Context) (*Funding, error) {
-	f := &Funding{handle: h, batches: make([]uint64, h.client.Network().Shards)}
-	// The worst case depends on the rule of exclusion.
+//
+// Unless it is nil, progress is told the size of each page that is read, here or by [Funding.AtRisk].
+// It may be called from several goroutines at once.
+func (h *Handle) Funding(ctx context.Context, progress func(obligations int)) (*Funding, error) {
+	f := &Funding{handle: h, progress: progress, batches: make([]uint64, h.client.Network().Shards)}
+	// What is at risk depends on the rule of exclusion.
 	if err := h.client.Refresh(ctx); err != nil {
 		return nil, err
 	}
@@ -183,7 +187,9 @@ func (f *Funding) unsettled(ctx context.Context, shard uint32, visit func([]Outc
 		case !visit(page.outcomes):
 			return nil
 		default:
-			next = page.next
+			if next = page.next; f.progress != nil {
+				f.progress(len(page.outcomes))
+			}
 		}
 	}
 	return nil

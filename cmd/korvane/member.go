@@ -35,7 +35,8 @@ was saved; 5 no answer, and something may have been saved.`
 // memberCommands lists the commands of members and issuers, in the order of their use.
 func memberCommands() []*cobra.Command {
 	return []*cobra.Command{
-		signCommand(), countersignCommand(), submitCommand(), obligationCommand(), cycleCommand(), positionsCommand(),
+		signCommand(), countersignCommand(), submitCommand(), cancelCommand(), fundingCommand(),
+		obligationCommand(), outcomesCommand(), statementCommand(), cycleCommand(), positionsCommand(),
 		reserveCommand(), drawCommand(), releaseCommand(), reservationCommand(),
 		proveCommand(), verifyCommand(),
 		mintCommand(), burnCommand(), transferCommand(),
@@ -46,7 +47,7 @@ func memberCommands() []*cobra.Command {
 type caller struct {
 	genesis, key, member string
 	timeout              time.Duration
-	json                 bool
+	json, csv            bool
 	// issues is set for an issuer's command, and names the asset.
 	issues *string
 

@@ -29,7 +29,7 @@ func Show(out io.Writer, name string, count func() (done, total int64)) (end fun
 		fmt.Fprintf(out, "%-24s%d of %d in %.1f s\n", name, done, total, time.Since(began).Seconds())
 	}
 	draw, every, erase := line, LineEvery, func() {}
-	if isTerminal(out) {
+	if IsTerminal(out) {
 		bars := mpb.New(mpb.WithOutput(out), mpb.WithWidth(32), mpb.WithRefreshRate(redrawEvery))
 		// A bar that is made with no total never completes by itself, and so can always be dropped.
 		bar := bars.AddBar(0,
@@ -65,7 +65,8 @@ func Show(out io.Writer, name string, count func() (done, total int64)) (end fun
 	}
 }
 
-func isTerminal(out io.Writer) bool {
+// IsTerminal reports whether a person is likely to be watching out.
+func IsTerminal(out io.Writer) bool {
 	file, ok := out.(*os.File)
 	if !ok {
 		return false

@@ -61,15 +61,18 @@ type Row struct {
 
 // Errorf returns an error that names the file, the row's line and, in CSV, the column.
 func (f *File) Errorf(row *Row, c Column, format string, args ...any) error {
-	where := fmt.Sprintf("%s, line %d", f.Name, row.Line)
+	where := f.Name
+	if row.Line > 0 {
+		where += fmt.Sprintf(", line %d", row.Line)
+	}
 	if f.fields[c] > 0 {
 		where += fmt.Sprintf(", column %d (%s)", f.fields[c], names[c])
 	}
 	return fmt.Errorf("%s: %w", where, fmt.Errorf(format, args...))
 }
 
-// Blame returns the column that a refusal is about.
-func Blame(net *protocol.Network, o *protocol.Obligation, reason protocol.Reason) Column {
+// Blame returns the column that a refusal is about, when one party has just signed.
+func Blame(net *protocol.Network, o *protocol.Obligation, reason protocol.Reason, signer string) Column {
 	_, knownBuyer := net.Member(o.Buyer)
 	switch {
 	case reason == protocol.BadTradeDate, reason == protocol.StaleTradeDate, reason == protocol.FutureTradeDate:
@@ -84,6 +87,11 @@ func Blame(net *protocol.Network, o *protocol.Obligation, reason protocol.Reason
 		return Quantity
 	case reason == protocol.BadAmount:
 		return Cash
+	case reason == protocol.MissingSignature, reason == protocol.BadSignature:
+		if signer == o.Buyer {
+			return SellerSignature
+		}
+		return BuyerSignature
 	}
 	return TradeID
 }

@@ -1,0 +1,96 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/protocol"
+)
+
+func fundingCommand() *cobra.Command {
+	var c caller
+	var all bool
+	cmd := &cobra.Command{
+		Use:   "funding",
+		Short: "Say what you need to fund before the next cut-off, and what is at risk",
+		Long: `Funding nets your unsettled obligations, carried and new, against what you hold. It shows
+cash and each security in which you are short. "short" is what to deposit if every
+counterparty performs, and "worst" is what to deposit if none does.
+
+Then it lists the obligations at risk: those that take from an account that is short,
+and those that were carried. With --json the needs come first, and then each of those.`,
+		Example: `  korvane funding --member M0001
+  korvane funding --member M0001 --all --json`,
+		Args: cobra.NoArgs,
+	}
+	cmd.Flags().BoolVar(&all, "all", false, "show every asset that your obligations move")
+	return c.bind(cmd, func(ctx context.Context, _ []string) error {
+		return c.patiently(ctx, func(ctx context.Context, moved func()) error {
+			var read atomic.Int64
+			end := c.showProgress("Reading obligations", func() (int64, int64) { return read.Load(), read.Load() })
+			f, err := c.Funding(ctx, func(obligations int) {
+				read.Add(int64(obligations))
+				moved()
+			})
+			if end(); err != nil {
+				return err
+			}
+			if err := c.printNeeds(f, all); err != nil {
+				return err
+			}
+			out, heading := c.table(nil), "\nAt risk:\n"
+			for risk, err := range f.AtRisk(ctx) {
+				if err != nil {
+					return cmp.Or(out.flush(), err)
+				}
+				row := outcomeJSON(&risk.Outcome)
+				row.ShortOf = risk.ShortOf
+				out.add(row, nil, func(w io.Writer) {
+					fmt.Fprintf(w, "%s%s: %s", heading, c.describeTrade(&risk.Outcome), describeStatus(risk.Status))
+					if heading = ""; risk.ShortOf != "" {
+						fmt.Fprintf(w, "; you are short of %s", risk.ShortOf)
+					}
+					fmt.Fprintln(w)
+				})
+			}
+			return out.flush()
+		})
+	})
+}
+
+func (c *caller) printNeeds(f *client.Funding, all bool) error {
+	needs := slices.DeleteFunc(append([]client.Need{}, f.Needs...), func(n client.Need) bool {
+		return !all && n.Short.Sign() == 0 && n.Asset != protocol.CashName
+	})
+	funded := !slices.ContainsFunc(needs, func(n client.Need) bool { return n.Short.Sign() > 0 })
+	net := c.connections.Network()
+	cutoff := net.Cutoff(net.Due(time.Now()) + 1)
+	return c.print(struct {
+		Member      string        `json:"member"`
+		After       uint64        `json:"after_cycle"`
+		CutoffMS    int64         `json:"next_cutoff_ms"`
+		Obligations int           `json:"obligations"`
+		Funded      bool          `json:"funded"`
+		Needs       []client.Need `json:"needs"`
+	}{c.member, f.After, cutoff.UnixMilli(), f.Obligations, funded, needs}, func(w io.Writer) {
+		fmt.Fprintf(w, "%s, after cycle %d: %d unsettled. The next cut-off is at %s UTC, in %v.\n",
+			c.member, f.After, f.Obligations, cutoff.UTC().Format(time.TimeOnly), time.Until(cutoff).Round(time.Second))
+		if len(needs) > 0 {
+			fmt.Fprintln(w, "asset\tholds\tout\tin\tshort\tworst")
+		}
+		for _, n := range needs {
+			fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%d\t%d\n", n.Asset, n.Holds, n.Out, n.In, n.Short, n.Worst)
+		}
+		if funded {
+			fmt.Fprintln(w, "There is nothing to fund, if every counterparty performs.")
+		}
+	})
+}

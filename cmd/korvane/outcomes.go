@@ -1,0 +1,115 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"sync/atomic"
+
+	"github.com/spf13/cobra"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/progress"
+	"korvane.example/korvane/internal/statement"
+	"korvane.example/korvane/protocol"
+)
+
+// An outcome is a client.Outcome as JSON has it.
+type outcome struct {
+	TradeDate protocol.Date `json:"trade_date"`
+	TradeID   string        `json:"trade_id"`
+	Buyer     string        `json:"buyer"`
+	Seller    string        `json:"seller"`
+	ISIN      string        `json:"isin"`
+	Quantity  uint64        `json:"quantity,string"`
+	Cash      uint64        `json:"cash,string"`
+	client.Status
+	Next    client.Cursor `json:"next,omitzero"`
+	ShortOf string        `json:"short_of,omitzero"`
+}
+
+func outcomeJSON(o *client.Outcome) outcome {
+	return outcome{o.TradeDate, o.TradeID, o.Buyer, o.Seller, o.ISIN, o.Quantity, o.Cash, o.Status, o.Next, ""}
+}
+
+func (c *caller) describeTrade(o *client.Outcome) string {
+	if o.Buyer == c.member {
+		return fmt.Sprintf("trade %q, buy %d of %s from %s for %d", o.TradeID, o.Quantity, o.ISIN, o.Seller, o.Cash)
+	}
+	return fmt.Sprintf("trade %q, sell %d of %s to %s for %d", o.TradeID, o.Quantity, o.ISIN, o.Buyer, o.Cash)
+}
+
+// lastSettled returns the last cycle that both ledgers have applied.
+func (c *caller) lastSettled(ctx context.Context) (uint64, error) {
+	ctx, cancel := c.limit(ctx)
+	defer cancel()
+	held, err := c.Positions(ctx, client.Query{Assets: []string{protocol.CashName}})
+	return held.Cycle, err
+}
+
+func outcomesCommand() *cobra.Command {
+	var c caller
+	var from client.Cursor
+	var last uint64
+	var follow bool
+	cmd := &cobra.Command{
+		Use:   "outcomes",
+		Short: "List what each cycle did with your obligations, and go on from where you stopped",
+		Long: `Outcomes lists your obligations as they are settled, carried or rejected, in cycle order,
+up to the last cycle that has settled. Three authorities agree on each.
+
+Every row has a cursor ("next", in JSON and CSV). Give the last that you have dealt with
+as --from, and you get exactly the rest, whichever nodes have come or gone meanwhile.`,
+		Example: `  korvane outcomes --member M0001 --from 12 --to 15
+  korvane outcomes --member M0001 --from 15.0.14.40 --follow --json`,
+		Args: cobra.NoArgs,
+	}
+	cmd.Flags().TextVar(&from, "from", client.Cursor{Cycle: 1}, "the cycle or `cursor` at which to start")
+	cmd.Flags().Uint64Var(&last, "to", 0, "end with this `cycle`, and wait for it if need be")
+	cmd.Flags().BoolVar(&follow, "follow", false, "wait for every cycle to come, until interrupted")
+	cmd.MarkFlagsMutuallyExclusive("to", "follow")
+	return c.bindTable(cmd, func(ctx context.Context, _ []string) error {
+		settled, err := c.lastSettled(ctx)
+		if err != nil {
+			return err
+		}
+		if last = cmp.Or(last, settled); follow {
+			last = client.Forever
+		}
+		var reached atomic.Uint64
+		start, end := max(from.Cycle, 1), func() {}
+		if reached.Store(start); !follow && !progress.IsTerminal(cmd.OutOrStdout()) {
+			end = c.showProgress("Reading cycles", func() (int64, int64) { return int64(reached.Load() - start), int64(last + 1 - start) })
+		}
+		out := c.table(statement.OutcomeColumns)
+		read := func(ctx context.Context, last uint64, moved func()) error {
+			for page, err := range c.Outcomes(ctx, from, last) {
+				for i := range page.Outcomes {
+					o := &page.Outcomes[i]
+					out.add(outcomeJSON(o), func() []string { return statement.OutcomeRow(o) }, func(w io.Writer) {
+						fmt.Fprintf(w, "%s  %s: %s\n", o.Next, c.describeTrade(o), describeStatus(o.Status))
+					})
+				}
+				if err := cmp.Or(err, out.flush()); err != nil {
+					return err
+				}
+				from = page.Next
+				reached.Store(from.Cycle)
+				moved()
+			}
+			return out.flush()
+		}
+		// Cycles that are to come take as long as they take.
+		if err = c.patiently(ctx, func(ctx context.Context, moved func()) error { return read(ctx, min(last, settled), moved) }); err == nil {
+			err = read(ctx, last, func() {})
+		}
+		switch end(); {
+		case err != nil && ctx.Err() != nil:
+			return fmt.Errorf("interrupted: go on with --from %s", from)
+		case err != nil:
+			return fmt.Errorf("%w\nGo on with --from %s", err, from)
+		}
+		return nil
+	})
+}

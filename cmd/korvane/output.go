@@ -1,0 +1,90 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/csv"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/progress"
+)
+
+// longWork is how long work goes on before its progress is shown.
+const longWork = time.Second
+
+// showProgress shows what count returns, if the work turns out to be long, until end is called.
+func (c *caller) showProgress(name string, count func() (done, total int64)) (end func()) {
+	shown := make(chan func(), 1)
+	timer := time.AfterFunc(longWork, func() { shown <- progress.Show(c.cmd.ErrOrStderr(), name, count) })
+	return func() {
+		if !timer.Stop() {
+			(<-shown)()
+		}
+	}
+}
+
+// patiently runs work of any length, and ends it only if it does not call moved within each --timeout.
+func (c *caller) patiently(ctx context.Context, work func(ctx context.Context, moved func()) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(c.timeout, func() { cancel(fmt.Errorf("nothing came for %v", c.timeout)) })
+	defer timer.Stop()
+	err := work(ctx, func() { timer.Reset(c.timeout) })
+	if e, ok := errors.AsType[*client.UnansweredError](err); ok && ctx.Err() != nil {
+		e.Cause = context.Cause(ctx)
+	}
+	return err
+}
+
+// bindTable is bind for a command whose rows can also be had as CSV.
+func (c *caller) bindTable(cmd *cobra.Command, act func(ctx context.Context, args []string) error) *cobra.Command {
+	c.bind(cmd, act).Flags().BoolVar(&c.csv, "csv", false, "print CSV")
+	cmd.MarkFlagsMutuallyExclusive("csv", "json")
+	return cmd
+}
+
+// A table prints any number of rows in the form that was asked for. It remembers its first error.
+type table struct {
+	out  *bufio.Writer
+	csv  *csv.Writer
+	json *json.Encoder
+	err  error
+}
+
+func (c *caller) table(columns []string) *table {
+	t := &table{out: bufio.NewWriter(c.cmd.OutOrStdout())}
+	if c.json {
+		t.json = json.NewEncoder(t.out)
+	} else if c.csv {
+		t.csv = csv.NewWriter(t.out)
+		t.err = t.csv.Write(columns)
+	}
+	return t
+}
+
+func (t *table) add(value any, fields func() []string, text func(io.Writer)) {
+	switch {
+	case t.err != nil:
+	case t.json != nil:
+		t.err = t.json.Encode(value)
+	case t.csv != nil:
+		t.err = t.csv.Write(fields())
+	default:
+		text(t.out)
+	}
+}
+
+func (t *table) flush() error {
+	if t.csv != nil {
+		t.csv.Flush()
+	}
+	return cmp.Or(t.err, t.out.Flush())
+}

@@ -1,0 +1,131 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/spf13/cobra"
+
+	"korvane.example/korvane/internal/statement"
+	"korvane.example/korvane/protocol"
+)
+
+func statementCommand() *cobra.Command {
+	var c caller
+	var cycle uint64
+	var day uint32
+	var formats []string
+	var dir, currency string
+	cmd := &cobra.Command{
+		Use:   "statement",
+		Short: "Write your statements for a cycle or a day, as CSV or ISO 20022",
+		Long: `Statement writes a new folder, whole or not at all. It checks that your opening balances
+and all that moved them come to your closing balances. The formats are:
+
+  csv       accounts.csv has balances and movements, and outcomes.csv your obligations
+  sese.024  a status advice for each obligation that was carried or rejected
+  sese.025  a confirmation for each that settled
+  secl.010  your net obligation in each security, for each cycle
+  semt.002  your holdings of securities
+  camt.053  your cash account
+
+A day is the cycles that close on it in UTC, as far as they have settled.`,
+		Example: `  korvane statement --member M0001 --cycle 12
+  korvane statement --member M0001 --day 20270104 --format camt.053,semt.002 --currency EUR`,
+		Args: cobra.NoArgs,
+	}
+	flags := cmd.Flags()
+	flags.Uint64Var(&cycle, "cycle", 0, "the cycle")
+	flags.Uint32Var(&day, "day", 0, "the day, as `YYYYMMDD`")
+	flags.StringSliceVar(&formats, "format", []string{"csv"}, "which to write, or all")
+	flags.StringVar(&currency, "currency", "XXX", "the ISO 4217 `code` of the network's cash; XXX stands for none")
+	flags.StringVar(&dir, "out", "", "the `folder` to make (default MEMBER-cycle-N, or MEMBER-day-YYYYMMDD)")
+	cmd.MarkFlagsOneRequired("cycle", "day")
+	cmd.MarkFlagsMutuallyExclusive("cycle", "day")
+	return c.bind(cmd, func(ctx context.Context, _ []string) error {
+		if slices.Contains(formats, "all") {
+			formats = statement.Formats
+		}
+		formats = slices.Compact(slices.Sorted(slices.Values(formats)))
+		switch {
+		case slices.ContainsFunc(formats, func(f string) bool { return !slices.Contains(statement.Formats, f) }):
+			return memberError{fmt.Errorf("the formats are %s, and all", strings.Join(statement.Formats, ", ")), exitUsage}
+		case !regexp.MustCompile(`^[A-Z]{3}$`).MatchString(currency):
+			return memberError{errors.New("a currency is three capitals, such as EUR"), exitUsage}
+		case cycle == 0 && !protocol.Date(day).Valid():
+			return memberError{errors.New("give a cycle from 1, or a real day such as 20270104"), exitUsage}
+		}
+		// The days on which cycles fall depend on amendments.
+		if err := c.refresh(ctx); err != nil {
+			return err
+		}
+		settled, err := c.lastSettled(ctx)
+		if err != nil {
+			return err
+		}
+		period, ok, name := statement.Period{First: cycle, Last: cycle}, cycle <= settled, fmt.Sprint("cycle-", cycle)
+		if cycle == 0 {
+			name = fmt.Sprint("day-", day)
+			period, ok = statement.Day(c.network, protocol.Date(day), settled)
+		}
+		if !ok {
+			return memberError{fmt.Errorf("nothing of that has settled; the last cycle that has is %d", settled), exitRefused}
+		}
+		dir = filepath.Clean(cmp.Or(dir, url.PathEscape(c.member)+"-"+name))
+		s := &statement.Statement{Source: c.Handle, Network: c.network, Period: period, Currency: currency}
+		if err := c.writeStatement(ctx, s, formats, dir); err != nil {
+			return err
+		}
+		return c.print(struct {
+			Folder  string `json:"folder"`
+			Files   int    `json:"files"`
+			First   uint64 `json:"first_cycle"`
+			Last    uint64 `json:"last_cycle"`
+			Interim bool   `json:"interim"`
+		}{dir, s.Files, s.First, s.Last, s.Interim}, func(w io.Writer) {
+			fmt.Fprintf(w, "wrote %d files to %s, for cycles %d to %d\n", s.Files, dir, s.First, s.Last)
+			if s.Interim {
+				fmt.Fprintln(w, "The day has more cycles to come.")
+			}
+		})
+	})
+}
+
+// writeStatement works in a folder beside the one that is wanted, so that half a statement never has its name.
+func (c *caller) writeStatement(ctx context.Context, s *statement.Statement, formats []string, dir string) (err error) {
+	if _, err := os.Lstat(dir); err == nil {
+		return fmt.Errorf("%s is there already: remove it, or give another --out", dir)
+	}
+	if s.Dir, err = os.MkdirTemp(filepath.Dir(dir), ".partial-statement-"); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(s.Dir)) }()
+	for _, format := range formats {
+		var done atomic.Int64
+		end := c.showProgress("Writing "+format, func() (int64, int64) { return done.Load(), int64(s.Last + 1 - s.First) })
+		err := c.patiently(ctx, func(ctx context.Context, moved func()) error {
+			s.Reached = func(cycle uint64) {
+				done.Store(int64(cycle - s.First))
+				moved()
+			}
+			return s.Write(ctx, format)
+		})
+		if err == nil {
+			done.Store(int64(s.Last + 1 - s.First))
+		}
+		if end(); err != nil {
+			return err
+		}
+	}
+	return os.Rename(s.Dir, dir)
+}

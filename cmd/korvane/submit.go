@@ -1,0 +1,193 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync/atomic"
+
+	"github.com/spf13/cobra"
+
+	"korvane.example/korvane/api"
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/tradefile"
+	"korvane.example/korvane/protocol"
+)
+
+// rowsPerStep is how many rows of a file share one --timeout.
+const rowsPerStep = 4 * api.MaxRows
+
+// An answered row is what submit or cancel prints of one row.
+type answered struct {
+	Row     int    `json:"row"`
+	Line    int    `json:"line"`
+	TradeID string `json:"trade_id"`
+	// Answer is "acknowledged", "refused" or "unanswered", or else "cancelled" or "too late".
+	Answer  string          `json:"answer"`
+	Cycle   uint64          `json:"cycle,omitzero"`
+	Reason  protocol.Reason `json:"reason,omitzero"`
+	Differs string          `json:"differs,omitzero"`
+	Advice  string          `json:"advice,omitzero"`
+	Proof   json.RawMessage `json:"proof,omitzero"`
+}
+
+func (a *answered) take(answer client.Answer, withProof bool) {
+	a.Cycle, a.Reason, a.Differs, a.Advice = answer.Cycle, answer.Reason, answer.Differs.String(), answer.Reason.Advice()
+	if answer.Saved() {
+		a.Answer = "acknowledged"
+	} else if answer.Answered {
+		a.Answer = "refused"
+	}
+	if withProof {
+		a.Proof = proofJSON(answer.Proof)
+	}
+}
+
+var answeredColumns = []string{"row", "line", "trade_id", "answer", "cycle", "reason", "differs", "advice"}
+
+func (a *answered) fields() []string {
+	cycle := ""
+	if a.Cycle != 0 {
+		cycle = fmt.Sprint(a.Cycle)
+	}
+	return []string{fmt.Sprint(a.Row), fmt.Sprint(a.Line), a.TradeID, a.Answer, cycle, string(a.Reason), a.Differs, a.Advice}
+}
+
+func (a *answered) text(w io.Writer) {
+	fmt.Fprintf(w, "row %d, trade %q: %s", a.Row, a.TradeID, a.Answer)
+	switch {
+	case a.Differs != "":
+		fmt.Fprintf(w, ": %s in %s: %s", a.Reason, a.Differs, a.Advice)
+	case a.Reason != protocol.OK:
+		fmt.Fprintf(w, ": %s: %s", a.Reason, a.Advice)
+	case a.Advice != "":
+		fmt.Fprintf(w, ": %s", a.Advice)
+	case a.Cycle != 0:
+		fmt.Fprintf(w, " for cycle %d", a.Cycle)
+	}
+	fmt.Fprintln(w)
+}
+
+func submitCommand() *cobra.Command {
+	var c caller
+	cmd := &cobra.Command{
+		Use:   "submit [FILE]",
+		Short: "Hand in trades that both parties have signed",
+		Long: `Submit hands in the obligations in FILE or standard input, and prints the answer to each.
+An acknowledged obligation is saved; --json prints the five authorities' proof of that.
+A bad row does not hurt the others, and submitting again is safe.` + tradeFileHelp,
+		Example: `  korvane submit --member M0001 agreed.csv
+  korvane submit --member M0001 --csv agreed.csv > answers.csv`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	return c.bindTable(cmd, func(ctx context.Context, args []string) error {
+		f, err := readTrades(cmd, args, 0)
+		if err != nil {
+			return err
+		}
+		expect(f, false, "hand it in with 'korvane cancel'")
+		return c.handIn(ctx, f, "refused", func(ctx context.Context, rows []protocol.Obligation, into []*answered) error {
+			answers, err := c.Submit(ctx, rows...)
+			for i, answer := range answers {
+				into[i].take(answer, c.json)
+			}
+			return err
+		})
+	})
+}
+
+func cancelCommand() *cobra.Command {
+	var c caller
+	cmd := &cobra.Command{
+		Use:   "cancel [FILE]",
+		Short: "Hand in cancellations that both parties have signed",
+		Long: `Cancel hands in the cancellations in FILE or standard input, and says of each whether it
+came in time. One that did is certain: the obligation will never settle, and the cycle that
+is named rejects it as CANCELLED. One that is too late changes nothing, and counts as
+refused. Handing them in again is safe, and gives the same result.`,
+		Example: `  korvane sign --member M0001 --cancel mistakes.csv > cancel.csv
+  korvane countersign --member M0002 --cancel cancel.csv > cancelled.csv
+  korvane cancel --member M0002 cancelled.csv`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	return c.bindTable(cmd, func(ctx context.Context, args []string) error {
+		f, err := readTrades(cmd, args, 0)
+		if err != nil {
+			return err
+		}
+		expect(f, true, "have both parties sign it with --cancel")
+		for i := range f.Rows {
+			if row := &f.Rows[i]; row.Fault == nil && c.member != row.Buyer && c.member != row.Seller {
+				row.Fault = f.Errorf(row, tradefile.Buyer, "%s is not party to it", c.member)
+			}
+		}
+		return c.handIn(ctx, f, "refused or too late", func(ctx context.Context, rows []protocol.Obligation, into []*answered) error {
+			results, err := c.Cancel(ctx, rows...)
+			for i, r := range results {
+				switch a := into[i]; {
+				case r.Won:
+					a.take(r.Answer, c.json)
+					a.Answer = "cancelled"
+				case r.Decided:
+					a.Answer, a.Cycle, a.Advice = "too late", r.Status.Cycle, "it was "+describeStatus(r.Status)
+				case r.Saved():
+					a.Advice = fmt.Sprintf("it is saved, and wins unless cycle %d or an earlier one decides the obligation", r.Cycle-1)
+				default:
+					a.take(r.Answer, c.json)
+				}
+			}
+			return err
+		})
+	})
+}
+
+// handIn sends a file's good rows a step at a time, until a step fails, and prints an answer for every row.
+func (c *caller) handIn(ctx context.Context, f *tradefile.File, failures string, send func(context.Context, []protocol.Obligation, []*answered) error) error {
+	answers := make([]answered, len(f.Rows))
+	var good []*answered
+	for i := range f.Rows {
+		row, a := &f.Rows[i], &answers[i]
+		if *a = (answered{Row: i + 1, Line: row.Line, TradeID: row.TradeID, Answer: "unanswered"}); row.Fault != nil {
+			a.Answer, a.Reason, a.Advice = "refused", protocol.Malformed, row.Fault.Error()
+		} else {
+			good = append(good, a)
+		}
+	}
+
+	var done atomic.Int64
+	var unanswered error
+	end := c.showProgress("Handing in", func() (int64, int64) { return done.Load(), int64(len(good)) })
+	for step := range slices.Chunk(good, rowsPerStep) {
+		rows := make([]protocol.Obligation, len(step))
+		for i, a := range step {
+			rows[i] = f.Rows[a.Row-1].Obligation
+		}
+		limited, cancel := c.limit(ctx)
+		unanswered = send(limited, rows, step)
+		if cancel(); unanswered != nil {
+			if e, ok := errors.AsType[*client.UnansweredError](unanswered); ok && done.Load() > 0 {
+				e.MaybeSaved = true
+			}
+			break
+		}
+		done.Add(int64(len(step)))
+	}
+	end()
+
+	failed, out := 0, c.table(answeredColumns)
+	for i := range answers {
+		a := &answers[i]
+		if out.add(a, a.fields, a.text); a.Answer == "refused" || a.Answer == "too late" {
+			failed++
+		}
+	}
+	err := cmp.Or(out.flush(), unanswered)
+	if err == nil && failed > 0 {
+		return memberError{fmt.Errorf("%d of %d %s", failed, len(answers), failures), exitRefused}
+	}
+	return err
+}

@@ -1,0 +1,197 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/parallel"
+	"korvane.example/korvane/internal/progress"
+	"korvane.example/korvane/internal/tradefile"
+	"korvane.example/korvane/protocol"
+)
+
+const tradeFileHelp = `
+
+A file is CSV, or JSON with one obligation to a line. CSV needs a header with trade_date,
+trade_id, buyer, seller, isin, quantity and cash (in cents). Other columns are dropped.`
+
+const (
+	// faultsShown is how many of a file's faults are listed.
+	faultsShown = 20
+	// rowsPerPiece is how many rows one core signs or checks at a time.
+	rowsPerPiece = 256
+)
+
+func identityFlags(cmd *cobra.Command, id *protocol.Identity) {
+	flags := cmd.Flags()
+	flags.StringVar(&id.Buyer, "buyer", "", "the member who pays")
+	flags.StringVar(&id.Seller, "seller", "", "the member who delivers")
+	flags.StringVar(&id.TradeID, "trade-id", "", "the parties' id for the trade")
+	flags.Uint32Var((*uint32)(&id.TradeDate), "trade-date", uint32(protocol.DateOf(time.Now())), "the trade date in UTC, as `YYYYMMDD`")
+}
+
+func signCommand() *cobra.Command {
+	var c caller
+	var o protocol.Obligation
+	var cancel bool
+	cmd := &cobra.Command{
+		Use:   "sign [FILE]",
+		Short: "Sign trades as their buyer or seller",
+		Long: `Sign prints the trades in FILE or standard input, or the one that the flags describe, with
+your signature, for the other party to countersign. If any is wrong it prints none, and
+says where. It sends nothing.` + tradeFileHelp + `
+With --trade-date, the file need not have that column.`,
+		Example: `  korvane sign --member M0001 trades.csv > signed.csv
+  korvane sign --member M0001 --cancel mistakes.csv > cancel.csv
+  korvane sign --member M0001 --buyer M0001 --seller M0002 --trade-id T1 \
+      --isin XS0000000009 --quantity 100 --cash 995000 > half.json`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	identityFlags(cmd, &o.Identity)
+	cmd.Flags().StringVar(&o.ISIN, "isin", "", "the security")
+	cmd.Flags().Uint64Var(&o.Quantity, "quantity", 0, "units that the seller delivers")
+	cmd.Flags().Uint64Var(&o.Cash, "cash", 0, "cents that the buyer pays")
+	cmd.Flags().BoolVar(&cancel, "cancel", false, "sign the trades' cancellations instead")
+	cmd.MarkFlagsRequiredTogether("buyer", "seller", "trade-id", "isin", "quantity", "cash")
+	return c.bind(cmd, func(ctx context.Context, args []string) (err error) {
+		f := &tradefile.File{Name: "the flags", Rows: []tradefile.Row{{Obligation: o}}}
+		switch byFlags := cmd.Flags().Changed("trade-id"); {
+		case byFlags && len(args) > 0:
+			return memberError{errors.New("give either a file or the terms of one trade"), exitUsage}
+		case byFlags:
+		case cmd.Flags().Changed("trade-date"):
+			f, err = readTrades(cmd, args, o.TradeDate)
+		default:
+			f, err = readTrades(cmd, args, 0)
+		}
+		if err != nil {
+			return err
+		}
+		for i := range f.Rows {
+			if row := &f.Rows[i]; cancel && !row.Cancel {
+				row.Obligation = row.Cancellation()
+			}
+		}
+		return c.signAll(ctx, f, cancel, protocol.MissingSignature)
+	})
+}
+
+func countersignCommand() *cobra.Command {
+	var c caller
+	var cancel bool
+	cmd := &cobra.Command{
+		Use:   "countersign [FILE]",
+		Short: "Add your signature to trades that the other party has signed",
+		Long: `Countersign prints the trades in FILE or standard input with both signatures. Read them
+first: anyone may then submit them, and they bind you. If any is wrong, or lacks the other
+party's signature, it prints none, and says where. It sends nothing.` + tradeFileHelp,
+		Example: `  korvane countersign --member M0002 signed.csv > agreed.csv
+  korvane countersign --member M0002 --cancel cancel.csv > cancelled.csv`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	cmd.Flags().BoolVar(&cancel, "cancel", false, "the rows are cancellations")
+	return c.bind(cmd, func(ctx context.Context, args []string) error {
+		f, err := readTrades(cmd, args, 0)
+		if err != nil {
+			return err
+		}
+		return c.signAll(ctx, f, cancel, protocol.OK)
+	})
+}
+
+// signAll signs every row and prints them, unless one has a fault other than the one allowed.
+func (c *caller) signAll(ctx context.Context, f *tradefile.File, cancel bool, allowed protocol.Reason) error {
+	expect(f, cancel, "use --cancel for cancellations, and only for those")
+	var done atomic.Int64
+	end := c.showProgress("Signing", func() (int64, int64) { return done.Load(), int64(len(f.Rows)) })
+	pieces, reasons := slices.Collect(slices.Chunk(f.Rows, rowsPerPiece)), make([]protocol.Reason, len(f.Rows))
+	check := func(net *protocol.Network, piece int) {
+		copy(reasons[piece*rowsPerPiece:], net.CheckObligations(obligationsOf(pieces[piece])))
+	}
+	parallel.Each(len(pieces), func(piece int) {
+		for i := 0; i < len(pieces[piece]) && ctx.Err() == nil; i++ {
+			if row := &pieces[piece][i]; row.Fault == nil {
+				if err := c.SignObligation(&row.Obligation); err != nil {
+					row.Fault = f.Errorf(row, tradefile.Buyer, "%w", err)
+				}
+			}
+		}
+		if ctx.Err() == nil {
+			check(c.network, piece)
+			done.Add(int64(len(pieces[piece])))
+		}
+	})
+	end()
+	// A member, a security or a key may be newer than the genesis. With no network to ask, the genesis stands.
+	if slices.ContainsFunc(reasons, protocol.Reason.Dated) && c.refresh(ctx) == nil {
+		parallel.Each(len(pieces), func(piece int) { check(c.network, piece) })
+	}
+	for i, reason := range reasons {
+		if row := &f.Rows[i]; row.Fault == nil && reason != protocol.OK && reason != allowed {
+			column := tradefile.Blame(c.network, &row.Obligation, reason, c.member)
+			row.Fault = f.Errorf(row, column, "%w", &client.RefusedError{Reason: reason})
+		}
+	}
+	if err := errors.Join(ctx.Err(), faultsOf(f)); err != nil {
+		return err
+	}
+	f.CSV = f.CSV && !c.json
+	w := bufio.NewWriter(c.cmd.OutOrStdout())
+	return errors.Join(f.Write(w), w.Flush())
+}
+
+// expect finds fault with the rows that are cancellations, or with those that are not.
+func expect(f *tradefile.File, cancellations bool, advice string) {
+	what := map[bool]string{true: "a cancellation", false: "not a cancellation"}
+	for i := range f.Rows {
+		if row := &f.Rows[i]; row.Fault == nil && row.Cancel != cancellations {
+			row.Fault = f.Errorf(row, tradefile.Cancel, "this is %s: %s", what[row.Cancel], advice)
+		}
+	}
+}
+
+func readTrades(cmd *cobra.Command, args []string, date protocol.Date) (*tradefile.File, error) {
+	name, read := "standard input", func(string) ([]byte, error) { return io.ReadAll(cmd.InOrStdin()) }
+	if len(args) > 0 && args[0] != "-" {
+		name, read = args[0], os.ReadFile
+	} else if len(args) == 0 && progress.IsTerminal(os.Stdin) {
+		return nil, memberError{fmt.Errorf("give a file of trades: see '%s --help'", cmd.CommandPath()), exitUsage}
+	}
+	data, err := read(name)
+	if err != nil {
+		return nil, err
+	}
+	return tradefile.Parse(name, data, date)
+}
+
+// faultsOf lists the first of a file's faults, for commands that cannot skip a row.
+func faultsOf(f *tradefile.File) error {
+	var faults []error
+	for i := range f.Rows {
+		if fault := f.Rows[i].Fault; fault != nil {
+			faults = append(faults, fault)
+		}
+	}
+	if more := len(faults) - faultsShown; more > 0 {
+		faults = append(faults[:faultsShown], fmt.Errorf("and %d more", more))
+	}
+	return errors.Join(faults...)
+}
+
+func obligationsOf(rows []tradefile.Row) []protocol.Obligation {
+	obligations := make([]protocol.Obligation, len(rows))
+	for i := range rows {
+		obligations[i] = rows[i].Obligation
+	}
+	return obligations
+}
