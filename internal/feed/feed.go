@@ -21,14 +21,21 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A page ends when it has so many outcomes, or when so many rows have been looked at for
-// it, or so many batches might have had to be read. These are part of the protocol.
+// limits end a page when it has so many outcomes, or when so many rows have been looked
+// at for it, or so many batches might have had to be read.
+type limits struct {
+	outcomes, rows int
+	batches        uint64
+}
+
+// pageLimits are part of the protocol, since authorities must give equal pages.
+var pageLimits = limits{outcomes: 4096, rows: 1 << 17, batches: 1024}
+
 const (
-	pageOutcomes = 4096
-	pageRows     = 1 << 17
-	pageBatches  = 1024
 	// cycleBatches is what a cycle counts for besides its batches.
 	cycleBatches = 4
+	// runBytes is how much of an index gathers in memory before it goes to the file.
+	runBytes = 8 << 20
 )
 
 // ErrEarly says that the shard has not yet come to what was asked about.
@@ -40,7 +47,7 @@ type Source struct {
 	Network func() *protocol.Network
 	Records machine.Records
 	Blob    func(context.Context, protocol.Hash) ([]byte, error)
-	// Outcomes returns the exceptions of a committed cycle.
+	// Outcomes returns the exceptions of a committed cycle. It is called for every page.
 	Outcomes func(ctx context.Context, cycle uint64) (council.Outcomes, error)
 	// Turn runs a short piece of work when that is in nobody's way, unless ctx ends first.
 	Turn func(ctx context.Context, work func()) error
@@ -48,22 +55,20 @@ type Source struct {
 
 // A Feed is safe for concurrent use.
 type Feed struct {
-	source     Source
-	dir        string
-	runBytes   int
-	indexes    *cache[index]
-	exceptions *cache[exceptions]
+	source   Source
+	dir      string
+	limits   limits
+	runBytes int64
+	indexes  cache
 }
 
 // Open returns a feed whose scratch files are in dir, which it empties.
 func Open(source Source, dir string) (*Feed, error) {
-	// A cycle's outcomes reach back as far as obligations are carried, and the open cycle is asked about too.
-	needed := source.Network().CarryCycles + 3
-	return &Feed{
-		source: source, dir: dir, runBytes: 8 << 20,
-		indexes:    newCache(needed, weight{memory: 64 << 20, disk: 2 << 30}, (*index).weigh, (*index).discard),
-		exceptions: newCache(2, weight{memory: 32 << 20}, (*exceptions).weigh, func(*exceptions) {}),
-	}, errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700))
+	return &Feed{source: source, dir: dir, limits: pageLimits, runBytes: runBytes, indexes: cache{
+		// A cycle's outcomes reach back as far as obligations are carried, and the open cycle is asked about too.
+		least: func() int { return source.Network().CarryCycles + 3 },
+		limit: weight{memory: 64 << 20, disk: 2 << 30}, entries: map[uint64]*entry{},
+	}}, errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700))
 }
 
 // A Cursor is a place among one member's outcomes, which are in the order of its fields.
@@ -93,13 +98,15 @@ type reading struct {
 	rows   int // that it has looked at
 }
 
-func (r *reading) full() bool { return len(r.page.Outcomes) >= pageOutcomes || r.rows >= pageRows }
+func (r *reading) full() bool {
+	return len(r.page.Outcomes) >= r.limits.outcomes || r.rows >= r.limits.rows
+}
 
 // Outcomes returns a page of what cycles did with a member's obligations. The
 // council must have committed the last cycle.
 func (f *Feed) Outcomes(ctx context.Context, member protocol.Member, from Cursor, last uint64) (Page, error) {
 	r := reading{Feed: f, member: member, page: Page{Next: from}}
-	for batches := uint64(0); r.page.Next.Cycle <= last && batches < pageBatches; {
+	for batches := uint64(0); r.page.Next.Cycle <= last && batches < r.limits.batches; {
 		cycle := r.page.Next.Cycle
 		before, _ := intake.Batches(f.source.Records, cycle-1)
 		through, closed := intake.Batches(f.source.Records, cycle)
@@ -141,7 +148,7 @@ func (f *Feed) Unsettled(ctx context.Context, member protocol.Member, from Curso
 		}
 	}
 	for first, batches := max(from.First, settled+1), uint64(0); first <= lastCycle; first++ {
-		if batches >= pageBatches {
+		if batches >= r.limits.batches {
 			r.page.Next = Cursor{Cycle: settled, First: first}
 			return r.page, nil
 		}
@@ -168,7 +175,7 @@ func (r *reading) decided(ctx context.Context, wanted func(*Row, council.Status)
 	if r.page.Next.First > cycle {
 		return nil
 	}
-	rest, err := r.exceptionsOf(ctx, cycle)
+	rest, err := r.source.Outcomes(ctx, cycle)
 	if err != nil {
 		return err
 	}
@@ -211,26 +218,4 @@ func (r *reading) visit(ctx context.Context, first, through uint64, judge func(*
 		next.Row, r.rows = row.Position+1, r.rows+1
 		return !r.full()
 	})
-}
-
-// exceptions are those of one cycle, once they have been fetched.
-type exceptions struct {
-	list    council.Outcomes
-	fetched bool
-}
-
-func (e *exceptions) weigh() weight { return weight{memory: 64 * int64(cap(e.list))} }
-
-func (f *Feed) exceptionsOf(ctx context.Context, cycle uint64) (list council.Outcomes, err error) {
-	entry := f.exceptions.take(cycle)
-	defer entry.release()
-	err = entry.use(ctx, func(e *exceptions) (err error) {
-		if !e.fetched {
-			e.list, err = f.source.Outcomes(ctx, cycle)
-			e.fetched = err == nil
-		}
-		list = e.list
-		return err
-	})
-	return list, err
 }

@@ -134,7 +134,7 @@ func (f *Feed) extend(ctx context.Context, x *index, cycle, number uint64) error
 	last, closed := intake.Batches(f.source.Records, cycle)
 	if gone := f.source.Turn(ctx, func() {
 		err = x.add(f.source.Network(), number, filing, data)
-		if err == nil && (x.unsent >= int64(f.runBytes) || x.unsent > 0 && closed && number == last) {
+		if err == nil && (x.unsent >= f.runBytes || x.unsent > 0 && closed && number == last) {
 			err = x.spill(f.dir)
 		}
 	}); gone != nil {

@@ -59,6 +59,8 @@ type Options struct {
 	// Adjust may change a local cluster before it is made, such as its programs, clocks or relays.
 	Adjust func(*protocol.Genesis, *localnet.Options)
 
+	// Feeds has every member follow its outcomes meanwhile, and fails the replay if one is told wrong.
+	Feeds bool
 	// During runs from time 0, beside the workload. The replay waits for it, and fails if it does.
 	During func(context.Context, *Stage) error
 	// Progress is where progress is shown, if anywhere.
@@ -281,6 +283,12 @@ func (r *replay) playAndCollect(ctx, playing context.Context, fail context.Cance
 		fmt.Fprintf(r.Progress, "Time 0 is the cut-off at %s, in %.0f s\n", r.clock.at(0).Format(time.TimeOnly), wait.Seconds())
 	}
 	r.clock.waitFor(playing, 0) // If this ends early, so does the play.
+	var attached *feeds
+	var feedFigures *FeedFigures
+	if r.Feeds && r.first() {
+		attached = r.attachFeeds(ctx)
+		defer attached.close()
+	}
 	before := r.usage()
 	readsWanted, stopReading := context.WithCancel(playing)
 	for number := range readers {
@@ -304,6 +312,12 @@ func (r *replay) playAndCollect(ctx, playing context.Context, fail context.Cance
 	steps := []func() error{
 		func() error { return r.collectOutcomes(ctx) },
 		func() error { return r.gather(ctx) },
+		func() (failure error) {
+			if attached != nil && err == nil {
+				feedFigures, failure = r.checkFeeds(ctx, attached)
+			}
+			return failure
+		},
 		func() error {
 			r.fillRecord(rec)
 			return r.collectAttempts(ctx, rec)
@@ -335,7 +349,9 @@ func (r *replay) playAndCollect(ctx, playing context.Context, fail context.Cance
 	} else if !r.first() {
 		return nil, err
 	}
-	return r.result(rec, before, after), err
+	result := r.result(rec, before, after)
+	result.Feeds = feedFigures
+	return result, err
 }
 
 // play sends every trade and event and inflicts every fault, and waits for all the answers.

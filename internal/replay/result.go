@@ -22,6 +22,8 @@ type Result struct {
 	// Lateness is by how much calls left later than the replay's pace had them. It is part of the wait for
 	// acknowledgements, and if it is large then the drivers were measured and not the cluster.
 	Lateness workload.Spread `json:"driver_lateness"`
+	// Feeds is nil unless feeds were attached.
+	Feeds *FeedFigures `json:"feeds,omitempty"`
 	// Processes is empty unless the cluster was local.
 	Processes []Process `json:"processes,omitempty"`
 }
@@ -80,6 +82,9 @@ func (r *Result) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%s%-24s%.2f on average, %d at most\n", r.Figures, "Attempts a cycle", r.AttemptsPerCycle, r.MostAttempts)
 	fmt.Fprintf(&b, "%-24sp99 %.1f ms, worst %.1f ms\n", "Driver lateness", r.Lateness.P99Ms, r.Lateness.WorstMs)
+	if f := r.Feeds; f != nil {
+		fmt.Fprintf(&b, "%-24s%d agree, with %d outcomes; whole %.0f ms after a cut-off, p99 %.0f ms\n", "Feeds", f.Feeds, f.Outcomes, f.Lag.P50Ms, f.Lag.P99Ms)
+	}
 	if r.Lateness.P99Ms > fallenBehindMs {
 		b.WriteString("The replay itself fell behind, and that is in the wait for acknowledgements. Give it more cores or drivers.\n")
 	}

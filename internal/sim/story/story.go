@@ -32,6 +32,8 @@ type World struct {
 	Instructions, Receipts [len(protocol.Groups)][]machine.Bulletin
 	// Answered holds every batch that a shard has answered.
 	Answered []intake.Answered
+	// Records holds the history of each machine above.
+	Records map[any]machine.Records
 	// Tapes holds what each machine has been given.
 	Tapes map[tape.Name]*tape.Tape
 
@@ -45,7 +47,7 @@ type World struct {
 
 // New returns a world at genesis, under the rules of production as changed by the edits.
 func New(t testing.TB, edits ...func(*protocol.Genesis)) *World {
-	w := &World{Cast: cast.New(edits...), Tapes: map[tape.Name]*tape.Tape{}, t: t, blobs: map[protocol.Hash][]byte{}}
+	w := &World{Cast: cast.New(edits...), Tapes: map[tape.Name]*tape.Tape{}, Records: map[any]machine.Records{}, t: t, blobs: map[protocol.Hash][]byte{}}
 	for i := range w.Net.Shards {
 		w.Shards = append(w.Shards, play(w, tape.Shard(i), &w.Answered, func(r machine.Records) *intake.Shard {
 			return intake.NewShard(w.Net, i, r)
@@ -69,7 +71,9 @@ func New(t testing.TB, edits ...func(*protocol.Genesis)) *World {
 
 // play has a machine and its understudy follow a group's log, and collects the output.
 func play[M machine.Machine[[]Out], Out any](w *World, name tape.Name, said *[]Out, build func(machine.Records) M) M {
-	g, lead, spare := name.Group, build(machine.Memory{}), machine.Memory{}
+	records := machine.Memory{}
+	g, lead, spare := name.Group, build(records), machine.Memory{}
+	w.Records[lead] = records
 	w.Tapes[name] = tape.New(name.Machine, machine.Memory{})
 	w.roles[g] = append(w.roles[g], func(height uint64, block [][]byte) {
 		w.t.Helper()
