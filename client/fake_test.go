@@ -121,6 +121,8 @@ func newWorld(t testing.TB, options ...Option) *world {
 		rpc.RegisterClearingServiceHandler(services, f)
 		rpc.RegisterLedgerServiceHandler(services, f)
 		rpc.RegisterNodeServiceHandler(services, f)
+		rpc.RegisterFeedServiceHandler(services, f)
+		rpc.RegisterStatementServiceHandler(services, f)
 		rpc.RegisterGovernanceServiceHandler(services, &f.charter)
 		connecthttp.Mount(mux, services)
 		link := seed("link", i)

@@ -67,6 +67,7 @@ func TestAFeedTellsWhatTheCouncilDecided(t *testing.T) {
 	w, random := story.New(t), rand.New(rand.NewPCG(1, 2))
 	roomy, tight := open(t, w), cramped(t, w)
 	var saved []protocol.Obligation
+	var hopeless protocol.Obligation
 	cancelled, told, seen := map[string]bool{}, map[string][]line{}, map[string]int{}
 	for cycle := uint64(1); cycle <= 12; cycle++ {
 		w.Deposit(cast.Members[random.IntN(3)], "CASH", 40)
@@ -91,6 +92,18 @@ func TestAFeedTellsWhatTheCouncilDecided(t *testing.T) {
 				rows = append(rows, w.Obligation(o))
 			}
 			w.Submit(rows...)
+		}
+
+		// Whatever chance brings, these are rejected, settled late, and cancelled late.
+		switch cycle {
+		case 2:
+			hopeless = w.Trade("dee", "eve", "BUND", 1, 1)
+			saved = append(saved, hopeless, w.Trade("dee", "eve", "BUND", 2, 2), w.Trade("eve", "dee", "OAT", 1, 1))
+		case 4:
+			w.Deposit("dee", "OAT", 1)
+			w.Deposit("eve", "CASH", 1)
+			w.Submit(w.Obligation(hopeless.Cancellation()))
+			cancelled[hopeless.TradeID] = true
 		}
 
 		// What is unsettled is asked again after the cycle, and must not have changed.

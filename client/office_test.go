@@ -1,0 +1,151 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/protocol"
+)
+
+// The fakes' shard is at this batch. Each batch has one obligation of alice's, for as much cash as there can be.
+const lastBatch = 3
+
+func purchase(id any, s *pb.Status, row uint32) *pb.Outcome {
+	return &pb.Outcome{Status: s, Row: row, Obligation: &pb.Obligation{Buyer: "alice", Seller: "bob", TradeId: fmt.Sprint(id), Isin: bond, Quantity: 1, Cash: math.MaxInt64}}
+}
+
+// GetOutcomes gives two outcomes in each cycle, one to a page.
+func (f *fake) GetOutcomes(ctx context.Context, r *pb.GetOutcomesRequest) (*pb.GetOutcomesResponse, error) {
+	cycle, row := r.From.Cycle, r.From.Row
+	m := &pb.GetOutcomesResponse{Next: &pb.Cursor{Cycle: cycle + 1}}
+	if row < 2 {
+		m.Outcomes = append(m.Outcomes, purchase(fmt.Sprint(cycle, row), &pb.Status{State: pb.Status_STATE_SETTLED, FirstCycle: cycle, Cycle: cycle}, row))
+		m.Next = &pb.Cursor{Cycle: cycle, FirstCycle: cycle, Row: row + 1}
+	}
+	return respond(ctx, f, r.Pass, m)
+}
+
+func (f *fake) GetUnsettled(ctx context.Context, r *pb.GetUnsettledRequest) (*pb.GetUnsettledResponse, error) {
+	m := &pb.GetUnsettledResponse{Next: &pb.Cursor{Cycle: r.From.Cycle + 1}, Early: r.ToBatch > lastBatch}
+	for row := range uint32(min(r.ToBatch, lastBatch)) {
+		m.Outcomes = append(m.Outcomes, purchase(row, &pb.Status{State: pb.Status_STATE_PENDING, FirstCycle: 3}, row))
+	}
+	return respond(ctx, f, r.Pass, m)
+}
+
+func (f *fake) GetLastBatch(ctx context.Context, r *pb.GetLastBatchRequest) (*pb.GetLastBatchResponse, error) {
+	return respond(ctx, f, r.Pass, &pb.GetLastBatchResponse{Batch: lastBatch})
+}
+
+func (f *fake) GetBalances(ctx context.Context, r *pb.GetBalancesRequest) (*pb.GetBalancesResponse, error) {
+	return respond(ctx, f, r.Pass, &pb.GetBalancesResponse{Balances: []*pb.Balance{{Asset: bond, Amount: r.Cycle}}})
+}
+
+func (f *fake) GetMovements(ctx context.Context, r *pb.GetMovementsRequest) (*pb.GetMovementsResponse, error) {
+	return respond(ctx, f, r.Pass, &pb.GetMovementsResponse{
+		Movements: []*pb.Movement{{Cycle: r.Cycle, Kind: pb.Movement_KIND_SETTLEMENT, Asset: bond, Amount: 1}}, NextCycle: r.Cycle + 1,
+	})
+}
+
+// lyingIn lies in one kind of response, and tells the truth in others.
+func lyingIn[M proto.Message](change func(M)) vice {
+	return func(_ context.Context, honest proto.Message) error {
+		if m, ok := honest.(M); ok {
+			change(m)
+		}
+		return nil
+	}
+}
+
+func TestAFeedHasNoGapOrRepeatWhereverItIsResumed(t *testing.T) {
+	t.Parallel()
+	against(t, council, map[string]vice{
+		"hides":        lyingIn(func(m *pb.GetOutcomesResponse) { m.Outcomes = nil }),
+		"repeats":      lyingIn(func(m *pb.GetOutcomesResponse) { m.Outcomes = append(m.Outcomes, m.Outcomes...) }),
+		"skips ahead":  lyingIn(func(m *pb.GetOutcomesResponse) { m.Next = &pb.Cursor{Cycle: 99} }),
+		"says 'early'": lyingIn(func(m *pb.GetOutcomesResponse) { m.Outcomes, m.Next, m.Early = nil, nil, true }),
+		"is hollow":    lyingIn(func(m *pb.GetOutcomesResponse) { m.Outcomes = []*pb.Outcome{{}} }),
+	}, func(t *testing.T, w *world) {
+		var got []string
+		for at := (Cursor{Cycle: 4}); at.Cycle <= 5; {
+			for page, err := range w.alice.Outcomes(w.ctx, at, 5) {
+				w.must(err)
+				for _, o := range page.Outcomes {
+					got = append(got, o.TradeID)
+				}
+				w.must(at.UnmarshalText([]byte(page.Next.String())))
+				break
+			}
+		}
+		if !slices.Equal(got, []string{"4 0", "4 1", "5 0", "5 1"}) {
+			t.Fatalf("%q", got)
+		}
+	})
+}
+
+func TestFundingCountsAllThatIsSaved(t *testing.T) {
+	t.Parallel()
+	against(t, council, map[string]vice{
+		"is behind": lyingIn(func(m *pb.GetLastBatchResponse) { m.Batch = 0 }),
+		"is ahead":  lyingIn(func(m *pb.GetLastBatchResponse) { m.Batch = math.MaxUint64 }),
+		"hides":     lyingIn(func(m *pb.GetUnsettledResponse) { m.Outcomes = nil }),
+	}, func(t *testing.T, w *world) {
+		f, err := w.alice.Funding(w.ctx, nil)
+		w.must(err)
+		// Three times 2^63-1, less the 25 that she holds.
+		if got := fmt.Sprint(f.Needs[0].Short, f.Needs[1].Short, f.Needs[1].In); got != "27670116110564327396 0 3" {
+			t.Fatal(got)
+		}
+		var short []string
+		for risk, err := range f.AtRisk(w.ctx) {
+			w.must(err)
+			short = append(short, risk.ShortOf)
+		}
+		if !slices.Equal(short, []string{"CASH", "CASH", "CASH"}) {
+			t.Fatal(short)
+		}
+	})
+}
+
+func TestAStatementIsConfirmedByASecondReplica(t *testing.T) {
+	t.Parallel()
+	against(t, protocol.TitleNet, map[string]vice{
+		"inflates":    lyingIn(func(m *pb.GetBalancesResponse) { m.Balances[0].Amount++ }),
+		"hides":       lyingIn(func(m *pb.GetMovementsResponse) { m.Movements = nil }),
+		"skips ahead": lyingIn(func(m *pb.GetMovementsResponse) { m.NextCycle++ }),
+	}, func(t *testing.T, w *world) {
+		balances, err := w.alice.Balances(w.ctx, protocol.TitleNet, 2)
+		w.must(err)
+		for m, err := range w.alice.Movements(w.ctx, protocol.TitleNet, 3, 4) {
+			w.must(err)
+			balances[0].Amount += uint64(m.Amount)
+		}
+		if !slices.Equal(balances, []Balance{{bond, 4}}) {
+			t.Fatal(balances)
+		}
+	})
+}
+
+func TestWhenACancellationIsDecided(t *testing.T) {
+	for status, want := range map[Status]string{
+		{State: Unknown}:                                        "open",
+		{State: Pending, FirstCycle: 4}:                         "open",
+		{State: Pending, FirstCycle: 5}:                         "won",
+		{State: Carried, FirstCycle: 2, Cycle: 3}:               "open",
+		{State: Carried, FirstCycle: 2, Cycle: 4}:               "won",
+		{State: Settled, FirstCycle: 2, Cycle: 4}:               "lost",
+		{State: Rejected, Cycle: 4, Reason: protocol.Shortfall}: "lost",
+		{State: Rejected, Cycle: 5, Reason: protocol.Cancelled}: "won",
+	} {
+		c := Cancellation{Answer: Answer{Answer: protocol.Answer{Cycle: 5}}}
+		if c.decide(status); c.Decided != (want != "open") || c.Won != (want == "won") {
+			t.Errorf("%+v should leave it %s", status, want)
+		}
+	}
+}
