@@ -35,7 +35,8 @@ type authority struct {
 	forwarders sync.Map    // a *connect.Client for each worker's address
 	relays     *serve.Gate // for calls about one shard that are passed on to a worker
 	// checkers verify obligations, whether members or peers send them.
-	checkers *serve.Cores
+	checkers   *serve.Cores
+	pieceCores *serve.Cores
 }
 
 // Run runs one process of the authority until ctx ends or it fails.
@@ -44,7 +45,7 @@ func Run(ctx context.Context, options group.Options) error {
 	if err != nil {
 		return err
 	}
-	a := &authority{node: n, checkers: serve.NewCores(0.75), relays: serve.NewGate(n, 16<<10).Share(256)}
+	a := &authority{node: n, checkers: serve.NewCores(0.75), pieceCores: serve.NewCores(0.25), relays: serve.NewGate(n, 16<<10).Share(256)}
 	a.seats, a.verdicts = make([]*seat, n.Net().Shards), newVerdicts(a)
 	a.routes.Store(new(crew.Routes))
 	for _, shard := range n.Config.Shards {

@@ -61,10 +61,11 @@ func (a *authority) servePiece(request []byte) ([]byte, error) {
 	if a.seats[q.shard] == nil {
 		return nil, errNotHeld
 	}
-	return a.seats[q.shard].piece(q), nil
+	return a.piece(q), nil
 }
 
-func (st *seat) piece(q pieceRequest) []byte {
+func (a *authority) piece(q pieceRequest) (data []byte) {
+	st := a.seats[q.shard]
 	var patience time.Duration
 	if q.wait {
 		patience = group.RetryInterval
@@ -72,13 +73,26 @@ func (st *seat) piece(q pieceRequest) []byte {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	var p intake.Piece
-	if st.shard.Await(ctx, func(s *intake.Shard) (ok bool) {
-		p, ok = s.Piece(q.cycle, q.from, q.count)
-		return ok
-	}) != nil {
-		return nil
+	var ok, old bool
+	_ = st.shard.Await(ctx, func(s *intake.Shard) bool { // ok says how it went
+		p, ok, old = s.Piece(q.cycle, q.from, q.count)
+		return ok || old
+	})
+	encode := func() {
+		if old {
+			p, ok = intake.OldPiece(st.shard.History(), st.index, q.cycle, q.from, q.count)
+		}
+		if ok {
+			data = p.Encode()
+		}
 	}
-	return p.Encode()
+	// Peers never wait, and only so many cores are theirs to keep busy.
+	if q.wait {
+		encode()
+	} else if ok || old {
+		_ = a.pieceCores.Do(context.Background(), "", encode) // it fails only with its context
+	}
+	return data
 }
 
 // ownPiece asks whichever of this authority's processes holds the shard.
@@ -89,7 +103,7 @@ func (f *foreman) ownPiece(ctx context.Context, q pieceRequest) ([]byte, error) 
 	case !live || !f.node.Links.Alive(at):
 		return nil, errNotHeld
 	case holder.Worker == 0:
-		return f.seats[q.shard].piece(q), nil
+		return f.piece(q), nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, pieceTimeout)
 	defer cancel()

@@ -40,34 +40,41 @@ func (c *Cycle) Add(p Piece) {
 	c.Runs, c.Cancelled, c.Chain = append(c.Runs, p.Terms), append(c.Cancelled, p.Cancelled...), p.Chain
 }
 
-// Piece returns count items of a cycle's share, starting at from. It returns fewer only
-// at the end of the share, and nothing until it can. The caller must not modify them.
-func (s *Shard) Piece(cycle uint64, from, count int) (p Piece, ok bool) {
-	if cycle == 0 || cycle > s.closed {
-		if ok = cycle == s.closed+1 && from+count <= len(s.saved); ok {
-			p.Terms = s.saved[from : from+count]
-		}
-		return p, ok
-	}
-	var cancelled []Ref
-	var chain protocol.Hash
-	var saved int // how many obligations the share has, if they end inside the piece
+// Piece returns count items of a cycle's share, starting at from. It returns fewer only at
+// the end of the share, and nothing until it can. The caller must not modify them. A cycle
+// that has left memory is old, and is to be had from [OldPiece].
+func (s *Shard) Piece(cycle uint64, from, count int) (p Piece, ok, old bool) {
 	if c, recent := s.recent[cycle]; recent {
-		p.Terms, saved, cancelled, chain = window(c.Runs[0], from, count), len(c.Runs[0]), c.Cancelled, c.Chain
-	} else {
-		batches, found := machine.Lookup(s.records, numberKey(keyCycle, cycle), readSpan)
-		if !found {
-			return p, false
-		}
-		if p.Terms, saved = s.loadPiece(batches, from, count); len(p.Terms) < count {
-			cancelled, chain = s.cancelledIn(batches), batches.chain
-		}
+		return ending(window(c.Runs[0], from, count), c, max(from-len(c.Runs[0]), 0), count), true, false
 	}
-	p.Cancelled = window(cancelled, max(from-saved, 0), count-len(p.Terms))
+	if ok = cycle == s.closed+1 && from+count <= len(s.saved); ok {
+		p.Terms = s.saved[from : from+count]
+	}
+	return p, ok, cycle <= s.closed
+}
+
+// OldPiece is [Shard.Piece] for a cycle that is cut. It needs only the shard's
+// records, so that a peer who asks for much does not make the shard wait.
+func OldPiece(records machine.Records, shard int, cycle uint64, from, count int) (Piece, bool) {
+	batches, closed := machine.Lookup(records, numberKey(keyCycle, cycle), readSpan)
+	if !closed {
+		return Piece{}, false
+	}
+	s := &Shard{index: shard, records: records}
+	terms, end := s.loadPiece(batches, from, count)
+	if len(terms) == count {
+		return Piece{Terms: terms}, true
+	}
+	return ending(terms, Cycle{Cancelled: s.cancelledIn(batches), Chain: batches.chain}, max(from-end, 0), count), true
+}
+
+// ending fills a piece up with a cycle's cancellations, less so many that came before it.
+func ending(terms []netting.Obligation, c Cycle, skip, count int) Piece {
+	p := Piece{Terms: terms, Cancelled: window(c.Cancelled, skip, count-len(terms))}
 	if p.Last = p.Len() < count; p.Last {
-		p.Chain = chain
+		p.Chain = c.Chain
 	}
-	return p, true
+	return p
 }
 
 // loadPiece reads only the batches that it needs. It also says how far those reach.

@@ -28,11 +28,18 @@ func TestAPieceIsTheSameWheneverItIsTaken(t *testing.T) {
 	w.Submit(rows[4])
 
 	shard, first := w.Shards[0], map[[2]int]string{}
+	piece := func(cycle uint64, from, count int) (intake.Piece, bool) {
+		p, ok, old := shard.Piece(cycle, from, count)
+		if old {
+			return intake.OldPiece(shard.Records(), 0, cycle, from, count)
+		}
+		return p, ok
+	}
 	for cuts := range 5 {
 		whole, closed := shard.Closed(1)
 		for count := 1; count < 12; count++ {
 			for from := range 11 {
-				p, ok := shard.Piece(1, from, count)
+				p, ok := piece(1, from, count)
 				story.Want(t, "whether there is a piece", ok, closed || from+count <= len(rows))
 				if before, seen := first[[2]int{from, count}]; ok && seen && before != string(p.Encode()) {
 					t.Fatalf("after %d cuts, the %d from %d are %+v", cuts, count, from, p)
@@ -42,7 +49,7 @@ func TestAPieceIsTheSameWheneverItIsTaken(t *testing.T) {
 			}
 			var joined intake.Cycle
 			for from, last := 0, !closed; !last; from += count {
-				p, _ := shard.Piece(1, from, count)
+				p, _ := piece(1, from, count)
 				p, err := wire.Parse(p.Encode(), intake.ReadPiece)
 				story.Want(t, "the error", err, nil)
 				joined.Add(p)
@@ -54,7 +61,7 @@ func TestAPieceIsTheSameWheneverItIsTaken(t *testing.T) {
 		}
 		w.Cut()
 	}
-	if _, ok := shard.Piece(7, 0, 1); ok {
+	if _, ok := piece(7, 0, 1); ok {
 		t.Error("there is a piece of a cycle that has not begun")
 	}
 }

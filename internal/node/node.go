@@ -76,7 +76,9 @@ func (p Process) Run(ctx context.Context) error {
 		go func() { log.Warn("profiles are not served", "err", server.ListenAndServe()) }()
 	}
 
-	go warmHeap(c.Network, c.ID.Group())
+	if c.Worker == 0 {
+		go warmHeap(c.Network, c.ID.Group())
+	}
 
 	options := group.Options{Config: c, Log: log, Monitor: watched, Fatal: func(err error) {
 		if errors.Is(err, group.ErrRetired) {
