@@ -57,7 +57,7 @@ func Run(ctx context.Context, options group.Options) error {
 	var filters []connect.ServerInterceptor
 	if n.Config.Worker != 0 {
 		n.Go(a.work)
-		n.Links.Serve(TopicPiece, n.ForOwn(a.servePiece))
+		n.Links.Serve(TopicTerms, n.ForOwn(a.servePiece))
 		filters = append(filters, onlyShardCalls)
 	} else if err := a.convene(ctx); err != nil {
 		return err
@@ -83,7 +83,7 @@ func Run(ctx context.Context, options group.Options) error {
 func (a *authority) convene(ctx context.Context) (err error) {
 	n := a.node
 	a.foreman = newForeman(a)
-	n.Links.Serve(TopicPiece, n.ForPeers(a.foreman.servePeerPiece))
+	n.Links.Serve(TopicTerms, n.ForPeers(a.foreman.servePeerPiece))
 	n.Links.Serve(TopicOutcomes, n.ForOwn(a.verdicts.serveOutcomes))
 	collectors := make([]*collector, len(a.seats))
 	for shard := range collectors {

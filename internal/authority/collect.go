@@ -107,7 +107,7 @@ func (f *foreman) ownPiece(ctx context.Context, q pieceRequest) ([]byte, error) 
 	}
 	ctx, cancel := context.WithTimeout(ctx, pieceTimeout)
 	defer cancel()
-	return f.node.Links.Call(ctx, at, TopicPiece, q.encode())
+	return f.node.Links.Call(ctx, at, TopicTerms, q.encode())
 }
 
 // servePeerPiece answers another authority, whose own worker is away.
@@ -286,7 +286,7 @@ func (c *collector) fromPeers(ctx context.Context, q pieceRequest) (piece []byte
 	q.hashOnly = true
 	hash, ok := c.agreed(ctx, q.encode())
 	if q.hashOnly = false; ok {
-		c.node.AskAround(ctx, protocol.Council, TopicPiece, q.encode(), group.RetryInterval, func(reply []byte) bool {
+		c.node.AskAround(ctx, protocol.Council, TopicTerms, q.encode(), group.RetryInterval, func(reply []byte) bool {
 			if sha256.Sum256(reply) == hash {
 				piece = reply
 			}
@@ -303,7 +303,7 @@ func (c *collector) agreed(ctx context.Context, request []byte) (protocol.Hash, 
 	replies := make(chan []byte, len(peers))
 	for _, peer := range peers {
 		go func() {
-			reply, _ := c.node.Links.Call(ctx, int(peer), TopicPiece, request)
+			reply, _ := c.node.Links.Call(ctx, int(peer), TopicTerms, request)
 			replies <- reply
 		}()
 	}

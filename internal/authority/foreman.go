@@ -19,8 +19,8 @@ const (
 	TopicRoutes mesh.Topic = iota + 22
 	// TopicReport is a worker's crew.Report. As a call, it is answered by a briefing.
 	TopicReport
-	// TopicPiece is a call for a piece of a shard's share of a cycle, or for its hash.
-	TopicPiece
+	// TopicTerms is a call for a piece of a shard's share of a cycle, or for its hash.
+	TopicTerms
 	// TopicOutcomes is a worker's call for what a cycle did with a shard's obligations.
 	TopicOutcomes
 )

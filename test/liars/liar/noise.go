@@ -18,7 +18,7 @@ import (
 // topics lists those on which the liar repeats and damages messages.
 var topics = []mesh.Topic{
 	group.TopicLog, group.TopicShare, group.TopicWant, group.TopicItems, group.TopicBlobs, group.TopicOffers, group.TopicCheckpoint, group.TopicBatch,
-	group.TopicTail, group.TopicSubmit, authority.TopicRoutes, authority.TopicReport, authority.TopicPiece, authority.TopicOutcomes,
+	group.TopicTail, group.TopicSubmit, authority.TopicRoutes, authority.TopicReport, authority.TopicTerms, authority.TopicOutcomes,
 }
 
 // traffic gathers what the node sends, and what honest nodes send to it, by topic.
@@ -79,7 +79,7 @@ func sendNoise(l *liar) {
 			group.TopicBlobs:      append([]byte{2}, make([]byte, 64)...),
 			group.TopicOffers:     []byte(name),
 			group.TopicCheckpoint: wire.AppendUint(wire.AppendUint(wire.AppendBytes(nil, name), number()), number()),
-			authority.TopicPiece:  append(wire.AppendUint(wire.AppendUint(wire.AppendUint([]byte{0}, number()), number()), number()), byte(random.IntN(2)), 1),
+			authority.TopicTerms:  append(wire.AppendUint(wire.AppendUint(wire.AppendUint([]byte{0}, number()), number()), number()), byte(random.IntN(2)), 1),
 			group.TopicTail:       append(wire.AppendUint(nil, number()), 0),
 		} {
 			books[topic].add(request)

@@ -19,7 +19,7 @@ func offerWrongShares(l *liar) {
 	hash := sha256.Sum256(piece)
 	l.replying = append(l.replying, func(topic mesh.Topic, request, reply []byte) []byte {
 		switch {
-		case topic != authority.TopicPiece || len(request) < 2:
+		case topic != authority.TopicTerms || len(request) < 2:
 			return reply
 		case request[len(request)-2] == 1:
 			l.told("wrong-share-hash")
