@@ -10,6 +10,8 @@ import (
 const (
 	// creditBytes is several times what an honest authority's gate lets it have under way.
 	creditBytes = 64 << 20
+	// leastCredit is still more than the gate of one of its workers does.
+	leastCredit = 16 << 20
 	// batchOverhead is what a batch costs beyond its length.
 	batchOverhead = 1 << 10
 	// forgiveAfter frees the credit of batches that an honest origin dropped in a crash.
@@ -19,6 +21,7 @@ const (
 
 // A credit bounds the batches that one origin can have us store and never have ordered.
 type credit struct {
+	limit   int
 	ordered func(shard int, batch protocol.Hash) bool
 
 	mu    sync.Mutex
@@ -31,8 +34,10 @@ type debt struct {
 	since        time.Time
 }
 
-func newCredit(ordered func(shard int, batch protocol.Hash) bool) *credit {
-	return &credit{ordered: ordered, debts: map[protocol.Hash]debt{}}
+// newCredit is for a process that runs so large a part of the shards. An authority's
+// processes divide the credit, so that more workers do not mean more waste.
+func newCredit(part float64, ordered func(shard int, batch protocol.Hash) bool) *credit {
+	return &credit{limit: max(int(part*creditBytes), leastCredit), ordered: ordered, debts: map[protocol.Hash]debt{}}
 }
 
 // take reports whether a batch may be stored.
@@ -43,7 +48,7 @@ func (c *credit) take(shard int, batch protocol.Hash, bytes int, now time.Time) 
 		return true
 	}
 	d := debt{shard, bytes + batchOverhead, now}
-	if c.owed+d.bytes > creditBytes {
+	if c.owed+d.bytes > c.limit {
 		return false
 	}
 	c.debts[batch], c.owed = d, c.owed+d.bytes
@@ -56,7 +61,7 @@ func (c *credit) review(now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	looks := 2
-	if c.owed > creditBytes/2 {
+	if c.owed > c.limit/2 {
 		looks = 64
 	}
 	for batch, d := range c.debts {

@@ -11,7 +11,7 @@ import (
 
 func TestCreditRunsOutOnlyForBatchesThatAreNeverOrdered(t *testing.T) {
 	ordered, now, number := map[protocol.Hash]bool{}, time.Unix(1, 0), 0
-	c := newCredit(func(_ int, batch protocol.Hash) bool { return ordered[batch] })
+	c := newCredit(1, func(_ int, batch protocol.Hash) bool { return ordered[batch] })
 	send := func(count int, honest bool) (stored int) {
 		for range count {
 			number++

@@ -47,9 +47,10 @@ type arrival struct {
 // bearWitness gives the node a witness for each of its peers.
 func (a *authority) bearWitness() {
 	n := a.node
+	part := float64(len(n.Config.Shards)) / float64(len(a.seats))
 	var witnesses [protocol.Authorities]*witness
 	for _, peer := range n.Peers(protocol.Council) {
-		w := &witness{node: n, seats: a.seats, checkers: a.checkers, origin: peer, credit: newCredit(a.ordered),
+		w := &witness{node: n, seats: a.seats, checkers: a.checkers, origin: peer, credit: newCredit(part, a.ordered),
 			queue: make(chan arrival, waitingPerPeer), seen: map[protocol.Hash]*protocol.Statement{}}
 		witnesses[peer.Index()] = w
 		for range checkingPerPeer {
