@@ -59,19 +59,28 @@ func New(genesis *protocol.Network, dir string) (*Audit, error) {
 	return a, nil
 }
 
-// Run audits the export. It returns an error only if the context ends.
-func (a *Audit) Run(ctx context.Context) (*Report, error) {
+// Run audits the export. An error says nothing about the history: the context
+// has ended, or the temporary folder, in which the machines keep their records, has failed.
+func (a *Audit) Run(ctx context.Context) (_ *Report, err error) {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
 	report := &Report{Genesis: a.genesis.Hash}
 	// Damage is by far the likeliest fault, and can be found in a fraction of the time.
 	a.each(func(r *reel) { r.skim(ctx) })
 	if report.Finding = a.first(); report.Finding == nil {
+		for _, r := range a.reels {
+			if r.records, err = newScratch(fail); err != nil {
+				return nil, err
+			}
+			defer func() { err = errors.Join(err, r.records.remove()) }()
+		}
 		a.replay(ctx, report)
 		report.Finding = a.first()
 	}
 	if report.Passed = report.Finding == nil; !report.Passed {
 		report.Figures = nil
 	}
-	return report, ctx.Err()
+	return report, context.Cause(ctx)
 }
 
 func (a *Audit) each(do func(*reel)) {

@@ -9,7 +9,6 @@ import (
 
 	"korvane.example/korvane/internal/council"
 	"korvane.example/korvane/internal/intake"
-	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol"
 )
@@ -53,7 +52,7 @@ func newCouncil(r *reel) *councilAudit {
 		reel: r, ended: make(chan struct{}), shares: map[uint64][]share{},
 		attempts: map[protocol.Hash]*attempt{}, certified: map[protocol.Hash]bool{},
 	}
-	c.Council = council.New(r.audit.genesis, machine.Memory{}, c.intake)
+	c.Council = council.New(r.audit.genesis, r.records, c.intake)
 	return c
 }
 

@@ -35,7 +35,7 @@ type lock struct {
 func newLedger(r *reel) *ledgerAudit {
 	r.cycle = 1
 	return &ledgerAudit{
-		reel: r, Ledger: ledger.New(r.audit.genesis, r.name.Group, machine.Memory{}),
+		reel: r, Ledger: ledger.New(r.audit.genesis, r.name.Group, r.records),
 		balances: map[protocol.Account]int64{}, supply: map[protocol.Asset]int64{}, locks: map[protocol.Hash]lock{},
 	}
 }

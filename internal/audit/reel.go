@@ -21,9 +21,10 @@ const (
 
 // A reel is one tape under audit.
 type reel struct {
-	audit *Audit
-	name  tape.Name
-	path  string
+	audit   *Audit
+	name    tape.Name
+	path    string
+	records *scratch
 	// vetter is nil unless it is a shard's. The other machines verify members' signatures themselves.
 	vetter *vetter
 

@@ -57,7 +57,7 @@ func figures(c *councilAudit, ledgers []*ledgerAudit) *Figures {
 		f.Attestations += r.attestations + 1
 	}
 	for _, s := range c.shards {
-		f.Saved, f.Signatures = f.Saved+uint64(len(s.saved)), f.Signatures+s.signatures
+		f.Saved, f.Signatures = f.Saved+s.saved, f.Signatures+s.signatures
 	}
 	f.Open = f.Saved - f.Settled - f.Rejected
 	for _, l := range ledgers {

@@ -2,17 +2,20 @@ package audit
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 
 	"korvane.example/korvane/internal/charter"
 	"korvane.example/korvane/internal/intake"
 	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol"
 )
 
 // cyclesAhead is how many closed cycles a shard may keep waiting for the council.
 const cyclesAhead = 4
+
+// keySaved begins the audit's own record of an identity. The machines use small letters.
+const keySaved = 'S'
 
 // A trade is a saved obligation in the audit's own books.
 type trade struct {
@@ -37,16 +40,15 @@ type shardAudit struct {
 
 	index uint16
 
-	saved      map[[16]byte]intake.Ref // by half of the identity's hash
-	open       share
-	signatures uint64
+	open              share
+	saved, signatures uint64
 }
 
 func newShard(r *reel, index int, councilEnded <-chan struct{}) *shardAudit {
 	r.cycle, r.vetter = 1, &vetter{charter.New(r.audit.genesis)}
 	return &shardAudit{
-		reel: r, Shard: intake.NewShard(r.audit.genesis, index, machine.Memory{}),
-		closed: make(chan share, cyclesAhead), councilEnded: councilEnded, index: uint16(index), saved: map[[16]byte]intake.Ref{},
+		reel: r, Shard: intake.NewShard(r.audit.genesis, index, r.records),
+		closed: make(chan share, cyclesAhead), councilEnded: councilEnded, index: uint16(index),
 	}
 }
 
@@ -80,12 +82,13 @@ func (s *shardAudit) play(b *loaded) error {
 }
 
 func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.Answer) error {
-	net, scratch := s.Network(), make([]byte, 0, 256)
+	net, buffer := s.Network(), make([]byte, 0, 256)
 	for i, answer := range answers {
 		o := &obligations[i]
-		hash := sha256.Sum256(o.Identity.Append(scratch))
-		identity := [16]byte(hash[:16])
-		ref, known := s.saved[identity]
+		key := o.Identity.Append(append(buffer, keySaved))
+		ref, known := machine.Lookup(s.records, key, func(r *wire.Reader) intake.Ref {
+			return intake.Ref{Cycle: r.Uint(), Shard: s.index, Index: r.Uint32()}
+		})
 		switch {
 		case answer.Reason != protocol.OK:
 			continue
@@ -100,7 +103,8 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 			t.seller, _ = net.Member(o.Seller)
 			t.security, _ = net.Asset(o.ISIN)
 			ref = intake.Ref{Cycle: s.cycle, Shard: s.index, Index: uint32(len(s.open.trades))}
-			s.saved[identity], s.open.trades = ref, append(s.open.trades, t)
+			s.records.Put(key, wire.AppendUint(wire.AppendUint(key[len(key):], ref.Cycle), ref.Index))
+			s.saved, s.open.trades = s.saved+1, append(s.open.trades, t)
 		}
 		if o.Cancel {
 			s.open.cancelled = append(s.open.cancelled, ref)
