@@ -14,6 +14,7 @@ set -euo pipefail
 
 declare -A shape=(
 	[day]="--cycles 288"
+	[audit]="--cycles 288"
 	[day-rtt]="--cycles 288"
 	[cascade]="--shape cascade"
 	[dealer]="--shape dealer"
@@ -23,7 +24,7 @@ declare -A shape=(
 	[deaths]="--faults cutoff"
 	[intake]="--obligations 120000"
 )
-(($#)) || set -- day day-rtt cascade dealer value value-tight margin deaths intake
+(($#)) || set -- day day-rtt cascade dealer value value-tight margin deaths intake audit
 
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
@@ -33,7 +34,7 @@ korvane=${KORVANE:-$work/korvane}
 
 for case in "$@"; do
 	[[ -v shape[$case] ]] || { echo "no such case: $case" >&2; exit 2; }
-	rm -rf "$work/workload" "$work/record"
+	rm -rf "$work/workload" "$work/record" "$work/history"
 	# shellcheck disable=SC2086
 	"$korvane" generate --workload "$work/workload" --seed "$seed" --cycle-ms 2000 ${shape[$case]} ${CYCLES:+--cycles $CYCLES} >/dev/null
 	if [[ $case == value* ]]; then
@@ -43,13 +44,19 @@ for case in "$@"; do
 	fi
 	rtt=0ms
 	[[ $case != *-rtt ]] || rtt=30ms
-	"$korvane" replay --workload "$work/workload" --record "$work/record" --rtt $rtt >"$work/figures" 2>"$work/log" || { tail "$work/log"; exit 1; }
+	history=
+	[[ $case != audit ]] || history=$work/history
+	"$korvane" replay --workload "$work/workload" --record "$work/record" --rtt $rtt --history "$history" >"$work/figures" 2>"$work/log" || { tail "$work/log"; exit 1; }
 	"$korvane" check --workload "$work/workload" --record "$work/record" >"$work/log" || { cat "$work/log"; exit 1; }
 
 	echo "== $case, seed $seed: the record keeps every promise"
 	grep -E '^(Time|Ackn|Through|Settled|Event|Attempts)' "$work/figures" | sed 's/ (a p99.*//' | tr -s ' '
 	awk '/^authority/ && $6 > cpu { cpu = $6 } /^(authority|titlenet|reserve)/ && $4 > mb { mb = $4 }
 		END { print "Largest process " mb " MB; busiest authority " cpu " µs an obligation" }' "$work/figures"
+	if [[ $history ]]; then
+		TIMEFORMAT="Audit of $(du -sm "$history" | cut -f1) MB: %1R s, with %0U s of CPU"
+		time "$korvane" audit --genesis "$history/genesis.json" --history "$history" 2>"$work/log"
+	fi
 	[[ -z ${OUT:-} ]] || cp "$work/record/attempts.csv" "$OUT/$case-$seed.csv"
 	[[ -z ${BOUND:-} || $case != value* ]] || echo "Bound $($BOUND "$work/workload")"
 	[[ -z ${PEER:-} || $case == value* ]] || echo "Peer $($PEER "$work/workload" 2>/dev/null | tail -1 | grep -oE '"(finality|settled_value)[^,}]*' | xargs)"

@@ -22,7 +22,9 @@ import (
 	"testing"
 	"time"
 
+	"korvane.example/korvane/internal/audit"
 	"korvane.example/korvane/internal/check"
+	"korvane.example/korvane/internal/config"
 	"korvane.example/korvane/internal/disk"
 	"korvane.example/korvane/internal/generate"
 	"korvane.example/korvane/internal/localnet"
@@ -115,13 +117,13 @@ type Run struct {
 }
 
 // Play replays a workload on a fresh cluster. It ends the test if a node crashes,
-// the replay does not finish, or the record breaks a promise.
+// the replay does not finish, the record breaks a promise, or the history fails its audit.
 func Play(t testing.TB, w *workload.Workload, o Options) Run {
 	t.Helper()
 	binary, adjust := Korvane(t), o.Adjust
 	AwaitRoom(t)
 	dir := Dir(t)
-	o.Data = filepath.Join(dir, "cluster")
+	o.Data, o.History = filepath.Join(dir, "cluster"), filepath.Join(dir, "history")
 	o.Adjust = func(g *protocol.Genesis, local *localnet.Options) {
 		local.Binary, local.Env = binary, []string{"GOMAXPROCS=4"}
 		local.Nodes = map[protocol.NodeID]localnet.NodeOptions{}
@@ -137,6 +139,9 @@ func Play(t testing.TB, w *workload.Workload, o Options) Run {
 		if report := check.Record(w, result.Record, check.Options{OutsideFaults: o.OutsideFaults}); err == nil && !report.Passed {
 			err = errors.New(report.String())
 		}
+		if err == nil {
+			err = auditHistory(t, o.History)
+		}
 		if err != nil {
 			err = errors.Join(err, w.Save(filepath.Join(dir, "workload")), result.Record.Save(filepath.Join(dir, "record")))
 		}
@@ -145,6 +150,22 @@ func Play(t testing.TB, w *workload.Workload, o Options) Run {
 		t.Fatal(err)
 	}
 	return Run{result, o.Data}
+}
+
+func auditHistory(t testing.TB, dir string) error {
+	genesis, err := config.ReadGenesis(filepath.Join(dir, "genesis.json"))
+	if err != nil {
+		return err
+	}
+	a, err := audit.New(genesis, dir)
+	if err != nil {
+		return err
+	}
+	report, err := a.Run(t.Context())
+	if err == nil && !report.Passed {
+		err = fmt.Errorf("the audit: %w", report.Finding)
+	}
+	return err
 }
 
 // Dir returns a temporary folder that is kept if the test fails.
