@@ -1,12 +1,8 @@
 package main
 
 import (
-	"bytes"
-	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -66,8 +62,12 @@ var changeForms = []changeForm{
 		key, badKey := parseKey(args[1])
 		return protocol.ReplaceOperator{Authority: uint8(authority), Key: key}, errors.Join(badAuthority, badKey)
 	}},
-	{"replace-node FILE", "give a node's seat to the keys that FILE describes", func(args []string) (protocol.Change, error) {
-		return readReplacement(args[0])
+	{"replace-node FILE", "give a node's seat to the one that the public.json FILE describes", func(args []string) (protocol.Change, error) {
+		d, err := deploy.Read(args[0])
+		if err != nil {
+			return nil, err
+		}
+		return d.Replacement()
 	}},
 }
 
@@ -127,33 +127,4 @@ func parseAuthority(text string) (int, error) {
 		return 0, fmt.Errorf("%q is no authority: they are numbered from 0 to 6", text)
 	}
 	return id.Index(), nil
-}
-
-// A replacement is the file that describes a node's successor.
-type replacement struct {
-	Node string `json:"node"`
-	protocol.NodeInfo
-	// Consent is the issuer's signature in hexadecimal, for a ledger's replica.
-	Consent string `json:"consent,omitzero"`
-}
-
-func readReplacement(path string) (change protocol.ReplaceNode, _ error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return change, err
-	}
-	var r replacement
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&r); err != nil {
-		return change, err
-	}
-	consent, err := hex.DecodeString(r.Consent)
-	if err != nil || len(consent) != 0 && len(consent) != len(change.Consent) {
-		return change, errors.New("consent must be a signature in hexadecimal")
-	}
-	copy(change.Consent[:], consent)
-	change.Info = r.NodeInfo
-	change.Node, err = protocol.ParseNodeID(r.Node)
-	return change, err
 }

@@ -17,7 +17,7 @@ import (
 
 // operatorCommands lists what the parties to a real network do, in the order of their use.
 func operatorCommands() []*cobra.Command {
-	return []*cobra.Command{keygenCommand(), genesisCommand(), joinCommand(), exportCommand(), auditCommand()}
+	return []*cobra.Command{keygenCommand(), genesisCommand(), joinCommand(), consentCommand(), exportCommand(), auditCommand()}
 }
 
 func keygenCommand() *cobra.Command {
@@ -26,7 +26,7 @@ func keygenCommand() *cobra.Command {
 	var addresses []string
 	var asJSON bool
 	cmd := &cobra.Command{
-		Use:   "keygen --dir DIR (--as OPERATOR --address PEER,API... | --member NAME)",
+		Use:   "keygen --dir DIR (--as OPERATOR | --node NODE | --member NAME) [--address PEER,API]...",
 		Short: "Make your own keys, and the public description of them",
 		Long: `Keygen makes the keys of one party in a folder, and writes public.json there. That file
 is all that you give to anyone. It never replaces a key.
@@ -34,6 +34,7 @@ is all that you give to anyone. It never replaces a key.
 An authority gets operator.key, with which its people approve motions, and a folder with
 its node's keys. A ledger gets issuer.key, and a folder for each of its four replicas.
 Keep the first key off the nodes' machines. A member gets member.key.
+With --node it makes only the keys of one node, which is to take over a seat.
 
 Give an --address for each node: where other nodes reach it, and where members do.`,
 		Example: `  korvane keygen --dir ours --as authority/3 --address a3.example:7000,a3.example:7001
@@ -44,11 +45,12 @@ Give an --address for each node: where other nodes reach it, and where members d
 	flags.SortFlags = false
 	flags.StringVar(&dir, "dir", "", "your `folder`")
 	flags.StringVar(&d.Operator, "as", "", "authority/0-6, titlenet or reserve")
+	flags.StringVar(&d.Node, "node", "", "authority/0-6, titlenet/0-3 or reserve/0-3")
 	flags.StringArrayVar(&addresses, "address", nil, "`host:port,host:port` of a node, for peers and for members")
 	flags.StringVar(&d.Member, "member", "", "the member's name")
 	flags.BoolVar(&asJSON, "json", false, "print the description")
-	cmd.MarkFlagsOneRequired("as", "member")
-	cmd.MarkFlagsMutuallyExclusive("as", "member")
+	cmd.MarkFlagsOneRequired("as", "node", "member")
+	cmd.MarkFlagsMutuallyExclusive("as", "node", "member")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		for _, pair := range addresses {
@@ -148,7 +150,9 @@ func joinCommand() *cobra.Command {
 		Short: "Check your entry in a genesis, and configure your nodes",
 		Long: `Join makes sure that the genesis has the hash on which all have agreed, and that it lists
 your own keys and addresses. It then puts a copy in your folder, and writes a commented
-node.toml for each of your nodes. One that is there already is only checked.`,
+node.toml for each of your nodes. One that is there already is only checked.
+
+A --newcomer is not in the genesis. Its node waits until the authorities give it the seat.`,
 		Example: "  korvane join --dir ours --genesis genesis.json --hash $AGREED --data /var/lib/korvane",
 		Args:    cobra.NoArgs,
 	}
@@ -158,6 +162,7 @@ node.toml for each of your nodes. One that is there already is only checked.`,
 	flags.StringVar(&genesis, "genesis", deploy.GenesisFile, "the network's genesis `file`")
 	flags.StringVar(&hash, "hash", "", "the hash that the parties have compared")
 	flags.StringVar(&j.DataDir, "data", "", "`folder` for the nodes' data folders (default beside their keys)")
+	flags.BoolVar(&j.Newcomer, "newcomer", false, "you are to take over a seat in a network that is running")
 	flags.BoolVar(&asJSON, "json", false, "print the list of configurations as JSON")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("dir"), cmd.MarkFlagRequired("hash")))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -177,6 +182,47 @@ node.toml for each of your nodes. One that is there already is only checked.`,
 			text += "Start with: korvane node --config " + path + "\n"
 		}
 		return printEither(cmd, asJSON, map[string][]string{"configs": configs}, text)
+	}
+	return cmd
+}
+
+func consentCommand() *cobra.Command {
+	var genesis, keyFile string
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "consent --key FILE DESCRIPTION",
+		Short: "As a ledger's issuer, ask for a new replica",
+		Long: `Consent adds the issuer's signature to the description of a new replica, which korvane
+keygen --node has made. The authorities cannot give it a ledger's seat without that.`,
+		Example: "  korvane consent --genesis genesis.json --key issuer.key new/public.json",
+		Args:    cobra.ExactArgs(1),
+	}
+	genesisFlag(cmd, &genesis)
+	cmd.Flags().StringVar(&keyFile, "key", "", "the issuer's private key `file`")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print the description")
+	cobra.CheckErr(cmd.MarkFlagRequired("key"))
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		network, errGenesis := readGenesis(genesis)
+		key, errKey := config.ReadKey(keyFile)
+		d, errDescription := deploy.Read(args[0])
+		if err := errors.Join(errGenesis, errKey, errDescription); err != nil {
+			return err
+		}
+		change, err := d.Replacement()
+		if err != nil {
+			return err
+		}
+		if change.Consent, err = key.Sign(network.ConsentDigest(change)); err != nil {
+			return err
+		}
+		if err := network.Allows(protocol.Motion{Lapses: 1, Changes: []protocol.Change{change}}); err != nil {
+			return fmt.Errorf("%w: check --key and --genesis", err)
+		}
+		d.Consent = change.Consent[:]
+		if err := deploy.WritePublic(args[0], d); err != nil {
+			return err
+		}
+		return printEither(cmd, asJSON, d, fmt.Sprintf("You have asked the authorities for this:\n  %s\nGive them %s.\n", change, args[0]))
 	}
 	return cmd
 }

@@ -75,8 +75,15 @@ func FileBeside(id protocol.NodeID, peerListen, apiListen string) File {
 	}
 }
 
-// AnyInterface keeps only the port, since a machine may not own the address by which others know it.
-func AnyInterface(address string) string { return address[strings.LastIndexByte(address, ':'):] }
+// ListenAt says where to listen in order to be reached at an address. Unless that is on
+// loopback it keeps only the port, since a machine may not own the address by which others know it.
+func ListenAt(address string) string {
+	host, port, _ := net.SplitHostPort(address)
+	if net.ParseIP(host).IsLoopback() {
+		return address
+	}
+	return ":" + port
+}
 
 //go:embed node.toml.tmpl
 var fileText string

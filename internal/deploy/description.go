@@ -71,21 +71,25 @@ func (o Operator) Nodes() (ids []protocol.NodeID) {
 	return ids
 }
 
-// A Description is all that a party publishes. It is either an operator's or a member's.
+// A Description is all that a party publishes. It is of an operator, of a
+// member, or of one node that is to take over a seat.
 type Description struct {
 	Version  int    `json:"version"`
 	Operator string `json:"operator,omitempty"`
 	Member   string `json:"member,omitempty"`
+	Node     string `json:"node,omitempty"`
 	// Key approves motions if it is an authority's, mints and burns if it is a ledger's, and trades if it is a member's.
-	Key   protocol.Key        `json:"key"`
+	Key   protocol.Key        `json:"key,omitzero"`
 	Nodes []protocol.NodeInfo `json:"nodes,omitempty"`
+	// Consent is the issuer's signature, by which a ledger asks for a new replica.
+	Consent []byte `json:"consent,omitempty"`
 }
 
 // Name returns whose description it is.
-func (d *Description) Name() string { return d.Operator + d.Member }
+func (d *Description) Name() string { return d.Operator + d.Member + d.Node }
 
-// KeyFile returns the name of the file, in the party's folder, that has its own key.
-func (d *Description) KeyFile() string {
+// keyFile returns the name of the file, in the party's folder, that has its own key.
+func (d *Description) keyFile() string {
 	switch o, _ := ParseOperator(d.Operator); {
 	case d.Operator == "":
 		return "member.key"
@@ -97,21 +101,32 @@ func (d *Description) KeyFile() string {
 
 // nodeIDs returns the seats of the nodes that are described.
 func (d *Description) nodeIDs() []protocol.NodeID {
-	o, err := ParseOperator(d.Operator)
-	if err != nil {
-		return nil
+	if o, err := ParseOperator(d.Operator); err == nil {
+		return o.Nodes()
 	}
-	return o.Nodes()
+	if id, err := protocol.ParseNodeID(d.Node); err == nil {
+		return []protocol.NodeID{id}
+	}
+	return nil
 }
 
 func (d *Description) check() error {
 	if d.Version != protocol.Version {
 		return fmt.Errorf("its version is %d, and this program reads %d", d.Version, protocol.Version)
 	}
-	if (d.Operator == "") == (d.Member == "") {
-		return errors.New("it must name either an operator or a member")
+	var err error
+	switch d.Name() {
+	case "":
+		err = errors.New("it names nobody")
+	case d.Operator:
+		_, err = ParseOperator(d.Operator)
+	case d.Node:
+		_, err = protocol.ParseNodeID(d.Node)
+	case d.Member:
+	default:
+		err = errors.New("it must name only one operator, member or node")
 	}
-	if _, err := ParseOperator(d.Operator); err != nil && d.Member == "" {
+	if err != nil {
 		return err
 	}
 	if want := len(d.nodeIDs()); len(d.Nodes) != want {
@@ -125,6 +140,17 @@ func (d *Description) check() error {
 		}
 	}
 	return nil
+}
+
+// Replacement returns the change that gives the one node in the description its seat.
+func (d *Description) Replacement() (change protocol.ReplaceNode, _ error) {
+	ids := d.nodeIDs()
+	if len(ids) != 1 {
+		return change, fmt.Errorf("the description of %s is not of one node: make one with korvane keygen --node", d.Name())
+	}
+	change.Node, change.Info = ids[0], d.Nodes[0]
+	copy(change.Consent[:], d.Consent)
+	return change, nil
 }
 
 // Read reads and checks a description.
@@ -163,9 +189,11 @@ func (d *Description) Generate(dir string) error {
 	if _, err := os.Lstat(public); err == nil {
 		return fmt.Errorf("%s: %w: each party needs a folder of its own", public, fs.ErrExist)
 	}
-	var err error
-	if d.Key, err = config.EnsureKey(filepath.Join(dir, d.KeyFile())); err != nil {
-		return err
+	if d.Node == "" {
+		var err error
+		if d.Key, err = config.EnsureKey(filepath.Join(dir, d.keyFile())); err != nil {
+			return err
+		}
 	}
 	for i, id := range d.nodeIDs() {
 		keys, err := config.EnsureNodeKeys(filepath.Join(NodeDir(dir, id), nodeKeyFile))

@@ -21,6 +21,8 @@ func Assemble(g protocol.Genesis, parties []*Description) (*protocol.Network, er
 		switch {
 		case d.Member != "":
 			g.Members = append(g.Members, protocol.MemberInfo{Name: d.Member, Key: d.Key})
+		case d.Node != "":
+			return nil, fmt.Errorf("the description of the node %s has no operator's key: make one with korvane keygen --as", d.Node)
 		case operators[d.Operator] != nil:
 			return nil, fmt.Errorf("there are two descriptions of %s", d.Operator)
 		default:
@@ -52,6 +54,7 @@ func (d *Description) listedIn(network *protocol.Network) error {
 		if m, ok := network.Member(d.Member); ok {
 			key = network.Members[m].Key
 		}
+	case d.Node != "":
 	case o.Group == protocol.TitleNet:
 		key = network.TitleNet.Issuer
 	case o.Group == protocol.ReserveLedger:
@@ -77,6 +80,8 @@ type Joining struct {
 	Hash protocol.Hash
 	// DataDir, unless empty, is where the nodes' data folders go, instead of beside their keys.
 	DataDir string
+	// Newcomer says that the party comes after the genesis, which therefore does not list it.
+	Newcomer bool
 }
 
 // Join checks a genesis, keeps a copy, and writes a configuration for each of
@@ -89,7 +94,7 @@ func Join(network *protocol.Network, j Joining) (configs []string, err error) {
 	if network.Hash != j.Hash {
 		return nil, fmt.Errorf("the genesis has the hash %x, which is not the one agreed: find out who has which, and start nothing", network.Hash)
 	}
-	if err := d.listedIn(network); err != nil {
+	if err := d.listedIn(network); err != nil && !j.Newcomer {
 		return nil, fmt.Errorf("%w: tell the others, and start nothing", err)
 	}
 	copied := filepath.Join(j.Dir, GenesisFile)
@@ -100,8 +105,8 @@ func Join(network *protocol.Network, j Joining) (configs []string, err error) {
 		return nil, err
 	}
 	for i, id := range d.nodeIDs() {
-		f := config.FileBeside(id, config.AnyInterface(d.Nodes[i].PeerAddress), config.AnyInterface(d.Nodes[i].APIAddress))
-		if j.DataDir != "" {
+		f := config.FileBeside(id, config.ListenAt(d.Nodes[i].PeerAddress), config.ListenAt(d.Nodes[i].APIAddress))
+		if f.Newcomer = j.Newcomer; j.DataDir != "" {
 			if f.DataDir, err = filepath.Abs(NodeDir(j.DataDir, id)); err != nil {
 				return nil, err
 			}

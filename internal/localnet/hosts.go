@@ -123,7 +123,7 @@ func (c *Cluster) layOutNode(id protocol.NodeID, hosts []Host, shards int) error
 	for worker, host := range hosts {
 		name := config.WorkerID{Node: id, Worker: worker}
 		folder := filepath.Join(c.dir, folderOf(name))
-		f := config.FileBeside(id, config.AnyInterface(host.Peer), config.AnyInterface(host.API))
+		f := config.FileBeside(id, config.ListenAt(host.Peer), config.ListenAt(host.API))
 		if worker > 0 {
 			f = f.ForWorker(name, hands[worker-1], host.Peer, host.API)
 			if err := errors.Join(disk.MkdirAll(folder), disk.WriteFile(filepath.Join(folder, keyFile), keys)); err != nil {

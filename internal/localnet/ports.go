@@ -3,6 +3,7 @@ package localnet
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -61,6 +62,18 @@ func reservePorts(previous string) (*portBlock, error) {
 		}
 	}
 	return nil, errors.New("no block of ports is free: stop some other local clusters")
+}
+
+// LoopbackHosts finds addresses for nodes that somebody else will run, and keeps other clusters off them until it is closed.
+func LoopbackHosts() (hosts Hosts, _ io.Closer, _ error) {
+	b, err := reservePorts("")
+	if err != nil {
+		return hosts, nil, err
+	}
+	for _, id := range All() {
+		hosts[id].Peer, hosts[id].API = b.address(peerPort, id), b.address(apiPort, id)
+	}
+	return hosts, b, nil
 }
 
 func claim(base int) *portBlock {
