@@ -71,7 +71,7 @@ func LoopbackHosts() (hosts Hosts, _ io.Closer, _ error) {
 		return hosts, nil, err
 	}
 	for _, id := range All() {
-		hosts[id].Peer, hosts[id].API = b.address(peerPort, id), b.address(apiPort, id)
+		hosts[id] = []Host{{b.address(peerPort, id), b.address(apiPort, id)}}
 	}
 	return hosts, b, nil
 }

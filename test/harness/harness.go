@@ -19,6 +19,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -107,6 +108,8 @@ type Options struct {
 	replay.Options
 	// OutsideFaults says that the hooks make nodes or links fail. See [check.Options].
 	OutsideFaults bool
+	// CorruptLedger says that a whole ledger lies, so the audit may find a false receipt, but nothing else.
+	CorruptLedger bool
 }
 
 // A Run is a replay that kept every promise.
@@ -140,7 +143,7 @@ func Play(t testing.TB, w *workload.Workload, o Options) Run {
 			err = errors.New(report.String())
 		}
 		if err == nil {
-			err = auditHistory(t, o.History)
+			err = auditHistory(t, o.History, o.CorruptLedger)
 		}
 		if err != nil {
 			err = errors.Join(err, w.Save(filepath.Join(dir, "workload")), result.Record.Save(filepath.Join(dir, "record")))
@@ -152,7 +155,7 @@ func Play(t testing.TB, w *workload.Workload, o Options) Run {
 	return Run{result, o.Data}
 }
 
-func auditHistory(t testing.TB, dir string) error {
+func auditHistory(t testing.TB, dir string, corruptLedger bool) error {
 	genesis, err := config.ReadGenesis(filepath.Join(dir, "genesis.json"))
 	if err != nil {
 		return err
@@ -162,7 +165,7 @@ func auditHistory(t testing.TB, dir string) error {
 		return err
 	}
 	report, err := a.Run(t.Context())
-	if err == nil && !report.Passed {
+	if err == nil && !report.Passed && !(corruptLedger && strings.HasPrefix(report.Finding.What, "a quorum signed receipt")) {
 		err = fmt.Errorf("the audit: %w", report.Finding)
 	}
 	return err

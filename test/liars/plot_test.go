@@ -49,6 +49,8 @@ type plot struct {
 	during  func(context.Context, *replay.Stage) error
 	// outsideBudget says that the liars may cause aborts.
 	outsideBudget bool
+	// corruptLedger says that they are all of a ledger, and can have a false receipt taken.
+	corruptLedger bool
 }
 
 func (p plot) lies(id protocol.NodeID) (lies string) {
@@ -67,7 +69,7 @@ func (p plot) play(t *testing.T, w *workload.Workload) harness.Run {
 		t.Skip("it runs a cluster")
 	}
 	liar := harness.Build(t, liarProgram)
-	o := harness.Options{OutsideFaults: p.outsideBudget}
+	o := harness.Options{OutsideFaults: p.outsideBudget, CorruptLedger: p.corruptLedger}
 	o.Shards, o.Workers = p.shards, p.workers
 	o.Adjust = func(g *protocol.Genesis, local *localnet.Options) {
 		// No deadline passes by an honest clock, so any that does is the liars' work.

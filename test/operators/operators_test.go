@@ -28,8 +28,12 @@ import (
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
-// patience only ends a run that has hung.
-const patience = 3 * time.Minute
+const (
+	// cycles is the length of the workload, in seconds.
+	cycles = 25
+	// patience only ends a run that has hung.
+	patience = 3 * time.Minute
+)
 
 // A world is all the parties, and the folder in which they publish.
 type world struct {
@@ -52,7 +56,7 @@ func TestNineOperatorsRunANetwork(t *testing.T) {
 	harness.AwaitRoom(t)
 	w := &world{
 		T: t, public: party{t, program, filepath.Join(harness.Dir(t), "public")},
-		workload:  harness.Workload(t, generate.Messy, func(o *generate.Options) { o.Members, o.Cycles = 20, 25 }),
+		workload:  harness.Workload(t, generate.Messy, func(o *generate.Options) { o.Members, o.Cycles = 20, cycles }),
 		operators: map[deploy.Operator]party{}, members: map[string]party{},
 	}
 	w.setUp()
@@ -73,7 +77,7 @@ func TestNineOperatorsRunANetwork(t *testing.T) {
 	w.proveATrade()
 	auditor := w.export()
 	report := decode[audit.Report](t, auditor.run("audit", "--genesis", deploy.GenesisFile, "--history", "history", "--json"))
-	if f := report.Figures; f.Amendments != 3 || f.Handovers != 2 || f.Cycles < uint64(w.workload.Cycles) || f.Settled < uint64(len(w.workload.Trades)/2) {
+	if f := report.Figures; f.Amendments != 3 || f.Handovers != 2 || f.Cycles < cycles || f.Settled < uint64(len(w.workload.Trades)/2) {
 		t.Errorf("the audit has passed only this:\n%s", &report)
 	}
 	w.tamper(auditor)
@@ -110,7 +114,7 @@ func (w *world) freshHosts() localnet.Hosts {
 func (w *world) keygen(folder, role, name string, hosts localnet.Hosts, nodes ...protocol.NodeID) party {
 	p, args := w.newParty(folder), []string{"keygen", "--dir", ".", role, name}
 	for _, id := range nodes {
-		args = append(args, "--address", hosts[id].Peer+","+hosts[id].API)
+		args = append(args, "--address", hosts[id][0].Peer+","+hosts[id][0].API)
 	}
 	p.run(args...)
 	return p
