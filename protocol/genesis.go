@@ -289,12 +289,16 @@ func (n *Network) Holds(ledger Group, a Account) bool {
 	return a.Asset().Ledger() == ledger && int(a.Asset()) <= len(n.Securities) && int(a.Member()) < len(n.Members)
 }
 
-// validName accepts 1 to MaxName bytes of UTF-8 without control characters.
-func validName(s string) bool {
+// validName accepts 1 to MaxName bytes of plain text.
+func validName(s string) bool { return len(s) > 0 && len(s) <= MaxName && plainText(s) }
+
+// plainText accepts UTF-8 without control characters. Unlike the printable
+// ones, those are the same in every version of Unicode, so all nodes agree.
+func plainText(s string) bool {
 	for _, r := range s {
 		if unicode.IsControl(r) {
 			return false
 		}
 	}
-	return len(s) > 0 && len(s) <= MaxName && utf8.ValidString(s)
+	return utf8.ValidString(s)
 }

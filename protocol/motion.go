@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"time"
-	"unicode"
-	"unicode/utf8"
 
 	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol/edsig"
@@ -26,7 +24,7 @@ type Motion struct {
 	// Lapses is in Unix milliseconds. The motion ends with the first cycle whose
 	// cut-off is not earlier. It also tells a motion from a like one that went before.
 	Lapses  int64
-	Note    string // the mover's reasons
+	Note    string // the mover's reasons; quote it when you show it
 	Changes []Change
 }
 
@@ -53,7 +51,7 @@ func (m Motion) Check() error {
 		return errors.New("the mover is no authority")
 	case m.Lapses < 1 || m.Lapses > maxTime:
 		return errors.New("the time at which it lapses is no Unix time in milliseconds")
-	case len(m.Note) > MaxNote || !legible(m.Note):
+	case len(m.Note) > MaxNote || !plainText(m.Note):
 		return fmt.Errorf("the note must be one line of at most %d bytes", MaxNote)
 	case len(m.Changes) == 0 || len(m.Changes) > MaxChanges:
 		return fmt.Errorf("a motion has from 1 to %d changes", MaxChanges)
@@ -73,16 +71,6 @@ func (m Motion) Check() error {
 		}
 	}
 	return nil
-}
-
-// legible refuses text that could make a terminal show something other than what is signed.
-func legible(s string) bool {
-	for _, r := range s {
-		if !unicode.IsPrint(r) {
-			return false
-		}
-	}
-	return utf8.ValidString(s)
 }
 
 // MotionDigest returns what an operator signs to approve a motion, and by which it is known.

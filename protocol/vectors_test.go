@@ -172,7 +172,8 @@ func vectors() object {
 			}),
 			"encoding": hexOf(proposal.Append(nil)), "digest": hexHash(home.ProposalDigest(&proposal)),
 		},
-		"steps": each(stepSamples(), func(s Step) string { return hexOf(s.Append(nil)) }),
+		"amendments": amendmentVectors(),
+		"steps":      each(stepSamples(), func(s Step) string { return hexOf(s.Append(nil)) }),
 		"certificates": each(certificateSamples(), func(s claim[certified]) object {
 			c := s.value.certificate
 			return object{"name": s.name, "valid": s.want == nil, "digest": hexHash(c.Digest), "verdict": c.Verdict, "proof": proofObject(s.value.proof)}

@@ -47,6 +47,16 @@ func (r *replay) createCluster(dir string, crashed func(localnet.Exit)) (err err
 	return err
 }
 
+// amended returns the edition that a running cluster has reached. If it cannot be asked, a later step says why.
+func amended(ctx context.Context, genesis *protocol.Network) *protocol.Network {
+	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
+	defer cancel()
+	c := client.New(genesis, client.FailFast())
+	defer c.Close()
+	_ = c.Refresh(ctx)
+	return c.Network()
+}
+
 // fits says why the workload cannot be played on the network, if it cannot.
 func fits(w *workload.Workload, n *protocol.Network) error {
 	var problems []error

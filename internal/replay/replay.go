@@ -159,6 +159,7 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (result *Result, 
 		if r.Network, err = config.ReadGenesis(o.Cluster); err != nil {
 			return nil, err
 		}
+		r.Network = amended(ctx, r.Network)
 		if err := fits(w, r.Network); err != nil {
 			return nil, fmt.Errorf("the cluster of %s does not fit the workload:\n%w", o.Cluster, err)
 		}
