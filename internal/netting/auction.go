@@ -26,8 +26,6 @@ const (
 	largeBook = 250_000
 	// auctionSteps, for each obligation, is how long the auction may change its mind.
 	auctionSteps = 8
-	// An account that has left out wholesale debits stops looking for a credit to put back instead.
-	wholesale = 1024
 	// maxFlips keeps two accounts from spending those steps on one entry.
 	maxFlips = 10
 	// leastSteps is added to every budget, so that a small book is searched well.

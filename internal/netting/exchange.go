@@ -38,7 +38,7 @@ func (s *search) exchange() {
 	x := exchanger{search: s, inChain: make([]bool, len(s.entries))}
 	for gained := true; gained; {
 		gained = false
-		for _, i := range s.leftOutByAge() {
+		for i := range s.leftOutByAge {
 			if s.steps >= min(budget, limit) {
 				return
 			}

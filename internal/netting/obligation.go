@@ -15,11 +15,12 @@ import (
 func (d *draft) byObligation(short []int32) []Shortfall {
 	s := newSearch(d)
 	contested := s.contested(short)
+	unmended := slices.Clone(short)
 	if len(s.entries) > largeBook {
-		s.auction(s.auctionInLanes(short), len(s.entries))
-	} else {
-		s.auction(slices.Clone(short), len(s.entries))
+		unmended = s.auctionInLanes(short)
 	}
+	s.sweep(unmended)
+	s.auction(unmended, len(s.entries))
 	s.putBack()
 	s.closeRings()
 	s.exchange()
@@ -130,19 +131,24 @@ func (s *search) appendLeftOut(list []int32, entries span) []int32 {
 	return list
 }
 
-// leftOutByAge lists the entries that are left out, oldest first.
-func (s *search) leftOutByAge() []int32 {
-	list, ages := s.leftOut(), make([]uint64, len(s.entries)/64+1)
-	for _, i := range list {
+// ages marks the positions, in what Open was given, of the entries that are left out.
+func (s *search) ages() []uint64 {
+	ages := make([]uint64, len(s.entries)/64+1)
+	for _, i := range s.leftOut() {
 		ages[uint32(s.index[i])/64] |= 1 << (uint32(s.index[i]) % 64)
 	}
-	list = make([]int32, 0, len(list))
-	for w, word := range ages {
+	return ages
+}
+
+// leftOutByAge visits, oldest first, the entries that were left out when it began.
+func (s *search) leftOutByAge(yield func(int32) bool) {
+	for w, word := range s.ages() {
 		for ; word != 0; word &= word - 1 {
-			list = append(list, s.byAge[w*64+bits.TrailingZeros64(word)])
+			if !yield(s.byAge[w*64+bits.TrailingZeros64(word)]) {
+				return
+			}
 		}
 	}
-	return list
 }
 
 // putBack restores entries until none fits on its own. Those that fit at once go
@@ -225,8 +231,8 @@ func merge(a, b *waiter) *waiter {
 // wanting. The auction marked all that were ever short; one still binds if it
 // could not make all of its left-out transfers.
 func (s *search) blame(shortAtFirst []int32) []Shortfall {
-	left, unpaid := s.leftOutByAge(), make([]uint64, len(s.accounts))
-	for _, i := range s.leftOut() {
+	left, unpaid := s.leftOut(), make([]uint64, len(s.accounts))
+	for _, i := range left {
 		for _, t := range &s.entries[i] {
 			unpaid[t.from] = min(unpaid[t.from]+uint64(t.amount), 1<<63)
 		}
@@ -237,6 +243,12 @@ func (s *search) blame(shortAtFirst []int32) []Shortfall {
 	cause := make([]bool, len(s.accounts))
 	for _, a := range shortAtFirst {
 		cause[a] = true
+	}
+	// The entries are read in the book's order, and each is written where its age belongs.
+	ages := s.ages()
+	before := make([]int, len(ages))
+	for w := 1; w < len(ages); w++ {
+		before[w] = before[w-1] + bits.OnesCount64(ages[w-1])
 	}
 	shortfalls, blamed := make([]Shortfall, len(left)), make([]int32, len(left))
 	parallel.Each(len(left)/leastShare+1, func(share int) {
@@ -251,7 +263,9 @@ func (s *search) blame(shortAtFirst []int32) []Shortfall {
 			if s.covered(t) {
 				panic("netting: an obligation that fits was left out")
 			}
-			shortfalls[k], blamed[k] = Shortfall{int(s.index[i]), s.accounts[t.from], t.amount - s.standings[t.from].level}, t.from
+			age := uint32(s.index[i])
+			place := before[age/64] + bits.OnesCount64(ages[age/64]&(1<<(age%64)-1))
+			shortfalls[place], blamed[k] = Shortfall{int(age), s.accounts[t.from], t.amount - s.standings[t.from].level}, t.from
 		}
 	})
 	for _, a := range blamed {
