@@ -36,8 +36,7 @@ func upCommand() *cobra.Command {
 interrupted.
 
 The first run makes the keys and the genesis in --dir. Later runs go on with the
-data that is there, under the rules with which it was made. Give the same --workers
-each time: a shard that finds itself in another process has to be built again.`,
+data that is there, under the rules with which it was made, and with the same workers.`,
 		Args: cobra.NoArgs,
 		RunE: f.run,
 	}

@@ -8,6 +8,7 @@
 //	issuers/titlenet.key, issuers/reserve.key
 //	authority-0/ and so on, each with node.toml, node.key, node.log and data/
 //	authority-0-1/ and so on for workers, each with node.toml and data/
+//	workers.json, which says what shards they have
 //	authority-0.1/ and so on for those who have taken over a seat, and authority-0-1.1/ for their workers
 //
 // Each node.toml is written afresh whenever its node starts.
@@ -44,7 +45,8 @@ type Options struct {
 	// Nodes holds what is special about single nodes.
 	Nodes map[protocol.NodeID]NodeOptions
 	// Workers is how many workers each authority runs its shards in, and WorkersAt lists
-	// those that have another number. With none, an authority is one process.
+	// those that have another number. With none, an authority is one process. These count
+	// only when a cluster is made: one that is opened has the workers that it had.
 	Workers   int
 	WorkersAt map[protocol.NodeID]int
 	// Relays sends the traffic between nodes through this process, so that it can be cut.

@@ -18,6 +18,7 @@ import (
 
 const (
 	genesisFile = "genesis.json"
+	workersFile = "workers.json"
 	configFile  = "node.toml"
 	keyFile     = "node.key"
 	logFile     = "node.log"

@@ -2,12 +2,16 @@ package localnet
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"korvane.example/korvane/internal/config"
+	"korvane.example/korvane/internal/disk"
 	"korvane.example/korvane/protocol"
 )
 
@@ -26,30 +30,79 @@ func Divide(shards, workers int) ([][]int, error) {
 	return hands, nil
 }
 
-// hire gives each authority its workers.
+// A team is how one authority is divided. The folder remembers it, since that is where the shards' data is.
+type team struct {
+	Delegates bool    `json:"delegates"`
+	Workers   [][]int `json:"workers"`
+}
+
+// hire gives each authority its workers: those that it had before, or else those of the options.
 func (c *Cluster) hire() error {
-	for i := range protocol.Authorities {
+	var teams [protocol.Authorities]team
+	text, err := os.ReadFile(filepath.Join(c.dir, workersFile))
+	fresh := errors.Is(err, fs.ErrNotExist) && c.network.Origin == 0
+	if err == nil {
+		err = json.Unmarshal(text, &teams)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s: %w", workersFile, err)
+	}
+	for i, t := range teams {
 		id, count := protocol.Council.Node(i), c.options.Workers
 		if own, differs := c.options.WorkersAt[id]; differs {
 			count = own
 		}
-		hands, err := Divide(c.network.Shards, count)
-		if err != nil {
-			return err
+		if fresh {
+			if t.Workers, err = Divide(c.network.Shards, count); err != nil {
+				return err
+			}
+			t.Delegates = count > 0
+		} else if count != 0 && count != len(t.Workers) {
+			return fmt.Errorf("in %s, %s has %d workers and not %d: ask for no number, or use another folder", c.dir, id, len(t.Workers), count)
 		}
-		for _, shards := range hands {
-			c.nodes[id].delegates = true
-			if _, err := c.AddWorker(id, shards...); err != nil {
+		c.nodes[id].delegates = t.Delegates
+		for _, shards := range t.Workers {
+			if _, err := c.addWorker(id, shards); err != nil {
 				return err
 			}
 		}
 	}
+	if fresh {
+		return c.saveTeams()
+	}
 	return nil
+}
+
+// saveTeams writes nothing for a cluster without workers.
+func (c *Cluster) saveTeams() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var teams [protocol.Authorities]team
+	workers := 0
+	for i := range teams {
+		teams[i].Delegates = c.nodes[i].delegates
+		for _, n := range c.workers[i] {
+			teams[i].Workers, workers = append(teams[i].Workers, n.shards), workers+1
+		}
+	}
+	text, err := json.Marshal(teams)
+	if err != nil || workers == 0 {
+		return err
+	}
+	return disk.WriteFile(filepath.Join(c.dir, workersFile), append(text, '\n'))
 }
 
 // AddWorker sets up one more worker of an authority, which will take these shards over once
 // it is started. If the cluster has started, links to it pass no relay, and so cannot be cut.
 func (c *Cluster) AddWorker(id protocol.NodeID, shards ...int) (config.WorkerID, error) {
+	process, err := c.addWorker(id, shards)
+	if err != nil {
+		return process, err
+	}
+	return process, c.saveTeams()
+}
+
+func (c *Cluster) addWorker(id protocol.NodeID, shards []int) (config.WorkerID, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	process := config.WorkerID{Node: id, Worker: len(c.workers[id]) + 1}
