@@ -13,7 +13,7 @@ import (
 type Cancellation struct {
 	// Answer says whether the cancellation was saved, and for which cycle.
 	Answer
-	// Decided is false if it was refused, or beside an error.
+	// Decided is false if it was refused or its date is forgotten, or beside an error.
 	Decided bool
 	// Won says that the obligation will never settle: the answer's cycle rejects it, or has.
 	Won bool
@@ -52,7 +52,7 @@ func (h *Handle) Cancel(ctx context.Context, cancellations ...protocol.Obligatio
 		for i, row := range open {
 			results[row].decide(statuses[i])
 		}
-		open = slices.DeleteFunc(open, func(row int) bool { return results[row].Decided })
+		open = slices.DeleteFunc(open, func(row int) bool { return results[row].Decided || results[row].Status.State == Forgotten })
 		if e, ok := errors.AsType[*UnansweredError](err); ok {
 			e.MaybeSaved = true
 		}
@@ -63,6 +63,8 @@ func (h *Handle) Cancel(ctx context.Context, cancellations ...protocol.Obligatio
 // decide applies the rule: a cancellation wins if its obligation is still due in the cancellation's cycle.
 func (c *Cancellation) decide(s Status) {
 	switch {
+	case s.State == Forgotten:
+		c.Status = s
 	case s.Final():
 		c.Decided, c.Won, c.Status = true, s.Reason == protocol.Cancelled, s
 	case s.State == Pending && s.FirstCycle == c.Cycle, s.State == Carried && s.Cycle+1 == c.Cycle:

@@ -41,11 +41,12 @@ import (
 // A Client holds connections to a network's nodes, and remembers which of them
 // answer well. It is safe for concurrent use, and so are its handles.
 type Client struct {
-	network   atomic.Pointer[protocol.Network]
-	nodes     [protocol.Nodes]atomic.Pointer[node] // see seat
-	failFast  bool
-	refreshes refreshes
-	surveys   surveys
+	network     atomic.Pointer[protocol.Network]
+	nodes       [protocol.Nodes]atomic.Pointer[node] // see seat
+	failFast    bool
+	clockOffset time.Duration
+	refreshes   refreshes
+	surveys     surveys
 
 	turns [len(protocol.Groups)]atomic.Uint32
 	// Kinds of call that take different times each learn their own.
@@ -59,6 +60,12 @@ type Option func(*Client)
 // connected to. That suits a person at a terminal. Without it, a call waits for
 // the nodes to come back.
 func FailFast() Option { return func(c *Client) { c.failFast = true } }
+
+// ClockOffset is added to this machine's clock, to date passes and to expect cut-offs.
+// It is for a network whose nodes run with a clock_offset, as in a rehearsal of days to come.
+func ClockOffset(offset time.Duration) Option { return func(c *Client) { c.clockOffset = offset } }
+
+func (c *Client) now() time.Time { return time.Now().Add(c.clockOffset) }
 
 // New returns a client of the network. It connects to each node on first use, and
 // follows seats as they change hands. The network learns those handovers too.
@@ -113,7 +120,7 @@ const passLife = 10 * time.Minute
 func (h *Handle) pass(to *node) (*pb.Pass, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	now, edition := time.Now(), h.client.Network().Edition
+	now, edition := h.client.now(), h.client.Network().Edition
 	if old := h.passes[to.id]; old.GetExpiresMs() < uint64(now.Add(passLife/2).UnixMilli()) || old.GetEdition() != edition {
 		p := protocol.Pass{Member: h.name, Group: to.id.Group(), Only: uint8(to.id.Index() + 1), Expires: uint64(now.Add(passLife).UnixMilli())}
 		if err := h.sign(h.client.Network().PassDigest(&p), &p.Signature); err != nil {

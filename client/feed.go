@@ -155,14 +155,14 @@ func (s *shardFeed) fill(ctx context.Context) error {
 	spread := min(net.Cutoff(from.Cycle).Sub(net.Cutoff(from.Cycle-1))/4, time.Second)
 	delay := min(spread, 250*time.Millisecond) + rand.N(spread+1)
 	untilDue := func() time.Duration {
-		return min(time.Until(h.client.Network().Cutoff(from.Cycle).Add(delay)), longestNap)
+		return min(h.client.Network().Cutoff(from.Cycle).Add(delay).Sub(h.client.now()), longestNap)
 	}
 	var wait time.Duration
 	if s.begun {
 		wait = untilDue()
 	}
 	s.begun = true
-	for to, tries := max(from.Cycle, min(s.last, net.Due(time.Now().Add(-delay)))), 0; ; {
+	for to, tries := max(from.Cycle, min(s.last, net.Due(h.client.now().Add(-delay)))), 0; ; {
 		if err := sleep(ctx, wait); err != nil {
 			return &UnansweredError{Group: protocol.Council, Cause: err}
 		}

@@ -19,6 +19,8 @@ const (
 	Carried  State = "carried" // left out so far, and to be tried again
 	Settled  State = "settled"
 	Rejected State = "rejected"
+	// Forgotten says that the trade date is no longer remembered. If it was ever saved, it has long had its outcome.
+	Forgotten State = "forgotten"
 )
 
 // stateOf turns the API's name of a state into ours.
@@ -114,7 +116,7 @@ func toStatus(m *pb.Status) Status {
 
 var statesOfStatus = map[pb.Status_State]State{
 	pb.Status_STATE_UNKNOWN: Unknown, pb.Status_STATE_PENDING: Pending, pb.Status_STATE_CARRIED: Carried,
-	pb.Status_STATE_SETTLED: Settled, pb.Status_STATE_REJECTED: Rejected,
+	pb.Status_STATE_SETTLED: Settled, pb.Status_STATE_REJECTED: Rejected, pb.Status_STATE_FORGOTTEN: Forgotten,
 }
 
 // needFor says how many authorities must report a state. Five have signed for

@@ -25,8 +25,15 @@ type Answer struct {
 	Proof *protocol.Proof
 }
 
-// Saved reports whether the obligation is acknowledged.
+// Saved reports whether the obligation is acknowledged. If not, see Refused and Forgotten.
 func (a Answer) Saved() bool { return a.Answered && a.Reason == protocol.OK }
+
+// Refused reports whether the obligation, as it was sent, is certainly not saved.
+func (a Answer) Refused() bool { return a.Answered && !a.Saved() && !a.Forgotten() }
+
+// Forgotten reports whether the trade date is no longer remembered. That is no refusal: nothing
+// was done now, but the obligation may have settled back then. To book it again may pay it twice.
+func (a Answer) Forgotten() bool { return a.Answered && a.Reason == protocol.Forgotten }
 
 // Submit hands in any number of obligations that both parties have signed, and
 // returns an answer for each. The handle's member need not be a party. Beside an
@@ -103,10 +110,13 @@ func (h *Handle) submitTo(ctx context.Context, n *node, obligations []protocol.O
 
 func (c *Client) checkAnswer(o *protocol.Obligation, m *pb.Answer, attestations []protocol.Attestation) (ballot[Answer], error) {
 	a := Answer{Answer: protocol.Answer{Reason: reasonOf(m.GetRefusal())}, Answered: true}
+	if m.GetForgotten() != "" {
+		a.Reason = protocol.Forgotten
+	}
 	switch {
 	case passing(a.Reason):
 		return ballot[Answer]{}, nil
-	case m.Attestation == nil && a.Reason != protocol.OK:
+	case m.Attestation == nil && a.Refused():
 		return ballot[Answer]{value: a, need: believed(protocol.Council), dated: a.Reason.Dated()}, nil
 	case m.Attestation == nil || uint64(*m.Attestation) >= uint64(len(attestations)):
 		return ballot[Answer]{}, errors.New("an answer lacks its proof")

@@ -39,11 +39,13 @@ const (
 	Anchor
 	// Concluded says that the Conclusion with the leaf Root is true. Number is its cycle.
 	Concluded
+	// Horizon says that every obligation with a trade date before Number has its outcome, and may be forgotten.
+	Horizon
 
 	kindLimit
 )
 
-var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve", "ballot", "amendment", "roster", "anchor", "conclusion"}
+var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve", "ballot", "amendment", "roster", "anchor", "conclusion", "horizon"}
 
 // String names the kind.
 func (k Kind) String() string {

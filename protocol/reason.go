@@ -22,6 +22,7 @@ const (
 
 	StaleTradeDate  Reason = "STALE_TRADE_DATE"
 	FutureTradeDate Reason = "FUTURE_TRADE_DATE"
+	Forgotten       Reason = "FORGOTTEN" // neither an acknowledgement nor a refusal
 	Conflict        Reason = "CONFLICT"
 	Cancelled       Reason = "CANCELLED"
 
@@ -61,8 +62,9 @@ var advice = map[Reason]string{
 	MissingSignature: "A signature is missing; have each party sign, then send it again.",
 	BadSignature:     "A signature does not match; have each party sign these very terms for this network.",
 
-	StaleTradeDate:  "The trade date is too old for a new obligation; agree a current date and sign again.",
+	StaleTradeDate:  "It was never saved, and the trade date is too old for a new obligation; agree a current date and sign again.",
 	FutureTradeDate: "The trade date has not come yet; send it on that day, or agree a current date and sign again.",
+	Forgotten:       "This is not a refusal: that trade date is no longer remembered, so it may or may not have settled back then, and nothing was done now; look it up in your outcomes before you book it again.",
 	Conflict:        "An obligation with this identity and other terms is already saved; use a new trade id for a new trade.",
 	Cancelled:       "Both parties cancelled it before it settled; use a new trade id for a new trade.",
 

@@ -25,12 +25,14 @@ const (
 	exitRefused    = 3
 	exitNoAnswer   = 4
 	exitMaybeSaved = 5
+	exitForgotten  = 6
 )
 
 const memberExitHelp = `
 
 Exit codes: 0 done; 1 failed here; 2 wrong usage; 3 refused; 4 no answer, and nothing
-was saved; 5 no answer, and something may have been saved.`
+was saved; 5 no answer, and something may have been saved; 6 a trade date is forgotten,
+which is no refusal.`
 
 // memberCommands lists the commands of members and issuers, in the order of their use.
 func memberCommands() []*cobra.Command {

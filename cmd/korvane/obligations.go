@@ -26,8 +26,8 @@ func obligationCommand() *cobra.Command {
 		Use:   "obligation [FILE]",
 		Short: "Say what became of obligations to which you are party",
 		Long: `Obligation says whether one is unknown, pending, carried, settled or rejected,
-and who lacked what if it was left out. Name one by its flags, or give obligations in
-FILE or standard input as for submit.`,
+and who lacked what if it was left out; or that its date is forgotten. Name one by its
+flags, or give obligations in FILE or standard input as for submit.`,
 		Example: `  korvane obligation --member M0001 --wait agreed.csv
   korvane obligation --member M0001 --buyer M0001 --seller M0002 --trade-id T1`,
 		Args: cobra.MaximumNArgs(1),
@@ -110,6 +110,8 @@ func describeStatus(s client.Status) string {
 		return "not told" + why
 	case client.Unknown:
 		return "unknown: it is not saved; check its parties and date, or submit it"
+	case client.Forgotten:
+		return "forgotten: its date is no longer remembered; if it was saved, it is among your outcomes of that time"
 	case client.Pending:
 		return fmt.Sprintf("pending for cycle %d", s.FirstCycle)
 	case client.Carried:

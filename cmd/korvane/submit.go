@@ -26,7 +26,7 @@ type answered struct {
 	Row     int    `json:"row"`
 	Line    int    `json:"line"`
 	TradeID string `json:"trade_id"`
-	// Answer is "acknowledged", "refused" or "unanswered", or else "cancelled" or "too late".
+	// Answer is "acknowledged", "refused", "forgotten" or "unanswered", or else "cancelled" or "too late".
 	Answer  string          `json:"answer"`
 	Cycle   uint64          `json:"cycle,omitzero"`
 	Reason  protocol.Reason `json:"reason,omitzero"`
@@ -39,7 +39,9 @@ func (a *answered) take(answer client.Answer, withProof bool) {
 	a.Cycle, a.Reason, a.Differs, a.Advice = answer.Cycle, answer.Reason, answer.Differs.String(), answer.Reason.Advice()
 	if answer.Saved() {
 		a.Answer = "acknowledged"
-	} else if answer.Answered {
+	} else if answer.Forgotten() {
+		a.Answer, a.Reason = "forgotten", protocol.OK // A reason would read as a refusal.
+	} else if answer.Refused() {
 		a.Answer = "refused"
 	}
 	if withProof {
@@ -178,14 +180,19 @@ func (c *caller) handIn(ctx context.Context, f *tradefile.File, failures string,
 	}
 	end()
 
-	failed, out := 0, c.table(answeredColumns)
+	failed, forgotten, out := 0, 0, c.table(answeredColumns)
 	for i := range answers {
 		a := &answers[i]
 		if out.add(a, a.fields, a.text); a.Answer == "refused" || a.Answer == "too late" {
 			failed++
+		} else if a.Answer == "forgotten" {
+			forgotten++
 		}
 	}
 	err := cmp.Or(out.flush(), unanswered)
+	if err == nil && forgotten > 0 {
+		return memberError{fmt.Errorf("%d of %d have a forgotten date, and may have settled long ago; %d %s", forgotten, len(answers), failed, failures), exitForgotten}
+	}
 	if err == nil && failed > 0 {
 		return memberError{fmt.Errorf("%d of %d %s", failed, len(answers), failures), exitRefused}
 	}

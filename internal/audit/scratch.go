@@ -42,11 +42,9 @@ func (s *scratch) Put(key, value []byte) {
 	sealed := s.Seal()
 	s.size = 0
 	s.writing.Go(func() {
-		if err := s.Index(s.Indexed(), sealed.Volumes()...); err != nil {
+		if err := s.Spill(sealed); err != nil {
 			s.failed(err)
-			return
 		}
-		s.Release(sealed)
 	})
 }
 

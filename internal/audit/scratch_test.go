@@ -3,6 +3,7 @@ package audit
 import (
 	"bytes"
 	"os"
+	"path/filepath"
 	"testing"
 )
 
@@ -16,8 +17,9 @@ func TestAScratchKeepsWhatHasGoneToDisk(t *testing.T) {
 	for i := range byte(records) {
 		s.Put([]byte{i}, value(i))
 	}
-	if s.writing.Wait(); s.OpenSize() > scratchBytes || s.Indexed() == 0 {
-		t.Errorf("%d bytes are in memory, and %d volumes on disk", s.OpenSize(), s.Indexed())
+	s.writing.Wait()
+	if runs, _ := filepath.Glob(filepath.Join(s.dir, "index", "*.run")); s.OpenSize() > scratchBytes || len(runs) == 0 {
+		t.Errorf("%d bytes are in memory, and %d runs on disk", s.OpenSize(), len(runs))
 	}
 	for i := range byte(records) {
 		if got, _ := s.Get([]byte{i}); !bytes.Equal(got, value(i)) {

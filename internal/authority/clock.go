@@ -24,16 +24,17 @@ const (
 // A clock is the only way in which time enters the council. It says that a cycle's
 // eve, its cut-off or a deadline has come, and keeps saying so until the log has it.
 // That takes five clocks, so two that are wrong can neither hurry nor delay it.
-// An amendment's seal is said in the same way.
+// An amendment's seal, and the horizon of trade dates, are said in the same way.
 type clock struct {
 	node *group.Node
 
-	mu               sync.Mutex
-	surveyed, closed uint64
-	undecided        protocol.Hash // zero if there is none
-	deadline         time.Time
-	editions         uint32             // how many amendments have their seals
-	unsealed         protocol.Statement // of the next, or zero
+	mu                  sync.Mutex
+	surveyed, closed    uint64
+	undecided           protocol.Hash // zero if there is none
+	deadline            time.Time
+	horizon, dueHorizon protocol.Date
+	editions            uint32             // how many amendments have their seals
+	unsealed            protocol.Statement // of the next, or zero
 
 	// The eve is as late as lets the answers come back in time, since whatever
 	// members do after it can cost an attempt. Only recent surveys can tell when that is.
@@ -55,6 +56,7 @@ func (c *clock) observe(state *council.Council) {
 	surveyed, answered := state.Surveyed()
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.horizon, c.dueHorizon = state.Horizon()
 	c.unsealed, _ = state.Unsealed()
 	c.editions = uint32(len(state.Seals()))
 	if surveyed > c.surveyed && c.node.Ready() {
@@ -69,7 +71,7 @@ func (c *clock) observe(state *council.Council) {
 	}
 }
 
-// spent reports whether an eve, a cut, a seal or a deadline would change nothing now.
+// spent reports whether an eve, a cut, a horizon, a seal or a deadline would change nothing now.
 func (c *clock) spent(s protocol.Statement) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -80,6 +82,8 @@ func (c *clock) spent(s protocol.Statement) bool {
 		// Its root counts schedules, and this node may be the one that has yet to see the latest.
 		ours := c.node.Net().CutStatement(s.Number)
 		return s.Number <= c.closed || bytes.Compare(s.Root[:], ours.Root[:]) < 0
+	case protocol.Horizon:
+		return s.Number <= uint64(c.horizon)
 	case protocol.Enacted:
 		return s.Number <= uint64(c.editions)
 	}
@@ -124,6 +128,9 @@ func (c *clock) read() (say []protocol.Statement, next time.Time) {
 	due := net.Due(now)
 	for cycle := c.closed + 1; cycle <= min(due, c.closed+maxCutsAhead); cycle++ {
 		say = append(say, net.CutStatement(cycle))
+	}
+	if c.dueHorizon > c.horizon {
+		say = append(say, protocol.HorizonStatement(c.dueHorizon))
 	}
 	if c.unsealed.Kind != 0 {
 		say = append(say, c.unsealed)

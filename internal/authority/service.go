@@ -149,6 +149,9 @@ func (p parcel) answer(response *pb.SubmitResponse) {
 			Refusal: api.Refusal(a.Reason, particulars), Cycle: a.Cycle, Differs: uint32(a.Differs),
 			Attestation: &attestation, Index: uint32(index), Path: api.FromPath(p.batch.answered.Tree.Path(index)),
 		}
+		if m := response.Answers[row]; a.Reason == protocol.Forgotten {
+			m.Refusal, m.Forgotten = nil, a.Reason.Advice()
+		}
 	}
 }
 
@@ -229,6 +232,9 @@ func find(net *protocol.Network, shard *intake.Shard, pass *pb.Pass, id *protoco
 	}
 	if reason := net.CheckIdentity(id); reason != protocol.OK {
 		return ref, &pb.Status{Refusal: api.Refusal(serve.Sure(net, pass, reason), "")}
+	}
+	if shard.Forgotten(id.TradeDate) {
+		return ref, &pb.Status{State: pb.Status_STATE_FORGOTTEN}
 	}
 	ref, saved := shard.Find(id)
 	if !saved {

@@ -33,6 +33,8 @@ type Node struct {
 	Keys    Keys
 	// DataDir is absolute, and need not exist yet.
 	DataDir string
+	// ArchiveDir is where retired history goes. If it is empty, that is inside DataDir.
+	ArchiveDir string
 	// DebugListen is empty unless profiles are to be served.
 	PeerListen, APIListen, DebugListen string
 	// MetricsListen is empty unless metrics and probes are to be served without the profiles.
@@ -56,6 +58,7 @@ type File struct {
 	KeyFile       string            `toml:"key_file"`
 	Newcomer      bool              `toml:"newcomer"`
 	DataDir       string            `toml:"data_dir"`
+	ArchiveDir    string            `toml:"archive_dir"`
 	PeerListen    string            `toml:"peer_listen"`
 	APIListen     string            `toml:"api_listen"`
 	DebugListen   string            `toml:"debug_listen"`
@@ -149,6 +152,9 @@ func (f File) load(dir string) (*Node, error) {
 		return filepath.Join(dir, path)
 	}
 	n := &Node{DataDir: resolve(f.DataDir), PeerListen: f.PeerListen, APIListen: f.APIListen, DebugListen: f.DebugListen, MetricsListen: f.MetricsListen}
+	if f.ArchiveDir != "" {
+		n.ArchiveDir = resolve(f.ArchiveDir)
+	}
 	process, err := ParseWorkerID(f.Name)
 	if err != nil {
 		return nil, fmt.Errorf("name: %w", err)

@@ -51,6 +51,7 @@ type state struct {
 
 	surveyed uint64        // the last cycle on whose eve the ledgers were asked for their changes
 	closed   uint64        // the last cycle cut
+	horizon  protocol.Date // the oldest trade date that the shards remember
 	settled  uint64        // the last cycle committed
 	previous protocol.Hash // and its digest
 	carried  carried
@@ -108,6 +109,8 @@ func (c *Council) Apply(height uint64, entries []machine.Entry) (instructions []
 			c.govern(height, e)
 		case protocol.Enacted:
 			c.seal(e.Attestation)
+		case protocol.Horizon:
+			c.horizon = max(c.horizon, protocol.Date(e.Statement.Number))
 		case protocol.Eve:
 			c.survey(e.Statement.Number)
 		case protocol.Receipt:

@@ -22,7 +22,7 @@ func (c *Council) Busy() bool { return c.settling != nil }
 func (c *Council) Snapshot() []byte {
 	b := wire.AppendList(c.charter.Append(nil), c.seals, protocol.Attestation.Append)
 	b = wire.AppendUint(wire.AppendUint(b, c.surveyed), c.settled)
-	b = append(b, c.previous[:]...)
+	b = wire.AppendUint(append(b, c.previous[:]...), c.horizon)
 	b = wire.AppendUint(b, len(c.carried.refs))
 	for i, ref := range c.carried.refs {
 		b = intake.AppendTerms(c.carried.terms[i], appendRef(b, ref))
@@ -47,7 +47,7 @@ func (c *Council) Restore(snapshot []byte) error {
 	s := newState(charter.Read(c.net, r))
 	s.seals = wire.List(r, 65, protocol.ReadAttestation)
 	r.Require(len(s.seals) <= int(s.net.Edition))
-	s.surveyed, s.settled, s.previous = r.Uint(), r.Uint(), r.Hash()
+	s.surveyed, s.settled, s.previous, s.horizon = r.Uint(), r.Uint(), r.Hash(), protocol.Date(r.Uint32())
 	for range r.Count(8) {
 		s.carried.refs, s.carried.terms = append(s.carried.refs, readRef(r)), append(s.carried.terms, intake.ReadTerms(r))
 	}

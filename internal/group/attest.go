@@ -176,7 +176,7 @@ func (n *Node) count(share protocol.Attestation) {
 	}
 
 	switch {
-	case attested && (s.Kind == protocol.Cut || s.Kind == protocol.Deadline || s.Kind == protocol.Eve || s.Kind == protocol.Enacted):
+	case attested && (s.Kind == protocol.Cut || s.Kind == protocol.Deadline || s.Kind == protocol.Eve || s.Kind == protocol.Horizon || s.Kind == protocol.Enacted):
 		// Also when this node repeats itself, which it does until the log has it.
 		n.submitCommon(machine.Entry{Attestation: a})
 	case completed && s.Kind == protocol.EntryStored:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,26 +18,24 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-const (
-	// keptCheckpoints lets peers that are a little apart still have one in common.
-	keptCheckpoints = 3
-	// indexBytes is how much of the archive is indexed in one go.
-	indexBytes = 64 << 20
-)
+// keptCheckpoints lets peers that are a little apart still have one in common.
+const keptCheckpoints = 3
 
 // A checkpoint is a machine as of one block. Its hash vouches for the whole
 // history: it names the volumes of records, and they name the blobs.
 type checkpoint struct {
 	height   uint64
-	volumes  []protocol.Hash
+	contents archive.Contents
 	snapshot []byte
 }
 
 func (c checkpoint) encode() []byte {
-	return append(appendHashes(wire.AppendUint(nil, c.height), c.volumes), c.snapshot...)
+	return append(c.contents.Append(wire.AppendUint(nil, c.height)), c.snapshot...)
 }
 
-func readCheckpoint(r *wire.Reader) checkpoint { return checkpoint{r.Uint(), readHashes(r), r.Rest()} }
+func readCheckpoint(r *wire.Reader) checkpoint {
+	return checkpoint{r.Uint(), archive.ReadContents(r), r.Rest()}
+}
 
 // An offer says that a node has a checkpoint. Its hash is that of a leaf, so it vouches for each piece.
 type offer struct {
@@ -70,9 +69,9 @@ type checkpoints struct {
 
 	outlines sync.Map // of the checkpoints on offer, encoded, by height
 
-	mu      sync.Mutex
-	offers  []offer         // oldest first
-	volumes []protocol.Hash // those that are indexed
+	mu       sync.Mutex
+	offers   []offer          // oldest first
+	contents archive.Contents // as the archive has loaded them
 }
 
 func openCheckpoints(n *Node, name string) (*checkpoints, error) {
@@ -105,6 +104,7 @@ func openCheckpoints(n *Node, name string) (*checkpoints, error) {
 	}
 	n.followers[name] = c
 	n.Go(c.scrub)
+	n.Go(c.scrubRetired)
 	return c, nil
 }
 
@@ -130,14 +130,14 @@ func (c *checkpoints) newest() checkpoint {
 }
 
 // take seals the records so far, and saves the checkpoint in the background.
-func (c *checkpoints) take(next checkpoint) {
+func (c *checkpoints) take(ctx context.Context, next checkpoint, days days) {
 	c.finishSaving()
 	sealed := c.archive.Seal()
 	leisure, hurry := context.WithCancel(context.Background())
 	c.hurry = hurry
 	c.saving.Go(func() {
 		Sleep(leisure, c.node.untilCalm())
-		if err := c.save(next, sealed); err != nil {
+		if err := c.save(ctx, next, sealed, days); err != nil && ctx.Err() == nil {
 			c.node.Fatal(fmt.Errorf("saving a checkpoint of %s: %w", c.name, err))
 		}
 	})
@@ -160,38 +160,52 @@ func (n *Node) untilCalm() time.Duration {
 
 // save writes the volumes, then the checkpoint, then the index, so that after a
 // crash each can be brought up to the one before it.
-func (c *checkpoints) save(next checkpoint, sealed *archive.Sealed) error {
-	volumes := sealed.Volumes()
-	hashes, err := c.node.Blobs.Put(volumes...)
-	if err != nil {
+func (c *checkpoints) save(ctx context.Context, next checkpoint, sealed *archive.Sealed, days days) (err error) {
+	n, before := c.node, c.loaded()
+	var from protocol.Date
+	if days.horizon != 0 {
+		from = days.horizon.AddDays(-1) // A trade may be dated a day ahead.
+	}
+	if uint32(days.today) > before.Today.Date {
+		n.Blobs.Divide()
+	}
+	if next.contents, err = before.Extend(sealed, uint32(days.today), uint32(from), n.Blobs.Put); err != nil {
 		return err
 	}
-	before := c.indexed()
-	next.volumes = slices.Concat(before, hashes)
 	if err := c.write(next); err != nil {
 		return err
 	}
-	if len(volumes) > 0 {
-		if err := c.archive.Index(len(before), volumes...); err != nil {
-			return err
-		}
+	if err := c.load(ctx, next.contents); err != nil {
+		return err
 	}
 	c.archive.Release(sealed)
-	c.setIndexed(next.volumes)
-	c.node.prune()
+	n.prune()
 	return nil
 }
 
-func (c *checkpoints) indexed() []protocol.Hash {
+// load makes the archive hold exactly these contents, and sends what it retires to the vault.
+func (c *checkpoints) load(ctx context.Context, contents archive.Contents) error {
+	retiredAt, err := c.archive.Load(contents, c.fetch(ctx))
+	if err != nil {
+		return err
+	}
+	if !retiredAt.IsZero() {
+		c.node.vault.retire(retiredAt)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.volumes
+	c.contents = contents
+	return nil
 }
 
-func (c *checkpoints) setIndexed(volumes []protocol.Hash) {
+func (c *checkpoints) loaded() archive.Contents {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.volumes = volumes
+	return c.contents
+}
+
+func (c *checkpoints) fetch(ctx context.Context) archive.Fetch {
+	return func(hash protocol.Hash) ([]byte, error) { return c.node.Blob(ctx, hash) }
 }
 
 func (c *checkpoints) write(next checkpoint) error {
@@ -214,35 +228,10 @@ func (c *checkpoints) write(next checkpoint) error {
 	return nil
 }
 
-// index makes the archive hold exactly these volumes.
-func (c *checkpoints) index(ctx context.Context, volumes []protocol.Hash) error {
-	c.archive.DropUnindexed()
-	if c.archive.Indexed() > len(volumes) {
-		if err := c.archive.Reset(); err != nil {
-			return err
-		}
-	}
-	var some [][]byte
-	for _, hash := range volumes[c.archive.Indexed():] {
-		volume, err := c.node.Blob(ctx, hash)
-		if err != nil {
-			return err
-		}
-		if some = append(some, volume); size(some) >= indexBytes || c.archive.Indexed()+len(some) == len(volumes) {
-			if err := c.archive.Index(c.archive.Indexed(), some...); err != nil {
-				return err
-			}
-			some = nil
-		}
-	}
-	c.setIndexed(volumes)
-	return nil
-}
-
 var errNoCheckpoint = errors.New("the peers have no such checkpoint just now")
 
-// obtain gets a checkpoint of at least this height from the peers, with all the
-// history behind it, and puts them on this disk. It may fail with errNoCheckpoint.
+// obtain gets a checkpoint of at least this height from the peers, with the history
+// that is not retired, and puts them on this disk. It may fail with errNoCheckpoint.
 func (c *checkpoints) obtain(ctx context.Context, height uint64) (checkpoint, error) {
 	c.finishSaving()
 	n := c.node
@@ -260,10 +249,14 @@ func (c *checkpoints) obtain(ctx context.Context, height uint64) (checkpoint, er
 	if err != nil {
 		return next, fmt.Errorf("the group's checkpoint: %w", err)
 	}
-	n.Log.Info("rebuilding from the peers' checkpoint", "machine", c.name, "height", next.height, "volumes", len(next.volumes))
+	n.Log.Info("rebuilding from the peers' checkpoint", "machine", c.name, "height", next.height, "days", len(next.contents.Days()))
 
-	fresh := next.volumes[min(len(c.indexed()), len(next.volumes)):]
-	if err := n.gather(ctx, fresh, 4); err != nil {
+	lasting, byDay, err := c.archive.Lacks(next.contents, c.fetch(ctx))
+	if err != nil {
+		return next, err
+	}
+	fresh := slices.Concat(slices.Collect(maps.Values(byDay))...)
+	if err := errors.Join(n.gather(ctx, lasting, blobsPerCall), n.gather(ctx, fresh, 4)); err != nil {
 		return next, err
 	}
 	var kept []protocol.Hash
@@ -393,32 +386,4 @@ func (n *Node) serveCheckpoint(request []byte) ([]byte, error) {
 	piece := make([]byte, size)
 	_, err = file.ReadAt(piece, start)
 	return piece, err
-}
-
-// scrub reads the whole history, slowly and over and over. Reading a blob checks
-// it, and repairs it from a peer, so damage is found while there are good copies.
-func (c *checkpoints) scrub(ctx context.Context) error {
-	const bytesPerSecond, firstPause, pause = 16 << 20, 2 * time.Second, time.Hour
-	for wait := firstPause; Sleep(ctx, wait); wait = pause {
-		for !c.node.Ready() && Sleep(ctx, firstPause) {
-		}
-		read := 0
-		for _, volume := range c.indexed() {
-			kept, err := c.kept(ctx, volume)
-			if err != nil {
-				return err
-			}
-			for _, hash := range append(kept, volume) {
-				data, err := c.node.Blob(ctx, hash)
-				if err != nil {
-					return err
-				}
-				if read += len(data); read >= bytesPerSecond/16 {
-					Sleep(ctx, time.Duration(read)*time.Second/bytesPerSecond)
-					read = 0
-				}
-			}
-		}
-	}
-	return nil
 }

@@ -65,17 +65,22 @@ func (n *Node) AskAround(ctx context.Context, g protocol.Group, topic mesh.Topic
 // or its copy is damaged, it gets one from a peer. Either way it is then on this disk.
 func (n *Node) Blob(ctx context.Context, hash protocol.Hash) ([]byte, error) {
 	for {
-		if data, err := n.Blobs.Get(hash); err == nil {
+		if data, ok := n.stored(hash); ok {
 			return data, nil
 		}
-		if _, err := n.fetchBlobs(ctx, []protocol.Hash{hash}, RetryInterval); err != nil {
+		if _, err := n.fetchBlobs(ctx, n.put, []protocol.Hash{hash}, RetryInterval); err != nil {
 			return nil, err
 		}
 	}
 }
 
+func (n *Node) put(blobs ...[]byte) error {
+	_, err := n.Blobs.Put(blobs...)
+	return err
+}
+
 // fetchBlobs stores what one peer can give, and returns the hashes still missing.
-func (n *Node) fetchBlobs(ctx context.Context, hashes []protocol.Hash, patience time.Duration) ([]protocol.Hash, error) {
+func (n *Node) fetchBlobs(ctx context.Context, put func(...[]byte) error, hashes []protocol.Hash, patience time.Duration) ([]protocol.Hash, error) {
 	var got [][]byte
 	missing := hashes
 	n.AskAround(ctx, n.Group, TopicBlobs, appendHashes(nil, hashes), patience, func(reply []byte) bool {
@@ -99,18 +104,22 @@ func (n *Node) fetchBlobs(ctx context.Context, hashes []protocol.Hash, patience 
 	if len(got) == 0 {
 		return missing, ctx.Err()
 	}
-	_, err := n.Blobs.Put(got...)
-	return missing, err
+	return missing, put(got...)
 }
 
 // gather makes sure that all these blobs are on this disk, asking perCall at a time.
 func (n *Node) gather(ctx context.Context, hashes []protocol.Hash, perCall int) error {
+	return n.gatherInto(ctx, n.put, slices.DeleteFunc(slices.Clone(hashes), n.Blobs.Has), perCall)
+}
+
+// gatherInto gets blobs from the peers, and puts them.
+func (n *Node) gatherInto(ctx context.Context, put func(...[]byte) error, hashes []protocol.Hash, perCall int) error {
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(n.Group.Size())
-	for some := range slices.Chunk(slices.DeleteFunc(slices.Clone(hashes), n.Blobs.Has), perCall) {
+	for some := range slices.Chunk(hashes, perCall) {
 		calls.Go(func() (err error) {
 			for len(some) > 0 && err == nil {
-				some, err = n.fetchBlobs(ctx, some, bulkPatience)
+				some, err = n.fetchBlobs(ctx, put, some, bulkPatience)
 			}
 			return err
 		})
@@ -126,7 +135,7 @@ func (n *Node) serveBlobs(request []byte) ([]byte, error) {
 	var blobs [][]byte
 	total := 0
 	for _, hash := range hashes[:min(len(hashes), blobsPerCall)] {
-		data, _ := n.Blobs.Get(hash)
+		data, _ := n.stored(hash)
 		if blobs, total = append(blobs, data), total+len(data); total >= replyBytes {
 			break
 		}

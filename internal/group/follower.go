@@ -15,8 +15,8 @@ import (
 )
 
 // A checkpoint is due after so many blocks, bytes in them, bytes of records, or
-// busy spells, each of which is a cycle to net or to book again. These bound the
-// log and the time of a restart. They are part of the protocol, because a rebuilt
+// busy spells, each of which is a cycle to net or to book again, and on a new day. These
+// bound the log and the time of a restart. They are part of the protocol, because a rebuilt
 // node trusts a checkpoint only if several peers have the very same.
 const (
 	checkpointBlocks   = 2048
@@ -30,7 +30,11 @@ const (
 type stretch struct {
 	blocks        uint64
 	bytes, spells int
+	began         days
 }
+
+// days is what a machine.Dated says of the date.
+type days struct{ today, horizon protocol.Date }
 
 // A Follower runs one machine behind the log. The machine's state lives in
 // memory: after a crash it is its last checkpoint and the blocks since.
@@ -43,6 +47,8 @@ type Follower[M machine.Machine[Out], Out any] struct {
 	since stretch
 	tape  *tape.Tape
 
+	restoring sync.RWMutex // A slow read of history holds this, and so holds up no block.
+
 	mu      sync.RWMutex
 	machine M
 }
@@ -54,6 +60,16 @@ func Follow[M machine.Machine[Out], Out any](n *Node, name string, build func(ma
 		return nil, err
 	}
 	f := &Follower[M, Out]{checkpoints: c, machine: build(c.archive), tape: tape.New(name, c.archive)}
+	series := &c.archive.Series
+	for key := range machine.SlotKeys {
+		series[key] = machine.SlotSeries
+	}
+	series[tape.KeyFrame] = 1
+	if dated, ok := any(f.machine).(machine.Dated); ok {
+		for _, key := range dated.Serials() {
+			series[key] = 1
+		}
+	}
 	n.Go(f.run)
 	return f, nil
 }
@@ -66,7 +82,7 @@ func (f *Follower[M, Out]) Tape() *tape.Tape { return f.tape }
 
 // History is Records for a reader to whom a missing record means something. While a checkpoint
 // is being restored some are missing for a moment, and it waits that out.
-func (f *Follower[M, Out]) History() machine.Records { return steady{f.archive, &f.mu} }
+func (f *Follower[M, Out]) History() machine.Records { return steady{f.archive, &f.restoring} }
 
 type steady struct {
 	machine.Records
@@ -122,8 +138,8 @@ func (f *Follower[M, Out]) run(ctx context.Context) error {
 		}
 
 		if f.due() {
-			f.take(checkpoint{height: f.applied.Load(), snapshot: append(f.tape.Head().Append(nil), f.machine.Snapshot()...)})
-			f.since = stretch{}
+			f.take(ctx, checkpoint{height: f.applied.Load(), snapshot: append(f.tape.Head().Append(nil), f.machine.Snapshot()...)}, f.days())
+			f.since = stretch{began: f.days()}
 		}
 	}
 }
@@ -136,7 +152,14 @@ func (f *Follower[M, Out]) due() bool {
 	if f.machine.Busy() {
 		return times > 1 || records >= maxOpenBytes
 	}
-	return times > 0 || records >= checkpointBytes
+	return times > 0 || records >= checkpointBytes || f.days() != f.since.began
+}
+
+func (f *Follower[M, Out]) days() (d days) {
+	if dated, ok := any(f.machine).(machine.Dated); ok {
+		d.today, d.horizon = dated.Days()
+	}
+	return d
 }
 
 // jump restores the peers' checkpoint, if they have one of at least this height.
@@ -218,8 +241,10 @@ func (f *Follower[M, Out]) fetchAhead(ctx context.Context, from uint64) error {
 
 // restore brings the records and the machine to a checkpoint that is on this disk.
 func (f *Follower[M, Out]) restore(ctx context.Context, c checkpoint) error {
+	f.restoring.Lock()
 	f.mu.Lock()
-	err := f.index(ctx, c.volumes)
+	f.archive.DropUnindexed()
+	err := f.load(ctx, c.contents)
 	if err == nil && c.height > 0 {
 		r := wire.NewReader(c.snapshot)
 		f.tape.Restore(tape.ReadHead(r))
@@ -230,7 +255,8 @@ func (f *Follower[M, Out]) restore(ctx context.Context, c checkpoint) error {
 		return fmt.Errorf("restoring height %d: %w", c.height, err)
 	}
 	f.mu.Unlock()
-	f.since = stretch{}
+	f.restoring.Unlock()
+	f.since = stretch{began: f.days()}
 	f.applied.raise(c.height)
 	var nothing Out
 	f.Emit(f.machine, nothing, true)

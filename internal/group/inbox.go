@@ -86,6 +86,9 @@ func (in *Inbox) Taken(number uint64) {
 
 	// The log may have taken something other than what this node was sent.
 	for number := min(number, before+window); number > before; number-- {
+		if !in.heard(number) {
+			continue // After a restore it may be retired, and slow to read.
+		}
 		if a, ok := machine.Taken(in.records, in.slot(number)); ok {
 			in.node.mu.Lock()
 			evidence := in.node.tally.Against(a)
@@ -93,6 +96,19 @@ func (in *Inbox) Taken(number uint64) {
 			in.node.Report(evidence...)
 		}
 	}
+}
+
+// heard reports whether the tally has any share for a number.
+func (in *Inbox) heard(number uint64) bool {
+	n, slot := in.node, in.slot(number)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for signer := range slot.Speaker().Size() {
+		if n.tally.Heard(slot, signer) {
+			return true
+		}
+	}
+	return false
 }
 
 // applied is told the entries of each block, after Taken. The machine ignores one

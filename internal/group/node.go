@@ -111,6 +111,7 @@ type Node struct {
 	log      journal
 	tail     *tail // the log, if this is a worker
 	evidence *evidenceFile
+	vault    *vault
 	ready    atomic.Bool
 	hold     hold
 
@@ -143,6 +144,8 @@ func Open(o Options) (*Node, error) {
 	if n.lock, err = claim(c); err != nil {
 		return nil, err
 	}
+	n.vault = newVault(cmp.Or(c.ArchiveDir, filepath.Join(c.DataDir, "archive")))
+	n.Go(n.keepVault)
 	n.evidence = openEvidence(filepath.Join(c.DataDir, "evidence"), n.Net())
 	if n.Blobs, err = blob.Open(filepath.Join(c.DataDir, "blobs")); err != nil {
 		return nil, err

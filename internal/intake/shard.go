@@ -87,8 +87,9 @@ type Shard struct {
 	index   int
 	records machine.Records
 
-	closed uint64 // the last cycle that was cut
-	open   span   // of the cycle after it
+	closed  uint64        // the last cycle that was cut
+	horizon protocol.Date // the oldest trade date that is remembered
+	open    span          // of the cycle after it
 
 	// These only repeat what is in the records.
 	saved     []netting.Obligation // in the open cycle
@@ -103,12 +104,16 @@ func NewShard(net *protocol.Network, index int, records machine.Records) *Shard 
 
 // Reads implements machine.Machine.
 func (s *Shard) Reads(slot protocol.Slot) bool {
-	return charter.Reads(slot) || slot.Kind == protocol.BatchStored && int(slot.Stream) == s.index
+	return charter.Reads(slot) || slot.Kind == protocol.Horizon || slot.Kind == protocol.BatchStored && int(slot.Stream) == s.index
 }
 
 // Apply implements machine.Machine.
 func (s *Shard) Apply(height uint64, entries []machine.Entry) (answered []Answered) {
 	for _, e := range entries {
+		if e.Statement.Kind == protocol.Horizon {
+			s.horizon = max(s.horizon, protocol.Date(e.Statement.Number))
+			continue
+		}
 		if charter.Reads(e.Statement.Slot) {
 			s.charter.Apply(height, e)
 			for s.net = s.charter.Network(); s.closed < s.charter.Closed(); {
@@ -152,9 +157,7 @@ func (s *Shard) answer(hash protocol.Hash, data []byte) Answered {
 	if err != nil || batch.Shard != s.index {
 		panic(fmt.Sprintf("five authorities vouched for batch %x, which is not one of shard %d", hash, s.index))
 	}
-	// The window of dates follows the schedule, not a clock, so that all agree on it.
-	cutoff := s.net.Cutoff(s.closed + 1).UTC()
-	earliest, latest := protocol.DateOf(cutoff.AddDate(0, 0, -s.net.TradeDays)), protocol.DateOf(cutoff.AddDate(0, 0, 1))
+	earliest, latest := s.net.Window(s.closed + 1)
 
 	before := len(s.saved)
 	filing := Filing{Batch: hash, First: Ref{s.closed + 1, uint16(s.index), uint32(before)}}
@@ -184,10 +187,13 @@ func (s *Shard) answer(hash protocol.Hash, data []byte) Answered {
 	return Answered{Batch: hash, Origin: batch.Origin, Statement: statement, Answers: answers, Tree: tree}
 }
 
-// save looks for the identity before the date or the edition, so that a late
+// save looks for the identity before the window or the edition, so that a late
 // retry of something saved is never mistaken for a refusal. A cancellation that
 // overtakes its obligation saves it here, so that a late copy finds it cancelled.
 func (s *Shard) save(o *protocol.Obligation, signedIn uint32, earliest, latest protocol.Date, scratch *[]byte) protocol.Answer {
+	if s.Forgotten(o.TradeDate) {
+		return protocol.Answer{Reason: protocol.Forgotten}
+	}
 	terms := TermsOf(s.net, o)
 	key := identityKey((*scratch)[:0], o.TradeDate, terms.Buyer, terms.Seller, o.TradeID)
 
@@ -219,11 +225,11 @@ func (s *Shard) keyReplaced(buyer, seller protocol.Member, signedIn uint32) bool
 	return signedIn != s.net.Edition && (s.net.KeyReplaced(buyer, signedIn) || s.net.KeyReplaced(seller, signedIn))
 }
 
-// Find says where the obligation with this identity is saved.
+// Find says where the obligation with this identity is saved, unless it is Forgotten.
 func (s *Shard) Find(id *protocol.Identity) (Ref, bool) {
 	buyer, knownBuyer := s.net.Member(id.Buyer)
 	seller, knownSeller := s.net.Member(id.Seller)
-	if !knownBuyer || !knownSeller {
+	if !knownBuyer || !knownSeller || s.Forgotten(id.TradeDate) {
 		return Ref{}, false
 	}
 	e, ok := machine.Lookup(s.records, identityKey(nil, id.TradeDate, buyer, seller, id.TradeID), readEntry)
@@ -268,12 +274,14 @@ func (s *Shard) load(batches span) (saved []netting.Obligation, _ error) {
 func (s *Shard) Busy() bool { return false }
 
 // Snapshot implements machine.Machine.
-func (s *Shard) Snapshot() []byte { return s.open.append(s.charter.Append(nil)) }
+func (s *Shard) Snapshot() []byte {
+	return wire.AppendUint(s.open.append(s.charter.Append(nil)), s.horizon)
+}
 
 // Restore implements machine.Machine.
 func (s *Shard) Restore(snapshot []byte) error {
 	r := wire.NewReader(snapshot)
-	ch, open := charter.Read(s.net, r), readSpan(r)
+	ch, open, horizon := charter.Read(s.net, r), readSpan(r), protocol.Date(r.Uint32())
 	if err := r.Done(); err != nil {
 		return err
 	}
@@ -281,7 +289,7 @@ func (s *Shard) Restore(snapshot []byte) error {
 	if err != nil {
 		return err
 	}
-	s.charter, s.net = ch, ch.Network()
+	s.charter, s.net, s.horizon = ch, ch.Network(), horizon
 	s.closed, s.open, s.saved, s.cancelled = ch.Closed(), open, saved, s.cancelledIn(open)
 	clear(s.recent)
 	return nil

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"korvane.example/korvane/internal/council"
 	"korvane.example/korvane/internal/intake"
 	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/internal/sim/cast"
@@ -68,6 +69,39 @@ func TestTheWindowOfTradeDates(t *testing.T) {
 	// A day later that date is stale for a new trade, but a retry is still acknowledged.
 	w.Cut()
 	story.Want(t, "answers", w.Submit(dated(-5), oldest), []protocol.Answer{{Reason: protocol.StaleTradeDate}, {Cycle: 1}})
+}
+
+func TestADateIsForgottenOnlyOnceAllItsTradesAreOver(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) { g.CycleMS, g.TradeDays, g.CarryCycles = 86_400_000, 1, 5 })
+	// The authorities order the horizon whenever the council says that it may move.
+	moveHorizon := func() {
+		if ordered, due := w.Council.Horizon(); due > ordered {
+			w.Block(protocol.Council, w.Entry(machine.Bulletin{Statement: protocol.HorizonStatement(due)}))
+		}
+	}
+	unfunded, unsent := w.Trade("ada", "bob", "GILT", 1, 1), w.NewTrade("ada", "bob", "GILT", 2, 2)
+	remembered := []protocol.Answer{{Cycle: 1}, {Reason: protocol.StaleTradeDate}}
+
+	// It is pending while the ledgers are out of reach, and then it is carried.
+	for range 4 {
+		w.Cut()
+		moveHorizon()
+	}
+	story.Want(t, "while pending", w.Submit(unfunded, unsent), remembered)
+	w.Settle()
+	moveHorizon()
+	story.Want(t, "its state", w.Status(unfunded).State, council.Carried)
+	story.Want(t, "while carried", w.Submit(unfunded, unsent), remembered)
+
+	w.Settle()
+	story.Want(t, "its state", w.Status(unfunded).State, council.Rejected)
+	moveHorizon()
+	forgotten := protocol.Answer{Reason: protocol.Forgotten}
+	story.Want(t, "afterwards", w.Submit(unfunded, unsent, w.Obligation(unfunded.Cancellation())), []protocol.Answer{forgotten, forgotten, forgotten})
+
+	// An old horizon that is ordered again brings nothing back.
+	w.Block(protocol.Council, w.Entry(machine.Bulletin{Statement: protocol.HorizonStatement(cast.Today - 1)}))
+	story.Want(t, "after a replay", w.Submit(unfunded), []protocol.Answer{forgotten})
 }
 
 func TestABatchIsAnsweredOnce(t *testing.T) {

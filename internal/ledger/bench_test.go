@@ -66,12 +66,17 @@ func (m *market) instruct(step protocol.Step) time.Duration {
 	return timed(func() { m.Apply(m.Version()+1, []machine.Entry{entry}) })
 }
 
-// settle locks and commits the legs once more.
-func (m *market) settle() (lock, commit time.Duration) {
+func (m *market) propose() protocol.Lock {
 	part := protocol.Part{Legs: m.legs}
-	p := protocol.Proposal{Cycle: m.Settled() + 1, Attempt: 1, Previous: m.previous, Bonds: part.Root()}
-	m.previous = m.Net.ProposalDigest(&p)
-	return m.instruct(protocol.Lock{Proposal: p, Part: part}), m.instruct(protocol.Certificate{Digest: m.previous, Verdict: protocol.Commit})
+	return protocol.Lock{Proposal: protocol.Proposal{Cycle: m.Settled() + 1, Attempt: 1, Previous: m.previous, Bonds: part.Root()}, Part: part}
+}
+
+// settle locks and commits the legs once more. The journal is written after members have been told.
+func (m *market) settle() (lock, commit time.Duration) {
+	defer m.File()
+	step := m.propose()
+	m.previous = m.Net.ProposalDigest(&step.Proposal)
+	return m.instruct(step), m.instruct(protocol.Certificate{Digest: m.previous, Verdict: protocol.Commit})
 }
 
 // BenchmarkLedger times all that a replica does under the lock that reads need, and its checkpoint.

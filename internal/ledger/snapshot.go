@@ -13,6 +13,14 @@ import (
 // Busy implements machine.Machine. It holds from the eve of a cycle until its commit.
 func (l *Ledger) Busy() bool { return l.surveyed || l.pending != nil }
 
+// Serials implements machine.Dated.
+func (l *Ledger) Serials() []byte { return []byte{keyBalances, keyEntry} }
+
+// Days implements machine.Dated.
+func (l *Ledger) Days() (today, horizon protocol.Date) {
+	return l.net.Day(l.settled + 1), l.net.Horizon(l.settled + 1)
+}
+
 // Snapshot implements machine.Machine. It holds only each account's total: what
 // is reserved and locked follows from the reservations and the pending proposal.
 func (l *Ledger) Snapshot() []byte {

@@ -95,7 +95,7 @@ func belongs(g protocol.Group, slot protocol.Slot) bool {
 	switch slot.Kind {
 	case protocol.Instruction:
 		return slot.Stream == uint16(g)
-	case protocol.Receipt, protocol.BatchStored, protocol.Cut, protocol.Deadline, protocol.Eve, protocol.Enacted:
+	case protocol.Receipt, protocol.BatchStored, protocol.Cut, protocol.Deadline, protocol.Eve, protocol.Horizon, protocol.Enacted:
 		return g == protocol.Council
 	}
 	return false

@@ -8,6 +8,7 @@
 package machine
 
 import (
+	"encoding/binary"
 	"fmt"
 	"io"
 
@@ -28,6 +29,16 @@ type Machine[Out any] interface {
 	Snapshot() []byte
 	// Restore replaces the state by a snapshot. Records must be as of the same block.
 	Restore(snapshot []byte) error
+}
+
+// A Dated machine has history that may be retired. A retired record can still be read, but
+// slowly, and perhaps only from a peer, so Apply should have no need of one.
+type Dated interface {
+	// Serials returns the first bytes of the keys that may be retired. The
+	// next eight bytes of such a key are a big-endian number that rises with time.
+	Serials() []byte
+	// Days returns the date of the open cycle, and the oldest trade date that matters, or zero.
+	Days() (today, horizon protocol.Date)
 }
 
 // Records is a machine's history. It is too large for memory, and never changes
@@ -66,12 +77,23 @@ const (
 	keyPiece
 )
 
+// SlotKeys is how many first bytes this package's keys have, from zero. All are
+// serial: a slot's number follows the SlotSeries bytes that name its stream.
+const (
+	SlotKeys   = keyPiece + 1
+	SlotSeries = 4
+)
+
+func slotKey(kind byte, slot protocol.Slot) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16([]byte{kind, byte(slot.Kind)}, slot.Stream), slot.Number)
+}
+
 // Issue puts items in a slot, and records them so that they can be signed and sent again later.
 // Each piece of a long item is a record of its own, so no record is long.
 func Issue(records Records, slot protocol.Slot, items [][]byte) Bulletin {
 	outlines := OutlinesOf(items)
 	b := Bulletin{Statement: outlines.Tree().Statement(slot), Items: items}
-	records.Put(slot.Append([]byte{keyPublished}), outlines.Append(b.Statement.Append(nil)))
+	records.Put(slotKey(keyPublished, slot), outlines.Append(b.Statement.Append(nil)))
 	for i, o := range outlines {
 		for j := range o.Pieces() {
 			// Two items may have a piece in common.
@@ -86,16 +108,16 @@ func Issue(records Records, slot protocol.Slot, items [][]byte) Bulletin {
 
 // Publish is Issue for a statement whose items are kept in some other way.
 func Publish(records Records, s protocol.Statement) {
-	records.Put(s.Slot.Append([]byte{keyPublished}), Outlines{}.Append(s.Append(nil)))
+	records.Put(slotKey(keyPublished, s.Slot), Outlines{}.Append(s.Append(nil)))
 }
 
 func pieceKey(slot protocol.Slot, hash protocol.Hash) []byte {
-	return append(slot.Append([]byte{keyPiece}), hash[:]...)
+	return append(slotKey(keyPiece, slot), hash[:]...)
 }
 
 // Outlined returns what was published in a slot, without reading the pieces of long items.
 func Outlined(records Records, slot protocol.Slot) (s protocol.Statement, outlines Outlines, ok bool) {
-	outlines, ok = Lookup(records, slot.Append([]byte{keyPublished}), func(r *wire.Reader) Outlines {
+	outlines, ok = Lookup(records, slotKey(keyPublished, slot), func(r *wire.Reader) Outlines {
 		s = protocol.ReadStatement(r)
 		return wire.List(r, 1, protocol.ReadOutline)
 	})
@@ -122,12 +144,12 @@ func Published(records Records, slot protocol.Slot) (Bulletin, bool) {
 // Take records the signatures on which the machine acted. They prove afterwards
 // that it was right to, and convict a signer who later says otherwise.
 func Take(records Records, a protocol.Attestation) {
-	records.Put(a.Statement.Slot.Append([]byte{keyTaken}), a.Append(nil))
+	records.Put(slotKey(keyTaken, a.Statement.Slot), a.Append(nil))
 }
 
 // Taken returns what Take recorded for a slot.
 func Taken(records Records, slot protocol.Slot) (protocol.Attestation, bool) {
-	return Lookup(records, slot.Append([]byte{keyTaken}), protocol.ReadAttestation)
+	return Lookup(records, slotKey(keyTaken, slot), protocol.ReadAttestation)
 }
 
 // Memory is Records in a map, for machines that run without a disk.

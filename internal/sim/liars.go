@@ -214,7 +214,7 @@ func (r *rogue) receipt(number uint64, steps []protocol.Step) machine.Bulletin {
 		account := protocol.AccountOf(protocol.Member(r.IntN(firms+1)), protocol.Asset(r.IntN(assets+1)))
 		changes[account] = pick[int64](r.world, 20, -20, math.MaxInt64, -math.MaxInt64)
 	}
-	report.Changes = machine.SortedLegs(changes)
+	report.Changes = cast.SortedLegs(changes)
 	b := cast.Receipt(r.ledger, number, report)
 	if r.chance(5) {
 		b.Items = [][]byte{[]byte("junk")}

@@ -17,8 +17,8 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// keyFrame is the first byte of a frame's record. The machines use small letters.
-const keyFrame = 'T'
+// KeyFrame is the first byte of a frame's record, which is serial. The machines use small letters.
+const KeyFrame = 'T'
 
 // A Head names the start of a tape: so many frames, and the hash of them all.
 type Head struct {
@@ -61,7 +61,7 @@ func readFrame(r *wire.Reader) frame {
 	return frame{r.Uint(), r.Uint32(), machine.ReadItems(r), wire.List(r, sha256.Size, (*wire.Reader).Hash)}
 }
 
-func frameKey(number uint64) []byte { return binary.BigEndian.AppendUint64([]byte{keyFrame}, number) }
+func frameKey(number uint64) []byte { return binary.BigEndian.AppendUint64([]byte{KeyFrame}, number) }
 
 // A Tape lives in its machine's records. One goroutine may write it while others read.
 type Tape struct {

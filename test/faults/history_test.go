@@ -329,7 +329,7 @@ func TestDamagedFiles(t *testing.T) {
 					pick    func([]string) []string
 				}{
 					{"owner", all}, {"log/signer", all}, {"log/wal", all}, {"log/blocks/*.blocks", first}, {"log/blocks/*.blocks", last},
-					{"*/checkpoints/*", last}, {"*/checkpoints/*", all}, {"*/index/index/*.run", all},
+					{"*/checkpoints/*", last}, {"*/checkpoints/*", all}, {"*/index/*/*.run", all},
 					{"blobs/index/*.run", all}, {"blobs/segments/*.seg", all}, {"*", nil},
 				} {
 					p.t.Log(kind.pattern)

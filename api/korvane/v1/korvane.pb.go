@@ -93,6 +93,8 @@ const (
 	Status_STATE_CARRIED  Status_State = 3
 	Status_STATE_SETTLED  Status_State = 4
 	Status_STATE_REJECTED Status_State = 5
+	// Its trade date is no longer remembered. If it was ever saved, it has long had its outcome.
+	Status_STATE_FORGOTTEN Status_State = 6
 )
 
 // Enum value maps for Status_State.
@@ -104,6 +106,7 @@ var (
 		3: "STATE_CARRIED",
 		4: "STATE_SETTLED",
 		5: "STATE_REJECTED",
+		6: "STATE_FORGOTTEN",
 	}
 	Status_State_value = map[string]int32{
 		"STATE_UNSPECIFIED": 0,
@@ -112,6 +115,7 @@ var (
 		"STATE_CARRIED":     3,
 		"STATE_SETTLED":     4,
 		"STATE_REJECTED":    5,
+		"STATE_FORGOTTEN":   6,
 	}
 )
 
@@ -732,7 +736,8 @@ func (x *SubmitResponse) GetAttestations() [][]byte {
 	return nil
 }
 
-// An acknowledgement, or a refusal. A row that is wrong in itself is refused by
+// An acknowledgement, a refusal, or word that the date is forgotten.
+// A row that is wrong in itself is refused by
 // this node alone, with no proof. Every other answer has one.
 type Answer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -745,7 +750,10 @@ type Answer struct {
 	Attestation *uint32 `protobuf:"varint,4,opt,name=attestation,proto3,oneof" json:"attestation,omitempty"`
 	Index       uint32  `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
 	// The Merkle path: 32 bytes a step, from the leaf up.
-	Path          []byte `protobuf:"bytes,6,opt,name=path,proto3" json:"path,omitempty"`
+	Path []byte `protobuf:"bytes,6,opt,name=path,proto3" json:"path,omitempty"`
+	// Set, to a sentence, if the answer is neither an acknowledgement nor a refusal: the trade date is no
+	// longer remembered. Nothing was done now, but it may have settled back then. It is proved with the reason FORGOTTEN.
+	Forgotten     string `protobuf:"bytes,7,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -820,6 +828,13 @@ func (x *Answer) GetPath() []byte {
 		return x.Path
 	}
 	return nil
+}
+
+func (x *Answer) GetForgotten() string {
+	if x != nil {
+		return x.Forgotten
+	}
+	return ""
 }
 
 type Identity struct {
@@ -2786,14 +2801,15 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\vobligations\x18\x02 \x03(\v2\x16.korvane.v1.ObligationR\vobligations\"b\n" +
 	"\x0eSubmitResponse\x12,\n" +
 	"\aanswers\x18\x01 \x03(\v2\x12.korvane.v1.AnswerR\aanswers\x12\"\n" +
-	"\fattestations\x18\x02 \x03(\fR\fattestations\"\xc8\x01\n" +
+	"\fattestations\x18\x02 \x03(\fR\fattestations\"\xe6\x01\n" +
 	"\x06Answer\x12-\n" +
 	"\arefusal\x18\x01 \x01(\v2\x13.korvane.v1.RefusalR\arefusal\x12\x14\n" +
 	"\x05cycle\x18\x02 \x01(\x04R\x05cycle\x12\x18\n" +
 	"\adiffers\x18\x03 \x01(\rR\adiffers\x12%\n" +
 	"\vattestation\x18\x04 \x01(\rH\x00R\vattestation\x88\x01\x01\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\rR\x05index\x12\x12\n" +
-	"\x04path\x18\x06 \x01(\fR\x04pathB\x0e\n" +
+	"\x04path\x18\x06 \x01(\fR\x04path\x12\x1c\n" +
+	"\tforgotten\x18\a \x01(\tR\tforgottenB\x0e\n" +
 	"\f_attestation\"r\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
@@ -2807,21 +2823,22 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"identities\x18\x02 \x03(\v2\x14.korvane.v1.IdentityR\n" +
 	"identities\"C\n" +
 	"\x11GetStatusResponse\x12.\n" +
-	"\bstatuses\x18\x01 \x03(\v2\x12.korvane.v1.StatusR\bstatuses\"\xd3\x02\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x12.korvane.v1.StatusR\bstatuses\"\xe9\x02\n" +
 	"\x06Status\x12.\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x18.korvane.v1.Status.StateR\x05state\x12\x1f\n" +
 	"\vfirst_cycle\x18\x02 \x01(\x04R\n" +
 	"firstCycle\x12\x14\n" +
 	"\x05cycle\x18\x03 \x01(\x04R\x05cycle\x123\n" +
 	"\tshortfall\x18\x04 \x01(\v2\x15.korvane.v1.ShortfallR\tshortfall\x12-\n" +
-	"\arefusal\x18\x05 \x01(\v2\x13.korvane.v1.RefusalR\arefusal\"~\n" +
+	"\arefusal\x18\x05 \x01(\v2\x13.korvane.v1.RefusalR\arefusal\"\x93\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_UNKNOWN\x10\x01\x12\x11\n" +
 	"\rSTATE_PENDING\x10\x02\x12\x11\n" +
 	"\rSTATE_CARRIED\x10\x03\x12\x11\n" +
 	"\rSTATE_SETTLED\x10\x04\x12\x12\n" +
-	"\x0eSTATE_REJECTED\x10\x05\"Q\n" +
+	"\x0eSTATE_REJECTED\x10\x05\x12\x13\n" +
+	"\x0fSTATE_FORGOTTEN\x10\x06\"Q\n" +
 	"\tShortfall\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\tR\x05asset\x12\x16\n" +

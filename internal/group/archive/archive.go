@@ -1,17 +1,21 @@
 // Package archive is the write-once history of one deterministic state machine.
 //
 // New records wait in memory, in the open volume, because the log can replay
-// them. At a checkpoint the caller seals that volume, stores the resulting
-// bytes as blobs, indexes them, and releases the memory. Those bytes are the
-// same on every replica, so a wiped node can fetch them by hash; the index on
-// disk is only a cache of them.
+// them. At a checkpoint the caller seals that volume, extends the [Contents] by
+// it, loads those, and releases the memory. Volumes and contents are the same on
+// every replica, so a wiped node can fetch them by hash; the indexes on disk are
+// only a cache of them.
+//
+// Most records are serial: their keys rise with time. Those have an index for each
+// day, which is removed when the day is retired. They can still be read after that,
+// slowly, so retiring changes no answer. Other records are lasting, and stay indexed.
 package archive
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"slices"
 	"sync"
 
@@ -19,19 +23,28 @@ import (
 	"korvane.example/korvane/internal/disk/index"
 )
 
-// Archive is safe for concurrent use.
+// Archive is safe for concurrent use, but for Load, Lacks, Spill and Close, which go one at a time.
 type Archive struct {
-	lock  io.Closer
-	index *index.Index
-	fatal func(error)
+	// Series says which records are serial. Set it before any other use, and always the same.
+	Series Series
+
+	dir     string
+	lock    io.Closer
+	fatal   func(error)
+	lasting *index.Index
+	days    map[uint32]*index.Index // all that are on this disk, by date
+	recent  recent
+
+	viewing sync.RWMutex // Readers hold it while they use a day's index.
+	view    view
 
 	mu     sync.RWMutex
 	open   *table
 	sealed []*Sealed // Oldest first.
 }
 
-// Open opens or creates the archive in dir. If the index is damaged it starts
-// empty, and the caller should index the volumes from Indexed on again.
+// Open opens or creates the archive in dir. It answers truly only after Load,
+// which makes up for any index that was missing or damaged.
 //
 // Damage found later condemns the index, for the next Open to discard, and
 // calls fatal, as does a failure to write in the background. That should end
@@ -44,27 +57,48 @@ func Open(dir string, fatal func(error)) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	x, err := index.Open(filepath.Join(dir, "index"), fatal)
-	if err != nil {
-		return nil, errors.Join(err, lock.Close())
+	a := &Archive{dir: dir, lock: lock, fatal: fatal, days: map[uint32]*index.Index{}, open: new(table)}
+	if err := a.openIndexes(); err != nil {
+		return nil, errors.Join(err, a.Close())
 	}
-	return &Archive{lock: lock, index: x, fatal: fatal, open: new(table)}, nil
+	return a, nil
 }
 
-// Get looks among the open, sealed and indexed records. The caller must not
-// modify the value.
+// Get looks among all the records. For a retired one it waits until its volume
+// can be fetched. The caller must not modify the value.
 func (a *Archive) Get(key []byte) ([]byte, bool) {
-	// Memory comes first: a record leaves it only after reaching the index.
+	// Memory comes first: a record leaves it only after reaching an index.
 	if value, ok := a.unindexed(key); ok {
 		return value, true
 	}
-	value, ok, err := a.index.Get(key)
-	if err != nil {
+	value, ok, err := a.stored(key)
+	if errors.Is(err, context.Canceled) {
+		select {} // The process is about to exit, and no answer is better than a false one.
+	} else if err != nil {
 		err = fmt.Errorf("archive: %w", err)
 		a.fatal(err)
 		panic(err)
 	}
 	return value, ok
+}
+
+func (a *Archive) stored(key []byte) (value []byte, ok bool, err error) {
+	p, serial := a.Series.place(key)
+	if !serial {
+		return a.lasting.Get(key)
+	}
+	a.viewing.RLock()
+	v := a.view
+	for _, day := range v.days {
+		if !ok && err == nil && day.ranges.hold(p) {
+			value, ok, err = day.index.Get(key)
+		}
+	}
+	a.viewing.RUnlock()
+	if ok || err != nil {
+		return value, ok, err
+	}
+	return v.retired.get(key, p)
 }
 
 func (a *Archive) unindexed(key []byte) ([]byte, bool) {
@@ -107,42 +141,17 @@ func (a *Archive) OpenSize() int {
 func (a *Archive) Seal() *Sealed {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	s := &Sealed{a.open}
+	s := &Sealed{a.open, &a.Series}
 	a.open, a.sealed = new(table), append(a.sealed, s)
 	return s
 }
 
-// Index adds the volumes numbered from first, which must equal Indexed, durably
-// and in one step. A malformed volume changes nothing.
-func (a *Archive) Index(first int, volumes ...[]byte) error {
-	if indexed := a.Indexed(); first != indexed {
-		return fmt.Errorf("archive: volume %d is next, not %d", indexed, first)
-	}
-	if len(volumes) == 0 {
-		return nil
-	}
-	batches := make([][]byte, len(volumes))
-	for i, volume := range volumes {
-		var err error
-		if _, batches[i], err = split(volume); err != nil {
-			return fmt.Errorf("archive: volume %d: %w", first+i, err)
-		}
-	}
-	if err := a.index.Add(first, first+len(volumes), batches...); err != nil {
-		return fmt.Errorf("archive: indexing from volume %d: %w", first, err)
-	}
-	return nil
-}
-
-// Release drops s from memory. Its volumes must have been indexed.
+// Release drops s from memory. Contents that include it must have been loaded.
 func (a *Archive) Release(s *Sealed) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.sealed = slices.DeleteFunc(a.sealed, func(other *Sealed) bool { return other == s })
 }
-
-// Indexed returns the number of volumes in the index.
-func (a *Archive) Indexed() int { return a.index.Count() }
 
 // DropUnindexed forgets the open and sealed records.
 func (a *Archive) DropUnindexed() {
@@ -151,13 +160,14 @@ func (a *Archive) DropUnindexed() {
 	a.open, a.sealed = new(table), nil
 }
 
-// Reset durably forgets everything, the index too.
-func (a *Archive) Reset() error {
-	a.DropUnindexed()
-	return a.index.Reset()
-}
-
 // Close releases the directory. Readers must have stopped: a later Get is fatal.
 func (a *Archive) Close() error {
-	return errors.Join(a.index.Close(), a.lock.Close())
+	var err error
+	if a.lasting != nil {
+		err = a.lasting.Close()
+	}
+	for _, x := range a.days {
+		err = errors.Join(err, x.Close())
+	}
+	return errors.Join(err, a.lock.Close())
 }

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"maps"
 	"math/rand/v2"
@@ -15,6 +16,7 @@ import (
 	"pgregory.net/rapid"
 
 	"korvane.example/korvane/internal/disk/index"
+	"korvane.example/korvane/internal/wire"
 )
 
 type fataler interface {
@@ -30,11 +32,63 @@ func must(t fataler, err error) {
 	}
 }
 
-func open(t fataler, dir string) *Archive {
+// A history is an archive with what its node keeps for it.
+type history struct {
+	*Archive
+	dir      string
+	contents Contents
+	blobs    sync.Map
+	fetched  atomic.Int64
+}
+
+// open returns a history in which keys that start with 1, 2 or 'i' are serial.
+func open(t fataler, dir string) *history {
 	t.Helper()
-	a, err := Open(dir, func(err error) { panic(err) })
+	h := &history{dir: dir}
+	h.reopen(t, func(err error) { panic(err) })
+	return h
+}
+
+func (h *history) reopen(t fataler, fatal func(error)) {
+	t.Helper()
+	var err error
+	h.Archive, err = Open(h.dir, fatal)
 	must(t, err)
-	return a
+	h.Series = Series{1: 1, 2: 4, 'i': 1}
+	h.load(t)
+}
+
+func (h *history) put(blobs ...[]byte) (hashes []Hash, _ error) {
+	for _, blob := range blobs {
+		hashes = append(hashes, sha256.Sum256(blob))
+		h.blobs.Store(hashes[len(hashes)-1], blob)
+	}
+	return hashes, nil
+}
+
+func (h *history) fetch(hash Hash) ([]byte, error) {
+	h.fetched.Add(1)
+	if blob, ok := h.blobs.Load(hash); ok {
+		return blob.([]byte), nil
+	}
+	return nil, os.ErrNotExist
+}
+
+func (h *history) load(t fataler) {
+	t.Helper()
+	_, err := h.Load(h.contents, h.fetch)
+	must(t, err)
+}
+
+// save does what a checkpoint does.
+func (h *history) save(t fataler, s *Sealed, today, from uint32) {
+	t.Helper()
+	next, err := h.contents.Extend(s, today, from, h.put)
+	must(t, err)
+	h.contents, err = wire.Parse(next.Append(nil), ReadContents)
+	must(t, err)
+	h.load(t)
+	h.Release(s)
 }
 
 func TestAgainstAMap(t *testing.T) {
@@ -50,8 +104,10 @@ func TestAgainstAMap(t *testing.T) {
 			records map[string][]byte
 		}
 		var sealed []pending
-		var size, count int
+		var size int
+		var today uint32
 		indexed, fresh, asked := map[string][]byte{}, map[string][]byte{}, map[string]bool{}
+		earlier, indexedEarlier := Contents{}, map[string][]byte{}
 		drop := func() { sealed, fresh, size = nil, map[string][]byte{}, 0 }
 		lookup := func(key string) ([]byte, bool) {
 			value, ok := indexed[key]
@@ -77,11 +133,10 @@ func TestAgainstAMap(t *testing.T) {
 		}
 		indexAll := func(t *rapid.T) {
 			for _, p := range sealed {
-				volumes := p.Volumes()
-				must(t, a.Index(count, volumes...))
-				a.Release(p.Sealed)
+				earlier, indexedEarlier = a.contents, maps.Clone(indexed)
+				today += rapid.Uint32Range(0, 2).Draw(t, "days")
+				a.save(t, p.Sealed, today, rapid.Uint32Range(0, today).Draw(t, "from"))
 				maps.Copy(indexed, p.records)
-				count += len(volumes)
 			}
 			sealed = nil
 		}
@@ -93,20 +148,25 @@ func TestAgainstAMap(t *testing.T) {
 			"keep":       func(t *rapid.T) { a.Keep([32]byte{rapid.Byte().Draw(t, "hash")}); size += 32 },
 			"forget": func(t *rapid.T) {
 				switch rapid.IntRange(0, 5).Draw(t, "how") {
+				case 3:
+					// The newest checkpoint was damaged.
+					a.DropUnindexed()
+					a.contents, indexed = earlier, maps.Clone(indexedEarlier)
+					a.load(t)
 				case 4:
-					must(t, a.Reset())
-					indexed, count = map[string][]byte{}, 0
+					must(t, errors.Join(a.Close(), os.RemoveAll(dir)))
+					a.reopen(t, a.fatal)
 				case 1, 2:
 					a.DropUnindexed()
 				default:
 					must(t, a.Close())
-					a = open(t, dir)
+					a.reopen(t, a.fatal)
 				}
 				drop()
 			},
 			"": func(t *rapid.T) {
-				if a.OpenSize() != size || a.Indexed() != count {
-					t.Fatalf("size %d and count %d; want %d and %d", a.OpenSize(), a.Indexed(), size, count)
+				if a.OpenSize() != size {
+					t.Fatalf("size %d; want %d", a.OpenSize(), size)
 				}
 				for key := range asked {
 					want, has := lookup(key)
@@ -141,11 +201,10 @@ func TestReadersNeverMissARecordOnItsWayToDisk(t *testing.T) {
 	sealed := make(chan *Sealed, 2)
 	wg.Go(func() {
 		defer stop.Store(true)
+		var today uint32
 		for s := range sealed {
-			if err := a.Index(a.Indexed(), s.Volumes()...); err != nil {
-				t.Error(err)
-			}
-			a.Release(s)
+			today++
+			a.save(t, s, today/2, today/2)
 		}
 	})
 	for i := range 20_000 {
@@ -160,36 +219,74 @@ func TestReadersNeverMissARecordOnItsWayToDisk(t *testing.T) {
 }
 
 func TestDamageIsFatalAndThenDiscarded(t *testing.T) {
-	dir, key := t.TempDir(), []byte("key")
-	var reported error
-	a, err := Open(dir, func(err error) { reported = err })
-	must(t, err)
-	a.Put(key, []byte("right"))
-	volumes := a.Seal().Volumes()
-	must(t, a.Index(0, volumes...))
-	a.DropUnindexed()
+	for folder, key := range map[string][]byte{"index": []byte("key"), "day-00000007": identity(nil, 1)} {
+		var reported error
+		a := &history{dir: t.TempDir()}
+		a.reopen(t, func(err error) { reported = err })
+		a.Put(key, []byte("right"))
+		a.save(t, a.Seal(), 7, 0)
 
-	paths, _ := filepath.Glob(filepath.Join(dir, "index", "*"))
-	data, err := os.ReadFile(paths[0])
-	must(t, err)
-	must(t, os.WriteFile(paths[0], bytes.Replace(data, []byte("right"), []byte("wrong"), 1), 0o600))
-	func() {
-		defer func() { _ = recover() }()
-		value, ok := a.Get(key)
-		t.Errorf("answered %q, %v", value, ok)
-	}()
-	if !errors.Is(reported, index.ErrDamaged) {
-		t.Fatalf("reported %v", reported)
+		paths, _ := filepath.Glob(filepath.Join(a.dir, folder, "*"))
+		data, err := os.ReadFile(paths[0])
+		must(t, err)
+		must(t, os.WriteFile(paths[0], bytes.Replace(data, []byte("right"), []byte("wrong"), 1), 0o600))
+		func() {
+			defer func() { _ = recover() }()
+			value, ok := a.Get(key)
+			t.Errorf("answered %q, %v", value, ok)
+		}()
+		if !errors.Is(reported, index.ErrDamaged) {
+			t.Fatalf("reported %v", reported)
+		}
+		must(t, a.Close())
+
+		a.Archive, err = Open(a.dir, a.fatal)
+		must(t, err)
+		if _, err := a.Load(a.contents, func(Hash) ([]byte, error) { return []byte("junk"), nil }); err == nil {
+			t.Fatal("indexed what is no volume")
+		}
+		must(t, a.Close())
+		a.reopen(t, a.fatal)
+		if got, _ := a.Get(key); string(got) != "right" {
+			t.Fatalf("got %q", got)
+		}
+		must(t, a.Close())
 	}
-	must(t, a.Close())
+}
 
-	a = open(t, dir)
+func TestRetiredDaysCostNothingUntilTheyAreAskedFor(t *testing.T) {
+	const days, kept = 30, 3
+	a := open(t, t.TempDir())
+	key := func(day uint32) []byte { return []byte{1, byte(day)} }
+	for day := uint32(kept); day <= days; day++ {
+		a.Put(key(day), key(day))
+		a.save(t, a.Seal(), day, day-kept+1)
+	}
+	if folders, _ := filepath.Glob(filepath.Join(a.dir, "day-*")); len(folders) != kept {
+		t.Errorf("these have an index: %v", folders)
+	}
+	fetches := func(what string, want int64, do func()) {
+		t.Helper()
+		a.fetched.Store(0)
+		if do(); a.fetched.Load() != want {
+			t.Errorf("%s fetched %d blobs, and not %d", what, a.fetched.Load(), want)
+		}
+	}
+	fetches("a restart", 0, func() {
+		must(t, a.Close())
+		a.reopen(t, a.fatal)
+	})
+	fetches("a rebuild", 2*kept-1, func() {
+		must(t, errors.Join(a.Close(), os.RemoveAll(a.dir)))
+		a.reopen(t, a.fatal)
+	})
 	defer a.Close()
-	if a.Index(1, volumes...) == nil || a.Index(0, volumes[0], []byte("junk")) == nil {
-		t.Fatal("indexed the wrong volume")
-	}
-	must(t, a.Index(0, volumes...))
-	if got, _ := a.Get(key); string(got) != "right" {
-		t.Fatalf("got %q", got)
-	}
+	fetches("a key that is to come", 0, func() { a.Get(key(days + 1)) })
+	fetches("a retired key, twice", 2, func() {
+		for range 2 {
+			if got, _ := a.Get(key(5)); !bytes.Equal(got, key(5)) {
+				t.Errorf("it gave %x", got)
+			}
+		}
+	})
 }

@@ -28,7 +28,7 @@ func cpuTime(b *testing.B) time.Duration {
 }
 
 // takeInADay looks up and puts each identity, sealing every 10 MB.
-func takeInADay(b *testing.B, a *Archive, sealed func(*Sealed)) {
+func takeInADay(b *testing.B, a *history, sealed func(*Sealed)) {
 	key, value := []byte(nil), make([]byte, 18)
 	for i := range *dayKeys {
 		key = identity(key, i)
@@ -42,7 +42,7 @@ func takeInADay(b *testing.B, a *Archive, sealed func(*Sealed)) {
 	}
 }
 
-func reportGets(b *testing.B, a *Archive) {
+func reportGets(b *testing.B, a *history) {
 	const gets = 200_000
 	var key []byte
 	for unit, first := range map[string]int{"ns/hit": 0, "ns/miss": *dayKeys} {
@@ -64,13 +64,13 @@ func BenchmarkDay(b *testing.B) {
 		dir := b.TempDir()
 		a, start := open(b, dir), cpuTime(b)
 		takeInADay(b, a, func(s *Sealed) {
-			must(b, a.Index(a.Indexed(), s.Volumes()...))
-			a.Release(s)
+			a.save(b, s, 1, 0)
+			a.blobs.Clear()
 		})
 		b.ReportMetric(float64(cpuTime(b)-start)/float64(*dayKeys), "cpu-ns/key")
 		must(b, a.Close())
 		opened := time.Now()
-		a = open(b, dir)
+		a.reopen(b, a.fatal)
 		b.ReportMetric(time.Since(opened).Seconds()*1000, "open-ms")
 		reportGets(b, a)
 		must(b, a.Close())
@@ -79,24 +79,15 @@ func BenchmarkDay(b *testing.B) {
 
 // BenchmarkWiped indexes a day's volumes in an empty archive.
 func BenchmarkWiped(b *testing.B) {
-	var volumes [][]byte
 	a := open(b, b.TempDir())
-	defer a.Close()
-	takeInADay(b, a, func(s *Sealed) {
-		volumes = append(volumes, s.Volumes()...)
-		a.DropUnindexed()
-	})
-	for name, step := range map[string]int{"together": len(volumes), "singly": 1} {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				must(b, a.Reset())
-				for i := 0; i < len(volumes); i += step {
-					must(b, a.Index(i, volumes[i:i+step]...))
-				}
-			}
-			reportGets(b, a)
-		})
+	takeInADay(b, a, func(s *Sealed) { a.save(b, s, 1, 0) })
+	for b.Loop() {
+		must(b, a.Close())
+		a.dir = b.TempDir()
+		a.reopen(b, a.fatal)
 	}
+	reportGets(b, a)
+	must(b, a.Close())
 }
 
 func BenchmarkTinyVolumes(b *testing.B) {
@@ -104,8 +95,6 @@ func BenchmarkTinyVolumes(b *testing.B) {
 	defer a.Close()
 	for i := 0; b.Loop(); i++ {
 		a.Put(identity(nil, i), nil)
-		s := a.Seal()
-		must(b, a.Index(i, s.Volumes()...))
-		a.Release(s)
+		a.save(b, a.Seal(), 1, 0)
 	}
 }

@@ -23,28 +23,40 @@ const (
 )
 
 // Sealed is what was in the open volume at a checkpoint. It never changes.
-type Sealed struct{ table *table }
+type Sealed struct {
+	table  *table
+	series *Series
+}
 
-// Volumes encodes the sealed hashes and then records, in order, starting
-// another volume whenever one would pass 16 MiB. A longer record gets a volume
-// to itself. The bytes depend only on what was put and kept, not on the order.
-// There are none if nothing was. It may run beside any other call.
-func (s *Sealed) Volumes() [][]byte {
+type entry struct{ key, record []byte }
+
+// Volumes encodes the lasting records, and apart from them the kept hashes and the
+// serial records. The bytes depend only on what was put and kept, not on the order.
+// It may run beside any other call.
+func (s *Sealed) Volumes() (lasting, serial [][]byte) {
 	kept := slices.Clone(s.table.kept)
-	slices.SortFunc(kept, func(a, b [hashSize]byte) int { return bytes.Compare(a[:], b[:]) })
-	kept = slices.Compact(kept)
-
-	type entry struct{ key, record []byte }
-	entries := make([]entry, 0, s.table.count)
+	slices.SortFunc(kept, compareHashes)
+	var few []entry
+	many := make([]entry, 0, s.table.count)
 	for _, chunk := range s.table.chunks {
 		for len(chunk) > 0 {
 			key, _, rest, _ := index.Cut(chunk)
-			entries = append(entries, entry{key, chunk[:len(chunk)-len(rest)]})
+			e := entry{key, chunk[:len(chunk)-len(rest)]}
+			if _, serial := s.series.place(key); serial {
+				many = append(many, e)
+			} else {
+				few = append(few, e)
+			}
 			chunk = rest
 		}
 	}
-	slices.SortFunc(entries, func(a, b entry) int { return bytes.Compare(a.key, b.key) })
+	return bind(nil, few), bind(slices.Compact(kept), many)
+}
 
+// bind encodes hashes and then records, in order, starting another volume whenever one
+// would pass 16 MiB. A longer record gets a volume to itself. Nothing makes no volume.
+func bind(kept []Hash, entries []entry) [][]byte {
+	slices.SortFunc(entries, func(a, b entry) int { return bytes.Compare(a.key, b.key) })
 	var volumes [][]byte
 	for len(kept)+len(entries) > 0 {
 		hashes := min(len(kept), (volumeSize-headerSize)/hashSize)
@@ -67,6 +79,8 @@ func (s *Sealed) Volumes() [][]byte {
 	}
 	return volumes
 }
+
+func compareHashes(a, b Hash) int { return bytes.Compare(a[:], b[:]) }
 
 // Kept checks a volume and returns the blobs that it keeps, in order of hash.
 func Kept(volume []byte) ([][32]byte, error) {

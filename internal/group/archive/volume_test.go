@@ -10,16 +10,26 @@ import (
 	"korvane.example/korvane/internal/disk/index"
 )
 
+// volumesOf encodes a table all of whose records are serial.
+func volumesOf(records *table) [][]byte {
+	var all Series
+	for i := range all {
+		all[i] = 1
+	}
+	_, serial := (&Sealed{records, &all}).Volumes()
+	return serial
+}
+
 func TestVolumeBytesAreFixed(t *testing.T) {
 	records := &table{kept: [][32]byte{{2}, {1}, {2}}}
 	records.put([]byte("b"), nil)
 	records.put([]byte("ab"), []byte("xyz"))
 	zeros := hex.EncodeToString(make([]byte, 31))
 	want := "4b564f4c01" + "00000002" + "01" + zeros + "02" + zeros + "0203616278797a" + "010062"
-	if got := (&Sealed{records}).Volumes(); len(got) != 1 || hex.EncodeToString(got[0]) != want {
+	if got := volumesOf(records); len(got) != 1 || hex.EncodeToString(got[0]) != want {
 		t.Fatalf("got %x", got)
 	}
-	if got := (&Sealed{new(table)}).Volumes(); got != nil {
+	if got := volumesOf(new(table)); got != nil {
 		t.Fatalf("an empty seal gave %x", got)
 	}
 }
@@ -33,7 +43,8 @@ func TestLongSealsSplitTheSameWayInAnyOrder(t *testing.T) {
 			a.Put([]byte{byte(i)}, bytes.Repeat([]byte{byte(i)}, sizes[i]))
 			a.Keep([32]byte{byte(i)})
 		}
-		volumes := a.Seal().Volumes()
+		sealed := a.Seal()
+		volumes := volumesOf(sealed.table)
 		if first == nil {
 			first = volumes
 		}
@@ -43,8 +54,7 @@ func TestLongSealsSplitTheSameWayInAnyOrder(t *testing.T) {
 		if kept, err := Kept(volumes[0]); len(kept) != len(sizes) {
 			t.Fatalf("kept %d, %v", len(kept), err)
 		}
-		a.DropUnindexed()
-		must(t, a.Index(0, volumes...))
+		a.save(t, sealed, 1, 0)
 		for i, size := range sizes {
 			if got, ok := a.Get([]byte{byte(i)}); !ok || !bytes.Equal(got, bytes.Repeat([]byte{byte(i)}, size)) {
 				t.Fatalf("record %d: %d bytes, %v", i, len(got), ok)
@@ -67,12 +77,12 @@ func FuzzVolume(f *testing.F) {
 		if err != nil {
 			return
 		}
-		again := &table{kept: kept}
+		var entries []entry
 		_, records, _ := split(volume)
 		for key, value, rest, ok := index.Cut(records); ok; key, value, rest, ok = index.Cut(rest) {
-			again.put(key, value)
+			entries = append(entries, entry{key, index.Append(nil, key, value)})
 		}
-		if got := (&Sealed{again}).Volumes(); len(got) != 1 || !bytes.Equal(got[0], volume) {
+		if got := bind(kept, entries); len(got) != 1 || !bytes.Equal(got[0], volume) {
 			t.Fatalf("%x encodes back as %x", volume, got)
 		}
 	})

@@ -78,22 +78,29 @@ func (s segment) scan(contents []byte, found locations) {
 	}
 }
 
-// recover adds the segment's intact records to found. It syncs the file first,
-// since a process that was killed may have left some only in the page cache.
+// recover adds the segment's intact records to found.
 func (s segment) recover(dir string, found locations) error {
+	contents, err := s.contents(dir)
+	s.scan(contents, found)
+	return err
+}
+
+// contents syncs the file first, since a process that was killed may have
+// left some of it only in the page cache.
+func (s segment) contents(dir string) ([]byte, error) {
 	file, err := os.Open(filepath.Join(dir, s.name()))
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
-		return nil
+		return nil, nil
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	defer file.Close()
 	if err := disk.SyncData(file); err != nil {
-		return err
+		return nil, err
 	}
 	info, err := file.Stat()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	// An unreadable stretch stays zero, and loses only the blobs in it.
 	const stretch = 256 << 10
@@ -101,11 +108,10 @@ func (s segment) recover(dir string, found locations) error {
 	for at := 0; at < len(contents); at += stretch {
 		_, err := file.ReadAt(contents[at:min(at+stretch, len(contents))], int64(at))
 		if err != nil && err != io.EOF && !errors.Is(err, syscall.EIO) {
-			return err
+			return nil, err
 		}
 	}
-	s.scan(contents, found)
-	return nil
+	return contents, nil
 }
 
 // location says where a blob's bytes are.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"korvane.example/korvane/internal/disk"
 )
@@ -29,6 +30,7 @@ type segments struct {
 	requests  chan request // Unbuffered: the queue is the callers themselves.
 	writer    sync.WaitGroup
 	indexer   sync.WaitGroup
+	divide    atomic.Bool
 
 	// These belong to the writing goroutine.
 	file   *os.File
@@ -120,7 +122,7 @@ func (s *segments) gather(first request) []request {
 }
 
 func (s *segments) write(round []request) error {
-	if s.file == nil || s.size >= segmentSize || len(s.current) >= segmentBlobs {
+	if s.divide.Swap(false) || s.file == nil || s.size >= segmentSize || len(s.current) >= segmentBlobs {
 		if err := s.roll(); err != nil {
 			return err
 		}

@@ -1,0 +1,77 @@
+package blob
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+// Divide has the next small blob begin a segment, so that those before it can be moved sooner.
+func (s *Store) Divide() { s.segments.divide.Store(true) }
+
+// Move hands over the blobs of every file that was last written before a time, and removes
+// the file once put has returned. Damaged blobs are dropped: they were already absent.
+// It returns how many bytes it moved. Only one Move may run at a time.
+func (s *Store) Move(before time.Time, put func(...[]byte) error) (moved int, _ error) {
+	move := func(path string, read func() ([][]byte, error)) error {
+		if info, err := os.Stat(path); err != nil || info.ModTime().After(before) {
+			return nil
+		}
+		blobs, err := read()
+		if err == nil {
+			err = put(blobs...)
+		}
+		if err != nil {
+			return err
+		}
+		for _, blob := range blobs {
+			moved += len(blob)
+		}
+		return os.Remove(path)
+	}
+
+	dir := s.segments.dir
+	all, err := listSegments(dir)
+	for _, segment := range all {
+		// One that is not yet in the catalogue may still be written to.
+		if err == nil && int(segment.number) < s.segments.catalogue.finished() {
+			err = move(filepath.Join(dir, segment.name()), func() ([][]byte, error) { return segment.blobs(dir) })
+		}
+	}
+	large, unlisted := os.ReadDir(s.large.dir)
+	for _, file := range large {
+		if name, _ := hex.DecodeString(file.Name()); err == nil && len(name) == sha256.Size {
+			err = move(s.large.path([32]byte(name)), func() ([][]byte, error) { return s.large.blobs([32]byte(name)) })
+		}
+	}
+	return moved, errors.Join(err, unlisted)
+}
+
+func (c *catalogue) finished() int {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.index.Count()
+}
+
+// blobs returns what is intact in a segment. It fails rather than take a passing error for damage.
+func (s segment) blobs(dir string) (blobs [][]byte, _ error) {
+	contents, err := s.contents(dir)
+	found := make(locations)
+	s.scan(contents, found)
+	for _, l := range found {
+		blobs = append(blobs, contents[l.offset:l.offset+l.size])
+	}
+	return blobs, err
+}
+
+func (l *largeFiles) blobs(hash [32]byte) ([][]byte, error) {
+	data, err := os.ReadFile(l.path(hash))
+	if errors.Is(err, fs.ErrNotExist) || err == nil && sha256.Sum256(data) != hash {
+		return nil, nil
+	}
+	return [][]byte{data}, err
+}

@@ -1,0 +1,102 @@
+package group
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"korvane.example/korvane/internal/group/archive"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	scrubBytesPerSecond = 16 << 20
+	firstScrub          = 2 * time.Second
+	scrubEvery          = time.Hour
+	scrubRetiredEvery   = 24 * time.Hour
+)
+
+// scrub reads the days that are not retired, slowly and over and over. Reading a blob checks
+// it, and one that fails is fetched from a peer, so damage is found while there are good copies.
+func (c *checkpoints) scrub(ctx context.Context) error {
+	for wait := firstScrub; c.untilScrub(ctx, wait); wait = scrubEvery {
+		contents := c.loaded()
+		for _, day := range contents.Days() {
+			if day.Date >= contents.From {
+				if err := c.scrubDay(ctx, contents, day, c.node.put); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// scrubRetired does the same for the archive folder. That is also how a rebuilt node, which
+// is ready long before, gets it back. A round may outlast the process, so it begins anywhere.
+func (c *checkpoints) scrubRetired(ctx context.Context) error {
+	n := c.node
+	for wait := firstScrub; c.untilScrub(ctx, wait); {
+		contents := c.loaded()
+		days := slices.DeleteFunc(contents.Days(), func(day archive.Shelf) bool { return day.Date >= contents.From })
+		first := rand.N(len(days) + 1)
+		var err error
+		for _, day := range slices.Concat(days[first:], days[:first]) {
+			if err == nil {
+				err = c.scrubDay(ctx, contents, day, n.vault.put)
+			}
+		}
+		if wait = scrubRetiredEvery; err != nil && ctx.Err() == nil {
+			n.Log.Error("cannot repair the archive folder, and will try again", "machine", c.name, "err", err)
+			wait = vaultRetry
+		} else if len(days) > 0 {
+			n.Log.Info("all retired history is here", "machine", c.name, "days", len(days))
+		}
+	}
+	return nil
+}
+
+func (c *checkpoints) untilScrub(ctx context.Context, wait time.Duration) bool {
+	for Sleep(ctx, wait) && !c.node.Ready() {
+		wait = firstScrub
+	}
+	return ctx.Err() == nil
+}
+
+// scrubDay reads a day's list, its volumes and the blobs that they keep, and puts those that are missing.
+func (c *checkpoints) scrubDay(ctx context.Context, contents archive.Contents, shelf archive.Shelf, put func(...[]byte) error) error {
+	n, read := c.node, 0
+	check := func(hashes ...protocol.Hash) error {
+		return n.gatherInto(ctx, put, slices.DeleteFunc(slices.Clone(hashes), func(hash protocol.Hash) bool {
+			data, ok := n.stored(hash)
+			if read += len(data); read >= scrubBytesPerSecond/16 {
+				Sleep(ctx, time.Duration(read)*time.Second/scrubBytesPerSecond)
+				read = 0
+			}
+			return ok
+		}), blobsPerCall)
+	}
+	day, err := contents.Day(shelf, func(hash protocol.Hash) ([]byte, error) {
+		if err := check(hash); err != nil {
+			return nil, err
+		}
+		return n.Blob(ctx, hash)
+	})
+	if err == nil {
+		err = check(day.Lasting...)
+	}
+	for _, volume := range day.SerialHashes() {
+		var kept []protocol.Hash
+		if err == nil {
+			err = check(volume)
+		}
+		if err == nil {
+			kept, err = c.kept(ctx, volume)
+		}
+		if err == nil {
+			err = check(kept...)
+		}
+	}
+	return err
+}

@@ -1,0 +1,212 @@
+package faults
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/audit"
+	"korvane.example/korvane/internal/config"
+	"korvane.example/korvane/internal/localnet"
+	"korvane.example/korvane/internal/replay"
+	"korvane.example/korvane/internal/tape"
+	"korvane.example/korvane/internal/workload"
+	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/harness"
+)
+
+const day = 24 * time.Hour
+
+// tellOverDays plays a story on a cluster that settles once a day, and has no other traffic.
+func tellOverDays(t *testing.T, g protocol.Genesis, plot func(*story)) {
+	program := harness.Build(t, "korvane.example/korvane/test/faults/shortlog")
+	harness.AwaitRoom(t)
+	g.CycleMS, g.Securities = day.Milliseconds(), []string{"GILT"}
+	addOutsiders(&g, 3)
+	local, err := localnet.Create(filepath.Join(harness.Dir(t), "cluster"), g, localnet.Options{Binary: program, Env: []string{"GOMAXPROCS=4"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer local.Close()
+	// No cut-off comes by itself, for the next is always half a day away.
+	if err := local.Start(t.Context(), time.Now().Add(-day/2)); err != nil {
+		t.Fatal(err)
+	}
+	s := &story{
+		Stage: &replay.Stage{Local: local, Network: local.Network()}, t: t, ctx: t.Context(),
+		w: workload.New(workload.Spec{Members: []string{outsider(1)}, Securities: g.Securities}), client: client.New(local.Network()),
+	}
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		plot(s)
+		s.must(local.Err())
+	}()
+	<-ended
+	if s.client.Close(); s.err != nil {
+		t.Fatal(s.err)
+	}
+}
+
+// skipTo restarts everything with its clock moved on, and waits until so many cycles have settled.
+func (s *story) skipTo(cycles uint64) {
+	offset := time.Duration(cycles) * day
+	s.client.Close()
+	s.client = client.New(s.Network, client.ClockOffset(offset))
+	s.setClocks(offset, everyone...)
+	s.await("the days to pass", func() bool {
+		return !slices.ContainsFunc(s.infos(everyone), func(info client.Info) bool { return info.SettledCycle < cycles })
+	})
+}
+
+func (s *story) trade(id string, date protocol.Date, cash uint64) protocol.Obligation {
+	o := protocol.Obligation{Identity: protocol.Identity{TradeDate: date, Buyer: outsider(1), Seller: outsider(2), TradeID: id}, ISIN: "GILT", Quantity: 1, Cash: cash}
+	s.must(s.as(o.Buyer).SignObligation(&o))
+	s.must(s.as(o.Seller).SignObligation(&o))
+	return o
+}
+
+// wantAnswer submits an obligation, and checks the answer and then, once it is no longer lagging, the status.
+func (s *story) wantAnswer(o protocol.Obligation, want protocol.Answer, state client.State) {
+	buyer := s.as(o.Buyer)
+	answers, err := buyer.Submit(s.ctx, o)
+	s.must(err)
+	if a := answers[0]; a.Answer != want || a.Proof == nil || a.Forgotten() != (state == client.Forgotten) || a.Refused() != (state == client.Unknown) {
+		s.failf("trade %q got %+v, and not %+v", o.TradeID, a, want)
+	}
+	s.awaitState(o, state)
+}
+
+func (s *story) awaitState(o protocol.Obligation, state client.State) {
+	s.await("trade "+o.TradeID+" to be "+string(state), func() bool {
+		statuses, err := s.as(o.Buyer).Status(s.ctx, o.Identity)
+		s.must(err)
+		return statuses[0].State == state
+	})
+}
+
+// TestOldDatesAreForgottenAndStillAudited follows two trades from their day to the archive folder.
+func TestOldDatesAreForgottenAndStillAudited(t *testing.T) {
+	t.Parallel()
+	g := protocol.DefaultGenesis("retention")
+	g.TradeDays, g.CarryCycles, g.Shards = 1, 6, 2
+	tellOverDays(t, g, func(s *story) {
+		s.issue(protocol.Order{Ledger: protocol.TitleNet, Kind: protocol.Mint, ID: "bonds", Postings: []protocol.Posting{{Member: outsider(2), Asset: "GILT", Amount: 9}}})
+		s.issue(protocol.Order{Ledger: protocol.ReserveLedger, Kind: protocol.Mint, ID: "cash", Postings: []protocol.Posting{{Member: outsider(1), Asset: protocol.CashName, Amount: 90}}})
+		date := s.Network.Day(1)
+		paid, unpaid, late := s.trade("paid", date, 10), s.trade("unpaid", date, 1000), s.trade("late", date, 10)
+		first := protocol.Answer{Cycle: 1}
+		s.wantAnswer(paid, first, client.Pending)
+		s.wantAnswer(unpaid, first, client.Pending)
+
+		// The window has long passed the date, but one of its trades is still carried.
+		s.skipTo(5)
+		s.wantAnswer(paid, first, client.Settled)
+		s.wantAnswer(unpaid, first, client.Carried)
+		s.wantAnswer(late, protocol.Answer{Reason: protocol.StaleTradeDate}, client.Unknown)
+
+		forgotten := func() {
+			s.awaitState(paid, client.Forgotten)
+			for _, o := range []protocol.Obligation{paid, unpaid, late, s.trade("paid", date, 11)} {
+				s.wantAnswer(o, protocol.Answer{Reason: protocol.Forgotten}, client.Forgotten)
+			}
+		}
+		s.skipTo(8)
+		forgotten()
+		s.prune()
+		s.skipTo(16)
+		fresh := s.trade("fresh", s.Network.Day(17), 10)
+		s.wantAnswer(fresh, protocol.Answer{Cycle: 17}, client.Pending)
+		s.prune()
+		s.await("history to move to every archive folder", func() bool {
+			return !slices.ContainsFunc(everyone, func(id protocol.NodeID) bool { return s.logged(id, "moved history") == 0 })
+		})
+		for _, id := range everyone {
+			for _, folder := range s.files(id, "*/index/day-*") {
+				if filepath.Base(folder) < fmt.Sprintf("day-%d", s.Network.Day(9)) {
+					s.failf("%s still has %s", id, folder)
+				}
+			}
+		}
+
+		// So many nodes lose everything, one of a group at a time, that no quorum is without one of them.
+		var wiped nodes
+		for _, round := range []nodes{{authorities[0], titleNet[0], reserve[0]}, {authorities[1], titleNet[1], reserve[1]}, {authorities[2]}} {
+			s.rebuildWithArchive(round)
+			wiped = append(wiped, round...)
+		}
+		// The others lose their archives, so all of the distant past now comes from the rebuilt.
+		others := without(everyone, wiped...)
+		s.kill(others...)
+		for _, id := range others {
+			s.must(os.RemoveAll(filepath.Join(s.Local.DataDir(id), "archive")))
+		}
+		s.start(others...)
+		forgotten()
+		s.wantAnswer(fresh, protocol.Answer{Cycle: 17}, client.Pending)
+		s.skipTo(17)
+		s.awaitState(fresh, client.Settled)
+
+		var outcomes []string
+		for page, err := range s.as(paid.Buyer).Outcomes(s.ctx, client.Cursor{}, 8) {
+			s.must(err)
+			for _, o := range page.Outcomes {
+				if o.Final() {
+					outcomes = append(outcomes, o.TradeID+" "+string(o.State))
+				}
+			}
+		}
+		if want := []string{"paid settled", "unpaid rejected"}; !slices.Equal(outcomes, want) {
+			s.failf("the outcomes of forgotten days are %q", outcomes)
+		}
+		cycle, err := s.as(paid.Buyer).Cycle(s.ctx, 1)
+		if s.must(err); cycle.Attempts[len(cycle.Attempts)-1].Certificate == nil {
+			s.failf("the first cycle has no certificate")
+		}
+		if f := s.audited(); f.Saved != 3 || f.Settled != 2 || f.Rejected != 1 || f.Cycles != 17 {
+			s.failf("the audit found %+v", f)
+		}
+	})
+}
+
+// rebuildWithArchive wipes nodes, and waits until they have their retired history back as well.
+func (s *story) rebuildWithArchive(ids nodes) {
+	const complete = "all retired history is here"
+	s.kill(ids...)
+	s.each(s.Local.Wipe, ids...)
+	want := map[protocol.NodeID]int{}
+	for _, id := range ids {
+		want[id] = s.logged(id, complete) + len(tape.Names(s.Network, id.Group()))
+	}
+	s.start(ids...)
+	for _, id := range ids {
+		s.await("the archive folder to be fetched", func() bool { return s.logged(id, complete) >= want[id] })
+		if s.logged(id, "rebuilding from the peers' checkpoint") == 0 || len(s.files(id, "archive/segments/*")) == 0 {
+			s.failf("%s was not rebuilt from a checkpoint and the peers' archives", id)
+		}
+	}
+}
+
+// audited exports the whole history, and audits it.
+func (s *story) audited() *audit.Figures {
+	export := client.Export{Dir: s.t.TempDir()}
+	operator, err := config.ReadKey(s.Local.OperatorKeyPath(0))
+	s.must(err)
+	s.must(s.client.As(protocol.OperatorName(0), operator).Export(s.ctx, protocol.Council, export))
+	for _, ledger := range protocol.Ledgers {
+		issuer, err := s.Local.IssuerKey(ledger)
+		s.must(err)
+		s.must(s.client.As("", issuer).Export(s.ctx, ledger, export))
+	}
+	a, err := audit.New(s.Network, export.Dir)
+	s.must(err)
+	report, err := a.Run(s.ctx)
+	if s.must(err); !report.Passed {
+		s.failf("%v", report)
+	}
+	return report.Figures
+}
