@@ -9,6 +9,7 @@
 # KORVANE  the program to measure. The default is built from this checkout.
 # PEER     a command that is given each workload's folder as well, such as "../peers/postgres/run.sh -paced".
 # BOUND    the same for the value cases: a command that prints what could settle at best.
+# CONSOLE  anything, to keep an operator's console open during each run.
 # OUT      a folder in which to keep each record's attempts.csv, for bench/plot.py.
 set -euo pipefail
 
@@ -46,7 +47,7 @@ for case in "$@"; do
 	[[ $case != *-rtt ]] || rtt=30ms
 	history=
 	[[ $case != audit ]] || history=$work/history
-	"$korvane" replay --workload "$work/workload" --record "$work/record" --rtt $rtt --history "$history" >"$work/figures" 2>"$work/log" || { tail "$work/log"; exit 1; }
+	"$korvane" replay --workload "$work/workload" --record "$work/record" --rtt $rtt ${CONSOLE:+--console} --history "$history" >"$work/figures" 2>"$work/log" || { tail "$work/log"; exit 1; }
 	"$korvane" check --workload "$work/workload" --record "$work/record" >"$work/log" || { cat "$work/log"; exit 1; }
 
 	echo "== $case, seed $seed: the record keeps every promise"

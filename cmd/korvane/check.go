@@ -12,6 +12,9 @@ import (
 	"korvane.example/korvane/internal/workload"
 )
 
+// exitBroken tells a record that breaks a promise from one that cannot be read.
+const exitBroken = 3
+
 func checkCommand() *cobra.Command {
 	var (
 		workloadDir, recordDir string
@@ -23,9 +26,12 @@ func checkCommand() *cobra.Command {
 		Short: "Hold a replay's record against the promises",
 		Long: `Check works out from a workload and its record alone, with none of the service's logic,
 whether each promise was kept. It prints a verdict on each, with the first violations,
-and then the record's figures. It exits non-zero if any promise was broken.
+and then the record's figures.
 
-Where requests raced, it accepts any order that the recorded times allow.`,
+Where requests raced, it accepts any order that the recorded times allow.
+
+Exit codes: 0 every promise was kept; 1 the files cannot be read; 2 wrong usage; 3 a
+promise was broken.`,
 		Example: `  korvane check --workload hour --record hour-record
   korvane check --workload hour --record hour-record --json | jq .figures.finality`,
 		Args: cobra.NoArgs,
@@ -43,6 +49,7 @@ Where requests raced, it accepts any order that the recorded times allow.`,
 			if err != nil {
 				return err
 			}
+			options.Progress = cmd.ErrOrStderr()
 			report := check.Record(w, rec, options)
 			if asJSON {
 				out := json.NewEncoder(cmd.OutOrStdout())
@@ -52,7 +59,7 @@ Where requests raced, it accepts any order that the recorded times allow.`,
 				_, err = fmt.Fprint(cmd.OutOrStdout(), report)
 			}
 			if err == nil && !report.Passed {
-				err = errors.New("the record breaks a promise")
+				err = memberError{errors.New("the record breaks a promise"), exitBroken}
 			}
 			return err
 		},

@@ -3,9 +3,11 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"runtime"
 	"slices"
 	"strings"
@@ -14,10 +16,14 @@ import (
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/term"
 
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/check"
+	"korvane.example/korvane/internal/config"
+	"korvane.example/korvane/internal/console"
 	"korvane.example/korvane/internal/generate"
+	"korvane.example/korvane/internal/localnet"
 	"korvane.example/korvane/internal/replay"
 	"korvane.example/korvane/internal/workload"
 	"korvane.example/korvane/protocol"
@@ -42,21 +48,35 @@ const (
 var demoVictims = []workload.Target{{Group: workload.Authority, Node: 2}, {Group: workload.Authority, Node: 5}}
 
 func demoCommand() *cobra.Command {
-	return &cobra.Command{
+	var stay, asJSON bool
+	cmd := &cobra.Command{
 		Use:   "demo",
 		Short: "Watch a local cluster settle, abort and re-net, and outlive two authorities",
 		Long: `Demo starts 15 processes on this machine and settles a few full-sized cycles on
 them, in under a minute. On the way a member runs short and two authorities are
-killed. It then checks what the members saw, and leaves nothing behind.`,
+killed. It then checks what the members saw. All the while a web console shows it.
+
+At a terminal it then stays up, with light trading, until Ctrl-C. In the console you
+can kill nodes, cut them off and bring them back. It leaves nothing behind.
+
+Exit codes: 0 every promise was kept; 1 one was not, or the demo failed; 2 wrong usage.`,
+		Example: `  korvane demo
+  korvane demo --stay=false`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			d, err := newDemo(cmd.OutOrStdout(), runtime.GOMAXPROCS(0))
 			if err != nil {
 				return err
 			}
+			if d.stay = stay; asJSON {
+				d.out, d.events = cmd.ErrOrStderr(), json.NewEncoder(cmd.OutOrStdout())
+			}
 			return d.run(cmd.Context())
 		},
 	}
+	cmd.Flags().BoolVar(&stay, "stay", term.IsTerminal(int(os.Stdout.Fd())), "keep the cluster and its console up after the story; the default at a terminal")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print the console's address and the check's report as JSON, and the story on standard error")
+	return cmd
 }
 
 // A demo is a workload, and the telling of it.
@@ -66,6 +86,12 @@ type demo struct {
 	short   workload.Member
 	lots    []workload.Trade
 	remarks []remark
+
+	stay       bool
+	events     *json.Encoder // nil without --json
+	console    *console.Console
+	example    protocol.Identity // for the console to suggest
+	playground playground
 
 	mu  sync.Mutex
 	out io.Writer
@@ -134,20 +160,75 @@ Seven authorities govern, and four replicas each keep the bonds (TitleNet) and t
 
 Signing %s obligations and starting 15 processes...
 `, d.size.Members, thousands(d.size.Securities), thousands(d.size.Obligations), d.size.CycleMs/1000, thousands(len(d.w.Trades)))
-	result, err := replay.Run(ctx, d.w, replay.Options{During: d.tell})
+	dir, err := os.MkdirTemp("", "korvane-demo-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	defer func() {
+		if d.console != nil {
+			d.console.Close()
+		}
+	}()
+	result, err := replay.Run(ctx, d.w, replay.Options{Data: dir, During: d.tell})
 	if err != nil {
 		return err
 	}
 	report := check.Record(d.w, result.Record, check.Options{})
 	fmt.Fprintf(d.out, "\n%s", report)
-	if !report.Passed {
+	if d.announce("report", report); !report.Passed {
 		return errors.New("a promise was broken")
+	}
+	if d.stay {
+		if err := d.linger(ctx, dir); ctx.Err() == nil {
+			return err
+		}
 	}
 	return nil
 }
 
+func (d *demo) announce(name string, value any) {
+	if d.events != nil {
+		_ = d.events.Encode(map[string]any{name: value}) // Like the story, it may go unheard.
+	}
+}
+
+func (d *demo) openConsole(cluster *localnet.Cluster, listen string) (err error) {
+	o := console.Options{Network: cluster.Network(), Keys: config.WatchKeysBeside(cluster.GenesisPath()), Demo: true, Example: &d.example, Listen: listen}
+	if d.stay {
+		o.Controls = &d.playground
+	}
+	d.console, err = console.Start(o)
+	return err
+}
+
+// linger starts all 15 nodes again on their disks, with links that can be cut.
+func (d *demo) linger(ctx context.Context, dir string) error {
+	cluster, err := localnet.Open(dir, localnet.Options{Relays: true})
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	// The nodes may have other ports now, and the page has to keep its own.
+	d.console.Close()
+	if err := d.openConsole(cluster, strings.TrimPrefix(d.console.URL, "http://")); err != nil {
+		return err
+	}
+	if err := cluster.Start(ctx, time.Now()); err != nil {
+		return err
+	}
+	fmt.Fprintf(d.out, "\nAll 15 nodes are up again, and trading goes on. Kill some, or cut them off, at %s\nPress Ctrl-C to end.\n", d.console.URL)
+	return d.playground.run(ctx, cluster)
+}
+
 // tell follows the cluster as a member would, and says what it sees.
 func (d *demo) tell(ctx context.Context, stage *replay.Stage) error {
+	d.example = stage.Identity(&d.lots[demoLots-1])
+	if err := d.openConsole(stage.Local, anyLocalPort); err != nil {
+		return err
+	}
+	fmt.Fprintf(d.out, "\nWatch it in the console: %s\n", d.console.URL)
+	d.announce("console", d.console.URL)
 	say := func(text string) {
 		d.mu.Lock()
 		defer d.mu.Unlock()

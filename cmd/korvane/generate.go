@@ -11,6 +11,7 @@ import (
 func generateCommand() *cobra.Command {
 	o := generate.Defaults(generate.Brief)
 	var dir string
+	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "generate --workload DIR",
 		Short: "Make a seeded workload for korvane replay",
@@ -46,6 +47,7 @@ Faults, for a local cluster:
 				o.Short = generate.Defaults(o.Shape).Short
 			}
 			spareMemory()
+			o.Progress = cmd.ErrOrStderr()
 			w, err := generate.Workload(o)
 			if err != nil {
 				return err
@@ -53,9 +55,9 @@ Faults, for a local cluster:
 			if err := w.Save(dir); err != nil {
 				return err
 			}
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Wrote %d trades, %d events and %d faults over %d cycles to %s\n",
-				len(w.Trades), len(w.Events), len(w.Faults), o.Cycles, dir)
-			return err
+			return tell(cmd.OutOrStdout(), asJSON,
+				map[string]any{"workload": dir, "trades": len(w.Trades), "events": len(w.Events), "faults": len(w.Faults), "cycles": o.Cycles},
+				fmt.Sprintf("Wrote %d trades, %d events and %d faults over %d cycles to %s\n", len(w.Trades), len(w.Events), len(w.Faults), o.Cycles, dir))
 		},
 	}
 	flags := cmd.Flags()
@@ -73,6 +75,7 @@ Faults, for a local cluster:
 	flags.Uint64Var(&o.Seed, "seed", o.Seed, "seed of all random choices")
 	flags.StringVar((*string)(&o.Faults), "faults", string(o.Faults), "fault schedule: none, cutoff or random")
 	flags.Int64Var(&o.FaultGapMs, "fault-gap-ms", 0, "usual time from one random fault to the next (default one cycle)")
+	flags.BoolVar(&asJSON, "json", false, "print what was written as JSON")
 	cobra.CheckErr(cmd.MarkFlagRequired("workload"))
 	return cmd
 }

@@ -58,8 +58,8 @@ korvane replay --cluster needs genesis.json, members/ and issuers/.`,
 			if err := localnet.LayOut(f.dir, g, hosts); err != nil {
 				return err
 			}
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Wrote the genesis, the keys and %d nodes' folders to %s\n", len(hosts), f.dir)
-			return err
+			return tell(cmd.OutOrStdout(), f.json, map[string]any{"dir": f.dir, "nodes": len(hosts)},
+				fmt.Sprintf("Wrote the genesis, the keys and %d nodes' folders to %s\n", len(hosts), f.dir))
 		},
 	}
 	f.define(cmd)

@@ -34,7 +34,6 @@ func commands() []*cobra.Command {
 		nodeCommand(),
 		generateCommand(),
 		checkCommand(),
-		evidenceCommand(),
 	}
 }
 
@@ -54,25 +53,30 @@ func main() {
 	os.Exit(run(ctx, os.Args[1:]))
 }
 
-func run(ctx context.Context, args []string) int {
-	// Cobra checks a command's flags and arguments before it starts it, so an
-	// earlier error is one of usage.
-	started := false
+func rootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "korvane",
 		Short:         "Clear trades, and settle them on two ledgers at once or not at all",
 		SilenceUsage:  true,
 		SilenceErrors: true,
-		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
-			err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
-			started = err == nil
-			return err
-		},
 	}
 	addGroup(root, "Run and test a network:", commands())
 	addGroup(root, "Set one up and audit it, as one of its parties:", operatorCommands())
+	addGroup(root, "Watch it:", []*cobra.Command{statusCommand(), consoleCommand(), evidenceCommand()})
 	addGroup(root, "Change it, as an authority's operator:", governanceCommands())
 	addGroup(root, "Use it, as a member or an issuer:", memberCommands())
+	return root
+}
+
+func run(ctx context.Context, args []string) int {
+	// Cobra checks a command's flags and arguments before it starts it, so an
+	// earlier error is one of usage.
+	root, started := rootCommand(), false
+	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+		err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
+		started = err == nil
+		return err
+	}
 	root.SetArgs(args)
 
 	cmd, err := root.ExecuteContextC(ctx)

@@ -16,7 +16,7 @@ func replayCommand() *cobra.Command {
 	var (
 		o                      replay.Options
 		workloadDir, recordDir string
-		asJSON                 bool
+		asJSON, withConsole    bool
 	)
 	cmd := &cobra.Command{
 		Use:   "replay --workload DIR --record DIR",
@@ -53,6 +53,9 @@ and fails.`,
 				}
 			}
 			o.Progress = cmd.ErrOrStderr()
+			if withConsole {
+				defer keepConsoleOpen(cmd, &o)()
+			}
 			result, failure := replay.Run(cmd.Context(), w, o)
 			if result == nil {
 				return failure
@@ -86,6 +89,7 @@ and fails.`,
 	flags.IntVar(&o.Shards, "shards", 0, "intake shards at each authority (default 1, or one for each worker)")
 	flags.IntVar(&o.Workers, "workers", 0, "worker processes at each authority; with 0 it is one process")
 	flags.BoolVar(&o.Feeds, "feeds", false, "have every member follow its outcomes meanwhile, and check them")
+	flags.BoolVar(&withConsole, "console", false, "keep an operator's console open on the cluster, as a browser would")
 	flags.BoolVar(&asJSON, "json", false, "print the figures as JSON")
 	cobra.CheckErr(cmd.MarkFlagRequired("workload"))
 	return cmd

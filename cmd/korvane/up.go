@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -22,6 +23,7 @@ const upReadyWait = 5 * time.Minute
 // upFlags describe the cluster that korvane up is to run, or korvane init to lay out.
 type upFlags struct {
 	dir, exclusion              string
+	json                        bool
 	cycle                       time.Duration
 	members, securities, shards int
 	workers, carry              int
@@ -37,6 +39,8 @@ interrupted.
 
 The first run makes the keys and the genesis in --dir. Later runs go on with the
 data that is there, under the rules with which it was made, and with the same workers.`,
+		Example: `  korvane up
+  korvane up --dir trial --cycle 2s --members 10 --workers 2`,
 		Args: cobra.NoArgs,
 		RunE: f.run,
 	}
@@ -54,6 +58,7 @@ func (f *upFlags) define(cmd *cobra.Command) {
 	flags.IntVar(&f.shards, "shards", 0, "number of intake shards (default 1, or one for each worker)")
 	flags.IntVar(&f.workers, "workers", 0, "worker processes at each authority; with 0 it is one process")
 	flags.IntVar(&f.carry, "carry", protocol.DefaultGenesis("").CarryCycles, "further cycles in which an obligation is tried before it is rejected")
+	flags.BoolVar(&f.json, "json", false, "describe the network as JSON")
 }
 
 func (f *upFlags) run(cmd *cobra.Command, _ []string) error {
@@ -73,7 +78,9 @@ func (f *upFlags) run(cmd *cobra.Command, _ []string) error {
 		if err != nil {
 			return err
 		}
-		describeCluster(cmd.OutOrStdout(), cluster)
+		if err := describeCluster(cmd.OutOrStdout(), cluster, f.json); err != nil {
+			return err
+		}
 	}
 	<-ctx.Done()
 	cmd.PrintErrln("Stopping. The data stays in", f.dir)
@@ -139,7 +146,26 @@ func exampleISIN(n int) string {
 	return fmt.Sprintf("XS%09d%d", n, (10-sum%10)%10)
 }
 
-func describeCluster(out io.Writer, c *localnet.Cluster) {
+// A runningProcess is a node or a worker, as korvane up lists it.
+type runningProcess struct {
+	Name    string `json:"name"`
+	API     string `json:"api"`
+	Metrics string `json:"metrics"`
+	PID     int    `json:"pid"`
+	Log     string `json:"log"`
+}
+
+func describeCluster(out io.Writer, c *localnet.Cluster, asJSON bool) error {
+	var processes []runningProcess
+	for _, id := range localnet.All() {
+		for _, name := range c.Processes(id) {
+			p, _ := c.Process(name)
+			processes = append(processes, runningProcess{name.String(), "https://" + p.APIAddress(), "http://" + p.DebugAddress() + "/metrics", p.Usage().PID, p.LogPath()})
+		}
+	}
+	if asJSON {
+		return json.NewEncoder(out).Encode(map[string]any{"genesis": c.GenesisPath(), "processes": processes})
+	}
 	n := c.Network()
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(w, "Ready: %d members, %d securities, and a cut-off every %v.\n\n",
@@ -148,12 +174,9 @@ func describeCluster(out io.Writer, c *localnet.Cluster) {
 	fmt.Fprintf(w, "members' keys\t%s\n", filepath.Dir(c.MemberKeyPath("")))
 	fmt.Fprintf(w, "issuers' keys\t%s\n\n", filepath.Dir(c.IssuerKeyPath(protocol.TitleNet)))
 	fmt.Fprintln(w, "node\tAPI\tpid\tlog")
-	for _, id := range localnet.All() {
-		for _, name := range c.Processes(id) {
-			p, _ := c.Process(name)
-			fmt.Fprintf(w, "%s\thttps://%s\t%d\t%s\n", name, p.APIAddress(), p.Usage().PID, p.LogPath())
-		}
+	for _, p := range processes {
+		fmt.Fprintf(w, "%s\t%s\t%d\t%s\n", p.Name, p.API, p.PID, p.Log)
 	}
-	fmt.Fprintln(w, "\nPress Ctrl-C to stop.")
-	w.Flush()
+	fmt.Fprintln(w, "\nWatch it with korvane status or korvane console. Press Ctrl-C to stop.")
+	return w.Flush()
 }

@@ -8,8 +8,11 @@ package check
 
 import (
 	"fmt"
+	"io"
 	"strings"
+	"sync/atomic"
 
+	"korvane.example/korvane/internal/progress"
 	"korvane.example/korvane/internal/workload"
 )
 
@@ -60,6 +63,8 @@ type Options struct {
 	// OutsideFaults says that nodes or links failed in ways that faults.csv does not list. Cycles may then take
 	// any number of attempts, and one replica of each ledger is enough in the final balances.
 	OutsideFaults bool
+	// Progress is where progress is shown, if anywhere.
+	Progress io.Writer
 }
 
 // checker is what has been learnt of a record so far.
@@ -85,18 +90,19 @@ func Record(w *workload.Workload, rec *workload.Record, o Options) Report {
 	for i := range report.Findings {
 		c.findings[report.Findings[i].Promise] = &report.Findings[i]
 	}
-	c.checkAttempts()
-	c.checkOutcomes()
-	// The figures take as much memory as checking the outcomes does, so they come after it.
 	figures := make(chan workload.Figures, 1)
-	go func() { figures <- workload.Summarize(w, rec) }()
-	c.openBooks()
-	c.checkEvents()
-	c.checkSettlement()
-	c.checkDebitEvents()
-	c.checkRefusals()
-	c.checkReads()
-	c.checkFinalBalances()
+	steps := []func(){
+		c.checkAttempts, c.checkOutcomes,
+		// The figures take as much memory as checking the outcomes does, so they come after it.
+		func() { go func() { figures <- workload.Summarize(w, rec) }() },
+		c.openBooks, c.checkEvents, c.checkSettlement, c.checkDebitEvents, c.checkRefusals, c.checkReads, c.checkFinalBalances,
+	}
+	var done atomic.Int64
+	defer progress.Show(o.Progress, "Checking", func() (int64, int64) { return done.Load(), int64(len(steps)) })()
+	for _, step := range steps {
+		step()
+		done.Add(1)
+	}
 
 	for _, f := range report.Findings {
 		report.Passed = report.Passed && f.Violations == 0

@@ -200,11 +200,13 @@ type State struct {
 	First     uint64            `json:"first"`
 	Final     uint64            `json:"final"`
 
-	User    string             `json:"user"`
-	Token   string             `json:"token"`
-	Demo    bool               `json:"demo"`
-	Harmed  []string           `json:"harmed"`
-	Example *protocol.Identity `json:"example"`
+	User  string `json:"user"`
+	Token string `json:"token"`
+	Demo  bool   `json:"demo"`
+	// Controls says that the demo has them. Harmed is null while they are locked.
+	Controls bool               `json:"controls"`
+	Harmed   []string           `json:"harmed"`
+	Example  *protocol.Identity `json:"example"`
 }
 
 func (c *Console) state(r *http.Request, s *session) (any, error) {
@@ -215,7 +217,7 @@ func (c *Console) state(r *http.Request, s *session) (any, error) {
 		User: s.user, Token: s.token, Demo: c.options.Demo, Example: c.options.Example,
 	}
 	if c.options.Controls != nil {
-		state.Harmed = c.options.Controls.Harmed()
+		state.Controls, state.Harmed = true, c.options.Controls.Harmed()
 	}
 	return state, nil
 }

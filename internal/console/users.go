@@ -46,21 +46,27 @@ func ReadUsers(path string) (Users, error) {
 	return users, nil
 }
 
-// SetUser adds a user to a file, which need not exist, or changes one's password.
-func SetUser(path, name, password string) error {
+// Set adds a user, or changes one's password.
+func (u Users) Set(name, password string) (err error) {
 	switch {
 	case !userName.MatchString(name):
 		return errors.New("a name has up to 64 letters, digits, and any of _ . @ -")
 	case len(password) < minPassword || len(password) > maxPassword:
 		return fmt.Errorf("a password has from %d to %d bytes", minPassword, maxPassword)
 	}
+	u[name], err = bcrypt.GenerateFromPassword([]byte(password), hashCost)
+	return err
+}
+
+// SetUser does the same in a file, which need not exist.
+func SetUser(path, name, password string) error {
 	users, err := ReadUsers(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		users = Users{}
 	} else if err != nil {
 		return err
 	}
-	if users[name], err = bcrypt.GenerateFromPassword([]byte(password), hashCost); err != nil {
+	if err := users.Set(name, password); err != nil {
 		return err
 	}
 	var text []byte

@@ -10,9 +10,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"slices"
+	"sync/atomic"
 
+	"korvane.example/korvane/internal/progress"
 	"korvane.example/korvane/internal/workload"
 )
 
@@ -57,6 +60,8 @@ type Options struct {
 	Seed        uint64
 	Faults      Faults
 	FaultGapMs  int64 // The mean time from one random fault to the next, or 0 for one cycle.
+	// Progress is where progress is shown, if anywhere.
+	Progress io.Writer
 }
 
 // Defaults returns twelve cycles of the brief's size. Shapes that are about one kind of shortfall get no others.
@@ -113,8 +118,11 @@ func Workload(o Options) (*workload.Workload, error) {
 	w.Trades = make([]workload.Trade, 0, o.Obligations*o.Cycles)
 	m := newMarket(o, w)
 	m.prospects = make([]prospect, 0, cap(w.Trades))
+	var cycles atomic.Int64
+	defer progress.Show(o.Progress, "Making cycles", func() (int64, int64) { return cycles.Load(), int64(o.Cycles) })()
 	for m.cycle = range o.Cycles {
 		m.tradeCycle()
+		cycles.Add(1)
 	}
 	m.drafts = nil
 	if o.Shape == Tight {

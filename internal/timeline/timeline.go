@@ -165,8 +165,11 @@ func (r *Recorder) begin(now time.Time, at float64) {
 	switch {
 	case times == nil:
 		times = &Times{Cycle: cycle}
-		if seen := r.cuts[cycle%recent]; seen.number == cycle && at != 0 {
-			times.Cut = seen.at
+		// A later cut closes this cycle too.
+		for number := cycle; number <= min(o.Closed, cycle+recent) && times.Cut == 0 && at != 0; number++ {
+			if seen := r.cuts[number%recent]; seen.number == number {
+				times.Cut = seen.at
+			}
 		}
 		r.cycles[cycle] = times
 		if len(r.cycles) > Kept+recent {

@@ -39,7 +39,7 @@ export function verdict({ state: { status }, cycles }) {
       : figure("to the next cut-off", next > 0 ? `${Math.ceil(next / 1000)} s` : undefined));
 }
 
-export function groups({ state: { status, harmed, demo } }) {
+export function groups({ state: { status, harmed, controls } }) {
   const control = (node, action, label) => h("button", { "data-node": node.name, "data-action": action, "aria-label": `${label} ${node.name}` }, label);
   return [status.groups.map(g => h("section.card",
     heading(g.name, `${g.signing} of ${g.nodes.length} signing`,
@@ -49,7 +49,7 @@ export function groups({ state: { status, harmed, demo } }) {
       h("strong", i), h("span.health", node.health),
       node.workers > 0 && h("div.workers", `${node.live_workers ?? 0}/${node.workers} workers`),
       harmed && h("div.controls", harmed.includes(node.name) ? control(node, "restore", "bring back") : [control(node, "kill", "kill"), control(node, "cut", "cut")])))))),
-  demo && h("p.hint", harmed ? "Kill a node or cut its links, and watch. With fewer than a quorum, cycles wait; bring one back, and they all settle."
+  controls && h("p.hint", harmed ? "Kill a node or cut its links, and watch. With fewer than a quorum, cycles wait; bring one back, and they all settle."
     : "When the demo has told its story, you can kill nodes and cut them off here.")];
 }
 

@@ -1,0 +1,121 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/config"
+	"korvane.example/korvane/internal/status"
+	"korvane.example/korvane/protocol"
+)
+
+// The exit codes of status, beside exitNoAnswer.
+const (
+	exitNotSettling = 3
+	exitAtRisk      = 5
+)
+
+// watchFlags name a network, and the authorities whose own word may be read.
+type watchFlags struct {
+	genesis string
+	keys    []string
+}
+
+func (f *watchFlags) define(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&f.genesis, "genesis", filepath.Join("korvane-data", "genesis.json"), "the network's genesis `file`")
+	flags.StringArrayVar(&f.keys, "key", nil, "an authority's watch key `file` (default: those of any authority-N folders beside the genesis)")
+}
+
+func (f *watchFlags) read() (*protocol.Network, []config.WatchKey, error) {
+	network, err := config.ReadGenesis(f.genesis)
+	if err != nil || len(f.keys) == 0 {
+		return network, config.WatchKeysBeside(f.genesis), err
+	}
+	keys := make([]config.WatchKey, len(f.keys))
+	for i, path := range f.keys {
+		if keys[i], err = config.ReadWatchKey(path); err != nil {
+			return nil, nil, err
+		}
+	}
+	return network, keys, nil
+}
+
+// tell prints a command's result: the value with --json, and otherwise the text.
+func tell(out io.Writer, asJSON bool, value any, text string) error {
+	if asJSON {
+		return json.NewEncoder(out).Encode(value)
+	}
+	_, err := io.WriteString(out, text)
+	return err
+}
+
+func statusCommand() *cobra.Command {
+	var (
+		f       watchFlags
+		timeout time.Duration
+		asJSON  bool
+	)
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Say whether cycles are settling, what they wait for, and how many signers can be lost",
+		Long: `Status asks all 15 nodes how far they are and whom they hear. It needs no key, and
+works when the network does not. An authority's watch key adds whose answer the
+council is waiting for, and the age of the oldest lock.
+
+Exit codes: 0 settling, with a signer to spare in each group; 1 failed here; 2 wrong
+usage; 3 not settling; 4 no node answered; 5 settling, but with a warning, such as
+no spare signer or a node that has lied.`,
+		Example: `  korvane status
+  korvane status --genesis genesis.json --key watch.key
+  korvane status --json | jq '.groups[] | {name, spare}'`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			network, keys, err := f.read()
+			if err != nil {
+				return err
+			}
+			c := client.New(network)
+			defer c.Close()
+			var watchers []*client.Watcher
+			for _, key := range keys {
+				watchers = append(watchers, c.AsWatcher(key.Node, key.Signer()))
+			}
+			ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
+			defer cancel()
+			report := status.Take(ctx, c, watchers...)
+			if err := errors.Join(cmd.Context().Err(), tell(cmd.OutOrStdout(), asJSON, report, report.String())); err != nil {
+				return err
+			}
+			if code := statusCode(report); code != 0 {
+				return reported{memberError{fmt.Errorf("the network is %s", report.State), code}}
+			}
+			return nil
+		},
+	}
+	f.define(cmd)
+	cmd.Flags().DurationVar(&timeout, "timeout", 3*time.Second, "how long to wait for a node that is silent")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")
+	return cmd
+}
+
+func statusCode(r status.Report) int {
+	switch {
+	case r.State == status.Unreachable:
+		return exitNoAnswer
+	case r.State != status.Settling:
+		return exitNotSettling
+	case len(r.Warnings) > 0:
+		return exitAtRisk
+	}
+	return 0
+}

@@ -1,0 +1,75 @@
+# Alert rules for Korvane's nodes. docs/OPERATING.md says what to do about each.
+# The times suit cycles of five minutes. test/operator raises every one on a real cluster.
+groups:
+  - name: korvane
+    rules:
+      - alert: KorvaneNodeLied
+        expr: korvane_lies > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} holds proof that {{ $labels.liar }} signed contradictory statements."
+          action: Keep the proof, from korvane evidence --json, and move to replace that node.
+
+      - alert: KorvaneOldLock
+        expr: korvane_oldest_lock_seconds > 5
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Members' assets may have been locked for {{ $value | humanizeDuration }}, by {{ $labels.instance }}."
+          action: Only a certificate unlocks them. korvane status says whom it waits for.
+
+      - alert: KorvaneCycleLate
+        expr: korvane_cycle_late_seconds > 5 and korvane_ready == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "A cycle is {{ $value | humanizeDuration }} past its cut-off at {{ $labels.instance }}."
+          action: korvane status says what it waits for.
+
+      - alert: KorvaneNoQuorum
+        expr: korvane_spare_signers < 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} hears too few {{ $labels.group }} nodes for a quorum."
+          action: If other nodes say the same, nothing settles until one comes back. If not, check this node's links.
+
+      - alert: KorvaneNoSpareSigner
+        expr: korvane_spare_signers == 0
+        for: 2m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} hears a bare quorum of {{ $labels.group }} nodes."
+          action: One more loss stops settlement. Put off any maintenance, and bring a node back.
+
+      - alert: KorvaneShardUnserved
+        expr: korvane_unserved_shards > 0
+        for: 1m
+        labels: {severity: warn}
+        annotations:
+          summary: "No process of {{ $labels.instance }} answers for {{ $value }} of its shards."
+          action: Start the worker again, or start another with the same shards.
+
+      - alert: KorvaneDiskLow
+        expr: korvane_disk_free_bytes / korvane_disk_size_bytes < 0.15
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left."
+          action: A node that cannot write stops. Give it more room, and delete nothing from its data folder.
+
+      - alert: KorvaneNotReady
+        expr: korvane_ready == 0
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} has not caught up, and so does not sign."
+          action: It needs to hear a quorum of its group. Read its log.
+
+      - alert: KorvaneDown
+        expr: up{job="korvane"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          action: Read the end of its log, and start it again.

@@ -1,0 +1,157 @@
+package operator
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/config"
+	"korvane.example/korvane/internal/localnet"
+	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/harness"
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+// hung is when a wait is given up. It is no promise of speed.
+const hung = 3 * time.Minute
+
+const (
+	ada, bob = "Ada", "Bob"
+	// hostile is a name that would run, if the page ever took it for markup.
+	hostile = `<img src=x onerror=alert(1)>`
+	bond    = "XS0000000009"
+)
+
+var (
+	ours    = protocol.Council.Node(0)
+	reserve = []protocol.NodeID{protocol.ReserveLedger.Node(0), protocol.ReserveLedger.Node(1), protocol.ReserveLedger.Node(2), protocol.ReserveLedger.Node(3)}
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func await(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for end := time.Now().Add(hung); !done(); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatal("gave up waiting for ", what)
+		}
+	}
+}
+
+// need returns the path of a program that the project does not build.
+func need(t *testing.T, name string) string {
+	t.Helper()
+	path, err := exec.LookPath(name)
+	if err != nil && os.Getenv("CI") == "" {
+		t.Skipf("it needs %s", name)
+	}
+	check(t, err)
+	return path
+}
+
+type cluster struct {
+	*localnet.Cluster
+	t   *testing.T
+	dir string
+	sdk *client.Client
+}
+
+// create lays out a cluster whose locks have no deadline, so that a stall stays as it fell.
+func create(t *testing.T, o localnet.Options) *cluster {
+	if testing.Short() {
+		t.Skip("it runs a cluster")
+	}
+	o.Binary, o.Env = harness.Korvane(t), []string{"GOMAXPROCS=4"}
+	harness.AwaitRoom(t)
+	g := protocol.DefaultGenesis("test")
+	g.CycleMS, g.DeadlineMS, g.CarryCycles, g.Securities = 500, time.Hour.Milliseconds(), 1, []string{bond}
+	g.Members = []protocol.MemberInfo{{Name: ada}, {Name: bob}, {Name: hostile}}
+	c := &cluster{t: t, dir: harness.Dir(t)}
+	var err error
+	c.Cluster, err = localnet.Create(filepath.Join(c.dir, "korvane-data"), g, o)
+	check(t, err)
+	t.Cleanup(func() { check(t, errors.Join(c.Close(), c.Err())) })
+	return c
+}
+
+// start begins with so many cycles already due.
+func (c *cluster) start(overdue int) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), hung)
+	defer cancel()
+	check(c.t, c.Start(ctx, time.Now().Add(-time.Duration(int64(overdue)*c.Network().CycleMS)*time.Millisecond)))
+	c.sdk = client.New(c.Network())
+	c.t.Cleanup(c.sdk.Close)
+}
+
+func (c *cluster) each(do func(protocol.NodeID) error, ids ...protocol.NodeID) {
+	c.t.Helper()
+	for _, id := range ids {
+		check(c.t, do(id))
+	}
+}
+
+func (c *cluster) as(member string) *client.Handle {
+	key, err := config.ReadKey(c.MemberKeyPath(member))
+	check(c.t, err)
+	return c.sdk.As(member, key)
+}
+
+func (c *cluster) mint(ledger protocol.Group, member, asset string, amount uint64) {
+	key, err := c.IssuerKey(ledger)
+	check(c.t, err)
+	issuer := c.sdk.As("", key)
+	order := protocol.Order{Ledger: ledger, Kind: protocol.Mint, ID: member, Postings: []protocol.Posting{{Member: member, Asset: asset, Amount: amount}}}
+	check(c.t, issuer.SignOrder(&order))
+	_, err = issuer.PlaceOrders(c.t.Context(), ledger, order)
+	check(c.t, err)
+}
+
+// buy has a member buy one bond from Bob.
+func (c *cluster) buy(buyer, id string, cash uint64) protocol.Identity {
+	o := protocol.Obligation{Identity: protocol.Identity{TradeDate: protocol.DateOf(time.Now()), Buyer: buyer, Seller: bob, TradeID: id}, ISIN: bond, Quantity: 1, Cash: cash}
+	check(c.t, errors.Join(c.as(buyer).SignObligation(&o), c.as(bob).SignObligation(&o)))
+	_, err := c.as(bob).Submit(c.t.Context(), o)
+	check(c.t, err)
+	return o.Identity
+}
+
+// korvane runs a command to its end, in the folder that holds korvane-data.
+func (c *cluster) korvane(stdin string, args ...string) (out string, code int) {
+	cmd := exec.CommandContext(c.t.Context(), harness.Korvane(c.t), args...)
+	cmd.Dir, cmd.Stdin = c.dir, strings.NewReader(stdin)
+	text, _ := cmd.CombinedOutput()
+	return string(text), cmd.ProcessState.ExitCode()
+}
+
+// serve starts a program that runs until the test ends, and returns the lines that it prints.
+func serve(t *testing.T, dir, program string, args ...string) *bufio.Scanner {
+	cmd := exec.Command(program, args...)
+	cmd.Dir, cmd.Stderr = dir, t.Output()
+	out, err := cmd.StdoutPipe()
+	check(t, err)
+	check(t, cmd.Start())
+	t.Cleanup(func() {
+		check(t, cmd.Process.Signal(os.Interrupt))
+		_, _ = io.Copy(io.Discard, out)
+		if err := cmd.Wait(); err != nil {
+			t.Errorf("%s ends with %v", cmd, err)
+		}
+	})
+	lines := bufio.NewScanner(out)
+	lines.Buffer(nil, 1<<20)
+	return lines
+}
