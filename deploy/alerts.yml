@@ -1,5 +1,5 @@
 # Alert rules for Korvane's nodes. docs/OPERATING.md says what to do about each.
-# The times suit cycles of five minutes. test/operator raises every one on a real cluster.
+# The times suit cycles of five minutes. test/watch raises every one on a real cluster.
 groups:
   - name: korvane
     rules:

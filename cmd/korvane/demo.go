@@ -170,7 +170,7 @@ Signing %s obligations and starting 15 processes...
 			d.console.Close()
 		}
 	}()
-	result, err := replay.Run(ctx, d.w, replay.Options{Data: dir, During: d.tell})
+	result, err := replay.Run(ctx, d.w, replay.Options{Data: dir, During: d.tell, Adjust: func(g *protocol.Genesis, _ *localnet.Options) { g.Name = "demo" }})
 	if err != nil {
 		return err
 	}
@@ -252,7 +252,7 @@ func (d *demo) tell(ctx context.Context, stage *replay.Stage) error {
 			if err != nil {
 				return err
 			}
-			text := describeCycle(n, cycle, finality)
+			text := describeCycle(cycle, finality)
 			if n >= demoShortCycle {
 				lots, err := d.describeLots(ctx, stage, cycle.Number)
 				if err != nil {
@@ -269,10 +269,10 @@ func (d *demo) tell(ctx context.Context, stage *replay.Stage) error {
 	return voices.Wait()
 }
 
-func describeCycle(n int, cycle client.Cycle, finality time.Duration) string {
+func describeCycle(cycle client.Cycle, finality time.Duration) string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "Cycle %d: %s obligations are final on both ledgers, %d ms after the cut-off.",
-		n, thousands(int(cycle.Settled)), finality.Milliseconds())
+		cycle.Number, thousands(int(cycle.Settled)), finality.Milliseconds())
 	for _, a := range cycle.Attempts {
 		var signers []string
 		for _, share := range a.Certificate.Shares {

@@ -36,7 +36,7 @@ func olive(t *testing.T) Users {
 	return Users{"olive": hash}
 }
 
-// options are for a network whose nodes are all down. test/operator has the console of one that runs.
+// options are for a network whose nodes are all down. test/watch has the console of one that runs.
 func options(t *testing.T) Options {
 	g := protocol.DefaultGenesis("test")
 	g.Members, g.Securities = []protocol.MemberInfo{{Name: "Ada"}, {Name: "Bob"}}, []string{"XS0000000009"}

@@ -19,7 +19,7 @@ export function account({ state }) {
   return [
     h("span.muted", state.status.network), h("span.spacer"),
     h("span.muted", state.status.council ? `as ${state.status.council.source} sees it` : "no authority of ours answers, so cycles and locks may be old"),
-    state.demo ? h("span.pill.undecided", "demo") : [h("span", state.user), h("button", { "data-logout": "" }, "Log out")],
+    state.demo ? h("span.pill.undecided", "no login") : [h("span", state.user), h("button", { "data-logout": "" }, "Log out")],
   ];
 }
 
@@ -60,7 +60,7 @@ export function finality({ cycles, selected }, width) {
   // After an outage, only a logarithmic scale still shows the ordinary cycles.
   const wide = most > 20 * times[0], low = Math.ceil(Math.log10(times[0])) - 1, high = Math.ceil(Math.log10(most)), gap = step(most, 4);
   const ticks = wide ? Array.from({ length: high - low + 1 }, (_, i) => 10 ** (low + i)) : Array.from({ length: Math.ceil(most / gap) + 1 }, (_, i) => i * gap);
-  return [heading("Cut-off to finality", `median ${rank(0.5)} · p99 ${rank(0.99)}`, h("span.legend", h("span.retried", "several attempts"))), bars({
+  return [heading("Cut-off to finality", `median ${rank(0.5)} · p99 ${rank(0.99)}`, done.some(c => c.attempts.length > 1) && h("span.legend", h("span.retried", "several attempts"))), bars({
     width, ticks, format: duration, selected: selected?.cycle,
     scale: ms => wide ? (Math.log10(ms) - low) / (high - low) : ms / ticks.at(-1),
     points: done.map(c => ({ cycle: c.cycle, value: finalityOf(c), kind: c.attempts.length > 1 ? "retried" : "lock", label: finalityOf(c) ? duration(finalityOf(c)) : "not timed" })),

@@ -1,4 +1,4 @@
-package operator
+package watch
 
 import (
 	"encoding/json"
