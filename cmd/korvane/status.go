@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -90,9 +89,7 @@ no spare signer or a node that has lied.`,
 			for _, key := range keys {
 				watchers = append(watchers, c.AsWatcher(key.Node, key.Signer()))
 			}
-			ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
-			defer cancel()
-			report := status.Take(ctx, c, watchers...)
+			report := status.Take(cmd.Context(), c, timeout, watchers...)
 			if err := errors.Join(cmd.Context().Err(), tell(cmd.OutOrStdout(), asJSON, report, report.String())); err != nil {
 				return err
 			}

@@ -82,15 +82,13 @@ func (f *feed) view() *view {
 // next keeps what it cannot renew, since old figures say more in an outage than none.
 func (f *feed) next(v view) *view {
 	defer func() { v.at = time.Now() }()
-	ctx, cancel := context.WithTimeout(context.Background(), nodePatience)
-	defer cancel()
-	v.report, v.source = status.Take(ctx, f.client, f.watchers...), nil
+	v.report, v.source = status.Take(context.Background(), f.client, nodePatience, f.watchers...), nil
 	if v.report.Council == nil {
 		return &v
 	}
 	v.source = f.watchers[slices.IndexFunc(f.watchers, func(o *client.Watcher) bool { return o.Node.String() == v.report.Council.Source })]
 
-	ctx, cancel = context.WithTimeout(context.Background(), nodePatience)
+	ctx, cancel := context.WithTimeout(context.Background(), nodePatience)
 	defer cancel()
 	v.readTimelines(ctx)
 	if exposure, err := v.source.Exposure(ctx); err == nil {

@@ -179,11 +179,11 @@ func (r *Report) addShards(s *survey) {
 
 // addCouncil takes the word of the first authority that signs or, if none does, that answered.
 func (r *Report) addCouncil(s *survey) *pb.GetOverviewResponse {
-	for _, id := range nodesOf(protocol.Council, func(id protocol.NodeID) bool { return s.refused[id] }) {
-		r.Warnings = append(r.Warnings, fmt.Sprintf("%s refuses the watch key: it is not that node's, or one of the two clocks is wrong.", id))
-	}
 	told := nodesOf(protocol.Council, func(id protocol.NodeID) bool { return s.overviews[id] != nil })
 	if len(told) == 0 {
+		for _, id := range nodesOf(protocol.Council, func(id protocol.NodeID) bool { return s.refused[id] }) {
+			r.Warnings = append(r.Warnings, fmt.Sprintf("%s refuses the watch key: it is not that node's, or one of the two clocks is wrong.", id))
+		}
 		return nil
 	}
 	id := told[max(0, slices.IndexFunc(told, func(id protocol.NodeID) bool { return s.health(id) == Signing }))]

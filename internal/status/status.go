@@ -107,9 +107,21 @@ type survey struct {
 	refused   [protocol.Authorities]bool
 }
 
-// Take asks every node at once, and waits for those that are silent until ctx ends.
-func Take(ctx context.Context, c *client.Client, watchers ...*client.Watcher) Report {
-	s := survey{network: c.Network(), at: time.Now()}
+// Take asks every node at once, and waits so long for those that are silent.
+func Take(ctx context.Context, c *client.Client, patience time.Duration, watchers ...*client.Watcher) Report {
+	for {
+		// If the answers told of a node that has been replaced, it was its predecessor that was asked.
+		epoch := c.Network().Epoch()
+		if s := ask(ctx, c, patience, watchers); c.Network().Epoch() == epoch {
+			return s.judge()
+		}
+	}
+}
+
+func ask(ctx context.Context, c *client.Client, patience time.Duration, watchers []*client.Watcher) *survey {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	s := &survey{network: c.Network(), at: time.Now()}
 	var calls sync.WaitGroup
 	var mu sync.Mutex
 	for id := range protocol.NodeID(protocol.Nodes) {
@@ -134,5 +146,5 @@ func Take(ctx context.Context, c *client.Client, watchers ...*client.Watcher) Re
 		})
 	}
 	calls.Wait()
-	return s.judge()
+	return s
 }

@@ -75,6 +75,10 @@ func TestStatusSaysWhatCyclesWaitFor(t *testing.T) {
 	c.says(3, "LATE", "Council does not hear ReserveLedger", "waits for ReserveLedger to answer the lock")
 	c.Heal()
 	c.says(0, "SETTLING")
+
+	// The genesis file still has the address of a node that has been replaced, and each run of status starts from that.
+	check(t, c.Replace(t.Context(), c.sdk, reserve[0]))
+	c.says(0, "SETTLING")
 }
 
 func TestOnlyItsOwnOperatorMayWatchAnAuthority(t *testing.T) {

@@ -42,10 +42,11 @@ export function timeline(cycle, width, now) {
   const span = (kind, from, to, label) => {
     const until = to || (cycle.final ? 0 : end);
     if (!from || !until) return null;
-    const length = Math.max(x(until) - x(from) - 1, 2), text = `${label} ${duration(Math.max(until - from, 0))}`;
+    const length = Math.max(x(until) - x(from) - 1, 2), took = duration(Math.max(until - from, 0));
+    const text = `${label} ${took}`, fitting = [text, took].find(t => length > t.length * 6.2 + 10);
     return h(`g.span.${kind}${to ? "" : ".waiting"}`, h("title", text),
       h("rect", { x: x(from), y: 3, width: length, height: 20, rx: 4 }),
-      length > text.length * 6.4 + 10 && h("text", { x: x(from) + 7, y: 17 }, text));
+      fitting && h("text", { x: x(from) + 7, y: 17 }, fitting));
   };
   const lane = (name, spans, signed) => h("div.lane",
     h("svg", { viewBox: `0 0 ${right + 8} 26`, width: right + 8, height: 26 },
