@@ -113,7 +113,6 @@ func (a *authority) convene(ctx context.Context) (err error) {
 	}
 	var held protocol.Slot // so that an attempt holds the log only once
 	a.council.Emit = func(c *council.Council, instructions []machine.Bulletin, restored bool) {
-		n.Learn(c.Network())
 		for _, instruction := range instructions {
 			n.Announce(instruction)
 		}

@@ -217,7 +217,6 @@ func (st *seat) carry(ctx context.Context, b *batch) error {
 
 // emit sends this authority's share of each acknowledgement to where the members wait.
 func (st *seat) emit(shard *intake.Shard, answered []intake.Answered, restored bool) {
-	st.node.Learn(shard.Network())
 	for _, a := range answered {
 		if st.tenure.Load() != nil {
 			st.node.Say(a.Statement, protocol.Council.Node(a.Origin))

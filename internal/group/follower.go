@@ -201,6 +201,7 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block ordering.Block) erro
 	}
 	f.mu.Lock()
 	out := f.machine.Apply(block.Height, entries)
+	f.learn()
 	f.mu.Unlock()
 	f.since.blocks, f.since.bytes = f.since.blocks+1, f.since.bytes+size(block.Entries)
 	if wasBusy && !f.machine.Busy() {
@@ -213,6 +214,14 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block ordering.Block) erro
 	}
 	f.tape.Record(block.Height, block.Epoch, entries, blobs) // Last, for no cycle waits for it.
 	return nil
+}
+
+// learn tells the node of the machine's edition before anybody can read the machine,
+// so that whoever then asks the node finds a name for every account that was read.
+func (f *Follower[M, Out]) learn() {
+	if governed, ok := any(f.machine).(interface{ Network() *protocol.Network }); ok {
+		f.node.learn(governed.Network())
+	}
 }
 
 // fetchAhead gets the blobs of the next many blocks together, if the machine is
@@ -254,6 +263,7 @@ func (f *Follower[M, Out]) restore(ctx context.Context, c checkpoint) error {
 		// The lock is kept, for nobody may read a machine that does not match its records.
 		return fmt.Errorf("restoring height %d: %w", c.height, err)
 	}
+	f.learn()
 	f.mu.Unlock()
 	f.restoring.Unlock()
 	f.since = stretch{began: f.days()}

@@ -191,8 +191,8 @@ func (n *Node) openLog() error {
 // its own, and so nothing that all replicas must agree on may depend on this.
 func (n *Node) Net() *protocol.Network { return cmp.Or(n.edition.Load(), n.Config.Network) }
 
-// Learn tells the node which edition one of its machines has reached.
-func (n *Node) Learn(net *protocol.Network) {
+// learn tells the node which edition one of its machines has reached.
+func (n *Node) learn(net *protocol.Network) {
 	for known := n.edition.Load(); known == nil || known.Edition < net.Edition; known = n.edition.Load() {
 		n.edition.CompareAndSwap(known, net)
 	}

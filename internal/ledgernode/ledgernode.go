@@ -34,7 +34,6 @@ func Run(ctx context.Context, options group.Options) error {
 	progress := new(progress)
 	n.ExportSettlement(progress.read)
 	books.Emit = func(l *ledger.Ledger, receipts []machine.Bulletin, _ bool) {
-		n.Learn(l.Network())
 		for _, receipt := range receipts {
 			n.Announce(receipt)
 		}
