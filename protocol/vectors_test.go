@@ -185,6 +185,14 @@ func vectors() object {
 		"evidence": each(evidenceSamples(), func(s accusation) object {
 			return object{"name": s.name, "encoding": hexOf(s.evidence.Append(nil)), "liars": each(s.liars, NodeID.String)}
 		}),
+		"conclusions": each([]Reason{OK, Shortfall}, func(reason Reason) object {
+			o := &obligationSamples()[0].value
+			c := Conclusion{o.Identity, o.ISIN, o.Quantity, o.Cash, 7, reason}
+			return object{
+				"obligation": hexOf(o.Append(nil)), "cycle": c.Cycle, "reason": reason,
+				"encoding": hexOf(c.Append(nil)), "digest": hexHash(home.StatementDigest(c.Statement())),
+			}
+		}),
 		"malformed": each(malformedSamples(), func(s malformed) object {
 			return object{"name": s.name, "type": s.kind, "encoding": hexOf(s.bytes)}
 		}),

@@ -49,12 +49,13 @@ func eventful(t *testing.T) *story.World {
 	w.End(protocol.Release, released)
 	w.Run()
 
-	w.Submit(w.Trade("ada", "bob", "GILT", 1, 10)) // and its retry
-	w.Trade("ada", "bob", "BUND", 5, 50)           // settles late
-	w.Trade("dee", "bob", "OAT", 5, 50)            // is rejected
+	retried := w.Trade("ada", "bob", "GILT", 1, 10)
+	w.Trade("ada", "bob", "BUND", 5, 50) // settles late
+	w.Trade("dee", "bob", "OAT", 5, 50)  // is rejected
 	cancelled := w.Trade("ada", "bob", "GILT", 2, 20)
 	w.Submit(w.Obligation(cancelled.Cancellation()))
 	w.Settle()
+	w.Submit(retried)
 	w.Deposit("bob", "BUND", 5)
 	w.Enact(protocol.Admit{Member: "fay", Key: cast.Key("fay")})
 	w.Expire()

@@ -1,17 +1,15 @@
 package sim
 
 import (
-	"encoding/json"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
+
+	"korvane.example/korvane/internal/sim/plant"
 )
 
-// An edit replaces the one place in a file that has some text.
-type edit struct{ file, old, new string }
+type edit = plant.Edit
 
 type bug struct {
 	name   string
@@ -105,7 +103,8 @@ func catch(t *testing.T, test string, planted []bug) {
 	for _, bug := range planted {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-ldflags=-s -w", "-overlay", overlay(t, bug.edits),
+			overlay := plant.Overlay(t, bug.edits, map[string]string{"early.go": filepath.Join("testdata", "early.go")})
+			run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-ldflags=-s -w", "-overlay", overlay,
 				"-run="+test, "-cpu=1", ".", "-seeds=3000", "-find="+string(bug.breaks))
 			out, _ := run.CombinedOutput()
 			caught := regexp.MustCompile(`(?s)(seed \d+) \(.*?(` + string(bug.breaks) + `: at [^\n]*)`).FindSubmatch(out)
@@ -115,30 +114,4 @@ func catch(t *testing.T, test string, planted []bug) {
 			t.Logf("%s: %s", caught[1], caught[2])
 		})
 	}
-}
-
-// overlay writes the edited files, and the list of them that the go command reads.
-func overlay(t *testing.T, edits []edit) string {
-	dir := t.TempDir()
-	replace := map[string]string{"early.go": filepath.Join("testdata", "early.go")}
-	write := func(name string, data []byte) string {
-		path := filepath.Join(dir, name)
-		if err := os.WriteFile(path, data, 0o600); err != nil {
-			t.Fatal(err)
-		}
-		return path
-	}
-	for _, e := range edits {
-		from := e.file
-		if edited, ok := replace[e.file]; ok {
-			from = edited
-		}
-		source, err := os.ReadFile(from)
-		if err != nil || strings.Count(string(source), e.old) != 1 {
-			t.Fatalf("%s no longer has %q exactly once: plant the same bug in the code as it is now (%v)", e.file, e.old, err)
-		}
-		replace[e.file] = write(filepath.Base(e.file), []byte(strings.Replace(string(source), e.old, e.new, 1)))
-	}
-	list, _ := json.Marshal(map[string]any{"Replace": replace})
-	return write("overlay.json", list)
 }

@@ -89,6 +89,7 @@ func TestBadCallsAreRefusedWhole(t *testing.T) {
 		})
 	}
 	t.Run("a member sees only its own", func(t *testing.T) { prying(t, c) })
+	t.Run("a member gets no history", func(t *testing.T) { tapping(t, c) })
 	c.holds(t, mallory, opening, 0, opening)
 }
 
@@ -115,6 +116,35 @@ func badPasses(t *testing.T, c *cluster, d dialect) {
 			for call, err := range everyCall(t.Context(), l, g, pass) {
 				refused(t, call+" with "+name, err, protocol.BadPass)
 			}
+		}
+	}
+}
+
+func tapping(t *testing.T, c *cluster) {
+	for _, id := range []protocol.NodeID{authority, cashier} {
+		g, l := id.Group(), c.dial(t, id, binary)
+		posingAs := func(name string) *pb.Pass {
+			return c.signPass(protocol.Pass{Member: name, Group: g, Expires: inMinutes(10)}, mallory)
+		}
+		for pass, want := range map[*pb.Pass]protocol.Reason{
+			nil: protocol.BadPass, c.pass(mallory, g): protocol.NotAParty,
+			posingAs(""): protocol.BadPass, posingAs(protocol.OperatorName(0)): protocol.BadPass,
+		} {
+			for _, shard := range []*uint32{nil, new(uint32(0))} {
+				_, err := l.SignTape(t.Context(), &pb.SignTapeRequest{Pass: pass, Shard: shard})
+				refused(t, "SignTape", err, want)
+				stream := must(l.ReadTape(t.Context(), &pb.ReadTapeRequest{Pass: pass, Shard: shard, Frames: 1}))
+				_, err = stream.Receive()
+				refused(t, "ReadTape", err, want)
+				stream.Close()
+			}
+		}
+	}
+	l, pass := c.dial(t, authority, binary), c.pass(mallory, protocol.Council)
+	for _, id := range []*pb.Identity{nil, api.FromIdentity(c.trade(ada, bob, "private").Identity)} {
+		got := must(l.SignConclusion(t.Context(), &pb.SignConclusionRequest{Pass: pass, Identity: id}))
+		if !proto.Equal(got, &pb.SignConclusionResponse{Status: &pb.Status{Refusal: api.Refusal(protocol.NotAParty, "")}}) {
+			t.Errorf("Mallory is told %v", got)
 		}
 	}
 }

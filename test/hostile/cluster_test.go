@@ -204,6 +204,8 @@ type line struct {
 	rpc.ClearingServiceClient
 	rpc.LedgerServiceClient
 	rpc.NodeServiceClient
+	rpc.HistoryServiceClient
+	rpc.ConclusionServiceClient
 	dialect
 	http *http.Client
 	url  string
@@ -217,6 +219,7 @@ func (c *cluster) dial(t testing.TB, id protocol.NodeID, d dialect) *line {
 	caller := connect.NewClient(connecthttp.NewTransport(l.http, l.url, append([]connecthttp.Option{connecthttp.WithCompressors()}, d.options...)...))
 	l.ClearingServiceClient, l.LedgerServiceClient = rpc.NewClearingServiceClient(caller), rpc.NewLedgerServiceClient(caller)
 	l.NodeServiceClient = rpc.NewNodeServiceClient(caller)
+	l.HistoryServiceClient, l.ConclusionServiceClient = rpc.NewHistoryServiceClient(caller), rpc.NewConclusionServiceClient(caller)
 	return l
 }
 
