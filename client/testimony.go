@@ -10,11 +10,11 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A NotConcludedError says that an obligation is neither settled nor rejected.
+// A NotConcludedError says that an obligation is neither settled nor rejected, or has been forgotten.
 type NotConcludedError struct{ State State }
 
 func (e *NotConcludedError) Error() string {
-	return fmt.Sprintf("the obligation is %s, so there is nothing to prove yet", e.State)
+	return fmt.Sprintf("the obligation is %s, so there is nothing to prove", e.State)
 }
 
 // A word is what one authority says when it is asked for a conclusion.
@@ -25,7 +25,8 @@ type word struct {
 }
 
 // Prove returns a testimony that an obligation of the member's settled, or was rejected.
-// [protocol.Network.VerifyTestimony] checks it offline. Before then the error is a [NotConcludedError].
+// [protocol.Network.VerifyTestimony] checks it offline. Before then, and once its trade
+// date has been forgotten, the error is a [NotConcludedError].
 func (h *Handle) Prove(ctx context.Context, id protocol.Identity) (*protocol.Testimony, error) {
 	if reason := h.client.Network().CheckIdentity(&id); reason == protocol.BadID || !carriable(id.Buyer, id.Seller) {
 		return nil, &RefusedError{reason}

@@ -180,25 +180,44 @@ func (n *Network) Verify(a Attestation) error {
 
 // VerifyShares checks the shares that there are, however few.
 func (n *Network) VerifyShares(a Attestation) error {
+	claims, err := n.claims(a)
+	if err == nil && !n.verified.all(claims) {
+		err = ErrBadShare
+	}
+	return err
+}
+
+// Primed returns the same network, having checked the signatures of up to a thousand or so
+// attestations together. To verify those is then nearly free, and in all a third of the work.
+func (n *Network) Primed(attestations []Attestation) *Network {
+	var all []edsig.Claim
+	for _, a := range attestations {
+		claims, _ := n.claims(a) // Verify says what is wrong.
+		all = append(all, claims...)
+	}
+	primed := *n
+	primed.verified = new(memo)
+	primed.verified.each(all)
+	return &primed
+}
+
+func (n *Network) claims(a Attestation) ([]edsig.Claim, error) {
 	if !a.Statement.valid() {
-		return ErrWrongStatement
+		return nil, ErrWrongStatement
 	}
 	roster, ok := n.RosterOf(a.Epoch)
 	if !ok {
-		return ErrUnknownEpoch
+		return nil, ErrUnknownEpoch
 	}
 	group, digest := a.Statement.Speaker(), n.StatementDigest(a.Statement)
 	claims := make([]edsig.Claim, 0, Authorities)
 	for i, s := range a.Shares {
 		if int(s.Signer) >= group.Size() || i > 0 && s.Signer <= a.Shares[i-1].Signer {
-			return ErrBadShare
+			return nil, ErrBadShare
 		}
 		claims = append(claims, edsig.Claim{Key: roster.attestKeys[group.Node(int(s.Signer))], Digest: digest, Signature: s.Signature})
 	}
-	if !n.verified.all(claims) {
-		return ErrBadShare
-	}
-	return nil
+	return claims, nil
 }
 
 // A Proof shows that an item is in an attested list, and shows no other item.

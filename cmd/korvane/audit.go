@@ -1,9 +1,7 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
-	"io"
 	"path/filepath"
 	"time"
 
@@ -23,15 +21,6 @@ const exitUnsound = 3
 func genesisFlag(cmd *cobra.Command, path *string) {
 	cmd.Flags().SortFlags = false
 	cmd.Flags().StringVar(path, "genesis", filepath.Join("korvane-data", "genesis.json"), "the network's genesis `file`")
-}
-
-// printEither writes the value as JSON if that was asked for, and otherwise the text.
-func printEither(cmd *cobra.Command, asJSON bool, value any, text string) error {
-	if asJSON {
-		return json.NewEncoder(cmd.OutOrStdout()).Encode(value)
-	}
-	_, err := io.WriteString(cmd.OutOrStdout(), text)
-	return err
 }
 
 func exportCommand() *cobra.Command {
@@ -88,7 +77,7 @@ Exit codes: 0 done; 1 failed here; 2 wrong usage; 3 refused; 4 no answer.`,
 				files, text = append(files, path), text+"Wrote "+path+"\n"
 			}
 		}
-		return printEither(cmd, asJSON, map[string][]string{"files": files}, text)
+		return tell(cmd.OutOrStdout(), asJSON, map[string][]string{"files": files}, text)
 	}
 	return cmd
 }
@@ -129,7 +118,7 @@ Exit codes: 0 sound; 1 failed here; 2 wrong usage; 3 something is wrong with the
 		if end(); err != nil {
 			return err
 		}
-		if err := printEither(cmd, asJSON, report, report.String()); err != nil || report.Passed {
+		if err := tell(cmd.OutOrStdout(), asJSON, report, report.String()); err != nil || report.Passed {
 			return err
 		}
 		return memberError{errors.New("the history is not sound"), exitUnsound}

@@ -60,7 +60,7 @@ Give an --address for each node: where other nodes reach it, and where members d
 		if err := d.Generate(dir); err != nil {
 			return err
 		}
-		return printEither(cmd, asJSON, d, fmt.Sprintf("Made the keys of %s in %s. Publish %s, and nothing else.\n",
+		return tell(cmd.OutOrStdout(), asJSON, d, fmt.Sprintf("Made the keys of %s in %s. Publish %s, and nothing else.\n",
 			d.Name(), dir, filepath.Join(dir, deploy.DescriptionFile)))
 	}
 	return cmd
@@ -113,7 +113,7 @@ then compare the hash, by some other way than the one by which the files came.`,
 		if err := deploy.WritePublic(out, network.Genesis); err != nil {
 			return err
 		}
-		return printEither(cmd, asJSON, map[string]protocol.Key{"genesis_hash": network.Hash},
+		return tell(cmd.OutOrStdout(), asJSON, map[string]protocol.Key{"genesis_hash": network.Hash},
 			fmt.Sprintf("Wrote %s, with %d members and %d securities. Its hash is\n%x\n", out, len(network.Members), len(network.Securities), network.Hash))
 	}
 	return cmd
@@ -181,7 +181,7 @@ A --newcomer is not in the genesis. Its node waits until the authorities give it
 		for _, path := range configs {
 			text += "Start with: korvane node --config " + path + "\n"
 		}
-		return printEither(cmd, asJSON, map[string][]string{"configs": configs}, text)
+		return tell(cmd.OutOrStdout(), asJSON, map[string][]string{"configs": configs}, text)
 	}
 	return cmd
 }
@@ -222,7 +222,7 @@ keygen --node has made. The authorities cannot give it a ledger's seat without t
 		if err := deploy.WritePublic(args[0], d); err != nil {
 			return err
 		}
-		return printEither(cmd, asJSON, d, fmt.Sprintf("You have asked the authorities for this:\n  %s\nGive them %s.\n", change, args[0]))
+		return tell(cmd.OutOrStdout(), asJSON, d, fmt.Sprintf("You have asked the authorities for this:\n  %s\nGive them %s.\n", change, args[0]))
 	}
 	return cmd
 }

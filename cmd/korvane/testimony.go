@@ -56,7 +56,8 @@ func proveCommand() *cobra.Command {
 		Long: `Prove writes a testimony of about a kilobyte: five authorities' signatures on the
 obligation's terms and outcome, and the certificate of its cycle. Anyone who has the
 genesis can check it with korvane verify. It shows nobody else's trades.
-An obligation that has no outcome yet is refused.`,
+Fetch it after the obligation has ended, and within the network's window of trade dates,
+which is five days unless the genesis says otherwise. It then stays good for ever.`,
 		Example: "  korvane prove --member M0001 --buyer M0001 --seller M0002 --trade-id T1 --out T1.proof",
 		Args:    cobra.NoArgs,
 	}
@@ -108,7 +109,7 @@ Exit codes: 0 it holds; 1 failed here; 2 wrong usage; 3 it does not hold.`,
 			return memberError{fmt.Errorf("%s proves nothing: %w", args[0], err), exitUnsound}
 		}
 		c := conclusionOf(network, t)
-		return printEither(cmd, asJSON, c, c.String())
+		return tell(cmd.OutOrStdout(), asJSON, c, c.String())
 	}
 	return cmd
 }

@@ -153,8 +153,13 @@ func (r *reel) readAhead(ctx context.Context, p player, ahead chan<- *stretch) e
 }
 
 func (r *reel) load(p player, blocks []*loaded) {
+	var attestations []protocol.Attestation
 	for _, b := range blocks {
-		if b.entries, b.err = b.Load(r.audit.genesis, r.name.Group, p.Reads); b.err == nil && len(b.entries) != b.Len() {
+		attestations = append(attestations, b.Attestations()...)
+	}
+	net := r.audit.genesis.Primed(attestations)
+	for _, b := range blocks {
+		if b.entries, b.err = b.Load(net, r.name.Group, p.Reads); b.err == nil && len(b.entries) != b.Len() {
 			b.err = errors.New("an entry lacks a quorum's signatures, or does not belong on this tape")
 		}
 	}

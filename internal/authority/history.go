@@ -39,7 +39,10 @@ func (s *service) SignConclusion(ctx context.Context, request *pb.SignConclusion
 	}
 
 	var terms netting.Obligation
-	st.shard.View(func(shard *intake.Shard) { terms = shard.Terms(&id) })
+	var remembered bool
+	if st.shard.View(func(shard *intake.Shard) { terms, remembered = shard.Terms(&id) }); !remembered {
+		return nil, api.Error(protocol.NotReady)
+	}
 	c := protocol.Conclusion{
 		Identity: id, ISIN: st.network().AssetName(terms.Security), Quantity: uint64(terms.Quantity), Cash: uint64(terms.Cash),
 		Cycle: status.Cycle, Reason: protocol.Reason(status.Refusal.GetReason()),

@@ -236,12 +236,15 @@ func (s *Shard) Find(id *protocol.Identity) (Ref, bool) {
 	return Ref{e.cycle, uint16(s.index), e.index}, ok
 }
 
-// Terms returns the terms of an obligation that Find has found.
-func (s *Shard) Terms(id *protocol.Identity) netting.Obligation {
+// Terms returns the terms of an obligation that Find has found, unless it has been forgotten since.
+func (s *Shard) Terms(id *protocol.Identity) (netting.Obligation, bool) {
+	if s.Forgotten(id.TradeDate) {
+		return netting.Obligation{}, false
+	}
 	buyer, _ := s.net.Member(id.Buyer)
 	seller, _ := s.net.Member(id.Seller)
-	e, _ := machine.Lookup(s.records, identityKey(nil, id.TradeDate, buyer, seller, id.TradeID), readEntry)
-	return netting.Obligation{Buyer: buyer, Seller: seller, Security: e.security, Quantity: e.quantity, Cash: e.cash}
+	e, ok := machine.Lookup(s.records, identityKey(nil, id.TradeDate, buyer, seller, id.TradeID), readEntry)
+	return netting.Obligation{Buyer: buyer, Seller: seller, Security: e.security, Quantity: e.quantity, Cash: e.cash}, ok
 }
 
 // Closed returns a cycle once it is cut. The caller must not modify it.

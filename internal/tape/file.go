@@ -119,6 +119,16 @@ type Block struct {
 // Len returns the number of entries. On a true tape, Load returns them all to its machine.
 func (b *Block) Len() int { return len(b.entries) }
 
+// Attestations returns what the entries claim, not yet verified.
+func (b *Block) Attestations() (list []protocol.Attestation) {
+	for _, data := range b.entries {
+		if e, _ := machine.ParseEntry(data); len(e.Shares) > 0 {
+			list = append(list, e.Attestation)
+		}
+	}
+	return list
+}
+
 // Load checks the entries as a follower does.
 func (b *Block) Load(net *protocol.Network, g protocol.Group, reads func(protocol.Slot) bool) ([]machine.Entry, error) {
 	return machine.Load(net, g, b.epoch, b.entries, reads, func(hash protocol.Hash) ([]byte, error) {
