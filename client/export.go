@@ -89,14 +89,18 @@ func (x *exporter) anchor(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, x.Patience)
 	defer cancel()
 	for {
-		lengths, err := x.lengths(ctx)
+		claims, err := x.claims(ctx)
 		if err != nil {
 			return err
 		}
-		for _, frames := range lengths {
-			if x.end, err = x.sign(ctx, frames); err == nil || ctx.Err() != nil {
-				return err
+		// One more than may be lying includes an honest node.
+		for i, claim := range claims[:min(len(claims), believed(x.name.Group))] {
+			if i == 0 || claim.frames != claims[i-1].frames {
+				if x.end, err = x.sign(ctx, claim.frames); err == nil || ctx.Err() != nil {
+					return err
+				}
 			}
+			claim.node.lied() // So that it does not hold up the next tape as well.
 		}
 	}
 }
@@ -114,11 +118,17 @@ func (x *exporter) ask(ctx context.Context, n *node, frames *uint64, shares *pet
 	return shares.add(n, m.Attestation)
 }
 
-// lengths returns how long at least a quorum of nodes say the tape is, longest first.
-func (x *exporter) lengths(ctx context.Context) ([]uint64, error) {
+// A claim is how long one node says that the tape is.
+type claim struct {
+	node   *node
+	frames uint64
+}
+
+// claims returns those of at least a quorum of nodes, longest first.
+func (x *exporter) claims(ctx context.Context) ([]claim, error) {
 	c, g := x.handle.client, x.name.Group
 	var mu sync.Mutex
-	claimed := map[protocol.NodeID]uint64{}
+	claimed := map[protocol.NodeID]claim{}
 	p := poll[struct{}]{
 		client: c, group: g, shard: x.holder(), pace: &c.readPace, rows: 1, need: g.Quorum(), same: equal[struct{}],
 		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[struct{}], error) {
@@ -126,7 +136,7 @@ func (x *exporter) lengths(ctx context.Context) ([]uint64, error) {
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {
-				claimed[n.id] = s.Number
+				claimed[n.id] = claim{n, s.Number}
 			}
 			return []ballot[struct{}]{{need: g.Quorum()}}, err
 		},
@@ -134,10 +144,7 @@ func (x *exporter) lengths(ctx context.Context) ([]uint64, error) {
 	_, err := p.run(ctx)
 	mu.Lock()
 	defer mu.Unlock()
-	lengths := slices.Sorted(maps.Values(claimed))
-	slices.Reverse(lengths)
-	// One more than may be lying includes an honest node.
-	return slices.Compact(lengths[:min(len(lengths), believed(g))]), err
+	return slices.SortedFunc(maps.Values(claimed), func(a, b claim) int { return cmp.Compare(b.frames, a.frames) }), err
 }
 
 func (x *exporter) sign(ctx context.Context, frames uint64) (protocol.Attestation, error) {

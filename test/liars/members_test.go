@@ -22,7 +22,7 @@ func TestMembersAreNotDeceived(t *testing.T) {
 	w := harness.Workload(t, generate.Margin, nil)
 	plot{
 		roles: []role{
-			{nodes: authorities, lies: "members", told: "false-refusal false-acknowledgement false-status false-cycle false-result stolen-pass"},
+			{nodes: authorities, lies: "members", told: "false-refusal false-acknowledgement false-status false-conclusion false-cycle false-result stolen-pass"},
 			{nodes: replicas, lies: "members", told: "false-position stale-position false-verdict false-result stolen-pass"},
 		},
 		// The replay's client soon learns to avoid the liars, so new ones go on asking.
@@ -32,7 +32,7 @@ func TestMembersAreNotDeceived(t *testing.T) {
 				_, _, err = s.AwaitCycle(ctx, 1)
 			}
 			for turn := 0; turn < 4*protocol.Authorities && err == nil; turn++ {
-				for _, ask := range []question{askAcknowledgement, askStatus, askCycle, askReservation, askOrder, askPosition} {
+				for _, ask := range []question{askAcknowledgement, askStatus, askProof, askCycle, askReservation, askOrder, askPosition} {
 					err = errors.Join(err, crossExamine(ctx, s, w, keys, turn, ask))
 				}
 			}
@@ -84,6 +84,14 @@ func askAcknowledgement(ctx context.Context, e examiner) error {
 	}
 	answers, err := e.buyer.Submit(ctx, o)
 	return wrong(answers[0].Reason == protocol.StaleTradeDate, answers, err)
+}
+
+func askProof(ctx context.Context, e examiner) error {
+	testimony, err := e.buyer.Prove(ctx, e.stale())
+	if none, ok := errors.AsType[*client.NotConcludedError](err); ok {
+		return wrong(none.State == client.Unknown, none, nil)
+	}
+	return wrong(false, testimony, err)
 }
 
 func askStatus(ctx context.Context, e examiner) error {

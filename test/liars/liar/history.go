@@ -1,0 +1,53 @@
+package main
+
+import (
+	"context"
+	"crypto/sha256"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
+	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/tape"
+	"korvane.example/korvane/protocol"
+)
+
+// falseHistory lies to whoever exports a tape or asks how an obligation ended.
+type falseHistory struct{ *liar }
+
+func (s falseHistory) signed(statement protocol.Statement) []byte {
+	share := protocol.Share{Signer: uint8(s.ID.Index()), Signature: must(s.Keys.Attest.Sign(s.net.StatementDigest(statement)))}
+	return protocol.Attestation{Statement: statement, Shares: []protocol.Share{share}}.Append(nil)
+}
+
+// SignTape has an authority claim a tape that is far too long, and a replica one that is empty.
+func (s falseHistory) SignTape(context.Context, *pb.SignTapeRequest) (*pb.SignTapeResponse, error) {
+	var head tape.Head
+	if s.group == protocol.Council {
+		head.Frames = 1 << 40
+	}
+	return &pb.SignTapeResponse{Attestation: s.signed(head.Anchor(s.group))}, nil
+}
+
+// ReadTape makes up a tape of the right length, in which each frame matches its hash.
+func (s falseHistory) ReadTape(_ context.Context, request *pb.ReadTapeRequest, stream rpc.HistoryServiceReadTapeServerStream) error {
+	made := tape.New(tape.Names(s.net, s.group)[0].Machine, machine.Memory{})
+	for height := range request.Frames {
+		made.Record(height+1, 0, []machine.Entry{{Items: [][]byte{make([]byte, sha256.Size)}}}, nil)
+	}
+	return made.Copy(tapeWriter{stream}, request.Frames, nil)
+}
+
+type tapeWriter struct {
+	stream rpc.HistoryServiceReadTapeServerStream
+}
+
+func (w tapeWriter) Write(data []byte) (int, error) {
+	return len(data), w.stream.Send(&pb.ReadTapeResponse{Data: data})
+}
+
+func (s falseHistory) SignConclusion(_ context.Context, request *pb.SignConclusionRequest) (*pb.SignConclusionResponse, error) {
+	s.told("false-conclusion")
+	c := protocol.Conclusion{Identity: api.ToIdentity(request.Identity), ISIN: s.net.Securities[0], Quantity: 1, Cash: 1, Cycle: 1}
+	return &pb.SignConclusionResponse{Conclusion: c.Append(nil), Attestation: s.signed(c.Statement())}, nil
+}
