@@ -78,6 +78,7 @@ type fake struct {
 	// The stream of verdicts breaks after this many, unless it is 0.
 	streamLimit atomic.Int64
 	charter     fakeCharter
+	handovers   atomic.Pointer[[]protocol.Handover]
 	// submit, if set, replaces the honest answer.
 	submit func(*pb.SubmitRequest) *pb.SubmitResponse
 }
@@ -124,9 +125,10 @@ func newWorld(t testing.TB, options ...Option) *world {
 		rpc.RegisterFeedServiceHandler(services, f)
 		rpc.RegisterStatementServiceHandler(services, f)
 		rpc.RegisterGovernanceServiceHandler(services, &f.charter)
+		rpc.RegisterRosterServiceHandler(services, fakeRoster{f})
 		connecthttp.Mount(mux, services)
 		link := seed("link", i)
-		f.server = &http.Server{Handler: mux, TLSConfig: pin.Server(ed25519.NewKeyFromSeed(link[:])), ErrorLog: log.New(io.Discard, "", 0)}
+		f.server = &http.Server{Handler: fakeRoster{f}.around(mux), TLSConfig: pin.Server(ed25519.NewKeyFromSeed(link[:])), ErrorLog: log.New(io.Discard, "", 0)}
 		go f.server.ServeTLS(l, "", "")
 		t.Cleanup(func() { f.server.Close() })
 		w.fakes[i] = f

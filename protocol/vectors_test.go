@@ -61,7 +61,7 @@ type malformed struct {
 
 func malformedSamples() []malformed {
 	o, a := obligationSamples()[0].value, attestationSamples()[0].value.Append(nil)
-	slot := func(b ...byte) []byte { return append(b, make([]byte, 1+1+1+32)...) }
+	slot := func(b ...byte) []byte { return append(b, make([]byte, 1+1+32)...) }
 	return []malformed{
 		{"not the shortest form", "uint", []byte{0x81, 0}},
 		{"more than 64 bits", "uint", append(bytes.Repeat([]byte{0xff}, 9), 2)},
@@ -192,6 +192,10 @@ func vectors() object {
 				"obligation": hexOf(o.Append(nil)), "cycle": c.Cycle, "reason": reason,
 				"encoding": hexOf(c.Append(nil)), "digest": hexHash(home.StatementDigest(c.Statement())),
 			}
+		}),
+		"first_handover": hexOf(handoverChain(1)[0].Append(nil)),
+		"handovers": each(handoverSamples(), func(s claim[Handover]) object {
+			return object{"name": s.name, "valid": s.want == nil, "encoding": hexOf(s.value.Append(nil))}
 		}),
 		"malformed": each(malformedSamples(), func(s malformed) object {
 			return object{"name": s.name, "type": s.kind, "encoding": hexOf(s.bytes)}

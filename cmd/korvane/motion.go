@@ -33,7 +33,7 @@ effect at the first cut after five have. With fewer it does nothing, and lapses.
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	motion.AddCommand(proposeCommand(), listMotionsCommand(), showMotionCommand(), approveCommand())
-	return []*cobra.Command{motion, amendmentsCommand()}
+	return []*cobra.Command{motion, amendmentsCommand(), rosterCommand()}
 }
 
 // A voter is the operator for whom a command acts.

@@ -109,11 +109,12 @@ func (c *checker) decided(g protocol.Group, height uint64, block [][]byte) {
 // It knows every key, so it compares signatures and need not verify them. A
 // forgery ends the block for its stream.
 func (c *checker) genuine(log protocol.Group, block [][]byte) (entries []machine.Entry) {
+	epoch := c.logs[log].epochs[c.logs[log].height()-1]
 	quorum := func(a protocol.Attestation) bool {
 		g, last := a.Statement.Speaker(), -1
 		for _, share := range a.Shares {
 			i := int(share.Signer)
-			if i <= last || i >= g.Size() || c.Attest(a.Statement, i).Shares[0] != share {
+			if i <= last || i >= g.Size() || c.AttestIn(epoch, a.Statement, i).Shares[0] != share {
 				return false
 			}
 			last = i
@@ -123,7 +124,7 @@ func (c *checker) genuine(log protocol.Group, block [][]byte) (entries []machine
 	ended := map[protocol.Slot]bool{}
 	for _, data := range block {
 		e, err := machine.ParseEntry(data)
-		if err != nil {
+		if err != nil || e.Statement.Kind == protocol.NewRoster {
 			continue
 		}
 		if e.Stored != nil && e.Stored.Statement.Speaker() == log && quorum(*e.Stored) {

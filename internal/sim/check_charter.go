@@ -22,6 +22,7 @@ type law struct {
 	delisted      [assets]bool
 	halted        bool
 	carry         uint64
+	replaced      int // nodes
 
 	// The cycle's length has been changed so many times, the last at the cut-off of a cycle.
 	schedules      uint64
@@ -248,6 +249,8 @@ func (c *checker) amend(l *law, change protocol.Change) bool {
 		return set(&l.halted, true)
 	case protocol.Resume:
 		return set(&l.halted, false)
+	case protocol.ReplaceNode:
+		l.replaced++
 	case protocol.ReplaceOperator:
 		l.operators[change.Authority] = c.keyNames[change.Key]
 	}
@@ -284,6 +287,11 @@ func (c *checker) ungoverned() string {
 	}
 	if _, unsealed := c.council.Unsealed(); unsealed {
 		return "an amendment has no seal"
+	}
+	for _, l := range c.logs {
+		if int(l.epoch) != c.law().replaced && c.rogue == nil {
+			return "a seat has yet to change hands"
+		}
 	}
 	return ""
 }

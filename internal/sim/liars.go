@@ -82,6 +82,9 @@ func (l *log) tamper(block [][]byte) [][]byte {
 	for range l.IntN(4) {
 		block = slices.Insert(block, l.IntN(len(block)+1), pick(l.world, l.replayed, l.damaged, l.forged, l.early)())
 	}
+	if l.epoch > 0 {
+		block = slices.Insert(block, l.IntN(len(block)+1), l.revenant())
+	}
 	return block
 }
 

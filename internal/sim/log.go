@@ -14,6 +14,8 @@ type log struct {
 	*world
 	group  protocol.Group
 	blocks [][][]byte // the first has height 1
+	epochs []uint32   // of each block
+	epoch  uint32     // of the next
 	pool   []pooled
 }
 
@@ -66,7 +68,7 @@ func (l *log) propose() {
 	for _, i := range l.Perm(len(l.pool)) {
 		block = append(block, l.pool[i].entry)
 	}
-	if pick(l.world, voters...).liar {
+	if handoversFirst(block); pick(l.world, voters...).liar {
 		block = l.tamper(block)
 	}
 	if !l.healed && l.chance(15) {
@@ -75,7 +77,8 @@ func (l *log) propose() {
 		return
 	}
 
-	l.blocks, l.pool = append(l.blocks, block), nil
+	l.append(block)
+	l.pool = nil
 	l.check.decided(l.group, l.height(), block)
 	for _, n := range voters {
 		n.stored = l.height()

@@ -62,7 +62,7 @@ func (n *node) start() {
 	}
 	n.up, n.memory = true, memory{
 		replica: newReplica(n.Net, n.id.Group(), n.checkpoints),
-		tally:   new(tally.Tally), contents: map[protocol.Statement][][]byte{},
+		tally:   n.newTally(), contents: map[protocol.Statement][][]byte{},
 	}
 }
 
@@ -111,6 +111,7 @@ func (n *node) tick() {
 	for _, stream := range inboxes[n.id.Group()] {
 		n.repair(stream)
 	}
+	n.handOver()
 	if n.council != nil {
 		n.readClock()
 		n.pushBatches()
@@ -238,7 +239,7 @@ func (n *node) hear(e *machine.Entry) {
 	s, share := e.Statement, e.Shares[0]
 	completed := false
 	if n.tally.Needs(s, int(share.Signer)) {
-		if n.Net.VerifyShares(e.Attestation) != nil {
+		if n.Net.VerifyShares(protocol.Attestation{Statement: s, Epoch: n.tally.Epoch(), Shares: e.Shares}) != nil {
 			return
 		}
 		var evidence []protocol.Evidence
@@ -253,6 +254,10 @@ func (n *node) hear(e *machine.Entry) {
 		}
 		if completed || fresh {
 			n.offer(s.Slot)
+		}
+	case protocol.NewRoster:
+		if a, ok := n.tally.Attested(s); ok {
+			n.learn(machine.Entry{Attestation: a, Items: e.Items})
 		}
 	case protocol.BatchStored, protocol.Answers:
 		if completed {

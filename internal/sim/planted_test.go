@@ -90,6 +90,20 @@ var plantedInGovernance = []bug{
 	}},
 }
 
+// And these only when seats change hands.
+var plantedInHandovers = []bug{
+	{"a handover that does not wait for the ledgers", fiveApprove, []edit{
+		{"../council/roster.go", "c.streams[ledger].received < s.told[ledger]", "c.streams[ledger].received < 0"},
+	}},
+	{"an entry that names its own epoch", fiveApprove, []edit{
+		{"../machine/entry.go", "if e.Epoch = epoch; e.Stored != nil {", "if e.Stored != nil {"},
+	}},
+}
+
+func TestPlantedBugsOfHandoversAreCaught(t *testing.T) {
+	catch(t, "^TestSeedsWithHandovers$", plantedInHandovers)
+}
+
 func TestPlantedBugsAreCaught(t *testing.T) { catch(t, "^TestSeeds$", planted) }
 
 func TestPlantedBugsOfGovernanceAreCaught(t *testing.T) {

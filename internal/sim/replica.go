@@ -116,7 +116,7 @@ func (r *replica) taken(stream protocol.Slot) uint64 {
 // step applies the next block, unless a blob is missing. It also returns all by
 // which two replicas could differ: state, history and output.
 func (f *follower) step(l *log, fetch func(protocol.Hash) ([]byte, error)) (out output, state []byte, ok bool) {
-	entries, err := machine.Load(l.Net, l.group, 0, l.blocks[f.height], f.reads, fetch)
+	entries, err := machine.Load(l.Net, l.group, l.epochs[f.height], l.blocks[f.height], f.reads, fetch)
 	if err != nil {
 		return out, nil, false
 	}

@@ -57,6 +57,8 @@ type Simulator struct {
 	Story io.Writer
 	// Governed adds operators, who change the network while all else goes on. Set it before the first run.
 	Governed bool
+	// Succeeding, in a governed run, has seats change hands as well.
+	Succeeding bool
 
 	casts   [len(rules)]*cast.Cast
 	checked map[protocol.Obligation]protocol.Reason
@@ -125,6 +127,9 @@ func (s *Simulator) Run(seed uint64) (result Result) {
 	if w.planFaults(); s.Governed {
 		planMotions(w)
 	}
+	if s.Succeeding {
+		planSuccessions(w)
+	}
 	w.after(w.healsAt, w.awaitEnd)
 
 	for !w.done {
@@ -137,7 +142,7 @@ func (s *Simulator) Run(seed uint64) (result Result) {
 }
 
 func (s *Simulator) network(i int) *cast.Cast {
-	if s.casts[i] == nil {
+	if s.casts[i] == nil || s.Succeeding { // A network remembers its handovers.
 		s.casts[i] = cast.New(func(g *protocol.Genesis) {
 			r := rules[i]
 			g.CycleMS, g.DeadlineMS, g.Exclusion, g.Shards, g.CarryCycles = int64(cycleTime), int64(r.deadline), r.exclusion, r.shards, r.carry

@@ -40,13 +40,18 @@ var expectedOfGovernance = []string{
 	"answer MEMBER_SUSPENDED", "answer SECURITY_DELISTED", "answer KEY_REPLACED",
 }
 
-func TestSeeds(t *testing.T) { runSeeds(t, false, expected) }
+func TestSeeds(t *testing.T) { runSeeds(t, Simulator{}, expected) }
 
-func TestGovernedSeeds(t *testing.T) { runSeeds(t, true, expectedOfGovernance) }
+func TestGovernedSeeds(t *testing.T) { runSeeds(t, Simulator{Governed: true}, expectedOfGovernance) }
 
-func runSeeds(t *testing.T, governed bool, expected []string) {
+func TestSeedsWithHandovers(t *testing.T) {
+	runSeeds(t, Simulator{Governed: true, Succeeding: true}, []string{"handover", "a quorum of retired keys and liars"})
+}
+
+func runSeeds(t *testing.T, kind Simulator, expected []string) {
 	if *oneSeed != 0 {
-		for _, complaint := range (&Simulator{Story: os.Stdout, Governed: governed}).Run(*oneSeed).Broken {
+		kind.Story = os.Stdout
+		for _, complaint := range kind.Run(*oneSeed).Broken {
 			t.Error(complaint)
 		}
 		return
@@ -62,7 +67,7 @@ func runSeeds(t *testing.T, governed bool, expected []string) {
 	)
 	for range min(runtime.GOMAXPROCS(0), int(*seedCount/50+1)) {
 		workers.Go(func() {
-			s := Simulator{Governed: governed}
+			s := kind
 			for i := next.Add(1) - 1; i < *seedCount && !t.Failed(); i = next.Add(1) - 1 {
 				seed := *firstSeed + i
 				result := s.Run(seed)

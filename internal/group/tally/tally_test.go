@@ -96,3 +96,19 @@ func TestAFloodPushesOutOnlyItsOwnShares(t *testing.T) {
 		t.Fatal("honest shares were lost")
 	}
 }
+
+func TestARetiredKeyIsCountedNoLonger(t *testing.T) {
+	c, cut := count{cast: cast.New()}, cast.Cut(1).Statement
+	c.hear(commit, 0, 1, 2, 3, 4)
+	c.hear(cut, 1, 2, 3, 4, 5)
+	c.Succeed(c.cast.Succeed(0).Change.Node)
+	if _, ok := c.Attested(commit); ok || !c.Needs(commit, 0) || c.Needs(commit, 1) {
+		t.Fatal("the retired share still counts, or took others with it")
+	}
+	c.hear(commit, 0)
+	for _, s := range []protocol.Statement{commit, cut} {
+		if a, _ := c.Attested(s); a.Epoch != 1 || c.cast.Net.Verify(a) != nil {
+			t.Errorf("%s is attested as %+v", s.Slot, a)
+		}
+	}
+}

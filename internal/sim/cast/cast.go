@@ -30,7 +30,8 @@ const maxRemembered = 1 << 14
 type Cast struct {
 	Net *protocol.Network
 	// Ed25519 is deterministic, so remembering a signature changes only its cost.
-	signed map[signing]edsig.Signature
+	signed     map[signing]edsig.Signature
+	successors map[protocol.Key]*edsig.PrivateKey
 }
 
 type signing struct {
@@ -90,7 +91,7 @@ func New(edits ...func(*protocol.Genesis)) *Cast {
 	if err != nil {
 		panic(fmt.Sprintf("cast: %v", err))
 	}
-	return &Cast{Net: net, signed: map[signing]edsig.Signature{}}
+	return &Cast{Net: net, signed: map[signing]edsig.Signature{}, successors: map[protocol.Key]*edsig.PrivateKey{}}
 }
 
 // Sized returns a network with so many members and securities.
@@ -122,12 +123,17 @@ func (c *Cast) sign(k *edsig.PrivateKey, digest protocol.Hash) edsig.Signature {
 // Attest signs a statement as these nodes of its group, in the order given, or
 // as the first quorum if none is named.
 func (c *Cast) Attest(s protocol.Statement, signers ...int) protocol.Attestation {
+	return c.AttestIn(c.Net.Epoch(), s, signers...)
+}
+
+// AttestIn is Attest by the roster of any known epoch.
+func (c *Cast) AttestIn(epoch uint32, s protocol.Statement, signers ...int) protocol.Attestation {
 	if len(signers) == 0 {
 		signers = []int{0, 1, 2, 3, 4}[:s.Speaker().Quorum()]
 	}
-	a, digest := protocol.Attestation{Statement: s}, c.Net.StatementDigest(s)
+	a, digest := protocol.Attestation{Statement: s, Epoch: epoch}, c.Net.StatementDigest(s)
 	for _, i := range signers {
-		a.Shares = append(a.Shares, protocol.Share{Signer: uint8(i), Signature: c.sign(attestKeys()[s.Speaker().Node(i)], digest)})
+		a.Shares = append(a.Shares, protocol.Share{Signer: uint8(i), Signature: c.sign(c.holder(epoch, s.Speaker().Node(i)), digest)})
 	}
 	return a
 }

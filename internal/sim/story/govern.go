@@ -37,7 +37,6 @@ func (w *World) HandOver() {
 		w.t.Fatal("no handover is due")
 	}
 	h := protocol.Handover{Attestation: w.Attest(change.Statement(w.Net.Epoch() + 1)), Change: change}
-	h.Attestation.Epoch = w.Net.Epoch()
 	if err := w.Net.Learn(h); err != nil {
 		w.t.Fatal(err)
 	}

@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"korvane.example/korvane/internal/disk"
+	"korvane.example/korvane/protocol"
+)
+
+func rosterCommand() *cobra.Command {
+	var v voter
+	var save string
+	cmd := &cobra.Command{
+		Use:   "roster",
+		Short: "List who holds each seat now",
+		Long: `Roster follows the handovers from the genesis, verifies each, and lists the nodes that
+hold the seats. It needs no key.
+
+With --save it also writes the genesis with those handovers in it. That file has the same
+hash. Whoever starts from it needs none of the first nodes to be alive, and cannot be
+misled by keys that were retired before it was written. Keep it up to date.`,
+		Example: "  korvane roster --save genesis.json",
+		Args:    cobra.NoArgs,
+	}
+	cmd.Flags().StringVar(&save, "save", "", "write the genesis with all handovers to this `file`")
+	return v.bindReader(cmd, func(context.Context, []string) (err error) {
+		net, out := v.connections.Network(), tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+		roster := net.Roster()
+		if !v.json {
+			fmt.Fprintf(out, "Epoch %d\nSeat\tSince\tPeers\tMembers\tAttest key\n", roster.Epoch)
+		}
+		for id := range protocol.NodeID(protocol.Nodes) {
+			if node := roster.Node(id); v.json {
+				err = errors.Join(err, json.NewEncoder(out).Encode(struct {
+					Node  string `json:"node"`
+					Since uint32 `json:"since_epoch"`
+					protocol.NodeInfo
+				}{id.String(), roster.Since(id), node}))
+			} else {
+				fmt.Fprintf(out, "%s\t%d\t%s\t%s\t%x\n", id, roster.Since(id), node.PeerAddress, node.APIAddress, node.AttestKey)
+			}
+		}
+		if err = errors.Join(err, out.Flush()); err != nil || save == "" {
+			return err
+		}
+		genesis := net.Original().Genesis
+		genesis.Handovers = net.HandoversAfter(0)
+		text, err := json.MarshalIndent(genesis, "", "  ")
+		if err != nil {
+			return err
+		}
+		return disk.WriteFile(save, append(text, '\n'))
+	})
+}

@@ -1,0 +1,39 @@
+package cast
+
+import (
+	"fmt"
+
+	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/protocol/edsig"
+)
+
+// Successor returns a change that gives a seat to new keys, for which the cast can then
+// sign. A ledger's issuer has consented to it.
+func (c *Cast) Successor(id protocol.NodeID) protocol.ReplaceNode {
+	name := fmt.Sprint("successor ", len(c.successors))
+	change := protocol.ReplaceNode{Node: id, Info: protocol.NodeInfo{
+		AttestKey: key(name).Public(), VoteKey: key(name + " vote").Public(), LinkKey: key(name + " link").Public(),
+		PeerAddress: "successor.example:7000", APIAddress: "successor.example:8000",
+	}}
+	if c.successors[change.Info.AttestKey] = key(name); id.Group().IsLedger() {
+		change.Consent = c.sign(issuer(id.Group()), c.Net.ConsentDigest(change))
+	}
+	return change
+}
+
+// Succeed begins the next epoch, in which a seat has new keys, and returns the handover.
+func (c *Cast) Succeed(id protocol.NodeID) protocol.Handover {
+	change := c.Successor(id)
+	h := protocol.Handover{Attestation: c.Attest(change.Statement(c.Net.Epoch() + 1)), Change: change}
+	if err := c.Net.Learn(h); err != nil {
+		panic(fmt.Sprintf("cast: %v", err))
+	}
+	return h
+}
+
+func (c *Cast) holder(epoch uint32, id protocol.NodeID) *edsig.PrivateKey {
+	if roster, _ := c.Net.RosterOf(epoch); roster.Since(id) > 0 {
+		return c.successors[roster.Node(id).AttestKey]
+	}
+	return attestKeys()[id]
+}

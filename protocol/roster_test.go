@@ -1,0 +1,140 @@
+package protocol
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+)
+
+// heir is the change that gives a seat to keys named like "authority/0 heir attest".
+func heir(id NodeID) ReplaceNode {
+	name := fmt.Sprint(id, " heir ")
+	c := ReplaceNode{Node: id, Info: NodeInfo{
+		AttestKey: keyOf(name + "attest").Public(), VoteKey: keyOf(name + "vote").Public(), LinkKey: keyOf(name + "link").Public(),
+		PeerAddress: "heir.example:7000", APIAddress: "heir.example:8000",
+	}}
+	if id.Group().IsLedger() {
+		c.Consent = sign(id.Group().String()+" issuer", home.ConsentDigest(c))
+	}
+	return c
+}
+
+// attestIn signs as the council of an epoch, when its seats have gone to their heirs in order.
+func attestIn(epoch uint32, s Statement, signers ...uint8) Attestation {
+	a := attest(s, signers...)
+	a.Epoch = epoch
+	for i, signer := range signers {
+		if uint32(signer) < epoch {
+			a.Shares[i].Signature = sign(fmt.Sprint(NodeID(signer), " heir attest"), home.StatementDigest(s))
+		}
+	}
+	return a
+}
+
+func handoverTo(epoch uint32, c ReplaceNode) Handover {
+	return Handover{attestIn(epoch-1, c.Statement(epoch), 0, 1, 2, 3, 4), c}
+}
+
+func handoverChain(epochs uint32) (chain []Handover) {
+	for epoch := range epochs {
+		chain = append(chain, handoverTo(epoch+1, heir(NodeID(epoch))))
+	}
+	return chain
+}
+
+func after(epochs uint32) *Network {
+	return networkWith(func(g *Genesis) { g.Handovers = handoverChain(epochs) })
+}
+
+// handoverSamples are each offered to a network that knows the first of handoverChain.
+func handoverSamples() []claim[Handover] {
+	refused := errors.New("refused")
+	edited := func(id NodeID, edit func(*ReplaceNode)) Handover {
+		c := heir(id)
+		edit(&c)
+		return handoverTo(2, c)
+	}
+	replica, second := TitleNet.Node(1), heir(1).Statement(2)
+	byRetired := attest(second, 0, 1, 2, 3, 4)
+	relabelled := byRetired
+	relabelled.Epoch = 1
+	return []claim[Handover]{
+		{"an authority", handoverTo(2, heir(1)), nil},
+		{"a replica", handoverTo(2, heir(replica)), nil},
+		{"the first again", handoverTo(1, heir(0)), nil},
+		{"another first", handoverTo(1, heir(1)), refused},
+		{"one too far", handoverTo(3, heir(2)), ErrUnknownEpoch},
+		{"four signers", Handover{attestIn(1, second, 0, 1, 2, 3), heir(1)}, ErrNoQuorum},
+		{"by the retired roster", Handover{byRetired, heir(1)}, ErrWrongStatement},
+		{"with a retired key", Handover{relabelled, heir(1)}, ErrBadShare},
+		{"another change than was signed", Handover{attestIn(1, second, 0, 1, 2, 3, 4), heir(2)}, ErrWrongStatement},
+		{"no consent", edited(replica, func(c *ReplaceNode) { c.Consent = [64]byte{} }), ErrWrongStatement},
+		{"the other issuer's consent", edited(replica, func(c *ReplaceNode) { c.Consent = sign("reserve issuer", home.ConsentDigest(*c)) }), refused},
+		{"consent to another address", edited(replica, func(c *ReplaceNode) { c.Info.APIAddress = "elsewhere:1" }), refused},
+		{"a retired key", edited(1, func(c *ReplaceNode) { c.Info.VoteKey = home.Node(0).VoteKey }), refused},
+		{"another seat's key", edited(1, func(c *ReplaceNode) { c.Info.AttestKey = home.Node(2).AttestKey }), refused},
+		{"one key twice", edited(1, func(c *ReplaceNode) { c.Info.LinkKey = c.Info.VoteKey }), refused},
+		{"a key of small order", edited(1, func(c *ReplaceNode) { c.Info.AttestKey = Key{1} }), refused},
+	}
+}
+
+func TestLearn(t *testing.T) {
+	for _, s := range handoverSamples() {
+		n := after(1)
+		err := n.Learn(s.value)
+		if (err == nil) != (s.want == nil) || err != nil && s.want.Error() != "refused" && !errors.Is(err, s.want) {
+			t.Errorf("%s: got %v, want %v", s.name, err, s.want)
+		}
+		if err != nil && (n.Epoch() != 1 || n.Node(0) != heir(0).Info) || err == nil && n.Node(s.value.Change.Node) != s.value.Change.Info {
+			t.Errorf("%s: the roster is wrong afterwards", s.name)
+		}
+	}
+}
+
+func TestAGenesisMayCarryHandovers(t *testing.T) {
+	text, _ := json.Marshal(after(3).Genesis)
+	n, err := ParseGenesis(text)
+	if err != nil || n.Hash != home.Hash || n.Epoch() != 3 || len(n.HandoversAfter(1)) != 2 {
+		t.Fatalf("got %v", err)
+	}
+	g := testGenesis()
+	g.Handovers = handoverChain(3)[1:]
+	if _, err := NewNetwork(g); !errors.Is(err, ErrUnknownEpoch) {
+		t.Errorf("with a gap: %v", err)
+	}
+}
+
+func TestAnAttestationHoldsForEverInItsOwnEpoch(t *testing.T) {
+	n, s := after(7), statement(Instruction, uint16(TitleNet), "a")
+	for epoch := range uint32(8) {
+		a := attestIn(epoch, s, 2, 3, 4, 5, 6)
+		if err := n.Verify(a); err != nil {
+			t.Errorf("epoch %d: %v", epoch, err)
+		}
+		if a.Epoch = 7; epoch < 7 && n.Verify(a) != ErrBadShare {
+			t.Errorf("the keys of epoch %d count in the last", epoch)
+		}
+	}
+}
+
+func TestEvidenceAcrossEpochs(t *testing.T) {
+	n := after(3)
+	truth, lie := statement(Instruction, uint16(TitleNet), "truth"), statement(Instruction, uint16(TitleNet), "lie")
+	first, _ := n.RosterOf(0)
+	for name, c := range map[string]struct {
+		Evidence
+		now, then []NodeID
+	}{
+		"one key in two epochs":                   {Evidence{attestIn(0, truth, 4), attestIn(3, lie, 4)}, []NodeID{4}, []NodeID{4}},
+		"a retired key":                           {Evidence{attestIn(0, truth, 1), attestIn(0, lie, 1)}, nil, []NodeID{1}},
+		"two holders of one seat":                 {Evidence{attestIn(0, lie, 1), attestIn(3, truth, 1)}, nil, nil},
+		"a newcomer against an old quorum":        {Evidence{attestIn(0, truth, 2, 3, 4, 5, 6), attestIn(3, lie, 0)}, []NodeID{0}, nil},
+		"retired keys and two liars frame a node": {Evidence{attestIn(0, lie, 0, 1, 2, 3, 4), attestIn(0, truth, 6)}, nil, nil},
+	} {
+		if now, then := n.Convicts(c.Evidence), n.ConvictsOf(first, c.Evidence); !slices.Equal(now, c.now) || !slices.Equal(then, c.then) {
+			t.Errorf("%s: convicts %v, and of the genesis %v", name, now, then)
+		}
+	}
+}
