@@ -28,9 +28,7 @@ func small(t *testing.T) *story.World {
 	w := story.New(t, func(g *protocol.Genesis) { g.Shards, g.CarryCycles = 2, 1 })
 	w.Deposit("ada", "CASH", 1000)
 	w.Deposit("bob", "GILT", 100)
-	w.Enact(protocol.ReplaceNode{Node: protocol.Council.Node(6), Info: protocol.NodeInfo{
-		AttestKey: cast.Key("new attest"), VoteKey: cast.Key("new vote"), LinkKey: cast.Key("new link"), PeerAddress: "new:1", APIAddress: "new:2",
-	}})
+	w.Enact(w.Successor(protocol.Council.Node(6)))
 	w.Run()
 	w.HandOver()
 	w.Trade("ada", "bob", "GILT", 10, 100)
@@ -73,7 +71,7 @@ func eventful(t *testing.T) *story.World {
 // file returns a tape as far as it has come, anchored by these signers or else by a quorum.
 func file(t *testing.T, w *story.World, name tape.Name, signers ...int) []byte {
 	head := w.Tapes[name].Head()
-	anchor := w.Attest(head.Anchor(name.Group), signers...)
+	anchor := w.AttestIn(0, head.Anchor(name.Group), signers...) // The last authority's key is then a retired one.
 	anchor.Epoch = w.Net.Epoch()
 	data := bytes.NewBuffer(tape.Header(w.Net, anchor))
 	must(t, w.Tapes[name].Copy(data, head.Frames, w.Blob))
@@ -175,7 +173,7 @@ func TestAnExportMustBeWholeAndAnchored(t *testing.T) {
 		},
 		"a retired roster": func(t *testing.T, w *story.World) {
 			e, head := exportOf(t, w), w.Tapes[tape.Council].Head()
-			data := bytes.NewBuffer(tape.Header(w.Net, w.Attest(head.Anchor(protocol.Council), 0, 1, 2, 3, 6)))
+			data := bytes.NewBuffer(tape.Header(w.Net, w.AttestIn(0, head.Anchor(protocol.Council), 0, 1, 2, 3, 6)))
 			must(t, w.Tapes[tape.Council].Copy(data, head.Frames, w.Blob))
 			e.put(tape.Council, data.Bytes())
 			e.fails(tape.Council, "had retired")

@@ -24,6 +24,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -177,7 +178,7 @@ func New(c Config) (*Mesh, error) {
 	m.tls = pin.MutualServer(c.Key, m.knows)
 	m.peers.Store(&table{})
 	for i, other := range c.Peers {
-		if i != c.Self && other.Address != "" && m.knows(other.Key) {
+		if i != c.Self && other.Address != "" && (other.Key == m.key || slices.ContainsFunc(c.Peers[:i], func(p Peer) bool { return p.Key == other.Key && p.Address != "" })) {
 			return nil, fmt.Errorf("mesh: node %d shares its key with another", i)
 		}
 		m.Link(i, other)

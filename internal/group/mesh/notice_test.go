@@ -19,18 +19,24 @@ func TestAStrangerReadsTheNotice(t *testing.T) {
 
 func TestAPeerCanBeHeldToOneTopic(t *testing.T) {
 	t.Parallel()
-	const other = topicTest + 100
+	heard := make(chan struct{}, 1)
 	a, b := newPair(t).linked(func(m *Mesh) {
-		m.Handle(other, func(int, []byte) { t.Error("it was heard on another topic") })
+		m.Handle(topicTest, func(int, []byte) { signal(heard) })
 	})
-	guest := a.peer(1).Peer
+	guest := b.peer(0).Peer
 	guest.Only = topicTest
-	a.Link(1, guest)
+	b.Link(0, guest)
 	eventually(t, "its call is refused", func() bool {
-		_, err := b.Call(context.Background(), 0, topicInbox, nil)
+		_, err := a.Call(context.Background(), 1, topicInbox, nil)
 		_, refused := err.(RemoteError)
 		return refused
 	})
-	b.Send(0, Bulk, other, nil)
-	getsThrough(t, b, a, Bulk, "behind that")
+	eventually(t, "it is heard on its topic", func() bool {
+		a.Send(1, Bulk, topicInbox, nil)
+		a.Send(1, Bulk, topicTest, nil)
+		return len(heard) > 0
+	})
+	if len(b.inbox) > 0 {
+		t.Error("it was heard on another topic")
+	}
 }
