@@ -16,8 +16,8 @@ import (
 	"time"
 )
 
-// ErrWrongKey means that the other side is not who genesis says it should be.
-var ErrWrongKey = errors.New("the other side's TLS key is not the one in genesis")
+// ErrWrongKey means that the other side is not who the roster says it should be.
+var ErrWrongKey = errors.New("the other side's TLS key is not the one in the roster")
 
 // Server is for the public API. It offers HTTP/2 and HTTP/1.1, and asks for no
 // client certificate, because members sign their requests.

@@ -82,7 +82,15 @@ func TestSeatsChangeHandsAndReservationsSurvive(t *testing.T) {
 		drawBonds, drawCash := s.pledge(protocol.TitleNet), s.pledge(protocol.ReserveLedger)
 		alive, dead := nodes{authorities[1], titleNet[2]}, nodes{authorities[4], reserve[0]}
 		s.kill(dead...)
-		for _, id := range slices.Concat(dead, alive) {
+		// One successor comes late, and takes over the disk of the node before it.
+		disk := s.Local.DataDir(dead[1])
+		late, err := s.Local.Nominate(dead[1])
+		s.must(err)
+		s.must(s.Local.Pass(s.ctx, s.client, late.Change))
+		s.must(late.Seat(s.ctx, s.client))
+		s.must(os.Rename(disk, s.Local.DataDir(dead[1])))
+		s.start(dead[1])
+		for _, id := range slices.Concat(dead[:1], alive) {
 			s.replace(id)
 		}
 		for _, id := range alive {
