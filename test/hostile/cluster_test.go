@@ -206,6 +206,7 @@ type line struct {
 	rpc.NodeServiceClient
 	rpc.HistoryServiceClient
 	rpc.ConclusionServiceClient
+	rpc.GovernanceServiceClient
 	dialect
 	http *http.Client
 	url  string
@@ -218,8 +219,8 @@ func (c *cluster) dial(t testing.TB, id protocol.NodeID, d dialect) *line {
 	l := &line{dialect: d, http: &http.Client{Transport: transport}, url: "https://" + info.APIAddress}
 	caller := connect.NewClient(connecthttp.NewTransport(l.http, l.url, append([]connecthttp.Option{connecthttp.WithCompressors()}, d.options...)...))
 	l.ClearingServiceClient, l.LedgerServiceClient = rpc.NewClearingServiceClient(caller), rpc.NewLedgerServiceClient(caller)
-	l.NodeServiceClient = rpc.NewNodeServiceClient(caller)
 	l.HistoryServiceClient, l.ConclusionServiceClient = rpc.NewHistoryServiceClient(caller), rpc.NewConclusionServiceClient(caller)
+	l.NodeServiceClient, l.GovernanceServiceClient = rpc.NewNodeServiceClient(caller), rpc.NewGovernanceServiceClient(caller)
 	return l
 }
 
