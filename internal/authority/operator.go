@@ -3,7 +3,6 @@ package authority
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 	"time"
 
@@ -17,8 +16,12 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// maxListed is how many reservations or short accounts an operator is shown.
-const maxListed = 50
+const (
+	// maxListed is how many reservations or short accounts an operator is shown.
+	maxListed = 50
+	// maxLookedAt is how many reservations those are picked from, since the council waits while they are gathered.
+	maxLookedAt = 4096
+)
 
 // An operatorService tells the authority's own operator what the council is doing. What is
 // long it reads from the records, or works on after the council has been let go.
@@ -108,9 +111,11 @@ func (s operatorService) GetExposure(ctx context.Context, request *pb.GetExposur
 	response := new(pb.GetExposureResponse)
 	var held []*council.Holding
 	var dockets []charter.Docket
+	var net *protocol.Network
 	s.council.View(func(c *council.Council) {
-		held, dockets = c.Holdings(), c.Charter().Dockets()
-		if o := c.Overview(); o.Attempt != 0 {
+		o := c.Overview()
+		held, response.ReservedCash = c.Holdings(maxLookedAt)
+		if net, dockets, response.Sampled = c.Network(), c.Charter().Dockets(), len(held) < o.Reservations; o.Attempt != 0 {
 			for _, ledger := range protocol.Ledgers {
 				response.Locks = append(response.Locks, describeLock(c, o, ledger))
 			}
@@ -122,21 +127,15 @@ func (s operatorService) GetExposure(ctx context.Context, request *pb.GetExposur
 			response.Motions = append(response.Motions, describeMotion(d))
 		}
 	}
-	net := s.node.Net()
 	slices.SortFunc(held, func(a, b *council.Holding) int {
 		return cmp.Or(cmp.Compare(b.Account.Asset().Ledger(), a.Account.Asset().Ledger()), cmp.Compare(b.Amount, a.Amount),
 			cmp.Compare(a.Account, b.Account), cmp.Compare(a.ID, b.ID))
 	})
-	for i, h := range held {
-		if h.Account.Asset() == protocol.Cash {
-			response.ReservedCash += min(h.Amount, math.MaxUint64-response.ReservedCash)
-		}
-		if i < maxListed {
-			response.Reservations = append(response.Reservations, &pb.HeldReservation{
-				Member: net.MemberName(h.Account.Member()), Beneficiary: net.MemberName(h.Beneficiary),
-				Asset: net.AssetName(h.Account.Asset()), Amount: h.Amount, Id: h.ID, SinceCycle: h.Since,
-			})
-		}
+	for _, h := range held[:min(len(held), maxListed)] {
+		response.Reservations = append(response.Reservations, &pb.HeldReservation{
+			Member: net.MemberName(h.Account.Member()), Beneficiary: net.MemberName(h.Beneficiary),
+			Asset: net.AssetName(h.Account.Asset()), Amount: h.Amount, Id: h.ID, SinceCycle: h.Since,
+		})
 	}
 	return response, nil
 }

@@ -69,7 +69,7 @@ type state struct {
 
 	open     map[requestKey]*openRequest
 	awaiting map[protocol.Hash]*openRequest // the same, by the digest that the ledger will name
-	held     map[protocol.Hash]*Holding     // the reservations that stand, for operators to see
+	held     holdings
 }
 
 // A stream is the numbered exchange with one ledger.
@@ -92,7 +92,7 @@ func New(net *protocol.Network, records machine.Records, in Intake) *Council {
 func newState(ch *charter.Charter) state {
 	return state{
 		charter: ch, net: ch.Network(), rules: ch.Network().Original(), closed: ch.Closed(),
-		open: map[requestKey]*openRequest{}, awaiting: map[protocol.Hash]*openRequest{}, held: map[protocol.Hash]*Holding{},
+		open: map[requestKey]*openRequest{}, awaiting: map[protocol.Hash]*openRequest{},
 	}
 }
 

@@ -31,7 +31,7 @@ type Exchange struct {
 
 // Overview says where settlement stands.
 func (c *Council) Overview() Overview {
-	o := Overview{Closed: c.closed, Settled: c.settled, Carried: len(c.carried.refs), Reservations: len(c.held), OpenRequests: len(c.open)}
+	o := Overview{Closed: c.closed, Settled: c.settled, Carried: len(c.carried.refs), Reservations: len(c.held.all), OpenRequests: len(c.open)}
 	if attempt := c.settling.undecided(); attempt != nil {
 		o.Attempt = attempt.Proposal.Attempt
 	}
@@ -63,36 +63,67 @@ type Holding struct {
 	Since uint64
 }
 
-func (c *Council) hold(o *openRequest) {
-	q := &o.request
-	member, _ := c.net.Member(q.Member)
-	beneficiary, _ := c.net.Member(q.Beneficiary)
-	asset, _ := c.net.Asset(q.Asset)
-	c.held[o.digest] = &Holding{q.ID, protocol.AccountOf(member, asset), beneficiary, q.Amount, c.closed + 1}
+// holdings are the reservations that stand, by digest. Nothing is decided by them: they are for operators to see.
+type holdings struct {
+	all  map[protocol.Hash]*Holding
+	cash uint64 // their sum, which only a lying ledger can make wrap around
 }
 
-// Holdings returns the reservations that are held, in no order. The caller must not modify them.
-func (c *Council) Holdings() []*Holding {
-	return slices.AppendSeq(make([]*Holding, 0, len(c.held)), maps.Values(c.held))
+func (hs *holdings) add(digest protocol.Hash, h *Holding) {
+	if hs.all == nil {
+		hs.all = map[protocol.Hash]*Holding{}
+	}
+	if hs.all[digest] = h; h.Account.Asset() == protocol.Cash {
+		hs.cash += h.Amount
+	}
 }
 
-func appendHeld(b []byte, held map[protocol.Hash]*Holding) []byte {
-	digests := slices.SortedFunc(maps.Keys(held), func(a, b protocol.Hash) int { return bytes.Compare(a[:], b[:]) })
+func (hs *holdings) remove(digest protocol.Hash) {
+	if h := hs.all[digest]; h != nil && h.Account.Asset() == protocol.Cash {
+		hs.cash -= h.Amount
+	}
+	delete(hs.all, digest)
+}
+
+func (hs *holdings) append(b []byte) []byte {
+	digests := slices.SortedFunc(maps.Keys(hs.all), func(a, b protocol.Hash) int { return bytes.Compare(a[:], b[:]) })
 	return wire.AppendList(b, digests, func(digest protocol.Hash, b []byte) []byte {
-		h := held[digest]
+		h := hs.all[digest]
 		b = wire.AppendUint(wire.AppendBytes(append(b, digest[:]...), h.ID), h.Account)
 		return wire.AppendUint(wire.AppendUint(wire.AppendUint(b, h.Beneficiary), h.Amount), h.Since)
 	})
 }
 
-func readHeld(r *wire.Reader) map[protocol.Hash]*Holding {
-	held, last := map[protocol.Hash]*Holding{}, protocol.Hash{}
+func readHoldings(r *wire.Reader) (hs holdings) {
+	var last protocol.Hash
 	for range r.Count(37) {
 		digest := r.Hash()
 		r.Require(bytes.Compare(last[:], digest[:]) < 0)
-		held[digest], last = &Holding{r.Text(), protocol.Account(r.Uint()), protocol.Member(r.Uint32()), r.Uint(), r.Uint()}, digest
+		hs.add(digest, &Holding{r.Text(), protocol.Account(r.Uint()), protocol.Member(r.Uint32()), r.Uint(), r.Uint()})
+		last = digest
 	}
-	return held
+	return hs
+}
+
+func (c *Council) hold(o *openRequest) {
+	q := &o.request
+	member, _ := c.net.Member(q.Member)
+	beneficiary, _ := c.net.Member(q.Beneficiary)
+	asset, _ := c.net.Asset(q.Asset)
+	c.held.add(o.digest, &Holding{q.ID, protocol.AccountOf(member, asset), beneficiary, q.Amount, c.closed + 1})
+}
+
+// Holdings returns up to so many of the reservations that are held, in no order, and all the
+// cash that is reserved. The caller must not modify them.
+func (c *Council) Holdings(limit int) (some []*Holding, cash uint64) {
+	some = make([]*Holding, 0, min(limit, len(c.held.all)))
+	for _, h := range c.held.all {
+		if len(some) == limit {
+			break
+		}
+		some = append(some, h)
+	}
+	return some, c.held.cash
 }
 
 // A ShortAccount is an account for want of which a cycle left obligations out.

@@ -116,7 +116,7 @@ func (c *Council) closeRequest(ledger protocol.Group, result protocol.Result) {
 	reason := protocol.OK
 	switch {
 	case !o.request.Action.Reserves():
-		delete(c.held, o.digest)
+		c.held.remove(o.digest)
 	case result.Outcome == protocol.Locked:
 		c.hold(o)
 	default:

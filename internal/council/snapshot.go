@@ -34,7 +34,7 @@ func (c *Council) Snapshot() []byte {
 	b = c.roster.append(b)
 	open := slices.SortedFunc(maps.Values(c.open), func(a, b *openRequest) int { return bytes.Compare(a.digest[:], b.digest[:]) })
 	b = wire.AppendList(b, open, func(o *openRequest, b []byte) []byte { return append(o.request.Append(b), o.digest[:]...) })
-	b = appendHeld(b, c.held)
+	b = c.held.append(b)
 	if b = wire.AppendBool(b, c.settling != nil); c.settling != nil {
 		b = c.settling.append(b)
 	}
@@ -65,7 +65,7 @@ func (c *Council) Restore(snapshot []byte) error {
 		s.await(o)
 		last = o.digest
 	}
-	s.held = readHeld(r)
+	s.held = readHoldings(r)
 	if r.Bool() {
 		s.settling = readSettlement(r)
 	}

@@ -600,9 +600,11 @@ type GetExposureResponse struct {
 	// What the undecided attempt asks each ledger to lock.
 	Locks []*OpenLock `protobuf:"bytes,1,rep,name=locks,proto3" json:"locks,omitempty"`
 	// The largest reservations that are held, of cash and then of securities.
-	Reservations  []*HeldReservation `protobuf:"bytes,2,rep,name=reservations,proto3" json:"reservations,omitempty"`
-	ReservedCash  uint64             `protobuf:"varint,3,opt,name=reserved_cash,json=reservedCash,proto3" json:"reserved_cash,omitempty"`
-	Motions       []*OpenMotion      `protobuf:"bytes,4,rep,name=motions,proto3" json:"motions,omitempty"`
+	Reservations []*HeldReservation `protobuf:"bytes,2,rep,name=reservations,proto3" json:"reservations,omitempty"`
+	ReservedCash uint64             `protobuf:"varint,3,opt,name=reserved_cash,json=reservedCash,proto3" json:"reserved_cash,omitempty"`
+	Motions      []*OpenMotion      `protobuf:"bytes,4,rep,name=motions,proto3" json:"motions,omitempty"`
+	// Too many reservations are held to look at all, so those listed are the largest of a sample.
+	Sampled       bool `protobuf:"varint,5,opt,name=sampled,proto3" json:"sampled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -663,6 +665,13 @@ func (x *GetExposureResponse) GetMotions() []*OpenMotion {
 		return x.Motions
 	}
 	return nil
+}
+
+func (x *GetExposureResponse) GetSampled() bool {
+	if x != nil {
+		return x.Sampled
+	}
+	return false
 }
 
 type OpenMotion struct {
@@ -1252,12 +1261,13 @@ const file_korvane_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"applied_ms\x18\x03 \x01(\x01R\tappliedMs\":\n" +
 	"\x12GetExposureRequest\x12$\n" +
-	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\"\xd9\x01\n" +
+	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\"\xf3\x01\n" +
 	"\x13GetExposureResponse\x12*\n" +
 	"\x05locks\x18\x01 \x03(\v2\x14.korvane.v1.OpenLockR\x05locks\x12?\n" +
 	"\freservations\x18\x02 \x03(\v2\x1b.korvane.v1.HeldReservationR\freservations\x12#\n" +
 	"\rreserved_cash\x18\x03 \x01(\x04R\freservedCash\x120\n" +
-	"\amotions\x18\x04 \x03(\v2\x16.korvane.v1.OpenMotionR\amotions\"\xa3\x01\n" +
+	"\amotions\x18\x04 \x03(\v2\x16.korvane.v1.OpenMotionR\amotions\x12\x18\n" +
+	"\asampled\x18\x05 \x01(\bR\asampled\"\xa3\x01\n" +
 	"\n" +
 	"OpenMotion\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x14\n" +

@@ -110,6 +110,7 @@ export function exposure({ state: { exposure: e, status: { council } } }) {
     e.locks.map(l => h("p.lock-line", h(`span.pill.${{ locked: "commit", refused: "abort" }[l.state] ?? "risk"}`, l.state),
       `${ledgers[l.ledger]}, cycle ${l.cycle}, attempt ${l.attempt}: ${count(l.legs)} legs`, l.cash !== "0" && `, ${amount(l.cash, "CASH")} in cash`)),
     h("p.lock-line.muted", age ? `The oldest lock that a ledger may hold is ${duration(age)} old.` : e.locks.length ? "" : "Nothing is locked for a cycle."),
+    e.sampled && h("p.lock-line.muted", "There are many reservations, so these are the largest of a sample."),
     e.reservations.length ? table(["Member", "For", "Id", "Asset", "#Amount", "#Since"],
       e.reservations.map(r => [r.member, r.beneficiary, r.id, r.asset, amount(r.amount, r.asset), r.since_cycle])) : none("No reservation is held."),
   ];
