@@ -1,7 +1,7 @@
 import { show } from "./dom.js";
 import * as panels from "./panels.js";
 
-const refresh = 500;
+const refresh = 500, padding = 36;
 const $ = id => document.getElementById(id);
 
 // All that the page knows. The cycle that is pinned is shown in place of the latest.
@@ -21,15 +21,24 @@ function complain(text) {
   $("trouble").textContent = text;
 }
 
+let drawnHistory;
 function render() {
   if (!page.state) return;
   // An attempt is over in a blink. One is shown before it ends only if it is taking long.
   const slow = page.cycles.find(c => !c.final && Date.parse(page.state.status.at) - c.cutoff_ms > 1000);
   page.selected = page.cycles.find(c => c.cycle === page.pinned) ?? slow ?? page.cycles.findLast(c => c.final);
-  const all = { ...panels, timeline: panels.story, cycles: panels.list };
-  const ids = ["account", "verdict", "groups", "finality", "share", "timeline", "cycles", "shortfalls", "exposure", "governance", "found"];
-  const widths = ids.map(id => $(id).clientWidth - 36);
-  ids.forEach((id, i) => show(id, all[id](page, widths[i])));
+  const [half, wide] = ["finality", "timeline"].map(id => $(id).clientWidth - padding);
+  for (const id of ["account", "verdict", "groups", "shortfalls", "exposure", "governance", "found"]) show(id, panels[id](page));
+  show("timeline", panels.story(page, wide));
+
+  // These have something for each of 288 cycles, and most turns change none.
+  const history = JSON.stringify([half, page.final, page.selected?.cycle, page.cycles.map(c => c.attempts.length + c.settled)]);
+  if (history !== drawnHistory) {
+    drawnHistory = history;
+    show("finality", panels.finality(page, half));
+    show("share", panels.share(page, half));
+    show("cycles", panels.list(page));
+  }
   document.title = `${page.state.status.state} · Korvane`;
   loadShortfalls();
 }

@@ -51,7 +51,8 @@ export function table(headings, rows) {
 }
 
 // Amounts come as text, for they can be too large for a JavaScript number.
-export const count = n => BigInt(n).toLocaleString("en-US");
+const grouped = new Intl.NumberFormat("en-US");
+export const count = n => grouped.format(BigInt(n));
 export const amount = (n, asset) => asset === "CASH" ? `${count(BigInt(n) / 100n)}.${String(BigInt(n) % 100n).padStart(2, "0")}` : count(n);
 export const hex = base64 => [...atob(base64).slice(0, 5)].map(c => c.charCodeAt(0).toString(16).padStart(2, "0")).join("");
 export const clock = ms => new Date(ms).toISOString().slice(11, 19);
