@@ -331,7 +331,7 @@ func TestWrongPartiesAreRefused(t *testing.T) {
 		log    string
 	}{
 		"other genesis": {func(c *Config) { c.Genesis[0]++ }, "different genesis"},
-		"other key":     {func(c *Config) { c.Key, c.Peers[1].Key = keyOf(9), [32]byte(keyOf(9)[32:]) }, "not the one in genesis"},
+		"other key":     {func(c *Config) { c.Key, c.Peers[1].Key = keyOf(9), [32]byte(keyOf(9)[32:]) }, "not the one in the roster"},
 		"no address":    {func(c *Config) { c.Peers[0].Address = "" }, "refused a stranger"},
 	} {
 		t.Run(name, func(t *testing.T) {
