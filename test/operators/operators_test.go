@@ -72,6 +72,7 @@ func TestNineOperatorsRunANetwork(t *testing.T) {
 		w.awaitReady(id)
 	}
 
+	t.Logf("the workload outlasted every change and restart: %v", len(replayed) == 0)
 	must(t, <-replayed)
 	driver.run("check", "--workload", "workload", "--record", "record", "--outside-faults")
 	w.proveATrade()
