@@ -215,8 +215,8 @@ func (j *judge) netting() {
 		j.hold(digestBinds, "a commit counts the legs of what it settled", c.proposal.legs == uint64(len(c.net)), "cycle", number, c.proposal.legs, "against", len(c.net))
 		j.hold(digestBinds, "a commit says whether anything was left out", (c.proposal.leftOut == enc{0}.sum()) == (len(c.leftOut) == 0), "cycle", number)
 		for _, ledger := range ledgers {
-			bare := j.net.legs(c.net, ledger).uint(0).sum()
-			covered := j.net.legs(c.net, ledger).raw(j.net.legs(c.gross, ledger)).sum()
+			bare := j.net.legs(c.net, ledger).uint(0).leaf()
+			covered := j.net.legs(c.net, ledger).raw(j.net.legs(c.gross, ledger)).leaf()
 			part := c.proposal.parts[ledger]
 			j.hold(digestBinds, "a commit's hash of legs is that of what it settled, with no cover or gross cover",
 				part == bare || part == covered, "cycle", number, "attempt", c.proposal.attempt, "ledger", ledger)

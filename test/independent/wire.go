@@ -67,6 +67,20 @@ func (e enc) raw(b []byte) enc  { return append(e, b...) }
 func (e enc) text(s string) enc { return append(e.uint(uint64(len(s))), s...) }
 func (e enc) sum() hash         { return sha256.Sum256(e) }
 
+// leaf hashes an item for a tree.
+func (e enc) leaf() hash {
+	const pieceSize = 1 << 20
+	if len(e) <= pieceSize {
+		return enc{0}.raw(e).sum()
+	}
+	outline := enc{2}.uint(uint64(len(e)))
+	for piece := range slices.Chunk(e, pieceSize) {
+		h := piece.sum()
+		outline = outline.raw(h[:])
+	}
+	return outline.sum()
+}
+
 // dec takes an encoding apart, and remembers whether anything was wrong with it.
 type dec struct {
 	rest []byte
@@ -299,7 +313,7 @@ func (n *network) proves(p *pb.Proof, item []byte) (attestation, error) {
 	if err != nil {
 		return a, err
 	}
-	h, path := enc{0}.raw(item).sum(), dec{rest: p.Path}
+	h, path := enc(item).leaf(), dec{rest: p.Path}
 	for i, width := uint64(p.Index), a.count; width > 1; i, width = i/2, (width+1)/2 {
 		if i%2 == 1 {
 			h = enc{1}.raw(path.raw(32)).raw(h[:]).sum()
