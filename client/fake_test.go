@@ -79,6 +79,7 @@ type fake struct {
 	streamLimit atomic.Int64
 	charter     fakeCharter
 	handovers   atomic.Pointer[[]protocol.Handover]
+	worker      atomic.Pointer[string] // where it says that its shard is
 	// submit, if set, replaces the honest answer.
 	submit func(*pb.SubmitRequest) *pb.SubmitResponse
 }
@@ -126,6 +127,7 @@ func newWorld(t testing.TB, options ...Option) *world {
 		rpc.RegisterStatementServiceHandler(services, f)
 		rpc.RegisterGovernanceServiceHandler(services, &f.charter)
 		rpc.RegisterRosterServiceHandler(services, fakeRoster{f})
+		rpc.RegisterRouteServiceHandler(services, f)
 		connecthttp.Mount(mux, services)
 		link := seed("link", i)
 		f.server = &http.Server{Handler: fakeRoster{f}.around(mux), TLSConfig: pin.Server(ed25519.NewKeyFromSeed(link[:])), ErrorLog: log.New(io.Discard, "", 0)}
