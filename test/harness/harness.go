@@ -35,11 +35,11 @@ import (
 )
 
 const (
-	coresPerCluster = 6
+	coresPerCluster = 3
 	// maxClusters keeps the relays, which hold thousands of sockets for each, within a process's limit on files.
 	maxClusters = 5
-	// longestTest is what a test may need on two cores.
-	longestTest = 4 * time.Minute
+	// longestTest is what a test may need on a small or busy machine.
+	longestTest = 3 * time.Minute
 )
 
 // Workers has every test run its shards in worker processes:
@@ -47,25 +47,25 @@ const (
 //	go test ./test/faults ./test/liars -timeout 1h -workers 2
 var Workers = flag.Int("workers", 0, "give each authority so many worker processes, unless the test has a layout of its own")
 
-var clusters = make(chan struct{}, min(max(1, runtime.GOMAXPROCS(0)/coresPerCluster), maxClusters))
+var clusters = make(chan struct{}, maxClusters)
 
 // AwaitRoom waits until the machine has room for one more cluster, and holds it
 // until the test ends. Play calls it, so a test may play only once.
 //
-// A small machine runs one cluster at a time, and cannot get through them all within
+// A small machine runs few clusters at a time, and cannot get through them all within
 // the ten minutes that go test allows. Give it -timeout 1h, or the last are skipped.
 // With any limit but that default none is skipped: one that finds no time fails.
 func AwaitRoom(t testing.TB) {
 	t.Helper()
 	clusters <- struct{}{}
 	t.Cleanup(func() { <-clusters })
-	if cap(clusters) > 1 {
-		return
-	}
-	// Other packages are tested at the same time, by other processes.
-	turn := filepath.Join(os.TempDir(), fmt.Sprint("korvane-turn-", os.Getuid()))
-	if err := disk.MkdirAll(turn); err != nil {
-		t.Fatal(err)
+	// Other packages are tested at the same time, by other processes, so the places are files.
+	places := make([]string, max(1, runtime.GOMAXPROCS(0)/coresPerCluster))
+	for i := range places {
+		places[i] = filepath.Join(os.TempDir(), fmt.Sprint("korvane-room-", os.Getuid()), fmt.Sprint(i))
+		if err := disk.MkdirAll(places[i]); err != nil {
+			t.Fatal(err)
+		}
 	}
 	for {
 		time.Sleep(100 * time.Millisecond) // First, or this process would never let another in.
@@ -77,13 +77,15 @@ func AwaitRoom(t testing.TB) {
 				t.Skip("too little time is left on so small a machine: use -timeout 1h")
 			}
 		}
-		lock, err := disk.Lock(turn)
-		if err == nil {
-			t.Cleanup(func() { lock.Close() })
-			return
-		}
-		if !errors.Is(err, disk.ErrLocked) {
-			t.Fatal(err)
+		for _, place := range places {
+			lock, err := disk.Lock(place)
+			if err == nil {
+				t.Cleanup(func() { lock.Close() })
+				return
+			}
+			if !errors.Is(err, disk.ErrLocked) {
+				t.Fatal(err)
+			}
 		}
 	}
 }
