@@ -48,25 +48,30 @@ func (r *replay) awaitSettlement(ctx context.Context) error {
 	last := r.lastIntake + uint64(r.w.CarryCycles)
 	s := r.step("Settling", int(r.recordCycle(last)))
 	return s.run(ctx, r.Progress, func(ctx context.Context) error {
-		for number := r.lastIntake; number <= last; number++ {
-			err := until(ctx, func() (bool, error) {
+		await := func(number uint64) error {
+			return until(ctx, func() (bool, error) {
 				final := r.finalCycle()
 				s.done.Store(r.recordCycle(min(final, last)))
 				return final >= number, nil
 			})
-			if err != nil {
+		}
+		for number := r.lastIntake; number <= last; number++ {
+			if err := await(number - 1); err != nil {
+				return err
+			}
+			if lull := r.Network.Cutoff(number).Add(-quietBeforeCutoff); time.Until(lull) > 0 {
+				// What fails here is asked again at the end.
+				brief, cancel := context.WithDeadline(ctx, lull)
+				r.askUnknown(brief, new(step))
+				cancel()
+			}
+			if err := await(number); err != nil {
 				return err
 			}
 			if cycle, err := r.committedCycle(ctx, number); err != nil {
 				return err
 			} else if cycle.Carried == 0 {
 				break
-			}
-			if lull := r.Network.Cutoff(number + 1).Add(-quietBeforeCutoff); number < last && time.Until(lull) > 0 {
-				// What fails here is asked again at the end.
-				brief, cancel := context.WithDeadline(ctx, lull)
-				r.askUnknown(brief, new(step))
-				cancel()
 			}
 		}
 		s.done.Store(int64(s.total))
