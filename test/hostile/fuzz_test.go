@@ -224,6 +224,7 @@ func FuzzPeerTopics(f *testing.F) {
 		p.mu.Unlock()
 		f.Add(uint8(i), uint8(group.TopicItems), slot.Append(nil))
 		f.Add(uint8(i), uint8(group.TopicWant), wire.AppendUint(slot.Append(nil), 64))
+		f.Add(uint8(i), uint8(group.TopicHandovers), []byte{0})
 		f.Add(uint8(i), uint8(group.TopicBlobs), append([]byte{1}, make([]byte, 32)...))
 		for _, name := range []string{"council", "ledger"} {
 			f.Add(uint8(i), uint8(group.TopicOffers), []byte(name))
