@@ -51,7 +51,7 @@ type Figures struct {
 func figures(c *councilAudit, ledgers []*ledgerAudit) *Figures {
 	f := &Figures{
 		Cycles: c.commits, LastCommit: c.previous, Commits: c.commits, Aborts: c.aborts, Legs: c.legs,
-		Settled: c.settled, Rejected: c.rejected, Amendments: c.Network().Edition, Handovers: c.Network().Epoch(),
+		Settled: c.settled, Rejected: c.rejected, Amendments: c.Network().Edition, Handovers: c.Epoch(),
 	}
 	for _, r := range c.audit.reels {
 		f.Attestations += r.attestations + 1
