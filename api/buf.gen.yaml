@@ -6,3 +6,6 @@ plugins:
   - local: [go, run, connectrpc.com/connect/v2/cmd/protoc-gen-connect-go]
     out: .
     opt: paths=source_relative
+  - local: [go, run, ./openapi]
+    out: .
+    strategy: all
