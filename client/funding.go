@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/protocol"
 )
@@ -51,6 +52,9 @@ func (h *Handle) Funding(ctx context.Context, progress func(obligations int)) (*
 	f := &Funding{handle: h, progress: progress, batches: make([]uint64, h.client.Network().Shards)}
 	// What is at risk depends on the rule of exclusion.
 	if err := h.client.Refresh(ctx); err != nil {
+		return nil, err
+	}
+	if err := h.CatchUp(ctx); err != nil {
 		return nil, err
 	}
 	held, err := h.Positions(ctx, Query{})
@@ -195,27 +199,52 @@ func (f *Funding) unsettled(ctx context.Context, shard uint32, visit func([]Outc
 	return nil
 }
 
-// lastBatch returns the third highest of five authorities' answers. That lies between the answers
-// of two honest ones, so liars can neither hide obligations nor name a batch that never comes.
 func (h *Handle) lastBatch(ctx context.Context, shard uint32) (uint64, error) {
+	batch, err := h.client.reached(ctx, protocol.Council, new(int(shard)), func(ctx context.Context, n *node) (uint64, error) {
+		pass, err := h.pass(n)
+		if err != nil {
+			return 0, err
+		}
+		m, err := n.feed.GetLastBatch(ctx, &pb.GetLastBatchRequest{Pass: pass, Shard: shard})
+		return m.GetBatch(), err
+	})
+	return max(batch, h.acknowledged.last(shard)), err
+}
+
+// CatchUp makes the handle's next reads of positions no older than what an honest replica of each
+// ledger has now. Otherwise a new handle's first read, though true, could be of any age.
+func (h *Handle) CatchUp(ctx context.Context) error {
+	for _, ledger := range protocol.Ledgers {
+		version, err := h.client.reached(ctx, ledger, nil, func(ctx context.Context, n *node) (uint64, error) {
+			m, err := n.about.GetInfo(ctx, &pb.GetInfoRequest{})
+			if err == nil && !m.Ready {
+				err = api.Error(protocol.NotReady)
+			}
+			return m.GetApplied(), err
+		})
+		if err != nil {
+			return err
+		}
+		h.seen.advance(ledger, floor{version: version})
+	}
+	return nil
+}
+
+// reached asks a quorum how far they have come, and returns the third highest of five answers, or the second
+// of three. That lies between two honest ones, so liars can neither hide the recent past nor name a future.
+func (c *Client) reached(ctx context.Context, g protocol.Group, shard *int, ask func(context.Context, *node) (uint64, error)) (uint64, error) {
 	var mu sync.Mutex
 	said := map[protocol.NodeID]uint64{}
-	quorum := protocol.Council.Quorum()
 	p := poll[bool]{
-		client: h.client, group: protocol.Council, shard: new(int(shard)), pace: &h.client.readPace, rows: 1, need: quorum, same: equal[bool],
+		client: c, group: g, shard: shard, pace: &c.readPace, rows: 1, need: g.Quorum(), same: equal[bool],
 		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[bool], error) {
-			pass, err := h.pass(n)
-			if err != nil {
-				return nil, err
+			number, err := ask(ctx, n)
+			if err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				said[n.id] = number
 			}
-			m, err := n.feed.GetLastBatch(ctx, &pb.GetLastBatchRequest{Pass: pass, Shard: shard})
-			if err != nil {
-				return nil, err
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			said[n.id] = m.Batch
-			return []ballot[bool]{{value: true, need: quorum}}, nil
+			return []ballot[bool]{{value: true, need: g.Quorum()}}, err
 		},
 	}
 	if _, err := p.run(ctx); err != nil {
@@ -223,8 +252,8 @@ func (h *Handle) lastBatch(ctx context.Context, shard uint32) (uint64, error) {
 	}
 	mu.Lock()
 	defer mu.Unlock()
-	batches := slices.Sorted(maps.Values(said))
-	return max(batches[len(batches)-believed(protocol.Council)], h.acknowledged.last(shard)), nil
+	numbers := slices.Sorted(maps.Values(said))
+	return numbers[len(numbers)-believed(g)], nil
 }
 
 // acknowledged remembers, by shard, the last batch of which a handle has seen proof.

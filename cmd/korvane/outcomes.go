@@ -44,6 +44,9 @@ func (c *caller) describeTrade(o *client.Outcome) string {
 func (c *caller) lastSettled(ctx context.Context) (uint64, error) {
 	ctx, cancel := c.limit(ctx)
 	defer cancel()
+	if err := c.CatchUp(ctx); err != nil {
+		return 0, err
+	}
 	held, err := c.Positions(ctx, client.Query{Assets: []string{protocol.CashName}})
 	return held.Cycle, err
 }

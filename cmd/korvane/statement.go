@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -73,7 +74,8 @@ A day is the cycles that close on it in UTC, as far as they have settled.`,
 		if err != nil {
 			return err
 		}
-		period, ok, name := statement.Period{First: cycle, Last: cycle}, cycle <= settled, fmt.Sprint("cycle-", cycle)
+		// A member may hear that a cycle has settled a moment before the ledgers show it, so one that has closed is waited for.
+		period, ok, name := statement.Period{First: cycle, Last: cycle}, cycle <= max(settled, c.network.Due(time.Now())), fmt.Sprint("cycle-", cycle)
 		if cycle == 0 {
 			name = fmt.Sprint("day-", day)
 			period, ok = statement.Day(c.network, protocol.Date(day), settled)

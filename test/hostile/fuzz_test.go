@@ -134,6 +134,11 @@ func FuzzEndpoints(f *testing.F) {
 		{rpc.LedgerServiceWatchVerdictsProcedure, cashier, &pb.WatchVerdictsRequest{FromCycle: 1}},
 		{rpc.NodeServiceGetInfoProcedure, cashier, &pb.GetInfoRequest{}},
 		{rpc.NodeServiceGetEvidenceProcedure, authority, &pb.GetEvidenceRequest{}},
+		{rpc.FeedServiceGetOutcomesProcedure, authority, &pb.GetOutcomesRequest{From: &pb.Cursor{Cycle: 1, FirstCycle: 1, Row: 1}, ToCycle: 1}},
+		{rpc.FeedServiceGetUnsettledProcedure, authority, &pb.GetUnsettledRequest{From: &pb.Cursor{FirstCycle: 1, Row: 1}, ToBatch: 1}},
+		{rpc.FeedServiceGetLastBatchProcedure, authority, &pb.GetLastBatchRequest{Shard: 1}},
+		{rpc.StatementServiceGetBalancesProcedure, cashier, &pb.GetBalancesRequest{Cycle: 1}},
+		{rpc.StatementServiceGetMovementsProcedure, cashier, &pb.GetMovementsRequest{Cycle: 1, Step: 1, ToCycle: 1}},
 	}
 	var lines [protocol.Nodes][]*line
 	for i, d := range dialects[:4] {

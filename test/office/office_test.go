@@ -304,14 +304,11 @@ func TestFundingWhatIsAskedForSettlesEverything(t *testing.T) {
 	short, _ := m.trade("short", scarce, 10)
 	mistake, cancellation := m.trade("mistake", scarce, 1000)
 	m.await(m.submit(m.ada, dear, short, mistake))
-
-	// While TitleNet is stopped, no later cycle settles. It can still be read.
-	stopped := []protocol.NodeID{protocol.TitleNet.Node(0), protocol.TitleNet.Node(1)}
 	m.await(m.submit(m.bob, cancellation))
-	m.must(errors.Join(m.Pause(stopped[0]), m.Pause(stopped[1])))
+	// None of these can settle, so the answers are the same however many cycles pass.
 	fresh, _ := m.trade("fresh", scarce, 1)
 	m.submit(m.ada, fresh)
-	last := m.submit(m.bob, fresh)
+	m.submit(m.bob, fresh)
 
 	needs, risks := m.funding(m.ada)
 	m.want("Ada's needs", needs, "[{CASH 999900 1000011 0 111 111} {XS0000000009 0 0 1 0 0} {XS0000000017 0 0 2 0 0}]")
@@ -322,10 +319,9 @@ func TestFundingWhatIsAskedForSettlesEverything(t *testing.T) {
 	needs, risks = m.funding(m.cyd)
 	m.want("the bystander's", []int{len(needs), len(risks)}, "[0 0]")
 
-	m.must(errors.Join(m.Resume(stopped[0]), m.Resume(stopped[1])))
 	m.order(protocol.Mint, "asked for", nil, "ada", cash, 111)
 	m.order(protocol.Mint, "asked for", nil, "bob", scarce, 2)
-	m.await(max(last, m.Network().Due(time.Now())+1))
+	m.await(m.Network().Due(time.Now()) + 1)
 	needs, risks = m.funding(m.ada)
 	m.want("what is left", []int{len(needs), len(risks)}, "[0 0]")
 }
