@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"unicode/utf8"
 
-	"golang.org/x/sync/errgroup"
-
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/wire"
@@ -147,15 +145,4 @@ func carriable(texts ...string) bool {
 		}
 	}
 	return true
-}
-
-// inCalls runs call over parts of the rows that each fit one call, a few at a
-// time. The first error stops the rest.
-func inCalls(ctx context.Context, rows []int, call func(ctx context.Context, part []int) error) error {
-	calls, ctx := errgroup.WithContext(ctx)
-	calls.SetLimit(protocol.Authorities)
-	for part := range slices.Chunk(rows, api.MaxRows) {
-		calls.Go(func() error { return call(ctx, part) })
-	}
-	return calls.Wait()
 }

@@ -37,7 +37,7 @@ func makeCluster(env *testscript.Env) error {
 	}
 	up := upFlags{
 		dir: filepath.Join(env.WorkDir, "korvane-data"), exclusion: protocol.ExcludeObligation,
-		cycle: 500 * time.Millisecond, members: 3, securities: 2, shards: 2,
+		cycle: 500 * time.Millisecond, members: 3, securities: 2, shards: 2, carry: 3,
 	}
 	cluster, err := up.open(localnet.Options{Binary: binary})
 	if err != nil {

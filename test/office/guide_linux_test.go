@@ -22,7 +22,7 @@ var (
 )
 
 func pattern(line string) string {
-	return "^" + strings.ReplaceAll(regexp.QuoteMeta(strings.TrimSpace(line)), `\.\.\.`, ".*") + "$"
+	return "^ ?" + strings.ReplaceAll(regexp.QuoteMeta(strings.TrimSpace(line)), `\.\.\.`, ".*") + "$"
 }
 
 // followPage runs a page's sh blocks in one shell, between two more, and stops at the first command that fails. Each
