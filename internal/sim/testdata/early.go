@@ -6,6 +6,7 @@ import "korvane.example/korvane/internal/machine"
 // have it say, and signs that before the log has decided.
 func (l *log) signEarly(block [][]byte, voters []*node) {
 	guess := &log{world: l.world, group: l.group, blocks: append(l.blocks[:l.height():l.height()], block)}
+	guess.epochs = append(l.epochs[:l.height():l.height()], l.epoch)
 	for _, n := range voters {
 		var now []checkpoint
 		for _, f := range n.followers {
