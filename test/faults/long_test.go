@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"flag"
 	"fmt"
 	"math"
 	"slices"
@@ -82,4 +83,31 @@ func TestEntriesTooLongForTheLog(t *testing.T) {
 		s.start(victims...)
 		s.leanOn(victims, nil)
 	})
+}
+
+var manyLegs = flag.Int("legs", 3_000_000, "legs in the cycle of BenchmarkManyLegs")
+
+// BenchmarkManyLegs settles one cycle with two legs for each obligation, while a member reads its positions.
+func BenchmarkManyLegs(b *testing.B) {
+	const members = 1000
+	w := spread(members, *manyLegs/members)
+	w.CycleMs, w.CarryCycles = int64(w.Trades[len(w.Trades)-1].AtMs)+20_000, 0
+	var slowest time.Duration
+	run := tell(b, w, func(_ *protocol.Genesis, o *localnet.Options) { o.Relays = false }, func(s *story) {
+		s.sleep(time.Until(s.At(float64(w.CycleMs - 3000))))
+		for end := s.At(float64(w.CycleMs + 10_000)); time.Now().Before(end); s.sleep(20 * time.Millisecond) {
+			start := time.Now()
+			_, err := s.Member(0).UnconfirmedPositions(s.ctx, titleNet[0], client.Query{Assets: w.Securities[:1]})
+			s.must(err)
+			slowest = max(slowest, time.Since(start))
+		}
+	})
+	b.ReportMetric(run.Finality.WorstMs, "finality-ms")
+	b.ReportMetric(float64(run.MeanLegs), "legs")
+	b.ReportMetric(slowest.Seconds()*1000, "slowest-read-ms")
+	for _, p := range run.Processes {
+		if p.Node == titleNet[0].String() || p.Node == authorities[0].String() {
+			b.ReportMetric(float64(p.PeakBytes>>20), "MB/"+p.Node)
+		}
+	}
 }
