@@ -110,11 +110,18 @@ func (f *foreman) ownPiece(ctx context.Context, q pieceRequest) ([]byte, error) 
 	return f.node.Links.Call(ctx, at, TopicTerms, q.encode())
 }
 
+var errRetired = errors.New("that cycle is past the horizon")
+
 // servePeerPiece answers another authority, whose own worker is away.
 func (f *foreman) servePeerPiece(request []byte) ([]byte, error) {
 	q, err := f.parsePieceRequest(request)
 	if err != nil {
 		return nil, err
+	}
+	// A retired cycle is slow to read, and a liar could hold up the shard by asking for it.
+	net := f.node.Net()
+	if _, settled := f.verdicts.cycles(); q.cycle <= settled && net.Day(q.cycle) < net.Horizon(settled+1) {
+		return nil, errRetired
 	}
 	q.wait = false
 	data, err := f.ownPiece(context.Background(), q)

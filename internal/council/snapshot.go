@@ -15,8 +15,8 @@ import (
 // maxAsset keeps a damaged snapshot from asking for a table of billions of assets.
 const maxAsset = 1 << 24
 
-// Busy implements machine.Machine.
-func (c *Council) Busy() bool { return c.settling != nil }
+// Busy implements machine.Machine. It holds from the eve of a cycle until its commit.
+func (c *Council) Busy() bool { return c.surveyed > c.closed || c.settling != nil }
 
 // Snapshot implements machine.Machine.
 func (c *Council) Snapshot() []byte {

@@ -15,22 +15,23 @@ import (
 )
 
 // A checkpoint is due after so many blocks, bytes in them, bytes of records, or
-// busy spells, each of which is a cycle to net or to book again, and on a new day. These
+// settled cycles, which a restart has to net or to book again, and on a new day. These
 // bound the log and the time of a restart. They are part of the protocol, because a rebuilt
 // node trusts a checkpoint only if several peers have the very same.
 const (
 	checkpointBlocks   = 2048
 	checkpointLogBytes = 16 << 20
 	checkpointBytes    = 8 << 20
-	checkpointSpells   = 16
+	checkpointCycles   = 16
 	maxOpenBytes       = 512 << 20
 )
 
 // A stretch measures the log since a checkpoint.
 type stretch struct {
-	blocks        uint64
-	bytes, spells int
-	began         days
+	blocks  uint64
+	bytes   int
+	settled uint64 // at its start
+	began   days
 }
 
 // days is what a machine.Dated says of the date.
@@ -139,7 +140,7 @@ func (f *Follower[M, Out]) run(ctx context.Context) error {
 
 		if f.due() {
 			f.take(ctx, checkpoint{height: f.applied.Load(), snapshot: append(f.tape.Head().Append(nil), f.machine.Snapshot()...)}, f.days())
-			f.since = stretch{began: f.days()}
+			f.since = f.stretch()
 		}
 	}
 }
@@ -148,11 +149,22 @@ func (f *Follower[M, Out]) run(ctx context.Context) error {
 // it is twice due, and for longer if the cause is records: one long lock makes many.
 func (f *Follower[M, Out]) due() bool {
 	blocks, records := cmp.Or(f.node.CheckpointBlocks, checkpointBlocks), f.archive.OpenSize()
-	times := max(int(f.since.blocks/blocks), f.since.bytes/checkpointLogBytes, f.since.spells/checkpointSpells)
+	times := max(int(f.since.blocks/blocks), f.since.bytes/checkpointLogBytes, int(f.settled()-f.since.settled)/checkpointCycles)
 	if f.machine.Busy() {
 		return times > 1 || records >= maxOpenBytes
 	}
 	return times > 0 || records >= checkpointBytes || f.days() != f.since.began
+}
+
+// stretch returns one that begins now.
+func (f *Follower[M, Out]) stretch() stretch { return stretch{settled: f.settled(), began: f.days()} }
+
+// settled returns the last cycle that the machine has settled, if it is one that does.
+func (f *Follower[M, Out]) settled() uint64 {
+	if settles, ok := any(f.machine).(interface{ Settled() uint64 }); ok {
+		return settles.Settled()
+	}
+	return 0
 }
 
 func (f *Follower[M, Out]) days() (d days) {
@@ -194,7 +206,6 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block ordering.Block) erro
 	if err != nil {
 		return err
 	}
-	wasBusy := f.machine.Busy()
 	for _, e := range entries {
 		n.trace("ordered", e.Statement.Slot, "machine", f.name)
 		n.arrived(e.Statement.Slot)
@@ -204,9 +215,6 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block ordering.Block) erro
 	f.learn()
 	f.mu.Unlock()
 	f.since.blocks, f.since.bytes = f.since.blocks+1, f.since.bytes+size(block.Entries)
-	if wasBusy && !f.machine.Busy() {
-		f.since.spells++
-	}
 	f.applied.raise(block.Height)
 	f.Emit(f.machine, out, false)
 	for _, inbox := range n.inboxes {
@@ -266,7 +274,7 @@ func (f *Follower[M, Out]) restore(ctx context.Context, c checkpoint) error {
 	f.learn()
 	f.mu.Unlock()
 	f.restoring.Unlock()
-	f.since = stretch{began: f.days()}
+	f.since = f.stretch()
 	f.applied.raise(c.height)
 	var nothing Out
 	f.Emit(f.machine, nothing, true)

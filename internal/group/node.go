@@ -106,14 +106,15 @@ type Node struct {
 	// Staffing, if it is set before Run, tells of an authority's workers.
 	Staffing func() Staffing
 
-	edition  atomic.Pointer[protocol.Network] // see Net
-	lock     io.Closer                        // on the data folder
-	log      journal
-	tail     *tail // the log, if this is a worker
-	evidence *evidenceFile
-	vault    *vault
-	ready    atomic.Bool
-	hold     hold
+	edition   atomic.Pointer[protocol.Network] // see Net
+	lock      io.Closer                        // on the data folder
+	log       journal
+	tail      *tail // the log, if this is a worker
+	evidence  *evidenceFile
+	vault     *vault
+	scrubbing sync.Mutex // held through each pause of a scrub, so that they add up
+	ready     atomic.Bool
+	hold      hold
 
 	registrar *registrar
 	retired   atomic.Bool // its seat has gone to other keys

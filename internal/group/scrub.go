@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	scrubBytesPerSecond = 16 << 20
+	scrubBytesPerSecond = 32 << 20 // for all of a process's machines together
 	firstScrub          = 2 * time.Second
 	scrubEvery          = time.Hour
 	scrubRetiredEvery   = 24 * time.Hour
@@ -71,7 +71,9 @@ func (c *checkpoints) scrubDay(ctx context.Context, contents archive.Contents, s
 		return n.gatherInto(ctx, put, slices.DeleteFunc(slices.Clone(hashes), func(hash protocol.Hash) bool {
 			data, ok := n.stored(hash)
 			if read += len(data); read >= scrubBytesPerSecond/16 {
+				n.scrubbing.Lock()
 				Sleep(ctx, time.Duration(read)*time.Second/scrubBytesPerSecond)
+				n.scrubbing.Unlock()
 				read = 0
 			}
 			return ok

@@ -1,13 +1,18 @@
 package faults
 
 import (
+	"bytes"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"korvane.example/korvane/api"
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/audit"
 	"korvane.example/korvane/internal/config"
@@ -22,18 +27,18 @@ import (
 const day = 24 * time.Hour
 
 // tellOverDays plays a story on a cluster that settles once a day, and has no other traffic.
-func tellOverDays(t *testing.T, g protocol.Genesis, plot func(*story)) {
+func tellOverDays(t *testing.T, g protocol.Genesis, workers, daysPast int, plot func(*story)) {
 	program := harness.Build(t, "korvane.example/korvane/test/faults/shortlog")
 	harness.AwaitRoom(t)
 	g.CycleMS, g.Securities = day.Milliseconds(), []string{"GILT"}
 	addOutsiders(&g, 3)
-	local, err := localnet.Create(filepath.Join(harness.Dir(t), "cluster"), g, localnet.Options{Binary: program, Env: []string{"GOMAXPROCS=4"}})
+	local, err := localnet.Create(filepath.Join(harness.Dir(t), "cluster"), g, localnet.Options{Binary: program, Workers: workers, Env: []string{"GOMAXPROCS=4"}})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer local.Close()
 	// No cut-off comes by itself, for the next is always half a day away.
-	if err := local.Start(t.Context(), time.Now().Add(-day/2)); err != nil {
+	if err := local.Start(t.Context(), time.Now().Add(-day/2-time.Duration(daysPast)*day)); err != nil {
 		t.Fatal(err)
 	}
 	s := &story{
@@ -94,7 +99,7 @@ func TestOldDatesAreForgottenAndStillAudited(t *testing.T) {
 	t.Parallel()
 	g := protocol.DefaultGenesis("retention")
 	g.TradeDays, g.CarryCycles, g.Shards = 1, 6, 2
-	tellOverDays(t, g, func(s *story) {
+	tellOverDays(t, g, 0, 0, func(s *story) {
 		s.issue(protocol.Order{Ledger: protocol.TitleNet, Kind: protocol.Mint, ID: "bonds", Postings: []protocol.Posting{{Member: outsider(2), Asset: "GILT", Amount: 9}}})
 		s.issue(protocol.Order{Ledger: protocol.ReserveLedger, Kind: protocol.Mint, ID: "cash", Postings: []protocol.Posting{{Member: outsider(1), Asset: protocol.CashName, Amount: 90}}})
 		date := s.Network.Day(1)
@@ -125,13 +130,10 @@ func TestOldDatesAreForgottenAndStillAudited(t *testing.T) {
 		s.await("history to move to every archive folder", func() bool {
 			return !slices.ContainsFunc(everyone, func(id protocol.NodeID) bool { return s.logged(id, "moved history") == 0 })
 		})
-		for _, id := range everyone {
-			for _, folder := range s.files(id, "*/index/day-*") {
-				if filepath.Base(folder) < fmt.Sprintf("day-%d", s.Network.Day(9)) {
-					s.failf("%s still has %s", id, folder)
-				}
-			}
-		}
+		s.await("the indexes of old days to be removed", func() bool {
+			old := func(folder string) bool { return filepath.Base(folder) < fmt.Sprintf("day-%d", s.Network.Day(14)) }
+			return !slices.ContainsFunc(everyone, func(id protocol.NodeID) bool { return slices.ContainsFunc(s.files(id, "*/index/day-*"), old) })
+		})
 
 		// So many nodes lose everything, one of a group at a time, that no quorum is without one of them.
 		var wiped nodes
@@ -169,6 +171,27 @@ func TestOldDatesAreForgottenAndStillAudited(t *testing.T) {
 		}
 		if f := s.audited(); f.Saved != 3 || f.Settled != 2 || f.Rejected != 1 || f.Cycles != 17 {
 			s.failf("the audit found %+v", f)
+		}
+	})
+}
+
+// TestAForgottenDateIsNoRefusalAtATerminal asks workers about a date from the network's first day, twenty days ago.
+func TestAForgottenDateIsNoRefusalAtATerminal(t *testing.T) {
+	t.Parallel()
+	g, program := protocol.DefaultGenesis("forgotten"), harness.Korvane(t)
+	g.Shards = 2
+	tellOverDays(t, g, 1, 20, func(s *story) {
+		o := s.trade("old", s.Network.Day(1), 10)
+		s.awaitState(o, client.Forgotten)
+		line, err := protojson.Marshal(api.FromObligation(&o))
+		s.must(err)
+		for command, code := range map[string]int{"submit": 6, "obligation": 0} {
+			cmd := exec.CommandContext(s.ctx, program, command, "--genesis", s.Local.GenesisPath(), "--member", o.Buyer, "--timeout", hung.String())
+			cmd.Stdin = bytes.NewReader(line)
+			out, _ := cmd.Output()
+			if cmd.ProcessState.ExitCode() != code || !bytes.Contains(out, []byte(`"old": forgotten: `)) {
+				s.failf("%s exits with %d, and prints %s", command, cmd.ProcessState.ExitCode(), out)
+			}
 		}
 	})
 }
