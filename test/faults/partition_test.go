@@ -74,26 +74,30 @@ func TestFourAuthoritiesAreOutOfReachPastTheDeadline(t *testing.T) {
 	w := cycles(t, generate.Gridlock, 30)
 	w.Events = nil
 	program := harness.Build(t, gaggedProgram)
-	tell(t, w, func(g *protocol.Genesis, o *localnet.Options) { shortDeadline(g, o); o.Binary = program }, func(s *story) {
-		var cycle, before uint64
-		// Receipts and word of the deadline are held back, so a cycle stays locked however late the partition falls.
-		s.gag("patient", authorities...)
-		s.await("a cycle that is not empty to be locked", func() bool {
-			s.Local.Heal()
-			s.awaitCycle(s.closed() + 1)
-			cycle = s.holdLocked()
-			s.await("a replica to apply its log", func() bool {
-				info := s.infos(reserve)[0]
-				return info.Applied >= s.height(reserve...)
-			})
-			before = s.lockedAt(reserve[0])
-			return before > 0
+	tell(t, w, func(g *protocol.Genesis, o *localnet.Options) {
+		shortDeadline(g, o)
+		// The first cycle that locks any cash stays locked, however late the partition falls.
+		o.Binary = program
+		for _, id := range authorities {
+			o.Nodes[id] = localnet.NodeOptions{Env: []string{"KORVANE_GAG=patient"}}
+		}
+		for _, id := range reserve {
+			o.Nodes[id] = localnet.NodeOptions{Env: []string{"KORVANE_GAG=holding"}}
+		}
+	}, func(s *story) {
+		var holder int
+		s.await("a cycle to be locked", func() bool {
+			holder = slices.IndexFunc(reserve, func(id protocol.NodeID) bool { return s.logged(id, "holding receipts back") > 0 })
+			return holder >= 0
 		})
+		cycle, before := s.settled(authorities...)+1, s.lockedAt(reserve[holder])
+		if before == 0 {
+			s.failf("cycle %d has locked no cash", cycle)
+		}
 		s.must(s.Local.Partition(authorities[:4]...))
-		s.Local.Mend(replicas, authorities[4:])
-		s.gag("", authorities...)
+		s.gag("", everyone...)
 		s.sleep(3 * deadline)
-		if after := s.lockedAt(reserve[0]); after != before || s.settled(everyone...) >= cycle {
+		if after := s.lockedAt(reserve[holder]); after != before || s.settled(everyone...) >= cycle {
 			s.failf("without a quorum, locked cash went from %d to %d, and cycle %d became %d", before, after, cycle, s.settled(everyone...)+1)
 		}
 		s.Local.Heal()

@@ -1,11 +1,13 @@
 // Command gagged is a node that loses chosen messages, so that a test can put a cluster in a
 // state that it would otherwise have to catch in passing. It alters and invents nothing.
 //
-// The file "gag", beside its data folder, says what to lose. Without one it is korvane node.
+// The file "gag", beside its data folder, says what to lose. Until there is one, KORVANE_GAG
+// does. With neither it is korvane node.
 //
 //	lone HEIGHT    nobody learns from it that this block is decided, or that it voted to decide it
 //	blind HEIGHT   it is shown no proposal at this height, and shows none
 //	patient        nobody hears it say that a deadline has passed
+//	holding        the council hears no receipt from it, from the first that says that something is locked
 package main
 
 import (
@@ -17,6 +19,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
@@ -24,6 +28,7 @@ import (
 	"korvane.example/korvane/internal/group/mesh"
 	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/internal/node"
+	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol"
 )
 
@@ -36,7 +41,7 @@ const (
 
 func main() {
 	process := node.Process{Adjust: func(o *group.Options) {
-		o.Links = gagged{o.Links, filepath.Join(o.Config.DataDir, "..", "gag")}
+		o.Links = &gagged{Network: o.Links, file: filepath.Join(o.Config.DataDir, "..", "gag")}
 	}}
 	flags := flag.NewFlagSet("node", flag.ExitOnError)
 	flags.StringVar(&process.ConfigFile, "config", "", "the node's configuration")
@@ -50,15 +55,18 @@ func main() {
 type gagged struct {
 	group.Network
 	file string
+
+	debiting sync.Map // the numbers of the instructions that ask for something to be locked
+	holdFrom atomic.Uint64
 }
 
-func (g gagged) Send(to int, lane mesh.Lane, topic mesh.Topic, msg []byte) {
+func (g *gagged) Send(to int, lane mesh.Lane, topic mesh.Topic, msg []byte) {
 	if !g.loses(topic, msg, true) {
 		g.Network.Send(to, lane, topic, msg)
 	}
 }
 
-func (g gagged) Handle(topic mesh.Topic, handle func(int, []byte)) {
+func (g *gagged) Handle(topic mesh.Topic, handle func(int, []byte)) {
 	g.Network.Handle(topic, func(from int, msg []byte) {
 		if !g.loses(topic, msg, false) {
 			handle(from, msg)
@@ -66,15 +74,21 @@ func (g gagged) Handle(topic mesh.Topic, handle func(int, []byte)) {
 	})
 }
 
-func (g gagged) loses(topic mesh.Topic, msg []byte, sending bool) bool {
+func (g *gagged) loses(topic mesh.Topic, msg []byte, sending bool) bool {
 	var part string
 	var height int64
-	text, _ := os.ReadFile(g.file)
+	text, err := os.ReadFile(g.file)
+	if err != nil {
+		text = []byte(os.Getenv("KORVANE_GAG"))
+	}
 	_, _ = fmt.Sscan(string(text), &part, &height) // What is not there stays empty.
 	switch {
 	case part == "patient" && topic == group.TopicShare:
 		e, err := machine.ParseEntry(msg)
 		return err == nil && e.Statement.Kind == protocol.Deadline
+	case part == "holding" && topic == group.TopicShare:
+		e, err := machine.ParseEntry(msg)
+		return err == nil && g.holds(e, sending)
 	case topic != group.TopicLog:
 		return false
 	case part == "blind" && msg[0] == kindProposal:
@@ -92,6 +106,30 @@ func (g gagged) loses(topic mesh.Topic, msg []byte, sending bool) bool {
 		})
 	}
 	return false
+}
+
+// holds goes by the items that come with a share, as they always do when they are short.
+func (g *gagged) holds(e machine.Entry, sending bool) bool {
+	s := e.Statement
+	if s.Kind == protocol.Instruction {
+		for _, item := range e.Items {
+			step, _ := wire.Parse(item, protocol.ReadStep)
+			if lock, ok := step.(protocol.Lock); ok && len(lock.Part.Legs) > 0 {
+				g.debiting.Store(s.Number, true)
+			}
+		}
+	}
+	if s.Kind != protocol.Receipt || !sending {
+		return false
+	}
+	report, _ := protocol.ParseReport(e.Items)
+	if _, debits := g.debiting.Load(s.Number); debits && slices.ContainsFunc(report.Results, func(r protocol.Result) bool { return r.Outcome == protocol.Locked }) {
+		if g.holdFrom.CompareAndSwap(0, s.Number) {
+			log.Print("holding receipts back")
+		}
+	}
+	from := g.holdFrom.Load()
+	return from != 0 && s.Number >= from
 }
 
 // split returns the fields of one of the log's messages, each of which begins with its length.
