@@ -70,4 +70,10 @@ tries of 16 with ReserveLedger, another node had the block too. The system was s
 The test now loses chosen messages ([gagged](../test/faults/gagged)), so that just a quorum votes for a block and one of
 those votes reaches nobody. It passed 11 runs of 11, two of them on two cores. With a node that forgets its locks at
 a restart it failed 3 of 3: twice with different blocks, and once because that node could not even get to the height.
-`TestFourAuthoritiesAreOutOfReachPastTheDeadline` had a second in which to partition, and now has no race either.
+`TestFourAuthoritiesAreOutOfReachPastTheDeadline` had a second in which to partition. Its first repair still went
+looking for a cycle that was not empty, which a slow enough machine could run out of. Now the ledger's replicas hold back
+their receipts from the first lock of any cash, so there is nothing to look for.
+
+These tests, and five of the six in `test/watch`, did fail while the machine's load was about 900. An empty cycle then
+took some seven seconds, so the cluster fell ever further behind its cut-offs, as `korvane status` said, and every wait for the present
+cycle ran out. They need a machine that settles an empty cycle in less than the second between two cut-offs. At a load of 150 to 230 all passed.

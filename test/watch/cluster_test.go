@@ -78,7 +78,7 @@ func create(t *testing.T, o localnet.Options) *cluster {
 	o.Binary, o.Env = harness.Korvane(t), []string{"GOMAXPROCS=4"}
 	harness.AwaitRoom(t)
 	g := protocol.DefaultGenesis("test")
-	g.CycleMS, g.DeadlineMS, g.CarryCycles, g.Securities = 500, time.Hour.Milliseconds(), 1, []string{bond}
+	g.CycleMS, g.DeadlineMS, g.CarryCycles, g.Securities = 1000, time.Hour.Milliseconds(), 1, []string{bond}
 	g.Members = []protocol.MemberInfo{{Name: ada}, {Name: bob}, {Name: hostile}}
 	c := &cluster{t: t, dir: harness.Dir(t)}
 	var err error
