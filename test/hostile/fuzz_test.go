@@ -18,6 +18,7 @@ import (
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	authoritynode "korvane.example/korvane/internal/authority"
 	"korvane.example/korvane/internal/config"
+	"korvane.example/korvane/internal/crew"
 	"korvane.example/korvane/internal/group"
 	"korvane.example/korvane/internal/group/mesh"
 	"korvane.example/korvane/internal/ledgernode"
@@ -231,6 +232,12 @@ func FuzzPeerTopics(f *testing.F) {
 		f.Add(uint8(i), uint8(group.TopicWant), wire.AppendUint(slot.Append(nil), 64))
 		f.Add(uint8(i), uint8(group.TopicHandovers), []byte{0})
 		f.Add(uint8(i), uint8(group.TopicBlobs), append([]byte{1}, make([]byte, 32)...))
+		routes := crew.Routes{Places: []crew.Place{{Worker: 1, Peer: "nowhere"}}, Posts: []crew.Post{{Holder: 1, Successor: 2, Floor: 9}}}
+		f.Add(uint8(i), uint8(authoritynode.TopicRoutes), routes.Append(nil))
+		f.Add(uint8(i), uint8(authoritynode.TopicReport), crew.Report{Place: routes.Places[0], Seats: []crew.Seat{{CaughtUp: true}}}.Append(nil))
+		f.Add(uint8(i), uint8(authoritynode.TopicTerms), []byte{0, 1, 0, 1, 0, 0})
+		f.Add(uint8(i), uint8(authoritynode.TopicOutcomes), []byte{0, 0, 0})
+		f.Add(uint8(i), uint8(group.TopicTail), []byte{1, 0})
 		for _, name := range []string{"council", "ledger"} {
 			f.Add(uint8(i), uint8(group.TopicOffers), []byte(name))
 			f.Add(uint8(i), uint8(group.TopicCheckpoint), append(wire.AppendBytes(nil, name), 0, 0))
@@ -247,6 +254,9 @@ func FuzzPeerTopics(f *testing.F) {
 				own := mesh.Topic(topic) == group.TopicItems && (from.Group() == protocol.Council || asked.Stream == uint16(from.Group()))
 				if err == nil && from.Group() != to.Group() && !own {
 					t.Errorf("%s tells %s %x, when asked %x on topic %d", to, from, reply, data, topic)
+				}
+				if err == nil && slices.Contains([]mesh.Topic{group.TopicTail, authoritynode.TopicReport, authoritynode.TopicOutcomes}, mesh.Topic(topic)) {
+					t.Errorf("%s takes %s for its own worker, on topic %d", to, from, topic)
 				}
 			}
 			if handle := p.handlers[topic]; handle != nil {
