@@ -69,7 +69,7 @@ A second pair of replays met a load of 900, and both had a median finality of ov
 | cut-off to finality at one authority, median and p90 | 82, 171 ms | 81, 213 ms |
 | that authority's CPU | 24.3 s | 24.3 s |
 
-In a run of 13 cycles with three replacements (load 130), a handover was known 28 to 66 ms before the council's log had ordered it. The first
+In a run of 13 cycles with three replacements (load 130), one authority knew each handover 33 to 66 ms before its log had ordered it. The first
 retired process stopped 0.4 s after it heard. Newcomers were ready 0.9 to 1.6 s after they heard, with 112 to 586 blocks of history. Most of that was a
 second's pause after the test's relay had led to the old key. The worst finality was 190 ms, and the p99 wait for an acknowledgement 109 ms.
 
@@ -77,6 +77,10 @@ second's pause after the test's relay had led to the old key. The worst finality
 
 The simulator has a mode in which two to four seats of one group change amid all its faults, and lying proposers sign with the retired
 keys. It catches both bugs that we planted. There all nodes hear of a handover at once, so nodes that hear late are tested only on real processes.
+
+Seed 22 of `TestHandoversAmidRandomFaults` hung. It had announced a handover before the last newcomer had caught up, and wiped a third node, so
+one replica of four had the history, and the others rightly would not take doubtful blocks on its word alone. The test now waits, as an operator must.
+**Nothing enforces that wait**: motions that replace three replicas of a ledger in haste can stop it.
 
 Not tested: a retired process that stays up and lies, on real processes (its keys and the SDK's side are); a handover at the Market tier; separate machines.
 A newcomer cannot fetch history before its handover, so with a long history its seat is a fault for as long as a rebuild takes.

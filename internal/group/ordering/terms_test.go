@@ -179,7 +179,11 @@ func TestHandoversAmidRandomFaults(t *testing.T) {
 				}
 				c.heal()
 				c.startAll().nodes[3].awaitEpoch(epoch)
-				c.nodes[size+int(epoch)-1].order(2, 100)
+				newcomer := c.nodes[size+int(epoch)-1]
+				newcomer.order(2, 100)
+				// A newcomer is a fault until it has caught up, so the next must wait for that.
+				height := c.nodes[3].log.Load().Height()
+				c.eventually("the newcomer catch up", func() bool { return newcomer.log.Load().Height() >= height })
 			}
 			stopLoad()
 			for _, retired := range []int{1, 2, size} {
