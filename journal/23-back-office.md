@@ -60,4 +60,21 @@ The usual plugin for Connect could not be had, so `api/openapi` is our own, in 1
 
 ## Figures
 
-Indexing takes 816 ns and 61 bytes for each obligation, on one core of a busy machine (`BenchmarkIndex`).
+All are from one 32-core machine that other work kept at a load of 60 to 260, with four cores allowed to each process. So they show
+that it works, and say nothing of what feeds cost finality. That needs `korvane replay` with and without `--feeds` on a quiet machine.
+
+| | |
+| --- | --- |
+| indexing (`BenchmarkIndex`) | 816 ns of one core, and 61 bytes of disk, for each obligation |
+| 600 feeds, 6 cycles of 40,000 at 5 s | all agree with the statuses; a cycle is whole 752 ms after its cut-off, p99 1,335 ms |
+| 6,000 feeds, a cycle of 1,000,000 in 2 shards | all agree; whole after 1,592 ms, p99 5,670 ms; an authority peaks at 610 MB |
+| one member's CSV of 100,000 trades | sign 0.7 s, countersign 1.3 s, submit 2.9 s, funding 1.3 s, a day's statement in four formats 1.3 s |
+| cancellations raced while nodes were killed and wiped | 880, of which 388 lost; answers, feeds and ledgers agreed on each |
+
+Feeds have not been run at 30 million. By the first row that is 25 s of one core and 1.8 GB of scratch file for each cycle, over all of an
+authority's shards, which keep `carry_cycles` + 3 of them. One member's pages are read one after another, so a dealer with 14 million outcomes
+needs 3,500 round trips a cycle. It would keep up with five minutes only if each took under 85 ms.
+
+At a load of over 1,000 the tests on real processes failed by their time limits: an empty cycle took 4 s, and one was due every 0.4 or 1 s.
+No limit was changed. The same run showed two real faults, which were fixed: the stale positions above, and a statement that was refused for a cycle
+which the member had just been told was settled, because the ledgers had yet to apply it.

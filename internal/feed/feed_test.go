@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 
 	"korvane.example/korvane/internal/council"
@@ -173,6 +174,35 @@ func TestADamagedIndexIsNotBelievedButMadeAgain(t *testing.T) {
 	}
 	got, err := read()
 	story.Want(t, "the page, again", []any{got, err}, []any{want, nil})
+}
+
+func TestReadersShareIndexesThatComeAndGo(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) { g.CarryCycles = 0 })
+	for range 4 {
+		for range 5 {
+			w.Trade("ada", "bob", "GILT", 1, 1)
+		}
+		w.Settle()
+	}
+	f := cramped(t, w)
+	var readers sync.WaitGroup
+	for member := range protocol.Member(16) {
+		readers.Go(func() {
+			count := 0
+			for at := (Cursor{Cycle: 1}); at.Cycle <= 4; {
+				page, err := f.Outcomes(t.Context(), member%2, at, 4)
+				if count, at = count+len(page.Outcomes), page.Next; err != nil {
+					t.Error(err)
+					return
+				}
+			}
+			if count != 20 {
+				t.Errorf("a reader got %d outcomes", count)
+			}
+		})
+	}
+	readers.Wait()
+	story.Want(t, "what the cache still counts", f.indexes.total, weight{})
 }
 
 func TestWhatIsToComeIsEarly(t *testing.T) {

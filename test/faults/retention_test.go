@@ -165,6 +165,15 @@ func TestOldDatesAreForgottenAndStillAudited(t *testing.T) {
 		if want := []string{"paid settled", "unpaid rejected"}; !slices.Equal(outcomes, want) {
 			s.failf("the outcomes of forgotten days are %q", outcomes)
 		}
+		var cash []int64
+		for m, err := range s.as(paid.Buyer).Movements(s.ctx, protocol.ReserveLedger, 1, 2) {
+			s.must(err)
+			cash = append(cash, m.Amount)
+		}
+		closing, err := s.as(paid.Buyer).Balances(s.ctx, protocol.ReserveLedger, 2)
+		if s.must(err); !slices.Equal(cash, []int64{90, -10}) || !slices.Equal(closing, []client.Balance{{Asset: protocol.CashName, Amount: 80}}) {
+			s.failf("a statement of forgotten days has %v, and closes with %v", cash, closing)
+		}
 		cycle, err := s.as(paid.Buyer).Cycle(s.ctx, 1)
 		if s.must(err); cycle.Attempts[len(cycle.Attempts)-1].Certificate == nil {
 			s.failf("the first cycle has no certificate")
