@@ -19,7 +19,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// TopicHandovers is a list of handovers. As a call it is an epoch, for the handovers after it.
+// TopicHandovers is a list of handovers. As a call within a group it is an epoch, for the handovers after it.
 const TopicHandovers mesh.Topic = 40
 
 // guest is the mesh's name for a retired node that must still help to decide its group's
@@ -115,10 +115,10 @@ func newRegistrar(n *Node) *registrar {
 	r := &registrar{Node: n, news: make(chan struct{}, 1)}
 	r.roster, _ = n.Net().RosterOf(0)
 	n.Links.Handle(TopicHandovers, func(_ int, msg []byte) { r.hear(msg) })
-	n.Links.Serve(TopicHandovers, func(_ int, request []byte) ([]byte, error) {
+	n.Links.Serve(TopicHandovers, n.ForPeers(func(request []byte) ([]byte, error) {
 		epoch, err := wire.Parse(request, (*wire.Reader).Uint32)
 		return appendHandovers(nil, n.Net().HandoversAfter(epoch)), err
-	})
+	}))
 	n.Go(r.run)
 	n.Go(r.askAround)
 	return r
@@ -256,11 +256,13 @@ func (r *registrar) outgoing(epoch uint32) mesh.Peer {
 // askAround asks each peer in turn for handovers, in case the news was lost. A worker
 // asks its own council process, for as long as that answers.
 func (r *registrar) askAround(ctx context.Context) error {
+	// Other groups answer no calls, and a notice takes a connection, so theirs are read in one round of so many.
+	const rounds = 3
 	for turn := 0; Sleep(ctx, RetryInterval); turn++ {
 		id := protocol.NodeID(turn % protocol.Nodes)
 		if r.ordering == nil && r.Links.Alive(int(r.ID)) {
 			id = r.ID
-		} else if !config.Linked(r.ID, id) {
+		} else if !config.Linked(r.ID, id) || id.Group() != r.Group && r.Links.Alive(int(id)) && turn/protocol.Nodes%rounds != 0 {
 			continue
 		}
 		go r.ask(ctx, id)
@@ -269,7 +271,7 @@ func (r *registrar) askAround(ctx context.Context) error {
 }
 
 func (r *registrar) ask(ctx context.Context, id protocol.NodeID) {
-	if r.Links.Alive(int(id)) && !r.retired.Load() {
+	if id.Group() == r.Group && r.Links.Alive(int(id)) && !r.retired.Load() {
 		ctx, cancel := context.WithTimeout(ctx, enquiryTimeout)
 		defer cancel()
 		if reply, err := r.Links.Call(ctx, int(id), TopicHandovers, wire.AppendUint(nil, r.Net().Epoch())); err == nil {
