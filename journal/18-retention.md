@@ -47,6 +47,11 @@ time includes making the rows. A whole obligation costs an authority about 38 µ
 | one shard holds | CPU a row, early | in the last tenth | a retry of the oldest | restart, with a full cycle open | index |
 | --- | --- | --- | --- | --- | --- |
 | 6.25 million, as one of 16 | 4.4 µs | 7.3 µs | 18 µs | 0.43 s | 53 bytes a row |
+| 100 million (`-retained`), at a load average of up to 1,000 | 3.9 µs | 12.2 µs | 22 µs | 6.5 s | 54 bytes a row |
+
+"Early" is the first tenth in one row, and an empty shard in the other. Over 16 shards a long history adds about 8% to an obligation. In a single
+shard it adds 22%, which is just outside the target of 20%, so a history of that size wants several. The cost is one search and one line of a
+filter for each run of the day's index. A restart is nearly all the reading of the open cycle's terms, 30 million in the second row, and shards do that side by side.
 
 Each machine's scrub read 16 MB a second, so sixteen shards in one process would have read 270 MB a second after each start. A process now reads 32 in all.
 The blobs' catalogue was left as it was: [it opens a million blobs in 12 ms](04-storage.md).
