@@ -1,6 +1,6 @@
 // Package authority is the processes of one of the seven authorities. Its council
 // process has the log, runs the council behind it, keeps the clock, and serves the API.
-// Each shard of intake has a seat, in that process or in a worker on another machine.
+// Each shard of intake has a desk, in that process or in a worker on another machine.
 // A worker reads the log from its council process, and deals with members and with
 // the other authorities' workers directly.
 package authority
@@ -25,7 +25,7 @@ import (
 
 type authority struct {
 	node     *group.Node
-	seats    []*seat // by shard; nil where this process is not set up to run it
+	desks    []*desk // by shard; nil where this process is not set up to run it
 	routes   atomic.Pointer[crew.Routes]
 	verdicts *verdicts
 	// These are nil in a worker.
@@ -46,10 +46,10 @@ func Run(ctx context.Context, options group.Options) error {
 		return err
 	}
 	a := &authority{node: n, checkers: serve.NewCores(0.75), pieceCores: serve.NewCores(0.25), relays: serve.NewGate(n, 16<<10).Share(256)}
-	a.seats, a.verdicts = make([]*seat, n.Net().Shards), newVerdicts(a)
+	a.desks, a.verdicts = make([]*desk, n.Net().Shards), newVerdicts(a)
 	a.routes.Store(new(crew.Routes))
 	for _, shard := range n.Config.Shards {
-		if a.seats[shard], err = newSeat(n, shard); err != nil {
+		if a.desks[shard], err = newDesk(n, shard); err != nil {
 			return err
 		}
 	}
@@ -85,7 +85,7 @@ func (a *authority) convene(ctx context.Context) (err error) {
 	a.foreman = newForeman(a)
 	n.Links.Serve(TopicTerms, n.ForPeers(a.foreman.servePeerPiece))
 	n.Links.Serve(TopicOutcomes, n.ForOwn(a.verdicts.serveOutcomes))
-	collectors := make([]*collector, len(a.seats))
+	collectors := make([]*collector, len(a.desks))
 	for shard := range collectors {
 		collectors[shard] = newCollector(a.foreman, shard)
 	}
@@ -136,18 +136,18 @@ func (a *authority) convene(ctx context.Context) (err error) {
 	return nil
 }
 
-// seated returns the seats that this process has.
-func (a *authority) seated() []*seat {
-	return slices.DeleteFunc(slices.Clone(a.seats), func(st *seat) bool { return st == nil })
+// ownDesks returns the desks that this process has.
+func (a *authority) ownDesks() []*desk {
+	return slices.DeleteFunc(slices.Clone(a.desks), func(d *desk) bool { return d == nil })
 }
 
 // ordered reports whether the log is known to have taken a batch.
 func (a *authority) ordered(shard int, batch protocol.Hash) bool {
-	if shard >= len(a.seats) {
+	if shard >= len(a.desks) {
 		return false
 	}
-	st := a.seats[shard]
-	return st != nil && intake.Ordered(st.shard.Records(), batch) || a.foreman != nil && a.foreman.takenByWorker(batch)
+	d := a.desks[shard]
+	return d != nil && intake.Ordered(d.shard.Records(), batch) || a.foreman != nil && a.foreman.takenByWorker(batch)
 }
 
 // collect waits for every shard's share of a cycle that the council has seen cut.

@@ -46,7 +46,7 @@ func (q pieceRequest) encode() []byte {
 
 func (a *authority) parsePieceRequest(data []byte) (pieceRequest, error) {
 	return wire.Parse(data, func(r *wire.Reader) pieceRequest {
-		return pieceRequest{int(r.UpTo(uint64(len(a.seats) - 1))), r.Uint(), int(r.UpTo(math.MaxInt32 - maxPiece)), int(r.UpTo(maxPiece)), r.Bool(), r.Bool()}
+		return pieceRequest{int(r.UpTo(uint64(len(a.desks) - 1))), r.Uint(), int(r.UpTo(math.MaxInt32 - maxPiece)), int(r.UpTo(maxPiece)), r.Bool(), r.Bool()}
 	})
 }
 
@@ -58,14 +58,14 @@ func (a *authority) servePiece(request []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if a.seats[q.shard] == nil {
+	if a.desks[q.shard] == nil {
 		return nil, errNotHeld
 	}
 	return a.piece(q), nil
 }
 
 func (a *authority) piece(q pieceRequest) (data []byte) {
-	st := a.seats[q.shard]
+	d := a.desks[q.shard]
 	var patience time.Duration
 	if q.wait {
 		patience = group.RetryInterval
@@ -74,13 +74,13 @@ func (a *authority) piece(q pieceRequest) (data []byte) {
 	defer cancel()
 	var p intake.Piece
 	var ok, old bool
-	_ = st.shard.Await(ctx, func(s *intake.Shard) bool { // ok says how it went
+	_ = d.shard.Await(ctx, func(s *intake.Shard) bool { // ok says how it went
 		p, ok, old = s.Piece(q.cycle, q.from, q.count)
 		return ok || old
 	})
 	encode := func() {
 		if old {
-			p, ok = intake.OldPiece(st.shard.History(), st.index, q.cycle, q.from, q.count)
+			p, ok = intake.OldPiece(d.shard.History(), d.index, q.cycle, q.from, q.count)
 		}
 		if ok {
 			data = p.Encode()
@@ -176,8 +176,8 @@ func (c *collector) want(cycle uint64) *share {
 
 // local reports whether the shard is held in this process, where its share needs no copy.
 func (c *collector) local() bool {
-	st := c.seats[c.shard]
-	return st != nil && st.tenure.Load() != nil
+	d := c.desks[c.shard]
+	return d != nil && d.tenure.Load() != nil
 }
 
 // expect says that the council has seen a cycle cut, and is about to wait for it.
@@ -198,7 +198,7 @@ func (c *collector) collect(ctx context.Context, cycle uint64) (whole intake.Cyc
 	for found := false; !found && ctx.Err() == nil; {
 		moment, cancel := context.WithTimeout(ctx, group.RetryInterval)
 		if c.local() {
-			found = c.seats[c.shard].shard.Await(moment, func(shard *intake.Shard) (ok bool) {
+			found = c.desks[c.shard].shard.Await(moment, func(shard *intake.Shard) (ok bool) {
 				whole, ok = shard.Closed(cycle)
 				return ok
 			}) == nil
@@ -281,9 +281,9 @@ func (c *collector) run(ctx context.Context) error {
 // level reports whether the shard's holder is near enough to the end of the log to be waited for.
 func (c *collector) level(awaited time.Time) bool {
 	holder, _ := c.holder(c.shard)
-	seat, _ := holder.Seat(c.shard)
+	desk, _ := holder.Desk(c.shard)
 	height, _, _ := c.node.Progress()
-	return seat.Applied+laggingBlocks >= height && (awaited.IsZero() || time.Since(awaited) < group.RetryInterval/2)
+	return desk.Applied+laggingBlocks >= height && (awaited.IsZero() || time.Since(awaited) < group.RetryInterval/2)
 }
 
 // fromPeers returns a piece on whose hash more authorities agree than could be lying, or nothing.

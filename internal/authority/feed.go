@@ -28,27 +28,27 @@ type feedService struct {
 func newFeedService(a *authority) (*feedService, error) {
 	n := a.node
 	s := &feedService{authority: a, feeds: map[int]*feed.Feed{}, gate: serve.NewGate(n, 16<<10).Share(128), cores: serve.NewCores(0.25)}
-	for _, st := range a.seated() {
+	for _, d := range a.ownDesks() {
 		f, err := feed.Open(feed.Source{
-			Network: st.network, Records: st.shard.History(), Turn: s.turn,
+			Network: d.network, Records: d.shard.History(), Turn: s.turn,
 			Blob: func(ctx context.Context, hash protocol.Hash) ([]byte, error) {
-				return n.Blob(group.About(ctx, st.index), hash)
+				return n.Blob(group.About(ctx, d.index), hash)
 			},
 			Outcomes: func(ctx context.Context, cycle uint64) (council.Outcomes, error) {
-				return a.verdicts.outcomes(ctx, cycle, st.index)
+				return a.verdicts.outcomes(ctx, cycle, d.index)
 			},
-		}, filepath.Join(n.Config.DataDir, "feed", fmt.Sprint(st.index)))
+		}, filepath.Join(n.Config.DataDir, "feed", fmt.Sprint(d.index)))
 		if err != nil {
 			return nil, err
 		}
-		s.feeds[st.index] = f
+		s.feeds[d.index] = f
 	}
 	return s, nil
 }
 
 // network returns the shard's edition, which knows every name in its records.
-func (st *seat) network() (net *protocol.Network) {
-	st.shard.View(func(shard *intake.Shard) { net = shard.Network() })
+func (d *desk) network() (net *protocol.Network) {
+	d.shard.View(func(shard *intake.Shard) { net = shard.Network() })
 	return net
 }
 
@@ -146,7 +146,7 @@ func (s *feedService) GetLastBatch(ctx context.Context, request *pb.GetLastBatch
 	}
 	defer leave()
 	response := new(pb.GetLastBatchResponse)
-	s.seats[request.Shard].shard.View(func(shard *intake.Shard) { response.Batch = shard.LastBatch() })
+	s.desks[request.Shard].shard.View(func(shard *intake.Shard) { response.Batch = shard.LastBatch() })
 	return response, nil
 }
 
@@ -169,7 +169,7 @@ func (s *feedService) page(ctx context.Context, shard uint32, committed uint64, 
 		}
 		return nil, nil, false, api.Error(protocol.NotReady)
 	}
-	net := s.seats[shard].network()
+	net := s.desks[shard].network()
 	outcomes = make([]*pb.Outcome, len(page.Outcomes))
 	for i, o := range page.Outcomes {
 		outcomes[i] = &pb.Outcome{Row: o.Position, Status: statusMessage(net, o.Ref.Cycle, o.Status), Obligation: &pb.Obligation{

@@ -48,7 +48,7 @@ type foreman struct {
 
 func newForeman(a *authority) *foreman {
 	n := a.node
-	f := &foreman{authority: a, crew: crew.New(len(a.seats)), news: make(chan struct{})}
+	f := &foreman{authority: a, crew: crew.New(len(a.desks)), news: make(chan struct{})}
 	f.taken[0] = map[protocol.Hash]struct{}{}
 	n.Floor = f.floor
 	n.Links.Handle(TopicRoutes, n.FromPeers(f.onRoutes))
@@ -64,7 +64,7 @@ func newForeman(a *authority) *foreman {
 
 // review counts the council process as one more worker.
 func (f *foreman) review() {
-	own := crew.Report{Seats: f.progress()}
+	own := crew.Report{Desks: f.progress()}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.crew.Hear(own, time.Now())

@@ -39,13 +39,13 @@ func onlyShardCalls(next connect.ServerFunc) connect.ServerFunc {
 	}
 }
 
-// seat returns the seat from which this process answers for a shard, or an error for the caller.
-func (a *authority) seat(shard int) (*seat, error) {
-	if shard < 0 || shard >= len(a.seats) {
+// desk returns the desk from which this process answers for a shard, or an error for the caller.
+func (a *authority) desk(shard int) (*desk, error) {
+	if shard < 0 || shard >= len(a.desks) {
 		return nil, api.Error(protocol.Malformed)
 	}
-	if st := a.seats[shard]; st != nil && st.serving() {
-		return st, nil
+	if d := a.desks[shard]; d != nil && d.serving() {
+		return d, nil
 	}
 	return nil, api.Error(protocol.NotReady)
 }
@@ -102,11 +102,11 @@ type split struct {
 func (a *authority) split(rows int, identity func(row int) *protocol.Identity) (split, error) {
 	net := a.node.Net()
 	s := split{shard: make([]int, rows), here: make([]int, 0, rows)}
-	looked, workers := make([]bool, len(a.seats)), make([]*connect.Client, len(a.seats))
+	looked, workers := make([]bool, len(a.desks)), make([]*connect.Client, len(a.desks))
 	for row := range rows {
 		shard := net.Shard(identity(row))
 		if s.shard[row] = shard; !looked[shard] {
-			_, err := a.seat(shard)
+			_, err := a.desk(shard)
 			if looked[shard] = true; err != nil {
 				if workers[shard] = a.elsewhere(shard); workers[shard] == nil {
 					return s, err
@@ -168,8 +168,8 @@ func pick[T any](items []T, rows []int) []T {
 }
 
 func (s *service) GetRoutes(context.Context, *pb.GetRoutesRequest) (*pb.GetRoutesResponse, error) {
-	response := &pb.GetRoutesResponse{Addresses: make([]string, len(s.seats))}
-	for shard := range s.seats {
+	response := &pb.GetRoutesResponse{Addresses: make([]string, len(s.desks))}
+	for shard := range s.desks {
 		response.Addresses[shard] = s.address(shard)
 	}
 	return response, nil

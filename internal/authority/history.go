@@ -16,8 +16,8 @@ func (a *authority) tape(shard *uint32) *tape.Tape {
 	switch {
 	case shard == nil && a.council != nil:
 		return a.council.Tape()
-	case shard != nil && int(*shard) < len(a.seats) && a.seats[*shard] != nil:
-		return a.seats[*shard].shard.Tape()
+	case shard != nil && int(*shard) < len(a.desks) && a.desks[*shard] != nil:
+		return a.desks[*shard].shard.Tape()
 	}
 	return nil
 }
@@ -29,8 +29,8 @@ func (s *service) SignConclusion(ctx context.Context, request *pb.SignConclusion
 	}
 	defer leave()
 	id := api.ToIdentity(request.Identity)
-	st, statuses := s.seats[s.node.Net().Shard(&id)], make([]*pb.Status, 1)
-	if err := s.lookUp(ctx, st, request.Pass, []protocol.Identity{id}, []int{0}, statuses); err != nil {
+	d, statuses := s.desks[s.node.Net().Shard(&id)], make([]*pb.Status, 1)
+	if err := s.lookUp(ctx, d, request.Pass, []protocol.Identity{id}, []int{0}, statuses); err != nil {
 		return nil, fromWorker(err)
 	}
 	status := statuses[0]
@@ -40,11 +40,11 @@ func (s *service) SignConclusion(ctx context.Context, request *pb.SignConclusion
 
 	var terms netting.Obligation
 	var remembered bool
-	if st.shard.View(func(shard *intake.Shard) { terms, remembered = shard.Terms(&id) }); !remembered {
+	if d.shard.View(func(shard *intake.Shard) { terms, remembered = shard.Terms(&id) }); !remembered {
 		return nil, api.Error(protocol.NotReady)
 	}
 	c := protocol.Conclusion{
-		Identity: id, ISIN: st.network().AssetName(terms.Security), Quantity: uint64(terms.Quantity), Cash: uint64(terms.Cash),
+		Identity: id, ISIN: d.network().AssetName(terms.Security), Quantity: uint64(terms.Quantity), Cash: uint64(terms.Cash),
 		Cycle: status.Cycle, Reason: protocol.Reason(status.Refusal.GetReason()),
 	}
 	share, ok := s.node.Sign(c.Statement())

@@ -197,7 +197,7 @@ func (s operatorService) FindObligation(ctx context.Context, request *pb.FindObl
 	defer leave()
 	id := api.ToIdentity(request.Identity)
 	shard := s.node.Net().Shard(&id)
-	st, err := s.seat(shard)
+	d, err := s.desk(shard)
 	if worker := s.elsewhere(shard); err != nil && worker != nil {
 		ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
 		defer cancel()
@@ -208,7 +208,7 @@ func (s operatorService) FindObligation(ctx context.Context, request *pb.FindObl
 	}
 	// The operator is told what the buyer would be.
 	var found [1]*pb.Status
-	if err := s.lookUp(ctx, st, &pb.Pass{Member: id.Buyer}, []protocol.Identity{id}, []int{0}, found[:]); err != nil {
+	if err := s.lookUp(ctx, d, &pb.Pass{Member: id.Buyer}, []protocol.Identity{id}, []int{0}, found[:]); err != nil {
 		return nil, fromWorker(err)
 	}
 	return &pb.FindObligationResponse{Status: found[0]}, nil

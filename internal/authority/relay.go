@@ -32,7 +32,7 @@ func (a *authority) relay(ctx context.Context, pass *pb.Pass, shard int, why err
 // otherwise by making the same call with a client of the worker that does.
 func atHolder[Service any, Request interface{ GetPass() *pb.Pass }, Response any](ctx context.Context, a *authority, shard int, request Request,
 	here Service, client func(*connect.Client) Service, method func(Service, context.Context, Request) (Response, error)) (response Response, err error) {
-	if _, err = a.seat(shard); err == nil {
+	if _, err = a.desk(shard); err == nil {
 		return method(here, ctx, request)
 	}
 	err = a.relay(ctx, request.GetPass(), shard, err, func(ctx context.Context, worker *connect.Client) (err error) {
@@ -95,7 +95,7 @@ func (r routedHistory) ReadTape(ctx context.Context, q *pb.ReadTapeRequest, out 
 		return r.here.ReadTape(ctx, q, out)
 	}
 	shard := int(*q.Shard)
-	_, why := r.seat(shard)
+	_, why := r.desk(shard)
 	if why == nil {
 		return r.here.ReadTape(group.About(ctx, shard), q, out)
 	}

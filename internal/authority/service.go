@@ -79,7 +79,7 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 		theirs, err := worker.Submit(ctx, &pb.SubmitRequest{Pass: request.Pass, Obligations: pick(request.Obligations, rows)})
 		return func() { mergeAnswers(response, theirs, rows) }, err
 	})
-	net, parcels := s.node.Net(), make([][]parcel, len(s.seats))
+	net, parcels := s.node.Net(), make([][]parcel, len(s.desks))
 	for j, found := range serve.Map(s.checkers, request.Pass.Member, pick(obligations, rows.here), net.ExamineObligations) {
 		i := rows.here[j]
 		if found.Reason != protocol.OK {
@@ -92,7 +92,7 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 	var sent []parcel
 	for shard := range parcels {
 		for _, p := range parcels[shard] {
-			p.batch, p.first = s.seats[shard].add(p.edition, p.obligations)
+			p.batch, p.first = s.desks[shard].add(p.edition, p.obligations)
 			sent = append(sent, parcel{rows: p.rows, batch: p.batch, first: p.first})
 		}
 	}
@@ -178,13 +178,13 @@ func (s *service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 			}
 		}, err
 	})
-	byShard := make([][]int, len(s.seats))
+	byShard := make([][]int, len(s.desks))
 	for _, row := range rows.here {
 		byShard[rows.shard[row]] = append(byShard[rows.shard[row]], row)
 	}
 	for shard, some := range byShard {
 		if len(some) > 0 && err == nil {
-			err = s.lookUp(ctx, s.seats[shard], request.Pass, identities, some, statuses)
+			err = s.lookUp(ctx, s.desks[shard], request.Pass, identities, some, statuses)
 		}
 	}
 	if err := cmp.Or(forwarded(), fromWorker(err)); err != nil {
@@ -194,11 +194,11 @@ func (s *service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 }
 
 // lookUp fills in the statuses of some rows, all of one shard.
-func (s *service) lookUp(ctx context.Context, st *seat, pass *pb.Pass, identities []protocol.Identity, rows []int, statuses []*pb.Status) error {
+func (s *service) lookUp(ctx context.Context, d *desk, pass *pb.Pass, identities []protocol.Identity, rows []int, statuses []*pb.Status) error {
 	net := s.node.Net()
 	found := serve.Map(s.readCores, pass.Member, rows, func(rows []int) (refs []intake.Ref) {
 		for some := range slices.Chunk(rows, serve.RowsPerView) {
-			st.shard.View(func(shard *intake.Shard) {
+			d.shard.View(func(shard *intake.Shard) {
 				for _, row := range some {
 					var ref intake.Ref
 					ref, statuses[row] = find(net, shard, pass, &identities[row])
@@ -215,7 +215,7 @@ func (s *service) lookUp(ctx context.Context, st *seat, pass *pb.Pass, identitie
 		}
 	}
 	outcomes, err := s.verdicts.statuses(ctx, pick(found, saved))
-	net = st.network()
+	net = d.network()
 	for j, outcome := range outcomes {
 		if lacked := outcome.Lacked; lacked.Amount > 0 && !net.Holds(lacked.Account.Asset().Ledger(), lacked.Account) {
 			return api.Error(protocol.NotReady) // The council is an edition ahead of the shard.

@@ -15,7 +15,7 @@ const (
 	maxTaken = 4096
 )
 
-// A tenure is one spell in which a seat holds its shard, and so speaks for the authority.
+// A tenure is one spell in which a desk holds its shard, and so speaks for the authority.
 type tenure struct {
 	// ctx ends with it. Shares then go to the next holder, so batches under way are given up.
 	ctx context.Context
@@ -25,42 +25,42 @@ type tenure struct {
 	from uint64
 }
 
-func (st *seat) obey(post crew.Post, height uint64) {
-	self := st.node.Config.Worker
-	st.shard.Rest(!post.Runs(self))
-	st.runs.Store(post.Runs(self))
-	switch t := st.tenure.Load(); {
+func (d *desk) obey(post crew.Post, height uint64) {
+	self := d.node.Config.Worker
+	d.shard.Rest(!post.Runs(self))
+	d.runs.Store(post.Runs(self))
+	switch t := d.tenure.Load(); {
 	case t == nil && post.Holder == self:
 		ctx, end := context.WithCancel(context.Background())
-		st.tenure.Store(&tenure{ctx, end, height})
+		d.tenure.Store(&tenure{ctx, end, height})
 	case t != nil && post.Holder != self:
-		st.tenure.Store(nil)
+		d.tenure.Store(nil)
 		t.end()
 	}
 }
 
-// serving reports whether members may be answered from this seat.
-func (st *seat) serving() bool {
-	t := st.tenure.Load()
-	return t != nil && st.shard.Applied() >= t.from
+// serving reports whether members may be answered from this desk.
+func (d *desk) serving() bool {
+	t := d.tenure.Load()
+	return t != nil && d.shard.Applied() >= t.from
 }
 
-func (st *seat) progress() crew.Seat {
-	height, _, _ := st.node.Progress()
-	applied := st.shard.Applied()
+func (d *desk) progress() crew.Desk {
+	height, _, _ := d.node.Progress()
+	applied := d.shard.Applied()
 	switch {
-	case !st.runs.Load():
-		st.caughtUp.Store(false)
-	case st.node.Ready() && applied+levelBlocks >= height:
-		st.caughtUp.Store(true)
+	case !d.runs.Load():
+		d.caughtUp.Store(false)
+	case d.node.Ready() && applied+levelBlocks >= height:
+		d.caughtUp.Store(true)
 	}
-	return crew.Seat{Shard: st.index, CaughtUp: st.caughtUp.Load(), Applied: applied, Floor: st.shard.Floor()}
+	return crew.Desk{Shard: d.index, CaughtUp: d.caughtUp.Load(), Applied: applied, Floor: d.shard.Floor()}
 }
 
 // drainTaken returns the batches that the shard has taken since the last call.
-func (st *seat) drainTaken() (batches []protocol.Hash) {
-	st.mu.Lock()
-	defer st.mu.Unlock()
-	batches, st.taken = st.taken, nil
+func (d *desk) drainTaken() (batches []protocol.Hash) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	batches, d.taken = d.taken, nil
 	return batches
 }

@@ -131,8 +131,8 @@ func (f *foreman) staffing() (s group.Staffing) {
 			continue
 		}
 		for shard := range served {
-			seat, _ := w.Seat(shard)
-			served[shard] = served[shard] || seat.CaughtUp
+			desk, _ := w.Desk(shard)
+			served[shard] = served[shard] || desk.CaughtUp
 		}
 	}
 	for shard := range served {

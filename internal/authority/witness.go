@@ -25,7 +25,7 @@ const (
 // own queue, so one that floods crowds out only itself.
 type witness struct {
 	node     *group.Node
-	seats    []*seat
+	desks    []*desk
 	checkers *serve.Cores
 	origin   protocol.NodeID
 	credit   *credit
@@ -47,10 +47,10 @@ type arrival struct {
 // bearWitness gives the node a witness for each of its peers.
 func (a *authority) bearWitness() {
 	n := a.node
-	part := float64(len(n.Config.Shards)) / float64(len(a.seats))
+	part := float64(len(n.Config.Shards)) / float64(len(a.desks))
 	var witnesses [protocol.Authorities]*witness
 	for _, peer := range n.Peers(protocol.Council) {
-		w := &witness{node: n, seats: a.seats, checkers: a.checkers, origin: peer, credit: newCredit(part, a.ordered),
+		w := &witness{node: n, desks: a.desks, checkers: a.checkers, origin: peer, credit: newCredit(part, a.ordered),
 			queue: make(chan arrival, waitingPerPeer), seen: map[protocol.Hash]*protocol.Statement{}}
 		witnesses[peer.Index()] = w
 		for range checkingPerPeer {
@@ -135,7 +135,7 @@ func (w *witness) vouch(ctx context.Context, a arrival) error {
 		w.forget(a.hash)
 		return nil
 	}
-	if st := w.seats[batch.Shard]; st == nil || st.tenure.Load() == nil {
+	if d := w.desks[batch.Shard]; d == nil || d.tenure.Load() == nil {
 		w.forget(a.hash) // The origin has yet to hear where the shard is.
 		return nil
 	}

@@ -18,9 +18,9 @@ func (a *authority) work(ctx context.Context) error {
 	n, c := a.node, a.node.Config
 	report := crew.Report{Place: crew.Place{Worker: c.Worker, Peer: c.PeerAddress, API: c.APIAddress}}
 	for ctx.Err() == nil {
-		report.Seats, report.Evidence, report.Ordered = a.progress(), n.Evidence(), nil
-		for _, st := range a.seated() {
-			report.Ordered = append(report.Ordered, st.drainTaken()...)
+		report.Desks, report.Evidence, report.Ordered = a.progress(), n.Evidence(), nil
+		for _, d := range a.ownDesks() {
+			report.Ordered = append(report.Ordered, d.drainTaken()...)
 		}
 		msg := report.Append(nil)
 		call, cancel := context.WithTimeout(ctx, reportTimeout)
@@ -43,11 +43,11 @@ func (a *authority) work(ctx context.Context) error {
 }
 
 // progress says how far this process is with each of its shards.
-func (a *authority) progress() (seats []crew.Seat) {
-	for _, st := range a.seated() {
-		seats = append(seats, st.progress())
+func (a *authority) progress() (desks []crew.Desk) {
+	for _, d := range a.ownDesks() {
+		desks = append(desks, d.progress())
 	}
-	return seats
+	return desks
 }
 
 // obey has this process run what the routes give it. Height is how far the log had come by then.
@@ -55,9 +55,9 @@ func (a *authority) obey(routes crew.Map, height uint64) {
 	n := a.node
 	own := routes[n.ID]
 	n.Links.Route(routes)
-	for _, st := range a.seated() {
-		if st.index < len(own.Posts) {
-			st.obey(own.Posts[st.index], height)
+	for _, d := range a.ownDesks() {
+		if d.index < len(own.Posts) {
+			d.obey(own.Posts[d.index], height)
 		}
 	}
 	a.routes.Store(&own)

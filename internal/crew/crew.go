@@ -19,20 +19,20 @@ const (
 // A Worker is what the council process knows of one process.
 type Worker struct {
 	Place
-	Seats []Seat
+	Desks []Desk
 	Heard time.Time
 }
 
 // Live reports whether it has reported lately. The council process always has.
 func (w Worker) Live(now time.Time) bool { return w.Worker == 0 || now.Sub(w.Heard) < silentAfter }
 
-// Seat returns how far it is with a shard, if it is set up to run that.
-func (w Worker) Seat(shard int) (Seat, bool) {
-	i := slices.IndexFunc(w.Seats, func(s Seat) bool { return s.Shard == shard })
+// Desk returns how far it is with a shard, if it is set up to run that.
+func (w Worker) Desk(shard int) (Desk, bool) {
+	i := slices.IndexFunc(w.Desks, func(s Desk) bool { return s.Shard == shard })
 	if i < 0 {
-		return Seat{}, false
+		return Desk{}, false
 	}
-	return w.Seats[i], true
+	return w.Desks[i], true
 }
 
 // A Crew is the council process's list of its authority's processes. Nothing in it is
@@ -48,7 +48,7 @@ func New(shards int) *Crew {
 }
 
 // Hear takes a report.
-func (c *Crew) Hear(r Report, now time.Time) { c.workers[r.Worker] = Worker{r.Place, r.Seats, now} }
+func (c *Crew) Hear(r Report, now time.Time) { c.workers[r.Worker] = Worker{r.Place, r.Desks, now} }
 
 // Workers lists the processes by number.
 func (c *Crew) Workers() []Worker {
@@ -65,21 +65,21 @@ func (c *Crew) Assign(now time.Time) (routes Routes) {
 	for shard, before := range c.posts {
 		post := Post{Holder: Nobody, Successor: Nobody}
 		for _, w := range workers {
-			if seat, has := w.Seat(shard); has && w.Live(now) {
-				if post.Successor = w.Worker; seat.CaughtUp {
+			if desk, has := w.Desk(shard); has && w.Live(now) {
+				if post.Successor = w.Worker; desk.CaughtUp {
 					post.Holder = w.Worker
 				}
 			}
 		}
 		// Peers keep their links to a holder that is silent, since it may only be slow.
-		if _, still := c.workers[before.Holder].Seat(shard); post.Successor == Nobody && still {
+		if _, still := c.workers[before.Holder].Desk(shard); post.Successor == Nobody && still {
 			post.Successor = before.Holder
 		}
 		if post.Holder == Nobody {
 			post.Holder = post.Successor
 		}
-		seat, _ := c.workers[post.Holder].Seat(shard)
-		post.Floor = seat.Floor
+		desk, _ := c.workers[post.Holder].Desk(shard)
+		post.Floor = desk.Floor
 		c.posts[shard] = post
 	}
 	for _, w := range workers {

@@ -13,13 +13,13 @@ import (
 
 var start = time.Unix(1000, 0)
 
-func report(worker int, seats ...Seat) Report {
-	return Report{Place: Place{Worker: worker, Peer: "p:1", API: "a:1"}, Seats: seats}
+func report(worker int, desks ...Desk) Report {
+	return Report{Place: Place{Worker: worker, Peer: "p:1", API: "a:1"}, Desks: desks}
 }
 
 func TestAShardMovesOnlyOnceItsNewPlaceHasCaughtUp(t *testing.T) {
 	c, now := New(1), start
-	level, behind := Seat{CaughtUp: true}, Seat{}
+	level, behind := Desk{CaughtUp: true}, Desk{}
 	for _, step := range []struct {
 		what              string
 		wait              time.Duration
@@ -53,8 +53,8 @@ func TestAShardMovesOnlyOnceItsNewPlaceHasCaughtUp(t *testing.T) {
 
 func TestTheLogIsKeptForAWorkerOrForItsRebuilding(t *testing.T) {
 	c := New(2)
-	c.Hear(report(0, Seat{Shard: 0, Floor: 900}), start)
-	c.Hear(report(1, Seat{Shard: 1, Floor: 100}), start)
+	c.Hear(report(0, Desk{Shard: 0, Floor: 900}), start)
+	c.Hear(report(1, Desk{Shard: 1, Floor: 100}), start)
 	peers := func(floors ...uint64) (all []Routes) {
 		for _, floor := range floors {
 			all = append(all, Routes{Posts: []Post{{}, {Floor: floor}}})
@@ -105,7 +105,7 @@ func TestBothEndsOfALinkWantIt(t *testing.T) {
 }
 
 func TestMessagesSurviveTheWire(t *testing.T) {
-	sent := report(3, Seat{2, true, 7, 5})
+	sent := report(3, Desk{2, true, 7, 5})
 	sent.Seen, sent.Ordered = 9, []protocol.Hash{{1}}
 	if got, err := wire.Parse(sent.Append(nil), ReadReport); err != nil || !reflect.DeepEqual(got, sent) {
 		t.Errorf("got %+v, %v", got, err)
@@ -126,7 +126,7 @@ func FuzzRoutes(f *testing.F) {
 			return
 		}
 		c := New(2)
-		c.Hear(report(1, Seat{Shard: 0}), start)
+		c.Hear(report(1, Desk{Shard: 0}), start)
 		if linked := c.Assign(start).Counterparts(1, theirs); len(linked) > 2 || !bytes.Equal(theirs.Append(nil), data) {
 			t.Errorf("one shard links to %v, of %+v", linked, theirs)
 		}

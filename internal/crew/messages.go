@@ -7,8 +7,8 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A Seat is how far one process has come with a shard that it is set up to run.
-type Seat struct {
+// A Desk is how far one process has come with a shard that it is set up to run.
+type Desk struct {
 	Shard int
 	// CaughtUp says that it has been level with the log since it last began to follow it.
 	CaughtUp       bool
@@ -18,7 +18,7 @@ type Seat struct {
 // A Report is what a worker tells its council process, several times a second.
 type Report struct {
 	Place
-	Seats []Seat
+	Desks []Desk
 	// Seen is the version of the last briefing. The next is held back a moment, unless there is news.
 	Seen uint64
 	// Ordered lists the batches that its shards have taken since the last report.
@@ -28,7 +28,7 @@ type Report struct {
 
 // Append appends the report's encoding.
 func (p Report) Append(b []byte) []byte {
-	b = wire.AppendList(p.Place.append(b), p.Seats, func(s Seat, b []byte) []byte {
+	b = wire.AppendList(p.Place.append(b), p.Desks, func(s Desk, b []byte) []byte {
 		return wire.AppendUint(wire.AppendUint(wire.AppendBool(wire.AppendUint(b, s.Shard), s.CaughtUp), s.Applied), s.Floor)
 	})
 	b = wire.AppendList(wire.AppendUint(b, p.Seen), p.Ordered, func(h protocol.Hash, b []byte) []byte { return append(b, h[:]...) })
@@ -39,8 +39,8 @@ func (p Report) Append(b []byte) []byte {
 func ReadReport(r *wire.Reader) Report {
 	return Report{
 		Place: readPlace(r),
-		Seats: wire.List(r, 4, func(r *wire.Reader) Seat {
-			return Seat{int(r.UpTo(protocol.MaxShards - 1)), r.Bool(), r.Uint(), r.Uint()}
+		Desks: wire.List(r, 4, func(r *wire.Reader) Desk {
+			return Desk{int(r.UpTo(protocol.MaxShards - 1)), r.Bool(), r.Uint(), r.Uint()}
 		}),
 		Seen: r.Uint(), Ordered: wire.List(r, sha256.Size, (*wire.Reader).Hash), Evidence: wire.List(r, 64, protocol.ReadEvidence),
 	}

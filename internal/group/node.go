@@ -108,7 +108,7 @@ type Node struct {
 
 	edition   atomic.Pointer[protocol.Network] // see Net
 	lock      io.Closer                        // on the data folder
-	log       journal
+	log       blockLog
 	tail      *tail // the log, if this is a worker
 	evidence  *evidenceFile
 	vault     *vault

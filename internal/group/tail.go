@@ -30,9 +30,9 @@ const (
 	blockOverhead = 256
 )
 
-// A journal is the log as a node uses it: its own copy, or a worker's tail of that.
+// A blockLog is the log as a node uses it: its own copy, or a worker's tail of that.
 // [ordering.Log] describes the methods.
-type journal interface {
+type blockLog interface {
 	Read(ctx context.Context, height uint64) (ordering.Block, error)
 	Height() uint64
 	Status() ordering.Status

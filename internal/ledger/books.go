@@ -12,17 +12,17 @@ import (
 // What a proposal locks is kept beside the accounts and not in them. So a lock only
 // reads them, an abort does not touch them, and a commit visits each once.
 type books struct {
-	version uint64   // the last height applied
-	settled uint64   // the last cycle committed
-	holders []holder // by member
-	held    spread   // for the pending proposal
-	supply  []int64  // by asset
-	changes tab      // not yet reported to the council
-	past    past
+	version    uint64      // the last height applied
+	settled    uint64      // the last cycle committed
+	portfolios []portfolio // by member
+	held       spread      // for the pending proposal
+	supply     []int64     // by asset
+	changes    tab         // not yet reported to the council
+	past       past
 }
 
-// A holder is one member's accounts. What is reserved or held is part of the total.
-type holder struct {
+// A portfolio is one member's accounts. What is reserved or held is part of the total.
+type portfolio struct {
 	totals, reserved amounts
 }
 
@@ -44,10 +44,10 @@ func (m *amounts) add(asset protocol.Asset, by int64) int64 {
 }
 
 // free is what an account has that is not reserved.
-func (h *holder) free(asset protocol.Asset) int64 { return h.totals[asset] - h.reserved[asset] }
+func (h *portfolio) free(asset protocol.Asset) int64 { return h.totals[asset] - h.reserved[asset] }
 
 func newBooks(net *protocol.Network) books {
-	return books{holders: make([]holder, len(net.Members)), supply: make([]int64, len(net.Securities)+1)}
+	return books{portfolios: make([]portfolio, len(net.Members)), supply: make([]int64, len(net.Securities)+1)}
 }
 
 func (b *books) begin(version uint64) {
@@ -56,12 +56,12 @@ func (b *books) begin(version uint64) {
 }
 
 func (b *books) available(a protocol.Account) int64 {
-	return b.holders[a.Member()].free(a.Asset()) - b.held.amount(a)
+	return b.portfolios[a.Member()].free(a.Asset()) - b.held.amount(a)
 }
 
 // change edits an account for any cause but a cycle, and notes that for the council.
 func (b *books) change(a protocol.Account, total, reserved int64) {
-	h := &b.holders[a.Member()]
+	h := &b.portfolios[a.Member()]
 	t, r := h.totals.add(a.Asset(), total), h.reserved.add(a.Asset(), reserved)
 	if r < 0 || t < r || t-r < b.held.amount(a) {
 		panic(fmt.Sprintf("account %x would have %d, with %d reserved and %d locked", a, t, r, b.held.amount(a)))
@@ -81,7 +81,7 @@ func (b *books) hold(held spread) {
 // commit applies a cycle's legs, which the council knows. Nothing may be held.
 func (b *books) commit(cycle uint64, legs spread) {
 	eachMember(len(legs), legs.count(), func(m protocol.Member) {
-		h := &b.holders[m]
+		h := &b.portfolios[m]
 		for _, leg := range legs[m] {
 			if asset := leg.Account.Asset(); h.totals.add(asset, leg.Amount) < h.reserved[asset] {
 				panic(fmt.Sprintf("cycle %d overdraws account %x", cycle, leg.Account))

@@ -29,7 +29,7 @@ func (l *Ledger) amend(a protocol.Amendment) {
 		panic(fmt.Sprintf("amendment %d was checked, and yet: %v", a.Edition, err))
 	}
 	l.net = net
-	l.holders, l.supply = lengthened(l.holders, len(net.Members)), lengthened(l.supply, len(net.Securities)+1)
+	l.portfolios, l.supply = lengthened(l.portfolios, len(net.Members)), lengthened(l.supply, len(net.Securities)+1)
 }
 
 func lengthened[T any](s []T, length int) []T { return append(s, make([]T, length-len(s))...) }

@@ -125,7 +125,7 @@ func (l *Ledger) File() {
 		return
 	}
 	var changes []Amount
-	for m := range protocol.Member(len(l.holders)) {
+	for m := range protocol.Member(len(l.portfolios)) {
 		for legs := range slices.Chunk(j.unfiled.of(m), protocol.MaxPostings) {
 			changes = changes[:0]
 			for _, leg := range legs {
@@ -133,7 +133,7 @@ func (l *Ledger) File() {
 			}
 			l.note(m, Entry{Cause: Settlement, Changes: changes})
 		}
-		if totals := l.holders[m].totals; lastBalanced(l.settled, m) == l.settled && len(totals) > 0 {
+		if totals := l.portfolios[m].totals; lastBalanced(l.settled, m) == l.settled && len(totals) > 0 {
 			l.records.Put(balancesKey(l.settled, m), wire.AppendList(nil, totals.sorted(), Amount.append))
 		}
 	}

@@ -153,12 +153,12 @@ func (l *Ledger) lock(step protocol.Lock) protocol.Result {
 		return result
 	}
 
-	if legs := spreadOut(part.Legs, len(l.holders)); l.affords(legs) {
+	if legs := spreadOut(part.Legs, len(l.portfolios)); l.affords(legs) {
 		l.pending.locked, l.pending.legs, result.Outcome = true, legs, protocol.Locked
 	}
-	held, cover := make(spread, len(l.holders)), spreadOut(part.Cover, len(l.holders))
+	held, cover := make(spread, len(l.portfolios)), spreadOut(part.Cover, len(l.portfolios))
 	eachMember(len(held), len(part.Legs)+len(part.Cover), func(m protocol.Member) {
-		held[m] = l.holders[m].toHold(l.pending.legs.of(m), cover[m])
+		held[m] = l.portfolios[m].toHold(l.pending.legs.of(m), cover[m])
 	})
 	l.hold(held)
 	return result
@@ -190,7 +190,7 @@ func (l *Ledger) affords(legs spread) bool {
 	var short atomic.Bool
 	eachMember(len(legs), legs.count(), func(m protocol.Member) {
 		for _, leg := range legs[m] {
-			if leg.Amount < 0 && l.holders[m].free(leg.Account.Asset()) < -leg.Amount {
+			if leg.Amount < 0 && l.portfolios[m].free(leg.Account.Asset()) < -leg.Amount {
 				short.Store(true)
 				return
 			}
@@ -201,7 +201,7 @@ func (l *Ledger) affords(legs spread) bool {
 
 // toHold returns, for each of the member's accounts, its debit or what it has of its cover,
 // whichever is more.
-func (member *holder) toHold(legs, cover []protocol.Leg) []protocol.Leg {
+func (member *portfolio) toHold(legs, cover []protocol.Leg) []protocol.Leg {
 	held := make([]protocol.Leg, 0, max(len(legs)/2, len(cover)))
 	for len(legs) > 0 || len(cover) > 0 {
 		var h protocol.Leg

@@ -100,7 +100,7 @@ func (b *books) Positions(m protocol.Member, version uint64) (positions []Positi
 	if version < b.past.oldest || version > b.version {
 		return nil, 0, false
 	}
-	totals, reserved := maps.Clone(b.holders[m].totals), maps.Clone(b.holders[m].reserved)
+	totals, reserved := maps.Clone(b.portfolios[m].totals), maps.Clone(b.portfolios[m].reserved)
 	cycle, held := b.settled, b.held
 	for _, u := range slices.Backward(b.past.blocks) {
 		if u.version <= version {

@@ -45,12 +45,12 @@ func (l *Ledger) Snapshot() []byte {
 // appendTotals appends a list for each member, of assets and totals.
 func (b *books) appendTotals(snapshot []byte) []byte {
 	accounts := 0
-	for _, h := range b.holders {
+	for _, h := range b.portfolios {
 		accounts += len(h.totals)
 	}
-	lists := make([][]byte, len(b.holders))
+	lists := make([][]byte, len(b.portfolios))
 	eachMember(len(lists), accounts, func(m protocol.Member) {
-		totals := b.holders[m].totals
+		totals := b.portfolios[m].totals
 		assets := slices.AppendSeq(make([]protocol.Asset, 0, len(totals)), maps.Keys(totals))
 		slices.Sort(assets)
 		lists[m] = wire.AppendList(make([]byte, 0, 8*len(assets)), assets, func(a protocol.Asset, b []byte) []byte {
@@ -68,7 +68,7 @@ func (l *Ledger) Restore(snapshot []byte) error {
 	n.past.oldest = n.version
 	n.changes.legs = n.readLegs(r)
 	n.changes.summed = len(n.changes.legs)
-	for m := range protocol.Member(len(n.holders)) {
+	for m := range protocol.Member(len(n.portfolios)) {
 		n.readTotals(r, m)
 	}
 	// Totals come first, so what is reserved or held must already be there.
@@ -82,16 +82,16 @@ func (l *Ledger) Restore(snapshot []byte) error {
 		digest, res := r.Hash(), reservation{protocol.Account(r.Uint()), protocol.Member(r.Uint32()), r.Int(), r.Text()}
 		r.Require(bytes.Compare(last[:], digest[:]) < 0)
 		if n.reservations[digest], last = res, digest; spare(res.account, res.amount) {
-			n.holders[res.account.Member()].reserved.add(res.account.Asset(), res.amount)
+			n.portfolios[res.account.Member()].reserved.add(res.account.Asset(), res.amount)
 		}
 	}
 	if r.Bool() {
-		n.pending = &pending{r.Hash(), r.Uint(), r.Uint32(), r.Bool(), spreadOut(n.readLegs(r), len(n.holders))}
+		n.pending = &pending{r.Hash(), r.Uint(), r.Uint32(), r.Bool(), spreadOut(n.readLegs(r), len(n.portfolios))}
 		held := n.readLegs(r)
 		for _, leg := range held {
 			spare(leg.Account, leg.Amount)
 		}
-		n.held = spreadOut(held, len(n.holders))
+		n.held = spreadOut(held, len(n.portfolios))
 	}
 	if err := r.Done(); err != nil {
 		return err
@@ -126,5 +126,5 @@ func (l *Ledger) readTotals(r *wire.Reader, m protocol.Member) {
 		totals[asset], last = total, asset
 		l.supply[asset] += total
 	}
-	l.holders[m].totals = totals
+	l.portfolios[m].totals = totals
 }

@@ -39,7 +39,7 @@ func Open(due ...[]Obligation) *Book {
 
 	b.divide(ends)
 	holders := make([][]protocol.Account, len(b.lanes))
-	parallel.Each(len(b.lanes), func(l int) { holders[l] = b.holders(&b.lanes[l], ends) })
+	parallel.Each(len(b.lanes), func(l int) { holders[l] = b.accountsOf(&b.lanes[l], ends) })
 	accounts := b.members
 	for l := range b.lanes {
 		b.lanes[l].accounts = span{accounts, accounts + int32(len(holders[l]))}
@@ -201,9 +201,9 @@ func (b *Book) divide(ends []int32) {
 	}
 }
 
-// holders lists a lane's accounts in order. It takes one security at a time, so a
+// accountsOf lists a lane's accounts in order. It takes one security at a time, so a
 // single set of members serves them all.
-func (b *Book) holders(l *lane, ends []int32) []protocol.Account {
+func (b *Book) accountsOf(l *lane, ends []int32) []protocol.Account {
 	accounts := make([]protocol.Account, 0, min(l.entries.len()/2, 1<<14))
 	// Each bit of words stands for a word of seen, or every security would cost a look at every member.
 	seen, words := make([]uint64, b.members/64+1), make([]uint64, b.members/64/64+1)

@@ -71,10 +71,10 @@ func (p *pacer) gap() time.Duration {
 	return p.slice * time.Duration(1+p.unanswered.Load()/callsPerSlice)
 }
 
-// inParallel calls work for each run of at most size numbers below n, on that many workers.
-func inParallel(ctx context.Context, n, size, workers int, work func(ctx context.Context, from, to int) error) error {
+// inParallel calls work for each run of at most size numbers below n, so many at once.
+func inParallel(ctx context.Context, n, size, atOnce int, work func(ctx context.Context, from, to int) error) error {
 	group, running := errgroup.WithContext(ctx)
-	group.SetLimit(workers)
+	group.SetLimit(atOnce)
 	for from := 0; from < n && running.Err() == nil; from += size {
 		group.Go(func() error { return work(running, from, min(from+size, n)) })
 	}

@@ -234,7 +234,7 @@ func FuzzPeerTopics(f *testing.F) {
 		f.Add(uint8(i), uint8(group.TopicBlobs), append([]byte{1}, make([]byte, 32)...))
 		routes := crew.Routes{Places: []crew.Place{{Worker: 1, Peer: "nowhere"}}, Posts: []crew.Post{{Holder: 1, Successor: 2, Floor: 9}}}
 		f.Add(uint8(i), uint8(authoritynode.TopicRoutes), routes.Append(nil))
-		f.Add(uint8(i), uint8(authoritynode.TopicReport), crew.Report{Place: routes.Places[0], Seats: []crew.Seat{{CaughtUp: true}}}.Append(nil))
+		f.Add(uint8(i), uint8(authoritynode.TopicReport), crew.Report{Place: routes.Places[0], Desks: []crew.Desk{{CaughtUp: true}}}.Append(nil))
 		f.Add(uint8(i), uint8(authoritynode.TopicTerms), []byte{0, 1, 0, 1, 0, 0})
 		f.Add(uint8(i), uint8(authoritynode.TopicOutcomes), []byte{0, 0, 0})
 		f.Add(uint8(i), uint8(group.TopicTail), []byte{1, 0})

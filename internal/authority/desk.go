@@ -33,10 +33,10 @@ const (
 	resendAfter = 400 * time.Millisecond
 )
 
-// A seat takes one shard's obligations from members to their answers: it
+// A desk takes one shard's obligations from members to their answers: it
 // batches them, has five authorities store the batch, has the log order its
 // hash, and gathers five signatures on what the shard then answers.
-type seat struct {
+type desk struct {
 	node    *group.Node
 	index   int
 	shard   *group.Follower[*intake.Shard, []intake.Answered]
@@ -66,92 +66,92 @@ type batch struct {
 	attestation protocol.Attestation
 }
 
-func newSeat(n *group.Node, index int) (st *seat, err error) {
-	st = &seat{node: n, index: index, wake: make(chan struct{}, 1), storing: make(chan struct{}, maxStoring), sent: map[protocol.Hash]*batch{}}
-	st.shard, err = group.FollowShard(n, index, fmt.Sprintf("shard-%d", index), func(records machine.Records) *intake.Shard {
+func newDesk(n *group.Node, index int) (d *desk, err error) {
+	d = &desk{node: n, index: index, wake: make(chan struct{}, 1), storing: make(chan struct{}, maxStoring), sent: map[protocol.Hash]*batch{}}
+	d.shard, err = group.FollowShard(n, index, fmt.Sprintf("shard-%d", index), func(records machine.Records) *intake.Shard {
 		return intake.NewShard(n.Net(), index, records)
 	})
 	if err != nil {
 		return nil, err
 	}
-	st.shard.Emit = st.emit
-	n.Publishes(protocol.Answers, index, st.shard.Records())
-	n.Go(st.run)
-	return st, nil
+	d.shard.Emit = d.emit
+	n.Publishes(protocol.Answers, index, d.shard.Records())
+	n.Go(d.run)
+	return d, nil
 }
 
 // add puts checked obligations in a batch, and says where they start in it.
-func (st *seat) add(edition uint32, obligations []protocol.Obligation) (b *batch, first int) {
-	st.mu.Lock()
-	defer st.mu.Unlock()
-	for _, other := range st.filling {
+func (d *desk) add(edition uint32, obligations []protocol.Obligation) (b *batch, first int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, other := range d.filling {
 		if other.edition == edition {
 			b = other
 		}
 	}
 	if b == nil || len(b.obligations)+len(obligations) > intake.MaxBatch {
 		b = &batch{edition: edition, ordered: make(chan struct{}), done: make(chan struct{})}
-		st.filling = append(st.filling, b)
+		d.filling = append(d.filling, b)
 	}
 	first, b.obligations = len(b.obligations), append(b.obligations, obligations...)
 	select {
-	case st.wake <- struct{}{}:
+	case d.wake <- struct{}{}:
 	default:
 	}
 	return b, first
 }
 
-func (st *seat) run(ctx context.Context) error {
+func (d *desk) run(ctx context.Context) error {
 	for {
 		select {
-		case st.storing <- struct{}{}:
+		case d.storing <- struct{}{}:
 		case <-ctx.Done():
 			return nil
 		}
-		b, more := st.next(ctx)
+		b, more := d.next(ctx)
 		if b == nil {
 			return nil
 		}
 		go func() {
 			defer close(b.done)
-			if t := st.tenure.Load(); t == nil {
-				<-st.storing
-			} else if err := st.carry(t.ctx, b); err != nil && t.ctx.Err() == nil {
-				st.node.Fatal(fmt.Errorf("storing a batch: %w", err))
+			if t := d.tenure.Load(); t == nil {
+				<-d.storing
+			} else if err := d.carry(t.ctx, b); err != nil && t.ctx.Err() == nil {
+				d.node.Fatal(fmt.Errorf("storing a batch: %w", err))
 			}
 		}()
 		if !more {
-			group.Sleep(ctx, st.interval())
+			group.Sleep(ctx, d.interval())
 		}
 	}
 }
 
 // interval gives this origin its part of the batches that the log can take.
-func (st *seat) interval() time.Duration {
-	st.mu.Lock()
-	defer st.mu.Unlock()
+func (d *desk) interval() time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	streams := 0
-	for _, last := range st.active {
+	for _, last := range d.active {
 		if time.Since(last) < activeFor {
-			streams += st.node.Net().Shards
+			streams += d.node.Net().Shards
 		}
 	}
 	return min(max(batchInterval, time.Duration(streams)*time.Second/batchesPerSecond), activeFor)
 }
 
 // next waits for a batch with something in it, and says whether another waits behind.
-func (st *seat) next(ctx context.Context) (b *batch, more bool) {
+func (d *desk) next(ctx context.Context) (b *batch, more bool) {
 	for {
-		st.mu.Lock()
-		if len(st.filling) > 0 {
-			defer st.mu.Unlock()
-			b = st.filling[0]
-			st.filling = slices.Delete(st.filling, 0, 1)
-			return b, len(st.filling) > 0
+		d.mu.Lock()
+		if len(d.filling) > 0 {
+			defer d.mu.Unlock()
+			b = d.filling[0]
+			d.filling = slices.Delete(d.filling, 0, 1)
+			return b, len(d.filling) > 0
 		}
-		st.mu.Unlock()
+		d.mu.Unlock()
 		select {
-		case <-st.wake:
+		case <-d.wake:
 		case <-ctx.Done():
 			return nil, false
 		}
@@ -159,20 +159,20 @@ func (st *seat) next(ctx context.Context) (b *batch, more bool) {
 }
 
 // carry takes one batch all the way.
-func (st *seat) carry(ctx context.Context, b *batch) error {
-	n := st.node
-	data := (&intake.Batch{Shard: st.index, Origin: n.ID.Index(), Nonce: rand.Uint64(), Edition: b.edition, Obligations: b.obligations}).Encode()
+func (d *desk) carry(ctx context.Context, b *batch) error {
+	n := d.node
+	data := (&intake.Batch{Shard: d.index, Origin: n.ID.Index(), Nonce: rand.Uint64(), Edition: b.edition, Obligations: b.obligations}).Encode()
 	hash := sha256.Sum256(data)
-	st.mu.Lock()
-	st.sent[hash], b.obligations = b, nil
-	st.mu.Unlock()
+	d.mu.Lock()
+	d.sent[hash], b.obligations = b, nil
+	d.mu.Unlock()
 	defer func() {
-		st.mu.Lock()
-		defer st.mu.Unlock()
-		delete(st.sent, hash)
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		delete(d.sent, hash)
 	}()
 
-	statement := intake.StoredStatement(st.index, hash)
+	statement := intake.StoredStatement(d.index, hash)
 	send := func(to []protocol.NodeID) {
 		for _, id := range to {
 			if id == n.ID {
@@ -188,13 +188,13 @@ func (st *seat) carry(ctx context.Context, b *batch) error {
 	}
 	n.Say(statement, n.ID)
 	stored, err := n.AwaitQuorum(ctx, statement, resendAfter, send)
-	if <-st.storing; err != nil {
+	if <-d.storing; err != nil {
 		return err
 	}
 
 	submit := func() {
 		if stored.Epoch < n.Net().Epoch() {
-			// A witness may have lost its seat since, and then another must be found.
+			// A witness may have lost its desk since, and then another must be found.
 			if again, err := n.AwaitQuorum(ctx, statement, group.RetryInterval, send); err == nil {
 				stored = again
 			}
@@ -216,29 +216,29 @@ func (st *seat) carry(ctx context.Context, b *batch) error {
 }
 
 // emit sends this authority's share of each acknowledgement to where the members wait.
-func (st *seat) emit(shard *intake.Shard, answered []intake.Answered, restored bool) {
+func (d *desk) emit(shard *intake.Shard, answered []intake.Answered, restored bool) {
 	for _, a := range answered {
-		if st.tenure.Load() != nil {
-			st.node.Say(a.Statement, protocol.Council.Node(a.Origin))
+		if d.tenure.Load() != nil {
+			d.node.Say(a.Statement, protocol.Council.Node(a.Origin))
 		}
 	}
-	st.mu.Lock()
-	defer st.mu.Unlock()
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	for _, a := range answered {
-		if st.active[a.Origin] = time.Now(); st.node.Config.Worker != 0 && len(st.taken) < maxTaken {
-			st.taken = append(st.taken, a.Batch)
+		if d.active[a.Origin] = time.Now(); d.node.Config.Worker != 0 && len(d.taken) < maxTaken {
+			d.taken = append(d.taken, a.Batch)
 		}
-		if b := st.sent[a.Batch]; b != nil {
+		if b := d.sent[a.Batch]; b != nil {
 			b.answered = a
 			close(b.ordered)
-			delete(st.sent, a.Batch)
+			delete(d.sent, a.Batch)
 		}
 	}
 	if restored {
-		for hash, b := range st.sent {
+		for hash, b := range d.sent {
 			if shard.Answered(hash) {
 				close(b.ordered)
-				delete(st.sent, hash)
+				delete(d.sent, hash)
 			}
 		}
 	}
