@@ -23,6 +23,8 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+
+	"korvane.example/korvane/internal/disk"
 )
 
 const (
@@ -176,7 +178,7 @@ func Open(cfg Config) (*Log, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("ordering: opening the block store: %w", err), signer.close())
 	}
-	if err := errors.Join(syncDir(cfg.Dir), syncDir(filepath.Dir(cfg.Dir))); err != nil {
+	if err := errors.Join(disk.SyncDir(cfg.Dir), disk.SyncDir(filepath.Dir(cfg.Dir))); err != nil {
 		return nil, errors.Join(fmt.Errorf("ordering: %w", err), signer.close(), store.close())
 	}
 	n := chain.size + 1 // With the guest.

@@ -13,6 +13,8 @@ import (
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"korvane.example/korvane/internal/disk"
 )
 
 const (
@@ -134,7 +136,7 @@ func (s *signer) save() error {
 		return err
 	}
 	s.slot = 1 - s.slot
-	return syncData(s.file)
+	return disk.SyncData(s.file)
 }
 
 // holdsAllBefore reports whether the file has a vote for each earlier step of the

@@ -14,6 +14,8 @@ import (
 	"sync"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
+	"korvane.example/korvane/internal/disk"
 )
 
 const (
@@ -135,7 +137,7 @@ func (s *store) openTail() (err error) {
 	if err := writeSynced(s.tail, make([]byte, max(0, segmentSize-end)), end); err != nil {
 		return err
 	}
-	return syncDir(s.dir)
+	return disk.SyncDir(s.dir)
 }
 
 func (s *store) closeTail() error {
@@ -166,7 +168,7 @@ func (s *store) roll(first uint64) error {
 	if s.tail, err = os.OpenFile(s.path(first), os.O_WRONLY, 0); err != nil {
 		return err
 	}
-	return syncDir(s.dir)
+	return disk.SyncDir(s.dir)
 }
 
 // append syncs consecutive blocks, and then shows them to readers. An empty store
@@ -293,7 +295,7 @@ func (s *store) remove(first uint64) error {
 	if err := os.Remove(s.path(first)); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	return syncDir(s.dir)
+	return disk.SyncDir(s.dir)
 }
 
 func (s *store) prune(below uint64) error {

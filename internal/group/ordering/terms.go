@@ -13,6 +13,8 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/types"
+
+	"korvane.example/korvane/internal/disk"
 )
 
 // A term is the validators of one epoch. A block whose first entry is the next handover
@@ -126,7 +128,7 @@ func (l *Log) noteTerm(b *decided) error {
 			return err
 		}
 		l.cfg.Log.Info("the log has ordered a handover", "epoch", t.epoch, "height", t.ordered)
-		return syncDir(filepath.Dir(path))
+		return disk.SyncDir(filepath.Dir(path))
 	})
 }
 

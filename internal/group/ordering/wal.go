@@ -12,6 +12,8 @@ import (
 	"github.com/cometbft/cometbft/consensus"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	"github.com/cometbft/cometbft/types"
+
+	"korvane.example/korvane/internal/disk"
 )
 
 // maxWAL is the size of the file between heights. It is filled with zeros, so that
@@ -91,7 +93,7 @@ func (w *wal) rewrite(after int64, records []consensus.WALMessage) (err error) {
 	if err := os.Rename(w.path+"-new", w.path); err != nil {
 		return err
 	}
-	if err := syncDir(filepath.Dir(w.path)); err != nil {
+	if err := disk.SyncDir(filepath.Dir(w.path)); err != nil {
 		return err
 	}
 	w.file, err = os.OpenFile(w.path, os.O_WRONLY, 0)
@@ -191,7 +193,7 @@ func (w *wal) sync() error {
 	if err := w.flush(); err != nil {
 		return w.check(err)
 	}
-	return w.check(syncData(w.file))
+	return w.check(disk.SyncData(w.file))
 }
 
 // check is needed since CometBFT only logs most failures of its WAL.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"hash/crc32"
 	"os"
+
+	"korvane.example/korvane/internal/disk"
 )
 
 const sealSize = 8
@@ -40,7 +42,7 @@ func writeSynced(f *os.File, data []byte, offset int64) error {
 	if _, err := f.WriteAt(data, offset); err != nil {
 		return err
 	}
-	return syncData(f)
+	return disk.SyncData(f)
 }
 
 func createSynced(path string, data []byte) error {
@@ -49,12 +51,4 @@ func createSynced(path string, data []byte) error {
 		return err
 	}
 	return errors.Join(writeSynced(f, data, 0), f.Close())
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
