@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"korvane.example/korvane/internal/generate"
 	"korvane.example/korvane/internal/localnet"
 	"korvane.example/korvane/protocol"
 )
@@ -110,7 +111,7 @@ func (f *upFlags) genesis() (protocol.Genesis, error) {
 		g.Members = append(g.Members, protocol.MemberInfo{Name: fmt.Sprintf("M%04d", i+1)})
 	}
 	for i := range f.securities {
-		g.Securities = append(g.Securities, exampleISIN(i))
+		g.Securities = append(g.Securities, generate.ISIN(i))
 	}
 	return g, nil
 }
@@ -133,17 +134,6 @@ func (f *upFlags) checkAgainst(n *protocol.Network, given func(flag string) bool
 		}
 	}
 	return nil
-}
-
-// exampleISIN numbers a made-up security, and adds the Luhn check digit.
-func exampleISIN(n int) string {
-	const country = 3328 // "XS", with letters counted from A = 10.
-	sum := 0
-	for digits, weight := country*1e9+n, 2; digits > 0; digits, weight = digits/10, 3-weight {
-		product := digits % 10 * weight
-		sum += product/10 + product%10
-	}
-	return fmt.Sprintf("XS%09d%d", n, (10-sum%10)%10)
 }
 
 // A runningProcess is a node or a worker, as korvane up lists it.

@@ -112,7 +112,7 @@ func Workload(o Options) (*workload.Workload, error) {
 		spec.Members = append(spec.Members, fmt.Sprintf("M%04d", i+1))
 	}
 	for i := range o.Securities {
-		spec.Securities = append(spec.Securities, isin(i))
+		spec.Securities = append(spec.Securities, ISIN(i))
 	}
 	w := workload.New(spec)
 	w.Trades = make([]workload.Trade, 0, o.Obligations*o.Cycles)
@@ -202,8 +202,8 @@ func (m *market) listDue() {
 	m.drafts = slices.Delete(m.drafts, 0, due)
 }
 
-// isin returns the nth international security number, with its check digit.
-func isin(n int) string {
+// ISIN returns the nth international security number, with its check digit.
+func ISIN(n int) string {
 	body := fmt.Sprintf("%09d", n)
 	// The check is Luhn's, over the digits left when letters are spelled as numbers: X is 33 and S is 28.
 	digits, sum := "3328"+body, 0

@@ -217,8 +217,8 @@ func TestTheSeedDecides(t *testing.T) {
 }
 
 func TestISINsHaveTheirCheckDigit(t *testing.T) {
-	for n, want := range map[int]string{0: "XS0000000009", 10444098: "XS0104440986"} {
-		if got := isin(n); got != want {
+	for n, want := range map[int]string{0: "XS0000000009", 1: "XS0000000017", 11: "XS0000000116", 10444098: "XS0104440986"} {
+		if got := ISIN(n); got != want {
 			t.Errorf("got %s, want %s", got, want)
 		}
 	}

@@ -63,7 +63,7 @@ func (m *market) spoilers() []spoiler {
 		bad(func(t *draft) { t.Buyer = w.InternMember("NOBODY") }),
 		bad(func(t *draft) { t.Seller = w.InternMember("NOBODY") }),
 		bad(func(t *draft) { t.Buyer = t.Seller }),
-		bad(func(t *draft) { t.ISIN = w.InternAsset(isin(m.Securities)) }),
+		bad(func(t *draft) { t.ISIN = w.InternAsset(ISIN(m.Securities)) }),
 		bad(func(t *draft) { t.ISIN = w.InternAsset("XS0000000000") }),
 		bad(func(t *draft) { t.ISIN = workload.Cash }),
 		bad(func(t *draft) { t.Quantity = 0 }),

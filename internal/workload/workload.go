@@ -14,6 +14,8 @@ import (
 	"sync"
 	"unicode"
 	"unicode/utf8"
+
+	"korvane.example/korvane/internal/parallel"
 )
 
 // The rules for shortfalls.
@@ -338,10 +340,6 @@ func (w *Workload) Identities() []int32 {
 // OnAllCores calls work once for each core, all at once. Work that reads every row to find its own gains nothing
 // from a great many cores, so there are eight at most.
 func OnAllCores(work func(core, cores int)) {
-	var all sync.WaitGroup
 	cores := min(runtime.GOMAXPROCS(0), 8)
-	for core := range cores {
-		all.Go(func() { work(core, cores) })
-	}
-	all.Wait()
+	parallel.Each(cores, func(core int) { work(core, cores) })
 }
