@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/protocol"
 )
 
@@ -45,7 +46,7 @@ func (h *Handle) Cancel(ctx context.Context, cancellations ...protocol.Obligatio
 	}
 	for tries := 0; err == nil && len(open) > 0; tries++ {
 		if tries > 0 {
-			_ = sleep(ctx, backoff(tries)) // Status says so, if the context has ended.
+			_ = idle.For(ctx, backoff(tries)) // Status says so, if the context has ended.
 		}
 		var statuses []Status
 		statuses, err = h.Status(ctx, pick(identities, open)...)

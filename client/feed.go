@@ -13,6 +13,7 @@ import (
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/protocol"
 )
 
@@ -163,7 +164,7 @@ func (s *shardFeed) fill(ctx context.Context) error {
 	}
 	s.begun = true
 	for to, tries := max(from.Cycle, min(s.last, net.Due(h.client.now().Add(-delay)))), 0; ; {
-		if err := sleep(ctx, wait); err != nil {
+		if err := idle.For(ctx, wait); err != nil {
 			return &UnansweredError{Group: protocol.Council, Cause: err}
 		}
 		asked := to // Calls that are not waited for may outlive this turn.
@@ -196,16 +197,6 @@ func (s *shardFeed) doubtSchedule(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, maxPatience)
 	defer cancel()
 	_ = s.handle.client.Refresh(ctx)
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	if d > 0 {
-		select {
-		case <-time.After(d):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err()
 }
 
 func (c Cursor) message() *pb.Cursor {

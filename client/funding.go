@@ -13,6 +13,7 @@ import (
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/protocol"
 )
 
@@ -186,7 +187,7 @@ func (f *Funding) unsettled(ctx context.Context, shard uint32, visit func([]Outc
 		case err != nil:
 			return err
 		case page.early:
-			_ = sleep(ctx, backoff(tries)) // The next poll says so, if the context has ended.
+			_ = idle.For(ctx, backoff(tries)) // The next poll says so, if the context has ended.
 			tries++
 		case !visit(page.outcomes):
 			return nil

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/internal/localnet"
 	"korvane.example/korvane/protocol"
 )
@@ -94,21 +95,12 @@ func (p *playground) run(ctx context.Context, cluster *localnet.Cluster) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	pledging.Go(func() { pledge(ctx, members, time.Duration(net.CycleMS)*time.Millisecond) })
-	for pause(ctx, playInterval) {
+	for idle.For(ctx, playInterval) == nil {
 		if _, err := members[0].Submit(ctx, inventTrades(members, net.Securities[:playSecurities])...); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
 
 func endow(ctx context.Context, c *client.Client, cluster *localnet.Cluster, members []*client.Handle) error {
@@ -172,7 +164,7 @@ func pledge(ctx context.Context, members []*client.Handle, interval time.Duratio
 			q, standing = standing[0], standing[1:]
 			q.Action, q.Reservation, q.ID = protocol.Release, q.ID, "end-"+q.ID
 			ask(house, q)
-			pause(ctx, interval)
+			idle.For(ctx, interval)
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/config"
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/protocol"
 )
 
@@ -205,7 +206,7 @@ func (n *node) restart(ended *process, lasted time.Duration) {
 	n.restartWait = min(max(2*n.restartWait, minRestartWait), maxRestartWait)
 	wait := n.restartWait
 	n.mu.Unlock()
-	if !sleep(n.cluster.ctx, wait) {
+	if idle.For(n.cluster.ctx, wait) != nil {
 		return
 	}
 	n.mu.Lock()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/config"
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/protocol"
 )
 
@@ -75,7 +76,7 @@ func (r *relay) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		near, err := r.listener.Accept()
 		if err != nil {
-			sleep(ctx, 10*time.Millisecond) // Most likely we are out of file descriptors for now.
+			idle.For(ctx, 10*time.Millisecond) // Most likely we are out of file descriptors for now.
 			continue
 		}
 		connections.Go(func() { r.carry(ctx, near) })
@@ -166,15 +167,5 @@ func delayed(ctx context.Context, delay time.Duration, next func() []byte) func(
 		c := <-inFlight
 		time.Sleep(time.Until(c.due))
 		return c.data
-	}
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }

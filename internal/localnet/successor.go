@@ -11,6 +11,7 @@ import (
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/config"
 	"korvane.example/korvane/internal/disk"
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/protocol"
 )
 
@@ -105,7 +106,7 @@ func (s *Successor) aside() []*node {
 func (s *Successor) Seat(ctx context.Context, connections *client.Client) error {
 	c, id := s.cluster, s.Change.Node
 	for turn := 0; connections.Network().Node(id) != s.Change.Info; turn++ {
-		if !sleep(ctx, 10*time.Millisecond) {
+		if idle.For(ctx, 10*time.Millisecond) != nil {
 			return fmt.Errorf("waiting for the handover: %w", ctx.Err())
 		}
 		call, cancel := context.WithTimeout(ctx, time.Second)

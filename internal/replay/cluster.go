@@ -14,6 +14,7 @@ import (
 
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/config"
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/internal/localnet"
 	"korvane.example/korvane/internal/workload"
 	"korvane.example/korvane/protocol"
@@ -251,7 +252,7 @@ func (r *replay) awaitZero(ctx context.Context) error {
 		if err != nil || cycle.State != client.Open {
 			return err
 		}
-		if err := sleep(ctx, 2*time.Millisecond); err != nil {
+		if err := idle.For(ctx, 2*time.Millisecond); err != nil {
 			return err
 		}
 	}

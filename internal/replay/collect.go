@@ -12,6 +12,7 @@ import (
 
 	"korvane.example/korvane/api"
 	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/internal/workload"
 	"korvane.example/korvane/protocol"
 )
@@ -33,7 +34,7 @@ func until(ctx context.Context, done func() (bool, error)) error {
 		if ok, err := done(); ok || err != nil {
 			return err
 		}
-		if err := sleep(ctx, askAgain); err != nil {
+		if err := idle.For(ctx, askAgain); err != nil {
 			return err
 		}
 	}

@@ -13,6 +13,7 @@ import (
 
 	"korvane.example/korvane/api"
 	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/internal/workload"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/protocol/edsig"
@@ -171,7 +172,7 @@ func (r *replay) sendEvents(ctx context.Context, p *pacer, answered *step) error
 			}
 		}
 		sent += len(ready)
-		if err := sleep(ctx, p.gap()); err != nil {
+		if err := idle.For(ctx, p.gap()); err != nil {
 			return err
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"korvane.example/korvane/internal/idle"
 )
 
 // slice is the least time between two bulk calls. What falls due meanwhile shares the next. A call
@@ -34,21 +36,7 @@ func (c clock) at(ms float64) time.Time {
 }
 
 func (c clock) waitFor(ctx context.Context, ms float64) error {
-	return sleep(ctx, time.Until(c.at(ms)))
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	if d <= 0 {
-		return ctx.Err()
-	}
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return idle.For(ctx, time.Until(c.at(ms)))
 }
 
 // A pacer makes bulk calls in an open loop: none waits for the answer to another.

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/internal/progress"
 )
 
@@ -45,7 +46,7 @@ func (s *step) run(ctx context.Context, out io.Writer, work func(context.Context
 func (s *step) watch(ctx context.Context, out io.Writer, giveUp context.CancelCauseFunc) {
 	defer progress.Show(out, s.name, func() (int64, int64) { return s.done.Load(), int64(s.total) })()
 	count, moved := int64(0), time.Now()
-	for sleep(ctx, watchEvery) == nil {
+	for idle.For(ctx, watchEvery) == nil {
 		if now := s.done.Load(); now != count || time.Now().Before(s.quietUntil) {
 			count, moved = now, time.Now()
 		}

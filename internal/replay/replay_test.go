@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/generate"
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/internal/localnet"
 	"korvane.example/korvane/internal/workload"
 	"korvane.example/korvane/protocol"
@@ -164,7 +165,7 @@ func TestAnIdentitysRowsStayWithOneDriver(t *testing.T) {
 
 func TestAStepGivesUpOnlyAfterItsQuietTime(t *testing.T) {
 	s := &step{name: "Waiting", total: 1, patience: time.Millisecond, quietUntil: time.Now().Add(2 * watchEvery)}
-	err := s.run(t.Context(), nil, func(ctx context.Context) error { return sleep(ctx, time.Hour) })
+	err := s.run(t.Context(), nil, func(ctx context.Context) error { return idle.For(ctx, time.Hour) })
 	if err == nil || errors.Is(err, context.Canceled) || time.Now().Before(s.quietUntil) {
 		t.Errorf("got %v, %v before the quiet time ended", err, time.Until(s.quietUntil))
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/internal/workload"
 	"korvane.example/korvane/protocol"
 )
@@ -75,7 +76,7 @@ func (r *replay) read(ctx context.Context, number int) {
 	random := rand.New(rand.NewPCG(uint64(number), 0))
 	var begun [len(protocol.Groups)]bool
 	readEvery := max(50*time.Millisecond, slice)
-	for turn := number; sleep(ctx, readEvery/2+time.Duration(random.Int64N(int64(readEvery)))) == nil; turn++ {
+	for turn := number; idle.For(ctx, readEvery/2+time.Duration(random.Int64N(int64(readEvery)))) == nil; turn++ {
 		member, asset := r.busyAccount(random)
 		if turn%2 == 0 {
 			asset = workload.Cash

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/internal/pin"
 )
 
@@ -63,7 +64,7 @@ func (d *dialer) run() {
 			case <-old.suspect:
 			case <-old.ctx.Done():
 				d.replace(old, nil)
-				sleep(ctx, redialAfter)
+				idle.For(ctx, redialAfter)
 				continue
 			}
 			if !old.silent() {
@@ -133,12 +134,12 @@ func (d *dialer) connect(old *outbound) *outbound {
 				if d.peer.complaints.allow() {
 					d.peer.log.Error("cannot link to peer", "address", d.peer.Address, "err", err)
 				}
-				sleep(ctx, misconfiguredWait)
+				idle.For(ctx, misconfiguredWait)
 			}
 			knock.Reset(redialAfter)
 		case next := <-ready:
 			if old != nil {
-				if sleep(old.ctx, lastChance); old.ctx.Err() == nil && !old.silent() {
+				if idle.For(old.ctx, lastChance); old.ctx.Err() == nil && !old.silent() {
 					next.close(nil)
 					return nil
 				}
@@ -248,11 +249,4 @@ func (t *handshakeTurn) release() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.taken = time.Time{}
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/internal/pin"
 )
 
@@ -38,7 +39,7 @@ func (m *Mesh) accept() {
 			if m.ctx.Err() == nil && m.strangers.allow() {
 				m.log.Error("cannot accept peers", "err", err)
 			}
-			sleep(m.ctx, tick) // Most likely we are out of file descriptors for now.
+			idle.For(m.ctx, tick) // Most likely we are out of file descriptors for now.
 			continue
 		}
 		m.lobby.enter(raw)
