@@ -154,6 +154,12 @@ func (p Process) Start() error { return together([]*node{p.n}, startAll) }
 // Kill is [Cluster.Kill] for one process.
 func (p Process) Kill() error { return together([]*node{p.n}, killAll) }
 
+// Pause is [Cluster.Pause] for one process.
+func (p Process) Pause() error { return together([]*node{p.n}, pauseAll) }
+
+// Wipe is [Cluster.Wipe] for one process.
+func (p Process) Wipe() error { return together([]*node{p.n}, wipeAll) }
+
 // WaitReady waits until the process has said that it is ready.
 func (p Process) WaitReady(ctx context.Context) error { return p.n.waitReady(ctx) }
 

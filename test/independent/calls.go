@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
@@ -11,6 +12,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,9 +27,12 @@ const callTimeout = 8 * time.Second
 
 // A caller speaks the Connect protocol in JSON to single nodes, and records every exchange.
 type caller struct {
+	// net is the genesis, and current all that has been learnt since.
 	net     *network
+	current atomic.Pointer[network]
 	record  *recorder
-	clients [nodeCount]*http.Client
+	clients sync.Map // by address and link key
+	routes  [nodeCount]atomic.Pointer[pb.GetRoutesResponse]
 	streams atomic.Int64
 	// calls counts the calls that outlive whoever made them, so that late answers are recorded too.
 	calls sync.WaitGroup
@@ -35,8 +40,26 @@ type caller struct {
 
 func newCaller(n *network, record *recorder) *caller {
 	c := &caller{net: n, record: record}
-	for i, node := range n.nodes {
-		c.clients[i] = &http.Client{Transport: &http.Transport{
+	c.current.Store(n)
+	return c
+}
+
+func (c *caller) known() *network { return c.current.Load() }
+
+// update takes an amendment or a handover, if it holds.
+func (c *caller) update(take func(*network) (*network, error)) {
+	for {
+		old := c.known()
+		if next, err := take(old); err != nil || c.current.CompareAndSwap(old, next) {
+			return
+		}
+	}
+}
+
+func (c *caller) client(address string, link ed25519.PublicKey) *http.Client {
+	client, ok := c.clients.Load(address + string(link))
+	if !ok {
+		client, _ = c.clients.LoadOrStore(address+string(link), &http.Client{Transport: &http.Transport{
 			ForceAttemptHTTP2:   true,
 			DisableCompression:  true,
 			TLSHandshakeTimeout: callTimeout,
@@ -45,32 +68,65 @@ func newCaller(n *network, record *recorder) *caller {
 				MinVersion:         tls.VersionTLS13,
 				InsecureSkipVerify: true, // The key is pinned instead.
 				VerifyConnection: func(s tls.ConnectionState) error {
-					if !ed25519.PublicKey(node.Link).Equal(s.PeerCertificates[0].PublicKey) {
+					if !link.Equal(s.PeerCertificates[0].PublicKey) {
 						return errors.New("that is not the node's link key")
 					}
 					return nil
 				},
 			},
-		}}
+		}})
 	}
-	return c
+	return client.(*http.Client)
 }
 
 func (c *caller) close() {
 	c.calls.Wait()
-	for _, client := range c.clients {
-		client.CloseIdleConnections()
+	for _, client := range c.clients.Range {
+		client.(*http.Client).CloseIdleConnections()
 	}
 }
 
-func (c *caller) post(ctx context.Context, node int, method, contentType string, body []byte) (*http.Response, error) {
-	url := "https://" + c.net.nodes[node].Address + "/korvane.v1." + methods[method].service + "/" + method
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+// route returns the address of the worker that an authority last named for a shard, or nothing.
+func (c *caller) route(node, shard int) string {
+	if addresses := c.routes[node].Load().GetAddresses(); shard < len(addresses) {
+		return addresses[shard]
+	}
+	return ""
+}
+
+// worker returns, half the time, the address of the worker for a small request's first shard. That must turn
+// down a call with other shards' rows. The rest go to the authority's own address, to be passed on.
+func (c *caller) worker(node int, request proto.Message) string {
+	if rand.IntN(2) == 0 {
+		return ""
+	}
+	switch q := request.(type) {
+	case *pb.SubmitRequest:
+		if len(q.Obligations) <= 3 {
+			return c.route(node, int(c.net.shard(identityOf(q.Obligations[0]))))
+		}
+	case *pb.SignConclusionRequest:
+		return c.route(node, int(c.net.shard(identity{q.Identity.TradeDate, q.Identity.Buyer, q.Identity.Seller, q.Identity.TradeId})))
+	case *pb.SignTapeRequest:
+	case interface{ GetShard() uint32 }:
+		return c.route(node, int(q.GetShard()))
+	}
+	return ""
+}
+
+func (c *caller) post(ctx context.Context, e *entry, contentType string, body []byte) (*http.Response, error) {
+	holder := c.known().holder(e.Node)
+	address := cmp.Or(e.Worker, holder.Address)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+"/korvane.v1."+methods[e.Kind].service+"/"+e.Kind, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("Content-Type", contentType)
-	return c.clients[node].Do(request)
+	response, err := c.client(address, ed25519.PublicKey(holder.Link)).Do(request)
+	if err == nil {
+		e.Epoch, _ = strconv.Atoi(response.Header.Get("Korvane-Epoch")) // In epoch 0 there is none.
+	}
+	return response, err
 }
 
 type connectError struct{ Code, Message string }
@@ -83,31 +139,36 @@ func methodOf(request proto.Message) string {
 
 // call asks one node once, and returns nil if that failed.
 func (c *caller) call(ctx context.Context, node int, request proto.Message) proto.Message {
+	return c.exchange(ctx, node, request).response
+}
+
+// exchange asks one node once, and returns what it has recorded.
+func (c *caller) exchange(ctx context.Context, node int, request proto.Message) *entry {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	e := entry{Kind: methodOf(request), Node: node, Request: toJSON(request), Sent: now()}
+	e := entry{Kind: methodOf(request), Node: node, Worker: c.worker(node, request), Request: toJSON(request), Sent: now()}
 	defer func() { c.record.add(e) }()
 
 	var body []byte
-	response, err := c.post(ctx, node, e.Kind, "application/json", e.Request)
+	response, err := c.post(ctx, &e, "application/json", e.Request)
 	if err == nil {
 		body, err = io.ReadAll(response.Body)
 		response.Body.Close()
 	}
 	if err != nil {
 		e.Text = err.Error()
-		return nil
+		return &e
 	}
 	if response.StatusCode == http.StatusOK {
 		if m, err := fromJSON(body, methods[e.Kind].response); err == nil {
-			e.Response = body
-			return m
+			e.Response, e.response = body, m
+			return &e
 		}
 	}
 	failure := connectError{"unreadable", string(body)}
 	_ = json.Unmarshal(body, &failure) // What is not a Connect error stays "unreadable".
 	e.Code, e.Text = failure.Code, failure.Message
-	return nil
+	return &e
 }
 
 // insist sends a request to several of the nodes at once, and goes on to the others until enough have answered.
@@ -156,7 +217,7 @@ func (c *caller) insist(ctx context.Context, nodes []int, atOnce, enough int, re
 func (c *caller) watch(ctx context.Context, node int, request *pb.WatchVerdictsRequest, each func(*pb.WatchVerdictsResponse) bool) {
 	e := entry{Kind: "WatchVerdicts", Node: node, Stream: c.streams.Add(1), Request: toJSON(request), Sent: now()}
 	envelope := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(e.Request))), e.Request...)
-	response, err := c.post(ctx, node, e.Kind, "application/connect+json", envelope)
+	response, err := c.post(ctx, &e, "application/connect+json", envelope)
 	if err == nil {
 		defer response.Body.Close()
 	}

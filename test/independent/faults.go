@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,7 +52,7 @@ var (
 			for range 5 {
 				nodes := e.any()
 				e.kill(nodes)
-				e.each("start", nodes, e.cluster.StartNode)
+				e.each("start", nodes, e.start)
 				sleep(e.ctx, upTo(e.dice, cycle))
 			}
 		}},
@@ -63,7 +64,7 @@ var (
 			forgetful := e.minority()
 			e.rollback(forgetful)
 			e.partition(e.any())
-			e.each("start", forgetful, e.cluster.StartNode)
+			e.each("start", forgetful, e.start)
 			e.linger()
 			e.oneWay(e.any())
 			e.pause(e.minority())
@@ -71,7 +72,7 @@ var (
 			e.kill(e.any())
 		}},
 		{"a flooding member", (*episode).flood},
-	}, basicFaults...)
+	}, slices.Concat(basicFaults, seatFaults)...)
 
 	everyNode = slices.Concat(groups[:]...)
 )
@@ -87,6 +88,7 @@ func (r *run) inflictFaults() error {
 			e := &episode{run: r, dice: r.dice(fmt.Sprint(f.name, round))}
 			sleep(r.ctx, cycle/2+upTo(e.dice, 2*cycle))
 			fmt.Fprintf(r.log, "%6.1fs %s\n", time.Since(start).Seconds(), f.name)
+			e.record.add(entry{Kind: noteEpisode, Text: f.name})
 			f.inflict(e)
 			e.linger()
 			if e.undo(); e.err != nil {
@@ -159,9 +161,11 @@ func (e *episode) oneWay(nodes []int) {
 	e.err = errors.Join(e.err, e.cluster.Cut(ids(from), ids(to)))
 }
 
-func (e *episode) forgot(nodes []int) {
+func (e *episode) forgot(nodes []int) { e.forgotPart("", 0, nodes...) }
+
+func (e *episode) forgotPart(part string, since int64, nodes ...int) {
 	e.forgetful = append(e.forgetful, nodes...)
-	e.record.add(entry{Kind: noteForgot, Nodes: nodes})
+	e.record.add(entry{Kind: noteForgot, Sent: since, Text: part, Nodes: nodes})
 }
 
 func (e *episode) wipe(nodes []int) {
@@ -211,12 +215,12 @@ func (e *episode) damage(nodes []int) {
 
 // whileIntakeGoesOn lasts until an obligation that is sent from now on has been acknowledged, or patience ends.
 func (e *episode) whileIntakeGoesOn(note entry) {
-	note.Sent = now()
+	note.Sent = cmp.Or(note.Sent, now())
 	ctx, cancel := context.WithTimeout(e.ctx, patience)
 	defer cancel()
 	sleep(ctx, 2*cycle)
 	// It must also outlast a cut-off, after which the cycle cannot settle.
-	for e.newestSaved.Load() < e.net.cutoff(e.net.open(note.Sent)) && sleep(ctx, 20*time.Millisecond) {
+	for e.newestSaved.Load() < note.Sent+longestCycle.Microseconds() && sleep(ctx, 20*time.Millisecond) {
 	}
 	e.record.add(note)
 }
@@ -248,15 +252,21 @@ func (e *episode) flood() {
 	all.Wait()
 }
 
-// undo ends every fault, and waits until the network settles again and the fault budget is whole.
-func (e *episode) undo() {
+func (e *episode) revive() {
 	e.heal()
 	e.each("resume", everyNode, e.cluster.Resume)
-	e.each("start", everyNode, e.cluster.StartNode)
-	if e.err != nil {
+	e.each("start", everyNode, e.start)
+}
+
+// undo ends every fault, and waits until the network settles again and the fault budget is whole.
+func (e *episode) undo() {
+	if e.revive(); e.err != nil {
 		return
 	}
 	e.err = e.await("recovery at every node", func(ctx context.Context) {
+		for _, node := range e.forgetful {
+			e.ready(ctx, node)
+		}
 		// Two blocks above any height seen now, a block was certainly first proposed after the restart.
 		var heights [3]uint64
 		for node := range nodeCount {
@@ -270,22 +280,26 @@ func (e *episode) undo() {
 		}
 		// Half the time the next fault finds a backlog.
 		if e.dice.IntN(2) == 0 {
-			e.settled(ctx, e.net.open(now())-1)
+			e.settled(ctx, e.known().open(now())-1)
 		}
 	})
 }
 
 // faultSummary counts the faults of a record.
 func faultSummary(entries []*entry) string {
-	counts := map[string]int{}
+	counts, episodes := map[string]int{}, 0
 	for _, e := range entries {
+		if e.Kind == noteEpisode {
+			episodes++
+		}
 		if e.Kind == noteFault {
 			counts[e.Text] += len(e.Nodes)
 		}
 	}
 	var parts []string
-	for _, action := range []string{"kill", "pause", "wipe", "rollback", "damage", "partition", "mute", "deafen"} {
+	for _, action := range []string{"kill", "pause", "wipe", "rollback", "damage", "partition", "mute", "deafen", "replace",
+		"kill one process", "pause one process", "wipe one process", "move shards"} {
 		parts = append(parts, fmt.Sprint(action, " ", counts[action]))
 	}
-	return strings.Join(parts, ", ")
+	return fmt.Sprint(episodes, " faults. Nodes hit: ", strings.Join(parts, ", "))
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/test/harness"
 )
 
 // TestShortRun plays each basic fault once, judges the record, and then shows that the judge notices when it is doctored.
@@ -16,6 +17,7 @@ func TestShortRun(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs 15 processes")
 	}
+	harness.AwaitRoom(t)
 	dir, err := os.MkdirTemp("", "korvane-independent-")
 	if err != nil {
 		t.Fatal(err)
@@ -27,7 +29,7 @@ func TestShortRun(t *testing.T) {
 			os.RemoveAll(dir)
 		}
 	}()
-	if err := play(t.Context(), settings{seed: 1, rate: 100, faults: basicFaults, dir: dir, log: t.Output()}); err != nil {
+	if err := play(t.Context(), settings{seed: 1, rate: 100, faults: slices.Concat(basicFaults, seatFaults, basicWorkerFaults), workers: [7]int{1: 2, 3: 2, 4: 2}, dir: dir, log: t.Output()}); err != nil {
 		t.Error(err)
 	}
 	n, entries, err := readRecord(filepath.Join(dir, recordName))
@@ -40,12 +42,13 @@ func TestShortRun(t *testing.T) {
 	}
 	for p := oneCertificate; p < promiseEnd; p++ {
 		if r.tallies[p] == nil && p != diskFailure && p != overload {
-			t.Errorf("promise %d was not exercised", p)
+			t.Errorf("promise %s was not exercised", p)
 		}
 	}
 
-	for _, d := range doctors {
+	for _, d := range slices.Concat(doctors, doctorsOfChange, doctorsOfOffices) {
 		t.Run(d.name, func(t *testing.T) {
+			t.Parallel()
 			doctored := &judge{net: n}
 			for _, e := range entries {
 				twin := *e
@@ -53,9 +56,10 @@ func TestShortRun(t *testing.T) {
 				doctored.entries = append(doctored.entries, &twin)
 			}
 			doctored.quiet = doctored.notesOf(noteQuiet)[0].Got
+			doctored.history()
 			d.alter(doctored)
 			if broken := judgeRecord(n, doctored.entries).broken(); !slices.Contains(broken, d.breaks) {
-				t.Errorf("the judge found %v broken, and not %d", broken, d.breaks)
+				t.Errorf("the judge found %v broken, and not %s", broken, d.breaks)
 			}
 		})
 	}
@@ -93,7 +97,8 @@ func alterOutcome(j *judge, f func(*pb.Status)) {
 	alterAll(j, func(x statusCall) {
 		for i, id := range x.q.Identities {
 			settled := x.r.Statuses[i].State == pb.Status_STATE_SETTLED
-			if victim == nil && settled && x.r.Statuses[i].FirstCycle > funded && slices.Contains(rich, id.Buyer) && slices.Contains(rich, id.Seller) {
+			if victim == nil && settled && x.r.Statuses[i].FirstCycle > funded && j.net.editionOf(x.r.Statuses[i].Cycle).exclusion == "obligation" &&
+				slices.Contains(rich, id.Buyer) && slices.Contains(rich, id.Seller) {
 				victim = id
 			}
 			if settled && proto.Equal(id, victim) {
@@ -114,12 +119,14 @@ func alterFinal(j *judge, f func(*pb.Position)) {
 	})
 }
 
-// doctors each plant one wrong in a record that has none.
-var doctors = []struct {
+// A doctor plants one wrong in a record that has none.
+type doctor struct {
 	name   string
 	breaks promise
 	alter  func(*judge)
-}{
+}
+
+var doctors = []doctor{
 	{"a commit is said to be an abort", oneCertificate, func(j *judge) {
 		alterOne(j, func(x cycleCall) bool {
 			i := slices.IndexFunc(x.r.Attempts, func(a *pb.Attempt) bool { return a.Verdict == commit && a.Certificate != nil })

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -23,22 +24,30 @@ type judge struct {
 	entries []*entry
 	quiet   int64 // from when reads are final, or 0 if the run never came to rest
 
-	statements map[slot]attestation
-	certified  map[hash]pb.Verdict
-	trades     map[identity]*trade
-	cycles     []*cycleFacts // from 1
-	orders     map[hash]*outcome
-	requests   map[hash]*outcome
-	holds      map[usedID]*hold
-	books      map[account]*book
+	// closed and committed say when any node first showed each cycle so.
+	closed, committed []mark
+
+	statements   map[slot]attestation
+	certified    map[hash]pb.Verdict
+	provedAtRest map[hash]bool
+	trades       map[identity]*trade
+	cycles       []*cycleFacts // from 1
+	orders       map[hash]*outcome
+	requests     map[hash]*outcome
+	holds        map[usedID]*hold
+	books        map[account]*book
 }
 
 func judgeRecord(n *network, entries []*entry) *report {
 	j := &judge{
-		net: n, entries: entries, statements: map[slot]attestation{}, certified: map[hash]pb.Verdict{},
+		net: n, entries: entries, statements: map[slot]attestation{}, certified: map[hash]pb.Verdict{}, provedAtRest: map[hash]bool{},
 		trades: map[identity]*trade{}, holds: map[usedID]*hold{}, books: map[account]*book{},
 	}
+	j.history()
 	j.notes()
+	j.editionsShown()
+	j.motions()
+	j.duringHalts()
 	j.calls()
 	j.submissions()
 	j.ordersAndRequests()
@@ -54,7 +63,20 @@ func judgeRecord(n *network, entries []*entry) *report {
 		j.supply()
 		j.refusals()
 		j.leftOut()
+		j.barredRows()
+		j.feeds()
+		j.accountStatements()
+		j.proofs()
+		j.audited()
 	}
+	saved := 0
+	for _, t := range j.trades {
+		if t.saved != nil {
+			saved++
+		}
+	}
+	j.heading += fmt.Sprintf("\n%d obligations acknowledged, %d orders, %d reservation requests, %d cycles, %d amendments, %d handovers.",
+		saved, len(j.orders), len(j.requests), max(0, len(j.cycles)-1), j.net.latest().number, j.net.epoch())
 	return &j.report
 }
 
@@ -98,6 +120,9 @@ func (j *judge) notesOf(kind string) (notes []*entry) {
 	return notes
 }
 
+// atRest reports whether a call is one of the final reads.
+func (j *judge) atRest(e *entry) bool { return j.quiet != 0 && e.Sent > j.quiet }
+
 func (j *judge) notes() {
 	for _, e := range j.notesOf(noteQuiet) {
 		j.quiet = e.Got
@@ -116,7 +141,7 @@ func (j *judge) notes() {
 		j.hold(staysUp, "a node ends only when it is killed, or to start again", i < 0, text)
 	}
 	span := time.Duration(j.entries[len(j.entries)-1].Got-j.entries[0].Got) * time.Microsecond
-	j.heading = fmt.Sprintf("A run with %s: %d entries over %s.\nNodes hit: %s.",
+	j.heading = fmt.Sprintf("A run with %s: %d entries over %s.\n%s.",
 		j.notesOf(noteGenesis)[0].Text, len(j.entries), span.Round(time.Second), faultSummary(j.entries))
 }
 
@@ -128,12 +153,23 @@ var errorCodes = map[string]string{
 
 // calls checks what is the same for every call: its pass, and its failure as a whole.
 func (j *judge) calls() {
+	// settled has what each node has shown since it may last have been started.
+	var settled [nodeCount][]mark
+	var started int64
 	for _, e := range j.entries {
-		if e.request == nil || e.Kind == sdkPositions || e.response == nil && e.Code == "" {
+		if e.Kind == noteForgot || e.Kind == noteFault && e.Text == "start" {
+			settled, started = [nodeCount][]mark{}, e.Got
+		}
+		if info, ok := e.response.(*pb.GetInfoResponse); ok && e.Sent > started {
+			settled[e.Node] = raise(settled[e.Node], e.Got, info.SettledCycle)
+		}
+		if e.request == nil || methods[e.Kind].service == "" || e.unanswered() {
 			continue
 		}
 		reason, sentence, _ := strings.Cut(e.Text, ": ")
-		if e.response == nil {
+		if q, ok := e.request.(*pb.SignConclusionRequest); ok && atTheDoor(reason) {
+			j.wrongInItself(e, q.Identity, &pb.Refusal{Reason: reason, Message: sentence}, func(ed *edition) string { return ed.checkIdentity(q.Identity) })
+		} else if e.response == nil {
 			j.hold(badInput, "a failed call has a reason, its code and a sentence", errorCodes[reason] == e.Code && sentence != "", e, e.Code, e.Text)
 			j.saw(overload, "RETRY_LATER", reason == "RETRY_LATER")
 			j.saw(catchesUp, "NOT_READY", reason == "NOT_READY")
@@ -145,14 +181,31 @@ func (j *judge) calls() {
 		// Some clocks are wrong by seconds, so near its limits a pass may go either way.
 		const slack, hour = 10e6, 3600e6
 		pass, group := request.GetPass(), groupOf(e.Node)
-		signed := j.net.verify(j.net.key(pass.GetMember(), group), j.net.passDigest(pass, group), pass.GetSignature())
+		good := func(ed *edition) bool {
+			return j.net.verify(j.net.key(ed, pass.GetMember(), group), j.net.passDigest(pass, group), pass.GetSignature())
+		}
+		editions, stranger := j.between(int(pass.GetEdition()), e.Got), j.net.key(j.newest(e.Got), pass.GetMember(), group) == nil
+		signed := !stranger && slices.ContainsFunc(editions, good)
+		operator := strings.HasPrefix(pass.GetMember(), "\x01")
+		// A worker may lag behind what its council process has shown, so only that process's own calls count here.
+		if signed && !good(j.newest(e.Got)) && slices.Contains([]string{"GetCycle", "GetReservation", "GetPositions", "GetMotions"}, e.Kind) &&
+			!slices.ContainsFunc(j.between(j.net.editionOf(reachedBy(settled[e.Node], e.Sent)).number, e.Got), good) {
+			j.hold(replacedKeys, "a replaced key reads nothing at a node that has settled under the new one", e.response == nil, e, pass.Member)
+		}
 		here := pass.GetOnly() == 0 || int(pass.Only) == slices.Index(groups[group], e.Node)+1
 		switch expires := int64(pass.GetExpiresMs()) * 1000; {
 		case !signed || !here || expires < e.Sent-slack || expires > e.Got+hour+slack:
 			j.hold(ownBusiness, "a bad pass gets nothing", e.response == nil, e, pass)
 		case pass.Member == "" && e.Kind == "GetPositions":
 			j.hold(ownBusiness, "an issuer has no positions", e.response == nil, e)
-		case expires > e.Got+slack && expires < e.Sent+hour-slack:
+		case e.Kind == "SignTape" && (group == council && !operator || group != council && pass.Member != ""):
+			j.hold(exportGuarded, "a tape is only for an operator at the council, and the issuer at a ledger", e.response == nil, e, pass.Member)
+		case e.Kind == "GetMotions" && !operator:
+			j.hold(ownBusiness, "motions are only for operators", e.response == nil, e)
+		case e.Kind == "SignConclusion" && reason == "NOT_A_PARTY":
+			id := e.request.(*pb.SignConclusionRequest).Identity
+			j.hold(provable, "a party is not turned away", pass.Member != id.Buyer && pass.Member != id.Seller, e)
+		case good(editions[0]) && good(j.newest(e.Got)) && expires > e.Got+slack && expires < e.Sent+hour-slack:
 			j.hold(badInput, "a good pass is taken", reason != "BAD_PASS" && reason != "NOT_A_PARTY", e, e.Text)
 		}
 	}
@@ -167,6 +220,9 @@ func (j *judge) calls() {
 
 // statement holds an attestation against all the others.
 func (j *judge) statement(a attestation, e *entry) {
+	if j.atRest(e) && j.net.epoch() > 0 {
+		j.hold(pastProved, "in the end every proof holds under the present roster", j.net.holds(a, j.net.epoch(), 5) == nil, e, a.slot, "of epoch", a.epoch)
+	}
 	if first, ok := j.statements[a.slot]; ok {
 		j.hold(evidence, "a slot has one statement", first.root == a.root && first.count == a.count, e, a.slot)
 	} else {
@@ -174,15 +230,19 @@ func (j *judge) statement(a attestation, e *entry) {
 	}
 }
 
-// wrongInItself checks the answer to a row against the reason that it has earned, and reports whether it has one.
-func (j *judge) wrongInItself(earned string, refusal *pb.Refusal, e *entry, row proto.Message) bool {
+// wrongInItself checks the answer to a row against the reason that it has earned, and reports whether either says that it
+// is wrong in itself. A node may lag, but not behind the edition in the caller's pass.
+func (j *judge) wrongInItself(e *entry, row proto.Message, refusal *pb.Refusal, earns func(*edition) string) bool {
 	if refusal != nil {
 		j.hold(badInput, "a refusal has a reason and a sentence", refusal.Reason != "" && refusal.Message != "", e, refusal)
 	}
-	if earned == "" {
+	earned := earns(j.newest(e.Got))
+	if !atTheDoor(earned) && !atTheDoor(refusal.GetReason()) {
 		return false
 	}
-	j.hold(badInput, "a bad row gets the reason of the first check that it fails", refusal.GetReason() == earned, e, row, "got", refusal, "for", earned)
+	editions := j.between(int(e.request.(interface{ GetPass() *pb.Pass }).GetPass().GetEdition()), e.Got)
+	j.hold(badInput, "a bad row gets the reason of the first check that it fails, and no other row does", atTheDoor(refusal.GetReason()) &&
+		(refusal.Reason == earned || slices.ContainsFunc(editions, func(ed *edition) bool { return earns(ed) == refusal.Reason })), e, row, "got", refusal, "for", earned)
 	if earned == "BAD_SIGNATURE" {
 		j.hold(ownBusiness, "nothing is done on another's signature", refusal != nil, e, row)
 	}
@@ -202,6 +262,16 @@ func (j *judge) intakeUnderStress() {
 	for _, note := range j.notesOf(noteLedgerOut) {
 		j.hold(intakeGoesOn, "obligations are acknowledged while a ledger has no quorum", during(note), "from", note.Sent, "to", note.Got)
 	}
+	for _, note := range j.notesOf(noteWorkersOut) {
+		j.hold(workersAway, "obligations are acknowledged while each shard has five holders", during(note), "from", note.Sent, "to", note.Got)
+		waiting := slices.Clone(note.Nodes)
+		for x := range answered[*pb.GetInfoRequest, *pb.GetInfoResponse](j) {
+			if x.Got <= note.Got && x.r.SettledCycle >= j.net.open(note.Sent) {
+				waiting = slices.DeleteFunc(waiting, func(node int) bool { return node == x.Node })
+			}
+		}
+		j.hold(workersAway, "an authority whose worker is away settles a cycle that closes meanwhile", len(waiting) == 0, waiting, "from", note.Sent, "to", note.Got)
+	}
 	for _, note := range j.notesOf(noteFlood) {
 		j.hold(overload, "others are acknowledged during a flood", during(note), "from", note.Sent, "to", note.Got)
 	}
@@ -210,19 +280,32 @@ func (j *judge) intakeUnderStress() {
 // afterForgetting checks that a node that lost its memory never answers from before where all the others had come by then.
 func (j *judge) afterForgetting() {
 	type progress struct{ version, cycle uint64 }
-	var said, floor [nodeCount]progress
+	var said, floor, shardFloor [nodeCount]progress
 	var since [nodeCount]int64
+	// A change of holder takes a while. What counts is where the others were when it began.
+	notes, began := j.notesOf(noteForgot), map[*entry][3]progress{}
+	slices.SortStableFunc(notes, func(a, b *entry) int { return cmp.Compare(a.Sent, b.Sent) })
 	for _, e := range j.entries {
+		for ; len(notes) > 0 && notes[0].Sent <= e.Got; notes = notes[1:] {
+			var least [3]progress
+			for group, nodes := range groups {
+				least[group] = progress{maxAmount, maxAmount}
+				for _, other := range nodes {
+					if since[other] < notes[0].Sent-1e6 && !slices.Contains(notes[0].Nodes, other) {
+						least[group] = progress{min(least[group].version, said[other].version), min(least[group].cycle, said[other].cycle)}
+					}
+				}
+			}
+			began[notes[0]] = least
+		}
 		if e.Kind == noteForgot {
 			for _, node := range e.Nodes {
-				said[node] = progress{}
-			}
-			for _, node := range e.Nodes {
-				floor[node], since[node] = progress{maxAmount, maxAmount}, e.Got
-				for _, other := range groups[groupOf(node)] {
-					if since[other] < e.Got-1e6 && !slices.Contains(e.Nodes, other) {
-						floor[node] = progress{min(floor[node].version, said[other].version), min(floor[node].cycle, said[other].cycle)}
-					}
+				said[node], floor[node], shardFloor[node], since[node] = progress{}, progress{}, progress{}, e.Got
+				if e.Text != onlyShards {
+					floor[node] = began[e][groupOf(node)]
+				}
+				if e.Text != onlyCouncil {
+					shardFloor[node] = began[e][council]
 				}
 				j.saw(catchesUp, "an old, empty or damaged disk", true)
 			}
@@ -239,6 +322,12 @@ func (j *judge) afterForgetting() {
 		case *pb.GetPositionsResponse:
 			if e.request.(*pb.GetPositionsRequest).AsOf == nil {
 				j.hold(catchesUp, rule, r.Version >= least.version && r.Cycle >= least.cycle, e, "has version", r.Version, "and cycle", r.Cycle, "before", least)
+			}
+		case *pb.GetStatusResponse:
+			for i, m := range e.request.(*pb.GetStatusRequest).Identities {
+				if t := j.trades[identity{m.TradeDate, m.Buyer, m.Seller, m.TradeId}]; t != nil && t.saved != nil && t.first <= shardFloor[e.Node].cycle && i < len(r.Statuses) {
+					j.hold(catchesUp, "its shards know all that its peers had settled when it forgot", r.Statuses[i].State != pb.Status_STATE_UNKNOWN, e, m)
+				}
 			}
 		case *pb.GetCycleResponse:
 			if number := e.request.(*pb.GetCycleRequest).Cycle; number <= least.cycle {

@@ -126,10 +126,6 @@ func postingsOf(o *pb.Order) (list []debit) {
 
 // windows returns a function that places a request on a ledger.
 func (j *judge) windows(ledger int) func(*outcome) window {
-	type mark struct {
-		at      int64
-		version uint64
-	}
 	var seen, later []mark
 	for x := range answered[*pb.GetPositionsRequest, *pb.GetPositionsResponse](j) {
 		if groupOf(x.Node) == ledger {
@@ -149,15 +145,15 @@ func (j *judge) windows(ledger int) func(*outcome) window {
 		slices.SortFunc(marks, func(a, b mark) int { return cmp.Compare(a.at, b.at) })
 	}
 	for i := 1; i < len(seen); i++ {
-		seen[i].version = max(seen[i].version, seen[i-1].version)
+		seen[i].value = max(seen[i].value, seen[i-1].value)
 	}
 	for i := len(later) - 2; i >= 0; i-- {
-		later[i].version = min(later[i].version, later[i+1].version)
+		later[i].value = min(later[i].value, later[i+1].value)
 	}
 	return func(o *outcome) window {
 		return window{
-			after: seen[sort.Search(len(seen), func(i int) bool { return seen[i].at >= o.firstSent })-1].version,
-			by:    later[sort.Search(len(later), func(i int) bool { return later[i].at > o.answered })].version,
+			after: seen[sort.Search(len(seen), func(i int) bool { return seen[i].at >= o.firstSent })-1].value,
+			by:    later[sort.Search(len(later), func(i int) bool { return later[i].at > o.answered })].value,
 		}
 	}
 }
@@ -241,7 +237,7 @@ func (j *judge) assetsOf(ledger int) []string {
 	if ledger == reserve {
 		return []string{cash}
 	}
-	return j.net.Securities
+	return j.net.latest().securities
 }
 
 func (j *judge) positions() {
@@ -293,6 +289,7 @@ func (j *judge) position(e *entry, v view, asset string, p *pb.Position) {
 	sure, maybe := b.total(v.version)
 	right := p.Available <= maxAmount && p.Locked <= maxAmount-p.Available && reachable(int64(p.Available+p.Locked)-sure, maybe)
 	least, most := b.reserved(v.version)
+	j.hold(readsTrue, "what is shown as reserved is the reservations that stand", int64(p.Reserved) >= least && int64(p.Reserved) <= min(most, locked), e, v, p, "against", least, most)
 	if e.Sent > j.quiet {
 		j.hold(oneCertificate, "in the end each account at each replica has every committed leg, and no other", right, e, a, p, "against", sure)
 		j.hold(locksHold, "in the end only standing reservations are locked", locked == least, e, a, p, "against", least)
@@ -363,10 +360,16 @@ func (j *judge) supply() {
 		}
 	}
 	for _, node := range slices.Concat(groups[titleNet], groups[reserve]) {
-		j.hold(conserved, "in the end every replica shows every member", len(counted[census{groupOf(node), node, math.MaxUint64}]) == len(j.net.Members), nodeName(node))
+		j.hold(conserved, "in the end every replica shows every member", len(counted[census{groupOf(node), node, math.MaxUint64}]) == len(j.net.latest().members), nodeName(node))
 	}
 	for c, reads := range counted {
-		if len(reads) < len(j.net.Members) {
+		// A member that was admitted later need not be read before it has had anything.
+		if len(reads) < len(j.net.Members) || slices.ContainsFunc(j.net.latest().members, func(member string) bool {
+			return reads[member] == nil && slices.ContainsFunc(j.assetsOf(c.ledger), func(asset string) bool {
+				sure, maybe := j.book(account{member, asset}).total(c.version)
+				return sure != 0 || maybe != nil || len(j.book(account{member, asset}).upTo(c.version)) > 0
+			})
+		}) {
 			continue
 		}
 		for _, asset := range j.assetsOf(c.ledger) {
@@ -388,7 +391,7 @@ func (j *judge) supply() {
 // refusals looks for an order that was refused although it could certainly have been met.
 func (j *judge) refusals() {
 	for _, o := range j.orders {
-		if o.applied() || o.reason() == "ID_REUSED" {
+		if o.applied() || o.reason() == "ID_REUSED" || isBar(o.reason()) {
 			continue
 		}
 		if o.order.Kind == pb.Order_KIND_MINT {

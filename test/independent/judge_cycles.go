@@ -16,7 +16,8 @@ const (
 // cycleFacts is all that is known of a committed cycle.
 type cycleFacts struct {
 	*pb.GetCycleResponse
-	proposal proposal  // the one that committed
+	proposal proposal // the one that committed
+	digest   hash
 	version  [3]uint64 // at which each ledger applied the commit
 	verdicts [3][]uint64
 
@@ -38,17 +39,21 @@ func (j *judge) certificate(e *entry, proof *pb.Proof, digest []byte, verdict pb
 		j.hold(oneCertificate, "a digest has one certificate", first == verdict, e, first, "and", verdict)
 	}
 	j.certified[hash(digest)] = verdict
+	j.provedAtRest[hash(digest)] = j.provedAtRest[hash(digest)] || j.atRest(e)
 }
 
 // certificates checks what each description of a cycle proves by itself.
 func (j *judge) certificates() {
 	for x := range answered[*pb.GetCycleRequest, *pb.GetCycleResponse](j) {
-		j.hold(cutoffCounts, "the schedule never slides", x.r.CutoffMs*1000 == j.net.cutoff(x.q.Cycle), x.entry, x.q.Cycle, x.r.CutoffMs)
+		// Until a cycle has closed, a node may go by an edition that is later amended.
+		scheduled := x.r.CutoffMs*1000 == j.net.cutoff(x.q.Cycle) || x.r.State == pb.GetCycleResponse_STATE_OPEN &&
+			slices.ContainsFunc(j.net.editions, func(ed *edition) bool { return ed.since <= x.q.Cycle && ed.cutoff(x.q.Cycle) == x.r.CutoffMs*1000 })
+		j.hold(cutoffCounts, "the schedule never slides", scheduled, x.entry, x.q.Cycle, x.r.CutoffMs)
 		for i, a := range x.r.Attempts {
 			p, ok := parseProposal(a.Proposal)
 			digest := j.net.digest("proposal", a.Proposal)
 			j.hold(digestBinds, "a digest is that of its proposal, cycle and attempt", ok && bytes.Equal(digest[:], a.Digest) &&
-				p.epoch == 0 && p.cycle == x.q.Cycle && p.attempt == uint64(i+1) && int(a.Number) == i+1 && p.legs == a.Legs, x.entry, x.q.Cycle, p)
+				p.epoch <= j.net.epoch() && p.cycle == x.q.Cycle && p.attempt == uint64(i+1) && int(a.Number) == i+1 && p.legs == a.Legs, x.entry, x.q.Cycle, p)
 			j.certificate(x.entry, a.Certificate, a.Digest, a.Verdict)
 		}
 	}
@@ -85,10 +90,11 @@ func (j *judge) attempts() bool {
 			digest := j.net.digest("proposal", a.Proposal)
 			j.hold(oneCertificate, "a cycle's last attempt has a commit certificate, and each before it an abort",
 				a.Verdict == want && j.certified[digest] == want, "cycle", number, "attempt", a.Number, a.Verdict, "certified", j.certified[digest])
+			j.hold(pastProved, "in the end every certificate can be had again", j.provedAtRest[digest], "cycle", number, "attempt", a.Number)
 			c.proposal, _ = parseProposal(a.Proposal)
 			j.hold(digestBinds, "a proposal names the commit before it", c.proposal.previous == previous, "cycle", number, "attempt", a.Number)
 			if want == commit {
-				previous = digest
+				previous, c.digest = digest, digest
 			}
 			tries++
 			most = max(most, tries)
@@ -97,7 +103,13 @@ func (j *judge) attempts() bool {
 			}
 			j.saw(threeAttempts, "an abort for "+a.Cause, want == abort)
 		}
-		j.hold(threeAttempts, "a cycle has three attempts at most between deadlines", most <= 3, "cycle", number, "had", most)
+		allowed := 3
+		for _, p := range j.halts() {
+			if number < p.from && reachedBy(j.committed, j.net.cutoff(p.from)) < number {
+				allowed += 2 // The halt may have come after its second abort.
+			}
+		}
+		j.hold(threeAttempts, "a cycle has three attempts at most between deadlines and halts", most <= allowed, "cycle", number, "had", most)
 		j.saw(threeAttempts, "a cycle that needed all three", most == 3)
 	}
 
@@ -184,8 +196,13 @@ func (j *judge) netting() {
 			sums[a].Add(sums[a], big.NewInt(amount))
 		}
 		var settled, carried, rejected uint64
+		short, served := map[string]bool{}, map[string]bool{}
 		for _, t := range due[number] {
 			o := t.saved
+			if t.final.Cycle == uint64(number) && struck(t.final) {
+				rejected++
+				continue
+			}
 			for _, d := range debitsOf(o) {
 				c.gross[d.account] += min(d.amount, maxAmount-c.gross[d.account])
 			}
@@ -196,9 +213,11 @@ func (j *judge) netting() {
 			case t.final.State == pb.Status_STATE_REJECTED:
 				rejected++
 				c.leftOut = append(c.leftOut, o)
+				short[t.final.Shortfall.GetMember()] = true
 				j.saw(neverOverdrawn, "a debt of 2^63-1 rejected", o.Quantity == maxAmount)
 			default:
 				settled++
+				served[o.Buyer], served[o.Seller] = true, true
 				add(account{o.Seller, o.Isin}, -int64(o.Quantity))
 				add(account{o.Buyer, o.Isin}, int64(o.Quantity))
 				add(account{o.Buyer, cash}, -int64(o.Cash))
@@ -207,13 +226,18 @@ func (j *judge) netting() {
 		}
 		j.hold(savedOnce, "a cycle's counts are those of its obligations' outcomes", settled == c.Settled && carried == c.Carried && rejected == c.Rejected,
 			"cycle", number, "counts", c.Settled, c.Carried, c.Rejected, "against", settled, carried, rejected)
+		if j.net.editionOf(uint64(number)).exclusion == "member" {
+			for member := range short {
+				j.hold(ownEdition, "under the member rule, a member that is short settles nothing", !served[member], "cycle", number, member)
+			}
+		}
 		for a, sum := range sums {
 			if j.hold(neverOverdrawn, "a net movement fits 63 bits", sum.IsInt64(), "cycle", number, a, sum) && sum.Sign() != 0 {
 				c.net[a] = sum.Int64()
 			}
 		}
 		j.hold(digestBinds, "a commit counts the legs of what it settled", c.proposal.legs == uint64(len(c.net)), "cycle", number, c.proposal.legs, "against", len(c.net))
-		j.hold(digestBinds, "a commit says whether anything was left out", (c.proposal.leftOut == enc{0}.sum()) == (len(c.leftOut) == 0), "cycle", number)
+		j.hold(digestBinds, "a commit says whether anything was left out", (c.proposal.leftOut == enc{0}.sum()) == (carried+rejected == 0), "cycle", number)
 		for _, ledger := range ledgers {
 			bare := j.net.legs(c.net, ledger).uint(0).leaf()
 			covered := j.net.legs(c.net, ledger).raw(j.net.legs(c.gross, ledger)).leaf()
@@ -237,6 +261,9 @@ func debitsOf(o *pb.Obligation) []debit {
 func (j *judge) leftOut() {
 	for number := uint64(1); number < uint64(len(j.cycles)); number++ {
 		c := j.cycles[number]
+		if j.net.editionOf(number).exclusion == "member" {
+			continue // That rule leaves out what would fit.
+		}
 		type question struct {
 			account
 			by int64

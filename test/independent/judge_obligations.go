@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -10,13 +11,22 @@ import (
 	pb "korvane.example/korvane/api/korvane/v1"
 )
 
+// An acknowledgement is of an obligation, or of its cancellation.
+type acknowledgement struct {
+	terms *pb.Obligation
+	cycle uint64
+	batch uint64 // the lowest number of a statement that had it
+}
+
 // A trade is all that is known under one identity.
 type trade struct {
 	firstSent    int64
-	saved        *pb.Obligation // nil unless it was acknowledged
+	copies       []*pb.Obligation // each different row that was sent
+	saved        *pb.Obligation   // nil unless it was acknowledged
 	acknowledged int64
 	signers      []int
-	first        uint64
+	first, batch uint64
+	cancelled    acknowledgement
 	final        *pb.Status
 	finalAt      uint8 // a bit for each authority that gave its final status
 }
@@ -32,20 +42,24 @@ func differences(a, b *pb.Obligation) (sum uint32) {
 
 func (j *judge) submissions() {
 	var afterwards []func()
+	// born has, for each statement, a time before which its batch cannot have been ordered.
+	born := map[slot]int64{}
 	for x := range sent[*pb.SubmitRequest, *pb.SubmitResponse](j) {
 		for _, o := range x.q.Obligations {
-			if t := j.trades[identityOf(o)]; t == nil {
-				j.trades[identityOf(o)] = &trade{firstSent: x.Sent}
-			} else {
-				t.firstSent = min(t.firstSent, x.Sent)
+			t := cmp.Or(j.trades[identityOf(o)], &trade{firstSent: x.Sent})
+			j.trades[identityOf(o)], t.firstSent = t, min(t.firstSent, x.Sent)
+			if !slices.ContainsFunc(t.copies, func(c *pb.Obligation) bool { return proto.Equal(c, o) }) {
+				t.copies = append(t.copies, o)
 			}
 		}
-		if x.r == nil || !j.hold(readsTrue, "there is an answer for each row", len(x.r.Answers) == len(x.q.Obligations), x.entry) {
+	}
+	for x := range answered[*pb.SubmitRequest, *pb.SubmitResponse](j) {
+		if !j.hold(readsTrue, "there is an answer for each row", len(x.r.Answers) == len(x.q.Obligations), x.entry) {
 			continue
 		}
 		for i, o := range x.q.Obligations {
 			a, t := x.r.Answers[i], j.trades[identityOf(o)]
-			if j.wrongInItself(j.net.checkObligation(o), a.Refusal, x.entry, o) {
+			if j.wrongInItself(x.entry, o, a.Refusal, func(ed *edition) string { return j.net.checkObligation(ed, o) }) {
 				continue
 			}
 			if !j.hold(badInput, "a good row is not refused without proof", a.Attestation != nil && int(*a.Attestation) < len(x.r.Attestations), x.entry, o, a) {
@@ -55,18 +69,36 @@ func (j *judge) submissions() {
 			if j.hold(ackProved, "an answer is proved by five signatures", err == nil, x.entry, o.TradeId, err) {
 				j.statement(proof, x.entry)
 			}
-			j.tradeDate(x.entry, o, a.Refusal.GetReason())
+			born[proof.slot] = max(born[proof.slot], t.firstSent)
+			j.tradeDate(x.entry, o, reasonOf(a))
 			switch {
 			case a.Refusal.GetReason() == "CONFLICT":
 				afterwards = append(afterwards, func() {
 					j.hold(retriesSame, "a conflict is with saved terms, and says which differ",
 						t.saved != nil && a.Differs != 0 && a.Differs == differences(o, t.saved), x.entry, o, "differs", a.Differs, "from", t.saved)
 				})
-			case a.Refusal != nil:
+			case isBar(reasonOf(a)) || reasonOf(a) == "KEY_REPLACED":
+				afterwards = append(afterwards, func() { j.barred(x.entry, o, reasonOf(a), proof.number, j.inForce(born[proof.slot], x.Got)) })
+			case reasonOf(a) != "":
+			case o.Cancel && t.cancelled.terms == nil:
+				t.cancelled = acknowledgement{o, a.Cycle, proof.number}
+				j.hold(cancelsWin, "a cancellation acknowledged before a cut-off counts for that cycle", a.Cycle >= 1 && a.Cycle <= j.net.open(x.Got), x.entry, o.TradeId, "cycle", a.Cycle)
+				afterwards = append(afterwards, func() {
+					j.hold(cancelsWin, "a cancellation is of the saved terms, or saves them", t.saved != nil && differences(o, t.saved) == 0 && t.first <= a.Cycle, x.entry, o, t.saved)
+					j.hold(replacedKeys, "a cancellation is saved on its cycle's keys", j.signedFor(t, a.Cycle, true), x.entry, o)
+				})
+			case o.Cancel:
+				t.cancelled.batch = min(t.cancelled.batch, proof.number)
+				j.hold(retriesSame, "a cancellation has one acknowledgement", differences(o, t.cancelled.terms) == 0 && a.Cycle == t.cancelled.cycle, x.entry, o, a.Cycle, "after", t.cancelled)
 			case t.saved == nil:
-				t.saved, t.acknowledged, t.signers, t.first = o, x.Got, proof.signers, a.Cycle
+				t.saved, t.acknowledged, t.signers, t.first, t.batch = o, x.Got, proof.signers, a.Cycle, proof.number
+				afterwards = append(afterwards, func() {
+					j.hold(replacedKeys, "an obligation is saved on its cycle's keys", j.signedFor(t, t.first, false) || t.cancelled.cycle == t.first, x.entry, o, "cycle", t.first)
+					j.hold(ownEdition, "nothing is saved for a cycle that bars it", j.net.editionOf(t.first).barsObligation(o) == "", x.entry, o, "cycle", t.first)
+				})
 				j.hold(cutoffCounts, "an obligation acknowledged before a cut-off is in that cycle", a.Cycle >= 1 && a.Cycle <= j.net.open(x.Got), x.entry, o.TradeId, "cycle", a.Cycle)
 			default:
+				t.batch = min(t.batch, proof.number)
 				j.hold(retriesSame, "an identity has one acknowledgement, however often it is sent",
 					differences(o, t.saved) == 0 && a.Cycle == t.first, x.entry, o, "in cycle", a.Cycle, "after", t.saved, "in cycle", t.first)
 			}
@@ -79,22 +111,48 @@ func (j *judge) submissions() {
 	}
 }
 
+// signedFor reports whether the saved terms, or their cancellation, were ever sent with the keys of a cycle's edition.
+func (j *judge) signedFor(t *trade, cycle uint64, cancel bool) bool {
+	return t.saved != nil && slices.ContainsFunc(t.copies, func(o *pb.Obligation) bool {
+		return o.Cancel == cancel && differences(o, t.saved) == 0 && j.net.checkObligation(j.net.editionOf(cycle), o) == ""
+	})
+}
+
+// barred checks a refusal that is due to an amendment.
+func (j *judge) barred(e *entry, o *pb.Obligation, reason string, batch uint64, editions []*edition) {
+	t := j.trades[identityOf(o)]
+	j.hold(ownEdition, "an obligation is refused only by an edition that was in force", slices.ContainsFunc(editions, func(ed *edition) bool {
+		return cmp.Or(j.net.checkObligation(ed, o), ed.barsObligation(o)) == reason
+	}), e, o, reason)
+	answered := t.saved != nil && t.batch < batch
+	if o.Cancel && reason == "KEY_REPLACED" {
+		answered = t.cancelled.terms != nil && t.cancelled.batch < batch
+	}
+	j.hold(ownEdition, "no amendment refuses a retry or a cancellation of what is saved", !answered, e, o, reason)
+	j.saw(ownEdition, "an obligation refused as "+reason, true)
+	j.saw(ownEdition, "an obligation refused, and saved later", t.saved != nil)
+}
+
 // tradeDate checks the window of dates, leaving a day's doubt at each end.
 func (j *judge) tradeDate(e *entry, o *pb.Obligation, reason string) {
 	day := func(offset int) uint32 { return dateOf(time.UnixMicro(e.Got).AddDate(0, 0, offset)) }
 	const rule = "a trade date is refused if, and only if, it is outside the window"
 	switch {
 	case o.TradeDate < day(-j.net.TradeDays-1):
-		j.hold(badInput, rule, reason == "STALE_TRADE_DATE", e, o, reason)
+		j.hold(badInput, rule, reason == "STALE_TRADE_DATE" || reason == "FORGOTTEN", e, o, reason)
 	case o.TradeDate > day(2):
 		j.hold(badInput, rule, reason == "FUTURE_TRADE_DATE", e, o, reason)
 	case o.TradeDate > day(-j.net.TradeDays) && o.TradeDate <= day(0):
-		j.hold(badInput, rule, reason == "" || reason == "CONFLICT", e, o, reason)
+		j.hold(badInput, rule, reason == "" || reason == "CONFLICT" || reason == "KEY_REPLACED" || isBar(reason), e, o, reason)
 	}
 }
 
 func isFinal(s *pb.Status) bool {
 	return s.State == pb.Status_STATE_SETTLED || s.State == pb.Status_STATE_REJECTED
+}
+
+func sameOutcome(a, b *pb.Status) bool {
+	return a.State == b.State && a.Cycle == b.Cycle && proto.Equal(a.Shortfall, b.Shortfall) && a.Refusal.GetReason() == b.Refusal.GetReason()
 }
 
 // statuses finds each obligation's outcome, and reports whether all have one.
@@ -112,12 +170,16 @@ func (j *judge) statuses() bool {
 				j.hold(ownBusiness, "a status is only for the parties", s.State == pb.Status_STATE_UNSPECIFIED && s.FirstCycle == 0 && s.Shortfall == nil, x.entry, id, s)
 				continue
 			}
+			if s.State == pb.Status_STATE_UNSPECIFIED && j.wrongInItself(x.entry, m, s.Refusal, func(ed *edition) string { return ed.checkIdentity(m) }) {
+				continue
+			}
 			if t == nil || t.saved == nil {
-				j.hold(savedOnce, "what was never acknowledged is not saved", s.State <= pb.Status_STATE_UNKNOWN, x.entry, id, s)
+				forgotten := s.State == pb.Status_STATE_FORGOTTEN && id.date < dateOf(time.UnixMicro(x.Got).AddDate(0, 0, -j.net.TradeDays))
+				j.hold(savedOnce, "what was never acknowledged is not saved", s.State == pb.Status_STATE_UNKNOWN || forgotten, x.entry, id, s)
 				continue
 			}
 			if x.Sent > t.acknowledged && slices.Contains(t.signers, x.Node) && !slices.ContainsFunc(forgot, func(e *entry) bool {
-				return e.Got > t.firstSent && e.Got < x.Got && slices.Contains(e.Nodes, x.Node)
+				return e.Got > t.firstSent && e.Sent < x.Got && slices.Contains(e.Nodes, x.Node)
 			}) {
 				j.hold(ackProved, "a signer that has not lost its disk knows what it acknowledged", s.State != pb.Status_STATE_UNKNOWN, x.entry, id, "acknowledged at", t.acknowledged)
 			}
@@ -133,7 +195,7 @@ func (j *judge) statuses() bool {
 				t.final = s
 			case isFinal(s):
 				j.hold(savedOnce, "an outcome is the same at every node and time",
-					s.State == t.final.State && s.Cycle == t.final.Cycle && proto.Equal(s.Shortfall, t.final.Shortfall), x.entry, id, s, "after", t.final)
+					sameOutcome(s, t.final), x.entry, id, s, "after", t.final)
 			case s.State == pb.Status_STATE_CARRIED:
 				carried = append(carried, func() {
 					j.hold(leftOutFairly, "a carried obligation ends in a later cycle", s.Cycle >= t.first && s.Cycle < t.final.GetCycle(), x.entry, id, s, "then", t.final)
@@ -156,15 +218,45 @@ func (j *judge) statuses() bool {
 			complete = false
 			continue
 		}
-		if s.State == pb.Status_STATE_SETTLED {
-			j.hold(leftOutFairly, "nothing settles after its last cycle", s.Cycle <= t.first+j.net.Carry, id, s)
-			j.saw(leftOutFairly, "settled after being carried", s.Cycle > t.first)
-			continue
-		}
-		j.hold(leftOutFairly, "a rejection comes after all the carry cycles", s.Cycle == t.first+j.net.Carry, id, s)
-		short := account{s.Shortfall.GetMember(), s.Shortfall.GetAsset()}
-		j.hold(leftOutFairly, "a rejection says which party lacked what", s.Shortfall.GetLacked() > 0 && s.Refusal.GetReason() == "SHORTFALL" &&
-			(short == account{id.buyer, cash} || short == account{id.seller, t.saved.Isin}), t.saved, s)
+		j.ending(t)
 	}
 	return complete
+}
+
+// ending follows an obligation through its cycles, each under its own edition, to the outcome that it was given.
+func (j *judge) ending(t *trade) {
+	s, id, reason := t.final, identityOf(t.saved), t.final.Refusal.GetReason()
+	ed := j.net.editionOf(s.Cycle)
+	for number := t.first; number < s.Cycle; number++ {
+		earlier := j.net.editionOf(number)
+		j.hold(leftOutFairly, "nothing is carried past its limit", number < t.first+earlier.carry, id, s)
+		j.hold(ownEdition, "nothing is carried through a cycle that bars it", earlier.barsObligation(t.saved) == "", id, s, "cycle", number)
+	}
+	// A cancellation and a bar may strike in the same cycle. Either reason is then true.
+	bar, cancelled := ed.barsObligation(t.saved), t.cancelled.cycle != 0 && t.cancelled.cycle <= s.Cycle
+	if t.cancelled.cycle != 0 || reason == "CANCELLED" {
+		j.hold(cancelsWin, "a cancellation wins, in its own cycle, exactly if there was no outcome before",
+			cancelled == (reason == "CANCELLED") && t.cancelled.cycle >= s.Cycle || t.cancelled.cycle == s.Cycle && isBar(reason), id, s, "cancelled for", t.cancelled.cycle)
+		j.saw(cancelsWin, "it won in the first cycle", cancelled && s.Cycle == t.first)
+		j.saw(cancelsWin, "it won over what was carried", cancelled && s.Cycle > t.first)
+		j.saw(cancelsWin, "it lost by one cycle", t.cancelled.cycle == s.Cycle+1)
+	}
+	if bar != "" || isBar(reason) {
+		j.hold(ownEdition, "what is carried into a suspension or a delisting is rejected there, and nothing else is", reason == bar || bar != "" && reason == "CANCELLED", id, s, bar)
+	}
+	switch {
+	case s.State == pb.Status_STATE_SETTLED:
+		j.saw(leftOutFairly, "settled after being carried", s.Cycle > t.first)
+	case !struck(s):
+		j.hold(leftOutFairly, "a rejection comes after all the carry cycles", s.Cycle >= t.first+ed.carry, id, s)
+		short := account{s.Shortfall.GetMember(), s.Shortfall.GetAsset()}
+		owed := short == account{id.buyer, cash} || short == account{id.seller, t.saved.Isin}
+		j.hold(leftOutFairly, "a rejection says which party lacked what", s.Shortfall.GetLacked() > 0 && reason == "SHORTFALL" &&
+			(owed || ed.exclusion == "member" && (short.member == id.buyer || short.member == id.seller)), t.saved, s)
+	}
+}
+
+// struck reports whether an obligation was rejected untried.
+func struck(s *pb.Status) bool {
+	return s.State == pb.Status_STATE_REJECTED && (isBar(s.Refusal.GetReason()) || s.Refusal.GetReason() == "CANCELLED")
 }

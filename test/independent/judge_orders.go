@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -21,6 +23,9 @@ type outcome struct {
 	request             *pb.ReservationRequest
 	firstSent, answered int64
 	result              *pb.Result
+	// signatures are those with which it was sent, and outdated says that one was refused as a replaced key's.
+	signatures [][]byte
+	outdated   bool
 }
 
 func (o *outcome) reason() string { return o.result.GetRefusal().GetReason() }
@@ -41,42 +46,61 @@ func (h *hold) drawn() bool {
 func (j *judge) ordersAndRequests() {
 	j.orders, j.requests = map[hash]*outcome{}, map[hash]*outcome{}
 	// take adds one more answer, or none, to what is known of a row.
-	take := func(known map[hash]*outcome, digest hash, fresh outcome, e *entry, result *pb.Result) {
-		o := known[digest]
-		if o == nil {
-			o = &fresh
-			known[digest] = o
+	take := func(known map[hash]*outcome, digest hash, fresh outcome, e *entry, row signedRow, result *pb.Result, earns func(*edition) string) {
+		if result != nil && j.wrongInItself(e, row, result.Refusal, earns) || atTheDoor(earns(j.net.latest())) {
+			return
 		}
-		o.firstSent = min(o.firstSent, e.Sent)
-		if o.result == nil {
+		o := cmp.Or(known[digest], &fresh)
+		known[digest], o.firstSent = o, min(o.firstSent, e.Sent)
+		if !slices.ContainsFunc(o.signatures, func(s []byte) bool { return bytes.Equal(s, row.GetSignature()) }) {
+			o.signatures = append(o.signatures, row.GetSignature())
+		}
+		switch {
+		case result == nil:
+		case result.Refusal.GetReason() == "KEY_REPLACED":
+			o.outdated = true
+			j.hold(replacedKeys, "only a key that has been replaced is said to be", earns(j.newest(e.Got)) == "KEY_REPLACED", e, row)
+		case o.result == nil:
 			o.result, o.answered = result, e.Got
-		} else if result != nil {
+		default:
 			j.hold(retriesSame, "an order or request has one answer, at every node and time",
 				result.Refusal.GetReason() == o.reason() && (result.Version == o.result.Version || o.reason() == "ID_REUSED"), e, o.usedID, result, "after", o.result)
 		}
 	}
-	// resultOf returns a row's result, or nil, and whether the row is good in itself.
-	resultOf := func(e *entry, results []*pb.Result, i, rows int, row proto.Message, earned string) (*pb.Result, bool) {
+	resultOf := func(e *entry, results []*pb.Result, i, rows int) *pb.Result {
 		if e.response == nil || !j.hold(readsTrue, "there is an answer for each row", len(results) == rows, e) {
-			return nil, earned == ""
+			return nil
 		}
-		return results[i], !j.wrongInItself(earned, results[i].Refusal, e, row)
+		return results[i]
 	}
 	for x := range sent[*pb.PlaceOrdersRequest, *pb.PlaceOrdersResponse](j) {
 		ledger := groupOf(x.Node)
 		for i, o := range x.q.Orders {
-			if result, good := resultOf(x.entry, x.r.GetResults(), i, len(x.q.Orders), o, j.net.checkOrder(o, ledger)); good {
-				take(j.orders, j.net.orderDigest(o, ledger), outcome{usedID: usedID{ledger, o.From, o.Id}, order: o, firstSent: x.Sent}, x.entry, result)
-			}
+			take(j.orders, j.net.orderDigest(o, ledger), outcome{usedID: usedID{ledger, o.From, o.Id}, order: o, firstSent: x.Sent}, x.entry, o,
+				resultOf(x.entry, x.r.GetResults(), i, len(x.q.Orders)), func(ed *edition) string { return j.net.checkOrder(ed, o, ledger) })
 		}
 	}
 	for x := range sent[*pb.ReserveRequest, *pb.ReserveResponse](j) {
 		for i, q := range x.q.Requests {
-			if result, good := resultOf(x.entry, x.r.GetResults(), i, len(x.q.Requests), q, j.net.checkRequest(q)); good {
-				take(j.requests, j.net.requestDigest(q), outcome{usedID: usedID{council, signerOf(q), q.Id}, request: q, firstSent: x.Sent}, x.entry, result)
+			take(j.requests, j.net.requestDigest(q), outcome{usedID: usedID{council, signerOf(q), q.Id}, request: q, firstSent: x.Sent}, x.entry, q,
+				resultOf(x.entry, x.r.GetResults(), i, len(x.q.Requests)), func(ed *edition) string { return j.net.checkRequest(ed, q) })
+		}
+	}
+	for _, known := range []map[hash]*outcome{j.orders, j.requests} {
+		for digest, o := range known {
+			if o.outdated && o.result == nil {
+				delete(known, digest) // It has had no effect, and has not used its id.
+			} else if o.outdated {
+				j.hold(ownEdition, "what was answered keeps its answer when its key is replaced", len(o.signatures) > 1, o.usedID, o.result)
 			}
 		}
 	}
+}
+
+// A signedRow is an order or a request.
+type signedRow interface {
+	proto.Message
+	GetSignature() []byte
 }
 
 // reservations checks the use of ids and each reservation's life, and reports whether every row has had its answer.
@@ -94,14 +118,14 @@ func (j *judge) reservations() bool {
 		owners := slices.DeleteFunc(rivals, func(o *outcome) bool { return o.reason() == "ID_REUSED" })
 		if j.hold(retriesSame, "exactly one set of terms gets an id", len(owners) == 1, id, len(owners)) && id.group == council && !ends(owners[0].request) {
 			j.holds[id] = &hold{made: owners[0]}
-			j.hold(badInput, "a good reservation is refused only for a shortfall", owners[0].applied() || owners[0].reason() == "SHORTFALL", id, owners[0].result)
+			j.hold(badInput, "a good reservation is refused only for a shortfall", owners[0].applied() || owners[0].reason() == "SHORTFALL" || isBar(owners[0].reason()), id, owners[0].result)
 		}
 	}
 
 	var lost []*outcome
 	for _, o := range j.requests {
 		q := o.request
-		if !ends(q) || o.reason() == "ID_REUSED" {
+		if !ends(q) || o.reason() == "ID_REUSED" || isBar(o.reason()) {
 			continue
 		}
 		h := j.holds[usedID{council, q.Member, q.Reservation}]
@@ -122,6 +146,11 @@ func (j *judge) reservations() bool {
 	}
 	j.reservationReads()
 	return complete
+}
+
+// isCopy reports whether a request is one that was sent, with any of its signatures.
+func (j *judge) isCopy(q *pb.ReservationRequest, o *outcome) bool {
+	return q != nil && j.net.requestDigest(q) == j.net.requestDigest(o.request) && slices.ContainsFunc(o.signatures, func(s []byte) bool { return bytes.Equal(s, q.Signature) })
 }
 
 func (j *judge) reservationReads() {
@@ -150,7 +179,7 @@ func (j *judge) reservationReads() {
 			verdict = pb.Verdict_VERDICT_UNSPECIFIED
 		}
 		j.hold(endedOnce, "its state and verdict are those that its requests were told", slices.Contains(life, x.r.State) && x.r.Verdict == verdict &&
-			(x.r.State == pb.GetReservationResponse_STATE_UNKNOWN || proto.Equal(x.r.Request, h.made.request)), x.entry, x.q.Id, x.r.State, x.r.Verdict, "not in", life)
+			(x.r.State == pb.GetReservationResponse_STATE_UNKNOWN || j.isCopy(x.r.Request, h.made)), x.entry, x.q.Id, x.r.State, x.r.Verdict, "not in", life)
 		digest := j.net.requestDigest(h.made.request)
 		j.certificate(x.entry, x.r.Certificate, digest[:], x.r.Verdict)
 	}

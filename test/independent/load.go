@@ -23,7 +23,7 @@ var (
 	late    = "late"            // is funded just before the cut-off
 	whales  = named("whale", 2) // owe more than 64 bits can hold
 	flooder = "flooder"         // sends all that it can
-	members = slices.Concat(rich, thin, vaults, whales, []string{late, flooder})
+	members = slices.Concat(rich, thin, vaults, whales, []string{late, flooder}, wards)
 
 	securities = func() (isins []string) {
 		for i := range 12 {
@@ -47,32 +47,57 @@ func skewed[T any](dice *rand.Rand, from []T) T {
 
 func (r *run) newID(prefix string) string { return fmt.Sprint(prefix, r.ids.Add(1)) }
 
-// sign signs as a member, or for no name as a ledger's issuer. For a stranger it makes the signature up.
-func (r *run) sign(name string, group int, digest hash) []byte {
-	key := r.keys[name]
-	if name == "" {
-		key = r.issuers[group]
-	}
-	if key == nil {
-		key = r.keys[flooder]
-	}
-	return ed25519.Sign(key, digest[:])
+// keep remembers a private key, and returns the public one.
+func (r *run) keep(key ed25519.PrivateKey) []byte {
+	public := key.Public().(ed25519.PublicKey)
+	r.secrets.Store(string(public), key)
+	return public
 }
 
-func (r *run) passUntil(name string, group int, expires time.Time) *pb.Pass {
-	p := &pb.Pass{Member: name, ExpiresMs: uint64(expires.UnixMilli())}
-	p.Signature = r.sign(name, group, r.net.passDigest(p, group))
+// newKey makes the key that follows from a name, and returns its public half.
+func (r *run) newKey(name string) []byte {
+	seed := r.net.digest("made up", []byte(name))
+	return r.keep(ed25519.NewKeyFromSeed(seed[:]))
+}
+
+// secret returns a member's or an operator's key in an edition, or for no name an issuer's. A stranger gets the key
+// with which it would be admitted.
+func (r *run) secret(ed *edition, name string, group int) ed25519.PrivateKey {
+	public := r.net.key(ed, name, group)
+	if public == nil {
+		public = r.newKey(name)
+	}
+	key, _ := r.secrets.Load(string(public))
+	return key.(ed25519.PrivateKey)
+}
+
+func (r *run) sign(name string, group int, digest hash) []byte {
+	return ed25519.Sign(r.secret(r.known().latest(), name, group), digest[:])
+}
+
+func (r *run) passUntil(ed *edition, name string, group int, expires time.Time) *pb.Pass {
+	p := &pb.Pass{Member: name, ExpiresMs: uint64(expires.UnixMilli()), Edition: uint32(ed.number)}
+	digest := r.net.passDigest(p, group)
+	p.Signature = ed25519.Sign(r.secret(ed, name, group), digest[:])
 	return p
 }
 
 func (r *run) pass(name string, group int) *pb.Pass {
-	expires := time.Now().Truncate(10 * time.Minute).Add(50 * time.Minute)
-	key := fmt.Sprint(name, "/", group, "/", expires.Unix())
+	ed, expires := r.known().latest(), time.Now().Truncate(10*time.Minute).Add(50*time.Minute)
+	key := fmt.Sprint(name, "/", group, "/", expires.Unix(), "/", ed.number)
 	p, ok := r.passes.Load(key)
 	if !ok {
-		p, _ = r.passes.LoadOrStore(key, r.passUntil(name, group, expires))
+		p, _ = r.passes.LoadOrStore(key, r.passUntil(ed, name, group, expires))
 	}
 	return p.(*pb.Pass)
+}
+
+// carrier returns the pass with which a member writes. One whose own may fail meanwhile has another carry its rows.
+func (r *run) carrier(name string) *pb.Pass {
+	if slices.Contains(wards, name) || !slices.Contains(members, name) {
+		name = rich[1]
+	}
+	return r.pass(name, council)
 }
 
 func (r *run) signObligation(o *pb.Obligation) *pb.Obligation {
@@ -115,17 +140,23 @@ func (r *run) write(ctx context.Context, group, atOnce, enough int, request prot
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.past = append(r.past, sentBefore{group, request})
+	if mayChange(response) {
+		r.unsure = append(r.unsure, sentBefore{group, request})
+	}
 	return response
 }
 
 func (r *run) submit(member string, rows ...*pb.Obligation) {
 	sent := now()
-	response, _ := r.write(r.ctx, council, 1, 1, &pb.SubmitRequest{Pass: r.pass(member, council), Obligations: rows}).(*pb.SubmitResponse)
+	response, _ := r.write(r.ctx, council, 1, 1, &pb.SubmitRequest{Pass: r.carrier(member), Obligations: rows}).(*pb.SubmitResponse)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, o := range rows {
-		if r.keys[o.Buyer] != nil {
+	for i, o := range rows {
+		if o.Buyer != "nobody" {
 			r.identities = append(r.identities, identityOf(o))
+		}
+		if i < len(response.GetAnswers()) && response.Answers[i].Cycle != 0 {
+			r.acknowledged = append(r.acknowledged, identityOf(o))
 		}
 	}
 	if member != flooder && slices.ContainsFunc(response.GetAnswers(), func(a *pb.Answer) bool { return a.Refusal == nil }) {
@@ -149,7 +180,7 @@ func (r *run) request(q *pb.ReservationRequest) bool {
 		r.reservations = append(r.reservations, q)
 	}
 	r.mu.Unlock()
-	request := &pb.ReserveRequest{Pass: r.pass(signerOf(q), council), Requests: []*pb.ReservationRequest{q}}
+	request := &pb.ReserveRequest{Pass: r.carrier(signerOf(q)), Requests: []*pb.ReservationRequest{q}}
 	response, _ := r.write(r.ctx, council, 4, 3, request).(*pb.ReserveResponse)
 	return len(response.GetResults()) == 1 && response.Results[0].Refusal == nil
 }
@@ -217,6 +248,18 @@ func (r *run) startWriters(ctx context.Context) {
 		r.every(ctx, &r.writers, fmt.Sprint("cash", i), r.paced(50*ms), func(dice *rand.Rand) { r.move(dice, cash, 12_000) })
 		r.every(ctx, &r.writers, fmt.Sprint("margin", i), r.paced(60*ms), r.margin)
 	}
+	for i := range 2 {
+		r.every(ctx, &r.writers, fmt.Sprint("wards", i), 60*ms, r.dabble)
+	}
+	for i := range 2 * cancelTwists {
+		// Each way of cancelling is played at least once.
+		dice := r.dice(fmt.Sprint("cancellations", i))
+		r.writers.Go(func() {
+			for r.cancel(dice, i%cancelTwists); sleep(ctx, upTo(dice, r.paced(cycle/2))); {
+				r.cancel(dice, i%cancelTwists)
+			}
+		})
+	}
 	for _, vault := range vaults {
 		r.every(ctx, &r.writers, vault, r.paced(100*ms), func(dice *rand.Rand) { r.raidVault(dice, vault) })
 	}
@@ -224,7 +267,7 @@ func (r *run) startWriters(ctx context.Context) {
 
 // trade sends a batch without waiting for the last. Some cycles are busy and some empty, and thin firms come in spells.
 func (r *run) trade(dice *rand.Rand) {
-	open := r.net.open(now())
+	open := r.known().open(now())
 	busy := pick(r.dice(fmt.Sprint("cycle", open)), []float64{0, 0.3, 0.5, 0.7, 1, 1, 3.5})
 	thinSpell := open/6%3 != 2
 	size := int(busy * dice.ExpFloat64() * float64(r.rate) * r.paced(25*time.Millisecond).Seconds())
@@ -318,7 +361,7 @@ func (r *run) overflow(dice *rand.Rand) {
 func (r *run) depositLate(dice *rand.Rand) {
 	isin, quantity, lead := pick(dice, securities), 1+dice.Uint64N(100), upTo(dice, cycle/3)
 	r.submit(late, r.obligation(rich[0], late, isin, quantity, 1))
-	sleep(r.ctx, time.Until(time.UnixMicro(r.net.cutoff(r.net.open(now()))))-lead)
+	sleep(r.ctx, time.Until(time.UnixMicro(r.known().cutoff(r.known().open(now()))))-lead)
 	r.place(r.ctx, titleNet, r.order(pb.Order_KIND_MINT, "", late, isin, quantity))
 }
 

@@ -1,4 +1,4 @@
-// Command independent checks Korvane's promises from outside. It plays members and issuers against 15 real
+// Command independent checks Korvane's promises from outside. It plays members and issuers against real
 // processes while they fail, records every exchange, and holds the record against each promise. It was written
 // from the documents alone; README.md says what it checks.
 package main
@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -19,8 +20,15 @@ func main() {
 	flag.DurationVar(&s.duration, "duration", 5*time.Minute, "how long to inflict faults, at least")
 	flag.IntVar(&s.rate, "rate", 600, "obligations a second, on average")
 	flag.StringVar(&s.dir, "dir", "", "new folder for the record and the nodes' logs (default: a temporary one)")
+	workers := flag.Int("workers", 0, "workers at each authority: 0, 1 or 2")
 	record := flag.String("judge", "", "run nothing, and judge this record")
 	flag.Parse()
+	for node := range s.workers {
+		s.workers[node] = *workers
+	}
+	if *workers > 0 {
+		s.faults = slices.Concat(s.faults, workerFaults)
+	}
 
 	kept, err := check(s, *record)
 	if err != nil {

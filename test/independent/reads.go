@@ -12,7 +12,6 @@ import (
 
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/protocol/edsig"
 )
 
 // startReaders gives every node readers of its own, so that one that is down holds up no other's.
@@ -23,11 +22,21 @@ func (r *run) startReaders(ctx context.Context, readers *sync.WaitGroup) {
 		r.every(ctx, readers, name+" info", r.paced(150*ms), func(*rand.Rand) { r.call(ctx, node, &pb.GetInfoRequest{}) })
 		r.every(ctx, readers, name+" snoop", 2*cycle, func(dice *rand.Rand) { r.snoop(ctx, dice, node) })
 		if groupOf(node) == council {
+			r.every(ctx, readers, name+" news", cycle/3, func(*rand.Rand) {
+				r.learn(ctx, node)
+				routes, _ := r.call(ctx, node, &pb.GetRoutesRequest{}).(*pb.GetRoutesResponse)
+				r.routes[node].Store(routes)
+			})
+			r.every(ctx, readers, name+" office", r.paced(100*ms), func(dice *rand.Rand) { r.readOffice(ctx, dice, node) })
 			r.every(ctx, readers, name, r.paced(40*ms), func(dice *rand.Rand) { r.readAuthority(ctx, dice, node) })
 			continue
 		}
 		var latest [2]uint64
-		r.every(ctx, readers, name, r.paced(50*ms), func(dice *rand.Rand) { r.readReplica(ctx, dice, node, &latest) })
+		r.every(ctx, readers, name, r.paced(50*ms), func(dice *rand.Rand) {
+			if r.readReplica(ctx, dice, node, &latest); dice.IntN(8) == 0 {
+				r.readStatement(ctx, dice, node, latest[1])
+			}
+		})
 		from := uint64(1)
 		r.every(ctx, readers, name+" verdicts", 100*ms, func(dice *rand.Rand) { r.follow(ctx, dice, node, &from) })
 	}
@@ -35,10 +44,27 @@ func (r *run) startReaders(ctx context.Context, readers *sync.WaitGroup) {
 		r.every(ctx, readers, fmt.Sprint("census", ledger), r.paced(cycle), func(dice *rand.Rand) { r.census(ctx, dice, ledger) })
 	}
 
-	sdk := client.New(r.cluster.Network())
-	context.AfterFunc(ctx, sdk.Close)
+	for _, member := range followed {
+		for shard := range r.net.Shards {
+			cursor := &pb.Cursor{Cycle: 1}
+			r.every(ctx, readers, fmt.Sprint(member, " feed ", shard), cycle/3, func(dice *rand.Rand) {
+				r.turnPage(ctx, pick(dice, groups[council]), member, shard, &cursor, cursor.Cycle+pick(dice, []uint64{0, 0, 1, 4}))
+			})
+		}
+	}
+
+	r.every(ctx, readers, "SDK feed", 20*ms, func(dice *rand.Rand) {
+		spell, cancel := context.WithTimeout(ctx, upTo(dice, 10*cycle))
+		defer cancel()
+		r.followThroughSDK(spell, thin[0], &r.sdkCursor, client.Forever)
+	})
+	r.every(ctx, readers, "SDK proofs", r.paced(100*ms), func(dice *rand.Rand) {
+		if id, ok := r.someIdentity(dice); ok {
+			r.prove(ctx, id)
+		}
+	})
 	for _, member := range []string{rich[0], thin[0]} {
-		handle, reader := sdk.As(member, edsig.NewKey([32]byte(r.keys[member].Seed()))), r.streams.Add(1)
+		handle, reader := r.handle(r.sdk, member), r.streams.Add(1)
 		r.every(ctx, readers, member, r.paced(60*ms), func(dice *rand.Rand) { r.readThroughSDK(ctx, dice, handle, reader) })
 	}
 }
@@ -49,7 +75,7 @@ func recent[T any](dice *rand.Rand, from []T) T {
 }
 
 func (r *run) readAuthority(ctx context.Context, dice *rand.Rand, node int) {
-	open := r.net.open(now())
+	open := r.known().open(now())
 	number := open - min(open-1, dice.Uint64N(pick(dice, []uint64{3, 8, open})))
 	var request proto.Message = &pb.GetCycleRequest{Pass: r.pass(pick(dice, members), council), Cycle: number}
 	r.mu.Lock()
@@ -115,8 +141,8 @@ func (r *run) follow(ctx context.Context, dice *rand.Rand, node int, from *uint6
 func (r *run) census(ctx context.Context, dice *rand.Rand, ledger int) {
 	node := pick(dice, groups[ledger])
 	first, ok := r.call(ctx, node, &pb.GetPositionsRequest{Pass: r.pass(members[0], ledger)}).(*pb.GetPositionsResponse)
-	for i := 1; ok && i < len(members); i++ {
-		ok = r.positionsAt(ctx, node, members[i], first.Version) != nil
+	for _, member := range r.known().latest().members[1:] {
+		ok = ok && r.positionsAt(ctx, node, member, first.Version) != nil
 	}
 }
 
@@ -137,8 +163,14 @@ func (r *run) snoop(ctx context.Context, dice *rand.Rand, node int) {
 	pass := pick(dice, []*pb.Pass{
 		narrow(node), narrow(pick(dice, groups[group])), widened,
 		nil, forged, r.pass(victim, (group+1)%3), r.pass("", group),
-		r.passUntil(victim, group, time.Now().Add(-time.Minute)), r.passUntil(victim, group, time.Now().Add(2*time.Hour)),
+		r.passUntil(r.net.latest(), victim, group, time.Now().Add(-time.Minute)), r.passUntil(r.net.latest(), victim, group, time.Now().Add(2*time.Hour)),
+		r.passUntil(r.net.latest(), pick(dice, wards), group, time.Now().Add(time.Minute)),
 	})
+	// The tapes and the motions are not for members, and a ledger's tape is not for an operator or the other issuer.
+	r.call(ctx, node, &pb.SignTapeRequest{Pass: pick(dice, []*pb.Pass{r.pass(victim, group), r.pass(operatorName(0), group), r.pass("", group), pass})})
+	if group == council {
+		r.call(ctx, node, &pb.GetMotionsRequest{Pass: pick(dice, []*pb.Pass{r.pass(victim, group), r.pass(operatorName(0), group)})})
+	}
 	if group == council {
 		r.call(ctx, node, &pb.GetCycleRequest{Pass: pass, Cycle: 1})
 	} else {
@@ -156,7 +188,7 @@ func (r *run) readThroughSDK(ctx context.Context, dice *rand.Rand, handle *clien
 	for i, holdings := range []client.Holdings{portfolio.Bonds, portfolio.Cash} {
 		response := &pb.GetPositionsResponse{Version: holdings.Version, Cycle: holdings.Cycle}
 		for _, p := range holdings.Positions {
-			response.Positions = append(response.Positions, &pb.Position{Asset: p.Asset, Available: p.Available, Locked: p.Locked})
+			response.Positions = append(response.Positions, &pb.Position{Asset: p.Asset, Available: p.Available, Locked: p.Locked, Reserved: p.Reserved})
 		}
 		request := &pb.GetPositionsRequest{Pass: &pb.Pass{Member: handle.Name()}, AsOf: &pb.GetPositionsRequest_Cycle{Cycle: portfolio.Cycle}}
 		r.record.add(entry{Kind: sdkPositions, Sent: sent, Node: groups[ledgers[i]][0], Stream: reader, Request: toJSON(request), Response: toJSON(response)})
@@ -185,8 +217,9 @@ func (r *run) audit(quiet uint64) error {
 		return nil
 	}
 
+	members := r.known().latest().members
 	for _, ledger := range ledgers {
-		requests := []proto.Message{&pb.GetEvidenceRequest{}}
+		requests := []proto.Message{&pb.GetEvidenceRequest{}, &pb.GetHandoversRequest{}}
 		for _, member := range members {
 			requests = append(requests, &pb.GetPositionsRequest{Pass: r.pass(member, ledger), MinCycle: quiet, MinVersion: r.versions[ledger]})
 		}
@@ -195,8 +228,18 @@ func (r *run) audit(quiet uint64) error {
 		}
 	}
 
+	if err := r.await("an answer to what may not be read", r.trespass); err != nil {
+		return err
+	}
+	if err := r.closeOffices(max(quiet, r.sdkCursor.Cycle)); err != nil {
+		return err
+	}
+	if err := r.exportAndAudit(); err != nil {
+		return err
+	}
+
 	// No read so far can have seen a cycle as late as this.
-	last := r.net.open(now())
+	last := r.known().open(now())
 	if err := r.await("every replica's verdicts", func(ctx context.Context) {
 		r.settled(ctx, last)
 		for _, node := range slices.Concat(groups[titleNet], groups[reserve]) {
@@ -211,7 +254,13 @@ func (r *run) audit(quiet uint64) error {
 		return err
 	}
 
-	requests := []proto.Message{&pb.GetEvidenceRequest{}}
+	requests := []proto.Message{&pb.GetEvidenceRequest{}, &pb.GetHandoversRequest{}, &pb.GetAmendmentsRequest{}, &pb.GetMotionsRequest{Pass: r.pass(operatorName(0), council)}}
+	// The oldest acknowledgements must be given again, under the present roster.
+	for _, old := range r.past[:min(100, len(r.past))] {
+		if q, ok := old.request.(*pb.SubmitRequest); ok && !slices.Contains(r.unsure, old) {
+			requests = append(requests, q)
+		}
+	}
 	byBuyer := map[string][]*pb.Identity{}
 	for _, id := range r.identities {
 		byBuyer[id.buyer] = append(byBuyer[id.buyer], id.message())
@@ -221,8 +270,11 @@ func (r *run) audit(quiet uint64) error {
 			requests = append(requests, &pb.GetStatusRequest{Pass: r.pass(buyer, council), Identities: ids})
 		}
 	}
+	certified := len(requests)
 	for _, q := range r.reservations {
-		requests = append(requests, &pb.GetReservationRequest{Pass: r.pass(q.Member, council), Member: q.Member, Id: q.Id})
+		if slices.Contains(members, q.Member) {
+			requests = append(requests, &pb.GetReservationRequest{Pass: r.pass(q.Member, council), Member: q.Member, Id: q.Id})
+		}
 	}
 	for number := range last {
 		requests = append(requests, &pb.GetCycleRequest{Pass: r.pass(rich[0], council), Cycle: number + 1})
@@ -230,13 +282,42 @@ func (r *run) audit(quiet uint64) error {
 	if err := everywhere(council, "final statuses", requests); err != nil {
 		return err
 	}
-	// A verdict may come before its certificate, and the last is the likeliest to have.
-	return r.await("the last certificate", func(ctx context.Context) {
-		for sleep(ctx, 10*time.Millisecond) {
-			c, _ := r.insist(ctx, groups[council], 1, 1, requests[len(requests)-1]).(*pb.GetCycleResponse)
-			if !slices.ContainsFunc(c.GetAttempts(), func(a *pb.Attempt) bool { return a.Certificate == nil }) {
-				return
+	// A verdict may come before its certificate, as the last may, and any whose signers have since been replaced.
+	for some := range slices.Chunk(requests[certified:], 32) {
+		if err := r.await("every certificate", func(ctx context.Context) {
+			var all sync.WaitGroup
+			for _, request := range some {
+				all.Go(func() {
+					for lacksCertificate(r.insist(ctx, groups[council], 1, 1, request)) && sleep(ctx, 10*time.Millisecond) {
+					}
+				})
 			}
+			all.Wait()
+		}); err != nil {
+			return err
 		}
-	})
+	}
+	return nil
+}
+
+// trespass asks one replica for a tape as a member, and for positions with each ward's first key.
+func (r *run) trespass(ctx context.Context) {
+	node := groups[reserve][0]
+	r.until(ctx, node, func(*pb.GetInfoResponse) bool { return true })
+	requests := []proto.Message{&pb.SignTapeRequest{Pass: r.pass(rich[0], reserve)}}
+	for _, ward := range wards {
+		requests = append(requests, &pb.GetPositionsRequest{Pass: r.passUntil(r.net.latest(), ward, reserve, time.Now().Add(30*time.Minute))})
+	}
+	for _, request := range requests {
+		for r.exchange(ctx, node, request).unanswered() && sleep(ctx, 10*time.Millisecond) {
+		}
+	}
+}
+
+func lacksCertificate(response proto.Message) bool {
+	if r, ok := response.(*pb.GetReservationResponse); ok {
+		return r.Verdict != pb.Verdict_VERDICT_UNSPECIFIED && r.Certificate == nil
+	}
+	c, _ := response.(*pb.GetCycleResponse)
+	return slices.ContainsFunc(c.GetAttempts(), func(a *pb.Attempt) bool { return a.Certificate == nil })
 }

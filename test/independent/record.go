@@ -20,15 +20,30 @@ import (
 
 // The kinds of entry that are not named after a call.
 const (
-	noteGenesis   = "genesis"    // Request is the genesis file, and Text says how the run was made.
-	noteFault     = "fault"      // Text says what was done to Nodes.
-	noteForgot    = "forgot"     // Nodes were down at Sent, with an old, empty or damaged disk.
-	noteLedgerOut = "ledger out" // From Sent to Got a ledger had no quorum, and the council was left alone.
-	noteFlood     = "flood"      // From Sent to Got the member in Text flooded the authorities.
-	noteCrash     = "crash"      // A node ended by itself.
-	noteStall     = "stall"      // With every fault undone, the run gave up waiting for Text.
-	noteQuiet     = "quiet"      // Everything is answered and settled, so reads from here on are final.
-	sdkPositions  = "SDK"        // One ledger's half of a read through the SDK, by the reader in Stream.
+	noteGenesis    = "genesis"     // Request is the genesis file, and Text says how the run was made.
+	noteEpisode    = "episode"     // The fault that Text names began.
+	noteFault      = "fault"       // Text says what was done to Nodes.
+	noteForgot     = "forgot"      // Between Sent and Got, Nodes got an old, empty or damaged disk. Text may limit that.
+	noteLedgerOut  = "ledger out"  // From Sent to Got a ledger had no quorum, and the council was left alone.
+	noteFlood      = "flood"       // From Sent to Got the member in Text flooded the authorities.
+	noteCrash      = "crash"       // A node ended by itself.
+	noteStall      = "stall"       // With every fault undone, the run gave up waiting for Text.
+	noteQuiet      = "quiet"       // Everything is answered and settled, so reads from here on are final.
+	sdkPositions   = "SDK"         // One ledger's half of a read through the SDK, by the reader in Stream.
+	sdkFeed        = "SDK feed"    // The next page of a member's feed through the SDK.
+	noteWorkersOut = "workers out" // From Sent to Got each of Nodes lacked a worker, and each shard had five holders.
+	noteRetired    = "retired"     // A process that had lost its seat stopped, unless Text says otherwise.
+	noteFreshSDK   = "fresh SDK"   // Text is the state that a new client got for a new member's acknowledged obligation.
+	noteTestimony  = "testimony"   // Bytes is what the SDK got for the trade id in Text.
+	noteExport     = "export"      // Code is the command's exit code, and Text its output.
+	noteAudit      = "audit"       // The same.
+	noteForgery    = "forgery"     // The same, of an audit with one bit changed.
+)
+
+// These say which of an authority's processes have forgotten, if not all.
+const (
+	onlyCouncil = "council"
+	onlyShards  = "shards"
 )
 
 // An entry is one line of a record: a call and its answer, a message of a stream, or a note.
@@ -47,6 +62,10 @@ type entry struct {
 	Code  string `json:"code,omitempty"`
 	Text  string `json:"text,omitempty"`
 	Nodes []int  `json:"nodes,omitempty"`
+	Bytes []byte `json:"bytes,omitempty"`
+	// Epoch is the response's header. Worker is the address that was called, if it was not the node's own.
+	Epoch  int    `json:"epoch,omitempty"`
+	Worker string `json:"worker,omitempty"`
 
 	request, response proto.Message
 }
@@ -54,6 +73,8 @@ type entry struct {
 func (e *entry) String() string {
 	return fmt.Sprintf("%s at %s (sent %d)", e.Kind, nodeName(e.Node), e.Sent)
 }
+
+func (e *entry) unanswered() bool { return e.response == nil && e.Code == "" }
 
 // methods gives each call's service and the types of its messages.
 var methods = map[string]struct {
@@ -70,6 +91,19 @@ var methods = map[string]struct {
 	"WatchVerdicts":  {"LedgerService", &pb.WatchVerdictsRequest{}, &pb.WatchVerdictsResponse{}},
 	"GetInfo":        {"NodeService", &pb.GetInfoRequest{}, &pb.GetInfoResponse{}},
 	"GetEvidence":    {"NodeService", &pb.GetEvidenceRequest{}, &pb.GetEvidenceResponse{}},
+	"GetOutcomes":    {"FeedService", &pb.GetOutcomesRequest{}, &pb.GetOutcomesResponse{}},
+	"GetUnsettled":   {"FeedService", &pb.GetUnsettledRequest{}, &pb.GetUnsettledResponse{}},
+	"GetLastBatch":   {"FeedService", &pb.GetLastBatchRequest{}, &pb.GetLastBatchResponse{}},
+	"GetBalances":    {"StatementService", &pb.GetBalancesRequest{}, &pb.GetBalancesResponse{}},
+	"GetMovements":   {"StatementService", &pb.GetMovementsRequest{}, &pb.GetMovementsResponse{}},
+	"CastBallot":     {"GovernanceService", &pb.CastBallotRequest{}, &pb.CastBallotResponse{}},
+	"GetMotions":     {"GovernanceService", &pb.GetMotionsRequest{}, &pb.GetMotionsResponse{}},
+	"GetAmendments":  {"GovernanceService", &pb.GetAmendmentsRequest{}, &pb.GetAmendmentsResponse{}},
+	"SignTape":       {"HistoryService", &pb.SignTapeRequest{}, &pb.SignTapeResponse{}},
+	"SignConclusion": {"ConclusionService", &pb.SignConclusionRequest{}, &pb.SignConclusionResponse{}},
+	"GetHandovers":   {"RosterService", &pb.GetHandoversRequest{}, &pb.GetHandoversResponse{}},
+	"GetRoutes":      {"RouteService", &pb.GetRoutesRequest{}, &pb.GetRoutesResponse{}},
+	sdkFeed:          {"", &pb.GetOutcomesRequest{}, &pb.GetOutcomesResponse{}},
 	sdkPositions:     {"", &pb.GetPositionsRequest{}, &pb.GetPositionsResponse{}},
 }
 

@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// A promise is a row of the table in README.md. Up to 20 they are numbered as in docs/PROMISES.md.
+// A promise is a row of the table in README.md. Its label is that of docs/PROMISES.md, or begins with P.
 type promise int
 
 const (
@@ -31,6 +31,23 @@ const (
 	diskFailure
 	overload
 	evidence
+	workersAway
+	fiveOperators
+	ownEdition
+	replacedKeys
+	haltsHold
+	sdkEditions
+	seatsByAmendment
+	retiredKeys
+	pastProved
+	followsHandovers
+	auditHolds
+	exportGuarded
+	provable
+	cancelsWin
+	feedsWhole
+	previewsTrue
+	statementsTrue
 	digestBinds
 	readsTrue
 	staysUp
@@ -61,6 +78,31 @@ var titles = [promiseEnd]string{
 	digestBinds:    "The digest binds the cycle's legs and the commit before",
 	readsTrue:      "An honest node's answer is true, and is to the question",
 	staysUp:        "No node crashes",
+
+	workersAway:      "An authority goes on without a worker",
+	fiveOperators:    "Nothing changes but at a cut, by five operators",
+	ownEdition:       "A cycle is settled under its own edition",
+	replacedKeys:     "A replaced key does nothing new",
+	haltsHold:        "No attempt is made during a halt",
+	sdkEditions:      "The SDK believes no outdated refusal",
+	seatsByAmendment: "A seat changes hands only by amendment, and with consent",
+	retiredKeys:      "A retired node stops",
+	pastProved:       "The present roster attests the past",
+	followsHandovers: "Every node follows every handover",
+	auditHolds:       "An export passes the audit, and is what members saw",
+	exportGuarded:    "Only operators and issuers can export",
+	provable:         "Either party can prove how an obligation ended, and no other ending",
+	cancelsWin:       "A cancellation wins exactly if it comes before the outcome",
+	feedsWhole:       "A feed has no gap or repeat",
+	previewsTrue:     "Funding counts all that is unsettled",
+	statementsTrue:   "Statements are the books, however old",
+}
+
+func (p promise) String() string {
+	if p < fiveOperators {
+		return fmt.Sprint(int(p))
+	}
+	return strings.Fields("G1 G2 G3 G4 G5 R1 R3 R4 R5 A1 A2 A3 B1 B2 B3 B4 P1 P2 P3")[p-fiveOperators]
 }
 
 // A tally is one rule of a promise, or one situation that puts it to the test.
@@ -124,7 +166,7 @@ func (r *report) String() string {
 		} else if r.tallies[p] == nil {
 			verdict = "NOT EXERCISED"
 		}
-		fmt.Fprintf(&b, "\n%2d. %s: %s\n", p, titles[p], verdict)
+		fmt.Fprintf(&b, "\n%2s. %s: %s\n", p, titles[p], verdict)
 		for _, rule := range slices.Sorted(maps.Keys(r.tallies[p])) {
 			t := r.tallies[p][rule]
 			fmt.Fprintf(&b, "%12d  %s\n", t.times, rule)

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -29,9 +30,8 @@ func checkName(s string) string {
 
 func checkAmount(n uint64) string { return unless(n >= 1 && n <= maxAmount, "BAD_AMOUNT") }
 
-func (n *network) checkMember(name string) string {
-	_, ok := n.member[name]
-	return unless(ok, "UNKNOWN_MEMBER")
+func (ed *edition) checkMember(name string) string {
+	return unless(slices.Contains(ed.members, name), "UNKNOWN_MEMBER")
 }
 
 var isinForm = regexp.MustCompile(`^[A-Z]{2}[A-Z0-9]{9}[0-9]$`)
@@ -50,8 +50,8 @@ func withCheckDigit(body string) string {
 	return body + fmt.Sprint((10-sum%10)%10)
 }
 
-func (n *network) checkAsset(name string) string {
-	if _, ok := n.asset[name]; ok {
+func (ed *edition) checkAsset(name string) string {
+	if name == cash || slices.Contains(ed.securities, name) {
 		return ""
 	}
 	if isinForm.MatchString(name) && withCheckDigit(name[:11]) == name {
@@ -64,8 +64,19 @@ func checkPresent(signature []byte) string {
 	return unless(len(signature) > 0 && !bytes.Equal(signature, make([]byte, 64)), "MISSING_SIGNATURE")
 }
 
-func (n *network) checkSigned(signer string, group int, digest hash, signature []byte) string {
-	return cmp.Or(checkPresent(signature), unless(n.verify(n.key(signer, group), digest, signature), "BAD_SIGNATURE"))
+// checkKeys says whether signatures are good in an edition, were good in an earlier one, or neither.
+func (n *network) checkKeys(ed *edition, good func(*edition) bool) string {
+	if good(ed) {
+		return ""
+	}
+	if slices.ContainsFunc(n.editions[:ed.number], good) {
+		return "KEY_REPLACED"
+	}
+	return "BAD_SIGNATURE"
+}
+
+func (n *network) checkSigned(ed *edition, signer string, group int, digest hash, signature []byte) string {
+	return cmp.Or(checkPresent(signature), n.checkKeys(ed, func(ed *edition) bool { return n.verify(n.key(ed, signer, group), digest, signature) }))
 }
 
 func dateOf(t time.Time) uint32 {
@@ -73,33 +84,39 @@ func dateOf(t time.Time) uint32 {
 	return uint32(y*10000 + int(m)*100 + d)
 }
 
-func (n *network) checkObligation(o *pb.Obligation) string {
+func (ed *edition) checkIdentity(o *pb.Identity) string {
 	day := time.Date(int(o.TradeDate/10000), time.Month(o.TradeDate/100%100), int(o.TradeDate%100), 0, 0, 0, 0, time.UTC)
-	digest := n.obligationDigest(o)
 	return cmp.Or(
 		checkName(o.TradeId),
 		unless(dateOf(day) == o.TradeDate && day.Year() >= 1970 && day.Year() <= 9999, "BAD_TRADE_DATE"),
-		n.checkMember(o.Buyer), n.checkMember(o.Seller),
-		unless(o.Buyer != o.Seller, "SAME_PARTY"),
-		unless(o.Isin != cash, "BAD_ISIN"), n.checkAsset(o.Isin),
-		checkAmount(o.Quantity), checkAmount(o.Cash),
-		checkPresent(o.BuyerSignature), checkPresent(o.SellerSignature),
-		n.checkSigned(o.Buyer, council, digest, o.BuyerSignature),
-		n.checkSigned(o.Seller, council, digest, o.SellerSignature))
+		ed.checkMember(o.Buyer), ed.checkMember(o.Seller),
+		unless(o.Buyer != o.Seller, "SAME_PARTY"))
 }
 
-func (n *network) checkOrder(o *pb.Order, ledger int) string {
+func (n *network) checkObligation(ed *edition, o *pb.Obligation) string {
+	digest := n.obligationDigest(o)
+	return cmp.Or(
+		ed.checkIdentity(identityOf(o).message()),
+		unless(o.Isin != cash, "BAD_ISIN"), ed.checkAsset(o.Isin),
+		checkAmount(o.Quantity), checkAmount(o.Cash),
+		checkPresent(o.BuyerSignature), checkPresent(o.SellerSignature),
+		n.checkKeys(ed, func(ed *edition) bool {
+			return n.verify(ed.keys[o.Buyer], digest, o.BuyerSignature) && n.verify(ed.keys[o.Seller], digest, o.SellerSignature)
+		}))
+}
+
+func (n *network) checkOrder(ed *edition, o *pb.Order, ledger int) string {
 	transfer := o.Kind == pb.Order_KIND_TRANSFER
 	reason := cmp.Or(
 		unless(o.Kind >= 1 && o.Kind <= 3 && len(o.Postings) > 0 && (transfer || o.From == ""), "MALFORMED"),
 		unless(len(o.Postings) <= 1024, "TOO_LARGE"),
 		checkName(o.Id),
-		unless(!transfer, n.checkMember(o.From)))
+		unless(!transfer, ed.checkMember(o.From)))
 	for _, p := range o.Postings {
-		reason = cmp.Or(reason, n.checkMember(p.Member), n.checkAsset(p.Asset), checkAmount(p.Amount),
+		reason = cmp.Or(reason, ed.checkMember(p.Member), ed.checkAsset(p.Asset), checkAmount(p.Amount),
 			unless(ledgerOf(p.Asset) == ledger, "WRONG_LEDGER"), unless(p.Member != o.From, "SAME_PARTY"))
 	}
-	return cmp.Or(reason, n.checkSigned(o.From, ledger, n.orderDigest(o, ledger), o.Signature))
+	return cmp.Or(reason, n.checkSigned(ed, o.From, ledger, n.orderDigest(o, ledger), o.Signature))
 }
 
 // ends reports whether a request is a draw or a release.
@@ -112,11 +129,44 @@ func signerOf(q *pb.ReservationRequest) string {
 	return q.Member
 }
 
-func (n *network) checkRequest(q *pb.ReservationRequest) string {
+func (n *network) checkRequest(ed *edition, q *pb.ReservationRequest) string {
 	return cmp.Or(
 		unless(q.Action >= 1 && q.Action <= 4 && (ends(q) || q.Reservation == ""), "MALFORMED"),
 		checkName(q.Id), unless(!ends(q), checkName(q.Reservation)),
-		n.checkMember(q.Member), n.checkMember(q.Beneficiary),
-		n.checkAsset(q.Asset), checkAmount(q.Amount),
-		n.checkSigned(signerOf(q), council, n.requestDigest(q), q.Signature))
+		ed.checkMember(q.Member), ed.checkMember(q.Beneficiary),
+		ed.checkAsset(q.Asset), checkAmount(q.Amount),
+		n.checkSigned(ed, signerOf(q), council, n.requestDigest(q), q.Signature))
+}
+
+// atTheDoor reports whether a reason says that a row is wrong in itself.
+func atTheDoor(reason string) bool {
+	return slices.Contains([]string{
+		"MALFORMED", "TOO_LARGE", "BAD_ID", "BAD_TRADE_DATE", "UNKNOWN_MEMBER", "SAME_PARTY", "BAD_ISIN", "UNKNOWN_SECURITY",
+		"WRONG_LEDGER", "BAD_AMOUNT", "MISSING_SIGNATURE", "BAD_SIGNATURE",
+	}, reason)
+}
+
+// The rest is the table of suspension and delisting in docs/GOVERNANCE.md.
+
+func isBar(reason string) bool { return reason == "MEMBER_SUSPENDED" || reason == "SECURITY_DELISTED" }
+
+func (ed *edition) bars(asset string, parties ...string) string {
+	return cmp.Or(unless(!slices.ContainsFunc(parties, func(p string) bool { return ed.barred[p] }), "MEMBER_SUSPENDED"), unless(!ed.barred[asset], "SECURITY_DELISTED"))
+}
+
+func (ed *edition) barsObligation(o *pb.Obligation) string { return ed.bars(o.Isin, o.Buyer, o.Seller) }
+
+func (ed *edition) barsOrder(o *pb.Order) string {
+	reason := ed.bars(cash, o.From)
+	for _, p := range o.Postings {
+		reason = cmp.Or(reason, unless(o.Kind != pb.Order_KIND_MINT, ed.bars(p.Asset)))
+	}
+	return reason
+}
+
+func (ed *edition) barsRequest(q *pb.ReservationRequest) string {
+	if ends(q) {
+		return unless(q.Action == pb.ReservationRequest_ACTION_RELEASE, ed.bars(cash, q.Beneficiary))
+	}
+	return ed.bars(q.Asset, q.Member, q.Beneficiary)
 }

@@ -12,11 +12,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/localnet"
 	"korvane.example/korvane/protocol" // Only to describe a cluster to localnet, and to start the SDK.
 )
@@ -33,6 +35,7 @@ type settings struct {
 	duration time.Duration
 	rate     int
 	faults   []fault
+	workers  [7]int // at each authority
 	dir      string
 	log      io.Writer
 }
@@ -42,8 +45,9 @@ type run struct {
 	settings
 	*caller
 	cluster *localnet.Cluster
-	keys    map[string]ed25519.PrivateKey
-	issuers [3]ed25519.PrivateKey
+	binary  string
+	sdk     *client.Client
+	secrets sync.Map // private keys, by their public keys
 	today   time.Time
 
 	// ctx ends only if the run is abandoned. Writers insist on their answers until then.
@@ -54,11 +58,20 @@ type run struct {
 	ids      atomic.Int64
 	// newestSaved is when the newest obligation to be acknowledged was first sent.
 	newestSaved atomic.Int64
+	// floor is held by whoever has a motion under way, and itemsDone counts the items of the agenda.
+	floor     chan struct{}
+	itemsDone atomic.Int64
+	// retirements counts each seat's holders that have stopped because they were replaced.
+	retirements *[nodeCount]atomic.Int64
+	// crews has the shards of each worker in use, by its number. Only the faults use it.
+	crews     [nodeCount]map[int][]int
+	sdkCursor client.Cursor
 
 	mu           sync.Mutex
 	identities   []identity
 	reservations []*pb.ReservationRequest
-	past         []sentBefore
+	acknowledged []identity
+	past, unsure []sentBefore
 	versions     [3]uint64 // the highest that each ledger has given an order
 	backups      map[int]bool
 }
@@ -82,15 +95,23 @@ func play(ctx context.Context, s settings) (err error) {
 	}
 	defer func() { err = errors.Join(err, record.close()) }()
 
+	var retirements [nodeCount]atomic.Int64
+	workers := map[protocol.NodeID]int{}
+	for node, count := range s.workers {
+		workers[protocol.NodeID(node)] = count
+	}
 	cluster, err := localnet.Create(filepath.Join(s.dir, "cluster"), genesis(), localnet.Options{
-		Binary: binary,
-		Env:    []string{"GOMAXPROCS=2"},
-		Relays: true,
+		Binary:    binary,
+		Env:       []string{"GOMAXPROCS=2"},
+		Relays:    true,
+		WorkersAt: workers,
 		// Two wrong clocks are within the promises.
 		Nodes: map[protocol.NodeID]localnet.NodeOptions{2: {ClockOffset: 3 * cycle / 2}, 5: {ClockOffset: -cycle / 2}},
 		OnExit: func(exit localnet.Exit) {
 			if exit.Crashed() {
 				record.add(entry{Kind: noteCrash, Node: int(exit.Node), Text: exit.String() + "\n" + exit.Log})
+			} else if exit.Code == localnet.RetiredCode && exit.Worker == 0 {
+				retirements[exit.Node].Add(1)
 			}
 		},
 	})
@@ -107,6 +128,7 @@ func play(ctx context.Context, s settings) (err error) {
 	if err != nil {
 		return err
 	}
+	r.binary, r.retirements = binary, &retirements
 	return r.perform(ctx)
 }
 
@@ -114,7 +136,7 @@ func genesis() protocol.Genesis {
 	g := protocol.DefaultGenesis("independent")
 	g.CycleMS, g.DeadlineMS = cycle.Milliseconds(), 3*cycle.Milliseconds()/2
 	g.CarryCycles, g.Shards, g.Exclusion = 2, 2, "obligation"
-	g.Securities = securities
+	g.Securities = append(slices.Clone(securities), wardBond)
 	for _, name := range members {
 		g.Members = append(g.Members, protocol.MemberInfo{Name: name})
 	}
@@ -130,20 +152,32 @@ func newRun(s settings, cluster *localnet.Cluster, record *recorder) (*run, erro
 	if err != nil {
 		return nil, err
 	}
-	record.add(entry{Kind: noteGenesis, Request: file, Text: fmt.Sprintf("-seed %d -duration %s -rate %d", s.seed, s.duration, s.rate)})
+	record.add(entry{Kind: noteGenesis, Request: file, Text: fmt.Sprintf("-seed %d -duration %s -rate %d, and workers %v", s.seed, s.duration, s.rate, s.workers)})
 	r := &run{
 		settings: s, caller: newCaller(n, record), cluster: cluster, today: time.Now(),
-		keys: map[string]ed25519.PrivateKey{}, inFlight: make(chan struct{}, 300), backups: map[int]bool{},
+		inFlight: make(chan struct{}, 300), backups: map[int]bool{}, floor: make(chan struct{}, 1), sdk: client.New(cluster.Network()),
 	}
+	paths := []string{cluster.IssuerKeyPath(titleNet), cluster.IssuerKeyPath(reserve)}
 	for _, name := range members {
-		if r.keys[name], err = readKey(cluster.MemberKeyPath(name)); err != nil {
+		paths = append(paths, cluster.MemberKeyPath(name))
+	}
+	for node, count := range s.workers {
+		paths = append(paths, cluster.OperatorKeyPath(node))
+		hands, err := localnet.Divide(int(n.Shards), count)
+		if err != nil {
 			return nil, err
+		}
+		r.crews[node] = map[int][]int{}
+		for i, shards := range hands {
+			r.crews[node][i+1] = shards
 		}
 	}
-	for _, ledger := range ledgers {
-		if r.issuers[ledger], err = readKey(cluster.IssuerKeyPath(protocol.Group(ledger))); err != nil {
+	for _, path := range paths {
+		key, err := readKey(path)
+		if err != nil {
 			return nil, err
 		}
+		r.keep(key)
 	}
 	return r, nil
 }
@@ -168,21 +202,35 @@ func (r *run) perform(outer context.Context) error {
 	r.ctx = ctx
 	writing, stopWriting := context.WithCancel(ctx)
 	reading, stopReading := context.WithCancel(ctx)
+	governing, stopGoverning := context.WithCancel(ctx)
 	var readers sync.WaitGroup
 	defer func() {
+		stopGoverning()
 		stopWriting()
 		stopReading()
 		abandon()
 		r.writers.Wait()
 		readers.Wait()
 		r.close()
+		r.sdk.Close()
 	}()
 
 	err := r.await("the opening balances", r.fund)
 	if err == nil {
 		r.startWriters(writing)
 		r.startReaders(reading, &readers)
+		var adjourned atomic.Bool
+		r.writers.Go(func() {
+			r.govern(governing)
+			adjourned.Store(true)
+		})
 		err = r.inflictFaults()
+		for stopGoverning(); err == nil && !adjourned.Load(); {
+			err = r.await("the operators' next item", func(ctx context.Context) {
+				for done := r.itemsDone.Load(); done == r.itemsDone.Load() && !adjourned.Load() && sleep(ctx, 20*time.Millisecond); {
+				}
+			})
+		}
 	}
 	if err == nil {
 		stopWriting()
@@ -192,8 +240,11 @@ func (r *run) perform(outer context.Context) error {
 		})
 	}
 	if err == nil {
+		err = r.await("a last answer to what had been refused", r.askAgain)
+	}
+	if err == nil {
 		// Whatever was saved has been tried for the last time by this cycle.
-		last := r.net.open(now()) + r.net.Carry + 1
+		last := r.known().open(now()) + r.known().latest().carry + 1
 		err = r.await("the last cycle to settle at every node", func(ctx context.Context) { r.settled(ctx, last) })
 		stopReading()
 		readers.Wait()

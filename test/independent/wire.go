@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	pb "korvane.example/korvane/api/korvane/v1"
 )
@@ -31,6 +32,9 @@ const (
 
 	kindAnswers     = 1
 	kindInstruction = 2
+	kindEnacted     = 10
+	kindRoster      = 11
+	kindConclusion  = 13
 )
 
 var (
@@ -107,6 +111,17 @@ func (d *dec) uint() uint64 {
 	return v
 }
 
+func (d *dec) byte() int { return int(d.raw(1)[0]) }
+
+func (d *dec) text() string { return string(d.raw(int(min(d.uint(), 1<<16)))) }
+
+// span returns the bytes that a function takes.
+func (d *dec) span(take func()) []byte {
+	before := d.rest
+	take()
+	return before[:len(before)-len(d.rest)]
+}
+
 func (d *dec) whole() bool { return !d.bad && len(d.rest) == 0 }
 
 type hexBytes []byte
@@ -120,6 +135,7 @@ type genesisNode struct {
 	Attest  hexBytes `json:"attest_key"`
 	Vote    hexBytes `json:"vote_key"`
 	Link    hexBytes `json:"link_key"`
+	Peer    string   `json:"peer_address"`
 	Address string   `json:"api_address"`
 }
 
@@ -128,7 +144,7 @@ type genesisLedger struct {
 	Replicas []genesisNode
 }
 
-// A network is a genesis file and what follows from it.
+// A network is a genesis file, and the amendments and handovers since. Taking another of those makes a new one.
 type network struct {
 	Name              string
 	Origin            int64  `json:"origin_ms"`
@@ -148,64 +164,58 @@ type network struct {
 	Securities []string
 
 	id, hash hash
-	nodes    []genesisNode
-	member   map[string]int
-	asset    map[string]int
-	// verified remembers signatures, as a record repeats most of them. It makes verify unsafe for concurrent use.
-	verified map[hash]bool
+	editions []*edition
+	rosters  []roster
+	// verified remembers signatures, as a record repeats most of them.
+	verified *sync.Map
 }
 
 func parseGenesis(data []byte) (*network, error) {
-	n := &network{member: map[string]int{}, asset: map[string]int{cash: 0}, verified: map[hash]bool{}}
+	n := &network{verified: new(sync.Map)}
 	if err := json.Unmarshal(data, n); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
-	n.nodes = slices.Concat(n.Authorities, n.TitleNet.Replicas, n.Reserve.Replicas)
-	if len(n.nodes) != nodeCount {
-		return nil, fmt.Errorf("genesis: it has %d nodes", len(n.nodes))
+	nodes := slices.Concat(n.Authorities, n.TitleNet.Replicas, n.Reserve.Replicas)
+	if len(nodes) != nodeCount {
+		return nil, fmt.Errorf("genesis: it has %d nodes", len(nodes))
 	}
+	ed := &edition{
+		securities: n.Securities, keys: map[string][]byte{}, barred: map[string]bool{},
+		carry: n.Carry, exclusion: n.Exclusion, baseMS: n.Origin, cycleMS: n.CycleMS,
+	}
+	n.editions, n.rosters = []*edition{ed}, []roster{{nodes: nodes}}
 	e := enc{}.text("korvane/1/network").text(n.Name)
-	for _, node := range n.nodes {
+	for _, node := range nodes {
 		e = e.raw(node.Attest).raw(node.Vote).raw(node.Link)
 	}
 	n.id = e.raw(n.TitleNet.Issuer).raw(n.Reserve.Issuer).sum()
 
 	e = enc{}.uint(uint64(n.Origin)).uint(uint64(n.CycleMS)).uint(n.Carry).uint(n.DeadlineMS).
 		uint(uint64(n.TradeDays)).uint(uint64(n.Shards)).text(n.Exclusion)
-	for _, key := range n.Operators {
-		e = e.raw(key)
+	for i, key := range n.Operators {
+		e, ed.keys[operatorName(i)] = e.raw(key), key
 	}
 	e = e.uint(uint64(len(n.Members)))
-	for i, m := range n.Members {
-		n.member[m.Name] = i
+	for _, m := range n.Members {
+		ed.members, ed.keys[m.Name] = append(ed.members, m.Name), m.Key
 		e = e.text(m.Name).raw(m.Key)
 	}
 	e = e.uint(uint64(len(n.Securities)))
-	for i, s := range n.Securities {
-		n.asset[s] = i + 1
+	for _, s := range n.Securities {
 		e = e.text(s)
 	}
 	n.hash = n.digest("genesis", e)
 	return n, nil
 }
 
-// cutoff returns when a cycle is due to close, in Unix microseconds like every time in a record.
-func (n *network) cutoff(cycle uint64) int64 { return (n.Origin + int64(cycle)*n.CycleMS) * 1000 }
-
-// open returns the first cycle that is not yet due at a time.
-func (n *network) open(at int64) uint64 { return uint64(max(0, at/1000-n.Origin)/n.CycleMS) + 1 }
-
 func (n *network) digest(label string, body []byte) hash {
 	return enc{}.text("korvane/1/" + label).raw(n.id[:]).raw(body).sum()
 }
 
-// key returns a member's public key, or for no name that of the group's issuer. It is nil if there is none.
-func (n *network) key(name string, group int) []byte {
-	if i, ok := n.member[name]; ok {
-		return n.Members[i].Key
-	}
+// key returns a member's or an operator's public key, or for no name that of the group's issuer. It is nil if there is none.
+func (n *network) key(ed *edition, name string, group int) []byte {
 	if name != "" {
-		return nil
+		return ed.keys[name]
 	}
 	return [][]byte{nil, n.TitleNet.Issuer, n.Reserve.Issuer}[group]
 }
@@ -213,12 +223,12 @@ func (n *network) key(name string, group int) []byte {
 // verify uses the standard library's rule, which the protocol says accepts whatever an honest signer makes.
 func (n *network) verify(key []byte, digest hash, signature []byte) bool {
 	claim := enc{}.raw(key).raw(digest[:]).raw(signature).sum()
-	good, known := n.verified[claim]
+	good, known := n.verified.Load(claim)
 	if !known {
 		good = len(key) == ed25519.PublicKeySize && ed25519.Verify(key, digest[:], signature)
-		n.verified[claim] = good
+		n.verified.Store(claim, good)
 	}
-	return good
+	return good.(bool)
 }
 
 // An identity is what names an obligation.
@@ -249,6 +259,9 @@ func obligationTerms(o *pb.Obligation) enc {
 }
 
 func (n *network) obligationDigest(o *pb.Obligation) hash {
+	if o.Cancel {
+		return n.digest("cancellation", obligationTerms(o))
+	}
 	return n.digest("obligation", obligationTerms(o))
 }
 
@@ -276,35 +289,52 @@ func (n *network) passDigest(p *pb.Pass, group int) hash {
 // A slot is a place in a stream of statements, which only one statement may ever fill.
 type slot struct{ kind, stream, number uint64 }
 
-// An attestation is a statement of the council whose signatures hold.
+// An attestation is a statement of the council, which is all that a member is ever shown, with signatures.
 type attestation struct {
 	slot
-	count   uint64
-	root    hash
-	signers []int
+	count, epoch uint64
+	root         hash
+	statement    []byte
+	signers      []int
+	signatures   [][]byte
 }
 
-// attested verifies an attestation of the council, which is all that a member is ever shown.
-func (n *network) attested(encoded []byte) (a attestation, err error) {
-	d := dec{rest: encoded}
-	a.kind, a.stream, a.number = uint64(d.raw(1)[0]), d.uint(), d.uint()
-	a.count, a.root = d.uint(), hash(d.raw(32))
-	digest := n.digest("statement", encoded[:len(encoded)-len(d.rest)])
-	epoch := d.uint()
+func (d *dec) attestation() (a attestation) {
+	a.statement = d.span(func() {
+		a.kind, a.stream, a.number, a.count, a.root = uint64(d.byte()), d.uint(), d.uint(), d.uint(), hash(d.raw(32))
+	})
+	a.epoch = d.uint()
 	for range min(d.uint(), nodeCount) {
-		signer, signature := int(d.raw(1)[0]), d.raw(64)
-		if signer >= len(n.Authorities) || len(a.signers) > 0 && signer <= a.signers[len(a.signers)-1] {
-			return a, errors.New("the signers are not authorities in rising order")
-		}
-		if !n.verify(n.Authorities[signer].Attest, digest, signature) {
-			return a, fmt.Errorf("the signature of authority %d is bad", signer)
-		}
-		a.signers = append(a.signers, signer)
+		a.signers, a.signatures = append(a.signers, d.byte()), append(a.signatures, d.raw(64))
 	}
-	if !d.whole() || epoch != 0 || len(a.signers) < 5 {
-		return a, fmt.Errorf("it is malformed, of epoch %d, or has only %d signers", epoch, len(a.signers))
+	return a
+}
+
+// holds verifies an attestation under the roster of an epoch.
+func (n *network) holds(a attestation, epoch uint64, quorum int) error {
+	if epoch > n.epoch() || len(a.signers) < quorum {
+		return fmt.Errorf("it is of epoch %d, and has %d signers", epoch, len(a.signers))
 	}
-	return a, nil
+	digest := n.digest("statement", a.statement)
+	for i, signer := range a.signers {
+		if signer >= len(n.Authorities) || i > 0 && signer <= a.signers[i-1] {
+			return errors.New("the signers are not authorities in rising order")
+		}
+		if !n.verify(n.rosters[epoch].nodes[signer].Attest, digest, a.signatures[i]) {
+			return fmt.Errorf("the signature of authority %d is bad", signer)
+		}
+	}
+	return nil
+}
+
+// attested verifies an attestation under the epoch that it names.
+func (n *network) attested(encoded []byte) (attestation, error) {
+	d := dec{rest: encoded}
+	a := d.attestation()
+	if !d.whole() {
+		return a, errors.New("it is malformed")
+	}
+	return a, n.holds(a, a.epoch, 5)
 }
 
 // proves verifies that an item is in a list that the council has signed.
@@ -327,9 +357,21 @@ func (n *network) proves(p *pb.Proof, item []byte) (attestation, error) {
 	return a, nil
 }
 
+// reasonOf returns the reason that an answer's proof must have.
+func reasonOf(a *pb.Answer) string {
+	if a.Forgotten != "" {
+		return "FORGOTTEN"
+	}
+	return a.Refusal.GetReason()
+}
+
 func (n *network) provesAnswer(p *pb.Proof, o *pb.Obligation, answer *pb.Answer) (attestation, error) {
-	a, err := n.proves(p, obligationTerms(o).raw(o.BuyerSignature).raw(o.SellerSignature).
-		text(answer.GetRefusal().GetReason()).uint(answer.Cycle).byte(int(answer.Differs)))
+	var item enc
+	if o.Cancel {
+		item = enc{1}
+	}
+	a, err := n.proves(p, item.raw(obligationTerms(o)).raw(o.BuyerSignature).raw(o.SellerSignature).
+		text(reasonOf(answer)).uint(answer.Cycle).byte(int(answer.Differs)))
 	if err == nil && (a.kind != kindAnswers || a.stream != n.shard(identityOf(o))) {
 		err = fmt.Errorf("the statement is of kind %d and stream %d", a.kind, a.stream)
 	}
@@ -352,11 +394,16 @@ type proposal struct {
 
 func parseProposal(encoded []byte) (p proposal, ok bool) {
 	d := dec{rest: encoded}
+	p = d.proposal()
+	return p, d.whole()
+}
+
+func (d *dec) proposal() (p proposal) {
 	p.epoch, p.cycle, p.attempt = d.uint(), d.uint(), d.uint()
 	p.previous, p.intake, p.leftOut = hash(d.raw(32)), hash(d.raw(32)), hash(d.raw(32))
 	p.legs = d.uint()
 	p.parts[titleNet], p.parts[reserve] = hash(d.raw(32)), hash(d.raw(32))
-	return p, d.whole()
+	return p
 }
 
 type account struct{ member, asset string }
@@ -367,7 +414,7 @@ func (n *network) legs(amounts map[account]int64, ledger int) enc {
 	var numbers []uint64
 	for a, amount := range amounts {
 		if amount != 0 && ledgerOf(a.asset) == ledger {
-			number := uint64(n.asset[a.asset])<<32 + uint64(n.member[a.member])
+			number := uint64(slices.Index(n.latest().securities, a.asset)+1)<<32 + uint64(slices.Index(n.latest().members, a.member))
 			numbered[number] = amount
 			numbers = append(numbers, number)
 		}

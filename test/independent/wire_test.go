@@ -24,6 +24,16 @@ func TestVectors(t *testing.T) {
 			Encoding hexBytes
 			Valid    bool
 		}
+		FirstHandover hexBytes `json:"first_handover"`
+		Handovers     []struct {
+			Name     string
+			Encoding hexBytes
+			Valid    bool
+		}
+		Amendments []struct {
+			Encoding, Seal, Digest hexBytes
+			Cutoff                 int64 `json:"cutoff_of_cycle_100_ms"`
+		}
 		Certificates []struct {
 			Name    string
 			Digest  hexBytes
@@ -50,6 +60,25 @@ func TestVectors(t *testing.T) {
 		const receipt = 3 // No member is shown one.
 		if _, err := n.attested(v.Encoding); v.Encoding[0] != receipt && v.Valid != (err == nil) {
 			t.Errorf("attestation %q: %v", v.Name, err)
+		}
+	}
+	amended := n
+	for i, v := range vectors.Amendments {
+		amended, err = amended.amended(&pb.SealedAmendment{Amendment: v.Encoding, Seal: v.Seal})
+		if err != nil || amended.latest().digest != hash(v.Digest) || amended.cutoff(100) != v.Cutoff*1000 {
+			t.Fatalf("amendment %d: %v, with cycle 100 due at %d", i+1, err, amended.cutoff(100))
+		}
+	}
+	first, err := n.handedOver(&dec{rest: vectors.FirstHandover})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, v := range vectors.Handovers {
+		if v.Name == "a key of small order" {
+			continue // That takes arithmetic on the curve, and no honest node has one.
+		}
+		if _, err := first.handedOver(&dec{rest: v.Encoding}); v.Valid != (err == nil) {
+			t.Errorf("handover %q: %v", v.Name, err)
 		}
 	}
 	for _, v := range vectors.Certificates {

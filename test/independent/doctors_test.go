@@ -1,0 +1,205 @@
+package main
+
+// These doctors forge what the load is sure to have put in the record, whatever its timing.
+
+import (
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+)
+
+type (
+	amendmentsCall = exchange[*pb.GetAmendmentsRequest, *pb.GetAmendmentsResponse]
+	handoversCall  = exchange[*pb.GetHandoversRequest, *pb.GetHandoversResponse]
+	ballotCall     = exchange[*pb.CastBallotRequest, *pb.CastBallotResponse]
+	motionsCall    = exchange[*pb.GetMotionsRequest, *pb.GetMotionsResponse]
+	pageCall       = exchange[*pb.GetOutcomesRequest, *pb.GetOutcomesResponse]
+)
+
+// alterStatuses offers every status with a reason, or for none every settled one.
+func alterStatuses(j *judge, reason string, f func(*pb.Identity, *pb.Status)) {
+	alterAll(j, func(x statusCall) {
+		for i, s := range x.r.Statuses {
+			if isFinal(s) && s.Refusal.GetReason() == reason {
+				f(x.q.Identities[i], s)
+			}
+		}
+	})
+}
+
+func settle(_ *pb.Identity, s *pb.Status) { s.State, s.Refusal = pb.Status_STATE_SETTLED, nil }
+
+// alterPage changes the first page of one kind that has an outcome.
+func alterPage(kind string, f func(*pb.GetOutcomesResponse)) func(*judge) {
+	return func(j *judge) {
+		alterOne(j, func(x pageCall) bool {
+			found := x.Kind == kind && len(x.r.Outcomes) > 0
+			if found {
+				f(x.r)
+			}
+			return found
+		})
+	}
+}
+
+func alterNote(kind string, f func(*entry)) func(*judge) {
+	return func(j *judge) { f(j.notesOf(kind)[0]) }
+}
+
+// answerRefused makes up a response to each failed call of a kind.
+func answerRefused(kind string, response proto.Message) func(*judge) {
+	return func(j *judge) {
+		for _, e := range j.notesOf(kind) {
+			if e.Code != "" {
+				e.response, e.Code, e.Text = response, "", ""
+			}
+		}
+	}
+}
+
+var doctorsOfChange = []doctor{
+	{"an authority waits for its worker", workersAway, alterNote(noteWorkersOut, func(e *entry) { e.Got = e.Sent })},
+	{"a wiped worker knows nothing", catchesUp, func(j *judge) {
+		alterAll(j, func(x statusCall) {
+			for _, s := range x.r.Statuses {
+				s.State = pb.Status_STATE_UNKNOWN
+			}
+		})
+	}},
+	{"an amendment has four approvals", fiveOperators, func(j *judge) {
+		alterOne(j, func(x amendmentsCall) bool {
+			for _, a := range x.r.Amendments {
+				a.Amendment = a.Amendment[:len(a.Amendment)-65]
+				a.Amendment[len(a.Amendment)-4*65-1] = 4
+			}
+			return len(x.r.Amendments) > 0
+		})
+	}},
+	{"a motion is enacted that four have approved", fiveOperators, func(j *judge) {
+		m := j.net.editions[1].motion
+		j.entries = slices.DeleteFunc(j.entries, func(e *entry) bool {
+			q, ok := e.request.(*pb.CastBallotRequest)
+			return ok && strings.HasPrefix(string(q.Ballot), string(m.encode().byte(m.mover)))
+		})
+	}},
+	{"a forged approval is counted", fiveOperators, func(j *judge) { alterAll(j, func(x ballotCall) { x.r.Refusal = nil }) }},
+	{"a motion with five approvals is passed over", fiveOperators, func(j *judge) {
+		alterAll(j, func(x ballotCall) { x.Got = j.net.cutoff(0) })
+	}},
+	{"a motion that failed is said to be enacted", fiveOperators, func(j *judge) {
+		alterAll(j, func(x motionsCall) {
+			for _, d := range x.r.Dockets {
+				d.State = pb.Docket_STATE_ENACTED
+			}
+		})
+	}},
+	{"what is carried into a suspension settles", ownEdition, func(j *judge) { alterStatuses(j, "MEMBER_SUSPENDED", settle) }},
+	{"what is carried into a delisting goes on", ownEdition, func(j *judge) {
+		alterStatuses(j, "SECURITY_DELISTED", func(_ *pb.Identity, s *pb.Status) { s.Cycle++ })
+	}},
+	{"a suspension is made up", ownEdition, func(j *judge) {
+		alterAll(j, func(x ordersCall) {
+			for _, r := range x.r.Results {
+				if r.Refusal.GetReason() == "SHORTFALL" {
+					r.Refusal.Reason = "MEMBER_SUSPENDED"
+				}
+			}
+		})
+	}},
+	{"a replaced key is given an answer", replacedKeys, func(j *judge) {
+		alterAll(j, func(x ordersCall) {
+			for _, r := range x.r.Results {
+				if r.Refusal.GetReason() == "KEY_REPLACED" {
+					r.Refusal.Reason, r.Version = "SHORTFALL", 1<<40
+				}
+			}
+		})
+	}},
+	{"a replaced key reads positions", replacedKeys, func(j *judge) {
+		for _, e := range j.notesOf("GetPositions") {
+			if q := e.request.(*pb.GetPositionsRequest); e.Sent > j.quiet && e.response == nil && slices.Contains(wards, q.Pass.Member) {
+				e.response = &pb.GetPositionsResponse{}
+			}
+		}
+	}},
+	{"an attempt is made during a halt", haltsHold, func(j *judge) {
+		p := j.halts()[0]
+		alterAll(j, func(x cycleCall) {
+			if x.q.Cycle == p.from {
+				x.Got = j.net.cutoff(p.to) - 1
+			}
+		})
+	}},
+	{"the SDK takes a new member for a stranger", sdkEditions, alterNote(noteFreshSDK, func(e *entry) { e.Text = "UNKNOWN_MEMBER" })},
+	{"a handover names other keys", seatsByAmendment, func(j *judge) {
+		alterOne(j, func(x handoversCall) bool {
+			for _, h := range x.r.Handovers {
+				h[len(h)-100] ^= 1
+			}
+			return len(x.r.Handovers) > 0
+		})
+	}},
+	{"a seat changes hands without an amendment", seatsByAmendment, func(j *judge) {
+		alterAll(j, func(x amendmentsCall) { x.r.Amendments = nil })
+	}},
+	{"a retired node goes on", retiredKeys, func(j *judge) { j.entries = append(j.entries, &entry{Kind: noteRetired, Text: "it was still running"}) }},
+	{"the past is not attested again", pastProved, func(j *judge) {
+		alterAll(j, func(x cycleCall) {
+			for _, a := range x.r.Attempts {
+				if x.Sent > j.quiet && x.q.Cycle == 1 {
+					a.Certificate = nil
+				}
+			}
+		})
+	}},
+	{"a node misses a handover", followsHandovers, func(j *judge) {
+		alterOne(j, func(x handoversCall) bool {
+			if x.Sent > j.quiet {
+				x.r.Handovers = x.r.Handovers[:1]
+			}
+			return x.Sent > j.quiet
+		})
+	}},
+}
+
+var doctorsOfOffices = []doctor{
+	{"the audit fails", auditHolds, alterNote(noteAudit, func(e *entry) { e.Code = "3" })},
+	{"the export has obligations that nobody sent", auditHolds, alterNote(noteAudit, func(e *entry) {
+		e.Text = strings.NewReplacer(`"saved":`, `"saved":1,"was":`).Replace(e.Text)
+	})},
+	{"a forged export passes", auditHolds, alterNote(noteForgery, func(e *entry) { e.Code = "0" })},
+	{"a member has a tape signed", exportGuarded, answerRefused("SignTape", &pb.SignTapeResponse{})},
+	{"a testimony is damaged", provable, alterNote(noteTestimony, func(e *entry) { e.Bytes = slices.Clone(e.Bytes); e.Bytes[150] ^= 1 })},
+	{"a testimony has another ending than the status", provable, func(j *judge) {
+		for _, reason := range []string{"", "SHORTFALL", "CANCELLED"} {
+			alterStatuses(j, reason, func(_ *pb.Identity, s *pb.Status) { s.Refusal = &pb.Refusal{Reason: "OTHER"} })
+		}
+	}},
+	{"what was cancelled in time settles", cancelsWin, func(j *judge) { alterStatuses(j, "CANCELLED", settle) }},
+	{"what nobody cancelled is cancelled", cancelsWin, func(j *judge) {
+		alterOutcome(j, func(s *pb.Status) { s.State, s.Refusal = pb.Status_STATE_REJECTED, &pb.Refusal{Reason: "CANCELLED"} })
+	}},
+	{"a page has a gap", feedsWhole, alterPage("GetOutcomes", func(r *pb.GetOutcomesResponse) { r.Outcomes = r.Outcomes[1:] })},
+	{"a page has a repeat", feedsWhole, alterPage("GetOutcomes", func(r *pb.GetOutcomesResponse) { r.Outcomes = append(r.Outcomes, r.Outcomes[0]) })},
+	{"a cursor jumps", feedsWhole, func(j *judge) {
+		alterAll(j, func(x pageCall) {
+			if x.Kind != sdkFeed && !x.r.Early {
+				x.q.ToCycle, x.r.Next.Cycle = x.q.ToCycle+1, x.r.Next.Cycle+1
+			}
+		})
+	}},
+	{"the SDK's feed has a gap", feedsWhole, alterPage(sdkFeed, func(r *pb.GetOutcomesResponse) { r.Outcomes = r.Outcomes[1:] })},
+	{"the SDK's feed has a repeat", feedsWhole, alterPage(sdkFeed, func(r *pb.GetOutcomesResponse) { r.Outcomes = append(r.Outcomes, r.Outcomes[0]) })},
+	{"a preview leaves something out", previewsTrue, func(j *judge) {
+		alterAll(j, func(x exchange[*pb.GetUnsettledRequest, *pb.GetUnsettledResponse]) { x.r.Outcomes = nil })
+	}},
+	{"a statement's balance is wrong", statementsTrue, func(j *judge) {
+		alterAll(j, func(x exchange[*pb.GetBalancesRequest, *pb.GetBalancesResponse]) { x.r.Balances = nil })
+	}},
+	{"a statement lacks its movements", statementsTrue, func(j *judge) {
+		alterAll(j, func(x exchange[*pb.GetMovementsRequest, *pb.GetMovementsResponse]) { x.r.Movements = nil })
+	}},
+}

@@ -1,0 +1,355 @@
+package main
+
+// This file is the part of docs/PROTOCOL.md by which a network changes: amendments and handovers.
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+)
+
+// The changes that a motion can make, by their bytes.
+const (
+	admit = iota + 1
+	suspend
+	reinstate
+	replaceKey
+	list
+	delist
+	setCycle
+	setExclusion
+	setCarry
+	setDeadline
+	halt
+	resume
+	replaceOperator
+	replaceNode
+)
+
+// changeKinds names each change, and lists its fields: a text, a key, a uint, a byte, or a successor with its consent.
+var changeKinds = [...]struct{ name, fields string }{
+	admit: {"admit", "tk"}, suspend: {"suspend", "t"}, reinstate: {"reinstate", "t"}, replaceKey: {"replace key", "tk"},
+	list: {"list", "t"}, delist: {"delist", "t"}, setCycle: {"cycle", "u"}, setExclusion: {"exclusion", "t"},
+	setCarry: {"carry", "u"}, setDeadline: {"deadline", "u"}, halt: {"halt", ""}, resume: {"resume", ""},
+	replaceOperator: {"replace operator", "bk"}, replaceNode: {"replace node", "bs"},
+}
+
+type change struct {
+	kind    int
+	name    string
+	key     []byte
+	number  uint64 // an amount, an authority or a seat
+	heir    genesisNode
+	consent []byte
+}
+
+func (c change) successor() enc {
+	return enc{}.byte(int(c.number)).raw(c.heir.Attest).raw(c.heir.Vote).raw(c.heir.Link).text(c.heir.Peer).text(c.heir.Address)
+}
+
+func (c change) encode() enc {
+	e := enc{}.byte(c.kind)
+	for _, field := range changeKinds[c.kind].fields {
+		switch field {
+		case 't':
+			e = e.text(c.name)
+		case 'k':
+			e = e.raw(c.key)
+		case 'u':
+			e = e.uint(c.number)
+		case 'b':
+			e = e.byte(int(c.number))
+		case 's':
+			e = e.raw(c.successor()[1:]).raw(c.consent)
+		}
+	}
+	return e
+}
+
+func (d *dec) change() (c change) {
+	if c.kind = d.byte(); c.kind < admit || c.kind > replaceNode {
+		d.bad = true
+		return change{}
+	}
+	for _, field := range changeKinds[c.kind].fields {
+		switch field {
+		case 't':
+			c.name = d.text()
+		case 'k':
+			c.key = d.raw(32)
+		case 'u':
+			c.number = d.uint()
+		case 'b':
+			c.number = uint64(d.byte())
+		case 's':
+			c.heir = genesisNode{Attest: d.raw(32), Vote: d.raw(32), Link: d.raw(32), Peer: d.text(), Address: d.text()}
+			c.consent = d.raw(64)
+		}
+	}
+	return c
+}
+
+type motion struct {
+	mover   int
+	lapses  int64 // in Unix milliseconds
+	note    string
+	changes []change
+}
+
+func (m motion) encode() enc {
+	e := enc{}.byte(m.mover).uint(uint64(m.lapses)).text(m.note).uint(uint64(len(m.changes)))
+	for _, c := range m.changes {
+		e = e.raw(c.encode())
+	}
+	return e
+}
+
+func (d *dec) motion() motion {
+	m := motion{mover: d.byte(), lapses: int64(d.uint()), note: d.text()}
+	for range min(d.uint(), 256) {
+		m.changes = append(m.changes, d.change())
+	}
+	return m
+}
+
+func (n *network) motionDigest(m motion) hash {
+	return n.digest("motion", enc{}.raw(n.hash[:]).raw(m.encode()))
+}
+
+func operatorName(authority int) string { return fmt.Sprint("\x01operator/", authority) }
+
+// An edition is the members, securities and rules as the genesis or an amendment has left them.
+type edition struct {
+	number    int
+	since     uint64 // the first cycle in which it is in force
+	amendment []byte
+	motion    motion
+	digest    hash // of the motion
+
+	members, securities []string
+	keys                map[string][]byte // of members and operators
+	barred              map[string]bool   // members that are suspended, and securities that are delisted
+	carry               uint64
+	exclusion           string
+	halted              bool
+	// From the cut-off of baseCycle, which is baseMS, cycles last cycleMS.
+	baseCycle       uint64
+	baseMS, cycleMS int64
+}
+
+func (n *network) latest() *edition { return n.editions[len(n.editions)-1] }
+
+// editionOf returns the edition under which a cycle is open, and is settled.
+func (n *network) editionOf(cycle uint64) *edition {
+	for _, ed := range slices.Backward(n.editions) {
+		if ed.since <= cycle {
+			return ed
+		}
+	}
+	return n.editions[0]
+}
+
+// cutoff returns when a cycle is due to close, in Unix microseconds like every time in a record.
+func (n *network) cutoff(cycle uint64) int64 { return n.editionOf(cycle).cutoff(cycle) }
+
+func (ed *edition) cutoff(cycle uint64) int64 {
+	return (ed.baseMS + int64(cycle-ed.baseCycle)*ed.cycleMS) * 1000
+}
+
+// open returns the first cycle that is not yet due at a time.
+func (n *network) open(at int64) uint64 {
+	for _, ed := range slices.Backward(n.editions) {
+		if ed.baseMS <= at/1000 {
+			return ed.baseCycle + uint64((at/1000-ed.baseMS)/ed.cycleMS) + 1
+		}
+	}
+	return 1
+}
+
+// after returns the edition that a motion makes from this one, if it can be carried out.
+func (n *network) after(old *edition, m motion, since uint64) (*edition, error) {
+	ed := *old
+	ed.number, ed.since, ed.motion, ed.digest = old.number+1, since, m, n.motionDigest(m)
+	ed.keys, ed.barred = maps.Clone(old.keys), maps.Clone(old.barred)
+	for _, c := range m.changes {
+		member, listed, possible := slices.Contains(ed.members, c.name), slices.Contains(ed.securities, c.name), true
+		switch c.kind {
+		case admit:
+			possible, ed.members, ed.keys[c.name] = !member, append(slices.Clip(ed.members), c.name), c.key
+		case suspend, reinstate:
+			possible, ed.barred[c.name] = member, c.kind == suspend
+		case replaceKey:
+			possible, ed.keys[c.name] = member, c.key
+		case list:
+			if ed.barred[c.name] = false; !listed {
+				ed.securities = append(slices.Clip(ed.securities), c.name)
+			}
+		case delist:
+			possible, ed.barred[c.name] = listed, true
+		case setCycle:
+			possible, ed.baseCycle, ed.baseMS, ed.cycleMS = c.number > 0, since-1, old.cutoff(since-1)/1000, int64(c.number)
+		case setExclusion:
+			ed.exclusion = c.name
+		case setCarry:
+			ed.carry = c.number
+		case halt, resume:
+			ed.halted = c.kind == halt
+		case replaceOperator:
+			ed.keys[operatorName(int(c.number))] = c.key
+		case replaceNode:
+			possible = n.consented(c)
+		}
+		if !possible {
+			return nil, fmt.Errorf("%s %q cannot be carried out", changeKinds[c.kind].name, c.name)
+		}
+	}
+	return &ed, nil
+}
+
+func (n *network) consented(c change) bool {
+	if c.number >= nodeCount {
+		return false
+	}
+	if group := groupOf(int(c.number)); group != council {
+		return n.verify(n.key(nil, "", group), n.digest("consent", c.successor()), c.consent)
+	}
+	return bytes.Equal(c.consent, make([]byte, 64))
+}
+
+// amended returns the network with an amendment that holds. That may be one which it has already.
+func (n *network) amended(sealed *pb.SealedAmendment) (*network, error) {
+	d := dec{rest: sealed.Amendment}
+	tag, number, since, m := d.byte(), d.uint(), d.uint(), d.motion()
+	if tag != 7 || number == 0 || number > uint64(len(n.editions)) {
+		return n, fmt.Errorf("edition %d does not follow", number)
+	}
+	old, digest, last, approvals := n.editions[number-1], n.motionDigest(m), -1, d.uint()
+	for range min(approvals, nodeCount) {
+		authority, signature := d.byte(), d.raw(64)
+		if authority <= last || !n.verify(old.keys[operatorName(authority)], digest, signature) {
+			return n, fmt.Errorf("the approval of operator %d is bad, or out of order", authority)
+		}
+		last = authority
+	}
+	if !d.whole() || approvals < 5 || since < max(2, old.since) {
+		return n, fmt.Errorf("it is malformed, has only %d approvals, or is from cycle %d", approvals, since)
+	}
+	seal, err := n.attested(sealed.Seal)
+	if err != nil || seal.slot != (slot{kindEnacted, 0, number}) || seal.root != enc(sealed.Amendment).leaf() {
+		return n, errors.Join(errors.New("the seal is not for it"), err)
+	}
+	if number < uint64(len(n.editions)) {
+		if !bytes.Equal(n.editions[number].amendment, sealed.Amendment) {
+			return n, fmt.Errorf("another amendment has made edition %d", number)
+		}
+		return n, nil
+	}
+	if n.enacting(digest) != nil {
+		return n, errors.New("its motion is in an earlier amendment")
+	}
+	ed, err := n.after(old, m, since)
+	if err != nil {
+		return n, err
+	}
+	ed.amendment = sealed.Amendment
+	next := *n
+	next.editions = append(slices.Clip(n.editions), ed)
+	return &next, nil
+}
+
+// enacting returns the edition that a motion made, or nil.
+func (n *network) enacting(digest hash) *edition {
+	if i := slices.IndexFunc(n.editions, func(ed *edition) bool { return ed.digest == digest }); i > 0 {
+		return n.editions[i]
+	}
+	return nil
+}
+
+// A roster says who holds the seats in an epoch, and by what change.
+type roster struct {
+	nodes  []genesisNode
+	change enc
+}
+
+func (n *network) epoch() uint64 { return uint64(len(n.rosters) - 1) }
+
+func (n *network) holder(node int) genesisNode { return n.rosters[n.epoch()].nodes[node] }
+
+// handedOver takes a handover from the decoder, and returns the network with it. That may be one which it has already.
+func (n *network) handedOver(d *dec) (*network, error) {
+	a, c := d.attestation(), d.change()
+	if err := n.holds(a, a.epoch, 5); err != nil {
+		return n, err
+	}
+	if d.bad || c.kind != replaceNode || a.slot != (slot{kindRoster, 0, a.epoch + 1}) || a.count != 1 || a.root != c.encode().leaf() || !n.consented(c) {
+		return n, errors.New("it is malformed, is not what was signed, or lacks consent")
+	}
+	if a.epoch < n.epoch() {
+		if !bytes.Equal(n.rosters[a.number].change, c.encode()) {
+			return n, fmt.Errorf("another handover has made epoch %d", a.number)
+		}
+		return n, nil
+	}
+	keys := map[string]bool{}
+	for _, r := range n.rosters {
+		for _, node := range r.nodes {
+			keys[string(node.Attest)], keys[string(node.Vote)], keys[string(node.Link)] = true, true, true
+		}
+	}
+	for _, key := range [][]byte{c.heir.Attest, c.heir.Vote, c.heir.Link} {
+		if keys[string(key)] {
+			return n, errors.New("a key is not new")
+		}
+		keys[string(key)] = true
+	}
+	nodes, next := slices.Clone(n.rosters[a.epoch].nodes), *n
+	nodes[c.number] = c.heir
+	next.rosters = append(slices.Clip(n.rosters), roster{nodes, c.encode()})
+	return &next, nil
+}
+
+// A conclusion says how an obligation ended.
+type conclusion struct {
+	terms  *pb.Obligation
+	cycle  uint64
+	reason string
+}
+
+func (d *dec) conclusion() conclusion {
+	terms := &pb.Obligation{TradeDate: uint32(d.uint()), Buyer: d.text(), Seller: d.text(), TradeId: d.text(), Isin: d.text(), Quantity: d.uint(), Cash: d.uint()}
+	return conclusion{terms, d.uint(), d.text()}
+}
+
+// statedBy reports whether an attestation's statement is of this conclusion.
+func (c conclusion) statedBy(a attestation) bool {
+	return a.slot == slot{kindConclusion, 0, c.cycle} && a.count == 0 && a.root == obligationTerms(c.terms).uint(c.cycle).text(c.reason).leaf()
+}
+
+// testified verifies a testimony by the genesis alone, and returns its conclusion and the digest of its commit.
+func (n *network) testified(testimony []byte) (c conclusion, digest hash, err error) {
+	rest, ok := bytes.CutPrefix(testimony, []byte("korvane testimony 1\n"))
+	d := &dec{rest: rest}
+	c = d.conclusion()
+	word := d.attestation()
+	var p proposal
+	digest = n.digest("proposal", d.span(func() { p = d.proposal() }))
+	certificate := &pb.Proof{Attestation: d.span(func() { d.attestation() }), Index: uint32(d.uint())}
+	certificate.Path = d.raw(32 * int(min(d.uint(), 64)))
+	genesis := *n
+	genesis.rosters = n.rosters[:1]
+	n = &genesis
+	for range min(d.uint(), 1024) {
+		if n, err = n.handedOver(d); err != nil {
+			return c, digest, err
+		}
+	}
+	if !ok || !d.whole() || !c.statedBy(word) || p.cycle != c.cycle {
+		return c, digest, errors.New("it is malformed, or its parts do not belong together")
+	}
+	_, err = n.provesVerdict(certificate, digest[:], commit)
+	return c, digest, errors.Join(err, n.holds(word, word.epoch, 5))
+}

@@ -1,0 +1,214 @@
+package main
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+)
+
+// A mark says that by some time a number had been reached.
+type mark struct {
+	at    int64
+	value uint64
+}
+
+// reachedBy returns the last value before a time, of marks that rise in both.
+func reachedBy(marks []mark, at int64) uint64 {
+	if i := sort.Search(len(marks), func(i int) bool { return marks[i].at >= at }); i > 0 {
+		return marks[i-1].value
+	}
+	return 0
+}
+
+func raise(marks []mark, at int64, value uint64) []mark {
+	if len(marks) > 0 && value <= marks[len(marks)-1].value {
+		return marks
+	}
+	return append(marks, mark{at, value})
+}
+
+// history takes the network from its genesis through every handover and amendment that any node has shown.
+func (j *judge) history() {
+	var err error
+	for x := range answered[*pb.GetHandoversRequest, *pb.GetHandoversResponse](j) {
+		for _, h := range x.r.Handovers {
+			d := &dec{rest: h}
+			j.net, err = j.net.handedOver(d)
+			j.hold(seatsByAmendment, "a handover holds, with consent, and is the only one to its epoch", err == nil && d.whole(), x.entry, err)
+		}
+	}
+	for x := range answered[*pb.GetAmendmentsRequest, *pb.GetAmendmentsResponse](j) {
+		for _, a := range x.r.Amendments {
+			j.net, err = j.net.amended(a)
+			j.hold(fiveOperators, "an amendment has five approvals and a seal, can be carried out, and is the only one to its edition", err == nil, x.entry, err)
+		}
+	}
+	for x := range answered[*pb.GetInfoRequest, *pb.GetInfoResponse](j) {
+		j.closed, j.committed = raise(j.closed, x.Got, x.r.ClosedCycle), raise(j.committed, x.Got, x.r.SettledCycle)
+	}
+}
+
+// newest returns the latest edition that can have been enacted by a time.
+func (j *judge) newest(at int64) *edition { return j.net.editionOf(j.net.open(at)) }
+
+// inForce returns the editions under which the council may have ordered something that was first sent at one
+// time and answered at another.
+func (j *judge) inForce(sent, got int64) []*edition {
+	return j.between(j.net.editionOf(reachedBy(j.closed, sent)+1).number, got)
+}
+
+// between returns the editions from a number to the latest that can have been enacted by a time.
+func (j *judge) between(least int, got int64) []*edition {
+	most := j.newest(got).number
+	return j.net.editions[min(least, most) : most+1]
+}
+
+// editionsShown holds what nodes say of editions and epochs against the history.
+func (j *judge) editionsShown() {
+	var enacted [][]byte
+	for _, ed := range j.net.editions {
+		for _, c := range ed.motion.changes {
+			j.saw(fiveOperators, "enacted: "+changeKinds[c.kind].name, true)
+			if c.kind == replaceNode {
+				enacted = append(enacted, c.encode())
+				j.saw(seatsByAmendment, "an authority replaced", groupOf(int(c.number)) == council)
+				j.saw(seatsByAmendment, "a replica replaced", groupOf(int(c.number)) != council)
+			}
+		}
+	}
+	for i, r := range j.net.rosters[1:] {
+		j.hold(seatsByAmendment, "handovers are the replacements that were enacted, in order", i < len(enacted) && bytes.Equal(r.change, enacted[i]), "epoch", i+1)
+	}
+	for x := range answered[*pb.GetAmendmentsRequest, *pb.GetAmendmentsResponse](j) {
+		j.hold(fiveOperators, "no edition is reached before its cut-off, or without an amendment", j.quiet == 0 || int(x.r.Edition) <= j.newest(x.Got).number, x.entry, x.r.Edition)
+		if j.atRest(x.entry) {
+			j.hold(fiveOperators, "in the end every authority has every amendment", int(x.r.Edition) == j.net.latest().number && (x.q.After >= x.r.Edition || len(x.r.Amendments) > 0), x.entry, x.r.Edition)
+		}
+	}
+	for x := range answered[*pb.GetHandoversRequest, *pb.GetHandoversResponse](j) {
+		if j.atRest(x.entry) {
+			j.hold(followsHandovers, "in the end every node has a handover for every replacement, and says so in its header",
+				int(x.q.After)+len(x.r.Handovers) == len(enacted) && x.Epoch == len(enacted), x.entry, len(x.r.Handovers), x.Epoch, "of", len(enacted))
+		}
+	}
+	for _, e := range j.notesOf(noteRetired) {
+		j.hold(retiredKeys, "a retired process stops", e.Text == "", e, e.Text)
+	}
+	for _, e := range j.notesOf(noteFreshSDK) {
+		j.hold(sdkEditions, "a client that has only the genesis finds a new member's obligation", slices.Contains([]string{"pending", "carried", "settled", "rejected"}, e.Text), e.Text)
+	}
+}
+
+// motions holds each motion's fate against the approvals that were sent for it.
+func (j *judge) motions() {
+	type votes struct {
+		motion
+		sent, counted map[int]bool
+		fifthCounted  int64
+	}
+	all := map[hash]*votes{}
+	for x := range sent[*pb.CastBallotRequest, *pb.CastBallotResponse](j) {
+		d := dec{rest: x.q.Ballot}
+		m, authority, signature := d.motion(), d.byte(), d.raw(64)
+		digest := j.net.motionDigest(m)
+		if all[digest] == nil {
+			all[digest] = &votes{motion: m, sent: map[int]bool{}, counted: map[int]bool{}}
+		}
+		v, counted := all[digest], x.r != nil && x.r.Refusal == nil
+		if !slices.ContainsFunc(j.between(int(x.q.Pass.GetEdition()), x.Got), func(ed *edition) bool { return j.net.verify(ed.keys[operatorName(authority)], digest, signature) }) {
+			j.hold(fiveOperators, "an approval by another's key, or a replaced one, is refused", !counted, x.entry, m.note, authority)
+			continue
+		}
+		if v.sent[authority] = true; counted {
+			if v.counted[authority] = true; len(v.counted) == 5 && v.fifthCounted == 0 {
+				v.fifthCounted = x.Got
+			}
+		}
+	}
+	for digest, v := range all {
+		ed := j.net.enacting(digest)
+		_, impossible := j.net.after(j.net.latest(), v.motion, j.net.latest().since+1)
+		switch {
+		case len(v.sent) < 5:
+			j.hold(fiveOperators, "four approvals do nothing", ed == nil, v.note)
+		case ed == nil && impossible != nil:
+			j.saw(fiveOperators, "five approvals of what cannot be carried out did nothing", true)
+		case v.fifthCounted != 0:
+			j.hold(fiveOperators, "a motion is enacted by the first cut after its fifth approval", ed != nil && ed.since-1 <= j.net.open(v.fifthCounted), v.note)
+		}
+	}
+	for x := range answered[*pb.GetMotionsRequest, *pb.GetMotionsResponse](j) {
+		for _, docket := range x.r.Dockets {
+			m := (&dec{rest: docket.Motion}).motion()
+			digest := j.net.motionDigest(m)
+			v, ed := all[digest], j.net.enacting(digest)
+			right := v != nil && !slices.ContainsFunc(groups[council], func(i int) bool { return docket.Approvers>>i&1 == 1 && !v.sent[i] })
+			switch docket.State {
+			case pb.Docket_STATE_ENACTED:
+				right = right && ed != nil && ed.since == docket.Cycle+1
+			case pb.Docket_STATE_LAPSED:
+				right = right && ed == nil && len(v.counted) < 5 && j.net.cutoff(docket.Cycle) >= m.lapses*1000
+				j.saw(fiveOperators, "a docket that had lapsed", true)
+			case pb.Docket_STATE_VOID:
+				right = right && ed == nil
+			default:
+				right = right && !(j.atRest(x.entry) && (ed != nil || m.lapses*1000 < j.net.cutoff(reachedBy(j.closed, j.quiet))-2*longestCycle.Microseconds()))
+			}
+			j.hold(fiveOperators, "a docket has only approvals that were given, and the motion's true fate", right, x.entry, m.note, docket.Approvers, docket.State, docket.Cycle)
+		}
+	}
+}
+
+// A pause in settlement lasts from the cut that halts to the cut that resumes.
+type pause struct{ from, to uint64 }
+
+func (j *judge) halts() (pauses []pause) {
+	for i, ed := range j.net.editions[1:] {
+		if was := j.net.editions[i].halted; ed.halted && !was {
+			pauses = append(pauses, pause{ed.since - 1, 1 << 32})
+		} else if was && !ed.halted {
+			pauses[len(pauses)-1].to = ed.since - 1
+		}
+	}
+	return pauses
+}
+
+func (j *judge) duringHalts() {
+	for _, p := range j.halts() {
+		resumed := j.net.cutoff(p.to)
+		for x := range answered[*pb.GetCycleRequest, *pb.GetCycleResponse](j) {
+			if x.q.Cycle >= p.from && x.Got < resumed && x.r.State != pb.GetCycleResponse_STATE_OPEN {
+				j.hold(haltsHold, "a cycle that closes in a halt has no attempt before its end", len(x.r.Attempts) == 0, x.entry, "cycle", x.q.Cycle, p)
+			}
+		}
+		j.hold(haltsHold, "no node has settled a halted cycle before the halt's end", reachedBy(j.committed, resumed) < p.from, p)
+	}
+}
+
+// barredRows holds the answer to each order and request against the editions that it can have met.
+func (j *judge) barredRows() {
+	for _, known := range []map[hash]*outcome{j.orders, j.requests} {
+		for digest, o := range known {
+			editions := j.inForce(o.firstSent, o.answered)
+			bar := func(ed *edition) string { return ed.barsRequest(o.request) }
+			if o.order != nil {
+				// A ledger takes an amendment before the commit of the cycle whose cut enacted it.
+				editions = j.between(j.net.editionOf(j.cycleAt(o.group, max(1, o.result.Version)-1)+1).number, o.answered)
+				bar = func(ed *edition) string { return ed.barsOrder(o.order) }
+			}
+			if o.reason() == "ID_REUSED" {
+				continue
+			}
+			j.hold(replacedKeys, "an order or request is answered only on a key that was good", slices.ContainsFunc(editions, func(ed *edition) bool {
+				return slices.ContainsFunc(o.signatures, func(s []byte) bool { return j.net.verify(j.net.key(ed, o.signer, o.group), digest, s) })
+			}), o.usedID, o.result)
+			j.hold(ownEdition, "an order or request is barred if, and only if, its edition says so", slices.ContainsFunc(editions, func(ed *edition) bool {
+				return bar(ed) == o.reason() || bar(ed) == "" && !isBar(o.reason())
+			}), o.order, o.request, o.result)
+			j.saw(ownEdition, "an order refused as "+o.reason(), isBar(o.reason()) && o.order != nil)
+			j.saw(ownEdition, "a request refused as "+o.reason(), isBar(o.reason()) && o.order == nil)
+		}
+	}
+}
