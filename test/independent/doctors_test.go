@@ -145,6 +145,7 @@ var doctorsOfChange = []doctor{
 	{"a seat changes hands without an amendment", seatsByAmendment, func(j *judge) {
 		alterAll(j, func(x amendmentsCall) { x.r.Amendments = nil })
 	}},
+	{"a handover does not wait for a ledger", oldRosterServes, func(j *judge) { j.notesOf(noteHandoverHeld)[0].Got = j.quiet }},
 	{"a retired node goes on", retiredKeys, func(j *judge) { j.entries = append(j.entries, &entry{Kind: noteRetired, Text: "it was still running"}) }},
 	{"the past is not attested again", pastProved, func(j *judge) {
 		alterAll(j, func(x cycleCall) {

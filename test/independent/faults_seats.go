@@ -19,8 +19,11 @@ import (
 var (
 	// seatFaults and basicWorkerFaults are in the short run too.
 	seatFaults = []fault{
-		{"an authority replaced", func(e *episode) { e.replace(pick(e.dice, groups[council])) }},
-		{"a replica replaced", func(e *episode) { e.replace(pick(e.dice, groups[pick(e.dice, ledgers)])) }},
+		{"an authority replaced", func(e *episode) { e.replace(pick(e.dice, groups[council]), nil) }},
+		{"a replica replaced", func(e *episode) { e.replace(pick(e.dice, groups[pick(e.dice, ledgers)]), nil) }},
+		{"a replacement enacted while a ledger is out", func(e *episode) {
+			e.replace(pick(e.dice, everyNode), some(e.dice, groups[pick(e.dice, ledgers)], 2))
+		}},
 	}
 	basicWorkerFaults = []fault{{"workers killed, paused and wiped", (*episode).workersOut}}
 	workerFaults      = append([]fault{
@@ -140,7 +143,8 @@ func (e *episode) moveShards() {
 }
 
 // replace gives a seat to new keys. The old holder may be dead, and any nodes may die in the middle of the handover.
-func (e *episode) replace(node int) {
+// The replicas in out are down until a while after the motion is enacted.
+func (e *episode) replace(node int, out []int) {
 	began, id, twist := now(), protocol.NodeID(node), e.dice.IntN(4)
 	heir, err := e.cluster.Nominate(id)
 	if err == nil {
@@ -161,8 +165,14 @@ func (e *episode) replace(node int) {
 		e.kill([]int{node})
 	}
 	retired := e.retirements[node].Load()
+	e.kill(out)
+	outage := entry{Kind: noteHandoverHeld, Sent: now(), Epoch: int(e.known().epoch())}
 	if e.err = errors.Join(e.err, e.await("a motion to replace a node", func(ctx context.Context) { e.enact(ctx, e.dice, c) })); e.err != nil {
 		return
+	}
+	if out != nil {
+		e.whileIntakeGoesOn(outage)
+		e.each("start", out, e.start)
 	}
 	if twist >= 2 {
 		pick(e.dice, []func([]int){e.kill, e.kill, e.pause, e.partition})(pick(e.dice, [][]int{e.any(), everyNode[1:]}))

@@ -272,6 +272,11 @@ func (j *judge) intakeUnderStress() {
 		}
 		j.hold(workersAway, "an authority whose worker is away settles a cycle that closes meanwhile", len(waiting) == 0, waiting, "from", note.Sent, "to", note.Got)
 	}
+	for _, note := range j.notesOf(noteHandoverHeld) {
+		j.hold(oldRosterServes, "obligations are acknowledged while a handover waits for a ledger", during(note), "from", note.Sent, "to", note.Got)
+		j.hold(oldRosterServes, "no node shows the next epoch until the ledger is back",
+			!slices.ContainsFunc(j.entries, func(e *entry) bool { return e.Got < note.Got && e.Epoch > note.Epoch }), "from", note.Sent, "to", note.Got)
+	}
 	for _, note := range j.notesOf(noteFlood) {
 		j.hold(overload, "others are acknowledged during a flood", during(note), "from", note.Sent, "to", note.Got)
 	}

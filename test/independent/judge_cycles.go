@@ -75,6 +75,7 @@ func (j *judge) attempts() bool {
 
 	j.cycles = []*cycleFacts{{}}
 	var previous hash
+	var epoch uint64
 	for number := uint64(1); number <= max(last, j.net.open(j.quiet)); number++ {
 		c := &cycleFacts{GetCycleResponse: committed[number]}
 		if !j.hold(cutoffCounts, "every cut-off makes a cycle", c.GetCycleResponse != nil, "cycle", number) {
@@ -93,6 +94,8 @@ func (j *judge) attempts() bool {
 			j.hold(pastProved, "in the end every certificate can be had again", j.provedAtRest[digest], "cycle", number, "attempt", a.Number)
 			c.proposal, _ = parseProposal(a.Proposal)
 			j.hold(digestBinds, "a proposal names the commit before it", c.proposal.previous == previous, "cycle", number, "attempt", a.Number)
+			j.hold(digestBinds, "proposals' epochs never fall", c.proposal.epoch >= epoch, "cycle", number, "attempt", a.Number)
+			epoch = c.proposal.epoch
 			if want == commit {
 				previous, c.digest = digest, digest
 			}

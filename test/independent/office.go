@@ -178,7 +178,7 @@ func (r *run) closeOffices(last uint64) error {
 	}
 	if err := r.await("previews and statements of long ago", func(ctx context.Context) {
 		for shard := range r.net.Shards {
-			pass := r.pass(thin[1], council)
+			pass := r.pass(rich[1], council)
 			batch, _ := r.insist(ctx, groups[council], 1, 1, &pb.GetLastBatchRequest{Pass: pass, Shard: shard}).(*pb.GetLastBatchResponse)
 			r.insist(ctx, groups[council], 7, 7, &pb.GetUnsettledRequest{Pass: pass, Shard: shard, From: &pb.Cursor{}, ToBatch: batch.GetBatch()})
 		}

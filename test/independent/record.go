@@ -20,24 +20,25 @@ import (
 
 // The kinds of entry that are not named after a call.
 const (
-	noteGenesis    = "genesis"     // Request is the genesis file, and Text says how the run was made.
-	noteEpisode    = "episode"     // The fault that Text names began.
-	noteFault      = "fault"       // Text says what was done to Nodes.
-	noteForgot     = "forgot"      // Between Sent and Got, Nodes got an old, empty or damaged disk. Text may limit that.
-	noteLedgerOut  = "ledger out"  // From Sent to Got a ledger had no quorum, and the council was left alone.
-	noteFlood      = "flood"       // From Sent to Got the member in Text flooded the authorities.
-	noteCrash      = "crash"       // A node ended by itself.
-	noteStall      = "stall"       // With every fault undone, the run gave up waiting for Text.
-	noteQuiet      = "quiet"       // Everything is answered and settled, so reads from here on are final.
-	sdkPositions   = "SDK"         // One ledger's half of a read through the SDK, by the reader in Stream.
-	sdkFeed        = "SDK feed"    // The next page of a member's feed through the SDK.
-	noteWorkersOut = "workers out" // From Sent to Got each of Nodes lacked a worker, and each shard had five holders.
-	noteRetired    = "retired"     // A process that had lost its seat stopped, unless Text says otherwise.
-	noteFreshSDK   = "fresh SDK"   // Text is the state that a new client got for a new member's acknowledged obligation.
-	noteTestimony  = "testimony"   // Bytes is what the SDK got for the trade id in Text.
-	noteExport     = "export"      // Code is the command's exit code, and Text its output.
-	noteAudit      = "audit"       // The same.
-	noteForgery    = "forgery"     // The same, of an audit with one bit changed.
+	noteGenesis      = "genesis"       // Request is the genesis file, and Text says how the run was made.
+	noteEpisode      = "episode"       // The fault that Text names began.
+	noteFault        = "fault"         // Text says what was done to Nodes.
+	noteForgot       = "forgot"        // Between Sent and Got, Nodes got an old, empty or damaged disk. Text may limit that.
+	noteLedgerOut    = "ledger out"    // From Sent to Got a ledger had no quorum, and the council was left alone.
+	noteFlood        = "flood"         // From Sent to Got the member in Text flooded the authorities.
+	noteCrash        = "crash"         // A node ended by itself.
+	noteStall        = "stall"         // With every fault undone, the run gave up waiting for Text.
+	noteQuiet        = "quiet"         // Everything is answered and settled, so reads from here on are final.
+	sdkPositions     = "SDK"           // One ledger's half of a read through the SDK, by the reader in Stream.
+	sdkFeed          = "SDK feed"      // The next page of a member's feed through the SDK.
+	noteWorkersOut   = "workers out"   // From Sent to Got each of Nodes lacked a worker, and each shard had five holders.
+	noteHandoverHeld = "handover held" // From Sent to Got a ledger had no quorum, and a replacement was enacted in Epoch.
+	noteRetired      = "retired"       // A process that had lost its seat stopped, unless Text says otherwise.
+	noteFreshSDK     = "fresh SDK"     // Text is the state that a new client got for a new member's acknowledged obligation.
+	noteTestimony    = "testimony"     // Bytes is what the SDK got for the trade id in Text.
+	noteExport       = "export"        // Code is the command's exit code, and Text its output.
+	noteAudit        = "audit"         // The same.
+	noteForgery      = "forgery"       // The same, of an audit with one bit changed.
 )
 
 // These say which of an authority's processes have forgotten, if not all.

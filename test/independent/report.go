@@ -38,6 +38,7 @@ const (
 	haltsHold
 	sdkEditions
 	seatsByAmendment
+	oldRosterServes
 	retiredKeys
 	pastProved
 	followsHandovers
@@ -86,6 +87,7 @@ var titles = [promiseEnd]string{
 	haltsHold:        "No attempt is made during a halt",
 	sdkEditions:      "The SDK believes no outdated refusal",
 	seatsByAmendment: "A seat changes hands only by amendment, and with consent",
+	oldRosterServes:  "The old roster serves until both ledgers have answered",
 	retiredKeys:      "A retired node stops",
 	pastProved:       "The present roster attests the past",
 	followsHandovers: "Every node follows every handover",
@@ -102,7 +104,7 @@ func (p promise) String() string {
 	if p < fiveOperators {
 		return fmt.Sprint(int(p))
 	}
-	return strings.Fields("G1 G2 G3 G4 G5 R1 R3 R4 R5 A1 A2 A3 B1 B2 B3 B4 P1 P2 P3")[p-fiveOperators]
+	return strings.Fields("G1 G2 G3 G4 G5 R1 R2 R3 R4 R5 A1 A2 A3 B1 B2 B3 B4 P1 P2 P3")[p-fiveOperators]
 }
 
 // A tally is one rule of a promise, or one situation that puts it to the test.
