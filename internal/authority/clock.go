@@ -9,6 +9,7 @@ import (
 
 	"korvane.example/korvane/internal/council"
 	"korvane.example/korvane/internal/group"
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/protocol"
 )
 
@@ -113,7 +114,7 @@ func (c *clock) run(ctx context.Context) error {
 		for _, s := range say {
 			c.node.SayToAll(s)
 		}
-		if !group.Sleep(ctx, min(group.RetryInterval, next.Sub(c.node.Now()))) {
+		if idle.For(ctx, min(group.RetryInterval, next.Sub(c.node.Now()))) != nil {
 			return nil
 		}
 	}

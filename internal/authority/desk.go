@@ -12,6 +12,7 @@ import (
 
 	"korvane.example/korvane/internal/group"
 	"korvane.example/korvane/internal/group/mesh"
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/internal/intake"
 	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/internal/serve"
@@ -121,7 +122,7 @@ func (d *desk) run(ctx context.Context) error {
 			}
 		}()
 		if !more {
-			group.Sleep(ctx, d.interval())
+			idle.For(ctx, d.interval())
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"korvane.example/korvane/internal/council"
 	"korvane.example/korvane/internal/feed"
 	"korvane.example/korvane/internal/group"
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/internal/intake"
 	"korvane.example/korvane/internal/serve"
 	"korvane.example/korvane/protocol"
@@ -56,7 +57,7 @@ func (d *desk) network() (net *protocol.Network) {
 func (s *feedService) turn(ctx context.Context, work func()) error {
 	for done := false; !done; {
 		for wait := s.untilLull(); wait > 0 && ctx.Err() == nil; wait = s.untilLull() {
-			group.Sleep(ctx, wait)
+			idle.For(ctx, wait)
 		}
 		if err := s.cores.Do(ctx, "", func() {
 			if done = s.untilLull() == 0 && ctx.Err() == nil; done {

@@ -9,6 +9,7 @@ import (
 	"korvane.example/korvane/internal/crew"
 	"korvane.example/korvane/internal/group"
 	"korvane.example/korvane/internal/group/mesh"
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol"
 )
@@ -55,7 +56,7 @@ func newForeman(a *authority) *foreman {
 	n.Links.Handle(TopicReport, n.FromOwn(func(msg []byte) { _, _ = f.hear(msg) })) // a bad one fails as a call too
 	n.Links.Serve(TopicReport, n.ForOwn(f.brief))
 	n.Go(func(ctx context.Context) error {
-		for f.review(); group.Sleep(ctx, group.RetryInterval); f.review() {
+		for f.review(); idle.For(ctx, group.RetryInterval) == nil; f.review() {
 		}
 		return nil
 	})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/group"
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/internal/intake"
 	"korvane.example/korvane/internal/serve"
 	"korvane.example/korvane/protocol"
@@ -109,7 +110,7 @@ func (w *witness) complain(what string) {
 func (w *witness) edition(ctx context.Context, edition uint32) (net *protocol.Network, reached bool) {
 	const pause = 2 * time.Millisecond
 	for waited := time.Duration(0); ; waited += pause {
-		if net = w.node.Net(); net.Edition >= edition || waited >= resendAfter/2 || !group.Sleep(ctx, pause) {
+		if net = w.node.Net(); net.Edition >= edition || waited >= resendAfter/2 || idle.For(ctx, pause) != nil {
 			return net, net.Edition >= edition
 		}
 	}

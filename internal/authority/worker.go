@@ -7,6 +7,7 @@ import (
 	"korvane.example/korvane/internal/crew"
 	"korvane.example/korvane/internal/group"
 	"korvane.example/korvane/internal/group/mesh"
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/internal/wire"
 )
 
@@ -28,7 +29,7 @@ func (a *authority) work(ctx context.Context) error {
 		if cancel(); err != nil {
 			// The council process cannot answer until it knows where this one is.
 			n.Links.Send(int(n.ID), mesh.Urgent, TopicReport, msg)
-			group.Sleep(ctx, group.RetryInterval/2)
+			idle.For(ctx, group.RetryInterval/2)
 			continue
 		}
 		briefing, err := wire.Parse(reply, crew.ReadBriefing)

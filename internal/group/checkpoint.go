@@ -14,6 +14,7 @@ import (
 
 	"korvane.example/korvane/internal/disk"
 	"korvane.example/korvane/internal/group/archive"
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol"
 )
@@ -136,7 +137,7 @@ func (c *checkpoints) take(ctx context.Context, next checkpoint, days days) {
 	leisure, hurry := context.WithCancel(context.Background())
 	c.hurry = hurry
 	c.saving.Go(func() {
-		Sleep(leisure, c.node.untilCalm())
+		idle.For(leisure, c.node.untilCalm())
 		if err := c.save(ctx, next, sealed, days); err != nil && ctx.Err() == nil {
 			c.node.Fatal(fmt.Errorf("saving a checkpoint of %s: %w", c.name, err))
 		}

@@ -11,6 +11,7 @@ import (
 
 	"korvane.example/korvane/internal/group/blob"
 	"korvane.example/korvane/internal/group/mesh"
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol"
 )
@@ -38,7 +39,7 @@ func (n *Node) AskAround(ctx context.Context, g protocol.Group, topic mesh.Topic
 	replies := make(chan []byte, len(peers))
 	// Once all have been asked, a peer that never answers may cost only so much more.
 	const lastChance = 20
-	for asked, answered, idle := 0, 0, 0; answered < len(peers) && idle < lastChance; {
+	for asked, answered, quiet := 0, 0, 0; answered < len(peers) && quiet < lastChance; {
 		if asked < len(peers) {
 			peer := peers[asked]
 			asked++
@@ -53,12 +54,12 @@ func (n *Node) AskAround(ctx context.Context, g protocol.Group, topic mesh.Topic
 				return
 			}
 		case <-time.After(patience):
-			idle++
+			quiet++
 		case <-ctx.Done():
 			return
 		}
 	}
-	Sleep(ctx, RetryInterval/4)
+	idle.For(ctx, RetryInterval/4)
 }
 
 // Blob returns a blob that a quorum of the group holds. If this node lacks it,

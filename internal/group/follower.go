@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"korvane.example/korvane/internal/group/ordering"
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/internal/tape"
 	"korvane.example/korvane/internal/wire"
@@ -126,7 +127,7 @@ func (f *Follower[M, Out]) run(ctx context.Context) error {
 		return err
 	}
 	for {
-		for f.resting.Load() && Sleep(ctx, RetryInterval) {
+		for f.resting.Load() && idle.For(ctx, RetryInterval) == nil {
 		}
 		block, err := f.node.log.Read(ctx, f.applied.Load()+1)
 		if pruned, ok := errors.AsType[ordering.PrunedError](err); ok {
@@ -179,7 +180,7 @@ func (f *Follower[M, Out]) days() (d days) {
 func (f *Follower[M, Out]) jump(ctx context.Context, height uint64) error {
 	c, err := f.obtain(ctx, height)
 	if errors.Is(err, errNoCheckpoint) {
-		Sleep(ctx, RetryInterval)
+		idle.For(ctx, RetryInterval)
 		return ctx.Err()
 	} else if err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/group/ordering"
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol"
@@ -272,7 +273,7 @@ func (in *Inbox) fetchItems(ctx context.Context, s protocol.Statement) error {
 	switch {
 	case len(blob) > maxBlob || outlines.Size() > n.longest():
 		n.Log.Error("a group has attested more than can be true", "slot", s.Slot, "bytes", outlines.Size())
-		Sleep(ctx, callTimeout)
+		idle.For(ctx, callTimeout)
 		return nil
 	case outlines.Size() <= maxInline && len(blob) <= maxInline:
 		items, _ := wire.Parse(blob, machine.ReadItems)
@@ -304,7 +305,7 @@ func (in *Inbox) fetchItems(ctx context.Context, s protocol.Statement) error {
 // taken, and asks the other group for the first shares that are missing.
 func (in *Inbox) repair(ctx context.Context) error {
 	n := in.node
-	for Sleep(ctx, RetryInterval) {
+	for idle.For(ctx, RetryInterval) == nil {
 		if !n.Ready() {
 			continue
 		}

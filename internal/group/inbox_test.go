@@ -11,6 +11,7 @@ import (
 	"korvane.example/korvane/internal/config"
 	"korvane.example/korvane/internal/group/mesh"
 	"korvane.example/korvane/internal/group/ordering"
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/internal/sim/cast"
 	"korvane.example/korvane/protocol"
@@ -111,7 +112,7 @@ func TestEntryOrderedBeforeItsTurnIsOrderedAgain(t *testing.T) {
 		return machine.Bulletin{Statement: protocol.TreeOf(items).Statement(slot), Items: items}
 	}
 	for _, in := range inboxes {
-		for !in.node.Ready() && Sleep(ctx, time.Millisecond) {
+		for !in.node.Ready() && idle.For(ctx, time.Millisecond) == nil {
 		}
 	}
 	check(inboxes[0].node.log.Submit(c.Entry(instruction(2)), true))

@@ -370,18 +370,6 @@ func (l logLinks) Send(peer int, bulk bool, msg []byte) {
 	l.Links.Send(l.address(peer), lane, TopicLog, msg)
 }
 
-// Sleep waits for d, and reports whether ctx is still alive.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
 // claim locks the data folder, and makes sure that it is this node's.
 func claim(c *config.Node) (io.Closer, error) {
 	if err := disk.MkdirAll(c.DataDir); err != nil {

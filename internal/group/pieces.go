@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/group/mesh"
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol"
@@ -79,7 +80,7 @@ func pull(ctx context.Context, peers []protocol.NodeID, pieces int, get func(ctx
 			for misses := 0; pieces > 0 && misses < maxMisses && ctx.Err() == nil; {
 				i, ok := h.next()
 				if !ok {
-					Sleep(ctx, piecePatience/20)
+					idle.For(ctx, piecePatience/20)
 					continue
 				}
 				call, cancel := context.WithTimeout(ctx, callTimeout/maxMisses)
@@ -90,7 +91,7 @@ func pull(ctx context.Context, peers []protocol.NodeID, pieces int, get func(ctx
 					misses = 0
 				} else {
 					misses++
-					Sleep(ctx, RetryInterval/2)
+					idle.For(ctx, RetryInterval/2)
 				}
 			}
 		})

@@ -14,6 +14,7 @@ import (
 	"korvane.example/korvane/internal/config"
 	"korvane.example/korvane/internal/group/mesh"
 	"korvane.example/korvane/internal/group/ordering"
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol"
@@ -91,7 +92,7 @@ func AwaitSeat(ctx context.Context, c *config.Node, log *slog.Logger) error {
 		if id := protocol.NodeID(turn % protocol.Nodes); config.Linked(c.ID, id) {
 			asking.Go(func() { enquire(ctx, c, id) })
 		}
-		if !Sleep(ctx, RetryInterval/2) {
+		if idle.For(ctx, RetryInterval/2) != nil {
 			return ctx.Err()
 		}
 	}
@@ -258,7 +259,7 @@ func (r *registrar) outgoing(epoch uint32) mesh.Peer {
 func (r *registrar) askAround(ctx context.Context) error {
 	// Other groups answer no calls, and a notice takes a connection, so theirs are read in one round of so many.
 	const rounds = 3
-	for turn := 0; Sleep(ctx, RetryInterval); turn++ {
+	for turn := 0; idle.For(ctx, RetryInterval) == nil; turn++ {
 		id := protocol.NodeID(turn % protocol.Nodes)
 		if r.ordering == nil && r.Links.Alive(int(r.ID)) {
 			id = r.ID
@@ -313,7 +314,7 @@ func (n *Node) HandOver(ctx context.Context, epoch uint32, change protocol.Repla
 // awaitEpoch waits until the node knows the roster that a block goes by.
 func (n *Node) awaitEpoch(ctx context.Context, epoch uint32) error {
 	for n.Net().Epoch() < epoch {
-		if !Sleep(ctx, RetryInterval/20) {
+		if idle.For(ctx, RetryInterval/20) != nil {
 			return ctx.Err()
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/group/archive"
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/protocol"
 )
 
@@ -58,7 +59,7 @@ func (c *checkpoints) scrubRetired(ctx context.Context) error {
 }
 
 func (c *checkpoints) untilScrub(ctx context.Context, wait time.Duration) bool {
-	for Sleep(ctx, wait) && !c.node.Ready() {
+	for idle.For(ctx, wait) == nil && !c.node.Ready() {
 		wait = firstScrub
 	}
 	return ctx.Err() == nil
@@ -72,7 +73,7 @@ func (c *checkpoints) scrubDay(ctx context.Context, contents archive.Contents, s
 			data, ok := n.stored(hash)
 			if read += len(data); read >= scrubBytesPerSecond/16 {
 				n.scrubbing.Lock()
-				Sleep(ctx, time.Duration(read)*time.Second/scrubBytesPerSecond)
+				idle.For(ctx, time.Duration(read)*time.Second/scrubBytesPerSecond)
 				n.scrubbing.Unlock()
 				read = 0
 			}

@@ -10,6 +10,7 @@ import (
 
 	"korvane.example/korvane/internal/group/mesh"
 	"korvane.example/korvane/internal/group/ordering"
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol"
 )
@@ -150,7 +151,7 @@ func (t *tail) run(ctx context.Context) error {
 		switch {
 		case err != nil:
 			next = 0
-			Sleep(ctx, RetryInterval/4)
+			idle.For(ctx, RetryInterval/4)
 		case len(reply.blocks) > 0:
 			next = reply.blocks[len(reply.blocks)-1].Height + 1
 		case next < max(reply.status.Base, 1):

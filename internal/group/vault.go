@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/group/blob"
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/protocol"
 )
 
@@ -97,7 +98,7 @@ func (n *Node) keepVault(ctx context.Context) error {
 	insist := func(what string, do func() error) {
 		for err := do(); err != nil && ctx.Err() == nil; err = do() {
 			n.Log.Error("cannot "+what+" the archive folder, and will try again", "folder", v.dir, "err", err)
-			Sleep(ctx, vaultRetry)
+			idle.For(ctx, vaultRetry)
 		}
 	}
 	if _, err := os.Stat(v.dir); !errors.Is(err, os.ErrNotExist) {
@@ -111,7 +112,7 @@ func (n *Node) keepVault(ctx context.Context) error {
 		case before := <-v.retired:
 			insist("move history to", func() error {
 				moved, err := n.Blobs.Move(before, func(blobs ...[]byte) error {
-					Sleep(ctx, n.untilCalm())
+					idle.For(ctx, n.untilCalm())
 					return v.put(blobs...)
 				})
 				if moved > 0 {

@@ -7,6 +7,7 @@ import (
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/group"
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/internal/ledger"
 	"korvane.example/korvane/internal/serve"
 	"korvane.example/korvane/protocol"
@@ -39,7 +40,7 @@ func (s *statements) read(ctx context.Context, pass *pb.Pass, cycle uint64, work
 	if !ok {
 		return api.Error(protocol.NotAParty)
 	}
-	for until := time.Now().Add(readPatience); s.filed() < cycle; group.Sleep(ctx, readPatience/20) {
+	for until := time.Now().Add(readPatience); s.filed() < cycle; idle.For(ctx, readPatience/20) {
 		if time.Now().After(until) || ctx.Err() != nil {
 			return api.Error(protocol.NotReady)
 		}

@@ -10,6 +10,7 @@ import (
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/internal/group"
+	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/internal/tape"
 	"korvane.example/korvane/protocol"
 )
@@ -62,7 +63,7 @@ func (h *history) SignTape(ctx context.Context, request *pb.SignTapeRequest) (*p
 	if request.Frames != nil {
 		ctx, cancel := context.WithTimeout(ctx, tapePatience)
 		defer cancel()
-		for t.Head().Frames < *request.Frames && group.Sleep(ctx, group.RetryInterval/10) {
+		for t.Head().Frames < *request.Frames && idle.For(ctx, group.RetryInterval/10) == nil {
 		}
 		head, reached = t.HeadAt(*request.Frames)
 	}
