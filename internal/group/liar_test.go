@@ -13,12 +13,19 @@ import (
 )
 
 // lonely returns the inbox for ReserveLedger's receipts of an authority that has no peers.
-func lonely(t *testing.T, c *cast.Cast) *Inbox {
+func lonely(t *testing.T, c *cast.Cast) *Inbox { return linked(t, c, nowhere()) }
+
+func nowhere() Network {
+	return logWires{self: protocol.Council.Node(0), queues: new([protocol.Nodes]chan wired)}
+}
+
+// linked is the same on other links. They cannot be changed later, as the log uses them from the start.
+func linked(t *testing.T, c *cast.Cast, links Network) *Inbox {
 	id := protocol.Council.Node(0)
 	seed := sha256.Sum256([]byte(id.String() + " vote"))
 	n, err := Open(Options{
 		Config: &config.Node{ID: id, Network: c.Net, DataDir: t.TempDir(), Keys: config.Keys{Vote: ed25519.NewKeyFromSeed(seed[:])}},
-		Log:    slog.New(slog.DiscardHandler), Links: logWires{self: id, queues: new([protocol.Nodes]chan wired)}, Fatal: func(err error) { t.Error(err) },
+		Log:    slog.New(slog.DiscardHandler), Links: links, Fatal: func(err error) { t.Error(err) },
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -48,16 +48,16 @@ func TestAReceiptLongerThanAnyMessageArrivesDespiteLiars(t *testing.T) {
 	records, items := machine.Memory{}, [][]byte{{1}, noise(mesh.MaxMessage + 1)}
 	b := machine.Issue(records, protocol.Slot{Kind: protocol.Receipt, Stream: uint16(g), Number: 1}, items)
 	c := cast.Sized(1000, 1000)
-	in := lonely(t, c)
 	replica := &Node{Group: g, records: map[protocol.Slot]machine.Records{streamOf(b.Statement.Slot): records}}
 	replica.ready.Store(true)
-	n := in.node
-	n.Links = unreliable{n.Links, func(topic mesh.Topic, request []byte) ([]byte, error) {
+	asker := int(protocol.Council.Node(0))
+	in := linked(t, c, unreliable{nowhere(), func(topic mesh.Topic, request []byte) ([]byte, error) {
 		if topic == TopicItems {
-			return replica.serveItems(int(n.ID), request)
+			return replica.serveItems(asker, request)
 		}
-		return replica.servePiece(int(n.ID), request)
-	}, g.Node(0)}
+		return replica.servePiece(asker, request)
+	}, g.Node(0)})
+	n := in.node
 	n.ready.Store(false) // It has no key to sign with.
 
 	if err := in.fetchItems(t.Context(), b.Statement); err != nil {
