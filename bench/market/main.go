@@ -24,7 +24,7 @@ const window = 5
 
 func main() {
 	debug.SetGCPercent(20)
-	err := errors.New("usage: market workload [flags] DIR | market waits WORKLOAD RECORD FROM-TO...")
+	err := errors.New("usage: market workload [flags] DIR | market waits WORKLOAD RECORD FROM-TO [FROM-TO ...]")
 	if args := os.Args[1:]; len(args) > 1 && args[0] == "workload" {
 		err = makeWorkload(args[1:])
 	} else if len(args) > 2 && args[0] == "waits" {

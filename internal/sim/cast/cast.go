@@ -166,13 +166,6 @@ func (c *Cast) Request(q protocol.Request) protocol.Request {
 	return q
 }
 
-// Account names a listed member's holding of a listed asset.
-func (c *Cast) Account(member, asset string) protocol.Account {
-	m, _ := c.Net.Member(member)
-	a, _ := c.Net.Asset(asset)
-	return protocol.AccountOf(m, a)
-}
-
 // FromMembers returns orders or requests as an entry of a log.
 func FromMembers[T interface{ Append([]byte) []byte }](values ...T) []byte {
 	var e machine.Entry
