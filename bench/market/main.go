@@ -36,17 +36,18 @@ func main() {
 	}
 }
 
-// makeWorkload generates the market, and ends it early: with retries of its oldest rows, and then with a rate
+// makeWorkload generates the market. It may end it early: with retries of its oldest rows, and then with a rate
 // that rises until the cluster cannot keep up.
 func makeWorkload(args []string) error {
 	o := generate.Defaults(generate.Brief)
 	o.Members, o.Securities = 6000, 100_000
 	flags := flag.NewFlagSet("workload", flag.ExitOnError)
 	flags.IntVar(&o.Obligations, "obligations", 30e6, "obligations in each cycle")
-	flags.IntVar(&o.Cycles, "cycles", 4, "cycles to generate")
+	flags.Float64Var(&o.Skew, "skew", 1.28, "Zipf exponent; this one nets 30 million obligations to 3 million legs")
+	flags.IntVar(&o.Cycles, "cycles", 3, "cycles to generate")
 	flags.Int64Var(&o.CycleMs, "cycle-ms", 300_000, "time between cut-offs")
 	flags.IntVar(&o.CarryCycles, "carry", 1, "further cycles in which an obligation is tried")
-	until := flags.Float64("until", 1020, "second at which the generated pace ends")
+	until := flags.Float64("until", math.Inf(1), "second at which the generated pace ends, if before the last cut-off")
 	retries := flags.Int("retries", 0, "how many of the oldest rows are then sent again, at 10,000 a second")
 	from := flags.Float64("from", 0, "rows a second at the start of the ramp that follows")
 	to := flags.Float64("to", 0, "rows a second at its end")
@@ -57,6 +58,13 @@ func makeWorkload(args []string) error {
 		return err
 	}
 
+	// Rows that missed the last cut-off would keep the cluster for another whole cycle, so that cycle is 1% quicker.
+	if lastMs := float64(int64(o.Cycles-1) * o.CycleMs); math.IsInf(*until, 1) {
+		for i := range w.Trades {
+			w.Trades[i].AtMs -= math.Ceil(max(w.Trades[i].AtMs-lastMs, 0) / 100)
+		}
+		*until = (lastMs + float64(o.CycleMs)) / 1000
+	}
 	endMs := *until * 1000
 	kept := sort.Search(len(w.Trades), func(i int) bool { return w.Trades[i].AtMs >= endMs })
 	rows := kept + *retries + int((*from+*to)/2**seconds)

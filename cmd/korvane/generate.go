@@ -40,7 +40,8 @@ Faults, for a local cluster:
              about 35 gaps to meet every kind`,
 		Example: `  korvane generate --workload hour
   korvane generate --workload day --cycles 288 --cycle-ms 2000 --seed 7
-  korvane generate --workload storm --shape messy --obligations 5000 --cycles 60 --cycle-ms 2000 --faults random`,
+  korvane generate --workload storm --shape messy --obligations 5000 --cycles 60 --cycle-ms 2000 --faults random
+  korvane generate --workload market --members 6000 --securities 100000 --obligations 30000000 --cycles 3 --cycle-ms 300000 --carry 1 --skew 1.28`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if !cmd.Flags().Changed("short") {
@@ -72,6 +73,7 @@ Faults, for a local cluster:
 	flags.IntVar(&o.CarryCycles, "carry", o.CarryCycles, "further cycles in which an obligation is tried before it is rejected")
 	flags.StringVar(&o.Exclusion, "exclusion", o.Exclusion, "what a shortfall leaves out: obligation or member")
 	flags.Float64Var(&o.Short, "short", o.Short, "share of obligations short; unless given, 0 for cascade, dealer, tight and gridlock")
+	flags.Float64Var(&o.Skew, "skew", o.Skew, "Zipf exponent of members and securities; lower gives more legs")
 	flags.Uint64Var(&o.Seed, "seed", o.Seed, "seed of all random choices")
 	flags.StringVar((*string)(&o.Faults), "faults", string(o.Faults), "fault schedule: none, cutoff or random")
 	flags.Int64Var(&o.FaultGapMs, "fault-gap-ms", 0, "usual time from one random fault to the next (default one cycle)")

@@ -57,6 +57,7 @@ type Options struct {
 	CarryCycles int
 	Exclusion   string
 	Short       float64 // The share of each cycle's new obligations that is staged to fail, from 0 to 0.5.
+	Skew        float64 // The Zipf exponent of members and securities. The lower, the more legs.
 	Seed        uint64
 	Faults      Faults
 	FaultGapMs  int64 // The mean time from one random fault to the next, or 0 for one cycle.
@@ -65,10 +66,11 @@ type Options struct {
 }
 
 // Defaults returns twelve cycles of the brief's size. Shapes that are about one kind of shortfall get no others.
+// The skew is such that the brief's 40,000 obligations net to the brief's 12,000 legs.
 func Defaults(shape Shape) Options {
 	o := Options{
 		Shape: shape, Members: 600, Securities: 3000, Obligations: 40000, Cycles: 12, CycleMs: 5000,
-		CarryCycles: 3, Exclusion: workload.ExcludeObligation, Seed: 1, Faults: NoFaults,
+		CarryCycles: 3, Exclusion: workload.ExcludeObligation, Skew: 1.37, Seed: 1, Faults: NoFaults,
 	}
 	if shape == Brief || shape == Margin || shape == Messy {
 		o.Short = 0.03
@@ -96,6 +98,8 @@ func (o Options) validate() error {
 		return errors.New("carry must be from 0 to 1000 cycles")
 	case !(o.Short >= 0 && o.Short <= 0.5):
 		return errors.New("the share short must be from 0 to 0.5")
+	case !(o.Skew >= 0 && o.Skew <= 2):
+		return errors.New("the skew must be from 0 to 2")
 	case o.FaultGapMs != 0 && o.FaultGapMs < 10:
 		return errors.New("the gap between faults must be at least 10 ms")
 	}

@@ -10,10 +10,6 @@ import (
 )
 
 const (
-	// skew is the Zipf exponent of members and securities. It is set so that the brief's 40,000 obligations net
-	// to the brief's 12,000 legs.
-	skew = 1.37
-
 	// The last tenth of a cycle gets a fifth of its rows.
 	burstTime, burstRows = 0.1, 0.2
 
@@ -82,7 +78,7 @@ func newMarket(o Options, w *workload.Workload) *market {
 		m.cashless = max(1, o.Members/100)
 		m.traders -= m.cashless
 	}
-	m.memberOdds, m.securityOdds = zipf(m.traders), zipf(o.Securities)
+	m.memberOdds, m.securityOdds = zipf(m.traders, o.Skew), zipf(o.Securities, o.Skew)
 	for range o.Securities + 1 {
 		m.prices = append(m.prices, 8000+m.random.Int64N(4000))
 	}
@@ -97,7 +93,7 @@ type odds struct {
 	step  float64
 }
 
-func zipf(n int) *odds {
+func zipf(n int, skew float64) *odds {
 	o, sum := &odds{sums: make([]float64, n), guide: make([]int32, 1<<12)}, 0.0
 	for i := range o.sums {
 		sum += math.Pow(float64(i+1), -skew)
