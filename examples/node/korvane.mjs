@@ -1,140 +1,171 @@
-// As much of docs/PROTOCOL.md as it takes to sign an obligation and verify what comes back.
-// It needs Node.js 20, and no packages. It knows only the nodes in the genesis (epoch 0).
-import { createHash, createPrivateKey, createPublicKey, sign, verify } from "node:crypto";
-import { once } from "node:events";
-import { request } from "node:http";
-import { json } from "node:stream/consumers";
-import { connect } from "node:tls";
+// The part of docs/PROTOCOL.md that a member needs to sign an obligation and to check what the council says of it.
+// The headings are that page's. It needs Node.js 20, and no package.
+import { createHash, createPrivateKey, createPublicKey, sign, verify } from 'node:crypto';
 
-const join = (...parts) => Buffer.concat(parts);
-const byte = (n) => Buffer.from([n]);
-const hex = (digits) => Buffer.from(digits, "hex");
-const H = (...parts) => createHash("sha256").update(join(...parts)).digest();
-const text = (s) => join(uint(Buffer.byteLength(s)), Buffer.from(s));
+const AUTHORITIES = 7, QUORUM = 5;
+const ANSWERS = 1, INSTRUCTION = 2, NEW_ROSTER = 11; // Kinds of statement.
+export const COMMIT = 1;
 
-function uint(value) {
-  const n = BigInt(value);
-  return n < 128n ? byte(Number(n)) : join(byte(Number(n & 127n) | 128), uint(n >> 7n));
+function require(truth, what) {
+  if (!truth) throw new Error(what);
 }
 
-function need(condition, what) {
-  if (!condition) throw new Error(what);
+// Encoding
+
+export const hex = (digits) => Buffer.from(digits, 'hex');
+const join = (...parts) => Buffer.concat(parts);
+const byte = (n) => Buffer.of(n);
+const text = (s) => join(uint(Buffer.byteLength(s)), Buffer.from(s));
+const H = (...parts) => createHash('sha256').update(join(...parts)).digest();
+
+export function uint(value) {
+  let n = BigInt(value);
+  require(n >= 0n && n < 1n << 64n, `${value} is out of range`);
+  const bytes = [];
+  for (; n > 127n; n >>= 7n) bytes.push(Number(n & 127n) | 128);
+  return Buffer.of(...bytes, Number(n));
 }
 
 class Reader {
-  constructor(bytes) {
-    this.rest = bytes;
-  }
+  at = 0;
+  constructor(bytes) { this.bytes = bytes; }
+  since(start) { return this.bytes.subarray(start, this.at); }
   take(n) {
-    need(this.rest.length >= n, "too few bytes");
-    const taken = this.rest.subarray(0, n);
-    this.rest = this.rest.subarray(n);
-    return taken;
+    require((this.at += n) <= this.bytes.length, 'the encoding ends too soon');
+    return this.since(this.at - n);
   }
+  byte() { return this.take(1)[0]; }
   uint() {
-    for (let n = 0n, shift = 0n; shift < 64n; shift += 7n) {
-      const b = this.take(1)[0];
+    const start = this.at;
+    let n = 0n;
+    for (let shift = 0n, more = true; more && shift < 64n; shift += 7n) {
+      const b = this.byte();
       n |= BigInt(b & 127) << shift;
-      if (b < 128 && (b > 0 || shift === 0n) && n < 1n << 64n) return n;
-      need(b >= 128, "a number is not in its shortest form");
+      more = b > 127;
     }
-    throw new Error("a number is too long");
+    require(uint(n).equals(this.since(start)), 'a number is not in its shortest form');
+    return n;
   }
+  uint32() {
+    const n = this.uint();
+    require(n < 1n << 32n, 'a number is too large');
+    return Number(n);
+  }
+  text() { return this.take(this.uint32()).toString(); }
+  end() { require(this.at === this.bytes.length, 'bytes are left over'); }
 }
 
-// Node takes Ed25519 keys as DER, which is these prefixes and then the 32 bytes.
-const spki = (key) => hex("302a300506032b6570032100" + key);
-const publicKey = (key) => createPublicKey({ key: spki(key), format: "der", type: "spki" });
-export const privateKey = (seed) => createPrivateKey({ key: hex("302e020100300506032b657004220420" + seed), format: "der", type: "pkcs8" });
+// Signatures. Node.js takes a bare key only behind the DER that says it is Ed25519.
 
-const identity = (o) => join(uint(o.trade_date), text(o.buyer), text(o.seller), text(o.trade_id));
+export const privateKey = (seed) =>
+  createPrivateKey({ key: join(hex('302e020100300506032b657004220420'), seed), format: 'der', type: 'pkcs8' });
+export const publicKey = (key) =>
+  createPublicKey({ key: join(hex('302a300506032b6570032100'), hex(key)), format: 'der', type: 'spki' });
+
+// What members sign
+
+const identity = (o) => join(uint(o.tradeDate), text(o.buyer), text(o.seller), text(o.tradeId));
 const terms = (o) => join(identity(o), text(o.isin), uint(o.quantity), uint(o.cash));
+export const encode = (o) => join(terms(o), o.buyerSignature, o.sellerSignature);
 
+const keysOf = (node) => [node.attest_key, node.vote_key, node.link_key];
+
+// A Network is a genesis, and the handovers that have been learned since.
 export class Network {
   constructor(genesis) {
-    this.genesis = genesis;
-    const { name, authorities, titlenet, reserve } = genesis;
-    const keys = [...authorities, ...titlenet.replicas, ...reserve.replicas].map((n) => hex(n.attest_key + n.vote_key + n.link_key));
-    this.id = H(text("korvane/1/network"), text(name), ...keys, hex(titlenet.issuer_key + reserve.issuer_key));
+    const nodes = [...genesis.authorities, ...genesis.titlenet.replicas, ...genesis.reserve.replicas];
+    this.issuers = [genesis.titlenet.issuer_key, genesis.reserve.issuer_key];
+    this.id = H(text('korvane/1/network'), text(genesis.name), ...[...nodes.flatMap(keysOf), ...this.issuers].map(hex));
+    this.shards = genesis.shards;
+    this.rosters = [nodes];
+    for (const handover of genesis.handovers ?? []) this.learn(hex(handover));
   }
 
-  digest(label, ...body) {
-    return H(text("korvane/1/" + label), this.id, ...body);
-  }
+  get epoch() { return this.rosters.length - 1; }
+  get authorities() { return this.rosters.at(-1).slice(0, AUTHORITIES); }
 
-  signObligation(o, key) {
-    return sign(null, this.digest("obligation", terms(o)), key);
-  }
+  digest(label, ...body) { return H(text('korvane/1/' + label), this.id, ...body); }
+  shard(obligation) { return H(identity(obligation)).readUInt32BE() % this.shards; }
 
-  // A pass is for one authority, so that it cannot use the pass at the others.
+  // sign returns one party's signature of an obligation.
+  sign(obligation, key) { return sign(null, this.digest('obligation', terms(obligation)), key); }
+
+  // pass lets a member call one authority for the next minute.
   pass(member, key, authority) {
-    const expires = Date.now() + 60_000;
-    const signature = sign(null, this.digest("pass", text(member), byte(0), uint(expires), byte(authority + 1)), key);
-    return { member, expires_ms: String(expires), only: authority + 1, signature: signature.toString("base64") };
+    const expiresMs = Date.now() + 60_000, only = authority + 1;
+    const signature = sign(null, this.digest('pass', text(member), byte(0), uint(expiresMs), byte(only)), key);
+    return { member, expiresMs: String(expiresMs), only, signature };
   }
 
-  // Throws unless five authorities signed a statement of this kind whose tree has the item. Returns its stream.
-  verifyProof(kind, item, { attestation, index, path }) {
-    const r = new Reader(attestation);
-    const [itsKind, stream, , count, root] = [r.take(1)[0], r.uint(), r.uint(), Number(r.uint()), r.take(32)];
-    const signed = this.digest("statement", attestation.subarray(0, attestation.length - r.rest.length));
-    need(itsKind === kind && r.uint() === 0n, "the statement is of another kind or epoch");
-    const shares = r.uint();
+  // What nodes sign
+
+  // attested reads an attestation by the council, and returns its statement if it holds. It is held against
+  // the latest roster, whatever epoch it names, so that no retired key counts.
+  attested(r) {
+    const start = r.at;
+    const statement = { kind: r.byte(), stream: r.uint(), number: r.uint(), count: r.uint32(), root: r.take(32) };
+    const digest = this.digest('statement', r.since(start));
+    const epoch = r.uint32(), shares = r.uint32();
+    require(shares >= QUORUM, 'too few have signed');
     for (let i = 0, last = -1; i < shares; i++) {
-      const signer = r.take(1)[0];
-      need(last < signer && signer < 7, "the signers do not rise");
-      need(verify(null, signed, publicKey(this.genesis.authorities[signer].attest_key), r.take(64)), "a signature is bad");
+      const signer = r.byte();
+      require(last < signer && signer < AUTHORITIES, 'the signers are not authorities in rising order');
+      require(verify(null, digest, publicKey(this.authorities[signer].attest_key), r.take(64)), 'a signature is bad');
       last = signer;
     }
-    need(shares >= 5n && r.rest.length === 0, "it is not five signatures and no more bytes");
+    return { ...statement, epoch };
+  }
 
-    need(Number.isInteger(index) && 0 <= index && index < count, "the index is outside the tree");
-    const steps = new Reader(path);
+  // learn takes the handover that makes the next epoch.
+  learn(handover) {
+    const r = new Reader(handover), s = this.attested(r), start = r.at;
+    require(r.byte() === 14, 'a handover has some other change');
+    const seat = r.byte(), key = () => r.take(32).toString('hex');
+    const node = { attest_key: key(), vote_key: key(), link_key: key(), peer_address: r.text(), api_address: r.text() };
+    const asked = this.digest('consent', r.since(start + 1)), consent = r.take(64);
+    r.end();
+    require(s.kind === NEW_ROSTER && s.stream === 0n && s.epoch === this.epoch && s.number === BigInt(this.epoch + 1) &&
+      s.count === 1 && s.root.equals(H(byte(0), r.since(start))), 'the council did not sign this handover');
+    require(seat < AUTHORITIES ? consent.every((b) => b === 0)
+      : verify(null, asked, publicKey(this.issuers[(seat - AUTHORITIES) >> 2]), consent), 'the consent is bad');
+    const used = new Set(this.rosters.flat().flatMap(keysOf));
+    require(keysOf(node).every((k) => !used.has(k) && used.add(k)), 'a key is not new');
+    this.rosters.push(this.rosters.at(-1).with(seat, node));
+  }
+
+  // prove returns the statement of whose tree the item is a leaf.
+  prove(item, { attestation, index, path }) {
+    const r = new Reader(attestation), statement = this.attested(r), steps = new Reader(path);
+    r.end();
+    require(Number.isInteger(index) && 0 <= index && index < statement.count, 'the index is outside the tree');
     let h = H(byte(0), item);
-    for (let i = index, n = count; n > 1; i = Math.floor(i / 2), n = Math.ceil(n / 2)) {
-      if (i % 2 === 1) h = H(byte(1), steps.take(32), h);
+    for (let i = index, n = statement.count; n > 1; i >>>= 1, n = Math.ceil(n / 2)) {
+      if (i % 2) h = H(byte(1), steps.take(32), h);
       else if (i + 1 < n) h = H(byte(1), h, steps.take(32));
     }
-    need(steps.rest.length === 0 && h.equals(root), "the path does not lead to the root");
-    return stream;
+    steps.end();
+    require(h.equals(statement.root), 'the path does not lead to the root');
+    return statement;
   }
 
-  verifyAnswer(o, buyerSignature, sellerSignature, { reason, cycle, differs }, proof) {
-    const item = join(terms(o), buyerSignature, sellerSignature, text(reason), uint(cycle), byte(differs));
-    const shard = H(identity(o)).readUInt32BE() % this.genesis.shards;
-    need(this.verifyProof(1, item, proof) === BigInt(shard), "it is from another shard");
+  // checkAnswer throws unless the council gave this answer to the encoded obligation, in that shard.
+  checkAnswer(encoded, shard, { reason, cycle, differs }, proof) {
+    const { kind, stream } = this.prove(join(encoded, text(reason), uint(cycle), byte(differs)), proof);
+    require(kind === ANSWERS && stream === BigInt(shard), "that is no answer of the obligation's shard");
   }
 
-  verifyCertificate(digest, verdict, proof) {
-    need([1n, 2n].includes(this.verifyProof(2, join(byte(3), digest, byte(verdict)), proof)), "it is for no ledger");
+  // checkCertificate throws unless the council gave this verdict on the digest.
+  checkCertificate(digest, verdict, proof) {
+    const { kind, stream } = this.prove(join(byte(3), digest, byte(verdict)), proof);
+    require(kind === INSTRUCTION && (stream === 1n || stream === 2n), 'that is no instruction to a ledger');
   }
 
-  // Returns the digest of a proposal, which must be for this cycle.
-  proposalDigest(proposal, cycle) {
-    const r = new Reader(proposal);
-    r.uint();
-    need(r.uint() === BigInt(cycle), "the proposal is for another cycle");
-    return this.digest("proposal", proposal);
-  }
-
-  // Calls one authority, once it has shown its link key. Any part of the response may be false.
-  async call(authority, method, message) {
-    const { api_address, link_key } = this.genesis.authorities[authority];
-    const { hostname, port } = new URL("tls://" + api_address);
-    const socket = connect({ host: hostname, port, minVersion: "TLSv1.3", rejectUnauthorized: false });
-    const deadline = setTimeout(() => socket.destroy(new Error("it is silent")), 5000);
-    try {
-      await once(socket, "secureConnect");
-      need(socket.getPeerX509Certificate().publicKey.equals(publicKey(link_key)), "it is not that authority");
-      const headers = { "content-type": "application/json" };
-      const sent = request({ createConnection: () => socket, method: "POST", path: "/korvane.v1.ClearingService/" + method, headers });
-      const [response] = await once(sent.end(JSON.stringify(message)), "response");
-      const body = await json(response);
-      need(response.statusCode === 200, body.message);
-      return body;
-    } finally {
-      clearTimeout(deadline);
-      socket.destroy();
-    }
+  // checkCommit throws unless the encoded proposal committed the cycle, and returns its digest.
+  checkCommit(cycle, proposal, proof) {
+    const r = new Reader(proposal), digest = this.digest('proposal', proposal);
+    r.uint32();
+    require(r.uint() === BigInt(cycle), 'the proposal is of another cycle');
+    this.checkCertificate(digest, COMMIT, proof);
+    return digest;
   }
 }

@@ -1,69 +1,106 @@
-// Signs one trade for both its parties, submits it, and verifies its acknowledgement and the
-// certificate of the cycle that settles it. In real life each party signs on its own machine.
-//
-//	node settle.mjs GENESIS BUYER BUYER_KEY_FILE SELLER SELLER_KEY_FILE TRADE_ID ISIN QUANTITY CENTS
-import { readFileSync } from "node:fs";
-import { setTimeout as sleep } from "node:timers/promises";
-import { Network, privateKey } from "./korvane.mjs";
+// Signs an obligation for both its parties, submits it, and verifies its acknowledgement and its cycle's certificate.
+import { once } from 'node:events';
+import { readFileSync } from 'node:fs';
+import { request } from 'node:https';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { connect } from 'node:tls';
+import { encode, hex, Network, privateKey, publicKey } from './korvane.mjs';
 
 if (process.argv.length !== 11) {
-  console.error("usage: node settle.mjs GENESIS BUYER BUYER_KEY_FILE SELLER SELLER_KEY_FILE TRADE_ID ISIN QUANTITY CENTS");
+  console.error('usage: node settle.mjs GENESIS BUYER KEY_FILE SELLER KEY_FILE TRADE_ID ISIN QUANTITY CENTS');
   process.exit(2);
 }
-const [genesis, buyer, buyerFile, seller, sellerFile, trade_id, isin, quantity, cash] = process.argv.slice(2);
-const net = new Network(JSON.parse(readFileSync(genesis, "utf8")));
-const [buyerKey, sellerKey] = [buyerFile, sellerFile].map((file) => privateKey(readFileSync(file, "utf8").match(/seed = "(\w{64})"/)[1]));
-const bytes = (base64) => Buffer.from(base64 ?? "", "base64");
+const [genesis, buyer, buyerFile, seller, sellerFile, tradeId, isin, quantity, cash] = process.argv.slice(2);
+const network = new Network(JSON.parse(readFileSync(genesis)));
+const keyOf = (file) => privateKey(hex(readFileSync(file, 'utf8').match(/^seed = "(\w{64})"/m)[1]));
+const key = keyOf(buyerFile);
+const bytes = (base64 = '') => Buffer.from(base64, 'base64');
 
-// Asks the authorities in turn until so many give the same result. Read returns nothing for "not yet",
-// or else a result and how many must agree on it, which is one if it has verified a proof.
-async function ask(method, message, read) {
-  const said = new Map();
-  for (let turn = 0, failures = 0; failures < 700; turn++) {
-    const authority = turn % 7;
-    try {
-      const { result, agree } = read(await net.call(authority, method, { pass: net.pass(buyer, buyerKey, authority), ...message })) ?? {};
-      said.set(authority, JSON.stringify(result));
-      if ([...said.values()].filter((other) => other === said.get(authority)).length >= agree) return result;
-      failures = 0;
-    } catch (error) {
-      if (failures++ < 7) console.error(`authority ${authority}: ${error.message}`);
-    }
-    if (authority === 6) await sleep(250);
+// post sends JSON to an authority, once that has shown its link key, and returns its response and epoch.
+async function post(authority, method, message) {
+  const { api_address, link_key } = network.authorities[authority];
+  const url = new URL(`https://${api_address}/korvane.v1.${method}`), signal = AbortSignal.timeout(10_000);
+  const host = url.hostname.replace(/[[\]]/g, '');
+  const socket = connect({ host, port: url.port || 443, minVersion: 'TLSv1.3', rejectUnauthorized: false, signal });
+  try {
+    await once(socket, 'secureConnect');
+    if (!socket.getPeerX509Certificate().publicKey.equals(publicKey(link_key))) throw new Error('it shows the wrong key');
+    const headers = { 'Content-Type': 'application/json' };
+    const body = JSON.stringify(message, (_, v) => (v?.type === 'Buffer' ? Buffer.from(v).toString('base64') : v));
+    const [response] = await once(request(url, { method: 'POST', headers, createConnection: () => socket }).end(body), 'response');
+    const answer = JSON.parse(Buffer.concat(await response.toArray()));
+    if (response.statusCode !== 200) throw new Error(answer.message);
+    return [answer, Number(response.headers['korvane-epoch'] ?? 0)];
+  } finally {
+    socket.destroy();
   }
-  throw new Error(`no authority answers ${method}; the trade may have been saved, and running this again is safe`);
 }
 
-function fail(message) {
-  console.error(message);
+async function learnFrom(authority) {
+  const [{ handovers = [] }] = await post(authority, 'RosterService/GetHandovers', { after: network.epoch });
+  for (const handover of handovers) network.learn(bytes(handover));
+}
+
+// believe asks each authority in turn until three agree, or one has a proof. The judge reads a response and returns
+// { proved } or { said }, or nothing if it is too early. Whatever fails is only that authority's failure.
+async function believe(method, message, judge) {
+  let trouble;
+  for (let heard = Date.now(); Date.now() < heard + 120_000; await sleep(250)) {
+    const votes = new Map();
+    for (let authority = 0; authority < network.authorities.length; authority++) {
+      try {
+        const pass = network.pass(buyer, key, authority);
+        const [response, epoch] = await post(authority, `ClearingService/${method}`, { pass, ...message });
+        heard = Date.now();
+        if (epoch > network.epoch) {
+          const before = network.epoch;
+          await learnFrom(authority);
+          if (network.epoch > before) votes.clear();
+          continue;
+        }
+        const { proved, said } = judge(response) ?? {};
+        if (proved) return proved;
+        if (!said) continue;
+        const vote = JSON.stringify(said);
+        votes.set(vote, (votes.get(vote) ?? 0) + 1);
+        if (votes.get(vote) === 3) return said;
+      } catch (error) {
+        trouble = `authority/${authority}: ${error.message}`;
+      }
+    }
+  }
+  throw new Error(`no answer to ${method} (${trouble}). The trade may have been saved, and it is safe to run this again.`);
+}
+
+function refuse(words) {
+  console.error(words);
   process.exit(3);
 }
 
-const identity = { trade_date: Number(new Date().toISOString().slice(0, 10).replaceAll("-", "")), buyer, seller, trade_id };
-const trade = { ...identity, isin, quantity, cash };
-const signatures = [net.signObligation(trade, buyerKey), net.signObligation(trade, sellerKey)];
-const [buyer_signature, seller_signature] = signatures.map((s) => s.toString("base64"));
+for (const authority of network.authorities.keys()) await learnFrom(authority).catch(() => {});
 
-const answer = await ask("Submit", { obligations: [{ ...trade, buyer_signature, seller_signature }] }, ({ answers: [a], attestations }) => {
-  const result = { reason: a.refusal?.reason ?? "", cycle: a.cycle ?? "0", differs: a.differs ?? 0 };
-  if (a.attestation === undefined && result.reason) return { result, agree: 3 };
-  net.verifyAnswer(trade, ...signatures, result, { attestation: bytes(attestations[a.attestation]), index: a.index ?? 0, path: bytes(a.path) });
-  return { result, agree: 1 };
-});
-if (answer.reason) fail(`refused: ${answer.reason}`);
-console.log(`acknowledged for cycle ${answer.cycle}: five authorities' signatures hold`);
+const tradeDate = Number(new Date().toISOString().slice(0, 10).replaceAll('-', ''));
+const obligation = { tradeDate, buyer, seller, tradeId, isin, quantity, cash };
+obligation.buyerSignature = network.sign(obligation, key);
+obligation.sellerSignature = network.sign(obligation, keyOf(sellerFile)); // In real life, on the seller's own machine.
 
-const outcome = await ask("GetStatus", { identities: [identity] }, ({ statuses: [{ state, cycle, refusal }] }) => {
-  if (state === "STATE_SETTLED" || state === "STATE_REJECTED") return { result: { state, cycle, reason: refusal?.reason }, agree: 3 };
+const answer = await believe('Submit', { obligations: [obligation] }, ({ answers: [a], attestations }) => {
+  const { cycle = '0', differs = 0, index = 0 } = a, reason = a.forgotten ? 'FORGOTTEN' : a.refusal?.reason ?? '';
+  if (a.attestation === undefined) return reason && { said: { reason } };
+  const proof = { attestation: bytes(attestations[a.attestation]), index, path: bytes(a.path) };
+  network.checkAnswer(encode(obligation), network.shard(obligation), { reason, cycle, differs }, proof);
+  return { proved: { reason, cycle } };
 });
-if (outcome.state === "STATE_REJECTED") fail(`rejected in cycle ${outcome.cycle}: ${outcome.reason}`);
-console.log(`settled in cycle ${outcome.cycle}: three authorities agree`);
+if (answer.reason) refuse(`not acknowledged: ${answer.reason}`);
+console.log(`acknowledged for cycle ${answer.cycle}, and the proof holds`);
 
-const digest = await ask("GetCycle", { cycle: outcome.cycle }, ({ attempts = [] }) => {
-  const { proposal, certificate } = attempts.find((a) => a.verdict === "VERDICT_COMMIT") ?? {};
-  if (!certificate) return;
-  const digest = net.proposalDigest(bytes(proposal), outcome.cycle);
-  net.verifyCertificate(digest, 1, { attestation: bytes(certificate.attestation), index: certificate.index ?? 0, path: bytes(certificate.path) });
-  return { result: digest.toString("hex"), agree: 1 };
+const { state, cycle } = await believe('GetStatus', { identities: [{ tradeDate, buyer, seller, tradeId }] },
+  ({ statuses: [{ state, cycle }] }) => ['STATE_SETTLED', 'STATE_REJECTED'].includes(state) && { said: { state, cycle } });
+if (state === 'STATE_REJECTED') refuse(`rejected in cycle ${cycle}`);
+console.log(`settled in cycle ${cycle}, say three authorities`);
+
+const digest = await believe('GetCycle', { cycle }, ({ attempts }) => {
+  const { proposal, certificate: { attestation, index = 0, path } } = attempts.find((a) => a.verdict === 'VERDICT_COMMIT');
+  return { proved: network.checkCommit(cycle, bytes(proposal), { attestation: bytes(attestation), index, path: bytes(path) }) };
 });
-console.log(`committed as ${digest}: five authorities' signatures hold`);
+console.log(`cycle ${cycle} committed ${digest.toString('hex')}, and the certificate holds`);

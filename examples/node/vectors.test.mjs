@@ -1,27 +1,39 @@
-import assert from "node:assert/strict";
-import { createHash } from "node:crypto";
-import { readFileSync } from "node:fs";
-import { test } from "node:test";
-import { Network, privateKey } from "./korvane.mjs";
+import assert from 'node:assert/strict';
+import { createHash } from 'node:crypto';
+import { readFileSync } from 'node:fs';
+import { test } from 'node:test';
+import { encode, hex, Network, privateKey, uint } from './korvane.mjs';
 
-const vectors = JSON.parse(readFileSync(new URL("../../protocol/testdata/vectors.json", import.meta.url)));
-const net = new Network(vectors.genesis);
-const hex = (digits) => Buffer.from(digits, "hex");
-const proof = ({ attestation, index, path }) => ({ attestation: hex(attestation), index, path: hex(path.join("")) });
-const expect = (valid, verify) => (valid ? verify() : assert.throws(verify));
+const vectors = JSON.parse(readFileSync(new URL('../../protocol/testdata/vectors.json', import.meta.url)));
+const network = new Network(vectors.genesis);
+const keyOf = (name) => privateKey(createHash('sha256').update(name).digest());
+const proofOf = ({ attestation, index, path }) => ({ attestation: hex(attestation), index, path: hex(path.join('')) });
+const expect = (valid, check) => (valid ? check() : assert.throws(check));
 
-test("a signature", () => {
-  const [good] = vectors.obligations;
-  const key = privateKey(createHash("sha256").update(good.seller).digest("hex"));
-  assert.equal(net.signObligation(good, key).toString("hex"), good.encoding.slice(-128));
-});
+test('numbers', () => vectors.uints.forEach((v) => assert.deepEqual(uint(v.value), hex(v.encoding))));
 
-// The vectors give an answer's obligation only as bytes, and nearly all are about the first.
-for (const a of vectors.answers.filter((a) => a.obligation === vectors.obligations[0].encoding)) {
-  const signatures = [a.obligation.slice(-256, -128), a.obligation.slice(-128)].map(hex);
-  test("answer: " + a.name, () => expect(a.valid, () => net.verifyAnswer(vectors.obligations[0], ...signatures, a, proof(a.proof))));
+for (const v of vectors.obligations.filter((v) => !v.reason && !v.cancel)) {
+  test('obligation: ' + v.name, () => {
+    const o = { ...v, tradeDate: v.trade_date, tradeId: v.trade_id };
+    o.buyerSignature = network.sign(o, keyOf(o.buyer));
+    o.sellerSignature = network.sign(o, keyOf(o.seller));
+    assert.deepEqual(encode(o), hex(v.encoding));
+    assert.equal(network.shard(o), v.shard);
+  });
 }
 
-for (const c of vectors.certificates) {
-  test("certificate: " + c.name, () => expect(c.valid, () => net.verifyCertificate(hex(c.digest), c.verdict, proof(c.proof))));
+// Every answer is about the identity of the first obligation.
+for (const v of vectors.answers) {
+  test('answer: ' + v.name, () =>
+    expect(v.valid, () => network.checkAnswer(hex(v.obligation), vectors.obligations[0].shard, v, proofOf(v.proof))));
+}
+
+for (const v of vectors.certificates) {
+  test('certificate: ' + v.name, () => expect(v.valid, () => network.checkCertificate(hex(v.digest), v.verdict, proofOf(v.proof))));
+}
+
+// The example asks only for handovers that it lacks, and takes the council's word that a new key is sound.
+for (const v of vectors.handovers.filter((v) => !['the first again', 'a key of small order'].includes(v.name))) {
+  const later = new Network({ ...vectors.genesis, handovers: [vectors.first_handover] });
+  test('handover: ' + v.name, () => expect(v.valid, () => later.learn(hex(v.encoding))));
 }
