@@ -139,7 +139,11 @@ func methodOf(request proto.Message) string {
 
 // call asks one node once, and returns nil if that failed.
 func (c *caller) call(ctx context.Context, node int, request proto.Message) proto.Message {
-	return c.exchange(ctx, node, request).response
+	// A node that lags behind the pass's edition may leave single rows unanswered.
+	if e := c.exchange(ctx, node, request); !bytes.Contains(e.Response, []byte(`"NOT_READY"`)) {
+		return e.response
+	}
+	return nil
 }
 
 // exchange asks one node once, and returns what it has recorded.

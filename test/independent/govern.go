@@ -267,7 +267,7 @@ func mayChange(response proto.Message) bool {
 		}
 	}
 	return slices.ContainsFunc(refusals, func(r *pb.Refusal) bool {
-		return isBar(r.GetReason()) || slices.Contains([]string{"UNKNOWN_MEMBER", "UNKNOWN_SECURITY", "BAD_SIGNATURE"}, r.GetReason())
+		return isBar(r.GetReason()) || dated(r.GetReason())
 	})
 }
 

@@ -236,11 +236,16 @@ func (j *judge) wrongInItself(e *entry, row proto.Message, refusal *pb.Refusal, 
 	if refusal != nil {
 		j.hold(badInput, "a refusal has a reason and a sentence", refusal.Reason != "" && refusal.Message != "", e, refusal)
 	}
-	earned := earns(j.newest(e.Got))
+	earned, known := earns(j.newest(e.Got)), int(e.request.(interface{ GetPass() *pb.Pass }).GetPass().GetEdition())
+	if refusal.GetReason() == "NOT_READY" {
+		j.hold(sdkEditions, "a row is put off only for what an edition before the pass's would not know",
+			slices.ContainsFunc(j.net.editions[:min(known, len(j.net.editions))], func(ed *edition) bool { return dated(earns(ed)) }), e, row)
+		return true
+	}
 	if !atTheDoor(earned) && !atTheDoor(refusal.GetReason()) {
 		return false
 	}
-	editions := j.between(int(e.request.(interface{ GetPass() *pb.Pass }).GetPass().GetEdition()), e.Got)
+	editions := j.between(known, e.Got)
 	j.hold(badInput, "a bad row gets the reason of the first check that it fails, and no other row does", atTheDoor(refusal.GetReason()) &&
 		(refusal.Reason == earned || slices.ContainsFunc(editions, func(ed *edition) bool { return earns(ed) == refusal.Reason })), e, row, "got", refusal, "for", earned)
 	if earned == "BAD_SIGNATURE" {

@@ -146,6 +146,11 @@ func atTheDoor(reason string) bool {
 	}, reason)
 }
 
+// dated reports whether a reason is one that a later edition may not give.
+func dated(reason string) bool {
+	return reason == "UNKNOWN_MEMBER" || reason == "UNKNOWN_SECURITY" || reason == "BAD_SIGNATURE"
+}
+
 // The rest is the table of suspension and delisting in docs/GOVERNANCE.md.
 
 func isBar(reason string) bool { return reason == "MEMBER_SUSPENDED" || reason == "SECURITY_DELISTED" }
