@@ -71,7 +71,7 @@ func eventful(t *testing.T) *story.World {
 // file returns a tape as far as it has come, anchored by these signers or else by a quorum.
 func file(t *testing.T, w *story.World, name tape.Name, signers ...int) []byte {
 	head := w.Tapes[name].Head()
-	anchor := w.AttestIn(0, head.Anchor(name.Group), signers...) // The last authority's key is then a retired one.
+	anchor := w.AttestIn(0, head.Anchor(w.Net, name.Group), signers...) // The last authority's key is then a retired one.
 	anchor.Epoch = w.Net.Epoch()
 	data := bytes.NewBuffer(tape.Header(w.Net, anchor))
 	must(t, w.Tapes[name].Copy(data, head.Frames, w.Blob))
@@ -173,7 +173,7 @@ func TestAnExportMustBeWholeAndAnchored(t *testing.T) {
 		},
 		"a retired roster": func(t *testing.T, w *story.World) {
 			e, head := exportOf(t, w), w.Tapes[tape.Council].Head()
-			data := bytes.NewBuffer(tape.Header(w.Net, w.AttestIn(0, head.Anchor(protocol.Council), 0, 1, 2, 3, 6)))
+			data := bytes.NewBuffer(tape.Header(w.Net, w.AttestIn(0, head.Anchor(w.Net, protocol.Council), 0, 1, 2, 3, 6)))
 			must(t, w.Tapes[tape.Council].Copy(data, head.Frames, w.Blob))
 			e.put(tape.Council, data.Bytes())
 			e.fails(tape.Council, "had retired")
@@ -266,4 +266,22 @@ func TestWhatAQuorumShouldNotHaveSignedIsNamed(t *testing.T) {
 		w.Tapes[tape.Council].Record(1000, 1, []machine.Entry{{Attestation: w.Attest(w.Net.CutStatement(3), 0, 1, 2, 3)}}, nil)
 		exportOf(t, w).fails(tape.Council, "lacks a quorum")
 	})
+}
+
+// A rehearsal with the same name and keys has the same network id, and so the same signatures.
+func TestATapeCannotBeRelabelledForAnotherGenesis(t *testing.T) {
+	w := story.New(t)
+	w.Deposit("ada", "CASH", 1000)
+	w.Deposit("bob", "GILT", 100)
+	w.Trade("ada", "bob", "GILT", 10, 100)
+	w.Settle()
+	e, other := exportOf(t, w), w.Net.Genesis
+	other.TradeDays++
+	var err error
+	e.network, err = protocol.NewNetwork(other)
+	must(t, err)
+	for name := range w.Tapes {
+		e.put(name, bytes.Replace(file(t, w, name), w.Net.Hash[:], e.network.Hash[:], 1))
+	}
+	e.fails(tape.Shard(0), "not those that the anchor vouches for")
 }

@@ -35,7 +35,7 @@ func BenchmarkTrickle(b *testing.B) {
 		file, err := os.Create(filepath.Join(dir, name.File()))
 		must(b, err)
 		out := bufio.NewWriter(file)
-		out.Write(tape.Header(w.Net, w.Attest(t.Head().Anchor(name.Group))))
+		out.Write(tape.Header(w.Net, w.Attest(t.Head().Anchor(w.Net, name.Group))))
 		must(b, t.Copy(out, t.Head().Frames, func(hash protocol.Hash) ([]byte, error) { return blobs[hash], nil }))
 		must(b, out.Flush())
 		must(b, file.Close())

@@ -32,6 +32,26 @@ func (g *Gate) ForWatcher() *Gate {
 	return g
 }
 
+// Only makes the gate refuse all other callers before they take any room. A refusal
+// that came later would hold its place for as long as the caller did not read it.
+func (g *Gate) Only(admits func(caller string) bool) *Gate {
+	check := g.check
+	g.check = func(pass *pb.Pass) protocol.Reason {
+		fault := check(pass)
+		if fault == protocol.OK && !admits(pass.GetMember()) {
+			return protocol.NotAParty
+		}
+		return fault
+	}
+	return g
+}
+
+// IsOperator reports whether a caller is an authority's operator.
+func IsOperator(caller string) bool {
+	_, ok := protocol.OperatorOf(caller)
+	return ok
+}
+
 // Paced makes the gate let in less while calls are slow. That suits calls which
 // wait for this group's own work, and not for anybody else.
 func (g *Gate) Paced() *Gate {

@@ -29,7 +29,8 @@ type Tapes func(shard *uint32) *tape.Tape
 
 // History serves a node's tapes to those who run its group.
 func History(n *group.Node, tapes Tapes) korvanev1connect.HistoryServiceHandler {
-	return &history{n, tapes, NewGate(n, 2*protocol.Authorities*tapeCalls*minCost).Share(tapeCalls * minCost)}
+	runsGroup := func(caller string) bool { return IsOperator(caller) || caller == "" } // An issuer has no name.
+	return &history{n, tapes, NewGate(n, 2*protocol.Authorities*tapeCalls*minCost).Share(tapeCalls * minCost).Only(runsGroup)}
 }
 
 type history struct {
@@ -39,10 +40,6 @@ type history struct {
 }
 
 func (h *history) enter(ctx context.Context, pass *pb.Pass, shard *uint32) (t *tape.Tape, leave func(), err error) {
-	// The name is only claimed, but a member must not take up room even with a good pass.
-	if _, operator := protocol.OperatorOf(pass.GetMember()); !operator && pass.GetMember() != "" {
-		return nil, nil, api.Error(protocol.NotAParty)
-	}
 	if leave, err = h.gate.Enter(ctx, pass, 0, 0); err != nil {
 		return nil, nil, err
 	}
@@ -68,7 +65,7 @@ func (h *history) SignTape(ctx context.Context, request *pb.SignTapeRequest) (*p
 		head, reached = t.HeadAt(*request.Frames)
 	}
 	if reached {
-		if share, ok := h.node.Sign(head.Anchor(h.node.Group)); ok {
+		if share, ok := h.node.Sign(head.Anchor(h.node.Net(), h.node.Group)); ok {
 			return &pb.SignTapeResponse{Attestation: share.Append(nil)}, nil
 		}
 	}

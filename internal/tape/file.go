@@ -60,9 +60,11 @@ func (n Name) File() string {
 	return n.Machine + ".tape"
 }
 
-// Anchor returns the statement by which a group vouches for a tape up to this head.
-func (h Head) Anchor(g protocol.Group) protocol.Statement {
-	return protocol.Statement{Slot: protocol.Slot{Kind: protocol.Anchor, Stream: uint16(g), Number: h.Frames}, Root: h.Chain}
+// Anchor returns the statement by which a group vouches for a tape up to this head. It names
+// the genesis, because a signature names only the keys, and two networks may have the same.
+func (h Head) Anchor(net *protocol.Network, g protocol.Group) protocol.Statement {
+	root := sha256.Sum256(slices.Concat(net.Hash[:], h.Chain[:]))
+	return protocol.Statement{Slot: protocol.Slot{Kind: protocol.Anchor, Stream: uint16(g), Number: h.Frames}, Root: root}
 }
 
 func writePiece(w io.Writer, piece []byte) error {
@@ -143,6 +145,7 @@ func (b *Block) Load(net *protocol.Network, g protocol.Group, reads func(protoco
 // against the anchor.
 type Reader struct {
 	Anchor protocol.Attestation
+	net    *protocol.Network
 	from   *bufio.Reader
 	head   Head
 	height uint64
@@ -150,7 +153,7 @@ type Reader struct {
 
 // NewReader verifies the header of a tape of this network, which learns the rosters in it.
 func NewReader(file io.Reader, net *protocol.Network, name Name) (*Reader, error) {
-	r := &Reader{from: bufio.NewReaderSize(file, 64<<10), head: start(name.Machine)}
+	r := &Reader{net: net, from: bufio.NewReaderSize(file, 64<<10), head: start(name.Machine)}
 	line, _ := r.from.ReadSlice('\n')
 	switch found, isTape := bytes.CutPrefix(line, []byte(magic)); {
 	case !isTape:
@@ -206,7 +209,7 @@ func (r *Reader) Frames() uint64 { return r.head.Frames }
 // Next returns the next block. It returns io.EOF only at an end that the anchor names.
 func (r *Reader) Next() (*Block, error) {
 	if s := r.Anchor.Statement; r.head.Frames == s.Number {
-		if r.head.Chain != s.Root {
+		if r.head.Anchor(r.net, s.Speaker()).Root != s.Root {
 			return nil, errors.New("the frames are not those that the anchor vouches for")
 		}
 		if _, err := r.from.ReadByte(); err != nil {

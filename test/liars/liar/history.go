@@ -26,7 +26,7 @@ func (s falseHistory) SignTape(context.Context, *pb.SignTapeRequest) (*pb.SignTa
 	if s.group == protocol.Council {
 		head.Frames = 1 << 40
 	}
-	return &pb.SignTapeResponse{Attestation: s.signed(head.Anchor(s.group))}, nil
+	return &pb.SignTapeResponse{Attestation: s.signed(head.Anchor(s.net, s.group))}, nil
 }
 
 // ReadTape makes up a tape of the right length, in which each frame matches its hash.
