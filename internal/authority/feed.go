@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"korvane.example/korvane/api"
@@ -18,12 +19,18 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
+// pagesAtOnce is how many pages a process reads for one member at a time. Each may have a whole
+// cycle indexed, and so takes a place in the line for the cores, and a file that cannot be dropped.
+const pagesAtOnce = 2
+
 // feedService serves members the feeds of the shards that this process holds.
 type feedService struct {
 	*authority
 	feeds map[int]*feed.Feed
 	gate  *serve.Gate
 	cores *serve.Cores
+	// reading has a channel for each member, with a place for each of its pages.
+	reading sync.Map
 }
 
 func newFeedService(a *authority) (*feedService, error) {
@@ -121,7 +128,7 @@ func (s *feedService) GetOutcomes(ctx context.Context, request *pb.GetOutcomesRe
 		return nil, api.Error(protocol.Malformed)
 	}
 	response := new(pb.GetOutcomesResponse)
-	response.Outcomes, response.Next, response.Early, err = s.page(ctx, request.Shard, request.ToCycle, func() (feed.Page, error) {
+	response.Outcomes, response.Next, response.Early, err = s.page(ctx, member, request.Shard, request.ToCycle, func() (feed.Page, error) {
 		return f.Outcomes(ctx, member, toCursor(request.From), request.ToCycle)
 	})
 	return response, err
@@ -134,7 +141,7 @@ func (s *feedService) GetUnsettled(ctx context.Context, request *pb.GetUnsettled
 	}
 	defer leave()
 	response := new(pb.GetUnsettledResponse)
-	response.Outcomes, response.Next, response.Early, err = s.page(ctx, request.Shard, request.From.GetCycle(), func() (feed.Page, error) {
+	response.Outcomes, response.Next, response.Early, err = s.page(ctx, member, request.Shard, request.From.GetCycle(), func() (feed.Page, error) {
 		return f.Unsettled(ctx, member, toCursor(request.From), request.ToBatch)
 	})
 	return response, err
@@ -156,9 +163,17 @@ func toCursor(m *pb.Cursor) feed.Cursor {
 }
 
 // page reads a page that needs a cycle to be committed, and converts it.
-func (s *feedService) page(ctx context.Context, shard uint32, committed uint64, read func() (feed.Page, error)) (outcomes []*pb.Outcome, next *pb.Cursor, early bool, err error) {
+func (s *feedService) page(ctx context.Context, member protocol.Member, shard uint32, committed uint64, read func() (feed.Page, error)) (outcomes []*pb.Outcome, next *pb.Cursor, early bool, err error) {
 	if committed > s.verdicts.settled() {
 		return nil, nil, true, nil
+	}
+	known, _ := s.reading.LoadOrStore(member, make(chan struct{}, pagesAtOnce))
+	places := known.(chan struct{})
+	select {
+	case places <- struct{}{}:
+		defer func() { <-places }()
+	case <-ctx.Done():
+		return nil, nil, false, ctx.Err()
 	}
 	page, err := read()
 	switch {

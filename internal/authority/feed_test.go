@@ -1,9 +1,12 @@
 package authority
 
 import (
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"korvane.example/korvane/internal/feed"
 	"korvane.example/korvane/internal/sim/cast"
 	"korvane.example/korvane/protocol"
 )
@@ -25,4 +28,31 @@ func TestFeedsKeepAwayFromCutoffsButNeverStarve(t *testing.T) {
 			t.Errorf("with cycles of %v that do not settle, feeds wait for %v", cycle, now.Sub(cutoff))
 		}
 	}
+}
+
+func TestOneMemberCannotHaveManyCyclesIndexedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const mallory, ada, calls = 0, 1, 32 // which is what the gate lets in
+		s, slow := &feedService{authority: &authority{verdicts: new(verdicts)}}, make(chan struct{})
+		var reading [2]atomic.Int32
+		ask := func(member protocol.Member) {
+			_, _, _, _ = s.page(t.Context(), member, 0, 0, func() (feed.Page, error) {
+				reading[member].Add(1)
+				<-slow
+				return feed.Page{}, feed.ErrEarly
+			})
+		}
+		for range calls {
+			go ask(mallory)
+		}
+		synctest.Wait()
+		go ask(ada)
+		if synctest.Wait(); reading[mallory].Load() > 2 || reading[ada].Load() != 1 {
+			t.Errorf("%d pages are being read for Mallory, and %d for Ada", reading[mallory].Load(), reading[ada].Load())
+		}
+		close(slow)
+		if synctest.Wait(); reading[mallory].Load() != calls {
+			t.Errorf("only %d of Mallory's pages were read in the end", reading[mallory].Load())
+		}
+	})
 }

@@ -24,22 +24,11 @@ type governance struct {
 }
 
 func newGovernance(a *authority) *governance {
-	return &governance{a, serve.NewGate(a.node, 1024).Share(128)}
-}
-
-func (g *governance) enter(ctx context.Context, pass *pb.Pass) (leave func(), err error) {
-	if leave, err = g.operators.Enter(ctx, pass, 0, 0); err != nil {
-		return nil, err
-	}
-	if _, ok := protocol.OperatorOf(pass.Member); !ok {
-		leave()
-		return nil, api.Error(protocol.NotAParty)
-	}
-	return leave, nil
+	return &governance{a, serve.NewGate(a.node, 1024).Share(128).Only(serve.IsOperator)}
 }
 
 func (g *governance) CastBallot(ctx context.Context, request *pb.CastBallotRequest) (*pb.CastBallotResponse, error) {
-	leave, err := g.enter(ctx, request.Pass)
+	leave, err := g.operators.Enter(ctx, request.Pass, 0, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -68,7 +57,7 @@ func (g *governance) CastBallot(ctx context.Context, request *pb.CastBallotReque
 }
 
 func (g *governance) GetMotions(ctx context.Context, request *pb.GetMotionsRequest) (*pb.GetMotionsResponse, error) {
-	leave, err := g.enter(ctx, request.Pass)
+	leave, err := g.operators.Enter(ctx, request.Pass, 0, 0)
 	if err != nil {
 		return nil, err
 	}

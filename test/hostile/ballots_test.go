@@ -2,9 +2,11 @@ package hostile
 
 import (
 	"math"
+	"strings"
 	"testing"
 
 	pb "korvane.example/korvane/api/korvane/v1"
+	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/internal/config"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/protocol/edsig"
@@ -48,4 +50,20 @@ func TestOnlyOperatorsVoteAndEachOnlyOnce(t *testing.T) {
 	if got := must(l.GetAmendments(ctx, &pb.GetAmendmentsRequest{After: math.MaxUint32})); got.Edition != 0 || len(got.Amendments) > 0 {
 		t.Errorf("the amendments are %v", got)
 	}
+}
+
+// A refusal that is never read must not hold a place, or a league could put off its own suspension.
+func TestMembersCannotCrowdOutOperators(t *testing.T) {
+	t.Parallel()
+	league := strings.Split("abcdefghijkl", "")
+	c, ctx, operator := start(t, league...), t.Context(), protocol.OperatorName(0)
+	c.keys[operator] = must(config.ReadKey(c.OperatorKeyPath(0)))
+	for _, member := range league {
+		// A member's first few connections are not made to wait for their reader.
+		for range 6 {
+			deaf(ctx, t, c, rpc.GovernanceServiceGetMotionsProcedure, 40, binary.encode(&pb.GetMotionsRequest{Pass: c.pass(member, protocol.Council)}))
+		}
+	}
+	_, err := c.dial(t, authority, binary).GetMotions(ctx, &pb.GetMotionsRequest{Pass: c.pass(operator, protocol.Council)})
+	check(t, err)
 }

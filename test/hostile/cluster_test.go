@@ -61,7 +61,7 @@ func check(t testing.TB, err error) {
 }
 
 // start runs a cluster in which every member has the same opening balances.
-func start(t testing.TB) *cluster {
+func start(t testing.TB, moreMembers ...string) *cluster {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("it runs a cluster")
@@ -70,7 +70,7 @@ func start(t testing.TB) *cluster {
 	harness.AwaitRoom(t)
 	g := protocol.DefaultGenesis("hostile")
 	g.CycleMS, g.Securities = 1000, []string{bond}
-	for _, name := range []string{ada, bob, mallory, trudy} {
+	for _, name := range append([]string{ada, bob, mallory, trudy}, moreMembers...) {
 		g.Members = append(g.Members, protocol.MemberInfo{Name: name})
 	}
 	local, err := localnet.Create(filepath.Join(harness.Dir(t), "cluster"), g, options)

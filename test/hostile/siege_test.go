@@ -58,8 +58,8 @@ func stall(ctx context.Context, l *line, calls int, body []byte) (retries *atomi
 	return retries
 }
 
-// deaf makes a thousand calls on a connection that has no room for any answer's body.
-func deaf(ctx context.Context, t *testing.T, c *cluster, body []byte) {
+// deaf makes calls on a connection that has no room for any answer's body.
+func deaf(ctx context.Context, t *testing.T, c *cluster, procedure string, calls uint32, body []byte) {
 	info := c.net.Node(authority)
 	settings := pin.Client(info.LinkKey)
 	settings.NextProtos = []string{"h2"}
@@ -70,11 +70,10 @@ func deaf(ctx context.Context, t *testing.T, c *cluster, body []byte) {
 	var frames, headers bytes.Buffer
 	for _, field := range [][2]string{
 		{":method", "POST"}, {":scheme", "https"}, {":authority", info.APIAddress},
-		{":path", rpc.ClearingServiceGetStatusProcedure}, {"content-type", binary.contentType},
+		{":path", procedure}, {"content-type", binary.contentType},
 	} {
 		check(t, hpack.NewEncoder(&headers).WriteField(hpack.HeaderField{Name: field[0], Value: field[1], Sensitive: true}))
 	}
-	const calls = 1000
 	framer := http2.NewFramer(&frames, conn)
 	frames.WriteString(http2.ClientPreface)
 	check(t, framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize}))
@@ -83,7 +82,7 @@ func deaf(ctx context.Context, t *testing.T, c *cluster, body []byte) {
 		check(t, framer.WriteData(stream, true, body))
 	}
 	go frames.WriteTo(conn)
-	for answered := map[uint32]bool{}; len(answered) < calls; {
+	for answered := map[uint32]bool{}; len(answered) < int(calls); {
 		frame, err := framer.ReadFrame()
 		if check(t, err); frame.Header().Type == http2.FrameHeaders || frame.Header().Type == http2.FrameRSTStream {
 			answered[frame.Header().StreamID] = true
@@ -137,7 +136,7 @@ func TestANodeUnderSiegeStillServes(t *testing.T) {
 		}},
 		{"answers that are never read", func(ctx context.Context, t *testing.T) {
 			for range 40 {
-				deaf(ctx, t, c, binary.encode(&pb.GetStatusRequest{Pass: c.pass(mallory, protocol.Council), Identities: []*pb.Identity{{}}}))
+				deaf(ctx, t, c, rpc.ClearingServiceGetStatusProcedure, 1000, binary.encode(&pb.GetStatusRequest{Pass: c.pass(mallory, protocol.Council), Identities: []*pb.Identity{{}}}))
 			}
 		}},
 		{"idle connections", func(ctx context.Context, t *testing.T) {
