@@ -9,6 +9,7 @@ import (
 	"korvane.example/korvane/internal/group"
 	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/internal/ledger"
+	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/internal/serve"
 	"korvane.example/korvane/protocol"
 )
@@ -30,7 +31,7 @@ func newStatements(n *group.Node, books *follower) *statements {
 }
 
 // read lets a member read its journal up to a cycle.
-func (s *statements) read(ctx context.Context, pass *pb.Pass, cycle uint64, work func(*protocol.Network, protocol.Member)) error {
+func (s *statements) read(ctx context.Context, pass *pb.Pass, cycle uint64, work func(machine.Records, *protocol.Network, protocol.Member)) error {
 	leave, err := s.gate.Enter(ctx, pass, 0, 0)
 	if err != nil {
 		return err
@@ -47,13 +48,32 @@ func (s *statements) read(ctx context.Context, pass *pb.Pass, cycle uint64, work
 	}
 	var net *protocol.Network
 	s.books.View(func(l *ledger.Ledger) { net = l.Network() })
-	return s.cores.Do(ctx, pass.Member, func() { work(net, member) })
+	return inTurns(ctx, s.cores, pass.Member, s.books.History(), func(records machine.Records) { work(records, net, member) })
+}
+
+// inTurns lets other members read between any two of the records that work reads, since a
+// member can make its own history as long as it likes. After an error, the work is worthless.
+func inTurns(ctx context.Context, cores *serve.Cores, member string, history machine.Records, work func(machine.Records)) error {
+	return cores.Stretch(ctx, member, func(pause func() bool) { work(pausing{history, pause}) })
+}
+
+// pausing records all seem to be missing once their reader has gone.
+type pausing struct {
+	machine.Records
+	pause func() bool
+}
+
+func (p pausing) Get(key []byte) ([]byte, bool) {
+	if !p.pause() {
+		return nil, false
+	}
+	return p.Records.Get(key)
 }
 
 func (s *statements) GetBalances(ctx context.Context, request *pb.GetBalancesRequest) (*pb.GetBalancesResponse, error) {
 	response := new(pb.GetBalancesResponse)
-	return response, s.read(ctx, request.Pass, request.Cycle, func(net *protocol.Network, member protocol.Member) {
-		for _, b := range ledger.Balances(s.books.History(), member, request.Cycle) {
+	return response, s.read(ctx, request.Pass, request.Cycle, func(records machine.Records, net *protocol.Network, member protocol.Member) {
+		for _, b := range ledger.Balances(records, member, request.Cycle) {
 			response.Balances = append(response.Balances, &pb.Balance{Asset: net.AssetName(b.Asset), Amount: uint64(b.Amount)})
 		}
 	})
@@ -61,8 +81,8 @@ func (s *statements) GetBalances(ctx context.Context, request *pb.GetBalancesReq
 
 func (s *statements) GetMovements(ctx context.Context, request *pb.GetMovementsRequest) (*pb.GetMovementsResponse, error) {
 	response := new(pb.GetMovementsResponse)
-	return response, s.read(ctx, request.Pass, request.ToCycle, func(net *protocol.Network, member protocol.Member) {
-		entries, next := ledger.Entries(s.books.History(), member, ledger.Place{Cycle: request.Cycle, Step: request.Step}, request.ToCycle)
+	return response, s.read(ctx, request.Pass, request.ToCycle, func(records machine.Records, net *protocol.Network, member protocol.Member) {
+		entries, next := ledger.Entries(records, member, ledger.Place{Cycle: request.Cycle, Step: request.Step}, request.ToCycle)
 		response.NextCycle, response.NextStep = next.Cycle, next.Step
 		for _, e := range entries {
 			for _, change := range e.Changes {

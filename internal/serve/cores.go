@@ -53,6 +53,26 @@ func (c *Cores) Do(ctx context.Context, caller string, work func()) error {
 	return err
 }
 
+// Stretch runs work of any length, which must call pause often to let others have their
+// turn. Once ctx has ended that reports false, and the work should end too.
+func (c *Cores) Stretch(ctx context.Context, caller string, work func(pause func() bool)) error {
+	line, err := c.take(ctx, caller)
+	if err != nil {
+		return err
+	}
+	work(func() bool {
+		if err == nil {
+			c.give(line)
+			line, err = c.take(ctx, caller)
+		}
+		return err == nil
+	})
+	if err == nil {
+		c.give(line)
+	}
+	return err
+}
+
 // Map works through rows in pieces, side by side, and returns a result for each row.
 func Map[Row, Result any](c *Cores, caller string, rows []Row, work func([]Row) []Result) []Result {
 	results := make([]Result, len(rows))
