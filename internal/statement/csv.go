@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"io"
 	"strconv"
+	"strings"
 
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/protocol"
@@ -23,9 +24,18 @@ func OutcomeRow(o *client.Outcome) []string {
 		lacked = number(o.Shortfall.Lacked)
 	}
 	return []string{
-		number(o.Cycle), string(o.State), number(uint64(o.TradeDate)), o.TradeID, o.Buyer, o.Seller, o.ISIN, number(o.Quantity), number(o.Cash),
-		number(o.FirstCycle), string(o.Reason), o.Shortfall.Member, o.Shortfall.Asset, lacked, Reference(&o.Identity), o.Next.String(),
+		number(o.Cycle), string(o.State), number(uint64(o.TradeDate)), inert(o.TradeID), inert(o.Buyer), inert(o.Seller), o.ISIN, number(o.Quantity), number(o.Cash),
+		number(o.FirstCycle), string(o.Reason), inert(o.Shortfall.Member), o.Shortfall.Asset, lacked, Reference(&o.Identity), o.Next.String(),
 	}
+}
+
+// inert keeps a spreadsheet from running text that another member chose. Text that begins
+// with an apostrophe gets one too, so that taking one off always gives the original.
+func inert(text string) string {
+	if strings.IndexAny(strings.TrimLeft(text, " "), "=+-@") == 0 || strings.HasPrefix(text, "'") {
+		return "'" + text
+	}
+	return text
 }
 
 func number(n uint64) string { return strconv.FormatUint(n, 10) }
@@ -62,7 +72,7 @@ func (s *Statement) accountsCSV(ctx context.Context, out io.Writer) error {
 		}
 		balances(s.First-1, "opening", b.opening)
 		if err := s.eachMovement(ctx, b, func(m client.Movement) error {
-			return w.Write([]string{number(m.Cycle), s.cutoff(m.Cycle), m.Kind, m.Asset, strconv.FormatInt(m.Amount, 10), m.ID, m.Counterparty})
+			return w.Write([]string{number(m.Cycle), s.cutoff(m.Cycle), m.Kind, m.Asset, strconv.FormatInt(m.Amount, 10), inert(m.ID), inert(m.Counterparty)})
 		}); err != nil {
 			return err
 		}
