@@ -20,10 +20,9 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/config"
+	"korvane.example/korvane/internal/serve"
 	"korvane.example/korvane/internal/status"
 	"korvane.example/korvane/protocol"
 )
@@ -103,7 +102,7 @@ func Start(o Options) (*Console, error) {
 		Handler: c.routes(), ReadTimeout: 10 * time.Second, WriteTimeout: time.Minute, IdleTimeout: 2 * time.Minute,
 		MaxHeaderBytes: 16 << 10, ErrorLog: slog.NewLogLogger(o.Log.Handler(), slog.LevelDebug),
 	}
-	port = netutil.LimitListener(port, maxConnections)
+	port = serve.Limit(port, maxConnections)
 	if o.Certificate != nil {
 		c.URL = "https://" + port.Addr().String()
 		port = tls.NewListener(port, &tls.Config{Certificates: []tls.Certificate{*o.Certificate}, MinVersion: tls.VersionTLS12})

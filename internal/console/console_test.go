@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
@@ -219,5 +220,41 @@ func TestThePageLoadsNothingFromElsewhere(t *testing.T) {
 				t.Errorf("%s has %s", file.Name(), found)
 			}
 		}
+	}
+}
+
+func TestIdleConnectionsKeepNobodyOut(t *testing.T) {
+	b := start(t, options(t))
+	// Each is answered once, so that it is known to have been accepted, and may then idle for minutes.
+	for range maxConnections {
+		idle, err := net.Dial("tcp", strings.TrimPrefix(b.url, "http://"))
+		check(t, err)
+		defer idle.Close()
+		_, err = io.WriteString(idle, "GET /api/state HTTP/1.1\r\nHost: console\r\n\r\n")
+		check(t, err)
+		_, err = idle.Read(make([]byte, 1))
+		check(t, err)
+	}
+	b.client = &http.Client{Timeout: time.Minute}
+	b.call(200, "POST", "/api/login", "user=olive&password="+password)
+}
+
+func TestACrowdCannotShutOutAUsersOwnMachine(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	ss, own := newSessions(olive(t), func() time.Time { return now }), netip.AddrFrom4([4]byte{127, 0, 1, 1})
+	cookie, err := ss.open("olive", password, own)
+	check(t, err)
+	ss.end(ss.find(cookie))
+	for i := range 2 * triesInAll {
+		_, _ = ss.open("olive", "guess", netip.AddrFrom4([4]byte{127, 0, 0, byte(i)}))
+	}
+	_, err = ss.open("olive", password, own)
+	check(t, err)
+
+	for range triesPerAddress {
+		_, err = ss.open("olive", "guess", own)
+	}
+	if err != errTooManyTries {
+		t.Errorf("her machine may guess without end: %v", err)
 	}
 }

@@ -50,34 +50,38 @@ type sessions struct {
 	byHash    map[[32]byte]*session // so that the time of a look-up says nothing of a cookie
 	all       *rate.Limiter
 	addresses map[netip.Prefix]*rate.Limiter
+	// homes has where each user last logged in. A crowd of guessers cannot use up the tries of those.
+	homes map[string]netip.Prefix
 }
 
 func newSessions(users Users, now func() time.Time) *sessions {
 	return &sessions{
 		users: users, now: now, guest: &session{token: rand.Text()}, byHash: map[[32]byte]*session{},
-		all: rate.NewLimiter(rate.Every(allInterval), triesInAll), addresses: map[netip.Prefix]*rate.Limiter{},
+		all: rate.NewLimiter(rate.Every(allInterval), triesInAll), addresses: map[netip.Prefix]*rate.Limiter{}, homes: map[string]netip.Prefix{},
 	}
 }
 
 // mayTry counts a try. One that its own address may not make takes nothing from the others.
-func (ss *sessions) mayTry(from netip.Addr) bool {
+func (ss *sessions) mayTry(user string, network netip.Prefix) bool {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	now := ss.now()
-	if ss.all.TokensAt(now) < 1 {
+	home, known := ss.homes[user]
+	atHome := known && home == network
+	if !atHome && ss.all.TokensAt(now) < 1 {
 		return false
 	}
 	maps.DeleteFunc(ss.addresses, func(_ netip.Prefix, l *rate.Limiter) bool { return l.TokensAt(now) >= triesPerAddress })
-	network, _ := from.Prefix(min(from.BitLen(), 64)) // One machine has a whole network of IPv6.
 	if ss.addresses[network] == nil {
 		ss.addresses[network] = rate.NewLimiter(rate.Every(addressInterval), triesPerAddress)
 	}
-	return ss.addresses[network].AllowN(now, 1) && ss.all.AllowN(now, 1)
+	return ss.addresses[network].AllowN(now, 1) && (atHome || ss.all.AllowN(now, 1))
 }
 
 // open returns the cookie of a new session.
 func (ss *sessions) open(user, password string, from netip.Addr) (string, error) {
-	if !ss.mayTry(from) {
+	network, _ := from.Prefix(min(from.BitLen(), 64)) // One machine has a whole network of IPv6.
+	if !ss.mayTry(user, network) {
 		return "", errTooManyTries
 	}
 	if !ss.users.check(user, password) {
@@ -85,6 +89,7 @@ func (ss *sessions) open(user, password string, from netip.Addr) (string, error)
 	}
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
+	ss.homes[user] = network
 	var oldest [32]byte
 	count := 0
 	for hash, s := range ss.byHash {

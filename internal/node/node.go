@@ -13,13 +13,12 @@ import (
 	"os"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"korvane.example/korvane/internal/authority"
 	"korvane.example/korvane/internal/config"
 	"korvane.example/korvane/internal/group"
 	"korvane.example/korvane/internal/ledgernode"
 	"korvane.example/korvane/internal/monitor"
+	"korvane.example/korvane/internal/serve"
 	"korvane.example/korvane/protocol"
 )
 
@@ -67,7 +66,7 @@ func (p Process) Run(ctx context.Context) error {
 		}
 		server := &http.Server{Handler: watched, ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: 5 * time.Minute}
 		go func() {
-			log.Warn("metrics are not served", "err", server.Serve(netutil.LimitListener(port, maxScrapers)))
+			log.Warn("metrics are not served", "err", server.Serve(serve.Limit(port, maxScrapers)))
 		}()
 	}
 	if c.DebugListen != "" {

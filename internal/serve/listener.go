@@ -25,6 +25,12 @@ func newListener(l net.Listener) listener {
 	return listener{l, newCrowd(maxMemberConnections), newCrowd(maxStrangerConnections)}
 }
 
+// Limit keeps a port with no passes to so many connections, in the same way. A limit that
+// stopped accepting instead would let one stranger's idle connections keep everybody out.
+func Limit(l net.Listener, connections int) net.Listener {
+	return listener{l, newCrowd(0), newCrowd(connections)}
+}
+
 // A connection knows its place with the listener.
 type connection struct {
 	net.Conn
