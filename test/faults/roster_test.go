@@ -214,9 +214,38 @@ func TestEverythingDiesBetweenAHandoverAndItsOrdering(t *testing.T) {
 	})
 }
 
-// answeredAmendment reports whether the council's log has a ledger's receipt for an amendment.
+// Two changes of TitleNet's seats fall due together, while it can order nothing. The first seat's holder
+// is dead. If the second were retired too, no quorum would be left to order either handover.
+func TestASecondSeatWaitsUntilItsGroupHasPassedTheFirst(t *testing.T) {
+	t.Parallel()
+	tell(t, cycles(t, generate.Margin, 10), nil, func(s *story) {
+		dead, outgoing := titleNet[3], titleNet[0]
+		s.kill(dead)
+		s.must(s.Local.Partition(reserve...))
+		first, second := s.nominate(dead), s.nominate(outgoing)
+		s.await("TitleNet's receipts for the amendments", func() bool { return s.answeredAmendment(protocol.TitleNet) })
+		s.cut(titleNet, titleNet)
+		s.Local.Mend(reserve, authorities)
+		s.Local.Mend(authorities, reserve)
+		s.await("the council to make the second handover, or to hold it back", func() bool {
+			return s.logged(authorities[0], "a seat has changed hands") > 1 || s.logged(authorities[0], "a handover waits") > 0
+		})
+		if s.logged(titleNet[1], "the log has ordered a handover") > 0 {
+			s.failf("TitleNet has ordered a handover already")
+		}
+
+		s.must(first.Seat(s.ctx, s.client))
+		s.Local.Heal()
+		s.must(second.Seat(s.ctx, s.client))
+		s.settles()
+		s.awaitRetired(outgoing, 1)
+	})
+}
+
+// answeredAmendment reports whether the council's log has a ledger's receipt for the latest amendment.
 func (s *story) answeredAmendment(ledger protocol.Group) bool {
-	amendment := s.client.Network().Amendments()[0].Append(nil)
+	net := s.client.Network()
+	amendment := net.Amendments()[net.Edition-1].Append(nil)
 	for _, e := range s.entries(ledger) {
 		if slices.ContainsFunc(e.Items, func(item []byte) bool { return string(item) == string(amendment) }) {
 			receipt := protocol.Slot{Kind: protocol.Receipt, Stream: uint16(ledger), Number: e.Statement.Number}
