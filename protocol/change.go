@@ -118,7 +118,7 @@ func (c Admit) apply(n *Network) error {
 	return err
 }
 
-// Suspend stops a member's new business, and rejects its obligations that are carried.
+// Suspend stops a member's new business, and rejects its obligations that have no outcome yet.
 type Suspend struct{ Member string }
 
 // Append implements Change.
@@ -126,7 +126,7 @@ func (c Suspend) Append(b []byte) []byte { return appendNamed(b, tagSuspend, c.M
 
 // String implements Change.
 func (c Suspend) String() string {
-	return fmt.Sprintf("Suspend the member %+q: refuse its new business, and reject its carried obligations.", c.Member)
+	return fmt.Sprintf("Suspend the member %+q: refuse its new business, and reject its unsettled obligations.", c.Member)
 }
 
 func (c Suspend) check() error { return checkName(c.Member) }
@@ -218,7 +218,7 @@ func (c List) apply(n *Network) error {
 	return nil
 }
 
-// Delist stops new business in a security, and rejects the obligations in it that are carried.
+// Delist stops new business in a security, and rejects the obligations in it that have no outcome yet.
 type Delist struct{ ISIN string }
 
 // Append implements Change.
@@ -226,7 +226,7 @@ func (c Delist) Append(b []byte) []byte { return appendNamed(b, tagDelist, c.ISI
 
 // String implements Change.
 func (c Delist) String() string {
-	return fmt.Sprintf("Delist the security %+q: refuse new business in it, and reject its carried obligations.", c.ISIN)
+	return fmt.Sprintf("Delist the security %+q: refuse new business in it, and reject its unsettled obligations.", c.ISIN)
 }
 
 func (c Delist) check() error { return checkName(c.ISIN) }

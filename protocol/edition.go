@@ -140,9 +140,6 @@ func (n *Network) Suspended(m Member) bool { return n.suspended[m] }
 // Delisted reports whether a security has been delisted. It keeps its number, and its holders their units.
 func (n *Network) Delisted(a Asset) bool { return n.delisted[a] }
 
-// BarsAny reports whether any member is suspended, or any security delisted.
-func (n *Network) BarsAny() bool { return len(n.suspended)+len(n.delisted) > 0 }
-
 // Bars says why there may be no business between two members in an asset.
 func (n *Network) Bars(one, other Member, a Asset) Reason {
 	switch {

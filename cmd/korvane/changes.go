@@ -24,7 +24,7 @@ var changeForms = []changeForm{
 		key, err := parseKey(args[1])
 		return protocol.Admit{Member: args[0], Key: key}, err
 	}},
-	{"suspend MEMBER", "refuse its new business, and reject its carried obligations", func(args []string) (protocol.Change, error) {
+	{"suspend MEMBER", "refuse its new business, and reject its unsettled obligations", func(args []string) (protocol.Change, error) {
 		return protocol.Suspend{Member: args[0]}, nil
 	}},
 	{"reinstate MEMBER", "end a suspension", func(args []string) (protocol.Change, error) {
@@ -37,7 +37,7 @@ var changeForms = []changeForm{
 	{"list ISIN", "list a security", func(args []string) (protocol.Change, error) {
 		return protocol.List{ISIN: args[0]}, nil
 	}},
-	{"delist ISIN", "refuse new business in it, and reject what is carried", func(args []string) (protocol.Change, error) {
+	{"delist ISIN", "refuse new business in it, and reject what is unsettled", func(args []string) (protocol.Change, error) {
 		return protocol.Delist{ISIN: args[0]}, nil
 	}},
 	{"cycle DURATION", "change the length of a cycle", func(args []string) (protocol.Change, error) {

@@ -34,6 +34,7 @@ type settlement struct {
 	notBefore uint64 // the next attempt waits until this cycle is cut
 
 	// These describe the last attempt.
+	edition uint32 // the latest when it was made
 	fit     netting.Fit
 	wanting []protocol.Leg              // the accounts that held the fit back, with one more than their funds
 	replies [len(protocol.Groups)]reply // by ledger
@@ -82,6 +83,7 @@ func (c *Council) advance() {
 }
 
 func (c *Council) propose() {
+	c.heedBars()
 	s, d := c.settling, c.due()
 	c.fit()
 	var cover []protocol.Leg

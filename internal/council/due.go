@@ -21,6 +21,7 @@ type carried struct {
 type due struct {
 	cycle   uint64
 	carried carried
+	shares  []intake.Cycle
 	runs    []run
 	count   int      // of the obligations in the book
 	struck  Outcomes // those rejected untried, which the book does not have
@@ -37,11 +38,6 @@ type run struct {
 
 // A bar says why an obligation may not be tried at all, or returns OK. It is asked in order of age.
 type bar func(intake.Ref, *netting.Obligation) protocol.Reason
-
-// bar returns what strikes obligations from a cycle, or nil if nothing does.
-func (c *Council) bar(cycle uint64, shards []intake.Cycle) bar {
-	return barredBy(c.rules, cycle, cancellations(shards))
-}
 
 // cancellations strikes what was cancelled during the cycle, if it is still due. One that
 // was cancelled after its outcome is never asked about, which decides the race.
@@ -68,14 +64,30 @@ func cancellations(shards []intake.Cycle) bar {
 func (c *Council) due() *due {
 	s := c.settling
 	if s.due == nil {
-		shards := c.intake(c.settled + 1)
-		s.due = newDue(c.settled+1, c.carried, shards, c.bar(c.settled+1, shards))
+		s.due = c.dueFrom(c.intake(c.settled+1), s.edition)
 	}
 	return s.due
 }
 
+// dueFrom leaves out what was cancelled, and what the amendments up to an edition have barred.
+func (c *Council) dueFrom(shares []intake.Cycle, edition uint32) *due {
+	bar := cancellations(shares)
+	if last, found := barsIn(c.net, c.net.Amendments()[:edition], c.unfinished()); found {
+		bar = last.strike(bar)
+	}
+	return newDue(c.settled+1, c.carried, shares, bar)
+}
+
+// unfinished returns the oldest cycle that has an obligation without its outcome, or may have.
+func (c *Council) unfinished() uint64 {
+	if len(c.carried.refs) > 0 {
+		return c.carried.refs[0].Cycle
+	}
+	return c.settled + 1
+}
+
 func newDue(cycle uint64, old carried, shards []intake.Cycle, bar bar) *due {
-	d := &due{cycle: cycle, carried: old}
+	d := &due{cycle: cycle, carried: old, shares: shards}
 	strikes := func(ref intake.Ref, o *netting.Obligation) bool {
 		reason := bar(ref, o)
 		if reason != protocol.OK {

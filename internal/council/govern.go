@@ -1,6 +1,8 @@
 package council
 
 import (
+	"slices"
+
 	"korvane.example/korvane/internal/charter"
 	"korvane.example/korvane/internal/intake"
 	"korvane.example/korvane/internal/machine"
@@ -9,7 +11,8 @@ import (
 )
 
 // The council goes by two editions. Reservations, the schedule and a halt follow the latest.
-// A cycle is settled under the edition in which it was open, however late that is done.
+// A cycle is settled by the rules of the edition in which it was open, however late that is done.
+// But each attempt at it heeds the suspensions and delistings up to the moment when it is made.
 
 // govern hands a ballot or a cut to the charter.
 func (c *Council) govern(height uint64, e machine.Entry) {
@@ -37,21 +40,60 @@ func (c *Council) enact(a protocol.Amendment) {
 // updateRules finds the edition of the oldest cycle without a commit.
 func (s *state) updateRules() { s.rules = s.net.ForCycle(s.settled+1, s.rules) }
 
-// barredBy strikes the obligations of a suspended member or in a delisted security, unless another
-// bar does. Intake goes by the same edition, so only what is carried into its first cycle can be hit.
-func barredBy(rules *protocol.Network, cycle uint64, other bar) bar {
-	if rules.Since != cycle || !rules.BarsAny() {
-		return other
+// lastBars says, by member and by asset, from which cycle it was last suspended or delisted, or zero.
+type lastBars struct{ members, assets []uint64 }
+
+// barsIn finds the suspensions and delistings among some amendments that came after a cycle was cut.
+func barsIn(net *protocol.Network, amendments []protocol.Amendment, cycle uint64) (last lastBars, found bool) {
+	note := func(list *[]uint64, i int, from uint64) {
+		if !found {
+			last, found = lastBars{make([]uint64, len(net.Members)), make([]uint64, len(net.Securities)+1)}, true
+		}
+		(*list)[i] = max((*list)[i], from)
 	}
+	for _, a := range slices.Backward(amendments) {
+		if a.Cycle <= cycle {
+			break
+		}
+		for _, change := range a.Motion.Changes {
+			switch change := change.(type) {
+			case protocol.Suspend:
+				m, _ := net.Member(change.Member)
+				note(&last.members, int(m), a.Cycle)
+			case protocol.Delist:
+				asset, _ := net.Asset(change.ISIN)
+				note(&last.assets, int(asset), a.Cycle)
+			}
+		}
+	}
+	return last, found
+}
+
+// strike rejects whatever was saved before a party was suspended, or its security delisted, unless
+// another bar does. That holds even if the bar has been lifted since: a thief may have signed it.
+func (last lastBars) strike(other bar) bar {
 	return func(ref intake.Ref, o *netting.Obligation) (reason protocol.Reason) {
 		if other != nil {
 			reason = other(ref, o)
 		}
-		if reason == protocol.OK && ref.Cycle < cycle {
-			reason = rules.Bars(o.Buyer, o.Seller, o.Security)
+		switch {
+		case reason != protocol.OK:
+		case ref.Cycle < max(last.members[o.Buyer], last.members[o.Seller]):
+			reason = protocol.MemberSuspended
+		case ref.Cycle < last.assets[o.Security]:
+			reason = protocol.SecurityDelisted
 		}
 		return reason
 	}
+}
+
+// heedBars makes the next attempt go by every suspension and delisting so far.
+func (c *Council) heedBars() {
+	s := c.settling
+	if _, news := barsIn(c.net, c.net.Amendments()[s.edition:], c.settled+1); news && s.due != nil {
+		s.due = c.dueFrom(s.due.shares, c.net.Edition)
+	}
+	s.edition = c.net.Edition
 }
 
 // barsRequest says why a request that is good in itself may not be carried out. What a suspended

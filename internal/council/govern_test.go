@@ -55,11 +55,59 @@ func TestWhatIsAcknowledgedHasOneOutcomeAfterABar(t *testing.T) {
 		w.Deposit("cyd", cash, 10)
 		w.Enact(changes[1])
 		w.Settle()
-		story.Want(t, "the last before the bar", w.Status(last), council.Status{State: council.Settled, Cycle: 2})
-		story.Want(t, "the one carried", w.Status(carried), council.Status{State: council.Rejected, Cycle: 3, Reason: reason})
+		story.Want(t, "the last before the bar", w.Status(last), council.Status{State: council.Rejected, Cycle: 2, Reason: reason})
+		story.Want(t, "the one carried", w.Status(carried), council.Status{State: council.Rejected, Cycle: 2, Reason: reason})
 		story.Want(t, "another's", w.Status(bystander).Reason, protocol.Shortfall)
 		w.Holds("cyd", cash, 10, 0)
 		w.Trade("cyd", "bob", "GILT", 1, 10)
+	}
+}
+
+func TestASuspensionStopsAllThatWaitsInAHalt(t *testing.T) {
+	w := story.New(t)
+	w.Deposit("ada", cash, 100)
+	w.Deposit("bob", "GILT", 9)
+	w.Deposit("cyd", "GILT", 9)
+	w.Enact(protocol.Halt{})
+	w.Run()
+	first, bystander := w.Trade("ada", "bob", "GILT", 1, 10), w.Trade("ada", "cyd", "GILT", 1, 1)
+	w.Cut()
+	second := w.Trade("ada", "bob", "GILT", 1, 20)
+	w.Enact(protocol.Suspend{Member: "bob"})
+	w.Enact(protocol.Reinstate{Member: "bob"})
+	afterwards := w.Trade("ada", "bob", "GILT", 1, 40)
+	w.Enact(protocol.Resume{})
+	w.Run()
+	story.Want(t, "the first", w.Status(first), council.Status{State: council.Rejected, Cycle: 2, Reason: protocol.MemberSuspended})
+	story.Want(t, "the second", w.Status(second), council.Status{State: council.Rejected, Cycle: 3, Reason: protocol.MemberSuspended})
+	story.Want(t, "another's", w.Status(bystander), council.Status{State: council.Settled, Cycle: 2})
+	story.Want(t, "one saved after the reinstatement", w.Status(afterwards), council.Status{State: council.Settled, Cycle: 5})
+	w.Holds("ada", cash, 59, 0)
+}
+
+// The council is restored from a snapshot in between, and must not judge the attempt under way by the later edition.
+func TestASuspensionSparesOnlyTheAttemptUnderWay(t *testing.T) {
+	for name, c := range map[string]struct {
+		then func(*story.World)
+		want council.Status
+		left int64
+	}{
+		"which commits": {func(*story.World) {}, council.Status{State: council.Settled, Cycle: 1}, 40},
+		"which aborts":  {(*story.World).Expire, council.Status{State: council.Rejected, Cycle: 1, Reason: protocol.MemberSuspended}, 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := story.New(t)
+			w.Deposit("ada", cash, 100)
+			w.Deposit("bob", "GILT", 1)
+			o := w.Trade("ada", "bob", "GILT", 1, 60)
+			w.Cut()
+			w.Enact(protocol.Suspend{Member: "bob"})
+			story.Want(t, "restoring", w.Council.Restore(w.Council.Snapshot()), nil)
+			c.then(w)
+			w.Run()
+			story.Want(t, "the trade", w.Status(o), c.want)
+			w.Holds("ada", cash, c.left, 0)
+		})
 	}
 }
 

@@ -5,11 +5,7 @@ import "korvane.example/korvane/protocol"
 // Horizon returns the oldest trade date that the log has not let the shards forget, and the date
 // to which that may now be moved. Shards cannot work it out, for they never see an outcome.
 func (c *Council) Horizon() (ordered, due protocol.Date) {
-	unfinished := c.settled + 1
-	if len(c.carried.refs) > 0 {
-		unfinished = c.carried.refs[0].Cycle
-	}
-	return c.horizon, c.net.Horizon(unfinished)
+	return c.horizon, c.net.Horizon(c.unfinished())
 }
 
 // Serials implements machine.Dated.

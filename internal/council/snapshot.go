@@ -68,6 +68,7 @@ func (c *Council) Restore(snapshot []byte) error {
 	s.held = readHoldings(r)
 	if r.Bool() {
 		s.settling = readSettlement(r)
+		r.Require(s.settling.edition <= s.net.Edition)
 	}
 	if err := r.Done(); err != nil {
 		return err
@@ -80,7 +81,7 @@ func (c *Council) Restore(snapshot []byte) error {
 
 func (s *settlement) append(b []byte) []byte {
 	b = wire.AppendList(b, s.attempts, Attempt.append)
-	b = wire.AppendUint(append(b, byte(s.round), s.deadlines), s.notBefore)
+	b = wire.AppendUint(wire.AppendUint(append(b, byte(s.round), s.deadlines), s.notBefore), s.edition)
 	b = protocol.AppendLegs(protocol.AppendLegs(b, s.fit.Legs), s.wanting)
 	b = wire.AppendList(b, s.fit.LeftOut, func(short netting.Shortfall, b []byte) []byte {
 		return appendLeg(wire.AppendUint(b, short.Index), protocol.Leg{Account: short.Account, Amount: short.Lacked})
@@ -93,7 +94,7 @@ func (s *settlement) append(b []byte) []byte {
 }
 
 func readSettlement(r *wire.Reader) *settlement {
-	s := &settlement{attempts: wire.List(r, 1, readAttempt), round: round(r.Byte()), deadlines: r.Byte(), notBefore: r.Uint()}
+	s := &settlement{attempts: wire.List(r, 1, readAttempt), round: round(r.Byte()), deadlines: r.Byte(), notBefore: r.Uint(), edition: r.Uint32()}
 	s.fit.Legs, s.wanting = protocol.ReadLegs(r), protocol.ReadLegs(r)
 	s.fit.LeftOut = wire.List(r, 3, func(r *wire.Reader) netting.Shortfall {
 		index, lacked := int(r.Uint32()), readLeg(r)

@@ -20,6 +20,9 @@ type law struct {
 	operators     [protocol.Authorities]string
 	suspended     [firms]bool
 	delisted      [assets]bool
+	// These say from which cycle each was last suspended or delisted.
+	suspendedFrom [firms]uint64
+	delistedFrom  [assets]uint64
 	halted        bool
 	carry         uint64
 	replaced      int // nodes
@@ -135,12 +138,17 @@ func (c *checker) forbids(o protocol.Obligation) protocol.Reason {
 	return c.bars(l, o.Buyer, o.Seller, o.ISIN)
 }
 
-// strikes says why a cycle must reject, untried, an obligation that is due.
+// strikes says why the latest attempt at a cycle must reject, untried, an obligation that is due.
 func (c *checker) strikes(o *saved, cycle uint64) protocol.Reason {
-	if o.cancelled == cycle {
+	switch l, a, b := &c.cycles[cycle-1].law, c.Account(o.Buyer, o.ISIN), c.Account(o.Seller, o.ISIN); {
+	case o.cancelled == cycle:
 		return protocol.Cancelled
+	case o.first < l.suspendedFrom[a.Member()] || o.first < l.suspendedFrom[b.Member()]:
+		return protocol.MemberSuspended
+	case o.first < l.delistedFrom[a.Asset()]:
+		return protocol.SecurityDelisted
 	}
-	return c.bars(c.lawOf(cycle), o.Buyer, o.Seller, o.ISIN)
+	return protocol.OK
 }
 
 // count takes a ballot, and reports whether it was no forgery. One that is ends the block for ballots.
@@ -229,6 +237,7 @@ func (c *checker) amend(l *law, change protocol.Change) bool {
 		l.keys[firms-1] = c.keyNames[change.Key]
 		return l.firms <= firms
 	case protocol.Suspend:
+		l.suspendedFrom[member(change.Member)] = l.since
 		return set(&l.suspended[member(change.Member)], true)
 	case protocol.Reinstate:
 		return set(&l.suspended[member(change.Member)], false)
@@ -240,6 +249,7 @@ func (c *checker) amend(l *law, change protocol.Change) bool {
 		}
 		l.assets++
 	case protocol.Delist:
+		l.delistedFrom[asset(change.ISIN)] = l.since
 		return set(&l.delisted[asset(change.ISIN)], true)
 	case protocol.SetCycle:
 		l.schedules, l.after, l.start, l.cycleMS = l.schedules+1, c.closed, l.cutoff(c.closed), change.MS

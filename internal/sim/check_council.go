@@ -33,8 +33,10 @@ type saved struct {
 }
 
 type cycle struct {
+	law     law    // the latest when its last attempt was made
 	whole   nets   // of all that is due
 	short   bool   // whether a ledger could not have paid that at one of its locks
+	tried   int    // how many obligations that is
 	struck  uint64 // how many obligations it must reject untried
 	halts   int    // how many times settlement was halted after its first attempt
 	digest  protocol.Hash
@@ -146,7 +148,10 @@ func (c *checker) conclude() {
 	for _, o := range c.saved {
 		ref, found := c.replicas[protocol.Council].shards[c.Net.Shard(&o.Identity)].Find(&o.Identity)
 		status, last := c.council.Status(ref), o.first+c.lawOf(number).carry
-		blamed, struck := cast.Members[status.Lacked.Account.Member()], c.strikes(o, number)
+		blamed, struck := cast.Members[status.Lacked.Account.Member()], protocol.OK
+		if fresh {
+			struck = c.strikes(o, number)
+		}
 		explained := status.Lacked.Amount > 0 && (blamed == o.Buyer || blamed == o.Seller) && status.Cycle == number
 		switch {
 		case !found:
@@ -252,14 +257,22 @@ func (c *checker) proposed(g protocol.Group, lock protocol.Lock) {
 		c.fail(cycleOrder, "cycle %d is proposed when %d are closed and %d committed", p.Cycle, c.closed, c.committed)
 	}
 	for p.Cycle > uint64(len(c.cycles)) {
-		model := new(cycle)
-		c.cycles = append(c.cycles, model)
-		for _, o := range c.saved {
-			if o.first <= p.Cycle && o.final.State == 0 && c.strikes(o, p.Cycle) == protocol.OK {
-				c.net(&model.whole, o)
-			}
+		c.cycles = append(c.cycles, new(cycle))
+	}
+	model, tried := c.cycles[p.Cycle-1], 0
+	model.law, model.whole = *c.law(), nets{}
+	for _, o := range c.saved {
+		if o.first <= p.Cycle && o.final.State == 0 && c.strikes(o, p.Cycle) == protocol.OK {
+			c.net(&model.whole, o)
+			tried++
 		}
 	}
+	if tried < model.tried {
+		// This attempt is fitted to figures from a lock at which something else was due.
+		model.short = true
+		c.note("barred between attempts")
+	}
+	model.tried = tried
 
 	var sums [assets]big.Int
 	for _, leg := range lock.Part.Legs {
