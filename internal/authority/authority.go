@@ -100,7 +100,6 @@ func (a *authority) convene(ctx context.Context) (err error) {
 		n.Publishes(protocol.Instruction, int(ledger), a.council.Records())
 		receipts[ledger] = n.Inbox(protocol.Receipt, ledger, a.council.Records())
 	}
-	n.Publishes(protocol.NewRoster, 0, a.council.Records())
 	n.Go(a.handOver)
 	clock := newClock(n)
 	a.watch = newWatch(n, a.council.History())

@@ -238,6 +238,7 @@ func (n *Node) catchUp(ctx context.Context) error {
 		return err
 	}
 	n.ready.Store(true)
+	n.registrar.wake()
 	n.log.StartVoting()
 	n.Log.Info("caught up", "height", height, "took", time.Since(started).Round(time.Millisecond))
 	return nil

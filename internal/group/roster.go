@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/bits"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -36,7 +37,8 @@ var ErrRetired = errors.New("this node has been replaced")
 // A notice is what a node tells anyone who asks at its peer port. That is how a node
 // with no links finds out why it has none.
 type notice struct {
-	// deciding is the epoch whose validators decide the next block of its log. Nothing proves this.
+	// deciding is the epoch whose validators decide the next block of its log, or 0 until it has
+	// caught up. Nothing proves this.
 	deciding  uint32
 	handovers []protocol.Handover
 }
@@ -106,9 +108,11 @@ type registrar struct {
 	ordering *ordering.Log // nil at a worker
 	news     chan struct{}
 	hosting  atomic.Bool // there is a guest
+	// dismissals has a bit for each peer that has said that it needs no more votes from this retired node.
+	dismissals atomic.Uint32
 
 	roster *protocol.Roster // the last that the node has acted on
-	posted [2]uint32        // the epochs in the notice
+	posted [3]uint32        // the epochs by which the notice and the guest were chosen
 }
 
 // newRegistrar must come before the log is opened.
@@ -230,9 +234,13 @@ func (r *registrar) adopt(ctx context.Context) error {
 func (r *registrar) steerLog() (behind bool) {
 	ordered, deciding := r.ordering.Epochs()
 	latest := r.roster.Epoch
-	if epochs := [2]uint32{deciding, latest}; epochs != r.posted {
+	var claimed uint32
+	if r.ready.Load() {
+		claimed = deciding
+	}
+	if epochs := [3]uint32{claimed, deciding, latest}; epochs != r.posted {
 		r.posted = epochs
-		r.Links.Post(appendHandovers(wire.AppendUint(nil, deciding), r.Net().HandoversAfter(0)))
+		r.Links.Post(appendHandovers(wire.AppendUint(nil, claimed), r.Net().HandoversAfter(0)))
 		outgoing := r.outgoing(deciding)
 		r.Links.Link(guest, outgoing)
 		r.hosting.Store(outgoing != mesh.Peer{})
@@ -282,10 +290,12 @@ func (r *registrar) ask(ctx context.Context, id protocol.NodeID) {
 	}
 	posted := enquire(ctx, r.Config, id)
 	r.wake()
-	// That peer needs no more votes from this node, and can give the others the blocks. A liar
-	// who says so too soon takes no more from the group than a retired node that is silent.
+	// That peer needs no more votes from this node, and can give the others the blocks. It takes more
+	// than could be lying: a liar who then fell silent would leave too few to let the newcomer in.
 	if until, _ := r.Config.Tenure(); until != 0 && id.Group() == r.Group && posted.deciding >= until {
-		r.Fatal(r.farewell())
+		if peer := uint32(1) << id.Index(); bits.OnesCount32(r.dismissals.Or(peer)|peer) > r.Group.Faults() {
+			r.Fatal(r.farewell())
+		}
 	}
 }
 
@@ -294,14 +304,65 @@ func (r *registrar) farewell() error {
 	return fmt.Errorf("%w: %s has had other keys since epoch %d. Do not start it again, and destroy its key file", ErrRetired, r.ID, until)
 }
 
-// HandOver signs the handover that this node's council has published, and gathers the
-// outgoing roster's signatures. It returns once the epoch has begun.
+// past reports whether a quorum of a group has caught up, and is decided by the validators of an epoch or a later one.
+func (r *registrar) past(ctx context.Context, g protocol.Group, epoch uint32) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	heard := make(chan uint32, g.Size())
+	for i := range g.Size() {
+		if id := g.Node(i); id == r.ID {
+			_, deciding := r.ordering.Epochs()
+			heard <- deciding
+		} else {
+			go func() { heard <- enquire(ctx, r.Config, id).deciding }()
+		}
+	}
+	count := 0
+	for i := 0; i < g.Size() && count < g.Quorum(); i++ {
+		if <-heard >= epoch {
+			count++
+		}
+	}
+	return count == g.Quorum()
+}
+
+// unsteady returns a group that has yet to get past the last change of g's seats. A log has room
+// for one guest, so to retire another sooner could leave g without a quorum for good, or with nobody
+// who has its books. And a ledger that fell several of the council's handovers behind would
+// still count so many retired keys that, with the liars, they could forge an instruction.
+func (r *registrar) unsteady(ctx context.Context, g protocol.Group) (_ protocol.Group, found bool) {
+	var last uint32
+	for i := range g.Size() {
+		last = max(last, r.Net().Roster().Since(g.Node(i)))
+	}
+	for _, other := range protocol.Groups {
+		if last > 0 && (other == g || g == protocol.Council) && !r.past(ctx, other, last) {
+			return other, true
+		}
+	}
+	return g, false
+}
+
+// HandOver signs the handover that this node's council has published, once the seat's group can
+// bear it, and gathers the outgoing roster's signatures. It returns once the epoch has begun.
 func (n *Node) HandOver(ctx context.Context, epoch uint32, change protocol.ReplaceNode) {
+	due := func() bool { return n.Net().Epoch() < epoch && ctx.Err() == nil }
+	for said := map[protocol.Group]bool{}; due(); _ = idle.For(ctx, RetryInterval) {
+		g, found := n.registrar.unsteady(ctx, change.Node.Group())
+		if !found {
+			break
+		}
+		if !said[g] {
+			said[g] = true
+			n.Log.Info("a handover waits for a quorum to be ready, and past the last one", "of", g.String(), "seat", change.Node.String())
+		}
+	}
+	// Each says it again and again, and none on request, or a liar could have it signed sooner.
 	statement := change.Statement(epoch)
-	for n.Net().Epoch() < epoch && ctx.Err() == nil {
+	for due() {
 		n.SayToAll(statement)
 		wait, cancel := context.WithTimeout(ctx, 2*RetryInterval)
-		if a, err := n.Attest(wait, statement, RetryInterval); err == nil {
+		if a, err := n.AwaitQuorum(wait, statement, RetryInterval, func(silent []protocol.NodeID) { n.Say(statement, silent...) }); err == nil {
 			if n.Net().Learn(protocol.Handover{Attestation: a, Change: change}) != nil {
 				<-wait.Done() // The tally is of another epoch, and this node will know of it in a moment.
 			}

@@ -215,7 +215,7 @@ func TestEverythingDiesBetweenAHandoverAndItsOrdering(t *testing.T) {
 }
 
 // Two changes of TitleNet's seats fall due together, while it can order nothing. The first seat's holder
-// is dead. If the second were retired too, no quorum would be left to order either handover.
+// is dead, and its successor late. If the second were retired too, no quorum would be left to order either handover.
 func TestASecondSeatWaitsUntilItsGroupHasPassedTheFirst(t *testing.T) {
 	t.Parallel()
 	tell(t, cycles(t, generate.Margin, 10), nil, func(s *story) {
@@ -223,6 +223,7 @@ func TestASecondSeatWaitsUntilItsGroupHasPassedTheFirst(t *testing.T) {
 		s.kill(dead)
 		s.must(s.Local.Partition(reserve...))
 		first, second := s.nominate(dead), s.nominate(outgoing)
+		s.must(first.Kill())
 		s.await("TitleNet's receipts for the amendments", func() bool { return s.answeredAmendment(protocol.TitleNet) })
 		s.cut(titleNet, titleNet)
 		s.Local.Mend(reserve, authorities)
@@ -239,6 +240,31 @@ func TestASecondSeatWaitsUntilItsGroupHasPassedTheFirst(t *testing.T) {
 		s.must(second.Seat(s.ctx, s.client))
 		s.settles()
 		s.awaitRetired(outgoing, 1)
+		s.start(dead)
+	})
+}
+
+// Were the council to go on changing, TitleNet's log would count ever more retired keys, until
+// a lying replica could have it order an instruction that no honest authority had signed.
+func TestTheCouncilChangesNoFasterThanTheLedgersFollow(t *testing.T) {
+	t.Parallel()
+	tell(t, cycles(t, generate.Margin, 10), nil, func(s *story) {
+		s.must(s.Local.Partition(reserve...))
+		first, second, witness := s.nominate(authorities[0]), s.nominate(authorities[1]), authorities[6]
+		s.await("TitleNet's receipts for the amendments", func() bool { return s.answeredAmendment(protocol.TitleNet) })
+		s.cut(titleNet, titleNet)
+		s.Local.Mend(reserve, authorities)
+		s.Local.Mend(authorities, reserve)
+		s.must(first.Seat(s.ctx, s.client))
+		s.await("the council to wait for TitleNet", func() bool {
+			if s.logged(witness, "a seat has changed hands") > 1 {
+				s.failf("the council is two handovers ahead of TitleNet's log")
+			}
+			return s.logged(witness, "of=titlenet") > 0
+		})
+		s.Local.Heal()
+		s.must(second.Seat(s.ctx, s.client))
+		s.settles()
 	})
 }
 

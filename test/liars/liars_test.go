@@ -45,6 +45,9 @@ func TestLiarsWithinTheBudgetChangeNothing(t *testing.T) {
 		"old messages": {roles: []role{
 			{nodes: budget, lies: "replay", told: "old-message old-entries old-block-ordered"},
 		}},
+		"a coup": {roles: []role{
+			{nodes: budget, lies: "coup", told: "coup-ordered forged-handover false-notice"},
+		}},
 		"noise on every topic": {roles: []role{
 			{nodes: budget, lies: "noise", told: "noise signed-noise"},
 		}},

@@ -49,6 +49,7 @@ var lies = map[string]func(*liar){
 	"members":    deceiveMembers,
 	"shares":     offerWrongShares,
 	"routes":     misroute,
+	"coup":       stageCoup,
 }
 
 // atWorkers lists the lies that a worker can tell. The rest need the log or the council.
