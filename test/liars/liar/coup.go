@@ -17,8 +17,7 @@ import (
 // own choosing, with only a node's key for the operators' approvals and the council's signatures.
 func stageCoup(l *liar) {
 	fresh := func() protocol.Key {
-		seed := config.NewSeed()
-		return edsig.NewPrivateKey(seed).Public()
+		return edsig.NewKey(config.NewSeed()).Public()
 	}
 	seizure := protocol.ReplaceNode{Node: protocol.Council.Node(protocol.Authorities - 1), Info: protocol.NodeInfo{
 		AttestKey: fresh(), VoteKey: fresh(), LinkKey: fresh(), PeerAddress: "127.0.0.1:1", APIAddress: "127.0.0.1:1",
