@@ -55,23 +55,19 @@ func start(t *testing.T) *cluster {
 	for _, name := range append(traders, others...) {
 		g.Members = append(g.Members, protocol.MemberInfo{Name: name})
 	}
-	options := localnet.Options{
-		Binary: harness.Build(t, "korvane.example/korvane/test/faults/shortlog"), Env: []string{"GOMAXPROCS=4"},
+	local := harness.Cluster(t, g, localnet.Options{
+		Binary:    harness.Build(t, "korvane.example/korvane/test/faults/shortlog"),
 		WorkersAt: map[protocol.NodeID]int{1: 2, 5: 1},
-	}
-	harness.AwaitRoom(t)
+	})
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	t.Cleanup(cancel)
-	c := &cluster{T: t, ctx: ctx, keys: map[string]*edsig.PrivateKey{}}
-	var err error
-	c.Cluster, err = localnet.Create(filepath.Join(harness.Dir(t), "cluster"), g, options)
-	c.must(err)
-	t.Cleanup(func() { c.must(errors.Join(c.Close(), c.Err())) })
+	c := &cluster{T: t, Cluster: local, ctx: ctx, keys: map[string]*edsig.PrivateKey{}}
 	c.must(c.Start(ctx, time.Now()))
 	c.client = c.newClient()
 	for _, m := range g.Members {
-		c.keys[m.Name], err = config.ReadKey(c.MemberKeyPath(m.Name))
+		key, err := config.ReadKey(c.MemberKeyPath(m.Name))
 		c.must(err)
+		c.keys[m.Name] = key
 	}
 	for _, name := range append(traders, "bank", "robbed") {
 		for _, asset := range []string{cash, bond, doomedBond} {

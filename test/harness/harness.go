@@ -36,6 +36,8 @@ import (
 
 const (
 	coresPerCluster = 3
+	// nodeCores makes nodes behave alike on machines of any size.
+	nodeCores = "GOMAXPROCS=4"
 	// maxClusters keeps the relays, which hold thousands of sockets for each, within a process's limit on files.
 	maxClusters = 5
 	// longestTest is what a test may need on a small or busy machine.
@@ -90,6 +92,27 @@ func AwaitRoom(t testing.TB) {
 	}
 }
 
+// Cluster lays out a cluster for a test that drives it by hand, once there is room, and does not start it.
+// It runs the shipped program unless o names another. The test fails at its end if a node has crashed.
+func Cluster(t testing.TB, g protocol.Genesis, o localnet.Options) *localnet.Cluster {
+	t.Helper()
+	if o.Binary == "" {
+		o.Binary = Korvane(t)
+	}
+	o.Env = append([]string{nodeCores}, o.Env...)
+	AwaitRoom(t)
+	c, err := localnet.Create(filepath.Join(Dir(t), "korvane-data"), g, o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := errors.Join(c.Close(), c.Err()); err != nil {
+			t.Error(err)
+		}
+	})
+	return c
+}
+
 // Workload generates six small cycles of a second each. Change may be nil.
 func Workload(t testing.TB, shape generate.Shape, change func(*generate.Options)) *workload.Workload {
 	t.Helper()
@@ -130,7 +153,7 @@ func Play(t testing.TB, w *workload.Workload, o Options) Run {
 	dir := Dir(t)
 	o.Data, o.History = filepath.Join(dir, "cluster"), filepath.Join(dir, "history")
 	o.Adjust = func(g *protocol.Genesis, local *localnet.Options) {
-		local.Binary, local.Env = binary, []string{"GOMAXPROCS=4"}
+		local.Binary, local.Env = binary, []string{nodeCores}
 		local.Nodes = map[protocol.NodeID]localnet.NodeOptions{}
 		if adjust != nil {
 			adjust(g, local)

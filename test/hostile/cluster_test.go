@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -66,19 +65,12 @@ func start(t testing.TB, moreMembers ...string) *cluster {
 	if testing.Short() {
 		t.Skip("it runs a cluster")
 	}
-	options := localnet.Options{Binary: harness.Korvane(t), Env: []string{"GOMAXPROCS=4"}}
-	harness.AwaitRoom(t)
 	g := protocol.DefaultGenesis("hostile")
 	g.CycleMS, g.Securities = 1000, []string{bond}
 	for _, name := range append([]string{ada, bob, mallory, trudy}, moreMembers...) {
 		g.Members = append(g.Members, protocol.MemberInfo{Name: name})
 	}
-	local, err := localnet.Create(filepath.Join(harness.Dir(t), "cluster"), g, options)
-	check(t, err)
-	t.Cleanup(func() {
-		check(t, local.Close())
-		check(t, local.Err())
-	})
+	local := harness.Cluster(t, g, localnet.Options{})
 	check(t, local.Start(t.Context(), time.Now()))
 
 	c := join(local)

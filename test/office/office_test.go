@@ -47,18 +47,13 @@ type market struct {
 // open starts a network in which nothing is carried for so long that it is rejected.
 func open(t *testing.T, workers int) *market {
 	t.Parallel()
-	binary := harness.Korvane(t)
-	harness.AwaitRoom(t)
 	g := protocol.DefaultGenesis("office")
 	g.CycleMS, g.CarryCycles, g.Shards, g.Securities = 400, 1000, 2, []string{plentiful, scarce}
 	g.Members = []protocol.MemberInfo{{Name: "ada"}, {Name: "bob"}, {Name: "cyd"}}
+	local := harness.Cluster(t, g, localnet.Options{Workers: workers})
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
 	t.Cleanup(cancel)
-	m := &market{T: t, ctx: ctx, today: protocol.DateOf(time.Now())}
-	var err error
-	m.Cluster, err = localnet.Create(filepath.Join(harness.Dir(t), "cluster"), g, localnet.Options{Binary: binary, Env: []string{"GOMAXPROCS=4"}, Workers: workers})
-	m.must(err)
-	t.Cleanup(func() { m.must(errors.Join(m.Close(), m.Cluster.Err())) })
+	m := &market{T: t, Cluster: local, ctx: ctx, today: protocol.DateOf(time.Now())}
 	m.must(m.Start(ctx, time.Now()))
 	m.client = client.New(m.Network())
 	t.Cleanup(m.client.Close)

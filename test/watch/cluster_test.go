@@ -75,17 +75,11 @@ func create(t *testing.T, o localnet.Options) *cluster {
 	if testing.Short() {
 		t.Skip("it runs a cluster")
 	}
-	o.Binary, o.Env = harness.Korvane(t), []string{"GOMAXPROCS=4"}
-	harness.AwaitRoom(t)
 	g := protocol.DefaultGenesis("test")
 	g.CycleMS, g.DeadlineMS, g.CarryCycles, g.Securities = 1000, time.Hour.Milliseconds(), 1, []string{bond}
 	g.Members = []protocol.MemberInfo{{Name: ada}, {Name: bob}, {Name: hostile}}
-	c := &cluster{t: t, dir: harness.Dir(t)}
-	var err error
-	c.Cluster, err = localnet.Create(filepath.Join(c.dir, "korvane-data"), g, o)
-	check(t, err)
-	t.Cleanup(func() { check(t, errors.Join(c.Close(), c.Err())) })
-	return c
+	local := harness.Cluster(t, g, o)
+	return &cluster{Cluster: local, t: t, dir: filepath.Dir(filepath.Dir(local.GenesisPath()))}
 }
 
 // start begins with so many cycles already due.

@@ -1,0 +1,146 @@
+// Package layout holds the packages' imports to the design in docs/ARCHITECTURE.md.
+package layout
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+const module = "korvane.example/korvane/"
+
+// pure lists the state machines and all that they are made of. Each may import only those before it.
+var pure = strings.Fields(`
+	internal/wire internal/parallel protocol/edsig protocol internal/machine internal/group/tally internal/crew
+	internal/ledger internal/netting internal/charter internal/intake internal/council`)
+
+// harmless lists packages that know nothing of the world outside the process.
+var harmless = strings.Fields(`
+	bytes cmp container/heap container/list crypto/sha256 crypto/sha512 encoding/binary encoding/hex encoding/json
+	errors fmt io iter maps math math/big math/bits slices sort strconv strings sync sync/atomic unicode unicode/utf8`)
+
+// partly lists all that pure code may use of some other packages.
+var partly = map[string][]string{
+	"time":    strings.Fields("Date Duration Hour Millisecond Minute Month Second Time UTC UnixMilli"),
+	"net":     {"SplitHostPort"},
+	"runtime": {"GOMAXPROCS"},
+}
+
+// tools lists what makes, plays, checks or shows things, none of which a node may depend on.
+var tools = strings.Fields(`
+	client internal/audit internal/check internal/console internal/deploy internal/generate internal/localnet
+	internal/progress internal/replay internal/sim internal/statement internal/status internal/tradefile internal/workload`)
+
+// A source is one file of Go that is not a test.
+type source struct {
+	*ast.File
+	name, pkg string
+	imports   []string // without the module's name
+}
+
+func sources(t *testing.T) (all []source) {
+	root := os.DirFS("../..")
+	for _, top := range []string{"api", "client", "cmd", "internal", "protocol"} {
+		err := fs.WalkDir(root, top, func(name string, _ fs.DirEntry, err error) error {
+			if err != nil || path.Ext(name) != ".go" || strings.HasSuffix(name, "_test.go") {
+				return err
+			}
+			file, err := parser.ParseFile(token.NewFileSet(), "../../"+name, nil, parser.SkipObjectResolution)
+			if err != nil {
+				return err
+			}
+			s := source{File: file, name: name, pkg: path.Dir(name)}
+			for _, spec := range file.Imports {
+				imported, _ := strconv.Unquote(spec.Path.Value) // The parser has checked it.
+				if partly[imported] != nil && spec.Name != nil {
+					t.Errorf("%s renames %s, which hides what it uses", name, imported)
+				}
+				s.imports = append(s.imports, strings.TrimPrefix(imported, module))
+			}
+			all = append(all, s)
+			return nil
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, pkg := range slices.Concat(pure, tools) {
+		if !slices.ContainsFunc(all, func(s source) bool { return s.pkg == pkg }) {
+			t.Errorf("there is no package %s", pkg)
+		}
+	}
+	return all
+}
+
+// within reports whether pkg is in one of the folders.
+func within(pkg string, folders ...string) bool {
+	return slices.ContainsFunc(folders, func(folder string) bool { return strings.HasPrefix(pkg+"/", folder+"/") })
+}
+
+func TestTheMachinesHaveNoEngineClockDiskOrSocket(t *testing.T) {
+	for _, s := range sources(t) {
+		rank := slices.Index(pure, s.pkg)
+		if rank < 0 {
+			continue
+		}
+		for _, imported := range s.imports {
+			switch {
+			case slices.Contains(harmless, imported), slices.Contains(pure[:rank], imported):
+			case s.pkg == "protocol/edsig" && within(imported, "crypto/rand", "github.com/oasisprotocol/curve25519-voi"):
+				// Checking signatures in a batch takes random weights, which do not change the answer.
+			case partly[imported] != nil:
+				for _, used := range s.uses(imported) {
+					if !slices.Contains(partly[imported], used) {
+						t.Errorf("%s uses %s.%s", s.name, imported, used)
+					}
+				}
+			default:
+				t.Errorf("%s imports %s", s.name, imported)
+			}
+		}
+	}
+}
+
+// uses returns the names that the file takes from a package.
+func (s source) uses(pkg string) (names []string) {
+	for node := range ast.Preorder(s.File) {
+		if selector, ok := node.(*ast.SelectorExpr); ok {
+			if from, ok := selector.X.(*ast.Ident); ok && from.Name == pkg {
+				names = append(names, selector.Sel.Name)
+			}
+		}
+	}
+	return names
+}
+
+func TestImportsGoOneWay(t *testing.T) {
+	var (
+		council = []string{"internal/authority", "internal/charter", "internal/council", "internal/feed", "internal/intake", "internal/netting"}
+		ledger  = []string{"internal/ledger", "internal/ledgernode"}
+	)
+	for _, s := range sources(t) {
+		for _, imported := range s.imports {
+			var why string
+			switch {
+			case within(imported, "github.com/cometbft") && s.pkg != "internal/group/ordering":
+				why = "only the log knows its engine"
+			case within(s.pkg, "internal/group", "internal/serve", "api", "client") && within(imported, slices.Concat(council, ledger)...):
+				why = "what all groups share knows no machine in particular"
+			case within(s.pkg, council...) && within(imported, ledger...), within(s.pkg, ledger...) && within(imported, council...):
+				why = "the council and the ledgers have only the protocol in common"
+			case within(imported, tools...) && !within(s.pkg, tools...) && !within(s.pkg, "cmd"):
+				why = "a node depends on no tool"
+			default:
+				continue
+			}
+			t.Errorf("%s imports %s, but %s", s.name, imported, why)
+		}
+	}
+}
