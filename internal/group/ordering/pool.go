@@ -27,6 +27,7 @@ type pending struct {
 	class     int       // 0 is urgent.
 	forwardAt time.Time // Only for this node's own entries.
 	resends   int
+	own       *list.Element // Its place in pool.own, if it has one.
 }
 
 func (p *pending) weight() int { return len(p.entry) + entryWeight }
@@ -38,6 +39,7 @@ type pool struct {
 
 	mu        sync.Mutex
 	queues    [2]list.List
+	own       [2]list.List // Those of queues that this node sends, so that a tick need not walk its peers' backlogs.
 	byKey     map[[32]byte]*list.Element
 	shares    [][2]int
 	recent    [2]map[[32]byte]bool
@@ -74,6 +76,9 @@ func (p *pool) add(source int, key [32]byte, urgent bool, entry []byte, sent boo
 	}
 	p.shares[source][e.class] += e.weight()
 	p.byKey[key] = p.queues[e.class].PushBack(e)
+	if source == p.self {
+		e.own = p.own[e.class].PushBack(e)
+	}
 	if !p.held {
 		signal(p.arrived)
 	}
@@ -120,6 +125,9 @@ func (p *pool) remove(key [32]byte) {
 	if element := p.byKey[key]; element != nil {
 		e := element.Value.(*pending)
 		p.queues[e.class].Remove(element)
+		if e.own != nil {
+			p.own[e.class].Remove(e.own)
+		}
 		p.shares[e.source][e.class] -= e.weight()
 		delete(p.byKey, key)
 	}
@@ -188,10 +196,10 @@ func (p *pool) tick(t time.Time) (due [][]byte) {
 		p.recent, p.rotatedAt = [2]map[[32]byte]bool{{}, p.recent[0]}, t
 	}
 	room := maxForward
-	for class := range p.queues {
-		for element := p.queues[class].Front(); element != nil; element = element.Next() {
+	for class := range p.own {
+		for element := p.own[class].Front(); element != nil; element = element.Next() {
 			e := element.Value.(*pending)
-			if e.source != p.self || t.Before(e.forwardAt) {
+			if t.Before(e.forwardAt) {
 				continue
 			}
 			if room -= e.weight(); room < 0 && len(due) > 0 {
