@@ -9,19 +9,10 @@ import (
 
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/audit"
-	"korvane.example/korvane/internal/config"
 	"korvane.example/korvane/internal/deploy"
 	"korvane.example/korvane/internal/progress"
 	"korvane.example/korvane/internal/tape"
 )
-
-// exitUnsound means that a history or a testimony was read, and does not hold.
-const exitUnsound = 3
-
-func genesisFlag(cmd *cobra.Command, path *string) {
-	cmd.Flags().SortFlags = false
-	cmd.Flags().StringVar(path, "genesis", filepath.Join("korvane-data", "genesis.json"), "the network's genesis `file`")
-}
 
 func exportCommand() *cobra.Command {
 	var genesis, dir, as, key string
@@ -35,9 +26,7 @@ point for which a quorum of its nodes has signed. It holds everybody's business,
 only an authority's operator gets the council's part, and only a ledger's issuer that
 ledger's. An audit needs all three parts in one folder. Export the council's first.
 
-Without --as it exports all three, with the keys that lie beside a test network's genesis.
-
-Exit codes: 0 done; 1 failed here; 2 wrong usage; 3 refused; 4 no answer.`,
+Without --as it exports all three, with the keys that lie beside a test network's genesis.`,
 		Example: `  korvane export --history history
   korvane export --history history --genesis genesis.json --as authority/3 --key operator.key
   korvane export --history history --genesis genesis.json --as reserve --key issuer.key`,
@@ -56,11 +45,11 @@ Exit codes: 0 done; 1 failed here; 2 wrong usage; 3 refused; 4 no answer.`,
 		if as != "" {
 			operator, err := deploy.ParseOperator(as)
 			if err != nil {
-				return memberError{err, exitUsage}
+				return exitError{err, exitUsage}
 			}
 			parts = []audit.Part{{Operator: operator, KeyFile: key}}
 		}
-		network, err := config.ReadGenesis(genesis)
+		network, err := readGenesis(genesis)
 		if err != nil {
 			return err
 		}
@@ -95,7 +84,7 @@ thing that is wrong. A changed byte or a missing piece is wrong too.
 
 An older export is sound as far as it goes, so look at the cycle in which it ends.
 
-Exit codes: 0 sound; 1 failed here; 2 wrong usage; 3 something is wrong with the history.`,
+It exits with 3 if something is wrong with the history.`,
 		Example: `  korvane audit --history history
   korvane audit --history history --genesis genesis.json --json | jq .finding`,
 		Args: cobra.NoArgs,
@@ -105,7 +94,7 @@ Exit codes: 0 sound; 1 failed here; 2 wrong usage; 3 something is wrong with the
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")
 	cobra.CheckErr(cmd.MarkFlagRequired("history"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		network, err := config.ReadGenesis(genesis)
+		network, err := readGenesis(genesis)
 		if err != nil {
 			return err
 		}
@@ -115,13 +104,16 @@ Exit codes: 0 sound; 1 failed here; 2 wrong usage; 3 something is wrong with the
 		}
 		end := progress.Show(cmd.ErrOrStderr(), "Auditing kilobytes", func() (int64, int64) { return a.Done.Load() / 1000, a.Size / 1000 })
 		report, err := a.Run(cmd.Context())
+		if err == nil && report.Passed {
+			a.Done.Store(a.Size) // The files' headers are not counted on the way.
+		}
 		if end(); err != nil {
 			return err
 		}
 		if err := tell(cmd.OutOrStdout(), asJSON, report, report.String()); err != nil || report.Passed {
 			return err
 		}
-		return memberError{errors.New("the history is not sound"), exitUnsound}
+		return exitError{errors.New("the history is not sound"), exitNo}
 	}
 	return cmd
 }

@@ -12,9 +12,6 @@ import (
 	"korvane.example/korvane/internal/workload"
 )
 
-// exitBroken tells a record that breaks a promise from one that cannot be read.
-const exitBroken = 3
-
 func checkCommand() *cobra.Command {
 	var (
 		workloadDir, recordDir string
@@ -30,8 +27,7 @@ and then the record's figures.
 
 Where requests raced, it accepts any order that the recorded times allow.
 
-Exit codes: 0 every promise was kept; 1 the files cannot be read; 2 wrong usage; 3 a
-promise was broken.`,
+It exits with 3 if a promise was broken.`,
 		Example: `  korvane check --workload hour --record hour-record
   korvane check --workload hour --record hour-record --json | jq .figures.finality`,
 		Args: cobra.NoArgs,
@@ -59,7 +55,7 @@ promise was broken.`,
 				_, err = fmt.Fprint(cmd.OutOrStdout(), report)
 			}
 			if err == nil && !report.Passed {
-				err = memberError{errors.New("the record breaks a promise"), exitBroken}
+				err = exitError{errors.New("the record breaks a promise"), exitNo}
 			}
 			return err
 		},

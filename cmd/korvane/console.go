@@ -43,9 +43,7 @@ func consoleCommand() *cobra.Command {
 locks, reservations and motions, with a search for any obligation, until interrupted.
 
 It needs a user, and the watch key of your own authority. It can run on any machine
-that reaches the nodes' APIs. Off loopback it needs a TLS certificate.
-
-Exit codes: 0 stopped when asked; 1 could not start; 2 wrong usage.`,
+that reaches the nodes' APIs. Off loopback it needs a TLS certificate.`,
 		Example: `  korvane console user ada && korvane console
   korvane console --genesis genesis.json --key watch.key --listen :8443 --tls-cert cert.pem --tls-key key.pem`,
 		Args: cobra.NoArgs,

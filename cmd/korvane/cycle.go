@@ -33,7 +33,7 @@ certificate is verified here, and --json prints them in full.`,
 			}
 			number = max(c.network.Due(time.Now()), 1)
 		} else if number, err = strconv.ParseUint(args[0], 10, 64); err != nil || number == 0 {
-			return memberError{fmt.Errorf("%q is no cycle: they are numbered from 1", args[0]), exitUsage}
+			return exitError{fmt.Errorf("%q is no cycle: they are numbered from 1", args[0]), exitUsage}
 		}
 		ctx, cancel := c.limit(ctx)
 		defer cancel()

@@ -59,7 +59,7 @@ killed. It then checks what the members saw. All the while a web console shows i
 At a terminal it then stays up, with light trading, until Ctrl-C. In the console you
 can kill nodes, cut them off and bring them back. It leaves nothing behind.
 
-Exit codes: 0 every promise was kept; 1 one was not, or the demo failed; 2 wrong usage.`,
+It exits with 3 if a promise was broken.`,
 		Example: `  korvane demo
   korvane demo --stay=false`,
 		Args: cobra.NoArgs,
@@ -177,7 +177,7 @@ Signing %s obligations and starting 15 processes...
 	report := check.Record(d.w, result.Record, check.Options{})
 	fmt.Fprintf(d.out, "\n%s", report)
 	if d.announce("report", report); !report.Passed {
-		return errors.New("a promise was broken")
+		return exitError{errors.New("a promise was broken"), exitNo}
 	}
 	if d.stay {
 		if err := d.linger(ctx, dir); ctx.Err() == nil {

@@ -15,11 +15,6 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// operatorCommands lists what the parties to a real network do, in the order of their use.
-func operatorCommands() []*cobra.Command {
-	return []*cobra.Command{keygenCommand(), genesisCommand(), joinCommand(), consentCommand(), exportCommand(), auditCommand()}
-}
-
 func keygenCommand() *cobra.Command {
 	var d deploy.Description
 	var dir string
@@ -98,7 +93,7 @@ then compare the hash, by some other way than the one by which the files came.`,
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		start, err := time.Parse(time.RFC3339, origin)
 		if err != nil {
-			return memberError{fmt.Errorf("--origin: write a time such as 2027-03-01T00:00:00Z, not %q", origin), exitUsage}
+			return exitError{fmt.Errorf("--origin: write a time such as 2027-03-01T00:00:00Z, not %q", origin), exitUsage}
 		}
 		list, errList := os.ReadFile(securities)
 		parties, errParties := readDescriptions(args)
@@ -143,7 +138,7 @@ func readDescriptions(paths []string) (parties []*deploy.Description, _ error) {
 
 func joinCommand() *cobra.Command {
 	var j deploy.Joining
-	var genesis, hash string
+	var genesis, hash, address string
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "join --dir DIR --genesis FILE --hash HASH",
@@ -152,9 +147,13 @@ func joinCommand() *cobra.Command {
 your own keys and addresses. It then puts a copy in your folder, and writes a commented
 node.toml for each of your nodes. One that is there already is only checked.
 
-A --newcomer is not in the genesis. Its node waits until the authorities give it the seat.`,
-		Example: "  korvane join --dir ours --genesis genesis.json --hash $AGREED --data /var/lib/korvane",
-		Args:    cobra.NoArgs,
+A --newcomer is not in the genesis. Its node waits until the authorities give it the seat.
+
+With --worker it configures one of your authority's workers instead, in a folder that has
+a copy of the node's keys, so that it can go to another machine. You can do that at any time.`,
+		Example: `  korvane join --dir ours --genesis genesis.json --hash $AGREED --data /var/lib/korvane
+  korvane join --dir ours --hash $AGREED --worker 1 --shards 0-3 --address w1.example:7000,w1.example:7001`,
+		Args: cobra.NoArgs,
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false
@@ -163,12 +162,17 @@ A --newcomer is not in the genesis. Its node waits until the authorities give it
 	flags.StringVar(&hash, "hash", "", "the hash that the parties have compared")
 	flags.StringVar(&j.DataDir, "data", "", "`folder` for the nodes' data folders (default beside their keys)")
 	flags.BoolVar(&j.Newcomer, "newcomer", false, "you are to take over a seat in a network that is running")
+	flags.IntVar(&j.Worker.Number, "worker", 0, "the `number` of the worker to configure, from 1")
+	flags.StringVar(&j.Worker.Shards, "shards", "", `the shards that the worker offers to run: "all", or a list such as "0-3,7"`)
+	flags.StringVar(&address, "address", "", "`host:port,host:port` of the worker, for peers and for members")
+	cmd.MarkFlagsRequiredTogether("worker", "shards", "address")
 	flags.BoolVar(&asJSON, "json", false, "print the list of configurations as JSON")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("dir"), cmd.MarkFlagRequired("hash")))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if (*protocol.Key)(&j.Hash).UnmarshalText([]byte(hash)) != nil {
-			return memberError{errors.New("--hash must be all 64 hexadecimal digits"), exitUsage}
+			return exitError{errors.New("--hash must be all 64 hexadecimal digits"), exitUsage}
 		}
+		j.Worker.PeerAddress, j.Worker.APIAddress, _ = strings.Cut(address, ",")
 		network, err := config.ReadGenesis(genesis)
 		if err != nil {
 			return err

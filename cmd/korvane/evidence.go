@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"sync"
 	"text/tabwriter"
@@ -14,12 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/config"
 	"korvane.example/korvane/protocol"
 )
-
-// exitConvicted means that some node has signed contradictory statements.
-const exitConvicted = 3
 
 // A charge is one lie of one node.
 type charge struct {
@@ -41,22 +36,27 @@ func evidenceCommand() *cobra.Command {
 them against the genesis, and lists the nodes that they convict. It needs no key.
 With --json each line has the proof, which is worth keeping.
 
-Exit codes: 0 nobody is convicted; 1 failed here; 2 wrong usage; 3 somebody is
-convicted; 4 no node answered.`,
+It exits with 3 if somebody is convicted.`,
 		Example: "  korvane evidence --genesis korvane-data/genesis.json",
 		Args:    cobra.NoArgs,
 	}
-	cmd.Flags().StringVar(&genesis, "genesis", filepath.Join("korvane-data", "genesis.json"), "the network's genesis `file`")
+	genesisFlag(cmd, &genesis)
 	cmd.Flags().DurationVar(&timeout, "timeout", 5*time.Second, "how long to wait for the nodes")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON, one object to a line")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		network, err := config.ReadGenesis(genesis)
+		network, err := readGenesis(genesis)
 		if err != nil {
 			return err
 		}
-		ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
-		defer cancel()
-		charges, silent := gatherCharges(ctx, network)
+		c := client.New(network)
+		defer c.Close()
+		epoch := network.Epoch()
+		charges, silent := gatherCharges(cmd.Context(), c, timeout)
+		// If the answers told of a node that has been replaced, it was its predecessor that was asked.
+		for epoch != network.Epoch() {
+			epoch = network.Epoch()
+			charges, silent = gatherCharges(cmd.Context(), c, timeout)
+		}
 
 		out := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 		for _, c := range charges {
@@ -73,9 +73,9 @@ convicted; 4 no node answered.`,
 		case err != nil:
 			return err
 		case len(charges) > 0:
-			return memberError{errors.New("some nodes have lied: keep the proofs (--json), and stop those nodes"), exitConvicted}
+			return exitError{errors.New("some nodes have lied: keep the proofs (--json), and stop those nodes"), exitNo}
 		case len(silent) == protocol.Nodes:
-			return memberError{errors.New("no node answered: check that the network is running"), exitNoAnswer}
+			return exitError{errors.New("no node answered: check that the network is running"), exitNoAnswer}
 		}
 		fmt.Fprintln(cmd.ErrOrStderr(), "No node that answered has seen a contradiction.")
 		return nil
@@ -84,9 +84,9 @@ convicted; 4 no node answered.`,
 }
 
 // gatherCharges asks all the nodes at once, and lists what they prove by liar.
-func gatherCharges(ctx context.Context, network *protocol.Network) (charges []*charge, silent []protocol.NodeID) {
-	c := client.New(network)
-	defer c.Close()
+func gatherCharges(ctx context.Context, c *client.Client, timeout time.Duration) (charges []*charge, silent []protocol.NodeID) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	var reports [protocol.Nodes][]client.Conviction
 	var errs [protocol.Nodes]error
 	var calls sync.WaitGroup

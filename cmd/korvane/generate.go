@@ -53,7 +53,7 @@ Faults, for a local cluster:
 			if err != nil {
 				return err
 			}
-			if err := w.Save(dir); err != nil {
+			if err := w.SaveWithProgress(dir, o.Progress); err != nil {
 				return err
 			}
 			return tell(cmd.OutOrStdout(), asJSON,

@@ -8,36 +8,13 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
 )
 
-// Exit codes. An error with an ExitCode method chooses its own.
-const (
-	exitFailed      = 1
-	exitUsage       = 2
-	exitInterrupted = 130
-)
-
-// reported is an error that the command has already told of, in its own form.
-type reported struct{ error }
-
-func (r reported) Unwrap() error { return r.error }
-
-func commands() []*cobra.Command {
-	return []*cobra.Command{
-		demoCommand(),
-		replayCommand(),
-		upCommand(),
-		initCommand(),
-		nodeCommand(),
-		generateCommand(),
-		checkCommand(),
-	}
-}
-
-func addGroup(root *cobra.Command, title string, group []*cobra.Command) {
+func addGroup(root *cobra.Command, title string, group ...*cobra.Command) {
 	root.AddGroup(&cobra.Group{ID: title, Title: title})
 	for _, cmd := range group {
 		cmd.GroupID = title
@@ -55,17 +32,36 @@ func main() {
 
 func rootCommand() *cobra.Command {
 	root := &cobra.Command{
-		Use:           "korvane",
-		Short:         "Clear trades, and settle them on two ledgers at once or not at all",
+		Use:   "korvane",
+		Short: "Clear trades, and settle them on two ledgers at once or not at all",
+		Long: `Korvane clears trades, and settles them on two ledgers at once or not at all.
+Start with 'korvane demo', and then 'korvane up' and docs/GUIDE.md.
+Every command has --json, and --help with an example.`,
+		Version:       version(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	addGroup(root, "Run and test a network:", commands())
-	addGroup(root, "Set one up and audit it, as one of its parties:", operatorCommands())
-	addGroup(root, "Watch it:", []*cobra.Command{statusCommand(), consoleCommand(), evidenceCommand()})
-	addGroup(root, "Change it, as an authority's operator:", governanceCommands())
-	addGroup(root, "Use it, as a member or an issuer:", memberCommands())
+	addGroup(root, "Try it on this machine:", demoCommand(), upCommand())
+	addGroup(root, "Trade, as a member:", signCommand(), countersignCommand(), submitCommand(), cancelCommand(), fundingCommand())
+	addGroup(root, "See what happened, as a member:", obligationCommand(), outcomesCommand(), positionsCommand(),
+		statementCommand(), cycleCommand(), proveCommand(), verifyCommand())
+	addGroup(root, "Move and pledge holdings:", mintCommand(), burnCommand(), transferCommand(),
+		reserveCommand(), drawCommand(), releaseCommand(), reservationCommand())
+	addGroup(root, "Set up a real network:", keygenCommand(), genesisCommand(), joinCommand(), nodeCommand())
+	addGroup(root, "Watch and audit it:", statusCommand(), consoleCommand(), evidenceCommand(), exportCommand(), auditCommand())
+	addGroup(root, "Change it:", append(governanceCommands(), consentCommand())...)
+	addGroup(root, "Measure it:", generateCommand(), replayCommand(), checkCommand(), initCommand())
+	root.AddCommand(exitCodesTopic())
+	root.SetUsageTemplate(root.UsageTemplate() + "{{if .Runnable}}\n'korvane help exit-codes' says what each exit code means.\n{{end}}")
 	return root
+}
+
+// version names the commit from which the program was built, if Go has recorded that.
+func version() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		return info.Main.Version
+	}
+	return "unknown"
 }
 
 func run(ctx context.Context, args []string) int {

@@ -20,31 +20,6 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// The exit codes of members' and issuers' commands.
-const (
-	exitRefused    = 3
-	exitNoAnswer   = 4
-	exitMaybeSaved = 5
-	exitForgotten  = 6
-)
-
-const memberExitHelp = `
-
-Exit codes: 0 done; 1 failed here; 2 wrong usage; 3 refused; 4 no answer, and nothing
-was saved; 5 no answer, and something may have been saved; 6 a trade date is forgotten,
-which is no refusal.`
-
-// memberCommands lists the commands of members and issuers, in the order of their use.
-func memberCommands() []*cobra.Command {
-	return []*cobra.Command{
-		signCommand(), countersignCommand(), submitCommand(), cancelCommand(), fundingCommand(),
-		obligationCommand(), outcomesCommand(), statementCommand(), cycleCommand(), positionsCommand(),
-		reserveCommand(), drawCommand(), releaseCommand(), reservationCommand(),
-		proveCommand(), verifyCommand(),
-		mintCommand(), burnCommand(), transferCommand(),
-	}
-}
-
 // A caller is the member or issuer for whom a command acts.
 type caller struct {
 	genesis, key, member string
@@ -68,7 +43,7 @@ func (c *caller) bind(cmd *cobra.Command, act func(ctx context.Context, args []s
 		flags.StringVar(&c.member, "member", "", "the member to act as")
 		keyDefault, required = "members/NAME.key", append(required, "member")
 	}
-	flags.StringVar(&c.genesis, "genesis", filepath.Join("korvane-data", "genesis.json"), "the network's genesis `file`")
+	genesisFlag(cmd, &c.genesis)
 	flags.StringVar(&c.key, "key", "", "private key `file` (default "+keyDefault+" beside the genesis)")
 	flags.DurationVar(&c.timeout, "timeout", 15*time.Second, "how long to keep trying")
 	flags.BoolVar(&c.json, "json", false, "print JSON, one object to a line")
@@ -76,7 +51,6 @@ func (c *caller) bind(cmd *cobra.Command, act func(ctx context.Context, args []s
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}
 	c.cmd = cmd
-	cmd.Long += memberExitHelp
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		var err error
 		if c.network, err = readGenesis(c.genesis); err != nil {
@@ -95,6 +69,11 @@ func (c *caller) bind(cmd *cobra.Command, act func(ctx context.Context, args []s
 // limit bounds a step that waits for nodes. Waiting for input is not bounded.
 func (c *caller) limit(ctx context.Context) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(ctx, c.timeout)
+}
+
+func genesisFlag(cmd *cobra.Command, path *string) {
+	cmd.Flags().SortFlags = false
+	cmd.Flags().StringVar(path, "genesis", filepath.Join("korvane-data", "genesis.json"), "the network's genesis `file`")
 }
 
 func readGenesis(path string) (*protocol.Network, error) {
@@ -209,30 +188,6 @@ func (c *caller) report(id, done string, results []client.Result, err error) err
 	})
 	if err == nil && !r.Applied() {
 		err = &client.RefusedError{Reason: r.Reason}
-	}
-	return err
-}
-
-// A memberError is an error with one of the exit codes above.
-type memberError struct {
-	error
-	code int
-}
-
-func (e memberError) ExitCode() int { return e.code }
-
-func withExitCode(err error) error {
-	if _, ok := errors.AsType[*client.RefusedError](err); ok {
-		return memberError{err, exitRefused}
-	}
-	if e, ok := errors.AsType[*client.UnansweredError](err); ok {
-		if errors.Is(e, client.ErrUnreachable) {
-			err = fmt.Errorf("%w\nCheck that the network is running, and that --genesis has its addresses", err)
-		}
-		if e.MaybeSaved {
-			return memberError{err, exitMaybeSaved}
-		}
-		return memberError{err, exitNoAnswer}
 	}
 	return err
 }

@@ -41,6 +41,8 @@ type voter struct {
 	caller
 	authority string
 	wait      bool
+	// votes is set for a command that casts a ballot.
+	votes bool
 
 	seat     int
 	operator *client.Operator
@@ -55,7 +57,7 @@ func (v *voter) bind(cmd *cobra.Command, act func(ctx context.Context, args []st
 	cobra.CheckErr(cmd.MarkFlagRequired("authority"))
 	return v.bindReader(cmd, func(ctx context.Context, args []string) (err error) {
 		if v.seat, err = parseAuthority(v.authority); err != nil {
-			return memberError{err, exitUsage}
+			return exitError{err, exitUsage}
 		}
 		if v.key == "" {
 			v.key = filepath.Join(filepath.Dir(v.genesis), "operators", fmt.Sprintf("authority-%d.key", v.seat))
@@ -75,11 +77,10 @@ func (v *voter) bind(cmd *cobra.Command, act func(ctx context.Context, args []st
 // bindReader is bind for a command that needs no key.
 func (v *voter) bindReader(cmd *cobra.Command, act func(ctx context.Context, args []string) error) *cobra.Command {
 	flags := cmd.Flags()
-	flags.StringVar(&v.genesis, "genesis", filepath.Join("korvane-data", "genesis.json"), "the network's genesis `file`")
+	genesisFlag(cmd, &v.genesis)
 	flags.DurationVar(&v.timeout, "timeout", 15*time.Second, "how long to keep trying")
 	flags.BoolVar(&v.json, "json", false, "print JSON, one object to a line")
 	v.cmd = cmd
-	cmd.Long += memberExitHelp
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		network, err := readGenesis(v.genesis)
 		if err != nil {
@@ -91,6 +92,8 @@ func (v *voter) bindReader(cmd *cobra.Command, act func(ctx context.Context, arg
 		defer cancel()
 		if err = v.connections.Refresh(ctx); err == nil {
 			err = act(ctx, args)
+		} else if v.votes {
+			err = beforeWriting(err)
 		}
 		return withExitCode(err)
 	}
@@ -102,7 +105,7 @@ func (v *voter) waitFlag(cmd *cobra.Command) {
 }
 
 func proposeCommand() *cobra.Command {
-	var v voter
+	v := voter{votes: true}
 	var m protocol.Motion
 	var life time.Duration
 	cmd := &cobra.Command{
@@ -132,14 +135,14 @@ A KEY is the public.json that its owner has made with korvane keygen, or the key
 	return v.bind(cmd, func(ctx context.Context, _ []string) error {
 		m.Mover = uint8(v.seat)
 		if err := v.connections.Network().Allows(m); err != nil {
-			return memberError{fmt.Errorf("it could not be enacted: %w", err), exitRefused}
+			return exitError{fmt.Errorf("it could not be enacted: %w", err), exitNo}
 		}
 		return v.approve(ctx, m)
 	})
 }
 
 func approveCommand() *cobra.Command {
-	var v voter
+	v := voter{votes: true}
 	var digest protocol.Hash
 	cmd := &cobra.Command{
 		Use:   "approve MOTION",
@@ -153,7 +156,7 @@ first with korvane motion show: an approval cannot be taken back. Approving agai
 	return v.bind(cmd, func(ctx context.Context, _ []string) error {
 		d, err := v.operator.Motion(ctx, digest)
 		if err != nil {
-			return err
+			return beforeWriting(err)
 		}
 		return v.approve(ctx, d.Motion)
 	})
@@ -215,7 +218,7 @@ func (v *voter) approve(ctx context.Context, m protocol.Motion) error {
 	}
 	if err := v.show(ctx, digest); err != nil {
 		if e, ok := errors.AsType[*client.UnansweredError](err); ok {
-			return memberError{fmt.Errorf("your approval of motion %x is counted, but: %w", digest, e), exitMaybeSaved}
+			return exitError{fmt.Errorf("your approval of motion %x is counted, but: %w", digest, e), exitMaybeSaved}
 		}
 		return err
 	}
@@ -232,7 +235,7 @@ func (v *voter) show(ctx context.Context, digest protocol.Hash) error {
 		err = v.printDocket(d)
 	}
 	if err == nil && v.wait && d.State != client.Enacted {
-		err = memberError{fmt.Errorf("the motion is %s", d.State), exitRefused}
+		err = exitError{fmt.Errorf("the motion is %s", d.State), exitNo}
 	}
 	return err
 }

@@ -10,14 +10,13 @@ func nodeCommand() *cobra.Command {
 	var process node.Process
 	command := &cobra.Command{
 		Use:   "node --config FILE",
-		Short: "Run one authority, or one replica of a ledger",
-		Long: `Run one authority, or one replica of a ledger, as its configuration says.
+		Short: "Run one authority, one of its workers, or one replica of a ledger",
+		Long: `Run one authority, one of its workers, or one replica of a ledger, as its configuration says.
 
 The node may be killed at any moment. After every start it catches up with its
 peers before it votes, signs or answers, even if its disk is old, empty or damaged.
-It exits with code 75 when it has found damage that starting again will repair.
-
-Exit codes: 0 stopped when asked; 1 failed; 2 wrong usage; 75 start it again.`,
+It exits with code 75 when it has found damage that starting again will repair, and
+with 78 when its seat has gone to other keys.`,
 		Example: "  korvane node --config /etc/korvane/node.toml --json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -89,11 +89,11 @@ func endingCommand(action protocol.Action, done string, cmd *cobra.Command) *cob
 	return c.bind(cmd, func(ctx context.Context, args []string) error {
 		r, err := c.findReservation(ctx, holder, args[0])
 		if err != nil {
-			return err
+			return beforeWriting(err)
 		}
 		q := r.Request
 		if q.Beneficiary != c.member {
-			return memberError{fmt.Errorf("only its beneficiary, %s, can end this reservation", q.Beneficiary), exitRefused}
+			return exitError{fmt.Errorf("only its beneficiary, %s, can end this reservation", q.Beneficiary), exitNo}
 		}
 		q.Action, q.ID, q.Reservation = action, id.value(), args[0]
 		return c.request(ctx, q, fmt.Sprintf(done, q.Amount, q.Asset, q.Member))

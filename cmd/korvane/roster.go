@@ -33,7 +33,7 @@ misled by keys that were retired before it was written. Keep it up to date.`,
 		net, out := v.connections.Network(), tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 		roster := net.Roster()
 		if !v.json {
-			fmt.Fprintf(out, "Epoch %d\nSeat\tSince\tPeers\tMembers\tAttest key\n", roster.Epoch)
+			fmt.Fprintf(out, "Epoch %d, of the genesis with the hash %x\nSeat\tSince\tPeers\tMembers\tAttest key\n", roster.Epoch, net.Hash)
 		}
 		for id := range protocol.NodeID(protocol.Nodes) {
 			if node := roster.Node(id); v.json {

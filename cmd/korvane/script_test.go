@@ -52,7 +52,7 @@ func makeCluster(env *testscript.Env) error {
 	return nil
 }
 
-// controlCluster does "cluster start" and "cluster kill NODE...".
+// controlCluster does "cluster start", "cluster kill NODE..." and "cluster outlive NODE...", which waits for those to retire.
 func controlCluster(ts *testscript.TestScript, _ bool, args []string) {
 	cluster := ts.Value(clusterKey{}).(*localnet.Cluster)
 	if args[0] == "start" {
@@ -63,6 +63,11 @@ func controlCluster(ts *testscript.TestScript, _ bool, args []string) {
 	for _, name := range args[1:] {
 		id, err := protocol.ParseNodeID(name)
 		ts.Check(err)
+		for giveUp := time.Now().Add(2 * time.Minute); args[0] == "outlive" && !cluster.Retired(id); time.Sleep(50 * time.Millisecond) {
+			if time.Now().After(giveUp) {
+				ts.Fatalf("%s has not retired", id)
+			}
+		}
 		ts.Check(cluster.Kill(id))
 	}
 }

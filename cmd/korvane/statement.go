@@ -60,11 +60,11 @@ A day is the cycles that close on it in UTC, as far as they have settled.`,
 		formats = slices.Compact(slices.Sorted(slices.Values(formats)))
 		switch {
 		case slices.ContainsFunc(formats, func(f string) bool { return !slices.Contains(statement.Formats, f) }):
-			return memberError{fmt.Errorf("the formats are %s, and all", strings.Join(statement.Formats, ", ")), exitUsage}
+			return exitError{fmt.Errorf("the formats are %s, and all", strings.Join(statement.Formats, ", ")), exitUsage}
 		case !regexp.MustCompile(`^[A-Z]{3}$`).MatchString(currency):
-			return memberError{errors.New("a currency is three capitals, such as EUR"), exitUsage}
+			return exitError{errors.New("a currency is three capitals, such as EUR"), exitUsage}
 		case cycle == 0 && !protocol.Date(day).Valid():
-			return memberError{errors.New("give a cycle from 1, or a real day such as 20270104"), exitUsage}
+			return exitError{errors.New("give a cycle from 1, or a real day such as 20270104"), exitUsage}
 		}
 		// The days on which cycles fall depend on amendments.
 		if err := c.refresh(ctx); err != nil {
@@ -81,7 +81,7 @@ A day is the cycles that close on it in UTC, as far as they have settled.`,
 			period, ok = statement.Day(c.network, protocol.Date(day), settled)
 		}
 		if !ok {
-			return memberError{fmt.Errorf("nothing of that has settled; the last cycle that has is %d", settled), exitRefused}
+			return exitError{fmt.Errorf("nothing of that has settled; the last cycle that has is %d", settled), exitNo}
 		}
 		dir = filepath.Clean(cmp.Or(dir, url.PathEscape(c.member)+"-"+name))
 		s := &statement.Statement{Source: c.Handle, Network: c.network, Period: period, Currency: currency}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,12 +15,6 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// The exit codes of status, beside exitNoAnswer.
-const (
-	exitNotSettling = 3
-	exitAtRisk      = 5
-)
-
 // watchFlags name a network, and the authorities whose own word may be read.
 type watchFlags struct {
 	genesis string
@@ -29,14 +22,12 @@ type watchFlags struct {
 }
 
 func (f *watchFlags) define(cmd *cobra.Command) {
-	flags := cmd.Flags()
-	flags.SortFlags = false
-	flags.StringVar(&f.genesis, "genesis", filepath.Join("korvane-data", "genesis.json"), "the network's genesis `file`")
-	flags.StringArrayVar(&f.keys, "key", nil, "an authority's watch key `file` (default: those of any authority-N folders beside the genesis)")
+	genesisFlag(cmd, &f.genesis)
+	cmd.Flags().StringArrayVar(&f.keys, "key", nil, "an authority's watch key `file` (default: those of any authority-N folders beside the genesis)")
 }
 
 func (f *watchFlags) read() (*protocol.Network, []config.WatchKey, error) {
-	network, err := config.ReadGenesis(f.genesis)
+	network, err := readGenesis(f.genesis)
 	if err != nil || len(f.keys) == 0 {
 		return network, config.WatchKeysBeside(f.genesis), err
 	}
@@ -71,9 +62,8 @@ func statusCommand() *cobra.Command {
 works when the network does not. An authority's watch key adds whose answer the
 council is waiting for, and the age of the oldest lock.
 
-Exit codes: 0 settling, with a signer to spare in each group; 1 failed here; 2 wrong
-usage; 3 not settling; 4 no node answered; 5 settling, but with a warning, such as
-no spare signer or a node that has lied.`,
+It exits with 0 if cycles are settling, 3 if they are not, 4 if no node answers, and 7
+if they are but there is a warning, such as no spare signer or a node that has lied.`,
 		Example: `  korvane status
   korvane status --genesis genesis.json --key watch.key
   korvane status --json | jq '.groups[] | {name, spare}'`,
@@ -94,7 +84,7 @@ no spare signer or a node that has lied.`,
 				return err
 			}
 			if code := statusCode(report); code != 0 {
-				return reported{memberError{fmt.Errorf("the network is %s", report.State), code}}
+				return reported{exitError{fmt.Errorf("the network is %s", report.State), code}}
 			}
 			return nil
 		},
@@ -110,9 +100,9 @@ func statusCode(r status.Report) int {
 	case r.State == status.Unreachable:
 		return exitNoAnswer
 	case r.State != status.Settling:
-		return exitNotSettling
+		return exitNo
 	case len(r.Warnings) > 0:
-		return exitAtRisk
+		return exitWarning
 	}
 	return 0
 }

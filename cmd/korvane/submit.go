@@ -191,10 +191,10 @@ func (c *caller) handIn(ctx context.Context, f *tradefile.File, failures string,
 	}
 	err := cmp.Or(out.flush(), unanswered)
 	if err == nil && forgotten > 0 {
-		return memberError{fmt.Errorf("%d of %d have a forgotten date, and may have settled long ago; %d %s", forgotten, len(answers), failed, failures), exitForgotten}
+		return exitError{fmt.Errorf("%d of %d have a forgotten date, and may have settled long ago; %d %s", forgotten, len(answers), failed, failures), exitForgotten}
 	}
 	if err == nil && failed > 0 {
-		return memberError{fmt.Errorf("%d of %d %s", failed, len(answers), failures), exitRefused}
+		return exitError{fmt.Errorf("%d of %d %s", failed, len(answers), failures), exitNo}
 	}
 	return err
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/config"
 	"korvane.example/korvane/protocol"
 )
 
@@ -68,7 +67,7 @@ which is five days unless the genesis says otherwise. It then stays good for eve
 		defer cancel()
 		t, err := c.Prove(ctx, id)
 		if _, early := errors.AsType[*client.NotConcludedError](err); early {
-			return memberError{err, exitRefused}
+			return exitError{err, exitNo}
 		} else if err != nil {
 			return err
 		}
@@ -89,14 +88,14 @@ func verifyCommand() *cobra.Command {
 		Long: `Verify checks a testimony against the genesis, and says what it proves. It needs no
 key and no network.
 
-Exit codes: 0 it holds; 1 failed here; 2 wrong usage; 3 it does not hold.`,
+It exits with 3 if the proof does not hold.`,
 		Example: "  korvane verify --genesis genesis.json T1.proof",
 		Args:    cobra.ExactArgs(1),
 	}
 	genesisFlag(cmd, &genesis)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print what it proves as JSON")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		network, errGenesis := config.ReadGenesis(genesis)
+		network, errGenesis := readGenesis(genesis)
 		data, errFile := os.ReadFile(args[0])
 		if err := errors.Join(errGenesis, errFile); err != nil {
 			return err
@@ -106,7 +105,7 @@ Exit codes: 0 it holds; 1 failed here; 2 wrong usage; 3 it does not hold.`,
 			err = network.VerifyTestimony(t)
 		}
 		if err != nil {
-			return memberError{fmt.Errorf("%s proves nothing: %w", args[0], err), exitUnsound}
+			return exitError{fmt.Errorf("%s proves nothing: %w", args[0], err), exitNo}
 		}
 		c := conclusionOf(network, t)
 		return tell(cmd.OutOrStdout(), asJSON, c, c.String())

@@ -67,7 +67,7 @@ With --trade-date, the file need not have that column.`,
 		f := &tradefile.File{Name: "the flags", Rows: []tradefile.Row{{Obligation: o}}}
 		switch byFlags := cmd.Flags().Changed("trade-id"); {
 		case byFlags && len(args) > 0:
-			return memberError{errors.New("give either a file or the terms of one trade"), exitUsage}
+			return exitError{errors.New("give either a file or the terms of one trade"), exitUsage}
 		case byFlags:
 		case cmd.Flags().Changed("trade-date"):
 			f, err = readTrades(cmd, args, o.TradeDate)
@@ -165,7 +165,7 @@ func readTrades(cmd *cobra.Command, args []string, date protocol.Date) (*tradefi
 	if len(args) > 0 && args[0] != "-" {
 		name, read = args[0], os.ReadFile
 	} else if len(args) == 0 && progress.IsTerminal(os.Stdin) {
-		return nil, memberError{fmt.Errorf("give a file of trades: see '%s --help'", cmd.CommandPath()), exitUsage}
+		return nil, exitError{fmt.Errorf("give a file of trades: see '%s --help'", cmd.CommandPath()), exitUsage}
 	}
 	data, err := read(name)
 	if err != nil {

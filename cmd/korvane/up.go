@@ -39,7 +39,8 @@ func upCommand() *cobra.Command {
 interrupted.
 
 The first run makes the keys and the genesis in --dir. Later runs go on with the
-data that is there, under the rules with which it was made, and with the same workers.`,
+data that is there, under the rules with which it was made, and with the same workers.
+A node that has been replaced stays down, and its successor is yours to run.`,
 		Example: `  korvane up
   korvane up --dir trial --cycle 2s --members 10 --workers 2`,
 		Args: cobra.NoArgs,
@@ -149,6 +150,9 @@ func describeCluster(out io.Writer, c *localnet.Cluster, asJSON bool) error {
 	var processes []runningProcess
 	for _, id := range localnet.All() {
 		for _, name := range c.Processes(id) {
+			if c.Retired(id) {
+				continue
+			}
 			p, _ := c.Process(name)
 			processes = append(processes, runningProcess{name.String(), "https://" + p.APIAddress(), "http://" + p.DebugAddress() + "/metrics", p.Usage().PID, p.LogPath()})
 		}
@@ -161,6 +165,7 @@ func describeCluster(out io.Writer, c *localnet.Cluster, asJSON bool) error {
 	fmt.Fprintf(w, "Ready: %d members, %d securities, and a cut-off every %v.\n\n",
 		len(n.Members), len(n.Securities), time.Duration(n.CycleMS)*time.Millisecond)
 	fmt.Fprintf(w, "genesis\t%s\n", c.GenesisPath())
+	fmt.Fprintf(w, "its hash\t%x\n", n.Hash)
 	fmt.Fprintf(w, "members' keys\t%s\n", filepath.Dir(c.MemberKeyPath("")))
 	fmt.Fprintf(w, "issuers' keys\t%s\n\n", filepath.Dir(c.IssuerKeyPath(protocol.TitleNet)))
 	fmt.Fprintln(w, "node\tAPI\tpid\tlog")

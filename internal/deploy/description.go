@@ -134,12 +134,18 @@ func (d *Description) check() error {
 	}
 	for _, node := range d.Nodes {
 		for _, address := range []string{node.PeerAddress, node.APIAddress} {
-			if host, _, _ := net.SplitHostPort(address); host == "" || !config.IsAddress(address) {
+			if !isReachable(address) {
 				return fmt.Errorf("write an address as host:port, not %q", address)
 			}
 		}
 	}
 	return nil
+}
+
+// isReachable reports whether an address has the host, as well as the port, that others need.
+func isReachable(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return host != "" && config.IsAddress(address)
 }
 
 // Replacement returns the change that gives the one node in the description its seat.

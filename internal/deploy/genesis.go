@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"korvane.example/korvane/internal/config"
+	"korvane.example/korvane/internal/disk"
 	"korvane.example/korvane/protocol"
 )
 
@@ -82,6 +83,15 @@ type Joining struct {
 	DataDir string
 	// Newcomer says that the party comes after the genesis, which therefore does not list it.
 	Newcomer bool
+	// Worker, unless it is zero, is configured instead of the party's nodes.
+	Worker Worker
+}
+
+// A Worker is a process that an authority adds.
+type Worker struct {
+	Number                  int
+	Shards                  string // as in node.toml
+	PeerAddress, APIAddress string
 }
 
 // Join checks a genesis, keeps a copy, and writes a configuration for each of
@@ -104,24 +114,57 @@ func Join(network *protocol.Network, j Joining) (configs []string, err error) {
 	if err := WritePublic(copied, network.Genesis); err != nil {
 		return nil, err
 	}
+	if j.Worker != (Worker{}) {
+		path, err := j.addWorker(network, d)
+		return []string{path}, err
+	}
 	for i, id := range d.nodeIDs() {
 		f := config.FileBeside(id, config.ListenAt(d.Nodes[i].PeerAddress), config.ListenAt(d.Nodes[i].APIAddress))
-		if f.Newcomer = j.Newcomer; j.DataDir != "" {
-			if f.DataDir, err = filepath.Abs(NodeDir(j.DataDir, id)); err != nil {
-				return nil, err
-			}
-		}
-		path := filepath.Join(NodeDir(j.Dir, id), configFile)
-		if _, err = os.Lstat(path); errors.Is(err, os.ErrNotExist) {
-			err = f.Write(path)
-		}
-		if err == nil {
-			_, err = config.Load(path)
-		}
+		path, err := j.configure(filepath.Base(NodeDir(j.Dir, id)), f)
 		if err != nil {
 			return nil, err
 		}
 		configs = append(configs, path)
 	}
 	return configs, nil
+}
+
+// addWorker makes a worker's folder, with a copy of its authority's keys.
+func (j Joining) addWorker(network *protocol.Network, d *Description) (path string, _ error) {
+	w, ids := j.Worker, d.nodeIDs()
+	if len(ids) != 1 {
+		return "", fmt.Errorf("%s has no workers: only an authority does", d.Name())
+	}
+	if !isReachable(w.PeerAddress) || !isReachable(w.APIAddress) {
+		return "", fmt.Errorf("write both addresses as host:port, not %q and %q", w.PeerAddress, w.APIAddress)
+	}
+	id, errID := config.ParseWorkerID(fmt.Sprintf("%s/%d", ids[0], w.Number))
+	shards, errShards := config.ParseShards(w.Shards, network.Shards)
+	keys, errKeys := os.ReadFile(filepath.Join(NodeDir(j.Dir, ids[0]), nodeKeyFile))
+	if err := errors.Join(errID, errShards, errKeys); err != nil {
+		return "", err
+	}
+	dir := fmt.Sprintf("%s-%d", NodeDir(j.Dir, id.Node), id.Worker)
+	if err := errors.Join(disk.MkdirAll(dir), disk.WriteFile(filepath.Join(dir, nodeKeyFile), keys)); err != nil {
+		return "", err
+	}
+	f := config.FileBeside(id.Node, config.ListenAt(w.PeerAddress), config.ListenAt(w.APIAddress))
+	return j.configure(filepath.Base(dir), f.ForWorker(id, shards, w.PeerAddress, w.APIAddress))
+}
+
+// configure writes a process's settings in its folder, unless it has some, and checks those that it then has.
+func (j Joining) configure(folder string, f config.File) (path string, err error) {
+	if f.Newcomer = j.Newcomer; j.DataDir != "" {
+		if f.DataDir, err = filepath.Abs(filepath.Join(j.DataDir, folder)); err != nil {
+			return "", err
+		}
+	}
+	path = filepath.Join(j.Dir, folder, configFile)
+	if _, err = os.Lstat(path); errors.Is(err, os.ErrNotExist) {
+		err = f.Write(path)
+	}
+	if err == nil {
+		_, err = config.Load(path)
+	}
+	return path, err
 }

@@ -192,8 +192,8 @@ func (c *Cluster) Network() *protocol.Network { return c.network }
 // DebugAddress returns where a node serves its profiles.
 func (c *Cluster) DebugAddress(id protocol.NodeID) string { return c.own(id).address(debugPort) }
 
-// Start runs all nodes and waits until they are ready. If the cluster has never
-// run, its schedule of cut-offs begins at origin.
+// Start runs all nodes and waits until they are ready, or have retired. If the cluster
+// has never run, its schedule of cut-offs begins at origin.
 func (c *Cluster) Start(ctx context.Context, origin time.Time) error {
 	if g := c.network.Genesis; g.Origin == 0 {
 		g.Origin = origin.UnixMilli()
@@ -208,8 +208,17 @@ func (c *Cluster) Start(ctx context.Context, origin time.Time) error {
 	if err := starts.Wait(); err != nil {
 		return err
 	}
-	return c.WaitReady(ctx, All()...)
+	waits, ctx := errgroup.WithContext(ctx)
+	for _, id := range All() {
+		for _, n := range c.processes(id) {
+			waits.Go(func() error { return n.waitReadyUnless(ctx, func() bool { return c.Retired(id) }) })
+		}
+	}
+	return waits.Wait()
 }
+
+// Retired reports whether the seat has gone to a node that this cluster does not run.
+func (c *Cluster) Retired(id protocol.NodeID) bool { return c.processes(id)[0].retired.Load() }
 
 // WaitReady waits until every process of the nodes has said that it is ready. It gives up
 // as soon as any node has crashed.
@@ -224,12 +233,16 @@ func (c *Cluster) WaitReady(ctx context.Context, ids ...protocol.NodeID) error {
 }
 
 func (n *node) waitReady(ctx context.Context) error {
+	return n.waitReadyUnless(ctx, func() bool { return false })
+}
+
+func (n *node) waitReadyUnless(ctx context.Context, excused func() bool) error {
 	c := n.cluster
 	transport := &http.Transport{TLSClientConfig: pin.Client(cmp.Or(n.linkKey, entry(&c.network.Genesis, n.id).LinkKey))}
 	defer transport.CloseIdleConnections()
 	for {
 		notReady := probe(ctx, transport, n.address(apiPort))
-		if err := c.Err(); err != nil || notReady == nil {
+		if err := c.Err(); err != nil || notReady == nil || excused() {
 			return err
 		}
 		select {

@@ -87,6 +87,8 @@ type node struct {
 	// process is the latest run, which may have ended. It is nil if the node is
 	// meant to be down. It may be read without mu.
 	process atomic.Pointer[process]
+	// retired is set once a run has ended because the seat has gone to other keys.
+	retired atomic.Bool
 
 	usageMu sync.Mutex
 	used    Usage // CPU counts finished runs only.
@@ -193,7 +195,9 @@ func (n *node) supervise(cmd *exec.Cmd, logStart int64, mayFail bool, started ch
 	n.used.CPU += state.UserTime() + state.SystemTime()
 	close(p.done)
 	n.usageMu.Unlock()
-	if !p.told.Load() && state.ExitCode() != RetiredCode {
+	if state.ExitCode() == RetiredCode {
+		n.retired.Store(true)
+	} else if !p.told.Load() {
 		n.restart(p, time.Since(began))
 	}
 }

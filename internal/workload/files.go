@@ -13,6 +13,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
+
+	"korvane.example/korvane/internal/progress"
 )
 
 const (
@@ -169,11 +172,29 @@ func parseFault(r *row) Fault {
 }
 
 // Save writes the workload into dir, which it creates if need be.
-func (w *Workload) Save(dir string) error {
+func (w *Workload) Save(dir string) error { return w.SaveWithProgress(dir, nil) }
+
+// SaveWithProgress is Save, and shows on out how many of the trades are written.
+func (w *Workload) SaveWithProgress(dir string, out io.Writer) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
-	return w.write(folderSink(dir))
+	var lines lineCounter
+	defer progress.Show(out, "Writing trades", func() (int64, int64) { return max(lines.Load()-1, 0), int64(len(w.Trades)) })()
+	folder := folderSink(dir)
+	return w.write(func(file string, write func(io.Writer) error) error {
+		if out == nil || file != tradesTable.file {
+			return folder(file, write)
+		}
+		return folder(file, func(f io.Writer) error { return write(io.MultiWriter(f, &lines)) })
+	})
+}
+
+type lineCounter struct{ atomic.Int64 }
+
+func (c *lineCounter) Write(text []byte) (int, error) {
+	c.Add(int64(bytes.Count(text, []byte{'\n'})))
+	return len(text), nil
 }
 
 // Digest returns a hash of the files that Save would write.

@@ -59,11 +59,11 @@ func TestStatusSaysWhatCyclesWaitFor(t *testing.T) {
 	worker, err := c.Process(c.Processes(protocol.Council.Node(3))[1])
 	check(t, err)
 	check(t, worker.Kill())
-	c.says(5, "SETTLING", "authority/3 does not hear its workers [1]", "3: 0/1")
+	c.says(7, "SETTLING", "authority/3 does not hear its workers [1]", "3: 0/1")
 	check(t, worker.Start())
 
 	check(t, c.Partition(reserve[0]))
-	c.says(5, "SETTLING", "ReserveLedger has no signer to spare, for want of reserve/0 (cut off)")
+	c.says(7, "SETTLING", "ReserveLedger has no signer to spare, for want of reserve/0 (cut off)")
 	check(t, c.Kill(reserve[1]))
 	c.says(3, "STALLED", "past its cut-off", "ReserveLedger needs 1 more of: reserve/0 (cut off), reserve/1 (no answer)", "the oldest lock is")
 	c.Heal()
@@ -79,6 +79,9 @@ func TestStatusSaysWhatCyclesWaitFor(t *testing.T) {
 	// The genesis file still has the address of a node that has been replaced, and each run of status starts from that.
 	check(t, c.Replace(t.Context(), c.sdk, reserve[0]))
 	c.says(0, "SETTLING")
+	if out, code := c.korvane("", "evidence", "--timeout", hung.String()); code != 0 || strings.Contains(out, "No answer") {
+		t.Errorf("evidence ends with %d, and says %s", code, out)
+	}
 }
 
 func TestOnlyItsOwnOperatorMayWatchAnAuthority(t *testing.T) {
