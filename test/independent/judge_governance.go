@@ -127,6 +127,14 @@ func (j *judge) motions() {
 			}
 		}
 	}
+	// One cut may close several overdue cycles. These are known to have been the last of a cut.
+	cuts := map[uint64]bool{}
+	for x := range answered[*pb.GetInfoRequest, *pb.GetInfoResponse](j) {
+		cuts[x.r.ClosedCycle] = true
+	}
+	for _, t := range j.trades {
+		cuts[max(1, t.first)-1] = true
+	}
 	for digest, v := range all {
 		ed := j.net.enacting(digest)
 		_, impossible := j.net.after(j.net.latest(), v.motion, j.net.latest().since+1)
@@ -136,7 +144,11 @@ func (j *judge) motions() {
 		case ed == nil && impossible != nil:
 			j.saw(fiveOperators, "five approvals of what cannot be carried out did nothing", true)
 		case v.fifthCounted != 0:
-			j.hold(fiveOperators, "a motion is enacted by the first cut after its fifth approval", ed != nil && ed.since-1 <= j.net.open(v.fifthCounted), v.note)
+			first := ed != nil
+			for cycle := j.net.open(v.fifthCounted); first && cycle < ed.since-1; cycle++ {
+				first = !cuts[cycle]
+			}
+			j.hold(fiveOperators, "a motion is enacted by the first cut after its fifth approval", first, v.note)
 		}
 	}
 	for x := range answered[*pb.GetMotionsRequest, *pb.GetMotionsResponse](j) {
