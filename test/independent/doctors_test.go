@@ -100,6 +100,13 @@ var doctorsOfChange = []doctor{
 	{"what is carried into a delisting goes on", ownEdition, func(j *judge) {
 		alterStatuses(j, "SECURITY_DELISTED", func(_ *pb.Identity, s *pb.Status) { s.Cycle++ })
 	}},
+	{"what waited in a halt outlives a suspension", ownEdition, func(j *judge) {
+		alterStatuses(j, "MEMBER_SUSPENDED", func(id *pb.Identity, s *pb.Status) {
+			if slices.ContainsFunc(j.pauses, func(p pause) bool { return p.from <= s.Cycle && s.Cycle <= p.to }) {
+				settle(id, s)
+			}
+		})
+	}},
 	{"a suspension is made up", ownEdition, func(j *judge) {
 		alterAll(j, func(x ordersCall) {
 			for _, r := range x.r.Results {
@@ -126,7 +133,7 @@ var doctorsOfChange = []doctor{
 		}
 	}},
 	{"an attempt is made during a halt", haltsHold, func(j *judge) {
-		p := j.halts()[0]
+		p := j.pauses[0]
 		alterAll(j, func(x cycleCall) {
 			if x.q.Cycle == p.from {
 				x.Got = j.net.cutoff(p.to) - 1

@@ -170,9 +170,12 @@ func (r *run) haltAndResume(dice *rand.Rand) {
 	r.enact(r.ctx, dice, change{kind: halt})
 	cut := r.known().latest().since - 1
 	sleep(r.ctx, cycle/2+upTo(dice, 2*cycle))
-	r.submit(rich[1], r.obligation(rich[1], rich[2], securities[0], 1, 1))
+	ward := pick(dice, wards)
+	r.submit(rich[1], r.obligation(rich[1], rich[2], securities[0], 1, 1), r.obligation(rich[1], ward, securities[0], 1, 1))
 	r.insist(r.ctx, groups[council], 3, 3, &pb.GetCycleRequest{Pass: r.pass(rich[0], council), Cycle: cut})
-	r.enact(r.ctx, dice, change{kind: resume})
+	// What waits is struck, though the bar is lifted before it is due.
+	r.enact(r.ctx, dice, change{kind: suspend, name: ward})
+	r.enact(r.ctx, dice, change{kind: reinstate, name: ward}, change{kind: resume})
 }
 
 // moveInVain makes motions that must do nothing: with four approvals, and with five for what cannot be done.

@@ -26,6 +26,8 @@ type judge struct {
 
 	// closed and committed say when any node first showed each cycle so.
 	closed, committed []mark
+	// pauses are the halts, and backlogs what authorities showed to be waiting for earlier cycles.
+	pauses, backlogs []pause
 
 	statements   map[slot]attestation
 	certified    map[hash]pb.Verdict

@@ -21,8 +21,9 @@ type cycleFacts struct {
 	version  [3]uint64 // at which each ledger applied the commit
 	verdicts [3][]uint64
 
-	leftOut    []*pb.Obligation
-	net, gross map[account]int64
+	leftOut []*pb.Obligation
+	// cover is the outflow of all that the last attempt tried, and gross of all that any may have.
+	net, cover, gross map[account]int64
 }
 
 // certificate verifies a proof, if there is one, and holds it against every other on that digest.
@@ -107,7 +108,7 @@ func (j *judge) attempts() bool {
 			j.saw(threeAttempts, "an abort for "+a.Cause, want == abort)
 		}
 		allowed := 3
-		for _, p := range j.halts() {
+		for _, p := range j.pauses {
 			if number < p.from && reachedBy(j.committed, j.net.cutoff(p.from)) < number {
 				allowed += 2 // The halt may have come after its second abort.
 			}
@@ -190,7 +191,7 @@ func (j *judge) netting() {
 	}
 	for number := 1; number < len(j.cycles); number++ {
 		c := j.cycles[number]
-		c.net, c.gross = map[account]int64{}, map[account]int64{}
+		c.net, c.cover, c.gross = map[account]int64{}, map[account]int64{}, map[account]int64{}
 		sums := map[account]*big.Int{}
 		add := func(a account, amount int64) {
 			if sums[a] == nil {
@@ -202,14 +203,19 @@ func (j *judge) netting() {
 		short, served := map[string]bool{}, map[string]bool{}
 		for _, t := range due[number] {
 			o := t.saved
-			if t.final.Cycle == uint64(number) && struck(t.final) {
-				rejected++
-				continue
-			}
+			untried := t.final.Cycle == uint64(number) && struck(t.final)
 			for _, d := range debitsOf(o) {
-				c.gross[d.account] += min(d.amount, maxAmount-c.gross[d.account])
+				if !untried {
+					c.cover[d.account] += min(d.amount, maxAmount-c.cover[d.account])
+				}
+				// A bar may have come between two attempts.
+				if !untried || isBar(t.final.Refusal.Reason) && len(c.Attempts) > 1 {
+					c.gross[d.account] += min(d.amount, maxAmount-c.gross[d.account])
+				}
 			}
 			switch {
+			case untried:
+				rejected++
 			case t.final.Cycle > uint64(number):
 				carried++
 				c.leftOut = append(c.leftOut, o)
@@ -243,7 +249,7 @@ func (j *judge) netting() {
 		j.hold(digestBinds, "a commit says whether anything was left out", (c.proposal.leftOut == enc{0}.sum()) == (carried+rejected == 0), "cycle", number)
 		for _, ledger := range ledgers {
 			bare := j.net.legs(c.net, ledger).uint(0).leaf()
-			covered := j.net.legs(c.net, ledger).raw(j.net.legs(c.gross, ledger)).leaf()
+			covered := j.net.legs(c.net, ledger).raw(j.net.legs(c.cover, ledger)).leaf()
 			part := c.proposal.parts[ledger]
 			j.hold(digestBinds, "a commit's hash of legs is that of what it settled, with no cover or gross cover",
 				part == bare || part == covered, "cycle", number, "attempt", c.proposal.attempt, "ledger", ledger)

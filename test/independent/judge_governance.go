@@ -47,7 +47,11 @@ func (j *judge) history() {
 	}
 	for x := range answered[*pb.GetInfoRequest, *pb.GetInfoResponse](j) {
 		j.closed, j.committed = raise(j.closed, x.Got, x.r.ClosedCycle), raise(j.committed, x.Got, x.r.SettledCycle)
+		if b := (pause{x.r.SettledCycle + 2, x.r.ClosedCycle}); b.from < b.to && !slices.Contains(j.backlogs, b) {
+			j.backlogs = append(j.backlogs, b)
+		}
 	}
+	j.pauses = j.halts()
 }
 
 // newest returns the latest edition that can have been enacted by a time.
@@ -173,7 +177,7 @@ func (j *judge) motions() {
 	}
 }
 
-// A pause in settlement lasts from the cut that halts to the cut that resumes.
+// A pause says that no cycle from one on was attempted before the cut of another, as from a halt to its end.
 type pause struct{ from, to uint64 }
 
 func (j *judge) halts() (pauses []pause) {
@@ -187,8 +191,15 @@ func (j *judge) halts() (pauses []pause) {
 	return pauses
 }
 
+// proposedAfter reports whether every attempt at a cycle certainly came after a cut: because it is no older, because
+// a halt held it, or because an authority had made that cut and was still short of the cycle before.
+func (j *judge) proposedAfter(cycle, cut uint64) bool {
+	return cycle >= cut || slices.ContainsFunc(j.pauses, func(p pause) bool { return p.from <= cycle && cut <= p.to }) ||
+		slices.ContainsFunc(j.backlogs, func(b pause) bool { return b.from <= cycle && cut <= b.to })
+}
+
 func (j *judge) duringHalts() {
-	for _, p := range j.halts() {
+	for _, p := range j.pauses {
 		resumed := j.net.cutoff(p.to)
 		for x := range answered[*pb.GetCycleRequest, *pb.GetCycleResponse](j) {
 			if x.q.Cycle >= p.from && x.Got < resumed && x.r.State != pb.GetCycleResponse_STATE_OPEN {

@@ -227,13 +227,22 @@ func (j *judge) statuses() bool {
 func (j *judge) ending(t *trade) {
 	s, id, reason := t.final, identityOf(t.saved), t.final.Refusal.GetReason()
 	ed := j.net.editionOf(s.Cycle)
+	// bars are the editions after its first cycle's that bar it. The first of them spares only an attempt under way.
+	bars := slices.DeleteFunc(slices.Clone(j.net.editions), func(ed *edition) bool { return ed.since <= t.first || ed.barsObligation(t.saved) == "" })
+	tried := func(number uint64) {
+		if len(bars) > 0 {
+			j.hold(ownEdition, "no attempt that follows a suspension or a delisting tries what was saved before", !j.proposedAfter(number, bars[0].since-1), id, s, "cycle", number, "barred from", bars[0].since)
+		}
+	}
+	if !struck(s) {
+		tried(s.Cycle)
+	}
 	for number := t.first; number < s.Cycle; number++ {
-		earlier := j.net.editionOf(number)
-		j.hold(leftOutFairly, "nothing is carried past its limit", number < t.first+earlier.carry, id, s)
-		j.hold(ownEdition, "nothing is carried through a cycle that bars it", earlier.barsObligation(t.saved) == "", id, s, "cycle", number)
+		j.hold(leftOutFairly, "nothing is carried past its limit", number < t.first+j.net.editionOf(number).carry, id, s)
+		tried(number)
 	}
 	// A cancellation and a bar may strike in the same cycle. Either reason is then true.
-	bar, cancelled := ed.barsObligation(t.saved), t.cancelled.cycle != 0 && t.cancelled.cycle <= s.Cycle
+	cancelled := t.cancelled.cycle != 0 && t.cancelled.cycle <= s.Cycle
 	if t.cancelled.cycle != 0 || reason == "CANCELLED" {
 		j.hold(cancelsWin, "a cancellation wins, in its own cycle, exactly if there was no outcome before",
 			cancelled == (reason == "CANCELLED") && t.cancelled.cycle >= s.Cycle || t.cancelled.cycle == s.Cycle && isBar(reason), id, s, "cancelled for", t.cancelled.cycle)
@@ -241,8 +250,11 @@ func (j *judge) ending(t *trade) {
 		j.saw(cancelsWin, "it won over what was carried", cancelled && s.Cycle > t.first)
 		j.saw(cancelsWin, "it lost by one cycle", t.cancelled.cycle == s.Cycle+1)
 	}
-	if bar != "" || isBar(reason) {
-		j.hold(ownEdition, "what is carried into a suspension or a delisting is rejected there, and nothing else is", reason == bar || bar != "" && reason == "CANCELLED", id, s, bar)
+	if isBar(reason) {
+		j.hold(ownEdition, "only a suspension or a delisting that came before its cycle's commit strikes an obligation", slices.ContainsFunc(bars, func(ed *edition) bool {
+			return (ed.bars(cash, id.buyer, id.seller) == reason || ed.bars(t.saved.Isin) == reason) && reachedBy(j.committed, j.net.cutoff(ed.since-1)) < s.Cycle
+		}), id, s)
+		j.saw(ownEdition, "struck in a cycle that had closed before the bar was enacted", len(bars) > 0 && s.Cycle < bars[0].since-1)
 	}
 	switch {
 	case s.State == pb.Status_STATE_SETTLED:
