@@ -45,10 +45,11 @@ func (c *Cycle) Add(p Piece) {
 // that has left memory is old, and is to be had from [OldPiece].
 func (s *Shard) Piece(cycle uint64, from, count int) (p Piece, ok, old bool) {
 	if c, recent := s.recent[cycle]; recent {
-		return ending(window(c.Runs[0], from, count), c, max(from-len(c.Runs[0]), 0), count), true, false
+		saved := runs(c.Runs)
+		return ending(saved.window(from, count), c, max(from-saved.len(), 0), count), true, false
 	}
-	if ok = cycle == s.closed+1 && from+count <= len(s.saved); ok {
-		p.Terms = s.saved[from : from+count]
+	if ok = cycle == s.closed+1 && from+count <= s.saved.len(); ok {
+		p.Terms = s.saved.window(from, count)
 	}
 	return p, ok, cycle <= s.closed
 }
@@ -96,7 +97,7 @@ func (s *Shard) loadPiece(batches span, from, count int) (terms []netting.Obliga
 	if err != nil {
 		panic(err)
 	}
-	return window(saved, from-start(first), count), start(first) + len(saved)
+	return saved.window(from-start(first), count), start(first) + saved.len()
 }
 
 func window[T any](items []T, from, count int) []T {

@@ -92,8 +92,8 @@ type Shard struct {
 	open    span          // of the cycle after it
 
 	// These only repeat what is in the records.
-	saved     []netting.Obligation // in the open cycle
-	cancelled []Ref                // in the open cycle
+	saved     runs  // in the open cycle
+	cancelled []Ref // in the open cycle
 	recent    map[uint64]Cycle
 }
 
@@ -145,7 +145,7 @@ func Ordered(records machine.Records, batch protocol.Hash) bool {
 func (s *Shard) cut() {
 	s.closed++
 	s.records.Put(numberKey(keyCycle, s.closed), s.open.append(nil))
-	s.recent[s.closed] = Cycle{[][]netting.Obligation{s.saved}, s.cancelled, s.open.chain}
+	s.recent[s.closed] = Cycle{s.saved, s.cancelled, s.open.chain}
 	delete(s.recent, s.closed-recentCycles)
 	s.open.after, s.saved, s.cancelled = s.open.last, nil, nil
 }
@@ -159,15 +159,15 @@ func (s *Shard) answer(hash protocol.Hash, data []byte) Answered {
 	}
 	earliest, latest := s.net.Window(s.closed + 1)
 
-	before := len(s.saved)
+	before := s.saved.len()
 	filing := Filing{Batch: hash, First: Ref{s.closed + 1, uint16(s.index), uint32(before)}}
 	answers := make([]protocol.Answer, len(batch.Obligations))
 	leaves := make([]protocol.Hash, len(batch.Obligations))
 	var scratch []byte
 	for i := range batch.Obligations {
 		o := &batch.Obligations[i]
-		had := len(s.saved)
-		if answers[i] = s.save(o, batch.Edition, earliest, latest, &scratch); len(s.saved) == had {
+		had := s.saved.len()
+		if answers[i] = s.save(o, batch.Edition, earliest, latest, &scratch); s.saved.len() == had {
 			filing.Passed = append(filing.Passed, uint32(i))
 		}
 		if o.Cancel && answers[i].Reason == protocol.OK {
@@ -181,7 +181,7 @@ func (s *Shard) answer(hash protocol.Hash, data []byte) Answered {
 	tree := protocol.NewTree(leaves)
 	statement := tree.Statement(protocol.Slot{Kind: protocol.Answers, Stream: uint16(s.index), Number: s.open.last})
 	s.open.chain = sha256.Sum256(statement.Append(s.open.chain[:]))
-	s.records.Put(numberKey(keyRows, s.open.last), wire.AppendList(scratch[:0], s.saved[before:], AppendTerms))
+	s.records.Put(numberKey(keyRows, s.open.last), wire.AppendList(scratch[:0], s.saved.window(before, len(answers)), AppendTerms))
 	s.records.Put(numberKey(keyFiling, s.open.last), filing.append(scratch[:0]))
 	machine.Publish(s.records, statement)
 	return Answered{Batch: hash, Origin: batch.Origin, Statement: statement, Answers: answers, Tree: tree}
@@ -214,9 +214,9 @@ func (s *Shard) save(o *protocol.Obligation, signedIn uint32, earliest, latest p
 	case o.TradeDate > latest:
 		return protocol.Answer{Reason: protocol.FutureTradeDate}
 	}
-	*scratch = entry{s.closed + 1, uint32(len(s.saved)), terms.Security, terms.Quantity, terms.Cash}.append(key)
+	*scratch = entry{s.closed + 1, uint32(s.saved.len()), terms.Security, terms.Quantity, terms.Cash}.append(key)
 	s.records.Put(key, (*scratch)[len(key):])
-	s.saved = append(s.saved, terms)
+	s.saved.add(terms)
 	return protocol.Answer{Cycle: s.closed + 1}
 }
 
@@ -257,10 +257,10 @@ func (s *Shard) Closed(cycle uint64) (Cycle, bool) {
 	if err != nil {
 		panic(err)
 	}
-	return Cycle{[][]netting.Obligation{saved}, s.cancelledIn(span), span.chain}, ok
+	return Cycle{saved, s.cancelledIn(span), span.chain}, ok
 }
 
-func (s *Shard) load(batches span) (saved []netting.Obligation, _ error) {
+func (s *Shard) load(batches span) (saved runs, _ error) {
 	for number := batches.after + 1; number <= batches.last; number++ {
 		rows, ok := machine.Lookup(s.records, numberKey(keyRows, number), func(r *wire.Reader) []netting.Obligation {
 			return wire.List(r, 5, ReadTerms)
@@ -268,7 +268,7 @@ func (s *Shard) load(batches span) (saved []netting.Obligation, _ error) {
 		if !ok {
 			return nil, fmt.Errorf("shard %d has no record of its batch %d", s.index, number)
 		}
-		saved = append(saved, rows...)
+		saved.add(rows...)
 	}
 	return saved, nil
 }
