@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// mostGarbage is about how much garbage the tools that hold a whole workload let gather.
+// mostGarbage is about how much garbage gathers beside a whole workload, or a very large cycle.
 const mostGarbage = 2 << 30
 
 // spareMemory keeps a very large heap from doubling between collections, for as long as the program runs.
@@ -18,9 +18,13 @@ func spareMemory() {
 	}
 	go func() {
 		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+		percent := uint64(100)
 		for range time.Tick(time.Second) {
-			if metrics.Read(live); live[0].Value.Uint64() > mostGarbage {
-				debug.SetGCPercent(max(5, int(100*mostGarbage/live[0].Value.Uint64())))
+			metrics.Read(live)
+			// Setting it stops the world for a moment, so that is done only for a change.
+			if want := max(5, 100*mostGarbage/max(live[0].Value.Uint64(), mostGarbage)); want != percent {
+				percent = want
+				debug.SetGCPercent(int(percent))
 			}
 		}
 	}()

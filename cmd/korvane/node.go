@@ -20,6 +20,7 @@ with 78 when its seat has gone to other keys.`,
 		Example: "  korvane node --config /etc/korvane/node.toml --json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			spareMemory()
 			err := process.Run(command.Context())
 			if err != nil && process.JSON {
 				process.NewLog().Error("stopped", "err", err)
