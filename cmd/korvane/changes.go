@@ -67,7 +67,11 @@ var changeForms = []changeForm{
 		if err != nil {
 			return nil, err
 		}
-		return d.Replacement()
+		change, err := d.Replacement()
+		if err == nil && change.Node.Group().IsLedger() && len(d.Consent) == 0 {
+			err = fmt.Errorf("%s lacks the consent of the ledger's issuer, who adds it with korvane consent", args[0])
+		}
+		return change, err
 	}},
 }
 

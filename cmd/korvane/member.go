@@ -125,7 +125,9 @@ func (c *caller) identify() error {
 		c.key = filepath.Join(filepath.Dir(c.genesis), path)
 	}
 	key, err := config.ReadKey(c.key)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("the key of %s: %w: give its file as --key", owner, err)
+	} else if err != nil {
 		return fmt.Errorf("the key of %s: %w", owner, err)
 	}
 	if key.Public() != listed {

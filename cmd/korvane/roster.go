@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"korvane.example/korvane/internal/disk"
+	"korvane.example/korvane/internal/deploy"
 	"korvane.example/korvane/protocol"
 )
 
@@ -31,6 +31,13 @@ misled by keys that were retired before it was written. Keep it up to date.`,
 	cmd.Flags().StringVar(&save, "save", "", "write the genesis with all handovers to this `file`")
 	return v.bindReader(cmd, func(context.Context, []string) (err error) {
 		net, out := v.connections.Network(), tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+		if save != "" {
+			genesis := net.Original().Genesis
+			genesis.Handovers = net.HandoversAfter(0)
+			if err := deploy.WritePublic(save, genesis); err != nil {
+				return err
+			}
+		}
 		roster := net.Roster()
 		if !v.json {
 			fmt.Fprintf(out, "Epoch %d, of the genesis with the hash %x\nSeat\tSince\tPeers\tMembers\tAttest key\n", roster.Epoch, net.Hash)
@@ -46,15 +53,6 @@ misled by keys that were retired before it was written. Keep it up to date.`,
 				fmt.Fprintf(out, "%s\t%d\t%s\t%s\t%x\n", id, roster.Since(id), node.PeerAddress, node.APIAddress, node.AttestKey)
 			}
 		}
-		if err = errors.Join(err, out.Flush()); err != nil || save == "" {
-			return err
-		}
-		genesis := net.Original().Genesis
-		genesis.Handovers = net.HandoversAfter(0)
-		text, err := json.MarshalIndent(genesis, "", "  ")
-		if err != nil {
-			return err
-		}
-		return disk.WriteFile(save, append(text, '\n'))
+		return errors.Join(err, out.Flush())
 	})
 }
