@@ -51,7 +51,7 @@ func newForeman(a *authority) *foreman {
 	n := a.node
 	f := &foreman{authority: a, crew: crew.New(len(a.desks)), news: make(chan struct{})}
 	f.taken[0] = map[protocol.Hash]struct{}{}
-	n.Floor = f.floor
+	n.Floor, n.Workers = f.floor, f.live
 	n.Links.Handle(TopicRoutes, n.FromPeers(f.onRoutes))
 	n.Links.Handle(TopicReport, n.FromOwn(func(msg []byte) { _, _ = f.hear(msg) })) // a bad one fails as a call too
 	n.Links.Serve(TopicReport, n.ForOwn(f.brief))
@@ -183,6 +183,16 @@ func (f *foreman) workers() []crew.Worker {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.crew.Workers()
+}
+
+// live returns the numbers of the workers that have reported lately.
+func (f *foreman) live() (numbers []int) {
+	for _, w := range f.workers() {
+		if w.Worker != 0 && w.Live(time.Now()) {
+			numbers = append(numbers, w.Worker)
+		}
+	}
+	return numbers
 }
 
 func (f *foreman) floor() uint64 {

@@ -80,11 +80,12 @@ func (n *Node) put(blobs ...[]byte) error {
 	return err
 }
 
-// fetchBlobs stores what one peer can give, and returns the hashes still missing.
+// fetchBlobs stores what one peer can give, or else another process of this authority,
+// and returns the hashes still missing.
 func (n *Node) fetchBlobs(ctx context.Context, put func(...[]byte) error, hashes []protocol.Hash, patience time.Duration) ([]protocol.Hash, error) {
 	var got [][]byte
-	missing := hashes
-	n.AskAround(ctx, n.Group, TopicBlobs, appendHashes(nil, hashes), patience, func(reply []byte) bool {
+	missing, request := hashes, appendHashes(nil, hashes)
+	accept := func(reply []byte) bool {
 		blobs, _ := wire.Parse(reply, func(r *wire.Reader) [][]byte {
 			blobs := make([][]byte, r.UpTo(uint64(len(hashes))))
 			for i := range blobs {
@@ -101,7 +102,10 @@ func (n *Node) fetchBlobs(ctx context.Context, put func(...[]byte) error, hashes
 			}
 		}
 		return len(got) > 0
-	})
+	}
+	if n.AskAround(ctx, n.Group, TopicBlobs, request, patience, accept); len(got) == 0 {
+		n.askOwn(ctx, request, accept)
+	}
 	if len(got) == 0 {
 		return missing, ctx.Err()
 	}

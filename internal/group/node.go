@@ -101,6 +101,8 @@ type Node struct {
 	Spent func(protocol.Statement) bool
 	// Floor, if it is set before Run, returns the first block that machines in other processes need.
 	Floor func() uint64
+	// Workers, if it is set before Run, returns the numbers of the workers that are live.
+	Workers func() []int
 	// Saw, if it is set before Run, is told when a cut is ordered and when a receipt has its quorum.
 	Saw func(protocol.Slot)
 	// Staffing, if it is set before Run, tells of an authority's workers.
@@ -164,6 +166,7 @@ func Open(o Options) (*Node, error) {
 	n.Links.Serve(TopicItems, n.serveItems)
 	n.Links.Serve(TopicPiece, n.servePiece)
 	n.Links.Serve(TopicBlobs, n.ForPeers(n.serveBlobs))
+	n.Links.Serve(TopicOwnBlobs, n.ForOwn(n.serveOwnBlobs))
 	n.Links.Serve(TopicOffers, n.ForPeers(n.serveOffers))
 	n.Links.Serve(TopicCheckpoint, n.ForPeers(n.serveCheckpoint))
 	return n, nil

@@ -1,0 +1,76 @@
+package faults
+
+import (
+	"encoding/binary"
+	"errors"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"korvane.example/korvane/internal/generate"
+	"korvane.example/korvane/internal/group"
+	"korvane.example/korvane/internal/group/blob"
+	"korvane.example/korvane/internal/group/mesh"
+	"korvane.example/korvane/internal/intake"
+	"korvane.example/korvane/internal/localnet"
+	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/protocol"
+)
+
+// A batch is stored, its shard moves at every authority that has it, and only then is it
+// ordered. A liar can arrange that, and so can workers that all fall silent for a moment.
+func TestABatchIsFoundWhereItsShardUsedToBe(t *testing.T) {
+	t.Parallel()
+	tell(t, cycles(t, generate.Margin, 4), func(g *protocol.Genesis, o *localnet.Options) {
+		g.Shards, o.WorkersAt = 1, map[protocol.NodeID]int{}
+		for _, id := range authorities {
+			o.WorkersAt[id] = 0
+		}
+	}, func(s *story) {
+		mover, liar, target := authorities[0], authorities[3], authorities[6]
+		move := func(holder int) {
+			_, err := s.Local.AddWorker(mover, 0)
+			s.must(err)
+			s.must(s.processes(mover)[holder].Start())
+			s.awaitHolders(mover, holder)
+		}
+		// The batch names a cycle so far ahead that it cannot lapse, however slow this machine is.
+		s.awaitCycle(s.CyclesBefore + 1)
+		store := func(folder string, nonce uint64) protocol.Attestation {
+			batch := intake.Batch{Origin: liar.Index(), Nonce: nonce, Obligations: []protocol.Obligation{s.sign(s.w.Trades[0])}}
+			blobs, err := blob.Open(filepath.Join(folder, "blobs"))
+			s.must(err)
+			hashes, err := blobs.Put(batch.Encode())
+			s.must(errors.Join(err, blobs.Close()))
+			a := protocol.Attestation{Statement: intake.StoredStatement(0, hashes[0])}
+			for i, id := range authorities[:5] {
+				signature, err := s.keysOf(id).Attest.Sign(s.Network.StatementDigest(a.Statement))
+				s.must(err)
+				a.Shares = append(a.Shares, protocol.Share{Signer: uint8(i), Signature: signature})
+			}
+			return a
+		}
+
+		// One is left behind in the council process, and one in a worker.
+		move(1)
+		s.kill(mover)
+		held := []protocol.Attestation{store(s.processes(mover)[0].DataDir(), 1), store(s.processes(mover)[1].DataDir(), 2)}
+		s.start(mover)
+		move(2)
+
+		s.kill(liar)
+		links := s.impersonate(liar, s.keysOf(liar), target)
+		defer links.Close()
+		const kindEntries = 2
+		for _, a := range held {
+			entry := machine.Entry{Attestation: a}.Encode()
+			s.await("the batch to be ordered", func() bool {
+				links.Send(int(target), mesh.Urgent, group.TopicLog, append(binary.BigEndian.AppendUint32([]byte{kindEntries}, uint32(len(entry))), entry...))
+				return slices.ContainsFunc(s.entries(protocol.Council), func(e machine.Entry) bool { return e.Statement == a.Statement })
+			})
+			s.settles()
+		}
+		s.must(links.Close())
+		s.start(liar)
+	})
+}
