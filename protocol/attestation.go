@@ -19,7 +19,8 @@ const (
 	Instruction
 	// Receipt is a ledger's reply to the instruction with the same number. Stream is the ledger.
 	Receipt
-	// BatchStored says that the signer has checked and synced a batch. Stream is the shard, Root its hash.
+	// BatchStored says that the signer has checked and synced a batch. Stream is the shard, Root its hash,
+	// and Number the cycle in which it was made, soon after which the statement lapses.
 	BatchStored
 	// EntryStored says that the signer has synced an entry too long for the log. Stream is the group, Root its hash.
 	EntryStored

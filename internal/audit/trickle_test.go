@@ -28,7 +28,7 @@ func BenchmarkTrickle(b *testing.B) {
 		data := (&intake.Batch{Nonce: i, Obligations: []protocol.Obligation{o}}).Encode()
 		hash := sha256.Sum256(data)
 		blobs[hash] = data
-		w.Tapes[tape.Shard(0)].Record(i+1, 0, []machine.Entry{{Attestation: w.Attest(intake.StoredStatement(0, hash))}}, []protocol.Hash{hash})
+		w.Tapes[tape.Shard(0)].Record(i+1, 0, []machine.Entry{{Attestation: w.Attest(intake.StoredStatement(0, 0, hash))}}, []protocol.Hash{hash})
 	}
 	dir := b.TempDir()
 	for name, t := range w.Tapes {

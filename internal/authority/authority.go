@@ -106,7 +106,8 @@ func (a *authority) convene(ctx context.Context) (err error) {
 	a.foreman.export()
 	n.Spent = func(s protocol.Statement) bool {
 		if s.Kind == protocol.BatchStored {
-			return a.ordered(int(s.Stream), s.Root)
+			closed, _ := a.verdicts.cycles()
+			return intake.Lapsed(n.Net(), s.Number, closed) || a.ordered(int(s.Stream), s.Root)
 		}
 		return clock.spent(s)
 	}

@@ -3,6 +3,7 @@ package authority
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -46,6 +47,7 @@ type desk struct {
 
 	tenure         atomic.Pointer[tenure] // nil unless this process holds the shard
 	runs, caughtUp atomic.Bool
+	closed         atomic.Uint64 // the last cycle that the shard has cut
 
 	mu      sync.Mutex
 	filling []*batch                        // not yet sent; only the last of each edition is added to
@@ -58,12 +60,15 @@ type desk struct {
 type batch struct {
 	edition     uint32 // by whose keys they are signed
 	obligations []protocol.Obligation
+	// These are set when it is sent.
+	cycle  uint64
+	giveUp context.CancelFunc
 
 	ordered  chan struct{} // closed once answered is set
 	answered intake.Answered
 	done     chan struct{} // closed once attestation is set, or it is given up
 	// attestation is empty if this node jumped over the batch to a checkpoint, and so never saw its answers,
-	// or if it gave up the shard meanwhile.
+	// or if it gave up the shard meanwhile, or the batch lapsed.
 	attestation protocol.Attestation
 }
 
@@ -117,7 +122,7 @@ func (d *desk) run(ctx context.Context) error {
 			defer close(b.done)
 			if t := d.tenure.Load(); t == nil {
 				<-d.storing
-			} else if err := d.carry(t.ctx, b); err != nil && t.ctx.Err() == nil {
+			} else if err := d.carry(t.ctx, b); err != nil && !errors.Is(err, context.Canceled) {
 				d.node.Fatal(fmt.Errorf("storing a batch: %w", err))
 			}
 		}()
@@ -162,7 +167,12 @@ func (d *desk) next(ctx context.Context) (b *batch, more bool) {
 // carry takes one batch all the way.
 func (d *desk) carry(ctx context.Context, b *batch) error {
 	n := d.node
-	data := (&intake.Batch{Shard: d.index, Origin: n.ID.Index(), Nonce: rand.Uint64(), Edition: b.edition, Obligations: b.obligations}).Encode()
+	b.cycle = d.closed.Load() + 1
+	ctx, b.giveUp = context.WithCancel(ctx)
+	defer b.giveUp()
+	data := (&intake.Batch{
+		Shard: d.index, Origin: n.ID.Index(), Nonce: rand.Uint64(), Cycle: b.cycle, Edition: b.edition, Obligations: b.obligations,
+	}).Encode()
 	hash := sha256.Sum256(data)
 	d.mu.Lock()
 	d.sent[hash], b.obligations = b, nil
@@ -173,7 +183,7 @@ func (d *desk) carry(ctx context.Context, b *batch) error {
 		delete(d.sent, hash)
 	}()
 
-	statement := intake.StoredStatement(d.index, hash)
+	statement := intake.StoredStatement(d.index, b.cycle, hash)
 	send := func(to []protocol.NodeID) {
 		for _, id := range to {
 			if id == n.ID {
@@ -218,6 +228,8 @@ func (d *desk) carry(ctx context.Context, b *batch) error {
 
 // emit sends this authority's share of each acknowledgement to where the members wait.
 func (d *desk) emit(shard *intake.Shard, answered []intake.Answered, restored bool) {
+	closed := shard.Open() - 1
+	d.closed.Store(closed)
 	for _, a := range answered {
 		if d.tenure.Load() != nil {
 			d.node.Say(a.Statement, protocol.Council.Node(a.Origin))
@@ -235,12 +247,10 @@ func (d *desk) emit(shard *intake.Shard, answered []intake.Answered, restored bo
 			delete(d.sent, a.Batch)
 		}
 	}
-	if restored {
-		for hash, b := range d.sent {
-			if shard.Answered(hash) {
-				close(b.ordered)
-				delete(d.sent, hash)
-			}
+	for hash, b := range d.sent {
+		if restored && shard.Answered(hash) || intake.Lapsed(shard.Network(), b.cycle, closed) {
+			b.giveUp() // Its members are told to try again.
+			delete(d.sent, hash)
 		}
 	}
 }

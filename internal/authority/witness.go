@@ -136,8 +136,8 @@ func (w *witness) vouch(ctx context.Context, a arrival) error {
 		w.forget(a.hash)
 		return nil
 	}
-	if d := w.desks[batch.Shard]; d == nil || d.tenure.Load() == nil {
-		w.forget(a.hash) // The origin has yet to hear where the shard is.
+	if d := w.desks[batch.Shard]; d == nil || d.tenure.Load() == nil || !intake.Timely(net, batch.Cycle, d.closed.Load()) {
+		w.forget(a.hash) // The origin has yet to hear where the shard is, or one of us is far behind.
 		return nil
 	}
 	defer func() { w.credit.review(time.Now()) }()
@@ -158,7 +158,7 @@ func (w *witness) vouch(ctx context.Context, a arrival) error {
 		w.complain("a peer sent a batch with a bad row")
 		return nil
 	}
-	statement := intake.StoredStatement(batch.Shard, a.hash)
+	statement := intake.StoredStatement(batch.Shard, batch.Cycle, a.hash)
 	n.Say(statement, w.origin)
 	w.mu.Lock()
 	defer w.mu.Unlock()

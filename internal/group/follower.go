@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"korvane.example/korvane/internal/group/ordering"
@@ -194,7 +195,7 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block ordering.Block) erro
 		return err
 	}
 	var blobs []protocol.Hash
-	entries, err := machine.Load(n.Net(), n.Group, block.Epoch, block.Entries, f.machine.Reads, func(hash protocol.Hash) ([]byte, error) {
+	entries, err := machine.Load(n.Net(), n.Group, block.Epoch, block.Entries, machine.Wants(f.machine), func(hash protocol.Hash) ([]byte, error) {
 		blobs = append(blobs, hash)
 		if data, err := n.Blobs.Get(hash); err == nil {
 			return data, nil
@@ -249,10 +250,13 @@ func (f *Follower[M, Out]) fetchAhead(ctx context.Context, from uint64) error {
 		if err != nil {
 			break // The machine meets the same error when it gets there.
 		}
-		_, _ = machine.Load(n.Net(), n.Group, block.Epoch, block.Entries, f.machine.Reads, func(hash protocol.Hash) ([]byte, error) {
+		_, _ = machine.Load(n.Net(), n.Group, block.Epoch, block.Entries, machine.Wants(f.machine), func(hash protocol.Hash) ([]byte, error) {
 			hashes = append(hashes, hash)
 			return nil, nil
 		})
+		if slices.ContainsFunc(block.Entries, machine.IsCut) {
+			break // What follows may have lapsed by then, and be nowhere.
+		}
 	}
 	return n.gather(ctx, hashes, perCall)
 }

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"encoding/binary"
+	"time"
 
 	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol"
@@ -16,6 +17,8 @@ type Batch struct {
 	Origin int // the authority whose members await the answers
 	// Nonce makes a retry a new batch, for each batch is answered only once.
 	Nonce uint64
+	// Cycle was open when it was made. It can be ordered for that cycle or a later one, until it lapses.
+	Cycle uint64
 	// Edition is the one by whose keys every row is signed. A later one may be in force when the batch is ordered.
 	Edition     uint32
 	Obligations []protocol.Obligation
@@ -25,7 +28,7 @@ type Batch struct {
 func (b *Batch) Encode() []byte {
 	data := make([]byte, 0, 16+len(b.Obligations)*(protocol.MinObligationSize+64))
 	data = binary.AppendUvarint(wire.AppendUint(wire.AppendUint(data, b.Shard), b.Origin), b.Nonce)
-	data = wire.AppendUint(wire.AppendUint(data, b.Edition), len(b.Obligations))
+	data = wire.AppendUint(wire.AppendUint(wire.AppendUint(data, b.Cycle), b.Edition), len(b.Obligations))
 	for i := range b.Obligations {
 		data = b.Obligations[i].Append(data)
 	}
@@ -37,8 +40,8 @@ func (b *Batch) Encode() []byte {
 func ParseBatch(net *protocol.Network, data []byte) (Batch, error) {
 	return wire.Parse(data, func(r *wire.Reader) Batch {
 		b := Batch{
-			Shard: int(r.UpTo(uint64(net.Shards - 1))), Origin: int(r.UpTo(protocol.Authorities - 1)), Nonce: r.Uint(), Edition: r.Uint32(),
-			Obligations: wire.List(r, protocol.MinObligationSize, protocol.ReadObligation),
+			Shard: int(r.UpTo(uint64(net.Shards - 1))), Origin: int(r.UpTo(protocol.Authorities - 1)), Nonce: r.Uint(),
+			Cycle: r.Uint(), Edition: r.Uint32(), Obligations: wire.List(r, protocol.MinObligationSize, protocol.ReadObligation),
 		}
 		r.Require(0 < len(b.Obligations) && len(b.Obligations) <= MaxBatch)
 		for i := range b.Obligations {
@@ -49,6 +52,21 @@ func ParseBatch(net *protocol.Network, data []byte) (Batch, error) {
 }
 
 // StoredStatement says that an authority has checked every row of a batch, and synced it.
-func StoredStatement(shard int, batch protocol.Hash) protocol.Statement {
-	return protocol.Statement{Slot: protocol.Slot{Kind: protocol.BatchStored, Stream: uint16(shard)}, Root: batch}
+func StoredStatement(shard int, cycle uint64, batch protocol.Hash) protocol.Statement {
+	return protocol.Statement{Slot: protocol.Slot{Kind: protocol.BatchStored, Stream: uint16(shard), Number: cycle}, Root: batch}
+}
+
+// shelfLife is the least time, by the schedule, for which a batch can be ordered.
+const shelfLife = time.Minute
+
+// Lapsed reports whether a batch that names a cycle is no longer taken, once another is closed.
+// Disks are replaced in the end, so the word that five have a batch cannot be good for ever.
+func Lapsed(net *protocol.Network, cycle, closed uint64) bool {
+	return cycle < closed && net.Cutoff(closed).Sub(net.Cutoff(cycle)) >= shelfLife
+}
+
+// Timely reports whether a batch that names a cycle may be vouched for: it has not lapsed, and
+// it soon will. Its origin may have seen a cut or a few before this authority did.
+func Timely(net *protocol.Network, cycle, closed uint64) bool {
+	return !Lapsed(net, cycle, closed) && cycle <= max(closed+2, net.Due(net.Cutoff(closed+1).Add(shelfLife)))
 }

@@ -87,7 +87,7 @@ func (k *keeper) take(first, batches int, nonce uint64, want uint64) float64 {
 			})
 		}
 		data := batch.Encode()
-		stored := protocol.Attestation{Statement: intake.StoredStatement(0, sha256.Sum256(data))}
+		stored := protocol.Attestation{Statement: intake.StoredStatement(0, 0, sha256.Sum256(data))}
 		if answer := k.Apply(0, []machine.Entry{{Attestation: stored, Items: [][]byte{data}}})[0].Answers[0]; want != 0 && answer.Cycle != want {
 			k.Fatalf("batch %d got %+v", number, answer)
 		}

@@ -107,6 +107,14 @@ func (s *Shard) Reads(slot protocol.Slot) bool {
 	return charter.Reads(slot) || slot.Kind == protocol.Horizon || slot.Kind == protocol.BatchStored && int(slot.Stream) == s.index
 }
 
+// Lapsed implements machine.Lapsing.
+func (s *Shard) Lapsed(slot protocol.Slot) bool {
+	return slot.Kind == protocol.BatchStored && Lapsed(s.net, slot.Number, s.closed)
+}
+
+// Open returns the cycle for which obligations are now saved.
+func (s *Shard) Open() uint64 { return s.closed + 1 }
+
 // Apply implements machine.Machine.
 func (s *Shard) Apply(height uint64, entries []machine.Entry) (answered []Answered) {
 	for _, e := range entries {

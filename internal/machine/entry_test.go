@@ -51,7 +51,7 @@ func TestOnlyGenuineEntriesReachAMachine(t *testing.T) {
 		"a cut with items":          {with(cast.Cut(1), []byte{1}), nowhere},
 		"a blob that too few have":  {long(c, blob, protocol.TitleNet, 0, 1), nowhere},
 		"a blob of the other group": {long(c, blob, protocol.ReserveLedger), nowhere},
-		"a batch that too few have": {c.Entry(machine.Bulletin{Statement: intake.StoredStatement(0, protocol.Hash{1})}, 0, 1), nowhere},
+		"a batch that too few have": {c.Entry(machine.Bulletin{Statement: intake.StoredStatement(0, 1, protocol.Hash{1})}, 0, 1), nowhere},
 		"nothing from members":      {machine.Entry{}.Encode(), nowhere},
 		"nothing at all":            {nil, nowhere},
 	} {

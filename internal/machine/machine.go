@@ -41,6 +41,21 @@ type Dated interface {
 	Days() (today, horizon protocol.Date)
 }
 
+// A Lapsing machine stops taking some entries as cuts go by. Their blobs may be gone, and are not fetched.
+type Lapsing interface {
+	// Lapsed reports whether the next block is too late for an entry. Only a cut changes that.
+	Lapsed(protocol.Slot) bool
+}
+
+// Wants returns what [Load] is to let through for a machine's next block. It must not run beside Apply.
+func Wants[Out any](m Machine[Out]) func(protocol.Slot) bool {
+	lapsing, ok := m.(Lapsing)
+	if !ok {
+		return m.Reads
+	}
+	return func(slot protocol.Slot) bool { return m.Reads(slot) && !lapsing.Lapsed(slot) }
+}
+
 // Records is a machine's history. It is too large for memory, and never changes
 // once written. Keys that start with a byte below 'A' belong to this package.
 type Records interface {

@@ -46,8 +46,8 @@ func (n *node) begin(shard int, edition uint32, rows []protocol.Obligation) {
 	if n.liar && n.chance(50) {
 		shard, rows = n.spoil(shard, rows)
 	}
-	b := &batch{Batch: intake.Batch{Shard: shard, Origin: n.id.Index(), Nonce: n.Uint64(), Edition: edition, Obligations: rows}}
-	b.stored = intake.StoredStatement(shard, n.newBlob(b.Encode()))
+	b := &batch{Batch: intake.Batch{Shard: shard, Origin: n.id.Index(), Nonce: n.Uint64(), Cycle: n.shards[shard].Open(), Edition: edition, Obligations: rows}}
+	b.stored = intake.StoredStatement(shard, b.Cycle, n.newBlob(b.Encode()))
 	n.batches = append(n.batches, b)
 	n.spread(b)
 }
@@ -79,7 +79,7 @@ func (n *node) vouch(data []byte) {
 	}
 	hash := sha256.Sum256(data)
 	n.held[hash] = data
-	n.say(machine.Bulletin{Statement: intake.StoredStatement(b.Shard, hash)}, n.nodes[b.Origin])
+	n.say(machine.Bulletin{Statement: intake.StoredStatement(b.Shard, b.Cycle, hash)}, n.nodes[b.Origin])
 }
 
 // faulty checks an obligation by an edition's keys. It does so once for all nodes and

@@ -85,7 +85,7 @@ func follow[M machine.Machine[Out], Out any](r *replica, from []checkpoint, conv
 			panic(err)
 		}
 	}
-	f.reads, f.snapshot = m.Reads, m.Snapshot
+	f.reads, f.snapshot = machine.Wants(m), m.Snapshot
 	f.apply = func(height uint64, entries []machine.Entry) output { return convert(m.Apply(height, entries)) }
 	r.followers = append(r.followers, f)
 	return m

@@ -304,7 +304,7 @@ func TestRetiredKeysSignInVain(t *testing.T) {
 	tell(t, cycles(t, generate.Margin, 12), nil, func(s *story) {
 		// No shard reads a batch of this stream, so the log may order it to no effect.
 		stored := func(root byte) (protocol.Statement, []byte) {
-			a := protocol.Attestation{Statement: intake.StoredStatement(protocol.MaxShards-1, protocol.Hash{root})}
+			a := protocol.Attestation{Statement: intake.StoredStatement(protocol.MaxShards-1, s.Network.LastCycle(), protocol.Hash{root})}
 			for i, id := range authorities[:5] {
 				signature, err := s.keysOf(id).Attest.Sign(s.Network.StatementDigest(a.Statement))
 				s.must(err)

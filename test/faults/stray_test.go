@@ -34,15 +34,15 @@ func TestABatchIsFoundWhereItsShardUsedToBe(t *testing.T) {
 			s.must(s.processes(mover)[holder].Start())
 			s.awaitHolders(mover, holder)
 		}
-		// The batch names a cycle so far ahead that it cannot lapse, however slow this machine is.
 		s.awaitCycle(s.CyclesBefore + 1)
+		// The batch names a cycle so far ahead that it cannot lapse, however slow this machine is.
 		store := func(folder string, nonce uint64) protocol.Attestation {
-			batch := intake.Batch{Origin: liar.Index(), Nonce: nonce, Obligations: []protocol.Obligation{s.sign(s.w.Trades[0])}}
+			batch := intake.Batch{Origin: liar.Index(), Nonce: nonce, Cycle: s.Network.LastCycle(), Obligations: []protocol.Obligation{s.sign(s.w.Trades[0])}}
 			blobs, err := blob.Open(filepath.Join(folder, "blobs"))
 			s.must(err)
 			hashes, err := blobs.Put(batch.Encode())
 			s.must(errors.Join(err, blobs.Close()))
-			a := protocol.Attestation{Statement: intake.StoredStatement(0, hashes[0])}
+			a := protocol.Attestation{Statement: intake.StoredStatement(0, batch.Cycle, hashes[0])}
 			for i, id := range authorities[:5] {
 				signature, err := s.keysOf(id).Attest.Sign(s.Network.StatementDigest(a.Statement))
 				s.must(err)

@@ -82,7 +82,7 @@ func play[M machine.Machine[[]Out], Out any](w *World, name tape.Name, said *[]O
 			w.t.Fatalf("%T cannot restore its own snapshot: %v", lead, err)
 		}
 		var blobs []protocol.Hash
-		entries, _ := machine.Load(w.Net, g, w.epochs[g], block, lead.Reads, func(h protocol.Hash) ([]byte, error) {
+		entries, _ := machine.Load(w.Net, g, w.epochs[g], block, machine.Wants(lead), func(h protocol.Hash) ([]byte, error) {
 			blobs = append(blobs, h)
 			return w.Blob(h)
 		})
@@ -98,6 +98,9 @@ func play[M machine.Machine[[]Out], Out any](w *World, name tape.Name, said *[]O
 
 // Blob returns a batch that has been stored.
 func (w *World) Blob(hash protocol.Hash) ([]byte, error) { return w.blobs[hash], nil }
+
+// LoseBlobs has every copy of every batch vanish.
+func (w *World) LoseBlobs() { clear(w.blobs) }
 
 // Intake is the council's view of the shards.
 func (w *World) Intake(cycle uint64) (shares []intake.Cycle) {
@@ -212,11 +215,11 @@ func (w *World) Batch(obligations ...protocol.Obligation) []byte {
 // BatchOf is Batch for obligations that were checked by the keys of an edition.
 func (w *World) BatchOf(edition uint32, obligations ...protocol.Obligation) []byte {
 	w.serial++
-	batch := intake.Batch{Shard: w.Net.Shard(&obligations[0].Identity), Nonce: w.serial, Edition: edition, Obligations: obligations}
+	batch := intake.Batch{Shard: w.Net.Shard(&obligations[0].Identity), Nonce: w.serial, Cycle: w.Council.Closed() + 1, Edition: edition, Obligations: obligations}
 	data := batch.Encode()
 	hash := sha256.Sum256(data)
 	w.blobs[hash] = data
-	return w.Entry(machine.Bulletin{Statement: intake.StoredStatement(batch.Shard, hash)})
+	return w.Entry(machine.Bulletin{Statement: intake.StoredStatement(batch.Shard, batch.Cycle, hash)})
 }
 
 // Submit has a batch of one shard ordered, and returns its answers.

@@ -72,9 +72,9 @@ func sendBadBatches(l *liar) {
 	batches := l.trueBatches()
 	var sent sync.Map
 	send := func(lie string, b intake.Batch) {
-		b.Origin, b.Nonce = l.ID.Index(), rand.Uint64()
+		b.Origin, b.Nonce, b.Cycle = l.ID.Index(), rand.Uint64(), l.net.Due(time.Now())+1
 		data := b.Encode()
-		s := intake.StoredStatement(b.Shard, sha256.Sum256(data))
+		s := intake.StoredStatement(b.Shard, b.Cycle, sha256.Sum256(data))
 		sent.Store(s.Root, lie)
 		l.tell(lie, group.TopicBatch, data, protocol.Council)
 		l.tell(lie, group.TopicLog, frame(kindEntries, l.forgeries(s, nil)...), protocol.Council)
@@ -105,7 +105,7 @@ func hoard(l *liar) {
 	l.tasks = append(l.tasks, func() {
 		for sent := 0; sent < batches; time.Sleep(every) {
 			for _, b := range trueBatches.pick(1) {
-				if b.Origin, b.Nonce = l.ID.Index(), rand.Uint64(); sent%8 != 0 {
+				if b.Origin, b.Nonce, b.Cycle = l.ID.Index(), rand.Uint64(), l.net.Due(time.Now())+1; sent%8 != 0 {
 					b.Obligations = slices.Clone(b.Obligations[:1])
 					b.Obligations[0].ISIN = string(make([]byte, 2000<<10))
 				}
@@ -121,14 +121,21 @@ func hoard(l *liar) {
 // drain has an authority store one large batch, and then asks for it thousands of times at once.
 func drain(l *liar) {
 	const victim, calls, rounds = protocol.Authorities - 2, 64, 3
-	data := (&intake.Batch{Origin: l.ID.Index(), Obligations: []protocol.Obligation{{ISIN: string(make([]byte, 2000<<10))}}}).Encode()
+	batch := intake.Batch{Origin: l.ID.Index(), Obligations: []protocol.Obligation{{ISIN: string(make([]byte, 2000<<10))}}}
 	if !slices.Contains(l.Shards, 0) {
 		return
 	}
-	ctx, hash := group.About(context.Background(), 0), sha256.Sum256(data)
-	request := append(wire.AppendUint(nil, 256), slices.Repeat(hash[:], 256)...)
+	ctx := group.About(context.Background(), 0)
 	l.tasks = append(l.tasks, func() {
-		for reply := []byte(nil); len(reply) < len(data); time.Sleep(group.RetryInterval) {
+		var data, request, reply []byte
+		for ; data == nil || len(reply) < len(data); time.Sleep(group.RetryInterval) {
+			// Only a batch that has not lapsed is stored.
+			if closed := l.net.Due(time.Now()); data == nil || intake.Lapsed(l.net, batch.Cycle, closed) {
+				batch.Cycle = closed + 1
+				data = batch.Encode()
+				hash := sha256.Sum256(data)
+				request = append(wire.AppendUint(nil, 256), slices.Repeat(hash[:], 256)...)
+			}
 			l.Network.Send(victim, mesh.Bulk, group.TopicBatch, data)
 			reply, _ = l.Call(ctx, victim, group.TopicBlobs, request)
 		}
