@@ -30,6 +30,12 @@ func hostile(seed uint64) market {
 		buyer := r.IntN(members) * r.IntN(2)
 		seller := (buyer + 1 + r.IntN(members-1)) % members
 		o := Obligation{protocol.Member(buyer), protocol.Member(seller), protocol.Asset(1 + r.IntN(securities)), amount(), amount()}
+		if buyer == 0 && seed%2 == 0 {
+			o.Cash = 1 + r.Int64N(1<<(45-seed%3*20)) // A dealer is swept only if no few purchases dwarf the rest.
+		}
+		if seller == 0 && seed%2 == 0 {
+			o.Cash = 1 + r.Int64N(4)
+		}
 		m.due = append(m.due, o)
 		for _, p := range movements(o) {
 			if p.Amount < 0 && r.IntN(8) != 0 && (p.Account != 0 || r.IntN(8) == 0) {
