@@ -65,6 +65,7 @@ type checkpoints struct {
 	archive *archive.Archive
 	applied mark
 	resting atomic.Bool
+	jumped  chan struct{}
 	saving  sync.WaitGroup
 	hurry   context.CancelFunc // ends the wait before the last save
 
@@ -76,7 +77,7 @@ type checkpoints struct {
 }
 
 func openCheckpoints(n *Node, name string) (*checkpoints, error) {
-	c := &checkpoints{node: n, name: name, dir: filepath.Join(n.Config.DataDir, name, "checkpoints")}
+	c := &checkpoints{node: n, name: name, jumped: make(chan struct{}, 1), dir: filepath.Join(n.Config.DataDir, name, "checkpoints")}
 	if err := disk.MkdirAll(c.dir); err != nil {
 		return nil, err
 	}

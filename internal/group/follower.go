@@ -186,6 +186,7 @@ func (f *Follower[M, Out]) jump(ctx context.Context, height uint64) error {
 	} else if err != nil {
 		return err
 	}
+	defer f.hasJumped()
 	return f.restore(ctx, c)
 }
 

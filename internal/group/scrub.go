@@ -21,7 +21,7 @@ const (
 // scrub reads the days that are not retired, slowly and over and over. Reading a blob checks
 // it, and one that fails is fetched from a peer, so damage is found while there are good copies.
 func (c *checkpoints) scrub(ctx context.Context) error {
-	for wait := firstScrub; c.untilScrub(ctx, wait); wait = scrubEvery {
+	for wait := firstScrub; c.untilScrub(ctx, wait, nil); wait = scrubEvery {
 		contents := c.loaded()
 		for _, day := range contents.Days() {
 			if day.Date >= contents.From {
@@ -38,7 +38,7 @@ func (c *checkpoints) scrub(ctx context.Context) error {
 // is ready long before, gets it back. A round may outlast the process, so it begins anywhere.
 func (c *checkpoints) scrubRetired(ctx context.Context) error {
 	n := c.node
-	for wait := firstScrub; c.untilScrub(ctx, wait); {
+	for wait := firstScrub; c.untilScrub(ctx, wait, c.jumped); {
 		contents := c.loaded()
 		days := slices.DeleteFunc(contents.Days(), func(day archive.Shelf) bool { return day.Date >= contents.From })
 		first := rand.N(len(days) + 1)
@@ -58,11 +58,24 @@ func (c *checkpoints) scrubRetired(ctx context.Context) error {
 	return nil
 }
 
-func (c *checkpoints) untilScrub(ctx context.Context, wait time.Duration) bool {
-	for idle.For(ctx, wait) == nil && !c.node.Ready() {
-		wait = firstScrub
+// untilScrub waits so long, or until it is told to begin sooner, and then until the node is ready.
+func (c *checkpoints) untilScrub(ctx context.Context, wait time.Duration, sooner <-chan struct{}) bool {
+	select {
+	case <-time.After(wait):
+	case <-sooner:
+	case <-ctx.Done():
+	}
+	for !c.node.Ready() && idle.For(ctx, firstScrub) == nil {
 	}
 	return ctx.Err() == nil
+}
+
+// hasJumped has the retired days looked over now. A checkpoint from the peers came without them.
+func (c *checkpoints) hasJumped() {
+	select {
+	case c.jumped <- struct{}{}:
+	default:
+	}
 }
 
 // scrubDay reads a day's list, its volumes and the blobs that they keep, and puts those that are missing.
