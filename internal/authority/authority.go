@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -28,6 +29,8 @@ type authority struct {
 	desks    []*desk // by shard; nil where this process is not set up to run it
 	routes   atomic.Pointer[crew.Routes]
 	verdicts *verdicts
+	// trustedUntil is when a worker's shards may go to another, unless it has reported again.
+	trustedUntil atomic.Pointer[time.Time]
 	// These are nil in a worker.
 	council    *group.Follower[*council.Council, []machine.Bulletin]
 	foreman    *foreman

@@ -44,7 +44,7 @@ func (a *authority) desk(shard int) (*desk, error) {
 	if shard < 0 || shard >= len(a.desks) {
 		return nil, api.Error(protocol.Malformed)
 	}
-	if d := a.desks[shard]; d != nil && d.serving() {
+	if d := a.desks[shard]; d != nil && a.trusted() && d.serving() {
 		return d, nil
 	}
 	return nil, api.Error(protocol.NotReady)

@@ -39,6 +39,15 @@ func (d *desk) obey(post crew.Post, height uint64) {
 	}
 }
 
+// doubt is for a worker that may have been taken for dead. Another may have held the
+// shard meanwhile, as far as this height, so it has to catch up like a newcomer.
+func (d *desk) doubt(height uint64) {
+	d.caughtUp.Store(false)
+	if t := d.tenure.Load(); t != nil {
+		d.tenure.Store(&tenure{t.ctx, t.end, max(t.from, height)})
+	}
+}
+
 // serving reports whether members may be answered from this desk.
 func (d *desk) serving() bool {
 	t := d.tenure.Load()

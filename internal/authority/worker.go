@@ -19,6 +19,10 @@ func (a *authority) work(ctx context.Context) error {
 	n, c := a.node, a.node.Config
 	report := crew.Report{Place: crew.Place{Worker: c.Worker, Peer: c.PeerAddress, API: c.APIAddress}}
 	for ctx.Err() == nil {
+		if !a.trusted() {
+			a.doubt(0)
+		}
+		asked := time.Now()
 		report.Desks, report.Evidence, report.Ordered = a.progress(), n.Evidence(), nil
 		for _, d := range a.ownDesks() {
 			report.Ordered = append(report.Ordered, d.drainTaken()...)
@@ -27,6 +31,7 @@ func (a *authority) work(ctx context.Context) error {
 		call, cancel := context.WithTimeout(ctx, reportTimeout)
 		reply, err := n.Links.Call(call, int(n.ID), TopicReport, msg)
 		if cancel(); err != nil {
+			a.trustedUntil.Store(nil) // It may be starting afresh, and know of no worker.
 			// The council process cannot answer until it knows where this one is.
 			n.Links.Send(int(n.ID), mesh.Urgent, TopicReport, msg)
 			idle.For(ctx, group.RetryInterval/2)
@@ -38,9 +43,25 @@ func (a *authority) work(ctx context.Context) error {
 		}
 		report.Seen = briefing.Version
 		a.verdicts.learn(briefing.Closed, briefing.Settled)
+		if !a.trusted() {
+			a.doubt(briefing.Height)
+		}
 		a.obey(briefing.Map, briefing.Height)
+		a.trustedUntil.Store(new(asked.Add(crew.SilentAfter)))
 	}
 	return nil
+}
+
+// trusted reports whether it is too soon for the council process to have taken this one for dead.
+func (a *authority) trusted() bool {
+	until := a.trustedUntil.Load()
+	return a.council != nil || until != nil && time.Now().Before(*until)
+}
+
+func (a *authority) doubt(height uint64) {
+	for _, d := range a.ownDesks() {
+		d.doubt(height)
+	}
 }
 
 // progress says how far this process is with each of its shards.

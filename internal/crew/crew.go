@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// silentAfter is how long a worker may fail to report before others are given its shards.
-	silentAfter = 1500 * time.Millisecond
+	// SilentAfter is how long a worker may fail to report before others are given its shards.
+	SilentAfter = 1500 * time.Millisecond
 	// forgottenAfter is when a silent worker leaves the list, unless it still holds a shard.
 	forgottenAfter = time.Hour
 )
@@ -24,7 +24,7 @@ type Worker struct {
 }
 
 // Live reports whether it has reported lately. The council process always has.
-func (w Worker) Live(now time.Time) bool { return w.Worker == 0 || now.Sub(w.Heard) < silentAfter }
+func (w Worker) Live(now time.Time) bool { return w.Worker == 0 || now.Sub(w.Heard) < SilentAfter }
 
 // Desk returns how far it is with a shard, if it is set up to run that.
 func (w Worker) Desk(shard int) (Desk, bool) {

@@ -30,8 +30,8 @@ func TestAShardMovesOnlyOnceItsNewPlaceHasCaughtUp(t *testing.T) {
 		{"the only offer is taken at once", 0, []Report{report(1, behind)}, 1, 1},
 		{"a newcomer is behind", 0, []Report{report(1, level), report(2, behind)}, 1, 2},
 		{"it has caught up", 0, []Report{report(2, level)}, 2, 2},
-		{"the old one stands by", silentAfter / 2, []Report{report(1, behind)}, 2, 2},
-		{"the holder falls silent", silentAfter / 2, []Report{report(1, behind)}, 1, 1},
+		{"the old one stands by", SilentAfter / 2, []Report{report(1, behind)}, 2, 2},
+		{"the holder falls silent", SilentAfter / 2, []Report{report(1, behind)}, 1, 1},
 		{"it returns", 0, []Report{report(1, level), report(2, behind)}, 1, 2},
 		{"all fall silent", 2 * forgottenAfter, nil, 1, 1},
 		{"the holder no longer offers", 0, []Report{report(1)}, Nobody, Nobody},
@@ -69,10 +69,10 @@ func TestTheLogIsKeptForAWorkerOrForItsRebuilding(t *testing.T) {
 		want  uint64
 	}{
 		{"the worker is live", 0, peers(500, 500, 500, 500, 500, 500), 100},
-		{"it is away, and two peers lie", silentAfter, peers(lie, lie, 700, 600, 500, 0), 500},
-		{"too few peers have checkpoints", silentAfter, peers(lie, lie, 700, 600, 0, 0), 0},
-		{"a peer has left the shard out", silentAfter, append(peers(lie, lie, 700, 600), Routes{}), 0},
-		{"the other shard is behind", silentAfter, peers(lie, lie, 990, 990, 990), 900},
+		{"it is away, and two peers lie", SilentAfter, peers(lie, lie, 700, 600, 500, 0), 500},
+		{"too few peers have checkpoints", SilentAfter, peers(lie, lie, 700, 600, 0, 0), 0},
+		{"a peer has left the shard out", SilentAfter, append(peers(lie, lie, 700, 600), Routes{}), 0},
+		{"the other shard is behind", SilentAfter, peers(lie, lie, 990, 990, 990), 900},
 	} {
 		now := start.Add(step.after)
 		if c.Assign(now); c.Floor(step.peers, now) != step.want {

@@ -7,6 +7,11 @@ import (
 	"slices"
 	"testing"
 
+	"connectrpc.com/connect/v2"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/internal/generate"
 	"korvane.example/korvane/internal/group"
 	"korvane.example/korvane/internal/group/blob"
@@ -14,6 +19,7 @@ import (
 	"korvane.example/korvane/internal/intake"
 	"korvane.example/korvane/internal/localnet"
 	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/workload"
 	"korvane.example/korvane/protocol"
 )
 
@@ -72,5 +78,46 @@ func TestABatchIsFoundWhereItsShardUsedToBe(t *testing.T) {
 		}
 		s.must(links.Close())
 		s.start(liar)
+	})
+}
+
+// A worker cannot tell whether its shard was with another while it was silent.
+func TestAWorkerThatWakesKnowsWhatWasAcknowledgedMeanwhile(t *testing.T) {
+	t.Parallel()
+	const length = 8
+	victim := authorities[5]
+	tell(t, cycles(t, generate.Brief, length), func(g *protocol.Genesis, o *localnet.Options) {
+		g.Shards, o.WorkersAt = 1, map[protocol.NodeID]int{}
+		for _, id := range authorities {
+			o.WorkersAt[id] = 0
+		}
+	}, func(s *story) {
+		_, err := s.Local.AddWorker(victim, 0)
+		s.must(err)
+		worker := s.processes(victim)[1]
+		s.must(worker.Start())
+		s.awaitHolders(victim, 1)
+		s.must(worker.Pause())
+		s.awaitHolders(victim, 0)
+		s.awaitCycle(s.CyclesBefore + length)
+
+		last := s.w.Trades[len(s.w.Trades)-1]
+		name := s.w.MemberName(last.Buyer)
+		request := &pb.GetStatusRequest{Pass: s.pass(name, s.Local.MemberKeyPath(name)), Identities: []*pb.Identity{api.FromIdentity(s.Identity(&last))}}
+		known := func(at *connect.Client) bool {
+			response := insist(s, func() (*pb.GetStatusResponse, error) {
+				return rpc.NewClearingServiceClient(at).GetStatus(s.ctx, request)
+			})
+			return response.Statuses[0].State != pb.Status_STATE_UNKNOWN
+		}
+		s.await("the authority to know the last trade", func() bool { return known(s.listed(victim)) })
+
+		// Cut off from the other authorities, it is slow to catch up.
+		s.must(s.Local.Partition(victim))
+		s.hurt(workload.Resume, victim, 1)
+		if !known(s.direct(victim, worker.APIAddress())) {
+			s.failf("the worker calls unknown what its authority has acknowledged")
+		}
+		s.Local.Heal()
 	})
 }
