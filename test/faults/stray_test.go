@@ -9,7 +9,6 @@ import (
 
 	"connectrpc.com/connect/v2"
 
-	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/internal/generate"
@@ -84,9 +83,8 @@ func TestABatchIsFoundWhereItsShardUsedToBe(t *testing.T) {
 // A worker cannot tell whether its shard was with another while it was silent.
 func TestAWorkerThatWakesKnowsWhatWasAcknowledgedMeanwhile(t *testing.T) {
 	t.Parallel()
-	const length = 8
 	victim := authorities[5]
-	tell(t, cycles(t, generate.Brief, length), func(g *protocol.Genesis, o *localnet.Options) {
+	tell(t, cycles(t, generate.Brief, 8), func(g *protocol.Genesis, o *localnet.Options) {
 		g.Shards, o.WorkersAt = 1, map[protocol.NodeID]int{}
 		for _, id := range authorities {
 			o.WorkersAt[id] = 0
@@ -99,24 +97,28 @@ func TestAWorkerThatWakesKnowsWhatWasAcknowledgedMeanwhile(t *testing.T) {
 		s.awaitHolders(victim, 1)
 		s.must(worker.Pause())
 		s.awaitHolders(victim, 0)
-		s.awaitCycle(s.CyclesBefore + length)
+		s.awaitCycle(s.CyclesBefore + 1)
 
-		last := s.w.Trades[len(s.w.Trades)-1]
-		name := s.w.MemberName(last.Buyer)
-		request := &pb.GetStatusRequest{Pass: s.pass(name, s.Local.MemberKeyPath(name)), Identities: []*pb.Identity{api.FromIdentity(s.Identity(&last))}}
-		known := func(at *connect.Client) bool {
-			response := insist(s, func() (*pb.GetStatusResponse, error) {
-				return rpc.NewClearingServiceClient(at).GetStatus(s.ctx, request)
-			})
-			return response.Statuses[0].State != pb.Status_STATE_UNKNOWN
+		// Each retry is a batch of its own, and cycles go by between them.
+		retry := []protocol.Obligation{s.sign(s.w.Trades[0])}
+		for range 4 {
+			s.submit(retry)
+			s.settles()
 		}
-		s.await("the authority to know the last trade", func() bool { return known(s.listed(victim)) })
+		name := s.w.MemberName(s.w.Trades[0].Buyer)
+		request := &pb.GetLastBatchRequest{Pass: s.pass(name, s.Local.MemberKeyPath(name))}
+		lastBatch := func(at *connect.Client) uint64 {
+			return insist(s, func() (*pb.GetLastBatchResponse, error) {
+				return rpc.NewFeedServiceClient(at).GetLastBatch(s.ctx, request)
+			}).Batch
+		}
+		answered := lastBatch(s.listed(victim))
 
-		// Cut off from the other authorities, it is slow to catch up.
-		s.must(s.Local.Partition(victim))
+		// With its peers out of reach, it is slow to get those batches.
+		s.cut(nodes{victim}, without(authorities, victim))
 		s.hurt(workload.Resume, victim, 1)
-		if !known(s.direct(victim, worker.APIAddress())) {
-			s.failf("the worker calls unknown what its authority has acknowledged")
+		if got := lastBatch(s.direct(victim, worker.APIAddress())); got < answered {
+			s.failf("the authority had come to batch %d, and its worker answers as of batch %d", answered, got)
 		}
 		s.Local.Heal()
 	})
