@@ -33,3 +33,34 @@ The liar `coup` forges ballots, handovers and notices. It found nothing.
 - A new key alone does not strike what the old one has saved. A suspension does.
 - An eve names no schedule. If a longer cycle is enacted just after a long outage, an eve of the old schedule may be far ahead, and
   no survey is made until then. That can cost an attempt, and no answer. This was read, and not tested.
+
+## Workers, long items, retention and netting
+
+Somebody who wrote none of it read what was added for scale against the promises.
+
+| found | shown by | now |
+| --- | --- | --- |
+| **A batch that was stored before its shard moved could stop all settlement for good.** Peers ask only the holder. It takes no liar: if all workers fall silent for two seconds, those who stand by store batches, and hand the shard back before these are fetched. | faults: `TestABatchIsFoundWhereItsShardUsedToBe` plants such batches. Before the fix the logs went on to height 6,552, and the shards stayed below 200. | A holder whose peers cannot help asks its authority's other processes. |
+| **The word that five have a batch was good for ever,** so a liar could keep it until three honest disks had been replaced. | intake: `TestABatchThatIsHeldBackLapses`, written with the fix | A batch names its cycle, and a shard ignores it, unfetched, after a cut that is a minute or more later by the schedule. Witnesses refuse a cycle that is far ahead. |
+| **A worker that woke from a pause took its shard back at once, and answered from before the pause.** It had never heard that it was replaced. Five of them could call an acknowledged obligation unknown. | faults: `TestAWorkerThatWakesKnowsWhatWasAcknowledgedMeanwhile`. Its authority had come to batch 549, and it answered as of 74. | A worker answers only while it cannot have been taken for dead. After any longer silence it catches up like a newcomer. |
+| **After a jump, retired history was not fetched for up to a day,** unless the process had just started. That is always so for a shard that stood by. | group: `TestRetiredHistoryIsFetchedSoonAfterAJump`, written with the fix | A jump begins a round. The guide to workers says to wait for it. |
+
+To have a moved shard bring its unordered batches along was the other way. It does nothing for a disk that is replaced, and a crash cannot
+bring anything. To lapse by height would need no schedule, but on a quiet network a few thousand blocks are days. To lapse after a number of cycles
+would starve intake where cycles are short and the machine is slow, hence the minute. A batch that lapses costs its members a retry. While
+overdue cuts are made up after a long outage, 32 at a time, many may.
+
+Netting had been tested for its promises only on books too small for the lanes and the sweep. Sixty books of a quarter of a million, with
+amounts up to 2^63-1, kept every promise, and gave the same fit on one core in one list as on several in random pieces. Six are now a test.
+Reading found nothing wrong in the council's outcomes and funds, the ledgers' books, long items, or the horizon.
+
+### Not fixed
+
+These were read, and not tested.
+
+- In a planned move the old holder signs until it hears, which is normally a round trip. The new one may call those obligations unknown for as long as it is behind them.
+- A council process that returns after more days than are remembered, with cycles in its own log that it has yet to net, is refused
+  their terms by its peers. It waits until one of its own processes holds each shard.
+- The batches of a process that is stopped cannot be found, though its disk is sound. If it was the last to have one, start it again.
+- Nothing makes an operator wait before a disk is given up, either for batches to lapse or for retired history.
+- The simulator's runs are shorter than a minute, so no batch lapses in them.
