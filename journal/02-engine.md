@@ -69,10 +69,26 @@ be 128 KB more than twice the last, and halves with each round that fails. Resen
 | all proposals lost, so rounds climb | 1,067 ms | 387 ms |
 | every node stopped | 78 ms | 114 ms |
 
-**Still open.** With `-race` and its four schedules side by side on a busy machine, that test still fails. Blocks are
-decided (73 to 102 in the three that failed), but more slowly than the load arrives, and a new entry waits over 90 s
-behind full pools. With `-race -parallel 1` it passed, as did every other test with `-race`, and no race was reported.
-Pools are bounded by size, not by waiting time. The test is unchanged.
+## Why the race detector stalled the log
+
+With `-race` and its four schedules side by side on a busy machine, that test went on failing. Blocks were decided, but more
+slowly than the load arrived, and a new entry waited over 90 s behind full pools. These are single runs on 32 shared cores, with
+a load average of 150 to 650. The test was never changed.
+
+| guess | what was tried | result |
+| --- | --- | --- |
+| a tick walks the whole pool, which was 11% of the profile | walk only the node's own entries | 3%, so it is kept; all four still fail |
+| resending feeds the backlog | wait ten times as long to resend | all four fail |
+| the schedules hinder each other | a process for each | still fails |
+| the detector's own cost: a third of the time was in the kernel | `GORACE=clear_shadow_mmap_threshold=1073741824` | all four pass, in under 4 s each |
+
+The detector clears its shadow of any buffer over 64 KB by mapping fresh memory, and every page of that then faults, which is
+slow in a virtual machine. A block is copied a dozen times on its way through a node. Run side by side, `TestOrders` took 116 s with
+219 s in the kernel as the detector comes, and 3.7 s with 2 s when it clears in place. [.ci/race](../.ci/race) has it do that.
+
+**Still open.** The episode shows how a log behaves on a machine that is far too slow. Pools are bounded by size, not by waiting time.
+And after the fourth round the wait for a proposal grows by only 7.5 ms a round, so a single entry that takes a second to pass on,
+and which no smaller block can split, needs some 60 rounds. `TestDamagedFiles` was seen at round 55 with an entry of 200 KB.
 
 ## Tested
 
