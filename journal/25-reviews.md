@@ -44,6 +44,7 @@ Somebody who wrote none of it read what was added for scale against the promises
 | **The word that five have a batch was good for ever,** so a liar could keep it until three honest disks had been replaced. | intake: `TestABatchThatIsHeldBackLapses`, written with the fix | A batch names its cycle, and a shard ignores it, unfetched, after a cut that is a minute or more later by the schedule. Witnesses refuse a cycle that is far ahead. |
 | **A worker that woke from a pause took its shard back at once, and answered from before the pause.** It had never heard that it was replaced. Five of them could call an acknowledged obligation unknown. | faults: `TestAWorkerThatWakesKnowsWhatWasAcknowledgedMeanwhile`. Its authority had come to batch 549, and it answered as of 74. | A worker answers only while it cannot have been taken for dead. After any longer silence it catches up like a newcomer. |
 | **After a jump, retired history was not fetched for up to a day,** unless the process had just started. That is always so for a shard that stood by. | group: `TestRetiredHistoryIsFetchedSoonAfterAJump`, written with the fix | A jump begins a round. The guide to workers says to wait for it. |
+| **In a planned move, the new holder could call unknown what the old one had just signed.** | reading; group: `TestAWorkerIsLevelOnlyWithWhatItsCouncilProcessHasNow`, written with the fix | Before it says `UNKNOWN`, a holder asks how far its authority's log is, and waits until the shard is there. |
 
 To have a moved shard bring its unordered batches along was the other way. It does nothing for a disk that is replaced, and a crash cannot
 bring anything. To lapse by height would need no schedule, but on a quiet network a few thousand blocks are days. To lapse after a number of cycles
@@ -58,7 +59,6 @@ Reading found nothing wrong in the council's outcomes and funds, the ledgers' bo
 
 These were read, and not tested.
 
-- In a planned move the old holder signs until it hears, which is normally a round trip. The new one may call those obligations unknown for as long as it is behind them.
 - A council process that returns after more days than are remembered, with cycles in its own log that it has yet to net, is refused
   their terms by its peers. It waits until one of its own processes holds each shard.
 - The batches of a process that is stopped cannot be found, though its disk is sound. If it was the last to have one, start it again.

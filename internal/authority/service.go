@@ -20,6 +20,8 @@ import (
 const (
 	// maxOpenRequests bounds what piles up while a ledger is out of reach.
 	maxOpenRequests = 1 << 16
+	// levelPatience is how long a read waits for a shard to reach its log, before it is told to ask another.
+	levelPatience = 2 * time.Second
 	// proofPatience is how long a read waits for five signatures on a certificate.
 	proofPatience = time.Second
 )
@@ -196,7 +198,7 @@ func (s *service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 // lookUp fills in the statuses of some rows, all of one shard.
 func (s *service) lookUp(ctx context.Context, d *desk, pass *pb.Pass, identities []protocol.Identity, rows []int, statuses []*pb.Status) error {
 	net := s.node.Net()
-	found := serve.Map(s.readCores, pass.Member, rows, func(rows []int) (refs []intake.Ref) {
+	look := func(rows []int) (refs []intake.Ref) {
 		for some := range slices.Chunk(rows, serve.RowsPerView) {
 			d.shard.View(func(shard *intake.Shard) {
 				for _, row := range some {
@@ -207,7 +209,17 @@ func (s *service) lookUp(ctx context.Context, d *desk, pass *pb.Pass, identities
 			})
 		}
 		return refs
-	})
+	}
+	found := serve.Map(s.readCores, pass.Member, rows, look)
+	// The shard may just have come from a process that was further on, and has acknowledged more.
+	if slices.ContainsFunc(rows, func(row int) bool { return statuses[row].GetState() == pb.Status_STATE_UNKNOWN }) {
+		levelling, cancel := context.WithTimeout(ctx, levelPatience)
+		defer cancel()
+		if d.shard.Level(levelling) != nil {
+			return api.Error(protocol.NotReady)
+		}
+		found = serve.Map(s.readCores, pass.Member, rows, look)
+	}
 	var saved []int
 	for i, row := range rows {
 		if statuses[row] == nil {

@@ -284,3 +284,21 @@ func (n *Node) prune() {
 		n.log.Prune(below)
 	}
 }
+
+// Level waits until the machine has applied all that its authority's log held when it was
+// called. Any process of the authority may have signed that much, so only then is it safe
+// to say that something is not there.
+func (f *Follower[M, Out]) Level(ctx context.Context) error {
+	height := f.node.log.Height()
+	if t, worker := f.node.log.(*tail); worker {
+		reply, err := t.ask(ctx, 0)
+		if err != nil {
+			return err
+		}
+		if !reply.ready {
+			return errors.New("the council process is catching up")
+		}
+		height = reply.status.Height
+	}
+	return f.applied.Await(ctx, height)
+}
