@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -114,9 +115,11 @@ func TestAWorkerThatWakesKnowsWhatWasAcknowledgedMeanwhile(t *testing.T) {
 		}
 		answered := lastBatch(s.listed(victim))
 
-		// With its peers out of reach, it is slow to get those batches.
+		// With its peers out of reach, it is slow to get those batches. One that is ordered just now may be
+		// at neither process, and then it rightly gives no answer until they are back. Its first is what counts.
 		s.cut(nodes{victim}, without(authorities, victim))
 		s.hurt(workload.Resume, victim, 1)
+		defer time.AfterFunc(10*time.Second, s.Local.Heal).Stop()
 		if got := lastBatch(s.direct(victim, worker.APIAddress())); got < answered {
 			s.failf("the authority had come to batch %d, and its worker answers as of batch %d", answered, got)
 		}
