@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Reproduces the table in docs/PERFORMANCE.md. Use a quiet machine with 32 cores and 40 GB of free disk.
 #
-#   bench/run.sh                  every case: about half an hour
+#   bench/run.sh                  every case: about an hour
 #   bench/run.sh dealer margin    only these
 #
 # SEED     the workloads' seed. The default is a fresh one.
@@ -9,7 +9,6 @@
 # KORVANE  the program to measure. The default is built from this checkout.
 # PEER     a command that is given each workload's folder as well, such as "../peers/postgres/run.sh -paced".
 # BOUND    the same for the value cases: a command that prints what could settle at best.
-# CONSOLE  anything, to keep an operator's console open during each run.
 # OUT      a folder in which to keep each record's attempts.csv, for bench/plot.py.
 set -euo pipefail
 
@@ -17,6 +16,9 @@ declare -A shape=(
 	[day]="--cycles 288"
 	[audit]="--cycles 288"
 	[day-rtt]="--cycles 288"
+	[watched]="--cycles 16"
+	[unwatched]="--cycles 16"
+	[large]="--members 6000 --securities 100000 --obligations 4000000 --cycles 1 --carry 0 --cycle-ms 90000"
 	[cascade]="--shape cascade"
 	[dealer]="--shape dealer"
 	[value]="--cycles 1 --carry 0"
@@ -25,7 +27,7 @@ declare -A shape=(
 	[deaths]="--faults cutoff"
 	[intake]="--obligations 120000"
 )
-(($#)) || set -- day day-rtt cascade dealer value value-tight margin deaths intake audit
+(($#)) || set -- day day-rtt cascade dealer value value-tight margin deaths intake audit unwatched watched large
 
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
@@ -45,9 +47,11 @@ for case in "$@"; do
 	fi
 	rtt=0ms
 	[[ $case != *-rtt ]] || rtt=30ms
+	watchers=()
+	[[ $case != watched ]] || watchers=(--console --feeds)
 	history=
 	[[ $case != audit ]] || history=$work/history
-	"$korvane" replay --workload "$work/workload" --record "$work/record" --rtt $rtt ${CONSOLE:+--console} --history "$history" >"$work/figures" 2>"$work/log" || { tail "$work/log"; exit 1; }
+	"$korvane" replay --workload "$work/workload" --record "$work/record" --rtt $rtt "${watchers[@]}" --history "$history" >"$work/figures" 2>"$work/log" || { tail "$work/log"; exit 1; }
 	"$korvane" check --workload "$work/workload" --record "$work/record" >"$work/log" || { cat "$work/log"; exit 1; }
 
 	echo "== $case, seed $seed: the record keeps every promise"

@@ -61,7 +61,8 @@ The usual plugin for Connect could not be had, so `api/openapi` is our own, in 1
 ## Figures
 
 All are from one 32-core machine that other work kept at a load of 60 to 260, with four cores allowed to each process. So they show
-that it works, and say nothing of what feeds cost finality. That needs `korvane replay` with and without `--feeds` on a quiet machine.
+that it works, and say nothing of what feeds cost finality. On a quiet machine they cost it nothing that we could see, and each authority
+8 to 10 µs more for an obligation: see [PERFORMANCE.md](../docs/PERFORMANCE.md).
 
 | | |
 | --- | --- |
