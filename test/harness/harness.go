@@ -30,6 +30,7 @@ import (
 	"korvane.example/korvane/internal/generate"
 	"korvane.example/korvane/internal/localnet"
 	"korvane.example/korvane/internal/replay"
+	"korvane.example/korvane/internal/tape"
 	"korvane.example/korvane/internal/workload"
 	"korvane.example/korvane/protocol"
 )
@@ -40,6 +41,8 @@ const (
 	nodeCores = "GOMAXPROCS=4"
 	// maxClusters keeps the relays, which hold thousands of sockets for each, within a process's limit on files.
 	maxClusters = 5
+	// largeMachine is so many cores.
+	largeMachine = 12
 	// longestTest is what a test may need on a small or busy machine.
 	longestTest = 3 * time.Minute
 )
@@ -57,6 +60,7 @@ var clusters = make(chan struct{}, maxClusters)
 // A small machine runs few clusters at a time, and cannot get through them all within
 // the ten minutes that go test allows. Give it -timeout 1h, or the last are skipped.
 // With any limit but that default none is skipped: one that finds no time fails.
+// A large machine never skips. When time runs short, a test there goes ahead without a place.
 func AwaitRoom(t testing.TB) {
 	t.Helper()
 	clusters <- struct{}{}
@@ -73,6 +77,9 @@ func AwaitRoom(t testing.TB) {
 		time.Sleep(100 * time.Millisecond) // First, or this process would never let another in.
 		if test, ok := t.(*testing.T); ok {
 			if end, limited := test.Deadline(); limited && time.Until(end) < longestTest {
+				if runtime.GOMAXPROCS(0) >= largeMachine {
+					return
+				}
 				if flag.Lookup("test.timeout").Value.String() != (10 * time.Minute).String() {
 					t.Fatal("too little time is left: give a longer -timeout")
 				}
@@ -133,8 +140,8 @@ type Options struct {
 	replay.Options
 	// OutsideFaults says that the hooks make nodes or links fail. See [check.Options].
 	OutsideFaults bool
-	// CorruptLedger says that a whole ledger lies, so the audit may find a false receipt, but nothing else.
-	CorruptLedger bool
+	// CorruptLedger, if it is a ledger, lies as a whole. The audit may find a false receipt of that one, but nothing else.
+	CorruptLedger protocol.Group
 }
 
 // A Run is a replay that kept every promise.
@@ -180,7 +187,7 @@ func Play(t testing.TB, w *workload.Workload, o Options) Run {
 	return Run{result, o.Data}
 }
 
-func auditHistory(t testing.TB, dir string, corruptLedger bool) error {
+func auditHistory(t testing.TB, dir string, corrupt protocol.Group) error {
 	genesis, err := config.ReadGenesis(filepath.Join(dir, "genesis.json"))
 	if err != nil {
 		return err
@@ -190,10 +197,13 @@ func auditHistory(t testing.TB, dir string, corruptLedger bool) error {
 		return err
 	}
 	report, err := a.Run(t.Context())
-	if err == nil && !report.Passed && !(corruptLedger && strings.HasPrefix(report.Finding.What, "a quorum signed receipt")) {
-		err = fmt.Errorf("the audit: %w", report.Finding)
+	if err != nil || report.Passed {
+		return err
 	}
-	return err
+	if what := report.Finding.What; corrupt.IsLedger() && strings.HasPrefix(what, "a quorum signed receipt") && strings.HasSuffix(what, tape.Ledger(corrupt).File()) {
+		return nil
+	}
+	return fmt.Errorf("the audit: %w", report.Finding)
 }
 
 // Dir returns a temporary folder that is kept if the test fails.

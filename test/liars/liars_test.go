@@ -66,7 +66,7 @@ func TestALedgerThatSignsTwoReceiptsIsConvicted(t *testing.T) {
 		ledger = append(ledger, protocol.ReserveLedger.Node(i))
 	}
 	// The council hears one receipt or the other, and gives each digest one verdict either way.
-	p := plot{outsideBudget: true, corruptLedger: true, roles: []role{{nodes: ledger, lies: "fork", told: "forked-receipt", convictedAt: atCouncil}}}
+	p := plot{outsideBudget: true, corruptLedger: protocol.ReserveLedger, roles: []role{{nodes: ledger, lies: "fork", told: "forked-receipt", convictedAt: atCouncil}}}
 	run := p.play(t, harness.Workload(t, generate.Brief, nil))
 
 	// The authorities start again with the ledgers down, so all that they report is from their disks.

@@ -49,8 +49,8 @@ type plot struct {
 	during  func(context.Context, *replay.Stage) error
 	// outsideBudget says that the liars may cause aborts.
 	outsideBudget bool
-	// corruptLedger says that they are all of a ledger, and can have a false receipt taken.
-	corruptLedger bool
+	// corruptLedger, if it is a ledger, is all liars, who can have a false receipt taken.
+	corruptLedger protocol.Group
 }
 
 func (p plot) lies(id protocol.NodeID) (lies string) {

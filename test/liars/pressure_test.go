@@ -24,11 +24,14 @@ func TestCyclesSettleInASwamp(t *testing.T) {
 }
 
 // peakOf returns the memory of the largest of a node's processes.
-func peakOf(run harness.Run, id protocol.NodeID) (peak int64) {
+func peakOf(t *testing.T, run harness.Run, id protocol.NodeID) (peak int64) {
 	for _, p := range run.Processes {
 		if name, err := config.ParseWorkerID(p.Node); err == nil && name.Node == id {
 			peak = max(peak, p.PeakBytes)
 		}
+	}
+	if peak == 0 {
+		t.Fatalf("the memory of %s was not measured", id)
 	}
 	return peak
 }
@@ -41,7 +44,7 @@ func TestALiarCannotFillMemory(t *testing.T) {
 		{nodes: []protocol.NodeID{authorities[0], replicas[0]}, lies: "bloat", told: "bloat"},
 	}}.play(t, harness.Workload(t, generate.Brief, func(o *generate.Options) { o.Cycles, o.CycleMs = 2, 3000 }))
 	for _, id := range []protocol.NodeID{protocol.Council.Node(protocol.Authorities - 1), protocol.TitleNet.Node(protocol.Replicas - 1)} {
-		if peak := peakOf(run, id); peak > limit {
+		if peak := peakOf(t, run, id); peak > limit {
 			t.Errorf("%s grew to %d MB", id, peak>>20)
 		} else {
 			t.Logf("%s grew to %d MB", id, peak>>20)
@@ -54,7 +57,7 @@ func TestALiarCannotAskForEverythingAtOnce(t *testing.T) {
 	// The 64 replies would take 1.3 GB to make. A link's queue holds 144 MB, and garbage doubles that.
 	const limit = 700 << 20
 	run := plot{roles: []role{{nodes: authorities[:1], lies: "drain", told: "drain"}}}.play(t, harness.Workload(t, generate.Brief, func(o *generate.Options) { o.Cycles = 2 }))
-	if peak := peakOf(run, protocol.Council.Node(protocol.Authorities-2)); peak > limit {
+	if peak := peakOf(t, run, protocol.Council.Node(protocol.Authorities-2)); peak > limit {
 		t.Errorf("the victim grew to %d MB", peak>>20)
 	} else {
 		t.Logf("the victim grew to %d MB", peak>>20)

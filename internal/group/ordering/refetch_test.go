@@ -2,6 +2,7 @@ package ordering
 
 import (
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -30,7 +31,15 @@ func TestRefetch(t *testing.T) {
 	c.nodes[1].stop()
 	c.nodes[3].stop()
 	l = loseFirstSegment(c.nodes[2])
-	for range 50 {
+	// However slow the machine, the one peer must have had its say.
+	var claims atomic.Int64
+	c.setDrop(func(from, to *node, msg []byte) bool {
+		if from == c.nodes[0] && to == c.nodes[2] && msg[0] == kindStatus {
+			claims.Add(1)
+		}
+		return false
+	})
+	for turn := 0; turn < 50 || claims.Load() < 5; turn++ {
 		if l.Refetch(); l.Status().Base == 1 {
 			t.Fatal("a log was emptied on one peer's word")
 		}

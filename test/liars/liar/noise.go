@@ -19,6 +19,7 @@ import (
 var topics = []mesh.Topic{
 	group.TopicLog, group.TopicShare, group.TopicWant, group.TopicItems, group.TopicBlobs, group.TopicOffers, group.TopicCheckpoint, group.TopicBatch,
 	group.TopicTail, group.TopicSubmit, authority.TopicRoutes, authority.TopicReport, authority.TopicTerms, authority.TopicOutcomes,
+	group.TopicHandovers, group.TopicPiece,
 }
 
 // traffic gathers what the node sends, and what honest nodes send to it, by topic.
@@ -80,6 +81,8 @@ func sendNoise(l *liar) {
 			group.TopicOffers:     []byte(name),
 			group.TopicCheckpoint: wire.AppendUint(wire.AppendUint(wire.AppendBytes(nil, name), number()), number()),
 			authority.TopicTerms:  append(wire.AppendUint(wire.AppendUint(wire.AppendUint([]byte{0}, number()), number()), number()), byte(random.IntN(2)), 1),
+			group.TopicHandovers:  wire.AppendUint(nil, number()),
+			group.TopicPiece:      append(slot.Append(nil), make([]byte, 32)...),
 			group.TopicTail:       append(wire.AppendUint(nil, number()), 0),
 		} {
 			books[topic].add(request)
