@@ -64,3 +64,36 @@ These were read, and not tested.
 - The batches of a process that is stopped cannot be found, though its disk is sound. If it was the last to have one, start it again.
 - Nothing makes an operator wait before a disk is given up, either for batches to lapse or for retired history.
 - The simulator's runs are shorter than a minute, so no batch lapses in them.
+
+## What members, strangers and auditors can reach
+
+Somebody who wrote none of it read the feed, funding, statements, proofs, export and audit, forwarding to workers, passes, metrics,
+the console and key files. Each finding has a test that fails without its fix. For the feed and the statements' cores that was seen by
+taking the fix out again, and for the rest on the code as it was.
+
+| found | shown by | now |
+| --- | --- | --- |
+| **An export passed under another genesis.** The genesis hash in a tape's header was the one thing that nobody signed. With those 32 bytes changed, a history passed for a network with the same name and keys, and other rules. | audit: `TestATapeCannotBeRelabelledForAnotherGenesis` | An anchor's root covers the genesis hash. |
+| **Members could keep operators from voting**, even on their own suspension. A member was refused only inside the operators' gate, and a refusal that is never read keeps its place. Twelve filled it. | hostile: `TestMembersCannotCrowdOutOperators` | They are refused before they take room. |
+| **Anybody could put a formula in a member's CSV**, as the id of a transfer of one cent. | statement: `TestNobodyCanPutAFormulaInAnothersStatement` | Such text gets an apostrophe, which can be taken off exactly. |
+| **One member could hold a replica's core for statements** for as long as its own history took to add up, even after hanging up. It chooses how long that is. | ledgernode: `TestALongHistoryHoldsUpNobodyElsesStatement` | Readers take turns record by record, and stop when the caller goes. |
+| **One member could have 32 cycles indexed at once.** All who read the present cycle share one place in the line for the feed's cores, and it had 32, and as many files that could not be dropped. | authority: `TestOneMemberCannotHaveManyCyclesIndexedAtOnce` | A process reads two pages at a time for a member. |
+| **512 idle connections shut the console**, with no login. The metrics' port, with its probes, had the same limit at 64. | console: `TestIdleConnectionsKeepNobodyOut` | Both always accept, and close the oldest of the address that has the most. |
+| **A dozen addresses could stop every login**, by using up the tries that all share. | console: `TestACrowdCannotShutOutAUsersOwnMachine` | A user's last address does not draw on those. |
+
+Statements' files are now for their owner alone, as their folder was.
+
+Nothing was found in: who may read a feed, a statement, a conclusion or a tape; the SDK's counting of pages; the amounts in ISO 20022 messages;
+the console's CSRF checks, its building of elements from text, and its demo controls; metrics' labels; and the permissions of keys. That was by reading.
+
+### Not fixed
+
+- **A network's id covers its name and its nodes' and issuers' keys, but not its origin, rules or members.** Two networks made from the same
+  descriptions under one name take each other's orders, certificates and testimonies. The runbook now says never to do that. Nothing enforces it.
+- The feed's cache is bounded for each shard, at 2 GB or the last few cycles, and not for a process. A member that reads old cycles in
+  turn can push out an index that others then need again, and batches are read from disk even near a cut-off. None of this was measured.
+- Statuses and feeds fetch a cycle's exceptions one list at a time. A slow archive folder, read for one member's feed, delays the first status of a new cycle.
+- A file of trades is written exactly, formulas and all, since it is signed and read back. So are the answers to one. Check a counterparty's with `korvane countersign`, not a spreadsheet.
+- A shortfall tells a member how much its counterparty lacked. Under the "member" rule that may be of a security that they never traded.
+- A worker counts its council process's connection as that of the first member whose call came over it. If that member opens thousands more, it is closed, and the calls on it must be sent again.
+- The console reads its file of users whatever its permissions. After a restart, or from a new address, a crowd can still keep a user from logging in.

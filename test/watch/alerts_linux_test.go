@@ -132,7 +132,7 @@ func TestEveryAlertIsRaisedByItsFault(t *testing.T) {
 		c.each(c.Kill, reserve[0])
 		c.each(c.StartNode, reserve[0])
 	}, "KorvaneNodeLied", `liar="reserve/0"`)
-	c.says(5, "reserve/0 has signed contradictory statements")
+	c.says(7, "reserve/0 has signed contradictory statements")
 
 	if mounting != nil {
 		t.Log("no disk is filled, for want of the right to mount a small one:", mounting)
