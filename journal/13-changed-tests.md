@@ -40,3 +40,41 @@ None of these was seen in a run. Each has a test of its mechanism.
   for the signer alone. `TestReplayLeavesOutTheSignersCopies`
 - **Holds without end.** With cycles of 60 ms or less, and over 32 cuts overdue, each hold of the log began before the
   last had ended, for a cut that nobody would say. `TestNoHoldForACutThatIsNotSaid`
+
+## The second reading
+
+Somebody who wrote none of these read what was removed from or changed in the tests, the simulator and the harness since 3bf3c2c.
+
+| change | who was at fault? | as strict? |
+| --- | --- | --- |
+| `TestOneNodeAloneSeesADecision` loses chosen messages | The test. It hoped that one node would decide first, and gossip rightly prevents that. | Stricter. Just a quorum votes, the rest are seen to change rounds, there is one more restart, and every node's block is compared. `gagged` only drops messages. |
+| `TestFourAuthoritiesAreOutOfReachPastTheDeadline` holds receipts and deadlines back | The test. It had a second in which to partition. | Stricter. The partition and the three deadlines are the same, and now the locked cycle itself may not settle. |
+| 5192360: `TestHandoversAmidRandomFaults` waits for each newcomer | The test. Two empty newcomers and a wiped node are three faults in four, and the promises already said to wait. | Yes, for what is promised: a newcomer and a forgetful node are still at fault together, and the newcomer must now catch up. 30 seeds pass. So do 30 with the old haste and no loss of memory, which bears the diagnosis out. Haste is now the business of `TestASecondSeatWaitsUntilItsGroupHasPassedTheFirst`. |
+| d8d4a7e: `test/watch` has cycles of 1 s, not 500 ms | Neither: the machine could not keep up, at either length. | **No.** It changed the timing after a failure, and cured nothing. It is 500 ms again. Its first run then **found a bug**, below. |
+| The audit after every run allows one finding if a ledger is corrupt | Nobody. The check is new, and that finding is true. | It added a check, but allowed a false receipt of either ledger. Now only the corrupt one's. The audit reports one finding, so in that test a later one would be hidden. |
+| 8d62a82: room for clusters is shared by all packages | The harness, which overloaded the machine. | **No.** Plain `go test` could now skip on a machine of any size. With 12 cores or more it again never does. |
+| The noisy liar | | **No**, by standing still. It knew neither the topics of handovers and pieces, nor the five newest kinds of statement. It has them all. |
+| The liars' limits on memory take the largest of a node's processes | | **Not quite.** They passed if no process was found. That now fails. |
+| `TestDamagedFiles` has a wider pattern; the archive's tests follow its new interface | | Yes. More files are damaged, and the model also retires days and falls back. The refusal of a volume at the wrong place went with the call that named a place. |
+| `FuzzPeerTopics` failed on handovers | The system, which answered other groups. eb42ea8 fixed it, and left the rule alone. | Yes. |
+| The simulator has cancellations, editions and epochs | | Yes, for the old seeds' kind of run: "funded settles" allows exactly what the model strikes, and no halt or new carry limit occurs there. Cancellations make each seed play differently. In a governed run it allows three attempts more for each halt, and excuses a cycle whose book shrank between attempts. Every planted bug is still planted. |
+| 3cbe56e: a suspension rejects a cycle sooner, in the council's tests and the model | The system. Promise G2 was changed on purpose. | Yes. The new outcome is demanded exactly. |
+| The epoch left the statement: the rows "another epoch" and "unknown roster", and the vectors | The protocol changed. | Yes. `TestALogCountsOnlyTheKeysOfItsEpoch` takes the lost row's place. |
+| 23bdf9b: `TestChoicesArePinned` has a new digest | Netting's choices were changed on purpose. | Yes. It pins choices, and the tests of their quality are untouched. |
+| The independent check knows editions, workers and long items | | Yes, as far as its removed lines show; its new rules were not read whole. Where a bar or a replaced key is now an allowed answer, another rule demands that an edition in force gave it. |
+| `korvane check` posts on all cores; exit code 7; links that are given to a test node at its start; renaming | They are not repairs of a fault test. | Yes. |
+
+Two verdicts were missing from the first reading. Both tests were first committed as they are now, so only that state can be judged.
+
+| change | who was at fault? | as strict? |
+| --- | --- | --- |
+| fc57e0e: the paused case of `TestNodesReturnAfterTheLogsWerePruned` waits until the peers have closed their links | The test. A node that catches up from its peers' queues is right, and needs no checkpoint. | Yes. The pause is longer, and it still demands a rebuild and all the old answers. |
+| f02f7d0: `TestRefetch` | The system, whose fix it guards. | Yes: with one peer's word made enough, it fails. But on a slow machine its half second could pass before that peer had spoken, so it now also waits for five of its claims. |
+
+**The bug.** If a ledger was cut off after applying a commit and before the council heard so, the console's verdict named the next cycle
+as late, while its timeline showed the one before. `TestTheConsoleOfARealNetwork` failed whenever its cut fell in that moment, which longer cycles only
+made rarer. The page now shows the cycle that the verdict names. `TestThePageTellsOfTheCycleThatIsLate`
+
+The repairs named here are the reader's own, and each only adds a demand or puts one back. Nobody else has read them.
+
+Read up to COMMIT.

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -184,6 +186,22 @@ func TestTheConsoleOfARealNetwork(t *testing.T) {
 
 	p.click("[data-logout]")
 	p.shows("#login", "Log in")
+}
+
+// A ledger has applied cycle 7, and was cut off before the council heard so. Cycle 8 is the one that waits.
+func TestThePageTellsOfTheCycleThatIsLate(t *testing.T) {
+	t.Parallel()
+	chromium, files := need(t, "chromium"), httptest.NewServer(http.FileServer(http.Dir("../../internal/console/web")))
+	t.Cleanup(files.Close)
+	p := open(t, chromium, files.URL+"/panels.js")
+	_, err := chromedp.Run(p.ctx, chromedp.Evaluate[bool](`!!import("/panels.js").then(panels => document.body.textContent = "chosen: " + panels.chosen({
+		state: { status: { at: "2027-01-01T00:00:00Z", final_cycle: 7 } }, pinned: "",
+		cycles: [{ cycle: "6", final: true }, { cycle: "7", cutoff_ms: 7 }, { cycle: "8", cutoff_ms: 8 }],
+	}).cycle)`))
+	check(t, err)
+	if p.shows("body", "chosen: "); p.text("body") != "chosen: 8" {
+		t.Error(p.text("body"))
+	}
 }
 
 func TestTheDemoLetsANewcomerBreakIt(t *testing.T) {

@@ -24,9 +24,7 @@ function complain(text) {
 let drawnHistory;
 function render() {
   if (!page.state) return;
-  // An attempt is over in a blink. One is shown before it ends only if it is taking long.
-  const slow = page.cycles.find(c => !c.final && Date.parse(page.state.status.at) - c.cutoff_ms > 1000);
-  page.selected = page.cycles.find(c => c.cycle === page.pinned) ?? slow ?? page.cycles.findLast(c => c.final);
+  page.selected = panels.chosen(page);
   const [half, wide] = ["finality", "timeline"].map(id => $(id).clientWidth - padding);
   for (const id of ["account", "verdict", "groups", "shortfalls", "exposure", "governance", "found"]) show(id, panels[id](page));
   show("timeline", panels.story(page, wide));

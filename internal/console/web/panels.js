@@ -15,6 +15,13 @@ function finalityOf(c) {
   if (c.final && last?.titlenet.applied_ms && last.reserve.applied_ms) return Math.max(last.titlenet.applied_ms, last.reserve.applied_ms, c.cutoff_ms + 1) - c.cutoff_ms;
 }
 
+// chosen picks the cycle whose story is told. An attempt is over in a blink, so one is shown before it ends only
+// if it is taking long. That is the one which the verdict names: the ledgers may have applied more than the council has heard.
+export function chosen({ state: { status }, cycles, pinned }) {
+  const slow = cycles.find(c => !c.final && c.cycle > status.final_cycle && Date.parse(status.at) - c.cutoff_ms > 1000);
+  return cycles.find(c => c.cycle === pinned) ?? slow ?? cycles.findLast(c => c.final);
+}
+
 export function account({ state }) {
   return [
     h("span.muted", state.status.network), h("span.spacer"),
