@@ -146,9 +146,9 @@ func TestChangesOfRules(t *testing.T) {
 	c := start(t)
 	finish := c.load()
 
-	c.try(protocol.SetCycle{MS: 1100}, c.Kill, some(3, 1), func(enacted bool) {
+	c.try(protocol.SetCycle{MS: 300}, c.Kill, some(3, 1), func(enacted bool) {
 		n := c.cuts()
-		c.want(c.cycle(n+1).Cutoff.Sub(c.cycle(n).Cutoff), either(enacted, time.Second, 1100*time.Millisecond))
+		c.want(c.cycle(n+1).Cutoff.Sub(c.cycle(n).Cutoff), either(enacted, 250*time.Millisecond, 300*time.Millisecond))
 		if time.Now().Before(c.cycle(n + 1).Cutoff) {
 			c.Fatalf("cycle %d was cut before its time", n+1)
 		}
