@@ -51,6 +51,7 @@ Somebody who wrote none of these read what was removed from or changed in the te
 | `TestFourAuthoritiesAreOutOfReachPastTheDeadline` holds receipts and deadlines back | The test. It had a second in which to partition. | Stricter. The partition and the three deadlines are the same, and now the locked cycle itself may not settle. |
 | 5192360: `TestHandoversAmidRandomFaults` waits for each newcomer | The test. Two empty newcomers and a wiped node are three faults in four, and the promises already said to wait. | Yes, for what is promised: a newcomer and a forgetful node are still at fault together, and the newcomer must now catch up. 30 seeds pass. So do 30 with the old haste and no loss of memory, which bears the diagnosis out. Haste is now the business of `TestASecondSeatWaitsUntilItsGroupHasPassedTheFirst`. |
 | d8d4a7e: `test/watch` has cycles of 1 s, not 500 ms | Neither: the machine could not keep up, at either length. | **No.** It changed the timing after a failure, and cured nothing. It is 500 ms again. Its first run then **found a bug**, below. |
+| 5d91366: `test/governance` has cycles of 1 s, not 250 ms | The machine, which was so overloaded that a cycle took longer than that. Nothing wrong was answered. | **No.** It changed the timing after a failure, and an amendment then seldom meets a cycle under way. It is 250 ms again, so the test still needs a machine that keeps up. A replacement would have to make that meeting by construction. |
 | The audit after every run allows one finding if a ledger is corrupt | Nobody. The check is new, and that finding is true. | It added a check, but allowed a false receipt of either ledger. Now only the corrupt one's. The audit reports one finding, so in that test a later one would be hidden. |
 | 8d62a82: room for clusters is shared by all packages | The harness, which overloaded the machine. | **No.** Plain `go test` could now skip on a machine of any size. With 12 cores or more it again never does. |
 | The noisy liar | | **No**, by standing still. It knew neither the topics of handovers and pieces, nor the five newest kinds of statement. It has them all. |
@@ -62,6 +63,9 @@ Somebody who wrote none of these read what was removed from or changed in the te
 | The epoch left the statement: the rows "another epoch" and "unknown roster", and the vectors | The protocol changed. | Yes. `TestALogCountsOnlyTheKeysOfItsEpoch` takes the lost row's place. |
 | 23bdf9b: `TestChoicesArePinned` has a new digest | Netting's choices were changed on purpose. | Yes. It pins choices, and the tests of their quality are untouched. |
 | The independent check knows editions, workers and long items | | Yes, as far as its removed lines show; its new rules were not read whole. Where a bar or a replaced key is now an allowed answer, another rule demands that an edition in force gave it. |
+| The independent judge goes by the cuts that its record shows, and lets a lagging node put off a row | The judge. One cut may close several cycles, and the documents now say both things. | Nearly. A late enactment passes only if no cut between is on the record, and a row may be put off only for what an earlier edition would not know. |
+| 302b457: the liars' batches name a cycle | The protocol changed. | Yes. Otherwise they would be refused for their age, before the check that they attack. |
+| 8f93e61, c907b8d: `TestAWorkerThatWakesKnowsWhatWasAcknowledgedMeanwhile` makes its lag, and heals its cut after 10 s | The test. It demanded an answer from an authority that was cut off. | Yes. The worker's first answer is still the one judged, and a stale one comes at once. It now asks for the last batch, not a status. |
 | `korvane check` posts on all cores; exit code 7; links that are given to a test node at its start; renaming | They are not repairs of a fault test. | Yes. |
 
 Two verdicts were missing from the first reading. Both tests were first committed as they are now, so only that state can be judged.
@@ -75,6 +79,8 @@ Two verdicts were missing from the first reading. Both tests were first committe
 as late, while its timeline showed the one before. `TestTheConsoleOfARealNetwork` failed whenever its cut fell in that moment, which longer cycles only
 made rarer. The page now shows the cycle that the verdict names. `TestThePageTellsOfTheCycleThatIsLate`
 
+`TestEveryAlertIsRaisedByItsFault` still wanted exit code 5 for a warning, and so failed. It wants 7, like the others.
+
 The repairs named here are the reader's own, and each only adds a demand or puts one back. Nobody else has read them.
 
-Read up to COMMIT.
+Read up to 80a6f3f.
