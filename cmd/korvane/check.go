@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -36,13 +37,15 @@ It exits with 3 if a promise was broken.`,
 			spareMemory()
 			var (
 				loads errgroup.Group
+				read  atomic.Int64
 				w     *workload.Workload
 				rec   *workload.Record
 			)
-			loads.Go(func() (err error) { w, err = workload.Load(workloadDir); return })
-			loads.Go(func() (err error) { rec, err = workload.LoadRecord(recordDir); return })
+			end := showLongWork(cmd.ErrOrStderr(), "Reading folders", func() (int64, int64) { return read.Load(), 2 })
+			loads.Go(func() (err error) { defer read.Add(1); w, err = workload.Load(workloadDir); return })
+			loads.Go(func() (err error) { defer read.Add(1); rec, err = workload.LoadRecord(recordDir); return })
 			err := loads.Wait()
-			if err != nil {
+			if end(); err != nil {
 				return err
 			}
 			options.Progress = cmd.ErrOrStderr()

@@ -20,10 +20,14 @@ import (
 // longWork is how long work goes on before its progress is shown.
 const longWork = time.Second
 
-// showProgress shows what count returns, if the work turns out to be long, until end is called.
 func (c *caller) showProgress(name string, count func() (done, total int64)) (end func()) {
+	return showLongWork(c.cmd.ErrOrStderr(), name, count)
+}
+
+// showLongWork shows what count returns, if the work turns out to be long, until end is called.
+func showLongWork(out io.Writer, name string, count func() (done, total int64)) (end func()) {
 	shown := make(chan func(), 1)
-	timer := time.AfterFunc(longWork, func() { shown <- progress.Show(c.cmd.ErrOrStderr(), name, count) })
+	timer := time.AfterFunc(longWork, func() { shown <- progress.Show(out, name, count) })
 	return func() {
 		if !timer.Stop() {
 			(<-shown)()
