@@ -97,3 +97,26 @@ the console's CSRF checks, its building of elements from text, and its demo cont
 - A shortfall tells a member how much its counterparty lacked. Under the "member" rule that may be of a security that they never traded.
 - A worker counts its council process's connection as that of the first member whose call came over it. If that member opens thousands more, it is closed, and the calls on it must be sent again.
 - The console reads its file of users whatever its permissions. After a restart, or from a new address, a crowd can still keep a user from logging in.
+
+## The tools and the documents
+
+Somebody who had not seen the code wrote [the Node.js client](../examples/node) from PROTOCOL.md, the schema and the vectors. It settled
+a trade at its first run, and later one after a handover. The page had not said how the JSON looks, in what order to make the calls, or how a
+certificate is tied to its cycle, and it now does. They then followed the README and the runbook by hand, with nine operators' folders.
+
+| found | now |
+| --- | --- |
+| After a seat changed hands, `korvane evidence` asked the old holder, and never the new. | It asks again whenever an answer tells of a handover. |
+| After a seat changed hands, `korvane up` waited for the old holder, and was never ready. | It leaves that node down. |
+| `korvane roster --save` wrote a genesis that only its owner could read, and so not a node's user. | Anyone can read it. |
+| The runbook gave a newcomer no `--data`, which put its data where the systemd unit forbids writing. | It does. |
+| Exit code 5 was a warning from `status`, and "may have been saved" from the rest. | There is one table, and the warning is 7. |
+| A worker's settings had to be written by hand, and nothing said which build was installed. | `korvane join --worker`, and `korvane --version`. |
+
+The demo was run from fresh clones with empty build and module caches, once each, while other work kept the machine at a load of 230 to 360.
+
+| | download and build | the demo | worst finality |
+| --- | --- | --- | --- |
+| as root, 32 cores | 42 s | 26 s | 242 ms |
+| as an ordinary user, 32 cores | 39 s | 27 s | 202 ms |
+| as root, pinned to two cores | 120 s | 55 s | 435 ms |
