@@ -83,7 +83,7 @@ a load average of 150 to 650. The test was never changed.
 | the detector's own cost: a third of the time was in the kernel | `GORACE=clear_shadow_mmap_threshold=1073741824` | all four pass, in under 4 s each |
 
 The detector clears its shadow of any buffer over 64 KB by mapping fresh memory, and every page of that then faults, which is
-slow in a virtual machine. A block is copied a dozen times on its way through a node. Run side by side, `TestOrders` took 116 s with
+slow in a virtual machine. A block is copied many times on its way through a node. Run side by side, `TestOrders` took 116 s with
 219 s in the kernel as the detector comes, and 3.7 s with 2 s when it clears in place. [.ci/race](../.ci/race) has it do that.
 
 **Still open.** The episode shows how a log behaves on a machine that is far too slow. Pools are bounded by size, not by waiting time.
