@@ -145,12 +145,13 @@ func (r *run) replaceKeys(dice *rand.Rand) {
 	ward, authority := pick(dice, wards), pick(dice, groups[council][1:])
 	saved, unsent := r.obligation(ward, rich[1], securities[0], 1, 1), r.obligation(ward, rich[1], securities[0], 1, 1)
 	order, request, pass := r.order(pb.Order_KIND_TRANSFER, ward, rich[1], cash, 1), r.reservation(dice, ward, cash, 1), r.pass(ward, reserve)
+	withdrawn := r.obligation(ward, rich[1], securities[0], 1, 1)
 	r.submit(ward, saved)
 	r.enact(r.ctx, dice, change{kind: replaceKey, name: ward, key: r.newKey(r.newID("key"))},
 		change{kind: replaceOperator, number: uint64(authority), key: r.newKey(r.newID("key"))})
-	r.submit(ward, saved, unsent)
+	r.submit(ward, saved, unsent, withdrawn)
 	r.request(request)
-	r.submit(ward, r.signObligation(proto.CloneOf(unsent)))
+	r.submit(ward, r.signObligation(proto.CloneOf(unsent)), r.cancellation(withdrawn))
 
 	since, node := r.known().latest().since, pick(dice, groups[reserve])
 	r.until(r.ctx, node, func(info *pb.GetInfoResponse) bool { return info.SettledCycle >= since })

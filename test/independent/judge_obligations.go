@@ -41,7 +41,8 @@ func differences(a, b *pb.Obligation) (sum uint32) {
 }
 
 func (j *judge) submissions() {
-	var afterwards []func()
+	// alone are for cancellations, which save their obligations if nothing else has.
+	var alone, afterwards []func()
 	// born has, for each statement, a time before which its batch cannot have been ordered.
 	born := map[slot]int64{}
 	for x := range sent[*pb.SubmitRequest, *pb.SubmitResponse](j) {
@@ -82,6 +83,13 @@ func (j *judge) submissions() {
 			case reasonOf(a) != "":
 			case o.Cancel && t.cancelled.terms == nil:
 				t.cancelled = acknowledgement{o, a.Cycle, proof.number}
+				alone = append(alone, func() {
+					if t.saved == nil {
+						t.saved, t.acknowledged, t.signers, t.first, t.batch = o, x.Got, proof.signers, a.Cycle, t.cancelled.batch
+						j.hold(ownEdition, "nothing is saved for a cycle that bars it", j.net.editionOf(t.first).barsObligation(o) == "", x.entry, o, "cycle", t.first)
+						j.saw(cancelsWin, "it saved an obligation that was never acknowledged itself", true)
+					}
+				})
 				j.hold(cancelsWin, "a cancellation acknowledged before a cut-off counts for that cycle", a.Cycle >= 1 && a.Cycle <= j.net.open(x.Got), x.entry, o.TradeId, "cycle", a.Cycle)
 				afterwards = append(afterwards, func() {
 					j.hold(cancelsWin, "a cancellation is of the saved terms, or saves them", t.saved != nil && differences(o, t.saved) == 0 && t.first <= a.Cycle, x.entry, o, t.saved)
@@ -105,7 +113,7 @@ func (j *judge) submissions() {
 		}
 	}
 	if j.quiet != 0 {
-		for _, check := range afterwards {
+		for _, check := range slices.Concat(alone, afterwards) {
 			check()
 		}
 	}
