@@ -61,6 +61,42 @@ of the twenty has its row. The run says nothing of what follows, though other te
 | PROTOCOL.md | Malformed or oversized calls as a whole, and cycle 0. gRPC, gRPC-Web and binary bodies, but for the SDK's reads. Crafted signatures under ZIP-215. The refusal of a bad genesis. Receipts, eves and surveys, which members never see. The SDK's calls other than reads of positions. |
 | ARCHITECTURE.md | That the scrub repairs history which rots under a running node, that the log is pruned, and that a checkpoint needs more offers than could be lies. That what is carried goes oldest first. |
 
+## With workers, governance and the back office
+
+The promises were listed afresh once more, by somebody who wrote none of the service, and the table now has 41 rows. Two places in the
+service's code were read, each only to word a correction below. The short run plants 65 wrongs.
+
+- **A row is judged by any edition that it can have met.** An acknowledgement names its cycle, and so its edition. A refusal does
+  not, so it gets a window: from the last cut seen before it was sent, to the last that was due when it was answered.
+- **What was refused for the time being is sent again at the end.** A copy whose answer was lost may have gone through after a
+  reinstatement, and the books would lack it.
+- **Pages are judged one by one**, against the whole feed as it follows from the statuses. Then any order of nodes is covered.
+
+Each run was `-duration 4m` at 600 obligations a second, on 32 cores that others were loading.
+
+| seed | workers | load | faults | cycles | obligations | orders and requests | amendments | handovers | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 21 | 0 | 30 to 550 | 28 | 451 | 147,643 | 20,124 | 77 | 2 | kept, once the judge had learnt 1 and 2 below |
+| 22 | 2 | 30 to 550 | 29 | | 146,533 | 19,805 | 83 | 2 | **stalled**, and so was judged only in part |
+| 23 | 2 | 370 to 150 | 24 | 499 | 206,664 | 27,756 | 121 | 3 | kept |
+| 24 | 0 | 370 to 175 | 20 | 501 | 198,687 | 24,533 | 106 | 3 | kept |
+| 25 | 2 | 145 to 265 | 40 | 281 | 153,307 | 30,557 | 106 | 3 | kept, once the judge had learnt 3 |
+
+Seed 22 gave up after two minutes of waiting for a new cycle to settle. From the moment that the load rose, the council's log made
+three blocks a second in place of 34, and settled about half a cycle a second while more than one was cut. It never stopped, but ended 144
+cycles behind. A short run stalled at a load above 1,000 too, with a block every two seconds. Waiting cycles are settled one by one and never
+merged, so **a network that needs longer than a cycle for a cycle never catches up**. The patience was left as it is.
+
+No run showed a wrong answer. Three times the judge was wrong, and each record was judged again, not made again:
+
+1. A lagging node says `NOT_READY` for single rows. PROTOCOL.md's "even for one row" had been read as failing the whole call.
+2. A motion that had five approvals before the cut-off of cycle 46 was enacted with cycle 48. After an outage one cut closes all
+   overdue cycles, which no document said. The rule now goes by the cuts that the record shows.
+3. An obligation was refused for a replaced key, and then saved by its cancellation. PROTOCOL.md says so; the judge had overlooked it.
+
+The documents also lacked what a proposal's `epoch` is; that cover leaves out what is cancelled or struck; that two more calls need no
+pass; whose account a shortfall names under the `member` rule; and that a refusal for an unknown name or key may not last. All are there now.
+
 ## Slow, though not wrong
 
 1. **A second for each round trip to TitleNet, for 20 s after a restart** (seed 1). `titlenet/0` and `/2` were killed at
