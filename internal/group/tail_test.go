@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"korvane.example/korvane/internal/config"
 	"korvane.example/korvane/internal/group/mesh"
 	"korvane.example/korvane/internal/group/ordering"
 	"korvane.example/korvane/internal/sim/cast"
@@ -22,8 +23,7 @@ func (c councilProcess) Call(context.Context, int, mesh.Topic, []byte) ([]byte, 
 // A shard's last holder may have signed answers to blocks of which the new one has not even heard.
 func TestAWorkerIsLevelOnlyWithWhatItsCouncilProcessHasNow(t *testing.T) {
 	reply := &tailReply{ready: true, status: ordering.Status{Height: 8}}
-	n := lonely(t, cast.New()).node
-	n.Links = councilProcess{n.Links, reply}
+	n := &Node{Options: Options{Config: &config.Node{Network: cast.New().Net}, Links: councilProcess{reply: reply}}}
 	worker := newTail(n)
 	n.log, worker.status.Height = worker, 7
 	f := &Follower[*counter, uint64]{checkpoints: &checkpoints{node: n}}
