@@ -19,9 +19,6 @@ import (
 	"korvane.example/korvane/internal/workload"
 )
 
-// window is the number of seconds over which the highest rate of acknowledgement is taken.
-const window = 5
-
 func main() {
 	debug.SetGCPercent(20)
 	err := errors.New("usage: market workload [flags] DIR | market waits WORKLOAD RECORD FROM-TO [FROM-TO ...]")
@@ -111,16 +108,21 @@ func printWaits(workloadDir, recordDir string, bounds []string) error {
 				bySecond[int(o.AnsweredMs/1000)]++
 			}
 		}
-		best := 0
-		for second := range bySecond {
-			sum := 0
-			for s := range window {
-				sum += bySecond[second+s]
-			}
-			best = max(best, sum/window)
-		}
 		s := workload.SpreadOf(waits)
-		fmt.Printf("%10s s: %9d rows, p50 %6.0f ms, p99 %6.0f ms, worst %6.0f ms; at most %d a second over %d s\n", bound, s.Count, s.P50Ms, s.P99Ms, s.WorstMs, best, window)
+		fmt.Printf("%10s s: %9d rows, p50 %6.0f ms, p99 %6.0f ms, worst %6.0f ms; at most %d a second over 5 s, and %d over 20 s\n",
+			bound, s.Count, s.P50Ms, s.P99Ms, s.WorstMs, highestRate(bySecond, 5), highestRate(bySecond, 20))
 	}
 	return nil
+}
+
+// highestRate returns the most that came in a second, on average over so many seconds in a row.
+func highestRate(bySecond map[int]int, seconds int) (highest int) {
+	for first := range bySecond {
+		sum := 0
+		for s := range seconds {
+			sum += bySecond[first+s]
+		}
+		highest = max(highest, sum/seconds)
+	}
+	return highest
 }
