@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"net"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -37,14 +38,21 @@ func TestHandshakeWithAMachineThatRestartedIsGivenUp(t *testing.T) {
 	// The peer forgets the connection, and a filter keeps its reset from arriving.
 	socket, err := conn.(*net.TCPConn).SyscallConn()
 	w.must(err)
+	var refused error
 	w.must(socket.Control(func(fd uintptr) {
 		dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-		w.must(unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll))
+		if refused = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll); refused != nil {
+			return
+		}
 		w.must(peer.(*net.TCPConn).SetLinger(0))
 		w.must(peer.Close())
 		time.Sleep(100 * time.Millisecond)
 		w.must(unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0))
 	}))
+	if errors.Is(refused, unix.EPERM) && os.Getenv("CI") == "" {
+		t.Skip("this kernel lets only root filter a TCP socket")
+	}
+	w.must(refused)
 
 	w.must(conn.SetReadDeadline(time.Now().Add(transport.TLSHandshakeTimeout)))
 	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, unix.ECONNRESET) {
