@@ -229,7 +229,7 @@ func TestASecondSeatWaitsUntilItsGroupHasPassedTheFirst(t *testing.T) {
 		s.Local.Mend(reserve, authorities)
 		s.Local.Mend(authorities, reserve)
 		s.await("the council to make the second handover, or to hold it back", func() bool {
-			return s.logged(authorities[0], "a seat has changed hands") > 1 || s.logged(authorities[0], "a handover waits") > 0
+			return s.handoversAt(authorities[0]) > 1 || s.logged(authorities[0], "a handover waits") > 0
 		})
 		if s.logged(titleNet[1], "the log has ordered a handover") > 0 {
 			s.failf("TitleNet has ordered a handover already")
@@ -257,7 +257,7 @@ func TestTheCouncilChangesNoFasterThanTheLedgersFollow(t *testing.T) {
 		s.Local.Mend(authorities, reserve)
 		s.must(first.Seat(s.ctx, s.client))
 		s.await("the council to wait for TitleNet", func() bool {
-			if s.logged(witness, "a seat has changed hands") > 1 {
+			if s.handoversAt(witness) > 1 {
 				s.failf("the council is two handovers ahead of TitleNet's log")
 			}
 			return s.logged(witness, "of=titlenet") > 0
@@ -266,6 +266,11 @@ func TestTheCouncilChangesNoFasterThanTheLedgersFollow(t *testing.T) {
 		s.must(second.Seat(s.ctx, s.client))
 		s.settles()
 	})
+}
+
+// handoversAt counts those that a node has heard of. Its workers write to the same log, and are left out.
+func (s *story) handoversAt(id protocol.NodeID) int {
+	return s.logged(id, `"a seat has changed hands" node=`+id.String()+" ")
 }
 
 // answeredAmendment reports whether the council's log has a ledger's receipt for the latest amendment.
