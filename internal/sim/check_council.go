@@ -35,12 +35,24 @@ type saved struct {
 type cycle struct {
 	law     law    // the latest when its last attempt was made
 	whole   nets   // of all that is due
-	short   bool   // whether a ledger could not have paid that at one of its locks
 	tried   int    // how many obligations that is
 	struck  uint64 // how many obligations it must reject untried
 	halts   int    // how many times settlement was halted after its first attempt
 	digest  protocol.Hash
 	settled nets // of the obligations that the council says it settled
+	// least is the least that each account had available at any of its locks.
+	least map[protocol.Account]int64
+}
+
+// short reports whether a ledger could not have paid, at one of its locks, for all that the last attempt tried.
+// A bar may shrink that between attempts, and the later one is still fitted to the earlier one's figures.
+func (c *cycle) short() bool {
+	for a, least := range c.least {
+		if c.whole.at(a).Cmp(big.NewInt(-least)) < 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // nets are what accounts gain, in numbers that cannot overflow.
@@ -221,7 +233,7 @@ func (c *checker) checkCommit(model *cycle, story council.Cycle) {
 			run = 0
 		}
 	}
-	if !model.short && c.rogue == nil && story.Carried+story.Rejected > model.struck {
+	if !model.short() && c.rogue == nil && story.Carried+story.Rejected > model.struck {
 		c.fail(fundedSettles, "cycle %d left something out, though everyone could pay at every lock", c.committed)
 	}
 }
@@ -257,7 +269,7 @@ func (c *checker) proposed(g protocol.Group, lock protocol.Lock) {
 		c.fail(cycleOrder, "cycle %d is proposed when %d are closed and %d committed", p.Cycle, c.closed, c.committed)
 	}
 	for p.Cycle > uint64(len(c.cycles)) {
-		c.cycles = append(c.cycles, new(cycle))
+		c.cycles = append(c.cycles, &cycle{least: map[protocol.Account]int64{}})
 	}
 	model, tried := c.cycles[p.Cycle-1], 0
 	model.law, model.whole = *c.law(), nets{}
@@ -268,8 +280,6 @@ func (c *checker) proposed(g protocol.Group, lock protocol.Lock) {
 		}
 	}
 	if tried < model.tried {
-		// This attempt is fitted to figures from a lock at which something else was due.
-		model.short = true
 		c.note("barred between attempts")
 	}
 	model.tried = tried

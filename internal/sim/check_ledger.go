@@ -2,7 +2,6 @@ package sim
 
 import (
 	"math"
-	"math/big"
 	"slices"
 
 	"korvane.example/korvane/internal/council"
@@ -151,7 +150,9 @@ func (b *books) hold(step protocol.Lock) {
 	b.lock = &lock{b.Net.ProposalDigest(&step.Proposal), step.Proposal.Cycle, true}
 	model := b.cycles[b.lock.cycle-1]
 	for _, a := range accountsOf(b.ledger) {
-		model.short = model.short || model.whole.at(a).Cmp(big.NewInt(-b.at(a).available())) < 0
+		if least, seen := model.least[a]; !seen || b.at(a).available() < least {
+			model.least[a] = b.at(a).available()
+		}
 	}
 	for _, leg := range step.Part.Legs {
 		b.lock.granted = b.lock.granted && b.at(leg.Account).available() >= -leg.Amount

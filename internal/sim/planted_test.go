@@ -88,6 +88,12 @@ var plantedInGovernance = []bug{
 	{"a late cycle under the latest rules", exactlyOnce, []edit{
 		{"../council/govern.go", "s.net.ForCycle(s.settled+1, s.rules)", "s.net"},
 	}},
+	{"a book that shrinks and forgets the funds", fundedSettles, []edit{
+		{"../council/govern.go", "s.due = c.dueFrom(s.due.shares, c.net.Edition)", `was := len(s.due.book.Outflows())
+			if s.due = c.dueFrom(s.due.shares, c.net.Edition); len(s.due.book.Outflows()) < was {
+				s.round, s.replies[protocol.TitleNet].cover, s.replies[protocol.ReserveLedger].cover = certain, nil, nil
+			}`},
+	}},
 }
 
 // And these only when seats change hands.
