@@ -84,3 +84,29 @@ made rarer. The page now shows the cycle that the verdict names. `TestThePageTel
 The repairs named here are the reader's own, and each only adds a demand or puts one back. Nobody else has read them.
 
 Read up to 80a6f3f.
+
+## The third reading
+
+Somebody who wrote none of this read what changed after 80a6f3f, the last reader's repairs, and the judge's rules against the documents
+**as they stood before each correction**. Only the simulator was run. No record was judged again.
+
+| change | who was at fault? | as strict? |
+| --- | --- | --- |
+| 3cbe56e: the simulator excuses a cycle whose book shrank between attempts | The model, which knew one book a cycle. | **No.** It excused such a cycle whatever it left out. Now the last book is held against the least that each account had at any lock, which is the old rule where nothing shrinks. 4,000 governed seeds pass, with 199 such shrinkings. A new planted bug is caught at seed 246; the excuse let it through 1,000 seeds. |
+| abec8a3: a cancellation alone saves its obligation | The judge. PROTOCOL.md had said so since cancellations came (5437335), and no document changed. | Yes. Such an obligation now meets every rule for saved ones, and the load makes the case on purpose. |
+| 0ccfcd3: a row may be `NOT_READY` | The documents, which disagreed. The text said "even for one row" (bd0de89), and the table of reasons said "a call". The table was changed to fit the system. | Yes, in effect. No promise changed, the SDK takes it for no answer, and a whole call could always be put off. The judge does not show that the node really lags. |
+| f52220f: a motion is enacted by the first cut that the record shows | The judge, and a silent document. GOVERNANCE.md promised the first *cut*, and the judge took each cut-off for one. The simulator had demanded cuts of several cycles since baccd46. | **Not quite**, and it cannot be from outside. A cut that passes a motion over is missed if no answer shows that cut. The simulator knows every cut. |
+| 68eef7d: the judge follows the new G2 | The system, changed on purpose after a review, not to pass a test. | Stricter from the enacting cut on, and in a halt or a known backlog. For other closed cycles it takes either outcome, as members cannot see when an attempt began; the simulator is exact. G2 stops more than it did, but **gave something up**: an outcome may now depend on how far settlement was behind. |
+| ad8f0b0: the judge goes by editions and epochs, and allows for halts, forgotten dates and the `member` rule | Nobody. These are new features. | Yes. With one edition and no halt the old demands stand, and three are tighter: good rows, what was never acknowledged, and reserved amounts. The short run keeps its seed, rate and doctors, but more faults change its order. |
+| ad8f0b0: a signer is excused if its shard moved | Nobody. | Yes for the old faults, but **looser than the promise**, which excuses only the moment of a move. The judge excuses all that was sent before the move ended, and demands only what had settled before it began. |
+| 7460e21, ad8f0b0: the documents were corrected | The documents. | Two corrections promise less. A refusal for an unknown name or key may not outlast an amendment, which follows from its using no id. And "either reason may be given" when a bar meets a cancellation, where the simulator still demands `CANCELLED`. |
+| The last reader's repairs: 8391223, c6c7fdd, ff3732e, 578d558 | As that reader says. | Yes. Both lengths of cycle are as before they failed, a skip became a run, and the rest add demands. But the noisy liar does not have *all* topics: it lacks `TopicOwnBlobs`, and so do the seeds and the own-workers rule of `FuzzPeerTopics`. |
+| 84d258d: a worker's tail is tested with no log beside it | The test, which swapped the links of a running node. | Yes. The three demands are the same. |
+| fa72555: the forged audit's complaint is not logged | It is not a repair. | Yes. The judge goes by the exit code. |
+| a1e89ac: `TestASecondSeatWaitsUntilItsGroupHasPassedTheFirst` kills the first successor | The system, whose fix it guards. | Stricter. |
+| dc8a873: `Cluster.Start` does not wait for a retired node | The tool, which hung. | Yes. A crash still fails it, and `WaitReady` excuses nobody. |
+| 9670960: the Node example's vectors | The example was rewritten. | Stricter: every answer, every good obligation, and all handovers but two that it names. |
+
+The change to the simulator is this reader's own, and nobody else has read it.
+
+Read up to 8f767f5.
