@@ -106,6 +106,8 @@ Somebody who wrote none of this read what changed after 80a6f3f, the last reader
 | a1e89ac: `TestASecondSeatWaitsUntilItsGroupHasPassedTheFirst` kills the first successor | The system, whose fix it guards. | Stricter. |
 | dc8a873: `Cluster.Start` does not wait for a retired node | The tool, which hung. | Yes. A crash still fails it, and `WaitReady` excuses nobody. |
 | 9670960: the Node example's vectors | The example was rewritten. | Stricter: every answer, every good obligation, and all handovers but two that it names. |
+| 8f767f5: two tests of handovers count only the council process's lines | The test. Each worker logs the same handover in the same file. | Yes. The new phrase matches real logs, and no worker's line. Should the log's format change, the count would be 0 and the test of the council's pace would pass in vain. |
+| 0e8dea3: `TestHandshakeWithAMachineThatRestartedIsGivenUp` may skip | Neither: some kernels let only root filter a socket. | Yes in CI, where it still fails. Elsewhere it skips on that one refusal, and says so. |
 
 The change to the simulator is this reader's own, and nobody else has read it.
 
