@@ -16,8 +16,9 @@ import (
 const (
 	// outcomesPerCall keeps a reply to some megabytes.
 	outcomesPerCall = 1 << 19
-	// keptOutcomes bounds what is cached, at 64 bytes each. A list counts for listOverhead more.
-	keptOutcomes, listOverhead = 1 << 21, 16
+	// keptOutcomes bounds what is cached, at 64 bytes each. A list counts for listOverhead more. A cycle of
+	// 30 million has nearly 2 million, and each call that spans more cycles than fit has them fetched again.
+	keptOutcomes, listOverhead = 1 << 23, 16
 	outcomesTimeout            = 10 * time.Second
 )
 

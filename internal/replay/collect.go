@@ -24,6 +24,8 @@ const (
 	nodeLimit = 2 * time.Second
 	// askers is how many small questions are under way at once.
 	askers = 32
+	// stretchRows is how many rows are asked about before any later ones, since a node keeps only so many outcomes at hand.
+	stretchRows = 1 << 23
 	// quietBeforeCutoff is how long before a cut-off the replay stops asking for statuses.
 	quietBeforeCutoff = 15 * time.Second
 )
@@ -154,17 +156,20 @@ func (r *replay) fillRecord(rec *workload.Record) {
 
 // listUnknown shares out the acknowledged rows between calls, in each of which one buyer asks.
 func (r *replay) listUnknown() {
-	byBuyer := make([][]int32, len(r.members))
-	for _, i := range r.share {
-		if buyer := r.w.Trades[i].Buyer; r.rows[i].Answer == workload.Acknowledged && buyer >= 0 {
-			byBuyer[buyer] = append(byBuyer[buyer], i)
+	for stretch := range slices.Chunk(r.share, stretchRows) {
+		byBuyer, first := make([][]int32, len(r.members)), len(r.unknown)
+		for _, i := range stretch {
+			if buyer := r.w.Trades[i].Buyer; r.rows[i].Answer == workload.Acknowledged && buyer >= 0 {
+				byBuyer[buyer] = append(byBuyer[buyer], i)
+			}
 		}
+		for _, rows := range byBuyer {
+			r.unknown = slices.AppendSeq(r.unknown, slices.Chunk(rows, api.MaxRows))
+		}
+		// A node lets one member have only so many questions open.
+		calls := r.unknown[first:]
+		rand.Shuffle(len(calls), func(i, j int) { calls[i], calls[j] = calls[j], calls[i] })
 	}
-	for _, rows := range byBuyer {
-		r.unknown = slices.AppendSeq(r.unknown, slices.Chunk(rows, api.MaxRows))
-	}
-	// A node lets one member have only so many questions open.
-	rand.Shuffle(len(r.unknown), func(i, j int) { r.unknown[i], r.unknown[j] = r.unknown[j], r.unknown[i] })
 }
 
 // collectOutcomes has each buyer ask what became of its obligations.
