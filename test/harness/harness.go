@@ -52,7 +52,10 @@ const (
 //	go test ./test/faults ./test/liars -timeout 1h -workers 2
 var Workers = flag.Int("workers", 0, "give each authority so many worker processes, unless the test has a layout of its own")
 
-var clusters = make(chan struct{}, maxClusters)
+var (
+	clusters = make(chan struct{}, maxClusters)
+	began    = time.Now()
+)
 
 // AwaitRoom waits until the machine has room for one more cluster, and holds it
 // until the test ends. Play calls it, so a test may play only once.
@@ -73,18 +76,21 @@ func AwaitRoom(t testing.TB) {
 			t.Fatal(err)
 		}
 	}
+	// A fuzz test is bound by the limit too, but is not told its deadline. A benchmark is not bound.
+	limit := flag.Lookup("test.timeout").Value.(flag.Getter).Get().(time.Duration)
+	if _, benchmark := t.(*testing.B); benchmark {
+		limit = 0
+	}
 	for {
 		time.Sleep(100 * time.Millisecond) // First, or this process would never let another in.
-		if test, ok := t.(*testing.T); ok {
-			if end, limited := test.Deadline(); limited && time.Until(end) < longestTest {
-				if runtime.GOMAXPROCS(0) >= largeMachine {
-					return
-				}
-				if flag.Lookup("test.timeout").Value.String() != (10 * time.Minute).String() {
-					t.Fatal("too little time is left: give a longer -timeout")
-				}
-				t.Skip("too little time is left on so small a machine: use -timeout 1h")
+		if limit > 0 && time.Since(began) > limit-longestTest {
+			if runtime.GOMAXPROCS(0) >= largeMachine {
+				return
 			}
+			if limit != 10*time.Minute {
+				t.Fatal("too little time is left: give a longer -timeout")
+			}
+			t.Skip("too little time is left on so small a machine: use -timeout 1h")
 		}
 		for _, place := range places {
 			lock, err := disk.Lock(place)
