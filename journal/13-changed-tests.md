@@ -109,6 +109,20 @@ Somebody who wrote none of this read what changed after 80a6f3f, the last reader
 | 8f767f5: two tests of handovers count only the council process's lines | The test. Each worker logs the same handover in the same file. | Yes. The new phrase matches real logs, and no worker's line. Should the log's format change, the count would be 0 and the test of the council's pace would pass in vain. |
 | 0e8dea3: `TestHandshakeWithAMachineThatRestartedIsGivenUp` may skip | Neither: some kernels let only root filter a socket. | Yes in CI, where it still fails. Elsewhere it skips on that one refusal, and says so. |
 
-The change to the simulator is this reader's own, and nobody else has read it.
+The change to the simulator, 489347d, is this reader's own. Its second reading is below.
 
 Read up to 8f767f5.
+
+## The fourth reading
+
+By somebody who wrote neither change.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| 489347d: the simulator holds a book that shrank against the least that each account had at any lock | Yes. It excused any cycle whose book shrank. | **Stricter.** Once a cycle is closed its book can only shrink. If it does not, the new rule is the old one; if it does, the old one excused everything. No seed, limit or workload changed. The 300 governed seeds pass. With the new bug planted, "funded settles" breaks at seed 246, and under the old check at none of the 300. As before, one short account excuses the whole cycle from this rule. |
+| dd6ba7d: the replay asks for outcomes in stretches | It is not a repair of a test. | Yes. The same rows are asked about, in another order, and only past 8 million of them. |
+
+The old simulator was not quite blind to that planted bug: at seed 128 its replicas disagree. The bug acts only where the book is
+cached, which it is not just after a restore, and that is the likely cause. The seed passes without the bug.
+
+Read up to 174ee74.
