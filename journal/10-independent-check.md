@@ -124,3 +124,33 @@ the last in PROMISES.md (160b071). That was confirmed by reading the documents a
 | `WatchVerdicts` | Nothing says how far back it reaches. It reached cycle 1 at every replica, also after a wipe. |
 | key files | Their format (`seed = "HEX"`, an RFC 8032 seed) is not described, and a client must read them. |
 | PROMISES.md | It does not name the test of each promise, though the README says that it does. |
+
+## After the last fixes, with everything in
+
+Three runs at 174ee74, each made once and judged once, by somebody who wrote neither the service nor the check. Each was `-duration 4m` at
+600 obligations a second, on 30 of 32 shared cores. Seeds 26 and 27 ran side by side, and 22 after them.
+
+| seed | workers | load | faults | nodes hit | of them disks | cycles | obligations | orders and requests | amendments | handovers | cancellations (won) | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 26 | 2 | 35 to 114 | 44 | 353 | 52 | 277 | 142,473 | 36,139 | 129 | 4 | 4,508 (3,562) | kept |
+| 27 | 0 | 35 to 114 | 45 | 389 | 48 | 279 | 124,979 | 33,936 | 122 | 8 | 4,338 (3,407) | kept |
+| 22 | 2 | 55 to 25 | 46 | 336 | 52 | 278 | 132,851 | 39,821 | 128 | 5 | 4,815 (3,761) | kept |
+
+**No promise was broken, and no run stalled.** With workers, 40 of the 41 rows were kept and 18 was not exercised. Without them, 21 was not
+exercised either. In all, 50 cycles needed three attempts, 13 attempts met their deadline, and 1,440 cancellations lost by one cycle.
+
+**Seed 22 has two results, and both stand:** it stalled at a load of up to 550, as told above, and was kept at about 50. The second does not
+show that the first is cured. The code differs, but it was given a tenth of the load, and waiting cycles are still settled one by one.
+
+The check's list was held against the brief and PROMISES.md once more. The brief's five, 6 to 21, and all of B, G, R and A have a row, **but for
+A4**, which its README admits. These clauses have no rule, and are not among what the README says that it cannot see:
+
+| promise | clause |
+| --- | --- |
+| the fault budget | That a group's next handover is held back until a quorum is past the last. That batches left behind by a move are found, and that one held back lapses: only a loss would show. |
+| 6 | A signer whose shard moved is excused for longer than the promise allows ([the third reading](13-changed-tests.md)). |
+| 21 | That a worker is never readier than its council process. That terms taken from peers need three of them, which only a liar would show. |
+| B3 | That a member who deposits what funding asks for is short of nothing. Only the list of what is unsettled is judged. |
+| G1 | That nodes' keys count for nothing. The forged approvals are by other operators' keys and replaced ones. |
+| G5, R4 | That the SDK refuses an amendment which does not prove itself, and that evidence convicts nobody of another holder's words. Both need liars. |
+| A3 | That a proof shows nobody else's trades. |
