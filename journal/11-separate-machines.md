@@ -121,3 +121,37 @@ and 3.4 s for about 730 blocks, against 5.2 s for 1,110 before, so the time for 
 authority was not ready for 139 s, frozen again about 5 s after each of seven starts. Left alone, it then needed 20 s, though
 its log was only 82 blocks behind. In the B before, the figures were 43 s and 6.6 s. The cause is not known. A guess: outages make
 few and large blocks, and its machines must redo all of them since its last whole checkpoint.
+
+## Again, with tapes, pieces and workers
+
+Storage then changed a great deal: tapes, an index for each day, pieces, and workers as processes. So A was repeated on 174ee74
+with the same workload, seed and 34 cuts, on new machines of the same size with a round trip of about 3 ms. It was run once with
+each authority as one process, and once with two workers beside each council process, so that three processes shared 2 cores and lost
+power together. Each run now ends with `korvane export` and `korvane audit`. B, C and D were not repeated.
+
+| run | verdict | acknowledged | finality p50 / p99 / worst | acknowledgement p50 / p99 | settled in first cycle, by value |
+| --- | --- | --- | --- | --- | --- |
+| A | passed | 3,019,500 | 171 ms / 2.9 / 3.7 s | 228 ms / 8.4 s | 100.00% |
+| A, two workers | passed, but slowly | 3,019,500 | 391 ms / 9.5 / 11.4 s | 17.2 / 87.4 s | 84.89% |
+
+No process exited or logged a warning or an error. At the end every node of a group held the same checkpoints, the workers' among them.
+Both audits passed, with the same numbers settled and rejected as the members saw. The histories were 695 and 786 MiB, and took 9 s
+to export and 33 and 23 s to audit.
+
+| after a power cut of | run | resumed, median / worst | level, median / worst |
+| --- | --- | --- | --- |
+| all 15 | A | 2.3 / 2.6 s | 2.7 / 3.1 s |
+| all 15 | A, two workers | 4.1 / 10.5 s | 5.0 / 14.1 s |
+| five authorities | A | 1.4 / 1.9 s | 1.5 / 2.1 s |
+| five authorities | A, two workers | 3.0 / 5.3 s | 3.5 / 8.9 s |
+| three replicas | A | 0.5 / 0.6 s | 0.6 / 0.8 s |
+| three replicas | A, two workers | 0.7 / 0.9 s | 0.9 / 1.9 s |
+
+**With workers on so few cores, recovery missed the aim of 5 s. Not fixed.** Three of the eight restarts of all 15 took 6.0, 6.8 and 10.5 s.
+In the last, five authorities were cut again after 5 s, before any was ready. The slowest worker needed 31 s to catch up. The
+acknowledgements fell far behind the load, and the last came 16 s after trading should have ended. The machines were short of CPU: in one
+sample of 6 s, just after a restart, four of the seven authorities' machines were less than 5% idle. That is the likely cause, but no
+profile was taken, and the run was not repeated on larger machines, so a cause in the workers themselves is not ruled out.
+
+Without workers, a restart of all 15 took twice as long as on 9231cf4 (2.3 s against 1.1 s, at the median). Whether the machines or the
+code did that was not measured.
