@@ -126,3 +126,8 @@ The old simulator was not quite blind to that planted bug: at seed 128 its repli
 cached, which it is not just after a restore, and that is the likely cause. The seed passes without the bug.
 
 Read up to 174ee74.
+
+## Left as it is
+
+On two cores, `TestCyclesSettleInASwamp` failed once, and passed when run alone. Every cycle had settled, and the honest replicas held as many accounts as each other.
+The replay was waiting for the lying replica to catch up. Its log shows that it had filled its own links, which is the likely reason that it could not. The test was not changed.

@@ -89,3 +89,8 @@ a party is that it looks for its own keys in the genesis whose hash all have com
 
 `TestNineOperatorsRunANetwork` does it all through the program, each party in its own folder. One load driver signs for the members and the
 issuers, through links to their key files. It took 42 s at a load average of 125, and 76 s at 336.
+
+## A whole day
+
+On a quiet machine of 32 cores, a day of 11.5 million obligations in one shard (1.9 GB) was audited in 78 s, and another in 83. A projection from
+2 million had said 45 to 50. The audit used only four cores on average, so what is serial in it is the limit.
