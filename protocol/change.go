@@ -54,7 +54,7 @@ func readChange(r *wire.Reader) Change {
 	case tagReplaceKey:
 		return ReplaceKey{r.Text(), r.Hash()}
 	case tagList:
-		return List{r.Text()}
+		return List{ISIN: r.Text(), FaceValue: r.Uint()}
 	case tagDelist:
 		return Delist{r.Text()}
 	case tagSetCycle:
@@ -193,18 +193,34 @@ func (c ReplaceKey) apply(n *Network) (err error) {
 }
 
 // List adds a security, or brings back one that was delisted.
-type List struct{ ISIN string }
+type List struct {
+	ISIN string
+	// FaceValue is that of one unit, in the currency's minor units. A security that comes back must
+	// have its old one, because its holders have kept their units.
+	FaceValue uint64
+}
 
 // Append implements Change.
-func (c List) Append(b []byte) []byte { return appendNamed(b, tagList, c.ISIN) }
+func (c List) Append(b []byte) []byte {
+	return wire.AppendUint(appendNamed(b, tagList, c.ISIN), c.FaceValue)
+}
 
 // String implements Change.
-func (c List) String() string { return fmt.Sprintf("List the security %+q.", c.ISIN) }
+func (c List) String() string {
+	return fmt.Sprintf("List the security %+q. One unit has a face value of %d minor units of the currency (such as cents), for good.", c.ISIN, c.FaceValue)
+}
 
-func (c List) check() error { return checkName(c.ISIN) }
+func (c List) check() error {
+	if !validAmount(c.FaceValue) {
+		return errors.New("the face value of a unit must be between 1 and 2^63-1")
+	}
+	return checkName(c.ISIN)
+}
 
 func (c List) apply(n *Network) error {
 	switch a, known := n.Asset(c.ISIN); {
+	case known && n.Delisted(a) && n.FaceValue(c.ISIN) != c.FaceValue:
+		return fmt.Errorf("%+q was first listed with a face value of %d, which can never change", c.ISIN, n.FaceValue(c.ISIN))
 	case known && n.Delisted(a):
 		n.delisted = without(n.delisted, a)
 	case known:
@@ -214,6 +230,7 @@ func (c List) apply(n *Network) error {
 	default:
 		n.Securities = append(n.Securities, c.ISIN)
 		n.listed = with(n.listed, c.ISIN, Asset(len(n.Securities)))
+		n.listedFaceValues = with(n.listedFaceValues, c.ISIN, c.FaceValue)
 	}
 	return nil
 }

@@ -23,6 +23,8 @@ type amended struct {
 	delisted   map[Asset]bool
 	newKeys    map[Key]bool
 	formerKeys map[Member][]formerKey // oldest first
+
+	listedFaceValues map[string]uint64 // by ISIN, of the securities that amendments have added
 }
 
 // A formerKey was a member's up to an edition, inclusive.

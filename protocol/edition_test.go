@@ -32,7 +32,7 @@ func mustAmend(n *Network, cycle uint64, changes ...Change) *Network {
 // everyChange can be made to the test network, in this order.
 var everyChange = []Change{
 	Admit{"dave", publicKey("dave")}, Suspend{"bob"}, Reinstate{"bob"}, ReplaceKey{"alice", publicKey("alice 2")},
-	List{realISIN}, Delist{bond}, SetCycle{60_000}, SetExclusion{ExcludeMember}, SetCarry{1}, SetDeadline{2500}, Halt{}, Resume{},
+	List{ISIN: realISIN, FaceValue: 100}, Delist{bond}, SetCycle{60_000}, SetExclusion{ExcludeMember}, SetCarry{1}, SetDeadline{2500}, Halt{}, Resume{},
 	ReplaceOperator{6, publicKey("authority/6 operator 2")},
 	ReplaceNode{Node: 3, Info: NodeInfo{publicKey("new attest"), publicKey("new vote"), publicKey("new link"), "127.0.0.1:7100", "127.0.0.1:8100"}},
 }
@@ -101,8 +101,8 @@ func TestChangesThatCannotBeMade(t *testing.T) {
 		"suspended already": Suspend{"bob"},
 		"not a suspended":   Reinstate{"alice"},
 		"is no member":      ReplaceKey{"dave", publicKey("x")},
-		"listed already":    List{CashName},
-		"check digit":       List{"US0378331006"},
+		"listed already":    List{ISIN: CashName, FaceValue: 100},
+		"check digit":       List{ISIN: "US0378331006", FaceValue: 100},
 		"not a listed":      Delist{CashName},
 		"a cycle must":      SetCycle{0},
 		"the deadline must": SetDeadline{maxPeriod + 1},
@@ -119,19 +119,19 @@ func TestChangesThatCannotBeMade(t *testing.T) {
 }
 
 func TestEditionsShareNothingThatChanges(t *testing.T) {
-	parent := mustAmend(home, 2, Admit{"dave", publicKey("dave")}, List{realISIN})
+	parent := mustAmend(home, 2, Admit{"dave", publicKey("dave")}, List{ISIN: realISIN, FaceValue: 100})
 	describe := func(n *Network) string {
 		_, eve := n.Member("eve")
 		return fmt.Sprint(n.Genesis, eve, n.Suspended(0), n.Delisted(1), n.KeyReplaced(1, 0), n.Cutoff(9))
 	}
 	before := describe(parent)
-	elder := mustAmend(parent, 3, Admit{"eve", publicKey("eve")}, List{"GB0002634946"}, Suspend{"alice"}, Delist{bond},
+	elder := mustAmend(parent, 3, Admit{"eve", publicKey("eve")}, List{ISIN: "GB0002634946", FaceValue: 100}, Suspend{"alice"}, Delist{bond},
 		ReplaceKey{"bob", publicKey("x")}, SetCycle{1}, ReplaceOperator{6, publicKey("y")})
-	younger := mustAmend(parent, 3, Admit{"fay", publicKey("eve")}, List{"US5949181045"})
+	younger := mustAmend(parent, 3, Admit{"fay", publicKey("eve")}, List{ISIN: "US5949181045", FaceValue: 100})
 	if describe(parent) != before || elder.MemberName(4) != "eve" || younger.MemberName(4) != "fay" || elder.AssetName(4) != "GB0002634946" {
 		t.Error("an amendment changed another edition")
 	}
-	if relisted, _ := mustAmend(elder, 4, List{bond}).Asset(bond); relisted != 1 {
+	if relisted, _ := mustAmend(elder, 4, List{ISIN: bond, FaceValue: 100}).Asset(bond); relisted != 1 {
 		t.Errorf("a security came back as asset %d", relisted)
 	}
 }
@@ -197,7 +197,7 @@ func BenchmarkAmend(b *testing.B) {
 			_, _ = NewNetwork(g)
 		}
 	})
-	for _, change := range []Change{Halt{}, Admit{"dave", publicKey("dave")}, List{realISIN}} {
+	for _, change := range []Change{Halt{}, Admit{"dave", publicKey("dave")}, List{ISIN: realISIN, FaceValue: 100}} {
 		a := amendmentOf(n, 2, change)
 		b.Run(fmt.Sprintf("%T", change), func(b *testing.B) {
 			for b.Loop() {

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -50,6 +51,8 @@ type Genesis struct {
 	TradeDays int `json:"trade_days"`
 	// Shards is the number of parts into which identities are divided for intake.
 	Shards int `json:"shards"`
+	// Currency is what the cash is. It never changes.
+	Currency Currency `json:"currency"`
 
 	Authorities []NodeInfo `json:"authorities"`
 	// Operators has, for each authority, the key with which its people approve motions.
@@ -59,6 +62,10 @@ type Genesis struct {
 	Reserve    LedgerInfo   `json:"reserve"`
 	Members    []MemberInfo `json:"members"`
 	Securities []string     `json:"securities"`
+	// FaceValues has the face value of one unit of a security, by ISIN, in the currency's minor units.
+	// A security of the genesis that is not in it has DefaultFaceValue. Read them with [Network.FaceValue].
+	FaceValues       map[string]uint64 `json:"face_values,omitempty"`
+	DefaultFaceValue uint64            `json:"default_face_value"`
 
 	// Handovers may bring the file up to date, so that its reader need not learn them
 	// from nodes that have since been replaced. They prove themselves, and no hash covers them.
@@ -91,6 +98,7 @@ func DefaultGenesis(name string) Genesis {
 	return Genesis{
 		Version: Version, Name: name, CycleMS: 300_000, CarryCycles: 3,
 		Exclusion: ExcludeObligation, DeadlineMS: 10_000, TradeDays: 5, Shards: 1,
+		Currency: Currency{Code: "EUR", MinorDigits: 2}, DefaultFaceValue: 100,
 	}
 }
 
@@ -142,7 +150,7 @@ func ParseGenesis(data []byte) (*Network, error) {
 // NewNetwork checks and indexes a genesis.
 func NewNetwork(g Genesis) (*Network, error) {
 	n := &Network{Genesis: g, Since: 1, verified: new(memo), verifiedRows: new(memo)}
-	for _, step := range []func() error{g.checkRules, n.indexNames, n.indexKeys} {
+	for _, step := range []func() error{g.checkRules, g.Currency.check, n.indexNames, n.checkFaceValues, n.indexKeys} {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("genesis: %w", err)
 		}
@@ -200,6 +208,18 @@ func (n *Network) indexNames() error {
 	return nil
 }
 
+func (n *Network) checkFaceValues() error {
+	if !validAmount(n.DefaultFaceValue) {
+		return errors.New("default_face_value must be between 1 and 2^63-1")
+	}
+	for isin, value := range n.FaceValues {
+		if n.assets[isin] == Cash || !validAmount(value) {
+			return fmt.Errorf("face_values: %q must be among the securities, with a value between 1 and 2^63-1", isin)
+		}
+	}
+	return nil
+}
+
 // indexKeys refuses a key that is used twice: one signer would then count as two.
 func (n *Network) indexKeys() (err error) {
 	seen := map[Key]bool{}
@@ -251,7 +271,10 @@ func (n *Network) hashGenesis() {
 	b = wire.AppendList(b, n.Members, func(m MemberInfo, b []byte) []byte {
 		return append(wire.AppendBytes(b, m.Name), m.Key[:]...)
 	})
-	b = wire.AppendList(b, n.Securities, func(s string, b []byte) []byte { return wire.AppendBytes(b, s) })
+	b = wire.AppendList(b, n.Securities, func(isin string, b []byte) []byte {
+		return wire.AppendUint(wire.AppendBytes(b, isin), n.FaceValue(isin))
+	})
+	b = append(wire.AppendBytes(b, n.Currency.Code), n.Currency.MinorDigits)
 	n.Hash = n.digest(labelGenesis, b)
 }
 
@@ -282,6 +305,12 @@ func (n *Network) AssetName(a Asset) string {
 		return CashName
 	}
 	return n.Securities[a-1]
+}
+
+// FaceValue returns the face value of one unit of a listed or delisted security, in the currency's
+// minor units. It is fixed when the security is first listed.
+func (n *Network) FaceValue(isin string) uint64 {
+	return cmp.Or(n.listedFaceValues[isin], n.FaceValues[isin], n.DefaultFaceValue)
 }
 
 // Holds reports whether the ledger has such an account.

@@ -74,6 +74,10 @@ func TestBadGenesisIsRefused(t *testing.T) {
 		"trade_days":                  func(g *Genesis) { g.TradeDays = 0 },
 		"shards":                      func(g *Genesis) { g.Shards = MaxShards + 1 },
 		"exclusion":                   func(g *Genesis) { g.Exclusion = "nobody" },
+		"ISO 4217":                    func(g *Genesis) { g.Currency.Code = "ZZZ" },
+		"minor_digits must be 0":      func(g *Genesis) { g.Currency.Code = "JPY" },
+		"default_face_value":          func(g *Genesis) { g.DefaultFaceValue = 0 },
+		"face_values":                 func(g *Genesis) { g.FaceValues = map[string]uint64{CashName: 1} },
 		"7 authorities":               func(g *Genesis) { g.Authorities = g.Authorities[:6] },
 		"4 replicas":                  func(g *Genesis) { g.Reserve.Replicas = nil },
 		`"alice"`:                     func(g *Genesis) { g.Members[1].Name = "alice" },
@@ -126,6 +130,9 @@ func TestWhatTheIDAndTheHashCover(t *testing.T) {
 		{false, true, func(g *Genesis) { g.Members[0].Key = other }},
 		{false, true, func(g *Genesis) { slices.Reverse(g.Members) }},
 		{false, true, func(g *Genesis) { slices.Reverse(g.Securities) }},
+		{false, true, func(g *Genesis) { g.Currency.Code = "USD" }},
+		{false, true, func(g *Genesis) { g.DefaultFaceValue++ }},
+		{false, true, func(g *Genesis) { g.FaceValues = map[string]uint64{bond: 1} }},
 		{false, false, func(g *Genesis) { g.Authorities[0].APIAddress, g.Authorities[0].PeerAddress = "a:1", "b:2" }},
 	} {
 		if n := networkWith(c.change); (n.ID != home.ID) != c.id || (n.Hash != home.Hash) != c.hash {

@@ -34,8 +34,9 @@ var changeForms = []changeForm{
 		key, err := parseKey(args[1])
 		return protocol.ReplaceKey{Member: args[0], Key: key}, err
 	}},
-	{"list ISIN", "list a security", func(args []string) (protocol.Change, error) {
-		return protocol.List{ISIN: args[0]}, nil
+	{"list ISIN FACE-VALUE", "list a security; a unit's face value is in minor units, and for good", func(args []string) (protocol.Change, error) {
+		faceValue, err := parseFaceValue(args[1])
+		return protocol.List{ISIN: args[0], FaceValue: faceValue}, err
 	}},
 	{"delist ISIN", "refuse new business in it, and reject what is unsettled", func(args []string) (protocol.Change, error) {
 		return protocol.Delist{ISIN: args[0]}, nil
@@ -114,6 +115,14 @@ func parseKey(text string) (key protocol.Key, _ error) {
 		return key, fmt.Errorf("give 64 hexadecimal digits, or a public description: %w", err)
 	}
 	return d.Key, nil
+}
+
+func parseFaceValue(text string) (uint64, error) {
+	value, err := strconv.ParseUint(text, 10, 63)
+	if err != nil || value == 0 {
+		return 0, fmt.Errorf("write a face value as a whole number of the currency's minor units, such as cents, not %q", text)
+	}
+	return value, nil
 }
 
 func parseMilliseconds(text string) (int64, error) {

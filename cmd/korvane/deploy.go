@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -63,24 +64,26 @@ Give an --address for each node: where other nodes reach it, and where members d
 
 func genesisCommand() *cobra.Command {
 	g := protocol.DefaultGenesis("")
-	var origin, securities, out string
+	var origin, currency, securities, out string
 	var cycle, deadline time.Duration
 	var asJSON bool
 	cmd := &cobra.Command{
-		Use:   "genesis --name NAME --origin TIME --securities FILE DESCRIPTION...",
+		Use:   "genesis --name NAME --origin TIME --currency CODE --securities FILE DESCRIPTION...",
 		Short: "Assemble a network's genesis from public descriptions",
 		Long: `Genesis takes the descriptions of the nine operators and of the members, as files or as
 folders of .json files, and the rules that they have agreed. It needs no key. Whoever
 runs it on the same gets the same, in any order. Every operator should, and all should
 then compare the hash, by some other way than the one by which the files came.`,
-		Example: "  korvane genesis --name bonds --origin 2027-03-01T00:00:00Z --securities isins.txt published/",
+		Example: "  korvane genesis --name bonds --origin 2027-03-01T00:00:00Z --currency EUR --securities isins.txt published/",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&g.Name, "name", "", "the network's name")
 	flags.StringVar(&origin, "origin", "", "when the first cycle opens, as in 2027-03-01T00:00:00Z")
-	flags.StringVar(&securities, "securities", "", "`file` with one ISIN to a line")
+	flags.StringVar(&securities, "securities", "", "`file` with a line for each security: its ISIN, and the face value of a unit if that is not --face-value")
+	flags.StringVar(&currency, "currency", "", "the ISO 4217 `code` of the cash, which can never be changed")
+	flags.Uint64Var(&g.DefaultFaceValue, "face-value", 0, "face value of a unit, in minor units such as cents; it can never be changed (default one major unit)")
 	flags.DurationVar(&cycle, "cycle", time.Duration(g.CycleMS)*time.Millisecond, "time between cut-offs")
 	flags.DurationVar(&deadline, "deadline", time.Duration(g.DeadlineMS)*time.Millisecond, "how long the authorities first wait for the ledgers")
 	flags.IntVar(&g.CarryCycles, "carry", g.CarryCycles, "how many more cycles try what was left out")
@@ -89,18 +92,23 @@ then compare the hash, by some other way than the one by which the files came.`,
 	flags.IntVar(&g.Shards, "shards", g.Shards, "number of intake shards, which can never be changed")
 	flags.StringVar(&out, "out", deploy.GenesisFile, "`file` to write")
 	flags.BoolVar(&asJSON, "json", false, "print the hash as JSON")
-	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("name"), cmd.MarkFlagRequired("origin"), cmd.MarkFlagRequired("securities")))
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("name"), cmd.MarkFlagRequired("origin"), cmd.MarkFlagRequired("currency"), cmd.MarkFlagRequired("securities")))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		start, err := time.Parse(time.RFC3339, origin)
 		if err != nil {
 			return exitError{fmt.Errorf("--origin: write a time such as 2027-03-01T00:00:00Z, not %q", origin), exitUsage}
 		}
-		list, errList := os.ReadFile(securities)
+		g.Currency, err = protocol.CurrencyOf(currency)
+		if err != nil {
+			return exitError{fmt.Errorf("--currency: %w", err), exitUsage}
+		}
+		g.DefaultFaceValue = cmp.Or(g.DefaultFaceValue, g.Currency.MajorUnit())
+		errList := readSecurities(securities, &g)
 		parties, errParties := readDescriptions(args)
 		if err := errors.Join(errList, errParties); err != nil {
 			return err
 		}
-		g.Origin, g.CycleMS, g.DeadlineMS, g.Securities = start.UnixMilli(), cycle.Milliseconds(), deadline.Milliseconds(), strings.Fields(string(list))
+		g.Origin, g.CycleMS, g.DeadlineMS = start.UnixMilli(), cycle.Milliseconds(), deadline.Milliseconds()
 		network, err := deploy.Assemble(g, parties)
 		if err != nil {
 			return err
@@ -112,6 +120,29 @@ then compare the hash, by some other way than the one by which the files came.`,
 			fmt.Sprintf("Wrote %s, with %d members and %d securities. Its hash is\n%x\n", out, len(network.Members), len(network.Securities), network.Hash))
 	}
 	return cmd
+}
+
+// readSecurities adds to a genesis the securities of a file, with their face values.
+func readSecurities(path string, g *protocol.Genesis) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	g.FaceValues = map[string]uint64{}
+	for i, line := range strings.Split(string(text), "\n") {
+		fields := strings.Fields(line)
+		if len(fields) == 0 {
+			continue
+		}
+		g.Securities = append(g.Securities, fields[0])
+		if len(fields) > 1 {
+			g.FaceValues[fields[0]], err = parseFaceValue(strings.Join(fields[1:], " "))
+		}
+		if err != nil {
+			return fmt.Errorf("%s, line %d: %w", path, i+1, err)
+		}
+	}
+	return nil
 }
 
 func readDescriptions(paths []string) (parties []*deploy.Description, _ error) {

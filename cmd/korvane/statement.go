@@ -9,7 +9,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -26,7 +25,7 @@ func statementCommand() *cobra.Command {
 	var cycle uint64
 	var day uint32
 	var formats []string
-	var dir, currency string
+	var dir string
 	cmd := &cobra.Command{
 		Use:   "statement",
 		Short: "Write your statements for a cycle or a day, as CSV or ISO 20022",
@@ -42,14 +41,13 @@ and all that moved them come to your closing balances. The formats are:
 
 A day is the cycles that close on it in UTC, as far as they have settled.`,
 		Example: `  korvane statement --member M0001 --cycle 12
-  korvane statement --member M0001 --day 20270104 --format camt.053,semt.002 --currency EUR`,
+  korvane statement --member M0001 --day 20270104 --format camt.053,semt.002`,
 		Args: cobra.NoArgs,
 	}
 	flags := cmd.Flags()
 	flags.Uint64Var(&cycle, "cycle", 0, "the cycle")
 	flags.Uint32Var(&day, "day", 0, "the day, as `YYYYMMDD`")
 	flags.StringSliceVar(&formats, "format", []string{"csv"}, "which to write, or all")
-	flags.StringVar(&currency, "currency", "XXX", "the ISO 4217 `code` of the network's cash; XXX stands for none")
 	flags.StringVar(&dir, "out", "", "the `folder` to make (default MEMBER-cycle-N, or MEMBER-day-YYYYMMDD)")
 	cmd.MarkFlagsOneRequired("cycle", "day")
 	cmd.MarkFlagsMutuallyExclusive("cycle", "day")
@@ -61,8 +59,6 @@ A day is the cycles that close on it in UTC, as far as they have settled.`,
 		switch {
 		case slices.ContainsFunc(formats, func(f string) bool { return !slices.Contains(statement.Formats, f) }):
 			return exitError{fmt.Errorf("the formats are %s, and all", strings.Join(statement.Formats, ", ")), exitUsage}
-		case !regexp.MustCompile(`^[A-Z]{3}$`).MatchString(currency):
-			return exitError{errors.New("a currency is three capitals, such as EUR"), exitUsage}
 		case cycle == 0 && !protocol.Date(day).Valid():
 			return exitError{errors.New("give a cycle from 1, or a real day such as 20270104"), exitUsage}
 		}
@@ -84,7 +80,7 @@ A day is the cycles that close on it in UTC, as far as they have settled.`,
 			return exitError{fmt.Errorf("nothing of that has settled; the last cycle that has is %d", settled), exitNo}
 		}
 		dir = filepath.Clean(cmp.Or(dir, url.PathEscape(c.member)+"-"+name))
-		s := &statement.Statement{Source: c.Handle, Network: c.network, Period: period, Currency: currency}
+		s := &statement.Statement{Source: c.Handle, Network: c.network, Period: period}
 		if err := c.writeStatement(ctx, s, formats, dir); err != nil {
 			return err
 		}

@@ -23,7 +23,7 @@ const upReadyWait = 5 * time.Minute
 
 // upFlags describe the cluster that korvane up is to run, or korvane init to lay out.
 type upFlags struct {
-	dir, exclusion              string
+	dir, exclusion, currency    string
 	json                        bool
 	cycle                       time.Duration
 	members, securities, shards int
@@ -56,6 +56,7 @@ func (f *upFlags) define(cmd *cobra.Command) {
 	flags.DurationVar(&f.cycle, "cycle", 5*time.Second, "time between cut-offs")
 	flags.IntVar(&f.members, "members", 600, "number of members")
 	flags.IntVar(&f.securities, "securities", 3000, "number of securities")
+	flags.StringVar(&f.currency, "currency", protocol.DefaultGenesis("").Currency.Code, "the ISO 4217 `code` of the cash")
 	flags.StringVar(&f.exclusion, "exclusion", protocol.ExcludeObligation, `what a shortfall leaves out: "obligation" or "member"`)
 	flags.IntVar(&f.shards, "shards", 0, "number of intake shards (default 1, or one for each worker)")
 	flags.IntVar(&f.workers, "workers", 0, "worker processes at each authority; with 0 it is one process")
@@ -105,7 +106,13 @@ func (f *upFlags) genesis() (protocol.Genesis, error) {
 	if f.members < 2 || f.securities < 1 {
 		return protocol.Genesis{}, errors.New("a network needs at least 2 members and 1 security")
 	}
+	currency, err := protocol.CurrencyOf(f.currency)
+	if err != nil {
+		return protocol.Genesis{}, exitError{fmt.Errorf("--currency: %w", err), exitUsage}
+	}
 	g := protocol.DefaultGenesis("local")
+	g.Currency = currency
+	g.DefaultFaceValue = currency.MajorUnit()
 	g.CycleMS, g.Exclusion, g.Shards = f.cycle.Milliseconds(), f.exclusion, cmp.Or(f.shards, f.workers, 1)
 	g.CarryCycles = f.carry
 	for i := range f.members {
@@ -126,6 +133,7 @@ func (f *upFlags) checkAgainst(n *protocol.Network, given func(flag string) bool
 		{"cycle", f.cycle.Truncate(time.Millisecond), time.Duration(n.CycleMS) * time.Millisecond},
 		{"members", f.members, len(n.Members)},
 		{"securities", f.securities, len(n.Securities)},
+		{"currency", f.currency, n.Currency.Code},
 		{"exclusion", f.exclusion, n.Exclusion},
 		{"carry", f.carry, n.CarryCycles},
 		{"shards", f.shards, n.Shards},

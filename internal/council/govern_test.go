@@ -24,7 +24,7 @@ func TestANewMemberTradesANewSecurity(t *testing.T) {
 	w.Trade("ada", "bob", "GILT", 1, 1)
 	// The ledgers' books grow while they hold the lock of the cycle before.
 	w.Cut()
-	w.Enact(protocol.Admit{Member: "fay", Key: cast.Key("fay")}, protocol.List{ISIN: isin})
+	w.Enact(protocol.Admit{Member: "fay", Key: cast.Key("fay")}, protocol.List{ISIN: isin, FaceValue: 100})
 	w.Instruct(protocol.Ledgers[:]...)
 	w.Deposit("fay", isin, 5)
 	o := w.Trade("ada", "fay", isin, 5, 60)
@@ -37,7 +37,7 @@ func TestANewMemberTradesANewSecurity(t *testing.T) {
 func TestWhatIsAcknowledgedHasOneOutcomeAfterABar(t *testing.T) {
 	for reason, changes := range map[protocol.Reason][2]protocol.Change{
 		protocol.MemberSuspended:  {protocol.Suspend{Member: "bob"}, protocol.Reinstate{Member: "bob"}},
-		protocol.SecurityDelisted: {protocol.Delist{ISIN: "GILT"}, protocol.List{ISIN: "GILT"}},
+		protocol.SecurityDelisted: {protocol.Delist{ISIN: "GILT"}, protocol.List{ISIN: "GILT", FaceValue: 100}},
 	} {
 		w := story.New(t)
 		w.Deposit("ada", cash, 10)

@@ -42,7 +42,7 @@ func (o *operators) changes() (changes []protocol.Change) {
 		m, isin := o.IntN(law.firms), o.securities[o.IntN(law.assets-1)]
 		member := cast.Members[m]
 		choices := []protocol.Change{
-			protocol.Admit{Member: cast.Members[firms-1], Key: o.newKey()}, protocol.List{ISIN: newISIN},
+			protocol.Admit{Member: cast.Members[firms-1], Key: o.newKey()}, protocol.List{ISIN: newISIN, FaceValue: 100},
 			protocol.Suspend{Member: member}, protocol.ReplaceKey{Member: member, Key: o.newKey()}, protocol.Delist{ISIN: isin},
 			protocol.SetCycle{MS: pick[int64](o.world, 500, 1500)}, protocol.SetCarry{Cycles: o.IntN(4)},
 			protocol.SetExclusion{Rule: pick(o.world, protocol.ExcludeMember, protocol.ExcludeObligation)},
@@ -55,7 +55,7 @@ func (o *operators) changes() (changes []protocol.Change) {
 		case suspended >= 0 && o.chance(30):
 			choices = []protocol.Change{protocol.Reinstate{Member: cast.Members[suspended]}}
 		case law.delisted[1] && o.chance(30):
-			choices = []protocol.Change{protocol.List{ISIN: o.securities[0]}}
+			choices = []protocol.Change{protocol.List{ISIN: o.securities[0], FaceValue: 100}}
 		case o.chance(40):
 			choices = choices[:4]
 		}

@@ -31,7 +31,7 @@ func (s *Statement) cashStatement(ctx context.Context, w io.Writer) error {
 	d := newDocument(w, "camt.053.001.08", "BkToCstmrStmt")
 	d.add(tree("GrpHdr", leaf("MsgId", id), leaf("CreDtTm", s.cutoff(s.Last))))
 	d.begin(tree("Stmt", leaf("Id", id), tree("FrToDt", leaf("FrDtTm", s.cutoff(s.First-1)), leaf("ToDtTm", s.cutoff(s.Last))),
-		tree("Acct", leaf("Id/Othr/Id", accountID(member)), leaf("Ccy", s.Currency), leaf("Ownr/Nm", member))))
+		tree("Acct", leaf("Id/Othr/Id", accountID(member)), leaf("Ccy", s.Network.Currency.Code), leaf("Ownr/Nm", member))))
 
 	balance := func(code string, cycle uint64, held []client.Balance) {
 		var cents uint64

@@ -6,6 +6,7 @@ import (
 	"encoding/xml"
 	"fmt"
 	"io"
+	"math/big"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -145,8 +146,9 @@ func (s *Statement) cutoff(cycle uint64) string {
 	return s.Network.Cutoff(cycle).UTC().Format("2006-01-02T15:04:05.000Z")
 }
 
-func (s *Statement) money(path string, cents uint64) element {
-	return leaf(path, fmt.Sprintf("%d.%02d", cents/100, cents%100)).with("Ccy", s.Currency)
+func (s *Statement) money(path string, minorUnits uint64) element {
+	currency := s.Network.Currency
+	return leaf(path, currency.Decimal(new(big.Int).SetUint64(minorUnits))).with("Ccy", currency.Code)
 }
 
 func side(credit bool) element {

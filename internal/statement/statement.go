@@ -52,8 +52,6 @@ type Statement struct {
 	Source  Source
 	Network *protocol.Network
 	Period
-	// Currency is the ISO 4217 code of the network's cash, which has two decimals.
-	Currency string
 	// Dir is the folder to write in.
 	Dir string
 	// Reached is told each cycle that reading has come to, again and again. It may be nil.

@@ -89,7 +89,7 @@ func (history) Outcomes(context.Context, client.Cursor, uint64) iter.Seq2[client
 }
 
 func written(t *testing.T) *Statement {
-	s := &Statement{Source: history{1234}, Network: cast.New().Net, Period: Period{First: 4, Last: 5}, Currency: "EUR", Dir: t.TempDir()}
+	s := &Statement{Source: history{1234}, Network: cast.New().Net, Period: Period{First: 4, Last: 5}, Dir: t.TempDir()}
 	for _, format := range Formats {
 		if err := s.Write(t.Context(), format); err != nil {
 			t.Fatal(format, err)

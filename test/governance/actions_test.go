@@ -76,7 +76,7 @@ func TestChangesOfMembersAndSecurities(t *testing.T) {
 			c.want(c.after(0, o).State, client.Settled)
 		}
 	})
-	c.try(protocol.List{ISIN: newBond}, c.Wipe, some(1, 2), func(enacted bool) {
+	c.try(protocol.List{ISIN: newBond, FaceValue: 100}, c.Wipe, some(1, 2), func(enacted bool) {
 		c.want(c.mint("bank", newBond, 100), either(enacted, protocol.UnknownSecurity, protocol.OK))
 		o := c.trade("newcomer", "bank", newBond, 1, 10)
 		if c.want(c.submit(o).Reason, either(enacted, protocol.UnknownSecurity, protocol.OK)); enacted {
@@ -258,7 +258,7 @@ func TestAReplayOutlivesAnAdmission(t *testing.T) {
 			connections, key := client.New(s.Network), newKey("newcomer")
 			defer connections.Close()
 			time.Sleep(time.Until(s.At(1500)))
-			if err := s.Local.Pass(ctx, connections, protocol.Admit{Member: "newcomer", Key: key.Public()}, protocol.List{ISIN: newBond}); err != nil {
+			if err := s.Local.Pass(ctx, connections, protocol.Admit{Member: "newcomer", Key: key.Public()}, protocol.List{ISIN: newBond, FaceValue: 100}); err != nil {
 				return err
 			}
 			_, err := connections.As("newcomer", key).Positions(ctx, client.Query{Assets: []string{newBond}})

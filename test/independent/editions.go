@@ -33,7 +33,7 @@ const (
 // changeKinds names each change, and lists its fields: a text, a key, a uint, a byte, or a successor with its consent.
 var changeKinds = [...]struct{ name, fields string }{
 	admit: {"admit", "tk"}, suspend: {"suspend", "t"}, reinstate: {"reinstate", "t"}, replaceKey: {"replace key", "tk"},
-	list: {"list", "t"}, delist: {"delist", "t"}, setCycle: {"cycle", "u"}, setExclusion: {"exclusion", "t"},
+	list: {"list", "tu"}, delist: {"delist", "t"}, setCycle: {"cycle", "u"}, setExclusion: {"exclusion", "t"},
 	setCarry: {"carry", "u"}, setDeadline: {"deadline", "u"}, halt: {"halt", ""}, resume: {"resume", ""},
 	replaceOperator: {"replace operator", "bk"}, replaceNode: {"replace node", "bs"},
 }

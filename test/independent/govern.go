@@ -23,6 +23,9 @@ var (
 	wardBond = withCheckDigit("XS000008000")
 )
 
+// wardFaceValue is what the genesis gives wardBond, and so what it must have when it is listed again.
+const wardFaceValue = 500
+
 // joiner and newBond name the member and the security that have a given position, once they are admitted and listed.
 func joiner(position int) string  { return fmt.Sprint("joiner", position) }
 func newBond(position int) string { return withCheckDigit(fmt.Sprintf("XS%09d", 9000+position)) }
@@ -119,7 +122,7 @@ func (r *run) admitAndList(dice *rand.Rand) {
 	member, isin := joiner(len(ed.members)), newBond(len(ed.securities))
 	early := r.obligation(rich[1], member, isin, 5, 500)
 	r.submit(member, early)
-	r.enact(r.ctx, dice, change{kind: admit, name: member, key: r.newKey(member)}, change{kind: list, name: isin})
+	r.enact(r.ctx, dice, change{kind: admit, name: member, key: r.newKey(member)}, change{kind: list, name: isin, number: 100_000})
 	r.place(r.ctx, titleNet, r.order(pb.Order_KIND_MINT, "", member, isin, 1000))
 	r.submit(member, early)
 	r.askFreshSDK(member, identityOf(early))
@@ -136,7 +139,7 @@ func (r *run) barAndLift(dice *rand.Rand) {
 	r.submit(ward, slices.Concat(saved, refused)...)
 	r.request(r.reservation(dice, ward, cash, 1))
 	sleep(r.ctx, upTo(dice, cycle))
-	r.enact(r.ctx, dice, change{kind: reinstate, name: ward}, change{kind: list, name: wardBond})
+	r.enact(r.ctx, dice, change{kind: reinstate, name: ward}, change{kind: list, name: wardBond, number: wardFaceValue})
 	r.submit(ward, append(refused, r.obligation(rich[1], rich[2], securities[0], 1, 1))...)
 }
 

@@ -137,6 +137,7 @@ func genesis() protocol.Genesis {
 	g.CycleMS, g.DeadlineMS = cycle.Milliseconds(), 3*cycle.Milliseconds()/2
 	g.CarryCycles, g.Shards, g.Exclusion = 2, 2, "obligation"
 	g.Securities = append(slices.Clone(securities), wardBond)
+	g.FaceValues = map[string]uint64{wardBond: wardFaceValue}
 	for _, name := range members {
 		g.Members = append(g.Members, protocol.MemberInfo{Name: name})
 	}

@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -161,7 +162,13 @@ type network struct {
 		Name string
 		Key  hexBytes
 	}
-	Securities []string
+	Securities       []string
+	FaceValues       map[string]uint64 `json:"face_values"`
+	DefaultFaceValue uint64            `json:"default_face_value"`
+	Currency         struct {
+		Code        string
+		MinorDigits byte `json:"minor_digits"`
+	}
 
 	id, hash hash
 	editions []*edition
@@ -202,8 +209,9 @@ func parseGenesis(data []byte) (*network, error) {
 	}
 	e = e.uint(uint64(len(n.Securities)))
 	for _, s := range n.Securities {
-		e = e.text(s)
+		e = e.text(s).uint(cmp.Or(n.FaceValues[s], n.DefaultFaceValue))
 	}
+	e = e.text(n.Currency.Code).raw([]byte{n.Currency.MinorDigits})
 	n.hash = n.digest("genesis", e)
 	return n, nil
 }

@@ -359,7 +359,7 @@ func TestStatementsReachBackAfterEveryNodeHasRestarted(t *testing.T) {
 		s := statement.Statement{Source: m.ada, Network: m.Network(), Period: statement.Period{First: first, Last: first}, Dir: t.TempDir()}
 		m.must(s.Write(m.ctx, "csv"))
 	}
-	s := statement.Statement{Source: m.ada, Network: m.Network(), Period: statement.Period{First: 1, Last: last}, Currency: "EUR", Dir: t.TempDir()}
+	s := statement.Statement{Source: m.ada, Network: m.Network(), Period: statement.Period{First: 1, Last: last}, Dir: t.TempDir()}
 	for _, format := range statement.Formats {
 		m.must(s.Write(m.ctx, format))
 	}

@@ -136,7 +136,7 @@ func (w *world) setUp() {
 
 	// Each operator assembles the genesis for itself.
 	assemble := []string{
-		"genesis", "--name", "nine", "--origin", time.Now().Format(time.RFC3339), "--securities", w.public.path("isins"), "--shards", "2", "--json",
+		"genesis", "--name", "nine", "--origin", time.Now().Format(time.RFC3339), "--currency", "EUR", "--securities", w.public.path("isins"), "--shards", "2", "--json",
 		"--cycle", fmt.Sprint(w.workload.CycleMs, "ms"), "--carry", fmt.Sprint(w.workload.CarryCycles), "--exclusion", w.workload.Exclusion, w.public.dir,
 	}
 	for _, p := range w.operators {

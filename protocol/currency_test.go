@@ -1,0 +1,58 @@
+package protocol
+
+import (
+	"math"
+	"strings"
+	"testing"
+)
+
+func TestAmountsRespectTheCurrencysMinorDigits(t *testing.T) {
+	for code, want := range map[string][2]string{
+		"EUR": {"0.07", "92233720368547758.07"},
+		"JPY": {"7", "9223372036854775807"},
+		"KWD": {"0.007", "9223372036854775.807"},
+	} {
+		c, err := CurrencyOf(code)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for i, amount := range []uint64{7, math.MaxInt64} {
+			if got := c.Format(amount); got != want[i]+" "+code {
+				t.Errorf("%d is written as %s", amount, got)
+			}
+			if got, err := c.Parse(want[i]); got != amount || err != nil {
+				t.Errorf("%s %s is read as %d: %v", want[i], code, got, err)
+			}
+		}
+		for _, bad := range []string{"", "0", "-1", "+1", "1.00001", "1e3", "1_0", ".5", "9223372036854775808"} {
+			if got, err := c.Parse(bad); err == nil {
+				t.Errorf("%q %s is read as %d", bad, code, got)
+			}
+		}
+	}
+}
+
+func TestAFaceValueIsFixedForGood(t *testing.T) {
+	net := networkWith(func(g *Genesis) { g.FaceValues = map[string]uint64{bond: 100_000} })
+	enact := func(changes ...Change) error {
+		next, err := net.amend(Amendment{Edition: net.Edition + 1, Cycle: net.Since + 1, Motion: Motion{Lapses: 1, Changes: changes}})
+		if err == nil {
+			net = next
+		}
+		return err
+	}
+	if err := enact(List{ISIN: realISIN, FaceValue: 7}); err != nil {
+		t.Fatal(err)
+	}
+	for isin, want := range map[string]uint64{bond: 100_000, "XS0000000017": net.DefaultFaceValue, realISIN: 7} {
+		if err := enact(Delist{ISIN: isin}); err != nil {
+			t.Fatal(err)
+		}
+		if err := enact(List{ISIN: isin, FaceValue: want + 1}); err == nil || !strings.Contains(err.Error(), "face value") {
+			t.Errorf("listing %s again at another face value: %v", isin, err)
+		}
+		if err := enact(List{ISIN: isin, FaceValue: want}); err != nil || net.FaceValue(isin) != want {
+			t.Errorf("%s has the face value %d, not %d: %v", isin, net.FaceValue(isin), want, err)
+		}
+	}
+}
