@@ -106,7 +106,7 @@ func (f *upFlags) genesis() (protocol.Genesis, error) {
 	if f.members < 2 || f.securities < 1 {
 		return protocol.Genesis{}, errors.New("a network needs at least 2 members and 1 security")
 	}
-	currency, err := protocol.CurrencyOf(f.currency)
+	currency, err := protocol.CurrencyOf(cmp.Or(f.currency, protocol.DefaultGenesis("").Currency.Code))
 	if err != nil {
 		return protocol.Genesis{}, exitError{fmt.Errorf("--currency: %w", err), exitUsage}
 	}

@@ -28,9 +28,10 @@ var harmless = strings.Fields(`
 
 // partly lists all that pure code may use of some other packages.
 var partly = map[string][]string{
-	"time":    strings.Fields("Date Duration Hour Millisecond Minute Month Second Time UTC UnixMilli"),
-	"net":     {"SplitHostPort"},
-	"runtime": {"GOMAXPROCS"},
+	"github.com/bojanz/currency": {"GetDigits"}, // a lookup in a constant table
+	"time":                       strings.Fields("Date Duration Hour Millisecond Minute Month Second Time UTC UnixMilli"),
+	"net":                        {"SplitHostPort"},
+	"runtime":                    {"GOMAXPROCS"},
 }
 
 // tools lists what makes, plays, checks or shows things, none of which a node may depend on.
