@@ -69,7 +69,7 @@ func TestNoChangeIsMadeWithFourApprovals(t *testing.T) {
 		}
 		n = mustAmend(n, 2, change)
 	}
-	if n.ID != home.ID || n.Hash != home.Hash || n.Original() != home {
+	if n.ID != home.ID || n.Original() != home {
 		t.Error("an amendment changed what names the network")
 	}
 }

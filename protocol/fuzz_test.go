@@ -114,7 +114,7 @@ func FuzzGenesis(f *testing.F) {
 			return
 		}
 		text, _ := json.Marshal(n.Genesis)
-		if again, err := ParseGenesis(text); err != nil || again.Hash != n.Hash {
+		if again, err := ParseGenesis(text); err != nil || again.ID != n.ID {
 			t.Fatalf("%s came back as %s: %v", b, text, err)
 		}
 	})

@@ -112,11 +112,9 @@ type Network struct {
 	Since   uint64
 	// Halted says that the council makes no attempt to settle any cycle.
 	Halted bool
-	// ID is part of everything signed. It covers the name and the nodes' and
-	// issuers' keys, but not the rules, the lists or the addresses.
+	// ID is the hash of the whole genesis except the addresses. It is part of everything
+	// that is signed, so no signature is valid on another network. No amendment changes it.
 	ID Hash
-	// Hash covers the whole genesis except the addresses. Amendments change neither this nor ID.
-	Hash Hash
 
 	rosters      *rosters // shared by all editions
 	issuerKeys   [len(Groups)]*edsig.PublicKey
@@ -155,7 +153,7 @@ func NewNetwork(g Genesis) (*Network, error) {
 			return nil, fmt.Errorf("genesis: %w", err)
 		}
 	}
-	n.hashGenesis()
+	n.ID = g.hash()
 	if err := n.Learn(g.Handovers...); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
@@ -253,29 +251,29 @@ func (n *Network) indexKeys() (err error) {
 	return err
 }
 
-func (n *Network) hashGenesis() {
-	b := wire.AppendBytes(wire.AppendBytes(nil, labelNetwork), n.Name)
-	for _, node := range n.Roster().nodes {
+// hash returns the network's ID. It must cover every field except the addresses and the
+// handovers, and TestTheIDCoversEveryFieldOfTheGenesis fails if it misses one.
+func (g *Genesis) hash() Hash {
+	b := wire.AppendBytes(wire.AppendBytes(nil, labelNetwork), g.Name)
+	for _, node := range slices.Concat(g.Authorities, g.TitleNet.Replicas, g.Reserve.Replicas) {
 		b = append(append(append(b, node.AttestKey[:]...), node.VoteKey[:]...), node.LinkKey[:]...)
 	}
-	n.ID = sha256.Sum256(append(append(b, n.TitleNet.Issuer[:]...), n.Reserve.Issuer[:]...))
-
-	b = nil
-	for _, v := range []int64{n.Origin, n.CycleMS, int64(n.CarryCycles), n.DeadlineMS, int64(n.TradeDays), int64(n.Shards)} {
+	b = append(append(b, g.TitleNet.Issuer[:]...), g.Reserve.Issuer[:]...)
+	for _, v := range []int64{int64(g.Version), g.Origin, g.CycleMS, int64(g.CarryCycles), g.DeadlineMS, int64(g.TradeDays), int64(g.Shards)} {
 		b = wire.AppendUint(b, uint64(v))
 	}
-	b = wire.AppendBytes(b, n.Exclusion)
-	for _, k := range n.Operators {
+	b = wire.AppendBytes(b, g.Exclusion)
+	for _, k := range g.Operators {
 		b = append(b, k[:]...)
 	}
-	b = wire.AppendList(b, n.Members, func(m MemberInfo, b []byte) []byte {
+	b = wire.AppendList(b, g.Members, func(m MemberInfo, b []byte) []byte {
 		return append(wire.AppendBytes(b, m.Name), m.Key[:]...)
 	})
-	b = wire.AppendList(b, n.Securities, func(isin string, b []byte) []byte {
-		return wire.AppendUint(wire.AppendBytes(b, isin), n.FaceValue(isin))
+	b = wire.AppendList(b, g.Securities, func(isin string, b []byte) []byte {
+		return wire.AppendUint(wire.AppendBytes(b, isin), cmp.Or(g.FaceValues[isin], g.DefaultFaceValue))
 	})
-	b = append(wire.AppendBytes(b, n.Currency.Code), n.Currency.MinorDigits)
-	n.Hash = n.digest(labelGenesis, b)
+	b = append(wire.AppendBytes(b, g.Currency.Code), g.Currency.MinorDigits)
+	return sha256.Sum256(b)
 }
 
 // Member looks up a member by name.

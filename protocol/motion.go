@@ -74,9 +74,8 @@ func (m Motion) Check() error {
 }
 
 // MotionDigest returns what an operator signs to approve a motion, and by which it is known.
-// It covers the whole genesis, because the network's ID does not cover the operators.
 func (n *Network) MotionDigest(m Motion) Hash {
-	return n.digest(labelMotion, m.Append(append([]byte(nil), n.Hash[:]...)))
+	return n.digest(labelMotion, m.Append(nil))
 }
 
 // A Ballot is one operator's approval, with the motion that it approves.

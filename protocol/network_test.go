@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -107,36 +108,59 @@ func TestBadGenesisIsRefused(t *testing.T) {
 	}
 }
 
-func TestWhatTheIDAndTheHashCover(t *testing.T) {
-	other := Key(keyOf("other").Public())
-	for i, c := range []struct {
-		id, hash bool
-		change   func(*Genesis)
-	}{
-		{true, true, func(g *Genesis) { g.Name = "x" }},
-		{true, true, func(g *Genesis) { g.Authorities[6].AttestKey = other }},
-		{true, true, func(g *Genesis) { g.TitleNet.Replicas[0].VoteKey = other }},
-		{true, true, func(g *Genesis) { g.Reserve.Replicas[3].LinkKey = other }},
-		{true, true, func(g *Genesis) { g.TitleNet.Issuer = other }},
-		{true, true, func(g *Genesis) { g.Reserve.Issuer = other }},
-		{false, true, func(g *Genesis) { g.Origin++ }},
-		{false, true, func(g *Genesis) { g.Operators[6] = other }},
-		{false, true, func(g *Genesis) { g.CycleMS++ }},
-		{false, true, func(g *Genesis) { g.CarryCycles++ }},
-		{false, true, func(g *Genesis) { g.DeadlineMS++ }},
-		{false, true, func(g *Genesis) { g.TradeDays++ }},
-		{false, true, func(g *Genesis) { g.Shards++ }},
-		{false, true, func(g *Genesis) { g.Exclusion = ExcludeMember }},
-		{false, true, func(g *Genesis) { g.Members[0].Key = other }},
-		{false, true, func(g *Genesis) { slices.Reverse(g.Members) }},
-		{false, true, func(g *Genesis) { slices.Reverse(g.Securities) }},
-		{false, true, func(g *Genesis) { g.Currency.Code = "USD" }},
-		{false, true, func(g *Genesis) { g.DefaultFaceValue++ }},
-		{false, true, func(g *Genesis) { g.FaceValues = map[string]uint64{bond: 1} }},
-		{false, false, func(g *Genesis) { g.Authorities[0].APIAddress, g.Authorities[0].PeerAddress = "a:1", "b:2" }},
+// The test finds the fields by reflection, so it fails when somebody adds one and forgets to hash it.
+func TestTheIDCoversEveryFieldOfTheGenesis(t *testing.T) {
+	g := networkWith(func(*Genesis) {}).Genesis
+	if g.hash() != home.ID {
+		t.Fatal("the ID is not the hash of the genesis")
+	}
+	var visit func(path string, v reflect.Value)
+	visit = func(path string, v reflect.Value) {
+		before := reflect.New(v.Type()).Elem()
+		before.Set(v)
+		switch {
+		case path == ".Handovers":
+			return // They prove themselves.
+		case v.Kind() == reflect.Struct:
+			for i := range v.NumField() {
+				visit(path+"."+v.Type().Field(i).Name, v.Field(i))
+			}
+			return
+		case v.Kind() == reflect.Slice && v.Len() > 0:
+			for i := range v.Len() {
+				visit(path, v.Index(i))
+			}
+			v.SetLen(v.Len() - 1)
+		case v.Type() == reflect.TypeFor[Key]():
+			v.Set(reflect.ValueOf(Key(keyOf("other").Public())))
+		case path == ".FaceValues":
+			v.Set(reflect.ValueOf(map[string]uint64{bond: 1}))
+		case v.Kind() == reflect.String:
+			v.SetString(v.String() + "x")
+		case v.Kind() == reflect.Bool:
+			v.SetBool(!v.Bool())
+		case v.CanInt():
+			v.SetInt(v.Int() + 1)
+		case v.CanUint():
+			v.SetUint(v.Uint() + 1)
+		default:
+			t.Fatalf("this test cannot change Genesis%s: fill it in the test's genesis, or add a case for %s", path, v.Type())
+		}
+		address := strings.HasSuffix(path, ".PeerAddress") || strings.HasSuffix(path, ".APIAddress")
+		if changed := g.hash() != home.ID; changed == address {
+			t.Errorf("after a change of Genesis%s, it is %v that the ID has changed", path, changed)
+		}
+		v.Set(before)
+	}
+	visit("", reflect.ValueOf(&g).Elem())
+
+	// Members and securities are numbered by their positions, so their order matters too.
+	for name, reverse := range map[string]func(*Genesis){
+		"members":    func(g *Genesis) { slices.Reverse(g.Members) },
+		"securities": func(g *Genesis) { slices.Reverse(g.Securities) },
 	} {
-		if n := networkWith(c.change); (n.ID != home.ID) != c.id || (n.Hash != home.Hash) != c.hash {
-			t.Errorf("change %d: the ID changed: %v; the hash changed: %v", i, n.ID != home.ID, n.Hash != home.Hash)
+		if networkWith(reverse).ID == home.ID {
+			t.Errorf("the ID does not cover the order of the %s", name)
 		}
 	}
 }

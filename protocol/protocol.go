@@ -31,7 +31,6 @@ var ErrMalformed = wire.ErrMalformed
 // means nothing for another.
 const (
 	labelNetwork    = "korvane/1/network"
-	labelGenesis    = "korvane/1/genesis"
 	labelObligation = "korvane/1/obligation"
 	labelCancel     = "korvane/1/cancellation"
 	labelOrder      = "korvane/1/order"

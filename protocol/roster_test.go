@@ -96,7 +96,7 @@ func TestLearn(t *testing.T) {
 func TestAGenesisMayCarryHandovers(t *testing.T) {
 	text, _ := json.Marshal(after(3).Genesis)
 	n, err := ParseGenesis(text)
-	if err != nil || n.Hash != home.Hash || n.Epoch() != 3 || len(n.HandoversAfter(1)) != 2 {
+	if err != nil || n.ID != home.ID || n.Epoch() != 3 || len(n.HandoversAfter(1)) != 2 {
 		t.Fatalf("got %v", err)
 	}
 	g := testGenesis()

@@ -102,7 +102,7 @@ func TestMalformedBytesAreRefused(t *testing.T) {
 // vectors publishes the samples that the other tests hold this package to.
 func vectors() object {
 	return object{
-		"genesis": home.Genesis, "network_id": hexHash(home.ID), "genesis_hash": hexHash(home.Hash),
+		"genesis": home.Genesis, "network_id": hexHash(home.ID),
 		"uints": each([]uint64{0, 127, 128, 20270104, math.MaxUint64}, func(v uint64) object {
 			return object{"value": decimal(v), "encoding": hexOf(wire.AppendUint(nil, v))}
 		}),

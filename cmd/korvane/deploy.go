@@ -116,8 +116,8 @@ then compare the hash, by some other way than the one by which the files came.`,
 		if err := deploy.WritePublic(out, network.Genesis); err != nil {
 			return err
 		}
-		return tell(cmd.OutOrStdout(), asJSON, map[string]protocol.Key{"genesis_hash": network.Hash},
-			fmt.Sprintf("Wrote %s, with %d members and %d securities. Its hash is\n%x\n", out, len(network.Members), len(network.Securities), network.Hash))
+		return tell(cmd.OutOrStdout(), asJSON, map[string]protocol.Key{"genesis_hash": network.ID},
+			fmt.Sprintf("Wrote %s, with %d members and %d securities. Its hash is\n%x\n", out, len(network.Members), len(network.Securities), network.ID))
 	}
 	return cmd
 }

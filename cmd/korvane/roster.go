@@ -40,7 +40,7 @@ misled by keys that were retired before it was written. Keep it up to date.`,
 		}
 		roster := net.Roster()
 		if !v.json {
-			fmt.Fprintf(out, "Epoch %d, of the genesis with the hash %x\nSeat\tSince\tPeers\tMembers\tAttest key\n", roster.Epoch, net.Hash)
+			fmt.Fprintf(out, "Epoch %d, of the genesis with the hash %x\nSeat\tSince\tPeers\tMembers\tAttest key\n", roster.Epoch, net.ID)
 		}
 		for id := range protocol.NodeID(protocol.Nodes) {
 			if node := roster.Node(id); v.json {

@@ -173,7 +173,7 @@ func describeCluster(out io.Writer, c *localnet.Cluster, asJSON bool) error {
 	fmt.Fprintf(w, "Ready: %d members, %d securities, and a cut-off every %v.\n\n",
 		len(n.Members), len(n.Securities), time.Duration(n.CycleMS)*time.Millisecond)
 	fmt.Fprintf(w, "genesis\t%s\n", c.GenesisPath())
-	fmt.Fprintf(w, "its hash\t%x\n", n.Hash)
+	fmt.Fprintf(w, "its hash\t%x\n", n.ID)
 	fmt.Fprintf(w, "members' keys\t%s\n", filepath.Dir(c.MemberKeyPath("")))
 	fmt.Fprintf(w, "issuers' keys\t%s\n\n", filepath.Dir(c.IssuerKeyPath(protocol.TitleNet)))
 	fmt.Fprintln(w, "node\tAPI\tpid\tlog")

@@ -268,7 +268,7 @@ func TestWhatAQuorumShouldNotHaveSignedIsNamed(t *testing.T) {
 	})
 }
 
-// A rehearsal with the same name and keys has the same network id, and so the same signatures.
+// A rehearsal may have the same name and keys, but its signatures are for another network id.
 func TestATapeCannotBeRelabelledForAnotherGenesis(t *testing.T) {
 	w := story.New(t)
 	w.Deposit("ada", "CASH", 1000)
@@ -281,7 +281,7 @@ func TestATapeCannotBeRelabelledForAnotherGenesis(t *testing.T) {
 	e.network, err = protocol.NewNetwork(other)
 	must(t, err)
 	for name := range w.Tapes {
-		e.put(name, bytes.Replace(file(t, w, name), w.Net.Hash[:], e.network.Hash[:], 1))
+		e.put(name, bytes.Replace(file(t, w, name), w.Net.ID[:], e.network.ID[:], 1))
 	}
-	e.fails(tape.Shard(0), "not those that the anchor vouches for")
+	e.fails(tape.Shard(0), "its anchor does not hold")
 }

@@ -101,14 +101,14 @@ func Join(network *protocol.Network, j Joining) (configs []string, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if network.Hash != j.Hash {
-		return nil, fmt.Errorf("the genesis has the hash %x, which is not the one agreed: find out who has which, and start nothing", network.Hash)
+	if network.ID != j.Hash {
+		return nil, fmt.Errorf("the genesis has the hash %x, which is not the one agreed: find out who has which, and start nothing", network.ID)
 	}
 	if err := d.listedIn(network); err != nil && !j.Newcomer {
 		return nil, fmt.Errorf("%w: tell the others, and start nothing", err)
 	}
 	copied := filepath.Join(j.Dir, GenesisFile)
-	if before, err := config.ReadGenesis(copied); err == nil && before.Hash != network.Hash {
+	if before, err := config.ReadGenesis(copied); err == nil && before.ID != network.ID {
 		return nil, fmt.Errorf("%s is of another network, which this folder has joined already", copied)
 	}
 	if err := WritePublic(copied, network.Genesis); err != nil {

@@ -82,7 +82,7 @@ func Connect(c *config.Node, log *slog.Logger) (Network, error) {
 	}
 	peers[c.ID].Key = c.Keys.Info("", "").LinkKey // It may be retired, and still have blocks to decide.
 	links, err := mesh.New(mesh.Config{
-		Self: int(c.ID), Worker: c.Worker, Peers: peers, Key: c.Keys.Link, Listen: c.PeerListen, Genesis: c.Network.Hash, Log: log,
+		Self: int(c.ID), Worker: c.Worker, Peers: peers, Key: c.Keys.Link, Listen: c.PeerListen, Genesis: c.Network.ID, Log: log,
 	})
 	if err != nil {
 		return nil, err
@@ -175,7 +175,7 @@ func Open(o Options) (*Node, error) {
 func (n *Node) openLog() error {
 	c := n.Config
 	log, err := ordering.Open(ordering.Config{
-		Dir: filepath.Join(c.DataDir, "log"), Chain: fmt.Sprintf("%s-%x", n.Group, n.Net().Hash[:16]),
+		Dir: filepath.Join(c.DataDir, "log"), Chain: fmt.Sprintf("%s-%x", n.Group, n.Net().ID[:16]),
 		Self: n.ID.Index(), Validators: n.validators(0), Handover: n.registrar.handover, Retired: n.registrar.retiredKey,
 		Key: c.Keys.Vote, Net: logLinks{n},
 		Admit:  func(entry []byte) ([32]byte, bool, bool) { return machine.Admit(n.Net(), n.Group, entry) },
@@ -385,7 +385,7 @@ func claim(c *config.Node) (io.Closer, error) {
 	}
 	path := filepath.Join(c.DataDir, "owner")
 	format := fmt.Sprint(", in format ", diskFormat)
-	owner := fmt.Sprintf("%s of genesis %x%s", c.ID, c.Network.Hash, format)
+	owner := fmt.Sprintf("%s of genesis %x%s", c.ID, c.Network.ID, format)
 	// A label that is missing or damaged says nothing, and is written afresh.
 	switch found, err := readSealed(path); {
 	case err != nil:

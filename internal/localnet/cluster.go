@@ -100,7 +100,7 @@ func Exists(dir string) bool {
 
 // Create makes a cluster in dir, but starts nothing. It takes the rules, the
 // securities and the members' names from g, and supplies all keys and
-// addresses. The origin is left for Start to fix.
+// addresses. The origin is left for SetOrigin or Start to fix.
 func Create(dir string, g protocol.Genesis, options Options) (*Cluster, error) {
 	if err := disk.MkdirAll(dir); err != nil {
 		return nil, err
@@ -184,22 +184,28 @@ func All() []protocol.NodeID {
 	return ids
 }
 
-// Network returns the cluster's genesis. Its ID and keys never change, so
-// obligations may be signed at once. Ask again after the first Start, which
-// fixes the origin.
+// Network returns the cluster's genesis. Its ID covers the origin, so sign nothing
+// before SetOrigin or the first Start has fixed that, and call Network again afterwards.
 func (c *Cluster) Network() *protocol.Network { return c.network }
 
 // DebugAddress returns where a node serves its profiles.
 func (c *Cluster) DebugAddress(id protocol.NodeID) string { return c.own(id).address(debugPort) }
 
-// Start runs all nodes and waits until they are ready, or have retired. If the cluster
-// has never run, its schedule of cut-offs begins at origin.
+// SetOrigin completes the genesis with the time at which the schedule of cut-offs
+// begins. It does nothing if the cluster has an origin already.
+func (c *Cluster) SetOrigin(origin time.Time) error {
+	g := c.network.Genesis
+	if g.Origin != 0 {
+		return nil
+	}
+	g.Origin = origin.UnixMilli()
+	return c.saveGenesis(g)
+}
+
+// Start calls SetOrigin, runs all nodes, and waits until they are ready or have retired.
 func (c *Cluster) Start(ctx context.Context, origin time.Time) error {
-	if g := c.network.Genesis; g.Origin == 0 {
-		g.Origin = origin.UnixMilli()
-		if err := c.saveGenesis(g); err != nil {
-			return err
-		}
+	if err := c.SetOrigin(origin); err != nil {
+		return err
 	}
 	var starts errgroup.Group
 	for _, id := range All() {

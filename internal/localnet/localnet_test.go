@@ -46,7 +46,7 @@ func playNode(path string) error {
 	for id, address := range n.PeerAddresses {
 		peers = append(peers, mesh.Peer{Key: n.Network.Node(protocol.NodeID(id)).LinkKey, Address: address})
 	}
-	links, err := mesh.New(mesh.Config{Self: int(n.ID), Peers: peers, Key: n.Keys.Link, Listen: n.PeerListen, Genesis: n.Network.Hash})
+	links, err := mesh.New(mesh.Config{Self: int(n.ID), Peers: peers, Key: n.Keys.Link, Listen: n.PeerListen, Genesis: n.Network.ID})
 	if err != nil {
 		return err
 	}
@@ -150,7 +150,9 @@ func TestReopeningKeepsKeysOriginAndData(t *testing.T) {
 	c, err := Create(dir, smallGenesis(), Options{})
 	must(t, err)
 	defer c.Close()
-	id, origin := c.Network().ID, time.UnixMilli(1e12)
+	origin := time.UnixMilli(1e12)
+	must(t, c.SetOrigin(origin))
+	id := c.Network().ID
 	keys, err := c.MemberKeys()
 	must(t, err)
 	issuer, err := c.IssuerKey(protocol.ReserveLedger)
@@ -177,7 +179,7 @@ func TestReopeningKeepsKeysOriginAndData(t *testing.T) {
 	must(t, err)
 	defer again.Close()
 	must(t, again.Start(t.Context(), time.Now()))
-	if n := again.Network(); n.ID != id || n.Origin != origin.UnixMilli() || n.Hash != c.Network().Hash {
+	if n := again.Network(); n.ID != id || n.Origin != origin.UnixMilli() || n.ID != c.Network().ID {
 		t.Error("it came back as another network")
 	}
 	_, err = os.Stat(filepath.Join(again.DataDir(3), "kept"))

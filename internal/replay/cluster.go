@@ -117,19 +117,32 @@ func (r *replay) readKeys(genesisPath string) (err error) {
 	return nil
 }
 
-// startCluster starts the local nodes, with an origin far enough ahead to open the accounts before it.
-func (r *replay) startCluster(ctx context.Context) error {
+// setOrigin completes a local cluster's genesis, which every signature covers. It puts the origin
+// far enough ahead to sign the first rows, start the nodes and open the accounts before it.
+func (r *replay) setOrigin() error {
+	signing, err := r.estimateSigning()
+	if err != nil {
+		return err
+	}
 	cycle := time.Duration(r.w.CycleMs) * time.Millisecond
 	// A guess that is too short costs a cycle, so long cycles get a wider margin.
-	lead := 1500*time.Millisecond + 8*time.Second/time.Duration(runtime.GOMAXPROCS(0)) + 20*r.RTT +
+	lead := signing + signing/2 + 1500*time.Millisecond + 8*time.Second/time.Duration(runtime.GOMAXPROCS(0)) + 20*r.RTT +
 		time.Duration(len(r.w.Balances))*10*time.Microsecond + min(cycle/10, 10*time.Second)
+	if err := r.Local.SetOrigin(time.Now().Add(lead)); err != nil {
+		return err
+	}
+	r.Network = r.Local.Network()
+	return nil
+}
+
+// startCluster starts the local nodes.
+func (r *replay) startCluster(ctx context.Context) error {
 	s := r.step("Starting nodes", protocol.Nodes)
 	return s.run(ctx, r.Progress, func(ctx context.Context) error {
-		if err := r.Local.Start(ctx, time.Now().Add(lead)); err != nil {
+		if err := r.Local.Start(ctx, r.Network.Cutoff(0)); err != nil {
 			return err
 		}
 		s.done.Store(protocol.Nodes)
-		r.Network = r.Local.Network()
 		return nil
 	})
 }
@@ -155,7 +168,7 @@ func (r *replay) checkUnused(ctx context.Context) error {
 				info, err := r.info(ctx, g.Node(i))
 				if err != nil {
 					last = err
-				} else if up++; info.GenesisHash != r.Network.Hash {
+				} else if up++; info.GenesisHash != r.Network.ID {
 					return fmt.Errorf("%s runs another genesis than %s", g.Node(i), r.Cluster)
 				}
 			}

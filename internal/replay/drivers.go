@@ -126,7 +126,7 @@ func shares(w *workload.Workload, drivers int) [][]int32 {
 
 // linkKey returns the key by which drivers know each other. Only who holds an issuer's key can derive it.
 func (r *replay) linkKey() (ed25519.PrivateKey, [32]byte, error) {
-	secret, err := r.issuerKeys[protocol.TitleNet].Sign(sha256.Sum256(append([]byte("korvane replay drivers"), r.Network.Hash[:]...)))
+	secret, err := r.issuerKeys[protocol.TitleNet].Sign(sha256.Sum256(append([]byte("korvane replay drivers"), r.Network.ID[:]...)))
 	seed := sha256.Sum256(secret[:])
 	key := ed25519.NewKeyFromSeed(seed[:])
 	return key, [32]byte(key.Public().(ed25519.PublicKey)), err

@@ -241,7 +241,11 @@ func (r *replay) prepare(ctx context.Context) error {
 			return err
 		}
 	}
-	// Signatures do not cover the origin, so a local cluster's is fixed only once the first are made.
+	if r.Local != nil {
+		if err := r.setOrigin(); err != nil {
+			return err
+		}
+	}
 	if err := r.startSigning(ctx); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"time"
 
 	"korvane.example/korvane/internal/workload"
 	"korvane.example/korvane/protocol"
@@ -36,6 +37,26 @@ type sheet struct {
 type signer struct {
 	sheets chan *sheet
 	left   []signed // what remains of the sheet that was taken last
+}
+
+// estimateSigning returns how long startSigning will take. It signs a sample of the
+// rows on all cores, and throws those signatures away.
+func (r *replay) estimateSigning() (time.Duration, error) {
+	ahead, cores := min(r.ahead, len(r.share)), runtime.GOMAXPROCS(0)
+	sample := min(ahead, 4*sheetRows*cores)
+	if sample == 0 {
+		return 0, nil
+	}
+	began := time.Now()
+	err := inParallel(context.Background(), sample, sheetRows, cores, func(_ context.Context, from, to int) error {
+		for _, index := range r.share[from:to] {
+			if err := r.signTrade(&signed{index: index}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return time.Since(began) / time.Duration(sample) * time.Duration(ahead+len(r.events)), err
 }
 
 // startSigning signs the events and the first rows. It goes on with the other rows until the context ends.

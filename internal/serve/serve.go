@@ -126,7 +126,7 @@ func (s nodeService) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoRe
 	n := s.node
 	height, applied, proposer := n.Progress()
 	info := &pb.GetInfoResponse{
-		Node: n.ID.String(), GenesisHash: n.Net().Hash[:], Ready: n.Ready(),
+		Node: n.ID.String(), GenesisHash: n.Net().ID[:], Ready: n.Ready(),
 		Height: height, Applied: applied, Proposer: proposer.String(),
 	}
 	if info.Ready {

@@ -26,7 +26,7 @@ func nodesOf(g protocol.Group, keep func(protocol.NodeID) bool) (ids []protocol.
 }
 
 func (s *survey) ready(id protocol.NodeID) bool {
-	return s.errs[id] == nil && s.infos[id].Ready && s.infos[id].GenesisHash == s.network.Hash
+	return s.errs[id] == nil && s.infos[id].Ready && s.infos[id].GenesisHash == s.network.ID
 }
 
 // vouched returns the highest figure that some honest node has reached. If too few answer
@@ -56,7 +56,7 @@ func (s *survey) health(id protocol.NodeID) Health {
 		return Convicted
 	case s.errs[id] != nil:
 		return Down
-	case info.GenesisHash != s.network.Hash:
+	case info.GenesisHash != s.network.ID:
 		return Stranger
 	case !info.Ready:
 		return CatchingUp

@@ -63,7 +63,7 @@ func (n Name) File() string {
 // Anchor returns the statement by which a group vouches for a tape up to this head. It names
 // the genesis, because a signature names only the keys, and two networks may have the same.
 func (h Head) Anchor(net *protocol.Network, g protocol.Group) protocol.Statement {
-	root := sha256.Sum256(slices.Concat(net.Hash[:], h.Chain[:]))
+	root := sha256.Sum256(slices.Concat(net.ID[:], h.Chain[:]))
 	return protocol.Statement{Slot: protocol.Slot{Kind: protocol.Anchor, Stream: uint16(g), Number: h.Frames}, Root: root}
 }
 
@@ -77,7 +77,7 @@ func writePiece(w io.Writer, piece []byte) error {
 
 // Header returns the start of a file, which [Tape.Copy] completes.
 func Header(net *protocol.Network, anchor protocol.Attestation) []byte {
-	header := bytes.NewBufferString(magic + version + string(net.Hash[:]))
+	header := bytes.NewBufferString(magic + version + string(net.ID[:]))
 	handovers := net.HandoversAfter(0)[:anchor.Epoch]
 	_ = writePiece(header, wire.AppendList(anchor.Append(nil), handovers, protocol.Handover.Append)) // A buffer never fails.
 	return header.Bytes()
@@ -162,8 +162,8 @@ func NewReader(file io.Reader, net *protocol.Network, name Name) (*Reader, error
 		return nil, fmt.Errorf("its format is %.8q, and this program reads %s", bytes.TrimSpace(found), version[:1])
 	}
 	var of protocol.Hash
-	if _, err := io.ReadFull(r.from, of[:]); err != nil || of != net.Hash {
-		return nil, fmt.Errorf("it is of genesis %x, and not of %x", of, net.Hash)
+	if _, err := io.ReadFull(r.from, of[:]); err != nil || of != net.ID {
+		return nil, fmt.Errorf("it is of genesis %x, and not of %x", of, net.ID)
 	}
 	piece, err := r.piece()
 	if err != nil {

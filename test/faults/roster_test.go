@@ -297,7 +297,7 @@ func (s *story) impersonate(self protocol.NodeID, keys config.Keys, target proto
 	peers := make([]mesh.Peer, protocol.Nodes)
 	peers[self].Key = keys.Info("", "").LinkKey
 	peers[target] = mesh.Peer{Key: s.Network.Node(target).LinkKey, Address: s.Network.Node(target).PeerAddress}
-	links, err := mesh.New(mesh.Config{Self: int(self), Peers: peers, Key: keys.Link, Listen: "127.0.0.1:0", Genesis: s.Network.Hash})
+	links, err := mesh.New(mesh.Config{Self: int(self), Peers: peers, Key: keys.Link, Listen: "127.0.0.1:0", Genesis: s.Network.ID})
 	s.must(err)
 	s.must(links.Start())
 	return links

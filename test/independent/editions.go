@@ -117,7 +117,7 @@ func (d *dec) motion() motion {
 }
 
 func (n *network) motionDigest(m motion) hash {
-	return n.digest("motion", enc{}.raw(n.hash[:]).raw(m.encode()))
+	return n.digest("motion", enc{}.raw(m.encode()))
 }
 
 func operatorName(authority int) string { return fmt.Sprint("\x01operator/", authority) }

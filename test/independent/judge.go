@@ -212,7 +212,7 @@ func (j *judge) calls() {
 		}
 	}
 	for x := range answered[*pb.GetInfoRequest, *pb.GetInfoResponse](j) {
-		j.hold(readsTrue, "a node gives its name and the genesis hash", x.r.Node == nodeName(x.Node) && bytes.Equal(x.r.GenesisHash, j.net.hash[:]), x.entry)
+		j.hold(readsTrue, "a node gives its name and the genesis hash", x.r.Node == nodeName(x.Node) && bytes.Equal(x.r.GenesisHash, j.net.id[:]), x.entry)
 		j.hold(cutoffCounts, "no cycle closes before its cut-off", max(x.r.ClosedCycle, x.r.SettledCycle) < j.net.open(x.Got), x.entry, x.r)
 	}
 	for x := range answered[*pb.GetEvidenceRequest, *pb.GetEvidenceResponse](j) {

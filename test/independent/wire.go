@@ -147,6 +147,7 @@ type genesisLedger struct {
 
 // A network is a genesis file, and the amendments and handovers since. Taking another of those makes a new one.
 type network struct {
+	Version           uint64
 	Name              string
 	Origin            int64  `json:"origin_ms"`
 	CycleMS           int64  `json:"cycle_ms"`
@@ -170,7 +171,7 @@ type network struct {
 		MinorDigits byte `json:"minor_digits"`
 	}
 
-	id, hash hash
+	id       hash
 	editions []*edition
 	rosters  []roster
 	// verified remembers signatures, as a record repeats most of them.
@@ -195,9 +196,7 @@ func parseGenesis(data []byte) (*network, error) {
 	for _, node := range nodes {
 		e = e.raw(node.Attest).raw(node.Vote).raw(node.Link)
 	}
-	n.id = e.raw(n.TitleNet.Issuer).raw(n.Reserve.Issuer).sum()
-
-	e = enc{}.uint(uint64(n.Origin)).uint(uint64(n.CycleMS)).uint(n.Carry).uint(n.DeadlineMS).
+	e = e.raw(n.TitleNet.Issuer).raw(n.Reserve.Issuer).uint(n.Version).uint(uint64(n.Origin)).uint(uint64(n.CycleMS)).uint(n.Carry).uint(n.DeadlineMS).
 		uint(uint64(n.TradeDays)).uint(uint64(n.Shards)).text(n.Exclusion)
 	for i, key := range n.Operators {
 		e, ed.keys[operatorName(i)] = e.raw(key), key
@@ -211,8 +210,7 @@ func parseGenesis(data []byte) (*network, error) {
 	for _, s := range n.Securities {
 		e = e.text(s).uint(cmp.Or(n.FaceValues[s], n.DefaultFaceValue))
 	}
-	e = e.text(n.Currency.Code).raw([]byte{n.Currency.MinorDigits})
-	n.hash = n.digest("genesis", e)
+	n.id = e.text(n.Currency.Code).raw([]byte{n.Currency.MinorDigits}).sum()
 	return n, nil
 }
 

@@ -18,7 +18,6 @@ func TestVectors(t *testing.T) {
 	var vectors struct {
 		Genesis      json.RawMessage
 		NetworkID    hexBytes `json:"network_id"`
-		GenesisHash  hexBytes `json:"genesis_hash"`
 		Attestations []struct {
 			Name     string
 			Encoding hexBytes
@@ -53,8 +52,8 @@ func TestVectors(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if n.id != hash(vectors.NetworkID) || n.hash != hash(vectors.GenesisHash) {
-		t.Errorf("the network is %x and the genesis %x", n.id, n.hash)
+	if n.id != hash(vectors.NetworkID) {
+		t.Errorf("the network is %x", n.id)
 	}
 	for _, v := range vectors.Attestations {
 		const receipt = 3 // No member is shown one.
