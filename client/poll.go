@@ -28,6 +28,8 @@ type ballot[V any] struct {
 	partial bool
 	// dated says that it is a refusal which a later edition of the network might not give.
 	dated bool
+	// putOff is why the node has said nothing, if it gave a reason.
+	putOff protocol.Reason
 }
 
 // believed returns how many of the group's nodes must include an honest one.
@@ -250,6 +252,9 @@ func (p *poll[V]) record(r reply[V]) error {
 		for i, row := range r.rows {
 			v.ballots[row] = r.ballots[i]
 		}
+		if i := slices.IndexFunc(r.ballots, func(b ballot[V]) bool { return b.putOff != protocol.OK }); i >= 0 {
+			p.last = fmt.Errorf("%s: %w", v.id, &RefusedError{Reason: r.ballots[i].putOff})
+		}
 		return nil
 	}
 	if e, ok := errors.AsType[signerError](r.err); ok {
@@ -282,9 +287,13 @@ func (p *poll[V]) record(r reply[V]) error {
 // final reports whether an honest node that gives this reason would give it again.
 func final(reason protocol.Reason) bool { return reason != protocol.OK && !passing(reason) }
 
-// passing reports whether the reason is about the node, and not about what it was asked.
+// passing reports whether the reason is about the node or the moment, and not about what was asked.
 func passing(reason protocol.Reason) bool {
-	return reason == protocol.RetryLater || reason == protocol.NotReady
+	switch reason {
+	case protocol.RetryLater, protocol.NotReady, protocol.ObligationLimit, protocol.RetryLimit:
+		return true
+	}
+	return false
 }
 
 // refusalsNeeded says how many nodes must turn down a whole call. Honest nodes

@@ -113,7 +113,7 @@ func (c *Client) checkAnswer(o *protocol.Obligation, m *pb.Answer, attestations 
 	}
 	switch {
 	case passing(a.Reason):
-		return ballot[Answer]{}, nil
+		return ballot[Answer]{putOff: a.Reason}, nil
 	case m.Attestation == nil && a.Refused():
 		return ballot[Answer]{value: a, need: believed(protocol.Council), dated: a.Reason.Dated()}, nil
 	case m.Attestation == nil || uint64(*m.Attestation) >= uint64(len(attestations)):

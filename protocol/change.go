@@ -41,6 +41,7 @@ const (
 	tagResume
 	tagReplaceOperator
 	tagReplaceNode
+	tagSetObligationLimit
 )
 
 func readChange(r *wire.Reader) Change {
@@ -65,6 +66,8 @@ func readChange(r *wire.Reader) Change {
 		return SetCarry{int(r.UpTo(maxCarry))}
 	case tagSetDeadline:
 		return SetDeadline{int64(r.Uint32())}
+	case tagSetObligationLimit:
+		return SetObligationLimit{Obligations: int64(r.Uint32())}
 	case tagHalt:
 		return Halt{}
 	case tagResume:
@@ -334,6 +337,34 @@ func (c SetCarry) check() error {
 
 func (c SetCarry) apply(n *Network) error {
 	n.CarryCycles = c.Cycles
+	return nil
+}
+
+// MaxObligationLimit bounds Genesis.ObligationLimit.
+const MaxObligationLimit = 1 << 30
+
+// SetObligationLimit changes how many new obligations in one cycle a member can be a party to.
+type SetObligationLimit struct{ Obligations int64 }
+
+// Append implements Change.
+func (c SetObligationLimit) Append(b []byte) []byte {
+	return wire.AppendUint(append(b, tagSetObligationLimit), uint64(c.Obligations))
+}
+
+// String implements Change.
+func (c SetObligationLimit) String() string {
+	return fmt.Sprintf("Let a member be a party to at most %d new obligations in each cycle.", c.Obligations)
+}
+
+func (c SetObligationLimit) check() error {
+	if c.Obligations < 1 || c.Obligations > MaxObligationLimit {
+		return fmt.Errorf("the limit of obligations must be between 1 and %d", MaxObligationLimit)
+	}
+	return nil
+}
+
+func (c SetObligationLimit) apply(n *Network) error {
+	n.ObligationLimit = c.Obligations
 	return nil
 }
 

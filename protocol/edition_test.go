@@ -35,6 +35,7 @@ var everyChange = []Change{
 	List{ISIN: realISIN, FaceValue: 100}, Delist{bond}, SetCycle{60_000}, SetExclusion{ExcludeMember}, SetCarry{1}, SetDeadline{2500}, Halt{}, Resume{},
 	ReplaceOperator{6, publicKey("authority/6 operator 2")},
 	ReplaceNode{Node: 3, Info: NodeInfo{publicKey("new attest"), publicKey("new vote"), publicKey("new link"), "127.0.0.1:7100", "127.0.0.1:8100"}},
+	SetObligationLimit{Obligations: 5000},
 }
 
 // amendmentVectors makes each change in turn, one to a cycle.

@@ -49,6 +49,9 @@ type Genesis struct {
 	DeadlineMS int64 `json:"deadline_ms"`
 	// TradeDays is how many days old the trade date of a new obligation may be.
 	TradeDays int `json:"trade_days"`
+	// ObligationLimit is the most new obligations in one cycle to which a member can be a party.
+	// Each shard takes an equal part of them.
+	ObligationLimit int64 `json:"obligation_limit"`
 	// Shards is the number of parts into which identities are divided for intake.
 	Shards int `json:"shards"`
 	// Currency is what the cash is. It never changes.
@@ -97,7 +100,7 @@ type MemberInfo struct {
 func DefaultGenesis(name string) Genesis {
 	return Genesis{
 		Version: Version, Name: name, CycleMS: 300_000, CarryCycles: 3,
-		Exclusion: ExcludeObligation, DeadlineMS: 10_000, TradeDays: 5, Shards: 1,
+		Exclusion: ExcludeObligation, DeadlineMS: 10_000, TradeDays: 5, ObligationLimit: 1_000_000, Shards: 1,
 		Currency: Currency{Code: "EUR", MinorDigits: 2}, DefaultFaceValue: 100,
 	}
 }
@@ -176,6 +179,8 @@ func (g *Genesis) checkRules() error {
 		return errors.New("carry_cycles must not be negative")
 	case g.TradeDays < 1 || g.TradeDays > 3660:
 		return errors.New("trade_days must be between 1 and 3660")
+	case g.ObligationLimit < 1 || g.ObligationLimit > MaxObligationLimit:
+		return fmt.Errorf("obligation_limit must be between 1 and %d", MaxObligationLimit)
 	case g.Shards < 1 || g.Shards > MaxShards:
 		return fmt.Errorf("shards must be between 1 and %d", MaxShards)
 	case g.Exclusion != ExcludeObligation && g.Exclusion != ExcludeMember:
@@ -259,7 +264,7 @@ func (g *Genesis) hash() Hash {
 		b = append(append(append(b, node.AttestKey[:]...), node.VoteKey[:]...), node.LinkKey[:]...)
 	}
 	b = append(append(b, g.TitleNet.Issuer[:]...), g.Reserve.Issuer[:]...)
-	for _, v := range []int64{int64(g.Version), g.Origin, g.CycleMS, int64(g.CarryCycles), g.DeadlineMS, int64(g.TradeDays), int64(g.Shards)} {
+	for _, v := range []int64{int64(g.Version), g.Origin, g.CycleMS, int64(g.CarryCycles), g.DeadlineMS, int64(g.TradeDays), g.ObligationLimit, int64(g.Shards)} {
 		b = wire.AppendUint(b, uint64(v))
 	}
 	b = wire.AppendBytes(b, g.Exclusion)

@@ -26,6 +26,10 @@ const (
 	Conflict        Reason = "CONFLICT"
 	Cancelled       Reason = "CANCELLED"
 
+	// These two are no answer to a row. They say why it has none yet.
+	ObligationLimit Reason = "OBLIGATION_LIMIT"
+	RetryLimit      Reason = "RETRY_LIMIT"
+
 	Shortfall          Reason = "SHORTFALL"
 	SupplyLimit        Reason = "SUPPLY_LIMIT"
 	IDReused           Reason = "ID_REUSED"
@@ -67,6 +71,9 @@ var advice = map[Reason]string{
 	Forgotten:       "This is not a refusal: that trade date is no longer remembered, so it may or may not have settled back then, and nothing was done now; look it up in your outcomes before you book it again.",
 	Conflict:        "An obligation with this identity and other terms is already saved; use a new trade id for a new trade.",
 	Cancelled:       "Both parties cancelled it before it settled; use a new trade id for a new trade.",
+
+	ObligationLimit: "This is not a refusal: a party has reached its limit of new obligations for this cycle; send it again after the cut-off.",
+	RetryLimit:      "This is not a refusal: you have sent this node too many rows that saved nothing new; ask for their status instead, or send them again more slowly.",
 
 	Shortfall:          "Too little is available; fund the account, or wait until locks are released, and use a new id.",
 	SupplyLimit:        "The asset's supply would pass 9223372036854775807; mint less.",

@@ -56,6 +56,10 @@ var changeForms = []changeForm{
 		ms, err := parseMilliseconds(args[0])
 		return protocol.SetDeadline{MS: ms}, err
 	}},
+	{"obligation-limit COUNT", "change how many new obligations a member can have in a cycle", func(args []string) (protocol.Change, error) {
+		count, err := strconv.ParseInt(args[0], 10, 64)
+		return protocol.SetObligationLimit{Obligations: count}, err
+	}},
 	{"halt", "stop settling; intake goes on", func([]string) (protocol.Change, error) { return protocol.Halt{}, nil }},
 	{"resume", "settle again, the waiting cycles first", func([]string) (protocol.Change, error) { return protocol.Resume{}, nil }},
 	{"replace-operator AUTHORITY KEY", "give an authority's vote to another key", func(args []string) (protocol.Change, error) {

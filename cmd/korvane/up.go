@@ -28,6 +28,7 @@ type upFlags struct {
 	cycle                       time.Duration
 	members, securities, shards int
 	workers, carry              int
+	obligationLimit             int64
 }
 
 func upCommand() *cobra.Command {
@@ -61,6 +62,7 @@ func (f *upFlags) define(cmd *cobra.Command) {
 	flags.IntVar(&f.shards, "shards", 0, "number of intake shards (default 1, or one for each worker)")
 	flags.IntVar(&f.workers, "workers", 0, "worker processes at each authority; with 0 it is one process")
 	flags.IntVar(&f.carry, "carry", protocol.DefaultGenesis("").CarryCycles, "further cycles in which an obligation is tried before it is rejected")
+	flags.Int64Var(&f.obligationLimit, "obligation-limit", 0, "new obligations in one cycle to which a member can be a party (default 2,500 times the members, and at least a million)")
 	flags.BoolVar(&f.json, "json", false, "describe the network as JSON")
 }
 
@@ -115,6 +117,8 @@ func (f *upFlags) genesis() (protocol.Genesis, error) {
 	g.DefaultFaceValue = currency.MajorUnit()
 	g.CycleMS, g.Exclusion, g.Shards = f.cycle.Milliseconds(), f.exclusion, cmp.Or(f.shards, f.workers, 1)
 	g.CarryCycles = f.carry
+	// In a larger market the busiest member is busier.
+	g.ObligationLimit = cmp.Or(f.obligationLimit, max(g.ObligationLimit, 2500*int64(f.members)))
 	for i := range f.members {
 		g.Members = append(g.Members, protocol.MemberInfo{Name: fmt.Sprintf("M%04d", i+1)})
 	}
@@ -136,6 +140,7 @@ func (f *upFlags) checkAgainst(n *protocol.Network, given func(flag string) bool
 		{"currency", f.currency, n.Currency.Code},
 		{"exclusion", f.exclusion, n.Exclusion},
 		{"carry", f.carry, n.CarryCycles},
+		{"obligation-limit", f.obligationLimit, n.ObligationLimit},
 		{"shards", f.shards, n.Shards},
 	} {
 		if given(c.flag) && c.want != c.has {

@@ -48,6 +48,7 @@ type desk struct {
 	tenure         atomic.Pointer[tenure] // nil unless this process holds the shard
 	runs, caughtUp atomic.Bool
 	closed         atomic.Uint64 // the last cycle that the shard has cut
+	limitReached   atomic.Bool   // some member has used up its limit of obligations in the open cycle
 
 	mu      sync.Mutex
 	filling []*batch                        // not yet sent; only the last of each edition is added to
@@ -230,6 +231,7 @@ func (d *desk) carry(ctx context.Context, b *batch) error {
 func (d *desk) emit(shard *intake.Shard, answered []intake.Answered, restored bool) {
 	closed := shard.Open() - 1
 	d.closed.Store(closed)
+	d.limitReached.Store(shard.LimitReached())
 	for _, a := range answered {
 		if d.tenure.Load() != nil {
 			d.node.Say(a.Statement, protocol.Council.Node(a.Origin))

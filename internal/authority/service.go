@@ -31,6 +31,7 @@ type service struct {
 	submissions, requests, reads *serve.Gate
 	// Reads may wait for the council, which intake never does, so they have cores of their own.
 	requestCores, readCores *serve.Cores
+	allowances              allowances
 }
 
 func newService(a *authority) *service {
@@ -92,8 +93,15 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 		p.rows, p.obligations = append(p.rows, i), append(p.obligations, obligations[i])
 	}
 	var sent []parcel
+	allowance := s.allowances.left(request.Pass.Member, time.Now())
 	for shard := range parcels {
 		for _, p := range parcels[shard] {
+			allowance = s.desks[shard].screen(&p, allowance, func(row int, reason protocol.Reason) {
+				response.Answers[row] = &pb.Answer{Refusal: api.Refusal(reason, "")}
+			})
+			if len(p.rows) == 0 {
+				continue
+			}
 			p.batch, p.first = s.desks[shard].add(p.edition, p.obligations)
 			sent = append(sent, parcel{rows: p.rows, batch: p.batch, first: p.first})
 		}
@@ -102,9 +110,13 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 	// The room stays taken until the batches are through, or hanging up would lift the limit.
 	finish := func() error {
 		defer leave()
+		saved, ordered := 0, 0
 		for _, p := range sent {
 			<-p.batch.done
+			ordered += len(p.rows)
+			saved += p.saved()
 		}
+		s.allowances.charge(request.Pass.Member, saved, ordered-saved, time.Now())
 		return forwarded()
 	}
 	for _, p := range sent {
@@ -136,6 +148,21 @@ func mergeAnswers(response, theirs *pb.SubmitResponse, rows []int) {
 		}
 	}
 	response.Attestations = append(response.Attestations, theirs.Attestations...)
+}
+
+// saved counts the rows that saved something for the first time. The batch must be done.
+func (p parcel) saved() (count int) {
+	select {
+	case <-p.batch.ordered:
+	default:
+		return 0 // It was given up, but its rows may have been stored.
+	}
+	for _, saved := range p.batch.answered.Saved[p.first:][:len(p.rows)] {
+		if saved {
+			count++
+		}
+	}
+	return count
 }
 
 func (p parcel) answer(response *pb.SubmitResponse) {

@@ -66,6 +66,8 @@ type Answered struct {
 	Statement protocol.Statement
 	Answers   []protocol.Answer
 	Tree      protocol.Tree
+	// Saved says, for each row, whether it saved an obligation or a cancellation for the first time.
+	Saved []bool
 }
 
 // span names the batches of a cycle: those numbered after one, up to the other.
@@ -94,6 +96,7 @@ type Shard struct {
 	// These only repeat what is in the records.
 	saved     runs  // in the open cycle
 	cancelled []Ref // in the open cycle
+	usage     usage // in the open cycle
 	recent    map[uint64]Cycle
 }
 
@@ -156,6 +159,7 @@ func (s *Shard) cut() {
 	s.recent[s.closed] = Cycle{s.saved, s.cancelled, s.open.chain}
 	delete(s.recent, s.closed-recentCycles)
 	s.open.after, s.saved, s.cancelled = s.open.last, nil, nil
+	s.usage = usage{}
 }
 
 // answer takes a batch whose rows and signatures five authorities have checked. The honest ones had
@@ -171,16 +175,18 @@ func (s *Shard) answer(hash protocol.Hash, data []byte) Answered {
 	filing := Filing{Batch: hash, First: Ref{s.closed + 1, uint16(s.index), uint32(before)}}
 	answers := make([]protocol.Answer, len(batch.Obligations))
 	leaves := make([]protocol.Hash, len(batch.Obligations))
+	saved := make([]bool, len(batch.Obligations))
 	var scratch []byte
 	for i := range batch.Obligations {
 		o := &batch.Obligations[i]
-		had := s.saved.len()
+		had, hadCancelled := s.saved.len(), len(s.cancelled)
 		if answers[i] = s.save(o, batch.Edition, earliest, latest, &scratch); s.saved.len() == had {
 			filing.Passed = append(filing.Passed, uint32(i))
 		}
 		if o.Cancel && answers[i].Reason == protocol.OK {
 			answers[i] = s.cancel(o, batch.Edition, &filing)
 		}
+		saved[i] = s.saved.len() > had || len(s.cancelled) > hadCancelled
 		scratch = protocol.AppendAnswer(scratch[:0], o, answers[i])
 		leaves[i] = protocol.Leaf(scratch)
 	}
@@ -192,40 +198,49 @@ func (s *Shard) answer(hash protocol.Hash, data []byte) Answered {
 	s.records.Put(numberKey(keyRows, s.open.last), wire.AppendList(scratch[:0], s.saved.window(before, len(answers)), AppendTerms))
 	s.records.Put(numberKey(keyFiling, s.open.last), filing.append(scratch[:0]))
 	machine.Publish(s.records, statement)
-	return Answered{Batch: hash, Origin: batch.Origin, Statement: statement, Answers: answers, Tree: tree}
+	return Answered{Batch: hash, Origin: batch.Origin, Statement: statement, Answers: answers, Tree: tree, Saved: saved}
 }
 
-// save looks for the identity before the window or the edition, so that a late
-// retry of something saved is never mistaken for a refusal. A cancellation that
-// overtakes its obligation saves it here, so that a late copy finds it cancelled.
+// save saves a row's obligation if it is new and may be saved, and returns the row's answer. A cancellation
+// that overtakes its obligation saves it here, so that a late copy finds it cancelled.
 func (s *Shard) save(o *protocol.Obligation, signedIn uint32, earliest, latest protocol.Date, scratch *[]byte) protocol.Answer {
-	if s.Forgotten(o.TradeDate) {
-		return protocol.Answer{Reason: protocol.Forgotten}
-	}
 	terms := TermsOf(s.net, o)
 	key := identityKey((*scratch)[:0], o.TradeDate, terms.Buyer, terms.Seller, o.TradeID)
+	answer, isNew := s.judge(o, terms, key, signedIn, earliest, latest)
+	if isNew {
+		*scratch = entry{s.closed + 1, uint32(s.saved.len()), terms.Security, terms.Quantity, terms.Cash}.append(key)
+		s.records.Put(key, (*scratch)[len(key):])
+		s.saved.add(terms)
+		s.usage.add(terms)
+	}
+	return answer
+}
 
+// judge returns a row's answer, and whether its obligation is to be saved now. It looks for the identity before
+// the window, the edition or the limit, so that a late retry of something saved is never mistaken for a refusal.
+func (s *Shard) judge(o *protocol.Obligation, terms netting.Obligation, key []byte, signedIn uint32, earliest, latest protocol.Date) (_ protocol.Answer, isNew bool) {
+	if s.Forgotten(o.TradeDate) {
+		return protocol.Answer{Reason: protocol.Forgotten}, false
+	}
 	if first, ok := machine.Lookup(s.records, key, readEntry); ok {
-		answer := protocol.Answer{Cycle: first.cycle, Differs: first.differs(terms)}
-		if answer.Differs != 0 {
-			answer.Reason, answer.Cycle = protocol.Conflict, 0
+		if differs := first.differs(terms); differs != 0 {
+			return protocol.Answer{Reason: protocol.Conflict, Differs: differs}, false
 		}
-		return answer
+		return protocol.Answer{Cycle: first.cycle}, false
 	}
 	switch barred := s.net.Bars(terms.Buyer, terms.Seller, terms.Security); {
 	case s.keyReplaced(terms.Buyer, terms.Seller, signedIn):
-		return protocol.Answer{Reason: protocol.KeyReplaced}
+		return protocol.Answer{Reason: protocol.KeyReplaced}, false
 	case barred != protocol.OK:
-		return protocol.Answer{Reason: barred}
+		return protocol.Answer{Reason: barred}, false
 	case o.TradeDate < earliest:
-		return protocol.Answer{Reason: protocol.StaleTradeDate}
+		return protocol.Answer{Reason: protocol.StaleTradeDate}, false
 	case o.TradeDate > latest:
-		return protocol.Answer{Reason: protocol.FutureTradeDate}
+		return protocol.Answer{Reason: protocol.FutureTradeDate}, false
+	case s.overLimit(terms):
+		return protocol.Answer{Reason: protocol.ObligationLimit}, false
 	}
-	*scratch = entry{s.closed + 1, uint32(s.saved.len()), terms.Security, terms.Quantity, terms.Cash}.append(key)
-	s.records.Put(key, (*scratch)[len(key):])
-	s.saved.add(terms)
-	return protocol.Answer{Cycle: s.closed + 1}
+	return protocol.Answer{Cycle: s.closed + 1}, true
 }
 
 // keyReplaced reports whether a row that was signed in an earlier edition has lost a party's authority.
@@ -302,6 +317,7 @@ func (s *Shard) Restore(snapshot []byte) error {
 	}
 	s.charter, s.net, s.horizon = ch, ch.Network(), horizon
 	s.closed, s.open, s.saved, s.cancelled = ch.Closed(), open, saved, s.cancelledIn(open)
+	s.usage = usageOf(saved)
 	clear(s.recent)
 	return nil
 }

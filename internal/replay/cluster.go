@@ -26,6 +26,8 @@ func (r *replay) createCluster(dir string, crashed func(localnet.Exit)) (err err
 	g := protocol.DefaultGenesis("replay")
 	g.CycleMS, g.CarryCycles, g.Exclusion, g.Securities = r.w.CycleMs, r.w.CarryCycles, r.w.Exclusion, r.w.Securities
 	g.Shards = cmp.Or(r.Shards, r.Workers, g.Shards)
+	// A workload names no limit, so it gets one that it cannot reach, however its rows fall among the shards.
+	g.ObligationLimit = max(g.ObligationLimit, min(2*int64(len(r.w.Trades)), protocol.MaxObligationLimit))
 	for _, name := range r.w.Members {
 		g.Members = append(g.Members, protocol.MemberInfo{Name: name})
 	}

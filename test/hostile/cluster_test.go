@@ -62,11 +62,18 @@ func check(t testing.TB, err error) {
 // start runs a cluster in which every member has the same opening balances.
 func start(t testing.TB, moreMembers ...string) *cluster {
 	t.Helper()
+	return startWith(t, func(*protocol.Genesis) {}, moreMembers...)
+}
+
+// startWith is start under other rules.
+func startWith(t testing.TB, changeRules func(*protocol.Genesis), moreMembers ...string) *cluster {
+	t.Helper()
 	if testing.Short() {
 		t.Skip("it runs a cluster")
 	}
 	g := protocol.DefaultGenesis("hostile")
 	g.CycleMS, g.Securities = 1000, []string{bond}
+	changeRules(&g)
 	for _, name := range append([]string{ada, bob, mallory, trudy}, moreMembers...) {
 		g.Members = append(g.Members, protocol.MemberInfo{Name: name})
 	}

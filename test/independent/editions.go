@@ -28,6 +28,7 @@ const (
 	resume
 	replaceOperator
 	replaceNode
+	setObligationLimit
 )
 
 // changeKinds names each change, and lists its fields: a text, a key, a uint, a byte, or a successor with its consent.
@@ -36,6 +37,7 @@ var changeKinds = [...]struct{ name, fields string }{
 	list: {"list", "tu"}, delist: {"delist", "t"}, setCycle: {"cycle", "u"}, setExclusion: {"exclusion", "t"},
 	setCarry: {"carry", "u"}, setDeadline: {"deadline", "u"}, halt: {"halt", ""}, resume: {"resume", ""},
 	replaceOperator: {"replace operator", "bk"}, replaceNode: {"replace node", "bs"},
+	setObligationLimit: {"obligation limit", "u"},
 }
 
 type change struct {

@@ -154,6 +154,7 @@ type network struct {
 	Carry             uint64 `json:"carry_cycles"`
 	DeadlineMS        uint64 `json:"deadline_ms"`
 	TradeDays         int    `json:"trade_days"`
+	ObligationLimit   uint64 `json:"obligation_limit"`
 	Shards            uint32
 	Exclusion         string
 	Authorities       []genesisNode
@@ -197,7 +198,7 @@ func parseGenesis(data []byte) (*network, error) {
 		e = e.raw(node.Attest).raw(node.Vote).raw(node.Link)
 	}
 	e = e.raw(n.TitleNet.Issuer).raw(n.Reserve.Issuer).uint(n.Version).uint(uint64(n.Origin)).uint(uint64(n.CycleMS)).uint(n.Carry).uint(n.DeadlineMS).
-		uint(uint64(n.TradeDays)).uint(uint64(n.Shards)).text(n.Exclusion)
+		uint(uint64(n.TradeDays)).uint(n.ObligationLimit).uint(uint64(n.Shards)).text(n.Exclusion)
 	for i, key := range n.Operators {
 		e, ed.keys[operatorName(i)] = e.raw(key), key
 	}

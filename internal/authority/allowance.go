@@ -1,0 +1,102 @@
+package authority
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"korvane.example/korvane/internal/intake"
+	"korvane.example/korvane/internal/serve"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// maxAllowance is how many rows that save nothing a caller can send at once. It lets a member
+	// send a whole file again after an outage.
+	maxAllowance = 1 << 18
+	// allowancePerSecond is how fast a spent allowance comes back by itself. At this rate one caller
+	// can add about 200 MB a day to every authority's history through each process that takes rows.
+	allowancePerSecond = 10
+	// idleCallRows is the least that a call costs if it saves nothing, since it may take a whole batch.
+	idleCallRows = 8
+)
+
+// allowances bounds the rows that save nothing: retries, conflicts and refusals. The answer to such a row
+// needs five signatures, so it is stored and ordered like any other, and one member could send it for ever.
+// Each row that does save something earns its caller one more, because every row may need a retry.
+type allowances struct {
+	mu       sync.Mutex
+	byCaller map[string]allowance // There are only so many members.
+}
+
+type allowance struct {
+	rows float64 // It is negative if calls that were under way together took more than was left.
+	asOf time.Time
+}
+
+// left returns how many rows that save nothing a caller may still send.
+func (a *allowances) left(caller string, now time.Time) int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return int(a.current(caller, now))
+}
+
+func (a *allowances) current(caller string, now time.Time) float64 {
+	last, known := a.byCaller[caller]
+	if !known {
+		return maxAllowance
+	}
+	return min(last.rows+allowancePerSecond*now.Sub(last.asOf).Seconds(), maxAllowance)
+}
+
+// charge notes how many of a call's ordered rows saved something, and how many did not.
+func (a *allowances) charge(caller string, saved, idle int, now time.Time) {
+	if saved == 0 && idle > 0 {
+		idle = max(idle, idleCallRows)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.byCaller == nil {
+		a.byCaller = map[string]allowance{}
+	}
+	rows := a.current(caller, now) + float64(saved-idle)
+	a.byCaller[caller] = allowance{rows: min(rows, maxAllowance), asOf: now}
+}
+
+// screen takes out of a parcel the rows that are not worth storing, and tells refuse why. Those are the rows that a
+// member's limit would keep out, and the rows that save nothing once their caller's allowance is spent.
+// It returns what is left of the allowance. Usually neither is near, and no row is looked at.
+func (d *desk) screen(p *parcel, allowance int, refuse func(row int, reason protocol.Reason)) int {
+	if allowance >= len(p.rows) && !d.limitReached.Load() {
+		return allowance
+	}
+	var kept []int
+	for some := range slices.Chunk(upTo(len(p.rows)), serve.RowsPerView) {
+		d.shard.View(func(shard *intake.Shard) {
+			for _, i := range some {
+				switch reason, saves := shard.Preview(&p.obligations[i], p.edition); {
+				case reason == protocol.ObligationLimit:
+					refuse(p.rows[i], reason)
+				case saves:
+					kept = append(kept, i)
+				case allowance > 0:
+					allowance--
+					kept = append(kept, i)
+				default:
+					refuse(p.rows[i], protocol.RetryLimit)
+				}
+			}
+		})
+	}
+	p.rows = pick(p.rows, kept)
+	p.obligations = pick(p.obligations, kept)
+	return allowance
+}
+
+func upTo(count int) []int {
+	numbers := make([]int, count)
+	for i := range numbers {
+		numbers[i] = i
+	}
+	return numbers
+}
