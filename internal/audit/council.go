@@ -17,7 +17,7 @@ import (
 // that both ledgers had locked, and to legs that are the sum of what settled.
 type councilAudit struct {
 	*reel
-	*council.Council
+	council.Inline
 	shards []*shardAudit
 	ended  chan struct{}
 
@@ -52,7 +52,7 @@ func newCouncil(r *reel) *councilAudit {
 		reel: r, ended: make(chan struct{}), shares: map[uint64][]share{},
 		attempts: map[protocol.Hash]*attempt{}, certified: map[protocol.Hash]bool{},
 	}
-	c.Council = council.New(r.audit.genesis, r.records, c.intake)
+	c.Inline = council.Inline{Council: council.New(r.audit.genesis, r.records), Shares: c.intake}
 	return c
 }
 

@@ -62,7 +62,7 @@ func Run(ctx context.Context, options group.Options) error {
 		n.Go(a.work)
 		n.Links.Serve(TopicTerms, n.ForOwn(a.servePiece))
 		filters = append(filters, onlyShardCalls)
-	} else if err := a.convene(ctx); err != nil {
+	} else if err := a.convene(); err != nil {
 		return err
 	}
 	feeds, err := newFeedService(a)
@@ -83,7 +83,7 @@ func Run(ctx context.Context, options group.Options) error {
 }
 
 // convene sets up the council, with its streams to and from the ledgers.
-func (a *authority) convene(ctx context.Context) (err error) {
+func (a *authority) convene() (err error) {
 	n := a.node
 	a.foreman = newForeman(a)
 	n.Links.Serve(TopicTerms, n.ForPeers(a.foreman.servePeerPiece))
@@ -93,10 +93,13 @@ func (a *authority) convene(ctx context.Context) (err error) {
 		collectors[shard] = newCollector(a.foreman, shard)
 	}
 	a.council, err = group.Follow(n, "council", func(records machine.Records) *council.Council {
-		return council.New(n.Net(), records, func(cycle uint64) []intake.Cycle { return collect(ctx, collectors, cycle) })
+		return council.New(n.Net(), records)
 	})
 	if err != nil {
 		return err
+	}
+	a.council.Work = func(ctx context.Context, c *council.Council) (func() []machine.Bulletin, error) {
+		return a.runJob(ctx, c, collectors)
 	}
 	var receipts [len(protocol.Groups)]*group.Inbox
 	for _, ledger := range protocol.Ledgers {
@@ -153,8 +156,27 @@ func (a *authority) ordered(shard int, batch protocol.Hash) bool {
 	return d != nil && intake.Ordered(d.shard.Records(), batch) || a.foreman != nil && a.foreman.takenByWorker(batch)
 }
 
+// runJob does the council's job, if it has one. The council can be read meanwhile.
+func (a *authority) runJob(ctx context.Context, c *council.Council, collectors []*collector) (resume func() []machine.Bulletin, err error) {
+	job := c.Job()
+	if job == nil {
+		return nil, nil
+	}
+	// Readers hear of a cut at once. They hear of a commit when the block has issued its certificate.
+	a.verdicts.learn(c.Closed(), 0)
+	var shares []intake.Cycle
+	if cycle, needed := job.NeedsShares(); needed {
+		shares, err = collect(ctx, collectors, cycle)
+		if err != nil {
+			return nil, err
+		}
+	}
+	job.Run(shares)
+	return func() []machine.Bulletin { return c.Resume(job) }, nil
+}
+
 // collect waits for every shard's share of a cycle that the council has seen cut.
-func collect(ctx context.Context, collectors []*collector, cycle uint64) []intake.Cycle {
+func collect(ctx context.Context, collectors []*collector, cycle uint64) ([]intake.Cycle, error) {
 	for _, c := range collectors {
 		c.expect(cycle)
 	}
@@ -162,10 +184,8 @@ func collect(ctx context.Context, collectors []*collector, cycle uint64) []intak
 	for i, c := range collectors {
 		var err error
 		if shares[i], err = c.collect(ctx, cycle); err != nil {
-			// The process is about to exit. Any answer but the true one would have the
-			// council net, and perhaps sign, a wrong cycle, so its block is left unfinished.
-			select {}
+			return nil, err
 		}
 	}
-	return shares
+	return shares, nil
 }

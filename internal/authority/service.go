@@ -309,7 +309,16 @@ func (s *service) GetCycle(ctx context.Context, request *pb.GetCycleRequest) (*p
 	response := &pb.GetCycleResponse{State: pb.GetCycleResponse_STATE_OPEN, CutoffMs: net.Cutoff(request.Cycle).UnixMilli()}
 	var cycle council.Cycle
 	s.council.View(func(c *council.Council) {
-		if cycle = c.Cycle(request.Cycle); request.Cycle <= c.Settled() {
+		cycle = c.Cycle(request.Cycle)
+		committed := request.Cycle <= c.Settled()
+		// A verdict may travel with a lock that is still being netted. The reader gets the cycle as it was before that verdict.
+		if last := len(cycle.Attempts) - 1; last >= 0 && c.Withholds(cycle.Attempts[last].Instruction) {
+			cycle = council.Cycle{Attempts: cycle.Attempts}
+			cycle.Attempts[last].Verdict = 0
+			cycle.Attempts[last].Cause = council.NoCause
+			committed = false
+		}
+		if committed {
 			response.State = pb.GetCycleResponse_STATE_COMMITTED
 		} else if request.Cycle <= c.Closed() {
 			response.State = pb.GetCycleResponse_STATE_SETTLING
@@ -380,7 +389,12 @@ func (s *service) GetReservation(ctx context.Context, request *pb.GetReservation
 	}
 	defer leave()
 	var r council.Reservation
-	s.council.View(func(c *council.Council) { r = c.Reservation(request.Member, request.Id) })
+	s.council.View(func(c *council.Council) {
+		r = c.Reservation(request.Member, request.Id)
+		if c.Withholds(r.Instruction) { // Its certificate travels with a lock that is still being netted.
+			r = council.Reservation{Stage: council.Held, Request: r.Request}
+		}
+	})
 	if caller := request.Pass.Member; caller != r.Request.Member && caller != r.Request.Beneficiary {
 		return &pb.GetReservationResponse{State: pb.GetReservationResponse_STATE_UNKNOWN}, nil
 	}

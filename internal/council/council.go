@@ -12,6 +12,7 @@
 // Every authority nets for itself, behind the log. The netting is a function of
 // the log alone, so approving a proposal takes no further round of ordering:
 // five signatures on the instruction are five approvals of its digest.
+// The council neither waits nor starts goroutines: it hands netting to its caller as a [Job].
 package council
 
 import (
@@ -32,14 +33,10 @@ const (
 	keyRequest  = 'q' // a signer and an id: the request, and its answer
 )
 
-// Intake returns each shard's share of a cycle that the log has cut. The answer
-// is a function of the log, though the caller may have to wait for it.
-type Intake func(cycle uint64) []intake.Cycle
-
 // A Council is the state that the authorities share.
 type Council struct {
 	records machine.Records
-	intake  Intake
+	shares  []intake.Cycle // only in a job's draft: each shard's share of cycle settled+1
 	state
 }
 
@@ -56,6 +53,8 @@ type state struct {
 	previous protocol.Hash // and its digest
 	carried  carried
 	settling *settlement // cycle settled+1, once it has an attempt
+	// proposing says that the present block makes an attempt, and waits for the job that nets it.
+	proposing bool
 
 	// funds is what each account can pay: its total less its reservations, by the
 	// ledgers' latest receipts and the commits since. It guides the fitting of a
@@ -85,8 +84,8 @@ type stream struct {
 func (s *stream) next() uint64 { return s.issued + 1 }
 
 // New returns the council as it is at genesis.
-func New(net *protocol.Network, records machine.Records, in Intake) *Council {
-	return &Council{records: records, intake: in, state: newState(charter.New(net))}
+func New(net *protocol.Network, records machine.Records) *Council {
+	return &Council{records: records, state: newState(charter.New(net))}
 }
 
 func newState(ch *charter.Charter) state {
@@ -100,7 +99,11 @@ func newState(ch *charter.Charter) state {
 func (c *Council) Reads(slot protocol.Slot) bool { return slot.Kind != protocol.BatchStored }
 
 // Apply implements machine.Machine. It returns at most one instruction for each ledger.
+// If the block calls for an attempt, it returns none, and they come from [Council.Resume].
 func (c *Council) Apply(height uint64, entries []machine.Entry) (instructions []machine.Bulletin) {
+	if c.needsWork() {
+		panic("the council was given a block before the result of its job")
+	}
 	// Only a liar proposes a bad row, and each is costly to check, so the block's later rows are ignored.
 	honest := true
 	for _, e := range entries {
@@ -124,6 +127,14 @@ func (c *Council) Apply(height uint64, entries []machine.Entry) (instructions []
 		}
 	}
 	c.advance()
+	if c.proposing {
+		return nil
+	}
+	return c.finishBlock()
+}
+
+// finishBlock issues the steps that the present block has gathered.
+func (c *Council) finishBlock() (instructions []machine.Bulletin) {
 	c.succeed()
 
 	for _, ledger := range protocol.Ledgers {
@@ -195,6 +206,12 @@ func (c *Council) Settled() uint64 { return c.settled }
 
 // Issued returns the number of the last instruction to a ledger.
 func (c *Council) Issued(ledger protocol.Group) uint64 { return c.streams[ledger].issued }
+
+// Withholds reports whether an instruction belongs to a block that still waits for its job.
+// A certificate in such an instruction cannot be proved yet.
+func (c *Council) Withholds(instruction protocol.Slot) bool {
+	return instruction.Number > c.streams[instruction.Stream].issued
+}
 
 // Received returns the number of the last receipt taken from a ledger.
 func (c *Council) Received(ledger protocol.Group) uint64 { return c.streams[ledger].received }

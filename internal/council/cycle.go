@@ -3,7 +3,6 @@ package council
 import (
 	"cmp"
 	"slices"
-	"sync"
 	"time"
 
 	"korvane.example/korvane/internal/netting"
@@ -39,9 +38,9 @@ type settlement struct {
 	wanting []protocol.Leg              // the accounts that held the fit back, with one more than their funds
 	replies [len(protocol.Groups)]reply // by ledger
 
-	// These are built when first needed, and are not part of a snapshot.
+	// These are built by jobs, and are not part of a snapshot.
 	due        *due
-	conclusion func() conclusion
+	conclusion *conclusion
 }
 
 type reply struct {
@@ -58,7 +57,7 @@ func (s *settlement) undecided() *Attempt {
 	return &s.attempts[len(s.attempts)-1]
 }
 
-// advance makes the next attempt, if one can be made.
+// advance calls for the next attempt, if one can be made.
 func (c *Council) advance() {
 	if c.net.Halted {
 		// An abort that goes without the next lock lets go of the cover, on which later rounds rest.
@@ -79,9 +78,11 @@ func (c *Council) advance() {
 			return
 		}
 	}
-	c.propose()
+	c.book() // A job only reads the funds.
+	c.proposing = true
 }
 
+// propose makes the next attempt. It runs in a job, on a draft of the council.
 func (c *Council) propose() {
 	c.heedBars()
 	s, d := c.settling, c.due()
@@ -106,13 +107,11 @@ func (c *Council) propose() {
 		s.replies[ledger] = reply{to: stream.next()}
 	}
 	s.conclusion = nil
-	go c.conclusion()()
 }
 
 // fit chooses what the next attempt takes.
 func (c *Council) fit() {
 	s, book := c.settling, c.due().book
-	c.book()
 	s.wanting = nil
 	funds := c.funds
 	switch s.round {
@@ -233,20 +232,16 @@ func (c *Council) decide(verdict protocol.Verdict, cause Cause) {
 	}
 }
 
-// conclusion works out what a commit of the last attempt would do. It reads nothing that
-// changes, so it is begun while the ledgers lock, and the certificate need not wait for it.
-func (c *Council) conclusion() func() conclusion {
-	s := c.settling
-	if s.conclusion == nil {
-		d, leftOut, carryCycles := c.due(), s.fit.LeftOut, uint64(c.rules.CarryCycles)
-		s.conclusion = sync.OnceValue(func() conclusion { return d.conclude(leftOut, carryCycles) })
-	}
-	return s.conclusion
+// conclude works out what a commit of the last attempt would do. It runs in a job
+// while the ledgers lock, so the certificate need not wait for it.
+func (c *Council) conclude() {
+	end := c.due().conclude(c.settling.fit.LeftOut, uint64(c.rules.CarryCycles))
+	c.settling.conclusion = &end
 }
 
 // commit gives every obligation that was due its outcome, or carries it on.
 func (c *Council) commit() {
-	s, end := c.settling, c.conclusion()()
+	s, end := c.settling, c.settling.conclusion
 	c.settled, c.previous, c.settling = c.settled+1, s.attempts[len(s.attempts)-1].Digest, nil
 	c.unbooked, c.carried, end.summary.Attempts = s.fit.Legs, end.carried, s.attempts
 	for _, r := range end.records {

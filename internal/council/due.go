@@ -61,10 +61,11 @@ func cancellations(shards []intake.Cycle) bar {
 	}
 }
 
+// due opens the book the first time, which is always in a job.
 func (c *Council) due() *due {
 	s := c.settling
 	if s.due == nil {
-		s.due = c.dueFrom(c.intake(c.settled+1), s.edition)
+		s.due = c.dueFrom(c.shares, s.edition)
 	}
 	return s.due
 }

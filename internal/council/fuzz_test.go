@@ -48,7 +48,7 @@ func FuzzRestore(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, snapshot []byte) {
-		c := council.New(w.Net, machine.Memory{}, w.Intake)
+		c := council.New(w.Net, machine.Memory{})
 		if c.Restore(snapshot) == nil {
 			story.Want(t, "the snapshot of what was restored", c.Snapshot(), snapshot)
 		}

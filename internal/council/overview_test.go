@@ -23,7 +23,7 @@ func TestOnlyReservationsThatStandAreListed(t *testing.T) {
 	wantHeld(w.Council, 10, 2, 90)
 	wantHeld(w.Council, 1, 1, 90)
 
-	restored := council.New(w.Net, machine.Memory{}, w.Intake)
+	restored := council.New(w.Net, machine.Memory{})
 	if err := restored.Restore(w.Council.Snapshot()); err != nil {
 		t.Fatal(err)
 	}

@@ -46,6 +46,10 @@ type Follower[M machine.Machine[Out], Out any] struct {
 	// Emit is called after each block, and with no output after a checkpoint is
 	// restored. It may read the machine. Set it before the node runs.
 	Emit func(m M, out Out, restored bool)
+	// Work is for a machine that leaves long jobs to its caller. It does the job that the machine
+	// needs, if there is one, while others may read the machine. It returns a function that hands
+	// the result back, or nil. Set it before the node runs.
+	Work func(ctx context.Context, m M) (resume func() Out, err error)
 
 	since stretch
 	tape  *tape.Tape
@@ -54,6 +58,7 @@ type Follower[M machine.Machine[Out], Out any] struct {
 
 	mu      sync.RWMutex
 	machine M
+	given   uint64 // the last block whose entries the machine has taken, though a job may have yet to finish it
 }
 
 // Follow adds a machine to the node. Its name is its folder, and how peers know it.
@@ -98,7 +103,7 @@ func (s steady) Get(key []byte) ([]byte, bool) {
 	return s.Records.Get(key)
 }
 
-// View reads the machine between two blocks. The next block waits, so be brief.
+// View reads the machine between two blocks, or while one of its jobs runs. The next block waits, so be brief.
 func (f *Follower[M, Out]) View(read func(M)) {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
@@ -213,10 +218,18 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block ordering.Block) erro
 		n.trace("ordered", e.Statement.Slot, "machine", f.name)
 		n.arrived(e.Statement.Slot)
 	}
+	var out Out
+	if err := f.work(ctx, &out); err != nil { // A restored machine may need a job before its first block.
+		return err
+	}
 	f.mu.Lock()
-	out := f.machine.Apply(block.Height, entries)
+	out = f.machine.Apply(block.Height, entries)
+	f.given = block.Height
 	f.learn()
 	f.mu.Unlock()
+	if err := f.work(ctx, &out); err != nil { // This job finishes the block.
+		return err
+	}
 	f.since.blocks, f.since.bytes = f.since.blocks+1, f.since.bytes+size(block.Entries)
 	f.applied.raise(block.Height)
 	f.Emit(f.machine, out, false)
@@ -224,6 +237,22 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block ordering.Block) erro
 		inbox.applied(entries)
 	}
 	f.tape.Record(block.Height, block.Epoch, entries, blobs) // Last, for no cycle waits for it.
+	return f.work(ctx, &out)                                 // This job prepares for the next block, and has no output.
+}
+
+// work does the job that the machine needs, if any, and replaces out with the job's output.
+// It takes the lock only to hand the result back.
+func (f *Follower[M, Out]) work(ctx context.Context, out *Out) error {
+	if f.Work == nil {
+		return nil
+	}
+	resume, err := f.Work(ctx, f.machine)
+	if resume == nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	*out = resume()
 	return nil
 }
 
@@ -277,6 +306,7 @@ func (f *Follower[M, Out]) restore(ctx context.Context, c checkpoint) error {
 		// The lock is kept, for nobody may read a machine that does not match its records.
 		return fmt.Errorf("restoring height %d: %w", c.height, err)
 	}
+	f.given = c.height
 	f.learn()
 	f.mu.Unlock()
 	f.restoring.Unlock()

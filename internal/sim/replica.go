@@ -68,7 +68,9 @@ func newReplica(net *protocol.Network, g protocol.Group, from []checkpoint) *rep
 			return intake.NewShard(net, i, records)
 		}))
 	}
-	r.council = follow(r, from, bulletins, func(records machine.Records) *council.Council { return council.New(net, records, r.collect) })
+	r.council = follow(r, from, bulletins, func(records machine.Records) council.Inline {
+		return council.Inline{Council: council.New(net, records), Shares: r.collect}
+	}).Council
 	return r
 }
 

@@ -54,9 +54,9 @@ func New(t testing.TB, edits ...func(*protocol.Genesis)) *World {
 		}))
 	}
 	var issued []machine.Bulletin
-	w.Council = play(w, tape.Council, &issued, func(r machine.Records) *council.Council {
-		return council.New(w.Net, r, w.Intake)
-	})
+	w.Council = play(w, tape.Council, &issued, func(r machine.Records) *council.Inline {
+		return &council.Inline{Council: council.New(w.Net, r), Shares: w.Intake}
+	}).Council
 	w.roles[protocol.Council] = append(w.roles[protocol.Council], func(uint64, [][]byte) {
 		for _, b := range issued {
 			w.Instructions[b.Statement.Stream] = append(w.Instructions[b.Statement.Stream], b)
