@@ -6,6 +6,7 @@ import (
 
 	"korvane.example/korvane/internal/config"
 	"korvane.example/korvane/internal/group"
+	"korvane.example/korvane/internal/steadyclock"
 	"korvane.example/korvane/protocol"
 )
 
@@ -14,7 +15,9 @@ func TestNoHoldForACutThatIsNotSaid(t *testing.T) {
 	n := &group.Node{Options: group.Options{Config: &config.Node{Network: &protocol.Network{}}}}
 	n.Net().CycleMS = 50
 	c := &clock{node: n, took: []time.Duration{time.Second}}
-	for n.Config.ClockOffset = 0; n.Config.ClockOffset < 100*time.Millisecond; n.Config.ClockOffset += time.Millisecond {
+	start, elapsed := time.Now(), time.Duration(0)
+	n.Clock = steadyclock.New(func() steadyclock.Reading { return steadyclock.Reading{Wall: start.Add(elapsed), Running: elapsed} })
+	for ; elapsed < 100*time.Millisecond; elapsed += time.Millisecond {
 		if c.read(); c.held != 0 {
 			t.Fatalf("the log is held for cut %d, with none closed", c.held)
 		}

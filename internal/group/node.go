@@ -34,6 +34,7 @@ import (
 	"korvane.example/korvane/internal/group/tally"
 	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/internal/monitor"
+	"korvane.example/korvane/internal/steadyclock"
 	"korvane.example/korvane/protocol"
 )
 
@@ -66,6 +67,8 @@ type Options struct {
 	Fatal func(error)
 	// Monitor takes the node's metrics. If it is nil, nobody sees them.
 	Monitor *monitor.Monitor
+	// Clock tells the node the time. If it is nil, Open makes one from the host's clocks.
+	Clock *steadyclock.Clock
 	// CheckpointBlocks, unless zero, replaces the number of blocks between checkpoints,
 	// so that a test can prune a log in seconds. A whole group must have the same.
 	CheckpointBlocks uint64
@@ -137,6 +140,9 @@ func Open(o Options) (*Node, error) {
 	c := o.Config
 	if o.Monitor == nil {
 		o.Monitor = monitor.New()
+	}
+	if o.Clock == nil {
+		o.Clock = steadyclock.New(steadyclock.Source(steadyclock.Host).Shifted(c.ClockOffset))
 	}
 	n := &Node{
 		Options: o, ID: c.ID, Group: c.ID.Group(),
@@ -253,8 +259,8 @@ func (n *Node) Ready() bool {
 	return n.ready.Load() && !n.retired.Load() && (n.tail == nil || n.tail.current())
 }
 
-// Now returns the time by this node's clock.
-func (n *Node) Now() time.Time { return time.Now().Add(n.Config.ClockOffset) }
+// Now returns the time of day by this node's clock, which does not follow a jump of the host's.
+func (n *Node) Now() time.Time { return n.Clock.Now() }
 
 // Progress returns the height of the log, how much of it every machine has
 // applied, and who proposes next.
