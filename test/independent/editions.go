@@ -73,7 +73,7 @@ func (c change) encode() enc {
 }
 
 func (d *dec) change() (c change) {
-	if c.kind = d.byte(); c.kind < admit || c.kind > replaceNode {
+	if c.kind = d.byte(); c.kind < admit || c.kind >= len(changeKinds) {
 		d.bad = true
 		return change{}
 	}
