@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
@@ -24,6 +26,8 @@ const (
 	levelPatience = 2 * time.Second
 	// proofPatience is how long a read waits for five signatures on a certificate.
 	proofPatience = time.Second
+	// One caller's reads can have so many old instructions signed again. Each costs every authority a signature.
+	attestationsPerSecond, attestationsAtOnce = 200, 1024
 )
 
 type service struct {
@@ -32,6 +36,7 @@ type service struct {
 	// Reads may wait for the council, which intake never does, so they have cores of their own.
 	requestCores, readCores *serve.Cores
 	allowances              allowances
+	attestationRates        sync.Map // a *rate.Limiter for each caller
 }
 
 func newService(a *authority) *service {
@@ -332,7 +337,7 @@ func (s *service) GetCycle(ctx context.Context, request *pb.GetCycleRequest) (*p
 			Verdict: pb.Verdict(a.Verdict), Cause: string(a.Cause),
 		}
 		proofs.Go(func() {
-			attempt.Certificate = s.prove(ctx, a.Instruction, protocol.Certificate{Digest: a.Digest, Verdict: a.Verdict})
+			attempt.Certificate = s.prove(ctx, request.Pass.Member, a.Instruction, protocol.Certificate{Digest: a.Digest, Verdict: a.Verdict})
 		})
 		response.Attempts = append(response.Attempts, attempt)
 	}
@@ -341,17 +346,26 @@ func (s *service) GetCycle(ctx context.Context, request *pb.GetCycleRequest) (*p
 }
 
 // prove returns nil while there is no verdict, or five signatures cannot be had.
-func (s *service) prove(ctx context.Context, instruction protocol.Slot, c protocol.Certificate) *pb.Proof {
+func (s *service) prove(ctx context.Context, caller string, instruction protocol.Slot, c protocol.Certificate) *pb.Proof {
 	if c.Verdict == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, proofPatience)
 	defer cancel()
+	if !s.node.Attested(instruction) && s.attestationRate(caller).Wait(ctx) != nil {
+		return nil
+	}
 	proof, err := s.node.Prove(ctx, instruction, c.Append(nil))
 	if err != nil {
 		return nil
 	}
 	return api.FromProof(proof)
+}
+
+// attestationRate limits how often one caller can have all the authorities sign an old instruction again.
+func (s *service) attestationRate(caller string) *rate.Limiter {
+	limiter, _ := s.attestationRates.LoadOrStore(caller, rate.NewLimiter(attestationsPerSecond, attestationsAtOnce))
+	return limiter.(*rate.Limiter)
 }
 
 func (s *service) Reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.ReserveResponse, error) {
@@ -401,6 +415,6 @@ func (s *service) GetReservation(ctx context.Context, request *pb.GetReservation
 	certificate := protocol.Certificate{Digest: s.node.Net().RequestDigest(&r.Request), Verdict: r.Verdict}
 	return &pb.GetReservationResponse{
 		State: pb.GetReservationResponse_State(r.Stage), Request: api.FromRequest(r.Request),
-		Verdict: pb.Verdict(r.Verdict), Certificate: s.prove(ctx, r.Instruction, certificate),
+		Verdict: pb.Verdict(r.Verdict), Certificate: s.prove(ctx, request.Pass.Member, r.Instruction, certificate),
 	}, nil
 }

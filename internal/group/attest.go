@@ -201,6 +201,14 @@ func (n *Node) attested(s protocol.Statement) (protocol.Attestation, bool) {
 	return a, ok && a.Statement == s
 }
 
+// Attested reports whether this node has a quorum's signatures on the list in a slot.
+func (n *Node) Attested(slot protocol.Slot) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	_, ok := n.tally.Attested(protocol.Statement{Slot: slot})
+	return ok
+}
+
 // AwaitQuorum waits until this group has attested a statement. Whenever patience
 // runs out, which it does ever more slowly, it calls remind with the nodes that
 // have yet to be heard, which may include this one.

@@ -37,6 +37,7 @@ type peer struct {
 	repairAt    time.Time
 	nextBlockAt time.Time // When repair may next send it a block.
 	failedAt    time.Time // When it last left a request unanswered.
+	forgedAt    int64     // The last height at which it sent a quorum with a forged vote.
 
 	termAt  time.Time     // When it was last sent a term.
 	term    types.BlockID // The block of the last term that it sent.
@@ -292,7 +293,7 @@ func (d *driver) deliverBallot(from int, votes ballot) bool {
 			key.from = fromAnyQuorum
 		}
 		if !d.given[key] {
-			if !slices.ContainsFunc(votes, d.forged) {
+			if d.isQuorum(from, votes) {
 				d.given[key] = true
 				for _, vote := range votes {
 					d.engine.addVote(vote, key.from == fromMajority)
@@ -308,6 +309,20 @@ func (d *driver) deliverBallot(from int, votes ballot) bool {
 		if d.once(given{from, round, kind, vote.ValidatorIndex}) {
 			d.engine.addVote(vote, false)
 		}
+	}
+	return true
+}
+
+// isQuorum verifies the votes of what a peer calls a quorum. Every honest peer's messages wait meanwhile,
+// so a peer that has forged one gets no other verified at that height. An honest peer never forges any.
+func (d *driver) isQuorum(from int, votes ballot) bool {
+	p, height := &d.known[from], votes[0].Height
+	if p.forgedAt == height {
+		return false
+	}
+	if slices.ContainsFunc(votes, d.forged) {
+		p.forgedAt = height
+		return false
 	}
 	return true
 }
