@@ -54,7 +54,7 @@ func (l *ledgerAudit) play(b *loaded) error {
 		case protocol.Instruction:
 			l.heard = append(l.heard, l.hear(s))
 			if len(receipts) == 0 || receipts[0].Statement.Number != s.Number {
-				continue // It came out of turn.
+				continue // The ledger refused it, and so it should not be on the tape.
 			}
 			l.said = append(l.said, gistOf(receipts[0].Statement))
 			if err := l.follow(e.Items, receipts[0].Items); err != nil {

@@ -82,7 +82,7 @@ func (r *reel) skim(ctx context.Context) {
 
 // A player is a machine under audit, with the books that are kept beside it.
 type player interface {
-	Reads(protocol.Slot) bool
+	machine.Reader
 	// play applies a block, and checks what comes of it.
 	play(b *loaded) error
 }
@@ -90,7 +90,8 @@ type player interface {
 // A loaded block has had its signatures checked.
 type loaded struct {
 	*tape.Block
-	entries []machine.Entry
+	checked machine.Loaded
+	entries []machine.Entry // those of checked
 	err     error
 
 	// A vetter sets these.
@@ -159,7 +160,9 @@ func (r *reel) load(p player, blocks []*loaded) {
 	}
 	net := r.audit.genesis.Primed(attestations)
 	for _, b := range blocks {
-		if b.entries, b.err = b.Load(net, r.name.Group, p.Reads); b.err == nil && len(b.entries) != b.Len() {
+		b.checked, b.err = b.Load(net, r.name.Group, p.Reads)
+		b.entries = b.checked.Entries
+		if b.err == nil && len(b.entries) != b.Len() {
 			b.err = errors.New("an entry lacks a quorum's signatures, or does not belong on this tape")
 		}
 	}
@@ -185,8 +188,14 @@ func (r *reel) playAll(p player, ahead <-chan *stretch) (err error) {
 			if r.frame = b.Frame; b.err != nil {
 				return b.err
 			}
+			if err := machine.Unwanted(p, b.entries); err != nil {
+				return fmt.Errorf("the history holds junk: %w", err)
+			}
 			if err := p.play(b); err != nil {
 				return err
+			}
+			if !b.HoldsOnly(b.checked.Effective()) {
+				return errors.New("the history holds junk: an entry, a row or a blob that had no effect")
 			}
 			for _, e := range b.entries {
 				if len(e.Shares) > 0 {

@@ -15,8 +15,8 @@ type vetter struct{ charter *charter.Charter }
 // foresee notes the edition in which a block begins, and what its cuts close. It takes the blocks in order.
 func (v *vetter) foresee(b *loaded) {
 	b.edition = v.charter.Network()
-	entries, _ := b.Load(b.edition, protocol.Council, charter.Reads) // Any error is met again when all are loaded.
-	for _, e := range entries {
+	checked, _ := b.Load(b.edition, protocol.Council, charter.Reads) // Any error is met again when all are loaded.
+	for _, e := range checked.Entries {
 		if v.charter.Apply(b.Height, e); e.Statement.Kind == protocol.Cut {
 			b.closed = append(b.closed, v.charter.Closed())
 		}

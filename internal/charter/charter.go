@@ -13,6 +13,7 @@ import (
 	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/protocol/edsig"
 )
 
 const (
@@ -80,17 +81,44 @@ func (c *Charter) Dockets() []Docket {
 // Apply takes the next entry that the charter Reads, and returns the amendments that it brings about.
 func (c *Charter) Apply(height uint64, e machine.Entry) []protocol.Amendment {
 	if e.Statement.Kind == protocol.Cut {
-		return c.cut(e.Statement)
+		return c.cut(e)
 	}
 	// Each forgery is costly to check, so the block's later ballots are ignored. They are sent again.
-	if ballot, ok := machine.BallotIn(e); ok && c.spoilt != height+1 {
-		if reason, counted := c.Judge(ballot); reason == protocol.BadSignature {
-			c.spoilt = height + 1
-		} else if reason == protocol.OK && !counted {
-			c.count(ballot)
+	ballot, ok := machine.BallotIn(e)
+	if !ok || c.spoilt == height+1 {
+		e.Ignore()
+		return nil
+	}
+	switch reason, counted := c.Judge(ballot); {
+	case reason == protocol.BadSignature:
+		c.spoilt = height + 1
+		e.Ignore()
+		if !c.everApproved(ballot) {
+			e.Reject(machine.BadBallot)
 		}
+	case reason != protocol.OK || counted:
+		e.Ignore()
+	default:
+		c.count(ballot)
 	}
 	return nil
+}
+
+// everApproved reports whether any key that the ballot's operator has had signed it. An honest proposer may have checked it by a former one.
+func (c *Charter) everApproved(b protocol.Ballot) bool {
+	digest := c.net.MotionDigest(b.Motion)
+	signedBy := func(key protocol.Key) bool {
+		public, err := edsig.ParsePublicKey(key[:])
+		return err == nil && edsig.VerifyAll([]edsig.Claim{{Key: public, Digest: digest, Signature: b.Approval.Signature}})[0]
+	}
+	for _, a := range c.net.Amendments() {
+		for _, change := range a.Motion.Changes {
+			if r, ok := change.(protocol.ReplaceOperator); ok && r.Authority == b.Approval.Signer && signedBy(r.Key) {
+				return true
+			}
+		}
+	}
+	return signedBy(c.net.Original().Operators[b.Approval.Signer])
 }
 
 // Judge says why a ballot would not count if it were ordered now, and whether its operator's approval has been counted.
@@ -147,8 +175,10 @@ func (c *Charter) count(b protocol.Ballot) {
 }
 
 // cut closes every cycle up to the statement's under the old edition, and only then enacts anything.
-func (c *Charter) cut(s protocol.Statement) (amendments []protocol.Amendment) {
+func (c *Charter) cut(e machine.Entry) (amendments []protocol.Amendment) {
+	s := e.Statement
 	if s.Number <= c.closed || s.Root != c.net.CutStatement(s.Number).Root {
+		e.Ignore()
 		return nil
 	}
 	c.closed = s.Number

@@ -98,32 +98,40 @@ func newState(ch *charter.Charter) state {
 // Reads implements machine.Machine. Batches are for the shards.
 func (c *Council) Reads(slot protocol.Slot) bool { return slot.Kind != protocol.BatchStored }
 
+// Wants implements machine.Machine. A receipt counts only in its turn, and only if its instruction was issued.
+func (c *Council) Wants(s protocol.Statement, earlier uint64) bool {
+	if s.Kind != protocol.Receipt {
+		return true
+	}
+	stream := &c.streams[s.Speaker()]
+	return s.Number == stream.received+earlier+1 && s.Number <= stream.issued
+}
+
 // Apply implements machine.Machine. It returns at most one instruction for each ledger.
 // If the block calls for an attempt, it returns none, and they come from [Council.Resume].
 func (c *Council) Apply(height uint64, entries []machine.Entry) (instructions []machine.Bulletin) {
 	if c.needsWork() {
 		panic("the council was given a block before the result of its job")
 	}
-	// Only a liar proposes a bad row, and each is costly to check, so the block's later rows are ignored.
-	honest := true
+	requests := c.requestRows()
 	for _, e := range entries {
 		switch e.Statement.Kind {
 		case protocol.Cut, protocol.Moved:
 			c.govern(height, e)
 		case protocol.Enacted:
-			c.seal(e.Attestation)
+			c.seal(e)
 		case protocol.Horizon:
-			c.horizon = max(c.horizon, protocol.Date(e.Statement.Number))
+			c.horizon = machine.RaiseHorizon(c.horizon, e)
 		case protocol.Eve:
-			c.survey(e.Statement.Number)
+			c.survey(e)
 		case protocol.Receipt:
 			c.receive(e)
 		case protocol.Deadline:
-			c.expire(e.Statement.Root)
+			c.expire(e)
 		case protocol.NewRoster:
 			c.handOver(e)
 		default:
-			honest = honest && c.request(machine.FromMembers(e, protocol.ReadRequest))
+			requests.Apply(e)
 		}
 	}
 	c.advance()
@@ -153,8 +161,10 @@ func instructionSlot(ledger protocol.Group, number uint64) protocol.Slot {
 
 // survey asks both ledgers for a receipt just before a cut-off, so that the first
 // attempt can be fitted to what members have. Nothing waits for the answers.
-func (c *Council) survey(cycle uint64) {
+func (c *Council) survey(e machine.Entry) {
+	cycle := e.Statement.Number
 	if cycle <= max(c.surveyed, c.closed) {
+		e.Ignore()
 		return
 	}
 	c.surveyed = cycle
@@ -172,6 +182,7 @@ func (c *Council) receive(e machine.Entry) {
 	ledger := e.Statement.Speaker()
 	s := &c.streams[ledger]
 	if e.Statement.Number != s.received+1 || e.Statement.Number > s.issued {
+		e.Ignore()
 		return
 	}
 	s.received++

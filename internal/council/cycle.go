@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/internal/netting"
 	"korvane.example/korvane/protocol"
 )
@@ -204,10 +205,12 @@ func (c *Council) retry(cause Cause) {
 }
 
 // expire takes five authorities' word that a proposal's deadline has passed.
-func (c *Council) expire(digest protocol.Hash) {
-	if attempt := c.settling.undecided(); attempt != nil && attempt.Digest == digest {
+func (c *Council) expire(e machine.Entry) {
+	if attempt := c.settling.undecided(); attempt != nil && attempt.Digest == e.Statement.Root {
 		c.startOver(CauseDeadline)
 		c.settling.deadlines = min(c.settling.deadlines+1, maxDoublings)
+	} else {
+		e.Ignore()
 	}
 }
 

@@ -113,9 +113,11 @@ func (c *Council) barsRequest(q *protocol.Request) protocol.Reason {
 
 // seal keeps the authorities' signatures on the next amendment that lacks them. They are ordered,
 // and not gathered when asked for, so that they outlast the keys that made them.
-func (c *Council) seal(a protocol.Attestation) {
-	if want, ok := c.Unsealed(); ok && a.Statement == want {
-		c.seals = append(c.seals, a)
+func (c *Council) seal(e machine.Entry) {
+	if want, ok := c.Unsealed(); ok && e.Statement == want {
+		c.seals = append(c.seals, e.Attestation)
+	} else {
+		e.Ignore()
 	}
 }
 

@@ -1,8 +1,6 @@
 package council
 
 import (
-	"slices"
-
 	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol"
@@ -48,29 +46,30 @@ func (c *Council) answer(q *protocol.Request, reason protocol.Reason) {
 	c.records.Put(keyOf(q).record(keyRequest), wire.AppendBytes(q.Append(nil), reason))
 }
 
-// request takes the requests that are good in themselves, and reports whether all were.
-func (c *Council) request(requests []protocol.Request) bool {
-	good := true
-	used := func(q protocol.Request) bool {
-		_, _, ok := c.lookup(keyOf(&q))
-		return ok
+// requestRows takes the members' requests of one block.
+func (c *Council) requestRows() machine.Rows[protocol.Request] {
+	return machine.Rows[protocol.Request]{
+		Read: protocol.ReadRequest,
+		Answered: func(q *protocol.Request) bool {
+			_, _, used := c.lookup(keyOf(q))
+			return used
+		},
+		// A cut earlier in the block may have changed the edition.
+		Check: func(requests []protocol.Request) []protocol.Reason { return c.net.CheckRequests(requests) },
+		Take:  c.request,
 	}
-	// Several authorities may hand in the same request, and its signature need be checked only once.
-	requests = slices.DeleteFunc(requests, used)
-	for i, reason := range c.net.CheckRequests(requests) {
-		switch q := &requests[i]; {
-		case reason != protocol.OK:
-			good = false
-		case used(*q):
-		case c.barsRequest(q) != protocol.OK:
-			c.answer(q, c.barsRequest(q))
-		case q.Action.Reserves():
-			c.pass(q, c.net.RequestDigest(q), protocol.Reserve{Request: *q})
-		default:
-			c.end(q)
-		}
+}
+
+// request takes a new request that is good in itself.
+func (c *Council) request(q *protocol.Request) {
+	switch {
+	case c.barsRequest(q) != protocol.OK:
+		c.answer(q, c.barsRequest(q))
+	case q.Action.Reserves():
+		c.pass(q, c.net.RequestDigest(q), protocol.Reserve{Request: *q})
+	default:
+		c.end(q)
 	}
-	return good
 }
 
 // end certifies a draw or a release. Whichever is first in the log stands.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -200,20 +201,23 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block ordering.Block) erro
 	if err := n.awaitEpoch(ctx, block.Epoch); err != nil {
 		return err
 	}
-	var blobs []protocol.Hash
-	entries, err := machine.Load(n.Net(), n.Group, block.Epoch, block.Entries, machine.Wants(f.machine), func(hash protocol.Hash) ([]byte, error) {
-		blobs = append(blobs, hash)
+	lookedAhead := false
+	loaded, err := machine.Load(n.Net(), n.Group, block.Epoch, block.Entries, f.machine, func(hash protocol.Hash) ([]byte, error) {
 		if data, err := n.Blobs.Get(hash); err == nil {
 			return data, nil
 		}
-		if err := f.fetchAhead(ctx, block.Height); err != nil {
-			return nil, err
+		if !lookedAhead {
+			lookedAhead = true
+			if err := f.fetchAhead(ctx, block.Height); err != nil {
+				return nil, err
+			}
 		}
 		return n.Blob(ctx, hash)
 	})
 	if err != nil {
 		return err
 	}
+	entries := loaded.Entries
 	for _, e := range entries {
 		n.trace("ordered", e.Statement.Slot, "machine", f.name)
 		n.arrived(e.Statement.Slot)
@@ -234,10 +238,12 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block ordering.Block) erro
 	f.applied.raise(block.Height)
 	f.Emit(f.machine, out, false)
 	for _, inbox := range n.inboxes {
-		inbox.applied(entries)
+		inbox.applied(&loaded)
 	}
-	f.tape.Record(block.Height, block.Epoch, entries, blobs) // Last, for no cycle waits for it.
-	return f.work(ctx, &out)                                 // This job prepares for the next block, and has no output.
+	// No cycle waits for what follows.
+	effective, blobs := loaded.Effective()
+	f.tape.Record(block.Height, block.Epoch, effective, blobs)
+	return f.work(ctx, &out) // This job prepares for the next block, and has no output.
 }
 
 // work does the job that the machine needs, if any, and replaces out with the job's output.
@@ -274,21 +280,21 @@ func (f *Follower[M, Out]) fetchAhead(ctx context.Context, from uint64) error {
 	if last < from+behind {
 		return nil
 	}
-	var hashes []protocol.Hash
+	hashes := map[protocol.Hash]bool{} // A Byzantine proposer may put the same entry in many blocks.
 	for height := from; height <= last; height++ {
 		block, err := n.log.Read(ctx, height)
 		if err != nil {
 			break // The machine meets the same error when it gets there.
 		}
-		_, _ = machine.Load(n.Net(), n.Group, block.Epoch, block.Entries, machine.Wants(f.machine), func(hash protocol.Hash) ([]byte, error) {
-			hashes = append(hashes, hash)
+		_, _ = machine.Load(n.Net(), n.Group, block.Epoch, block.Entries, f.machine, func(hash protocol.Hash) ([]byte, error) {
+			hashes[hash] = true
 			return nil, nil
 		})
 		if slices.ContainsFunc(block.Entries, machine.IsCut) {
 			break // What follows may have lapsed by then, and be nowhere.
 		}
 	}
-	return n.gather(ctx, hashes, perCall)
+	return n.gather(ctx, slices.Collect(maps.Keys(hashes)), perCall)
 }
 
 // restore brings the records and the machine to a checkpoint that is on this disk.

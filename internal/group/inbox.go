@@ -115,14 +115,21 @@ func (in *Inbox) heard(number uint64) bool {
 // applied is told the entries of each block, after Taken. The machine ignores one
 // that comes before its turn, and so all that follow it. Unless they are offered
 // again at once, a busy stream never gets back in step.
-func (in *Inbox) applied(entries []machine.Entry) {
+func (in *Inbox) applied(block *machine.Loaded) {
 	var highest uint64
-	for _, e := range entries {
-		if streamOf(e.Statement.Slot) == in.stream {
-			highest = max(highest, e.Statement.Number)
+	in.mu.Lock()
+	note := func(slot protocol.Slot) {
+		// The slot of an unwanted entry may be forged, and nothing past the window has been offered.
+		if streamOf(slot) == in.stream && slot.Number <= in.taken+window {
+			highest = max(highest, slot.Number)
 		}
 	}
-	in.mu.Lock()
+	for _, e := range block.Entries {
+		note(e.Statement.Slot)
+	}
+	for _, slot := range block.Unwanted {
+		note(slot)
+	}
 	early := highest > in.taken
 	if early {
 		in.early, in.offered = max(in.early, highest), in.taken
@@ -295,7 +302,7 @@ func (in *Inbox) fetchItems(ctx context.Context, s protocol.Statement) error {
 		return err
 	}
 	n.trace("stored", s.Slot, "bytes", outlines.Size())
-	stored := machine.StoredStatement(n.Group, hashes[0])
+	stored := machine.StoredStatement(n.Group, s.Slot, hashes[0])
 	in.keep(s, &content{stored: stored})
 	n.SayToAll(stored)
 	return nil

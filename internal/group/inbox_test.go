@@ -25,6 +25,10 @@ type counter struct {
 
 func (c *counter) Reads(protocol.Slot) bool { return true }
 
+func (c *counter) Wants(s protocol.Statement, earlier uint64) bool {
+	return s.Number == c.taken+earlier+1
+}
+
 func (c *counter) Busy() bool { return false }
 
 func (c *counter) Apply(_ uint64, entries []machine.Entry) uint64 {

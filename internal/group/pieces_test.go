@@ -64,7 +64,8 @@ func TestAReceiptLongerThanAnyMessageArrivesDespiteLiars(t *testing.T) {
 		t.Fatal(err)
 	}
 	entry := machine.Entry{Attestation: c.Attest(b.Statement), Stored: new(c.Attest(in.contents[b.Statement].stored))}
-	entries, err := machine.Load(c.Net, protocol.Council, 0, [][]byte{entry.Encode()}, func(protocol.Slot) bool { return true }, n.Blobs.Get)
+	loaded, err := machine.Load(c.Net, protocol.Council, 0, [][]byte{entry.Encode()}, machine.Streams(func(protocol.Slot) bool { return true }), n.Blobs.Get)
+	entries := loaded.Entries
 	if err != nil || len(entries) != 1 || !slices.EqualFunc(entries[0].Items, items, bytes.Equal) {
 		t.Fatalf("the machine is given %d entries, and %v", len(entries), err)
 	}

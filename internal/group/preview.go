@@ -23,7 +23,8 @@ func (n *Node) Preview(ctx context.Context, height uint64, reads func(protocol.S
 	if err := n.awaitEpoch(ctx, block.Epoch); err != nil {
 		return nil, err
 	}
-	return machine.Load(n.Net(), n.Group, block.Epoch, block.Entries, reads, func(protocol.Hash) ([]byte, error) {
+	loaded, err := machine.Load(n.Net(), n.Group, block.Epoch, block.Entries, machine.Streams(reads), func(protocol.Hash) ([]byte, error) {
 		return nil, errors.New("a preview fetches no blobs")
 	})
+	return loaded.Entries, err
 }

@@ -110,9 +110,12 @@ func (s *Shard) Reads(slot protocol.Slot) bool {
 	return charter.Reads(slot) || slot.Kind == protocol.Horizon || slot.Kind == protocol.BatchStored && int(slot.Stream) == s.index
 }
 
-// Lapsed implements machine.Lapsing.
-func (s *Shard) Lapsed(slot protocol.Slot) bool {
-	return slot.Kind == protocol.BatchStored && Lapsed(s.net, slot.Number, s.closed)
+// Wants implements machine.Machine. A batch is answered once, and the blob of one that has lapsed may be gone.
+func (s *Shard) Wants(statement protocol.Statement, _ uint64) bool {
+	if statement.Kind != protocol.BatchStored {
+		return true
+	}
+	return !Lapsed(s.net, statement.Number, s.closed) && !s.Answered(statement.Root)
 }
 
 // Open returns the cycle for which obligations are now saved.
@@ -122,7 +125,7 @@ func (s *Shard) Open() uint64 { return s.closed + 1 }
 func (s *Shard) Apply(height uint64, entries []machine.Entry) (answered []Answered) {
 	for _, e := range entries {
 		if e.Statement.Kind == protocol.Horizon {
-			s.horizon = max(s.horizon, protocol.Date(e.Statement.Number))
+			s.horizon = machine.RaiseHorizon(s.horizon, e)
 			continue
 		}
 		if charter.Reads(e.Statement.Slot) {
@@ -136,6 +139,8 @@ func (s *Shard) Apply(height uint64, entries []machine.Entry) (answered []Answer
 			s.records.Put(batchKey(hash), nil)
 			s.records.Keep(hash)
 			answered = append(answered, s.answer(hash, e.Items[0]))
+		} else {
+			e.Ignore()
 		}
 	}
 	return answered

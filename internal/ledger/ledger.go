@@ -66,6 +66,11 @@ func New(net *protocol.Network, group protocol.Group, records machine.Records) *
 // Reads implements machine.Machine. A handover is for the log, which counts the epochs.
 func (l *Ledger) Reads(slot protocol.Slot) bool { return slot.Kind != protocol.NewRoster }
 
+// Wants implements machine.Machine. An instruction counts only in its turn.
+func (l *Ledger) Wants(s protocol.Statement, earlier uint64) bool {
+	return s.Kind != protocol.Instruction || s.Number == l.taken+earlier+1
+}
+
 // Taken returns the number of the last instruction carried out.
 func (l *Ledger) Taken() uint64 { return l.taken }
 
@@ -81,14 +86,15 @@ func (l *Ledger) Pending() protocol.Hash {
 func (l *Ledger) Apply(height uint64, entries []machine.Entry) (receipts []machine.Bulletin) {
 	l.File()
 	l.begin(height)
-	// Only a liar proposes a bad row, and each is costly to check, so the block's later rows are ignored.
-	honest := true
+	orders := l.orderRows()
 	for _, e := range entries {
 		if e.Statement.Kind != protocol.Instruction {
-			honest = honest && l.place(machine.FromMembers(e, protocol.ReadOrder))
+			orders.Apply(e)
 		} else if steps, ok := l.read(e); ok {
 			machine.Take(l.records, e.Attestation)
 			receipts = append(receipts, l.carryOut(steps))
+		} else {
+			e.Ignore()
 		}
 	}
 	l.past.end()

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"math"
-	"slices"
 
 	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/internal/wire"
@@ -31,24 +30,25 @@ func (l *Ledger) Answer(o *protocol.Order) (Answer, bool) {
 	})
 }
 
-// place answers the orders that are good in themselves, and reports whether all were.
-func (l *Ledger) place(orders []protocol.Order) bool {
-	good := true
-	answered := func(o protocol.Order) bool {
-		_, ok := l.records.Get(orderKey(&o))
-		return ok
+// orderRows takes the members' orders of one block.
+func (l *Ledger) orderRows() machine.Rows[protocol.Order] {
+	return machine.Rows[protocol.Order]{
+		Read: protocol.ReadOrder,
+		Answered: func(o *protocol.Order) bool {
+			_, used := l.records.Get(orderKey(o))
+			return used
+		},
+		// An instruction earlier in the block may have changed the edition.
+		Check: func(orders []protocol.Order) []protocol.Reason { return l.net.CheckOrders(l.group, orders) },
+		Take:  l.place,
 	}
-	// Several replicas may hand in the same order, and its signature need be checked only once.
-	orders = slices.DeleteFunc(orders, answered)
-	for i, reason := range l.net.CheckOrders(l.group, orders) {
-		if o := &orders[i]; reason != protocol.OK {
-			good = false
-		} else if !answered(*o) {
-			digest := l.net.OrderDigest(o)
-			l.records.Put(orderKey(o), wire.AppendUint(wire.AppendBytes(digest[:], l.execute(o)), l.version))
-		}
-	}
-	return good
+}
+
+// place answers a new order that is good in itself.
+func (l *Ledger) place(o *protocol.Order) {
+	digest := l.net.OrderDigest(o)
+	reason := l.execute(o)
+	l.records.Put(orderKey(o), wire.AppendUint(wire.AppendBytes(digest[:], reason), l.version))
 }
 
 // execute makes all the postings of an order or none.

@@ -1,7 +1,6 @@
 package machine
 
 import (
-	"crypto/sha256"
 	"slices"
 
 	"korvane.example/korvane/internal/wire"
@@ -19,6 +18,8 @@ type Entry struct {
 	// Stored stands in for items that are too long for the log. It says that a
 	// quorum of this group has their [Outlines] as one blob, and each piece as another.
 	Stored *protocol.Attestation
+
+	effect *effect // set by Load
 }
 
 const (
@@ -90,12 +91,16 @@ func Lists(s protocol.Statement, items [][]byte) bool {
 	return len(items) == int(s.Count) && OutlinesOf(items).ListedBy(s)
 }
 
-// belongs reports whether statements for the slot have a place in the group's log.
-func belongs(g protocol.Group, slot protocol.Slot) bool {
+// belongs reports whether entries with the slot have a place in the group's log.
+func belongs(net *protocol.Network, g protocol.Group, slot protocol.Slot) bool {
 	switch slot.Kind {
+	case 0, protocol.NewRoster:
+		return true
 	case protocol.Instruction:
 		return slot.Stream == uint16(g)
-	case protocol.Receipt, protocol.BatchStored, protocol.Cut, protocol.Deadline, protocol.Eve, protocol.Horizon, protocol.Enacted:
+	case protocol.BatchStored:
+		return g == protocol.Council && int(slot.Stream) < net.Shards
+	case protocol.Receipt, protocol.Moved, protocol.Cut, protocol.Deadline, protocol.Eve, protocol.Horizon, protocol.Enacted:
 		return g == protocol.Council
 	}
 	return false
@@ -140,19 +145,21 @@ func (e *Entry) genuine(net *protocol.Network, g protocol.Group, epoch uint32) b
 	case s.Kind == protocol.Moved:
 		_, ok := BallotIn(*e)
 		return ok && g == protocol.Council
-	case !belongs(g, s.Slot) || net.Verify(e.Attestation) != nil:
+	case !belongs(net, g, s.Slot) || net.Verify(e.Attestation) != nil:
 		return false
 	case e.Stored != nil:
-		return s.Kind.Lists() && e.Stored.Statement == StoredStatement(g, e.Stored.Statement.Root) && net.Verify(*e.Stored) == nil
+		return s.Kind.Lists() && e.Stored.Statement == StoredStatement(g, s.Slot, e.Stored.Statement.Root) && net.Verify(*e.Stored) == nil
 	case s.Kind.Lists():
 		return Lists(s, e.Items)
 	}
 	return len(e.Items) == 0
 }
 
-// StoredStatement says that a node of the group has the items of a long entry.
-func StoredStatement(g protocol.Group, blob protocol.Hash) protocol.Statement {
-	return protocol.Statement{Slot: protocol.Slot{Kind: protocol.EntryStored, Stream: uint16(g)}, Root: blob}
+// StoredStatement says that a node of the group has the items of the long entry for a slot. It repeats
+// the slot's number and stream, so that a proposer cannot have an old blob read again for a new entry.
+func StoredStatement(g protocol.Group, entry protocol.Slot, blob protocol.Hash) protocol.Statement {
+	slot := protocol.Slot{Kind: protocol.EntryStored, Stream: uint16(g), Number: entry.Number}
+	return protocol.Statement{Slot: slot, Count: uint32(entry.Stream), Root: blob}
 }
 
 // Admit decides whether an entry is worth ordering. Entries that differ only in
@@ -160,72 +167,30 @@ func StoredStatement(g protocol.Group, blob protocol.Hash) protocol.Statement {
 // latest roster that is known, which the log is about to reach if it has not.
 func Admit(net *protocol.Network, g protocol.Group, data []byte) (key protocol.Hash, urgent, ok bool) {
 	e, err := ParseEntry(data)
-	switch {
-	case err != nil:
+	if err != nil {
 		return key, false, false
-	case e.Statement.Kind == 0:
-		return sha256.Sum256(data), false, e.genuine(net, g, net.Epoch())
 	}
-	meaning := e.Statement.Append(nil)
-	if e.Stored != nil {
-		meaning = e.Stored.Statement.Append(meaning)
-	}
-	urgent = e.Statement.Kind != protocol.BatchStored && e.Statement.Kind != protocol.Moved
-	return sha256.Sum256(meaning), urgent, e.genuine(net, g, net.Epoch())
+	kind := e.Statement.Kind
+	urgent = kind != 0 && kind != protocol.BatchStored && kind != protocol.Moved
+	return e.key(data), urgent, e.genuine(net, g, net.Epoch())
 }
 
-// Load returns those entries of a block that are genuine and that a machine
-// reads, each with its items in place. It asks fetch only for blobs that a
-// quorum has said it holds, so a liar cannot make it wait for one that is not there.
-//
-// Only a liar proposes a forgery, and each is costly to check, so the first ends the
-// block for its stream. All machines that read a stream therefore still see the same.
-//
-// The epoch is the number of handovers that the log has ordered before this block, and
-// the network must know its roster. The next counts only as the first entry of a block.
-func Load(net *protocol.Network, g protocol.Group, epoch uint32, block [][]byte, reads func(protocol.Slot) bool,
-	fetch func(protocol.Hash) ([]byte, error)) ([]Entry, error) {
-	var entries []Entry
-	var forged []protocol.Slot
-	if epoch > net.Epoch() {
-		return nil, protocol.ErrUnknownEpoch
+// SignedIn reports whether the signers of an admitted entry hold their seats in an epoch.
+// [Admit] may have gone by another, and a proposer answers for every signature in its block.
+func SignedIn(net *protocol.Network, epoch uint32, data []byte) bool {
+	if len(data) == 0 || data[0] == fromMembers {
+		return true
 	}
-	for i, data := range block {
-		e, err := ParseEntry(data)
-		stream := protocol.Slot{Kind: e.Statement.Kind, Stream: e.Statement.Stream}
-		if err != nil || !reads(e.Statement.Slot) || slices.Contains(forged, stream) {
-			continue
-		}
-		if e.Statement.Kind == protocol.NewRoster && (i > 0 || e.Statement.Number != uint64(epoch)+1) {
-			continue
-		}
-		if !e.genuine(net, g, epoch) {
-			forged = append(forged, stream)
-			continue
-		}
-		switch {
-		case e.Statement.Kind == protocol.BatchStored:
-			batch, err := fetch(e.Statement.Root)
-			if err != nil {
-				return nil, err
-			}
-			e.Items = [][]byte{batch}
-		case e.Stored != nil:
-			blob, err := fetch(e.Stored.Statement.Root)
-			if err != nil {
-				return nil, err
-			}
-			outlines, _ := wire.Parse(blob, ReadOutlines)
-			if !outlines.ListedBy(e.Statement) {
-				continue
-			}
-			if e.Items, err = outlines.Items(fetch); err != nil {
-				return nil, err
-			}
-		}
-		entries = append(entries, e)
+	r := wire.NewReader(data[1:])
+	a := protocol.ReadAttestation(r)
+	if a.Statement.Kind == protocol.Moved || a.Statement.Kind == protocol.NewRoster {
+		return true
 	}
-	return entries, nil
+	holds := func(a protocol.Attestation) bool {
+		a.Epoch = epoch
+		return net.Verify(a) == nil
+	}
+	return holds(a) && (data[0] != attestedAndStored || holds(protocol.ReadAttestation(r)))
 }
 
 // Signed reports whether every row of a members' entry is good in itself. An honest

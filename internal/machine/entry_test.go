@@ -13,7 +13,13 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-func all(protocol.Slot) bool { return true }
+var all = machine.Streams(func(protocol.Slot) bool { return true })
+
+// load returns the entries of a block for a state machine that wants them all.
+func load(net *protocol.Network, g protocol.Group, epoch uint32, block [][]byte, fetch func(protocol.Hash) ([]byte, error)) ([]machine.Entry, error) {
+	loaded, err := machine.Load(net, g, epoch, block, all, fetch)
+	return loaded.Entries, err
+}
 
 var (
 	abort       = protocol.Certificate{Verdict: protocol.Abort}
@@ -23,7 +29,7 @@ var (
 
 // long returns the instruction as an entry whose items are stored as this blob.
 func long(c *cast.Cast, blob []byte, holders protocol.Group, signers ...int) []byte {
-	stored := c.Attest(machine.StoredStatement(holders, sha256.Sum256(blob)), signers...)
+	stored := c.Attest(machine.StoredStatement(holders, instruction.Statement.Slot, sha256.Sum256(blob)), signers...)
 	return machine.Entry{Attestation: c.Attest(instruction.Statement), Stored: &stored}.Encode()
 }
 
@@ -57,7 +63,7 @@ func TestOnlyGenuineEntriesReachAMachine(t *testing.T) {
 	} {
 		for _, g := range protocol.Groups {
 			want := g == entry.in
-			entries, err := machine.Load(c.Net, g, 0, [][]byte{entry.data}, all, func(protocol.Hash) ([]byte, error) {
+			entries, err := load(c.Net, g, 0, [][]byte{entry.data}, func(protocol.Hash) ([]byte, error) {
 				if !want {
 					t.Errorf("%s makes %s wait for a blob", name, g)
 				}
@@ -74,14 +80,14 @@ func TestABlobMustHoldTheListedItems(t *testing.T) {
 	c := cast.New()
 	blob := wire.AppendChunks(nil, receipt.Items)
 	block := [][]byte{long(c, blob, protocol.TitleNet)}
-	entries, err := machine.Load(c.Net, protocol.TitleNet, 0, block, all, func(protocol.Hash) ([]byte, error) { return blob, nil })
+	entries, err := load(c.Net, protocol.TitleNet, 0, block, func(protocol.Hash) ([]byte, error) { return blob, nil })
 	if len(entries) != 0 || err != nil {
 		t.Errorf("got %d entries and error %v", len(entries), err)
 	}
 
 	// To skip an entry whose blob is out of reach would part this replica from the rest.
 	lost := errors.New("lost")
-	_, err = machine.Load(c.Net, protocol.TitleNet, 0, block, all, func(protocol.Hash) ([]byte, error) { return nil, lost })
+	_, err = load(c.Net, protocol.TitleNet, 0, block, func(protocol.Hash) ([]byte, error) { return nil, lost })
 	story.Want(t, "error", err, lost)
 }
 
@@ -108,7 +114,7 @@ func FuzzParseEntry(f *testing.F) {
 			story.Want(t, "the encoding", e.Encode(), data)
 		}
 		for _, g := range protocol.Groups {
-			entries, _ := machine.Load(c.Net, g, 0, [][]byte{data}, all, func(protocol.Hash) ([]byte, error) { return data, nil })
+			entries, _ := load(c.Net, g, 0, [][]byte{data}, func(protocol.Hash) ([]byte, error) { return data, nil })
 			if _, _, admitted := machine.Admit(c.Net, g, data); len(entries) > 0 && !admitted {
 				t.Fatal("Load takes what Admit refuses")
 			}

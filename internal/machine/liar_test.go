@@ -12,7 +12,7 @@ func TestAForgeryEndsTheBlockForItsStreamAlone(t *testing.T) {
 	c := cast.New()
 	receipt := cast.Receipt(protocol.TitleNet, 1, protocol.Report{})
 	block := [][]byte{c.Entry(cast.Cut(1)), c.Entry(cast.Cut(2), 0, 1), c.Entry(cast.Cut(3)), c.Entry(receipt)}
-	entries, err := machine.Load(c.Net, protocol.Council, 0, block, func(protocol.Slot) bool { return true }, nil)
+	entries, err := load(c.Net, protocol.Council, 0, block, nil)
 	if err != nil || len(entries) != 2 || entries[0].Statement != cast.Cut(1).Statement || entries[1].Statement != receipt.Statement {
 		t.Errorf("got %+v and %v", entries, err)
 	}

@@ -18,10 +18,9 @@ import (
 
 // A Machine turns blocks into output of type Out.
 type Machine[Out any] interface {
-	// Reads reports whether entries with such a statement concern the machine.
-	// Members' entries have the zero Slot. It may be called at any time.
-	Reads(protocol.Slot) bool
-	// Apply takes the entries of the next block that it Reads and that Load accepted.
+	Reader
+	// Apply takes the entries of the next block that Load returned. It must call [Entry.Ignore]
+	// on each that changes nothing, and a block of such entries must be as good as an empty one.
 	Apply(height uint64, entries []Entry) Out
 	// Busy asks that a checkpoint be put off, because time matters just now.
 	Busy() bool
@@ -41,19 +40,13 @@ type Dated interface {
 	Days() (today, horizon protocol.Date)
 }
 
-// A Lapsing machine stops taking some entries as cuts go by. Their blobs may be gone, and are not fetched.
-type Lapsing interface {
-	// Lapsed reports whether the next block is too late for an entry. Only a cut changes that.
-	Lapsed(protocol.Slot) bool
-}
-
-// Wants returns what [Load] is to let through for a machine's next block. It must not run beside Apply.
-func Wants[Out any](m Machine[Out]) func(protocol.Slot) bool {
-	lapsing, ok := m.(Lapsing)
-	if !ok {
-		return m.Reads
+// RaiseHorizon returns the oldest trade date that is remembered, after an entry that orders a horizon.
+func RaiseHorizon(horizon protocol.Date, e Entry) protocol.Date {
+	ordered := protocol.Date(e.Statement.Number)
+	if ordered <= horizon {
+		e.Ignore()
 	}
-	return func(slot protocol.Slot) bool { return m.Reads(slot) && !lapsing.Lapsed(slot) }
+	return max(horizon, ordered)
 }
 
 // Records is a machine's history. It is too large for memory, and never changes

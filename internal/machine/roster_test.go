@@ -26,7 +26,7 @@ func TestALogCountsOnlyTheKeysOfItsEpoch(t *testing.T) {
 		"with neither":              {cut(0, 9, 1, 2, 3, 4, 5), [2]bool{true, true}},
 	} {
 		for epoch, want := range entry.good {
-			entries, err := machine.Load(c.Net, protocol.Council, uint32(epoch), [][]byte{entry.data}, all, nil)
+			entries, err := load(c.Net, protocol.Council, uint32(epoch), [][]byte{entry.data}, nil)
 			if err != nil || (len(entries) == 1) != want || want && c.Net.Verify(entries[0].Attestation) != nil {
 				t.Errorf("%s, in epoch %d: loaded %+v, error %v", name, epoch, entries, err)
 			}
@@ -35,7 +35,7 @@ func TestALogCountsOnlyTheKeysOfItsEpoch(t *testing.T) {
 			t.Errorf("%s: admitted %v", name, admitted)
 		}
 	}
-	if _, err := machine.Load(c.Net, protocol.Council, 2, nil, all, nil); err != protocol.ErrUnknownEpoch {
+	if _, err := load(c.Net, protocol.Council, 2, nil, nil); err != protocol.ErrUnknownEpoch {
 		t.Errorf("a block of an unknown epoch gave %v", err)
 	}
 }
@@ -53,7 +53,7 @@ func TestAHandoverCountsOnceAndOnlyFirstInItsBlock(t *testing.T) {
 		"too early":   {0, [][]byte{second}, 0},
 		"again":       {1, [][]byte{first}, 0},
 	} {
-		if entries, err := machine.Load(c.Net, protocol.Council, b.epoch, b.entries, all, nil); err != nil || len(entries) != b.want {
+		if entries, err := load(c.Net, protocol.Council, b.epoch, b.entries, nil); err != nil || len(entries) != b.want {
 			t.Errorf("%s: loaded %d, error %v", name, len(entries), err)
 		}
 	}

@@ -152,5 +152,5 @@ func (n *node) storeAsBlob(e machine.Entry) machine.Entry {
 	for _, peer := range voters[:n.id.Group().Quorum()] {
 		peer.held[hash], signers = blob, append(signers, peer.id.Index())
 	}
-	return machine.Entry{Attestation: e.Attestation, Stored: new(n.Attest(machine.StoredStatement(n.id.Group(), hash), signers...))}
+	return machine.Entry{Attestation: e.Attestation, Stored: new(n.Attest(machine.StoredStatement(n.id.Group(), e.Statement.Slot, hash), signers...))}
 }

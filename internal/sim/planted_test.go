@@ -39,6 +39,7 @@ var planted = []bug{
 	}},
 	{"instructions out of order", cycleOrder, []edit{
 		{"../ledger/ledger.go", "e.Statement.Number != l.taken+1", "e.Statement.Number <= l.taken"},
+		{"../ledger/ledger.go", "s.Number == l.taken+earlier+1", "s.Number > l.taken"},
 	}},
 	{"forgetting identities", exactlyOnce, []edit{
 		{"../intake/shard.go", "machine.Lookup(s.records, key, readEntry); ok {", "machine.Lookup(s.records, key, readEntry); ok && first.cycle > s.closed {"},

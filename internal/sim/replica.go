@@ -25,7 +25,7 @@ type replica struct {
 type follower struct {
 	records
 	height   uint64
-	reads    func(protocol.Slot) bool
+	reader   machine.Reader
 	apply    func(height uint64, entries []machine.Entry) output
 	snapshot func() []byte
 }
@@ -87,7 +87,8 @@ func follow[M machine.Machine[Out], Out any](r *replica, from []checkpoint, conv
 			panic(err)
 		}
 	}
-	f.reads, f.snapshot = machine.Wants(m), m.Snapshot
+	f.reader = m
+	f.snapshot = m.Snapshot
 	f.apply = func(height uint64, entries []machine.Entry) output { return convert(m.Apply(height, entries)) }
 	r.followers = append(r.followers, f)
 	return m
@@ -118,13 +119,17 @@ func (r *replica) taken(stream protocol.Slot) uint64 {
 // step applies the next block, unless a blob is missing. It also returns all by
 // which two replicas could differ: state, history and output.
 func (f *follower) step(l *log, fetch func(protocol.Hash) ([]byte, error)) (out output, state []byte, ok bool) {
-	entries, err := machine.Load(l.Net, l.group, l.epochs[f.height], l.blocks[f.height], f.reads, fetch)
+	loaded, err := machine.Load(l.Net, l.group, l.epochs[f.height], l.blocks[f.height], f.reader, fetch)
 	if err != nil {
 		return out, nil, false
 	}
 	f.height++
-	out = f.apply(f.height, entries)
+	out = f.apply(f.height, loaded.Entries)
 	state = wire.AppendUint(f.snapshot(), f.sum)
+	effective, _ := loaded.Effective()
+	for _, e := range effective {
+		state = wire.AppendUint(e.Statement.Append(state), len(e.Items))
+	}
 	for _, b := range out.bulletins {
 		state = b.Statement.Append(state)
 	}

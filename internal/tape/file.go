@@ -131,13 +131,20 @@ func (b *Block) Attestations() (list []protocol.Attestation) {
 	return list
 }
 
-// Load checks the entries as a follower does.
-func (b *Block) Load(net *protocol.Network, g protocol.Group, reads func(protocol.Slot) bool) ([]machine.Entry, error) {
+// Load checks the entries of some streams as a follower does.
+func (b *Block) Load(net *protocol.Network, g protocol.Group, reads machine.Streams) (machine.Loaded, error) {
 	return machine.Load(net, g, b.epoch, b.entries, reads, func(hash protocol.Hash) ([]byte, error) {
 		if i := slices.Index(b.hashes, hash); i >= 0 {
 			return b.blobs[i], nil
 		}
 		return nil, fmt.Errorf("blob %x is missing", hash)
+	})
+}
+
+// HoldsOnly reports whether the frame is exactly what [Tape.Record] makes of these entries and blobs.
+func (b *Block) HoldsOnly(entries []machine.Entry, blobs []protocol.Hash) bool {
+	return len(entries) > 0 && slices.Equal(b.hashes, blobs) && slices.EqualFunc(b.entries, entries, func(data []byte, e machine.Entry) bool {
+		return bytes.Equal(data, encode(e))
 	})
 }
 

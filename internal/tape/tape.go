@@ -1,6 +1,6 @@
 // Package tape keeps what a machine was given, so that anyone can give it the
 // same again. A log is pruned, and holds whatever a lying proposer put in it. A
-// tape is kept for good, and holds only the entries that its machine took.
+// tape is kept for good, and holds only the entries, and the rows of members' entries, that had an effect.
 //
 // Each frame is one block's entries, and is chained to those before it by hash.
 // Every honest replica has the same tape, so a quorum can sign any [Head], and
@@ -83,17 +83,14 @@ func (t *Tape) Head() Head { return *t.head.Load() }
 // Restore moves the end to where it was at a checkpoint. The records must be as of the same block.
 func (t *Tape) Restore(h Head) { t.head.Store(&h) }
 
-// Record adds what [machine.Load] returned for a block, and the blobs that it fetched.
+// Record adds what [machine.Loaded.Effective] returned for a block.
 func (t *Tape) Record(height uint64, epoch uint32, entries []machine.Entry, blobs []protocol.Hash) {
 	if len(entries) == 0 {
 		return
 	}
 	f := frame{height: height, epoch: epoch, blobs: blobs}
 	for _, e := range entries {
-		if e.Statement.Kind == protocol.BatchStored {
-			e.Items = nil // The batch is among the blobs.
-		}
-		f.entries = append(f.entries, e.Encode())
+		f.entries = append(f.entries, encode(e))
 	}
 	for _, blob := range blobs {
 		t.records.Keep(blob)
@@ -102,6 +99,13 @@ func (t *Tape) Record(height uint64, epoch uint32, entries []machine.Entry, blob
 	head := t.Head().next(data)
 	t.records.Put(frameKey(head.Frames), append(data, head.Chain[:]...))
 	t.Restore(head)
+}
+
+func encode(e machine.Entry) []byte {
+	if e.Statement.Kind == protocol.BatchStored {
+		e.Items = nil // The batch is among the blobs.
+	}
+	return e.Encode()
 }
 
 // HeadAt returns the head as it was after so many frames, if the tape has come that far.

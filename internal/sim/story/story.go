@@ -2,7 +2,8 @@
 // tell what happens one block at a time. Nothing moves unless the test says so.
 //
 // Every machine has an understudy that is rebuilt from its snapshot before each
-// block and must then say the same. So each story also tests a restart at each step.
+// block, is given only the entries that had an effect, and must then say the same. So each
+// story also tests a restart at each step, and that the audit log is enough to replay it.
 package story
 
 import (
@@ -36,6 +37,8 @@ type World struct {
 	Records map[any]machine.Records
 	// Tapes holds what each machine has been given.
 	Tapes map[tape.Name]*tape.Tape
+	// Junk holds what each machine has found wrong with a block.
+	Junk []machine.Junk
 
 	t       testing.TB
 	roles   [len(protocol.Groups)][]func(height uint64, block [][]byte)
@@ -81,15 +84,15 @@ func play[M machine.Machine[[]Out], Out any](w *World, name tape.Name, said *[]O
 		if err := understudy.Restore(lead.Snapshot()); err != nil {
 			w.t.Fatalf("%T cannot restore its own snapshot: %v", lead, err)
 		}
-		var blobs []protocol.Hash
-		entries, _ := machine.Load(w.Net, g, w.epochs[g], block, machine.Wants(lead), func(h protocol.Hash) ([]byte, error) {
-			blobs = append(blobs, h)
-			return w.Blob(h)
-		})
-		w.Tapes[name].Record(height, w.epochs[g], entries, blobs)
-		out := lead.Apply(height, entries)
-		if !reflect.DeepEqual(out, understudy.Apply(height, entries)) || !bytes.Equal(lead.Snapshot(), understudy.Snapshot()) {
-			w.t.Fatalf("%T goes another way if it restarts before block %d", lead, height)
+		loaded, _ := machine.Load(w.Net, g, w.epochs[g], block, lead, w.Blob)
+		out := lead.Apply(height, loaded.Entries)
+		effective, blobs := loaded.Effective()
+		w.Tapes[name].Record(height, w.epochs[g], effective, blobs)
+		if junk := loaded.Junk(); junk != "" {
+			w.Junk = append(w.Junk, junk)
+		}
+		if !reflect.DeepEqual(out, understudy.Apply(height, effective)) || !bytes.Equal(lead.Snapshot(), understudy.Snapshot()) {
+			w.t.Fatalf("%T goes another way if it restarts before block %d, and is given only the entries that had an effect", lead, height)
 		}
 		*said = append(*said, out...)
 	})
