@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -54,9 +53,7 @@ func (h *Handle) Cancel(ctx context.Context, cancellations ...protocol.Obligatio
 			results[row].decide(statuses[i])
 		}
 		open = slices.DeleteFunc(open, func(row int) bool { return results[row].Decided || results[row].Status.State == Forgotten })
-		if e, ok := errors.AsType[*UnansweredError](err); ok {
-			e.MaybeSaved = true
-		}
+		err = AfterSending(protocol.Council, err)
 	}
 	return results, err
 }

@@ -26,7 +26,8 @@
 // A method keeps trying other nodes until it has such an answer or its context
 // ends, so give it a deadline. A refused row is a result with a
 // [protocol.Reason], and not an error. The errors are [RefusedError], for a
-// whole call, and [UnansweredError]. Every call is safe to repeat.
+// whole call that changed nothing, and [UnansweredError], which says whether a write may be saved.
+// Every call is safe to repeat.
 package client
 
 import (

@@ -89,13 +89,24 @@ func (c *Client) adopt(net *protocol.Network) {
 // edition the client has, and no honest node gives such a refusal by an earlier one. If there turns
 // out to be no later one either, the refusal is true. Otherwise the poll starts again.
 func (p *poll[V]) run(ctx context.Context) ([]V, error) {
+	results, err := p.runAtLatestEdition(ctx)
+	if e, ok := err.(*UnansweredError); ok {
+		e.write = p.write
+	}
+	if p.write && p.sent.Load() {
+		err = AfterSending(p.group, err)
+	}
+	return results, err
+}
+
+func (p *poll[V]) runAtLatestEdition(ctx context.Context) ([]V, error) {
 	for {
 		edition := p.client.Network().Edition
 		results, err := p.gather(ctx)
 		refused, _ := errors.AsType[*RefusedError](err)
 		if refused != nil && refused.Reason.Dated() || err == nil && len(p.dated) > 0 {
 			if failure := p.client.Refresh(ctx); failure != nil {
-				err = p.unconfirmed(failure)
+				err = unconfirmed(failure)
 			} else if p.client.Network().Edition > edition {
 				continue
 			} else {
@@ -110,11 +121,10 @@ func (p *poll[V]) run(ctx context.Context) ([]V, error) {
 }
 
 // unconfirmed returns the error of a poll whose refusals could not be held against the latest edition.
-func (p *poll[V]) unconfirmed(failure error) error {
+func unconfirmed(failure error) error {
 	e, ok := errors.AsType[*UnansweredError](failure)
 	if !ok {
 		e = &UnansweredError{Group: protocol.Council, Cause: failure}
 	}
-	e.write, e.MaybeSaved = p.write, p.write
 	return e
 }

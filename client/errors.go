@@ -3,12 +3,14 @@ package client
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"korvane.example/korvane/protocol"
 )
 
 // A RefusedError says that enough nodes to include an honest one turned down a
-// whole call for the same reason.
+// whole call for the same reason. A write that has been sent never ends with one,
+// but with an [UnansweredError] that has the Refusal.
 type RefusedError struct{ Reason protocol.Reason }
 
 func (e *RefusedError) Error() string { return fmt.Sprintf("%s: %s", e.Reason, e.Reason.Advice()) }
@@ -20,7 +22,10 @@ type UnansweredError struct {
 	// may yet. Send the same again to learn its fate. If MaybeSaved is false, the
 	// call changed nothing.
 	MaybeSaved bool
-	// Cause is the context's error, or ErrUnreachable.
+	// Refusal, unless it is OK, is why the nodes turned down a call of a write, such as BAD_PASS.
+	// Put that right before sending the same again.
+	Refusal protocol.Reason
+	// Cause is the context's error, ErrUnreachable, the signer's error, or the words of the Refusal.
 	Cause error
 	// Last is the last thing that went wrong with a node, if anything did. It is
 	// that node's word alone, so it is not unwrapped.
@@ -49,12 +54,24 @@ func (e *UnansweredError) Error() string {
 // Unwrap returns the cause.
 func (e *UnansweredError) Unwrap() error { return e.Cause }
 
-// afterEarlierWrites corrects the error of one part of a write when other parts were sent.
-func afterEarlierWrites(err error) error {
+// AfterSending returns what an error means once some of a write has been sent to a group: an
+// [UnansweredError] that says MaybeSaved. That holds for the refusal of a call too, because an earlier call
+// may have been taken, and a Byzantine node can refuse a call and still put its rows in the log.
+// The methods of this package do this themselves. It is for a caller that makes one write of several calls.
+func AfterSending(g protocol.Group, err error) error {
+	if err == nil {
+		return nil
+	}
 	if e, ok := errors.AsType[*UnansweredError](err); ok {
 		e.MaybeSaved = true
+		return err
 	}
-	return err
+	if refused, ok := errors.AsType[*RefusedError](err); ok {
+		// The cause is only text, so that nobody can unwrap it and take it for a certain no.
+		cause := errors.New("they refused a call with " + strings.TrimSuffix(refused.Error(), "."))
+		return &UnansweredError{Group: g, MaybeSaved: true, Refusal: refused.Reason, Cause: cause}
+	}
+	return &UnansweredError{Group: g, MaybeSaved: true, Cause: err}
 }
 
 // A signerError is our own fault, so no other node would help.

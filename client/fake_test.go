@@ -228,10 +228,14 @@ func (f *fake) Submit(ctx context.Context, r *pb.SubmitRequest) (*pb.SubmitRespo
 
 // answer saves every row for cycle 3, but for those with no quantity and the one called "conflict".
 func (f *fake) answer(r *pb.SubmitRequest) *pb.SubmitResponse {
+	return f.answerWith(r, protocol.Answer{Cycle: 3})
+}
+
+func (f *fake) answerWith(r *pb.SubmitRequest, usual protocol.Answer) *pb.SubmitResponse {
 	response := &pb.SubmitResponse{}
 	var items [][]byte
 	for _, m := range r.Obligations {
-		o, a := api.ToObligation(m), protocol.Answer{Cycle: 3}
+		o, a := api.ToObligation(m), usual
 		if o.Quantity == 0 {
 			response.Answers = append(response.Answers, &pb.Answer{Refusal: api.Refusal(protocol.BadAmount, "")})
 			continue
@@ -319,13 +323,14 @@ func (f *fake) PlaceOrders(ctx context.Context, r *pb.PlaceOrdersRequest) (*pb.P
 }
 
 func (f *fake) GetPositions(ctx context.Context, r *pb.GetPositionsRequest) (*pb.GetPositionsResponse, error) {
-	latest := f.version.Load()
+	latest, ended := f.version.Load(), false
 	v, least := latest, max(r.MinVersion, 10*r.MinCycle)
 	switch asOf := r.AsOf.(type) {
 	case *pb.GetPositionsRequest_Version:
 		v, least = asOf.Version, asOf.Version
 	case *pb.GetPositionsRequest_Cycle:
 		v, least = min(latest, 10*asOf.Cycle+9), 10*asOf.Cycle
+		ended = latest/10 > asOf.Cycle
 	}
 	switch {
 	case latest < least:
@@ -334,7 +339,7 @@ func (f *fake) GetPositions(ctx context.Context, r *pb.GetPositionsRequest) (*pb
 		return nil, api.Error(protocol.NotKept)
 	}
 	asset := map[protocol.Group]string{protocol.TitleNet: bond, protocol.ReserveLedger: protocol.CashName}[f.id.Group()]
-	return respond(ctx, f, r.Pass, &pb.GetPositionsResponse{Version: v, Cycle: v / 10, Positions: []*pb.Position{{Asset: asset, Available: v}}})
+	return respond(ctx, f, r.Pass, &pb.GetPositionsResponse{Version: v, Cycle: v / 10, CycleEnded: ended, Positions: []*pb.Position{{Asset: asset, Available: v}}})
 }
 
 // verdictAt describes an endless history in which each cycle aborts once.

@@ -42,7 +42,7 @@ type Docket struct {
 }
 
 // Approve signs a motion, and returns once five authorities have counted the approval. The mover's
-// approval proposes the motion, and must come first. A refusal is a [RefusedError].
+// approval proposes the motion, and must come first. If five authorities refuse the ballot itself, the error is a [RefusedError].
 func (o *Operator) Approve(ctx context.Context, m protocol.Motion) error {
 	if err := m.Check(); err != nil {
 		return err
@@ -55,7 +55,7 @@ func (o *Operator) Approve(ctx context.Context, m protocol.Motion) error {
 	// Five, so that whoever asks five later hears of it. Authorities differ for a moment
 	// on whether a motion is open, so what they say may change, though this is a write.
 	p := poll[protocol.Reason]{
-		client: h.client, group: protocol.Council, pace: &h.client.reservePace, rows: 1, need: quorum, same: equal[protocol.Reason],
+		client: h.client, group: protocol.Council, pace: &h.client.reservePace, rows: 1, need: quorum, write: true, same: equal[protocol.Reason],
 		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[protocol.Reason], error) {
 			pass, err := h.pass(n)
 			if err != nil {
@@ -63,15 +63,13 @@ func (o *Operator) Approve(ctx context.Context, m protocol.Motion) error {
 			}
 			response, err := n.governance.CastBallot(ctx, &pb.CastBallotRequest{Pass: pass, Ballot: signed.Append(nil)})
 			if reason := reasonOf(response.GetRefusal()); !passing(reason) {
-				return []ballot[protocol.Reason]{{value: reason, need: quorum, dated: reason.Dated()}}, err
+				return []ballot[protocol.Reason]{{value: reason, need: quorum, dated: reason.Dated(), fleeting: true}}, err
 			}
 			return []ballot[protocol.Reason]{{}}, err
 		},
 	}
 	got, err := p.run(ctx)
-	if e, ok := err.(*UnansweredError); ok {
-		e.write, e.MaybeSaved = true, p.sent.Load() || e.Cause != ErrUnreachable
-	} else if err == nil && got[0] != protocol.OK {
+	if err == nil && got[0] != protocol.OK {
 		err = &RefusedError{got[0]}
 	}
 	return err

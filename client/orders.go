@@ -86,7 +86,7 @@ func (h *Handle) write(ctx context.Context, g protocol.Group, pace *pace, parts 
 			results[row] = got[j]
 		}
 		if err != nil && i > 0 {
-			return afterEarlierWrites(err)
+			return AfterSending(g, err)
 		} else if err != nil {
 			return err
 		}

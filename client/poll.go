@@ -28,8 +28,15 @@ type ballot[V any] struct {
 	partial bool
 	// dated says that it is a refusal which a later edition of the network might not give.
 	dated bool
+	// fleeting says that an honest node may give another answer a moment later, though the call is a write.
+	fleeting bool
 	// putOff is why the node has said nothing, if it gave a reason.
 	putOff protocol.Reason
+}
+
+// contradicts reports whether a ballot on a write, if it differs from the winner, cannot be honest.
+func (b *ballot[V]) contradicts(winner *ballot[V]) bool {
+	return !b.dated && !b.fleeting && !winner.fleeting
 }
 
 // believed returns how many of the group's nodes must include an honest one.
@@ -51,7 +58,7 @@ type poll[V any] struct {
 
 	// need is how many ballots a row is expected to take, and spare how many more nodes to ask at first.
 	need, spare int
-	// write says that the call changes something, and that its answers do not change with time.
+	// write says that the call changes something. Its answers do not change with time, unless their ballots say so.
 	write bool
 	// whole sends every node all the rows, even those that are settled.
 	whole bool
@@ -115,9 +122,8 @@ func (p *poll[V]) gather(ctx context.Context) ([]V, error) {
 	var calls sync.WaitGroup
 	err := p.loop(ctx, &calls)
 	cancel()
-	if e, ok := err.(*UnansweredError); ok && p.write {
+	if err != nil && p.write {
 		calls.Wait() // Only now is it certain whether anything left.
-		e.write, e.MaybeSaved = true, p.sent.Load()
 	}
 	return p.results, err
 }
@@ -318,7 +324,7 @@ func (p *poll[V]) tally() (wanted int) {
 			p.dated = append(p.dated, row)
 		}
 		for i := range p.voters {
-			if b := p.voters[i].on(row); p.write && b != nil && !b.dated && !p.same(b.value, winner.value) {
+			if b := p.voters[i].on(row); p.write && b != nil && b.contradicts(winner) && !p.same(b.value, winner.value) {
 				p.voters[i].lied()
 			}
 		}

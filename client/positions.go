@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/protocol"
 )
@@ -41,6 +42,9 @@ type Holdings struct {
 	Version uint64
 	// Cycle is the last settled cycle that they include.
 	Cycle uint64
+	// CycleEnded, in a read as of a cycle, says that two replicas have settled a later one, so these
+	// are the holdings at that cycle's end for good. Otherwise more may have moved, or may yet.
+	CycleEnded bool
 	// Positions are in the genesis order of assets, without empty accounts.
 	Positions []Position
 	// Node is the replica whose answer this is.
@@ -92,9 +96,6 @@ func (r *Reader) raise(ledger protocol.Group, f floor) floor {
 }
 
 func (h *Handle) floorFor(ledger protocol.Group, q Query) floor {
-	if q.Cycle != nil {
-		return floor{}
-	}
 	return q.Reader.raise(ledger, h.seen.raise(ledger, floor{}))
 }
 
@@ -103,8 +104,8 @@ func (h *Handle) remember(ledger protocol.Group, q Query, got Holdings) {
 	q.Reader.advance(ledger, floor{got.Version, got.Cycle})
 }
 
-// LedgerPositions reads the member's positions from one replica of a ledger,
-// and has another confirm that very version.
+// LedgerPositions reads the member's positions on one ledger. Two replicas are asked the
+// same question, and both vouch for the later of their answers.
 func (h *Handle) LedgerPositions(ctx context.Context, ledger protocol.Group, q Query) (Holdings, error) {
 	if !ledger.IsLedger() {
 		return Holdings{}, errNotLedger(ledger)
@@ -141,7 +142,7 @@ func (h *Handle) Positions(ctx context.Context, q Query) (Portfolio, error) {
 		}
 		if latest := got[ahead].Cycle; latest > got[behind].Cycle {
 			// Stepping back on the ledger that is ahead works even while the other is stalled.
-			earlier, err := h.stepBack(ctx, ahead, q, got[behind].Cycle)
+			earlier, err := h.stepBack(ctx, ahead, q, got[behind].Cycle, got[ahead].Version)
 			if _, unanswered := errors.AsType[*UnansweredError](err); unanswered {
 				continue
 			}
@@ -160,11 +161,11 @@ func (h *Handle) Positions(ctx context.Context, q Query) (Portfolio, error) {
 
 // stepBack reads an earlier cycle, but not for long: with a replica down, too few
 // may keep it to agree, and too few lack it to say so.
-func (h *Handle) stepBack(ctx context.Context, ledger protocol.Group, q Query, cycle uint64) (Holdings, error) {
+func (h *Handle) stepBack(ctx context.Context, ledger protocol.Group, q Query, cycle, seen uint64) (Holdings, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxPatience)
 	defer cancel()
 	q.Cycle = &cycle
-	return h.read(ctx, ledger, q, floor{})
+	return h.read(ctx, ledger, q, floor{version: seen})
 }
 
 // UnconfirmedPositions asks one replica, once, and takes its word. It is for
@@ -218,14 +219,13 @@ func (c *Client) selectAssets(ctx context.Context, ledger protocol.Group, assets
 }
 
 func question(q Query, f floor) *pb.GetPositionsRequest {
-	request := &pb.GetPositionsRequest{MinVersion: f.version, MinCycle: f.cycle}
 	if q.Cycle != nil {
-		request.AsOf = &pb.GetPositionsRequest_Cycle{Cycle: *q.Cycle}
+		return &pb.GetPositionsRequest{AsOf: &pb.GetPositionsRequest_Cycle{Cycle: *q.Cycle}}
 	}
-	return request
+	return &pb.GetPositionsRequest{MinVersion: f.version, MinCycle: f.cycle}
 }
 
-// read returns the first answer that a second replica confirms. A liar that names
+// read returns the first answer on which two replicas agree. A Byzantine one that names
 // a version which never comes is passed over like any other silent node.
 func (h *Handle) read(ctx context.Context, ledger protocol.Group, q Query, f floor) (Holdings, error) {
 	s, err := h.client.selectAssets(ctx, ledger, q.Assets)
@@ -244,42 +244,90 @@ func (h *Handle) read(ctx context.Context, ledger protocol.Group, q Query, f flo
 		cycle := *q.Cycle
 		q.Cycle = &cycle
 	}
+	r := positionsRead{handle: h, selection: s, query: q, floor: f}
 	p := poll[Holdings]{
 		client: h.client, group: ledger, pace: &h.client.readPace, rows: 1, need: 1, nodes: nodes, same: sameHoldings,
-		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[Holdings], error) {
-			got, err := h.readAt(ctx, n, s, question(q, f))
+		ask: func(ctx context.Context, first *node, _ []int) ([]ballot[Holdings], error) {
+			got, err := r.ask(ctx, first)
 			if err != nil {
 				return nil, err
 			}
-			if got.Version < f.version || got.Cycle < f.cycle || q.Cycle != nil && got.Cycle != *q.Cycle {
-				return nil, lie("it is not from the moment that was asked for")
-			}
-			others := slices.DeleteFunc(slices.Clone(nodes), func(other *node) bool { return other.id == n.id })
-			return []ballot[Holdings]{{value: got, need: 1}}, h.confirm(ctx, others, s, got)
+			others := slices.DeleteFunc(slices.Clone(nodes), func(other *node) bool { return other.id == first.id })
+			got, err = r.confirm(ctx, first, others, got)
+			return []ballot[Holdings]{{value: got, need: 1}}, err
 		},
 	}
 	got, err := p.run(ctx)
 	return got[0], err
 }
 
-// confirm asks the other replicas in turn for the same version, until one agrees.
-func (h *Handle) confirm(ctx context.Context, others []*node, s selection, claim Holdings) error {
+// A positionsRead is one question about positions, as it is put to every replica of a ledger.
+type positionsRead struct {
+	handle    *Handle
+	selection selection
+	query     Query
+	floor     floor
+}
+
+// ask puts the question to one replica, and checks that the answer is from the moment that was asked for.
+func (r *positionsRead) ask(ctx context.Context, n *node) (Holdings, error) {
+	got, err := r.handle.readAt(ctx, n, r.selection, question(r.query, r.floor))
+	switch cycle := r.query.Cycle; {
+	case err != nil:
+		return Holdings{}, err
+	case cycle == nil && (got.Version < r.floor.version || got.Cycle < r.floor.cycle || got.CycleEnded), cycle != nil && got.Cycle != *cycle:
+		return Holdings{}, lie("it is not from the moment that was asked for")
+	case cycle != nil && !got.CycleEnded && got.Version < r.floor.version:
+		// The replica gives its latest version, and the reader has already seen a later one.
+		return Holdings{}, api.Error(protocol.NotReady)
+	}
+	return got, nil
+}
+
+// confirm puts the same question to the other replicas in turn, until one and the first agree.
+func (r *positionsRead) confirm(ctx context.Context, first *node, others []*node, claim Holdings) (Holdings, error) {
 	p := poll[Holdings]{
-		client: h.client, group: claim.Node.Group(), pace: &h.client.readPace, rows: 1, need: 1,
+		client: r.handle.client, group: first.id.Group(), pace: &r.handle.client.readPace, rows: 1, need: 1,
 		nodes: others, once: true, same: sameHoldings,
-		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[Holdings], error) {
-			got, err := h.readAt(ctx, n, s, &pb.GetPositionsRequest{AsOf: &pb.GetPositionsRequest_Version{Version: claim.Version}})
-			if sameHoldings(got, claim) {
-				return []ballot[Holdings]{{value: got, need: 1}}, err
+		ask: func(ctx context.Context, second *node, _ []int) ([]ballot[Holdings], error) {
+			got, err := r.ask(ctx, second)
+			if err != nil {
+				return nil, err
 			}
-			return make([]ballot[Holdings], 1), err
+			agreed, ok := r.reconcile(ctx, first, second, claim, got)
+			if !ok {
+				return make([]ballot[Holdings], 1), nil
+			}
+			return []ballot[Holdings]{{value: agreed, need: 1}}, nil
 		},
 	}
-	if _, err := p.run(ctx); err != nil {
+	got, err := p.run(ctx)
+	if err != nil {
 		// What the others said must not pass for the first replica's own refusal.
-		return fmt.Errorf("version %d is unconfirmed: %v", claim.Version, err)
+		return Holdings{}, fmt.Errorf("version %d is unconfirmed: %v", claim.Version, err)
 	}
-	return nil
+	return got[0], nil
+}
+
+// reconcile returns the later of two replicas' answers, if the other replica has the same at that version.
+// One of the two is honest, so the result is true, and is no older than an honest answer to the question.
+// Confirming only the version that one replica names would let it choose any moment of the past.
+func (r *positionsRead) reconcile(ctx context.Context, first, second *node, fromFirst, fromSecond Holdings) (Holdings, bool) {
+	later, earlier, behind := fromFirst, fromSecond, second
+	if fromSecond.Version > fromFirst.Version {
+		later, earlier, behind = fromSecond, fromFirst, first
+	}
+	if earlier.Version < later.Version {
+		var err error
+		exact := &pb.GetPositionsRequest{AsOf: &pb.GetPositionsRequest_Version{Version: later.Version}}
+		earlier, err = r.handle.readAt(ctx, behind, r.selection, exact)
+		if err != nil {
+			return Holdings{}, false
+		}
+	}
+	later.Node = first.id
+	later.CycleEnded = later.CycleEnded && earlier.CycleEnded
+	return later, sameHoldings(later, earlier)
 }
 
 func (h *Handle) readAt(ctx context.Context, n *node, s selection, request *pb.GetPositionsRequest) (_ Holdings, err error) {
@@ -291,7 +339,7 @@ func (h *Handle) readAt(ctx context.Context, n *node, s selection, request *pb.G
 	if err != nil {
 		return Holdings{}, err
 	}
-	got := Holdings{Version: m.Version, Cycle: m.Cycle, Node: n.id}
+	got := Holdings{Version: m.Version, Cycle: m.Cycle, CycleEnded: m.CycleEnded, Node: n.id}
 	if !s.none {
 		for _, p := range m.Positions {
 			got.Positions = append(got.Positions, Position{p.Asset, p.Available, p.Locked, p.Reserved})

@@ -26,8 +26,16 @@ type Answer struct {
 // Saved reports whether the obligation is acknowledged. If not, see Refused and Forgotten.
 func (a Answer) Saved() bool { return a.Answered && a.Reason == protocol.OK }
 
-// Refused reports whether the obligation, as it was sent, is certainly not saved.
+// Refused reports whether the obligation, as it was sent, had not been saved at a moment
+// during the call. See Provisional for whether it still can be.
 func (a Answer) Refused() bool { return a.Answered && !a.Saved() && !a.Forgotten() }
+
+// Provisional reports whether the refusal can end, as a suspension can. Whoever holds the signed obligation,
+// be it the counterparty or a Byzantine authority, can then have it saved. So book the trade again only
+// under the same identity, under which at most one obligation is ever saved.
+func (a Answer) Provisional() bool {
+	return a.Refused() && a.Reason.Provisional()
+}
 
 // Forgotten reports whether the trade date is no longer remembered. That is no refusal: nothing
 // was done now, but the obligation may have settled back then. To book it again may pay it twice.
@@ -70,7 +78,7 @@ func (h *Handle) Submit(ctx context.Context, obligations ...protocol.Obligation)
 		return err
 	})
 	if h.acknowledged.note(answers); sent.Load() {
-		err = afterEarlierWrites(err)
+		err = AfterSending(protocol.Council, err)
 	}
 	return answers, err
 }
@@ -130,6 +138,11 @@ func (c *Client) checkAnswer(o *protocol.Obligation, m *pb.Answer, attestations 
 	a.Proof.Epoch = max(named, network.Epoch())
 	if err = network.VerifyAnswer(o, a.Answer, a.Proof); err == protocol.ErrBadShare && named < a.Proof.Epoch {
 		return ballot[Answer]{}, nil
+	}
+	if !a.Reason.Lasting() {
+		// The proof may be a replay from before the obligation was saved. An honest authority
+		// puts each call's rows in the log afresh, so three who agree show that it is true now.
+		return ballot[Answer]{value: a, need: believed(protocol.Council), fleeting: true}, err
 	}
 	return ballot[Answer]{value: a, need: 1}, err
 }

@@ -236,7 +236,7 @@ func TestWholeCallIsRefusedOnlyByThree(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	_, err := w.As("alice", key("mallory")).Submit(w.ctx, w.obligation("a"))
-	if e, ok := errors.AsType[*RefusedError](err); !ok || e.Reason != protocol.BadPass || w.rowsSent() < 3 {
+	if e, ok := errors.AsType[*UnansweredError](err); !ok || !e.MaybeSaved || e.Refusal != protocol.BadPass || w.rowsSent() < 3 {
 		t.Errorf("after %d calls: %v", w.rowsSent(), err)
 	}
 }

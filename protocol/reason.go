@@ -101,6 +101,21 @@ var advice = map[Reason]string{
 // Advice returns a sentence that says what to do.
 func (r Reason) Advice() string { return advice[r] }
 
+// Lasting reports whether a shard's answer to an obligation stays true for good: the acknowledgement,
+// a conflict, or a forgotten date. A proof does not say when it was made, so it is enough for these alone.
+// Any other refusal by a shard can be overtaken by a later copy of the obligation that is saved.
+func (r Reason) Lasting() bool { return r == OK || r == Conflict || r == Forgotten }
+
+// Provisional reports whether time or an amendment can end this refusal of an obligation, so
+// that the same trade can then be saved under the same identity.
+func (r Reason) Provisional() bool {
+	switch r {
+	case MemberSuspended, SecurityDelisted, KeyReplaced, FutureTradeDate, StaleTradeDate:
+		return true
+	}
+	return r.Dated()
+}
+
 // Dated reports whether an amendment could put the fault right, so that a node which lags may find it wrongly.
 func (r Reason) Dated() bool {
 	return r == UnknownMember || r == UnknownSecurity || r == BadSignature || r == BadPass

@@ -34,6 +34,7 @@ func exitCodesTopic() *cobra.Command {
        history or a promise does not hold; a node has lied; or cycles are not settling.
     4  No answer, and nothing was saved.
     5  No answer, and something may have been saved. Send the same again: that is always safe.
+       The refusal of a whole call, such as BAD_PASS, also ends so once anything has been sent.
     6  A trade date is forgotten, which is no refusal. Look the trade up in korvane outcomes.
     7  Cycles are settling, but korvane status has a warning.
    75  A node has found damage that a restart repairs. Start it again.

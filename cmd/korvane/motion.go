@@ -213,12 +213,19 @@ func motionArg(digest *protocol.Hash) cobra.PositionalArgs {
 
 func (v *voter) approve(ctx context.Context, m protocol.Motion) error {
 	digest := v.connections.Network().MotionDigest(m)
-	if err := v.operator.Approve(ctx, m); err != nil {
+	err := v.operator.Approve(ctx, m)
+	if e, ok := errors.AsType[*client.UnansweredError](err); ok && e.MaybeSaved {
+		return fmt.Errorf("motion %x: %w: use 'korvane motion approve' with that digest, since proposing again makes a second motion", digest, err)
+	}
+	if err != nil {
 		return fmt.Errorf("motion %x: %w", digest, err)
 	}
 	if err := v.show(ctx, digest); err != nil {
-		if e, ok := errors.AsType[*client.UnansweredError](err); ok {
-			return exitError{fmt.Errorf("your approval of motion %x is counted, but: %w", digest, e), exitMaybeSaved}
+		_, unanswered := errors.AsType[*client.UnansweredError](err)
+		_, refused := errors.AsType[*client.RefusedError](err)
+		if unanswered || refused {
+			// The cause is only text, or it would choose the exit code of a command that changed nothing.
+			return exitError{fmt.Errorf("your approval of motion %x is counted, but: %v", digest, err), exitMaybeSaved}
 		}
 		return err
 	}

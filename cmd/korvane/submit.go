@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -21,6 +20,8 @@ import (
 // rowsPerStep is how many rows of a file share one --timeout.
 const rowsPerStep = 4 * api.MaxRows
 
+const provisionalAdvice = " If this refusal ends, whoever holds the signed row can have it saved, so do not book the trade under another id or date meanwhile."
+
 // An answered row is what submit or cancel prints of one row.
 type answered struct {
 	Row     int    `json:"row"`
@@ -33,6 +34,8 @@ type answered struct {
 	Differs string          `json:"differs,omitzero"`
 	Advice  string          `json:"advice,omitzero"`
 	Proof   json.RawMessage `json:"proof,omitzero"`
+	// Provisional says that the refusal can end, and that the row as it was signed may then be saved.
+	Provisional bool `json:"provisional,omitzero"`
 }
 
 func (a *answered) take(answer client.Answer, withProof bool) {
@@ -43,6 +46,10 @@ func (a *answered) take(answer client.Answer, withProof bool) {
 		a.Answer, a.Reason = "forgotten", protocol.OK // A reason would read as a refusal.
 	} else if answer.Refused() {
 		a.Answer = "refused"
+	}
+	if answer.Provisional() {
+		a.Provisional = true
+		a.Advice += provisionalAdvice
 	}
 	if withProof {
 		a.Proof = proofJSON(answer.Proof)
@@ -171,8 +178,8 @@ func (c *caller) handIn(ctx context.Context, f *tradefile.File, failures string,
 		limited, cancel := c.limit(ctx)
 		unanswered = send(limited, rows, step)
 		if cancel(); unanswered != nil {
-			if e, ok := errors.AsType[*client.UnansweredError](unanswered); ok && done.Load() > 0 {
-				e.MaybeSaved = true
+			if done.Load() > 0 {
+				unanswered = client.AfterSending(protocol.Council, unanswered)
 			}
 			break
 		}
@@ -189,7 +196,7 @@ func (c *caller) handIn(ctx context.Context, f *tradefile.File, failures string,
 			forgotten++
 		}
 	}
-	err := cmp.Or(out.flush(), unanswered)
+	err := cmp.Or(unanswered, out.flush())
 	if err == nil && forgotten > 0 {
 		return exitError{fmt.Errorf("%d of %d have a forgotten date, and may have settled long ago; %d %s", forgotten, len(answers), failed, failures), exitForgotten}
 	}

@@ -7,7 +7,7 @@ import { connect } from 'node:tls';
 import { encode, hex, Network, privateKey, publicKey } from './korvane.mjs';
 
 if (process.argv.length !== 11) {
-  console.error('usage: node settle.mjs GENESIS BUYER KEY_FILE SELLER KEY_FILE TRADE_ID ISIN QUANTITY CENTS');
+  console.error('usage: node settle.mjs GENESIS BUYER KEY_FILE SELLER KEY_FILE TRADE_ID ISIN QUANTITY CASH');
   process.exit(2);
 }
 const [genesis, buyer, buyerFile, seller, sellerFile, tradeId, isin, quantity, cash] = process.argv.slice(2);
@@ -89,8 +89,13 @@ const answer = await believe('Submit', { obligations: [obligation] }, ({ answers
   if (a.attestation === undefined) return reason && { said: { reason } };
   const proof = { attestation: bytes(attestations[a.attestation]), index, path: bytes(a.path) };
   network.checkAnswer(encode(obligation), network.shard(obligation), { reason, cycle, differs }, proof);
-  return { proved: { reason, cycle } };
+  // A proof does not say when it was made. A refusal that can end may be a replay, so it takes three authorities.
+  return ['', 'CONFLICT', 'FORGOTTEN'].includes(reason) ? { proved: { reason, cycle } } : { said: { reason } };
 });
+if (answer.reason === 'FORGOTTEN') {
+  console.error('the trade date is forgotten, so the trade may have settled long ago');
+  process.exit(6);
+}
 if (answer.reason) refuse(`not acknowledged: ${answer.reason}`);
 console.log(`acknowledged for cycle ${answer.cycle}, and the proof holds`);
 

@@ -104,6 +104,7 @@ func (s *service) GetPositions(ctx context.Context, request *pb.GetPositionsRequ
 			response.Version = asOf.Version
 		case *pb.GetPositionsRequest_Cycle:
 			response.Version = l.LastVersionOf(asOf.Cycle)
+			response.CycleEnded = l.Settled() > asOf.Cycle
 		default:
 			response.Version = l.Version()
 		}

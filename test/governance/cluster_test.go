@@ -287,6 +287,9 @@ func (c *cluster) audit() {
 }
 
 func refusal(err error) protocol.Reason {
+	if e, ok := errors.AsType[*client.UnansweredError](err); ok && e.Refusal != protocol.OK {
+		return e.Refusal
+	}
 	if e, ok := errors.AsType[*client.RefusedError](err); ok {
 		return e.Reason
 	} else if err != nil {

@@ -2158,7 +2158,7 @@ type isGetPositionsRequest_AsOf interface {
 }
 
 type GetPositionsRequest_Version struct {
-	// Exactly this version: how a second replica confirms the first.
+	// Exactly this version: how one replica confirms the later answer of another.
 	Version uint64 `protobuf:"varint,5,opt,name=version,proto3,oneof"`
 }
 
@@ -2177,7 +2177,10 @@ type GetPositionsResponse struct {
 	// The last settled cycle that the answer includes.
 	Cycle uint64 `protobuf:"varint,2,opt,name=cycle,proto3" json:"cycle,omitempty"`
 	// In the genesis order of assets. Empty accounts are left out.
-	Positions     []*Position `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
+	Positions []*Position `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
+	// Set for a request as of a cycle, if the ledger has settled a later one. This version is then the
+	// last of that cycle for good. Otherwise it is only the replica's latest.
+	CycleEnded    bool `protobuf:"varint,4,opt,name=cycle_ended,json=cycleEnded,proto3" json:"cycle_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2231,6 +2234,13 @@ func (x *GetPositionsResponse) GetPositions() []*Position {
 		return x.Positions
 	}
 	return nil
+}
+
+func (x *GetPositionsResponse) GetCycleEnded() bool {
+	if x != nil {
+		return x.CycleEnded
+	}
+	return false
 }
 
 type Position struct {
@@ -2941,11 +2951,13 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\tmin_cycle\x18\x04 \x01(\x04R\bminCycle\x12\x1a\n" +
 	"\aversion\x18\x05 \x01(\x04H\x00R\aversion\x12\x16\n" +
 	"\x05cycle\x18\x06 \x01(\x04H\x00R\x05cycleB\a\n" +
-	"\x05as_of\"z\n" +
+	"\x05as_of\"\x9b\x01\n" +
 	"\x14GetPositionsResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05cycle\x18\x02 \x01(\x04R\x05cycle\x122\n" +
-	"\tpositions\x18\x03 \x03(\v2\x14.korvane.v1.PositionR\tpositions\"r\n" +
+	"\tpositions\x18\x03 \x03(\v2\x14.korvane.v1.PositionR\tpositions\x12\x1f\n" +
+	"\vcycle_ended\x18\x04 \x01(\bR\n" +
+	"cycleEnded\"r\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\tR\x05asset\x12\x1c\n" +
 	"\tavailable\x18\x02 \x01(\x04R\tavailable\x12\x16\n" +
