@@ -122,7 +122,8 @@ var (
 	proposal  = Proposal{
 		Cycle: 300, Attempt: 2, Previous: Hash{1}, Intake: Hash{2}, LeftOut: Hash{3}, Legs: 4, Bonds: bondsPart.Root(), Cash: cashPart.Root(),
 	}
-	report = Report{Results: []Result{{Hash{4}, Aborted}, {home.ProposalDigest(&proposal), Locked}}, Changes: []Leg{{AccountOf(2, 1), -7}}}
+	report = Report{Results: []Result{{Hash{4}, Aborted}, {home.ProposalDigest(&proposal), Locked}}, Changed: []Leg{{AccountOf(2, 1), 7}},
+		Unchanged: []Leg{{AccountOf(0, 1), 0}}, More: true}
 )
 
 type certified struct {

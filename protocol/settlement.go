@@ -74,7 +74,7 @@ func (e EncodedPart) Root() Hash { return Leaf(e) }
 // Lock returns the encoding of the step that locks this part of a proposal.
 func (e EncodedPart) Lock(p *Proposal) []byte { return slices.Concat(p.Append([]byte{tagLock}), e) }
 
-// AppendLegs appends legs that are sorted by account and not zero.
+// AppendLegs appends legs that are sorted by account. ReadLegs takes none that is zero.
 func AppendLegs(b []byte, legs []Leg) []byte {
 	const usualSize = 8
 	b = wire.AppendUint(slices.Grow(b, usualSize*len(legs)), len(legs))
@@ -119,8 +119,8 @@ func (v Verdict) String() string {
 	return map[Verdict]string{Commit: "commit", Abort: "abort"}[v]
 }
 
-// A Step is an item of an instruction: a Lock, a Reserve, a Certificate, a Survey
-// or an Amendment. The five signatures on the instruction are the authorities' approval of each.
+// A Step is an item of an instruction: a Lock, a Reserve, a Certificate, a Survey,
+// an Amendment or an Inquiry. The five signatures on the instruction are the authorities' approval of each.
 type Step interface {
 	// Append appends the step's encoding, which starts with its tag.
 	Append(b []byte) []byte
@@ -132,9 +132,10 @@ const (
 	tagReserve
 	tagCertificate
 	tagResult
-	tagChanges
+	tagBalances
 	tagSurvey
 	tagAmendment
+	tagInquiry
 )
 
 // Lock asks a ledger to lock its part of a proposal.
@@ -166,7 +167,7 @@ func (c Certificate) Append(b []byte) []byte {
 	return append(append(append(b, tagCertificate), c.Digest[:]...), byte(c.Verdict))
 }
 
-// Survey asks a ledger for nothing but a receipt, for the sake of the changes in it.
+// Survey tells a ledger that a cycle is about to close. It is sent for the sake of the balances in the receipt.
 type Survey struct{}
 
 // Append implements Step.
@@ -187,6 +188,8 @@ func ReadStep(r *wire.Reader) Step {
 		return Survey{}
 	case tagAmendment:
 		return readAmendment(r)
+	case tagInquiry:
+		return readInquiry(r)
 	}
 	r.Require(false)
 	return nil
@@ -198,62 +201,4 @@ func (n *Network) VerifyCertificate(c Certificate, p *Proof) error {
 		return ErrWrongStatement
 	}
 	return n.verifyItem(c.Append(nil), p)
-}
-
-// An Outcome is what a ledger did with a step.
-type Outcome uint8
-
-// Locked and Refused answer a Lock or a Reserve; the others answer a Certificate.
-const (
-	Locked Outcome = iota + 1
-	Refused
-	Committed
-	Aborted
-)
-
-// A Result is a ledger's reply to one step.
-type Result struct {
-	Digest  Hash
-	Outcome Outcome
-}
-
-// A Report is the content of a receipt.
-type Report struct {
-	Results []Result // one for each step but a Survey or an Amendment, in order
-	// Changes says by how much each account has grown or shrunk since the last
-	// report that had any, not counting what is reserved, nor cycles, which the
-	// council knows. From these the council follows what members can pay.
-	Changes []Leg
-}
-
-// Items returns the items of the receipt: the results, and then the changes.
-func (r Report) Items() [][]byte {
-	items := make([][]byte, 0, len(r.Results)+1)
-	for _, result := range r.Results {
-		items = append(items, append(append([]byte{tagResult}, result.Digest[:]...), byte(result.Outcome)))
-	}
-	return append(items, AppendLegs([]byte{tagChanges}, r.Changes))
-}
-
-// ParseReport undoes Items.
-func ParseReport(items [][]byte) (report Report, err error) {
-	if len(items) == 0 {
-		return Report{}, ErrMalformed
-	}
-	for i, item := range items {
-		r := wire.NewReader(item)
-		if i < len(items)-1 {
-			r.Require(r.Byte() == tagResult)
-			result := Result{Digest: r.Hash(), Outcome: Outcome(r.Byte())}
-			r.Require(Locked <= result.Outcome && result.Outcome <= Aborted)
-			report.Results = append(report.Results, result)
-		} else {
-			r.Require(r.Byte() == tagChanges)
-			report.Changes = ReadLegs(r)
-		}
-		if err := r.Done(); err != nil {
-			return Report{}, err
-		}
-	}
-	return report, nil
 }

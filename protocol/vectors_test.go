@@ -180,7 +180,7 @@ func vectors() object {
 		}),
 		"receipt": object{
 			"results": each(report.Results, func(r Result) object { return object{"digest": hexHash(r.Digest), "outcome": r.Outcome} }),
-			"changes": legObjects(report.Changes), "items": each(report.Items(), hexOf),
+			"changed": legObjects(report.Changed), "unchanged": legObjects(report.Unchanged), "more": report.More, "items": each(report.Items(), hexOf),
 		},
 		"evidence": each(evidenceSamples(), func(s accusation) object {
 			return object{"name": s.name, "encoding": hexOf(s.evidence.Append(nil)), "liars": each(s.liars, NodeID.String)}

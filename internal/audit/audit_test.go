@@ -239,7 +239,7 @@ func TestWhatAQuorumShouldNotHaveSignedIsNamed(t *testing.T) {
 		w := small(t)
 		w.Eve()
 		w.Instruct(cash)
-		made := protocol.Report{Changes: []protocol.Leg{{Account: w.Account("eve", "CASH"), Amount: 1e6}}}
+		made := protocol.Report{Changed: []protocol.Leg{{Account: w.Account("eve", "CASH"), Amount: 1e6}}}
 		w.Block(protocol.Council, w.Entry(cast.Receipt(cash, w.Ledgers[cash].Taken(), made)))
 		exportOf(t, w).fails(tape.Council, "is not what follows from reserve.tape")
 	})

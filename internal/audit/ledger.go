@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"korvane.example/korvane/internal/ledger"
 	"korvane.example/korvane/internal/machine"
@@ -20,7 +21,11 @@ type ledgerAudit struct {
 
 	balances map[protocol.Account]int64
 	supply   map[protocol.Asset]int64 // what was minted, less what was burnt
-	debited  []protocol.Account       // in this block
+	reserved map[protocol.Account]int64
+	// misreported is the first balance in a receipt that these books contradict. It is
+	// named last, because any other finding is nearer to the cause.
+	misreported error
+	debited     []protocol.Account // in this block
 	// locks has what a commit would move, for each digest that the ledger has locked.
 	locks map[protocol.Hash]lock
 
@@ -37,6 +42,7 @@ func newLedger(r *reel) *ledgerAudit {
 	return &ledgerAudit{
 		reel: r, Ledger: ledger.New(r.audit.genesis, r.name.Group, r.records),
 		balances: map[protocol.Account]int64{}, supply: map[protocol.Asset]int64{}, locks: map[protocol.Hash]lock{},
+		reserved: map[protocol.Account]int64{},
 	}
 }
 
@@ -120,6 +126,7 @@ func (l *ledgerAudit) follow(instruction, receipt [][]byte) error {
 	offer := func(digest protocol.Hash, what lock) {
 		if results[protocol.Result{Digest: digest, Outcome: protocol.Locked}] {
 			l.locks[digest] = what
+			l.reserve(what, 1)
 		}
 	}
 	net := l.Network()
@@ -148,12 +155,25 @@ func (l *ledgerAudit) follow(instruction, receipt [][]byte) error {
 			}
 		}
 	}
+	for _, b := range slices.Concat(report.Changed, report.Unchanged) {
+		if want := l.balances[b.Account] - l.reserved[b.Account]; b.Amount != want && l.misreported == nil {
+			l.misreported = fmt.Errorf("receipt %d gives %d for %s, which had %d", len(l.said), b.Amount, describeAccount(net, b.Account), want)
+		}
+	}
 	return nil
+}
+
+// reserve counts a reservation as made, with a sign of 1, or as ended, with -1. It ignores a cycle's lock.
+func (l *ledgerAudit) reserve(what lock, sign int64) {
+	if what.cycle == 0 && len(what.legs) > 0 {
+		l.reserved[what.legs[0].Account] -= sign * what.legs[0].Amount
+	}
 }
 
 func (l *ledgerAudit) obey(c protocol.Certificate) error {
 	held, locked := l.locks[c.Digest]
 	delete(l.locks, c.Digest)
+	l.reserve(held, -1)
 	switch {
 	case c.Verdict == protocol.Abort:
 		return nil
@@ -199,5 +219,5 @@ func (l *ledgerAudit) balance() error {
 	if a, found := byAccount.uneven(); found {
 		return fmt.Errorf("the balance of %s is not the sum of its orders and committed legs", describeAccount(net, a))
 	}
-	return nil
+	return l.misreported
 }

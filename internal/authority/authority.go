@@ -128,7 +128,7 @@ func (a *authority) convene() (err error) {
 		}
 		clock.observe(c)
 		for _, ledger := range protocol.Ledgers {
-			receipts[ledger].Limit(c.Issued(ledger))
+			receipts[ledger].Expect(c.Received(ledger), c.ReceiptLimits(ledger, group.InboxWindow))
 			receipts[ledger].Taken(c.Received(ledger))
 		}
 		for _, collector := range collectors {

@@ -22,11 +22,12 @@ type watch struct {
 	records  machine.Records
 	file     *timeline.File
 	finished chan uint64
+	repaired [len(protocol.Groups)]uint64 // as of the last block
 }
 
 func newWatch(n *group.Node, records machine.Records) *watch {
 	file, earlier := timeline.OpenFile(filepath.Join(n.Config.DataDir, "timelines"))
-	w := &watch{timeline.New(earlier), n, records, file, make(chan uint64, timeline.Kept)}
+	w := &watch{Recorder: timeline.New(earlier), node: n, records: records, file: file, finished: make(chan uint64, timeline.Kept)}
 	n.Saw = func(slot protocol.Slot) { w.Saw(slot, time.Now()) }
 	n.ExportSettlement(func() (uint64, time.Time) {
 		o, _, since := w.Now()
@@ -42,11 +43,25 @@ func newWatch(n *group.Node, records machine.Records) *watch {
 	gauge("carried_obligations", "Obligations that every cycle so far has left out.", func(o council.Overview) int { return o.Carried })
 	gauge("reservations", "Reservations that are held.", func(o council.Overview) int { return o.Reservations })
 	gauge("open_requests", "Reservations, draws and releases that await a ledger.", func(o council.Overview) int { return o.OpenRequests })
+	for _, ledger := range protocol.Ledgers {
+		n.Monitor.Gauge("repaired_balances", "Balances that the council had wrong and a ledger has corrected, since the genesis.", func() float64 {
+			o, _, _ := w.Now()
+			return float64(o.Ledgers[ledger].Repaired)
+		}, "ledger", ledger.String())
+	}
 	n.Go(w.run)
 	return w
 }
 
 func (w *watch) observe(c *council.Council, restored bool) {
+	for _, ledger := range protocol.Ledgers {
+		repaired := c.Overview().Ledgers[ledger].Repaired
+		if !restored && repaired > w.repaired[ledger] {
+			w.node.Log.Warn("a ledger gave balances that contradict its earlier receipts, and the council has taken the new ones",
+				"ledger", ledger, "accounts", repaired-w.repaired[ledger], "receipt", c.Received(ledger))
+		}
+		w.repaired[ledger] = repaired
+	}
 	if restored {
 		w.Restart(c.Overview(), time.Now())
 		return

@@ -16,8 +16,6 @@
 package council
 
 import (
-	"slices"
-
 	"korvane.example/korvane/internal/charter"
 	"korvane.example/korvane/internal/intake"
 	"korvane.example/korvane/internal/machine"
@@ -35,8 +33,9 @@ const (
 
 // A Council is the state that the authorities share.
 type Council struct {
-	records machine.Records
-	shares  []intake.Cycle // only in a job's draft: each shard's share of cycle settled+1
+	records  machine.Records
+	pageSize int
+	shares   []intake.Cycle // only in a job's draft: each shard's share of cycle settled+1
 	state
 }
 
@@ -60,9 +59,11 @@ type state struct {
 	// ledgers' latest receipts and the commits since. It guides the fitting of a
 	// proposal, but only a ledger's lock can promise that the money is there.
 	funds funds
-	// unbooked is the legs of the last commit, until they are in funds. That is left
-	// for the next receipt, so that the certificate need not wait for it.
-	unbooked []protocol.Leg
+	// lastLegs is the legs of the last commit, until both ledgers have reported it: a receipt that
+	// was written before then gives balances without them. booked says that they are in funds.
+	// That is left for the next receipt, so that the certificate need not wait for it.
+	lastLegs []protocol.Leg
+	booked   bool
 	streams  [len(protocol.Groups)]stream // by ledger
 	roster   succession
 
@@ -74,10 +75,22 @@ type state struct {
 // A stream is the numbered exchange with one ledger.
 type stream struct {
 	issued, received uint64
+	expected         []expectation // one for each instruction that has no receipt yet
+	lastCommit       uint64        // the instruction that carries the last commit
+	paging           paging
+	reconciled       protocol.Member // the member with whom the next reconciliation begins
+	repaired         uint64          // how many of the council's figures the ledger has had to correct
+	draft
+}
+
+// A draft is what the present block has gathered for its instruction to a ledger.
+type draft struct {
 	// The steps of the instruction that the present block will issue. Those of the
 	// cycle go last and together, so that no reservation can slip between an abort
 	// and the next lock, and a receipt shows the funds as the lock found them.
 	forReservations, forCycle [][]byte
+	inquiry                   protocol.Inquiry
+	lockAccounts              int // how many legs and covers its lock has
 }
 
 // next returns the number of the instruction that the present block will issue.
@@ -85,7 +98,7 @@ func (s *stream) next() uint64 { return s.issued + 1 }
 
 // New returns the council as it is at genesis.
 func New(net *protocol.Network, records machine.Records) *Council {
-	return &Council{records: records, state: newState(charter.New(net))}
+	return &Council{records: records, pageSize: protocol.PageAccounts, state: newState(charter.New(net))}
 }
 
 func newState(ch *charter.Charter) state {
@@ -146,10 +159,9 @@ func (c *Council) finishBlock() (instructions []machine.Bulletin) {
 	c.succeed()
 
 	for _, ledger := range protocol.Ledgers {
-		s := &c.streams[ledger]
-		if items := append(s.forReservations, s.forCycle...); len(items) > 0 {
-			s.issued, s.forReservations, s.forCycle = s.next(), nil, nil
-			instructions = append(instructions, machine.Issue(c.records, instructionSlot(ledger, s.issued), items))
+		instruction, issued := c.issue(ledger)
+		if issued {
+			instructions = append(instructions, instruction)
 		}
 	}
 	return instructions
@@ -172,34 +184,13 @@ func (c *Council) survey(e machine.Entry) {
 		// A ledger that owes receipts will report anyway, and one that is away needs no pile of surveys.
 		if s := &c.streams[ledger]; s.issued-s.received <= 1 {
 			s.forReservations = append(s.forReservations, protocol.Survey{}.Append(nil))
+			// Pages that are under way are not begun again, or a verdict could wait for ever.
+			if s.paging.from == 0 || s.paging.left == 0 && s.incomplete() && s.received >= s.paging.asked {
+				c.startPaging(ledger)
+				c.reconcile(ledger)
+			}
 		}
 	}
-}
-
-// receive takes a ledger's next receipt. A whole ledger may be corrupt, so
-// nothing in it may do more than stall cycles or misstate that ledger's own books.
-func (c *Council) receive(e machine.Entry) {
-	ledger := e.Statement.Speaker()
-	s := &c.streams[ledger]
-	if e.Statement.Number != s.received+1 || e.Statement.Number > s.issued {
-		e.Ignore()
-		return
-	}
-	s.received++
-	machine.Take(c.records, e.Attestation)
-
-	report, _ := protocol.ParseReport(e.Items) // one that cannot be read locks nothing
-	c.book()
-	c.funds.move(slices.DeleteFunc(report.Changes, func(change protocol.Leg) bool { return !c.net.Holds(ledger, change.Account) }))
-	for _, result := range report.Results {
-		c.closeRequest(ledger, result)
-	}
-	c.hear(ledger, report.Results)
-}
-
-func (c *Council) book() {
-	c.funds.move(c.unbooked)
-	c.unbooked = nil
 }
 
 // Surveyed returns the last cycle whose eve was ordered, and whether every

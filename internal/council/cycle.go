@@ -45,9 +45,18 @@ type settlement struct {
 }
 
 type reply struct {
-	to      uint64 // the instruction whose receipt is awaited: the lock, or an abort to be taken first
-	outcome protocol.Outcome
-	cover   []protocol.Leg // what the ledger holds after a covered attempt
+	to       uint64 // the instruction whose receipt is awaited: the lock, or an abort to be taken first
+	outcome  protocol.Outcome
+	complete bool           // whether all the pages that the lock called for have come
+	cover    []protocol.Leg // what the ledger holds after a covered attempt
+}
+
+// final returns the ledger's answer to the lock once all its pages have come, and until then zero.
+func (r *reply) final() protocol.Outcome {
+	if !r.complete {
+		return 0
+	}
+	return r.outcome
 }
 
 // undecided returns the attempt that awaits its verdict, if there is one.
@@ -106,6 +115,7 @@ func (c *Council) propose() {
 		stream := &c.streams[ledger]
 		stream.forCycle = append(stream.forCycle, parts[ledger].Lock(&p))
 		s.replies[ledger] = reply{to: stream.next()}
+		c.inquireWithLock(ledger, len(legsOf(ledger, s.fit.Legs))+len(legsOf(ledger, cover)))
 	}
 	s.conclusion = nil
 }
@@ -117,10 +127,10 @@ func (c *Council) fit() {
 	funds := c.funds
 	switch s.round {
 	case hopeful:
-		if c.surveyed > c.settled {
+		if c.surveyed > c.settled && !c.streams[protocol.TitleNet].incomplete() && !c.streams[protocol.ReserveLedger].incomplete() {
 			break
 		}
-		// The figures may be a whole cycle old, and the ledgers will give better.
+		// The figures may be a whole cycle old, or lack some pages, and the ledgers will give better.
 		if legs, ok := book.Whole(); ok {
 			s.fit = netting.Fit{Legs: legs}
 			return
@@ -157,28 +167,27 @@ func legsOf(ledger protocol.Group, legs []protocol.Leg) []protocol.Leg {
 	return legs[:bonds]
 }
 
-// hear takes a ledger's reply to the lock, if this receipt is the one, and
-// decides once both have replied.
-func (c *Council) hear(ledger protocol.Group, results []protocol.Result) {
-	s := c.settling
+// hear takes a ledger's reply to the lock, or a page that follows it, and
+// decides once both ledgers have replied in full.
+func (c *Council) hear(ledger protocol.Group, report protocol.Report) {
+	s, stream := c.settling, &c.streams[ledger]
 	attempt := s.undecided()
-	if attempt == nil || s.replies[ledger].to != c.streams[ledger].received {
+	if attempt == nil || stream.received < s.replies[ledger].to || s.replies[ledger].complete {
 		return
 	}
 	reply := &s.replies[ledger]
-	reply.outcome = protocol.Refused
-	if slices.Contains(results, protocol.Result{Digest: attempt.Digest, Outcome: protocol.Locked}) {
-		reply.outcome = protocol.Locked
-	}
-	if s.round == covered {
-		for _, cover := range legsOf(ledger, c.due().book.Outflows()) {
-			if cover.Amount = min(cover.Amount, c.funds.of(cover.Account)); cover.Amount > 0 {
-				reply.cover = append(reply.cover, cover)
-			}
+	reply.complete = !report.More
+	if stream.received == reply.to {
+		reply.outcome = protocol.Refused
+		if slices.Contains(report.Results, protocol.Result{Digest: attempt.Digest, Outcome: protocol.Locked}) {
+			reply.outcome = protocol.Locked
+		}
+		if s.round == covered {
+			reply.cover = coverHeld(legsOf(ledger, c.due().book.Outflows()), report)
 		}
 	}
 
-	bonds, cash := s.replies[protocol.TitleNet].outcome, s.replies[protocol.ReserveLedger].outcome
+	bonds, cash := s.replies[protocol.TitleNet].final(), s.replies[protocol.ReserveLedger].final()
 	switch {
 	case bonds == 0 || cash == 0:
 	case bonds != protocol.Locked || cash != protocol.Locked:
@@ -189,6 +198,26 @@ func (c *Council) hear(ledger protocol.Group, results []protocol.Result) {
 		c.decide(protocol.Commit, NoCause)
 		c.commit()
 	}
+}
+
+// coverHeld returns how much of the cover a ledger holds. The lock's receipt lists every account
+// that had less, so the answer depends neither on the council's figures nor on later pages.
+func coverHeld(asked []protocol.Leg, report protocol.Report) (held []protocol.Leg) {
+	changed, unchanged := report.Changed, report.Unchanged
+	for _, cover := range asked {
+		for _, listed := range []*[]protocol.Leg{&changed, &unchanged} {
+			for len(*listed) > 0 && (*listed)[0].Account < cover.Account {
+				*listed = (*listed)[1:]
+			}
+			if len(*listed) > 0 && (*listed)[0].Account == cover.Account {
+				cover.Amount = min(cover.Amount, (*listed)[0].Amount)
+			}
+		}
+		if cover.Amount > 0 {
+			held = append(held, cover)
+		}
+	}
+	return held
 }
 
 // retry aborts, and lets the next round's lock travel in the same instruction.
@@ -246,7 +275,11 @@ func (c *Council) conclude() {
 func (c *Council) commit() {
 	s, end := c.settling, c.settling.conclusion
 	c.settled, c.previous, c.settling = c.settled+1, s.attempts[len(s.attempts)-1].Digest, nil
-	c.unbooked, c.carried, end.summary.Attempts = s.fit.Legs, end.carried, s.attempts
+	c.booked = false
+	for _, ledger := range protocol.Ledgers {
+		c.streams[ledger].lastCommit = c.streams[ledger].next()
+	}
+	c.lastLegs, c.carried, end.summary.Attempts = s.fit.Legs, end.carried, s.attempts
 	for _, r := range end.records {
 		c.records.Put(r.key, r.value)
 	}

@@ -7,7 +7,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// funds holds an amount for each account, sorted, in one list for each asset. A cycle reads
+// funds holds an amount for each account that is not empty, sorted, in one list for each asset. A cycle reads
 // and moves millions of them in that order, and a map would miss the cache for each.
 type funds [][]protocol.Leg
 
@@ -40,8 +40,35 @@ func (f funds) of(a protocol.Account) int64 {
 	return 0
 }
 
-// move adds sorted legs. Only a lying ledger can push an account out of range, where it is stopped.
-func (f *funds) move(legs []protocol.Leg) {
+// addWithinRange adds a movement to a balance. Only a corrupt ledger can push an account out of range, where it is stopped.
+func addWithinRange(balance, movement int64) int64 {
+	return max(0, balance+min(movement, math.MaxInt64-balance))
+}
+
+// move adds sorted legs.
+func (f *funds) move(legs []protocol.Leg) { f.update(legs, math.MaxInt, addWithinRange) }
+
+// set replaces the figures of sorted accounts of one ledger, and returns how many differed. Once
+// the table has so many securities accounts it opens no more, and they count as empty.
+func (f *funds) set(balances []protocol.Leg, maxAccounts int) (differences int) {
+	room := maxAccounts
+	if len(balances) > 0 && balances[0].Account.Asset() != protocol.Cash && len(*f) > 0 {
+		for _, list := range (*f)[protocol.Cash+1:] {
+			room -= len(list)
+		}
+	}
+	f.update(balances, room, func(before, balance int64) int64 {
+		if before != balance {
+			differences++
+		}
+		return balance
+	})
+	return differences
+}
+
+// update gives each account of some sorted legs the amount that next makes of its old one and its leg.
+// It opens no more accounts than there is room for, and removes those that it empties.
+func (f *funds) update(legs []protocol.Leg, room int, next func(before, leg int64) int64) {
 	var opened []protocol.Leg
 	for len(legs) > 0 {
 		asset := legs[0].Account.Asset()
@@ -49,19 +76,49 @@ func (f *funds) move(legs []protocol.Leg) {
 			*f = append(*f, nil)
 		}
 		list := (*f)[asset]
-		rest := list
+		rest, emptied := list, false
 		for opened = opened[:0]; len(legs) > 0 && legs[0].Account.Asset() == asset; legs = legs[1:] {
 			leg := legs[0]
-			i, ok := find(rest, leg.Account)
-			if rest = rest[i:]; ok {
-				before := rest[0].Amount
-				rest[0].Amount = max(0, before+min(leg.Amount, math.MaxInt64-before))
-			} else if leg.Amount > 0 {
+			i, known := find(rest, leg.Account)
+			rest = rest[i:]
+			if known {
+				rest[0].Amount = next(rest[0].Amount, leg.Amount)
+				emptied = emptied || rest[0].Amount == 0
+				continue
+			}
+			leg.Amount = next(0, leg.Amount)
+			if leg.Amount > 0 && room > 0 {
 				opened = append(opened, leg)
+				room--
+			}
+		}
+		if emptied {
+			list = slices.DeleteFunc(list, func(l protocol.Leg) bool { return l.Amount == 0 })
+			// A corrupt ledger could otherwise fill and empty one asset after another, and keep the memory.
+			if len(list) < cap(list)/4 {
+				list = append([]protocol.Leg(nil), list...)
 			}
 		}
 		(*f)[asset] = mergeInto(list, opened)
 	}
+}
+
+// accountsOf lists, in order, the accounts on a ledger of the members from first up to but not including end.
+func (f funds) accountsOf(ledger protocol.Group, first, end protocol.Member) (accounts []protocol.Account) {
+	if first == end {
+		return nil
+	}
+	for i, list := range f {
+		asset := protocol.Asset(i)
+		if asset.Ledger() != ledger {
+			continue
+		}
+		at, _ := find(list, protocol.AccountOf(first, asset))
+		for ; at < len(list) && list[at].Account.Member() < end; at++ {
+			accounts = append(accounts, list[at].Account)
+		}
+	}
+	return accounts
 }
 
 // mergeInto adds sorted legs to a sorted list that has none of their accounts.
@@ -79,6 +136,4 @@ func mergeInto(list, more []protocol.Leg) []protocol.Leg {
 }
 
 // legs lists the accounts that hold anything.
-func (f funds) legs() []protocol.Leg {
-	return slices.DeleteFunc(slices.Concat(f...), func(l protocol.Leg) bool { return l.Amount == 0 })
-}
+func (f funds) legs() []protocol.Leg { return slices.Concat(f...) }

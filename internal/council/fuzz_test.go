@@ -85,7 +85,7 @@ func FuzzApplyRequests(f *testing.F) {
 // FuzzApplyReceipts plays a wholly corrupt cash ledger, which must not hurt TitleNet.
 func FuzzApplyReceipts(f *testing.F) {
 	huge := []protocol.Leg{{Account: 0, Amount: math.MaxInt64}, {Account: 2, Amount: math.MaxInt64}}
-	f.Add(protocol.Report{Changes: huge}.Items()[0], uint8(0b0110))
+	f.Add(protocol.Report{Changed: huge}.Items()[0], uint8(0b0110))
 	f.Add([]byte("junk"), uint8(0xff))
 	f.Fuzz(func(t *testing.T, changes []byte, locks uint8) {
 		w := story.New(t)
@@ -104,6 +104,11 @@ func FuzzApplyReceipts(f *testing.F) {
 			w.Block(protocol.Council, w.Entry(lie))
 			w.Instruct(titleNet)
 			w.Report(titleNet)
+		}
+		// A receipt that is too long, or that always has more pages, is no answer, and only the deadline ends that wait.
+		if _, _, waiting := w.Council.Undecided(); waiting && (w.Council.Received(reserve) == 0 || bytes.HasSuffix(changes, []byte{1})) {
+			w.Expire()
+			w.Instruct(titleNet)
 		}
 		story.Want(t, "gilts still locked", w.Holding("bob", "GILT").Locked, 0)
 	})

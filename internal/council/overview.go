@@ -27,6 +27,8 @@ type Exchange struct {
 	Issued, Received uint64
 	// Awaited is the one whose receipt the undecided attempt, or else the next, needs.
 	Awaited uint64
+	// Repaired counts the balances that the council had wrong, and the ledger has corrected, since the genesis.
+	Repaired uint64
 }
 
 // Overview says where settlement stands.
@@ -36,7 +38,7 @@ func (c *Council) Overview() Overview {
 		o.Attempt = attempt.Proposal.Attempt
 	}
 	for _, ledger := range protocol.Ledgers {
-		o.Ledgers[ledger] = Exchange{Issued: c.streams[ledger].issued, Received: c.streams[ledger].received}
+		o.Ledgers[ledger] = Exchange{Issued: c.streams[ledger].issued, Received: c.streams[ledger].received, Repaired: c.streams[ledger].repaired}
 		if c.settling != nil {
 			o.Ledgers[ledger].Awaited = c.settling.replies[ledger].to
 		}

@@ -27,9 +27,10 @@ func (c *Council) Snapshot() []byte {
 	for i, ref := range c.carried.refs {
 		b = intake.AppendTerms(c.carried.terms[i], appendRef(b, ref))
 	}
-	b = protocol.AppendLegs(protocol.AppendLegs(b, c.funds.legs()), c.unbooked)
+	b = protocol.AppendLegs(protocol.AppendLegs(b, c.funds.legs()), c.lastLegs)
+	b = wire.AppendBool(b, c.booked)
 	for _, ledger := range protocol.Ledgers {
-		b = wire.AppendUint(wire.AppendUint(b, c.streams[ledger].issued), c.streams[ledger].received)
+		b = c.streams[ledger].append(b)
 	}
 	b = c.roster.append(b)
 	open := slices.SortedFunc(maps.Values(c.open), func(a, b *openRequest) int { return bytes.Compare(a.digest[:], b.digest[:]) })
@@ -53,9 +54,10 @@ func (c *Council) Restore(snapshot []byte) error {
 	}
 	funds := protocol.ReadLegs(r)
 	r.Require(!slices.ContainsFunc(funds, func(l protocol.Leg) bool { return l.Amount < 0 || l.Account.Asset() > maxAsset }))
-	s.unbooked = protocol.ReadLegs(r)
+	s.lastLegs = protocol.ReadLegs(r)
+	s.booked = r.Bool()
 	for _, ledger := range protocol.Ledgers {
-		s.streams[ledger] = stream{issued: r.Uint(), received: r.Uint()}
+		s.streams[ledger] = readStream(r)
 	}
 	s.roster = readSuccession(r)
 	var last protocol.Hash
@@ -89,6 +91,7 @@ func (s *settlement) append(b []byte) []byte {
 	for _, ledger := range protocol.Ledgers {
 		reply := s.replies[ledger]
 		b = protocol.AppendLegs(append(wire.AppendUint(b, reply.to), byte(reply.outcome)), reply.cover)
+		b = wire.AppendBool(b, reply.complete)
 	}
 	return b
 }
@@ -101,7 +104,7 @@ func readSettlement(r *wire.Reader) *settlement {
 		return netting.Shortfall{Index: index, Account: lacked.Account, Lacked: lacked.Amount}
 	})
 	for _, ledger := range protocol.Ledgers {
-		s.replies[ledger] = reply{r.Uint(), protocol.Outcome(r.Byte()), protocol.ReadLegs(r)}
+		s.replies[ledger] = reply{to: r.Uint(), outcome: protocol.Outcome(r.Byte()), cover: protocol.ReadLegs(r), complete: r.Bool()}
 	}
 	return s
 }

@@ -205,7 +205,7 @@ func TestCorruptLedger(t *testing.T) {
 	for range 10 {
 		w.Instruct(titleNet)
 		w.Report(titleNet)
-		lie := protocol.Report{Changes: []protocol.Leg{{Account: w.Account("bob", "GILT"), Amount: -10}, {Account: 1 << 60, Amount: 1}}}
+		lie := protocol.Report{Changed: []protocol.Leg{{Account: w.Account("bob", "GILT"), Amount: 0}, {Account: 1 << 60, Amount: 1}}}
 		w.Block(protocol.Council, w.Entry(cast.Receipt(reserve, w.Council.Received(reserve)+1, lie)))
 	}
 	wantAttempts(t, w, 1, "shortfall", "shortfall", "shortfall")

@@ -32,6 +32,8 @@ type Inbox struct {
 	early    uint64 // the highest number that the log has ordered before its turn
 	moved    time.Time
 	contents map[protocol.Statement]*content
+	expected []protocol.ReceiptLimit // of the receipts up to limit
+	refused  protocol.Statement      // the last that was too long
 }
 
 // content is a statement's items, or the word that they are stored as blobs.
@@ -48,6 +50,9 @@ func (n *Node) Inbox(kind protocol.Kind, ledger protocol.Group, records machine.
 		node: n, stream: protocol.Slot{Kind: kind, Stream: uint16(ledger)}, records: records, limit: math.MaxUint64,
 		fetch: make(chan protocol.Attestation, 1), contents: map[protocol.Statement]*content{},
 	}
+	if kind == protocol.Receipt {
+		in.limit = 0 // until Expect is called
+	}
 	n.inboxes[in.stream] = in
 	n.Go(in.repair)
 	n.Go(in.fetchLong)
@@ -60,15 +65,41 @@ func (in *Inbox) slot(number uint64) protocol.Slot {
 	return slot
 }
 
-// Limit tells the inbox that the machine would ignore any later number for now. A corrupt
-// ledger could otherwise keep the log busy for ever with receipts that nobody asked for.
-func (in *Inbox) Limit(number uint64) {
+// InboxWindow is how many numbers of its stream an inbox gathers at once.
+const InboxWindow = window
+
+// Expect tells an inbox of receipts which ones the machine has asked for after a number, and how long each may be.
+// A corrupt ledger could otherwise keep the log busy with receipts that nobody asked for, or fill the disks with long ones.
+func (in *Inbox) Expect(after uint64, limits []protocol.ReceiptLimit) {
 	in.mu.Lock()
+	number := after + uint64(len(limits))
 	raised := number > in.limit
 	in.limit = number
+	in.expected = limits
 	in.mu.Unlock()
 	if raised {
 		in.pump()
+	}
+}
+
+// allows reports whether a statement's items may have so many bytes. It needs in.mu.
+func (in *Inbox) allows(s protocol.Statement, bytes int) bool {
+	if in.stream.Kind != protocol.Receipt {
+		return bytes <= in.node.longestInstruction()
+	}
+	first := in.limit + 1 - uint64(len(in.expected))
+	if s.Number < first {
+		return true // The machine has just taken that number, and the inbox is about to be told.
+	}
+	return s.Number <= in.limit && in.expected[s.Number-first].Allows(int(s.Count), bytes)
+}
+
+// refuse turns down an attested statement that is too long, for good. It needs in.mu.
+func (in *Inbox) refuse(s protocol.Statement, bytes int) {
+	delete(in.contents, s)
+	if in.refused != s {
+		in.refused = s
+		in.node.Log.Error("a group has attested more than it was asked for, and that is not taken", "slot", s.Slot, "items", s.Count, "bytes", bytes)
 	}
 }
 
@@ -208,6 +239,15 @@ func (in *Inbox) pump() {
 			return
 		}
 		e, c := machine.Entry{Attestation: a}, in.contents[a.Statement]
+		// The number of items is in the statement, so too many are turned down with nothing fetched.
+		bytes := 0
+		if c != nil {
+			bytes = size(c.items)
+		}
+		if in.refused == a.Statement || !in.allows(a.Statement, bytes) {
+			in.refuse(a.Statement, bytes)
+			return
+		}
 		if c == nil {
 			// A share that brings the items may still be on its way in; fetchLong looks again.
 			select {
@@ -262,7 +302,7 @@ func (in *Inbox) fetchItems(ctx context.Context, s protocol.Statement) error {
 	needed := func() bool {
 		in.mu.Lock()
 		defer in.mu.Unlock()
-		return s.Number > in.taken && in.contents[s] == nil && ctx.Err() == nil
+		return s.Number > in.taken && in.contents[s] == nil && in.refused != s && ctx.Err() == nil
 	}
 	var outlines machine.Outlines
 	var blob []byte
@@ -277,10 +317,15 @@ func (in *Inbox) fetchItems(ctx context.Context, s protocol.Statement) error {
 			return blob != nil
 		})
 	}
+	// The outlines give the length of every item, so too long a list is turned down before any piece is fetched.
+	in.mu.Lock()
+	tooLong := len(blob) > maxBlob || !in.allows(s, outlines.Size())
+	if tooLong {
+		in.refuse(s, outlines.Size())
+	}
+	in.mu.Unlock()
 	switch {
-	case len(blob) > maxBlob || outlines.Size() > n.longest():
-		n.Log.Error("a group has attested more than can be true", "slot", s.Slot, "bytes", outlines.Size())
-		idle.For(ctx, callTimeout)
+	case tooLong:
 		return nil
 	case outlines.Size() <= maxInline && len(blob) <= maxInline:
 		items, _ := wire.Parse(blob, machine.ReadItems)

@@ -42,7 +42,7 @@ func receipt(number uint64) machine.Bulletin {
 func TestReceiptsThatNobodyAskedForAreNotOrdered(t *testing.T) {
 	c := cast.New()
 	in := lonely(t, c)
-	in.Limit(1)
+	in.Expect(0, make([]protocol.ReceiptLimit, 1))
 	for number := uint64(1); number <= 5; number++ {
 		for signer := range protocol.ReserveLedger.Quorum() {
 			b := receipt(number)
@@ -52,7 +52,8 @@ func TestReceiptsThatNobodyAskedForAreNotOrdered(t *testing.T) {
 	if in.offered != 1 {
 		t.Errorf("after one instruction, %d receipts were given to the log", in.offered)
 	}
-	if in.Limit(3); in.offered != 3 {
+	in.Expect(0, make([]protocol.ReceiptLimit, 3))
+	if in.offered != 3 {
 		t.Errorf("after three instructions, %d receipts were given to the log", in.offered)
 	}
 }

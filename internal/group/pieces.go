@@ -133,12 +133,11 @@ func (n *Node) storePieces(ctx context.Context, s protocol.Statement, outlines m
 	return all, context.Cause(ctx)
 }
 
-// longest is more than any true instruction or receipt can take: two legs of the longest
-// encoding for every account that could exist, and more small items than a block can cause.
-// A whole ledger may be corrupt, and must not be able to fill the council's disks.
-func (n *Node) longest() int {
-	const legBytes, smallItems = 20, 32 << 20
-	return 2*legBytes*len(n.Net().Members)*(len(n.Net().Securities)+1) + smallItems
+// longestInstruction is more than any true instruction can take: a leg, cover and an inquiry of the
+// longest encoding for every account that could exist, and more small items than a block can cause.
+func (n *Node) longestInstruction() int {
+	const accountBytes, smallItems = 50, 64 << 20
+	return accountBytes*len(n.Net().Members)*(len(n.Net().Securities)+1) + smallItems
 }
 
 var errNoSuchPiece = errors.New("there is no such piece")

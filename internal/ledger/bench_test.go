@@ -87,7 +87,10 @@ func BenchmarkLedger(b *testing.B) {
 	}{{"12000 legs", 600, 2000, 50, 6}, {"3 million legs", 6000, 100_000, 100, 30}} {
 		b.Run(size.name, func(b *testing.B) {
 			m := newMarket(size.members, size.securities, size.holders, size.traders)
-			first := m.instruct(protocol.Survey{})
+			var first time.Duration
+			for range (size.securities*size.holders-1)/protocol.PageAccounts + 1 {
+				first += m.instruct(protocol.Inquiry{Changed: protocol.PageAccounts})
+			}
 			var lock, commit, read time.Duration
 			for b.Loop() {
 				before := m.Version()

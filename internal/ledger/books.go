@@ -17,7 +17,7 @@ type books struct {
 	portfolios []portfolio // by member
 	held       spread      // for the pending proposal
 	supply     []int64     // by asset
-	changes    tab         // not yet reported to the council
+	unreported unreported
 	past       past
 }
 
@@ -67,7 +67,7 @@ func (b *books) change(a protocol.Account, total, reserved int64) {
 		panic(fmt.Sprintf("account %x would have %d, with %d reserved and %d locked", a, t, r, b.held.amount(a)))
 	}
 	b.past.changed(a.Member(), change{b.version, a.Asset(), total, reserved})
-	b.changes.add(protocol.Leg{Account: a, Amount: total - reserved})
+	b.unreported.add(a)
 }
 
 func (b *books) move(a protocol.Account, amount int64) { b.change(a, amount, 0) }
@@ -90,13 +90,6 @@ func (b *books) commit(cycle uint64, legs spread) {
 	})
 	b.settled = cycle
 	b.past.committed(legs)
-}
-
-// report returns the changes that the council has not yet been told.
-func (b *books) report() []protocol.Leg {
-	changes := b.changes.sum()
-	b.changes = tab{}
-	return changes
 }
 
 // Version returns the last height applied.

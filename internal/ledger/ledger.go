@@ -122,11 +122,13 @@ func (l *Ledger) read(e machine.Entry) ([]protocol.Step, bool) {
 
 func (l *Ledger) carryOut(steps []protocol.Step) machine.Bulletin {
 	var report protocol.Report
+	var asked question
 	for _, step := range steps {
 		var result protocol.Result
 		switch step := step.(type) {
 		case protocol.Lock:
-			result = l.lock(step)
+			asked.locks = true
+			result, asked.short = l.lock(step)
 		case protocol.Reserve:
 			result = l.reserve(&step.Request)
 		case protocol.Certificate:
@@ -134,40 +136,50 @@ func (l *Ledger) carryOut(steps []protocol.Step) machine.Bulletin {
 		case protocol.Amendment:
 			l.amend(step)
 			continue
+		case protocol.Inquiry:
+			asked.Inquiry = step
+			continue
 		case protocol.Survey:
 			l.surveyed = true
 			continue
 		}
 		report.Results = append(report.Results, result)
 	}
-	report.Changes = l.report()
+	l.report(asked, &report)
 
 	l.taken++
 	return machine.Issue(l.records, protocol.Slot{Kind: protocol.Receipt, Stream: uint16(l.group), Number: l.taken}, report.Items())
 }
 
 // lock locks all the debits or none. It checks everything that could ever stand
-// in the way of a commit, because after "locked" nothing may.
-func (l *Ledger) lock(step protocol.Lock) protocol.Result {
+// in the way of a commit, because after "locked" nothing may. It also returns the accounts
+// that have less than their debit or their cover, so that the council learns their true balances.
+func (l *Ledger) lock(step protocol.Lock) (protocol.Result, []protocol.Account) {
 	p, part := &step.Proposal, step.Part
 	result := protocol.Result{Digest: l.net.ProposalDigest(p), Outcome: protocol.Refused}
 	if _, decided := l.Verdict(p.Cycle, p.Attempt); decided || l.pending != nil || p.Cycle != l.settled+1 || p.Previous != l.previous {
-		return result
+		return result, nil
 	}
 	l.pending = &pending{digest: result.Digest, cycle: p.Cycle, attempt: p.Attempt}
 	if !l.sound(part) {
-		return result
+		return result, nil
 	}
 
-	if legs := spreadOut(part.Legs, len(l.portfolios)); l.affords(legs) {
-		l.pending.locked, l.pending.legs, result.Outcome = true, legs, protocol.Locked
+	legs, cover := spreadOut(part.Legs, len(l.portfolios)), spreadOut(part.Cover, len(l.portfolios))
+	refused := legs
+	if l.affords(legs) {
+		l.pending.locked = true
+		l.pending.legs = legs
+		result.Outcome = protocol.Locked
+		refused = nil
 	}
-	held, cover := make(spread, len(l.portfolios)), spreadOut(part.Cover, len(l.portfolios))
+	held, short := make(spread, len(l.portfolios)), make(spread, len(l.portfolios))
 	eachMember(len(held), len(part.Legs)+len(part.Cover), func(m protocol.Member) {
 		held[m] = l.portfolios[m].toHold(l.pending.legs.of(m), cover[m])
+		short[m] = l.portfolios[m].shortOf(refused.of(m), cover[m])
 	})
 	l.hold(held)
-	return result
+	return result, accountsOf(short.byAccount())
 }
 
 // sound reports whether all the accounts exist and each asset sums to zero. No

@@ -119,7 +119,6 @@ func (t *tab) sum() []protocol.Leg {
 		legs, _ = sortBy(legs, members, func(a protocol.Account) int { return int(a.Member()) })
 		legs, _ = sortBy(legs, assets, func(a protocol.Account) int { return int(a.Asset()) })
 	}
-	// A sum may wrap on the way, but it ends as the difference of two balances.
 	sums := legs[:0]
 	for _, leg := range legs {
 		if last := len(sums) - 1; last >= 0 && sums[last].Account == leg.Account {

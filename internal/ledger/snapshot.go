@@ -27,7 +27,8 @@ func (l *Ledger) Snapshot() []byte {
 	l.File()
 	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(l.net.AppendAmendments(nil), l.version), l.settled), l.taken)
 	b = wire.AppendBool(append(b, l.previous[:]...), l.surveyed)
-	b = l.appendTotals(protocol.AppendLegs(b, l.changes.sum()))
+	b = protocol.AppendAccounts(protocol.AppendAccounts(b, l.unreported.queue), l.unreported.laterAccounts())
+	b = l.appendTotals(b)
 	digests := slices.SortedFunc(maps.Keys(l.reservations), func(a, b protocol.Hash) int { return bytes.Compare(a[:], b[:]) })
 	b = wire.AppendList(b, digests, func(digest protocol.Hash, b []byte) []byte {
 		r := l.reservations[digest]
@@ -66,8 +67,10 @@ func (l *Ledger) Restore(snapshot []byte) error {
 	n := New(l.net.ReadEdition(r), l.group, l.records)
 	n.version, n.settled, n.taken, n.previous, n.surveyed = r.Uint(), r.Uint(), r.Uint(), r.Hash(), r.Bool()
 	n.past.oldest = n.version
-	n.changes.legs = n.readLegs(r)
-	n.changes.summed = len(n.changes.legs)
+	n.unreported.queue = n.readAccounts(r)
+	for _, a := range n.readAccounts(r) {
+		n.unreported.add(a)
+	}
 	for m := range protocol.Member(len(n.portfolios)) {
 		n.readTotals(r, m)
 	}
@@ -111,6 +114,16 @@ func (l *Ledger) readLegs(r *wire.Reader) []protocol.Leg {
 		return nil
 	}
 	return legs
+}
+
+// readAccounts takes a list of this ledger's accounts.
+func (l *Ledger) readAccounts(r *wire.Reader) []protocol.Account {
+	accounts := protocol.ReadAccounts(r)
+	if slices.ContainsFunc(accounts, func(a protocol.Account) bool { return !l.net.Holds(l.group, a) }) {
+		r.Require(false)
+		return nil
+	}
+	return accounts
 }
 
 func (l *Ledger) readTotals(r *wire.Reader, m protocol.Member) {

@@ -211,7 +211,7 @@ func TestCoverIsHeldThoughTheLegsDoNotFit(t *testing.T) {
 	part := payment(w, 1, 120).Part
 	part.Cover = []protocol.Leg{leg(w, "ada", cash, 120), leg(w, "cyd", cash, 20), leg(w, "dee", cash, 5)}
 	report := tell(t, w, reserve, protocol.Refused, lockOf(1, part))
-	story.Want(t, "changes", report.Changes, []protocol.Leg{leg(w, "ada", cash, 100), leg(w, "cyd", cash, 50)})
+	story.Want(t, "the accounts with less than was asked", append(report.Changed, report.Unchanged...), []protocol.Leg{leg(w, "ada", cash, 100), leg(w, "dee", cash, 0)})
 	w.Holds("ada", cash, 0, 100)
 	w.Holds("cyd", cash, 30, 20)
 

@@ -60,7 +60,7 @@ func newChecker(w *world) *checker {
 		orders: map[string]bool{}, register: newRegister(), statute: newStatute(w),
 	}
 	for _, g := range protocol.Groups {
-		c.replicas[g] = newReplica(w.Net, g, nil)
+		c.replicas[g] = newReplica(w, g, nil)
 		c.states[g] = make([][][]byte, len(c.replicas[g].followers))
 	}
 	for _, g := range protocol.Ledgers {
@@ -93,12 +93,22 @@ func (c *checker) decided(g protocol.Group, height uint64, block [][]byte) {
 	if g.IsLedger() {
 		c.receipts[g] = append(c.receipts[g], all.bulletins...)
 		c.books[g].follow(entries)
+		for _, b := range all.bulletins {
+			if report, _ := protocol.ParseReport(b.Items); report.More {
+				c.note("receipt with more pages", g, b.Statement.Number)
+			}
+		}
 		return
 	}
 	first := len(c.laws) - 1
 	c.takeIn(entries, all.answered)
 	c.compareEditions()
 	c.conclude()
+	for _, ledger := range protocol.Ledgers {
+		if c.council.Overview().Ledgers[ledger].Repaired > 0 && !c.isRogue(ledger) {
+			c.fail(fundedSettles, "the council had a balance wrong, though %s has told it nothing false", ledger)
+		}
+	}
 	for _, b := range all.bulletins {
 		c.instructions[b.Statement.Stream] = append(c.instructions[b.Statement.Stream], b)
 		c.issued(b, c.laws[first:])

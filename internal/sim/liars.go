@@ -202,6 +202,8 @@ func (r *rogue) receipt(number uint64, steps []protocol.Step) machine.Bulletin {
 	for _, step := range steps {
 		result := protocol.Result{Outcome: pick(r.world, protocol.Locked, protocol.Locked, protocol.Refused, protocol.Committed)}
 		switch step := step.(type) {
+		case protocol.Inquiry:
+			continue
 		case protocol.Lock:
 			result.Digest = r.Net.ProposalDigest(&step.Proposal)
 		case protocol.Reserve:
@@ -211,13 +213,14 @@ func (r *rogue) receipt(number uint64, steps []protocol.Step) machine.Bulletin {
 		}
 		report.Results = append(report.Results, result)
 	}
-	// The changes are to accounts of either ledger, and to some that do not exist.
+	// The balances are of accounts of either ledger, and of some that do not exist.
 	changes := map[protocol.Account]int64{}
 	for range r.IntN(8) {
 		account := protocol.AccountOf(protocol.Member(r.IntN(firms+1)), protocol.Asset(r.IntN(assets+1)))
-		changes[account] = pick[int64](r.world, 20, -20, math.MaxInt64, -math.MaxInt64)
+		changes[account] = pick[int64](r.world, 20, 0, 1, math.MaxInt64)
 	}
-	report.Changes = cast.SortedLegs(changes)
+	report.Changed = cast.SortedLegs(changes)
+	report.More = r.chance(20)
 	b := cast.Receipt(r.ledger, number, report)
 	if r.chance(5) {
 		b.Items = [][]byte{[]byte("junk")}

@@ -61,7 +61,7 @@ func (n *node) start() {
 		return
 	}
 	n.up, n.memory = true, memory{
-		replica: newReplica(n.Net, n.id.Group(), n.checkpoints),
+		replica: newReplica(n.world, n.id.Group(), n.checkpoints),
 		tally:   n.newTally(), contents: map[protocol.Statement][][]byte{},
 	}
 }

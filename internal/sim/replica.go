@@ -55,8 +55,8 @@ type checkpoint struct {
 }
 
 // newReplica starts a group's machines from a checkpoint each.
-func newReplica(net *protocol.Network, g protocol.Group, from []checkpoint) *replica {
-	r := &replica{}
+func newReplica(w *world, g protocol.Group, from []checkpoint) *replica {
+	r, net := &replica{}, w.Net
 	bulletins := func(b []machine.Bulletin) output { return output{bulletins: b} }
 	if g.IsLedger() {
 		r.ledger = follow(r, from, bulletins, func(records machine.Records) *ledger.Ledger { return ledger.New(net, g, records) })
@@ -69,7 +69,11 @@ func newReplica(net *protocol.Network, g protocol.Group, from []checkpoint) *rep
 		}))
 	}
 	r.council = follow(r, from, bulletins, func(records machine.Records) council.Inline {
-		return council.Inline{Council: council.New(net, records), Shares: r.collect}
+		c := council.New(net, records)
+		if w.PageSize > 0 {
+			c.SetPageSize(w.PageSize)
+		}
+		return council.Inline{Council: c, Shares: r.collect}
 	}).Council
 	return r
 }

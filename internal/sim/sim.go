@@ -59,6 +59,8 @@ type Simulator struct {
 	Governed bool
 	// Succeeding, in a governed run, has seats change hands as well.
 	Succeeding bool
+	// PageSize, unless it is zero, is how many changed accounts the council asks for in one receipt.
+	PageSize int
 
 	casts   [len(rules)]*cast.Cast
 	checked map[protocol.Obligation]protocol.Reason

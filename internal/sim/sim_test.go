@@ -48,6 +48,10 @@ func TestSeedsWithHandovers(t *testing.T) {
 	runSeeds(t, Simulator{Governed: true, Succeeding: true}, []string{"handover", "a quorum of retired keys and liars"})
 }
 
+func TestSeedsWithShortPages(t *testing.T) {
+	runSeeds(t, Simulator{PageSize: 1}, []string{"receipt with more pages", "abort for deposit", "third attempt", "corrupt ledger"})
+}
+
 func runSeeds(t *testing.T, kind Simulator, expected []string) {
 	if *oneSeed != 0 {
 		kind.Story = os.Stdout

@@ -40,12 +40,13 @@ type World struct {
 	// Junk holds what each machine has found wrong with a block.
 	Junk []machine.Junk
 
-	t       testing.TB
-	roles   [len(protocol.Groups)][]func(height uint64, block [][]byte)
-	heights [len(protocol.Groups)]uint64
-	epochs  [len(protocol.Groups)]uint32
-	blobs   map[protocol.Hash][]byte
-	serial  uint64
+	t        testing.TB
+	roles    [len(protocol.Groups)][]func(height uint64, block [][]byte)
+	heights  [len(protocol.Groups)]uint64
+	epochs   [len(protocol.Groups)]uint32
+	blobs    map[protocol.Hash][]byte
+	serial   uint64
+	pageSize int
 }
 
 // New returns a world at genesis, under the rules of production as changed by the edits.
@@ -58,7 +59,11 @@ func New(t testing.TB, edits ...func(*protocol.Genesis)) *World {
 	}
 	var issued []machine.Bulletin
 	w.Council = play(w, tape.Council, &issued, func(r machine.Records) *council.Inline {
-		return &council.Inline{Council: council.New(w.Net, r), Shares: w.Intake}
+		c := council.New(w.Net, r)
+		if w.pageSize > 0 {
+			c.SetPageSize(w.pageSize)
+		}
+		return &council.Inline{Council: c, Shares: w.Intake}
 	}).Council
 	w.roles[protocol.Council] = append(w.roles[protocol.Council], func(uint64, [][]byte) {
 		for _, b := range issued {
@@ -97,6 +102,12 @@ func play[M machine.Machine[[]Out], Out any](w *World, name tape.Name, said *[]O
 		*said = append(*said, out...)
 	})
 	return lead
+}
+
+// SetPageSize has the council ask for so many changed accounts in a receipt. Call it before the first block.
+func (w *World) SetPageSize(accounts int) {
+	w.pageSize = accounts
+	w.Council.SetPageSize(accounts)
 }
 
 // Blob returns a batch that has been stored.

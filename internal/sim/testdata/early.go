@@ -13,7 +13,7 @@ func (l *log) signEarly(block [][]byte, voters []*node) {
 			now = append(now, f.checkpoint())
 		}
 		var said []machine.Bulletin
-		for _, f := range newReplica(l.Net, l.group, now).followers {
+		for _, f := range newReplica(l.world, l.group, now).followers {
 			if f.height != l.height() {
 				break
 			}

@@ -144,7 +144,7 @@ func signFalseReceipts(l *liar) {
 		for i, result := range report.Results {
 			report.Results[i].Outcome = opposite[result.Outcome]
 		}
-		report.Changes = []protocol.Leg{{Account: protocol.AccountOf(0, protocol.Asset(protocol.ReserveLedger-l.group)), Amount: 1 << 60}}
+		report.Changed = []protocol.Leg{{Account: protocol.AccountOf(0, protocol.Asset(protocol.ReserveLedger-l.group)), Amount: 1 << 60}}
 		copy(items, report.Items())
 		return true
 	})
@@ -162,8 +162,8 @@ func forkReceipts(l *liar) {
 		report := must(protocol.ParseReport(items))
 		i := slices.IndexFunc(report.Results, func(r protocol.Result) bool { return r.Outcome == protocol.Locked && r.Digest[0]%2 == 0 })
 		if i < 0 {
-			// The changes alone differ, so that every run has a fork whatever its digests.
-			report.Changes = append(report.Changes, protocol.Leg{Account: 1<<63 - 1, Amount: 1})
+			// The balances alone differ, so that every run has a fork whatever its digests.
+			report.Changed = append(report.Changed, protocol.Leg{Account: 1<<63 - 1, Amount: 1})
 		} else {
 			report.Results[i].Outcome = protocol.Refused
 		}
