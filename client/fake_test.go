@@ -371,7 +371,7 @@ func (f *fake) WatchVerdicts(ctx context.Context, r *pb.WatchVerdictsRequest, s 
 }
 
 func (f *fake) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoResponse, error) {
-	return &pb.GetInfoResponse{GenesisHash: f.network.ID[:], Ready: true, Height: f.version.Load()}, nil
+	return &pb.GetInfoResponse{GenesisHash: f.network.ID[:], Signing: true, Height: f.version.Load()}, nil
 }
 
 // GetEvidence gives rubbish, a false accusation, and a true one that names the wrong node.

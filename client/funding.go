@@ -218,7 +218,7 @@ func (h *Handle) CatchUp(ctx context.Context) error {
 	for _, ledger := range protocol.Ledgers {
 		version, err := h.client.reached(ctx, ledger, nil, func(ctx context.Context, n *node) (uint64, error) {
 			m, err := n.about.GetInfo(ctx, &pb.GetInfoRequest{})
-			if err == nil && !m.Ready {
+			if err == nil && !m.Signing {
 				err = api.Error(protocol.NotReady)
 			}
 			return m.GetApplied(), err

@@ -241,8 +241,16 @@ func (c *Client) node(id protocol.NodeID) (*node, error) {
 // Info is what a node says of itself.
 type Info struct {
 	GenesisHash protocol.Hash
-	// Ready says that it has caught up, and so votes, signs and answers.
-	Ready bool
+	// Signing says that it has caught up since its start, and so votes, signs and answers. Ready says also that it
+	// is not Behind, that it hears a quorum of its group, and that its log is past every handover that it knows of.
+	Signing, Ready, Behind bool
+	// LogEpoch is the epoch whose keys decide the next block of its log.
+	LogEpoch uint32
+	// MissingArchiveDays counts the days of archived history that it is not known to have in full.
+	MissingArchiveDays uint32
+	// StoredCycle is the last cycle up to whose cut an authority has every ordered batch on its disks.
+	StoredCycle uint64
+	Intake      IntakeBacklog
 	// Height is how far its group's log has come there, and Applied how much of that it has applied.
 	Height, Applied uint64
 	// Proposer names the node that proposes next in its group.
@@ -259,6 +267,27 @@ type Info struct {
 	SilentWorkers, UnservedShards []uint32
 }
 
+// An IntakeBacklog says how obligations fare on their way into one authority.
+type IntakeBacklog struct {
+	// WaitingRows have been let in and not answered, and the oldest has waited for OldestWait.
+	WaitingRows uint64
+	OldestWait  time.Duration
+	// RefusedMembers are being told to retry later, and have had RefusedCalls turned away since that began.
+	RefusedMembers uint32
+	RefusedCalls   uint64
+	// Overloaded is how long two or more members have been refused without a pause.
+	Overloaded time.Duration
+}
+
+func toIntakeBacklog(m *pb.IntakeBacklog) IntakeBacklog {
+	// A Byzantine node's figure must not wrap around.
+	span := func(ms uint64) time.Duration { return time.Duration(min(ms, 1<<40)) * time.Millisecond }
+	return IntakeBacklog{
+		WaitingRows: m.GetWaitingRows(), OldestWait: span(m.GetOldestWaitMs()),
+		RefusedMembers: m.GetRefusedMembers(), RefusedCalls: m.GetRefusedCalls(), Overloaded: span(m.GetOverloadedMs()),
+	}
+}
+
 // UnconfirmedInfo asks one node, once, how far it is.
 func (c *Client) UnconfirmedInfo(ctx context.Context, id protocol.NodeID) (Info, error) {
 	n, err := c.node(id)
@@ -270,7 +299,9 @@ func (c *Client) UnconfirmedInfo(ctx context.Context, id protocol.NodeID) (Info,
 		return Info{}, fmt.Errorf("%s: %w", id, err)
 	}
 	info := Info{
-		Ready: m.Ready, Height: m.Height, Applied: m.Applied, Proposer: m.Proposer,
+		Signing: m.Signing, Ready: m.Ready, Behind: m.Behind, LogEpoch: m.LogEpoch,
+		MissingArchiveDays: m.MissingArchiveDays, StoredCycle: m.StoredCycle, Intake: toIntakeBacklog(m.Intake),
+		Height: m.Height, Applied: m.Applied, Proposer: m.Proposer,
 		ClosedCycle: m.ClosedCycle, SettledCycle: m.SettledCycle, Due: time.UnixMilli(m.DueMs), Halted: m.Halted,
 		Workers: m.Workers, SilentWorkers: m.SilentWorkers, UnservedShards: m.UnservedShards,
 	}

@@ -19,7 +19,7 @@ groups:
           action: Only a certificate unlocks them. korvane status says whom it waits for.
 
       - alert: KorvaneCycleLate
-        expr: korvane_cycle_late_seconds > 5 and korvane_ready == 1
+        expr: korvane_cycle_late_seconds > 5 and korvane_signing == 1
         for: 1m
         labels: {severity: page}
         annotations:

@@ -31,7 +31,8 @@ func exitCodesTopic() *cobra.Command {
     1  It failed on this machine: a file, a key, a setting, a disk.
     2  Wrong usage. A crash ends with 2 as well, and prints a stack.
     3  The answer is no. It was refused, or some rows were and the others stand; a proof, a
-       history or a promise does not hold; a node has lied; or cycles are not settling.
+       history or a promise does not hold; a node has lied; cycles are not settling, or intake
+       is overloaded; or a key or a disk may not be destroyed yet.
     4  No answer, and nothing was saved.
     5  No answer, and something may have been saved. Send the same again: that is always safe.
        The refusal of a whole call, such as BAD_PASS, also ends so once anything has been sent.

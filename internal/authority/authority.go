@@ -57,6 +57,7 @@ func Run(ctx context.Context, options group.Options) error {
 		}
 	}
 	a.bearWitness()
+	n.Monitor.ExportIntake()
 	var filters []connect.ServerInterceptor
 	if n.Config.Worker != 0 {
 		n.Go(a.work)

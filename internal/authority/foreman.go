@@ -159,6 +159,7 @@ func (f *foreman) brief(request []byte) ([]byte, error) {
 	f.mu.Unlock()
 	briefing.Height, _, _ = f.node.Progress()
 	briefing.Closed, briefing.Settled = f.verdicts.cycles()
+	briefing.Ready = f.node.Readiness() == nil
 	return briefing.Append(nil), nil
 }
 

@@ -69,6 +69,9 @@ func parcelFor(parcels *[]parcel, edition uint32) *parcel {
 
 func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.SubmitResponse, error) {
 	leave, err := s.submissions.Enter(ctx, request.Pass, len(request.Obligations), api.MaxRows)
+	if api.ReasonOf(err) == protocol.RetryLater {
+		s.node.Monitor.Intake.Refuse(request.Pass.GetMember())
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -87,6 +90,7 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 		theirs, err := worker.Submit(ctx, &pb.SubmitRequest{Pass: request.Pass, Obligations: pick(request.Obligations, rows)})
 		return func() { mergeAnswers(response, theirs, rows) }, err
 	})
+	answered := s.node.Monitor.Intake.Admit(len(rows.here)) // A worker counts the rows that are passed on to it.
 	net, parcels := s.node.Net(), make([][]parcel, len(s.desks))
 	for j, found := range serve.Map(s.checkers, request.Pass.Member, pick(obligations, rows.here), net.ExamineObligations) {
 		i := rows.here[j]
@@ -122,6 +126,7 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 			saved += p.saved()
 		}
 		s.allowances.charge(request.Pass.Member, saved, ordered-saved, time.Now())
+		answered()
 		return forwarded()
 	}
 	for _, p := range sent {

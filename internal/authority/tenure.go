@@ -63,7 +63,10 @@ func (d *desk) progress() crew.Desk {
 	case d.node.Ready() && applied+levelBlocks >= height:
 		d.caughtUp.Store(true)
 	}
-	return crew.Desk{Shard: d.index, CaughtUp: d.caughtUp.Load(), Applied: applied, Floor: d.shard.Floor()}
+	return crew.Desk{
+		Shard: d.index, CaughtUp: d.caughtUp.Load(), Applied: applied, Floor: d.shard.Floor(),
+		Closed: d.closed.Load(), MissingDays: d.shard.MissingDays(),
+	}
 }
 
 // drainTaken returns the batches that the shard has taken since the last call.

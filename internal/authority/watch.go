@@ -2,14 +2,17 @@ package authority
 
 import (
 	"context"
+	"math"
 	"path/filepath"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"korvane.example/korvane/internal/council"
+	"korvane.example/korvane/internal/crew"
 	"korvane.example/korvane/internal/group"
 	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/monitor"
 	"korvane.example/korvane/internal/timeline"
 	"korvane.example/korvane/protocol"
 )
@@ -145,15 +148,23 @@ func (f *foreman) staffing() (s group.Staffing) {
 			s.Silent = append(s.Silent, uint32(w.Worker))
 			continue
 		}
+		s.Backlog = s.Backlog.Join(monitor.Backlog(w.Backlog))
 		for shard := range served {
 			desk, _ := w.Desk(shard)
 			served[shard] = served[shard] || desk.CaughtUp
 		}
 	}
+	s.StoredCycle = math.MaxUint64
 	for shard := range served {
 		if !served[shard] {
 			s.Unserved = append(s.Unserved, uint32(shard))
 		}
+		var desk crew.Desk
+		if holder, live := f.holder(shard); live {
+			desk, _ = holder.Desk(shard)
+		}
+		s.StoredCycle = min(s.StoredCycle, desk.Closed)
+		s.MissingDays = max(s.MissingDays, desk.MissingDays)
 	}
 	return s
 }

@@ -24,6 +24,7 @@ func (a *authority) work(ctx context.Context) error {
 		}
 		asked := time.Now()
 		report.Desks, report.Evidence, report.Ordered = a.progress(), n.Evidence(), nil
+		report.Backlog = crew.Backlog(n.Monitor.Intake.Backlog())
 		for _, d := range a.ownDesks() {
 			report.Ordered = append(report.Ordered, d.drainTaken()...)
 		}
@@ -42,6 +43,7 @@ func (a *authority) work(ctx context.Context) error {
 			return err
 		}
 		report.Seen = briefing.Version
+		n.FollowReadiness(briefing.Ready)
 		a.verdicts.learn(briefing.Closed, briefing.Settled)
 		if !a.trusted() {
 			a.doubt(briefing.Height)

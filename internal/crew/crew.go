@@ -19,8 +19,9 @@ const (
 // A Worker is what the council process knows of one process.
 type Worker struct {
 	Place
-	Desks []Desk
-	Heard time.Time
+	Desks   []Desk
+	Heard   time.Time
+	Backlog Backlog
 }
 
 // Live reports whether it has reported lately. The council process always has.
@@ -48,7 +49,9 @@ func New(shards int) *Crew {
 }
 
 // Hear takes a report.
-func (c *Crew) Hear(r Report, now time.Time) { c.workers[r.Worker] = Worker{r.Place, r.Desks, now} }
+func (c *Crew) Hear(r Report, now time.Time) {
+	c.workers[r.Worker] = Worker{Place: r.Place, Desks: r.Desks, Heard: now, Backlog: r.Backlog}
+}
 
 // Workers lists the processes by number.
 func (c *Crew) Workers() []Worker {

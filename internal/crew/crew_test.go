@@ -105,12 +105,13 @@ func TestBothEndsOfALinkWantIt(t *testing.T) {
 }
 
 func TestMessagesSurviveTheWire(t *testing.T) {
-	sent := report(3, Desk{2, true, 7, 5})
+	sent := report(3, Desk{Shard: 2, CaughtUp: true, Applied: 7, Floor: 5, Closed: 4, MissingDays: 6})
+	sent.Backlog = Backlog{Rows: 1, OldestWait: 2, RefusedMembers: 3, RefusedCalls: 4, Overloaded: 5}
 	sent.Seen, sent.Ordered = 9, []protocol.Hash{{1}}
 	if got, err := wire.Parse(sent.Append(nil), ReadReport); err != nil || !reflect.DeepEqual(got, sent) {
 		t.Errorf("got %+v, %v", got, err)
 	}
-	told := Briefing{1, 2, 4, 3, Map{2: {Places: []Place{sent.Place}, Posts: []Post{{3, Nobody, 8}}}}}
+	told := Briefing{Version: 1, Height: 2, Closed: 4, Settled: 3, Ready: true, Map: Map{2: {Places: []Place{sent.Place}, Posts: []Post{{3, Nobody, 8}}}}}
 	if got, err := wire.Parse(told.Append(nil), ReadBriefing); err != nil || !reflect.DeepEqual(got, told) {
 		t.Errorf("got %+v, %v", got, err)
 	}

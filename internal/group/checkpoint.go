@@ -69,6 +69,8 @@ type checkpoints struct {
 	saving  sync.WaitGroup
 	hurry   context.CancelFunc // ends the wait before the last save
 
+	inventory inventory
+
 	outlines sync.Map // of the checkpoints on offer, encoded, by height
 
 	mu       sync.Mutex
@@ -177,6 +179,7 @@ func (c *checkpoints) save(ctx context.Context, next checkpoint, sealed *archive
 	if err := c.write(next); err != nil {
 		return err
 	}
+	c.noteArchived(before, next.contents)
 	if err := c.load(ctx, next.contents); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 
 	"korvane.example/korvane/internal/config"
 	"korvane.example/korvane/internal/disk"
+	"korvane.example/korvane/internal/monitor"
 	"korvane.example/korvane/protocol"
 )
 
@@ -12,6 +13,13 @@ import (
 type Staffing struct {
 	Workers          uint32
 	Silent, Unserved []uint32
+	// MissingDays is the most archived days that the holder of any shard lacks.
+	MissingDays uint32
+	// StoredCycle is the last cycle that every shard has cut, so that all batches ordered until then are on
+	// this authority's disks. It is 0 while a shard is unserved.
+	StoredCycle uint64
+	// Backlog is that of the live workers together.
+	Backlog monitor.Backlog
 }
 
 // Hears lists the other nodes that this one has heard from in the last moment.
@@ -39,7 +47,9 @@ func (n *Node) Signers(slot protocol.Slot) (signers []uint32) {
 // export gives the monitor what every kind of node has to show.
 func (n *Node) export() {
 	m := n.Monitor
-	m.ReadyWhen(n.Ready)
+	m.ReadyWhen(n.Readiness)
+	m.Gauge("signing", "1 once the node has caught up after its start, and so votes, signs and answers.", func() float64 { return monitor.Bit(n.Ready()) })
+	m.Gauge("archive_missing_days", "Days of archived history that this node is not known to have in full.", func() float64 { return float64(n.MissingDays()) })
 	m.Gauge("log_height", "The last block of the group's log that is synced here.", func() float64 {
 		height, _, _ := n.Progress()
 		return float64(height)
@@ -90,6 +100,10 @@ func (n *Node) heardOf(g protocol.Group) (count int) {
 // ExportSettlement gives the monitor the last cycle that is committed here, and the time since
 // which something has been locked for a cycle, which is zero if nothing is.
 func (n *Node) ExportSettlement(read func() (settled uint64, lockedSince time.Time)) {
+	n.settledCycle = func() uint64 {
+		settled, _ := read()
+		return settled
+	}
 	n.Monitor.Gauge("settled_cycle", "The last cycle that is committed here.", func() float64 {
 		settled, _ := read()
 		return float64(settled)

@@ -121,6 +121,10 @@ type Node struct {
 	ready     atomic.Bool
 	hold      hold
 
+	lag          lagMeter
+	councilReady atomic.Bool   // at a worker, what its council process last said of itself
+	settledCycle func() uint64 // nil at a worker
+
 	registrar *registrar
 	retired   atomic.Bool // its seat has gone to other keys
 
@@ -167,6 +171,8 @@ func Open(o Options) (*Node, error) {
 		return nil, err
 	}
 
+	n.Go(n.measureLag)
+	n.Links.Handle(TopicProgress, n.FromPeers(func(peer int, msg []byte) { n.lag.hear(peer, msg, time.Now()) }))
 	n.Links.Handle(TopicShare, n.onShare)
 	n.Links.Handle(TopicWant, n.onWant)
 	n.Links.Serve(TopicItems, n.serveItems)
@@ -253,7 +259,8 @@ func (n *Node) catchUp(ctx context.Context) error {
 	return nil
 }
 
-// Ready reports whether the node has caught up and still has its seat, and so may sign and answer.
+// Ready reports whether the node has passed its signing guard and still has its seat, and so may sign
+// and answer. Operators are told more than this: see [Node.Readiness].
 // A worker is ready only for as long as its council process says that it is.
 func (n *Node) Ready() bool {
 	return n.ready.Load() && !n.retired.Load() && (n.tail == nil || n.tail.current())

@@ -301,7 +301,7 @@ func (r *registrar) ask(ctx context.Context, id protocol.NodeID) {
 
 func (r *registrar) farewell() error {
 	until, _ := r.Config.Tenure()
-	return fmt.Errorf("%w: %s has had other keys since epoch %d. Do not start it again, and destroy its key file", ErrRetired, r.ID, until)
+	return fmt.Errorf("%w: %s has had other keys since epoch %d. Leave it down, and keep its key file until 'korvane may-destroy key' says yes", ErrRetired, r.ID, until)
 }
 
 // past reports whether a quorum of a group has caught up, and is decided by the validators of an epoch or a later one.

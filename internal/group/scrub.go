@@ -25,7 +25,7 @@ func (c *checkpoints) scrub(ctx context.Context) error {
 		contents := c.loaded()
 		for _, day := range contents.Days() {
 			if day.Date >= contents.From {
-				if err := c.scrubDay(ctx, contents, day, c.node.put); err != nil {
+				if err := c.scrubDay(ctx, contents, day, c.node.put, func() {}); err != nil {
 					return err
 				}
 			}
@@ -35,25 +35,46 @@ func (c *checkpoints) scrub(ctx context.Context) error {
 }
 
 // scrubRetired does the same for the archive folder. That is also how a rebuilt node, which
-// is ready long before, gets it back. A round may outlast the process, so it begins anywhere.
+// is ready long before, gets it back.
 func (c *checkpoints) scrubRetired(ctx context.Context) error {
-	n := c.node
+	c.loadInventory()
+	go c.keepInventory(ctx)
 	for wait := firstScrub; c.untilScrub(ctx, wait, c.jumped); {
-		contents := c.loaded()
-		days := slices.DeleteFunc(contents.Days(), func(day archive.Shelf) bool { return day.Date >= contents.From })
-		first := rand.N(len(days) + 1)
-		var err error
-		for _, day := range slices.Concat(days[first:], days[:first]) {
-			if err == nil {
-				err = c.scrubDay(ctx, contents, day, n.vault.put)
-			}
-		}
-		if wait = scrubRetiredEvery; err != nil && ctx.Err() == nil {
-			n.Log.Error("cannot repair the archive folder, and will try again", "machine", c.name, "err", err)
+		wait = scrubRetiredEvery
+		if err := c.scrubArchivedDays(ctx); err != nil && ctx.Err() == nil {
+			c.node.Log.Error("cannot repair the archive folder, and will try again", "machine", c.name, "err", err)
 			wait = vaultRetry
-		} else if len(days) > 0 {
-			n.Log.Info("all retired history is here", "machine", c.name, "days", len(days))
 		}
+	}
+	return nil
+}
+
+// scrubArchivedDays makes one round, and begins with the days that the node lacks. A round may outlast
+// the process, so the rest come in any order. It ends early after a jump, which brings more to fetch.
+func (c *checkpoints) scrubArchivedDays(ctx context.Context) error {
+	contents := c.loaded()
+	var missing, whole []archive.Shelf
+	for _, day := range archivedDays(contents) {
+		if c.inventory.has(day.Date) {
+			whole = append(whole, day)
+		} else {
+			missing = append(missing, day)
+		}
+	}
+	first := rand.N(len(whole) + 1)
+	days := slices.Concat(missing, whole[first:], whole[:first])
+	for _, day := range days {
+		if len(c.jumped) > 0 {
+			return nil
+		}
+		lacks := func() { c.inventory.set(day.Date, false) }
+		if err := c.scrubDay(ctx, contents, day, c.node.vault.put, lacks); err != nil {
+			return err
+		}
+		c.inventory.set(day.Date, true)
+	}
+	if len(days) > 0 {
+		c.node.Log.Info("all retired history is here", "machine", c.name, "days", len(days))
 	}
 	return nil
 }
@@ -79,7 +100,8 @@ func (c *checkpoints) hasJumped() {
 }
 
 // scrubDay reads a day's list, its volumes and the blobs that they keep, and puts those that are missing.
-func (c *checkpoints) scrubDay(ctx context.Context, contents archive.Contents, shelf archive.Shelf, put func(...[]byte) error) error {
+// It calls lacks before it asks the peers for any.
+func (c *checkpoints) scrubDay(ctx context.Context, contents archive.Contents, shelf archive.Shelf, put func(...[]byte) error, lacks func()) error {
 	n, read := c.node, 0
 	check := func(hashes ...protocol.Hash) error {
 		return n.gatherInto(ctx, put, slices.DeleteFunc(slices.Clone(hashes), func(hash protocol.Hash) bool {
@@ -89,6 +111,9 @@ func (c *checkpoints) scrubDay(ctx context.Context, contents archive.Contents, s
 				idle.For(ctx, time.Duration(read)*time.Second/scrubBytesPerSecond)
 				n.scrubbing.Unlock()
 				read = 0
+			}
+			if !ok {
+				lacks()
 			}
 			return ok
 		}), blobsPerCall)

@@ -56,6 +56,20 @@ func StoredStatement(shard int, cycle uint64, batch protocol.Hash) protocol.Stat
 	return protocol.Statement{Slot: protocol.Slot{Kind: protocol.BatchStored, Stream: uint16(shard), Number: cycle}, Root: batch}
 }
 
+// LapsedBy returns the first cycle after whose cut no shard takes any batch that an authority
+// vouched for while it had closed no cycle later than this one.
+func LapsedBy(net *protocol.Network, closed uint64) uint64 {
+	last := closed
+	for Timely(net, last+1, closed) {
+		last++
+	}
+	by := last + 1
+	for !Lapsed(net, last, by) {
+		by++
+	}
+	return by
+}
+
 // shelfLife is the least time, by the schedule, for which a batch can be ordered.
 const shelfLife = time.Minute
 

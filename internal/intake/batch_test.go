@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"korvane.example/korvane/internal/intake"
+	"korvane.example/korvane/internal/sim/cast"
 	"korvane.example/korvane/internal/sim/story"
 	"korvane.example/korvane/protocol"
 )
@@ -36,6 +37,25 @@ func TestABatchCannotNameACycleFarAhead(t *testing.T) {
 			if intake.Timely(net, cycle, 100) != want {
 				t.Errorf("after 100 cycles of %d ms, that a batch of cycle %d is timely should be %v", cycleMS, cycle, want)
 			}
+		}
+	}
+}
+
+func TestEveryBatchThatWasTimelyHasLapsedWhenLapsedBySays(t *testing.T) {
+	for _, cycleMS := range []int64{700, 1000, 45_000, 300_000} {
+		net := cast.New(func(g *protocol.Genesis) { g.CycleMS = cycleMS }).Net
+		const closed = 100
+		by, early := intake.LapsedBy(net, closed), false
+		for cycle := range by + 10 {
+			if intake.Timely(net, cycle, closed) {
+				if !intake.Lapsed(net, cycle, by) {
+					t.Errorf("at %d ms a cycle, a batch of cycle %d outlives cycle %d", cycleMS, cycle, by)
+				}
+				early = early || !intake.Lapsed(net, cycle, by-1)
+			}
+		}
+		if !early {
+			t.Errorf("at %d ms a cycle, all had lapsed before cycle %d", cycleMS, by)
 		}
 	}
 }

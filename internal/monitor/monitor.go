@@ -3,6 +3,7 @@
 package monitor
 
 import (
+	"errors"
 	"net/http"
 	"sync/atomic"
 
@@ -16,7 +17,10 @@ import (
 type Monitor struct {
 	promauto.Factory
 	http.Handler
-	ready atomic.Pointer[func() bool]
+	// Intake stays empty at a ledger's replica.
+	Intake IntakeMeter
+
+	readiness atomic.Pointer[func() error]
 }
 
 // New returns a monitor that has only the metrics of the Go runtime, and is not ready.
@@ -26,18 +30,25 @@ func New() *Monitor {
 	m := &Monitor{Factory: promauto.With(prometheus.WrapRegistererWithPrefix("korvane_", registry)), Handler: mux}
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
 	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if ready := m.ready.Load(); ready == nil || !(*ready)() {
-			http.Error(w, "it has not caught up with its peers", http.StatusServiceUnavailable)
-		}
-	})
+	mux.HandleFunc("GET /readyz", m.ServeReadiness)
 	return m
 }
 
-// ReadyWhen says how to tell that the process is ready.
-func (m *Monitor) ReadyWhen(ready func() bool) {
-	m.ready.Store(&ready)
-	m.Gauge("ready", "1 once the node has caught up, and so votes, signs and answers.", func() float64 { return Bit(ready()) })
+// ServeReadiness answers 200 if the process is ready, and otherwise 503 with the reason.
+func (m *Monitor) ServeReadiness(w http.ResponseWriter, _ *http.Request) {
+	err := errors.New("it is starting, or waits for its seat")
+	if readiness := m.readiness.Load(); readiness != nil {
+		err = (*readiness)()
+	}
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	}
+}
+
+// ReadyWhen takes a function that returns nil while the process is ready, and otherwise the reason.
+func (m *Monitor) ReadyWhen(readiness func() error) {
+	m.readiness.Store(&readiness)
+	m.Gauge("ready", "1 while the node is caught up with its peers, and its log is past every handover.", func() float64 { return Bit(readiness() == nil) })
 }
 
 // Gauge exports a value that is read at each scrape. Read must never wait for a machine, which

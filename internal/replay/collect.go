@@ -124,7 +124,7 @@ func (r *replay) awaitReplicas(ctx context.Context, replicas []protocol.NodeID) 
 		for _, id := range replicas {
 			err := until(ctx, func() (bool, error) {
 				info, err := r.info(ctx, id)
-				return err == nil && info.Ready && info.Applied >= heights[id.Group()] && info.SettledCycle >= final, nil
+				return err == nil && info.Signing && info.Applied >= heights[id.Group()] && info.SettledCycle >= final, nil
 			})
 			if err != nil {
 				return fmt.Errorf("waiting for %s: %w", id, err)

@@ -17,6 +17,8 @@ import (
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/api/korvane/v1/korvanev1connect"
+	"korvane.example/korvane/internal/monitor"
 	"korvane.example/korvane/protocol"
 )
 
@@ -47,12 +49,13 @@ type door struct {
 	refusals  *connecthttp.ErrorWriter
 	members   *room
 	strangers *crowd
+	intake    *monitor.IntakeMeter
 }
 
-func newDoor(next http.Handler, check func(*pb.Pass) protocol.Reason) *door {
+func newDoor(next http.Handler, check func(*pb.Pass) protocol.Reason, intake *monitor.IntakeMeter) *door {
 	members := newRoom(allMembersBytes)
 	members.share = oneMemberBytes
-	return &door{next, check, connecthttp.NewErrorWriter(), members, newCrowd(strangersBytes)}
+	return &door{next: next, check: check, refusals: connecthttp.NewErrorWriter(), members: members, strangers: newCrowd(strangersBytes), intake: intake}
 }
 
 // A visit is one call, from its first byte until its response is sent.
@@ -138,6 +141,9 @@ func (v *visit) begin(r *http.Request) (io.Reader, protocol.Reason) {
 	} else if reason := v.door.check(m); reason != protocol.OK {
 		return nil, reason
 	} else if !v.identify(m.Member) {
+		if r.URL.Path == korvanev1connect.ClearingServiceSubmitProcedure {
+			v.door.intake.Refuse(m.Member)
+		}
 		return nil, protocol.RetryLater
 	}
 	return io.MultiReader(bytes.NewReader(head), r.Body), protocol.OK

@@ -51,11 +51,7 @@ func API(n *group.Node, cycles Cycles, register func(*connect.Server), filters .
 	// Signatures do not compress, and a compressed request could hide its size.
 	connecthttp.Mount(mux, services, connecthttp.WithReadMaxBytes(api.MaxRequestBytes), connecthttp.WithCompressors(), connecthttp.WithCodecs(codecs()...))
 	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if !n.Ready() {
-			http.Error(w, protocol.NotReady.Advice(), http.StatusServiceUnavailable)
-		}
-	})
+	mux.HandleFunc("GET /readyz", n.Monitor.ServeReadiness)
 
 	n.Go(func(ctx context.Context) error {
 		port, err := net.Listen("tcp", n.Config.APIListen)
@@ -63,7 +59,7 @@ func API(n *group.Node, cycles Cycles, register func(*connect.Server), filters .
 			return err
 		}
 		server := &http.Server{
-			Handler:           newDoor(withEpoch(n.Net(), mux), anyPass(n)),
+			Handler:           newDoor(withEpoch(n.Net(), mux), anyPass(n), &n.Monitor.Intake),
 			TLSConfig:         pin.Server(n.Config.Keys.Link),
 			ReadHeaderTimeout: 10 * time.Second, ReadTimeout: readTimeout, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: 16 << 10,
 			HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: 1024, MaxReceiveBufferPerConnection: 4<<20 - 1, SendPingTimeout: time.Minute},
@@ -125,17 +121,27 @@ type nodeService struct {
 func (s nodeService) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoResponse, error) {
 	n := s.node
 	height, applied, proposer := n.Progress()
+	readiness, backlog := n.Readiness(), n.Monitor.Intake.Backlog()
 	info := &pb.GetInfoResponse{
-		Node: n.ID.String(), GenesisHash: n.Net().ID[:], Ready: n.Ready(),
+		Node: n.ID.String(), GenesisHash: n.Net().ID[:], Signing: n.Ready(),
+		Ready: readiness == nil, Behind: errors.Is(readiness, group.ErrBehind), LogEpoch: n.LogEpoch(), MissingArchiveDays: n.MissingDays(),
 		Height: height, Applied: applied, Proposer: proposer.String(),
 	}
-	if info.Ready {
+	if info.Signing {
 		info.ClosedCycle, info.SettledCycle = s.cycles()
 		info.DueMs, info.Halted = n.Net().Cutoff(info.SettledCycle+1).UnixMilli(), n.Net().Halted
 	}
 	if n.Staffing != nil {
 		staff := n.Staffing()
 		info.Workers, info.SilentWorkers, info.UnservedShards = staff.Workers, staff.Silent, staff.Unserved
+		info.StoredCycle = staff.StoredCycle
+		backlog = backlog.Join(staff.Backlog)
+	}
+	if n.Group == protocol.Council {
+		info.Intake = &pb.IntakeBacklog{
+			WaitingRows: backlog.Rows, OldestWaitMs: uint64(backlog.OldestWait.Milliseconds()),
+			RefusedMembers: backlog.RefusedMembers, RefusedCalls: backlog.RefusedCalls, OverloadedMs: uint64(backlog.Overloaded.Milliseconds()),
+		}
 	}
 	for _, id := range n.Hears() {
 		info.Hears = append(info.Hears, id.String())

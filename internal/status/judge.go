@@ -26,7 +26,7 @@ func nodesOf(g protocol.Group, keep func(protocol.NodeID) bool) (ids []protocol.
 }
 
 func (s *survey) ready(id protocol.NodeID) bool {
-	return s.errs[id] == nil && s.infos[id].Ready && s.infos[id].GenesisHash == s.network.ID
+	return s.errs[id] == nil && s.infos[id].Signing && s.infos[id].GenesisHash == s.network.ID
 }
 
 // vouched returns the highest figure that some honest node has reached. If too few answer
@@ -58,14 +58,24 @@ func (s *survey) health(id protocol.NodeID) Health {
 		return Down
 	case info.GenesisHash != s.network.ID:
 		return Stranger
-	case !info.Ready:
+	case !info.Signing:
 		return CatchingUp
 	case 2*len(linked) <= len(answering): // Those on the larger side are not to blame.
 		return CutOff
-	case info.SettledCycle+1 < s.settled(g):
+	case info.Behind || info.SettledCycle+1 < s.settled(g):
 		return Behind
+	case info.LogEpoch < s.roster.Since(id):
+		return NoVote
+	case info.LogEpoch < s.roster.Epoch:
+		return InHandover
 	}
 	return Signing
+}
+
+// signs reports whether a node counts towards its group's quorum.
+func (s *survey) signs(id protocol.NodeID) bool {
+	health := s.health(id)
+	return health == Signing || health == InHandover
 }
 
 func (s *survey) judge() Report {
@@ -76,6 +86,8 @@ func (s *survey) judge() Report {
 	r.Final = ^uint64(0)
 	for _, g := range protocol.Groups {
 		r.addGroup(s, g)
+		r.addHandover(s, g)
+		r.addArchives(s, g)
 		if len(nodesOf(g, s.ready)) == 0 {
 			continue
 		}
@@ -89,6 +101,7 @@ func (s *survey) judge() Report {
 	}
 	overview := r.addCouncil(s)
 	r.addShards(s)
+	r.addIntake(s)
 
 	late := s.at.Sub(r.Due)
 	overdue := !r.Due.IsZero() && late > min(max(time.Duration(s.network.CycleMS)*time.Millisecond/10, minGrace), maxGrace)
@@ -109,11 +122,15 @@ func (s *survey) judge() Report {
 	case overdue:
 		r.State, r.Headline = Late, when
 		r.WaitingFor = append(s.brokenLinks(), s.step(&r, overview))
+	case r.Intake.slow():
+		r.State = Overloaded
+		r.Headline = fmt.Sprintf("Cycles are on time, but obligations have waited %.0f s to be acknowledged.", r.Intake.waitSeconds)
 	case r.Final == 0:
 		r.Headline = "The first cycle is open."
 	default:
 		r.Headline = fmt.Sprintf("Cycle %d is final on both ledgers.", r.Final)
 	}
+	r.WaitingFor = append(r.WaitingFor, r.Intake.complaints()...)
 	return r
 }
 
@@ -123,12 +140,14 @@ func (r *Report) addGroup(s *survey, g protocol.Group) {
 	for i := range g.Size() {
 		id := g.Node(i)
 		n := Node{Name: id.String(), Health: s.health(id), Height: s.infos[id].Height, Settled: s.infos[id].SettledCycle}
+		n.MissingArchiveDays = s.infos[id].MissingArchiveDays
 		n.Workers = int(s.infos[id].Workers)
 		n.LiveWorkers = max(0, n.Workers-len(s.infos[id].SilentWorkers))
 		if s.errs[id] != nil {
 			n.Error = s.errs[id].Error()
 		}
-		if group.Nodes = append(group.Nodes, n); n.Health == Signing {
+		group.Nodes = append(group.Nodes, n)
+		if s.signs(id) {
 			group.Signing++
 		} else {
 			missing = append(missing, fmt.Sprintf("%s (%s)", id, n.Health))
@@ -150,7 +169,7 @@ func (r *Report) addGroup(s *survey, g protocol.Group) {
 
 // addShards tells of workers that are lost. Intake needs five authorities for each shard.
 func (r *Report) addShards(s *survey) {
-	signing := nodesOf(protocol.Council, func(id protocol.NodeID) bool { return s.health(id) == Signing })
+	signing := nodesOf(protocol.Council, s.signs)
 	for _, id := range signing {
 		if silent := s.infos[id].SilentWorkers; len(silent) > 0 {
 			r.Warnings = append(r.Warnings, fmt.Sprintf("%s does not hear its workers %v.", id, silent[:min(len(silent), 16)]))
@@ -186,7 +205,7 @@ func (r *Report) addCouncil(s *survey) *pb.GetOverviewResponse {
 		}
 		return nil
 	}
-	id := told[max(0, slices.IndexFunc(told, func(id protocol.NodeID) bool { return s.health(id) == Signing }))]
+	id := told[max(0, slices.IndexFunc(told, s.signs))]
 	o := s.overviews[id]
 	r.Council = &Council{id.String(), o.LockAgeMs / 1000, o.Carried, o.Reservations, o.OpenRequests}
 	return o

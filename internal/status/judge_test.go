@@ -14,9 +14,9 @@ import (
 
 // well returns a network in which cycle 10 is final, and the next is due in a minute.
 func well() *survey {
-	s := &survey{network: &protocol.Network{Genesis: protocol.DefaultGenesis("test")}, at: time.UnixMilli(1e12)}
+	s := &survey{network: &protocol.Network{Genesis: protocol.DefaultGenesis("test")}, roster: new(protocol.Roster), at: time.UnixMilli(1e12)}
 	for id := range protocol.NodeID(protocol.Nodes) {
-		s.infos[id] = client.Info{Ready: true, ClosedCycle: 10, SettledCycle: 10, Due: s.at.Add(time.Minute)}
+		s.infos[id] = client.Info{Signing: true, Ready: true, ClosedCycle: 10, SettledCycle: 10, Due: s.at.Add(time.Minute)}
 		for other := range protocol.NodeID(protocol.Nodes) {
 			s.infos[id].Hears[other] = config.Linked(id, other)
 		}
@@ -47,7 +47,7 @@ func TestJudge(t *testing.T) {
 		"well": {func(*survey) {}, Settling, 2, "Cycle 10 is final"},
 		"two liars can cast doubt only on themselves": {func(s *survey) {
 			s.edit(0, 1, func(i *client.Info) {
-				*i = client.Info{Ready: true, ClosedCycle: 99, SettledCycle: 99, Halted: true, Due: time.UnixMilli(1)}
+				*i = client.Info{Signing: true, Ready: true, ClosedCycle: 99, SettledCycle: 99, Halted: true, Due: time.UnixMilli(1)}
 			})
 		}, Settling, 0, "10 cut, 10 committed, 10 final"},
 		"two liars cannot hide a late cycle": {func(s *survey) {
@@ -60,7 +60,7 @@ func TestJudge(t *testing.T) {
 			s.edit(0, 3, func(i *client.Info) { clear(i.Hears[4:7]) })
 		}, Stalled, -1, "0 1 2 3 - - -  4 cut off, 5 cut off, 6 cut off"},
 		"behind, new, strange and convicted": {func(s *survey) {
-			s.infos[0].SettledCycle, s.infos[1].Ready, s.infos[7].GenesisHash[0], s.convicted[11] = 8, false, 1, true
+			s.infos[0].SettledCycle, s.infos[1].Signing, s.infos[7].GenesisHash[0], s.convicted[11] = 8, false, 1, true
 		}, Settling, 0, "authority/0 (behind), authority/1 (catching up)"},
 		"a ledger has not applied a commit": {func(s *survey) {
 			s.edit(7, 10, func(i *client.Info) { i.SettledCycle, i.Due = 9, s.at.Add(-4*time.Minute) })
@@ -73,6 +73,28 @@ func TestJudge(t *testing.T) {
 		"a shard lacks its quorum": {func(s *survey) {
 			s.edit(0, 2, func(i *client.Info) { i.UnservedShards = []uint32{0} })
 		}, Settling, 2, "Shards [0] take no obligations"},
+		"a node knows that it is behind": {func(s *survey) { s.infos[4].Behind = true }, Settling, 1, "4 behind"},
+		"a node lacks archived history":  {func(s *survey) { s.infos[8].MissingArchiveDays = 3 }, Settling, 2, "! Archived history is missing at titlenet/1 (3 days)"},
+		"rows wait at three authorities": {func(s *survey) {
+			s.edit(2, 4, func(i *client.Info) { i.Intake = client.IntakeBacklog{WaitingRows: 900, OldestWait: 88 * time.Second} })
+		}, Overloaded, 2, "900 rows waiting, the oldest for 88.0 s"},
+		"two Byzantine authorities cannot hide refusals": {func(s *survey) {
+			s.edit(2, 6, func(i *client.Info) {
+				i.Intake = client.IntakeBacklog{RefusedMembers: 40, RefusedCalls: 8087, Overloaded: time.Minute}
+			})
+		}, Overloaded, 2, "no room for 60 s, and have each refused 8087 calls or more, from 40 members"},
+		"some authorities sit on rows, and others refuse them": {func(s *survey) {
+			s.edit(0, 1, func(i *client.Info) { i.Intake.OldestWait = time.Minute })
+			s.edit(2, 3, func(i *client.Info) { i.Intake.Overloaded = time.Minute })
+		}, Overloaded, 2, "have waited 60 s"},
+		"two Byzantine authorities cannot invent an overload": {func(s *survey) {
+			s.edit(0, 1, func(i *client.Info) {
+				i.Intake = client.IntakeBacklog{WaitingRows: 1e9, OldestWait: time.Hour, Overloaded: time.Hour}
+			})
+		}, Settling, 2, "! Obligations have waited more than 5s at authority/0, authority/1."},
+		"one member floods": {func(s *survey) {
+			s.edit(0, 6, func(i *client.Info) { i.Intake = client.IntakeBacklog{RefusedMembers: 1, RefusedCalls: 1e6} })
+		}, Settling, 2, "Members being refused for lack of room: 1."},
 		"a wrong key": {func(s *survey) { s.refused[2] = true }, Settling, 2, "authority/2 refuses the watch key"},
 		"halted":      {func(s *survey) { s.edit(0, 6, func(i *client.Info) { i.Halted = true }) }, Halted, 2, "motion to resume"},
 	} {

@@ -30,10 +30,13 @@ func (r Report) String() string {
 	for _, g := range r.Groups {
 		var nodes, others []string
 		for i, n := range g.Nodes {
-			if n.Health == Signing {
+			if n.Health == Signing || n.Health == InHandover {
 				nodes = append(nodes, fmt.Sprint(i))
 			} else {
-				nodes, others = append(nodes, "-"), append(others, fmt.Sprintf("%d %s", i, n.Health))
+				nodes = append(nodes, "-")
+			}
+			if n.Health != Signing {
+				others = append(others, fmt.Sprintf("%d %s", i, n.Health))
 			}
 		}
 		spare := fmt.Sprint(g.Spare, " more")
@@ -46,6 +49,8 @@ func (r Report) String() string {
 	_ = w.Flush() // A builder takes everything.
 
 	fmt.Fprintf(&b, "\nCycles: %d cut, %d committed, %d final.\n", r.Closed, r.Committed, r.Final)
+	fmt.Fprintf(&b, "Intake: %d rows waiting, the oldest for %.1f s. Members being refused for lack of room: %d.\n",
+		r.Intake.WaitingRows, r.Intake.OldestWaitSeconds, r.Intake.RefusedMembers)
 	var workers []string
 	for i, n := range r.Groups[0].Nodes {
 		if n.Workers > 0 {

@@ -19,16 +19,17 @@ import (
 // A State is the verdict on a network.
 type State string
 
-// Only Settling means that no cycle is being held up.
+// Only Settling means that neither a cycle nor intake is being held up.
 const (
 	Settling    State = "settling"
-	Late        State = "late"    // every group has its quorum, and yet a cycle is overdue
-	Stalled     State = "stalled" // some group has no quorum
-	Halted      State = "halted"  // by governance
+	Late        State = "late"       // every group has its quorum, and yet a cycle is overdue
+	Overloaded  State = "overloaded" // cycles settle, but obligations wait long to be acknowledged
+	Stalled     State = "stalled"    // some group has no quorum
+	Halted      State = "halted"     // by governance
 	Unreachable State = "unreachable"
 )
 
-// A Health is the verdict on a node. Only one that is Signing counts towards a quorum.
+// A Health is the verdict on a node. Only one that is Signing is ready. One that is InHandover counts towards a quorum too.
 type Health string
 
 // The kinds of health.
@@ -37,6 +38,8 @@ const (
 	Down       Health = "no answer"
 	CatchingUp Health = "catching up"
 	Behind     Health = "behind"
+	InHandover Health = "in handover" // its log is not past the latest handover
+	NoVote     Health = "no vote yet" // its log is not past the handover that gave it its seat
 	CutOff     Health = "cut off"
 	Stranger   Health = "other genesis"
 	Convicted  Health = "has lied"
@@ -59,6 +62,8 @@ type Report struct {
 	// Due is the cut-off of the cycle after Final.
 	Due time.Time `json:"due,omitzero"`
 
+	Intake Intake `json:"intake"`
+
 	Groups []Group `json:"groups"`
 	// Council is nil without a watch key that an authority takes.
 	Council *Council `json:"council,omitempty"`
@@ -80,6 +85,8 @@ type Node struct {
 	Health  Health `json:"health"`
 	Height  uint64 `json:"height"`
 	Settled uint64 `json:"settled_cycle"`
+	// MissingArchiveDays counts the days of archived history that it lacks.
+	MissingArchiveDays uint32 `json:"missing_archive_days,omitempty"`
 	// An authority has so many workers, and so many of them report to it.
 	Workers     int `json:"workers,omitempty"`
 	LiveWorkers int `json:"live_workers,omitempty"`
@@ -99,6 +106,7 @@ type Council struct {
 // A survey is the answers from which a report is made.
 type survey struct {
 	network   *protocol.Network
+	roster    *protocol.Roster // whose holders were asked
 	at        time.Time
 	infos     [protocol.Nodes]client.Info
 	errs      [protocol.Nodes]error
@@ -109,11 +117,15 @@ type survey struct {
 
 // Take asks every node at once, and waits so long for those that are silent.
 func Take(ctx context.Context, c *client.Client, patience time.Duration, watchers ...*client.Watcher) Report {
+	return look(ctx, c, patience, watchers).judge()
+}
+
+func look(ctx context.Context, c *client.Client, patience time.Duration, watchers []*client.Watcher) *survey {
 	for {
 		// If the answers told of a node that has been replaced, it was its predecessor that was asked.
 		epoch := c.Network().Epoch()
 		if s := ask(ctx, c, patience, watchers); c.Network().Epoch() == epoch {
-			return s.judge()
+			return s
 		}
 	}
 }
@@ -122,6 +134,7 @@ func ask(ctx context.Context, c *client.Client, patience time.Duration, watchers
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	s := &survey{network: c.Network(), at: time.Now()}
+	s.roster = s.network.Roster()
 	var calls sync.WaitGroup
 	var mu sync.Mutex
 	for id := range protocol.NodeID(protocol.Nodes) {

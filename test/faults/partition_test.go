@@ -235,7 +235,7 @@ func TestOneNodeAloneSeesADecision(t *testing.T) {
 			changingRounds := func() {
 				proposers := map[string]bool{}
 				s.await("the rest to change rounds", func() bool {
-					if info := s.infos(rest[len(blind):])[0]; info.Ready && info.Height == height-1 {
+					if info := s.infos(rest[len(blind):])[0]; info.Signing && info.Height == height-1 {
 						proposers[info.Proposer] = true
 					}
 					return len(proposers) > 2

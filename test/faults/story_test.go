@@ -159,7 +159,7 @@ func (s *story) start(ids ...protocol.NodeID) {
 
 func (s *story) awaitReady(ids ...protocol.NodeID) {
 	s.await(fmt.Sprint(ids, " to be ready"), func() bool {
-		return !slices.ContainsFunc(s.infos(ids), func(info client.Info) bool { return !info.Ready })
+		return !slices.ContainsFunc(s.infos(ids), func(info client.Info) bool { return !info.Signing })
 	})
 	ctx, cancel := context.WithTimeout(s.ctx, hung)
 	defer cancel()

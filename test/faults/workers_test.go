@@ -185,7 +185,7 @@ func TestAWorkerIsNotReadyWithoutItsCouncilProcess(t *testing.T) {
 		ready := func() bool {
 			info, err := rpc.NewNodeServiceClient(s.direct(victim, worker.APIAddress())).GetInfo(s.ctx, &pb.GetInfoRequest{})
 			s.must(err)
-			return info.Ready
+			return info.Signing
 		}
 		s.must(own.Kill())
 		s.await("the worker to notice", func() bool { return !ready() })

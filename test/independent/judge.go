@@ -322,7 +322,7 @@ func (j *judge) afterForgetting() {
 				j.saw(catchesUp, "an old, empty or damaged disk", true)
 			}
 		}
-		if info, ok := e.response.(*pb.GetInfoResponse); ok && info.Ready && e.Sent > since[e.Node] {
+		if info, ok := e.response.(*pb.GetInfoResponse); ok && info.Signing && e.Sent > since[e.Node] {
 			said[e.Node] = progress{max(said[e.Node].version, info.Applied), max(said[e.Node].cycle, info.SettledCycle)}
 		}
 		if e.response == nil || since[e.Node] == 0 || e.Sent < since[e.Node] || e.Kind == sdkPositions {

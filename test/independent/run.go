@@ -283,7 +283,7 @@ func (r *run) await(what string, f func(context.Context)) error {
 func (r *run) until(ctx context.Context, node int, wanted func(*pb.GetInfoResponse) bool) {
 	for {
 		info, ok := r.call(ctx, node, &pb.GetInfoRequest{}).(*pb.GetInfoResponse)
-		if ok && info.Ready && wanted(info) || !sleep(ctx, 100*time.Millisecond) {
+		if ok && info.Signing && wanted(info) || !sleep(ctx, 100*time.Millisecond) {
 			return
 		}
 	}

@@ -2483,7 +2483,8 @@ type GetInfoResponse struct {
 	// Such as "authority/3".
 	Node        string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	GenesisHash []byte `protobuf:"bytes,2,opt,name=genesis_hash,json=genesisHash,proto3" json:"genesis_hash,omitempty"`
-	// Whether it has caught up, and so votes, signs and answers.
+	// Whether it signs, is not behind, hears a quorum of its group, and has a log that is past every
+	// handover that it knows of. /readyz says the same.
 	Ready bool `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
 	// How far its group's log has come here, and how much of that it has applied.
 	Height  uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
@@ -2502,8 +2503,20 @@ type GetInfoResponse struct {
 	Workers        uint32   `protobuf:"varint,23,opt,name=workers,proto3" json:"workers,omitempty"`
 	SilentWorkers  []uint32 `protobuf:"varint,24,rep,packed,name=silent_workers,json=silentWorkers,proto3" json:"silent_workers,omitempty"`
 	UnservedShards []uint32 `protobuf:"varint,25,rep,packed,name=unserved_shards,json=unservedShards,proto3" json:"unserved_shards,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Whether it has caught up since its start, and so votes, signs and answers. It goes on if it falls behind.
+	Signing bool `protobuf:"varint,60,opt,name=signing,proto3" json:"signing,omitempty"`
+	// Whether it signs, and is two cycles behind its peers, or long behind them or its own log in applying blocks.
+	Behind bool `protobuf:"varint,61,opt,name=behind,proto3" json:"behind,omitempty"`
+	// The epoch whose keys decide the next block of its log. A key retired in a later epoch still votes there.
+	LogEpoch uint32 `protobuf:"varint,62,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
+	// Days of archived history that it, or one of its workers, is not known to have in full.
+	MissingArchiveDays uint32 `protobuf:"varint,63,opt,name=missing_archive_days,json=missingArchiveDays,proto3" json:"missing_archive_days,omitempty"`
+	// The last cycle up to whose cut an authority has every ordered batch on its disks, or 0 while a shard is unserved.
+	StoredCycle uint64 `protobuf:"varint,64,opt,name=stored_cycle,json=storedCycle,proto3" json:"stored_cycle,omitempty"`
+	// At an authority, with its workers.
+	Intake        *IntakeBacklog `protobuf:"bytes,65,opt,name=intake,proto3" json:"intake,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetInfoResponse) Reset() {
@@ -2634,6 +2647,128 @@ func (x *GetInfoResponse) GetUnservedShards() []uint32 {
 	return nil
 }
 
+func (x *GetInfoResponse) GetSigning() bool {
+	if x != nil {
+		return x.Signing
+	}
+	return false
+}
+
+func (x *GetInfoResponse) GetBehind() bool {
+	if x != nil {
+		return x.Behind
+	}
+	return false
+}
+
+func (x *GetInfoResponse) GetLogEpoch() uint32 {
+	if x != nil {
+		return x.LogEpoch
+	}
+	return 0
+}
+
+func (x *GetInfoResponse) GetMissingArchiveDays() uint32 {
+	if x != nil {
+		return x.MissingArchiveDays
+	}
+	return 0
+}
+
+func (x *GetInfoResponse) GetStoredCycle() uint64 {
+	if x != nil {
+		return x.StoredCycle
+	}
+	return 0
+}
+
+func (x *GetInfoResponse) GetIntake() *IntakeBacklog {
+	if x != nil {
+		return x.Intake
+	}
+	return nil
+}
+
+// How obligations fare on their way in.
+type IntakeBacklog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Rows that have been let in and not answered, and how long the oldest has waited.
+	WaitingRows  uint64 `protobuf:"varint,1,opt,name=waiting_rows,json=waitingRows,proto3" json:"waiting_rows,omitempty"`
+	OldestWaitMs uint64 `protobuf:"varint,2,opt,name=oldest_wait_ms,json=oldestWaitMs,proto3" json:"oldest_wait_ms,omitempty"`
+	// Members that are being told RETRY_LATER, and how many of their calls have been since that began.
+	RefusedMembers uint32 `protobuf:"varint,3,opt,name=refused_members,json=refusedMembers,proto3" json:"refused_members,omitempty"`
+	RefusedCalls   uint64 `protobuf:"varint,4,opt,name=refused_calls,json=refusedCalls,proto3" json:"refused_calls,omitempty"`
+	// How long two or more members have been refused without a pause.
+	OverloadedMs  uint64 `protobuf:"varint,5,opt,name=overloaded_ms,json=overloadedMs,proto3" json:"overloaded_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IntakeBacklog) Reset() {
+	*x = IntakeBacklog{}
+	mi := &file_korvane_v1_korvane_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IntakeBacklog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IntakeBacklog) ProtoMessage() {}
+
+func (x *IntakeBacklog) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_korvane_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IntakeBacklog.ProtoReflect.Descriptor instead.
+func (*IntakeBacklog) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *IntakeBacklog) GetWaitingRows() uint64 {
+	if x != nil {
+		return x.WaitingRows
+	}
+	return 0
+}
+
+func (x *IntakeBacklog) GetOldestWaitMs() uint64 {
+	if x != nil {
+		return x.OldestWaitMs
+	}
+	return 0
+}
+
+func (x *IntakeBacklog) GetRefusedMembers() uint32 {
+	if x != nil {
+		return x.RefusedMembers
+	}
+	return 0
+}
+
+func (x *IntakeBacklog) GetRefusedCalls() uint64 {
+	if x != nil {
+		return x.RefusedCalls
+	}
+	return 0
+}
+
+func (x *IntakeBacklog) GetOverloadedMs() uint64 {
+	if x != nil {
+		return x.OverloadedMs
+	}
+	return 0
+}
+
 type GetEvidenceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2642,7 +2777,7 @@ type GetEvidenceRequest struct {
 
 func (x *GetEvidenceRequest) Reset() {
 	*x = GetEvidenceRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[32]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2654,7 +2789,7 @@ func (x *GetEvidenceRequest) String() string {
 func (*GetEvidenceRequest) ProtoMessage() {}
 
 func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[32]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2667,7 +2802,7 @@ func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*GetEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{32}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{33}
 }
 
 type GetEvidenceResponse struct {
@@ -2679,7 +2814,7 @@ type GetEvidenceResponse struct {
 
 func (x *GetEvidenceResponse) Reset() {
 	*x = GetEvidenceResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[33]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2691,7 +2826,7 @@ func (x *GetEvidenceResponse) String() string {
 func (*GetEvidenceResponse) ProtoMessage() {}
 
 func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[33]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2704,7 +2839,7 @@ func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*GetEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{33}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetEvidenceResponse) GetEvidence() []*Evidence {
@@ -2727,7 +2862,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[34]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2739,7 +2874,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[34]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2752,7 +2887,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{34}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Evidence) GetLiars() []string {
@@ -2973,7 +3108,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12-\n" +
 	"\averdict\x18\x04 \x01(\x0e2\x13.korvane.v1.VerdictR\averdict\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\"\x10\n" +
-	"\x0eGetInfoRequest\"\xa3\x03\n" +
+	"\x0eGetInfoRequest\"\xfa\x04\n" +
 	"\x0fGetInfoResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\fgenesis_hash\x18\x02 \x01(\fR\vgenesisHash\x12\x14\n" +
@@ -2988,7 +3123,19 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x06halted\x18\x16 \x01(\bR\x06halted\x12\x18\n" +
 	"\aworkers\x18\x17 \x01(\rR\aworkers\x12%\n" +
 	"\x0esilent_workers\x18\x18 \x03(\rR\rsilentWorkers\x12'\n" +
-	"\x0funserved_shards\x18\x19 \x03(\rR\x0eunservedShards\"\x14\n" +
+	"\x0funserved_shards\x18\x19 \x03(\rR\x0eunservedShards\x12\x18\n" +
+	"\asigning\x18< \x01(\bR\asigning\x12\x16\n" +
+	"\x06behind\x18= \x01(\bR\x06behind\x12\x1b\n" +
+	"\tlog_epoch\x18> \x01(\rR\blogEpoch\x120\n" +
+	"\x14missing_archive_days\x18? \x01(\rR\x12missingArchiveDays\x12!\n" +
+	"\fstored_cycle\x18@ \x01(\x04R\vstoredCycle\x121\n" +
+	"\x06intake\x18A \x01(\v2\x19.korvane.v1.IntakeBacklogR\x06intake\"\xcb\x01\n" +
+	"\rIntakeBacklog\x12!\n" +
+	"\fwaiting_rows\x18\x01 \x01(\x04R\vwaitingRows\x12$\n" +
+	"\x0eoldest_wait_ms\x18\x02 \x01(\x04R\foldestWaitMs\x12'\n" +
+	"\x0frefused_members\x18\x03 \x01(\rR\x0erefusedMembers\x12#\n" +
+	"\rrefused_calls\x18\x04 \x01(\x04R\frefusedCalls\x12#\n" +
+	"\roverloaded_ms\x18\x05 \x01(\x04R\foverloadedMs\"\x14\n" +
 	"\x12GetEvidenceRequest\"G\n" +
 	"\x13GetEvidenceResponse\x120\n" +
 	"\bevidence\x18\x01 \x03(\v2\x14.korvane.v1.EvidenceR\bevidence\"J\n" +
@@ -3027,7 +3174,7 @@ func file_korvane_v1_korvane_proto_rawDescGZIP() []byte {
 }
 
 var file_korvane_v1_korvane_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_korvane_v1_korvane_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_korvane_v1_korvane_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_korvane_v1_korvane_proto_goTypes = []any{
 	(Verdict)(0),                      // 0: korvane.v1.Verdict
 	(Status_State)(0),                 // 1: korvane.v1.Status.State
@@ -3067,9 +3214,10 @@ var file_korvane_v1_korvane_proto_goTypes = []any{
 	(*WatchVerdictsResponse)(nil),     // 35: korvane.v1.WatchVerdictsResponse
 	(*GetInfoRequest)(nil),            // 36: korvane.v1.GetInfoRequest
 	(*GetInfoResponse)(nil),           // 37: korvane.v1.GetInfoResponse
-	(*GetEvidenceRequest)(nil),        // 38: korvane.v1.GetEvidenceRequest
-	(*GetEvidenceResponse)(nil),       // 39: korvane.v1.GetEvidenceResponse
-	(*Evidence)(nil),                  // 40: korvane.v1.Evidence
+	(*IntakeBacklog)(nil),             // 38: korvane.v1.IntakeBacklog
+	(*GetEvidenceRequest)(nil),        // 39: korvane.v1.GetEvidenceRequest
+	(*GetEvidenceResponse)(nil),       // 40: korvane.v1.GetEvidenceResponse
+	(*Evidence)(nil),                  // 41: korvane.v1.Evidence
 }
 var file_korvane_v1_korvane_proto_depIdxs = []int32{
 	6,  // 0: korvane.v1.SubmitRequest.pass:type_name -> korvane.v1.Pass
@@ -3106,32 +3254,33 @@ var file_korvane_v1_korvane_proto_depIdxs = []int32{
 	33, // 31: korvane.v1.GetPositionsResponse.positions:type_name -> korvane.v1.Position
 	6,  // 32: korvane.v1.WatchVerdictsRequest.pass:type_name -> korvane.v1.Pass
 	0,  // 33: korvane.v1.WatchVerdictsResponse.verdict:type_name -> korvane.v1.Verdict
-	40, // 34: korvane.v1.GetEvidenceResponse.evidence:type_name -> korvane.v1.Evidence
-	9,  // 35: korvane.v1.ClearingService.Submit:input_type -> korvane.v1.SubmitRequest
-	13, // 36: korvane.v1.ClearingService.GetStatus:input_type -> korvane.v1.GetStatusRequest
-	18, // 37: korvane.v1.ClearingService.GetCycle:input_type -> korvane.v1.GetCycleRequest
-	22, // 38: korvane.v1.ClearingService.Reserve:input_type -> korvane.v1.ReserveRequest
-	25, // 39: korvane.v1.ClearingService.GetReservation:input_type -> korvane.v1.GetReservationRequest
-	29, // 40: korvane.v1.LedgerService.PlaceOrders:input_type -> korvane.v1.PlaceOrdersRequest
-	31, // 41: korvane.v1.LedgerService.GetPositions:input_type -> korvane.v1.GetPositionsRequest
-	34, // 42: korvane.v1.LedgerService.WatchVerdicts:input_type -> korvane.v1.WatchVerdictsRequest
-	36, // 43: korvane.v1.NodeService.GetInfo:input_type -> korvane.v1.GetInfoRequest
-	38, // 44: korvane.v1.NodeService.GetEvidence:input_type -> korvane.v1.GetEvidenceRequest
-	10, // 45: korvane.v1.ClearingService.Submit:output_type -> korvane.v1.SubmitResponse
-	14, // 46: korvane.v1.ClearingService.GetStatus:output_type -> korvane.v1.GetStatusResponse
-	19, // 47: korvane.v1.ClearingService.GetCycle:output_type -> korvane.v1.GetCycleResponse
-	23, // 48: korvane.v1.ClearingService.Reserve:output_type -> korvane.v1.ReserveResponse
-	26, // 49: korvane.v1.ClearingService.GetReservation:output_type -> korvane.v1.GetReservationResponse
-	30, // 50: korvane.v1.LedgerService.PlaceOrders:output_type -> korvane.v1.PlaceOrdersResponse
-	32, // 51: korvane.v1.LedgerService.GetPositions:output_type -> korvane.v1.GetPositionsResponse
-	35, // 52: korvane.v1.LedgerService.WatchVerdicts:output_type -> korvane.v1.WatchVerdictsResponse
-	37, // 53: korvane.v1.NodeService.GetInfo:output_type -> korvane.v1.GetInfoResponse
-	39, // 54: korvane.v1.NodeService.GetEvidence:output_type -> korvane.v1.GetEvidenceResponse
-	45, // [45:55] is the sub-list for method output_type
-	35, // [35:45] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	38, // 34: korvane.v1.GetInfoResponse.intake:type_name -> korvane.v1.IntakeBacklog
+	41, // 35: korvane.v1.GetEvidenceResponse.evidence:type_name -> korvane.v1.Evidence
+	9,  // 36: korvane.v1.ClearingService.Submit:input_type -> korvane.v1.SubmitRequest
+	13, // 37: korvane.v1.ClearingService.GetStatus:input_type -> korvane.v1.GetStatusRequest
+	18, // 38: korvane.v1.ClearingService.GetCycle:input_type -> korvane.v1.GetCycleRequest
+	22, // 39: korvane.v1.ClearingService.Reserve:input_type -> korvane.v1.ReserveRequest
+	25, // 40: korvane.v1.ClearingService.GetReservation:input_type -> korvane.v1.GetReservationRequest
+	29, // 41: korvane.v1.LedgerService.PlaceOrders:input_type -> korvane.v1.PlaceOrdersRequest
+	31, // 42: korvane.v1.LedgerService.GetPositions:input_type -> korvane.v1.GetPositionsRequest
+	34, // 43: korvane.v1.LedgerService.WatchVerdicts:input_type -> korvane.v1.WatchVerdictsRequest
+	36, // 44: korvane.v1.NodeService.GetInfo:input_type -> korvane.v1.GetInfoRequest
+	39, // 45: korvane.v1.NodeService.GetEvidence:input_type -> korvane.v1.GetEvidenceRequest
+	10, // 46: korvane.v1.ClearingService.Submit:output_type -> korvane.v1.SubmitResponse
+	14, // 47: korvane.v1.ClearingService.GetStatus:output_type -> korvane.v1.GetStatusResponse
+	19, // 48: korvane.v1.ClearingService.GetCycle:output_type -> korvane.v1.GetCycleResponse
+	23, // 49: korvane.v1.ClearingService.Reserve:output_type -> korvane.v1.ReserveResponse
+	26, // 50: korvane.v1.ClearingService.GetReservation:output_type -> korvane.v1.GetReservationResponse
+	30, // 51: korvane.v1.LedgerService.PlaceOrders:output_type -> korvane.v1.PlaceOrdersResponse
+	32, // 52: korvane.v1.LedgerService.GetPositions:output_type -> korvane.v1.GetPositionsResponse
+	35, // 53: korvane.v1.LedgerService.WatchVerdicts:output_type -> korvane.v1.WatchVerdictsResponse
+	37, // 54: korvane.v1.NodeService.GetInfo:output_type -> korvane.v1.GetInfoResponse
+	40, // 55: korvane.v1.NodeService.GetEvidence:output_type -> korvane.v1.GetEvidenceResponse
+	46, // [46:56] is the sub-list for method output_type
+	36, // [36:46] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_korvane_v1_korvane_proto_init() }
@@ -3150,7 +3299,7 @@ func file_korvane_v1_korvane_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_korvane_v1_korvane_proto_rawDesc), len(file_korvane_v1_korvane_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

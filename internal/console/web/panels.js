@@ -51,7 +51,7 @@ export function groups({ state: { status, harmed, controls } }) {
   return [status.groups.map(g => h("section.card",
     heading(g.name, `${g.signing} of ${g.nodes.length} signing`,
       h(`span.pill.${g.spare > 0 ? "commit" : g.spare ? "abort" : "risk"}`, g.spare > 0 ? `can lose ${g.spare}` : g.spare ? `lacks ${-g.spare}` : "none to spare")),
-    h("div.nodes", g.nodes.map((node, i) => h(`div.node.${{ "signing": "good", "catching up": "warn", "behind": "warn" }[node.health] ?? "bad"}`,
+    h("div.nodes", g.nodes.map((node, i) => h(`div.node.${{ "signing": "good", "catching up": "warn", "behind": "warn", "in handover": "warn", "no vote yet": "warn" }[node.health] ?? "bad"}`,
       { "data-name": node.name, title: node.error ?? `${node.name}: block ${node.height}, cycle ${node.settled_cycle}` },
       h("strong", i), h("span.health", node.health),
       node.workers > 0 && h("div.workers", `${node.live_workers ?? 0}/${node.workers} workers`),

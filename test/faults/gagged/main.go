@@ -6,6 +6,7 @@
 //
 //	lone HEIGHT    nobody learns from it that this block is decided, or that it voted to decide it
 //	blind HEIGHT   it is shown no proposal at this height, and shows none
+//	deaf           it hears nothing of its group's log, and so falls behind
 //	patient        nobody hears it say that a deadline has passed
 //	holding        the council hears no receipt from it, from the first that says that something is locked
 package main
@@ -83,6 +84,8 @@ func (g *gagged) loses(topic mesh.Topic, msg []byte, sending bool) bool {
 	}
 	_, _ = fmt.Sscan(string(text), &part, &height) // What is not there stays empty.
 	switch {
+	case part == "deaf":
+		return topic == group.TopicLog && !sending
 	case part == "patient" && topic == group.TopicShare:
 		e, err := machine.ParseEntry(msg)
 		return err == nil && e.Statement.Kind == protocol.Deadline

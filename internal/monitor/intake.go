@@ -1,0 +1,124 @@
+package monitor
+
+import (
+	"container/list"
+	"sync"
+	"time"
+)
+
+// refusalGap ends a member's run of refusals. The SDK tries a refused call again within half a second,
+// at one of seven authorities, so a member that is still waiting is refused here again sooner than this.
+const refusalGap = 4 * time.Second
+
+// A Backlog says how obligations fare on their way in. It names no member.
+type Backlog struct {
+	// Rows have been let in and have no answer yet. The oldest of them has waited for OldestWait.
+	Rows       uint64
+	OldestWait time.Duration
+	// RefusedMembers are being told to retry later, and have had RefusedCalls turned away since that began.
+	RefusedMembers uint32
+	RefusedCalls   uint64
+	// Overloaded is how long two members have both been refused without a pause. The rows of a refused
+	// call wait at the member, where no node can count them, so this stands in for their wait.
+	// One member alone does not count: it may only be sending more than its share.
+	Overloaded time.Duration
+}
+
+// Join returns the backlog of two processes together. The same members may be refused at both.
+func (b Backlog) Join(other Backlog) Backlog {
+	return Backlog{
+		Rows:           b.Rows + other.Rows,
+		OldestWait:     max(b.OldestWait, other.OldestWait),
+		RefusedMembers: max(b.RefusedMembers, other.RefusedMembers),
+		RefusedCalls:   b.RefusedCalls + other.RefusedCalls,
+		Overloaded:     max(b.Overloaded, other.Overloaded),
+	}
+}
+
+// An IntakeMeter measures one process's [Backlog], at a constant cost for each call and none for each row.
+// Its zero value is ready to use.
+type IntakeMeter struct {
+	mu       sync.Mutex
+	rows     uint64
+	waiting  list.List // when each call was let in, oldest first
+	refusals map[string]refusalRun
+}
+
+// A refusalRun is one member's refusals, with less than refusalGap between any two.
+type refusalRun struct {
+	first, last time.Time
+	calls       uint64
+}
+
+// Admit counts a call's rows as waiting until answered is called.
+func (m *IntakeMeter) Admit(rows int) (answered func()) {
+	if rows == 0 {
+		return func() {}
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.rows += uint64(rows)
+	call := m.waiting.PushBack(time.Now())
+	return func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.rows -= uint64(rows)
+		m.waiting.Remove(call)
+	}
+}
+
+// Refuse counts a call that found no room. The member's auth token must have been verified,
+// so that a stranger can neither grow the table nor pass for several members.
+func (m *IntakeMeter) Refuse(member string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now, run := time.Now(), m.refusals[member]
+	if now.Sub(run.last) >= refusalGap {
+		run = refusalRun{first: now}
+	}
+	run.last = now
+	run.calls++
+	if m.refusals == nil {
+		m.refusals = map[string]refusalRun{}
+	}
+	m.refusals[member] = run
+}
+
+// Backlog returns the figures of this moment.
+func (m *IntakeMeter) Backlog() Backlog {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now, b := time.Now(), Backlog{Rows: m.rows}
+	if oldest := m.waiting.Front(); oldest != nil {
+		b.OldestWait = now.Sub(oldest.Value.(time.Time))
+	}
+	var longest time.Duration
+	for member, run := range m.refusals {
+		if now.Sub(run.last) >= refusalGap {
+			delete(m.refusals, member)
+			continue
+		}
+		b.RefusedMembers++
+		b.RefusedCalls += run.calls
+		length := run.last.Sub(run.first)
+		b.Overloaded = max(b.Overloaded, min(longest, length))
+		longest = max(longest, length)
+	}
+	return b
+}
+
+// ExportIntake exports this process's backlog.
+func (m *Monitor) ExportIntake() {
+	m.Gauge("intake_waiting_rows", "Obligations that this process has let in, and has not answered yet.", func() float64 {
+		return float64(m.Intake.Backlog().Rows)
+	})
+	m.Gauge("intake_oldest_wait_seconds", "How long the oldest of them has waited.", func() float64 {
+		return m.Intake.Backlog().OldestWait.Seconds()
+	})
+	m.Gauge("intake_refused_members", "Members whose obligations are being refused for lack of room.", func() float64 {
+		return float64(m.Intake.Backlog().RefusedMembers)
+	})
+	m.Gauge("intake_overload_seconds", "How long two or more members have been refused without a pause.", func() float64 {
+		return m.Intake.Backlog().Overloaded.Seconds()
+	})
+}

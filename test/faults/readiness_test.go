@@ -1,0 +1,189 @@
+package faults
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/generate"
+	"korvane.example/korvane/internal/group"
+	"korvane.example/korvane/internal/group/blob"
+	"korvane.example/korvane/internal/group/mesh"
+	"korvane.example/korvane/internal/intake"
+	"korvane.example/korvane/internal/localnet"
+	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/harness"
+)
+
+// readyz returns what a node's probe answers, as in "503 it is behind".
+func (s *story) readyz(id protocol.NodeID) string {
+	response, err := http.Get("http://" + s.Local.DebugAddress(id) + "/readyz")
+	if err != nil {
+		return err.Error()
+	}
+	defer response.Body.Close()
+	why, _ := io.ReadAll(response.Body)
+	return fmt.Sprint(response.StatusCode, " ", string(why))
+}
+
+func (s *story) awaitReadyz(id protocol.NodeID, prefix string) {
+	s.await(fmt.Sprintf("/readyz at %s to say %q", id, prefix), func() bool { return strings.HasPrefix(s.readyz(id), prefix) })
+}
+
+// operate runs a command of the program, and returns its exit code and its output, as in "3 NOT YET".
+func (s *story) operate(program string, args ...string) string {
+	cmd := exec.CommandContext(s.ctx, program, args...)
+	out, _ := cmd.CombinedOutput()
+	return fmt.Sprint(cmd.ProcessState.ExitCode(), " ", string(out))
+}
+
+func (s *story) wantText(text, prefix string, phrases ...string) {
+	if !strings.HasPrefix(text, prefix) || slices.ContainsFunc(phrases, func(phrase string) bool { return !strings.Contains(text, phrase) }) {
+		s.failf("want %q and %q in: %s", prefix, phrases, text)
+	}
+}
+
+// One replica is down, and another is stopped just after the motion to change its keys is enacted. The newcomer
+// starts on the same folder. The log cannot order the handover without the old key, which must not be destroyed now.
+func TestAKeyThatTheLogStillNeedsMayNotBeDestroyed(t *testing.T) {
+	t.Parallel()
+	program := harness.Korvane(t)
+	tell(t, cycles(t, generate.Margin, 10), nil, func(s *story) {
+		seat, down := reserve[1], reserve[2]
+		oldConfig, oldFolder := s.Local.ConfigPath(seat), s.Local.DataDir(seat)
+		mayDestroyKey := func(flags ...string) string {
+			return s.operate(program, append([]string{"may-destroy", "key", "--config", oldConfig}, flags...)...)
+		}
+		s.kill(down)
+		// The handover waits for both ledgers, so TitleNet's absence holds open the moment in which the operator acts.
+		s.must(s.Local.Partition(titleNet...))
+		successor, err := s.Local.Nominate(seat)
+		s.must(err)
+		s.must(s.Local.Pass(s.ctx, s.client, successor.Change))
+		s.await("ReserveLedger's receipt for the amendment", func() bool { return s.answeredAmendment(protocol.ReserveLedger) })
+		s.kill(seat)
+		s.wantText(mayDestroyKey(), "3 NOT YET", "still hold the seat")
+
+		s.Local.Heal()
+		s.must(successor.Seat(s.ctx, s.client))
+		newFolder := s.Local.DataDir(seat)
+		s.must(os.Rename(oldFolder, newFolder))
+		s.start(seat)
+		for _, id := range without(reserve, down) {
+			s.awaitReadyz(id, "503 its log is not past the handover to epoch 1")
+		}
+		s.wantText(mayDestroyKey(), "3 NOT YET", "only 0 of ReserveLedger's nodes are past", "Start the old node again")
+		s.await("status to name the handover", func() bool {
+			report := s.operate(program, "status", "--genesis", s.Local.GenesisPath())
+			return strings.HasPrefix(report, "3 STALLED") && strings.Contains(report, "reserve/1 (no vote yet)") && strings.Contains(report, "start the old reserve/1 again")
+		})
+
+		// The operator does as told: stops the newcomer, and gives the folder back to the old key until that stops by itself.
+		s.kill(seat)
+		s.must(os.Rename(newFolder, oldFolder))
+		s.must(successor.Start()) // Now that is the predecessor.
+		s.awaitRetired(seat, 1)
+		s.wantText(mayDestroyKey(), "3 NOT YET", "only 2 of ReserveLedger's nodes are past")
+		s.must(os.Rename(oldFolder, newFolder))
+		s.start(seat)
+		s.wantText(mayDestroyKey("--wait"), "0 YES")
+		s.must(os.Remove(filepath.Join(filepath.Dir(oldConfig), "node.key")))
+		s.awaitReadyz(seat, "200")
+		s.settles()
+		s.start(down)
+	})
+}
+
+func TestANodeThatFallsBehindIsNoLongerReady(t *testing.T) {
+	t.Parallel()
+	gagged := harness.Build(t, gaggedProgram)
+	tell(t, cycles(t, generate.Margin, 8), func(_ *protocol.Genesis, o *localnet.Options) { o.Binary = gagged }, func(s *story) {
+		for _, id := range (nodes{authorities[2], titleNet[3]}) {
+			s.awaitReadyz(id, "200")
+			s.gag("deaf", id)
+			s.awaitReadyz(id, "503 it is behind: it has committed cycle")
+			if info := s.infos(nodes{id})[0]; info.Ready || !info.Behind || !info.Signing {
+				s.failf("cycles behind, %s says %+v", id, info)
+			}
+			s.gag("", id)
+			s.awaitReadyz(id, "200")
+		}
+		// A node that hears nobody cannot know how far behind it is.
+		victim := reserve[0]
+		s.must(s.Local.Partition(victim))
+		s.awaitReadyz(victim, "503 it hears 0 of its peers")
+		s.Local.Heal()
+		s.awaitReadyz(victim, "200")
+	})
+}
+
+// A Byzantine authority has a batch ordered whose last honest copy is on the disk of a worker that has been stopped.
+// Nothing can settle without it. The nodes say that they are behind, the disk may not be destroyed, and a start mends it.
+func TestTheDiskOfAStoppedWorkerIsKeptWhileItsBatchIsNeeded(t *testing.T) {
+	t.Parallel()
+	program := harness.Korvane(t)
+	tell(t, cycles(t, generate.Margin, 4), func(g *protocol.Genesis, o *localnet.Options) {
+		g.Shards = 1
+		o.WorkersAt = map[protocol.NodeID]int{}
+		for _, id := range authorities {
+			o.WorkersAt[id] = 0
+		}
+	}, func(s *story) {
+		mover, byzantine, target := authorities[0], authorities[3], authorities[6]
+		_, err := s.Local.AddWorker(mover, 0)
+		s.must(err)
+		worker := s.processes(mover)[1]
+		mayDestroyDisk := func() string {
+			return s.operate(program, "may-destroy", "disk", "--config", filepath.Join(filepath.Dir(worker.DataDir()), "node.toml"))
+		}
+		s.must(worker.Start())
+		s.awaitHolders(mover, 1)
+		s.wantText(mayDestroyDisk(), "3 NOT YET", "A process is running")
+		s.must(worker.Kill())
+		s.awaitHolders(mover, 0)
+		s.awaitCycle(s.CyclesBefore + 1)
+		s.await("the disk to be kept for its batches", func() bool { return strings.Contains(mayDestroyDisk(), "may need a batch from this disk") })
+
+		// The batch names a cycle so far ahead that it cannot lapse, however slow this machine is.
+		batch := intake.Batch{Origin: byzantine.Index(), Cycle: s.Network.LastCycle(), Obligations: []protocol.Obligation{s.sign(s.w.Trades[0])}}
+		blobs, err := blob.Open(filepath.Join(worker.DataDir(), "blobs"))
+		s.must(err)
+		hashes, err := blobs.Put(batch.Encode())
+		s.must(errors.Join(err, blobs.Close()))
+		stored := protocol.Attestation{Statement: intake.StoredStatement(0, batch.Cycle, hashes[0])}
+		for i, id := range authorities[:5] {
+			signature, err := s.keysOf(id).Attest.Sign(s.Network.StatementDigest(stored.Statement))
+			s.must(err)
+			stored.Shares = append(stored.Shares, protocol.Share{Signer: uint8(i), Signature: signature})
+		}
+		s.kill(byzantine)
+		links := s.impersonate(byzantine, s.keysOf(byzantine), target)
+		defer links.Close()
+		const kindEntries = 2
+		entry := machine.Entry{Attestation: stored}.Encode()
+		s.await("the batch to be ordered", func() bool {
+			links.Send(int(target), mesh.Urgent, group.TopicLog, append(binary.BigEndian.AppendUint32([]byte{kindEntries}, uint32(len(entry))), entry...))
+			return slices.ContainsFunc(s.entries(protocol.Council), func(e machine.Entry) bool { return e.Statement == stored.Statement })
+		})
+		s.must(links.Close())
+
+		s.await("every honest authority to say that it is behind", func() bool {
+			return !slices.ContainsFunc(s.infos(without(authorities, byzantine)), func(info client.Info) bool { return !info.Behind || info.Ready })
+		})
+		s.wantText(s.readyz(target), "503 it is behind")
+		s.wantText(mayDestroyDisk(), "3 NOT YET", "authority/6: behind")
+		s.must(worker.Start())
+		s.settles()
+		s.start(byzantine)
+	})
+}
