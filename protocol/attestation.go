@@ -42,11 +42,13 @@ const (
 	Concluded
 	// Horizon says that every obligation with a trade date before Number has its outcome, and may be forgotten.
 	Horizon
+	// Renewal says that vote round Number is to begin, so that earlier votes for a Cut, an Eve or a Horizon expire.
+	Renewal
 
 	kindLimit
 )
 
-var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve", "ballot", "amendment", "roster", "anchor", "conclusion", "horizon"}
+var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve", "ballot", "amendment", "roster", "anchor", "conclusion", "horizon", "renewal"}
 
 // String names the kind.
 func (k Kind) String() string {

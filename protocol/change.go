@@ -42,6 +42,7 @@ const (
 	tagReplaceOperator
 	tagReplaceNode
 	tagSetObligationLimit
+	tagRepairSchedule
 )
 
 func readChange(r *wire.Reader) Change {
@@ -68,6 +69,8 @@ func readChange(r *wire.Reader) Change {
 		return SetDeadline{int64(r.Uint32())}
 	case tagSetObligationLimit:
 		return SetObligationLimit{Obligations: int64(r.Uint32())}
+	case tagRepairSchedule:
+		return RepairSchedule{Cycle: r.Uint(), CutoffMS: int64(r.UpTo(maxTime))}
 	case tagHalt:
 		return Halt{}
 	case tagResume:
@@ -283,9 +286,7 @@ func (c SetCycle) String() string {
 func (c SetCycle) check() error { return checkPeriod("a cycle", c.MS) }
 
 func (c SetCycle) apply(n *Network) error {
-	after := n.Since - 1
-	n.schedule = append(n.schedule, period{after: after, start: n.Cutoff(after).UnixMilli(), ms: c.MS})
-	n.CycleMS = c.MS
+	n.beginPeriod(n.Opened(n.Since), c.MS)
 	return nil
 }
 

@@ -52,13 +52,20 @@ func (n *Network) Amend(a Amendment) (*Network, error) {
 
 // Allows says why a motion could not be enacted on this edition, even with five approvals.
 func (n *Network) Allows(m Motion) error {
-	_, err := n.amend(Amendment{Edition: n.Edition + 1, Cycle: n.Since + 1, Motion: m})
+	cycle := n.Since + 1
+	if repair, ok := m.Repair(); ok {
+		cycle = max(n.Since, repair.Cycle)
+	}
+	_, err := n.amend(Amendment{Edition: n.Edition + 1, Cycle: cycle, Motion: m})
 	return err
 }
 
 func (n *Network) amend(a Amendment) (*Network, error) {
 	if err := a.Motion.Check(); err != nil {
 		return nil, err
+	}
+	if _, ok := a.Motion.Repair(); ok && a.Motion.Repairs != n.Repairs {
+		return nil, errors.New("the schedule has been repaired since this repair was proposed")
 	}
 	next := *n
 	next.Edition, next.Since, next.original = a.Edition, a.Cycle, n.Original()

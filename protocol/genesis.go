@@ -113,6 +113,8 @@ type Network struct {
 	// Edition counts the amendments, and Since is the first cycle under the last of them.
 	Edition uint32
 	Since   uint64
+	// Repairs counts the amendments that have repaired the schedule.
+	Repairs uint32
 	// Halted says that the council makes no attempt to settle any cycle.
 	Halted bool
 	// ID is the hash of the whole genesis except the addresses. It is part of everything

@@ -19,24 +19,29 @@ const (
 
 // A Motion asks for changes to the network: all of them, in order, or none.
 // It is enacted at the first cut after five authorities' operators have approved it.
+// Only a [RepairSchedule] does not wait for a cut.
 type Motion struct {
 	Mover uint8 // the authority whose operator proposes it, and so approves it first
 	// Lapses is in Unix milliseconds. The motion ends with the first cycle whose
 	// cut-off is not earlier. It also tells a motion from a like one that went before.
-	Lapses  int64
+	Lapses int64
+	// Repairs is Network.Repairs when the motion is proposed. A repair sets the schedule back, so Lapses
+	// alone could no longer keep an ended motion from being proposed again with its old signatures.
+	Repairs uint32
 	Note    string // the mover's reasons; quote it when you show it
 	Changes []Change
 }
 
 // Append appends the motion's encoding.
 func (m Motion) Append(b []byte) []byte {
-	b = wire.AppendBytes(wire.AppendUint(append(b, m.Mover), uint64(m.Lapses)), m.Note)
+	b = wire.AppendUint(append(b, m.Mover), uint64(m.Lapses))
+	b = wire.AppendBytes(wire.AppendUint(b, m.Repairs), m.Note)
 	return wire.AppendList(b, m.Changes, Change.Append)
 }
 
 // ReadMotion undoes Append. It accepts only a motion that passes Check.
 func ReadMotion(r *wire.Reader) Motion {
-	m := Motion{Mover: r.Byte(), Lapses: int64(r.UpTo(maxTime)), Note: r.Text()}
+	m := Motion{Mover: r.Byte(), Lapses: int64(r.UpTo(maxTime)), Repairs: r.Uint32(), Note: r.Text()}
 	for range r.UpTo(MaxChanges) {
 		m.Changes = append(m.Changes, readChange(r))
 	}
@@ -61,6 +66,9 @@ func (m Motion) Check() error {
 		if _, ok := c.(ReplaceNode); ok {
 			seats++
 		}
+		if _, ok := c.(RepairSchedule); ok && len(m.Changes) > 1 {
+			return errors.New("a motion that repairs the schedule carries no other change, because it does not wait for a cut")
+		}
 		if seats > 1 {
 			return errors.New("a motion replaces one node at most, since each newcomer is a fault until it has caught up")
 		}
@@ -71,6 +79,14 @@ func (m Motion) Check() error {
 		}
 	}
 	return nil
+}
+
+// Repair returns the motion's change, if that is a repair of the schedule.
+func (m Motion) Repair() (repair RepairSchedule, ok bool) {
+	if len(m.Changes) == 1 {
+		repair, ok = m.Changes[0].(RepairSchedule)
+	}
+	return repair, ok
 }
 
 // MotionDigest returns what an operator signs to approve a motion, and by which it is known.

@@ -88,7 +88,7 @@ var advice = map[Reason]string{
 	UnknownMotion:  "No such motion is open; its mover must propose it before others can approve it.",
 	MotionClosed:   "The motion has been enacted, has lapsed, or is void; propose a new one.",
 	TooManyMotions: "This authority has too many motions open; wait until one is enacted or lapses.",
-	BadLapse:       "A motion must lapse within 30 days; check your clock.",
+	BadLapse:       "A motion must lapse within 30 days, and may name no cycle or repair that is still to come; check your clock.",
 
 	BadPass:    "Sign a fresh pass for this group with your member key, and check your clock.",
 	NotAParty:  "A member may see only its own business; ask as one of the parties.",

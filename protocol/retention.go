@@ -2,10 +2,13 @@ package protocol
 
 import "time"
 
-// AddDays returns the date so many days later.
-func (d Date) AddDays(days int) Date {
-	return DateOf(time.Date(int(d/10000), time.Month(d/100%100), int(d%100)+days, 0, 0, 0, 0, time.UTC))
+// Midnight returns the time at which the date begins in UTC.
+func (d Date) Midnight() time.Time {
+	return time.Date(int(d/10000), time.Month(d/100%100), int(d%100), 0, 0, 0, 0, time.UTC)
 }
+
+// AddDays returns the date so many days later.
+func (d Date) AddDays(days int) Date { return DateOf(d.Midnight().AddDate(0, 0, days)) }
 
 // Day returns the date on which a cycle is due to close.
 func (n *Network) Day(cycle uint64) Date { return DateOf(n.Cutoff(cycle)) }
@@ -21,14 +24,20 @@ func (n *Network) Window(cycle uint64) (earliest, latest Date) {
 // cycle, and of later ones, may lack their outcomes. It is a day before the cycle's window, so
 // that members have time to learn those outcomes. It is zero while there is nothing to forget.
 func (n *Network) Horizon(cycle uint64) Date {
-	first, _ := n.Window(1)
-	if earliest, _ := n.Window(cycle); earliest.AddDays(-1) > first {
-		return earliest.AddDays(-1)
+	day := n.Day(cycle)
+	for _, p := range n.schedule {
+		if p.after >= cycle { // After a repair, a later cycle has an earlier day.
+			day = min(day, n.Day(p.after+1))
+		}
 	}
-	return 0
+	return n.HorizonOn(day)
 }
 
-// HorizonStatement says that the identities of all earlier trade dates may be forgotten.
-func HorizonStatement(horizon Date) Statement {
-	return Statement{Slot: Slot{Kind: Horizon, Number: uint64(horizon)}}
+// HorizonOn is Horizon for a cycle that closes on this day.
+func (n *Network) HorizonOn(day Date) Date {
+	first, _ := n.Window(1)
+	if horizon := day.AddDays(-n.TradeDays - 1); horizon > first {
+		return horizon
+	}
+	return 0
 }

@@ -263,7 +263,7 @@ func TestWhatAQuorumShouldNotHaveSignedIsNamed(t *testing.T) {
 	})
 	t.Run("a cut with four signatures", func(t *testing.T) {
 		w := small(t)
-		w.Tapes[tape.Council].Record(1000, 1, []machine.Entry{{Attestation: w.Attest(w.Net.CutStatement(3), 0, 1, 2, 3)}}, nil)
+		w.Tapes[tape.Council].Record(1000, 1, []machine.Entry{{Attestation: w.Attest(w.Net.ClockVote(protocol.Cut, 3, 0), 0, 1, 2, 3)}}, nil)
 		exportOf(t, w).fails(tape.Council, "lacks a quorum")
 	})
 }

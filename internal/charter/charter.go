@@ -1,9 +1,12 @@
 // Package charter is the pure state machine of governance. It counts operators'
 // approvals, and at each cut enacts the motions that have five.
 //
-// It reads only ballots and cuts, so the council and every shard each keep a copy,
+// It reads only ballots, cuts and renewals, so the council and every shard each keep a copy,
 // and agree on the edition at every place in the log without waiting for one another.
 // Since the schedule is among the things that it changes, it also says what a cut closes.
+//
+// It also numbers the vote rounds. A vote for a cut counts only in the round that it names,
+// so votes that wrong clocks cast at different moments cannot be saved up to make a quorum.
 package charter
 
 import (
@@ -52,6 +55,7 @@ func (d *Docket) approvedBy(authority uint8) bool {
 type Charter struct {
 	net     *protocol.Network
 	closed  uint64
+	round   uint64    // of the authorities' clock votes
 	dockets []*Docket // in the order in which they were proposed
 	// spoilt is one more than the height of the last block with a forged ballot. It matters only within that block.
 	spoilt uint64
@@ -61,13 +65,36 @@ type Charter struct {
 func New(net *protocol.Network) *Charter { return &Charter{net: net.Original()} }
 
 // Reads reports whether a charter must be given the entries with such a statement.
-func Reads(slot protocol.Slot) bool { return slot.Kind == protocol.Cut || slot.Kind == protocol.Moved }
+func Reads(slot protocol.Slot) bool {
+	return slot.Kind == protocol.Cut || slot.Kind == protocol.Moved || slot.Kind == protocol.Renewal
+}
 
 // Network returns the edition in force for the open cycle.
 func (c *Charter) Network() *protocol.Network { return c.net }
 
 // Closed returns the last cycle that was cut.
 func (c *Charter) Closed() uint64 { return c.closed }
+
+// Round returns the vote round, which is the number of renewals so far.
+func (c *Charter) Round() uint64 { return c.round }
+
+// ClockVote returns the vote for a cut, an eve or a horizon that would count now.
+func (c *Charter) ClockVote(kind protocol.Kind, number uint64) protocol.Statement {
+	return c.net.ClockVote(kind, number, c.round)
+}
+
+// Current reports whether a cut, an eve or a horizon was voted in this round, and under this schedule.
+func (c *Charter) Current(s protocol.Statement) bool { return s == c.ClockVote(s.Kind, s.Number) }
+
+// RaiseHorizon returns the oldest trade date that is remembered, after an entry that orders a horizon.
+func (c *Charter) RaiseHorizon(horizon protocol.Date, e machine.Entry) protocol.Date {
+	ordered := protocol.Date(e.Statement.Number)
+	if ordered <= horizon || !c.Current(e.Statement) {
+		e.Ignore()
+		return horizon
+	}
+	return ordered
+}
 
 // Dockets returns the motions that are open or have lately ended, oldest first.
 func (c *Charter) Dockets() []Docket {
@@ -82,6 +109,14 @@ func (c *Charter) Dockets() []Docket {
 func (c *Charter) Apply(height uint64, e machine.Entry) []protocol.Amendment {
 	if e.Statement.Kind == protocol.Cut {
 		return c.cut(e)
+	}
+	if e.Statement.Kind == protocol.Renewal {
+		if e.Statement == protocol.RenewalStatement(c.round+1) {
+			c.round++
+		} else {
+			e.Ignore()
+		}
+		return nil
 	}
 	// Each forgery is costly to check, so the block's later ballots are ignored. They are sent again.
 	ballot, ok := machine.BallotIn(e)
@@ -99,7 +134,7 @@ func (c *Charter) Apply(height uint64, e machine.Entry) []protocol.Amendment {
 	case reason != protocol.OK || counted:
 		e.Ignore()
 	default:
-		c.count(ballot)
+		return c.count(ballot)
 	}
 	return nil
 }
@@ -132,7 +167,7 @@ func (c *Charter) Judge(b protocol.Ballot) (reason protocol.Reason, counted bool
 	case d != nil:
 	case b.Approval.Signer != b.Motion.Mover:
 		return protocol.UnknownMotion, false
-	case b.Motion.Lapses > c.net.Cutoff(c.closed+1).Add(protocol.MaxMotionLife).UnixMilli():
+	case c.tooFarAhead(b.Motion):
 		return protocol.BadLapse, false
 	case c.openBy(b.Motion.Mover) >= MaxOpen:
 		return protocol.TooManyMotions, false
@@ -143,9 +178,28 @@ func (c *Charter) Judge(b protocol.Ballot) (reason protocol.Reason, counted bool
 	return protocol.OK, false
 }
 
-// over reports whether a motion's time has passed. Until then its docket is kept,
-// so its ballots can never open it a second time.
-func (c *Charter) over(m protocol.Motion) bool { return m.Lapses <= c.net.Cutoff(c.closed).UnixMilli() }
+// expired reports whether an open motion's time has passed. A repair's time is the cycle that it names.
+func (c *Charter) expired(m protocol.Motion) bool {
+	if repair, ok := m.Repair(); ok {
+		return repair.Cycle <= c.closed || m.Repairs < c.net.Repairs
+	}
+	return m.Lapses <= c.net.Opened(c.closed+1).UnixMilli()
+}
+
+// over reports whether it is too late to propose a motion. Once true it stays true, even if a repair sets
+// the schedule back. Until then the motion's docket is kept, so its ballots can never open it a second time.
+func (c *Charter) over(m protocol.Motion) bool { return m.Repairs < c.net.Repairs || c.expired(m) }
+
+// tooFarAhead reports whether a motion would stay open for longer than any may.
+func (c *Charter) tooFarAhead(m protocol.Motion) bool {
+	if m.Repairs > c.net.Repairs {
+		return true
+	}
+	if repair, ok := m.Repair(); ok {
+		return repair.Cycle > c.closed+1
+	}
+	return m.Lapses > c.net.Cutoff(c.closed+1).Add(protocol.MaxMotionLife).UnixMilli()
+}
 
 func (c *Charter) find(digest protocol.Hash) *Docket {
 	if i := slices.IndexFunc(c.dockets, func(d *Docket) bool { return d.Digest == digest }); i >= 0 {
@@ -163,7 +217,8 @@ func (c *Charter) openBy(mover uint8) (count int) {
 	return count
 }
 
-func (c *Charter) count(b protocol.Ballot) {
+// count adds an approval. The fifth approval of a repair enacts it, for the next cut may be days away.
+func (c *Charter) count(b protocol.Ballot) (amendments []protocol.Amendment) {
 	digest := c.net.MotionDigest(b.Motion)
 	d := c.find(digest)
 	if d == nil {
@@ -172,12 +227,17 @@ func (c *Charter) count(b protocol.Ballot) {
 	}
 	d.Approvals = append(slices.Clone(d.Approvals), b.Approval)
 	slices.SortFunc(d.Approvals, func(a, b protocol.Share) int { return cmp.Compare(a.Signer, b.Signer) })
+	if _, ok := d.Motion.Repair(); ok && len(d.Approvals) >= protocol.Council.Quorum() {
+		amendments = c.enact(d)
+		c.tidy()
+	}
+	return amendments
 }
 
 // cut closes every cycle up to the statement's under the old edition, and only then enacts anything.
 func (c *Charter) cut(e machine.Entry) (amendments []protocol.Amendment) {
 	s := e.Statement
-	if s.Number <= c.closed || s.Root != c.net.CutStatement(s.Number).Root {
+	if s.Number <= c.closed || !c.Current(s) {
 		e.Ignore()
 		return nil
 	}
@@ -186,15 +246,24 @@ func (c *Charter) cut(e machine.Entry) (amendments []protocol.Amendment) {
 		if d.State != Open || len(d.Approvals) < protocol.Council.Quorum() {
 			continue
 		}
-		a := protocol.Amendment{Edition: c.net.Edition + 1, Cycle: c.closed + 1, Motion: d.Motion, Approvals: d.Approvals}
-		next, err := c.net.Amend(a)
-		if d.State, d.Cycle = Void, c.closed; err == nil {
-			d.State, amendments = Enacted, append(amendments, a)
-			c.adopt(next)
-		}
+		amendments = append(amendments, c.enact(d)...)
 	}
 	c.tidy()
 	return amendments
+}
+
+// enact ends a motion that has its approvals. It returns the amendment, or none if the motion is void.
+func (c *Charter) enact(d *Docket) []protocol.Amendment {
+	a := protocol.Amendment{Edition: c.net.Edition + 1, Cycle: c.closed + 1, Motion: d.Motion, Approvals: d.Approvals}
+	next, err := c.net.Amend(a)
+	d.Cycle = c.closed
+	if err != nil {
+		d.State = Void
+		return nil
+	}
+	d.State = Enacted
+	c.adopt(next)
+	return []protocol.Amendment{a}
 }
 
 // adopt moves to the next edition, in which what a replaced operator has said counts no more.
@@ -211,18 +280,22 @@ func (c *Charter) adopt(next *protocol.Network) {
 	c.net = next
 }
 
-// tidy lets motions lapse, and forgets the oldest of those whose time has passed.
+// tidy lets motions lapse, and forgets the oldest of those that cannot be proposed again.
+// After a repair, a motion that was dated by the wrong schedule may have too long to run, and that lapses too.
 func (c *Charter) tidy() {
+	forgettable := func(d *Docket) bool { return d.State != Open && c.over(d.Motion) }
 	surplus := -maxEnded
 	for _, d := range c.dockets {
-		if c.over(d.Motion) {
-			if surplus++; d.State == Open {
-				d.State, d.Cycle = Lapsed, c.closed
-			}
+		if d.State == Open && (c.expired(d.Motion) || d.Motion.Repairs < c.net.Repairs && c.tooFarAhead(d.Motion)) {
+			d.State = Lapsed
+			d.Cycle = c.closed
+		}
+		if forgettable(d) {
+			surplus++
 		}
 	}
 	c.dockets = slices.DeleteFunc(c.dockets, func(d *Docket) bool {
-		if surplus <= 0 || !c.over(d.Motion) {
+		if surplus <= 0 || !forgettable(d) {
 			return false
 		}
 		surplus--
@@ -232,7 +305,8 @@ func (c *Charter) tidy() {
 
 // Append appends the state, for the snapshot of the machine that keeps this copy.
 func (c *Charter) Append(b []byte) []byte {
-	return wire.AppendList(wire.AppendUint(c.net.AppendAmendments(b), c.closed), c.dockets, func(d *Docket, b []byte) []byte {
+	b = wire.AppendUint(wire.AppendUint(c.net.AppendAmendments(b), c.closed), c.round)
+	return wire.AppendList(b, c.dockets, func(d *Docket, b []byte) []byte {
 		b = wire.AppendList(d.Motion.Append(b), d.Approvals, protocol.Share.Append)
 		return wire.AppendUint(append(b, byte(d.State)), d.Cycle)
 	})
@@ -240,7 +314,7 @@ func (c *Charter) Append(b []byte) []byte {
 
 // Read undoes Append.
 func Read(net *protocol.Network, r *wire.Reader) *Charter {
-	c := &Charter{net: net.ReadEdition(r), closed: r.Uint()}
+	c := &Charter{net: net.ReadEdition(r), closed: r.Uint(), round: r.Uint()}
 	c.dockets = wire.List(r, 8, func(r *wire.Reader) *Docket {
 		d := &Docket{Motion: protocol.ReadMotion(r), Approvals: wire.List(r, 65, protocol.ReadShare), State: State(r.Byte()), Cycle: r.Uint()}
 		r.Require(Open <= d.State && d.State <= Void)

@@ -31,7 +31,7 @@ func judge(w *story.World, b protocol.Ballot) protocol.Reason {
 }
 
 func cutTo(w *story.World, net *protocol.Network, cycle uint64) []byte {
-	return w.Entry(machine.Bulletin{Statement: net.CutStatement(cycle)})
+	return w.Entry(machine.Bulletin{Statement: net.ClockVote(protocol.Cut, cycle, 0)})
 }
 
 func TestFourDoNothingAndFiveWaitForTheCut(t *testing.T) {

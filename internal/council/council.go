@@ -129,12 +129,12 @@ func (c *Council) Apply(height uint64, entries []machine.Entry) (instructions []
 	requests := c.requestRows()
 	for _, e := range entries {
 		switch e.Statement.Kind {
-		case protocol.Cut, protocol.Moved:
+		case protocol.Cut, protocol.Moved, protocol.Renewal:
 			c.govern(height, e)
 		case protocol.Enacted:
 			c.seal(e)
 		case protocol.Horizon:
-			c.horizon = machine.RaiseHorizon(c.horizon, e)
+			c.horizon = c.charter.RaiseHorizon(c.horizon, e)
 		case protocol.Eve:
 			c.survey(e)
 		case protocol.Receipt:
@@ -175,7 +175,7 @@ func instructionSlot(ledger protocol.Group, number uint64) protocol.Slot {
 // attempt can be fitted to what members have. Nothing waits for the answers.
 func (c *Council) survey(e machine.Entry) {
 	cycle := e.Statement.Number
-	if cycle <= max(c.surveyed, c.closed) {
+	if cycle <= max(c.surveyed, c.closed) || !c.charter.Current(e.Statement) {
 		e.Ignore()
 		return
 	}

@@ -14,12 +14,13 @@ import (
 // A cycle is settled by the rules of the edition in which it was open, however late that is done.
 // But each attempt at it heeds the suspensions and delistings up to the moment when it is made.
 
-// govern hands a ballot or a cut to the charter.
+// govern hands a ballot, a cut or a renewal to the charter.
 func (c *Council) govern(height uint64, e machine.Entry) {
 	amendments := c.charter.Apply(height, e)
 	c.net, c.closed = c.charter.Network(), c.charter.Closed()
 	for _, a := range amendments {
 		c.enact(a)
+		c.updateRules() // A repair is enacted without a cut, and so may apply to the oldest cycle without a commit.
 	}
 }
 
@@ -31,8 +32,12 @@ func (c *Council) enact(a protocol.Amendment) {
 		s.forReservations = append(s.forReservations, a.Append(nil))
 	}
 	for _, change := range a.Motion.Changes {
-		if seat, ok := change.(protocol.ReplaceNode); ok {
-			c.replace(seat)
+		switch change := change.(type) {
+		case protocol.ReplaceNode:
+			c.replace(change)
+		case protocol.SetCycle, protocol.RepairSchedule:
+			// An eve of the old schedule may name a cycle that is now far off, and would keep out every eve until then.
+			c.surveyed = min(c.surveyed, c.closed)
 		}
 	}
 }

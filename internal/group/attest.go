@@ -176,7 +176,7 @@ func (n *Node) count(share protocol.Attestation) {
 	}
 
 	switch {
-	case attested && (s.Kind == protocol.Cut || s.Kind == protocol.Deadline || s.Kind == protocol.Eve || s.Kind == protocol.Horizon || s.Kind == protocol.Enacted):
+	case attested && (s.Kind == protocol.Cut || s.Kind == protocol.Deadline || s.Kind == protocol.Eve || s.Kind == protocol.Horizon || s.Kind == protocol.Renewal || s.Kind == protocol.Enacted):
 		// Also when this node repeats itself, which it does until the log has it.
 		n.submitCommon(machine.Entry{Attestation: a})
 	case completed && s.Kind == protocol.EntryStored:
@@ -241,6 +241,9 @@ func (n *Node) AwaitQuorum(ctx context.Context, s protocol.Statement, patience t
 		}
 	}
 }
+
+// Heard returns how many nodes of this group are known to have signed a statement. Counting may stop at a quorum.
+func (n *Node) Heard(s protocol.Statement) int { return n.Group.Size() - len(n.silent(s)) }
 
 func (n *Node) silent(s protocol.Statement) (nodes []protocol.NodeID) {
 	n.mu.Lock()

@@ -76,11 +76,11 @@ const shelfLife = time.Minute
 // Lapsed reports whether a batch that names a cycle is no longer taken, once another is closed.
 // Disks are replaced in the end, so the word that five have a batch cannot be good for ever.
 func Lapsed(net *protocol.Network, cycle, closed uint64) bool {
-	return cycle < closed && net.Cutoff(closed).Sub(net.Cutoff(cycle)) >= shelfLife
+	return cycle < closed && net.Elapsed(closed)-net.Elapsed(cycle) >= shelfLife.Milliseconds()
 }
 
 // Timely reports whether a batch that names a cycle may be vouched for: it has not lapsed, and
 // it soon will. Its origin may have seen a cut or a few before this authority did.
 func Timely(net *protocol.Network, cycle, closed uint64) bool {
-	return !Lapsed(net, cycle, closed) && cycle <= max(closed+2, net.Due(net.Cutoff(closed+1).Add(shelfLife)))
+	return !Lapsed(net, cycle, closed) && cycle <= closed+1+max(1, uint64(shelfLife.Milliseconds()/net.CycleMS))
 }

@@ -116,7 +116,7 @@ func BenchmarkRetained(b *testing.B) {
 		for i := range 10 {
 			b.ReportMetric(k.take(i*tenth, tenth, 0, 0), "last-ns/row")
 			if i%3 == 0 && i < 9 {
-				k.Apply(0, []machine.Entry{{Attestation: protocol.Attestation{Statement: k.cast.Net.CutStatement(uint64(i/3 + 1))}}})
+				k.Apply(0, []machine.Entry{{Attestation: protocol.Attestation{Statement: k.cast.Net.ClockVote(protocol.Cut, uint64(i/3+1), 0)}}})
 			}
 		}
 		k.checkpoint()

@@ -125,7 +125,7 @@ func (s *Shard) Open() uint64 { return s.closed + 1 }
 func (s *Shard) Apply(height uint64, entries []machine.Entry) (answered []Answered) {
 	for _, e := range entries {
 		if e.Statement.Kind == protocol.Horizon {
-			s.horizon = machine.RaiseHorizon(s.horizon, e)
+			s.horizon = s.charter.RaiseHorizon(s.horizon, e)
 			continue
 		}
 		if charter.Reads(e.Statement.Slot) {

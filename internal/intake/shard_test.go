@@ -76,7 +76,7 @@ func TestADateIsForgottenOnlyOnceAllItsTradesAreOver(t *testing.T) {
 	// The authorities order the horizon whenever the council says that it may move.
 	moveHorizon := func() {
 		if ordered, due := w.Council.Horizon(); due > ordered {
-			w.Block(protocol.Council, w.Entry(machine.Bulletin{Statement: protocol.HorizonStatement(due)}))
+			w.Block(protocol.Council, w.ClockVote(protocol.Horizon, uint64(due)))
 		}
 	}
 	unfunded, unsent := w.Trade("ada", "bob", "GILT", 1, 1), w.NewTrade("ada", "bob", "GILT", 2, 2)
@@ -100,7 +100,7 @@ func TestADateIsForgottenOnlyOnceAllItsTradesAreOver(t *testing.T) {
 	story.Want(t, "afterwards", w.Submit(unfunded, unsent, w.Obligation(unfunded.Cancellation())), []protocol.Answer{forgotten, forgotten, forgotten})
 
 	// An old horizon that is ordered again brings nothing back.
-	w.Block(protocol.Council, w.Entry(machine.Bulletin{Statement: protocol.HorizonStatement(cast.Today - 1)}))
+	w.Block(protocol.Council, w.ClockVote(protocol.Horizon, uint64(cast.Today-1)))
 	story.Want(t, "after a replay", w.Submit(unfunded), []protocol.Answer{forgotten})
 }
 

@@ -36,7 +36,7 @@ func (c *Cluster) Approve(ctx context.Context, connections *client.Client, m pro
 // Pass has the first five operators approve the changes, and waits for the cut that enacts them.
 // The client then has the new edition.
 func (c *Cluster) Pass(ctx context.Context, connections *client.Client, changes ...protocol.Change) error {
-	m := protocol.Motion{Lapses: time.Now().Add(time.Hour).UnixMilli(), Changes: changes}
+	m := protocol.Motion{Lapses: time.Now().Add(time.Hour).UnixMilli(), Repairs: connections.Network().Repairs, Changes: changes}
 	if err := c.Approve(ctx, connections, m, 0, 1, 2, 3, 4); err != nil {
 		return err
 	}

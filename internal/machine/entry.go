@@ -100,7 +100,7 @@ func belongs(net *protocol.Network, g protocol.Group, slot protocol.Slot) bool {
 		return slot.Stream == uint16(g)
 	case protocol.BatchStored:
 		return g == protocol.Council && int(slot.Stream) < net.Shards
-	case protocol.Receipt, protocol.Moved, protocol.Cut, protocol.Deadline, protocol.Eve, protocol.Horizon, protocol.Enacted:
+	case protocol.Receipt, protocol.Moved, protocol.Cut, protocol.Deadline, protocol.Eve, protocol.Horizon, protocol.Renewal, protocol.Enacted:
 		return g == protocol.Council
 	}
 	return false

@@ -40,15 +40,6 @@ type Dated interface {
 	Days() (today, horizon protocol.Date)
 }
 
-// RaiseHorizon returns the oldest trade date that is remembered, after an entry that orders a horizon.
-func RaiseHorizon(horizon protocol.Date, e Entry) protocol.Date {
-	ordered := protocol.Date(e.Statement.Number)
-	if ordered <= horizon {
-		e.Ignore()
-	}
-	return max(horizon, ordered)
-}
-
 // Records is a machine's history. It is too large for memory, and never changes
 // once written. Keys that start with a byte below 'A' belong to this package.
 type Records interface {

@@ -31,6 +31,7 @@ type law struct {
 	schedules      uint64
 	after          uint64
 	start, cycleMS int64
+	repairs        uint32
 }
 
 func (l *law) cutoff(cycle uint64) int64 { return l.start + int64(cycle-l.after)*l.cycleMS }
@@ -65,7 +66,8 @@ func (d *docket) support() (count int) {
 
 // A statute is the model of governance.
 type statute struct {
-	laws     []law // by edition
+	laws     []law  // by edition
+	round    uint64 // of the clock votes
 	dockets  map[protocol.Hash]*docket
 	open     []*docket
 	keyNames map[protocol.Key]string
@@ -108,7 +110,16 @@ func (s *statute) lawOf(cycle uint64) *law {
 	return &s.laws[i]
 }
 
-func (c *checker) over(d *docket) bool { return d.Lapses <= c.law().cutoff(c.closed) }
+// expired reports whether an open motion has had its time.
+func (c *checker) expired(d *docket) bool {
+	if repair, ok := d.Changes[0].(protocol.RepairSchedule); ok {
+		return repair.Cycle <= c.closed || d.Repairs != c.law().repairs
+	}
+	return d.Lapses <= c.law().cutoff(c.closed)
+}
+
+// over reports whether it is too late to propose a motion.
+func (c *checker) over(d *docket) bool { return c.expired(d) || d.Repairs != c.law().repairs }
 
 // bars says why a law allows no new business between two members in an asset.
 func (c *checker) bars(l *law, one, other, asset string) protocol.Reason {
@@ -166,6 +177,11 @@ func (c *checker) count(e machine.Entry) bool {
 		fallthrough
 	default:
 		d.approvals[authority] = true
+		if _, repair := d.Changes[0].(protocol.RepairSchedule); repair && d.support() == 5 {
+			d.ended = true
+			c.enact(d)
+			c.lapse()
+		}
 	}
 	return true
 }
@@ -179,6 +195,10 @@ func (c *checker) cut(s protocol.Statement) {
 		c.note("cut by an old schedule", s.Number)
 		return
 	}
+	if binary.BigEndian.Uint64(s.Root[len(s.Root)-16:]) != c.round {
+		c.note("cut by expired votes", s.Number)
+		return
+	}
 	several := s.Number > c.closed+1
 	c.closed = s.Number
 	for _, d := range c.open {
@@ -188,8 +208,13 @@ func (c *checker) cut(s protocol.Statement) {
 			}
 		}
 	}
+	c.lapse()
+}
+
+// lapse ends the motions that have had their time.
+func (c *checker) lapse() {
 	for _, d := range c.open {
-		if !d.ended && c.over(d) {
+		if !d.ended && c.expired(d) {
 			d.ended = true
 			c.note(fmt.Sprint("lapsed with ", d.support()))
 		}
@@ -253,6 +278,13 @@ func (c *checker) amend(l *law, change protocol.Change) bool {
 		return set(&l.delisted[asset(change.ISIN)], true)
 	case protocol.SetCycle:
 		l.schedules, l.after, l.start, l.cycleMS = l.schedules+1, c.closed, l.cutoff(c.closed), change.MS
+	case protocol.RepairSchedule:
+		earlier := change.CutoffMS < l.cutoff(change.Cycle)
+		l.schedules++
+		l.repairs++
+		l.after = c.closed
+		l.start = change.CutoffMS - l.cycleMS
+		return earlier
 	case protocol.SetCarry:
 		l.carry = uint64(change.Cycles)
 	case protocol.Halt:

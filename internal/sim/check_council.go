@@ -81,6 +81,8 @@ func (c *checker) takeIn(entries []machine.Entry, answered []intake.Answered) {
 		switch s := e.Statement; {
 		case s.Kind == protocol.Cut:
 			c.cut(s)
+		case s.Kind == protocol.Renewal && s.Number == c.round+1:
+			c.round++
 		case s.Kind == protocol.Moved:
 			honest = honest && c.count(e)
 		case s.Kind == protocol.BatchStored && !c.batches[s.Root]:

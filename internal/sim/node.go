@@ -191,14 +191,18 @@ func (n *node) readClock() {
 		due++
 	}
 	for cycle := closed + 1; cycle <= due; cycle++ {
-		n.say(machine.Bulletin{Statement: net.CutStatement(cycle)}, n.peers()...)
+		n.say(machine.Bulletin{Statement: n.council.Charter().ClockVote(protocol.Cut, cycle)}, n.peers()...)
+	}
+	// Renewals come at any moment here, even between the votes for a cut.
+	if n.WrongClocks && !n.healed && n.chance(25) {
+		n.say(machine.Bulletin{Statement: protocol.RenewalStatement(n.council.Charter().Round() + 1)}, n.peers()...)
 	}
 	if s, ok := n.council.Unsealed(); ok {
 		n.say(machine.Bulletin{Statement: s}, n.peers()...)
 	}
 	// Eves are early for some cycles, late for others, and too late for the rest.
 	if surveyed, _ := n.council.Surveyed(); surveyed <= due && (n.now+n.skew+millis(due%4)*cycleTime/6)/cycleTime > millis(due) {
-		n.say(cast.Eve(due+1), n.peers()...)
+		n.say(machine.Bulletin{Statement: n.council.Charter().ClockVote(protocol.Eve, due+1)}, n.peers()...)
 	}
 	if n.undecided != (protocol.Hash{}) && (n.now > n.deadline || hasty) {
 		n.say(cast.Deadline(n.undecided), n.peers()...)

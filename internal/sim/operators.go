@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/internal/sim/cast"
@@ -25,7 +26,23 @@ func planMotions(w *world) {
 	for range 2 + w.IntN(7) {
 		w.after(w.between(0, w.healsAt-cycleTime), func() { o.move(pick(w, 3, 4, 4, 5, 5, 5, 5, 6, 7), o.changes()...) })
 	}
+	if w.WrongClocks {
+		early := w.between(0, w.healsAt-3*cycleTime)
+		w.after(early, o.leap)
+		w.after(early+cycleTime, o.repair)
+		w.after(early+cycleTime+w.between(0, cycleTime), o.repair)
+	}
 	w.after(w.healsAt, o.resume)
+}
+
+// repair sets the authorities' clocks right, and moves to set the schedule by them.
+func (o *operators) repair() {
+	for _, n := range o.group(protocol.Council) {
+		n.skew = 0
+	}
+	if change, ahead := o.check.council.Network().RepairAt(o.check.closed+1, time.UnixMilli(o.Net.Origin+int64(o.now))); ahead {
+		o.move(pick(o.world, 4, 5, 5, 7), change)
+	}
 }
 
 // newKey returns a key that nobody has had, and notes its name.
@@ -68,6 +85,7 @@ func (o *operators) changes() (changes []protocol.Change) {
 func (o *operators) move(support int, changes ...protocol.Change) *docket {
 	voters, life := o.Perm(protocol.Authorities)[:support], pick(o.world, cycleTime, 3*cycleTime, 10*cycleTime)
 	m := protocol.Motion{Mover: uint8(voters[0]), Lapses: o.Net.Origin + int64(o.now+life), Note: fmt.Sprint(o.serial), Changes: changes}
+	m.Repairs = o.check.law().repairs
 	o.note("motion", support, changes)
 	d := &docket{Motion: m}
 	o.check.dockets[o.Net.MotionDigest(m)] = d

@@ -81,7 +81,7 @@ var plantedInGovernance = []bug{
 		{"../../protocol/edition.go", "len(a.Approvals) < Council.Quorum()", "len(a.Approvals) < 4"},
 	}},
 	{"a cut by the old schedule", fiveApprove, []edit{
-		{"../charter/charter.go", " || s.Root != c.net.CutStatement(s.Number).Root", ""},
+		{"../charter/charter.go", " || !c.Current(s)", ""},
 	}},
 	{"a replaced key that still saves", exactlyOnce, []edit{
 		{"../intake/shard.go", "return signedIn != s.net.Edition &&", "return false &&"},

@@ -61,6 +61,8 @@ type Simulator struct {
 	Succeeding bool
 	// PageSize, unless it is zero, is how many changed accounts the council asks for in one receipt.
 	PageSize int
+	// WrongClocks, in a governed run, has clocks cut cycles early, operators repair the schedule, and votes expire.
+	WrongClocks bool
 
 	casts   [len(rules)]*cast.Cast
 	checked map[protocol.Obligation]protocol.Reason

@@ -52,6 +52,10 @@ func TestSeedsWithShortPages(t *testing.T) {
 	runSeeds(t, Simulator{PageSize: 1}, []string{"receipt with more pages", "abort for deposit", "third attempt", "corrupt ledger"})
 }
 
+func TestSeedsWithWrongClocks(t *testing.T) {
+	runSeeds(t, Simulator{Governed: true, WrongClocks: true}, []string{"enacted protocol.RepairSchedule", "cut by expired votes"})
+}
+
 func runSeeds(t *testing.T, kind Simulator, expected []string) {
 	if *oneSeed != 0 {
 		kind.Story = os.Stdout

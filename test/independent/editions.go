@@ -97,13 +97,14 @@ func (d *dec) change() (c change) {
 
 type motion struct {
 	mover   int
-	lapses  int64 // in Unix milliseconds
+	lapses  int64  // in Unix milliseconds
+	repairs uint64 // of the schedule, before it was proposed
 	note    string
 	changes []change
 }
 
 func (m motion) encode() enc {
-	e := enc{}.byte(m.mover).uint(uint64(m.lapses)).text(m.note).uint(uint64(len(m.changes)))
+	e := enc{}.byte(m.mover).uint(uint64(m.lapses)).uint(m.repairs).text(m.note).uint(uint64(len(m.changes)))
 	for _, c := range m.changes {
 		e = e.raw(c.encode())
 	}
@@ -111,7 +112,7 @@ func (m motion) encode() enc {
 }
 
 func (d *dec) motion() motion {
-	m := motion{mover: d.byte(), lapses: int64(d.uint()), note: d.text()}
+	m := motion{mover: d.byte(), lapses: int64(d.uint()), repairs: d.uint(), note: d.text()}
 	for range min(d.uint(), 256) {
 		m.changes = append(m.changes, d.change())
 	}

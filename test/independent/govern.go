@@ -93,7 +93,7 @@ func (r *run) approve(ctx context.Context, m motion, authorities []int) bool {
 }
 
 func (r *run) motion(mover int, life time.Duration, changes ...change) motion {
-	return motion{mover, time.Now().Add(life).UnixMilli(), r.newID("minute "), changes}
+	return motion{mover: mover, lapses: time.Now().Add(life).UnixMilli(), note: r.newID("minute "), changes: changes}
 }
 
 func (r *run) readMotions(ctx context.Context, nodes []int) {

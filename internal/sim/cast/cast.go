@@ -199,11 +199,6 @@ func Cut(cycle uint64) machine.Bulletin {
 	return machine.Bulletin{Statement: protocol.Statement{Slot: protocol.Slot{Kind: protocol.Cut, Number: cycle}}}
 }
 
-// Eve says that a cycle is about to close.
-func Eve(cycle uint64) machine.Bulletin {
-	return machine.Bulletin{Statement: protocol.Statement{Slot: protocol.Slot{Kind: protocol.Eve, Number: cycle}}}
-}
-
 // Deadline says that a proposal's receipts are overdue.
 func Deadline(digest protocol.Hash) machine.Bulletin {
 	return machine.Bulletin{Statement: protocol.Statement{Slot: protocol.Slot{Kind: protocol.Deadline}, Root: digest}}

@@ -9,8 +9,14 @@ import (
 
 // Motion returns a new motion of the first authority, which lapses in a day.
 func (w *World) Motion(changes ...protocol.Change) protocol.Motion {
-	lapses := w.Council.Network().Cutoff(w.Council.Closed()).Add(24 * time.Hour)
-	return protocol.Motion{Lapses: lapses.UnixMilli(), Note: w.id(), Changes: changes}
+	net := w.Council.Network()
+	lapses := net.Opened(w.Council.Closed() + 1).Add(24 * time.Hour)
+	return protocol.Motion{Lapses: lapses.UnixMilli(), Repairs: net.Repairs, Note: w.id(), Changes: changes}
+}
+
+// ClockVote returns the entry in which five authorities vote for a cut, an eve or a horizon in the present round.
+func (w *World) ClockVote(kind protocol.Kind, number uint64) []byte {
+	return w.Entry(machine.Bulletin{Statement: w.Council.Charter().ClockVote(kind, number)})
 }
 
 // Approve has the council's log order these authorities' approvals.

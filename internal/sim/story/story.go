@@ -246,13 +246,13 @@ func (w *World) Submit(obligations ...protocol.Obligation) []protocol.Answer {
 // Eve says that the open cycle is about to close.
 func (w *World) Eve() {
 	w.t.Helper()
-	w.Block(protocol.Council, w.Entry(cast.Eve(w.Council.Closed()+1)))
+	w.Block(protocol.Council, w.ClockVote(protocol.Eve, w.Council.Closed()+1))
 }
 
 // Cut closes the open cycle.
 func (w *World) Cut() {
 	w.t.Helper()
-	w.Block(protocol.Council, w.Entry(machine.Bulletin{Statement: w.Council.Network().CutStatement(w.Council.Closed() + 1)}))
+	w.Block(protocol.Council, w.ClockVote(protocol.Cut, w.Council.Closed()+1))
 }
 
 // Undecided returns the digest that awaits its verdict.
