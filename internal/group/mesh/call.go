@@ -2,9 +2,16 @@ package mesh
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"golang.org/x/time/rate"
 )
 
 // Why a call fails, besides a [RemoteError] or the end of its context.
@@ -12,6 +19,7 @@ var (
 	ErrDown     = errors.New("the link to the peer is down")
 	ErrBusy     = errors.New("the link to the peer is overloaded")
 	ErrTooLarge = errors.New("the message is too large for a link")
+	ErrStalled  = errors.New("the peer has stopped sending its reply")
 )
 
 // A RemoteError is the text of an error at the peer, who may be lying.
@@ -21,21 +29,52 @@ type RemoteError string
 func (e RemoteError) Error() string { return fmt.Sprintf("the peer answered %q", string(e)) }
 
 const (
-	// maxCalls is how many calls one node may have open at another. More wait their turn.
+	// MaxRequest is the most bytes in a request to another node. Between the processes of one node it is MaxMessage.
+	MaxRequest = 64 << 10
+	// MaxReply is the most bytes in a reply. A caller that expects fewer says so with [WithMaxReply].
+	MaxReply = 64 << 20
+	// ChunkSize is the length of every chunk of a reply but the last.
+	ChunkSize = 32 << 10
+
+	// maxCalls is how many calls one process has open at another. More wait their turn.
 	maxCalls = 64
-	// maxServingBytes is the total of a peer's open requests at which more are refused.
-	maxServingBytes = 2 * MaxMessage
+	// stallTicks is how long a caller waits for the next chunk.
+	stallTicks = 200
+	// trustedLength is how much of a reply must arrive before room is made for the rest.
+	trustedLength = 1 << 20
 	// maxFailure is the length to which an error's text is cut.
 	maxFailure = 512
-	// Replies may overfill the queue, and failures more so. Otherwise a flood of
-	// messages would leave callers waiting for answers that were dropped.
-	replyRoom   = 16 << 20
-	failureRoom = replyRoom + MaxMessage + 1<<20
+
+	// servingPerTopic is how many replies on one topic are being made for another node, or sent to it.
+	servingPerTopic = 4
+	// Another node may use one second of serving time a second on each topic. A call is charged
+	// callCharge, the time that its handler took, and its reply's length at servedBytesPerSecond.
+	callCharge           = 100 * time.Microsecond
+	servedBytesPerSecond = 256 << 20
+	// maxHandlerCharge keeps a pause of this process or its disk from being charged to the caller.
+	maxHandlerCharge = 250 * time.Millisecond
 )
 
-type result struct {
-	reply []byte
-	err   error
+type (
+	progressKey struct{}
+	maxReplyKey struct{}
+)
+
+// WithProgress returns a context under which a call reports each chunk of its reply as it arrives.
+func WithProgress(ctx context.Context, progress func()) context.Context {
+	return context.WithValue(ctx, progressKey{}, progress)
+}
+
+// WithMaxReply returns a context under which a call fails with [ErrTooLarge] as soon as the peer
+// announces a reply of more than so many bytes.
+func WithMaxReply(ctx context.Context, bytes int) context.Context {
+	return context.WithValue(ctx, maxReplyKey{}, bytes)
+}
+
+// A call is one of ours that is open.
+type call struct {
+	fail    context.CancelCauseFunc
+	silence int // Ticks since the last chunk. It needs peer.mu.
 }
 
 // Call implements [Network].
@@ -44,115 +83,224 @@ func (m *Mesh) Call(ctx context.Context, to int, topic Topic, request []byte) ([
 	if p == nil {
 		return nil, ErrDown
 	}
+	if len(request) > p.maxRequest() {
+		return nil, ErrTooLarge
+	}
 	select {
 	case p.calling <- struct{}{}:
 		defer func() { <-p.calling }()
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	done := make(chan result, 1)
-	id, err := p.open(topic, request, done)
-	if err != nil {
-		return nil, err
+	open, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	c := &call{fail: fail}
+	out := p.begin(c)
+	if out == nil {
+		return nil, ErrDown
 	}
-	select {
-	case r := <-done:
-		return r.reply, r.err
-	case <-ctx.Done():
-		p.finish(id, result{})
+	defer p.end(c)
+
+	progress, _ := ctx.Value(progressKey{}).(func())
+	reply, err := exchange(open, out.streams, packet{topic: topic, body: request}, func() {
+		p.mu.Lock()
+		c.silence = 0
+		p.mu.Unlock()
+		if progress != nil {
+			progress()
+		}
+	})
+	refusal, refused := errors.AsType[*connect.Error](err)
+	switch {
+	case err == nil || err == ErrTooLarge:
+		return reply, err
+	case ctx.Err() != nil:
 		return nil, ctx.Err()
+	case open.Err() != nil:
+		return nil, context.Cause(open)
+	case refused && refusal.Code() == connect.CodeFailedPrecondition:
+		return nil, RemoteError(cut(refusal.Message()))
 	}
+	return nil, ErrDown
 }
 
-func (p *peer) open(topic Topic, request []byte, done chan<- result) (id uint64, err error) {
+func cut(text string) string { return text[:min(len(text), maxFailure)] }
+
+func (p *peer) own() bool { return p.index == p.mesh.config.Self }
+
+func (p *peer) maxRequest() int {
+	if p.own() {
+		return MaxMessage
+	}
+	return MaxRequest
+}
+
+// begin notes a call, and returns the connection for it. That is nil if the link is down.
+func (p *peer) begin(c *call) *outbound {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !p.callable() {
-		return 0, ErrDown
+		return nil
 	}
-	p.lastCall++
-	if err := p.out[Bulk].push(frame{kindRequest, topic, p.lastCall, request}, queueBytes[Bulk]); err != nil {
-		return 0, err
-	}
-	p.calls[p.lastCall] = done
-	return p.lastCall, nil
+	p.calls[c] = true
+	return p.out[Bulk].current.Load()
 }
 
-// callable reports whether the bulk lane works both ways. It needs p.mu.
+func (p *peer) end(c *call) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.calls, c)
+}
+
+// callable reports whether the link works both ways. It needs p.mu.
 func (p *peer) callable() bool {
 	out := p.out[Bulk].current.Load()
-	return out != nil && out.silence.Load() < callTicks &&
-		slices.ContainsFunc(p.in[Bulk], func(in *inbound) bool { return in.silence.Load() < callTicks })
+	return out != nil && out.silence.Load() < callTicks && p.connected.Load() && p.silence.Load() < callTicks
 }
 
-// failCalls needs p.mu.
-func (p *peer) failCalls() {
-	for id, done := range p.calls {
-		done <- result{err: ErrDown}
-		delete(p.calls, id)
+// tickCalls ends the calls that will get no reply. It needs p.mu.
+func (p *peer) tickCalls() {
+	callable := p.callable()
+	for c := range p.calls {
+		c.silence++
+		if !callable {
+			c.fail(ErrDown)
+		} else if c.silence >= stallTicks {
+			c.fail(ErrStalled)
+		}
 	}
 }
 
-func (p *peer) answered(f frame) {
-	if f.kind == kindFailure {
-		p.finish(f.call, result{err: RemoteError(f.body[:min(len(f.body), maxFailure)])})
-		return
+// exchange sends a request and reads the reply, whose first chunk begins with its length.
+func exchange(ctx context.Context, client *connect.Client, request packet, progress func()) ([]byte, error) {
+	stream, err := client.CallServerStream(ctx, callSpec, &request)
+	if err != nil {
+		return nil, err
 	}
-	p.finish(f.call, result{reply: f.body})
+	defer stream.Close()
+	var first chunk
+	if err := stream.Receive(&first); err != nil {
+		return nil, err
+	}
+	if len(first.data) < lengthSize {
+		return nil, errMalformed
+	}
+	limit, narrowed := ctx.Value(maxReplyKey{}).(int)
+	if !narrowed {
+		limit = MaxReply
+	}
+	length := int(binary.BigEndian.Uint32(first.data))
+	if length > limit {
+		return nil, ErrTooLarge
+	}
+	reply := chunk{data: first.data[lengthSize:]}
+	// Each chunk must be full, so that a peer cannot pass off a few bytes as progress.
+	for due := ChunkSize; len(reply.data) == min(due, length); due += ChunkSize {
+		progress()
+		room := length
+		if len(reply.data) < trustedLength {
+			room = min(length, trustedLength)
+		}
+		reply.data = slices.Grow(reply.data, room-len(reply.data))
+		err := stream.Receive(&reply)
+		if due >= length && errors.Is(err, io.EOF) {
+			return reply.data, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		if due >= length {
+			break
+		}
+	}
+	return nil, errMalformed
 }
 
-func (p *peer) finish(id uint64, r result) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if done := p.calls[id]; done != nil {
-		done <- r
-		delete(p.calls, id)
+// serveCall answers one request. It stops sending as soon as the caller cancels.
+func (in *inbound) serveCall(ctx context.Context, stream connect.ServerStream) error {
+	var request packet
+	if err := stream.Receive(&request); err != nil {
+		return err
 	}
-}
-
-// serve never blocks, since replies to our own calls come by the same reader.
-func (p *peer) serve(f frame) {
-	h := p.mesh.servers[f.topic]
-	if h == nil || p.Only != 0 {
-		p.reply(f.call, nil, fmt.Errorf("nothing serves topic %d", f.topic))
-		return
+	p := in.peer
+	serve := p.mesh.servers[request.topic]
+	if serve == nil || p.Only != 0 && request.topic != p.Only {
+		return refusal(fmt.Errorf("nothing serves topic %d", request.topic))
 	}
-	if !p.beginServing(len(f.body)) {
-		p.reply(f.call, nil, ErrBusy)
-		return
+	var q *quota
+	if !p.own() { // A node's own processes have one operator, and their calls wait for news.
+		q = p.mesh.quota(p.index, request.topic)
+		if err := q.acquire(ctx); err != nil {
+			return err
+		}
+		defer q.release()
 	}
-	p.mesh.goroutines.Go(func() {
-		body, err := h(p.index, f.body)
-		p.endServing(len(f.body)) // First, since the reply lets the caller send another.
-		p.reply(f.call, body, err)
-	})
-}
-
-func (p *peer) beginServing(size int) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.serving == maxCalls || p.servingBytes >= maxServingBytes {
-		return false
+	began := time.Now()
+	reply, err := serve(p.index, request.body)
+	if err == nil && len(reply) > MaxReply {
+		err = ErrTooLarge
 	}
-	p.serving++
-	p.servingBytes += size
-	return true
-}
-
-func (p *peer) endServing(size int) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.serving--
-	p.servingBytes -= size
-}
-
-func (p *peer) reply(call uint64, body []byte, err error) {
-	if err == nil {
-		err = p.out[Bulk].push(frame{kind: kindReply, call: call, body: body}, queueBytes[Bulk]+replyRoom)
+	if q != nil {
+		q.charge(time.Since(began), min(len(reply), MaxReply))
 	}
 	if err != nil {
-		text := err.Error()
-		body = []byte(text[:min(len(text), maxFailure)])
-		p.out[Bulk].push(frame{kind: kindFailure, call: call, body: body}, queueBytes[Bulk]+failureRoom)
+		return refusal(err)
 	}
+	next := chunk{prefix: binary.BigEndian.AppendUint32(nil, uint32(len(reply)))}
+	for {
+		size := min(len(reply), ChunkSize)
+		next.data = reply[:size]
+		reply = reply[size:]
+		if err := stream.Send(&next); err != nil || len(reply) == 0 {
+			return err
+		}
+		next.prefix = nil
+	}
+}
+
+func refusal(err error) error {
+	return connect.NewError(connect.CodeFailedPrecondition, cut(err.Error()))
+}
+
+// A quota is what one other node, with all its workers and connections, may have of one topic.
+// A call that is over it waits, and costs nothing more if it is cancelled meanwhile.
+type quota struct {
+	serving chan struct{}
+	time    *rate.Limiter // In microseconds.
+}
+
+type quotas struct {
+	mu sync.Mutex
+	of map[[2]int]*quota // By node and topic.
+}
+
+func (m *Mesh) quota(node int, topic Topic) *quota {
+	m.quotas.mu.Lock()
+	defer m.quotas.mu.Unlock()
+	key := [2]int{node, int(topic)}
+	if m.quotas.of[key] == nil {
+		const second = int(time.Second / time.Microsecond)
+		m.quotas.of[key] = &quota{serving: make(chan struct{}, servingPerTopic), time: rate.NewLimiter(rate.Limit(second), second)}
+	}
+	return m.quotas.of[key]
+}
+
+func (q *quota) acquire(ctx context.Context) error {
+	select {
+	case q.serving <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	err := q.time.WaitN(ctx, int(callCharge.Microseconds()))
+	if err != nil {
+		q.release()
+	}
+	return err
+}
+
+func (q *quota) release() { <-q.serving }
+
+func (q *quota) charge(took time.Duration, bytes int) {
+	cost := min(took, maxHandlerCharge) + time.Duration(bytes)*time.Second/servedBytesPerSecond
+	q.time.ReserveN(time.Now(), int(cost.Microseconds()))
 }

@@ -88,9 +88,6 @@ func (d *dialer) replace(old, next *outbound) {
 	}
 	p.mu.Lock()
 	d.current.Store(next)
-	if d.lane == Bulk {
-		p.failCalls()
-	}
 	p.mu.Unlock()
 	if next != nil {
 		p.log.Debug("link up", "lane", d.lane)
@@ -193,6 +190,9 @@ func (d *dialer) dial(ctx context.Context, turn *handshakeTurn) (*outbound, erro
 		return nil, err
 	}
 	raw.SetDeadline(time.Time{})
+	if d.lane == Bulk {
+		limitUnsent(raw)
+	}
 	return newOutbound(d, socket, secure), nil
 }
 

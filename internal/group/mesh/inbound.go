@@ -69,8 +69,9 @@ func (m *Mesh) admit(raw net.Conn) *inbound {
 	if answered {
 		return nil
 	}
-	socket := &buffered{raw, io.LimitReader(rest, maxHandshakeBytes)}
-	in := &inbound{raw: raw, secure: tls.Server(socket, m.tls), evicted: make(chan struct{})}
+	socket := &buffered{Conn: raw, r: io.LimitReader(rest, maxHandshakeBytes)}
+	in := &inbound{raw: raw, socket: &corked{Conn: socket}, evicted: make(chan struct{})}
+	in.secure = tls.Server(in.socket, m.tls)
 	if err := in.secure.Handshake(); err != nil {
 		if errors.Is(err, pin.ErrWrongKey) && m.strangers.allow() {
 			m.log.Warn("refused a stranger", "address", raw.RemoteAddr(), "err", err)
@@ -140,6 +141,7 @@ type inbound struct {
 	hello
 	peer   *peer
 	raw    net.Conn
+	socket *corked
 	secure *tls.Conn
 
 	silence  atomic.Int32  // Ticks since anything came.
@@ -165,7 +167,7 @@ func (in *inbound) attach() bool {
 	}
 	p.in[in.Lane] = append(p.in[in.Lane], in)
 	in.heard()
-	p.inboundChanged(in.Lane)
+	p.connected.Store(len(p.in[Urgent]) > 0)
 	if p.out[in.Lane].current.Load() == nil {
 		signal(p.out[in.Lane].hurry)
 	}
@@ -177,7 +179,7 @@ func (in *inbound) detach() {
 	defer in.peer.mu.Unlock()
 	if in.current() {
 		in.evict()
-		in.peer.inboundChanged(in.Lane)
+		in.peer.connected.Store(len(in.peer.in[Urgent]) > 0)
 	}
 }
 
@@ -198,35 +200,26 @@ func (in *inbound) evict() {
 	*list = slices.DeleteFunc(*list, func(o *inbound) bool { return o == in })
 }
 
-// inboundChanged needs p.mu.
-func (p *peer) inboundChanged(lane Lane) {
-	if lane == Bulk {
-		p.failCalls() // Their replies may have been on the connection that went.
-	}
-	p.connected.Store(len(p.in[Urgent]) > 0)
-}
-
 func (in *inbound) read() error {
+	if in.Lane == Bulk {
+		limitUnsent(in.raw)
+		return in.serveStreams()
+	}
 	r := bufio.NewReaderSize(in, recordSize)
 	for {
 		f, err := readFrame(r)
 		if err != nil {
 			return err
 		}
-		switch f.kind {
-		case kindMessage:
-			in.deliver(f)
-		case kindRequest:
-			in.peer.serve(f)
-		case kindReply, kindFailure:
-			in.peer.answered(f)
+		if f.kind == kindMessage {
+			in.deliver(f.topic, f.body)
 		}
 	}
 }
 
-func (in *inbound) deliver(f frame) {
-	h := in.peer.mesh.handlers[f.topic]
-	if h == nil || in.peer.Only != 0 && f.topic != in.peer.Only {
+func (in *inbound) deliver(topic Topic, msg []byte) {
+	h := in.peer.mesh.handlers[topic]
+	if h == nil || in.peer.Only != 0 && topic != in.peer.Only {
 		return
 	}
 	in.handling.Store(true)
@@ -238,7 +231,7 @@ func (in *inbound) deliver(f frame) {
 		return // Otherwise a peer could pile up readers behind a slow handler by dialling again.
 	}
 	if in.current() { // Its successor may have delivered later messages.
-		h(in.peer.index, f.body)
+		h(in.peer.index, msg)
 	}
 }
 
@@ -263,7 +256,7 @@ func (in *inbound) heard() {
 }
 
 func (in *inbound) tick() {
-	if !in.handling.Load() {
+	if in.Lane == Bulk || !in.handling.Load() { // HTTP/2 goes on reading while a handler runs.
 		if in.silence.Add(1) >= abandonTicks {
 			in.raw.Close()
 		}

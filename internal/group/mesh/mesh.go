@@ -1,9 +1,11 @@
 // Package mesh gives the nodes authenticated, encrypted links to each other.
 //
-// A node dials each peer once for each lane, and sends only on connections that
-// it dialled. Nothing comes back on them but echoes: single bytes by which the
-// peer says that it still hears us. So each direction fails on its own, and two
-// nodes never have to agree which of two connections to keep.
+// A node dials each peer once for each lane, and sends only on connections that it
+// dialled, so two nodes never have to agree which of two connections to keep. The
+// urgent lane carries small one-way messages in frames of our own. Nothing comes back on
+// it but echoes: single bytes by which the peer says that it still hears us. The bulk lane
+// is Connect over HTTP/2, which gives each call a stream that has its own flow control and
+// can be cancelled, and has one more stream for large one-way messages.
 //
 // Delivery is in order and at most once. Messages may be lost whenever a link
 // breaks or its queue is full, and the protocols above must repeat what matters.
@@ -48,8 +50,8 @@ const (
 // String returns the lane's name.
 func (l Lane) String() string { return [lanes]string{"urgent", "bulk"}[l] }
 
-// MaxMessage is the most bytes in a message, request or reply.
-const MaxMessage = 64 << 20
+// MaxMessage is the most bytes in a one-way message.
+const MaxMessage = 4 << 20
 
 const (
 	tick = 100 * time.Millisecond
@@ -67,15 +69,18 @@ type Network interface {
 	// it afterwards. It is dropped if the link is down, the queue is full, or to
 	// is this node or one that it has no link to.
 	Send(to int, lane Lane, topic Topic, msg []byte)
-	// Call sends a request on the bulk lane and waits for the reply. It fails
-	// promptly if either direction is or goes down. The request is shared as in
-	// Send. A handler must not wait for a call: the reply may be queued behind it.
+	// Backlog returns how many bytes of bulk messages for a peer have yet to be sent.
+	Backlog(to int) int
+	// Call sends a request on a stream of its own and waits for the reply. If ctx ends, the
+	// peer stops sending. It fails promptly if either direction is or goes down, and after 20 s
+	// without a chunk of the reply. The request is shared as in Send. See also [WithProgress]
+	// and [WithMaxReply].
 	Call(ctx context.Context, to int, topic Topic, request []byte) ([]byte, error)
 	// Handle sets the handler for a topic's messages, before Start. It owns msg.
 	// It runs on the reader of that peer's lane, which waits for it.
 	Handle(topic Topic, h func(from int, msg []byte))
 	// Serve sets the handler for a topic's requests, before Start. It runs on
-	// goroutines of its own, a bounded number for each peer. Its reply is shared
+	// goroutines of its own, within a quota for each other node. Its reply is shared
 	// as in Send, and the caller gets its error as a [RemoteError].
 	Serve(topic Topic, h func(from int, request []byte) ([]byte, error))
 	// Alive reports whether the peer was heard from in the last 300 to 400 ms.
@@ -97,7 +102,7 @@ type Peer struct {
 	Key [32]byte
 	// Address is where to dial it. If it is empty, the peer is neither dialled nor accepted.
 	Address string
-	// Only, unless zero, is the one topic on which the peer is heard. It can then make no calls.
+	// Only, unless zero, is the one topic on which the peer is heard or answered.
 	Only Topic
 }
 
@@ -125,6 +130,9 @@ type Mesh struct {
 	linking  sync.Mutex // Held to replace peers, and to start or close.
 	handlers [256]func(from int, msg []byte)
 	servers  [256]func(from int, request []byte) ([]byte, error)
+
+	quotas  quotas
+	serving sync.RWMutex // Read-locked while a stream is being served.
 
 	listener   net.Listener
 	lobby      lobby
@@ -154,12 +162,9 @@ type peer struct {
 	delivery  [lanes]chan struct{} // Holds a token while a lane's handler runs, whatever the connection.
 	calling   chan struct{}        // Holds a token for each call of ours.
 
-	mu           sync.Mutex
-	in           [lanes][]*inbound // Oldest first.
-	calls        map[uint64]chan<- result
-	lastCall     uint64
-	serving      int
-	servingBytes int
+	mu    sync.Mutex
+	in    [lanes][]*inbound // Oldest first.
+	calls map[*call]bool
 }
 
 // New checks the configuration and returns a mesh that is not yet started.
@@ -176,6 +181,8 @@ func New(c Config) (*Mesh, error) {
 	}
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.tls = pin.MutualServer(c.Key, m.knows)
+	m.tls.DynamicRecordSizingDisabled = true
+	m.quotas.of = map[[2]int]*quota{}
 	m.peers.Store(&table{})
 	for i, other := range c.Peers {
 		if i != c.Self && other.Address != "" && (other.Key == m.key || slices.ContainsFunc(c.Peers[:i], func(p Peer) bool { return p.Key == other.Key && p.Address != "" })) {
@@ -231,6 +238,8 @@ func (m *Mesh) Close() error {
 		m.listener.Close()
 	}
 	m.goroutines.Wait()
+	m.serving.Lock()
+	defer m.serving.Unlock()
 	return nil
 }
 
@@ -244,6 +253,21 @@ func (m *Mesh) Send(to int, lane Lane, topic Topic, msg []byte) {
 	if err != nil && err != ErrDown && p.complaints.allow() {
 		p.log.Warn("dropping messages", "lane", lane, "topic", topic, "err", err)
 	}
+}
+
+// Backlog implements [Network].
+func (m *Mesh) Backlog(to int) int {
+	p := m.peer(to)
+	if p == nil {
+		return 0
+	}
+	out := p.out[Bulk].current.Load()
+	if out == nil {
+		return 0
+	}
+	out.mu.Lock()
+	defer out.mu.Unlock()
+	return out.backlog
 }
 
 // Alive implements [Network].
@@ -285,9 +309,7 @@ func (p *peer) tick() {
 			in.tick()
 		}
 	}
-	if !p.callable() {
-		p.failCalls()
-	}
+	p.tickCalls()
 }
 
 // A throttle keeps a recurring fault from flooding the log.

@@ -11,7 +11,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -28,8 +27,9 @@ const (
 // carries for good, and without a word, as a firewall that forgets them would.
 type proxy struct {
 	net.Listener
-	target atomic.Value
-	era    atomic.Int32 // Odd while cut.
+	target  atomic.Value
+	era     atomic.Int32 // Odd while cut.
+	carried atomic.Int64
 }
 
 func newProxy(t testing.TB) *proxy {
@@ -65,6 +65,7 @@ func (p *proxy) carry(near net.Conn) {
 			n, err := from.Read(b)
 			open := era%2 == 0 && p.era.Load() == era
 			if open {
+				p.carried.Add(int64(n))
 				to.Write(b[:n])
 			}
 			if err != nil {
@@ -207,7 +208,7 @@ func TestMessagesArriveWholeAndInOrder(t *testing.T) {
 
 func TestCalls(t *testing.T) {
 	t.Parallel()
-	tooLarge := make([]byte, MaxMessage+1)
+	tooLarge := make([]byte, MaxReply+1)
 	a, _ := newPair(t).linked(func(m *Mesh) {
 		m.Serve(topicTest, func(from int, request []byte) ([]byte, error) {
 			if len(request) > 0 {
@@ -249,16 +250,25 @@ func TestAbandonedCallsCannotPileUpAtThePeer(t *testing.T) {
 	t.Parallel()
 	setUp, entered, release := blocking()
 	defer release()
-	a, _ := newPair(t).linked(setUp)
-	ctx, cancel := context.WithCancel(t.Context())
-	for range maxCalls {
-		go a.Call(ctx, 1, topicTest, nil)
+	a, b := newPair(t).linked(setUp)
+	for range 4 {
+		ctx, cancel := context.WithCancel(t.Context())
+		var calls sync.WaitGroup
+		for range maxCalls {
+			calls.Go(func() { a.Call(ctx, 1, topicTest, nil) })
+		}
+		eventually(t, "all are open, and some are being served", func() bool {
+			return len(a.peer(1).calling) == maxCalls && entered.Load() >= servingPerTopic
+		})
+		cancel()
+		calls.Wait()
+		eventually(t, "other topics are served", func() bool { return a.reaches(1) })
 	}
-	eventually(t, "all are being served", func() bool { return entered.Load() == maxCalls })
-	cancel()
-	if _, err := a.Call(t.Context(), 1, topicTest, nil); err != RemoteError(ErrBusy.Error()) {
-		t.Fatalf("one call too many: %v", err)
+	if got := entered.Load(); got != servingPerTopic {
+		t.Fatalf("%d calls were served at once", got)
 	}
+	release()
+	eventually(t, "the quota is free", func() bool { return len(b.quota(0, topicTest).serving) == 0 })
 }
 
 func TestOneWayCutIsNoticedAndHeals(t *testing.T) {
@@ -388,8 +398,8 @@ func TestIdleStrangersCannotKeepPeersOut(t *testing.T) {
 
 func FuzzReadFrame(f *testing.F) {
 	f.Add(make([]byte, 2*headerSize))
-	f.Add(slices.Concat([]byte{byte(kindRequest), 7}, make([]byte, 8), []byte{0, 0, 0, 2, 'h', 'i'}))
-	f.Add(binary.BigEndian.AppendUint32(make([]byte, 10), MaxMessage))
+	f.Add([]byte{byte(kindMessage), 7, 0, 0, 0, 2, 'h', 'i'})
+	f.Add(binary.BigEndian.AppendUint32(make([]byte, 2), MaxMessage))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var again bytes.Buffer
 		r, w := bufio.NewReader(bytes.NewReader(data)), bufio.NewWriter(&again)
@@ -420,7 +430,7 @@ func BenchmarkHeal(b *testing.B) {
 }
 
 // direct links two nodes without proxies, and has the second answer topicTest with an empty message.
-func direct(b *testing.B) (from, to *node) {
+func direct(b *testing.B, setUp ...func(*Mesh)) (from, to *node) {
 	p := newPair(b)
 	configs := []Config{p.config(0), p.config(1)}
 	for i, proxy := range p.proxies {
@@ -429,6 +439,9 @@ func direct(b *testing.B) (from, to *node) {
 	}
 	from, to = p.start(configs[0]), p.start(configs[1], func(m *Mesh) {
 		m.Handle(topicTest, func(from int, _ []byte) { m.Send(from, Urgent, topicInbox, nil) })
+		for _, f := range setUp {
+			f(m)
+		}
 	})
 	eventually(b, "the links are up", func() bool { return from.reaches(1) && to.reaches(0) })
 	return from, to

@@ -7,17 +7,19 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+
+	"connectrpc.com/connect/v2"
 )
 
-var (
-	// queueBytes is the backlog at which a lane takes no more messages.
-	queueBytes = [lanes]int{Urgent: 32 << 20, Bulk: 128 << 20}
-	// heartbeatTicks is how long a lane goes without an echo before it asks for
-	// one. Alive rests on the urgent lane, so the other can save the processor.
-	heartbeatTicks = [lanes]int32{Urgent: 1, Bulk: 3}
-)
+// queueBytes is the backlog at which a lane takes no more messages.
+var queueBytes = [lanes]int{Urgent: 32 << 20, Bulk: 128 << 20}
+
+// heartbeatTicks is how long a lane goes without an echo before it asks for one. Alive rests
+// on the urgent lane, so the other can save the processor. Its heartbeats are HTTP/2's pings.
+var heartbeatTicks = [lanes]int32{Urgent: 1, Bulk: int32(pingEvery / tick)}
 
 const (
+	pingEvery = 3 * tick
 	// echoTicks is how long a heartbeat may go unanswered before we dial afresh.
 	echoTicks = 3
 	// frameCost is what a queued frame counts for besides its body.
@@ -34,6 +36,8 @@ type outbound struct {
 	secure *tls.Conn
 	ctx    context.Context
 	close  context.CancelCauseFunc
+	// streams is nil on the urgent lane.
+	streams *connect.Client
 
 	silence                  atomic.Int32 // Ticks since the last echo.
 	wake, suspect, recovered chan struct{}
@@ -55,12 +59,20 @@ func newOutbound(d *dialer, socket *corked, secure *tls.Conn) *outbound {
 	}
 	o.ctx, o.close = context.WithCancelCause(d.peer.ctx)
 	context.AfterFunc(o.ctx, func() { socket.Close() })
-	o.push(frame{kind: kindHeartbeat}, 1)
+	if o.lane == Bulk {
+		o.streams = o.newStreams()
+	} else {
+		o.push(frame{kind: kindHeartbeat}, 1)
+	}
 	return o
 }
 
 func (o *outbound) start() {
-	o.mesh.goroutines.Go(func() { o.close(o.write()) })
+	if o.lane == Bulk {
+		o.mesh.goroutines.Go(func() { o.close(o.writeStream()) })
+		return
+	}
+	o.mesh.goroutines.Go(func() { o.close(o.writeFrames()) })
 	o.mesh.goroutines.Go(func() { o.close(o.readEchoes()) })
 }
 
@@ -81,10 +93,20 @@ func (o *outbound) push(f frame, limit int) error {
 	return nil
 }
 
-// write sends all that is queued each time it wakes. Whatever is queued
-// meanwhile goes out together next time, so batching needs no timer.
-func (o *outbound) write() error {
+func (o *outbound) writeFrames() error {
 	w := bufio.NewWriterSize(o.secure, recordSize)
+	return o.drain(func(frames []frame) error {
+		o.socket.hold()
+		for _, f := range frames {
+			writeFrame(w, f)
+		}
+		return errors.Join(w.Flush(), o.socket.release())
+	})
+}
+
+// drain sends all that is queued each time it wakes. Whatever is queued
+// meanwhile goes out together next time, so batching needs no timer.
+func (o *outbound) drain(send func([]frame) error) error {
 	var frames []frame
 	for {
 		select {
@@ -97,11 +119,7 @@ func (o *outbound) write() error {
 		cost := o.backlog
 		o.mu.Unlock()
 
-		o.socket.hold()
-		for _, f := range frames {
-			writeFrame(w, f)
-		}
-		if err := errors.Join(w.Flush(), o.socket.release()); err != nil {
+		if err := send(frames); err != nil {
 			return err
 		}
 		clear(frames)
@@ -118,9 +136,13 @@ func (o *outbound) readEchoes() error {
 		if _, err := o.secure.Read(echoes); err != nil {
 			return err
 		}
-		if o.silence.Swap(0) >= o.patience() {
-			signal(o.recovered)
-		}
+		o.heard()
+	}
+}
+
+func (o *outbound) heard() {
+	if o.silence.Swap(0) >= o.patience() {
+		signal(o.recovered)
 	}
 }
 
@@ -130,7 +152,7 @@ func (o *outbound) silent() bool { return o.silence.Load() >= o.patience() }
 
 func (o *outbound) tick() {
 	silence := o.silence.Add(1)
-	if silence >= heartbeatTicks[o.lane] {
+	if o.lane == Urgent && silence >= heartbeatTicks[Urgent] {
 		o.push(frame{kind: kindHeartbeat}, 1) // A backlog draws echoes just as well.
 	}
 	if silence >= o.patience() {

@@ -3,7 +3,6 @@ package mesh
 import (
 	"context"
 	"maps"
-	"math/rand/v2"
 	"slices"
 
 	"korvane.example/korvane/internal/pin"
@@ -66,9 +65,7 @@ func (m *Mesh) newPeer(at int, to Peer) *peer {
 		tls:     pin.MutualClient(m.config.Key, to.Key),
 		log:     m.log.With("peer", nodeOf(at)),
 		calling: make(chan struct{}, maxCalls),
-		calls:   map[uint64]chan<- result{},
-		// A reply meant for our previous run must match no call of this one.
-		lastCall: rand.Uint64(),
+		calls:   map[*call]bool{},
 	}
 	if workerOf(at) != 0 {
 		p.log = p.log.With("its_worker", workerOf(at))

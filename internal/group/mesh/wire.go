@@ -16,12 +16,14 @@ import (
 //	both      the TLS handshake, or else an enquiry and the notice, and no more
 //	dialler   a hello
 //	acceptor  its genesis hash
-//	dialler   a heartbeat, if it takes this connection, and then any frames
-//	acceptor  echoes
+//	dialler   a heartbeat, if it takes this connection
+//
+// On the urgent lane the dialler then sends frames, and the acceptor echoes. On the bulk
+// lane they speak HTTP/2, with the dialler as the client.
 //
 // The greeting names the version of all this. Since the dialler waits for it,
 // knocking at a paused or overloaded node costs neither side any cryptography.
-var greeting = [8]byte([]byte("korvane1"))
+var greeting = [8]byte([]byte("korvane2"))
 
 var (
 	errGreeting  = errors.New("what listens there is not a peer port of this version of Korvane")
@@ -42,24 +44,18 @@ type kind uint8
 const (
 	kindHeartbeat kind = iota
 	kindMessage
-	kindRequest
-	kindReply
-	kindFailure // The reply to a request that failed. Its body says why.
 	kinds
 )
 
-// A frame is written as kind (1 byte), topic (1), call (8), the body's length (4), body.
+// A frame is written as kind (1 byte), topic (1), the body's length (4), body.
 type frame struct {
 	kind  kind
 	topic Topic
-	call  uint64
 	body  []byte
 }
 
 const (
-	headerSize = 14
-	// trustedLength is how much of a body must arrive before room is made for the rest.
-	trustedLength = 1 << 20
+	headerSize = 6
 	// recordSize is the most that fits in one TLS record.
 	recordSize = 16 << 10
 )
@@ -67,7 +63,6 @@ const (
 // writeFrame leaves errors for Flush to report.
 func writeFrame(w *bufio.Writer, f frame) {
 	header := append(w.AvailableBuffer(), byte(f.kind), byte(f.topic))
-	header = binary.BigEndian.AppendUint64(header, f.call)
 	header = binary.BigEndian.AppendUint32(header, uint32(len(f.body)))
 	w.Write(header)
 	w.Write(f.body)
@@ -78,24 +73,15 @@ func readFrame(r *bufio.Reader) (frame, error) {
 	if err != nil {
 		return frame{}, err
 	}
-	f := frame{kind: kind(header[0]), topic: Topic(header[1]), call: binary.BigEndian.Uint64(header[2:])}
-	length := binary.BigEndian.Uint32(header[10:])
+	f := frame{kind: kind(header[0]), topic: Topic(header[1])}
+	length := binary.BigEndian.Uint32(header[2:])
 	if f.kind >= kinds || length > MaxMessage {
 		return frame{}, fmt.Errorf("%w: kind %d, %d bytes", errMalformed, f.kind, length)
 	}
 	r.Discard(headerSize)
-	f.body = make([]byte, min(length, trustedLength))
-	if _, err := io.ReadFull(r, f.body); err != nil {
-		return frame{}, err
-	}
-	if length > trustedLength {
-		whole := make([]byte, length)
-		if _, err := io.ReadFull(r, whole[copy(whole, f.body):]); err != nil {
-			return frame{}, err
-		}
-		f.body = whole
-	}
-	return f, nil
+	f.body = make([]byte, length)
+	_, err = io.ReadFull(r, f.body)
+	return f, err
 }
 
 // socketBuffer is how much goes to or from the kernel in one system call.
