@@ -25,6 +25,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -78,6 +79,7 @@ type Cluster struct {
 	ports   *portBlock
 	nodes   [protocol.Nodes]*node
 	relays  [protocol.Nodes][protocol.Nodes][]*relay // By dialler, then by peer, then by its worker.
+	links   [protocol.Nodes]atomic.Pointer[shapedLink]
 
 	ctx        context.Context
 	stop       context.CancelFunc

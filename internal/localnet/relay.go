@@ -29,8 +29,9 @@ const (
 // end has closed, and goes on where it stopped once the cut is healed, as TCP does.
 type relay struct {
 	listener net.Listener
-	target   func() string                 // Whoever holds the seat.
-	delay    time.Duration                 // Each way.
+	target   func() string // Whoever holds the seat.
+	delay    time.Duration // Each way.
+	links    func() (dialler, target *shapedLink)
 	healed   atomic.Pointer[chan struct{}] // Nil unless the relay is cut.
 }
 
@@ -50,6 +51,7 @@ func (c *Cluster) startRelays() error {
 					return err
 				}
 				r := &relay{listener: listener, target: func() string { return c.processes(to)[n.worker].address(peerPort) }}
+				r.links = func() (_, _ *shapedLink) { return c.link(from), c.link(to) }
 				if sameSite := from.Group() == to.Group() && from.Group().IsLedger(); !sameSite {
 					r.delay = c.options.RTT / 2
 				}
@@ -97,8 +99,9 @@ func (r *relay) carry(ctx context.Context, near net.Conn) {
 	}
 	closeWith(ctx, far)
 	var directions sync.WaitGroup
-	directions.Go(func() { r.forward(ctx, far, near); hangUp() })
-	directions.Go(func() { r.forward(ctx, near, far); hangUp() })
+	dialler, target := r.links()
+	directions.Go(func() { r.forward(ctx, far, near, path{from: dialler, to: target, between: r.delay}); hangUp() })
+	directions.Go(func() { r.forward(ctx, near, far, path{from: target, to: dialler, between: r.delay}); hangUp() })
 	directions.Wait()
 }
 
@@ -116,7 +119,8 @@ type chunk struct {
 }
 
 // forward copies until the source has ended and the news of that has got through.
-func (r *relay) forward(ctx context.Context, to io.Writer, from io.Reader) {
+func (r *relay) forward(ctx context.Context, to io.Writer, sender net.Conn, p path) {
+	from := p.reader(ctx, sender)
 	buffer := make([]byte, firstChunkSize)
 	next := func() []byte {
 		n, _ := from.Read(buffer) // A socket gives data or an error, never both.
@@ -126,8 +130,8 @@ func (r *relay) forward(ctx context.Context, to io.Writer, from io.Reader) {
 		}
 		return data
 	}
-	if r.delay > 0 {
-		next = delayed(ctx, r.delay, next)
+	if p.delayed() {
+		next = delayed(ctx, p.randomDelay, next)
 	}
 	for {
 		data := next()
@@ -149,14 +153,14 @@ func (r *relay) forward(ctx context.Context, to io.Writer, from io.Reader) {
 }
 
 // delayed reads ahead, and hands on each chunk when its time has come.
-func delayed(ctx context.Context, delay time.Duration, next func() []byte) func() []byte {
+func delayed(ctx context.Context, delay func() time.Duration, next func() []byte) func() []byte {
 	inFlight := make(chan chunk, maxInFlight)
 	go func() {
 		defer close(inFlight)
 		for more := true; more; {
 			data := bytes.Clone(next())
 			select {
-			case inFlight <- chunk{data, time.Now().Add(delay)}:
+			case inFlight <- chunk{data, time.Now().Add(delay())}:
 				more = len(data) > 0
 			case <-ctx.Done():
 				return

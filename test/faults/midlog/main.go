@@ -1,0 +1,24 @@
+// Command midlog is a node that takes a checkpoint every 400 blocks, so that its
+// log is pruned within minutes. In all else it is korvane node.
+package main
+
+import (
+	"context"
+	"flag"
+	"log"
+	"os"
+
+	"korvane.example/korvane/internal/group"
+	"korvane.example/korvane/internal/node"
+)
+
+func main() {
+	process := node.Process{Adjust: func(o *group.Options) { o.CheckpointBlocks = 400 }}
+	flags := flag.NewFlagSet("node", flag.ExitOnError)
+	flags.StringVar(&process.ConfigFile, "config", "", "the node's configuration")
+	flags.BoolVar(&process.ExitWithStdin, "exit-with-stdin", false, "exit when standard input closes")
+	_ = flags.Parse(os.Args[min(2, len(os.Args)):]) // It exits on an error.
+	if err := process.Run(context.Background()); err != nil {
+		log.Fatal(err)
+	}
+}
