@@ -2,6 +2,7 @@ package group
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -14,6 +15,7 @@ import (
 
 	"korvane.example/korvane/internal/disk"
 	"korvane.example/korvane/internal/group/archive"
+	"korvane.example/korvane/internal/group/mesh"
 	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol"
@@ -21,6 +23,13 @@ import (
 
 // keptCheckpoints lets peers that are a little apart still have one in common.
 const keptCheckpoints = 3
+
+const (
+	// maxOffersBytes is more than the offers of keptCheckpoints can take.
+	maxOffersBytes = 1 << 10
+	// offersTimeout is how long peers have to say what they offer.
+	offersTimeout = time.Second
+)
 
 // A checkpoint is a machine as of one block. Its hash vouches for the whole
 // history: it names the volumes of records, and they name the blobs.
@@ -210,7 +219,7 @@ func (c *checkpoints) loaded() archive.Contents {
 }
 
 func (c *checkpoints) fetch(ctx context.Context) archive.Fetch {
-	return func(hash protocol.Hash) ([]byte, error) { return c.node.Blob(ctx, hash) }
+	return func(hash protocol.Hash) ([]byte, error) { return c.node.blob(ctx, hash, bulkPatience) }
 }
 
 func (c *checkpoints) write(next checkpoint) error {
@@ -288,7 +297,7 @@ func (c *checkpoints) kept(ctx context.Context, volume protocol.Hash) ([]protoco
 // agreed returns the latest checkpoint that more peers offer than could be lying.
 func (c *checkpoints) agreed(ctx context.Context) (best offer, holders []protocol.NodeID) {
 	n := c.node
-	ctx, cancel := context.WithTimeout(ctx, bulkPatience)
+	ctx, cancel := context.WithTimeout(mesh.WithMaxReply(ctx, maxOffersBytes), offersTimeout)
 	defer cancel()
 	peers := n.Peers(n.Group)
 	offers := make([][]offer, len(peers))
@@ -323,9 +332,11 @@ func (c *checkpoints) download(ctx context.Context, o offer, holders []protocol.
 		reply, _ := c.node.Links.Call(ctx, int(peer), TopicCheckpoint, request)
 		return reply
 	}
+	// An outline is a short checkpoint itself, or else a hash for each piece.
+	maxOutline := protocol.PieceSize + sha256.Size*int(o.size/protocol.PieceSize+1)
 	var outline protocol.Outline
 	var first sync.Once
-	if !pull(ctx, holders, 1, func(ctx context.Context, peer protocol.NodeID, _ int) bool {
+	if !c.node.pull(mesh.WithMaxReply(ctx, maxOutline), holders, 1, bulkPatience, func(ctx context.Context, peer protocol.NodeID, _ int) bool {
 		got, err := wire.Parse(ask(ctx, peer, 0), protocol.ReadOutline)
 		if err != nil || got.Leaf() != o.hash {
 			return false
@@ -339,7 +350,7 @@ func (c *checkpoints) download(ctx context.Context, o offer, holders []protocol.
 		return outline.Body
 	}
 	data, placed := make([]byte, outline.Size), make([]sync.Once, outline.Pieces())
-	if !pull(ctx, holders, len(placed), func(ctx context.Context, peer protocol.NodeID, i int) bool {
+	if !c.node.pull(mesh.WithMaxReply(ctx, protocol.PieceSize), holders, len(placed), bulkPatience, func(ctx context.Context, peer protocol.NodeID, i int) bool {
 		piece := ask(ctx, peer, i+1)
 		if !outline.IsPiece(i, piece) {
 			return false

@@ -5,12 +5,14 @@ import (
 	"crypto/sha256"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"korvane.example/korvane/internal/group/blob"
 	"korvane.example/korvane/internal/group/mesh"
+	"korvane.example/korvane/internal/group/pace"
 	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol"
@@ -20,56 +22,123 @@ const (
 	maxBlob = blob.MaxSize
 	// A call asks for at most blobsPerCall, and its reply stops after replyBytes.
 	blobsPerCall = 256
-	replyBytes   = 8 << 20
-	// callTimeout is long enough for the largest reply over a slow link.
+	replyBytes   = 4 << 20
+	// callTimeout ends a call whose reply is short, or comes from this authority's own processes.
 	callTimeout = 20 * time.Second
-	// bulkPatience is how long one peer gets before another is asked for a great deal.
+	// bulkPatience is how long a peer may be silent before another is asked for a great deal.
 	bulkPatience = time.Second
+	// maxBulkFetches is how many such fetches all of a process's machines have going at once. With
+	// more, each would get so little of a thin link that it would seem to have stopped.
+	maxBulkFetches = 8
+	// silentTimeouts is how many timeouts a silent peer is waited for, once all have been asked.
+	silentTimeouts = 20
 )
 
-// AskAround calls the nodes of a group in random order until accept likes a
-// reply. One that is slow is not given up, but the next is asked as well.
-// If nobody could help, it pauses before it returns, so callers may simply loop.
-func (n *Node) AskAround(ctx context.Context, g protocol.Group, topic mesh.Topic, request []byte, patience time.Duration, accept func(reply []byte) bool) {
-	calls, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	peers := slices.DeleteFunc(n.Peers(g), func(id protocol.NodeID) bool { return !n.Links.Alive(int(id)) })
-	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+// AskAround calls the nodes of a group in random order until accept likes a reply, and then cancels the
+// other calls. It asks a further peer only when the replies under way are too slow, as package pace
+// judges by the timeout. If nobody could help, it pauses before it returns, so callers may simply loop.
+func (n *Node) AskAround(ctx context.Context, g protocol.Group, topic mesh.Topic, request []byte, timeout time.Duration, accept func(reply []byte) bool) {
+	n.askAround(ctx, g, topic, request, timeout, accept, func() {})
+}
 
-	replies := make(chan []byte, len(peers))
-	// Once all have been asked, a peer that never answers may cost only so much more.
-	const lastChance = 20
-	for asked, answered, quiet := 0, 0, 0; answered < len(peers) && quiet < lastChance; {
-		if asked < len(peers) {
-			peer := peers[asked]
-			asked++
+// askAround calls exhausted, perhaps many times, when it has no peer left to ask and is not happy with any.
+func (n *Node) askAround(ctx context.Context, g protocol.Group, topic mesh.Topic, request []byte, timeout time.Duration, accept func(reply []byte) bool, exhausted func()) {
+	calls, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		download *pace.Download
+		reply    []byte
+	}
+	unasked := n.inOrderOfAsking(g)
+	answers := make(chan answer, len(unasked))
+	var open []*pace.Download
+	var unhelpful []int
+	askAgainAt := time.Now().Add(silentTimeouts * timeout)
+	moving := func(d *pace.Download) bool { return d.Silence() < silentTimeouts*timeout }
+	dripping := func(d *pace.Download) bool { return d.Silence() < silentTimeouts*timeout/2 }
+	review := time.NewTicker(timeout / 4)
+	defer review.Stop()
+	for len(unasked) > 0 || slices.ContainsFunc(open, moving) {
+		switch {
+		case !n.pace.AllSlow(timeout, open...):
+		case len(unasked) > 0:
+			download := n.pace.Begin(unasked[0])
+			unasked = unasked[1:]
+			open = append(open, download)
 			go func() {
-				reply, _ := n.Links.Call(calls, int(peer), topic, request)
-				replies <- reply
+				reply, _ := n.Links.Call(mesh.WithProgress(calls, download.Progress), download.Peer, topic, request)
+				answers <- answer{download: download, reply: reply}
 			}()
+		case time.Now().After(askAgainAt) && slices.ContainsFunc(open, dripping):
+			// A peer that drips its reply must not keep us from those who had nothing a while ago.
+			unasked = unhelpful
+			unhelpful = nil
+			askAgainAt = time.Now().Add(silentTimeouts * timeout)
+		default:
+			exhausted()
 		}
 		select {
-		case reply := <-replies:
-			if answered++; len(reply) > 0 && accept(reply) {
+		case a := <-answers:
+			open = slices.DeleteFunc(open, func(d *pace.Download) bool { return d == a.download })
+			if len(a.reply) > 0 && accept(a.reply) {
+				a.download.Won(open...)
 				return
 			}
-		case <-time.After(patience):
-			quiet++
+			unhelpful = append(unhelpful, a.download.Peer)
+		case <-review.C:
 		case <-ctx.Done():
 			return
 		}
 	}
+	exhausted()
 	idle.For(ctx, RetryInterval/4)
+}
+
+// inOrderOfAsking shuffles the live peers of a group, and puts last those that have lately been too slow.
+func (n *Node) inOrderOfAsking(g protocol.Group) []int {
+	var prompt, slow []int
+	peers := n.Peers(g)
+	for _, i := range rand.Perm(len(peers)) {
+		switch peer := int(peers[i]); {
+		case !n.Links.Alive(peer):
+		case n.pace.Overtaken(peer):
+			slow = append(slow, peer)
+		default:
+			prompt = append(prompt, peer)
+		}
+	}
+	return append(prompt, slow...)
+}
+
+// bulkFetches holds a token for each fetch that counts towards maxBulkFetches.
+type bulkFetches struct {
+	once   sync.Once
+	tokens chan struct{}
+}
+
+// acquire waits for a turn, or for ctx to end. Calling release again does nothing.
+func (b *bulkFetches) acquire(ctx context.Context) (release func()) {
+	b.once.Do(func() { b.tokens = make(chan struct{}, maxBulkFetches) })
+	select {
+	case b.tokens <- struct{}{}:
+		return sync.OnceFunc(func() { <-b.tokens })
+	case <-ctx.Done():
+		return func() {}
+	}
 }
 
 // Blob returns a blob that a quorum of the group holds. If this node lacks it,
 // or its copy is damaged, it gets one from a peer. Either way it is then on this disk.
 func (n *Node) Blob(ctx context.Context, hash protocol.Hash) ([]byte, error) {
+	return n.blob(ctx, hash, RetryInterval)
+}
+
+func (n *Node) blob(ctx context.Context, hash protocol.Hash, patience time.Duration) ([]byte, error) {
 	for {
 		if data, ok := n.stored(hash); ok {
 			return data, nil
 		}
-		if _, err := n.fetchBlobs(ctx, n.put, []protocol.Hash{hash}, RetryInterval); err != nil {
+		if _, err := n.fetchBlobs(ctx, n.put, []protocol.Hash{hash}, patience); err != nil {
 			return nil, err
 		}
 	}
@@ -103,7 +172,13 @@ func (n *Node) fetchBlobs(ctx context.Context, put func(...[]byte) error, hashes
 		}
 		return len(got) > 0
 	}
-	if n.AskAround(ctx, n.Group, TopicBlobs, request, patience, accept); len(got) == 0 {
+	release := func() {}
+	if patience >= bulkPatience {
+		release = n.bulk.acquire(ctx)
+	}
+	n.askAround(ctx, n.Group, TopicBlobs, request, patience, accept, release)
+	release()
+	if len(got) == 0 {
 		n.askOwn(ctx, request, accept)
 	}
 	if len(got) == 0 {

@@ -58,6 +58,9 @@ func (w logWires) Send(to int, _ mesh.Lane, _ mesh.Topic, msg []byte) {
 	default:
 	}
 }
+func (logWires) Call(context.Context, int, mesh.Topic, []byte) ([]byte, error) {
+	return nil, mesh.ErrDown
+}
 func (logWires) Alive(int) bool                                      { return true }
 func (logWires) Handle(mesh.Topic, func(int, []byte))                {}
 func (logWires) Serve(mesh.Topic, func(int, []byte) ([]byte, error)) {}

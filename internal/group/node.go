@@ -31,6 +31,7 @@ import (
 	"korvane.example/korvane/internal/group/blob"
 	"korvane.example/korvane/internal/group/mesh"
 	"korvane.example/korvane/internal/group/ordering"
+	"korvane.example/korvane/internal/group/pace"
 	"korvane.example/korvane/internal/group/tally"
 	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/internal/monitor"
@@ -40,7 +41,7 @@ import (
 
 // The topics of the messages between nodes.
 const (
-	TopicLog        mesh.Topic = iota + 1 // the log's own
+	TopicLog        mesh.Topic = iota + 1 // the log's own messages, and its calls for decided blocks
 	TopicShare                            // a machine.Entry with one share, and perhaps its items
 	TopicWant                             // a slot and a count: send those shares again
 	TopicItems                            // call: a slot, for the outlines of its items
@@ -120,6 +121,8 @@ type Node struct {
 	scrubbing sync.Mutex // held through each pause of a scrub, so that they add up
 	ready     atomic.Bool
 	hold      hold
+	pace      pace.Meter
+	bulk      bulkFetches
 
 	lag          lagMeter
 	councilReady atomic.Bool   // at a worker, what its council process last said of itself
@@ -198,6 +201,7 @@ func (n *Node) openLog() error {
 	}
 	n.log, n.registrar.ordering = log, log
 	n.Links.Handle(TopicLog, logLinks{n}.hear(log))
+	n.Links.Serve(TopicLog, logLinks{n}.serve(log))
 	n.Links.Serve(TopicTail, n.ForOwn(n.serveTail))
 	n.Links.Handle(TopicSubmit, n.FromOwn(func(entry []byte) { _ = log.Submit(entry, true) })) // the worker tries again
 	return nil
@@ -334,21 +338,12 @@ func (n *Node) FromPeers(handle func(peer int, msg []byte)) func(int, []byte) {
 
 var errNotYours = errors.New("that is not the caller's business")
 
-// servingPerPeer bounds the replies of one kind that are being made for a peer. Each can take many megabytes.
-const servingPerPeer = 4
-
 // ForPeers keeps a group's books from the other groups.
 func (n *Node) ForPeers(serve func(request []byte) ([]byte, error)) func(int, []byte) ([]byte, error) {
-	var serving [protocol.Nodes]chan struct{}
-	for id := range serving {
-		serving[id] = make(chan struct{}, servingPerPeer)
-	}
 	return func(from int, request []byte) ([]byte, error) {
 		if protocol.NodeID(from).Group() != n.Group {
 			return nil, errNotYours
 		}
-		serving[from] <- struct{}{}
-		defer func() { <-serving[from] }()
 		return serve(request)
 	}
 }
@@ -372,6 +367,20 @@ func (l logLinks) hear(log *ordering.Log) func(int, []byte) {
 			fromPeers(from, msg)
 		}
 	}
+}
+
+func (l logLinks) serve(log *ordering.Log) func(int, []byte) ([]byte, error) {
+	forPeers := l.ForPeers(log.Serve)
+	return func(from int, request []byte) ([]byte, error) {
+		if from == guest {
+			return log.Serve(request)
+		}
+		return forPeers(from, request)
+	}
+}
+
+func (l logLinks) Call(ctx context.Context, peer int, request []byte, progress func()) ([]byte, error) {
+	return l.Links.Call(mesh.WithProgress(mesh.WithMaxReply(ctx, ordering.MaxMessage), progress), l.address(peer), TopicLog, request)
 }
 
 func (l logLinks) Alive(peer int) bool { return l.Links.Alive(l.address(peer)) }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/group/mesh"
+	"korvane.example/korvane/internal/group/pace"
 	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/internal/wire"
@@ -21,83 +22,135 @@ const TopicPiece mesh.Topic = 50
 const (
 	// callsPerPeer keeps a link busy, and bounds what a liar can have us hold.
 	callsPerPeer = 2
-	// piecePatience is how long a peer has a piece to itself, once all have been asked for.
-	piecePatience = 200 * time.Millisecond
-	// maxMisses is how often in a row a peer may fail before it is left alone.
+	// piecePatience is how long a peer may be silent about a piece that a cycle waits for, once all have been asked for.
+	piecePatience = 100 * time.Millisecond
+	// pieceSilence is how long it may be silent before the call is given up.
+	pieceSilence = callTimeout / maxMisses
+	// maxMisses is how often in a row a peer may fail before it is asked only once in missPause.
 	maxMisses = 3
+	missPause = time.Second
 )
 
 // A haul hands out the pieces of one download.
 type haul struct {
+	meter   *pace.Meter
+	timeout time.Duration
+
 	mu      sync.Mutex
-	asked   []time.Time // zero until somebody is asked, and again if that fails
+	open    [][]*pace.Download // by piece
+	cancels map[*pace.Download]context.CancelFunc
 	have    []bool
 	missing int
+	hopeful int // callers that have not missed maxMisses times in a row
 }
 
-// next picks a piece that nobody is fetching, or else one that somebody is slow with.
-func (h *haul) next() (int, bool) {
+// next picks a piece that nobody is fetching, or else one that other peers are slow with. It
+// returns no download if there is neither. Cancel is called when another peer has given the piece.
+func (h *haul) next(peer int, cancel context.CancelFunc) (int, *pace.Download) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	oldest := -1
-	for i, asked := range h.asked {
-		if !h.have[i] && (oldest < 0 || asked.Before(h.asked[oldest])) {
-			oldest = i
+	best := -1
+	for i, open := range h.open {
+		better := !h.have[i] && (best < 0 || len(open) < len(h.open[best]))
+		if better && !slices.ContainsFunc(open, func(d *pace.Download) bool { return d.Peer == peer }) && h.meter.AllSlow(h.timeout, open...) {
+			best = i
 		}
 	}
-	if oldest < 0 || time.Since(h.asked[oldest]) < piecePatience {
-		return 0, false
+	if best < 0 {
+		return 0, nil
 	}
-	h.asked[oldest] = time.Now()
-	return oldest, true
+	download := h.meter.Begin(peer)
+	h.open[best] = append(h.open[best], download)
+	h.cancels[download] = cancel
+	return best, download
 }
 
-// finish notes how a call ended, and reports whether the haul is complete.
-func (h *haul) finish(i int, got bool) bool {
+// finish notes how a call ended, and reports whether anybody has now given the piece.
+func (h *haul) finish(i int, download *pace.Download, got bool) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if !got {
-		h.asked[i] = time.Time{}
-	} else if !h.have[i] {
+	h.open[i] = slices.DeleteFunc(h.open[i], func(d *pace.Download) bool { return d == download })
+	delete(h.cancels, download)
+	if got && !h.have[i] {
 		h.have[i] = true
 		h.missing--
+		download.Won(h.open[i]...)
+		for _, rival := range h.open[i] {
+			h.cancels[rival]()
+		}
 	}
-	return h.missing == 0
+	return h.have[i]
 }
+
+// over notes a change in the number of hopeful callers, and reports whether the haul has succeeded or failed.
+func (h *haul) over(hopeful int) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.hopeful += hopeful
+	return h.missing == 0 || h.hopeful == 0
+}
+
+// A pieceGetter fetches a piece, checks it and keeps it. It may be running twice for the same piece.
+type pieceGetter func(ctx context.Context, peer protocol.NodeID, i int) bool
 
 // pull gets so many pieces from all these peers at once, and reports whether it got them all.
 // Each peer is asked for more as fast as it delivers, so a slow or lying one costs little.
-// Get fetches a piece, checks it and keeps it. It may be running twice for the same piece.
-func pull(ctx context.Context, peers []protocol.NodeID, pieces int, get func(ctx context.Context, peer protocol.NodeID, i int) bool) bool {
+func (n *Node) pull(ctx context.Context, peers []protocol.NodeID, pieces int, timeout time.Duration, get pieceGetter) bool {
 	ctx, done := context.WithCancel(ctx)
 	defer done()
-	h := haul{asked: make([]time.Time, pieces), have: make([]bool, pieces), missing: pieces}
 	peers = slices.Repeat(peers, callsPerPeer)
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	h := haul{
+		meter: &n.pace, timeout: timeout, open: make([][]*pace.Download, pieces), cancels: map[*pace.Download]context.CancelFunc{},
+		have: make([]bool, pieces), missing: pieces, hopeful: len(peers),
+	}
 	var callers sync.WaitGroup
 	for _, peer := range peers {
 		callers.Go(func() {
-			for misses := 0; pieces > 0 && misses < maxMisses && ctx.Err() == nil; {
-				i, ok := h.next()
-				if !ok {
-					idle.For(ctx, piecePatience/20)
-					continue
-				}
-				call, cancel := context.WithTimeout(ctx, callTimeout/maxMisses)
-				got := get(call, peer, i)
-				if cancel(); h.finish(i, got) {
-					done()
-				} else if got {
-					misses = 0
-				} else {
-					misses++
-					idle.For(ctx, RetryInterval/2)
-				}
-			}
+			defer done()
+			h.call(ctx, peer, get)
 		})
 	}
 	callers.Wait()
 	return h.missing == 0
+}
+
+// call asks one peer for piece after piece, until the haul is over.
+func (h *haul) call(ctx context.Context, peer protocol.NodeID, get pieceGetter) {
+	for misses := 0; !h.over(0) && ctx.Err() == nil; {
+		call, cancel := context.WithCancel(ctx)
+		i, download := h.next(int(peer), cancel)
+		if download == nil {
+			cancel()
+			idle.For(ctx, piecePatience/10)
+			continue
+		}
+		silence := time.AfterFunc(pieceSilence, cancel)
+		got := get(mesh.WithProgress(call, func() {
+			download.Progress()
+			silence.Reset(pieceSilence)
+		}), peer, i)
+		silence.Stop()
+		cancel()
+		switch had := h.finish(i, download, got); {
+		case got && misses >= maxMisses:
+			h.over(1)
+			misses = 0
+		case got:
+			misses = 0
+		case had: // It was overtaken, which is no miss. A peer that never answers must not take the next piece at once.
+			idle.For(ctx, RetryInterval/2)
+		case misses+1 < maxMisses:
+			misses++
+			idle.For(ctx, RetryInterval/2)
+		default:
+			misses++
+			if misses == maxMisses && h.over(-1) {
+				return
+			}
+			idle.For(ctx, missPause)
+		}
+	}
 }
 
 // storePieces fetches the pieces of a statement's long items from the group that made it, straight
@@ -117,7 +170,7 @@ func (n *Node) storePieces(ctx context.Context, s protocol.Statement, outlines m
 	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	all := pull(ctx, n.Peers(s.Speaker()), len(wanted), func(ctx context.Context, peer protocol.NodeID, i int) bool {
+	all := n.pull(mesh.WithMaxReply(ctx, protocol.PieceSize), n.Peers(s.Speaker()), len(wanted), piecePatience, func(ctx context.Context, peer protocol.NodeID, i int) bool {
 		p := wanted[i]
 		hash := p.of.PieceHash(p.i)
 		data, _ := n.Links.Call(ctx, int(peer), TopicPiece, append(s.Slot.Append(nil), hash[:]...))

@@ -45,7 +45,7 @@ func (u unreliable) Call(ctx context.Context, to int, topic mesh.Topic, request 
 
 func TestAReceiptLongerThanAnyMessageArrivesDespiteLiars(t *testing.T) {
 	const g = protocol.ReserveLedger
-	records, items := machine.Memory{}, [][]byte{{1}, noise(mesh.MaxMessage + 1)}
+	records, items := machine.Memory{}, [][]byte{{1}, noise(mesh.MaxReply + 1)}
 	b := machine.Issue(records, protocol.Slot{Kind: protocol.Receipt, Stream: uint16(g), Number: 1}, items)
 	c := cast.Sized(1000, 1000)
 	replica := &Node{Group: g, records: map[protocol.Slot]machine.Records{streamOf(b.Statement.Slot): records}}
@@ -97,7 +97,7 @@ func TestPiecesComeFromEveryPeerAtOnce(t *testing.T) {
 	asked.Add(len(peers))
 	var first [3]sync.Once
 	// No peer answers until all have been asked.
-	if !pull(t.Context(), peers, 20, func(_ context.Context, peer protocol.NodeID, _ int) bool {
+	if !new(Node).pull(t.Context(), peers, 20, piecePatience, func(_ context.Context, peer protocol.NodeID, _ int) bool {
 		first[peer].Do(asked.Done)
 		asked.Wait()
 		return true

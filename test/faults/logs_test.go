@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"io/fs"
@@ -18,6 +19,9 @@ type noLinks struct{}
 
 func (noLinks) Send(int, bool, []byte) {}
 func (noLinks) Alive(int) bool         { return false }
+func (noLinks) Call(context.Context, int, []byte, func()) ([]byte, error) {
+	return nil, errors.ErrUnsupported
+}
 
 // blocks returns the blocks on a node's disk. It reads a copy, so the node may be running.
 func (s *story) blocks(id protocol.NodeID) (blocks []ordering.Block) {

@@ -19,7 +19,7 @@ var (
 	ErrDown     = errors.New("the link to the peer is down")
 	ErrBusy     = errors.New("the link to the peer is overloaded")
 	ErrTooLarge = errors.New("the message is too large for a link")
-	ErrStalled  = errors.New("the peer has stopped sending its reply")
+	ErrStalled  = errors.New("the peer is sending its reply too slowly, or not at all")
 )
 
 // A RemoteError is the text of an error at the peer, who may be lying.
@@ -38,8 +38,9 @@ const (
 
 	// maxCalls is how many calls one process has open at another. More wait their turn.
 	maxCalls = 64
-	// stallTicks is how long a caller waits for the next chunk.
+	// stallTicks is how far a reply may fall behind a pace of one chunk in chunkTicks, which is 64 KiB a second.
 	stallTicks = 200
+	chunkTicks = 5
 	// trustedLength is how much of a reply must arrive before room is made for the rest.
 	trustedLength = 1 << 20
 	// maxFailure is the length to which an error's text is cut.
@@ -73,8 +74,8 @@ func WithMaxReply(ctx context.Context, bytes int) context.Context {
 
 // A call is one of ours that is open.
 type call struct {
-	fail    context.CancelCauseFunc
-	silence int // Ticks since the last chunk. It needs peer.mu.
+	fail   context.CancelCauseFunc
+	behind int // In ticks. It needs peer.mu.
 }
 
 // Call implements [Network].
@@ -104,7 +105,7 @@ func (m *Mesh) Call(ctx context.Context, to int, topic Topic, request []byte) ([
 	progress, _ := ctx.Value(progressKey{}).(func())
 	reply, err := exchange(open, out.streams, packet{topic: topic, body: request}, func() {
 		p.mu.Lock()
-		c.silence = 0
+		c.behind = max(0, c.behind-chunkTicks)
 		p.mu.Unlock()
 		if progress != nil {
 			progress()
@@ -162,10 +163,10 @@ func (p *peer) callable() bool {
 func (p *peer) tickCalls() {
 	callable := p.callable()
 	for c := range p.calls {
-		c.silence++
+		c.behind++
 		if !callable {
 			c.fail(ErrDown)
-		} else if c.silence >= stallTicks {
+		} else if c.behind >= stallTicks {
 			c.fail(ErrStalled)
 		}
 	}

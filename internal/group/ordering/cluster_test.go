@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,6 +19,8 @@ import (
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"korvane.example/korvane/internal/idle"
 )
 
 // patienceOfTests only turns a hang into a failure.
@@ -32,7 +35,8 @@ type cluster struct {
 	chain   *chain
 	nodes   []*node
 	delay   time.Duration
-	quiet   bool // Skips the checks, for benchmarks.
+	rate    float64 // Bytes a second on each lane of each link, unless it is zero.
+	quiet   bool    // Skips the checks, for benchmarks.
 	drop    atomic.Pointer[func(from, to *node, msg []byte) bool]
 	counter atomic.Int64
 	// rosters has the validators of each epoch, if they change. So many handovers are announced.
@@ -55,8 +59,12 @@ type node struct {
 	faulty atomic.Bool // It may sign twice, having a twin or having lost its disk.
 	log    atomic.Pointer[Log]
 	lanes  [][2]chan packet
-	fatal  chan error // If set, failures are expected.
-	wg     sync.WaitGroup
+	// reply, if set, answers calls in the place of the log.
+	reply   func(request []byte) []byte
+	drip    atomic.Int64 // The least time that it takes over each chunk of a reply.
+	fetched atomic.Int64 // The bytes of the replies that it has received.
+	fatal   chan error   // If set, failures are expected.
+	wg      sync.WaitGroup
 }
 
 type packet struct {
@@ -104,6 +112,7 @@ func carry(ctx context.Context, lane <-chan packet, from, to *node) {
 		select {
 		case p := <-lane:
 			time.Sleep(time.Until(p.due))
+			idle.For(ctx, from.c.onWire(len(p.msg)))
 			if l := to.log.Load(); l != nil {
 				l.Receive(to.calls(from), bytes.Clone(p.msg))
 			}
@@ -141,6 +150,49 @@ func (n *node) Send(to int, bulk bool, msg []byte) {
 		default:
 		}
 	}
+}
+
+func (c *cluster) onWire(bytes int) time.Duration {
+	if c.rate == 0 {
+		return 0
+	}
+	return time.Duration(float64(bytes) / c.rate * float64(time.Second))
+}
+
+var errLost = errors.New("the call was lost")
+
+// Call reaches any one of twins. If its request or its reply is dropped, it fails after a silence.
+func (n *node) Call(ctx context.Context, to int, request []byte, progress func()) ([]byte, error) {
+	const chunk = 32 << 10
+	dropped := func(from, to *node, msg []byte) bool {
+		drop := n.c.drop.Load()
+		return drop != nil && (*drop)(from, to, msg)
+	}
+	for _, i := range rand.Perm(len(n.c.nodes)) {
+		peer := n.c.nodes[i]
+		l := peer.log.Load()
+		if l == nil || n.calls(peer) != to || peer.calls(n) < 0 || dropped(n, peer, request) {
+			continue
+		}
+		idle.For(ctx, n.c.delay)
+		reply, err := l.Serve(request)
+		if peer.reply != nil {
+			reply = peer.reply(request)
+		} else if err != nil || dropped(peer, n, reply) {
+			continue
+		}
+		idle.For(ctx, n.c.delay)
+		for part := range slices.Chunk(reply, chunk) {
+			if err := idle.For(ctx, max(n.c.onWire(len(part)), time.Duration(peer.drip.Load()))); err != nil {
+				return nil, err
+			}
+			n.fetched.Add(int64(len(part)))
+			progress()
+		}
+		return reply, nil
+	}
+	idle.For(ctx, fetchTimeout)
+	return nil, errLost
 }
 
 func (n *node) Alive(peer int) bool {

@@ -39,9 +39,9 @@ type peer struct {
 	failedAt    time.Time // When it last left a request unanswered.
 	forgedAt    int64     // The last height at which it sent a quorum with a forged vote.
 
-	termAt  time.Time     // When it was last sent a term.
-	term    types.BlockID // The block of the last term that it sent.
-	claimed fetched       // Its answer, while that is in doubt.
+	nextTermAt time.Time     // When it may be sent the same term again.
+	term       types.BlockID // The block of the last term that it sent.
+	claimed    fetched       // Its answer, while that is in doubt.
 
 	held       []message // For heights and rounds that we have not reached.
 	heldWeight int64
@@ -76,7 +76,9 @@ type driver struct {
 }
 
 func newDriver(l *Log) *driver {
-	return &driver{Log: l, nonce: rand.Uint64() | 1, known: make([]peer, len(l.peers)), given: map[given]bool{}}
+	d := &driver{Log: l, nonce: rand.Uint64() | 1, known: make([]peer, len(l.peers)), given: map[given]bool{}}
+	d.answers = make(chan answer)
+	return d
 }
 
 // members leaves out the guest.
@@ -84,6 +86,7 @@ func (d *driver) members() []peer { return d.known[:d.chain.size] }
 
 func (d *driver) run() {
 	defer close(d.stopped)
+	defer d.calls.Wait()
 	defer d.stopEngine()
 	ticker := time.NewTicker(tickEvery)
 	defer ticker.Stop()
@@ -94,6 +97,8 @@ func (d *driver) run() {
 		case m := <-d.inbox:
 			d.peers[m.from].queued.Add(-m.weight)
 			d.handle(m)
+		case a := <-d.answers:
+			d.onAnswer(a)
 		case <-ticker.C:
 			d.tick()
 		case <-d.nudge:
@@ -195,8 +200,6 @@ func (d *driver) handle(m message) {
 	switch body := m.body.(type) {
 	case status:
 		d.onStatus(m.from, body)
-	case fetched:
-		d.onFetched(m.from, body)
 	case *decided:
 		d.onTerm(m.from, body)
 	default:

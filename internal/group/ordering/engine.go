@@ -55,7 +55,7 @@ func startEngine(l *Log, last *decided) (e *engine, err error) {
 			err = fmt.Errorf("%v\n%s", r, debug.Stack())
 		}
 	}()
-	e = &engine{log: l, timer: &timer{patience: l.patience}, done: make(chan struct{})}
+	e = &engine{log: l, timer: &timer{patience: l.patience, began: l.timeouts.began, expired: l.expired}, done: make(chan struct{})}
 	state := l.chain.stateAfter(last)
 	if e.wal, err = openWAL(e, state.LastBlockHeight); err != nil {
 		return nil, err

@@ -342,6 +342,8 @@ func FuzzReceive(f *testing.F) {
 	c.stopAll()
 	f.Fuzz(func(t *testing.T, msg []byte) {
 		l.Receive(1, slices.Clone(msg))
+		_, _ = l.Serve(msg) // Only a panic matters.
+		_, _ = l.chain.decodeFetched(slices.Clone(msg))
 		if len(alone.fatal) > 0 {
 			t.Fatal(<-alone.fatal)
 		}

@@ -1,10 +1,14 @@
 package ordering
 
 import (
-	"encoding/binary"
+	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
+
+	"korvane.example/korvane/internal/group/pace"
 )
 
 const (
@@ -14,19 +18,24 @@ const (
 	// A node this few blocks behind passes them through its running consensus.
 	nearBlocks = 8
 	// A voting node gives the fast path this long before it asks for a block.
-	fetchAfter   = 20 * time.Millisecond
+	fetchAfter = 20 * time.Millisecond
+	// A peer may be silent for this long before another is asked as well. Its answer still counts when it comes.
 	fetchTimeout = 400 * time.Millisecond
 	// A peer that left a request unanswered is asked last for this long.
 	distrustFor = 3 * time.Second
+	// Blocks that are in doubt wait this long, at most, for the answers that are on their way.
+	maxDoubt = 30 * time.Second
 	// A peer's word on what it keeps is good for this long.
 	statusLife = time.Second
 )
 
 // fetcher is the driver's state for getting decided blocks from peers.
 type fetcher struct {
-	asked    int
-	askedFor uint64 // Zero unless a request is open.
-	askedAt  time.Time
+	asked   int      // The peer that was asked last.
+	open    []*fetch // One for each peer at most.
+	meter   pace.Meter
+	answers chan answer
+	calls   sync.WaitGroup
 
 	behindAt    uint64 // The height that we have lacked since behindSince.
 	behindSince time.Time
@@ -38,8 +47,28 @@ type fetcher struct {
 	doubtedAt time.Time
 }
 
-// serve answers a request. An empty answer saves the peer its timeout.
-func (l *Log) serve(to int, from uint64) {
+// A fetch is an open call for decided blocks.
+type fetch struct {
+	*pace.Download
+	from   uint64
+	cancel context.CancelFunc
+}
+
+// An answer is how a fetch ended. It has no blocks if the call failed, or if they were bad.
+type answer struct {
+	*fetch
+	blocks fetched
+}
+
+// Serve answers a peer's call for decided blocks, with none if the first is not here.
+func (l *Log) Serve(request []byte) ([]byte, error) {
+	from, err := decodeRequest(request)
+	if err != nil {
+		return nil, err
+	}
+	if l.ctx.Err() != nil {
+		return nil, ErrClosed
+	}
 	msg := []byte{kindBlocks}
 	for i := range uint64(maxFetchBlocks) {
 		b, err := l.store.load(from + i)
@@ -51,7 +80,7 @@ func (l *Log) serve(to int, from uint64) {
 		}
 		msg = join(msg, b.record)
 	}
-	l.cfg.Net.Send(to, true, msg)
+	return msg, nil
 }
 
 // farBehind reports whether some honest peer is well ahead.
@@ -69,17 +98,37 @@ func (d *driver) reachable(i int) bool {
 	return time.Since(d.known[i].heardAt) < statusLife && d.cfg.Net.Alive(i)
 }
 
-func (d *driver) fetch() {
-	if d.askedFor != 0 {
-		if time.Since(d.askedAt) < fetchTimeout && d.cfg.Net.Alive(d.asked) {
-			return
+// downloads returns those of the open fetches whose peers are alive.
+func (d *driver) downloads() (downloads []*pace.Download) {
+	for _, f := range d.open {
+		if d.cfg.Net.Alive(f.Peer) {
+			downloads = append(downloads, f.Download)
 		}
-		d.known[d.asked].failedAt, d.askedFor = time.Now(), 0
 	}
+	return downloads
+}
+
+// cancelFetches stops the open calls that asked for blocks from below a height.
+func (d *driver) cancelFetches(below uint64) {
+	d.open = slices.DeleteFunc(d.open, func(f *fetch) bool {
+		if f.from < below {
+			f.cancel()
+		}
+		return f.from < below
+	})
+}
+
+func (d *driver) fetch() {
 	next := d.Height() + 1
+	if len(d.open) > 0 && !d.farBehind() {
+		d.cancelFetches(next) // The consensus has decided those meanwhile.
+	}
+	if !d.meter.AllSlow(fetchTimeout, d.downloads()...) {
+		return
+	}
 	source, from := d.source(max(next, d.doubted))
 	if source < 0 {
-		if d.doubted != 0 && time.Since(d.doubtedAt) > fetchTimeout {
+		if doubt := time.Since(d.doubtedAt); d.doubted != 0 && (doubt > fetchTimeout && len(d.open) == 0 || doubt > maxDoubt) {
 			d.forgetDoubts()
 		}
 		return
@@ -93,8 +142,29 @@ func (d *driver) fetch() {
 	if d.engine != nil && next <= d.passedUpTo && time.Since(d.passedAt) < fetchTimeout {
 		return // The consensus is still working through the last answer.
 	}
-	d.asked, d.askedFor, d.askedAt = source, from, time.Now()
-	d.cfg.Net.Send(source, true, frame(kindRequest, binary.BigEndian.AppendUint64(nil, from)))
+	d.ask(source, from)
+}
+
+func (d *driver) ask(peer int, from uint64) {
+	ctx, cancel := context.WithCancel(d.ctx)
+	f := &fetch{Download: d.meter.Begin(peer), from: from, cancel: cancel}
+	d.asked = peer
+	d.open = append(d.open, f)
+	d.calls.Go(func() {
+		defer cancel()
+		a := answer{fetch: f}
+		reply, err := d.cfg.Net.Call(ctx, peer, encodeRequest(from), f.Progress)
+		if err == nil {
+			a.blocks, err = d.chain.decodeFetched(reply)
+		}
+		if err != nil && ctx.Err() == nil {
+			d.cfg.Log.Debug("a peer gave no blocks", "peer", peer, "err", err)
+		}
+		select {
+		case d.answers <- a:
+		case <-ctx.Done():
+		}
+	})
 }
 
 // source picks a peer to ask, or -1, and the height to ask from. Peers take turns,
@@ -107,8 +177,11 @@ func (d *driver) source(next uint64) (source int, from uint64) {
 		if p.height < next || !d.reachable(i) || p.claimed != nil && d.doubted == next {
 			continue
 		}
+		if slices.ContainsFunc(d.open, func(f *fetch) bool { return f.Peer == i }) {
+			continue
+		}
 		switch sinceFailure := time.Since(p.failedAt); {
-		case sinceFailure < distrustFor:
+		case sinceFailure < distrustFor || p.status.Base <= next && d.meter.Overtaken(i):
 			if p.status.Base <= next && sinceFailure > 4*tickEvery && (distrusted < 0 || p.failedAt.Before(d.known[distrusted].failedAt)) {
 				distrusted = i
 			}
@@ -128,25 +201,25 @@ func (d *driver) source(next uint64) (source int, from uint64) {
 	return distrusted, next
 }
 
-func (d *driver) onFetched(from int, blocks fetched) {
-	answered := d.askedFor != 0 && from == d.asked
-	expected := answered && len(blocks) > 0 && blocks[0].Height == d.askedFor
-	if answered {
-		d.askedFor = 0
-		if !expected {
-			d.known[from].failedAt = time.Now()
-		}
+func (d *driver) onAnswer(a answer) {
+	i := slices.Index(d.open, a.fetch)
+	if i < 0 {
+		return // It was cancelled.
 	}
-	blocks = d.corroborate(from, blocks, expected)
+	d.open = slices.Delete(d.open, i, i+1)
+	if len(a.blocks) == 0 || a.blocks[0].Height != a.from {
+		d.known[a.Peer].failedAt = time.Now()
+		return
+	}
+	blocks := d.corroborate(a.Peer, a.blocks)
 	next := d.Height() + 1
 	if len(blocks) == 0 || blocks[len(blocks)-1].Height < next {
 		return
 	}
+	a.Won(d.downloads()...)
+	d.cancelFetches(maxHeight + 1)
 	last := blocks[len(blocks)-1].Height
 	if blocks[0].Height > next {
-		if !expected {
-			return
-		}
 		d.cfg.Log.Warn("peers have pruned the next block, so skipping ahead", "from", next, "to", blocks[0].Height)
 		d.stopEngine()
 		if err := d.store.truncate(0); err != nil {
@@ -208,7 +281,8 @@ func (d *driver) startOver() {
 		return
 	}
 	d.cfg.Log.Warn("the first blocks are missing, so all will be fetched again", "below", base)
-	d.startedOver, d.askedFor = true, 0
+	d.startedOver = true
+	d.cancelFetches(maxHeight + 1)
 	if err := d.store.truncate(0); err != nil {
 		d.fail(fmt.Errorf("clearing the block store: %w", err))
 	}
@@ -223,6 +297,7 @@ func (d *driver) dropDamaged(height uint64) {
 	d.cfg.Log.Warn("a stored block is damaged, and will be fetched again", "height", height)
 	d.stopEngine()
 	d.passedUpTo = 0
+	d.cancelFetches(maxHeight + 1) // Their answers would now look like a skip ahead.
 	if err := d.store.truncate(height); err != nil {
 		d.fail(fmt.Errorf("dropping damaged blocks: %w", err))
 	}

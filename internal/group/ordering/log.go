@@ -23,6 +23,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"korvane.example/korvane/internal/disk"
 )
@@ -60,7 +61,7 @@ func (e PrunedError) Error() string {
 
 // Network carries messages between the nodes, which it names by their index in
 // Config.Validators. It is authenticated, keeps order within a lane, may lose
-// messages when a link is down or full, and never blocks.
+// messages when a link is down or full, and never blocks but in Call.
 //
 // An index always stands for its latest known holder. One more, after the last, is for the
 // guest: a retired validator whose term has blocks left to decide. It is sent all that the
@@ -68,6 +69,9 @@ func (e PrunedError) Error() string {
 type Network interface {
 	// Send queues msg, which nobody modifies afterwards.
 	Send(to int, bulk bool, msg []byte)
+	// Call gives the request to the peer's [Log.Serve], and waits for the reply. It reports each
+	// 32 KiB or so that arrives. It must end, in time, even if the peer never answers.
+	Call(ctx context.Context, to int, request []byte, progress func()) ([]byte, error)
 	// Alive reports whether the peer was heard from lately. It should turn false
 	// as soon as the peer's connection closes.
 	Alive(peer int) bool
@@ -132,6 +136,8 @@ type Log struct {
 	pool   *pool
 	peers  []link
 
+	timeouts *timeouts
+
 	inbox     chan message
 	nudge     chan struct{} // Tells the driver to look at the fields below.
 	view      atomic.Pointer[view]
@@ -186,6 +192,7 @@ func Open(cfg Config) (*Log, error) {
 		cfg: cfg, chain: chain, store: store, signer: signer,
 		pool:     newPool(cfg.Self, n),
 		peers:    make([]link, n),
+		timeouts: newTimeouts(chain.size, chain.faults),
 		inbox:    make(chan message, n*maxPeerWeight/messageWeight),
 		nudge:    make(chan struct{}, 1),
 		caughtUp: make(chan struct{}),
@@ -221,9 +228,10 @@ func (l *Log) Receive(from int, msg []byte) {
 				l.pool.add(from, key, urgent, entry, false)
 			}
 		}
-	case request:
-		l.serve(from, uint64(body))
 	default:
+		if p, ok := body.(proposed); ok && from == l.chain.proposer(p.proposal.Height, p.proposal.Round) {
+			l.timeouts.proposalArrived(from, p.proposal.Height, p.proposal.Round)
+		}
 		m := message{from: from, weight: int64(len(msg)) + messageWeight, body: body}
 		if l.peers[from].queued.Add(m.weight) > maxPeerWeight {
 			l.peers[from].queued.Add(-m.weight)
@@ -391,6 +399,12 @@ func (l *Log) purge(entries [][]byte) {
 		}
 		l.pool.ordered(key)
 	}
+}
+
+// transferTime is how much longer to wait before a long message is sent again, since the first copy may
+// still be on its way. It allows for 2 Mbit/s.
+func transferTime(bytes int) time.Duration {
+	return time.Duration(max(0, bytes-maxPromptMessage)) * 4 * time.Microsecond
 }
 
 func (l *Log) send(to int, msg []byte) {

@@ -59,12 +59,12 @@ func newPool(self, nodes int) *pool {
 
 // add queues an entry, unless its key is waiting or was ordered a moment ago.
 func (p *pool) add(source int, key [32]byte, urgent bool, entry []byte, sent bool) (added, full bool) {
-	e := &pending{entry: entry, source: source, class: 1, forwardAt: time.Now().Add(forwardAfter)}
+	e := &pending{entry: entry, source: source, class: 1, forwardAt: time.Now().Add(forwardAfter + transferTime(len(entry)))}
 	if urgent {
 		e.class = 0
 	}
 	if sent {
-		e.forwardAt = time.Now().Add(resendAfter)
+		e.forwardAt = time.Now().Add(resendAfter + transferTime(len(entry)))
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -205,7 +205,7 @@ func (p *pool) tick(t time.Time) (due [][]byte) {
 			if room -= e.weight(); room < 0 && len(due) > 0 {
 				return due
 			}
-			e.forwardAt = t.Add(resendAfter << min(e.resends, maxDoublings))
+			e.forwardAt = t.Add((resendAfter + transferTime(len(e.entry))) << min(e.resends, maxDoublings))
 			e.resends++
 			due = append(due, e.entry)
 		}

@@ -80,7 +80,7 @@ func (d *driver) repair(to int, s status) {
 // and everyone else is sending it the same block.
 func (d *driver) repairBlock(to int, v *view) {
 	if p := &d.known[to]; time.Now().After(p.nextBlockAt) {
-		p.nextBlockAt = time.Now().Add(time.Duration(v.parts.ByteSize()) * time.Microsecond)
+		p.nextBlockAt = time.Now().Add(time.Duration(v.parts.ByteSize())*time.Microsecond + transferTime(int(v.parts.ByteSize())))
 		d.send(to, encodeProposal(v.proposal, blockBytes(v.parts)))
 	}
 }

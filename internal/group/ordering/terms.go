@@ -181,9 +181,10 @@ func (l *Log) handoverFirst(height int64, entries [][]byte) {
 
 // offerTerm sends a peer the first term that it lacks, at once if it has just taken another.
 func (d *driver) offerTerm(to int, had uint32) {
-	if p := &d.known[to]; p.status.Epoch < d.chain.latest().epoch && (p.status.Epoch > had || time.Since(p.termAt) > fetchTimeout) {
-		p.termAt = time.Now()
-		d.cfg.Net.Send(to, true, frame(kindTerm, (*d.chain.terms.Load())[p.status.Epoch+1].record))
+	if p := &d.known[to]; p.status.Epoch < d.chain.latest().epoch && (p.status.Epoch > had || time.Now().After(p.nextTermAt)) {
+		record := (*d.chain.terms.Load())[p.status.Epoch+1].record
+		p.nextTermAt = time.Now().Add(fetchTimeout + transferTime(len(record)))
+		d.cfg.Net.Send(to, true, frame(kindTerm, record))
 	}
 }
 
@@ -224,19 +225,14 @@ func (d *driver) doubtful(b *decided) bool {
 
 // corroborate returns as many of a peer's blocks as can be believed. If that is none,
 // they are kept until other peers have answered the same request.
-func (d *driver) corroborate(from int, blocks fetched, expected bool) fetched {
+func (d *driver) corroborate(from int, blocks fetched) fetched {
 	first := slices.IndexFunc(blocks, d.doubtful)
 	if first != 0 {
-		if expected {
-			d.forgetDoubts()
-		}
+		d.forgetDoubts()
 		if first > 0 {
 			return blocks[:first]
 		}
 		return blocks
-	}
-	if !expected {
-		return nil
 	}
 	if d.doubted != blocks[0].Height {
 		d.forgetDoubts()

@@ -229,9 +229,11 @@ func TestRetiredKeysCannotRewriteHistory(t *testing.T) {
 	c.setDrop(func(from, to *node, msg []byte) bool {
 		if from == victim && to.index == liar && msg[0] == kindRequest {
 			signal(asked)
+			return false
 		}
 		return from == victim || to == victim
 	})
+	c.nodes[liar].reply = func([]byte) []byte { return frame(kindBlocks, forged.record) }
 	c.nodes[liar].open() // Only so that it counts as alive.
 	victim.start()
 	l := victim.log.Load()
@@ -246,7 +248,6 @@ func TestRetiredKeysCannotRewriteHistory(t *testing.T) {
 			}
 		})
 		l.Receive(liar, frame(kindTerm, forged.record))
-		l.Receive(liar, frame(kindBlocks, forged.record))
 	}
 	if ordered, _ := l.Epochs(); l.Height() != 0 || ordered != 0 {
 		t.Fatalf("it took the forgery: height %d, epoch %d", l.Height(), ordered)

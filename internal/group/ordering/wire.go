@@ -17,8 +17,8 @@ const (
 	kindEntries                  // Entries for the pool.
 	kindProposal                 // A proposal and its block.
 	kindVotes                    // Votes of one height, round and type.
-	kindRequest                  // The height from which decided blocks are wanted.
-	kindBlocks                   // Records of consecutive decided blocks.
+	kindRequest                  // A call: the height from which decided blocks are wanted.
+	kindBlocks                   // Its reply: records of consecutive decided blocks.
 	kindTerm                     // The record of a block that holds a handover.
 )
 
@@ -57,7 +57,6 @@ type decided struct {
 type (
 	forwarded [][]byte
 	ballot    []*types.Vote // Not empty, and by distinct validators.
-	request   uint64
 	fetched   []*decided
 )
 
@@ -159,25 +158,50 @@ func (c *chain) decode(msg []byte) (any, error) {
 		return c.decodeProposal(fields[0], fields[1])
 	case kind == kindVotes && len(fields) > 0:
 		return c.decodeBallot(fields)
-	case kind == kindRequest && len(fields) == 1 && len(fields[0]) == 8:
-		return request(binary.BigEndian.Uint64(fields[0])), nil
-	case kind == kindBlocks && len(fields) <= maxFetchBlocks:
-		blocks := make(fetched, len(fields))
-		for i, record := range fields {
-			if blocks[i], err = c.decodeDecided(record); errors.Is(err, errUnknownTerm) {
-				return blocks[:i], nil // The rest can be checked once these are stored.
-			} else if err != nil {
-				return nil, err
-			}
-			if blocks[i].Height != blocks[0].Height+uint64(i) {
-				return nil, errMalformed
-			}
-		}
-		return blocks, nil
 	case kind == kindTerm && len(fields) == 1:
 		return c.decodeDecided(fields[0])
 	}
 	return nil, errMalformed
+}
+
+func encodeRequest(from uint64) []byte {
+	return frame(kindRequest, binary.BigEndian.AppendUint64(nil, from))
+}
+
+func decodeRequest(msg []byte) (from uint64, err error) {
+	if len(msg) != len(encodeRequest(0)) {
+		return 0, errMalformed
+	}
+	from = binary.BigEndian.Uint64(msg[len(msg)-8:])
+	if from > maxHeight || !bytes.Equal(msg, encodeRequest(from)) {
+		return 0, errMalformed
+	}
+	return from, nil
+}
+
+// decodeFetched is decode for the reply to a request.
+func (c *chain) decodeFetched(msg []byte) (fetched, error) {
+	if len(msg) == 0 || len(msg) > MaxMessage || msg[0] != kindBlocks {
+		return nil, errMalformed
+	}
+	fields, err := split(msg[1:])
+	if err != nil || len(fields) > maxFetchBlocks {
+		return nil, errMalformed
+	}
+	blocks := make(fetched, len(fields))
+	for i, record := range fields {
+		blocks[i], err = c.decodeDecided(record)
+		if errors.Is(err, errUnknownTerm) {
+			return blocks[:i], nil // The rest can be checked once these are stored.
+		}
+		if err != nil {
+			return nil, err
+		}
+		if blocks[i].Height != blocks[0].Height+uint64(i) {
+			return nil, errMalformed
+		}
+	}
+	return blocks, nil
 }
 
 func (c *chain) decodeBallot(fields [][]byte) (ballot, error) {

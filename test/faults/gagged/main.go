@@ -14,6 +14,7 @@ package main
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"flag"
 	"fmt"
 	"log"
@@ -72,6 +73,16 @@ func (g *gagged) Handle(topic mesh.Topic, handle func(int, []byte)) {
 		if !g.loses(topic, msg, false) {
 			handle(from, msg)
 		}
+	})
+}
+
+func (g *gagged) Serve(topic mesh.Topic, serve func(int, []byte) ([]byte, error)) {
+	g.Network.Serve(topic, func(from int, request []byte) ([]byte, error) {
+		reply, err := serve(from, request)
+		if err == nil && topic == group.TopicLog && g.loses(topic, reply, true) {
+			return nil, errors.New("the reply was lost")
+		}
+		return reply, err
 	})
 }
 

@@ -19,7 +19,7 @@ import (
 // spoilBulk gives nobody a blob, a list of items or a checkpoint as it is. It offers
 // a checkpoint that does not exist, and keeps its batches from two honest authorities.
 func spoilBulk(l *liar) {
-	names := map[mesh.Topic]string{group.TopicBlobs: "blob", group.TopicItems: "items", group.TopicPiece: "piece", group.TopicCheckpoint: "checkpoint"}
+	names := map[mesh.Topic]string{group.TopicBlobs: "blob", group.TopicItems: "items", group.TopicPiece: "piece", group.TopicCheckpoint: "checkpoint", group.TopicLog: "blocks"}
 	var turns [256]atomic.Uint32
 	l.replying = append(l.replying, func(topic mesh.Topic, _, reply []byte) []byte {
 		switch {
@@ -198,7 +198,7 @@ func spy(l *liar) {
 			}
 			call(id, group.TopicBlobs, append([]byte{1}, make([]byte, 32)...))
 			call(id, group.TopicOffers, []byte("council"))
-			l.Network.Send(int(id), mesh.Bulk, group.TopicLog, frame(kindRequest, []byte{7: 1}))
+			call(id, group.TopicLog, frame(kindRequest, []byte{7: 1}))
 		}
 	})
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -75,6 +76,7 @@ func sendNoise(l *liar) {
 		machines := []string{"council", "shard-0", "ledger", "../log", ""}
 		name := machines[random.IntN(len(machines))]
 		for topic, request := range map[mesh.Topic][]byte{
+			group.TopicLog:        frame(kindRequest, binary.BigEndian.AppendUint64(nil, number())),
 			group.TopicWant:       wire.AppendUint(slot.Append(nil), random.IntN(70)),
 			group.TopicItems:      slot.Append(nil),
 			group.TopicBlobs:      append([]byte{2}, make([]byte, 64)...),
@@ -119,10 +121,10 @@ func bloat(l *liar) {
 	if l.group.IsLedger() {
 		victim, slot = protocol.Council.Node(protocol.Authorities-1), protocol.Slot{Kind: protocol.Receipt, Stream: uint16(l.group)}
 	}
-	// A call waits behind the messages on its lane, so it keeps the queue from overflowing.
+	// It waits until the link is up and its queue is empty, so that nothing is lost on the way.
 	send := func(bodies ...[]byte) {
 		for {
-			if _, err := l.Call(context.Background(), int(victim), 0, nil); err != mesh.ErrDown && err != mesh.ErrBusy {
+			if _, err := l.Call(context.Background(), int(victim), 0, nil); err != mesh.ErrDown && l.Backlog(int(victim)) == 0 {
 				break
 			}
 			time.Sleep(group.RetryInterval)
@@ -134,7 +136,8 @@ func bloat(l *liar) {
 	l.tasks = append(l.tasks, func() {
 		const rounds, numbers, forgotten = 16, 40, 4096
 		head := l.share(protocol.Statement{Slot: slot}, nil).Encode()
-		send(append(wire.AppendUint(head[:len(head)-1], 32<<20), make([]byte, 32<<20)...))
+		const empties = mesh.MaxMessage - 1<<10
+		send(slices.Repeat([][]byte{append(wire.AppendUint(head[:len(head)-1], empties), make([]byte, empties)...)}, 8)...)
 
 		// A node remembers only so many shares of each signer, and these push out the rest.
 		var filler [][]byte

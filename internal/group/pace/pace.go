@@ -1,0 +1,144 @@
+// Package pace decides when a download is too slow to wait for alone, so that another peer should
+// be asked as well. Asking too soon fills a thin link with copies of one reply. Asking too late lets
+// a Byzantine peer hold up a node by sending a little now and then.
+//
+// A download is judged by its chunks, which all have one size, and against what the other peers have
+// lately achieved. A link that is slow for everybody therefore makes nobody look slow.
+package pace
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// chunksPerTimeout is how many chunks are expected in each timeout, unless the peers have lately been slower.
+	chunksPerTimeout = 8
+	// leniency is how many times slower than the typical peer a download may be.
+	leniency = 3
+	// longest is how many timeouts a download has to itself, however well it is going. Its bytes
+	// cannot be checked until the end, and may be padding.
+	longest = 30
+	// maxLatency is the longest wait for a first chunk that is taken to be the network's doing.
+	maxLatency = time.Second
+	// memory is how long a peer's last download is held for or against it.
+	memory = time.Minute
+)
+
+// A Meter remembers how fast each peer has been. Its zero value is ready, and it is safe for concurrent use.
+type Meter struct {
+	mu        sync.Mutex
+	latency   map[int]sample // To the first chunk.
+	perChunk  map[int]sample
+	overtaken map[int]time.Time
+}
+
+type sample struct {
+	took time.Duration
+	at   time.Time
+}
+
+// A Download is one reply on its way.
+type Download struct {
+	Peer int
+
+	meter              *Meter
+	began, first, last time.Time
+	chunks             int
+}
+
+// Begin notes that a peer has just been asked.
+func (m *Meter) Begin(peer int) *Download {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.latency == nil {
+		m.latency = map[int]sample{}
+		m.perChunk = map[int]sample{}
+		m.overtaken = map[int]time.Time{}
+	}
+	now := time.Now()
+	return &Download{Peer: peer, meter: m, began: now, last: now}
+}
+
+// Progress notes that a chunk has arrived.
+func (d *Download) Progress() {
+	d.meter.mu.Lock()
+	defer d.meter.mu.Unlock()
+	d.last = time.Now()
+	if d.chunks == 0 {
+		d.first = d.last
+	}
+	d.chunks++
+}
+
+// Silence returns how long it is since the last chunk, or else since the request.
+func (d *Download) Silence() time.Duration {
+	d.meter.mu.Lock()
+	defer d.meter.mu.Unlock()
+	return time.Since(d.last)
+}
+
+// AllSlow reports whether another peer should be asked for what these downloads are fetching. The
+// timeout is how long a nearby peer may be silent. Each further download doubles the time that all
+// of them are given to finish, since they may be slow only because they share a link.
+func (m *Meter) AllSlow(timeout time.Duration, downloads ...*Download) bool {
+	if len(downloads) == 0 {
+		return true
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	perChunk := max(timeout/chunksPerTimeout, leniency*typical(m.perChunk))
+	timeout += 2 * min(typical(m.latency), maxLatency)
+	for _, d := range downloads {
+		earned := min(timeout+time.Duration(d.chunks)*perChunk, longest*timeout) << (len(downloads) - 1)
+		silence := timeout
+		if d.chunks > 0 {
+			silence += perChunk
+		}
+		if time.Since(d.last) < silence && time.Since(d.began) < earned {
+			return false
+		}
+	}
+	return true
+}
+
+// typical is the median over the peers, so that a minority cannot choose it.
+func typical(samples map[int]sample) time.Duration {
+	recent := make([]time.Duration, 0, 16)
+	for _, s := range samples {
+		if time.Since(s.at) < memory {
+			recent = append(recent, s.took)
+		}
+	}
+	if len(recent) == 0 {
+		return 0
+	}
+	slices.Sort(recent)
+	return recent[(len(recent)-1)/2]
+}
+
+// Won notes that the reply was checked and found good, while these rivals for the same thing were still open.
+func (d *Download) Won(rivals ...*Download) {
+	m := d.meter
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if d.chunks > 0 {
+		m.latency[d.Peer] = sample{took: d.first.Sub(d.began), at: d.last}
+	}
+	if d.chunks > 2 { // Fewer say nothing of the rate, since the last may be short.
+		m.perChunk[d.Peer] = sample{took: d.last.Sub(d.first) / time.Duration(d.chunks-1), at: d.last}
+	}
+	for _, rival := range rivals {
+		if rival.began.Before(d.began) {
+			m.overtaken[rival.Peer] = time.Now()
+		}
+	}
+}
+
+// Overtaken reports whether the peer has lately lost to one that was asked after it. It should then be asked last.
+func (m *Meter) Overtaken(peer int) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return time.Since(m.overtaken[peer]) < memory
+}
