@@ -33,6 +33,9 @@ const MaxHandovers = 1024
 // EpochHeader names, in each response, the latest epoch that the node knows, unless that is 0.
 const EpochHeader = "Korvane-Epoch"
 
+// ReservationsPerPage is the most reservations in one answer of ListReservations.
+const ReservationsPerPage = 1024
+
 // Error returns the error with which a node turns down a whole call.
 func Error(reason protocol.Reason) error {
 	code, ok := map[protocol.Reason]connect.Code{

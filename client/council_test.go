@@ -142,6 +142,27 @@ func TestReservation(t *testing.T) {
 	})
 }
 
+func TestAListOfReservationsIsConfirmed(t *testing.T) {
+	t.Parallel()
+	against(t, council, map[string]vice{
+		"hides one":    lying(func(m *pb.ListReservationsResponse) { m.Reservations = nil }),
+		"wrong amount": lying(func(m *pb.ListReservationsResponse) { m.Reservations[0].Amount++ }),
+		"wrong end":    lying(func(m *pb.ListReservationsResponse) { m.More = !m.More }),
+	}, func(t *testing.T, w *world) {
+		var ids []string
+		for r, err := range w.alice.Reservations(w.ctx, "") {
+			w.must(err)
+			if r.State != Held || r.Request.Amount != 7 {
+				t.Fatalf("%+v", r)
+			}
+			ids = append(ids, r.Request.ID)
+		}
+		if !slices.Equal(ids, []string{"m", "mm"}) {
+			t.Fatal(ids)
+		}
+	})
+}
+
 func TestEvidenceIsJudgedHere(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)

@@ -310,6 +310,12 @@ func (f *fake) GetReservation(ctx context.Context, r *pb.GetReservationRequest) 
 	})
 }
 
+// ListReservations has two pages, of one reservation each.
+func (f *fake) ListReservations(ctx context.Context, r *pb.ListReservationsRequest) (*pb.ListReservationsResponse, error) {
+	next := &pb.OpenReservation{Member: "alice", Id: r.AfterId + "m", Beneficiary: "bob", Asset: bond, Amount: 7}
+	return respond(ctx, f, r.Pass, &pb.ListReservationsResponse{Reservations: []*pb.OpenReservation{next}, More: r.AfterId == ""})
+}
+
 // PlaceOrders applies everything at version 28.
 func (f *fake) PlaceOrders(ctx context.Context, r *pb.PlaceOrdersRequest) (*pb.PlaceOrdersResponse, error) {
 	response, postings := &pb.PlaceOrdersResponse{}, 0

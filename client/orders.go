@@ -97,7 +97,7 @@ func (h *Handle) write(ctx context.Context, g protocol.Group, pace *pace, parts 
 func resultBallot(g protocol.Group, m *pb.Result) ballot[Result] {
 	switch reason := reasonOf(m.Refusal); {
 	case passing(reason):
-		return ballot[Result]{}
+		return ballot[Result]{putOff: reason}
 	case reason != protocol.OK:
 		// A refusal changes nothing, so replicas need not agree on when they gave it.
 		return ballot[Result]{value: Result{Answered: true, Reason: reason}, need: believed(g), dated: reason.Dated()}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"iter"
 	"slices"
 
 	"korvane.example/korvane/api"
@@ -83,4 +84,88 @@ func (h *Handle) Reservation(ctx context.Context, member, id string) (Reservatio
 	}
 	got, err := p.run(ctx)
 	return got[0], err
+}
+
+// An OpenReservation is one that a ledger has locked, and has not yet reported as drawn or released.
+type OpenReservation struct {
+	// Request has the terms of the request that made it, without the signature.
+	Request protocol.Request
+	State   State // Held or Ending
+	// Since is the cycle that was open when it was locked.
+	Since uint64
+}
+
+type reservationPage struct {
+	reservations []OpenReservation
+	more         bool
+}
+
+// Reservations lists the open reservations that the member has made or that are in its favour.
+// Unless holder is empty, it lists only those that the holder made. Three authorities agree on each
+// page. Pages are read at different moments: a reservation that is open throughout is listed exactly
+// once, and one that is made or ended meanwhile may be missing.
+func (h *Handle) Reservations(ctx context.Context, holder string) iter.Seq2[OpenReservation, error] {
+	return func(yield func(OpenReservation, error) bool) {
+		if !carriable(holder) {
+			yield(OpenReservation{}, &RefusedError{Reason: protocol.UnknownMember})
+			return
+		}
+		var last protocol.Request
+		for more := true; more; {
+			page, err := h.reservationsAfter(ctx, holder, last)
+			if err != nil {
+				yield(OpenReservation{}, err)
+				return
+			}
+			for _, r := range page.reservations {
+				if !yield(r, nil) {
+					return
+				}
+				last = r.Request
+			}
+			more = page.more
+		}
+	}
+}
+
+func (h *Handle) reservationsAfter(ctx context.Context, holder string, last protocol.Request) (reservationPage, error) {
+	p := poll[reservationPage]{
+		client: h.client, group: protocol.Council, pace: &h.client.pagePace, rows: 1, need: believed(protocol.Council),
+		same: func(a, b reservationPage) bool {
+			return a.more == b.more && slices.Equal(a.reservations, b.reservations)
+		},
+		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[reservationPage], error) {
+			pass, err := h.pass(n)
+			if err != nil {
+				return nil, err
+			}
+			m, err := n.clearing.ListReservations(ctx, &pb.ListReservationsRequest{Pass: pass, Holder: holder, AfterMember: last.Member, AfterId: last.ID})
+			if err != nil {
+				return nil, err
+			}
+			if len(m.Reservations) > api.ReservationsPerPage {
+				return nil, lie("the page of reservations is too long")
+			}
+			page := reservationPage{more: m.More}
+			for _, r := range m.Reservations {
+				page.reservations = append(page.reservations, openReservation(r))
+			}
+			return []ballot[reservationPage]{{value: page, need: believed(protocol.Council)}}, nil
+		},
+	}
+	got, err := p.run(ctx)
+	return got[0], err
+}
+
+func openReservation(m *pb.OpenReservation) OpenReservation {
+	r := OpenReservation{State: Held, Since: m.GetSinceCycle(), Request: protocol.Request{
+		Action: protocol.Margin, ID: m.GetId(), Member: m.GetMember(), Beneficiary: m.GetBeneficiary(), Asset: m.GetAsset(), Amount: m.GetAmount(),
+	}}
+	if m.GetGuarantee() {
+		r.Request.Action = protocol.Guarantee
+	}
+	if m.GetEnding() {
+		r.State = Ending
+	}
+	return r
 }

@@ -71,6 +71,8 @@ func readChange(r *wire.Reader) Change {
 		return SetObligationLimit{Obligations: int64(r.Uint32())}
 	case tagRepairSchedule:
 		return RepairSchedule{Cycle: r.Uint(), CutoffMS: int64(r.UpTo(maxTime))}
+	case tagReleaseReservations:
+		return ReleaseReservations{Member: r.Text(), Beneficiary: r.Text(), ID: r.Text()}
 	case tagHalt:
 		return Halt{}
 	case tagResume:

@@ -36,6 +36,7 @@ var everyChange = []Change{
 	ReplaceOperator{6, publicKey("authority/6 operator 2")},
 	ReplaceNode{Node: 3, Info: NodeInfo{publicKey("new attest"), publicKey("new vote"), publicKey("new link"), "127.0.0.1:7100", "127.0.0.1:8100"}},
 	SetObligationLimit{Obligations: 5000},
+	ReleaseReservations{Member: "alice", Beneficiary: "bob", ID: "margin-7"},
 }
 
 // amendmentVectors makes each change in turn, one to a cycle.

@@ -30,11 +30,14 @@ const (
 	ObligationLimit Reason = "OBLIGATION_LIMIT"
 	RetryLimit      Reason = "RETRY_LIMIT"
 
-	Shortfall          Reason = "SHORTFALL"
-	SupplyLimit        Reason = "SUPPLY_LIMIT"
-	IDReused           Reason = "ID_REUSED"
-	UnknownReservation Reason = "UNKNOWN_RESERVATION"
-	NotHeld            Reason = "NOT_HELD"
+	Shortfall           Reason = "SHORTFALL"
+	SupplyLimit         Reason = "SUPPLY_LIMIT"
+	IDReused            Reason = "ID_REUSED"
+	UnknownReservation  Reason = "UNKNOWN_RESERVATION"
+	NotHeld             Reason = "NOT_HELD"
+	TooManyReservations Reason = "TOO_MANY_RESERVATIONS"
+	TooManyAccounts     Reason = "TOO_MANY_ACCOUNTS"
+	QuotaSpent          Reason = "QUOTA_SPENT" // no answer: it says why an order or a request has none yet
 
 	MemberSuspended  Reason = "MEMBER_SUSPENDED"
 	SecurityDelisted Reason = "SECURITY_DELISTED"
@@ -75,11 +78,14 @@ var advice = map[Reason]string{
 	ObligationLimit: "This is not a refusal: a party has reached its limit of new obligations for this cycle; send it again after the cut-off.",
 	RetryLimit:      "This is not a refusal: you have sent this node too many rows that saved nothing new; ask for their status instead, or send them again more slowly.",
 
-	Shortfall:          "Too little is available; fund the account, or wait until locks are released, and use a new id.",
-	SupplyLimit:        "The asset's supply would pass 9223372036854775807; mint less.",
-	IDReused:           "This id was already used for something else; use a new id.",
-	UnknownReservation: "No reservation has this id and these terms; check them with the member who made it.",
-	NotHeld:            "The reservation is not held: it was refused, is not yet locked, or was already drawn or released.",
+	Shortfall:           "Too little is available; fund the account, or wait until locks are released, and use a new id.",
+	SupplyLimit:         "The asset's supply would pass 9223372036854775807; mint less.",
+	IDReused:            "This id was already used for something else; use a new id.",
+	UnknownReservation:  "No reservation has this id and these terms; check them with the member who made it.",
+	TooManyReservations: "You have 4,096 reservations open, which is the limit; have some drawn or released, and use a new id.",
+	TooManyAccounts:     "The ledger has too many accounts to open more; pay accounts that already hold the asset, and use a new id.",
+	QuotaSpent:          "This is not a refusal: the signer has used its quota of transfers or requests for this cycle; send it again after the cut-off.",
+	NotHeld:             "The reservation is not held: it was refused, is not yet locked, or was already drawn or released.",
 
 	MemberSuspended:  "A party has been suspended by the authorities; nothing new can be done with it until it is reinstated.",
 	SecurityDelisted: "The security has been delisted by the authorities; settle the trade elsewhere.",

@@ -60,6 +60,15 @@ var changeForms = []changeForm{
 		count, err := strconv.ParseInt(args[0], 10, 64)
 		return protocol.SetObligationLimit{Obligations: count}, err
 	}},
+	{"release-all MEMBER", "give a member back all that it has reserved for others", func(args []string) (protocol.Change, error) {
+		return protocol.ReleaseReservations{Member: args[0]}, nil
+	}},
+	{"release-for MEMBER BENEFICIARY", "give it back all that it has reserved for one beneficiary", func(args []string) (protocol.Change, error) {
+		return protocol.ReleaseReservations{Member: args[0], Beneficiary: args[1]}, requireWord(args[1])
+	}},
+	{"release-one MEMBER ID", "give it back one reservation", func(args []string) (protocol.Change, error) {
+		return protocol.ReleaseReservations{Member: args[0], ID: args[1]}, requireWord(args[1])
+	}},
 	{"halt", "stop settling; intake goes on", func([]string) (protocol.Change, error) { return protocol.Halt{}, nil }},
 	{"resume", "settle again, the waiting cycles first", func([]string) (protocol.Change, error) { return protocol.Resume{}, nil }},
 	{"replace-operator AUTHORITY KEY", "give an authority's vote to another key", func(args []string) (protocol.Change, error) {
@@ -78,6 +87,14 @@ var changeForms = []changeForm{
 		}
 		return change, err
 	}},
+}
+
+// requireWord refuses an empty argument, which would widen a release to all of a member's reservations.
+func requireWord(arg string) error {
+	if arg == "" {
+		return errors.New("the last argument is empty")
+	}
+	return nil
 }
 
 func changesHelp() string {

@@ -46,7 +46,7 @@ Every command has --json, and --help with an example.`,
 	addGroup(root, "See what happened, as a member:", obligationCommand(), outcomesCommand(), positionsCommand(),
 		statementCommand(), cycleCommand(), proveCommand(), verifyCommand())
 	addGroup(root, "Move and pledge holdings:", mintCommand(), burnCommand(), transferCommand(),
-		reserveCommand(), drawCommand(), releaseCommand(), reservationCommand())
+		reserveCommand(), drawCommand(), releaseCommand(), reservationCommand(), reservationsCommand())
 	addGroup(root, "Set up a real network:", keygenCommand(), genesisCommand(), joinCommand(), nodeCommand())
 	addGroup(root, "Watch and audit it:", statusCommand(), consoleCommand(), evidenceCommand(), exportCommand(), auditCommand())
 	addGroup(root, "Change it:", append(governanceCommands(), consentCommand(), mayDestroyCommand())...)

@@ -22,8 +22,9 @@ func reserveCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "reserve",
 		Short: "Lock cash or bonds as margin or guarantee in favour of another member",
-		Long: `Reserve locks an amount until its beneficiary draws or releases it. Nothing else
-unlocks it, not even you. The beneficiary will need its id.`,
+		Long: `Reserve locks an amount until its beneficiary draws or releases it. You cannot
+unlock it yourself; five authorities' operators can, by a motion. You may have
+4,096 reservations open.`,
 		Example: "  korvane reserve --member M0001 --beneficiary M0002 --asset CASH --amount 50000 --id margin-7",
 		Args:    cobra.NoArgs,
 	}
@@ -117,10 +118,7 @@ certificate is verified here, and --json prints it.`,
 		if err != nil {
 			return err
 		}
-		q, kind, digest := r.Request, "margin", c.network.RequestDigest(&r.Request)
-		if q.Action == protocol.Guarantee {
-			kind = "guarantee"
-		}
+		q, kind, digest := r.Request, reservationKind(r.Request), c.network.RequestDigest(&r.Request)
 		return c.print(struct {
 			ID          string          `json:"id"`
 			Kind        string          `json:"kind"`
@@ -141,6 +139,55 @@ certificate is verified here, and --json prints it.`,
 				fmt.Fprintln(w, r.Verdict, certifiedBy(r.Certificate))
 			}
 		})
+	})
+}
+
+func reservationKind(q protocol.Request) string {
+	if q.Action == protocol.Guarantee {
+		return "guarantee"
+	}
+	return "margin"
+}
+
+func reservationsCommand() *cobra.Command {
+	var c caller
+	var holder string
+	cmd := &cobra.Command{
+		Use:   "reservations",
+		Short: "List the open reservations that you made, or that are in your favour",
+		Long: `Reservations prints one line for each that a ledger holds. Three authorities agree
+on every page. One that is made or ended while the list is read may be missing.`,
+		Example: "  korvane reservations --member M0002 --holder M0001",
+		Args:    cobra.NoArgs,
+	}
+	cmd.Flags().StringVar(&holder, "holder", "", "list only those that this member made")
+	return c.bind(cmd, func(ctx context.Context, _ []string) error {
+		ctx, cancel := c.limit(ctx)
+		defer cancel()
+		for r, err := range c.Reservations(ctx, holder) {
+			if err != nil {
+				return err
+			}
+			q, kind := r.Request, reservationKind(r.Request)
+			err := c.print(struct {
+				ID          string       `json:"id"`
+				Kind        string       `json:"kind"`
+				State       client.State `json:"state"`
+				Holder      string       `json:"holder"`
+				Beneficiary string       `json:"beneficiary"`
+				Asset       string       `json:"asset"`
+				Amount      uint64       `json:"amount"`
+				SinceCycle  uint64       `json:"since_cycle"`
+			}{
+				ID: q.ID, Kind: kind, State: r.State, Holder: q.Member, Beneficiary: q.Beneficiary, Asset: q.Asset, Amount: q.Amount, SinceCycle: r.Since,
+			}, func(w io.Writer) {
+				fmt.Fprintf(w, "%s %q, %d of %s from %s in favour of %s, since cycle %d: %s\n", kind, q.ID, q.Amount, q.Asset, q.Member, q.Beneficiary, r.Since, r.State)
+			})
+			if err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
 

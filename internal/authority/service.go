@@ -393,6 +393,9 @@ func (s *service) Reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.
 	}
 	results, err := serve.Decide(ctx, s.node, s.council, request.Pass, requests, check, func(c *council.Council, q *protocol.Request) (*pb.Result, bool) {
 		reason, ordered, final := c.Answer(q)
+		if !ordered && c.Postponed(q) {
+			return &pb.Result{Refusal: api.Refusal(protocol.QuotaSpent, "")}, true
+		}
 		if !final {
 			return nil, ordered
 		}

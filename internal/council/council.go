@@ -69,7 +69,9 @@ type state struct {
 
 	open     map[requestKey]*openRequest
 	awaiting map[protocol.Hash]*openRequest // the same, by the digest that the ledger will name
+	locking  map[string]int                 // how many of them would make a reservation, by member
 	held     holdings
+	usage    machine.Usage // of each member's quota of requests
 }
 
 // A stream is the numbered exchange with one ledger.
@@ -104,7 +106,7 @@ func New(net *protocol.Network, records machine.Records) *Council {
 func newState(ch *charter.Charter) state {
 	return state{
 		charter: ch, net: ch.Network(), rules: ch.Network().Original(), closed: ch.Closed(),
-		open: map[requestKey]*openRequest{}, awaiting: map[protocol.Hash]*openRequest{},
+		open: map[requestKey]*openRequest{}, awaiting: map[protocol.Hash]*openRequest{}, locking: map[string]int{},
 	}
 }
 

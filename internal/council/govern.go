@@ -17,6 +17,9 @@ import (
 // govern hands a ballot, a cut or a renewal to the charter.
 func (c *Council) govern(height uint64, e machine.Entry) {
 	amendments := c.charter.Apply(height, e)
+	if c.charter.Closed() > c.closed {
+		c.usage = nil
+	}
 	c.net, c.closed = c.charter.Network(), c.charter.Closed()
 	for _, a := range amendments {
 		c.enact(a)
@@ -38,6 +41,8 @@ func (c *Council) enact(a protocol.Amendment) {
 		case protocol.SetCycle, protocol.RepairSchedule:
 			// An eve of the old schedule may name a cycle that is now far off, and would keep out every eve until then.
 			c.surveyed = min(c.surveyed, c.closed)
+		case protocol.ReleaseReservations:
+			c.release(change)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package council
 
 import (
-	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -53,79 +52,6 @@ func (c *Council) Locks(ledger protocol.Group) ([]protocol.Leg, protocol.Outcome
 		return nil, 0
 	}
 	return legsOf(ledger, c.settling.fit.Legs), c.settling.replies[ledger].outcome
-}
-
-// A Holding is a reservation that a ledger has locked, and not yet drawn or released.
-type Holding struct {
-	ID          string
-	Account     protocol.Account
-	Beneficiary protocol.Member
-	Amount      uint64
-	// Since is the cycle that was open when it was locked.
-	Since uint64
-}
-
-// holdings are the reservations that stand, by digest. Nothing is decided by them: they are for operators to see.
-type holdings struct {
-	all  map[protocol.Hash]*Holding
-	cash uint64 // their sum, which only a lying ledger can make wrap around
-}
-
-func (hs *holdings) add(digest protocol.Hash, h *Holding) {
-	if hs.all == nil {
-		hs.all = map[protocol.Hash]*Holding{}
-	}
-	if hs.all[digest] = h; h.Account.Asset() == protocol.Cash {
-		hs.cash += h.Amount
-	}
-}
-
-func (hs *holdings) remove(digest protocol.Hash) {
-	if h := hs.all[digest]; h != nil && h.Account.Asset() == protocol.Cash {
-		hs.cash -= h.Amount
-	}
-	delete(hs.all, digest)
-}
-
-func (hs *holdings) append(b []byte) []byte {
-	digests := slices.SortedFunc(maps.Keys(hs.all), func(a, b protocol.Hash) int { return bytes.Compare(a[:], b[:]) })
-	return wire.AppendList(b, digests, func(digest protocol.Hash, b []byte) []byte {
-		h := hs.all[digest]
-		b = wire.AppendUint(wire.AppendBytes(append(b, digest[:]...), h.ID), h.Account)
-		return wire.AppendUint(wire.AppendUint(wire.AppendUint(b, h.Beneficiary), h.Amount), h.Since)
-	})
-}
-
-func readHoldings(r *wire.Reader) (hs holdings) {
-	var last protocol.Hash
-	for range r.Count(37) {
-		digest := r.Hash()
-		r.Require(bytes.Compare(last[:], digest[:]) < 0)
-		hs.add(digest, &Holding{r.Text(), protocol.Account(r.Uint()), protocol.Member(r.Uint32()), r.Uint(), r.Uint()})
-		last = digest
-	}
-	return hs
-}
-
-func (c *Council) hold(o *openRequest) {
-	q := &o.request
-	member, _ := c.net.Member(q.Member)
-	beneficiary, _ := c.net.Member(q.Beneficiary)
-	asset, _ := c.net.Asset(q.Asset)
-	c.held.add(o.digest, &Holding{q.ID, protocol.AccountOf(member, asset), beneficiary, q.Amount, c.closed + 1})
-}
-
-// Holdings returns up to so many of the reservations that are held, in no order, and all the
-// cash that is reserved. The caller must not modify them.
-func (c *Council) Holdings(limit int) (some []*Holding, cash uint64) {
-	some = make([]*Holding, 0, min(limit, len(c.held.all)))
-	for _, h := range c.held.all {
-		if len(some) == limit {
-			break
-		}
-		some = append(some, h)
-	}
-	return some, c.held.cash
 }
 
 // A ShortAccount is an account for want of which a cycle left obligations out.

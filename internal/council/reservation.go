@@ -8,7 +8,8 @@ import (
 
 // A reservation is a small proposal in a ledger's stream, with no deadline. Its
 // digest is that of the member's request. A commit certificate draws it, and an
-// abort certificate releases it.
+// abort certificate releases it. Only its beneficiary can ask for either, but a
+// motion of five operators can also have it released.
 
 type requestKey struct{ signer, id string }
 
@@ -22,6 +23,8 @@ func (k requestKey) record(kind byte) []byte {
 type openRequest struct {
 	request protocol.Request
 	digest  protocol.Hash // of the reservation
+	// released says that a motion has released the reservation, which gets its certificate as soon as it is locked.
+	released bool
 }
 
 // An answered request keeps its answer, even a refusal: a copy that arrives
@@ -54,39 +57,94 @@ func (c *Council) requestRows() machine.Rows[protocol.Request] {
 			_, _, used := c.lookup(keyOf(q))
 			return used
 		},
+		Postponed: c.Postponed,
 		// A cut earlier in the block may have changed the edition.
 		Check: func(requests []protocol.Request) []protocol.Reason { return c.net.CheckRequests(requests) },
 		Take:  c.request,
 	}
 }
 
-// request takes a new request that is good in itself.
+// Postponed reports whether a new request must wait for the next cut, because its signer has spent its
+// quota. Every answer is recorded for good, even a refusal, and the quota bounds how fast those records grow.
+func (c *Council) Postponed(q *protocol.Request) bool {
+	signer, isMember := c.net.Member(q.Signer())
+	return isMember && c.usage[signer] >= protocol.RequestQuota && (q.Action.Reserves() || c.refusal(q) != protocol.OK)
+}
+
+// request takes a new request that is good in itself. Of a draw and a release, whichever is first in the log stands.
 func (c *Council) request(q *protocol.Request) {
+	reason := c.refusal(q)
+	if q.Action.Reserves() || reason != protocol.OK {
+		signer, _ := c.net.Member(q.Signer())
+		c.usage.Add(signer, 1)
+	}
 	switch {
-	case c.barsRequest(q) != protocol.OK:
-		c.answer(q, c.barsRequest(q))
+	case reason != protocol.OK:
+		c.answer(q, reason)
 	case q.Action.Reserves():
-		c.pass(q, c.net.RequestDigest(q), protocol.Reserve{Request: *q})
+		s := &c.streams[c.ledgerOf(q)]
+		s.forReservations = append(s.forReservations, protocol.Reserve{Request: *q}.Append(nil))
+		c.await(&openRequest{request: *q, digest: c.net.RequestDigest(q)})
 	default:
-		c.end(q)
+		made, verdict := c.Reservation(q.Member, q.Reservation).Request, protocol.Abort
+		if q.Action == protocol.Draw {
+			verdict = protocol.Commit
+		}
+		digest := c.net.RequestDigest(&made)
+		c.certify(digest, verdict)
+		c.await(&openRequest{request: *q, digest: digest})
 	}
 }
 
-// end certifies a draw or a release. Whichever is first in the log stands.
-func (c *Council) end(q *protocol.Request) {
+// refusal says why the council would refuse a new request without asking a ledger.
+func (c *Council) refusal(q *protocol.Request) protocol.Reason {
+	if reason := c.barsRequest(q); reason != protocol.OK {
+		return reason
+	}
+	if q.Action.Reserves() {
+		member, _ := c.net.Member(q.Member)
+		if c.locking[q.Member]+len(c.held.byParty[member][member]) >= protocol.MaxReservations {
+			return protocol.TooManyReservations
+		}
+		return protocol.OK
+	}
 	r := c.Reservation(q.Member, q.Reservation)
 	switch made := &r.Request; {
 	case r.Stage == Unknown || made.Beneficiary != q.Beneficiary || made.Asset != q.Asset || made.Amount != q.Amount:
-		c.answer(q, protocol.UnknownReservation)
+		return protocol.UnknownReservation
 	case r.Stage != Held:
-		c.answer(q, protocol.NotHeld)
-	default:
-		certificate := protocol.Certificate{Digest: c.net.RequestDigest(made), Verdict: protocol.Abort}
-		if q.Action == protocol.Draw {
-			certificate.Verdict = protocol.Commit
+		return protocol.NotHeld
+	}
+	return protocol.OK
+}
+
+// certify issues the one certificate of a reservation that is held.
+func (c *Council) certify(digest protocol.Hash, verdict protocol.Verdict) {
+	h := *c.held.all[digest]
+	if h.Ending {
+		panic("a reservation is about to get a second certificate")
+	}
+	h.Ending = true
+	c.held.all[digest] = &h
+	ledger := h.Account.Asset().Ledger()
+	s := &c.streams[ledger]
+	s.forReservations = append(s.forReservations, protocol.Certificate{Digest: digest, Verdict: verdict}.Append(nil))
+	key := requestKey{signer: c.net.MemberName(h.Account.Member()), id: h.ID}
+	c.records.Put(key.record(keyEnding), instructionSlot(ledger, s.next()).Append([]byte{byte(verdict)}))
+}
+
+// release carries out a motion. A reservation that already has its certificate keeps it.
+func (c *Council) release(change protocol.ReleaseReservations) {
+	member, _ := c.net.Member(change.Member)
+	for _, digest := range c.held.between(member, member) {
+		if h := c.held.all[digest]; !h.Ending && change.Covers(change.Member, c.net.MemberName(h.Beneficiary), h.ID) {
+			c.certify(digest, protocol.Abort)
 		}
-		slot := c.pass(q, certificate.Digest, certificate)
-		c.records.Put(keyOf(made).record(keyEnding), slot.Append([]byte{byte(certificate.Verdict)}))
+	}
+	for _, o := range c.open {
+		if q := &o.request; q.Action.Reserves() && change.Covers(q.Member, q.Beneficiary, q.ID) {
+			o.released = true
+		}
 	}
 }
 
@@ -95,31 +153,35 @@ func (c *Council) ledgerOf(q *protocol.Request) protocol.Group {
 	return asset.Ledger()
 }
 
-// pass puts a step in the next instruction, and leaves the request open.
-func (c *Council) pass(q *protocol.Request, digest protocol.Hash, step protocol.Step) protocol.Slot {
-	ledger := c.ledgerOf(q)
-	s := &c.streams[ledger]
-	s.forReservations = append(s.forReservations, step.Append(nil))
-	c.await(&openRequest{*q, digest})
-	return instructionSlot(ledger, s.next())
+// await leaves a request open until a ledger's receipt answers it.
+func (s *state) await(o *openRequest) {
+	s.open[keyOf(&o.request)] = o
+	s.awaiting[o.digest] = o
+	if o.request.Action.Reserves() {
+		s.locking[o.request.Member]++
+	}
 }
 
-func (s *state) await(o *openRequest) { s.open[keyOf(&o.request)], s.awaiting[o.digest] = o, o }
-
-// closeRequest answers the open request, if any, that a result speaks of.
+// closeRequest takes a ledger's result for a reservation, and answers the open request, if any, that it speaks of.
 func (c *Council) closeRequest(ledger protocol.Group, result protocol.Result) {
+	if h := c.held.all[result.Digest]; h != nil && h.Ending && h.Account.Asset().Ledger() == ledger {
+		c.held.remove(result.Digest)
+	}
 	o := c.awaiting[result.Digest]
 	if o == nil || c.ledgerOf(&o.request) != ledger {
 		return
 	}
 	reason := protocol.OK
-	switch {
-	case !o.request.Action.Reserves():
-		c.held.remove(o.digest)
-	case result.Outcome == protocol.Locked:
-		c.hold(o)
-	default:
-		reason = protocol.Shortfall
+	if o.request.Action.Reserves() {
+		c.locking[o.request.Member]--
+		if result.Outcome == protocol.Locked {
+			c.hold(o)
+		} else {
+			reason = protocol.Shortfall
+		}
+	}
+	if o.released && reason == protocol.OK {
+		c.certify(o.digest, protocol.Abort)
 	}
 	c.answer(&o.request, reason)
 	delete(c.awaiting, o.digest)
@@ -180,7 +242,7 @@ func (c *Council) Reservation(member, id string) Reservation {
 	switch r.Request = a.request; {
 	case !ended:
 		r.Stage = Held
-	case c.awaiting[c.net.RequestDigest(&a.request)] != nil:
+	case c.held.all[c.net.RequestDigest(&a.request)] != nil:
 		r.Stage = Ending
 	case r.Verdict == protocol.Commit:
 		r.Stage = Drawn

@@ -7,6 +7,7 @@ import (
 
 	"korvane.example/korvane/internal/charter"
 	"korvane.example/korvane/internal/intake"
+	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/internal/netting"
 	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol"
@@ -34,8 +35,10 @@ func (c *Council) Snapshot() []byte {
 	}
 	b = c.roster.append(b)
 	open := slices.SortedFunc(maps.Values(c.open), func(a, b *openRequest) int { return bytes.Compare(a.digest[:], b.digest[:]) })
-	b = wire.AppendList(b, open, func(o *openRequest, b []byte) []byte { return append(o.request.Append(b), o.digest[:]...) })
-	b = c.held.append(b)
+	b = wire.AppendList(b, open, func(o *openRequest, b []byte) []byte {
+		return wire.AppendBool(append(o.request.Append(b), o.digest[:]...), o.released)
+	})
+	b = c.usage.Append(c.held.append(b))
 	if b = wire.AppendBool(b, c.settling != nil); c.settling != nil {
 		b = c.settling.append(b)
 	}
@@ -62,12 +65,13 @@ func (c *Council) Restore(snapshot []byte) error {
 	s.roster = readSuccession(r)
 	var last protocol.Hash
 	for range r.Count(100) {
-		o := &openRequest{protocol.ReadRequest(r), r.Hash()}
+		o := &openRequest{request: protocol.ReadRequest(r), digest: r.Hash(), released: r.Bool()}
 		r.Require(bytes.Compare(last[:], o.digest[:]) < 0 && s.open[keyOf(&o.request)] == nil)
 		s.await(o)
 		last = o.digest
 	}
 	s.held = readHoldings(r)
+	s.usage = machine.ReadUsage(r)
 	if r.Bool() {
 		s.settling = readSettlement(r)
 		r.Require(s.settling.edition <= s.net.Edition)

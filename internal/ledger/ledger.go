@@ -28,14 +28,16 @@ const (
 
 // A Ledger holds the accounts of cash, or of all securities.
 type Ledger struct {
-	net     *protocol.Network
-	group   protocol.Group
-	records machine.Records
+	net         *protocol.Network
+	group       protocol.Group
+	records     machine.Records
+	maxAccounts int
 
 	books
 	taken        uint64        // the number of the last instruction
 	previous     protocol.Hash // the digest of the last commit
 	surveyed     bool          // whether the eve of a cycle has come since then
+	usage        machine.Usage // of each member's quota of transfers
 	pending      *pending
 	reservations map[protocol.Hash]reservation
 	journal      journal
@@ -60,7 +62,7 @@ type reservation struct {
 
 // New returns a ledger as it is at genesis.
 func New(net *protocol.Network, group protocol.Group, records machine.Records) *Ledger {
-	return &Ledger{net: net, group: group, records: records, books: newBooks(net), reservations: map[protocol.Hash]reservation{}}
+	return &Ledger{net: net, group: group, records: records, maxAccounts: protocol.MaxAccounts, books: newBooks(net), reservations: map[protocol.Hash]reservation{}}
 }
 
 // Reads implements machine.Machine. A handover is for the log, which counts the epochs.
@@ -140,6 +142,9 @@ func (l *Ledger) carryOut(steps []protocol.Step) machine.Bulletin {
 			asked.Inquiry = step
 			continue
 		case protocol.Survey:
+			if l.surveyed {
+				l.usage = nil // No commit has renewed the quotas since the last survey.
+			}
 			l.surveyed = true
 			continue
 		}
@@ -282,6 +287,7 @@ func (l *Ledger) settle(p *pending, c protocol.Certificate) {
 		l.commit(p.cycle, p.legs)
 		l.journal.unfiled = p.legs
 		l.previous, l.surveyed = p.digest, false
+		l.usage = nil
 		l.records.Put(cycleKey(keyCommit, p.cycle), wire.AppendUint(nil, l.version))
 	}
 	l.pending = nil

@@ -38,6 +38,7 @@ func (l *Ledger) orderRows() machine.Rows[protocol.Order] {
 			_, used := l.records.Get(orderKey(o))
 			return used
 		},
+		Postponed: l.Postponed,
 		// An instruction earlier in the block may have changed the edition.
 		Check: func(orders []protocol.Order) []protocol.Reason { return l.net.CheckOrders(l.group, orders) },
 		Take:  l.place,
@@ -47,6 +48,7 @@ func (l *Ledger) orderRows() machine.Rows[protocol.Order] {
 // place answers a new order that is good in itself.
 func (l *Ledger) place(o *protocol.Order) {
 	digest := l.net.OrderDigest(o)
+	l.charge(o, protocol.OrderWeight+len(o.Postings))
 	reason := l.execute(o)
 	l.records.Put(orderKey(o), wire.AppendUint(wire.AppendBytes(digest[:], reason), l.version))
 }
@@ -64,6 +66,11 @@ func (l *Ledger) execute(o *protocol.Order) protocol.Reason {
 	if reason := l.obstacle(o.Kind, payer, postings); reason != protocol.OK {
 		return reason
 	}
+	openings := l.openings(o.Kind, postings)
+	if !l.hasRoomFor(o.Kind, openings) {
+		return protocol.TooManyAccounts
+	}
+	l.charge(o, protocol.OpeningWeight*openings)
 	for _, p := range postings {
 		switch asset := p.Account.Asset(); o.Kind {
 		case protocol.Mint:

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol"
 )
@@ -28,7 +29,7 @@ func (l *Ledger) Snapshot() []byte {
 	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(l.net.AppendAmendments(nil), l.version), l.settled), l.taken)
 	b = wire.AppendBool(append(b, l.previous[:]...), l.surveyed)
 	b = protocol.AppendAccounts(protocol.AppendAccounts(b, l.unreported.queue), l.unreported.laterAccounts())
-	b = l.appendTotals(b)
+	b = l.appendTotals(l.usage.Append(b))
 	digests := slices.SortedFunc(maps.Keys(l.reservations), func(a, b protocol.Hash) int { return bytes.Compare(a[:], b[:]) })
 	b = wire.AppendList(b, digests, func(digest protocol.Hash, b []byte) []byte {
 		r := l.reservations[digest]
@@ -71,6 +72,7 @@ func (l *Ledger) Restore(snapshot []byte) error {
 	for _, a := range n.readAccounts(r) {
 		n.unreported.add(a)
 	}
+	n.usage = machine.ReadUsage(r)
 	for m := range protocol.Member(len(n.portfolios)) {
 		n.readTotals(r, m)
 	}
@@ -101,6 +103,7 @@ func (l *Ledger) Restore(snapshot []byte) error {
 	}
 	// Reads may be called at any time, so the fields that never change are left alone.
 	l.net = n.net
+	l.usage = n.usage
 	l.books, l.taken, l.previous, l.surveyed, l.pending, l.reservations = n.books, n.taken, n.previous, n.surveyed, n.pending, n.reservations
 	l.journal.resume(l.settled)
 	return nil

@@ -65,6 +65,9 @@ func (s *service) PlaceOrders(ctx context.Context, request *pb.PlaceOrdersReques
 	}
 	results, err := serve.Decide(ctx, s.node, s.books, request.Pass, orders, check, func(l *ledger.Ledger, o *protocol.Order) (*pb.Result, bool) {
 		answer, ok := l.Answer(o)
+		if !ok && l.Postponed(o) {
+			return &pb.Result{Refusal: api.Refusal(protocol.QuotaSpent, "")}, true
+		}
 		if !ok {
 			return nil, false
 		}

@@ -260,6 +260,8 @@ type Rows[T any] struct {
 	Read func(*wire.Reader) T
 	// Answered reports whether the row's id has been used.
 	Answered func(*T) bool
+	// Postponed reports whether the row must wait, because its signer has spent its quota. It then leaves no trace.
+	Postponed func(*T) bool
 	// Check says what is wrong with each row in itself.
 	Check func([]T) []protocol.Reason
 	// Take carries out a good row whose id has not been used. It must use up the id.
@@ -282,7 +284,7 @@ func (r *Rows[T]) Apply(e Entry) {
 		row, err := wire.Parse(item, r.Read)
 		if err != nil {
 			junk = BadRow
-		} else if !r.Answered(&row) { // Several nodes may submit the same row, and its signature need be checked only once.
+		} else if !r.Answered(&row) && !r.Postponed(&row) { // Several nodes may submit the same row, and its signature need be checked only once.
 			rows = append(rows, row)
 			items = append(items, item)
 		}
@@ -294,7 +296,7 @@ func (r *Rows[T]) Apply(e Entry) {
 		case reason != protocol.OK:
 			r.spoilt = true
 			junk = BadRow
-		case !r.Answered(&rows[i]):
+		case !r.Answered(&rows[i]) && !r.Postponed(&rows[i]):
 			r.Take(&rows[i])
 			taken = append(taken, items[i])
 		}

@@ -233,6 +233,9 @@ func (c *checker) enact(d *docket) bool {
 	}
 	for _, change := range d.Changes {
 		c.note(fmt.Sprintf("enacted %T", change), change)
+		if release, ok := change.(protocol.ReleaseReservations); ok {
+			c.releases = append(c.releases, release)
+		}
 	}
 	if c.laws = append(c.laws, next); next.halted && uint64(len(c.cycles)) > c.committed {
 		c.cycles[c.committed].halts++

@@ -23,6 +23,8 @@ type register struct {
 	committed  uint64
 	// parts has the legs that each ledger was asked to lock, by digest.
 	parts map[protocol.Hash][]protocol.Leg
+	// releases has the releases of reservations that have been enacted.
+	releases []protocol.ReleaseReservations
 }
 
 type saved struct {
@@ -253,8 +255,8 @@ func (c *checker) issued(b machine.Bulletin, laws []law) {
 			}
 			c.checkReserve(step.Request, laws)
 		case protocol.Certificate:
-			if _, ofCycle := c.parts[step.Digest]; !ofCycle && !c.requested(step) {
-				c.fail(lockHolds, "reservation %.4x gets a certificate that its beneficiary did not ask for", step.Digest)
+			if _, ofCycle := c.parts[step.Digest]; !ofCycle && !c.requested(step) && !c.releasedByMotion(step) {
+				c.fail(lockHolds, "reservation %.4x gets a certificate that neither its beneficiary nor a motion asked for", step.Digest)
 			}
 		}
 	}
@@ -307,4 +309,20 @@ func (c *checker) requested(certificate protocol.Certificate) bool {
 			return q.Action == action && q.Reservation == made.ID && q.Member == made.Member && q.Beneficiary == made.Beneficiary
 		})
 	})
+}
+
+// releasedByMotion reports whether an enacted motion calls for this certificate. No motion can call for a draw.
+func (c *checker) releasedByMotion(certificate protocol.Certificate) bool {
+	for _, made := range c.requests {
+		if c.Net.RequestDigest(&made) != certificate.Digest || certificate.Verdict != protocol.Abort {
+			continue
+		}
+		for _, release := range c.releases {
+			if release.Member == made.Member && (release.Beneficiary == "" || release.Beneficiary == made.Beneficiary) {
+				c.note("reservation released by motion", made.ID)
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -32,6 +32,14 @@ func planMotions(w *world) {
 		w.after(early+cycleTime, o.repair)
 		w.after(early+cycleTime+w.between(0, cycleTime), o.repair)
 	}
+	if w.Releasing {
+		for range 4 {
+			w.after(w.between(0, w.healsAt-cycleTime), func() {
+				members := cast.Members[:o.check.law().firms]
+				o.move(pick(w, 4, 5, 7), protocol.ReleaseReservations{Member: pick(w, members...), Beneficiary: pick(w, "", "", pick(w, members...))})
+			})
+		}
+	}
 	w.after(w.healsAt, o.resume)
 }
 

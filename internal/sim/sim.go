@@ -59,6 +59,8 @@ type Simulator struct {
 	Governed bool
 	// Succeeding, in a governed run, has seats change hands as well.
 	Succeeding bool
+	// Releasing, in a governed run, adds motions that release reservations.
+	Releasing bool
 	// PageSize, unless it is zero, is how many changed accounts the council asks for in one receipt.
 	PageSize int
 	// WrongClocks, in a governed run, has clocks cut cycles early, operators repair the schedule, and votes expire.

@@ -56,6 +56,10 @@ func TestSeedsWithWrongClocks(t *testing.T) {
 	runSeeds(t, Simulator{Governed: true, WrongClocks: true}, []string{"enacted protocol.RepairSchedule", "cut by expired votes"})
 }
 
+func TestSeedsWithReleasesByMotion(t *testing.T) {
+	runSeeds(t, Simulator{Governed: true, Releasing: true}, []string{"reservation released by motion"})
+}
+
 func runSeeds(t *testing.T, kind Simulator, expected []string) {
 	if *oneSeed != 0 {
 		kind.Story = os.Stdout

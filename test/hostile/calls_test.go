@@ -64,6 +64,7 @@ func everyCall(ctx context.Context, l *line, g protocol.Group, pass *pb.Pass) ma
 		_, errs["GetStatus"] = l.GetStatus(ctx, &pb.GetStatusRequest{Pass: pass, Identities: []*pb.Identity{{Buyer: ada}}})
 		_, errs["GetCycle"] = l.GetCycle(ctx, &pb.GetCycleRequest{Pass: pass, Cycle: 1})
 		_, errs["Reserve"] = l.Reserve(ctx, &pb.ReserveRequest{Pass: pass})
+		_, errs["ListReservations"] = l.ListReservations(ctx, &pb.ListReservationsRequest{Pass: pass})
 		_, errs["GetReservation"] = l.GetReservation(ctx, &pb.GetReservationRequest{Pass: pass, Member: ada, Id: "held"})
 		return errs
 	}
@@ -233,6 +234,9 @@ func prying(t *testing.T, c *cluster) {
 		if !proto.Equal(got, &pb.GetReservationResponse{State: pb.GetReservationResponse_STATE_UNKNOWN}) {
 			t.Errorf("Mallory is told %v", got)
 		}
+	}
+	if listed := must(council.ListReservations(ctx, &pb.ListReservationsRequest{Pass: pass, Holder: ada})); len(listed.Reservations) > 0 {
+		t.Errorf("Mallory is told %v", listed)
 	}
 	guess := c.signTrade(trade, mallory, mallory)
 	answer := must(council.Submit(ctx, &pb.SubmitRequest{Pass: pass, Obligations: []*pb.Obligation{api.FromObligation(&guess)}})).Answers[0]

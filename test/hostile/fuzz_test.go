@@ -140,6 +140,7 @@ func FuzzEndpoints(f *testing.F) {
 		{rpc.FeedServiceGetLastBatchProcedure, authority, &pb.GetLastBatchRequest{Shard: 1}},
 		{rpc.StatementServiceGetBalancesProcedure, cashier, &pb.GetBalancesRequest{Cycle: 1}},
 		{rpc.StatementServiceGetMovementsProcedure, cashier, &pb.GetMovementsRequest{Cycle: 1, Step: 1, ToCycle: 1}},
+		{rpc.ClearingServiceListReservationsProcedure, authority, &pb.ListReservationsRequest{Holder: ada, AfterMember: ada, AfterId: "a"}},
 	}
 	var lines [protocol.Nodes][]*line
 	for i, d := range dialects[:4] {

@@ -371,7 +371,7 @@ func (x Order_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Order_Kind.Descriptor instead.
 func (Order_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{21, 0}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{24, 0}
 }
 
 // Says who is calling. It is signed for the group that is called.
@@ -1816,6 +1816,235 @@ func (x *GetReservationResponse) GetCertificate() *Proof {
 	return nil
 }
 
+// Reservations are listed in the order in which their makers became members, and then by id.
+type ListReservationsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pass  *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	// Unless it is empty, only the reservations that this member made are listed.
+	Holder string `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	// The member and the id of the last reservation of the page before. Both are empty for the first page.
+	AfterMember   string `protobuf:"bytes,3,opt,name=after_member,json=afterMember,proto3" json:"after_member,omitempty"`
+	AfterId       string `protobuf:"bytes,4,opt,name=after_id,json=afterId,proto3" json:"after_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListReservationsRequest) Reset() {
+	*x = ListReservationsRequest{}
+	mi := &file_korvane_v1_korvane_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListReservationsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListReservationsRequest) ProtoMessage() {}
+
+func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_korvane_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListReservationsRequest.ProtoReflect.Descriptor instead.
+func (*ListReservationsRequest) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ListReservationsRequest) GetPass() *Pass {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
+func (x *ListReservationsRequest) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *ListReservationsRequest) GetAfterMember() string {
+	if x != nil {
+		return x.AfterMember
+	}
+	return ""
+}
+
+func (x *ListReservationsRequest) GetAfterId() string {
+	if x != nil {
+		return x.AfterId
+	}
+	return ""
+}
+
+type ListReservationsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1,024.
+	Reservations []*OpenReservation `protobuf:"bytes,1,rep,name=reservations,proto3" json:"reservations,omitempty"`
+	// Whether another page follows.
+	More          bool `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListReservationsResponse) Reset() {
+	*x = ListReservationsResponse{}
+	mi := &file_korvane_v1_korvane_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListReservationsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListReservationsResponse) ProtoMessage() {}
+
+func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_korvane_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListReservationsResponse.ProtoReflect.Descriptor instead.
+func (*ListReservationsResponse) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ListReservationsResponse) GetReservations() []*OpenReservation {
+	if x != nil {
+		return x.Reservations
+	}
+	return nil
+}
+
+func (x *ListReservationsResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+// A reservation that a ledger has locked, and has not yet reported as drawn or released.
+type OpenReservation struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Member      string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	Id          string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Beneficiary string                 `protobuf:"bytes,3,opt,name=beneficiary,proto3" json:"beneficiary,omitempty"`
+	Asset       string                 `protobuf:"bytes,4,opt,name=asset,proto3" json:"asset,omitempty"`
+	Amount      uint64                 `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
+	// It is a guarantee, and not margin.
+	Guarantee bool `protobuf:"varint,6,opt,name=guarantee,proto3" json:"guarantee,omitempty"`
+	// The cycle that was open when it was locked.
+	SinceCycle uint64 `protobuf:"varint,7,opt,name=since_cycle,json=sinceCycle,proto3" json:"since_cycle,omitempty"`
+	// It has its certificate, and the ledger's receipt is awaited.
+	Ending        bool `protobuf:"varint,8,opt,name=ending,proto3" json:"ending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenReservation) Reset() {
+	*x = OpenReservation{}
+	mi := &file_korvane_v1_korvane_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenReservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenReservation) ProtoMessage() {}
+
+func (x *OpenReservation) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_korvane_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenReservation.ProtoReflect.Descriptor instead.
+func (*OpenReservation) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *OpenReservation) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
+}
+
+func (x *OpenReservation) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *OpenReservation) GetBeneficiary() string {
+	if x != nil {
+		return x.Beneficiary
+	}
+	return ""
+}
+
+func (x *OpenReservation) GetAsset() string {
+	if x != nil {
+		return x.Asset
+	}
+	return ""
+}
+
+func (x *OpenReservation) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *OpenReservation) GetGuarantee() bool {
+	if x != nil {
+		return x.Guarantee
+	}
+	return false
+}
+
+func (x *OpenReservation) GetSinceCycle() uint64 {
+	if x != nil {
+		return x.SinceCycle
+	}
+	return 0
+}
+
+func (x *OpenReservation) GetEnding() bool {
+	if x != nil {
+		return x.Ending
+	}
+	return false
+}
+
 type Order struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  Order_Kind             `protobuf:"varint,1,opt,name=kind,proto3,enum=korvane.v1.Order_Kind" json:"kind,omitempty"`
@@ -1831,7 +2060,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[21]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +2072,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[21]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +2085,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{21}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Order) GetKind() Order_Kind {
@@ -1905,7 +2134,7 @@ type Posting struct {
 
 func (x *Posting) Reset() {
 	*x = Posting{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[22]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1917,7 +2146,7 @@ func (x *Posting) String() string {
 func (*Posting) ProtoMessage() {}
 
 func (x *Posting) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[22]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1930,7 +2159,7 @@ func (x *Posting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Posting.ProtoReflect.Descriptor instead.
 func (*Posting) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{22}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Posting) GetMember() string {
@@ -1964,7 +2193,7 @@ type PlaceOrdersRequest struct {
 
 func (x *PlaceOrdersRequest) Reset() {
 	*x = PlaceOrdersRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[23]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2205,7 @@ func (x *PlaceOrdersRequest) String() string {
 func (*PlaceOrdersRequest) ProtoMessage() {}
 
 func (x *PlaceOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[23]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2218,7 @@ func (x *PlaceOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlaceOrdersRequest.ProtoReflect.Descriptor instead.
 func (*PlaceOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{23}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PlaceOrdersRequest) GetPass() *Pass {
@@ -2016,7 +2245,7 @@ type PlaceOrdersResponse struct {
 
 func (x *PlaceOrdersResponse) Reset() {
 	*x = PlaceOrdersResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[24]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2028,7 +2257,7 @@ func (x *PlaceOrdersResponse) String() string {
 func (*PlaceOrdersResponse) ProtoMessage() {}
 
 func (x *PlaceOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[24]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2270,7 @@ func (x *PlaceOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlaceOrdersResponse.ProtoReflect.Descriptor instead.
 func (*PlaceOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{24}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PlaceOrdersResponse) GetResults() []*Result {
@@ -2072,7 +2301,7 @@ type GetPositionsRequest struct {
 
 func (x *GetPositionsRequest) Reset() {
 	*x = GetPositionsRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[25]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2313,7 @@ func (x *GetPositionsRequest) String() string {
 func (*GetPositionsRequest) ProtoMessage() {}
 
 func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[25]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2326,7 @@ func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsRequest.ProtoReflect.Descriptor instead.
 func (*GetPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{25}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetPositionsRequest) GetPass() *Pass {
@@ -2187,7 +2416,7 @@ type GetPositionsResponse struct {
 
 func (x *GetPositionsResponse) Reset() {
 	*x = GetPositionsResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[26]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2428,7 @@ func (x *GetPositionsResponse) String() string {
 func (*GetPositionsResponse) ProtoMessage() {}
 
 func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[26]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2441,7 @@ func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsResponse.ProtoReflect.Descriptor instead.
 func (*GetPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{26}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetPositionsResponse) GetVersion() uint64 {
@@ -2256,7 +2485,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[27]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2497,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[27]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2510,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{27}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Position) GetAsset() string {
@@ -2323,7 +2552,7 @@ type WatchVerdictsRequest struct {
 
 func (x *WatchVerdictsRequest) Reset() {
 	*x = WatchVerdictsRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[28]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2564,7 @@ func (x *WatchVerdictsRequest) String() string {
 func (*WatchVerdictsRequest) ProtoMessage() {}
 
 func (x *WatchVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[28]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2577,7 @@ func (x *WatchVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*WatchVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{28}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WatchVerdictsRequest) GetPass() *Pass {
@@ -2379,7 +2608,7 @@ type WatchVerdictsResponse struct {
 
 func (x *WatchVerdictsResponse) Reset() {
 	*x = WatchVerdictsResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[29]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2620,7 @@ func (x *WatchVerdictsResponse) String() string {
 func (*WatchVerdictsResponse) ProtoMessage() {}
 
 func (x *WatchVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[29]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2633,7 @@ func (x *WatchVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*WatchVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{29}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WatchVerdictsResponse) GetCycle() uint64 {
@@ -2450,7 +2679,7 @@ type GetInfoRequest struct {
 
 func (x *GetInfoRequest) Reset() {
 	*x = GetInfoRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[30]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2462,7 +2691,7 @@ func (x *GetInfoRequest) String() string {
 func (*GetInfoRequest) ProtoMessage() {}
 
 func (x *GetInfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[30]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2475,7 +2704,7 @@ func (x *GetInfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInfoRequest.ProtoReflect.Descriptor instead.
 func (*GetInfoRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{30}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{33}
 }
 
 type GetInfoResponse struct {
@@ -2521,7 +2750,7 @@ type GetInfoResponse struct {
 
 func (x *GetInfoResponse) Reset() {
 	*x = GetInfoResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[31]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2762,7 @@ func (x *GetInfoResponse) String() string {
 func (*GetInfoResponse) ProtoMessage() {}
 
 func (x *GetInfoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[31]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2775,7 @@ func (x *GetInfoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInfoResponse.ProtoReflect.Descriptor instead.
 func (*GetInfoResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{31}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetInfoResponse) GetNode() string {
@@ -2706,7 +2935,7 @@ type IntakeBacklog struct {
 
 func (x *IntakeBacklog) Reset() {
 	*x = IntakeBacklog{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[32]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2718,7 +2947,7 @@ func (x *IntakeBacklog) String() string {
 func (*IntakeBacklog) ProtoMessage() {}
 
 func (x *IntakeBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[32]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2731,7 +2960,7 @@ func (x *IntakeBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntakeBacklog.ProtoReflect.Descriptor instead.
 func (*IntakeBacklog) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{32}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *IntakeBacklog) GetWaitingRows() uint64 {
@@ -2777,7 +3006,7 @@ type GetEvidenceRequest struct {
 
 func (x *GetEvidenceRequest) Reset() {
 	*x = GetEvidenceRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[33]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2789,7 +3018,7 @@ func (x *GetEvidenceRequest) String() string {
 func (*GetEvidenceRequest) ProtoMessage() {}
 
 func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[33]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2802,7 +3031,7 @@ func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*GetEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{33}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{36}
 }
 
 type GetEvidenceResponse struct {
@@ -2814,7 +3043,7 @@ type GetEvidenceResponse struct {
 
 func (x *GetEvidenceResponse) Reset() {
 	*x = GetEvidenceResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[34]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2826,7 +3055,7 @@ func (x *GetEvidenceResponse) String() string {
 func (*GetEvidenceResponse) ProtoMessage() {}
 
 func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[34]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2839,7 +3068,7 @@ func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*GetEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{34}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetEvidenceResponse) GetEvidence() []*Evidence {
@@ -2862,7 +3091,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[35]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2874,7 +3103,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[35]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2887,7 +3116,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{35}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Evidence) GetLiars() []string {
@@ -3057,7 +3286,25 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"STATE_HELD\x10\x04\x12\x10\n" +
 	"\fSTATE_ENDING\x10\x05\x12\x0f\n" +
 	"\vSTATE_DRAWN\x10\x06\x12\x12\n" +
-	"\x0eSTATE_RELEASED\x10\a\"\xf5\x01\n" +
+	"\x0eSTATE_RELEASED\x10\a\"\x95\x01\n" +
+	"\x17ListReservationsRequest\x12$\n" +
+	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x16\n" +
+	"\x06holder\x18\x02 \x01(\tR\x06holder\x12!\n" +
+	"\fafter_member\x18\x03 \x01(\tR\vafterMember\x12\x19\n" +
+	"\bafter_id\x18\x04 \x01(\tR\aafterId\"o\n" +
+	"\x18ListReservationsResponse\x12?\n" +
+	"\freservations\x18\x01 \x03(\v2\x1b.korvane.v1.OpenReservationR\freservations\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xe0\x01\n" +
+	"\x0fOpenReservation\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\tR\x06member\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12 \n" +
+	"\vbeneficiary\x18\x03 \x01(\tR\vbeneficiary\x12\x14\n" +
+	"\x05asset\x18\x04 \x01(\tR\x05asset\x12\x16\n" +
+	"\x06amount\x18\x05 \x01(\x04R\x06amount\x12\x1c\n" +
+	"\tguarantee\x18\x06 \x01(\bR\tguarantee\x12\x1f\n" +
+	"\vsince_cycle\x18\a \x01(\x04R\n" +
+	"sinceCycle\x12\x16\n" +
+	"\x06ending\x18\b \x01(\bR\x06ending\"\xf5\x01\n" +
 	"\x05Order\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.korvane.v1.Order.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
@@ -3146,13 +3393,14 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eVERDICT_COMMIT\x10\x01\x12\x11\n" +
-	"\rVERDICT_ABORT\x10\x022\x80\x03\n" +
+	"\rVERDICT_ABORT\x10\x022\xdf\x03\n" +
 	"\x0fClearingService\x12?\n" +
 	"\x06Submit\x12\x19.korvane.v1.SubmitRequest\x1a\x1a.korvane.v1.SubmitResponse\x12H\n" +
 	"\tGetStatus\x12\x1c.korvane.v1.GetStatusRequest\x1a\x1d.korvane.v1.GetStatusResponse\x12E\n" +
 	"\bGetCycle\x12\x1b.korvane.v1.GetCycleRequest\x1a\x1c.korvane.v1.GetCycleResponse\x12B\n" +
 	"\aReserve\x12\x1a.korvane.v1.ReserveRequest\x1a\x1b.korvane.v1.ReserveResponse\x12W\n" +
-	"\x0eGetReservation\x12!.korvane.v1.GetReservationRequest\x1a\".korvane.v1.GetReservationResponse2\x8a\x02\n" +
+	"\x0eGetReservation\x12!.korvane.v1.GetReservationRequest\x1a\".korvane.v1.GetReservationResponse\x12]\n" +
+	"\x10ListReservations\x12#.korvane.v1.ListReservationsRequest\x1a$.korvane.v1.ListReservationsResponse2\x8a\x02\n" +
 	"\rLedgerService\x12N\n" +
 	"\vPlaceOrders\x12\x1e.korvane.v1.PlaceOrdersRequest\x1a\x1f.korvane.v1.PlaceOrdersResponse\x12Q\n" +
 	"\fGetPositions\x12\x1f.korvane.v1.GetPositionsRequest\x1a .korvane.v1.GetPositionsResponse\x12V\n" +
@@ -3174,7 +3422,7 @@ func file_korvane_v1_korvane_proto_rawDescGZIP() []byte {
 }
 
 var file_korvane_v1_korvane_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_korvane_v1_korvane_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_korvane_v1_korvane_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_korvane_v1_korvane_proto_goTypes = []any{
 	(Verdict)(0),                      // 0: korvane.v1.Verdict
 	(Status_State)(0),                 // 1: korvane.v1.Status.State
@@ -3203,21 +3451,24 @@ var file_korvane_v1_korvane_proto_goTypes = []any{
 	(*Result)(nil),                    // 24: korvane.v1.Result
 	(*GetReservationRequest)(nil),     // 25: korvane.v1.GetReservationRequest
 	(*GetReservationResponse)(nil),    // 26: korvane.v1.GetReservationResponse
-	(*Order)(nil),                     // 27: korvane.v1.Order
-	(*Posting)(nil),                   // 28: korvane.v1.Posting
-	(*PlaceOrdersRequest)(nil),        // 29: korvane.v1.PlaceOrdersRequest
-	(*PlaceOrdersResponse)(nil),       // 30: korvane.v1.PlaceOrdersResponse
-	(*GetPositionsRequest)(nil),       // 31: korvane.v1.GetPositionsRequest
-	(*GetPositionsResponse)(nil),      // 32: korvane.v1.GetPositionsResponse
-	(*Position)(nil),                  // 33: korvane.v1.Position
-	(*WatchVerdictsRequest)(nil),      // 34: korvane.v1.WatchVerdictsRequest
-	(*WatchVerdictsResponse)(nil),     // 35: korvane.v1.WatchVerdictsResponse
-	(*GetInfoRequest)(nil),            // 36: korvane.v1.GetInfoRequest
-	(*GetInfoResponse)(nil),           // 37: korvane.v1.GetInfoResponse
-	(*IntakeBacklog)(nil),             // 38: korvane.v1.IntakeBacklog
-	(*GetEvidenceRequest)(nil),        // 39: korvane.v1.GetEvidenceRequest
-	(*GetEvidenceResponse)(nil),       // 40: korvane.v1.GetEvidenceResponse
-	(*Evidence)(nil),                  // 41: korvane.v1.Evidence
+	(*ListReservationsRequest)(nil),   // 27: korvane.v1.ListReservationsRequest
+	(*ListReservationsResponse)(nil),  // 28: korvane.v1.ListReservationsResponse
+	(*OpenReservation)(nil),           // 29: korvane.v1.OpenReservation
+	(*Order)(nil),                     // 30: korvane.v1.Order
+	(*Posting)(nil),                   // 31: korvane.v1.Posting
+	(*PlaceOrdersRequest)(nil),        // 32: korvane.v1.PlaceOrdersRequest
+	(*PlaceOrdersResponse)(nil),       // 33: korvane.v1.PlaceOrdersResponse
+	(*GetPositionsRequest)(nil),       // 34: korvane.v1.GetPositionsRequest
+	(*GetPositionsResponse)(nil),      // 35: korvane.v1.GetPositionsResponse
+	(*Position)(nil),                  // 36: korvane.v1.Position
+	(*WatchVerdictsRequest)(nil),      // 37: korvane.v1.WatchVerdictsRequest
+	(*WatchVerdictsResponse)(nil),     // 38: korvane.v1.WatchVerdictsResponse
+	(*GetInfoRequest)(nil),            // 39: korvane.v1.GetInfoRequest
+	(*GetInfoResponse)(nil),           // 40: korvane.v1.GetInfoResponse
+	(*IntakeBacklog)(nil),             // 41: korvane.v1.IntakeBacklog
+	(*GetEvidenceRequest)(nil),        // 42: korvane.v1.GetEvidenceRequest
+	(*GetEvidenceResponse)(nil),       // 43: korvane.v1.GetEvidenceResponse
+	(*Evidence)(nil),                  // 44: korvane.v1.Evidence
 }
 var file_korvane_v1_korvane_proto_depIdxs = []int32{
 	6,  // 0: korvane.v1.SubmitRequest.pass:type_name -> korvane.v1.Pass
@@ -3245,42 +3496,46 @@ var file_korvane_v1_korvane_proto_depIdxs = []int32{
 	21, // 22: korvane.v1.GetReservationResponse.request:type_name -> korvane.v1.ReservationRequest
 	0,  // 23: korvane.v1.GetReservationResponse.verdict:type_name -> korvane.v1.Verdict
 	17, // 24: korvane.v1.GetReservationResponse.certificate:type_name -> korvane.v1.Proof
-	5,  // 25: korvane.v1.Order.kind:type_name -> korvane.v1.Order.Kind
-	28, // 26: korvane.v1.Order.postings:type_name -> korvane.v1.Posting
-	6,  // 27: korvane.v1.PlaceOrdersRequest.pass:type_name -> korvane.v1.Pass
-	27, // 28: korvane.v1.PlaceOrdersRequest.orders:type_name -> korvane.v1.Order
-	24, // 29: korvane.v1.PlaceOrdersResponse.results:type_name -> korvane.v1.Result
-	6,  // 30: korvane.v1.GetPositionsRequest.pass:type_name -> korvane.v1.Pass
-	33, // 31: korvane.v1.GetPositionsResponse.positions:type_name -> korvane.v1.Position
-	6,  // 32: korvane.v1.WatchVerdictsRequest.pass:type_name -> korvane.v1.Pass
-	0,  // 33: korvane.v1.WatchVerdictsResponse.verdict:type_name -> korvane.v1.Verdict
-	38, // 34: korvane.v1.GetInfoResponse.intake:type_name -> korvane.v1.IntakeBacklog
-	41, // 35: korvane.v1.GetEvidenceResponse.evidence:type_name -> korvane.v1.Evidence
-	9,  // 36: korvane.v1.ClearingService.Submit:input_type -> korvane.v1.SubmitRequest
-	13, // 37: korvane.v1.ClearingService.GetStatus:input_type -> korvane.v1.GetStatusRequest
-	18, // 38: korvane.v1.ClearingService.GetCycle:input_type -> korvane.v1.GetCycleRequest
-	22, // 39: korvane.v1.ClearingService.Reserve:input_type -> korvane.v1.ReserveRequest
-	25, // 40: korvane.v1.ClearingService.GetReservation:input_type -> korvane.v1.GetReservationRequest
-	29, // 41: korvane.v1.LedgerService.PlaceOrders:input_type -> korvane.v1.PlaceOrdersRequest
-	31, // 42: korvane.v1.LedgerService.GetPositions:input_type -> korvane.v1.GetPositionsRequest
-	34, // 43: korvane.v1.LedgerService.WatchVerdicts:input_type -> korvane.v1.WatchVerdictsRequest
-	36, // 44: korvane.v1.NodeService.GetInfo:input_type -> korvane.v1.GetInfoRequest
-	39, // 45: korvane.v1.NodeService.GetEvidence:input_type -> korvane.v1.GetEvidenceRequest
-	10, // 46: korvane.v1.ClearingService.Submit:output_type -> korvane.v1.SubmitResponse
-	14, // 47: korvane.v1.ClearingService.GetStatus:output_type -> korvane.v1.GetStatusResponse
-	19, // 48: korvane.v1.ClearingService.GetCycle:output_type -> korvane.v1.GetCycleResponse
-	23, // 49: korvane.v1.ClearingService.Reserve:output_type -> korvane.v1.ReserveResponse
-	26, // 50: korvane.v1.ClearingService.GetReservation:output_type -> korvane.v1.GetReservationResponse
-	30, // 51: korvane.v1.LedgerService.PlaceOrders:output_type -> korvane.v1.PlaceOrdersResponse
-	32, // 52: korvane.v1.LedgerService.GetPositions:output_type -> korvane.v1.GetPositionsResponse
-	35, // 53: korvane.v1.LedgerService.WatchVerdicts:output_type -> korvane.v1.WatchVerdictsResponse
-	37, // 54: korvane.v1.NodeService.GetInfo:output_type -> korvane.v1.GetInfoResponse
-	40, // 55: korvane.v1.NodeService.GetEvidence:output_type -> korvane.v1.GetEvidenceResponse
-	46, // [46:56] is the sub-list for method output_type
-	36, // [36:46] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	6,  // 25: korvane.v1.ListReservationsRequest.pass:type_name -> korvane.v1.Pass
+	29, // 26: korvane.v1.ListReservationsResponse.reservations:type_name -> korvane.v1.OpenReservation
+	5,  // 27: korvane.v1.Order.kind:type_name -> korvane.v1.Order.Kind
+	31, // 28: korvane.v1.Order.postings:type_name -> korvane.v1.Posting
+	6,  // 29: korvane.v1.PlaceOrdersRequest.pass:type_name -> korvane.v1.Pass
+	30, // 30: korvane.v1.PlaceOrdersRequest.orders:type_name -> korvane.v1.Order
+	24, // 31: korvane.v1.PlaceOrdersResponse.results:type_name -> korvane.v1.Result
+	6,  // 32: korvane.v1.GetPositionsRequest.pass:type_name -> korvane.v1.Pass
+	36, // 33: korvane.v1.GetPositionsResponse.positions:type_name -> korvane.v1.Position
+	6,  // 34: korvane.v1.WatchVerdictsRequest.pass:type_name -> korvane.v1.Pass
+	0,  // 35: korvane.v1.WatchVerdictsResponse.verdict:type_name -> korvane.v1.Verdict
+	41, // 36: korvane.v1.GetInfoResponse.intake:type_name -> korvane.v1.IntakeBacklog
+	44, // 37: korvane.v1.GetEvidenceResponse.evidence:type_name -> korvane.v1.Evidence
+	9,  // 38: korvane.v1.ClearingService.Submit:input_type -> korvane.v1.SubmitRequest
+	13, // 39: korvane.v1.ClearingService.GetStatus:input_type -> korvane.v1.GetStatusRequest
+	18, // 40: korvane.v1.ClearingService.GetCycle:input_type -> korvane.v1.GetCycleRequest
+	22, // 41: korvane.v1.ClearingService.Reserve:input_type -> korvane.v1.ReserveRequest
+	25, // 42: korvane.v1.ClearingService.GetReservation:input_type -> korvane.v1.GetReservationRequest
+	27, // 43: korvane.v1.ClearingService.ListReservations:input_type -> korvane.v1.ListReservationsRequest
+	32, // 44: korvane.v1.LedgerService.PlaceOrders:input_type -> korvane.v1.PlaceOrdersRequest
+	34, // 45: korvane.v1.LedgerService.GetPositions:input_type -> korvane.v1.GetPositionsRequest
+	37, // 46: korvane.v1.LedgerService.WatchVerdicts:input_type -> korvane.v1.WatchVerdictsRequest
+	39, // 47: korvane.v1.NodeService.GetInfo:input_type -> korvane.v1.GetInfoRequest
+	42, // 48: korvane.v1.NodeService.GetEvidence:input_type -> korvane.v1.GetEvidenceRequest
+	10, // 49: korvane.v1.ClearingService.Submit:output_type -> korvane.v1.SubmitResponse
+	14, // 50: korvane.v1.ClearingService.GetStatus:output_type -> korvane.v1.GetStatusResponse
+	19, // 51: korvane.v1.ClearingService.GetCycle:output_type -> korvane.v1.GetCycleResponse
+	23, // 52: korvane.v1.ClearingService.Reserve:output_type -> korvane.v1.ReserveResponse
+	26, // 53: korvane.v1.ClearingService.GetReservation:output_type -> korvane.v1.GetReservationResponse
+	28, // 54: korvane.v1.ClearingService.ListReservations:output_type -> korvane.v1.ListReservationsResponse
+	33, // 55: korvane.v1.LedgerService.PlaceOrders:output_type -> korvane.v1.PlaceOrdersResponse
+	35, // 56: korvane.v1.LedgerService.GetPositions:output_type -> korvane.v1.GetPositionsResponse
+	38, // 57: korvane.v1.LedgerService.WatchVerdicts:output_type -> korvane.v1.WatchVerdictsResponse
+	40, // 58: korvane.v1.NodeService.GetInfo:output_type -> korvane.v1.GetInfoResponse
+	43, // 59: korvane.v1.NodeService.GetEvidence:output_type -> korvane.v1.GetEvidenceResponse
+	49, // [49:60] is the sub-list for method output_type
+	38, // [38:49] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_korvane_v1_korvane_proto_init() }
@@ -3289,7 +3544,7 @@ func file_korvane_v1_korvane_proto_init() {
 		return
 	}
 	file_korvane_v1_korvane_proto_msgTypes[5].OneofWrappers = []any{}
-	file_korvane_v1_korvane_proto_msgTypes[25].OneofWrappers = []any{
+	file_korvane_v1_korvane_proto_msgTypes[28].OneofWrappers = []any{
 		(*GetPositionsRequest_Version)(nil),
 		(*GetPositionsRequest_Cycle)(nil),
 	}
@@ -3299,7 +3554,7 @@ func file_korvane_v1_korvane_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_korvane_v1_korvane_proto_rawDesc), len(file_korvane_v1_korvane_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   36,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

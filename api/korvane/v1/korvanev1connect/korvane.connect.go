@@ -49,6 +49,9 @@ const (
 	// ClearingServiceGetReservationProcedure is the procedure name of the ClearingService's
 	// GetReservation RPC.
 	ClearingServiceGetReservationProcedure = "/korvane.v1.ClearingService/GetReservation"
+	// ClearingServiceListReservationsProcedure is the procedure name of the ClearingService's
+	// ListReservations RPC.
+	ClearingServiceListReservationsProcedure = "/korvane.v1.ClearingService/ListReservations"
 	// LedgerServicePlaceOrdersProcedure is the procedure name of the LedgerService's PlaceOrders RPC.
 	LedgerServicePlaceOrdersProcedure = "/korvane.v1.LedgerService/PlaceOrders"
 	// LedgerServiceGetPositionsProcedure is the procedure name of the LedgerService's GetPositions RPC.
@@ -98,6 +101,13 @@ var (
 			Procedure:  ClearingServiceGetReservationProcedure,
 		}
 	})
+	clearingServiceListReservationsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_korvane_v1_korvane_proto.Services().ByName("ClearingService").Methods().ByName("ListReservations"),
+			Procedure:  ClearingServiceListReservationsProcedure,
+		}
+	})
 )
 
 // ClearingServiceClient is a client for the korvane.v1.ClearingService service.
@@ -112,6 +122,8 @@ type ClearingServiceClient interface {
 	Reserve(context.Context, *v1.ReserveRequest) (*v1.ReserveResponse, error)
 	// Describes a reservation to its member or its beneficiary.
 	GetReservation(context.Context, *v1.GetReservationRequest) (*v1.GetReservationResponse, error)
+	// Lists a page of the open reservations that the caller has made or that are in its favour. Believe it from three.
+	ListReservations(context.Context, *v1.ListReservationsRequest) (*v1.ListReservationsResponse, error)
 }
 
 // NewClearingServiceClient constructs a client for the korvane.v1.ClearingService service. Multiple
@@ -132,6 +144,8 @@ type ClearingServiceHandler interface {
 	Reserve(context.Context, *v1.ReserveRequest) (*v1.ReserveResponse, error)
 	// Describes a reservation to its member or its beneficiary.
 	GetReservation(context.Context, *v1.GetReservationRequest) (*v1.GetReservationResponse, error)
+	// Lists a page of the open reservations that the caller has made or that are in its favour. Believe it from three.
+	ListReservations(context.Context, *v1.ListReservationsRequest) (*v1.ListReservationsResponse, error)
 }
 
 // RegisterClearingServiceHandler registers svc as the korvane.v1.ClearingService implementation on
@@ -144,6 +158,7 @@ func RegisterClearingServiceHandler(server *connect.Server, svc ClearingServiceH
 		connect.Method{Spec: clearingServiceGetCycleSpec(), Handler: adapter.getCycle},
 		connect.Method{Spec: clearingServiceReserveSpec(), Handler: adapter.reserve},
 		connect.Method{Spec: clearingServiceGetReservationSpec(), Handler: adapter.getReservation},
+		connect.Method{Spec: clearingServiceListReservationsSpec(), Handler: adapter.listReservations},
 	)
 }
 
@@ -168,6 +183,10 @@ func (UnimplementedClearingServiceHandler) Reserve(context.Context, *v1.ReserveR
 
 func (UnimplementedClearingServiceHandler) GetReservation(context.Context, *v1.GetReservationRequest) (*v1.GetReservationResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.ClearingService.GetReservation is not implemented")
+}
+
+func (UnimplementedClearingServiceHandler) ListReservations(context.Context, *v1.ListReservationsRequest) (*v1.ListReservationsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.ClearingService.ListReservations is not implemented")
 }
 
 type clearingServiceClient struct {
@@ -209,6 +228,14 @@ func (c *clearingServiceClient) Reserve(ctx context.Context, req *v1.ReserveRequ
 func (c *clearingServiceClient) GetReservation(ctx context.Context, req *v1.GetReservationRequest) (*v1.GetReservationResponse, error) {
 	var res v1.GetReservationResponse
 	if err := c.client.CallUnary(ctx, clearingServiceGetReservationSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *clearingServiceClient) ListReservations(ctx context.Context, req *v1.ListReservationsRequest) (*v1.ListReservationsResponse, error) {
+	var res v1.ListReservationsResponse
+	if err := c.client.CallUnary(ctx, clearingServiceListReservationsSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -270,6 +297,18 @@ func (h clearingServiceHandler) getReservation(ctx context.Context, _ connect.Sp
 		return err
 	}
 	res, err := h.svc.GetReservation(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h clearingServiceHandler) listReservations(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ListReservationsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListReservations(ctx, &req)
 	if err != nil {
 		return err
 	}

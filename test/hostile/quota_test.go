@@ -1,0 +1,47 @@
+package hostile
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/protocol"
+)
+
+// No cycle ends during this test, so nothing renews a quota.
+func TestASpentQuotaIsToldAndHurtsNobodyElse(t *testing.T) {
+	t.Parallel()
+	c, ctx := startWith(t, func(g *protocol.Genesis) { g.CycleMS = time.Hour.Milliseconds() }), t.Context()
+
+	var orders []protocol.Order
+	for i := range protocol.TransferQuota / protocol.MaxPostings {
+		o := transfer(mallory, trudy, i)
+		o.Postings = slices.Repeat(o.Postings, protocol.MaxPostings-protocol.OrderWeight)
+		orders = append(orders, c.signOrder(o, mallory))
+	}
+	must(c.as(mallory).PlaceOrders(ctx, protocol.ReserveLedger, orders...))
+	replica := c.dial(t, cashier, binary)
+	place := func(o protocol.Order) *pb.Refusal {
+		request := &pb.PlaceOrdersRequest{Pass: c.pass(o.From, protocol.ReserveLedger), Orders: []*pb.Order{api.FromOrder(o)}}
+		return must(replica.PlaceOrders(ctx, request)).Results[0].Refusal
+	}
+	// Once the replica has answered Ada, it has applied all of Mallory's orders too.
+	refusedRow(t, "Ada's transfer", place(c.signOrder(transfer(ada, bob, "fine"), ada)), protocol.OK)
+	refusedRow(t, "a retry of an answered transfer", place(orders[0]), protocol.OK)
+	refusedRow(t, "one transfer too many", place(c.signOrder(transfer(mallory, trudy, "over"), mallory)), protocol.QuotaSpent)
+
+	requests := make([]protocol.Request, protocol.RequestQuota)
+	for i := range requests {
+		requests[i] = c.signRequest(margin(mallory, ada, i), mallory)
+	}
+	must(c.as(mallory).Reserve(ctx, requests...))
+	council := c.dial(t, authority, binary)
+	reserve := func(q protocol.Request) *pb.Refusal {
+		request := &pb.ReserveRequest{Pass: c.pass(q.Member, protocol.Council), Requests: []*pb.ReservationRequest{api.FromRequest(c.signRequest(q, q.Member))}}
+		return must(council.Reserve(ctx, request)).Results[0].Refusal
+	}
+	refusedRow(t, "a reservation by the beneficiary of all those", reserve(margin(ada, bob, "fine")), protocol.OK)
+	refusedRow(t, "one request too many", reserve(margin(mallory, ada, "over")), protocol.QuotaSpent)
+}
