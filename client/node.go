@@ -262,6 +262,8 @@ type Info struct {
 	Halted bool
 	// Hears says, by NodeID, which others it has heard from in the last moment.
 	Hears [protocol.Nodes]bool
+	// JunkProposers says, by NodeID, which nodes of its group it has seen propose junk since it started.
+	JunkProposers [protocol.Nodes]bool
 	// An authority has so many workers, of which those listed are silent. No process of its answers for an unserved shard.
 	Workers                       uint32
 	SilentWorkers, UnservedShards []uint32
@@ -308,6 +310,11 @@ func (c *Client) UnconfirmedInfo(ctx context.Context, id protocol.NodeID) (Info,
 	for _, name := range m.Hears {
 		if other, err := protocol.ParseNodeID(name); err == nil {
 			info.Hears[other] = true
+		}
+	}
+	for _, name := range m.JunkProposers {
+		if other, err := protocol.ParseNodeID(name); err == nil {
+			info.JunkProposers[other] = true
 		}
 	}
 	copy(info.GenesisHash[:], m.GenesisHash)

@@ -10,6 +10,13 @@ groups:
           summary: "{{ $labels.instance }} holds proof that {{ $labels.liar }} signed contradictory statements."
           action: Keep the proof, from korvane evidence --json, and move to replace that node.
 
+      - alert: KorvaneJunkProposed
+        expr: korvane_junk_blocks > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has applied {{ $value }} blocks of junk that {{ $labels.proposer }} signed."
+          action: The junk had no effect and is not kept. Tell the other operators, and move to replace that node.
+
       - alert: KorvaneOldLock
         expr: korvane_oldest_lock_seconds > 5
         for: 1m

@@ -111,6 +111,7 @@ func (a *authority) convene() (err error) {
 	clock := newClock(n)
 	a.watch = newWatch(n, a.council.History())
 	a.foreman.export()
+	n.Answered = func(row []byte) bool { return council.Answered(a.council.Records(), row) }
 	n.Spent = func(s protocol.Statement) bool {
 		if s.Kind == protocol.BatchStored {
 			closed, _ := a.verdicts.cycles()

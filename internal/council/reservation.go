@@ -49,6 +49,13 @@ func (c *Council) answer(q *protocol.Request, reason protocol.Reason) {
 	c.records.Put(keyOf(q).record(keyRequest), wire.AppendBytes(q.Append(nil), reason))
 }
 
+// Answered reports whether an encoded request has its final answer. It needs only the council's records, and so does not wait for the council.
+func Answered(records machine.Records, row []byte) bool {
+	q, err := wire.Parse(row, protocol.ReadRequest)
+	_, answered := records.Get(keyOf(&q).record(keyRequest))
+	return err == nil && answered
+}
+
 // requestRows takes the members' requests of one block.
 func (c *Council) requestRows() machine.Rows[protocol.Request] {
 	return machine.Rows[protocol.Request]{

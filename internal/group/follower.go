@@ -243,6 +243,7 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block ordering.Block) erro
 	// No cycle waits for what follows.
 	effective, blobs := loaded.Effective()
 	f.tape.Record(block.Height, block.Epoch, effective, blobs)
+	n.judgeMaker(block, loaded.Junk(), len(loaded.Unwanted)+len(entries)-len(effective))
 	return f.work(ctx, &out) // This job prepares for the next block, and has no output.
 }
 

@@ -103,6 +103,8 @@ type Node struct {
 	// Spent, if it is set before Run, says whether a statement that no inbox gathers has
 	// already had its effect.
 	Spent func(protocol.Statement) bool
+	// Answered, if it is set before Run, says whether an encoded order or request has its answer.
+	Answered func(row []byte) bool
 	// Floor, if it is set before Run, returns the first block that machines in other processes need.
 	Floor func() uint64
 	// Workers, if it is set before Run, returns the numbers of the workers that are live.
@@ -117,6 +119,7 @@ type Node struct {
 	log       blockLog
 	tail      *tail // the log, if this is a worker
 	evidence  *evidenceFile
+	proposers proposerRecords
 	vault     *vault
 	scrubbing sync.Mutex // held through each pause of a scrub, so that they add up
 	ready     atomic.Bool
@@ -193,8 +196,9 @@ func (n *Node) openLog() error {
 		Dir: filepath.Join(c.DataDir, "log"), Chain: fmt.Sprintf("%s-%x", n.Group, n.Net().ID[:16]),
 		Self: n.ID.Index(), Validators: n.validators(0), Handover: n.registrar.handover, Retired: n.registrar.retiredKey,
 		Key: c.Keys.Vote, Net: logLinks{n},
-		Admit:  func(entry []byte) ([32]byte, bool, bool) { return machine.Admit(n.Net(), n.Group, entry) },
-		Closes: machine.IsCut, Vet: n.vet, Fatal: n.Fatal, Log: n.Log,
+		Admit:    func(entry []byte) ([32]byte, bool, bool) { return machine.Admit(n.Net(), n.Group, entry) },
+		SignedIn: func(epoch uint32, entry []byte) bool { return machine.SignedIn(n.Net(), epoch, entry) },
+		Closes:   machine.IsCut, Vet: n.vet, Fatal: n.Fatal, Log: n.Log,
 	})
 	if err != nil {
 		return err
@@ -296,7 +300,7 @@ func (n *Node) vet(data []byte) bool {
 	e, _ := machine.ParseEntry(data)
 	switch in := n.inboxes[streamOf(e.Statement.Slot)]; {
 	case e.Statement.Kind == 0:
-		return machine.Signed(n.Net(), n.Group, e)
+		return !n.mostlyAnswered(e) && machine.Signed(n.Net(), n.Group, e)
 	case e.Statement.Kind == protocol.Moved:
 		ballot, ok := machine.BallotIn(e)
 		return ok && n.Net().Approves(n.Net().MotionDigest(ballot.Motion), ballot.Approval)

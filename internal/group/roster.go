@@ -215,6 +215,7 @@ func (r *registrar) adopt(ctx context.Context) error {
 		r.tally.Succeed(seat)
 		r.mu.Unlock()
 		r.evidence.forgive(seat)
+		r.proposers.forgive(seat)
 		r.Log.Info("a seat has changed hands", "seat", seat.String(), "epoch", h.Attestation.Epoch+1)
 	}
 	r.roster = latest

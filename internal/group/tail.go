@@ -59,7 +59,8 @@ type tailReply struct {
 func (t tailReply) encode() []byte {
 	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(wire.AppendBool(nil, t.ready), t.status.Height), t.status.Base), t.status.Proposer)
 	return wire.AppendList(wire.AppendList(b, t.handovers, protocol.Handover.Append), t.blocks, func(block ordering.Block, b []byte) []byte {
-		return wire.AppendChunks(wire.AppendUint(wire.AppendUint(b, block.Height), block.Epoch), block.Entries)
+		b = wire.AppendUint(wire.AppendUint(b, block.Height), block.Epoch)
+		return wire.AppendChunks(wire.AppendUint(b, block.Maker-ordering.NoMaker), block.Entries)
 	})
 }
 
@@ -69,7 +70,7 @@ func readTailReply(r *wire.Reader) tailReply {
 		status:    ordering.Status{Height: r.Uint(), Base: r.Uint(), Proposer: int(r.UpTo(protocol.Authorities - 1))},
 		handovers: wire.List(r, 64, protocol.ReadHandover),
 		blocks: wire.List(r, 2, func(r *wire.Reader) ordering.Block {
-			return ordering.Block{Height: r.Uint(), Epoch: r.Uint32(), Entries: r.Chunks()}
+			return ordering.Block{Height: r.Uint(), Epoch: r.Uint32(), Maker: int(r.UpTo(protocol.Authorities)) + ordering.NoMaker, Entries: r.Chunks()}
 		}),
 	}
 }

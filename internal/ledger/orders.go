@@ -30,6 +30,13 @@ func (l *Ledger) Answer(o *protocol.Order) (Answer, bool) {
 	})
 }
 
+// Answered reports whether an encoded order has used its id. It needs only the ledger's records, and so does not wait for the ledger.
+func Answered(records machine.Records, row []byte) bool {
+	o, err := wire.Parse(row, protocol.ReadOrder)
+	_, used := records.Get(orderKey(&o))
+	return err == nil && used
+}
+
 // orderRows takes the members' orders of one block.
 func (l *Ledger) orderRows() machine.Rows[protocol.Order] {
 	return machine.Rows[protocol.Order]{

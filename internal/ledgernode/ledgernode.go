@@ -29,6 +29,7 @@ func Run(ctx context.Context, options group.Options) error {
 	if err != nil {
 		return err
 	}
+	n.Answered = func(row []byte) bool { return ledger.Answered(books.Records(), row) }
 	n.Publishes(protocol.Receipt, int(n.Group), books.Records())
 	instructions := n.Inbox(protocol.Instruction, n.Group, books.Records())
 	progress := new(progress)

@@ -143,6 +143,9 @@ func (s nodeService) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoRe
 			RefusedMembers: backlog.RefusedMembers, RefusedCalls: backlog.RefusedCalls, OverloadedMs: uint64(backlog.Overloaded.Milliseconds()),
 		}
 	}
+	for _, id := range n.JunkProposers() {
+		info.JunkProposers = append(info.JunkProposers, id.String())
+	}
 	for _, id := range n.Hears() {
 		info.Hears = append(info.Hears, id.String())
 	}

@@ -102,6 +102,7 @@ func (s *survey) judge() Report {
 	overview := r.addCouncil(s)
 	r.addShards(s)
 	r.addIntake(s)
+	r.addJunk(s)
 
 	late := s.at.Sub(r.Due)
 	overdue := !r.Due.IsZero() && late > min(max(time.Duration(s.network.CycleMS)*time.Millisecond/10, minGrace), maxGrace)

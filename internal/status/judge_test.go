@@ -95,6 +95,9 @@ func TestJudge(t *testing.T) {
 		"one member floods": {func(s *survey) {
 			s.edit(0, 6, func(i *client.Info) { i.Intake = client.IntakeBacklog{RefusedMembers: 1, RefusedCalls: 1e6} })
 		}, Settling, 2, "Members being refused for lack of room: 1."},
+		"three authorities name a proposer of junk": {func(s *survey) {
+			s.edit(4, 6, func(i *client.Info) { i.JunkProposers[0] = true })
+		}, Settling, 2, "authority/0 has proposed junk"},
 		"a wrong key": {func(s *survey) { s.refused[2] = true }, Settling, 2, "authority/2 refuses the watch key"},
 		"halted":      {func(s *survey) { s.edit(0, 6, func(i *client.Info) { i.Halted = true }) }, Halted, 2, "motion to resume"},
 	} {
@@ -105,5 +108,15 @@ func TestJudge(t *testing.T) {
 				t.Errorf("want %s, %d to spare, and %q, in one screen:\n%s", c.state, c.spare, c.says, r)
 			}
 		})
+	}
+}
+
+func TestByzantineNodesCannotHaveAnHonestProposerNamed(t *testing.T) {
+	s := well()
+	for _, id := range []protocol.NodeID{0, 1, protocol.TitleNet.Node(0), protocol.ReserveLedger.Node(0)} {
+		s.infos[id].JunkProposers[5] = true
+	}
+	if r := s.judge(); len(r.Warnings) > 0 {
+		t.Error(r)
 	}
 }

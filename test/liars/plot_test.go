@@ -111,7 +111,7 @@ func (p plot) play(t *testing.T, w *workload.Workload) harness.Run {
 		if breach := regexp.MustCompile(`msg=breach.*`).FindString(log); breach != "" {
 			t.Errorf("%s: %s", id, breach)
 		}
-		for _, accusation := range accusations.FindAllStringSubmatch(log, -1) {
+		for _, accusation := range slices.Concat(accusations.FindAllStringSubmatch(log, -1), junkReports.FindAllStringSubmatch(log, -1)) {
 			for name := range strings.FieldsSeq(accusation[1]) {
 				if accused, err := protocol.ParseNodeID(name); err != nil || p.lies(accused) == "" {
 					t.Errorf("%s blames %s, which is honest", id, name)
@@ -138,6 +138,8 @@ func (p plot) watchCycles(ctx context.Context, s *replay.Stage, w *workload.Work
 }
 
 var accusations = regexp.MustCompile(`msg="contradictory signatures".* liars="?\[(.*)\]`)
+
+var junkReports = regexp.MustCompile(`msg="a node proposed junk".* proposer=(\S+)`)
 
 func logOf(cluster string, id protocol.NodeID) string {
 	log, _ := os.ReadFile(filepath.Join(cluster, strings.Replace(id.String(), "/", "-", 1), "node.log"))

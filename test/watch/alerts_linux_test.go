@@ -134,6 +134,13 @@ func TestEveryAlertIsRaisedByItsFault(t *testing.T) {
 	}, "KorvaneNodeLied", `liar="reserve/0"`)
 	c.says(7, "reserve/0 has signed contradictory statements")
 
+	raises(func() {
+		c.Configure(reserve[0], localnet.NodeOptions{Binary: liar, Env: []string{"KORVANE_LIES=junk"}})
+		c.each(c.Kill, reserve[0])
+		c.each(c.StartNode, reserve[0])
+	}, "KorvaneJunkProposed", `instance="reserve/3",proposer="reserve/0"`)
+	c.says(7, "reserve/0 has proposed junk")
+
 	if mounting != nil {
 		t.Log("no disk is filled, for want of the right to mount a small one:", mounting)
 		raised["KorvaneDiskLow"] = true

@@ -2732,6 +2732,8 @@ type GetInfoResponse struct {
 	Workers        uint32   `protobuf:"varint,23,opt,name=workers,proto3" json:"workers,omitempty"`
 	SilentWorkers  []uint32 `protobuf:"varint,24,rep,packed,name=silent_workers,json=silentWorkers,proto3" json:"silent_workers,omitempty"`
 	UnservedShards []uint32 `protobuf:"varint,25,rep,packed,name=unserved_shards,json=unservedShards,proto3" json:"unserved_shards,omitempty"`
+	// The nodes of its group that it has seen propose junk since it started. Believe only more nodes than may be Byzantine.
+	JunkProposers []string `protobuf:"bytes,50,rep,name=junk_proposers,json=junkProposers,proto3" json:"junk_proposers,omitempty"`
 	// Whether it has caught up since its start, and so votes, signs and answers. It goes on if it falls behind.
 	Signing bool `protobuf:"varint,60,opt,name=signing,proto3" json:"signing,omitempty"`
 	// Whether it signs, and is two cycles behind its peers, or long behind them or its own log in applying blocks.
@@ -2872,6 +2874,13 @@ func (x *GetInfoResponse) GetSilentWorkers() []uint32 {
 func (x *GetInfoResponse) GetUnservedShards() []uint32 {
 	if x != nil {
 		return x.UnservedShards
+	}
+	return nil
+}
+
+func (x *GetInfoResponse) GetJunkProposers() []string {
+	if x != nil {
+		return x.JunkProposers
 	}
 	return nil
 }
@@ -3355,7 +3364,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12-\n" +
 	"\averdict\x18\x04 \x01(\x0e2\x13.korvane.v1.VerdictR\averdict\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\"\x10\n" +
-	"\x0eGetInfoRequest\"\xfa\x04\n" +
+	"\x0eGetInfoRequest\"\xa1\x05\n" +
 	"\x0fGetInfoResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\fgenesis_hash\x18\x02 \x01(\fR\vgenesisHash\x12\x14\n" +
@@ -3370,7 +3379,8 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x06halted\x18\x16 \x01(\bR\x06halted\x12\x18\n" +
 	"\aworkers\x18\x17 \x01(\rR\aworkers\x12%\n" +
 	"\x0esilent_workers\x18\x18 \x03(\rR\rsilentWorkers\x12'\n" +
-	"\x0funserved_shards\x18\x19 \x03(\rR\x0eunservedShards\x12\x18\n" +
+	"\x0funserved_shards\x18\x19 \x03(\rR\x0eunservedShards\x12%\n" +
+	"\x0ejunk_proposers\x182 \x03(\tR\rjunkProposers\x12\x18\n" +
 	"\asigning\x18< \x01(\bR\asigning\x12\x16\n" +
 	"\x06behind\x18= \x01(\bR\x06behind\x12\x1b\n" +
 	"\tlog_epoch\x18> \x01(\rR\blogEpoch\x120\n" +

@@ -72,7 +72,7 @@ func (c *chain) stateAfter(last *decided) sm.State {
 	state.LastBlockHeight, state.AppHash = height, appHash(c.after(height).epoch)
 	state.LastBlockID = last.commit.BlockID
 	state.LastBlockTime = last.block.Time
-	state.LastResultsHash = sm.TxResultsHash(emptyResults(len(last.Entries)))
+	state.LastResultsHash = sm.TxResultsHash(emptyResults(len(last.block.Txs)))
 	return state
 }
 

@@ -437,7 +437,10 @@ func (c *cluster) votes(round int32, kind cmtproto.SignedMsgType, id types.Block
 
 // propose signs a first block as the proposer of a round.
 func (c *cluster) propose(round int32, entry string, edits ...func(*types.Block)) proposed {
-	block, err := c.chain.genesis.MakeBlock(1, []types.Tx{types.Tx(entry)}, &types.Commit{}, nil, c.chain.at(1).set.Validators[0].Address)
+	maker := c.chain.proposer(1, round)
+	txs, err := SignEntries(c.chain.id, 1, maker, c.keys[maker], [][]byte{[]byte(entry)})
+	c.check(err)
+	block, err := c.chain.genesis.MakeBlock(1, types.ToTxs(txs), &types.Commit{}, nil, c.chain.at(1).set.Validators[0].Address)
 	c.check(err)
 	for _, edit := range edits {
 		edit(block)

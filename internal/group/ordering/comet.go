@@ -76,7 +76,7 @@ func (cometStates) SaveFinalizeBlockResponse(int64, *abci.ResponseFinalizeBlock)
 // cometMempool is empty, since cometApp fills the blocks.
 type cometMempool = mempool.NopMempool
 
-// cometApp proposes what is in the pool, accepts anything, and executes nothing but handovers.
+// cometApp proposes what is in the pool, accepts any entries that their maker has signed, and executes nothing but handovers.
 type cometApp struct {
 	proxy.AppConnConsensus
 	engine *engine
@@ -84,19 +84,18 @@ type cometApp struct {
 
 func (a cometApp) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
 	room := min(a.engine.blockRoom(), int(req.MaxTxBytes))
-	var entries, closing [][]byte
-	for _, entry := range a.engine.log.pool.oldest(room) {
-		if closes := a.engine.log.cfg.Closes; closes != nil && closes(entry) {
-			closing = append(closing, entry)
-		} else {
-			entries = append(entries, entry)
-		}
+	l := a.engine.log
+	txs, err := SignEntries(l.chain.id, req.Height, l.cfg.Self, l.cfg.Key, l.propose(req.Height, room))
+	if err != nil {
+		l.fail(fmt.Errorf("signing a block: %w", err))
 	}
-	a.engine.log.handoverFirst(req.Height, entries)
-	return &abci.ResponsePrepareProposal{Txs: append(entries, closing...)}, nil
+	return &abci.ResponsePrepareProposal{Txs: txs}, nil
 }
 
-func (cometApp) ProcessProposal(context.Context, *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+func (a cometApp) ProcessProposal(_ context.Context, req *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+	if !a.engine.log.acceptable(req.Height, req.Txs) {
+		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
+	}
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
 }
 

@@ -93,6 +93,8 @@ type Config struct {
 	// Vet, if set, may turn down an admitted entry that a peer forwards. Unlike
 	// Admit it is asked only once, and its answer may change with time.
 	Vet func(entry []byte) bool
+	// SignedIn, if set, reports whether an admitted entry holds in an epoch. This node proposes no other.
+	SignedIn func(epoch uint32, entry []byte) bool
 	// Closes, if set, picks out entries that go at the end of their block.
 	Closes func(entry []byte) bool
 	// Handover, if set, reports whether an entry begins this epoch, and who then validates.
@@ -114,7 +116,9 @@ type Config struct {
 type Block struct {
 	Height uint64
 	// Epoch is the number of handovers in the blocks before it.
-	Epoch   uint32
+	Epoch uint32
+	// Maker is the index of the validator that chose and signed the entries, or NoMaker.
+	Maker   int
 	Entries [][]byte
 }
 
@@ -297,7 +301,7 @@ func (l *Log) Read(ctx context.Context, height uint64) (Block, error) {
 		if errors.Is(err, errDamaged) {
 			l.reportDamage(height)
 		} else if !errors.Is(err, errNotYet) {
-			return block, err
+			return l.withPresentMaker(block), err
 		}
 		select {
 		case <-changed:

@@ -287,7 +287,7 @@ func (s *store) block(height uint64) (Block, error) {
 	if err != nil || len(fields) != 2 || block.Unmarshal(fields[1]) != nil {
 		return Block{}, errDamaged
 	}
-	return Block{Height: height, Epoch: epochIn(block.Header.AppHash), Entries: block.Data.Txs}, nil
+	return newBlock(int64(height), block.Header.AppHash, block.Data.Txs), nil
 }
 
 // remove syncs after each file, so that a crash cannot leave a gap.

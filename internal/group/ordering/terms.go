@@ -17,7 +17,7 @@ import (
 	"korvane.example/korvane/internal/disk"
 )
 
-// A term is the validators of one epoch. A block whose first entry is the next handover
+// A term is the validators of one epoch. A block whose only entry is the next handover
 // ends an epoch, and CometBFT's rule then has the new validators decide from the second
 // block after it. Each header holds its epoch as its app hash. So that block and its
 // commit prove the term to anyone who knows the terms before, and no later copy of the
@@ -162,21 +162,6 @@ func (l *Log) addTerm(b *decided, save func(*term) error) error {
 // whose validators decide the next block here. The second may be lower.
 func (l *Log) Epochs() (ordered, deciding uint32) {
 	return l.chain.latest().epoch, l.chain.at(int64(l.Height()) + 1).epoch
-}
-
-// handoverFirst moves the handover that would end the epoch, if there is one, to the front.
-func (l *Log) handoverFirst(height int64, entries [][]byte) {
-	if l.cfg.Handover == nil {
-		return
-	}
-	next := l.chain.after(height-1).epoch + 1
-	for i, entry := range entries {
-		if _, ok := l.cfg.Handover(next, entry); ok {
-			copy(entries[1:], entries[:i])
-			entries[0] = entry
-			return
-		}
-	}
 }
 
 // offerTerm sends a peer the first term that it lacks, at once if it has just taken another.

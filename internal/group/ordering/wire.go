@@ -123,7 +123,7 @@ func blockBytes(parts *types.PartSet) []byte {
 
 func newDecided(block *types.Block, parts *types.PartSet, commit *types.Commit) *decided {
 	record := join(nil, must(commit.ToProto().Marshal()), blockBytes(parts))
-	return &decided{stored{Block{Height: uint64(block.Height), Epoch: epochIn(block.AppHash), Entries: block.Txs.ToSliceOfBytes()}, record}, block, parts, commit}
+	return &decided{stored{newBlock(block.Height, block.AppHash, block.Txs.ToSliceOfBytes()), record}, block, parts, commit}
 }
 
 // decode makes every check that needs no state but the terms, so that what it returns is safe to

@@ -17,6 +17,7 @@ import (
 	"korvane.example/korvane/internal/authority"
 	"korvane.example/korvane/internal/group"
 	"korvane.example/korvane/internal/group/mesh"
+	"korvane.example/korvane/internal/group/ordering"
 	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/protocol"
 )
@@ -66,6 +67,11 @@ func proposalIn(m message) *proposal {
 	return p
 }
 
+func (p *proposal) entries() [][]byte {
+	entries, _ := ordering.EntriesOf(p.block.Data.Txs)
+	return entries
+}
+
 func (p *proposal) signBytes() []byte {
 	return types.ProposalSignBytes(p.block.Header.ChainID, &p.header)
 }
@@ -82,7 +88,8 @@ func (l *liar) ownProposal(m message) *proposal {
 // refill puts other entries in a proposal, and returns it signed, with both votes for it.
 func (l *liar) refill(p *proposal, entries [][]byte) (messages [][]byte) {
 	block := must(types.BlockFromProto(&p.block))
-	block.Data = types.Data{Txs: types.ToTxs(entries)}
+	txs := must(ordering.SignEntries(block.ChainID, block.Height, l.ID.Index(), l.Keys.Vote, entries))
+	block.Data = types.Data{Txs: types.ToTxs(txs)}
 	block.DataHash = block.Data.Hash()
 	id := types.BlockID{Hash: block.Hash(), PartSetHeader: must(block.MakePartSet(types.BlockPartSizeBytes)).Header()}
 	p.header.BlockID = id.ToProto()
@@ -118,7 +125,7 @@ func (l *liar) propose(lie string, misled func(protocol.NodeID) bool, fill func(
 		defer mu.Unlock()
 		if !bytes.Equal(last, p.header.Signature) {
 			last = p.header.Signature
-			instead = l.refill(p, fill(p.block.Data.Txs))
+			instead = l.refill(p, fill(p.entries()))
 			forged[string(p.header.BlockID.Hash)] = true
 			l.told(lie)
 		}
@@ -166,7 +173,7 @@ func (l *liar) oldEntries() *scrapbook[[]byte] {
 	entries := newScrapbook[[]byte]()
 	l.hearing = append(l.hearing, func(m message) bool {
 		if p := proposalIn(m); p != nil && l.honest(m.peer) {
-			for _, entry := range p.block.Data.Txs {
+			for _, entry := range p.entries() {
 				entries.add(entry)
 			}
 		}
