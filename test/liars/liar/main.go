@@ -27,29 +27,33 @@ import (
 )
 
 var lies = map[string]func(*liar){
-	"verdicts":   signBothVerdicts,
-	"digests":    approveOtherDigests,
-	"answers":    signOtherAnswers,
-	"receipts":   signFalseReceipts,
-	"fork":       forkReceipts,
-	"early":      sayItIsTime,
-	"twins":      runAsTwins,
-	"equivocate": equivocate,
-	"censor":     censor,
-	"junk":       proposeJunk,
-	"swamp":      swamp,
-	"replay":     replayOldMessages,
-	"noise":      sendNoise,
-	"bloat":      bloat,
-	"blobs":      spoilBulk,
-	"shards":     sendBadBatches,
-	"drain":      drain,
-	"hoard":      hoard,
-	"spy":        spy,
-	"members":    deceiveMembers,
-	"shares":     offerWrongShares,
-	"routes":     misroute,
-	"coup":       stageCoup,
+	"verdicts":    signBothVerdicts,
+	"digests":     approveOtherDigests,
+	"answers":     signOtherAnswers,
+	"receipts":    signFalseReceipts,
+	"fork":        forkReceipts,
+	"early":       sayItIsTime,
+	"twins":       runAsTwins,
+	"equivocate":  equivocate,
+	"censor":      censor,
+	"junk":        proposeJunk,
+	"swamp":       swamp,
+	"litter":      litter,
+	"echo-batch":  echoBatch,
+	"echo-long":   echoLongEntry,
+	"repeat-rows": repeatRows,
+	"replay":      replayOldMessages,
+	"noise":       sendNoise,
+	"bloat":       bloat,
+	"blobs":       spoilBulk,
+	"shards":      sendBadBatches,
+	"drain":       drain,
+	"hoard":       hoard,
+	"spy":         spy,
+	"members":     deceiveMembers,
+	"shares":      offerWrongShares,
+	"routes":      misroute,
+	"coup":        stageCoup,
 }
 
 // atWorkers lists the lies that a worker can tell. The rest need the log or the council.
@@ -113,6 +117,7 @@ type liar struct {
 	hearing  []func(message) bool      // each says whether the node may hear it
 	replying []func(topic mesh.Topic, request, reply []byte) []byte
 	tasks    []func()
+	handlers [256]func(int, []byte)
 	servers  [256]func(int, []byte) ([]byte, error)
 
 	mu     sync.Mutex
@@ -181,6 +186,7 @@ func (l *liar) Send(to int, lane mesh.Lane, topic mesh.Topic, body []byte) {
 }
 
 func (l *liar) Handle(topic mesh.Topic, handle func(int, []byte)) {
+	l.handlers[topic] = handle
 	l.Network.Handle(topic, func(from int, body []byte) {
 		heard := true
 		for _, hear := range l.hearing {
