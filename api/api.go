@@ -36,6 +36,9 @@ const EpochHeader = "Korvane-Epoch"
 // ReservationsPerPage is the most reservations in one answer of ListReservations.
 const ReservationsPerPage = 1024
 
+// EditionHeader names, in each response, the latest edition that the node had reached when the call came, unless that is 0.
+const EditionHeader = "Korvane-Edition"
+
 // Error returns the error with which a node turns down a whole call.
 func Error(reason protocol.Reason) error {
 	code, ok := map[protocol.Reason]connect.Code{

@@ -50,6 +50,7 @@ type Client struct {
 	failFast    bool
 	clockOffset time.Duration
 	refreshes   refreshes
+	news        editionNews
 	surveys     surveys
 
 	turns [len(protocol.Groups)]atomic.Uint32
@@ -81,7 +82,7 @@ func New(network *protocol.Network, options ...Option) *Client {
 		option(c)
 	}
 	for id := range c.nodes {
-		c.nodes[id].Store(newNode(network, protocol.NodeID(id)))
+		c.nodes[id].Store(c.connect(protocol.NodeID(id)))
 	}
 	return c
 }

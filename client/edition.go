@@ -3,7 +3,9 @@ package client
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/wire"
@@ -22,6 +24,7 @@ type refreshes struct {
 // edition. Those include an honest signer of anything that was done under a later one, so there was nothing.
 //
 // Calls refresh by themselves before they believe that a member, a security or a key is unknown.
+// The client also refreshes in the background whenever an answer tells of a later edition.
 func (c *Client) Refresh(ctx context.Context) error {
 	r := &c.refreshes
 	before := r.begun.Load()
@@ -79,8 +82,69 @@ func (c *Client) learnFrom(ctx context.Context, n *node) (edition uint32, _ erro
 
 func (c *Client) adopt(net *protocol.Network) {
 	for known := c.Network(); known.Edition < net.Edition; known = c.Network() {
-		c.network.CompareAndSwap(known, net)
+		if c.network.CompareAndSwap(known, net) {
+			c.news.announce()
+		}
 	}
+}
+
+// Every response names the edition of its node. That is only a claim, so the client uses it as a reason to refresh.
+const (
+	// newsTimeout bounds a refresh that no call waits for.
+	newsTimeout = 5 * time.Second
+	// falseNewsPause is how long a node's claims are ignored after one that could not be proved.
+	falseNewsPause = 10 * time.Second
+)
+
+// editionNews keeps track of nodes' claims of later editions, and of who waits for one.
+type editionNews struct {
+	mu sync.Mutex
+	// ignoredUntil keeps a Byzantine node from causing a refresh with each of its answers.
+	ignoredUntil [protocol.Nodes]time.Time
+	amended      chan struct{} // closed when the client next learns an edition
+}
+
+// next returns a channel that is closed when the client learns a later edition.
+func (e *editionNews) next() <-chan struct{} {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.amended == nil {
+		e.amended = make(chan struct{})
+	}
+	return e.amended
+}
+
+func (e *editionNews) announce() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.amended != nil {
+		close(e.amended)
+		e.amended = nil
+	}
+}
+
+// hearOfEdition refreshes in the background if a node claims an edition that the client lacks.
+func (c *Client) hearOfEdition(from protocol.NodeID, edition uint32) {
+	if edition <= c.Network().Edition {
+		return
+	}
+	news := &c.news
+	news.mu.Lock()
+	defer news.mu.Unlock()
+	if time.Now().Before(news.ignoredUntil[from]) {
+		return
+	}
+	news.ignoredUntil[from] = time.Now().Add(falseNewsPause)
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), newsTimeout)
+		defer cancel()
+		_ = c.Refresh(ctx) // If it fails, a later answer brings the news again.
+		if c.Network().Edition >= edition {
+			news.mu.Lock()
+			defer news.mu.Unlock()
+			news.ignoredUntil[from] = time.Time{}
+		}
+	}()
 }
 
 // run returns an answer for each row. After an error, the unsettled rows have the zero value.

@@ -13,7 +13,6 @@ import (
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
-	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/protocol"
 )
 
@@ -151,21 +150,40 @@ func (s *shardFeed) take(cycle uint64) (some []Outcome) {
 // fill gets the next page. It asks for all the cycles that should be committed by now, and for fewer if they are not.
 func (s *shardFeed) fill(ctx context.Context) error {
 	h, from := s.handle, s.next
-	net := h.client.Network()
 	// Feeds ask when settlement should be over, and not all at once.
-	spread := min(net.Cutoff(from.Cycle).Sub(net.Cutoff(from.Cycle-1))/4, time.Second)
-	delay := min(spread, 250*time.Millisecond) + rand.N(spread+1)
-	untilDue := func() time.Duration {
-		return min(h.client.Network().Cutoff(from.Cycle).Add(delay).Sub(h.client.now()), longestNap)
+	luck := rand.Float64()
+	delay := func(net *protocol.Network) time.Duration {
+		spread := min(net.Cutoff(from.Cycle).Sub(net.Opened(from.Cycle))/4, time.Second)
+		return min(spread, 250*time.Millisecond) + time.Duration(luck*float64(spread))
 	}
+	// lastDue is the last cycle that should be committed by now. After a repair, that includes some with cut-offs in the future.
+	lastDue := func() uint64 {
+		net := h.client.Network()
+		return net.Due(h.client.now().Add(-delay(net)))
+	}
+	untilDue := func() time.Duration {
+		if lastDue() >= from.Cycle {
+			return 0
+		}
+		net := h.client.Network()
+		return min(net.Cutoff(from.Cycle).Add(delay(net)).Sub(h.client.now()), longestNap)
+	}
+	amended := h.client.news.next()
 	var wait time.Duration
 	if s.begun {
 		wait = untilDue()
 	}
 	s.begun = true
-	for to, tries := max(from.Cycle, min(s.last, net.Due(h.client.now().Add(-delay)))), 0; ; {
-		if err := idle.For(ctx, wait); err != nil {
-			return &UnansweredError{Group: protocol.Council, Cause: err}
+	for to, tries := max(from.Cycle, min(s.last, lastDue())), 0; ; {
+		select {
+		case <-time.After(wait):
+		case <-amended:
+			amended = h.client.news.next()
+			wait = untilDue()
+			to = max(from.Cycle, min(s.last, lastDue()))
+			continue
+		case <-ctx.Done():
+			return &UnansweredError{Group: protocol.Council, Cause: ctx.Err()}
 		}
 		asked := to // Calls that are not waited for may outlive this turn.
 		page, err := h.agreeOnPage(ctx, from.Shard, func(ctx context.Context, n *node, pass *pb.Pass) (pageMessage, error) {
@@ -175,28 +193,18 @@ func (s *shardFeed) fill(ctx context.Context) error {
 		case err != nil:
 			return err
 		case !page.early:
-			if s.held, s.next = page.outcomes, page.next; untilDue() > delay {
-				s.doubtSchedule(ctx)
-			}
+			s.held = page.outcomes
+			s.next = page.next
 			return nil
 		case to > from.Cycle:
 			to, wait = from.Cycle+(to-from.Cycle)/2, 0
 		default:
 			if wait = untilDue(); wait <= 0 {
-				if tries++; tries%8 == 0 {
-					s.doubtSchedule(ctx)
-				}
+				tries++
 				wait = 4 * backoff(tries)
 			}
 		}
 	}
-}
-
-// doubtSchedule looks for an amendment when cycles come early or late. Without it, the feed is only slower.
-func (s *shardFeed) doubtSchedule(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, maxPatience)
-	defer cancel()
-	_ = s.handle.client.Refresh(ctx)
 }
 
 func (c Cursor) message() *pb.Cursor {

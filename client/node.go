@@ -40,6 +40,8 @@ type node struct {
 	network *protocol.Network
 	roster  *protocol.Roster // in which it held the seat
 	heard   atomic.Int64     // when it last answered, in Unix nanoseconds
+	// onEdition, if it is set, is told the edition that each response claims.
+	onEdition func(edition uint32)
 	// owner is the authority's listed address, if this is one of its workers.
 	owner      *node
 	routes     routes
@@ -71,6 +73,7 @@ func newNode(network *protocol.Network, id protocol.NodeID) *node {
 func (n *node) worker(address string) *node {
 	w := dial(n.network, n.roster, n.id, address, pin.Client(n.roster.Node(n.id).LinkKey))
 	w.owner = n
+	w.onEdition = n.onEdition
 	return w
 }
 
@@ -260,6 +263,11 @@ type Info struct {
 	// Due is the cut-off of the cycle after SettledCycle. Halted says that governance has halted settlement.
 	Due    time.Time
 	Halted bool
+	// Now is the time by which the node goes. ClockJump is how far its host's clock has lately jumped ahead of that.
+	Now       time.Time
+	ClockJump time.Duration
+	// Opened is when the open cycle was due to open. Only authorities know it, and not for the first cycle.
+	Opened time.Time
 	// Hears says, by NodeID, which others it has heard from in the last moment.
 	Hears [protocol.Nodes]bool
 	// JunkProposers says, by NodeID, which nodes of its group it has seen propose junk since it started.
@@ -301,6 +309,7 @@ func (c *Client) UnconfirmedInfo(ctx context.Context, id protocol.NodeID) (Info,
 		return Info{}, fmt.Errorf("%s: %w", id, err)
 	}
 	info := Info{
+		Now: time.UnixMilli(m.NowMs), ClockJump: time.Duration(m.ClockJumpMs) * time.Millisecond, Opened: time.UnixMilli(m.OpenedMs),
 		Signing: m.Signing, Ready: m.Ready, Behind: m.Behind, LogEpoch: m.LogEpoch,
 		MissingArchiveDays: m.MissingArchiveDays, StoredCycle: m.StoredCycle, Intake: toIntakeBacklog(m.Intake),
 		Height: m.Height, Applied: m.Applied, Proposer: m.Proposer,

@@ -37,12 +37,13 @@ type Docket struct {
 	State  State
 	// Approvers lists the authorities whose approvals count, in order.
 	Approvers []int
-	// Cycle is the one with whose cut the motion ended, if it has.
+	// Cycle is the last that had been cut when the motion ended, if it has.
 	Cycle uint64
 }
 
 // Approve signs a motion, and returns once five authorities have counted the approval. The mover's
-// approval proposes the motion, and must come first. If five authorities refuse the ballot itself, the error is a [RefusedError].
+// approval proposes the motion, and must come first. A new motion's Repairs is that of [Client.Network].
+// If five authorities refuse the ballot itself, the error is a [RefusedError].
 func (o *Operator) Approve(ctx context.Context, m protocol.Motion) error {
 	if err := m.Check(); err != nil {
 		return err
@@ -145,4 +146,29 @@ func (o *Operator) Await(ctx context.Context, digest protocol.Hash) (Docket, err
 			return d, &UnansweredError{Group: protocol.Council, Cause: ctx.Err()}
 		}
 	}
+}
+
+// ScheduleRepair returns the change that would set the schedule right by this computer's clock, after wrong clocks
+// have cut cycles too early. It reports false if the schedule is not ahead. Propose the change in a motion of its own.
+func (o *Operator) ScheduleRepair(ctx context.Context) (repair protocol.RepairSchedule, ahead bool, _ error) {
+	c, quorum := o.handle.client, protocol.Council.Quorum()
+	p := poll[uint64]{
+		client: c, group: protocol.Council, pace: &c.readPace, rows: 1, need: quorum, same: equal[uint64],
+		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[uint64], error) {
+			info, err := n.about.GetInfo(ctx, &pb.GetInfoRequest{})
+			if !info.GetReady() {
+				return []ballot[uint64]{{}}, err
+			}
+			return []ballot[uint64]{{value: info.ClosedCycle, need: quorum}}, nil
+		},
+	}
+	closed, err := p.run(ctx)
+	if err == nil {
+		err = c.Refresh(ctx)
+	}
+	if err != nil {
+		return repair, false, err
+	}
+	repair, ahead = c.Network().RepairAt(closed[0]+1, c.now())
+	return repair, ahead, nil
 }

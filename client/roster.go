@@ -40,10 +40,17 @@ func (c *Client) seat(id protocol.NodeID) *node {
 		if !n.retired() {
 			return n
 		}
-		if c.nodes[id].CompareAndSwap(n, newNode(c.Network(), id)) {
+		if c.nodes[id].CompareAndSwap(n, c.connect(id)) {
 			n.close()
 		}
 	}
+}
+
+// connect returns a new connection to the latest known holder of a seat.
+func (c *Client) connect(id protocol.NodeID) *node {
+	n := newNode(c.Network(), id)
+	n.onEdition = func(edition uint32) { c.hearOfEdition(id, edition) }
+	return n
 }
 
 func (c *Client) seats(g protocol.Group) []*node {
@@ -58,6 +65,9 @@ func (n *node) retired() bool { return !n.network.Roster().Keeps(n.roster, n.id)
 
 // heed learns the handovers that a response tells of, before anything in it is believed.
 func (n *node) heed(request *http.Request, response *http.Response) error {
+	if edition, err := strconv.ParseUint(response.Header.Get(api.EditionHeader), 10, 32); err == nil && n.onEdition != nil {
+		n.onEdition(uint32(edition))
+	}
 	epoch, _ := strconv.ParseUint(response.Header.Get(api.EpochHeader), 10, 32) // Without one it is 0.
 	if request.URL.Path == rpc.RosterServiceGetHandoversProcedure {
 		return nil

@@ -33,6 +33,20 @@ groups:
           summary: "A cycle is {{ $value | humanizeDuration }} past its cut-off at {{ $labels.instance }}."
           action: korvane status says what it waits for.
 
+      - alert: KorvaneClockJumped
+        expr: korvane_clock_jump_seconds != 0
+        labels: {severity: page}
+        annotations:
+          summary: "The host's clock at {{ $labels.instance }} has jumped by {{ $value | humanizeDuration }}."
+          action: The node ignores the jump until it restarts. Put the host's clock right first. korvane status says whether the node's own time is right.
+
+      - alert: KorvaneScheduleAhead
+        expr: korvane_schedule_ahead_seconds > 10
+        labels: {severity: page}
+        annotations:
+          summary: "By {{ $labels.instance }}, cycles have been cut {{ $value | humanizeDuration }} too early."
+          action: If one authority says so, its own time is slow. If several do, follow "Wrong clocks" in the runbook.
+
       - alert: KorvaneNoQuorum
         expr: korvane_spare_signers < 0
         for: 30s

@@ -71,6 +71,9 @@ var changeForms = []changeForm{
 	}},
 	{"halt", "stop settling; intake goes on", func([]string) (protocol.Change, error) { return protocol.Halt{}, nil }},
 	{"resume", "settle again, the waiting cycles first", func([]string) (protocol.Change, error) { return protocol.Resume{}, nil }},
+	{"repair-schedule", "after wrong clocks have cut cycles early, go by this computer's time; must stand alone", func([]string) (protocol.Change, error) {
+		return protocol.RepairSchedule{Cycle: 2, CutoffMS: 1}, nil // The command fills these in, once it has asked the authorities.
+	}},
 	{"replace-operator AUTHORITY KEY", "give an authority's vote to another key", func(args []string) (protocol.Change, error) {
 		authority, badAuthority := parseAuthority(args[0])
 		key, badKey := parseKey(args[1])

@@ -25,7 +25,8 @@ func governanceCommands() []*cobra.Command {
 		Short: "Propose, read and approve changes to the network",
 		Long: `A motion changes the members, the securities, the rules or the nodes. One authority's
 operator proposes it, the others read it and approve it with their own keys, and it takes
-effect at the first cut after five have. With fewer it does nothing, and lapses.`,
+effect at the first cut after five have. With fewer it does nothing, and lapses.
+Only a repair of the schedule takes effect with the fifth approval, and waits for no cut.`,
 		Example: `  korvane motion propose --authority 0 suspend M0003
   korvane motion list --authority 1
   korvane motion approve --authority 1 MOTION`,
@@ -133,7 +134,18 @@ A KEY is the public.json that its owner has made with korvane keygen, or the key
 	cmd.Flags().DurationVar(&life, "lapse", 24*time.Hour, "how long the motion stays open")
 	v.waitFlag(cmd)
 	return v.bind(cmd, func(ctx context.Context, _ []string) error {
+		if _, ok := m.Repair(); ok {
+			repair, ahead, err := v.operator.ScheduleRepair(ctx)
+			if err != nil {
+				return beforeWriting(err)
+			}
+			if !ahead {
+				return exitError{errors.New("by this computer's clock the schedule is not ahead, so there is nothing to repair"), exitNo}
+			}
+			m.Changes[0] = repair
+		}
 		m.Mover = uint8(v.seat)
+		m.Repairs = v.connections.Network().Repairs
 		if err := v.connections.Network().Allows(m); err != nil {
 			return exitError{fmt.Errorf("it could not be enacted: %w", err), exitNo}
 		}
@@ -260,6 +272,8 @@ type motionView struct {
 	Changes   []string     `json:"changes"`
 	// Obstacle says why an open motion would be void if it were enacted now.
 	Obstacle string `json:"obstacle,omitzero"`
+
+	repair *protocol.RepairSchedule // if that is its change
 }
 
 func (v *voter) printDocket(d client.Docket) error {
@@ -269,6 +283,9 @@ func (v *voter) printDocket(d client.Docket) error {
 	}
 	for _, change := range d.Motion.Changes {
 		view.Changes = append(view.Changes, change.String())
+	}
+	if repair, ok := d.Motion.Repair(); ok {
+		view.repair = &repair
 	}
 	net := v.connections.Network()
 	switch d.State {
@@ -302,6 +319,9 @@ func (m motionView) text(w io.Writer) {
 		fmt.Fprintln(w, "  It has lapsed.")
 	case m.State == client.Void:
 		fmt.Fprintln(w, "  It is void: it could not be carried out, or its mover's key was replaced.")
+	case m.repair != nil:
+		fmt.Fprintf(w, "  It is open. The fifth approval enacts it at once, and it lapses if cycle %d is cut first.\n", m.repair.Cycle)
+		fmt.Fprintf(w, "  Check that cut-off against a clock that you trust. By this computer's, the time is %s.\n", time.Now().UTC().Format(time.RFC3339))
 	case len(m.Approvers) >= protocol.Council.Quorum():
 		fmt.Fprintln(w, "  It is open, and will be enacted at the next cut.")
 	default:

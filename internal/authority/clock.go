@@ -70,6 +70,19 @@ func newClock(n *group.Node) *clock {
 	c := &clock{node: n, wake: make(chan struct{}, 1)}
 	n.Go(c.run)
 	n.Go(c.paceHorizon)
+	n.Monitor.Gauge("schedule_ahead_seconds", "How long it is until the open cycle should have opened. Above zero, cycles were cut early or this node's time is slow.", func() float64 {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.closed == 0 {
+			return 0
+		}
+		return max(0, n.Net().Opened(c.closed+1).Sub(n.Now()).Seconds())
+	})
+	n.Monitor.Gauge("vote_round", "The round of the authorities' clock votes. It rises every minute, and after a restart.", func() float64 {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return float64(c.round)
+	})
 	return c
 }
 

@@ -44,7 +44,7 @@ type Docket struct {
 	Digest    protocol.Hash
 	Approvals []protocol.Share // in rising order of signer; replaced, and never changed
 	State     State
-	Cycle     uint64 // the one with whose cut it ended
+	Cycle     uint64 // the last that had been cut when it ended
 }
 
 func (d *Docket) approvedBy(authority uint8) bool {

@@ -59,6 +59,9 @@ func (n *Node) export() {
 		height, applied, _ := n.Progress()
 		return float64(height - applied)
 	})
+	m.Gauge("clock_jump_seconds", "How far the host's clock has jumped from this node's time, now or in the last 15 minutes.", func() float64 {
+		return n.Clock.Jump().Seconds()
+	})
 	m.Gauge("disk_free_bytes", "Room left on the file system of the data folder.", func() float64 {
 		free, _, _ := disk.Space(n.Config.DataDir) // a disk that cannot be asked has no room
 		return float64(free)

@@ -233,7 +233,7 @@ func (n *Node) Run(ctx context.Context) error {
 		return err
 	}
 	n.export()
-	for _, task := range append(n.tasks, n.catchUp) {
+	for _, task := range append(n.tasks, n.watchClock, n.catchUp) {
 		go func() {
 			if err := task(ctx); err != nil && ctx.Err() == nil {
 				n.Fatal(err)

@@ -59,7 +59,7 @@ func API(n *group.Node, cycles Cycles, register func(*connect.Server), filters .
 			return err
 		}
 		server := &http.Server{
-			Handler:           newDoor(withEpoch(n.Net(), mux), anyPass(n), &n.Monitor.Intake),
+			Handler:           newDoor(withVersions(n.Net, mux), anyPass(n), &n.Monitor.Intake),
 			TLSConfig:         pin.Server(n.Config.Keys.Link),
 			ReadHeaderTimeout: 10 * time.Second, ReadTimeout: readTimeout, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: 16 << 10,
 			HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: 1024, MaxReceiveBufferPerConnection: 4<<20 - 1, SendPingTimeout: time.Minute},
@@ -131,6 +131,11 @@ func (s nodeService) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoRe
 		info.ClosedCycle, info.SettledCycle = s.cycles()
 		info.DueMs, info.Halted = n.Net().Cutoff(info.SettledCycle+1).UnixMilli(), n.Net().Halted
 	}
+	if info.ClosedCycle > 0 {
+		info.OpenedMs = n.Net().Opened(info.ClosedCycle + 1).UnixMilli()
+	}
+	info.NowMs = n.Now().UnixMilli()
+	info.ClockJumpMs = n.Clock.Jump().Milliseconds()
 	if n.Staffing != nil {
 		staff := n.Staffing()
 		info.Workers, info.SilentWorkers, info.UnservedShards = staff.Workers, staff.Silent, staff.Unserved

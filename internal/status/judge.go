@@ -101,6 +101,8 @@ func (s *survey) judge() Report {
 	}
 	overview := r.addCouncil(s)
 	r.addShards(s)
+	r.addClocks(s)
+	ahead, tooEarly := s.scheduleAhead()
 	r.addIntake(s)
 	r.addJunk(s)
 
@@ -117,6 +119,10 @@ func (s *survey) judge() Report {
 		r.WaitingFor = []string{fmt.Sprintf("The network is not running, or cannot be reached from here: %v", s.errs[0])}
 	case r.State == Stalled:
 		r.Headline = when
+	case tooEarly:
+		r.State = Ahead
+		r.Headline = fmt.Sprintf("Cycles have been cut too early. By this computer's clock, the schedule is %v ahead.", ahead.Round(time.Second))
+		r.WaitingFor = append(r.WaitingFor, "Put the authorities' clocks right and restart them. Then five operators must approve: korvane motion propose repair-schedule")
 	case halted:
 		r.State, r.Headline = Halted, "Governance has halted settlement."
 		r.WaitingFor = append(r.WaitingFor, "Five authorities' operators must approve a motion to resume.")

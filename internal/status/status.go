@@ -26,6 +26,7 @@ const (
 	Overloaded  State = "overloaded" // cycles settle, but obligations wait long to be acknowledged
 	Stalled     State = "stalled"    // some group has no quorum
 	Halted      State = "halted"     // by governance
+	Ahead       State = "ahead"      // cycles have been cut too early, so the next cut-off is too far off
 	Unreachable State = "unreachable"
 )
 
@@ -107,7 +108,7 @@ type Council struct {
 type survey struct {
 	network   *protocol.Network
 	roster    *protocol.Roster // whose holders were asked
-	at        time.Time
+	at, ended time.Time        // when the nodes were asked, and when the last answer had come
 	infos     [protocol.Nodes]client.Info
 	errs      [protocol.Nodes]error
 	convicted [protocol.Nodes]bool
@@ -159,5 +160,6 @@ func ask(ctx context.Context, c *client.Client, patience time.Duration, watchers
 		})
 	}
 	calls.Wait()
+	s.ended = time.Now()
 	return s
 }

@@ -21,6 +21,7 @@ import (
 	"korvane.example/korvane/internal/tape"
 	"korvane.example/korvane/internal/workload"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/clockshift"
 	"korvane.example/korvane/test/harness"
 )
 
@@ -28,21 +29,28 @@ const day = 24 * time.Hour
 
 // tellOverDays plays a story on a cluster that settles once a day, and has no other traffic.
 func tellOverDays(t *testing.T, g protocol.Genesis, workers, daysPast int, plot func(*story)) {
+	g.CycleMS = day.Milliseconds()
+	tellQuietly(t, g, workers, time.Duration(daysPast)*day, plot)
+}
+
+// tellQuietly plays a story on a cluster with long cycles and no other traffic, which began so long before the open cycle.
+func tellQuietly(t *testing.T, g protocol.Genesis, workers int, past time.Duration, plot func(*story)) {
 	program := harness.Build(t, "korvane.example/korvane/test/faults/shortlog")
 	harness.AwaitRoom(t)
-	g.CycleMS, g.Securities = day.Milliseconds(), []string{"GILT"}
+	g.Securities = []string{"GILT"}
+	clocks := clockshift.Clocks(t.TempDir())
 	addOutsiders(&g, 3)
-	local, err := localnet.Create(filepath.Join(harness.Dir(t), "cluster"), g, localnet.Options{Binary: program, Workers: workers, Env: []string{"GOMAXPROCS=4"}})
+	local, err := localnet.Create(filepath.Join(harness.Dir(t), "cluster"), g, localnet.Options{Binary: program, Workers: workers, Env: []string{"GOMAXPROCS=4", clocks.Env()}})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer local.Close()
-	// No cut-off comes by itself, for the next is always half a day away.
-	if err := local.Start(t.Context(), time.Now().Add(-day/2-time.Duration(daysPast)*day)); err != nil {
+	// No cut-off comes by itself, for the next is always half a cycle away.
+	if err := local.Start(t.Context(), time.Now().Add(-time.Duration(g.CycleMS)*time.Millisecond/2-past)); err != nil {
 		t.Fatal(err)
 	}
 	s := &story{
-		Stage: &replay.Stage{Local: local, Network: local.Network()}, t: t, ctx: t.Context(),
+		Stage: &replay.Stage{Local: local, Network: local.Network()}, t: t, ctx: t.Context(), clocks: clocks,
 		w: workload.New(workload.Spec{Members: []string{outsider(1)}, Securities: g.Securities}), client: client.New(local.Network()),
 	}
 	ended := make(chan struct{})
@@ -57,12 +65,19 @@ func tellOverDays(t *testing.T, g protocol.Genesis, workers, daysPast int, plot 
 	}
 }
 
-// skipTo restarts everything with its clock moved on, and waits until so many cycles have settled.
-func (s *story) skipTo(cycles uint64) {
-	offset := time.Duration(cycles) * day
+// passTime lets every host run on, in an instant, until it is so far ahead of the real time.
+func (s *story) passTime(offset time.Duration) {
 	s.client.Close()
 	s.client = client.New(s.Network, client.ClockOffset(offset))
-	s.setClocks(offset, everyone...)
+	s.must(s.clocks.Set(offset, offset, everyone...))
+}
+
+// skipTo restarts everything, lets days pass, and waits until so many cycles have settled.
+// The days pass while the nodes run, for only running time lets them forget a date.
+func (s *story) skipTo(cycles uint64) {
+	s.kill(everyone...)
+	s.start(everyone...)
+	s.passTime(time.Duration(cycles) * day)
 	s.await("the days to pass", func() bool {
 		return !slices.ContainsFunc(s.infos(everyone), func(info client.Info) bool { return info.SettledCycle < cycles })
 	})

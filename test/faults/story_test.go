@@ -24,6 +24,7 @@ import (
 	"korvane.example/korvane/internal/replay"
 	"korvane.example/korvane/internal/workload"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/clockshift"
 	"korvane.example/korvane/test/harness"
 )
 
@@ -65,6 +66,7 @@ type story struct {
 	ctx    context.Context
 	w      *workload.Workload
 	client *client.Client
+	clocks clockshift.Clocks // if the nodes were built to go by them
 
 	failure sync.Once
 	err     error

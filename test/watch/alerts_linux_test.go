@@ -15,12 +15,14 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"korvane.example/korvane/internal/disk"
 	"korvane.example/korvane/internal/localnet"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/clockshift"
 	"korvane.example/korvane/test/harness"
 )
 
@@ -62,6 +64,7 @@ func TestEveryAlertIsRaisedByItsFault(t *testing.T) {
 	if out, err := exec.Command(promtool, "check", "config", "--lint-fatal", "../../deploy/prometheus.yml").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
+	shiftable := harness.Build(t, clockshift.Program)
 	rulesPath, _ := filepath.Abs("../../deploy/alerts.yml")
 	rules, err := os.ReadFile(rulesPath)
 	check(t, err)
@@ -140,6 +143,17 @@ func TestEveryAlertIsRaisedByItsFault(t *testing.T) {
 		c.each(c.StartNode, reserve[0])
 	}, "KorvaneJunkProposed", `instance="reserve/3",proposer="reserve/0"`)
 	c.says(7, "reserve/0 has proposed junk")
+
+	// This authority starts a minute slow, and then its host's clock is corrected under it.
+	clocks, slow := clockshift.Clocks(t.TempDir()), protocol.Council.Node(6)
+	raises(func() {
+		check(t, clocks.Set(-time.Minute, 0, slow))
+		c.Configure(slow, localnet.NodeOptions{Binary: shiftable, Env: []string{clocks.Env()}})
+		c.each(c.Kill, slow)
+		c.each(c.StartNode, slow)
+	}, "KorvaneScheduleAhead", `instance="authority/6"`)
+	raises(func() { check(t, clocks.Set(0, 0, slow)) }, "KorvaneClockJumped", `instance="authority/6"`)
+	c.says(7, "The host's clock has jumped at authority/6 (+1m0s)")
 
 	if mounting != nil {
 		t.Log("no disk is filled, for want of the right to mount a small one:", mounting)

@@ -274,7 +274,7 @@ type Docket struct {
 	// Bit i is set if authority i has approved.
 	Approvers uint32       `protobuf:"varint,2,opt,name=approvers,proto3" json:"approvers,omitempty"`
 	State     Docket_State `protobuf:"varint,3,opt,name=state,proto3,enum=korvane.v1.Docket_State" json:"state,omitempty"`
-	// The cycle with whose cut it ended.
+	// The last cycle that had been cut when it ended.
 	Cycle         uint64 `protobuf:"varint,4,opt,name=cycle,proto3" json:"cycle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

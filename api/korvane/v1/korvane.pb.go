@@ -2732,6 +2732,13 @@ type GetInfoResponse struct {
 	Workers        uint32   `protobuf:"varint,23,opt,name=workers,proto3" json:"workers,omitempty"`
 	SilentWorkers  []uint32 `protobuf:"varint,24,rep,packed,name=silent_workers,json=silentWorkers,proto3" json:"silent_workers,omitempty"`
 	UnservedShards []uint32 `protobuf:"varint,25,rep,packed,name=unserved_shards,json=unservedShards,proto3" json:"unserved_shards,omitempty"`
+	// The time by which the node goes, in Unix milliseconds.
+	NowMs int64 `protobuf:"varint,40,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
+	// How far its host's clock has jumped ahead of that, now or in the last 15 minutes. It is negative after a jump back.
+	ClockJumpMs int64 `protobuf:"varint,41,opt,name=clock_jump_ms,json=clockJumpMs,proto3" json:"clock_jump_ms,omitempty"`
+	// When the open cycle was due to open (authorities only, and 0 for the first cycle). If that is
+	// in the future, cycles have been cut too early.
+	OpenedMs int64 `protobuf:"varint,42,opt,name=opened_ms,json=openedMs,proto3" json:"opened_ms,omitempty"`
 	// The nodes of its group that it has seen propose junk since it started. Believe only more nodes than may be Byzantine.
 	JunkProposers []string `protobuf:"bytes,50,rep,name=junk_proposers,json=junkProposers,proto3" json:"junk_proposers,omitempty"`
 	// Whether it has caught up since its start, and so votes, signs and answers. It goes on if it falls behind.
@@ -2876,6 +2883,27 @@ func (x *GetInfoResponse) GetUnservedShards() []uint32 {
 		return x.UnservedShards
 	}
 	return nil
+}
+
+func (x *GetInfoResponse) GetNowMs() int64 {
+	if x != nil {
+		return x.NowMs
+	}
+	return 0
+}
+
+func (x *GetInfoResponse) GetClockJumpMs() int64 {
+	if x != nil {
+		return x.ClockJumpMs
+	}
+	return 0
+}
+
+func (x *GetInfoResponse) GetOpenedMs() int64 {
+	if x != nil {
+		return x.OpenedMs
+	}
+	return 0
 }
 
 func (x *GetInfoResponse) GetJunkProposers() []string {
@@ -3364,7 +3392,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12-\n" +
 	"\averdict\x18\x04 \x01(\x0e2\x13.korvane.v1.VerdictR\averdict\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\"\x10\n" +
-	"\x0eGetInfoRequest\"\xa1\x05\n" +
+	"\x0eGetInfoRequest\"\xf9\x05\n" +
 	"\x0fGetInfoResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\fgenesis_hash\x18\x02 \x01(\fR\vgenesisHash\x12\x14\n" +
@@ -3379,7 +3407,10 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x06halted\x18\x16 \x01(\bR\x06halted\x12\x18\n" +
 	"\aworkers\x18\x17 \x01(\rR\aworkers\x12%\n" +
 	"\x0esilent_workers\x18\x18 \x03(\rR\rsilentWorkers\x12'\n" +
-	"\x0funserved_shards\x18\x19 \x03(\rR\x0eunservedShards\x12%\n" +
+	"\x0funserved_shards\x18\x19 \x03(\rR\x0eunservedShards\x12\x15\n" +
+	"\x06now_ms\x18( \x01(\x03R\x05nowMs\x12\"\n" +
+	"\rclock_jump_ms\x18) \x01(\x03R\vclockJumpMs\x12\x1b\n" +
+	"\topened_ms\x18* \x01(\x03R\bopenedMs\x12%\n" +
 	"\x0ejunk_proposers\x182 \x03(\tR\rjunkProposers\x12\x18\n" +
 	"\asigning\x18< \x01(\bR\asigning\x12\x16\n" +
 	"\x06behind\x18= \x01(\bR\x06behind\x12\x1b\n" +

@@ -1,5 +1,5 @@
 // Command shortlog is a node that takes a checkpoint every few blocks, so that its
-// log is pruned within seconds. In all else it is korvane node.
+// log is pruned within seconds. A test may also move its clocks. In all else it is korvane node.
 package main
 
 import (
@@ -10,10 +10,14 @@ import (
 
 	"korvane.example/korvane/internal/group"
 	"korvane.example/korvane/internal/node"
+	"korvane.example/korvane/test/clockshift"
 )
 
 func main() {
-	process := node.Process{Adjust: func(o *group.Options) { o.CheckpointBlocks = 32 }}
+	process := node.Process{Adjust: func(o *group.Options) {
+		o.CheckpointBlocks = 32
+		clockshift.Inject(o)
+	}}
 	flags := flag.NewFlagSet("node", flag.ExitOnError)
 	flags.StringVar(&process.ConfigFile, "config", "", "the node's configuration")
 	flags.BoolVar(&process.ExitWithStdin, "exit-with-stdin", false, "exit when standard input closes")
