@@ -15,6 +15,8 @@ const (
 	maxPeriod = 86_400_000 // the longest cycle or deadline, in milliseconds
 )
 
+const timeLayout = "2006-01-02T15:04:05.000Z"
+
 // A period is a run of cycles of one length. All times are in milliseconds.
 type period struct {
 	after uint64 // the last cycle before it
@@ -106,7 +108,7 @@ func (c RepairSchedule) Append(b []byte) []byte {
 // String implements Change.
 func (c RepairSchedule) String() string {
 	return fmt.Sprintf("Repair the schedule: close the open cycle, number %d, at %s, and later cycles at the usual intervals after that.",
-		c.Cycle, time.UnixMilli(c.CutoffMS).UTC().Format(time.RFC3339Nano))
+		c.Cycle, time.UnixMilli(c.CutoffMS).UTC().Format(timeLayout))
 }
 
 func (c RepairSchedule) check() error {
@@ -122,7 +124,7 @@ func (c RepairSchedule) apply(n *Network) error {
 	}
 	cutoff, scheduled := time.UnixMilli(c.CutoffMS), n.Cutoff(c.Cycle)
 	if !cutoff.Before(scheduled) || c.CutoffMS <= n.Origin {
-		return fmt.Errorf("the new cut-off must be after the network's origin, and before the present one, which is %s", scheduled.UTC().Format(time.RFC3339))
+		return fmt.Errorf("the new cut-off must be after the network's origin, and before the present one, which is %s", scheduled.UTC().Format(timeLayout))
 	}
 	n.beginPeriod(cutoff.Add(-time.Duration(n.CycleMS)*time.Millisecond), n.CycleMS)
 	n.Repairs++

@@ -239,7 +239,8 @@ func (c *clock) read() (say []protocol.Statement, next time.Time) {
 	if eve := next.Add(-c.lead()); now.Before(eve) {
 		return say, eve
 	}
-	if max(c.surveyed, c.closed) <= due {
+	// An eve that is far ahead of the cuts would keep out all the eves before it.
+	if max(c.surveyed, c.closed) <= due && due < c.closed+maxCutsAhead {
 		say = append(say, net.ClockVote(protocol.Eve, due+1, c.round))
 	}
 	if last := next.Add(-c.blockTime()); now.Before(last) {
