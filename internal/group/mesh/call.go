@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -38,6 +39,8 @@ const (
 
 	// maxCalls is how many calls one process has open at another. More wait their turn.
 	maxCalls = 64
+	// maxReceiving is how many bytes all the replies that one node has announced, and not finished, may have.
+	maxReceiving = 96 << 20
 	// stallTicks is how far a reply may fall behind a pace of one chunk in chunkTicks, which is 64 KiB a second.
 	stallTicks = 200
 	chunkTicks = 5
@@ -64,6 +67,13 @@ type (
 // WithProgress returns a context under which a call reports each chunk of its reply as it arrives.
 func WithProgress(ctx context.Context, progress func()) context.Context {
 	return context.WithValue(ctx, progressKey{}, progress)
+}
+
+// Progress reports a chunk to whoever asked by [WithProgress]. It is for implementations of [Network].
+func Progress(ctx context.Context) {
+	if progress, ok := ctx.Value(progressKey{}).(func()); ok {
+		progress()
+	}
 }
 
 // WithMaxReply returns a context under which a call fails with [ErrTooLarge] as soon as the peer
@@ -102,18 +112,19 @@ func (m *Mesh) Call(ctx context.Context, to int, topic Topic, request []byte) ([
 	}
 	defer p.end(c)
 
-	progress, _ := ctx.Value(progressKey{}).(func())
-	reply, err := exchange(open, out.streams, packet{topic: topic, body: request}, func() {
+	receiving := &m.quotas.receiving[p.index]
+	if p.own() {
+		receiving = new(atomic.Int64)
+	}
+	reply, err := exchange(open, out.streams, packet{topic: topic, body: request}, receiving, func() {
 		p.mu.Lock()
 		c.behind = max(0, c.behind-chunkTicks)
 		p.mu.Unlock()
-		if progress != nil {
-			progress()
-		}
+		Progress(ctx)
 	})
 	refusal, refused := errors.AsType[*connect.Error](err)
 	switch {
-	case err == nil || err == ErrTooLarge:
+	case err == nil || err == ErrTooLarge || err == ErrBusy:
 		return reply, err
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
@@ -173,7 +184,8 @@ func (p *peer) tickCalls() {
 }
 
 // exchange sends a request and reads the reply, whose first chunk begins with its length.
-func exchange(ctx context.Context, client *connect.Client, request packet, progress func()) ([]byte, error) {
+// It counts that length in receiving until it returns.
+func exchange(ctx context.Context, client *connect.Client, request packet, receiving *atomic.Int64, progress func()) ([]byte, error) {
 	stream, err := client.CallServerStream(ctx, callSpec, &request)
 	if err != nil {
 		return nil, err
@@ -193,6 +205,10 @@ func exchange(ctx context.Context, client *connect.Client, request packet, progr
 	length := int(binary.BigEndian.Uint32(first.data))
 	if length > limit {
 		return nil, ErrTooLarge
+	}
+	defer receiving.Add(-int64(length))
+	if receiving.Add(int64(length)) > maxReceiving {
+		return nil, ErrBusy
 	}
 	reply := chunk{data: first.data[lengthSize:]}
 	// Each chunk must be full, so that a peer cannot pass off a few bytes as progress.
@@ -271,6 +287,8 @@ type quota struct {
 }
 
 type quotas struct {
+	receiving [256]atomic.Int64 // By node.
+
 	mu sync.Mutex
 	of map[[2]int]*quota // By node and topic.
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -70,6 +71,21 @@ func TestCallsDoNotWaitBehindAnUnreadReplyOrUnhandledMessages(t *testing.T) {
 	eventually(t, "another call is answered", func() bool { return a.reaches(1) })
 }
 
+func TestOneNodeCannotHaveUsHoldManyLongReplies(t *testing.T) {
+	t.Parallel()
+	a, _ := newPair(t).linked(serveSizes(make([]byte, MaxReply)))
+	ctx, cancel := context.WithCancel(t.Context())
+	a.Call(WithProgress(ctx, func() {
+		if _, err := a.Call(ctx, 1, topicTest, size(MaxReply)); err != ErrBusy && ctx.Err() == nil {
+			t.Errorf("a second long reply ended with %v", err)
+		}
+		cancel()
+	}), 1, topicTest, size(MaxReply))
+	if held := a.quotas.receiving[1].Load(); held != 0 {
+		t.Errorf("%d bytes are still counted", held)
+	}
+}
+
 func TestARetiredKeyLosesItsStreams(t *testing.T) {
 	t.Parallel()
 	a, b := newPair(t).linked(serveSizes(make([]byte, MaxReply)))
@@ -100,7 +116,7 @@ func TestTheServerRefusesWhatIsOverItsLimits(t *testing.T) {
 	t.Parallel()
 	a, b := newPair(t).linked()
 	out := a.peer(1).out[Bulk].current.Load()
-	if _, err := exchange(t.Context(), out.streams, packet{body: make([]byte, MaxRequest+1)}, func() {}); err == nil {
+	if _, err := exchange(t.Context(), out.streams, packet{body: make([]byte, MaxRequest+1)}, new(atomic.Int64), func() {}); err == nil {
 		t.Error("an overlong request was answered")
 	}
 	out.push(frame{kind: kindMessage, body: make([]byte, MaxMessage+1)}, queueBytes[Bulk])
@@ -170,13 +186,13 @@ func TestMalformedRepliesAreRefused(t *testing.T) {
 		"endless":      {size(0), {}, {}},
 		"overlong":     {size(MaxReply + 1)},
 	} {
-		if _, err := exchange(t.Context(), connect.NewClient(&scripted{chunks: chunks}), packet{}, func() {}); err == nil {
+		if _, err := exchange(t.Context(), connect.NewClient(&scripted{chunks: chunks}), packet{}, new(atomic.Int64), func() {}); err == nil {
 			t.Errorf("%s: accepted", name)
 		}
 	}
 }
 
-func TestASilentCallEnds(t *testing.T) {
+func TestACallThatFallsBehindEnds(t *testing.T) {
 	t.Parallel()
 	setUp, entered, release := blocking()
 	defer release()

@@ -119,9 +119,9 @@ func TestTimeoutsGrowAreRememberedAndDecay(t *testing.T) {
 		}
 		proposes := func(proposer int, after time.Duration) {
 			height++
-			ts.began(timeout{Height: height, Step: propose})
+			ts.began(timeout{Height: height, Round: 1, Step: propose})
 			time.Sleep(after)
-			ts.proposalArrived(proposer, height, 0)
+			ts.proposalArrived(proposer, height, 1)
 		}
 
 		for range 4 {
@@ -135,6 +135,14 @@ func TestTimeoutsGrowAreRememberedAndDecay(t *testing.T) {
 		proposes(0, 0)
 		want("at the next height", proposeTimeout, proposeTimeout)
 
+		for proposer := range 7 {
+			height++
+			ts.began(timeout{Height: height, Step: propose})
+			time.Sleep(time.Second)
+			ts.proposalArrived(proposer, height, 0)
+		}
+		want("when this node began each height alone", proposeTimeout, proposeTimeout)
+
 		for range 20 {
 			proposes(5, time.Minute)
 			proposes(6, time.Minute)
@@ -143,7 +151,7 @@ func TestTimeoutsGrowAreRememberedAndDecay(t *testing.T) {
 		proposes(0, time.Second)
 		proposes(1, 0)
 		want("when a third has needed a second", 2*time.Second, 2*time.Second)
-		ts.proposalArrived(0, height-1, 0)
+		ts.proposalArrived(0, height-1, 1)
 		time.Sleep(halfLife)
 		want("half a minute later", time.Second, time.Second)
 		time.Sleep(2 * halfLife)

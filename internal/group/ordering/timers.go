@@ -80,7 +80,9 @@ func (ts *timeouts) began(t timeout) {
 		ts.height = t.Height
 		clear(ts.expiries)
 	}
-	if t.Step == cstypes.RoundStepPropose {
+	// A quorum of votes begins a later round at about the same time everywhere. A Byzantine node can begin
+	// round 0 here alone. The proposer would then wake at our timeout, and each wait would lengthen the next.
+	if t.Step == cstypes.RoundStepPropose && t.Round > 0 {
 		kept := ts.awaited[max(0, len(ts.awaited)-timedRounds+1):]
 		ts.awaited = append(kept, awaitedProposal{height: t.Height, round: t.Round, since: time.Now()})
 	}
