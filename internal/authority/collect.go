@@ -3,6 +3,7 @@ package authority
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"maps"
 	"math"
@@ -43,6 +44,9 @@ func (q pieceRequest) encode() []byte {
 	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, q.shard), q.cycle), q.from), q.count)
 	return wire.AppendBool(wire.AppendBool(b, q.hashOnly), q.wait)
 }
+
+// maxReply allows each row five numbers of the longest encoding, and the piece its counts and its hash.
+func (q pieceRequest) maxReply() int { return 5*binary.MaxVarintLen64*q.count + 128 }
 
 func (a *authority) parsePieceRequest(data []byte) (pieceRequest, error) {
 	return wire.Parse(data, func(r *wire.Reader) pieceRequest {
@@ -293,7 +297,7 @@ func (c *collector) fromPeers(ctx context.Context, q pieceRequest) (piece []byte
 	q.hashOnly = true
 	hash, ok := c.agreed(ctx, q.encode())
 	if q.hashOnly = false; ok {
-		c.node.AskAround(ctx, protocol.Council, TopicTerms, q.encode(), group.RetryInterval, func(reply []byte) bool {
+		c.node.AskAround(mesh.WithMaxReply(ctx, q.maxReply()), protocol.Council, TopicTerms, q.encode(), group.RetryInterval, func(reply []byte) bool {
 			if sha256.Sum256(reply) == hash {
 				piece = reply
 			}
@@ -310,7 +314,7 @@ func (c *collector) agreed(ctx context.Context, request []byte) (protocol.Hash, 
 	replies := make(chan []byte, len(peers))
 	for _, peer := range peers {
 		go func() {
-			reply, _ := c.node.Links.Call(ctx, int(peer), TopicTerms, request)
+			reply, _ := c.node.Links.Call(mesh.WithMaxReply(ctx, sha256.Size), int(peer), TopicTerms, request)
 			replies <- reply
 		}()
 	}

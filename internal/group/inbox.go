@@ -2,11 +2,13 @@ package group
 
 import (
 	"context"
+	"encoding/binary"
 	"maps"
 	"math"
 	"sync"
 	"time"
 
+	"korvane.example/korvane/internal/group/mesh"
 	"korvane.example/korvane/internal/group/ordering"
 	"korvane.example/korvane/internal/idle"
 	"korvane.example/korvane/internal/machine"
@@ -306,11 +308,13 @@ func (in *Inbox) fetchItems(ctx context.Context, s protocol.Statement) error {
 	}
 	var outlines machine.Outlines
 	var blob []byte
+	// An outline is a length, and then a short item itself or the hashes of a long one.
+	calls := mesh.WithMaxReply(ctx, int(min(mesh.MaxReply, (int64(s.Count)+1)*(protocol.PieceSize+binary.MaxVarintLen64))))
 	for blob == nil {
 		if !needed() {
 			return nil
 		}
-		n.AskAround(ctx, s.Speaker(), TopicItems, s.Slot.Append(nil), RetryInterval, func(reply []byte) bool {
+		n.AskAround(calls, s.Speaker(), TopicItems, s.Slot.Append(nil), RetryInterval, func(reply []byte) bool {
 			if outlines, _ = wire.Parse(reply, machine.ReadOutlines); outlines.ListedBy(s) {
 				blob = reply
 			}

@@ -57,7 +57,7 @@ func TestAReceiptLongerThanAnyMessageArrivesDespiteLiars(t *testing.T) {
 		}
 		return replica.servePiece(asker, request)
 	}, g.Node(0)})
-	in.Expect(0, []protocol.ReceiptLimit{{Results: 1, Balances: mesh.MaxMessage / 16}})
+	in.Expect(0, []protocol.ReceiptLimit{{Results: 1, Balances: mesh.MaxReply / 16}})
 	n := in.node
 	n.ready.Store(false) // It has no key to sign with.
 

@@ -284,7 +284,7 @@ func (r *registrar) ask(ctx context.Context, id protocol.NodeID) {
 	if id.Group() == r.Group && r.Links.Alive(int(id)) && !r.retired.Load() {
 		ctx, cancel := context.WithTimeout(ctx, enquiryTimeout)
 		defer cancel()
-		if reply, err := r.Links.Call(ctx, int(id), TopicHandovers, wire.AppendUint(nil, r.Net().Epoch())); err == nil {
+		if reply, err := r.Links.Call(mesh.WithMaxReply(ctx, mesh.MaxMessage), int(id), TopicHandovers, wire.AppendUint(nil, r.Net().Epoch())); err == nil {
 			r.hear(reply)
 			return
 		}
