@@ -17,7 +17,7 @@
 //	positions, err := buyer.Positions(ctx, client.Query{})
 //
 // A back office also has [Handle.Funding], [Handle.Cancel], a feed in [Handle.Outcomes],
-// and [Handle.Balances] and [Handle.Movements] for statements.
+// and [Handle.Balances], [Handle.Movements] and [Handle.Finality] for statements.
 //
 // No node is believed alone. Whatever a method returns has a proof that was
 // verified here, or was said by three authorities or two replicas of a ledger.

@@ -5,7 +5,9 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"time"
 
+	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/protocol"
 )
@@ -14,19 +16,28 @@ import (
 type Balance struct {
 	Asset  string
 	Amount uint64
+	// Pledged is the part of it that is reserved as margin or guarantee.
+	Pledged uint64
 }
+
+// Available returns what is not pledged. A lock for the next cycle is not counted.
+func (b Balance) Available() uint64 { return b.Amount - b.Pledged }
 
 // A Movement is one change to one of a member's balances. It belongs to the
 // first cycle that its ledger applied in the same block or later.
 type Movement struct {
 	Cycle uint64
-	// Kind is "deposit", "withdrawal", "transfer", "draw", or "settlement" for a cycle's net leg.
+	// Kind is "deposit", "withdrawal", "transfer", "pledge", "release", "draw", or "settlement" for a cycle's net leg.
 	Kind string
-	// ID is that of the order or the reservation, and Counterparty the other member in a transfer or draw.
+	// ID is that of the order or the reservation, and Counterparty the other member in a transfer or a reservation.
 	ID, Counterparty string
 	Asset            string
 	// Amount is negative for what the member lost.
 	Amount int64
+	// Pledged is the change to what the member has reserved as margin or guarantee.
+	Pledged int64
+	// Applied is when the ledger applied it, in UTC, as its replicas have agreed.
+	Applied time.Time
 }
 
 // Balances returns what the member held on a ledger when that had just applied a cycle, however
@@ -35,7 +46,7 @@ func (h *Handle) Balances(ctx context.Context, ledger protocol.Group, cycle uint
 	return agreeAtLedger(ctx, h, ledger, slices.Equal, func(ctx context.Context, n *node, pass *pb.Pass) (balances []Balance, err error) {
 		m, err := n.statements.GetBalances(ctx, &pb.GetBalancesRequest{Pass: pass, Cycle: cycle})
 		for _, b := range m.GetBalances() {
-			balances = append(balances, Balance{b.Asset, b.Amount})
+			balances = append(balances, Balance{Asset: b.Asset, Amount: b.Amount, Pledged: b.Pledged})
 		}
 		return balances, err
 	})
@@ -46,7 +57,7 @@ type movementPage struct {
 	cycle, step uint64
 }
 
-// Movements yields, by cycle, all that took the member's Balances on a ledger from those of the
+// Movements yields, in the order applied, all that took the member's Balances on a ledger from those of the
 // cycle before the first to those of the last. It ends after yielding an error.
 func (h *Handle) Movements(ctx context.Context, ledger protocol.Group, first, last uint64) iter.Seq2[Movement, error] {
 	same := func(a, b movementPage) bool {
@@ -61,7 +72,10 @@ func (h *Handle) Movements(ctx context.Context, ledger protocol.Group, first, la
 				got := movementPage{cycle: m.GetNextCycle(), step: m.GetNextStep()}
 				for _, v := range m.GetMovements() {
 					kind := strings.ToLower(strings.TrimPrefix(v.Kind.String(), "KIND_"))
-					got.movements = append(got.movements, Movement{v.Cycle, kind, v.Id, v.Counterparty, v.Asset, v.Amount})
+					got.movements = append(got.movements, Movement{
+						Cycle: v.Cycle, Kind: kind, ID: v.Id, Counterparty: v.Counterparty, Asset: v.Asset,
+						Amount: v.Amount, Pledged: v.Pledged, Applied: time.UnixMilli(v.AppliedMs).UTC(),
+					})
 				}
 				return got, err
 			}); err != nil {
@@ -75,6 +89,26 @@ func (h *Handle) Movements(ctx context.Context, ledger protocol.Group, first, la
 			}
 		}
 	}
+}
+
+// Finality returns when a ledger applied the commit of each cycle from the first to the last, in UTC.
+// A cycle is final at the later of its two ledgers' times. It waits for a cycle that is to come.
+func (h *Handle) Finality(ctx context.Context, ledger protocol.Group, first, last uint64) ([]time.Time, error) {
+	var times []time.Time
+	for next := first; next <= last; next += api.MaxRows {
+		from, to := next, next+min(last-next, api.MaxRows-1)
+		page, err := agreeAtLedger(ctx, h, ledger, slices.Equal, func(ctx context.Context, n *node, pass *pb.Pass) ([]int64, error) {
+			m, err := n.statements.GetFinality(ctx, &pb.GetFinalityRequest{Pass: pass, Cycle: from, ToCycle: to})
+			return m.GetAppliedMs(), err
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, ms := range page {
+			times = append(times, time.UnixMilli(ms).UTC())
+		}
+	}
+	return times, nil
 }
 
 // agreeAtLedger returns what two replicas say of something that never changes.

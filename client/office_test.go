@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/protocol"
 )
@@ -50,6 +51,31 @@ func (f *fake) GetBalances(ctx context.Context, r *pb.GetBalancesRequest) (*pb.G
 func (f *fake) GetMovements(ctx context.Context, r *pb.GetMovementsRequest) (*pb.GetMovementsResponse, error) {
 	return respond(ctx, f, r.Pass, &pb.GetMovementsResponse{
 		Movements: []*pb.Movement{{Cycle: r.Cycle, Kind: pb.Movement_KIND_SETTLEMENT, Asset: bond, Amount: 1}}, NextCycle: r.Cycle + 1,
+	})
+}
+
+func (f *fake) GetFinality(ctx context.Context, r *pb.GetFinalityRequest) (*pb.GetFinalityResponse, error) {
+	if r.ToCycle-r.Cycle >= api.MaxRows {
+		return nil, api.Error(protocol.TooLarge)
+	}
+	response := new(pb.GetFinalityResponse)
+	for cycle := r.Cycle; cycle <= r.ToCycle; cycle++ {
+		response.AppliedMs = append(response.AppliedMs, int64(cycle))
+	}
+	return respond(ctx, f, r.Pass, response)
+}
+
+func TestFinalityIsConfirmedPageByPage(t *testing.T) {
+	t.Parallel()
+	against(t, cash, map[string]vice{
+		"later": lying(func(m *pb.GetFinalityResponse) { m.AppliedMs[0]++ }),
+		"fewer": lying(func(m *pb.GetFinalityResponse) { m.AppliedMs = m.AppliedMs[1:] }),
+	}, func(t *testing.T, w *world) {
+		times, err := w.alice.Finality(w.ctx, cash, 3, api.MaxRows+3)
+		w.must(err)
+		if len(times) != api.MaxRows+1 || times[0].UnixMilli() != 3 || times[api.MaxRows].UnixMilli() != api.MaxRows+3 {
+			t.Fatalf("%d times, from %v", len(times), times[0])
+		}
 	})
 }
 
@@ -126,7 +152,7 @@ func TestAStatementIsConfirmedByASecondReplica(t *testing.T) {
 			w.must(err)
 			balances[0].Amount += uint64(m.Amount)
 		}
-		if !slices.Equal(balances, []Balance{{bond, 4}}) {
+		if !slices.Equal(balances, []Balance{{Asset: bond, Amount: 4}}) {
 			t.Fatal(balances)
 		}
 	})

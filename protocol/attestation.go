@@ -44,11 +44,13 @@ const (
 	Horizon
 	// Renewal says that vote round Number is to begin, so that earlier votes for a Cut, an Eve or a Horizon expire.
 	Renewal
+	// ClockReadings says when the replica Stream applied some of its ledger's blocks. Only that replica signs it.
+	ClockReadings
 
 	kindLimit
 )
 
-var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve", "ballot", "amendment", "roster", "anchor", "conclusion", "horizon", "renewal"}
+var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve", "ballot", "amendment", "roster", "anchor", "conclusion", "horizon", "renewal", "readings"}
 
 // String names the kind.
 func (k Kind) String() string {
@@ -93,6 +95,8 @@ func (s Slot) valid() bool {
 		return s.Stream < MaxShards
 	case Instruction, Receipt:
 		return s.Stream == uint16(TitleNet) || s.Stream == uint16(ReserveLedger)
+	case ClockReadings:
+		return s.Stream < Nodes && NodeID(s.Stream).Group().IsLedger()
 	case EntryStored, Anchor:
 		return int(s.Stream) < len(Groups)
 	}
@@ -103,6 +107,9 @@ func (s Slot) valid() bool {
 func (s Slot) Speaker() Group {
 	if s.Kind == Receipt || s.Kind == EntryStored || s.Kind == Anchor {
 		return Group(s.Stream)
+	}
+	if s.Kind == ClockReadings {
+		return NodeID(s.Stream).Group()
 	}
 	return Council
 }

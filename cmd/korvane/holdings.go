@@ -18,7 +18,7 @@ func positionsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "positions",
 		Short: "Show what you hold on both ledgers, as of one cycle",
-		Long: `Positions shows what is available and what is locked: cash in cents, and bonds in units.
+		Long: `Positions shows what is available and what is locked: cash in minor units, such as cents, and bonds in units.
 Two replicas of each ledger agree on it. Empty accounts are left out.`,
 		Example: `  korvane positions --member M0001
   korvane positions --member M0001 --asset CASH --cycle 12`,
@@ -79,7 +79,7 @@ func transferCommand() *cobra.Command {
 
 func amountFlags(cmd *cobra.Command, asset *string, amount *uint64) {
 	cmd.Flags().StringVar(asset, "asset", "", "CASH, or an ISIN")
-	cmd.Flags().Uint64Var(amount, "amount", 0, "cents of cash, or units of a security")
+	cmd.Flags().Uint64Var(amount, "amount", 0, "minor units of cash, such as cents, or units of a security")
 }
 
 // orderCommand makes cmd place an order with one posting, whose member is given by accountFlag.

@@ -15,21 +15,22 @@ import (
 
 // A conclusion is what a testimony proves, as it is printed.
 type conclusion struct {
-	TradeDate protocol.Date   `json:"trade_date"`
-	Buyer     string          `json:"buyer"`
-	Seller    string          `json:"seller"`
-	TradeID   string          `json:"trade_id"`
-	ISIN      string          `json:"isin"`
-	Quantity  uint64          `json:"quantity"`
-	Cash      uint64          `json:"cash"`
-	State     client.State    `json:"state"`
-	Reason    protocol.Reason `json:"reason,omitzero"`
-	Cycle     uint64          `json:"cycle"`
-	Digest    protocol.Key    `json:"digest"`
+	TradeDate protocol.Date     `json:"trade_date"`
+	Buyer     string            `json:"buyer"`
+	Seller    string            `json:"seller"`
+	TradeID   string            `json:"trade_id"`
+	ISIN      string            `json:"isin"`
+	Quantity  uint64            `json:"quantity"`
+	Cash      uint64            `json:"cash"`
+	State     client.State      `json:"state"`
+	Reason    protocol.Reason   `json:"reason,omitzero"`
+	Cycle     uint64            `json:"cycle"`
+	Digest    protocol.Key      `json:"digest"`
+	Currency  protocol.Currency `json:"currency"`
 }
 
 func conclusionOf(network *protocol.Network, t *protocol.Testimony) conclusion {
-	c := conclusion{t.TradeDate, t.Buyer, t.Seller, t.TradeID, t.ISIN, t.Quantity, t.Cash, client.Settled, t.Reason, t.Cycle, network.ProposalDigest(&t.Proposal)}
+	c := conclusion{t.TradeDate, t.Buyer, t.Seller, t.TradeID, t.ISIN, t.Quantity, t.Cash, client.Settled, t.Reason, t.Cycle, network.ProposalDigest(&t.Proposal), network.Currency}
 	if t.Reason != protocol.OK {
 		c.State = client.Rejected
 	}
@@ -41,8 +42,8 @@ func (c conclusion) String() string {
 	if c.Reason != protocol.OK {
 		ending = fmt.Sprintf("was rejected (%s)", c.Reason)
 	}
-	return fmt.Sprintf("Trade %q of %d, in which %s buys %d of %s from %s for %d cents,\n%s in cycle %d, which was committed as %x.\n",
-		c.TradeID, c.TradeDate, c.Buyer, c.Quantity, c.ISIN, c.Seller, c.Cash, ending, c.Cycle, c.Digest[:])
+	return fmt.Sprintf("Trade %q of %d, in which %s buys %d of %s from %s for %s,\n%s in cycle %d, which was committed as %x.\n",
+		c.TradeID, c.TradeDate, c.Buyer, c.Quantity, c.ISIN, c.Seller, c.Currency.Format(c.Cash), ending, c.Cycle, c.Digest[:])
 }
 
 func proveCommand() *cobra.Command {

@@ -23,7 +23,7 @@ import (
 const tradeFileHelp = `
 
 A file is CSV, or JSON with one obligation to a line. CSV needs a header with trade_date,
-trade_id, buyer, seller, isin, quantity and cash (in cents). Other columns are dropped.`
+trade_id, buyer, seller, isin, quantity and cash (in minor units, such as cents). Other columns are dropped.`
 
 const (
 	// faultsShown is how many of a file's faults are listed.
@@ -60,7 +60,7 @@ With --trade-date, the file need not have that column.`,
 	identityFlags(cmd, &o.Identity)
 	cmd.Flags().StringVar(&o.ISIN, "isin", "", "the security")
 	cmd.Flags().Uint64Var(&o.Quantity, "quantity", 0, "units that the seller delivers")
-	cmd.Flags().Uint64Var(&o.Cash, "cash", 0, "cents that the buyer pays")
+	cmd.Flags().Uint64Var(&o.Cash, "cash", 0, "what the buyer pays, in minor units such as cents")
 	cmd.Flags().BoolVar(&cancel, "cancel", false, "sign the trades' cancellations instead")
 	cmd.MarkFlagsRequiredTogether("buyer", "seller", "trade-id", "isin", "quantity", "cash")
 	return c.bind(cmd, func(ctx context.Context, args []string) (err error) {

@@ -64,7 +64,7 @@ func New(genesis *protocol.Network, dir string) (*Audit, error) {
 func (a *Audit) Run(ctx context.Context) (_ *Report, err error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	report := &Report{Genesis: a.genesis.ID}
+	report := &Report{Genesis: a.genesis.ID, Currency: a.genesis.Currency}
 	// Damage is by far the likeliest fault, and can be found in a fraction of the time.
 	a.each(func(r *reel) { r.skim(ctx) })
 	if report.Finding = a.first(); report.Finding == nil {

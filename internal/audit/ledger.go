@@ -25,7 +25,8 @@ type ledgerAudit struct {
 	// misreported is the first balance in a receipt that these books contradict. It is
 	// named last, because any other finding is nearer to the cause.
 	misreported error
-	debited     []protocol.Account // in this block
+	// overdraft is the first debit that was not there when it was applied, even if the same block made up for it.
+	overdraft error
 	// locks has what a commit would move, for each digest that the ledger has locked.
 	locks map[protocol.Hash]lock
 
@@ -77,13 +78,7 @@ func (l *ledgerAudit) play(b *loaded) error {
 			}
 		}
 	}
-	for _, a := range l.debited {
-		if l.balances[a] < 0 {
-			return fmt.Errorf("%s is overdrawn", describeAccount(l.Network(), a))
-		}
-	}
-	l.debited = l.debited[:0]
-	return nil
+	return l.overdraft
 }
 
 func (l *ledgerAudit) account(member, asset string) protocol.Account {
@@ -93,8 +88,9 @@ func (l *ledgerAudit) account(member, asset string) protocol.Account {
 }
 
 func (l *ledgerAudit) move(a protocol.Account, amount int64) {
-	if l.balances[a] += amount; amount < 0 {
-		l.debited = append(l.debited, a)
+	l.balances[a] += amount
+	if l.balances[a] < 0 && l.overdraft == nil {
+		l.overdraft = fmt.Errorf("%s is overdrawn", describeAccount(l.Network(), a))
 	}
 }
 

@@ -4,16 +4,19 @@ import (
 	"fmt"
 	"strings"
 	"text/tabwriter"
+	"time"
 
+	"korvane.example/korvane/internal/ledger"
 	"korvane.example/korvane/protocol"
 )
 
 // A Report is the outcome of an audit. It has either a finding or figures.
 type Report struct {
-	Passed  bool         `json:"passed"`
-	Genesis protocol.Key `json:"genesis_hash"`
-	Finding *Finding     `json:"finding,omitempty"`
-	Figures *Figures     `json:"figures,omitempty"`
+	Passed   bool              `json:"passed"`
+	Genesis  protocol.Key      `json:"genesis_hash"`
+	Currency protocol.Currency `json:"currency"`
+	Finding  *Finding          `json:"finding,omitempty"`
+	Figures  *Figures          `json:"figures,omitempty"`
 }
 
 // Figures say what a sound history holds.
@@ -34,8 +37,13 @@ type Figures struct {
 
 	Orders       uint64 `json:"orders"`
 	Reservations uint64 `json:"reservations"`
-	// Cash is ReserveLedger's supply at the end, in cents.
+	// Cash is ReserveLedger's supply at the end, in minor units.
 	Cash int64 `json:"cash"`
+
+	// TimedCycles counts the cycles whose times both ledgers' replicas had agreed where the export ends.
+	// LastFinal is when the last of those became final.
+	TimedCycles uint64    `json:"timed_cycles"`
+	LastFinal   time.Time `json:"last_final,omitzero"`
 
 	Amendments uint32 `json:"amendments"`
 	Handovers  uint32 `json:"handovers"`
@@ -64,6 +72,11 @@ func figures(c *councilAudit, ledgers []*ledgerAudit) *Figures {
 		f.Cycles, f.Beyond = min(f.Cycles, l.cycle-1), f.Beyond+uint64(max(0, len(l.said)-len(c.said[l.name.Group])))
 		f.Orders, f.Reservations, f.Cash = f.Orders+l.orders, f.Reservations+l.reservations, f.Cash+l.supply[protocol.Cash]
 	}
+	f.TimedCycles = min(ledgers[0].Timed(), ledgers[1].Timed())
+	if f.TimedCycles > 0 {
+		ms := max(ledger.Finality(ledgers[0].records, f.TimedCycles), ledger.Finality(ledgers[1].records, f.TimedCycles))
+		f.LastFinal = time.UnixMilli(ms).UTC()
+	}
 	return f
 }
 
@@ -78,7 +91,10 @@ func (r *Report) String() string {
 	fmt.Fprintf(w, "Genesis\t%x\nLast commit\t%x\n", r.Genesis[:], f.LastCommit[:])
 	fmt.Fprintf(w, "Obligations\t%d saved: %d settled, %d rejected, %d still open\n", f.Saved, f.Settled, f.Rejected, f.Open)
 	fmt.Fprintf(w, "Cycles\t%d commits with %d legs, and %d aborts\n", f.Commits, f.Legs, f.Aborts)
-	fmt.Fprintf(w, "Ledgers\t%d orders and %d reservations; %d cents of cash at the end\n", f.Orders, f.Reservations, f.Cash)
+	fmt.Fprintf(w, "Ledgers\t%d orders and %d reservations; %s of cash at the end\n", f.Orders, f.Reservations, r.Currency.Format(uint64(f.Cash)))
+	if f.TimedCycles > 0 {
+		fmt.Fprintf(w, "Finality\tagreed for %d cycles, of which the last was final at %s\n", f.TimedCycles, f.LastFinal.Format(time.RFC3339))
+	}
 	fmt.Fprintf(w, "Governance\t%d amendments, and %d seats handed over\n", f.Amendments, f.Handovers)
 	fmt.Fprintf(w, "Verified\t%d members' signatures on obligations, and %d attestations\n", f.Signatures, f.Attestations)
 	if f.Beyond > 0 {

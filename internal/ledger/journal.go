@@ -30,14 +30,17 @@ const (
 	Transfer
 	Draw
 	Settlement
+	Pledge
+	Release
 )
 
 // An Entry is what one cause did to one member's accounts.
 type Entry struct {
 	Cycle        uint64
+	Height       uint64 // of the block that applied it
 	Cause        Cause
 	ID           string // of the order or the reservation
-	Counterparty string // in a transfer or a draw
+	Counterparty string // in a transfer, or the other party to a reservation
 	Changes      []Amount
 }
 
@@ -45,19 +48,26 @@ type Entry struct {
 type Amount struct {
 	Asset  protocol.Asset
 	Amount int64
+	// Pledged is the part of a balance that is reserved as margin or guarantee, or the change to that.
+	Pledged int64
 }
 
-func (a Amount) append(b []byte) []byte { return wire.AppendInt(wire.AppendUint(b, a.Asset), a.Amount) }
+func (a Amount) append(b []byte) []byte {
+	return wire.AppendInt(wire.AppendInt(wire.AppendUint(b, a.Asset), a.Amount), a.Pledged)
+}
 
 func readAmounts(r *wire.Reader) []Amount {
-	return wire.List(r, 2, func(r *wire.Reader) Amount { return Amount{protocol.Asset(r.Uint32()), r.Int()} })
+	return wire.List(r, 3, func(r *wire.Reader) Amount {
+		return Amount{Asset: protocol.Asset(r.Uint32()), Amount: r.Int(), Pledged: r.Int()}
+	})
 }
 
-// A journal writes each member's entries to the records, for statements. A cycle's entries
-// are those up to the end of the block that commits it. None of it is in a snapshot.
+// A journal writes each member's entries to the records, for statements, in the order in which they were
+// applied. A cycle's entries are those up to the end of the block that commits it. None of it is in a snapshot.
 type journal struct {
 	filed   atomic.Uint64              // the last cycle whose entries are complete
 	unfiled spread                     // the legs of the cycle after it, once that is committed
+	early   map[protocol.Member]bool   // whose legs of those are written already
 	steps   map[protocol.Member]uint64 // how many entries that cycle has, where known
 }
 
@@ -69,8 +79,33 @@ func entryKey(cycle uint64, m protocol.Member, step uint64) []byte {
 	return wire.AppendUint(wire.AppendUint(cycleKey(keyEntry, cycle), m), step)
 }
 
-// note writes an entry of the cycle that is under way.
+// note writes the entry of an order or a reservation. If the same block has already committed
+// a cycle, the member's legs go first, since they may have paid for it.
 func (l *Ledger) note(m protocol.Member, e Entry) {
+	l.awaitTime()
+	if j := &l.journal; j.unfiled != nil && !j.early[m] {
+		l.writeLegs(m)
+		if j.early == nil {
+			j.early = map[protocol.Member]bool{}
+		}
+		j.early[m] = true
+	}
+	l.write(m, e)
+}
+
+// writeLegs writes a member's entries for the commit in the last block.
+func (l *Ledger) writeLegs(m protocol.Member) {
+	for legs := range slices.Chunk(l.journal.unfiled.of(m), protocol.MaxPostings) {
+		changes := make([]Amount, len(legs))
+		for i, leg := range legs {
+			changes[i] = Amount{Asset: leg.Account.Asset(), Amount: leg.Amount}
+		}
+		l.write(m, Entry{Cause: Settlement, Changes: changes})
+	}
+}
+
+// write adds an entry of the last block to the cycle that is under way.
+func (l *Ledger) write(m protocol.Member, e Entry) {
 	j := &l.journal
 	cycle := j.filed.Load() + 1
 	step, known := j.steps[m]
@@ -80,7 +115,8 @@ func (l *Ledger) note(m protocol.Member, e Entry) {
 		}
 		step++
 	}
-	value := wire.AppendBytes(wire.AppendBytes(append(make([]byte, 0, 32+8*len(e.Changes)), byte(e.Cause)), e.ID), e.Counterparty)
+	value := wire.AppendUint(make([]byte, 0, 40+8*len(e.Changes)), l.version)
+	value = wire.AppendBytes(wire.AppendBytes(append(value, byte(e.Cause)), e.ID), e.Counterparty)
 	l.records.Put(entryKey(cycle, m, step), wire.AppendList(value, e.Changes, Amount.append))
 	if j.steps == nil {
 		j.steps = map[protocol.Member]uint64{}
@@ -96,7 +132,8 @@ func (l *Ledger) noteOrder(o *protocol.Order) {
 		var gains, losses []Amount
 		for ; len(rest) > 0 && rest[0].Member == name; rest = rest[1:] {
 			asset, _ := l.net.Asset(rest[0].Asset)
-			gains, losses = append(gains, Amount{asset, int64(rest[0].Amount)}), append(losses, Amount{asset, -int64(rest[0].Amount)})
+			gains = append(gains, Amount{Asset: asset, Amount: int64(rest[0].Amount)})
+			losses = append(losses, Amount{Asset: asset, Amount: -int64(rest[0].Amount)})
 		}
 		member, _ := l.net.Member(name)
 		switch cause {
@@ -112,8 +149,14 @@ func (l *Ledger) noteOrder(o *protocol.Order) {
 
 func (l *Ledger) noteDraw(r reservation) {
 	holder, asset := r.account.Member(), r.account.Asset()
-	l.note(holder, Entry{Cause: Draw, ID: r.id, Counterparty: l.net.MemberName(r.beneficiary), Changes: []Amount{{asset, -r.amount}}})
-	l.note(r.beneficiary, Entry{Cause: Draw, ID: r.id, Counterparty: l.net.MemberName(holder), Changes: []Amount{{asset, r.amount}}})
+	l.note(holder, Entry{Cause: Draw, ID: r.id, Counterparty: l.net.MemberName(r.beneficiary), Changes: []Amount{{Asset: asset, Amount: -r.amount, Pledged: -r.amount}}})
+	l.note(r.beneficiary, Entry{Cause: Draw, ID: r.id, Counterparty: l.net.MemberName(holder), Changes: []Amount{{Asset: asset, Amount: r.amount}}})
+}
+
+// notePledge writes the entry of a reservation that was made or released. The member's total stays the same.
+func (l *Ledger) notePledge(cause Cause, r reservation, by int64) {
+	changes := []Amount{{Asset: r.account.Asset(), Pledged: by}}
+	l.note(r.account.Member(), Entry{Cause: cause, ID: r.id, Counterparty: l.net.MemberName(r.beneficiary), Changes: changes})
 }
 
 // File completes the journal of a cycle that the last block committed. Members wait for the
@@ -124,24 +167,21 @@ func (l *Ledger) File() {
 	if j.filed.Load() == l.settled {
 		return
 	}
-	var changes []Amount
 	for m := range protocol.Member(len(l.portfolios)) {
-		for legs := range slices.Chunk(j.unfiled.of(m), protocol.MaxPostings) {
-			changes = changes[:0]
-			for _, leg := range legs {
-				changes = append(changes, Amount{leg.Account.Asset(), leg.Amount})
-			}
-			l.note(m, Entry{Cause: Settlement, Changes: changes})
+		if !j.early[m] {
+			l.writeLegs(m)
 		}
-		if totals := l.portfolios[m].totals; lastBalanced(l.settled, m) == l.settled && len(totals) > 0 {
-			l.records.Put(balancesKey(l.settled, m), wire.AppendList(nil, totals.sorted(), Amount.append))
+		if h := &l.portfolios[m]; lastBalanced(l.settled, m) == l.settled && len(h.totals) > 0 {
+			l.records.Put(balancesKey(l.settled, m), wire.AppendList(nil, h.balances(), Amount.append))
 		}
 	}
 	j.resume(l.settled)
 }
 
 func (j *journal) resume(filed uint64) {
-	j.unfiled, j.steps = nil, nil
+	j.unfiled = nil
+	j.early = nil
+	j.steps = nil
 	j.filed.Store(filed)
 }
 
@@ -153,10 +193,10 @@ func lastBalanced(cycle uint64, m protocol.Member) uint64 {
 	return cycle - min(cycle, (cycle+uint64(m))%balanceCycles)
 }
 
-func (m amounts) sorted() []Amount {
-	list := make([]Amount, 0, len(m))
-	for _, asset := range slices.Sorted(maps.Keys(m)) {
-		list = append(list, Amount{asset, m[asset]})
+func (h *portfolio) balances() []Amount {
+	list := make([]Amount, 0, len(h.totals))
+	for _, asset := range slices.Sorted(maps.Keys(h.totals)) {
+		list = append(list, Amount{Asset: asset, Amount: h.totals[asset], Pledged: h.reserved[asset]})
 	}
 	return list
 }
@@ -170,7 +210,7 @@ func Entries(records machine.Records, m protocol.Member, from Place, last uint64
 	next = from
 	for changes, steps := 0, 0; next.Cycle <= last && changes < pageChanges && steps < pageSteps; steps++ {
 		e, ok := machine.Lookup(records, entryKey(next.Cycle, m, next.Step), func(r *wire.Reader) Entry {
-			return Entry{next.Cycle, Cause(r.Byte()), r.Text(), r.Text(), readAmounts(r)}
+			return Entry{Cycle: next.Cycle, Height: r.Uint(), Cause: Cause(r.Byte()), ID: r.Text(), Counterparty: r.Text(), Changes: readAmounts(r)}
 		})
 		if next.Step++; ok {
 			entries, changes = append(entries, e), changes+len(e.Changes)
@@ -183,10 +223,11 @@ func Entries(records machine.Records, m protocol.Member, from Place, last uint64
 
 // Balances returns what a member held after a cycle that is filed, from a ledger's records.
 func Balances(records machine.Records, m protocol.Member, cycle uint64) []Amount {
-	var totals amounts
+	var held portfolio
 	book := func(list []Amount) {
 		for _, a := range list {
-			totals.add(a.Asset, a.Amount)
+			held.totals.add(a.Asset, a.Amount)
+			held.reserved.add(a.Asset, a.Pledged)
 		}
 	}
 	base := lastBalanced(cycle, m)
@@ -199,5 +240,5 @@ func Balances(records machine.Records, m protocol.Member, cycle uint64) []Amount
 			book(e.Changes)
 		}
 	}
-	return totals.sorted()
+	return held.balances()
 }

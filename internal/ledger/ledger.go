@@ -3,7 +3,8 @@
 // A ledger takes one numbered stream of instructions from the council, and
 // number k+1 only after k. That one rule answers replays, an abort that
 // overtakes its lock, and cycles out of order. It has no clock: what it has
-// locked stays locked until an instruction brings the certificate.
+// locked stays locked until an instruction brings the certificate. The times
+// that its replicas agree on afterwards are only for statements.
 package ledger
 
 import (
@@ -23,6 +24,7 @@ const (
 	keyCommit   = 'c' // a cycle: the version in which it was committed
 	keyEntry    = 'e' // a cycle, a member and a step: an entry of the journal
 	keyOrder    = 'o' // a signer and an id: the answer
+	keyTime     = 't' // a height: when that block was applied
 	keyVerdict  = 'v' // a cycle and an attempt: the certificate applied
 )
 
@@ -41,6 +43,8 @@ type Ledger struct {
 	pending      *pending
 	reservations map[protocol.Hash]reservation
 	journal      journal
+	times        timetable
+	timedCycle   atomic.Uint64 // see Timed
 }
 
 // pending is the one proposal that awaits its certificate. The council decides
@@ -90,7 +94,9 @@ func (l *Ledger) Apply(height uint64, entries []machine.Entry) (receipts []machi
 	l.begin(height)
 	orders := l.orderRows()
 	for _, e := range entries {
-		if e.Statement.Kind != protocol.Instruction {
+		if e.Statement.Kind == protocol.ClockReadings {
+			l.takeReadings(e)
+		} else if e.Statement.Kind != protocol.Instruction {
 			orders.Apply(e)
 		} else if steps, ok := l.read(e); ok {
 			machine.Take(l.records, e.Attestation)
@@ -253,6 +259,7 @@ func (l *Ledger) reserve(q *protocol.Request) protocol.Result {
 	if l.net.Holds(l.group, r.account) && l.available(r.account) >= r.amount {
 		l.reservations[result.Digest], result.Outcome = r, protocol.Locked
 		l.change(r.account, 0, r.amount)
+		l.notePledge(Pledge, r, r.amount)
 	}
 	return result
 }
@@ -267,6 +274,8 @@ func (l *Ledger) obey(c protocol.Certificate) protocol.Outcome {
 			l.move(r.account, -r.amount)
 			l.move(protocol.AccountOf(r.beneficiary, r.account.Asset()), r.amount)
 			l.noteDraw(r)
+		} else {
+			l.notePledge(Release, r, -r.amount)
 		}
 	} else if p := l.pending; p != nil && p.digest == c.Digest && (p.locked || !commit) {
 		l.settle(p, c)
@@ -284,6 +293,7 @@ func (l *Ledger) settle(p *pending, c protocol.Certificate) {
 	l.hold(nil)
 	if c.Verdict == protocol.Commit {
 		l.File()
+		l.awaitTime()
 		l.commit(p.cycle, p.legs)
 		l.journal.unfiled = p.legs
 		l.previous, l.surveyed = p.digest, false

@@ -15,7 +15,7 @@ import (
 func (l *Ledger) Busy() bool { return l.surveyed || l.pending != nil }
 
 // Serials implements machine.Dated.
-func (l *Ledger) Serials() []byte { return []byte{keyBalances, keyEntry} }
+func (l *Ledger) Serials() []byte { return []byte{keyBalances, keyEntry, keyTime} }
 
 // Days implements machine.Dated.
 func (l *Ledger) Days() (today, horizon protocol.Date) {
@@ -28,6 +28,7 @@ func (l *Ledger) Snapshot() []byte {
 	l.File()
 	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(l.net.AppendAmendments(nil), l.version), l.settled), l.taken)
 	b = wire.AppendBool(append(b, l.previous[:]...), l.surveyed)
+	b = l.times.append(b)
 	b = protocol.AppendAccounts(protocol.AppendAccounts(b, l.unreported.queue), l.unreported.laterAccounts())
 	b = l.appendTotals(l.usage.Append(b))
 	digests := slices.SortedFunc(maps.Keys(l.reservations), func(a, b protocol.Hash) int { return bytes.Compare(a[:], b[:]) })
@@ -67,6 +68,7 @@ func (l *Ledger) Restore(snapshot []byte) error {
 	r := wire.NewReader(snapshot)
 	n := New(l.net.ReadEdition(r), l.group, l.records)
 	n.version, n.settled, n.taken, n.previous, n.surveyed = r.Uint(), r.Uint(), r.Uint(), r.Hash(), r.Bool()
+	n.times = readTimetable(r)
 	n.past.oldest = n.version
 	n.unreported.queue = n.readAccounts(r)
 	for _, a := range n.readAccounts(r) {
@@ -106,6 +108,8 @@ func (l *Ledger) Restore(snapshot []byte) error {
 	l.usage = n.usage
 	l.books, l.taken, l.previous, l.surveyed, l.pending, l.reservations = n.books, n.taken, n.previous, n.surveyed, n.pending, n.reservations
 	l.journal.resume(l.settled)
+	l.times = n.times
+	l.publishTimed()
 	return nil
 }
 

@@ -32,12 +32,17 @@ func Run(ctx context.Context, options group.Options) error {
 	n.Answered = func(row []byte) bool { return ledger.Answered(books.Records(), row) }
 	n.Publishes(protocol.Receipt, int(n.Group), books.Records())
 	instructions := n.Inbox(protocol.Instruction, n.Group, books.Records())
+	timekeeper, err := newTimekeeper(n, books)
+	if err != nil {
+		return err
+	}
 	progress := new(progress)
 	n.ExportSettlement(progress.read)
 	books.Emit = func(l *ledger.Ledger, receipts []machine.Bulletin, _ bool) {
 		for _, receipt := range receipts {
 			n.Announce(receipt)
 		}
+		timekeeper.observe(l)
 		instructions.Taken(l.Taken())
 		progress.observe(l)
 		if len(receipts) > 0 && n.Group == protocol.ReserveLedger {

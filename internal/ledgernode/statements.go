@@ -19,19 +19,23 @@ import (
 type statements struct {
 	node  *group.Node
 	books *follower
-	filed func() uint64
-	gate  *serve.Gate
-	cores *serve.Cores
+	// filed returns the last cycle whose balances can be read, and timed the last whose times can too.
+	filed, timed func() uint64
+	gate         *serve.Gate
+	cores        *serve.Cores
 }
 
 func newStatements(n *group.Node, books *follower) *statements {
 	s := &statements{node: n, books: books, gate: serve.NewGate(n, 4<<10).Share(32), cores: serve.NewCores(0.125)}
-	books.View(func(l *ledger.Ledger) { s.filed = l.Filed })
+	books.View(func(l *ledger.Ledger) {
+		s.filed = l.Filed
+		s.timed = func() uint64 { return min(l.Filed(), l.Timed()) }
+	})
 	return s
 }
 
-// read lets a member read its journal up to a cycle.
-func (s *statements) read(ctx context.Context, pass *pb.Pass, cycle uint64, work func(machine.Records, *protocol.Network, protocol.Member)) error {
+// read lets a member read its journal up to a cycle, once that is reached.
+func (s *statements) read(ctx context.Context, pass *pb.Pass, cycle uint64, reached func() uint64, work func(machine.Records, *protocol.Network, protocol.Member)) error {
 	leave, err := s.gate.Enter(ctx, pass, 0, 0)
 	if err != nil {
 		return err
@@ -41,7 +45,7 @@ func (s *statements) read(ctx context.Context, pass *pb.Pass, cycle uint64, work
 	if !ok {
 		return api.Error(protocol.NotAParty)
 	}
-	for until := time.Now().Add(readPatience); s.filed() < cycle; idle.For(ctx, readPatience/20) {
+	for until := time.Now().Add(readPatience); reached() < cycle; idle.For(ctx, readPatience/20) {
 		if time.Now().After(until) || ctx.Err() != nil {
 			return api.Error(protocol.NotReady)
 		}
@@ -72,25 +76,47 @@ func (p pausing) Get(key []byte) ([]byte, bool) {
 
 func (s *statements) GetBalances(ctx context.Context, request *pb.GetBalancesRequest) (*pb.GetBalancesResponse, error) {
 	response := new(pb.GetBalancesResponse)
-	return response, s.read(ctx, request.Pass, request.Cycle, func(records machine.Records, net *protocol.Network, member protocol.Member) {
+	return response, s.read(ctx, request.Pass, request.Cycle, s.filed, func(records machine.Records, net *protocol.Network, member protocol.Member) {
 		for _, b := range ledger.Balances(records, member, request.Cycle) {
-			response.Balances = append(response.Balances, &pb.Balance{Asset: net.AssetName(b.Asset), Amount: uint64(b.Amount)})
+			response.Balances = append(response.Balances, &pb.Balance{Asset: net.AssetName(b.Asset), Amount: uint64(b.Amount), Pledged: uint64(b.Pledged)})
 		}
 	})
 }
 
 func (s *statements) GetMovements(ctx context.Context, request *pb.GetMovementsRequest) (*pb.GetMovementsResponse, error) {
 	response := new(pb.GetMovementsResponse)
-	return response, s.read(ctx, request.Pass, request.ToCycle, func(records machine.Records, net *protocol.Network, member protocol.Member) {
+	return response, s.read(ctx, request.Pass, request.ToCycle, s.timed, func(records machine.Records, net *protocol.Network, member protocol.Member) {
 		entries, next := ledger.Entries(records, member, ledger.Place{Cycle: request.Cycle, Step: request.Step}, request.ToCycle)
 		response.NextCycle, response.NextStep = next.Cycle, next.Step
+		var height uint64
+		var applied int64
 		for _, e := range entries {
+			if e.Height != height {
+				height = e.Height
+				applied = ledger.TimeOf(records, height)
+			}
 			for _, change := range e.Changes {
 				response.Movements = append(response.Movements, &pb.Movement{
 					Cycle: e.Cycle, Kind: pb.Movement_Kind(e.Cause), Id: e.ID, Counterparty: e.Counterparty,
-					Asset: net.AssetName(change.Asset), Amount: change.Amount,
+					Asset: net.AssetName(change.Asset), Amount: change.Amount, Pledged: change.Pledged, AppliedMs: applied,
 				})
 			}
+		}
+	})
+}
+
+func (s *statements) GetFinality(ctx context.Context, request *pb.GetFinalityRequest) (*pb.GetFinalityResponse, error) {
+	first, last := request.Cycle, request.ToCycle
+	switch {
+	case first == 0 || last < first:
+		return nil, api.Error(protocol.Malformed)
+	case last-first >= api.MaxRows:
+		return nil, api.Error(protocol.TooLarge)
+	}
+	response := new(pb.GetFinalityResponse)
+	return response, s.read(ctx, request.Pass, last, s.timed, func(records machine.Records, _ *protocol.Network, _ protocol.Member) {
+		for cycle := first; cycle <= last; cycle++ {
+			response.AppliedMs = append(response.AppliedMs, ledger.Finality(records, cycle))
 		}
 	})
 }

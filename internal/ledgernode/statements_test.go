@@ -19,7 +19,7 @@ type endless struct {
 
 func (e endless) Get(key []byte) ([]byte, bool) {
 	e.begun()
-	return []byte{byte(ledger.Transfer), 0, 0, 0}, key[0] == 'e' // There are entries, and no balances.
+	return []byte{1, byte(ledger.Transfer), 0, 0, 0}, key[0] == 'e' // There are entries, and no balances.
 }
 
 func TestALongHistoryHoldsUpNobodyElsesStatement(t *testing.T) {

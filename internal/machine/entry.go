@@ -96,6 +96,8 @@ func belongs(net *protocol.Network, g protocol.Group, slot protocol.Slot) bool {
 	switch slot.Kind {
 	case 0, protocol.NewRoster:
 		return true
+	case protocol.ClockReadings:
+		return slot.Speaker() == g
 	case protocol.Instruction:
 		return slot.Stream == uint16(g)
 	case protocol.BatchStored:
@@ -145,6 +147,9 @@ func (e *Entry) genuine(net *protocol.Network, g protocol.Group, epoch uint32) b
 	case s.Kind == protocol.Moved:
 		_, ok := BallotIn(*e)
 		return ok && g == protocol.Council
+	case s.Kind == protocol.ClockReadings:
+		_, ok := ReadingsIn(*e)
+		return ok && belongs(net, g, s.Slot) && net.VerifyShares(e.Attestation) == nil
 	case !belongs(net, g, s.Slot) || net.Verify(e.Attestation) != nil:
 		return false
 	case e.Stored != nil:
@@ -171,7 +176,7 @@ func Admit(net *protocol.Network, g protocol.Group, data []byte) (key protocol.H
 		return key, false, false
 	}
 	kind := e.Statement.Kind
-	urgent = kind != 0 && kind != protocol.BatchStored && kind != protocol.Moved
+	urgent = kind != 0 && kind != protocol.BatchStored && kind != protocol.Moved && kind != protocol.ClockReadings
 	return e.key(data), urgent, e.genuine(net, g, net.Epoch())
 }
 
@@ -188,6 +193,9 @@ func SignedIn(net *protocol.Network, epoch uint32, data []byte) bool {
 	}
 	holds := func(a protocol.Attestation) bool {
 		a.Epoch = epoch
+		if a.Statement.Kind == protocol.ClockReadings {
+			return net.VerifyShares(a) == nil
+		}
 		return net.Verify(a) == nil
 	}
 	return holds(a) && (data[0] != attestedAndStored || holds(protocol.ReadAttestation(r)))

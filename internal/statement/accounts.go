@@ -13,12 +13,19 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// parts splits cents that have too many digits into the whole units of currency, which have 17, and the rest.
-func parts(cents uint64) []uint64 {
-	if cents <= maxAmount || cents%100 == 0 {
-		return []uint64{cents}
+// parts splits an amount of cash that has too many digits. It gives the whole major units, which have fewer,
+// and then the rest. In a currency without decimals it gives up to ten amounts that are as large as can be.
+func (s *Statement) parts(minorUnits uint64) (parts []uint64) {
+	unit := s.Network.Currency.MajorUnit()
+	for minorUnits > maxAmount {
+		part := min(minorUnits/unit, maxAmount) * unit
+		parts = append(parts, part)
+		minorUnits -= part
 	}
-	return []uint64{cents - cents%100, cents % 100}
+	if minorUnits > 0 || parts == nil {
+		parts = append(parts, minorUnits)
+	}
+	return parts
 }
 
 // cashStatement writes a camt.053.
@@ -28,43 +35,54 @@ func (s *Statement) cashStatement(ctx context.Context, w io.Writer) error {
 		return err
 	}
 	id, member := s.id("camt.053", s.First, s.Last), s.Source.Name()
+	opened, closed := timestamp(s.appliedAt(b.ledger, s.First-1)), timestamp(s.appliedAt(b.ledger, s.Last))
 	d := newDocument(w, "camt.053.001.08", "BkToCstmrStmt")
-	d.add(tree("GrpHdr", leaf("MsgId", id), leaf("CreDtTm", s.cutoff(s.Last))))
-	d.begin(tree("Stmt", leaf("Id", id), tree("FrToDt", leaf("FrDtTm", s.cutoff(s.First-1)), leaf("ToDtTm", s.cutoff(s.Last))),
+	d.add(tree("GrpHdr", leaf("MsgId", id), leaf("CreDtTm", closed)))
+	d.begin(tree("Stmt", leaf("Id", id), tree("FrToDt", leaf("FrDtTm", opened), leaf("ToDtTm", closed)),
 		tree("Acct", leaf("Id/Othr/Id", accountID(member)), leaf("Ccy", s.Network.Currency.Code), leaf("Ownr/Nm", member))))
 
-	balance := func(code string, cycle uint64, held []client.Balance) {
-		var cents uint64
-		for _, cash := range held {
-			cents += cash.Amount
-		}
-		split := parts(cents)
+	balance := func(kind element, at string, amount uint64) {
+		split := s.parts(amount)
 		for i, part := range split {
-			d.add(tree("Bal", tree("Tp", leaf("CdOrPrtry/Cd", code), when(len(split) > 1, leaf("SubTp/Prtry", fmt.Sprintf("PART %d OF 2", i+1)))),
-				s.money("Amt", part), side(true), leaf("Dt/DtTm", s.cutoff(cycle))))
+			d.add(tree("Bal", tree("Tp", kind, when(len(split) > 1, leaf("SubTp/Prtry", fmt.Sprintf("PART %d OF %d", i+1, len(split))))),
+				s.money("Amt", part), side(true), leaf("Dt/DtTm", at)))
 		}
 	}
-	if balance("OPBD", s.First-1, b.opening); s.Interim {
-		balance("ITBD", s.Last, b.closing)
+	// The standard's codes are OP for opening, CL for closing or IT for interim, and then BD for booked or AV for available.
+	balances := func(moment, at string, held []client.Balance) {
+		var cash client.Balance
+		if len(held) > 0 {
+			cash = held[0]
+		}
+		balance(leaf("CdOrPrtry/Cd", moment+"BD"), at, cash.Amount)
+		balance(leaf("CdOrPrtry/Cd", moment+"AV"), at, cash.Available())
+		balance(leaf("CdOrPrtry/Prtry", moment+" PLEDGED"), at, cash.Pledged)
+	}
+	balances("OP", opened, b.opening)
+	if s.Interim {
+		balances("IT", closed, b.closing)
 	} else {
-		balance("CLBD", s.Last, b.closing)
+		balances("CL", closed, b.closing)
 	}
 
 	var cycle uint64
 	var entries int // of that cycle
-	if err := s.eachMovement(ctx, b, func(m client.Movement) error {
+	if err := s.eachMovement(ctx, b, func(m client.Movement, _ client.Balance) error {
+		if m.Amount == 0 {
+			return nil // A pledge or a release books nothing.
+		}
 		if m.Cycle != cycle {
 			cycle, entries = m.Cycle, 0
 		}
-		split := parts(uint64(max(m.Amount, -m.Amount)))
+		split := s.parts(uint64(max(m.Amount, -m.Amount)))
 		for i, part := range split {
 			entries++
 			note := describe(m)
 			if len(split) > 1 {
-				note += fmt.Sprintf(", part %d of 2", i+1)
+				note += fmt.Sprintf(", part %d of %d", i+1, len(split))
 			}
 			d.add(tree("Ntry", when(m.ID != "" && fits(m.ID, 35), leaf("NtryRef", m.ID)), s.money("Amt", part), side(m.Amount > 0),
-				leaf("Sts/Cd", "BOOK"), leaf("BookgDt/DtTm", s.cutoff(cycle)), leaf("AcctSvcrRef", s.id("entry", cycle, entries)),
+				leaf("Sts/Cd", "BOOK"), leaf("BookgDt/DtTm", timestamp(m.Applied)), leaf("AcctSvcrRef", s.id("entry", cycle, entries)),
 				tree("BkTxCd/Prtry", leaf("Cd", strings.ToUpper(m.Kind)), leaf("Issr", issuer)), leaf("AddtlNtryInf", note)))
 		}
 		return d.err
@@ -94,7 +112,7 @@ func (s *Statement) custodyReport(ctx context.Context, w io.Writer) error {
 		return err
 	}
 	type holding struct {
-		opening, closing uint64
+		opening, closing client.Balance
 		moved            map[string]*big.Int // by kind
 	}
 	holdings := map[string]*holding{}
@@ -105,12 +123,15 @@ func (s *Statement) custodyReport(ctx context.Context, w io.Writer) error {
 		return holdings[isin]
 	}
 	for _, balance := range b.opening {
-		of(balance.Asset).opening = balance.Amount
+		of(balance.Asset).opening = balance
 	}
 	for _, balance := range b.closing {
-		of(balance.Asset).closing = balance.Amount
+		of(balance.Asset).closing = balance
 	}
-	if err := s.eachMovement(ctx, b, func(m client.Movement) error {
+	if err := s.eachMovement(ctx, b, func(m client.Movement, _ client.Balance) error {
+		if m.Amount == 0 {
+			return nil // A pledge or a release books nothing.
+		}
 		sum, moved := big.NewInt(m.Amount), of(m.Asset).moved
 		if before := moved[m.Kind]; before != nil {
 			sum.Add(sum, before)
@@ -126,18 +147,23 @@ func (s *Statement) custodyReport(ctx context.Context, w io.Writer) error {
 		frequency = "DAIL"
 	}
 	d := newDocument(w, "semt.002.001.11", "SctiesBalCtdyRpt")
-	d.add(onlyPage, tree("StmtGnlDtls", leaf("StmtId", s.id("semt.002", s.First, s.Last)), leaf("StmtDtTm/DtTm", s.cutoff(s.Last)),
+	d.add(onlyPage, tree("StmtGnlDtls", leaf("StmtId", s.id("semt.002", s.First, s.Last)), leaf("StmtDtTm/DtTm", timestamp(s.appliedAt(b.ledger, s.Last))),
 		leaf("Frqcy/Cd", frequency), leaf("UpdTp/Cd", "COMP"), leaf("StmtBsis/Cd", "SETT"),
 		leaf("ActvtyInd", fmt.Sprint(len(holdings) > 0)), leaf("SubAcctInd", "false")),
 		tree("SfkpgAcct", leaf("Id", accountID(s.Source.Name())), leaf("Nm", s.Source.Name())))
 	for _, isin := range slices.Sorted(maps.Keys(holdings)) {
 		h := holdings[isin]
-		story := []element{leaf("Opening", number(h.opening))}
+		story := []element{leaf("Opening", number(h.opening.Amount))}
 		for _, kind := range slices.Sorted(maps.Keys(h.moved)) {
 			story = append(story, leaf("Moved", h.moved[kind].String()).with("by", kind))
 		}
+		story = append(story, s.exactQuantity(isin, h.closing.Amount), leaf("Pledged", number(h.closing.Pledged)))
 		d.add(tree("BalForAcct", leaf("FinInstrmId/ISIN", isin),
-			tree("AggtBal", leaf("ShrtLngInd", "LONG"), quantity("Qty/Qty/Qty", h.closing)), supplement("Holding", story...)))
+			tree("AggtBal", leaf("ShrtLngInd", "LONG"), s.quantity("Qty/Qty/Qty", isin, h.closing.Amount)),
+			tree("AvlblBal", leaf("ShrtLngInd", "LONG"), s.quantity("Qty/Qty", isin, h.closing.Available())),
+			s.quantity("NotAvlblBal/Qty", isin, h.closing.Pledged),
+			when(h.closing.Pledged > 0, tree("BalBrkdwn", leaf("SubBalTp/Cd", "PLED"), s.quantity("Qty/Qty/Qty", isin, h.closing.Pledged))),
+			supplement("Holding", story...)))
 	}
 	return d.finish()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/csv"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -44,10 +45,11 @@ func number(n uint64) string { return strconv.FormatUint(n, 10) }
 
 func (s *Statement) outcomesCSV(ctx context.Context, out io.Writer) error {
 	w := csv.NewWriter(out)
-	_ = w.Write(OutcomeColumns)
+	_ = w.Write(append(slices.Clip(OutcomeColumns), "final"))
 	if err := s.eachPage(ctx, func(page client.Page) error {
 		for i := range page.Outcomes {
-			_ = w.Write(OutcomeRow(&page.Outcomes[i]))
+			o := &page.Outcomes[i]
+			_ = w.Write(append(OutcomeRow(o), timestamp(s.finalAt(o.Cycle))))
 		}
 		return w.Error()
 	}); err != nil {
@@ -59,10 +61,16 @@ func (s *Statement) outcomesCSV(ctx context.Context, out io.Writer) error {
 
 func (s *Statement) accountsCSV(ctx context.Context, out io.Writer) error {
 	w := csv.NewWriter(out)
-	_ = w.Write([]string{"cycle", "cutoff", "kind", "asset", "amount", "id", "counterparty"})
-	balances := func(cycle uint64, kind string, list []client.Balance) {
+	_ = w.Write([]string{"cycle", "time", "kind", "asset", "amount", "id", "counterparty", "balance", "pledged", "available", "value", "currency"})
+	row := func(m client.Movement, after client.Balance) error {
+		return w.Write([]string{
+			number(m.Cycle), timestamp(m.Applied), m.Kind, m.Asset, strconv.FormatInt(m.Amount, 10), inert(m.ID), inert(m.Counterparty),
+			number(after.Amount), number(after.Pledged), number(after.Available()), s.value(m.Asset, m.Amount), s.Network.Currency.Code,
+		})
+	}
+	balances := func(ledger protocol.Group, cycle uint64, kind string, list []client.Balance) {
 		for _, b := range list {
-			_ = w.Write([]string{number(cycle), s.cutoff(cycle), kind, b.Asset, number(b.Amount), "", ""})
+			_ = row(client.Movement{Cycle: cycle, Applied: s.appliedAt(ledger, cycle), Kind: kind, Asset: b.Asset, Amount: int64(b.Amount)}, b)
 		}
 	}
 	for _, ledger := range []protocol.Group{protocol.ReserveLedger, protocol.TitleNet} {
@@ -70,13 +78,11 @@ func (s *Statement) accountsCSV(ctx context.Context, out io.Writer) error {
 		if err != nil {
 			return err
 		}
-		balances(s.First-1, "opening", b.opening)
-		if err := s.eachMovement(ctx, b, func(m client.Movement) error {
-			return w.Write([]string{number(m.Cycle), s.cutoff(m.Cycle), m.Kind, m.Asset, strconv.FormatInt(m.Amount, 10), inert(m.ID), inert(m.Counterparty)})
-		}); err != nil {
+		balances(ledger, s.First-1, "opening", b.opening)
+		if err := s.eachMovement(ctx, b, row); err != nil {
 			return err
 		}
-		balances(s.Last, "closing", b.closing)
+		balances(ledger, s.Last, "closing", b.closing)
 	}
 	w.Flush()
 	return w.Error()

@@ -9,13 +9,17 @@ import (
 	"math/big"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"korvane.example/korvane/protocol"
 )
 
-// maxAmount is the largest whole number with the 18 digits that ISO 20022 gives an amount or a quantity.
-const maxAmount = 999_999_999_999_999_999
+// ISO 20022 gives an amount or a quantity 18 digits, and maxAmount is the largest whole number that has no more.
+const (
+	maxDigits = 18
+	maxAmount = 999_999_999_999_999_999
+)
 
 // issuer is who issues the proprietary ids and codes.
 const issuer = "KORVANE"
@@ -142,9 +146,10 @@ func (s *Statement) id(what ...any) string {
 	return digest(fmt.Appendf(nil, "%x %q %#v", s.Network.ID, s.Source.Name(), what))
 }
 
-func (s *Statement) cutoff(cycle uint64) string {
-	return s.Network.Cutoff(cycle).UTC().Format("2006-01-02T15:04:05.000Z")
-}
+func timestamp(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.000Z") }
+
+// cutoff is only for when settlement was intended. For when it happened, see finalAt.
+func (s *Statement) cutoff(cycle uint64) string { return timestamp(s.Network.Cutoff(cycle)) }
 
 func (s *Statement) money(path string, minorUnits uint64) element {
 	currency := s.Network.Currency
@@ -165,12 +170,33 @@ func direction(receives bool) element {
 	return leaf("SctiesMvmntTp", "DELI")
 }
 
-// quantity gives 19 digits as units of a token, which may have 30.
-func quantity(path string, units uint64) element {
-	if units > maxAmount {
+// value returns an amount of cash, or the face amount of some units of a security, in the currency's major units.
+// It is exact, and may have 38 digits.
+func (s *Statement) value(asset string, amount int64) string {
+	minorUnits := big.NewInt(amount)
+	if asset != protocol.CashName {
+		minorUnits.Mul(minorUnits, new(big.Int).SetUint64(s.Network.FaceValue(asset)))
+	}
+	return s.Network.Currency.Decimal(minorUnits)
+}
+
+// quantity gives some units of a security as their face amount. If that has more digits than
+// the standard allows, it gives the number of units, and 19 digits of those as units of a token.
+func (s *Statement) quantity(path, isin string, units uint64) element {
+	face := s.value(isin, int64(units))
+	whole, fraction, _ := strings.Cut(face, ".")
+	switch {
+	case len(whole)+len(strings.TrimRight(fraction, "0")) <= maxDigits:
+		return leaf(path+"/FaceAmt", face)
+	case units > maxAmount:
 		return leaf(path+"/DgtlTknUnit", number(units))
 	}
 	return leaf(path+"/Unit", number(units))
+}
+
+// exactQuantity is what a supplement says of some units of a security.
+func (s *Statement) exactQuantity(isin string, units uint64) element {
+	return tree("Quantity", leaf("Units", number(units)), leaf("FaceAmount", s.value(isin, int64(units))).with("Ccy", s.Network.Currency.Code))
 }
 
 // supplement holds, exactly, what the standard's fields cannot.

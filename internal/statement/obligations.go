@@ -45,7 +45,7 @@ func (s *Statement) trade(o *client.Outcome) trade {
 		payment: leaf("Pmt", "APMT"), kind: leaf("SttlmParams/SctiesTxTp/Cd", "TRAD"),
 		deliverer: partyID("DlvrgSttlmPties/Pty1/Id", o.Seller), receiver: partyID("RcvgSttlmPties/Pty1/Id", o.Buyer),
 		exact: supplement("Obligation", leaf("TradeId", o.TradeID), leaf("Buyer", o.Buyer), leaf("Seller", o.Seller),
-			leaf("Cents", number(o.Cash)), leaf("Cycle", number(o.Cycle))),
+			s.exactQuantity(o.ISIN, o.Quantity), s.money("Cash", o.Cash), leaf("Cycle", number(o.Cycle))),
 	}
 }
 
@@ -59,8 +59,8 @@ func (s *Statement) confirmation(w io.Writer, o *client.Outcome) error {
 	t := s.trade(o)
 	return newDocument(w, "sese.025.001.11", "SctiesSttlmTxConf").finish(
 		tree("TxIdDtls", t.ownID, t.reference, t.direction, t.payment),
-		tree("TradDtls", t.date, leaf("FctvSttlmDt/Dt/DtTm", s.cutoff(o.Cycle))),
-		t.security, tree("QtyAndAcctDtls", quantity("SttldQty/Qty", o.Quantity), t.account),
+		tree("TradDtls", t.date, leaf("FctvSttlmDt/Dt/DtTm", timestamp(s.finalAt(o.Cycle)))),
+		t.security, tree("QtyAndAcctDtls", s.quantity("SttldQty/Qty", o.ISIN, o.Quantity), t.account),
 		t.kind, t.deliverer, t.receiver, s.price("SttldAmt", o), t.exact)
 }
 
@@ -69,7 +69,7 @@ func (s *Statement) statusAdvice(w io.Writer, o *client.Outcome) error {
 	t := s.trade(o)
 	return newDocument(w, "sese.024.001.12", "SctiesSttlmTxStsAdvc").finish(
 		tree("TxId", t.ownID, t.reference), s.status(o),
-		tree("TxDtls", t.account, t.security, quantity("SttlmQty/Qty", o.Quantity), s.price("SttlmAmt", o),
+		tree("TxDtls", t.account, t.security, s.quantity("SttlmQty/Qty", o.ISIN, o.Quantity), s.price("SttlmAmt", o),
 			leaf("SttlmDt/Dt/DtTm", s.cutoff(o.FirstCycle)), t.date, t.direction, t.payment, t.kind, t.receiver, t.deliverer),
 		t.exact)
 }
@@ -79,7 +79,11 @@ func (s *Statement) statusAdvice(w io.Writer, o *client.Outcome) error {
 func (s *Statement) status(o *client.Outcome) element {
 	short, why := o.Shortfall, string(o.Reason)
 	if short.Lacked > 0 {
-		why = fmt.Sprintf("%s: %s lacked %d of %s", protocol.Shortfall, short.Member, short.Lacked, short.Asset)
+		lacked := fmt.Sprintf("%d units of %s", short.Lacked, short.Asset)
+		if short.Asset == protocol.CashName {
+			lacked = s.Network.Currency.Format(short.Lacked)
+		}
+		why = fmt.Sprintf("%s: %s lacked %s", protocol.Shortfall, short.Member, lacked)
 	}
 	path, code := "PrcgSts/Canc/Rsn", "CANS"
 	switch own, cash := short.Member == s.Source.Name(), short.Asset == protocol.CashName; {
@@ -93,7 +97,7 @@ func (s *Statement) status(o *client.Outcome) element {
 }
 
 // A net is what a member gains in one security in one cycle, and in cash for it. Either may pass 64 bits.
-type net struct{ units, cents big.Int }
+type net struct{ units, cash big.Int }
 
 // obligationReports writes a secl.010 for each cycle in which the member's settled obligations come to anything.
 func (s *Statement) obligationReports(ctx context.Context) error {
@@ -108,18 +112,18 @@ func (s *Statement) obligationReports(ctx context.Context) error {
 			if nets[o.ISIN] == nil {
 				nets[o.ISIN] = new(net)
 			}
-			n, units, cents := nets[o.ISIN], int64(o.Quantity), -int64(o.Cash)
+			n, units, cash := nets[o.ISIN], int64(o.Quantity), -int64(o.Cash)
 			if o.Seller == s.Source.Name() {
-				units, cents = -units, -cents
+				units, cash = -units, -cash
 			}
 			n.units.Add(&n.units, amount.SetInt64(units))
-			n.cents.Add(&n.cents, amount.SetInt64(cents))
+			n.cash.Add(&n.cash, amount.SetInt64(cash))
 		}
 		if len(page.Outcomes) > 0 {
 			return nil
 		}
 		defer clear(nets)
-		if maps.DeleteFunc(nets, func(_ string, n *net) bool { return n.units.Sign() == 0 && n.cents.Sign() == 0 }); len(nets) == 0 {
+		if maps.DeleteFunc(nets, func(_ string, n *net) bool { return n.units.Sign() == 0 && n.cash.Sign() == 0 }); len(nets) == 0 {
 			return nil
 		}
 		cycle := page.Next.Cycle - 1
@@ -129,17 +133,17 @@ func (s *Statement) obligationReports(ctx context.Context) error {
 
 func (s *Statement) obligationReport(w io.Writer, cycle uint64, nets map[string]*net) error {
 	d := newDocument(w, "secl.010.001.03", "SttlmOblgtnRpt")
-	d.add(tree("RptParams", leaf("RptId", s.id("secl.010", cycle)), leaf("RptDtAndTm/DtTm", s.cutoff(cycle))), onlyPage, partyID("ClrMmb", s.Source.Name()))
+	d.add(tree("RptParams", leaf("RptId", s.id("secl.010", cycle)), leaf("RptDtAndTm/DtTm", timestamp(s.finalAt(cycle)))), onlyPage, partyID("ClrMmb", s.Source.Name()))
 	d.begin(tree("RptDtls"))
-	day := s.Network.Cutoff(cycle).UTC().Format(time.DateOnly)
+	day := s.finalAt(cycle).UTC().Format(time.DateOnly)
 	for _, isin := range slices.Sorted(maps.Keys(nets)) {
 		n := nets[isin]
-		receives, isPaid := n.units.Sign() >= 0, n.cents.Sign() >= 0
-		for part := 1; n.units.Sign() != 0 || n.cents.Sign() != 0; part++ {
-			units, cents := leaf("Qty/Unit", number(takePart(&n.units))), tree("SttlmAmt", s.money("Amt", takePart(&n.cents)), side(isPaid))
+		receives, isPaid := n.units.Sign() >= 0, n.cash.Sign() >= 0
+		for part := 1; n.units.Sign() != 0 || n.cash.Sign() != 0; part++ {
+			units, cash := s.quantity("Qty", isin, takePart(&n.units)), tree("SttlmAmt", s.money("Amt", takePart(&n.cash)), side(isPaid))
 			d.add(tree("SttlmOblgtnDtls", leaf("SttlmOblgtnId", s.id("net", cycle, isin, part)), leaf("FinInstrmId/ISIN", isin),
-				leaf("IntnddSttlmDt/Dt/DtTm", s.cutoff(cycle)), units, cents, leaf("PlcOfTrad/Tp/Cd", "VARI"), leaf("Pmt", "APMT"),
-				tree("AddtlSttlmOblgtnDtls", units, cents, leaf("SttlmDt", day), direction(receives), leaf("Pmt", "APMT"))))
+				leaf("IntnddSttlmDt/Dt/DtTm", s.cutoff(cycle)), units, cash, leaf("PlcOfTrad/Tp/Cd", "VARI"), leaf("Pmt", "APMT"),
+				tree("AddtlSttlmOblgtnDtls", units, cash, leaf("SttlmDt", day), direction(receives), leaf("Pmt", "APMT"))))
 		}
 	}
 	return d.finish()

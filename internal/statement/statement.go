@@ -1,6 +1,6 @@
 // Package statement writes a member's statements for a run of cycles, as CSV and as
 // ISO 20022 messages. It streams what the SDK has had confirmed, and holds no more in
-// memory than a sum for each asset. docs/STATEMENTS.md describes the files.
+// memory than a sum for each asset and two times for each cycle. docs/STATEMENTS.md describes the files.
 package statement
 
 import (
@@ -10,8 +10,10 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"korvane.example/korvane/client"
@@ -23,6 +25,7 @@ type Source interface {
 	Name() string
 	Balances(ctx context.Context, ledger protocol.Group, cycle uint64) ([]client.Balance, error)
 	Movements(ctx context.Context, ledger protocol.Group, first, last uint64) iter.Seq2[client.Movement, error]
+	Finality(ctx context.Context, ledger protocol.Group, first, last uint64) ([]time.Time, error)
 	Outcomes(ctx context.Context, from client.Cursor, last uint64) iter.Seq2[client.Page, error]
 }
 
@@ -59,6 +62,9 @@ type Statement struct {
 
 	// Files counts those that have been written.
 	Files int
+
+	// applied has, by ledger, when it applied each cycle from the one before the first.
+	applied [len(protocol.Groups)][]time.Time
 }
 
 // Formats lists what can be written.
@@ -66,6 +72,9 @@ var Formats = []string{"csv", "sese.024", "sese.025", "secl.010", "semt.002", "c
 
 // Write writes the files of one format. After an error, some of them may be incomplete.
 func (s *Statement) Write(ctx context.Context, format string) error {
+	if err := s.loadTimes(ctx); err != nil {
+		return err
+	}
 	switch format {
 	case "csv":
 		if err := s.file("accounts.csv", func(w io.Writer) error { return s.accountsCSV(ctx, w) }); err != nil {
@@ -84,6 +93,37 @@ func (s *Statement) Write(ctx context.Context, format string) error {
 		return s.file("camt.053.xml", func(w io.Writer) error { return s.cashStatement(ctx, w) })
 	}
 	return fmt.Errorf("there is no format %q", format)
+}
+
+func (s *Statement) loadTimes(ctx context.Context) error {
+	for _, ledger := range protocol.Ledgers {
+		if s.applied[ledger] != nil {
+			continue
+		}
+		times, err := s.Source.Finality(ctx, ledger, max(s.First-1, 1), s.Last)
+		if err != nil {
+			return err
+		}
+		if s.First == 1 {
+			times = slices.Insert(times, 0, time.UnixMilli(s.Network.Origin))
+		}
+		s.applied[ledger] = times
+	}
+	return nil
+}
+
+// appliedAt returns when a ledger applied a cycle of the period, or the one before it.
+func (s *Statement) appliedAt(ledger protocol.Group, cycle uint64) time.Time {
+	return s.applied[ledger][cycle-(s.First-1)]
+}
+
+// finalAt returns when a cycle of the period became final, which is when both ledgers had applied it.
+func (s *Statement) finalAt(cycle uint64) time.Time {
+	bonds, cash := s.appliedAt(protocol.TitleNet, cycle), s.appliedAt(protocol.ReserveLedger, cycle)
+	if bonds.After(cash) {
+		return bonds
+	}
+	return cash
 }
 
 func (s *Statement) file(name string, write func(io.Writer) error) error {
@@ -137,28 +177,36 @@ func (s *Statement) open(ctx context.Context, ledger protocol.Group) (b books, e
 	return b, err
 }
 
-// eachMovement visits the period's movements, and fails unless they lead from the opening balances to the closing ones.
-func (s *Statement) eachMovement(ctx context.Context, b books, visit func(client.Movement) error) error {
-	unexplained := map[string]int64{}
+// eachMovement visits the period's movements, each with the balance that it leaves. It fails unless they
+// lead from the opening balances to the closing ones without an overdraft on the way.
+func (s *Statement) eachMovement(ctx context.Context, b books, visit func(m client.Movement, after client.Balance) error) error {
+	running := map[string]client.Balance{}
 	for _, balance := range b.opening {
-		unexplained[balance.Asset] = int64(balance.Amount)
+		running[balance.Asset] = balance
 	}
 	for m, err := range s.Source.Movements(ctx, b.ledger, s.First, s.Last) {
-		if err == nil {
-			s.reached(m.Cycle)
-			unexplained[m.Asset] += m.Amount
-			err = visit(m)
-		}
 		if err != nil {
 			return err
 		}
+		s.reached(m.Cycle)
+		before := running[m.Asset]
+		after := client.Balance{Asset: m.Asset, Amount: before.Amount + uint64(m.Amount), Pledged: before.Pledged + uint64(m.Pledged)}
+		if int64(after.Amount) < 0 || after.Pledged > after.Amount {
+			return fmt.Errorf("what %s says of %s is overdrawn by a %s in cycle %d: tell its operators", b.ledger, m.Asset, m.Kind, m.Cycle)
+		}
+		running[m.Asset] = after
+		if err := visit(m, after); err != nil {
+			return err
+		}
 	}
+	closing := map[string]client.Balance{}
 	for _, balance := range b.closing {
-		unexplained[balance.Asset] -= int64(balance.Amount)
+		closing[balance.Asset] = balance
 	}
-	for asset, amount := range unexplained {
-		if amount != 0 {
-			return fmt.Errorf("what %s says of %s does not add up, by %d: tell its operators", b.ledger, asset, amount)
+	for _, asset := range slices.Concat(slices.Collect(maps.Keys(running)), slices.Collect(maps.Keys(closing))) {
+		if got, want := running[asset], closing[asset]; got.Amount != want.Amount || got.Pledged != want.Pledged {
+			return fmt.Errorf("what %s says of %s does not add up: the movements lead to %d with %d pledged, and it closes with %d and %d; tell its operators",
+				b.ledger, asset, got.Amount, got.Pledged, want.Amount, want.Pledged)
 		}
 	}
 	return nil

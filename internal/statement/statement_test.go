@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/sim/cast"
@@ -40,6 +41,20 @@ func (h history) Balances(_ context.Context, ledger protocol.Group, cycle uint64
 		return []client.Balance{{Asset: "CASH", Amount: math.MaxInt64}}, nil
 	}
 	return []client.Balance{{Asset: "CASH", Amount: uint64(h.closing)}}, nil
+}
+
+// Cycle n is applied n minutes after late, by TitleNet two seconds after ReserveLedger.
+var late = time.Date(2027, 1, 16, 9, 0, 0, 0, time.UTC)
+
+func (history) Finality(_ context.Context, ledger protocol.Group, first, last uint64) (times []time.Time, _ error) {
+	for cycle := first; cycle <= last; cycle++ {
+		applied := late.Add(time.Duration(cycle) * time.Minute)
+		if ledger == protocol.TitleNet {
+			applied = applied.Add(2 * time.Second)
+		}
+		times = append(times, applied)
+	}
+	return times, nil
 }
 
 func all[T any](items ...T) iter.Seq2[T, error] {
@@ -88,8 +103,16 @@ func (history) Outcomes(context.Context, client.Cursor, uint64) iter.Seq2[client
 		client.Page{Next: client.Cursor{Cycle: 6}})
 }
 
-func written(t *testing.T) *Statement {
-	s := &Statement{Source: history{1234}, Network: cast.New().Net, Period: Period{First: 4, Last: 5}, Dir: t.TempDir()}
+func written(t *testing.T) *Statement { return writtenIn(t, "EUR", history{1234}) }
+
+// writtenIn writes every format, for a network in which a unit of the first bond has a face value of 1,000 minor units.
+func writtenIn(t *testing.T, code string, source Source) *Statement {
+	net := cast.New(func(g *protocol.Genesis) {
+		g.Currency, _ = protocol.CurrencyOf(code)
+		g.Securities = []string{bond, other}
+		g.FaceValues = map[string]uint64{bond: 1000}
+	}).Net
+	s := &Statement{Source: source, Network: net, Period: Period{First: 4, Last: 5}, Dir: t.TempDir()}
 	for _, format := range Formats {
 		if err := s.Write(t.Context(), format); err != nil {
 			t.Fatal(format, err)
@@ -99,10 +122,17 @@ func written(t *testing.T) *Statement {
 }
 
 func TestEveryMessageIsValid(t *testing.T) {
+	for _, currency := range []string{"EUR", "JPY", "KWD", "CLF"} {
+		validate(t, writtenIn(t, currency, history{1234}))
+		validate(t, writtenIn(t, currency, pledging{}))
+	}
+}
+
+func validate(t *testing.T, s *Statement) {
 	if _, err := exec.LookPath("xmllint"); err != nil && os.Getenv("CI") == "" {
 		t.Skip("it needs xmllint, which Debian has in libxml2-utils")
 	}
-	s, counts := written(t), map[string]int{}
+	counts := map[string]int{}
 	if err := filepath.WalkDir(s.Dir, func(path string, _ fs.DirEntry, err error) error {
 		if filepath.Ext(path) != ".xml" {
 			return err
@@ -137,8 +167,10 @@ func parse(t *testing.T, s *Statement, name string, into any) {
 
 type amount struct{ Amt, CdtDbtInd string }
 
+func digits(decimal string) string { return strings.Replace(decimal, ".", "", 1) }
+
 func (a amount) addTo(sum *big.Int) {
-	cents, _ := new(big.Int).SetString(strings.Replace(a.Amt, ".", "", 1), 10)
+	cents, _ := new(big.Int).SetString(digits(a.Amt), 10)
 	if a.CdtDbtInd == "DBIT" {
 		cents.Neg(cents)
 	}
@@ -146,7 +178,12 @@ func (a amount) addTo(sum *big.Int) {
 }
 
 func TestAmountsOfNineteenDigitsLoseNothing(t *testing.T) {
-	s := written(t)
+	for _, currency := range []string{"EUR", "JPY", "KWD"} {
+		t.Run(currency, func(t *testing.T) { checkNineteenDigits(t, writtenIn(t, currency, history{1234})) })
+	}
+}
+
+func checkNineteenDigits(t *testing.T, s *Statement) {
 	var cash struct {
 		Balances []struct {
 			amount
@@ -157,7 +194,9 @@ func TestAmountsOfNineteenDigitsLoseNothing(t *testing.T) {
 	parse(t, s, "camt.053.xml", &cash)
 	sums := map[string]*big.Int{"OPBD": {}, "CLBD": {}}
 	for _, b := range cash.Balances {
-		b.addTo(sums[b.Type])
+		if sums[b.Type] != nil {
+			b.addTo(sums[b.Type])
+		}
 	}
 	if sums["OPBD"].Int64() != math.MaxInt64 {
 		t.Errorf("it opens with %v", sums["OPBD"])
@@ -172,6 +211,7 @@ func TestAmountsOfNineteenDigitsLoseNothing(t *testing.T) {
 	var report struct {
 		Parts []struct {
 			Units int64  `xml:"Qty>Unit"`
+			Face  string `xml:"Qty>FaceAmt"`
 			Cash  amount `xml:"SttlmAmt"`
 		} `xml:"SttlmOblgtnRpt>RptDtls>SttlmOblgtnDtls"`
 	}
@@ -179,6 +219,9 @@ func TestAmountsOfNineteenDigitsLoseNothing(t *testing.T) {
 	units, cents := int64(0), new(big.Int)
 	for _, part := range report.Parts {
 		units += part.Units
+		if face, ok := new(big.Int).SetString(digits(part.Face), 10); ok {
+			units += face.Div(face, big.NewInt(1000)).Int64()
+		}
 		part.Cash.addTo(cents)
 	}
 	if units != math.MaxInt64-1234 || cents.Int64() != -units {
@@ -191,11 +234,13 @@ func TestAmountsOfNineteenDigitsLoseNothing(t *testing.T) {
 		Exact struct {
 			TradeID string `xml:"TradeId"`
 			Buyer   string
-			Cents   int64
+			Cash    string
+			Face    string `xml:"Quantity>FaceAmount"`
 		} `xml:"SctiesSttlmTxConf>SplmtryData>Envlp>Obligation"`
 	}
 	parse(t, s, "sese.025/cycle-5/"+Reference(&protocol.Identity{TradeDate: cast.Today, Buyer: member, Seller: "bob", TradeID: longID})+".xml", &confirmation)
-	if c := confirmation; c.Own != "NONREF" || c.Units != math.MaxInt64 || c.Exact.TradeID != longID || c.Exact.Buyer != member || c.Exact.Cents != math.MaxInt64 {
+	if c := confirmation; c.Own != "NONREF" || c.Units != math.MaxInt64 || c.Exact.TradeID != longID || c.Exact.Buyer != member ||
+		digits(c.Exact.Cash) != "9223372036854775807" || digits(c.Exact.Face) != "9223372036854775807000" {
 		t.Errorf("%+v", c)
 	}
 }
@@ -259,7 +304,7 @@ func (p pestered) Movements(context.Context, protocol.Group, uint64, uint64) ite
 func (p pestered) Outcomes(context.Context, client.Cursor, uint64) iter.Seq2[client.Page, error] {
 	return all(client.Page{Outcomes: []client.Outcome{{
 		Identity: protocol.Identity{Buyer: p.text, Seller: p.text, TradeID: p.text},
-		Status:   client.Status{Shortfall: client.Shortfall{Member: p.text}},
+		Status:   client.Status{Cycle: 4, Shortfall: client.Shortfall{Member: p.text}},
 	}}})
 }
 
@@ -278,5 +323,74 @@ func TestNobodyCanPutAFormulaInAnothersStatement(t *testing.T) {
 		if slices.Contains(fields, text) || !slices.Contains(fields, "'"+text) || !slices.Contains(fields, "-1") {
 			t.Errorf("with %q, the fields are %q", text, fields)
 		}
+	}
+}
+
+// pledging is a member who has pledged some of its cash and its bonds.
+type pledging struct {
+	history
+	// disordered lists a withdrawal before the settlement that funded it.
+	disordered bool
+}
+
+func (pledging) Balances(_ context.Context, ledger protocol.Group, cycle uint64) ([]client.Balance, error) {
+	switch {
+	case ledger == protocol.TitleNet:
+		return []client.Balance{{Asset: bond, Amount: 7, Pledged: 2}}, nil
+	case cycle == 3:
+		return nil, nil
+	}
+	return []client.Balance{{Asset: "CASH", Amount: 1234, Pledged: 1000}}, nil
+}
+
+func (p pledging) Movements(_ context.Context, ledger protocol.Group, _, _ uint64) iter.Seq2[client.Movement, error] {
+	if ledger == protocol.TitleNet {
+		return all[client.Movement]()
+	}
+	movements := []client.Movement{
+		{Cycle: 4, Kind: "settlement", Asset: "CASH", Amount: 1300, Applied: late.Add(4 * time.Minute)},
+		{Cycle: 4, Kind: "withdrawal", ID: "w", Asset: "CASH", Amount: -66, Applied: late.Add(4 * time.Minute)},
+		{Cycle: 5, Kind: "pledge", ID: "m", Counterparty: "bob", Asset: "CASH", Pledged: 1000, Applied: late.Add(270 * time.Second)},
+	}
+	if p.disordered {
+		slices.Reverse(movements[:2])
+	}
+	return all(movements...)
+}
+
+func TestStatementsShowTimesPledgesAndFaceAmounts(t *testing.T) {
+	s := writtenIn(t, "KWD", pledging{})
+	sale := Reference(&protocol.Identity{TradeDate: cast.Today, Buyer: "bob", Seller: member, TradeID: "sale"})
+	for name, wants := range map[string][]string{
+		"accounts.csv": {
+			"4,2027-01-16T09:04:00.000Z,withdrawal,CASH,-66,w,,1234,0,1234,-0.066,KWD",
+			"5,2027-01-16T09:04:30.000Z,pledge,CASH,0,m,bob,1234,1000,234,0.000,KWD",
+			"5,2027-01-16T09:05:02.000Z,closing,XS0000000009,7,,,7,2,5,7.000,KWD",
+		},
+		"camt.053.xml": {
+			`<Cd>CLBD</Cd></CdOrPrtry></Tp><AmtCcy="KWD">1.234<`, `<Cd>CLAV</Cd></CdOrPrtry></Tp><AmtCcy="KWD">0.234<`,
+			`CLPLEDGED</Prtry></CdOrPrtry></Tp><AmtCcy="KWD">1.000<`, "<BookgDt><DtTm>2027-01-16T09:04:00.000Z<",
+		},
+		"semt.002.xml": {
+			"<FaceAmt>7.000</FaceAmt></Qty></Qty></Qty></AggtBal>", "<FaceAmt>5.000</FaceAmt></Qty></Qty></AvlblBal>",
+			"<Cd>PLED</Cd></SubBalTp><Qty><Qty><Qty><FaceAmt>2.000<",
+		},
+		// The trade is final when the later ledger has applied it.
+		"sese.025/cycle-5/" + sale + ".xml": {"<FctvSttlmDt><Dt><DtTm>2027-01-16T09:05:02.000Z<", "<FaceAmt>1234.000<", `<AmtCcy="KWD">1.234<`},
+	} {
+		data, err := os.ReadFile(filepath.Join(s.Dir, name))
+		for _, want := range wants {
+			if !strings.Contains(strings.Join(strings.Fields(string(data)), ""), want) {
+				t.Errorf("%s lacks %s (%v):\n%s", name, want, err, data)
+			}
+		}
+	}
+}
+
+func TestAStatementNeverShowsAnOverdraft(t *testing.T) {
+	s := written(t)
+	s.Source = pledging{disordered: true}
+	if err := s.Write(t.Context(), "csv"); err == nil || !strings.Contains(err.Error(), "overdrawn") {
+		t.Errorf("got %v", err)
 	}
 }

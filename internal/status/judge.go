@@ -79,7 +79,7 @@ func (s *survey) signs(id protocol.NodeID) bool {
 }
 
 func (s *survey) judge() Report {
-	r := Report{Network: s.network.Name, At: s.at, State: Settling, WaitingFor: []string{}, Warnings: []string{}}
+	r := Report{Network: s.network.Name, Currency: s.network.Currency, At: s.at, State: Settling, WaitingFor: []string{}, Warnings: []string{}}
 	r.Closed = s.vouched(protocol.Council, func(i client.Info) uint64 { return i.ClosedCycle })
 	r.Committed = s.settled(protocol.Council)
 	// A ledger that is wholly silent leaves only the other to go by, and the report says that it is.

@@ -48,10 +48,11 @@ const (
 
 // A Report is one look at a network.
 type Report struct {
-	Network  string    `json:"network"`
-	At       time.Time `json:"at"`
-	State    State     `json:"state"`
-	Headline string    `json:"headline"`
+	Network  string            `json:"network"`
+	Currency protocol.Currency `json:"currency"`
+	At       time.Time         `json:"at"`
+	State    State             `json:"state"`
+	Headline string            `json:"headline"`
 	// WaitingFor says what holds settlement up, and Warnings what may come to.
 	WaitingFor []string `json:"waiting_for"`
 	Warnings   []string `json:"warnings"`

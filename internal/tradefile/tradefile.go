@@ -209,7 +209,7 @@ func set(o *protocol.Obligation, c Column, text string) (want string) {
 		want = "a whole number of units, in at most 19 digits and nothing else"
 	case Cash:
 		o.Cash, err = strconv.ParseUint(text, 10, 64)
-		want = "a whole number of cents, in at most 19 digits and nothing else"
+		want = "a whole number of minor units, such as cents, in at most 19 digits and nothing else"
 	case Cancel:
 		if want = "true or false"; text != "" {
 			o.Cancel, err = strconv.ParseBool(text)

@@ -17,7 +17,7 @@ func TestAFaultNamesItsFileLineAndColumn(t *testing.T) {
 		"cash," + header:             "t.csv, line 1, column 8: cash is there twice",
 		header + "20270104,T,a\n":    "t.csv, line 2, column 4: the row has 3 columns",
 		header + `20270104,T,"a,b,X`: "t.csv, line 2, column 3: extraneous or missing",
-		header + good + "\n20270104,T,a,b,X,1,9.50\n":              `t.csv, line 4, column 7 (cash): "9.50" is not a whole number of cents`,
+		header + good + "\n20270104,T,a,b,X,1,9.50\n":              `t.csv, line 4, column 7 (cash): "9.50" is not a whole number of minor units`,
 		header + "20270104,\"T\nU\",a,b,X,1,1\n4/1/27,T,a,b,X,1,1": `t.csv, line 4, column 1 (trade_date): "4/1/27" is not a date`,
 		header + "20270104,T,a,b,X,-1,1":                           "t.csv, line 2, column 6 (quantity)",
 		"buyer_signature," + header + "AAAA," + good:               "t.csv, line 2, column 1 (buyer_signature)",

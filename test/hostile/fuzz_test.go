@@ -139,6 +139,7 @@ func FuzzEndpoints(f *testing.F) {
 		{rpc.FeedServiceGetUnsettledProcedure, authority, &pb.GetUnsettledRequest{From: &pb.Cursor{FirstCycle: 1, Row: 1}, ToBatch: 1}},
 		{rpc.FeedServiceGetLastBatchProcedure, authority, &pb.GetLastBatchRequest{Shard: 1}},
 		{rpc.StatementServiceGetBalancesProcedure, cashier, &pb.GetBalancesRequest{Cycle: 1}},
+		{rpc.StatementServiceGetFinalityProcedure, cashier, &pb.GetFinalityRequest{Cycle: 1, ToCycle: 1}},
 		{rpc.StatementServiceGetMovementsProcedure, cashier, &pb.GetMovementsRequest{Cycle: 1, Step: 1, ToCycle: 1}},
 		{rpc.ClearingServiceListReservationsProcedure, authority, &pb.ListReservationsRequest{Holder: ada, AfterMember: ada, AfterId: "a"}},
 	}

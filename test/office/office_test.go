@@ -352,7 +352,7 @@ func TestStatementsReachBackAfterEveryNodeHasRestarted(t *testing.T) {
 		m.must(err)
 		moved = append(moved, fmt.Sprint(movement.Kind, " ", movement.ID, " ", movement.Counterparty, " ", movement.Amount))
 	}
-	m.want("Ada's cash", moved, "[deposit opening  1000000 transfer gift cyd -7 withdrawal out  -20 draw m cyd -300 settlement   -4000]")
+	m.want("Ada's cash", moved, "[deposit opening  1000000 transfer gift cyd -7 withdrawal out  -20 pledge m cyd 0 draw m cyd -300 settlement   -4000]")
 
 	// Writing a statement checks that it adds up.
 	for first := uint64(1); first <= last; first++ {

@@ -520,7 +520,7 @@ type Obligation struct {
 	TradeId   string `protobuf:"bytes,4,opt,name=trade_id,json=tradeId,proto3" json:"trade_id,omitempty"`
 	Isin      string `protobuf:"bytes,5,opt,name=isin,proto3" json:"isin,omitempty"`
 	Quantity  uint64 `protobuf:"varint,6,opt,name=quantity,proto3" json:"quantity,omitempty"`
-	// In cents.
+	// In minor units of the network's currency, such as cents.
 	Cash            uint64 `protobuf:"varint,7,opt,name=cash,proto3" json:"cash,omitempty"`
 	BuyerSignature  []byte `protobuf:"bytes,8,opt,name=buyer_signature,json=buyerSignature,proto3" json:"buyer_signature,omitempty"`
 	SellerSignature []byte `protobuf:"bytes,9,opt,name=seller_signature,json=sellerSignature,proto3" json:"seller_signature,omitempty"`

@@ -39,6 +39,9 @@ const (
 	Movement_KIND_DRAW Movement_Kind = 4
 	// The cycle's net leg.
 	Movement_KIND_SETTLEMENT Movement_Kind = 5
+	// The caller's reservation was locked, or released. Its amount is zero.
+	Movement_KIND_PLEDGE  Movement_Kind = 6
+	Movement_KIND_RELEASE Movement_Kind = 7
 )
 
 // Enum value maps for Movement_Kind.
@@ -50,6 +53,8 @@ var (
 		3: "KIND_TRANSFER",
 		4: "KIND_DRAW",
 		5: "KIND_SETTLEMENT",
+		6: "KIND_PLEDGE",
+		7: "KIND_RELEASE",
 	}
 	Movement_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -58,6 +63,8 @@ var (
 		"KIND_TRANSFER":    3,
 		"KIND_DRAW":        4,
 		"KIND_SETTLEMENT":  5,
+		"KIND_PLEDGE":      6,
+		"KIND_RELEASE":     7,
 	}
 )
 
@@ -679,7 +686,9 @@ type Balance struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Asset string                 `protobuf:"bytes,1,opt,name=asset,proto3" json:"asset,omitempty"`
 	// Whether available or locked.
-	Amount        uint64 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	Amount uint64 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	// The part of it that is reserved as margin or guarantee.
+	Pledged       uint64 `protobuf:"varint,3,opt,name=pledged,proto3" json:"pledged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -724,6 +733,13 @@ func (x *Balance) GetAsset() string {
 func (x *Balance) GetAmount() uint64 {
 	if x != nil {
 		return x.Amount
+	}
+	return 0
+}
+
+func (x *Balance) GetPledged() uint64 {
+	if x != nil {
+		return x.Pledged
 	}
 	return 0
 }
@@ -868,11 +884,15 @@ type Movement struct {
 	Kind  Movement_Kind          `protobuf:"varint,2,opt,name=kind,proto3,enum=korvane.v1.Movement_Kind" json:"kind,omitempty"`
 	// The id of the order, or of the reservation.
 	Id string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
-	// The other member in a transfer or a draw.
+	// The other member in a transfer or a reservation.
 	Counterparty string `protobuf:"bytes,4,opt,name=counterparty,proto3" json:"counterparty,omitempty"`
 	Asset        string `protobuf:"bytes,5,opt,name=asset,proto3" json:"asset,omitempty"`
 	// Negative for what the caller lost.
-	Amount        int64 `protobuf:"zigzag64,6,opt,name=amount,proto3" json:"amount,omitempty"`
+	Amount int64 `protobuf:"zigzag64,6,opt,name=amount,proto3" json:"amount,omitempty"`
+	// The change to what the caller has reserved as margin or guarantee.
+	Pledged int64 `protobuf:"zigzag64,7,opt,name=pledged,proto3" json:"pledged,omitempty"`
+	// When the ledger applied it, in Unix milliseconds, as its replicas have agreed.
+	AppliedMs     int64 `protobuf:"varint,8,opt,name=applied_ms,json=appliedMs,proto3" json:"applied_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -949,6 +969,126 @@ func (x *Movement) GetAmount() int64 {
 	return 0
 }
 
+func (x *Movement) GetPledged() int64 {
+	if x != nil {
+		return x.Pledged
+	}
+	return 0
+}
+
+func (x *Movement) GetAppliedMs() int64 {
+	if x != nil {
+		return x.AppliedMs
+	}
+	return 0
+}
+
+type GetFinalityRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pass  *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	// The first and the last of up to 4,096 cycles, which count from 1.
+	Cycle         uint64 `protobuf:"varint,2,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	ToCycle       uint64 `protobuf:"varint,3,opt,name=to_cycle,json=toCycle,proto3" json:"to_cycle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetFinalityRequest) Reset() {
+	*x = GetFinalityRequest{}
+	mi := &file_korvane_v1_office_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetFinalityRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetFinalityRequest) ProtoMessage() {}
+
+func (x *GetFinalityRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_office_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetFinalityRequest.ProtoReflect.Descriptor instead.
+func (*GetFinalityRequest) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *GetFinalityRequest) GetPass() *Pass {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
+func (x *GetFinalityRequest) GetCycle() uint64 {
+	if x != nil {
+		return x.Cycle
+	}
+	return 0
+}
+
+func (x *GetFinalityRequest) GetToCycle() uint64 {
+	if x != nil {
+		return x.ToCycle
+	}
+	return 0
+}
+
+type GetFinalityResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each cycle, in Unix milliseconds, as the ledger's replicas have agreed.
+	AppliedMs     []int64 `protobuf:"varint,1,rep,packed,name=applied_ms,json=appliedMs,proto3" json:"applied_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetFinalityResponse) Reset() {
+	*x = GetFinalityResponse{}
+	mi := &file_korvane_v1_office_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetFinalityResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetFinalityResponse) ProtoMessage() {}
+
+func (x *GetFinalityResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_office_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetFinalityResponse.ProtoReflect.Descriptor instead.
+func (*GetFinalityResponse) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *GetFinalityResponse) GetAppliedMs() []int64 {
+	if x != nil {
+		return x.AppliedMs
+	}
+	return nil
+}
+
 var File_korvane_v1_office_proto protoreflect.FileDescriptor
 
 const file_korvane_v1_office_proto_rawDesc = "" +
@@ -993,10 +1133,11 @@ const file_korvane_v1_office_proto_rawDesc = "" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x14\n" +
 	"\x05cycle\x18\x02 \x01(\x04R\x05cycle\"F\n" +
 	"\x13GetBalancesResponse\x12/\n" +
-	"\bbalances\x18\x01 \x03(\v2\x13.korvane.v1.BalanceR\bbalances\"7\n" +
+	"\bbalances\x18\x01 \x03(\v2\x13.korvane.v1.BalanceR\bbalances\"Q\n" +
 	"\aBalance\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\tR\x05asset\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\x80\x01\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x18\n" +
+	"\apledged\x18\x03 \x01(\x04R\apledged\"\x80\x01\n" +
 	"\x13GetMovementsRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x14\n" +
 	"\x05cycle\x18\x02 \x01(\x04R\x05cycle\x12\x12\n" +
@@ -1006,28 +1147,41 @@ const file_korvane_v1_office_proto_rawDesc = "" +
 	"\tmovements\x18\x01 \x03(\v2\x14.korvane.v1.MovementR\tmovements\x12\x1d\n" +
 	"\n" +
 	"next_cycle\x18\x02 \x01(\x04R\tnextCycle\x12\x1b\n" +
-	"\tnext_step\x18\x03 \x01(\x04R\bnextStep\"\xad\x02\n" +
+	"\tnext_step\x18\x03 \x01(\x04R\bnextStep\"\x8a\x03\n" +
 	"\bMovement\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.korvane.v1.Movement.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\"\n" +
 	"\fcounterparty\x18\x04 \x01(\tR\fcounterparty\x12\x14\n" +
 	"\x05asset\x18\x05 \x01(\tR\x05asset\x12\x16\n" +
-	"\x06amount\x18\x06 \x01(\x12R\x06amount\"z\n" +
+	"\x06amount\x18\x06 \x01(\x12R\x06amount\x12\x18\n" +
+	"\apledged\x18\a \x01(\x12R\apledged\x12\x1d\n" +
+	"\n" +
+	"applied_ms\x18\b \x01(\x03R\tappliedMs\"\x9d\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_DEPOSIT\x10\x01\x12\x13\n" +
 	"\x0fKIND_WITHDRAWAL\x10\x02\x12\x11\n" +
 	"\rKIND_TRANSFER\x10\x03\x12\r\n" +
 	"\tKIND_DRAW\x10\x04\x12\x13\n" +
-	"\x0fKIND_SETTLEMENT\x10\x052\x83\x02\n" +
+	"\x0fKIND_SETTLEMENT\x10\x05\x12\x0f\n" +
+	"\vKIND_PLEDGE\x10\x06\x12\x10\n" +
+	"\fKIND_RELEASE\x10\a\"k\n" +
+	"\x12GetFinalityRequest\x12$\n" +
+	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x14\n" +
+	"\x05cycle\x18\x02 \x01(\x04R\x05cycle\x12\x19\n" +
+	"\bto_cycle\x18\x03 \x01(\x04R\atoCycle\"4\n" +
+	"\x13GetFinalityResponse\x12\x1d\n" +
+	"\n" +
+	"applied_ms\x18\x01 \x03(\x03R\tappliedMs2\x83\x02\n" +
 	"\vFeedService\x12N\n" +
 	"\vGetOutcomes\x12\x1e.korvane.v1.GetOutcomesRequest\x1a\x1f.korvane.v1.GetOutcomesResponse\x12Q\n" +
 	"\fGetUnsettled\x12\x1f.korvane.v1.GetUnsettledRequest\x1a .korvane.v1.GetUnsettledResponse\x12Q\n" +
-	"\fGetLastBatch\x12\x1f.korvane.v1.GetLastBatchRequest\x1a .korvane.v1.GetLastBatchResponse2\xb5\x01\n" +
+	"\fGetLastBatch\x12\x1f.korvane.v1.GetLastBatchRequest\x1a .korvane.v1.GetLastBatchResponse2\x85\x02\n" +
 	"\x10StatementService\x12N\n" +
 	"\vGetBalances\x12\x1e.korvane.v1.GetBalancesRequest\x1a\x1f.korvane.v1.GetBalancesResponse\x12Q\n" +
-	"\fGetMovements\x12\x1f.korvane.v1.GetMovementsRequest\x1a .korvane.v1.GetMovementsResponseB2Z0korvane.example/korvane/api/korvane/v1;korvanev1b\x06proto3"
+	"\fGetMovements\x12\x1f.korvane.v1.GetMovementsRequest\x1a .korvane.v1.GetMovementsResponse\x12N\n" +
+	"\vGetFinality\x12\x1e.korvane.v1.GetFinalityRequest\x1a\x1f.korvane.v1.GetFinalityResponseB2Z0korvane.example/korvane/api/korvane/v1;korvanev1b\x06proto3"
 
 var (
 	file_korvane_v1_office_proto_rawDescOnce sync.Once
@@ -1042,7 +1196,7 @@ func file_korvane_v1_office_proto_rawDescGZIP() []byte {
 }
 
 var file_korvane_v1_office_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_korvane_v1_office_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_korvane_v1_office_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_korvane_v1_office_proto_goTypes = []any{
 	(Movement_Kind)(0),           // 0: korvane.v1.Movement.Kind
 	(*Cursor)(nil),               // 1: korvane.v1.Cursor
@@ -1059,42 +1213,47 @@ var file_korvane_v1_office_proto_goTypes = []any{
 	(*GetMovementsRequest)(nil),  // 12: korvane.v1.GetMovementsRequest
 	(*GetMovementsResponse)(nil), // 13: korvane.v1.GetMovementsResponse
 	(*Movement)(nil),             // 14: korvane.v1.Movement
-	(*Obligation)(nil),           // 15: korvane.v1.Obligation
-	(*Status)(nil),               // 16: korvane.v1.Status
-	(*Pass)(nil),                 // 17: korvane.v1.Pass
+	(*GetFinalityRequest)(nil),   // 15: korvane.v1.GetFinalityRequest
+	(*GetFinalityResponse)(nil),  // 16: korvane.v1.GetFinalityResponse
+	(*Obligation)(nil),           // 17: korvane.v1.Obligation
+	(*Status)(nil),               // 18: korvane.v1.Status
+	(*Pass)(nil),                 // 19: korvane.v1.Pass
 }
 var file_korvane_v1_office_proto_depIdxs = []int32{
-	15, // 0: korvane.v1.Outcome.obligation:type_name -> korvane.v1.Obligation
-	16, // 1: korvane.v1.Outcome.status:type_name -> korvane.v1.Status
-	17, // 2: korvane.v1.GetOutcomesRequest.pass:type_name -> korvane.v1.Pass
+	17, // 0: korvane.v1.Outcome.obligation:type_name -> korvane.v1.Obligation
+	18, // 1: korvane.v1.Outcome.status:type_name -> korvane.v1.Status
+	19, // 2: korvane.v1.GetOutcomesRequest.pass:type_name -> korvane.v1.Pass
 	1,  // 3: korvane.v1.GetOutcomesRequest.from:type_name -> korvane.v1.Cursor
 	2,  // 4: korvane.v1.GetOutcomesResponse.outcomes:type_name -> korvane.v1.Outcome
 	1,  // 5: korvane.v1.GetOutcomesResponse.next:type_name -> korvane.v1.Cursor
-	17, // 6: korvane.v1.GetUnsettledRequest.pass:type_name -> korvane.v1.Pass
+	19, // 6: korvane.v1.GetUnsettledRequest.pass:type_name -> korvane.v1.Pass
 	1,  // 7: korvane.v1.GetUnsettledRequest.from:type_name -> korvane.v1.Cursor
 	2,  // 8: korvane.v1.GetUnsettledResponse.outcomes:type_name -> korvane.v1.Outcome
 	1,  // 9: korvane.v1.GetUnsettledResponse.next:type_name -> korvane.v1.Cursor
-	17, // 10: korvane.v1.GetLastBatchRequest.pass:type_name -> korvane.v1.Pass
-	17, // 11: korvane.v1.GetBalancesRequest.pass:type_name -> korvane.v1.Pass
+	19, // 10: korvane.v1.GetLastBatchRequest.pass:type_name -> korvane.v1.Pass
+	19, // 11: korvane.v1.GetBalancesRequest.pass:type_name -> korvane.v1.Pass
 	11, // 12: korvane.v1.GetBalancesResponse.balances:type_name -> korvane.v1.Balance
-	17, // 13: korvane.v1.GetMovementsRequest.pass:type_name -> korvane.v1.Pass
+	19, // 13: korvane.v1.GetMovementsRequest.pass:type_name -> korvane.v1.Pass
 	14, // 14: korvane.v1.GetMovementsResponse.movements:type_name -> korvane.v1.Movement
 	0,  // 15: korvane.v1.Movement.kind:type_name -> korvane.v1.Movement.Kind
-	3,  // 16: korvane.v1.FeedService.GetOutcomes:input_type -> korvane.v1.GetOutcomesRequest
-	5,  // 17: korvane.v1.FeedService.GetUnsettled:input_type -> korvane.v1.GetUnsettledRequest
-	7,  // 18: korvane.v1.FeedService.GetLastBatch:input_type -> korvane.v1.GetLastBatchRequest
-	9,  // 19: korvane.v1.StatementService.GetBalances:input_type -> korvane.v1.GetBalancesRequest
-	12, // 20: korvane.v1.StatementService.GetMovements:input_type -> korvane.v1.GetMovementsRequest
-	4,  // 21: korvane.v1.FeedService.GetOutcomes:output_type -> korvane.v1.GetOutcomesResponse
-	6,  // 22: korvane.v1.FeedService.GetUnsettled:output_type -> korvane.v1.GetUnsettledResponse
-	8,  // 23: korvane.v1.FeedService.GetLastBatch:output_type -> korvane.v1.GetLastBatchResponse
-	10, // 24: korvane.v1.StatementService.GetBalances:output_type -> korvane.v1.GetBalancesResponse
-	13, // 25: korvane.v1.StatementService.GetMovements:output_type -> korvane.v1.GetMovementsResponse
-	21, // [21:26] is the sub-list for method output_type
-	16, // [16:21] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	19, // 16: korvane.v1.GetFinalityRequest.pass:type_name -> korvane.v1.Pass
+	3,  // 17: korvane.v1.FeedService.GetOutcomes:input_type -> korvane.v1.GetOutcomesRequest
+	5,  // 18: korvane.v1.FeedService.GetUnsettled:input_type -> korvane.v1.GetUnsettledRequest
+	7,  // 19: korvane.v1.FeedService.GetLastBatch:input_type -> korvane.v1.GetLastBatchRequest
+	9,  // 20: korvane.v1.StatementService.GetBalances:input_type -> korvane.v1.GetBalancesRequest
+	12, // 21: korvane.v1.StatementService.GetMovements:input_type -> korvane.v1.GetMovementsRequest
+	15, // 22: korvane.v1.StatementService.GetFinality:input_type -> korvane.v1.GetFinalityRequest
+	4,  // 23: korvane.v1.FeedService.GetOutcomes:output_type -> korvane.v1.GetOutcomesResponse
+	6,  // 24: korvane.v1.FeedService.GetUnsettled:output_type -> korvane.v1.GetUnsettledResponse
+	8,  // 25: korvane.v1.FeedService.GetLastBatch:output_type -> korvane.v1.GetLastBatchResponse
+	10, // 26: korvane.v1.StatementService.GetBalances:output_type -> korvane.v1.GetBalancesResponse
+	13, // 27: korvane.v1.StatementService.GetMovements:output_type -> korvane.v1.GetMovementsResponse
+	16, // 28: korvane.v1.StatementService.GetFinality:output_type -> korvane.v1.GetFinalityResponse
+	23, // [23:29] is the sub-list for method output_type
+	17, // [17:23] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_korvane_v1_office_proto_init() }
@@ -1109,7 +1268,7 @@ func file_korvane_v1_office_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_korvane_v1_office_proto_rawDesc), len(file_korvane_v1_office_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -1,4 +1,4 @@
-import { show } from "./dom.js";
+import { setCurrency, show } from "./dom.js";
 import * as panels from "./panels.js";
 
 const refresh = 500, padding = 36;
@@ -24,6 +24,7 @@ function complain(text) {
 let drawnHistory;
 function render() {
   if (!page.state) return;
+  setCurrency(page.state.status.currency);
   page.selected = panels.chosen(page);
   const [half, wide] = ["finality", "timeline"].map(id => $(id).clientWidth - padding);
   for (const id of ["account", "verdict", "groups", "shortfalls", "exposure", "governance", "found"]) show(id, panels[id](page));

@@ -53,7 +53,13 @@ export function table(headings, rows) {
 // Amounts come as text, for they can be too large for a JavaScript number.
 const grouped = new Intl.NumberFormat("en-US");
 export const count = n => grouped.format(BigInt(n));
-export const amount = (n, asset) => asset === "CASH" ? `${count(BigInt(n) / 100n)}.${String(BigInt(n) % 100n).padStart(2, "0")}` : count(n);
+let minorDigits = 0;
+export const setCurrency = currency => { minorDigits = currency.minor_digits; };
+export function amount(n, asset) {
+  if (asset !== "CASH" || minorDigits === 0) return count(n);
+  const unit = 10n ** BigInt(minorDigits);
+  return `${count(BigInt(n) / unit)}.${String(BigInt(n) % unit).padStart(minorDigits, "0")}`;
+}
 export const hex = base64 => [...atob(base64).slice(0, 5)].map(c => c.charCodeAt(0).toString(16).padStart(2, "0")).join("");
 export const clock = ms => new Date(ms).toISOString().slice(11, 19);
 export const percent = share => share === 1 ? "100%" : `${(Math.floor(share * 1000) / 10).toFixed(1)}%`;

@@ -43,6 +43,9 @@ const (
 	// StatementServiceGetMovementsProcedure is the procedure name of the StatementService's
 	// GetMovements RPC.
 	StatementServiceGetMovementsProcedure = "/korvane.v1.StatementService/GetMovements"
+	// StatementServiceGetFinalityProcedure is the procedure name of the StatementService's GetFinality
+	// RPC.
+	StatementServiceGetFinalityProcedure = "/korvane.v1.StatementService/GetFinality"
 )
 
 var (
@@ -201,14 +204,23 @@ var (
 			Procedure:  StatementServiceGetMovementsProcedure,
 		}
 	})
+	statementServiceGetFinalitySpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_korvane_v1_office_proto.Services().ByName("StatementService").Methods().ByName("GetFinality"),
+			Procedure:  StatementServiceGetFinalityProcedure,
+		}
+	})
 )
 
 // StatementServiceClient is a client for the korvane.v1.StatementService service.
 type StatementServiceClient interface {
 	// Says what the caller held when a cycle had just been applied, however long ago.
 	GetBalances(context.Context, *v1.GetBalancesRequest) (*v1.GetBalancesResponse, error)
-	// Lists all that changed the caller's balances, by cycle.
+	// Lists all that changed the caller's balances, in the order in which it was applied.
 	GetMovements(context.Context, *v1.GetMovementsRequest) (*v1.GetMovementsResponse, error)
+	// Says when this ledger applied the commits of some cycles. A cycle is final when both ledgers have.
+	GetFinality(context.Context, *v1.GetFinalityRequest) (*v1.GetFinalityResponse, error)
 }
 
 // NewStatementServiceClient constructs a client for the korvane.v1.StatementService service.
@@ -221,8 +233,10 @@ func NewStatementServiceClient(client *connect.Client) StatementServiceClient {
 type StatementServiceHandler interface {
 	// Says what the caller held when a cycle had just been applied, however long ago.
 	GetBalances(context.Context, *v1.GetBalancesRequest) (*v1.GetBalancesResponse, error)
-	// Lists all that changed the caller's balances, by cycle.
+	// Lists all that changed the caller's balances, in the order in which it was applied.
 	GetMovements(context.Context, *v1.GetMovementsRequest) (*v1.GetMovementsResponse, error)
+	// Says when this ledger applied the commits of some cycles. A cycle is final when both ledgers have.
+	GetFinality(context.Context, *v1.GetFinalityRequest) (*v1.GetFinalityResponse, error)
 }
 
 // RegisterStatementServiceHandler registers svc as the korvane.v1.StatementService implementation
@@ -232,6 +246,7 @@ func RegisterStatementServiceHandler(server *connect.Server, svc StatementServic
 	server.Register(
 		connect.Method{Spec: statementServiceGetBalancesSpec(), Handler: adapter.getBalances},
 		connect.Method{Spec: statementServiceGetMovementsSpec(), Handler: adapter.getMovements},
+		connect.Method{Spec: statementServiceGetFinalitySpec(), Handler: adapter.getFinality},
 	)
 }
 
@@ -244,6 +259,10 @@ func (UnimplementedStatementServiceHandler) GetBalances(context.Context, *v1.Get
 
 func (UnimplementedStatementServiceHandler) GetMovements(context.Context, *v1.GetMovementsRequest) (*v1.GetMovementsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.StatementService.GetMovements is not implemented")
+}
+
+func (UnimplementedStatementServiceHandler) GetFinality(context.Context, *v1.GetFinalityRequest) (*v1.GetFinalityResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.StatementService.GetFinality is not implemented")
 }
 
 type statementServiceClient struct {
@@ -261,6 +280,14 @@ func (c *statementServiceClient) GetBalances(ctx context.Context, req *v1.GetBal
 func (c *statementServiceClient) GetMovements(ctx context.Context, req *v1.GetMovementsRequest) (*v1.GetMovementsResponse, error) {
 	var res v1.GetMovementsResponse
 	if err := c.client.CallUnary(ctx, statementServiceGetMovementsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *statementServiceClient) GetFinality(ctx context.Context, req *v1.GetFinalityRequest) (*v1.GetFinalityResponse, error) {
+	var res v1.GetFinalityResponse
+	if err := c.client.CallUnary(ctx, statementServiceGetFinalitySpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -286,6 +313,18 @@ func (h statementServiceHandler) getMovements(ctx context.Context, _ connect.Spe
 		return err
 	}
 	res, err := h.svc.GetMovements(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h statementServiceHandler) getFinality(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.GetFinalityRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetFinality(ctx, &req)
 	if err != nil {
 		return err
 	}
