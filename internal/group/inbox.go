@@ -96,6 +96,21 @@ func (in *Inbox) allows(s protocol.Statement, bytes int) bool {
 	return s.Number <= in.limit && in.expected[s.Number-first].Allows(int(s.Count), bytes)
 }
 
+// longestOutlines returns the most bytes to accept as the outlines of a statement's items.
+// An outline is a length, and then a short item itself or the hashes of a long one.
+func (in *Inbox) longestOutlines(s protocol.Statement) int {
+	lengths := (int64(s.Count) + 1) * binary.MaxVarintLen64
+	bytes := (int64(s.Count) + 1) * protocol.PieceSize
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if first := in.limit + 1 - uint64(len(in.expected)); len(in.expected) > 0 && first <= s.Number && s.Number <= in.limit {
+		// The spare bytes let in the hashes of an item that is far too long, which can then be reported.
+		const spare = 64 << 10
+		bytes = min(bytes, int64(in.expected[s.Number-first].Bytes())+spare)
+	}
+	return int(min(mesh.MaxReply, lengths+bytes))
+}
+
 // refuse turns down an attested statement that is too long, for good. It needs in.mu.
 func (in *Inbox) refuse(s protocol.Statement, bytes int) {
 	delete(in.contents, s)
@@ -308,8 +323,7 @@ func (in *Inbox) fetchItems(ctx context.Context, s protocol.Statement) error {
 	}
 	var outlines machine.Outlines
 	var blob []byte
-	// An outline is a length, and then a short item itself or the hashes of a long one.
-	calls := mesh.WithMaxReply(ctx, int(min(mesh.MaxReply, (int64(s.Count)+1)*(protocol.PieceSize+binary.MaxVarintLen64))))
+	calls := mesh.WithMaxReply(ctx, in.longestOutlines(s))
 	for blob == nil {
 		if !needed() {
 			return nil
