@@ -7,6 +7,7 @@ package api
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math"
 	"strings"
 
@@ -193,4 +194,23 @@ func ToProof(m *pb.Proof) (protocol.Proof, error) {
 	attestation, errAttestation := wire.Parse(m.GetAttestation(), protocol.ReadAttestation)
 	path, errPath := ToPath(m.GetPath())
 	return protocol.Proof{Attestation: attestation, Index: m.GetIndex(), Path: path}, errors.Join(errAttestation, errPath)
+}
+
+// DescribeShortfall says in a clause as much as the shortfall holds.
+func DescribeShortfall(m *pb.Shortfall) string {
+	return DescribeShortfallOf(m, fmt.Sprintf("%d of %s", m.GetLacked(), m.GetAsset()))
+}
+
+// DescribeShortfallOf is DescribeShortfall with the caller's own words for the amount, if the shortfall has one.
+func DescribeShortfallOf(m *pb.Shortfall, amount string) string {
+	what := "was short in its other business"
+	if m.GetLacked() > 0 {
+		what = "lacked " + amount
+	} else if m.GetAsset() != "" {
+		what = "was short of " + m.Asset
+	}
+	if m.GetKnockOn() {
+		return fmt.Sprintf("%s %s only because others did not pay or deliver to it (a knock-on failure)", m.GetMember(), what)
+	}
+	return m.GetMember() + " " + what
 }

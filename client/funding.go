@@ -130,7 +130,7 @@ func positive(n *big.Int) *big.Int {
 }
 
 // A Risk is an unsettled obligation that may be left out of the next cycle. If it was carried,
-// its Shortfall says who lacked what the last time.
+// its Shortfall says which party was short the last time.
 type Risk struct {
 	Outcome
 	// ShortOf is the asset of which the member has too little for it, or empty if it only was carried.

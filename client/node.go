@@ -56,8 +56,8 @@ type node struct {
 	governance rpc.GovernanceServiceClient
 	operator   rpc.OperatorServiceClient
 
-	history     rpc.HistoryServiceClient
-	conclusions rpc.ConclusionServiceClient
+	history rpc.HistoryServiceClient
+	proofs  rpc.ProofServiceClient
 
 	mu        sync.Mutex
 	probeAt   time.Time // zero while it answers
@@ -119,8 +119,8 @@ func dial(network *protocol.Network, roster *protocol.Roster, id protocol.NodeID
 		governance: rpc.NewGovernanceServiceClient(caller),
 		operator:   rpc.NewOperatorServiceClient(caller),
 
-		history:     rpc.NewHistoryServiceClient(caller),
-		conclusions: rpc.NewConclusionServiceClient(caller),
+		history: rpc.NewHistoryServiceClient(caller),
+		proofs:  rpc.NewProofServiceClient(caller),
 	}
 	return n
 }

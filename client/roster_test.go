@@ -46,12 +46,16 @@ func (w *world) retire(count int) {
 			AttestKey: key("heir", seat).Public(), VoteKey: key("heir vote", seat).Public(), LinkKey: key("heir link", seat).Public(),
 			PeerAddress: "127.0.0.1:1", APIAddress: "127.0.0.1:1",
 		}}
-		a := protocol.Attestation{Statement: change.Statement(uint32(seat + 1)), Epoch: uint32(seat)}
+		transition := protocol.Transition{Change: change}
+		if seat > 0 {
+			transition.Previous = chain[seat-1].Attestation.Statement.Root
+		}
+		a := protocol.Attestation{Statement: transition.Statement(uint32(seat + 1)), Epoch: uint32(seat)}
 		for i := 2; i < protocol.Authorities; i++ {
 			signature, _ := attestKeys()[i].Sign(w.Network().StatementDigest(a.Statement))
 			a.Shares = append(a.Shares, protocol.Share{Signer: uint8(i), Signature: signature})
 		}
-		chain = append(chain, protocol.Handover{Attestation: a, Change: change})
+		chain = append(chain, protocol.Handover{Attestation: a, Transition: transition})
 	}
 	for _, f := range w.fakes[count:] {
 		f.handovers.Store(&chain)

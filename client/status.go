@@ -47,11 +47,27 @@ type Status struct {
 // Final reports whether the obligation is settled or rejected.
 func (s Status) Final() bool { return s.State == Settled || s.State == Rejected }
 
-// A Shortfall says who lacked how much of what.
+// A Shortfall says which party could not pay or deliver. The two parties are told different things.
 type Shortfall struct {
 	Member string `json:"member"`
-	Asset  string `json:"asset"`
-	Lacked uint64 `json:"lacked"`
+	// Asset is empty for the other party, unless it is what Member owed under this obligation.
+	Asset string `json:"asset,omitzero"`
+	// Lacked is the amount. It is zero for the other party.
+	Lacked uint64 `json:"lacked,omitzero"`
+	// KnockOn says that Member is not at fault: it was short only because others did not pay or deliver to it in that cycle.
+	KnockOn bool `json:"knock_on,omitzero"`
+}
+
+// String describes the shortfall in a clause, such as "M0003 lacked 700 of CASH".
+func (s Shortfall) String() string { return api.DescribeShortfall(s.message()) }
+
+// Describe is String with the caller's own words for the amount, such as "7.00 EUR". They are used only if the amount is known.
+func (s Shortfall) Describe(amount string) string {
+	return api.DescribeShortfallOf(s.message(), amount)
+}
+
+func (s Shortfall) message() *pb.Shortfall {
+	return &pb.Shortfall{Member: s.Member, Asset: s.Asset, Lacked: s.Lacked, KnockOn: s.KnockOn}
 }
 
 // Status says what became of any number of obligations to which the member is
@@ -110,7 +126,8 @@ func toStatus(m *pb.Status) Status {
 	short := m.GetShortfall()
 	return Status{
 		State: statesOfStatus[m.GetState()], FirstCycle: m.GetFirstCycle(), Cycle: m.GetCycle(),
-		Shortfall: Shortfall{short.GetMember(), short.GetAsset(), short.GetLacked()}, Reason: reasonOf(m.GetRefusal()),
+		Shortfall: Shortfall{Member: short.GetMember(), Asset: short.GetAsset(), Lacked: short.GetLacked(), KnockOn: short.GetKnockOn()},
+		Reason:    reasonOf(m.GetRefusal()),
 	}
 }
 

@@ -34,23 +34,21 @@ const (
 	Moved
 	// Enacted says that the amendment with the leaf Root made edition Number.
 	Enacted
-	// NewRoster lists the one ReplaceNode with which epoch Number begins.
+	// NewRoster lists the one Transition with which epoch Number begins.
 	NewRoster
 	// Anchor says that Root is the hash of the first Number frames of a machine's history. Stream is the group.
 	Anchor
-	// Concluded says that the Conclusion with the leaf Root is true. Number is its cycle.
-	Concluded
-	// Horizon says that every obligation with a trade date before Number has its outcome, and may be forgotten.
-	Horizon
 	// Renewal says that vote round Number is to begin, so that earlier votes for a Cut, an Eve or a Horizon expire.
 	Renewal
+	// Horizon says that every obligation with a trade date before Number has its outcome, and may be forgotten.
+	Horizon
 	// ClockReadings says when the replica Stream applied some of its ledger's blocks. Only that replica signs it.
 	ClockReadings
 
 	kindLimit
 )
 
-var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve", "ballot", "amendment", "roster", "anchor", "conclusion", "horizon", "renewal", "readings"}
+var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve", "ballot", "amendment", "roster", "anchor", "renewal", "horizon", "readings"}
 
 // String names the kind.
 func (k Kind) String() string {
@@ -175,17 +173,30 @@ var (
 	ErrNoQuorum       = errors.New("too few nodes have signed")
 	ErrBadShare       = errors.New("a signature is wrong, repeated, or not from the group")
 	ErrWrongStatement = errors.New("the statement is about something else")
+	ErrRetiredSigners = errors.New("so many of its signers have been replaced that retired keys could have forged it")
 	ErrBadPath        = errors.New("the item is not in the statement")
 )
 
-// Verify checks that a quorum of distinct nodes of the right group signed, by the
-// roster that the attestation names. What once held therefore holds for ever. To act
-// on something new, set its Epoch to the present one first, so that no retired key counts.
+// Verify checks that a quorum of distinct nodes of the right group signed, by the roster that the
+// attestation names. The answer never changes, as a state machine needs, but retired keys count.
+// So set the Epoch yourself, to the one in force, or else use VerifyCurrent.
 func (n *Network) Verify(a Attestation) error {
 	if len(a.Shares) < a.Statement.Speaker().Quorum() {
 		return ErrNoQuorum
 	}
 	return n.VerifyShares(a)
+}
+
+// VerifyCurrent is Verify for a reader outside the logs. Retired keys may sign anything, so more of the
+// signers must hold their seats in the latest known roster than may be faulty. One of those is honest.
+func (n *Network) VerifyCurrent(a Attestation) error {
+	if err := n.Verify(a); err != nil {
+		return err
+	}
+	if len(n.signers(n.Roster(), a)) <= a.Statement.Speaker().Faults() {
+		return ErrRetiredSigners
+	}
+	return nil
 }
 
 // VerifyShares checks the shares that there are, however few.
@@ -238,10 +249,10 @@ type Proof struct {
 }
 
 func (n *Network) verifyItem(item []byte, p *Proof) error {
-	if !onPath(Leaf(item), p.Index, p.Statement.Count, p.Path, p.Statement.Root) {
+	if !onPath(Leaf(item), uint64(p.Index), uint64(p.Statement.Count), p.Path, p.Statement.Root) {
 		return ErrBadPath
 	}
-	return n.Verify(p.Attestation)
+	return n.VerifyCurrent(p.Attestation)
 }
 
 // Evidence is two signed statements for one slot. Honest nodes all sign the

@@ -120,7 +120,7 @@ var (
 	bondsPart = Part{Legs: []Leg{{AccountOf(0, 1), 100}, {AccountOf(1, 1), -100}}, Cover: []Leg{{AccountOf(1, 1), 150}}}
 	cashPart  = Part{Legs: []Leg{{AccountOf(0, Cash), -995_000}, {AccountOf(1, Cash), 995_000}}}
 	proposal  = Proposal{
-		Cycle: 300, Attempt: 2, Previous: Hash{1}, Intake: Hash{2}, LeftOut: Hash{3}, Legs: 4, Bonds: bondsPart.Root(), Cash: cashPart.Root(),
+		Cycle: 300, Attempt: 2, Previous: Hash{1}, Intake: Hash{2}, Outcomes: TreeHead{Size: 1, Root: Hash{3}}, Legs: 4, Bonds: bondsPart.Root(), Cash: cashPart.Root(),
 	}
 	report = Report{Results: []Result{{Hash{4}, Aborted}, {home.ProposalDigest(&proposal), Locked}}, Changed: []Leg{{AccountOf(2, 1), 7}},
 		Unchanged: []Leg{{AccountOf(0, 1), 0}}, More: true}

@@ -59,11 +59,11 @@ func (t Tree) Path(i int) []Hash {
 	return path
 }
 
-func onPath(h Hash, index, count uint32, path []Hash, root Hash) bool {
+func onPath(h Hash, index, count uint64, path []Hash, root Hash) bool {
 	if index >= count {
 		return false
 	}
-	for i, n := uint64(index), uint64(count); n > 1; i, n = i/2, (n+1)/2 {
+	for i, n := index, count; n > 1; i, n = i/2, (n+1)/2 {
 		switch {
 		case i^1 >= n:
 			continue // the odd one out moves up as it is

@@ -35,12 +35,12 @@ func TestTreeIsThatOfRFC6962(t *testing.T) {
 				t.Fatalf("item %d of %d differs", i, n)
 			}
 			for claimed := range uint32(2*n + 1) {
-				if onPath(Leaf(item), claimed, s.Count, path, root) != (int(claimed) == i) {
+				if onPath(Leaf(item), uint64(claimed), uint64(s.Count), path, root) != (int(claimed) == i) {
 					t.Fatalf("item %d of %d, claimed at %d", i, n, claimed)
 				}
 			}
-			if onPath(Leaf(item), uint32(i), s.Count, append(path, root), root) ||
-				n > 1 && onPath(Leaf(item), uint32(i), s.Count, path[:len(path)-1], root) {
+			if onPath(Leaf(item), uint64(i), uint64(s.Count), append(path, root), root) ||
+				n > 1 && onPath(Leaf(item), uint64(i), uint64(s.Count), path[:len(path)-1], root) {
 				t.Fatalf("item %d of %d passed with a path of the wrong length", i, n)
 			}
 		}

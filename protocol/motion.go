@@ -154,12 +154,20 @@ func (a Amendment) Statement() Statement {
 }
 
 // AmendSealed is Amend for one who does not follow a log, and so needs the
-// seal: the council's attestation of the amendment's Statement.
+// seal: the council's attestation of the amendment's Statement. Once a handover lists
+// the amendment that list decides, since the seal's keys may all have been retired.
 func (n *Network) AmendSealed(a Amendment, seal Attestation) (*Network, error) {
-	if want := a.Statement(); seal.Statement.Slot != want.Slot || seal.Statement.Root != want.Root {
+	want := a.Statement()
+	if listed := n.Roster().amendments; int(n.Edition) < len(listed) {
+		if listed[n.Edition] != want.Root {
+			return nil, errors.New("a handover lists another amendment for that edition")
+		}
+		return n.Amend(a)
+	}
+	if seal.Statement.Slot != want.Slot || seal.Statement.Root != want.Root {
 		return nil, ErrWrongStatement
 	}
-	if err := n.Verify(seal); err != nil {
+	if err := n.VerifyCurrent(seal); err != nil {
 		return nil, err
 	}
 	return n.Amend(a)

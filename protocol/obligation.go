@@ -271,7 +271,7 @@ func AppendAnswer(b []byte, o *Obligation, a Answer) []byte {
 	return append(wire.AppendUint(wire.AppendBytes(o.Append(b), a.Reason), a.Cycle), byte(a.Differs))
 }
 
-// VerifyAnswer checks that five authorities gave this answer to this obligation.
+// VerifyAnswer checks that five authorities gave this answer to this obligation, by the rule of VerifyCurrent.
 func (n *Network) VerifyAnswer(o *Obligation, a Answer, p *Proof) error {
 	if s := p.Statement; s.Kind != Answers || int(s.Stream) != n.Shard(&o.Identity) {
 		return ErrWrongStatement

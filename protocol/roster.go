@@ -12,9 +12,36 @@ import (
 	"korvane.example/korvane/protocol/edsig"
 )
 
-// Statement returns what the outgoing roster signs to begin an epoch with this change.
-func (c ReplaceNode) Statement(epoch uint32) Statement {
-	return TreeOf([][]byte{c.Append(nil)}).Statement(Slot{Kind: NewRoster, Number: uint64(epoch)})
+// MaxListedAmendments is the most amendments that one handover lists. Any more wait for the next.
+const MaxListedAmendments = 1024
+
+// A Transition is what the outgoing roster signs to end its epoch: the change of a seat, and the history so far.
+// Each names the one before, so the latest that a reader knows fixes them all, whatever retired keys sign later.
+type Transition struct {
+	Change ReplaceNode
+	// Previous is the root of the previous handover's statement, or zero.
+	Previous Hash
+	// Commits is the accumulator of all proposals committed so far, in order of cycle.
+	Commits TreeHead
+	// Amendments has, in order, the leaves of those that no earlier handover lists.
+	Amendments []Hash
+}
+
+// Append appends the transition's encoding.
+func (t Transition) Append(b []byte) []byte {
+	return AppendHashes(t.Commits.Append(append(t.Change.Append(b), t.Previous[:]...)), t.Amendments)
+}
+
+// ReadTransition undoes Append.
+func ReadTransition(r *wire.Reader) Transition {
+	t := Transition{Change: ReadReplaceNode(r), Previous: r.Hash(), Commits: ReadTreeHead(r), Amendments: ReadHashes(r)}
+	r.Require(len(t.Amendments) <= MaxListedAmendments)
+	return t
+}
+
+// Statement returns what the outgoing roster signs to begin an epoch.
+func (t Transition) Statement(epoch uint32) Statement {
+	return TreeOf([][]byte{t.Append(nil)}).Statement(Slot{Kind: NewRoster, Number: uint64(epoch)})
 }
 
 // ReadReplaceNode undoes Append.
@@ -28,14 +55,16 @@ func ReadReplaceNode(r *wire.Reader) ReplaceNode {
 // anyone who has the genesis can follow the handovers to the present roster.
 type Handover struct {
 	Attestation Attestation
-	Change      ReplaceNode
+	Transition
 }
 
 // Append appends the handover's encoding.
-func (h Handover) Append(b []byte) []byte { return h.Change.Append(h.Attestation.Append(b)) }
+func (h Handover) Append(b []byte) []byte { return h.Transition.Append(h.Attestation.Append(b)) }
 
 // ReadHandover undoes Append.
-func ReadHandover(r *wire.Reader) Handover { return Handover{ReadAttestation(r), ReadReplaceNode(r)} }
+func ReadHandover(r *wire.Reader) Handover {
+	return Handover{Attestation: ReadAttestation(r), Transition: ReadTransition(r)}
+}
 
 // ReadHandovers takes a list of all the handovers from the genesis to some epoch.
 func ReadHandovers(r *wire.Reader) []Handover {
@@ -69,6 +98,7 @@ type Roster struct {
 	since      [Nodes]uint32
 	attestKeys [Nodes]*edsig.PublicKey
 	handover   Handover
+	amendments []Hash // the leaves that the handovers so far have listed
 	before     *Roster
 }
 
@@ -77,6 +107,9 @@ func (r *Roster) Node(id NodeID) NodeInfo { return r.nodes[id] }
 
 // Since returns the epoch in which the holder of a seat took it.
 func (r *Roster) Since(id NodeID) uint32 { return r.since[id] }
+
+// HandoverRoot returns what the next handover must name as Previous.
+func (r *Roster) HandoverRoot() Hash { return r.handover.Attestation.Statement.Root }
 
 // Keeps reports whether a seat has the same holder in both rosters.
 func (r *Roster) Keeps(other *Roster, id NodeID) bool { return r.since[id] == other.since[id] }
@@ -140,7 +173,7 @@ var ErrUnknownEpoch = errors.New("the roster of that epoch is not known")
 // CheckHandover verifies a handover under the roster that it ends, which must be known.
 func (n *Network) CheckHandover(h Handover) error {
 	a, c := h.Attestation, h.Change
-	if a.Statement != c.Statement(a.Epoch+1) || c.check() != nil {
+	if a.Statement != h.Statement(a.Epoch+1) || c.check() != nil {
 		return ErrWrongStatement
 	}
 	if err := n.Verify(a); err != nil {
@@ -151,6 +184,9 @@ func (n *Network) CheckHandover(h Handover) error {
 		return err
 	}
 	outgoing, _ := n.RosterOf(a.Epoch)
+	if h.Previous != outgoing.HandoverRoot() {
+		return errors.New("it follows another handover than the one that is known")
+	}
 	keys := []Key{c.Info.AttestKey, c.Info.VoteKey, c.Info.LinkKey}
 	for i, k := range keys {
 		if _, err := edsig.ParsePublicKey(k[:]); err != nil || outgoing.lists(k) || slices.Contains(keys[:i], k) {
@@ -178,7 +214,7 @@ func (n *Network) learn(h Handover) error {
 	n.rosters.mu.Lock()
 	defer n.rosters.mu.Unlock()
 	if known, ok := n.RosterOf(h.Attestation.Epoch + 1); ok {
-		if known.handover.Change != h.Change {
+		if known.HandoverRoot() != h.Attestation.Statement.Root {
 			return errors.New("another is known already, so five keys of the roster before it have lied")
 		}
 		return nil
@@ -187,6 +223,7 @@ func (n *Network) learn(h Handover) error {
 	next := *known[len(known)-1]
 	next.Epoch, next.handover, next.before = next.Epoch+1, h, known[len(known)-1]
 	next.nodes[c.Node], next.since[c.Node] = c.Info, next.Epoch
+	next.amendments = slices.Concat(next.amendments, h.Amendments)
 	next.attestKeys[c.Node], _ = edsig.ParsePublicKey(c.Info.AttestKey[:]) // It has been checked.
 	n.rosters.known.Store(new(append(known[:len(known):len(known)], &next)))
 	return nil

@@ -33,8 +33,21 @@ func attestIn(epoch uint32, s Statement, signers ...uint8) Attestation {
 	return a
 }
 
+// transitionTo follows the handovers of handoverChain.
+func transitionTo(epoch uint32, c ReplaceNode) Transition {
+	t := Transition{Change: c, Commits: TreeHead{Size: 100 * uint64(epoch), Root: Hash{byte(epoch)}}, Amendments: []Hash{{byte(epoch), 1}}}
+	if epoch > 1 {
+		t.Previous = transitionTo(epoch-1, heir(NodeID(epoch-2))).Statement(epoch - 1).Root
+	}
+	return t
+}
+
+func signedHandover(epoch uint32, t Transition) Handover {
+	return Handover{Attestation: attestIn(epoch-1, t.Statement(epoch), 0, 1, 2, 3, 4), Transition: t}
+}
+
 func handoverTo(epoch uint32, c ReplaceNode) Handover {
-	return Handover{attestIn(epoch-1, c.Statement(epoch), 0, 1, 2, 3, 4), c}
+	return signedHandover(epoch, transitionTo(epoch, c))
 }
 
 func handoverChain(epochs uint32) (chain []Handover) {
@@ -56,7 +69,11 @@ func handoverSamples() []claim[Handover] {
 		edit(&c)
 		return handoverTo(2, c)
 	}
-	replica, second := TitleNet.Node(1), heir(1).Statement(2)
+	next := transitionTo(2, heir(1))
+	otherCommits, otherPrevious := transitionTo(1, heir(0)), next
+	otherCommits.Commits.Root[1]++
+	otherPrevious.Previous = otherCommits.Statement(1).Root
+	replica, second := TitleNet.Node(1), next.Statement(2)
 	byRetired := attest(second, 0, 1, 2, 3, 4)
 	relabelled := byRetired
 	relabelled.Epoch = 1
@@ -65,11 +82,13 @@ func handoverSamples() []claim[Handover] {
 		{"a replica", handoverTo(2, heir(replica)), nil},
 		{"the first again", handoverTo(1, heir(0)), nil},
 		{"another first", handoverTo(1, heir(1)), refused},
+		{"the first with other commits", signedHandover(1, otherCommits), refused},
+		{"after another first", signedHandover(2, otherPrevious), refused},
 		{"one too far", handoverTo(3, heir(2)), ErrUnknownEpoch},
-		{"four signers", Handover{attestIn(1, second, 0, 1, 2, 3), heir(1)}, ErrNoQuorum},
-		{"by the retired roster", Handover{byRetired, heir(1)}, ErrWrongStatement},
-		{"with a retired key", Handover{relabelled, heir(1)}, ErrBadShare},
-		{"another change than was signed", Handover{attestIn(1, second, 0, 1, 2, 3, 4), heir(2)}, ErrWrongStatement},
+		{"four signers", Handover{attestIn(1, second, 0, 1, 2, 3), next}, ErrNoQuorum},
+		{"by the retired roster", Handover{byRetired, next}, ErrWrongStatement},
+		{"with a retired key", Handover{relabelled, next}, ErrBadShare},
+		{"another change than was signed", Handover{attestIn(1, second, 0, 1, 2, 3, 4), transitionTo(2, heir(2))}, ErrWrongStatement},
 		{"no consent", edited(replica, func(c *ReplaceNode) { c.Consent = [64]byte{} }), ErrWrongStatement},
 		{"the other issuer's consent", edited(replica, func(c *ReplaceNode) { c.Consent = sign("reserve issuer", home.ConsentDigest(*c)) }), refused},
 		{"consent to another address", edited(replica, func(c *ReplaceNode) { c.Info.APIAddress = "elsewhere:1" }), refused},
@@ -115,6 +134,26 @@ func TestAnAttestationHoldsForEverInItsOwnEpoch(t *testing.T) {
 		}
 		if a.Epoch = 7; epoch < 7 && n.Verify(a) != ErrBadShare {
 			t.Errorf("the keys of epoch %d count in the last", epoch)
+		}
+	}
+}
+
+// Five signers, of whom fewer than three still hold their seats, could all be retired keys and Byzantine nodes.
+func TestAReaderNeedsThreeSignersWhoStillHoldTheirSeats(t *testing.T) {
+	o := &obligationSamples()[0].value
+	answer, certificate := Answer{Cycle: 7}, Certificate{Digest: Hash{1}, Verdict: Commit}
+	signed := func(slot Slot, item []byte) *Proof {
+		return &Proof{Attestation: attest(TreeOf([][]byte{item}).Statement(slot), 0, 1, 2, 3, 4)}
+	}
+	acknowledged := signed(Slot{Kind: Answers, Stream: uint16(home.Shard(&o.Identity)), Number: 1}, AppendAnswer(nil, o, answer))
+	certified := signed(Slot{Kind: Instruction, Stream: uint16(TitleNet), Number: 1}, certificate.Append(nil))
+	for retired, want := range []error{nil, nil, nil, ErrRetiredSigners, ErrRetiredSigners} {
+		n := after(uint32(retired))
+		if got := n.VerifyAnswer(o, answer, acknowledged); got != want {
+			t.Errorf("an acknowledgement with %d retired signers: got %v, want %v", retired, got, want)
+		}
+		if got := n.VerifyCertificate(certificate, certified); got != want {
+			t.Errorf("a certificate with %d retired signers: got %v, want %v", retired, got, want)
 		}
 	}
 }

@@ -12,13 +12,13 @@ import (
 type Proposal struct {
 	Epoch    uint32
 	Cycle    uint64
-	Attempt  uint32 // from 1
-	Previous Hash   // the digest that committed the cycle before, or zero
-	Intake   Hash   // names every obligation saved up to the cut
-	LeftOut  Hash   // names those that are due but not taken
-	Legs     uint64 // how many there are, on both ledgers
-	Bonds    Hash   // the root of TitleNet's part
-	Cash     Hash   // the root of ReserveLedger's part
+	Attempt  uint32   // from 1
+	Previous Hash     // the digest that committed the cycle before, or zero
+	Intake   Hash     // the root over each shard's batches, which fixes every obligation saved for the cycle
+	Outcomes TreeHead // of the pages of exceptions, which fixes what becomes of each obligation that is due
+	Legs     uint64   // how many there are, on both ledgers
+	Bonds    Hash     // the root of TitleNet's part
+	Cash     Hash     // the root of ReserveLedger's part
 }
 
 // Root returns the root of one ledger's part. The other ledger sees only this.
@@ -32,7 +32,7 @@ func (p *Proposal) Root(ledger Group) Hash {
 // Append appends the proposal's encoding.
 func (p *Proposal) Append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, p.Epoch), p.Cycle), p.Attempt)
-	b = append(append(append(b, p.Previous[:]...), p.Intake[:]...), p.LeftOut[:]...)
+	b = p.Outcomes.Append(append(append(b, p.Previous[:]...), p.Intake[:]...))
 	return append(append(wire.AppendUint(b, p.Legs), p.Bonds[:]...), p.Cash[:]...)
 }
 
@@ -40,7 +40,7 @@ func (p *Proposal) Append(b []byte) []byte {
 func ReadProposal(r *wire.Reader) Proposal {
 	return Proposal{
 		Epoch: r.Uint32(), Cycle: r.Uint(), Attempt: r.Uint32(),
-		Previous: r.Hash(), Intake: r.Hash(), LeftOut: r.Hash(),
+		Previous: r.Hash(), Intake: r.Hash(), Outcomes: ReadTreeHead(r),
 		Legs: r.Uint(), Bonds: r.Hash(), Cash: r.Hash(),
 	}
 }
@@ -195,7 +195,7 @@ func ReadStep(r *wire.Reader) Step {
 	return nil
 }
 
-// VerifyCertificate checks that five authorities issued the certificate.
+// VerifyCertificate checks that five authorities issued the certificate, by the rule of VerifyCurrent.
 func (n *Network) VerifyCertificate(c Certificate, p *Proof) error {
 	if p.Statement.Kind != Instruction {
 		return ErrWrongStatement

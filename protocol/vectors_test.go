@@ -166,7 +166,7 @@ func vectors() object {
 		}),
 		"proposal": object{
 			"epoch": proposal.Epoch, "cycle": proposal.Cycle, "attempt": proposal.Attempt, "legs": proposal.Legs,
-			"previous": hexHash(proposal.Previous), "intake": hexHash(proposal.Intake), "left_out": hexHash(proposal.LeftOut),
+			"previous": hexHash(proposal.Previous), "intake": hexHash(proposal.Intake), "outcomes": hexOf(proposal.Outcomes.Append(nil)),
 			"parts": each([]Part{bondsPart, cashPart}, func(p Part) object {
 				return object{"legs": legObjects(p.Legs), "cover": legObjects(p.Cover), "encoding": hexOf(p.Append(nil)), "root": hexHash(p.Root())}
 			}),
@@ -185,13 +185,9 @@ func vectors() object {
 		"evidence": each(evidenceSamples(), func(s accusation) object {
 			return object{"name": s.name, "encoding": hexOf(s.evidence.Append(nil)), "liars": each(s.liars, NodeID.String)}
 		}),
-		"conclusions": each([]Reason{OK, Shortfall}, func(reason Reason) object {
-			o := &obligationSamples()[0].value
-			c := Conclusion{o.Identity, o.ISIN, o.Quantity, o.Cash, 7, reason}
-			return object{
-				"obligation": hexOf(o.Append(nil)), "cycle": c.Cycle, "reason": reason,
-				"encoding": hexOf(c.Append(nil)), "digest": hexHash(home.StatementDigest(c.Statement())),
-			}
+		"outcome_proofs": each(outcomeSamples(), func(s claim[*OutcomeProof]) object {
+			proven, _ := networkWith(func(*Genesis) {}).VerifyOutcome(s.value)
+			return object{"name": s.name, "valid": s.want == nil, "encoding": hexOf(s.value.Encode()), "cycle": proven.Cycle, "reason": proven.Reason}
 		}),
 		"first_handover": hexOf(handoverChain(1)[0].Append(nil)),
 		"handovers": each(handoverSamples(), func(s claim[Handover]) object {

@@ -302,10 +302,15 @@ func (d *demo) describeLots(ctx context.Context, stage *replay.Stage, number uin
 		if s.Cycle == number && s.State == client.Settled {
 			settled++
 		} else if s.Cycle == number {
-			leftOut, short = leftOut+1, s.Shortfall
+			leftOut++
+			if s.Shortfall.Lacked > 0 { // The buyer is told only the amounts that it lacked itself.
+				short = s.Shortfall
+			}
 		}
 	}
 	switch {
+	case leftOut > 0 && short.Lacked == 0:
+		return fmt.Sprintf("\nThe cycle was netted without %d of %s's purchases, whose sellers were short.", leftOut, buyer.Name()), err
 	case leftOut > 0:
 		lacked := fmt.Sprintf("%s of %s", thousands(int(short.Lacked)), short.Asset)
 		if short.Asset == protocol.CashName {

@@ -44,7 +44,7 @@ Every command has --json, and --help with an example.`,
 	addGroup(root, "Try it on this machine:", demoCommand(), upCommand())
 	addGroup(root, "Trade, as a member:", signCommand(), countersignCommand(), submitCommand(), cancelCommand(), fundingCommand())
 	addGroup(root, "See what happened, as a member:", obligationCommand(), outcomesCommand(), positionsCommand(),
-		statementCommand(), cycleCommand(), proveCommand(), verifyCommand())
+		statementCommand(), cycleCommand(), proveCommand(), renewCommand(), verifyCommand())
 	addGroup(root, "Move and pledge holdings:", mintCommand(), burnCommand(), transferCommand(),
 		reserveCommand(), drawCommand(), releaseCommand(), reservationCommand(), reservationsCommand())
 	addGroup(root, "Set up a real network:", keygenCommand(), genesisCommand(), joinCommand(), nodeCommand())

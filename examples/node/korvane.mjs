@@ -129,7 +129,10 @@ export class Network {
     const seat = r.byte(), key = () => r.take(32).toString('hex');
     const node = { attest_key: key(), vote_key: key(), link_key: key(), peer_address: r.text(), api_address: r.text() };
     const asked = this.digest('consent', r.since(start + 1)), consent = r.take(64);
+    const previous = r.take(32);
+    r.uint(); r.take(32); r.take(32 * r.uint32()); // The commits and amendments so far, which this client does not use.
     r.end();
+    require(previous.equals(this.lastHandover ?? Buffer.alloc(32)), 'it follows another handover');
     require(s.kind === NEW_ROSTER && s.stream === 0n && s.epoch === this.epoch && s.number === BigInt(this.epoch + 1) &&
       s.count === 1 && s.root.equals(H(byte(0), r.since(start))), 'the council did not sign this handover');
     require(seat < AUTHORITIES ? consent.every((b) => b === 0)
@@ -137,6 +140,7 @@ export class Network {
     const used = new Set(this.rosters.flat().flatMap(keysOf));
     require(keysOf(node).every((k) => !used.has(k) && used.add(k)), 'a key is not new');
     this.rosters.push(this.rosters.at(-1).with(seat, node));
+    this.lastHandover = s.root;
   }
 
   // prove returns the statement of whose tree the item is a leaf.

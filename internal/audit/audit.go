@@ -67,6 +67,7 @@ func (a *Audit) Run(ctx context.Context) (_ *Report, err error) {
 	report := &Report{Genesis: a.genesis.ID, Currency: a.genesis.Currency}
 	// Damage is by far the likeliest fault, and can be found in a fraction of the time.
 	a.each(func(r *reel) { r.skim(ctx) })
+	a.each((*reel).checkSigners)
 	if report.Finding = a.first(); report.Finding == nil {
 		for _, r := range a.reels {
 			if r.records, err = newScratch(fail); err != nil {

@@ -285,3 +285,17 @@ func TestATapeCannotBeRelabelledForAnotherGenesis(t *testing.T) {
 	}
 	e.fails(tape.Shard(0), "its anchor does not hold")
 }
+
+// Three retired keys and two Byzantine authorities could sign the anchor of any history at all.
+func TestAnAnchorByRetiredKeysFails(t *testing.T) {
+	w := story.New(t)
+	w.Settle()
+	old := exportOf(t, w)
+	for seat := range protocol.NodeID(3) {
+		w.Enact(w.Successor(seat))
+		w.Run()
+		w.HandOver()
+	}
+	must(t, old.network.Learn(w.Net.HandoversAfter(0)...))
+	old.fails(tape.Shard(0), "retired keys could have forged it")
+}

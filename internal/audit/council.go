@@ -2,7 +2,6 @@ package audit
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -28,6 +27,7 @@ type councilAudit struct {
 	collected uint64
 	carried   []due
 	previous  protocol.Hash
+	committed []protocol.Hash            // the leaf of each commit, in order
 	attempts  map[protocol.Hash]*attempt // of the cycle that is being settled
 	certified map[protocol.Hash]bool
 
@@ -83,6 +83,11 @@ func (c *councilAudit) intake(cycle uint64) (cycles []intake.Cycle) {
 
 func (c *councilAudit) play(b *loaded) error {
 	for _, e := range b.entries {
+		if e.Statement.Kind == protocol.NewRoster {
+			if err := c.checkAccumulator(e.Items[0]); err != nil {
+				return err
+			}
+		}
 		if e.Statement.Kind != protocol.Receipt {
 			continue
 		}
@@ -126,6 +131,19 @@ func (c *councilAudit) play(b *loaded) error {
 	return nil
 }
 
+// checkAccumulator holds a handover against the commits that the audit has seen. Proofs rest on it for good.
+func (c *councilAudit) checkAccumulator(item []byte) error {
+	transition, _ := wire.Parse(item, protocol.ReadTransition) // The entry is genuine.
+	var want protocol.TreeHead
+	if size := min(transition.Commits.Size, uint64(len(c.committed))); size > 0 {
+		want = protocol.NewTree(c.committed[:size]).Head()
+	}
+	if transition.Commits != want {
+		return errors.New("a handover's accumulator is not that of the cycles that were committed")
+	}
+	return nil
+}
+
 func (c *councilAudit) propose(ledger protocol.Group, lock protocol.Lock) {
 	digest := c.Network().ProposalDigest(&lock.Proposal)
 	if c.attempts[digest] == nil {
@@ -161,6 +179,7 @@ func (c *councilAudit) decide(certificate protocol.Certificate) error {
 		return err
 	}
 	delete(c.shares, c.cycle)
+	c.committed = append(c.committed, protocol.CommitLeaf(certificate.Digest))
 	c.cycle, c.previous, c.commits, c.legs = c.cycle+1, certificate.Digest, c.commits+1, c.legs+a.proposal.Legs
 	return nil
 }
@@ -170,7 +189,7 @@ func (c *councilAudit) decide(certificate protocol.Certificate) error {
 func (c *councilAudit) addUp(a *attempt) error {
 	sums := make(tally, a.proposal.Legs)
 	var carried []due
-	var leftOut []intake.Ref
+	pages := []protocol.ExceptionPage{{}}
 	exceptions, cancelled := make([]council.Outcomes, len(c.shards)), map[intake.Ref]bool{}
 	for shard, share := range c.shares[c.cycle] {
 		exceptions[shard] = c.Outcomes(c.cycle, shard)
@@ -182,6 +201,16 @@ func (c *councilAudit) addUp(a *attempt) error {
 		status := council.Status{State: council.Settled}
 		if next := exceptions[d.ref.Shard]; len(next) > 0 && next[0].Ref == d.ref {
 			status, exceptions[d.ref.Shard] = next[0].Status, next[1:]
+		}
+		if status.State != council.Settled || d.ref.Cycle < c.cycle {
+			if first := d.ref.Page(); first != pages[len(pages)-1].First {
+				pages[len(pages)-1].Next = first
+				pages = append(pages, protocol.ExceptionPage{First: first})
+			}
+			page := &pages[len(pages)-1]
+			page.Exceptions = append(page.Exceptions, protocol.Exception{
+				Offset: uint16(d.ref.Index - page.First.Index), Carried: status.State == council.Carried, Reason: status.Reason,
+			})
 		}
 		switch {
 		case cancelled[d.ref] && status.State != council.Rejected:
@@ -200,7 +229,6 @@ func (c *councilAudit) addUp(a *attempt) error {
 		default:
 			c.rejected++
 		}
-		leftOut = append(leftOut, d.ref)
 		return nil
 	}
 	for _, d := range c.carried {
@@ -220,11 +248,13 @@ func (c *councilAudit) addUp(a *attempt) error {
 		return fmt.Errorf("%s is not due, and is given an outcome", describeRef(others[0].Ref))
 	}
 
-	list := wire.AppendList(nil, leftOut, func(ref intake.Ref, b []byte) []byte {
-		return wire.AppendUint(wire.AppendUint(wire.AppendUint(b, ref.Cycle), ref.Shard), ref.Index)
-	})
-	if sha256.Sum256(list) != a.proposal.LeftOut {
-		return errors.New("the obligations that did not settle are not those that the committed proposal leaves out")
+	pages[len(pages)-1].Next = intake.Ref{Cycle: c.cycle + 1}
+	items := make([][]byte, len(pages))
+	for i := range pages {
+		items[i] = pages[i].Append(nil)
+	}
+	if protocol.TreeOf(items).Head() != a.proposal.Outcomes {
+		return errors.New("the outcomes that members are told are not those of the committed proposal")
 	}
 	for _, leg := range slices.Concat(a.legs[:]...) {
 		sums.add(leg.Account, -leg.Amount)

@@ -21,6 +21,7 @@ const (
 
 // A reel is one tape under audit.
 type reel struct {
+	anchor  protocol.Attestation
 	audit   *Audit
 	name    tape.Name
 	path    string
@@ -63,6 +64,7 @@ func (r *reel) read(ctx context.Context, more func(*tape.Block) bool) (frame uin
 	if err != nil {
 		return 0, err
 	}
+	r.anchor = blocks.Anchor
 	for ctx.Err() == nil {
 		b, err := blocks.Next()
 		if err == io.EOF || err == nil && !more(b) {
@@ -77,6 +79,17 @@ func (r *reel) read(ctx context.Context, more func(*tape.Block) bool) (frame uin
 func (r *reel) skim(ctx context.Context) {
 	if frame, err := r.read(ctx, func(*tape.Block) bool { return true }); err != nil {
 		r.note(&Finding{Frame: frame, What: err.Error()})
+	}
+}
+
+// checkSigners refuses an anchor that retired keys could have signed. It must follow the skim of every
+// tape, so that it goes by the latest roster that the genesis or any part of the export has.
+func (r *reel) checkSigners() {
+	if r.finding != nil {
+		return
+	}
+	if err := r.audit.genesis.VerifyCurrent(r.anchor); err != nil {
+		r.note(&Finding{What: fmt.Sprintf("its anchor is of epoch %d, and %v; export it again", r.anchor.Epoch, err)})
 	}
 }
 

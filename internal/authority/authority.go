@@ -77,7 +77,7 @@ func Run(ctx context.Context, options group.Options) error {
 		korvanev1connect.RegisterGovernanceServiceHandler(server, newGovernance(a))
 		korvanev1connect.RegisterOperatorServiceHandler(server, newOperatorService(s))
 		korvanev1connect.RegisterFeedServiceHandler(server, routedFeeds{feeds})
-		korvanev1connect.RegisterConclusionServiceHandler(server, routedConclusions{s})
+		korvanev1connect.RegisterProofServiceHandler(server, newProofService(s))
 		korvanev1connect.RegisterHistoryServiceHandler(server, routedHistory{a, serve.History(n, a.tape)})
 	}, filters...)
 	return n.Run(ctx)

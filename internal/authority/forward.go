@@ -26,7 +26,7 @@ const forwardTimeout = 30 * time.Second
 var atWorkers = []string{
 	rpc.ClearingServiceSubmitProcedure, rpc.ClearingServiceGetStatusProcedure,
 	rpc.FeedServiceGetOutcomesProcedure, rpc.FeedServiceGetUnsettledProcedure, rpc.FeedServiceGetLastBatchProcedure,
-	rpc.ConclusionServiceSignConclusionProcedure, rpc.HistoryServiceSignTapeProcedure, rpc.HistoryServiceReadTapeProcedure,
+	rpc.ProofServiceGetRowProofProcedure, rpc.HistoryServiceSignTapeProcedure, rpc.HistoryServiceReadTapeProcedure,
 	rpc.NodeServiceGetInfoProcedure, rpc.NodeServiceGetEvidenceProcedure, rpc.OperatorServiceFindObligationProcedure,
 }
 

@@ -183,7 +183,7 @@ func (s operatorService) ListShortfalls(ctx context.Context, request *pb.ListSho
 	for _, a := range accounts[:min(len(accounts), maxListed)] {
 		response.Accounts = append(response.Accounts, &pb.ShortAccount{
 			Member: net.MemberName(a.Account.Member()), Asset: net.AssetName(a.Account.Asset()),
-			Lacked: uint64(a.Lacked), Carried: a.Carried, Rejected: a.Rejected,
+			Lacked: uint64(a.Lacked), Carried: a.Carried, Rejected: a.Rejected, KnockOn: a.KnockOn,
 		})
 	}
 	return response, nil
@@ -206,10 +206,15 @@ func (s operatorService) FindObligation(ctx context.Context, request *pb.FindObl
 	} else if err != nil {
 		return nil, err
 	}
-	// The operator is told what the buyer would be.
+	// The operator is told what the buyer would be, or the seller if it was the one who was short.
 	var found [1]*pb.Status
-	if err := s.lookUp(ctx, d, &pb.Pass{Member: id.Buyer}, []protocol.Identity{id}, []int{0}, found[:]); err != nil {
-		return nil, fromWorker(err)
+	for _, party := range []string{id.Buyer, id.Seller} {
+		if err := s.lookUp(ctx, d, &pb.Pass{Member: party}, []protocol.Identity{id}, []int{0}, found[:]); err != nil {
+			return nil, fromWorker(err)
+		}
+		if found[0].GetShortfall().GetMember() != id.Seller {
+			break
+		}
 	}
 	return &pb.FindObligationResponse{Status: found[0]}, nil
 }

@@ -7,7 +7,6 @@ import (
 
 	"connectrpc.com/connect/v2"
 
-	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/internal/group"
@@ -59,17 +58,6 @@ func (r routedFeeds) GetUnsettled(ctx context.Context, q *pb.GetUnsettledRequest
 
 func (r routedFeeds) GetLastBatch(ctx context.Context, q *pb.GetLastBatchRequest) (*pb.GetLastBatchResponse, error) {
 	return atHolder(ctx, r.here.authority, int(q.Shard), q, rpc.FeedServiceHandler(r.here), feedsAt, rpc.FeedServiceHandler.GetLastBatch)
-}
-
-// routedConclusions does the same for conclusions.
-type routedConclusions struct{ here *service }
-
-func (r routedConclusions) SignConclusion(ctx context.Context, q *pb.SignConclusionRequest) (*pb.SignConclusionResponse, error) {
-	at := func(worker *connect.Client) rpc.ConclusionServiceHandler {
-		return rpc.NewConclusionServiceClient(worker)
-	}
-	shard := r.here.node.Net().Shard(new(api.ToIdentity(q.Identity)))
-	return atHolder(ctx, r.here.authority, shard, q, rpc.ConclusionServiceHandler(r.here), at, rpc.ConclusionServiceHandler.SignConclusion)
 }
 
 // routedHistory does the same for shards' tapes.

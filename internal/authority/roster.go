@@ -11,14 +11,14 @@ import (
 func (a *authority) handOver(ctx context.Context) error {
 	for {
 		var epoch uint32
-		var change protocol.ReplaceNode
+		var transition protocol.Transition
 		if err := a.council.Await(ctx, func(c *council.Council) (due bool) {
-			change, due = c.Handover()
+			transition, due = c.Handover()
 			epoch = c.Epoch() + 1
 			return due && epoch > a.node.Net().Epoch() && ctx.Err() == nil
 		}); err != nil {
 			return err
 		}
-		a.node.HandOver(ctx, epoch, change)
+		a.node.HandOver(ctx, epoch, transition)
 	}
 }

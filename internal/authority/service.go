@@ -269,7 +269,7 @@ func (s *service) lookUp(ctx context.Context, d *desk, pass *pb.Pass, identities
 		if lacked := outcome.Lacked; lacked.Amount > 0 && !net.Holds(lacked.Account.Asset().Ledger(), lacked.Account) {
 			return api.Error(protocol.NotReady) // The council is an edition ahead of the shard.
 		}
-		statuses[rows[saved[j]]] = statusMessage(net, found[saved[j]].Cycle, outcome)
+		statuses[rows[saved[j]]] = statusMessage(net, pass.Member, found[saved[j]].Cycle, outcome)
 	}
 	return err
 }
@@ -292,13 +292,22 @@ func find(net *protocol.Network, shard *intake.Shard, pass *pb.Pass, id *protoco
 	return ref, nil
 }
 
-func statusMessage(net *protocol.Network, first uint64, status council.Status) *pb.Status {
+// statusMessage returns what one party to an obligation may know of its status. Every
+// answer to a member passes through here, so that nobody learns another's balance.
+func statusMessage(net *protocol.Network, reader string, first uint64, status council.Status) *pb.Status {
 	m := &pb.Status{State: pb.Status_STATE_UNKNOWN + pb.Status_State(status.State), FirstCycle: first, Cycle: status.Cycle}
 	if lacked := status.Lacked; lacked.Amount > 0 {
-		m.Shortfall = &pb.Shortfall{Member: net.MemberName(lacked.Account.Member()), Asset: net.AssetName(lacked.Account.Asset()), Lacked: uint64(lacked.Amount)}
+		m.Shortfall = &pb.Shortfall{Member: net.MemberName(lacked.Account.Member()), KnockOn: status.KnockOn}
+		own := m.Shortfall.Member == reader
+		if own {
+			m.Shortfall.Lacked = uint64(lacked.Amount)
+		}
+		if own || !status.Unrelated {
+			m.Shortfall.Asset = net.AssetName(lacked.Account.Asset())
+		}
 	}
-	if short := m.Shortfall; status.Reason == protocol.Shortfall {
-		m.Refusal = api.Refusal(protocol.Shortfall, fmt.Sprintf("%s lacked %d of %s in cycle %d.", short.GetMember(), short.GetLacked(), short.GetAsset(), status.Cycle))
+	if status.Reason == protocol.Shortfall {
+		m.Refusal = api.Refusal(protocol.Shortfall, fmt.Sprintf("In cycle %d, %s.", status.Cycle, api.DescribeShortfall(m.Shortfall)))
 	} else {
 		m.Refusal = api.Refusal(status.Reason, "")
 	}

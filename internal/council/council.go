@@ -24,11 +24,13 @@ import (
 
 // The first byte of each kind of record.
 const (
-	keyCycle    = 'c' // a committed cycle: its attempts and counts
-	keyEnding   = 'e' // a reservation: its certificate
-	keyContents = 'n' // a committed cycle and a shard: its pages of outcomes
-	keyOutcome  = 'o' // a committed cycle and a page: what it did with those that are exceptions
-	keyRequest  = 'q' // a signer and an id: the request, and its answer
+	keyAccumulator = 'a' // a committed cycle: its hashes in the accumulator of commits
+	keyCycle       = 'c' // a committed cycle: its attempts and counts
+	keyEnding      = 'e' // a reservation: its certificate
+	keyContents    = 'n' // a committed cycle and a shard: its pages of outcomes
+	keyOutcome     = 'o' // a committed cycle and a page: what it did with those that are exceptions
+	keyRequest     = 'q' // a signer and an id: the request, and its answer
+	keyTree        = 't' // a committed cycle and a number: a part of its Merkle trees
 )
 
 // A Council is the state that the authorities share.

@@ -38,6 +38,8 @@ type settlement struct {
 	fit     netting.Fit
 	wanting []protocol.Leg              // the accounts that held the fit back, with one more than their funds
 	replies [len(protocol.Groups)]reply // by ledger
+	// shortMembers are the root causes, under the rule that leaves members out whole.
+	shortMembers []protocol.Member
 
 	// These are built by jobs, and are not part of a snapshot.
 	due        *due
@@ -107,7 +109,7 @@ func (c *Council) propose() {
 	}
 	p := protocol.Proposal{
 		Epoch: c.roster.epoch, Cycle: c.settled + 1, Attempt: uint32(len(s.attempts) + 1), Previous: c.previous,
-		Intake: d.intake, LeftOut: d.hashLeftOut(s.fit.LeftOut), Legs: uint64(len(s.fit.Legs)),
+		Intake: d.intake.Head().Root, Outcomes: d.hashOutcomes(s.fit.LeftOut, uint64(c.rules.CarryCycles)), Legs: uint64(len(s.fit.Legs)),
 		Bonds: parts[protocol.TitleNet].Root(), Cash: parts[protocol.ReserveLedger].Root(),
 	}
 	s.attempts = append(s.attempts, Attempt{Proposal: p, Digest: c.net.ProposalDigest(&p)})
@@ -124,6 +126,7 @@ func (c *Council) propose() {
 func (c *Council) fit() {
 	s, book := c.settling, c.due().book
 	s.wanting = nil
+	s.shortMembers = nil
 	funds := c.funds
 	switch s.round {
 	case hopeful:
@@ -143,6 +146,9 @@ func (c *Council) fit() {
 		rule = netting.ByMember
 	}
 	s.fit = book.Fit(rule, funds.of)
+	if rule == netting.ByMember && len(s.fit.LeftOut) > 0 {
+		s.shortMembers = shortMembers(book, funds)
+	}
 
 	// Later rounds rest on receipts from after the cut-off. This one does not, so
 	// it must not commit if it has missed a deposit that would have helped.
@@ -267,7 +273,8 @@ func (c *Council) decide(verdict protocol.Verdict, cause Cause) {
 // conclude works out what a commit of the last attempt would do. It runs in a job
 // while the ledgers lock, so the certificate need not wait for it.
 func (c *Council) conclude() {
-	end := c.due().conclude(c.settling.fit.LeftOut, uint64(c.rules.CarryCycles))
+	d := c.due()
+	end := d.conclude(c.settling.fit.LeftOut, uint64(c.rules.CarryCycles), c.settling.rootCauses(c.rules))
 	c.settling.conclusion = &end
 }
 
@@ -284,6 +291,7 @@ func (c *Council) commit() {
 		c.records.Put(r.key, r.value)
 	}
 	c.records.Put(cycleKey(c.settled), end.summary.append(nil))
+	c.accumulate()
 	c.updateRules()
 }
 

@@ -1,12 +1,10 @@
 package council
 
 import (
-	"crypto/sha256"
 	"slices"
 
 	"korvane.example/korvane/internal/intake"
 	"korvane.example/korvane/internal/netting"
-	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol"
 )
 
@@ -23,9 +21,9 @@ type due struct {
 	carried carried
 	shares  []intake.Cycle
 	runs    []run
-	count   int      // of the obligations in the book
-	struck  Outcomes // those rejected untried, which the book does not have
-	intake  protocol.Hash
+	count   int           // of the obligations in the book
+	struck  Outcomes      // those rejected untried, which the book does not have
+	intake  protocol.Tree // over the shares
 	book    *netting.Book
 }
 
@@ -105,9 +103,9 @@ func newDue(cycle uint64, old carried, shards []intake.Cycle, bar bar) *due {
 		}
 	}
 	d.count = len(d.carried.refs)
-	lists, chains := [][]netting.Obligation{d.carried.terms}, []byte(nil)
+	lists, leaves := [][]netting.Obligation{d.carried.terms}, make([]protocol.Hash, len(shards))
 	for shard, share := range shards {
-		chains = append(chains, share.Chain[:]...)
+		leaves[shard] = share.Leaf
 		next := intake.Ref{Cycle: cycle, Shard: uint16(shard)}
 		for _, terms := range share.Runs {
 			for len(terms) > 0 {
@@ -126,7 +124,7 @@ func newDue(cycle uint64, old carried, shards []intake.Cycle, bar bar) *due {
 			}
 		}
 	}
-	d.intake, d.book = sha256.Sum256(chains), netting.Open(lists...)
+	d.intake, d.book = protocol.NewTree(leaves), netting.Open(lists...)
 	return d
 }
 
@@ -136,9 +134,10 @@ func after(ref intake.Ref, n int) intake.Ref {
 }
 
 // leftOut visits, oldest first, all that an attempt does not take: what was struck,
-// which has no terms, and what the fit left out.
-func (d *due) leftOut(shortfalls []netting.Shortfall, visit func(Outcome, *netting.Obligation)) {
+// which has no terms, and what the fit left out. The visitor may change an outcome, but not keep it.
+func (d *due) leftOut(shortfalls []netting.Shortfall, visit func(*Outcome, *netting.Obligation)) {
 	struck, runs := d.struck, d.runs
+	var o Outcome
 	for _, short := range shortfalls {
 		var ref intake.Ref
 		var terms *netting.Obligation
@@ -151,21 +150,46 @@ func (d *due) leftOut(shortfalls []netting.Shortfall, visit func(Outcome, *netti
 			ref, terms = after(runs[0].first, i-runs[0].start), &runs[0].terms[i-runs[0].start]
 		}
 		for ; len(struck) > 0 && struck[0].Ref.Compare(ref) < 0; struck = struck[1:] {
-			visit(struck[0], nil)
+			o = struck[0]
+			visit(&o, nil)
 		}
-		visit(Outcome{ref, Status{State: Carried, Cycle: d.cycle, Lacked: protocol.Leg{Account: short.Account, Amount: short.Lacked}}}, terms)
+		o = Outcome{Ref: ref, Status: Status{State: Carried, Cycle: d.cycle, Lacked: protocol.Leg{Account: short.Account, Amount: short.Lacked}}}
+		visit(&o, terms)
 	}
-	for _, o := range struck {
-		visit(o, nil)
+	for _, o = range struck {
+		visit(&o, nil)
 	}
 }
 
-// hashLeftOut returns the proposal's hash of what is due but not taken.
-func (d *due) hashLeftOut(shortfalls []netting.Shortfall) protocol.Hash {
-	count := len(d.struck) + len(shortfalls)
-	list := wire.AppendUint(make([]byte, 0, 10+8*count), count)
-	d.leftOut(shortfalls, func(o Outcome, _ *netting.Obligation) { list = appendRef(list, o.Ref) })
-	return sha256.Sum256(list)
+// exceptions is leftOut with the outcomes that a commit would give. It rejects what has been carried
+// for long enough, and also visits, without their terms, the carried obligations that now settle.
+func (d *due) exceptions(shortfalls []netting.Shortfall, carryCycles uint64, visit func(*Outcome, *netting.Obligation)) {
+	old := d.carried.refs
+	var settled Outcome
+	settleOlder := func(than intake.Ref) {
+		for ; len(old) > 0 && old[0].Compare(than) <= 0; old = old[1:] {
+			if old[0] != than {
+				settled = Outcome{Ref: old[0], Status: Status{State: Settled, Cycle: d.cycle}}
+				visit(&settled, nil)
+			}
+		}
+	}
+	d.leftOut(shortfalls, func(o *Outcome, terms *netting.Obligation) {
+		settleOlder(o.Ref)
+		if o.State == Carried && d.cycle-o.Ref.Cycle >= carryCycles {
+			o.State, o.Reason = Rejected, protocol.Shortfall
+		}
+		visit(o, terms)
+	})
+	settleOlder(intake.Ref{Cycle: d.cycle})
+}
+
+// hashOutcomes returns the proposal's commitment to the outcomes. It is on the way from
+// the cut-off to finality, so it hashes only the exceptions, and leaves their causes to conclude.
+func (d *due) hashOutcomes(shortfalls []netting.Shortfall, carryCycles uint64) protocol.TreeHead {
+	var tree outcomeTree
+	d.exceptions(shortfalls, carryCycles, func(o *Outcome, _ *netting.Obligation) { tree.add(o) })
+	return treeOver(tree.finish(d.cycle)).Head()
 }
 
 // A conclusion is what a commit makes of all that was due.
@@ -175,29 +199,27 @@ type conclusion struct {
 	records []record
 }
 
-func (d *due) conclude(shortfalls []netting.Shortfall, carryCycles uint64) conclusion {
+func (d *due) conclude(shortfalls []netting.Shortfall, carryCycles uint64, isRootCause func(protocol.Account) bool) conclusion {
 	c := conclusion{summary: Cycle{Settled: uint64(d.count - len(shortfalls))}}
 	c.carried = carried{slices.Grow([]intake.Ref(nil), len(shortfalls)), slices.Grow([]netting.Obligation(nil), len(shortfalls))}
-	pages, old := pager{cycle: d.cycle}, d.carried.refs
-	settleOlder := func(than intake.Ref) {
-		for ; len(old) > 0 && old[0].Compare(than) <= 0; old = old[1:] {
-			if old[0] != than {
-				pages.add(Outcome{old[0], Status{State: Settled, Cycle: d.cycle}})
-			}
+	pages := pager{cycle: d.cycle}
+	var tree outcomeTree
+	d.exceptions(shortfalls, carryCycles, func(o *Outcome, terms *netting.Obligation) {
+		if short := o.Lacked.Account; o.Lacked.Amount > 0 {
+			o.KnockOn = !isRootCause(short)
+			o.Unrelated = short != protocol.AccountOf(terms.Buyer, protocol.Cash) && short != protocol.AccountOf(terms.Seller, terms.Security)
 		}
-	}
-	d.leftOut(shortfalls, func(o Outcome, terms *netting.Obligation) {
-		settleOlder(o.Ref)
-		if o.State == Carried && d.cycle-o.Ref.Cycle >= carryCycles {
-			o.State, o.Reason = Rejected, protocol.Shortfall
-		}
-		if pages.add(o); o.State == Carried {
-			c.carried.refs, c.carried.terms = append(c.carried.refs, o.Ref), append(c.carried.terms, *terms)
-		} else {
+		pages.add(*o)
+		tree.add(o)
+		switch o.State {
+		case Carried:
+			c.carried.refs = append(c.carried.refs, o.Ref)
+			c.carried.terms = append(c.carried.terms, *terms)
+		case Rejected:
 			c.summary.Rejected++
 		}
 	})
-	settleOlder(intake.Ref{Cycle: d.cycle})
-	c.summary.Carried, c.records = uint64(len(c.carried.refs)), pages.finish()
+	c.summary.Carried = uint64(len(c.carried.refs))
+	c.records = append(pages.finish(), treeRecords(d.cycle, d.intake[0], tree.finish(d.cycle))...)
 	return c
 }

@@ -9,7 +9,7 @@ func (c *Council) Horizon() (ordered, due protocol.Date) {
 }
 
 // Serials implements machine.Dated.
-func (c *Council) Serials() []byte { return []byte{keyContents, keyOutcome} }
+func (c *Council) Serials() []byte { return []byte{keyContents, keyOutcome, keyTree} }
 
 // Days implements machine.Dated.
 func (c *Council) Days() (today, horizon protocol.Date) { return c.net.Day(c.closed + 1), c.horizon }

@@ -26,7 +26,14 @@ type Status struct {
 	State  State
 	Cycle  uint64          // in which it settled, was rejected, or was last left out
 	Reason protocol.Reason // why it was rejected
-	Lacked protocol.Leg    // who lacked what, if it is carried, or rejected for a shortfall
+	// Lacked says who lacked how much of what, if it is carried, or rejected for a shortfall.
+	// The amount gives away a balance, so only that member may be told it.
+	Lacked protocol.Leg
+	// KnockOn says that the member was short only because others did not pay or deliver to it.
+	KnockOn bool
+	// Unrelated says that the obligation does not draw on the account that was short, as can be when a member
+	// is left out whole. The asset is then part of that member's other business, and nobody else may be told it.
+	Unrelated bool
 }
 
 // An Outcome is what one cycle did with one obligation.
@@ -51,20 +58,21 @@ func (list Outcomes) Find(ref intake.Ref) (Status, bool) {
 
 // Append appends the encoding of the outcomes.
 func (list Outcomes) Append(b []byte) []byte {
-	return wire.AppendList(b, list, func(o Outcome, b []byte) []byte { return o.appendStatus(appendRef(b, o.Ref)) })
+	return wire.AppendList(b, list, func(o Outcome, b []byte) []byte { return o.appendStatus(o.Ref.Append(b)) })
 }
 
 // ReadOutcomes undoes Append, for the outcomes of this cycle.
 func ReadOutcomes(r *wire.Reader, cycle uint64) Outcomes {
-	return wire.List(r, 7, func(r *wire.Reader) Outcome { return Outcome{readRef(r), readStatus(r, cycle)} })
+	return wire.List(r, 7, func(r *wire.Reader) Outcome { return Outcome{protocol.ReadPosition(r), readStatus(r, cycle)} })
 }
 
 func (s Status) appendStatus(b []byte) []byte {
-	return appendLeg(wire.AppendBytes(append(b, byte(s.State)), s.Reason), s.Lacked)
+	b = appendLeg(wire.AppendBytes(append(b, byte(s.State)), s.Reason), s.Lacked)
+	return wire.AppendBool(wire.AppendBool(b, s.KnockOn), s.Unrelated)
 }
 
 func readStatus(r *wire.Reader, cycle uint64) Status {
-	return Status{State(r.Byte()), cycle, protocol.Reason(r.Text()), readLeg(r)}
+	return Status{State: State(r.Byte()), Cycle: cycle, Reason: protocol.Reason(r.Text()), Lacked: readLeg(r), KnockOn: r.Bool(), Unrelated: r.Bool()}
 }
 
 // StatusOf follows an obligation through the cycles up to the last one settled.
@@ -83,7 +91,7 @@ func StatusOf(ref intake.Ref, settled uint64, find func(cycle uint64) (Status, b
 // Status says what became of a saved obligation.
 func (c *Council) Status(ref intake.Ref) Status {
 	return StatusOf(ref, c.settled, func(cycle uint64) (found Status, ok bool) {
-		readPage(c.records, cycle, pageOf(ref), func(o Outcome) bool {
+		readPage(c.records, cycle, ref.Page(), func(o Outcome) bool {
 			found, ok = o.Status, o.Ref == ref
 			return o.Ref.Index < ref.Index
 		})
@@ -108,18 +116,10 @@ func OutcomesIn(records machine.Records, cycle uint64, shard int) (list Outcomes
 	return list
 }
 
-// pageRefs is how many neighbouring obligations have their outcomes in one record. A record
-// for each made a commit slow, and one for a whole cycle would make a status slow.
-const pageRefs = 512
-
-// pageOf names a page by the first obligation that could be in it.
-func pageOf(ref intake.Ref) intake.Ref {
-	ref.Index -= ref.Index % pageRefs
-	return ref
-}
-
+// pageKey names the record of the outcomes on one page. A record for each obligation
+// made a commit slow, and one for a whole cycle would make a status slow.
 func pageKey(cycle uint64, page intake.Ref) []byte {
-	return appendRef(binary.BigEndian.AppendUint64(append(make([]byte, 0, 24), keyOutcome), cycle), page)
+	return page.Append(binary.BigEndian.AppendUint64(append(make([]byte, 0, 24), keyOutcome), cycle))
 }
 
 func contentsKey(cycle uint64, shard uint16) []byte {
@@ -134,7 +134,7 @@ func readPage(records machine.Records, cycle uint64, page intake.Ref, visit func
 	}
 	r := wire.NewReader(data[2:])
 	for range binary.BigEndian.Uint16(data) {
-		if !visit(Outcome{after(page, int(r.UpTo(pageRefs))), readStatus(r, cycle)}) {
+		if !visit(Outcome{after(page, int(r.UpTo(protocol.PagePositions))), readStatus(r, cycle)}) {
 			return
 		}
 	}
@@ -153,11 +153,11 @@ type pager struct {
 }
 
 func (p *pager) add(o Outcome) {
-	if page := pageOf(o.Ref); page != p.page {
+	if page := o.Ref.Page(); page != p.page {
 		p.turn()
 		p.page = page
 	}
-	p.count, p.body = p.count+1, o.appendStatus(wire.AppendUint(p.body, o.Ref.Index%pageRefs))
+	p.count, p.body = p.count+1, o.appendStatus(wire.AppendUint(p.body, o.Ref.Index%protocol.PagePositions))
 }
 
 func (p *pager) turn() {
@@ -176,7 +176,7 @@ func (p *pager) finish() []record {
 	p.turn()
 	for shard, pages := range p.contents {
 		if len(pages) > 0 {
-			list := wire.AppendList(nil, pages, func(page intake.Ref, b []byte) []byte { return appendRef(b, page) })
+			list := wire.AppendList(nil, pages, intake.Ref.Append)
 			p.records = append(p.records, record{contentsKey(p.cycle, uint16(shard)), list})
 		}
 	}
@@ -189,12 +189,4 @@ func appendLeg(b []byte, l protocol.Leg) []byte {
 
 func readLeg(r *wire.Reader) protocol.Leg {
 	return protocol.Leg{Account: protocol.Account(r.Uint()), Amount: r.Int()}
-}
-
-func appendRef(b []byte, ref intake.Ref) []byte {
-	return wire.AppendUint(wire.AppendUint(wire.AppendUint(b, ref.Cycle), ref.Shard), ref.Index)
-}
-
-func readRef(r *wire.Reader) intake.Ref {
-	return intake.Ref{Cycle: r.Uint(), Shard: uint16(r.UpTo(protocol.MaxShards)), Index: r.Uint32()}
 }

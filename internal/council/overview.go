@@ -60,6 +60,8 @@ type ShortAccount struct {
 	// Lacked is the most that it lacked for any one of them.
 	Lacked            int64
 	Carried, Rejected uint64
+	// KnockOn says that it was short only because others did not pay or deliver to its owner.
+	KnockOn bool
 }
 
 // ShortfallsIn lists the accounts that were short in a settled cycle, first those that held
@@ -72,7 +74,7 @@ func ShortfallsIn(records machine.Records, cycle uint64, shards int) []*ShortAcc
 		}
 		a := accounts[o.Lacked.Account]
 		if a == nil {
-			a = &ShortAccount{Account: o.Lacked.Account}
+			a = &ShortAccount{Account: o.Lacked.Account, KnockOn: o.KnockOn}
 			accounts[a.Account] = a
 		}
 		if a.Lacked = max(a.Lacked, o.Lacked.Amount); o.State == Carried {
@@ -93,6 +95,6 @@ func ShortfallsIn(records machine.Records, cycle uint64, shards int) []*ShortAcc
 }
 
 func pagesIn(records machine.Records, cycle uint64, shard int) []intake.Ref {
-	pages, _ := machine.Lookup(records, contentsKey(cycle, uint16(shard)), func(r *wire.Reader) []intake.Ref { return wire.List(r, 3, readRef) })
+	pages, _ := machine.Lookup(records, contentsKey(cycle, uint16(shard)), func(r *wire.Reader) []intake.Ref { return wire.List(r, 3, protocol.ReadPosition) })
 	return pages
 }

@@ -26,7 +26,7 @@ func (c *Council) Snapshot() []byte {
 	b = wire.AppendUint(append(b, c.previous[:]...), c.horizon)
 	b = wire.AppendUint(b, len(c.carried.refs))
 	for i, ref := range c.carried.refs {
-		b = intake.AppendTerms(c.carried.terms[i], appendRef(b, ref))
+		b = intake.AppendTerms(c.carried.terms[i], ref.Append(b))
 	}
 	b = protocol.AppendLegs(protocol.AppendLegs(b, c.funds.legs()), c.lastLegs)
 	b = wire.AppendBool(b, c.booked)
@@ -53,7 +53,7 @@ func (c *Council) Restore(snapshot []byte) error {
 	r.Require(len(s.seals) <= int(s.net.Edition))
 	s.surveyed, s.settled, s.previous, s.horizon = r.Uint(), r.Uint(), r.Hash(), protocol.Date(r.Uint32())
 	for range r.Count(8) {
-		s.carried.refs, s.carried.terms = append(s.carried.refs, readRef(r)), append(s.carried.terms, intake.ReadTerms(r))
+		s.carried.refs, s.carried.terms = append(s.carried.refs, protocol.ReadPosition(r)), append(s.carried.terms, intake.ReadTerms(r))
 	}
 	funds := protocol.ReadLegs(r)
 	r.Require(!slices.ContainsFunc(funds, func(l protocol.Leg) bool { return l.Amount < 0 || l.Account.Asset() > maxAsset }))
@@ -63,6 +63,7 @@ func (c *Council) Restore(snapshot []byte) error {
 		s.streams[ledger] = readStream(r)
 	}
 	s.roster = readSuccession(r)
+	r.Require(s.roster.listed <= s.net.Edition)
 	var last protocol.Hash
 	for range r.Count(100) {
 		o := &openRequest{request: protocol.ReadRequest(r), digest: r.Hash(), released: r.Bool()}
@@ -92,6 +93,7 @@ func (s *settlement) append(b []byte) []byte {
 	b = wire.AppendList(b, s.fit.LeftOut, func(short netting.Shortfall, b []byte) []byte {
 		return appendLeg(wire.AppendUint(b, short.Index), protocol.Leg{Account: short.Account, Amount: short.Lacked})
 	})
+	b = wire.AppendList(b, s.shortMembers, func(m protocol.Member, b []byte) []byte { return wire.AppendUint(b, m) })
 	for _, ledger := range protocol.Ledgers {
 		reply := s.replies[ledger]
 		b = protocol.AppendLegs(append(wire.AppendUint(b, reply.to), byte(reply.outcome)), reply.cover)
@@ -107,6 +109,7 @@ func readSettlement(r *wire.Reader) *settlement {
 		index, lacked := int(r.Uint32()), readLeg(r)
 		return netting.Shortfall{Index: index, Account: lacked.Account, Lacked: lacked.Amount}
 	})
+	s.shortMembers = wire.List(r, 1, func(r *wire.Reader) protocol.Member { return protocol.Member(r.Uint32()) })
 	for _, ledger := range protocol.Ledgers {
 		s.replies[ledger] = reply{to: r.Uint(), outcome: protocol.Outcome(r.Byte()), cover: protocol.ReadLegs(r), complete: r.Bool()}
 	}

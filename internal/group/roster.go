@@ -346,7 +346,8 @@ func (r *registrar) unsteady(ctx context.Context, g protocol.Group) (_ protocol.
 
 // HandOver signs the handover that this node's council has published, once the seat's group can
 // bear it, and gathers the outgoing roster's signatures. It returns once the epoch has begun.
-func (n *Node) HandOver(ctx context.Context, epoch uint32, change protocol.ReplaceNode) {
+func (n *Node) HandOver(ctx context.Context, epoch uint32, transition protocol.Transition) {
+	change := transition.Change
 	due := func() bool { return n.Net().Epoch() < epoch && ctx.Err() == nil }
 	for said := map[protocol.Group]bool{}; due(); _ = idle.For(ctx, RetryInterval) {
 		g, found := n.registrar.unsteady(ctx, change.Node.Group())
@@ -359,12 +360,12 @@ func (n *Node) HandOver(ctx context.Context, epoch uint32, change protocol.Repla
 		}
 	}
 	// Each says it again and again, and none on request, or a liar could have it signed sooner.
-	statement := change.Statement(epoch)
+	statement := transition.Statement(epoch)
 	for due() {
 		n.SayToAll(statement)
 		wait, cancel := context.WithTimeout(ctx, 2*RetryInterval)
 		if a, err := n.AwaitQuorum(wait, statement, RetryInterval, func(silent []protocol.NodeID) { n.Say(statement, silent...) }); err == nil {
-			if n.Net().Learn(protocol.Handover{Attestation: a, Change: change}) != nil {
+			if n.Net().Learn(protocol.Handover{Attestation: a, Transition: transition}) != nil {
 				<-wait.Done() // The tally is of another epoch, and this node will know of it in a moment.
 			}
 			n.registrar.wake()

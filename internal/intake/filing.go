@@ -18,27 +18,43 @@ type Filing struct {
 	Passed []uint32
 	// Cancelled names the obligations that it was the first to cancel.
 	Cancelled []Ref
+
+	// passedAnswers has the answer to each of Passed, from which a proof rebuilds the tree of answers.
+	passedAnswers []protocol.Answer
+	// hashes is what the accumulator of the cycle's batches stores for this one.
+	hashes []protocol.Hash
 }
 
-func (r Ref) append(b []byte) []byte {
-	return wire.AppendUint(wire.AppendUint(wire.AppendUint(b, r.Cycle), r.Shard), r.Index)
-}
-
-func readRef(r *wire.Reader) Ref {
-	return Ref{r.Uint(), uint16(r.UpTo(protocol.MaxShards)), r.Uint32()}
+func (f *Filing) summary(answers protocol.Tree) protocol.BatchSummary {
+	return protocol.BatchSummary{Answers: answers.Head(), First: f.First.Index, Passed: f.Passed}
 }
 
 func (f *Filing) append(b []byte) []byte {
-	b = wire.AppendList(f.First.append(append(b, f.Batch[:]...)), f.Passed, func(row uint32, b []byte) []byte { return wire.AppendUint(b, row) })
-	return wire.AppendList(b, f.Cancelled, Ref.append)
+	b = wire.AppendList(f.First.Append(append(b, f.Batch[:]...)), f.Passed, func(row uint32, b []byte) []byte { return wire.AppendUint(b, row) })
+	b = wire.AppendList(b, f.Cancelled, Ref.Append)
+	b = wire.AppendList(b, f.passedAnswers, func(a protocol.Answer, b []byte) []byte {
+		return append(wire.AppendUint(wire.AppendBytes(b, a.Reason), a.Cycle), byte(a.Differs))
+	})
+	return protocol.AppendHashes(b, f.hashes)
+}
+
+func readFiling(r *wire.Reader) Filing {
+	return Filing{
+		Batch:     r.Hash(),
+		First:     protocol.ReadPosition(r),
+		Passed:    wire.List(r, 1, (*wire.Reader).Uint32),
+		Cancelled: wire.List(r, 3, protocol.ReadPosition),
+		passedAnswers: wire.List(r, 3, func(r *wire.Reader) protocol.Answer {
+			return protocol.Answer{Reason: protocol.Reason(r.Text()), Cycle: r.Uint(), Differs: protocol.Terms(r.Byte())}
+		}),
+		hashes: protocol.ReadHashes(r),
+	}
 }
 
 // Filed returns the filing of the batch with this number, once there is one. Like
 // [Batches], it needs only the shard's records, and so does not make the shard wait.
 func Filed(records machine.Records, number uint64) (Filing, bool) {
-	return machine.Lookup(records, numberKey(keyFiling, number), func(r *wire.Reader) Filing {
-		return Filing{r.Hash(), readRef(r), wire.List(r, 1, (*wire.Reader).Uint32), wire.List(r, 3, readRef)}
-	})
+	return machine.Lookup(records, numberKey(keyFiling, number), readFiling)
 }
 
 // Batches returns the number of the last batch before a cycle's cut, once it is cut.
@@ -56,7 +72,7 @@ type Cancellation struct {
 	Batch uint64
 }
 
-func cancellationKey(ref Ref) []byte { return ref.append(append(make([]byte, 0, 16), keyCancelled)) }
+func cancellationKey(ref Ref) []byte { return ref.Append(append(make([]byte, 0, 16), keyCancelled)) }
 
 // CancellationOf returns an obligation's cancellation, if one is saved.
 func CancellationOf(records machine.Records, ref Ref) (Cancellation, bool) {

@@ -16,9 +16,9 @@ import (
 type Piece struct {
 	Terms     []netting.Obligation
 	Cancelled []Ref
-	// Last says that the share ends inside this piece. Only then is Chain set.
-	Last  bool
-	Chain protocol.Hash
+	// Last says that the share ends inside this piece. Only then is Leaf set.
+	Last bool
+	Leaf protocol.Hash
 }
 
 // Len returns how much of the sequence the piece covers.
@@ -27,17 +27,17 @@ func (p Piece) Len() int { return len(p.Terms) + len(p.Cancelled) }
 // Encode returns the piece in about a dozen bytes for each obligation.
 func (p Piece) Encode() []byte {
 	b := wire.AppendList(make([]byte, 0, 64+16*p.Len()), p.Terms, AppendTerms)
-	return append(wire.AppendBool(wire.AppendList(b, p.Cancelled, Ref.append), p.Last), p.Chain[:]...)
+	return append(wire.AppendBool(wire.AppendList(b, p.Cancelled, Ref.Append), p.Last), p.Leaf[:]...)
 }
 
 // ReadPiece undoes Encode.
 func ReadPiece(r *wire.Reader) Piece {
-	return Piece{wire.List(r, 5, ReadTerms), wire.List(r, 3, readRef), r.Bool(), r.Hash()}
+	return Piece{wire.List(r, 5, ReadTerms), wire.List(r, 3, protocol.ReadPosition), r.Bool(), r.Hash()}
 }
 
 // Add puts the next piece at the end of a share.
 func (c *Cycle) Add(p Piece) {
-	c.Runs, c.Cancelled, c.Chain = append(c.Runs, p.Terms), append(c.Cancelled, p.Cancelled...), p.Chain
+	c.Runs, c.Cancelled, c.Leaf = append(c.Runs, p.Terms), append(c.Cancelled, p.Cancelled...), p.Leaf
 }
 
 // Piece returns count items of a cycle's share, starting at from. It returns fewer only at
@@ -66,14 +66,14 @@ func OldPiece(records machine.Records, shard int, cycle uint64, from, count int)
 	if len(terms) == count {
 		return Piece{Terms: terms}, true
 	}
-	return ending(terms, Cycle{Cancelled: s.cancelledIn(batches), Chain: batches.chain}, max(from-end, 0), count), true
+	return ending(terms, Cycle{Cancelled: s.cancelledIn(batches), Leaf: batches.head(records).Leaf()}, max(from-end, 0), count), true
 }
 
 // ending fills a piece up with a cycle's cancellations, less so many that came before it.
 func ending(terms []netting.Obligation, c Cycle, skip, count int) Piece {
 	p := Piece{Terms: terms, Cancelled: window(c.Cancelled, skip, count-len(terms))}
 	if p.Last = p.Len() < count; p.Last {
-		p.Chain = c.Chain
+		p.Leaf = c.Leaf
 	}
 	return p
 }

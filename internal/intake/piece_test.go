@@ -57,7 +57,7 @@ func TestAPieceIsTheSameWheneverItIsTaken(t *testing.T) {
 			}
 			story.Want(t, "the obligations", slices.Concat(joined.Runs...), slices.Concat(whole.Runs...))
 			story.Want(t, "the cancellations", joined.Cancelled, whole.Cancelled)
-			story.Want(t, "the chain", joined.Chain, whole.Chain)
+			story.Want(t, "the leaf", joined.Leaf, whole.Leaf)
 		}
 		w.Cut()
 	}

@@ -5,8 +5,6 @@
 package intake
 
 import (
-	"cmp"
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 
@@ -31,22 +29,7 @@ const (
 const recentCycles = 2
 
 // A Ref says where an obligation is saved. Refs sort by age.
-type Ref struct {
-	Cycle uint64 // the first that tries it
-	Shard uint16
-	Index uint32 // among the shard's obligations of that cycle
-}
-
-// Compare orders Refs by age.
-func (r Ref) Compare(other Ref) int {
-	switch {
-	case r.Cycle != other.Cycle:
-		return cmp.Compare(r.Cycle, other.Cycle)
-	case r.Shard != other.Shard:
-		return cmp.Compare(r.Shard, other.Shard)
-	}
-	return cmp.Compare(r.Index, other.Index)
-}
+type Ref = protocol.Position
 
 // A Cycle is one shard's share of a closed cycle.
 type Cycle struct {
@@ -55,8 +38,9 @@ type Cycle struct {
 	// Cancelled names, in log order, the obligations whose cancellations were saved in
 	// this cycle. They may be of any age, and may have had their outcome long ago.
 	Cancelled []Ref
-	// Chain is a hash over every statement of answers that the shard had made by the cut.
-	Chain protocol.Hash
+	// Leaf stands for the share in the proposal. It is the leaf of the head of the tree
+	// over the cycle's batches, which grows as they are answered.
+	Leaf protocol.Hash
 }
 
 // An Answered batch has one answer, and one leaf, for each of its obligations.
@@ -71,16 +55,11 @@ type Answered struct {
 }
 
 // span names the batches of a cycle: those numbered after one, up to the other.
-type span struct {
-	after, last uint64
-	chain       protocol.Hash
-}
+type span struct{ after, last uint64 }
 
-func (s span) append(b []byte) []byte {
-	return append(wire.AppendUint(wire.AppendUint(b, s.after), s.last), s.chain[:]...)
-}
+func (s span) append(b []byte) []byte { return wire.AppendUint(wire.AppendUint(b, s.after), s.last) }
 
-func readSpan(r *wire.Reader) span { return span{r.Uint(), r.Uint(), r.Hash()} }
+func readSpan(r *wire.Reader) span { return span{after: r.Uint(), last: r.Uint()} }
 
 // A Shard is the intake of one part of all identities.
 type Shard struct {
@@ -161,7 +140,7 @@ func Ordered(records machine.Records, batch protocol.Hash) bool {
 func (s *Shard) cut() {
 	s.closed++
 	s.records.Put(numberKey(keyCycle, s.closed), s.open.append(nil))
-	s.recent[s.closed] = Cycle{s.saved, s.cancelled, s.open.chain}
+	s.recent[s.closed] = Cycle{Runs: s.saved, Cancelled: s.cancelled, Leaf: s.open.head(s.records).Leaf()}
 	delete(s.recent, s.closed-recentCycles)
 	s.open.after, s.saved, s.cancelled = s.open.last, nil, nil
 	s.usage = usage{}
@@ -177,7 +156,7 @@ func (s *Shard) answer(hash protocol.Hash, data []byte) Answered {
 	earliest, latest := s.net.Window(s.closed + 1)
 
 	before := s.saved.len()
-	filing := Filing{Batch: hash, First: Ref{s.closed + 1, uint16(s.index), uint32(before)}}
+	filing := Filing{Batch: hash, First: Ref{Cycle: s.closed + 1, Shard: uint16(s.index), Index: uint32(before)}}
 	answers := make([]protocol.Answer, len(batch.Obligations))
 	leaves := make([]protocol.Hash, len(batch.Obligations))
 	saved := make([]bool, len(batch.Obligations))
@@ -196,10 +175,14 @@ func (s *Shard) answer(hash protocol.Hash, data []byte) Answered {
 		leaves[i] = protocol.Leaf(scratch)
 	}
 
-	s.open.last++
+	for _, row := range filing.Passed {
+		filing.passedAnswers = append(filing.passedAnswers, answers[row])
+	}
 	tree := protocol.NewTree(leaves)
+	summary := filing.summary(tree)
+	filing.hashes = s.open.accumulator(s.records).Extend(s.open.last-s.open.after, summary.Leaf())
+	s.open.last++
 	statement := tree.Statement(protocol.Slot{Kind: protocol.Answers, Stream: uint16(s.index), Number: s.open.last})
-	s.open.chain = sha256.Sum256(statement.Append(s.open.chain[:]))
 	s.records.Put(numberKey(keyRows, s.open.last), wire.AppendList(scratch[:0], s.saved.window(before, len(answers)), AppendTerms))
 	s.records.Put(numberKey(keyFiling, s.open.last), filing.append(scratch[:0]))
 	machine.Publish(s.records, statement)
@@ -261,18 +244,7 @@ func (s *Shard) Find(id *protocol.Identity) (Ref, bool) {
 		return Ref{}, false
 	}
 	e, ok := machine.Lookup(s.records, identityKey(nil, id.TradeDate, buyer, seller, id.TradeID), readEntry)
-	return Ref{e.cycle, uint16(s.index), e.index}, ok
-}
-
-// Terms returns the terms of an obligation that Find has found, unless it has been forgotten since.
-func (s *Shard) Terms(id *protocol.Identity) (netting.Obligation, bool) {
-	if s.Forgotten(id.TradeDate) {
-		return netting.Obligation{}, false
-	}
-	buyer, _ := s.net.Member(id.Buyer)
-	seller, _ := s.net.Member(id.Seller)
-	e, ok := machine.Lookup(s.records, identityKey(nil, id.TradeDate, buyer, seller, id.TradeID), readEntry)
-	return netting.Obligation{Buyer: buyer, Seller: seller, Security: e.security, Quantity: e.quantity, Cash: e.cash}, ok
+	return Ref{Cycle: e.cycle, Shard: uint16(s.index), Index: e.index}, ok
 }
 
 // Closed returns a cycle once it is cut. The caller must not modify it.
@@ -285,7 +257,7 @@ func (s *Shard) Closed(cycle uint64) (Cycle, bool) {
 	if err != nil {
 		panic(err)
 	}
-	return Cycle{saved, s.cancelledIn(span), span.chain}, ok
+	return Cycle{Runs: saved, Cancelled: s.cancelledIn(span), Leaf: span.head(s.records).Leaf()}, ok
 }
 
 func (s *Shard) load(batches span) (saved runs, _ error) {

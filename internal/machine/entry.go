@@ -110,7 +110,7 @@ func belongs(net *protocol.Network, g protocol.Group, slot protocol.Slot) bool {
 
 // HandoverEntry returns a handover as an entry, which every group's log orders.
 func HandoverEntry(h protocol.Handover) Entry {
-	return Entry{Attestation: h.Attestation, Items: [][]byte{h.Change.Append(nil)}}
+	return Entry{Attestation: h.Attestation, Items: [][]byte{h.Transition.Append(nil)}}
 }
 
 // ParseHandover undoes HandoverEntry and Encode. It is quick to turn down any other entry.
@@ -126,8 +126,8 @@ func (e *Entry) handover() (protocol.Handover, bool) {
 	if len(e.Items) != 1 {
 		return protocol.Handover{}, false
 	}
-	r, err := wire.Parse(e.Items[0], protocol.ReadReplaceNode)
-	return protocol.Handover{Attestation: e.Attestation, Change: r}, err == nil
+	r, err := wire.Parse(e.Items[0], protocol.ReadTransition)
+	return protocol.Handover{Attestation: e.Attestation, Transition: r}, err == nil
 }
 
 // genuine checks all that can be checked without a blob. Whatever roster the entry

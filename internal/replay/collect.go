@@ -213,7 +213,7 @@ func (r *replay) askStatus(ctx context.Context, rows []int32) (open []int32, err
 		case client.Rejected:
 			short := status.Shortfall
 			o.Fate, o.Cycle = workload.Rejected, int32(r.recordCycle(status.Cycle))
-			r.noteReason(rows[j], fmt.Sprintf("%s: %s lacked %d of %s", protocol.Shortfall, short.Member, short.Lacked, short.Asset))
+			r.noteReason(rows[j], fmt.Sprintf("%s: %s", protocol.Shortfall, short))
 		default:
 			open = append(open, rows[j])
 		}

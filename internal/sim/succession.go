@@ -30,8 +30,8 @@ func (w *world) newTally() *tally.Tally {
 // handOver signs the handover that is due, and offers the log the first that it lacks.
 func (n *node) handOver() {
 	if n.council != nil {
-		if change, due := n.council.Handover(); due && n.council.Epoch() == n.Net.Epoch() {
-			n.say(machine.Bulletin{Statement: change.Statement(n.Net.Epoch() + 1), Items: [][]byte{change.Append(nil)}}, n.peers()...)
+		if transition, due := n.council.Handover(); due && n.council.Epoch() == n.Net.Epoch() {
+			n.say(machine.Bulletin{Statement: transition.Statement(n.Net.Epoch() + 1), Items: [][]byte{transition.Append(nil)}}, n.peers()...)
 		}
 	}
 	if lacking := n.Net.HandoversAfter(n.log.epoch); len(lacking) > 0 {

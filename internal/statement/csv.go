@@ -15,7 +15,7 @@ import (
 // OutcomeColumns names the fields of an OutcomeRow.
 var OutcomeColumns = []string{
 	"cycle", "state", "trade_date", "trade_id", "buyer", "seller", "isin", "quantity", "cash",
-	"first_cycle", "reason", "short_member", "short_asset", "lacked", "reference", "next",
+	"first_cycle", "reason", "short_member", "short_asset", "lacked", "cause", "reference", "next",
 }
 
 // OutcomeRow returns an outcome as a row of CSV.
@@ -24,9 +24,15 @@ func OutcomeRow(o *client.Outcome) []string {
 	if o.Shortfall.Lacked > 0 {
 		lacked = number(o.Shortfall.Lacked)
 	}
+	cause := ""
+	if o.Shortfall.KnockOn {
+		cause = "knock-on"
+	} else if o.Shortfall.Member != "" {
+		cause = "root"
+	}
 	return []string{
 		number(o.Cycle), string(o.State), number(uint64(o.TradeDate)), inert(o.TradeID), inert(o.Buyer), inert(o.Seller), o.ISIN, number(o.Quantity), number(o.Cash),
-		number(o.FirstCycle), string(o.Reason), inert(o.Shortfall.Member), o.Shortfall.Asset, lacked, Reference(&o.Identity), o.Next.String(),
+		number(o.FirstCycle), string(o.Reason), inert(o.Shortfall.Member), o.Shortfall.Asset, lacked, cause, Reference(&o.Identity), o.Next.String(),
 	}
 }
 

@@ -78,17 +78,21 @@ func (s *Statement) statusAdvice(w io.Writer, o *client.Outcome) error {
 // accepted and will never settle is not rejected but cancelled.
 func (s *Statement) status(o *client.Outcome) element {
 	short, why := o.Shortfall, string(o.Reason)
-	if short.Lacked > 0 {
+	if short.Member != "" {
 		lacked := fmt.Sprintf("%d units of %s", short.Lacked, short.Asset)
 		if short.Asset == protocol.CashName {
 			lacked = s.Network.Currency.Format(short.Lacked)
 		}
-		why = fmt.Sprintf("%s: %s lacked %s", protocol.Shortfall, short.Member, lacked)
+		why = fmt.Sprintf("%s: %s", protocol.Shortfall, short.Describe(lacked))
 	}
 	path, code := "PrcgSts/Canc/Rsn", "CANS"
 	switch own, cash := short.Member == s.Source.Name(), short.Asset == protocol.CashName; {
 	case o.Reason == protocol.Cancelled:
 		code = "CANI"
+	case o.State == client.Carried && short.KnockOn:
+		path, code = "SttlmSts/Flng/Rsn", "LINK"
+	case o.State == client.Carried && short.Asset == "":
+		path, code = "SttlmSts/Flng/Rsn", "OTHR"
 	case o.State == client.Carried:
 		path = "SttlmSts/Flng/Rsn"
 		code = map[[2]bool]string{{true, true}: "MONY", {true, false}: "LACK", {false, true}: "CMON", {false, false}: "CLAC"}[[2]bool{own, cash}]

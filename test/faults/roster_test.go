@@ -154,7 +154,18 @@ func TestThePastIsProvedAfterThreeSeatsHaveChanged(t *testing.T) {
 			p.failf("the certificate was %+v, and is now %+v", old.Certificate.Attestation, fresh.Attestation)
 		}
 		p.must(sleeper.Network().VerifyCertificate(certificate, fresh))
-		p.must(sleeper.Network().VerifyCertificate(certificate, old.Certificate))
+		p.must(sleeper.Network().Verify(old.Certificate.Attestation))
+		// A reader who knows the handovers needs three of the old signers to be seated still, or else a path to a handover.
+		seated := slices.DeleteFunc(slices.Clone(old.Certificate.Shares), func(s protocol.Share) bool { return s.Signer < 3 })
+		if err := sleeper.Network().VerifyCertificate(certificate, old.Certificate); (err == nil) != (len(seated) >= 3) {
+			p.failf("the old certificate has %d signers who are not retired, and gives %v", len(seated), err)
+		}
+		commit, err := sleeper.As(outsider(0), key).ProveCommit(p.ctx, first)
+		p.must(err)
+		p.must(sleeper.Network().VerifyCommit(commit))
+		if commit.Handover != 1 || commit.Proposal != old.Proposal {
+			p.failf("the commit of the first cycle is proved by %+v", commit)
+		}
 		p.must(p.genesis().VerifyCertificate(certificate, old.Certificate))
 		p.start(authorities[3], authorities[4], titleNet[2])
 	})

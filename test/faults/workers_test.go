@@ -280,15 +280,15 @@ func TestAPlainClientIsPassedOnToWorkers(t *testing.T) {
 
 		operator := s.pass(protocol.OperatorName(0), s.Local.OperatorKeyPath(0))
 		for shard, identity := range shards {
-			concluded := insist(s, func() (*pb.SignConclusionResponse, error) {
-				return rpc.NewConclusionServiceClient(listed).SignConclusion(s.ctx, &pb.SignConclusionRequest{Pass: pass, Identity: api.FromIdentity(identity)})
+			concluded := insist(s, func() (*pb.GetOutcomeProofResponse, error) {
+				return rpc.NewProofServiceClient(listed).GetOutcomeProof(s.ctx, &pb.GetOutcomeProofRequest{Pass: pass, Identity: api.FromIdentity(identity)})
 			})
 			page := insist(s, func() (*pb.GetOutcomesResponse, error) {
 				return rpc.NewFeedServiceClient(listed).GetOutcomes(s.ctx, &pb.GetOutcomesRequest{
 					Pass: pass, Shard: uint32(shard), From: &pb.Cursor{Cycle: 1}, ToCycle: concluded.Status.Cycle,
 				})
 			})
-			if concluded.Conclusion == nil || len(page.Outcomes) == 0 {
+			if concluded.Proof == nil || len(page.Outcomes) == 0 {
 				s.failf("shard %d gave %v, and the page %v", shard, concluded, page)
 			}
 			stream, err := rpc.NewHistoryServiceClient(listed).ReadTape(s.ctx, &pb.ReadTapeRequest{Pass: operator, Shard: new(uint32(shard)), Frames: 1})

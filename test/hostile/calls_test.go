@@ -143,10 +143,18 @@ func tapping(t *testing.T, c *cluster) {
 	}
 	l, pass := c.dial(t, authority, binary), c.pass(mallory, protocol.Council)
 	for _, id := range []*pb.Identity{nil, api.FromIdentity(c.trade(ada, bob, "private").Identity)} {
-		got := must(l.SignConclusion(t.Context(), &pb.SignConclusionRequest{Pass: pass, Identity: id}))
-		if !proto.Equal(got, &pb.SignConclusionResponse{Status: &pb.Status{Refusal: api.Refusal(protocol.NotAParty, "")}}) {
+		got := must(l.GetOutcomeProof(t.Context(), &pb.GetOutcomeProofRequest{Pass: pass, Identity: id}))
+		if !proto.Equal(got, &pb.GetOutcomeProofResponse{Status: &pb.Status{Refusal: api.Refusal(protocol.NotAParty, "")}}) {
 			t.Errorf("Mallory is told %v", got)
 		}
+		row := must(l.GetRowProof(t.Context(), &pb.GetRowProofRequest{Pass: pass, Identity: id}))
+		if !proto.Equal(row, &pb.GetRowProofResponse{Status: got.Status}) {
+			t.Errorf("Mallory is told %v", row)
+		}
+	}
+	for cycle, want := range map[uint64]protocol.Reason{0: protocol.Malformed, 1 << 40: protocol.NotReady, 1<<64 - 1: protocol.NotReady} {
+		_, err := l.GetCommitProof(t.Context(), &pb.GetCommitProofRequest{Pass: pass, Cycle: cycle})
+		refused(t, "GetCommitProof", err, want)
 	}
 }
 

@@ -204,7 +204,7 @@ type line struct {
 	rpc.LedgerServiceClient
 	rpc.NodeServiceClient
 	rpc.HistoryServiceClient
-	rpc.ConclusionServiceClient
+	rpc.ProofServiceClient
 	rpc.GovernanceServiceClient
 	dialect
 	http *http.Client
@@ -218,7 +218,7 @@ func (c *cluster) dial(t testing.TB, id protocol.NodeID, d dialect) *line {
 	l := &line{dialect: d, http: &http.Client{Transport: transport}, url: "https://" + info.APIAddress}
 	caller := connect.NewClient(connecthttp.NewTransport(l.http, l.url, append([]connecthttp.Option{connecthttp.WithCompressors()}, d.options...)...))
 	l.ClearingServiceClient, l.LedgerServiceClient = rpc.NewClearingServiceClient(caller), rpc.NewLedgerServiceClient(caller)
-	l.HistoryServiceClient, l.ConclusionServiceClient = rpc.NewHistoryServiceClient(caller), rpc.NewConclusionServiceClient(caller)
+	l.HistoryServiceClient, l.ProofServiceClient = rpc.NewHistoryServiceClient(caller), rpc.NewProofServiceClient(caller)
 	l.NodeServiceClient, l.GovernanceServiceClient = rpc.NewNodeServiceClient(caller), rpc.NewGovernanceServiceClient(caller)
 	return l
 }

@@ -105,8 +105,6 @@ func (c *caller) worker(node int, request proto.Message) string {
 		if len(q.Obligations) <= 3 {
 			return c.route(node, int(c.net.shard(identityOf(q.Obligations[0]))))
 		}
-	case *pb.SignConclusionRequest:
-		return c.route(node, int(c.net.shard(identity{q.Identity.TradeDate, q.Identity.Buyer, q.Identity.Seller, q.Identity.TradeId})))
 	case *pb.SignTapeRequest:
 	case interface{ GetShard() uint32 }:
 		return c.route(node, int(q.GetShard()))

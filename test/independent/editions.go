@@ -274,8 +274,10 @@ func (n *network) enacting(digest hash) *edition {
 
 // A roster says who holds the seats in an epoch, and by what change.
 type roster struct {
-	nodes  []genesisNode
-	change enc
+	nodes   []genesisNode
+	change  enc
+	root    hash // of the handover's statement
+	commits treeHead
 }
 
 func (n *network) epoch() uint64 { return uint64(len(n.rosters) - 1) }
@@ -284,15 +286,22 @@ func (n *network) holder(node int) genesisNode { return n.rosters[n.epoch()].nod
 
 // handedOver takes a handover from the decoder, and returns the network with it. That may be one which it has already.
 func (n *network) handedOver(d *dec) (*network, error) {
-	a, c := d.attestation(), d.change()
+	var c change
+	var previous hash
+	var commits treeHead
+	a := d.attestation()
+	transition := d.span(func() {
+		c, previous, commits = d.change(), hash(d.raw(32)), d.treeHead()
+		d.hashes()
+	})
 	if err := n.holds(a, a.epoch, 5); err != nil {
 		return n, err
 	}
-	if d.bad || c.kind != replaceNode || a.slot != (slot{kindRoster, 0, a.epoch + 1}) || a.count != 1 || a.root != c.encode().leaf() || !n.consented(c) {
+	if d.bad || c.kind != replaceNode || a.slot != (slot{kindRoster, 0, a.epoch + 1}) || a.count != 1 || a.root != enc(transition).leaf() || previous != n.rosters[a.epoch].root || !n.consented(c) {
 		return n, errors.New("it is malformed, is not what was signed, or lacks consent")
 	}
 	if a.epoch < n.epoch() {
-		if !bytes.Equal(n.rosters[a.number].change, c.encode()) {
+		if n.rosters[a.number].root != a.root {
 			return n, fmt.Errorf("another handover has made epoch %d", a.number)
 		}
 		return n, nil
@@ -311,7 +320,7 @@ func (n *network) handedOver(d *dec) (*network, error) {
 	}
 	nodes, next := slices.Clone(n.rosters[a.epoch].nodes), *n
 	nodes[c.number] = c.heir
-	next.rosters = append(slices.Clip(n.rosters), roster{nodes, c.encode()})
+	next.rosters = append(slices.Clip(n.rosters), roster{nodes, c.encode(), a.root, commits})
 	return &next, nil
 }
 
@@ -322,37 +331,123 @@ type conclusion struct {
 	reason string
 }
 
-func (d *dec) conclusion() conclusion {
-	terms := &pb.Obligation{TradeDate: uint32(d.uint()), Buyer: d.text(), Seller: d.text(), TradeId: d.text(), Isin: d.text(), Quantity: d.uint(), Cash: d.uint()}
-	return conclusion{terms, d.uint(), d.text()}
-}
-
-// statedBy reports whether an attestation's statement is of this conclusion.
-func (c conclusion) statedBy(a attestation) bool {
-	return a.slot == slot{kindConclusion, 0, c.cycle} && a.count == 0 && a.root == obligationTerms(c.terms).uint(c.cycle).text(c.reason).leaf()
-}
-
-// testified verifies a testimony by the genesis alone, and returns its conclusion and the digest of its commit.
-func (n *network) testified(testimony []byte) (c conclusion, digest hash, err error) {
-	rest, ok := bytes.CutPrefix(testimony, []byte("korvane testimony 1\n"))
-	d := &dec{rest: rest}
-	c = d.conclusion()
-	word := d.attestation()
-	var p proposal
-	digest = n.digest("proposal", d.span(func() { p = d.proposal() }))
-	certificate := &pb.Proof{Attestation: d.span(func() { d.attestation() }), Index: uint32(d.uint())}
-	certificate.Path = d.raw(32 * int(min(d.uint(), 64)))
+// testified verifies an outcome proof by the genesis alone.
+func (n *network) testified(proof []byte) (conclusion, hash, error) {
 	genesis := *n
 	genesis.rosters = n.rosters[:1]
-	n = &genesis
-	for range min(d.uint(), 1024) {
+	return genesis.provenOutcome(proof)
+}
+
+type position [3]uint64
+
+func (d *dec) position() position { return position{d.uint(), d.uint(), d.uint()} }
+
+// A commitProof is a proposal, with a path to a handover's accumulator or else its certificate.
+type commitProof struct {
+	proposal
+	digest      hash
+	handover    uint64
+	path        []byte
+	certificate *pb.Proof
+}
+
+func (n *network) commitProof(d *dec) (p commitProof) {
+	p.digest = n.digest("proposal", d.span(func() { p.proposal = d.proposal() }))
+	if p.handover = d.uint(); p.handover > 0 {
+		p.path = d.hashes()
+	} else {
+		p.certificate = &pb.Proof{Attestation: d.span(func() { d.attestation() }), Index: uint32(d.uint()), Path: d.hashes()}
+	}
+	return p
+}
+
+// committed verifies a commit proof. A certificate needs three signers who hold their seats in an epoch.
+func (n *network) committed(p commitProof, epoch uint64) error {
+	if p.handover > 0 {
+		if p.handover > n.epoch() || !n.rosters[p.handover].commits.has(p.digest[:], inclusion{p.cycle - 1, p.path}) {
+			return errors.New("the proposal is not in the handover's accumulator")
+		}
+		return nil
+	}
+	a, err := n.provesVerdict(p.certificate, p.digest[:], commit)
+	if err != nil {
+		return err
+	}
+	seated := slices.DeleteFunc(slices.Clone(a.signers), func(signer int) bool {
+		return !bytes.Equal(n.rosters[a.epoch].nodes[signer].Attest, n.rosters[max(epoch, a.epoch)].nodes[signer].Attest)
+	})
+	if len(seated) < 3 {
+		return errors.New("too many of the certificate's signers are retired")
+	}
+	return nil
+}
+
+// provenOutcome verifies an outcome proof, and returns its conclusion and the digest of the commit that ended the obligation.
+func (n *network) provenOutcome(proof []byte) (c conclusion, digest hash, err error) {
+	rest, ok := bytes.CutPrefix(proof, []byte("korvane outcome proof 1\n"))
+	d := &dec{rest: rest}
+	obligation := d.span(func() {
+		date := d.uint()
+		if date == 1 { // It is a cancellation.
+			date = d.uint()
+		}
+		c.terms = &pb.Obligation{TradeDate: uint32(date), Buyer: d.text(), Seller: d.text(), TradeId: d.text(), Isin: d.text(), Quantity: d.uint(), Cash: d.uint()}
+		d.raw(128)
+	})
+	inAnswers := d.inclusion()
+	var answers, batches treeHead
+	var index uint64
+	batch := d.span(func() {
+		answers, index = d.treeHead(), d.uint()+inAnswers.index
+		for range min(d.uint(), 4096) {
+			passed := d.uint()
+			ok = ok && passed != inAnswers.index
+			if passed < inAnswers.index {
+				index--
+			}
+		}
+	})
+	inBatches := d.inclusion()
+	share := d.span(func() { batches = d.treeHead() })
+	inIntake := d.inclusion()
+
+	var from, next position
+	carried, reasons := map[position]bool{}, map[position]string{}
+	page := d.span(func() {
+		from, next = d.position(), d.position()
+		for range min(d.uint(), 512) {
+			at := position{from[0], from[1], from[2] + d.uint()}
+			carried[at] = d.byte() != 0
+			reasons[at] = d.text()
+		}
+	})
+	inOutcomes := d.inclusion()
+	var commits []commitProof
+	for range min(d.uint(), 2) {
+		commits = append(commits, n.commitProof(d))
+	}
+	handovers := min(d.uint(), 1024)
+	for range handovers {
 		if n, err = n.handedOver(d); err != nil {
 			return c, digest, err
 		}
 	}
-	if !ok || !d.whole() || !c.statedBy(word) || p.cycle != c.cycle {
-		return c, digest, errors.New("it is malformed, or its parts do not belong together")
+	if !ok || !d.whole() || len(commits) == 0 {
+		return c, digest, errors.New("it is malformed")
 	}
-	_, err = n.provesVerdict(certificate, digest[:], commit)
-	return c, digest, errors.Join(err, n.holds(word, word.epoch, 5))
+
+	first, last := commits[0], commits[len(commits)-1]
+	at := position{first.cycle, n.shard(identityOf(c.terms)), index}
+	reason, listed := reasons[at]
+	c.cycle, c.reason = last.cycle, reason
+	switch {
+	case !answers.has(enc{}.raw(obligation).text("").uint(first.cycle).byte(0), inAnswers), !batches.has(batch, inBatches),
+		inIntake.index != at[1], !(treeHead{uint64(n.Shards), first.intake}).has(share, inIntake):
+		return c, digest, errors.New("the obligation is not in its first cycle's intake")
+	case !last.outcomes.has(page, inOutcomes), slices.Compare(from[:], at[:]) > 0, slices.Compare(at[:], next[:]) >= 0:
+		return c, digest, errors.New("the page is not the obligation's")
+	case carried[at], len(commits) == 2 && (!listed || last.cycle <= first.cycle):
+		return c, digest, errors.New("it did not end in that cycle")
+	}
+	return c, last.digest, errors.Join(n.committed(first, handovers), n.committed(last, handovers))
 }

@@ -169,7 +169,7 @@ func (j *judge) calls() {
 			continue
 		}
 		reason, sentence, _ := strings.Cut(e.Text, ": ")
-		if q, ok := e.request.(*pb.SignConclusionRequest); ok && atTheDoor(reason) {
+		if q, ok := e.request.(*pb.GetOutcomeProofRequest); ok && atTheDoor(reason) {
 			j.wrongInItself(e, q.Identity, &pb.Refusal{Reason: reason, Message: sentence}, func(ed *edition) string { return ed.checkIdentity(q.Identity) })
 		} else if e.response == nil {
 			j.hold(badInput, "a failed call has a reason, its code and a sentence", errorCodes[reason] == e.Code && sentence != "", e, e.Code, e.Text)
@@ -204,8 +204,8 @@ func (j *judge) calls() {
 			j.hold(exportGuarded, "a tape is only for an operator at the council, and the issuer at a ledger", e.response == nil, e, pass.Member)
 		case e.Kind == "GetMotions" && !operator:
 			j.hold(ownBusiness, "motions are only for operators", e.response == nil, e)
-		case e.Kind == "SignConclusion" && reason == "NOT_A_PARTY":
-			id := e.request.(*pb.SignConclusionRequest).Identity
+		case e.Kind == "GetOutcomeProof" && reason == "NOT_A_PARTY":
+			id := e.request.(*pb.GetOutcomeProofRequest).Identity
 			j.hold(provable, "a party is not turned away", pass.Member != id.Buyer && pass.Member != id.Seller, e)
 		case good(editions[0]) && good(j.newest(e.Got)) && expires > e.Got+slack && expires < e.Sent+hour-slack:
 			j.hold(badInput, "a good pass is taken", reason != "BAD_PASS" && reason != "NOT_A_PARTY", e, e.Text)

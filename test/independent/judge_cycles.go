@@ -200,6 +200,7 @@ func (j *judge) netting() {
 			sums[a].Add(sums[a], big.NewInt(amount))
 		}
 		var settled, carried, rejected uint64
+		settledLate := false
 		short, served := map[string]bool{}, map[string]bool{}
 		for _, t := range due[number] {
 			o := t.saved
@@ -226,6 +227,7 @@ func (j *judge) netting() {
 				j.saw(neverOverdrawn, "a debt of 2^63-1 rejected", o.Quantity == maxAmount)
 			default:
 				settled++
+				settledLate = settledLate || t.first < uint64(number)
 				served[o.Buyer], served[o.Seller] = true, true
 				add(account{o.Seller, o.Isin}, -int64(o.Quantity))
 				add(account{o.Buyer, o.Isin}, int64(o.Quantity))
@@ -246,7 +248,8 @@ func (j *judge) netting() {
 			}
 		}
 		j.hold(digestBinds, "a commit counts the legs of what it settled", c.proposal.legs == uint64(len(c.net)), "cycle", number, c.proposal.legs, "against", len(c.net))
-		j.hold(digestBinds, "a commit says whether anything was left out", (c.proposal.leftOut == enc{0}.sum()) == (carried+rejected == 0), "cycle", number)
+		emptyPage := enc{0, 0, 0}.uint(uint64(number) + 1).raw([]byte{0, 0, 0})
+		j.hold(digestBinds, "a commit says whether anything was left out, or settled late", (c.proposal.outcomes == treeHead{1, emptyPage.leaf()}) == (carried+rejected == 0 && !settledLate), "cycle", number)
 		for _, ledger := range ledgers {
 			bare := j.net.legs(c.net, ledger).uint(0).leaf()
 			covered := j.net.legs(c.net, ledger).raw(j.net.legs(c.cover, ledger)).leaf()

@@ -28,7 +28,8 @@ type trade struct {
 	first, batch uint64
 	cancelled    acknowledgement
 	final        *pb.Status
-	finalAt      uint8 // a bit for each authority that gave its final status
+	told         map[string]*pb.Shortfall // by party, in the final status
+	finalAt      uint8                    // a bit for each authority that gave its final status
 }
 
 func differences(a, b *pb.Obligation) (sum uint32) {
@@ -159,8 +160,34 @@ func isFinal(s *pb.Status) bool {
 	return s.State == pb.Status_STATE_SETTLED || s.State == pb.Status_STATE_REJECTED
 }
 
+// sameOutcome compares what both parties are told alike. toldFairly compares the rest.
 func sameOutcome(a, b *pb.Status) bool {
-	return a.State == b.State && a.Cycle == b.Cycle && proto.Equal(a.Shortfall, b.Shortfall) && a.Refusal.GetReason() == b.Refusal.GetReason()
+	return a.State == b.State && a.Cycle == b.Cycle && a.Refusal.GetReason() == b.Refusal.GetReason() &&
+		a.Shortfall.GetMember() == b.Shortfall.GetMember() && a.Shortfall.GetKnockOn() == b.Shortfall.GetKnockOn()
+}
+
+// toldFairly reports whether a party is told as much of a shortfall as it should be: the short member
+// all of it, and the other party no amount, and no asset but the one that it was owed.
+// In a final status, each party must also be told the same every time.
+func (j *judge) toldFairly(t *trade, reader string, s *pb.Status) bool {
+	if isFinal(s) {
+		if before, again := t.told[reader]; again && !proto.Equal(before, s.Shortfall) {
+			return false
+		}
+		if t.told == nil {
+			t.told = map[string]*pb.Shortfall{}
+		}
+		t.told[reader] = s.Shortfall
+	}
+	if s.Shortfall == nil {
+		return true
+	}
+	short := account{s.Shortfall.Member, s.Shortfall.Asset}
+	if short.member == reader {
+		return s.Shortfall.Lacked > 0 && short.asset != ""
+	}
+	owed := short == account{t.saved.Buyer, cash} || short == account{t.saved.Seller, t.saved.Isin}
+	return s.Shortfall.Lacked == 0 && (owed || short.asset == "" && j.net.editionOf(s.Cycle).exclusion == "member")
 }
 
 // statuses finds each obligation's outcome, and reports whether all have one.
@@ -198,6 +225,7 @@ func (j *judge) statuses() bool {
 				continue
 			}
 			j.hold(readsTrue, "a status has the acknowledgement's cycle", s.FirstCycle == t.first, x.entry, id, s, "acknowledged for", t.first)
+			j.hold(leftOutFairly, "the member that was short is told the amount, the same each time, and nobody else is", j.toldFairly(t, x.q.Pass.Member, s), x.entry, id, s)
 			switch {
 			case isFinal(s) && t.final == nil:
 				t.final = s
@@ -271,7 +299,7 @@ func (j *judge) ending(t *trade) {
 		j.hold(leftOutFairly, "a rejection comes after all the carry cycles", s.Cycle >= t.first+ed.carry, id, s)
 		short := account{s.Shortfall.GetMember(), s.Shortfall.GetAsset()}
 		owed := short == account{id.buyer, cash} || short == account{id.seller, t.saved.Isin}
-		j.hold(leftOutFairly, "a rejection says which party lacked what", s.Shortfall.GetLacked() > 0 && reason == "SHORTFALL" &&
+		j.hold(leftOutFairly, "a rejection says which party lacked what", reason == "SHORTFALL" &&
 			(owed || ed.exclusion == "member" && (short.member == id.buyer || short.member == id.seller)), t.saved, s)
 	}
 }

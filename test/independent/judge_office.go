@@ -106,7 +106,7 @@ func (j *judge) feeds() {
 		want := stretch(feed{member, uint64(x.q.Shard)}, from, slices.MinFunc([]place{next, {cycle: x.q.ToCycle + 1}}, place.compare))
 		j.hold(feedsWhole, "a page is exactly the outcomes between its cursors", next.compare(from) > 0 && x.q.ToCycle < j.net.open(x.Got) &&
 			slices.EqualFunc(x.r.Outcomes, want, func(o *pb.Outcome, l line) bool {
-				return says(o, l.trade, l.cycle) && uint64(o.Row) == l.row && (l.cycle < l.final.Cycle || sameOutcome(o.Status, l.final))
+				return says(o, l.trade, l.cycle) && uint64(o.Row) == l.row && (l.cycle < l.final.Cycle || sameOutcome(o.Status, l.final) && j.toldFairly(l.trade, member, o.Status))
 			}), x.entry, member, "shard", x.q.Shard, from, "to", next, "has", len(x.r.Outcomes), "of", len(want))
 	}
 	for member, got := range streams {
@@ -202,20 +202,19 @@ func (j *judge) ended(c conclusion) bool {
 }
 
 func (j *judge) proofs() {
-	for x := range answered[*pb.SignConclusionRequest, *pb.SignConclusionResponse](j) {
+	for x := range answered[*pb.GetOutcomeProofRequest, *pb.GetOutcomeProofResponse](j) {
 		id, caller := x.q.Identity, x.q.Pass.GetMember()
 		if caller != id.Buyer && caller != id.Seller {
-			j.hold(ownBusiness, "a conclusion is only for the parties", x.r.Status.GetState() == pb.Status_STATE_UNSPECIFIED && x.r.Conclusion == nil && x.r.Attestation == nil, x.entry)
+			j.hold(ownBusiness, "a conclusion is only for the parties", x.r.Status.GetState() == pb.Status_STATE_UNSPECIFIED && x.r.Proof == nil, x.entry)
 			continue
 		}
-		if x.r.Attestation == nil {
-			j.hold(provable, "an authority withholds its share only while there is no outcome", x.r.Status == nil || !isFinal(x.r.Status), x.entry, x.r)
+		if x.r.Proof == nil {
+			j.hold(provable, "an authority withholds its proof only while there is no outcome", x.r.Status == nil || !isFinal(x.r.Status), x.entry, x.r)
 			continue
 		}
-		d := dec{rest: slices.Concat(x.r.Conclusion, x.r.Attestation)}
-		c, share := d.conclusion(), d.attestation()
-		j.hold(provable, "an authority signs the true ending, and no other", d.whole() && proto.Equal(identityOf(c.terms).message(), id) && j.ended(c) && c.statedBy(share) &&
-			slices.Equal(share.signers, []int{x.Node}) && j.net.holds(share, share.epoch, 1) == nil, x.entry, c, share.signers, share.epoch)
+		c, digest, err := j.net.provenOutcome(x.r.Proof)
+		j.hold(provable, "an authority proves the true ending, and no other",
+			err == nil && proto.Equal(identityOf(c.terms).message(), id) && j.ended(c) && digest == j.cycles[c.cycle].digest, x.entry, c, err)
 	}
 	for _, e := range j.notesOf(noteTestimony) {
 		c, digest, err := j.net.testified(e.Bytes)

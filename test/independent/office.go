@@ -92,7 +92,7 @@ func (r *run) readOffice(ctx context.Context, dice *rand.Rand, node int) {
 		r.turnPage(ctx, node, member, shard, &cursor, cursor.Cycle+dice.Uint64N(2))
 	default:
 		if id, ok := r.someIdentity(dice); ok {
-			r.call(ctx, node, &pb.SignConclusionRequest{Pass: r.pass(pick(dice, []string{id.buyer, id.seller, member}), council), Identity: id.message()})
+			r.call(ctx, node, &pb.GetOutcomeProofRequest{Pass: r.pass(pick(dice, []string{id.buyer, id.seller, member}), council), Identity: id.message()})
 		}
 	}
 }

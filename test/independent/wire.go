@@ -3,7 +3,6 @@ package main
 // This file is docs/PROTOCOL.md in Go, written from that page and sharing nothing with the service.
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -35,7 +34,6 @@ const (
 	kindInstruction = 2
 	kindEnacted     = 10
 	kindRoster      = 11
-	kindConclusion  = 13
 )
 
 var (
@@ -350,18 +348,38 @@ func (n *network) proves(p *pb.Proof, item []byte) (attestation, error) {
 	if err != nil {
 		return a, err
 	}
-	h, path := enc(item).leaf(), dec{rest: p.Path}
-	for i, width := uint64(p.Index), a.count; width > 1; i, width = i/2, (width+1)/2 {
+	if !(treeHead{a.count, a.root}).has(item, inclusion{uint64(p.Index), p.Path}) {
+		return a, errors.New("the path does not lead to the root")
+	}
+	return a, nil
+}
+
+type treeHead struct {
+	size uint64
+	root hash
+}
+
+func (d *dec) treeHead() treeHead { return treeHead{d.uint(), hash(d.raw(32))} }
+
+type inclusion struct {
+	index uint64
+	path  []byte
+}
+
+func (d *dec) hashes() []byte { return d.raw(32 * int(min(d.uint(), 1024))) }
+
+func (d *dec) inclusion() inclusion { return inclusion{d.uint(), d.hashes()} }
+
+func (t treeHead) has(item []byte, at inclusion) bool {
+	h, path := enc(item).leaf(), dec{rest: at.path}
+	for i, width := at.index, t.size; width > 1; i, width = i/2, (width+1)/2 {
 		if i%2 == 1 {
 			h = enc{1}.raw(path.raw(32)).raw(h[:]).sum()
 		} else if i+1 < width {
 			h = enc{1}.raw(h[:]).raw(path.raw(32)).sum()
 		}
 	}
-	if uint64(p.Index) >= a.count || !path.whole() || !bytes.Equal(h[:], a.root[:]) {
-		return a, errors.New("the path does not lead to the root")
-	}
-	return a, nil
+	return at.index < t.size && path.whole() && h == t.root
 }
 
 // reasonOf returns the reason that an answer's proof must have.
@@ -395,7 +413,8 @@ func (n *network) provesVerdict(p *pb.Proof, digest []byte, verdict pb.Verdict) 
 
 type proposal struct {
 	epoch, cycle, attempt, legs uint64
-	previous, intake, leftOut   hash
+	previous, intake            hash
+	outcomes                    treeHead
 	parts                       [3]hash // by ledger
 }
 
@@ -407,7 +426,7 @@ func parseProposal(encoded []byte) (p proposal, ok bool) {
 
 func (d *dec) proposal() (p proposal) {
 	p.epoch, p.cycle, p.attempt = d.uint(), d.uint(), d.uint()
-	p.previous, p.intake, p.leftOut = hash(d.raw(32)), hash(d.raw(32)), hash(d.raw(32))
+	p.previous, p.intake, p.outcomes = hash(d.raw(32)), hash(d.raw(32)), d.treeHead()
 	p.legs = d.uint()
 	p.parts[titleNet], p.parts[reserve] = hash(d.raw(32)), hash(d.raw(32))
 	return p

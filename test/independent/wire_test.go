@@ -23,6 +23,12 @@ func TestVectors(t *testing.T) {
 			Encoding hexBytes
 			Valid    bool
 		}
+		OutcomeProofs []struct {
+			Name, Reason string
+			Valid        bool
+			Encoding     hexBytes
+			Cycle        uint64
+		} `json:"outcome_proofs"`
 		FirstHandover hexBytes `json:"first_handover"`
 		Handovers     []struct {
 			Name     string
@@ -66,6 +72,11 @@ func TestVectors(t *testing.T) {
 		amended, err = amended.amended(&pb.SealedAmendment{Amendment: v.Encoding, Seal: v.Seal})
 		if err != nil || amended.latest().digest != hash(v.Digest) || amended.cutoff(100) != v.Cutoff*1000 {
 			t.Fatalf("amendment %d: %v, with cycle 100 due at %d", i+1, err, amended.cutoff(100))
+		}
+	}
+	for _, v := range vectors.OutcomeProofs {
+		if c, _, err := n.testified(v.Encoding); (err == nil) != v.Valid || v.Valid && (c.cycle != v.Cycle || c.reason != v.Reason) {
+			t.Errorf("outcome proof %q: %v, %v", v.Name, c, err)
 		}
 	}
 	first, err := n.handedOver(&dec{rest: vectors.FirstHandover})

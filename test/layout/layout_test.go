@@ -28,10 +28,11 @@ var harmless = strings.Fields(`
 
 // partly lists all that pure code may use of some other packages.
 var partly = map[string][]string{
-	"github.com/bojanz/currency": {"GetDigits"}, // a lookup in a constant table
-	"time":                       strings.Fields("Date Duration Hour Millisecond Minute Month Second Time UTC UnixMilli"),
-	"net":                        {"SplitHostPort"},
-	"runtime":                    {"GOMAXPROCS"},
+	"github.com/bojanz/currency":  {"GetDigits"}, // a lookup in a constant table
+	"golang.org/x/mod/sumdb/tlog": strings.Fields("Hash HashReaderFunc ProveRecord SplitStoredHashIndex StoredHashesForRecordHash TreeHash"),
+	"time":                        strings.Fields("Date Duration Hour Millisecond Minute Month Second Time UTC UnixMilli"),
+	"net":                         {"SplitHostPort"},
+	"runtime":                     {"GOMAXPROCS"},
 }
 
 // tools lists what makes, plays, checks or shows things, none of which a node may depend on.

@@ -87,11 +87,11 @@ func askAcknowledgement(ctx context.Context, e examiner) error {
 }
 
 func askProof(ctx context.Context, e examiner) error {
-	testimony, err := e.buyer.Prove(ctx, e.stale())
+	proof, err := e.buyer.Prove(ctx, e.stale())
 	if none, ok := errors.AsType[*client.NotConcludedError](err); ok {
 		return wrong(none.State == client.Unknown, none, nil)
 	}
-	return wrong(false, testimony, err)
+	return wrong(false, proof, err)
 }
 
 func askStatus(ctx context.Context, e examiner) error {

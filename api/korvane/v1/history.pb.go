@@ -234,7 +234,7 @@ func (x *ReadTapeResponse) GetData() []byte {
 	return nil
 }
 
-type SignConclusionRequest struct {
+type GetOutcomeProofRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pass          *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
 	Identity      *Identity              `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
@@ -242,20 +242,20 @@ type SignConclusionRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SignConclusionRequest) Reset() {
-	*x = SignConclusionRequest{}
+func (x *GetOutcomeProofRequest) Reset() {
+	*x = GetOutcomeProofRequest{}
 	mi := &file_korvane_v1_history_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SignConclusionRequest) String() string {
+func (x *GetOutcomeProofRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SignConclusionRequest) ProtoMessage() {}
+func (*GetOutcomeProofRequest) ProtoMessage() {}
 
-func (x *SignConclusionRequest) ProtoReflect() protoreflect.Message {
+func (x *GetOutcomeProofRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_korvane_v1_history_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -267,51 +267,49 @@ func (x *SignConclusionRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SignConclusionRequest.ProtoReflect.Descriptor instead.
-func (*SignConclusionRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use GetOutcomeProofRequest.ProtoReflect.Descriptor instead.
+func (*GetOutcomeProofRequest) Descriptor() ([]byte, []int) {
 	return file_korvane_v1_history_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *SignConclusionRequest) GetPass() *Pass {
+func (x *GetOutcomeProofRequest) GetPass() *Pass {
 	if x != nil {
 		return x.Pass
 	}
 	return nil
 }
 
-func (x *SignConclusionRequest) GetIdentity() *Identity {
+func (x *GetOutcomeProofRequest) GetIdentity() *Identity {
 	if x != nil {
 		return x.Identity
 	}
 	return nil
 }
 
-type SignConclusionResponse struct {
+type GetOutcomeProofResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// How far the obligation has come. The other fields are set once it is settled or rejected.
+	// How far the obligation has come.
 	Status *Status `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
-	// The encoded conclusion.
-	Conclusion []byte `protobuf:"bytes,2,opt,name=conclusion,proto3" json:"conclusion,omitempty"`
-	// An encoded attestation with this authority's share alone.
-	Attestation   []byte `protobuf:"bytes,3,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	// Once it is settled or rejected, the encoded outcome proof. Its list of handovers is empty, for the caller to fill.
+	Proof         []byte `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SignConclusionResponse) Reset() {
-	*x = SignConclusionResponse{}
+func (x *GetOutcomeProofResponse) Reset() {
+	*x = GetOutcomeProofResponse{}
 	mi := &file_korvane_v1_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SignConclusionResponse) String() string {
+func (x *GetOutcomeProofResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SignConclusionResponse) ProtoMessage() {}
+func (*GetOutcomeProofResponse) ProtoMessage() {}
 
-func (x *SignConclusionResponse) ProtoReflect() protoreflect.Message {
+func (x *GetOutcomeProofResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_korvane_v1_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -323,28 +321,223 @@ func (x *SignConclusionResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SignConclusionResponse.ProtoReflect.Descriptor instead.
-func (*SignConclusionResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use GetOutcomeProofResponse.ProtoReflect.Descriptor instead.
+func (*GetOutcomeProofResponse) Descriptor() ([]byte, []int) {
 	return file_korvane_v1_history_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *SignConclusionResponse) GetStatus() *Status {
+func (x *GetOutcomeProofResponse) GetStatus() *Status {
 	if x != nil {
 		return x.Status
 	}
 	return nil
 }
 
-func (x *SignConclusionResponse) GetConclusion() []byte {
+func (x *GetOutcomeProofResponse) GetProof() []byte {
 	if x != nil {
-		return x.Conclusion
+		return x.Proof
 	}
 	return nil
 }
 
-func (x *SignConclusionResponse) GetAttestation() []byte {
+type GetRowProofRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pass          *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	Identity      *Identity              `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRowProofRequest) Reset() {
+	*x = GetRowProofRequest{}
+	mi := &file_korvane_v1_history_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRowProofRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRowProofRequest) ProtoMessage() {}
+
+func (x *GetRowProofRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_history_proto_msgTypes[6]
 	if x != nil {
-		return x.Attestation
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRowProofRequest.ProtoReflect.Descriptor instead.
+func (*GetRowProofRequest) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_history_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GetRowProofRequest) GetPass() *Pass {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
+func (x *GetRowProofRequest) GetIdentity() *Identity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
+type GetRowProofResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Status *Status                `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	// Once the obligation is settled or rejected, the encoded row proof.
+	Proof         []byte `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRowProofResponse) Reset() {
+	*x = GetRowProofResponse{}
+	mi := &file_korvane_v1_history_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRowProofResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRowProofResponse) ProtoMessage() {}
+
+func (x *GetRowProofResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_history_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRowProofResponse.ProtoReflect.Descriptor instead.
+func (*GetRowProofResponse) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_history_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *GetRowProofResponse) GetStatus() *Status {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+func (x *GetRowProofResponse) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+type GetCommitProofRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pass          *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	Cycle         uint64                 `protobuf:"varint,2,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetCommitProofRequest) Reset() {
+	*x = GetCommitProofRequest{}
+	mi := &file_korvane_v1_history_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetCommitProofRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetCommitProofRequest) ProtoMessage() {}
+
+func (x *GetCommitProofRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_history_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetCommitProofRequest.ProtoReflect.Descriptor instead.
+func (*GetCommitProofRequest) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_history_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *GetCommitProofRequest) GetPass() *Pass {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
+func (x *GetCommitProofRequest) GetCycle() uint64 {
+	if x != nil {
+		return x.Cycle
+	}
+	return 0
+}
+
+type GetCommitProofResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The encoded commit proof.
+	Proof         []byte `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetCommitProofResponse) Reset() {
+	*x = GetCommitProofResponse{}
+	mi := &file_korvane_v1_history_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetCommitProofResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetCommitProofResponse) ProtoMessage() {}
+
+func (x *GetCommitProofResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_history_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetCommitProofResponse.ProtoReflect.Descriptor instead.
+func (*GetCommitProofResponse) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_history_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *GetCommitProofResponse) GetProof() []byte {
+	if x != nil {
+		return x.Proof
 	}
 	return nil
 }
@@ -369,21 +562,31 @@ const file_korvane_v1_history_proto_rawDesc = "" +
 	"\x06frames\x18\x03 \x01(\x04R\x06framesB\b\n" +
 	"\x06_shard\"&\n" +
 	"\x10ReadTapeResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"o\n" +
-	"\x15SignConclusionRequest\x12$\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"p\n" +
+	"\x16GetOutcomeProofRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x120\n" +
-	"\bidentity\x18\x02 \x01(\v2\x14.korvane.v1.IdentityR\bidentity\"\x86\x01\n" +
-	"\x16SignConclusionResponse\x12*\n" +
-	"\x06status\x18\x01 \x01(\v2\x12.korvane.v1.StatusR\x06status\x12\x1e\n" +
-	"\n" +
-	"conclusion\x18\x02 \x01(\fR\n" +
-	"conclusion\x12 \n" +
-	"\vattestation\x18\x03 \x01(\fR\vattestation2\xa0\x01\n" +
+	"\bidentity\x18\x02 \x01(\v2\x14.korvane.v1.IdentityR\bidentity\"[\n" +
+	"\x17GetOutcomeProofResponse\x12*\n" +
+	"\x06status\x18\x01 \x01(\v2\x12.korvane.v1.StatusR\x06status\x12\x14\n" +
+	"\x05proof\x18\x02 \x01(\fR\x05proof\"l\n" +
+	"\x12GetRowProofRequest\x12$\n" +
+	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x120\n" +
+	"\bidentity\x18\x02 \x01(\v2\x14.korvane.v1.IdentityR\bidentity\"W\n" +
+	"\x13GetRowProofResponse\x12*\n" +
+	"\x06status\x18\x01 \x01(\v2\x12.korvane.v1.StatusR\x06status\x12\x14\n" +
+	"\x05proof\x18\x02 \x01(\fR\x05proof\"S\n" +
+	"\x15GetCommitProofRequest\x12$\n" +
+	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x14\n" +
+	"\x05cycle\x18\x02 \x01(\x04R\x05cycle\".\n" +
+	"\x16GetCommitProofResponse\x12\x14\n" +
+	"\x05proof\x18\x01 \x01(\fR\x05proof2\xa0\x01\n" +
 	"\x0eHistoryService\x12E\n" +
 	"\bSignTape\x12\x1b.korvane.v1.SignTapeRequest\x1a\x1c.korvane.v1.SignTapeResponse\x12G\n" +
-	"\bReadTape\x12\x1b.korvane.v1.ReadTapeRequest\x1a\x1c.korvane.v1.ReadTapeResponse0\x012l\n" +
-	"\x11ConclusionService\x12W\n" +
-	"\x0eSignConclusion\x12!.korvane.v1.SignConclusionRequest\x1a\".korvane.v1.SignConclusionResponseB2Z0korvane.example/korvane/api/korvane/v1;korvanev1b\x06proto3"
+	"\bReadTape\x12\x1b.korvane.v1.ReadTapeRequest\x1a\x1c.korvane.v1.ReadTapeResponse0\x012\x93\x02\n" +
+	"\fProofService\x12Z\n" +
+	"\x0fGetOutcomeProof\x12\".korvane.v1.GetOutcomeProofRequest\x1a#.korvane.v1.GetOutcomeProofResponse\x12N\n" +
+	"\vGetRowProof\x12\x1e.korvane.v1.GetRowProofRequest\x1a\x1f.korvane.v1.GetRowProofResponse\x12W\n" +
+	"\x0eGetCommitProof\x12!.korvane.v1.GetCommitProofRequest\x1a\".korvane.v1.GetCommitProofResponseB2Z0korvane.example/korvane/api/korvane/v1;korvanev1b\x06proto3"
 
 var (
 	file_korvane_v1_history_proto_rawDescOnce sync.Once
@@ -397,35 +600,47 @@ func file_korvane_v1_history_proto_rawDescGZIP() []byte {
 	return file_korvane_v1_history_proto_rawDescData
 }
 
-var file_korvane_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_korvane_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_korvane_v1_history_proto_goTypes = []any{
-	(*SignTapeRequest)(nil),        // 0: korvane.v1.SignTapeRequest
-	(*SignTapeResponse)(nil),       // 1: korvane.v1.SignTapeResponse
-	(*ReadTapeRequest)(nil),        // 2: korvane.v1.ReadTapeRequest
-	(*ReadTapeResponse)(nil),       // 3: korvane.v1.ReadTapeResponse
-	(*SignConclusionRequest)(nil),  // 4: korvane.v1.SignConclusionRequest
-	(*SignConclusionResponse)(nil), // 5: korvane.v1.SignConclusionResponse
-	(*Pass)(nil),                   // 6: korvane.v1.Pass
-	(*Identity)(nil),               // 7: korvane.v1.Identity
-	(*Status)(nil),                 // 8: korvane.v1.Status
+	(*SignTapeRequest)(nil),         // 0: korvane.v1.SignTapeRequest
+	(*SignTapeResponse)(nil),        // 1: korvane.v1.SignTapeResponse
+	(*ReadTapeRequest)(nil),         // 2: korvane.v1.ReadTapeRequest
+	(*ReadTapeResponse)(nil),        // 3: korvane.v1.ReadTapeResponse
+	(*GetOutcomeProofRequest)(nil),  // 4: korvane.v1.GetOutcomeProofRequest
+	(*GetOutcomeProofResponse)(nil), // 5: korvane.v1.GetOutcomeProofResponse
+	(*GetRowProofRequest)(nil),      // 6: korvane.v1.GetRowProofRequest
+	(*GetRowProofResponse)(nil),     // 7: korvane.v1.GetRowProofResponse
+	(*GetCommitProofRequest)(nil),   // 8: korvane.v1.GetCommitProofRequest
+	(*GetCommitProofResponse)(nil),  // 9: korvane.v1.GetCommitProofResponse
+	(*Pass)(nil),                    // 10: korvane.v1.Pass
+	(*Identity)(nil),                // 11: korvane.v1.Identity
+	(*Status)(nil),                  // 12: korvane.v1.Status
 }
 var file_korvane_v1_history_proto_depIdxs = []int32{
-	6, // 0: korvane.v1.SignTapeRequest.pass:type_name -> korvane.v1.Pass
-	6, // 1: korvane.v1.ReadTapeRequest.pass:type_name -> korvane.v1.Pass
-	6, // 2: korvane.v1.SignConclusionRequest.pass:type_name -> korvane.v1.Pass
-	7, // 3: korvane.v1.SignConclusionRequest.identity:type_name -> korvane.v1.Identity
-	8, // 4: korvane.v1.SignConclusionResponse.status:type_name -> korvane.v1.Status
-	0, // 5: korvane.v1.HistoryService.SignTape:input_type -> korvane.v1.SignTapeRequest
-	2, // 6: korvane.v1.HistoryService.ReadTape:input_type -> korvane.v1.ReadTapeRequest
-	4, // 7: korvane.v1.ConclusionService.SignConclusion:input_type -> korvane.v1.SignConclusionRequest
-	1, // 8: korvane.v1.HistoryService.SignTape:output_type -> korvane.v1.SignTapeResponse
-	3, // 9: korvane.v1.HistoryService.ReadTape:output_type -> korvane.v1.ReadTapeResponse
-	5, // 10: korvane.v1.ConclusionService.SignConclusion:output_type -> korvane.v1.SignConclusionResponse
-	8, // [8:11] is the sub-list for method output_type
-	5, // [5:8] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	10, // 0: korvane.v1.SignTapeRequest.pass:type_name -> korvane.v1.Pass
+	10, // 1: korvane.v1.ReadTapeRequest.pass:type_name -> korvane.v1.Pass
+	10, // 2: korvane.v1.GetOutcomeProofRequest.pass:type_name -> korvane.v1.Pass
+	11, // 3: korvane.v1.GetOutcomeProofRequest.identity:type_name -> korvane.v1.Identity
+	12, // 4: korvane.v1.GetOutcomeProofResponse.status:type_name -> korvane.v1.Status
+	10, // 5: korvane.v1.GetRowProofRequest.pass:type_name -> korvane.v1.Pass
+	11, // 6: korvane.v1.GetRowProofRequest.identity:type_name -> korvane.v1.Identity
+	12, // 7: korvane.v1.GetRowProofResponse.status:type_name -> korvane.v1.Status
+	10, // 8: korvane.v1.GetCommitProofRequest.pass:type_name -> korvane.v1.Pass
+	0,  // 9: korvane.v1.HistoryService.SignTape:input_type -> korvane.v1.SignTapeRequest
+	2,  // 10: korvane.v1.HistoryService.ReadTape:input_type -> korvane.v1.ReadTapeRequest
+	4,  // 11: korvane.v1.ProofService.GetOutcomeProof:input_type -> korvane.v1.GetOutcomeProofRequest
+	6,  // 12: korvane.v1.ProofService.GetRowProof:input_type -> korvane.v1.GetRowProofRequest
+	8,  // 13: korvane.v1.ProofService.GetCommitProof:input_type -> korvane.v1.GetCommitProofRequest
+	1,  // 14: korvane.v1.HistoryService.SignTape:output_type -> korvane.v1.SignTapeResponse
+	3,  // 15: korvane.v1.HistoryService.ReadTape:output_type -> korvane.v1.ReadTapeResponse
+	5,  // 16: korvane.v1.ProofService.GetOutcomeProof:output_type -> korvane.v1.GetOutcomeProofResponse
+	7,  // 17: korvane.v1.ProofService.GetRowProof:output_type -> korvane.v1.GetRowProofResponse
+	9,  // 18: korvane.v1.ProofService.GetCommitProof:output_type -> korvane.v1.GetCommitProofResponse
+	14, // [14:19] is the sub-list for method output_type
+	9,  // [9:14] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_korvane_v1_history_proto_init() }
@@ -442,7 +657,7 @@ func file_korvane_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_korvane_v1_history_proto_rawDesc), len(file_korvane_v1_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

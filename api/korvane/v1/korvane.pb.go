@@ -1080,11 +1080,16 @@ func (x *Status) GetRefusal() *Refusal {
 	return nil
 }
 
+// Says which party could not pay or deliver. The two parties are told different things.
 type Shortfall struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Member        string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
-	Asset         string                 `protobuf:"bytes,2,opt,name=asset,proto3" json:"asset,omitempty"`
-	Lacked        uint64                 `protobuf:"varint,3,opt,name=lacked,proto3" json:"lacked,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	// The other party is told the asset only if it is what the member owed under this obligation.
+	Asset string `protobuf:"bytes,2,opt,name=asset,proto3" json:"asset,omitempty"`
+	// Only the member itself is told the amount.
+	Lacked uint64 `protobuf:"varint,3,opt,name=lacked,proto3" json:"lacked,omitempty"`
+	// The member is not at fault: it was short only because others did not pay or deliver to it in that cycle.
+	KnockOn       bool `protobuf:"varint,4,opt,name=knock_on,json=knockOn,proto3" json:"knock_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1138,6 +1143,13 @@ func (x *Shortfall) GetLacked() uint64 {
 		return x.Lacked
 	}
 	return 0
+}
+
+func (x *Shortfall) GetKnockOn() bool {
+	if x != nil {
+		return x.KnockOn
+	}
+	return false
 }
 
 // Shows that an item is in a list that a quorum has signed.
@@ -3249,11 +3261,12 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\rSTATE_CARRIED\x10\x03\x12\x11\n" +
 	"\rSTATE_SETTLED\x10\x04\x12\x12\n" +
 	"\x0eSTATE_REJECTED\x10\x05\x12\x13\n" +
-	"\x0fSTATE_FORGOTTEN\x10\x06\"Q\n" +
+	"\x0fSTATE_FORGOTTEN\x10\x06\"l\n" +
 	"\tShortfall\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\tR\x05asset\x12\x16\n" +
-	"\x06lacked\x18\x03 \x01(\x04R\x06lacked\"S\n" +
+	"\x06lacked\x18\x03 \x01(\x04R\x06lacked\x12\x19\n" +
+	"\bknock_on\x18\x04 \x01(\bR\aknockOn\"S\n" +
 	"\x05Proof\x12 \n" +
 	"\vattestation\x18\x01 \x01(\fR\vattestation\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +

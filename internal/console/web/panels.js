@@ -105,8 +105,8 @@ export function shortfalls({ shortfalls: s }) {
   if (!s) return [heading("Shortfalls"), none("No cycle has settled yet.")];
   const title = `Shortfalls in cycle ${s.cycle}`;
   if (!s.accounts?.length) return [heading(title), none(s.error ?? "Nobody was short.")];
-  return [heading(title, `${count(s.total)} ${s.total === "1" ? "account" : "accounts"}`), table(["Member", "Asset", "#Lacked up to", "#Carried", "#Rejected"],
-    s.accounts.map(a => [a.member, a.asset, amount(a.lacked, a.asset), count(a.carried), count(a.rejected)]))];
+  return [heading(title, `${count(s.total)} ${s.total === "1" ? "account" : "accounts"}`), table(["Member", "Asset", "Cause", "#Lacked up to", "#Carried", "#Rejected"],
+    s.accounts.map(a => [a.member, a.asset, a.knock_on ? "knock-on" : "root cause", amount(a.lacked, a.asset), count(a.carried), count(a.rejected)]))];
 }
 
 export function exposure({ state: { exposure: e, status: { council } } }) {
@@ -142,5 +142,5 @@ export function found({ found: f }) {
     STATE_REJECTED: ["abort", "Saved for ", link(f.first_cycle), ", and rejected in ", link(f.cycle), "."],
   }[f.state];
   return h("p", h(`span.pill.${tone}`, f.state.slice(6).toLowerCase()), " ", words, " ",
-    short ? `${short.member} lacked ${amount(short.lacked, short.asset)} of ${short.asset}.` : f.refusal?.message);
+    short ? `${short.member} lacked ${amount(short.lacked, short.asset)} of ${short.asset}${short.knock_on ? ", only because others did not pay or deliver to it" : ""}.` : f.refusal?.message);
 }

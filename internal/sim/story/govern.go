@@ -38,11 +38,11 @@ func (w *World) Enact(changes ...protocol.Change) {
 // HandOver has the council sign the handover that is due, and all three logs order it.
 func (w *World) HandOver() {
 	w.t.Helper()
-	change, ok := w.Council.Handover()
+	transition, ok := w.Council.Handover()
 	if !ok {
 		w.t.Fatal("no handover is due")
 	}
-	h := protocol.Handover{Attestation: w.Attest(change.Statement(w.Net.Epoch() + 1)), Change: change}
+	h := protocol.Handover{Attestation: w.Attest(transition.Statement(w.Net.Epoch() + 1)), Transition: transition}
 	if err := w.Net.Learn(h); err != nil {
 		w.t.Fatal(err)
 	}

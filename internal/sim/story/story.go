@@ -35,6 +35,8 @@ type World struct {
 	Answered []intake.Answered
 	// Records holds the history of each machine above.
 	Records map[any]machine.Records
+	// CouncilRecords is the council's.
+	CouncilRecords machine.Records
 	// Tapes holds what each machine has been given.
 	Tapes map[tape.Name]*tape.Tape
 	// Junk holds what each machine has found wrong with a block.
@@ -58,13 +60,15 @@ func New(t testing.TB, edits ...func(*protocol.Genesis)) *World {
 		}))
 	}
 	var issued []machine.Bulletin
-	w.Council = play(w, tape.Council, &issued, func(r machine.Records) *council.Inline {
+	inline := play(w, tape.Council, &issued, func(r machine.Records) *council.Inline {
 		c := council.New(w.Net, r)
 		if w.pageSize > 0 {
 			c.SetPageSize(w.pageSize)
 		}
 		return &council.Inline{Council: c, Shares: w.Intake}
-	}).Council
+	})
+	w.Council = inline.Council
+	w.CouncilRecords = w.Records[inline]
 	w.roles[protocol.Council] = append(w.roles[protocol.Council], func(uint64, [][]byte) {
 		for _, b := range issued {
 			w.Instructions[b.Statement.Stream] = append(w.Instructions[b.Statement.Stream], b)

@@ -29,7 +29,8 @@ func stageCoup(l *liar) {
 	for signer := range uint8(protocol.Authorities) {
 		ballots = append(ballots, machine.BallotEntry(protocol.Ballot{Motion: motion, Approval: protocol.Share{Signer: signer, Signature: approval}}).Encode())
 	}
-	handovers := l.forgeries(seizure.Statement(1), [][]byte{seizure.Append(nil)})
+	transition := protocol.Transition{Change: seizure}
+	handovers := l.forgeries(transition.Statement(1), [][]byte{transition.Append(nil)})
 	var lists [][]byte
 	for _, entry := range handovers {
 		h, _ := machine.ParseHandover(entry)

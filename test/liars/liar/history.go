@@ -8,7 +8,9 @@ import (
 	pb "korvane.example/korvane/api/korvane/v1"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/sim/cast"
 	"korvane.example/korvane/internal/tape"
+	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol"
 )
 
@@ -46,8 +48,25 @@ func (w tapeWriter) Write(data []byte) (int, error) {
 	return len(data), w.stream.Send(&pb.ReadTapeResponse{Data: data})
 }
 
-func (s falseHistory) SignConclusion(_ context.Context, request *pb.SignConclusionRequest) (*pb.SignConclusionResponse, error) {
+// GetOutcomeProof makes up a cycle in which the obligation settled. Every path is right, and only the quorum is missing.
+func (s falseHistory) GetOutcomeProof(_ context.Context, request *pb.GetOutcomeProofRequest) (*pb.GetOutcomeProofResponse, error) {
 	s.told("false-conclusion")
-	c := protocol.Conclusion{Identity: api.ToIdentity(request.Identity), ISIN: s.net.Securities[0], Quantity: 1, Cash: 1, Cycle: 1}
-	return &pb.SignConclusionResponse{Conclusion: c.Append(nil), Attestation: s.signed(c.Statement())}, nil
+	o := protocol.Obligation{Identity: api.ToIdentity(request.Identity), ISIN: s.net.Securities[0], Quantity: 1, Cash: 1}
+	proof := cast.ForgeOutcome(s.net, o, 1)
+	proof.Commits[0] = s.certify(proof.Commits[0].Proposal)
+	return &pb.GetOutcomeProofResponse{Proof: proof.Encode()}, nil
+}
+
+func (s falseHistory) GetRowProof(context.Context, *pb.GetRowProofRequest) (*pb.GetRowProofResponse, error) {
+	return &pb.GetRowProofResponse{Proof: make([]byte, 1<<20)}, nil
+}
+
+func (s falseHistory) GetCommitProof(_ context.Context, request *pb.GetCommitProofRequest) (*pb.GetCommitProofResponse, error) {
+	return &pb.GetCommitProofResponse{Proof: s.certify(protocol.Proposal{Cycle: request.Cycle, Attempt: 1}).Append(nil)}, nil
+}
+
+func (s falseHistory) certify(p protocol.Proposal) protocol.CommitProof {
+	instruction := cast.Instruction(protocol.ReserveLedger, 1, protocol.Certificate{Digest: s.net.ProposalDigest(&p), Verdict: protocol.Commit})
+	signed := must(wire.Parse(s.signed(instruction.Statement), protocol.ReadAttestation))
+	return protocol.CommitProof{Proposal: p, Certificate: &protocol.Proof{Attestation: signed}}
 }

@@ -55,7 +55,7 @@ func deceiveMembers(l *liar) {
 	rpc.RegisterClearingServiceHandler(services, &falseClearing{ClearingServiceClient: rpc.NewClearingServiceClient(truth), liar: l})
 	rpc.RegisterLedgerServiceHandler(services, &falseLedger{truth: rpc.NewLedgerServiceClient(truth), liar: l})
 	rpc.RegisterHistoryServiceHandler(services, falseHistory{l})
-	rpc.RegisterConclusionServiceHandler(services, falseHistory{l})
+	rpc.RegisterProofServiceHandler(services, falseHistory{l})
 	connecthttp.Mount(mux, services)
 	mux.HandleFunc("GET /readyz", func(http.ResponseWriter, *http.Request) {})
 	server := &http.Server{Handler: mux, TLSConfig: pin.Server(l.Keys.Link)}

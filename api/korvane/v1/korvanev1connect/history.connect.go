@@ -16,8 +16,8 @@ import (
 const (
 	// HistoryServiceName is the fully-qualified name of the HistoryService service.
 	HistoryServiceName = "korvane.v1.HistoryService"
-	// ConclusionServiceName is the fully-qualified name of the ConclusionService service.
-	ConclusionServiceName = "korvane.v1.ConclusionService"
+	// ProofServiceName is the fully-qualified name of the ProofService service.
+	ProofServiceName = "korvane.v1.ProofService"
 )
 
 // These constants are the procedure names of the RPCs defined in this package. They're exposed at
@@ -32,9 +32,14 @@ const (
 	HistoryServiceSignTapeProcedure = "/korvane.v1.HistoryService/SignTape"
 	// HistoryServiceReadTapeProcedure is the procedure name of the HistoryService's ReadTape RPC.
 	HistoryServiceReadTapeProcedure = "/korvane.v1.HistoryService/ReadTape"
-	// ConclusionServiceSignConclusionProcedure is the procedure name of the ConclusionService's
-	// SignConclusion RPC.
-	ConclusionServiceSignConclusionProcedure = "/korvane.v1.ConclusionService/SignConclusion"
+	// ProofServiceGetOutcomeProofProcedure is the procedure name of the ProofService's GetOutcomeProof
+	// RPC.
+	ProofServiceGetOutcomeProofProcedure = "/korvane.v1.ProofService/GetOutcomeProof"
+	// ProofServiceGetRowProofProcedure is the procedure name of the ProofService's GetRowProof RPC.
+	ProofServiceGetRowProofProcedure = "/korvane.v1.ProofService/GetRowProof"
+	// ProofServiceGetCommitProofProcedure is the procedure name of the ProofService's GetCommitProof
+	// RPC.
+	ProofServiceGetCommitProofProcedure = "/korvane.v1.ProofService/GetCommitProof"
 )
 
 var (
@@ -175,69 +180,141 @@ func (h historyServiceHandler) readTape(ctx context.Context, _ connect.Spec, str
 }
 
 var (
-	conclusionServiceSignConclusionSpec = sync.OnceValue(func() connect.Spec {
+	proofServiceGetOutcomeProofSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
-			Schema:     v1.File_korvane_v1_history_proto.Services().ByName("ConclusionService").Methods().ByName("SignConclusion"),
-			Procedure:  ConclusionServiceSignConclusionProcedure,
+			Schema:     v1.File_korvane_v1_history_proto.Services().ByName("ProofService").Methods().ByName("GetOutcomeProof"),
+			Procedure:  ProofServiceGetOutcomeProofProcedure,
+		}
+	})
+	proofServiceGetRowProofSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_korvane_v1_history_proto.Services().ByName("ProofService").Methods().ByName("GetRowProof"),
+			Procedure:  ProofServiceGetRowProofProcedure,
+		}
+	})
+	proofServiceGetCommitProofSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_korvane_v1_history_proto.Services().ByName("ProofService").Methods().ByName("GetCommitProof"),
+			Procedure:  ProofServiceGetCommitProofProcedure,
 		}
 	})
 )
 
-// ConclusionServiceClient is a client for the korvane.v1.ConclusionService service.
-type ConclusionServiceClient interface {
-	// Has the authority sign how an obligation ended, for one of its parties.
-	SignConclusion(context.Context, *v1.SignConclusionRequest) (*v1.SignConclusionResponse, error)
+// ProofServiceClient is a client for the korvane.v1.ProofService service.
+type ProofServiceClient interface {
+	// Proves how an obligation ended, to one of its parties.
+	GetOutcomeProof(context.Context, *v1.GetOutcomeProofRequest) (*v1.GetOutcomeProofResponse, error)
+	// Gives only the part of that proof which the obligation's shard has. A worker takes this call too.
+	GetRowProof(context.Context, *v1.GetRowProofRequest) (*v1.GetRowProofResponse, error)
+	// Proves which proposal committed a cycle, however long ago. It renews an outcome proof.
+	GetCommitProof(context.Context, *v1.GetCommitProofRequest) (*v1.GetCommitProofResponse, error)
 }
 
-// NewConclusionServiceClient constructs a client for the korvane.v1.ConclusionService service.
-// Multiple service clients may share a single connect.Client.
-func NewConclusionServiceClient(client *connect.Client) ConclusionServiceClient {
-	return &conclusionServiceClient{client: client}
+// NewProofServiceClient constructs a client for the korvane.v1.ProofService service. Multiple
+// service clients may share a single connect.Client.
+func NewProofServiceClient(client *connect.Client) ProofServiceClient {
+	return &proofServiceClient{client: client}
 }
 
-// ConclusionServiceHandler is an implementation of the korvane.v1.ConclusionService service.
-type ConclusionServiceHandler interface {
-	// Has the authority sign how an obligation ended, for one of its parties.
-	SignConclusion(context.Context, *v1.SignConclusionRequest) (*v1.SignConclusionResponse, error)
+// ProofServiceHandler is an implementation of the korvane.v1.ProofService service.
+type ProofServiceHandler interface {
+	// Proves how an obligation ended, to one of its parties.
+	GetOutcomeProof(context.Context, *v1.GetOutcomeProofRequest) (*v1.GetOutcomeProofResponse, error)
+	// Gives only the part of that proof which the obligation's shard has. A worker takes this call too.
+	GetRowProof(context.Context, *v1.GetRowProofRequest) (*v1.GetRowProofResponse, error)
+	// Proves which proposal committed a cycle, however long ago. It renews an outcome proof.
+	GetCommitProof(context.Context, *v1.GetCommitProofRequest) (*v1.GetCommitProofResponse, error)
 }
 
-// RegisterConclusionServiceHandler registers svc as the korvane.v1.ConclusionService implementation
-// on server.
-func RegisterConclusionServiceHandler(server *connect.Server, svc ConclusionServiceHandler) {
-	adapter := conclusionServiceHandler{svc: svc}
+// RegisterProofServiceHandler registers svc as the korvane.v1.ProofService implementation on
+// server.
+func RegisterProofServiceHandler(server *connect.Server, svc ProofServiceHandler) {
+	adapter := proofServiceHandler{svc: svc}
 	server.Register(
-		connect.Method{Spec: conclusionServiceSignConclusionSpec(), Handler: adapter.signConclusion},
+		connect.Method{Spec: proofServiceGetOutcomeProofSpec(), Handler: adapter.getOutcomeProof},
+		connect.Method{Spec: proofServiceGetRowProofSpec(), Handler: adapter.getRowProof},
+		connect.Method{Spec: proofServiceGetCommitProofSpec(), Handler: adapter.getCommitProof},
 	)
 }
 
-// UnimplementedConclusionServiceHandler returns CodeUnimplemented from all methods.
-type UnimplementedConclusionServiceHandler struct{}
+// UnimplementedProofServiceHandler returns CodeUnimplemented from all methods.
+type UnimplementedProofServiceHandler struct{}
 
-func (UnimplementedConclusionServiceHandler) SignConclusion(context.Context, *v1.SignConclusionRequest) (*v1.SignConclusionResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.ConclusionService.SignConclusion is not implemented")
+func (UnimplementedProofServiceHandler) GetOutcomeProof(context.Context, *v1.GetOutcomeProofRequest) (*v1.GetOutcomeProofResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.ProofService.GetOutcomeProof is not implemented")
 }
 
-type conclusionServiceClient struct {
+func (UnimplementedProofServiceHandler) GetRowProof(context.Context, *v1.GetRowProofRequest) (*v1.GetRowProofResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.ProofService.GetRowProof is not implemented")
+}
+
+func (UnimplementedProofServiceHandler) GetCommitProof(context.Context, *v1.GetCommitProofRequest) (*v1.GetCommitProofResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "korvane.v1.ProofService.GetCommitProof is not implemented")
+}
+
+type proofServiceClient struct {
 	client *connect.Client
 }
 
-func (c *conclusionServiceClient) SignConclusion(ctx context.Context, req *v1.SignConclusionRequest) (*v1.SignConclusionResponse, error) {
-	var res v1.SignConclusionResponse
-	if err := c.client.CallUnary(ctx, conclusionServiceSignConclusionSpec(), req, &res); err != nil {
+func (c *proofServiceClient) GetOutcomeProof(ctx context.Context, req *v1.GetOutcomeProofRequest) (*v1.GetOutcomeProofResponse, error) {
+	var res v1.GetOutcomeProofResponse
+	if err := c.client.CallUnary(ctx, proofServiceGetOutcomeProofSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
 }
 
-type conclusionServiceHandler struct{ svc ConclusionServiceHandler }
+func (c *proofServiceClient) GetRowProof(ctx context.Context, req *v1.GetRowProofRequest) (*v1.GetRowProofResponse, error) {
+	var res v1.GetRowProofResponse
+	if err := c.client.CallUnary(ctx, proofServiceGetRowProofSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
 
-func (h conclusionServiceHandler) signConclusion(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
-	var req v1.SignConclusionRequest
+func (c *proofServiceClient) GetCommitProof(ctx context.Context, req *v1.GetCommitProofRequest) (*v1.GetCommitProofResponse, error) {
+	var res v1.GetCommitProofResponse
+	if err := c.client.CallUnary(ctx, proofServiceGetCommitProofSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+type proofServiceHandler struct{ svc ProofServiceHandler }
+
+func (h proofServiceHandler) getOutcomeProof(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.GetOutcomeProofRequest
 	if err := stream.Receive(&req); err != nil {
 		return err
 	}
-	res, err := h.svc.SignConclusion(ctx, &req)
+	res, err := h.svc.GetOutcomeProof(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h proofServiceHandler) getRowProof(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.GetRowProofRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetRowProof(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h proofServiceHandler) getCommitProof(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.GetCommitProofRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetCommitProof(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,147 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/protocol"
+)
+
+// A NotConcludedError says that an obligation is neither settled nor rejected, or has been forgotten.
+type NotConcludedError struct{ State State }
+
+func (e *NotConcludedError) Error() string {
+	return fmt.Sprintf("the obligation is %s, so there is nothing to prove", e.State)
+}
+
+// A proofAnswer is what one authority says when it is asked for a proof: the proof, or why there is none.
+type proofAnswer struct {
+	proof   *protocol.OutcomeProof
+	state   State
+	refusal protocol.Reason
+}
+
+// Prove returns a proof that an obligation of the member's settled, or was rejected.
+// [protocol.Network.VerifyOutcome] checks it offline. Before then, and once its trade
+// date has been forgotten, the error is a [NotConcludedError].
+//
+// Unless the proof is [protocol.OutcomeProof.Permanent], it lasts only until three of its
+// signers have been replaced. [Handle.Renew] makes it permanent, at any time after the next handover.
+func (h *Handle) Prove(ctx context.Context, id protocol.Identity) (*protocol.OutcomeProof, error) {
+	if reason := h.client.Network().CheckIdentity(&id); reason == protocol.BadID || !carriable(id.Buyer, id.Seller) {
+		return nil, &RefusedError{Reason: reason}
+	}
+	p := poll[proofAnswer]{
+		client: h.client, group: protocol.Council, pace: &h.client.readPace, rows: 1, need: 1, same: equal[proofAnswer],
+		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[proofAnswer], error) {
+			b, err := h.proofAt(ctx, n, id)
+			return []ballot[proofAnswer]{b}, err
+		},
+	}
+	got, err := p.run(ctx)
+	switch {
+	case err != nil:
+		return nil, err
+	case got[0].refusal != protocol.OK:
+		return nil, &RefusedError{Reason: got[0].refusal}
+	case got[0].proof == nil:
+		return nil, &NotConcludedError{State: got[0].state}
+	}
+	got[0].proof.Handovers = h.client.Network().HandoversAfter(0)
+	return got[0].proof, nil
+}
+
+func (h *Handle) proofAt(ctx context.Context, n *node, id protocol.Identity) (ballot[proofAnswer], error) {
+	pass, err := h.pass(n)
+	if err != nil {
+		return ballot[proofAnswer]{}, err
+	}
+	m, err := n.proofs.GetOutcomeProof(ctx, &pb.GetOutcomeProofRequest{Pass: pass, Identity: api.FromIdentity(id)})
+	if err != nil {
+		return ballot[proofAnswer]{}, err
+	}
+	if m.Proof == nil {
+		none := proofAnswer{state: stateOf(pb.Status_State_name, int32(m.Status.GetState())), refusal: reasonOf(m.Status.GetRefusal())}
+		return ballot[proofAnswer]{value: none, need: protocol.Council.Quorum()}, nil
+	}
+	proof, err := protocol.ParseOutcomeProof(m.Proof)
+	if err != nil || len(proof.Handovers) > 0 || proof.Row.Obligation.Identity != id {
+		return ballot[proofAnswer]{}, lie("the proof is malformed, or of another obligation")
+	}
+	if slices.ContainsFunc(proof.Commits, h.client.outdated) {
+		return ballot[proofAnswer]{}, nil
+	}
+	if _, err := h.client.Network().VerifyOutcome(proof); err != nil {
+		return ballot[proofAnswer]{}, lie(err)
+	}
+	return ballot[proofAnswer]{value: proofAnswer{proof: proof}, need: 1}, nil
+}
+
+// outdated reports whether a commit is proved by its certificate although a known handover covers it. An honest
+// authority gives such a proof until it hears of the handover. The SDK then asks another for the permanent one.
+func (c *Client) outdated(p protocol.CommitProof) bool {
+	_, _, covered := c.Network().HandoverCovering(p.Proposal.Cycle)
+	return covered && !p.Permanent()
+}
+
+// Renew returns the same proof with its commits proved afresh, so that it is valid for a reader who knows the present
+// roster. The result is permanent if a handover has followed the outcome. Any member can renew any proof, of any age.
+func (h *Handle) Renew(ctx context.Context, old *protocol.OutcomeProof) (*protocol.OutcomeProof, error) {
+	renewed := *old
+	renewed.Commits = nil
+	for _, commit := range old.Commits {
+		fresh, err := h.ProveCommit(ctx, commit.Proposal.Cycle)
+		if err != nil {
+			return nil, err
+		}
+		renewed.Commits = append(renewed.Commits, *fresh)
+	}
+	renewed.Handovers = h.client.Network().HandoversAfter(0)
+	if _, err := h.client.Network().VerifyOutcome(&renewed); err != nil {
+		return nil, &FalseProofError{Cause: err}
+	}
+	return &renewed, nil
+}
+
+// A FalseProofError says that a proof does not fit the proposals that were really committed.
+type FalseProofError struct{ Cause error }
+
+func (e *FalseProofError) Error() string { return "the proof is false: " + e.Cause.Error() }
+
+// ProveCommit returns the proposal that committed a cycle, with a proof that [protocol.Network.VerifyCommit] accepts.
+// It waits for the cycle to be committed.
+func (h *Handle) ProveCommit(ctx context.Context, cycle uint64) (*protocol.CommitProof, error) {
+	p := poll[*protocol.CommitProof]{
+		client: h.client, group: protocol.Council, pace: &h.client.readPace, rows: 1, need: 1, same: equal[*protocol.CommitProof],
+		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[*protocol.CommitProof], error) {
+			pass, err := h.pass(n)
+			if err != nil {
+				return nil, err
+			}
+			m, err := n.proofs.GetCommitProof(ctx, &pb.GetCommitProofRequest{Pass: pass, Cycle: cycle})
+			if err != nil {
+				return nil, err
+			}
+			proof, err := wire.Parse(m.Proof, protocol.ReadCommitProof)
+			if err != nil || proof.Proposal.Cycle != cycle {
+				return nil, lie("the proof is malformed, or of another cycle")
+			}
+			if h.client.outdated(proof) {
+				return []ballot[*protocol.CommitProof]{{}}, nil
+			}
+			if err := h.client.Network().VerifyCommit(&proof); err != nil {
+				return nil, lie(err)
+			}
+			return []ballot[*protocol.CommitProof]{{value: &proof, need: 1}}, nil
+		},
+	}
+	got, err := p.run(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return got[0], nil
+}

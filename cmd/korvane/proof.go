@@ -1,0 +1,182 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/disk"
+	"korvane.example/korvane/protocol"
+)
+
+// A provenOutcome is what a proof shows, as it is printed.
+type provenOutcome struct {
+	TradeDate protocol.Date     `json:"trade_date"`
+	Buyer     string            `json:"buyer"`
+	Seller    string            `json:"seller"`
+	TradeID   string            `json:"trade_id"`
+	ISIN      string            `json:"isin"`
+	Quantity  uint64            `json:"quantity"`
+	Cash      uint64            `json:"cash"`
+	State     client.State      `json:"state"`
+	Reason    protocol.Reason   `json:"reason,omitzero"`
+	Cycle     uint64            `json:"cycle"`
+	Digest    protocol.Key      `json:"digest"`
+	Currency  protocol.Currency `json:"currency"`
+	// Epoch is that of the latest roster against which the proof was checked.
+	Epoch     uint32 `json:"epoch"`
+	Permanent bool   `json:"permanent"`
+}
+
+func verifyProof(network *protocol.Network, proof *protocol.OutcomeProof) (provenOutcome, error) {
+	o, err := network.VerifyOutcome(proof)
+	proven := provenOutcome{
+		TradeDate: o.TradeDate, Buyer: o.Buyer, Seller: o.Seller, TradeID: o.TradeID, ISIN: o.ISIN, Quantity: o.Quantity, Cash: o.Cash,
+		State: client.Settled, Reason: o.Reason, Cycle: o.Cycle, Digest: o.Digest, Currency: network.Currency,
+		Epoch: network.Epoch(), Permanent: proof.Permanent(),
+	}
+	if o.Reason != protocol.OK {
+		proven.State = client.Rejected
+	}
+	return proven, err
+}
+
+func (o provenOutcome) String() string {
+	ending := string(o.State)
+	if o.Reason != protocol.OK {
+		ending = fmt.Sprintf("was rejected (%s)", o.Reason)
+	}
+	life := "The proof is permanent."
+	if !o.Permanent {
+		life = "The proof lasts until three of its signers are replaced. After the next handover, korvane renew makes it permanent."
+	}
+	return fmt.Sprintf("Trade %q of %d, in which %s buys %d of %s from %s for %s,\n%s in cycle %d, which was committed as %x.\n"+
+		"This was checked against the roster of epoch %d. Keys retired since then could have forged it: see korvane roster --save.\n%s\n",
+		o.TradeID, o.TradeDate, o.Buyer, o.Quantity, o.ISIN, o.Seller, o.Currency.Format(o.Cash), ending, o.Cycle, o.Digest[:], o.Epoch, life)
+}
+
+// saveProof writes a proof that the SDK has fetched, and says what it shows.
+func (c *caller) saveProof(proof *protocol.OutcomeProof, path string) error {
+	proven, err := verifyProof(c.network, proof)
+	if err != nil {
+		return err
+	}
+	if err := disk.WriteFile(path, proof.Encode()); err != nil {
+		return err
+	}
+	return c.print(proven, func(w io.Writer) { fmt.Fprintf(w, "%sWrote %s\n", proven, path) })
+}
+
+func readProof(path string) (*protocol.OutcomeProof, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	proof, err := protocol.ParseOutcomeProof(data)
+	if err != nil {
+		return nil, exitError{fmt.Errorf("%s proves nothing: %w", path, err), exitNo}
+	}
+	return proof, nil
+}
+
+func proveCommand() *cobra.Command {
+	var c caller
+	var id protocol.Identity
+	var out string
+	cmd := &cobra.Command{
+		Use:   "prove --out FILE",
+		Short: "Fetch a proof that your obligation settled, or was rejected",
+		Long: `Prove writes a proof of a few kilobytes: the signed obligation, and Merkle paths from it
+and from its outcome to the proposal that was committed. Anyone who has the genesis can
+check it with korvane verify. It shows nobody else's trades.
+Fetch it after the obligation has ended, and within the network's window of trade dates,
+which is five days unless the genesis says otherwise. It can then be renewed at any age.`,
+		Example: "  korvane prove --member M0001 --buyer M0001 --seller M0002 --trade-id T1 --out T1.proof",
+		Args:    cobra.NoArgs,
+	}
+	identityFlags(cmd, &id)
+	cmd.Flags().StringVar(&out, "out", "", "`file` to write")
+	return c.bind(cmd, func(ctx context.Context, _ []string) error {
+		ctx, cancel := c.limit(ctx)
+		defer cancel()
+		proof, err := c.Prove(ctx, id)
+		if _, early := errors.AsType[*client.NotConcludedError](err); early {
+			return exitError{err, exitNo}
+		} else if err != nil {
+			return err
+		}
+		return c.saveProof(proof, out)
+	}, "buyer", "seller", "trade-id", "out")
+}
+
+func renewCommand() *cobra.Command {
+	var c caller
+	cmd := &cobra.Command{
+		Use:   "renew FILE",
+		Short: "Make a proof valid under the present roster, and for good",
+		Long: `Renew rewrites a file from korvane prove. A new proof rests on a commit certificate, which
+a reader stops accepting once three of its five signers have been replaced. Each handover
+lists all commits before it, so after the next handover renew replaces the certificate by
+a path to that list, which never expires. Any member can renew any proof, however old.
+
+It exits with 3, and leaves the file alone, if the proof is false.`,
+		Example: "  korvane renew --member M0001 T1.proof",
+		Args:    cobra.ExactArgs(1),
+	}
+	return c.bind(cmd, func(ctx context.Context, args []string) error {
+		proof, err := readProof(args[0])
+		if err != nil {
+			return err
+		}
+		ctx, cancel := c.limit(ctx)
+		defer cancel()
+		proof, err = c.Renew(ctx, proof)
+		if _, forged := errors.AsType[*client.FalseProofError](err); forged {
+			return exitError{err, exitNo}
+		} else if err != nil {
+			return err
+		}
+		return c.saveProof(proof, args[0])
+	})
+}
+
+func verifyCommand() *cobra.Command {
+	var genesis string
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "verify FILE",
+		Short: "Check offline what korvane prove wrote",
+		Long: `Verify checks a proof against the genesis, and says what it proves. It needs no key and
+no network. Use a genesis that korvane roster --save has brought up to date: keys that
+were retired before that cannot make a false proof pass.
+
+It exits with 3 if the proof does not hold, or must first be renewed.`,
+		Example: "  korvane verify --genesis genesis.json T1.proof",
+		Args:    cobra.ExactArgs(1),
+	}
+	genesisFlag(cmd, &genesis)
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print what it proves as JSON")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		network, err := readGenesis(genesis)
+		if err != nil {
+			return err
+		}
+		proof, err := readProof(args[0])
+		if err != nil {
+			return err
+		}
+		proven, err := verifyProof(network, proof)
+		if errors.Is(err, protocol.ErrRetiredSigners) {
+			return exitError{fmt.Errorf("%s proves nothing until a member has run korvane renew on it: %w", args[0], err), exitNo}
+		} else if err != nil {
+			return exitError{fmt.Errorf("%s proves nothing: %w", args[0], err), exitNo}
+		}
+		return tell(cmd.OutOrStdout(), asJSON, proven, proven.String())
+	}
+	return cmd
+}
