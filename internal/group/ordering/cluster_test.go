@@ -39,6 +39,8 @@ type cluster struct {
 	quiet   bool    // Skips the checks, for benchmarks.
 	drop    atomic.Pointer[func(from, to *node, msg []byte) bool]
 	counter atomic.Int64
+	// tap, if it is set before any node starts, sees all that a node tries to send, even without power.
+	tap func(msg []byte)
 	// rosters has the validators of each epoch, if they change. So many handovers are announced.
 	rosters   [][]ed25519.PublicKey
 	announced atomic.Uint32
@@ -65,6 +67,8 @@ type node struct {
 	fetched atomic.Int64 // The bytes of the replies that it has received.
 	fatal   chan error   // If set, failures are expected.
 	wg      sync.WaitGroup
+	// unpowered says that its power has been cut. It runs on for a moment, and nothing that it does counts.
+	unpowered atomic.Bool
 }
 
 type packet struct {
@@ -136,6 +140,12 @@ func (n *node) Send(to int, bulk bool, msg []byte) {
 	if len(msg) > MaxMessage {
 		n.c.Errorf("node %d sent %d bytes", n.id, len(msg))
 	}
+	if n.c.tap != nil {
+		n.c.tap(msg)
+	}
+	if n.unpowered.Load() {
+		return
+	}
 	n.c.watch(n, msg)
 	lane := 0
 	if bulk {
@@ -178,7 +188,7 @@ func (n *node) Call(ctx context.Context, to int, request []byte, progress func()
 		reply, err := l.Serve(request)
 		if peer.reply != nil {
 			reply = peer.reply(request)
-		} else if err != nil || dropped(peer, n, reply) {
+		} else if err != nil || peer.unpowered.Load() || dropped(peer, n, reply) {
 			continue
 		}
 		idle.For(ctx, n.c.delay)
@@ -270,7 +280,7 @@ func (n *node) follow(l *Log) {
 			height = pruned.Base - 1
 		} else if err != nil {
 			return
-		} else {
+		} else if !n.unpowered.Load() {
 			n.c.record(n, block)
 		}
 	}

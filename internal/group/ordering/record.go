@@ -38,11 +38,14 @@ func unseal(b []byte) (contents []byte, ok bool) {
 	return b[sealSize:end], true
 }
 
+// syncData is replaced only by the test that simulates power cuts.
+var syncData = disk.SyncData
+
 func writeSynced(f *os.File, data []byte, offset int64) error {
 	if _, err := f.WriteAt(data, offset); err != nil {
 		return err
 	}
-	return disk.SyncData(f)
+	return syncData(f)
 }
 
 func createSynced(path string, data []byte) error {

@@ -13,8 +13,6 @@ import (
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
-
-	"korvane.example/korvane/internal/disk"
 )
 
 const (
@@ -136,7 +134,7 @@ func (s *signer) save() error {
 		return err
 	}
 	s.slot = 1 - s.slot
-	return disk.SyncData(s.file)
+	return syncData(s.file)
 }
 
 // holdsAllBefore reports whether the file has a vote for each earlier step of the

@@ -193,7 +193,7 @@ func (w *wal) sync() error {
 	if err := w.flush(); err != nil {
 		return w.check(err)
 	}
-	return w.check(disk.SyncData(w.file))
+	return w.check(syncData(w.file))
 }
 
 // check is needed since CometBFT only logs most failures of its WAL.
