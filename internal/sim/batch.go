@@ -46,10 +46,15 @@ func (n *node) begin(shard int, edition uint32, rows []protocol.Obligation) {
 	if n.liar && n.chance(50) {
 		shard, rows = n.spoil(shard, rows)
 	}
-	b := &batch{Batch: intake.Batch{Shard: shard, Origin: n.id.Index(), Nonce: n.Uint64(), Cycle: n.shards[shard].Open(), Edition: edition, Obligations: rows}}
-	b.stored = intake.StoredStatement(shard, b.Cycle, n.newBlob(b.Encode()))
+	b := n.newBatch(shard, edition, rows)
 	n.batches = append(n.batches, b)
 	n.spread(b)
+}
+
+func (n *node) newBatch(shard int, edition uint32, rows []protocol.Obligation) *batch {
+	b := &batch{Batch: intake.Batch{Shard: shard, Origin: n.id.Index(), Nonce: n.Uint64(), Cycle: n.shards[shard].Open(), Edition: edition, Obligations: rows}}
+	b.stored = intake.StoredStatement(shard, b.Cycle, n.newBlob(b.Encode()))
+	return b
 }
 
 func (w *world) newBlob(data []byte) protocol.Hash {

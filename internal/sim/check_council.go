@@ -17,6 +17,7 @@ import (
 type register struct {
 	closed     uint64
 	batches    map[protocol.Hash]bool
+	lapsed     map[protocol.Hash]bool // batches that were ordered too late
 	saved      []*saved
 	identities map[protocol.Identity]*saved
 	cycles     []*cycle // the first is number 1
@@ -73,12 +74,13 @@ func (c *checker) net(n *nets, o *saved) {
 func (n *nets) at(a protocol.Account) *big.Int { return &n[a.Asset()][a.Member()] }
 
 func newRegister() register {
-	return register{batches: map[protocol.Hash]bool{}, identities: map[protocol.Identity]*saved{}, parts: map[protocol.Hash][]protocol.Leg{}}
+	return register{batches: map[protocol.Hash]bool{}, lapsed: map[protocol.Hash]bool{}, identities: map[protocol.Identity]*saved{}, parts: map[protocol.Hash][]protocol.Leg{}}
 }
 
 // takeIn works out the answers to a block's batches, and compares the shards'.
 func (c *checker) takeIn(entries []machine.Entry, answered []intake.Answered) {
 	batches, honest := 0, true
+	closedBefore := c.closed // A shard decides what to fetch before it applies any of a block.
 	for _, e := range entries {
 		switch s := e.Statement; {
 		case s.Kind == protocol.Cut:
@@ -87,6 +89,8 @@ func (c *checker) takeIn(entries []machine.Entry, answered []intake.Answered) {
 			c.round++
 		case s.Kind == protocol.Moved:
 			honest = honest && c.count(e)
+		case s.Kind == protocol.BatchStored && c.Lapsing && closedBefore >= s.Number+lapseCycles:
+			c.lapsed[s.Root] = true
 		case s.Kind == protocol.BatchStored && !c.batches[s.Root]:
 			c.batches[s.Root], batches = true, batches+1
 			batch, _ := intake.ParseBatch(c.Net, c.blobs[s.Root])

@@ -107,6 +107,20 @@ var plantedInHandovers = []bug{
 	}},
 }
 
+// And these only when batches are held back.
+var plantedInLapses = []bug{
+	{"a batch that never lapses", progress, []edit{
+		{"../intake/batch.go", "const shelfLife = time.Minute", "const shelfLife = time.Hour"},
+	}},
+	{"a batch that lapses a cycle early", exactlyOnce, []edit{
+		{"../intake/batch.go", "const shelfLife = time.Minute", "const shelfLife = time.Minute - time.Second"},
+	}},
+}
+
+func TestPlantedBugsOfLapsesAreCaught(t *testing.T) {
+	catch(t, "^TestSeedsWithLapsingBatches$", plantedInLapses)
+}
+
 func TestPlantedBugsOfHandoversAreCaught(t *testing.T) {
 	catch(t, "^TestSeedsWithHandovers$", plantedInHandovers)
 }

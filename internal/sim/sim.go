@@ -61,6 +61,8 @@ type Simulator struct {
 	Succeeding bool
 	// Releasing, in a governed run, adds motions that release reservations.
 	Releasing bool
+	// Lapsing, in a run that is not governed, has batches held back until they lapse. That takes a simulated minute more.
+	Lapsing bool
 	// PageSize, unless it is zero, is how many changed accounts the council asks for in one receipt.
 	PageSize int
 	// WrongClocks, in a governed run, has clocks cut cycles early, operators repair the schedule, and votes expire.
@@ -102,6 +104,7 @@ type world struct {
 	check      *checker
 
 	healsAt      millis
+	heldFor      millis // how long after that batches are still held back
 	healed, done bool
 	complained   []promise
 }
@@ -136,6 +139,10 @@ func (s *Simulator) Run(seed uint64) (result Result) {
 	if s.Succeeding {
 		planSuccessions(w)
 	}
+	if s.Lapsing {
+		planLapses(w)
+		w.heldFor = millis(lapseCycles+4) * cycleTime
+	}
 	w.after(w.healsAt, w.awaitEnd)
 
 	for !w.done {
@@ -165,7 +172,7 @@ func (w *world) awaitEnd() {
 	switch waiting := w.check.unresolved(); {
 	case waiting == "":
 		w.done = true
-	case w.now > w.healsAt+healingTime:
+	case w.now > w.healsAt+w.heldFor+healingTime:
 		w.fail(progress, "%d ms after healing, %s", healingTime, waiting)
 		w.done = true
 	default:

@@ -60,6 +60,11 @@ func TestSeedsWithReleasesByMotion(t *testing.T) {
 	runSeeds(t, Simulator{Governed: true, Releasing: true}, []string{"reservation released by motion"})
 }
 
+// A run is twenty times as long as the others, so there are fewer.
+func TestSeedsWithLapsingBatches(t *testing.T) {
+	runSeeds(t, Simulator{Lapsing: true}, []string{"held batch taken", "held batch lapsed"})
+}
+
 func runSeeds(t *testing.T, kind Simulator, expected []string) {
 	if *oneSeed != 0 {
 		kind.Story = os.Stdout
@@ -67,6 +72,10 @@ func runSeeds(t *testing.T, kind Simulator, expected []string) {
 			t.Error(complaint)
 		}
 		return
+	}
+	seeds := *seedCount
+	if kind.Lapsing {
+		seeds = (seeds + 19) / 20
 	}
 	// A run keeps little and throws away much.
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
@@ -80,7 +89,7 @@ func runSeeds(t *testing.T, kind Simulator, expected []string) {
 	for range min(runtime.GOMAXPROCS(0), int(*seedCount/50+1)) {
 		workers.Go(func() {
 			s := kind
-			for i := next.Add(1) - 1; i < *seedCount && !t.Failed(); i = next.Add(1) - 1 {
+			for i := next.Add(1) - 1; i < seeds && !t.Failed(); i = next.Add(1) - 1 {
 				seed := *firstSeed + i
 				result := s.Run(seed)
 				if slices.ContainsFunc(result.Broken, func(complaint string) bool { return strings.HasPrefix(complaint, *wanted) }) {
