@@ -38,8 +38,9 @@ type authority struct {
 	forwarders sync.Map    // a *connect.Client for each worker's address
 	relays     *serve.Gate // for calls about one shard that are passed on to a worker
 	// checkers verify obligations, whether members or peers send them.
-	checkers   *serve.Cores
-	pieceCores *serve.Cores
+	checkers    *serve.Cores
+	pieceCores  *serve.Cores
+	archiveCore *serve.Cores
 }
 
 // Run runs one process of the authority until ctx ends or it fails.
@@ -50,6 +51,7 @@ func Run(ctx context.Context, options group.Options) error {
 	}
 	a := &authority{node: n, checkers: serve.NewCores(0.75), pieceCores: serve.NewCores(0.25), relays: serve.NewGate(n, 16<<10).Share(256)}
 	a.desks, a.verdicts = make([]*desk, n.Net().Shards), newVerdicts(a)
+	a.archiveCore = serve.NewCores(0)
 	a.routes.Store(new(crew.Routes))
 	for _, shard := range n.Config.Shards {
 		if a.desks[shard], err = newDesk(n, shard); err != nil {

@@ -90,11 +90,16 @@ func (a *authority) piece(q pieceRequest) (data []byte) {
 			data = p.Encode()
 		}
 	}
-	// Peers never wait, and only so many cores are theirs to keep busy.
+	// Peers never wait, and only so many cores are theirs to keep busy. An archived cycle is slow to
+	// read, so those have one core of their own, and a Byzantine peer that asks for them delays no recent one.
+	cores, net := a.pieceCores, a.node.Net()
+	if settled := a.verdicts.settled(); old && net.Day(q.cycle) < net.Horizon(settled+1) {
+		cores = a.archiveCore
+	}
 	if q.wait {
 		encode()
 	} else if ok || old {
-		_ = a.pieceCores.Do(context.Background(), "", encode) // it fails only with its context
+		_ = cores.Do(context.Background(), "", encode) // it fails only with its context
 	}
 	return data
 }
@@ -114,18 +119,11 @@ func (f *foreman) ownPiece(ctx context.Context, q pieceRequest) ([]byte, error) 
 	return f.node.Links.Call(ctx, at, TopicTerms, q.encode())
 }
 
-var errRetired = errors.New("that cycle is past the horizon")
-
 // servePeerPiece answers another authority, whose own worker is away.
 func (f *foreman) servePeerPiece(request []byte) ([]byte, error) {
 	q, err := f.parsePieceRequest(request)
 	if err != nil {
 		return nil, err
-	}
-	// A retired cycle is slow to read, and a liar could hold up the shard by asking for it.
-	net := f.node.Net()
-	if _, settled := f.verdicts.cycles(); q.cycle <= settled && net.Day(q.cycle) < net.Horizon(settled+1) {
-		return nil, errRetired
 	}
 	q.wait = false
 	data, err := f.ownPiece(context.Background(), q)
