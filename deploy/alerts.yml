@@ -1,5 +1,6 @@
 # Alert rules for Korvane's nodes. docs/OPERATING.md says what to do about each.
-# The times suit cycles of five minutes. test/watch raises every one on a real cluster.
+# The times suit cycles of five minutes. test/watch raises all on a real cluster, but for the one about
+# archives: test/faults makes its metric move, and promtool checks its rule.
 groups:
   - name: korvane
     rules:
@@ -84,8 +85,32 @@ groups:
         for: 10m
         labels: {severity: warn}
         annotations:
-          summary: "{{ $labels.instance }} has not caught up, and so does not sign."
-          action: It needs to hear a quorum of its group. Read its log.
+          summary: "{{ $labels.instance }} is behind, hears no quorum, or is not past a handover."
+          action: Its /readyz says which. Destroy no key, and give up no disk, in its group.
+
+      - alert: KorvaneArchiveIncomplete
+        expr: korvane_archive_missing_days > 0
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} lacks {{ $value }} days of archived history."
+          action: It fetches them from its peers. Until it has them, give up no disk of its group without korvane may-destroy disk.
+
+      - alert: KorvaneIntakeSlow
+        expr: korvane_intake_oldest_wait_seconds > 5
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "An obligation has waited {{ $value | humanizeDuration }} for its acknowledgement at {{ $labels.instance }}."
+          action: korvane status says whether other authorities see the same, and whether five run every shard.
+
+      - alert: KorvaneIntakeOverloaded
+        expr: korvane_intake_overload_seconds > 5
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has refused several members' obligations for {{ $value | humanizeDuration }}, for lack of room."
+          action: Members wait, and may miss the cut-off. Bring back any authority or worker that is down, or add workers.
 
       - alert: KorvaneDown
         expr: up{job="korvane"} == 0

@@ -114,11 +114,19 @@ func TestEveryAlertIsRaisedByItsFault(t *testing.T) {
 	raises(func() { check(t, worker.Kill()) }, "KorvaneShardUnserved", us, "KorvaneDown", `instance="authority/0/1"`)
 	check(t, worker.Start())
 
+	var mendIntake func()
+	raises(func() { mendIntake = c.jamIntake() }, "KorvaneIntakeSlow", `instance="authority/0/1"`, "KorvaneIntakeOverloaded", `instance=~"authority/0.*"`)
+	mendIntake()
+
 	raises(func() { c.each(c.Kill, reserve[0]) }, "KorvaneNoSpareSigner", us+`,group="reserve"`)
-	raises(func() { c.each(c.Kill, reserve[1]) }, "KorvaneNoQuorum", us+`,group="reserve"`,
+	raises(func() { c.each(c.Kill, reserve[1]) }, "KorvaneNoQuorum", us+`,group="reserve"`, "KorvaneNotReady", `instance="reserve/2"`,
 		"KorvaneCycleLate", us, "KorvaneCycleLate", `instance="titlenet/0"`, "KorvaneOldLock", us, "KorvaneOldLock", `instance="titlenet/0"`)
 	// Without a quorum, a node that starts can never catch up.
-	raises(func() { c.each(c.Kill, reserve[2]); c.each(c.StartNode, reserve[2]) }, "KorvaneNotReady", `instance="reserve/2"`)
+	c.each(c.Kill, reserve[2])
+	c.each(c.StartNode, reserve[2])
+	await(t, "the node to be catching up, and its alert to stand", func() bool {
+		return finds(`ALERTS{alertname="KorvaneNotReady"} and on(instance) korvane_signing{instance="reserve/2"} == 0`)
+	})
 	for path, want := range map[string]int{"/healthz": http.StatusOK, "/readyz": http.StatusServiceUnavailable} {
 		if got, _ := get(c.DebugAddress(reserve[2]) + path); got != want {
 			t.Errorf("%s at a node that is catching up gives %d", path, got)
@@ -169,13 +177,20 @@ func TestEveryAlertIsRaisedByItsFault(t *testing.T) {
 		}, "KorvaneDiskLow", `instance="titlenet/3"`)
 	}
 
+	// No day is archived in this cluster's life. TestNoDiskIsGivenUpWhileANodeLacksArchivedHistory, in test/faults, makes the metric move.
+	const missingDays = "korvane_archive_missing_days"
+	if out, err := exec.Command(promtool, "test", "rules", "testdata/archive_alert.yml").CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, out)
+	}
+	raised["KorvaneArchiveIncomplete"] = true
+
 	for _, match := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(string(rules), -1) {
 		if !raised[match[1]] {
 			t.Errorf("no fault here raises %s", match[1])
 		}
 	}
 	for _, name := range regexp.MustCompile(`korvane_\w+`).FindAllString(string(rules), -1) {
-		if !finds(name) || !strings.HasSuffix(name, "_size_bytes") && !finds(fmt.Sprintf("changes(%s[1h]) > 0", name)) {
+		if !finds(name) || !strings.HasSuffix(name, "_size_bytes") && name != missingDays && !finds(fmt.Sprintf("changes(%s[1h]) > 0", name)) {
 			t.Errorf("%s is not exported, or never moved", name)
 		}
 	}
