@@ -27,6 +27,7 @@ The liar `coup` forges ballots, handovers and notices. It found nothing.
 - The pacing and the dismissal rest on notices, which are sent in the clear. Whoever can forge several peers' traffic can undo both, and
   liars count towards the quorum that the pacing asks for. It guards against haste, and is no part of the fault budget.
 - "Ready" does not include retired history. Seats that are replaced in quick succession can lose it, as can wipes. Keep the old archive folders.
+  (Since then `status`, an alert and `korvane may-destroy` tell of it: [journal 33](33-readiness.md).)
 - A testimony is verified under the epoch that it names, so five keys of a past council can forge one even for a reader who knows every handover.
   Only destroying retired keys prevents that.
 - A cancellation that is saved during a halt loses to the waiting cycle that has its obligation. That is promise B1, but may surprise.
@@ -57,13 +58,14 @@ Reading found nothing wrong in the council's outcomes and funds, the ledgers' bo
 
 ### Not fixed
 
-These were read, and not tested.
+These were only read at the time. All four have since been tested; [journal 33](33-readiness.md) has the details.
 
-- A council process that returns after more days than are remembered, with cycles in its own log that it has yet to net, is refused
-  their terms by its peers. It waits until one of its own processes holds each shard.
-- The batches of a process that is stopped cannot be found, though its disk is sound. If it was the last to have one, start it again.
-- Nothing makes an operator wait before a disk is given up, either for batches to lapse or for retired history.
-- The simulator's runs are shorter than a minute, so no batch lapses in them.
+| read | what became of it |
+| --- | --- |
+| A council process that returns after more days than are remembered, with cycles in its own log that it has yet to net, is refused their terms by its peers. It waits until one of its own processes holds each shard. | Real, and fixed: peers serve archived cycles, on one core kept for that. faults: `TestACouncilProcessNetsArchivedCyclesWithoutItsWorkers` |
+| The batches of a process that is stopped cannot be found, though its disk is sound. If it was the last to have one, start it again. | Real, and it still stalls until that process is started. It is no longer silent, and cannot be made final by following the runbook: every authority says that it is behind, and the disk may not be destroyed. faults: `TestTheDiskOfAStoppedWorkerIsKeptWhileItsBatchIsNeeded` |
+| Nothing makes an operator wait before a disk is given up, either for batches to lapse or for retired history. | `korvane may-destroy disk` waits for both, and `status` and an alert tell of missing history. An operator can still delete a folder without asking. faults: `TestNoDiskIsGivenUpWhileANodeLacksArchivedHistory` |
+| The simulator's runs are shorter than a minute, so no batch lapses in them. | A kind of run now holds batches back to either side of their lapse. It found no stall. sim: `TestSeedsWithLapsingBatches` |
 
 ## What members, strangers and auditors can reach
 
