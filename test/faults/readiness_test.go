@@ -187,3 +187,86 @@ func TestTheDiskOfAStoppedWorkerIsKeptWhileItsBatchIsNeeded(t *testing.T) {
 		s.start(byzantine)
 	})
 }
+
+// metric returns the value of one of a node's metrics that has no labels, or nothing.
+func (s *story) metric(id protocol.NodeID, name string) string {
+	response, err := http.Get("http://" + s.Local.DebugAddress(id) + "/metrics")
+	s.must(err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	s.must(err)
+	_, rest, _ := strings.Cut(string(text), "\n"+name+" ")
+	value, _, _ := strings.Cut(rest, "\n")
+	return value
+}
+
+func TestNoDiskIsGivenUpWhileANodeLacksArchivedHistory(t *testing.T) {
+	t.Parallel()
+	g, program := protocol.DefaultGenesis("archives"), harness.Korvane(t)
+	g.TradeDays, g.Shards = 1, 1
+	tellOverDays(t, g, 0, 0, func(s *story) {
+		lacking, leaving, authority := titleNet[0], titleNet[1], authorities[0]
+		mayDestroyDisk := func(id protocol.NodeID) string {
+			return s.operate(program, "may-destroy", "disk", "--config", s.Local.ConfigPath(id))
+		}
+		s.issue(protocol.Order{Ledger: protocol.TitleNet, Kind: protocol.Mint, ID: "bonds", Postings: []protocol.Posting{{Member: outsider(2), Asset: "GILT", Amount: 9}}})
+		s.skipTo(1)
+		s.skipTo(2)
+		s.kill(authority)
+		// By the times of its files the disk was last written in cycle 1, so its batches lapse with the cut of cycle 3.
+		s.await("the disk to be kept for its batches", func() bool {
+			answer := mayDestroyDisk(authority)
+			s.wantText(answer, "3 NOT YET")
+			return strings.Contains(answer, "until cycle 3 is cut")
+		})
+		s.passTime(3 * day)
+		s.await("the batches to lapse", func() bool { return strings.HasPrefix(mayDestroyDisk(authority), "0 YES") })
+		s.skipTo(8)
+		s.skipTo(16)
+		s.await("history to move to the archive folder", func() bool { return s.logged(lacking, "moved history") > 0 })
+
+		// The archive folder is lost, and for a while the node cannot make another.
+		s.kill(lacking)
+		folder := filepath.Join(s.Local.DataDir(lacking), "archive")
+		s.must(errors.Join(os.RemoveAll(folder), os.WriteFile(folder, nil, 0o600)))
+		s.start(lacking)
+		s.await("the node to fail to fetch its archive", func() bool { return s.logged(lacking, "cannot repair the archive folder") > 0 })
+		if days := s.metric(lacking, "korvane_archive_missing_days"); days == "" || days == "0" {
+			s.failf("without its archive folder, %s lacks %q days", lacking, days)
+		}
+		// The command's own clock is days behind the nodes', so its verdict on the cycles says nothing here.
+		s.wantText(s.operate(program, "status", "--genesis", s.Local.GenesisPath()), "", "! Archived history is missing at titlenet/0")
+		s.kill(leaving)
+		s.await("the disk to be kept for its history", func() bool {
+			answer := mayDestroyDisk(leaving)
+			s.wantText(answer, "3 NOT YET")
+			return strings.Contains(answer, "titlenet/0: it lacks")
+		})
+
+		s.must(os.Remove(folder))
+		s.await("the disk to be given up", func() bool { return strings.HasPrefix(mayDestroyDisk(leaving), "0 YES") })
+		if days := s.metric(lacking, "korvane_archive_missing_days"); days != "0" {
+			s.failf("with its archive folder back, %s lacks %q days", lacking, days)
+		}
+	})
+}
+
+// The council process has twenty days of cuts in its own log, and no process of its authority runs the shard.
+func TestACouncilProcessNetsArchivedCyclesWithoutItsWorkers(t *testing.T) {
+	t.Parallel()
+	const days = 20
+	g := protocol.DefaultGenesis("archived cycles")
+	g.Shards = 1
+	tellOverDays(t, g, 1, days, func(s *story) {
+		victim := authorities[4]
+		s.awaitState(s.trade("old", s.Network.Day(1), 10), client.Forgotten)
+		s.awaitCycle(days)
+		s.kill(victim)
+		own := s.processes(victim)[0]
+		s.must(errors.Join(own.Wipe(), own.Start()))
+		s.await("the council process to net the old cycles", func() bool { return s.settled(victim) == days })
+		if s.logged(victim, "rebuilding from the peers' checkpoint") > 0 {
+			s.failf("%s jumped over the cycles, and did not net them", victim)
+		}
+	})
+}
