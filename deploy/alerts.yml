@@ -89,7 +89,7 @@ groups:
           action: Its /readyz says which. Destroy no key, and give up no disk, in its group.
 
       - alert: KorvaneArchiveIncomplete
-        expr: korvane_archive_missing_days > 0
+        expr: korvane_archive_missing_dates > 0
         for: 10m
         labels: {severity: warn}
         annotations:

@@ -49,7 +49,7 @@ func (n *Node) export() {
 	m := n.Monitor
 	m.ReadyWhen(n.Readiness)
 	m.Gauge("signing", "1 once the node has caught up after its start, and so votes, signs and answers.", func() float64 { return monitor.Bit(n.Ready()) })
-	m.Gauge("archive_missing_days", "Days of archived history that this node is not known to have in full.", func() float64 { return float64(n.MissingDays()) })
+	m.Gauge("archive_missing_dates", "Days of archived history that this node is not known to have in full.", func() float64 { return float64(n.MissingDays()) })
 	n.exportProposers()
 	m.Gauge("log_height", "The last block of the group's log that is synced here.", func() float64 {
 		height, _, _ := n.Progress()

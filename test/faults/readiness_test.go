@@ -231,7 +231,7 @@ func TestNoDiskIsGivenUpWhileANodeLacksArchivedHistory(t *testing.T) {
 		s.must(errors.Join(os.RemoveAll(folder), os.WriteFile(folder, nil, 0o600)))
 		s.start(lacking)
 		s.await("the node to fail to fetch its archive", func() bool { return s.logged(lacking, "cannot repair the archive folder") > 0 })
-		if days := s.metric(lacking, "korvane_archive_missing_days"); days == "" || days == "0" {
+		if days := s.metric(lacking, "korvane_archive_missing_dates"); days == "" || days == "0" {
 			s.failf("without its archive folder, %s lacks %q days", lacking, days)
 		}
 		// The command's own clock is days behind the nodes', so its verdict on the cycles says nothing here.
@@ -245,7 +245,7 @@ func TestNoDiskIsGivenUpWhileANodeLacksArchivedHistory(t *testing.T) {
 
 		s.must(os.Remove(folder))
 		s.await("the disk to be given up", func() bool { return strings.HasPrefix(mayDestroyDisk(leaving), "0 YES") })
-		if days := s.metric(lacking, "korvane_archive_missing_days"); days != "0" {
+		if days := s.metric(lacking, "korvane_archive_missing_dates"); days != "0" {
 			s.failf("with its archive folder back, %s lacks %q days", lacking, days)
 		}
 	})

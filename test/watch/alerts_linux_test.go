@@ -178,7 +178,7 @@ func TestEveryAlertIsRaisedByItsFault(t *testing.T) {
 	}
 
 	// No day is archived in this cluster's life. TestNoDiskIsGivenUpWhileANodeLacksArchivedHistory, in test/faults, makes the metric move.
-	const missingDays = "korvane_archive_missing_days"
+	const missingDays = "korvane_archive_missing_dates"
 	if out, err := exec.Command(promtool, "test", "rules", "testdata/archive_alert.yml").CombinedOutput(); err != nil {
 		t.Errorf("%v: %s", err, out)
 	}

@@ -2,7 +2,7 @@ rule_files: [../../../deploy/alerts.yml]
 tests:
   - interval: 1m
     input_series:
-      - {series: 'korvane_archive_missing_days{instance="titlenet/0"}', values: 0 3x20 0x5}
+      - {series: 'korvane_archive_missing_dates{instance="titlenet/0"}', values: 0 3x20 0x5}
     promql_expr_test:
       - expr: count(ALERTS{alertname="KorvaneArchiveIncomplete", alertstate="firing", instance="titlenet/0"})
         eval_time: 15m
