@@ -7,6 +7,7 @@ import "slices"
 // wherever the funds allow.
 func (s *search) favourOlder() {
 	t := tieBreaker{search: s}
+	s.look(len(s.wanting))
 	for a, wasShort := range s.wanting {
 		if wasShort {
 			t.breakTies(int32(a))
@@ -33,6 +34,7 @@ func (t *tieBreaker) breakTies(a int32) {
 	}
 	// Few entries tie, so a sieve on value spares the map most of them.
 	values := newSieve(out)
+	t.look(2 * len(debits))
 	t.left, t.links = t.left[:0], append(t.links[:0], link{entry: -1})
 	heads := map[int64]int32{}
 	for _, i := range slices.Backward(debits) {
@@ -45,11 +47,13 @@ func (t *tieBreaker) breakTies(a int32) {
 			heads[value] = int32(len(t.links) - 1)
 		}
 	}
+	t.step(len(t.left) + len(t.links))
 	for _, i := range t.left {
 		key := t.entries[i].value()
 		before, at := int32(0), heads[key]
 		for n := 0; n < window && at != 0 && t.older(i, t.links[at].entry); n++ {
 			kept := t.links[at]
+			t.look(4)
 			if t.swap(i, kept.entry) {
 				if before == 0 {
 					heads[key] = kept.next

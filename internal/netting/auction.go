@@ -39,25 +39,28 @@ const (
 // account's own price then rises towards what it paid, so lack flows away from
 // accounts that are dear to mend and towards those with something to spare.
 //
-// Once the budget is spent nothing more is put back, so the auction ends.
+// Once its share of the budget is spent nothing more is put back. Every turn then
+// leaves out an entry, so the auction ends within as many turns as there are entries.
 func (s *search) auction(short []int32, entries int) {
 	queued, flips := s.queued, s.flips
 	for _, a := range short {
 		queued[a], s.wanting[a] = true, true
 	}
-	budget := s.steps + leastSteps + auctionSteps*int64(entries)
+	budget := s.weighed + leastSteps + auctionSteps*int64(entries)
+	share := s.steps() + auctionShare*leastSteps/auctionSteps + auctionShare*int64(entries)
 	var next []int32
 	for len(short) > 0 {
+		s.step(len(short))
 		for _, a := range short {
 			queued[a] = false
 			if !s.short(a) {
 				continue
 			}
 			debits := s.debits(a)
-			if s.steps < 2*budget {
+			if s.weighed < 2*budget && !s.lapped[a] {
 				debits = s.narrow(a)
 			}
-			i, paid := s.bid(a, debits, flips, s.steps < budget)
+			i, paid := s.bid(a, debits, flips, s.weighed < budget && s.steps() < share)
 			own := &s.standings[a]
 			face := s.faceValue(a)
 			own.price = max(own.price, min(paid, 2*own.price+face))
@@ -85,16 +88,22 @@ func (s *search) auction(short []int32, entries int) {
 // auctionInLanes lets every lane mend its securities accounts, side by side. They
 // all see the cash as it was at the start. It returns who is then short of cash.
 func (s *search) auctionInLanes(short []int32) []int32 {
-	left := make([][]int32, len(s.lanes))
+	left, work := make([][]int32, len(s.lanes)), make([]meter, len(s.lanes))
 	parallel.Each(len(s.lanes), func(l int) {
 		lane, own := &s.lanes[l], *s
 		first, _ := slices.BinarySearch(short, lane.accounts.start)
 		end, _ := slices.BinarySearch(short, lane.accounts.end)
 		own.moved, own.outsized = delivery, nil
+		own.meter = meter{}
 		own.auction(slices.Clone(short[first:end]), int(lane.entries.len()))
 		left[l] = s.appendLeftOut(nil, lane.entries)
+		work[l] = own.meter
 	})
+	s.add(work)
+	s.look(len(s.entries))
+	s.step(int(s.members))
 	for _, entries := range left {
+		s.step(len(entries))
 		for _, i := range entries {
 			s.move(s.entries[i][payment], true)
 		}
@@ -130,7 +139,7 @@ func (s *search) narrow(a int32) []int32 {
 	if lack/2 <= own.surveyed {
 		return debits
 	}
-	s.steps += int64(len(debits) / 8)
+	s.weighed += int64(len(debits) / 8)
 	outsized, others, rest := s.outsized[:0], 0, int64(0)
 	for _, i := range debits {
 		switch amount := s.entries[i][side].amount; {
@@ -174,8 +183,14 @@ func (s *search) bid(a int32, debits []int32, flips []uint8, mayPutBack bool) (b
 	if len(s.entries) > largeBook {
 		width /= 2
 	}
-	at, weighed := min(int(own.nextDebit), len(debits)), 0
-	for n := 0; n < len(debits) && weighed < width && (n < 4*width || weighed == 0); n++ {
+	most := width
+	if s.lapped[a] {
+		// It passes over no debit that is kept, so one more lap is the last.
+		most = 1
+		mayPutBack = false
+	}
+	at, weighed, n := min(int(own.nextDebit), len(debits)), 0, 0
+	for ; n < len(debits) && weighed < most && (n < 4*width || weighed == 0); n++ {
 		if at == len(debits) {
 			at = 0
 		}
@@ -193,9 +208,16 @@ func (s *search) bid(a int32, debits []int32, flips []uint8, mayPutBack bool) (b
 			}
 		}
 	}
+	s.look(n)
+	if n > 4*width {
+		own.searched += int64(n - 4*width)
+		s.lapped[a] = own.searched > maxLaps*int64(len(s.debits(a)))
+	}
 	if mayPutBack && own.creditsOut > 0 {
-		for _, i := range slide(s.credits(a), &own.nextCredit, 4*width) {
-			if s.out[i] && flips[i] < maxFlips {
+		credits := slide(s.credits(a), &own.nextCredit, 4*width)
+		s.look(len(credits))
+		for _, i := range credits {
+			if s.out[i] && flips[i] < maxFlips && !s.debitsLappedAccount(i) {
 				if rate := weigh(i); rate < paid || rate == paid && s.out[best] && s.older(i, best) {
 					best, paid = i, rate
 				}
@@ -204,6 +226,12 @@ func (s *search) bid(a int32, debits []int32, flips []uint8, mayPutBack bool) (b
 	}
 	own.price = price
 	return best, paid
+}
+
+// debitsLappedAccount reports whether putting an entry back would give more debits
+// to search to an account that has used up its laps.
+func (s *search) debitsLappedAccount(i int32) bool {
+	return s.lapped[s.entries[i][payment].from] || s.lapped[s.entries[i][delivery].from]
 }
 
 // slide returns the next n of a list, or all of a shorter one, and moves on.
@@ -221,7 +249,7 @@ func slide(list []int32, at *int32, n int) []int32 {
 // cost estimates the value lost by flipping an entry, counting the lack that
 // this would cause or relieve at each account's price.
 func (s *search) cost(i int32) int64 {
-	s.steps++
+	s.weighed++
 	e := &s.entries[i]
 	cash, quantity := e[payment].amount, e[delivery].amount
 	buyerCash, sellerCash := &s.standings[e[payment].from], &s.standings[e[payment].to]

@@ -3,7 +3,7 @@
 //
 // Seven authorities must reach one digest, so everything here is a function of
 // its arguments alone: whole numbers, fixed tie-breaks, and a budget of steps
-// rather than of time. Any change to what Fit chooses is therefore a change of
+// rather than of time (see budget.go). Any change to what Fit chooses is therefore a change of
 // protocol, which all authorities must make at the same cycle.
 package netting
 
@@ -28,7 +28,6 @@ type Book struct {
 	// a cash account, whose number is therefore the member's own.
 	accounts []protocol.Account
 	members  int32
-	value    sum     // of all the obligations
 	net      []sum   // by account, with nothing left out
 	outflow  []int64 // by account, gross and capped
 

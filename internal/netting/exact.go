@@ -22,6 +22,7 @@ func (s *search) contested(short []int32) []int32 {
 	var entries []int32
 	for k := 0; k < len(atRisk); k++ {
 		for _, i := range s.debits(atRisk[k]) {
+			s.look(len(entries) + 2*len(atRisk))
 			if slices.Contains(entries, i) {
 				continue
 			}
@@ -81,6 +82,8 @@ func (s *search) solve(contested []int32) {
 		}
 	}
 	decide(contested, make([]int32, 0, len(contested)), sum{})
+	s.step(2 * steps)
+	s.look(len(hope))
 	for _, i := range left {
 		s.flip(i)
 	}

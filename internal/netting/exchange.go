@@ -9,7 +9,7 @@ const (
 	// maxChain is the most entries that one exchange flips to make room.
 	maxChain = 32
 	// Exchanges start with a step for each obligation kept. Gaining the value of an
-	// average obligation earns stepsPerGain more, up to maxExchangeSteps for each one
+	// average purchase earns stepsPerGain more, up to maxExchangeSteps for each one
 	// kept. So locks wait only while the search is paying.
 	maxExchangeSteps = 4
 	stepsPerGain     = 3000
@@ -22,38 +22,76 @@ type exchanger struct {
 	inChain []bool  // by entry
 	lacking []int32 // accounts that this exchange may have made short
 	gain    sum
+	share   int64 // the step at which exchanges have spent their share of the budget
 }
 
 // exchange forces each left-out entry back in turn, oldest first, and keeps the
 // result if it is worth more. That finds two small obligations to replace one
 // large, and pairs and rings that only fit together.
 func (s *search) exchange() {
-	total := s.value
-	for _, i := range s.leftOut() {
-		total = total.plus(-s.entries[i].value())
-	}
-	average := max(1, total.capped()/int64(len(s.entries)))
 	n := int64(min(len(s.entries)-len(s.leftOut()), largeBook))
-	budget, limit := s.steps+leastSteps+n, s.steps+leastSteps+maxExchangeSteps*n
+	budget, limit := s.weighed+leastSteps+n, s.weighed+leastSteps+maxExchangeSteps*n
 	x := exchanger{search: s, inChain: make([]bool, len(s.entries))}
+	x.share = s.steps() + exchangeShare*(leastSteps+int64(len(s.entries)))
+	opening := leastSteps + n
+	tabs := map[[2]int32]*tab{} // by pair of members
 	for gained := true; gained; {
 		gained = false
 		for i := range s.leftOutByAge {
-			if s.steps >= min(budget, limit) {
+			if s.weighed >= min(budget, limit) || s.steps() >= x.share {
 				return
 			}
-			if s.out[i] && !s.hopeless(i) && x.try(i) {
+			if !s.out[i] {
+				continue
+			}
+			cash := s.entries[i][payment]
+			pair := [2]int32{min(cash.from, cash.to), max(cash.from, cash.to)}
+			s.step(1)
+			t := tabs[pair]
+			if t == nil {
+				t = new(tab)
+				tabs[pair] = t
+			}
+			if t.closed(opening) {
+				continue
+			}
+			began, earned := s.weighed, int64(0)
+			if !s.hopeless(i) && x.try(i) {
 				gained = true
-				budget = cappedAdd(budget, cappedMulDiv(x.gain.capped(), stepsPerGain, average, limit))
+				earned = cappedMulDiv(x.gain.capped(), stepsPerGain, s.averagePurchase(cash.from), limit)
+				budget = min(budget+earned, limit)
+			}
+			t.spent += s.weighed - began
+			t.wasted = max(0, t.wasted+s.weighed-began-earned)
+			if t.closed(opening) {
+				// The pair has had its turn, and the others get back what it cost them.
+				budget += t.wasted
+				limit += t.spent
 			}
 		}
 	}
 }
 
+// A tab counts the steps that exchanges have spent on the entries between two members.
+// Without it, a heap of old entries would use up the search before anybody else's turn.
+type tab struct {
+	spent  int64
+	wasted int64 // the part that gains have not earned back
+}
+
+// closed reports whether the pair gets no more exchanges, given the steps with which exchanges start.
+func (t *tab) closed(opening int64) bool { return t.spent > opening || t.wasted > opening/8 }
+
+// averagePurchase is the yardstick for a gain. It is the buyer's own, for
+// anybody can inflate the average of a whole book with two wash trades.
+func (s *search) averagePurchase(buyer int32) int64 {
+	return max(1, s.outflow[buyer]/int64(len(s.debits(buyer))))
+}
+
 // hopeless reports whether one of a left-out entry's sources could not cover it,
 // and has nothing to leave out or put back that would help.
 func (s *search) hopeless(i int32) bool {
-	s.steps++
+	s.weighed++
 	for _, t := range &s.entries[i] {
 		from := &s.standings[t.from]
 		if !s.covered(t) && from.creditsOut == 0 && int(from.debitsOut) == len(s.debits(t.from)) {
@@ -96,6 +134,7 @@ func (x *exchanger) extend(i int32) {
 // is below the floor, since fill seldom makes up for much.
 func (x *exchanger) mend(floor int64) bool {
 	for {
+		x.look(2 * len(x.lacking))
 		x.lacking = slices.DeleteFunc(x.lacking, func(a int32) bool { return !x.short(a) })
 		if len(x.lacking) == 0 {
 			return true
@@ -118,7 +157,7 @@ func (x *exchanger) cheapest(a int32) int32 {
 	own := &x.standings[a]
 	best, least := int32(-1), int64(math.MaxInt64)
 	weigh := func(list []int32, out bool) {
-		x.steps += int64(len(list) / 8)
+		x.weighed += int64(len(list) / 8)
 		for _, i := range list {
 			if x.out[i] == out && !x.inChain[i] {
 				if cost := x.cost(i); cost < least || cost == least && out && x.out[best] {
@@ -136,7 +175,7 @@ func (x *exchanger) cheapest(a int32) int32 {
 
 // fill puts back what now fits at the accounts that the chain has credited.
 func (x *exchanger) fill() {
-	for k := 0; k < len(x.chain); k++ {
+	for k := 0; k < len(x.chain) && x.steps() < x.share; k++ {
 		for _, t := range &x.entries[x.chain[k]] {
 			a := t.to
 			if x.out[x.chain[k]] {
@@ -147,7 +186,7 @@ func (x *exchanger) fill() {
 				continue
 			}
 			debits := slide(x.debits(a), &x.standings[a].nextDebit, 4*window)
-			x.steps += int64(len(debits) / 4)
+			x.weighed += int64(len(debits) / 4)
 			for _, i := range slices.Backward(debits) {
 				if x.out[i] && !x.inChain[i] && x.fits(i) {
 					x.extend(i)

@@ -13,7 +13,7 @@ type Rule uint8
 const (
 	// ByObligation leaves out single obligations, keeping as much cash value as
 	// it can and the older of two that are otherwise alike. Nothing that it
-	// leaves out would fit on its own.
+	// leaves out would fit on its own, unless both its parties are among the Spenders.
 	ByObligation Rule = iota
 	// ByMember leaves out every obligation to which a short member is party,
 	// in waves, until nobody is short.
@@ -30,8 +30,14 @@ type Fit struct {
 	LeftOut []Shortfall
 	// Wanting lists, sorted, the accounts whose lack shaped the result: all that
 	// LeftOut blames, and any that was short along the way and still binds.
-	// Unless one of them gets more funds, nothing left out could be put back.
+	// Unless one of them gets more funds, nothing left out could be put back,
+	// except what the budget left out.
 	Wanting []protocol.Account
+	// Steps is the work that it took, which is at most [Book.Budget].
+	Steps int64
+	// Spenders lists, sorted, the members whose obligations spent their whole share
+	// of the budget. It is empty unless the budget bound.
+	Spenders []protocol.Member
 }
 
 // A Shortfall says why an obligation was left out.
@@ -40,9 +46,12 @@ type Shortfall struct {
 	Index int
 	// Account belongs to one of the obligation's parties.
 	Account protocol.Account
-	// Lacked is at least 1, and capped at 2^63-1. Under ByObligation it is what
+	// Lacked is capped at 2^63-1. Under ByObligation it is what
 	// the account needed to settle this obligation beside those kept. Under
 	// ByMember it is what the account was short by when its member was left out.
+	//
+	// If the obligation would have fitted, and only the budget left it out, then
+	// nobody lacked anything, and Lacked and Account are both zero.
 	Lacked int64
 }
 
@@ -75,9 +84,9 @@ func (b *Book) Fit(rule Rule, funds func(protocol.Account) int64) Fit {
 	if len(short) > 0 {
 		d.out, d.wanting = make([]bool, len(b.entries)), make([]bool, len(b.accounts))
 		if rule == ByMember {
-			fit.LeftOut = d.byMember(short)
+			fit.LeftOut, fit.Steps = d.byMember(short)
 		} else {
-			fit.LeftOut = d.byObligation(short)
+			fit = d.byObligation(short)
 		}
 		for a, wanting := range d.wanting {
 			if wanting {
@@ -91,6 +100,7 @@ func (b *Book) Fit(rule Rule, funds func(protocol.Account) int64) Fit {
 		}
 		d.balance[a] = balance.plus(-held[a])
 	}
+	fit.Steps += int64(len(b.accounts)) // for the passes above, and the one below
 	fit.Legs, _ = b.legs(d.balance)
 	return fit
 }

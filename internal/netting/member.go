@@ -3,8 +3,9 @@ package netting
 import "slices"
 
 // byMember applies ByMember. Each member's obligations are visited once, so the
-// number of waves does not matter to the cost.
-func (d *draft) byMember(short []int32) []Shortfall {
+// number of waves does not matter to the cost, and the budget never binds.
+func (d *draft) byMember(short []int32) (shortfalls []Shortfall, steps int64) {
+	var work meter
 	type exclusion struct{ wave, account int32 } // waves count from 1
 	excluded := make([]exclusion, d.members)
 	lacked := make([]int64, len(d.accounts))
@@ -12,6 +13,7 @@ func (d *draft) byMember(short []int32) []Shortfall {
 	for wave := int32(1); len(short) > 0; wave++ {
 		// A whole wave is judged on the same balances, before any of it is left out.
 		var members []int32
+		work.step(len(short))
 		for _, a := range short {
 			if !d.balance[a].negative() {
 				continue
@@ -26,6 +28,7 @@ func (d *draft) byMember(short []int32) []Shortfall {
 		}
 		short = short[:0]
 		for _, m := range members {
+			work.step(len(d.debits(m)) + len(d.credits(m)))
 			for _, i := range slices.Concat(d.debits(m), d.credits(m)) {
 				if d.out[i] {
 					continue
@@ -43,7 +46,8 @@ func (d *draft) byMember(short []int32) []Shortfall {
 
 	// The party that went first is blamed, and the seller if they went together.
 	// Its account is the one that this obligation draws on, if that was short.
-	shortfalls := make([]Shortfall, 0, leftOut)
+	shortfalls = make([]Shortfall, 0, leftOut)
+	work.step(len(d.byAge))
 	for index, i := range d.byAge {
 		if !d.out[i] {
 			continue
@@ -59,5 +63,5 @@ func (d *draft) byMember(short []int32) []Shortfall {
 		}
 		shortfalls = append(shortfalls, Shortfall{index, d.accounts[blamed], lacked[blamed]})
 	}
-	return shortfalls
+	return shortfalls, work.steps()
 }

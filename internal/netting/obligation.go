@@ -1,7 +1,6 @@
 package netting
 
 import (
-	"cmp"
 	"math/bits"
 	"slices"
 
@@ -12,7 +11,7 @@ import (
 // finds a choice that fits and then improves it for as long as that pays.
 // Estimates only steer the search: whether a choice fits is decided on the
 // exact balances. journal/03-shortfalls.md has the figures behind each stage.
-func (d *draft) byObligation(short []int32) []Shortfall {
+func (d *draft) byObligation(short []int32) (fit Fit) {
 	s := newSearch(d)
 	contested := s.contested(short)
 	unmended := slices.Clone(short)
@@ -28,18 +27,24 @@ func (d *draft) byObligation(short []int32) []Shortfall {
 	s.favourOlder()
 	s.putBack()
 	s.favourOlderTwins() // moves no balance, so nothing more can fit after it
-	return s.blame(short)
+	fit.LeftOut = s.blame(short)
+	fit.Spenders = s.spenders()
+	fit.Steps = s.steps()
+	return fit
 }
 
 // A search is a draft with the working state of ByObligation.
 type search struct {
 	*draft
+	meter
+	spent     []bool     // by member: whether one of its entries has spent its share of putBack
+	lapped    []bool     // by account: whether it has gone round its debits maxLaps times
 	standings []standing // by account
 	queued    []bool     // by account: whether it awaits a turn in the auction
 	flips     []uint8    // by entry: how often the auction has changed its mind
+	waits     []uint8    // by entry: how often putBack has had it wait
 	// moved is the first side whose transfers a flip moves. A lane leaves payments for later.
 	moved    int
-	steps    int64   // work done so far, in about the time to weigh one entry
 	left     []int32 // what leftOut returned, until that changes
 	outsized []int32 // narrow's result, kept to save allocating it again
 }
@@ -50,6 +55,8 @@ type standing struct {
 	price int64 // the value that lacking one unit is thought to cost, in 1/par
 	// surveyed is the lack at which it was last found to have no outsized debits.
 	surveyed int64
+	// searched counts the debits that its bids have passed over, beyond their windows.
+	searched int64
 	// debitsOut and creditsOut count its entries that are left out.
 	debitsOut, creditsOut int32
 	// nextDebit and nextCredit are where the next windows on its postings begin.
@@ -59,6 +66,8 @@ type standing struct {
 func newSearch(d *draft) *search {
 	s := &search{draft: d, standings: make([]standing, len(d.accounts))}
 	s.queued, s.flips = make([]bool, len(d.accounts)), make([]uint8, len(d.entries))
+	s.spent, s.lapped = make([]bool, d.members), make([]bool, len(d.accounts))
+	s.step(len(d.accounts))
 	open := func(accounts span) {
 		for a := accounts.start; a < accounts.end; a++ {
 			s.standings[a].level, s.standings[a].price = s.balance[a].capped(), s.faceValue(a)
@@ -75,7 +84,7 @@ func (s *search) flip(i int32) {
 	for _, t := range s.entries[i][s.moved:] {
 		s.move(t, s.out[i])
 	}
-	s.steps++
+	s.weighed++
 	s.left = nil
 }
 
@@ -110,6 +119,7 @@ func (s *search) leftOut() []int32 {
 			count += int(s.standings[a].debitsOut)
 		}
 		s.left = s.appendLeftOut(make([]int32, 0, count), span{0, int32(len(s.entries))})
+		s.look(int(s.members) + len(s.entries))
 	}
 	return s.left
 }
@@ -134,6 +144,7 @@ func (s *search) appendLeftOut(list []int32, entries span) []int32 {
 // ages marks the positions, in what Open was given, of the entries that are left out.
 func (s *search) ages() []uint64 {
 	ages := make([]uint64, len(s.entries)/64+1)
+	s.look(len(ages) + len(s.leftOut()))
 	for _, i := range s.leftOut() {
 		ages[uint32(s.index[i])/64] |= 1 << (uint32(s.index[i]) % 64)
 	}
@@ -151,87 +162,16 @@ func (s *search) leftOutByAge(yield func(int32) bool) {
 	}
 }
 
-// putBack restores entries until none fits on its own. Those that fit at once go
-// by value and age, which is nearly always the end of it. Otherwise the rest wait
-// in a heap at an account that cannot cover them, so that a credit looks only at
-// entries that it may have helped.
-func (s *search) putBack() {
-	left := s.leftOut()
-	for range 3 {
-		var ready []int32
-		for _, i := range left {
-			if s.out[i] && s.fits(i) {
-				ready = append(ready, i)
-			}
-		}
-		if len(ready) == 0 {
-			return
-		}
-		slices.SortFunc(ready, func(i, j int32) int {
-			return cmp.Or(cmp.Compare(s.entries[j].value(), s.entries[i].value()), cmp.Compare(s.index[i], s.index[j]))
-		})
-		for _, i := range ready {
-			if s.fits(i) {
-				s.flip(i)
-			}
-		}
-	}
-
-	waiting, waiters := make([]*waiter, len(s.accounts)), make([]waiter, len(left))
-	var credited []int32
-	try := func(w *waiter) {
-		e := &s.entries[w.entry]
-		for _, t := range e {
-			if !s.covered(t) {
-				*w = waiter{entry: w.entry, index: s.index[w.entry], amount: t.amount}
-				waiting[t.from] = merge(waiting[t.from], w)
-				return
-			}
-		}
-		s.flip(w.entry)
-		credited = append(credited, e[payment].to, e[delivery].to)
-	}
-	for k, i := range left {
-		if s.out[i] {
-			waiters[k].entry = i
-			try(&waiters[k])
-		}
-	}
-	for k := 0; k < len(credited); k++ {
-		a := credited[k]
-		for w := waiting[a]; w != nil && w.amount <= s.standings[a].level; w = waiting[a] {
-			waiting[a] = merge(w.left, w.right)
-			try(w)
-		}
-	}
-}
-
-// A waiter is a node of a skew heap with the smallest amount, then the oldest, on top.
-type waiter struct {
-	entry, index int32
-	amount       int64
-	left, right  *waiter
-}
-
-func merge(a, b *waiter) *waiter {
-	var top *waiter
-	link := &top
-	for a != nil && b != nil {
-		if b.amount < a.amount || b.amount == a.amount && b.index < a.index {
-			a, b = b, a
-		}
-		*link, link = a, &a.left
-		a, a.right = a.right, a.left
-	}
-	*link = cmp.Or(a, b)
-	return top
-}
+// nobody stands in for the account to blame, when only the budget left an entry out.
+const nobody = -1
 
 // blame explains each entry that is left out, and settles which accounts are
 // wanting. The auction marked all that were ever short; one still binds if it
 // could not make all of its left-out transfers.
 func (s *search) blame(shortAtFirst []int32) []Shortfall {
 	left, unpaid := s.leftOut(), make([]uint64, len(s.accounts))
+	s.step(len(left))
+	s.look(2 * len(s.accounts))
 	for _, i := range left {
 		for _, t := range &s.entries[i] {
 			unpaid[t.from] = min(unpaid[t.from]+uint64(t.amount), 1<<63)
@@ -260,16 +200,24 @@ func (s *search) blame(shortAtFirst []int32) []Shortfall {
 			if s.covered(t) || !s.covered(other) && cause[other.from] && !cause[t.from] {
 				t = other
 			}
-			if s.covered(t) {
-				panic("netting: an obligation that fits was left out")
-			}
 			age := uint32(s.index[i])
 			place := before[age/64] + bits.OnesCount64(ages[age/64]&(1<<(age%64)-1))
-			shortfalls[place], blamed[k] = Shortfall{int(age), s.accounts[t.from], t.amount - s.standings[t.from].level}, t.from
+			switch cash := s.entries[i][payment]; {
+			case !s.covered(t):
+				shortfalls[place] = Shortfall{Index: int(age), Account: s.accounts[t.from], Lacked: t.amount - s.standings[t.from].level}
+				blamed[k] = t.from
+			case s.spent[cash.from] && s.spent[cash.to]:
+				shortfalls[place] = Shortfall{Index: int(age)}
+				blamed[k] = nobody
+			default:
+				panic("netting: an obligation that fits was left out, though its parties had not spent their share")
+			}
 		}
 	})
 	for _, a := range blamed {
-		s.wanting[a] = true
+		if a != nobody {
+			s.wanting[a] = true
+		}
 	}
 	return shortfalls
 }

@@ -61,7 +61,6 @@ type pile struct {
 	first   int32 // the position of the oldest
 	lists   [][]Obligation
 	invalid *Obligation
-	value   sum
 	// These first count the pile's own, and then say where its next ones go.
 	bySecurity []int32
 	byMember   []cashFlow
@@ -97,7 +96,6 @@ func reach[T any](table []T, i int) []T {
 func (p *pile) count() {
 	var bySecurity []int32
 	var byMember []cashFlow
-	var value sum
 	for _, list := range p.lists {
 		for i := range list {
 			o := &list[i]
@@ -109,13 +107,12 @@ func (p *pile) count() {
 				byMember, bySecurity = reach(byMember, highest), reach(bySecurity, int(o.Security))
 			}
 			bySecurity[o.Security]++
-			value = value.plus(o.Cash)
 			buyer, seller := &byMember[o.Buyer], &byMember[o.Seller]
 			buyer.net, buyer.outflow, buyer.debits = buyer.net.plus(-o.Cash), cappedAdd(buyer.outflow, o.Cash), buyer.debits+1
 			seller.net, seller.credits = seller.net.plus(o.Cash), seller.credits+1
 		}
 	}
-	p.bySecurity, p.byMember, p.value = bySecurity, byMember, value
+	p.bySecurity, p.byMember = bySecurity, byMember
 }
 
 // place tells each pile where its entries of each asset go, and returns where each asset's end.
@@ -124,7 +121,6 @@ func (b *Book) place(piles []pile) (ends []int32) {
 		if p.invalid != nil {
 			panic(fmt.Sprintf("netting: an obligation is invalid: %+v", *p.invalid))
 		}
-		b.value = b.value.add(p.value)
 		ends, b.members = reach(ends, len(p.bySecurity)-1), max(b.members, int32(len(p.byMember)))
 	}
 	var next int32

@@ -105,8 +105,17 @@ type failer interface {
 	Fatalf(string, ...any)
 }
 
-// check holds a fit against everything that its rule promises.
+// check holds a fit against everything that its rule promises, for a book on which the budget must not bind.
 func (m market) check(t failer, rule Rule, fit Fit) {
+	t.Helper()
+	if len(fit.Spenders) > 0 {
+		t.Fatalf("members %v spent their share of the budget", fit.Spenders)
+	}
+	m.checkHostile(t, rule, fit)
+}
+
+// checkHostile is check for a book on which the budget may bind.
+func (m market) checkHostile(t failer, rule Rule, fit Fit) {
 	t.Helper()
 	out := leftOut(fit)
 	if want, _ := m.net(out).legs(); !slices.Equal(fit.Legs, want) {
@@ -130,12 +139,17 @@ func (m market) check(t failer, rule Rule, fit Fit) {
 		if k > 0 && fit.LeftOut[k-1].Index >= s.Index {
 			t.Fatalf("left out is out of order: %v", fit.LeftOut)
 		}
-		mustWant = append(mustWant, s.Account)
+		if s.Lacked != 0 {
+			mustWant = append(mustWant, s.Account)
+		}
 	}
 	for _, a := range mustWant {
 		if _, found := slices.BinarySearch(fit.Wanting, a); !found {
 			t.Fatalf("account %x is not among the wanting", a)
 		}
+	}
+	if budget := Open(m.due).Budget(); fit.Steps > budget {
+		t.Fatalf("it took %d steps, and the budget is %d", fit.Steps, budget)
 	}
 	if rule == ByMember {
 		m.checkWaves(t, fit)
@@ -144,6 +158,12 @@ func (m market) check(t failer, rule Rule, fit Fit) {
 	// A true lack on each obligation also shows that none fits on its own.
 	for _, s := range fit.LeftOut {
 		p := movements(m.due[s.Index])
+		if o := m.due[s.Index]; s == (Shortfall{Index: s.Index}) && slices.Contains(fit.Spenders, o.Buyer) && slices.Contains(fit.Spenders, o.Seller) {
+			if -p[0].Amount > capBig(end[p[0].Account]) || -p[1].Amount > capBig(end[p[1].Account]) {
+				t.Fatalf("the budget is blamed for %+v, which does not fit", o)
+			}
+			continue
+		}
 		k := slices.IndexFunc(p[:2], func(l protocol.Leg) bool { return l.Account == s.Account })
 		if k < 0 || s.Lacked < 1 || s.Lacked != -p[k].Amount-capBig(end[s.Account]) {
 			t.Fatalf("%+v is not a true shortfall of %+v", s, m.due[s.Index])

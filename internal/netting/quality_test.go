@@ -193,7 +193,7 @@ func TestChoicesArePinned(t *testing.T) {
 	var group sync.WaitGroup
 	for range 4 {
 		group.Go(func() {
-			const want = "773168fa14a39257"
+			const want = "945de7b6531a17f3"
 			digest := sha256.Sum256(fmt.Append(nil, book.Fit(ByObligation, funds), book.Fit(ByMember, funds)))
 			if got := fmt.Sprintf("%x", digest[:8]); got != want {
 				t.Errorf("the choices hash to %s, want %s", got, want)

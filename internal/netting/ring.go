@@ -12,17 +12,20 @@ import (
 // entry once.
 func (s *search) closeRings() {
 	left, rings := s.leftOut(), make([][][]int32, len(s.lanes))
+	work := make([]meter, len(s.lanes))
 	parallel.Each(len(s.lanes), func(l int) {
 		first, _ := slices.BinarySearch(left, s.lanes[l].entries.start)
 		end, _ := slices.BinarySearch(left, s.lanes[l].entries.end)
-		rings[l] = s.findRings(left[first:end])
+		rings[l] = s.findRings(left[first:end], &work[l])
 	})
+	s.add(work)
 	for _, ring := range slices.Concat(rings...) {
 		s.tryRing(ring)
 	}
 }
 
-func (s *search) findRings(left []int32) (rings [][]int32) {
+func (s *search) findRings(left []int32, work *meter) (rings [][]int32) {
+	work.step(len(left))
 	// Few deliveries go on where another ends, so sieves spare the map most of them.
 	left = slices.DeleteFunc(slices.Clone(left), func(i int32) bool {
 		t := s.entries[i][delivery]
@@ -48,6 +51,7 @@ func (s *search) findRings(left []int32) (rings [][]int32) {
 			starts, onward[from] = append(starts, from), append(onward[from], i)
 		}
 	}
+	work.step(12 * len(starts)) // The walk goes up and down each delivery once, through two maps.
 	var path []int32
 	depth := map[int32]int{} // by account on the path: where its delivery is
 	for _, at := range starts {

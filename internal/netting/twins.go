@@ -11,8 +11,11 @@ import (
 // favourOlderTwins makes sure that of entries with the very same terms, those kept
 // are the oldest. That moves no balance, so every lane can see to its own.
 func (s *search) favourOlderTwins() {
+	work := make([]meter, len(s.lanes))
 	parallel.Each(len(s.lanes), func(l int) {
 		suspects := s.mayBeTwins(s.lanes[l].entries)
+		work[l].step(int(s.lanes[l].entries.len()))
+		work[l].sort(len(suspects))
 		// Within a security, the book's order is that of age.
 		slices.SortFunc(suspects, func(i, j int32) int {
 			a, b := &s.entries[i], &s.entries[j]
@@ -35,6 +38,7 @@ func (s *search) favourOlderTwins() {
 			suspects = suspects[twins:]
 		}
 	})
+	s.add(work)
 	s.left = nil
 }
 

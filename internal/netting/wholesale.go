@@ -13,6 +13,7 @@ const wholesale = 1024
 // purchases since then that nobody relies on. Going through them in the book's order,
 // and not by age, is what makes it quick: that order is the one in memory.
 func (s *search) sweep(short []int32) {
+	s.look(len(short))
 	dealers := slices.DeleteFunc(slices.Clone(short), func(a int32) bool {
 		return a >= s.members || len(s.debits(a)) < wholesale || !s.short(a) || len(s.narrow(a)) < len(s.debits(a))
 	})
@@ -24,6 +25,7 @@ func (s *search) sweep(short []int32) {
 		for a := range since {
 			since[a] = math.MaxInt32
 		}
+		s.look(len(since))
 		reached := 0
 		for _, a := range dealers {
 			own := &s.standings[a]
@@ -37,14 +39,17 @@ func (s *search) sweep(short []int32) {
 					}
 				}
 			}
+			s.look(n)
 			if n >= wholesale {
 				since[a], own.nextDebit, reached = s.index[debits[n-1]], own.nextDebit+int32(n), reached+n
 			}
 		}
 		// A sweep reads every entry, so it is worth it only for a fair share of them.
+		// Each goes on from where the last ended, so there are at most 64.
 		if reached <= len(s.entries)/64 {
 			return
 		}
+		s.look(len(s.entries))
 		for i := int32(len(s.entries)) - 1; i >= 0; i-- {
 			e := &s.entries[i]
 			cash, bonds := &e[payment], &e[delivery]

@@ -1,0 +1,87 @@
+package netting
+
+import (
+	"math/bits"
+
+	"korvane.example/korvane/protocol"
+)
+
+// Fit has a budget of steps, which depends only on the size of the book. A step is about the
+// time that it takes to weigh one entry. Every loop is counted, and every stage has a fixed
+// share, so obligations that exhaust one stage take nothing from the next.
+//
+// The stages that only improve a choice stop when their share is spent. Two stages must finish:
+// the auction, which ends every shortfall, and putBack, which restores what fits. Their shares
+// are divided further, among the accounts and the entries, so that nobody can spend another's.
+// Only an entry that has spent its own share of putBack can be left out though it fits. Then
+// the budget is said to bind, and the entry's two parties are Spenders.
+const (
+	// looksPerStep is how many entries can be passed over, unweighed, in the time of a step.
+	looksPerStep = 8
+	// looksPerLevel is the cost of one level of a heap or a sort, which may miss the cache.
+	looksPerLevel = 2
+
+	// auctionShare is the most steps, for each entry, that an auction spends while it may change its mind.
+	auctionShare = 32
+	// maxLaps is an account's share of the auction: how often it may go round its debits
+	// in search of one that is kept. After that it takes the first that it finds.
+	maxLaps = 32
+	// exchangeShare is the most steps, for each entry, that exchanges spend.
+	exchangeShare = 16
+	// maxWaits is an entry's share of putBack: how often it may wait at one of its two accounts.
+	maxWaits = 16
+	// spareWaits is shared by the entries that have used their own, so that a small book is finished exactly.
+	spareWaits = 1 << 14
+
+	// These add up the shares, and the worst that the stages which must finish can cost.
+	// journal/26-netting-budget.md has the sum.
+	budgetPerBook    = 1 << 21
+	budgetPerAccount = 32
+	budgetPerEntry   = 320
+	budgetPerLevel   = 9 // for each entry, and each level of a heap or a sort that holds them all
+)
+
+// Budget returns the most steps that one call of Fit takes, under either rule and whatever the funds.
+func (b *Book) Budget() int64 {
+	entries, levels := int64(len(b.entries)), int64(bits.Len(uint(len(b.entries))))
+	return budgetPerBook + budgetPerAccount*int64(len(b.accounts)) + (budgetPerEntry+budgetPerLevel*levels)*entries
+}
+
+// A meter counts work. Each lane has its own, and their sum does not depend on the cores.
+type meter struct {
+	// weighed counts whole steps. The auction and the exchanges pace themselves by this part alone.
+	weighed int64
+	// looks counts all other work, in fractions of a step.
+	looks int64
+}
+
+// steps returns all the work so far.
+func (m *meter) steps() int64 { return m.weighed + m.looks/looksPerStep }
+
+// look counts a pass over so many entries or accounts.
+func (m *meter) look(count int) { m.looks += int64(count) }
+
+// step counts a pass that takes a whole step for each entry or account.
+func (m *meter) step(count int) { m.looks += looksPerStep * int64(count) }
+
+// sort counts the sorting of so many entries.
+func (m *meter) sort(count int) { m.look(looksPerLevel * count * bits.Len(uint(count))) }
+
+// add counts the work of some lanes.
+func (m *meter) add(lanes []meter) {
+	for _, lane := range lanes {
+		m.weighed += lane.weighed
+		m.looks += lane.looks
+	}
+}
+
+// spenders lists, in order, the parties to the entries that have spent their share.
+func (s *search) spenders() (members []protocol.Member) {
+	s.look(len(s.spent))
+	for member, spent := range s.spent {
+		if spent {
+			members = append(members, protocol.Member(member))
+		}
+	}
+	return members
+}
