@@ -33,6 +33,7 @@ type authority struct {
 	trustedUntil atomic.Pointer[time.Time]
 	// These are nil in a worker.
 	council    *group.Follower[*council.Council, []machine.Bulletin]
+	lookahead  *lookahead
 	foreman    *foreman
 	watch      *watch
 	forwarders sync.Map    // a *connect.Client for each worker's address
@@ -101,6 +102,7 @@ func (a *authority) convene() (err error) {
 	if err != nil {
 		return err
 	}
+	a.lookahead = newLookahead(n, a.council)
 	a.council.Work = func(ctx context.Context, c *council.Council) (func() []machine.Bulletin, error) {
 		return a.runJob(ctx, c, collectors)
 	}
@@ -166,6 +168,8 @@ func (a *authority) runJob(ctx context.Context, c *council.Council, collectors [
 	if job == nil {
 		return nil, nil
 	}
+	a.lookahead.councilBusy.Store(true)
+	defer a.lookahead.councilBusy.Store(false)
 	// Readers hear of a cut at once. They hear of a commit when the block has issued its certificate.
 	a.verdicts.learn(c.Closed(), 0)
 	var shares []intake.Cycle

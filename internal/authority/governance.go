@@ -39,18 +39,19 @@ func (g *governance) CastBallot(ctx context.Context, request *pb.CastBallotReque
 	}
 
 	var reason protocol.Reason
-	decided := func(c *council.Council) (counted bool) {
+	decided := func(c *council.Lookahead) (counted bool) {
 		reason, counted = c.Charter().Judge(ballot)
-		reason = serve.Sure(c.Network(), request.Pass, reason)
+		reason = serve.Sure(c.Charter().Network(), request.Pass, reason)
 		return counted || reason != protocol.OK
 	}
 	submit := func() {
 		var done bool
-		if g.council.View(func(c *council.Council) { done = decided(c) }); !done {
+		_, err := g.lookahead.view(ctx, func(c *council.Lookahead) { done = decided(c) })
+		if err == nil && !done {
 			_ = g.node.Submit(machine.BallotEntry(ballot)) // if the pool is full, the next turn tries again
 		}
 	}
-	if err := serve.Insist(ctx, submit, func(ctx context.Context) error { return g.council.Await(ctx, decided) }); err != nil {
+	if err := serve.Insist(ctx, submit, func(ctx context.Context) error { return g.lookahead.await(ctx, decided) }); err != nil {
 		return nil, err
 	}
 	return &pb.CastBallotResponse{Refusal: api.Refusal(reason, "")}, nil
@@ -63,7 +64,9 @@ func (g *governance) GetMotions(ctx context.Context, request *pb.GetMotionsReque
 	}
 	defer leave()
 	var dockets []charter.Docket
-	g.council.View(func(c *council.Council) { dockets = c.Charter().Dockets() })
+	if _, err := g.lookahead.view(ctx, func(c *council.Lookahead) { dockets = c.Charter().Dockets() }); err != nil {
+		return nil, err
+	}
 	response := new(pb.GetMotionsResponse)
 	for _, d := range dockets {
 		m := &pb.Docket{Motion: d.Motion.Append(nil), State: pb.Docket_State(d.State), Cycle: d.Cycle}
@@ -80,13 +83,11 @@ func (g *governance) GetAmendments(ctx context.Context, request *pb.GetAmendment
 		return nil, api.Error(protocol.NotReady)
 	}
 	// A shard may be ahead of the council, and the edition must be as late as anything that this authority has signed.
-	height, _, _ := g.node.Progress()
-	if err := g.council.Reach(ctx, height); err != nil {
-		return nil, err
-	}
 	var net *protocol.Network
 	var seals []protocol.Attestation
-	g.council.View(func(c *council.Council) { net, seals = c.Network(), c.Seals() })
+	if _, err := g.lookahead.view(ctx, func(c *council.Lookahead) { net, seals = c.Charter().Network(), c.Seals() }); err != nil {
+		return nil, err
+	}
 
 	response := &pb.GetAmendmentsResponse{Edition: net.Edition}
 	for i, size := uint64(request.After), 0; i < uint64(len(seals)) && size < amendmentsPage; i++ {

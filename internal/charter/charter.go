@@ -64,6 +64,16 @@ type Charter struct {
 // New returns the charter as it is at genesis.
 func New(net *protocol.Network) *Charter { return &Charter{net: net.Original()} }
 
+// Clone returns a copy that can take further entries without changing the original.
+func (c *Charter) Clone() *Charter {
+	clone := *c
+	clone.dockets = make([]*Docket, len(c.dockets))
+	for i, d := range c.dockets {
+		clone.dockets[i] = new(*d)
+	}
+	return &clone
+}
+
 // Reads reports whether a charter must be given the entries with such a statement.
 func Reads(slot protocol.Slot) bool {
 	return slot.Kind == protocol.Cut || slot.Kind == protocol.Moved || slot.Kind == protocol.Renewal

@@ -28,3 +28,12 @@ func (n *Node) Preview(ctx context.Context, height uint64, reads func(protocol.S
 	})
 	return loaded.Entries, err
 }
+
+// AwaitBlock waits until the log has the block of this height.
+func (n *Node) AwaitBlock(ctx context.Context, height uint64) error {
+	_, err := n.log.Read(ctx, height)
+	return err
+}
+
+// LearnEdition tells the node of an edition that was found by previewing its log.
+func (n *Node) LearnEdition(net *protocol.Network) { n.learn(net) }
