@@ -29,6 +29,19 @@ type Cycle struct {
 	Attempts []Attempt
 	// Once it is committed, these count the obligations that it settled, carried on and rejected.
 	Settled, Carried, Rejected uint64
+	// Netting is set once it is committed.
+	Netting Netting
+}
+
+// Netting says what netting a cycle cost, over all its attempts.
+type Netting struct {
+	// Steps never passes Budget.
+	Steps  uint64 `json:"steps"`
+	Budget uint64 `json:"budget"`
+	// Bound says that some members' obligations spent their whole share of the budget.
+	Bound bool `json:"bound"`
+	// LeftOut counts those members' obligations that were left out though they would have fitted.
+	LeftOut uint64 `json:"left_out"`
 }
 
 // An Attempt is one proposal to settle a cycle. Its number and its count of legs are in the Proposal.
@@ -72,6 +85,7 @@ func (c *Client) checkCycle(number uint64, m *pb.GetCycleResponse) (ballot[Cycle
 	b := ballot[Cycle]{need: believed(protocol.Council), value: Cycle{
 		Number: number, State: stateOf(pb.GetCycleResponse_State_name, int32(m.State)), Cutoff: time.UnixMilli(m.CutoffMs),
 		Settled: m.Settled, Carried: m.Carried, Rejected: m.Rejected,
+		Netting: Netting{Steps: m.Netting.GetSteps(), Budget: m.Netting.GetBudget(), Bound: m.Netting.GetBound(), LeftOut: m.Netting.GetLeftOut()},
 	}}
 	for i, am := range m.Attempts {
 		proposal, err := wire.Parse(am.Proposal, protocol.ReadProposal)
@@ -117,7 +131,7 @@ func verdictOf(v pb.Verdict) protocol.Verdict {
 // sameCycle ignores the proofs, since other signers do not make another certificate.
 func sameCycle(a, b Cycle) bool {
 	return a.State == b.State && a.Cutoff.Equal(b.Cutoff) && a.Settled == b.Settled && a.Carried == b.Carried && a.Rejected == b.Rejected &&
-		slices.EqualFunc(a.Attempts, b.Attempts, func(a, b Attempt) bool {
-			return a.Digest == b.Digest && a.Verdict == b.Verdict && a.Cause == b.Cause
-		})
+		a.Netting == b.Netting && slices.EqualFunc(a.Attempts, b.Attempts, func(a, b Attempt) bool {
+		return a.Digest == b.Digest && a.Verdict == b.Verdict && a.Cause == b.Cause
+	})
 }

@@ -31,6 +31,7 @@ const (
 	RetryLimit      Reason = "RETRY_LIMIT"
 
 	Shortfall           Reason = "SHORTFALL"
+	NettingBudget       Reason = "NETTING_BUDGET"
 	SupplyLimit         Reason = "SUPPLY_LIMIT"
 	IDReused            Reason = "ID_REUSED"
 	UnknownReservation  Reason = "UNKNOWN_RESERVATION"
@@ -79,6 +80,7 @@ var advice = map[Reason]string{
 	RetryLimit:      "This is not a refusal: you have sent this node too many rows that saved nothing new; ask for their status instead, or send them again more slowly.",
 
 	Shortfall:           "Too little is available; fund the account, or wait until locks are released, and use a new id.",
+	NettingBudget:       "The obligation would have fitted, but its parties' obligations spent their whole share of netting's budget; fund them, or send fewer that cannot settle, and use a new trade id.",
 	SupplyLimit:         "The asset's supply would pass 9223372036854775807; mint less.",
 	IDReused:            "This id was already used for something else; use a new id.",
 	UnknownReservation:  "No reservation has this id and these terms; check them with the member who made it.",

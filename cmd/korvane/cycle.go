@@ -62,14 +62,15 @@ func cycleJSON(c client.Cycle) any {
 		})
 	}
 	return struct {
-		Cycle    uint64       `json:"cycle"`
-		State    client.State `json:"state"`
-		CutoffMS int64        `json:"cutoff_ms"`
-		Settled  uint64       `json:"settled"`
-		Carried  uint64       `json:"carried"`
-		Rejected uint64       `json:"rejected"`
-		Attempts []attempt    `json:"attempts"`
-	}{c.Number, c.State, c.Cutoff.UnixMilli(), c.Settled, c.Carried, c.Rejected, attempts}
+		Cycle    uint64         `json:"cycle"`
+		State    client.State   `json:"state"`
+		CutoffMS int64          `json:"cutoff_ms"`
+		Settled  uint64         `json:"settled"`
+		Carried  uint64         `json:"carried"`
+		Rejected uint64         `json:"rejected"`
+		Attempts []attempt      `json:"attempts"`
+		Netting  client.Netting `json:"netting,omitzero"`
+	}{c.Number, c.State, c.Cutoff.UnixMilli(), c.Settled, c.Carried, c.Rejected, attempts, c.Netting}
 }
 
 func cycleText(w io.Writer, c client.Cycle) {
@@ -78,6 +79,9 @@ func cycleText(w io.Writer, c client.Cycle) {
 		fmt.Fprintf(w, " (%d settled, %d carried, %d rejected)", c.Settled, c.Carried, c.Rejected)
 	}
 	fmt.Fprintln(w)
+	if c.Netting.Bound {
+		fmt.Fprintf(w, "netting's budget bound: some members spent their share of it, and %d of their obligations that would have fitted were left out\n", c.Netting.LeftOut)
+	}
 	for _, a := range c.Attempts {
 		verdict := "undecided"
 		if a.Certificate != nil {

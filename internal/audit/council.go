@@ -32,6 +32,7 @@ type councilAudit struct {
 	certified map[protocol.Hash]bool
 
 	commits, aborts, settled, rejected, legs uint64
+	bound                                    []BoundCycle
 }
 
 type due struct {
@@ -197,6 +198,7 @@ func (c *councilAudit) addUp(a *attempt) error {
 			cancelled[ref] = true
 		}
 	}
+	cost, overBudget := c.Cycle(c.cycle).Netting, uint64(0)
 	outcome := func(d due) error {
 		status := council.Status{State: council.Settled}
 		if next := exceptions[d.ref.Shard]; len(next) > 0 && next[0].Ref == d.ref {
@@ -211,6 +213,12 @@ func (c *councilAudit) addUp(a *attempt) error {
 			page.Exceptions = append(page.Exceptions, protocol.Exception{
 				Offset: uint16(d.ref.Index - page.First.Index), Carried: status.State == council.Carried, Reason: status.Reason,
 			})
+		}
+		if status.Reason == protocol.NettingBudget || status.State == council.Carried && status.Lacked.Amount == 0 {
+			overBudget++
+			if !spent(cost, d.buyer) || !spent(cost, d.seller) {
+				return fmt.Errorf("%s is left out by netting's budget, which its parties had not spent", describeRef(d.ref))
+			}
 		}
 		switch {
 		case cancelled[d.ref] && status.State != council.Rejected:
@@ -244,6 +252,9 @@ func (c *councilAudit) addUp(a *attempt) error {
 		}
 	}
 	c.carried = carried
+	if err := c.noteBudget(cost, overBudget); err != nil {
+		return err
+	}
 	if others := slices.Concat(exceptions...); len(others) > 0 {
 		return fmt.Errorf("%s is not due, and is given an outcome", describeRef(others[0].Ref))
 	}
@@ -261,6 +272,26 @@ func (c *councilAudit) addUp(a *attempt) error {
 	}
 	if account, found := sums.uneven(); found {
 		return fmt.Errorf("the leg of %s is not the sum of the obligations that settled", describeAccount(c.Network(), account))
+	}
+	return nil
+}
+
+func spent(cost council.Netting, member protocol.Member) bool {
+	_, found := slices.BinarySearch(cost.Spenders, member)
+	return found
+}
+
+// noteBudget holds a cycle's summary against the outcomes that blame netting's budget, and notes a cycle in which it bound.
+func (c *councilAudit) noteBudget(cost council.Netting, leftOut uint64) error {
+	if cost.Steps > cost.Budget || cost.LeftOut != leftOut {
+		return fmt.Errorf("netting took %d steps of %d and its budget left out %d obligations, where the cycle says %d", cost.Steps, cost.Budget, leftOut, cost.LeftOut)
+	}
+	if cost.Bound() {
+		b := BoundCycle{Cycle: c.cycle, LeftOut: leftOut}
+		for _, member := range cost.Spenders {
+			b.Spenders = append(b.Spenders, c.Network().MemberName(member))
+		}
+		c.bound = append(c.bound, b)
 	}
 	return nil
 }

@@ -28,6 +28,8 @@ type Figures struct {
 	Commits    uint64       `json:"commits"`
 	Aborts     uint64       `json:"aborts"`
 	Legs       uint64       `json:"legs"`
+	// BudgetBound lists the cycles in which netting's budget bound.
+	BudgetBound []BoundCycle `json:"netting_budget_bound,omitempty"`
 
 	// Every obligation that was saved is settled, rejected, or still open where the export ends.
 	Saved    uint64 `json:"saved"`
@@ -56,9 +58,17 @@ type Figures struct {
 	Beyond uint64 `json:"instructions_beyond"`
 }
 
+// A BoundCycle is one in which some members' obligations spent their whole share of netting's budget.
+type BoundCycle struct {
+	Cycle    uint64   `json:"cycle"`
+	Spenders []string `json:"spenders"`
+	// LeftOut counts their obligations that were left out though they would have fitted.
+	LeftOut uint64 `json:"left_out"`
+}
+
 func figures(c *councilAudit, ledgers []*ledgerAudit) *Figures {
 	f := &Figures{
-		Cycles: c.commits, LastCommit: c.previous, Commits: c.commits, Aborts: c.aborts, Legs: c.legs,
+		Cycles: c.commits, LastCommit: c.previous, Commits: c.commits, Aborts: c.aborts, Legs: c.legs, BudgetBound: c.bound,
 		Settled: c.settled, Rejected: c.rejected, Amendments: c.Network().Edition, Handovers: c.Epoch(),
 	}
 	for _, r := range c.audit.reels {
@@ -91,6 +101,9 @@ func (r *Report) String() string {
 	fmt.Fprintf(w, "Genesis\t%x\nLast commit\t%x\n", r.Genesis[:], f.LastCommit[:])
 	fmt.Fprintf(w, "Obligations\t%d saved: %d settled, %d rejected, %d still open\n", f.Saved, f.Settled, f.Rejected, f.Open)
 	fmt.Fprintf(w, "Cycles\t%d commits with %d legs, and %d aborts\n", f.Commits, f.Legs, f.Aborts)
+	for _, b := range f.BudgetBound {
+		fmt.Fprintf(w, "Netting\tits budget bound in cycle %d: %s spent their share, and lost %d obligations that would have fitted\n", b.Cycle, strings.Join(b.Spenders, ", "), b.LeftOut)
+	}
 	fmt.Fprintf(w, "Ledgers\t%d orders and %d reservations; %s of cash at the end\n", f.Orders, f.Reservations, r.Currency.Format(uint64(f.Cash)))
 	if f.TimedCycles > 0 {
 		fmt.Fprintf(w, "Finality\tagreed for %d cycles, of which the last was final at %s\n", f.TimedCycles, f.LastFinal.Format(time.RFC3339))

@@ -344,6 +344,10 @@ func (s *service) GetCycle(ctx context.Context, request *pb.GetCycleRequest) (*p
 		}
 	})
 	response.Settled, response.Carried, response.Rejected = cycle.Settled, cycle.Carried, cycle.Rejected
+	if n := cycle.Netting; response.State == pb.GetCycleResponse_STATE_COMMITTED {
+		// It does not name the spenders, for a member reads only its own business.
+		response.Netting = &pb.Netting{Steps: n.Steps, Budget: n.Budget, Bound: n.Bound(), LeftOut: n.LeftOut}
+	}
 	var proofs sync.WaitGroup
 	for _, a := range cycle.Attempts {
 		attempt := &pb.Attempt{

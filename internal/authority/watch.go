@@ -104,6 +104,10 @@ func (w *watch) run(ctx context.Context) error {
 	outcomes := n.Monitor.NewCounterVec(prometheus.CounterOpts{
 		Name: "obligations_total", Help: "What cycles did with obligations. One that is carried counts again in the next.",
 	}, []string{"outcome"})
+	steps := n.Monitor.NewCounter(prometheus.CounterOpts{Name: "netting_steps_total", Help: "The steps that netting took, in cycles that are final."})
+	bound := n.Monitor.NewCounter(prometheus.CounterOpts{
+		Name: "netting_budget_bound_total", Help: "Final cycles in which some members' obligations spent their whole share of netting's budget.",
+	})
 	for {
 		var cycle uint64
 		select {
@@ -121,6 +125,15 @@ func (w *watch) run(ctx context.Context) error {
 		outcomes.WithLabelValues("settled").Add(float64(story.Settled))
 		outcomes.WithLabelValues("carried").Add(float64(story.Carried))
 		outcomes.WithLabelValues("rejected").Add(float64(story.Rejected))
+		steps.Add(float64(story.Netting.Steps))
+		if story.Netting.Bound() {
+			bound.Inc()
+			var names []string
+			for _, member := range story.Netting.Spenders {
+				names = append(names, n.Net().MemberName(member))
+			}
+			n.Log.Warn("netting's budget bound", "cycle", cycle, "spenders", names, "left_out", story.Netting.LeftOut, "steps", story.Netting.Steps)
+		}
 		if took, ok := times.Finality(n.Net().Cutoff(cycle)); ok {
 			finality.Observe(took.Seconds())
 			n.Log.Info("final", "cycle", cycle, "ms", took.Milliseconds(), "attempts", len(story.Attempts),

@@ -29,9 +29,10 @@ const (
 // A settlement is the cycle that is being settled.
 type settlement struct {
 	attempts  []Attempt
-	round     round  // of the undecided attempt, or else of the next
-	deadlines uint8  // how many have passed
-	notBefore uint64 // the next attempt waits until this cycle is cut
+	round     round   // of the undecided attempt, or else of the next
+	deadlines uint8   // how many have passed
+	notBefore uint64  // the next attempt waits until this cycle is cut
+	netting   Netting // what the attempts so far have cost
 
 	// These describe the last attempt.
 	edition uint32 // the latest when it was made
@@ -99,6 +100,7 @@ func (c *Council) propose() {
 	c.heedBars()
 	s, d := c.settling, c.due()
 	c.fit()
+	s.netting.charge(s.round, d.book, s.fit)
 	var cover []protocol.Leg
 	if s.round == covered {
 		cover = d.book.Outflows()
@@ -287,6 +289,7 @@ func (c *Council) commit() {
 		c.streams[ledger].lastCommit = c.streams[ledger].next()
 	}
 	c.lastLegs, c.carried, end.summary.Attempts = s.fit.Legs, end.carried, s.attempts
+	end.summary.Netting = s.netting
 	for _, r := range end.records {
 		c.records.Put(r.key, r.value)
 	}

@@ -177,7 +177,7 @@ func (d *due) exceptions(shortfalls []netting.Shortfall, carryCycles uint64, vis
 	d.leftOut(shortfalls, func(o *Outcome, terms *netting.Obligation) {
 		settleOlder(o.Ref)
 		if o.State == Carried && d.cycle-o.Ref.Cycle >= carryCycles {
-			o.State, o.Reason = Rejected, protocol.Shortfall
+			o.State, o.Reason = Rejected, rejection(o.Lacked)
 		}
 		visit(o, terms)
 	})

@@ -50,11 +50,12 @@ func readAttempt(r *wire.Reader) Attempt {
 type Cycle struct {
 	Attempts                   []Attempt
 	Settled, Carried, Rejected uint64
+	Netting                    Netting
 }
 
 func (c Cycle) append(b []byte) []byte {
 	b = wire.AppendList(b, c.Attempts, Attempt.append)
-	return wire.AppendUint(wire.AppendUint(wire.AppendUint(b, c.Settled), c.Carried), c.Rejected)
+	return c.Netting.append(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, c.Settled), c.Carried), c.Rejected))
 }
 
 func cycleKey(cycle uint64) []byte { return binary.BigEndian.AppendUint64([]byte{keyCycle}, cycle) }
@@ -70,7 +71,7 @@ func (c *Council) Cycle(cycle uint64) Cycle {
 // CycleIn tells the story of a settled cycle, to one who has the council's records.
 func CycleIn(records machine.Records, cycle uint64) Cycle {
 	story, _ := machine.Lookup(records, cycleKey(cycle), func(r *wire.Reader) Cycle {
-		return Cycle{wire.List(r, 1, readAttempt), r.Uint(), r.Uint(), r.Uint()}
+		return Cycle{wire.List(r, 1, readAttempt), r.Uint(), r.Uint(), r.Uint(), readNetting(r)}
 	})
 	return story
 }

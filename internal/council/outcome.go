@@ -28,6 +28,7 @@ type Status struct {
 	Reason protocol.Reason // why it was rejected
 	// Lacked says who lacked how much of what, if it is carried, or rejected for a shortfall.
 	// The amount gives away a balance, so only that member may be told it.
+	// It is zero if only netting's budget left the obligation out.
 	Lacked protocol.Leg
 	// KnockOn says that the member was short only because others did not pay or deliver to it.
 	KnockOn bool

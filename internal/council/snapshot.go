@@ -99,7 +99,7 @@ func (s *settlement) append(b []byte) []byte {
 		b = protocol.AppendLegs(append(wire.AppendUint(b, reply.to), byte(reply.outcome)), reply.cover)
 		b = wire.AppendBool(b, reply.complete)
 	}
-	return b
+	return s.netting.append(b)
 }
 
 func readSettlement(r *wire.Reader) *settlement {
@@ -113,5 +113,6 @@ func readSettlement(r *wire.Reader) *settlement {
 	for _, ledger := range protocol.Ledgers {
 		s.replies[ledger] = reply{to: r.Uint(), outcome: protocol.Outcome(r.Byte()), cover: protocol.ReadLegs(r), complete: r.Bool()}
 	}
+	s.netting = readNetting(r)
 	return s
 }

@@ -89,6 +89,8 @@ func (s *Statement) status(o *client.Outcome) element {
 	switch own, cash := short.Member == s.Source.Name(), short.Asset == protocol.CashName; {
 	case o.Reason == protocol.Cancelled:
 		code = "CANI"
+	case o.State == client.Carried && short == (client.Shortfall{}):
+		path, code, why = "SttlmSts/Flng/Rsn", "OTHR", string(protocol.NettingBudget)
 	case o.State == client.Carried && short.KnockOn:
 		path, code = "SttlmSts/Flng/Rsn", "LINK"
 	case o.State == client.Carried && short.Asset == "":

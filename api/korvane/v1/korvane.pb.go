@@ -253,7 +253,7 @@ func (x ReservationRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReservationRequest_Action.Descriptor instead.
 func (ReservationRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{15, 0}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type GetReservationResponse_State int32
@@ -319,7 +319,7 @@ func (x GetReservationResponse_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GetReservationResponse_State.Descriptor instead.
 func (GetReservationResponse_State) EnumDescriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{20, 0}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{21, 0}
 }
 
 type Order_Kind int32
@@ -371,7 +371,7 @@ func (x Order_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Order_Kind.Descriptor instead.
 func (Order_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{24, 0}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // Says who is calling. It is signed for the group that is called.
@@ -1272,9 +1272,11 @@ type GetCycleResponse struct {
 	CutoffMs int64      `protobuf:"varint,2,opt,name=cutoff_ms,json=cutoffMs,proto3" json:"cutoff_ms,omitempty"`
 	Attempts []*Attempt `protobuf:"bytes,3,rep,name=attempts,proto3" json:"attempts,omitempty"`
 	// Once it is committed: how many obligations it settled, carried on and rejected.
-	Settled       uint64 `protobuf:"varint,4,opt,name=settled,proto3" json:"settled,omitempty"`
-	Carried       uint64 `protobuf:"varint,5,opt,name=carried,proto3" json:"carried,omitempty"`
-	Rejected      uint64 `protobuf:"varint,6,opt,name=rejected,proto3" json:"rejected,omitempty"`
+	Settled  uint64 `protobuf:"varint,4,opt,name=settled,proto3" json:"settled,omitempty"`
+	Carried  uint64 `protobuf:"varint,5,opt,name=carried,proto3" json:"carried,omitempty"`
+	Rejected uint64 `protobuf:"varint,6,opt,name=rejected,proto3" json:"rejected,omitempty"`
+	// Once it is committed: what netting it cost.
+	Netting       *Netting `protobuf:"bytes,7,opt,name=netting,proto3" json:"netting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1351,6 +1353,85 @@ func (x *GetCycleResponse) GetRejected() uint64 {
 	return 0
 }
 
+func (x *GetCycleResponse) GetNetting() *Netting {
+	if x != nil {
+		return x.Netting
+	}
+	return nil
+}
+
+// What netting a cycle cost, over all its attempts.
+type Netting struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The steps that it took, which never pass the budget.
+	Steps  uint64 `protobuf:"varint,1,opt,name=steps,proto3" json:"steps,omitempty"`
+	Budget uint64 `protobuf:"varint,2,opt,name=budget,proto3" json:"budget,omitempty"`
+	// Whether some members' obligations spent their whole share of the budget.
+	Bound bool `protobuf:"varint,3,opt,name=bound,proto3" json:"bound,omitempty"`
+	// How many of those members' obligations were left out though they would have fitted.
+	LeftOut       uint64 `protobuf:"varint,4,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Netting) Reset() {
+	*x = Netting{}
+	mi := &file_korvane_v1_korvane_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Netting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Netting) ProtoMessage() {}
+
+func (x *Netting) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_korvane_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Netting.ProtoReflect.Descriptor instead.
+func (*Netting) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Netting) GetSteps() uint64 {
+	if x != nil {
+		return x.Steps
+	}
+	return 0
+}
+
+func (x *Netting) GetBudget() uint64 {
+	if x != nil {
+		return x.Budget
+	}
+	return 0
+}
+
+func (x *Netting) GetBound() bool {
+	if x != nil {
+		return x.Bound
+	}
+	return false
+}
+
+func (x *Netting) GetLeftOut() uint64 {
+	if x != nil {
+		return x.LeftOut
+	}
+	return 0
+}
+
 type Attempt struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -1370,7 +1451,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[14]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1463,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[14]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1476,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{14}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Attempt) GetNumber() uint32 {
@@ -1464,7 +1545,7 @@ type ReservationRequest struct {
 
 func (x *ReservationRequest) Reset() {
 	*x = ReservationRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[15]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1557,7 @@ func (x *ReservationRequest) String() string {
 func (*ReservationRequest) ProtoMessage() {}
 
 func (x *ReservationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[15]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1570,7 @@ func (x *ReservationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationRequest.ProtoReflect.Descriptor instead.
 func (*ReservationRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{15}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReservationRequest) GetAction() ReservationRequest_Action {
@@ -1558,7 +1639,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[16]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1651,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[16]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1664,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{16}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReserveRequest) GetPass() *Pass {
@@ -1610,7 +1691,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[17]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1703,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[17]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1716,7 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{17}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReserveResponse) GetResults() []*Result {
@@ -1657,7 +1738,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[18]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1750,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[18]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1763,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{18}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Result) GetRefusal() *Refusal {
@@ -1710,7 +1791,7 @@ type GetReservationRequest struct {
 
 func (x *GetReservationRequest) Reset() {
 	*x = GetReservationRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[19]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1803,7 @@ func (x *GetReservationRequest) String() string {
 func (*GetReservationRequest) ProtoMessage() {}
 
 func (x *GetReservationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[19]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1816,7 @@ func (x *GetReservationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReservationRequest.ProtoReflect.Descriptor instead.
 func (*GetReservationRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{19}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetReservationRequest) GetPass() *Pass {
@@ -1772,7 +1853,7 @@ type GetReservationResponse struct {
 
 func (x *GetReservationResponse) Reset() {
 	*x = GetReservationResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[20]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1865,7 @@ func (x *GetReservationResponse) String() string {
 func (*GetReservationResponse) ProtoMessage() {}
 
 func (x *GetReservationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[20]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1878,7 @@ func (x *GetReservationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReservationResponse.ProtoReflect.Descriptor instead.
 func (*GetReservationResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{20}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetReservationResponse) GetState() GetReservationResponse_State {
@@ -1843,7 +1924,7 @@ type ListReservationsRequest struct {
 
 func (x *ListReservationsRequest) Reset() {
 	*x = ListReservationsRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[21]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +1936,7 @@ func (x *ListReservationsRequest) String() string {
 func (*ListReservationsRequest) ProtoMessage() {}
 
 func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[21]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +1949,7 @@ func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservationsRequest.ProtoReflect.Descriptor instead.
 func (*ListReservationsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{21}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListReservationsRequest) GetPass() *Pass {
@@ -1911,7 +1992,7 @@ type ListReservationsResponse struct {
 
 func (x *ListReservationsResponse) Reset() {
 	*x = ListReservationsResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[22]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2004,7 @@ func (x *ListReservationsResponse) String() string {
 func (*ListReservationsResponse) ProtoMessage() {}
 
 func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[22]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2017,7 @@ func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservationsResponse.ProtoReflect.Descriptor instead.
 func (*ListReservationsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{22}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListReservationsResponse) GetReservations() []*OpenReservation {
@@ -1973,7 +2054,7 @@ type OpenReservation struct {
 
 func (x *OpenReservation) Reset() {
 	*x = OpenReservation{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[23]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2066,7 @@ func (x *OpenReservation) String() string {
 func (*OpenReservation) ProtoMessage() {}
 
 func (x *OpenReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[23]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2079,7 @@ func (x *OpenReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenReservation.ProtoReflect.Descriptor instead.
 func (*OpenReservation) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{23}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OpenReservation) GetMember() string {
@@ -2072,7 +2153,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[24]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2165,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[24]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2178,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{24}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Order) GetKind() Order_Kind {
@@ -2146,7 +2227,7 @@ type Posting struct {
 
 func (x *Posting) Reset() {
 	*x = Posting{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[25]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2158,7 +2239,7 @@ func (x *Posting) String() string {
 func (*Posting) ProtoMessage() {}
 
 func (x *Posting) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[25]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2171,7 +2252,7 @@ func (x *Posting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Posting.ProtoReflect.Descriptor instead.
 func (*Posting) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{25}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Posting) GetMember() string {
@@ -2205,7 +2286,7 @@ type PlaceOrdersRequest struct {
 
 func (x *PlaceOrdersRequest) Reset() {
 	*x = PlaceOrdersRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[26]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2298,7 @@ func (x *PlaceOrdersRequest) String() string {
 func (*PlaceOrdersRequest) ProtoMessage() {}
 
 func (x *PlaceOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[26]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2311,7 @@ func (x *PlaceOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlaceOrdersRequest.ProtoReflect.Descriptor instead.
 func (*PlaceOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{26}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PlaceOrdersRequest) GetPass() *Pass {
@@ -2257,7 +2338,7 @@ type PlaceOrdersResponse struct {
 
 func (x *PlaceOrdersResponse) Reset() {
 	*x = PlaceOrdersResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[27]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2350,7 @@ func (x *PlaceOrdersResponse) String() string {
 func (*PlaceOrdersResponse) ProtoMessage() {}
 
 func (x *PlaceOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[27]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2363,7 @@ func (x *PlaceOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlaceOrdersResponse.ProtoReflect.Descriptor instead.
 func (*PlaceOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{27}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PlaceOrdersResponse) GetResults() []*Result {
@@ -2313,7 +2394,7 @@ type GetPositionsRequest struct {
 
 func (x *GetPositionsRequest) Reset() {
 	*x = GetPositionsRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[28]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2325,7 +2406,7 @@ func (x *GetPositionsRequest) String() string {
 func (*GetPositionsRequest) ProtoMessage() {}
 
 func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[28]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2338,7 +2419,7 @@ func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsRequest.ProtoReflect.Descriptor instead.
 func (*GetPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{28}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetPositionsRequest) GetPass() *Pass {
@@ -2428,7 +2509,7 @@ type GetPositionsResponse struct {
 
 func (x *GetPositionsResponse) Reset() {
 	*x = GetPositionsResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[29]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2521,7 @@ func (x *GetPositionsResponse) String() string {
 func (*GetPositionsResponse) ProtoMessage() {}
 
 func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[29]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2453,7 +2534,7 @@ func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsResponse.ProtoReflect.Descriptor instead.
 func (*GetPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{29}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetPositionsResponse) GetVersion() uint64 {
@@ -2497,7 +2578,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[30]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2590,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[30]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2603,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{30}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Position) GetAsset() string {
@@ -2564,7 +2645,7 @@ type WatchVerdictsRequest struct {
 
 func (x *WatchVerdictsRequest) Reset() {
 	*x = WatchVerdictsRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[31]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2576,7 +2657,7 @@ func (x *WatchVerdictsRequest) String() string {
 func (*WatchVerdictsRequest) ProtoMessage() {}
 
 func (x *WatchVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[31]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2589,7 +2670,7 @@ func (x *WatchVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*WatchVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{31}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WatchVerdictsRequest) GetPass() *Pass {
@@ -2620,7 +2701,7 @@ type WatchVerdictsResponse struct {
 
 func (x *WatchVerdictsResponse) Reset() {
 	*x = WatchVerdictsResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[32]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2713,7 @@ func (x *WatchVerdictsResponse) String() string {
 func (*WatchVerdictsResponse) ProtoMessage() {}
 
 func (x *WatchVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[32]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +2726,7 @@ func (x *WatchVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*WatchVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{32}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WatchVerdictsResponse) GetCycle() uint64 {
@@ -2691,7 +2772,7 @@ type GetInfoRequest struct {
 
 func (x *GetInfoRequest) Reset() {
 	*x = GetInfoRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[33]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2703,7 +2784,7 @@ func (x *GetInfoRequest) String() string {
 func (*GetInfoRequest) ProtoMessage() {}
 
 func (x *GetInfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[33]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2716,7 +2797,7 @@ func (x *GetInfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInfoRequest.ProtoReflect.Descriptor instead.
 func (*GetInfoRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{33}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{34}
 }
 
 type GetInfoResponse struct {
@@ -2771,7 +2852,7 @@ type GetInfoResponse struct {
 
 func (x *GetInfoResponse) Reset() {
 	*x = GetInfoResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[34]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2783,7 +2864,7 @@ func (x *GetInfoResponse) String() string {
 func (*GetInfoResponse) ProtoMessage() {}
 
 func (x *GetInfoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[34]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2796,7 +2877,7 @@ func (x *GetInfoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInfoResponse.ProtoReflect.Descriptor instead.
 func (*GetInfoResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{34}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetInfoResponse) GetNode() string {
@@ -2984,7 +3065,7 @@ type IntakeBacklog struct {
 
 func (x *IntakeBacklog) Reset() {
 	*x = IntakeBacklog{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[35]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +3077,7 @@ func (x *IntakeBacklog) String() string {
 func (*IntakeBacklog) ProtoMessage() {}
 
 func (x *IntakeBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[35]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +3090,7 @@ func (x *IntakeBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntakeBacklog.ProtoReflect.Descriptor instead.
 func (*IntakeBacklog) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{35}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *IntakeBacklog) GetWaitingRows() uint64 {
@@ -3055,7 +3136,7 @@ type GetEvidenceRequest struct {
 
 func (x *GetEvidenceRequest) Reset() {
 	*x = GetEvidenceRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[36]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3067,7 +3148,7 @@ func (x *GetEvidenceRequest) String() string {
 func (*GetEvidenceRequest) ProtoMessage() {}
 
 func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[36]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3080,7 +3161,7 @@ func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*GetEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{36}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{37}
 }
 
 type GetEvidenceResponse struct {
@@ -3092,7 +3173,7 @@ type GetEvidenceResponse struct {
 
 func (x *GetEvidenceResponse) Reset() {
 	*x = GetEvidenceResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[37]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3104,7 +3185,7 @@ func (x *GetEvidenceResponse) String() string {
 func (*GetEvidenceResponse) ProtoMessage() {}
 
 func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[37]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3117,7 +3198,7 @@ func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*GetEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{37}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetEvidenceResponse) GetEvidence() []*Evidence {
@@ -3140,7 +3221,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[38]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3152,7 +3233,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[38]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3165,7 +3246,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{38}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Evidence) GetLiars() []string {
@@ -3273,20 +3354,26 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x04path\x18\x03 \x01(\fR\x04path\"M\n" +
 	"\x0fGetCycleRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x14\n" +
-	"\x05cycle\x18\x02 \x01(\x04R\x05cycle\"\xc3\x02\n" +
+	"\x05cycle\x18\x02 \x01(\x04R\x05cycle\"\xf2\x02\n" +
 	"\x10GetCycleResponse\x128\n" +
 	"\x05state\x18\x01 \x01(\x0e2\".korvane.v1.GetCycleResponse.StateR\x05state\x12\x1b\n" +
 	"\tcutoff_ms\x18\x02 \x01(\x03R\bcutoffMs\x12/\n" +
 	"\battempts\x18\x03 \x03(\v2\x13.korvane.v1.AttemptR\battempts\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12\x18\n" +
 	"\acarried\x18\x05 \x01(\x04R\acarried\x12\x1a\n" +
-	"\brejected\x18\x06 \x01(\x04R\brejected\"W\n" +
+	"\brejected\x18\x06 \x01(\x04R\brejected\x12-\n" +
+	"\anetting\x18\a \x01(\v2\x13.korvane.v1.NettingR\anetting\"W\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"STATE_OPEN\x10\x01\x12\x12\n" +
 	"\x0eSTATE_SETTLING\x10\x02\x12\x13\n" +
-	"\x0fSTATE_COMMITTED\x10\x03\"\xe3\x01\n" +
+	"\x0fSTATE_COMMITTED\x10\x03\"h\n" +
+	"\aNetting\x12\x14\n" +
+	"\x05steps\x18\x01 \x01(\x04R\x05steps\x12\x16\n" +
+	"\x06budget\x18\x02 \x01(\x04R\x06budget\x12\x14\n" +
+	"\x05bound\x18\x03 \x01(\bR\x05bound\x12\x19\n" +
+	"\bleft_out\x18\x04 \x01(\x04R\aleftOut\"\xe3\x01\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1a\n" +
@@ -3476,7 +3563,7 @@ func file_korvane_v1_korvane_proto_rawDescGZIP() []byte {
 }
 
 var file_korvane_v1_korvane_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_korvane_v1_korvane_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_korvane_v1_korvane_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_korvane_v1_korvane_proto_goTypes = []any{
 	(Verdict)(0),                      // 0: korvane.v1.Verdict
 	(Status_State)(0),                 // 1: korvane.v1.Status.State
@@ -3498,31 +3585,32 @@ var file_korvane_v1_korvane_proto_goTypes = []any{
 	(*Proof)(nil),                     // 17: korvane.v1.Proof
 	(*GetCycleRequest)(nil),           // 18: korvane.v1.GetCycleRequest
 	(*GetCycleResponse)(nil),          // 19: korvane.v1.GetCycleResponse
-	(*Attempt)(nil),                   // 20: korvane.v1.Attempt
-	(*ReservationRequest)(nil),        // 21: korvane.v1.ReservationRequest
-	(*ReserveRequest)(nil),            // 22: korvane.v1.ReserveRequest
-	(*ReserveResponse)(nil),           // 23: korvane.v1.ReserveResponse
-	(*Result)(nil),                    // 24: korvane.v1.Result
-	(*GetReservationRequest)(nil),     // 25: korvane.v1.GetReservationRequest
-	(*GetReservationResponse)(nil),    // 26: korvane.v1.GetReservationResponse
-	(*ListReservationsRequest)(nil),   // 27: korvane.v1.ListReservationsRequest
-	(*ListReservationsResponse)(nil),  // 28: korvane.v1.ListReservationsResponse
-	(*OpenReservation)(nil),           // 29: korvane.v1.OpenReservation
-	(*Order)(nil),                     // 30: korvane.v1.Order
-	(*Posting)(nil),                   // 31: korvane.v1.Posting
-	(*PlaceOrdersRequest)(nil),        // 32: korvane.v1.PlaceOrdersRequest
-	(*PlaceOrdersResponse)(nil),       // 33: korvane.v1.PlaceOrdersResponse
-	(*GetPositionsRequest)(nil),       // 34: korvane.v1.GetPositionsRequest
-	(*GetPositionsResponse)(nil),      // 35: korvane.v1.GetPositionsResponse
-	(*Position)(nil),                  // 36: korvane.v1.Position
-	(*WatchVerdictsRequest)(nil),      // 37: korvane.v1.WatchVerdictsRequest
-	(*WatchVerdictsResponse)(nil),     // 38: korvane.v1.WatchVerdictsResponse
-	(*GetInfoRequest)(nil),            // 39: korvane.v1.GetInfoRequest
-	(*GetInfoResponse)(nil),           // 40: korvane.v1.GetInfoResponse
-	(*IntakeBacklog)(nil),             // 41: korvane.v1.IntakeBacklog
-	(*GetEvidenceRequest)(nil),        // 42: korvane.v1.GetEvidenceRequest
-	(*GetEvidenceResponse)(nil),       // 43: korvane.v1.GetEvidenceResponse
-	(*Evidence)(nil),                  // 44: korvane.v1.Evidence
+	(*Netting)(nil),                   // 20: korvane.v1.Netting
+	(*Attempt)(nil),                   // 21: korvane.v1.Attempt
+	(*ReservationRequest)(nil),        // 22: korvane.v1.ReservationRequest
+	(*ReserveRequest)(nil),            // 23: korvane.v1.ReserveRequest
+	(*ReserveResponse)(nil),           // 24: korvane.v1.ReserveResponse
+	(*Result)(nil),                    // 25: korvane.v1.Result
+	(*GetReservationRequest)(nil),     // 26: korvane.v1.GetReservationRequest
+	(*GetReservationResponse)(nil),    // 27: korvane.v1.GetReservationResponse
+	(*ListReservationsRequest)(nil),   // 28: korvane.v1.ListReservationsRequest
+	(*ListReservationsResponse)(nil),  // 29: korvane.v1.ListReservationsResponse
+	(*OpenReservation)(nil),           // 30: korvane.v1.OpenReservation
+	(*Order)(nil),                     // 31: korvane.v1.Order
+	(*Posting)(nil),                   // 32: korvane.v1.Posting
+	(*PlaceOrdersRequest)(nil),        // 33: korvane.v1.PlaceOrdersRequest
+	(*PlaceOrdersResponse)(nil),       // 34: korvane.v1.PlaceOrdersResponse
+	(*GetPositionsRequest)(nil),       // 35: korvane.v1.GetPositionsRequest
+	(*GetPositionsResponse)(nil),      // 36: korvane.v1.GetPositionsResponse
+	(*Position)(nil),                  // 37: korvane.v1.Position
+	(*WatchVerdictsRequest)(nil),      // 38: korvane.v1.WatchVerdictsRequest
+	(*WatchVerdictsResponse)(nil),     // 39: korvane.v1.WatchVerdictsResponse
+	(*GetInfoRequest)(nil),            // 40: korvane.v1.GetInfoRequest
+	(*GetInfoResponse)(nil),           // 41: korvane.v1.GetInfoResponse
+	(*IntakeBacklog)(nil),             // 42: korvane.v1.IntakeBacklog
+	(*GetEvidenceRequest)(nil),        // 43: korvane.v1.GetEvidenceRequest
+	(*GetEvidenceResponse)(nil),       // 44: korvane.v1.GetEvidenceResponse
+	(*Evidence)(nil),                  // 45: korvane.v1.Evidence
 }
 var file_korvane_v1_korvane_proto_depIdxs = []int32{
 	6,  // 0: korvane.v1.SubmitRequest.pass:type_name -> korvane.v1.Pass
@@ -3537,59 +3625,60 @@ var file_korvane_v1_korvane_proto_depIdxs = []int32{
 	7,  // 9: korvane.v1.Status.refusal:type_name -> korvane.v1.Refusal
 	6,  // 10: korvane.v1.GetCycleRequest.pass:type_name -> korvane.v1.Pass
 	2,  // 11: korvane.v1.GetCycleResponse.state:type_name -> korvane.v1.GetCycleResponse.State
-	20, // 12: korvane.v1.GetCycleResponse.attempts:type_name -> korvane.v1.Attempt
-	0,  // 13: korvane.v1.Attempt.verdict:type_name -> korvane.v1.Verdict
-	17, // 14: korvane.v1.Attempt.certificate:type_name -> korvane.v1.Proof
-	3,  // 15: korvane.v1.ReservationRequest.action:type_name -> korvane.v1.ReservationRequest.Action
-	6,  // 16: korvane.v1.ReserveRequest.pass:type_name -> korvane.v1.Pass
-	21, // 17: korvane.v1.ReserveRequest.requests:type_name -> korvane.v1.ReservationRequest
-	24, // 18: korvane.v1.ReserveResponse.results:type_name -> korvane.v1.Result
-	7,  // 19: korvane.v1.Result.refusal:type_name -> korvane.v1.Refusal
-	6,  // 20: korvane.v1.GetReservationRequest.pass:type_name -> korvane.v1.Pass
-	4,  // 21: korvane.v1.GetReservationResponse.state:type_name -> korvane.v1.GetReservationResponse.State
-	21, // 22: korvane.v1.GetReservationResponse.request:type_name -> korvane.v1.ReservationRequest
-	0,  // 23: korvane.v1.GetReservationResponse.verdict:type_name -> korvane.v1.Verdict
-	17, // 24: korvane.v1.GetReservationResponse.certificate:type_name -> korvane.v1.Proof
-	6,  // 25: korvane.v1.ListReservationsRequest.pass:type_name -> korvane.v1.Pass
-	29, // 26: korvane.v1.ListReservationsResponse.reservations:type_name -> korvane.v1.OpenReservation
-	5,  // 27: korvane.v1.Order.kind:type_name -> korvane.v1.Order.Kind
-	31, // 28: korvane.v1.Order.postings:type_name -> korvane.v1.Posting
-	6,  // 29: korvane.v1.PlaceOrdersRequest.pass:type_name -> korvane.v1.Pass
-	30, // 30: korvane.v1.PlaceOrdersRequest.orders:type_name -> korvane.v1.Order
-	24, // 31: korvane.v1.PlaceOrdersResponse.results:type_name -> korvane.v1.Result
-	6,  // 32: korvane.v1.GetPositionsRequest.pass:type_name -> korvane.v1.Pass
-	36, // 33: korvane.v1.GetPositionsResponse.positions:type_name -> korvane.v1.Position
-	6,  // 34: korvane.v1.WatchVerdictsRequest.pass:type_name -> korvane.v1.Pass
-	0,  // 35: korvane.v1.WatchVerdictsResponse.verdict:type_name -> korvane.v1.Verdict
-	41, // 36: korvane.v1.GetInfoResponse.intake:type_name -> korvane.v1.IntakeBacklog
-	44, // 37: korvane.v1.GetEvidenceResponse.evidence:type_name -> korvane.v1.Evidence
-	9,  // 38: korvane.v1.ClearingService.Submit:input_type -> korvane.v1.SubmitRequest
-	13, // 39: korvane.v1.ClearingService.GetStatus:input_type -> korvane.v1.GetStatusRequest
-	18, // 40: korvane.v1.ClearingService.GetCycle:input_type -> korvane.v1.GetCycleRequest
-	22, // 41: korvane.v1.ClearingService.Reserve:input_type -> korvane.v1.ReserveRequest
-	25, // 42: korvane.v1.ClearingService.GetReservation:input_type -> korvane.v1.GetReservationRequest
-	27, // 43: korvane.v1.ClearingService.ListReservations:input_type -> korvane.v1.ListReservationsRequest
-	32, // 44: korvane.v1.LedgerService.PlaceOrders:input_type -> korvane.v1.PlaceOrdersRequest
-	34, // 45: korvane.v1.LedgerService.GetPositions:input_type -> korvane.v1.GetPositionsRequest
-	37, // 46: korvane.v1.LedgerService.WatchVerdicts:input_type -> korvane.v1.WatchVerdictsRequest
-	39, // 47: korvane.v1.NodeService.GetInfo:input_type -> korvane.v1.GetInfoRequest
-	42, // 48: korvane.v1.NodeService.GetEvidence:input_type -> korvane.v1.GetEvidenceRequest
-	10, // 49: korvane.v1.ClearingService.Submit:output_type -> korvane.v1.SubmitResponse
-	14, // 50: korvane.v1.ClearingService.GetStatus:output_type -> korvane.v1.GetStatusResponse
-	19, // 51: korvane.v1.ClearingService.GetCycle:output_type -> korvane.v1.GetCycleResponse
-	23, // 52: korvane.v1.ClearingService.Reserve:output_type -> korvane.v1.ReserveResponse
-	26, // 53: korvane.v1.ClearingService.GetReservation:output_type -> korvane.v1.GetReservationResponse
-	28, // 54: korvane.v1.ClearingService.ListReservations:output_type -> korvane.v1.ListReservationsResponse
-	33, // 55: korvane.v1.LedgerService.PlaceOrders:output_type -> korvane.v1.PlaceOrdersResponse
-	35, // 56: korvane.v1.LedgerService.GetPositions:output_type -> korvane.v1.GetPositionsResponse
-	38, // 57: korvane.v1.LedgerService.WatchVerdicts:output_type -> korvane.v1.WatchVerdictsResponse
-	40, // 58: korvane.v1.NodeService.GetInfo:output_type -> korvane.v1.GetInfoResponse
-	43, // 59: korvane.v1.NodeService.GetEvidence:output_type -> korvane.v1.GetEvidenceResponse
-	49, // [49:60] is the sub-list for method output_type
-	38, // [38:49] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	21, // 12: korvane.v1.GetCycleResponse.attempts:type_name -> korvane.v1.Attempt
+	20, // 13: korvane.v1.GetCycleResponse.netting:type_name -> korvane.v1.Netting
+	0,  // 14: korvane.v1.Attempt.verdict:type_name -> korvane.v1.Verdict
+	17, // 15: korvane.v1.Attempt.certificate:type_name -> korvane.v1.Proof
+	3,  // 16: korvane.v1.ReservationRequest.action:type_name -> korvane.v1.ReservationRequest.Action
+	6,  // 17: korvane.v1.ReserveRequest.pass:type_name -> korvane.v1.Pass
+	22, // 18: korvane.v1.ReserveRequest.requests:type_name -> korvane.v1.ReservationRequest
+	25, // 19: korvane.v1.ReserveResponse.results:type_name -> korvane.v1.Result
+	7,  // 20: korvane.v1.Result.refusal:type_name -> korvane.v1.Refusal
+	6,  // 21: korvane.v1.GetReservationRequest.pass:type_name -> korvane.v1.Pass
+	4,  // 22: korvane.v1.GetReservationResponse.state:type_name -> korvane.v1.GetReservationResponse.State
+	22, // 23: korvane.v1.GetReservationResponse.request:type_name -> korvane.v1.ReservationRequest
+	0,  // 24: korvane.v1.GetReservationResponse.verdict:type_name -> korvane.v1.Verdict
+	17, // 25: korvane.v1.GetReservationResponse.certificate:type_name -> korvane.v1.Proof
+	6,  // 26: korvane.v1.ListReservationsRequest.pass:type_name -> korvane.v1.Pass
+	30, // 27: korvane.v1.ListReservationsResponse.reservations:type_name -> korvane.v1.OpenReservation
+	5,  // 28: korvane.v1.Order.kind:type_name -> korvane.v1.Order.Kind
+	32, // 29: korvane.v1.Order.postings:type_name -> korvane.v1.Posting
+	6,  // 30: korvane.v1.PlaceOrdersRequest.pass:type_name -> korvane.v1.Pass
+	31, // 31: korvane.v1.PlaceOrdersRequest.orders:type_name -> korvane.v1.Order
+	25, // 32: korvane.v1.PlaceOrdersResponse.results:type_name -> korvane.v1.Result
+	6,  // 33: korvane.v1.GetPositionsRequest.pass:type_name -> korvane.v1.Pass
+	37, // 34: korvane.v1.GetPositionsResponse.positions:type_name -> korvane.v1.Position
+	6,  // 35: korvane.v1.WatchVerdictsRequest.pass:type_name -> korvane.v1.Pass
+	0,  // 36: korvane.v1.WatchVerdictsResponse.verdict:type_name -> korvane.v1.Verdict
+	42, // 37: korvane.v1.GetInfoResponse.intake:type_name -> korvane.v1.IntakeBacklog
+	45, // 38: korvane.v1.GetEvidenceResponse.evidence:type_name -> korvane.v1.Evidence
+	9,  // 39: korvane.v1.ClearingService.Submit:input_type -> korvane.v1.SubmitRequest
+	13, // 40: korvane.v1.ClearingService.GetStatus:input_type -> korvane.v1.GetStatusRequest
+	18, // 41: korvane.v1.ClearingService.GetCycle:input_type -> korvane.v1.GetCycleRequest
+	23, // 42: korvane.v1.ClearingService.Reserve:input_type -> korvane.v1.ReserveRequest
+	26, // 43: korvane.v1.ClearingService.GetReservation:input_type -> korvane.v1.GetReservationRequest
+	28, // 44: korvane.v1.ClearingService.ListReservations:input_type -> korvane.v1.ListReservationsRequest
+	33, // 45: korvane.v1.LedgerService.PlaceOrders:input_type -> korvane.v1.PlaceOrdersRequest
+	35, // 46: korvane.v1.LedgerService.GetPositions:input_type -> korvane.v1.GetPositionsRequest
+	38, // 47: korvane.v1.LedgerService.WatchVerdicts:input_type -> korvane.v1.WatchVerdictsRequest
+	40, // 48: korvane.v1.NodeService.GetInfo:input_type -> korvane.v1.GetInfoRequest
+	43, // 49: korvane.v1.NodeService.GetEvidence:input_type -> korvane.v1.GetEvidenceRequest
+	10, // 50: korvane.v1.ClearingService.Submit:output_type -> korvane.v1.SubmitResponse
+	14, // 51: korvane.v1.ClearingService.GetStatus:output_type -> korvane.v1.GetStatusResponse
+	19, // 52: korvane.v1.ClearingService.GetCycle:output_type -> korvane.v1.GetCycleResponse
+	24, // 53: korvane.v1.ClearingService.Reserve:output_type -> korvane.v1.ReserveResponse
+	27, // 54: korvane.v1.ClearingService.GetReservation:output_type -> korvane.v1.GetReservationResponse
+	29, // 55: korvane.v1.ClearingService.ListReservations:output_type -> korvane.v1.ListReservationsResponse
+	34, // 56: korvane.v1.LedgerService.PlaceOrders:output_type -> korvane.v1.PlaceOrdersResponse
+	36, // 57: korvane.v1.LedgerService.GetPositions:output_type -> korvane.v1.GetPositionsResponse
+	39, // 58: korvane.v1.LedgerService.WatchVerdicts:output_type -> korvane.v1.WatchVerdictsResponse
+	41, // 59: korvane.v1.NodeService.GetInfo:output_type -> korvane.v1.GetInfoResponse
+	44, // 60: korvane.v1.NodeService.GetEvidence:output_type -> korvane.v1.GetEvidenceResponse
+	50, // [50:61] is the sub-list for method output_type
+	39, // [39:50] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_korvane_v1_korvane_proto_init() }
@@ -3598,7 +3687,7 @@ func file_korvane_v1_korvane_proto_init() {
 		return
 	}
 	file_korvane_v1_korvane_proto_msgTypes[5].OneofWrappers = []any{}
-	file_korvane_v1_korvane_proto_msgTypes[28].OneofWrappers = []any{
+	file_korvane_v1_korvane_proto_msgTypes[29].OneofWrappers = []any{
 		(*GetPositionsRequest_Version)(nil),
 		(*GetPositionsRequest_Cycle)(nil),
 	}
@@ -3608,7 +3697,7 @@ func file_korvane_v1_korvane_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_korvane_v1_korvane_proto_rawDesc), len(file_korvane_v1_korvane_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -8,6 +8,7 @@
 //	blind HEIGHT   it is shown no proposal at this height, and shows none
 //	deaf           it hears nothing of its group's log, and so falls behind
 //	patient        nobody hears it say that a deadline has passed
+//	uncut          nobody hears it vote for a cut, so the open cycle stays open
 //	holding        the council hears no receipt from it, from the first that says that something is locked
 package main
 
@@ -100,6 +101,9 @@ func (g *gagged) loses(topic mesh.Topic, msg []byte, sending bool) bool {
 	case part == "patient" && topic == group.TopicShare:
 		e, err := machine.ParseEntry(msg)
 		return err == nil && e.Statement.Kind == protocol.Deadline
+	case part == "uncut" && topic == group.TopicShare:
+		e, err := machine.ParseEntry(msg)
+		return err == nil && e.Statement.Kind == protocol.Cut
 	case part == "holding" && topic == group.TopicShare:
 		e, err := machine.ParseEntry(msg)
 		return err == nil && g.holds(e, sending)

@@ -1,0 +1,2 @@
+// Package netting tests, on real processes, that netting can stop neither settlement nor reads.
+package netting

@@ -1,0 +1,99 @@
+package netting
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/generate"
+	"korvane.example/korvane/internal/localnet"
+	"korvane.example/korvane/internal/sim/plant"
+	"korvane.example/korvane/protocol"
+)
+
+// holdingProgram builds korvane with one change: netting waits at a chosen book, as testdata/hold.go says.
+func holdingProgram(t *testing.T) string {
+	const source = "../../internal/netting/"
+	overlay := plant.Overlay(t,
+		[]plant.Edit{{source + "open.go", "piles, count := deal(due)", "hold(due); piles, count := deal(due)"}},
+		map[string]string{source + "hold.go": filepath.Join("testdata", "hold.go")})
+	program := filepath.Join(t.TempDir(), "korvane")
+	if out, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay, "-o", program, "../../cmd/korvane").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	return program
+}
+
+// No authority can finish netting until every call below has its answer, so none of them can have waited for it.
+func TestReadsAndBallotsAreAnsweredWhileNettingIsHeldBack(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs a cluster")
+	}
+	const ada, bob, eve, bond = 0, 1, 2, 1
+	g := protocol.DefaultGenesis("held")
+	g.CycleMS = 3000
+	g.Securities = []string{generate.ISIN(0)}
+	g.Members = []protocol.MemberInfo{{Name: "ada"}, {Name: "bob"}, {Name: "eve"}}
+	hold := filepath.Join(t.TempDir(), "hold")
+	c := start(t, g, localnet.Options{Binary: holdingProgram(t), Env: []string{"KORVANE_HOLD=" + hold}})
+	c.mint([]protocol.Leg{{Account: protocol.AccountOf(ada, protocol.Cash), Amount: 300}, {Account: protocol.AccountOf(bob, bond), Amount: 2}})
+	h := c.as(ada)
+	pledge := protocol.Request{Action: protocol.Margin, ID: "pledge", Member: "ada", Beneficiary: "bob", Asset: protocol.CashName, Amount: 50}
+	c.must(h.SignRequest(&pledge))
+	_, err := h.Reserve(c.ctx, pledge)
+	c.must(err)
+	earlier := c.sign(1, ada, bob, bond, 1, 100)
+	settled := c.save(h, earlier)
+	c.awaitFinal(settled)
+
+	c.must(os.WriteFile(hold, nil, 0o600))
+	later := c.sign(2, ada, bob, bond, 1, 101)
+	unsettled := c.save(h, later)
+	c.await("all seven authorities to be held", func() bool {
+		marks, _ := filepath.Glob(hold + ".*")
+		return len(marks) == protocol.Authorities
+	})
+
+	read := func() {
+		t.Helper()
+		statuses, err := h.Status(c.ctx, later.Identity)
+		c.must(err)
+		if statuses[0].State != client.Pending {
+			t.Errorf("the new obligation is %+v", statuses[0])
+		}
+		funding, err := h.Funding(c.ctx, nil)
+		c.must(err)
+		if funding.Obligations != 1 {
+			t.Errorf("funding counts %d obligations, want 1", funding.Obligations)
+		}
+		for number := settled; number <= unsettled; number++ {
+			cycle, err := h.Cycle(c.ctx, number)
+			c.must(err)
+			if number == unsettled && len(cycle.Attempts) > 0 {
+				t.Errorf("cycle %d was netted: %+v", number, cycle)
+			}
+		}
+		reservation, err := h.Reservation(c.ctx, "ada", pledge.ID)
+		c.must(err)
+		if reservation.State != client.Held {
+			t.Errorf("the reservation is %+v", reservation)
+		}
+	}
+	read()
+	// Five ballots are counted, the next cut enacts their motion, and the client learns the sealed amendment.
+	c.must(c.Pass(c.ctx, c.sdk, protocol.Suspend{Member: "eve"}))
+	if !c.sdk.Network().Suspended(eve) {
+		t.Error("the client has not learnt of the suspension")
+	}
+	read()
+
+	// The council now takes the same blocks itself, and the audit finds the instructions that it works out with no delay.
+	c.must(os.Remove(hold))
+	c.awaitFinal(c.sdk.Network().Since)
+	c.awaitFinal(unsettled)
+	if figures := c.audit(); figures.Settled != 2 || figures.Amendments != 1 {
+		t.Errorf("the audit finds %+v", figures)
+	}
+}
