@@ -9,26 +9,8 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A shortage is what is known about an account for whose lack a fit left obligations out.
-type shortage struct {
-	// rootCause says that the account would be short even if every other member had paid and delivered.
-	rootCause bool
-	// These are the two sides of the account with nothing left out. Credits include the funds.
-	credits, debits total
-}
-
-// A total is a sum of amounts, which may pass 64 bits.
-type total struct{ high, low uint64 }
-
-func (t *total) add(amount int64) {
-	var carry uint64
-	t.low, carry = bits.Add64(t.low, uint64(amount), 0)
-	t.high += carry
-}
-
-func (t total) less(other total) bool {
-	return t.high < other.high || t.high == other.high && t.low < other.low
-}
+// A shortfall is a root cause if the account would be short even had every other member paid and
+// delivered. Otherwise it is a knock-on: its owner had funded all that it owed on balance, and others failed it.
 
 // shortMembers lists, sorted, the members who would be overdrawn if nothing were left out.
 func shortMembers(book *netting.Book, funds funds) (short []protocol.Member) {
@@ -42,85 +24,138 @@ func shortMembers(book *netting.Book, funds funds) (short []protocol.Member) {
 	return slices.Compact(short)
 }
 
-// rootCauses returns a function that tells whether the lack of an account that the fit blames is its owner's own
-// doing. If not, it is a knock-on: the owner had funded all that it owed on balance, and others failed it.
-func (s *settlement) rootCauses(rules *protocol.Network) func(protocol.Account) bool {
+// rootCauses says of each of the fit's shortfalls whether it is a root cause.
+func (s *settlement) rootCauses(rules *protocol.Network) []bool {
 	if rules.Exclusion != protocol.ExcludeMember {
 		return s.due.rootCauses(s.fit.LeftOut)
 	}
 	// A member is left out whole, so one that was not short at first lost only what others owed it.
-	return func(account protocol.Account) bool {
-		_, short := slices.BinarySearch(s.shortMembers, account.Member())
-		return short
+	roots := make([]bool, len(s.fit.LeftOut))
+	for i, short := range s.fit.LeftOut {
+		_, roots[i] = slices.BinarySearch(s.shortMembers, short.Account.Member())
 	}
+	return roots
+}
+
+// A total is a sum of amounts, which may pass 64 bits.
+type total struct{ high, low uint64 }
+
+func (t total) plus(other total) total {
+	low, carry := bits.Add64(t.low, other.low, 0)
+	return total{high: t.high + other.high + carry, low: low}
+}
+
+func (t *total) add(amount int64) { *t = t.plus(total{low: uint64(amount)}) }
+
+func (t total) less(other total) bool {
+	return t.high < other.high || t.high == other.high && t.low < other.low
+}
+
+// A standing is how an account would stand if the obligations that were left out settled after all.
+type standing struct {
+	// balance is what it has beside the obligations that are kept. It is known only if the account is blamed.
+	balance         int64
+	credits, debits total
+	// forfeited is the part of the credits that its owner loses by being short of another asset:
+	// a buyer who cannot pay does not get the bonds that it has sold on.
+	forfeited total
+}
+
+func (s *standing) short(withForfeits bool) bool {
+	has, owes := s.credits, s.debits
+	has.add(s.balance)
+	if withForfeits {
+		owes = owes.plus(s.forfeited)
+	}
+	return has.less(owes)
+}
+
+// A failure is an obligation that the fit left out, with what its parties lacked for it. At most one lacked anything.
+type failure struct {
+	netting.Obligation
+	buyerLacked, sellerLacked int64
 }
 
 // rootCauses is for the rule that leaves out single obligations. There the amounts lacked give away
 // the balances, so it needs no funds, and can run while the ledgers lock and the funds change.
-func (d *due) rootCauses(leftOut []netting.Shortfall) func(protocol.Account) bool {
-	// First find what each blamed account has beside the obligations that are kept.
-	shortages := map[protocol.Account]*shortage{}
-	d.leftOut(leftOut, func(o *Outcome, terms *netting.Obligation) {
-		if o.Lacked.Amount == 0 || shortages[o.Lacked.Account] != nil {
-			return
-		}
-		owed := terms.Quantity
-		if o.Lacked.Account.Asset() == protocol.Cash {
-			owed = terms.Cash
-		}
-		s := new(shortage)
-		s.credits.add(owed - o.Lacked.Amount)
-		shortages[o.Lacked.Account] = s
-	})
+//
+// A member answers for the credits that its own root causes forfeit. That spreads from its securities
+// to its cash, and from its cash to its securities, and there it ends.
+func (d *due) rootCauses(leftOut []netting.Shortfall) []bool {
+	failures, members := d.failures(leftOut)
+	cash, bonds := make([]standing, members), make([]standing, members)
+	roots := make([]bool, len(failures))
+	rootsIfCashIs := make([]bool, len(failures)) // whether the seller is a root cause, should its cash be one
 
-	// Then add what was left out. Each such obligation also takes a credit from the party
-	// that is blamed for it: a buyer who cannot pay does not get the bonds that it has sold on.
-	type forfeit struct {
-		blamed, credited *shortage
-		amount           int64
+	// There may be millions of accounts, so the securities take turns at one table by member.
+	for _, indexes := range bySecurity(failures) {
+		for _, i := range indexes {
+			f := &failures[i]
+			cash[f.Buyer].debits.add(f.Cash)
+			cash[f.Seller].credits.add(f.Cash)
+			bonds[f.Seller].debits.add(f.Quantity)
+			bonds[f.Buyer].credits.add(f.Quantity)
+			if f.buyerLacked > 0 {
+				cash[f.Buyer].balance = f.Cash - f.buyerLacked
+				bonds[f.Buyer].forfeited.add(f.Quantity)
+			}
+			if f.sellerLacked > 0 {
+				bonds[f.Seller].balance = f.Quantity - f.sellerLacked
+			}
+		}
+		for _, i := range indexes {
+			if f := &failures[i]; f.sellerLacked > 0 {
+				roots[i] = bonds[f.Seller].short(false)
+				rootsIfCashIs[i] = bonds[f.Seller].short(true)
+				if roots[i] {
+					cash[f.Seller].forfeited.add(f.Cash)
+				}
+			}
+		}
+		for _, i := range indexes {
+			bonds[failures[i].Buyer] = standing{}
+			bonds[failures[i].Seller] = standing{}
+		}
 	}
-	var forfeits []forfeit
+
+	for i := range failures {
+		if f := &failures[i]; f.buyerLacked > 0 {
+			roots[i] = cash[f.Buyer].short(true)
+		} else if rootsIfCashIs[i] && !roots[i] {
+			// The forfeits made the difference, so the seller's cash is blamed somewhere, and its balance is known.
+			roots[i] = cash[f.Seller].short(true)
+		}
+	}
+	return roots
+}
+
+// failures lists the fit's shortfalls with their terms, and says how many members a table needs for their parties.
+func (d *due) failures(leftOut []netting.Shortfall) (failures []failure, members int) {
+	failures = make([]failure, 0, len(leftOut))
 	d.leftOut(leftOut, func(o *Outcome, terms *netting.Obligation) {
 		if terms == nil {
 			return
 		}
-		book := func(member protocol.Member, gives, gets protocol.Asset, given, got int64) {
-			debited, credited := shortages[protocol.AccountOf(member, gives)], shortages[protocol.AccountOf(member, gets)]
-			if debited != nil {
-				debited.debits.add(given)
-			}
-			if credited == nil {
-				return
-			}
-			credited.credits.add(got)
-			if o.Lacked.Amount > 0 && o.Lacked.Account.Member() == member {
-				forfeits = append(forfeits, forfeit{blamed: debited, credited: credited, amount: got})
-			}
+		f := failure{Obligation: *terms}
+		if o.Lacked.Account.Asset() == protocol.Cash {
+			f.buyerLacked = o.Lacked.Amount
+		} else {
+			f.sellerLacked = o.Lacked.Amount
 		}
-		book(terms.Buyer, protocol.Cash, terms.Security, terms.Cash, terms.Quantity)
-		book(terms.Seller, terms.Security, protocol.Cash, terms.Quantity, terms.Cash)
+		failures = append(failures, f)
+		members = max(members, int(f.Buyer)+1, int(f.Seller)+1)
 	})
+	return failures, members
+}
 
-	for _, s := range shortages {
-		s.rootCause = s.credits.less(s.debits)
-	}
-
-	// A member answers for the credits that its own root causes forfeit. That spreads from its
-	// securities to its cash, and from its cash to its securities, so two passes reach everything.
-	for range 2 {
-		var waiting, spread []forfeit
-		for _, f := range forfeits {
-			if f.blamed.rootCause {
-				f.credited.debits.add(f.amount)
-				spread = append(spread, f)
-			} else {
-				waiting = append(waiting, f)
-			}
+// bySecurity lists, for each security, the indexes of its failures.
+func bySecurity(failures []failure) (indexes [][]int32) {
+	for i := range failures {
+		security := int(failures[i].Security)
+		if security >= len(indexes) {
+			indexes = append(indexes, make([][]int32, security+1-len(indexes))...)
 		}
-		for _, f := range spread {
-			f.credited.rootCause = f.credited.credits.less(f.credited.debits)
-		}
-		forfeits = waiting
+		indexes[security] = append(indexes[security], int32(i))
 	}
-	return func(account protocol.Account) bool { return shortages[account].rootCause }
+	return indexes
 }

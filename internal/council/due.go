@@ -199,15 +199,19 @@ type conclusion struct {
 	records []record
 }
 
-func (d *due) conclude(shortfalls []netting.Shortfall, carryCycles uint64, isRootCause func(protocol.Account) bool) conclusion {
+// conclude takes the fit's shortfalls, and for each whether it is a root cause.
+func (d *due) conclude(shortfalls []netting.Shortfall, carryCycles uint64, rootCauses []bool) conclusion {
 	c := conclusion{summary: Cycle{Settled: uint64(d.count - len(shortfalls))}}
 	c.carried = carried{slices.Grow([]intake.Ref(nil), len(shortfalls)), slices.Grow([]netting.Obligation(nil), len(shortfalls))}
 	pages := pager{cycle: d.cycle}
 	var tree outcomeTree
 	d.exceptions(shortfalls, carryCycles, func(o *Outcome, terms *netting.Obligation) {
 		if short := o.Lacked.Account; o.Lacked.Amount > 0 {
-			o.KnockOn = !isRootCause(short)
+			o.KnockOn = !rootCauses[0]
 			o.Unrelated = short != protocol.AccountOf(terms.Buyer, protocol.Cash) && short != protocol.AccountOf(terms.Seller, terms.Security)
+		}
+		if terms != nil {
+			rootCauses = rootCauses[1:]
 		}
 		pages.add(*o)
 		tree.add(o)

@@ -2,6 +2,7 @@ package council
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -76,5 +77,63 @@ func BenchmarkOutcomes(b *testing.B) {
 				}
 			})
 		})
+	}
+}
+
+// The reference takes the definition literally, with the funds in hand, and repeats until nothing changes.
+func TestRootCausesAgreeWithTheirDefinition(t *testing.T) {
+	var roots, knockOns, spread int
+	for seed := range uint64(3000) {
+		dice, held := rand.New(rand.NewPCG(seed, 0)), map[protocol.Account]int64{}
+		terms := make([]netting.Obligation, 2+dice.IntN(12))
+		for i := range terms {
+			buyer := dice.IntN(5)
+			o := netting.Obligation{
+				Buyer: protocol.Member(buyer), Seller: protocol.Member((buyer + 1 + dice.IntN(4)) % 5),
+				Security: protocol.Asset(1 + dice.IntN(2)), Quantity: 1 + dice.Int64N(9), Cash: 1 + dice.Int64N(9),
+			}
+			terms[i] = o
+			held[protocol.AccountOf(o.Buyer, protocol.Cash)] = dice.Int64N(12)
+			held[protocol.AccountOf(o.Seller, o.Security)] = dice.Int64N(12)
+		}
+		d := newDue(1, carried{}, []intake.Cycle{{Runs: [][]netting.Obligation{terms}}}, nil)
+		fit := d.book.Fit(netting.ByObligation, func(a protocol.Account) int64 { return held[a] })
+
+		root := map[protocol.Account]bool{}
+		for round := range 10 {
+			balance := maps.Clone(held)
+			for _, o := range terms {
+				balance[protocol.AccountOf(o.Buyer, protocol.Cash)] -= o.Cash
+				balance[protocol.AccountOf(o.Seller, protocol.Cash)] += o.Cash
+				balance[protocol.AccountOf(o.Seller, o.Security)] -= o.Quantity
+				balance[protocol.AccountOf(o.Buyer, o.Security)] += o.Quantity
+			}
+			for _, short := range fit.LeftOut {
+				if o := terms[short.Index]; root[short.Account] && short.Account.Asset() == protocol.Cash {
+					balance[protocol.AccountOf(o.Buyer, o.Security)] -= o.Quantity
+				} else if root[short.Account] {
+					balance[protocol.AccountOf(o.Seller, protocol.Cash)] -= o.Cash
+				}
+			}
+			for account, amount := range balance {
+				if amount < 0 && !root[account] {
+					root[account] = true
+					spread += min(round, 1)
+				}
+			}
+		}
+		for i, got := range d.rootCauses(fit.LeftOut) {
+			if got != root[fit.LeftOut[i].Account] {
+				t.Fatalf("seed %d: it is %v that %+v is a root cause", seed, got, fit.LeftOut[i])
+			}
+			if got {
+				roots++
+			} else {
+				knockOns++
+			}
+		}
+	}
+	if min(roots, knockOns, spread) < 100 {
+		t.Errorf("the books had only %d root causes, %d of them by forfeit, and %d knock-ons", roots, spread, knockOns)
 	}
 }
