@@ -259,6 +259,13 @@ func (c *councilAudit) addUp(a *attempt) error {
 		return fmt.Errorf("%s is not due, and is given an outcome", describeRef(others[0].Ref))
 	}
 
+	for _, leg := range slices.Concat(a.legs[:]...) {
+		sums.add(leg.Account, -leg.Amount)
+	}
+	if account, found := sums.uneven(); found {
+		return fmt.Errorf("the leg of %s is not the sum of the obligations that settled", describeAccount(c.Network(), account))
+	}
+
 	pages[len(pages)-1].Next = intake.Ref{Cycle: c.cycle + 1}
 	items := make([][]byte, len(pages))
 	for i := range pages {
@@ -266,12 +273,6 @@ func (c *councilAudit) addUp(a *attempt) error {
 	}
 	if protocol.TreeOf(items).Head() != a.proposal.Outcomes {
 		return errors.New("the outcomes that members are told are not those of the committed proposal")
-	}
-	for _, leg := range slices.Concat(a.legs[:]...) {
-		sums.add(leg.Account, -leg.Amount)
-	}
-	if account, found := sums.uneven(); found {
-		return fmt.Errorf("the leg of %s is not the sum of the obligations that settled", describeAccount(c.Network(), account))
 	}
 	return nil
 }
