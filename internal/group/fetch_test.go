@@ -74,9 +74,9 @@ func fetch(ctx context.Context, n *Node, timeout time.Duration) time.Duration {
 }
 
 func TestASlowReplyIsNotAskedForAgain(t *testing.T) {
-	for _, mbit := range []float64{1000, 30, 8} {
+	for _, mbit := range []float64{1000, 30, 10, 8} {
 		synctest.Test(t, func(t *testing.T) {
-			const each = 20
+			const each = 3
 			link := &thinLink{roundTrip: 150 * time.Millisecond, mbit: mbit}
 			n := link.node()
 			var all sync.WaitGroup
@@ -88,7 +88,7 @@ func TestASlowReplyIsNotAskedForAgain(t *testing.T) {
 				})
 			}
 			all.Wait()
-			if ratio := float64(link.chunks.Load()) / (maxBulkFetches * each * chunksPerReply); ratio > 1.3 {
+			if ratio := float64(link.chunks.Load()) / (maxBulkFetches * each * chunksPerReply); ratio > 1.1 {
 				t.Errorf("at %v Mbit/s it received %.2f times what it needed", mbit, ratio)
 			}
 		})

@@ -109,7 +109,7 @@ func BenchmarkMegabyteEntry(b *testing.B) {
 					return limits[key]
 				})
 				order := func(size int) float64 {
-					ctx, cancel := context.WithTimeout(b.Context(), 2*time.Minute)
+					ctx, cancel := context.WithTimeout(b.Context(), time.Minute)
 					defer cancel()
 					entry, began, from := make([]byte, size), time.Now(), logs[0].Height()
 					for _, log := range logs {

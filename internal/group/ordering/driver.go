@@ -39,6 +39,9 @@ type peer struct {
 	failedAt    time.Time // When it last left a request unanswered.
 	forgedAt    int64     // The last height at which it sent a quorum with a forged vote.
 
+	lacking      position // The last round whose block it lacked, since lackingSince.
+	lackingSince time.Time
+
 	nextTermAt time.Time     // When it may be sent the same term again.
 	term       types.BlockID // The block of the last term that it sent.
 	claimed    fetched       // Its answer, while that is in doubt.
@@ -124,7 +127,7 @@ func (d *driver) review() {
 }
 
 func (d *driver) tick() {
-	if due := d.pool.tick(time.Now()); len(due) > 0 {
+	if due := d.pool.tick(time.Now(), d.at.Round > 0); len(due) > 0 {
 		d.broadcast(frame(kindEntries, due...))
 	}
 	if d.engine != nil {

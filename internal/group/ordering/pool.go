@@ -189,7 +189,8 @@ func (p *pool) oldest(room int) (entries [][]byte) {
 
 // tick forgets old keys, and returns this node's entries that are due to be sent.
 // Peers' entries are not passed on: they get in when it is our turn to propose.
-func (p *pool) tick(t time.Time) (due [][]byte) {
+// While rounds are failing, long entries are kept back: their copies would crowd out the proposals.
+func (p *pool) tick(t time.Time, roundsFailing bool) (due [][]byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if t.Sub(p.rotatedAt) >= memorySpan {
@@ -199,6 +200,9 @@ func (p *pool) tick(t time.Time) (due [][]byte) {
 	for class := range p.own {
 		for element := p.own[class].Front(); element != nil; element = element.Next() {
 			e := element.Value.(*pending)
+			if roundsFailing && len(e.entry) > maxPromptMessage {
+				e.forwardAt = t.Add(transferTime(len(e.entry)))
+			}
 			if t.Before(e.forwardAt) {
 				continue
 			}

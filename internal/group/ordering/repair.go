@@ -76,10 +76,15 @@ func (d *driver) repair(to int, s status) {
 	}
 }
 
-// repairBlock sends a peer a megabyte a second at most, since it may only be slow,
-// and everyone else is sending it the same block.
+// repairBlock sends a peer a megabyte a second at most, since it may only be slow, and everyone else
+// is sending it the same block. A long block first gets the time to arrive from its proposer.
 func (d *driver) repairBlock(to int, v *view) {
-	if p := &d.known[to]; time.Now().After(p.nextBlockAt) {
+	p := &d.known[to]
+	if at := (position{Height: v.height, Round: v.round}); p.lacking != at {
+		p.lacking = at
+		p.lackingSince = time.Now()
+	}
+	if time.Now().After(p.nextBlockAt) && time.Since(p.lackingSince) >= transferTime(int(v.parts.ByteSize())) {
 		p.nextBlockAt = time.Now().Add(time.Duration(v.parts.ByteSize())*time.Microsecond + transferTime(int(v.parts.ByteSize())))
 		d.send(to, encodeProposal(v.proposal, blockBytes(v.parts)))
 	}

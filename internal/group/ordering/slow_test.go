@@ -127,7 +127,7 @@ func TestTimeoutsGrowAreRememberedAndDecay(t *testing.T) {
 		for range 4 {
 			ts.waitedOut(propose)
 		}
-		want("after four timeouts", proposeTimeout*81/16, proposeTimeout*81/16)
+		want("after four timeouts", 9*proposeTimeout, 9*proposeTimeout)
 		for range 10_000 {
 			ts.waitedOut(propose)
 		}

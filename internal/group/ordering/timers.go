@@ -35,9 +35,9 @@ const (
 
 // timeouts says how long to wait at each step. Safety never depends on it.
 //
-// Liveness needs the waits to grow until they are long enough, so each grows by half whenever it
-// has been waited out at this height. They do not go by the round's number, which can run far ahead
-// in no time while proposers are absent. A stall thus leaves a wait of half its own length at most.
+// Liveness needs the waits to grow until they are long enough, so each grows whenever it has been waited
+// out at this height: by half at first, and then it doubles. They do not go by the round's number, which
+// can run far ahead in no time while proposers are absent. A stall thus leaves a wait of about its own length at most.
 //
 // The next height starts from how long proposals have lately taken to arrive. Each proposer has one
 // figure, and the highest few, as many as could be Byzantine, are left out. So however those
@@ -122,7 +122,9 @@ func (ts *timeouts) at(step cstypes.RoundStepType) time.Duration {
 		first = proposeTimeout
 		remembered = min(2*delays[len(delays)-1-ts.faults], maxRemembered)
 	}
-	grown := min(float64(first)*math.Pow(1.5, float64(ts.expiries[step])), float64(maxTimeout))
+	gently := min(ts.expiries[step], ts.faults) // So many rounds in a row may have Byzantine proposers.
+	factor := math.Pow(1.5, float64(gently)) * math.Exp2(float64(ts.expiries[step]-gently))
+	grown := min(float64(first)*factor, float64(maxTimeout))
 	return max(time.Duration(grown), remembered)
 }
 

@@ -29,6 +29,7 @@ const (
 // A Meter remembers how fast each peer has been. Its zero value is ready, and it is safe for concurrent use.
 type Meter struct {
 	mu        sync.Mutex
+	chunks    int            // Of all downloads.
 	latency   map[int]sample // To the first chunk.
 	perChunk  map[int]sample
 	overtaken map[int]time.Time
@@ -46,6 +47,7 @@ type Download struct {
 	meter              *Meter
 	began, first, last time.Time
 	chunks             int
+	before             int // The meter's chunks when it began.
 }
 
 // Begin notes that a peer has just been asked.
@@ -58,7 +60,7 @@ func (m *Meter) Begin(peer int) *Download {
 		m.overtaken = map[int]time.Time{}
 	}
 	now := time.Now()
-	return &Download{Peer: peer, meter: m, began: now, last: now}
+	return &Download{Peer: peer, meter: m, began: now, last: now, before: m.chunks}
 }
 
 // Progress notes that a chunk has arrived.
@@ -70,6 +72,7 @@ func (d *Download) Progress() {
 		d.first = d.last
 	}
 	d.chunks++
+	d.meter.chunks++
 }
 
 // Silence returns how long it is since the last chunk, or else since the request.
@@ -88,10 +91,15 @@ func (m *Meter) AllSlow(timeout time.Duration, downloads ...*Download) bool {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	perChunk := max(timeout/chunksPerTimeout, leniency*typical(m.perChunk))
+	usual := typical(m.perChunk)
+	perChunk := max(timeout/chunksPerTimeout, leniency*usual)
 	timeout += 2 * min(typical(m.latency), maxLatency)
 	for _, d := range downloads {
-		earned := min(timeout+time.Duration(d.chunks)*perChunk, longest*timeout) << (len(downloads) - 1)
+		chunks := d.chunks
+		if usual == 0 { // Nothing has finished yet, so the link may be full. All that it has carried counts.
+			chunks = m.chunks - d.before
+		}
+		earned := min(timeout+time.Duration(chunks)*perChunk, longest*timeout) << (len(downloads) - 1)
 		silence := timeout
 		if d.chunks > 0 {
 			silence += perChunk
