@@ -19,6 +19,12 @@ const (
 	allowancePerSecond = 10
 	// idleCallRows is the least that a call costs if it saves nothing, since it may take a whole batch.
 	idleCallRows = 8
+
+	// Peers stop vouching for an authority that has spent its own budget of such rows in a shard. It therefore
+	// takes none once only idleRowsReserve are left, which is more than its gate lets be under way. From twice
+	// that it takes them only from callers that have spent under lightUse, so that a few cannot shut out the rest.
+	idleRowsReserve = 1 << 16
+	lightUse        = 1 << 12
 )
 
 // allowances bounds the rows that save nothing: retries, conflicts and refusals. The answer to such a row
@@ -63,11 +69,43 @@ func (a *allowances) charge(caller string, saved, idle int, now time.Time) {
 	a.byCaller[caller] = allowance{rows: min(rows, maxAllowance), asOf: now}
 }
 
+// usableAllowance returns how much of a caller's allowance this authority can afford, with so much of its own budget left.
+func usableAllowance(allowance int, originLeft int64) int {
+	if originLeft < idleRowsReserve || originLeft < 2*idleRowsReserve && allowance < maxAllowance-lightUse {
+		return 0
+	}
+	return allowance
+}
+
+// A rowKey is the same for rows of which only the first can save anything.
+type rowKey struct {
+	identity protocol.Identity
+	cancel   bool
+}
+
+// claim reports whether no other row that saves the same thing is under way. If so it holds the place until release.
+func (d *desk) claim(p *parcel, o *protocol.Obligation) bool {
+	key := rowKey{identity: o.Identity, cancel: o.Cancel}
+	if _, taken := d.screened.LoadOrStore(key, nil); taken {
+		return false
+	}
+	p.claims = append(p.claims, key)
+	return true
+}
+
+func (d *desk) release(claims []rowKey) {
+	for _, key := range claims {
+		d.screened.Delete(key)
+	}
+}
+
 // screen takes out of a parcel the rows that are not worth storing, and tells refuse why. Those are the rows that a
 // member's limit would keep out, and the rows that save nothing once their caller's allowance is spent.
 // It returns what is left of the allowance. Usually neither is near, and no row is looked at.
+// The caller must release the parcel's claims once its batch is done.
 func (d *desk) screen(p *parcel, allowance int, refuse func(row int, reason protocol.Reason)) int {
-	if allowance >= len(p.rows) && !d.limitReached.Load() {
+	usable := usableAllowance(allowance, d.idleRowsLeft[d.node.ID.Index()].Load())
+	if usable >= len(p.rows) && !d.limitReached.Load() {
 		return allowance
 	}
 	var kept []int
@@ -77,9 +115,10 @@ func (d *desk) screen(p *parcel, allowance int, refuse func(row int, reason prot
 				switch reason, saves := shard.Preview(&p.obligations[i], p.edition); {
 				case reason == protocol.ObligationLimit:
 					refuse(p.rows[i], reason)
-				case saves:
+				case saves && d.claim(p, &p.obligations[i]):
 					kept = append(kept, i)
-				case allowance > 0:
+				case usable > 0:
+					usable--
 					allowance--
 					kept = append(kept, i)
 				default:

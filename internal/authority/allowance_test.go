@@ -3,6 +3,8 @@ package authority
 import (
 	"testing"
 	"time"
+
+	"korvane.example/korvane/protocol"
 )
 
 func TestOnlyRowsThatSaveNothingSpendAnAllowance(t *testing.T) {
@@ -25,4 +27,34 @@ func TestOnlyRowsThatSaveNothingSpendAnAllowance(t *testing.T) {
 	want("after a call with one retry", "mallory", 60*allowancePerSecond-idleCallRows)
 	now = now.Add(24 * time.Hour)
 	want("a day later", "mallory", maxAllowance)
+}
+
+func TestAnAuthorityKeepsWellWithinItsOwnBudgetOfIdleRows(t *testing.T) {
+	const light, heavy = maxAllowance - 10, maxAllowance / 2
+	for _, c := range []struct {
+		originLeft      int64
+		allowance, want int
+	}{
+		{originLeft: 2 * idleRowsReserve, allowance: heavy, want: heavy},
+		{originLeft: 2*idleRowsReserve - 1, allowance: heavy, want: 0},
+		{originLeft: idleRowsReserve, allowance: light, want: light},
+		{originLeft: idleRowsReserve - 1, allowance: light, want: 0},
+	} {
+		if got := usableAllowance(c.allowance, c.originLeft); got != c.want {
+			t.Errorf("%+v: got %d", c, got)
+		}
+	}
+}
+
+func TestOnlyOneCopyOfANewRowIsLetInWithoutAnAllowance(t *testing.T) {
+	var d desk
+	var first, second parcel
+	row := protocol.Obligation{Identity: protocol.Identity{Buyer: "ada", Seller: "bob", TradeID: "1"}}
+	if !d.claim(&first, &row) || d.claim(&first, &row) || d.claim(&second, &row) || !d.claim(&second, new(row.Cancellation())) {
+		t.Error("a copy was let in beside the row, or the row or its cancellation was kept out")
+	}
+	d.release(first.claims)
+	if !d.claim(&second, &row) {
+		t.Error("the row cannot be sent again after its batch was given up")
+	}
 }

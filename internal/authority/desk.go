@@ -47,8 +47,10 @@ type desk struct {
 
 	tenure         atomic.Pointer[tenure] // nil unless this process holds the shard
 	runs, caughtUp atomic.Bool
-	closed         atomic.Uint64 // the last cycle that the shard has cut
-	limitReached   atomic.Bool   // some member has used up its limit of obligations in the open cycle
+	closed         atomic.Uint64                      // the last cycle that the shard has cut
+	limitReached   atomic.Bool                        // some member has used up its limit of obligations in the open cycle
+	idleRowsLeft   [protocol.Authorities]atomic.Int64 // of each origin, by the shard
+	screened       sync.Map                           // a rowKey for each row under way that was let in only because it would save something
 
 	mu      sync.Mutex
 	filling []*batch                        // not yet sent; only the last of each edition is added to
@@ -232,6 +234,9 @@ func (d *desk) emit(shard *intake.Shard, answered []intake.Answered, restored bo
 	closed := shard.Open() - 1
 	d.closed.Store(closed)
 	d.limitReached.Store(shard.LimitReached())
+	for origin := range d.idleRowsLeft {
+		d.idleRowsLeft[origin].Store(shard.IdleRowsLeft(origin))
+	}
 	for _, a := range answered {
 		if d.tenure.Load() != nil {
 			d.node.Say(a.Statement, protocol.Council.Node(a.Origin))

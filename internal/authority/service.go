@@ -55,6 +55,8 @@ type parcel struct {
 	edition     uint32
 	rows        []int
 	obligations []protocol.Obligation
+	claims      []rowKey
+	desk        *desk
 	batch       *batch
 	first       int // where they start in the batch
 }
@@ -112,7 +114,7 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 				continue
 			}
 			p.batch, p.first = s.desks[shard].add(p.edition, p.obligations)
-			sent = append(sent, parcel{rows: p.rows, batch: p.batch, first: p.first})
+			sent = append(sent, parcel{rows: p.rows, claims: p.claims, desk: s.desks[shard], batch: p.batch, first: p.first})
 		}
 	}
 
@@ -122,6 +124,7 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 		saved, ordered := 0, 0
 		for _, p := range sent {
 			<-p.batch.done
+			p.desk.release(p.claims)
 			ordered += len(p.rows)
 			saved += p.saved()
 		}

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"korvane.example/korvane/internal/group"
@@ -31,6 +32,8 @@ type witness struct {
 	origin   protocol.NodeID
 	credit   *credit
 	queue    chan arrival
+	// sentBadRow says that the origin is Byzantine. Its batches are then checked before they are stored.
+	sentBadRow atomic.Bool
 
 	// An origin sends a batch again when we are slow. To check it again would make us slower.
 	mu     sync.Mutex
@@ -140,6 +143,11 @@ func (w *witness) vouch(ctx context.Context, a arrival) error {
 		w.forget(a.hash) // The origin has yet to hear where the shard is, or one of us is far behind.
 		return nil
 	}
+	if w.desks[batch.Shard].idleRowsLeft[batch.Origin].Load() <= 0 {
+		w.complain("a peer has had too many rows ordered that saved nothing")
+		w.forget(a.hash)
+		return nil
+	}
 	defer func() { w.credit.review(time.Now()) }()
 	if !w.credit.take(batch.Shard, a.hash, len(a.data), time.Now()) {
 		w.complain("a peer has had too many batches stored that are not ordered")
@@ -148,13 +156,22 @@ func (w *witness) vouch(ctx context.Context, a arrival) error {
 	}
 	// The disk works meanwhile. Others may get the batch ordered before we have checked it.
 	var storing sync.WaitGroup
-	storing.Go(func() { _, err = n.Blobs.Put(a.data) })
+	store := func() { _, err = n.Blobs.Put(a.data) }
+	checkFirst := w.sentBadRow.Load()
+	if !checkFirst {
+		storing.Go(store)
+	}
 	check := func(rows []protocol.Obligation) []protocol.Reason { return net.CheckObligationsAt(batch.Edition, rows) }
 	bad := slices.ContainsFunc(serve.Map(w.checkers, w.origin.String(), batch.Obligations, check), func(r protocol.Reason) bool { return r != protocol.OK })
-	if storing.Wait(); err != nil {
+	if checkFirst && !bad {
+		store()
+	}
+	storing.Wait()
+	if err != nil {
 		return err
 	}
 	if bad {
+		w.sentBadRow.Store(true)
 		w.complain("a peer sent a batch with a bad row")
 		return nil
 	}

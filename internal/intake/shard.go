@@ -71,6 +71,7 @@ type Shard struct {
 	closed  uint64        // the last cycle that was cut
 	horizon protocol.Date // the oldest trade date that is remembered
 	open    span          // of the cycle after it
+	idle    idleDebts
 
 	// These only repeat what is in the records.
 	saved     runs  // in the open cycle
@@ -144,6 +145,7 @@ func (s *Shard) cut() {
 	delete(s.recent, s.closed-recentCycles)
 	s.open.after, s.saved, s.cancelled = s.open.last, nil, nil
 	s.usage = usage{}
+	s.refillIdleRows()
 }
 
 // answer takes a batch whose rows and signatures five authorities have checked. The honest ones had
@@ -178,6 +180,7 @@ func (s *Shard) answer(hash protocol.Hash, data []byte) Answered {
 	for _, row := range filing.Passed {
 		filing.passedAnswers = append(filing.passedAnswers, answers[row])
 	}
+	s.idle.charge(batch.Origin, saved)
 	tree := protocol.NewTree(leaves)
 	summary := filing.summary(tree)
 	filing.hashes = s.open.accumulator(s.records).Extend(s.open.last-s.open.after, summary.Leaf())
@@ -278,13 +281,14 @@ func (s *Shard) Busy() bool { return false }
 
 // Snapshot implements machine.Machine.
 func (s *Shard) Snapshot() []byte {
-	return wire.AppendUint(s.open.append(s.charter.Append(nil)), s.horizon)
+	return s.idle.append(wire.AppendUint(s.open.append(s.charter.Append(nil)), s.horizon))
 }
 
 // Restore implements machine.Machine.
 func (s *Shard) Restore(snapshot []byte) error {
 	r := wire.NewReader(snapshot)
 	ch, open, horizon := charter.Read(s.net, r), readSpan(r), protocol.Date(r.Uint32())
+	idle := readIdleDebts(r)
 	if err := r.Done(); err != nil {
 		return err
 	}
@@ -295,6 +299,7 @@ func (s *Shard) Restore(snapshot []byte) error {
 	s.charter, s.net, s.horizon = ch, ch.Network(), horizon
 	s.closed, s.open, s.saved, s.cancelled = ch.Closed(), open, saved, s.cancelledIn(open)
 	s.usage = usageOf(saved)
+	s.idle = idle
 	clear(s.recent)
 	return nil
 }

@@ -145,3 +145,22 @@ func TestARepeatedLongInstructionCannotFillMemory(t *testing.T) {
 	}))
 	wantAtMost(t, "the memory", peakOf(t, run, victim), 600<<20)
 }
+
+// With eight shards an origin may have 262,144 idle rows ordered in each, which is 64 full batches.
+func TestBatchesOfOldRowsCannotFillADisk(t *testing.T) {
+	t.Parallel()
+	if !*heavyAttacks {
+		t.Skip("the budget is spent only after three million signature checks: use -heavy-attacks")
+	}
+	victim := lastOf(protocol.Council)
+	during := func(ctx context.Context, s *replay.Stage) error {
+		// The Byzantine node waits five seconds for each batch, and the victim complains every ten.
+		err := awaitCondition(ctx, "the victim to refuse batch after batch", func() bool {
+			return strings.Count(logOf(filepath.Dir(s.Local.GenesisPath()), victim), "too many rows ordered that saved nothing") >= 3
+		})
+		wantAtMost(t, "the blobs", bytesAt(s.Local, victim, "blobs"), 80<<20)
+		return err
+	}
+	roles := []role{{nodes: authorities[:1], lies: "repeat-rows", told: "repeated-rows-stored"}}
+	plot{shards: 8, roles: roles, during: during}.play(t, harness.Workload(t, generate.Brief, nil))
+}
