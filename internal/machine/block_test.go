@@ -2,6 +2,7 @@ package machine_test
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -179,4 +180,38 @@ func TestAProposerKnowsInWhichEpochAnEntryHolds(t *testing.T) {
 	newer := machine.Entry{Attestation: c.AttestIn(1, cast.Cut(1).Statement, 0, 1, 2, 3, 4)}.Encode()
 	story.Want(t, "before the handover", machine.SignedIn(c.Net, 0, newer), false)
 	story.Want(t, "after it", machine.SignedIn(c.Net, 1, newer), true)
+}
+
+// BenchmarkCostliestBlocks times the blocks that need the most signature checks, with none of them remembered.
+func BenchmarkCostliestBlocks(b *testing.B) {
+	c := cast.New()
+	var batches, orders [][]byte
+	for i := range 2047 {
+		batches = append(batches, batchEntry(c, i))
+	}
+	for bytes := 0; bytes < 3<<20; {
+		var rows []protocol.Order
+		for i := range machine.MaxRows {
+			rows = append(rows, c.Order(protocol.Order{
+				Ledger: protocol.ReserveLedger, Kind: protocol.Mint, ID: fmt.Sprint(len(orders), "/", i),
+				Postings: []protocol.Posting{{Member: "ada", Asset: "CASH", Amount: 1}},
+			}))
+		}
+		orders = append(orders, cast.FromMembers(rows...))
+		bytes += len(orders[len(orders)-1])
+	}
+	b.Run("new batches", func(b *testing.B) {
+		for b.Loop() {
+			_, _ = machine.Load(cast.New().Net, protocol.Council, 0, batches, all, func(protocol.Hash) ([]byte, error) { return nil, nil })
+		}
+	})
+	b.Run("new orders", func(b *testing.B) {
+		for b.Loop() {
+			net := cast.New().Net
+			l := ledger.New(net, protocol.ReserveLedger, machine.Memory{})
+			loaded, _ := machine.Load(net, protocol.ReserveLedger, 0, orders, l, nil)
+			l.Apply(1, loaded.Entries)
+		}
+		b.ReportMetric(float64(len(orders)*machine.MaxRows), "rows")
+	})
 }
