@@ -128,10 +128,10 @@ func (c *Charter) Apply(height uint64, e machine.Entry) []protocol.Amendment {
 		}
 		return nil
 	}
-	// Each forgery is costly to check, so the block's later ballots are ignored. They are sent again.
+	// Each forgery is costly to check, so the block's later ballots are postponed.
 	ballot, ok := machine.BallotIn(e)
 	if !ok || c.spoilt == height+1 {
-		e.Ignore()
+		e.Postpone()
 		return nil
 	}
 	switch reason, counted := c.Judge(ballot); {

@@ -241,6 +241,9 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block ordering.Block) erro
 		inbox.applied(&loaded)
 	}
 	// No cycle waits for what follows.
+	for _, key := range loaded.Postponed() {
+		n.log.Requeue(key)
+	}
 	effective, blobs := loaded.Effective()
 	f.tape.Record(block.Height, block.Epoch, effective, blobs)
 	n.judgeMaker(block, loaded.Junk(), len(loaded.Unwanted)+len(entries)-len(effective))

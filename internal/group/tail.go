@@ -41,6 +41,7 @@ type blockLog interface {
 	StartVoting()
 	Submit(entry []byte, forward bool) error
 	Resubmit(entry []byte) error
+	Requeue(key [32]byte)
 	Hold(held bool)
 	Prune(below uint64)
 	Refetch()
@@ -261,6 +262,9 @@ func (t *tail) Submit(entry []byte, _ bool) error {
 }
 
 func (t *tail) Resubmit(entry []byte) error { return t.Submit(entry, true) }
+
+// Requeue does nothing. The origin of a batch that was passed over submits it again.
+func (*tail) Requeue([32]byte) {}
 
 // The council process sees to these.
 func (*tail) StartVoting() {}

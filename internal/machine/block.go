@@ -3,22 +3,19 @@ package machine
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol"
 )
 
-// These limits are part of the protocol: every replica must pass over the same entries. Each
-// applies to one stream in one block, so that two state machines that read a stream are given the
-// same entries of it. Whoever submitted an entry that was passed over submits it again.
-const (
-	// MaxStreamBlobBytes ends a stream for the rest of a block, once its entries have brought in so many
-	// bytes of blobs. The entry that crosses the line is taken whole, so an entry of any length gets through.
-	MaxStreamBlobBytes = 32 << 20
-	// MaxStreamEntries is how many entries of one stream have their signatures checked in one block.
-	// New batches and members' entries do not count, because an honest block can be full of them.
-	MaxStreamEntries = 128
-)
+// MaxStreamBlobBytes ends a stream for the rest of a block, once its entries have brought in so many bytes
+// of blobs. The entry that crosses the line is taken whole, so an entry of any length gets through. The limit
+// is part of the protocol, and is for each stream so that all state machines that read one are given the same.
+//
+// The number of entries is bounded by the log alone. A lower limit here would let a Byzantine
+// proposer have a cut ordered to no effect, behind copies of old ones, and never be reported.
+const MaxStreamBlobBytes = 32 << 20
 
 // A Reader says which entries of the next block a state machine should be given.
 type Reader interface {
@@ -60,21 +57,32 @@ type Loaded struct {
 	// Unwanted has the slots of the entries that were stale, early or over a limit. Some may be forged.
 	Unwanted []protocol.Slot
 
-	junk Junk
+	junk      Junk
+	postponed []protocol.Hash
 }
 
 // An effect records what Apply made of an entry.
 type effect struct {
-	blobs   []protocol.Hash // that Load fetched for it
-	ignored bool
-	rows    [][]byte // of a members' entry: those that were taken
-	junk    Junk
+	blobs     []protocol.Hash // that Load fetched for it
+	key       protocol.Hash
+	ignored   bool
+	postponed bool
+	rows      [][]byte // of a members' entry: those that were taken
+	junk      Junk
 }
 
 // Ignore tells the follower that the entry changed nothing, so that it stays out of the audit log.
 func (e Entry) Ignore() {
 	if e.effect != nil {
 		e.effect.ignored = true
+	}
+}
+
+// Postpone is Ignore for an entry that was not looked at, because of another in its block. It should be ordered again.
+func (e Entry) Postpone() {
+	if e.effect != nil {
+		e.effect.ignored = true
+		e.effect.postponed = true
 	}
 }
 
@@ -94,6 +102,17 @@ func (l *Loaded) Junk() Junk {
 		}
 	}
 	return l.junk
+}
+
+// Postponed returns, after Apply, the keys that [Admit] gives to the entries that were passed over for no fault of their own.
+func (l *Loaded) Postponed() []protocol.Hash {
+	keys := slices.Clone(l.postponed)
+	for _, e := range l.Entries {
+		if e.effect.postponed {
+			keys = append(keys, e.effect.key)
+		}
+	}
+	return keys
 }
 
 // Effective returns, after Apply, the entries that had an effect and the blobs that those need.
@@ -116,13 +135,12 @@ func (l *Loaded) Effective() (entries []Entry, blobs []protocol.Hash) {
 // A streamBudget is how much of its limits one stream has used in a block.
 type streamBudget struct {
 	loaded    uint64
-	counted   int // towards MaxStreamEntries
 	blobBytes int
 	ended     bool
 }
 
 func (b *streamBudget) spent() bool {
-	return b.ended || b.blobBytes >= MaxStreamBlobBytes || b.counted >= MaxStreamEntries
+	return b.ended || b.blobBytes >= MaxStreamBlobBytes
 }
 
 // Load returns the entries of a block that a state machine wants and that are genuine, each with
@@ -172,6 +190,9 @@ func Load(net *protocol.Network, g protocol.Group, epoch uint32, block [][]byte,
 		misplaced := s.Kind == protocol.NewRoster && (i > 0 || s.Number != uint64(epoch)+1)
 		if misplaced || budget.spent() {
 			loaded.Unwanted = append(loaded.Unwanted, s.Slot)
+			if !misplaced {
+				loaded.postponed = append(loaded.postponed, key)
+			}
 			continue
 		}
 		if !e.genuine(net, g, epoch) {
@@ -179,16 +200,12 @@ func Load(net *protocol.Network, g protocol.Group, epoch uint32, block [][]byte,
 			budget.ended = true
 			continue
 		}
-		wanted := !fetched[s] && reader.Wants(s, budget.loaded)
-		if !wanted || s.Kind != 0 && s.Kind != protocol.BatchStored {
-			budget.counted++
-		}
-		if !wanted {
+		if fetched[s] || !reader.Wants(s, budget.loaded) {
 			loaded.Unwanted = append(loaded.Unwanted, s.Slot)
 			continue
 		}
 
-		e.effect = new(effect)
+		e.effect = &effect{key: key}
 		listed, err := e.fetchItems(func(hash protocol.Hash) ([]byte, error) {
 			blob, err := fetch(hash)
 			e.effect.blobs = append(e.effect.blobs, hash)
@@ -271,10 +288,10 @@ type Rows[T any] struct {
 }
 
 // Apply takes the new rows of a members' entry, and notes which those were. A bad
-// row is costly to check, so after an entry that has one the block's later entries are ignored.
+// row is costly to check, so after an entry that has one the block's later entries are postponed.
 func (r *Rows[T]) Apply(e Entry) {
 	if r.spoilt {
-		e.Ignore()
+		e.Postpone()
 		return
 	}
 	var junk Junk

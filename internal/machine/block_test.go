@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"korvane.example/korvane/internal/council"
 	"korvane.example/korvane/internal/intake"
 	"korvane.example/korvane/internal/ledger"
 	"korvane.example/korvane/internal/machine"
@@ -69,23 +70,48 @@ func TestABatchIsFetchedOnceWhoeverSignedIt(t *testing.T) {
 	}
 }
 
-func TestABlockBringsInOnlySoManyBytesAndEntries(t *testing.T) {
+func TestABlockBringsInOnlySoManyBytes(t *testing.T) {
 	c := cast.New()
 	batch := make([]byte, 1<<20)
 	var batches, cuts [][]byte
-	for i := range machine.MaxStreamEntries + 10 {
+	for i := range 100 {
 		batches = append(batches, batchEntry(c, i))
 		cuts = append(cuts, c.Entry(cast.Cut(uint64(i+1))))
 	}
 	loaded, fetches := countFetches(t, c, protocol.Council, all, batch, slices.Concat(batches, cuts)...)
 	story.Want(t, "fetches", fetches, machine.MaxStreamBlobBytes/len(batch))
-	story.Want(t, "entries", len(loaded.Entries), fetches+machine.MaxStreamEntries)
+	story.Want(t, "entries", len(loaded.Entries), fetches+len(cuts))
+	story.Want(t, "postponed", len(loaded.Postponed()), len(batches)-fetches)
 	story.Want(t, "junk in a block that an honest node could make", loaded.Junk(), "")
 
 	_, fetches = countFetches(t, c, protocol.Council, all, []byte("short"), batches...)
 	story.Want(t, "fetches of short batches", fetches, len(batches))
 	_, fetches = countFetches(t, c, protocol.Council, all, make([]byte, 2*machine.MaxStreamBlobBytes), batches...)
 	story.Want(t, "fetches of blobs that are each over the limit", fetches, 1)
+}
+
+func TestNothingCanBeKeptOutBehindOtherEntries(t *testing.T) {
+	w := story.New(t)
+	old := w.ClockVote(protocol.Cut, 1)
+	w.Block(protocol.Council, old)
+	w.Block(protocol.Council, append(slices.Repeat([][]byte{old}, 2046), w.ClockVote(protocol.Cut, 2))...)
+	story.Want(t, "the last cut", w.Council.Closed(), 2)
+
+	ballot := w.Ballot(w.Motion(protocol.Suspend{Member: "eve"}), 0)
+	forged := ballot
+	forged.Approval.Signature = w.Ballot(ballot.Motion, 1).Approval.Signature
+	request := protocol.Request{Action: protocol.Margin, ID: "id", Member: "ada", Beneficiary: "bob", Asset: "CASH", Amount: 1}
+	bad := [][]byte{machine.BallotEntry(forged).Encode(), cast.FromMembers(request)}
+	good := [][]byte{machine.BallotEntry(ballot).Encode(), cast.FromMembers(w.Request(request))}
+	c := council.New(w.Net, machine.Memory{})
+	loaded, _ := countFetches(t, w.Cast, protocol.Council, c, nil, slices.Concat(bad, good)...)
+	c.Apply(1, loaded.Entries)
+	var keys []protocol.Hash
+	for _, entry := range good {
+		key, _, _ := machine.Admit(w.Net, protocol.Council, entry)
+		keys = append(keys, key)
+	}
+	story.Want(t, "the entries to order again", loaded.Postponed(), keys)
 }
 
 func heads(w *story.World) map[tape.Name]tape.Head {

@@ -149,16 +149,14 @@ func TestARepeatedLongInstructionCannotFillMemory(t *testing.T) {
 // With eight shards an origin may have 262,144 idle rows ordered in each, which is 64 full batches.
 func TestBatchesOfOldRowsCannotFillADisk(t *testing.T) {
 	t.Parallel()
-	if !*heavyAttacks {
-		t.Skip("the budget is spent only after three million signature checks: use -heavy-attacks")
-	}
+	const limit = 80 << 20
 	victim := lastOf(protocol.Council)
 	during := func(ctx context.Context, s *replay.Stage) error {
-		// The Byzantine node waits five seconds for each batch, and the victim complains every ten.
-		err := awaitCondition(ctx, "the victim to refuse batch after batch", func() bool {
-			return strings.Count(logOf(filepath.Dir(s.Local.GenesisPath()), victim), "too many rows ordered that saved nothing") >= 3
+		err := awaitCondition(ctx, "the victim to refuse a batch", func() bool {
+			refused := strings.Contains(logOf(filepath.Dir(s.Local.GenesisPath()), victim), "too many rows ordered that saved nothing")
+			return refused || bytesAt(s.Local, victim, "blobs") > limit
 		})
-		wantAtMost(t, "the blobs", bytesAt(s.Local, victim, "blobs"), 80<<20)
+		wantAtMost(t, "the blobs", bytesAt(s.Local, victim, "blobs"), limit)
 		return err
 	}
 	roles := []role{{nodes: authorities[:1], lies: "repeat-rows", told: "repeated-rows-stored"}}

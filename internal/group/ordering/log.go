@@ -279,6 +279,10 @@ func (l *Log) Resubmit(entry []byte) error {
 	return l.Submit(entry, false)
 }
 
+// Requeue says that the entry with this key was ordered a moment ago, and passed over. If it had been
+// waiting here it waits again. Otherwise a proposer could keep any entry out, by ordering it behind a bad one.
+func (l *Log) Requeue(key [32]byte) { l.pool.requeue(key) }
+
 // Sweep drops the waiting entries that Admit now turns down.
 func (l *Log) Sweep() {
 	for _, entry := range l.pool.all() {

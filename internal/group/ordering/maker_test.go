@@ -90,3 +90,17 @@ func TestAProposerLeavesOutWhatDoesNotHoldInTheBlocksEpoch(t *testing.T) {
 		t.Errorf("%d entries are proposed, and %d wait", len(proposed), len(l.pool.all()))
 	}
 }
+
+func TestOnlyAnEntryThatWasWaitingIsRequeued(t *testing.T) {
+	p := newPool(0, 4)
+	ours, theirs := [32]byte{1}, [32]byte{2}
+	p.add(1, ours, false, []byte("ours"), false)
+	for _, key := range [][32]byte{ours, theirs, ours} {
+		p.ordered(key)
+	}
+	p.requeue(ours)
+	p.requeue(theirs)
+	if waiting := p.all(); len(waiting) != 1 || string(waiting[0]) != "ours" || p.knows(theirs) {
+		t.Errorf("the pool has %q", waiting)
+	}
+}

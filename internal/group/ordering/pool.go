@@ -2,6 +2,7 @@ package ordering
 
 import (
 	"bytes"
+	"cmp"
 	"container/list"
 	"sync"
 	"time"
@@ -42,7 +43,7 @@ type pool struct {
 	own       [2]list.List // Those of queues that this node sends, so that a tick need not walk its peers' backlogs.
 	byKey     map[[32]byte]*list.Element
 	shares    [][2]int
-	recent    [2]map[[32]byte]bool
+	recent    [2]map[[32]byte]*pending // Lately ordered keys, with the entry if it was waiting here.
 	rotatedAt time.Time
 	held      bool
 }
@@ -53,7 +54,7 @@ func newPool(self, nodes int) *pool {
 		arrived: make(chan struct{}, 1),
 		byKey:   map[[32]byte]*list.Element{},
 		shares:  make([][2]int, nodes),
-		recent:  [2]map[[32]byte]bool{{}, {}},
+		recent:  [2]map[[32]byte]*pending{{}, {}},
 	}
 }
 
@@ -93,14 +94,31 @@ func (p *pool) knows(key [32]byte) bool {
 }
 
 func (p *pool) known(key [32]byte) bool {
-	return p.byKey[key] != nil || p.recent[0][key] || p.recent[1][key]
+	_, young := p.recent[0][key]
+	_, old := p.recent[1][key]
+	return p.byKey[key] != nil || young || old
 }
 
 func (p *pool) ordered(key [32]byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.recent[0][key] = true
+	waiting := cmp.Or(p.recent[0][key], p.recent[1][key]) // A block may hold a key twice.
+	if element := p.byKey[key]; element != nil {
+		waiting = element.Value.(*pending)
+	}
+	p.recent[0][key] = waiting
 	p.remove(key)
+}
+
+// requeue forgets that a key was ordered, and puts its entry back if that had been waiting here.
+func (p *pool) requeue(key [32]byte) {
+	p.mu.Lock()
+	e := cmp.Or(p.recent[0][key], p.recent[1][key])
+	p.mu.Unlock()
+	p.forget(key)
+	if e != nil {
+		p.add(e.source, key, e.class == 0, e.entry, true)
+	}
 }
 
 // discard takes out exactly this entry, and lets another with its key be added.
@@ -194,7 +212,7 @@ func (p *pool) tick(t time.Time, roundsFailing bool) (due [][]byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if t.Sub(p.rotatedAt) >= memorySpan {
-		p.recent, p.rotatedAt = [2]map[[32]byte]bool{{}, p.recent[0]}, t
+		p.recent, p.rotatedAt = [2]map[[32]byte]*pending{{}, p.recent[0]}, t
 	}
 	room := maxForward
 	for class := range p.own {

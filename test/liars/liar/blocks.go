@@ -237,7 +237,7 @@ func repeatRows(l *liar) {
 	store := l.storeRepeats()
 	l.tasks = append(l.tasks, func() {
 		for {
-			if entry, stored := store(5 * time.Second); stored {
+			if entry, stored := store(time.Minute); stored {
 				l.tell("repeated-rows-stored", group.TopicLog, frame(kindEntries, entry), protocol.Council)
 			}
 		}
