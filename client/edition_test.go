@@ -112,3 +112,25 @@ func TestOnlyAProvenAmendmentIsLearnt(t *testing.T) {
 		t.Fatal("a true amendment was not learnt")
 	}
 }
+
+func TestAFalseEditionCostsOneRefresh(t *testing.T) {
+	w := newWorld(t)
+	for range 100 {
+		w.hearOfEdition(0, 7)
+	}
+	w.must(w.Refresh(w.ctx))
+
+	// An honest node's news is still heeded.
+	amended := w.news.next()
+	w.tell(1, w.admitCarol(5), 2, 3, 4, 5, 6)
+	w.hearOfEdition(6, 1)
+	select {
+	case <-amended:
+	case <-w.ctx.Done():
+		t.Fatal("the client did not learn the amendment")
+	}
+	// One refresh is the test's own, and one is the honest node's.
+	if refreshes := w.refreshes.begun.Load(); refreshes > 3 {
+		t.Fatalf("100 false claims led to %d refreshes", refreshes-2)
+	}
+}

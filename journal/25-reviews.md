@@ -33,7 +33,7 @@ The liar `coup` forges ballots, handovers and notices. It found nothing.
 - A cancellation that is saved during a halt loses to the waiting cycle that has its obligation. That is promise B1, but may surprise.
 - A new key alone does not strike what the old one has saved. A suspension does.
 - An eve names no schedule. If a longer cycle is enacted just after a long outage, an eve of the old schedule may be far ahead, and
-  no survey is made until then. That can cost an attempt, and no answer. This was read, and not tested.
+  no survey is made until then. That can cost an attempt, and no answer. This was read, and not tested. It was real: see [journal 29](29-clocks.md).
 
 ## Workers, long items, retention and netting
 
