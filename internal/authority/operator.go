@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
@@ -47,7 +46,7 @@ func (s operatorService) GetOverview(ctx context.Context, request *pb.GetOvervie
 		Carried: uint64(o.Carried), Reservations: uint64(o.Reservations), OpenRequests: uint64(o.OpenRequests),
 	}
 	if !lockedSince.IsZero() {
-		response.LockAgeMs = time.Since(lockedSince).Seconds() * 1000
+		response.LockAgeMs = s.node.Now().Sub(lockedSince).Seconds() * 1000
 	}
 	for _, ledger := range protocol.Ledgers {
 		if o.Ledgers[ledger].Received < o.Ledgers[ledger].Awaited {

@@ -31,7 +31,7 @@ type watch struct {
 func newWatch(n *group.Node, records machine.Records) *watch {
 	file, earlier := timeline.OpenFile(filepath.Join(n.Config.DataDir, "timelines"))
 	w := &watch{Recorder: timeline.New(earlier), node: n, records: records, file: file, finished: make(chan uint64, timeline.Kept)}
-	n.Saw = func(slot protocol.Slot) { w.Saw(slot, time.Now()) }
+	n.Saw = func(slot protocol.Slot) { w.Saw(slot, n.Now()) }
 	n.ExportSettlement(func() (uint64, time.Time) {
 		o, _, since := w.Now()
 		return o.Settled, since
@@ -66,10 +66,10 @@ func (w *watch) observe(c *council.Council, restored bool) {
 		w.repaired[ledger] = repaired
 	}
 	if restored {
-		w.Restart(c.Overview(), time.Now())
+		w.Restart(c.Overview(), w.node.Now())
 		return
 	}
-	for _, cycle := range w.Observe(c.Overview(), time.Now(), w.node.Ready()) {
+	for _, cycle := range w.Observe(c.Overview(), w.node.Now(), w.node.Ready()) {
 		select {
 		case w.finished <- cycle:
 		default: // The disk is stuck, and a gap in a plot is the least of that.

@@ -118,7 +118,7 @@ func (n *Node) ExportSettlement(read func() (settled uint64, lockedSince time.Ti
 	})
 	n.Monitor.Gauge("oldest_lock_seconds", "The age of the oldest lock for a cycle that may still stand. A restart begins it again.", func() float64 {
 		if _, since := read(); !since.IsZero() {
-			return time.Since(since).Seconds()
+			return n.Now().Sub(since).Seconds()
 		}
 		return 0
 	})

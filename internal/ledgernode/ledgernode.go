@@ -44,7 +44,7 @@ func Run(ctx context.Context, options group.Options) error {
 		}
 		timekeeper.observe(l)
 		instructions.Taken(l.Taken())
-		progress.observe(l)
+		progress.observe(l, n.Now())
 		if len(receipts) > 0 && n.Group == protocol.ReserveLedger {
 			n.Log.Debug("held", "cents", l.Held())
 		}

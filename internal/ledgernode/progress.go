@@ -16,12 +16,12 @@ type progress struct {
 	lockedSince time.Time
 }
 
-func (p *progress) observe(l *ledger.Ledger) {
+func (p *progress) observe(l *ledger.Ledger, now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.settled = l.Settled(); p.pending != l.Pending() {
 		if p.pending, p.lockedSince = l.Pending(), (time.Time{}); p.pending != (protocol.Hash{}) {
-			p.lockedSince = time.Now()
+			p.lockedSince = now
 		}
 	}
 }

@@ -109,7 +109,8 @@ type Council struct {
 type survey struct {
 	network   *protocol.Network
 	roster    *protocol.Roster // whose holders were asked
-	at, ended time.Time        // when the nodes were asked, and when the last answer had come
+	at        time.Time
+	took      time.Duration // until the last answer had come
 	infos     [protocol.Nodes]client.Info
 	errs      [protocol.Nodes]error
 	convicted [protocol.Nodes]bool
@@ -161,6 +162,6 @@ func ask(ctx context.Context, c *client.Client, patience time.Duration, watchers
 		})
 	}
 	calls.Wait()
-	s.ended = time.Now()
+	s.took = time.Since(s.at)
 	return s
 }

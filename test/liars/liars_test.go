@@ -37,7 +37,7 @@ func TestLiarsWithinTheBudgetChangeNothing(t *testing.T) {
 			{nodes: budget, lies: "censor", told: "empty-block-ordered silence"},
 		}},
 		"two shards and early clocks": {shards: 2, roles: []role{
-			{nodes: authorities, lies: "shards early equivocate", told: "second-shard altered-row early-cut early-deadline two-blocks"},
+			{nodes: authorities, lies: "shards early equivocate", told: "second-shard altered-row early-cut early-renewal early-deadline two-blocks"},
 		}},
 		"junk": {roles: []role{
 			{nodes: budget, lies: "junk", told: "junk-ordered"},

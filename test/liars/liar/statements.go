@@ -2,8 +2,10 @@ package main
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"korvane.example/korvane/internal/group"
@@ -173,18 +175,26 @@ func forkReceipts(l *liar) {
 }
 
 // sayItIsTime calls for cuts that are not due, and for the deadline of each proposal
-// as soon as it is made. It also passes its own word off as a quorum's.
+// as soon as it is made. It keeps asking for the votes to expire. It also passes its own word off as a quorum's.
 func sayItIsTime(l *liar) {
 	say := func(lie string, s protocol.Statement) {
 		l.tell(lie, group.TopicShare, l.share(s, nil).Encode(), protocol.Council)
 		l.tell(lie, group.TopicLog, frame(kindEntries, l.forgeries(s, nil)...), protocol.Council)
 	}
+	var round atomic.Uint64 // the latest vote round that its own honest part has voted to begin, or has voted in
 	l.every(50*time.Millisecond, func() {
 		for _, ahead := range []uint64{1, 2, 1 << 40} {
-			say("early-cut", protocol.Statement{Slot: protocol.Slot{Kind: protocol.Cut, Number: l.net.Due(time.Now()) + ahead}})
+			say("early-cut", l.net.ClockVote(protocol.Cut, l.net.Due(time.Now())+ahead, round.Load()))
 		}
+		l.tell("early-renewal", group.TopicShare, l.share(protocol.RenewalStatement(round.Load()+1), nil).Encode(), protocol.Council)
 	})
 	l.sending = append(l.sending, func(m message) []message {
+		switch s := shareIn(m).Statement; s.Kind {
+		case protocol.Renewal:
+			round.Store(s.Number)
+		case protocol.Cut:
+			round.Store(binary.BigEndian.Uint64(s.Root[len(s.Root)-16:]))
+		}
 		if s := shareIn(m).Statement; s.Kind == protocol.Instruction && m.peer == protocol.TitleNet.Node(0) {
 			editSteps(func(lock protocol.Lock) protocol.Lock {
 				say("early-deadline", protocol.Statement{Slot: protocol.Slot{Kind: protocol.Deadline}, Root: l.net.ProposalDigest(&lock.Proposal)})
