@@ -197,10 +197,14 @@ func (s *story) pad(g protocol.Group) {
 		s.issue(protocol.Order{Ledger: g, Kind: protocol.Burn, ID: rand.Text(), Postings: slices.Repeat([]protocol.Posting{tooMuch}, protocol.MaxPostings)})
 		return
 	}
-	beneficiary, requests := s.as(outsider(0)), make([]protocol.Request, 128)
+	name := outsider(0)
+	if len(s.padders) > 0 {
+		name = s.padders[int(s.pads.Add(1))%len(s.padders)]
+	}
+	beneficiary, requests := s.as(name), make([]protocol.Request, 128)
 	for i := range requests {
 		requests[i] = protocol.Request{
-			Action: protocol.Release, ID: rand.Text(), Member: s.w.Members[0], Beneficiary: outsider(0),
+			Action: protocol.Release, ID: rand.Text(), Member: s.w.Members[0], Beneficiary: name,
 			Asset: protocol.CashName, Amount: 1, Reservation: strings.Repeat("none", protocol.MaxName/4),
 		}
 		s.must(beneficiary.SignRequest(&requests[i]))

@@ -39,7 +39,8 @@ func tellQuietly(t *testing.T, g protocol.Genesis, workers int, past time.Durati
 	harness.AwaitRoom(t)
 	g.Securities = []string{"GILT"}
 	clocks := clockshift.Clocks(t.TempDir())
-	addOutsiders(&g, 3)
+	const traders, padders = 3, 8
+	addOutsiders(&g, traders+padders)
 	local, err := localnet.Create(filepath.Join(harness.Dir(t), "cluster"), g, localnet.Options{Binary: program, Workers: workers, Env: []string{"GOMAXPROCS=4", clocks.Env()}})
 	if err != nil {
 		t.Fatal(err)
@@ -52,6 +53,9 @@ func tellQuietly(t *testing.T, g protocol.Genesis, workers int, past time.Durati
 	s := &story{
 		Stage: &replay.Stage{Local: local, Network: local.Network()}, t: t, ctx: t.Context(), clocks: clocks,
 		w: workload.New(workload.Spec{Members: []string{outsider(1)}, Securities: g.Securities}), client: client.New(local.Network()),
+	}
+	for i := range padders {
+		s.padders = append(s.padders, outsider(traders+i))
 	}
 	ended := make(chan struct{})
 	go func() {

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -67,6 +68,9 @@ type story struct {
 	w      *workload.Workload
 	client *client.Client
 	clocks clockshift.Clocks // if the nodes were built to go by them
+	// padders take turns to pad the council's log, where cycles are so long that one member's quota would not last.
+	padders []string
+	pads    atomic.Int64
 
 	failure sync.Once
 	err     error
