@@ -54,6 +54,7 @@ var lies = map[string]func(*liar){
 	"shares":      offerWrongShares,
 	"routes":      misroute,
 	"coup":        stageCoup,
+	"readings":    misreadClock,
 }
 
 // atWorkers lists the lies that a worker can tell. The rest need the log or the council.

@@ -1,0 +1,150 @@
+package office
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/config"
+	"korvane.example/korvane/internal/pin"
+	"korvane.example/korvane/protocol"
+)
+
+// A tampering returns the response to a request. It may call the real node, which gives nothing if it fails.
+type tampering func(request []byte, honest func([]byte) []byte) []byte
+
+// throughByzantine returns a maker of handles for Ada, each on a new client, for which one node tampers with one procedure.
+func (m *market) throughByzantine(id protocol.NodeID, procedure string, tamper tampering) func() *client.Handle {
+	nodeKeys, err := config.ReadNodeKeys(filepath.Join(filepath.Dir(m.ConfigPath(id)), "node.key"))
+	m.must(err)
+	node := m.Network().Node(id)
+	transport := &http.Transport{TLSClientConfig: pin.Client(node.LinkKey), ForceAttemptHTTP2: true}
+	m.Cleanup(transport.CloseIdleConnections)
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: node.APIAddress})
+	proxy.Transport = transport
+	honest := func(request []byte) []byte {
+		response, err := (&http.Client{Transport: transport}).Post("https://"+node.APIAddress+procedure, "application/proto", bytes.NewReader(request))
+		if err != nil {
+			return nil
+		}
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		if err != nil || response.StatusCode != http.StatusOK {
+			return nil
+		}
+		return body
+	}
+	mux := http.NewServeMux()
+	mux.Handle("/", proxy)
+	mux.HandleFunc(procedure, func(w http.ResponseWriter, r *http.Request) {
+		request, _ := io.ReadAll(r.Body)
+		response := tamper(request, honest)
+		if response == nil {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		w.Header().Set("Content-Type", "application/proto")
+		_, _ = w.Write(response)
+	})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	m.must(err)
+	server := &http.Server{Handler: mux, TLSConfig: pin.Server(nodeKeys.Link)}
+	go server.ServeTLS(listener, "", "")
+	m.Cleanup(func() { server.Close() })
+
+	genesis, err := os.ReadFile(m.GenesisPath())
+	m.must(err)
+	network, err := protocol.ParseGenesis(bytes.Replace(genesis, []byte(`"`+node.APIAddress+`"`), []byte(`"`+listener.Addr().String()+`"`), 1))
+	m.must(err)
+	keys, err := m.MemberKeys()
+	m.must(err)
+	return func() *client.Handle {
+		c := client.New(network)
+		m.Cleanup(c.Close)
+		return c.As("ada", keys[0])
+	}
+}
+
+func TestAnAuthorityCannotReplayARefusalOfATradeThatHasSettled(t *testing.T) {
+	m := open(t, 0)
+	var mu sync.Mutex
+	var kept []byte
+	var calls int
+	newAda := m.throughByzantine(protocol.Council.Node(0), rpc.ClearingServiceSubmitProcedure, func(request []byte, honest func([]byte) []byte) []byte {
+		mu.Lock()
+		defer mu.Unlock()
+		if kept == nil {
+			kept = honest(request)
+		}
+		if kept != nil {
+			calls++
+		}
+		return kept
+	})
+	trade, _ := m.trade("once", plentiful, 4000)
+	// submitThroughIt sends the trade from new clients, until the Byzantine authority has answered a few of them.
+	submitThroughIt := func(check func(client.Answer)) {
+		answered := func() int {
+			mu.Lock()
+			defer mu.Unlock()
+			return calls
+		}
+		for until := answered() + 3; answered() < until; time.Sleep(100 * time.Millisecond) {
+			answers, err := newAda().Submit(m.ctx, trade)
+			m.must(err)
+			check(answers[0])
+		}
+	}
+
+	m.must(m.Pass(m.ctx, m.client, protocol.Suspend{Member: "bob"}))
+	submitThroughIt(func(a client.Answer) {
+		m.want("the answer in the suspension", []any{a.Reason, a.Provisional()}, "[MEMBER_SUSPENDED true]")
+	})
+	m.must(m.Pass(m.ctx, m.client, protocol.Reinstate{Member: "bob"}))
+	m.await(m.submit(m.ada, trade))
+	submitThroughIt(func(a client.Answer) { m.want("a retry of the settled trade is saved", a.Saved(), "true") })
+}
+
+func TestAReplicaCannotChangeAPositionAsOfAPastCycle(t *testing.T) {
+	m := open(t, 0)
+	// The test needs an order between two reads in one cycle, so that the cycle has a true version that is not its last.
+	var early, late client.Holdings
+	for id := 'a'; late.Version == 0 || early.Cycle != late.Cycle; id++ {
+		var err error
+		early, err = m.ada.LedgerPositions(m.ctx, protocol.ReserveLedger, client.Query{})
+		m.must(err)
+		m.order(protocol.Transfer, string(id), m.ada, "cyd", cash, 1)
+		late, err = m.ada.LedgerPositions(m.ctx, protocol.ReserveLedger, client.Query{})
+		m.must(err)
+	}
+	m.awaitAtEach(replicasOf(protocol.ReserveLedger), late.Cycle+1)
+	newAda := m.throughByzantine(protocol.ReserveLedger.Node(0), rpc.LedgerServiceGetPositionsProcedure, func(request []byte, honest func([]byte) []byte) []byte {
+		var q pb.GetPositionsRequest
+		_ = proto.Unmarshal(request, &q)
+		q.AsOf = &pb.GetPositionsRequest_Version{Version: early.Version}
+		request, _ = proto.Marshal(&q)
+		return honest(request)
+	})
+	end, err := m.ada.LedgerPositions(m.ctx, protocol.ReserveLedger, client.Query{Cycle: &late.Cycle})
+	m.must(err)
+	for first := range protocol.Replicas {
+		got, err := newAda().LedgerPositions(m.ctx, protocol.ReserveLedger, client.Query{Cycle: &late.Cycle, Replica: &first})
+		m.must(err)
+		if got.Of(cash) != end.Of(cash) || got.Of(cash) == early.Of(cash) {
+			t.Errorf("asking replica %d first gave %+v, and the cycle ended with %+v", first, got, end)
+		}
+	}
+}
