@@ -265,6 +265,13 @@ func (j *judge) positions() {
 			j.hold(readsTrue, "a read is of the version or cycle asked for", asked, x.entry, q, "got", r.Version, r.Cycle)
 		}
 		j.hold(inOrder, "a read names the last cycle applied by its version", r.Cycle == j.cycleAt(ledger, r.Version), x.entry, "version", r.Version, "cycle", r.Cycle)
+		if r.CycleEnded {
+			// This is about the question, and not the version, so it has a check of its own.
+			_, asOfCycle := q.AsOf.(*pb.GetPositionsRequest_Cycle)
+			j.hold(readsTrue, "a cycle is said to have ended only at its last version", asOfCycle && j.cycleAt(ledger, r.Version+1) > r.Cycle, x.entry, q, "got", r.Version, r.Cycle)
+			r = proto.CloneOf(r)
+			r.CycleEnded = false
+		}
 
 		assets, v := q.Assets, view{ledger, q.Pass.GetMember(), r.Version}
 		if len(assets) == 0 {
