@@ -102,7 +102,8 @@ func (a *authority) convene() (err error) {
 	if err != nil {
 		return err
 	}
-	a.lookahead = newLookahead(n, a.council)
+	clock := newClock(n)
+	a.lookahead = newLookahead(n, a.council, clock)
 	a.council.Work = func(ctx context.Context, c *council.Council) (func() []machine.Bulletin, error) {
 		return a.runJob(ctx, c, collectors)
 	}
@@ -112,7 +113,6 @@ func (a *authority) convene() (err error) {
 		receipts[ledger] = n.Inbox(protocol.Receipt, ledger, a.council.Records())
 	}
 	n.Go(a.handOver)
-	clock := newClock(n)
 	a.watch = newWatch(n, a.council.History())
 	a.foreman.export()
 	n.Answered = func(row []byte) bool { return council.Answered(a.council.Records(), row) }

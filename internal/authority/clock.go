@@ -67,7 +67,7 @@ type clock struct {
 }
 
 func newClock(n *group.Node) *clock {
-	c := &clock{node: n, wake: make(chan struct{}, 1)}
+	c := &clock{node: n, wake: make(chan struct{}, 1), roundBegan: n.Now()}
 	n.Go(c.run)
 	n.Go(c.paceHorizon)
 	n.Monitor.Gauge("schedule_ahead_seconds", "How long it is until the open cycle should have opened. Above zero, cycles were cut early or this node's time is slow.", func() float64 {
@@ -86,22 +86,29 @@ func newClock(n *group.Node) *clock {
 	return c
 }
 
+// enterRound tells the clock of a vote round that the log has begun. Its votes must then be signed afresh.
+func (c *clock) enterRound(round uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if round <= c.round {
+		return
+	}
+	c.round = round
+	c.roundBegan = c.node.Now()
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
 func (c *clock) observe(state *council.Council) {
+	c.enterRound(state.Charter().Round())
 	digest, patience, _ := state.Undecided()
 	surveyed, answered := state.Surveyed()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.horizon, c.dueHorizon = state.Horizon()
-	c.round = state.Charter().Round()
-	vote := state.Charter().ClockVote(protocol.Horizon, 0)
-	if vote != c.horizonVote {
-		c.horizonVote = vote
-		c.roundBegan = c.node.Now()
-		select {
-		case c.wake <- struct{}{}:
-		default:
-		}
-	}
+	c.horizonVote = state.Charter().ClockVote(protocol.Horizon, 0)
 	c.unsealed, _ = state.Unsealed()
 	c.editions = uint32(len(state.Seals()))
 	if surveyed > c.surveyed && c.node.Ready() {

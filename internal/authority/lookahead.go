@@ -18,6 +18,7 @@ import (
 type lookahead struct {
 	node    *group.Node
 	council *group.Follower[*council.Council, []machine.Bulletin]
+	clock   *clock
 	// councilBusy says that the council is waiting for a job.
 	councilBusy atomic.Bool
 
@@ -26,8 +27,8 @@ type lookahead struct {
 	height uint64
 }
 
-func newLookahead(n *group.Node, c *group.Follower[*council.Council, []machine.Bulletin]) *lookahead {
-	l := &lookahead{node: n, council: c, turn: make(chan struct{}, 1)}
+func newLookahead(n *group.Node, c *group.Follower[*council.Council, []machine.Bulletin], clock *clock) *lookahead {
+	l := &lookahead{node: n, council: c, clock: clock, turn: make(chan struct{}, 1)}
 	n.Go(l.seal)
 	return l
 }
@@ -77,6 +78,7 @@ func (l *lookahead) await(ctx context.Context, done func(*council.Lookahead) boo
 
 // seal signs new amendments while the council is busy, which the clock does at other
 // times. A client that has heard of an amendment reads nothing more until it has the seal.
+// It also tells the clock of a new vote round, or no further cycle could be cut until netting had ended.
 func (l *lookahead) seal(ctx context.Context) error {
 	for idle.For(ctx, group.RetryInterval) == nil {
 		if !l.councilBusy.Load() || !l.node.Ready() {
@@ -84,7 +86,10 @@ func (l *lookahead) seal(ctx context.Context) error {
 		}
 		var amendment protocol.Statement
 		var unsealed bool
-		_, _ = l.view(ctx, func(state *council.Lookahead) { amendment, unsealed = state.Unsealed() }) // The next turn tries again.
+		_, _ = l.view(ctx, func(state *council.Lookahead) { // After an error, the next turn tries again.
+			amendment, unsealed = state.Unsealed()
+			l.clock.enterRound(state.Charter().Round())
+		})
 		if unsealed {
 			l.node.SayToAll(amendment)
 		}
