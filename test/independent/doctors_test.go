@@ -180,6 +180,11 @@ var doctorsOfOffices = []doctor{
 	})},
 	{"a forged export passes", auditHolds, alterNote(noteForgery, func(e *entry) { e.Code = "0" })},
 	{"a member has a tape signed", exportGuarded, answerRefused("SignTape", &pb.SignTapeResponse{})},
+	{"the wrong party is told the amount", leftOutFairly, func(j *judge) {
+		alterStatuses(j, "SHORTFALL", func(_ *pb.Identity, s *pb.Status) {
+			s.Shortfall = &pb.Shortfall{Member: s.Shortfall.GetMember(), Asset: s.Shortfall.GetAsset(), Lacked: 1 - min(s.Shortfall.GetLacked(), 1)}
+		})
+	}},
 	{"a testimony is damaged", provable, alterNote(noteTestimony, func(e *entry) { e.Bytes = slices.Clone(e.Bytes); e.Bytes[150] ^= 1 })},
 	{"a testimony has another ending than the status", provable, func(j *judge) {
 		for _, reason := range []string{"", "SHORTFALL", "CANCELLED"} {
