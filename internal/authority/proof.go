@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"connectrpc.com/connect/v2"
-
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
@@ -31,28 +29,41 @@ func newProofService(s *service) proofService {
 	return proofService{service: s, gate: serve.NewGate(s.node, 32*api.MaxRows).Share(proofsPerMember * api.MaxRows)}
 }
 
-// GetRowProof is answered by whichever process holds the obligation's shard.
-func (s proofService) GetRowProof(ctx context.Context, request *pb.GetRowProofRequest) (*pb.GetRowProofResponse, error) {
-	type prover interface {
-		GetRowProof(context.Context, *pb.GetRowProofRequest) (*pb.GetRowProofResponse, error)
-	}
-	atWorker := func(worker *connect.Client) prover { return rpc.NewProofServiceClient(worker) }
-	shard := s.node.Net().Shard(new(api.ToIdentity(request.Identity)))
-	return atHolder(ctx, s.authority, shard, request, prover(localRows{proofs: s}), atWorker, prover.GetRowProof)
+// enter admits a call. A call passes a gate once, since it holds its place until the response is sent.
+func (s proofService) enter(ctx context.Context, pass *pb.Pass) (leave func(), err error) {
+	return s.gate.Enter(ctx, pass, api.MaxRows, api.MaxRows)
 }
 
-// localRows proves the rows of the shards that this process holds.
-type localRows struct{ proofs proofService }
-
-func (l localRows) GetRowProof(ctx context.Context, request *pb.GetRowProofRequest) (*pb.GetRowProofResponse, error) {
-	s := l.proofs
-	leave, err := s.gate.Enter(ctx, request.Pass, api.MaxRows, api.MaxRows)
+func (s proofService) GetRowProof(ctx context.Context, request *pb.GetRowProofRequest) (*pb.GetRowProofResponse, error) {
+	leave, err := s.enter(ctx, request.Pass)
 	if err != nil {
 		return nil, err
 	}
 	defer leave()
+	return s.proveRow(ctx, request)
+}
+
+// proveRow has the row proved by whichever of the authority's processes holds its shard.
+func (s proofService) proveRow(ctx context.Context, request *pb.GetRowProofRequest) (*pb.GetRowProofResponse, error) {
+	shard := s.node.Net().Shard(new(api.ToIdentity(request.Identity)))
+	d, err := s.desk(shard)
+	if err == nil {
+		return s.proveOwnRow(ctx, d, request)
+	}
+	worker := s.elsewhere(shard)
+	if worker == nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
+	defer cancel()
+	response, err := rpc.NewProofServiceClient(worker).GetRowProof(ctx, request)
+	return response, fromWorker(err)
+}
+
+// proveOwnRow gives only the status unless the caller is a party, and the obligation has ended.
+func (s proofService) proveOwnRow(ctx context.Context, d *desk, request *pb.GetRowProofRequest) (*pb.GetRowProofResponse, error) {
 	id := api.ToIdentity(request.Identity)
-	d, statuses := s.desks[s.node.Net().Shard(&id)], make([]*pb.Status, 1)
+	statuses := make([]*pb.Status, 1)
 	if err := s.lookUp(ctx, d, request.Pass, []protocol.Identity{id}, []int{0}, statuses); err != nil {
 		return nil, fromWorker(err)
 	}
@@ -87,19 +98,18 @@ func (l localRows) GetRowProof(ctx context.Context, request *pb.GetRowProofReque
 }
 
 func (s proofService) GetOutcomeProof(ctx context.Context, request *pb.GetOutcomeProofRequest) (*pb.GetOutcomeProofResponse, error) {
-	// This checks the pass, and that the caller is a party.
-	saved, err := s.GetRowProof(ctx, &pb.GetRowProofRequest{Pass: request.Pass, Identity: request.Identity})
+	leave, err := s.enter(ctx, request.Pass)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	saved, err := s.proveRow(ctx, &pb.GetRowProofRequest{Pass: request.Pass, Identity: request.Identity})
 	if err != nil {
 		return nil, err
 	}
 	if saved.Proof == nil {
 		return &pb.GetOutcomeProofResponse{Status: saved.Status}, nil
 	}
-	leave, err := s.gate.Enter(ctx, request.Pass, api.MaxRows, api.MaxRows)
-	if err != nil {
-		return nil, err
-	}
-	defer leave()
 	row, err := wire.Parse(saved.Proof, protocol.ReadRowProof)
 	if err != nil {
 		return nil, api.Error(protocol.NotReady)
@@ -131,7 +141,7 @@ func (s proofService) GetOutcomeProof(ctx context.Context, request *pb.GetOutcom
 }
 
 func (s proofService) GetCommitProof(ctx context.Context, request *pb.GetCommitProofRequest) (*pb.GetCommitProofResponse, error) {
-	leave, err := s.gate.Enter(ctx, request.Pass, api.MaxRows, api.MaxRows)
+	leave, err := s.enter(ctx, request.Pass)
 	if err != nil {
 		return nil, err
 	}

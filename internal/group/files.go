@@ -10,7 +10,7 @@ import (
 )
 
 // diskFormat is the version of all that is in a data folder.
-const diskFormat = 7
+const diskFormat = 8
 
 // writeSealed replaces a file, durably, by the data and then its hash.
 func writeSealed(path string, data []byte) error {
