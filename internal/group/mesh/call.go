@@ -242,6 +242,7 @@ func (in *inbound) serveCall(ctx context.Context, stream connect.ServerStream) e
 	p := in.peer
 	serve := p.mesh.servers[request.topic]
 	if serve == nil || p.Only != 0 && request.topic != p.Only {
+		p.metered(p.budgets.calls, len(request.body), func() {})
 		return refusal(fmt.Errorf("nothing serves topic %d", request.topic))
 	}
 	var q *quota
@@ -252,13 +253,19 @@ func (in *inbound) serveCall(ctx context.Context, stream connect.ServerStream) e
 		}
 		defer q.release()
 	}
-	began := time.Now()
-	reply, err := serve(p.index, request.body)
+	var reply []byte
+	var err error
+	var took time.Duration
+	p.metered(p.budgets.calls, len(request.body), func() {
+		began := time.Now()
+		reply, err = serve(p.index, request.body)
+		took = time.Since(began)
+	})
 	if err == nil && len(reply) > MaxReply {
 		err = ErrTooLarge
 	}
 	if q != nil {
-		q.charge(time.Since(began), min(len(reply), MaxReply))
+		q.charge(took, min(len(reply), MaxReply))
 	}
 	if err != nil {
 		return refusal(err)

@@ -213,26 +213,29 @@ func (in *inbound) read() error {
 		}
 		if f.kind == kindMessage {
 			in.deliver(f.topic, f.body)
+		} else {
+			in.peer.metered(in.peer.budgets.messages[Urgent], len(f.body), func() {})
 		}
 	}
 }
 
 func (in *inbound) deliver(topic Topic, msg []byte) {
-	h := in.peer.mesh.handlers[topic]
-	if h == nil || in.peer.Only != 0 && topic != in.peer.Only {
-		return
-	}
+	p := in.peer
 	in.handling.Store(true)
 	defer in.handling.Store(false)
 	select {
-	case in.peer.delivery[in.Lane] <- struct{}{}:
-		defer func() { <-in.peer.delivery[in.Lane] }()
+	case p.delivery[in.Lane] <- struct{}{}:
+		defer func() { <-p.delivery[in.Lane] }()
 	case <-in.evicted:
 		return // Otherwise a peer could pile up readers behind a slow handler by dialling again.
 	}
-	if in.current() { // Its successor may have delivered later messages.
-		h(in.peer.index, msg)
-	}
+	p.metered(p.budgets.messages[in.Lane], len(msg), func() {
+		h := p.mesh.handlers[topic]
+		heard := p.Only == 0 || topic == p.Only
+		if h != nil && heard && in.current() { // Its successor may have delivered later messages.
+			h(p.index, msg)
+		}
+	})
 }
 
 // Read echoes whenever bytes arrive, and not only for heartbeats, because a

@@ -77,7 +77,7 @@ type Network interface {
 	// and [WithMaxReply].
 	Call(ctx context.Context, to int, topic Topic, request []byte) ([]byte, error)
 	// Handle sets the handler for a topic's messages, before Start. It owns msg.
-	// It runs on the reader of that peer's lane, which waits for it.
+	// It runs on the reader of that peer's lane, which waits for it, within the peer's [PeerCores].
 	Handle(topic Topic, h func(from int, msg []byte))
 	// Serve sets the handler for a topic's requests, before Start. It runs on
 	// goroutines of its own, within a quota for each other node. Its reply is shared
@@ -132,7 +132,8 @@ type Mesh struct {
 	servers  [256]func(from int, request []byte) ([]byte, error)
 
 	quotas  quotas
-	serving sync.RWMutex // Read-locked while a stream is being served.
+	budgets [256]*budgets // By node. They outlast its connections, and need linking.
+	serving sync.RWMutex  // Read-locked while a stream is being served.
 
 	listener   net.Listener
 	lobby      lobby
@@ -156,6 +157,7 @@ type peer struct {
 	log        *slog.Logger
 	complaints throttle
 	out        [lanes]dialer
+	budgets    *budgets
 
 	silence   atomic.Int32         // Ticks since anything came from it.
 	connected atomic.Bool          // Whether it has an urgent connection to us.

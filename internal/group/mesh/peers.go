@@ -67,6 +67,10 @@ func (m *Mesh) newPeer(at int, to Peer) *peer {
 		calling: make(chan struct{}, maxCalls),
 		calls:   map[*call]bool{},
 	}
+	if m.budgets[p.index] == nil {
+		m.budgets[p.index] = newBudgets()
+	}
+	p.budgets = m.budgets[p.index]
 	if workerOf(at) != 0 {
 		p.log = p.log.With("its_worker", workerOf(at))
 	}
