@@ -54,6 +54,9 @@ var lies = map[string]func(*liar){
 	"shares":      offerWrongShares,
 	"routes":      misroute,
 	"coup":        stageCoup,
+	"repeat":      repeatEveryKind,
+	"inflate":     inflateEveryKind,
+	"withhold":    withholdEveryKind,
 	"readings":    misreadClock,
 }
 
@@ -120,6 +123,7 @@ type liar struct {
 	tasks    []func()
 	handlers [256]func(int, []byte)
 	servers  [256]func(int, []byte) ([]byte, error)
+	handled  [256]bool
 
 	mu     sync.Mutex
 	counts map[string]uint
@@ -188,6 +192,7 @@ func (l *liar) Send(to int, lane mesh.Lane, topic mesh.Topic, body []byte) {
 
 func (l *liar) Handle(topic mesh.Topic, handle func(int, []byte)) {
 	l.handlers[topic] = handle
+	l.handled[topic] = true
 	l.Network.Handle(topic, func(from int, body []byte) {
 		heard := true
 		for _, hear := range l.hearing {
