@@ -54,10 +54,21 @@ With the cap alone, they lost no obligation that fitted, but they did lose value
 
 | beside 40,000 honest obligations | cap alone | cure | after |
 | --- | --- | --- | --- |
-| older hostile obligations use up the steps for exchanges | 0.102 | a pair of members that has wasted an eighth of them gets no more, and the others get those steps back | under 0.1 |
-| two wash trades inflate the average by which a gain earns steps | 0.125 | the average is the buyer's own | 0.000 |
+| older hostile obligations use up the steps for exchanges | 0.102 | a pair of members that has wasted an eighth of them gets no more | 0.005 |
+| two wash trades inflate the average by which a gain earns steps | 0.125 | the average is the larger of the two parties' own | 0.005 at most |
 
 Five or more members who each stay under a pair's limit can still use up the exchanges. That costs what the first row shows, and no obligation that fits.
+
+The first form of those cures gave the others back what a pair had wasted, and took the buyer's average. Ordinary books then searched for longer, and
+fitting took up to 42% more time for 0.007 points. As it is now, timed in turn with the old code in one process, fitting takes 0 to 7% longer, which is 0.2 ms
+of 5 for the usual shapes. Over eight seeds, no shape's value moves by more than 0.002 points.
+
+| `BenchmarkHostileBooks`, beside 40,000 honest obligations | 200,035 rows | 2,000,035 rows | steps for each row |
+| --- | --- | --- | --- |
+| the review's book | 0.6 s, from 406 | 8.8 s | 93 and 139 |
+| the worst that search has found | 1.1 s | 10.0 s | 132 and 142 |
+
+A step took 28 to 56 ns over all the patterns and both sizes.
 
 ## Searching for expensive books
 
@@ -70,6 +81,9 @@ turns, and climbs towards more turns for each step. In 70,000 books the most was
 
 One guess was wrong. We thought that an account which had used up its laps would finish in one more. A book of a million obligations with no funds
 at all made one go round 251 times, because it could still put back credits and so step over its last debit. Now it cannot, and takes 33.
+
+After the last changes, 40,000 more books in each search found 145 steps and 7.3 turns, and 35,000 runs of `FuzzBudget` found nothing.
+An empty loop planted in the auction fails the test of turns.
 
 ## Reads and ballots
 

@@ -34,7 +34,7 @@ func (s *search) exchange() {
 	x := exchanger{search: s, inChain: make([]bool, len(s.entries))}
 	x.share = s.steps() + exchangeShare*(leastSteps+int64(len(s.entries)))
 	opening := leastSteps + n
-	tabs := map[[2]int32]*tab{} // by pair of members
+	tabs := map[uint64]tab{} // by pair of members
 	for gained := true; gained; {
 		gained = false
 		for i := range s.leftOutByAge {
@@ -45,29 +45,21 @@ func (s *search) exchange() {
 				continue
 			}
 			cash := s.entries[i][payment]
-			pair := [2]int32{min(cash.from, cash.to), max(cash.from, cash.to)}
+			pair := uint64(min(cash.from, cash.to))<<32 | uint64(max(cash.from, cash.to))
 			s.step(1)
 			t := tabs[pair]
-			if t == nil {
-				t = new(tab)
-				tabs[pair] = t
-			}
 			if t.closed(opening) {
 				continue
 			}
 			began, earned := s.weighed, int64(0)
 			if !s.hopeless(i) && x.try(i) {
 				gained = true
-				earned = cappedMulDiv(x.gain.capped(), stepsPerGain, s.averagePurchase(cash.from), limit)
+				earned = cappedMulDiv(x.gain.capped(), stepsPerGain, max(s.averagePurchase(cash.from), s.averagePurchase(cash.to)), limit)
 				budget = min(budget+earned, limit)
 			}
 			t.spent += s.weighed - began
 			t.wasted = max(0, t.wasted+s.weighed-began-earned)
-			if t.closed(opening) {
-				// The pair has had its turn, and the others get back what it cost them.
-				budget += t.wasted
-				limit += t.spent
-			}
+			tabs[pair] = t
 		}
 	}
 }
@@ -80,12 +72,12 @@ type tab struct {
 }
 
 // closed reports whether the pair gets no more exchanges, given the steps with which exchanges start.
-func (t *tab) closed(opening int64) bool { return t.spent > opening || t.wasted > opening/8 }
+func (t tab) closed(opening int64) bool { return t.spent > opening || t.wasted > opening/8 }
 
-// averagePurchase is the yardstick for a gain. It is the buyer's own, for
+// averagePurchase is the yardstick for a gain. It is a party's own, for
 // anybody can inflate the average of a whole book with two wash trades.
-func (s *search) averagePurchase(buyer int32) int64 {
-	return max(1, s.outflow[buyer]/int64(len(s.debits(buyer))))
+func (s *search) averagePurchase(member int32) int64 {
+	return max(1, s.outflow[member]/int64(max(1, len(s.debits(member)))))
 }
 
 // hopeless reports whether one of a left-out entry's sources could not cover it,

@@ -19,7 +19,7 @@ func (s *search) putBack() {
 	if s.waits == nil {
 		s.waits = make([]uint8, len(s.entries))
 	}
-	room := waitingRoom{search: s, heaps: make([][]waiter, len(s.accounts)), spare: spareWaits}
+	room := newWaitingRoom(s)
 	s.look(len(s.accounts) + len(left))
 	for _, i := range left {
 		if s.out[i] {
@@ -70,11 +70,26 @@ func (s *search) byValueAndAge(i, j int32) int {
 // that its own parties signed can move those accounts, so nobody else can spend that share.
 type waitingRoom struct {
 	*search
-	heaps    [][]waiter // by account, with the smallest amount, then the oldest, first
-	credited []int32    // accounts whose waiters are yet to be woken
-	spare    int        // what is left of spareWaits
-	gaveUp   []int32    // the entries that have spent their share
+	heaps    []span // by account: its part of waiters, which is a heap with the smallest amount, then the oldest, first
+	waiters  []waiter
+	credited []int32 // accounts whose waiters are yet to be woken
+	spare    int     // what is left of spareWaits
+	gaveUp   []int32 // the entries that have spent their share
 }
+
+// newWaitingRoom gives each account room for all its debits that are left out.
+func newWaitingRoom(s *search) *waitingRoom {
+	r := &waitingRoom{search: s, heaps: make([]span, len(s.accounts)), spare: spareWaits}
+	var next int32
+	for a := range r.heaps {
+		r.heaps[a] = span{start: next, end: next}
+		next += s.standings[a].debitsOut
+	}
+	r.waiters = make([]waiter, next)
+	return r
+}
+
+func (r *waitingRoom) heap(a int32) []waiter { return r.waiters[r.heaps[a].start:r.heaps[a].end] }
 
 // A waiter is an entry that needs an amount from an account.
 type waiter struct {
@@ -120,7 +135,7 @@ func (r *waitingRoom) wait(i int32, t transfer) {
 func (r *waitingRoom) wake() {
 	for k := 0; k < len(r.credited); k++ {
 		a := r.credited[k]
-		for len(r.heaps[a]) > 0 && r.heaps[a][0].amount <= r.standings[a].level {
+		for r.heaps[a].len() > 0 && r.heap(a)[0].amount <= r.standings[a].level {
 			r.try(r.pop(a).entry)
 		}
 	}
@@ -129,22 +144,22 @@ func (r *waitingRoom) wake() {
 
 // push adds a waiter to an account's heap. Package container/heap would allocate for each.
 func (r *waitingRoom) push(a int32, w waiter) {
-	heap := append(r.heaps[a], w)
+	r.heaps[a].end++
+	heap := r.heap(a)
 	at := len(heap) - 1
 	for ; at > 0 && w.before(heap[(at-1)/2]); at = (at - 1) / 2 {
 		r.look(1)
 		heap[at] = heap[(at-1)/2]
 	}
 	heap[at] = w
-	r.heaps[a] = heap
 }
 
 // pop removes the first waiter of an account's heap.
 func (r *waitingRoom) pop(a int32) waiter {
-	heap := r.heaps[a]
+	heap := r.heap(a)
 	first, last := heap[0], heap[len(heap)-1]
 	heap = heap[:len(heap)-1]
-	r.heaps[a] = heap
+	r.heaps[a].end--
 	at := 0
 	for child := 1; child < len(heap); child = 2*at + 1 {
 		r.look(looksPerLevel)
