@@ -273,7 +273,7 @@ func (c *cluster) loseByRound(seed uint64) {
 }
 
 // TestPowerCuts cuts the power of one node or of all, inside and between syncs, with torn writes and on a lossy
-// network. No node may fork, sign twice or forget a lock, no block that was read may be lost, and the log must go on.
+// network. No node may fork, sign twice or forget a lock, no block that was read may change, and the log must go on.
 func TestPowerCuts(t *testing.T) {
 	for seed := range uint64(*faultSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
