@@ -60,7 +60,7 @@ func (r *Report) addIntake(s *survey) {
 	// One or two authorities are believed about themselves alone. Members' calls go on to the others.
 	slow := nodesOf(protocol.Council, func(id protocol.NodeID) bool { return s.ready(id) && waitAt(s.infos[id]) > slowIntake })
 	if len(slow) > 0 && !r.Intake.slow() {
-		r.Warnings = append(r.Warnings, fmt.Sprintf("Obligations have waited more than %v at %s.", slowIntake, list(slow)))
+		r.Warnings = append(r.Warnings, fmt.Sprintf("Intake has not kept up for more than %v at %s.", slowIntake, list(slow)))
 	}
 }
 

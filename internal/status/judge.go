@@ -131,7 +131,7 @@ func (s *survey) judge() Report {
 		r.WaitingFor = append(s.brokenLinks(), s.step(&r, overview))
 	case r.Intake.slow():
 		r.State = Overloaded
-		r.Headline = fmt.Sprintf("Cycles are on time, but obligations have waited %.0f s to be acknowledged.", r.Intake.waitSeconds)
+		r.Headline = fmt.Sprintf("Cycles are on time, but intake has not kept up for %.0f s.", r.Intake.waitSeconds)
 	case r.Final == 0:
 		r.Headline = "The first cycle is open."
 	default:

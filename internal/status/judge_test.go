@@ -86,12 +86,12 @@ func TestJudge(t *testing.T) {
 		"some authorities sit on rows, and others refuse them": {func(s *survey) {
 			s.edit(0, 1, func(i *client.Info) { i.Intake.OldestWait = time.Minute })
 			s.edit(2, 3, func(i *client.Info) { i.Intake.Overloaded = time.Minute })
-		}, Overloaded, 2, "have waited 60 s"},
+		}, Overloaded, 2, "has not kept up for 60 s"},
 		"two Byzantine authorities cannot invent an overload": {func(s *survey) {
 			s.edit(0, 1, func(i *client.Info) {
 				i.Intake = client.IntakeBacklog{WaitingRows: 1e9, OldestWait: time.Hour, Overloaded: time.Hour}
 			})
-		}, Settling, 2, "! Obligations have waited more than 5s at authority/0, authority/1."},
+		}, Settling, 2, "! Intake has not kept up for more than 5s at authority/0, authority/1."},
 		"one member floods": {func(s *survey) {
 			s.edit(0, 6, func(i *client.Info) { i.Intake = client.IntakeBacklog{RefusedMembers: 1, RefusedCalls: 1e6} })
 		}, Settling, 2, "Members being refused for lack of room: 1."},
