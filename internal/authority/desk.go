@@ -187,12 +187,17 @@ func (d *desk) carry(ctx context.Context, b *batch) error {
 	}()
 
 	statement := intake.StoredStatement(d.index, b.cycle, hash)
+	// A short batch holds up no vote, and a stream would cost it twice the processor time and the delay.
+	lane := mesh.Bulk
+	if len(data) <= mesh.ShortMessage {
+		lane = mesh.Urgent
+	}
 	send := func(to []protocol.NodeID) {
 		for _, id := range to {
 			if id == n.ID {
 				n.Say(statement, id)
 			} else {
-				n.Links.Send(int(id), mesh.Bulk, group.TopicBatch, data)
+				n.Links.Send(int(id), lane, group.TopicBatch, data)
 			}
 		}
 	}

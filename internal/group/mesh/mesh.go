@@ -53,6 +53,9 @@ func (l Lane) String() string { return [lanes]string{"urgent", "bulk"}[l] }
 // MaxMessage is the most bytes in a one-way message.
 const MaxMessage = 4 << 20
 
+// ShortMessage is the length up to which a message is no bulk. It fits in one TLS record.
+const ShortMessage = recordSize - headerSize
+
 const (
 	tick = 100 * time.Millisecond
 

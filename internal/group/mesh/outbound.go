@@ -19,7 +19,7 @@ var queueBytes = [lanes]int{Urgent: 32 << 20, Bulk: 128 << 20}
 var heartbeatTicks = [lanes]int32{Urgent: 1, Bulk: int32(pingEvery / tick)}
 
 const (
-	pingEvery = 3 * tick
+	pingEvery = 10 * tick
 	// echoTicks is how long a heartbeat may go unanswered before we dial afresh.
 	echoTicks = 3
 	// frameCost is what a queued frame counts for besides its body.
