@@ -62,6 +62,9 @@ func (m market) wantNoneLostToTheBudget(t *testing.T, own Fit) {
 }
 
 func TestTwoMembersWithEightCentsSpendOnlyTheirOwnShare(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it nets sixteen books of 240,000 obligations")
+	}
 	for _, shape := range shapes {
 		t.Run(shape.name, func(t *testing.T) {
 			t.Parallel()
