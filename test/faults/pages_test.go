@@ -16,8 +16,11 @@ import (
 // that first meets them all, and how long that took from its first attempt to its commit.
 func settleAfterMinting(t testing.TB, accounts int, relays bool) (cycle client.Cycle, took time.Duration) {
 	w := spread(2, 3000)
+	w.CycleMs *= int64(1 + accounts/1_000_000) // so that few cycles are overdue once the minting is done
 	outsiders := accounts/len(w.Securities) + 1
-	tell(t, w, func(g *protocol.Genesis, o *localnet.Options) {
+	// No cycle closes while the accounts are minted, so each million of them is given a minute.
+	patience := 2*hung + time.Duration(accounts/1_000_000)*time.Minute
+	tellPatiently(t, w, patience, func(g *protocol.Genesis, o *localnet.Options) {
 		addOutsiders(g, outsiders)
 		o.Relays = relays
 	}, func(s *story) {

@@ -79,8 +79,14 @@ type story struct {
 // tell plays a workload on a cluster whose links can be cut. Adjust may be nil.
 func tell(t testing.TB, w *workload.Workload, adjust func(*protocol.Genesis, *localnet.Options), plot func(*story)) harness.Run {
 	t.Helper()
+	return tellPatiently(t, w, 2*hung, adjust, plot)
+}
+
+// tellPatiently is tell for a plot that keeps the workload from making progress for some time.
+func tellPatiently(t testing.TB, w *workload.Workload, patience time.Duration, adjust func(*protocol.Genesis, *localnet.Options), plot func(*story)) harness.Run {
+	t.Helper()
 	return harness.Play(t, w, harness.Options{OutsideFaults: true, Options: replay.Options{
-		Patience: 2 * hung,
+		Patience: patience,
 		Adjust: func(g *protocol.Genesis, o *localnet.Options) {
 			if o.Relays = true; adjust != nil {
 				adjust(g, o)
