@@ -14,7 +14,6 @@ import (
 	"korvane.example/korvane/internal/generate"
 	"korvane.example/korvane/internal/group"
 	"korvane.example/korvane/internal/group/mesh"
-	"korvane.example/korvane/internal/intake"
 	"korvane.example/korvane/internal/localnet"
 	"korvane.example/korvane/internal/machine"
 	"korvane.example/korvane/protocol"
@@ -318,9 +317,9 @@ func (s *story) impersonate(self protocol.NodeID, keys config.Keys, target proto
 func TestRetiredKeysSignInVain(t *testing.T) {
 	t.Parallel()
 	tell(t, cycles(t, generate.Margin, 12), nil, func(s *story) {
-		// No shard reads a batch of this stream, so the log may order it to no effect.
-		stored := func(root byte) (protocol.Statement, []byte) {
-			a := protocol.Attestation{Statement: intake.StoredStatement(protocol.MaxShards-1, s.Network.LastCycle(), protocol.Hash{root})}
+		// The council awaits no seal of this edition, so the log may order one to no effect.
+		sealed := func(root byte) (protocol.Statement, []byte) {
+			a := protocol.Attestation{Statement: protocol.Statement{Slot: protocol.Slot{Kind: protocol.Enacted, Number: 1000}, Root: protocol.Hash{root}}}
 			for i, id := range authorities[:5] {
 				signature, err := s.keysOf(id).Attest.Sign(s.Network.StatementDigest(a.Statement))
 				s.must(err)
@@ -330,12 +329,12 @@ func TestRetiredKeysSignInVain(t *testing.T) {
 			s.must(s.client.Network().Verify(a))
 			return a.Statement, machine.Entry{Attestation: a}.Encode()
 		}
-		forged, forgery := stored(1)
+		forged, forgery := sealed(1)
 		retiredKeys, liar, target := s.keysOf(authorities[0]), authorities[3], authorities[6]
 		for _, id := range authorities[:3] {
 			s.replace(id)
 		}
-		control, genuine := stored(2)
+		control, genuine := sealed(2)
 
 		// The liar offers the forgery, and right behind it the like by the present keys.
 		s.kill(liar)
