@@ -82,6 +82,6 @@ On one core the costliest blocks take 0.33 s (2,047 batches of five signatures e
 
 ## Left as it is
 
-- A proposer of junk keeps its turn until the operators replace it. With 200 MB of junk, the slowest cycle took 0.4 to 0.7 s to be final.
+- A proposer of junk keeps its turn until the operators replace it. With 200 MB of junk, the slowest cycle of each of four runs took 0.4 to 1.3 s to be final.
 - The log is pruned only behind the node's own state machines. While one is stuck, a Byzantine proposer can make the log grow.
 - Batches that are stored and never ordered are bounded, at 1.5 GB a day for each origin, but never deleted. The blob store only appends.
