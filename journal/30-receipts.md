@@ -46,8 +46,9 @@ Single runs, on four cores of a busy machine.
 | a ledger writes its first report of 10 million accounts (`BenchmarkLedger`) | 1.4 s, as one receipt | 3.2 s, as 20 receipts |
 | it mints them | 57 s | 46 s, which is within the noise |
 | 15 processes, 11 million new accounts of 3,000 securities and no eve: from the first cut to finality | not run | about 22 s, in two attempts |
+| the same with 1.1 million accounts | not run | 1.4 s, in one attempt |
 
-The last is from the nodes' logs in a run of `BenchmarkFirstReceipt`. The default deadline is 10 s, and pages that have come are not asked for again after one.
+The figure for 11 million is from the nodes' logs in a run of `BenchmarkFirstReceipt`. The default deadline is 10 s, and pages that have come are not asked for again after one.
 That run then failed by our own mistake: minting had left 600 cycles of one second overdue, and the test gave up before they had all settled.
 The benchmark's cycles now grow with the number of accounts. It has not been run again at that size.
 

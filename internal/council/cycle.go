@@ -180,10 +180,13 @@ func legsOf(ledger protocol.Group, legs []protocol.Leg) []protocol.Leg {
 func (c *Council) hear(ledger protocol.Group, report protocol.Report) {
 	s, stream := c.settling, &c.streams[ledger]
 	attempt := s.undecided()
-	if attempt == nil || stream.received < s.replies[ledger].to || s.replies[ledger].complete {
+	if attempt == nil {
 		return
 	}
 	reply := &s.replies[ledger]
+	if stream.received < reply.to || reply.complete {
+		return
+	}
 	reply.complete = !report.More
 	if stream.received == reply.to {
 		reply.outcome = protocol.Refused
