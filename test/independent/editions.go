@@ -29,24 +29,31 @@ const (
 	replaceOperator
 	replaceNode
 	setObligationLimit
+	repairSchedule
+	releaseReservations = 20
 )
 
-// changeKinds names each change, and lists its fields: a text, a key, a uint, a byte, or a successor with its consent.
+// changeKinds names each change, and lists its fields: a text, a key, a uint, a byte, a successor with its consent,
+// a cut-off, or the two texts that narrow a release.
 var changeKinds = [...]struct{ name, fields string }{
 	admit: {"admit", "tk"}, suspend: {"suspend", "t"}, reinstate: {"reinstate", "t"}, replaceKey: {"replace key", "tk"},
 	list: {"list", "tu"}, delist: {"delist", "t"}, setCycle: {"cycle", "u"}, setExclusion: {"exclusion", "t"},
 	setCarry: {"carry", "u"}, setDeadline: {"deadline", "u"}, halt: {"halt", ""}, resume: {"resume", ""},
 	replaceOperator: {"replace operator", "bk"}, replaceNode: {"replace node", "bs"},
-	setObligationLimit: {"obligation limit", "u"},
+	setObligationLimit: {"obligation limit", "u"}, repairSchedule: {"repair schedule", "uc"},
+	releaseReservations: {"release reservations", "tr"},
 }
 
 type change struct {
 	kind    int
 	name    string
 	key     []byte
-	number  uint64 // an amount, an authority or a seat
+	number  uint64 // an amount, an authority, a seat or a cycle
 	heir    genesisNode
 	consent []byte
+
+	cutoffMS        uint64 // of a repair
+	beneficiary, id string // of a release; an empty one means any
 }
 
 func (c change) successor() enc {
@@ -67,13 +74,17 @@ func (c change) encode() enc {
 			e = e.byte(int(c.number))
 		case 's':
 			e = e.raw(c.successor()[1:]).raw(c.consent)
+		case 'c':
+			e = e.uint(c.cutoffMS)
+		case 'r':
+			e = e.text(c.beneficiary).text(c.id)
 		}
 	}
 	return e
 }
 
 func (d *dec) change() (c change) {
-	if c.kind = d.byte(); c.kind < admit || c.kind >= len(changeKinds) {
+	if c.kind = d.byte(); c.kind >= len(changeKinds) || changeKinds[c.kind].name == "" {
 		d.bad = true
 		return change{}
 	}
@@ -90,6 +101,11 @@ func (d *dec) change() (c change) {
 		case 's':
 			c.heir = genesisNode{Attest: d.raw(32), Vote: d.raw(32), Link: d.raw(32), Peer: d.text(), Address: d.text()}
 			c.consent = d.raw(64)
+		case 'c':
+			c.cutoffMS = d.uint()
+		case 'r':
+			c.beneficiary = d.text()
+			c.id = d.text()
 		}
 	}
 	return c
@@ -139,6 +155,7 @@ type edition struct {
 	carry               uint64
 	exclusion           string
 	halted              bool
+	repairs             uint64 // of the schedule, so far
 	// From the cut-off of baseCycle, which is baseMS, cycles last cycleMS.
 	baseCycle       uint64
 	baseMS, cycleMS int64
@@ -205,6 +222,15 @@ func (n *network) after(old *edition, m motion, since uint64) (*edition, error) 
 			ed.keys[operatorName(int(c.number))] = c.key
 		case replaceNode:
 			possible = n.consented(c)
+		case repairSchedule:
+			cutoff := int64(c.cutoffMS)
+			possible = len(m.changes) == 1 && m.repairs == old.repairs && c.number == since &&
+				cutoff > n.editions[0].baseMS && cutoff*1000 < old.cutoff(since)
+			ed.repairs++
+			ed.baseCycle = since - 1
+			ed.baseMS = cutoff - ed.cycleMS
+		case releaseReservations:
+			possible = member
 		}
 		if !possible {
 			return nil, fmt.Errorf("%s %q cannot be carried out", changeKinds[c.kind].name, c.name)
