@@ -35,8 +35,8 @@ type cluster struct {
 	chain   *chain
 	nodes   []*node
 	delay   time.Duration
-	rate    float64 // Bytes a second on each lane of each link, unless it is zero.
-	quiet   bool    // Skips the checks, for benchmarks.
+	rate    atomic.Int64 // Bytes a second on each lane of each link, unless it is zero.
+	quiet   bool         // Skips the checks, for benchmarks.
 	drop    atomic.Pointer[func(from, to *node, msg []byte) bool]
 	counter atomic.Int64
 	// tap, if it is set before any node starts, sees all that a node tries to send, even without power.
@@ -163,10 +163,11 @@ func (n *node) Send(to int, bulk bool, msg []byte) {
 }
 
 func (c *cluster) onWire(bytes int) time.Duration {
-	if c.rate == 0 {
+	rate := c.rate.Load()
+	if rate == 0 {
 		return 0
 	}
-	return time.Duration(float64(bytes) / c.rate * float64(time.Second))
+	return time.Duration(float64(bytes) / float64(rate) * float64(time.Second))
 }
 
 var errLost = errors.New("the call was lost")

@@ -36,7 +36,7 @@ func TestBlocksAfterAPrunedGapAreTakenHoweverLateTheyCome(t *testing.T) {
 			t.Parallel()
 			c := prunedWithOneWiped(t)
 			c.delay = link.roundTrip / 2
-			c.rate = link.mbit * 1e6 / 8
+			c.rate.Store(int64(link.mbit * 1e6 / 8))
 			began := time.Now()
 			c.startAll().converge()
 			t.Logf("it caught up in %v, and fetched %d bytes", time.Since(began).Round(time.Millisecond), c.nodes[3].fetched.Load())
@@ -75,7 +75,7 @@ func (c *cluster) orderLargeEntry() (round int) {
 func slowCluster(t testing.TB, size int, mbit float64) *cluster {
 	c := newCluster(t, size)
 	c.delay = 15 * time.Millisecond
-	c.rate = mbit * 1e6 / 8
+	c.rate.Store(int64(mbit * 1e6 / 8))
 	c.startAll().converge()
 	c.nodes[0].order(1, 100)
 	return c
