@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"math/rand/v2"
@@ -84,6 +85,7 @@ func (n *Node) askAround(ctx context.Context, g protocol.Group, topic mesh.Topic
 				a.download.Won(open...)
 				return
 			}
+			a.download.Failed()
 			unhelpful = append(unhelpful, a.download.Peer)
 		case <-review.C:
 		case <-ctx.Done():
@@ -94,20 +96,18 @@ func (n *Node) askAround(ctx context.Context, g protocol.Group, topic mesh.Topic
 	idle.For(ctx, RetryInterval/4)
 }
 
-// inOrderOfAsking shuffles the live peers of a group, and puts last those that have lately been too slow.
-func (n *Node) inOrderOfAsking(g protocol.Group) []int {
-	var prompt, slow []int
+// inOrderOfAsking shuffles the live peers of a group, and puts last those that have lately wasted most time.
+func (n *Node) inOrderOfAsking(g protocol.Group) (live []int) {
+	demotions := map[int]time.Duration{}
 	peers := n.Peers(g)
 	for _, i := range rand.Perm(len(peers)) {
-		switch peer := int(peers[i]); {
-		case !n.Links.Alive(peer):
-		case n.pace.Overtaken(peer):
-			slow = append(slow, peer)
-		default:
-			prompt = append(prompt, peer)
+		if peer := int(peers[i]); n.Links.Alive(peer) {
+			live = append(live, peer)
+			demotions[peer] = n.pace.Demotion(peer)
 		}
 	}
-	return append(prompt, slow...)
+	slices.SortStableFunc(live, func(a, b int) int { return cmp.Compare(demotions[a], demotions[b]) })
+	return live
 }
 
 // bulkFetches holds a token for each fetch that counts towards maxBulkFetches.
@@ -162,14 +162,20 @@ func (n *Node) fetchBlobs(ctx context.Context, put func(...[]byte) error, hashes
 			}
 			return blobs
 		})
-		missing = nil
+		var right [][]byte
+		var lacking []protocol.Hash
 		for i, hash := range hashes {
-			if i < len(blobs) && sha256.Sum256(blobs[i]) == hash {
-				got = append(got, blobs[i])
-			} else {
-				missing = append(missing, hash)
+			switch {
+			case i < len(blobs) && sha256.Sum256(blobs[i]) == hash:
+				right = append(right, blobs[i])
+			case i < len(blobs) && len(blobs[i]) > 0:
+				return false // An honest peer sends no wrong blob, and one right blob must not excuse any amount of padding.
+			default:
+				lacking = append(lacking, hash)
 			}
 		}
+		got = right
+		missing = lacking
 		return len(got) > 0
 	}
 	release := func() {}

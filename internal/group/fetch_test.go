@@ -2,6 +2,7 @@ package group
 
 import (
 	"context"
+	"crypto/sha256"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 
 	"korvane.example/korvane/internal/group/mesh"
 	"korvane.example/korvane/internal/idle"
+	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol"
 )
 
@@ -143,6 +145,54 @@ func TestPiecesComeOnceOverAThinLinkAndDespitePeersThatDrip(t *testing.T) {
 			onWire := pieces * chunksPerReply * mesh.ChunkSize * 8 / 30 * time.Microsecond
 			if took := time.Since(began); took > onWire*13/10 {
 				t.Errorf("with %d that drip it took %v, and the line needs %v", len(drippers), took, onWire)
+			}
+		})
+	}
+}
+
+// paddingLink is six peers. The first two send chunks fast enough to be waited for, and end
+// their replies just before another peer would be asked. Only the first blob in those is right.
+type paddingLink struct {
+	Network
+	blobs [][]byte
+}
+
+const paddingTime = 29 * RetryInterval
+
+func (paddingLink) Alive(int) bool { return true }
+
+func (l paddingLink) Call(ctx context.Context, to int, _ mesh.Topic, request []byte) ([]byte, error) {
+	hashes, _ := wire.Parse(request, readHashes)
+	blobs := slices.Clone(l.blobs[len(l.blobs)-len(hashes):])
+	if to < 2 {
+		for began := time.Now(); time.Since(began) < paddingTime && ctx.Err() == nil; idle.For(ctx, RetryInterval/10) {
+			mesh.Progress(ctx)
+		}
+		blobs[len(blobs)-1] = []byte("padding")
+	}
+	return wire.AppendChunks(nil, blobs), ctx.Err()
+}
+
+// A Byzantine authority can keep its batches from two honest ones, which must then fetch every one.
+// The fetches here go on for nearly two cycles of five minutes.
+func TestPeersThatPadAReplyAndThenEndItHoldOnlyOneFetch(t *testing.T) {
+	for _, blobs := range [][][]byte{{{1}}, {{1}, {2}}} {
+		synctest.Test(t, func(t *testing.T) {
+			n := &Node{Options: Options{Links: paddingLink{blobs: blobs}}, ID: 6, Group: protocol.Council}
+			var hashes []protocol.Hash
+			for _, blob := range blobs {
+				hashes = append(hashes, sha256.Sum256(blob))
+			}
+			var lost time.Duration
+			for end := time.Now().Add(9 * time.Minute); time.Now().Before(end); time.Sleep(time.Second) {
+				began := time.Now()
+				if _, err := n.fetchBlobs(t.Context(), func(...[]byte) error { return nil }, hashes, RetryInterval); err != nil {
+					t.Fatal(err)
+				}
+				lost += time.Since(began)
+			}
+			if lost > 2*paddingTime+time.Second {
+				t.Errorf("fetches of %d blobs lost %v", len(blobs), lost)
 			}
 		})
 	}

@@ -181,7 +181,7 @@ func (d *driver) source(next uint64) (source int, from uint64) {
 			continue
 		}
 		switch sinceFailure := time.Since(p.failedAt); {
-		case sinceFailure < distrustFor || p.status.Base <= next && d.meter.Overtaken(i):
+		case sinceFailure < distrustFor || p.status.Base <= next && d.meter.Demotion(i) > 0:
 			if p.status.Base <= next && sinceFailure > 4*tickEvery && (distrusted < 0 || p.failedAt.Before(d.known[distrusted].failedAt)) {
 				distrusted = i
 			}
@@ -209,6 +209,7 @@ func (d *driver) onAnswer(a answer) {
 	d.open = slices.Delete(d.open, i, i+1)
 	if len(a.blocks) == 0 || a.blocks[0].Height != a.from {
 		d.known[a.Peer].failedAt = time.Now()
+		a.Failed()
 		return
 	}
 	blocks := d.corroborate(a.Peer, a.blocks)

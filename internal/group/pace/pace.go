@@ -24,15 +24,19 @@ const (
 	maxLatency = time.Second
 	// memory is how long a peer's last download is held for or against it.
 	memory = time.Minute
+	// A peer that has wasted our time is asked last for demotionFactor times as long, and for memory at least.
+	// A Byzantine peer can therefore hold up a node for only that small a part of the time.
+	demotionFactor = 200
+	maxDemotion    = 2 * time.Hour
 )
 
 // A Meter remembers how fast each peer has been. Its zero value is ready, and it is safe for concurrent use.
 type Meter struct {
-	mu        sync.Mutex
-	chunks    int            // Of all downloads.
-	latency   map[int]sample // To the first chunk.
-	perChunk  map[int]sample
-	overtaken map[int]time.Time
+	mu       sync.Mutex
+	chunks   int            // Of all downloads.
+	latency  map[int]sample // To the first chunk.
+	perChunk map[int]sample
+	demoted  map[int]time.Time // Until when each peer is asked last.
 }
 
 type sample struct {
@@ -57,7 +61,7 @@ func (m *Meter) Begin(peer int) *Download {
 	if m.latency == nil {
 		m.latency = map[int]sample{}
 		m.perChunk = map[int]sample{}
-		m.overtaken = map[int]time.Time{}
+		m.demoted = map[int]time.Time{}
 	}
 	now := time.Now()
 	return &Download{Peer: peer, meter: m, began: now, last: now, before: m.chunks}
@@ -139,14 +143,33 @@ func (d *Download) Won(rivals ...*Download) {
 	}
 	for _, rival := range rivals {
 		if rival.began.Before(d.began) {
-			m.overtaken[rival.Peer] = time.Now()
+			m.demote(rival.Peer, d.began.Sub(rival.began))
 		}
 	}
 }
 
-// Overtaken reports whether the peer has lately lost to one that was asked after it. It should then be asked last.
-func (m *Meter) Overtaken(peer int) bool {
+// Failed notes that the reply has ended, and was of no use. An honest peer that has nothing says so in one chunk.
+// A Byzantine one could send padding for as long as it is waited for, and then stop before it is overtaken.
+func (d *Download) Failed() {
+	d.meter.mu.Lock()
+	defer d.meter.mu.Unlock()
+	if d.chunks > 1 {
+		d.meter.demote(d.Peer, time.Since(d.began))
+	}
+}
+
+// demote needs m.mu.
+func (m *Meter) demote(peer int, wasted time.Duration) {
+	until := time.Now().Add(min(max(demotionFactor*wasted, memory), maxDemotion))
+	if until.After(m.demoted[peer]) {
+		m.demoted[peer] = until
+	}
+}
+
+// Demotion returns for how much longer a peer should be asked last, or zero. That follows when it
+// loses to a peer that was asked after it, or sends a long reply that is of no use.
+func (m *Meter) Demotion(peer int) time.Duration {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return time.Since(m.overtaken[peer]) < memory
+	return max(0, time.Until(m.demoted[peer]))
 }
