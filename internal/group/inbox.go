@@ -36,6 +36,24 @@ type Inbox struct {
 	contents map[protocol.Statement]*content
 	expected []protocol.ReceiptLimit // of the receipts up to limit
 	refused  protocol.Statement      // the last that was too long
+	// A corrupt ledger can attest any number of receipts for one number, since the tally forgets. These
+	// hold, by number, the only statement whose pieces are stored, and the only one that peers may forward.
+	storing, forwarded firstStatements
+}
+
+// firstStatements remembers one statement for each number of a stream.
+type firstStatements map[uint64]protocol.Statement
+
+// claim reports whether s is the first statement for its number, and remembers it if so.
+func (f firstStatements) claim(s protocol.Statement) bool {
+	if _, claimed := f[s.Number]; !claimed {
+		f[s.Number] = s
+	}
+	return f[s.Number] == s
+}
+
+func (f firstStatements) forgetUpTo(last uint64) {
+	maps.DeleteFunc(f, func(number uint64, _ protocol.Statement) bool { return number <= last })
 }
 
 // content is a statement's items, or the word that they are stored as blobs.
@@ -51,6 +69,7 @@ func (n *Node) Inbox(kind protocol.Kind, ledger protocol.Group, records machine.
 	in := &Inbox{
 		node: n, stream: protocol.Slot{Kind: kind, Stream: uint16(ledger)}, records: records, limit: math.MaxUint64,
 		fetch: make(chan protocol.Attestation, 1), contents: map[protocol.Statement]*content{},
+		storing: firstStatements{}, forwarded: firstStatements{},
 	}
 	if kind == protocol.Receipt {
 		in.limit = 0 // until Expect is called
@@ -111,7 +130,7 @@ func (in *Inbox) longestOutlines(s protocol.Statement) int {
 	return int(min(mesh.MaxReply, lengths+bytes))
 }
 
-// refuse turns down an attested statement that is too long, for good. It needs in.mu.
+// refuse turns down an attested statement that is too long, or is a second long one for its number. It needs in.mu.
 func (in *Inbox) refuse(s protocol.Statement, bytes int) {
 	delete(in.contents, s)
 	if in.refused != s {
@@ -130,6 +149,8 @@ func (in *Inbox) Taken(number uint64) {
 	}
 	in.taken, in.offered, in.moved = number, max(in.offered, number), time.Now()
 	maps.DeleteFunc(in.contents, func(s protocol.Statement, _ *content) bool { return s.Number <= number })
+	in.storing.forgetUpTo(number)
+	in.forwarded.forgetUpTo(number)
 	in.mu.Unlock()
 	in.pump()
 
@@ -231,18 +252,32 @@ func (in *Inbox) keep(s protocol.Statement, c *content) {
 	if s.Number <= in.taken {
 		return
 	}
-	// The tally forgets, so a liar can have many first words. Only its last is kept.
+	// The tally forgets, so a Byzantine node can have many first words, and a corrupt ledger many attestations. Only the last is kept.
 	maps.DeleteFunc(in.contents, func(other protocol.Statement, old *content) bool {
-		return other.Number == s.Number && old.rumour != nil && (c.rumour == nil || old.rumour[0].Signer == c.rumour[0].Signer)
+		return other.Number == s.Number && (c.rumour == nil || old.rumour != nil && old.rumour[0].Signer == c.rumour[0].Signer)
 	})
 	in.contents[s] = c
 }
 
-// awaits reports whether the machine has yet to take a number.
-func (in *Inbox) awaits(number uint64) bool {
+// receiptsAhead is how many receipts a peer may forward for instructions that this node has yet to issue.
+// It may still be netting when its turn comes to propose them.
+const receiptsAhead = 2
+
+// welcomes reports whether to take an entry that a peer has forwarded. Such entries are urgent, so a
+// corrupt ledger and one Byzantine authority could otherwise keep all batches out of honest proposers' blocks.
+func (in *Inbox) welcomes(e machine.Entry) bool {
+	s := e.Statement
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return number > in.taken
+	switch issued := max(in.limit, in.taken); {
+	case s.Number <= in.taken || s.Number > in.taken+window:
+		return false
+	case s.Number <= issued && !in.allows(s, size(e.Items)):
+		return false
+	case s.Number > issued && s.Number-issued > receiptsAhead:
+		return false
+	}
+	return in.forwarded.claim(s)
 }
 
 // pump gives the log every entry that is complete and next in line.
@@ -337,15 +372,16 @@ func (in *Inbox) fetchItems(ctx context.Context, s protocol.Statement) error {
 	}
 	// The outlines give the length of every item, so too long a list is turned down before any piece is fetched.
 	in.mu.Lock()
-	tooLong := len(blob) > maxBlob || !in.allows(s, outlines.Size())
-	if tooLong {
+	inline := outlines.Size() <= maxInline && len(blob) <= maxInline
+	refused := len(blob) > maxBlob || !in.allows(s, outlines.Size()) || !inline && !in.storing.claim(s)
+	if refused {
 		in.refuse(s, outlines.Size())
 	}
 	in.mu.Unlock()
 	switch {
-	case tooLong:
+	case refused:
 		return nil
-	case outlines.Size() <= maxInline && len(blob) <= maxInline:
+	case inline:
 		items, _ := wire.Parse(blob, machine.ReadItems)
 		in.keep(s, &content{items: items})
 		return nil

@@ -307,7 +307,7 @@ func (n *Node) vet(data []byte) bool {
 	case e.Statement.Kind == protocol.NewRoster:
 		return n.registrar.awaits(e.Statement.Number)
 	case in != nil:
-		return in.awaits(e.Statement.Number)
+		return in.welcomes(e)
 	}
 	return n.Spent == nil || !n.Spent(e.Statement)
 }
