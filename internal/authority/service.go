@@ -35,6 +35,7 @@ type service struct {
 	submissions, requests, reads *serve.Gate
 	// Reads may wait for the council, which intake never does, so they have cores of their own.
 	requestCores, readCores *serve.Cores
+	requestClaims           *serve.Claims[protocol.Request]
 	allowances              allowances
 	attestationRates        sync.Map // a *rate.Limiter for each caller
 }
@@ -47,6 +48,7 @@ func newService(a *authority) *service {
 		requests:     serve.NewGate(a.node, 32<<10).Share(2 * api.MaxRequests),
 		reads:        serve.NewGate(a.node, 128<<10).Share(32 << 10),
 		requestCores: serve.NewCores(0.5), readCores: serve.NewCores(0.5),
+		requestClaims: &serve.Claims[protocol.Request]{ID: func(q *protocol.Request) string { return q.ID }},
 	}
 }
 
@@ -407,7 +409,7 @@ func (s *service) Reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.
 	check := func(net *protocol.Network) []protocol.Reason {
 		return serve.Map(s.requestCores, request.Pass.Member, requests, net.CheckRequests)
 	}
-	results, err := serve.Decide(ctx, s.node, s.council, request.Pass, requests, check, func(c *council.Council, q *protocol.Request) (*pb.Result, bool) {
+	results, err := serve.Decide(ctx, s.node, s.council, s.requestClaims, request.Pass, requests, check, func(c *council.Council, q *protocol.Request) (*pb.Result, bool) {
 		reason, ordered, final := c.Answer(q)
 		if !ordered && c.Postponed(q) {
 			return &pb.Result{Refusal: api.Refusal(protocol.QuotaSpent, "")}, true

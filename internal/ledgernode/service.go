@@ -29,6 +29,7 @@ type service struct {
 	books                  *follower
 	orders, reads, watches *serve.Gate
 	orderCores, readCores  *serve.Cores
+	claims                 *serve.Claims[protocol.Order]
 }
 
 func newService(n *group.Node, books *follower) *service {
@@ -38,6 +39,7 @@ func newService(n *group.Node, books *follower) *service {
 		orders: serve.NewGate(n, 32<<10).Share(2 * api.MaxRequests),
 		reads:  serve.NewGate(n, 16<<10).Share(1 << 10), watches: serve.NewGate(n, 32<<10).Share(4 << 10),
 		orderCores: serve.NewCores(0.5), readCores: serve.NewCores(0.5),
+		claims: &serve.Claims[protocol.Order]{ID: func(o *protocol.Order) string { return o.ID }},
 	}
 }
 
@@ -63,7 +65,7 @@ func (s *service) PlaceOrders(ctx context.Context, request *pb.PlaceOrdersReques
 			return net.CheckOrders(s.node.Group, some)
 		})
 	}
-	results, err := serve.Decide(ctx, s.node, s.books, request.Pass, orders, check, func(l *ledger.Ledger, o *protocol.Order) (*pb.Result, bool) {
+	results, err := serve.Decide(ctx, s.node, s.books, s.claims, request.Pass, orders, check, func(l *ledger.Ledger, o *protocol.Order) (*pb.Result, bool) {
 		answer, ok := l.Answer(o)
 		if !ok && l.Postponed(o) {
 			return &pb.Result{Refusal: api.Refusal(protocol.QuotaSpent, "")}, true

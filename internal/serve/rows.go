@@ -3,6 +3,7 @@ package serve
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
@@ -31,10 +32,34 @@ func Sure(net *protocol.Network, pass *pb.Pass, reason protocol.Reason) protocol
 	return reason
 }
 
+// Claims lets one row at a time with each id be on its way from this node to the log. Only the first row
+// with an id counts against its signer's quota, and every node would check the signatures of all the others.
+type Claims[R Row] struct {
+	// ID returns the id that a row's signer gave it.
+	ID   func(*R) string
+	rows sync.Map // a *R for each claimKey
+}
+
+type claimKey struct{ signer, id string }
+
+func (c *Claims[R]) key(row *R) claimKey { return claimKey{signer: (*row).Signer(), id: c.ID(row)} }
+
+// claim reports whether this row is the one to submit for its id. If so it holds the place until release.
+func (c *Claims[R]) claim(row *R) bool {
+	holder, _ := c.rows.LoadOrStore(c.key(row), row)
+	return holder == row
+}
+
+func (c *Claims[R]) release(rows []R) {
+	for i := range rows {
+		c.rows.CompareAndDelete(c.key(&rows[i]), &rows[i])
+	}
+}
+
 // Decide has the log order each row in which check finds no fault, and waits for
 // all their results. Look says whether a machine has seen a row, and gives its
 // result once there is one. Decide calls leave when the work is over.
-func Decide[R Row, M Governed[Out], Out any](ctx context.Context, n *group.Node, f *group.Follower[M, Out], pass *pb.Pass,
+func Decide[R Row, M Governed[Out], Out any](ctx context.Context, n *group.Node, f *group.Follower[M, Out], claims *Claims[R], pass *pb.Pass,
 	rows []R, check func(*protocol.Network) []protocol.Reason, look func(M, *R) (result *pb.Result, ordered bool), leave func()) ([]*pb.Result, error) {
 	var net *protocol.Network
 	f.View(func(m M) { net = m.Network() })
@@ -64,7 +89,7 @@ func Decide[R Row, M Governed[Out], Out any](ctx context.Context, n *group.Node,
 		for some := range slices.Chunk(open, RowsPerView) {
 			f.View(func(m M) {
 				for _, i := range some {
-					if _, ordered := follow(m, i); !ordered {
+					if _, ordered := follow(m, i); !ordered && claims.claim(&rows[i]) {
 						entry.Items = append(entry.Items, rows[i].Append(nil))
 					}
 				}
@@ -94,12 +119,14 @@ func Decide[R Row, M Governed[Out], Out any](ctx context.Context, n *group.Node,
 	}
 	err := Insist(ctx, submit, await)
 	if err == nil {
+		claims.release(rows)
 		leave()
 		return results, nil
 	}
 	// Rows that this call set going keep their room, or hanging up would lift the limit.
 	go func() {
 		defer leave()
+		defer claims.release(rows)
 		if submitted {
 			_ = Insist(context.WithoutCancel(ctx), submit, await)
 		}

@@ -1,6 +1,9 @@
 package hostile
 
 import (
+	"bytes"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -44,4 +47,35 @@ func TestASpentQuotaIsToldAndHurtsNobodyElse(t *testing.T) {
 	}
 	refusedRow(t, "a reservation by the beneficiary of all those", reserve(margin(ada, bob, "fine")), protocol.OK)
 	refusedRow(t, "one request too many", reserve(margin(mallory, ada, "over")), protocol.QuotaSpent)
+}
+
+// Only the first row with an id is charged to the quota, but every replica would check and store them all.
+func TestRowsThatShareAnIDAreNotAllOrdered(t *testing.T) {
+	t.Parallel()
+	c, ctx := startWith(t, func(g *protocol.Genesis) { g.CycleMS = time.Hour.Milliseconds() }), t.Context()
+	replica := c.dial(t, cashier, binary)
+
+	const calls = 4
+	for id := range calls {
+		request := &pb.PlaceOrdersRequest{Pass: c.pass(mallory, protocol.ReserveLedger)}
+		for i := range api.MaxRequests {
+			o := transfer(mallory, trudy, id)
+			o.Postings[0].Amount = uint64(1 + i)
+			request.Orders = append(request.Orders, api.FromOrder(c.signOrder(o, mallory)))
+		}
+		results := must(replica.PlaceOrders(ctx, request)).Results
+		refusedRow(t, "the first order", results[0].Refusal, protocol.OK)
+		for _, result := range results[1:] {
+			refusedRow(t, "another with its id", result.Refusal, protocol.IDReused)
+		}
+	}
+
+	ordered := 0
+	for _, path := range must(filepath.Glob(filepath.Join(c.DataDir(cashier), "log", "blocks", "*"))) {
+		ordered += bytes.Count(must(os.ReadFile(path)), []byte(trudy))
+	}
+	// A slow machine may order a row a few times.
+	if ordered < calls || ordered >= api.MaxRequests {
+		t.Errorf("the log has %d orders for %d ids", ordered, calls)
+	}
 }
