@@ -39,6 +39,9 @@ After that it was 5.4 to 6.2 s against 4.9 to 5.8, and 106 to 168 ms against 91 
 a tenth of the time, and seven in eight of its messages were reminders for a share. Those are sent only once an answer is 200 ms late. They stay on the bulk lane, because answering
 one may read the disk, and votes must not wait for that.
 
+With 15 obligations a cycle the two could not be told apart: medians of 74 to 115 ms for the new, and 95 to 113 for the old. The noise is larger than
+any difference that matters, so `bench/run.sh` on a quiet machine has yet to say whether finality has changed.
+
 ## When to ask another peer
 
 Cancelling is not enough, since six copies of a reply share the line until the first is whole. "Ask again when no bytes come" is not enough either:
