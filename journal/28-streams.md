@@ -52,7 +52,7 @@ a Byzantine peer sends a byte now and then. Package `pace` has the rule, which b
 - has had 30 timeouts, because bytes that cannot be checked yet may be padding.
 
 Each further download doubles the last two allowances. The first download is never given up, so a late answer counts. The first good one cancels the rest, and a peer that
-was overtaken is asked last for a minute. A process has eight fetches of history going at most, so that each gets a fair part of the line.
+was overtaken is asked last for a minute. (A [review](runs/review-byzantine-nodes.md) made that stricter.) A process has eight fetches of history going at most, so that each gets a fair part of the line.
 Beneath all that, the mesh ends a call that falls 20 s behind 64 KiB a second.
 
 Our first version had no median until some download had finished. At 10 Mbit/s all of the first eight looked slow, and the node received 1.34 times its history. Until
