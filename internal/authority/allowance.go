@@ -77,25 +77,21 @@ func usableAllowance(allowance int, originLeft int64) int {
 	return allowance
 }
 
-// A rowKey is the same for rows of which only the first can save anything.
-type rowKey struct {
-	identity protocol.Identity
-	cancel   bool
-}
-
-// claim reports whether no other row that saves the same thing is under way. If so it holds the place until release.
+// claim reports whether no other row with the same identity is under way. If so it holds the place until release.
+//
+// Such a row may still save nothing, if another authority has the identity saved first. That gives every origin one
+// row of its budget back, so one row can safely lose that race. An obligation and its cancellation could both lose it.
 func (d *desk) claim(p *parcel, o *protocol.Obligation) bool {
-	key := rowKey{identity: o.Identity, cancel: o.Cancel}
-	if _, taken := d.screened.LoadOrStore(key, nil); taken {
+	if _, taken := d.screened.LoadOrStore(o.Identity, nil); taken {
 		return false
 	}
-	p.claims = append(p.claims, key)
+	p.claims = append(p.claims, o.Identity)
 	return true
 }
 
-func (d *desk) release(claims []rowKey) {
-	for _, key := range claims {
-		d.screened.Delete(key)
+func (d *desk) release(claims []protocol.Identity) {
+	for _, identity := range claims {
+		d.screened.Delete(identity)
 	}
 }
 

@@ -1,9 +1,11 @@
 package authority
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"korvane.example/korvane/internal/sim/story"
 	"korvane.example/korvane/protocol"
 )
 
@@ -50,11 +52,42 @@ func TestOnlyOneCopyOfANewRowIsLetInWithoutAnAllowance(t *testing.T) {
 	var d desk
 	var first, second parcel
 	row := protocol.Obligation{Identity: protocol.Identity{Buyer: "ada", Seller: "bob", TradeID: "1"}}
-	if !d.claim(&first, &row) || d.claim(&first, &row) || d.claim(&second, &row) || !d.claim(&second, new(row.Cancellation())) {
-		t.Error("a copy was let in beside the row, or the row or its cancellation was kept out")
+	if !d.claim(&first, &row) || d.claim(&first, &row) || d.claim(&second, &row) || d.claim(&second, new(row.Cancellation())) {
+		t.Error("the row was kept out, or a copy or its cancellation was let in beside it")
 	}
 	d.release(first.claims)
 	if !d.claim(&second, &row) {
 		t.Error("the row cannot be sent again after its batch was given up")
 	}
+	d.release(second.claims)
+	if !d.claim(&second, new(row.Cancellation())) {
+		t.Error("the cancellation cannot follow the row")
+	}
+}
+
+// Two members send an obligation and its cancellation to this authority, and the cancellation alone to another, which
+// is quicker. One saved row gives the budget one row back, so only one of the two may be let in here without an allowance.
+func TestRacingAnotherAuthorityCannotSpendTheBudgetOfIdleRows(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) { g.Shards = 1 })
+	shard := w.Shards[0]
+	retried := w.NewTrade("ada", "bob", "GILT", 1, 1)
+	w.Submit(slices.Repeat([]protocol.Obligation{retried}, 100)...)
+	before := shard.IdleRowsLeft(0)
+
+	var d desk
+	for range 10 {
+		var p parcel
+		var admitted []protocol.Obligation
+		obligation := w.NewTrade("ada", "bob", "GILT", 1, 1)
+		cancellation := w.Obligation(obligation.Cancellation())
+		for _, row := range []protocol.Obligation{obligation, cancellation} {
+			if _, saves := shard.Preview(&row, 0); saves && d.claim(&p, &row) {
+				admitted = append(admitted, row)
+			}
+		}
+		w.Submit(cancellation)
+		w.Submit(admitted...)
+		d.release(p.claims)
+	}
+	story.Want(t, "the budget after ten lost races", shard.IdleRowsLeft(0), before)
 }

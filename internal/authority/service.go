@@ -57,7 +57,7 @@ type parcel struct {
 	edition     uint32
 	rows        []int
 	obligations []protocol.Obligation
-	claims      []rowKey
+	claims      []protocol.Identity
 	desk        *desk
 	batch       *batch
 	first       int // where they start in the batch

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/netting"
 	"korvane.example/korvane/internal/wire"
 	"korvane.example/korvane/protocol"
 )
@@ -83,17 +84,24 @@ func CancellationOf(records machine.Records, ref Ref) (Cancellation, bool) {
 // which it strikes it. Only the council knows whether the obligation is still due by then.
 func (s *Shard) cancel(o *protocol.Obligation, signedIn uint32, filing *Filing) protocol.Answer {
 	ref, _ := s.Find(&o.Identity)
+	answer, isNew := s.judgeCancellation(ref, TermsOf(s.net, o), signedIn)
+	if isNew {
+		s.records.Put(cancellationKey(ref), wire.AppendUint(wire.AppendUint(nil, answer.Cycle), s.open.last+1))
+		s.cancelled = append(s.cancelled, ref)
+		filing.Cancelled = append(filing.Cancelled, ref)
+	}
+	return answer
+}
+
+// judgeCancellation returns the answer to the cancellation of a saved obligation, and whether it is to be saved now.
+func (s *Shard) judgeCancellation(ref Ref, terms netting.Obligation, signedIn uint32) (_ protocol.Answer, isNew bool) {
 	if first, again := CancellationOf(s.records, ref); again {
-		return protocol.Answer{Cycle: first.Cycle}
+		return protocol.Answer{Cycle: first.Cycle}, false
 	}
-	if terms := TermsOf(s.net, o); s.keyReplaced(terms.Buyer, terms.Seller, signedIn) {
-		return protocol.Answer{Reason: protocol.KeyReplaced}
+	if s.keyReplaced(terms.Buyer, terms.Seller, signedIn) {
+		return protocol.Answer{Reason: protocol.KeyReplaced}, false
 	}
-	cycle := s.closed + 1
-	s.records.Put(cancellationKey(ref), wire.AppendUint(wire.AppendUint(nil, cycle), s.open.last+1))
-	s.cancelled = append(s.cancelled, ref)
-	filing.Cancelled = append(filing.Cancelled, ref)
-	return protocol.Answer{Cycle: cycle}
+	return protocol.Answer{Cycle: s.closed + 1}, true
 }
 
 func (s *Shard) cancelledIn(batches span) (refs []Ref) {

@@ -65,6 +65,6 @@ func (s *Shard) Preview(o *protocol.Obligation, signedIn uint32) (reason protoco
 		return answer.Reason, isNew
 	}
 	ref, _ := s.Find(&o.Identity)
-	_, cancelled := CancellationOf(s.records, ref)
-	return protocol.OK, !cancelled
+	answer, isNew = s.judgeCancellation(ref, terms, signedIn)
+	return answer.Reason, isNew
 }

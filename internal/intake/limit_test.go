@@ -3,6 +3,7 @@ package intake_test
 import (
 	"testing"
 
+	"korvane.example/korvane/internal/sim/cast"
 	"korvane.example/korvane/internal/sim/story"
 	"korvane.example/korvane/protocol"
 )
@@ -47,4 +48,16 @@ func TestAPreviewAgreesWithTheAnswer(t *testing.T) {
 			t.Errorf("row %d was previewed as %q, saving %v, and answered %+v", i, reason, saves, answer)
 		}
 	}
+}
+
+// A row that is previewed as saving something needs no allowance, so a thief could send this one for ever.
+func TestACancellationByAReplacedKeyIsNotPreviewedAsSaving(t *testing.T) {
+	w := story.New(t)
+	saved := w.Trade("ada", "bob", "GILT", 1, 1)
+	cancellation := w.Obligation(saved.Cancellation())
+	w.Enact(protocol.ReplaceKey{Member: "ada", Key: cast.Key("new")})
+	reason, saves := w.Shards[w.Net.Shard(&saved.Identity)].Preview(&cancellation, 0)
+	story.Want(t, "the preview's reason", reason, protocol.KeyReplaced)
+	story.Want(t, "whether it saves", saves, false)
+	story.Want(t, "the answer", w.Submit(cancellation)[0].Reason, protocol.KeyReplaced)
 }
