@@ -2,7 +2,7 @@ package serve
 
 import (
 	"context"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"korvane.example/korvane/api"
@@ -12,19 +12,27 @@ import (
 	"korvane.example/korvane/protocol/edsig"
 )
 
-// minCost makes many small calls count for their overhead.
-const minCost = 4
+const (
+	// minCost makes many small calls count for their overhead.
+	minCost = 4
+	// unsentFactor is how many times a gate's capacity its unsent responses may come to.
+	// Past that, the caller who has the most loses its oldest.
+	unsentFactor = 2
+)
 
 // A Gate lets in the calls of one kind, up to a number of rows in progress that
 // it shares fairly between callers. The rest get a prompt "retry later".
 type Gate struct {
-	node  *group.Node
-	room  *room
-	check func(*pb.Pass) protocol.Reason
+	node   *group.Node
+	room   *room
+	unsent *crowd
+	check  func(*pb.Pass) protocol.Reason
 }
 
 // NewGate returns a gate with room for so many rows.
-func NewGate(n *group.Node, capacity int) *Gate { return &Gate{n, newRoom(capacity), memberPass(n)} }
+func NewGate(n *group.Node, capacity int) *Gate {
+	return &Gate{node: n, room: newRoom(capacity), unsent: newCrowd(unsentFactor * capacity), check: memberPass(n)}
+}
 
 // ForWatcher makes the gate let in the node's own operator, and nobody else.
 func (g *Gate) ForWatcher() *Gate {
@@ -32,8 +40,8 @@ func (g *Gate) ForWatcher() *Gate {
 	return g
 }
 
-// Only makes the gate refuse all other callers before they take any room. A refusal
-// that came later would hold its place for as long as the caller did not read it.
+// Only makes the gate refuse all other callers before they take any room. Otherwise
+// their unread refusals could push out the responses to those whom the gate is for.
 func (g *Gate) Only(admits func(caller string) bool) *Gate {
 	check := g.check
 	g.check = func(pass *pb.Pass) protocol.Reason {
@@ -67,7 +75,7 @@ func (g *Gate) Share(rows int) *Gate {
 
 // Enter checks the caller's pass and the call's size, and takes room for it.
 // Call leave once the work is over, even if that is after the caller has gone.
-// The room is free when the response has been sent as well.
+// The room is then free for others. The call counts against its own caller until the response has been sent.
 func (g *Gate) Enter(ctx context.Context, pass *pb.Pass, rows, maxRows int) (leave func(), err error) {
 	n, v := g.node, visitOf(ctx)
 	switch fault := g.check(pass); {
@@ -83,18 +91,44 @@ func (g *Gate) Enter(ctx context.Context, pass *pb.Pass, rows, maxRows int) (lea
 	if !v.identify(caller) || !g.room.take(caller, cost) {
 		return nil, api.Error(protocol.RetryLater)
 	}
-	// Only the work sets the pace, or a slow reader could shrink the room for everybody.
-	var took time.Duration
-	var halfDone atomic.Bool
-	v.leaveGate = func() {
-		if halfDone.Swap(true) {
-			g.room.give(caller, cost, entered, entered.Add(took))
-		}
+	a := &admission{gate: g, caller: caller, cost: cost, entered: entered, place: place{evict: v.place.evict}}
+	v.leaveGate = a.responseSent
+	return a.workDone, nil
+}
+
+// An admission is one call's stay inside a gate. Its work and its response may end in either order.
+type admission struct {
+	gate    *Gate
+	caller  string
+	cost    int
+	entered time.Time
+	place   place // among the unsent responses
+
+	mu           sync.Mutex
+	worked, sent bool
+}
+
+// workDone frees the room. Were it held until the response was read, a few callers who never read could keep all of it.
+func (a *admission) workDone() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.worked = true
+	if !a.sent {
+		a.gate.room.addUnsent(a.caller, a.cost)
+		a.gate.unsent.join(&a.place, a.caller, a.cost)
 	}
-	return func() {
-		took = time.Since(entered)
-		v.leaveGate()
-	}, nil
+	a.gate.room.give(a.caller, a.cost, a.entered, time.Now())
+}
+
+// responseSent is called when the response has been sent, or the caller has gone.
+func (a *admission) responseSent() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.sent = true
+	if a.worked {
+		a.gate.unsent.leave(&a.place)
+		a.gate.room.addUnsent(a.caller, -a.cost)
+	}
 }
 
 func memberPass(n *group.Node) func(*pb.Pass) protocol.Reason {

@@ -29,16 +29,19 @@ type room struct {
 	used     int
 	held     map[string]int
 	halvedAt time.Time
+	// unsent counts the rows of each caller's responses that are made and not yet sent.
+	// They count against that caller alone, who decides how long they take.
+	unsent map[string]int
 }
 
 func newRoom(size int) *room {
-	return &room{full: size, share: size, size: size, held: map[string]int{}}
+	return &room{full: size, share: size, size: size, held: map[string]int{}, unsent: map[string]int{}}
 }
 
 func (r *room) take(caller string, rows int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.held[caller]+rows > min(r.share, r.size-r.used-rows) && !r.squeezesIn(caller) {
+	if r.held[caller]+r.unsent[caller]+rows > min(r.share, r.size-r.used-rows) && !r.squeezesIn(caller) {
 		return false
 	}
 	r.held[caller], r.used = r.held[caller]+rows, r.used+rows
@@ -48,7 +51,7 @@ func (r *room) take(caller string, rows int) bool {
 // squeezesIn lets a caller have one call, however large, in a room that has
 // shrunk. The greediest of the others is not counted, or it could keep all out.
 func (r *room) squeezesIn(caller string) bool {
-	if r.held[caller] > 0 || r.used >= r.full {
+	if r.held[caller] > 0 || r.unsent[caller] > 0 || r.used >= r.full {
 		return false
 	}
 	most := 0
@@ -56,6 +59,16 @@ func (r *room) squeezesIn(caller string) bool {
 		most = max(most, rows)
 	}
 	return r.used-most < r.size/2
+}
+
+// addUnsent changes the number of rows in a caller's unsent responses.
+func (r *room) addUnsent(caller string, rows int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.unsent[caller] += rows
+	if r.unsent[caller] == 0 {
+		delete(r.unsent, caller)
+	}
 }
 
 func (r *room) give(caller string, rows int, taken, now time.Time) {

@@ -225,3 +225,22 @@ func TestHangingUpFreesNoRoom(t *testing.T) {
 	}
 	c.holds(t, mallory, uint64(opening-calls*api.MaxRequests), uint64(calls*api.MaxRequests), opening)
 }
+
+// Each call is as large as a call may be, and cheap to make and to answer, since all its rows are empty.
+func TestAnswersThatAreNeverReadKeepNobodyElseOut(t *testing.T) {
+	t.Parallel()
+	league := strings.Split("abcde", "")
+	c := start(t, league...)
+	emptyRows := bytes.Repeat([]byte{0x12, 0}, api.MaxRows)
+	for _, member := range league {
+		body := slices.Concat(binary.encode(&pb.SubmitRequest{Pass: c.pass(member, protocol.Council)}), emptyRows)
+		for range 5 {
+			deaf(t.Context(), t, c, rpc.ClearingServiceSubmitProcedure, 1, body)
+		}
+	}
+	trade := c.signTrade(c.trade(ada, bob, "beside"), ada, bob)
+	request := &pb.SubmitRequest{Pass: c.pass(ada, protocol.Council), Obligations: []*pb.Obligation{api.FromObligation(&trade)}}
+	response, err := c.dial(t, authority, binary).Submit(t.Context(), request)
+	check(t, err)
+	refusedRow(t, "Ada's obligation", response.Answers[0].Refusal, protocol.OK)
+}
