@@ -42,6 +42,9 @@ type cycle struct {
 	settled []int32 // Indexes into obligations.
 	leftOut []int32 // Those that were tried and left out.
 	unsure  []int32 // Those that were either left out or too late for the cut.
+
+	// overBudget is how many obligations the cycle said that netting's budget left out, although they would have fitted.
+	overBudget int64
 }
 
 // applied returns when a ledger applied the commit. A broken record's times can be the wrong way round, which is

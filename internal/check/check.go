@@ -92,7 +92,7 @@ func Record(w *workload.Workload, rec *workload.Record, o Options) Report {
 	}
 	figures := make(chan workload.Figures, 1)
 	steps := []func(){
-		c.checkAttempts, c.checkOutcomes,
+		c.checkAttempts, c.checkBoundCycles, c.checkOutcomes,
 		// The figures take as much memory as checking the outcomes does, so they come after it.
 		func() { go func() { figures <- workload.Summarize(w, rec) }() },
 		c.openBooks, c.checkEvents, c.checkSettlement, c.checkDebitEvents, c.checkRefusals, c.checkReads, c.checkFinalBalances,

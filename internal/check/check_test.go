@@ -164,6 +164,38 @@ func TestGoodRecordsPass(t *testing.T) {
 	}
 }
 
+// Rows 6 and 7 would both fit. A new row 8 never fits, so no cycle could have settled all that it was given.
+func TestOnlyACycleThatBlamesNettingsBudgetMayLeaveOutWhatFits(t *testing.T) {
+	fitting := append(earlyDeposit("999"), edit{"w/balances.csv", "", "D,X,1\n"},
+		edit{"w/trades.csv", "1500,t5", "170,t6,F,D,X,99,1,\n1500,t5"},
+		edit{"r/outcomes.csv", "", "15,h3,1605,acknowledged,settled,2,\n"},
+		edit{"r/outcomes.csv", "8,t5,1505,acknowledged,settled,2,", "8,t6,175,acknowledged,rejected,2,SHORTFALL"},
+		edit{"r/outcomes.csv", "9,h1,1605", "9,t5,1505"}, edit{"r/outcomes.csv", "10,h2", "10,h1"}, edit{"r/outcomes.csv", "11,h3", "11,h2"},
+		edit{"r/outcomes.csv", "12,h1", "12,h3"}, edit{"r/outcomes.csv", "13,h2", "13,h1"}, edit{"r/outcomes.csv", "14,h3", "14,h2"})
+	for replica := range replicas {
+		fitting = append(fitting, edit{"r/balances.csv", "", fmt.Sprintf("titlenet,%d,D,X,1,0\n", replica)})
+	}
+	blamed := edit{"r/outcomes.csv", "rejected,2,short", "rejected,2,NETTING_BUDGET"}
+	bound := func(lines string) edit { return edit{"r/netting.csv", "", "cycle,left_out\n" + lines} }
+	if report := checkStory(t, Options{}, append(slices.Clone(fitting), blamed, bound("1,2\n2,1\n"))...); !report.Passed {
+		t.Errorf("a record that accounts for all that the budget left out:\n%s", report)
+	}
+	for says, edits := range map[string][]edit{
+		"row 7 was rejected as NETTING_BUDGET, but":         {blamed},
+		"cycle 1 left out row 7, which would have fitted":   {blamed, bound("1,1\n2,1\n")},
+		"cycle 2 left out row 7, which would have fitted":   {bound("1,2\n2,1\n")},
+		"did not leave out so many":                         {blamed, bound("1,2\n2,1\n3,1\n")},
+		"which it cannot under the member rule":             {blamed, bound("1,2\n2,1\n"), memberRule},
+		"cycle 9, which attempts.csv does not have":         {blamed, bound("1,2\n2,1\n9,0\n")},
+		"netting.csv does not have one good line for cycle": {blamed, bound("1,2\n2,1\n2,1\n")},
+	} {
+		report := checkStory(t, Options{}, slices.Concat(fitting, edits)...)
+		if report.Passed || !strings.Contains(report.String(), says) {
+			t.Errorf("the report should say %q:\n%s", says, report)
+		}
+	}
+}
+
 func TestBrokenRecordsFail(t *testing.T) {
 	in := func(file string) func(from, to string) []edit {
 		return func(from, to string) []edit { return []edit{{file, from, to}} }

@@ -36,6 +36,9 @@ type candidate struct {
 // look the same here, and so do those that missed a cycle for which they were acknowledged in time.
 func (c *checker) checkExclusions(index int) {
 	y := &c.cycles[index]
+	if y.overBudget > int64(len(y.leftOut)+len(y.unsure)) {
+		c.broke(Shortfalls, "cycle %d blames netting's budget for %d obligations, and did not leave out so many", c.number(index), y.overBudget)
+	}
 	if len(y.leftOut) == 0 {
 		return
 	}
@@ -44,14 +47,7 @@ func (c *checker) checkExclusions(index int) {
 	for n, i := range y.leftOut {
 		leftOut[n] = candidate{&c.obligations[i], c.transfers(i)}
 	}
-	if c.w.Exclusion == workload.ExcludeObligation {
-		for _, o := range leftOut {
-			bonds, cash := o.transfers[0], o.transfers[1]
-			if !r.of(bonds.from).less(bonds.amount) && !r.of(cash.from).less(cash.amount) {
-				c.broke(Shortfalls, "cycle %d left out row %d, which would have fitted", c.number(index), o.outcome.Row)
-			}
-		}
-	}
+	c.checkEachLeftOut(r, leftOut)
 
 	// From here on the room is that of the cycle as first tried, at its worst: what may have missed the cut
 	// takes and does not give.
@@ -71,6 +67,49 @@ func (c *checker) checkExclusions(index int) {
 		c.checkMemberRule(r, leftOut, touched)
 	} else if len(leftOut) > 1 && !slices.ContainsFunc(touched, func(b *book) bool { return r.of(b).negative() }) {
 		c.broke(Shortfalls, "cycle %d left out %d obligations, such as row %d, which would have fitted together", c.number(index), len(leftOut), leftOut[0].outcome.Row)
+	}
+}
+
+// nettingBudget is the reason with which an obligation is rejected if netting's budget left it out in its last cycle.
+const nettingBudget = "NETTING_BUDGET"
+
+// checkBoundCycles notes what each cycle said of netting's budget, which can bind only under the default rule.
+func (c *checker) checkBoundCycles() {
+	listed := map[int64]bool{}
+	for _, bound := range c.rec.BoundCycles {
+		switch {
+		case c.w.Exclusion != workload.ExcludeObligation:
+			c.broke(Shortfalls, "cycle %d says that netting's budget bound, which it cannot under the member rule", bound.Cycle)
+		case bound.Cycle < c.base || bound.Cycle > c.lastCycle():
+			c.broke(Shortfalls, "netting.csv has cycle %d, which attempts.csv does not have", bound.Cycle)
+		case listed[bound.Cycle] || bound.LeftOut < 0:
+			c.broke(Shortfalls, "netting.csv does not have one good line for cycle %d", bound.Cycle)
+		default:
+			c.cycles[bound.Cycle-c.base].overBudget = bound.LeftOut
+		}
+		listed[bound.Cycle] = true
+	}
+}
+
+// checkEachLeftOut finds obligations that would have fitted on their own. A cycle may leave out only as many of those
+// as it blamed on netting's budget, and must reject them with that reason. A record cannot show whether their
+// parties had spent their shares of the budget, since no member is told that. The audit checks it.
+func (c *checker) checkEachLeftOut(r room, leftOut []candidate) {
+	cycle, excuses := c.number(r.index), r.y.overBudget
+	for _, o := range leftOut {
+		bonds, cash := o.transfers[0], o.transfers[1]
+		fits := c.w.Exclusion == workload.ExcludeObligation && !r.of(bonds.from).less(bonds.amount) && !r.of(cash.from).less(cash.amount)
+		rejected := o.outcome.Fate == workload.Rejected && o.outcome.Cycle == cycle
+		blamed := rejected && o.outcome.Reason == nettingBudget
+		switch {
+		case !fits && !blamed:
+		case excuses > 0 && (blamed || !rejected):
+			excuses--
+		case blamed:
+			c.broke(Shortfalls, "row %d was rejected as %s, but cycle %d blames that budget for only %d obligations", o.outcome.Row, nettingBudget, cycle, r.y.overBudget)
+		default:
+			c.broke(Shortfalls, "cycle %d left out row %d, which would have fitted", cycle, o.outcome.Row)
+		}
 	}
 }
 

@@ -211,14 +211,21 @@ func (r *replay) askStatus(ctx context.Context, rows []int32) (open []int32, err
 		case client.Settled:
 			o.Fate, o.Cycle = workload.Settled, int32(r.recordCycle(status.Cycle))
 		case client.Rejected:
-			short := status.Shortfall
 			o.Fate, o.Cycle = workload.Rejected, int32(r.recordCycle(status.Cycle))
-			r.noteReason(rows[j], fmt.Sprintf("%s: %s", protocol.Shortfall, short))
+			r.noteReason(rows[j], rejectionReason(status))
 		default:
 			open = append(open, rows[j])
 		}
 	}
 	return open, err
+}
+
+// rejectionReason returns the service's reason for a rejection, and after a shortfall who lacked what.
+func rejectionReason(status client.Status) string {
+	if status.Reason == protocol.Shortfall {
+		return fmt.Sprintf("%s: %s", status.Reason, status.Shortfall)
+	}
+	return string(status.Reason)
 }
 
 // collectAttempts joins the council's account of each cycle, up to the last that the record names, with the ledgers'.
@@ -260,6 +267,9 @@ func (r *replay) collectAttempts(ctx context.Context, rec *workload.Record) erro
 		}
 	}
 	for i, cycle := range cycles {
+		if cycle.Netting.Bound {
+			rec.BoundCycles = append(rec.BoundCycles, workload.BoundCycle{Cycle: int64(i + 1), LeftOut: int64(cycle.Netting.LeftOut)})
+		}
 		for _, a := range cycle.Attempts {
 			rec.Attempts = append(rec.Attempts, workload.Attempt{
 				Cycle: int64(i + 1), Attempt: int(a.Attempt), Digest: hex.EncodeToString(a.Digest[:]),

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"os"
+	"path/filepath"
 	"strings"
 )
 
@@ -17,6 +18,8 @@ type Record struct {
 	Attempts []Attempt
 	Reads    []Read
 	Balances []FinalBalance
+	// BoundCycles is empty unless netting's budget bound. The workload format does not have its file.
+	BoundCycles []BoundCycle
 }
 
 // Answer is what a row of trades.csv was told.
@@ -114,6 +117,13 @@ type Attempt struct {
 	TitleNet, Reserve Applied
 }
 
+// A BoundCycle is one line of netting.csv: a cycle that said that netting's budget bound.
+type BoundCycle struct {
+	Cycle int64
+	// LeftOut is how many obligations the cycle said that it left out although they would have fitted.
+	LeftOut int64
+}
+
 // Read is one line of reads.csv.
 type Read struct {
 	Reader             string
@@ -137,13 +147,14 @@ var (
 	attemptsTable = table{file: "attempts.csv", columns: []string{"cycle", "attempt", "digest", "verdict", "legs", "cutoff_ms", "titlenet_verdict", "titlenet_ms", "reserve_verdict", "reserve_ms"}}
 	readsTable    = table{file: "reads.csv", columns: []string{"reader", "sent_ms", "answered_ms", "member", "asset", "cycle", "total", "node"}}
 	finalTable    = table{file: "balances.csv", columns: []string{"ledger", "replica", "member", "asset", "available", "locked"}, long: true}
+	boundTable    = table{file: "netting.csv", columns: []string{"cycle", "left_out"}, optional: true}
 )
 
 // LoadRecord reads a record folder. It judges only the form of each line, never whether it can be true.
 func LoadRecord(dir string) (*Record, error) {
 	var (
 		rec  Record
-		errs [5]error
+		errs [6]error
 	)
 	// A record always gets an events.csv, but one without it can still be understood.
 	results := resultsTable
@@ -164,6 +175,9 @@ func LoadRecord(dir string) (*Record, error) {
 	})
 	rec.Balances, errs[4] = readTable(dir, finalTable, func(r *row) FinalBalance {
 		return FinalBalance{oneOf(r, 0, TitleNet, ReserveLedger), int(r.number(1)), r.name(2), r.name(3), r.number(4), r.number(5)}
+	})
+	rec.BoundCycles, errs[5] = readTable(dir, boundTable, func(r *row) BoundCycle {
+		return BoundCycle{Cycle: r.number(0), LeftOut: r.number(1)}
 	})
 	for _, err := range errs {
 		if err != nil {
@@ -226,5 +240,14 @@ func (rec *Record) Save(dir string) error {
 		writeTable(to, finalTable, rec.Balances, func(l *line, b *FinalBalance) {
 			l.text(b.Ledger).number(int64(b.Replica)).text(b.Member).text(b.Asset).number(b.Available).number(b.Locked)
 		}),
+		rec.saveBoundCycles(dir),
 	)
+}
+
+// saveBoundCycles leaves no file if there is nothing to say, so that an ordinary record has only the format's files.
+func (rec *Record) saveBoundCycles(dir string) error {
+	if len(rec.BoundCycles) == 0 {
+		return os.RemoveAll(filepath.Join(dir, boundTable.file))
+	}
+	return writeTable(folderSink(dir), boundTable, rec.BoundCycles, func(l *line, b *BoundCycle) { l.number(b.Cycle).number(b.LeftOut) })
 }
