@@ -268,7 +268,7 @@ func (s *service) lookUp(ctx context.Context, d *desk, pass *pb.Pass, identities
 			saved = append(saved, i)
 		}
 	}
-	outcomes, err := s.verdicts.statuses(ctx, pick(found, saved))
+	outcomes, err := s.verdicts.statuses(ctx, pass.Member, d.index, pick(found, saved))
 	net = d.network()
 	for j, outcome := range outcomes {
 		if lacked := outcome.Lacked; lacked.Amount > 0 && !net.Holds(lacked.Account.Asset().Ledger(), lacked.Account) {

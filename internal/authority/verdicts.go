@@ -3,7 +3,9 @@ package authority
 import (
 	"context"
 	"errors"
+	"maps"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,6 +31,7 @@ type verdicts struct {
 	closedCycle, settledCycle atomic.Uint64
 	// fetching lets one list be fetched at a time, however members ask.
 	fetching chan struct{}
+	inLine   sync.Map // a channel with one place for each caller
 
 	mu     sync.Mutex
 	lists  map[listKey]council.Outcomes
@@ -59,22 +62,57 @@ func (v *verdicts) cycles() (closed, settled uint64) {
 	return max(v.closedCycle.Load(), settled), settled
 }
 
-// statuses says what became of some saved obligations of one shard.
-func (v *verdicts) statuses(ctx context.Context, refs []intake.Ref) (statuses []council.Status, err error) {
-	statuses = make([]council.Status, len(refs))
-	settled, lists := v.settled(), map[uint64]council.Outcomes{}
+// statuses says what became of some saved obligations of one shard. A caller has one place in the line
+// for lists that must be fetched, so its questions about old cycles hold up others by one list at most.
+func (v *verdicts) statuses(ctx context.Context, caller string, shard int, refs []intake.Ref) ([]council.Status, error) {
+	return followCycles(refs, v.settled(), func(cycle uint64) (council.Outcomes, error) {
+		if list, ok := v.cached(listKey{cycle: cycle, shard: shard}); ok {
+			return list, nil
+		}
+		known, _ := v.inLine.LoadOrStore(caller, make(chan struct{}, 1))
+		place := known.(chan struct{})
+		select {
+		case place <- struct{}{}:
+			defer func() { <-place }()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		return v.outcomes(ctx, cycle, shard)
+	})
+}
+
+// followCycles is [council.StatusOf] for many obligations at once. It loads each cycle's list once, and holds one at a time:
+// a call may ask about thousands of cycles, and two members can give each of them a million exceptions.
+func followCycles(refs []intake.Ref, settled uint64, load func(cycle uint64) (council.Outcomes, error)) ([]council.Status, error) {
+	statuses := make([]council.Status, len(refs))
+	byFirstCycle := map[uint64][]int{}
 	for i, ref := range refs {
-		statuses[i] = council.StatusOf(ref, settled, func(cycle uint64) (council.Status, bool) {
-			list, known := lists[cycle]
-			if !known && err == nil {
-				list, err = v.outcomes(ctx, cycle, int(ref.Shard))
-				lists[cycle] = list
-			}
-			return list.Find(ref)
-		})
+		statuses[i].State = council.Pending
+		byFirstCycle[ref.Cycle] = append(byFirstCycle[ref.Cycle], i)
 	}
-	if err != nil {
-		return nil, err
+	firstCycles := slices.Sorted(maps.Keys(byFirstCycle))
+	var due []int
+	for cycle := uint64(0); len(due) > 0 || len(firstCycles) > 0; cycle++ {
+		if len(due) == 0 || len(firstCycles) > 0 && firstCycles[0] == cycle {
+			cycle = firstCycles[0]
+			firstCycles = firstCycles[1:]
+			due = append(due, byFirstCycle[cycle]...)
+		}
+		if cycle > settled {
+			break
+		}
+		list, err := load(cycle)
+		if err != nil {
+			return nil, err
+		}
+		for _, i := range due {
+			status, exception := list.Find(refs[i])
+			if !exception {
+				status = council.Status{State: council.Settled, Cycle: cycle}
+			}
+			statuses[i] = status
+		}
+		due = slices.DeleteFunc(due, func(i int) bool { return statuses[i].State >= council.Settled })
 	}
 	return statuses, nil
 }
