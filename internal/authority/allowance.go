@@ -77,21 +77,46 @@ func usableAllowance(allowance int, originLeft int64) int {
 	return allowance
 }
 
-// claim reports whether no other row with the same identity is under way. If so it holds the place until release.
+// claims are the rows under way that needed no allowance, because they would have saved something when they were screened.
 //
-// Such a row may still save nothing, if another authority has the identity saved first. That gives every origin one
-// row of its budget back, so one row can safely lose that race. An obligation and its cancellation could both lose it.
-func (d *desk) claim(p *parcel, o *protocol.Obligation) bool {
-	if _, taken := d.screened.LoadOrStore(o.Identity, nil); taken {
+// Such a row may still save nothing, if other rows are ordered first. Each of those that saves something gives every
+// origin one row of its budget back. The claims are limited so that they cannot lose more than that.
+type claims struct {
+	mu         sync.Mutex
+	identities map[protocol.Identity]bool
+	byParty    map[string]int64
+}
+
+// claim reports whether a row may go without an allowance. If so it holds the row's place until release.
+//
+// An identity has one place, since one saved cancellation would leave both an obligation and its cancellation with nothing to save.
+// A member has places for half of its headroom, since one saved obligation takes headroom from two members.
+func (d *desk) claim(p *parcel, o *protocol.Obligation, headroom [2]int64) bool {
+	c := &d.claims
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.identities[o.Identity] || 2*c.byParty[o.Buyer] >= headroom[0] || 2*c.byParty[o.Seller] >= headroom[1] {
 		return false
 	}
+	if c.identities == nil {
+		c.identities = map[protocol.Identity]bool{}
+		c.byParty = map[string]int64{}
+	}
+	c.identities[o.Identity] = true
+	c.byParty[o.Buyer]++
+	c.byParty[o.Seller]++
 	p.claims = append(p.claims, o.Identity)
 	return true
 }
 
-func (d *desk) release(claims []protocol.Identity) {
-	for _, identity := range claims {
-		d.screened.Delete(identity)
+func (d *desk) release(identities []protocol.Identity) {
+	c := &d.claims
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, identity := range identities {
+		delete(c.identities, identity)
+		c.byParty[identity.Buyer]--
+		c.byParty[identity.Seller]--
 	}
 }
 
@@ -111,7 +136,7 @@ func (d *desk) screen(p *parcel, allowance int, refuse func(row int, reason prot
 				switch reason, saves := shard.Preview(&p.obligations[i], p.edition); {
 				case reason == protocol.ObligationLimit:
 					refuse(p.rows[i], reason)
-				case saves && d.claim(p, &p.obligations[i]):
+				case saves && d.claim(p, &p.obligations[i], shard.Headroom(&p.obligations[i])):
 					kept = append(kept, i)
 				case usable > 0:
 					usable--

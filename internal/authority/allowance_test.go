@@ -51,16 +51,17 @@ func TestAnAuthorityKeepsWellWithinItsOwnBudgetOfIdleRows(t *testing.T) {
 func TestOnlyOneCopyOfANewRowIsLetInWithoutAnAllowance(t *testing.T) {
 	var d desk
 	var first, second parcel
+	ample := [2]int64{100, 100}
 	row := protocol.Obligation{Identity: protocol.Identity{Buyer: "ada", Seller: "bob", TradeID: "1"}}
-	if !d.claim(&first, &row) || d.claim(&first, &row) || d.claim(&second, &row) || d.claim(&second, new(row.Cancellation())) {
+	if !d.claim(&first, &row, ample) || d.claim(&first, &row, ample) || d.claim(&second, &row, ample) || d.claim(&second, new(row.Cancellation()), ample) {
 		t.Error("the row was kept out, or a copy or its cancellation was let in beside it")
 	}
 	d.release(first.claims)
-	if !d.claim(&second, &row) {
+	if !d.claim(&second, &row, ample) {
 		t.Error("the row cannot be sent again after its batch was given up")
 	}
 	d.release(second.claims)
-	if !d.claim(&second, new(row.Cancellation())) {
+	if !d.claim(&second, new(row.Cancellation()), ample) {
 		t.Error("the cancellation cannot follow the row")
 	}
 }
@@ -81,7 +82,7 @@ func TestRacingAnotherAuthorityCannotSpendTheBudgetOfIdleRows(t *testing.T) {
 		obligation := w.NewTrade("ada", "bob", "GILT", 1, 1)
 		cancellation := w.Obligation(obligation.Cancellation())
 		for _, row := range []protocol.Obligation{obligation, cancellation} {
-			if _, saves := shard.Preview(&row, 0); saves && d.claim(&p, &row) {
+			if _, saves := shard.Preview(&row, 0); saves && d.claim(&p, &row, shard.Headroom(&row)) {
 				admitted = append(admitted, row)
 			}
 		}
@@ -90,4 +91,40 @@ func TestRacingAnotherAuthorityCannotSpendTheBudgetOfIdleRows(t *testing.T) {
 		d.release(p.claims)
 	}
 	story.Want(t, "the budget after ten lost races", shard.IdleRowsLeft(0), before)
+}
+
+// While rows that seem new wait at this authority, two of their parties use up their limits through another.
+func TestRacingTheObligationLimitCannotSpendTheBudgetOfIdleRows(t *testing.T) {
+	const limit = 10
+	w := story.New(t, func(g *protocol.Genesis) {
+		g.Shards = 1
+		g.ObligationLimit = limit
+	})
+	shard := w.Shards[0]
+	retried := w.NewTrade("cyd", "bob", "GILT", 1, 1)
+	w.Submit(retried)
+	w.Cut()
+	w.Submit(slices.Repeat([]protocol.Obligation{retried}, 100)...)
+	before := shard.IdleRowsLeft(0)
+
+	var d desk
+	var p parcel
+	var admitted []protocol.Obligation
+	for _, buyer := range slices.Repeat([]string{"ada", "bob"}, 5*limit) {
+		row := w.NewTrade(buyer, "cyd", "GILT", 1, 1)
+		if _, saves := shard.Preview(&row, 0); saves && d.claim(&p, &row, shard.Headroom(&row)) {
+			admitted = append(admitted, row)
+		}
+	}
+	for range limit {
+		w.Trade("ada", "bob", "GILT", 1, 1)
+	}
+	w.Submit(admitted...)
+	if left := shard.IdleRowsLeft(0); left < before || len(admitted) == 0 {
+		t.Errorf("%d rows were let in, and the budget went from %d to %d", len(admitted), before, left)
+	}
+	cancellation := w.Obligation(retried.Cancellation())
+	if !d.claim(&p, &cancellation, shard.Headroom(&cancellation)) {
+		t.Error("a member at its limit cannot cancel")
+	}
 }

@@ -50,7 +50,7 @@ type desk struct {
 	closed         atomic.Uint64                      // the last cycle that the shard has cut
 	limitReached   atomic.Bool                        // some member has used up its limit of obligations in the open cycle
 	idleRowsLeft   [protocol.Authorities]atomic.Int64 // of each origin, by the shard
-	screened       sync.Map                           // the identity of each row under way that was let in only because it would save something
+	claims         claims
 
 	mu      sync.Mutex
 	filling []*batch                        // not yet sent; only the last of each edition is added to

@@ -1,6 +1,8 @@
 package intake
 
 import (
+	"math"
+
 	"korvane.example/korvane/internal/netting"
 	"korvane.example/korvane/protocol"
 )
@@ -51,6 +53,18 @@ func (s *Shard) overLimit(terms netting.Obligation) bool {
 
 // LimitReached reports whether any member has used up its limit in the open cycle.
 func (s *Shard) LimitReached() bool { return s.usage.most >= s.limit() }
+
+// Headroom returns how many more obligations the buyer and the seller of a row may each be party to in the
+// open cycle. The limit does not apply to the cancellation of an obligation that is saved.
+func (s *Shard) Headroom(o *protocol.Obligation) [2]int64 {
+	if o.Cancel {
+		if _, saved := s.Find(&o.Identity); saved {
+			return [2]int64{math.MaxInt64, math.MaxInt64}
+		}
+	}
+	terms := TermsOf(s.net, o)
+	return [2]int64{s.limit() - s.usage.of(terms.Buyer), s.limit() - s.usage.of(terms.Seller)}
+}
 
 // Preview says what would happen if a checked row were ordered now: the reason that it would be given,
 // and whether it would save anything. It changes nothing. The row is signed by the keys of an edition.
