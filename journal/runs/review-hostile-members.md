@@ -1,0 +1,48 @@
+# Review: hostile members against honest nodes
+
+The attacker holds the keys of a few members, or one operator's or issuer's key, or none. I read the handler of every call in `api/korvane/v1`, and
+the state behind the new limits. I left netting's search alone.
+
+## Found and fixed
+
+**Members could stop intake for everybody, through the budget of idle rows.** Peers vouch for no batch of an origin that has spent that budget. An honest
+origin stops taking idle rows 65,536 rows earlier, but still takes any row that a preview says would save something. Three kinds of row passed the preview
+and saved nothing, so the reserve could be spent, at all seven authorities together. Only the clock would then have brought it back, at 20 rows a second.
+The tests show the leaks in a shard. That a cluster then stops is reasoned from `witness.vouch`.
+
+| rows | why they passed | fix | test |
+| --- | --- | --- | --- |
+| A cancellation signed with a key that has been replaced | The preview did not look at the key. It needed no race, and could be repeated for ever. | The preview and the answer share `judgeCancellation`. | intake: `TestACancellationByAReplacedKeyIsNotPreviewedAsSaving` |
+| An obligation and its cancellation, with the cancellation also sent to another authority | Each had its own claim. One saved row repaid one and made two idle: ten races cost ten rows. | An identity has one claim. | authority: `TestRacingAnotherAuthorityCannotSpendTheBudgetOfIdleRows` |
+| New rows under way while their party reaches its obligation limit | All were previewed against the same headroom. It matters where a shard's part of the limit is less than the 32,768 rows that can be under way. | A member has claims for half of its headroom. | authority: `TestRacingTheObligationLimitCannotSpendTheBudgetOfIdleRows` (written with the fix, and not run against the old code) |
+
+**A few members could close an authority's intake by not reading.** A call kept its place in the gate until its response was sent, and nothing timed that
+out. On real processes, five members with 25 calls of empty rows on connections with no receive window left an honest member with `RETRY_LATER`. By the gate's arithmetic four are enough.
+Every gate had the fault. Now the place is freed when the work ends. The unsent response counts against its own caller, and once unsent responses come to twice the gate's capacity, the caller with the
+most loses its oldest. I did not choose a write deadline, because the attacker would only call again. Test: hostile `TestAnswersThatAreNeverReadKeepNobodyElseOut`.
+
+**One `GetStatus` could exhaust an authority's memory** (reasoned). It kept the list of exceptions of every cycle that it asked about until it returned. Two members can give each cycle
+a million exceptions, which is 64 MB, and one call can span the 1,440 cycles of five trade dates. The call now walks the cycles in order and holds one list. A caller also has only one place
+in the line for lists that are not cached, where it could have over a thousand. Test: authority `TestAStatusCallHoldsOneCyclesOutcomesAtATime`. The place in line has no test.
+
+**`korvane check` did not know `NETTING_BUDGET`, and `korvane replay` recorded every rejection as `SHORTFALL`.** The reason alone cannot excuse an obligation that the budget
+carried and that settled later. So the replay now writes what each such cycle said to `netting.csv`, and the check allows exactly that many, with the right reason on a rejection, and none under the member rule.
+Test: check `TestOnlyACycleThatBlamesNettingsBudgetMayLeaveOutWhatFits`. No test replays a hostile book from end to end.
+
+## Read and found sound
+
+- Quotas of requests and transfers are charged to the signer, and a replay finds its id used. A reservation takes only its maker's place. The obligation limit needs the victim's signature.
+- Pages of a receipt come from a queue that later changes do not join, and members' instructions ask about no accounts, so members cannot keep the pages from ending.
+- Root causes take a fixed number of passes over what was left out.
+- Proofs are for parties only, and certificates are signed again at a limited rate. Statements yield between records. Feeds are paged, and keep away from cut-offs.
+- Ballots and audit logs are refused to members before they take room. The calls that need no token do a small, fixed amount of work.
+
+## Left
+
+All of these are reasoned, not tested.
+
+- The gates are fair against one flooder, not against a league. Four members who keep full calls in progress hold most of the gate for `Submit`. Admission should go by recent use.
+- A dozen or more members can fill the 256 MB for request bodies, or the gate for `WatchVerdicts`, at almost no cost. A stream that starts at cycle 1 reads records outside the rationed cores.
+- A league can still spend an origin's budget of idle rows down to its reserve. Honest retries then get `RETRY_LIMIT` there until new rows repay it.
+- `GetStatus` about old cycles decodes whole lists, which takes one core and pushes recent lists out of the cache. It should read only the pages that it needs. A feed's page also holds one list while it waits.
+- An issuer has no quota, so its key can fill its own ledger's disk.
