@@ -66,7 +66,7 @@ type visit struct {
 	size       int
 	known      bool
 	member     string
-	leaveGate  func()
+	admissions []*admission
 }
 
 type (
@@ -88,9 +88,7 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if d.strangers.leave(&v.place); v.known {
 			d.members.give(v.member, callBytes+v.size, time.Time{}, time.Time{})
 		}
-		if v.leaveGate != nil {
-			v.leaveGate()
-		}
+		v.responseSent()
 	}()
 
 	body, reason := v.begin(r)

@@ -87,13 +87,28 @@ func (g *Gate) Enter(ctx context.Context, pass *pb.Pass, rows, maxRows int) (lea
 		return nil, api.Error(protocol.TooLarge)
 	}
 
-	caller, cost, entered := pass.GetMember(), max(rows, minCost), time.Now()
-	if !v.identify(caller) || !g.room.take(caller, cost) {
+	caller := pass.GetMember()
+	if !v.identify(caller) {
 		return nil, api.Error(protocol.RetryLater)
 	}
-	a := &admission{gate: g, caller: caller, cost: cost, entered: entered, place: place{evict: v.place.evict}}
-	v.leaveGate = a.responseSent
+	return g.admit(v, caller, max(rows, minCost))
+}
+
+// admit takes room for a call. A call may be admitted several times, and each admission ends by itself.
+func (g *Gate) admit(v *visit, caller string, cost int) (leave func(), err error) {
+	if !g.room.take(caller, cost) {
+		return nil, api.Error(protocol.RetryLater)
+	}
+	a := &admission{gate: g, caller: caller, cost: cost, entered: time.Now(), place: place{evict: v.place.evict}}
+	v.admissions = append(v.admissions, a)
 	return a.workDone, nil
+}
+
+// responseSent tells each of the call's admissions that its response has gone.
+func (v *visit) responseSent() {
+	for _, a := range v.admissions {
+		a.responseSent()
+	}
 }
 
 // An admission is one call's stay inside a gate. Its work and its response may end in either order.
