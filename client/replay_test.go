@@ -161,3 +161,24 @@ func TestASignerThatFailsAfterSendingLeavesItMaybeSaved(t *testing.T) {
 	_, err := w.As("alice", signer).Submit(w.ctx, w.obligation("a"))
 	wantMaybeSaved(t, "Submit", err, protocol.OK)
 }
+
+func TestAByzantineAuthorityCannotStripARefusalOfItsProof(t *testing.T) {
+	t.Parallel()
+	for _, reason := range refusalsThatEnd {
+		w := newWorld(t)
+		w.refuseWithProof(reason, everyone...)
+		for _, f := range w.fakes[2:4] {
+			f.submit = func(*pb.SubmitRequest) *pb.SubmitResponse {
+				return &pb.SubmitResponse{Answers: []*pb.Answer{{Refusal: api.Refusal(reason, "")}}}
+			}
+		}
+		trade := w.obligation("a")
+		w.eachTurn(council, func() {
+			answers, err := w.alice.Submit(w.ctx, trade)
+			w.must(err)
+			if a := answers[0]; a.Reason != reason || a.Proof == nil {
+				t.Errorf("%s came as %+v", reason, a)
+			}
+		})
+	}
+}

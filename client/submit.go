@@ -123,7 +123,8 @@ func (c *Client) checkAnswer(o *protocol.Obligation, m *pb.Answer, attestations 
 	case passing(a.Reason):
 		return ballot[Answer]{putOff: a.Reason}, nil
 	case m.Attestation == nil && a.Refused():
-		return ballot[Answer]{value: a, need: believed(protocol.Council), dated: a.Reason.Dated()}, nil
+		// An honest authority proves the refusals that a shard gives, so a ballot without the proof cannot be the winner.
+		return ballot[Answer]{value: a, need: believed(protocol.Council), dated: a.Reason.Dated(), partial: dependsOnLog(a.Reason)}, nil
 	case m.Attestation == nil || uint64(*m.Attestation) >= uint64(len(attestations)):
 		return ballot[Answer]{}, errors.New("an answer lacks its proof")
 	}
@@ -145,6 +146,11 @@ func (c *Client) checkAnswer(o *protocol.Obligation, m *pb.Answer, attestations 
 		return ballot[Answer]{value: a, need: believed(protocol.Council), fleeting: true}, err
 	}
 	return ballot[Answer]{value: a, need: 1}, err
+}
+
+// dependsOnLog reports whether only a shard can give a refusal, because the row is good in itself.
+func dependsOnLog(reason protocol.Reason) bool {
+	return reason == protocol.Conflict || reason.Provisional() && !reason.Dated()
 }
 
 func reasonOf(m *pb.Refusal) protocol.Reason { return protocol.Reason(m.GetReason()) }
