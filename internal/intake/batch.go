@@ -57,11 +57,18 @@ func StoredStatement(shard int, cycle uint64, batch protocol.Hash) protocol.Stat
 }
 
 // LapsedBy returns the first cycle after whose cut no shard takes any batch that an authority
-// vouched for while it had closed no cycle later than this one.
+// vouched for while it had closed no cycle later than this one. It goes by every length that
+// cycles have had, since a batch may name more cycles ahead the shorter they are.
 func LapsedBy(net *protocol.Network, closed uint64) uint64 {
-	last := closed
-	for Timely(net, last+1, closed) {
-		last++
+	last := lastTimely(net.CycleMS, closed)
+	cycleMS := net.Original().CycleMS
+	for _, a := range net.Amendments() {
+		for _, change := range a.Motion.Changes {
+			if set, ok := change.(protocol.SetCycle); ok {
+				last = max(last, lastTimely(cycleMS, min(closed, a.Cycle-1)))
+				cycleMS = set.MS
+			}
+		}
 	}
 	by := last + 1
 	for !Lapsed(net, last, by) {
@@ -82,5 +89,10 @@ func Lapsed(net *protocol.Network, cycle, closed uint64) bool {
 // Timely reports whether a batch that names a cycle may be vouched for: it has not lapsed, and
 // it soon will. Its origin may have seen a cut or a few before this authority did.
 func Timely(net *protocol.Network, cycle, closed uint64) bool {
-	return !Lapsed(net, cycle, closed) && cycle <= closed+1+max(1, uint64(shelfLife.Milliseconds()/net.CycleMS))
+	return !Lapsed(net, cycle, closed) && cycle <= lastTimely(net.CycleMS, closed)
+}
+
+// lastTimely returns the latest cycle that a batch may name, while cycles have this length.
+func lastTimely(cycleMS int64, closed uint64) uint64 {
+	return closed + 1 + max(1, uint64(shelfLife.Milliseconds()/cycleMS))
 }

@@ -147,7 +147,10 @@ func (s *survey) clearDisk(seat protocol.NodeID, lastWrite time.Time) Clearance 
 	// An authority may have vouched for a batch that is not ordered yet, and be the last honest one to have it.
 	var lapsedBy uint64
 	if g == protocol.Council {
-		lapsedBy = intake.LapsedBy(s.network, s.network.Due(lastWrite))
+		if s.cutEarly() {
+			return Clearance{Reasons: []string{"Cycles have been cut too early, so a batch on this disk may last for longer than its age says. Repair the schedule first."}}
+		}
+		lapsedBy = intake.LapsedBy(s.network, s.closedBy(lastWrite))
 	}
 	count, others := s.poll(nodesOf(g, func(id protocol.NodeID) bool { return id != seat }), func(id protocol.NodeID) string {
 		switch info := s.infos[id]; {
@@ -169,4 +172,22 @@ func (s *survey) clearDisk(seat protocol.NodeID, lastWrite time.Time) Clearance 
 	}
 	reasons := []string{fmt.Sprintf("Only %d other nodes of %s can do without this disk, and it takes %d.", count, titles[g], g.Quorum())}
 	return Clearance{Reasons: append(reasons, others...)}
+}
+
+// cutEarly reports whether, by the authorities' own clocks, the open cycle should not have opened yet.
+func (s *survey) cutEarly() bool {
+	ahead := s.vouched(protocol.Council, func(i client.Info) uint64 { return uint64(max(i.Opened.Sub(i.Now), 0)) })
+	return time.Duration(ahead) > maxClockError && s.vouched(protocol.Council, func(i client.Info) uint64 { return i.ClosedCycle }) > 0
+}
+
+// closedBy returns the latest cycle that may have been closed at a time. That includes
+// all that a repair shows to have been cut early, since nothing records when they were.
+func (s *survey) closedBy(t time.Time) uint64 {
+	closed := s.network.Due(t)
+	for _, a := range s.network.Amendments() {
+		if repair, ok := a.Motion.Repair(); ok {
+			closed = max(closed, repair.Cycle-1)
+		}
+	}
+	return closed
 }

@@ -89,3 +89,64 @@ func TestADiskIsKeptUntilAQuorumOfOthersCanDoWithoutIt(t *testing.T) {
 		})
 	}
 }
+
+// amend has five operators enact a change for the cycles from this one on.
+func (s *survey) amend(t *testing.T, cycle uint64, change protocol.Change) {
+	t.Helper()
+	m := protocol.Motion{Lapses: 1, Changes: []protocol.Change{change}}
+	a := protocol.Amendment{Edition: s.network.Edition + 1, Cycle: cycle, Motion: m}
+	signers := cast.New()
+	for authority := range protocol.Council.Quorum() {
+		a.Approvals = append(a.Approvals, signers.Ballot(m, authority).Approval)
+	}
+	next, err := s.network.Amend(a)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.network = next
+}
+
+// A Byzantine authority can keep five votes for a batch, and have it ordered after the honest voters' disks are gone.
+func TestADiskIsKeptWhileAnotherScheduleLeavesItsBatchesLive(t *testing.T) {
+	const closed = 200
+	// Each case returns when the disk was last written, with that cycle closed, and the cycle that its last batch names.
+	for name, stop := range map[string]func(*testing.T, *survey) (lastWrite time.Time, batchCycle uint64){
+		"cycles were cut early": func(_ *testing.T, s *survey) (time.Time, uint64) {
+			s.edit(0, 6, func(i *client.Info) {
+				i.Now = s.network.Cutoff(10)
+				i.Opened = s.network.Cutoff(closed)
+			})
+			return s.network.Cutoff(10), closed + 1
+		},
+		"the schedule has since been repaired": func(t *testing.T, s *survey) (time.Time, uint64) {
+			s.amend(t, closed+1, protocol.RepairSchedule{Cycle: closed + 1, CutoffMS: s.network.Cutoff(20).UnixMilli()})
+			return s.network.Cutoff(10), closed + 1
+		},
+		"cycles have since been lengthened": func(t *testing.T, s *survey) (time.Time, uint64) {
+			s.amend(t, 2, protocol.SetCycle{MS: 1000})
+			if !intake.Timely(s.network, closed+60, closed) {
+				t.Fatal("no authority would have stored the batch")
+			}
+			s.amend(t, closed+2, protocol.SetCycle{MS: time.Hour.Milliseconds()})
+			return s.network.Cutoff(closed), closed + 60
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := handedOver()
+			lastWrite, batchCycle := stop(t, s)
+			for cycle := uint64(closed); !intake.Lapsed(s.network, batchCycle, cycle); cycle++ {
+				s.edit(0, 6, func(i *client.Info) { i.StoredCycle = cycle })
+				if got := s.clearDisk(0, lastWrite); got.Yes {
+					t.Fatalf("after cycle %d a batch of cycle %d is live, and the answer is %s", cycle, batchCycle, got)
+				}
+			}
+			s.edit(0, 6, func(i *client.Info) {
+				i.Now = s.network.Cutoff(closed + 100)
+				i.StoredCycle = closed + 100
+			})
+			if got := s.clearDisk(0, lastWrite); !got.Yes {
+				t.Errorf("every batch has lapsed, and the answer is %s", got)
+			}
+		})
+	}
+}
