@@ -19,7 +19,8 @@ func positionsCommand() *cobra.Command {
 		Use:   "positions",
 		Short: "Show what you hold on both ledgers, as of one cycle",
 		Long: `Positions shows what is available and what is locked: cash in minor units, such as cents, and bonds in units.
-Two replicas of each ledger agree on it. Empty accounts are left out.`,
+Two replicas of each ledger agree on it. Empty accounts are left out.
+With --cycle it shows the last moment before the next cycle settled, and says so if it cannot be sure of that.`,
 		Example: `  korvane positions --member M0001
   korvane positions --member M0001 --asset CASH --cycle 12`,
 		Args: cobra.NoArgs,
@@ -36,18 +37,37 @@ Two replicas of each ledger agree on it. Empty accounts are left out.`,
 		if err != nil {
 			return err
 		}
-		positions := append(append([]client.Position{}, got.Cash.Positions...), got.Bonds.Positions...)
-		return c.print(struct {
-			Member    string            `json:"member"`
-			Cycle     uint64            `json:"cycle"`
-			Positions []client.Position `json:"positions"`
-		}{c.member, got.Cycle, positions}, func(w io.Writer) {
-			fmt.Fprintf(w, "%s, after cycle %d\nasset\tavailable\tlocked\n", c.member, got.Cycle)
-			for _, p := range positions {
-				fmt.Fprintf(w, "%s\t%d\t%d\n", p.Asset, p.Available, p.Locked)
-			}
-		})
+		shown := showPositions(c.member, got, q.Cycle != nil)
+		return c.print(shown, shown.text)
 	})
+}
+
+// shownPositions is what positions prints.
+type shownPositions struct {
+	Member string `json:"member"`
+	Cycle  uint64 `json:"cycle"`
+	// CycleEnded is there only in a read as of a cycle. It says that these are that cycle's last positions on both ledgers.
+	CycleEnded *bool             `json:"cycle_ended,omitempty"`
+	Positions  []client.Position `json:"positions"`
+}
+
+func showPositions(member string, held client.Portfolio, asOfCycle bool) shownPositions {
+	shown := shownPositions{Member: member, Cycle: held.Cycle}
+	shown.Positions = append(append([]client.Position{}, held.Cash.Positions...), held.Bonds.Positions...)
+	if asOfCycle {
+		shown.CycleEnded = new(held.Cash.CycleEnded && held.Bonds.CycleEnded)
+	}
+	return shown
+}
+
+func (s shownPositions) text(w io.Writer) {
+	fmt.Fprintf(w, "%s, after cycle %d\nasset\tavailable\tlocked\n", s.Member, s.Cycle)
+	for _, p := range s.Positions {
+		fmt.Fprintf(w, "%s\t%d\t%d\n", p.Asset, p.Available, p.Locked)
+	}
+	if s.CycleEnded != nil && !*s.CycleEnded {
+		fmt.Fprintf(w, "These may not be the last positions before cycle %d: a replica that answered has yet to apply that cycle. Ask again once it has settled.\n", s.Cycle+1)
+	}
 }
 
 func mintCommand() *cobra.Command {

@@ -1,0 +1,29 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"korvane.example/korvane/client"
+)
+
+// A Byzantine replica and an honest one that lags can agree on the middle of a cycle that has long ended.
+func TestPositionsSayWhenACycleMayHaveMovedMore(t *testing.T) {
+	for _, c := range []struct{ asOfCycle, bondsEnded, cashEnded, warns bool }{
+		{asOfCycle: true, bondsEnded: true, cashEnded: true},
+		{asOfCycle: true, bondsEnded: true, warns: true},
+		{asOfCycle: true, cashEnded: true, warns: true},
+		{},
+	} {
+		held := client.Portfolio{Cycle: 12, Bonds: client.Holdings{CycleEnded: c.bondsEnded}, Cash: client.Holdings{CycleEnded: c.cashEnded}}
+		shown := showPositions("ada", held, c.asOfCycle)
+		var text strings.Builder
+		shown.text(&text)
+		if strings.Contains(text.String(), "may not be") != c.warns {
+			t.Errorf("%+v is shown as:\n%s", c, &text)
+		}
+		if (shown.CycleEnded != nil) != c.asOfCycle || c.asOfCycle && *shown.CycleEnded == c.warns {
+			t.Errorf("%+v has the wrong cycle_ended", c)
+		}
+	}
+}
