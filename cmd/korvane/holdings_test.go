@@ -1,10 +1,12 @@
 package main
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
 	"korvane.example/korvane/client"
+	"korvane.example/korvane/protocol"
 )
 
 // A Byzantine replica and an honest one that lags can agree on the middle of a cycle that has long ended.
@@ -24,6 +26,18 @@ func TestPositionsSayWhenACycleMayHaveMovedMore(t *testing.T) {
 		}
 		if (shown.CycleEnded != nil) != c.asOfCycle || c.asOfCycle && *shown.CycleEnded == c.warns {
 			t.Errorf("%+v has the wrong cycle_ended", c)
+		}
+	}
+}
+
+// The command makes up an id. Under another, a transfer to a member who is admitted meanwhile could be paid twice.
+func TestARefusalThatUsesUpNoIDNamesTheID(t *testing.T) {
+	for reason, named := range map[protocol.Reason]bool{
+		protocol.UnknownMember: true, protocol.UnknownSecurity: true, protocol.BadSignature: true, protocol.Shortfall: false,
+	} {
+		err := refusalOf("t-1", reason)
+		if _, refused := errors.AsType[*client.RefusedError](err); !refused || strings.Contains(err.Error(), `--id "t-1"`) != named {
+			t.Errorf("%s is reported as: %v", reason, err)
 		}
 	}
 }

@@ -189,7 +189,17 @@ func (c *caller) report(id, done string, results []client.Result, err error) err
 		}
 	})
 	if err == nil && !r.Applied() {
-		err = &client.RefusedError{Reason: r.Reason}
+		err = refusalOf(id, r.Reason)
 	}
 	return err
+}
+
+// refusalOf returns the error for a refused order or request. A refusal that an amendment can end uses up
+// no id, so a Byzantine node can keep the signed row until then, and a second one would be carried out as well.
+func refusalOf(id string, reason protocol.Reason) error {
+	refused := &client.RefusedError{Reason: reason}
+	if reason.Dated() {
+		return fmt.Errorf("%w An amendment could still let this very row through, so repeat the command only with --id %q", refused, id)
+	}
+	return refused
 }
