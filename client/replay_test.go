@@ -182,3 +182,18 @@ func TestAByzantineAuthorityCannotStripARefusalOfItsProof(t *testing.T) {
 		})
 	}
 }
+
+// A report is forgotten when its replica is replaced, so a third can make two again before the reader has taken the verdict.
+func TestAVerdictIsAgreedOnOnlyOnce(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	verdicts := &watch{handle: w.alice, ledger: cash, last: Applied{Cycle: 1}}
+	a := Applied{Cycle: 1, Attempt: 1, Verdict: protocol.Commit, Version: 10}
+	if verdicts.hold(w.seat(cash.Node(0)), a) || !verdicts.hold(w.seat(cash.Node(1)), a) {
+		t.Fatal("the second report does not make agreement")
+	}
+	verdicts.held[0] = Applied{}
+	if verdicts.hold(w.seat(cash.Node(2)), a) {
+		t.Error("the verdict would be yielded twice")
+	}
+}

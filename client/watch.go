@@ -75,12 +75,13 @@ type watch struct {
 	fail   context.CancelCauseFunc
 	agreed chan Applied
 
-	mu       sync.Mutex
-	last     Applied
-	moved    chan struct{}            // closed and replaced when last changes
-	voices   [protocol.Replicas]*node // who said these
-	held     [protocol.Replicas]Applied
-	refusals [protocol.Replicas]protocol.Reason
+	mu         sync.Mutex
+	last       Applied
+	lastAgreed Applied                  // it is ahead of last until the reader takes it
+	moved      chan struct{}            // closed and replaced when last changes
+	voices     [protocol.Replicas]*node // who said these
+	held       [protocol.Replicas]Applied
+	refusals   [protocol.Replicas]protocol.Reason
 }
 
 func (w *watch) position() (last Applied, moved <-chan struct{}) {
@@ -178,7 +179,11 @@ func (w *watch) hold(n *node, a Applied) bool {
 	defer w.mu.Unlock()
 	w.held[n.id.Index()], w.refusals[n.id.Index()] = a, protocol.OK
 	w.heard(n)
-	return a.after(w.last) && occurrences(w.held[:], a) == believed(w.ledger)
+	if !a.after(w.last) || a == w.lastAgreed || occurrences(w.held[:], a) < believed(w.ledger) {
+		return false
+	}
+	w.lastAgreed = a
+	return true
 }
 
 // refuse notes a replica's refusal, and says whether enough have given it.

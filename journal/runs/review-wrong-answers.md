@@ -11,6 +11,7 @@ minutes of reading, with tests at package level. What is called sound below was 
 | `korvane positions --cycle` dropped the SDK's `CycleEnded`. A Byzantine replica and an honest one that lags could pass off the middle of a past cycle as its end. | The command prints `cycle_ended`, and a sentence when that is false. | korvane: `TestPositionsSayWhenACycleMayHaveMovedMore` |
 | `transfer` and its like make up an id, and did not show it after `UNKNOWN_MEMBER`, `UNKNOWN_SECURITY` or `BAD_SIGNATURE`. Those use up no id. A member who ran the command again after an admission paid twice, if a Byzantine replica had kept the first order. | The error names the id to repeat the command with. | korvane: `TestARefusalThatUsesUpNoIDNamesTheID` |
 | An authority that was asked first could agree with a shard's refusal and leave out the proof. The SDK then returned the refusal without one. | Such an answer counts towards the three, but is never the one returned. | client: `TestAByzantineAuthorityCannotStripARefusalOfItsProof`, which failed before |
+| `WatchVerdicts` could yield a verdict twice, if a replica that had reported it was replaced while the reader was busy with the one before. | It remembers the last verdict that was agreed. | client: `TestAVerdictIsAgreedOnOnlyOnce`, which failed before |
 | A call that entered a gate twice never gave back its first place. | Each place is given back by itself. | serve: `TestACallThatEntersTwiceGivesBackBothPlaces` |
 | The limit of 1,024 amendments in a handover had no test. | None was needed: the next handover lists the 1,025th. | council: `TestAmendmentsBeyondAHandoversLimitWaitForTheNext` |
 
@@ -46,4 +47,3 @@ The audit's replay of the books, the console and the archive's indexes by day we
 - After more than 3,072 amendments with no handover, three handovers can retire the signers of seals that no handover lists yet. New clients then stop at that edition until
   more handovers follow. A tree in place of the list would cure it. PROMISES.md says so.
 - While the schedule is ahead, `statement --day` writes a closing statement for a day that is not over, and the repair then changes that day's cycles. STATEMENTS.md says so.
-- By reading only: `WatchVerdicts` could yield a verdict twice if a replica that reported it is replaced while the reader is still busy with the one before.
