@@ -216,3 +216,62 @@ var doctorsOfOffices = []doctor{
 		alterAll(j, func(x exchange[*pb.GetMovementsRequest, *pb.GetMovementsResponse]) { x.r.Movements = nil })
 	}},
 }
+
+type (
+	movementsCall = exchange[*pb.GetMovementsRequest, *pb.GetMovementsResponse]
+	finalityCall  = exchange[*pb.GetFinalityRequest, *pb.GetFinalityResponse]
+	listCall      = exchange[*pb.ListReservationsRequest, *pb.ListReservationsResponse]
+	infoCall      = exchange[*pb.GetInfoRequest, *pb.GetInfoResponse]
+)
+
+var doctorsOfLimits = []doctor{
+	{"movements are not in the order applied", statementsTrue, func(j *judge) {
+		alterAll(j, func(x movementsCall) { slices.Reverse(x.r.Movements) })
+	}},
+	{"a statement hides what is pledged", statementsTrue, func(j *judge) {
+		alterAll(j, func(x movementsCall) {
+			for _, m := range x.r.Movements {
+				m.Pledged = 0
+			}
+		})
+	}},
+	{"the time of finality is the cut-off", statementsTrue, func(j *judge) {
+		alterAll(j, func(x finalityCall) {
+			for i := range x.r.AppliedMs {
+				x.r.AppliedMs[i] = j.net.cutoff(x.q.Cycle+uint64(i)) / 1000
+			}
+		})
+	}},
+	{"a motion leaves a reservation held", endedOnce, func(j *judge) {
+		alterAll(j, func(x exchange[*pb.GetReservationRequest, *pb.GetReservationResponse]) {
+			if x.q.Member == robbed && x.r.State == pb.GetReservationResponse_STATE_RELEASED {
+				x.r.State, x.r.Verdict, x.r.Certificate = pb.GetReservationResponse_STATE_HELD, pb.Verdict_VERDICT_UNSPECIFIED, nil
+			}
+		})
+	}},
+	{"a list has a stranger's reservation", ownBusiness, func(j *judge) {
+		alterOne(j, func(x listCall) bool {
+			x.r.Reservations = append(x.r.Reservations, &pb.OpenReservation{Member: late, Beneficiary: flooder})
+			return true
+		})
+	}},
+	{"a modest member's quota is spent", overload, func(j *judge) {
+		// The order has other answers, since the load insists on two.
+		alterOne(j, func(x ordersCall) bool {
+			x.r.Results[0] = &pb.Result{Refusal: &pb.Refusal{Reason: "QUOTA_SPENT", Message: "Wait."}}
+			return true
+		})
+	}},
+	{"netting passes its budget", leftOutFairly, func(j *judge) {
+		alterAll(j, func(x cycleCall) { x.r.Netting = &pb.Netting{Steps: 2, Budget: 1} })
+	}},
+	{"a commit proof is of another cycle", provable, func(j *judge) {
+		alterOne(j, func(x exchange[*pb.GetCommitProofRequest, *pb.GetCommitProofResponse]) bool { x.q.Cycle++; return true })
+	}},
+	{"an honest node is reported for junk", junkReported, func(j *judge) {
+		alterOne(j, func(x infoCall) bool { x.r.JunkProposers = []string{nodeName(0)}; return true })
+	}},
+	{"a node is ready before its log has passed a handover", readyIsTrue, func(j *judge) {
+		alterAll(j, func(x infoCall) { x.r.LogEpoch = 0 })
+	}},
+}

@@ -72,6 +72,7 @@ var (
 			e.kill(e.any())
 		}},
 		{"a flooding member", (*episode).flood},
+		{"a member spends its quota", (*episode).spendQuota},
 	}, slices.Concat(basicFaults, seatFaults)...)
 
 	everyNode = slices.Concat(groups[:]...)

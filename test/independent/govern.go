@@ -30,9 +30,10 @@ const wardFaceValue = 500
 func joiner(position int) string  { return fmt.Sprint("joiner", position) }
 func newBond(position int) string { return withCheckDigit(fmt.Sprintf("XS%09d", 9000+position)) }
 
-// agenda has each kind of change but a node's. Every item leaves nothing suspended, delisted or halted.
+// agenda has each kind of change but a node's, the obligation limit and a repair. Every item leaves nothing suspended, delisted or halted.
 var agenda = []func(*run, *rand.Rand){
 	(*run).admitAndList, (*run).barAndLift, (*run).replaceKeys, (*run).changeRules, (*run).haltAndResume, (*run).moveInVain,
+	(*run).releaseByMotion,
 }
 
 // govern goes through the agenda in a seeded order, once and then until the context ends.

@@ -46,7 +46,7 @@ func TestShortRun(t *testing.T) {
 		}
 	}
 
-	for _, d := range slices.Concat(doctors, doctorsOfChange, doctorsOfOffices) {
+	for _, d := range slices.Concat(doctors, doctorsOfChange, doctorsOfOffices, doctorsOfLimits) {
 		t.Run(d.name, func(t *testing.T) {
 			t.Parallel()
 			doctored := &judge{net: n}

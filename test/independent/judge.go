@@ -56,6 +56,7 @@ func judgeRecord(n *network, entries []*entry) *report {
 	j.certificates()
 	j.intakeUnderStress()
 	j.afterForgetting()
+	j.readiness()
 	// The rest needs to know how everything ended.
 	if j.hold(locksHold, "the run comes to rest", j.quiet != 0, "the rules that need the final state were not applied") &&
 		j.attempts() && j.verdicts() && j.statuses() && j.reservations() {
@@ -68,7 +69,11 @@ func judgeRecord(n *network, entries []*entry) *report {
 		j.barredRows()
 		j.feeds()
 		j.accountStatements()
+		j.runningBalances()
+		j.quotas()
+		j.nettingCosts()
 		j.proofs()
+		j.commitProofs()
 		j.audited()
 	}
 	saved := 0
@@ -171,6 +176,8 @@ func (j *judge) calls() {
 		reason, sentence, _ := strings.Cut(e.Text, ": ")
 		if q, ok := e.request.(*pb.GetOutcomeProofRequest); ok && atTheDoor(reason) {
 			j.wrongInItself(e, q.Identity, &pb.Refusal{Reason: reason, Message: sentence}, func(ed *edition) string { return ed.checkIdentity(q.Identity) })
+		} else if q, ok := e.request.(*pb.ListReservationsRequest); ok && q.Holder != "" && cmp.Or(q.AfterMember, q.Holder) != q.Holder && errorCodes[reason] == "" {
+			j.hold(badInput, "a list of one holder's reservations cannot start after another's", reason == "MALFORMED" && e.Code == "invalid_argument" && sentence != "", e, e.Code, e.Text)
 		} else if e.response == nil {
 			j.hold(badInput, "a failed call has a reason, its code and a sentence", errorCodes[reason] == e.Code && sentence != "", e, e.Code, e.Text)
 			j.saw(overload, "RETRY_LATER", reason == "RETRY_LATER")

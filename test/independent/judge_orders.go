@@ -57,6 +57,7 @@ func (j *judge) ordersAndRequests() {
 		}
 		switch {
 		case result == nil:
+		case result.Refusal.GetReason() == "QUOTA_SPENT" && o.order != nil: // No member's requests come near their quota.
 		case result.Refusal.GetReason() == "KEY_REPLACED":
 			o.outdated = true
 			j.hold(replacedKeys, "only a key that has been replaced is said to be", earns(j.newest(e.Got)) == "KEY_REPLACED", e, row)
@@ -139,12 +140,14 @@ func (j *judge) reservations() bool {
 			j.saw(endedOnce, "a release", !h.drawn())
 		}
 	}
+	j.releasesByMotion()
 	for _, o := range lost {
 		if h := j.holds[usedID{council, o.request.Member, o.request.Reservation}]; h.made.applied() && h.made.answered < o.firstSent {
 			j.hold(endedOnce, "a beneficiary is refused only if another ending won", o.reason() == "NOT_HELD" && h.ended != nil && h.ended.firstSent < o.answered, o.request, o.result)
 		}
 	}
 	j.reservationReads()
+	j.reservationLists()
 	return complete
 }
 

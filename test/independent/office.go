@@ -111,6 +111,8 @@ func (r *run) readStatement(ctx context.Context, dice *rand.Rand, node int, sett
 	r.call(ctx, node, &pb.GetBalancesRequest{Pass: pass, Cycle: number})
 	if number > 0 {
 		r.call(ctx, node, &pb.GetMovementsRequest{Pass: pass, Cycle: number, ToCycle: min(settled, number+dice.Uint64N(3))})
+		r.call(ctx, node, &pb.GetBalancesRequest{Pass: pass, Cycle: number - 1})
+		r.call(ctx, node, &pb.GetFinalityRequest{Pass: pass, Cycle: max(1, settled-min(settled, 8)), ToCycle: settled})
 	}
 }
 
@@ -186,6 +188,8 @@ func (r *run) closeOffices(last uint64) error {
 			pass := r.pass(rich[1], ledger)
 			r.insist(ctx, groups[ledger], 4, 4, &pb.GetBalancesRequest{Pass: pass, Cycle: last / 2})
 			r.insist(ctx, groups[ledger], 4, 4, &pb.GetMovementsRequest{Pass: pass, Cycle: 1, ToCycle: min(last, 100)})
+			r.insist(ctx, groups[ledger], 1, 1, &pb.GetBalancesRequest{Pass: pass})
+			r.insist(ctx, groups[ledger], 2, 2, &pb.GetMovementsRequest{Pass: r.pass(robbed, ledger), Cycle: 1, ToCycle: last})
 		}
 	}); err != nil {
 		return err

@@ -28,6 +28,10 @@ func (r *run) startReaders(ctx context.Context, readers *sync.WaitGroup) {
 				r.routes[node].Store(routes)
 			})
 			r.every(ctx, readers, name+" office", r.paced(100*ms), func(dice *rand.Rand) { r.readOffice(ctx, dice, node) })
+			r.every(ctx, readers, name+" lists", r.paced(200*ms), func(dice *rand.Rand) {
+				r.listReservations(ctx, dice, node)
+				r.call(ctx, node, &pb.GetCommitProofRequest{Pass: r.pass(rich[0], council), Cycle: 1 + dice.Uint64N(r.known().open(now()))})
+			})
 			r.every(ctx, readers, name, r.paced(40*ms), func(dice *rand.Rand) { r.readAuthority(ctx, dice, node) })
 			continue
 		}
@@ -219,7 +223,7 @@ func (r *run) audit(quiet uint64) error {
 
 	members := r.known().latest().members
 	for _, ledger := range ledgers {
-		requests := []proto.Message{&pb.GetEvidenceRequest{}, &pb.GetHandoversRequest{}}
+		requests := []proto.Message{&pb.GetEvidenceRequest{}, &pb.GetHandoversRequest{}, &pb.GetFinalityRequest{Pass: r.pass(rich[0], ledger), Cycle: 1, ToCycle: min(quiet, 4096)}}
 		for _, member := range members {
 			requests = append(requests, &pb.GetPositionsRequest{Pass: r.pass(member, ledger), MinCycle: quiet, MinVersion: r.versions[ledger]})
 		}
@@ -228,6 +232,13 @@ func (r *run) audit(quiet uint64) error {
 		}
 	}
 
+	if err := r.await("every node to be ready", func(ctx context.Context) {
+		for node := range nodeCount {
+			r.until(ctx, node, (*pb.GetInfoResponse).GetReady)
+		}
+	}); err != nil {
+		return err
+	}
 	if err := r.await("an answer to what may not be read", r.trespass); err != nil {
 		return err
 	}
@@ -261,14 +272,24 @@ func (r *run) audit(quiet uint64) error {
 			requests = append(requests, q)
 		}
 	}
-	byBuyer := map[string][]*pb.Identity{}
+	byReader := map[string][]*pb.Identity{}
 	for _, id := range r.identities {
-		byBuyer[id.buyer] = append(byBuyer[id.buyer], id.message())
-	}
-	for _, buyer := range members {
-		for ids := range slices.Chunk(byBuyer[buyer], 2048) {
-			requests = append(requests, &pb.GetStatusRequest{Pass: r.pass(buyer, council), Identities: ids})
+		byReader[id.buyer] = append(byReader[id.buyer], id.message())
+		// Only the party that was short is told the amount, so a seller that can be short asks too.
+		if !slices.Contains(rich, id.seller) && id.seller != flooder {
+			byReader[id.seller] = append(byReader[id.seller], id.message())
 		}
+	}
+	for _, reader := range members {
+		for ids := range slices.Chunk(byReader[reader], 2048) {
+			requests = append(requests, &pb.GetStatusRequest{Pass: r.pass(reader, council), Identities: ids})
+		}
+	}
+	for _, member := range members {
+		requests = append(requests, &pb.ListReservationsRequest{Pass: r.pass(member, council)})
+	}
+	for number := uint64(1); number <= last; number += 1 + last/20 {
+		requests = append(requests, &pb.GetCommitProofRequest{Pass: r.pass(rich[0], council), Cycle: number})
 	}
 	certified := len(requests)
 	for _, q := range r.reservations {

@@ -32,6 +32,7 @@ const (
 	overload
 	evidence
 	workersAway
+	junkReported
 	fiveOperators
 	ownEdition
 	replacedKeys
@@ -49,6 +50,7 @@ const (
 	feedsWhole
 	previewsTrue
 	statementsTrue
+	readyIsTrue
 	digestBinds
 	readsTrue
 	staysUp
@@ -68,7 +70,7 @@ var titles = [promiseEnd]string{
 	threeAttempts:  "Three attempts at most",
 	leftOutFairly:  "What is left out did not fit, is carried, and is rejected with a reason",
 	neverOverdrawn: "No overdraft, no wrap, no withdrawal of what is locked",
-	endedOnce:      "A reservation ends once, by certificate, at its beneficiary's request",
+	endedOnce:      "A reservation ends once, by certificate, at its beneficiary's request or by motion",
 	badInput:       "Bad input gets its reason and hurts nothing",
 	ownBusiness:    "A member reads and moves only its own",
 	sdkReads:       "The SDK's reads never go back, and are of one cycle",
@@ -81,6 +83,8 @@ var titles = [promiseEnd]string{
 	staysUp:        "No node crashes",
 
 	workersAway:      "An authority goes on without a worker",
+	junkReported:     "No honest node is reported for junk",
+	readyIsTrue:      "A node says that it is ready only when it is",
 	fiveOperators:    "Nothing changes but at a cut, by five operators",
 	ownEdition:       "A cycle is settled under its own edition",
 	replacedKeys:     "A replaced key does nothing new",
@@ -104,7 +108,7 @@ func (p promise) String() string {
 	if p < fiveOperators {
 		return fmt.Sprint(int(p))
 	}
-	return strings.Fields("G1 G2 G3 G4 G5 R1 R2 R3 R4 R5 A1 A2 A3 B1 B2 B3 B4 P1 P2 P3")[p-fiveOperators]
+	return strings.Fields("G1 G2 G3 G4 G5 R1 R2 R3 R4 R5 A1 A2 A3 B1 B2 B3 B4 W1 P1 P2 P3")[p-fiveOperators]
 }
 
 // A tally is one rule of a promise, or one situation that puts it to the test.
