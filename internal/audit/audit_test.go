@@ -2,6 +2,7 @@ package audit_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"os"
 	"path/filepath"
 	"slices"
@@ -284,6 +285,30 @@ func TestATapeCannotBeRelabelledForAnotherGenesis(t *testing.T) {
 		e.put(name, bytes.Replace(file(t, w, name), w.Net.ID[:], e.network.ID[:], 1))
 	}
 	e.fails(tape.Shard(0), "its anchor does not hold")
+}
+
+// Both histories are valid, and have as many frames. Only the anchor's chain tells which of them took place.
+func TestAnAnchorDoesNotVouchForAnotherHistory(t *testing.T) {
+	history := func(quantity uint64) *story.World {
+		w := story.New(t)
+		w.Deposit("ada", "CASH", 1000)
+		w.Deposit("bob", "GILT", 100)
+		w.Trade("ada", "bob", "GILT", quantity, 100)
+		w.Settle()
+		return w
+	}
+	// framesAt returns where the frames of a file begin, which is after its title, the network's id and the anchor.
+	framesAt := func(data []byte) int {
+		const anchorAt = len("korvane tape 1\n") + len(protocol.Hash{})
+		return anchorAt + 4 + int(binary.BigEndian.Uint32(data[anchorAt:]))
+	}
+	genuine, forged := history(10), history(11)
+	e := exportOf(t, forged)
+	for name := range forged.Tapes {
+		anchored, frames := file(t, genuine, name), file(t, forged, name)
+		e.put(name, slices.Concat(anchored[:framesAt(anchored)], frames[framesAt(frames):]))
+	}
+	e.fails(tape.Shard(0), "not those that the anchor vouches for")
 }
 
 // Three retired keys and two Byzantine authorities could sign the anchor of any history at all.

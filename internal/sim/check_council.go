@@ -322,7 +322,8 @@ func (c *checker) releasedByMotion(certificate protocol.Certificate) bool {
 			continue
 		}
 		for _, release := range c.releases {
-			if release.Member == made.Member && (release.Beneficiary == "" || release.Beneficiary == made.Beneficiary) {
+			if release.Member == made.Member && (release.Beneficiary == "" || release.Beneficiary == made.Beneficiary) &&
+				(release.ID == "" || release.ID == made.ID) {
 				c.note("reservation released by motion", made.ID)
 				return true
 			}
