@@ -14,7 +14,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	pb "korvane.example/korvane/api/korvane/v1"
-	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/protocol/edsig"
 )

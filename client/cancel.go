@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"korvane.example/korvane/internal/idle"
+	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/protocol"
 )
 

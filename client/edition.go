@@ -8,7 +8,7 @@ import (
 	"time"
 
 	pb "korvane.example/korvane/api/korvane/v1"
-	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/protocol"
 )
 

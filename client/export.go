@@ -16,8 +16,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	pb "korvane.example/korvane/api/korvane/v1"
-	"korvane.example/korvane/internal/disk"
-	"korvane.example/korvane/internal/tape"
+	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/protocol"
 )
 
@@ -53,7 +53,7 @@ func (h *Handle) Export(ctx context.Context, g protocol.Group, e Export) error {
 	all, ctx := errgroup.WithContext(ctx)
 	all.SetLimit(exportsAtOnce)
 	// The council's own tape is anchored first, so that the shards' hold all its cuts.
-	for i, name := range tape.Names(h.client.Network(), g) {
+	for i, name := range auditlog.Names(h.client.Network(), g) {
 		x := &exporter{Export: e, handle: h, name: name}
 		if i > 0 {
 			x.shard = new(uint32(i - 1))
@@ -71,7 +71,7 @@ func (h *Handle) Export(ctx context.Context, g protocol.Group, e Export) error {
 type exporter struct {
 	Export
 	handle *Handle
-	name   tape.Name
+	name   auditlog.Name
 	shard  *uint32
 	end    protocol.Attestation
 }
@@ -214,8 +214,8 @@ func (x *exporter) download(ctx context.Context, n *node, file io.Writer) (err e
 	defer cancel() // This runs first, so that Close does not wait for the node.
 
 	network := x.handle.client.Network()
-	body := &tapeReceiver{receive: stream.Receive, data: tape.Header(network, x.end)}
-	blocks, err := tape.NewReader(io.TeeReader(body, file), network, x.name)
+	body := &tapeReceiver{receive: stream.Receive, data: auditlog.Header(network, x.end)}
+	blocks, err := auditlog.NewReader(io.TeeReader(body, file), network, x.name)
 	if err != nil {
 		return err
 	}

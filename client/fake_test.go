@@ -21,7 +21,7 @@ import (
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
-	"korvane.example/korvane/internal/pin"
+	"korvane.example/korvane/internal/base/tlspin"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/protocol/edsig"
 )
@@ -130,7 +130,7 @@ func newWorld(t testing.TB, options ...Option) *world {
 		rpc.RegisterRouteServiceHandler(services, f)
 		connecthttp.Mount(mux, services)
 		link := seed("link", i)
-		f.server = &http.Server{Handler: fakeRoster{f}.around(mux), TLSConfig: pin.Server(ed25519.NewKeyFromSeed(link[:])), ErrorLog: log.New(io.Discard, "", 0)}
+		f.server = &http.Server{Handler: fakeRoster{f}.around(mux), TLSConfig: tlspin.Server(ed25519.NewKeyFromSeed(link[:])), ErrorLog: log.New(io.Discard, "", 0)}
 		go f.server.ServeTLS(l, "", "")
 		t.Cleanup(func() { f.server.Close() })
 		w.fakes[i] = f

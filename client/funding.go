@@ -13,7 +13,7 @@ import (
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
-	"korvane.example/korvane/internal/idle"
+	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/protocol"
 )
 

@@ -20,8 +20,8 @@ import (
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
-	"korvane.example/korvane/internal/pin"
-	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/internal/base/tlspin"
+	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/protocol"
 )
 
@@ -66,12 +66,12 @@ type node struct {
 
 func newNode(network *protocol.Network, id protocol.NodeID) *node {
 	roster := network.Roster()
-	return dial(network, roster, id, roster.Node(id).APIAddress, pin.Client(roster.Node(id).LinkKey))
+	return dial(network, roster, id, roster.Node(id).APIAddress, tlspin.Client(roster.Node(id).LinkKey))
 }
 
 // worker returns a connection to another process of the same authority.
 func (n *node) worker(address string) *node {
-	w := dial(n.network, n.roster, n.id, address, pin.Client(n.roster.Node(n.id).LinkKey))
+	w := dial(n.network, n.roster, n.id, address, tlspin.Client(n.roster.Node(n.id).LinkKey))
 	w.owner = n
 	w.onEdition = n.onEdition
 	return w

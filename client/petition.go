@@ -3,7 +3,7 @@ package client
 import (
 	"sync"
 
-	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/protocol"
 )
 

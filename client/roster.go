@@ -13,8 +13,8 @@ import (
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
-	"korvane.example/korvane/internal/pin"
-	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/internal/base/tlspin"
+	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/protocol"
 )
 
@@ -168,9 +168,9 @@ func (c *Client) canvass(nodes []*node, enough int, finish func()) (answers int)
 	for _, n := range nodes {
 		go func() {
 			err := n.learn(ctx)
-			if errors.Is(err, pin.ErrWrongKey) {
+			if errors.Is(err, tlspin.ErrWrongKey) {
 				// Its successor may have kept the address, and be the only one left to ask.
-				stranger := dial(n.network, n.roster, n.id, n.address, pin.Anyone())
+				stranger := dial(n.network, n.roster, n.id, n.address, tlspin.Anyone())
 				defer stranger.close()
 				_ = stranger.learn(ctx) // Only what it proves counts, and not that it answered.
 			}

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	pb "korvane.example/korvane/api/korvane/v1"
-	"korvane.example/korvane/internal/pin"
+	"korvane.example/korvane/internal/base/tlspin"
 	"korvane.example/korvane/protocol"
 )
 
@@ -30,7 +30,7 @@ func (w *world) hire() (calls *atomic.Int64, dismiss func()) {
 		l, err := net.Listen("tcp", "127.0.0.1:0")
 		w.must(err)
 		link := seed("link", int(f.id))
-		server := &http.Server{TLSConfig: pin.Server(ed25519.NewKeyFromSeed(link[:])), ErrorLog: f.server.ErrorLog, Handler: http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+		server := &http.Server{TLSConfig: tlspin.Server(ed25519.NewKeyFromSeed(link[:])), ErrorLog: f.server.ErrorLog, Handler: http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
 			calls.Add(1)
 			f.server.Handler.ServeHTTP(rw, r)
 		})}

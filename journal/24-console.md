@@ -67,7 +67,7 @@ prevotes, so the peer whose vote completes the quorum decides at the same moment
 100 ms ticks nearly coincided, and their phases are fixed for the life of a process: hence a miss that repeats. In 16
 tries of 16 with ReserveLedger, another node had the block too. The system was spreading a decision, as it should.
 
-The test now loses chosen messages ([gagged](../test/faults/gagged)), so that just a quorum votes for a block and one of
+The test now loses chosen messages ([gagged](../test/faults/dropping)), so that just a quorum votes for a block and one of
 those votes reaches nobody. It passed 11 runs of 11, two of them on two cores. With a node that forgets its locks at
 a restart it failed 3 of 3: twice with different blocks, and once because that node could not even get to the height.
 `TestFourAuthoritiesAreOutOfReachPastTheDeadline` had a second in which to partition. Its first repair still went

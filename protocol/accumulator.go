@@ -5,7 +5,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
-	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/internal/base/wire"
 )
 
 // A TreeHead commits to a list: its length, and the root of its Merkle tree. An empty list has the zero TreeHead.

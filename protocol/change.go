@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/protocol/edsig"
 )
 

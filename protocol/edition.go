@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/protocol/edsig"
 )
 

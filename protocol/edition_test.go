@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/internal/base/wire"
 )
 
 func publicKey(name string) Key { return keyOf(name).Public() }

@@ -3,7 +3,7 @@ package protocol
 import (
 	"cmp"
 
-	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/internal/base/wire"
 )
 
 // A Position says where an obligation is saved. Positions sort by age.

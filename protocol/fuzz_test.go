@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/internal/base/wire"
 )
 
 // roundTrip demands that whatever parses encodes back to the same bytes, and

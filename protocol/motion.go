@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/protocol/edsig"
 )
 

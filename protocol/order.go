@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/protocol/edsig"
 )
 

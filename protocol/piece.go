@@ -3,8 +3,8 @@ package protocol
 import (
 	"crypto/sha256"
 
-	"korvane.example/korvane/internal/parallel"
-	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/internal/base/parallel"
+	"korvane.example/korvane/internal/base/wire"
 )
 
 // PieceSize is the most of an item that is hashed as one. A longer item is hashed in

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/internal/base/wire"
 )
 
 // A BatchSummary stands for one batch in the tree of a shard's batches of a cycle. With the tree of the

@@ -18,7 +18,7 @@ import (
 	"encoding/hex"
 	"fmt"
 
-	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/internal/base/wire"
 )
 
 // A Hash is a SHA-256 value.

@@ -3,7 +3,7 @@ package protocol
 import (
 	"math"
 
-	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/internal/base/wire"
 )
 
 const (

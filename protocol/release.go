@@ -3,7 +3,7 @@ package protocol
 import (
 	"fmt"
 
-	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/internal/base/wire"
 )
 
 // What one member's orders and requests may cost. The state machines enforce these limits.

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/protocol/edsig"
 )
 

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/internal/base/wire"
 )
 
 const (

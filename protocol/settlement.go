@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/internal/base/wire"
 )
 
 // A Proposal is one attempt to settle a cycle. Its digest is what both ledgers

@@ -11,7 +11,7 @@ import (
 	"strconv"
 	"testing"
 
-	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/internal/base/wire"
 )
 
 var update = flag.Bool("update", false, "write testdata/vectors.json afresh")

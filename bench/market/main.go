@@ -15,8 +15,8 @@ import (
 	"slices"
 	"sort"
 
-	"korvane.example/korvane/internal/generate"
-	"korvane.example/korvane/internal/workload"
+	"korvane.example/korvane/internal/lab/generate"
+	"korvane.example/korvane/internal/lab/workload"
 )
 
 func main() {

@@ -8,10 +8,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/audit"
-	"korvane.example/korvane/internal/deploy"
-	"korvane.example/korvane/internal/progress"
-	"korvane.example/korvane/internal/tape"
+	"korvane.example/korvane/internal/base/progress"
+	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/internal/tools/audit"
+	"korvane.example/korvane/internal/tools/deploy"
 )
 
 func exportCommand() *cobra.Command {
@@ -61,7 +61,7 @@ Without --as it exports all three, with the keys that lie beside a test network'
 		var files []string
 		text := ""
 		for _, part := range parts {
-			for _, name := range tape.Names(network, part.Group) {
+			for _, name := range auditlog.Names(network, part.Group) {
 				path := filepath.Join(dir, name.File())
 				files, text = append(files, path), text+"Wrote "+path+"\n"
 			}

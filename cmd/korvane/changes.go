@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"korvane.example/korvane/internal/deploy"
+	"korvane.example/korvane/internal/tools/deploy"
 	"korvane.example/korvane/protocol"
 )
 

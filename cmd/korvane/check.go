@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"korvane.example/korvane/internal/check"
-	"korvane.example/korvane/internal/workload"
+	"korvane.example/korvane/internal/lab/check"
+	"korvane.example/korvane/internal/lab/workload"
 )
 
 func checkCommand() *cobra.Command {

@@ -16,10 +16,10 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"korvane.example/korvane/internal/config"
-	"korvane.example/korvane/internal/console"
-	"korvane.example/korvane/internal/node"
-	"korvane.example/korvane/internal/replay"
+	"korvane.example/korvane/internal/lab/replay"
+	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/server/node"
+	"korvane.example/korvane/internal/tools/console"
 	"korvane.example/korvane/protocol"
 )
 

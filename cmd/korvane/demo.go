@@ -19,13 +19,13 @@ import (
 	"golang.org/x/term"
 
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/check"
-	"korvane.example/korvane/internal/config"
-	"korvane.example/korvane/internal/console"
-	"korvane.example/korvane/internal/generate"
-	"korvane.example/korvane/internal/localnet"
-	"korvane.example/korvane/internal/replay"
-	"korvane.example/korvane/internal/workload"
+	"korvane.example/korvane/internal/lab/check"
+	"korvane.example/korvane/internal/lab/generate"
+	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/lab/replay"
+	"korvane.example/korvane/internal/lab/workload"
+	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/tools/console"
 	"korvane.example/korvane/protocol"
 )
 

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"korvane.example/korvane/internal/config"
-	"korvane.example/korvane/internal/deploy"
+	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/tools/deploy"
 	"korvane.example/korvane/protocol"
 )
 

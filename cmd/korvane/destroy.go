@@ -11,10 +11,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/config"
-	"korvane.example/korvane/internal/disk"
-	"korvane.example/korvane/internal/idle"
-	"korvane.example/korvane/internal/status"
+	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/tools/status"
 )
 
 // timestampLag is how far a file's time may be behind its last write after a power cut, since a node syncs only the data.

@@ -9,7 +9,7 @@ import (
 	"korvane.example/korvane/client"
 )
 
-// Each exit code has one meaning, in all commands. A node's own two are in internal/node.
+// Each exit code has one meaning, in all commands. A node's own two are in internal/server/node.
 const (
 	exitFailed      = 1
 	exitUsage       = 2

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"korvane.example/korvane/internal/generate"
+	"korvane.example/korvane/internal/lab/generate"
 )
 
 func generateCommand() *cobra.Command {

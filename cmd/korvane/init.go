@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"korvane.example/korvane/internal/localnet"
+	"korvane.example/korvane/internal/lab/localnet"
 )
 
 func initCommand() *cobra.Command {

@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/config"
+	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/protocol"
 )
 

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"korvane.example/korvane/internal/node"
+	"korvane.example/korvane/internal/server/node"
 )
 
 func nodeCommand() *cobra.Command {

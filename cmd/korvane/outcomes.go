@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/progress"
-	"korvane.example/korvane/internal/statement"
+	"korvane.example/korvane/internal/base/progress"
+	"korvane.example/korvane/internal/tools/statement"
 	"korvane.example/korvane/protocol"
 )
 

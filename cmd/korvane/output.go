@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/progress"
+	"korvane.example/korvane/internal/base/progress"
 )
 
 // longWork is how long work goes on before its progress is shown.

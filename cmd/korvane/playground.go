@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/idle"
-	"korvane.example/korvane/internal/localnet"
+	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/protocol"
 )
 

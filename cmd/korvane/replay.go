@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"korvane.example/korvane/internal/replay"
-	"korvane.example/korvane/internal/workload"
+	"korvane.example/korvane/internal/lab/replay"
+	"korvane.example/korvane/internal/lab/workload"
 )
 
 func replayCommand() *cobra.Command {

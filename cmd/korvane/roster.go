@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"korvane.example/korvane/internal/deploy"
+	"korvane.example/korvane/internal/tools/deploy"
 	"korvane.example/korvane/protocol"
 )
 

@@ -12,7 +12,7 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"korvane.example/korvane/internal/localnet"
+	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/protocol"
 )
 

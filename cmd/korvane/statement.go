@@ -16,7 +16,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"korvane.example/korvane/internal/statement"
+	"korvane.example/korvane/internal/tools/statement"
 	"korvane.example/korvane/protocol"
 )
 

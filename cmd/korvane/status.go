@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/config"
-	"korvane.example/korvane/internal/status"
+	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/tools/status"
 	"korvane.example/korvane/protocol"
 )
 

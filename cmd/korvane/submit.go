@@ -13,7 +13,7 @@ import (
 
 	"korvane.example/korvane/api"
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/tradefile"
+	"korvane.example/korvane/internal/tools/tradefile"
 	"korvane.example/korvane/protocol"
 )
 

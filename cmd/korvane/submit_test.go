@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/tradefile"
+	"korvane.example/korvane/internal/tools/tradefile"
 	"korvane.example/korvane/protocol"
 )
 

@@ -14,9 +14,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/parallel"
-	"korvane.example/korvane/internal/progress"
-	"korvane.example/korvane/internal/tradefile"
+	"korvane.example/korvane/internal/base/parallel"
+	"korvane.example/korvane/internal/base/progress"
+	"korvane.example/korvane/internal/tools/tradefile"
 	"korvane.example/korvane/protocol"
 )
 

@@ -13,8 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"korvane.example/korvane/internal/generate"
-	"korvane.example/korvane/internal/localnet"
+	"korvane.example/korvane/internal/lab/generate"
+	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/protocol"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"korvane.example/korvane/internal/localnet"
+	"korvane.example/korvane/internal/lab/localnet"
 )
 
 func TestUpWillNotChangeAnExistingCluster(t *testing.T) {

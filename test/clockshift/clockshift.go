@@ -10,8 +10,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"korvane.example/korvane/internal/group"
-	"korvane.example/korvane/internal/steadyclock"
+	"korvane.example/korvane/internal/base/steadyclock"
+	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/protocol"
 )
 
@@ -44,7 +44,7 @@ func (c Clocks) Set(wall, running time.Duration, ids ...protocol.NodeID) error {
 }
 
 // Inject gives a node the clocks that its environment names, if it names any.
-func Inject(o *group.Options) {
+func Inject(o *replica.Options) {
 	clocks := Clocks(os.Getenv(variable))
 	if clocks == "" {
 		return

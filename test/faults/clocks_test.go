@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/generate"
-	"korvane.example/korvane/internal/localnet"
+	"korvane.example/korvane/internal/lab/generate"
+	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/clockshift"
 	"korvane.example/korvane/test/harness"

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"korvane.example/korvane/internal/localnet"
+	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/protocol"
 )
 

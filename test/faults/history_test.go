@@ -13,11 +13,11 @@ import (
 	"testing"
 
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/config"
-	"korvane.example/korvane/internal/generate"
-	"korvane.example/korvane/internal/group/blob"
-	"korvane.example/korvane/internal/localnet"
-	"korvane.example/korvane/internal/workload"
+	"korvane.example/korvane/internal/lab/generate"
+	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/lab/workload"
+	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/storage/blob"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/harness"
 )

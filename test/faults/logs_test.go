@@ -8,9 +8,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"korvane.example/korvane/internal/group/ordering"
-	"korvane.example/korvane/internal/localnet"
-	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/replica/consensus"
 	"korvane.example/korvane/protocol"
 )
 
@@ -24,7 +24,7 @@ func (noLinks) Call(context.Context, int, []byte, func()) ([]byte, error) {
 }
 
 // blocks returns the blocks on a node's disk. It reads a copy, so the node may be running.
-func (s *story) blocks(id protocol.NodeID) (blocks []ordering.Block) {
+func (s *story) blocks(id protocol.NodeID) (blocks []consensus.Block) {
 	dir, err := os.MkdirTemp("", "korvane-log-")
 	s.must(err)
 	defer os.RemoveAll(dir)
@@ -37,7 +37,7 @@ func (s *story) blocks(id protocol.NodeID) (blocks []ordering.Block) {
 	}
 
 	public, key, _ := ed25519.GenerateKey(nil)
-	log, err := ordering.Open(ordering.Config{
+	log, err := consensus.Open(consensus.Config{
 		Dir: dir, Chain: "copy", Validators: []ed25519.PublicKey{public}, Key: key, Net: noLinks{}, Fatal: func(error) {},
 	})
 	s.must(err)
@@ -51,14 +51,14 @@ func (s *story) blocks(id protocol.NodeID) (blocks []ordering.Block) {
 }
 
 // block returns one of them.
-func (s *story) block(id protocol.NodeID, height uint64) ordering.Block {
+func (s *story) block(id protocol.NodeID, height uint64) consensus.Block {
 	blocks := s.blocks(id)
 	return blocks[height-blocks[0].Height]
 }
 
 // entries returns what is in the longest log of a group.
 func (s *story) entries(g protocol.Group) (entries []machine.Entry) {
-	var longest []ordering.Block
+	var longest []consensus.Block
 	for _, id := range members(g) {
 		if blocks := s.blocks(id); len(longest) == 0 || len(blocks) > 0 && blocks[len(blocks)-1].Height > longest[len(longest)-1].Height {
 			longest = blocks

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/localnet"
-	"korvane.example/korvane/internal/machine"
-	"korvane.example/korvane/internal/workload"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/lab/workload"
 	"korvane.example/korvane/protocol"
 )
 

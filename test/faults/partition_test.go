@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/generate"
-	"korvane.example/korvane/internal/localnet"
-	"korvane.example/korvane/internal/workload"
+	"korvane.example/korvane/internal/lab/generate"
+	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/lab/workload"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/harness"
 )
@@ -22,7 +22,7 @@ const deadline = time.Second
 
 func shortDeadline(g *protocol.Genesis, _ *localnet.Options) { g.DeadlineMS = deadline.Milliseconds() }
 
-const gaggedProgram = "korvane.example/korvane/test/faults/gagged"
+const gaggedProgram = "korvane.example/korvane/test/faults/dropping"
 
 // gag tells nodes that run gaggedProgram what to lose from now on.
 func (s *story) gag(what string, ids ...protocol.NodeID) {

@@ -3,9 +3,9 @@ package faults
 import (
 	"testing"
 
-	"korvane.example/korvane/internal/generate"
-	"korvane.example/korvane/internal/replay"
-	"korvane.example/korvane/internal/workload"
+	"korvane.example/korvane/internal/lab/generate"
+	"korvane.example/korvane/internal/lab/replay"
+	"korvane.example/korvane/internal/lab/workload"
 	"korvane.example/korvane/test/harness"
 )
 

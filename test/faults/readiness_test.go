@@ -14,13 +14,13 @@ import (
 	"testing"
 
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/generate"
-	"korvane.example/korvane/internal/group"
-	"korvane.example/korvane/internal/group/blob"
-	"korvane.example/korvane/internal/group/mesh"
-	"korvane.example/korvane/internal/intake"
-	"korvane.example/korvane/internal/localnet"
-	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/lab/generate"
+	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/internal/storage/blob"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/harness"
 )
@@ -172,7 +172,7 @@ func TestTheDiskOfAStoppedWorkerIsKeptWhileItsBatchIsNeeded(t *testing.T) {
 		const kindEntries = 2
 		entry := machine.Entry{Attestation: stored}.Encode()
 		s.await("the batch to be ordered", func() bool {
-			links.Send(int(target), mesh.Urgent, group.TopicLog, append(binary.BigEndian.AppendUint32([]byte{kindEntries}, uint32(len(entry))), entry...))
+			links.Send(int(target), transport.Urgent, replica.TopicLog, append(binary.BigEndian.AppendUint32([]byte{kindEntries}, uint32(len(entry))), entry...))
 			return slices.ContainsFunc(s.entries(protocol.Council), func(e machine.Entry) bool { return e.Statement == stored.Statement })
 		})
 		s.must(links.Close())

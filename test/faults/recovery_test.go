@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"korvane.example/korvane/internal/generate"
-	"korvane.example/korvane/internal/localnet"
-	"korvane.example/korvane/internal/workload"
+	"korvane.example/korvane/internal/lab/generate"
+	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/lab/workload"
 	"korvane.example/korvane/protocol"
 )
 

@@ -14,12 +14,12 @@ import (
 
 	"korvane.example/korvane/api"
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/audit"
-	"korvane.example/korvane/internal/config"
-	"korvane.example/korvane/internal/localnet"
-	"korvane.example/korvane/internal/replay"
-	"korvane.example/korvane/internal/tape"
-	"korvane.example/korvane/internal/workload"
+	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/lab/replay"
+	"korvane.example/korvane/internal/lab/workload"
+	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/internal/tools/audit"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/clockshift"
 	"korvane.example/korvane/test/harness"
@@ -231,7 +231,7 @@ func (s *story) rebuildWithArchive(ids nodes) {
 	s.each(s.Local.Wipe, ids...)
 	want := map[protocol.NodeID]int{}
 	for _, id := range ids {
-		want[id] = s.logged(id, complete) + len(tape.Names(s.Network, id.Group()))
+		want[id] = s.logged(id, complete) + len(auditlog.Names(s.Network, id.Group()))
 	}
 	s.start(ids...)
 	for _, id := range ids {

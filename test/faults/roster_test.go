@@ -10,12 +10,12 @@ import (
 	"testing"
 
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/config"
-	"korvane.example/korvane/internal/generate"
-	"korvane.example/korvane/internal/group"
-	"korvane.example/korvane/internal/group/mesh"
-	"korvane.example/korvane/internal/localnet"
-	"korvane.example/korvane/internal/machine"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/lab/generate"
+	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/replica/transport"
 	"korvane.example/korvane/protocol"
 )
 
@@ -303,11 +303,11 @@ func (s *story) keysOf(id protocol.NodeID) config.Keys {
 }
 
 // impersonate dials one authority with the link key of another.
-func (s *story) impersonate(self protocol.NodeID, keys config.Keys, target protocol.NodeID) *mesh.Mesh {
-	peers := make([]mesh.Peer, protocol.Nodes)
+func (s *story) impersonate(self protocol.NodeID, keys config.Keys, target protocol.NodeID) *transport.Mesh {
+	peers := make([]transport.Peer, protocol.Nodes)
 	peers[self].Key = keys.Info("", "").LinkKey
-	peers[target] = mesh.Peer{Key: s.Network.Node(target).LinkKey, Address: s.Network.Node(target).PeerAddress}
-	links, err := mesh.New(mesh.Config{Self: int(self), Peers: peers, Key: keys.Link, Listen: "127.0.0.1:0", Genesis: s.Network.ID})
+	peers[target] = transport.Peer{Key: s.Network.Node(target).LinkKey, Address: s.Network.Node(target).PeerAddress}
+	links, err := transport.New(transport.Config{Self: int(self), Peers: peers, Key: keys.Link, Listen: "127.0.0.1:0", Genesis: s.Network.ID})
 	s.must(err)
 	s.must(links.Start())
 	return links
@@ -349,7 +349,7 @@ func TestRetiredKeysSignInVain(t *testing.T) {
 			return slices.ContainsFunc(s.entries(protocol.Council), func(e machine.Entry) bool { return e.Statement == statement })
 		}
 		s.await("the genuine entry to be ordered", func() bool {
-			links.Send(int(target), mesh.Urgent, group.TopicLog, msg)
+			links.Send(int(target), transport.Urgent, replica.TopicLog, msg)
 			return ordered(control)
 		})
 		if ordered(forged) {

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"korvane.example/korvane/internal/generate"
-	"korvane.example/korvane/internal/replay"
-	"korvane.example/korvane/internal/workload"
+	"korvane.example/korvane/internal/lab/generate"
+	"korvane.example/korvane/internal/lab/replay"
+	"korvane.example/korvane/internal/lab/workload"
 	"korvane.example/korvane/test/harness"
 )
 

@@ -12,14 +12,14 @@ import (
 
 	pb "korvane.example/korvane/api/korvane/v1"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
-	"korvane.example/korvane/internal/generate"
-	"korvane.example/korvane/internal/group"
-	"korvane.example/korvane/internal/group/blob"
-	"korvane.example/korvane/internal/group/mesh"
-	"korvane.example/korvane/internal/intake"
-	"korvane.example/korvane/internal/localnet"
-	"korvane.example/korvane/internal/machine"
-	"korvane.example/korvane/internal/workload"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/lab/generate"
+	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/lab/workload"
+	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/internal/storage/blob"
 	"korvane.example/korvane/protocol"
 )
 
@@ -71,7 +71,7 @@ func TestABatchIsFoundWhereItsShardUsedToBe(t *testing.T) {
 		for _, a := range held {
 			entry := machine.Entry{Attestation: a}.Encode()
 			s.await("the batch to be ordered", func() bool {
-				links.Send(int(target), mesh.Urgent, group.TopicLog, append(binary.BigEndian.AppendUint32([]byte{kindEntries}, uint32(len(entry))), entry...))
+				links.Send(int(target), transport.Urgent, replica.TopicLog, append(binary.BigEndian.AppendUint32([]byte{kindEntries}, uint32(len(entry))), entry...))
 				return slices.ContainsFunc(s.entries(protocol.Council), func(e machine.Entry) bool { return e.Statement == a.Statement })
 			})
 			s.settles()

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"korvane.example/korvane/internal/generate"
-	"korvane.example/korvane/internal/localnet"
+	"korvane.example/korvane/internal/lab/generate"
+	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/harness"
 )

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/config"
+	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/harness"
 )

@@ -16,13 +16,13 @@ import (
 	pb "korvane.example/korvane/api/korvane/v1"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/config"
-	"korvane.example/korvane/internal/generate"
-	"korvane.example/korvane/internal/localnet"
-	"korvane.example/korvane/internal/pin"
-	"korvane.example/korvane/internal/replay"
-	"korvane.example/korvane/internal/wire"
-	"korvane.example/korvane/internal/workload"
+	"korvane.example/korvane/internal/base/tlspin"
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/lab/generate"
+	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/lab/replay"
+	"korvane.example/korvane/internal/lab/workload"
+	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/harness"
 )
@@ -43,7 +43,7 @@ func (s *story) hurt(action workload.Action, id protocol.NodeID, worker int) {
 
 // direct returns a client that knows nothing of workers.
 func (s *story) direct(id protocol.NodeID, address string) *connect.Client {
-	transport := &http.Transport{TLSClientConfig: pin.Client(s.Network.Node(id).LinkKey), DisableKeepAlives: true}
+	transport := &http.Transport{TLSClientConfig: tlspin.Client(s.Network.Node(id).LinkKey), DisableKeepAlives: true}
 	return connect.NewClient(connecthttp.NewTransport(&http.Client{Transport: transport}, "https://"+address))
 }
 

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/config"
-	"korvane.example/korvane/internal/localnet"
+	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/protocol/edsig"
 	"korvane.example/korvane/test/harness"

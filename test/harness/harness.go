@@ -23,15 +23,15 @@ import (
 	"testing"
 	"time"
 
-	"korvane.example/korvane/internal/audit"
-	"korvane.example/korvane/internal/check"
-	"korvane.example/korvane/internal/config"
-	"korvane.example/korvane/internal/disk"
-	"korvane.example/korvane/internal/generate"
-	"korvane.example/korvane/internal/localnet"
-	"korvane.example/korvane/internal/replay"
-	"korvane.example/korvane/internal/tape"
-	"korvane.example/korvane/internal/workload"
+	"korvane.example/korvane/internal/lab/check"
+	"korvane.example/korvane/internal/lab/generate"
+	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/lab/replay"
+	"korvane.example/korvane/internal/lab/workload"
+	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/tools/audit"
 	"korvane.example/korvane/protocol"
 )
 
@@ -49,7 +49,7 @@ const (
 
 // Workers has every test run its shards in worker processes:
 //
-//	go test ./test/faults ./test/liars -timeout 1h -workers 2
+//	go test ./test/faults ./test/byzantine -timeout 1h -workers 2
 var Workers = flag.Int("workers", 0, "give each authority so many worker processes, unless the test has a layout of its own")
 
 var (
@@ -206,7 +206,7 @@ func auditHistory(t testing.TB, dir string, corrupt protocol.Group) error {
 	if err != nil || report.Passed {
 		return err
 	}
-	if what := report.Finding.What; corrupt.IsLedger() && strings.HasPrefix(what, "a quorum signed receipt") && strings.HasSuffix(what, tape.Ledger(corrupt).File()) {
+	if what := report.Finding.What; corrupt.IsLedger() && strings.HasPrefix(what, "a quorum signed receipt") && strings.HasSuffix(what, auditlog.Ledger(corrupt).File()) {
 		return nil
 	}
 	return fmt.Errorf("the audit: %w", report.Finding)

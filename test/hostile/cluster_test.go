@@ -15,8 +15,8 @@ import (
 	pb "korvane.example/korvane/api/korvane/v1"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/localnet"
-	"korvane.example/korvane/internal/pin"
+	"korvane.example/korvane/internal/base/tlspin"
+	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/protocol/edsig"
 	"korvane.example/korvane/test/harness"
@@ -214,7 +214,7 @@ type line struct {
 
 func (c *cluster) dial(t testing.TB, id protocol.NodeID, d dialect) *line {
 	info := c.net.Node(id)
-	transport := &http.Transport{TLSClientConfig: pin.Client(info.LinkKey), ForceAttemptHTTP2: !d.http1}
+	transport := &http.Transport{TLSClientConfig: tlspin.Client(info.LinkKey), ForceAttemptHTTP2: !d.http1}
 	t.Cleanup(transport.CloseIdleConnections)
 	l := &line{dialect: d, http: &http.Client{Transport: transport}, url: "https://" + info.APIAddress}
 	caller := connect.NewClient(connecthttp.NewTransport(l.http, l.url, append([]connecthttp.Option{connecthttp.WithCompressors()}, d.options...)...))

@@ -20,9 +20,9 @@ import (
 	pb "korvane.example/korvane/api/korvane/v1"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/generate"
-	"korvane.example/korvane/internal/localnet"
-	"korvane.example/korvane/internal/replay"
+	"korvane.example/korvane/internal/lab/generate"
+	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/lab/replay"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/harness"
 )

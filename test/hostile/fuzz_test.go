@@ -16,14 +16,14 @@ import (
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
-	authoritynode "korvane.example/korvane/internal/authority"
-	"korvane.example/korvane/internal/config"
-	"korvane.example/korvane/internal/crew"
-	"korvane.example/korvane/internal/group"
-	"korvane.example/korvane/internal/group/mesh"
-	"korvane.example/korvane/internal/ledgernode"
-	"korvane.example/korvane/internal/machine"
-	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/replica/placement"
+	"korvane.example/korvane/internal/replica/transport"
+	authoritynode "korvane.example/korvane/internal/server/authority"
+	"korvane.example/korvane/internal/server/ledgernode"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/mutate"
 )
@@ -35,15 +35,15 @@ import (
 // A patient is a node of the cluster that runs in this process, so that the fuzzer sees
 // what its inputs reach, and can speak to it as any peer.
 type patient struct {
-	group.Network
+	replica.Network
 	handlers [256]func(int, []byte)
 	servers  [256]func(int, []byte) ([]byte, error)
 
 	mu    sync.Mutex
-	heard map[mesh.Topic][][]byte // the last few messages
+	heard map[transport.Topic][][]byte // the last few messages
 }
 
-func (p *patient) Handle(topic mesh.Topic, handle func(int, []byte)) {
+func (p *patient) Handle(topic transport.Topic, handle func(int, []byte)) {
 	p.handlers[topic] = handle
 	p.Network.Handle(topic, func(from int, msg []byte) {
 		p.mu.Lock()
@@ -53,7 +53,7 @@ func (p *patient) Handle(topic mesh.Topic, handle func(int, []byte)) {
 	})
 }
 
-func (p *patient) Serve(topic mesh.Topic, serve func(int, []byte) ([]byte, error)) {
+func (p *patient) Serve(topic transport.Topic, serve func(int, []byte) ([]byte, error)) {
 	p.servers[topic] = serve
 	p.Network.Serve(topic, serve)
 }
@@ -62,7 +62,7 @@ func (p *patient) Serve(topic mesh.Topic, serve func(int, []byte) ([]byte, error
 func (c *cluster) admit(t testing.TB, id protocol.NodeID) *patient {
 	check(t, c.Kill(id))
 	settings, log := must(config.Load(c.ConfigPath(id))), slog.New(slog.DiscardHandler)
-	p := &patient{Network: must(group.Connect(settings, log)), heard: map[mesh.Topic][][]byte{}}
+	p := &patient{Network: must(replica.Connect(settings, log)), heard: map[transport.Topic][][]byte{}}
 	ctx, stop := context.WithCancel(context.Background())
 	fatal := func(err error) {
 		if ctx.Err() == nil {
@@ -73,7 +73,7 @@ func (c *cluster) admit(t testing.TB, id protocol.NodeID) *patient {
 	if id.Group() == protocol.Council {
 		run = authoritynode.Run
 	}
-	go func() { fatal(run(ctx, group.Options{Config: settings, Log: log, Links: p, Fatal: fatal})) }()
+	go func() { fatal(run(ctx, replica.Options{Config: settings, Log: log, Links: p, Fatal: fatal})) }()
 	t.Cleanup(func() {
 		stop()
 		check(t, p.Close())
@@ -224,25 +224,25 @@ func FuzzPeerTopics(f *testing.F) {
 		keys[pair[0]] = must(config.Load(c.ConfigPath(pair[0]))).Keys
 		p := patients[pair[1]]
 		p.mu.Lock()
-		for topic := group.TopicLog; topic <= group.TopicBatch; topic++ {
+		for topic := replica.TopicLog; topic <= replica.TopicBatch; topic++ {
 			for _, msg := range p.heard[topic] {
 				f.Add(uint8(i), uint8(topic), msg)
 			}
 		}
 		p.mu.Unlock()
-		f.Add(uint8(i), uint8(group.TopicItems), slot.Append(nil))
-		f.Add(uint8(i), uint8(group.TopicWant), wire.AppendUint(slot.Append(nil), 64))
-		f.Add(uint8(i), uint8(group.TopicHandovers), []byte{0})
-		f.Add(uint8(i), uint8(group.TopicBlobs), append([]byte{1}, make([]byte, 32)...))
-		routes := crew.Routes{Places: []crew.Place{{Worker: 1, Peer: "nowhere"}}, Posts: []crew.Post{{Holder: 1, Successor: 2, Floor: 9}}}
+		f.Add(uint8(i), uint8(replica.TopicItems), slot.Append(nil))
+		f.Add(uint8(i), uint8(replica.TopicWant), wire.AppendUint(slot.Append(nil), 64))
+		f.Add(uint8(i), uint8(replica.TopicHandovers), []byte{0})
+		f.Add(uint8(i), uint8(replica.TopicBlobs), append([]byte{1}, make([]byte, 32)...))
+		routes := placement.Routes{Places: []placement.Place{{Worker: 1, Peer: "nowhere"}}, Posts: []placement.Post{{Holder: 1, Successor: 2, Floor: 9}}}
 		f.Add(uint8(i), uint8(authoritynode.TopicRoutes), routes.Append(nil))
-		f.Add(uint8(i), uint8(authoritynode.TopicReport), crew.Report{Place: routes.Places[0], Desks: []crew.Desk{{CaughtUp: true}}}.Append(nil))
+		f.Add(uint8(i), uint8(authoritynode.TopicReport), placement.Report{Place: routes.Places[0], Desks: []placement.Desk{{CaughtUp: true}}}.Append(nil))
 		f.Add(uint8(i), uint8(authoritynode.TopicTerms), []byte{0, 1, 0, 1, 0, 0})
 		f.Add(uint8(i), uint8(authoritynode.TopicOutcomes), []byte{0, 0, 0})
-		f.Add(uint8(i), uint8(group.TopicTail), []byte{1, 0})
+		f.Add(uint8(i), uint8(replica.TopicTail), []byte{1, 0})
 		for _, name := range []string{"council", "ledger"} {
-			f.Add(uint8(i), uint8(group.TopicOffers), []byte(name))
-			f.Add(uint8(i), uint8(group.TopicCheckpoint), append(wire.AppendBytes(nil, name), 0, 0))
+			f.Add(uint8(i), uint8(replica.TopicOffers), []byte(name))
+			f.Add(uint8(i), uint8(replica.TopicCheckpoint), append(wire.AppendBytes(nil, name), 0, 0))
 		}
 	}
 
@@ -253,18 +253,18 @@ func FuzzPeerTopics(f *testing.F) {
 			if serve := p.servers[topic]; serve != nil {
 				asked, _ := wire.Parse(data, protocol.ReadSlot)
 				reply, err := serve(int(from), data)
-				own := mesh.Topic(topic) == group.TopicItems && (from.Group() == protocol.Council || asked.Stream == uint16(from.Group()))
+				own := transport.Topic(topic) == replica.TopicItems && (from.Group() == protocol.Council || asked.Stream == uint16(from.Group()))
 				if err == nil && from.Group() != to.Group() && !own {
 					t.Errorf("%s tells %s %x, when asked %x on topic %d", to, from, reply, data, topic)
 				}
-				if err == nil && slices.Contains([]mesh.Topic{group.TopicTail, authoritynode.TopicReport, authoritynode.TopicOutcomes}, mesh.Topic(topic)) {
+				if err == nil && slices.Contains([]transport.Topic{replica.TopicTail, authoritynode.TopicReport, authoritynode.TopicOutcomes}, transport.Topic(topic)) {
 					t.Errorf("%s takes %s for its own worker, on topic %d", to, from, topic)
 				}
 			}
 			if handle := p.handlers[topic]; handle != nil {
 				handle(int(from), slices.Clone(data))
 			}
-			if e, err := machine.ParseEntry(data); err == nil && mesh.Topic(topic) == group.TopicShare {
+			if e, err := machine.ParseEntry(data); err == nil && transport.Topic(topic) == replica.TopicShare {
 				e.Shares = []protocol.Share{{Signer: uint8(from.Index()), Signature: must(keys[from].Attest.Sign(c.net.StatementDigest(e.Statement)))}}
 				p.handlers[topic](int(from), e.Encode())
 			}

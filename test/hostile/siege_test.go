@@ -19,7 +19,7 @@ import (
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
-	"korvane.example/korvane/internal/pin"
+	"korvane.example/korvane/internal/base/tlspin"
 	"korvane.example/korvane/protocol"
 )
 
@@ -61,7 +61,7 @@ func stall(ctx context.Context, l *line, calls int, body []byte) (retries *atomi
 // deaf makes calls on a connection that has no room for any answer's body.
 func deaf(ctx context.Context, t *testing.T, c *cluster, procedure string, calls uint32, body []byte) {
 	info := c.net.Node(authority)
-	settings := pin.Client(info.LinkKey)
+	settings := tlspin.Client(info.LinkKey)
 	settings.NextProtos = []string{"h2"}
 	conn, err := tls.Dial("tcp", info.APIAddress, settings)
 	check(t, err)
@@ -144,7 +144,7 @@ func TestANodeUnderSiegeStillServes(t *testing.T) {
 			for i := range 9000 {
 				raw, err := new(net.Dialer).DialContext(ctx, "tcp", info.APIAddress)
 				check(t, err)
-				secure := tls.Client(raw, pin.Client(info.LinkKey))
+				secure := tls.Client(raw, tlspin.Client(info.LinkKey))
 				if i%100 == 0 {
 					check(t, secure.HandshakeContext(ctx)) // This keeps the dials behind the node's accepts.
 				}

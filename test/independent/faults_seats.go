@@ -11,8 +11,8 @@ import (
 	"time"
 
 	pb "korvane.example/korvane/api/korvane/v1"
-	"korvane.example/korvane/internal/config"
-	"korvane.example/korvane/internal/localnet"
+	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/protocol"
 )
 

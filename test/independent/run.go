@@ -19,7 +19,7 @@ import (
 
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/localnet"
+	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/protocol" // Only to describe a cluster to localnet, and to start the SDK.
 )
 

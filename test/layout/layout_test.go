@@ -18,8 +18,8 @@ const module = "korvane.example/korvane/"
 
 // pure lists the state machines and all that they are made of. Each may import only those before it.
 var pure = strings.Fields(`
-	internal/wire internal/parallel protocol/edsig protocol internal/machine internal/group/tally internal/crew
-	internal/ledger internal/netting internal/charter internal/intake internal/council`)
+	internal/base/wire internal/base/parallel protocol/edsig protocol internal/core/machine internal/replica/quorum internal/replica/placement
+	internal/core/ledger internal/core/netting internal/core/governance internal/core/intake internal/core/council`)
 
 // harmless lists packages that know nothing of the world outside the process.
 var harmless = strings.Fields(`
@@ -35,10 +35,11 @@ var partly = map[string][]string{
 	"runtime":                     {"GOMAXPROCS"},
 }
 
+// wings lists the folders of internal/. Each may import only itself and those after it.
+var wings = []string{"lab", "tools", "server", "replica", "storage", "core", "base"}
+
 // tools lists what makes, plays, checks or shows things, none of which a node may depend on.
-var tools = strings.Fields(`
-	client internal/audit internal/check internal/console internal/deploy internal/generate internal/localnet
-	internal/progress internal/replay internal/sim internal/statement internal/status internal/tradefile internal/workload`)
+var tools = []string{"client", "internal/lab", "internal/tools", "internal/base/progress"}
 
 // A source is one file of Go that is not a test.
 type source struct {
@@ -74,7 +75,7 @@ func sources(t *testing.T) (all []source) {
 		}
 	}
 	for _, pkg := range slices.Concat(pure, tools) {
-		if !slices.ContainsFunc(all, func(s source) bool { return s.pkg == pkg }) {
+		if !slices.ContainsFunc(all, func(s source) bool { return within(s.pkg, pkg) }) {
 			t.Errorf("there is no package %s", pkg)
 		}
 	}
@@ -124,16 +125,16 @@ func (s source) uses(pkg string) (names []string) {
 
 func TestImportsGoOneWay(t *testing.T) {
 	var (
-		council = []string{"internal/authority", "internal/charter", "internal/council", "internal/feed", "internal/intake", "internal/netting"}
-		ledger  = []string{"internal/ledger", "internal/ledgernode"}
+		council = []string{"internal/server/authority", "internal/core/governance", "internal/core/council", "internal/server/feed", "internal/core/intake", "internal/core/netting"}
+		ledger  = []string{"internal/core/ledger", "internal/server/ledgernode"}
 	)
 	for _, s := range sources(t) {
 		for _, imported := range s.imports {
 			var why string
 			switch {
-			case within(imported, "github.com/cometbft") && s.pkg != "internal/group/ordering":
+			case within(imported, "github.com/cometbft") && s.pkg != "internal/replica/consensus":
 				why = "only the log knows its engine"
-			case within(s.pkg, "internal/group", "internal/serve", "api", "client") && within(imported, slices.Concat(council, ledger)...):
+			case within(s.pkg, "internal/replica", "internal/server/apiserver", "api", "client") && within(imported, slices.Concat(council, ledger)...):
 				why = "what all groups share knows no machine in particular"
 			case within(s.pkg, council...) && within(imported, ledger...), within(s.pkg, ledger...) && within(imported, council...):
 				why = "the council and the ledgers have only the protocol in common"
@@ -143,6 +144,38 @@ func TestImportsGoOneWay(t *testing.T) {
 				continue
 			}
 			t.Errorf("%s imports %s, but %s", s.name, imported, why)
+		}
+	}
+}
+
+// wingOf returns the position in wings of the wing that holds a package, or -1 if none does.
+func wingOf(pkg string) int {
+	return slices.IndexFunc(wings, func(wing string) bool { return within(pkg, "internal/"+wing) })
+}
+
+func TestEachWingImportsOnlyThoseAfterIt(t *testing.T) {
+	for _, s := range sources(t) {
+		if !within(s.pkg, "internal") {
+			continue
+		}
+		wing := wingOf(s.pkg)
+		if wing < 0 {
+			t.Errorf("%s is in none of the wings %v", s.name, wings)
+			continue
+		}
+		for _, imported := range s.imports {
+			if within(imported, "internal") && wingOf(imported) < wing {
+				t.Errorf("%s imports %s, but %s may import only %v", s.name, imported, wings[wing], wings[wing:])
+			}
+		}
+	}
+}
+
+func TestEachWingSaysWhatBelongsInIt(t *testing.T) {
+	for _, wing := range wings {
+		text, err := os.ReadFile(path.Join("../../internal", wing, "README.md"))
+		if err != nil || !strings.Contains(string(text), "belong") {
+			t.Errorf("internal/%s/README.md does not say what belongs there (%v)", wing, err)
 		}
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"korvane.example/korvane/internal/wire"
+	"korvane.example/korvane/internal/base/wire"
 )
 
 // Bytes returns a copy of a message that is damaged in a few places.

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/audit"
-	"korvane.example/korvane/internal/localnet"
+	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/tools/audit"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/protocol/edsig"
 	"korvane.example/korvane/test/harness"

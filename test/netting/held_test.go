@@ -7,15 +7,15 @@ import (
 	"testing"
 
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/generate"
-	"korvane.example/korvane/internal/localnet"
-	"korvane.example/korvane/internal/sim/plant"
+	"korvane.example/korvane/internal/lab/generate"
+	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/lab/sim/plant"
 	"korvane.example/korvane/protocol"
 )
 
 // holdingProgram builds korvane with one change: netting waits at a chosen book, as testdata/hold.go says.
 func holdingProgram(t *testing.T) string {
-	const source = "../../internal/netting/"
+	const source = "../../internal/core/netting/"
 	overlay := plant.Overlay(t,
 		[]plant.Edit{{source + "open.go", "piles, count := deal(due)", "hold(due); piles, count := deal(due)"}},
 		map[string]string{source + "hold.go": filepath.Join("testdata", "hold.go")})

@@ -15,11 +15,11 @@ import (
 
 	"korvane.example/korvane/api"
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/generate"
-	"korvane.example/korvane/internal/localnet"
-	"korvane.example/korvane/internal/netting"
-	"korvane.example/korvane/internal/parallel"
-	"korvane.example/korvane/internal/sim/hostilebook"
+	"korvane.example/korvane/internal/base/parallel"
+	"korvane.example/korvane/internal/core/netting"
+	"korvane.example/korvane/internal/lab/generate"
+	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/lab/sim/hostilebook"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/harness"
 )
@@ -148,7 +148,7 @@ func TestAHostileBookSettlesAndCostsHonestMembersNothing(t *testing.T) {
 	a.genesis.CycleMS = 10_000
 	a.genesis.CarryCycles = 0
 	// The first cycle stays open until all is saved, however slow this machine is.
-	c := start(t, a.genesis, localnet.Options{Binary: harness.Build(t, "korvane.example/korvane/test/faults/gagged"), Env: []string{"KORVANE_GAG=uncut"}})
+	c := start(t, a.genesis, localnet.Options{Binary: harness.Build(t, "korvane.example/korvane/test/faults/dropping"), Env: []string{"KORVANE_GAG=uncut"}})
 	signed := a.submit(c)
 	for i := range protocol.Authorities {
 		c.must(os.WriteFile(filepath.Join(c.DataDir(protocol.Council.Node(i)), "..", "gag"), nil, 0o600))

@@ -18,8 +18,8 @@ import (
 	pb "korvane.example/korvane/api/korvane/v1"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/config"
-	"korvane.example/korvane/internal/pin"
+	"korvane.example/korvane/internal/base/tlspin"
+	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/protocol"
 )
 
@@ -31,7 +31,7 @@ func (m *market) throughByzantine(id protocol.NodeID, procedure string, tamper t
 	nodeKeys, err := config.ReadNodeKeys(filepath.Join(filepath.Dir(m.ConfigPath(id)), "node.key"))
 	m.must(err)
 	node := m.Network().Node(id)
-	transport := &http.Transport{TLSClientConfig: pin.Client(node.LinkKey), ForceAttemptHTTP2: true}
+	transport := &http.Transport{TLSClientConfig: tlspin.Client(node.LinkKey), ForceAttemptHTTP2: true}
 	m.Cleanup(transport.CloseIdleConnections)
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: node.APIAddress})
 	proxy.Transport = transport
@@ -61,7 +61,7 @@ func (m *market) throughByzantine(id protocol.NodeID, procedure string, tamper t
 	})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	m.must(err)
-	server := &http.Server{Handler: mux, TLSConfig: pin.Server(nodeKeys.Link)}
+	server := &http.Server{Handler: mux, TLSConfig: tlspin.Server(nodeKeys.Link)}
 	go server.ServeTLS(listener, "", "")
 	m.Cleanup(func() { server.Close() })
 

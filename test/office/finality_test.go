@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/statement"
+	"korvane.example/korvane/internal/tools/statement"
 	"korvane.example/korvane/protocol"
 )
 

@@ -18,10 +18,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/generate"
-	"korvane.example/korvane/internal/localnet"
-	"korvane.example/korvane/internal/replay"
-	"korvane.example/korvane/internal/statement"
+	"korvane.example/korvane/internal/lab/generate"
+	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/lab/replay"
+	"korvane.example/korvane/internal/tools/statement"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/harness"
 )
@@ -368,7 +368,7 @@ func TestStatementsReachBackAfterEveryNodeHasRestarted(t *testing.T) {
 	m.must(filepath.WalkDir(s.Dir, func(path string, _ fs.DirEntry, err error) error {
 		if filepath.Ext(path) == ".xml" {
 			format := path[len(s.Dir)+1:][:len("sese.024")]
-			schemas, _ := filepath.Glob("../../internal/statement/testdata/iso20022/" + format + "*")
+			schemas, _ := filepath.Glob("../../internal/tools/statement/testdata/iso20022/" + format + "*")
 			if out, err := exec.Command("xmllint", "--noout", "--nonet", "--schema", schemas[0], path).CombinedOutput(); err != nil {
 				t.Errorf("%v: %s", err, out)
 			}

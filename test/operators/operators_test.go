@@ -16,12 +16,12 @@ import (
 	"time"
 
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/audit"
-	"korvane.example/korvane/internal/config"
-	"korvane.example/korvane/internal/deploy"
-	"korvane.example/korvane/internal/generate"
-	"korvane.example/korvane/internal/localnet"
-	"korvane.example/korvane/internal/workload"
+	"korvane.example/korvane/internal/lab/generate"
+	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/lab/workload"
+	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/tools/audit"
+	"korvane.example/korvane/internal/tools/deploy"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/harness"
 )

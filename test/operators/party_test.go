@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	"korvane.example/korvane/internal/deploy"
+	"korvane.example/korvane/internal/tools/deploy"
 	"korvane.example/korvane/protocol"
 )
 

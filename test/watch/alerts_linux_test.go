@@ -19,8 +19,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"korvane.example/korvane/internal/disk"
-	"korvane.example/korvane/internal/localnet"
+	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/clockshift"
 	"korvane.example/korvane/test/harness"
@@ -60,7 +60,7 @@ func (c *cluster) startPrometheus(program, rules string) (finds func(query strin
 // TestEveryAlertIsRaisedByItsFault takes an alert for raised once it is pending, and does not wait out its minutes.
 func TestEveryAlertIsRaisedByItsFault(t *testing.T) {
 	t.Parallel()
-	prometheus, promtool, liar := need(t, "prometheus"), need(t, "promtool"), harness.Build(t, "korvane.example/korvane/test/liars/liar")
+	prometheus, promtool, liar := need(t, "prometheus"), need(t, "promtool"), harness.Build(t, "korvane.example/korvane/test/byzantine/adversary")
 	if out, err := exec.Command(promtool, "check", "config", "--lint-fatal", "../../deploy/prometheus.yml").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}

@@ -15,8 +15,8 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"korvane.example/korvane/internal/console"
-	"korvane.example/korvane/internal/localnet"
+	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/tools/console"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/harness"
 )
@@ -191,7 +191,7 @@ func TestTheConsoleOfARealNetwork(t *testing.T) {
 // A ledger has applied cycle 7, and was cut off before the council heard so. Cycle 8 is the one that waits.
 func TestThePageTellsOfTheCycleThatIsLate(t *testing.T) {
 	t.Parallel()
-	chromium, files := need(t, "chromium"), httptest.NewServer(http.FileServer(http.Dir("../../internal/console/web")))
+	chromium, files := need(t, "chromium"), httptest.NewServer(http.FileServer(http.Dir("../../internal/tools/console/web")))
 	t.Cleanup(files.Close)
 	p := open(t, chromium, files.URL+"/panels.js")
 	_, err := chromedp.Run(p.ctx, chromedp.Evaluate[bool](`!!import("/panels.js").then(panels => document.body.textContent = "chosen: " + panels.chosen({

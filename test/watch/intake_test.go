@@ -15,10 +15,10 @@ import (
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
-	"korvane.example/korvane/internal/config"
-	"korvane.example/korvane/internal/idle"
-	"korvane.example/korvane/internal/localnet"
-	"korvane.example/korvane/internal/pin"
+	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/base/tlspin"
+	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/protocol"
 )
 
@@ -47,7 +47,7 @@ func (c *cluster) jamIntake() (mend func()) {
 		check(c.t, err)
 		for i := range 4 {
 			node := c.Network().Node(protocol.Council.Node(i))
-			transport := &http.Transport{TLSClientConfig: pin.Client(node.LinkKey), ForceAttemptHTTP2: true}
+			transport := &http.Transport{TLSClientConfig: tlspin.Client(node.LinkKey), ForceAttemptHTTP2: true}
 			authority := rpc.NewClearingServiceClient(connect.NewClient(
 				connecthttp.NewTransport(&http.Client{Transport: transport}, "https://"+node.APIAddress, connecthttp.WithCompressors())))
 			senders.Go(func() {

@@ -18,10 +18,10 @@ import (
 	pb "korvane.example/korvane/api/korvane/v1"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/client"
-	"korvane.example/korvane/internal/config"
-	"korvane.example/korvane/internal/localnet"
-	"korvane.example/korvane/internal/pin"
-	"korvane.example/korvane/internal/status"
+	"korvane.example/korvane/internal/base/tlspin"
+	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/tools/status"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/protocol/edsig"
 )
@@ -124,7 +124,7 @@ func TestOnlyItsOwnOperatorMayWatchAnAuthority(t *testing.T) {
 		pass.Signature, err = key.Sign(c.Network().PassDigest(&pass))
 		check(t, err)
 		body := fmt.Sprintf(`{"pass":%s}`, protojson.Format(api.FromPass(pass)))
-		caller := http.Client{Transport: &http.Transport{TLSClientConfig: pin.Client(info.LinkKey), DisableKeepAlives: true}}
+		caller := http.Client{Transport: &http.Transport{TLSClientConfig: tlspin.Client(info.LinkKey), DisableKeepAlives: true}}
 		response, err := caller.Post("https://"+info.APIAddress+procedure, "application/json", strings.NewReader(body))
 		check(t, err)
 		defer response.Body.Close()

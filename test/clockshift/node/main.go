@@ -7,7 +7,7 @@ import (
 	"log"
 	"os"
 
-	"korvane.example/korvane/internal/node"
+	"korvane.example/korvane/internal/server/node"
 	"korvane.example/korvane/test/clockshift"
 )
 

@@ -8,12 +8,12 @@ import (
 	"log"
 	"os"
 
-	"korvane.example/korvane/internal/group"
-	"korvane.example/korvane/internal/node"
+	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/internal/server/node"
 )
 
 func main() {
-	process := node.Process{Adjust: func(o *group.Options) { o.CheckpointBlocks = 400 }}
+	process := node.Process{Adjust: func(o *replica.Options) { o.CheckpointBlocks = 400 }}
 	flags := flag.NewFlagSet("node", flag.ExitOnError)
 	flags.StringVar(&process.ConfigFile, "config", "", "the node's configuration")
 	flags.BoolVar(&process.ExitWithStdin, "exit-with-stdin", false, "exit when standard input closes")

@@ -8,13 +8,13 @@ import (
 	"log"
 	"os"
 
-	"korvane.example/korvane/internal/group"
-	"korvane.example/korvane/internal/node"
+	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/internal/server/node"
 	"korvane.example/korvane/test/clockshift"
 )
 
 func main() {
-	process := node.Process{Adjust: func(o *group.Options) {
+	process := node.Process{Adjust: func(o *replica.Options) {
 		o.CheckpointBlocks = 32
 		clockshift.Inject(o)
 	}}

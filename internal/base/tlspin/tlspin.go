@@ -1,0 +1,99 @@
+// Package tlspin makes TLS 1.3 configurations that trust Ed25519 keys listed in
+// genesis instead of a certificate authority. A certificate here is only the
+// envelope that TLS demands for a key: its names, dates and issuer mean nothing,
+// and the handshake itself proves that the other side holds the key.
+package tlspin
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"math/big"
+	"time"
+)
+
+// ErrWrongKey means that the other side is not who the roster says it should be.
+var ErrWrongKey = errors.New("the other side's TLS key is not the one in the roster")
+
+// Server is for the public API. It offers HTTP/2 and HTTP/1.1, and asks for no
+// client certificate, because members sign their requests.
+func Server(key ed25519.PrivateKey) *tls.Config {
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		Certificates:           []tls.Certificate{envelope(key)},
+		NextProtos:             []string{"h2", "http/1.1"},
+		SessionTicketsDisabled: true,
+	}
+}
+
+// Client accepts only the server that holds the given key. It names no
+// application protocol: an http.Transport adds those that it is set up for.
+func Client(server [32]byte) *tls.Config {
+	return &tls.Config{
+		MinVersion:         tls.VersionTLS13,
+		InsecureSkipVerify: true, // VerifyConnection takes the place of the chain check.
+		VerifyConnection:   require(func(key [32]byte) bool { return key == server }),
+	}
+}
+
+// Anyone accepts a server with any key. It is only for fetching what proves itself.
+func Anyone() *tls.Config {
+	c := Client([32]byte{})
+	c.VerifyConnection = require(func([32]byte) bool { return true })
+	return c
+}
+
+// MutualServer accepts only clients that hold a key for which known is true.
+func MutualServer(key ed25519.PrivateKey, known func(client [32]byte) bool) *tls.Config {
+	c := Server(key)
+	c.NextProtos = nil
+	c.ClientAuth = tls.RequireAnyClientCert
+	c.VerifyConnection = require(known)
+	return c
+}
+
+// MutualClient is like [Client], and also proves that it holds key.
+func MutualClient(key ed25519.PrivateKey, server [32]byte) *tls.Config {
+	c := Client(server)
+	c.Certificates = []tls.Certificate{envelope(key)}
+	return c
+}
+
+// PeerKey returns the other side's key, if it showed an Ed25519 key. That it
+// holds the key is proven only once the handshake is complete.
+func PeerKey(state tls.ConnectionState) (key [32]byte, ok bool) {
+	if len(state.PeerCertificates) == 0 {
+		return key, false
+	}
+	public, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	copy(key[:], public)
+	return key, ok
+}
+
+func require(known func([32]byte) bool) func(tls.ConnectionState) error {
+	return func(state tls.ConnectionState) error {
+		if key, ok := PeerKey(state); !ok || !known(key) {
+			return fmt.Errorf("%w: it showed %x", ErrWrongKey, key)
+		}
+		return nil
+	}
+}
+
+func envelope(key ed25519.PrivateKey) tls.Certificate {
+	template := &x509.Certificate{
+		SerialNumber: big.NewInt(1),
+		Subject:      pkix.Name{CommonName: "korvane"},
+		NotBefore:    time.Unix(0, 0),
+		NotAfter:     time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC), // RFC 5280's "never".
+		KeyUsage:     x509.KeyUsageDigitalSignature,
+	}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		panic(fmt.Sprintf("tlspin: malformed private key: %v", err))
+	}
+	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}
+}

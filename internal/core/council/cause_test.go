@@ -1,0 +1,77 @@
+package council_test
+
+import (
+	"testing"
+
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/lab/sim/story"
+	"korvane.example/korvane/protocol"
+)
+
+func blamed(t *testing.T, w *story.World, o protocol.Obligation, member, asset string, knockOn bool) council.Status {
+	t.Helper()
+	got := w.Status(o)
+	if got.Lacked.Account != w.Account(member, asset) || got.Lacked.Amount == 0 || got.KnockOn != knockOn {
+		t.Errorf("%s buying %s from %s is %+v; want %s short of %s, and knock-on %v", o.Buyer, o.ISIN, o.Seller, got, member, asset, knockOn)
+	}
+	return got
+}
+
+// Ada has funded all that she owes on balance. Her buyer has no cash, so she cannot pay her seller.
+func TestAMemberWhoseBuyerFailsIsNotBlamed(t *testing.T) {
+	for _, rule := range []string{protocol.ExcludeObligation, protocol.ExcludeMember} {
+		w := story.New(t, func(g *protocol.Genesis) { g.Exclusion = rule })
+		w.Deposit("ada", cash, 123_456)
+		w.Deposit("ada", "BUND", 100)
+		w.Deposit("eve", "GILT", 100)
+		purchase, sale := w.Trade("ada", "eve", "GILT", 100, 1_000_000), w.Trade("cyd", "ada", "BUND", 100, 1_000_000)
+		for _, want := range []council.State{council.Carried, council.Carried, council.Carried, council.Rejected} {
+			w.Settle()
+			blamed(t, w, sale, "cyd", cash, false)
+			story.Want(t, "the state", blamed(t, w, purchase, "ada", cash, true).State, want)
+		}
+	}
+}
+
+// Ada lacks the bonds that she has sold, so she lacks the cash for others, and cannot deliver those either.
+func TestAMemberAnswersForWhatItsOwnShortfallCostsIt(t *testing.T) {
+	w := story.New(t)
+	w.Deposit("bob", cash, 1000)
+	w.Deposit("cyd", "GILT", 10)
+	w.Deposit("dee", cash, 1)
+	w.Deposit("eve", cash, 1)
+	first := w.Trade("bob", "ada", "BUND", 10, 1000)
+	second := w.Trade("ada", "cyd", "GILT", 10, 1000)
+	third := w.Trade("dee", "ada", "GILT", 10, 1)
+	fourth := w.Trade("eve", "dee", "GILT", 10, 1)
+	w.Settle()
+	blamed(t, w, first, "ada", "BUND", false)
+	blamed(t, w, second, "ada", cash, false)
+	blamed(t, w, third, "ada", "GILT", false)
+	blamed(t, w, fourth, "dee", "GILT", true)
+}
+
+// Ada's own failure costs her a cent that she does not need. It is her buyer's failure that stops her purchase.
+func TestASmallFaultDoesNotMakeAKnockOnARootCause(t *testing.T) {
+	w := story.New(t)
+	w.Deposit("ada", "GILT", 10)
+	w.Deposit("bob", cash, 1)
+	w.Deposit("eve", "GILT", 20)
+	own := w.Trade("bob", "ada", "BUND", 1, 1)
+	w.Trade("cyd", "ada", "GILT", 10, 1000)
+	purchase := w.Trade("ada", "eve", "GILT", 20, 1000)
+	w.Settle()
+	blamed(t, w, own, "ada", "BUND", false)
+	blamed(t, w, purchase, "ada", cash, true)
+}
+
+func TestAShortfallInOtherBusinessIsMarked(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) { g.Exclusion = protocol.ExcludeMember })
+	w.Deposit("ada", "GILT", 10)
+	w.Deposit("bob", cash, 100)
+	w.Deposit("eve", cash, 100)
+	short, other := w.Trade("bob", "ada", "BUND", 10, 100), w.Trade("eve", "ada", "GILT", 10, 100)
+	w.Settle()
+	story.Want(t, "the sale that was short is unrelated", blamed(t, w, short, "ada", "BUND", false).Unrelated, false)
+	story.Want(t, "the other sale is unrelated", blamed(t, w, other, "ada", "BUND", false).Unrelated, true)
+}

@@ -1,0 +1,323 @@
+package council
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/core/netting"
+	"korvane.example/korvane/protocol"
+)
+
+// A round is an attempt's place among the three that shortfalls may cost.
+type round uint8
+
+const (
+	hopeful round = iota // is fitted to the survey, and locks only the net debits
+	covered              // is fitted to the receipts, and locks cover as well
+	certain              // is fitted inside that cover, and so cannot fail
+)
+
+// A deadline stops doubling at maxPatience, or a corrupt ledger that never answers
+// could keep the other's locks standing for days. maxDoublings only bounds the count.
+const (
+	maxPatience  = 10 * time.Minute
+	maxDoublings = 16
+)
+
+// A settlement is the cycle that is being settled.
+type settlement struct {
+	attempts  []Attempt
+	round     round   // of the undecided attempt, or else of the next
+	deadlines uint8   // how many have passed
+	notBefore uint64  // the next attempt waits until this cycle is cut
+	netting   Netting // what the attempts so far have cost
+
+	// These describe the last attempt.
+	edition uint32 // the latest when it was made
+	fit     netting.Fit
+	wanting []protocol.Leg              // the accounts that held the fit back, with one more than their funds
+	replies [len(protocol.Groups)]reply // by ledger
+	// shortMembers are the root causes, under the rule that leaves members out whole.
+	shortMembers []protocol.Member
+
+	// These are built by jobs, and are not part of a snapshot.
+	due        *due
+	conclusion *conclusion
+}
+
+type reply struct {
+	to       uint64 // the instruction whose receipt is awaited: the lock, or an abort to be taken first
+	outcome  protocol.Outcome
+	complete bool           // whether all the pages that the lock called for have come
+	cover    []protocol.Leg // what the ledger holds after a covered attempt
+}
+
+// final returns the ledger's answer to the lock once all its pages have come, and until then zero.
+func (r *reply) final() protocol.Outcome {
+	if !r.complete {
+		return 0
+	}
+	return r.outcome
+}
+
+// undecided returns the attempt that awaits its verdict, if there is one.
+func (s *settlement) undecided() *Attempt {
+	if s == nil || len(s.attempts) == 0 || s.attempts[len(s.attempts)-1].Verdict != 0 {
+		return nil
+	}
+	return &s.attempts[len(s.attempts)-1]
+}
+
+// advance calls for the next attempt, if one can be made.
+func (c *Council) advance() {
+	if c.net.Halted {
+		// An abort that goes without the next lock lets go of the cover, on which later rounds rest.
+		if s := c.settling; s != nil && s.undecided() == nil {
+			s.round = hopeful
+		}
+		return
+	}
+	if c.settling == nil && c.closed > c.settled {
+		c.settling = &settlement{}
+	}
+	s := c.settling
+	if s == nil || s.undecided() != nil || c.closed < s.notBefore {
+		return
+	}
+	for _, ledger := range protocol.Ledgers {
+		if c.streams[ledger].received < s.replies[ledger].to {
+			return
+		}
+	}
+	c.book() // A job only reads the funds.
+	c.proposing = true
+}
+
+// propose makes the next attempt. It runs in a job, on a draft of the council.
+func (c *Council) propose() {
+	c.heedBars()
+	s, d := c.settling, c.due()
+	c.fit()
+	s.netting.charge(s.round, d.book, s.fit)
+	var cover []protocol.Leg
+	if s.round == covered {
+		cover = d.book.Outflows()
+	}
+	var parts [len(protocol.Groups)]protocol.EncodedPart
+	for _, ledger := range protocol.Ledgers {
+		parts[ledger] = protocol.Part{Legs: legsOf(ledger, s.fit.Legs), Cover: legsOf(ledger, cover)}.Encode()
+	}
+	p := protocol.Proposal{
+		Epoch: c.roster.epoch, Cycle: c.settled + 1, Attempt: uint32(len(s.attempts) + 1), Previous: c.previous,
+		Intake: d.intake.Head().Root, Outcomes: d.hashOutcomes(s.fit.LeftOut, uint64(c.rules.CarryCycles)), Legs: uint64(len(s.fit.Legs)),
+		Bonds: parts[protocol.TitleNet].Root(), Cash: parts[protocol.ReserveLedger].Root(),
+	}
+	s.attempts = append(s.attempts, Attempt{Proposal: p, Digest: c.net.ProposalDigest(&p)})
+	for _, ledger := range protocol.Ledgers {
+		stream := &c.streams[ledger]
+		stream.forCycle = append(stream.forCycle, parts[ledger].Lock(&p))
+		s.replies[ledger] = reply{to: stream.next()}
+		c.inquireWithLock(ledger, len(legsOf(ledger, s.fit.Legs))+len(legsOf(ledger, cover)))
+	}
+	s.conclusion = nil
+}
+
+// fit chooses what the next attempt takes.
+func (c *Council) fit() {
+	s, book := c.settling, c.due().book
+	s.wanting = nil
+	s.shortMembers = nil
+	funds := c.funds
+	switch s.round {
+	case hopeful:
+		if c.surveyed > c.settled && !c.streams[protocol.TitleNet].incomplete() && !c.streams[protocol.ReserveLedger].incomplete() {
+			break
+		}
+		// The figures may be a whole cycle old, or lack some pages, and the ledgers will give better.
+		if legs, ok := book.Whole(); ok {
+			s.fit = netting.Fit{Legs: legs}
+			return
+		}
+	case certain:
+		funds = fundsOf(slices.Concat(s.replies[protocol.ReserveLedger].cover, s.replies[protocol.TitleNet].cover))
+	}
+	rule := netting.ByObligation
+	if c.rules.Exclusion == protocol.ExcludeMember {
+		rule = netting.ByMember
+	}
+	s.fit = book.Fit(rule, funds.of)
+	if rule == netting.ByMember && len(s.fit.LeftOut) > 0 {
+		s.shortMembers = shortMembers(book, funds)
+	}
+
+	// Later rounds rest on receipts from after the cut-off. This one does not, so
+	// it must not commit if it has missed a deposit that would have helped.
+	if s.round == hopeful {
+		for _, a := range s.fit.Wanting {
+			if more := funds.of(a) + 1; more > 0 {
+				s.wanting = append(s.wanting, protocol.Leg{Account: a, Amount: more})
+			}
+		}
+	}
+	s.fit.Wanting = nil
+}
+
+// legsOf returns one ledger's share of sorted legs, in which cash comes first.
+func legsOf(ledger protocol.Group, legs []protocol.Leg) []protocol.Leg {
+	bonds, _ := slices.BinarySearchFunc(legs, protocol.AccountOf(0, protocol.Cash+1), func(l protocol.Leg, a protocol.Account) int {
+		return cmp.Compare(l.Account, a)
+	})
+	if ledger == protocol.TitleNet {
+		return legs[bonds:]
+	}
+	return legs[:bonds]
+}
+
+// hear takes a ledger's reply to the lock, or a page that follows it, and
+// decides once both ledgers have replied in full.
+func (c *Council) hear(ledger protocol.Group, report protocol.Report) {
+	s, stream := c.settling, &c.streams[ledger]
+	attempt := s.undecided()
+	if attempt == nil {
+		return
+	}
+	reply := &s.replies[ledger]
+	if stream.received < reply.to || reply.complete {
+		return
+	}
+	reply.complete = !report.More
+	if stream.received == reply.to {
+		reply.outcome = protocol.Refused
+		if slices.Contains(report.Results, protocol.Result{Digest: attempt.Digest, Outcome: protocol.Locked}) {
+			reply.outcome = protocol.Locked
+		}
+		if s.round == covered {
+			reply.cover = coverHeld(legsOf(ledger, c.due().book.Outflows()), report)
+		}
+	}
+
+	bonds, cash := s.replies[protocol.TitleNet].final(), s.replies[protocol.ReserveLedger].final()
+	switch {
+	case bonds == 0 || cash == 0:
+	case bonds != protocol.Locked || cash != protocol.Locked:
+		c.retry(CauseShortfall)
+	case slices.ContainsFunc(s.wanting, func(w protocol.Leg) bool { return c.funds.of(w.Account) >= w.Amount }):
+		c.retry(CauseDeposit)
+	default:
+		c.decide(protocol.Commit, NoCause)
+		c.commit()
+	}
+}
+
+// coverHeld returns how much of the cover a ledger holds. The lock's receipt lists every account
+// that had less, so the answer depends neither on the council's figures nor on later pages.
+func coverHeld(asked []protocol.Leg, report protocol.Report) (held []protocol.Leg) {
+	changed, unchanged := report.Changed, report.Unchanged
+	for _, cover := range asked {
+		for _, listed := range []*[]protocol.Leg{&changed, &unchanged} {
+			for len(*listed) > 0 && (*listed)[0].Account < cover.Account {
+				*listed = (*listed)[1:]
+			}
+			if len(*listed) > 0 && (*listed)[0].Account == cover.Account {
+				cover.Amount = min(cover.Amount, (*listed)[0].Amount)
+			}
+		}
+		if cover.Amount > 0 {
+			held = append(held, cover)
+		}
+	}
+	return held
+}
+
+// retry aborts, and lets the next round's lock travel in the same instruction.
+func (c *Council) retry(cause Cause) {
+	s := c.settling
+	if s.round == certain {
+		// An honest ledger cannot refuse what it already holds. Do not spin on a liar.
+		c.startOver(cause)
+		s.notBefore = c.closed + 1
+		return
+	}
+	c.decide(protocol.Abort, cause)
+	s.round++
+}
+
+// expire takes five authorities' word that a proposal's deadline has passed.
+func (c *Council) expire(e machine.Entry) {
+	if attempt := c.settling.undecided(); attempt != nil && attempt.Digest == e.Statement.Root {
+		c.startOver(CauseDeadline)
+		c.settling.deadlines = min(c.settling.deadlines+1, maxDoublings)
+	} else {
+		e.Ignore()
+	}
+}
+
+// startOver aborts, and makes the next attempt wait until both ledgers have
+// taken the abort: while one is out of reach, the other is left unlocked.
+func (c *Council) startOver(cause Cause) {
+	c.decide(protocol.Abort, cause)
+	c.settling.round = hopeful
+	for _, ledger := range protocol.Ledgers {
+		c.settling.replies[ledger] = reply{to: c.streams[ledger].next()}
+	}
+}
+
+// decide issues the one certificate of the undecided attempt.
+func (c *Council) decide(verdict protocol.Verdict, cause Cause) {
+	attempt := c.settling.undecided()
+	attempt.Verdict, attempt.Cause = verdict, cause
+	attempt.Instruction = instructionSlot(protocol.ReserveLedger, c.streams[protocol.ReserveLedger].next())
+	step := protocol.Certificate{Digest: attempt.Digest, Verdict: verdict}.Append(nil)
+	for _, ledger := range protocol.Ledgers {
+		c.streams[ledger].forCycle = append(c.streams[ledger].forCycle, step)
+	}
+}
+
+// conclude works out what a commit of the last attempt would do. It runs in a job
+// while the ledgers lock, so the certificate need not wait for it.
+func (c *Council) conclude() {
+	d := c.due()
+	end := d.conclude(c.settling.fit.LeftOut, uint64(c.rules.CarryCycles), c.settling.rootCauses(c.rules))
+	c.settling.conclusion = &end
+}
+
+// commit gives every obligation that was due its outcome, or carries it on.
+func (c *Council) commit() {
+	s, end := c.settling, c.settling.conclusion
+	c.settled, c.previous, c.settling = c.settled+1, s.attempts[len(s.attempts)-1].Digest, nil
+	c.booked = false
+	for _, ledger := range protocol.Ledgers {
+		c.streams[ledger].lastCommit = c.streams[ledger].next()
+	}
+	c.lastLegs, c.carried, end.summary.Attempts = s.fit.Legs, end.carried, s.attempts
+	end.summary.Netting = s.netting
+	for _, r := range end.records {
+		c.records.Put(r.key, r.value)
+	}
+	c.records.Put(cycleKey(c.settled), end.summary.append(nil))
+	c.accumulate()
+	c.updateRules()
+}
+
+// Undecided returns the proposal that awaits receipts, and how long an
+// authority should wait for them before it says that the deadline has passed.
+func (c *Council) Undecided() (digest protocol.Hash, patience time.Duration, ok bool) {
+	attempt := c.settling.undecided()
+	if attempt == nil {
+		return digest, 0, false
+	}
+	first := time.Duration(c.rules.DeadlineMS) * time.Millisecond
+	return attempt.Digest, max(first, min(first<<c.settling.deadlines, maxPatience)), true
+}
+
+// Awaited returns the receipts that will decide the undecided proposal, if there is one.
+func (c *Council) Awaited() (receipts []protocol.Slot) {
+	if c.settling.undecided() != nil {
+		for _, ledger := range protocol.Ledgers {
+			receipts = append(receipts, protocol.Slot{Kind: protocol.Receipt, Stream: uint16(ledger), Number: c.settling.replies[ledger].to})
+		}
+	}
+	return receipts
+}

@@ -1,0 +1,149 @@
+package council
+
+import (
+	"slices"
+
+	"korvane.example/korvane/internal/core/governance"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/core/netting"
+	"korvane.example/korvane/protocol"
+)
+
+// The council goes by two editions. Reservations, the schedule and a halt follow the latest.
+// A cycle is settled by the rules of the edition in which it was open, however late that is done.
+// But each attempt at it heeds the suspensions and delistings up to the moment when it is made.
+
+// govern hands a ballot, a cut or a renewal to the charter.
+func (c *Council) govern(height uint64, e machine.Entry) {
+	amendments := c.charter.Apply(height, e)
+	if c.charter.Closed() > c.closed {
+		c.usage = nil
+	}
+	c.net, c.closed = c.charter.Network(), c.charter.Closed()
+	for _, a := range amendments {
+		c.enact(a)
+		c.updateRules() // A repair is enacted without a cut, and so may apply to the oldest cycle without a commit.
+	}
+}
+
+// enact tells both ledgers at once, and so before any step that names a new account. A
+// replaced key must not stay good there for as long as settlement lags or is halted.
+func (c *Council) enact(a protocol.Amendment) {
+	for _, ledger := range protocol.Ledgers {
+		s := &c.streams[ledger]
+		s.forReservations = append(s.forReservations, a.Append(nil))
+	}
+	for _, change := range a.Motion.Changes {
+		switch change := change.(type) {
+		case protocol.ReplaceNode:
+			c.replace(change)
+		case protocol.SetCycle, protocol.RepairSchedule:
+			// An eve of the old schedule may name a cycle that is now far off, and would keep out every eve until then.
+			c.surveyed = min(c.surveyed, c.closed)
+		case protocol.ReleaseReservations:
+			c.release(change)
+		}
+	}
+}
+
+// updateRules finds the edition of the oldest cycle without a commit.
+func (s *state) updateRules() { s.rules = s.net.ForCycle(s.settled+1, s.rules) }
+
+// lastBars says, by member and by asset, from which cycle it was last suspended or delisted, or zero.
+type lastBars struct{ members, assets []uint64 }
+
+// barsIn finds the suspensions and delistings among some amendments that came after a cycle was cut.
+func barsIn(net *protocol.Network, amendments []protocol.Amendment, cycle uint64) (last lastBars, found bool) {
+	note := func(list *[]uint64, i int, from uint64) {
+		if !found {
+			last, found = lastBars{make([]uint64, len(net.Members)), make([]uint64, len(net.Securities)+1)}, true
+		}
+		(*list)[i] = max((*list)[i], from)
+	}
+	for _, a := range slices.Backward(amendments) {
+		if a.Cycle <= cycle {
+			break
+		}
+		for _, change := range a.Motion.Changes {
+			switch change := change.(type) {
+			case protocol.Suspend:
+				m, _ := net.Member(change.Member)
+				note(&last.members, int(m), a.Cycle)
+			case protocol.Delist:
+				asset, _ := net.Asset(change.ISIN)
+				note(&last.assets, int(asset), a.Cycle)
+			}
+		}
+	}
+	return last, found
+}
+
+// strike rejects whatever was saved before a party was suspended, or its security delisted, unless
+// another bar does. That holds even if the bar has been lifted since: a thief may have signed it.
+func (last lastBars) strike(other bar) bar {
+	return func(ref intake.Ref, o *netting.Obligation) (reason protocol.Reason) {
+		if other != nil {
+			reason = other(ref, o)
+		}
+		switch {
+		case reason != protocol.OK:
+		case ref.Cycle < max(last.members[o.Buyer], last.members[o.Seller]):
+			reason = protocol.MemberSuspended
+		case ref.Cycle < last.assets[o.Security]:
+			reason = protocol.SecurityDelisted
+		}
+		return reason
+	}
+}
+
+// heedBars makes the next attempt go by every suspension and delisting so far.
+func (c *Council) heedBars() {
+	s := c.settling
+	if _, news := barsIn(c.net, c.net.Amendments()[s.edition:], c.settled+1); news && s.due != nil {
+		s.due = c.dueFrom(s.due.shares, c.net.Edition)
+	}
+	s.edition = c.net.Edition
+}
+
+// barsRequest says why a request that is good in itself may not be carried out. What a suspended
+// member has pledged can still be drawn, for that is what it was pledged for, and anything can be released.
+func (c *Council) barsRequest(q *protocol.Request) protocol.Reason {
+	member, _ := c.net.Member(q.Member)
+	beneficiary, _ := c.net.Member(q.Beneficiary)
+	asset, _ := c.net.Asset(q.Asset)
+	switch {
+	case q.Action.Reserves():
+		return c.net.Bars(member, beneficiary, asset)
+	case q.Action == protocol.Draw && c.net.Suspended(beneficiary):
+		return protocol.MemberSuspended
+	}
+	return protocol.OK
+}
+
+// seal keeps the authorities' signatures on the next amendment that lacks them. They are ordered,
+// and not gathered when asked for, so that they outlast the keys that made them.
+func (c *Council) seal(e machine.Entry) {
+	if want, ok := c.Unsealed(); ok && e.Statement == want {
+		c.seals = append(c.seals, e.Attestation)
+	} else {
+		e.Ignore()
+	}
+}
+
+// Unsealed returns what the authorities have yet to sign of the oldest amendment without a seal.
+func (c *Council) Unsealed() (protocol.Statement, bool) {
+	if amendments := c.net.Amendments(); len(c.seals) < len(amendments) {
+		return amendments[len(c.seals)].Statement(), true
+	}
+	return protocol.Statement{}, false
+}
+
+// Seals returns the seal of each amendment, as far as they have one. The caller must not modify them.
+func (c *Council) Seals() []protocol.Attestation { return c.seals }
+
+// Network returns the latest edition.
+func (c *Council) Network() *protocol.Network { return c.net }
+
+// Charter returns the council's copy of the charter, to be read.
+func (c *Council) Charter() *governance.Charter { return c.charter }

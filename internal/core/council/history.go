@@ -1,0 +1,77 @@
+package council
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/protocol"
+)
+
+// A Cause says why an attempt was aborted.
+type Cause string
+
+// The causes of an abort.
+const (
+	NoCause        Cause = ""
+	CauseShortfall Cause = "shortfall" // a ledger refused the lock
+	CauseDeposit   Cause = "deposit"   // funds had arrived that let more settle
+	CauseDeadline  Cause = "deadline"  // a receipt did not come in time
+)
+
+// An Attempt is a proposal and what became of it.
+type Attempt struct {
+	Proposal protocol.Proposal
+	Digest   protocol.Hash
+	Verdict  protocol.Verdict // zero while undecided
+	Cause    Cause
+	// Instruction is one that carries the certificate.
+	Instruction protocol.Slot
+}
+
+func (a Attempt) append(b []byte) []byte {
+	b = append(append(a.Proposal.Append(b), a.Digest[:]...), byte(a.Verdict))
+	if a.Verdict != 0 {
+		b = a.Instruction.Append(wire.AppendBytes(b, a.Cause))
+	}
+	return b
+}
+
+func readAttempt(r *wire.Reader) Attempt {
+	a := Attempt{Proposal: protocol.ReadProposal(r), Digest: r.Hash(), Verdict: protocol.Verdict(r.Byte())}
+	if a.Verdict != 0 {
+		a.Cause, a.Instruction = Cause(r.Text()), protocol.ReadSlot(r)
+	}
+	return a
+}
+
+// A Cycle is the story of one cycle. The counts are set once it is committed.
+type Cycle struct {
+	Attempts                   []Attempt
+	Settled, Carried, Rejected uint64
+	Netting                    Netting
+}
+
+func (c Cycle) append(b []byte) []byte {
+	b = wire.AppendList(b, c.Attempts, Attempt.append)
+	return c.Netting.append(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, c.Settled), c.Carried), c.Rejected))
+}
+
+func cycleKey(cycle uint64) []byte { return binary.BigEndian.AppendUint64([]byte{keyCycle}, cycle) }
+
+// Cycle tells the story of a cycle so far.
+func (c *Council) Cycle(cycle uint64) Cycle {
+	if cycle == c.settled+1 && c.settling != nil {
+		return Cycle{Attempts: slices.Clone(c.settling.attempts)}
+	}
+	return CycleIn(c.records, cycle)
+}
+
+// CycleIn tells the story of a settled cycle, to one who has the council's records.
+func CycleIn(records machine.Records, cycle uint64) Cycle {
+	story, _ := machine.Lookup(records, cycleKey(cycle), func(r *wire.Reader) Cycle {
+		return Cycle{wire.List(r, 1, readAttempt), r.Uint(), r.Uint(), r.Uint(), readNetting(r)}
+	})
+	return story
+}

@@ -1,0 +1,91 @@
+package council
+
+import (
+	"slices"
+
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/machine"
+)
+
+// A Job is long work that the council needs, and leaves to its caller. There are two kinds.
+// Netting a cycle finishes the block that called for it. Working out what a commit of the
+// undecided attempt would do is for the time between two blocks, while the ledgers lock.
+//
+// A job works on a draft of the council, so the council itself may be read while it runs.
+// The next block must wait for [Council.Resume]. That is why the log alone decides which
+// instruction carries a lock, however long any authority takes to net.
+type Job struct {
+	draft Council
+}
+
+// Job returns the work that the council needs before its next block, or nil.
+// Ask after Apply, Resume and Restore.
+func (c *Council) Job() *Job {
+	if !c.needsWork() {
+		return nil
+	}
+	settling := *c.settling
+	settling.attempts = slices.Clone(settling.attempts)
+	job := &Job{draft: Council{pageSize: c.pageSize, state: c.state}}
+	job.draft.settling = &settling
+	return job
+}
+
+func (c *Council) needsWork() bool {
+	return c.proposing || c.settling.undecided() != nil && c.settling.conclusion == nil
+}
+
+// NeedsShares returns the cycle whose shares [Job.Run] must be given, if it needs any.
+func (j *Job) NeedsShares() (cycle uint64, needed bool) {
+	return j.draft.settled + 1, j.draft.settling.due == nil
+}
+
+// Run does the work. It takes each shard's share of the cycle, if the job needs them.
+func (j *Job) Run(shares []intake.Cycle) {
+	c := &j.draft
+	c.shares = shares
+	if c.proposing {
+		c.propose()
+	} else {
+		c.conclude()
+	}
+}
+
+// Resume takes the result of a job that has run. If the job netted a cycle, Resume
+// finishes the block and returns the instructions that Apply held back.
+func (c *Council) Resume(j *Job) (instructions []machine.Bulletin) {
+	c.state = j.draft.state
+	if !c.proposing {
+		return nil
+	}
+	c.proposing = false
+	return c.finishBlock()
+}
+
+// Inline is a council that runs its own jobs inside Apply. It suits a caller that
+// has the shards at hand and no readers to serve, such as the audit or the simulator.
+type Inline struct {
+	*Council
+	// Shares returns each shard's share of a cycle that the log has cut.
+	Shares func(cycle uint64) []intake.Cycle
+}
+
+// Apply implements machine.Machine. It returns all of the block's instructions.
+func (c Inline) Apply(height uint64, entries []machine.Entry) []machine.Bulletin {
+	c.runJob() // The last block, or a restore, may have left one.
+	instructions := c.Council.Apply(height, entries)
+	return append(instructions, c.runJob()...)
+}
+
+func (c Inline) runJob() []machine.Bulletin {
+	job := c.Job()
+	if job == nil {
+		return nil
+	}
+	var shares []intake.Cycle
+	if cycle, needed := job.NeedsShares(); needed {
+		shares = c.Shares(cycle)
+	}
+	job.Run(shares)
+	return c.Resume(job)
+}

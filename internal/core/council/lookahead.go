@@ -1,0 +1,46 @@
+package council
+
+import (
+	"slices"
+
+	"korvane.example/korvane/internal/core/governance"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/protocol"
+)
+
+// A Lookahead is a copy of the council's ballots, amendments and seals. Netting has no effect
+// on those, so the copy can take further blocks while the council waits for a job. The council
+// comes to the same state when it reaches those blocks. No instruction depends on the copy.
+type Lookahead struct{ copy Council }
+
+// Lookahead returns a copy that is ready for the council's next block.
+func (c *Council) Lookahead() *Lookahead {
+	return &Lookahead{copy: Council{state: state{charter: c.charter.Clone(), net: c.net, seals: slices.Clip(c.seals)}}}
+}
+
+// Reads reports whether the copy must be given the entries with such a statement.
+func (l *Lookahead) Reads(slot protocol.Slot) bool {
+	return governance.Reads(slot) || slot.Kind == protocol.Enacted
+}
+
+// Apply takes the entries of the next block that the copy Reads.
+func (l *Lookahead) Apply(height uint64, entries []machine.Entry) {
+	c := &l.copy
+	for _, e := range entries {
+		if e.Statement.Kind == protocol.Enacted {
+			c.seal(e)
+		} else {
+			c.charter.Apply(height, e)
+			c.net = c.charter.Network()
+		}
+	}
+}
+
+// Charter returns the copy's charter, to be read.
+func (l *Lookahead) Charter() *governance.Charter { return l.copy.charter }
+
+// Seals is [Council.Seals], as far as the copy has come.
+func (l *Lookahead) Seals() []protocol.Attestation { return l.copy.Seals() }
+
+// Unsealed is [Council.Unsealed], as far as the copy has come.
+func (l *Lookahead) Unsealed() (protocol.Statement, bool) { return l.copy.Unsealed() }

@@ -1,0 +1,193 @@
+package council
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/protocol"
+)
+
+// A State is how far a saved obligation has come.
+type State uint8
+
+// Settled and Rejected are final.
+const (
+	Pending State = iota + 1
+	Carried
+	Settled
+	Rejected
+)
+
+// A Status says what became of a saved obligation.
+type Status struct {
+	State  State
+	Cycle  uint64          // in which it settled, was rejected, or was last left out
+	Reason protocol.Reason // why it was rejected
+	// Lacked says who lacked how much of what, if it is carried, or rejected for a shortfall.
+	// The amount gives away a balance, so only that member may be told it.
+	// It is zero if only netting's budget left the obligation out.
+	Lacked protocol.Leg
+	// KnockOn says that the member was short only because others did not pay or deliver to it.
+	KnockOn bool
+	// Unrelated says that the obligation does not draw on the account that was short, as can be when a member
+	// is left out whole. The asset is then part of that member's other business, and nobody else may be told it.
+	Unrelated bool
+}
+
+// An Outcome is what one cycle did with one obligation.
+type Outcome struct {
+	Ref intake.Ref
+	Status
+}
+
+// Outcomes lists, oldest first, the exceptions among what one cycle did with one shard's
+// obligations: those that it carried, rejected, or settled late. All others that were saved
+// for that cycle settled in it, and need no record each.
+type Outcomes []Outcome
+
+// Find returns the cycle's word on an obligation, if that is an exception.
+func (list Outcomes) Find(ref intake.Ref) (Status, bool) {
+	i, ok := slices.BinarySearchFunc(list, ref, func(o Outcome, ref intake.Ref) int { return o.Ref.Compare(ref) })
+	if !ok {
+		return Status{}, false
+	}
+	return list[i].Status, true
+}
+
+// Append appends the encoding of the outcomes.
+func (list Outcomes) Append(b []byte) []byte {
+	return wire.AppendList(b, list, func(o Outcome, b []byte) []byte { return o.appendStatus(o.Ref.Append(b)) })
+}
+
+// ReadOutcomes undoes Append, for the outcomes of this cycle.
+func ReadOutcomes(r *wire.Reader, cycle uint64) Outcomes {
+	return wire.List(r, 7, func(r *wire.Reader) Outcome { return Outcome{protocol.ReadPosition(r), readStatus(r, cycle)} })
+}
+
+func (s Status) appendStatus(b []byte) []byte {
+	b = appendLeg(wire.AppendBytes(append(b, byte(s.State)), s.Reason), s.Lacked)
+	return wire.AppendBool(wire.AppendBool(b, s.KnockOn), s.Unrelated)
+}
+
+func readStatus(r *wire.Reader, cycle uint64) Status {
+	return Status{State: State(r.Byte()), Cycle: cycle, Reason: protocol.Reason(r.Text()), Lacked: readLeg(r), KnockOn: r.Bool(), Unrelated: r.Bool()}
+}
+
+// StatusOf follows an obligation through the cycles up to the last one settled.
+// find gives one cycle's word on it, as [Outcomes.Find] does.
+func StatusOf(ref intake.Ref, settled uint64, find func(cycle uint64) (Status, bool)) Status {
+	status := Status{State: Pending}
+	for cycle := ref.Cycle; cycle <= settled && status.State < Settled; cycle++ {
+		var exception bool
+		if status, exception = find(cycle); !exception {
+			return Status{State: Settled, Cycle: cycle}
+		}
+	}
+	return status
+}
+
+// Status says what became of a saved obligation.
+func (c *Council) Status(ref intake.Ref) Status {
+	return StatusOf(ref, c.settled, func(cycle uint64) (found Status, ok bool) {
+		readPage(c.records, cycle, ref.Page(), func(o Outcome) bool {
+			found, ok = o.Status, o.Ref == ref
+			return o.Ref.Index < ref.Index
+		})
+		return found, ok
+	})
+}
+
+// Outcomes returns the exceptions of a settled cycle, for one shard.
+func (c *Council) Outcomes(cycle uint64, shard int) Outcomes {
+	return OutcomesIn(c.records, cycle, shard)
+}
+
+// OutcomesIn is [Council.Outcomes] for one who has the council's records, and knows that the
+// cycle is settled. There may be millions, so it is better not to make the council wait.
+func OutcomesIn(records machine.Records, cycle uint64, shard int) (list Outcomes) {
+	for _, page := range pagesIn(records, cycle, shard) {
+		readPage(records, cycle, page, func(o Outcome) bool {
+			list = append(list, o)
+			return true
+		})
+	}
+	return list
+}
+
+// pageKey names the record of the outcomes on one page. A record for each obligation
+// made a commit slow, and one for a whole cycle would make a status slow.
+func pageKey(cycle uint64, page intake.Ref) []byte {
+	return page.Append(binary.BigEndian.AppendUint64(append(make([]byte, 0, 24), keyOutcome), cycle))
+}
+
+func contentsKey(cycle uint64, shard uint16) []byte {
+	return wire.AppendUint(binary.BigEndian.AppendUint64([]byte{keyContents}, cycle), shard)
+}
+
+// readPage visits a page's outcomes for as long as more are wanted.
+func readPage(records machine.Records, cycle uint64, page intake.Ref, visit func(Outcome) (more bool)) {
+	data, _ := records.Get(pageKey(cycle, page))
+	if len(data) == 0 {
+		return
+	}
+	r := wire.NewReader(data[2:])
+	for range binary.BigEndian.Uint16(data) {
+		if !visit(Outcome{after(page, int(r.UpTo(protocol.PagePositions))), readStatus(r, cycle)}) {
+			return
+		}
+	}
+}
+
+type record struct{ key, value []byte }
+
+// A pager turns a cycle's outcomes, oldest first, into records.
+type pager struct {
+	cycle    uint64
+	records  []record
+	contents [][]intake.Ref // each shard's pages
+	page     intake.Ref
+	count    uint16
+	body     []byte
+}
+
+func (p *pager) add(o Outcome) {
+	if page := o.Ref.Page(); page != p.page {
+		p.turn()
+		p.page = page
+	}
+	p.count, p.body = p.count+1, o.appendStatus(wire.AppendUint(p.body, o.Ref.Index%protocol.PagePositions))
+}
+
+func (p *pager) turn() {
+	if p.count == 0 {
+		return
+	}
+	value := append(binary.BigEndian.AppendUint16(make([]byte, 0, 2+len(p.body)), p.count), p.body...)
+	p.records, p.count, p.body = append(p.records, record{pageKey(p.cycle, p.page), value}), 0, p.body[:0]
+	for len(p.contents) <= int(p.page.Shard) {
+		p.contents = append(p.contents, nil)
+	}
+	p.contents[p.page.Shard] = append(p.contents[p.page.Shard], p.page)
+}
+
+func (p *pager) finish() []record {
+	p.turn()
+	for shard, pages := range p.contents {
+		if len(pages) > 0 {
+			list := wire.AppendList(nil, pages, intake.Ref.Append)
+			p.records = append(p.records, record{contentsKey(p.cycle, uint16(shard)), list})
+		}
+	}
+	return p.records
+}
+
+func appendLeg(b []byte, l protocol.Leg) []byte {
+	return wire.AppendInt(wire.AppendUint(b, l.Account), l.Amount)
+}
+
+func readLeg(r *wire.Reader) protocol.Leg {
+	return protocol.Leg{Account: protocol.Account(r.Uint()), Amount: r.Int()}
+}

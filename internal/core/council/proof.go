@@ -1,0 +1,154 @@
+package council
+
+import (
+	"encoding/binary"
+	"slices"
+	"sort"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/protocol"
+)
+
+// An outcomeTree turns a cycle's exceptions, oldest first, into the leaves of the tree that its proposal commits to.
+type outcomeTree struct {
+	page   protocol.ExceptionPage // the one that is being filled
+	item   []byte
+	leaves []branch
+}
+
+// A branch is a leaf or a subtree of an outcome tree, with the first position that it covers.
+type branch struct {
+	first intake.Ref
+	hash  protocol.Hash
+}
+
+func (b branch) append(to []byte) []byte { return append(b.first.Append(to), b.hash[:]...) }
+
+func readBranches(r *wire.Reader) []branch {
+	return wire.List(r, 35, func(r *wire.Reader) branch { return branch{first: protocol.ReadPosition(r), hash: r.Hash()} })
+}
+
+func treeOver(branches []branch) protocol.Tree {
+	hashes := make([]protocol.Hash, len(branches))
+	for i, b := range branches {
+		hashes[i] = b.hash
+	}
+	return protocol.NewTree(hashes)
+}
+
+// covering returns the index of the branch that covers a position.
+func covering(branches []branch, ref intake.Ref) int {
+	return sort.Search(len(branches), func(i int) bool { return branches[i].first.Compare(ref) > 0 }) - 1
+}
+
+// exception returns the part of an outcome that the proposal commits to, and that proofs show to other members.
+func (o *Outcome) exception() protocol.Exception {
+	return protocol.Exception{Offset: uint16(o.Ref.Index % protocol.PagePositions), Carried: o.State == Carried, Reason: o.Reason}
+}
+
+func (t *outcomeTree) add(o *Outcome) {
+	if page := o.Ref.Page(); page != t.page.First {
+		t.turn(page)
+	}
+	t.page.Exceptions = append(t.page.Exceptions, o.exception())
+}
+
+func (t *outcomeTree) turn(next intake.Ref) {
+	t.page.Next = next
+	t.item = t.page.Append(t.item[:0])
+	t.leaves = append(t.leaves, branch{first: t.page.First, hash: protocol.Leaf(t.item)})
+	t.page.First = next
+	t.page.Exceptions = t.page.Exceptions[:0]
+}
+
+func (t *outcomeTree) finish(cycle uint64) []branch {
+	t.turn(intake.Ref{Cycle: cycle + 1})
+	return t.leaves
+}
+
+// subtreeLeaves is how many leaves of an outcome tree are in one record, so that a proof reads and hashes
+// little of a large tree. It is a power of two, which makes each record a subtree of the whole.
+const subtreeLeaves = 256
+
+// treeKey names a record of a cycle's trees. Record 0 is a treeTop, and the others are the subtrees in order.
+func treeKey(cycle uint64, record int) []byte {
+	return wire.AppendUint(binary.BigEndian.AppendUint64([]byte{keyTree}, cycle), record)
+}
+
+// A treeTop has the leaves of a cycle's intake tree, and the subtrees of its outcome tree.
+type treeTop struct {
+	shards   []protocol.Hash
+	subtrees []branch
+}
+
+func treeRecords(cycle uint64, shards []protocol.Hash, leaves []branch) (records []record) {
+	var subtrees []branch
+	for some := range slices.Chunk(leaves, subtreeLeaves) {
+		subtrees = append(subtrees, branch{first: some[0].first, hash: treeOver(some).Head().Root})
+		records = append(records, record{key: treeKey(cycle, len(subtrees)), value: wire.AppendList(nil, some, branch.append)})
+	}
+	top := wire.AppendList(protocol.AppendHashes(nil, shards), subtrees, branch.append)
+	return append(records, record{key: treeKey(cycle, 0), value: top})
+}
+
+func treeTopIn(records machine.Records, cycle uint64) (treeTop, bool) {
+	return machine.Lookup(records, treeKey(cycle, 0), func(r *wire.Reader) treeTop {
+		return treeTop{shards: protocol.ReadHashes(r), subtrees: readBranches(r)}
+	})
+}
+
+// ProveOutcomeIn returns the council's part of the proof of an obligation that ended in a cycle: all but the
+// row, the commits and the handovers. Like [OutcomesIn], it needs only the records, once the cycle is settled.
+func ProveOutcomeIn(records machine.Records, ref intake.Ref, cycle uint64) (*protocol.OutcomeProof, bool) {
+	first, hasFirst := treeTopIn(records, ref.Cycle)
+	last, hasLast := treeTopIn(records, cycle)
+	if !hasFirst || !hasLast {
+		return nil, false
+	}
+	subtree := covering(last.subtrees, ref)
+	leaves, ok := machine.Lookup(records, treeKey(cycle, subtree+1), readBranches)
+	if !ok {
+		return nil, false
+	}
+	leaf := covering(leaves, ref)
+
+	page := protocol.ExceptionPage{First: leaves[leaf].first, Next: intake.Ref{Cycle: cycle + 1}}
+	if leaf+1 < len(leaves) {
+		page.Next = leaves[leaf+1].first
+	} else if subtree+1 < len(last.subtrees) {
+		page.Next = last.subtrees[subtree+1].first
+	}
+	readPage(records, cycle, page.First, func(o Outcome) bool {
+		page.Exceptions = append(page.Exceptions, o.exception())
+		return true
+	})
+	return &protocol.OutcomeProof{
+		InIntake: protocol.Inclusion{Index: uint64(ref.Shard), Path: protocol.NewTree(first.shards).Path(int(ref.Shard))},
+		Page:     page,
+		InOutcomes: protocol.Inclusion{
+			Index: uint64(subtree*subtreeLeaves + leaf),
+			Path:  append(treeOver(leaves).Path(leaf), treeOver(last.subtrees).Path(subtree)...),
+		},
+	}, true
+}
+
+func accumulatorKey(cycle uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{keyAccumulator}, cycle)
+}
+
+// CommitsIn returns the accumulator of the committed proposals, in which cycle n has the index n-1.
+// Its records are never retired, so a commit can be proved at any age.
+func CommitsIn(records machine.Records) protocol.Accumulator {
+	return func(index uint64) []protocol.Hash {
+		hashes, _ := machine.Lookup(records, accumulatorKey(index+1), protocol.ReadHashes)
+		return hashes
+	}
+}
+
+// accumulate adds the commit of the cycle that has just been settled.
+func (c *Council) accumulate() {
+	hashes := CommitsIn(c.records).Extend(c.settled-1, protocol.CommitLeaf(c.previous))
+	c.records.Put(accumulatorKey(c.settled), protocol.AppendHashes(nil, hashes))
+}

@@ -1,0 +1,260 @@
+package council
+
+import (
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/protocol"
+)
+
+// A reservation is a small proposal in a ledger's stream, with no deadline. Its
+// digest is that of the member's request. A commit certificate draws it, and an
+// abort certificate releases it. Only its beneficiary can ask for either, but a
+// motion of five operators can also have it released.
+
+type requestKey struct{ signer, id string }
+
+func keyOf(q *protocol.Request) requestKey { return requestKey{q.Signer(), q.ID} }
+
+func (k requestKey) record(kind byte) []byte {
+	return append(wire.AppendBytes([]byte{kind}, k.signer), k.id...)
+}
+
+// An openRequest has been passed to a ledger, whose receipt will answer it.
+type openRequest struct {
+	request protocol.Request
+	digest  protocol.Hash // of the reservation
+	// released says that a motion has released the reservation, which gets its certificate as soon as it is locked.
+	released bool
+}
+
+// An answered request keeps its answer, even a refusal: a copy that arrives
+// late must not succeed behind the sender's back.
+type answered struct {
+	request protocol.Request
+	reason  protocol.Reason
+}
+
+// lookup finds the request that has used an id, and says whether it is still open.
+func (c *Council) lookup(key requestKey) (a answered, open, ok bool) {
+	if o, ok := c.open[key]; ok {
+		return answered{request: o.request}, true, true
+	}
+	a, ok = machine.Lookup(c.records, key.record(keyRequest), func(r *wire.Reader) answered {
+		return answered{protocol.ReadRequest(r), protocol.Reason(r.Text())}
+	})
+	return a, false, ok
+}
+
+func (c *Council) answer(q *protocol.Request, reason protocol.Reason) {
+	c.records.Put(keyOf(q).record(keyRequest), wire.AppendBytes(q.Append(nil), reason))
+}
+
+// Answered reports whether an encoded request has its final answer. It needs only the council's records, and so does not wait for the council.
+func Answered(records machine.Records, row []byte) bool {
+	q, err := wire.Parse(row, protocol.ReadRequest)
+	_, answered := records.Get(keyOf(&q).record(keyRequest))
+	return err == nil && answered
+}
+
+// requestRows takes the members' requests of one block.
+func (c *Council) requestRows() machine.Rows[protocol.Request] {
+	return machine.Rows[protocol.Request]{
+		Read: protocol.ReadRequest,
+		Answered: func(q *protocol.Request) bool {
+			_, _, used := c.lookup(keyOf(q))
+			return used
+		},
+		Postponed: c.Postponed,
+		// A cut earlier in the block may have changed the edition.
+		Check: func(requests []protocol.Request) []protocol.Reason { return c.net.CheckRequests(requests) },
+		Take:  c.request,
+	}
+}
+
+// Postponed reports whether a new request must wait for the next cut, because its signer has spent its
+// quota. Every answer is recorded for good, even a refusal, and the quota bounds how fast those records grow.
+func (c *Council) Postponed(q *protocol.Request) bool {
+	signer, isMember := c.net.Member(q.Signer())
+	return isMember && c.usage[signer] >= protocol.RequestQuota && (q.Action.Reserves() || c.refusal(q) != protocol.OK)
+}
+
+// request takes a new request that is good in itself. Of a draw and a release, whichever is first in the log stands.
+func (c *Council) request(q *protocol.Request) {
+	reason := c.refusal(q)
+	if q.Action.Reserves() || reason != protocol.OK {
+		signer, _ := c.net.Member(q.Signer())
+		c.usage.Add(signer, 1)
+	}
+	switch {
+	case reason != protocol.OK:
+		c.answer(q, reason)
+	case q.Action.Reserves():
+		s := &c.streams[c.ledgerOf(q)]
+		s.forReservations = append(s.forReservations, protocol.Reserve{Request: *q}.Append(nil))
+		c.await(&openRequest{request: *q, digest: c.net.RequestDigest(q)})
+	default:
+		made, verdict := c.Reservation(q.Member, q.Reservation).Request, protocol.Abort
+		if q.Action == protocol.Draw {
+			verdict = protocol.Commit
+		}
+		digest := c.net.RequestDigest(&made)
+		c.certify(digest, verdict)
+		c.await(&openRequest{request: *q, digest: digest})
+	}
+}
+
+// refusal says why the council would refuse a new request without asking a ledger.
+func (c *Council) refusal(q *protocol.Request) protocol.Reason {
+	if reason := c.barsRequest(q); reason != protocol.OK {
+		return reason
+	}
+	if q.Action.Reserves() {
+		member, _ := c.net.Member(q.Member)
+		if c.locking[q.Member]+len(c.held.byParty[member][member]) >= protocol.MaxReservations {
+			return protocol.TooManyReservations
+		}
+		return protocol.OK
+	}
+	r := c.Reservation(q.Member, q.Reservation)
+	switch made := &r.Request; {
+	case r.Stage == Unknown || made.Beneficiary != q.Beneficiary || made.Asset != q.Asset || made.Amount != q.Amount:
+		return protocol.UnknownReservation
+	case r.Stage != Held:
+		return protocol.NotHeld
+	}
+	return protocol.OK
+}
+
+// certify issues the one certificate of a reservation that is held.
+func (c *Council) certify(digest protocol.Hash, verdict protocol.Verdict) {
+	h := *c.held.all[digest]
+	if h.Ending {
+		panic("a reservation is about to get a second certificate")
+	}
+	h.Ending = true
+	c.held.all[digest] = &h
+	ledger := h.Account.Asset().Ledger()
+	s := &c.streams[ledger]
+	s.forReservations = append(s.forReservations, protocol.Certificate{Digest: digest, Verdict: verdict}.Append(nil))
+	key := requestKey{signer: c.net.MemberName(h.Account.Member()), id: h.ID}
+	c.records.Put(key.record(keyEnding), instructionSlot(ledger, s.next()).Append([]byte{byte(verdict)}))
+}
+
+// release carries out a motion. A reservation that already has its certificate keeps it.
+func (c *Council) release(change protocol.ReleaseReservations) {
+	member, _ := c.net.Member(change.Member)
+	for _, digest := range c.held.between(member, member) {
+		if h := c.held.all[digest]; !h.Ending && change.Covers(change.Member, c.net.MemberName(h.Beneficiary), h.ID) {
+			c.certify(digest, protocol.Abort)
+		}
+	}
+	for _, o := range c.open {
+		if q := &o.request; q.Action.Reserves() && change.Covers(q.Member, q.Beneficiary, q.ID) {
+			o.released = true
+		}
+	}
+}
+
+func (c *Council) ledgerOf(q *protocol.Request) protocol.Group {
+	asset, _ := c.net.Asset(q.Asset)
+	return asset.Ledger()
+}
+
+// await leaves a request open until a ledger's receipt answers it.
+func (s *state) await(o *openRequest) {
+	s.open[keyOf(&o.request)] = o
+	s.awaiting[o.digest] = o
+	if o.request.Action.Reserves() {
+		s.locking[o.request.Member]++
+	}
+}
+
+// closeRequest takes a ledger's result for a reservation, and answers the open request, if any, that it speaks of.
+func (c *Council) closeRequest(ledger protocol.Group, result protocol.Result) {
+	if h := c.held.all[result.Digest]; h != nil && h.Ending && h.Account.Asset().Ledger() == ledger {
+		c.held.remove(result.Digest)
+	}
+	o := c.awaiting[result.Digest]
+	if o == nil || c.ledgerOf(&o.request) != ledger {
+		return
+	}
+	reason := protocol.OK
+	if o.request.Action.Reserves() {
+		c.locking[o.request.Member]--
+		if result.Outcome == protocol.Locked {
+			c.hold(o)
+		} else {
+			reason = protocol.Shortfall
+		}
+	}
+	if o.released && reason == protocol.OK {
+		c.certify(o.digest, protocol.Abort)
+	}
+	c.answer(&o.request, reason)
+	delete(c.awaiting, o.digest)
+	delete(c.open, keyOf(&o.request))
+}
+
+// Answer says whether a request's id has been ordered, and whether the request
+// has its answer. OK means that the ledger has applied it.
+func (c *Council) Answer(q *protocol.Request) (reason protocol.Reason, ordered, final bool) {
+	a, open, ok := c.lookup(keyOf(q))
+	if a.request.Signature = q.Signature; ok && a.request != *q {
+		return protocol.IDReused, true, true
+	}
+	return a.reason, ok, ok && !open
+}
+
+// OpenRequests returns how many requests await a ledger.
+func (c *Council) OpenRequests() int { return len(c.open) }
+
+// A Stage is how far a reservation has come.
+type Stage uint8
+
+// The stages, in the order of the API's states.
+const (
+	Unknown Stage = iota + 1
+	Locking
+	Refused
+	Held
+	Ending
+	Drawn
+	Released
+)
+
+// A Reservation is a member's request and what became of it.
+type Reservation struct {
+	Stage   Stage
+	Request protocol.Request
+	Verdict protocol.Verdict // zero until it has a certificate
+	// Instruction is the one that carries the certificate.
+	Instruction protocol.Slot
+}
+
+// Reservation describes the reservation that a member made under an id.
+func (c *Council) Reservation(member, id string) Reservation {
+	key := requestKey{member, id}
+	a, open, ok := c.lookup(key)
+	switch {
+	case !ok || !a.request.Action.Reserves():
+		return Reservation{Stage: Unknown}
+	case open:
+		return Reservation{Stage: Locking, Request: a.request}
+	case a.reason != protocol.OK:
+		return Reservation{Stage: Refused, Request: a.request}
+	}
+	r, ended := machine.Lookup(c.records, key.record(keyEnding), func(r *wire.Reader) Reservation {
+		return Reservation{Verdict: protocol.Verdict(r.Byte()), Instruction: protocol.ReadSlot(r)}
+	})
+	switch r.Request = a.request; {
+	case !ended:
+		r.Stage = Held
+	case c.held.all[c.net.RequestDigest(&a.request)] != nil:
+		r.Stage = Ending
+	case r.Verdict == protocol.Commit:
+		r.Stage = Drawn
+	default:
+		r.Stage = Released
+	}
+	return r
+}

@@ -1,0 +1,118 @@
+package council
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/governance"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/core/netting"
+	"korvane.example/korvane/protocol"
+)
+
+// maxAsset keeps a damaged snapshot from asking for a table of billions of assets.
+const maxAsset = 1 << 24
+
+// Busy implements machine.Machine. It holds from the eve of a cycle until its commit.
+func (c *Council) Busy() bool { return c.surveyed > c.closed || c.settling != nil }
+
+// Snapshot implements machine.Machine.
+func (c *Council) Snapshot() []byte {
+	b := wire.AppendList(c.charter.Append(nil), c.seals, protocol.Attestation.Append)
+	b = wire.AppendUint(wire.AppendUint(b, c.surveyed), c.settled)
+	b = wire.AppendUint(append(b, c.previous[:]...), c.horizon)
+	b = wire.AppendUint(b, len(c.carried.refs))
+	for i, ref := range c.carried.refs {
+		b = intake.AppendTerms(c.carried.terms[i], ref.Append(b))
+	}
+	b = protocol.AppendLegs(protocol.AppendLegs(b, c.funds.legs()), c.lastLegs)
+	b = wire.AppendBool(b, c.booked)
+	for _, ledger := range protocol.Ledgers {
+		b = c.streams[ledger].append(b)
+	}
+	b = c.roster.append(b)
+	open := slices.SortedFunc(maps.Values(c.open), func(a, b *openRequest) int { return bytes.Compare(a.digest[:], b.digest[:]) })
+	b = wire.AppendList(b, open, func(o *openRequest, b []byte) []byte {
+		return wire.AppendBool(append(o.request.Append(b), o.digest[:]...), o.released)
+	})
+	b = c.usage.Append(c.held.append(b))
+	if b = wire.AppendBool(b, c.settling != nil); c.settling != nil {
+		b = c.settling.append(b)
+	}
+	return b
+}
+
+// Restore implements machine.Machine.
+func (c *Council) Restore(snapshot []byte) error {
+	r := wire.NewReader(snapshot)
+	s := newState(governance.Read(c.net, r))
+	s.seals = wire.List(r, 65, protocol.ReadAttestation)
+	r.Require(len(s.seals) <= int(s.net.Edition))
+	s.surveyed, s.settled, s.previous, s.horizon = r.Uint(), r.Uint(), r.Hash(), protocol.Date(r.Uint32())
+	for range r.Count(8) {
+		s.carried.refs, s.carried.terms = append(s.carried.refs, protocol.ReadPosition(r)), append(s.carried.terms, intake.ReadTerms(r))
+	}
+	funds := protocol.ReadLegs(r)
+	r.Require(!slices.ContainsFunc(funds, func(l protocol.Leg) bool { return l.Amount < 0 || l.Account.Asset() > maxAsset }))
+	s.lastLegs = protocol.ReadLegs(r)
+	s.booked = r.Bool()
+	for _, ledger := range protocol.Ledgers {
+		s.streams[ledger] = readStream(r)
+	}
+	s.roster = readSuccession(r)
+	r.Require(s.roster.listed <= s.net.Edition)
+	var last protocol.Hash
+	for range r.Count(100) {
+		o := &openRequest{request: protocol.ReadRequest(r), digest: r.Hash(), released: r.Bool()}
+		r.Require(bytes.Compare(last[:], o.digest[:]) < 0 && s.open[keyOf(&o.request)] == nil)
+		s.await(o)
+		last = o.digest
+	}
+	s.held = readHoldings(r)
+	s.usage = machine.ReadUsage(r)
+	if r.Bool() {
+		s.settling = readSettlement(r)
+		r.Require(s.settling.edition <= s.net.Edition)
+	}
+	if err := r.Done(); err != nil {
+		return err
+	}
+	s.funds = fundsOf(funds)
+	s.updateRules()
+	c.state = s
+	return nil
+}
+
+func (s *settlement) append(b []byte) []byte {
+	b = wire.AppendList(b, s.attempts, Attempt.append)
+	b = wire.AppendUint(wire.AppendUint(append(b, byte(s.round), s.deadlines), s.notBefore), s.edition)
+	b = protocol.AppendLegs(protocol.AppendLegs(b, s.fit.Legs), s.wanting)
+	b = wire.AppendList(b, s.fit.LeftOut, func(short netting.Shortfall, b []byte) []byte {
+		return appendLeg(wire.AppendUint(b, short.Index), protocol.Leg{Account: short.Account, Amount: short.Lacked})
+	})
+	b = wire.AppendList(b, s.shortMembers, func(m protocol.Member, b []byte) []byte { return wire.AppendUint(b, m) })
+	for _, ledger := range protocol.Ledgers {
+		reply := s.replies[ledger]
+		b = protocol.AppendLegs(append(wire.AppendUint(b, reply.to), byte(reply.outcome)), reply.cover)
+		b = wire.AppendBool(b, reply.complete)
+	}
+	return s.netting.append(b)
+}
+
+func readSettlement(r *wire.Reader) *settlement {
+	s := &settlement{attempts: wire.List(r, 1, readAttempt), round: round(r.Byte()), deadlines: r.Byte(), notBefore: r.Uint(), edition: r.Uint32()}
+	s.fit.Legs, s.wanting = protocol.ReadLegs(r), protocol.ReadLegs(r)
+	s.fit.LeftOut = wire.List(r, 3, func(r *wire.Reader) netting.Shortfall {
+		index, lacked := int(r.Uint32()), readLeg(r)
+		return netting.Shortfall{Index: index, Account: lacked.Account, Lacked: lacked.Amount}
+	})
+	s.shortMembers = wire.List(r, 1, func(r *wire.Reader) protocol.Member { return protocol.Member(r.Uint32()) })
+	for _, ledger := range protocol.Ledgers {
+		s.replies[ledger] = reply{to: r.Uint(), outcome: protocol.Outcome(r.Byte()), cover: protocol.ReadLegs(r), complete: r.Bool()}
+	}
+	s.netting = readNetting(r)
+	return s
+}

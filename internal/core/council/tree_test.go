@@ -1,0 +1,139 @@
+package council
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/core/netting"
+	"korvane.example/korvane/protocol"
+)
+
+// randomCycle returns cycle 1 of 600 members and 3,000 securities, with one obligation in so many left out.
+func randomCycle(rows, shards, oneIn int) (*due, *netting.Fit) {
+	dice, shares, fit := rand.New(rand.NewPCG(1, 2)), make([]intake.Cycle, shards), new(netting.Fit)
+	for shard := range shares {
+		terms := make([]netting.Obligation, rows/shards)
+		for i := range terms {
+			buyer := dice.IntN(600)
+			o := netting.Obligation{
+				Buyer: protocol.Member(buyer), Seller: protocol.Member((buyer + 1 + dice.IntN(599)) % 600),
+				Security: protocol.Asset(1 + dice.IntN(3000)), Quantity: 100, Cash: 10_000,
+			}
+			terms[i] = o
+			if dice.IntN(oneIn) == 0 {
+				fit.LeftOut = append(fit.LeftOut, netting.Shortfall{Index: shard*len(terms) + i, Account: protocol.AccountOf(o.Seller, o.Security), Lacked: 1})
+			}
+		}
+		shares[shard].Runs = [][]netting.Obligation{terms}
+	}
+	return newDue(1, carried{}, shares, nil), fit
+}
+
+func TestPathsCrossTheRecordsOfALargeOutcomeTree(t *testing.T) {
+	d, fit := randomCycle(600*protocol.PagePositions, 2, 300)
+	records := machine.Memory{}
+	for _, r := range d.conclude(fit.LeftOut, 3, d.rootCauses(fit.LeftOut)).records {
+		records.Put(r.key, r.value)
+	}
+	var tree outcomeTree
+	d.exceptions(fit.LeftOut, 3, func(o *Outcome, _ *netting.Obligation) { tree.add(o) })
+	leaves := tree.finish(1)
+	whole := treeOver(leaves)
+	if len(leaves) <= subtreeLeaves || len(leaves) >= 600 || whole.Head() != d.hashOutcomes(fit.LeftOut, 3) {
+		t.Fatalf("the tree has %d leaves, or is not the proposal's", len(leaves))
+	}
+	for page := range 600 {
+		ref := intake.Ref{Cycle: 1, Shard: uint16(page % 2), Index: uint32(page/2*protocol.PagePositions + page%7)}
+		p, ok := ProveOutcomeIn(records, ref, 1)
+		if !ok || p.Page.First.Compare(ref) > 0 || p.Page.Next.Compare(ref) <= 0 {
+			t.Fatalf("%+v gets the page %+v", ref, p)
+		}
+		index := int(p.InOutcomes.Index)
+		if protocol.Leaf(p.Page.Append(nil)) != leaves[index].hash || !slices.Equal(p.InOutcomes.Path, whole.Path(index)) {
+			t.Fatalf("the page or the path of %+v is not that of the whole tree", ref)
+		}
+	}
+}
+
+// BenchmarkOutcomes times the hashing that lies between the cut-off and the lock, and the
+// work that is done while the ledgers lock. One obligation in 16 is left out.
+func BenchmarkOutcomes(b *testing.B) {
+	for _, size := range []struct{ rows, shards int }{{40_000, 1}, {30_000_000, 32}} {
+		b.Run(fmt.Sprint(size.rows), func(b *testing.B) {
+			d, fit := randomCycle(size.rows, size.shards, 16)
+			b.Run("propose", func(b *testing.B) {
+				for b.Loop() {
+					d.hashOutcomes(fit.LeftOut, 3)
+				}
+			})
+			b.Run("conclude", func(b *testing.B) {
+				for b.Loop() {
+					d.conclude(fit.LeftOut, 3, d.rootCauses(fit.LeftOut))
+				}
+			})
+		})
+	}
+}
+
+// The reference takes the definition literally, with the funds in hand, and repeats until nothing changes.
+func TestRootCausesAgreeWithTheirDefinition(t *testing.T) {
+	var roots, knockOns, spread int
+	for seed := range uint64(3000) {
+		dice, held := rand.New(rand.NewPCG(seed, 0)), map[protocol.Account]int64{}
+		terms := make([]netting.Obligation, 2+dice.IntN(12))
+		for i := range terms {
+			buyer := dice.IntN(5)
+			o := netting.Obligation{
+				Buyer: protocol.Member(buyer), Seller: protocol.Member((buyer + 1 + dice.IntN(4)) % 5),
+				Security: protocol.Asset(1 + dice.IntN(2)), Quantity: 1 + dice.Int64N(9), Cash: 1 + dice.Int64N(9),
+			}
+			terms[i] = o
+			held[protocol.AccountOf(o.Buyer, protocol.Cash)] = dice.Int64N(12)
+			held[protocol.AccountOf(o.Seller, o.Security)] = dice.Int64N(12)
+		}
+		d := newDue(1, carried{}, []intake.Cycle{{Runs: [][]netting.Obligation{terms}}}, nil)
+		fit := d.book.Fit(netting.ByObligation, func(a protocol.Account) int64 { return held[a] })
+
+		root := map[protocol.Account]bool{}
+		for round := range 10 {
+			balance := maps.Clone(held)
+			for _, o := range terms {
+				balance[protocol.AccountOf(o.Buyer, protocol.Cash)] -= o.Cash
+				balance[protocol.AccountOf(o.Seller, protocol.Cash)] += o.Cash
+				balance[protocol.AccountOf(o.Seller, o.Security)] -= o.Quantity
+				balance[protocol.AccountOf(o.Buyer, o.Security)] += o.Quantity
+			}
+			for _, short := range fit.LeftOut {
+				if o := terms[short.Index]; root[short.Account] && short.Account.Asset() == protocol.Cash {
+					balance[protocol.AccountOf(o.Buyer, o.Security)] -= o.Quantity
+				} else if root[short.Account] {
+					balance[protocol.AccountOf(o.Seller, protocol.Cash)] -= o.Cash
+				}
+			}
+			for account, amount := range balance {
+				if amount < 0 && !root[account] {
+					root[account] = true
+					spread += min(round, 1)
+				}
+			}
+		}
+		for i, got := range d.rootCauses(fit.LeftOut) {
+			if got != root[fit.LeftOut[i].Account] {
+				t.Fatalf("seed %d: it is %v that %+v is a root cause", seed, got, fit.LeftOut[i])
+			}
+			if got {
+				roots++
+			} else {
+				knockOns++
+			}
+		}
+	}
+	if min(roots, knockOns, spread) < 100 {
+		t.Errorf("the books had only %d root causes, %d of them by forfeit, and %d knock-ons", roots, spread, knockOns)
+	}
+}

@@ -1,0 +1,336 @@
+// Package governance is the pure state machine of governance. It counts operators'
+// approvals, and at each cut enacts the motions that have five.
+//
+// It reads only ballots, cuts and renewals, so the council and every shard each keep a copy,
+// and agree on the edition at every place in the log without waiting for one another.
+// Since the schedule is among the things that it changes, it also says what a cut closes.
+//
+// It also numbers the vote rounds. A vote for a cut counts only in the round that it names,
+// so votes that wrong clocks cast at different moments cannot be saved up to make a quorum.
+package governance
+
+import (
+	"cmp"
+	"slices"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/protocol/edsig"
+)
+
+const (
+	// MaxOpen is how many motions one authority may have open. One that floods crowds out only itself.
+	MaxOpen = 16
+	// maxEnded is how many motions are remembered past their time, for operators to look back on.
+	maxEnded = 32
+)
+
+// A State is how far a motion has come.
+type State uint8
+
+// The states, in the order of the API's. All but Open are final.
+const (
+	Open State = iota + 1
+	Enacted
+	Lapsed
+	// Void means that it could not be carried out when its turn came, or that its mover's key was replaced.
+	Void
+)
+
+// A Docket is a motion and what has become of it.
+type Docket struct {
+	Motion    protocol.Motion
+	Digest    protocol.Hash
+	Approvals []protocol.Share // in rising order of signer; replaced, and never changed
+	State     State
+	Cycle     uint64 // the last that had been cut when it ended
+}
+
+func (d *Docket) approvedBy(authority uint8) bool {
+	return slices.ContainsFunc(d.Approvals, func(s protocol.Share) bool { return s.Signer == authority })
+}
+
+// A Charter is the edition in force, and the motions that may change it.
+type Charter struct {
+	net     *protocol.Network
+	closed  uint64
+	round   uint64    // of the authorities' clock votes
+	dockets []*Docket // in the order in which they were proposed
+	// spoilt is one more than the height of the last block with a forged ballot. It matters only within that block.
+	spoilt uint64
+}
+
+// New returns the charter as it is at genesis.
+func New(net *protocol.Network) *Charter { return &Charter{net: net.Original()} }
+
+// Clone returns a copy that can take further entries without changing the original.
+func (c *Charter) Clone() *Charter {
+	clone := *c
+	clone.dockets = make([]*Docket, len(c.dockets))
+	for i, d := range c.dockets {
+		clone.dockets[i] = new(*d)
+	}
+	return &clone
+}
+
+// Reads reports whether a charter must be given the entries with such a statement.
+func Reads(slot protocol.Slot) bool {
+	return slot.Kind == protocol.Cut || slot.Kind == protocol.Moved || slot.Kind == protocol.Renewal
+}
+
+// Network returns the edition in force for the open cycle.
+func (c *Charter) Network() *protocol.Network { return c.net }
+
+// Closed returns the last cycle that was cut.
+func (c *Charter) Closed() uint64 { return c.closed }
+
+// Round returns the vote round, which is the number of renewals so far.
+func (c *Charter) Round() uint64 { return c.round }
+
+// ClockVote returns the vote for a cut, an eve or a horizon that would count now.
+func (c *Charter) ClockVote(kind protocol.Kind, number uint64) protocol.Statement {
+	return c.net.ClockVote(kind, number, c.round)
+}
+
+// Current reports whether a cut, an eve or a horizon was voted in this round, and under this schedule.
+func (c *Charter) Current(s protocol.Statement) bool { return s == c.ClockVote(s.Kind, s.Number) }
+
+// RaiseHorizon returns the oldest trade date that is remembered, after an entry that orders a horizon.
+func (c *Charter) RaiseHorizon(horizon protocol.Date, e machine.Entry) protocol.Date {
+	ordered := protocol.Date(e.Statement.Number)
+	if ordered <= horizon || !c.Current(e.Statement) {
+		e.Ignore()
+		return horizon
+	}
+	return ordered
+}
+
+// Dockets returns the motions that are open or have lately ended, oldest first.
+func (c *Charter) Dockets() []Docket {
+	dockets := make([]Docket, len(c.dockets))
+	for i, d := range c.dockets {
+		dockets[i] = *d
+	}
+	return dockets
+}
+
+// Apply takes the next entry that the charter Reads, and returns the amendments that it brings about.
+func (c *Charter) Apply(height uint64, e machine.Entry) []protocol.Amendment {
+	if e.Statement.Kind == protocol.Cut {
+		return c.cut(e)
+	}
+	if e.Statement.Kind == protocol.Renewal {
+		if e.Statement == protocol.RenewalStatement(c.round+1) {
+			c.round++
+		} else {
+			e.Ignore()
+		}
+		return nil
+	}
+	// Each forgery is costly to check, so the block's later ballots are postponed.
+	ballot, ok := machine.BallotIn(e)
+	if !ok || c.spoilt == height+1 {
+		e.Postpone()
+		return nil
+	}
+	switch reason, counted := c.Judge(ballot); {
+	case reason == protocol.BadSignature:
+		c.spoilt = height + 1
+		e.Ignore()
+		if !c.everApproved(ballot) {
+			e.Reject(machine.BadBallot)
+		}
+	case reason != protocol.OK || counted:
+		e.Ignore()
+	default:
+		return c.count(ballot)
+	}
+	return nil
+}
+
+// everApproved reports whether any key that the ballot's operator has had signed it. An honest proposer may have checked it by a former one.
+func (c *Charter) everApproved(b protocol.Ballot) bool {
+	digest := c.net.MotionDigest(b.Motion)
+	signedBy := func(key protocol.Key) bool {
+		public, err := edsig.ParsePublicKey(key[:])
+		return err == nil && edsig.VerifyAll([]edsig.Claim{{Key: public, Digest: digest, Signature: b.Approval.Signature}})[0]
+	}
+	for _, a := range c.net.Amendments() {
+		for _, change := range a.Motion.Changes {
+			if r, ok := change.(protocol.ReplaceOperator); ok && r.Authority == b.Approval.Signer && signedBy(r.Key) {
+				return true
+			}
+		}
+	}
+	return signedBy(c.net.Original().Operators[b.Approval.Signer])
+}
+
+// Judge says why a ballot would not count if it were ordered now, and whether its operator's approval has been counted.
+func (c *Charter) Judge(b protocol.Ballot) (reason protocol.Reason, counted bool) {
+	digest := c.net.MotionDigest(b.Motion)
+	switch d := c.find(digest); {
+	case d != nil && d.approvedBy(b.Approval.Signer) && (d.State == Open || d.State == Enacted):
+		return protocol.OK, true
+	case d != nil && d.State != Open || d == nil && c.over(b.Motion):
+		return protocol.MotionClosed, false
+	case d != nil:
+	case b.Approval.Signer != b.Motion.Mover:
+		return protocol.UnknownMotion, false
+	case c.tooFarAhead(b.Motion):
+		return protocol.BadLapse, false
+	case c.openBy(b.Motion.Mover) >= MaxOpen:
+		return protocol.TooManyMotions, false
+	}
+	if !c.net.Approves(digest, b.Approval) {
+		return protocol.BadSignature, false
+	}
+	return protocol.OK, false
+}
+
+// expired reports whether an open motion's time has passed. A repair's time is the cycle that it names.
+func (c *Charter) expired(m protocol.Motion) bool {
+	if repair, ok := m.Repair(); ok {
+		return repair.Cycle <= c.closed || m.Repairs < c.net.Repairs
+	}
+	return m.Lapses <= c.net.Opened(c.closed+1).UnixMilli()
+}
+
+// over reports whether it is too late to propose a motion. Once true it stays true, even if a repair sets
+// the schedule back. Until then the motion's docket is kept, so its ballots can never open it a second time.
+func (c *Charter) over(m protocol.Motion) bool { return m.Repairs < c.net.Repairs || c.expired(m) }
+
+// tooFarAhead reports whether a motion would stay open for longer than any may.
+func (c *Charter) tooFarAhead(m protocol.Motion) bool {
+	if m.Repairs > c.net.Repairs {
+		return true
+	}
+	if repair, ok := m.Repair(); ok {
+		return repair.Cycle > c.closed+1
+	}
+	return m.Lapses > c.net.Cutoff(c.closed+1).Add(protocol.MaxMotionLife).UnixMilli()
+}
+
+func (c *Charter) find(digest protocol.Hash) *Docket {
+	if i := slices.IndexFunc(c.dockets, func(d *Docket) bool { return d.Digest == digest }); i >= 0 {
+		return c.dockets[i]
+	}
+	return nil
+}
+
+func (c *Charter) openBy(mover uint8) (count int) {
+	for _, d := range c.dockets {
+		if d.State == Open && d.Motion.Mover == mover {
+			count++
+		}
+	}
+	return count
+}
+
+// count adds an approval. The fifth approval of a repair enacts it, for the next cut may be days away.
+func (c *Charter) count(b protocol.Ballot) (amendments []protocol.Amendment) {
+	digest := c.net.MotionDigest(b.Motion)
+	d := c.find(digest)
+	if d == nil {
+		d = &Docket{Motion: b.Motion, Digest: digest, State: Open}
+		c.dockets = append(c.dockets, d)
+	}
+	d.Approvals = append(slices.Clone(d.Approvals), b.Approval)
+	slices.SortFunc(d.Approvals, func(a, b protocol.Share) int { return cmp.Compare(a.Signer, b.Signer) })
+	if _, ok := d.Motion.Repair(); ok && len(d.Approvals) >= protocol.Council.Quorum() {
+		amendments = c.enact(d)
+		c.tidy()
+	}
+	return amendments
+}
+
+// cut closes every cycle up to the statement's under the old edition, and only then enacts anything.
+func (c *Charter) cut(e machine.Entry) (amendments []protocol.Amendment) {
+	s := e.Statement
+	if s.Number <= c.closed || !c.Current(s) {
+		e.Ignore()
+		return nil
+	}
+	c.closed = s.Number
+	for _, d := range c.dockets {
+		if d.State != Open || len(d.Approvals) < protocol.Council.Quorum() {
+			continue
+		}
+		amendments = append(amendments, c.enact(d)...)
+	}
+	c.tidy()
+	return amendments
+}
+
+// enact ends a motion that has its approvals. It returns the amendment, or none if the motion is void.
+func (c *Charter) enact(d *Docket) []protocol.Amendment {
+	a := protocol.Amendment{Edition: c.net.Edition + 1, Cycle: c.closed + 1, Motion: d.Motion, Approvals: d.Approvals}
+	next, err := c.net.Amend(a)
+	d.Cycle = c.closed
+	if err != nil {
+		d.State = Void
+		return nil
+	}
+	d.State = Enacted
+	c.adopt(next)
+	return []protocol.Amendment{a}
+}
+
+// adopt moves to the next edition, in which what a replaced operator has said counts no more.
+func (c *Charter) adopt(next *protocol.Network) {
+	replaced := func(s protocol.Share) bool { return next.Operators[s.Signer] != c.net.Operators[s.Signer] }
+	for _, d := range c.dockets {
+		if d.State != Open {
+			continue
+		}
+		if d.Approvals = slices.DeleteFunc(slices.Clone(d.Approvals), replaced); !d.approvedBy(d.Motion.Mover) {
+			d.State, d.Cycle = Void, c.closed
+		}
+	}
+	c.net = next
+}
+
+// tidy lets motions lapse, and forgets the oldest of those that cannot be proposed again.
+// After a repair, a motion that was dated by the wrong schedule may have too long to run, and that lapses too.
+func (c *Charter) tidy() {
+	forgettable := func(d *Docket) bool { return d.State != Open && c.over(d.Motion) }
+	surplus := -maxEnded
+	for _, d := range c.dockets {
+		if d.State == Open && (c.expired(d.Motion) || d.Motion.Repairs < c.net.Repairs && c.tooFarAhead(d.Motion)) {
+			d.State = Lapsed
+			d.Cycle = c.closed
+		}
+		if forgettable(d) {
+			surplus++
+		}
+	}
+	c.dockets = slices.DeleteFunc(c.dockets, func(d *Docket) bool {
+		if surplus <= 0 || !forgettable(d) {
+			return false
+		}
+		surplus--
+		return true
+	})
+}
+
+// Append appends the state, for the snapshot of the machine that keeps this copy.
+func (c *Charter) Append(b []byte) []byte {
+	b = wire.AppendUint(wire.AppendUint(c.net.AppendAmendments(b), c.closed), c.round)
+	return wire.AppendList(b, c.dockets, func(d *Docket, b []byte) []byte {
+		b = wire.AppendList(d.Motion.Append(b), d.Approvals, protocol.Share.Append)
+		return wire.AppendUint(append(b, byte(d.State)), d.Cycle)
+	})
+}
+
+// Read undoes Append.
+func Read(net *protocol.Network, r *wire.Reader) *Charter {
+	c := &Charter{net: net.ReadEdition(r), closed: r.Uint(), round: r.Uint()}
+	c.dockets = wire.List(r, 8, func(r *wire.Reader) *Docket {
+		d := &Docket{Motion: protocol.ReadMotion(r), Approvals: wire.List(r, 65, protocol.ReadShare), State: State(r.Byte()), Cycle: r.Uint()}
+		r.Require(Open <= d.State && d.State <= Void)
+		r.Require(!slices.ContainsFunc(d.Approvals, func(s protocol.Share) bool { return s.Signer >= protocol.Authorities }))
+		d.Digest = net.MotionDigest(d.Motion)
+		return d
+	})
+	return c
+}

@@ -1,0 +1,116 @@
+package intake
+
+import (
+	"fmt"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/core/netting"
+	"korvane.example/korvane/protocol"
+)
+
+// A Filing says what a shard did with one batch. With the batch itself it gives the
+// identity behind each Ref, at the cost of nothing for a row that was simply saved.
+type Filing struct {
+	Batch protocol.Hash
+	// First is where the first row that it saved went. The others follow in order.
+	First Ref
+	// Passed lists the rows that saved no obligation, in order.
+	Passed []uint32
+	// Cancelled names the obligations that it was the first to cancel.
+	Cancelled []Ref
+
+	// passedAnswers has the answer to each of Passed, from which a proof rebuilds the tree of answers.
+	passedAnswers []protocol.Answer
+	// hashes is what the accumulator of the cycle's batches stores for this one.
+	hashes []protocol.Hash
+}
+
+func (f *Filing) summary(answers protocol.Tree) protocol.BatchSummary {
+	return protocol.BatchSummary{Answers: answers.Head(), First: f.First.Index, Passed: f.Passed}
+}
+
+func (f *Filing) append(b []byte) []byte {
+	b = wire.AppendList(f.First.Append(append(b, f.Batch[:]...)), f.Passed, func(row uint32, b []byte) []byte { return wire.AppendUint(b, row) })
+	b = wire.AppendList(b, f.Cancelled, Ref.Append)
+	b = wire.AppendList(b, f.passedAnswers, func(a protocol.Answer, b []byte) []byte {
+		return append(wire.AppendUint(wire.AppendBytes(b, a.Reason), a.Cycle), byte(a.Differs))
+	})
+	return protocol.AppendHashes(b, f.hashes)
+}
+
+func readFiling(r *wire.Reader) Filing {
+	return Filing{
+		Batch:     r.Hash(),
+		First:     protocol.ReadPosition(r),
+		Passed:    wire.List(r, 1, (*wire.Reader).Uint32),
+		Cancelled: wire.List(r, 3, protocol.ReadPosition),
+		passedAnswers: wire.List(r, 3, func(r *wire.Reader) protocol.Answer {
+			return protocol.Answer{Reason: protocol.Reason(r.Text()), Cycle: r.Uint(), Differs: protocol.Terms(r.Byte())}
+		}),
+		hashes: protocol.ReadHashes(r),
+	}
+}
+
+// Filed returns the filing of the batch with this number, once there is one. Like
+// [Batches], it needs only the shard's records, and so does not make the shard wait.
+func Filed(records machine.Records, number uint64) (Filing, bool) {
+	return machine.Lookup(records, numberKey(keyFiling, number), readFiling)
+}
+
+// Batches returns the number of the last batch before a cycle's cut, once it is cut.
+func Batches(records machine.Records, cycle uint64) (last uint64, closed bool) {
+	span, closed := machine.Lookup(records, numberKey(keyCycle, cycle), readSpan)
+	return span.last, closed || cycle == 0
+}
+
+// LastBatch returns the number of the last batch that was answered.
+func (s *Shard) LastBatch() uint64 { return s.open.last }
+
+// A Cancellation says when an obligation's cancellation was saved.
+type Cancellation struct {
+	Cycle uint64 // from which it strikes the obligation, if that is still due
+	Batch uint64
+}
+
+func cancellationKey(ref Ref) []byte { return ref.Append(append(make([]byte, 0, 16), keyCancelled)) }
+
+// CancellationOf returns an obligation's cancellation, if one is saved.
+func CancellationOf(records machine.Records, ref Ref) (Cancellation, bool) {
+	return machine.Lookup(records, cancellationKey(ref), func(r *wire.Reader) Cancellation { return Cancellation{r.Uint(), r.Uint()} })
+}
+
+// cancel saves the cancellation of an obligation that is saved, and answers with the cycle from
+// which it strikes it. Only the council knows whether the obligation is still due by then.
+func (s *Shard) cancel(o *protocol.Obligation, signedIn uint32, filing *Filing) protocol.Answer {
+	ref, _ := s.Find(&o.Identity)
+	answer, isNew := s.judgeCancellation(ref, TermsOf(s.net, o), signedIn)
+	if isNew {
+		s.records.Put(cancellationKey(ref), wire.AppendUint(wire.AppendUint(nil, answer.Cycle), s.open.last+1))
+		s.cancelled = append(s.cancelled, ref)
+		filing.Cancelled = append(filing.Cancelled, ref)
+	}
+	return answer
+}
+
+// judgeCancellation returns the answer to the cancellation of a saved obligation, and whether it is to be saved now.
+func (s *Shard) judgeCancellation(ref Ref, terms netting.Obligation, signedIn uint32) (_ protocol.Answer, isNew bool) {
+	if first, again := CancellationOf(s.records, ref); again {
+		return protocol.Answer{Cycle: first.Cycle}, false
+	}
+	if s.keyReplaced(terms.Buyer, terms.Seller, signedIn) {
+		return protocol.Answer{Reason: protocol.KeyReplaced}, false
+	}
+	return protocol.Answer{Cycle: s.closed + 1}, true
+}
+
+func (s *Shard) cancelledIn(batches span) (refs []Ref) {
+	for number := batches.after + 1; number <= batches.last; number++ {
+		filing, ok := Filed(s.records, number)
+		if !ok {
+			panic(fmt.Sprintf("shard %d has no filing of its batch %d", s.index, number))
+		}
+		refs = append(refs, filing.Cancelled...)
+	}
+	return refs
+}

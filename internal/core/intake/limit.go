@@ -1,0 +1,84 @@
+package intake
+
+import (
+	"math"
+
+	"korvane.example/korvane/internal/core/netting"
+	"korvane.example/korvane/protocol"
+)
+
+// A usage counts, for each member, the obligations of the open cycle to which it is a party.
+// The council must hold a whole cycle in memory, so no two members may make one as large as they like.
+type usage struct {
+	byMember []int64
+	most     int64 // the highest of those counts
+}
+
+func usageOf(saved runs) (u usage) {
+	for _, run := range saved {
+		for _, terms := range run {
+			u.add(terms)
+		}
+	}
+	return u
+}
+
+func (u *usage) add(terms netting.Obligation) {
+	for _, member := range [...]protocol.Member{terms.Buyer, terms.Seller} {
+		if missing := int(member) + 1 - len(u.byMember); missing > 0 {
+			u.byMember = append(u.byMember, make([]int64, missing)...)
+		}
+		u.byMember[member]++
+		u.most = max(u.most, u.byMember[member])
+	}
+}
+
+func (u *usage) of(member protocol.Member) int64 {
+	if int(member) >= len(u.byMember) {
+		return 0
+	}
+	return u.byMember[member]
+}
+
+// limit returns this shard's part of each member's limit. Shards share nothing, so each gets an equal part.
+func (s *Shard) limit() int64 {
+	shards := int64(s.net.Shards)
+	return (s.net.ObligationLimit + shards - 1) / shards
+}
+
+// overLimit reports whether either party has used up its limit in the open cycle.
+func (s *Shard) overLimit(terms netting.Obligation) bool {
+	return s.LimitReached() && max(s.usage.of(terms.Buyer), s.usage.of(terms.Seller)) >= s.limit()
+}
+
+// LimitReached reports whether any member has used up its limit in the open cycle.
+func (s *Shard) LimitReached() bool { return s.usage.most >= s.limit() }
+
+// Headroom returns how many more obligations the buyer and the seller of a row may each be party to in the
+// open cycle. The limit does not apply to the cancellation of an obligation that is saved.
+func (s *Shard) Headroom(o *protocol.Obligation) [2]int64 {
+	if o.Cancel {
+		if _, saved := s.Find(&o.Identity); saved {
+			return [2]int64{math.MaxInt64, math.MaxInt64}
+		}
+	}
+	terms := TermsOf(s.net, o)
+	return [2]int64{s.limit() - s.usage.of(terms.Buyer), s.limit() - s.usage.of(terms.Seller)}
+}
+
+// Preview says what would happen if a checked row were ordered now: the reason that it would be given,
+// and whether it would save anything. It changes nothing. The row is signed by the keys of an edition.
+func (s *Shard) Preview(o *protocol.Obligation, signedIn uint32) (reason protocol.Reason, saves bool) {
+	if signedIn > s.net.Edition {
+		return protocol.OK, true // This shard may not know the row's names yet.
+	}
+	terms := TermsOf(s.net, o)
+	earliest, latest := s.net.Window(s.closed + 1)
+	answer, isNew := s.judge(o, terms, identityKey(nil, o.TradeDate, terms.Buyer, terms.Seller, o.TradeID), signedIn, earliest, latest)
+	if isNew || !o.Cancel || answer.Reason != protocol.OK {
+		return answer.Reason, isNew
+	}
+	ref, _ := s.Find(&o.Identity)
+	answer, isNew = s.judgeCancellation(ref, terms, signedIn)
+	return answer.Reason, isNew
+}

@@ -1,0 +1,370 @@
+// Package intake is the pure state machine that decides which obligations are
+// saved. A shard follows the council's log, sorts new obligations from retries
+// and conflicts in log order, and hands each closed cycle to the council.
+// Shards share nothing, and none of them ever waits for settlement.
+package intake
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/governance"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/core/netting"
+	"korvane.example/korvane/protocol"
+)
+
+// The first byte of each kind of record.
+const (
+	keyBatch     = 'b' // a batch's hash: it has been answered
+	keyCycle     = 'c' // a closed cycle: its span
+	keyFiling    = 'f' // a batch's number: what became of its rows
+	keyIdentity  = 'i' // an identity: where it is saved, and its terms
+	keyRows      = 'r' // a batch's number: what it saved
+	keyCancelled = 'x' // a Ref: when its cancellation was saved
+)
+
+// recentCycles is how many closed cycles stay in memory for the council to collect.
+const recentCycles = 2
+
+// A Ref says where an obligation is saved. Refs sort by age.
+type Ref = protocol.Position
+
+// A Cycle is one shard's share of a closed cycle.
+type Cycle struct {
+	// Runs holds its obligations, oldest first, divided wherever was convenient.
+	Runs [][]netting.Obligation
+	// Cancelled names, in log order, the obligations whose cancellations were saved in
+	// this cycle. They may be of any age, and may have had their outcome long ago.
+	Cancelled []Ref
+	// Leaf stands for the share in the proposal. It is the leaf of the head of the tree
+	// over the cycle's batches, which grows as they are answered.
+	Leaf protocol.Hash
+}
+
+// An Answered batch has one answer, and one leaf, for each of its obligations.
+type Answered struct {
+	Batch     protocol.Hash
+	Origin    int
+	Statement protocol.Statement
+	Answers   []protocol.Answer
+	Tree      protocol.Tree
+	// Saved says, for each row, whether it saved an obligation or a cancellation for the first time.
+	Saved []bool
+}
+
+// span names the batches of a cycle: those numbered after one, up to the other.
+type span struct{ after, last uint64 }
+
+func (s span) append(b []byte) []byte { return wire.AppendUint(wire.AppendUint(b, s.after), s.last) }
+
+func readSpan(r *wire.Reader) span { return span{after: r.Uint(), last: r.Uint()} }
+
+// A Shard is the intake of one part of all identities.
+type Shard struct {
+	charter *governance.Charter
+	net     *protocol.Network // the charter's edition
+	index   int
+	records machine.Records
+
+	closed  uint64        // the last cycle that was cut
+	horizon protocol.Date // the oldest trade date that is remembered
+	open    span          // of the cycle after it
+	idle    idleDebts
+
+	// These only repeat what is in the records.
+	saved     runs  // in the open cycle
+	cancelled []Ref // in the open cycle
+	usage     usage // in the open cycle
+	recent    map[uint64]Cycle
+}
+
+// NewShard returns a shard as it is at genesis.
+func NewShard(net *protocol.Network, index int, records machine.Records) *Shard {
+	return &Shard{charter: governance.New(net), net: net.Original(), index: index, records: records, recent: map[uint64]Cycle{}}
+}
+
+// Reads implements machine.Machine.
+func (s *Shard) Reads(slot protocol.Slot) bool {
+	return governance.Reads(slot) || slot.Kind == protocol.Horizon || slot.Kind == protocol.BatchStored && int(slot.Stream) == s.index
+}
+
+// Wants implements machine.Machine. A batch is answered once, and the blob of one that has lapsed may be gone.
+func (s *Shard) Wants(statement protocol.Statement, _ uint64) bool {
+	if statement.Kind != protocol.BatchStored {
+		return true
+	}
+	return !Lapsed(s.net, statement.Number, s.closed) && !s.Answered(statement.Root)
+}
+
+// Open returns the cycle for which obligations are now saved.
+func (s *Shard) Open() uint64 { return s.closed + 1 }
+
+// Apply implements machine.Machine.
+func (s *Shard) Apply(height uint64, entries []machine.Entry) (answered []Answered) {
+	for _, e := range entries {
+		if e.Statement.Kind == protocol.Horizon {
+			s.horizon = s.charter.RaiseHorizon(s.horizon, e)
+			continue
+		}
+		if governance.Reads(e.Statement.Slot) {
+			s.charter.Apply(height, e)
+			for s.net = s.charter.Network(); s.closed < s.charter.Closed(); {
+				s.cut()
+			}
+			continue
+		}
+		if hash := e.Statement.Root; !s.Answered(hash) {
+			s.records.Put(batchKey(hash), nil)
+			s.records.Keep(hash)
+			answered = append(answered, s.answer(hash, e.Items[0]))
+		} else {
+			e.Ignore()
+		}
+	}
+	return answered
+}
+
+// Network returns the edition of the open cycle.
+func (s *Shard) Network() *protocol.Network { return s.net }
+
+// Answered reports whether a batch has been ordered. That is not done twice.
+func (s *Shard) Answered(batch protocol.Hash) bool { return Ordered(s.records, batch) }
+
+// Ordered is Answered for one who has only the shard's records, and need not wait for the shard.
+func Ordered(records machine.Records, batch protocol.Hash) bool {
+	_, ok := records.Get(batchKey(batch))
+	return ok
+}
+
+func (s *Shard) cut() {
+	s.closed++
+	s.records.Put(numberKey(keyCycle, s.closed), s.open.append(nil))
+	s.recent[s.closed] = Cycle{Runs: s.saved, Cancelled: s.cancelled, Leaf: s.open.head(s.records).Leaf()}
+	delete(s.recent, s.closed-recentCycles)
+	s.open.after, s.saved, s.cancelled = s.open.last, nil, nil
+	s.usage = usage{}
+	s.refillIdleRows()
+}
+
+// answer takes a batch whose rows and signatures five authorities have checked. The honest ones had
+// reached no later edition than this shard has, and no name is ever withdrawn, so it knows them all.
+func (s *Shard) answer(hash protocol.Hash, data []byte) Answered {
+	batch, err := ParseBatch(s.net, data)
+	if err != nil || batch.Shard != s.index {
+		panic(fmt.Sprintf("five authorities vouched for batch %x, which is not one of shard %d", hash, s.index))
+	}
+	earliest, latest := s.net.Window(s.closed + 1)
+
+	before := s.saved.len()
+	filing := Filing{Batch: hash, First: Ref{Cycle: s.closed + 1, Shard: uint16(s.index), Index: uint32(before)}}
+	answers := make([]protocol.Answer, len(batch.Obligations))
+	leaves := make([]protocol.Hash, len(batch.Obligations))
+	saved := make([]bool, len(batch.Obligations))
+	var scratch []byte
+	for i := range batch.Obligations {
+		o := &batch.Obligations[i]
+		had, hadCancelled := s.saved.len(), len(s.cancelled)
+		if answers[i] = s.save(o, batch.Edition, earliest, latest, &scratch); s.saved.len() == had {
+			filing.Passed = append(filing.Passed, uint32(i))
+		}
+		if o.Cancel && answers[i].Reason == protocol.OK {
+			answers[i] = s.cancel(o, batch.Edition, &filing)
+		}
+		saved[i] = s.saved.len() > had || len(s.cancelled) > hadCancelled
+		scratch = protocol.AppendAnswer(scratch[:0], o, answers[i])
+		leaves[i] = protocol.Leaf(scratch)
+	}
+
+	for _, row := range filing.Passed {
+		filing.passedAnswers = append(filing.passedAnswers, answers[row])
+	}
+	s.idle.charge(batch.Origin, saved)
+	tree := protocol.NewTree(leaves)
+	summary := filing.summary(tree)
+	filing.hashes = s.open.accumulator(s.records).Extend(s.open.last-s.open.after, summary.Leaf())
+	s.open.last++
+	statement := tree.Statement(protocol.Slot{Kind: protocol.Answers, Stream: uint16(s.index), Number: s.open.last})
+	s.records.Put(numberKey(keyRows, s.open.last), wire.AppendList(scratch[:0], s.saved.window(before, len(answers)), AppendTerms))
+	s.records.Put(numberKey(keyFiling, s.open.last), filing.append(scratch[:0]))
+	machine.Publish(s.records, statement)
+	return Answered{Batch: hash, Origin: batch.Origin, Statement: statement, Answers: answers, Tree: tree, Saved: saved}
+}
+
+// save saves a row's obligation if it is new and may be saved, and returns the row's answer. A cancellation
+// that overtakes its obligation saves it here, so that a late copy finds it cancelled.
+func (s *Shard) save(o *protocol.Obligation, signedIn uint32, earliest, latest protocol.Date, scratch *[]byte) protocol.Answer {
+	terms := TermsOf(s.net, o)
+	key := identityKey((*scratch)[:0], o.TradeDate, terms.Buyer, terms.Seller, o.TradeID)
+	answer, isNew := s.judge(o, terms, key, signedIn, earliest, latest)
+	if isNew {
+		*scratch = entry{s.closed + 1, uint32(s.saved.len()), terms.Security, terms.Quantity, terms.Cash}.append(key)
+		s.records.Put(key, (*scratch)[len(key):])
+		s.saved.add(terms)
+		s.usage.add(terms)
+	}
+	return answer
+}
+
+// judge returns a row's answer, and whether its obligation is to be saved now. It looks for the identity before
+// the window, the edition or the limit, so that a late retry of something saved is never mistaken for a refusal.
+func (s *Shard) judge(o *protocol.Obligation, terms netting.Obligation, key []byte, signedIn uint32, earliest, latest protocol.Date) (_ protocol.Answer, isNew bool) {
+	if s.Forgotten(o.TradeDate) {
+		return protocol.Answer{Reason: protocol.Forgotten}, false
+	}
+	if first, ok := machine.Lookup(s.records, key, readEntry); ok {
+		if differs := first.differs(terms); differs != 0 {
+			return protocol.Answer{Reason: protocol.Conflict, Differs: differs}, false
+		}
+		return protocol.Answer{Cycle: first.cycle}, false
+	}
+	switch barred := s.net.Bars(terms.Buyer, terms.Seller, terms.Security); {
+	case s.keyReplaced(terms.Buyer, terms.Seller, signedIn):
+		return protocol.Answer{Reason: protocol.KeyReplaced}, false
+	case barred != protocol.OK:
+		return protocol.Answer{Reason: barred}, false
+	case o.TradeDate < earliest:
+		return protocol.Answer{Reason: protocol.StaleTradeDate}, false
+	case o.TradeDate > latest:
+		return protocol.Answer{Reason: protocol.FutureTradeDate}, false
+	case s.overLimit(terms):
+		return protocol.Answer{Reason: protocol.ObligationLimit}, false
+	}
+	return protocol.Answer{Cycle: s.closed + 1}, true
+}
+
+// keyReplaced reports whether a row that was signed in an earlier edition has lost a party's authority.
+func (s *Shard) keyReplaced(buyer, seller protocol.Member, signedIn uint32) bool {
+	return signedIn != s.net.Edition && (s.net.KeyReplaced(buyer, signedIn) || s.net.KeyReplaced(seller, signedIn))
+}
+
+// Find says where the obligation with this identity is saved, unless it is Forgotten.
+func (s *Shard) Find(id *protocol.Identity) (Ref, bool) {
+	buyer, knownBuyer := s.net.Member(id.Buyer)
+	seller, knownSeller := s.net.Member(id.Seller)
+	if !knownBuyer || !knownSeller || s.Forgotten(id.TradeDate) {
+		return Ref{}, false
+	}
+	e, ok := machine.Lookup(s.records, identityKey(nil, id.TradeDate, buyer, seller, id.TradeID), readEntry)
+	return Ref{Cycle: e.cycle, Shard: uint16(s.index), Index: e.index}, ok
+}
+
+// Closed returns a cycle once it is cut. The caller must not modify it.
+func (s *Shard) Closed(cycle uint64) (Cycle, bool) {
+	if c, ok := s.recent[cycle]; ok || cycle > s.closed {
+		return c, ok
+	}
+	span, ok := machine.Lookup(s.records, numberKey(keyCycle, cycle), readSpan)
+	saved, err := s.load(span)
+	if err != nil {
+		panic(err)
+	}
+	return Cycle{Runs: saved, Cancelled: s.cancelledIn(span), Leaf: span.head(s.records).Leaf()}, ok
+}
+
+func (s *Shard) load(batches span) (saved runs, _ error) {
+	for number := batches.after + 1; number <= batches.last; number++ {
+		rows, ok := machine.Lookup(s.records, numberKey(keyRows, number), func(r *wire.Reader) []netting.Obligation {
+			return wire.List(r, 5, ReadTerms)
+		})
+		if !ok {
+			return nil, fmt.Errorf("shard %d has no record of its batch %d", s.index, number)
+		}
+		saved.add(rows...)
+	}
+	return saved, nil
+}
+
+// Busy implements machine.Machine. A shard's snapshot is small.
+func (s *Shard) Busy() bool { return false }
+
+// Snapshot implements machine.Machine.
+func (s *Shard) Snapshot() []byte {
+	return s.idle.append(wire.AppendUint(s.open.append(s.charter.Append(nil)), s.horizon))
+}
+
+// Restore implements machine.Machine.
+func (s *Shard) Restore(snapshot []byte) error {
+	r := wire.NewReader(snapshot)
+	ch, open, horizon := governance.Read(s.net, r), readSpan(r), protocol.Date(r.Uint32())
+	idle := readIdleDebts(r)
+	if err := r.Done(); err != nil {
+		return err
+	}
+	saved, err := s.load(open)
+	if err != nil {
+		return err
+	}
+	s.charter, s.net, s.horizon = ch, ch.Network(), horizon
+	s.closed, s.open, s.saved, s.cancelled = ch.Closed(), open, saved, s.cancelledIn(open)
+	s.usage = usageOf(saved)
+	s.idle = idle
+	clear(s.recent)
+	return nil
+}
+
+func batchKey(batch protocol.Hash) []byte { return append([]byte{keyBatch}, batch[:]...) }
+
+func numberKey(kind byte, number uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{kind}, number)
+}
+
+// identityKey holds the identity whole, not a hash of it, so two can never be confused.
+func identityKey(b []byte, date protocol.Date, buyer, seller protocol.Member, tradeID string) []byte {
+	b = binary.BigEndian.AppendUint32(append(b, keyIdentity), uint32(date))
+	return append(wire.AppendUint(wire.AppendUint(b, buyer), seller), tradeID...)
+}
+
+// An entry of the index holds all that is needed to answer a retry or a conflict.
+type entry struct {
+	cycle          uint64
+	index          uint32
+	security       protocol.Asset
+	quantity, cash int64
+}
+
+func (e entry) append(b []byte) []byte {
+	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, e.cycle), e.index), e.security)
+	return wire.AppendInt(wire.AppendInt(b, e.quantity), e.cash)
+}
+
+func readEntry(r *wire.Reader) entry {
+	return entry{r.Uint(), r.Uint32(), protocol.Asset(r.Uint32()), r.Int(), r.Int()}
+}
+
+func (e entry) differs(o netting.Obligation) (terms protocol.Terms) {
+	if e.security != o.Security {
+		terms |= protocol.TermISIN
+	}
+	if e.quantity != o.Quantity {
+		terms |= protocol.TermQuantity
+	}
+	if e.cash != o.Cash {
+		terms |= protocol.TermCash
+	}
+	return terms
+}
+
+// TermsOf returns what netting needs to know of an obligation that has been checked.
+func TermsOf(net *protocol.Network, o *protocol.Obligation) netting.Obligation {
+	terms := netting.Obligation{Quantity: int64(o.Quantity), Cash: int64(o.Cash)}
+	terms.Buyer, _ = net.Member(o.Buyer)
+	terms.Seller, _ = net.Member(o.Seller)
+	terms.Security, _ = net.Asset(o.ISIN)
+	return terms
+}
+
+// AppendTerms appends what netting needs to know of an obligation.
+func AppendTerms(o netting.Obligation, b []byte) []byte {
+	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, o.Buyer), o.Seller), o.Security)
+	return wire.AppendInt(wire.AppendInt(b, o.Quantity), o.Cash)
+}
+
+// ReadTerms undoes AppendTerms.
+func ReadTerms(r *wire.Reader) netting.Obligation {
+	return netting.Obligation{
+		Buyer: protocol.Member(r.Uint32()), Seller: protocol.Member(r.Uint32()), Security: protocol.Asset(r.Uint32()),
+		Quantity: r.Int(), Cash: r.Int(),
+	}
+}

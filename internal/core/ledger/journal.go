@@ -1,0 +1,244 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// balanceCycles is how often each member's balances are written down in full. Members
+	// take turns. Any other cycle's balances are the last of those and the entries since.
+	balanceCycles = 64
+	// A page ends when it has so many changes, or so many records have been looked for.
+	// With protocol.MaxPostings, the most in one entry, these are part of the protocol.
+	pageChanges = 3 * protocol.MaxPostings
+	pageSteps   = 8192
+)
+
+// A Cause says why a member's balances changed.
+type Cause uint8
+
+// The causes, numbered as in the API.
+const (
+	Deposit Cause = iota + 1
+	Withdrawal
+	Transfer
+	Draw
+	Settlement
+	Pledge
+	Release
+)
+
+// An Entry is what one cause did to one member's accounts.
+type Entry struct {
+	Cycle        uint64
+	Height       uint64 // of the block that applied it
+	Cause        Cause
+	ID           string // of the order or the reservation
+	Counterparty string // in a transfer, or the other party to a reservation
+	Changes      []Amount
+}
+
+// An Amount is a balance in one asset, or a change to it.
+type Amount struct {
+	Asset  protocol.Asset
+	Amount int64
+	// Pledged is the part of a balance that is reserved as margin or guarantee, or the change to that.
+	Pledged int64
+}
+
+func (a Amount) append(b []byte) []byte {
+	return wire.AppendInt(wire.AppendInt(wire.AppendUint(b, a.Asset), a.Amount), a.Pledged)
+}
+
+func readAmounts(r *wire.Reader) []Amount {
+	return wire.List(r, 3, func(r *wire.Reader) Amount {
+		return Amount{Asset: protocol.Asset(r.Uint32()), Amount: r.Int(), Pledged: r.Int()}
+	})
+}
+
+// A journal writes each member's entries to the records, for statements, in the order in which they were
+// applied. A cycle's entries are those up to the end of the block that commits it. None of it is in a snapshot.
+type journal struct {
+	filed   atomic.Uint64              // the last cycle whose entries are complete
+	unfiled spread                     // the legs of the cycle after it, once that is committed
+	early   map[protocol.Member]bool   // whose legs of those are written already
+	steps   map[protocol.Member]uint64 // how many entries that cycle has, where known
+}
+
+func balancesKey(cycle uint64, m protocol.Member) []byte {
+	return wire.AppendUint(cycleKey(keyBalances, cycle), m)
+}
+
+func entryKey(cycle uint64, m protocol.Member, step uint64) []byte {
+	return wire.AppendUint(wire.AppendUint(cycleKey(keyEntry, cycle), m), step)
+}
+
+// note writes the entry of an order or a reservation. If the same block has already committed
+// a cycle, the member's legs go first, since they may have paid for it.
+func (l *Ledger) note(m protocol.Member, e Entry) {
+	l.awaitTime()
+	if j := &l.journal; j.unfiled != nil && !j.early[m] {
+		l.writeLegs(m)
+		if j.early == nil {
+			j.early = map[protocol.Member]bool{}
+		}
+		j.early[m] = true
+	}
+	l.write(m, e)
+}
+
+// writeLegs writes a member's entries for the commit in the last block.
+func (l *Ledger) writeLegs(m protocol.Member) {
+	for legs := range slices.Chunk(l.journal.unfiled.of(m), protocol.MaxPostings) {
+		changes := make([]Amount, len(legs))
+		for i, leg := range legs {
+			changes[i] = Amount{Asset: leg.Account.Asset(), Amount: leg.Amount}
+		}
+		l.write(m, Entry{Cause: Settlement, Changes: changes})
+	}
+}
+
+// write adds an entry of the last block to the cycle that is under way.
+func (l *Ledger) write(m protocol.Member, e Entry) {
+	j := &l.journal
+	cycle := j.filed.Load() + 1
+	step, known := j.steps[m]
+	for !known { // There may be some from before a restore.
+		if _, taken := l.records.Get(entryKey(cycle, m, step)); !taken {
+			break
+		}
+		step++
+	}
+	value := wire.AppendUint(make([]byte, 0, 40+8*len(e.Changes)), l.version)
+	value = wire.AppendBytes(wire.AppendBytes(append(value, byte(e.Cause)), e.ID), e.Counterparty)
+	l.records.Put(entryKey(cycle, m, step), wire.AppendList(value, e.Changes, Amount.append))
+	if j.steps == nil {
+		j.steps = map[protocol.Member]uint64{}
+	}
+	j.steps[m] = step + 1
+}
+
+// noteOrder writes the entries of an order that was carried out: one for each run of postings to one member.
+func (l *Ledger) noteOrder(o *protocol.Order) {
+	cause := [...]Cause{protocol.Mint: Deposit, protocol.Burn: Withdrawal, protocol.Transfer: Transfer}[o.Kind]
+	for rest := o.Postings; len(rest) > 0; {
+		name := rest[0].Member
+		var gains, losses []Amount
+		for ; len(rest) > 0 && rest[0].Member == name; rest = rest[1:] {
+			asset, _ := l.net.Asset(rest[0].Asset)
+			gains = append(gains, Amount{Asset: asset, Amount: int64(rest[0].Amount)})
+			losses = append(losses, Amount{Asset: asset, Amount: -int64(rest[0].Amount)})
+		}
+		member, _ := l.net.Member(name)
+		switch cause {
+		case Withdrawal:
+			gains = losses
+		case Transfer:
+			payer, _ := l.net.Member(o.From)
+			l.note(payer, Entry{Cause: cause, ID: o.ID, Counterparty: name, Changes: losses})
+		}
+		l.note(member, Entry{Cause: cause, ID: o.ID, Counterparty: o.From, Changes: gains})
+	}
+}
+
+func (l *Ledger) noteDraw(r reservation) {
+	holder, asset := r.account.Member(), r.account.Asset()
+	l.note(holder, Entry{Cause: Draw, ID: r.id, Counterparty: l.net.MemberName(r.beneficiary), Changes: []Amount{{Asset: asset, Amount: -r.amount, Pledged: -r.amount}}})
+	l.note(r.beneficiary, Entry{Cause: Draw, ID: r.id, Counterparty: l.net.MemberName(holder), Changes: []Amount{{Asset: asset, Amount: r.amount}}})
+}
+
+// notePledge writes the entry of a reservation that was made or released. The member's total stays the same.
+func (l *Ledger) notePledge(cause Cause, r reservation, by int64) {
+	changes := []Amount{{Asset: r.account.Asset(), Pledged: by}}
+	l.note(r.account.Member(), Entry{Cause: cause, ID: r.id, Counterparty: l.net.MemberName(r.beneficiary), Changes: changes})
+}
+
+// File completes the journal of a cycle that the last block committed. Members wait for the
+// commit and not for this, so call it once they have been told. It may run while others
+// read the ledger. If it is not called, the next block or snapshot does the same first.
+func (l *Ledger) File() {
+	j := &l.journal
+	if j.filed.Load() == l.settled {
+		return
+	}
+	for m := range protocol.Member(len(l.portfolios)) {
+		if !j.early[m] {
+			l.writeLegs(m)
+		}
+		if h := &l.portfolios[m]; lastBalanced(l.settled, m) == l.settled && len(h.totals) > 0 {
+			l.records.Put(balancesKey(l.settled, m), wire.AppendList(nil, h.balances(), Amount.append))
+		}
+	}
+	j.resume(l.settled)
+}
+
+func (j *journal) resume(filed uint64) {
+	j.unfiled = nil
+	j.early = nil
+	j.steps = nil
+	j.filed.Store(filed)
+}
+
+// Filed returns the last cycle whose journal can be read. It may be called at any time.
+func (l *Ledger) Filed() uint64 { return l.journal.filed.Load() }
+
+// lastBalanced returns the last cycle up to this one in which it was the member's turn, or 0.
+func lastBalanced(cycle uint64, m protocol.Member) uint64 {
+	return cycle - min(cycle, (cycle+uint64(m))%balanceCycles)
+}
+
+func (h *portfolio) balances() []Amount {
+	list := make([]Amount, 0, len(h.totals))
+	for _, asset := range slices.Sorted(maps.Keys(h.totals)) {
+		list = append(list, Amount{Asset: asset, Amount: h.totals[asset], Pledged: h.reserved[asset]})
+	}
+	return list
+}
+
+// A Place is where an entry is among a member's.
+type Place struct{ Cycle, Step uint64 }
+
+// Entries returns a page of a member's entries from a ledger's records, and where to go on.
+// The last cycle must be filed.
+func Entries(records machine.Records, m protocol.Member, from Place, last uint64) (entries []Entry, next Place) {
+	next = from
+	for changes, steps := 0, 0; next.Cycle <= last && changes < pageChanges && steps < pageSteps; steps++ {
+		e, ok := machine.Lookup(records, entryKey(next.Cycle, m, next.Step), func(r *wire.Reader) Entry {
+			return Entry{Cycle: next.Cycle, Height: r.Uint(), Cause: Cause(r.Byte()), ID: r.Text(), Counterparty: r.Text(), Changes: readAmounts(r)}
+		})
+		if next.Step++; ok {
+			entries, changes = append(entries, e), changes+len(e.Changes)
+		} else {
+			next = Place{Cycle: next.Cycle + 1}
+		}
+	}
+	return entries, next
+}
+
+// Balances returns what a member held after a cycle that is filed, from a ledger's records.
+func Balances(records machine.Records, m protocol.Member, cycle uint64) []Amount {
+	var held portfolio
+	book := func(list []Amount) {
+		for _, a := range list {
+			held.totals.add(a.Asset, a.Amount)
+			held.reserved.add(a.Asset, a.Pledged)
+		}
+	}
+	base := lastBalanced(cycle, m)
+	balances, _ := machine.Lookup(records, balancesKey(base, m), readAmounts)
+	book(balances)
+	for at := (Place{Cycle: base + 1}); at.Cycle <= cycle; {
+		var entries []Entry
+		entries, at = Entries(records, m, at, cycle)
+		for _, e := range entries {
+			book(e.Changes)
+		}
+	}
+	return held.balances()
+}

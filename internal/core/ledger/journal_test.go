@@ -1,0 +1,115 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"korvane.example/korvane/internal/core/ledger"
+	"korvane.example/korvane/internal/lab/sim/cast"
+	"korvane.example/korvane/internal/lab/sim/story"
+	"korvane.example/korvane/protocol"
+)
+
+func TestTheJournalHasEveryMovementAndNothingThatFailed(t *testing.T) {
+	w := story.New(t)
+	w.Deposit("ada", "CASH", 100)
+	w.Deposit("bob", "GILT", 5)
+	w.Withdraw("ada", "CASH", 1)
+	w.Withdraw("ada", "CASH", 1000)
+	w.Settle()
+	transfer := w.NewOrder(protocol.Transfer, "ada", "bob", "CASH", 2)
+	w.Place(transfer)
+	drawn, released := w.Reserve("ada", "cyd", "CASH", 3), w.Reserve("ada", "cyd", "CASH", 4)
+	w.Run()
+	w.End(protocol.Draw, drawn)
+	w.End(protocol.Release, released)
+	w.Run()
+	w.Trade("ada", "bob", "GILT", 5, 50)
+	w.Settle()
+
+	cash := w.Ledgers[protocol.ReserveLedger]
+	entries, next := ledger.Entries(w.Records[cash], 0, ledger.Place{Cycle: 1}, cash.Filed())
+	entries[0].ID, entries[1].ID = "", ""
+	for i := range entries {
+		entries[i].Height = 0
+	}
+	pledged := func(amount int64) []ledger.Amount { return []ledger.Amount{{Pledged: amount}} }
+	by := func(amount int64) []ledger.Amount { return []ledger.Amount{{Amount: amount}} }
+	story.Want(t, "Ada's entries", entries, []ledger.Entry{
+		{Cycle: 1, Cause: ledger.Deposit, Changes: by(100)},
+		{Cycle: 1, Cause: ledger.Withdrawal, Changes: by(-1)},
+		{Cycle: 2, Cause: ledger.Transfer, ID: transfer.ID, Counterparty: "bob", Changes: by(-2)},
+		{Cycle: 2, Cause: ledger.Pledge, ID: drawn.ID, Counterparty: "cyd", Changes: pledged(3)},
+		{Cycle: 2, Cause: ledger.Pledge, ID: released.ID, Counterparty: "cyd", Changes: pledged(4)},
+		{Cycle: 2, Cause: ledger.Draw, ID: drawn.ID, Counterparty: "cyd", Changes: []ledger.Amount{{Amount: -3, Pledged: -3}}},
+		{Cycle: 2, Cause: ledger.Release, ID: released.ID, Counterparty: "cyd", Changes: pledged(-4)},
+		{Cycle: 2, Cause: ledger.Settlement, Changes: by(-50)},
+	})
+	story.Want(t, "the next place", next, ledger.Place{Cycle: 3})
+	story.Want(t, "Bob's cash", ledger.Balances(w.Records[cash], 1, 2), by(52))
+}
+
+func TestBalancesCanBeReadAsOfAnyCycleLongAfter(t *testing.T) {
+	w := story.New(t)
+	cash := w.Ledgers[protocol.ReserveLedger]
+	w.Deposit("bob", "GILT", 1000)
+	want := [][]ledger.Amount{{}}
+	// Bob's account is empty at his second turn to have it written down, in cycle 127.
+	for cycle := uint64(1); cycle <= 140; cycle++ {
+		if held := w.Holding("bob", "CASH").Available; cycle == 127 {
+			w.Withdraw("bob", "CASH", uint64(held))
+		} else if cycle%3 == 0 {
+			w.Deposit("ada", "CASH", cycle)
+			w.Trade("ada", "bob", "GILT", 1, cycle)
+		}
+		w.Settle()
+		if want = append(want, []ledger.Amount{}); w.Holding("bob", "CASH").Available > 0 {
+			want[cycle] = []ledger.Amount{{Amount: w.Holding("bob", "CASH").Available}}
+		}
+	}
+	for cycle := range want {
+		story.Want(t, "Bob's cash", ledger.Balances(w.Records[cash], 1, uint64(cycle)), want[cycle])
+	}
+}
+
+func TestAWithdrawalIsListedAfterTheSettlementThatFundedIt(t *testing.T) {
+	w := story.New(t)
+	w.Deposit("ada", "CASH", 100)
+	w.Deposit("bob", "GILT", 5)
+	w.Trade("ada", "bob", "GILT", 5, 50)
+	w.Cut()
+	w.Instruct(protocol.Ledgers[:]...)
+	w.Report(protocol.Ledgers[:]...)
+
+	// One block has a deposit, the commit, and a withdrawal of what both brought.
+	instructions := w.Instructions[protocol.ReserveLedger]
+	w.Block(protocol.ReserveLedger,
+		cast.FromMembers(w.NewOrder(protocol.Mint, "", "bob", "CASH", 1)),
+		w.Entry(instructions[len(instructions)-1]),
+		cast.FromMembers(w.NewOrder(protocol.Burn, "", "bob", "CASH", 51)))
+
+	cash := w.Ledgers[protocol.ReserveLedger]
+	cash.File()
+	for member, want := range [][]int64{{100, -50}, {1, 50, -51}} {
+		entries, _ := ledger.Entries(w.Records[cash], protocol.Member(member), ledger.Place{Cycle: 1}, cash.Filed())
+		var amounts []int64
+		for _, e := range entries {
+			amounts = append(amounts, e.Changes[0].Amount)
+		}
+		story.Want(t, "the movements", amounts, want)
+	}
+}
+
+func TestBalancesShowWhatIsPledged(t *testing.T) {
+	w := story.New(t)
+	cash := w.Ledgers[protocol.ReserveLedger]
+	w.Deposit("ada", "CASH", 100)
+	w.Reserve("ada", "cyd", "CASH", 30)
+	w.Run()
+	// Cycle 1 is worked out from the entries, and cycle 65 from the balances that cycle 64 wrote down.
+	for range 65 {
+		w.Settle()
+	}
+	for _, cycle := range []uint64{1, 65} {
+		story.Want(t, "Ada's cash", ledger.Balances(w.Records[cash], 0, cycle), []ledger.Amount{{Amount: 100, Pledged: 30}})
+	}
+}

@@ -1,0 +1,337 @@
+// Package ledger is the pure state machine of TitleNet and of ReserveLedger.
+//
+// A ledger takes one numbered stream of instructions from the council, and
+// number k+1 only after k. That one rule answers replays, an abort that
+// overtakes its lock, and cycles out of order. It has no clock: what it has
+// locked stays locked until an instruction brings the certificate. The times
+// that its replicas agree on afterwards are only for statements.
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/bits"
+	"sync/atomic"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/protocol"
+)
+
+// The first byte of each kind of record.
+const (
+	keyBalances = 'b' // a cycle and a member: all that it held, now and then
+	keyCommit   = 'c' // a cycle: the version in which it was committed
+	keyEntry    = 'e' // a cycle, a member and a step: an entry of the journal
+	keyOrder    = 'o' // a signer and an id: the answer
+	keyTime     = 't' // a height: when that block was applied
+	keyVerdict  = 'v' // a cycle and an attempt: the certificate applied
+)
+
+// A Ledger holds the accounts of cash, or of all securities.
+type Ledger struct {
+	net         *protocol.Network
+	group       protocol.Group
+	records     machine.Records
+	maxAccounts int
+
+	books
+	taken        uint64        // the number of the last instruction
+	previous     protocol.Hash // the digest of the last commit
+	surveyed     bool          // whether the eve of a cycle has come since then
+	usage        machine.Usage // of each member's quota of transfers
+	pending      *pending
+	reservations map[protocol.Hash]reservation
+	journal      journal
+	times        timetable
+	timedCycle   atomic.Uint64 // see Timed
+}
+
+// pending is the one proposal that awaits its certificate. The council decides
+// each attempt before it makes the next, so there are never two.
+type pending struct {
+	digest  protocol.Hash
+	cycle   uint64
+	attempt uint32
+	locked  bool   // whether the ledger has promised to take a commit
+	legs    spread // what a commit applies
+}
+
+type reservation struct {
+	account     protocol.Account
+	beneficiary protocol.Member
+	amount      int64
+	id          string
+}
+
+// New returns a ledger as it is at genesis.
+func New(net *protocol.Network, group protocol.Group, records machine.Records) *Ledger {
+	return &Ledger{net: net, group: group, records: records, maxAccounts: protocol.MaxAccounts, books: newBooks(net), reservations: map[protocol.Hash]reservation{}}
+}
+
+// Reads implements machine.Machine. A handover is for the log, which counts the epochs.
+func (l *Ledger) Reads(slot protocol.Slot) bool { return slot.Kind != protocol.NewRoster }
+
+// Wants implements machine.Machine. An instruction counts only in its turn.
+func (l *Ledger) Wants(s protocol.Statement, earlier uint64) bool {
+	return s.Kind != protocol.Instruction || s.Number == l.taken+earlier+1
+}
+
+// Taken returns the number of the last instruction carried out.
+func (l *Ledger) Taken() uint64 { return l.taken }
+
+// Pending returns the digest of the proposal that awaits its certificate, or zero.
+func (l *Ledger) Pending() protocol.Hash {
+	if l.pending == nil {
+		return protocol.Hash{}
+	}
+	return l.pending.digest
+}
+
+// Apply implements machine.Machine. It returns a receipt for each instruction taken.
+func (l *Ledger) Apply(height uint64, entries []machine.Entry) (receipts []machine.Bulletin) {
+	l.File()
+	l.begin(height)
+	orders := l.orderRows()
+	for _, e := range entries {
+		if e.Statement.Kind == protocol.ClockReadings {
+			l.takeReadings(e)
+		} else if e.Statement.Kind != protocol.Instruction {
+			orders.Apply(e)
+		} else if steps, ok := l.read(e); ok {
+			machine.Take(l.records, e.Attestation)
+			receipts = append(receipts, l.carryOut(steps))
+		} else {
+			e.Ignore()
+		}
+	}
+	l.past.end()
+	return receipts
+}
+
+// read drops, with no receipt and no number used, an instruction that is out of
+// turn, or whose legs or amendments are not the ones approved. A relayer cannot cause an abort.
+func (l *Ledger) read(e machine.Entry) ([]protocol.Step, bool) {
+	if e.Statement.Number != l.taken+1 {
+		return nil, false
+	}
+	steps := make([]protocol.Step, len(e.Items))
+	for i, item := range e.Items {
+		var err error
+		if steps[i], err = wire.Parse(item, protocol.ReadStep); err != nil {
+			return nil, false
+		}
+		if lock, ok := steps[i].(protocol.Lock); ok && lock.PartIn(item).Root() != lock.Proposal.Root(l.group) {
+			return nil, false
+		}
+	}
+	return steps, l.mayAmend(steps)
+}
+
+func (l *Ledger) carryOut(steps []protocol.Step) machine.Bulletin {
+	var report protocol.Report
+	var asked question
+	for _, step := range steps {
+		var result protocol.Result
+		switch step := step.(type) {
+		case protocol.Lock:
+			asked.locks = true
+			result, asked.short = l.lock(step)
+		case protocol.Reserve:
+			result = l.reserve(&step.Request)
+		case protocol.Certificate:
+			result = protocol.Result{Digest: step.Digest, Outcome: l.obey(step)}
+		case protocol.Amendment:
+			l.amend(step)
+			continue
+		case protocol.Inquiry:
+			asked.Inquiry = step
+			continue
+		case protocol.Survey:
+			if l.surveyed {
+				l.usage = nil // No commit has renewed the quotas since the last survey.
+			}
+			l.surveyed = true
+			continue
+		}
+		report.Results = append(report.Results, result)
+	}
+	l.report(asked, &report)
+
+	l.taken++
+	return machine.Issue(l.records, protocol.Slot{Kind: protocol.Receipt, Stream: uint16(l.group), Number: l.taken}, report.Items())
+}
+
+// lock locks all the debits or none. It checks everything that could ever stand
+// in the way of a commit, because after "locked" nothing may. It also returns the accounts
+// that have less than their debit or their cover, so that the council learns their true balances.
+func (l *Ledger) lock(step protocol.Lock) (protocol.Result, []protocol.Account) {
+	p, part := &step.Proposal, step.Part
+	result := protocol.Result{Digest: l.net.ProposalDigest(p), Outcome: protocol.Refused}
+	if _, decided := l.Verdict(p.Cycle, p.Attempt); decided || l.pending != nil || p.Cycle != l.settled+1 || p.Previous != l.previous {
+		return result, nil
+	}
+	l.pending = &pending{digest: result.Digest, cycle: p.Cycle, attempt: p.Attempt}
+	if !l.sound(part) {
+		return result, nil
+	}
+
+	legs, cover := spreadOut(part.Legs, len(l.portfolios)), spreadOut(part.Cover, len(l.portfolios))
+	refused := legs
+	if l.affords(legs) {
+		l.pending.locked = true
+		l.pending.legs = legs
+		result.Outcome = protocol.Locked
+		refused = nil
+	}
+	held, short := make(spread, len(l.portfolios)), make(spread, len(l.portfolios))
+	eachMember(len(held), len(part.Legs)+len(part.Cover), func(m protocol.Member) {
+		held[m] = l.portfolios[m].toHold(l.pending.legs.of(m), cover[m])
+		short[m] = l.portfolios[m].shortOf(refused.of(m), cover[m])
+	})
+	l.hold(held)
+	return result, accountsOf(short.byAccount())
+}
+
+// sound reports whether all the accounts exist and each asset sums to zero. No
+// credit can then overflow, since no asset's supply does.
+func (l *Ledger) sound(part protocol.Part) bool {
+	var high, low uint64
+	for i, leg := range part.Legs {
+		var carry uint64
+		low, carry = bits.Add64(low, uint64(leg.Amount), 0)
+		high += uint64(leg.Amount>>63) + carry
+		lastOfAsset := i+1 == len(part.Legs) || part.Legs[i+1].Account.Asset() != leg.Account.Asset()
+		if !l.net.Holds(l.group, leg.Account) || lastOfAsset && high|low != 0 {
+			return false
+		}
+	}
+	for _, cover := range part.Cover {
+		if !l.net.Holds(l.group, cover.Account) || cover.Amount < 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// affords reports whether every debit is there, when nothing is held.
+func (l *Ledger) affords(legs spread) bool {
+	var short atomic.Bool
+	eachMember(len(legs), legs.count(), func(m protocol.Member) {
+		for _, leg := range legs[m] {
+			if leg.Amount < 0 && l.portfolios[m].free(leg.Account.Asset()) < -leg.Amount {
+				short.Store(true)
+				return
+			}
+		}
+	})
+	return !short.Load()
+}
+
+// toHold returns, for each of the member's accounts, its debit or what it has of its cover,
+// whichever is more.
+func (member *portfolio) toHold(legs, cover []protocol.Leg) []protocol.Leg {
+	held := make([]protocol.Leg, 0, max(len(legs)/2, len(cover)))
+	for len(legs) > 0 || len(cover) > 0 {
+		var h protocol.Leg
+		fromLegs := len(cover) == 0 || len(legs) > 0 && legs[0].Account <= cover[0].Account
+		if fromLegs {
+			h, legs = protocol.Leg{Account: legs[0].Account, Amount: -legs[0].Amount}, legs[1:]
+		}
+		if len(cover) > 0 && (!fromLegs || cover[0].Account == h.Account) {
+			h.Account = cover[0].Account
+			h.Amount, cover = max(h.Amount, min(cover[0].Amount, member.free(h.Account.Asset()))), cover[1:]
+		}
+		if h.Amount > 0 {
+			held = append(held, h)
+		}
+	}
+	return held
+}
+
+func (l *Ledger) reserve(q *protocol.Request) protocol.Result {
+	result := protocol.Result{Digest: l.net.RequestDigest(q), Outcome: protocol.Refused}
+	if _, again := l.reservations[result.Digest]; again || !q.Action.Reserves() || l.net.CheckRequestTerms(q) != protocol.OK {
+		return result
+	}
+	r := reservation{account: l.account(q.Member, q.Asset), amount: int64(q.Amount), id: q.ID}
+	r.beneficiary, _ = l.net.Member(q.Beneficiary)
+	if l.net.Holds(l.group, r.account) && l.available(r.account) >= r.amount {
+		l.reservations[result.Digest], result.Outcome = r, protocol.Locked
+		l.change(r.account, 0, r.amount)
+		l.notePledge(Pledge, r, r.amount)
+	}
+	return result
+}
+
+// obey applies a certificate. It is the only way in which anything is unlocked.
+func (l *Ledger) obey(c protocol.Certificate) protocol.Outcome {
+	commit := c.Verdict == protocol.Commit
+	if r, ok := l.reservations[c.Digest]; ok {
+		delete(l.reservations, c.Digest)
+		l.change(r.account, 0, -r.amount)
+		if commit {
+			l.move(r.account, -r.amount)
+			l.move(protocol.AccountOf(r.beneficiary, r.account.Asset()), r.amount)
+			l.noteDraw(r)
+		} else {
+			l.notePledge(Release, r, -r.amount)
+		}
+	} else if p := l.pending; p != nil && p.digest == c.Digest && (p.locked || !commit) {
+		l.settle(p, c)
+	} else if commit {
+		// No quorum with an honest majority signs this, and no book could be right after it.
+		panic(fmt.Sprintf("the council certified commit for %x, which this ledger has not locked", c.Digest))
+	}
+	if commit {
+		return protocol.Committed
+	}
+	return protocol.Aborted
+}
+
+func (l *Ledger) settle(p *pending, c protocol.Certificate) {
+	l.hold(nil)
+	if c.Verdict == protocol.Commit {
+		l.File()
+		l.awaitTime()
+		l.commit(p.cycle, p.legs)
+		l.journal.unfiled = p.legs
+		l.previous, l.surveyed = p.digest, false
+		l.usage = nil
+		l.records.Put(cycleKey(keyCommit, p.cycle), wire.AppendUint(nil, l.version))
+	}
+	l.pending = nil
+	l.records.Put(verdictKey(p.cycle, p.attempt), wire.AppendUint(c.Append(nil), l.version))
+}
+
+// Applied is a certificate on a cycle, and the version of the ledger that first reflects it.
+type Applied struct {
+	protocol.Certificate
+	Version uint64
+}
+
+// Verdict returns the certificate that the ledger applied to an attempt.
+func (l *Ledger) Verdict(cycle uint64, attempt uint32) (Applied, bool) {
+	if cycle > l.settled+1 || l.pending != nil && cycle == l.pending.cycle && attempt >= l.pending.attempt {
+		return Applied{}, false
+	}
+	return machine.Lookup(l.records, verdictKey(cycle, attempt), func(r *wire.Reader) Applied {
+		c, _ := protocol.ReadStep(r).(protocol.Certificate)
+		return Applied{c, r.Uint()}
+	})
+}
+
+// account resolves names that have been checked.
+func (l *Ledger) account(member, asset string) protocol.Account {
+	m, _ := l.net.Member(member)
+	a, _ := l.net.Asset(asset)
+	return protocol.AccountOf(m, a)
+}
+
+func cycleKey(kind byte, cycle uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{kind}, cycle)
+}
+
+func verdictKey(cycle uint64, attempt uint32) []byte {
+	return binary.BigEndian.AppendUint32(cycleKey(keyVerdict, cycle), attempt)
+}

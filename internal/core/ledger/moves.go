@@ -1,0 +1,133 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"korvane.example/korvane/internal/base/parallel"
+	"korvane.example/korvane/protocol"
+)
+
+// manyLegs is where it begins to pay to wake other cores, or to sort by counting.
+const manyLegs = 1 << 15
+
+// legBytes is what a leg takes in memory.
+const legBytes = 16
+
+// eachMember calls work for every member, on all cores if there are many legs to see to.
+func eachMember(members, legs int, work func(m protocol.Member)) {
+	if legs >= manyLegs {
+		parallel.Each(members, func(m int) { work(protocol.Member(m)) })
+		return
+	}
+	for m := range protocol.Member(members) {
+		work(m)
+	}
+}
+
+// A spread is legs by member, and for each member by asset. It never changes once
+// it is made. Working through one member's at a time keeps its accounts in the cache.
+type spread [][]protocol.Leg
+
+// spreadOut takes legs that are sorted by account.
+func spreadOut(legs []protocol.Leg, members int) spread {
+	sorted, ends := sortBy(legs, members, func(a protocol.Account) int { return int(a.Member()) })
+	s, start := make(spread, members), 0
+	for m, end := range ends {
+		s[m], start = sorted[start:end:end], end
+	}
+	return s
+}
+
+// sortBy is a stable sort by a key below limit. It also returns where each key's legs end.
+func sortBy(legs []protocol.Leg, limit int, key func(protocol.Account) int) (sorted []protocol.Leg, ends []int) {
+	next := make([]int, limit+1)
+	for _, leg := range legs {
+		next[key(leg.Account)+1]++
+	}
+	for k := range limit {
+		next[k+1] += next[k]
+	}
+	sorted = make([]protocol.Leg, len(legs))
+	for _, leg := range legs {
+		k := key(leg.Account)
+		sorted[next[k]] = leg
+		next[k]++
+	}
+	return sorted, next[:limit]
+}
+
+// of returns a member's legs. One who joined after the spread was made has none.
+func (s spread) of(m protocol.Member) []protocol.Leg {
+	if int(m) >= len(s) {
+		return nil
+	}
+	return s[m]
+}
+
+func (s spread) amount(a protocol.Account) int64 {
+	legs := s.of(a.Member())
+	if i, ok := slices.BinarySearchFunc(legs, protocol.Leg{Account: a}, byAccount); ok {
+		return legs[i].Amount
+	}
+	return 0
+}
+
+// byAccount undoes spreadOut.
+func (s spread) byAccount() []protocol.Leg {
+	t := tab{legs: slices.Concat(s...)}
+	return t.sum()
+}
+
+func (s spread) count() (legs int) {
+	for _, some := range s {
+		legs += len(some)
+	}
+	return legs
+}
+
+// bytes is roughly what the spread takes in memory.
+func (s spread) bytes() int { return legBytes*s.count() + 24*len(s) }
+
+func byAccount(a, b protocol.Leg) int { return cmp.Compare(a.Account, b.Account) }
+
+// A tab adds up movements on accounts. Noting one costs only an append.
+type tab struct {
+	legs   []protocol.Leg
+	summed int // how many of them are sorted by account, each once and none zero
+}
+
+func (t *tab) add(leg protocol.Leg) {
+	if t.legs = append(t.legs, leg); len(t.legs) >= 4*t.summed+manyLegs {
+		t.sum()
+	}
+}
+
+// sum returns each account's net movement, by account. The caller must not modify it.
+func (t *tab) sum() []protocol.Leg {
+	legs := t.legs
+	if len(legs) == t.summed {
+		return legs
+	}
+	if len(legs) < manyLegs {
+		slices.SortFunc(legs, byAccount)
+	} else {
+		var members, assets int
+		for _, leg := range legs {
+			members, assets = max(members, int(leg.Account.Member())+1), max(assets, int(leg.Account.Asset())+1)
+		}
+		legs, _ = sortBy(legs, members, func(a protocol.Account) int { return int(a.Member()) })
+		legs, _ = sortBy(legs, assets, func(a protocol.Account) int { return int(a.Asset()) })
+	}
+	sums := legs[:0]
+	for _, leg := range legs {
+		if last := len(sums) - 1; last >= 0 && sums[last].Account == leg.Account {
+			sums[last].Amount += leg.Amount
+		} else {
+			sums = append(sums, leg)
+		}
+	}
+	t.legs = slices.DeleteFunc(sums, func(leg protocol.Leg) bool { return leg.Amount == 0 })
+	t.summed = len(t.legs)
+	return t.legs
+}

@@ -1,0 +1,95 @@
+package ledger_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"korvane.example/korvane/internal/core/ledger"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/lab/sim/cast"
+	"korvane.example/korvane/internal/lab/sim/story"
+	"korvane.example/korvane/protocol"
+)
+
+func TestTransfersOverTheQuotaWaitForTheNextCycle(t *testing.T) {
+	for name, renew := range map[string]func(*story.World){
+		"a commit": (*story.World).Settle,
+		"a survey in a halt": func(w *story.World) {
+			w.Enact(protocol.Halt{})
+			for range 2 {
+				w.Run()
+				w.Eve()
+				w.Cut()
+			}
+			w.Run()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := story.New(t)
+			w.Deposit("ada", cash, 1)
+			postings := slices.Repeat([]protocol.Posting{{Member: "ada", Asset: cash, Amount: 1}}, protocol.MaxPostings-protocol.OrderWeight)
+			for i := range protocol.TransferQuota / protocol.MaxPostings {
+				refused := w.Order(protocol.Order{Ledger: reserve, Kind: protocol.Transfer, ID: fmt.Sprint(i), From: "eve", Postings: postings})
+				story.Want(t, "an unfunded transfer", w.Place(refused), protocol.Shortfall)
+			}
+			story.Want(t, "another member's transfer", w.Place(w.NewOrder(protocol.Transfer, "ada", "eve", cash, 1)), protocol.OK)
+
+			records := w.Records[w.Ledgers[reserve]].(machine.Memory)
+			before, over := len(records), w.NewOrder(protocol.Transfer, "eve", "ada", cash, 1)
+			w.Block(reserve, cast.FromMembers(over))
+			story.Want(t, "records", len(records), before)
+			w.Holds("eve", cash, 1, 0)
+
+			renew(w)
+			story.Want(t, "the same transfer in the next cycle", w.Place(over), protocol.OK)
+		})
+	}
+}
+
+// transferEach has the first member pay one unit of its one security to a range of members.
+func transferEach(c *cast.Cast, l *ledger.Ledger, kind protocol.OrderKind, first, end int) (ledger.Answer, bool) {
+	o := protocol.Order{Ledger: titleNet, Kind: kind, ID: fmt.Sprint(l.Version())}
+	amount := uint64(1 << 20)
+	if kind == protocol.Transfer {
+		o.From = c.Net.Members[0].Name
+		amount = 1
+	}
+	for _, m := range c.Net.Members[first:end] {
+		o.Postings = append(o.Postings, protocol.Posting{Member: m.Name, Asset: c.Net.Securities[0], Amount: amount})
+	}
+	o = c.Order(o)
+	l.Apply(l.Version()+1, []machine.Entry{{Items: [][]byte{o.Append(nil)}}})
+	return l.Answer(&o)
+}
+
+func TestAMemberOpensFewAccountsInOneCycle(t *testing.T) {
+	c := cast.Sized(5001, 1)
+	l := ledger.New(c.Net, titleNet, machine.Memory{})
+	transferEach(c, l, protocol.Mint, 0, 1)
+	for i := range 5 {
+		_, answered := transferEach(c, l, protocol.Transfer, 1+1000*i, 1001+1000*i)
+		story.Want(t, fmt.Sprint("whether the transfer to thousand ", i, " is answered"), answered, i < 4)
+	}
+}
+
+func TestOrdersOpenNoAccountsPastTheLimit(t *testing.T) {
+	c := cast.Sized(20, 1)
+	l := ledger.New(c.Net, titleNet, machine.Memory{})
+	l.SetMaxAccounts(10)
+	for _, step := range []struct {
+		kind       protocol.OrderKind
+		first, end int
+		want       protocol.Reason
+	}{
+		{kind: protocol.Mint, first: 0, end: 1},
+		{kind: protocol.Transfer, first: 1, end: 6, want: protocol.TooManyAccounts},
+		{kind: protocol.Transfer, first: 1, end: 5},
+		{kind: protocol.Mint, first: 0, end: 11, want: protocol.TooManyAccounts},
+		{kind: protocol.Mint, first: 0, end: 10},
+		{kind: protocol.Transfer, first: 1, end: 10},
+	} {
+		answer, _ := transferEach(c, l, step.kind, step.first, step.end)
+		story.Want(t, fmt.Sprintf("%+v", step), answer.Reason, step.want)
+	}
+}

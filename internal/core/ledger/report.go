@@ -1,0 +1,145 @@
+package ledger
+
+import (
+	"slices"
+
+	"korvane.example/korvane/internal/base/parallel"
+	"korvane.example/korvane/protocol"
+)
+
+// unreported is the accounts that orders and reservations have touched since a page of a
+// receipt last listed them.
+//
+// Pages are taken from a queue, which later changes do not join until it is empty or the
+// council asks about particular accounts. So the pages after a lock come to an end however
+// fast members move money: there are at most as many as the queue held at that lock.
+type unreported struct {
+	queue []protocol.Account // sorted; replaced, and never changed
+	later tab                // counts the changes to each account that are not yet in the queue
+}
+
+func (u *unreported) add(a protocol.Account) { u.later.add(protocol.Leg{Account: a, Amount: 1}) }
+
+// laterAccounts lists the changed accounts that have not joined the queue.
+func (u *unreported) laterAccounts() []protocol.Account { return accountsOf(u.later.sum()) }
+
+// enqueue adds the later changes to the queue.
+func (u *unreported) enqueue() {
+	u.queue = union(u.queue, u.laterAccounts())
+	u.later = tab{}
+}
+
+// takePage removes up to so many accounts from the queue.
+func (u *unreported) takePage(size int) []protocol.Account {
+	page := u.queue[:min(size, len(u.queue))]
+	u.queue = u.queue[len(page):]
+	if len(u.queue) == 0 {
+		u.queue = nil // so that a long queue's memory is freed
+	}
+	return page
+}
+
+// A question gathers what the steps of one instruction ask about balances.
+type question struct {
+	protocol.Inquiry
+	locks bool               // whether the instruction has a lock
+	short []protocol.Account // those with less than the lock asked of them, sorted
+}
+
+// report fills in the balances of a receipt.
+func (l *Ledger) report(q question, report *protocol.Report) {
+	u := &l.unreported
+	asked := union(union(q.short, l.existing(q.Accounts)), l.accountsOfMembers(q.FirstMember, q.EndMember))
+	if q.locks || len(asked) > 0 || q.FirstMember < q.EndMember || len(u.queue) == 0 {
+		u.enqueue()
+	}
+	var changed, unchanged []protocol.Account
+	for _, a := range asked {
+		if _, queued := slices.BinarySearch(u.queue, a); queued {
+			changed = append(changed, a)
+		} else {
+			unchanged = append(unchanged, a)
+		}
+	}
+	changed = union(changed, u.takePage(int(q.Changed)))
+	report.Changed = l.balances(changed)
+	report.Unchanged = l.balances(unchanged)
+	report.More = len(u.queue) > 0
+}
+
+// existing drops the accounts that this ledger cannot have.
+func (l *Ledger) existing(accounts []protocol.Account) []protocol.Account {
+	return slices.DeleteFunc(accounts, func(a protocol.Account) bool { return !l.net.Holds(l.group, a) })
+}
+
+// accountsOfMembers lists, in order, the accounts with a balance of a range of members.
+func (b *books) accountsOfMembers(first, end protocol.Member) (accounts []protocol.Account) {
+	for m := first; m < end && int(m) < len(b.portfolios); m++ {
+		for asset := range b.portfolios[m].totals {
+			accounts = append(accounts, protocol.AccountOf(m, asset))
+		}
+	}
+	slices.Sort(accounts)
+	return accounts
+}
+
+// balances returns what each account has that is not reserved.
+func (b *books) balances(accounts []protocol.Account) []protocol.Leg {
+	if len(accounts) == 0 {
+		return nil
+	}
+	balances := make([]protocol.Leg, len(accounts))
+	parallel.Each((len(accounts)+manyLegs-1)/manyLegs, func(part int) {
+		for i := part * manyLegs; i < min((part+1)*manyLegs, len(accounts)); i++ {
+			a := accounts[i]
+			balances[i] = protocol.Leg{Account: a, Amount: b.portfolios[a.Member()].free(a.Asset())}
+		}
+	})
+	return balances
+}
+
+// shortOf returns those of a member's accounts that have less than these legs take from them,
+// or than this cover asks for. Each has an amount of 1, so that a tab can merge and sort them.
+func (member *portfolio) shortOf(legs, cover []protocol.Leg) (short []protocol.Leg) {
+	for _, leg := range legs {
+		if leg.Amount < 0 && member.free(leg.Account.Asset()) < -leg.Amount {
+			short = append(short, protocol.Leg{Account: leg.Account, Amount: 1})
+		}
+	}
+	for _, leg := range cover {
+		if member.free(leg.Account.Asset()) < leg.Amount {
+			short = append(short, protocol.Leg{Account: leg.Account, Amount: 1})
+		}
+	}
+	return short
+}
+
+func accountsOf(legs []protocol.Leg) []protocol.Account {
+	accounts := make([]protocol.Account, len(legs))
+	for i, leg := range legs {
+		accounts[i] = leg.Account
+	}
+	return accounts
+}
+
+// union merges two sorted lists. The result may be one of them.
+func union(a, b []protocol.Account) []protocol.Account {
+	if len(a) == 0 {
+		return b
+	}
+	if len(b) == 0 {
+		return a
+	}
+	both := make([]protocol.Account, 0, len(a)+len(b))
+	for len(a) > 0 && len(b) > 0 {
+		least := min(a[0], b[0])
+		both = append(both, least)
+		if a[0] == least {
+			a = a[1:]
+		}
+		if b[0] == least {
+			b = b[1:]
+		}
+	}
+	return append(append(both, a...), b...)
+}

@@ -1,0 +1,150 @@
+package ledger
+
+import (
+	"bytes"
+	"maps"
+	"math"
+	"slices"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/protocol"
+)
+
+// Busy implements machine.Machine. It holds from the eve of a cycle until its commit.
+func (l *Ledger) Busy() bool { return l.surveyed || l.pending != nil }
+
+// Serials implements machine.Dated.
+func (l *Ledger) Serials() []byte { return []byte{keyBalances, keyEntry, keyTime} }
+
+// Days implements machine.Dated.
+func (l *Ledger) Days() (today, horizon protocol.Date) {
+	return l.net.Day(l.settled + 1), l.net.Horizon(l.settled + 1)
+}
+
+// Snapshot implements machine.Machine. It holds only each account's total: what
+// is reserved and locked follows from the reservations and the pending proposal.
+func (l *Ledger) Snapshot() []byte {
+	l.File()
+	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(l.net.AppendAmendments(nil), l.version), l.settled), l.taken)
+	b = wire.AppendBool(append(b, l.previous[:]...), l.surveyed)
+	b = l.times.append(b)
+	b = protocol.AppendAccounts(protocol.AppendAccounts(b, l.unreported.queue), l.unreported.laterAccounts())
+	b = l.appendTotals(l.usage.Append(b))
+	digests := slices.SortedFunc(maps.Keys(l.reservations), func(a, b protocol.Hash) int { return bytes.Compare(a[:], b[:]) })
+	b = wire.AppendList(b, digests, func(digest protocol.Hash, b []byte) []byte {
+		r := l.reservations[digest]
+		b = wire.AppendUint(wire.AppendUint(append(b, digest[:]...), r.account), r.beneficiary)
+		return wire.AppendBytes(wire.AppendInt(b, r.amount), r.id)
+	})
+	if b = wire.AppendBool(b, l.pending != nil); l.pending != nil {
+		p := l.pending
+		b = wire.AppendBool(wire.AppendUint(wire.AppendUint(append(b, p.digest[:]...), p.cycle), p.attempt), p.locked)
+		b = protocol.AppendLegs(protocol.AppendLegs(b, p.legs.byAccount()), l.held.byAccount())
+	}
+	return b
+}
+
+// appendTotals appends a list for each member, of assets and totals.
+func (b *books) appendTotals(snapshot []byte) []byte {
+	accounts := 0
+	for _, h := range b.portfolios {
+		accounts += len(h.totals)
+	}
+	lists := make([][]byte, len(b.portfolios))
+	eachMember(len(lists), accounts, func(m protocol.Member) {
+		totals := b.portfolios[m].totals
+		assets := slices.AppendSeq(make([]protocol.Asset, 0, len(totals)), maps.Keys(totals))
+		slices.Sort(assets)
+		lists[m] = wire.AppendList(make([]byte, 0, 8*len(assets)), assets, func(a protocol.Asset, b []byte) []byte {
+			return wire.AppendInt(wire.AppendUint(b, a), totals[a])
+		})
+	})
+	return slices.Concat(append([][]byte{snapshot}, lists...)...)
+}
+
+// Restore implements machine.Machine.
+func (l *Ledger) Restore(snapshot []byte) error {
+	r := wire.NewReader(snapshot)
+	n := New(l.net.ReadEdition(r), l.group, l.records)
+	n.version, n.settled, n.taken, n.previous, n.surveyed = r.Uint(), r.Uint(), r.Uint(), r.Hash(), r.Bool()
+	n.times = readTimetable(r)
+	n.past.oldest = n.version
+	n.unreported.queue = n.readAccounts(r)
+	for _, a := range n.readAccounts(r) {
+		n.unreported.add(a)
+	}
+	n.usage = machine.ReadUsage(r)
+	for m := range protocol.Member(len(n.portfolios)) {
+		n.readTotals(r, m)
+	}
+	// Totals come first, so what is reserved or held must already be there.
+	spare := func(a protocol.Account, amount int64) bool {
+		ok := n.net.Holds(l.group, a) && 0 < amount && amount <= n.available(a)
+		r.Require(ok)
+		return ok
+	}
+	var last protocol.Hash
+	for range r.Count(35) {
+		digest, res := r.Hash(), reservation{protocol.Account(r.Uint()), protocol.Member(r.Uint32()), r.Int(), r.Text()}
+		r.Require(bytes.Compare(last[:], digest[:]) < 0)
+		if n.reservations[digest], last = res, digest; spare(res.account, res.amount) {
+			n.portfolios[res.account.Member()].reserved.add(res.account.Asset(), res.amount)
+		}
+	}
+	if r.Bool() {
+		n.pending = &pending{r.Hash(), r.Uint(), r.Uint32(), r.Bool(), spreadOut(n.readLegs(r), len(n.portfolios))}
+		held := n.readLegs(r)
+		for _, leg := range held {
+			spare(leg.Account, leg.Amount)
+		}
+		n.held = spreadOut(held, len(n.portfolios))
+	}
+	if err := r.Done(); err != nil {
+		return err
+	}
+	// Reads may be called at any time, so the fields that never change are left alone.
+	l.net = n.net
+	l.usage = n.usage
+	l.books, l.taken, l.previous, l.surveyed, l.pending, l.reservations = n.books, n.taken, n.previous, n.surveyed, n.pending, n.reservations
+	l.journal.resume(l.settled)
+	l.times = n.times
+	l.publishTimed()
+	return nil
+}
+
+// readLegs takes legs on this ledger's accounts.
+func (l *Ledger) readLegs(r *wire.Reader) []protocol.Leg {
+	legs := protocol.ReadLegs(r)
+	if slices.ContainsFunc(legs, func(leg protocol.Leg) bool { return !l.net.Holds(l.group, leg.Account) }) {
+		r.Require(false)
+		return nil
+	}
+	return legs
+}
+
+// readAccounts takes a list of this ledger's accounts.
+func (l *Ledger) readAccounts(r *wire.Reader) []protocol.Account {
+	accounts := protocol.ReadAccounts(r)
+	if slices.ContainsFunc(accounts, func(a protocol.Account) bool { return !l.net.Holds(l.group, a) }) {
+		r.Require(false)
+		return nil
+	}
+	return accounts
+}
+
+func (l *Ledger) readTotals(r *wire.Reader, m protocol.Member) {
+	count := r.Count(2)
+	totals := make(amounts, count)
+	var last protocol.Asset
+	for i := range count {
+		asset, total := protocol.Asset(r.Uint32()), r.Int()
+		if i > 0 && asset <= last || !l.net.Holds(l.group, protocol.AccountOf(m, asset)) || total <= 0 || total > math.MaxInt64-l.supply[asset] {
+			r.Require(false)
+			return
+		}
+		totals[asset], last = total, asset
+		l.supply[asset] += total
+	}
+	l.portfolios[m].totals = totals
+}

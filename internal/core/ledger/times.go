@@ -1,0 +1,140 @@
+package ledger
+
+import (
+	"slices"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/protocol"
+)
+
+// maxStepBackMS is how much earlier than the block before it a block may seem, and still be given that
+// block's time. Honest clocks differ a little. A longer step back means that they have been set right.
+const maxStepBackMS = 1000
+
+// A timetable agrees, after the event, on when each block that moved something was applied. Each replica
+// reads its own clock as it applies a block, and has the log order its readings. The time of the block is the
+// median of the first three. One replica may be Byzantine, so that lies between two honest readings.
+//
+// The times are only for statements. No lock, verdict or balance depends on them or waits for them.
+type timetable struct {
+	timed   uint64         // how many blocks have their time
+	untimed []untimedBlock // those that follow, oldest first
+	// next has, for each replica, the number of the block after the last one that it has read.
+	next   [protocol.Replicas]uint64
+	lastMS int64 // the time of the last block that has one
+}
+
+type untimedBlock struct {
+	height        uint64
+	settledBefore uint64  // the last cycle that earlier blocks had committed
+	readings      []int64 // fewer than a quorum
+}
+
+// awaitTime has the present block timed. It must be called before the block's commit, if it has one.
+func (l *Ledger) awaitTime() {
+	t := &l.times
+	if len(t.untimed) == 0 || t.untimed[len(t.untimed)-1].height != l.version {
+		t.untimed = append(t.untimed, untimedBlock{height: l.version, settledBefore: l.settled})
+	}
+}
+
+// firstUnread returns the number of the first block that has no time, and no reading by this replica.
+func (t *timetable) firstUnread(replica int) uint64 { return max(t.next[replica], t.timed) }
+
+// takeReadings counts a replica's readings. It ignores them unless they go on from that replica's last ones
+// and include a block that still needs them, so that no replica has more than one reading of a block kept.
+func (l *Ledger) takeReadings(e machine.Entry) {
+	t := &l.times
+	r, ok := machine.ReadingsIn(e)
+	replica, end := r.Replica.Index(), r.First+uint64(len(r.UnixMS))
+	if !ok || r.First < t.next[replica] || r.First > t.firstUnread(replica) || end <= t.timed || end > t.timed+uint64(len(t.untimed)) {
+		e.Ignore()
+		return
+	}
+	for number := t.firstUnread(replica); number < end; number++ {
+		block := &t.untimed[number-t.timed]
+		block.readings = append(block.readings, r.UnixMS[number-r.First])
+	}
+	t.next[replica] = end
+
+	for len(t.untimed) > 0 && len(t.untimed[0].readings) >= l.group.Quorum() {
+		block := t.untimed[0]
+		ms := slices.Sorted(slices.Values(block.readings))[l.group.Faults()]
+		if ms > t.lastMS || ms < t.lastMS-maxStepBackMS {
+			t.lastMS = ms
+		}
+		l.records.Put(timeKey(block.height), wire.AppendInt(nil, t.lastMS))
+		t.untimed = t.untimed[1:]
+		t.timed++
+	}
+	l.publishTimed()
+}
+
+func (l *Ledger) publishTimed() {
+	if len(l.times.untimed) == 0 {
+		l.timedCycle.Store(l.settled)
+	} else {
+		l.timedCycle.Store(l.times.untimed[0].settledBefore)
+	}
+}
+
+// Timed returns the last cycle whose commit and movements all have their times. It may be called at any time.
+func (l *Ledger) Timed() uint64 { return l.timedCycle.Load() }
+
+// NeedsTime reports whether the last block is one that replicas should read their clocks for.
+func (l *Ledger) NeedsTime() bool {
+	untimed := l.times.untimed
+	return len(untimed) > 0 && untimed[len(untimed)-1].height == l.version
+}
+
+// Unread returns the heights of up to [machine.MaxReadings] blocks that await a reading
+// by a replica, and the number of the first of them.
+func (l *Ledger) Unread(replica protocol.NodeID) (first uint64, heights []uint64) {
+	t := &l.times
+	first = t.firstUnread(replica.Index())
+	blocks := t.untimed[first-t.timed:]
+	for _, block := range blocks[:min(len(blocks), machine.MaxReadings)] {
+		heights = append(heights, block.height)
+	}
+	return first, heights
+}
+
+func timeKey(height uint64) []byte { return cycleKey(keyTime, height) }
+
+// TimeOf returns, from a ledger's records, when it applied a block of a cycle that is timed, in Unix milliseconds.
+func TimeOf(records machine.Records, height uint64) int64 {
+	ms, _ := machine.Lookup(records, timeKey(height), (*wire.Reader).Int)
+	return ms
+}
+
+// Finality returns, from a ledger's records, when it applied the commit of a cycle that is timed, in Unix milliseconds.
+func Finality(records machine.Records, cycle uint64) int64 {
+	height, _ := machine.Lookup(records, cycleKey(keyCommit, cycle), (*wire.Reader).Uint)
+	return TimeOf(records, height)
+}
+
+func (t *timetable) append(b []byte) []byte {
+	b = wire.AppendInt(wire.AppendUint(b, t.timed), t.lastMS)
+	for _, next := range t.next {
+		b = wire.AppendUint(b, next)
+	}
+	return wire.AppendList(b, t.untimed, func(block untimedBlock, b []byte) []byte {
+		b = wire.AppendUint(wire.AppendUint(b, block.height), block.settledBefore)
+		return wire.AppendList(b, block.readings, func(ms int64, b []byte) []byte { return wire.AppendInt(b, ms) })
+	})
+}
+
+func readTimetable(r *wire.Reader) timetable {
+	t := timetable{timed: r.Uint(), lastMS: r.Int()}
+	for replica := range t.next {
+		t.next[replica] = r.Uint()
+	}
+	t.untimed = wire.List(r, 3, func(r *wire.Reader) untimedBlock {
+		return untimedBlock{height: r.Uint(), settledBefore: r.Uint(), readings: wire.List(r, 1, (*wire.Reader).Int)}
+	})
+	for replica := range t.next {
+		r.Require(t.firstUnread(replica)-t.timed <= uint64(len(t.untimed)))
+	}
+	return t
+}

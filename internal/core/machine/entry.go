@@ -1,0 +1,225 @@
+package machine
+
+import (
+	"slices"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/protocol"
+)
+
+// An Entry is what a log orders. The log does not look inside, and a lying
+// proposer may order anything, so a machine sees only what [Load] lets through.
+type Entry struct {
+	// Attestation vouches for the entry. It is zero when the items come from
+	// members, and carry their own signatures.
+	protocol.Attestation
+	// Items is what the statement lists, a batch, or members' orders or requests.
+	Items [][]byte
+	// Stored stands in for items that are too long for the log. It says that a
+	// quorum of this group has their [Outlines] as one blob, and each piece as another.
+	Stored *protocol.Attestation
+
+	effect *effect // set by Load
+}
+
+const (
+	fromMembers = iota
+	attested
+	attestedAndStored
+)
+
+// Encode returns the entry as it goes into the log.
+func (e Entry) Encode() []byte {
+	switch {
+	case e.Statement.Kind == 0:
+		return wire.AppendChunks([]byte{fromMembers}, e.Items)
+	case e.Stored == nil:
+		return wire.AppendChunks(e.Attestation.Append([]byte{attested}), e.Items)
+	}
+	return e.Stored.Append(e.Attestation.Append([]byte{attestedAndStored}))
+}
+
+// ParseEntry undoes Encode.
+func ParseEntry(data []byte) (Entry, error) {
+	return wire.Parse(data, func(r *wire.Reader) (e Entry) {
+		form := r.UpTo(attestedAndStored)
+		if form != fromMembers {
+			e.Attestation = protocol.ReadAttestation(r)
+		}
+		if form == attestedAndStored {
+			e.Stored = new(protocol.ReadAttestation(r))
+		} else {
+			e.Items = ReadItems(r)
+		}
+		return e
+	})
+}
+
+// IsCut reports whether an encoded entry closes a cycle. Such an entry goes last in
+// its block, so that the batches beside it still count for that cycle.
+func IsCut(data []byte) bool {
+	return len(data) > 1 && data[0] == attested && protocol.Kind(data[1]) == protocol.Cut
+}
+
+// SlotOnward returns an encoded entry from the slot of its statement on, or nothing if it has none.
+func SlotOnward(data []byte) []byte {
+	if len(data) == 0 || data[0] == fromMembers {
+		return nil
+	}
+	return data[1:]
+}
+
+// MaxRows is the most orders or requests in one members' entry.
+const MaxRows = 1024
+
+// ReadItems takes a list of items.
+func ReadItems(r *wire.Reader) [][]byte {
+	requireFewItems(r)
+	return r.Chunks()
+}
+
+// requireFewItems looks ahead at a list. Nearly every true item has a hash or a signature
+// in it, so a long list of short ones, which would grow 24-fold in memory, is malformed.
+func requireFewItems(r *wire.Reader) {
+	ahead := *r
+	count := ahead.Uint()
+	r.Require(count <= uint64(MaxRows+len(ahead.Rest())/len(protocol.Hash{})))
+}
+
+// Lists reports whether these are the items that the statement lists.
+func Lists(s protocol.Statement, items [][]byte) bool {
+	return len(items) == int(s.Count) && OutlinesOf(items).ListedBy(s)
+}
+
+// belongs reports whether entries with the slot have a place in the group's log.
+func belongs(net *protocol.Network, g protocol.Group, slot protocol.Slot) bool {
+	switch slot.Kind {
+	case 0, protocol.NewRoster:
+		return true
+	case protocol.ClockReadings:
+		return slot.Speaker() == g
+	case protocol.Instruction:
+		return slot.Stream == uint16(g)
+	case protocol.BatchStored:
+		return g == protocol.Council && int(slot.Stream) < net.Shards
+	case protocol.Receipt, protocol.Moved, protocol.Cut, protocol.Deadline, protocol.Eve, protocol.Horizon, protocol.Renewal, protocol.Enacted:
+		return g == protocol.Council
+	}
+	return false
+}
+
+// HandoverEntry returns a handover as an entry, which every group's log orders.
+func HandoverEntry(h protocol.Handover) Entry {
+	return Entry{Attestation: h.Attestation, Items: [][]byte{h.Transition.Append(nil)}}
+}
+
+// ParseHandover undoes HandoverEntry and Encode. It is quick to turn down any other entry.
+func ParseHandover(data []byte) (protocol.Handover, bool) {
+	if len(data) < 2 || data[0] != attested || protocol.Kind(data[1]) != protocol.NewRoster {
+		return protocol.Handover{}, false
+	}
+	e, _ := ParseEntry(data)
+	return e.handover()
+}
+
+func (e *Entry) handover() (protocol.Handover, bool) {
+	if len(e.Items) != 1 {
+		return protocol.Handover{}, false
+	}
+	r, err := wire.Parse(e.Items[0], protocol.ReadTransition)
+	return protocol.Handover{Attestation: e.Attestation, Transition: r}, err == nil
+}
+
+// genuine checks all that can be checked without a blob. Whatever roster the entry
+// names, its signers must hold their seats in this epoch, which it then names instead.
+func (e *Entry) genuine(net *protocol.Network, g protocol.Group, epoch uint32) bool {
+	s := e.Statement
+	if s.Kind == protocol.NewRoster {
+		h, ok := e.handover()
+		return ok && net.CheckHandover(h) == nil
+	}
+	if e.Epoch = epoch; e.Stored != nil {
+		e.Stored.Epoch = epoch
+	}
+	switch {
+	case s.Kind == 0:
+		return 0 < len(e.Items) && len(e.Items) <= MaxRows
+	case s.Kind == protocol.Moved:
+		_, ok := BallotIn(*e)
+		return ok && g == protocol.Council
+	case s.Kind == protocol.ClockReadings:
+		_, ok := ReadingsIn(*e)
+		return ok && belongs(net, g, s.Slot) && net.VerifyShares(e.Attestation) == nil
+	case !belongs(net, g, s.Slot) || net.Verify(e.Attestation) != nil:
+		return false
+	case e.Stored != nil:
+		return s.Kind.Lists() && e.Stored.Statement == StoredStatement(g, s.Slot, e.Stored.Statement.Root) && net.Verify(*e.Stored) == nil
+	case s.Kind.Lists():
+		return Lists(s, e.Items)
+	}
+	return len(e.Items) == 0
+}
+
+// StoredStatement says that a node of the group has the items of the long entry for a slot. It repeats
+// the slot's number and stream, so that a proposer cannot have an old blob read again for a new entry.
+func StoredStatement(g protocol.Group, entry protocol.Slot, blob protocol.Hash) protocol.Statement {
+	slot := protocol.Slot{Kind: protocol.EntryStored, Stream: uint16(g), Number: entry.Number}
+	return protocol.Statement{Slot: slot, Count: uint32(entry.Stream), Root: blob}
+}
+
+// Admit decides whether an entry is worth ordering. Entries that differ only in
+// their signers get one key. Whatever a cycle waits for is urgent. It goes by the
+// latest roster that is known, which the log is about to reach if it has not.
+func Admit(net *protocol.Network, g protocol.Group, data []byte) (key protocol.Hash, urgent, ok bool) {
+	e, err := ParseEntry(data)
+	if err != nil {
+		return key, false, false
+	}
+	kind := e.Statement.Kind
+	urgent = kind != 0 && kind != protocol.BatchStored && kind != protocol.Moved && kind != protocol.ClockReadings
+	return e.key(data), urgent, e.genuine(net, g, net.Epoch())
+}
+
+// SignedIn reports whether the signers of an admitted entry hold their seats in an epoch.
+// [Admit] may have gone by another, and a proposer answers for every signature in its block.
+func SignedIn(net *protocol.Network, epoch uint32, data []byte) bool {
+	if len(data) == 0 || data[0] == fromMembers {
+		return true
+	}
+	r := wire.NewReader(data[1:])
+	a := protocol.ReadAttestation(r)
+	if a.Statement.Kind == protocol.Moved || a.Statement.Kind == protocol.NewRoster {
+		return true
+	}
+	holds := func(a protocol.Attestation) bool {
+		a.Epoch = epoch
+		if a.Statement.Kind == protocol.ClockReadings {
+			return net.VerifyShares(a) == nil
+		}
+		return net.Verify(a) == nil
+	}
+	return holds(a) && (data[0] != attestedAndStored || holds(protocol.ReadAttestation(r)))
+}
+
+// Signed reports whether every row of a members' entry is good in itself. An honest
+// node hands in no others. The network remembers the signatures for the machine.
+func Signed(net *protocol.Network, g protocol.Group, e Entry) bool {
+	var reasons []protocol.Reason
+	if g.IsLedger() {
+		reasons = net.CheckOrders(g, FromMembers(e, protocol.ReadOrder))
+	} else {
+		reasons = net.CheckRequests(FromMembers(e, protocol.ReadRequest))
+	}
+	return len(reasons) == len(e.Items) && !slices.ContainsFunc(reasons, func(r protocol.Reason) bool { return r != protocol.OK })
+}
+
+// FromMembers decodes the items of a members' entry, skipping what is malformed.
+func FromMembers[T any](e Entry, read func(*wire.Reader) T) []T {
+	values := make([]T, 0, len(e.Items))
+	for _, item := range e.Items {
+		if v, err := wire.Parse(item, read); err == nil {
+			values = append(values, v)
+		}
+	}
+	return values
+}

@@ -1,0 +1,172 @@
+// Package machine is the contract between a replicated log and the pure state
+// machines that follow it: a shard of intake, the council, and a ledger.
+//
+// A machine reads no clock and touches no socket or file. It is given the
+// entries of each block in order, keeps its history in [Records], and returns
+// what its group now has to say. Every honest replica therefore says the same,
+// byte for byte, which is why signing its output can never be a mistake.
+package machine
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/protocol"
+)
+
+// A Machine turns blocks into output of type Out.
+type Machine[Out any] interface {
+	Reader
+	// Apply takes the entries of the next block that Load returned. It must call [Entry.Ignore]
+	// on each that changes nothing, and a block of such entries must be as good as an empty one.
+	Apply(height uint64, entries []Entry) Out
+	// Busy asks that a checkpoint be put off, because time matters just now.
+	Busy() bool
+	// Snapshot encodes the state, identically on every replica.
+	Snapshot() []byte
+	// Restore replaces the state by a snapshot. Records must be as of the same block.
+	Restore(snapshot []byte) error
+}
+
+// A Dated machine has history that may be retired. A retired record can still be read, but
+// slowly, and perhaps only from a peer, so Apply should have no need of one.
+type Dated interface {
+	// Serials returns the first bytes of the keys that may be retired. The
+	// next eight bytes of such a key are a big-endian number that rises with time.
+	Serials() []byte
+	// Days returns the date of the open cycle, and the oldest trade date that matters, or zero.
+	Days() (today, horizon protocol.Date)
+}
+
+// Records is a machine's history. It is too large for memory, and never changes
+// once written. Keys that start with a byte below 'A' belong to this package.
+type Records interface {
+	// Get returns a value that the caller must not modify.
+	Get(key []byte) ([]byte, bool)
+	// Put copies a record. Each key is put at most once.
+	Put(key, value []byte)
+	// Keep notes that history is incomplete without this blob.
+	Keep(blob protocol.Hash)
+}
+
+// Lookup reads a record that the machine wrote itself.
+func Lookup[T any](records Records, key []byte, read func(*wire.Reader) T) (v T, ok bool) {
+	value, ok := records.Get(key)
+	if !ok {
+		return v, false
+	}
+	v, err := wire.Parse(value, read)
+	if err != nil {
+		panic(fmt.Sprintf("record %x cannot be read: %v", key, err))
+	}
+	return v, true
+}
+
+// A Bulletin is a decided list of items, ready to be signed.
+type Bulletin struct {
+	Statement protocol.Statement
+	Items     [][]byte
+}
+
+const (
+	keyPublished = iota
+	keyTaken
+	keyPiece
+)
+
+// SlotKeys is how many first bytes this package's keys have, from zero. All are
+// serial: a slot's number follows the SlotSeries bytes that name its stream.
+const (
+	SlotKeys   = keyPiece + 1
+	SlotSeries = 4
+)
+
+func slotKey(kind byte, slot protocol.Slot) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16([]byte{kind, byte(slot.Kind)}, slot.Stream), slot.Number)
+}
+
+// Issue puts items in a slot, and records them so that they can be signed and sent again later.
+// Each piece of a long item is a record of its own, so no record is long.
+func Issue(records Records, slot protocol.Slot, items [][]byte) Bulletin {
+	outlines := OutlinesOf(items)
+	b := Bulletin{Statement: outlines.Tree().Statement(slot), Items: items}
+	records.Put(slotKey(keyPublished, slot), outlines.Append(b.Statement.Append(nil)))
+	for i, o := range outlines {
+		for j := range o.Pieces() {
+			// Two items may have a piece in common.
+			key := pieceKey(slot, o.PieceHash(j))
+			if _, again := records.Get(key); !again {
+				records.Put(key, protocol.Piece(items[i], j))
+			}
+		}
+	}
+	return b
+}
+
+// Publish is Issue for a statement whose items are kept in some other way.
+func Publish(records Records, s protocol.Statement) {
+	records.Put(slotKey(keyPublished, s.Slot), Outlines{}.Append(s.Append(nil)))
+}
+
+func pieceKey(slot protocol.Slot, hash protocol.Hash) []byte {
+	return append(slotKey(keyPiece, slot), hash[:]...)
+}
+
+// Outlined returns what was published in a slot, without reading the pieces of long items.
+func Outlined(records Records, slot protocol.Slot) (s protocol.Statement, outlines Outlines, ok bool) {
+	outlines, ok = Lookup(records, slotKey(keyPublished, slot), func(r *wire.Reader) Outlines {
+		s = protocol.ReadStatement(r)
+		return wire.List(r, 1, protocol.ReadOutline)
+	})
+	return s, outlines, ok
+}
+
+// Piece returns a piece of a long item that was published in a slot.
+func Piece(records Records, slot protocol.Slot, hash protocol.Hash) ([]byte, bool) {
+	return records.Get(pieceKey(slot, hash))
+}
+
+// Published returns all that was published in a slot.
+func Published(records Records, slot protocol.Slot) (Bulletin, bool) {
+	s, outlines, ok := Outlined(records, slot)
+	items, err := outlines.Items(func(hash protocol.Hash) ([]byte, error) {
+		if piece, ok := Piece(records, slot, hash); ok {
+			return piece, nil
+		}
+		return nil, io.ErrUnexpectedEOF
+	})
+	return Bulletin{s, items}, ok && err == nil
+}
+
+// Take records the signatures on which the machine acted. They prove afterwards
+// that it was right to, and convict a signer who later says otherwise.
+func Take(records Records, a protocol.Attestation) {
+	records.Put(slotKey(keyTaken, a.Statement.Slot), a.Append(nil))
+}
+
+// Taken returns what Take recorded for a slot.
+func Taken(records Records, slot protocol.Slot) (protocol.Attestation, bool) {
+	return Lookup(records, slotKey(keyTaken, slot), protocol.ReadAttestation)
+}
+
+// Memory is Records in a map, for machines that run without a disk.
+type Memory map[string][]byte
+
+// Get implements Records.
+func (m Memory) Get(key []byte) ([]byte, bool) {
+	value, ok := m[string(key)]
+	return value, ok
+}
+
+// Put implements Records.
+func (m Memory) Put(key, value []byte) {
+	if _, exists := m[string(key)]; exists {
+		panic(fmt.Sprintf("record %x is written twice", key))
+	}
+	m[string(key)] = append([]byte{}, value...)
+}
+
+// Keep implements Records.
+func (Memory) Keep(protocol.Hash) {}

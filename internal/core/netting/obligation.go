@@ -1,0 +1,223 @@
+package netting
+
+import (
+	"math/bits"
+	"slices"
+
+	"korvane.example/korvane/internal/base/parallel"
+)
+
+// byObligation applies ByObligation. Keeping the most value is NP-hard, so it
+// finds a choice that fits and then improves it for as long as that pays.
+// Estimates only steer the search: whether a choice fits is decided on the
+// exact balances. journal/03-shortfalls.md has the figures behind each stage.
+func (d *draft) byObligation(short []int32) (fit Fit) {
+	s := newSearch(d)
+	contested := s.contested(short)
+	unmended := slices.Clone(short)
+	if len(s.entries) > largeBook {
+		unmended = s.auctionInLanes(short)
+	}
+	s.sweep(unmended)
+	s.auction(unmended, len(s.entries))
+	s.putBack()
+	s.closeRings()
+	s.exchange()
+	s.solve(contested)
+	s.favourOlder()
+	s.putBack()
+	s.favourOlderTwins() // moves no balance, so nothing more can fit after it
+	fit.LeftOut = s.blame(short)
+	fit.Spenders = s.spenders()
+	fit.Steps = s.steps()
+	return fit
+}
+
+// A search is a draft with the working state of ByObligation.
+type search struct {
+	*draft
+	meter
+	spent     []bool     // by member: whether one of its entries has spent its share of putBack
+	lapped    []bool     // by account: whether it has gone round its debits maxLaps times
+	standings []standing // by account
+	queued    []bool     // by account: whether it awaits a turn in the auction
+	flips     []uint8    // by entry: how often the auction has changed its mind
+	waits     []uint8    // by entry: how often putBack has had it wait
+	// moved is the first side whose transfers a flip moves. A lane leaves payments for later.
+	moved    int
+	left     []int32 // what leftOut returned, until that changes
+	outsized []int32 // narrow's result, kept to save allocating it again
+}
+
+// A standing is what the search knows about one account.
+type standing struct {
+	level int64 // the balance, capped
+	price int64 // the value that lacking one unit is thought to cost, in 1/par
+	// surveyed is the lack at which it was last found to have no outsized debits.
+	surveyed int64
+	// searched counts the debits that its bids have passed over, beyond their windows.
+	searched int64
+	// debitsOut and creditsOut count its entries that are left out.
+	debitsOut, creditsOut int32
+	// nextDebit and nextCredit are where the next windows on its postings begin.
+	nextDebit, nextCredit int32
+}
+
+func newSearch(d *draft) *search {
+	s := &search{draft: d, standings: make([]standing, len(d.accounts))}
+	s.queued, s.flips = make([]bool, len(d.accounts)), make([]uint8, len(d.entries))
+	s.spent, s.lapped = make([]bool, d.members), make([]bool, len(d.accounts))
+	s.step(len(d.accounts))
+	open := func(accounts span) {
+		for a := accounts.start; a < accounts.end; a++ {
+			s.standings[a].level, s.standings[a].price = s.balance[a].capped(), s.faceValue(a)
+		}
+	}
+	open(span{0, s.members})
+	parallel.Each(len(s.lanes), func(l int) { open(s.lanes[l].accounts) })
+	return s
+}
+
+// flip is draft.flip, keeping the standings up to date.
+func (s *search) flip(i int32) {
+	s.out[i] = !s.out[i]
+	for _, t := range s.entries[i][s.moved:] {
+		s.move(t, s.out[i])
+	}
+	s.weighed++
+	s.left = nil
+}
+
+// move undoes a transfer that is now left out, or makes one that is put back.
+func (s *search) move(t transfer, out bool) {
+	change := int32(-1)
+	if out {
+		t.amount, change = -t.amount, 1
+	}
+	paid, got := s.balance[t.from].plus(-t.amount), s.balance[t.to].plus(t.amount)
+	s.balance[t.from], s.balance[t.to] = paid, got
+	from, to := &s.standings[t.from], &s.standings[t.to]
+	from.level, from.debitsOut = paid.capped(), from.debitsOut+change
+	to.level, to.creditsOut = got.capped(), to.creditsOut+change
+}
+
+func (s *search) short(a int32) bool { return s.standings[a].level < 0 }
+
+// covered reports whether the source of a left-out transfer could make it.
+func (s *search) covered(t transfer) bool { return s.standings[t.from].level >= t.amount }
+
+// fits reports whether a left-out entry could be put back on its own.
+func (s *search) fits(i int32) bool {
+	return s.covered(s.entries[i][delivery]) && s.covered(s.entries[i][payment])
+}
+
+// leftOut lists the entries that are left out, in the book's order. The list is shared.
+func (s *search) leftOut() []int32 {
+	if s.left == nil {
+		count := 0
+		for a := range s.members {
+			count += int(s.standings[a].debitsOut)
+		}
+		s.left = s.appendLeftOut(make([]int32, 0, count), span{0, int32(len(s.entries))})
+		s.look(int(s.members) + len(s.entries))
+	}
+	return s.left
+}
+
+func (s *search) appendLeftOut(list []int32, entries span) []int32 {
+	// A branch on each entry would often be mispredicted, so they are sifted a block at a time.
+	var block [256]int32
+	for start := entries.start; start < entries.end; start += int32(len(block)) {
+		n := 0
+		for k, out := range s.out[start:min(start+int32(len(block)), entries.end)] {
+			var step int
+			if block[uint8(n)] = start + int32(k); out {
+				step = 1
+			}
+			n += step
+		}
+		list = append(list, block[:n]...)
+	}
+	return list
+}
+
+// ages marks the positions, in what Open was given, of the entries that are left out.
+func (s *search) ages() []uint64 {
+	ages := make([]uint64, len(s.entries)/64+1)
+	s.look(len(ages) + len(s.leftOut()))
+	for _, i := range s.leftOut() {
+		ages[uint32(s.index[i])/64] |= 1 << (uint32(s.index[i]) % 64)
+	}
+	return ages
+}
+
+// leftOutByAge visits, oldest first, the entries that were left out when it began.
+func (s *search) leftOutByAge(yield func(int32) bool) {
+	for w, word := range s.ages() {
+		for ; word != 0; word &= word - 1 {
+			if !yield(s.byAge[w*64+bits.TrailingZeros64(word)]) {
+				return
+			}
+		}
+	}
+}
+
+// nobody stands in for the account to blame, when only the budget left an entry out.
+const nobody = -1
+
+// blame explains each entry that is left out, and settles which accounts are
+// wanting. The auction marked all that were ever short; one still binds if it
+// could not make all of its left-out transfers.
+func (s *search) blame(shortAtFirst []int32) []Shortfall {
+	left, unpaid := s.leftOut(), make([]uint64, len(s.accounts))
+	s.step(len(left))
+	s.look(2 * len(s.accounts))
+	for _, i := range left {
+		for _, t := range &s.entries[i] {
+			unpaid[t.from] = min(unpaid[t.from]+uint64(t.amount), 1<<63)
+		}
+	}
+	for a, wasShort := range s.wanting {
+		s.wanting[a] = wasShort && unpaid[a] > uint64(s.standings[a].level)
+	}
+	cause := make([]bool, len(s.accounts))
+	for _, a := range shortAtFirst {
+		cause[a] = true
+	}
+	// The entries are read in the book's order, and each is written where its age belongs.
+	ages := s.ages()
+	before := make([]int, len(ages))
+	for w := 1; w < len(ages); w++ {
+		before[w] = before[w-1] + bits.OnesCount64(ages[w-1])
+	}
+	shortfalls, blamed := make([]Shortfall, len(left)), make([]int32, len(left))
+	parallel.Each(len(left)/leastShare+1, func(share int) {
+		for k := share * leastShare; k < min(len(left), (share+1)*leastShare); k++ {
+			// If both lack something, the seller is blamed, unless only the buyer
+			// was short before anything was left out.
+			i := left[k]
+			t, other := s.entries[i][delivery], s.entries[i][payment]
+			if s.covered(t) || !s.covered(other) && cause[other.from] && !cause[t.from] {
+				t = other
+			}
+			age := uint32(s.index[i])
+			place := before[age/64] + bits.OnesCount64(ages[age/64]&(1<<(age%64)-1))
+			switch cash := s.entries[i][payment]; {
+			case !s.covered(t):
+				shortfalls[place] = Shortfall{Index: int(age), Account: s.accounts[t.from], Lacked: t.amount - s.standings[t.from].level}
+				blamed[k] = t.from
+			case s.spent[cash.from] && s.spent[cash.to]:
+				shortfalls[place] = Shortfall{Index: int(age)}
+				blamed[k] = nobody
+			default:
+				panic("netting: an obligation that fits was left out, though its parties had not spent their share")
+			}
+		}
+	})
+	for _, a := range blamed {
+		if a != nobody {
+			s.wanting[a] = true
+		}
+	}
+	return shortfalls
+}

@@ -1,6 +1,0 @@
-package intake
-
-import "korvane.example/korvane/internal/machine"
-
-// Records lets a test read the shard's history as another process would.
-func (s *Shard) Records() machine.Records { return s.records }

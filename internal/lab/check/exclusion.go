@@ -1,0 +1,146 @@
+package check
+
+import (
+	"maps"
+	"slices"
+
+	"korvane.example/korvane/internal/lab/workload"
+)
+
+// room is the least that each account can have had to spare in one cycle, once what settled is taken off.
+// It counts only credits answered before the cut-off, and every debit sent before the commit was heard.
+type room struct {
+	y     *cycle
+	index int
+	spare map[*book]sum
+}
+
+func (r room) of(b *book) sum {
+	spare, ok := r.spare[b]
+	if !ok {
+		spare = b.least(r.index, window{r.y.cutoffMs, r.y.applied(b.ledger()).toMs})
+		r.spare[b] = spare
+	}
+	return spare
+}
+
+func (r room) add(b *book, amount sum) { r.spare[b] = r.of(b).plus(amount) }
+
+// candidate is an obligation that a cycle left out.
+type candidate struct {
+	*obligation
+	transfers [2]transfer
+}
+
+// checkExclusions finds obligations that a cycle left out for no reason. Those that were rejected or carried
+// look the same here, and so do those that missed a cycle for which they were acknowledged in time.
+func (c *checker) checkExclusions(index int) {
+	y := &c.cycles[index]
+	if y.overBudget > int64(len(y.leftOut)+len(y.unsure)) {
+		c.broke(Shortfalls, "cycle %d blames netting's budget for %d obligations, and did not leave out so many", c.number(index), y.overBudget)
+	}
+	if len(y.leftOut) == 0 {
+		return
+	}
+	r := room{y, index, map[*book]sum{}}
+	leftOut := make([]candidate, len(y.leftOut))
+	for n, i := range y.leftOut {
+		leftOut[n] = candidate{&c.obligations[i], c.transfers(i)}
+	}
+	c.checkEachLeftOut(r, leftOut)
+
+	// From here on the room is that of the cycle as first tried, at its worst: what may have missed the cut
+	// takes and does not give.
+	for _, o := range leftOut {
+		for _, t := range o.transfers {
+			r.add(t.from, t.amount.negated())
+			r.add(t.to, t.amount)
+		}
+	}
+	for _, i := range y.unsure {
+		for _, t := range c.transfers(i) {
+			r.add(t.from, t.amount.negated())
+		}
+	}
+	touched := slices.Collect(maps.Keys(r.spare))
+	if c.w.Exclusion == workload.ExcludeMember {
+		c.checkMemberRule(r, leftOut, touched)
+	} else if len(leftOut) > 1 && !slices.ContainsFunc(touched, func(b *book) bool { return r.of(b).negative() }) {
+		c.broke(Shortfalls, "cycle %d left out %d obligations, such as row %d, which would have fitted together", c.number(index), len(leftOut), leftOut[0].outcome.Row)
+	}
+}
+
+// nettingBudget is the reason with which an obligation is rejected if netting's budget left it out in its last cycle.
+const nettingBudget = "NETTING_BUDGET"
+
+// checkBoundCycles notes what each cycle said of netting's budget, which can bind only under the default rule.
+func (c *checker) checkBoundCycles() {
+	listed := map[int64]bool{}
+	for _, bound := range c.rec.BoundCycles {
+		switch {
+		case c.w.Exclusion != workload.ExcludeObligation:
+			c.broke(Shortfalls, "cycle %d says that netting's budget bound, which it cannot under the member rule", bound.Cycle)
+		case bound.Cycle < c.base || bound.Cycle > c.lastCycle():
+			c.broke(Shortfalls, "netting.csv has cycle %d, which attempts.csv does not have", bound.Cycle)
+		case listed[bound.Cycle] || bound.LeftOut < 0:
+			c.broke(Shortfalls, "netting.csv does not have one good line for cycle %d", bound.Cycle)
+		default:
+			c.cycles[bound.Cycle-c.base].overBudget = bound.LeftOut
+		}
+		listed[bound.Cycle] = true
+	}
+}
+
+// checkEachLeftOut finds obligations that would have fitted on their own. A cycle may leave out only as many of those
+// as it blamed on netting's budget, and must reject them with that reason. A record cannot show whether their
+// parties had spent their shares of the budget, since no member is told that. The audit checks it.
+func (c *checker) checkEachLeftOut(r room, leftOut []candidate) {
+	cycle, excuses := c.number(r.index), r.y.overBudget
+	for _, o := range leftOut {
+		bonds, cash := o.transfers[0], o.transfers[1]
+		fits := c.w.Exclusion == workload.ExcludeObligation && !r.of(bonds.from).less(bonds.amount) && !r.of(cash.from).less(cash.amount)
+		rejected := o.outcome.Fate == workload.Rejected && o.outcome.Cycle == cycle
+		blamed := rejected && o.outcome.Reason == nettingBudget
+		switch {
+		case !fits && !blamed:
+		case excuses > 0 && (blamed || !rejected):
+			excuses--
+		case blamed:
+			c.broke(Shortfalls, "row %d was rejected as %s, but cycle %d blames that budget for only %d obligations", o.outcome.Row, nettingBudget, cycle, r.y.overBudget)
+		default:
+			c.broke(Shortfalls, "cycle %d left out row %d, which would have fitted", cycle, o.outcome.Row)
+		}
+	}
+}
+
+// checkMemberRule follows the cascade to find every member that can have been short, in whatever order they
+// were left out. It takes away what a short member would have delivered, and never gives back what it was owed.
+func (c *checker) checkMemberRule(r room, leftOut []candidate, suspects []*book) {
+	// A member that settled anything was not treated as short.
+	settled, short := make([]bool, len(c.w.Members)), make([]bool, len(c.w.Members))
+	for _, i := range r.y.settled {
+		settled[c.obligations[i].Buyer], settled[c.obligations[i].Seller] = true, true
+	}
+	for len(suspects) > 0 {
+		for _, b := range suspects {
+			if m := b.member(); !settled[m] && !short[m] && r.of(b).negative() {
+				short[m] = true
+			}
+		}
+		suspects = nil
+		leftOut = slices.DeleteFunc(leftOut, func(o candidate) bool {
+			if !short[o.Buyer] && !short[o.Seller] {
+				return false
+			}
+			for _, t := range o.transfers {
+				r.add(t.to, t.amount.negated())
+				suspects = append(suspects, t.to)
+			}
+			return true
+		})
+	}
+	for _, o := range leftOut {
+		c.broke(Shortfalls, "cycle %d left out row %d, but neither %s nor %s can have been left out as short",
+			c.number(r.index), o.outcome.Row, c.w.MemberName(o.Buyer), c.w.MemberName(o.Seller))
+	}
+}

@@ -1,0 +1,82 @@
+package check
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+
+	"korvane.example/korvane/internal/lab/workload"
+)
+
+// racesTried is how many credits, and how many debits, may race a read before its total is held only against
+// the range that they allow, and no longer against each mix of them.
+const racesTried = 8
+
+func (c *checker) checkReads() {
+	reads := slices.Clone(c.rec.Reads)
+	slices.SortStableFunc(reads, func(a, b workload.Read) int { return cmp.Compare(a.AnsweredMs, b.AnsweredMs) })
+	newest := map[string][]*workload.Read{} // Each reader's reads that showed a later cycle than any before.
+	for i := range reads {
+		r, seen := &reads[i], newest[reads[i].Reader]
+		if n := sort.Search(len(seen), func(i int) bool { return seen[i].AnsweredMs > r.SentMs }); n > 0 && r.Cycle < seen[n-1].Cycle {
+			c.broke(Order, "reader %s went back from cycle %d (%s) to cycle %d (%s) at %v ms", r.Reader, seen[n-1].Cycle, seen[n-1].Node, r.Cycle, r.Node, r.AnsweredMs)
+		}
+		if len(seen) == 0 || r.Cycle > seen[len(seen)-1].Cycle {
+			newest[r.Reader] = append(seen, r)
+		}
+		c.checkRead(r)
+	}
+}
+
+// checkRead holds a total against the cycle that it names. A read may lag, so the only events that it must show
+// are those that the ledger applied before that cycle.
+func (c *checker) checkRead(r *workload.Read) {
+	member, knownMember := c.w.FindMember(r.Member)
+	asset, knownAsset := c.w.FindAsset(r.Asset)
+	if !knownMember || !knownAsset {
+		c.broke(Order, "reader %s was told of %s's %s, which the workload does not have", r.Reader, r.Member, r.Asset)
+		return
+	}
+	if r.Cycle < 0 || r.Cycle > c.lastCycle() {
+		c.broke(Order, "reader %s saw cycle %d, which attempts.csv does not have", r.Reader, r.Cycle)
+		return
+	}
+	b, index, when := c.book(member, asset), int(max(r.Cycle-c.base, -1)), window{math.Inf(-1), r.AnsweredMs}
+	if index >= 0 {
+		when.fromMs = c.cycles[index].afterMs
+	}
+	if when.toMs < when.fromMs {
+		c.broke(Order, "reader %s saw cycle %d at %v ms, which cannot have settled before %v", r.Reader, r.Cycle, r.AnsweredMs, when.fromMs)
+		return
+	}
+	total, sure := wide(r.Total), b.after(index).plus(b.gained.surely(when)).minus(b.lost.surely(when))
+	low := b.after(index).plus(b.gained.surely(when)).minus(b.lost.possibly(when))
+	high := b.after(index).plus(b.gained.possibly(when)).minus(b.lost.surely(when))
+	gains, fewGains := b.gained.racing(when, racesTried)
+	losses, fewLosses := b.lost.racing(when, racesTried)
+	if r.Total >= 0 && !total.less(low) && !high.less(total) && (!fewGains || !fewLosses || reachable(total.minus(sure), gains, losses)) {
+		return
+	}
+	expected := low.String()
+	if low != high {
+		expected = "what some of the racing events would leave, from " + expected + " to " + high.String()
+	}
+	c.broke(Order, "%s told reader %s at %v ms that %s was %d as of cycle %d, and not %s", r.Node, r.Reader, r.AnsweredMs, c.name(b.account), r.Total, r.Cycle, expected)
+}
+
+// reachable reports whether some of the gains, less some of the losses, make the change.
+func reachable(change sum, gains, losses []sum) bool {
+	lost := subsetSums(losses)
+	return slices.ContainsFunc(subsetSums(gains), func(gained sum) bool { return slices.Contains(lost, gained.minus(change)) })
+}
+
+func subsetSums(amounts []sum) []sum {
+	sums := []sum{{}}
+	for _, amount := range amounts {
+		for _, s := range sums {
+			sums = append(sums, s.plus(amount))
+		}
+	}
+	return sums
+}

@@ -1,0 +1,57 @@
+package replay
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/base/progress"
+)
+
+// watchEvery is how often a step's count is looked at.
+const watchEvery = 200 * time.Millisecond
+
+// A step is one stage of a replay, with a count of how far it has come.
+type step struct {
+	name  string
+	total int
+	done  atomic.Int64
+	// patience is how long the count may stand still, once quietUntil has passed.
+	patience   time.Duration
+	quietUntil time.Time
+}
+
+// run does the step's work and shows its progress on out, which may be nil. If the
+// count stands still for too long, it ends work's context and says so.
+func (s *step) run(ctx context.Context, out io.Writer, work func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var watching sync.WaitGroup
+	watching.Go(func() { s.watch(ctx, out, cancel) })
+	err := work(ctx)
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	cancel(nil)
+	watching.Wait()
+	if err != nil {
+		return fmt.Errorf("%s: %w", s.name, err)
+	}
+	return nil
+}
+
+func (s *step) watch(ctx context.Context, out io.Writer, giveUp context.CancelCauseFunc) {
+	defer progress.Show(out, s.name, func() (int64, int64) { return s.done.Load(), int64(s.total) })()
+	count, moved := int64(0), time.Now()
+	for idle.For(ctx, watchEvery) == nil {
+		if now := s.done.Load(); now != count || time.Now().Before(s.quietUntil) {
+			count, moved = now, time.Now()
+		}
+		if time.Since(moved) > s.patience {
+			giveUp(fmt.Errorf("gave up at %d of %d, after %v without progress", count, s.total, s.patience))
+		}
+	}
+}

@@ -1,0 +1,392 @@
+// Package replay plays a workload against a cluster through the public SDK, as
+// members would, and records what they sent and what they got back.
+//
+// What is costly is kept away from the cut-offs. Signing runs ahead of the clock,
+// and statuses and balances are read last. In between, the replay only sends what
+// is due, listens to the ledgers, reads a few positions and inflicts the faults.
+package replay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/base/progress"
+	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/lab/workload"
+	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/tools/audit"
+	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/protocol/edsig"
+)
+
+const (
+	// defaultPatience is how long, beyond one cycle, a step may make no progress.
+	defaultPatience = 90 * time.Second
+	// salvagePatience takes its place once the replay has failed, and only writes what there is.
+	salvagePatience = 3 * time.Second
+)
+
+// Options say where and how a workload is played. The zero value plays it quietly on a
+// fresh local cluster of the running program, which must then have the node command.
+type Options struct {
+	// Cluster is the genesis file of a running cluster to use, with the keys beside it.
+	Cluster string
+	// Drivers shares the playing on that cluster between several machines.
+	Drivers Drivers
+
+	// History is a folder to which to export the cluster's history at the end, with its genesis.
+	History string
+
+	// Data is a folder in which to make the local cluster and leave it. Otherwise it is temporary.
+	Data string
+	// RTT is the round trip between a local cluster's sites.
+	RTT time.Duration
+	// Shards is how many intake shards a local cluster has, if not the default.
+	Shards int
+	// Workers is how many worker processes each of its authorities has. By default each gets one shard.
+	Workers int
+	// Adjust may change a local cluster before it is made, such as its programs, clocks or relays.
+	Adjust func(*protocol.Genesis, *localnet.Options)
+
+	// Feeds has every member follow its outcomes meanwhile, and fails the replay if one is told wrong.
+	Feeds bool
+	// During runs from time 0, beside the workload. The replay waits for it, and fails if it does.
+	During func(context.Context, *Stage) error
+	// Progress is where progress is shown, if anywhere.
+	Progress io.Writer
+	// Patience is how long, beyond one cycle, the replay waits for any sign of progress. Zero means 90 s.
+	Patience time.Duration
+}
+
+// A Stage is a replay under way, as Options.During sees it.
+type Stage struct {
+	// Local is nil on a cluster that was already running.
+	Local   *localnet.Cluster
+	Network *protocol.Network
+	// CyclesBefore is the service's number for the cycle that closes at time 0. The record's
+	// numbers are less than the service's by that much.
+	CyclesBefore uint64
+
+	w         *workload.Workload
+	tradeDate protocol.Date
+	clock     clock
+	members   []*client.Handle
+
+	mu        sync.Mutex
+	heard     [len(protocol.Groups)][]hearing
+	committed [len(protocol.Groups)]uint64
+}
+
+// At returns the time of day that is so many milliseconds after time 0.
+func (s *Stage) At(ms float64) time.Time { return s.clock.at(ms) }
+
+// Member returns a handle that acts for one of the workload's members.
+func (s *Stage) Member(m workload.Member) *client.Handle { return s.members[m] }
+
+type replay struct {
+	Options
+	Stage
+	patience time.Duration
+
+	client     *client.Client
+	memberKeys []edsig.Signer
+	issuerKeys [len(protocol.Groups)]edsig.Signer
+	issuers    [len(protocol.Groups)]*client.Handle
+	opened     [len(protocol.Groups)]uint64 // the first version of each ledger with all the opening balances
+
+	share  []int32 // the indexes of the trades that this driver plays
+	ahead  int     // how many of them may be signed and not yet sent
+	signer signer
+	links  []*link // to the other drivers, or from one of those to the first
+
+	// Each row and event is written only by the call that carries it.
+	rows   []row
+	events []event
+	// unknown lists the acknowledged rows whose outcomes are yet to be read, in the calls that will ask.
+	unknown [][]int32
+
+	// The stage's lock guards these too.
+	reasons    map[int32]string // by row, for those refused or rejected
+	lastIntake uint64           // the latest first cycle of any acknowledged obligation
+	lateMs     []float64        // by how much each call left later than the pace had it
+	reads      []workload.Read
+}
+
+func newReplay(w *workload.Workload, o Options) *replay {
+	r := &replay{
+		Options: o, Stage: Stage{w: w, tradeDate: protocol.DateOf(time.Now())},
+		patience: cmp.Or(o.Patience, defaultPatience) + time.Duration(w.CycleMs)*time.Millisecond,
+		share:    shares(w, max(o.Drivers.Count, 1))[o.Drivers.Number], ahead: aheadOfLocal,
+		rows: make([]row, len(w.Trades)), reasons: map[int32]string{},
+	}
+	if o.Cluster != "" {
+		r.ahead = aheadOfRunning
+	}
+	if r.first() {
+		r.events = newEvents(w)
+	}
+	return r
+}
+
+// first reports whether this is the only driver, or the first of several.
+func (r *replay) first() bool { return r.Drivers.Number == 0 }
+
+// Run plays a workload. If it fails after time 0, it returns what it has beside the error,
+// unless the context has ended. It leaves no process behind, and no file outside Options.Data.
+// Of several drivers, only the first has a result.
+func Run(ctx context.Context, w *workload.Workload, o Options) (result *Result, err error) {
+	if err := o.check(w); err != nil {
+		return nil, err
+	}
+	r := newReplay(w, o)
+	// A failure ends only the playing, so that what there is can still be collected.
+	playing, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+
+	genesisPath := o.Cluster
+	if o.Cluster != "" {
+		if r.Network, err = config.ReadGenesis(o.Cluster); err != nil {
+			return nil, err
+		}
+		r.Network = amended(ctx, r.Network)
+		if err := fits(w, r.Network); err != nil {
+			return nil, fmt.Errorf("the cluster of %s does not fit the workload:\n%w", o.Cluster, err)
+		}
+	} else {
+		dir := o.Data
+		if dir == "" {
+			if dir, err = os.MkdirTemp("", "korvane-replay-"); err != nil {
+				return nil, err
+			}
+			defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
+		}
+		if err := r.createCluster(dir, func(localnet.Exit) { fail(errors.New("a node has crashed")) }); err != nil {
+			return nil, err
+		}
+		defer func() { err = errors.Join(err, r.Local.Close(), r.Local.Err()) }()
+		genesisPath = r.Local.GenesisPath()
+	}
+	if err := r.readKeys(genesisPath); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if r.client != nil {
+			r.client.Close()
+		}
+		for _, l := range r.links {
+			l.Close()
+		}
+	}()
+	if err := r.prepare(playing); err != nil {
+		return nil, err
+	}
+	if result, err = r.playAndCollect(ctx, playing, fail); err == nil && o.History != "" && r.first() {
+		err = r.export(ctx, genesisPath)
+	}
+	return result, err
+}
+
+func (r *replay) export(ctx context.Context, genesisPath string) error {
+	if err := audit.Export(ctx, r.client, r.History, audit.AllParts(genesisPath), r.patience, r.Progress); err != nil {
+		return err
+	}
+	genesis, err := os.ReadFile(genesisPath)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(r.History, "genesis.json"), genesis, 0o600)
+}
+
+func (o *Options) check(w *workload.Workload) error {
+	switch {
+	case len(w.Members) == 0:
+		return errors.New("the workload has no members")
+	case o.RTT < 0:
+		return errors.New("the round trip must not be negative")
+	case o.Cluster != "" && len(w.Faults) > 0:
+		return errors.New("the workload has faults, and those can be played only on a fresh local cluster")
+	case o.Cluster != "" && (o.RTT != 0 || o.Shards != 0 || o.Workers != 0 || o.Data != ""):
+		return errors.New("a round trip, shards and a data folder can be set only for a fresh local cluster")
+	case o.Cluster == "" && o.Drivers.Count > 1:
+		return errors.New("several drivers need a cluster that is already running")
+	}
+	return cmp.Or(o.Drivers.check(), checkFaults(w.Faults))
+}
+
+func (r *replay) step(name string, total int) *step {
+	return &step{name: name, total: total, patience: r.patience}
+}
+
+// prepare does all that comes before time 0.
+func (r *replay) prepare(ctx context.Context) error {
+	if err := r.join(ctx); err != nil {
+		return err
+	}
+	if r.Local == nil {
+		r.connect()
+	}
+	if r.Local == nil && r.first() {
+		if err := r.checkUnused(ctx); err != nil {
+			return err
+		}
+	}
+	if r.Local != nil {
+		if err := r.setOrigin(); err != nil {
+			return err
+		}
+	}
+	if err := r.startSigning(ctx); err != nil {
+		return err
+	}
+	runtime.GC()
+	if r.Local != nil {
+		if err := r.startCluster(ctx); err != nil {
+			return err
+		}
+		r.connect()
+	}
+	if r.first() {
+		if err := r.openAccounts(ctx); err != nil {
+			return err
+		}
+	}
+	if err := r.warmUp(ctx); err != nil {
+		return err
+	}
+	if len(r.links) > 0 {
+		return r.startTogether(ctx)
+	}
+	r.setClock(50 * time.Millisecond)
+	return nil
+}
+
+func (r *replay) playAndCollect(ctx, playing context.Context, fail context.CancelCauseFunc) (*Result, error) {
+	var watchers, reading sync.WaitGroup
+	defer watchers.Wait()
+	watching, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	for _, ledger := range protocol.Ledgers {
+		watchers.Go(func() {
+			if err := r.watchLedger(watching, ledger); err != nil {
+				fail(err)
+			}
+		})
+	}
+
+	if wait := time.Until(r.clock.at(0)); r.Progress != nil && wait > progress.LineEvery {
+		fmt.Fprintf(r.Progress, "Time 0 is the cut-off at %s, in %.0f s\n", r.clock.at(0).Format(time.TimeOnly), wait.Seconds())
+	}
+	r.clock.waitFor(playing, 0) // If this ends early, so does the play.
+	var attached *feeds
+	var feedFigures *FeedFigures
+	if r.Feeds && r.first() {
+		attached = r.attachFeeds(ctx)
+		defer attached.close()
+	}
+	before := r.usage()
+	readsWanted, stopReading := context.WithCancel(playing)
+	for number := range readers {
+		if r.first() {
+			reading.Go(func() { r.read(readsWanted, number) })
+		}
+	}
+	err := r.play(playing)
+	r.listUnknown()
+	if err == nil {
+		err = r.awaitSettlement(playing)
+	}
+	after, replicas := r.usage(), r.runningReplicas(ctx)
+	if err == nil {
+		err = r.awaitReplicas(playing, replicas)
+	}
+	stopReading()
+	reading.Wait()
+
+	rec := new(workload.Record)
+	steps := []func() error{
+		func() error { return r.collectOutcomes(ctx) },
+		func() error { return r.gather(ctx) },
+		func() (failure error) {
+			if attached != nil && err == nil {
+				feedFigures, failure = r.checkFeeds(ctx, attached)
+			}
+			return failure
+		},
+		func() error {
+			r.fillRecord(rec)
+			return r.collectAttempts(ctx, rec)
+		},
+		func() error {
+			// Another driver's last rows may have taken a cycle more than this one's.
+			if len(r.links) == 0 {
+				return nil
+			}
+			return r.awaitReplicas(ctx, replicas)
+		},
+		func() error { return r.collectBalances(ctx, rec, replicas) },
+	}
+	if !r.first() {
+		steps = append(steps[:1], func() error { return r.handOver(ctx, err) })
+	}
+	for _, collect := range steps {
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		if err != nil {
+			r.patience = salvagePatience
+		}
+		// The first failure explains the rest.
+		err = cmp.Or(err, collect())
+	}
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	} else if !r.first() {
+		return nil, err
+	}
+	result := r.result(rec, before, after)
+	result.Feeds = feedFigures
+	return result, err
+}
+
+// play sends every trade and event and inflicts every fault, and waits for all the answers.
+func (r *replay) play(ctx context.Context) error {
+	var lastMs float64
+	if n := len(r.w.Trades); n > 0 {
+		lastMs = r.w.Trades[n-1].AtMs
+	}
+	if n := len(r.w.Events); n > 0 {
+		lastMs = max(lastMs, r.w.Events[n-1].AtMs)
+	}
+	if n := len(r.w.Faults); n > 0 {
+		lastMs = max(lastMs, r.w.Faults[n-1].AtMs)
+	}
+	answered := r.step("Playing", len(r.share)+len(r.events))
+	answered.quietUntil = r.clock.at(lastMs)
+	return answered.run(ctx, r.Progress, func(ctx context.Context) error {
+		all, ctx := errgroup.WithContext(ctx)
+		all.Go(func() error { return r.playFaults(ctx) })
+		all.Go(func() error { return r.sendEvents(ctx, &pacer{calls: all, slice: slice}, answered) })
+		all.Go(func() error {
+			if err := r.awaitZero(ctx); err != nil {
+				return err
+			}
+			// However many drivers there are, together they make as many calls as one would.
+			return r.sendTrades(ctx, &pacer{calls: all, slice: slice * time.Duration(max(r.Drivers.Count, 1))}, answered)
+		})
+		if r.During != nil {
+			all.Go(func() error { return r.During(ctx, &r.Stage) })
+		}
+		return all.Wait()
+	})
+}

@@ -1,0 +1,161 @@
+package sim
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/protocol"
+)
+
+// A batch is on its way from an authority's members to their acknowledgements.
+type batch struct {
+	intake.Batch
+	stored   protocol.Statement
+	answered *intake.Answered // nil until it is ordered
+}
+
+// take starts a batch of one shard for each edition by whose keys some rows are signed.
+// It drops those that need a later edition than this node has reached.
+func (n *node) take(shard int, rows []protocol.Obligation) {
+	if !n.ready {
+		return
+	}
+	if !n.Governed {
+		n.begin(shard, 0, rows)
+		return
+	}
+	net := n.shards[shard].Network()
+	byEdition := make([][]protocol.Obligation, net.Edition+1)
+	for i, found := range net.ExamineObligations(rows) {
+		if found.Reason == protocol.OK {
+			byEdition[found.Edition] = append(byEdition[found.Edition], rows[i])
+		}
+	}
+	for edition, some := range byEdition {
+		if len(some) > 0 {
+			n.begin(shard, uint32(edition), some)
+		}
+	}
+}
+
+// begin starts a batch. Only a liar's can have a bad row.
+func (n *node) begin(shard int, edition uint32, rows []protocol.Obligation) {
+	if n.liar && n.chance(50) {
+		shard, rows = n.spoil(shard, rows)
+	}
+	b := n.newBatch(shard, edition, rows)
+	n.batches = append(n.batches, b)
+	n.spread(b)
+}
+
+func (n *node) newBatch(shard int, edition uint32, rows []protocol.Obligation) *batch {
+	b := &batch{Batch: intake.Batch{Shard: shard, Origin: n.id.Index(), Nonce: n.Uint64(), Cycle: n.shards[shard].Open(), Edition: edition, Obligations: rows}}
+	b.stored = intake.StoredStatement(shard, b.Cycle, n.newBlob(b.Encode()))
+	return b
+}
+
+func (w *world) newBlob(data []byte) protocol.Hash {
+	hash := sha256.Sum256(data)
+	w.blobs[hash] = data
+	return hash
+}
+
+func (n *node) spread(b *batch) {
+	data := n.blobs[b.stored.Root]
+	for _, peer := range n.peers() {
+		if !n.tally.Said(b.stored, peer.id.Index()) {
+			n.send(n, peer, func() { peer.vouch(data) })
+		}
+	}
+}
+
+// vouch tells a batch's origin that every row is good, and on this disk.
+func (n *node) vouch(data []byte) {
+	b, err := intake.ParseBatch(n.Net, data)
+	if err != nil {
+		return
+	}
+	net := n.shards[b.Shard].Network()
+	if b.Edition > net.Edition || slices.ContainsFunc(b.Obligations, func(o protocol.Obligation) bool { return n.faulty(net, b.Edition, o) }) {
+		return
+	}
+	hash := sha256.Sum256(data)
+	n.held[hash] = data
+	n.say(machine.Bulletin{Statement: intake.StoredStatement(b.Shard, b.Cycle, hash)}, n.nodes[b.Origin])
+}
+
+// faulty checks an obligation by an edition's keys. It does so once for all nodes and
+// seeds that are still at the genesis, since those differ only in their rules.
+func (w *world) faulty(net *protocol.Network, edition uint32, o protocol.Obligation) bool {
+	if net.Edition > 0 {
+		return net.CheckObligationsAt(edition, []protocol.Obligation{o})[0] != protocol.OK
+	}
+	reason, ok := w.checked[o]
+	if !ok {
+		if w.checked == nil || len(w.checked) > 1<<15 {
+			w.checked = map[protocol.Obligation]protocol.Reason{}
+		}
+		reason = w.Net.CheckObligations([]protocol.Obligation{o})[0]
+		w.checked[o] = reason
+	}
+	return reason != protocol.OK
+}
+
+// answered sends this authority's share of an acknowledgement to where the members wait.
+func (n *node) answered(a intake.Answered) {
+	n.say(machine.Bulletin{Statement: a.Statement}, n.nodes[a.Origin])
+	for _, b := range n.batches {
+		if b.stored.Root == a.Batch {
+			b.answered = &a
+		}
+	}
+}
+
+// advanceBatches takes each batch as far as the shares at hand allow.
+func (n *node) advanceBatches() {
+	n.batches = slices.DeleteFunc(n.batches, func(b *batch) bool {
+		if b.answered == nil {
+			if stored, ok := n.tally.Attested(b.stored); ok {
+				n.log.submit(n, machine.Entry{Attestation: stored}.Encode())
+			}
+			return false
+		}
+		a, ok := n.tally.Attested(b.answered.Statement)
+		if ok {
+			n.carry(func() { n.members.acknowledge(b.Obligations, b.answered, a) })
+		}
+		return ok
+	})
+}
+
+// pushBatches makes up for lost messages.
+func (n *node) pushBatches() {
+	n.advanceBatches()
+	for _, b := range n.batches {
+		if b.answered != nil {
+			for _, peer := range n.peers() {
+				n.want(peer, b.answered.Statement.Slot)
+			}
+		} else if _, ok := n.tally.Attested(b.stored); !ok && !n.liar {
+			n.spread(b)
+		}
+	}
+}
+
+// storeAsBlob treats an entry as too long for the log, if a quorum can store its items.
+func (n *node) storeAsBlob(e machine.Entry) machine.Entry {
+	voters := n.log.voters()
+	if voters == nil {
+		return e
+	}
+	blob := wire.AppendChunks(nil, e.Items)
+	hash := n.newBlob(blob)
+	var signers []int
+	for _, peer := range voters[:n.id.Group().Quorum()] {
+		peer.held[hash], signers = blob, append(signers, peer.id.Index())
+	}
+	return machine.Entry{Attestation: e.Attestation, Stored: new(n.Attest(machine.StoredStatement(n.id.Group(), e.Statement.Slot, hash), signers...))}
+}

@@ -1,0 +1,28 @@
+package cast
+
+import (
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/protocol/edsig"
+)
+
+// Key returns the key with this name. A member's first key has the member's own name.
+func Key(name string) protocol.Key { return key(name).Public() }
+
+// SignAs signs a digest with the key of this name.
+func (c *Cast) SignAs(name string, digest protocol.Hash) edsig.Signature {
+	return c.sign(key(name), digest)
+}
+
+// Ballot approves a motion with the key that the genesis lists for an authority's operator.
+func (c *Cast) Ballot(m protocol.Motion, authority int) protocol.Ballot {
+	return protocol.Ballot{Motion: m, Approval: protocol.Share{Signer: uint8(authority), Signature: c.sign(operator(authority), c.Net.MotionDigest(m))}}
+}
+
+// Ballots returns those authorities' ballots as entries of the council's log.
+func (c *Cast) Ballots(m protocol.Motion, authorities ...int) (entries [][]byte) {
+	for _, authority := range authorities {
+		entries = append(entries, machine.BallotEntry(c.Ballot(m, authority)).Encode())
+	}
+	return entries
+}

@@ -1,0 +1,255 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/protocol"
+)
+
+// A promise names a checker.
+type promise string
+
+// The five promises of the brief, and then our own.
+const (
+	oneCertificate promise = "one certificate" // for a digest, and every leg ends matching it
+	exactlyOnce    promise = "exactly once"    // what is acknowledged settles once, or is rejected
+	conservation   promise = "conservation"    // nets sum to zero, and settling leaves supply alone
+	lockHolds      promise = "locks hold"      // only a certificate unlocks
+	cycleOrder     promise = "cycle order"     // in settling, and in every read
+
+	agreement     promise = "replicas agree" // byte for byte, and no honest node is convicted
+	threeAttempts promise = "three attempts" // are all that shortfalls may cost
+	fundedSettles promise = "funded settles" // nothing is left out of a cycle that everyone could pay for
+	fiveApprove   promise = "five approve"   // or nothing changes, and what they approve is obeyed
+	progress      promise = "progress"       // after healing
+	noPanic       promise = "no panic"
+)
+
+// A checker sees all. It has one more replica of each group, which never fails
+// and takes each block as it is decided. Every node must match that replica
+// byte for byte, and that replica must match a model that reads the raw blocks
+// and uses none of the machines' logic.
+type checker struct {
+	*world
+	replicas [len(protocol.Groups)]*replica
+	council  *council.Council
+	states   [len(protocol.Groups)][][][]byte // by follower, and by height less one
+
+	instructions, receipts [len(protocol.Groups)][]machine.Bulletin
+	signers                map[protocol.Statement]uint8 // the honest ones, as bits
+	verdicts               map[protocol.Hash]protocol.Verdict
+
+	// What members have really signed.
+	orders   map[string]bool // by encoding
+	requests []protocol.Request
+
+	books [len(protocol.Groups)]*books
+	register
+	statute
+}
+
+func newChecker(w *world) *checker {
+	c := &checker{
+		world: w, signers: map[protocol.Statement]uint8{}, verdicts: map[protocol.Hash]protocol.Verdict{},
+		orders: map[string]bool{}, register: newRegister(), statute: newStatute(w),
+	}
+	for _, g := range protocol.Groups {
+		c.replicas[g] = newReplica(w, g, nil)
+		c.states[g] = make([][][]byte, len(c.replicas[g].followers))
+	}
+	for _, g := range protocol.Ledgers {
+		c.books[g] = newBooks(c, g)
+	}
+	c.council = c.replicas[protocol.Council].council
+	return c
+}
+
+// stream returns all that has been decided in a stream of instructions or receipts.
+func (c *checker) stream(slot protocol.Slot) []machine.Bulletin {
+	if slot.Kind == protocol.Instruction {
+		return c.instructions[slot.Stream]
+	}
+	return c.receipts[slot.Stream]
+}
+
+func (c *checker) published(slot protocol.Slot) uint64 { return uint64(len(c.stream(slot))) }
+
+// decided checks a block at the moment when a log decides it.
+func (c *checker) decided(g protocol.Group, height uint64, block [][]byte) {
+	c.note("block", g, height)
+	var all output
+	for i, f := range c.replicas[g].followers {
+		out, state, _ := f.step(c.logs[g], func(hash protocol.Hash) ([]byte, error) { return c.blobs[hash], nil })
+		c.states[g][i] = append(c.states[g][i], state)
+		all.bulletins, all.answered = append(all.bulletins, out.bulletins...), append(all.answered, out.answered...)
+	}
+	entries := c.genuine(g, block)
+	if g.IsLedger() {
+		c.receipts[g] = append(c.receipts[g], all.bulletins...)
+		c.books[g].follow(entries)
+		for _, b := range all.bulletins {
+			if report, _ := protocol.ParseReport(b.Items); report.More {
+				c.note("receipt with more pages", g, b.Statement.Number)
+			}
+		}
+		return
+	}
+	first := len(c.laws) - 1
+	c.takeIn(entries, all.answered)
+	c.compareEditions()
+	c.conclude()
+	for _, ledger := range protocol.Ledgers {
+		if c.council.Overview().Ledgers[ledger].Repaired > 0 && !c.isRogue(ledger) {
+			c.fail(fundedSettles, "the council had a balance wrong, though %s has told it nothing false", ledger)
+		}
+	}
+	for _, b := range all.bulletins {
+		c.instructions[b.Statement.Stream] = append(c.instructions[b.Statement.Stream], b)
+		c.issued(b, c.laws[first:])
+	}
+}
+
+// genuine returns the members' entries, and those that a quorum really signed.
+// It knows every key, so it compares signatures and need not verify them. A
+// forgery ends the block for its stream.
+func (c *checker) genuine(log protocol.Group, block [][]byte) (entries []machine.Entry) {
+	epoch := c.logs[log].epochs[c.logs[log].height()-1]
+	quorum := func(a protocol.Attestation) bool {
+		g, last := a.Statement.Speaker(), -1
+		for _, share := range a.Shares {
+			i := int(share.Signer)
+			if i <= last || i >= g.Size() || c.AttestIn(epoch, a.Statement, i).Shares[0] != share {
+				return false
+			}
+			last = i
+		}
+		return len(a.Shares) >= g.Quorum()
+	}
+	ended := map[protocol.Slot]bool{}
+	for _, data := range block {
+		e, err := machine.ParseEntry(data)
+		if err != nil || e.Statement.Kind == protocol.NewRoster {
+			continue
+		}
+		if e.Stored != nil && e.Stored.Statement.Speaker() == log && quorum(*e.Stored) {
+			e.Items, _ = wire.Parse(c.blobs[e.Stored.Statement.Root], (*wire.Reader).Chunks)
+		}
+		s, good := e.Statement, len(e.Items) > 0
+		if s.Kind == protocol.Moved {
+			good = len(e.Items) == 1 && len(e.Shares) == 0 && s == protocol.Statement{Slot: protocol.Slot{Kind: protocol.Moved}, Root: protocol.Leaf(e.Items[0])}
+		} else if s.Kind.Lists() {
+			good = good && quorum(e.Attestation) && protocol.TreeOf(e.Items).Statement(s.Slot) == s
+		} else if s.Kind != 0 {
+			good = !good && quorum(e.Attestation) && e.Stored == nil
+		}
+		stream := protocol.Slot{Kind: s.Kind, Stream: s.Stream}
+		if ended[stream] = ended[stream] || !good; !ended[stream] {
+			entries = append(entries, e)
+		}
+	}
+	return entries
+}
+
+// applied checks a node's machine after each block, the first time or in a replay.
+func (c *checker) applied(n *node, i int, state []byte) {
+	if height := n.followers[i].height; !bytes.Equal(state, c.states[n.id.Group()][i][height-1]) {
+		c.fail(agreement, "machine %d of %s differs at height %d", i, n.id, height)
+	}
+}
+
+// signed sees every true share. A certificate is taken to exist as soon as
+// two liars could complete it, whether or not this seed has any.
+func (c *checker) signed(n *node, b machine.Bulletin) {
+	s := b.Statement
+	before := c.signers[s]
+	if n.liar || before>>n.id.Index()&1 == 1 {
+		return
+	}
+	c.signers[s] |= 1 << n.id.Index()
+	if s.Kind != protocol.Instruction && s.Kind != protocol.Receipt {
+		return
+	}
+	if s.Number > c.published(s.Slot) || c.stream(s.Slot)[s.Number-1].Statement != s {
+		c.fail(agreement, "%s signed a %s that its log has not decided", n.id, s.Slot)
+	}
+	if s.Kind == protocol.Receipt || bits.OnesCount8(c.signers[s]) != protocol.Council.Quorum()-protocol.Council.Faults() {
+		return
+	}
+	for _, step := range stepsOf(b.Items) {
+		if certificate, ok := step.(protocol.Certificate); ok {
+			if first := c.verdicts[certificate.Digest]; first != 0 && first != certificate.Verdict {
+				c.fail(oneCertificate, "digest %.4x has both certificates", certificate.Digest)
+			}
+			c.verdicts[certificate.Digest] = certificate.Verdict
+		}
+	}
+}
+
+// accused checks that evidence convicts only liars.
+func (c *checker) accused(evidence []protocol.Evidence) {
+	for _, e := range evidence {
+		if c.isRogue(e.A.Statement.Speaker()) {
+			continue
+		}
+		c.note("evidence", e.A.Statement.Slot)
+		if convicted := c.Net.Convicts(e); len(convicted) != 1 || !c.nodes[convicted[0]].liar {
+			c.fail(agreement, "evidence about %s convicts %v", e.A.Statement.Slot, convicted)
+		}
+	}
+}
+
+// unresolved says what has yet to come to an end, if anything. A corrupt ledger
+// may stall cycles and its own reservations, but not intake or the other ledger.
+func (c *checker) unresolved() string {
+	if !c.healed || len(c.members.unacked) > 0 || c.members.pending > 0 {
+		return "members still wait for answers"
+	}
+	for _, g := range protocol.Ledgers {
+		if !c.isRogue(g) && (int(c.council.Received(g)) < len(c.instructions[g]) || c.books[g].lock != nil) {
+			return fmt.Sprintf("%s still has a lock, or owes a receipt", g)
+		}
+	}
+	for _, n := range c.nodes {
+		if !c.isRogue(n.id.Group()) && (!n.ready || n.main().height < n.log.height()) {
+			return fmt.Sprintf("%s is behind", n.id)
+		}
+	}
+	if waiting := c.ungoverned(); waiting != "" || c.rogue != nil {
+		return waiting
+	}
+	if i := slices.IndexFunc(c.saved, func(o *saved) bool { return o.final.State == 0 }); i >= 0 {
+		return fmt.Sprintf("%v is neither settled nor rejected", c.saved[i].Identity)
+	}
+	if c.council.Settled() < max(c.council.Closed(), uint64(c.healsAt/cycleTime)) || c.council.OpenRequests() > 0 {
+		return "a cycle or a request is still open"
+	}
+	return ""
+}
+
+// ending checks that the council and the ledgers tell one story of reservations, and returns their states.
+func (c *checker) ending() (states []byte) {
+	c.checkSeals()
+	for _, q := range c.requests {
+		g := c.Account(q.Member, q.Asset).Asset().Ledger()
+		if r := c.council.Reservation(q.Member, q.ID); r.Request == q && !c.isRogue(g) {
+			want := c.books[g].stages[c.Net.RequestDigest(&q)]
+			if reason, _, _ := c.council.Answer(&q); want == 0 && (reason == protocol.MemberSuspended || reason == protocol.SecurityDelisted) {
+				c.note("reservation barred", q.ID)
+				want = council.Refused
+			}
+			if r.Stage != want {
+				c.fail(oneCertificate, "the council has reservation %s at stage %d, and its ledger at %d", q.ID, r.Stage, want)
+			}
+		}
+	}
+	for _, g := range protocol.Groups {
+		states = append(states, c.replicas[g].main().snapshot()...)
+	}
+	return states
+}

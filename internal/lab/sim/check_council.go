@@ -1,0 +1,333 @@
+package sim
+
+import (
+	"cmp"
+	"math/big"
+	"slices"
+	"strings"
+
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/lab/sim/cast"
+	"korvane.example/korvane/protocol"
+)
+
+// A register is the model of intake and of cycles.
+type register struct {
+	closed     uint64
+	batches    map[protocol.Hash]bool
+	lapsed     map[protocol.Hash]bool // batches that were ordered too late
+	saved      []*saved
+	identities map[protocol.Identity]*saved
+	cycles     []*cycle // the first is number 1
+	committed  uint64
+	// parts has the legs that each ledger was asked to lock, by digest.
+	parts map[protocol.Hash][]protocol.Leg
+	// releases has the releases of reservations that have been enacted.
+	releases []protocol.ReleaseReservations
+}
+
+type saved struct {
+	protocol.Obligation
+	first     uint64         // the cycle that must first try it
+	cancelled uint64         // the cycle in which its cancellation was saved, if one was
+	final     council.Status // zero until it is settled or rejected
+}
+
+type cycle struct {
+	law     law    // the latest when its last attempt was made
+	whole   nets   // of all that is due
+	tried   int    // how many obligations that is
+	struck  uint64 // how many obligations it must reject untried
+	halts   int    // how many times settlement was halted after its first attempt
+	digest  protocol.Hash
+	settled nets // of the obligations that the council says it settled
+	// least is the least that each account had available at any of its locks.
+	least map[protocol.Account]int64
+}
+
+// short reports whether a ledger could not have paid, at one of its locks, for all that the last attempt tried.
+// A bar may shrink that between attempts, and the later one is still fitted to the earlier one's figures.
+func (c *cycle) short() bool {
+	for a, least := range c.least {
+		if c.whole.at(a).Cmp(big.NewInt(-least)) < 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// nets are what accounts gain, in numbers that cannot overflow.
+type nets [assets][firms]big.Int
+
+func (c *checker) net(n *nets, o *saved) {
+	move := func(from, to, asset string, amount uint64) {
+		a, b, v := c.Account(from, asset), c.Account(to, asset), new(big.Int).SetUint64(amount)
+		n.at(a).Sub(n.at(a), v)
+		n.at(b).Add(n.at(b), v)
+	}
+	move(o.Buyer, o.Seller, protocol.CashName, o.Cash)
+	move(o.Seller, o.Buyer, o.ISIN, o.Quantity)
+}
+
+func (n *nets) at(a protocol.Account) *big.Int { return &n[a.Asset()][a.Member()] }
+
+func newRegister() register {
+	return register{batches: map[protocol.Hash]bool{}, lapsed: map[protocol.Hash]bool{}, identities: map[protocol.Identity]*saved{}, parts: map[protocol.Hash][]protocol.Leg{}}
+}
+
+// takeIn works out the answers to a block's batches, and compares the shards'.
+func (c *checker) takeIn(entries []machine.Entry, answered []intake.Answered) {
+	batches, honest := 0, true
+	closedBefore := c.closed // A shard decides what to fetch before it applies any of a block.
+	for _, e := range entries {
+		switch s := e.Statement; {
+		case s.Kind == protocol.Cut:
+			c.cut(s)
+		case s.Kind == protocol.Renewal && s.Number == c.round+1:
+			c.round++
+		case s.Kind == protocol.Moved:
+			honest = honest && c.count(e)
+		case s.Kind == protocol.BatchStored && c.Lapsing && closedBefore >= s.Number+lapseCycles:
+			c.lapsed[s.Root] = true
+		case s.Kind == protocol.BatchStored && !c.batches[s.Root]:
+			c.batches[s.Root], batches = true, batches+1
+			batch, _ := intake.ParseBatch(c.Net, c.blobs[s.Root])
+			var want []protocol.Answer
+			for _, o := range batch.Obligations {
+				if reason := c.forbids(o); reason != protocol.OK {
+					c.refused[refusal{o, reason}], want = true, append(want, protocol.Answer{Reason: reason})
+					continue
+				}
+				if c.identities[o.Identity] == nil && o.TradeDate == cast.Today {
+					c.identities[o.Identity] = &saved{Obligation: o, first: c.closed + 1}
+					c.saved = append(c.saved, c.identities[o.Identity])
+				}
+				if o.Cancel && c.answerTo(o) == (protocol.Answer{}) {
+					c.cancel(c.identities[o.Identity])
+				}
+				want = append(want, c.answerTo(o))
+			}
+			if !slices.ContainsFunc(answered, func(a intake.Answered) bool { return a.Batch == s.Root && slices.Equal(a.Answers, want) }) {
+				c.fail(exactlyOnce, "batch %.4x is not answered with %v", s.Root, want)
+			}
+		}
+	}
+	if batches != len(answered) {
+		c.fail(exactlyOnce, "%d batches are new, but %d were answered", batches, len(answered))
+	}
+}
+
+func (c *checker) cancel(o *saved) {
+	switch o.cancelled = c.closed + 1; {
+	case o.Cancel:
+		c.note("cancellation overtakes", o.Identity)
+	case o.final.State != 0:
+		c.note("cancellation comes late", o.Identity)
+	case o.first <= c.closed && c.committed < c.closed:
+		c.note("cancellation races settlement", o.Identity)
+	}
+}
+
+func (c *checker) answerTo(o protocol.Obligation) protocol.Answer {
+	first := c.identities[o.Identity]
+	if first == nil {
+		return protocol.Answer{Reason: protocol.StaleTradeDate}
+	}
+	var differs protocol.Terms
+	for i, other := range []bool{o.ISIN != first.ISIN, o.Quantity != first.Quantity, o.Cash != first.Cash} {
+		if other {
+			differs |= protocol.TermISIN << i
+		}
+	}
+	if differs != 0 {
+		return protocol.Answer{Reason: protocol.Conflict, Differs: differs}
+	}
+	if o.Cancel {
+		return protocol.Answer{Cycle: first.cancelled}
+	}
+	return protocol.Answer{Cycle: first.first}
+}
+
+// acknowledged checks an answer that a member has been able to verify.
+func (c *checker) acknowledged(o protocol.Obligation, answer protocol.Answer) {
+	c.note("answer "+cmp.Or(string(answer.Reason), "saved"), o.Identity, o.ISIN, o.Quantity, o.Cash)
+	if want := c.answerTo(o); answer != want && !c.refused[refusal{o, answer.Reason}] {
+		c.fail(exactlyOnce, "%v was answered with %v, not %v", o.Identity, answer, want)
+	}
+}
+
+// conclude checks, after each block of the council, what it says of every saved obligation.
+func (c *checker) conclude() {
+	number, fresh := c.council.Settled(), c.council.Settled() != c.committed
+	if fresh && (number != c.committed+1 || number > uint64(len(c.cycles))) {
+		c.fail(cycleOrder, "cycle %d is committed after %d", number, c.committed)
+		return
+	}
+	for _, o := range c.saved {
+		ref, found := c.replicas[protocol.Council].shards[c.Net.Shard(&o.Identity)].Find(&o.Identity)
+		status, last := c.council.Status(ref), o.first+c.lawOf(number).carry
+		blamed, struck := cast.Members[status.Lacked.Account.Member()], protocol.OK
+		if fresh {
+			struck = c.strikes(o, number)
+		}
+		explained := status.Lacked.Amount > 0 && (blamed == o.Buyer || blamed == o.Seller) && status.Cycle == number
+		switch {
+		case !found:
+			c.fail(exactlyOnce, "%v is lost", o.Identity)
+		case o.final.State != 0 && status == o.final:
+		case o.final.State == 0 && fresh && o.first <= number && struck != protocol.OK:
+			if status != (council.Status{State: council.Rejected, Cycle: number, Reason: struck}) {
+				c.fail(exactlyOnce, "%v must be rejected in cycle %d with %s, but is %+v", o.Identity, number, struck, status)
+			}
+			c.note("obligation "+strings.ToLower(string(struck)), o.Identity)
+			o.final = status
+			c.cycles[number-1].struck++
+		case o.final.State == 0 && o.first > number && status.State == council.Pending:
+		case o.final.State == 0 && o.first <= number && number < last && status.State == council.Carried && explained:
+		case o.final.State == 0 && fresh && number >= last && status.State == council.Rejected && explained:
+			c.note("obligation rejected", o.Identity)
+			o.final = status
+		case o.final.State == 0 && fresh && o.first <= number && status == council.Status{State: council.Settled, Cycle: number}:
+			c.note("obligation settled", o.Identity)
+			o.final = status
+			c.net(&c.cycles[number-1].settled, o)
+		default:
+			c.fail(exactlyOnce, "after cycle %d, %v of cycle %d is %+v, and was %+v", number, o.Identity, o.first, status, o.final)
+		}
+	}
+	if fresh {
+		c.committed = number
+		c.checkCommit(c.cycles[number-1], c.council.Cycle(number))
+	}
+}
+
+func (c *checker) checkCommit(model *cycle, story council.Cycle) {
+	model.digest = story.Attempts[len(story.Attempts)-1].Digest
+	c.note("commit", c.committed, story.Settled, story.Carried, story.Rejected)
+
+	// The legs are the net of exactly those obligations that are called settled.
+	var legs nets
+	for _, leg := range c.parts[model.digest] {
+		legs.at(leg.Account).SetInt64(leg.Amount)
+	}
+	for _, g := range protocol.Ledgers {
+		if c.isRogue(g) {
+			continue
+		}
+		if lock := c.books[g].lock; lock == nil || lock.digest != model.digest || !lock.granted {
+			c.fail(oneCertificate, "cycle %d is committed, but %s has not locked it", c.committed, g)
+		}
+		for _, a := range accountsOf(g) {
+			if legs.at(a).Cmp(model.settled.at(a)) != 0 {
+				c.fail(exactlyOnce, "cycle %d moves %v on account %x, but its obligations come to %v", c.committed, legs.at(a), a, model.settled.at(a))
+			}
+		}
+	}
+
+	run := 0
+	for _, a := range story.Attempts {
+		if a.Verdict == protocol.Abort {
+			c.note("abort for " + string(a.Cause))
+		}
+		if run++; run == 3 {
+			c.note("third attempt")
+		}
+		if run > 3*(1+model.halts) && c.rogue == nil {
+			c.fail(threeAttempts, "cycle %d took %d attempts with no deadline between", c.committed, run)
+		}
+		if a.Cause == council.CauseDeadline {
+			run = 0
+		}
+	}
+	if !model.short() && c.rogue == nil && story.Carried+story.Rejected > model.struck {
+		c.fail(fundedSettles, "cycle %d left something out, though everyone could pay at every lock", c.committed)
+	}
+}
+
+// issued checks an instruction as the council decides it, in a block that has seen these laws.
+func (c *checker) issued(b machine.Bulletin, laws []law) {
+	g := protocol.Group(b.Statement.Stream)
+	for _, step := range stepsOf(b.Items) {
+		switch step := step.(type) {
+		case protocol.Lock:
+			c.proposed(g, step)
+		case protocol.Reserve:
+			if !slices.Contains(c.requests, step.Request) {
+				c.fail(lockHolds, "a reservation is made that its member did not sign")
+			}
+			c.checkReserve(step.Request, laws)
+		case protocol.Certificate:
+			if _, ofCycle := c.parts[step.Digest]; !ofCycle && !c.requested(step) && !c.releasedByMotion(step) {
+				c.fail(lockHolds, "reservation %.4x gets a certificate that neither its beneficiary nor a motion asked for", step.Digest)
+			}
+		}
+	}
+}
+
+func (c *checker) proposed(g protocol.Group, lock protocol.Lock) {
+	p, digest := lock.Proposal, c.Net.ProposalDigest(&lock.Proposal)
+	c.note("lock", g, p.Cycle, p.Attempt, lock.Part)
+	if c.law().halted {
+		c.fail(fiveApprove, "cycle %d is proposed while settlement is halted", p.Cycle)
+	}
+	c.parts[digest] = append(c.parts[digest], lock.Part.Legs...)
+	if p.Cycle != c.committed+1 || p.Cycle > c.closed || p.Cycle > 1 && p.Previous != c.cycles[p.Cycle-2].digest {
+		c.fail(cycleOrder, "cycle %d is proposed when %d are closed and %d committed", p.Cycle, c.closed, c.committed)
+	}
+	for p.Cycle > uint64(len(c.cycles)) {
+		c.cycles = append(c.cycles, &cycle{least: map[protocol.Account]int64{}})
+	}
+	model, tried := c.cycles[p.Cycle-1], 0
+	model.law, model.whole = *c.law(), nets{}
+	for _, o := range c.saved {
+		if o.first <= p.Cycle && o.final.State == 0 && c.strikes(o, p.Cycle) == protocol.OK {
+			c.net(&model.whole, o)
+			tried++
+		}
+	}
+	if tried < model.tried {
+		c.note("barred between attempts")
+	}
+	model.tried = tried
+
+	var sums [assets]big.Int
+	for _, leg := range lock.Part.Legs {
+		sum := &sums[leg.Account.Asset()]
+		sum.Add(sum, big.NewInt(leg.Amount))
+	}
+	for asset := range sums {
+		if sums[asset].Sign() != 0 && !c.isRogue(g) {
+			c.fail(conservation, "the legs of asset %d in cycle %d sum to %v", asset, p.Cycle, &sums[asset])
+		}
+	}
+	c.after(0, func() { c.members.race(lock.Part.Legs) })
+}
+
+// requested reports whether a reservation's beneficiary has asked for this certificate.
+func (c *checker) requested(certificate protocol.Certificate) bool {
+	action := map[protocol.Verdict]protocol.Action{protocol.Commit: protocol.Draw, protocol.Abort: protocol.Release}[certificate.Verdict]
+	return slices.ContainsFunc(c.requests, func(made protocol.Request) bool {
+		return c.Net.RequestDigest(&made) == certificate.Digest && slices.ContainsFunc(c.requests, func(q protocol.Request) bool {
+			return q.Action == action && q.Reservation == made.ID && q.Member == made.Member && q.Beneficiary == made.Beneficiary
+		})
+	})
+}
+
+// releasedByMotion reports whether an enacted motion calls for this certificate. No motion can call for a draw.
+func (c *checker) releasedByMotion(certificate protocol.Certificate) bool {
+	for _, made := range c.requests {
+		if c.Net.RequestDigest(&made) != certificate.Digest || certificate.Verdict != protocol.Abort {
+			continue
+		}
+		for _, release := range c.releases {
+			if release.Member == made.Member && (release.Beneficiary == "" || release.Beneficiary == made.Beneficiary) &&
+				(release.ID == "" || release.ID == made.ID) {
+				c.note("reservation released by motion", made.ID)
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,152 @@
+package sim
+
+import (
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"korvane.example/korvane/internal/lab/sim/plant"
+)
+
+type edit = plant.Edit
+
+type bug struct {
+	name   string
+	breaks promise
+	edits  []edit
+}
+
+// Each of these bugs is compiled into a copy of this test, by an overlay that
+// leaves the source alone. The named checker must then complain.
+var planted = []bug{
+	{"signing before deciding", oneCertificate, []edit{
+		{"log.go", "\tif !l.healed && l.chance(15) {", "\tl.signEarly(block, voters)\n\tif !l.healed && l.chance(15) {"},
+	}},
+	{"a lock with a timer", lockHolds, []edit{
+		{"../../core/ledger/ledger.go", "\tl.begin(height)\n", `	l.begin(height)
+			if p := l.pending; p != nil && len(l.past.blocks) > 0 && height > l.past.blocks[len(l.past.blocks)-1].version+1 {
+				l.settle(p, protocol.Certificate{Digest: p.digest, Verdict: protocol.Abort})
+			}
+		`},
+	}},
+	{"commit on one receipt", oneCertificate, []edit{
+		{"../../core/council/cycle.go", "case bonds == 0 || cash == 0:", "case bonds == 0 && cash == 0:"},
+		{"../../core/council/cycle.go", "bonds != protocol.Locked || cash != protocol.Locked", "bonds != protocol.Locked && cash != protocol.Locked"},
+	}},
+	{"no cover", threeAttempts, []edit{
+		{"../../core/council/cycle.go", "cover = d.book.Outflows()", "cover = nil"},
+	}},
+	{"instructions out of order", cycleOrder, []edit{
+		{"../../core/ledger/ledger.go", "e.Statement.Number != l.taken+1", "e.Statement.Number <= l.taken"},
+		{"../../core/ledger/ledger.go", "s.Number == l.taken+earlier+1", "s.Number > l.taken"},
+	}},
+	{"forgetting identities", exactlyOnce, []edit{
+		{"../../core/intake/shard.go", "machine.Lookup(s.records, key, readEntry); ok {", "machine.Lookup(s.records, key, readEntry); ok && first.cycle > s.closed {"},
+		{"../../core/intake/shard.go", "s.records.Put(key, (*scratch)[len(key):])", "if _, ok := s.records.Get(key); !ok { s.records.Put(key, (*scratch)[len(key):]) }"},
+	}},
+	{"dropping what was carried", exactlyOnce, []edit{
+		{"../../core/council/cycle.go", "s.fit.Legs, end.carried, s.attempts", "s.fit.Legs, carried{}, s.attempts"},
+	}},
+	{"a cancellation that a restart forgets", agreement, []edit{
+		{"../../core/intake/shard.go", "saved, s.cancelledIn(open)", "saved, nil"},
+	}},
+	{"a cancellation that misses what was carried", exactlyOnce, []edit{
+		{"../../core/intake/filing.go", "s.cancelled = append(s.cancelled, ref)", "if ref.Cycle == cycle { s.cancelled = append(s.cancelled, ref) }"},
+	}},
+	{"a draw that pays nobody", conservation, []edit{
+		{"../../core/ledger/ledger.go", "l.move(protocol.AccountOf(r.beneficiary, r.account.Asset()), r.amount)", ""},
+	}},
+	{"a release by anyone", lockHolds, []edit{
+		{"../../core/council/reservation.go", "made.Beneficiary != q.Beneficiary || ", ""},
+	}},
+	{"one signer counted five times", noPanic, []edit{
+		{"../../../protocol/attestation.go", "s.Signer <= a.Shares[i-1].Signer", "s.Signer < a.Shares[i-1].Signer"},
+	}},
+	{"a snapshot that omits the round", agreement, []edit{
+		{"../../core/council/snapshot.go", "byte(s.round)", "0"},
+	}},
+	{"a read that names too early a cycle", cycleOrder, []edit{
+		{"../../core/ledger/past.go", "return next - 1", "return next"},
+	}},
+	{"no attempt after a deadline", progress, []edit{
+		{"../../core/council/cycle.go", "received < s.replies[ledger].to", "received < s.replies[ledger].to || s.deadlines > 0"},
+	}},
+}
+
+// These show only in a governed run.
+var plantedInGovernance = []bug{
+	{"four approvals", fiveApprove, []edit{
+		{"../../core/governance/governance.go", "len(d.Approvals) < protocol.Council.Quorum()", "len(d.Approvals) < 4"},
+		{"../../../protocol/edition.go", "len(a.Approvals) < Council.Quorum()", "len(a.Approvals) < 4"},
+	}},
+	{"a cut by the old schedule", fiveApprove, []edit{
+		{"../../core/governance/governance.go", " || !c.Current(s)", ""},
+	}},
+	{"a replaced key that still saves", exactlyOnce, []edit{
+		{"../../core/intake/shard.go", "return signedIn != s.net.Edition &&", "return false &&"},
+	}},
+	{"a late cycle under the latest rules", exactlyOnce, []edit{
+		{"../../core/council/govern.go", "s.net.ForCycle(s.settled+1, s.rules)", "s.net"},
+	}},
+	{"a book that shrinks and forgets the funds", fundedSettles, []edit{
+		{"../../core/council/govern.go", "s.due = c.dueFrom(s.due.shares, c.net.Edition)", `was := len(s.due.book.Outflows())
+			if s.due = c.dueFrom(s.due.shares, c.net.Edition); len(s.due.book.Outflows()) < was {
+				s.round, s.replies[protocol.TitleNet].cover, s.replies[protocol.ReserveLedger].cover = certain, nil, nil
+			}`},
+	}},
+}
+
+// And these only when seats change hands.
+var plantedInHandovers = []bug{
+	{"a handover that does not wait for the ledgers", fiveApprove, []edit{
+		{"../../core/council/roster.go", "c.streams[ledger].received < s.told[ledger]", "c.streams[ledger].received < 0"},
+	}},
+	{"an entry that names its own epoch", fiveApprove, []edit{
+		{"../../core/machine/entry.go", "if e.Epoch = epoch; e.Stored != nil {", "if e.Stored != nil {"},
+	}},
+}
+
+// And these only when batches are held back.
+var plantedInLapses = []bug{
+	{"a batch that never lapses", progress, []edit{
+		{"../../core/intake/batch.go", "const shelfLife = time.Minute", "const shelfLife = time.Hour"},
+	}},
+	{"a batch that lapses a cycle early", exactlyOnce, []edit{
+		{"../../core/intake/batch.go", "const shelfLife = time.Minute", "const shelfLife = time.Minute - time.Second"},
+	}},
+}
+
+func TestPlantedBugsOfLapsesAreCaught(t *testing.T) {
+	catch(t, "^TestSeedsWithLapsingBatches$", plantedInLapses)
+}
+
+func TestPlantedBugsOfHandoversAreCaught(t *testing.T) {
+	catch(t, "^TestSeedsWithHandovers$", plantedInHandovers)
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) { catch(t, "^TestSeeds$", planted) }
+
+func TestPlantedBugsOfGovernanceAreCaught(t *testing.T) {
+	catch(t, "^TestGovernedSeeds$", plantedInGovernance)
+}
+
+func catch(t *testing.T, test string, planted []bug) {
+	if testing.Short() {
+		t.Skip("it compiles the simulator once for each bug")
+	}
+	for _, bug := range planted {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			overlay := plant.Overlay(t, bug.edits, map[string]string{"early.go": filepath.Join("testdata", "early.go")})
+			run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-ldflags=-s -w", "-overlay", overlay,
+				"-run="+test, "-cpu=1", ".", "-seeds=3000", "-find="+string(bug.breaks))
+			out, _ := run.CombinedOutput()
+			caught := regexp.MustCompile(`(?s)(seed \d+) \(.*?(` + string(bug.breaks) + `: at [^\n]*)`).FindSubmatch(out)
+			if caught == nil {
+				t.Fatalf("no seed broke %q:\n%s", bug.breaks, out)
+			}
+			t.Logf("%s: %s", caught[1], caught[2])
+		})
+	}
+}

@@ -1,0 +1,377 @@
+// Package story wires one of each pure machine together, so that a test can
+// tell what happens one block at a time. Nothing moves unless the test says so.
+//
+// Every machine has an understudy that is rebuilt from its snapshot before each
+// block, is given only the entries that had an effect, and must then say the same. So each
+// story also tests a restart at each step, and that the audit log is enough to replay it.
+package story
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"reflect"
+	"testing"
+
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/ledger"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/lab/sim/cast"
+	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/protocol"
+)
+
+// A World is the council, its shards and both ledgers.
+type World struct {
+	*cast.Cast
+	Council *council.Council
+	Shards  []*intake.Shard
+	Ledgers [len(protocol.Groups)]*ledger.Ledger
+	// Instructions and Receipts hold, by ledger, all that has been said so far.
+	Instructions, Receipts [len(protocol.Groups)][]machine.Bulletin
+	// Answered holds every batch that a shard has answered.
+	Answered []intake.Answered
+	// Records holds the history of each machine above.
+	Records map[any]machine.Records
+	// CouncilRecords is the council's.
+	CouncilRecords machine.Records
+	// Tapes holds what each machine has been given.
+	Tapes map[auditlog.Name]*auditlog.Tape
+	// Junk holds what each machine has found wrong with a block.
+	Junk []machine.Junk
+
+	t        testing.TB
+	roles    [len(protocol.Groups)][]func(height uint64, block [][]byte)
+	heights  [len(protocol.Groups)]uint64
+	epochs   [len(protocol.Groups)]uint32
+	blobs    map[protocol.Hash][]byte
+	serial   uint64
+	pageSize int
+}
+
+// New returns a world at genesis, under the rules of production as changed by the edits.
+func New(t testing.TB, edits ...func(*protocol.Genesis)) *World {
+	w := &World{Cast: cast.New(edits...), Tapes: map[auditlog.Name]*auditlog.Tape{}, Records: map[any]machine.Records{}, t: t, blobs: map[protocol.Hash][]byte{}}
+	for i := range w.Net.Shards {
+		w.Shards = append(w.Shards, play(w, auditlog.Shard(i), &w.Answered, func(r machine.Records) *intake.Shard {
+			return intake.NewShard(w.Net, i, r)
+		}))
+	}
+	var issued []machine.Bulletin
+	inline := play(w, auditlog.Council, &issued, func(r machine.Records) *council.Inline {
+		c := council.New(w.Net, r)
+		if w.pageSize > 0 {
+			c.SetPageSize(w.pageSize)
+		}
+		return &council.Inline{Council: c, Shares: w.Intake}
+	})
+	w.Council = inline.Council
+	w.CouncilRecords = w.Records[inline]
+	w.roles[protocol.Council] = append(w.roles[protocol.Council], func(uint64, [][]byte) {
+		for _, b := range issued {
+			w.Instructions[b.Statement.Stream] = append(w.Instructions[b.Statement.Stream], b)
+		}
+		issued = nil
+	})
+	for _, g := range protocol.Ledgers {
+		w.Ledgers[g] = play(w, auditlog.Ledger(g), &w.Receipts[g], func(r machine.Records) *ledger.Ledger { return ledger.New(w.Net, g, r) })
+	}
+	return w
+}
+
+// play has a machine and its understudy follow a group's log, and collects the output.
+func play[M machine.Machine[[]Out], Out any](w *World, name auditlog.Name, said *[]Out, build func(machine.Records) M) M {
+	records := machine.Memory{}
+	g, lead, spare := name.Group, build(records), machine.Memory{}
+	w.Records[lead] = records
+	w.Tapes[name] = auditlog.New(name.Machine, machine.Memory{})
+	w.roles[g] = append(w.roles[g], func(height uint64, block [][]byte) {
+		w.t.Helper()
+		understudy := build(spare)
+		if err := understudy.Restore(lead.Snapshot()); err != nil {
+			w.t.Fatalf("%T cannot restore its own snapshot: %v", lead, err)
+		}
+		loaded, _ := machine.Load(w.Net, g, w.epochs[g], block, lead, w.Blob)
+		out := lead.Apply(height, loaded.Entries)
+		effective, blobs := loaded.Effective()
+		w.Tapes[name].Record(height, w.epochs[g], effective, blobs)
+		if junk := loaded.Junk(); junk != "" {
+			w.Junk = append(w.Junk, junk)
+		}
+		if !reflect.DeepEqual(out, understudy.Apply(height, effective)) || !bytes.Equal(lead.Snapshot(), understudy.Snapshot()) {
+			w.t.Fatalf("%T goes another way if it restarts before block %d, and is given only the entries that had an effect", lead, height)
+		}
+		*said = append(*said, out...)
+	})
+	return lead
+}
+
+// SetPageSize has the council ask for so many changed accounts in a receipt. Call it before the first block.
+func (w *World) SetPageSize(accounts int) {
+	w.pageSize = accounts
+	w.Council.SetPageSize(accounts)
+}
+
+// Blob returns a batch that has been stored.
+func (w *World) Blob(hash protocol.Hash) ([]byte, error) { return w.blobs[hash], nil }
+
+// LoseBlobs has every copy of every batch vanish.
+func (w *World) LoseBlobs() { clear(w.blobs) }
+
+// Intake is the council's view of the shards.
+func (w *World) Intake(cycle uint64) (shares []intake.Cycle) {
+	for _, shard := range w.Shards {
+		share, _ := shard.Closed(cycle)
+		shares = append(shares, share)
+	}
+	return shares
+}
+
+// Block has a group's log order these entries, whatever they are.
+func (w *World) Block(g protocol.Group, entries ...[]byte) {
+	w.t.Helper()
+	w.heights[g]++
+	for _, apply := range w.roles[g] {
+		apply(w.heights[g], entries)
+	}
+}
+
+func (w *World) id() string {
+	w.serial++
+	return fmt.Sprint("id-", w.serial)
+}
+
+// Place orders an order on its ledger, and returns the answer.
+func (w *World) Place(o protocol.Order) protocol.Reason {
+	w.t.Helper()
+	w.Block(o.Ledger, cast.FromMembers(o))
+	answer, ok := w.Ledgers[o.Ledger].Answer(&o)
+	if !ok {
+		w.t.Fatalf("order %s has no answer", o.ID)
+	}
+	return answer.Reason
+}
+
+// NewOrder returns a signed order with one posting and a fresh id.
+func (w *World) NewOrder(kind protocol.OrderKind, from, member, asset string, amount uint64) protocol.Order {
+	return w.Order(protocol.Order{
+		Ledger: w.Account(member, asset).Asset().Ledger(), Kind: kind, ID: w.id(), From: from,
+		Postings: []protocol.Posting{{Member: member, Asset: asset, Amount: amount}},
+	})
+}
+
+// Deposit mints into an account. The council does not hear of it until the next receipt.
+func (w *World) Deposit(member, asset string, amount uint64) {
+	w.t.Helper()
+	if reason := w.Place(w.NewOrder(protocol.Mint, "", member, asset, amount)); reason != protocol.OK {
+		w.t.Fatalf("a deposit of %d %s for %s: %s", amount, asset, member, reason)
+	}
+}
+
+// Withdraw tries to burn from an account.
+func (w *World) Withdraw(member, asset string, amount uint64) protocol.Reason {
+	w.t.Helper()
+	return w.Place(w.NewOrder(protocol.Burn, "", member, asset, amount))
+}
+
+// Hear brings the council up to date with all balances. Any receipt does that,
+// so it asks each ledger for a reservation that cannot be had.
+func (w *World) Hear() {
+	w.t.Helper()
+	w.Reserve("eve", "dee", protocol.CashName, math.MaxInt64)
+	w.Reserve("eve", "dee", "OAT", math.MaxInt64)
+	w.Run()
+}
+
+// Ask has the council's log order a request, under a fresh id if it has none.
+func (w *World) Ask(q protocol.Request) protocol.Request {
+	w.t.Helper()
+	if q.ID == "" {
+		q.ID = w.id()
+	}
+	q = w.Request(q)
+	w.Block(protocol.Council, cast.FromMembers(q))
+	return q
+}
+
+// Reserve asks for margin to be held.
+func (w *World) Reserve(member, beneficiary, asset string, amount uint64) protocol.Request {
+	w.t.Helper()
+	return w.Ask(protocol.Request{Action: protocol.Margin, Member: member, Beneficiary: beneficiary, Asset: asset, Amount: amount})
+}
+
+// End asks, as the beneficiary, for a reservation to be drawn or released.
+func (w *World) End(action protocol.Action, made protocol.Request) protocol.Request {
+	w.t.Helper()
+	made.Action, made.ID, made.Reservation = action, "", made.ID
+	return w.Ask(made)
+}
+
+// NewTrade returns a signed obligation of today with a fresh id.
+func (w *World) NewTrade(buyer, seller, isin string, quantity, cash uint64) protocol.Obligation {
+	id := protocol.Identity{TradeDate: cast.Today, Buyer: buyer, Seller: seller, TradeID: w.id()}
+	return w.Obligation(protocol.Obligation{Identity: id, ISIN: isin, Quantity: quantity, Cash: cash})
+}
+
+// Trade has a new obligation saved.
+func (w *World) Trade(buyer, seller, isin string, quantity, cash uint64) protocol.Obligation {
+	w.t.Helper()
+	o := w.NewTrade(buyer, seller, isin, quantity, cash)
+	if answer := w.Submit(o)[0]; answer.Reason != protocol.OK {
+		w.t.Fatalf("trade %s: %s", o.TradeID, answer.Reason)
+	}
+	return o
+}
+
+// Batch stores obligations of one shard, and returns the entry that orders them.
+func (w *World) Batch(obligations ...protocol.Obligation) []byte {
+	return w.BatchOf(w.Council.Network().ExamineObligations(obligations[:1])[0].Edition, obligations...)
+}
+
+// BatchOf is Batch for obligations that were checked by the keys of an edition.
+func (w *World) BatchOf(edition uint32, obligations ...protocol.Obligation) []byte {
+	w.serial++
+	batch := intake.Batch{Shard: w.Net.Shard(&obligations[0].Identity), Nonce: w.serial, Cycle: w.Council.Closed() + 1, Edition: edition, Obligations: obligations}
+	data := batch.Encode()
+	hash := sha256.Sum256(data)
+	w.blobs[hash] = data
+	return w.Entry(machine.Bulletin{Statement: intake.StoredStatement(batch.Shard, batch.Cycle, hash)})
+}
+
+// Submit has a batch of one shard ordered, and returns its answers.
+func (w *World) Submit(obligations ...protocol.Obligation) []protocol.Answer {
+	w.t.Helper()
+	w.Block(protocol.Council, w.Batch(obligations...))
+	return w.Answered[len(w.Answered)-1].Answers
+}
+
+// Eve says that the open cycle is about to close.
+func (w *World) Eve() {
+	w.t.Helper()
+	w.Block(protocol.Council, w.ClockVote(protocol.Eve, w.Council.Closed()+1))
+}
+
+// Cut closes the open cycle.
+func (w *World) Cut() {
+	w.t.Helper()
+	w.Block(protocol.Council, w.ClockVote(protocol.Cut, w.Council.Closed()+1))
+}
+
+// Undecided returns the digest that awaits its verdict.
+func (w *World) Undecided() protocol.Hash {
+	w.t.Helper()
+	digest, _, ok := w.Council.Undecided()
+	if !ok {
+		w.t.Fatal("no proposal is undecided")
+	}
+	return digest
+}
+
+// Expire has five authorities say that the undecided proposal is overdue.
+func (w *World) Expire() {
+	w.t.Helper()
+	w.Block(protocol.Council, w.Entry(cast.Deadline(w.Undecided())))
+}
+
+// Instruct delivers to these ledgers the instructions that they have not taken.
+func (w *World) Instruct(ledgers ...protocol.Group) {
+	w.t.Helper()
+	for _, g := range ledgers {
+		for _, b := range w.Instructions[g][w.Ledgers[g].Taken():] {
+			w.Block(g, w.Entry(b))
+		}
+	}
+}
+
+// Report delivers to the council the receipts of these ledgers that it has not taken.
+func (w *World) Report(ledgers ...protocol.Group) {
+	w.t.Helper()
+	for _, g := range ledgers {
+		for _, b := range w.Receipts[g][w.Council.Received(g):] {
+			w.Block(protocol.Council, w.Entry(b))
+		}
+	}
+}
+
+// Exchange makes one round trip to both ledgers.
+func (w *World) Exchange() {
+	w.t.Helper()
+	w.Instruct(protocol.Ledgers[:]...)
+	w.Report(protocol.Ledgers[:]...)
+}
+
+// Quiet reports whether the council has the receipt of every instruction.
+func (w *World) Quiet() bool {
+	for _, g := range protocol.Ledgers {
+		if int(w.Council.Received(g)) < len(w.Instructions[g]) {
+			return false
+		}
+	}
+	return true
+}
+
+// Run exchanges until nobody has more to say.
+func (w *World) Run() {
+	w.t.Helper()
+	for trips := 0; !w.Quiet(); trips++ {
+		if trips > 100 {
+			w.t.Fatal("the council and the ledgers never fall quiet")
+		}
+		w.Exchange()
+	}
+}
+
+// Settle closes the open cycle, and runs it to its end.
+func (w *World) Settle() {
+	w.t.Helper()
+	w.Cut()
+	w.Run()
+}
+
+// Status says what became of a saved obligation.
+func (w *World) Status(o protocol.Obligation) council.Status {
+	w.t.Helper()
+	ref, ok := w.Shards[w.Net.Shard(&o.Identity)].Find(&o.Identity)
+	if !ok {
+		w.t.Fatalf("trade %s is not saved", o.TradeID)
+	}
+	return w.Council.Status(ref)
+}
+
+// Account names a holding, even of a member or in a security that an amendment has added.
+func (w *World) Account(member, asset string) protocol.Account {
+	m, _ := w.Council.Network().Member(member)
+	a, _ := w.Council.Network().Asset(asset)
+	return protocol.AccountOf(m, a)
+}
+
+// Holding returns an account as its ledger has it now.
+func (w *World) Holding(member, asset string) ledger.Position {
+	account := w.Account(member, asset)
+	l := w.Ledgers[account.Asset().Ledger()]
+	positions, _, _ := l.Positions(account.Member(), l.Version())
+	for _, p := range positions {
+		if p.Asset == account.Asset() {
+			return p
+		}
+	}
+	return ledger.Position{Asset: account.Asset()}
+}
+
+// Holds fails the test unless the account has so much available and so much locked.
+func (w *World) Holds(member, asset string, available, locked int64) {
+	w.t.Helper()
+	if p := w.Holding(member, asset); p.Available != available || p.Locked != locked {
+		w.t.Fatalf("%s has %d %s available and %d locked, want %d and %d", member, p.Available, asset, p.Locked, available, locked)
+	}
+}
+
+// Want fails the test unless got is what is wanted.
+func Want[T any](t testing.TB, what string, got, want T) {
+	t.Helper()
+	if !reflect.DeepEqual(got, want) {
+		t.Fatalf("%s: got %+v, want %+v", what, got, want)
+	}
+}

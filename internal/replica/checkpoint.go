@@ -1,0 +1,405 @@
+package replica
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/internal/storage/archive"
+	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/protocol"
+)
+
+// keptCheckpoints lets peers that are a little apart still have one in common.
+const keptCheckpoints = 3
+
+const (
+	// maxOffersBytes is more than the offers of keptCheckpoints can take.
+	maxOffersBytes = 1 << 10
+	// offersTimeout is how long peers have to say what they offer.
+	offersTimeout = time.Second
+)
+
+// A checkpoint is a machine as of one block. Its hash vouches for the whole
+// history: it names the volumes of records, and they name the blobs.
+type checkpoint struct {
+	height   uint64
+	contents archive.Contents
+	snapshot []byte
+}
+
+func (c checkpoint) encode() []byte {
+	return append(c.contents.Append(wire.AppendUint(nil, c.height)), c.snapshot...)
+}
+
+func readCheckpoint(r *wire.Reader) checkpoint {
+	return checkpoint{r.Uint(), archive.ReadContents(r), r.Rest()}
+}
+
+// An offer says that a node has a checkpoint. Its hash is that of a leaf, so it vouches for each piece.
+type offer struct {
+	height, size uint64
+	hash         protocol.Hash
+}
+
+// describe offers a checkpoint's bytes, and keeps their outline for whoever asks.
+func (c *checkpoints) describe(height uint64, data []byte) offer {
+	outline := protocol.OutlineOf(data)
+	c.outlines.Store(height, outline.Append(nil))
+	return offer{height, uint64(len(data)), outline.Leaf()}
+}
+
+func (o offer) append(b []byte) []byte {
+	return append(wire.AppendUint(wire.AppendUint(b, o.height), o.size), o.hash[:]...)
+}
+
+func readOffer(r *wire.Reader) offer { return offer{r.Uint(), r.Uint(), r.Hash()} }
+
+// checkpoints is the durable side of a follower, whatever its machine.
+type checkpoints struct {
+	node    *Node
+	name    string
+	dir     string
+	archive *archive.Archive
+	applied mark
+	resting atomic.Bool
+	jumped  chan struct{}
+	saving  sync.WaitGroup
+	hurry   context.CancelFunc // ends the wait before the last save
+
+	inventory inventory
+
+	outlines sync.Map // of the checkpoints on offer, encoded, by height
+
+	mu       sync.Mutex
+	offers   []offer          // oldest first
+	contents archive.Contents // as the archive has loaded them
+}
+
+func openCheckpoints(n *Node, name string) (*checkpoints, error) {
+	c := &checkpoints{node: n, name: name, jumped: make(chan struct{}, 1), dir: filepath.Join(n.Config.DataDir, name, "checkpoints")}
+	if err := disk.MkdirAll(c.dir); err != nil {
+		return nil, err
+	}
+	files, err := os.ReadDir(c.dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range files {
+		path := filepath.Join(c.dir, file.Name())
+		var data []byte
+		if file.Type().IsRegular() {
+			data, _ = readSealed(path) // Nothing does not parse.
+		}
+		if saved, err := wire.Parse(data, readCheckpoint); err == nil && path == c.path(saved.height) {
+			c.offers = append(c.offers, c.describe(saved.height, data))
+			continue
+		}
+		n.Log.Warn("discarding a checkpoint that is unfinished or damaged", "file", path)
+		if err := os.RemoveAll(path); err != nil {
+			return nil, err
+		}
+	}
+	damaged := func(err error) { n.Fatal(fmt.Errorf("%w: %w", ErrDamaged, err)) }
+	if c.archive, err = archive.Open(filepath.Join(n.Config.DataDir, name, "index"), damaged); err != nil {
+		return nil, err
+	}
+	n.followers[name] = c
+	n.Go(c.scrub)
+	n.Go(c.scrubRetired)
+	return c, nil
+}
+
+func (c *checkpoints) path(height uint64) string {
+	return filepath.Join(c.dir, fmt.Sprintf("%020d", height))
+}
+
+func (c *checkpoints) offered() []offer {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.offers)
+}
+
+// newest returns the latest checkpoint on this disk, or that of the genesis.
+func (c *checkpoints) newest() checkpoint {
+	for _, o := range slices.Backward(c.offered()) {
+		data, _ := readSealed(c.path(o.height))
+		if saved, err := wire.Parse(data, readCheckpoint); err == nil {
+			return saved
+		}
+	}
+	return checkpoint{}
+}
+
+// take seals the records so far, and saves the checkpoint in the background.
+func (c *checkpoints) take(ctx context.Context, next checkpoint, days days) {
+	c.finishSaving()
+	sealed := c.archive.Seal()
+	leisure, hurry := context.WithCancel(context.Background())
+	c.hurry = hurry
+	c.saving.Go(func() {
+		idle.For(leisure, c.node.untilCalm())
+		if err := c.save(ctx, next, sealed, days); err != nil && ctx.Err() == nil {
+			c.node.Fatal(fmt.Errorf("saving a checkpoint of %s: %w", c.name, err))
+		}
+	})
+}
+
+func (c *checkpoints) finishSaving() {
+	if c.hurry != nil {
+		c.hurry()
+	}
+	c.saving.Wait()
+}
+
+// untilCalm says how long to put off a burst of writing, so that it does not fall
+// on a cut-off. Most checkpoints are due then, since that is when trades bunch up.
+func (n *Node) untilCalm() time.Duration {
+	now, cycle := n.Now(), time.Duration(n.Net().CycleMS)*time.Millisecond
+	before, after := min(cycle/3, time.Second), min(cycle/8, time.Second)
+	return max(0, n.Net().Cutoff(n.Net().Due(now.Add(before))).Add(after).Sub(now))
+}
+
+// save writes the volumes, then the checkpoint, then the index, so that after a
+// crash each can be brought up to the one before it.
+func (c *checkpoints) save(ctx context.Context, next checkpoint, sealed *archive.Sealed, days days) (err error) {
+	n, before := c.node, c.loaded()
+	var from protocol.Date
+	if days.horizon != 0 {
+		from = days.horizon.AddDays(-1) // A trade may be dated a day ahead.
+	}
+	if uint32(days.today) > before.Today.Date {
+		n.Blobs.Divide()
+	}
+	if next.contents, err = before.Extend(sealed, uint32(days.today), uint32(from), n.Blobs.Put); err != nil {
+		return err
+	}
+	if err := c.write(next); err != nil {
+		return err
+	}
+	c.noteArchived(before, next.contents)
+	if err := c.load(ctx, next.contents); err != nil {
+		return err
+	}
+	c.archive.Release(sealed)
+	n.prune()
+	return nil
+}
+
+// load makes the archive hold exactly these contents, and sends what it retires to the vault.
+func (c *checkpoints) load(ctx context.Context, contents archive.Contents) error {
+	retiredAt, err := c.archive.Load(contents, c.fetch(ctx))
+	if err != nil {
+		return err
+	}
+	if !retiredAt.IsZero() {
+		c.node.vault.retire(retiredAt)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.contents = contents
+	return nil
+}
+
+func (c *checkpoints) loaded() archive.Contents {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.contents
+}
+
+func (c *checkpoints) fetch(ctx context.Context) archive.Fetch {
+	return func(hash protocol.Hash) ([]byte, error) { return c.node.blob(ctx, hash, bulkPatience) }
+}
+
+func (c *checkpoints) write(next checkpoint) error {
+	data := next.encode()
+	if err := writeSealed(c.path(next.height), data); err != nil {
+		return err
+	}
+	added := c.describe(next.height, data)
+	c.mu.Lock()
+	offers := append(slices.DeleteFunc(c.offers, func(o offer) bool { return o.height == next.height }), added)
+	stale := slices.Clone(offers[:max(0, len(offers)-keptCheckpoints)])
+	c.offers = offers[len(stale):]
+	c.mu.Unlock()
+	for _, o := range stale {
+		c.outlines.Delete(o.height)
+		if err := os.RemoveAll(c.path(o.height)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var errNoCheckpoint = errors.New("the peers have no such checkpoint just now")
+
+// obtain gets a checkpoint of at least this height from the peers, with the history
+// that is not retired, and puts them on this disk. It may fail with errNoCheckpoint.
+func (c *checkpoints) obtain(ctx context.Context, height uint64) (checkpoint, error) {
+	c.finishSaving()
+	n := c.node
+	var data []byte
+	if o, holders := c.agreed(ctx); len(holders) > 0 && o.height >= height {
+		data = c.download(ctx, o, holders)
+	} else {
+		// Peers prune only below their checkpoints, so the gap in our log may be damage.
+		n.log.Refetch()
+	}
+	if data == nil {
+		return checkpoint{}, errNoCheckpoint
+	}
+	next, err := wire.Parse(data, readCheckpoint)
+	if err != nil {
+		return next, fmt.Errorf("the group's checkpoint: %w", err)
+	}
+	n.Log.Info("rebuilding from the peers' checkpoint", "machine", c.name, "height", next.height, "days", len(next.contents.Days()))
+
+	lasting, byDay, err := c.archive.Lacks(next.contents, c.fetch(ctx))
+	if err != nil {
+		return next, err
+	}
+	fresh := slices.Concat(slices.Collect(maps.Values(byDay))...)
+	if err := errors.Join(n.gather(ctx, lasting, blobsPerCall), n.gather(ctx, fresh, 4)); err != nil {
+		return next, err
+	}
+	var kept []protocol.Hash
+	for i, hash := range fresh {
+		more, err := c.kept(ctx, hash)
+		if kept = append(kept, more...); err == nil && (len(kept) >= 1<<16 || i == len(fresh)-1) {
+			kept, err = nil, n.gather(ctx, kept, blobsPerCall)
+		}
+		if err != nil {
+			return next, err
+		}
+	}
+	return next, c.write(next)
+}
+
+func (c *checkpoints) kept(ctx context.Context, volume protocol.Hash) ([]protocol.Hash, error) {
+	data, err := c.node.Blob(ctx, volume)
+	if err != nil {
+		return nil, err
+	}
+	return archive.Kept(data)
+}
+
+// agreed returns the latest checkpoint that more peers offer than could be lying.
+func (c *checkpoints) agreed(ctx context.Context) (best offer, holders []protocol.NodeID) {
+	n := c.node
+	ctx, cancel := context.WithTimeout(transport.WithMaxReply(ctx, maxOffersBytes), offersTimeout)
+	defer cancel()
+	peers := n.Peers(n.Group)
+	offers := make([][]offer, len(peers))
+	var calls sync.WaitGroup
+	for i, peer := range peers {
+		calls.Go(func() {
+			reply, _ := n.Links.Call(ctx, int(peer), TopicOffers, []byte(c.name))
+			offers[i], _ = wire.Parse(reply, func(r *wire.Reader) []offer { return wire.List(r, 34, readOffer) })
+		})
+	}
+	calls.Wait()
+	for _, some := range offers {
+		for _, o := range some[:min(len(some), keptCheckpoints)] {
+			var have []protocol.NodeID
+			for i, peer := range peers {
+				if slices.Contains(offers[i], o) {
+					have = append(have, peer)
+				}
+			}
+			if len(have) > n.Group.Faults() && o.height > best.height {
+				best, holders = o, have
+			}
+		}
+	}
+	return best, holders
+}
+
+// download gets a checkpoint's outline, and then its pieces from all the holders at once.
+func (c *checkpoints) download(ctx context.Context, o offer, holders []protocol.NodeID) []byte {
+	ask := func(ctx context.Context, peer protocol.NodeID, part int) []byte {
+		request := wire.AppendUint(wire.AppendUint(wire.AppendBytes(nil, c.name), o.height), part)
+		reply, _ := c.node.Links.Call(ctx, int(peer), TopicCheckpoint, request)
+		return reply
+	}
+	// An outline is a short checkpoint itself, or else a hash for each piece.
+	maxOutline := protocol.PieceSize + sha256.Size*int(o.size/protocol.PieceSize+1)
+	var outline protocol.Outline
+	var first sync.Once
+	if !c.node.pull(transport.WithMaxReply(ctx, maxOutline), holders, 1, bulkPatience, func(ctx context.Context, peer protocol.NodeID, _ int) bool {
+		got, err := wire.Parse(ask(ctx, peer, 0), protocol.ReadOutline)
+		if err != nil || got.Leaf() != o.hash {
+			return false
+		}
+		first.Do(func() { outline = got })
+		return true
+	}) {
+		return nil
+	}
+	if outline.Pieces() == 0 {
+		return outline.Body
+	}
+	data, placed := make([]byte, outline.Size), make([]sync.Once, outline.Pieces())
+	if !c.node.pull(transport.WithMaxReply(ctx, protocol.PieceSize), holders, len(placed), bulkPatience, func(ctx context.Context, peer protocol.NodeID, i int) bool {
+		piece := ask(ctx, peer, i+1)
+		if !outline.IsPiece(i, piece) {
+			return false
+		}
+		placed[i].Do(func() { copy(protocol.Piece(data, i), piece) })
+		return true
+	}) {
+		return nil
+	}
+	return data
+}
+
+var errNoSuchMachine = errors.New("there is no such machine")
+
+func (n *Node) serveOffers(name []byte) ([]byte, error) {
+	c := n.followers[string(name)]
+	if c == nil {
+		return nil, errNoSuchMachine
+	}
+	return wire.AppendList(nil, c.offered(), offer.append), nil
+}
+
+// serveCheckpoint gives a checkpoint's outline as part 0, and then its pieces.
+func (n *Node) serveCheckpoint(request []byte) ([]byte, error) {
+	r := wire.NewReader(request)
+	c, height, part := n.followers[r.Text()], r.Uint(), int64(r.Uint32())
+	if r.Done() != nil || c == nil {
+		return nil, errNoSuchMachine
+	}
+	offers := c.offered()
+	i := slices.IndexFunc(offers, func(o offer) bool { return o.height == height })
+	outline, ok := c.outlines.Load(height)
+	if i < 0 || !ok {
+		return nil, errNoCheckpoint
+	}
+	if part == 0 {
+		return outline.([]byte), nil
+	}
+	start := (part - 1) * protocol.PieceSize
+	size := min(protocol.PieceSize, int64(offers[i].size)-start)
+	if size <= 0 {
+		return nil, errNoSuchPiece
+	}
+	file, err := os.Open(c.path(height))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	piece := make([]byte, size)
+	_, err = file.ReadAt(piece, start)
+	return piece, err
+}

@@ -1,0 +1,344 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+)
+
+const (
+	tickEvery   = 25 * time.Millisecond
+	statusEvery = 4 // Ticks.
+
+	// One peer's messages may weigh this much in the inbox, and as much again while
+	// they are held. A message weighs its length and messageWeight more.
+	maxPeerWeight = 16 << 20
+	messageWeight = 16 << 10
+)
+
+type message struct {
+	from   int
+	weight int64
+	body   any
+}
+
+// peer is what the driver knows about another node.
+type peer struct {
+	status      status
+	height      uint64 // The last block that it seems to have.
+	heardAt     time.Time
+	fresh       bool   // It has answered since this node started.
+	lowest      uint64 // The lowest height that it has reported since then.
+	repairAt    time.Time
+	nextBlockAt time.Time // When repair may next send it a block.
+	failedAt    time.Time // When it last left a request unanswered.
+	forgedAt    int64     // The last height at which it sent a quorum with a forged vote.
+
+	lacking      position // The last round whose block it lacked, since lackingSince.
+	lackingSince time.Time
+
+	nextTermAt time.Time     // When it may be sent the same term again.
+	term       types.BlockID // The block of the last term that it sent.
+	claimed    fetched       // Its answer, while that is in doubt.
+
+	held       []message // For heights and rounds that we have not reached.
+	heldWeight int64
+}
+
+// given names something handed to the consensus at this height. Each is handed over
+// once, which bounds what a peer can make us write to the WAL.
+type given struct {
+	from  int // A peer, or one of the two values below.
+	round int32
+	kind  cmtproto.SignedMsgType
+	index int32
+}
+
+const (
+	fromAnyQuorum = -1 - iota
+	fromMajority
+)
+
+// driver is the goroutine between the network and the consensus.
+type driver struct {
+	*Log
+	engine *engine // Nil while this node only follows.
+	nonce  uint64
+	known  []peer
+	ticks  int
+
+	at      position // The height and round for which messages were last released.
+	given   map[given]bool
+	guarded bool // CaughtUp has been let through.
+	fetcher
+}
+
+func newDriver(l *Log) *driver {
+	d := &driver{Log: l, nonce: rand.Uint64() | 1, known: make([]peer, len(l.peers)), given: map[given]bool{}}
+	d.answers = make(chan answer)
+	return d
+}
+
+// members leaves out the guest.
+func (d *driver) members() []peer { return d.known[:d.chain.size] }
+
+func (d *driver) run() {
+	defer close(d.stopped)
+	defer d.calls.Wait()
+	defer d.stopEngine()
+	ticker := time.NewTicker(tickEvery)
+	defer ticker.Stop()
+	d.announce()
+	for d.ctx.Err() == nil {
+		d.review()
+		select {
+		case m := <-d.inbox:
+			d.peers[m.from].queued.Add(-m.weight)
+			d.handle(m)
+		case a := <-d.answers:
+			d.onAnswer(a)
+		case <-ticker.C:
+			d.tick()
+		case <-d.nudge:
+		case <-d.ctx.Done():
+		}
+	}
+}
+
+// review does whatever the last event has made possible.
+func (d *driver) review() {
+	if height := d.damagedAt.Swap(0); height != 0 {
+		d.dropDamaged(height)
+	}
+	if d.refetch.Swap(false) {
+		d.startOver()
+	}
+	d.guard()
+	d.fetch()
+	if d.engine == nil && d.mayVote.Load() && !d.farBehind() {
+		d.startEngine()
+	}
+	d.release()
+}
+
+func (d *driver) tick() {
+	if due := d.pool.tick(time.Now(), d.at.Round > 0); len(due) > 0 {
+		d.broadcast(frame(kindEntries, due...))
+	}
+	if d.engine != nil {
+		d.engine.timer.review() // The proposer may have died meanwhile.
+	}
+	if d.ticks++; d.ticks%statusEvery == 0 {
+		d.announce()
+	}
+}
+
+func (d *driver) startEngine() {
+	height := d.Height()
+	if d.signer.last.Height > int64(height)+1 {
+		// We have lost blocks. Voting here is ruled out, and starting would drop the
+		// WAL of the height at which we last signed.
+		return
+	}
+	var last *decided
+	if height > 0 {
+		b, err := d.store.load(height)
+		if errors.Is(err, errDamaged) {
+			d.reportDamage(height)
+			return
+		}
+		if err == nil {
+			last, err = d.chain.decodeDecided(b.record)
+		}
+		if errors.Is(err, errUnknownTerm) {
+			return // Its term was lost, and peers will send it again.
+		}
+		if err == nil {
+			err = d.noteTerm(last)
+		}
+		if err != nil {
+			d.fail(fmt.Errorf("loading block %d, which may belong to another group: %w", height, err))
+			return
+		}
+	}
+	engine, err := startEngine(d.Log, last)
+	if err != nil {
+		d.fail(fmt.Errorf("starting the consensus: %w", err))
+		return
+	}
+	d.engine, d.at = engine, position{}
+	d.announce()
+}
+
+func (d *driver) stopEngine() {
+	if d.engine != nil {
+		d.engine.stop()
+		d.engine = nil
+	}
+}
+
+// guard lets CaughtUp return.
+func (d *driver) guard() {
+	if d.guarded {
+		return
+	}
+	reached, height := 1, d.Height()
+	for _, p := range d.members() {
+		if p.fresh && p.lowest <= height {
+			reached++
+		}
+	}
+	if reached >= d.chain.quorum {
+		d.guarded, d.reached = true, height
+		close(d.caughtUp)
+	}
+}
+
+func (d *driver) handle(m message) {
+	switch body := m.body.(type) {
+	case status:
+		d.onStatus(m.from, body)
+	case *decided:
+		d.onTerm(m.from, body)
+	default:
+		p := &d.known[m.from]
+		p.height = max(p.height, uint64(m.height()-1))
+		d.release()
+		if d.deliver(m) {
+			return
+		}
+		// The newest are kept, as fetching makes up for the oldest.
+		p.held, p.heldWeight = append(p.held, m), p.heldWeight+m.weight
+		for p.heldWeight > maxPeerWeight {
+			p.heldWeight -= p.held[0].weight
+			p.held[0] = message{}
+			p.held = p.held[1:]
+		}
+	}
+}
+
+// height is that of a proposal or ballot.
+func (m message) height() int64 {
+	if p, ok := m.body.(proposed); ok {
+		return p.proposal.Height
+	}
+	return m.body.(ballot)[0].Height
+}
+
+// release delivers the held messages whose height and round have come.
+func (d *driver) release() {
+	at := position{Height: int64(d.Height()) + 1, Round: -1}
+	if v := d.view.Load(); v != nil {
+		at = position{Height: v.height, Round: v.round}
+	}
+	if at == d.at {
+		return
+	}
+	if at.Height != d.at.Height {
+		clear(d.given)
+	}
+	d.at = at
+	for i := range d.known {
+		p := &d.known[i]
+		p.held = slices.DeleteFunc(p.held, func(m message) bool {
+			done := d.deliver(m)
+			if done {
+				p.heldWeight -= m.weight
+			}
+			return done
+		})
+	}
+}
+
+// deliver reports false if the message is too early, as CometBFT would drop it.
+func (d *driver) deliver(m message) bool {
+	if m.height() < d.at.Height {
+		return true
+	}
+	if m.height() > d.at.Height || d.engine == nil {
+		return false
+	}
+	if p, ok := m.body.(proposed); ok {
+		return d.deliverProposal(m.from, p)
+	}
+	return d.deliverBallot(m.from, m.body.(ballot))
+}
+
+func (d *driver) deliverProposal(from int, p proposed) bool {
+	if p.proposal.Round > d.at.Round {
+		return false
+	}
+	v := d.view.Load()
+	key := given{from: from, round: d.at.Round, kind: cmtproto.ProposalType}
+	switch {
+	case v.height != d.at.Height || v.hasBlock():
+		return true
+	case !v.complete && v.parts.HasHeader(p.parts.Header()):
+		// The votes call for this block, whoever proposed it and whenever.
+		key.index = 1
+	case p.proposal.Round < d.at.Round:
+		return true
+	}
+	if d.once(key) {
+		d.engine.addProposal(p)
+	}
+	return true
+}
+
+func (d *driver) deliverBallot(from int, votes ballot) bool {
+	round, kind := votes[0].Round, votes[0].Type
+	if len(votes) >= d.chain.quorum {
+		// A quorum proves that its round was reached, however far ahead that is.
+		key := given{from: fromMajority, round: round, kind: kind}
+		if slices.ContainsFunc(votes, func(v *types.Vote) bool { return !v.BlockID.Equals(votes[0].BlockID) }) {
+			key.from = fromAnyQuorum
+		}
+		if !d.given[key] {
+			if d.isQuorum(from, votes) {
+				d.given[key] = true
+				for _, vote := range votes {
+					d.engine.addVote(vote, key.from == fromMajority)
+				}
+			}
+			return true
+		}
+	}
+	if round > d.at.Round+1 {
+		return false
+	}
+	for _, vote := range votes {
+		if d.once(given{from, round, kind, vote.ValidatorIndex}) {
+			d.engine.addVote(vote, false)
+		}
+	}
+	return true
+}
+
+// isQuorum verifies the votes of what a peer calls a quorum. Every honest peer's messages wait meanwhile,
+// so a peer that has forged one gets no other verified at that height. An honest peer never forges any.
+func (d *driver) isQuorum(from int, votes ballot) bool {
+	p, height := &d.known[from], votes[0].Height
+	if p.forgedAt == height {
+		return false
+	}
+	if slices.ContainsFunc(votes, d.forged) {
+		p.forgedAt = height
+		return false
+	}
+	return true
+}
+
+func (d *driver) forged(vote *types.Vote) bool {
+	return vote.Verify(d.chain.id, d.chain.at(vote.Height).set.Validators[vote.ValidatorIndex].PubKey) != nil
+}
+
+func (d *driver) once(key given) bool {
+	first := !d.given[key]
+	d.given[key] = true
+	return first
+}

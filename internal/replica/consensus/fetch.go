@@ -1,0 +1,305 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"korvane.example/korvane/internal/replica/pace"
+)
+
+const (
+	maxFetchBlocks = 256
+	maxFetchBytes  = 1 << 20
+
+	// A node this few blocks behind passes them through its running consensus.
+	nearBlocks = 8
+	// A voting node gives the fast path this long before it asks for a block.
+	fetchAfter = 20 * time.Millisecond
+	// A peer may be silent for this long before another is asked as well. Its answer still counts when it comes.
+	fetchTimeout = 400 * time.Millisecond
+	// A peer that left a request unanswered is asked last for this long.
+	distrustFor = 3 * time.Second
+	// Blocks that are in doubt wait this long, at most, for the answers that are on their way.
+	maxDoubt = 30 * time.Second
+	// A peer's word on what it keeps is good for this long.
+	statusLife = time.Second
+)
+
+// fetcher is the driver's state for getting decided blocks from peers.
+type fetcher struct {
+	asked   int      // The peer that was asked last.
+	open    []*fetch // One for each peer at most.
+	meter   pace.Meter
+	answers chan answer
+	calls   sync.WaitGroup
+
+	behindAt    uint64 // The height that we have lacked since behindSince.
+	behindSince time.Time
+	passedUpTo  uint64 // The last block passed to the consensus, at passedAt.
+	passedAt    time.Time
+	startedOver bool
+
+	doubted   uint64 // Unless zero, the height from which peers must bear each other out.
+	doubtedAt time.Time
+}
+
+// A fetch is an open call for decided blocks.
+type fetch struct {
+	*pace.Download
+	from   uint64
+	cancel context.CancelFunc
+}
+
+// An answer is how a fetch ended. It has no blocks if the call failed, or if they were bad.
+type answer struct {
+	*fetch
+	blocks fetched
+}
+
+// Serve answers a peer's call for decided blocks, with none if the first is not here.
+func (l *Log) Serve(request []byte) ([]byte, error) {
+	from, err := decodeRequest(request)
+	if err != nil {
+		return nil, err
+	}
+	if l.ctx.Err() != nil {
+		return nil, ErrClosed
+	}
+	msg := []byte{kindBlocks}
+	for i := range uint64(maxFetchBlocks) {
+		b, err := l.store.load(from + i)
+		if errors.Is(err, errDamaged) {
+			l.reportDamage(from + i)
+		}
+		if err != nil || i > 0 && len(msg)+len(b.record) > maxFetchBytes {
+			break
+		}
+		msg = join(msg, b.record)
+	}
+	return msg, nil
+}
+
+// farBehind reports whether some honest peer is well ahead.
+func (d *driver) farBehind() bool {
+	ahead, height := 0, d.Height()
+	for i := range d.members() {
+		if d.reachable(i) && d.known[i].height > height+nearBlocks {
+			ahead++
+		}
+	}
+	return ahead > d.chain.faults
+}
+
+func (d *driver) reachable(i int) bool {
+	return time.Since(d.known[i].heardAt) < statusLife && d.cfg.Net.Alive(i)
+}
+
+// downloads returns those of the open fetches whose peers are alive.
+func (d *driver) downloads() (downloads []*pace.Download) {
+	for _, f := range d.open {
+		if d.cfg.Net.Alive(f.Peer) {
+			downloads = append(downloads, f.Download)
+		}
+	}
+	return downloads
+}
+
+// cancelFetches stops the open calls that asked for blocks from below a height.
+func (d *driver) cancelFetches(below uint64) {
+	d.open = slices.DeleteFunc(d.open, func(f *fetch) bool {
+		if f.from < below {
+			f.cancel()
+		}
+		return f.from < below
+	})
+}
+
+func (d *driver) fetch() {
+	next := d.Height() + 1
+	if len(d.open) > 0 && !d.farBehind() {
+		d.cancelFetches(next) // The consensus has decided those meanwhile.
+	}
+	if !d.meter.AllSlow(fetchTimeout, d.downloads()...) {
+		return
+	}
+	source, from := d.source(max(next, d.doubted))
+	if source < 0 {
+		if doubt := time.Since(d.doubtedAt); d.doubted != 0 && (doubt > fetchTimeout && len(d.open) == 0 || doubt > maxDoubt) {
+			d.forgetDoubts()
+		}
+		return
+	}
+	if d.behindAt != next {
+		d.behindAt, d.behindSince = next, time.Now()
+	}
+	if d.engine != nil && time.Since(d.behindSince) < fetchAfter && !d.farBehind() {
+		return
+	}
+	if d.engine != nil && next <= d.passedUpTo && time.Since(d.passedAt) < fetchTimeout {
+		return // The consensus is still working through the last answer.
+	}
+	d.ask(source, from)
+}
+
+func (d *driver) ask(peer int, from uint64) {
+	ctx, cancel := context.WithCancel(d.ctx)
+	f := &fetch{Download: d.meter.Begin(peer), from: from, cancel: cancel}
+	d.asked = peer
+	d.open = append(d.open, f)
+	d.calls.Go(func() {
+		defer cancel()
+		a := answer{fetch: f}
+		reply, err := d.cfg.Net.Call(ctx, peer, encodeRequest(from), f.Progress)
+		if err == nil {
+			a.blocks, err = d.chain.decodeFetched(reply)
+		}
+		if err != nil && ctx.Err() == nil {
+			d.cfg.Log.Debug("a peer gave no blocks", "peer", peer, "err", err)
+		}
+		select {
+		case d.answers <- a:
+		case <-ctx.Done():
+		}
+	})
+}
+
+// source picks a peer to ask, or -1, and the height to ask from. Peers take turns,
+// so that a slow one cannot set the pace.
+func (d *driver) source(next uint64) (source int, from uint64) {
+	distrusted, lowest, pruned := -1, -1, 0
+	for turn := range d.known {
+		i := (d.asked + 1 + turn) % len(d.known)
+		p := &d.known[i]
+		if p.height < next || !d.reachable(i) || p.claimed != nil && d.doubted == next {
+			continue
+		}
+		if slices.ContainsFunc(d.open, func(f *fetch) bool { return f.Peer == i }) {
+			continue
+		}
+		switch sinceFailure := time.Since(p.failedAt); {
+		case sinceFailure < distrustFor || p.status.Base <= next && d.meter.Demotion(i) > 0:
+			if p.status.Base <= next && sinceFailure > 4*tickEvery && (distrusted < 0 || p.failedAt.Before(d.known[distrusted].failedAt)) {
+				distrusted = i
+			}
+		case p.status.Base <= next:
+			return i, next
+		case i < d.chain.size:
+			if pruned++; lowest < 0 || p.status.Base < d.known[lowest].status.Base {
+				lowest = i
+			}
+		}
+	}
+	// One of so many is honest, so liars cannot make us skip more than it has pruned.
+	// Blocks that nobody is left to bear out are no use, so then any may.
+	if pruned > d.chain.faults || pruned > 0 && distrusted < 0 && d.doubted == next {
+		return lowest, d.known[lowest].status.Base
+	}
+	return distrusted, next
+}
+
+func (d *driver) onAnswer(a answer) {
+	i := slices.Index(d.open, a.fetch)
+	if i < 0 {
+		return // It was cancelled.
+	}
+	d.open = slices.Delete(d.open, i, i+1)
+	if len(a.blocks) == 0 || a.blocks[0].Height != a.from {
+		d.known[a.Peer].failedAt = time.Now()
+		a.Failed()
+		return
+	}
+	blocks := d.corroborate(a.Peer, a.blocks)
+	next := d.Height() + 1
+	if len(blocks) == 0 || blocks[len(blocks)-1].Height < next {
+		return
+	}
+	a.Won(d.downloads()...)
+	d.cancelFetches(maxHeight + 1)
+	last := blocks[len(blocks)-1].Height
+	if blocks[0].Height > next {
+		d.cfg.Log.Warn("peers have pruned the next block, so skipping ahead", "from", next, "to", blocks[0].Height)
+		d.stopEngine()
+		if err := d.store.truncate(0); err != nil {
+			d.fail(fmt.Errorf("clearing the block store: %w", err))
+			return
+		}
+	} else if d.engine != nil && next <= d.passedUpTo && time.Since(d.passedAt) < fetchTimeout {
+		return
+	} else if d.engine != nil && next > d.passedUpTo && last < next+nearBlocks {
+		// If the consensus does not take them, the next answer is stored directly.
+		d.passedUpTo, d.passedAt = last, time.Now()
+		for _, b := range blocks[next-blocks[0].Height:] {
+			d.engine.addDecided(b)
+		}
+		return
+	}
+	d.stopEngine()
+	d.storeFetched(blocks)
+}
+
+func (d *driver) storeFetched(blocks fetched) {
+	var fresh []stored
+	height := d.Height()
+	for _, b := range blocks {
+		if b.Height <= height {
+			continue
+		}
+		if err := d.noteTerm(b); err != nil {
+			d.fail(fmt.Errorf("storing a term: %w", err))
+			return
+		}
+		fresh = append(fresh, b.stored)
+	}
+	if len(fresh) == 0 {
+		return
+	}
+	if err := d.store.append(fresh...); err != nil {
+		d.fail(fmt.Errorf("storing fetched blocks: %w", err))
+		return
+	}
+	// Admit may be slow, so a long history is checked only while entries are waiting.
+	for i, b := range fresh {
+		if len(fresh)-i <= nearBlocks || !d.pool.empty() {
+			d.purge(b.Entries)
+		}
+	}
+}
+
+// startOver empties the store if an honest peer can fill it again from further back.
+func (d *driver) startOver() {
+	base, height := d.store.span()
+	fuller := 0
+	for i, p := range d.members() {
+		if d.reachable(i) && p.status.Base < base && p.status.Height >= height {
+			fuller++
+		}
+	}
+	if fuller <= d.chain.faults || d.startedOver || d.mayVote.Load() {
+		return
+	}
+	d.cfg.Log.Warn("the first blocks are missing, so all will be fetched again", "below", base)
+	d.startedOver = true
+	d.cancelFetches(maxHeight + 1)
+	if err := d.store.truncate(0); err != nil {
+		d.fail(fmt.Errorf("clearing the block store: %w", err))
+	}
+}
+
+// dropDamaged forgets a block that failed its checksum, and all after it, so that
+// they are fetched again.
+func (d *driver) dropDamaged(height uint64) {
+	if _, err := d.store.block(height); !errors.Is(err, errDamaged) {
+		return
+	}
+	d.cfg.Log.Warn("a stored block is damaged, and will be fetched again", "height", height)
+	d.stopEngine()
+	d.passedUpTo = 0
+	d.cancelFetches(maxHeight + 1) // Their answers would now look like a skip ahead.
+	if err := d.store.truncate(height); err != nil {
+		d.fail(fmt.Errorf("dropping damaged blocks: %w", err))
+	}
+}

@@ -1,0 +1,435 @@
+// Package consensus is a Byzantine-tolerant log of opaque entries for a group of fixed size,
+// whose validators change by handovers that the log itself orders (terms.go).
+//
+// The consensus is CometBFT's consensus.State, unchanged. This package gives it a
+// network, a block store, a signer and timers, and only orders: state machines
+// follow behind with [Log.Read].
+//
+// Three kinds of goroutine meet here. Link readers decode and check messages
+// (wire.go). One driver holds them until the consensus can use them, repairs losses
+// and fetches decided blocks (driver.go, repair.go, fetch.go). CometBFT's own
+// goroutine votes, and calls back into engine.go, signer.go and wal.go. The driver
+// may wait for the consensus, but the consensus never waits for the driver.
+package consensus
+
+import (
+	"context"
+	"crypto"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"korvane.example/korvane/internal/storage/disk"
+)
+
+const (
+	// MaxEntry is the size of the largest entry, in bytes.
+	MaxEntry = 1 << 20
+	// MaxMessage is the size of the largest message that a Network must carry.
+	MaxMessage = maxBlock + 1<<16
+
+	maxBlock = 3 << 20
+	// Every entry of a block has to be checked, however short it is.
+	maxEntries = 2048
+	// Longer messages take the bulk lane, so that votes do not queue behind them.
+	maxPromptMessage = 128 << 10
+)
+
+var (
+	// ErrBusy means that the pool is full. Try again later.
+	ErrBusy = errors.New("consensus: too many entries are waiting")
+	// ErrRefused means that an entry is too long, or that Admit turned it down.
+	ErrRefused = errors.New("consensus: entry refused")
+	// ErrClosed means that the log was closed.
+	ErrClosed = errors.New("consensus: log closed")
+)
+
+// PrunedError means that a block is no longer kept here.
+type PrunedError struct {
+	Base uint64 // The oldest height that Read can give.
+}
+
+func (e PrunedError) Error() string {
+	return fmt.Sprintf("consensus: blocks below height %d were pruned", e.Base)
+}
+
+// Network carries messages between the nodes, which it names by their index in
+// Config.Validators. It is authenticated, keeps order within a lane, may lose
+// messages when a link is down or full, and never blocks but in Call.
+//
+// An index always stands for its latest known holder. One more, after the last, is for the
+// guest: a retired validator whose term has blocks left to decide. It is sent all that the
+// others are, and its signatures count for those blocks, but its word counts for nothing.
+type Network interface {
+	// Send queues msg, which nobody modifies afterwards.
+	Send(to int, bulk bool, msg []byte)
+	// Call gives the request to the peer's [Log.Serve], and waits for the reply. It reports each
+	// 32 KiB or so that arrives. It must end, in time, even if the peer never answers.
+	Call(ctx context.Context, to int, request []byte, progress func()) ([]byte, error)
+	// Alive reports whether the peer was heard from lately. It should turn false
+	// as soon as the peer's connection closes.
+	Alive(peer int) bool
+}
+
+// Config describes one node of a group.
+type Config struct {
+	Dir        string              // A directory for this log alone.
+	Chain      string              // Names the group in every signature.
+	Self       int                 // This node's index in Validators.
+	Validators []ed25519.PublicKey // The whole group, as it began.
+	Key        crypto.Signer       // Its Ed25519 key, which votes in the terms that list it.
+	Net        Network
+
+	// Admit checks an entry, and must be safe for concurrent use. Entries with one
+	// key mean the same, though their bytes may differ. Urgent ones go first. It gives the
+	// key even of an entry that it turns down. Call Sweep when it has become stricter.
+	Admit func(entry []byte) (key [32]byte, urgent, ok bool)
+	// Vet, if set, may turn down an admitted entry that a peer forwards. Unlike
+	// Admit it is asked only once, and its answer may change with time.
+	Vet func(entry []byte) bool
+	// SignedIn, if set, reports whether an admitted entry holds in an epoch. This node proposes no other.
+	SignedIn func(epoch uint32, entry []byte) bool
+	// Closes, if set, picks out entries that go at the end of their block.
+	Closes func(entry []byte) bool
+	// Handover, if set, reports whether an entry begins this epoch, and who then validates.
+	// It is asked about an epoch only after it has said yes for the one before. All
+	// nodes must get the same answer, and it must be safe for concurrent use.
+	Handover func(epoch uint32, entry []byte) (validators []ed25519.PublicKey, ok bool)
+	// Retired, if set, reports whether a key is known to have lost its place, even
+	// by a handover that this node has not found in the log.
+	Retired func(node int, key ed25519.PublicKey) bool
+	// Fatal reports a failed write or sync, a dead consensus or a broken invariant.
+	// It is called once at most, and should end the process, not call Close.
+	Fatal func(error)
+	Log   *slog.Logger
+}
+
+// Block is what was decided at one height. A faulty proposer can put anything in
+// it, and an entry may be ordered more than once, so readers check for themselves.
+// It may be empty. Its bytes are shared, and must not be modified.
+type Block struct {
+	Height uint64
+	// Epoch is the number of handovers in the blocks before it.
+	Epoch uint32
+	// Maker is the index of the validator that chose and signed the entries, or NoMaker.
+	Maker   int
+	Entries [][]byte
+}
+
+// Status is a node's view of its group.
+type Status struct {
+	Height   uint64 // The last block that is synced here.
+	Base     uint64 // The oldest height that Read can give.
+	Round    int    // The round in which the next block is being decided.
+	Proposer int    // Who proposes in that round.
+	Voting   bool
+}
+
+// Log is one node's copy of the log. Its methods are safe for concurrent use.
+type Log struct {
+	cfg    Config
+	chain  *chain
+	store  *store
+	signer *signer
+	pool   *pool
+	peers  []link
+
+	timeouts *timeouts
+
+	inbox     chan message
+	nudge     chan struct{} // Tells the driver to look at the fields below.
+	view      atomic.Pointer[view]
+	mayVote   atomic.Bool
+	damagedAt atomic.Uint64 // A height that failed its checksum, or zero.
+	refetch   atomic.Bool
+	caughtUp  chan struct{}
+	reached   uint64 // The height when caughtUp was closed.
+
+	ctx      context.Context
+	stop     context.CancelCauseFunc
+	stopped  chan struct{}
+	failOnce sync.Once
+	close    func() error
+}
+
+// link is what goroutines other than the driver need to know about a peer.
+type link struct {
+	queued    atomic.Int64 // The weight of its messages in the inbox.
+	following atomic.Bool  // It says that it does not vote, so it will not propose.
+}
+
+// Open starts a node. It follows the group, and signs nothing until StartVoting.
+func Open(cfg Config) (*Log, error) {
+	if _, ok := cfg.Key.Public().(ed25519.PublicKey); !ok || cfg.Self < 0 || cfg.Self >= len(cfg.Validators) {
+		return nil, errors.New("consensus: a node needs an Ed25519 key, and a place in the group")
+	}
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	chain, err := newChain(cfg.Chain, cfg.Validators)
+	if err != nil {
+		return nil, fmt.Errorf("consensus: %w", err)
+	}
+	blocks := filepath.Join(cfg.Dir, "blocks")
+	if err := errors.Join(os.MkdirAll(blocks, 0o700), os.MkdirAll(filepath.Join(cfg.Dir, "terms"), 0o700)); err != nil {
+		return nil, fmt.Errorf("consensus: %w", err)
+	}
+	signer, err := openSigner(filepath.Join(cfg.Dir, "signer"), chain, cfg.Key)
+	if err != nil {
+		return nil, fmt.Errorf("consensus: opening the signer's state: %w", err)
+	}
+	store, err := openStore(blocks, cfg.Log)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("consensus: opening the block store: %w", err), signer.close())
+	}
+	if err := errors.Join(disk.SyncDir(cfg.Dir), disk.SyncDir(filepath.Dir(cfg.Dir))); err != nil {
+		return nil, errors.Join(fmt.Errorf("consensus: %w", err), signer.close(), store.close())
+	}
+	n := chain.size + 1 // With the guest.
+	l := &Log{
+		cfg: cfg, chain: chain, store: store, signer: signer,
+		pool:     newPool(cfg.Self, n),
+		peers:    make([]link, n),
+		timeouts: newTimeouts(chain.size, chain.faults),
+		inbox:    make(chan message, n*maxPeerWeight/messageWeight),
+		nudge:    make(chan struct{}, 1),
+		caughtUp: make(chan struct{}),
+		stopped:  make(chan struct{}),
+	}
+	l.ctx, l.stop = context.WithCancelCause(context.Background())
+	l.close = sync.OnceValue(func() error {
+		l.stop(ErrClosed)
+		<-l.stopped
+		return errors.Join(store.close(), signer.close())
+	})
+	l.loadTerms()
+	go newDriver(l).run()
+	return l, nil
+}
+
+// Receive takes a message from a peer, and owns msg afterwards. It drops whatever
+// is malformed or over that peer's share of the queue.
+func (l *Log) Receive(from int, msg []byte) {
+	if from < 0 || from >= len(l.peers) || from == l.cfg.Self || l.ctx.Err() != nil {
+		return
+	}
+	body, err := l.chain.decode(msg)
+	if err != nil {
+		l.cfg.Log.Debug("dropped a bad message", "peer", from, "err", err)
+		return
+	}
+	switch body := body.(type) {
+	case forwarded:
+		for _, entry := range body {
+			key, urgent, ok := l.cfg.Admit(entry)
+			if ok && !l.pool.knows(key) && (l.cfg.Vet == nil || l.cfg.Vet(entry)) {
+				l.pool.add(from, key, urgent, entry, false)
+			}
+		}
+	default:
+		if p, ok := body.(proposed); ok && from == l.chain.proposer(p.proposal.Height, p.proposal.Round) {
+			l.timeouts.proposalArrived(from, p.proposal.Height, p.proposal.Round)
+		}
+		m := message{from: from, weight: int64(len(msg)) + messageWeight, body: body}
+		if l.peers[from].queued.Add(m.weight) > maxPeerWeight {
+			l.peers[from].queued.Add(-m.weight)
+			return
+		}
+		l.inbox <- m // There is room for every peer's whole share.
+	}
+}
+
+// Submit offers an entry for ordering, and owns it afterwards. With forward it goes
+// to the peers at once; without, only if it is still waiting a moment later, which
+// suits entries that every node builds for itself. The pool is not durable, so
+// submit again until the entry has had its effect.
+func (l *Log) Submit(entry []byte, forward bool) error {
+	if l.ctx.Err() != nil {
+		return context.Cause(l.ctx)
+	}
+	if len(entry) > MaxEntry {
+		return ErrRefused
+	}
+	key, urgent, ok := l.cfg.Admit(entry)
+	if !ok {
+		return ErrRefused
+	}
+	added, full := l.pool.add(l.cfg.Self, key, urgent, entry, forward)
+	if full {
+		return ErrBusy
+	}
+	if added && forward {
+		l.broadcast(frame(kindEntries, entry))
+	}
+	return nil
+}
+
+// Resubmit is Submit, without forward, for an entry that was ordered to no effect.
+// Submit would take it for a late copy, and drop it for about a second.
+func (l *Log) Resubmit(entry []byte) error {
+	if key, _, ok := l.cfg.Admit(entry); ok {
+		l.pool.forget(key)
+	}
+	return l.Submit(entry, false)
+}
+
+// Requeue says that the entry with this key was ordered a moment ago, and passed over. If it had been
+// waiting here it waits again. Otherwise a proposer could keep any entry out, by ordering it behind a bad one.
+func (l *Log) Requeue(key [32]byte) { l.pool.requeue(key) }
+
+// Sweep drops the waiting entries that Admit now turns down.
+func (l *Log) Sweep() {
+	for _, entry := range l.pool.all() {
+		if key, _, ok := l.cfg.Admit(entry); !ok {
+			l.pool.discard(key, entry)
+		}
+	}
+}
+
+// Hold keeps this node from beginning a block, or lets it again. It still takes
+// part in one that a peer begins. The caller must not hold it for long.
+func (l *Log) Hold(held bool) { l.pool.hold(held) }
+
+// Read waits until the block at a height is decided and synced here. Heights start
+// at 1. A block that is no longer kept gives a [PrunedError].
+func (l *Log) Read(ctx context.Context, height uint64) (Block, error) {
+	for l.ctx.Err() == nil {
+		changed := l.store.changes()
+		block, err := l.store.block(height)
+		if errors.Is(err, errDamaged) {
+			l.reportDamage(height)
+		} else if !errors.Is(err, errNotYet) {
+			return l.withPresentMaker(block), err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return Block{}, ctx.Err()
+		case <-l.ctx.Done():
+		}
+	}
+	return Block{}, context.Cause(l.ctx)
+}
+
+// Height is the last block that is synced here. It falls only while blocks found
+// damaged are being fetched again.
+func (l *Log) Height() uint64 {
+	_, height := l.store.span()
+	return height
+}
+
+// Prune lets the log forget blocks below a height. It drops whole segments, and
+// never the last block.
+func (l *Log) Prune(below uint64) {
+	if err := l.store.prune(below); err != nil {
+		l.fail(fmt.Errorf("pruning: %w", err))
+	}
+}
+
+// Refetch says that a reader cannot get past a [PrunedError]. This disk may have lost
+// its first blocks, which looks just like pruning. If peers have older blocks, and all
+// that are here, the log then starts again from theirs. It does so once at most, and
+// only before StartVoting.
+func (l *Log) Refetch() {
+	l.refetch.Store(true)
+	signal(l.nudge)
+}
+
+// CaughtUp is the signing guard. It waits until enough peers to make a quorum with
+// this node have each reported, since Open, a height that this node has reached.
+// It returns the height reached.
+func (l *Log) CaughtUp(ctx context.Context) (uint64, error) {
+	select {
+	case <-l.caughtUp:
+		return max(l.reached, l.Height()), nil
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	case <-l.ctx.Done():
+		return 0, context.Cause(l.ctx)
+	}
+}
+
+// StartVoting lets this node propose and vote. Call it after CaughtUp.
+func (l *Log) StartVoting() {
+	l.mayVote.Store(true)
+	signal(l.nudge)
+}
+
+// Status reports where this node stands.
+func (l *Log) Status() Status {
+	var s Status
+	s.Base, s.Height = l.store.span()
+	if v := l.view.Load(); v != nil {
+		s.Voting = true
+		if uint64(v.height) == s.Height+1 {
+			s.Round = int(v.round)
+		}
+	}
+	s.Proposer = l.chain.proposer(int64(s.Height+1), int32(s.Round))
+	return s
+}
+
+// Close stops the node. Waiting calls return [ErrClosed].
+func (l *Log) Close() error { return l.close() }
+
+// fail stops the node, so that it signs nothing more even if Fatal returns.
+func (l *Log) fail(err error) {
+	l.failOnce.Do(func() {
+		if l.ctx.Err() != nil {
+			return
+		}
+		err = fmt.Errorf("consensus: %w", err)
+		l.cfg.Fatal(err)
+		l.stop(err)
+	})
+}
+
+func (l *Log) reportDamage(height uint64) {
+	l.damagedAt.Store(height)
+	signal(l.nudge)
+}
+
+// purge takes the entries of a decided block out of the pool.
+func (l *Log) purge(entries [][]byte) {
+	for _, entry := range entries {
+		// A forged entry must not be able to push out the real one with its key. Nor may
+		// a block full of them hold up the consensus: the rest can be ordered again.
+		key, _, ok := l.cfg.Admit(entry)
+		if !ok {
+			l.pool.discard(key, entry) // It was good when it came.
+			return
+		}
+		l.pool.ordered(key)
+	}
+}
+
+// transferTime is how much longer to wait before a long message is sent again, since the first copy may
+// still be on its way. It allows for 2 Mbit/s.
+func transferTime(bytes int) time.Duration {
+	return time.Duration(max(0, bytes-maxPromptMessage)) * 4 * time.Microsecond
+}
+
+func (l *Log) send(to int, msg []byte) {
+	l.cfg.Net.Send(to, len(msg) > maxPromptMessage, msg)
+}
+
+func (l *Log) broadcast(msg []byte) {
+	for to := range l.peers {
+		if to != l.cfg.Self {
+			l.send(to, msg)
+		}
+	}
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

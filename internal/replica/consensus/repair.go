@@ -1,0 +1,102 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cometbft/cometbft/types"
+)
+
+const repairEvery = 50 * time.Millisecond
+
+func (d *driver) announce() {
+	for to := range d.known {
+		if to != d.cfg.Self {
+			d.sendStatus(to)
+		}
+	}
+}
+
+func (d *driver) sendStatus(to int) {
+	s := status{Nonce: d.nonce, Echo: d.known[to].status.Nonce, Epoch: d.chain.latest().epoch}
+	s.Base, s.Height = d.store.span()
+	if v := d.view.Load(); v != nil {
+		s.Voting = true
+		if uint64(v.height) == s.Height+1 {
+			s.Round, s.Step, s.HasBlock = v.round, uint8(v.step), v.hasBlock()
+		}
+	}
+	d.send(to, encodeStatus(s))
+}
+
+func (d *driver) onStatus(from int, s status) {
+	p := &d.known[from]
+	before := p.status
+	p.status, p.height, p.heardAt = s, s.Height, time.Now()
+	d.peers[from].following.Store(!s.Voting)
+	if s.Echo == d.nonce && (!p.fresh || s.Height < p.lowest) {
+		p.fresh, p.lowest = true, s.Height
+	}
+	if s.Nonce != before.Nonce {
+		d.sendStatus(from) // It has just started, and its guard is waiting.
+	}
+	d.offerTerm(from, before.Epoch)
+	stuck := s.Height == before.Height && s.Round == before.Round && s.Step == before.Step
+	if s.Voting && stuck && time.Since(p.repairAt) >= repairEvery {
+		p.repairAt = time.Now()
+		d.repair(from, s)
+	}
+}
+
+// repair sends a peer that is stuck at our height all that could move it on. It is
+// the gossip that Tendermint needs for liveness: what one honest node has seen, the
+// others will see too.
+func (d *driver) repair(to int, s status) {
+	v := d.view.Load()
+	if v == nil || uint64(v.height) != s.Height+1 {
+		return
+	}
+	// Beside the rounds that we and it are in, it may need the one that led us here,
+	// and those whose prevotes release its lock or justify the proposal.
+	polka, _ := v.votes.POLInfo()
+	rounds := []int32{s.Round, v.round - 1, v.round, polka}
+	if v.proposal != nil {
+		rounds = append(rounds, v.proposal.POLRound)
+	}
+	slices.Sort(rounds)
+	for _, round := range slices.Compact(rounds) {
+		for _, set := range []*types.VoteSet{v.votes.Prevotes(round), v.votes.Precommits(round)} {
+			if votes := bestVotes(set); len(votes) > 0 {
+				d.send(to, encodeVotes(votes...))
+			}
+		}
+	}
+	if v.hasBlock() && s.Round == v.round && !s.HasBlock && v.parts.HasHeader(v.proposal.BlockID.PartSetHeader) {
+		d.repairBlock(to, v)
+	}
+}
+
+// repairBlock sends a peer a megabyte a second at most, since it may only be slow, and everyone else
+// is sending it the same block. A long block first gets the time to arrive from its proposer.
+func (d *driver) repairBlock(to int, v *view) {
+	p := &d.known[to]
+	if at := (position{Height: v.height, Round: v.round}); p.lacking != at {
+		p.lacking = at
+		p.lackingSince = time.Now()
+	}
+	if time.Now().After(p.nextBlockAt) && time.Since(p.lackingSince) >= transferTime(int(v.parts.ByteSize())) {
+		p.nextBlockAt = time.Now().Add(time.Duration(v.parts.ByteSize())*time.Microsecond + transferTime(int(v.parts.ByteSize())))
+		d.send(to, encodeProposal(v.proposal, blockBytes(v.parts)))
+	}
+}
+
+// bestVotes returns a majority alone if there is one, so that it proves itself.
+func bestVotes(set *types.VoteSet) (votes []*types.Vote) {
+	id, decided := set.TwoThirdsMajority()
+	for i := range int32(set.Size()) {
+		if vote := set.GetByIndex(i); vote != nil && (!decided || vote.BlockID.Equals(id)) {
+			votes = append(votes, vote)
+		}
+	}
+	return votes
+}

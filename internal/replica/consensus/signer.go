@@ -1,0 +1,200 @@
+package consensus
+
+import (
+	"cmp"
+	"crypto"
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"io"
+	"os"
+
+	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+)
+
+const (
+	slotSize = 4096
+	// The signer's file keeps all of this node's votes in so many rounds, which is
+	// enough to pass two dead proposers with no sync of the WAL.
+	keptRounds = 3
+)
+
+var errSignedBefore = errors.New("already signed at this step or a later one")
+
+// The steps at which a node signs, in order.
+const (
+	stepProposal int32 = iota
+	stepPrevote
+	stepPrecommit
+)
+
+type position struct {
+	Height int64
+	Round  int32
+	Step   int32
+}
+
+func positionOf(vote *types.Vote) position {
+	if vote.Type == cmtproto.PrevoteType {
+		return position{vote.Height, vote.Round, stepPrevote}
+	}
+	return position{vote.Height, vote.Round, stepPrecommit}
+}
+
+func (p position) after(q position) bool {
+	return cmp.Or(cmp.Compare(p.Height, q.Height), cmp.Compare(p.Round, q.Round), cmp.Compare(p.Step, q.Step)) > 0
+}
+
+// signer never signs twice at one position. Its file has two slots that are written
+// in turn, so a torn write leaves the state before it.
+type signer struct {
+	chain  *chain
+	key    crypto.Signer
+	public cmted25519.PubKey
+	file   *os.File
+	slot   int64 // The one to write next.
+
+	last  position
+	votes []*types.Vote // The latest at last.Height, oldest first.
+}
+
+func openSigner(path string, c *chain, key crypto.Signer) (*signer, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	s := &signer{chain: c, key: key, public: cmted25519.PubKey(key.Public().(ed25519.PublicKey)), file: file}
+	data := make([]byte, 2*slotSize)
+	if _, err := file.ReadAt(data, 0); err != nil && err != io.EOF {
+		return nil, errors.Join(err, file.Close())
+	}
+	for slot := range int64(2) {
+		if last, votes, ok := s.decode(data[slot*slotSize:][:slotSize]); ok && last.after(s.last) {
+			s.last, s.votes, s.slot = last, votes, 1-slot
+		}
+	}
+	// This gives a new file its full size, and syncs what a crash left unsynced.
+	if err := writeSynced(file, data, 0); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return s, nil
+}
+
+func (s *signer) decode(slot []byte) (last position, votes []*types.Vote, ok bool) {
+	contents, _ := unseal(slot)
+	n, err := binary.Decode(contents, binary.BigEndian, &last)
+	if err != nil {
+		return last, nil, false
+	}
+	fields, err := split(contents[n:])
+	if err != nil {
+		return last, nil, false
+	}
+	for _, field := range fields {
+		vote, err := s.chain.decodeBallot([][]byte{field})
+		if err != nil {
+			return last, nil, false
+		}
+		votes = append(votes, vote...)
+	}
+	return last, votes, true
+}
+
+// advance notes a signature, in memory only. A proposal has no vote.
+func (s *signer) advance(to position, vote *types.Vote) {
+	if to.Height != s.last.Height {
+		s.votes = nil
+	}
+	s.last = to
+	if vote != nil {
+		s.votes = append(s.votes[max(0, len(s.votes)+1-2*keptRounds):], vote)
+	}
+}
+
+// recall notes a vote found in the WAL, in case the signer's file lacks it.
+func (s *signer) recall(vote *types.Vote) {
+	if positionOf(vote).after(s.last) && vote.Verify(s.chain.id, s.public) == nil {
+		s.advance(positionOf(vote), vote)
+	}
+}
+
+// note writes the state, and leaves it to the next save to sync. That save takes the
+// same slot, so the other stays whole meanwhile.
+func (s *signer) note() error {
+	state := must(binary.Append(nil, binary.BigEndian, s.last))
+	_, err := s.file.WriteAt(seal(nil, state, encodeVotes(s.votes...)[1:]), s.slot*slotSize)
+	return err
+}
+
+func (s *signer) save() error {
+	if err := s.note(); err != nil {
+		return err
+	}
+	s.slot = 1 - s.slot
+	return syncData(s.file)
+}
+
+// holdsAllBefore reports whether the file has a vote for each earlier step of the
+// height. If so, the WAL is not needed to get the group back here after a power cut.
+func (s *signer) holdsAllBefore(at position) bool {
+	earlier := int(2*at.Round + max(0, at.Step-stepPrevote))
+	return earlier == 0 || at.Height == s.last.Height && at.Round < keptRounds && len(s.votes) == earlier
+}
+
+// signVote fills in the vote's time and signature. It is safe to send if that
+// succeeds. syncWAL must put the signed vote in the WAL, from which recall can get it back.
+func (s *signer) signVote(vote *types.Vote, syncWAL func() error) (err error) {
+	at := positionOf(vote)
+	vote.Timestamp = voteTime(vote.Height)
+	if !at.after(s.last) {
+		for _, signed := range s.votes {
+			if positionOf(signed) == at && signed.BlockID.Equals(vote.BlockID) {
+				vote.Signature = signed.Signature
+				return nil
+			}
+		}
+		return errSignedBefore
+	}
+	if vote.Signature, err = s.sign(types.VoteSignBytes(s.chain.id, vote.ToProto())); err != nil {
+		return err
+	}
+	// A precommit for a block takes a lock, which only the WAL can bring back.
+	locks, inTurn := at.Step == stepPrecommit && !vote.BlockID.IsZero(), s.holdsAllBefore(at)
+	if locks || !inTurn {
+		if err := syncWAL(); err != nil {
+			return err
+		}
+	}
+	if s.advance(at, vote); locks && inTurn {
+		return s.note() // One sync has saved both the lock and the vote.
+	}
+	return s.save()
+}
+
+func (s *signer) signProposal(proposal *cmtproto.Proposal, syncWAL func() error) (err error) {
+	at := position{proposal.Height, proposal.Round, stepProposal}
+	if !at.after(s.last) {
+		return errSignedBefore
+	}
+	if !s.holdsAllBefore(at) {
+		if err := syncWAL(); err != nil {
+			return err
+		}
+	}
+	if proposal.Signature, err = s.sign(types.ProposalSignBytes(s.chain.id, proposal)); err != nil {
+		return err
+	}
+	// The prevote that follows syncs this. A power cut in between can lead to a second
+	// proposal, which costs a round at worst: safety rests on the votes alone.
+	s.advance(at, nil)
+	return s.note()
+}
+
+func (s *signer) sign(msg []byte) ([]byte, error) {
+	return s.key.Sign(rand.Reader, msg, crypto.Hash(0))
+}
+
+func (s *signer) close() error { return s.file.Close() }

@@ -1,0 +1,343 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sort"
+	"strconv"
+	"strings"
+	"sync"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
+	"korvane.example/korvane/internal/storage/disk"
+)
+
+const (
+	segmentSize   = 1 << 20
+	segmentSuffix = ".blocks"
+	maxRecent     = 8 << 20 // The weight of the blocks that are kept in memory.
+)
+
+var (
+	errNotYet  = errors.New("block not decided yet")
+	errDamaged = errors.New("block damaged on disk")
+)
+
+// stored is a decided block as the store sees it.
+type stored struct {
+	Block
+	record []byte // The framed commit and block, as peers fetch them.
+}
+
+func (s stored) weight() int { return len(s.record) + entryWeight }
+
+// segment is one file of consecutive blocks, named by its first height.
+type segment struct {
+	first   uint64
+	offsets []int64 // Where each block starts, and then where the last one ends.
+}
+
+func (s *segment) next() uint64 { return s.first + uint64(len(s.offsets)) - 1 }
+func (s *segment) end() int64   { return s.offsets[len(s.offsets)-1] }
+
+// store keeps an unbroken run of decided blocks. Segments are filled with zeros
+// ahead of time, since a sync that does not grow the file is three times as quick.
+// One goroutine at a time may call append, truncate and close.
+type store struct {
+	dir   string
+	tail  *os.File   // The last segment, if there is one.
+	spare chan error // Yields once the spare segment is ready.
+
+	removing sync.Mutex // Keeps pruning and truncating apart.
+
+	mu           sync.Mutex
+	segments     []*segment // None is empty.
+	recent       []stored
+	recentWeight int
+	changed      chan struct{}
+}
+
+// openStore keeps the blocks up to the first that is missing or damaged.
+func openStore(dir string, log *slog.Logger) (*store, error) {
+	s := &store{dir: dir, spare: make(chan error, 1), changed: make(chan struct{})}
+	files, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range files {
+		name, isSegment := strings.CutSuffix(file.Name(), segmentSuffix)
+		first, err := strconv.ParseUint(name, 10, 63)
+		if !isSegment || err != nil {
+			continue
+		}
+		if len(s.segments) == 0 || s.last().next() == first {
+			if seg := s.scan(first); seg.next() > first {
+				s.segments = append(s.segments, seg)
+				continue
+			}
+		}
+		log.Warn("dropping blocks that are damaged or follow a gap", "from", first)
+		if err := s.remove(first); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.openTail(); err != nil {
+		return nil, err
+	}
+	go s.prepareSpare()
+	return s, nil
+}
+
+func (s *store) path(first uint64) string {
+	return filepath.Join(s.dir, fmt.Sprintf("%020d%s", first, segmentSuffix))
+}
+
+func (s *store) last() *segment { return s.segments[len(s.segments)-1] }
+
+func (s *store) scan(first uint64) *segment {
+	seg := &segment{first: first, offsets: []int64{0}}
+	data, _ := os.ReadFile(s.path(first)) // What cannot be read is as good as damaged.
+	for {
+		record, ok := unsealBlock(data[seg.end():], seg.next())
+		if !ok {
+			return seg
+		}
+		seg.offsets = append(seg.offsets, seg.end()+sealSize+8+int64(len(record)))
+	}
+}
+
+func unsealBlock(b []byte, height uint64) (record []byte, ok bool) {
+	contents, ok := unseal(b)
+	if !ok || len(contents) < 8 || binary.BigEndian.Uint64(contents) != height {
+		return nil, false
+	}
+	return contents[8:], true
+}
+
+// openTail clears whatever follows the last block. The remains of a torn write
+// hold bytes that members chose, and must never come to be read as a record. Its
+// sync also covers a block that was written just before a crash.
+func (s *store) openTail() (err error) {
+	if len(s.segments) == 0 {
+		return nil
+	}
+	if s.tail, err = os.OpenFile(s.path(s.last().first), os.O_WRONLY, 0); err != nil {
+		return err
+	}
+	end := s.last().end()
+	if err := s.tail.Truncate(max(end, segmentSize)); err != nil {
+		return err
+	}
+	if err := writeSynced(s.tail, make([]byte, max(0, segmentSize-end)), end); err != nil {
+		return err
+	}
+	return disk.SyncDir(s.dir)
+}
+
+func (s *store) closeTail() error {
+	if s.tail == nil {
+		return nil
+	}
+	tail := s.tail
+	s.tail = nil
+	return tail.Close()
+}
+
+var zeros [segmentSize]byte
+
+func (s *store) prepareSpare() {
+	s.spare <- createSynced(filepath.Join(s.dir, "spare"), zeros[:])
+}
+
+// roll makes the spare file the last segment.
+func (s *store) roll(first uint64) error {
+	err := errors.Join(<-s.spare, s.closeTail())
+	if err == nil {
+		err = os.Rename(filepath.Join(s.dir, "spare"), s.path(first))
+	}
+	go s.prepareSpare()
+	if err != nil {
+		return err
+	}
+	if s.tail, err = os.OpenFile(s.path(first), os.O_WRONLY, 0); err != nil {
+		return err
+	}
+	return disk.SyncDir(s.dir)
+}
+
+// append syncs consecutive blocks, and then shows them to readers. An empty store
+// may begin at any height.
+func (s *store) append(blocks ...stored) error {
+	seg := &segment{first: blocks[0].Height, offsets: []int64{0}}
+	s.mu.Lock()
+	if len(s.segments) > 0 {
+		if next := s.last().next(); next != seg.first {
+			s.mu.Unlock()
+			return fmt.Errorf("block %d cannot follow block %d", seg.first, next-1)
+		}
+		if s.last().end() < segmentSize {
+			seg = s.last()
+		}
+	}
+	start := seg.end()
+	s.mu.Unlock()
+
+	if start == 0 {
+		if err := s.roll(seg.first); err != nil {
+			return err
+		}
+	}
+	var data []byte
+	ends := make([]int64, len(blocks))
+	for i, b := range blocks {
+		data = seal(data, binary.BigEndian.AppendUint64(nil, b.Height), b.record)
+		ends[i] = start + int64(len(data))
+	}
+	if err := writeSynced(s.tail, data, start); err != nil {
+		return err
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if start == 0 {
+		s.segments = append(s.segments, seg)
+	}
+	seg.offsets = append(seg.offsets, ends...)
+	for _, b := range blocks {
+		s.recent = append(s.recent, b)
+		s.recentWeight += b.weight()
+	}
+	for s.recentWeight > maxRecent {
+		s.recentWeight -= s.recent[0].weight()
+		s.recent[0] = stored{}
+		s.recent = s.recent[1:]
+	}
+	close(s.changed)
+	s.changed = make(chan struct{})
+	return nil
+}
+
+// changes returns a channel that is closed by the next append.
+func (s *store) changes() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.changed
+}
+
+// span returns the first and last heights. An empty store spans 1 to 0.
+func (s *store) span() (base, height uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.spanLocked()
+}
+
+func (s *store) spanLocked() (base, height uint64) {
+	if len(s.segments) == 0 {
+		return 1, 0
+	}
+	return s.segments[0].first, s.last().next() - 1
+}
+
+// load returns a block's record, and its entries too if they are in memory.
+func (s *store) load(height uint64) (stored, error) {
+	s.mu.Lock()
+	// The file is read under the lock, so that it cannot be removed or cleared
+	// meanwhile and be taken for damaged.
+	defer s.mu.Unlock()
+	base, last := s.spanLocked()
+	switch {
+	case height < base:
+		return stored{}, PrunedError{Base: base}
+	case height > last:
+		return stored{}, errNotYet
+	case len(s.recent) > 0 && height >= s.recent[0].Height:
+		return s.recent[height-s.recent[0].Height], nil
+	}
+	seg := s.segments[sort.Search(len(s.segments), func(i int) bool { return s.segments[i].next() > height })]
+	start, end := seg.offsets[height-seg.first], seg.offsets[height-seg.first+1]
+	f, err := os.Open(s.path(seg.first))
+	if errors.Is(err, os.ErrNotExist) {
+		return stored{}, errDamaged
+	} else if err != nil {
+		return stored{}, err
+	}
+	defer f.Close()
+	data := make([]byte, end-start)
+	n, _ := f.ReadAt(data, start) // A short read fails the checksum.
+	record, ok := unsealBlock(data[:n], height)
+	if !ok {
+		return stored{}, errDamaged
+	}
+	return stored{record: record}, nil
+}
+
+func (s *store) block(height uint64) (Block, error) {
+	b, err := s.load(height)
+	if err != nil || b.Height != 0 {
+		return b.Block, err
+	}
+	var block cmtproto.Block
+	fields, err := split(b.record)
+	if err != nil || len(fields) != 2 || block.Unmarshal(fields[1]) != nil {
+		return Block{}, errDamaged
+	}
+	return newBlock(int64(height), block.Header.AppHash, block.Data.Txs), nil
+}
+
+// remove syncs after each file, so that a crash cannot leave a gap.
+func (s *store) remove(first uint64) error {
+	if err := os.Remove(s.path(first)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return disk.SyncDir(s.dir)
+}
+
+func (s *store) prune(below uint64) error {
+	s.removing.Lock()
+	defer s.removing.Unlock()
+	s.mu.Lock()
+	var gone []*segment
+	for len(s.segments) > 1 && s.segments[0].next() <= below {
+		gone, s.segments = append(gone, s.segments[0]), s.segments[1:]
+	}
+	s.mu.Unlock()
+	for _, seg := range gone {
+		if err := s.remove(seg.first); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// truncate drops the segment that holds a height, and all that follow it.
+func (s *store) truncate(height uint64) error {
+	s.removing.Lock()
+	defer s.removing.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.recent, s.recentWeight = nil, 0
+	if err := s.closeTail(); err != nil {
+		return err
+	}
+	for _, seg := range slices.Backward(s.segments) {
+		if seg.next() <= height {
+			break
+		}
+		s.segments = s.segments[:len(s.segments)-1]
+		if err := s.remove(seg.first); err != nil {
+			return err
+		}
+	}
+	return s.openTail()
+}
+
+func (s *store) close() error {
+	<-s.spare
+	return s.closeTail()
+}

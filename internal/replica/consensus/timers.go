@@ -1,0 +1,252 @@
+package consensus
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	cmtlog "github.com/cometbft/cometbft/libs/log"
+)
+
+// timeout mirrors a type that CometBFT's TimeoutTicker uses but does not export.
+// The compiler checks that the two agree.
+type timeout = struct {
+	Duration time.Duration         `json:"duration"`
+	Height   int64                 `json:"height"`
+	Round    int32                 `json:"round"`
+	Step     cstypes.RoundStepType `json:"step"`
+}
+
+const (
+	// The first waits at a height, unless proposals have lately been slow.
+	proposeTimeout = 250 * time.Millisecond
+	voteTimeout    = 30 * time.Millisecond
+	// maxTimeout is far longer than the largest block needs on any usable link.
+	maxTimeout = 5 * time.Minute
+	// maxRemembered is the longest that a height's first wait for a proposal can be.
+	maxRemembered = 10 * time.Second
+	// halfLife is how fast a slow proposal is forgotten.
+	halfLife = 30 * time.Second
+	// timedRounds is how many of the latest rounds may have their proposals timed.
+	timedRounds = 16
+)
+
+// timeouts says how long to wait at each step. Safety never depends on it.
+//
+// Liveness needs the waits to grow until they are long enough, so each grows whenever it has been waited
+// out at this height: by half at first, and then it doubles. They do not go by the round's number, which
+// can run far ahead in no time while proposers are absent. A stall thus leaves a wait of about its own length at most.
+//
+// The next height starts from how long proposals have lately taken to arrive. Each proposer has one
+// figure, and the highest few, as many as could be Byzantine, are left out. So however those
+// proposers delay, they cannot raise the wait above what an honest proposer has needed.
+type timeouts struct {
+	faults int
+
+	mu       sync.Mutex
+	height   int64
+	expiries map[cstypes.RoundStepType]int // At that height.
+	awaited  []awaitedProposal             // Oldest first.
+	delays   []delay                       // By proposer.
+}
+
+type awaitedProposal struct {
+	height int64
+	round  int32
+	since  time.Time
+}
+
+// A delay is how long a proposal took to arrive, and when that was.
+type delay struct {
+	took time.Duration
+	at   time.Time
+}
+
+func (d delay) decayed() time.Duration {
+	return time.Duration(float64(d.took) * math.Exp2(-float64(time.Since(d.at))/float64(halfLife)))
+}
+
+func newTimeouts(size, faults int) *timeouts {
+	return &timeouts{faults: faults, expiries: map[cstypes.RoundStepType]int{}, delays: make([]delay, size)}
+}
+
+// began notes that the consensus has started to wait at a step.
+func (ts *timeouts) began(t timeout) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if t.Height != ts.height {
+		ts.height = t.Height
+		clear(ts.expiries)
+	}
+	// A quorum of votes begins a later round at about the same time everywhere. A Byzantine node can begin
+	// round 0 here alone. The proposer would then wake at our timeout, and each wait would lengthen the next.
+	if t.Step == cstypes.RoundStepPropose && t.Round > 0 {
+		kept := ts.awaited[max(0, len(ts.awaited)-timedRounds+1):]
+		ts.awaited = append(kept, awaitedProposal{height: t.Height, round: t.Round, since: time.Now()})
+	}
+}
+
+func (ts *timeouts) waitedOut(step cstypes.RoundStepType) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	ts.expiries[step]++
+}
+
+// proposalArrived must be told only of what came from the round's own proposer, early or late.
+func (ts *timeouts) proposalArrived(proposer int, height int64, round int32) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	i := slices.IndexFunc(ts.awaited, func(a awaitedProposal) bool { return a.height == height && a.round == round })
+	if i < 0 {
+		return
+	}
+	took := min(time.Since(ts.awaited[i].since), maxRemembered)
+	ts.awaited = slices.Delete(ts.awaited, i, i+1)
+	if took > ts.delays[proposer].decayed() {
+		ts.delays[proposer] = delay{took: took, at: time.Now()}
+	}
+}
+
+func (ts *timeouts) at(step cstypes.RoundStepType) time.Duration {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	first, remembered := voteTimeout, time.Duration(0)
+	if step == cstypes.RoundStepPropose {
+		delays := make([]time.Duration, len(ts.delays))
+		for i, d := range ts.delays {
+			delays[i] = d.decayed()
+		}
+		slices.Sort(delays)
+		first = proposeTimeout
+		remembered = min(2*delays[len(delays)-1-ts.faults], maxRemembered)
+	}
+	gently := min(ts.expiries[step], ts.faults) // So many rounds in a row may have Byzantine proposers.
+	factor := math.Pow(1.5, float64(gently)) * math.Exp2(float64(ts.expiries[step]-gently))
+	grown := min(float64(first)*factor, float64(maxTimeout))
+	return max(time.Duration(grown), remembered)
+}
+
+// patience is how long to wait at a step.
+func (l *Log) patience(t timeout) time.Duration {
+	switch {
+	case t.Step != cstypes.RoundStepPropose && t.Step != cstypes.RoundStepPrevoteWait && t.Step != cstypes.RoundStepPrecommitWait:
+		return 0
+	case l.pointless(t):
+		// Even this grows, in case the proposer only seems to be absent.
+		return time.Duration(t.Round) / time.Duration(l.chain.size) * 10 * time.Millisecond
+	}
+	return l.timeouts.at(t.Step)
+}
+
+// expired is told of each timeout that fires, even if the consensus has gone past its step.
+func (l *Log) expired(t timeout) {
+	v := l.view.Load()
+	passed := v != nil && t.Step == cstypes.RoundStepPropose && v.height == t.Height && v.round == t.Round && v.hasBlock()
+	if !passed && !l.pointless(t) {
+		l.timeouts.waitedOut(t.Step)
+	}
+}
+
+// pointless reports whether nothing can come of waiting, because the round's proposer is absent.
+func (l *Log) pointless(t timeout) bool {
+	switch t.Step {
+	case cstypes.RoundStepPropose:
+		return l.absent(t.Height, t.Round)
+	case cstypes.RoundStepPrecommitWait:
+		if v := l.view.Load(); v != nil && v.height == t.Height && l.absent(t.Height, t.Round) {
+			id, decided := v.votes.Precommits(t.Round).TwoThirdsMajority()
+			return decided && id.IsZero()
+		}
+	}
+	return false
+}
+
+// absent reports whether a round's proposer is known not to be taking part.
+func (l *Log) absent(height int64, round int32) bool {
+	p := l.chain.proposer(height, round)
+	if p != l.cfg.Self && l.retired(l.chain.at(height), p) {
+		p = l.chain.size // The guest.
+	}
+	return p != l.cfg.Self && (l.peers[p].following.Load() || !l.cfg.Net.Alive(p))
+}
+
+// timer holds the timeout of the latest step. Unlike CometBFT's, it asks how long to
+// wait, and can ask again while it waits.
+type timer struct {
+	patience       func(timeout) time.Duration
+	fire           func(timeout)
+	began, expired func(timeout)
+
+	mu      sync.Mutex
+	latest  timeout
+	started time.Time
+	waiting bool
+	clock   *time.Timer
+}
+
+func (t *timer) schedule(next timeout) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	at := func(t timeout) position { return position{t.Height, t.Round, int32(t.Step)} }
+	if at(next).after(at(t.latest)) {
+		t.latest, t.started, t.waiting = next, time.Now(), true
+		t.began(next)
+		t.reviewLocked()
+	}
+}
+
+// review fires the timeout if its time is up.
+func (t *timer) review() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.reviewLocked()
+}
+
+func (t *timer) reviewLocked() {
+	if !t.waiting {
+		return
+	}
+	switch left := t.patience(t.latest) - time.Since(t.started); {
+	case left <= 0:
+		t.waiting = false
+		t.expired(t.latest)
+		t.fire(t.latest)
+	case t.clock == nil:
+		t.clock = time.AfterFunc(left, t.review)
+	default:
+		t.clock.Reset(left)
+	}
+}
+
+// ticker presents a timer as a consensus.TimeoutTicker.
+type ticker[T ~timeout] struct {
+	*timer
+	fired chan T
+}
+
+// newTicker uses its second argument only to learn the unexported type.
+func newTicker[T ~timeout](t *timer, _ <-chan T) ticker[T] {
+	fired := make(chan T, 1)
+	t.fire = func(due timeout) {
+		select {
+		case <-fired: // It was for an earlier step.
+		default:
+		}
+		fired <- T(due)
+	}
+	return ticker[T]{t, fired}
+}
+
+func (t ticker[T]) ScheduleTimeout(next T)  { t.schedule(timeout(next)) }
+func (t ticker[T]) Chan() <-chan T          { return t.fired }
+func (t ticker[T]) SetLogger(cmtlog.Logger) {}
+func (t ticker[T]) Start() error            { return nil }
+
+func (t ticker[T]) Stop() error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.waiting = false
+	return nil
+}

@@ -1,0 +1,238 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/replica/pace"
+	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/internal/storage/blob"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	maxBlob = blob.MaxSize
+	// A call asks for at most blobsPerCall, and its reply stops after replyBytes.
+	blobsPerCall = 256
+	replyBytes   = 4 << 20
+	// callTimeout ends a call whose reply is short, or comes from this authority's own processes.
+	callTimeout = 20 * time.Second
+	// bulkPatience is how long a peer may be silent before another is asked for a great deal.
+	bulkPatience = time.Second
+	// maxBulkFetches is how many such fetches all of a process's machines have going at once. With
+	// more, each would get so little of a thin link that it would seem to have stopped.
+	maxBulkFetches = 8
+	// silentTimeouts is how many timeouts a silent peer is waited for, once all have been asked.
+	silentTimeouts = 20
+)
+
+// AskAround calls the nodes of a group in random order until accept likes a reply, and then cancels the
+// other calls. It asks a further peer only when the replies under way are too slow, as package pace
+// judges by the timeout. If nobody could help, it pauses before it returns, so callers may simply loop.
+func (n *Node) AskAround(ctx context.Context, g protocol.Group, topic transport.Topic, request []byte, timeout time.Duration, accept func(reply []byte) bool) {
+	n.askAround(ctx, g, topic, request, timeout, accept, func() {})
+}
+
+// askAround calls exhausted, perhaps many times, when it has no peer left to ask and is not happy with any.
+func (n *Node) askAround(ctx context.Context, g protocol.Group, topic transport.Topic, request []byte, timeout time.Duration, accept func(reply []byte) bool, exhausted func()) {
+	calls, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		download *pace.Download
+		reply    []byte
+	}
+	unasked := n.inOrderOfAsking(g)
+	answers := make(chan answer, len(unasked))
+	var open []*pace.Download
+	var unhelpful []int
+	askAgainAt := time.Now().Add(silentTimeouts * timeout)
+	moving := func(d *pace.Download) bool { return d.Silence() < silentTimeouts*timeout }
+	dripping := func(d *pace.Download) bool { return d.Silence() < silentTimeouts*timeout/2 }
+	review := time.NewTicker(timeout / 4)
+	defer review.Stop()
+	for len(unasked) > 0 || slices.ContainsFunc(open, moving) {
+		switch {
+		case !n.pace.AllSlow(timeout, open...):
+		case len(unasked) > 0:
+			download := n.pace.Begin(unasked[0])
+			unasked = unasked[1:]
+			open = append(open, download)
+			go func() {
+				reply, _ := n.Links.Call(transport.WithProgress(calls, download.Progress), download.Peer, topic, request)
+				answers <- answer{download: download, reply: reply}
+			}()
+		case time.Now().After(askAgainAt) && slices.ContainsFunc(open, dripping):
+			// A peer that drips its reply must not keep us from those who had nothing a while ago.
+			unasked = unhelpful
+			unhelpful = nil
+			askAgainAt = time.Now().Add(silentTimeouts * timeout)
+		default:
+			exhausted()
+		}
+		select {
+		case a := <-answers:
+			open = slices.DeleteFunc(open, func(d *pace.Download) bool { return d == a.download })
+			if len(a.reply) > 0 && accept(a.reply) {
+				a.download.Won(open...)
+				return
+			}
+			a.download.Failed()
+			unhelpful = append(unhelpful, a.download.Peer)
+		case <-review.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+	exhausted()
+	idle.For(ctx, RetryInterval/4)
+}
+
+// inOrderOfAsking shuffles the live peers of a group, and puts last those that have lately wasted most time.
+func (n *Node) inOrderOfAsking(g protocol.Group) (live []int) {
+	demotions := map[int]time.Duration{}
+	peers := n.Peers(g)
+	for _, i := range rand.Perm(len(peers)) {
+		if peer := int(peers[i]); n.Links.Alive(peer) {
+			live = append(live, peer)
+			demotions[peer] = n.pace.Demotion(peer)
+		}
+	}
+	slices.SortStableFunc(live, func(a, b int) int { return cmp.Compare(demotions[a], demotions[b]) })
+	return live
+}
+
+// bulkFetches holds a token for each fetch that counts towards maxBulkFetches.
+type bulkFetches struct {
+	once   sync.Once
+	tokens chan struct{}
+}
+
+// acquire waits for a turn, or for ctx to end. Calling release again does nothing.
+func (b *bulkFetches) acquire(ctx context.Context) (release func()) {
+	b.once.Do(func() { b.tokens = make(chan struct{}, maxBulkFetches) })
+	select {
+	case b.tokens <- struct{}{}:
+		return sync.OnceFunc(func() { <-b.tokens })
+	case <-ctx.Done():
+		return func() {}
+	}
+}
+
+// Blob returns a blob that a quorum of the group holds. If this node lacks it,
+// or its copy is damaged, it gets one from a peer. Either way it is then on this disk.
+func (n *Node) Blob(ctx context.Context, hash protocol.Hash) ([]byte, error) {
+	return n.blob(ctx, hash, RetryInterval)
+}
+
+func (n *Node) blob(ctx context.Context, hash protocol.Hash, patience time.Duration) ([]byte, error) {
+	for {
+		if data, ok := n.stored(hash); ok {
+			return data, nil
+		}
+		if _, err := n.fetchBlobs(ctx, n.put, []protocol.Hash{hash}, patience); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (n *Node) put(blobs ...[]byte) error {
+	_, err := n.Blobs.Put(blobs...)
+	return err
+}
+
+// fetchBlobs stores what one peer can give, or else another process of this authority,
+// and returns the hashes still missing.
+func (n *Node) fetchBlobs(ctx context.Context, put func(...[]byte) error, hashes []protocol.Hash, patience time.Duration) ([]protocol.Hash, error) {
+	var got [][]byte
+	missing, request := hashes, appendHashes(nil, hashes)
+	accept := func(reply []byte) bool {
+		blobs, _ := wire.Parse(reply, func(r *wire.Reader) [][]byte {
+			blobs := make([][]byte, r.UpTo(uint64(len(hashes))))
+			for i := range blobs {
+				blobs[i] = r.Bytes()
+			}
+			return blobs
+		})
+		var right [][]byte
+		var lacking []protocol.Hash
+		for i, hash := range hashes {
+			switch {
+			case i < len(blobs) && sha256.Sum256(blobs[i]) == hash:
+				right = append(right, blobs[i])
+			case i < len(blobs) && len(blobs[i]) > 0:
+				return false // An honest peer sends no wrong blob, and one right blob must not excuse any amount of padding.
+			default:
+				lacking = append(lacking, hash)
+			}
+		}
+		got = right
+		missing = lacking
+		return len(got) > 0
+	}
+	release := func() {}
+	if patience >= bulkPatience {
+		release = n.bulk.acquire(ctx)
+	}
+	n.askAround(ctx, n.Group, TopicBlobs, request, patience, accept, release)
+	release()
+	if len(got) == 0 {
+		n.askOwn(ctx, request, accept)
+	}
+	if len(got) == 0 {
+		return missing, ctx.Err()
+	}
+	return missing, put(got...)
+}
+
+// gather makes sure that all these blobs are on this disk, asking perCall at a time.
+func (n *Node) gather(ctx context.Context, hashes []protocol.Hash, perCall int) error {
+	return n.gatherInto(ctx, n.put, slices.DeleteFunc(slices.Clone(hashes), n.Blobs.Has), perCall)
+}
+
+// gatherInto gets blobs from the peers, and puts them.
+func (n *Node) gatherInto(ctx context.Context, put func(...[]byte) error, hashes []protocol.Hash, perCall int) error {
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(n.Group.Size())
+	for some := range slices.Chunk(hashes, perCall) {
+		calls.Go(func() (err error) {
+			for len(some) > 0 && err == nil {
+				some, err = n.fetchBlobs(ctx, put, some, bulkPatience)
+			}
+			return err
+		})
+	}
+	return calls.Wait()
+}
+
+func (n *Node) serveBlobs(request []byte) ([]byte, error) {
+	hashes, err := wire.Parse(request, readHashes)
+	if err != nil {
+		return nil, err
+	}
+	var blobs [][]byte
+	total := 0
+	for _, hash := range hashes[:min(len(hashes), blobsPerCall)] {
+		data, _ := n.stored(hash)
+		if blobs, total = append(blobs, data), total+len(data); total >= replyBytes {
+			break
+		}
+	}
+	return wire.AppendChunks(make([]byte, 0, total+4*len(blobs)+4), blobs), nil
+}
+
+func appendHashes(b []byte, hashes []protocol.Hash) []byte {
+	return wire.AppendList(b, hashes, func(h protocol.Hash, b []byte) []byte { return append(b, h[:]...) })
+}
+
+func readHashes(r *wire.Reader) []protocol.Hash {
+	return wire.List(r, sha256.Size, (*wire.Reader).Hash)
+}

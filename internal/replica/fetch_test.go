@@ -1,0 +1,199 @@
+package replica
+
+import (
+	"context"
+	"crypto/sha256"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/protocol"
+)
+
+// thinLink is six peers behind one line. Each reply is 4 MiB, and an honest one begins with a 1.
+type thinLink struct {
+	Network
+	roundTrip time.Duration
+	mbit      float64
+	// drippers send junk without end, just often enough not to be silent.
+	drippers []int
+	drip     time.Duration
+	// emptyUntil is when the honest peers first have something to give.
+	emptyUntil time.Time
+
+	mu           sync.Mutex
+	free         time.Time
+	chunks, open atomic.Int64
+}
+
+const chunksPerReply = 128
+
+func (*thinLink) Alive(int) bool { return true }
+
+func (l *thinLink) Call(ctx context.Context, to int, _ transport.Topic, _ []byte) ([]byte, error) {
+	l.open.Add(1)
+	defer l.open.Add(-1)
+	idle.For(ctx, l.roundTrip)
+	for slices.Contains(l.drippers, to) && ctx.Err() == nil {
+		transport.Progress(ctx)
+		idle.For(ctx, l.drip)
+	}
+	if time.Now().Before(l.emptyUntil) {
+		return nil, nil
+	}
+	for range chunksPerReply {
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		l.mu.Lock()
+		wait := max(0, time.Until(l.free)) + time.Duration(transport.ChunkSize*8/l.mbit*float64(time.Microsecond))
+		l.free = time.Now().Add(wait)
+		l.mu.Unlock()
+		l.chunks.Add(1)
+		idle.For(ctx, wait)
+		transport.Progress(ctx)
+	}
+	return []byte{1}, nil
+}
+
+func (l *thinLink) node() *Node {
+	return &Node{Options: Options{Links: l}, ID: 6, Group: protocol.Council}
+}
+
+// fetch asks until it has a reply, and returns how long that took.
+func fetch(ctx context.Context, n *Node, timeout time.Duration) time.Duration {
+	began := time.Now()
+	for got := false; !got && time.Since(began) < time.Hour; {
+		n.AskAround(ctx, protocol.Council, TopicBlobs, nil, timeout, func([]byte) bool { got = true; return true })
+	}
+	return time.Since(began)
+}
+
+func TestASlowReplyIsNotAskedForAgain(t *testing.T) {
+	for _, mbit := range []float64{1000, 30, 10, 8} {
+		synctest.Test(t, func(t *testing.T) {
+			const each = 3
+			link := &thinLink{roundTrip: 150 * time.Millisecond, mbit: mbit}
+			n := link.node()
+			var all sync.WaitGroup
+			for range maxBulkFetches {
+				all.Go(func() {
+					for range each {
+						fetch(t.Context(), n, bulkPatience)
+					}
+				})
+			}
+			all.Wait()
+			if ratio := float64(link.chunks.Load()) / (maxBulkFetches * each * chunksPerReply); ratio > 1.1 {
+				t.Errorf("at %v Mbit/s it received %.2f times what it needed", mbit, ratio)
+			}
+		})
+	}
+}
+
+func TestPeersThatDripHoldAFetchOnlyBrieflyAndOnlyOnce(t *testing.T) {
+	for _, c := range []struct{ drip, most time.Duration }{
+		{drip: time.Hour, most: 4 * RetryInterval},
+		{drip: RetryInterval * 9 / 10, most: 6 * RetryInterval},
+		{drip: time.Millisecond, most: 10 * time.Second}, // As fast as an honest peer, but it is padding.
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			link := &thinLink{mbit: 10_000, drippers: []int{0, 1}, drip: c.drip}
+			n := link.node()
+			var lost time.Duration
+			for range 100 {
+				lost += fetch(t.Context(), n, RetryInterval) - 4*time.Millisecond
+			}
+			if lost > c.most {
+				t.Errorf("a chunk every %v cost %v", c.drip, lost)
+			}
+			synctest.Wait()
+			if open := link.open.Load(); open != 0 {
+				t.Errorf("%d calls were not cancelled", open)
+			}
+		})
+	}
+}
+
+func TestHonestPeersAreAskedAgainWhileAnotherDrips(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := &thinLink{mbit: 10_000, drippers: []int{0}, drip: RetryInterval * 9 / 10, emptyUntil: time.Now().Add(time.Second)}
+		if took := fetch(t.Context(), link.node(), RetryInterval); took > 5*time.Second {
+			t.Errorf("it took %v", took)
+		}
+	})
+}
+
+func TestPiecesComeOnceOverAThinLinkAndDespitePeersThatDrip(t *testing.T) {
+	for _, drippers := range [][]int{nil, {0, 1}} {
+		synctest.Test(t, func(t *testing.T) {
+			const pieces = 30
+			link := &thinLink{roundTrip: 150 * time.Millisecond, mbit: 30, drippers: drippers, drip: bulkPatience * 9 / 10}
+			n, began := link.node(), time.Now()
+			if !n.pull(t.Context(), n.Peers(protocol.Council), pieces, bulkPatience, func(ctx context.Context, peer protocol.NodeID, _ int) bool {
+				reply, _ := link.Call(ctx, int(peer), TopicPiece, nil)
+				return len(reply) > 0
+			}) {
+				t.Fatal("pieces are missing")
+			}
+			onWire := pieces * chunksPerReply * transport.ChunkSize * 8 / 30 * time.Microsecond
+			if took := time.Since(began); took > onWire*13/10 {
+				t.Errorf("with %d that drip it took %v, and the line needs %v", len(drippers), took, onWire)
+			}
+		})
+	}
+}
+
+// paddingLink is six peers. The first two send chunks fast enough to be waited for, and end
+// their replies just before another peer would be asked. Only the first blob in those is right.
+type paddingLink struct {
+	Network
+	blobs [][]byte
+}
+
+const paddingTime = 29 * RetryInterval
+
+func (paddingLink) Alive(int) bool { return true }
+
+func (l paddingLink) Call(ctx context.Context, to int, _ transport.Topic, request []byte) ([]byte, error) {
+	hashes, _ := wire.Parse(request, readHashes)
+	blobs := slices.Clone(l.blobs[len(l.blobs)-len(hashes):])
+	if to < 2 {
+		for began := time.Now(); time.Since(began) < paddingTime && ctx.Err() == nil; idle.For(ctx, RetryInterval/10) {
+			transport.Progress(ctx)
+		}
+		blobs[len(blobs)-1] = []byte("padding")
+	}
+	return wire.AppendChunks(nil, blobs), ctx.Err()
+}
+
+// A Byzantine authority can keep its batches from two honest ones, which must then fetch every one.
+// The fetches here go on for nearly two cycles of five minutes.
+func TestPeersThatPadAReplyAndThenEndItHoldOnlyOneFetch(t *testing.T) {
+	for _, blobs := range [][][]byte{{{1}}, {{1}, {2}}} {
+		synctest.Test(t, func(t *testing.T) {
+			n := &Node{Options: Options{Links: paddingLink{blobs: blobs}}, ID: 6, Group: protocol.Council}
+			var hashes []protocol.Hash
+			for _, blob := range blobs {
+				hashes = append(hashes, sha256.Sum256(blob))
+			}
+			var lost time.Duration
+			for end := time.Now().Add(9 * time.Minute); time.Now().Before(end); time.Sleep(time.Second) {
+				began := time.Now()
+				if _, err := n.fetchBlobs(t.Context(), func(...[]byte) error { return nil }, hashes, RetryInterval); err != nil {
+					t.Fatal(err)
+				}
+				lost += time.Since(began)
+			}
+			if lost > 2*paddingTime+time.Second {
+				t.Errorf("fetches of %d blobs lost %v", len(blobs), lost)
+			}
+		})
+	}
+}

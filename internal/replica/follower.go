@@ -1,0 +1,328 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/replica/consensus"
+	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/protocol"
+)
+
+// A checkpoint is due after so many blocks, bytes in them, bytes of records, or
+// settled cycles, which a restart has to net or to book again, and on a new day. These
+// bound the log and the time of a restart. They are part of the protocol, because a rebuilt
+// node trusts a checkpoint only if several peers have the very same.
+const (
+	checkpointBlocks   = 2048
+	checkpointLogBytes = 16 << 20
+	checkpointBytes    = 8 << 20
+	checkpointCycles   = 16
+	maxOpenBytes       = 512 << 20
+)
+
+// A stretch measures the log since a checkpoint.
+type stretch struct {
+	blocks  uint64
+	bytes   int
+	settled uint64 // at its start
+	began   days
+}
+
+// days is what a machine.Dated says of the date.
+type days struct{ today, horizon protocol.Date }
+
+// A Follower runs one machine behind the log. The machine's state lives in
+// memory: after a crash it is its last checkpoint and the blocks since.
+type Follower[M machine.Machine[Out], Out any] struct {
+	*checkpoints
+	// Emit is called after each block, and with no output after a checkpoint is
+	// restored. It may read the machine. Set it before the node runs.
+	Emit func(m M, out Out, restored bool)
+	// Work is for a machine that leaves long jobs to its caller. It does the job that the machine
+	// needs, if there is one, while others may read the machine. It returns a function that hands
+	// the result back, or nil. Set it before the node runs.
+	Work func(ctx context.Context, m M) (resume func() Out, err error)
+
+	since stretch
+	tape  *auditlog.Tape
+
+	restoring sync.RWMutex // A slow read of history holds this, and so holds up no block.
+
+	mu      sync.RWMutex
+	machine M
+	given   uint64 // the last block whose entries the machine has taken, though a job may have yet to finish it
+}
+
+// Follow adds a machine to the node. Its name is its folder, and how peers know it.
+func Follow[M machine.Machine[Out], Out any](n *Node, name string, build func(machine.Records) M) (*Follower[M, Out], error) {
+	c, err := openCheckpoints(n, name)
+	if err != nil {
+		return nil, err
+	}
+	f := &Follower[M, Out]{checkpoints: c, machine: build(c.archive), tape: auditlog.New(name, c.archive)}
+	series := &c.archive.Series
+	for key := range machine.SlotKeys {
+		series[key] = machine.SlotSeries
+	}
+	series[auditlog.KeyFrame] = 1
+	if dated, ok := any(f.machine).(machine.Dated); ok {
+		for _, key := range dated.Serials() {
+			series[key] = 1
+		}
+	}
+	n.Go(f.run)
+	return f, nil
+}
+
+// Records returns the machine's history.
+func (f *Follower[M, Out]) Records() machine.Records { return f.archive }
+
+// Tape returns all that the machine has been given.
+func (f *Follower[M, Out]) Tape() *auditlog.Tape { return f.tape }
+
+// History is Records for a reader to whom a missing record means something. While a checkpoint
+// is being restored some are missing for a moment, and it waits that out.
+func (f *Follower[M, Out]) History() machine.Records { return steady{f.archive, &f.restoring} }
+
+type steady struct {
+	machine.Records
+	mu *sync.RWMutex
+}
+
+func (s steady) Get(key []byte) ([]byte, bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.Records.Get(key)
+}
+
+// View reads the machine between two blocks, or while one of its jobs runs. The next block waits, so be brief.
+func (f *Follower[M, Out]) View(read func(M)) {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	read(f.machine)
+}
+
+// Await views the machine after each block until done is satisfied.
+func (f *Follower[M, Out]) Await(ctx context.Context, done func(M) bool) error {
+	for {
+		seen, satisfied := f.applied.Load(), false
+		if f.View(func(m M) { satisfied = done(m) }); satisfied {
+			return nil
+		}
+		if err := f.applied.Await(ctx, seen+1); err != nil {
+			return err
+		}
+	}
+}
+
+// Reach waits until the machine has applied the block of this height.
+func (f *Follower[M, Out]) Reach(ctx context.Context, height uint64) error {
+	return f.applied.Await(ctx, height)
+}
+
+func (f *Follower[M, Out]) run(ctx context.Context) error {
+	if err := f.restore(ctx, f.newest()); err != nil {
+		return err
+	}
+	for {
+		for f.resting.Load() && idle.For(ctx, RetryInterval) == nil {
+		}
+		block, err := f.node.log.Read(ctx, f.applied.Load()+1)
+		if pruned, ok := errors.AsType[consensus.PrunedError](err); ok {
+			err = f.jump(ctx, pruned.Base-1)
+		} else if err == nil {
+			err = f.apply(ctx, block)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", f.name, err)
+		}
+
+		if f.due() {
+			f.take(ctx, checkpoint{height: f.applied.Load(), snapshot: append(f.tape.Head().Append(nil), f.machine.Snapshot()...)}, f.days())
+			f.since = f.stretch()
+		}
+	}
+}
+
+// due reports whether to take a checkpoint now. A busy machine may put it off until
+// it is twice due, and for longer if the cause is records: one long lock makes many.
+func (f *Follower[M, Out]) due() bool {
+	blocks, records := cmp.Or(f.node.CheckpointBlocks, checkpointBlocks), f.archive.OpenSize()
+	times := max(int(f.since.blocks/blocks), f.since.bytes/checkpointLogBytes, int(f.settled()-f.since.settled)/checkpointCycles)
+	if f.machine.Busy() {
+		return times > 1 || records >= maxOpenBytes
+	}
+	return times > 0 || records >= checkpointBytes || f.days() != f.since.began
+}
+
+// stretch returns one that begins now.
+func (f *Follower[M, Out]) stretch() stretch { return stretch{settled: f.settled(), began: f.days()} }
+
+// settled returns the last cycle that the machine has settled, if it is one that does.
+func (f *Follower[M, Out]) settled() uint64 {
+	if settles, ok := any(f.machine).(interface{ Settled() uint64 }); ok {
+		return settles.Settled()
+	}
+	return 0
+}
+
+func (f *Follower[M, Out]) days() (d days) {
+	if dated, ok := any(f.machine).(machine.Dated); ok {
+		d.today, d.horizon = dated.Days()
+	}
+	return d
+}
+
+// jump restores the peers' checkpoint, if they have one of at least this height.
+// If not, it pauses, and the log is worth reading again.
+func (f *Follower[M, Out]) jump(ctx context.Context, height uint64) error {
+	c, err := f.obtain(ctx, height)
+	if errors.Is(err, errNoCheckpoint) {
+		idle.For(ctx, RetryInterval)
+		return ctx.Err()
+	} else if err != nil {
+		return err
+	}
+	defer f.hasJumped()
+	return f.restore(ctx, c)
+}
+
+func (f *Follower[M, Out]) apply(ctx context.Context, block consensus.Block) error {
+	n := f.node
+	if err := n.awaitEpoch(ctx, block.Epoch); err != nil {
+		return err
+	}
+	lookedAhead := false
+	loaded, err := machine.Load(n.Net(), n.Group, block.Epoch, block.Entries, f.machine, func(hash protocol.Hash) ([]byte, error) {
+		if data, err := n.Blobs.Get(hash); err == nil {
+			return data, nil
+		}
+		if !lookedAhead {
+			lookedAhead = true
+			if err := f.fetchAhead(ctx, block.Height); err != nil {
+				return nil, err
+			}
+		}
+		return n.Blob(ctx, hash)
+	})
+	if err != nil {
+		return err
+	}
+	entries := loaded.Entries
+	for _, e := range entries {
+		n.trace("ordered", e.Statement.Slot, "machine", f.name)
+		n.arrived(e.Statement.Slot)
+	}
+	var out Out
+	if err := f.work(ctx, &out); err != nil { // A restored machine may need a job before its first block.
+		return err
+	}
+	f.mu.Lock()
+	out = f.machine.Apply(block.Height, entries)
+	f.given = block.Height
+	f.learn()
+	f.mu.Unlock()
+	if err := f.work(ctx, &out); err != nil { // This job finishes the block.
+		return err
+	}
+	f.since.blocks, f.since.bytes = f.since.blocks+1, f.since.bytes+size(block.Entries)
+	f.applied.raise(block.Height)
+	f.Emit(f.machine, out, false)
+	for _, inbox := range n.inboxes {
+		inbox.applied(&loaded)
+	}
+	// No cycle waits for what follows.
+	for _, key := range loaded.Postponed() {
+		n.log.Requeue(key)
+	}
+	effective, blobs := loaded.Effective()
+	f.tape.Record(block.Height, block.Epoch, effective, blobs)
+	n.judgeMaker(block, loaded.Junk(), len(loaded.Unwanted)+len(entries)-len(effective))
+	return f.work(ctx, &out) // This job prepares for the next block, and has no output.
+}
+
+// work does the job that the machine needs, if any, and replaces out with the job's output.
+// It takes the lock only to hand the result back.
+func (f *Follower[M, Out]) work(ctx context.Context, out *Out) error {
+	if f.Work == nil {
+		return nil
+	}
+	resume, err := f.Work(ctx, f.machine)
+	if resume == nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	*out = resume()
+	return nil
+}
+
+// learn tells the node of the machine's edition before anybody can read the machine,
+// so that whoever then asks the node finds a name for every account that was read.
+func (f *Follower[M, Out]) learn() {
+	if governed, ok := any(f.machine).(interface{ Network() *protocol.Network }); ok {
+		f.node.learn(governed.Network())
+	}
+}
+
+// fetchAhead gets the blobs of the next many blocks together, if the machine is
+// behind. One at a time, each with its own round trip and sync, it would hardly
+// gain on a busy log.
+func (f *Follower[M, Out]) fetchAhead(ctx context.Context, from uint64) error {
+	const behind, blocks, perCall = 16, 256, 32
+	n := f.node
+	last := min(n.log.Height(), from+blocks)
+	if last < from+behind {
+		return nil
+	}
+	hashes := map[protocol.Hash]bool{} // A Byzantine proposer may put the same entry in many blocks.
+	for height := from; height <= last; height++ {
+		block, err := n.log.Read(ctx, height)
+		if err != nil {
+			break // The machine meets the same error when it gets there.
+		}
+		_, _ = machine.Load(n.Net(), n.Group, block.Epoch, block.Entries, f.machine, func(hash protocol.Hash) ([]byte, error) {
+			hashes[hash] = true
+			return nil, nil
+		})
+		if slices.ContainsFunc(block.Entries, machine.IsCut) {
+			break // What follows may have lapsed by then, and be nowhere.
+		}
+	}
+	return n.gather(ctx, slices.Collect(maps.Keys(hashes)), perCall)
+}
+
+// restore brings the records and the machine to a checkpoint that is on this disk.
+func (f *Follower[M, Out]) restore(ctx context.Context, c checkpoint) error {
+	f.restoring.Lock()
+	f.mu.Lock()
+	f.archive.DropUnindexed()
+	err := f.load(ctx, c.contents)
+	if err == nil && c.height > 0 {
+		r := wire.NewReader(c.snapshot)
+		f.tape.Restore(auditlog.ReadHead(r))
+		err = f.machine.Restore(r.Rest())
+	}
+	if err != nil {
+		// The lock is kept, for nobody may read a machine that does not match its records.
+		return fmt.Errorf("restoring height %d: %w", c.height, err)
+	}
+	f.given = c.height
+	f.learn()
+	f.mu.Unlock()
+	f.restoring.Unlock()
+	f.since = f.stretch()
+	f.applied.raise(c.height)
+	var nothing Out
+	f.Emit(f.machine, nothing, true)
+	return nil
+}

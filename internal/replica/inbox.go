@@ -1,0 +1,455 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"maps"
+	"math"
+	"sync"
+	"time"
+
+	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/replica/consensus"
+	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/protocol"
+)
+
+// maxInline leaves room in an entry for the attestation.
+const maxInline = consensus.MaxEntry - 4<<10
+
+// An Inbox brings one numbered stream from another group into this group's log,
+// in order. Every node does the same, so none can hold anything back.
+type Inbox struct {
+	node    *Node
+	stream  protocol.Slot
+	records machine.Records
+	fetch   chan protocol.Attestation // the next entry, when it takes slow work
+
+	mu       sync.Mutex
+	taken    uint64 // the last number that the machine has taken
+	limit    uint64 // the last number that the machine could take
+	offered  uint64 // the last number given to the log
+	early    uint64 // the highest number that the log has ordered before its turn
+	moved    time.Time
+	contents map[protocol.Statement]*content
+	expected []protocol.ReceiptLimit // of the receipts up to limit
+	refused  protocol.Statement      // the last that was too long
+	// A corrupt ledger can attest any number of receipts for one number, since the tally forgets. These
+	// hold, by number, the only statement whose pieces are stored, and the only one that peers may forward.
+	storing, forwarded firstStatements
+}
+
+// firstStatements remembers one statement for each number of a stream.
+type firstStatements map[uint64]protocol.Statement
+
+// claim reports whether s is the first statement for its number, and remembers it if so.
+func (f firstStatements) claim(s protocol.Statement) bool {
+	if _, claimed := f[s.Number]; !claimed {
+		f[s.Number] = s
+	}
+	return f[s.Number] == s
+}
+
+func (f firstStatements) forgetUpTo(last uint64) {
+	maps.DeleteFunc(f, func(number uint64, _ protocol.Statement) bool { return number <= last })
+}
+
+// content is a statement's items, or the word that they are stored as blobs.
+type content struct {
+	items  [][]byte
+	stored protocol.Statement
+	// rumour is the share that brought the items, if they were not attested then.
+	rumour []protocol.Share
+}
+
+// Inbox starts to gather a stream for the machine that keeps these records.
+func (n *Node) Inbox(kind protocol.Kind, ledger protocol.Group, records machine.Records) *Inbox {
+	in := &Inbox{
+		node: n, stream: protocol.Slot{Kind: kind, Stream: uint16(ledger)}, records: records, limit: math.MaxUint64,
+		fetch: make(chan protocol.Attestation, 1), contents: map[protocol.Statement]*content{},
+		storing: firstStatements{}, forwarded: firstStatements{},
+	}
+	if kind == protocol.Receipt {
+		in.limit = 0 // until Expect is called
+	}
+	n.inboxes[in.stream] = in
+	n.Go(in.repair)
+	n.Go(in.fetchLong)
+	return in
+}
+
+func (in *Inbox) slot(number uint64) protocol.Slot {
+	slot := in.stream
+	slot.Number = number
+	return slot
+}
+
+// InboxWindow is how many numbers of its stream an inbox gathers at once.
+const InboxWindow = window
+
+// Expect tells an inbox of receipts which ones the machine has asked for after a number, and how long each may be.
+// A corrupt ledger could otherwise keep the log busy with receipts that nobody asked for, or fill the disks with long ones.
+func (in *Inbox) Expect(after uint64, limits []protocol.ReceiptLimit) {
+	in.mu.Lock()
+	number := after + uint64(len(limits))
+	raised := number > in.limit
+	in.limit = number
+	in.expected = limits
+	in.mu.Unlock()
+	if raised {
+		in.pump()
+	}
+}
+
+// allows reports whether a statement's items may have so many bytes. It needs in.mu.
+func (in *Inbox) allows(s protocol.Statement, bytes int) bool {
+	if in.stream.Kind != protocol.Receipt {
+		return bytes <= in.node.longestInstruction()
+	}
+	first := in.limit + 1 - uint64(len(in.expected))
+	if s.Number < first {
+		return true // The machine has just taken that number, and the inbox is about to be told.
+	}
+	return s.Number <= in.limit && in.expected[s.Number-first].Allows(int(s.Count), bytes)
+}
+
+// longestOutlines returns the most bytes to accept as the outlines of a statement's items.
+// An outline is a length, and then a short item itself or the hashes of a long one.
+func (in *Inbox) longestOutlines(s protocol.Statement) int {
+	lengths := (int64(s.Count) + 1) * binary.MaxVarintLen64
+	bytes := (int64(s.Count) + 1) * protocol.PieceSize
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if first := in.limit + 1 - uint64(len(in.expected)); len(in.expected) > 0 && first <= s.Number && s.Number <= in.limit {
+		// The spare bytes let in the hashes of an item that is far too long, which can then be reported.
+		const spare = 64 << 10
+		bytes = min(bytes, int64(in.expected[s.Number-first].Bytes())+spare)
+	}
+	return int(min(transport.MaxReply, lengths+bytes))
+}
+
+// refuse turns down an attested statement that is too long, or is a second long one for its number. It needs in.mu.
+func (in *Inbox) refuse(s protocol.Statement, bytes int) {
+	delete(in.contents, s)
+	if in.refused != s {
+		in.refused = s
+		in.node.Log.Error("a group has attested more than it was asked for, and that is not taken", "slot", s.Slot, "items", s.Count, "bytes", bytes)
+	}
+}
+
+// Taken tells the inbox how far the machine has come.
+func (in *Inbox) Taken(number uint64) {
+	in.mu.Lock()
+	before := in.taken
+	if number == before {
+		in.mu.Unlock()
+		return
+	}
+	in.taken, in.offered, in.moved = number, max(in.offered, number), time.Now()
+	maps.DeleteFunc(in.contents, func(s protocol.Statement, _ *content) bool { return s.Number <= number })
+	in.storing.forgetUpTo(number)
+	in.forwarded.forgetUpTo(number)
+	in.mu.Unlock()
+	in.pump()
+
+	// The log may have taken something other than what this node was sent.
+	for number := min(number, before+window); number > before; number-- {
+		if !in.heard(number) {
+			continue // After a restore it may be retired, and slow to read.
+		}
+		if a, ok := machine.Taken(in.records, in.slot(number)); ok {
+			in.node.mu.Lock()
+			evidence := in.node.tally.Against(a)
+			in.node.mu.Unlock()
+			in.node.Report(evidence...)
+		}
+	}
+}
+
+// heard reports whether the tally has any share for a number.
+func (in *Inbox) heard(number uint64) bool {
+	n, slot := in.node, in.slot(number)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for signer := range slot.Speaker().Size() {
+		if n.tally.Heard(slot, signer) {
+			return true
+		}
+	}
+	return false
+}
+
+// applied is told the entries of each block, after Taken. The machine ignores one
+// that comes before its turn, and so all that follow it. Unless they are offered
+// again at once, a busy stream never gets back in step.
+func (in *Inbox) applied(block *machine.Loaded) {
+	var highest uint64
+	in.mu.Lock()
+	note := func(slot protocol.Slot) {
+		// The slot of an unwanted entry may be forged, and nothing past the window has been offered.
+		if streamOf(slot) == in.stream && slot.Number <= in.taken+window {
+			highest = max(highest, slot.Number)
+		}
+	}
+	for _, e := range block.Entries {
+		note(e.Statement.Slot)
+	}
+	for _, slot := range block.Unwanted {
+		note(slot)
+	}
+	early := highest > in.taken
+	if early {
+		in.early, in.offered = max(in.early, highest), in.taken
+	}
+	in.mu.Unlock()
+	if early {
+		in.pump()
+	}
+}
+
+// receive takes a share, which has been verified if it is fresh, and any items with it.
+func (in *Inbox) receive(e machine.Entry, fresh bool) {
+	n, s := in.node, e.Statement
+	if fresh {
+		n.count(e.Attestation)
+	}
+	n.mu.Lock()
+	a, _ := n.tally.Attested(s)
+	// Only items that are attested, or their sender's first word, may take up memory.
+	credible := a.Statement == s || n.tally.Said(s, int(e.Shares[0].Signer))
+	n.mu.Unlock()
+
+	in.mu.Lock()
+	old := s.Number <= in.taken
+	wanted := !old && s.Number <= in.taken+window && in.contents[s] == nil
+	in.mu.Unlock()
+
+	if old && fresh {
+		if taken, ok := machine.Taken(in.records, s.Slot); ok && taken.Statement != s {
+			n.Report(protocol.Evidence{A: taken, B: e.Attestation})
+		}
+	}
+	if wanted && credible && size(e.Items) <= maxAttached && machine.Lists(s, e.Items) && encodedSize(e.Items) <= maxInline {
+		c := &content{items: e.Items}
+		if a.Statement != s {
+			c.rumour = e.Shares
+		}
+		in.keep(s, c)
+	}
+	if !old {
+		in.pump()
+	}
+}
+
+// encodedSize is at least what items take in an entry.
+func encodedSize(items [][]byte) int { return size(items) + 3*len(items) }
+
+func (in *Inbox) keep(s protocol.Statement, c *content) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if s.Number <= in.taken {
+		return
+	}
+	// The tally forgets, so a Byzantine node can have many first words, and a corrupt ledger many attestations. Only the last is kept.
+	maps.DeleteFunc(in.contents, func(other protocol.Statement, old *content) bool {
+		return other.Number == s.Number && (c.rumour == nil || old.rumour != nil && old.rumour[0].Signer == c.rumour[0].Signer)
+	})
+	in.contents[s] = c
+}
+
+// receiptsAhead is how many receipts a peer may forward for instructions that this node has yet to issue.
+// It may still be netting when its turn comes to propose them.
+const receiptsAhead = 2
+
+// welcomes reports whether to take an entry that a peer has forwarded. Such entries are urgent, so a
+// corrupt ledger and one Byzantine authority could otherwise keep all batches out of honest proposers' blocks.
+func (in *Inbox) welcomes(e machine.Entry) bool {
+	s := e.Statement
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	switch issued := max(in.limit, in.taken); {
+	case s.Number <= in.taken || s.Number > in.taken+window:
+		return false
+	case s.Number <= issued && !in.allows(s, size(e.Items)):
+		return false
+	case s.Number > issued && s.Number-issued > receiptsAhead:
+		return false
+	}
+	return in.forwarded.claim(s)
+}
+
+// pump gives the log every entry that is complete and next in line.
+func (in *Inbox) pump() {
+	n := in.node
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for n.Ready() && in.offered < min(in.taken+window, in.limit) {
+		a, ok := in.attested(in.offered + 1)
+		if !ok {
+			return
+		}
+		e, c := machine.Entry{Attestation: a}, in.contents[a.Statement]
+		// The number of items is in the statement, so too many are turned down with nothing fetched.
+		bytes := 0
+		if c != nil {
+			bytes = size(c.items)
+		}
+		if in.refused == a.Statement || !in.allows(a.Statement, bytes) {
+			in.refuse(a.Statement, bytes)
+			return
+		}
+		if c == nil {
+			// A share that brings the items may still be on its way in; fetchLong looks again.
+			select {
+			case in.fetch <- a:
+			default:
+			}
+			return
+		}
+		if e.Items = c.items; c.items == nil {
+			stored, ok := n.attested(c.stored)
+			if !ok {
+				return
+			}
+			e.Stored = &stored
+		}
+		if a.Statement.Number > in.early {
+			n.submitCommon(e)
+		} else if err := n.log.Resubmit(e.Encode()); err != nil {
+			n.Log.Debug("the log did not take an entry again", "slot", a.Statement.Slot, "err", err)
+		}
+		if in.offered == in.taken {
+			in.moved = time.Now()
+		}
+		in.offered++
+	}
+}
+
+func (in *Inbox) attested(number uint64) (protocol.Attestation, bool) {
+	in.node.mu.Lock()
+	defer in.node.mu.Unlock()
+	return in.node.tally.Attested(protocol.Statement{Slot: in.slot(number)})
+}
+
+// fetchLong fetches items that did not come with the shares. If they are too long
+// for the log it stores them, and says so: they are ordered once a quorum has them.
+func (in *Inbox) fetchLong(ctx context.Context) error {
+	for {
+		select {
+		case a := <-in.fetch:
+			if err := in.fetchItems(ctx, a.Statement); err != nil {
+				return err
+			}
+			in.pump()
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (in *Inbox) fetchItems(ctx context.Context, s protocol.Statement) error {
+	n := in.node
+	needed := func() bool {
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		return s.Number > in.taken && in.contents[s] == nil && in.refused != s && ctx.Err() == nil
+	}
+	var outlines machine.Outlines
+	var blob []byte
+	calls := transport.WithMaxReply(ctx, in.longestOutlines(s))
+	for blob == nil {
+		if !needed() {
+			return nil
+		}
+		n.AskAround(calls, s.Speaker(), TopicItems, s.Slot.Append(nil), RetryInterval, func(reply []byte) bool {
+			if outlines, _ = wire.Parse(reply, machine.ReadOutlines); outlines.ListedBy(s) {
+				blob = reply
+			}
+			return blob != nil
+		})
+	}
+	// The outlines give the length of every item, so too long a list is turned down before any piece is fetched.
+	in.mu.Lock()
+	inline := outlines.Size() <= maxInline && len(blob) <= maxInline
+	refused := len(blob) > maxBlob || !in.allows(s, outlines.Size()) || !inline && !in.storing.claim(s)
+	if refused {
+		in.refuse(s, outlines.Size())
+	}
+	in.mu.Unlock()
+	switch {
+	case refused:
+		return nil
+	case inline:
+		items, _ := wire.Parse(blob, machine.ReadItems)
+		in.keep(s, &content{items: items})
+		return nil
+	}
+
+	for all := false; !all; {
+		if !needed() {
+			return nil
+		}
+		var err error
+		if all, err = n.storePieces(ctx, s, outlines); err != nil {
+			return err
+		}
+	}
+	hashes, err := n.Blobs.Put(blob)
+	if err != nil {
+		return err
+	}
+	n.trace("stored", s.Slot, "bytes", outlines.Size())
+	stored := machine.StoredStatement(n.Group, s.Slot, hashes[0])
+	in.keep(s, &content{stored: stored})
+	n.SayToAll(stored)
+	return nil
+}
+
+// repair makes up for lost messages: it offers again what the log has not
+// taken, and asks the other group for the first shares that are missing.
+func (in *Inbox) repair(ctx context.Context) error {
+	n := in.node
+	for idle.For(ctx, RetryInterval) == nil {
+		if !n.Ready() {
+			continue
+		}
+		var stored []protocol.Statement
+		in.mu.Lock()
+		if time.Since(in.moved) > 2*RetryInterval {
+			in.offered = in.taken
+		}
+		for _, c := range in.contents {
+			if c.items == nil {
+				stored = append(stored, c.stored)
+			}
+		}
+		first, limit := in.taken+1, in.taken+window
+		in.mu.Unlock()
+
+		for _, s := range stored {
+			n.SayToAll(s)
+		}
+		in.pump()
+		for ; first <= limit; first++ {
+			if _, ok := in.attested(first); !ok {
+				in.ask(in.slot(first), int(limit-first+1))
+				break
+			}
+		}
+	}
+	return nil
+}
+
+func (in *Inbox) ask(first protocol.Slot, count int) {
+	n := in.node
+	for _, id := range n.Peers(first.Speaker()) {
+		n.mu.Lock()
+		heard := n.tally.Heard(first, id.Index())
+		n.mu.Unlock()
+		if !heard {
+			n.want(id, first, count)
+		}
+	}
+}

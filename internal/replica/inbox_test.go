@@ -1,0 +1,139 @@
+package replica
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"log/slog"
+	"testing"
+	"time"
+
+	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/lab/sim/cast"
+	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/replica/consensus"
+	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/protocol"
+)
+
+// counter takes a stream as a ledger does: number k+1 only after k.
+type counter struct {
+	machine.Machine[uint64]
+	taken uint64
+}
+
+func (c *counter) Reads(protocol.Slot) bool { return true }
+
+func (c *counter) Wants(s protocol.Statement, earlier uint64) bool {
+	return s.Number == c.taken+earlier+1
+}
+
+func (c *counter) Busy() bool { return false }
+
+func (c *counter) Apply(_ uint64, entries []machine.Entry) uint64 {
+	for _, e := range entries {
+		if e.Statement.Number == c.taken+1 {
+			c.taken++
+		}
+	}
+	return c.taken
+}
+
+// logWires carries the log's messages between the nodes of one process.
+type logWires struct {
+	Network
+	self   protocol.NodeID
+	queues *[protocol.Nodes]chan wired
+}
+
+type wired struct {
+	from protocol.NodeID
+	msg  []byte
+}
+
+func (w logWires) Send(to int, _ transport.Lane, _ transport.Topic, msg []byte) {
+	select {
+	case w.queues[to] <- wired{w.self, msg}:
+	default:
+	}
+}
+func (logWires) Call(context.Context, int, transport.Topic, []byte) ([]byte, error) {
+	return nil, transport.ErrDown
+}
+func (logWires) Alive(int) bool                                           { return true }
+func (logWires) Handle(transport.Topic, func(int, []byte))                {}
+func (logWires) Serve(transport.Topic, func(int, []byte) ([]byte, error)) {}
+
+// An entry that was ordered before its turn must be ordered again without waiting for a
+// timer, so the inboxes here do no repairs. Otherwise every later entry comes early too,
+// and a busy stream stays a second behind for as long as it is busy.
+func TestEntryOrderedBeforeItsTurnIsOrderedAgain(t *testing.T) {
+	const g = protocol.TitleNet
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	c := cast.New()
+	var queues [protocol.Nodes]chan wired
+	for i := range g.Size() {
+		queues[g.Node(i)] = make(chan wired, 1024)
+	}
+	var inboxes []*Inbox
+	var followers []*Follower[*counter, uint64]
+	for i := range g.Size() {
+		id := g.Node(i)
+		seed := sha256.Sum256([]byte(id.String() + " vote"))
+		n, err := Open(Options{
+			Config: &config.Node{ID: id, Network: c.Net, DataDir: t.TempDir(), Keys: config.Keys{Vote: ed25519.NewKeyFromSeed(seed[:])}},
+			Log:    slog.New(slog.DiscardHandler), Links: logWires{self: id, queues: &queues}, Fatal: func(err error) { t.Error(err) },
+		})
+		check(err)
+		defer n.log.Close()
+		f, err := Follow(n, "counter", func(machine.Records) *counter { return new(counter) })
+		check(err)
+		in := n.Inbox(protocol.Instruction, g, f.Records())
+		f.Emit = func(_ *counter, taken uint64, _ bool) { in.Taken(taken) }
+		inboxes, followers = append(inboxes, in), append(followers, f)
+		go f.run(ctx)
+		go n.catchUp(ctx)
+		go func() {
+			for {
+				select {
+				case w := <-queues[id]:
+					n.log.(*consensus.Log).Receive(w.from.Index(), w.msg)
+				case <-ctx.Done():
+					return
+				}
+			}
+		}()
+	}
+
+	instruction := func(number uint64) machine.Bulletin {
+		items := [][]byte{{byte(number)}}
+		slot := protocol.Slot{Kind: protocol.Instruction, Stream: uint16(g), Number: number}
+		return machine.Bulletin{Statement: protocol.TreeOf(items).Statement(slot), Items: items}
+	}
+	for _, in := range inboxes {
+		for !in.node.Ready() && idle.For(ctx, time.Millisecond) == nil {
+		}
+	}
+	check(inboxes[0].node.log.Submit(c.Entry(instruction(2)), true))
+	for _, f := range followers {
+		check(f.applied.Await(ctx, 1))
+	}
+	for _, b := range []machine.Bulletin{instruction(1), instruction(2)} {
+		for signer := range protocol.Council.Quorum() {
+			for _, in := range inboxes {
+				in.receive(machine.Entry{Attestation: c.Attest(b.Statement, signer), Items: b.Items}, true)
+			}
+		}
+	}
+	for _, f := range followers {
+		check(f.Await(ctx, func(m *counter) bool { return m.taken == 2 }))
+	}
+}

@@ -1,0 +1,142 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/storage/archive"
+	"korvane.example/korvane/internal/storage/disk"
+)
+
+// An inventory lists the archived days of one state machine that are wholly on this node's disks.
+// A day enters it when the node archives a day that it has, or once the scrub has read all of it.
+//
+// To read years of history takes days, so the list outlasts a restart. A day's blobs are spread over
+// the data folder and the archive folder, and either may be lost or rolled back alone. Each folder
+// therefore has a copy of the list, and a day counts only if both name it.
+type inventory struct {
+	mu      sync.Mutex
+	days    map[uint32]bool
+	unsaved bool
+}
+
+func (v *inventory) set(date uint32, whole bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.days[date] == whole {
+		return
+	}
+	if v.days == nil {
+		v.days = map[uint32]bool{}
+	}
+	if whole {
+		v.days[date] = true
+	} else {
+		delete(v.days, date)
+	}
+	v.unsaved = true
+}
+
+func (v *inventory) has(date uint32) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.days[date]
+}
+
+// archivedDays returns the days that belong in the archive folder, oldest first.
+func archivedDays(contents archive.Contents) []archive.Shelf {
+	return slices.DeleteFunc(slices.Clone(contents.Past), func(day archive.Shelf) bool { return day.Date >= contents.From })
+}
+
+// noteArchived adds the days that the node's own checkpoint is about to archive. A node has all of
+// every day that is not archived yet, because it restores no checkpoint without those.
+func (c *checkpoints) noteArchived(before, after archive.Contents) {
+	if after.From == before.From {
+		return
+	}
+	for _, day := range archivedDays(after) {
+		if day.Date >= before.From {
+			c.inventory.set(day.Date, true)
+		}
+	}
+}
+
+func (c *checkpoints) inventoryPaths() [2]string {
+	return [2]string{filepath.Join(filepath.Dir(c.dir), "archived-days"), filepath.Join(c.node.vault.dir, c.name+".days")}
+}
+
+func (c *checkpoints) loadInventory() {
+	var lists [2][]uint32
+	for i, path := range c.inventoryPaths() {
+		data, _ := readSealed(path) // A list that is missing or damaged names no day.
+		lists[i], _ = wire.Parse(data, func(r *wire.Reader) []uint32 { return wire.List(r, 1, (*wire.Reader).Uint32) })
+	}
+	for _, date := range lists[0] {
+		if _, inBoth := slices.BinarySearch(lists[1], date); inBoth {
+			c.inventory.set(date, true)
+		}
+	}
+}
+
+// keepInventory saves each change of the list. It has a goroutine of its own, since the archive folder may be slow.
+func (c *checkpoints) keepInventory(ctx context.Context) {
+	for idle.For(ctx, time.Second) == nil {
+		if err := c.saveInventory(); err != nil {
+			c.node.Log.Error("cannot save the list of archived days, and will try again", "machine", c.name, "err", err)
+			idle.For(ctx, vaultRetry)
+		}
+	}
+}
+
+func (c *checkpoints) saveInventory() (err error) {
+	v := &c.inventory
+	v.mu.Lock()
+	if !v.unsaved {
+		v.mu.Unlock()
+		return nil
+	}
+	dates := slices.Sorted(maps.Keys(v.days))
+	v.unsaved = false
+	v.mu.Unlock()
+	data := wire.AppendList(nil, dates, func(date uint32, b []byte) []byte { return wire.AppendUint(b, date) })
+	for _, path := range c.inventoryPaths() {
+		err = errors.Join(err, disk.MkdirAll(filepath.Dir(path)), writeSealed(path, data))
+	}
+	if err != nil {
+		v.mu.Lock()
+		v.unsaved = true
+		v.mu.Unlock()
+	}
+	return err
+}
+
+// MissingDays counts the archived days of this state machine that the node is not known to have in full.
+func (c *checkpoints) MissingDays() (missing uint32) {
+	for _, day := range archivedDays(c.loaded()) {
+		if !c.inventory.has(day.Date) {
+			missing++
+		}
+	}
+	return missing
+}
+
+// MissingDays returns the most archived days that any running state machine of this node lacks.
+// A council process counts its live workers' shards as well.
+func (n *Node) MissingDays() (missing uint32) {
+	for _, f := range n.followers {
+		if !f.resting.Load() {
+			missing = max(missing, f.MissingDays())
+		}
+	}
+	if n.Staffing != nil {
+		missing = max(missing, n.Staffing().MissingDays)
+	}
+	return missing
+}

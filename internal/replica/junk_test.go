@@ -1,0 +1,42 @@
+package replica
+
+import (
+	"log/slog"
+	"testing"
+
+	"korvane.example/korvane/internal/core/ledger"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/lab/sim/cast"
+	"korvane.example/korvane/internal/lab/sim/story"
+	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/replica/consensus"
+	"korvane.example/korvane/protocol"
+)
+
+func TestAPeerCannotFillThePoolWithOldOrders(t *testing.T) {
+	w := story.New(t)
+	mint := func() protocol.Order { return w.NewOrder(protocol.Mint, "", "ada", "CASH", 1) }
+	old, fresh := mint(), mint()
+	w.Place(old)
+	records := w.Records[w.Ledgers[old.Ledger]]
+	n := &Node{Options: Options{Config: &config.Node{Network: w.Net}}, Group: old.Ledger}
+	n.Answered = func(row []byte) bool { return ledger.Answered(records, row) }
+
+	story.Want(t, "an old order", n.vet(cast.FromMembers(old)), false)
+	story.Want(t, "old orders around a new one", n.vet(cast.FromMembers(old, fresh, old)), false)
+	story.Want(t, "new orders, and one that has just been answered", n.vet(cast.FromMembers(fresh, old, mint())), true)
+}
+
+func TestOnlyJunkIsHeldAgainstAProposer(t *testing.T) {
+	n := &Node{Options: Options{Log: slog.New(slog.DiscardHandler)}, Group: protocol.TitleNet}
+	seat := protocol.TitleNet.Node(2)
+	n.judgeMaker(consensus.Block{Height: 1, Maker: 1}, "", 100)
+	n.judgeMaker(consensus.Block{Height: 2, Maker: consensus.NoMaker}, machine.Forged, 0)
+	for range 2 { // Two state machines find the same.
+		n.judgeMaker(consensus.Block{Height: 3, Maker: seat.Index()}, machine.Forged, 0)
+	}
+	story.Want(t, "the proposers of junk", n.JunkProposers(), []protocol.NodeID{seat})
+	story.Want(t, "blocks", n.proposers.of(seat).junkBlocks, 1)
+	n.proposers.forgive(seat)
+	story.Want(t, "after a handover", n.JunkProposers(), nil)
+}

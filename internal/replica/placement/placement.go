@@ -1,0 +1,128 @@
+package placement
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// SilentAfter is how long a worker may fail to report before others are given its shards.
+	SilentAfter = 1500 * time.Millisecond
+	// forgottenAfter is when a silent worker leaves the list, unless it still holds a shard.
+	forgottenAfter = time.Hour
+)
+
+// A Worker is what the council process knows of one process.
+type Worker struct {
+	Place
+	Desks   []Desk
+	Heard   time.Time
+	Backlog Backlog
+}
+
+// Live reports whether it has reported lately. The council process always has.
+func (w Worker) Live(now time.Time) bool { return w.Worker == 0 || now.Sub(w.Heard) < SilentAfter }
+
+// Desk returns how far it is with a shard, if it is set up to run that.
+func (w Worker) Desk(shard int) (Desk, bool) {
+	i := slices.IndexFunc(w.Desks, func(s Desk) bool { return s.Shard == shard })
+	if i < 0 {
+		return Desk{}, false
+	}
+	return w.Desks[i], true
+}
+
+// A Crew is the council process's list of its authority's processes. Nothing in it is
+// saved: who holds a shard follows from the reports alone, so a restart changes nothing.
+type Crew struct {
+	workers map[int]Worker
+	posts   []Post
+}
+
+// New returns a crew from which nothing has been heard.
+func New(shards int) *Crew {
+	return &Crew{workers: map[int]Worker{}, posts: slices.Repeat([]Post{{Holder: Nobody, Successor: Nobody}}, shards)}
+}
+
+// Hear takes a report.
+func (c *Crew) Hear(r Report, now time.Time) {
+	c.workers[r.Worker] = Worker{Place: r.Place, Desks: r.Desks, Heard: now, Backlog: r.Backlog}
+}
+
+// Workers lists the processes by number.
+func (c *Crew) Workers() []Worker {
+	return slices.SortedFunc(maps.Values(c.workers), func(a, b Worker) int { return a.Worker - b.Worker })
+}
+
+// Assign decides who runs each shard now.
+//
+// Of the live processes that are set up for a shard, the one with the highest number is
+// to have it. Until that one has caught up, the highest that has keeps it. The rest stand
+// by, and one of them takes over if those above it fall silent.
+func (c *Crew) Assign(now time.Time) (routes Routes) {
+	workers := c.Workers()
+	for shard, before := range c.posts {
+		post := Post{Holder: Nobody, Successor: Nobody}
+		for _, w := range workers {
+			if desk, has := w.Desk(shard); has && w.Live(now) {
+				if post.Successor = w.Worker; desk.CaughtUp {
+					post.Holder = w.Worker
+				}
+			}
+		}
+		// Peers keep their links to a holder that is silent, since it may only be slow.
+		if _, still := c.workers[before.Holder].Desk(shard); post.Successor == Nobody && still {
+			post.Successor = before.Holder
+		}
+		if post.Holder == Nobody {
+			post.Holder = post.Successor
+		}
+		desk, _ := c.workers[post.Holder].Desk(shard)
+		post.Floor = desk.Floor
+		c.posts[shard] = post
+	}
+	for _, w := range workers {
+		needed := slices.ContainsFunc(c.posts, func(p Post) bool { return p.Runs(w.Worker) })
+		switch {
+		case w.Worker == 0:
+		case needed || now.Sub(w.Heard) < forgottenAfter:
+			routes.Places = append(routes.Places, w.Place)
+		default:
+			delete(c.workers, w.Worker)
+		}
+	}
+	routes.Posts = slices.Clone(c.posts)
+	return routes
+}
+
+// Holder returns a shard's holder, if it is live.
+func (c *Crew) Holder(shard int, now time.Time) (Worker, bool) {
+	w, known := c.workers[c.posts[shard].Holder]
+	return w, known && w.Live(now)
+}
+
+// Floor returns the first block that some shard may still need. For a shard whose holder
+// is away, that is where five other authorities' checkpoints all begin or have passed:
+// three of them are honest, and so the shard can be rebuilt from those.
+func (c *Crew) Floor(peers []Routes, now time.Time) uint64 {
+	least := uint64(math.MaxUint64)
+	for shard, post := range c.posts {
+		if _, live := c.Holder(shard, now); live {
+			least = min(least, post.Floor)
+			continue
+		}
+		floors := make([]uint64, protocol.Authorities)
+		for i, routes := range peers {
+			if shard < len(routes.Posts) {
+				floors[i] = routes.Posts[shard].Floor
+			}
+		}
+		slices.Sort(floors)
+		least = min(least, floors[len(floors)-protocol.Council.Quorum()])
+	}
+	return least
+}

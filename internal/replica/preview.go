@@ -1,0 +1,39 @@
+package replica
+
+import (
+	"context"
+	"errors"
+
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/protocol"
+)
+
+// ViewAt is View, and also gives the height of the last block whose entries the machine has taken.
+func (f *Follower[M, Out]) ViewAt(read func(m M, height uint64)) {
+	f.View(func(m M) { read(m, f.given) })
+}
+
+// Preview waits for the block of this height, and returns those of its entries that a machine with this
+// Reads method would be given. It is for a reader that runs ahead of a machine, and fetches no blobs.
+func (n *Node) Preview(ctx context.Context, height uint64, reads func(protocol.Slot) bool) ([]machine.Entry, error) {
+	block, err := n.log.Read(ctx, height)
+	if err != nil {
+		return nil, err
+	}
+	if err := n.awaitEpoch(ctx, block.Epoch); err != nil {
+		return nil, err
+	}
+	loaded, err := machine.Load(n.Net(), n.Group, block.Epoch, block.Entries, machine.Streams(reads), func(protocol.Hash) ([]byte, error) {
+		return nil, errors.New("a preview fetches no blobs")
+	})
+	return loaded.Entries, err
+}
+
+// AwaitBlock waits until the log has the block of this height.
+func (n *Node) AwaitBlock(ctx context.Context, height uint64) error {
+	_, err := n.log.Read(ctx, height)
+	return err
+}
+
+// LearnEdition tells the node of an edition that was found by previewing its log.
+func (n *Node) LearnEdition(net *protocol.Network) { n.learn(net) }

@@ -1,0 +1,223 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/protocol"
+)
+
+// Readiness is what a node tells its operator: that it has caught up, and that its log is past
+// every handover that it knows of. Nothing inside the node waits for it. Voting, signing,
+// answering and the pacing of handovers go by the signing guard, [Node.Ready], because a node that
+// is behind or in a handover must go on voting to get any further.
+
+// TopicProgress is a node's [progress], which it sends to the others of its group every RetryInterval.
+const TopicProgress transport.Topic = 41
+
+const (
+	// progressLifetime is how long a peer's report of its progress counts.
+	progressLifetime = 3 * time.Second
+	// maxPeerLag is how long after its peers a node may apply a block.
+	maxPeerLag = 10 * time.Second
+	// maxLogLag bounds how long a node may take to apply a block of its own log. It gets two cycles,
+	// since netting may take most of one, and never less than maxPeerLag.
+	maxLogLag = 10 * time.Minute
+)
+
+// ErrBehind is wrapped by [Node.Readiness] while the node's state machines are behind its peers or its own log.
+var ErrBehind = errors.New("it is behind")
+
+// progress is how far a node's state machines have come.
+type progress struct {
+	applied uint64 // the last block that all of them have applied
+	settled uint64 // the last cycle that is committed
+}
+
+func (p progress) encode() []byte { return wire.AppendUint(wire.AppendUint(nil, p.applied), p.settled) }
+
+func readProgress(r *wire.Reader) (p progress) {
+	p.applied = r.Uint()
+	p.settled = r.Uint()
+	return p
+}
+
+// A backlog remembers when the node first knew of each height that it has yet to apply.
+type backlog []sighting
+
+type sighting struct {
+	height uint64
+	at     time.Time
+}
+
+// note adds a height that is known to exist. Of the sightings that are older than the limit only the
+// last is kept, since that alone decides when the node stops being late.
+func (b *backlog) note(height, applied uint64, limit time.Duration, now time.Time) {
+	if height > applied && (len(*b) == 0 || height > (*b)[len(*b)-1].height) {
+		*b = append(*b, sighting{height: height, at: now})
+	}
+	for len(*b) > 0 && (*b)[0].height <= applied || len(*b) > 1 && now.Sub((*b)[1].at) > limit {
+		*b = (*b)[1:]
+	}
+}
+
+// overdue returns a height that has been known for longer than the limit and is not applied, or 0.
+func (b backlog) overdue(applied uint64, limit time.Duration, now time.Time) uint64 {
+	for _, s := range b {
+		if s.height > applied && now.Sub(s.at) > limit {
+			return s.height
+		}
+	}
+	return 0
+}
+
+// A lagMeter compares a node's progress with its peers' reports and with its own log.
+type lagMeter struct {
+	mu      sync.Mutex
+	peers   [protocol.Authorities]peerProgress // by their places in the group
+	ofPeers backlog
+	ofLog   backlog
+}
+
+type peerProgress struct {
+	progress
+	heard time.Time
+}
+
+func (m *lagMeter) hear(peer int, msg []byte, now time.Time) {
+	report, err := wire.Parse(msg, readProgress)
+	if err != nil {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.peers[peer] = peerProgress{progress: report, heard: now}
+}
+
+// vouched returns the progress that more peers have lately reported than can be Byzantine, so that
+// an honest one has really come that far, and how many peers have reported. It needs m.mu.
+func (m *lagMeter) vouched(g protocol.Group, now time.Time) (reached progress, reports int) {
+	var applied, settled []uint64
+	for _, peer := range m.peers {
+		if now.Sub(peer.heard) < progressLifetime {
+			applied = append(applied, peer.applied)
+			settled = append(settled, peer.settled)
+		}
+	}
+	slices.Sort(applied)
+	slices.Sort(settled)
+	if i := len(applied) - 1 - g.Faults(); i >= 0 {
+		reached = progress{applied: applied[i], settled: settled[i]}
+	}
+	return reached, len(applied)
+}
+
+// A standing is what a node knows of itself at one moment.
+type standing struct {
+	progress
+	group  protocol.Group
+	height uint64 // of its own log
+	// logLag is how long its state machines may take to apply a block of that log.
+	logLag time.Duration
+}
+
+func (m *lagMeter) sample(own standing, now time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	peers, _ := m.vouched(own.group, now)
+	m.ofPeers.note(peers.applied, own.applied, maxPeerLag, now)
+	m.ofLog.note(own.height, own.applied, own.logLag, now)
+}
+
+// behind returns an error that wraps ErrBehind, or nil.
+func (m *lagMeter) behind(own standing, now time.Time) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if peers, _ := m.vouched(own.group, now); own.settled+1 < peers.settled {
+		return fmt.Errorf("%w: it has committed cycle %d, and its peers cycle %d", ErrBehind, own.settled, peers.settled)
+	}
+	if height := m.ofPeers.overdue(own.applied, maxPeerLag, now); height != 0 {
+		return fmt.Errorf("%w: it has applied block %d, and its peers had applied block %d more than %v ago", ErrBehind, own.applied, height, maxPeerLag)
+	}
+	if height := m.ofLog.overdue(own.applied, own.logLag, now); height != 0 {
+		return fmt.Errorf("%w: it has applied block %d, and its own log has had block %d for more than %v", ErrBehind, own.applied, height, own.logLag)
+	}
+	return nil
+}
+
+// isolated returns an error unless the node and the peers that have lately reported make a quorum.
+func (m *lagMeter) isolated(g protocol.Group, now time.Time) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if _, reports := m.vouched(g, now); reports+1 < g.Quorum() {
+		return fmt.Errorf("it hears %d of its peers, and needs %d to know that it is not behind", reports, g.Quorum()-1)
+	}
+	return nil
+}
+
+func (n *Node) standing() standing {
+	own := standing{group: n.Group, logLag: maxPeerLag}
+	own.height, own.applied, _ = n.Progress()
+	if n.settledCycle != nil {
+		own.settled = n.settledCycle()
+		own.logLag = min(max(2*time.Duration(n.Net().CycleMS)*time.Millisecond, maxPeerLag), maxLogLag)
+	}
+	return own
+}
+
+// measureLag tells the peers how far this node is, and notes how far they and its own log are.
+func (n *Node) measureLag(ctx context.Context) error {
+	for ctx.Err() == nil {
+		own := n.standing()
+		n.lag.sample(own, time.Now())
+		if n.Config.Worker == 0 {
+			for _, peer := range n.Peers(n.Group) {
+				n.Links.Send(int(peer), transport.Urgent, TopicProgress, own.encode())
+			}
+		}
+		idle.For(ctx, RetryInterval)
+	}
+	return nil
+}
+
+// LogEpoch returns the epoch whose validators decide the next block of this node's log. A key that
+// was retired in a later epoch still has its vote there. A worker has no log, and returns 0.
+func (n *Node) LogEpoch() uint32 {
+	if n.registrar.ordering == nil {
+		return 0
+	}
+	_, deciding := n.registrar.ordering.Epochs()
+	return deciding
+}
+
+// FollowReadiness tells a worker whether its council process is ready.
+func (n *Node) FollowReadiness(ready bool) { n.councilReady.Store(ready) }
+
+// Readiness returns nil if the node is ready in the operator's sense, and otherwise says why it is not.
+// Unlike the signing guard it fails again whenever the node falls behind. It never waits for a state machine.
+func (n *Node) Readiness() error {
+	if !n.Ready() {
+		return errors.New("it has not caught up with its peers, and does not sign yet")
+	}
+	now := time.Now()
+	if err := n.lag.behind(n.standing(), now); err != nil {
+		return err
+	}
+	if n.Config.Worker != 0 {
+		if !n.councilReady.Load() {
+			return errors.New("its council process is not ready")
+		}
+		return nil
+	}
+	if epoch := n.LogEpoch(); epoch < n.Net().Epoch() {
+		return fmt.Errorf("its log is not past the handover to epoch %d, and may still need the retired key's vote", epoch+1)
+	}
+	return n.lag.isolated(n.Group, now)
+}

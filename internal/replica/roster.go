@@ -1,0 +1,385 @@
+package replica
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/bits"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/replica/consensus"
+	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/protocol"
+)
+
+// TopicHandovers is a list of handovers. As a call within a group it is an epoch, for the handovers after it.
+const TopicHandovers transport.Topic = 40
+
+// guest is the mesh's name for a retired node that must still help to decide its group's
+// last blocks of an epoch. Only the log hears it.
+const guest = protocol.Nodes
+
+// enquiryTimeout ends a question about handovers. Others are asked meanwhile.
+const enquiryTimeout = 2 * time.Second
+
+// ErrRetired is wrapped by the fatal error of a node whose seat has gone to other keys.
+var ErrRetired = errors.New("this node has been replaced")
+
+// A notice is what a node tells anyone who asks at its peer port. That is how a node
+// with no links finds out why it has none.
+type notice struct {
+	// deciding is the epoch whose validators decide the next block of its log, or 0 until it has
+	// caught up. Nothing proves this.
+	deciding  uint32
+	handovers []protocol.Handover
+}
+
+func appendHandovers(b []byte, handovers []protocol.Handover) []byte {
+	return wire.AppendList(b, handovers, protocol.Handover.Append)
+}
+
+func readHandovers(r *wire.Reader) []protocol.Handover {
+	return wire.List(r, 400, protocol.ReadHandover)
+}
+
+// learnFrom takes what is new and genuine in a list. Whoever sent the rest is behind, or lying.
+func learnFrom(net *protocol.Network, handovers []protocol.Handover) {
+	for _, h := range handovers {
+		if h.Attestation.Epoch >= net.Epoch() && net.Learn(h) != nil {
+			return
+		}
+	}
+}
+
+func enquire(ctx context.Context, c *config.Node, id protocol.NodeID) notice {
+	ctx, cancel := context.WithTimeout(ctx, enquiryTimeout)
+	defer cancel()
+	data, _ := transport.Enquire(ctx, c.Dials(id)) // Nothing does not parse.
+	posted, err := wire.Parse(data, func(r *wire.Reader) notice { return notice{r.Uint32(), readHandovers(r)} })
+	if err != nil {
+		return notice{}
+	}
+	learnFrom(c.Network, posted.handovers)
+	return posted
+}
+
+func rostersPath(c *config.Node) string { return filepath.Join(c.DataDir, "rosters") }
+
+// AwaitSeat reads the handovers on this disk. If no roster so far lists this node's keys,
+// it then waits until one does. It must come before [Connect].
+func AwaitSeat(ctx context.Context, c *config.Node, log *slog.Logger) error {
+	data, _ := readSealed(rostersPath(c)) // Peers have the same.
+	kept, _ := wire.Parse(data, readHandovers)
+	learnFrom(c.Network, kept)
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for turn := 0; ; turn++ {
+		if _, listed := c.Tenure(); listed {
+			return nil
+		}
+		if turn%1200 == 0 {
+			log.Info("waiting for the authorities to give the seat to this node's keys", "epoch", c.Network.Epoch())
+		}
+		if id := protocol.NodeID(turn % protocol.Nodes); config.Linked(c.ID, id) {
+			asking.Go(func() { enquire(ctx, c, id) })
+		}
+		if idle.For(ctx, RetryInterval/2) != nil {
+			return ctx.Err()
+		}
+	}
+}
+
+// A registrar keeps a node in step with the roster. A handover proves itself, so the node
+// acts on one as soon as it hears of it, from anyone: it stops hearing and counting the
+// retired keys, and has its log order the handover. Its machines go by the log alone.
+type registrar struct {
+	*Node
+	ordering *consensus.Log // nil at a worker
+	news     chan struct{}
+	hosting  atomic.Bool // there is a guest
+	// dismissals has a bit for each peer that has said that it needs no more votes from this retired node.
+	dismissals atomic.Uint32
+
+	roster *protocol.Roster // the last that the node has acted on
+	posted [3]uint32        // the epochs by which the notice and the guest were chosen
+}
+
+// newRegistrar must come before the log is opened.
+func newRegistrar(n *Node) *registrar {
+	r := &registrar{Node: n, news: make(chan struct{}, 1)}
+	r.roster, _ = n.Net().RosterOf(0)
+	n.Links.Handle(TopicHandovers, func(_ int, msg []byte) { r.hear(msg) })
+	n.Links.Serve(TopicHandovers, n.ForPeers(func(request []byte) ([]byte, error) {
+		epoch, err := wire.Parse(request, (*wire.Reader).Uint32)
+		return appendHandovers(nil, n.Net().HandoversAfter(epoch)), err
+	}))
+	n.Go(r.run)
+	n.Go(r.askAround)
+	return r
+}
+
+func (r *registrar) hear(list []byte) {
+	handovers, _ := wire.Parse(list, readHandovers)
+	learnFrom(r.Net(), handovers)
+	r.wake()
+}
+
+func (r *registrar) wake() {
+	select {
+	case r.news <- struct{}{}:
+	default:
+	}
+}
+
+// validators returns the vote keys of this node's group.
+func (n *Node) validators(epoch uint32) (keys []ed25519.PublicKey) {
+	roster, _ := n.Net().RosterOf(epoch)
+	for i := range n.Group.Size() {
+		key := roster.Node(n.Group.Node(i)).VoteKey
+		keys = append(keys, key[:])
+	}
+	return keys
+}
+
+// handover is the log's test of an entry.
+func (r *registrar) handover(epoch uint32, entry []byte) ([]ed25519.PublicKey, bool) {
+	h, ok := machine.ParseHandover(entry)
+	if !ok || h.Attestation.Statement.Number != uint64(epoch) || r.Net().Learn(h) != nil {
+		return nil, false
+	}
+	r.wake()
+	return r.validators(epoch), true
+}
+
+func (r *registrar) retiredKey(node int, key ed25519.PublicKey) bool {
+	return r.Net().Node(r.Group.Node(node)).VoteKey != protocol.Key(key)
+}
+
+// awaits reports whether the log has yet to order the handover to an epoch.
+func (r *registrar) awaits(epoch uint64) bool {
+	ordered, _ := r.ordering.Epochs()
+	return epoch > uint64(ordered)
+}
+
+func (r *registrar) run(ctx context.Context) error {
+	for {
+		if err := r.adopt(ctx); err != nil {
+			return err
+		}
+		pause := time.Hour
+		if r.ordering != nil && r.steerLog() {
+			pause = RetryInterval / 10
+		}
+		select {
+		case <-r.news:
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// adopt acts on the handovers that have been learned since it last ran.
+func (r *registrar) adopt(ctx context.Context) error {
+	c, latest := r.Config, r.Net().Roster()
+	if latest == r.roster {
+		return nil
+	}
+	handovers := r.Net().HandoversAfter(0)[:latest.Epoch]
+	fresh := handovers[r.roster.Epoch:]
+	if until, _ := c.Tenure(); until != 0 && !r.retired.Swap(true) {
+		if r.ordering == nil {
+			return r.farewell()
+		}
+		// Its votes need no machine, and its machines may now lack what only peers could give.
+		go func() {
+			if _, err := r.ordering.CaughtUp(ctx); err == nil {
+				r.ordering.StartVoting()
+			}
+		}()
+	}
+	for _, h := range fresh {
+		seat := h.Change.Node
+		r.mu.Lock()
+		r.tally.Succeed(seat)
+		r.mu.Unlock()
+		r.evidence.forgive(seat)
+		r.proposers.forgive(seat)
+		r.Log.Info("a seat has changed hands", "seat", seat.String(), "epoch", h.Attestation.Epoch+1)
+	}
+	r.roster = latest
+	if r.ordering != nil {
+		r.ordering.Sweep()
+		for id := range protocol.NodeID(protocol.Nodes) {
+			if config.Linked(c.ID, id) {
+				r.Links.Send(int(id), transport.Urgent, TopicHandovers, appendHandovers(nil, fresh[len(fresh)-1:]))
+				r.Links.Link(int(id), transport.Peer{Key: latest.Node(id).LinkKey, Address: c.Dials(id)})
+			}
+		}
+	}
+	return writeSealed(rostersPath(c), appendHandovers(nil, handovers))
+}
+
+// steerLog brings the log to the roster, and reports whether there is some way to go.
+func (r *registrar) steerLog() (behind bool) {
+	ordered, deciding := r.ordering.Epochs()
+	latest := r.roster.Epoch
+	var claimed uint32
+	if r.ready.Load() {
+		claimed = deciding
+	}
+	if epochs := [3]uint32{claimed, deciding, latest}; epochs != r.posted {
+		r.posted = epochs
+		r.Links.Post(appendHandovers(wire.AppendUint(nil, claimed), r.Net().HandoversAfter(0)))
+		outgoing := r.outgoing(deciding)
+		r.Links.Link(guest, outgoing)
+		r.hosting.Store(outgoing != transport.Peer{})
+	}
+	if ordered < latest && r.ready.Load() {
+		_ = r.ordering.Submit(machine.HandoverEntry(r.Net().HandoversAfter(ordered)[0]).Encode(), false) // It is offered again.
+	}
+	return deciding < latest
+}
+
+// outgoing returns the first of an epoch's validators to have been retired, if there is one.
+func (r *registrar) outgoing(epoch uint32) transport.Peer {
+	then, known := r.Net().RosterOf(epoch)
+	for _, h := range r.Net().HandoversAfter(epoch) {
+		if seat := h.Change.Node; known && seat.Group() == r.Group && seat != r.ID && !then.Keeps(r.roster, seat) {
+			return transport.Peer{Key: then.Node(seat).LinkKey, Address: then.Node(seat).PeerAddress, Only: TopicLog}
+		}
+	}
+	return transport.Peer{}
+}
+
+// askAround asks each peer in turn for handovers, in case the news was lost. A worker
+// asks its own council process, for as long as that answers.
+func (r *registrar) askAround(ctx context.Context) error {
+	// Other groups answer no calls, and a notice takes a connection, so theirs are read in one round of so many.
+	const rounds = 3
+	for turn := 0; idle.For(ctx, RetryInterval) == nil; turn++ {
+		id := protocol.NodeID(turn % protocol.Nodes)
+		if r.ordering == nil && r.Links.Alive(int(r.ID)) {
+			id = r.ID
+		} else if !config.Linked(r.ID, id) || id.Group() != r.Group && r.Links.Alive(int(id)) && turn/protocol.Nodes%rounds != 0 {
+			continue
+		}
+		go r.ask(ctx, id)
+	}
+	return nil
+}
+
+func (r *registrar) ask(ctx context.Context, id protocol.NodeID) {
+	if id.Group() == r.Group && r.Links.Alive(int(id)) && !r.retired.Load() {
+		ctx, cancel := context.WithTimeout(ctx, enquiryTimeout)
+		defer cancel()
+		if reply, err := r.Links.Call(transport.WithMaxReply(ctx, transport.MaxMessage), int(id), TopicHandovers, wire.AppendUint(nil, r.Net().Epoch())); err == nil {
+			r.hear(reply)
+			return
+		}
+	}
+	posted := enquire(ctx, r.Config, id)
+	r.wake()
+	// That peer needs no more votes from this node, and can give the others the blocks. It takes more
+	// than could be lying: a liar who then fell silent would leave too few to let the newcomer in.
+	if until, _ := r.Config.Tenure(); until != 0 && id.Group() == r.Group && posted.deciding >= until {
+		if peer := uint32(1) << id.Index(); bits.OnesCount32(r.dismissals.Or(peer)|peer) > r.Group.Faults() {
+			r.Fatal(r.farewell())
+		}
+	}
+}
+
+func (r *registrar) farewell() error {
+	until, _ := r.Config.Tenure()
+	return fmt.Errorf("%w: %s has had other keys since epoch %d. Leave it down, and keep its key file until 'korvane may-destroy key' says yes", ErrRetired, r.ID, until)
+}
+
+// past reports whether a quorum of a group has caught up, and is decided by the validators of an epoch or a later one.
+func (r *registrar) past(ctx context.Context, g protocol.Group, epoch uint32) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	heard := make(chan uint32, g.Size())
+	for i := range g.Size() {
+		if id := g.Node(i); id == r.ID {
+			_, deciding := r.ordering.Epochs()
+			heard <- deciding
+		} else {
+			go func() { heard <- enquire(ctx, r.Config, id).deciding }()
+		}
+	}
+	count := 0
+	for i := 0; i < g.Size() && count < g.Quorum(); i++ {
+		if <-heard >= epoch {
+			count++
+		}
+	}
+	return count == g.Quorum()
+}
+
+// unsteady returns a group that has yet to get past the last change of g's seats. A log has room
+// for one guest, so to retire another sooner could leave g without a quorum for good, or with nobody
+// who has its books. And a ledger that fell several of the council's handovers behind would
+// still count so many retired keys that, with the liars, they could forge an instruction.
+func (r *registrar) unsteady(ctx context.Context, g protocol.Group) (_ protocol.Group, found bool) {
+	var last uint32
+	for i := range g.Size() {
+		last = max(last, r.Net().Roster().Since(g.Node(i)))
+	}
+	for _, other := range protocol.Groups {
+		if last > 0 && (other == g || g == protocol.Council) && !r.past(ctx, other, last) {
+			return other, true
+		}
+	}
+	return g, false
+}
+
+// HandOver signs the handover that this node's council has published, once the seat's group can
+// bear it, and gathers the outgoing roster's signatures. It returns once the epoch has begun.
+func (n *Node) HandOver(ctx context.Context, epoch uint32, transition protocol.Transition) {
+	change := transition.Change
+	due := func() bool { return n.Net().Epoch() < epoch && ctx.Err() == nil }
+	for said := map[protocol.Group]bool{}; due(); _ = idle.For(ctx, RetryInterval) {
+		g, found := n.registrar.unsteady(ctx, change.Node.Group())
+		if !found {
+			break
+		}
+		if !said[g] {
+			said[g] = true
+			n.Log.Info("a handover waits for a quorum to be ready, and past the last one", "of", g.String(), "seat", change.Node.String())
+		}
+	}
+	// Each says it again and again, and none on request, or a liar could have it signed sooner.
+	statement := transition.Statement(epoch)
+	for due() {
+		n.SayToAll(statement)
+		wait, cancel := context.WithTimeout(ctx, 2*RetryInterval)
+		if a, err := n.AwaitQuorum(wait, statement, RetryInterval, func(silent []protocol.NodeID) { n.Say(statement, silent...) }); err == nil {
+			if n.Net().Learn(protocol.Handover{Attestation: a, Transition: transition}) != nil {
+				<-wait.Done() // The tally is of another epoch, and this node will know of it in a moment.
+			}
+			n.registrar.wake()
+		}
+		cancel()
+	}
+}
+
+// awaitEpoch waits until the node knows the roster that a block goes by.
+func (n *Node) awaitEpoch(ctx context.Context, epoch uint32) error {
+	for n.Net().Epoch() < epoch {
+		if idle.For(ctx, RetryInterval/20) != nil {
+			return ctx.Err()
+		}
+	}
+	return nil
+}

@@ -1,0 +1,53 @@
+package replica
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/internal/storage/archive"
+	"korvane.example/korvane/internal/storage/blob"
+)
+
+// deaf is peers that never answer. It counts the calls.
+type deaf struct {
+	Network
+	calls *atomic.Int64
+}
+
+func (deaf) Alive(int) bool { return true }
+
+func (d deaf) Call(ctx context.Context, _ int, _ transport.Topic, _ []byte) ([]byte, error) {
+	d.calls.Add(1)
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+// A shard that stands by, or a node that was cut off, jumps long after its process was ready.
+func TestRetiredHistoryIsFetchedSoonAfterAJump(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		blobs, err := blob.Open(t.TempDir())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer blobs.Close()
+		links := deaf{calls: new(atomic.Int64)}
+		n := &Node{Options: Options{Links: links, Log: slog.New(slog.DiscardHandler)}, Blobs: blobs, vault: newVault(t.TempDir())}
+		n.ready.Store(true)
+		c := &checkpoints{node: n, jumped: make(chan struct{}, 1)}
+		go c.scrubRetired(t.Context())
+		time.Sleep(time.Hour)
+
+		c.mu.Lock()
+		c.contents = archive.Contents{Past: []archive.Shelf{{Date: 1}}, From: 2, Today: archive.Day{Date: 9}}
+		c.mu.Unlock()
+		c.hasJumped()
+		if time.Sleep(time.Minute); links.calls.Load() == 0 {
+			t.Error("nobody was asked for the retired day")
+		}
+	})
+}

@@ -1,0 +1,106 @@
+package transport
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+
+	"korvane.example/korvane/internal/base/idle"
+)
+
+// Another node, with all its workers and connections, may use so many of this process's cores.
+// An honest one uses a small part of that. journal/34-worst-costs.md has the measurements.
+const (
+	urgentCores = 0.25
+	bulkCores   = 0.5
+	callCores   = 0.75
+	// PeerCores is all of them together.
+	PeerCores = urgentCores + bulkCores + callCores
+)
+
+const (
+	// maxSaved is how much unused processor time a budget keeps for a burst.
+	maxSaved = time.Second
+	// A message is charged for its way through TLS and the kernel, which its handler's time leaves out.
+	messageCharge = 10 * time.Microsecond
+	byteCharge    = 2 * time.Nanosecond
+	// Of the messages up to shortMessage bytes, one in sampleEvery is timed, and counts for the rest.
+	shortMessage = 4 << 10
+	sampleEvery  = 8
+)
+
+// A budget bounds the processor time that one kind of another node's traffic may take, whatever its
+// topics are and whatever their handlers do. Time is read from the thread's own clock, so a busy machine,
+// a slow disk or a contended lock costs the sender nothing. A node that is over its budget is made to
+// wait, which holds up only its own messages.
+type budget struct{ microseconds *rate.Limiter }
+
+func newBudget(cores float64) budget {
+	return budget{microseconds: rate.NewLimiter(rate.Limit(cores*1e6), int(maxSaved.Microseconds()))}
+}
+
+// budgets is what one other node may use.
+type budgets struct {
+	messages [lanes]budget
+	calls    budget
+}
+
+func newBudgets() *budgets {
+	return &budgets{
+		messages: [lanes]budget{Urgent: newBudget(urgentCores), Bulk: newBudget(bulkCores)},
+		calls:    newBudget(callCores),
+	}
+}
+
+// spend runs the handler of a message of so many bytes, and charges for it.
+// It returns how long the sender must now wait before the next.
+func (b budget) spend(bytes int, handle func()) (wait time.Duration) {
+	cost := messageCharge + time.Duration(bytes)*byteCharge
+	switch {
+	case bytes > shortMessage:
+		cost += processorTime(handle)
+	case rand.IntN(sampleEvery) == 0:
+		cost += sampleEvery * processorTime(handle)
+	default:
+		handle()
+	}
+	now := time.Now()
+	for ; cost > 0; cost -= maxSaved {
+		wait = b.microseconds.ReserveN(now, int(min(cost, maxSaved).Microseconds())).DelayFrom(now)
+	}
+	return wait
+}
+
+func processorTime(work func()) time.Duration {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	before := threadTime()
+	work()
+	return threadTime() - before
+}
+
+// threadTime returns the processor time that this thread has used.
+func threadTime() time.Duration {
+	var used unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used) // It fails only for a clock that does not exist.
+	return time.Duration(used.Nano())
+}
+
+// metered runs a handler within a budget of this peer. It returns once the peer may be heard again.
+func (p *peer) metered(b budget, bytes int, handle func()) {
+	if p.own() {
+		handle() // A node's own processes have one operator.
+		return
+	}
+	wait := b.spend(bytes, handle)
+	if wait <= 0 {
+		return
+	}
+	if p.complaints.allow() {
+		p.log.Warn("a peer has used up its budget of processor time, and is being slowed down")
+	}
+	idle.For(p.mesh.ctx, wait) // Neither cancelling a call nor changing its address lets the peer off.
+}

@@ -1,0 +1,252 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/base/tlspin"
+)
+
+const (
+	// redialAfter is the wait after a connection is refused or breaks.
+	redialAfter = 100 * time.Millisecond
+	// knockEvery is the wait before another attempt starts beside unanswered ones.
+	// They overlap because TCP takes a second or more to repeat what was lost.
+	// The wait grows, and a late answer still counts: the peer may only be overloaded,
+	// and would stay so if each attempt were replaced before it came to it.
+	knockEvery   = 200 * time.Millisecond
+	knockAtMost  = 600 * time.Millisecond
+	knockTimeout = 5 * time.Second
+	// handshakeAlone is how long a handshake goes on before another may start beside it.
+	handshakeAlone = 2 * time.Second
+	// handshakeTimeout allows for a long way and a busy machine.
+	handshakeTimeout = 5 * time.Second
+	// misconfiguredWait is the wait after the wrong party answered.
+	misconfiguredWait = time.Second
+	// lastChance is how long a silent connection has to echo once its successor is ready.
+	lastChance = 100 * time.Millisecond
+)
+
+// A dialer keeps up our connection to one peer on one lane.
+type dialer struct {
+	peer    *peer
+	lane    Lane
+	current atomic.Pointer[outbound] // Nil while the link is down.
+	hurry   chan struct{}            // Says that the peer has just dialled us, so it is back.
+	dials   atomic.Uint64
+}
+
+func (d *dialer) push(f frame, limit int) error {
+	if len(f.body) > MaxMessage {
+		return ErrTooLarge
+	}
+	out := d.current.Load()
+	if out == nil {
+		return ErrDown
+	}
+	return out.push(f, limit)
+}
+
+func (d *dialer) run() {
+	ctx := d.peer.ctx
+	for ctx.Err() == nil {
+		old := d.current.Load()
+		if old != nil {
+			select {
+			case <-old.suspect:
+			case <-old.ctx.Done():
+				d.replace(old, nil)
+				idle.For(ctx, redialAfter)
+				continue
+			}
+			if !old.silent() {
+				continue
+			}
+		}
+		if next := d.connect(old); next != nil {
+			d.replace(old, next)
+		}
+	}
+	d.replace(d.current.Load(), nil)
+}
+
+func (d *dialer) replace(old, next *outbound) {
+	p := d.peer
+	if old != nil {
+		old.close(errors.New("it fell silent, but the peer answers on a new connection"))
+		if p.ctx.Err() == nil {
+			p.log.Info("link down", "lane", d.lane, "err", context.Cause(old.ctx))
+		}
+	}
+	p.mu.Lock()
+	d.current.Store(next)
+	p.mu.Unlock()
+	if next != nil {
+		p.log.Debug("link up", "lane", d.lane)
+		next.start()
+	}
+}
+
+// connect dials until it has a connection. It gives up, and returns nil, if the
+// mesh closes or the old connection, if any, recovers or ends.
+func (d *dialer) connect(old *outbound) *outbound {
+	var attempts sync.WaitGroup
+	defer attempts.Wait()
+	ctx, cancel := context.WithCancel(d.peer.ctx)
+	defer cancel()
+	var recovered, ended <-chan struct{}
+	if old != nil {
+		recovered, ended = old.recovered, old.ctx.Done()
+	}
+	ready, failed := make(chan *outbound), make(chan error)
+	var turn handshakeTurn
+	knock := time.NewTimer(0)
+	defer knock.Stop()
+	for wait := knockEvery; ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ended:
+			return nil
+		case <-recovered:
+			return nil
+		case <-d.hurry:
+			knock.Reset(0)
+		case <-knock.C:
+			if knock.Reset(wait); !turn.busy() {
+				wait = min(2*wait, knockAtMost)
+				attempts.Go(func() { d.attempt(ctx, &turn, ready, failed) })
+			}
+		case err := <-failed:
+			turn.release()
+			if errors.Is(err, errGenesis) || errors.Is(err, errGreeting) || errors.Is(err, tlspin.ErrWrongKey) {
+				if d.peer.complaints.allow() {
+					d.peer.log.Error("cannot link to peer", "address", d.peer.Address, "err", err)
+				}
+				idle.For(ctx, misconfiguredWait)
+			}
+			knock.Reset(redialAfter)
+		case next := <-ready:
+			if old != nil {
+				if idle.For(old.ctx, lastChance); old.ctx.Err() == nil && !old.silent() {
+					next.close(nil)
+					return nil
+				}
+			}
+			return next
+		}
+	}
+}
+
+// attempt reports on one try, unless it ends in silence or has become needless.
+func (d *dialer) attempt(ctx context.Context, turn *handshakeTurn, ready chan<- *outbound, failed chan<- error) {
+	out, err := d.dial(ctx, turn)
+	if timeout, ok := errors.AsType[net.Error](err); err == errOvertaken || ok && timeout.Timeout() {
+		return
+	}
+	if err != nil {
+		select {
+		case failed <- err:
+		case <-ctx.Done():
+		}
+		return
+	}
+	select {
+	case ready <- out:
+	case <-ctx.Done():
+		out.close(nil)
+	}
+}
+
+var errOvertaken = errors.New("another attempt is ahead")
+
+func (d *dialer) dial(ctx context.Context, turn *handshakeTurn) (*outbound, error) {
+	deadline := time.Now().Add(knockTimeout)
+	raw, err := (&net.Dialer{Deadline: deadline, KeepAlive: -1}).DialContext(ctx, "tcp", d.peer.Address)
+	if err != nil {
+		return nil, err
+	}
+	// We close a connection only when we no longer want what is still in it. A
+	// reset drops that, and does not tie up the port for a minute.
+	raw.(*net.TCPConn).SetLinger(0)
+	raw.SetDeadline(deadline)
+	keep := context.AfterFunc(ctx, func() { raw.Close() })
+	socket := &corked{Conn: raw}
+	secure := tls.Client(socket, d.peer.tls)
+	err = d.handshake(raw, secure, turn)
+	if !keep() {
+		err = errOvertaken
+	}
+	if err != nil {
+		raw.Close()
+		return nil, err
+	}
+	raw.SetDeadline(time.Time{})
+	if d.lane == Bulk {
+		limitUnsent(raw)
+	}
+	return newOutbound(d, socket, secure), nil
+}
+
+func (d *dialer) handshake(raw net.Conn, secure *tls.Conn, turn *handshakeTurn) error {
+	var greeted [len(greeting)]byte
+	if _, err := io.ReadFull(raw, greeted[:]); err != nil {
+		return err
+	}
+	if greeted != greeting {
+		return errGreeting
+	}
+	if !turn.take() {
+		return errOvertaken
+	}
+	raw.SetDeadline(time.Now().Add(handshakeTimeout))
+	m := d.peer.mesh
+	if err := binary.Write(secure, binary.BigEndian, hello{m.config.Genesis, m.process, d.dials.Add(1), d.lane, uint8(m.config.Worker)}); err != nil {
+		return err
+	}
+	var genesis [32]byte
+	if _, err := io.ReadFull(secure, genesis[:]); err != nil {
+		return err
+	}
+	if genesis != m.config.Genesis {
+		return errGenesis
+	}
+	return nil
+}
+
+// A handshakeTurn lets only one handshake go ahead when a peer wakes and
+// answers many knocks at once.
+type handshakeTurn struct {
+	mu    sync.Mutex
+	taken time.Time
+}
+
+func (t *handshakeTurn) take() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if time.Since(t.taken) < handshakeAlone {
+		return false
+	}
+	t.taken = time.Now()
+	return true
+}
+
+func (t *handshakeTurn) busy() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return time.Since(t.taken) < handshakeAlone
+}
+
+func (t *handshakeTurn) release() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.taken = time.Time{}
+}

@@ -1,0 +1,276 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/base/tlspin"
+)
+
+const (
+	// maxLobby is the most connections that may be waiting to prove who they are.
+	maxLobby = 512
+	// maxHandshakeBytes is the most that a stranger can make us read.
+	maxHandshakeBytes = 16 << 10
+	// maxProcesses is how many processes on one key are heard at once. With only
+	// one, twins would throw each other out for ever.
+	maxProcesses = 2
+	// echoEvery is the least time between echoes.
+	echoEvery = tick / 2
+)
+
+var echo = []byte{0}
+
+func (m *Mesh) accept() {
+	for m.ctx.Err() == nil {
+		raw, err := m.listener.Accept()
+		if err != nil {
+			if m.ctx.Err() == nil && m.strangers.allow() {
+				m.log.Error("cannot accept peers", "err", err)
+			}
+			idle.For(m.ctx, tick) // Most likely we are out of file descriptors for now.
+			continue
+		}
+		m.lobby.enter(raw)
+		m.goroutines.Go(func() {
+			defer raw.Close()
+			defer context.AfterFunc(m.ctx, func() { raw.Close() })()
+			in := m.admit(raw)
+			m.lobby.leave(raw)
+			if in != nil && in.attach() {
+				defer in.detach()
+				defer context.AfterFunc(in.peer.ctx, func() { raw.Close() })()
+				if err := in.read(); errors.Is(err, errMalformed) && in.peer.complaints.allow() {
+					in.peer.log.Warn("closing the peer's connection", "err", err)
+				}
+			}
+		})
+	}
+}
+
+// admit returns nil unless a peer has dialled us and has taken the connection into use.
+func (m *Mesh) admit(raw net.Conn) *inbound {
+	raw.SetDeadline(time.Now().Add(knockTimeout + handshakeTimeout))
+	if _, err := raw.Write(greeting[:]); err != nil {
+		return nil
+	}
+	rest, answered := m.answerEnquiry(raw)
+	if answered {
+		return nil
+	}
+	socket := &buffered{Conn: raw, r: io.LimitReader(rest, maxHandshakeBytes)}
+	in := &inbound{raw: raw, socket: &corked{Conn: socket}, evicted: make(chan struct{})}
+	in.secure = tls.Server(in.socket, m.tls)
+	if err := in.secure.Handshake(); err != nil {
+		if errors.Is(err, tlspin.ErrWrongKey) && m.strangers.allow() {
+			m.log.Warn("refused a stranger", "address", raw.RemoteAddr(), "err", err)
+		}
+		return nil
+	}
+	key, _ := tlspin.PeerKey(in.secure.ConnectionState())
+	socket.r = bufio.NewReaderSize(raw, socketBuffer)
+	if binary.Read(in.secure, binary.BigEndian, &in.hello) != nil || in.Lane >= lanes {
+		return nil
+	}
+	if in.peer = m.caller(key, int(in.Worker)); in.peer == nil {
+		return nil
+	}
+	if _, err := in.secure.Write(m.config.Genesis[:]); err != nil {
+		return nil
+	}
+	if in.Genesis != m.config.Genesis {
+		if in.peer.complaints.allow() {
+			in.peer.log.Error("refused a peer", "err", errGenesis)
+		}
+		return nil
+	}
+	if _, err := io.ReadFull(in.secure, make([]byte, headerSize)); err != nil { // The first heartbeat.
+		return nil
+	}
+	raw.SetDeadline(time.Time{})
+	return in
+}
+
+// A lobby holds the connections that have not yet proven who they are. When it
+// is full, the oldest from the address with the most makes room, so strangers
+// cannot keep peers out by connecting and saying nothing.
+type lobby struct {
+	mu      sync.Mutex
+	waiting []net.Conn // Oldest first.
+}
+
+func (l *lobby) enter(c net.Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.waiting = append(l.waiting, c)
+	if len(l.waiting) <= maxLobby {
+		return
+	}
+	counts, most, victim := map[netip.Addr]int{}, 0, 0
+	for i, c := range slices.Backward(l.waiting) {
+		from := c.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()
+		if counts[from]++; counts[from] >= most {
+			most, victim = counts[from], i
+		}
+	}
+	l.waiting[victim].Close()
+	l.waiting = slices.Delete(l.waiting, victim, victim+1)
+}
+
+func (l *lobby) leave(c net.Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if i := slices.Index(l.waiting, c); i >= 0 {
+		l.waiting = slices.Delete(l.waiting, i, i+1)
+	}
+}
+
+// An inbound is a connection that a peer dialled.
+type inbound struct {
+	hello
+	peer   *peer
+	raw    net.Conn
+	socket *corked
+	secure *tls.Conn
+
+	silence  atomic.Int32  // Ticks since anything came.
+	handling atomic.Bool   // Whether the reader is away in a handler.
+	echoing  atomic.Bool   // Whether an echo is being sent on the reader's behalf.
+	evicted  chan struct{} // Closed once the connection is out of use.
+	echoed   time.Time     // The reader's own last echo.
+}
+
+// attach makes in the connection of its process, unless that has a newer one.
+func (in *inbound) attach() bool {
+	p := in.peer
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	others := p.in[in.Lane]
+	if i := slices.IndexFunc(others, func(o *inbound) bool { return o.Process == in.Process }); i >= 0 {
+		if others[i].Dial > in.Dial {
+			return false
+		}
+		others[i].evict()
+	} else if len(others) == maxProcesses {
+		others[0].evict()
+	}
+	p.in[in.Lane] = append(p.in[in.Lane], in)
+	in.heard()
+	p.connected.Store(len(p.in[Urgent]) > 0)
+	if p.out[in.Lane].current.Load() == nil {
+		signal(p.out[in.Lane].hurry)
+	}
+	return true
+}
+
+func (in *inbound) detach() {
+	in.peer.mu.Lock()
+	defer in.peer.mu.Unlock()
+	if in.current() {
+		in.evict()
+		in.peer.connected.Store(len(in.peer.in[Urgent]) > 0)
+	}
+}
+
+func (in *inbound) current() bool {
+	select {
+	case <-in.evicted:
+		return false
+	default:
+		return true
+	}
+}
+
+// evict needs peer.mu.
+func (in *inbound) evict() {
+	close(in.evicted)
+	in.raw.Close()
+	list := &in.peer.in[in.Lane]
+	*list = slices.DeleteFunc(*list, func(o *inbound) bool { return o == in })
+}
+
+func (in *inbound) read() error {
+	if in.Lane == Bulk {
+		limitUnsent(in.raw)
+		return in.serveStreams()
+	}
+	r := bufio.NewReaderSize(in, recordSize)
+	for {
+		f, err := readFrame(r)
+		if err != nil {
+			return err
+		}
+		if f.kind == kindMessage {
+			in.deliver(f.topic, f.body)
+		} else {
+			in.peer.metered(in.peer.budgets.messages[Urgent], len(f.body), func() {})
+		}
+	}
+}
+
+func (in *inbound) deliver(topic Topic, msg []byte) {
+	p := in.peer
+	in.handling.Store(true)
+	defer in.handling.Store(false)
+	select {
+	case p.delivery[in.Lane] <- struct{}{}:
+		defer func() { <-p.delivery[in.Lane] }()
+	case <-in.evicted:
+		return // Otherwise a peer could pile up readers behind a slow handler by dialling again.
+	}
+	p.metered(p.budgets.messages[in.Lane], len(msg), func() {
+		h := p.mesh.handlers[topic]
+		heard := p.Only == 0 || topic == p.Only
+		if h != nil && heard && in.current() { // Its successor may have delivered later messages.
+			h(p.index, msg)
+		}
+	})
+}
+
+// Read echoes whenever bytes arrive, and not only for heartbeats, because a
+// heartbeat may be stuck behind a long frame on a slow link.
+func (in *inbound) Read(b []byte) (int, error) {
+	n, err := in.secure.Read(b)
+	if err != nil {
+		return n, err
+	}
+	in.heard()
+	if time.Since(in.echoed) >= echoEvery {
+		in.echoed = time.Now()
+		_, err = in.secure.Write(echo)
+	}
+	return n, err
+}
+
+func (in *inbound) heard() {
+	in.silence.Store(0)
+	in.peer.silence.Store(0)
+}
+
+func (in *inbound) tick() {
+	if in.Lane == Bulk || !in.handling.Load() { // HTTP/2 goes on reading while a handler runs.
+		if in.silence.Add(1) >= abandonTicks {
+			in.raw.Close()
+		}
+		return
+	}
+	// It is we who are slow. The peer must not be blamed, nor dial again.
+	in.heard()
+	if in.echoing.CompareAndSwap(false, true) {
+		in.peer.mesh.goroutines.Go(func() {
+			in.secure.Write(echo) // The reader will meet any error.
+			in.echoing.Store(false)
+		})
+	}
+}

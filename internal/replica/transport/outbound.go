@@ -1,0 +1,164 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"connectrpc.com/connect/v2"
+)
+
+// queueBytes is the backlog at which a lane takes no more messages.
+var queueBytes = [lanes]int{Urgent: 32 << 20, Bulk: 128 << 20}
+
+// heartbeatTicks is how long a lane goes without an echo before it asks for one. Alive rests
+// on the urgent lane, so the other can save the processor. Its heartbeats are HTTP/2's pings.
+var heartbeatTicks = [lanes]int32{Urgent: 1, Bulk: int32(pingEvery / tick)}
+
+const (
+	pingEvery = 10 * tick
+	// echoTicks is how long a heartbeat may go unanswered before we dial afresh.
+	echoTicks = 3
+	// frameCost is what a queued frame counts for besides its body.
+	frameCost = 64
+)
+
+var errSilent = errors.New("the peer has long been silent")
+
+// An outbound is a connection that we dialled, and the queue of frames for it.
+type outbound struct {
+	mesh   *Mesh
+	lane   Lane
+	socket *corked
+	secure *tls.Conn
+	ctx    context.Context
+	close  context.CancelCauseFunc
+	// streams is nil on the urgent lane.
+	streams *connect.Client
+
+	silence                  atomic.Int32 // Ticks since the last echo.
+	wake, suspect, recovered chan struct{}
+
+	mu      sync.Mutex
+	queue   []frame
+	backlog int // The cost of the queue and of the frames being written.
+}
+
+func newOutbound(d *dialer, socket *corked, secure *tls.Conn) *outbound {
+	o := &outbound{
+		mesh:      d.peer.mesh,
+		lane:      d.lane,
+		socket:    socket,
+		secure:    secure,
+		wake:      make(chan struct{}, 1),
+		suspect:   make(chan struct{}, 1),
+		recovered: make(chan struct{}, 1),
+	}
+	o.ctx, o.close = context.WithCancelCause(d.peer.ctx)
+	context.AfterFunc(o.ctx, func() { socket.Close() })
+	if o.lane == Bulk {
+		o.streams = o.newStreams()
+	} else {
+		o.push(frame{kind: kindHeartbeat}, 1)
+	}
+	return o
+}
+
+func (o *outbound) start() {
+	if o.lane == Bulk {
+		o.mesh.goroutines.Go(func() { o.close(o.writeStream()) })
+		return
+	}
+	o.mesh.goroutines.Go(func() { o.close(o.writeFrames()) })
+	o.mesh.goroutines.Go(func() { o.close(o.readEchoes()) })
+}
+
+// push queues f if the backlog is below limit, so a frame of any size has a chance.
+func (o *outbound) push(f frame, limit int) error {
+	o.mu.Lock()
+	if o.backlog >= limit {
+		o.mu.Unlock()
+		return ErrBusy
+	}
+	o.queue = append(o.queue, f)
+	o.backlog += frameCost + len(f.body)
+	first := len(o.queue) == 1
+	o.mu.Unlock()
+	if first {
+		signal(o.wake)
+	}
+	return nil
+}
+
+func (o *outbound) writeFrames() error {
+	w := bufio.NewWriterSize(o.secure, recordSize)
+	return o.drain(func(frames []frame) error {
+		o.socket.hold()
+		for _, f := range frames {
+			writeFrame(w, f)
+		}
+		return errors.Join(w.Flush(), o.socket.release())
+	})
+}
+
+// drain sends all that is queued each time it wakes. Whatever is queued
+// meanwhile goes out together next time, so batching needs no timer.
+func (o *outbound) drain(send func([]frame) error) error {
+	var frames []frame
+	for {
+		select {
+		case <-o.ctx.Done():
+			return nil
+		case <-o.wake:
+		}
+		o.mu.Lock()
+		frames, o.queue = o.queue, frames[:0]
+		cost := o.backlog
+		o.mu.Unlock()
+
+		if err := send(frames); err != nil {
+			return err
+		}
+		clear(frames)
+
+		o.mu.Lock()
+		o.backlog -= cost
+		o.mu.Unlock()
+	}
+}
+
+func (o *outbound) readEchoes() error {
+	echoes := make([]byte, 256)
+	for {
+		if _, err := o.secure.Read(echoes); err != nil {
+			return err
+		}
+		o.heard()
+	}
+}
+
+func (o *outbound) heard() {
+	if o.silence.Swap(0) >= o.patience() {
+		signal(o.recovered)
+	}
+}
+
+func (o *outbound) patience() int32 { return heartbeatTicks[o.lane] + echoTicks }
+
+func (o *outbound) silent() bool { return o.silence.Load() >= o.patience() }
+
+func (o *outbound) tick() {
+	silence := o.silence.Add(1)
+	if o.lane == Urgent && silence >= heartbeatTicks[Urgent] {
+		o.push(frame{kind: kindHeartbeat}, 1) // A backlog draws echoes just as well.
+	}
+	if silence >= o.patience() {
+		signal(o.suspect)
+	}
+	if silence >= abandonTicks {
+		o.close(errSilent)
+	}
+}

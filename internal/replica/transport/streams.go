@@ -1,0 +1,250 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+)
+
+// The bulk lane is HTTP/2, on a connection that has been through the same handshake as the
+// urgent one. It has two Connect procedures, whose messages are plain bytes.
+var (
+	// callSpec takes a packet, and gives the reply in chunks.
+	callSpec = connect.Spec{Procedure: "/korvane.peer.Link/Call", StreamType: connect.StreamTypeServer}
+	// pushSpec takes the lane's one-way messages as packets, for as long as the connection lasts.
+	pushSpec = connect.Spec{Procedure: "/korvane.peer.Link/Push", StreamType: connect.StreamTypeClient}
+)
+
+const (
+	// streamWindow lets one stream fill 400 Mbit/s at a round trip of 150 ms, from its first byte.
+	streamWindow = 8 << 20
+	// connectionWindow leaves room for calls when a slow handler has stopped the one-way messages.
+	connectionWindow = 2 * streamWindow
+	// maxStreams leaves room for cancelled calls whose end the other side has yet to see.
+	maxStreams = 2 * maxCalls
+	// maxUnsent is how much the kernel holds that it has not sent. What is there cannot be cancelled or overtaken.
+	maxUnsent = 128 << 10
+
+	maxHeaderBytes = 4 << 10
+	lengthSize     = 4
+)
+
+func http2Config() *http.HTTP2Config {
+	return &http.HTTP2Config{
+		MaxConcurrentStreams:          maxStreams,
+		MaxReadFrameSize:              2 * ChunkSize,
+		MaxReceiveBufferPerStream:     streamWindow,
+		MaxReceiveBufferPerConnection: connectionWindow,
+	}
+}
+
+// onlyHTTP2 says "unencrypted" because TLS lies below what net/http is given.
+func onlyHTTP2() *http.Protocols {
+	protocols := new(http.Protocols)
+	protocols.SetUnencryptedHTTP2(true)
+	return protocols
+}
+
+// A packet is a request or a one-way message: a topic's byte, and the body.
+type packet struct {
+	topic Topic
+	body  []byte
+}
+
+// A chunk is part of a reply. Receiving one appends to its data.
+type chunk struct{ prefix, data []byte }
+
+type codec struct{}
+
+func (codec) Name() string { return "korvane" }
+
+func (codec) MarshalWrite(_ context.Context, w io.Writer, message any) error {
+	var parts net.Buffers
+	switch m := message.(type) {
+	case *packet:
+		parts = net.Buffers{{byte(m.topic)}, m.body}
+	case *chunk:
+		parts = net.Buffers{m.prefix, m.data}
+	}
+	_, err := parts.WriteTo(w)
+	return err
+}
+
+func (codec) UnmarshalRead(_ context.Context, r io.Reader, message any) error {
+	buffer, buffered := r.(*bytes.Buffer)
+	if !buffered {
+		buffer = new(bytes.Buffer)
+		if _, err := buffer.ReadFrom(r); err != nil {
+			return err
+		}
+	}
+	switch m := message.(type) {
+	case *packet:
+		topic, err := buffer.ReadByte()
+		if err != nil {
+			return errMalformed
+		}
+		m.topic = Topic(topic)
+		m.body = bytes.Clone(buffer.Bytes())
+	case *chunk:
+		m.data = append(m.data, buffer.Bytes()...)
+	}
+	return nil
+}
+
+// A bulkConn is what HTTP/2 runs on. It reports each read, and gives the kernel a write's TLS records together.
+type bulkConn struct {
+	net.Conn
+	socket *corked
+	heard  func()
+	closed func()
+}
+
+func (c *bulkConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if n > 0 {
+		c.heard()
+	}
+	return n, err
+}
+
+func (c *bulkConn) Write(b []byte) (int, error) {
+	c.socket.hold()
+	n, err := c.Conn.Write(b)
+	return n, errors.Join(err, c.socket.release())
+}
+
+// Close skips the farewell of TLS, which could block.
+func (c *bulkConn) Close() error {
+	c.closed()
+	return c.socket.Close()
+}
+
+// A dialledStreams is the client's end of one HTTP/2 connection. It starts on first use, since
+// the dialer may yet discard the connection.
+type dialledStreams func() (*http.ClientConn, error)
+
+func (d dialledStreams) Do(request *http.Request) (*http.Response, error) {
+	conn, err := d()
+	if err != nil {
+		return nil, err
+	}
+	return conn.RoundTrip(request)
+}
+
+func (o *outbound) newStreams() *connect.Client {
+	config := http2Config()
+	config.SendPingTimeout = pingEvery
+	config.PingTimeout = 100 * abandonTicks * tick // The ticks decide when silence has lasted too long.
+	transport := &http.Transport{
+		Protocols: onlyHTTP2(), HTTP2: config, DisableCompression: true, MaxResponseHeaderBytes: maxHeaderBytes,
+		DialContext: func(context.Context, string, string) (net.Conn, error) {
+			_, err := o.secure.Write(make([]byte, headerSize)) // The heartbeat by which we take the connection.
+			return &bulkConn{Conn: o.secure, socket: o.socket, heard: o.heard, closed: func() { o.close(io.EOF) }}, err
+		},
+	}
+	conn := sync.OnceValues(func() (*http.ClientConn, error) { return transport.NewClientConn(o.ctx, "http", "peer:80") })
+	return connect.NewClient(connecthttp.NewTransport(dialledStreams(conn), "http://peer",
+		connecthttp.WithCodecs(codec{}), connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(lengthSize+ChunkSize)))
+}
+
+// writeStream sends the bulk lane's one-way messages.
+func (o *outbound) writeStream() error {
+	stream, err := o.streams.CallClientStream(o.ctx, pushSpec)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	if err := stream.SendHeaders(); err != nil {
+		return err
+	}
+	return o.drain(func(frames []frame) error {
+		for _, f := range frames {
+			if err := stream.Send(&packet{topic: f.topic, body: f.body}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// serveStreams serves a bulk connection until it ends.
+func (in *inbound) serveStreams() error {
+	var pushing atomic.Bool
+	procedures := connect.NewServer()
+	procedures.Register(in.method(callSpec, in.serveCall), in.method(pushSpec, func(_ context.Context, stream connect.ServerStream) error {
+		defer in.raw.Close() // A connection has one such stream, so it has one unfinished message at most.
+		if pushing.Swap(true) {
+			return errMalformed
+		}
+		for {
+			var p packet
+			if err := stream.Receive(&p); err != nil {
+				return err
+			}
+			in.deliver(p.topic, p.body)
+		}
+	}))
+	mux := http.NewServeMux()
+	connecthttp.Mount(mux, procedures, connecthttp.WithCodecs(codec{}), connecthttp.WithCompressors(),
+		connecthttp.WithConditionalOptions(func(spec connect.Spec) []connecthttp.Option {
+			limit := MaxMessage
+			if spec.Procedure == callSpec.Procedure {
+				limit = in.peer.maxRequest()
+			}
+			return []connecthttp.Option{connecthttp.WithReadMaxBytes(1 + limit)}
+		}))
+	server := &http.Server{
+		Handler: mux, Protocols: onlyHTTP2(), HTTP2: http2Config(), MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog: slog.NewLogLogger(in.peer.log.Handler(), slog.LevelDebug),
+	}
+	conns := make(chan net.Conn, 1)
+	conns <- &bulkConn{Conn: in.secure, socket: in.socket, heard: in.heard, closed: sync.OnceFunc(func() { close(conns) })}
+	return server.Serve(oneConn{conns: conns, address: in.raw.LocalAddr()})
+}
+
+// method makes Close wait for a handler, and keeps net/http from surviving a panic in it: a broken invariant must crash.
+func (in *inbound) method(spec connect.Spec, serve func(context.Context, connect.ServerStream) error) connect.Method {
+	m := in.peer.mesh
+	return connect.Method{Spec: spec, Handler: func(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+		m.serving.RLock()
+		defer m.serving.RUnlock()
+		if in.peer.ctx.Err() != nil {
+			return ErrDown
+		}
+		defer func() {
+			if r := recover(); r != nil {
+				go panic(fmt.Sprintf("%v\n%s", r, debug.Stack()))
+				select {}
+			}
+		}()
+		return serve(ctx, stream)
+	}}
+}
+
+// A oneConn is a listener that gives one connection, and fails when that has closed.
+type oneConn struct {
+	conns   chan net.Conn
+	address net.Addr
+}
+
+func (l oneConn) Accept() (net.Conn, error) {
+	if conn, open := <-l.conns; open {
+		return conn, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (l oneConn) Close() error   { return nil }
+func (l oneConn) Addr() net.Addr { return l.address }

@@ -1,0 +1,337 @@
+// Package transport gives the nodes authenticated, encrypted links to each other.
+//
+// A node dials each peer once for each lane, and sends only on connections that it
+// dialled, so two nodes never have to agree which of two connections to keep. The
+// urgent lane carries small one-way messages in frames of our own. Nothing comes back on
+// it but echoes: single bytes by which the peer says that it still hears us. The bulk lane
+// is Connect over HTTP/2, which gives each call a stream that has its own flow control and
+// can be cancelled, and has one more stream for large one-way messages.
+//
+// Delivery is in order and at most once. Messages may be lost whenever a link
+// breaks or its queue is full, and the protocols above must repeat what matters.
+//
+// Silence is counted in ticks, not by the clock, so a node that was itself
+// paused does not blame its peers. A silent connection is not closed at once: a
+// new one is dialled beside it, and takes over only if the old one stays silent
+// though the peer answers on the new. A slow peer thus keeps its connection,
+// and a connection that leads nowhere is replaced as soon as the path is back.
+package transport
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"korvane.example/korvane/internal/base/tlspin"
+)
+
+// A Topic says which handler a message or request is for.
+type Topic uint8
+
+// A Lane is a connection of its own, so that votes never wait behind blobs.
+type Lane uint8
+
+// The lanes.
+const (
+	Urgent Lane = iota
+	Bulk
+	lanes
+)
+
+// String returns the lane's name.
+func (l Lane) String() string { return [lanes]string{"urgent", "bulk"}[l] }
+
+// MaxMessage is the most bytes in a one-way message.
+const MaxMessage = 4 << 20
+
+// ShortMessage is the length up to which a message is no bulk. It fits in one TLS record.
+const ShortMessage = recordSize - headerSize
+
+const (
+	tick = 100 * time.Millisecond
+
+	// These say how many ticks of silence it takes.
+	aliveTicks   = 4   // Alive turns false.
+	callTicks    = 12  // Calls fail.
+	abandonTicks = 100 // The connection is closed.
+)
+
+// Network is what the rest of a node sees of the mesh. Peers are named by their
+// position in [Config.Peers], and their workers by [At].
+type Network interface {
+	// Send queues msg and never blocks. The slice is shared, so nobody may modify
+	// it afterwards. It is dropped if the link is down, the queue is full, or to
+	// is this node or one that it has no link to.
+	Send(to int, lane Lane, topic Topic, msg []byte)
+	// Backlog returns how many bytes of bulk messages for a peer have yet to be sent.
+	Backlog(to int) int
+	// Call sends a request on a stream of its own and waits for the reply. If ctx ends, the
+	// peer stops sending. It fails promptly if either direction is or goes down, and if the reply
+	// falls 20 s behind 64 KiB a second. The request is shared as in Send. See also [WithProgress]
+	// and [WithMaxReply].
+	Call(ctx context.Context, to int, topic Topic, request []byte) ([]byte, error)
+	// Handle sets the handler for a topic's messages, before Start. It owns msg.
+	// It runs on the reader of that peer's lane, which waits for it, within the peer's [PeerCores].
+	Handle(topic Topic, h func(from int, msg []byte))
+	// Serve sets the handler for a topic's requests, before Start. It runs on
+	// goroutines of its own, within a quota for each other node. Its reply is shared
+	// as in Send, and the caller gets its error as a [RemoteError].
+	Serve(topic Topic, h func(from int, request []byte) ([]byte, error))
+	// Alive reports whether the peer was heard from in the last 300 to 400 ms.
+	// It turns false as soon as the peer's connection closes. A node is alive to itself.
+	Alive(peer int) bool
+	// Link sets a peer's key and address, at any time. If either changes, the old
+	// connections end. With no address, the peer is neither dialled nor accepted.
+	Link(peer int, to Peer)
+	// Post sets the notice that anyone may read with [Enquire], at any time.
+	Post(notice []byte)
+	// Start listens and begins to dial. It does not wait for any peer.
+	Start() error
+	// Close ends all links, fails all calls, and waits for handlers to return.
+	Close() error
+}
+
+// A Peer is a node as genesis lists it.
+type Peer struct {
+	Key [32]byte
+	// Address is where to dial it. If it is empty, the peer is neither dialled nor accepted.
+	Address string
+	// Only, unless zero, is the one topic on which the peer is heard or answered.
+	Only Topic
+}
+
+// Config describes one node's place in the mesh.
+type Config struct {
+	Self   int // This node's position in Peers.
+	Worker int // Which of the node's workers this process is, or 0.
+	Peers  []Peer
+	Key    ed25519.PrivateKey
+	Listen string
+	// Genesis is a hash that both ends of a link must agree on.
+	Genesis [32]byte
+	Log     *slog.Logger // Nil logs nothing.
+}
+
+// A Mesh is a [Network] over TCP and TLS.
+type Mesh struct {
+	config Config
+	key    [32]byte
+	log    *slog.Logger
+	// process tells this run of the node from earlier ones, and from a twin on its key.
+	process  uint64
+	tls      *tls.Config
+	peers    atomic.Pointer[table]
+	linking  sync.Mutex // Held to replace peers, and to start or close.
+	handlers [256]func(from int, msg []byte)
+	servers  [256]func(from int, request []byte) ([]byte, error)
+
+	quotas  quotas
+	budgets [256]*budgets // By node. They outlast its connections, and need linking.
+	serving sync.RWMutex  // Read-locked while a stream is being served.
+
+	listener   net.Listener
+	lobby      lobby
+	notice     atomic.Pointer[[]byte]
+	strangers  throttle
+	ctx        context.Context
+	stop       context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+var _ Network = (*Mesh)(nil)
+
+// A peer is everything that we keep about one other process.
+type peer struct {
+	Peer
+	mesh       *Mesh
+	index      int // Of its node.
+	ctx        context.Context
+	drop       context.CancelFunc
+	tls        *tls.Config
+	log        *slog.Logger
+	complaints throttle
+	out        [lanes]dialer
+	budgets    *budgets
+
+	silence   atomic.Int32         // Ticks since anything came from it.
+	connected atomic.Bool          // Whether it has an urgent connection to us.
+	delivery  [lanes]chan struct{} // Holds a token while a lane's handler runs, whatever the connection.
+	calling   chan struct{}        // Holds a token for each call of ours.
+
+	mu    sync.Mutex
+	in    [lanes][]*inbound // Oldest first.
+	calls map[*call]bool
+}
+
+// New checks the configuration and returns a mesh that is not yet started.
+func New(c Config) (*Mesh, error) {
+	if c.Self < 0 || c.Self >= len(c.Peers) {
+		return nil, fmt.Errorf("transport: node %d is not among the %d peers", c.Self, len(c.Peers))
+	}
+	if len(c.Key) != ed25519.PrivateKeySize || [32]byte(c.Key.Public().(ed25519.PublicKey)) != c.Peers[c.Self].Key {
+		return nil, fmt.Errorf("transport: the private key is not that of node %d", c.Self)
+	}
+	m := &Mesh{config: c, key: c.Peers[c.Self].Key, log: c.Log, process: rand.Uint64()}
+	if m.log == nil {
+		m.log = slog.New(slog.DiscardHandler)
+	}
+	m.ctx, m.stop = context.WithCancel(context.Background())
+	m.tls = tlspin.MutualServer(c.Key, m.knows)
+	m.tls.DynamicRecordSizingDisabled = true
+	m.quotas.of = map[[2]int]*quota{}
+	m.peers.Store(&table{})
+	for i, other := range c.Peers {
+		if i != c.Self && other.Address != "" && (other.Key == m.key || slices.ContainsFunc(c.Peers[:i], func(p Peer) bool { return p.Key == other.Key && p.Address != "" })) {
+			return nil, fmt.Errorf("transport: node %d shares its key with another", i)
+		}
+		m.Link(i, other)
+	}
+	return m, nil
+}
+
+// Handle implements [Network].
+func (m *Mesh) Handle(topic Topic, h func(from int, msg []byte)) {
+	if m.listener != nil || m.handlers[topic] != nil {
+		panic(fmt.Sprintf("transport: handler for topic %d set twice or after Start", topic))
+	}
+	m.handlers[topic] = h
+}
+
+// Serve implements [Network].
+func (m *Mesh) Serve(topic Topic, h func(from int, request []byte) ([]byte, error)) {
+	if m.listener != nil || m.servers[topic] != nil {
+		panic(fmt.Sprintf("transport: server for topic %d set twice or after Start", topic))
+	}
+	m.servers[topic] = h
+}
+
+// Start implements [Network].
+func (m *Mesh) Start() error {
+	if m.listener != nil || m.ctx.Err() != nil {
+		return errors.New("transport: started twice or after Close")
+	}
+	listener, err := net.Listen("tcp", m.config.Listen)
+	if err != nil {
+		return fmt.Errorf("listening for peers: %w", err)
+	}
+	m.linking.Lock()
+	defer m.linking.Unlock()
+	m.listener = listener
+	m.goroutines.Go(m.accept)
+	m.goroutines.Go(m.keepTime)
+	for _, p := range m.table() {
+		p.start()
+	}
+	return nil
+}
+
+// Close implements [Network].
+func (m *Mesh) Close() error {
+	m.linking.Lock()
+	m.stop()
+	m.linking.Unlock()
+	if m.listener != nil {
+		m.listener.Close()
+	}
+	m.goroutines.Wait()
+	m.serving.Lock()
+	defer m.serving.Unlock()
+	return nil
+}
+
+// Send implements [Network].
+func (m *Mesh) Send(to int, lane Lane, topic Topic, msg []byte) {
+	p := m.peer(to)
+	if p == nil {
+		return
+	}
+	err := p.out[lane].push(frame{kind: kindMessage, topic: topic, body: msg}, queueBytes[lane])
+	if err != nil && err != ErrDown && p.complaints.allow() {
+		p.log.Warn("dropping messages", "lane", lane, "topic", topic, "err", err)
+	}
+}
+
+// Backlog implements [Network].
+func (m *Mesh) Backlog(to int) int {
+	p := m.peer(to)
+	if p == nil {
+		return 0
+	}
+	out := p.out[Bulk].current.Load()
+	if out == nil {
+		return 0
+	}
+	out.mu.Lock()
+	defer out.mu.Unlock()
+	return out.backlog
+}
+
+// Alive implements [Network].
+func (m *Mesh) Alive(peer int) bool {
+	p := m.peer(peer)
+	if p == nil {
+		return peer == m.self()
+	}
+	return p.connected.Load() && p.silence.Load() < aliveTicks
+}
+
+// keepTime is the one timer of a healthy mesh, so an idle node seldom wakes.
+func (m *Mesh) keepTime() {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-m.ctx.Done():
+			return
+		case <-ticker.C:
+			for _, p := range m.table() {
+				p.tick()
+			}
+		}
+	}
+}
+
+func (p *peer) tick() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.connected.Load() {
+		p.silence.Add(1)
+	}
+	for lane := range lanes {
+		if out := p.out[lane].current.Load(); out != nil {
+			out.tick()
+		}
+		for _, in := range p.in[lane] {
+			in.tick()
+		}
+	}
+	p.tickCalls()
+}
+
+// A throttle keeps a recurring fault from flooding the log.
+type throttle struct{ last atomic.Pointer[time.Time] }
+
+func (t *throttle) allow() bool {
+	last := t.last.Load()
+	if last != nil && time.Since(*last) < 10*time.Second {
+		return false
+	}
+	return t.last.CompareAndSwap(last, new(time.Now()))
+}
+
+// signal wakes whoever waits on c, which has room for one.
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,170 @@
+// Package apiserver is what the public API of an authority and of a ledger have in
+// common: the listener, passes, a fair share of capacity, and the node's own service.
+package apiserver
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"path"
+	"runtime/debug"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/api/korvane/v1/korvanev1connect"
+	"korvane.example/korvane/internal/base/tlspin"
+	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// readTimeout is how long a request may take to arrive.
+	readTimeout = 30 * time.Second
+	// RowsPerView is how many rows a call looks up before it lets the machine take a block.
+	RowsPerView = 64
+	// ResubmitInterval is how long a call waits to see its entry ordered before it submits it again.
+	ResubmitInterval = 500 * time.Millisecond
+)
+
+// Cycles says which cycles a node has seen closed and committed. It must not wait for a machine.
+type Cycles func() (closed, settled uint64)
+
+// API has the node serve its own service and those that register adds, on one port.
+// Every call passes the filters first.
+func API(n *replica.Node, cycles Cycles, register func(*connect.Server), filters ...connect.ServerInterceptor) {
+	services := connect.NewServer(append(filters, crashOnPanic(n), countCalls(n), withReasons)...)
+	korvanev1connect.RegisterNodeServiceHandler(services, nodeService{n, cycles})
+	korvanev1connect.RegisterRosterServiceHandler(services, rosterService{n.Net()})
+	register(services)
+
+	mux := http.NewServeMux()
+	// Signatures do not compress, and a compressed request could hide its size.
+	connecthttp.Mount(mux, services, connecthttp.WithReadMaxBytes(api.MaxRequestBytes), connecthttp.WithCompressors(), connecthttp.WithCodecs(codecs()...))
+	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
+	mux.HandleFunc("GET /readyz", n.Monitor.ServeReadiness)
+
+	n.Go(func(ctx context.Context) error {
+		port, err := net.Listen("tcp", n.Config.APIListen)
+		if err != nil {
+			return err
+		}
+		server := &http.Server{
+			Handler:           newDoor(withVersions(n.Net, mux), anyPass(n), &n.Monitor.Intake),
+			TLSConfig:         tlspin.Server(n.Config.Keys.Link),
+			ReadHeaderTimeout: 10 * time.Second, ReadTimeout: readTimeout, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: 16 << 10,
+			HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: 1024, MaxReceiveBufferPerConnection: 4<<20 - 1, SendPingTimeout: time.Minute},
+			BaseContext: func(net.Listener) context.Context { return ctx },
+			ConnContext: withConnection,
+			ErrorLog:    slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug),
+		}
+		defer context.AfterFunc(ctx, func() { server.Close() })()
+		if err := server.ServeTLS(newListener(port), "", ""); !errors.Is(err, http.ErrServerClosed) {
+			return err
+		}
+		return nil
+	})
+}
+
+func withConnection(ctx context.Context, c net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, c.(*tls.Conn).NetConn())
+}
+
+// crashOnPanic keeps net/http from swallowing a broken invariant, which could leave
+// a lock held and the node half alive.
+func crashOnPanic(n *replica.Node) connect.ServerInterceptor {
+	return func(next connect.ServerFunc) connect.ServerFunc {
+		return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) (err error) {
+			defer func() {
+				if r := recover(); r != nil {
+					err = fmt.Errorf("panic: in %s: %v\n%s", spec.Procedure, r, debug.Stack())
+					n.Fatal(err)
+				}
+			}()
+			return next(ctx, spec, stream)
+		}
+	}
+}
+
+// countCalls leaves out those that the door turned away, which never named a procedure.
+func countCalls(n *replica.Node) connect.ServerInterceptor {
+	calls := n.Monitor.NewCounterVec(prometheus.CounterOpts{
+		Name: "calls_total", Help: "Calls to the API that have ended: OK, FAILED, or the reason for which they were refused as a whole.",
+	}, []string{"procedure", "result"})
+	return func(next connect.ServerFunc) connect.ServerFunc {
+		return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
+			err := next(ctx, spec, stream)
+			result := "OK"
+			if err != nil {
+				result = cmp.Or(string(api.ReasonOf(err)), "FAILED")
+			}
+			calls.WithLabelValues(path.Base(spec.Procedure), result).Inc()
+			return err
+		}
+	}
+}
+
+type nodeService struct {
+	node   *replica.Node
+	cycles Cycles
+}
+
+func (s nodeService) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoResponse, error) {
+	n := s.node
+	height, applied, proposer := n.Progress()
+	readiness, backlog := n.Readiness(), n.Monitor.Intake.Backlog()
+	info := &pb.GetInfoResponse{
+		Node: n.ID.String(), GenesisHash: n.Net().ID[:], Signing: n.Ready(),
+		Ready: readiness == nil, Behind: errors.Is(readiness, replica.ErrBehind), LogEpoch: n.LogEpoch(), MissingArchiveDays: n.MissingDays(),
+		Height: height, Applied: applied, Proposer: proposer.String(),
+	}
+	if info.Signing {
+		info.ClosedCycle, info.SettledCycle = s.cycles()
+		info.DueMs, info.Halted = n.Net().Cutoff(info.SettledCycle+1).UnixMilli(), n.Net().Halted
+	}
+	if info.ClosedCycle > 0 {
+		info.OpenedMs = n.Net().Opened(info.ClosedCycle + 1).UnixMilli()
+	}
+	info.NowMs = n.Now().UnixMilli()
+	info.ClockJumpMs = n.Clock.Jump().Milliseconds()
+	if n.Staffing != nil {
+		staff := n.Staffing()
+		info.Workers, info.SilentWorkers, info.UnservedShards = staff.Workers, staff.Silent, staff.Unserved
+		info.StoredCycle = staff.StoredCycle
+		backlog = backlog.Join(staff.Backlog)
+	}
+	if n.Group == protocol.Council {
+		info.Intake = &pb.IntakeBacklog{
+			WaitingRows: backlog.Rows, OldestWaitMs: uint64(backlog.OldestWait.Milliseconds()),
+			RefusedMembers: backlog.RefusedMembers, RefusedCalls: backlog.RefusedCalls, OverloadedMs: uint64(backlog.Overloaded.Milliseconds()),
+		}
+	}
+	for _, id := range n.JunkProposers() {
+		info.JunkProposers = append(info.JunkProposers, id.String())
+	}
+	for _, id := range n.Hears() {
+		info.Hears = append(info.Hears, id.String())
+	}
+	return info, nil
+}
+
+func (s nodeService) GetEvidence(context.Context, *pb.GetEvidenceRequest) (*pb.GetEvidenceResponse, error) {
+	response := new(pb.GetEvidenceResponse)
+	for _, e := range s.node.Evidence() {
+		evidence := &pb.Evidence{Slot: e.A.Statement.Slot.String(), Proof: e.Append(nil)}
+		for _, liar := range s.node.Net().Convicts(e) {
+			evidence.Liars = append(evidence.Liars, liar.String())
+		}
+		response.Evidence = append(response.Evidence, evidence)
+	}
+	return response, nil
+}

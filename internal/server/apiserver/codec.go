@@ -1,0 +1,143 @@
+package apiserver
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connectproto"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// maxParts is a little more than the rows of the largest good request.
+	maxParts = api.MaxRows + 16
+	// A shorter request is decoded at once, and a longer one waits its turn.
+	promptBytes = 32 << 10
+)
+
+var errTooManyParts = errors.New("too many rows")
+
+// A codec counts a request's parts before it decodes them. Two bytes can stand for
+// an empty row of nearly two hundred, so a limit on bytes alone is none on memory.
+type codec struct {
+	connect.Codec
+	parts func(data []byte, message any) int
+	cores *Cores
+}
+
+func codecs() []connect.Codec {
+	binary, cores := connectproto.NewBinaryCodec(), NewCores(0.5)
+	binary.UnmarshalOptions.DiscardUnknown = true
+	return []connect.Codec{codec{binary, binaryParts, cores}, codec{connectproto.NewJSONCodec(), jsonParts, cores}}
+}
+
+// UnmarshalRead implements connect.Codec.
+func (c codec) UnmarshalRead(ctx context.Context, src io.Reader, message any) (err error) {
+	data, buffered := src.(*bytes.Buffer)
+	if !buffered {
+		data = new(bytes.Buffer)
+		if _, err := data.ReadFrom(src); err != nil {
+			return err
+		}
+	}
+	decode := func() {
+		if err = errTooManyParts; c.parts(data.Bytes(), message) <= maxParts {
+			err = c.Codec.UnmarshalRead(ctx, data, message)
+		}
+	}
+	if data.Len() <= promptBytes {
+		decode()
+	} else if gone := c.cores.Do(ctx, visitOf(ctx).member, decode); gone != nil {
+		return gone
+	}
+	return err
+}
+
+// binaryParts counts the fields of a request, and the postings of its orders. It
+// stops at anything malformed, as decoding will.
+func binaryParts(data []byte, message any) (parts int) {
+	const orders, postings = 2, 4
+	_, nested := message.(*pb.PlaceOrdersRequest)
+	eachField(data, func(number protowire.Number, value []byte) bool {
+		if parts++; nested && number == orders {
+			eachField(value, func(number protowire.Number, _ []byte) bool {
+				if number == postings {
+					parts++
+				}
+				return parts <= maxParts
+			})
+		}
+		return parts <= maxParts
+	})
+	return parts
+}
+
+// eachField gives the number of each field, and its value if that has a length.
+func eachField(data []byte, more func(protowire.Number, []byte) bool) {
+	for len(data) > 0 {
+		number, kind, size := protowire.ConsumeField(data)
+		if size < 0 {
+			return
+		}
+		var value []byte
+		if kind == protowire.BytesType {
+			_, _, tag := protowire.ConsumeTag(data)
+			value, _ = protowire.ConsumeBytes(data[tag:])
+		}
+		if data = data[size:]; !more(number, value) {
+			return
+		}
+	}
+}
+
+// jsonParts counts the objects and arrays of a request, or its values, of which a row has fewer than 16.
+func jsonParts(data []byte, _ any) int {
+	opened, commas, quoted := 0, 0, false
+	for i := 0; i < len(data); i++ {
+		switch c := data[i]; {
+		case c == '"':
+			quoted = !quoted
+		case quoted:
+			if c == '\\' {
+				i++
+			}
+		case c == '{' || c == '[':
+			opened++
+		case c == ',':
+			commas++
+		}
+	}
+	return max(opened, commas/16)
+}
+
+// withReasons gives a request that cannot be read a reason code, like any other refusal.
+func withReasons(next connect.ServerFunc) connect.ServerFunc {
+	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
+		return next(ctx, spec, reasoned{stream})
+	}
+}
+
+type reasoned struct{ connect.ServerStream }
+
+func (s reasoned) Receive(message any) error {
+	err := s.ServerStream.Receive(message)
+	_, overlong := errors.AsType[*http.MaxBytesError](err)
+	switch {
+	case err == nil:
+		return nil
+	case overlong || errors.Is(err, errTooManyParts) || connect.CodeOf(err) == connect.CodeResourceExhausted:
+		return api.Error(protocol.TooLarge)
+	case errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled):
+		return api.Error(protocol.RetryLater)
+	}
+	return api.Error(protocol.Malformed)
+}

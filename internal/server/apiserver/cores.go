@@ -1,0 +1,95 @@
+package apiserver
+
+import (
+	"context"
+	"runtime"
+	"sync"
+)
+
+// pieceRows is a piece of work: enough to verify signatures at the best price, and
+// little enough that nobody waits long behind it.
+const pieceRows = 1024
+
+// Cores runs one kind of work on only some of the cores, so that however much
+// arrives, the log and the machines still run. One caller may use them all, but
+// has no more pieces than that in line, so another waits only a moment.
+type Cores struct {
+	running chan struct{}
+	inLine  sync.Map // a channel for each caller; there are only so many members and peers
+}
+
+// NewCores returns a share of this process's cores, and at least one.
+func NewCores(share float64) *Cores {
+	return &Cores{running: make(chan struct{}, max(1, int(share*float64(runtime.GOMAXPROCS(0)))))}
+}
+
+func (c *Cores) take(ctx context.Context, caller string) (line chan struct{}, err error) {
+	known, ok := c.inLine.Load(caller)
+	if !ok {
+		known, _ = c.inLine.LoadOrStore(caller, make(chan struct{}, cap(c.running)))
+	}
+	line = known.(chan struct{})
+	select {
+	case line <- struct{}{}:
+		c.running <- struct{}{}
+		return line, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (c *Cores) give(line chan struct{}) {
+	<-c.running
+	<-line
+}
+
+// Do runs one piece of work in its turn, unless ctx ends first.
+func (c *Cores) Do(ctx context.Context, caller string, work func()) error {
+	line, err := c.take(ctx, caller)
+	if err == nil {
+		defer c.give(line)
+		work()
+	}
+	return err
+}
+
+// Stretch runs work of any length, which must call pause often to let others have their
+// turn. Once ctx has ended that reports false, and the work should end too.
+func (c *Cores) Stretch(ctx context.Context, caller string, work func(pause func() bool)) error {
+	line, err := c.take(ctx, caller)
+	if err != nil {
+		return err
+	}
+	work(func() bool {
+		if err == nil {
+			c.give(line)
+			line, err = c.take(ctx, caller)
+		}
+		return err == nil
+	})
+	if err == nil {
+		c.give(line)
+	}
+	return err
+}
+
+// Map works through rows in pieces, side by side, and returns a result for each row.
+func Map[Row, Result any](c *Cores, caller string, rows []Row, work func([]Row) []Result) []Result {
+	results := make([]Result, len(rows))
+	var pieces sync.WaitGroup
+	for from := 0; from < len(rows); from += pieceRows {
+		to := min(from+pieceRows, len(rows))
+		line, _ := c.take(context.Background(), caller)
+		piece := func() {
+			defer c.give(line)
+			copy(results[from:], work(rows[from:to]))
+		}
+		if to == len(rows) {
+			piece()
+		} else {
+			pieces.Go(piece)
+		}
+	}
+	pieces.Wait()
+	return results
+}

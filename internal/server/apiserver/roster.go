@@ -1,0 +1,35 @@
+package apiserver
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/protocol"
+)
+
+type rosterService struct{ net *protocol.Network }
+
+func (s rosterService) GetHandovers(_ context.Context, request *pb.GetHandoversRequest) (*pb.GetHandoversResponse, error) {
+	response, handovers := new(pb.GetHandoversResponse), s.net.HandoversAfter(request.After)
+	for _, h := range handovers[:min(len(handovers), api.MaxHandovers)] {
+		response.Handovers = append(response.Handovers, h.Append(nil))
+	}
+	return response, nil
+}
+
+// withVersions lets any honest answer tell a client that its roster or its edition is out of date.
+func withVersions(latest func() *protocol.Network, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		net := latest()
+		if net.Edition > 0 {
+			w.Header().Set(api.EditionHeader, strconv.FormatUint(uint64(net.Edition), 10))
+		}
+		if epoch := net.Epoch(); epoch > 0 {
+			w.Header().Set(api.EpochHeader, strconv.FormatUint(uint64(epoch), 10))
+		}
+		next.ServeHTTP(w, r)
+	})
+}

@@ -1,0 +1,135 @@
+package apiserver
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/protocol"
+)
+
+// A Row is something that a member signed for a log: an order or a request.
+type Row interface {
+	Append([]byte) []byte
+	Signer() string
+}
+
+// A Governed machine knows which edition it has reached.
+type Governed[Out any] interface {
+	machine.Machine[Out]
+	Network() *protocol.Network
+}
+
+// Sure turns a refusal into NotReady if it may be wrong, because the caller knows a later edition.
+func Sure(net *protocol.Network, pass *pb.Pass, reason protocol.Reason) protocol.Reason {
+	if reason.Dated() && pass.GetEdition() > net.Edition {
+		return protocol.NotReady
+	}
+	return reason
+}
+
+// Claims lets one row at a time with each id be on its way from this node to the log. Only the first row
+// with an id counts against its signer's quota, and every node would check the signatures of all the others.
+type Claims[R Row] struct {
+	// ID returns the id that a row's signer gave it.
+	ID   func(*R) string
+	rows sync.Map // a *R for each claimKey
+}
+
+type claimKey struct{ signer, id string }
+
+func (c *Claims[R]) key(row *R) claimKey { return claimKey{signer: (*row).Signer(), id: c.ID(row)} }
+
+// claim reports whether this row is the one to submit for its id. If so it holds the place until release.
+func (c *Claims[R]) claim(row *R) bool {
+	holder, _ := c.rows.LoadOrStore(c.key(row), row)
+	return holder == row
+}
+
+func (c *Claims[R]) release(rows []R) {
+	for i := range rows {
+		c.rows.CompareAndDelete(c.key(&rows[i]), &rows[i])
+	}
+}
+
+// Decide has the log order each row in which check finds no fault, and waits for
+// all their results. Look says whether a machine has seen a row, and gives its
+// result once there is one. Decide calls leave when the work is over.
+func Decide[R Row, M Governed[Out], Out any](ctx context.Context, n *replica.Node, f *replica.Follower[M, Out], claims *Claims[R], pass *pb.Pass,
+	rows []R, check func(*protocol.Network) []protocol.Reason, look func(M, *R) (result *pb.Result, ordered bool), leave func()) ([]*pb.Result, error) {
+	var net *protocol.Network
+	f.View(func(m M) { net = m.Network() })
+	faults := check(net)
+	// A row whose key is replaced keeps the result that it has. If it has none, it never will.
+	follow := func(m M, i int) (*pb.Result, bool) {
+		result, ordered := look(m, &rows[i])
+		if signer, ok := net.Member(rows[i].Signer()); ok && !ordered && (faults[i] == protocol.KeyReplaced || m.Network().KeyReplaced(signer, net.Edition)) {
+			return &pb.Result{Refusal: api.Refusal(protocol.KeyReplaced, "")}, true
+		}
+		return result, ordered
+	}
+
+	results := make([]*pb.Result, len(rows))
+	var open []int
+	for i, fault := range faults {
+		if fault == protocol.OK || fault == protocol.KeyReplaced {
+			open = append(open, i)
+		} else {
+			results[i] = &pb.Result{Refusal: api.Refusal(Sure(net, pass, fault), "")}
+		}
+	}
+
+	submitted := false
+	submit := func() {
+		var entry machine.Entry
+		for some := range slices.Chunk(open, RowsPerView) {
+			f.View(func(m M) {
+				for _, i := range some {
+					if _, ordered := follow(m, i); !ordered && claims.claim(&rows[i]) {
+						entry.Items = append(entry.Items, rows[i].Append(nil))
+					}
+				}
+			})
+		}
+		if len(entry.Items) > 0 {
+			submitted = true
+			_ = n.Submit(entry) // if the pool is full, the next turn tries again
+		}
+	}
+	await := func(ctx context.Context) (err error) {
+		for len(open) > 0 && err == nil {
+			err = f.Await(ctx, func(m M) bool {
+				for range RowsPerView {
+					if len(open) == 0 {
+						break
+					}
+					if results[open[0]], _ = follow(m, open[0]); results[open[0]] == nil {
+						return false
+					}
+					open = open[1:]
+				}
+				return true
+			})
+		}
+		return err
+	}
+	err := Insist(ctx, submit, await)
+	if err == nil {
+		claims.release(rows)
+		leave()
+		return results, nil
+	}
+	// Rows that this call set going keep their room, or hanging up would lift the limit.
+	go func() {
+		defer leave()
+		defer claims.release(rows)
+		if submitted {
+			_ = Insist(context.WithoutCancel(ctx), submit, await)
+		}
+	}()
+	return nil, err
+}

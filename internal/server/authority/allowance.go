@@ -1,0 +1,162 @@
+package authority
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/server/apiserver"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// maxAllowance is how many rows that save nothing a caller can send at once. It lets a member
+	// send a whole file again after an outage.
+	maxAllowance = 1 << 18
+	// allowancePerSecond is how fast a spent allowance comes back by itself. At this rate one caller
+	// can add about 200 MB a day to every authority's history through each process that takes rows.
+	allowancePerSecond = 10
+	// idleCallRows is the least that a call costs if it saves nothing, since it may take a whole batch.
+	idleCallRows = 8
+
+	// Peers stop vouching for an authority that has spent its own budget of such rows in a shard. It therefore
+	// takes none once only idleRowsReserve are left, which is more than its gate lets be under way. From twice
+	// that it takes them only from callers that have spent under lightUse, so that a few cannot shut out the rest.
+	idleRowsReserve = 1 << 16
+	lightUse        = 1 << 12
+)
+
+// allowances bounds the rows that save nothing: retries, conflicts and refusals. The answer to such a row
+// needs five signatures, so it is stored and ordered like any other, and one member could send it for ever.
+// Each row that does save something earns its caller one more, because every row may need a retry.
+type allowances struct {
+	mu       sync.Mutex
+	byCaller map[string]allowance // There are only so many members.
+}
+
+type allowance struct {
+	rows float64 // It is negative if calls that were under way together took more than was left.
+	asOf time.Time
+}
+
+// left returns how many rows that save nothing a caller may still send.
+func (a *allowances) left(caller string, now time.Time) int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return int(a.current(caller, now))
+}
+
+func (a *allowances) current(caller string, now time.Time) float64 {
+	last, known := a.byCaller[caller]
+	if !known {
+		return maxAllowance
+	}
+	return min(last.rows+allowancePerSecond*now.Sub(last.asOf).Seconds(), maxAllowance)
+}
+
+// charge notes how many of a call's ordered rows saved something, and how many did not.
+func (a *allowances) charge(caller string, saved, idle int, now time.Time) {
+	if saved == 0 && idle > 0 {
+		idle = max(idle, idleCallRows)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.byCaller == nil {
+		a.byCaller = map[string]allowance{}
+	}
+	rows := a.current(caller, now) + float64(saved-idle)
+	a.byCaller[caller] = allowance{rows: min(rows, maxAllowance), asOf: now}
+}
+
+// usableAllowance returns how much of a caller's allowance this authority can afford, with so much of its own budget left.
+func usableAllowance(allowance int, originLeft int64) int {
+	if originLeft < idleRowsReserve || originLeft < 2*idleRowsReserve && allowance < maxAllowance-lightUse {
+		return 0
+	}
+	return allowance
+}
+
+// claims are the rows under way that needed no allowance, because they would have saved something when they were screened.
+//
+// Such a row may still save nothing, if other rows are ordered first. Each of those that saves something gives every
+// origin one row of its budget back. The claims are limited so that they cannot lose more than that.
+type claims struct {
+	mu         sync.Mutex
+	identities map[protocol.Identity]bool
+	byParty    map[string]int64
+}
+
+// claim reports whether a row may go without an allowance. If so it holds the row's place until release.
+//
+// An identity has one place, since one saved cancellation would leave both an obligation and its cancellation with nothing to save.
+// A member has places for half of its headroom, since one saved obligation takes headroom from two members.
+func (d *desk) claim(p *parcel, o *protocol.Obligation, headroom [2]int64) bool {
+	c := &d.claims
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.identities[o.Identity] || 2*c.byParty[o.Buyer] >= headroom[0] || 2*c.byParty[o.Seller] >= headroom[1] {
+		return false
+	}
+	if c.identities == nil {
+		c.identities = map[protocol.Identity]bool{}
+		c.byParty = map[string]int64{}
+	}
+	c.identities[o.Identity] = true
+	c.byParty[o.Buyer]++
+	c.byParty[o.Seller]++
+	p.claims = append(p.claims, o.Identity)
+	return true
+}
+
+func (d *desk) release(identities []protocol.Identity) {
+	c := &d.claims
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, identity := range identities {
+		delete(c.identities, identity)
+		c.byParty[identity.Buyer]--
+		c.byParty[identity.Seller]--
+	}
+}
+
+// screen takes out of a parcel the rows that are not worth storing, and tells refuse why. Those are the rows that a
+// member's limit would keep out, and the rows that save nothing once their caller's allowance is spent.
+// It returns what is left of the allowance. Usually neither is near, and no row is looked at.
+// The caller must release the parcel's claims once its batch is done.
+func (d *desk) screen(p *parcel, allowance int, refuse func(row int, reason protocol.Reason)) int {
+	usable := usableAllowance(allowance, d.idleRowsLeft[d.node.ID.Index()].Load())
+	if usable >= len(p.rows) && !d.limitReached.Load() {
+		return allowance
+	}
+	var kept []int
+	for some := range slices.Chunk(upTo(len(p.rows)), apiserver.RowsPerView) {
+		d.shard.View(func(shard *intake.Shard) {
+			for _, i := range some {
+				switch reason, saves := shard.Preview(&p.obligations[i], p.edition); {
+				case reason == protocol.ObligationLimit:
+					refuse(p.rows[i], reason)
+				case saves && d.claim(p, &p.obligations[i], shard.Headroom(&p.obligations[i])):
+					kept = append(kept, i)
+				case usable > 0:
+					usable--
+					allowance--
+					kept = append(kept, i)
+				default:
+					refuse(p.rows[i], protocol.RetryLimit)
+				}
+			}
+		})
+	}
+	p.rows = pick(p.rows, kept)
+	p.obligations = pick(p.obligations, kept)
+	return allowance
+}
+
+func upTo(count int) []int {
+	numbers := make([]int, count)
+	for i := range numbers {
+		numbers[i] = i
+	}
+	return numbers
+}

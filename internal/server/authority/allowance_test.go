@@ -1,0 +1,130 @@
+package authority
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"korvane.example/korvane/internal/lab/sim/story"
+	"korvane.example/korvane/protocol"
+)
+
+func TestOnlyRowsThatSaveNothingSpendAnAllowance(t *testing.T) {
+	var a allowances
+	now := time.Now()
+	want := func(when, caller string, rows int) {
+		t.Helper()
+		if got := a.left(caller, now); got != rows {
+			t.Errorf("%s, %s has %d rows left, and should have %d", when, caller, got, rows)
+		}
+	}
+	a.charge("ada", 10*maxAllowance, 10*maxAllowance, now)
+	want("after sending every row twice", "ada", maxAllowance)
+	a.charge("mallory", 0, maxAllowance, now)
+	want("after a flood of retries", "mallory", 0)
+	want("beside that flood", "ada", maxAllowance)
+	now = now.Add(time.Minute)
+	want("a minute later", "mallory", 60*allowancePerSecond)
+	a.charge("mallory", 0, 1, now)
+	want("after a call with one retry", "mallory", 60*allowancePerSecond-idleCallRows)
+	now = now.Add(24 * time.Hour)
+	want("a day later", "mallory", maxAllowance)
+}
+
+func TestAnAuthorityKeepsWellWithinItsOwnBudgetOfIdleRows(t *testing.T) {
+	const light, heavy = maxAllowance - 10, maxAllowance / 2
+	for _, c := range []struct {
+		originLeft      int64
+		allowance, want int
+	}{
+		{originLeft: 2 * idleRowsReserve, allowance: heavy, want: heavy},
+		{originLeft: 2*idleRowsReserve - 1, allowance: heavy, want: 0},
+		{originLeft: idleRowsReserve, allowance: light, want: light},
+		{originLeft: idleRowsReserve - 1, allowance: light, want: 0},
+	} {
+		if got := usableAllowance(c.allowance, c.originLeft); got != c.want {
+			t.Errorf("%+v: got %d", c, got)
+		}
+	}
+}
+
+func TestOnlyOneCopyOfANewRowIsLetInWithoutAnAllowance(t *testing.T) {
+	var d desk
+	var first, second parcel
+	ample := [2]int64{100, 100}
+	row := protocol.Obligation{Identity: protocol.Identity{Buyer: "ada", Seller: "bob", TradeID: "1"}}
+	if !d.claim(&first, &row, ample) || d.claim(&first, &row, ample) || d.claim(&second, &row, ample) || d.claim(&second, new(row.Cancellation()), ample) {
+		t.Error("the row was kept out, or a copy or its cancellation was let in beside it")
+	}
+	d.release(first.claims)
+	if !d.claim(&second, &row, ample) {
+		t.Error("the row cannot be sent again after its batch was given up")
+	}
+	d.release(second.claims)
+	if !d.claim(&second, new(row.Cancellation()), ample) {
+		t.Error("the cancellation cannot follow the row")
+	}
+}
+
+// Two members send an obligation and its cancellation to this authority, and the cancellation alone to another, which
+// is quicker. One saved row gives the budget one row back, so only one of the two may be let in here without an allowance.
+func TestRacingAnotherAuthorityCannotSpendTheBudgetOfIdleRows(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) { g.Shards = 1 })
+	shard := w.Shards[0]
+	retried := w.NewTrade("ada", "bob", "GILT", 1, 1)
+	w.Submit(slices.Repeat([]protocol.Obligation{retried}, 100)...)
+	before := shard.IdleRowsLeft(0)
+
+	var d desk
+	for range 10 {
+		var p parcel
+		var admitted []protocol.Obligation
+		obligation := w.NewTrade("ada", "bob", "GILT", 1, 1)
+		cancellation := w.Obligation(obligation.Cancellation())
+		for _, row := range []protocol.Obligation{obligation, cancellation} {
+			if _, saves := shard.Preview(&row, 0); saves && d.claim(&p, &row, shard.Headroom(&row)) {
+				admitted = append(admitted, row)
+			}
+		}
+		w.Submit(cancellation)
+		w.Submit(admitted...)
+		d.release(p.claims)
+	}
+	story.Want(t, "the budget after ten lost races", shard.IdleRowsLeft(0), before)
+}
+
+// While rows that seem new wait at this authority, two of their parties use up their limits through another.
+func TestRacingTheObligationLimitCannotSpendTheBudgetOfIdleRows(t *testing.T) {
+	const limit = 10
+	w := story.New(t, func(g *protocol.Genesis) {
+		g.Shards = 1
+		g.ObligationLimit = limit
+	})
+	shard := w.Shards[0]
+	retried := w.NewTrade("cyd", "bob", "GILT", 1, 1)
+	w.Submit(retried)
+	w.Cut()
+	w.Submit(slices.Repeat([]protocol.Obligation{retried}, 100)...)
+	before := shard.IdleRowsLeft(0)
+
+	var d desk
+	var p parcel
+	var admitted []protocol.Obligation
+	for _, buyer := range slices.Repeat([]string{"ada", "bob"}, 5*limit) {
+		row := w.NewTrade(buyer, "cyd", "GILT", 1, 1)
+		if _, saves := shard.Preview(&row, 0); saves && d.claim(&p, &row, shard.Headroom(&row)) {
+			admitted = append(admitted, row)
+		}
+	}
+	for range limit {
+		w.Trade("ada", "bob", "GILT", 1, 1)
+	}
+	w.Submit(admitted...)
+	if left := shard.IdleRowsLeft(0); left < before || len(admitted) == 0 {
+		t.Errorf("%d rows were let in, and the budget went from %d to %d", len(admitted), before, left)
+	}
+	cancellation := w.Obligation(retried.Cancellation())
+	if !d.claim(&p, &cancellation, shard.Headroom(&cancellation)) {
+		t.Error("a member at its limit cannot cancel")
+	}
+}

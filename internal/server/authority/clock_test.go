@@ -1,0 +1,25 @@
+package authority
+
+import (
+	"testing"
+	"time"
+
+	"korvane.example/korvane/internal/base/steadyclock"
+	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/protocol"
+)
+
+// With cycles shorter than a hold, each hold would begin before the last had ended.
+func TestNoHoldForACutThatIsNotSaid(t *testing.T) {
+	n := &replica.Node{Options: replica.Options{Config: &config.Node{Network: &protocol.Network{}}}}
+	n.Net().CycleMS = 50
+	c := &clock{node: n, took: []time.Duration{time.Second}}
+	start, elapsed := time.Now(), time.Duration(0)
+	n.Clock = steadyclock.New(func() steadyclock.Reading { return steadyclock.Reading{Wall: start.Add(elapsed), Running: elapsed} })
+	for ; elapsed < 100*time.Millisecond; elapsed += time.Millisecond {
+		if c.read(); c.held != 0 {
+			t.Fatalf("the log is held for cut %d, with none closed", c.held)
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package authority
+
+import (
+	"context"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/core/governance"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/server/apiserver"
+	"korvane.example/korvane/protocol"
+)
+
+// amendmentsPage is the size in bytes past which a response takes no more amendments. Anybody may ask for one.
+const amendmentsPage = 32 << 10
+
+// governance serves operators' ballots, and tells everybody of amendments.
+type governanceService struct {
+	*authority
+	// operators is a gate of their own, so that no flood from members can keep them from voting.
+	operators *apiserver.Gate
+}
+
+func newGovernance(a *authority) *governanceService {
+	return &governanceService{a, apiserver.NewGate(a.node, 1024).Share(128).Only(apiserver.IsOperator)}
+}
+
+func (g *governanceService) CastBallot(ctx context.Context, request *pb.CastBallotRequest) (*pb.CastBallotResponse, error) {
+	leave, err := g.operators.Enter(ctx, request.Pass, 0, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	ballot, err := wire.Parse(request.Ballot, protocol.ReadBallot)
+	if err != nil {
+		return nil, api.Error(protocol.Malformed)
+	}
+
+	var reason protocol.Reason
+	decided := func(c *council.Lookahead) (counted bool) {
+		reason, counted = c.Charter().Judge(ballot)
+		reason = apiserver.Sure(c.Charter().Network(), request.Pass, reason)
+		return counted || reason != protocol.OK
+	}
+	submit := func() {
+		var done bool
+		_, err := g.lookahead.view(ctx, func(c *council.Lookahead) { done = decided(c) })
+		if err == nil && !done {
+			_ = g.node.Submit(machine.BallotEntry(ballot)) // if the pool is full, the next turn tries again
+		}
+	}
+	if err := apiserver.Insist(ctx, submit, func(ctx context.Context) error { return g.lookahead.await(ctx, decided) }); err != nil {
+		return nil, err
+	}
+	return &pb.CastBallotResponse{Refusal: api.Refusal(reason, "")}, nil
+}
+
+func (g *governanceService) GetMotions(ctx context.Context, request *pb.GetMotionsRequest) (*pb.GetMotionsResponse, error) {
+	leave, err := g.operators.Enter(ctx, request.Pass, 0, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	var dockets []governance.Docket
+	if _, err := g.lookahead.view(ctx, func(c *council.Lookahead) { dockets = c.Charter().Dockets() }); err != nil {
+		return nil, err
+	}
+	response := new(pb.GetMotionsResponse)
+	for _, d := range dockets {
+		m := &pb.Docket{Motion: d.Motion.Append(nil), State: pb.Docket_State(d.State), Cycle: d.Cycle}
+		for _, approval := range d.Approvals {
+			m.Approvers |= 1 << approval.Signer
+		}
+		response.Dockets = append(response.Dockets, m)
+	}
+	return response, nil
+}
+
+func (g *governanceService) GetAmendments(ctx context.Context, request *pb.GetAmendmentsRequest) (*pb.GetAmendmentsResponse, error) {
+	if !g.node.Ready() {
+		return nil, api.Error(protocol.NotReady)
+	}
+	// A shard may be ahead of the council, and the edition must be as late as anything that this authority has signed.
+	var net *protocol.Network
+	var seals []protocol.Attestation
+	if _, err := g.lookahead.view(ctx, func(c *council.Lookahead) { net, seals = c.Charter().Network(), c.Seals() }); err != nil {
+		return nil, err
+	}
+
+	response := &pb.GetAmendmentsResponse{Edition: net.Edition}
+	for i, size := uint64(request.After), 0; i < uint64(len(seals)) && size < amendmentsPage; i++ {
+		m := &pb.SealedAmendment{Amendment: net.Amendments()[i].Append(nil), Seal: seals[i].Append(nil)}
+		response.Amendments, size = append(response.Amendments, m), size+len(m.Amendment)+len(m.Seal)
+	}
+	return response, nil
+}

@@ -1,0 +1,219 @@
+package authority
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/core/governance"
+	"korvane.example/korvane/internal/server/apiserver"
+	"korvane.example/korvane/internal/server/timeline"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// maxListed is how many reservations or short accounts an operator is shown.
+	maxListed = 50
+	// maxLookedAt is how many reservations those are picked from, since the council waits while they are gathered.
+	maxLookedAt = 4096
+)
+
+// An operatorService tells the authority's own operator what the council is doing. What is
+// long it reads from the records, or works on after the council has been let go.
+type operatorService struct {
+	*service
+	// Calls that may wait for the council have their own gate, so that an overview always gets in.
+	prompt, slow *apiserver.Gate
+}
+
+func newOperatorService(s *service) operatorService {
+	return operatorService{s, apiserver.NewGate(s.node, 256).ForWatcher(), apiserver.NewGate(s.node, 64).ForWatcher()}
+}
+
+func (s operatorService) GetOverview(ctx context.Context, request *pb.GetOverviewRequest) (*pb.GetOverviewResponse, error) {
+	leave, err := s.prompt.Enter(ctx, request.Pass, 0, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	o, _, lockedSince := s.watch.Now()
+	response := &pb.GetOverviewResponse{
+		ClosedCycle: o.Closed, SettledCycle: o.Settled, Attempt: o.Attempt,
+		Carried: uint64(o.Carried), Reservations: uint64(o.Reservations), OpenRequests: uint64(o.OpenRequests),
+	}
+	if !lockedSince.IsZero() {
+		response.LockAgeMs = s.node.Now().Sub(lockedSince).Seconds() * 1000
+	}
+	for _, ledger := range protocol.Ledgers {
+		if o.Ledgers[ledger].Received < o.Ledgers[ledger].Awaited {
+			response.Awaited = append(response.Awaited, ledger.String())
+		}
+	}
+	return response, nil
+}
+
+func (s operatorService) ListTimelines(ctx context.Context, request *pb.ListTimelinesRequest) (*pb.ListTimelinesResponse, error) {
+	leave, err := s.slow.Enter(ctx, request.Pass, 0, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	if request.Count > api.MaxTimelines {
+		return nil, api.Error(protocol.TooLarge)
+	}
+	response := new(pb.ListTimelinesResponse)
+	o, final, _ := s.watch.Now()
+	for cycle := max(request.FirstCycle, 1); cycle <= min(o.Settled+1, o.Closed) && len(response.Timelines) < int(request.Count); cycle++ {
+		var story council.Cycle
+		if cycle <= o.Settled {
+			story = council.CycleIn(s.council.History(), cycle)
+		} else {
+			s.council.View(func(c *council.Council) { story = c.Cycle(cycle) })
+		}
+		t := describeTimeline(story, s.watch.times(cycle))
+		t.CutoffMs, t.Final = timeline.Millis(s.node.Net().Cutoff(cycle)), cycle <= final
+		response.Timelines = append(response.Timelines, t)
+	}
+	return response, nil
+}
+
+func describeTimeline(story council.Cycle, times timeline.Times) *pb.Timeline {
+	t := &pb.Timeline{Cycle: times.Cycle, CutMs: times.Cut, Settled: story.Settled, Carried: story.Carried, Rejected: story.Rejected}
+	for _, a := range story.Attempts {
+		var seen timeline.Attempt
+		if i := slices.IndexFunc(times.Attempts, func(t timeline.Attempt) bool { return t.Number == a.Proposal.Attempt }); i >= 0 {
+			seen = times.Attempts[i]
+		}
+		part := func(ledger protocol.Group) *pb.LedgerTimeline {
+			l := seen.Ledgers[ledger]
+			return &pb.LedgerTimeline{AnsweredMs: l.Answered, Signers: l.Signers, AppliedMs: l.Applied}
+		}
+		t.Attempts = append(t.Attempts, &pb.AttemptTimeline{
+			Digest: a.Digest[:], Legs: a.Proposal.Legs, Verdict: pb.Verdict(a.Verdict), Cause: string(a.Cause),
+			ProposedMs: seen.Proposed, DecidedMs: seen.Decided, Signers: seen.Signers,
+			Titlenet: part(protocol.TitleNet), Reserve: part(protocol.ReserveLedger),
+		})
+	}
+	return t
+}
+
+func (s operatorService) GetExposure(ctx context.Context, request *pb.GetExposureRequest) (*pb.GetExposureResponse, error) {
+	leave, err := s.slow.Enter(ctx, request.Pass, 0, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	response := new(pb.GetExposureResponse)
+	var held []*council.Holding
+	var dockets []governance.Docket
+	var net *protocol.Network
+	s.council.View(func(c *council.Council) {
+		o := c.Overview()
+		held, response.ReservedCash = c.Holdings(maxLookedAt)
+		if net, dockets, response.Sampled = c.Network(), c.Charter().Dockets(), len(held) < o.Reservations; o.Attempt != 0 {
+			for _, ledger := range protocol.Ledgers {
+				response.Locks = append(response.Locks, describeLock(c, o, ledger))
+			}
+		}
+	})
+
+	for _, d := range dockets {
+		if d.State == governance.Open {
+			response.Motions = append(response.Motions, describeMotion(d))
+		}
+	}
+	slices.SortFunc(held, func(a, b *council.Holding) int {
+		return cmp.Or(cmp.Compare(b.Account.Asset().Ledger(), a.Account.Asset().Ledger()), cmp.Compare(b.Amount, a.Amount),
+			cmp.Compare(a.Account, b.Account), cmp.Compare(a.ID, b.ID))
+	})
+	for _, h := range held[:min(len(held), maxListed)] {
+		response.Reservations = append(response.Reservations, &pb.HeldReservation{
+			Member: net.MemberName(h.Account.Member()), Beneficiary: net.MemberName(h.Beneficiary),
+			Asset: net.AssetName(h.Account.Asset()), Amount: h.Amount, Id: h.ID, SinceCycle: h.Since,
+		})
+	}
+	return response, nil
+}
+
+func describeMotion(d governance.Docket) *pb.OpenMotion {
+	m := &pb.OpenMotion{Digest: d.Digest[:], Mover: uint32(d.Motion.Mover), Note: d.Motion.Note, LapsesMs: float64(d.Motion.Lapses)}
+	for _, change := range d.Motion.Changes {
+		m.Changes = append(m.Changes, change.String())
+	}
+	for _, approval := range d.Approvals {
+		m.Approvals = append(m.Approvals, uint32(approval.Signer))
+	}
+	return m
+}
+
+func describeLock(c *council.Council, o council.Overview, ledger protocol.Group) *pb.OpenLock {
+	legs, outcome := c.Locks(ledger)
+	lock := &pb.OpenLock{Ledger: ledger.String(), Cycle: o.Settled + 1, Attempt: o.Attempt, Legs: uint64(len(legs)), State: "asked"}
+	switch outcome {
+	case protocol.Locked:
+		lock.State = "locked"
+	case protocol.Refused:
+		lock.State = "refused"
+	}
+	if ledger == protocol.ReserveLedger { // It has one leg for each member at most.
+		for _, leg := range legs {
+			lock.Cash += uint64(max(-leg.Amount, 0))
+		}
+	}
+	return lock
+}
+
+func (s operatorService) ListShortfalls(ctx context.Context, request *pb.ListShortfallsRequest) (*pb.ListShortfallsResponse, error) {
+	leave, err := s.slow.Enter(ctx, request.Pass, 0, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	if o, _, _ := s.watch.Now(); request.Cycle > o.Settled {
+		return nil, api.Error(protocol.NotReady)
+	}
+	net := s.node.Net()
+	accounts := council.ShortfallsIn(s.council.History(), request.Cycle, net.Shards)
+	response := &pb.ListShortfallsResponse{Total: uint64(len(accounts))}
+	for _, a := range accounts[:min(len(accounts), maxListed)] {
+		response.Accounts = append(response.Accounts, &pb.ShortAccount{
+			Member: net.MemberName(a.Account.Member()), Asset: net.AssetName(a.Account.Asset()),
+			Lacked: uint64(a.Lacked), Carried: a.Carried, Rejected: a.Rejected, KnockOn: a.KnockOn,
+		})
+	}
+	return response, nil
+}
+
+func (s operatorService) FindObligation(ctx context.Context, request *pb.FindObligationRequest) (*pb.FindObligationResponse, error) {
+	leave, err := s.slow.Enter(ctx, request.Pass, 0, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	id := api.ToIdentity(request.Identity)
+	shard := s.node.Net().Shard(&id)
+	d, err := s.desk(shard)
+	if worker := s.elsewhere(shard); err != nil && worker != nil {
+		ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
+		defer cancel()
+		response, err := rpc.NewOperatorServiceClient(worker).FindObligation(ctx, request)
+		return response, fromWorker(err)
+	} else if err != nil {
+		return nil, err
+	}
+	// The operator is told what the buyer would be, or the seller if it was the one who was short.
+	var found [1]*pb.Status
+	for _, party := range []string{id.Buyer, id.Seller} {
+		if err := s.lookUp(ctx, d, &pb.Pass{Member: party}, []protocol.Identity{id}, []int{0}, found[:]); err != nil {
+			return nil, fromWorker(err)
+		}
+		if found[0].GetShortfall().GetMember() != id.Seller {
+			break
+		}
+	}
+	return &pb.FindObligationResponse{Status: found[0]}, nil
+}

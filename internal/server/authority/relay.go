@@ -1,0 +1,109 @@
+package authority
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"connectrpc.com/connect/v2"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
+	"korvane.example/korvane/internal/replica"
+)
+
+// relay makes a call about a shard at the worker that holds it. Why is the reason
+// that this process cannot answer, which stands if no worker can either.
+func (a *authority) relay(ctx context.Context, pass *pb.Pass, shard int, why error, call func(context.Context, *connect.Client) error) error {
+	leave, err := a.relays.Enter(ctx, pass, 0, 0)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	worker := a.elsewhere(shard)
+	if worker == nil {
+		return why
+	}
+	return fromWorker(call(ctx, worker))
+}
+
+// atHolder answers a call about one shard: with here if this process holds that, and
+// otherwise by making the same call with a client of the worker that does.
+func atHolder[Service any, Request interface{ GetPass() *pb.Pass }, Response any](ctx context.Context, a *authority, shard int, request Request,
+	here Service, client func(*connect.Client) Service, method func(Service, context.Context, Request) (Response, error)) (response Response, err error) {
+	if _, err = a.desk(shard); err == nil {
+		return method(here, ctx, request)
+	}
+	err = a.relay(ctx, request.GetPass(), shard, err, func(ctx context.Context, worker *connect.Client) (err error) {
+		ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
+		defer cancel()
+		response, err = method(client(worker), ctx, request)
+		return err
+	})
+	return response, err
+}
+
+// routedFeeds has the feed's calls answered wherever their shard is.
+type routedFeeds struct{ here *feedService }
+
+func feedsAt(worker *connect.Client) rpc.FeedServiceHandler { return rpc.NewFeedServiceClient(worker) }
+
+func (r routedFeeds) GetOutcomes(ctx context.Context, q *pb.GetOutcomesRequest) (*pb.GetOutcomesResponse, error) {
+	return atHolder(ctx, r.here.authority, int(q.Shard), q, rpc.FeedServiceHandler(r.here), feedsAt, rpc.FeedServiceHandler.GetOutcomes)
+}
+
+func (r routedFeeds) GetUnsettled(ctx context.Context, q *pb.GetUnsettledRequest) (*pb.GetUnsettledResponse, error) {
+	return atHolder(ctx, r.here.authority, int(q.Shard), q, rpc.FeedServiceHandler(r.here), feedsAt, rpc.FeedServiceHandler.GetUnsettled)
+}
+
+func (r routedFeeds) GetLastBatch(ctx context.Context, q *pb.GetLastBatchRequest) (*pb.GetLastBatchResponse, error) {
+	return atHolder(ctx, r.here.authority, int(q.Shard), q, rpc.FeedServiceHandler(r.here), feedsAt, rpc.FeedServiceHandler.GetLastBatch)
+}
+
+// routedHistory does the same for shards' tapes.
+type routedHistory struct {
+	*authority
+	here rpc.HistoryServiceHandler
+}
+
+type tapeSigner interface {
+	SignTape(context.Context, *pb.SignTapeRequest) (*pb.SignTapeResponse, error)
+}
+
+func (r routedHistory) SignTape(ctx context.Context, q *pb.SignTapeRequest) (*pb.SignTapeResponse, error) {
+	if q.Shard == nil {
+		return r.here.SignTape(ctx, q)
+	}
+	at := func(worker *connect.Client) tapeSigner { return rpc.NewHistoryServiceClient(worker) }
+	return atHolder(ctx, r.authority, int(*q.Shard), q, tapeSigner(r.here), at, tapeSigner.SignTape)
+}
+
+func (r routedHistory) ReadTape(ctx context.Context, q *pb.ReadTapeRequest, out rpc.HistoryServiceReadTapeServerStream) error {
+	if q.Shard == nil {
+		return r.here.ReadTape(ctx, q, out)
+	}
+	shard := int(*q.Shard)
+	_, why := r.desk(shard)
+	if why == nil {
+		return r.here.ReadTape(replica.About(ctx, shard), q, out)
+	}
+	return r.relay(ctx, q.Pass, shard, why, func(ctx context.Context, worker *connect.Client) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		in, err := rpc.NewHistoryServiceClient(worker).ReadTape(ctx, q)
+		if err != nil {
+			return err
+		}
+		defer in.Close()
+		defer cancel() // This runs first, so that Close does not wait for the worker.
+		for err == nil {
+			var part *pb.ReadTapeResponse
+			if part, err = in.Receive(); errors.Is(err, io.EOF) {
+				return nil
+			} else if err == nil {
+				err = out.Send(part)
+			}
+		}
+		return err
+	})
+}

@@ -1,0 +1,71 @@
+package authority
+
+import (
+	"context"
+	"math"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/protocol"
+)
+
+func (s *service) ListReservations(ctx context.Context, request *pb.ListReservationsRequest) (*pb.ListReservationsResponse, error) {
+	leave, err := s.reads.Enter(ctx, request.Pass, api.MaxRows, api.MaxRows)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	var net *protocol.Network
+	var page []*council.Holding
+	var reason protocol.Reason
+	response := new(pb.ListReservationsResponse)
+	read := func(c *council.Council) {
+		var query council.HoldingsQuery
+		net = c.Network()
+		query, reason = holdingsQuery(net, request)
+		if reason == protocol.OK {
+			page, response.More = c.HoldingsOf(query)
+		}
+	}
+	if s.readCores.Do(ctx, request.Pass.Member, func() { s.council.View(read) }) != nil {
+		return nil, api.Error(protocol.RetryLater)
+	}
+	if reason != protocol.OK {
+		return nil, api.Error(reason)
+	}
+	for _, h := range page {
+		response.Reservations = append(response.Reservations, &pb.OpenReservation{
+			Member: net.MemberName(h.Account.Member()), Id: h.ID, Beneficiary: net.MemberName(h.Beneficiary),
+			Asset: net.AssetName(h.Account.Asset()), Amount: h.Amount,
+			Guarantee: h.Action == protocol.Guarantee, SinceCycle: h.Since, Ending: h.Ending,
+		})
+	}
+	return response, nil
+}
+
+// holdingsQuery resolves the names in a request, or says why the page cannot be read.
+func holdingsQuery(net *protocol.Network, request *pb.ListReservationsRequest) (council.HoldingsQuery, protocol.Reason) {
+	query := council.HoldingsQuery{LastMaker: math.MaxUint32, AfterID: request.AfterId, Limit: api.ReservationsPerPage}
+	if request.Pass.GetEdition() > net.Edition {
+		return query, protocol.NotReady // This node may not know a member that the request names.
+	}
+	party, isMember := net.Member(request.Pass.Member)
+	holder, holderKnown := net.Member(request.Holder)
+	after, afterKnown := net.Member(request.AfterMember)
+	switch {
+	case !isMember:
+		return query, protocol.NotAParty
+	case request.Holder != "" && !holderKnown, request.AfterMember != "" && !afterKnown:
+		return query, protocol.UnknownMember
+	case request.Holder != "" && request.AfterMember != "" && holder != after:
+		return query, protocol.Malformed
+	}
+	query.Party = party
+	query.FirstMaker = after
+	if holderKnown {
+		query.FirstMaker = holder
+		query.LastMaker = holder
+	}
+	return query, protocol.OK
+}

@@ -1,0 +1,66 @@
+package authority
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"os"
+	"time"
+
+	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/protocol"
+)
+
+// saveRunningEvery is the most running time that a crash can lose. Losing it only keeps dates for longer.
+const saveRunningEvery = time.Minute
+
+// A runningDate is a time of day that advances only while this authority runs, and that outlasts
+// restarts. The authority votes to forget no trade date that must still be remembered at that time.
+// So a restart with a clock that is days ahead forgets nothing, although it may cut cycles early.
+//
+// The price is that dates are kept longer by the time for which three or more authorities were down together.
+type runningDate struct {
+	path    string
+	at      time.Time
+	running time.Duration // the steady clock's reading when at was last advanced
+	saved   time.Time
+}
+
+// openRunningDate goes on from the time in a file. A node with a new or damaged disk has only its clock to go by.
+func openRunningDate(path string, now time.Time, running time.Duration) *runningDate {
+	d := &runningDate{path: path, at: now, running: running}
+	if data, _ := os.ReadFile(path); len(data) == 12 && crc32.ChecksumIEEE(data[:8]) == binary.BigEndian.Uint32(data[8:]) {
+		d.at = time.UnixMilli(int64(binary.BigEndian.Uint64(data)))
+		d.saved = d.at
+	}
+	return d
+}
+
+// advance adds the running time since the last call, and returns the furthest horizon that may be voted for.
+// Five authorities have voted for the ordered horizon, so one that was down for long may go on from there.
+func (d *runningDate) advance(net *protocol.Network, ordered protocol.Date, now time.Time, running time.Duration) protocol.Date {
+	d.at = d.at.Add(running - d.running)
+	d.running = running
+	if now.Before(d.at) {
+		d.at = now
+	}
+	cycle := time.Duration(net.CycleMS) * time.Millisecond
+	agreed := time.UnixMilli(net.Origin)
+	if ordered != 0 {
+		agreed = ordered.AddDays(net.TradeDays + 1).Midnight().Add(-cycle)
+	}
+	if d.at.Before(agreed) {
+		d.at = agreed
+	}
+	// The cycle that is open at that time may close on the next day.
+	return net.HorizonOn(protocol.DateOf(d.at.Add(cycle)))
+}
+
+// save writes the time, if it has moved far enough since it was last written.
+func (d *runningDate) save() error {
+	if d.at.Sub(d.saved).Abs() < saveRunningEvery {
+		return nil
+	}
+	d.saved = d.at
+	data := binary.BigEndian.AppendUint64(nil, uint64(d.at.UnixMilli()))
+	return disk.WriteFile(d.path, binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
+}

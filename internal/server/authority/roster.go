@@ -1,0 +1,24 @@
+package authority
+
+import (
+	"context"
+
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/protocol"
+)
+
+// handOver has each handover signed that the council decides on.
+func (a *authority) handOver(ctx context.Context) error {
+	for {
+		var epoch uint32
+		var transition protocol.Transition
+		if err := a.council.Await(ctx, func(c *council.Council) (due bool) {
+			transition, due = c.Handover()
+			epoch = c.Epoch() + 1
+			return due && epoch > a.node.Net().Epoch() && ctx.Err() == nil
+		}); err != nil {
+			return err
+		}
+		a.node.HandOver(ctx, epoch, transition)
+	}
+}

@@ -1,0 +1,43 @@
+package authority
+
+import (
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/prototext"
+
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/lab/sim/cast"
+	"korvane.example/korvane/protocol"
+)
+
+func TestOnlyTheShortMemberIsToldTheAmount(t *testing.T) {
+	net := cast.New().Net
+	ada, _ := net.Member("ada")
+	bund, _ := net.Asset("BUND")
+	for _, c := range []struct {
+		reader             string
+		knockOn, unrelated bool
+		amount, asset      bool
+	}{
+		{reader: "ada", amount: true, asset: true},
+		{reader: "ada", knockOn: true, unrelated: true, amount: true, asset: true},
+		{reader: "eve", asset: true},
+		{reader: "eve", knockOn: true, asset: true},
+		{reader: "eve", unrelated: true},
+	} {
+		for state, reason := range map[council.State]protocol.Reason{council.Carried: protocol.OK, council.Rejected: protocol.Shortfall} {
+			m := statusMessage(net, c.reader, 1, council.Status{
+				State: state, Cycle: 4, Reason: reason, KnockOn: c.knockOn, Unrelated: c.unrelated,
+				Lacked: protocol.Leg{Account: protocol.AccountOf(ada, bund), Amount: 876_544},
+			})
+			told := prototext.Format(m)
+			if strings.Contains(told, "876544") != c.amount || strings.Contains(told, "BUND") != c.asset || m.Shortfall.KnockOn != c.knockOn {
+				t.Errorf("%+v is told %s", c, told)
+			}
+			if state == council.Rejected && strings.Contains(m.Refusal.Message, "knock-on") != c.knockOn {
+				t.Errorf("%+v reads %q", c, m.Refusal.Message)
+			}
+		}
+	}
+}

@@ -1,0 +1,183 @@
+package authority
+
+import (
+	"context"
+	"math"
+	"path/filepath"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"korvane.example/korvane/internal/base/monitor"
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/internal/replica/placement"
+	"korvane.example/korvane/internal/server/timeline"
+	"korvane.example/korvane/protocol"
+)
+
+// A watch follows the council for its operator: the timelines, the metrics and the log's line
+// for each cycle. The council only leaves it notes, and never waits for it.
+type watch struct {
+	*timeline.Recorder
+	node     *replica.Node
+	records  machine.Records
+	file     *timeline.File
+	finished chan uint64
+	repaired [len(protocol.Groups)]uint64 // as of the last block
+}
+
+func newWatch(n *replica.Node, records machine.Records) *watch {
+	file, earlier := timeline.OpenFile(filepath.Join(n.Config.DataDir, "timelines"))
+	w := &watch{Recorder: timeline.New(earlier), node: n, records: records, file: file, finished: make(chan uint64, timeline.Kept)}
+	n.Saw = func(slot protocol.Slot) { w.Saw(slot, n.Now()) }
+	n.ExportSettlement(func() (uint64, time.Time) {
+		o, _, since := w.Now()
+		return o.Settled, since
+	})
+	gauge := func(name, help string, read func(council.Overview) int) {
+		n.Monitor.Gauge(name, help, func() float64 {
+			o, _, _ := w.Now()
+			return float64(read(o))
+		})
+	}
+	gauge("unsettled_cycles", "Cycles that are cut and not committed.", func(o council.Overview) int { return int(o.Closed - o.Settled) })
+	gauge("carried_obligations", "Obligations that every cycle so far has left out.", func(o council.Overview) int { return o.Carried })
+	gauge("reservations", "Reservations that are held.", func(o council.Overview) int { return o.Reservations })
+	gauge("open_requests", "Reservations, draws and releases that await a ledger.", func(o council.Overview) int { return o.OpenRequests })
+	for _, ledger := range protocol.Ledgers {
+		n.Monitor.Gauge("repaired_balances", "Balances that the council had wrong and a ledger has corrected, since the genesis.", func() float64 {
+			o, _, _ := w.Now()
+			return float64(o.Ledgers[ledger].Repaired)
+		}, "ledger", ledger.String())
+	}
+	n.Go(w.run)
+	return w
+}
+
+func (w *watch) observe(c *council.Council, restored bool) {
+	for _, ledger := range protocol.Ledgers {
+		repaired := c.Overview().Ledgers[ledger].Repaired
+		if !restored && repaired > w.repaired[ledger] {
+			w.node.Log.Warn("a ledger gave balances that contradict its earlier receipts, and the council has taken the new ones",
+				"ledger", ledger, "accounts", repaired-w.repaired[ledger], "receipt", c.Received(ledger))
+		}
+		w.repaired[ledger] = repaired
+	}
+	if restored {
+		w.Restart(c.Overview(), w.node.Now())
+		return
+	}
+	for _, cycle := range w.Observe(c.Overview(), w.node.Now(), w.node.Ready()) {
+		select {
+		case w.finished <- cycle:
+		default: // The disk is stuck, and a gap in a plot is the least of that.
+		}
+	}
+}
+
+// times adds the signers, while the tally still has them.
+func (w *watch) times(cycle uint64) timeline.Times {
+	fill := func(signers *[]uint32, kind protocol.Kind, ledger protocol.Group, number uint64) {
+		if *signers == nil && number != 0 {
+			*signers = w.node.Signers(protocol.Slot{Kind: kind, Stream: uint16(ledger), Number: number})
+		}
+	}
+	return w.Times(cycle, func(a *timeline.Attempt) {
+		for _, ledger := range protocol.Ledgers {
+			fill(&a.Ledgers[ledger].Signers, protocol.Receipt, ledger, a.Ledgers[ledger].Lock)
+		}
+		fill(&a.Signers, protocol.Instruction, protocol.ReserveLedger, a.Ledgers[protocol.ReserveLedger].Certificate)
+	})
+}
+
+func (w *watch) run(ctx context.Context) error {
+	n := w.node
+	finality := n.Monitor.NewHistogram(prometheus.HistogramOpts{
+		Name: "finality_seconds", Help: "The time from a cut-off until both ledgers had reported the commit to this authority.",
+		Buckets: []float64{.025, .05, .075, .1, .15, .25, .5, 1, 2.5, 5, 10, 30, 60, 300},
+	})
+	attempts := n.Monitor.NewCounterVec(prometheus.CounterOpts{
+		Name: "attempts_total", Help: "Attempts at cycles that are final, by their verdict and the cause of an abort.",
+	}, []string{"verdict", "cause"})
+	outcomes := n.Monitor.NewCounterVec(prometheus.CounterOpts{
+		Name: "obligations_total", Help: "What cycles did with obligations. One that is carried counts again in the next.",
+	}, []string{"outcome"})
+	steps := n.Monitor.NewCounter(prometheus.CounterOpts{Name: "netting_steps_total", Help: "The steps that netting took, in cycles that are final."})
+	bound := n.Monitor.NewCounter(prometheus.CounterOpts{
+		Name: "netting_budget_bound_total", Help: "Final cycles in which some members' obligations spent their whole share of netting's budget.",
+	})
+	for {
+		var cycle uint64
+		select {
+		case cycle = <-w.finished:
+		case <-ctx.Done():
+			return nil
+		}
+		times, story := w.times(cycle), council.CycleIn(w.records, cycle)
+		if err := w.file.Append(times); err != nil {
+			n.Log.Warn("a cycle's timeline will not outlast a restart", "cycle", cycle, "err", err)
+		}
+		for _, a := range story.Attempts {
+			attempts.WithLabelValues(a.Verdict.String(), string(a.Cause)).Inc()
+		}
+		outcomes.WithLabelValues("settled").Add(float64(story.Settled))
+		outcomes.WithLabelValues("carried").Add(float64(story.Carried))
+		outcomes.WithLabelValues("rejected").Add(float64(story.Rejected))
+		steps.Add(float64(story.Netting.Steps))
+		if story.Netting.Bound() {
+			bound.Inc()
+			var names []string
+			for _, member := range story.Netting.Spenders {
+				names = append(names, n.Net().MemberName(member))
+			}
+			n.Log.Warn("netting's budget bound", "cycle", cycle, "spenders", names, "left_out", story.Netting.LeftOut, "steps", story.Netting.Steps)
+		}
+		if took, ok := times.Finality(n.Net().Cutoff(cycle)); ok {
+			finality.Observe(took.Seconds())
+			n.Log.Info("final", "cycle", cycle, "ms", took.Milliseconds(), "attempts", len(story.Attempts),
+				"settled", story.Settled, "carried", story.Carried, "rejected", story.Rejected)
+		}
+	}
+}
+
+// export shows the state of the authority's workers.
+func (f *foreman) export() {
+	n := f.node
+	n.Staffing = f.staffing
+	n.Monitor.Gauge("workers", "This authority's workers.", func() float64 { return float64(f.staffing().Workers) })
+	n.Monitor.Gauge("silent_workers", "Those of them that have stopped reporting.", func() float64 { return float64(len(f.staffing().Silent)) })
+	n.Monitor.Gauge("unserved_shards", "Shards for which no process of this authority answers.", func() float64 { return float64(len(f.staffing().Unserved)) })
+}
+
+func (f *foreman) staffing() (s replica.Staffing) {
+	now, served := time.Now(), make([]bool, f.node.Net().Shards)
+	for _, w := range f.workers() {
+		if w.Worker != 0 {
+			s.Workers++
+		}
+		if !w.Live(now) {
+			s.Silent = append(s.Silent, uint32(w.Worker))
+			continue
+		}
+		s.Backlog = s.Backlog.Join(monitor.Backlog(w.Backlog))
+		for shard := range served {
+			desk, _ := w.Desk(shard)
+			served[shard] = served[shard] || desk.CaughtUp
+		}
+	}
+	s.StoredCycle = math.MaxUint64
+	for shard := range served {
+		if !served[shard] {
+			s.Unserved = append(s.Unserved, uint32(shard))
+		}
+		var desk placement.Desk
+		if holder, live := f.holder(shard); live {
+			desk, _ = holder.Desk(shard)
+		}
+		s.StoredCycle = min(s.StoredCycle, desk.Closed)
+		s.MissingDays = max(s.MissingDays, desk.MissingDays)
+	}
+	return s
+}

@@ -1,0 +1,239 @@
+package feed
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/lab/sim/cast"
+	"korvane.example/korvane/internal/lab/sim/story"
+	"korvane.example/korvane/protocol"
+)
+
+func open(t testing.TB, w *story.World) *Feed {
+	f, err := Open(Source{
+		Network: w.Shards[0].Network, Records: w.Records[w.Shards[0]],
+		Blob: func(_ context.Context, hash protocol.Hash) ([]byte, error) { return w.Blob(hash) },
+		Outcomes: func(_ context.Context, cycle uint64) (council.Outcomes, error) {
+			return w.Council.Outcomes(cycle, 0), nil
+		},
+		Turn: func(_ context.Context, work func()) error {
+			work()
+			return nil
+		},
+	}, t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return f
+}
+
+// cramped returns a feed that spills after every batch, keeps no index, and turns the page at every chance.
+func cramped(t *testing.T, w *story.World) *Feed {
+	f := open(t, w)
+	f.runBytes, f.limits, f.indexes.limit, f.indexes.least = 1, limits{outcomes: 2, rows: 3, batches: 1}, weight{}, func() int { return 0 }
+	return f
+}
+
+type line struct {
+	id     string
+	status council.Status
+}
+
+// readAll follows the cursor to the end, and takes each page from the next of the feeds.
+func readAll(t *testing.T, feeds []*Feed, from Cursor, last uint64, read func(*Feed, Cursor) (Page, error)) (lines []line) {
+	t.Helper()
+	for turn := 0; from.Cycle <= last; turn++ {
+		page, err := read(feeds[turn%len(feeds)], from)
+		if err != nil || page.Next == from {
+			t.Fatalf("at %v: %v", from, err)
+		}
+		for _, o := range page.Outcomes {
+			lines = append(lines, line{o.TradeID, o.Status})
+		}
+		from = page.Next
+	}
+	return lines
+}
+
+// The feed is held against the status of every obligation, asked one by one after each cycle.
+func TestAFeedTellsWhatTheCouncilDecided(t *testing.T) {
+	w, random := story.New(t), rand.New(rand.NewPCG(1, 2))
+	roomy, tight := open(t, w), cramped(t, w)
+	var saved []protocol.Obligation
+	var hopeless protocol.Obligation
+	cancelled, told, seen := map[string]bool{}, map[string][]line{}, map[string]int{}
+	for cycle := uint64(1); cycle <= 12; cycle++ {
+		w.Deposit(cast.Members[random.IntN(3)], "CASH", 40)
+		w.Deposit(cast.Members[random.IntN(3)], "GILT", 30)
+		for range random.IntN(4) {
+			var rows []protocol.Obligation
+			for range 1 + random.IntN(6) {
+				buyer := random.IntN(3)
+				o := w.NewTrade(cast.Members[buyer], cast.Members[(buyer+1+random.IntN(2))%3], "GILT", 1+random.Uint64N(20), 1+random.Uint64N(20))
+				switch kind := random.IntN(8); {
+				case kind < 3 && len(saved) > 0:
+					if o = saved[len(saved)-1-random.IntN(min(len(saved), 12))]; kind == 0 {
+						o.Cash++
+					} else if kind == 1 {
+						o, cancelled[o.TradeID] = o.Cancellation(), true
+					}
+				case kind == 3:
+					saved, o, cancelled[o.TradeID] = append(saved, o), o.Cancellation(), true
+				default:
+					saved = append(saved, o)
+				}
+				rows = append(rows, w.Obligation(o))
+			}
+			w.Submit(rows...)
+		}
+
+		// Whatever chance brings, these are rejected, settled late, and cancelled late.
+		switch cycle {
+		case 2:
+			hopeless = w.Trade("dee", "eve", "BUND", 1, 1)
+			saved = append(saved, hopeless, w.Trade("dee", "eve", "BUND", 2, 2), w.Trade("eve", "dee", "OAT", 1, 1))
+		case 4:
+			w.Deposit("dee", "OAT", 1)
+			w.Deposit("eve", "CASH", 1)
+			w.Submit(w.Obligation(hopeless.Cancellation()))
+			cancelled[hopeless.TradeID] = true
+		}
+
+		// What is unsettled is asked again after the cycle, and must not have changed.
+		lastBatch, due := w.Shards[0].LastBatch(), map[string][]line{}
+		for _, o := range saved {
+			if s := w.Status(o); s.State < council.Settled && !cancelled[o.TradeID] {
+				due[o.Buyer], due[o.Seller] = append(due[o.Buyer], line{o.TradeID, s}), append(due[o.Seller], line{o.TradeID, s})
+			}
+		}
+		checkUnsettled := func() {
+			for m, name := range cast.Members {
+				story.Want(t, name+"'s unsettled", readAll(t, []*Feed{tight, roomy}, Cursor{Cycle: cycle - 1}, cycle-1, func(f *Feed, at Cursor) (Page, error) {
+					return f.Unsettled(t.Context(), protocol.Member(m), at, lastBatch)
+				}), due[name])
+			}
+		}
+		checkUnsettled()
+		late := w.Trade("ada", "bob", "GILT", 1, 1)
+		saved = append(saved, late)
+		w.Settle()
+		checkUnsettled()
+
+		for _, o := range saved {
+			if s := w.Status(o); s.Cycle == cycle {
+				told[o.Buyer], told[o.Seller] = append(told[o.Buyer], line{o.TradeID, s}), append(told[o.Seller], line{o.TradeID, s})
+				ref, _ := w.Shards[0].Find(&o.Identity)
+				seen[fmt.Sprint(s.State, s.Reason, ref.Cycle < cycle)]++
+			}
+		}
+		for m, name := range cast.Members {
+			for _, feeds := range [][]*Feed{{roomy}, {tight}, {tight, tight, roomy}} {
+				story.Want(t, name+"'s outcomes", readAll(t, feeds, Cursor{Cycle: 1}, cycle, func(f *Feed, at Cursor) (Page, error) {
+					return f.Outcomes(t.Context(), protocol.Member(m), at, cycle)
+				}), told[name])
+			}
+		}
+	}
+	// Each of carried, settled and cancelled, both at once and late, and rejected for a shortfall.
+	story.Want(t, "kinds of outcome", len(seen), 7)
+	left, _ := os.ReadDir(tight.dir)
+	story.Want(t, "files that outlive their index", len(left), 0)
+}
+
+func TestACancellationThatMayYetLoseStillNeedsFunding(t *testing.T) {
+	w := story.New(t)
+	o := w.Trade("ada", "bob", "GILT", 1, 1)
+	w.Cut()
+	w.Submit(w.Obligation(o.Cancellation()))
+	page, err := open(t, w).Unsettled(t.Context(), 0, Cursor{}, 2)
+	story.Want(t, "unsettled", []any{len(page.Outcomes), err}, []any{1, nil})
+}
+
+func TestADamagedIndexIsNotBelievedButMadeAgain(t *testing.T) {
+	w := story.New(t)
+	w.Trade("ada", "bob", "GILT", 1, 1)
+	w.Settle()
+	f := open(t, w)
+	read := func() (Page, error) { return f.Outcomes(t.Context(), 0, Cursor{Cycle: 1}, 1) }
+	want, _ := read()
+	files, _ := filepath.Glob(filepath.Join(f.dir, "*"))
+	data, err := os.ReadFile(files[0])
+	if slices.Reverse(data); err != nil || os.WriteFile(files[0], data, 0o600) != nil {
+		t.Fatal(err)
+	}
+	if page, err := read(); err == nil {
+		t.Fatalf("it gave %+v", page)
+	}
+	got, err := read()
+	story.Want(t, "the page, again", []any{got, err}, []any{want, nil})
+}
+
+func TestReadersShareIndexesThatComeAndGo(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) { g.CarryCycles = 0 })
+	for range 4 {
+		for range 5 {
+			w.Trade("ada", "bob", "GILT", 1, 1)
+		}
+		w.Settle()
+	}
+	f := cramped(t, w)
+	var readers sync.WaitGroup
+	for member := range protocol.Member(16) {
+		readers.Go(func() {
+			count := 0
+			for at := (Cursor{Cycle: 1}); at.Cycle <= 4; {
+				page, err := f.Outcomes(t.Context(), member%2, at, 4)
+				if count, at = count+len(page.Outcomes), page.Next; err != nil {
+					t.Error(err)
+					return
+				}
+			}
+			if count != 20 {
+				t.Errorf("a reader got %d outcomes", count)
+			}
+		})
+	}
+	readers.Wait()
+	story.Want(t, "what the cache still counts", f.indexes.total, weight{})
+}
+
+func TestWhatIsToComeIsEarly(t *testing.T) {
+	f := open(t, story.New(t))
+	_, errOutcomes := f.Outcomes(t.Context(), 0, Cursor{Cycle: 1}, 1)
+	_, errUnsettled := f.Unsettled(t.Context(), 0, Cursor{}, 1)
+	story.Want(t, "errors", []error{errOutcomes, errUnsettled}, []error{ErrEarly, ErrEarly})
+}
+
+// BenchmarkIndex reads one batch into an index, over and over, as for a cycle of any size.
+func BenchmarkIndex(b *testing.B) {
+	net := cast.New().Net
+	batch := intake.Batch{Obligations: make([]protocol.Obligation, intake.MaxBatch)}
+	for i := range batch.Obligations {
+		batch.Obligations[i] = protocol.Obligation{
+			Identity: protocol.Identity{TradeDate: cast.Today, Buyer: cast.Members[i%5], Seller: cast.Members[(i+1)%5], TradeID: fmt.Sprint("T", 1e8+i)},
+			ISIN:     "GILT", Quantity: 1e5, Cash: 1e9,
+		}
+	}
+	data, dir := batch.Encode(), b.TempDir()
+	var x index
+	for b.Loop() {
+		err := x.add(net, x.last+1, intake.Filing{}, data)
+		if err == nil && x.unsent >= runBytes {
+			err = x.spill(dir)
+		}
+		if err != nil {
+			b.Fatal(err)
+		}
+	}
+	rows := float64(b.N * intake.MaxBatch)
+	b.ReportMetric(float64(b.Elapsed())/rows, "ns/obligation")
+	b.ReportMetric(float64(x.written+x.unsent)/rows, "bytes/obligation")
+}

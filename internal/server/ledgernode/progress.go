@@ -1,0 +1,38 @@
+package ledgernode
+
+import (
+	"sync"
+	"time"
+
+	"korvane.example/korvane/internal/core/ledger"
+	"korvane.example/korvane/protocol"
+)
+
+// progress is how far the ledger had come after its last block. It can be read during the next.
+type progress struct {
+	mu          sync.Mutex
+	settled     uint64
+	pending     protocol.Hash
+	lockedSince time.Time
+}
+
+func (p *progress) observe(l *ledger.Ledger, now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.settled = l.Settled(); p.pending != l.Pending() {
+		if p.pending, p.lockedSince = l.Pending(), (time.Time{}); p.pending != (protocol.Hash{}) {
+			p.lockedSince = now
+		}
+	}
+}
+
+func (p *progress) read() (settled uint64, lockedSince time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.settled, p.lockedSince
+}
+
+func (p *progress) cycles() (closed, settled uint64) {
+	settled, _ = p.read()
+	return 0, settled
+}

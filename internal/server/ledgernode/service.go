@@ -1,0 +1,165 @@
+package ledgernode
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/api/korvane/v1/korvanev1connect"
+	"korvane.example/korvane/internal/core/ledger"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/internal/server/apiserver"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// readPatience is how long a read waits for a version or cycle that is to come.
+	readPatience = time.Second
+	// postingsPerRow is how many postings cost as much as an order's signature.
+	postingsPerRow = 8
+)
+
+type follower = replica.Follower[*ledger.Ledger, []machine.Bulletin]
+
+type service struct {
+	node                   *replica.Node
+	books                  *follower
+	orders, reads, watches *apiserver.Gate
+	orderCores, readCores  *apiserver.Cores
+	claims                 *apiserver.Claims[protocol.Order]
+}
+
+func newService(n *replica.Node, books *follower) *service {
+	return &service{
+		node: n, books: books,
+		// Orders go through the log, where a lock queues behind them, so one member gets few.
+		orders: apiserver.NewGate(n, 32<<10).Share(2 * api.MaxRequests),
+		reads:  apiserver.NewGate(n, 16<<10).Share(1 << 10), watches: apiserver.NewGate(n, 32<<10).Share(4 << 10),
+		orderCores: apiserver.NewCores(0.5), readCores: apiserver.NewCores(0.5),
+		claims: &apiserver.Claims[protocol.Order]{ID: func(o *protocol.Order) string { return o.ID }},
+	}
+}
+
+func (s *service) PlaceOrders(ctx context.Context, request *pb.PlaceOrdersRequest) (*pb.PlaceOrdersResponse, error) {
+	postings := 0
+	for _, order := range request.Orders {
+		postings += len(order.GetPostings())
+	}
+	if postings > api.MaxPostings {
+		return nil, api.Error(protocol.TooLarge)
+	}
+	leave, err := s.orders.Enter(ctx, request.Pass, max(postings/postingsPerRow, len(request.Orders)), api.MaxRequests)
+	if err != nil {
+		return nil, err
+	}
+
+	orders := make([]protocol.Order, len(request.Orders))
+	for i, order := range request.Orders {
+		orders[i] = api.ToOrder(order, s.node.Group)
+	}
+	check := func(net *protocol.Network) []protocol.Reason {
+		return apiserver.Map(s.orderCores, request.Pass.GetMember(), orders, func(some []protocol.Order) []protocol.Reason {
+			return net.CheckOrders(s.node.Group, some)
+		})
+	}
+	results, err := apiserver.Decide(ctx, s.node, s.books, s.claims, request.Pass, orders, check, func(l *ledger.Ledger, o *protocol.Order) (*pb.Result, bool) {
+		answer, ok := l.Answer(o)
+		if !ok && l.Postponed(o) {
+			return &pb.Result{Refusal: api.Refusal(protocol.QuotaSpent, "")}, true
+		}
+		if !ok {
+			return nil, false
+		}
+		return &pb.Result{Refusal: api.Refusal(answer.Reason, ""), Version: answer.Version}, true
+	}, leave)
+	return &pb.PlaceOrdersResponse{Results: results}, err
+}
+
+func (s *service) GetPositions(ctx context.Context, request *pb.GetPositionsRequest) (*pb.GetPositionsResponse, error) {
+	leave, err := s.reads.Enter(ctx, request.Pass, len(request.Assets)/apiserver.RowsPerView, api.MaxRows/apiserver.RowsPerView)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	net := s.node.Net()
+	member, ok := net.Member(request.Pass.GetMember())
+	if !ok {
+		return nil, api.Error(protocol.NotAParty)
+	}
+	// A misspelt asset must not look like an empty account.
+	for _, asset := range request.Assets {
+		if reason := net.CheckAsset(s.node.Group, asset); reason != protocol.OK {
+			return nil, api.Error(apiserver.Sure(net, request.Pass, reason))
+		}
+	}
+
+	var positions []ledger.Position
+	response, kept := new(pb.GetPositionsResponse), false
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
+	err = s.books.Await(ctx, func(l *ledger.Ledger) bool {
+		return l.Version() >= max(request.MinVersion, request.GetVersion()) && l.Settled() >= max(request.MinCycle, request.GetCycle())
+	})
+	read := func(l *ledger.Ledger) {
+		switch asOf := request.AsOf.(type) {
+		case *pb.GetPositionsRequest_Version:
+			response.Version = asOf.Version
+		case *pb.GetPositionsRequest_Cycle:
+			response.Version = l.LastVersionOf(asOf.Cycle)
+			response.CycleEnded = l.Settled() > asOf.Cycle
+		default:
+			response.Version = l.Version()
+		}
+		positions, response.Cycle, kept = l.Positions(member, response.Version)
+		net = l.Network() // which may have listed a security meanwhile
+	}
+	if err == nil {
+		err = s.readCores.Do(ctx, request.Pass.Member, func() { s.books.View(read) })
+	}
+	switch {
+	case err != nil:
+		return nil, api.Error(protocol.NotReady)
+	case !kept || response.Version < request.MinVersion || response.Cycle < request.MinCycle:
+		return nil, api.Error(protocol.NotKept)
+	}
+
+	slices.Sort(request.Assets)
+	for _, p := range positions {
+		asset := net.AssetName(p.Asset)
+		if _, asked := slices.BinarySearch(request.Assets, asset); asked || len(request.Assets) == 0 {
+			response.Positions = append(response.Positions, &pb.Position{Asset: asset, Available: uint64(p.Available), Locked: uint64(p.Locked), Reserved: uint64(p.Reserved)})
+		}
+	}
+	return response, nil
+}
+
+func (s *service) WatchVerdicts(ctx context.Context, request *pb.WatchVerdictsRequest, stream korvanev1connect.LedgerServiceWatchVerdictsServerStream) error {
+	leave, err := s.watches.Enter(ctx, request.Pass, 0, 0)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	if err := stream.SendHeaders(); err != nil {
+		return err
+	}
+	for cycle, attempt := max(request.FromCycle, 1), uint32(1); ; {
+		var applied ledger.Applied
+		if err := s.books.Await(ctx, func(l *ledger.Ledger) (ok bool) {
+			applied, ok = l.Verdict(cycle, attempt)
+			return ok
+		}); err != nil {
+			return err
+		}
+		if err := stream.Send(&pb.WatchVerdictsResponse{
+			Cycle: cycle, Attempt: attempt, Digest: applied.Digest[:], Verdict: pb.Verdict(applied.Verdict), Version: applied.Version,
+		}); err != nil {
+			return err
+		}
+		if attempt++; applied.Verdict == protocol.Commit {
+			cycle, attempt = cycle+1, 1
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package ledgernode
+
+import (
+	"context"
+	"time"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/core/ledger"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/internal/server/apiserver"
+	"korvane.example/korvane/protocol"
+)
+
+// statements serves members the history of their accounts. It has a gate and cores of
+// its own, so that the end of a day does not crowd out reads of the present.
+type statements struct {
+	node  *replica.Node
+	books *follower
+	// filed returns the last cycle whose balances can be read, and timed the last whose times can too.
+	filed, timed func() uint64
+	gate         *apiserver.Gate
+	cores        *apiserver.Cores
+}
+
+func newStatements(n *replica.Node, books *follower) *statements {
+	s := &statements{node: n, books: books, gate: apiserver.NewGate(n, 4<<10).Share(32), cores: apiserver.NewCores(0.125)}
+	books.View(func(l *ledger.Ledger) {
+		s.filed = l.Filed
+		s.timed = func() uint64 { return min(l.Filed(), l.Timed()) }
+	})
+	return s
+}
+
+// read lets a member read its journal up to a cycle, once that is reached.
+func (s *statements) read(ctx context.Context, pass *pb.Pass, cycle uint64, reached func() uint64, work func(machine.Records, *protocol.Network, protocol.Member)) error {
+	leave, err := s.gate.Enter(ctx, pass, 0, 0)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	member, ok := s.node.Net().Member(pass.GetMember())
+	if !ok {
+		return api.Error(protocol.NotAParty)
+	}
+	for until := time.Now().Add(readPatience); reached() < cycle; idle.For(ctx, readPatience/20) {
+		if time.Now().After(until) || ctx.Err() != nil {
+			return api.Error(protocol.NotReady)
+		}
+	}
+	var net *protocol.Network
+	s.books.View(func(l *ledger.Ledger) { net = l.Network() })
+	return inTurns(ctx, s.cores, pass.Member, s.books.History(), func(records machine.Records) { work(records, net, member) })
+}
+
+// inTurns lets other members read between any two of the records that work reads, since a
+// member can make its own history as long as it likes. After an error, the work is worthless.
+func inTurns(ctx context.Context, cores *apiserver.Cores, member string, history machine.Records, work func(machine.Records)) error {
+	return cores.Stretch(ctx, member, func(pause func() bool) { work(pausing{history, pause}) })
+}
+
+// pausing records all seem to be missing once their reader has gone.
+type pausing struct {
+	machine.Records
+	pause func() bool
+}
+
+func (p pausing) Get(key []byte) ([]byte, bool) {
+	if !p.pause() {
+		return nil, false
+	}
+	return p.Records.Get(key)
+}
+
+func (s *statements) GetBalances(ctx context.Context, request *pb.GetBalancesRequest) (*pb.GetBalancesResponse, error) {
+	response := new(pb.GetBalancesResponse)
+	return response, s.read(ctx, request.Pass, request.Cycle, s.filed, func(records machine.Records, net *protocol.Network, member protocol.Member) {
+		for _, b := range ledger.Balances(records, member, request.Cycle) {
+			response.Balances = append(response.Balances, &pb.Balance{Asset: net.AssetName(b.Asset), Amount: uint64(b.Amount), Pledged: uint64(b.Pledged)})
+		}
+	})
+}
+
+func (s *statements) GetMovements(ctx context.Context, request *pb.GetMovementsRequest) (*pb.GetMovementsResponse, error) {
+	response := new(pb.GetMovementsResponse)
+	return response, s.read(ctx, request.Pass, request.ToCycle, s.timed, func(records machine.Records, net *protocol.Network, member protocol.Member) {
+		entries, next := ledger.Entries(records, member, ledger.Place{Cycle: request.Cycle, Step: request.Step}, request.ToCycle)
+		response.NextCycle, response.NextStep = next.Cycle, next.Step
+		var height uint64
+		var applied int64
+		for _, e := range entries {
+			if e.Height != height {
+				height = e.Height
+				applied = ledger.TimeOf(records, height)
+			}
+			for _, change := range e.Changes {
+				response.Movements = append(response.Movements, &pb.Movement{
+					Cycle: e.Cycle, Kind: pb.Movement_Kind(e.Cause), Id: e.ID, Counterparty: e.Counterparty,
+					Asset: net.AssetName(change.Asset), Amount: change.Amount, Pledged: change.Pledged, AppliedMs: applied,
+				})
+			}
+		}
+	})
+}
+
+func (s *statements) GetFinality(ctx context.Context, request *pb.GetFinalityRequest) (*pb.GetFinalityResponse, error) {
+	first, last := request.Cycle, request.ToCycle
+	switch {
+	case first == 0 || last < first:
+		return nil, api.Error(protocol.Malformed)
+	case last-first >= api.MaxRows:
+		return nil, api.Error(protocol.TooLarge)
+	}
+	response := new(pb.GetFinalityResponse)
+	return response, s.read(ctx, request.Pass, last, s.timed, func(records machine.Records, _ *protocol.Network, _ protocol.Member) {
+		for cycle := first; cycle <= last; cycle++ {
+			response.AppliedMs = append(response.AppliedMs, ledger.Finality(records, cycle))
+		}
+	})
+}

@@ -1,0 +1,143 @@
+package ledgernode
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/core/ledger"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/internal/storage/disk"
+)
+
+const (
+	// Readings of orders and reservations are submitted this often, so that a busy ledger has few such entries.
+	readingsInterval = time.Second
+	// Between a cycle's eve and its commit they are held back for up to this long, to keep the log free for the cycle.
+	busyReadingsInterval = 5 * time.Second
+
+	// The file of readings is a ring of so many slots, each a height and a time in Unix milliseconds. That is
+	// more blocks than a restart applies again, and far more than await their time while three replicas work.
+	readingSlots = 1 << 14
+	slotBytes    = 16
+)
+
+// A timekeeper reads this replica's clock for each block that needs a time, and has the log order the readings.
+// It keeps them in a file, so that a block which is applied again after a restart keeps its first reading.
+type timekeeper struct {
+	node     *replica.Node
+	books    *follower
+	file     *os.File
+	unsynced atomic.Bool
+}
+
+func newTimekeeper(n *replica.Node, books *follower) (*timekeeper, error) {
+	file, err := os.OpenFile(filepath.Join(n.Config.DataDir, "readings"), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	k := &timekeeper{node: n, books: books, file: file}
+	n.Go(k.run)
+	return k, disk.SyncDir(n.Config.DataDir)
+}
+
+// observe reads the clock for the block that the ledger has just applied, unless it has done so before.
+func (k *timekeeper) observe(l *ledger.Ledger) {
+	if !l.NeedsTime() {
+		return
+	}
+	height := l.Version()
+	slotHeight, _, err := k.slot(height)
+	// A later block has the slot only if this one is long past.
+	if err == nil && slotHeight != height && slotHeight != height+readingSlots {
+		slot := binary.BigEndian.AppendUint64(nil, height)
+		slot = binary.BigEndian.AppendUint64(slot, uint64(k.node.Now().UnixMilli()))
+		_, err = k.file.WriteAt(slot, offsetOf(height))
+		k.unsynced.Store(true)
+	}
+	if err != nil {
+		k.node.Fatal(fmt.Errorf("storing a reading of the clock: %w", err))
+	}
+}
+
+func offsetOf(height uint64) int64 { return int64(height%readingSlots) * slotBytes }
+
+// slot returns what the file has in the place of a height, which may be the reading of another block.
+func (k *timekeeper) slot(height uint64) (slotHeight uint64, ms int64, _ error) {
+	var slot [slotBytes]byte
+	if _, err := k.file.ReadAt(slot[:], offsetOf(height)); err != nil && err != io.EOF {
+		return 0, 0, err
+	}
+	return binary.BigEndian.Uint64(slot[:8]), int64(binary.BigEndian.Uint64(slot[8:])), nil
+}
+
+func (k *timekeeper) run(ctx context.Context) error {
+	// Readings have been gathering since then.
+	since := time.Now()
+	// The log has been given the readings from this block on, and is given them again only after a while.
+	submitted := uint64(math.MaxUint64)
+	for idle.For(ctx, replica.RetryInterval) == nil {
+		if k.unsynced.Swap(false) {
+			if err := disk.SyncData(k.file); err != nil {
+				return fmt.Errorf("syncing the readings of the clock: %w", err)
+			}
+		}
+		var first uint64
+		var heights []uint64
+		interval := readingsInterval
+		k.books.View(func(l *ledger.Ledger) {
+			first, heights = l.Unread(k.node.ID)
+			if l.Timed() < l.Settled() {
+				interval = 0 // A statement may be waiting.
+			} else if l.Busy() {
+				interval = busyReadingsInterval
+			}
+		})
+		switch {
+		case len(heights) == 0 || !k.node.Ready():
+			since = time.Now()
+			continue
+		case first == submitted:
+			interval = max(interval, readingsInterval)
+		case len(heights) == machine.MaxReadings:
+			interval = 0
+		}
+		if time.Since(since) < interval {
+			continue
+		}
+		if err := k.submit(first, heights); err != nil {
+			return err
+		}
+		submitted = first
+		since = time.Now()
+	}
+	return nil
+}
+
+// submit gives the log this replica's readings of some blocks. For a block that it came to by a
+// checkpoint it has none, and gives the present time: the other replicas' readings outweigh that.
+func (k *timekeeper) submit(first uint64, heights []uint64) error {
+	readings := machine.Readings{Replica: k.node.ID, First: first}
+	for _, height := range heights {
+		slotHeight, ms, err := k.slot(height)
+		if err != nil {
+			return fmt.Errorf("loading a reading of the clock: %w", err)
+		}
+		if slotHeight != height {
+			ms = k.node.Now().UnixMilli()
+		}
+		readings.UnixMS = append(readings.UnixMS, ms)
+	}
+	if share, ok := k.node.Sign(readings.Statement()); ok {
+		_ = k.node.Submit(readings.Entry(share)) // If the pool is full, a later turn tries again.
+	}
+	return nil
+}

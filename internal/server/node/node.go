@@ -1,0 +1,123 @@
+// Package node is the process of any one node: it reads the configuration, and
+// runs an authority or a ledger's replica until it is told to stop or must.
+package node
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	_ "net/http/pprof" // served only on debug_listen
+	"os"
+	"time"
+
+	"korvane.example/korvane/internal/base/monitor"
+	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/server/apiserver"
+	"korvane.example/korvane/internal/server/authority"
+	"korvane.example/korvane/internal/server/ledgernode"
+	"korvane.example/korvane/protocol"
+)
+
+// exitRestart is EX_TEMPFAIL: starting again will put things right.
+const exitRestart = 75
+
+// exitRetired is EX_CONFIG: the seat has gone to other keys, and starting again is useless.
+const exitRetired = 78
+
+// maxScrapers keeps callers of the metrics from using up the files that the node needs.
+const maxScrapers = 64
+
+// A Process says how to run a node.
+type Process struct {
+	ConfigFile    string
+	ExitWithStdin bool
+	// JSON makes each line of the log a JSON object.
+	JSON bool
+	// Adjust may change how the node is wired before it starts. Tests that need a
+	// lying node build their own program round it.
+	Adjust func(*replica.Options)
+}
+
+// Run runs the node. The process must exit when it returns.
+func (p Process) Run(ctx context.Context) error {
+	c, err := config.Load(p.ConfigFile)
+	if err != nil {
+		return err
+	}
+	log := p.NewLog().With("node", c.Process().String())
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	if p.ExitWithStdin {
+		go func() {
+			_, _ = io.Copy(io.Discard, os.Stdin) // an error means the same as the end
+			stop()
+		}()
+	}
+	watched := monitor.New()
+	if c.MetricsListen != "" {
+		// A node that its supervisor cannot see should not start.
+		port, err := net.Listen("tcp", c.MetricsListen)
+		if err != nil {
+			return err
+		}
+		server := &http.Server{Handler: watched, ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: 5 * time.Minute}
+		go func() {
+			log.Warn("metrics are not served", "err", server.Serve(apiserver.Limit(port, maxScrapers)))
+		}()
+	}
+	if c.DebugListen != "" {
+		http.Handle("/", watched)
+		server := &http.Server{Addr: c.DebugListen, ReadHeaderTimeout: 10 * time.Second}
+		go func() { log.Warn("profiles are not served", "err", server.ListenAndServe()) }()
+	}
+
+	if c.Worker == 0 {
+		go warmHeap(c.Network, c.ID.Group())
+	}
+
+	options := replica.Options{Config: c, Log: log, Monitor: watched, Fatal: func(err error) {
+		if errors.Is(err, replica.ErrRetired) {
+			log.Warn("stopping for good", "err", err)
+			os.Exit(exitRetired)
+		}
+		log.Error("stopping, so as not to sign or answer anything wrong", "err", err)
+		if errors.Is(err, replica.ErrDamaged) {
+			os.Exit(exitRestart)
+		}
+		os.Exit(1)
+	}}
+	if err := replica.AwaitSeat(ctx, c, log); err != nil {
+		return nil // It was told to stop.
+	}
+	if options.Links, err = replica.Connect(c, log); err != nil {
+		return err
+	}
+	if p.Adjust != nil {
+		p.Adjust(&options)
+	}
+	if c.ID.Group() == protocol.Council {
+		return authority.Run(ctx, options)
+	}
+	return ledgernode.Run(ctx, options)
+}
+
+// NewLog writes to standard error. KORVANE_LOG=debug adds a line for each step of
+// a cycle, and those are a fraction of a millisecond apart.
+func (p Process) NewLog() *slog.Logger {
+	var level slog.Level
+	_ = level.UnmarshalText([]byte(os.Getenv("KORVANE_LOG"))) // anything else leaves it at info
+	options := &slog.HandlerOptions{Level: level, ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+		if a.Key == slog.TimeKey && a.Value.Kind() == slog.KindTime {
+			return slog.String(a.Key, a.Value.Time().UTC().Format("2006-01-02T15:04:05.000000Z"))
+		}
+		return a
+	}}
+	if p.JSON {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}

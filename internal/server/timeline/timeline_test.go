@@ -1,0 +1,88 @@
+package timeline
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/protocol"
+)
+
+// at is a council whose two ledgers have come equally far.
+func at(closed, settled uint64, attempt uint32, issued, received uint64) council.Overview {
+	e := council.Exchange{Issued: issued, Received: received, Awaited: issued}
+	return council.Overview{Closed: closed, Settled: settled, Attempt: attempt, Ledgers: [3]council.Exchange{1: e, 2: e}}
+}
+
+// play aborts cycle 1, and commits it while cycle 2 waits. Each block is 10 ms after the last.
+func play(r *Recorder, from int64, live bool) (finished []uint64) {
+	r.Saw(protocol.Slot{Kind: protocol.Cut, Number: 2}, time.UnixMilli(from+5))
+	r.Saw(protocol.Slot{Kind: protocol.Receipt, Stream: uint16(protocol.TitleNet), Number: 1}, time.UnixMilli(from+17))
+	for i, o := range []council.Overview{at(2, 0, 1, 1, 0), at(2, 0, 2, 2, 1), at(2, 1, 1, 3, 2), at(2, 2, 0, 4, 3)} {
+		finished = append(finished, r.Observe(o, time.UnixMilli(from+10*int64(i+1)), live)...)
+	}
+	return finished
+}
+
+func TestAbortsAndOverlappingCycles(t *testing.T) {
+	r := New(nil)
+	if finished := play(r, 0, true); !slices.Equal(finished, []uint64{1}) {
+		t.Errorf("cycles %v have finished", finished)
+	}
+	want := Times{Cycle: 1, Cut: 5, Attempts: []Attempt{
+		{Number: 1, Proposed: 10, Decided: 20, Ledgers: [3]Ledger{1: {1, 2, 17, 30, nil}, 2: {1, 2, 20, 30, nil}}},
+		{Number: 2, Proposed: 20, Decided: 30, Ledgers: [3]Ledger{1: {2, 3, 30, 40, nil}, 2: {2, 3, 30, 40, nil}}},
+	}}
+	got := r.Times(1, func(*Attempt) {})
+	if took, ok := got.Finality(time.UnixMilli(1)); !reflect.DeepEqual(got, want) || !ok || took != 39*time.Millisecond {
+		t.Errorf("got %+v, final after %v", got, took)
+	}
+	// Cycle 2 is committed, but its locks stand until the ledgers say otherwise.
+	if _, final, since := r.Now(); final != 1 || since.UnixMilli() != 30 {
+		t.Errorf("cycle %d is final, and locks stand since %v", final, since)
+	}
+	r.Observe(at(2, 2, 0, 4, 4), time.UnixMilli(50), true)
+	if _, final, since := r.Now(); final != 2 || !since.IsZero() {
+		t.Errorf("cycle %d is final, and locks stand since %v", final, since)
+	}
+}
+
+func TestCatchingUpInventsNoTimesAndLosesNone(t *testing.T) {
+	first := New(nil)
+	play(first, 0, true)
+	seen := first.Times(1, func(*Attempt) {})
+
+	again := New([]Times{first.Times(1, func(*Attempt) {})})
+	again.Restart(council.Overview{}, time.UnixMilli(1000))
+	if finished := play(again, 1000, false); finished != nil || !reflect.DeepEqual(again.Times(1, func(*Attempt) {}), seen) {
+		t.Errorf("cycles %v finished again, and the first is now %+v", finished, again.Times(1, func(*Attempt) {}))
+	}
+	if second := again.Times(2, func(*Attempt) {}); second.Cut != 0 || second.Attempts[0].Proposed != 0 || second.Attempts[0].Decided != 0 {
+		t.Errorf("a cycle from the past has the times %+v", second)
+	}
+}
+
+func TestTheFileIsBoundedAndSurvivesATornLine(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "timelines")
+	f, _ := OpenFile(path)
+	const cycles = 2*Kept + 10
+	for cycle := uint64(1); cycle <= cycles; cycle++ {
+		if err := f.Append(Times{Cycle: cycle, Attempts: make([]Attempt, 1)}); err != nil {
+			t.Fatal(err)
+		}
+		if cycle == cycles-5 {
+			info, _ := os.Stat(path)
+			if err := os.Truncate(path, info.Size()-3); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	f, kept := OpenFile(path)
+	if len(kept) != Kept || kept[Kept-1].Cycle != cycles || kept[0].Cycle != cycles-Kept || f.lines != 9 {
+		t.Errorf("%d are kept, from %d to %d, and the file has %d", len(kept), kept[0].Cycle, kept[len(kept)-1].Cycle, f.lines)
+	}
+}

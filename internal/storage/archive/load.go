@@ -1,0 +1,188 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"korvane.example/korvane/internal/storage/index"
+)
+
+const (
+	// indexBytes is how many bytes of volumes are indexed in one go.
+	indexBytes = 64 << 20
+	// The folders of the indexes: one of lasting records, and one for each day's serial ones.
+	lastingName = "index"
+	dayFormat   = "day-%08d"
+)
+
+// A view is how to find what has left memory. It never changes.
+type view struct {
+	days    []indexedDay // newest first
+	retired *retired
+}
+
+type indexedDay struct {
+	ranges ranges
+	index  *index.Index
+}
+
+func (a *Archive) dayDir(date uint32) string {
+	return filepath.Join(a.dir, fmt.Sprintf(dayFormat, date))
+}
+
+func (a *Archive) openIndexes() (err error) {
+	if a.lasting, err = index.Open(filepath.Join(a.dir, lastingName), a.fatal); err != nil {
+		return err
+	}
+	folders, err := os.ReadDir(a.dir)
+	for _, folder := range folders {
+		var date uint32
+		if _, notADay := fmt.Sscanf(folder.Name(), dayFormat, &date); notADay == nil && err == nil {
+			_, err = a.dayIndex(date)
+		}
+	}
+	return err
+}
+
+func (a *Archive) dayIndex(date uint32) (*index.Index, error) {
+	if a.days[date] == nil {
+		x, err := index.Open(a.dayDir(date), a.fatal)
+		if err != nil {
+			return nil, err
+		}
+		a.days[date] = x
+	}
+	return a.days[date], nil
+}
+
+// usable returns how many of so many volumes an index already has. One that has more is of no use.
+func usable(x *index.Index, volumes int) int {
+	if x == nil || x.Count() > volumes {
+		return 0
+	}
+	return x.Count()
+}
+
+// Lacks returns the volumes that Load would have to read: the lasting ones, and the serial
+// ones of each day that is not retired. It must not run beside Load.
+func (a *Archive) Lacks(c Contents, fetch Fetch) (lasting []Hash, serial map[uint32][]Hash, _ error) {
+	days, total := c.Days(), 0
+	for _, s := range days {
+		total += s.lasting
+	}
+	skip, serial := usable(a.lasting, total), map[uint32][]Hash{}
+	for _, s := range days {
+		hasLasting, hasSerial := min(skip, s.lasting), s.serial
+		if skip -= hasLasting; s.Date >= c.From {
+			hasSerial = usable(a.days[s.Date], s.serial)
+		}
+		if hasLasting == s.lasting && hasSerial == s.serial {
+			continue
+		}
+		day, err := c.Day(s, fetch)
+		if err != nil {
+			return nil, nil, err
+		}
+		lasting, serial[s.Date] = append(lasting, day.Lasting[hasLasting:]...), day.SerialHashes()[hasSerial:]
+	}
+	return lasting, serial, nil
+}
+
+// Load makes the indexes hold exactly these contents, durably, and removes those of
+// retired days. If it removed any, it returns when the last of them was last added to.
+// The archive goes on using fetch, to read retired records.
+func (a *Archive) Load(c Contents, fetch Fetch) (retiredAt time.Time, _ error) {
+	lasting, serial, err := a.Lacks(c, fetch)
+	if err != nil {
+		return retiredAt, err
+	}
+	next, total, unwanted := view{retired: &retired{fetch: fetch, recent: &a.recent}}, 0, maps.Clone(a.days)
+	for _, s := range c.Days() {
+		if total += s.lasting; s.Date < c.From {
+			next.retired.add(s)
+		} else if s.serial > 0 {
+			x, err := a.dayIndex(s.Date)
+			if err == nil {
+				err = fill(x, s.serial, serial[s.Date], fetch)
+			}
+			if err != nil {
+				return retiredAt, fmt.Errorf("archive: day %d: %w", s.Date, err)
+			}
+			next.days = slices.Insert(next.days, 0, indexedDay{s.ranges, x})
+			delete(unwanted, s.Date)
+		}
+	}
+	if err := fill(a.lasting, total, lasting, fetch); err != nil {
+		return retiredAt, fmt.Errorf("archive: %w", err)
+	}
+	a.viewing.Lock()
+	a.view = next
+	a.viewing.Unlock()
+
+	for date, x := range unwanted {
+		if info, err := os.Stat(a.dayDir(date)); err == nil && date < c.From && info.ModTime().After(retiredAt) {
+			retiredAt = info.ModTime()
+		}
+		delete(a.days, date)
+		// Reset comes first, because it cannot be left half done.
+		if err := errors.Join(x.Reset(), x.Close(), os.RemoveAll(a.dayDir(date))); err != nil {
+			return retiredAt, err
+		}
+	}
+	return retiredAt, nil
+}
+
+// Spill indexes sealed records and releases them, and keeps no volume. It is for an archive
+// without Series that is thrown away afterwards, and is never loaded.
+func (a *Archive) Spill(s *Sealed) error {
+	volumes, _ := s.Volumes()
+	for _, volume := range volumes {
+		_, records, _ := split(volume)
+		if err := a.lasting.Add(a.lasting.Count(), a.lasting.Count()+1, records); err != nil {
+			return err
+		}
+	}
+	a.Release(s)
+	return nil
+}
+
+// fill brings an index up to so many volumes, of which it lacks these last ones.
+func fill(x *index.Index, total int, lacking []Hash, fetch Fetch) error {
+	if x.Count() > total {
+		if err := x.Reset(); err != nil {
+			return err
+		}
+	}
+	var batches [][]byte
+	size := 0
+	for i, hash := range lacking {
+		records, err := fetchRecords(hash, fetch)
+		if err != nil {
+			return err
+		}
+		if batches, size = append(batches, records), size+len(records); size >= indexBytes || i == len(lacking)-1 {
+			if err := x.Add(x.Count(), x.Count()+len(batches), batches...); err != nil {
+				return err
+			}
+			batches, size = nil, 0
+		}
+	}
+	return nil
+}
+
+func fetchRecords(hash Hash, fetch Fetch) ([]byte, error) {
+	volume, err := fetch(hash)
+	if err != nil {
+		return nil, err
+	}
+	_, records, err := split(volume)
+	if err != nil {
+		return nil, fmt.Errorf("volume %x: %w", hash, err)
+	}
+	return records, nil
+}

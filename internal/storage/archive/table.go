@@ -1,0 +1,85 @@
+package archive
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/maphash"
+
+	"korvane.example/korvane/internal/storage/index"
+)
+
+// table holds one volume's records in memory, in a few large allocations
+// without pointers, which cost the garbage collector nothing to scan.
+type table struct {
+	chunks [][]byte // Encoded records, which never move.
+	slots  []slot   // Open addressing; a power of two, at most half full.
+	count  int
+	kept   [][32]byte
+	size   int
+}
+
+// slot locates a record. It is empty if hash is 0.
+type slot struct{ hash, chunk, offset uint32 }
+
+const chunkSize = 128 << 10
+
+// seed is secret because members choose keys, and could make them collide.
+var seed = maphash.MakeSeed()
+
+func hashKey(key []byte) uint32 { return uint32(maphash.Bytes(seed, key)) | 1<<31 }
+
+func (t *table) record(s slot) (key, value []byte) {
+	key, value, _, _ = index.Cut(t.chunks[s.chunk][s.offset:])
+	return key, value
+}
+
+func (t *table) get(hash uint32, key []byte) ([]byte, bool) {
+	if t.count == 0 {
+		return nil, false
+	}
+	mask := uint32(len(t.slots) - 1)
+	for i := hash & mask; t.slots[i].hash != 0; i = (i + 1) & mask {
+		if t.slots[i].hash == hash {
+			if found, value := t.record(t.slots[i]); bytes.Equal(found, key) {
+				return value, true
+			}
+		}
+	}
+	return nil, false
+}
+
+func (t *table) put(key, value []byte) {
+	hash := hashKey(key)
+	if _, ok := t.get(hash, key); ok {
+		panic(fmt.Sprintf("archive: key %x put twice", key))
+	}
+	if 2*t.count >= len(t.slots) {
+		old := t.slots
+		t.slots = make([]slot, max(2*len(old), 64))
+		for _, s := range old {
+			if s.hash != 0 {
+				t.place(s)
+			}
+		}
+	}
+	need := 2*binary.MaxVarintLen64 + len(key) + len(value)
+	last := len(t.chunks) - 1
+	if last < 0 || cap(t.chunks[last])-len(t.chunks[last]) < need {
+		t.chunks = append(t.chunks, make([]byte, 0, max(need, min(t.size, chunkSize))))
+		last++
+	}
+	t.place(slot{hash, uint32(last), uint32(len(t.chunks[last]))})
+	t.chunks[last] = index.Append(t.chunks[last], key, value)
+	t.count++
+	t.size += len(key) + len(value)
+}
+
+func (t *table) place(s slot) {
+	mask := uint32(len(t.slots) - 1)
+	i := s.hash & mask
+	for t.slots[i].hash != 0 {
+		i = (i + 1) & mask
+	}
+	t.slots[i] = s
+}

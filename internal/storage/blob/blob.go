@@ -1,0 +1,170 @@
+// Package blob stores bulk data on the local disk under its SHA-256 hash.
+//
+// Small blobs are appended to segments, so that many share one sync. Large
+// ones get a file each, so that small ones never wait for them. Every read is
+// checked against the hash, and whatever fails is simply absent until it is
+// put again. The index of the segments is only a cache of them.
+package blob
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"korvane.example/korvane/internal/storage/disk"
+)
+
+// MaxSize is the length of the longest blob.
+const MaxSize = 48 << 20
+
+// smallSize is the length of the longest blob that goes in a segment.
+const smallSize = 2 << 20
+
+// ErrMissing means that a blob is absent or damaged.
+var ErrMissing = errors.New("blob is missing")
+
+// Store is safe for concurrent use.
+type Store struct {
+	lock     io.Closer
+	segments *segments
+	large    *largeFiles
+	recent   cache
+	failure  failure
+
+	mu     sync.RWMutex // Close takes it to wait for calls in progress.
+	closed bool
+}
+
+// failure holds the first failed write or sync. After one, the kernel may have
+// dropped pages that it still reports as clean, so nothing more is written.
+type failure struct{ first atomic.Pointer[error] }
+
+// record notes err, unless it is nil, and returns it.
+func (f *failure) record(err error) error {
+	if err != nil {
+		wrapped := fmt.Errorf("blob store cannot write: %w", err)
+		f.first.CompareAndSwap(nil, &wrapped)
+		return wrapped
+	}
+	return nil
+}
+
+func (f *failure) err() error {
+	if err := f.first.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// Open opens or creates the store in dir. It reads only the last segment or
+// two, unless the index is lost and has to be rebuilt from them all.
+func Open(dir string) (*Store, error) {
+	if err := disk.MkdirAll(dir); err != nil {
+		return nil, err
+	}
+	lock, err := disk.Lock(dir)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{lock: lock}
+	if s.large, err = openLargeFiles(filepath.Join(dir, "large"), &s.failure); err == nil {
+		s.segments, err = openSegments(filepath.Join(dir, "segments"), filepath.Join(dir, "index"), &s.failure)
+	}
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return s, nil
+}
+
+// Put stores blobs and returns their hashes once all are synced. It rewrites
+// any whose copy on disk is damaged. The caller keeps ownership of data. After
+// any failed write or sync, every later Put fails.
+func (s *Store) Put(data ...[]byte) ([][32]byte, error) {
+	hashes := make([][32]byte, len(data))
+	for i, d := range data {
+		if len(d) > MaxSize {
+			return nil, fmt.Errorf("blob of %d bytes is longer than %d", len(d), MaxSize)
+		}
+		hashes[i] = sha256.Sum256(d)
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.closed {
+		return nil, fs.ErrClosed
+	}
+	if err := s.failure.err(); err != nil {
+		return nil, err
+	}
+
+	var fresh []entry
+	seen := make(map[[32]byte]bool, len(data))
+	for i, hash := range hashes {
+		if seen[hash] {
+			continue
+		}
+		seen[hash] = true
+		if len(data[i]) > smallSize {
+			if err := s.large.put(hash, data[i]); err != nil {
+				return nil, err
+			}
+		} else if stored, ok := s.segments.read(hash); !ok || !bytes.Equal(stored, data[i]) {
+			fresh = append(fresh, entry{hash, data[i]})
+		}
+	}
+	if err := s.segments.append(fresh); err != nil {
+		return nil, err
+	}
+	for _, e := range fresh {
+		s.recent.add(e)
+	}
+	return hashes, nil
+}
+
+// Get returns a blob that has been synced, or ErrMissing. The caller must not
+// modify it.
+func (s *Store) Get(h [32]byte) ([]byte, error) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.closed {
+		return nil, fs.ErrClosed
+	}
+	if data, ok := s.recent.get(h); ok {
+		return data, nil
+	}
+	data, ok := s.segments.read(h)
+	if !ok {
+		data, ok = s.large.read(h)
+	}
+	if !ok || sha256.Sum256(data) != h {
+		return nil, ErrMissing
+	}
+	return data, nil
+}
+
+// Has reports whether Get would succeed, and costs as much.
+func (s *Store) Has(h [32]byte) bool {
+	_, err := s.Get(h)
+	return err == nil
+}
+
+// Close waits for calls in progress. Later ones fail with fs.ErrClosed.
+func (s *Store) Close() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return nil
+	}
+	s.closed = true
+	return errors.Join(s.segments.close(), s.lock.Close())
+}
+
+type entry struct {
+	hash [32]byte
+	data []byte
+}

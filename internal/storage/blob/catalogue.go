@@ -1,0 +1,122 @@
+package blob
+
+import (
+	"errors"
+	"sync"
+
+	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/index"
+)
+
+// catalogue is the index of finished segments. Its count is the number of the
+// first segment that it does not cover. It rebuilds itself when damaged.
+type catalogue struct {
+	dir     string // Of the segments.
+	failure *failure
+	mu      sync.RWMutex // Locked for writing only to rebuild.
+	index   *index.Index
+}
+
+// openCatalogue indexes every segment that is not indexed yet.
+func openCatalogue(dir, indexDir string, f *failure) (*catalogue, error) {
+	if err := disk.MkdirAll(dir); err != nil {
+		return nil, err
+	}
+	// A process that was killed may have left a new segment's name unsynced.
+	if err := disk.SyncDir(dir); err != nil {
+		return nil, err
+	}
+	x, err := index.Open(indexDir, func(err error) {
+		// Damage is repaired by the next call that meets it.
+		if !errors.Is(err, index.ErrDamaged) {
+			_ = f.record(err)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	c := &catalogue{dir: dir, failure: f, index: x}
+	all, err := listSegments(dir)
+	if err == nil && len(all) > 0 {
+		end := int(all[len(all)-1].number) + 1
+		if err = c.catchUp(end); errors.Is(err, index.ErrDamaged) {
+			err = c.rebuild(end)
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, x.Close())
+	}
+	return c, nil
+}
+
+// catchUp reads and indexes the segments before end that are not indexed yet.
+func (c *catalogue) catchUp(end int) error {
+	all, err := listSegments(c.dir)
+	if err != nil {
+		return err
+	}
+	first, found := c.index.Count(), make(locations)
+	for _, s := range all {
+		number := int(s.number)
+		if number < first || number >= end {
+			continue
+		}
+		if len(found) >= segmentBlobs && number > first {
+			if err := c.index.Add(first, number, found.batch()); err != nil {
+				return err
+			}
+			first, found = number, make(locations)
+		}
+		if err := s.recover(c.dir, found); err != nil {
+			return err
+		}
+	}
+	if first >= end {
+		return nil
+	}
+	return c.index.Add(first, end, found.batch())
+}
+
+func (c *catalogue) rebuild(end int) error {
+	if err := c.index.Reset(); err != nil {
+		return err
+	}
+	return c.catchUp(end)
+}
+
+// repairing calls use, and if that meets damage, rebuilds and calls it again.
+func (c *catalogue) repairing(use func() error) error {
+	c.mu.RLock()
+	err := use()
+	c.mu.RUnlock()
+	if !errors.Is(err, index.ErrDamaged) {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err := use(); !errors.Is(err, index.ErrDamaged) {
+		return err // Somebody else got here first.
+	}
+	if err := c.rebuild(c.index.Count()); err != nil {
+		return c.failure.record(err)
+	}
+	return use()
+}
+
+func (c *catalogue) find(hash [32]byte) (location, bool) {
+	var value []byte
+	err := c.repairing(func() (err error) {
+		value, _, err = c.index.Get(hash[:])
+		return err
+	})
+	if err != nil {
+		return location{}, false
+	}
+	return decodeLocation(value)
+}
+
+// add indexes the next segment.
+func (c *catalogue) add(s segment, blobs locations) error {
+	batch := blobs.batch()
+	return c.repairing(func() error { return c.index.Add(int(s.number), int(s.number)+1, batch) })
+}

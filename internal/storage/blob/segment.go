@@ -1,0 +1,171 @@
+package blob
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/internal/storage/index"
+)
+
+// A segment is a file of records: the segment's mark, the blob's offset and
+// length as big-endian 32-bit numbers, its hash, and the blob. The mark is
+// random and is in the file's name. It finds the next record after damage, and
+// nobody can plant it in a blob. The offset tells a record from a stray copy.
+type segment struct {
+	number uint32
+	mark   uint64
+}
+
+const (
+	markSize   = 8
+	headerSize = markSize + 4 + 4 + sha256.Size
+	nameFormat = "%010d-%016x.seg"
+)
+
+func (s segment) name() string { return fmt.Sprintf(nameFormat, s.number, s.mark) }
+
+// listSegments returns the segments in dir, oldest first.
+func listSegments(dir string) ([]segment, error) {
+	entries, err := os.ReadDir(dir)
+	var found []segment
+	for _, entry := range entries {
+		var s segment
+		if _, err := fmt.Sscanf(entry.Name(), nameFormat, &s.number, &s.mark); err == nil && s.name() == entry.Name() {
+			found = append(found, s)
+		}
+	}
+	return found, err
+}
+
+// locate says where a blob is if its record starts at the given offset.
+func (s segment) locate(at int, data []byte) location {
+	return location{s, uint32(at + headerSize), uint32(len(data))}
+}
+
+// appendRecord adds a record that will start at the given offset in the file.
+func (s segment) appendRecord(dst []byte, at int, e entry) []byte {
+	return append(s.locate(at, e.data).appendHeader(dst, e.hash), e.data...)
+}
+
+// scan adds the intact records in a segment's contents to found.
+func (s segment) scan(contents []byte, found locations) {
+	mark := binary.BigEndian.AppendUint64(nil, s.mark)
+	for at := 0; ; {
+		skip := bytes.Index(contents[at:], mark)
+		if at += skip; skip < 0 || len(contents)-at < headerSize {
+			return
+		}
+		header, rest := contents[at:at+headerSize], contents[at+headerSize:]
+		l := location{s, binary.BigEndian.Uint32(header[markSize:]), binary.BigEndian.Uint32(header[markSize+4:])}
+		hash := [32]byte(header[markSize+8:])
+		if int(l.offset) != at+headerSize || int(l.size) > min(len(rest), smallSize) || sha256.Sum256(rest[:l.size]) != hash {
+			at++
+			continue
+		}
+		found[hash] = l
+		at += headerSize + int(l.size)
+	}
+}
+
+// recover adds the segment's intact records to found.
+func (s segment) recover(dir string, found locations) error {
+	contents, err := s.contents(dir)
+	s.scan(contents, found)
+	return err
+}
+
+// contents syncs the file first, since a process that was killed may have
+// left some of it only in the page cache.
+func (s segment) contents(dir string) ([]byte, error) {
+	file, err := os.Open(filepath.Join(dir, s.name()))
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if err := disk.SyncData(file); err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	// An unreadable stretch stays zero, and loses only the blobs in it.
+	const stretch = 256 << 10
+	contents := make([]byte, min(info.Size(), 2*segmentSize))
+	for at := 0; at < len(contents); at += stretch {
+		_, err := file.ReadAt(contents[at:min(at+stretch, len(contents))], int64(at))
+		if err != nil && err != io.EOF && !errors.Is(err, syscall.EIO) {
+			return nil, err
+		}
+	}
+	return contents, nil
+}
+
+// location says where a blob's bytes are.
+type location struct {
+	segment
+	offset, size uint32
+}
+
+const locationSize = 20
+
+func (l location) append(dst []byte) []byte {
+	dst = binary.BigEndian.AppendUint32(dst, l.number)
+	dst = binary.BigEndian.AppendUint64(dst, l.mark)
+	dst = binary.BigEndian.AppendUint32(dst, l.offset)
+	return binary.BigEndian.AppendUint32(dst, l.size)
+}
+
+func decodeLocation(b []byte) (location, bool) {
+	if len(b) != locationSize {
+		return location{}, false
+	}
+	s := segment{binary.BigEndian.Uint32(b), binary.BigEndian.Uint64(b[4:])}
+	l := location{s, binary.BigEndian.Uint32(b[12:]), binary.BigEndian.Uint32(b[16:])}
+	return l, l.size <= smallSize
+}
+
+func (l location) appendHeader(dst []byte, hash [32]byte) []byte {
+	dst = binary.BigEndian.AppendUint64(dst, l.mark)
+	dst = binary.BigEndian.AppendUint32(dst, l.offset)
+	dst = binary.BigEndian.AppendUint32(dst, l.size)
+	return append(dst, hash[:]...)
+}
+
+// read returns the bytes at l, unverified. A damaged header counts as absence,
+// so that it is repaired: otherwise the blob would vanish with the index.
+func (l location) read(dir string, hash [32]byte) ([]byte, bool) {
+	file, err := os.Open(filepath.Join(dir, l.name()))
+	if err != nil {
+		return nil, false
+	}
+	defer file.Close()
+	record := make([]byte, headerSize+l.size)
+	_, err = file.ReadAt(record, int64(l.offset)-headerSize)
+	return record[headerSize:], err == nil && bytes.HasPrefix(record, l.appendHeader(make([]byte, 0, headerSize), hash))
+}
+
+type locations map[[32]byte]location
+
+// batch encodes the locations for the index.
+func (ls locations) batch() []byte {
+	var batch []byte
+	var value [locationSize]byte
+	for _, hash := range slices.SortedFunc(maps.Keys(ls), func(a, b [32]byte) int { return bytes.Compare(a[:], b[:]) }) {
+		batch = index.Append(batch, hash[:], ls[hash].append(value[:0]))
+	}
+	return batch
+}

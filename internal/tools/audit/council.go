@@ -1,0 +1,309 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/protocol"
+)
+
+// A councilAudit holds the council to one certificate for each digest, to commits
+// that both ledgers had locked, and to legs that are the sum of what settled.
+type councilAudit struct {
+	*reel
+	council.Inline
+	shards []*shardAudit
+	ended  chan struct{}
+
+	said  [len(protocol.Groups)][]gist
+	heard [len(protocol.Groups)][]hearing
+
+	shares    map[uint64][]share // of the cycles that are collected, and not yet committed
+	collected uint64
+	carried   []due
+	previous  protocol.Hash
+	committed []protocol.Hash            // the leaf of each commit, in order
+	attempts  map[protocol.Hash]*attempt // of the cycle that is being settled
+	certified map[protocol.Hash]bool
+
+	commits, aborts, settled, rejected, legs uint64
+	bound                                    []BoundCycle
+}
+
+type due struct {
+	ref intake.Ref
+	trade
+}
+
+// An attempt is a proposal, and what each ledger was told and has said of it.
+type attempt struct {
+	proposal protocol.Proposal
+	legs     [len(protocol.Groups)][]protocol.Leg
+	locked   [len(protocol.Groups)]bool
+}
+
+func newCouncil(r *reel) *councilAudit {
+	r.cycle = 1
+	c := &councilAudit{
+		reel: r, ended: make(chan struct{}), shares: map[uint64][]share{},
+		attempts: map[protocol.Hash]*attempt{}, certified: map[protocol.Hash]bool{},
+	}
+	c.Inline = council.Inline{Council: council.New(r.audit.genesis, r.records), Shares: c.intake}
+	return c
+}
+
+func (c *councilAudit) run(ctx context.Context) {
+	c.reel.run(ctx, c)
+	close(c.ended)
+}
+
+// intake waits for the shards, as the council does in a node.
+func (c *councilAudit) intake(cycle uint64) (cycles []intake.Cycle) {
+	for ; c.collected < cycle; c.collected++ {
+		for _, s := range c.shards {
+			share, ok := <-s.closed
+			switch {
+			case !ok && s.finding != nil:
+				panic(blocked{errBlocked})
+			case !ok:
+				panic(blocked{fmt.Errorf("%s ends before this cycle's cut: a piece is missing", s.name.File())})
+			}
+			c.shares[c.collected+1] = append(c.shares[c.collected+1], share)
+		}
+	}
+	for _, share := range c.shares[cycle] {
+		cycles = append(cycles, share.Cycle)
+	}
+	return cycles
+}
+
+func (c *councilAudit) play(b *loaded) error {
+	for _, e := range b.entries {
+		if e.Statement.Kind == protocol.NewRoster {
+			if err := c.checkAccumulator(e.Items[0]); err != nil {
+				return err
+			}
+		}
+		if e.Statement.Kind != protocol.Receipt {
+			continue
+		}
+		ledger := e.Statement.Speaker()
+		c.heard[ledger] = append(c.heard[ledger], c.hear(e.Statement))
+		report, _ := protocol.ParseReport(e.Items) // One that cannot be read locks nothing.
+		for _, result := range report.Results {
+			if a := c.attempts[result.Digest]; a != nil && result.Outcome == protocol.Locked {
+				a.locked[ledger] = true
+			}
+		}
+	}
+
+	// A cycle's certificates must go to both ledgers alike, and a reservation's to one.
+	var verdicts [len(protocol.Groups)][]protocol.Certificate
+	for _, instruction := range c.Apply(b.Height, b.entries) {
+		ledger := protocol.Group(instruction.Statement.Stream)
+		c.said[ledger] = append(c.said[ledger], gistOf(instruction.Statement))
+		for _, item := range instruction.Items {
+			step, _ := wire.Parse(item, protocol.ReadStep)
+			switch step := step.(type) {
+			case protocol.Lock:
+				c.propose(ledger, step)
+			case protocol.Certificate:
+				if c.attempts[step.Digest] != nil {
+					verdicts[ledger] = append(verdicts[ledger], step)
+				} else if err := c.certify(step.Digest); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	if !slices.Equal(verdicts[protocol.TitleNet], verdicts[protocol.ReserveLedger]) {
+		return errors.New("the two ledgers are given different certificates")
+	}
+	for _, certificate := range verdicts[protocol.TitleNet] {
+		if err := c.decide(certificate); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkAccumulator holds a handover against the commits that the audit has seen. Proofs rest on it for good.
+func (c *councilAudit) checkAccumulator(item []byte) error {
+	transition, _ := wire.Parse(item, protocol.ReadTransition) // The entry is genuine.
+	var want protocol.TreeHead
+	if size := min(transition.Commits.Size, uint64(len(c.committed))); size > 0 {
+		want = protocol.NewTree(c.committed[:size]).Head()
+	}
+	if transition.Commits != want {
+		return errors.New("a handover's accumulator is not that of the cycles that were committed")
+	}
+	return nil
+}
+
+func (c *councilAudit) propose(ledger protocol.Group, lock protocol.Lock) {
+	digest := c.Network().ProposalDigest(&lock.Proposal)
+	if c.attempts[digest] == nil {
+		c.attempts[digest] = &attempt{proposal: lock.Proposal}
+	}
+	c.attempts[digest].legs[ledger] = lock.Part.Legs
+}
+
+func (c *councilAudit) certify(digest protocol.Hash) error {
+	if c.certified[digest] {
+		return fmt.Errorf("digest %x has a second certificate", digest)
+	}
+	c.certified[digest] = true
+	return nil
+}
+
+func (c *councilAudit) decide(certificate protocol.Certificate) error {
+	if err := c.certify(certificate.Digest); err != nil {
+		return err
+	}
+	a := c.attempts[certificate.Digest]
+	delete(c.attempts, certificate.Digest)
+	switch p := &a.proposal; {
+	case certificate.Verdict == protocol.Abort:
+		c.aborts++
+		return nil
+	case p.Cycle != c.cycle || p.Previous != c.previous:
+		return fmt.Errorf("attempt %d of cycle %d is committed out of turn", p.Attempt, p.Cycle)
+	case !a.locked[protocol.TitleNet] || !a.locked[protocol.ReserveLedger]:
+		return fmt.Errorf("attempt %d is committed, though a ledger had not locked it", p.Attempt)
+	}
+	if err := c.addUp(a); err != nil {
+		return err
+	}
+	delete(c.shares, c.cycle)
+	c.committed = append(c.committed, protocol.CommitLeaf(certificate.Digest))
+	c.cycle, c.previous, c.commits, c.legs = c.cycle+1, certificate.Digest, c.commits+1, c.legs+a.proposal.Legs
+	return nil
+}
+
+// addUp goes through what members are told of the obligations that were due. Each
+// must have one outcome, and those must be just what the committed proposal implies.
+func (c *councilAudit) addUp(a *attempt) error {
+	sums := make(tally, a.proposal.Legs)
+	var carried []due
+	pages := []protocol.ExceptionPage{{}}
+	exceptions, cancelled := make([]council.Outcomes, len(c.shards)), map[intake.Ref]bool{}
+	for shard, share := range c.shares[c.cycle] {
+		exceptions[shard] = c.Outcomes(c.cycle, shard)
+		for _, ref := range share.cancelled {
+			cancelled[ref] = true
+		}
+	}
+	cost, overBudget := c.Cycle(c.cycle).Netting, uint64(0)
+	outcome := func(d due) error {
+		status := council.Status{State: council.Settled}
+		if next := exceptions[d.ref.Shard]; len(next) > 0 && next[0].Ref == d.ref {
+			status, exceptions[d.ref.Shard] = next[0].Status, next[1:]
+		}
+		if status.State != council.Settled || d.ref.Cycle < c.cycle {
+			if first := d.ref.Page(); first != pages[len(pages)-1].First {
+				pages[len(pages)-1].Next = first
+				pages = append(pages, protocol.ExceptionPage{First: first})
+			}
+			page := &pages[len(pages)-1]
+			page.Exceptions = append(page.Exceptions, protocol.Exception{
+				Offset: uint16(d.ref.Index - page.First.Index), Carried: status.State == council.Carried, Reason: status.Reason,
+			})
+		}
+		if status.Reason == protocol.NettingBudget || status.State == council.Carried && status.Lacked.Amount == 0 {
+			overBudget++
+			if !spent(cost, d.buyer) || !spent(cost, d.seller) {
+				return fmt.Errorf("%s is left out by netting's budget, which its parties had not spent", describeRef(d.ref))
+			}
+		}
+		switch {
+		case cancelled[d.ref] && status.State != council.Rejected:
+			return fmt.Errorf("%s was cancelled in time, and is not rejected", describeRef(d.ref))
+		case !cancelled[d.ref] && status.Reason == protocol.Cancelled:
+			return fmt.Errorf("%s is rejected as cancelled, and was not", describeRef(d.ref))
+		case status.State == council.Settled:
+			sums.add(protocol.AccountOf(d.buyer, protocol.Cash), -d.cash)
+			sums.add(protocol.AccountOf(d.seller, protocol.Cash), d.cash)
+			sums.add(protocol.AccountOf(d.buyer, d.security), d.quantity)
+			sums.add(protocol.AccountOf(d.seller, d.security), -d.quantity)
+			c.settled++
+			return nil
+		case status.State == council.Carried:
+			carried = append(carried, d)
+		default:
+			c.rejected++
+		}
+		return nil
+	}
+	for _, d := range c.carried {
+		if err := outcome(d); err != nil {
+			return err
+		}
+	}
+	for shard, share := range c.shares[c.cycle] {
+		for i, t := range share.trades {
+			if err := outcome(due{intake.Ref{Cycle: c.cycle, Shard: uint16(shard), Index: uint32(i)}, t}); err != nil {
+				return err
+			}
+		}
+	}
+	c.carried = carried
+	if err := c.noteBudget(cost, overBudget); err != nil {
+		return err
+	}
+	if others := slices.Concat(exceptions...); len(others) > 0 {
+		return fmt.Errorf("%s is not due, and is given an outcome", describeRef(others[0].Ref))
+	}
+
+	for _, leg := range slices.Concat(a.legs[:]...) {
+		sums.add(leg.Account, -leg.Amount)
+	}
+	if account, found := sums.uneven(); found {
+		return fmt.Errorf("the leg of %s is not the sum of the obligations that settled", describeAccount(c.Network(), account))
+	}
+
+	pages[len(pages)-1].Next = intake.Ref{Cycle: c.cycle + 1}
+	items := make([][]byte, len(pages))
+	for i := range pages {
+		items[i] = pages[i].Append(nil)
+	}
+	if protocol.TreeOf(items).Head() != a.proposal.Outcomes {
+		return errors.New("the outcomes that members are told are not those of the committed proposal")
+	}
+	return nil
+}
+
+func spent(cost council.Netting, member protocol.Member) bool {
+	_, found := slices.BinarySearch(cost.Spenders, member)
+	return found
+}
+
+// noteBudget holds a cycle's summary against the outcomes that blame netting's budget, and notes a cycle in which it bound.
+func (c *councilAudit) noteBudget(cost council.Netting, leftOut uint64) error {
+	if cost.Steps > cost.Budget || cost.LeftOut != leftOut {
+		return fmt.Errorf("netting took %d steps of %d and its budget left out %d obligations, where the cycle says %d", cost.Steps, cost.Budget, leftOut, cost.LeftOut)
+	}
+	if cost.Bound() {
+		b := BoundCycle{Cycle: c.cycle, LeftOut: leftOut}
+		for _, member := range cost.Spenders {
+			b.Spenders = append(b.Spenders, c.Network().MemberName(member))
+		}
+		c.bound = append(c.bound, b)
+	}
+	return nil
+}
+
+func describeRef(ref intake.Ref) string {
+	return fmt.Sprintf("obligation %d of those that shard %d saved for cycle %d", ref.Index, ref.Shard, ref.Cycle)
+}
+
+func describeAccount(net *protocol.Network, a protocol.Account) string {
+	if !net.Holds(a.Asset().Ledger(), a) {
+		return fmt.Sprintf("account %x", uint64(a))
+	}
+	return net.MemberName(a.Member()) + " in " + net.AssetName(a.Asset())
+}

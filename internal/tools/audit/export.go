@@ -1,0 +1,56 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/base/progress"
+	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/tools/deploy"
+	"korvane.example/korvane/protocol"
+)
+
+// A Part is one group's share of an export, and who may ask for it.
+type Part struct {
+	deploy.Operator
+	// KeyFile has the key of the authority's operator, or of the ledger's issuer.
+	KeyFile string
+}
+
+// AllParts returns the three parts of a test network, whose keys all lie beside its genesis file.
+func AllParts(genesisFile string) []Part {
+	dir := filepath.Dir(genesisFile)
+	parts := []Part{{KeyFile: filepath.Join(dir, "operators", "authority-0.key")}}
+	for _, g := range protocol.Ledgers {
+		parts = append(parts, Part{deploy.Operator{Group: g}, filepath.Join(dir, "issuers", g.String()+".key")})
+	}
+	return parts
+}
+
+// Export saves the parts in a folder, in the order given. It shows its progress on out, which may be nil.
+func Export(ctx context.Context, c *client.Client, dir string, parts []Part, patience time.Duration, out io.Writer) error {
+	var expected, arrived atomic.Int64
+	defer progress.Show(out, "Exporting frames", func() (int64, int64) { return arrived.Load(), expected.Load() })()
+	for _, part := range parts {
+		key, err := config.ReadKey(part.KeyFile)
+		if err != nil {
+			return err
+		}
+		var name string
+		if part.Group == protocol.Council {
+			name = protocol.OperatorName(part.Authority)
+		}
+		if err := c.As(name, key).Export(ctx, part.Group, client.Export{Dir: dir, Patience: patience, Progress: func(more, done int64) {
+			expected.Add(more)
+			arrived.Add(done)
+		}}); err != nil {
+			return fmt.Errorf("exporting from the %s nodes with %s: %w", part.Group, part.KeyFile, err)
+		}
+	}
+	return nil
+}

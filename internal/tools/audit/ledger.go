@@ -1,0 +1,219 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/ledger"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/protocol"
+)
+
+// A ledgerAudit keeps a second set of books, in which nothing moves but by an order
+// or a commit certificate, and holds the ledger's own against them.
+type ledgerAudit struct {
+	*reel
+	*ledger.Ledger
+	said  []gist
+	heard []hearing
+
+	balances map[protocol.Account]int64
+	supply   map[protocol.Asset]int64 // what was minted, less what was burnt
+	reserved map[protocol.Account]int64
+	// misreported is the first balance in a receipt that these books contradict. It is
+	// named last, because any other finding is nearer to the cause.
+	misreported error
+	// overdraft is the first debit that was not there when it was applied, even if the same block made up for it.
+	overdraft error
+	// locks has what a commit would move, for each digest that the ledger has locked.
+	locks map[protocol.Hash]lock
+
+	orders, reservations uint64
+}
+
+type lock struct {
+	legs  []protocol.Leg
+	cycle uint64 // zero for a reservation
+}
+
+func newLedger(r *reel) *ledgerAudit {
+	r.cycle = 1
+	return &ledgerAudit{
+		reel: r, Ledger: ledger.New(r.audit.genesis, r.name.Group, r.records),
+		balances: map[protocol.Account]int64{}, supply: map[protocol.Asset]int64{}, locks: map[protocol.Hash]lock{},
+		reserved: map[protocol.Account]int64{},
+	}
+}
+
+func (l *ledgerAudit) run(ctx context.Context) {
+	if l.reel.run(ctx, l); l.finding == nil {
+		l.fail(l.balance())
+	}
+}
+
+func (l *ledgerAudit) play(b *loaded) error {
+	receipts := l.Apply(b.Height, b.entries)
+	placed := map[[2]string]bool{}
+	for _, e := range b.entries {
+		switch s := e.Statement; s.Kind {
+		case protocol.Instruction:
+			l.heard = append(l.heard, l.hear(s))
+			if len(receipts) == 0 || receipts[0].Statement.Number != s.Number {
+				continue // The ledger refused it, and so it should not be on the tape.
+			}
+			l.said = append(l.said, gistOf(receipts[0].Statement))
+			if err := l.follow(e.Items, receipts[0].Items); err != nil {
+				return err
+			}
+			receipts = receipts[1:]
+		case 0:
+			for _, o := range machine.FromMembers(e, protocol.ReadOrder) {
+				id := [2]string{o.From, o.ID}
+				if answer, ok := l.Answer(&o); ok && answer == (ledger.Answer{Version: b.Height}) && !placed[id] {
+					placed[id] = true
+					l.place(&o)
+				}
+			}
+		}
+	}
+	return l.overdraft
+}
+
+func (l *ledgerAudit) account(member, asset string) protocol.Account {
+	m, _ := l.Network().Member(member)
+	a, _ := l.Network().Asset(asset)
+	return protocol.AccountOf(m, a)
+}
+
+func (l *ledgerAudit) move(a protocol.Account, amount int64) {
+	l.balances[a] += amount
+	if l.balances[a] < 0 && l.overdraft == nil {
+		l.overdraft = fmt.Errorf("%s is overdrawn", describeAccount(l.Network(), a))
+	}
+}
+
+func (l *ledgerAudit) place(o *protocol.Order) {
+	l.orders++
+	for _, p := range o.Postings {
+		account, amount := l.account(p.Member, p.Asset), int64(p.Amount)
+		if o.Kind == protocol.Burn {
+			amount = -amount
+		}
+		if l.move(account, amount); o.Kind == protocol.Transfer {
+			l.move(l.account(o.From, p.Asset), -amount)
+		} else {
+			l.supply[account.Asset()] += amount
+		}
+	}
+}
+
+// follow takes each step of an instruction to its result in the receipt.
+func (l *ledgerAudit) follow(instruction, receipt [][]byte) error {
+	report, err := protocol.ParseReport(receipt)
+	if err != nil {
+		return fmt.Errorf("a receipt: %w", err)
+	}
+	results := make(map[protocol.Result]bool, len(report.Results))
+	for _, result := range report.Results {
+		results[result] = true
+	}
+	offer := func(digest protocol.Hash, what lock) {
+		if results[protocol.Result{Digest: digest, Outcome: protocol.Locked}] {
+			l.locks[digest] = what
+			l.reserve(what, 1)
+		}
+	}
+	net := l.Network()
+	for _, item := range instruction {
+		step, _ := wire.Parse(item, protocol.ReadStep)
+		switch step := step.(type) {
+		case protocol.Lock:
+			offer(net.ProposalDigest(&step.Proposal), lock{step.Part.Legs, step.Proposal.Cycle})
+		case protocol.Reserve:
+			q := &step.Request
+			offer(net.RequestDigest(q), lock{legs: []protocol.Leg{
+				{Account: l.account(q.Member, q.Asset), Amount: -int64(q.Amount)},
+				{Account: l.account(q.Beneficiary, q.Asset), Amount: int64(q.Amount)},
+			}})
+			l.reservations++
+		case protocol.Certificate:
+			outcome := protocol.Aborted
+			if step.Verdict == protocol.Commit {
+				outcome = protocol.Committed
+			}
+			if !results[protocol.Result{Digest: step.Digest, Outcome: outcome}] {
+				return fmt.Errorf("the receipt does not follow the certificate to %s %x", step.Verdict, step.Digest)
+			}
+			if err := l.obey(step); err != nil {
+				return err
+			}
+		}
+	}
+	for _, b := range slices.Concat(report.Changed, report.Unchanged) {
+		if want := l.balances[b.Account] - l.reserved[b.Account]; b.Amount != want && l.misreported == nil {
+			l.misreported = fmt.Errorf("receipt %d gives %d for %s, which had %d", len(l.said), b.Amount, describeAccount(net, b.Account), want)
+		}
+	}
+	return nil
+}
+
+// reserve counts a reservation as made, with a sign of 1, or as ended, with -1. It ignores a cycle's lock.
+func (l *ledgerAudit) reserve(what lock, sign int64) {
+	if what.cycle == 0 && len(what.legs) > 0 {
+		l.reserved[what.legs[0].Account] -= sign * what.legs[0].Amount
+	}
+}
+
+func (l *ledgerAudit) obey(c protocol.Certificate) error {
+	held, locked := l.locks[c.Digest]
+	delete(l.locks, c.Digest)
+	l.reserve(held, -1)
+	switch {
+	case c.Verdict == protocol.Abort:
+		return nil
+	case !locked:
+		return fmt.Errorf("%x is committed, and was not locked", c.Digest)
+	case held.cycle != 0 && held.cycle != l.cycle:
+		return fmt.Errorf("cycle %d is committed out of turn", held.cycle)
+	}
+	byAsset := tally{}
+	for _, leg := range held.legs {
+		byAsset.add(protocol.AccountOf(0, leg.Account.Asset()), leg.Amount)
+		l.move(leg.Account, leg.Amount)
+	}
+	if a, found := byAsset.uneven(); found {
+		return fmt.Errorf("the commit of %x changes the supply of %s", c.Digest, l.Network().AssetName(a.Asset()))
+	}
+	if held.cycle != 0 {
+		l.cycle++
+	}
+	return nil
+}
+
+// balance compares the two sets of books at the end, account by account and asset by asset.
+func (l *ledgerAudit) balance() error {
+	net := l.Network()
+	byAccount, byAsset := make(tally, len(l.balances)), tally{}
+	for m := range protocol.Member(len(net.Members)) {
+		positions, _, _ := l.Positions(m, l.Version())
+		for _, p := range positions {
+			byAccount.add(protocol.AccountOf(m, p.Asset), p.Available+p.Locked)
+			byAsset.add(protocol.AccountOf(0, p.Asset), p.Available+p.Locked)
+		}
+	}
+	for a, balance := range l.balances {
+		byAccount.add(a, -balance)
+	}
+	for asset, supply := range l.supply {
+		byAsset.add(protocol.AccountOf(0, asset), -supply)
+	}
+	if a, found := byAsset.uneven(); found {
+		return fmt.Errorf("the supply of %s is not what was minted, less what was burnt", net.AssetName(a.Asset()))
+	}
+	if a, found := byAccount.uneven(); found {
+		return fmt.Errorf("the balance of %s is not the sum of its orders and committed legs", describeAccount(net, a))
+	}
+	return l.misreported
+}

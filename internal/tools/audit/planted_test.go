@@ -1,0 +1,51 @@
+package audit_test
+
+import (
+	"os/exec"
+	"regexp"
+	"testing"
+
+	"korvane.example/korvane/internal/lab/sim/plant"
+)
+
+// A bug that every node has is in the audit's machines too, so they agree with the
+// history. Only the audit's own books can notice, and must, in these words.
+func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it compiles the audit once for each bug")
+	}
+	for words, edits := range map[string][]plant.Edit{
+		"cycle 2: the leg of ada in CASH is not the sum": {
+			{"../../core/intake/shard.go", "Cash: int64(o.Cash)}", "Cash: int64(o.Cash) + 1}"},
+		},
+		"is acknowledged for cycle 3, and again for cycle 4": {
+			{"../../core/intake/shard.go", "machine.Lookup(s.records, key, readEntry); ok {", "machine.Lookup(s.records, key, readEntry); ok && first.cycle > s.closed {"},
+			{"../../core/intake/shard.go", "s.records.Put(key, (*scratch)[len(key):])", "if _, ok := s.records.Get(key); !ok { s.records.Put(key, (*scratch)[len(key):]) }"},
+		},
+		"was cancelled in time, and is not rejected": {
+			{"../../core/council/due.go", "return protocol.Cancelled", "return protocol.OK"},
+		},
+		"cycle 4: the leg of ada in CASH is not the sum": {
+			{"../../core/council/cycle.go", "s.fit.Legs, end.carried, s.attempts", "s.fit.Legs, carried{}, s.attempts"},
+		},
+		"is committed, though a ledger had not locked it": {
+			{"../../core/council/cycle.go", "case bonds == 0 || cash == 0:", "case bonds == 0 && cash == 0:"},
+			{"../../core/council/cycle.go", "bonds != protocol.Locked || cash != protocol.Locked", "bonds != protocol.Locked && cash != protocol.Locked"},
+		},
+		"the supply of CASH is not what was minted": {
+			{"../../core/ledger/ledger.go", "l.move(protocol.AccountOf(r.beneficiary, r.account.Asset()), r.amount)", ""},
+		},
+		"the balance of cyd in CASH is not the sum": {
+			{"../../core/ledger/ledger.go", "l.move(protocol.AccountOf(r.beneficiary, ", "l.move(protocol.AccountOf(r.beneficiary+2, "},
+		},
+	} {
+		t.Run(words, func(t *testing.T) {
+			t.Parallel()
+			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-ldflags=-s -w", "-overlay", plant.Overlay(t, edits, nil),
+				"-run=^TestASoundHistoryPasses$", ".").CombinedOutput()
+			if !regexp.MustCompile("FAILED: .*" + words).Match(out) {
+				t.Errorf("the audit does not say so:\n%s", out)
+			}
+		})
+	}
+}

@@ -1,0 +1,118 @@
+package audit
+
+import (
+	"fmt"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"korvane.example/korvane/internal/core/ledger"
+	"korvane.example/korvane/protocol"
+)
+
+// A Report is the outcome of an audit. It has either a finding or figures.
+type Report struct {
+	Passed   bool              `json:"passed"`
+	Genesis  protocol.Key      `json:"genesis_hash"`
+	Currency protocol.Currency `json:"currency"`
+	Finding  *Finding          `json:"finding,omitempty"`
+	Figures  *Figures          `json:"figures,omitempty"`
+}
+
+// Figures say what a sound history holds.
+type Figures struct {
+	// Cycles counts those that are followed from their obligations to both ledgers' books.
+	Cycles uint64 `json:"cycles"`
+	// LastCommit is the digest that committed the last cycle on the council's tape.
+	LastCommit protocol.Key `json:"last_commit"`
+	Commits    uint64       `json:"commits"`
+	Aborts     uint64       `json:"aborts"`
+	Legs       uint64       `json:"legs"`
+	// BudgetBound lists the cycles in which netting's budget bound.
+	BudgetBound []BoundCycle `json:"netting_budget_bound,omitempty"`
+
+	// Every obligation that was saved is settled, rejected, or still open where the export ends.
+	Saved    uint64 `json:"saved"`
+	Settled  uint64 `json:"settled"`
+	Rejected uint64 `json:"rejected"`
+	Open     uint64 `json:"open"`
+
+	Orders       uint64 `json:"orders"`
+	Reservations uint64 `json:"reservations"`
+	// Cash is ReserveLedger's supply at the end, in minor units.
+	Cash int64 `json:"cash"`
+
+	// TimedCycles counts the cycles whose times both ledgers' replicas had agreed where the export ends.
+	// LastFinal is when the last of those became final.
+	TimedCycles uint64    `json:"timed_cycles"`
+	LastFinal   time.Time `json:"last_final,omitzero"`
+
+	Amendments uint32 `json:"amendments"`
+	Handovers  uint32 `json:"handovers"`
+
+	// Signatures counts those of members on obligations, and Attestations those of quorums.
+	Signatures   uint64 `json:"signatures"`
+	Attestations uint64 `json:"attestations"`
+	// Beyond counts instructions that the ledgers took after the council's tape ends.
+	// Their signatures and effects are checked, but they cannot be worked out again.
+	Beyond uint64 `json:"instructions_beyond"`
+}
+
+// A BoundCycle is one in which some members' obligations spent their whole share of netting's budget.
+type BoundCycle struct {
+	Cycle    uint64   `json:"cycle"`
+	Spenders []string `json:"spenders"`
+	// LeftOut counts their obligations that were left out though they would have fitted.
+	LeftOut uint64 `json:"left_out"`
+}
+
+func figures(c *councilAudit, ledgers []*ledgerAudit) *Figures {
+	f := &Figures{
+		Cycles: c.commits, LastCommit: c.previous, Commits: c.commits, Aborts: c.aborts, Legs: c.legs, BudgetBound: c.bound,
+		Settled: c.settled, Rejected: c.rejected, Amendments: c.Network().Edition, Handovers: c.Epoch(),
+	}
+	for _, r := range c.audit.reels {
+		f.Attestations += r.attestations + 1
+	}
+	for _, s := range c.shards {
+		f.Saved, f.Signatures = f.Saved+s.saved, f.Signatures+s.signatures
+	}
+	f.Open = f.Saved - f.Settled - f.Rejected
+	for _, l := range ledgers {
+		f.Cycles, f.Beyond = min(f.Cycles, l.cycle-1), f.Beyond+uint64(max(0, len(l.said)-len(c.said[l.name.Group])))
+		f.Orders, f.Reservations, f.Cash = f.Orders+l.orders, f.Reservations+l.reservations, f.Cash+l.supply[protocol.Cash]
+	}
+	f.TimedCycles = min(ledgers[0].Timed(), ledgers[1].Timed())
+	if f.TimedCycles > 0 {
+		ms := max(ledger.Finality(ledgers[0].records, f.TimedCycles), ledger.Finality(ledgers[1].records, f.TimedCycles))
+		f.LastFinal = time.UnixMilli(ms).UTC()
+	}
+	return f
+}
+
+// String gives the report in words.
+func (r *Report) String() string {
+	if !r.Passed {
+		return fmt.Sprintf("FAILED: %v\n", r.Finding)
+	}
+	var text strings.Builder
+	f, w := r.Figures, tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(w, "PASSED: the history is sound, from the genesis to the end of cycle %d.\n\n", f.Cycles)
+	fmt.Fprintf(w, "Genesis\t%x\nLast commit\t%x\n", r.Genesis[:], f.LastCommit[:])
+	fmt.Fprintf(w, "Obligations\t%d saved: %d settled, %d rejected, %d still open\n", f.Saved, f.Settled, f.Rejected, f.Open)
+	fmt.Fprintf(w, "Cycles\t%d commits with %d legs, and %d aborts\n", f.Commits, f.Legs, f.Aborts)
+	for _, b := range f.BudgetBound {
+		fmt.Fprintf(w, "Netting\tits budget bound in cycle %d: %s spent their share, and lost %d obligations that would have fitted\n", b.Cycle, strings.Join(b.Spenders, ", "), b.LeftOut)
+	}
+	fmt.Fprintf(w, "Ledgers\t%d orders and %d reservations; %s of cash at the end\n", f.Orders, f.Reservations, r.Currency.Format(uint64(f.Cash)))
+	if f.TimedCycles > 0 {
+		fmt.Fprintf(w, "Finality\tagreed for %d cycles, of which the last was final at %s\n", f.TimedCycles, f.LastFinal.Format(time.RFC3339))
+	}
+	fmt.Fprintf(w, "Governance\t%d amendments, and %d seats handed over\n", f.Amendments, f.Handovers)
+	fmt.Fprintf(w, "Verified\t%d members' signatures on obligations, and %d attestations\n", f.Signatures, f.Attestations)
+	if f.Beyond > 0 {
+		fmt.Fprintf(w, "Not recomputed\t%d instructions that the ledgers took after the council's tape ends\n", f.Beyond)
+	}
+	w.Flush()
+	return text.String()
+}

@@ -1,0 +1,57 @@
+package audit
+
+import (
+	"errors"
+	"os"
+	"sync"
+
+	"korvane.example/korvane/internal/storage/archive"
+)
+
+// scratchBytes is how much of a machine's records may gather in memory before it goes to disk.
+const scratchBytes = 32 << 20
+
+// A scratch is [machine.Records] in a temporary folder, so that a long history needs no more memory than a short one.
+type scratch struct {
+	*archive.Archive
+	dir     string
+	failed  func(error)
+	size    int
+	writing sync.WaitGroup
+}
+
+func newScratch(failed func(error)) (*scratch, error) {
+	dir, err := os.MkdirTemp("", "korvane-audit-")
+	if err != nil {
+		return nil, err
+	}
+	records, err := archive.Open(dir, failed)
+	if err != nil {
+		return nil, errors.Join(err, os.RemoveAll(dir))
+	}
+	return &scratch{Archive: records, dir: dir, failed: failed}, nil
+}
+
+// Put implements machine.Records.
+func (s *scratch) Put(key, value []byte) {
+	s.Archive.Put(key, value)
+	if s.size += len(key) + len(value); s.size < scratchBytes {
+		return
+	}
+	s.writing.Wait()
+	sealed := s.Seal()
+	s.size = 0
+	s.writing.Go(func() {
+		if err := s.Spill(sealed); err != nil {
+			s.failed(err)
+		}
+	})
+}
+
+// Keep implements machine.Records. The export has the blobs.
+func (*scratch) Keep([32]byte) {}
+
+func (s *scratch) remove() error {
+	s.writing.Wait()
+	return errors.Join(s.Close(), os.RemoveAll(s.dir))
+}

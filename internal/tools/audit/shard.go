@@ -1,0 +1,123 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/governance"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/protocol"
+)
+
+// cyclesAhead is how many closed cycles a shard may keep waiting for the council.
+const cyclesAhead = 4
+
+// keySaved begins the audit's own record of an identity. The machines use small letters.
+const keySaved = 'S'
+
+// A trade is a saved obligation in the audit's own books.
+type trade struct {
+	buyer, seller  protocol.Member
+	security       protocol.Asset
+	quantity, cash int64
+}
+
+// A share is one shard's part of a closed cycle: as its machine has it, and as its answers said.
+type share struct {
+	intake.Cycle
+	trades    []trade
+	cancelled []intake.Ref
+}
+
+// A shardAudit holds a shard to its acknowledgements: each identity is saved once, for the open cycle.
+type shardAudit struct {
+	*reel
+	*intake.Shard
+	closed       chan share
+	councilEnded <-chan struct{}
+
+	index uint16
+
+	open              share
+	saved, signatures uint64
+}
+
+func newShard(r *reel, index int, councilEnded <-chan struct{}) *shardAudit {
+	r.cycle, r.vetter = 1, &vetter{governance.New(r.audit.genesis)}
+	return &shardAudit{
+		reel: r, Shard: intake.NewShard(r.audit.genesis, index, r.records),
+		closed: make(chan share, cyclesAhead), councilEnded: councilEnded, index: uint16(index),
+	}
+}
+
+func (s *shardAudit) run(ctx context.Context) {
+	s.reel.run(ctx, s)
+	close(s.closed)
+}
+
+func describe(o *protocol.Obligation) string {
+	return fmt.Sprintf("trade %q of %d, in which %q buys from %q", o.TradeID, o.TradeDate, o.Buyer, o.Seller)
+}
+
+func (s *shardAudit) play(b *loaded) error {
+	answered := s.Apply(b.Height, b.entries)
+	for i, e := range b.entries {
+		switch {
+		case e.Statement.Kind == protocol.Cut:
+			for s.cycle <= b.closed[0] {
+				s.cut()
+			}
+			b.closed = b.closed[1:]
+		case len(answered) > 0 && answered[0].Batch == e.Statement.Root:
+			if err := s.book(b.batches[i], answered[0].Answers); err != nil {
+				return err
+			}
+			answered = answered[1:]
+		}
+		s.signatures += 2 * uint64(len(b.batches[i]))
+	}
+	return nil
+}
+
+func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.Answer) error {
+	net, buffer := s.Network(), make([]byte, 0, 256)
+	for i, answer := range answers {
+		o := &obligations[i]
+		key := o.Identity.Append(append(buffer, keySaved))
+		ref, known := machine.Lookup(s.records, key, func(r *wire.Reader) intake.Ref {
+			return intake.Ref{Cycle: r.Uint(), Shard: s.index, Index: r.Uint32()}
+		})
+		switch {
+		case answer.Reason != protocol.OK:
+			continue
+		case known && !o.Cancel && answer.Cycle != ref.Cycle:
+			return fmt.Errorf("%s is acknowledged for cycle %d, and again for cycle %d", describe(o), ref.Cycle, answer.Cycle)
+		case known:
+		case answer.Cycle != s.cycle:
+			return fmt.Errorf("%s is acknowledged for cycle %d, which is not the open one", describe(o), answer.Cycle)
+		default:
+			t := trade{quantity: int64(o.Quantity), cash: int64(o.Cash)}
+			t.buyer, _ = net.Member(o.Buyer)
+			t.seller, _ = net.Member(o.Seller)
+			t.security, _ = net.Asset(o.ISIN)
+			ref = intake.Ref{Cycle: s.cycle, Shard: s.index, Index: uint32(len(s.open.trades))}
+			s.records.Put(key, wire.AppendUint(wire.AppendUint(key[len(key):], ref.Cycle), ref.Index))
+			s.saved, s.open.trades = s.saved+1, append(s.open.trades, t)
+		}
+		if o.Cancel {
+			s.open.cancelled = append(s.open.cancelled, ref)
+		}
+	}
+	return nil
+}
+
+func (s *shardAudit) cut() {
+	s.open.Cycle, _ = s.Closed(s.cycle)
+	select {
+	case s.closed <- s.open:
+	case <-s.councilEnded:
+	}
+	s.cycle, s.open = s.cycle+1, share{}
+}

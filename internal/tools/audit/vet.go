@@ -1,0 +1,58 @@
+package audit
+
+import (
+	"fmt"
+
+	"korvane.example/korvane/internal/core/governance"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/protocol"
+)
+
+// A vetter verifies members' signatures on obligations, for which a shard takes five
+// authorities' word. It runs ahead of the shard, so it needs a charter of its own to know their keys.
+type vetter struct{ charter *governance.Charter }
+
+// foresee notes the edition in which a block begins, and what its cuts close. It takes the blocks in order.
+func (v *vetter) foresee(b *loaded) {
+	b.edition = v.charter.Network()
+	checked, _ := b.Load(b.edition, protocol.Council, governance.Reads) // Any error is met again when all are loaded.
+	for _, e := range checked.Entries {
+		if v.charter.Apply(b.Height, e); e.Statement.Kind == protocol.Cut {
+			b.closed = append(b.closed, v.charter.Closed())
+		}
+	}
+}
+
+// vet checks the batches of many blocks together, which is cheaper by the row. Several calls may run at once.
+func (*vetter) vet(blocks []*loaded) {
+	type keys struct {
+		network  *protocol.Network
+		signedIn uint32
+	}
+	rows, owners := map[keys][]protocol.Obligation{}, map[keys][]*loaded{}
+	for _, b := range blocks {
+		b.batches = make([][]protocol.Obligation, len(b.entries))
+		for i, e := range b.entries {
+			if e.Statement.Kind != protocol.BatchStored {
+				continue
+			}
+			batch, err := intake.ParseBatch(b.edition, e.Items[0])
+			if err != nil || batch.Edition > b.edition.Edition {
+				b.err = fmt.Errorf("five authorities vouched for batch %x, which is malformed", e.Statement.Root)
+				break
+			}
+			k := keys{b.edition, batch.Edition}
+			b.batches[i], rows[k] = batch.Obligations, append(rows[k], batch.Obligations...)
+			for range batch.Obligations {
+				owners[k] = append(owners[k], b)
+			}
+		}
+	}
+	for k, all := range rows {
+		for i, reason := range k.network.CheckObligationsAt(k.signedIn, all) {
+			if b := owners[k][i]; reason != protocol.OK && b.err == nil {
+				b.err = fmt.Errorf("five authorities vouched for %s, which is bad: %s", describe(&all[i]), reason)
+			}
+		}
+	}
+}

@@ -1,0 +1,158 @@
+package console
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"korvane.example/korvane/api"
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/tools/status"
+)
+
+const (
+	// Shown is how many cycles the page has: a day, at five minutes each.
+	Shown = 288
+	// Refresh is how often a page asks for news.
+	Refresh = 500 * time.Millisecond
+	// A node that takes longer than nodePatience is shown as silent, so as not to hold up the rest.
+	nodePatience = 1500 * time.Millisecond
+	// askPatience is for what a person has asked for, and will wait for.
+	askPatience = 15 * time.Second
+)
+
+var errNoAuthority = errors.New("no authority whose watch key this console holds is answering")
+
+// A feed is what the console knows of the network. However many pages are open, it asks the
+// nodes at most once in each turn, and not at all while nobody looks. It asks for a cycle that
+// is final only once.
+type feed struct {
+	client   *client.Client
+	watchers []*client.Watcher
+
+	refreshing sync.Mutex
+	mu         sync.Mutex
+	latest     *view
+	shortfalls map[uint64]json.RawMessage
+}
+
+// A view is one turn's news. It does not change once it is made.
+type view struct {
+	at       time.Time
+	report   status.Report
+	source   *client.Watcher // nil if none answers
+	exposure json.RawMessage
+	// timelines are those of consecutive cycles from first, and none changes up to final.
+	timelines    []json.RawMessage
+	first, final uint64
+}
+
+func encode(m proto.Message) json.RawMessage {
+	data, _ := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(m) // What was decoded can be encoded.
+	return data
+}
+
+func (f *feed) last() *view {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.latest
+}
+
+// view returns news that is less than a turn old.
+func (f *feed) view() *view {
+	f.refreshing.Lock()
+	defer f.refreshing.Unlock()
+	if v := f.last(); time.Since(v.at) < Refresh*4/5 {
+		return v
+	}
+	v := f.next(*f.last())
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.latest = v
+	return v
+}
+
+// next keeps what it cannot renew, since old figures say more in an outage than none.
+func (f *feed) next(v view) *view {
+	defer func() { v.at = time.Now() }()
+	v.report, v.source = status.Take(context.Background(), f.client, nodePatience, f.watchers...), nil
+	if v.report.Council == nil {
+		return &v
+	}
+	v.source = f.watchers[slices.IndexFunc(f.watchers, func(o *client.Watcher) bool { return o.Node.String() == v.report.Council.Source })]
+
+	ctx, cancel := context.WithTimeout(context.Background(), nodePatience)
+	defer cancel()
+	v.readTimelines(ctx)
+	if exposure, err := v.source.Exposure(ctx); err == nil {
+		v.exposure = encode(exposure)
+	}
+	return &v
+}
+
+func (v *view) readTimelines(ctx context.Context) {
+	if first := max(v.report.Committed, Shown) - Shown + 1; first > v.first {
+		v.timelines = v.timelines[min(first-v.first, uint64(len(v.timelines))):]
+		v.first, v.final = first, max(v.final, first-1)
+	}
+	for from := v.final + 1; from <= v.first+Shown; from += api.MaxTimelines {
+		page, err := v.source.Timelines(ctx, from, api.MaxTimelines)
+		if err != nil {
+			return
+		}
+		v.timelines = slices.Clip(v.timelines[:from-v.first]) // Older views still have the rest.
+		for _, t := range page {
+			if v.timelines = append(v.timelines, encode(t)); t.Final && v.first+uint64(len(v.timelines)) == v.final+2 {
+				v.final++
+			}
+		}
+		if len(page) < api.MaxTimelines {
+			return
+		}
+	}
+}
+
+// after returns the timelines that a page lacks if it has all that are final up to a cycle.
+func (v *view) after(cycle uint64) []json.RawMessage {
+	known := max(min(cycle, v.final)+1, v.first) - v.first
+	return append([]json.RawMessage{}, v.timelines[min(known, uint64(len(v.timelines))):]...)
+}
+
+// authority returns the one to put a person's question to.
+func (f *feed) authority() (*client.Watcher, error) {
+	if source := f.view().source; source != nil {
+		return source, nil
+	}
+	return nil, errNoAuthority
+}
+
+func (f *feed) shortfallsOf(ctx context.Context, cycle uint64) (json.RawMessage, error) {
+	f.mu.Lock()
+	known := f.shortfalls[cycle]
+	f.mu.Unlock()
+	if known != nil {
+		return known, nil
+	}
+	source, err := f.authority()
+	if err != nil {
+		return nil, err
+	}
+	shortfalls, err := source.Shortfalls(ctx, cycle)
+	if err != nil {
+		return nil, err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.shortfalls) >= Shown {
+		delete(f.shortfalls, slices.Min(slices.Collect(maps.Keys(f.shortfalls))))
+	}
+	f.shortfalls[cycle] = encode(shortfalls)
+	return f.shortfalls[cycle], nil
+}

@@ -1,0 +1,88 @@
+package console
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+
+	"golang.org/x/crypto/bcrypt"
+
+	"korvane.example/korvane/internal/storage/disk"
+)
+
+const (
+	hashCost = 12
+	// A password has so many bytes. The most is all that bcrypt takes.
+	minPassword, maxPassword = 12, 72
+)
+
+var userName = regexp.MustCompile(`^[\w.@-]{1,64}$`)
+
+// Users has the bcrypt hash of each user's password.
+type Users map[string][]byte
+
+// ReadUsers reads a line of NAME:HASH for each, as [SetUser] and htpasswd -B write them.
+func ReadUsers(path string) (Users, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	users := Users{}
+	for i, line := range strings.Split(string(text), "\n") {
+		if line = strings.TrimSpace(line); line == "" {
+			continue
+		}
+		name, hash, _ := strings.Cut(line, ":")
+		if _, err := bcrypt.Cost([]byte(hash)); err != nil || !userName.MatchString(name) {
+			return nil, fmt.Errorf("%s: line %d is not a name, a colon and a bcrypt hash", path, i+1)
+		}
+		users[name] = []byte(hash)
+	}
+	return users, nil
+}
+
+// Set adds a user, or changes one's password.
+func (u Users) Set(name, password string) (err error) {
+	switch {
+	case !userName.MatchString(name):
+		return errors.New("a name has up to 64 letters, digits, and any of _ . @ -")
+	case len(password) < minPassword || len(password) > maxPassword:
+		return fmt.Errorf("a password has from %d to %d bytes", minPassword, maxPassword)
+	}
+	u[name], err = bcrypt.GenerateFromPassword([]byte(password), hashCost)
+	return err
+}
+
+// SetUser does the same in a file, which need not exist.
+func SetUser(path, name, password string) error {
+	users, err := ReadUsers(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		users = Users{}
+	} else if err != nil {
+		return err
+	}
+	if err := users.Set(name, password); err != nil {
+		return err
+	}
+	var text []byte
+	for _, name := range slices.Sorted(maps.Keys(users)) {
+		text = fmt.Appendf(text, "%s:%s\n", name, users[name])
+	}
+	return disk.WriteFile(path, text)
+}
+
+// check takes as long for a name that does not exist, by trying the password on another's hash.
+func (u Users) check(name, password string) bool {
+	hash, known := u[name]
+	for _, other := range u {
+		if !known {
+			hash = other
+		}
+	}
+	return bcrypt.CompareHashAndPassword(hash, []byte(password)) == nil && known
+}

@@ -1,0 +1,224 @@
+// Package deploy sets up a network whose parties share no secret.
+//
+// Each party makes its own keys in its own folder, and publishes only a [Description].
+// Anyone can [Assemble] those into the same genesis. Once all have compared its
+// hash, each can [Join], which checks its own entry and configures its nodes.
+package deploy
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/protocol"
+)
+
+// The files in a party's folder. Each node has a folder of its own within that.
+const (
+	DescriptionFile = "public.json"
+	GenesisFile     = "genesis.json"
+	nodeKeyFile     = "node.key"
+	configFile      = "node.toml"
+)
+
+// An Operator runs one authority, or all four replicas of a ledger.
+type Operator struct {
+	Group     protocol.Group
+	Authority int
+}
+
+// ParseOperator reads "authority/3", "titlenet" or "reserve".
+func ParseOperator(name string) (Operator, error) {
+	for _, o := range Operators() {
+		if o.String() == name {
+			return o, nil
+		}
+	}
+	return Operator{}, fmt.Errorf("%q is no operator: use authority/0-6, titlenet or reserve", name)
+}
+
+// Operators lists all nine.
+func Operators() (all []Operator) {
+	for i := range protocol.Authorities {
+		all = append(all, Operator{protocol.Council, i})
+	}
+	return append(all, Operator{Group: protocol.TitleNet}, Operator{Group: protocol.ReserveLedger})
+}
+
+func (o Operator) String() string {
+	if o.Group.IsLedger() {
+		return o.Group.String()
+	}
+	return o.Group.Node(o.Authority).String()
+}
+
+// Nodes lists the nodes that the operator runs.
+func (o Operator) Nodes() (ids []protocol.NodeID) {
+	if !o.Group.IsLedger() {
+		return []protocol.NodeID{o.Group.Node(o.Authority)}
+	}
+	for i := range protocol.Replicas {
+		ids = append(ids, o.Group.Node(i))
+	}
+	return ids
+}
+
+// A Description is all that a party publishes. It is of an operator, of a
+// member, or of one node that is to take over a seat.
+type Description struct {
+	Version  int    `json:"version"`
+	Operator string `json:"operator,omitempty"`
+	Member   string `json:"member,omitempty"`
+	Node     string `json:"node,omitempty"`
+	// Key approves motions if it is an authority's, mints and burns if it is a ledger's, and trades if it is a member's.
+	Key   protocol.Key        `json:"key,omitzero"`
+	Nodes []protocol.NodeInfo `json:"nodes,omitempty"`
+	// Consent is the issuer's signature, by which a ledger asks for a new replica.
+	Consent []byte `json:"consent,omitempty"`
+}
+
+// Name returns whose description it is.
+func (d *Description) Name() string { return d.Operator + d.Member + d.Node }
+
+// keyFile returns the name of the file, in the party's folder, that has its own key.
+func (d *Description) keyFile() string {
+	switch o, _ := ParseOperator(d.Operator); {
+	case d.Operator == "":
+		return "member.key"
+	case o.Group.IsLedger():
+		return "issuer.key"
+	}
+	return "operator.key"
+}
+
+// nodeIDs returns the seats of the nodes that are described.
+func (d *Description) nodeIDs() []protocol.NodeID {
+	if o, err := ParseOperator(d.Operator); err == nil {
+		return o.Nodes()
+	}
+	if id, err := protocol.ParseNodeID(d.Node); err == nil {
+		return []protocol.NodeID{id}
+	}
+	return nil
+}
+
+func (d *Description) check() error {
+	if d.Version != protocol.Version {
+		return fmt.Errorf("its version is %d, and this program reads %d", d.Version, protocol.Version)
+	}
+	var err error
+	switch d.Name() {
+	case "":
+		err = errors.New("it names nobody")
+	case d.Operator:
+		_, err = ParseOperator(d.Operator)
+	case d.Node:
+		_, err = protocol.ParseNodeID(d.Node)
+	case d.Member:
+	default:
+		err = errors.New("it must name only one operator, member or node")
+	}
+	if err != nil {
+		return err
+	}
+	if want := len(d.nodeIDs()); len(d.Nodes) != want {
+		return fmt.Errorf("%s must have the addresses of %d nodes, and has those of %d", d.Name(), want, len(d.Nodes))
+	}
+	for _, node := range d.Nodes {
+		for _, address := range []string{node.PeerAddress, node.APIAddress} {
+			if !isReachable(address) {
+				return fmt.Errorf("write an address as host:port, not %q", address)
+			}
+		}
+	}
+	return nil
+}
+
+// isReachable reports whether an address has the host, as well as the port, that others need.
+func isReachable(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return host != "" && config.IsAddress(address)
+}
+
+// Replacement returns the change that gives the one node in the description its seat.
+func (d *Description) Replacement() (change protocol.ReplaceNode, _ error) {
+	ids := d.nodeIDs()
+	if len(ids) != 1 {
+		return change, fmt.Errorf("the description of %s is not of one node: make one with korvane keygen --node", d.Name())
+	}
+	change.Node, change.Info = ids[0], d.Nodes[0]
+	copy(change.Consent[:], d.Consent)
+	return change, nil
+}
+
+// Read reads and checks a description.
+func Read(path string) (*Description, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	d, decoder := new(Description), json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err = decoder.Decode(d); err == nil {
+		err = d.check()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is no description: %w", path, err)
+	}
+	return d, nil
+}
+
+// NodeDir returns where, in its operator's folder, a node's keys and configuration are.
+func NodeDir(dir string, id protocol.NodeID) string {
+	return filepath.Join(dir, strings.Replace(id.String(), "/", "-", 1))
+}
+
+// Generate makes a party's keys in its folder, and completes and writes its description,
+// which comes with a name and addresses. It never replaces a key.
+func (d *Description) Generate(dir string) error {
+	d.Version = protocol.Version
+	if err := d.check(); err != nil {
+		return err
+	}
+	if err := disk.MkdirAll(dir); err != nil {
+		return err
+	}
+	public := filepath.Join(dir, DescriptionFile)
+	if _, err := os.Lstat(public); err == nil {
+		return fmt.Errorf("%s: %w: each party needs a folder of its own", public, fs.ErrExist)
+	}
+	if d.Node == "" {
+		var err error
+		if d.Key, err = config.EnsureKey(filepath.Join(dir, d.keyFile())); err != nil {
+			return err
+		}
+	}
+	for i, id := range d.nodeIDs() {
+		keys, err := config.EnsureNodeKeys(filepath.Join(NodeDir(dir, id), nodeKeyFile))
+		if err != nil {
+			return err
+		}
+		d.Nodes[i] = keys.Info(d.Nodes[i].PeerAddress, d.Nodes[i].APIAddress)
+	}
+	return WritePublic(public, d)
+}
+
+// WritePublic saves a description or a genesis, for anyone to read.
+func WritePublic(path string, value any) error {
+	text, err := json.MarshalIndent(value, "", "  ")
+	if err == nil {
+		err = disk.WriteFile(path, append(text, '\n'))
+	}
+	if err != nil {
+		return err
+	}
+	return os.Chmod(path, 0o644)
+}

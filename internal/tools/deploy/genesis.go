@@ -1,0 +1,170 @@
+package deploy
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/storage/disk"
+	"korvane.example/korvane/protocol"
+)
+
+// Assemble adds the parties to a genesis that has only its rules and securities.
+// The result does not depend on the order of the parties or of the securities.
+func Assemble(g protocol.Genesis, parties []*Description) (*protocol.Network, error) {
+	g.Securities = slices.Sorted(slices.Values(g.Securities))
+	operators := map[string]*Description{}
+	for _, d := range parties {
+		switch {
+		case d.Member != "":
+			g.Members = append(g.Members, protocol.MemberInfo{Name: d.Member, Key: d.Key})
+		case d.Node != "":
+			return nil, fmt.Errorf("the description of the node %s has no operator's key: make one with korvane keygen --as", d.Node)
+		case operators[d.Operator] != nil:
+			return nil, fmt.Errorf("there are two descriptions of %s", d.Operator)
+		default:
+			operators[d.Operator] = d
+		}
+	}
+	slices.SortFunc(g.Members, func(a, b protocol.MemberInfo) int { return cmp.Compare(a.Name, b.Name) })
+	for _, o := range Operators() {
+		switch d := operators[o.String()]; {
+		case d == nil:
+			return nil, fmt.Errorf("there is no description of %s", o)
+		case o.Group == protocol.TitleNet:
+			g.TitleNet = protocol.LedgerInfo{Issuer: d.Key, Replicas: d.Nodes}
+		case o.Group == protocol.ReserveLedger:
+			g.Reserve = protocol.LedgerInfo{Issuer: d.Key, Replicas: d.Nodes}
+		default:
+			g.Authorities, g.Operators = append(g.Authorities, d.Nodes[0]), append(g.Operators, d.Key)
+		}
+	}
+	return protocol.NewNetwork(g)
+}
+
+// listedIn says how a genesis differs from the description, if it does. Whoever assembled
+// it could have put in keys of their own, and only the party itself can tell.
+func (d *Description) listedIn(network *protocol.Network) error {
+	var key protocol.Key
+	switch o, _ := ParseOperator(d.Operator); {
+	case d.Member != "":
+		if m, ok := network.Member(d.Member); ok {
+			key = network.Members[m].Key
+		}
+	case d.Node != "":
+	case o.Group == protocol.TitleNet:
+		key = network.TitleNet.Issuer
+	case o.Group == protocol.ReserveLedger:
+		key = network.Reserve.Issuer
+	default:
+		key = network.Operators[o.Authority]
+	}
+	if key != d.Key {
+		return fmt.Errorf("the genesis does not list your key for %s", d.Name())
+	}
+	for i, id := range d.nodeIDs() {
+		if network.Node(id) != d.Nodes[i] {
+			return fmt.Errorf("the genesis does not list your keys and addresses for %s", id)
+		}
+	}
+	return nil
+}
+
+// A Joining is a party's last step before it starts its nodes.
+type Joining struct {
+	Dir string // the party's folder
+	// Hash is that of the genesis, as all the parties have compared it.
+	Hash protocol.Hash
+	// DataDir, unless empty, is where the nodes' data folders go, instead of beside their keys.
+	DataDir string
+	// Newcomer says that the party comes after the genesis, which therefore does not list it.
+	Newcomer bool
+	// Worker, unless it is zero, is configured instead of the party's nodes.
+	Worker Worker
+}
+
+// A Worker is a process that an authority adds.
+type Worker struct {
+	Number                  int
+	Shards                  string // as in node.toml
+	PeerAddress, APIAddress string
+}
+
+// Join checks a genesis, keeps a copy, and writes a configuration for each of
+// the party's nodes that has none. It returns where those are.
+func Join(network *protocol.Network, j Joining) (configs []string, err error) {
+	d, err := Read(filepath.Join(j.Dir, DescriptionFile))
+	if err != nil {
+		return nil, err
+	}
+	if network.ID != j.Hash {
+		return nil, fmt.Errorf("the genesis has the hash %x, which is not the one agreed: find out who has which, and start nothing", network.ID)
+	}
+	if err := d.listedIn(network); err != nil && !j.Newcomer {
+		return nil, fmt.Errorf("%w: tell the others, and start nothing", err)
+	}
+	copied := filepath.Join(j.Dir, GenesisFile)
+	if before, err := config.ReadGenesis(copied); err == nil && before.ID != network.ID {
+		return nil, fmt.Errorf("%s is of another network, which this folder has joined already", copied)
+	}
+	if err := WritePublic(copied, network.Genesis); err != nil {
+		return nil, err
+	}
+	if j.Worker != (Worker{}) {
+		path, err := j.addWorker(network, d)
+		return []string{path}, err
+	}
+	for i, id := range d.nodeIDs() {
+		f := config.FileBeside(id, config.ListenAt(d.Nodes[i].PeerAddress), config.ListenAt(d.Nodes[i].APIAddress))
+		path, err := j.configure(filepath.Base(NodeDir(j.Dir, id)), f)
+		if err != nil {
+			return nil, err
+		}
+		configs = append(configs, path)
+	}
+	return configs, nil
+}
+
+// addWorker makes a worker's folder, with a copy of its authority's keys.
+func (j Joining) addWorker(network *protocol.Network, d *Description) (path string, _ error) {
+	w, ids := j.Worker, d.nodeIDs()
+	if len(ids) != 1 {
+		return "", fmt.Errorf("%s has no workers: only an authority does", d.Name())
+	}
+	if !isReachable(w.PeerAddress) || !isReachable(w.APIAddress) {
+		return "", fmt.Errorf("write both addresses as host:port, not %q and %q", w.PeerAddress, w.APIAddress)
+	}
+	id, errID := config.ParseWorkerID(fmt.Sprintf("%s/%d", ids[0], w.Number))
+	shards, errShards := config.ParseShards(w.Shards, network.Shards)
+	keys, errKeys := os.ReadFile(filepath.Join(NodeDir(j.Dir, ids[0]), nodeKeyFile))
+	if err := errors.Join(errID, errShards, errKeys); err != nil {
+		return "", err
+	}
+	dir := fmt.Sprintf("%s-%d", NodeDir(j.Dir, id.Node), id.Worker)
+	if err := errors.Join(disk.MkdirAll(dir), disk.WriteFile(filepath.Join(dir, nodeKeyFile), keys)); err != nil {
+		return "", err
+	}
+	f := config.FileBeside(id.Node, config.ListenAt(w.PeerAddress), config.ListenAt(w.APIAddress))
+	return j.configure(filepath.Base(dir), f.ForWorker(id, shards, w.PeerAddress, w.APIAddress))
+}
+
+// configure writes a process's settings in its folder, unless it has some, and checks those that it then has.
+func (j Joining) configure(folder string, f config.File) (path string, err error) {
+	if f.Newcomer = j.Newcomer; j.DataDir != "" {
+		if f.DataDir, err = filepath.Abs(filepath.Join(j.DataDir, folder)); err != nil {
+			return "", err
+		}
+	}
+	path = filepath.Join(j.Dir, folder, configFile)
+	if _, err = os.Lstat(path); errors.Is(err, os.ErrNotExist) {
+		err = f.Write(path)
+	}
+	if err == nil {
+		_, err = config.Load(path)
+	}
+	return path, err
+}

@@ -1,0 +1,193 @@
+package status
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/protocol"
+)
+
+// Destroying a key or a disk cannot be undone, so leave to do it takes a quorum of a group's present
+// holders. Each answers over TLS, pinned to its key in the roster. The Byzantine nodes among them
+// still leave more honest ones than a node that catches up needs to believe a block or a checkpoint.
+
+// A Clearance says whether a key or a disk may be destroyed.
+type Clearance struct {
+	Yes bool `json:"yes"`
+	// Reasons says why it may, or what it waits for.
+	Reasons []string `json:"reasons"`
+}
+
+// String gives the answer, and then a line for each reason.
+func (c Clearance) String() string {
+	answer := "NOT YET"
+	if c.Yes {
+		answer = "YES"
+	}
+	return answer + "\n  " + strings.Join(c.Reasons, "\n  ") + "\n"
+}
+
+// objection says why a node's answers do not count, or nothing.
+func (s *survey) objection(id protocol.NodeID) string {
+	switch health := s.health(id); health {
+	case Convicted, Down, Stranger:
+		return string(health)
+	}
+	return ""
+}
+
+// poll counts the nodes of which objection has nothing to say, and describes the others.
+func (s *survey) poll(ids []protocol.NodeID, objection func(protocol.NodeID) string) (count int, others []string) {
+	for _, id := range ids {
+		why := s.objection(id)
+		if why == "" {
+			why = objection(id)
+		}
+		if why == "" {
+			count++
+		} else {
+			others = append(others, fmt.Sprintf("%s: %s", id, why))
+		}
+	}
+	return count, others
+}
+
+// past counts the nodes of a group whose logs need no more votes from the key that was retired in an epoch.
+func (s *survey) past(g protocol.Group, epoch uint32) (count int, others []string) {
+	return s.poll(nodesOf(g, func(protocol.NodeID) bool { return true }), func(id protocol.NodeID) string {
+		if s.infos[id].LogEpoch < epoch {
+			return "its log is not past the handover"
+		}
+		return ""
+	})
+}
+
+// addHandover warns while the key that was last retired from a group may still be needed.
+func (r *Report) addHandover(s *survey, g protocol.Group) {
+	seat := g.Node(0)
+	for i := range g.Size() {
+		if s.roster.Since(g.Node(i)) > s.roster.Since(seat) {
+			seat = g.Node(i)
+		}
+	}
+	epoch := s.roster.Since(seat)
+	// A node that says nothing is reported as such, and is no sign of a handover that is stuck.
+	stuck := nodesOf(g, func(id protocol.NodeID) bool { return s.ready(id) && s.infos[id].LogEpoch < epoch })
+	if count, _ := s.past(g, epoch); count < g.Quorum() && len(stuck) > 0 {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%s's log is not past the handover of %s. Keep the retired key. If this lasts, start the old %[2]s again.", titles[g], seat))
+	}
+}
+
+func (r *Report) addArchives(s *survey, g protocol.Group) {
+	var lacking []string
+	for _, id := range nodesOf(g, s.ready) {
+		if days := s.infos[id].MissingArchiveDays; days > 0 {
+			lacking = append(lacking, fmt.Sprintf("%s (%d days)", id, days))
+		}
+	}
+	if len(lacking) > 0 {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("Archived history is missing at %s. Give up no disk of that group.", strings.Join(lacking, ", ")))
+	}
+}
+
+// MayDestroyKey says whether a node's keys are retired, and no longer needed.
+// The client must have been made from node.Network, which then learns the handovers.
+func MayDestroyKey(ctx context.Context, c *client.Client, patience time.Duration, node *config.Node) Clearance {
+	s := look(ctx, c, patience, nil)
+	retiredIn, listed := node.Tenure()
+	switch {
+	case !listed:
+		return Clearance{Reasons: []string{fmt.Sprintf("No roster that is known here lists these keys for %s. A motion may yet give them the seat.", node.ID)}}
+	case retiredIn == 0:
+		return Clearance{Reasons: []string{fmt.Sprintf("These keys still hold the seat %s, by every node that answers. Keep the node running, even if a motion to replace it has been enacted.", node.ID)}}
+	}
+	return s.clearKey(node.ID, retiredIn)
+}
+
+// clearKey goes by the seat's own group. The other groups' logs order the handover without that key.
+func (s *survey) clearKey(seat protocol.NodeID, retiredIn uint32) Clearance {
+	g := seat.Group()
+	count, others := s.past(g, retiredIn)
+	if count >= g.Quorum() {
+		return Clearance{Yes: true, Reasons: []string{fmt.Sprintf("These keys lost the seat %s in epoch %d, and %d of %s's %d nodes are past that handover.",
+			seat, retiredIn, count, titles[g], g.Size())}}
+	}
+	reasons := []string{fmt.Sprintf("These keys lost the seat %s in epoch %d, but only %d of %s's nodes are past that handover, and it takes %d.",
+		seat, retiredIn, count, titles[g], g.Quorum())}
+	reasons = append(reasons, others...)
+	reasons = append(reasons, "If this lasts, the log needs the old key's vote. Start the old node again: it stops by itself, with code 78, once it has voted.")
+	return Clearance{Reasons: reasons}
+}
+
+// MayDestroyDisk says whether the rest of a seat's group can do without a disk of that seat, whose process
+// last wrote to it at a time.
+func MayDestroyDisk(ctx context.Context, c *client.Client, patience time.Duration, seat protocol.NodeID, lastWrite time.Time) Clearance {
+	// When an authority's batches expire depends on the schedule, which a motion may have changed.
+	var unconfirmed error
+	if seat.Group() == protocol.Council {
+		refreshing, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		unconfirmed = c.Refresh(refreshing)
+	}
+	answer := look(ctx, c, patience, nil).clearDisk(seat, lastWrite)
+	if answer.Yes && unconfirmed != nil {
+		return Clearance{Reasons: []string{fmt.Sprintf("The authorities do not confirm the present schedule: %v.", unconfirmed)}}
+	}
+	return answer
+}
+
+// clearDisk does not count the seat's own holder, which may be running on that very disk or archive folder.
+func (s *survey) clearDisk(seat protocol.NodeID, lastWrite time.Time) Clearance {
+	g := seat.Group()
+	// An authority may have vouched for a batch that is not ordered yet, and be the last honest one to have it.
+	var lapsedBy uint64
+	if g == protocol.Council {
+		if s.cutEarly() {
+			return Clearance{Reasons: []string{"Cycles have been cut too early, so a batch on this disk may last for longer than its age says. Repair the schedule first."}}
+		}
+		lapsedBy = intake.LapsedBy(s.network, s.closedBy(lastWrite))
+	}
+	count, others := s.poll(nodesOf(g, func(id protocol.NodeID) bool { return id != seat }), func(id protocol.NodeID) string {
+		switch info := s.infos[id]; {
+		case s.health(id) != Signing:
+			return string(s.health(id))
+		case !info.Ready:
+			return "not ready"
+		case len(info.UnservedShards) > 0:
+			return "no process answers for some of its shards"
+		case info.MissingArchiveDays > 0:
+			return fmt.Sprintf("it lacks %d days of archived history", info.MissingArchiveDays)
+		case info.StoredCycle < lapsedBy:
+			return fmt.Sprintf("it may need a batch from this disk until cycle %d is cut, at %s", lapsedBy, s.network.Cutoff(lapsedBy).UTC().Format(time.RFC3339))
+		}
+		return ""
+	})
+	if count >= g.Quorum() {
+		return Clearance{Yes: true, Reasons: []string{fmt.Sprintf("%d other nodes of %s are ready, and have all of its history.", count, titles[g])}}
+	}
+	reasons := []string{fmt.Sprintf("Only %d other nodes of %s can do without this disk, and it takes %d.", count, titles[g], g.Quorum())}
+	return Clearance{Reasons: append(reasons, others...)}
+}
+
+// cutEarly reports whether, by the authorities' own clocks, the open cycle should not have opened yet.
+func (s *survey) cutEarly() bool {
+	ahead := s.vouched(protocol.Council, func(i client.Info) uint64 { return uint64(max(i.Opened.Sub(i.Now), 0)) })
+	return time.Duration(ahead) > maxClockError && s.vouched(protocol.Council, func(i client.Info) uint64 { return i.ClosedCycle }) > 0
+}
+
+// closedBy returns the latest cycle that may have been closed at a time. That includes
+// all that a repair shows to have been cut early, since nothing records when they were.
+func (s *survey) closedBy(t time.Time) uint64 {
+	closed := s.network.Due(t)
+	for _, a := range s.network.Amendments() {
+		if repair, ok := a.Motion.Repair(); ok {
+			closed = max(closed, repair.Cycle-1)
+		}
+	}
+	return closed
+}

@@ -1,0 +1,204 @@
+package main
+
+import (
+	"context"
+	"crypto/sha256"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/protocol"
+)
+
+// spoilBulk gives nobody a blob, a list of items or a checkpoint as it is. It offers
+// a checkpoint that does not exist, and keeps its batches from two honest authorities.
+func spoilBulk(l *liar) {
+	names := map[transport.Topic]string{replica.TopicBlobs: "blob", replica.TopicItems: "items", replica.TopicPiece: "piece", replica.TopicCheckpoint: "checkpoint", replica.TopicLog: "blocks"}
+	var turns [256]atomic.Uint32
+	l.replying = append(l.replying, func(topic transport.Topic, _, reply []byte) []byte {
+		switch {
+		case len(reply) == 0:
+			return reply
+		case topic == replica.TopicOffers:
+			// The true offers follow, so that this node is asked for them. Every liar invents the same.
+			l.told("false-offer")
+			invented := append(wire.AppendUint(wire.AppendUint([]byte{reply[0] + 1}, uint64(1<<40)), uint64(1<<40)), make([]byte, 32)...)
+			return append(invented, reply[1:]...)
+		}
+		l.told("spoilt-" + names[topic])
+		reply = slices.Clone(reply)
+		switch turns[topic].Add(1) % 4 {
+		case 0:
+			time.Sleep(time.Minute)
+			return nil
+		case 1:
+			reply[len(reply)-1]++
+			return reply
+		case 2:
+			return reply[:len(reply)/2]
+		}
+		return nil
+	})
+	l.sending = append(l.sending, func(m message) []message {
+		if m.topic == replica.TopicBatch && m.peer.Index() >= protocol.Council.Quorum() {
+			l.told("withheld-batch")
+			return nil
+		}
+		return []message{m}
+	})
+}
+
+// trueBatches gathers the batches of honest authorities.
+func (l *liar) trueBatches() *scrapbook[intake.Batch] {
+	batches := newScrapbook[intake.Batch]()
+	l.hearing = append(l.hearing, func(m message) bool {
+		if m.topic == replica.TopicBatch && l.honest(m.peer) {
+			batches.add(must(intake.ParseBatch(l.net, m.body)))
+		}
+		return true
+	})
+	return batches
+}
+
+// sendBadBatches asks the others to vouch for true obligations in a second shard,
+// where they would settle again, and for obligations with altered terms.
+func sendBadBatches(l *liar) {
+	batches := l.trueBatches()
+	var sent sync.Map
+	send := func(lie string, b intake.Batch) {
+		b.Origin, b.Nonce, b.Cycle = l.ID.Index(), rand.Uint64(), l.net.Due(time.Now())+1
+		data := b.Encode()
+		s := intake.StoredStatement(b.Shard, b.Cycle, sha256.Sum256(data))
+		sent.Store(s.Root, lie)
+		l.tell(lie, replica.TopicBatch, data, protocol.Council)
+		l.tell(lie, replica.TopicLog, frame(kindEntries, l.forgeries(s, nil)...), protocol.Council)
+	}
+	l.every(50*time.Millisecond, func() {
+		for _, b := range batches.pick(1) {
+			moved, altered := b, b
+			moved.Shard = (b.Shard + 1) % l.net.Shards
+			send("second-shard", moved)
+			altered.Obligations = slices.Clone(b.Obligations)
+			altered.Obligations[0].Cash++
+			send("altered-row", altered)
+		}
+	})
+	l.hearing = append(l.hearing, func(m message) bool {
+		if lie, ok := sent.Load(shareIn(m).Statement.Root); ok {
+			l.breach("%s vouched for a batch: %s", m.peer, lie)
+		}
+		return true
+	})
+}
+
+// hoard has the others store batches that it will never have ordered. Most have a
+// bad row, and are as large as a batch can be at the least cost to check.
+func hoard(l *liar) {
+	const batches, every = 128, 10 * time.Millisecond
+	trueBatches := l.trueBatches()
+	l.tasks = append(l.tasks, func() {
+		for sent := 0; sent < batches; time.Sleep(every) {
+			for _, b := range trueBatches.pick(1) {
+				if b.Origin, b.Nonce, b.Cycle = l.ID.Index(), rand.Uint64(), l.net.Due(time.Now())+1; sent%8 != 0 {
+					b.Obligations = slices.Clone(b.Obligations[:1])
+					b.Obligations[0].ISIN = string(make([]byte, 2000<<10))
+				}
+				// One victim keeps the test's disk small.
+				l.Network.Send(protocol.Authorities-1, transport.Bulk, replica.TopicBatch, b.Encode())
+				sent++
+			}
+		}
+		l.told("hoard")
+	})
+}
+
+// drain has an authority store one large batch, and then asks for it thousands of times at once.
+func drain(l *liar) {
+	const victim, calls, rounds = protocol.Authorities - 2, 64, 3
+	batch := intake.Batch{Origin: l.ID.Index(), Obligations: []protocol.Obligation{{ISIN: string(make([]byte, 2000<<10))}}}
+	if !slices.Contains(l.Shards, 0) {
+		return
+	}
+	ctx := replica.About(context.Background(), 0)
+	l.tasks = append(l.tasks, func() {
+		var data, request, reply []byte
+		for ; data == nil || len(reply) < len(data); time.Sleep(replica.RetryInterval) {
+			// Only a batch that has not lapsed is stored.
+			if closed := l.net.Due(time.Now()); data == nil || intake.Lapsed(l.net, batch.Cycle, closed) {
+				batch.Cycle = closed + 1
+				data = batch.Encode()
+				hash := sha256.Sum256(data)
+				request = append(wire.AppendUint(nil, 256), slices.Repeat(hash[:], 256)...)
+			}
+			l.Network.Send(victim, transport.Bulk, replica.TopicBatch, data)
+			reply, _ = l.Call(ctx, victim, replica.TopicBlobs, request)
+		}
+		for range rounds {
+			var all sync.WaitGroup
+			for range calls {
+				all.Go(func() { _, _ = l.Call(ctx, victim, replica.TopicBlobs, request) })
+			}
+			all.Wait()
+		}
+		l.told("drain")
+	})
+}
+
+// spy is for a ledger's replica. It asks the authorities, in every way that there is,
+// for the other ledger's legs and for the obligations behind them.
+func spy(l *liar) {
+	other := protocol.TitleNet + protocol.ReserveLedger - l.group
+	l.hearing = append(l.hearing, func(m message) bool {
+		if s := shareIn(m).Statement; m.topic == replica.TopicBatch || s.Kind == protocol.Answers || s.Kind.Lists() && s.Stream != uint16(l.group) {
+			l.breach("%s sent topic %d, %s", m.peer, m.topic, s.Slot)
+		}
+		if s := shareIn(m); s.Statement.Kind == protocol.Instruction && l.honest(m.peer) {
+			editSteps(func(lock protocol.Lock) protocol.Lock {
+				for _, leg := range slices.Concat(lock.Part.Legs, lock.Part.Cover) {
+					if !l.net.Holds(l.group, leg.Account) {
+						l.breach("%s has a leg of the other ledger", s.Statement.Slot)
+					}
+				}
+				return lock
+			})(s.Items)
+		}
+		if m.topic == replica.TopicLog && m.peer.Group() != l.group {
+			l.breach("%s sent some of its log", m.peer)
+		}
+		return true
+	})
+	call := func(id protocol.NodeID, topic transport.Topic, request []byte) {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		if reply, err := l.Call(ctx, int(id), topic, request); err == nil {
+			l.breach("%s answered topic %d with %d bytes", id, topic, len(reply))
+		} else if _, refused := err.(transport.RemoteError); refused {
+			l.told("spied")
+		}
+	}
+	l.every(200*time.Millisecond, func() {
+		for _, id := range l.reachable(protocol.Council, other) {
+			if id.Group() == other {
+				l.breach("there is a link to %s", id)
+			}
+			for _, slot := range []protocol.Slot{
+				{Kind: protocol.Instruction, Stream: uint16(other), Number: 1},
+				{Kind: protocol.Receipt, Stream: uint16(other), Number: 1},
+				{Kind: protocol.Answers, Number: 1},
+			} {
+				l.Network.Send(int(id), transport.Bulk, replica.TopicWant, wire.AppendUint(slot.Append(nil), 8))
+				call(id, replica.TopicItems, slot.Append(nil))
+				call(id, replica.TopicPiece, append(slot.Append(nil), make([]byte, 32)...))
+			}
+			call(id, replica.TopicBlobs, append([]byte{1}, make([]byte, 32)...))
+			call(id, replica.TopicOffers, []byte("council"))
+			call(id, replica.TopicLog, frame(kindRequest, []byte{7: 1}))
+		}
+	})
+}

@@ -1,0 +1,72 @@
+package main
+
+import (
+	"context"
+	"crypto/sha256"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/lab/sim/cast"
+	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/protocol"
+)
+
+// falseHistory lies to whoever exports a tape or asks how an obligation ended.
+type falseHistory struct{ *liar }
+
+func (s falseHistory) signed(statement protocol.Statement) []byte {
+	share := protocol.Share{Signer: uint8(s.ID.Index()), Signature: must(s.Keys.Attest.Sign(s.net.StatementDigest(statement)))}
+	return protocol.Attestation{Statement: statement, Shares: []protocol.Share{share}}.Append(nil)
+}
+
+// SignTape has an authority claim a tape that is far too long, and a replica one that is empty.
+func (s falseHistory) SignTape(context.Context, *pb.SignTapeRequest) (*pb.SignTapeResponse, error) {
+	var head auditlog.Head
+	if s.group == protocol.Council {
+		head.Frames = 1 << 40
+	}
+	return &pb.SignTapeResponse{Attestation: s.signed(head.Anchor(s.net, s.group))}, nil
+}
+
+// ReadTape makes up a tape of the right length, in which each frame matches its hash.
+func (s falseHistory) ReadTape(_ context.Context, request *pb.ReadTapeRequest, stream rpc.HistoryServiceReadTapeServerStream) error {
+	made := auditlog.New(auditlog.Names(s.net, s.group)[0].Machine, machine.Memory{})
+	for height := range request.Frames {
+		made.Record(height+1, 0, []machine.Entry{{Items: [][]byte{make([]byte, sha256.Size)}}}, nil)
+	}
+	return made.Copy(tapeWriter{stream}, request.Frames, nil)
+}
+
+type tapeWriter struct {
+	stream rpc.HistoryServiceReadTapeServerStream
+}
+
+func (w tapeWriter) Write(data []byte) (int, error) {
+	return len(data), w.stream.Send(&pb.ReadTapeResponse{Data: data})
+}
+
+// GetOutcomeProof makes up a cycle in which the obligation settled. Every path is right, and only the quorum is missing.
+func (s falseHistory) GetOutcomeProof(_ context.Context, request *pb.GetOutcomeProofRequest) (*pb.GetOutcomeProofResponse, error) {
+	s.told("false-conclusion")
+	o := protocol.Obligation{Identity: api.ToIdentity(request.Identity), ISIN: s.net.Securities[0], Quantity: 1, Cash: 1}
+	proof := cast.ForgeOutcome(s.net, o, 1)
+	proof.Commits[0] = s.certify(proof.Commits[0].Proposal)
+	return &pb.GetOutcomeProofResponse{Proof: proof.Encode()}, nil
+}
+
+func (s falseHistory) GetRowProof(context.Context, *pb.GetRowProofRequest) (*pb.GetRowProofResponse, error) {
+	return &pb.GetRowProofResponse{Proof: make([]byte, 1<<20)}, nil
+}
+
+func (s falseHistory) GetCommitProof(_ context.Context, request *pb.GetCommitProofRequest) (*pb.GetCommitProofResponse, error) {
+	return &pb.GetCommitProofResponse{Proof: s.certify(protocol.Proposal{Cycle: request.Cycle, Attempt: 1}).Append(nil)}, nil
+}
+
+func (s falseHistory) certify(p protocol.Proposal) protocol.CommitProof {
+	instruction := cast.Instruction(protocol.ReserveLedger, 1, protocol.Certificate{Digest: s.net.ProposalDigest(&p), Verdict: protocol.Commit})
+	signed := must(wire.Parse(s.signed(instruction.Statement), protocol.ReadAttestation))
+	return protocol.CommitProof{Proposal: p, Certificate: &protocol.Proof{Attestation: signed}}
+}

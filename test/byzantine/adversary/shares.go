@@ -1,0 +1,51 @@
+package main
+
+import (
+	"crypto/sha256"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/netting"
+	"korvane.example/korvane/internal/replica/placement"
+	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/internal/server/authority"
+	"korvane.example/korvane/protocol"
+)
+
+// offerWrongShares tells an authority whose worker is away, at once, that a shard's share of
+// any cycle is one invented obligation. All liars invent the same, and give the hash that fits it.
+func offerWrongShares(l *liar) {
+	piece := intake.Piece{Terms: []netting.Obligation{{Buyer: 0, Seller: 1, Security: 1, Quantity: 1, Cash: 1}}, Last: true}.Encode()
+	hash := sha256.Sum256(piece)
+	l.replying = append(l.replying, func(topic transport.Topic, request, reply []byte) []byte {
+		switch {
+		case topic != authority.TopicTerms || len(request) < 2:
+			return reply
+		case request[len(request)-2] == 1:
+			l.told("wrong-share-hash")
+			return hash[:]
+		}
+		l.told("wrong-share")
+		return piece
+	})
+}
+
+// misroute says that its shards are at other authorities' addresses, at ever new workers, with
+// checkpoints so far ahead that whoever believed it would prune its whole log.
+func misroute(l *liar) {
+	turn := 0
+	l.sending = append(l.sending, func(m message) []message {
+		routes, err := wire.Parse(m.body, placement.ReadRoutes)
+		if m.topic != authority.TopicRoutes || err != nil {
+			return []message{m}
+		}
+		l.told("false-routes")
+		turn++ // Routes are sent under a lock.
+		worker, victim := 1+turn%placement.MaxWorker, l.net.Node(protocol.Council.Node(turn%protocol.Authorities))
+		routes.Places = []placement.Place{{Worker: worker, Peer: victim.PeerAddress, API: victim.APIAddress}}
+		for shard := range routes.Posts {
+			routes.Posts[shard] = placement.Post{Holder: worker, Successor: placement.Nobody, Floor: 1 << 60}
+		}
+		return []message{m.with(routes.Append(nil))}
+	})
+}

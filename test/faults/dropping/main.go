@@ -1,0 +1,160 @@
+// Command dropping is a node that loses chosen messages, so that a test can put a cluster in a
+// state that it would otherwise have to catch in passing. It alters and invents nothing.
+//
+// The file "gag", beside its data folder, says what to lose. Until there is one, KORVANE_GAG
+// does. With neither it is korvane node.
+//
+//	lone HEIGHT    nobody learns from it that this block is decided, or that it voted to decide it
+//	blind HEIGHT   it is shown no proposal at this height, and shows none
+//	deaf           it hears nothing of its group's log, and so falls behind
+//	patient        nobody hears it say that a deadline has passed
+//	uncut          nobody hears it vote for a cut, so the open cycle stays open
+//	holding        the council hears no receipt from it, from the first that says that something is locked
+package main
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/internal/server/node"
+	"korvane.example/korvane/protocol"
+)
+
+// The kinds of the log's messages, as package consensus numbers them.
+const (
+	kindProposal = 3
+	kindVotes    = 4
+	kindBlocks   = 6
+)
+
+func main() {
+	process := node.Process{Adjust: func(o *replica.Options) {
+		o.Links = &gagged{Network: o.Links, file: filepath.Join(o.Config.DataDir, "..", "gag")}
+	}}
+	flags := flag.NewFlagSet("node", flag.ExitOnError)
+	flags.StringVar(&process.ConfigFile, "config", "", "the node's configuration")
+	flags.BoolVar(&process.ExitWithStdin, "exit-with-stdin", false, "exit when standard input closes")
+	_ = flags.Parse(os.Args[min(2, len(os.Args)):]) // It exits on an error.
+	if err := process.Run(context.Background()); err != nil {
+		log.Fatal(err)
+	}
+}
+
+type gagged struct {
+	replica.Network
+	file string
+
+	debiting sync.Map // the numbers of the instructions that ask for something to be locked
+	holdFrom atomic.Uint64
+}
+
+func (g *gagged) Send(to int, lane transport.Lane, topic transport.Topic, msg []byte) {
+	if !g.loses(topic, msg, true) {
+		g.Network.Send(to, lane, topic, msg)
+	}
+}
+
+func (g *gagged) Handle(topic transport.Topic, handle func(int, []byte)) {
+	g.Network.Handle(topic, func(from int, msg []byte) {
+		if !g.loses(topic, msg, false) {
+			handle(from, msg)
+		}
+	})
+}
+
+func (g *gagged) Serve(topic transport.Topic, serve func(int, []byte) ([]byte, error)) {
+	g.Network.Serve(topic, func(from int, request []byte) ([]byte, error) {
+		reply, err := serve(from, request)
+		if err == nil && topic == replica.TopicLog && g.loses(topic, reply, true) {
+			return nil, errors.New("the reply was lost")
+		}
+		return reply, err
+	})
+}
+
+func (g *gagged) loses(topic transport.Topic, msg []byte, sending bool) bool {
+	var part string
+	var height int64
+	text, err := os.ReadFile(g.file)
+	if err != nil {
+		text = []byte(os.Getenv("KORVANE_GAG"))
+	}
+	_, _ = fmt.Sscan(string(text), &part, &height) // What is not there stays empty.
+	switch {
+	case part == "deaf":
+		return topic == replica.TopicLog && !sending
+	case part == "patient" && topic == replica.TopicShare:
+		e, err := machine.ParseEntry(msg)
+		return err == nil && e.Statement.Kind == protocol.Deadline
+	case part == "uncut" && topic == replica.TopicShare:
+		e, err := machine.ParseEntry(msg)
+		return err == nil && e.Statement.Kind == protocol.Cut
+	case part == "holding" && topic == replica.TopicShare:
+		e, err := machine.ParseEntry(msg)
+		return err == nil && g.holds(e, sending)
+	case topic != replica.TopicLog:
+		return false
+	case part == "blind" && msg[0] == kindProposal:
+		var p cmtproto.Proposal
+		return p.Unmarshal(split(msg[1:])[0]) == nil && p.Height == height
+	case part == "lone" && sending && msg[0] == kindVotes:
+		return slices.ContainsFunc(split(msg[1:]), func(field []byte) bool {
+			var v cmtproto.Vote
+			return v.Unmarshal(field) == nil && v.Height == height && v.Type == cmtproto.PrecommitType && len(v.BlockID.Hash) > 0
+		})
+	case part == "lone" && sending && msg[0] == kindBlocks:
+		return slices.ContainsFunc(split(msg[1:]), func(record []byte) bool {
+			var c cmtproto.Commit
+			return c.Unmarshal(split(record)[0]) == nil && c.Height == height
+		})
+	}
+	return false
+}
+
+// holds goes by the items that come with a share, as they always do when they are short.
+func (g *gagged) holds(e machine.Entry, sending bool) bool {
+	s := e.Statement
+	if s.Kind == protocol.Instruction {
+		for _, item := range e.Items {
+			step, _ := wire.Parse(item, protocol.ReadStep)
+			if lock, ok := step.(protocol.Lock); ok && len(lock.Part.Legs) > 0 {
+				g.debiting.Store(s.Number, true)
+			}
+		}
+	}
+	if s.Kind != protocol.Receipt || !sending {
+		return false
+	}
+	report, _ := protocol.ParseReport(e.Items)
+	if _, debits := g.debiting.Load(s.Number); debits && slices.ContainsFunc(report.Results, func(r protocol.Result) bool { return r.Outcome == protocol.Locked }) {
+		if g.holdFrom.CompareAndSwap(0, s.Number) {
+			log.Print("holding receipts back")
+		}
+	}
+	from := g.holdFrom.Load()
+	return from != 0 && s.Number >= from
+}
+
+// split returns the fields of one of the log's messages, each of which begins with its length.
+func split(b []byte) (fields [][]byte) {
+	for len(b) > 0 {
+		end := 4 + int(binary.BigEndian.Uint32(b))
+		fields, b = append(fields, b[4:end]), b[end:]
+	}
+	return fields
+}
