@@ -22,7 +22,7 @@ import (
 // The most that one call may carry.
 const (
 	MaxRows         = 4096 // obligations or identities
-	MaxRequests     = 1024 // reservation requests or orders
+	MaxRequests     = 1024 // reservation requests or ledger transactions
 	MaxPostings     = 2048 // over all the orders
 	MaxTimelines    = 64   // cycles
 	MaxRequestBytes = 4 << 20
@@ -37,8 +37,9 @@ const EpochHeader = "Korvane-Epoch"
 // ReservationsPerPage is the most reservations in one answer of ListReservations.
 const ReservationsPerPage = 1024
 
-// EditionHeader names, in each response, the latest edition that the node had reached when the call came, unless that is 0.
-const EditionHeader = "Korvane-Edition"
+// ConfigVersionHeader names, in each response, the latest configuration version that the node had reached when the call
+// came, unless that is 0.
+const ConfigVersionHeader = "Korvane-Edition"
 
 // Error returns the error with which a node turns down a whole call.
 func Error(reason protocol.Reason) error {
@@ -85,14 +86,14 @@ func signature(b []byte) (s edsig.Signature) {
 // small keeps a number that is out of range from wrapping round into range.
 func small[T ~int32 | ~uint32](v T) uint8 { return uint8(min(uint32(v), math.MaxUint8)) }
 
-// FromPass converts a pass to its message.
-func FromPass(p protocol.Pass) *pb.Pass {
+// FromAuthToken converts an auth token to its message.
+func FromAuthToken(p protocol.AuthToken) *pb.Pass {
 	return &pb.Pass{Member: p.Member, ExpiresMs: p.Expires, Only: uint32(p.Only), Signature: p.Signature[:]}
 }
 
-// ToPass converts a message that was sent to the group.
-func ToPass(m *pb.Pass, g protocol.Group) protocol.Pass {
-	return protocol.Pass{Member: m.GetMember(), Group: g, Expires: m.GetExpiresMs(), Only: small(m.GetOnly()), Signature: signature(m.GetSignature())}
+// ToAuthToken converts a message that was sent to the group.
+func ToAuthToken(m *pb.Pass, g protocol.Group) protocol.AuthToken {
+	return protocol.AuthToken{Member: m.GetMember(), Group: g, Expires: m.GetExpiresMs(), Only: small(m.GetOnly()), Signature: signature(m.GetSignature())}
 }
 
 // FromIdentity converts an identity to its message.
@@ -146,8 +147,8 @@ func ToRequest(m *pb.ReservationRequest) protocol.Request {
 	}
 }
 
-// FromOrder converts an order to its message.
-func FromOrder(o protocol.Order) *pb.Order {
+// FromTransaction converts a ledger transaction to its message.
+func FromTransaction(o protocol.Transaction) *pb.Order {
 	m := &pb.Order{Kind: pb.Order_Kind(o.Kind), Id: o.ID, From: o.From, Signature: o.Signature[:]}
 	for _, p := range o.Postings {
 		m.Postings = append(m.Postings, &pb.Posting{Member: p.Member, Asset: p.Asset, Amount: p.Amount})
@@ -155,9 +156,9 @@ func FromOrder(o protocol.Order) *pb.Order {
 	return m
 }
 
-// ToOrder converts a message that was sent to the ledger.
-func ToOrder(m *pb.Order, ledger protocol.Group) protocol.Order {
-	o := protocol.Order{Ledger: ledger, Kind: protocol.OrderKind(small(m.GetKind())), ID: m.GetId(), From: m.GetFrom(), Signature: signature(m.GetSignature())}
+// ToTransaction converts a message that was sent to the ledger.
+func ToTransaction(m *pb.Order, ledger protocol.Group) protocol.Transaction {
+	o := protocol.Transaction{Ledger: ledger, Kind: protocol.TransactionKind(small(m.GetKind())), ID: m.GetId(), From: m.GetFrom(), Signature: signature(m.GetSignature())}
 	for _, p := range m.GetPostings() {
 		o.Postings = append(o.Postings, protocol.Posting{Member: p.GetMember(), Asset: p.GetAsset(), Amount: p.GetAmount()})
 	}

@@ -50,12 +50,12 @@ type Client struct {
 	failFast    bool
 	clockOffset time.Duration
 	refreshes   refreshes
-	news        editionNews
-	surveys     surveys
+	news        configVersionNews
+	probes      probes
 
 	turns [len(protocol.Groups)]atomic.Uint32
 	// Kinds of call that take different times each learn their own.
-	submitPace, reservePace, orderPace, readPace, pagePace pace
+	submitPace, reservePace, transactionPace, readPace, pagePace pace
 }
 
 // An Option changes how a Client behaves.
@@ -66,8 +66,8 @@ type Option func(*Client)
 // the nodes to come back.
 func FailFast() Option { return func(c *Client) { c.failFast = true } }
 
-// ClockOffset is added to this machine's clock, to date passes and to expect cut-offs.
-// It is for a network whose nodes run with a clock_offset, as in a rehearsal of days to come.
+// ClockOffset is added to this host's clock, to date auth tokens and to expect cut-offs. It is for a
+// network whose nodes run with a clock_offset, as in a rehearsal of days to come.
 func ClockOffset(offset time.Duration) Option { return func(c *Client) { c.clockOffset = offset } }
 
 func (c *Client) now() time.Time { return time.Now().Add(c.clockOffset) }
@@ -87,7 +87,7 @@ func New(network *protocol.Network, options ...Option) *Client {
 	return c
 }
 
-// Network returns the latest edition that the client has learnt of.
+// Network returns the latest configuration version that the client has learnt of.
 func (c *Client) Network() *protocol.Network { return c.network.Load() }
 
 // Close closes the connections that no call is using.
@@ -97,8 +97,8 @@ func (c *Client) Close() {
 	}
 }
 
-// A Handle acts for one member or issuer. Its position reads never go
-// backwards, and they include the orders that it has placed.
+// A Handle acts for one member or issuer. Its position reads never go backwards, and they include the
+// ledger transactions that it has placed.
 type Handle struct {
 	client       *Client
 	name         string
@@ -106,8 +106,8 @@ type Handle struct {
 	seen         Reader
 	acknowledged acknowledged
 
-	mu     sync.Mutex
-	passes [protocol.Nodes]*pb.Pass
+	mu         sync.Mutex
+	authTokens [protocol.Nodes]*pb.Pass
 }
 
 // As returns a new handle for the named member. With no name, the handle is for
@@ -119,22 +119,22 @@ func (c *Client) As(name string, signer edsig.Signer) *Handle {
 // Name returns the member's name, or nothing for an issuer.
 func (h *Handle) Name() string { return h.name }
 
-const passLife = 10 * time.Minute
+const authTokenLife = 10 * time.Minute
 
-// pass returns a pass for that node alone, with at least half its life left.
-func (h *Handle) pass(to *node) (*pb.Pass, error) {
+// authToken returns an auth token for that node alone, with at least half its life left.
+func (h *Handle) authToken(to *node) (*pb.Pass, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	now, edition := h.client.now(), h.client.Network().Edition
-	if old := h.passes[to.id]; old.GetExpiresMs() < uint64(now.Add(passLife/2).UnixMilli()) || old.GetEdition() != edition {
-		p := protocol.Pass{Member: h.name, Group: to.id.Group(), Only: uint8(to.id.Index() + 1), Expires: uint64(now.Add(passLife).UnixMilli())}
-		if err := h.sign(h.client.Network().PassDigest(&p), &p.Signature); err != nil {
+	now, configVersion := h.client.now(), h.client.Network().ConfigVersion
+	if old := h.authTokens[to.id]; old.GetExpiresMs() < uint64(now.Add(authTokenLife/2).UnixMilli()) || old.GetEdition() != configVersion {
+		p := protocol.AuthToken{Member: h.name, Group: to.id.Group(), Only: uint8(to.id.Index() + 1), Expires: uint64(now.Add(authTokenLife).UnixMilli())}
+		if err := h.sign(h.client.Network().AuthTokenDigest(&p), &p.Signature); err != nil {
 			return nil, err
 		}
-		h.passes[to.id] = api.FromPass(p)
-		h.passes[to.id].Edition = edition
+		h.authTokens[to.id] = api.FromAuthToken(p)
+		h.authTokens[to.id].Edition = configVersion
 	}
-	return h.passes[to.id], nil
+	return h.authTokens[to.id], nil
 }
 
 // SignObligation adds this member's signature, as buyer or as seller.
@@ -148,9 +148,9 @@ func (h *Handle) SignObligation(o *protocol.Obligation) error {
 	return fmt.Errorf("%q is neither the buyer, %q, nor the seller, %q", h.name, o.Buyer, o.Seller)
 }
 
-// SignOrder signs a mint or burn as the issuer, or a transfer as its payer.
-func (h *Handle) SignOrder(o *protocol.Order) error {
-	return h.sign(h.client.Network().OrderDigest(o), &o.Signature)
+// SignTransaction signs a mint or burn as the issuer, or a transfer as its payer.
+func (h *Handle) SignTransaction(o *protocol.Transaction) error {
+	return h.sign(h.client.Network().TransactionDigest(o), &o.Signature)
 }
 
 // SignRequest signs a reservation as its member, or a draw or release as its beneficiary.

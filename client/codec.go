@@ -10,9 +10,9 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// boundedCodec counts a response's fields before it decodes them. Two bytes can
-// stand for an empty message of a hundred, so a limit on bytes alone would let a
-// liar take hundreds of megabytes from every call.
+// boundedCodec counts a response's fields before it decodes them. Two bytes can stand for an empty
+// message of a hundred, so a limit on bytes alone would let a Byzantine node take hundreds of
+// megabytes from every call.
 type boundedCodec struct {
 	*connectproto.BinaryCodec
 	maxFields int
@@ -27,7 +27,7 @@ func (c boundedCodec) UnmarshalRead(_ context.Context, src io.Reader, message an
 	for rest, fields := data.Bytes(), 0; len(rest) > 0; fields++ {
 		_, _, size := protowire.ConsumeField(rest)
 		if size < 0 || fields == c.maxFields {
-			return lie("it is malformed, or has too many fields")
+			return falsify("it is malformed, or has too many fields")
 		}
 		rest = rest[size:]
 	}

@@ -14,7 +14,7 @@ import (
 
 // against runs check with the vice in as many nodes of the group as may be faulty.
 func against(t *testing.T, g protocol.Group, vices map[string]vice, check func(t *testing.T, w *world)) {
-	vices["silent"], vices["refuses the pass"], vices["keeps nothing"] = silent, refusing(protocol.BadPass), refusing(protocol.NotKept)
+	vices["silent"], vices["refuses the auth token"], vices["keeps nothing"] = silent, refusing(protocol.BadPass), refusing(protocol.NotKept)
 	for name, v := range vices {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -34,10 +34,10 @@ func denying(m *pb.GetStatusResponse) { m.Statuses[0] = &pb.Status{State: pb.Sta
 func TestStatus(t *testing.T) {
 	t.Parallel()
 	against(t, council, map[string]vice{
-		"denies":       lying(denying),
-		"wrong cycle":  lying(func(m *pb.GetStatusResponse) { m.Statuses[0].Cycle++ }),
-		"wild state":   lying(func(m *pb.GetStatusResponse) { m.Statuses[0].State = -5 }),
-		"too few rows": lying(func(m *pb.GetStatusResponse) { m.Statuses = nil }),
+		"denies":       byzantine(denying),
+		"wrong cycle":  byzantine(func(m *pb.GetStatusResponse) { m.Statuses[0].Cycle++ }),
+		"wild state":   byzantine(func(m *pb.GetStatusResponse) { m.Statuses[0].State = -5 }),
+		"too few rows": byzantine(func(m *pb.GetStatusResponse) { m.Statuses = nil }),
 	}, func(t *testing.T, w *world) {
 		got, err := w.alice.Status(w.ctx, identity("a"), identity("\xff"), identity("unknown"))
 		want := []Status{{State: Settled, FirstCycle: 3, Cycle: 4}, {Reason: protocol.BadID}, {State: Unknown}}
@@ -47,11 +47,11 @@ func TestStatus(t *testing.T) {
 	})
 }
 
-// Two liars and the two honest nodes that did not sign may all deny what is saved.
+// Two Byzantine nodes and the two honest nodes that did not sign may all deny what is saved.
 func TestUnknownNeedsFive(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
-	w.give(lying(denying), council, 0, 1, 2, 3)
+	w.give(byzantine(denying), council, 0, 1, 2, 3)
 	w.eachTurn(council, func() {
 		got, err := w.alice.Status(w.ctx, identity("a"))
 		if w.must(err); got[0].State != Settled {
@@ -83,31 +83,31 @@ func checkCycle(t *testing.T, w *world) {
 func TestCycle(t *testing.T) {
 	t.Parallel()
 	against(t, council, map[string]vice{
-		"wrong count":      lying(func(m *pb.GetCycleResponse) { m.Settled++ }),
-		"wrong cause":      lying(func(m *pb.GetCycleResponse) { m.Attempts[0].Cause = "deadline" }),
-		"wrong legs":       lying(func(m *pb.GetCycleResponse) { m.Attempts[0].Legs++ }),
-		"wrong verdict":    lying(func(m *pb.GetCycleResponse) { m.Attempts[0].Verdict = pb.Verdict_VERDICT_COMMIT }),
-		"hides an attempt": lying(func(m *pb.GetCycleResponse) { m.Attempts = m.Attempts[:1] }),
-		"short digest":     lying(func(m *pb.GetCycleResponse) { m.Attempts[0].Digest = []byte{1} }),
-		"empty attempt":    lying(func(m *pb.GetCycleResponse) { m.Attempts[0] = &pb.Attempt{} }),
-		"borrowed proof":   lying(func(m *pb.GetCycleResponse) { m.Attempts[0].Certificate = m.Attempts[1].Certificate }),
-		"empty proof":      lying(func(m *pb.GetCycleResponse) { m.Attempts[0].Certificate = &pb.Proof{} }),
-		"no proof":         lying(uncertified),
+		"wrong count":      byzantine(func(m *pb.GetCycleResponse) { m.Settled++ }),
+		"wrong cause":      byzantine(func(m *pb.GetCycleResponse) { m.Attempts[0].Cause = "deadline" }),
+		"wrong legs":       byzantine(func(m *pb.GetCycleResponse) { m.Attempts[0].Legs++ }),
+		"wrong verdict":    byzantine(func(m *pb.GetCycleResponse) { m.Attempts[0].Verdict = pb.Verdict_VERDICT_COMMIT }),
+		"hides an attempt": byzantine(func(m *pb.GetCycleResponse) { m.Attempts = m.Attempts[:1] }),
+		"short digest":     byzantine(func(m *pb.GetCycleResponse) { m.Attempts[0].Digest = []byte{1} }),
+		"empty attempt":    byzantine(func(m *pb.GetCycleResponse) { m.Attempts[0] = &pb.Attempt{} }),
+		"borrowed proof":   byzantine(func(m *pb.GetCycleResponse) { m.Attempts[0].Certificate = m.Attempts[1].Certificate }),
+		"empty proof":      byzantine(func(m *pb.GetCycleResponse) { m.Attempts[0].Certificate = &pb.Proof{} }),
+		"no proof":         byzantine(uncertified),
 	}, checkCycle)
 }
 
 func TestOneNodeWithTheCertificateIsEnough(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
-	w.give(lying(uncertified), council, 0, 1, 2, 3, 4, 5)
+	w.give(byzantine(uncertified), council, 0, 1, 2, 3, 4, 5)
 	w.eachTurn(council, func() { checkCycle(t, w) })
 }
 
 func TestReserve(t *testing.T) {
 	t.Parallel()
 	against(t, council, map[string]vice{
-		"claims success": lying(func(m *pb.ReserveResponse) { m.Results[0].Refusal = nil }),
-		"too many rows":  lying(func(m *pb.ReserveResponse) { m.Results = append(m.Results, nil) }),
+		"claims success": byzantine(func(m *pb.ReserveResponse) { m.Results[0].Refusal = nil }),
+		"too many rows":  byzantine(func(m *pb.ReserveResponse) { m.Results = append(m.Results, nil) }),
 	}, func(t *testing.T, w *world) {
 		requests := make([]protocol.Request, api.MaxRequests+5)
 		for i := range requests {
@@ -128,11 +128,11 @@ func TestReserve(t *testing.T) {
 func TestReservation(t *testing.T) {
 	t.Parallel()
 	against(t, council, map[string]vice{
-		"denies":       lying(func(m *pb.GetReservationResponse) { *m = pb.GetReservationResponse{State: 1} }),
-		"wrong amount": lying(func(m *pb.GetReservationResponse) { m.Request.Amount++ }),
-		"no request":   lying(func(m *pb.GetReservationResponse) { m.Request = nil }),
-		"no proof":     lying(func(m *pb.GetReservationResponse) { m.Certificate = nil }),
-		"bad proof":    lying(func(m *pb.GetReservationResponse) { m.Certificate.Index = 0 }),
+		"denies":       byzantine(func(m *pb.GetReservationResponse) { *m = pb.GetReservationResponse{State: 1} }),
+		"wrong amount": byzantine(func(m *pb.GetReservationResponse) { m.Request.Amount++ }),
+		"no request":   byzantine(func(m *pb.GetReservationResponse) { m.Request = nil }),
+		"no proof":     byzantine(func(m *pb.GetReservationResponse) { m.Certificate = nil }),
+		"bad proof":    byzantine(func(m *pb.GetReservationResponse) { m.Certificate.Index = 0 }),
 	}, func(t *testing.T, w *world) {
 		r, err := w.alice.Reservation(w.ctx, "alice", "m1")
 		if w.must(err); r.State != Drawn || r.Request.Amount != 7 || r.Certificate == nil {
@@ -145,9 +145,9 @@ func TestReservation(t *testing.T) {
 func TestAListOfReservationsIsConfirmed(t *testing.T) {
 	t.Parallel()
 	against(t, council, map[string]vice{
-		"hides one":    lying(func(m *pb.ListReservationsResponse) { m.Reservations = nil }),
-		"wrong amount": lying(func(m *pb.ListReservationsResponse) { m.Reservations[0].Amount++ }),
-		"wrong end":    lying(func(m *pb.ListReservationsResponse) { m.More = !m.More }),
+		"hides one":    byzantine(func(m *pb.ListReservationsResponse) { m.Reservations = nil }),
+		"wrong amount": byzantine(func(m *pb.ListReservationsResponse) { m.Reservations[0].Amount++ }),
+		"wrong end":    byzantine(func(m *pb.ListReservationsResponse) { m.More = !m.More }),
 	}, func(t *testing.T, w *world) {
 		var ids []string
 		for r, err := range w.alice.Reservations(w.ctx, "") {
@@ -167,7 +167,7 @@ func TestEvidenceIsJudgedHere(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	got, err := w.Evidence(w.ctx, 0)
-	if w.must(err); len(got) != 1 || !slices.Equal(got[0].Liars, []protocol.NodeID{0}) {
+	if w.must(err); len(got) != 1 || !slices.Equal(got[0].Equivocators, []protocol.NodeID{0}) {
 		t.Errorf("%+v", got)
 	}
 	if _, err := w.Evidence(w.ctx, protocol.Nodes); err == nil {

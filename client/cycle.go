@@ -40,8 +40,8 @@ type Netting struct {
 	Budget uint64 `json:"budget"`
 	// Bound says that some members' obligations spent their whole share of the budget.
 	Bound bool `json:"bound"`
-	// LeftOut counts those members' obligations that were left out though they would have fitted.
-	LeftOut uint64 `json:"left_out"`
+	// Excluded counts those members' obligations that were left out though they would have fitted.
+	Excluded uint64 `json:"left_out"`
 }
 
 // An Attempt is one proposal to settle a cycle. Its number and its count of legs are in the Proposal.
@@ -62,17 +62,17 @@ func (h *Handle) Cycle(ctx context.Context, number uint64) (Cycle, error) {
 		client: h.client, group: protocol.Council, pace: &h.client.readPace, rows: 1,
 		need: believed(protocol.Council), same: sameCycle,
 		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[Cycle], error) {
-			pass, err := h.pass(n)
+			authToken, err := h.authToken(n)
 			if err != nil {
 				return nil, err
 			}
-			response, err := n.clearing.GetCycle(ctx, &pb.GetCycleRequest{Pass: pass, Cycle: number})
+			response, err := n.clearing.GetCycle(ctx, &pb.GetCycleRequest{Pass: authToken, Cycle: number})
 			if err != nil {
 				return nil, err
 			}
 			b, err := h.client.checkCycle(number, response)
 			if err != nil {
-				return nil, lie(err)
+				return nil, falsify(err)
 			}
 			return []ballot[Cycle]{b}, nil
 		},
@@ -85,7 +85,7 @@ func (c *Client) checkCycle(number uint64, m *pb.GetCycleResponse) (ballot[Cycle
 	b := ballot[Cycle]{need: believed(protocol.Council), value: Cycle{
 		Number: number, State: stateOf(pb.GetCycleResponse_State_name, int32(m.State)), Cutoff: time.UnixMilli(m.CutoffMs),
 		Settled: m.Settled, Carried: m.Carried, Rejected: m.Rejected,
-		Netting: Netting{Steps: m.Netting.GetSteps(), Budget: m.Netting.GetBudget(), Bound: m.Netting.GetBound(), LeftOut: m.Netting.GetLeftOut()},
+		Netting: Netting{Steps: m.Netting.GetSteps(), Budget: m.Netting.GetBudget(), Bound: m.Netting.GetBound(), Excluded: m.Netting.GetLeftOut()},
 	}}
 	for i, am := range m.Attempts {
 		proposal, err := wire.Parse(am.Proposal, protocol.ReadProposal)

@@ -80,14 +80,14 @@ type signerError struct{ error }
 func (e signerError) Error() string { return "signing: " + e.error.Error() }
 func (e signerError) Unwrap() error { return e.error }
 
-// errLie marks a response that no honest node gives.
-var errLie = errors.New("the node's answer is false")
+// errFalseAnswer marks a response that no honest node gives.
+var errFalseAnswer = errors.New("the node's answer is false")
 
-func lie(what any) error {
+func falsify(what any) error {
 	if err, ok := what.(error); ok {
-		return fmt.Errorf("%w: %w", errLie, err)
+		return fmt.Errorf("%w: %w", errFalseAnswer, err)
 	}
-	return fmt.Errorf("%w: %v", errLie, what)
+	return fmt.Errorf("%w: %v", errFalseAnswer, what)
 }
 
 // errNotLedger reports a call that only a ledger can take.

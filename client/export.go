@@ -22,52 +22,52 @@ import (
 )
 
 const (
-	// anchorPatience is how long a quorum gets to sign for a length of tape that one node has claimed.
-	anchorPatience = 10 * time.Second
-	// exportsAtOnce bounds how many shards' tapes are fetched together.
+	// signedHeadTimeout is how long a quorum gets to sign for a length of audit log that one node has claimed.
+	signedHeadTimeout = 10 * time.Second
+	// exportsAtOnce bounds how many shards' audit logs are fetched together.
 	exportsAtOnce = 8
 )
 
 // An Export says where a group's history is to go.
 type Export struct {
 	Dir string
-	// Patience is how long any one step may get nowhere. Zero means a minute.
-	Patience time.Duration
-	// Progress, unless nil, is told of frames as they are expected and as they arrive. Calls may overlap.
+	// Timeout is how long any one step may get nowhere. Zero means a minute.
+	Timeout time.Duration
+	// Progress, unless nil, is told of audit records as they are expected and as they arrive. Calls may overlap.
 	Progress func(expected, arrived int64)
 }
 
-// Export saves a group's part of the history, for an audit. The handle must be
-// an operator's for the council, and the issuer's for a ledger. Export the
-// council before the ledgers, so that their tapes explain all its receipts.
+// Export saves a group's part of the history, for an audit. The handle must be an operator's for the
+// council, and the issuer's for a ledger. Export the council before the ledgers, so that their audit
+// logs explain all its receipts.
 //
-// Each tape ends where a quorum has signed for it, and is checked against that
-// as it arrives. A file that is there already is replaced only by a whole one.
+// Each audit log ends where a quorum has signed for it, and is checked against that as it arrives. A
+// file that is there already is replaced only by a whole one.
 func (h *Handle) Export(ctx context.Context, g protocol.Group, e Export) error {
 	if err := disk.MkdirAll(e.Dir); err != nil {
 		return err
 	}
-	if e.Patience = cmp.Or(e.Patience, time.Minute); e.Progress == nil {
+	if e.Timeout = cmp.Or(e.Timeout, time.Minute); e.Progress == nil {
 		e.Progress = func(int64, int64) {}
 	}
 	all, ctx := errgroup.WithContext(ctx)
 	all.SetLimit(exportsAtOnce)
-	// The council's own tape is anchored first, so that the shards' hold all its cuts.
+	// The council's own audit log gets its signed head first, so that the shards' hold all its cuts.
 	for i, name := range auditlog.Names(h.client.Network(), g) {
 		x := &exporter{Export: e, handle: h, name: name}
 		if i > 0 {
 			x.shard = new(uint32(i - 1))
 		}
-		if err := x.anchor(ctx); err != nil {
+		if err := x.signedHead(ctx); err != nil {
 			return cmp.Or(all.Wait(), err)
 		}
-		e.Progress(int64(x.end.Statement.Number), 0)
+		e.Progress(int64(x.end.Claim.Number), 0)
 		all.Go(func() error { return x.save(ctx) })
 	}
 	return all.Wait()
 }
 
-// An exporter fetches one tape.
+// An exporter fetches one audit log.
 type exporter struct {
 	Export
 	handle *Handle
@@ -84,44 +84,44 @@ func (x *exporter) holder() *int {
 	return new(int(*x.shard))
 }
 
-// anchor finds the longest tape that a quorum will sign for. A liar may claim any length.
-func (x *exporter) anchor(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, x.Patience)
+// signedHead finds the longest audit log that a quorum will sign for. A Byzantine node may claim any length.
+func (x *exporter) signedHead(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, x.Timeout)
 	defer cancel()
 	for {
 		claims, err := x.claims(ctx)
 		if err != nil {
 			return err
 		}
-		// One more than may be lying includes an honest node.
+		// One more than may be Byzantine includes an honest node.
 		for i, claim := range claims[:min(len(claims), believed(x.name.Group))] {
-			if i == 0 || claim.frames != claims[i-1].frames {
-				if x.end, err = x.sign(ctx, claim.frames); err == nil || ctx.Err() != nil {
+			if i == 0 || claim.auditRecords != claims[i-1].auditRecords {
+				if x.end, err = x.sign(ctx, claim.auditRecords); err == nil || ctx.Err() != nil {
 					return err
 				}
 			}
-			claim.node.lied() // So that it does not hold up the next tape as well.
+			claim.node.distrust() // So that it does not hold up the next audit log as well.
 		}
 	}
 }
 
-// ask has one node sign for so many frames, or for all that it has.
-func (x *exporter) ask(ctx context.Context, n *node, frames *uint64, shares *petition) (protocol.Statement, error) {
-	pass, err := x.handle.pass(n)
+// ask has one node sign for so many audit records, or for all that it has.
+func (x *exporter) ask(ctx context.Context, n *node, auditRecords *uint64, shares *petition) (protocol.Claim, error) {
+	authToken, err := x.handle.authToken(n)
 	if err != nil {
-		return protocol.Statement{}, err
+		return protocol.Claim{}, err
 	}
-	m, err := n.history.SignTape(ctx, &pb.SignTapeRequest{Pass: pass, Shard: x.shard, Frames: frames})
+	m, err := n.history.SignTape(ctx, &pb.SignTapeRequest{Pass: authToken, Shard: x.shard, Frames: auditRecords})
 	if err != nil {
-		return protocol.Statement{}, err
+		return protocol.Claim{}, err
 	}
 	return shares.add(n, m.Attestation)
 }
 
-// A claim is how long one node says that the tape is.
+// A claim is how long one node says that the audit log is.
 type claim struct {
-	node   *node
-	frames uint64
+	node         *node
+	auditRecords uint64
 }
 
 // claims returns those of at least a quorum of nodes, longest first.
@@ -144,19 +144,19 @@ func (x *exporter) claims(ctx context.Context) ([]claim, error) {
 	_, err := p.run(ctx)
 	mu.Lock()
 	defer mu.Unlock()
-	return slices.SortedFunc(maps.Values(claimed), func(a, b claim) int { return cmp.Compare(b.frames, a.frames) }), err
+	return slices.SortedFunc(maps.Values(claimed), func(a, b claim) int { return cmp.Compare(b.auditRecords, a.auditRecords) }), err
 }
 
-func (x *exporter) sign(ctx context.Context, frames uint64) (protocol.Attestation, error) {
-	ctx, cancel := context.WithTimeout(ctx, anchorPatience)
+func (x *exporter) sign(ctx context.Context, auditRecords uint64) (protocol.Attestation, error) {
+	ctx, cancel := context.WithTimeout(ctx, signedHeadTimeout)
 	defer cancel()
 	c, g := x.handle.client, x.name.Group
 	shares := c.petition()
-	p := poll[protocol.Statement]{
-		client: c, group: g, shard: x.holder(), pace: &c.readPace, rows: 1, need: g.Quorum(), same: equal[protocol.Statement],
-		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[protocol.Statement], error) {
-			s, err := x.ask(ctx, n, &frames, shares)
-			return []ballot[protocol.Statement]{{value: s, need: g.Quorum()}}, err
+	p := poll[protocol.Claim]{
+		client: c, group: g, shard: x.holder(), pace: &c.readPace, rows: 1, need: g.Quorum(), same: equal[protocol.Claim],
+		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[protocol.Claim], error) {
+			s, err := x.ask(ctx, n, &auditRecords, shares)
+			return []ballot[protocol.Claim]{{value: s, need: g.Quorum()}}, err
 		},
 	}
 	got, err := p.run(ctx)
@@ -166,7 +166,7 @@ func (x *exporter) sign(ctx context.Context, frames uint64) (protocol.Attestatio
 	return shares.attestation(got[0])
 }
 
-// save takes the whole tape from one node, so that a liar spoils only its own turn.
+// save takes the whole audit log from one node, so that a Byzantine node spoils only its own turn.
 func (x *exporter) save(ctx context.Context) error {
 	path := filepath.Join(x.Dir, x.name.File())
 	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
@@ -198,15 +198,15 @@ func (x *exporter) save(ctx context.Context) error {
 }
 
 func (x *exporter) download(ctx context.Context, n *node, file io.Writer) (err error) {
-	pass, err := x.handle.pass(n)
+	authToken, err := x.handle.authToken(n)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stalled := time.AfterFunc(x.Patience, cancel)
+	stalled := time.AfterFunc(x.Timeout, cancel)
 	defer stalled.Stop()
-	stream, err := n.history.ReadTape(ctx, &pb.ReadTapeRequest{Pass: pass, Shard: x.shard, Frames: x.end.Statement.Number})
+	stream, err := n.history.ReadTape(ctx, &pb.ReadTapeRequest{Pass: authToken, Shard: x.shard, Frames: x.end.Claim.Number})
 	if err != nil {
 		return err
 	}
@@ -214,7 +214,7 @@ func (x *exporter) download(ctx context.Context, n *node, file io.Writer) (err e
 	defer cancel() // This runs first, so that Close does not wait for the node.
 
 	network := x.handle.client.Network()
-	body := &tapeReceiver{receive: stream.Receive, data: auditlog.Header(network, x.end)}
+	body := &auditLogReceiver{receive: stream.Receive, data: auditlog.Header(network, x.end)}
 	blocks, err := auditlog.NewReader(io.TeeReader(body, file), network, x.name)
 	if err != nil {
 		return err
@@ -223,21 +223,21 @@ func (x *exporter) download(ctx context.Context, n *node, file io.Writer) (err e
 		if _, err := blocks.Next(); err == io.EOF {
 			return nil
 		} else if err != nil {
-			x.Progress(0, -int64(blocks.Frames()))
+			x.Progress(0, -int64(blocks.AuditRecords()))
 			return err
 		}
-		stalled.Reset(x.Patience)
+		stalled.Reset(x.Timeout)
 		x.Progress(0, 1)
 	}
 }
 
-// A tapeReceiver reads some data, and then a stream's.
-type tapeReceiver struct {
+// An auditLogReceiver reads some data, and then a stream's.
+type auditLogReceiver struct {
 	receive func() (*pb.ReadTapeResponse, error)
 	data    []byte
 }
 
-func (r *tapeReceiver) Read(into []byte) (int, error) {
+func (r *auditLogReceiver) Read(into []byte) (int, error) {
 	for len(r.data) == 0 {
 		m, err := r.receive()
 		if errors.Is(err, io.EOF) {

@@ -50,7 +50,7 @@ func slow(d time.Duration) vice {
 	}
 }
 
-func lying[M proto.Message](change func(M)) vice {
+func byzantine[M proto.Message](change func(M)) vice {
 	return func(_ context.Context, m proto.Message) error {
 		change(m.(M))
 		return nil
@@ -77,7 +77,7 @@ type fake struct {
 	oldest, version atomic.Uint64
 	// The stream of verdicts breaks after this many, unless it is 0.
 	streamLimit atomic.Int64
-	charter     fakeCharter
+	governance  fakeGovernance
 	handovers   atomic.Pointer[[]protocol.Handover]
 	worker      atomic.Pointer[string] // where it says that its shard is
 	// submit, if set, replaces the honest answer.
@@ -125,7 +125,7 @@ func newWorld(t testing.TB, options ...Option) *world {
 		rpc.RegisterNodeServiceHandler(services, f)
 		rpc.RegisterFeedServiceHandler(services, f)
 		rpc.RegisterStatementServiceHandler(services, f)
-		rpc.RegisterGovernanceServiceHandler(services, &f.charter)
+		rpc.RegisterGovernanceServiceHandler(services, &f.governance)
 		rpc.RegisterRosterServiceHandler(services, fakeRoster{f})
 		rpc.RegisterRouteServiceHandler(services, f)
 		connecthttp.Mount(mux, services)
@@ -150,7 +150,7 @@ func (w *world) eachTurn(g protocol.Group, f func()) {
 		for id := range w.nodes {
 			n := w.nodes[id].Load()
 			n.mu.Lock()
-			n.probeAt, n.liarUntil = time.Time{}, time.Time{}
+			n.probeAt, n.distrustedUntil = time.Time{}, time.Time{}
 			n.mu.Unlock()
 		}
 		w.turns[g].Store(uint32(turn))
@@ -181,9 +181,9 @@ func (w *world) must(err error) {
 	}
 }
 
-func respond[M proto.Message](ctx context.Context, f *fake, pass *pb.Pass, m M) (M, error) {
+func respond[M proto.Message](ctx context.Context, f *fake, authToken *pb.Pass, m M) (M, error) {
 	f.calls.Add(1)
-	if p := api.ToPass(pass, f.id.Group()); !f.network.CheckPass(&p, f.id, time.Now()) {
+	if p := api.ToAuthToken(authToken, f.id.Group()); !f.network.CheckAuthToken(&p, f.id, time.Now()) {
 		return m, api.Error(protocol.BadPass)
 	}
 	if v := f.vice.Load(); v != nil && *v != nil {
@@ -200,18 +200,18 @@ var attestKeys = sync.OnceValue(func() (keys []*edsig.PrivateKey) {
 })
 
 // attest uses signers that differ from node to node.
-func (f *fake) attest(s protocol.Statement) protocol.Attestation {
-	a := protocol.Attestation{Statement: s}
+func (f *fake) attest(s protocol.Claim) protocol.Attestation {
+	a := protocol.Attestation{Claim: s}
 	for i := int(f.id) % 3; len(a.Shares) < 5; i++ {
-		signature, _ := attestKeys()[i].Sign(f.network.StatementDigest(s))
-		a.Shares = append(a.Shares, protocol.Share{Signer: uint8(i), Signature: signature})
+		signature, _ := attestKeys()[i].Sign(f.network.ClaimDigest(s))
+		a.Shares = append(a.Shares, protocol.SignatureShare{Signer: uint8(i), Signature: signature})
 	}
 	return a
 }
 
 func (f *fake) certify(digest protocol.Hash, v protocol.Verdict) *pb.Proof {
 	tree := protocol.TreeOf([][]byte{{0}, protocol.Certificate{Digest: digest, Verdict: v}.Append(nil)})
-	s := tree.Statement(protocol.Slot{Kind: protocol.Instruction, Stream: uint16(protocol.TitleNet), Number: 1})
+	s := tree.Claim(protocol.Slot{Kind: protocol.Instruction, Stream: uint16(protocol.TitleNet), Number: 1})
 	return api.FromProof(protocol.Proof{Attestation: f.attest(s), Index: 1, Path: tree.Path(1)})
 }
 
@@ -250,7 +250,7 @@ func (f *fake) answerWith(r *pb.SubmitRequest, usual protocol.Answer) *pb.Submit
 	}
 	if len(items) > 0 {
 		tree := protocol.TreeOf(items)
-		response.Attestations = [][]byte{f.attest(tree.Statement(protocol.Slot{Kind: protocol.Answers, Number: 1})).Append(nil)}
+		response.Attestations = [][]byte{f.attest(tree.Claim(protocol.Slot{Kind: protocol.Answers, Number: 1})).Append(nil)}
 		for _, a := range response.Answers {
 			if a.Attestation != nil {
 				a.Path = api.FromPath(tree.Path(int(a.Index)))
@@ -383,7 +383,7 @@ func (f *fake) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoResponse
 // GetEvidence gives rubbish, a false accusation, and a true one that names the wrong node.
 func (f *fake) GetEvidence(context.Context, *pb.GetEvidenceRequest) (*pb.GetEvidenceResponse, error) {
 	slot := protocol.Slot{Kind: protocol.Answers, Number: 1}
-	a, b := f.attest(protocol.Statement{Slot: slot, Count: 1}), f.attest(protocol.Statement{Slot: slot, Count: 2})
+	a, b := f.attest(protocol.Claim{Slot: slot, Count: 1}), f.attest(protocol.Claim{Slot: slot, Count: 2})
 	b.Shares = b.Shares[:1]
 	return &pb.GetEvidenceResponse{Evidence: []*pb.Evidence{
 		{Proof: []byte("rubbish")},

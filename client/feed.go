@@ -186,8 +186,8 @@ func (s *shardFeed) fill(ctx context.Context) error {
 			return &UnansweredError{Group: protocol.Council, Cause: ctx.Err()}
 		}
 		asked := to // Calls that are not waited for may outlive this turn.
-		page, err := h.agreeOnPage(ctx, from.Shard, func(ctx context.Context, n *node, pass *pb.Pass) (pageMessage, error) {
-			return n.feed.GetOutcomes(ctx, &pb.GetOutcomesRequest{Pass: pass, Shard: from.Shard, From: from.message(), ToCycle: asked})
+		page, err := h.agreeOnPage(ctx, from.Shard, func(ctx context.Context, n *node, authToken *pb.Pass) (pageMessage, error) {
+			return n.feed.GetOutcomes(ctx, &pb.GetOutcomesRequest{Pass: authToken, Shard: from.Shard, From: from.message(), ToCycle: asked})
 		})
 		switch {
 		case err != nil:
@@ -233,11 +233,11 @@ func (h *Handle) agreeOnPage(ctx context.Context, shard uint32, call func(contex
 			return a.early == b.early && a.next == b.next && slices.Equal(a.outcomes, b.outcomes)
 		},
 		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[shardPage], error) {
-			pass, err := h.pass(n)
+			authToken, err := h.authToken(n)
 			if err != nil {
 				return nil, err
 			}
-			m, err := call(ctx, n, pass)
+			m, err := call(ctx, n, authToken)
 			if err != nil {
 				return nil, err
 			}

@@ -180,8 +180,8 @@ func (f *Funding) AtRisk(ctx context.Context) iter.Seq2[Risk, error] {
 func (f *Funding) unsettled(ctx context.Context, shard uint32, visit func([]Outcome) (more bool)) error {
 	for next, tries := (Cursor{Cycle: f.After}), 0; next.Cycle == f.After; {
 		from := next
-		page, err := f.handle.agreeOnPage(ctx, shard, func(ctx context.Context, n *node, pass *pb.Pass) (pageMessage, error) {
-			return n.feed.GetUnsettled(ctx, &pb.GetUnsettledRequest{Pass: pass, Shard: shard, From: from.message(), ToBatch: f.batches[shard]})
+		page, err := f.handle.agreeOnPage(ctx, shard, func(ctx context.Context, n *node, authToken *pb.Pass) (pageMessage, error) {
+			return n.feed.GetUnsettled(ctx, &pb.GetUnsettledRequest{Pass: authToken, Shard: shard, From: from.message(), ToBatch: f.batches[shard]})
 		})
 		switch {
 		case err != nil:
@@ -202,11 +202,11 @@ func (f *Funding) unsettled(ctx context.Context, shard uint32, visit func([]Outc
 
 func (h *Handle) lastBatch(ctx context.Context, shard uint32) (uint64, error) {
 	batch, err := h.client.reached(ctx, protocol.Council, new(int(shard)), func(ctx context.Context, n *node) (uint64, error) {
-		pass, err := h.pass(n)
+		authToken, err := h.authToken(n)
 		if err != nil {
 			return 0, err
 		}
-		m, err := n.feed.GetLastBatch(ctx, &pb.GetLastBatchRequest{Pass: pass, Shard: shard})
+		m, err := n.feed.GetLastBatch(ctx, &pb.GetLastBatchRequest{Pass: authToken, Shard: shard})
 		return m.GetBatch(), err
 	})
 	return max(batch, h.acknowledged.last(shard)), err
@@ -231,8 +231,8 @@ func (h *Handle) CatchUp(ctx context.Context) error {
 	return nil
 }
 
-// reached asks a quorum how far they have come, and returns the third highest of five answers, or the second
-// of three. That lies between two honest ones, so liars can neither hide the recent past nor name a future.
+// reached asks a quorum how far they have come, and returns the third highest of five answers, or the second of
+// three. That lies between two honest ones, so Byzantine nodes can neither hide the recent past nor name a future.
 func (c *Client) reached(ctx context.Context, g protocol.Group, shard *int, ask func(context.Context, *node) (uint64, error)) (uint64, error) {
 	var mu sync.Mutex
 	said := map[protocol.NodeID]uint64{}
@@ -271,8 +271,8 @@ func (a *acknowledged) note(answers []Answer) {
 	}
 	var last protocol.Slot
 	for _, answer := range answers {
-		if answer.Proof != nil && answer.Proof.Statement.Slot != last {
-			last = answer.Proof.Statement.Slot
+		if answer.Proof != nil && answer.Proof.Claim.Slot != last {
+			last = answer.Proof.Claim.Slot
 			a.batches[uint32(last.Stream)] = max(a.batches[uint32(last.Stream)], last.Number)
 		}
 	}

@@ -29,20 +29,20 @@ func (w *world) forgetBefore(ledger protocol.Group, version uint64, replicas ...
 	}
 }
 
-func TestPlaceOrders(t *testing.T) {
+func TestSubmitTransactions(t *testing.T) {
 	t.Parallel()
 	against(t, cash, map[string]vice{
-		"claims success": lying(func(m *pb.PlaceOrdersResponse) { m.Results[0].Refusal = nil }),
-		"wrong version":  lying(func(m *pb.PlaceOrdersResponse) { m.Results[1].Version = math.MaxUint64 }),
-		"too few rows":   lying(func(m *pb.PlaceOrdersResponse) { m.Results = m.Results[1:] }),
+		"claims success": byzantine(func(m *pb.PlaceOrdersResponse) { m.Results[0].Refusal = nil }),
+		"wrong version":  byzantine(func(m *pb.PlaceOrdersResponse) { m.Results[1].Version = math.MaxUint64 }),
+		"too few rows":   byzantine(func(m *pb.PlaceOrdersResponse) { m.Results = m.Results[1:] }),
 	}, func(t *testing.T, w *world) {
-		orders := make([]protocol.Order, 8)
-		for i := range orders {
-			orders[i] = protocol.Order{Ledger: cash, Kind: protocol.Mint, ID: fmt.Sprint(i), Postings: make([]protocol.Posting, 1000)}
+		transactions := make([]protocol.Transaction, 8)
+		for i := range transactions {
+			transactions[i] = protocol.Transaction{Ledger: cash, Kind: protocol.Mint, ID: fmt.Sprint(i), Postings: make([]protocol.Posting, 1000)}
 		}
-		orders[0].ID, orders[2].Ledger, orders[3].Postings = "short", bonds, make([]protocol.Posting, 5000)
+		transactions[0].ID, transactions[2].Ledger, transactions[3].Postings = "short", bonds, make([]protocol.Posting, 5000)
 		want := map[int]protocol.Reason{0: protocol.Shortfall, 2: protocol.WrongLedger, 3: protocol.TooLarge}
-		results, err := w.As("", key("cash")).PlaceOrders(w.ctx, cash, orders...)
+		results, err := w.As("", key("cash")).SubmitTransactions(w.ctx, cash, transactions...)
 		w.must(err)
 		for i, r := range results {
 			if !r.Answered || r.Reason != want[i] || r.Applied() != (r.Version == 28) {
@@ -55,11 +55,11 @@ func TestPlaceOrders(t *testing.T) {
 func TestLedgerPositions(t *testing.T) {
 	t.Parallel()
 	against(t, bonds, map[string]vice{
-		"wrong amount":   lying(func(m *pb.GetPositionsResponse) { m.Positions[0].Available++ }),
-		"hides":          lying(func(m *pb.GetPositionsResponse) { m.Positions = nil }),
-		"wrong cycle":    lying(func(m *pb.GetPositionsResponse) { m.Cycle++ }),
-		"future version": lying(func(m *pb.GetPositionsResponse) { m.Version = math.MaxUint64 }),
-		"true but old":   lying(func(m *pb.GetPositionsResponse) { m.Version, m.Positions[0].Available = 21, 21 }),
+		"wrong amount":   byzantine(func(m *pb.GetPositionsResponse) { m.Positions[0].Available++ }),
+		"hides":          byzantine(func(m *pb.GetPositionsResponse) { m.Positions = nil }),
+		"wrong cycle":    byzantine(func(m *pb.GetPositionsResponse) { m.Cycle++ }),
+		"future version": byzantine(func(m *pb.GetPositionsResponse) { m.Version = math.MaxUint64 }),
+		"true but old":   byzantine(func(m *pb.GetPositionsResponse) { m.Version, m.Positions[0].Available = 21, 21 }),
 	}, func(t *testing.T, w *world) {
 		w.alice.seen.advance(bonds, floor{version: 22})
 		got, err := w.alice.LedgerPositions(w.ctx, bonds, Query{})
@@ -108,7 +108,7 @@ func TestReadsNeverGoBack(t *testing.T) {
 	lagging, ahead := new(0), new(3)
 
 	w.setVersions(cash, 25, 25, 28, 28)
-	_, err := w.alice.PlaceOrders(w.ctx, cash, protocol.Order{Ledger: cash})
+	_, err := w.alice.SubmitTransactions(w.ctx, cash, protocol.Transaction{Ledger: cash})
 	w.must(err)
 	read(w.alice, cash, Query{Replica: lagging}, 28) // her own write
 	read(w.bob, cash, Query{Replica: lagging}, 25)
@@ -194,10 +194,10 @@ func TestWatchVerdicts(t *testing.T) {
 	t.Parallel()
 	against(t, bonds, map[string]vice{
 		"honest":        nil,
-		"wrong verdict": lying(func(m *pb.WatchVerdictsResponse) { m.Verdict = 3 - m.Verdict }),
-		"short digest":  lying(func(m *pb.WatchVerdictsResponse) { m.Digest = nil }),
-		"runs ahead":    lying(func(m *pb.WatchVerdictsResponse) { m.Cycle += 1000 }),
-		"repeats":       lying(func(m *pb.WatchVerdictsResponse) { m.Cycle = 3 }),
+		"wrong verdict": byzantine(func(m *pb.WatchVerdictsResponse) { m.Verdict = 3 - m.Verdict }),
+		"short digest":  byzantine(func(m *pb.WatchVerdictsResponse) { m.Digest = nil }),
+		"runs ahead":    byzantine(func(m *pb.WatchVerdictsResponse) { m.Cycle += 1000 }),
+		"repeats":       byzantine(func(m *pb.WatchVerdictsResponse) { m.Cycle = 3 }),
 	}, func(t *testing.T, w *world) { w.watch(50) })
 }
 
@@ -205,7 +205,7 @@ func TestWatchOutlastsBrokenStreams(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	w.fakes[bonds.Node(0)].server.Close()
-	w.give(lying(func(m *pb.WatchVerdictsResponse) { m.Version++ }), bonds, 1)
+	w.give(byzantine(func(m *pb.WatchVerdictsResponse) { m.Version++ }), bonds, 1)
 	w.fakes[bonds.Node(2)].streamLimit.Store(5)
 	w.fakes[bonds.Node(3)].streamLimit.Store(8)
 	w.watch(30)

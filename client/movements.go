@@ -43,8 +43,8 @@ type Movement struct {
 // Balances returns what the member held on a ledger when that had just applied a cycle, however
 // long ago. Cycle 0 is the genesis. It waits for a cycle that is to come.
 func (h *Handle) Balances(ctx context.Context, ledger protocol.Group, cycle uint64) ([]Balance, error) {
-	return agreeAtLedger(ctx, h, ledger, slices.Equal, func(ctx context.Context, n *node, pass *pb.Pass) (balances []Balance, err error) {
-		m, err := n.statements.GetBalances(ctx, &pb.GetBalancesRequest{Pass: pass, Cycle: cycle})
+	return agreeAtLedger(ctx, h, ledger, slices.Equal, func(ctx context.Context, n *node, authToken *pb.Pass) (balances []Balance, err error) {
+		m, err := n.statements.GetBalances(ctx, &pb.GetBalancesRequest{Pass: authToken, Cycle: cycle})
 		for _, b := range m.GetBalances() {
 			balances = append(balances, Balance{Asset: b.Asset, Amount: b.Amount, Pledged: b.Pledged})
 		}
@@ -67,8 +67,8 @@ func (h *Handle) Movements(ctx context.Context, ledger protocol.Group, first, la
 		for page := (movementPage{cycle: first}); page.cycle <= last; {
 			var err error
 			cycle, step := page.cycle, page.step
-			if page, err = agreeAtLedger(ctx, h, ledger, same, func(ctx context.Context, n *node, pass *pb.Pass) (movementPage, error) {
-				m, err := n.statements.GetMovements(ctx, &pb.GetMovementsRequest{Pass: pass, Cycle: cycle, Step: step, ToCycle: last})
+			if page, err = agreeAtLedger(ctx, h, ledger, same, func(ctx context.Context, n *node, authToken *pb.Pass) (movementPage, error) {
+				m, err := n.statements.GetMovements(ctx, &pb.GetMovementsRequest{Pass: authToken, Cycle: cycle, Step: step, ToCycle: last})
 				got := movementPage{cycle: m.GetNextCycle(), step: m.GetNextStep()}
 				for _, v := range m.GetMovements() {
 					kind := strings.ToLower(strings.TrimPrefix(v.Kind.String(), "KIND_"))
@@ -97,8 +97,8 @@ func (h *Handle) Finality(ctx context.Context, ledger protocol.Group, first, las
 	var times []time.Time
 	for next := first; next <= last; next += api.MaxRows {
 		from, to := next, next+min(last-next, api.MaxRows-1)
-		page, err := agreeAtLedger(ctx, h, ledger, slices.Equal, func(ctx context.Context, n *node, pass *pb.Pass) ([]int64, error) {
-			m, err := n.statements.GetFinality(ctx, &pb.GetFinalityRequest{Pass: pass, Cycle: from, ToCycle: to})
+		page, err := agreeAtLedger(ctx, h, ledger, slices.Equal, func(ctx context.Context, n *node, authToken *pb.Pass) ([]int64, error) {
+			m, err := n.statements.GetFinality(ctx, &pb.GetFinalityRequest{Pass: authToken, Cycle: from, ToCycle: to})
 			return m.GetAppliedMs(), err
 		})
 		if err != nil {
@@ -119,11 +119,11 @@ func agreeAtLedger[V any](ctx context.Context, h *Handle, ledger protocol.Group,
 	p := poll[V]{
 		client: h.client, group: ledger, pace: &h.client.pagePace, rows: 1, need: believed(ledger), same: same,
 		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[V], error) {
-			pass, err := h.pass(n)
+			authToken, err := h.authToken(n)
 			if err != nil {
 				return nil, err
 			}
-			v, err := call(ctx, n, pass)
+			v, err := call(ctx, n, authToken)
 			return []ballot[V]{{value: v, need: believed(ledger)}}, err
 		},
 	}

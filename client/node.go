@@ -40,8 +40,8 @@ type node struct {
 	network *protocol.Network
 	roster  *protocol.Roster // in which it held the seat
 	heard   atomic.Int64     // when it last answered, in Unix nanoseconds
-	// onEdition, if it is set, is told the edition that each response claims.
-	onEdition func(edition uint32)
+	// onConfigVersion, if it is set, is told the configuration version that each response claims.
+	onConfigVersion func(configVersion uint32)
 	// owner is the authority's listed address, if this is one of its workers.
 	owner      *node
 	routes     routes
@@ -59,9 +59,9 @@ type node struct {
 	history rpc.HistoryServiceClient
 	proofs  rpc.ProofServiceClient
 
-	mu        sync.Mutex
-	probeAt   time.Time // zero while it answers
-	liarUntil time.Time
+	mu              sync.Mutex
+	probeAt         time.Time // zero while it answers
+	distrustedUntil time.Time
 }
 
 func newNode(network *protocol.Network, id protocol.NodeID) *node {
@@ -73,7 +73,7 @@ func newNode(network *protocol.Network, id protocol.NodeID) *node {
 func (n *node) worker(address string) *node {
 	w := dial(n.network, n.roster, n.id, address, tlspin.Client(n.roster.Node(n.id).LinkKey))
 	w.owner = n
-	w.onEdition = n.onEdition
+	w.onConfigVersion = n.onConfigVersion
 	return w
 }
 
@@ -83,8 +83,8 @@ func (n *node) close() {
 }
 
 func dial(network *protocol.Network, roster *protocol.Roster, id protocol.NodeID, address string, trust *tls.Config) *node {
-	// A handshake sends no pings. These probes tell it that the machine has restarted,
-	// and the kernel of one that is only busy answers them.
+	// A handshake sends no pings. These probes tell it that the host has restarted, and the kernel of one
+	// that is only busy answers them.
 	probes := net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 10}
 	transport := &http.Transport{
 		Protocols:              new(http.Protocols),
@@ -125,7 +125,7 @@ func dial(network *protocol.Network, roster *protocol.Roster, id protocol.NodeID
 	return n
 }
 
-// direct stands in for an http.Client, which would follow a liar's redirect.
+// direct stands in for an http.Client, which would follow a Byzantine node's redirect.
 type direct struct{ *node }
 
 func (d direct) Do(r *http.Request) (*http.Response, error) {
@@ -152,12 +152,12 @@ func (n *node) failed() {
 	n.probeAt = time.Now().Add(probeInterval)
 }
 
-// lied disgraces the whole authority, or it could escape by naming another address.
-func (n *node) lied() {
+// distrust disgraces the whole authority, or it could escape by naming another address.
+func (n *node) distrust() {
 	n = cmp.Or(n.owner, n)
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.liarUntil = time.Now().Add(disgrace)
+	n.distrustedUntil = time.Now().Add(disgrace)
 }
 
 // How a node stands, from the first to be asked to the last.
@@ -176,7 +176,7 @@ func (n *node) standing(now time.Time, mayProbe bool) int {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	switch {
-	case now.Before(n.liarUntil):
+	case now.Before(n.distrustedUntil):
 		return disgraced
 	case n.probeAt.IsZero():
 		return healthy
@@ -213,19 +213,19 @@ type pace struct{ mean atomic.Int64 }
 
 // The bounds keep a node that dawdles on purpose from making us wait long.
 const (
-	minPatience = 300 * time.Millisecond
-	maxPatience = 3 * time.Second
+	minTimeout = 300 * time.Millisecond
+	maxTimeout = 3 * time.Second
 )
 
 // observe may lose a sample to a concurrent one, which does no harm.
 func (p *pace) observe(took time.Duration) {
 	mean := p.mean.Load()
-	p.mean.Store(mean + (int64(min(took, maxPatience))-mean)/8)
+	p.mean.Store(mean + (int64(min(took, maxTimeout))-mean)/8)
 }
 
-// patience is how long to wait for a node before asking another as well.
-func (p *pace) patience() time.Duration {
-	return min(max(3*time.Duration(p.mean.Load()), minPatience), maxPatience)
+// timeout is how long to wait for a node before asking another as well.
+func (p *pace) timeout() time.Duration {
+	return min(max(3*time.Duration(p.mean.Load()), minTimeout), maxTimeout)
 }
 
 // backoff returns the pause after the given number of tries, up to half a second.
@@ -330,15 +330,15 @@ func (c *Client) UnconfirmedInfo(ctx context.Context, id protocol.NodeID) (Info,
 	return info, nil
 }
 
-// A Conviction is evidence, and the nodes that it was found here to convict.
-type Conviction struct {
-	Liars    []protocol.NodeID
-	Evidence protocol.Evidence
+// An Equivocation is evidence, and the nodes that it was found here to incriminate.
+type Equivocation struct {
+	Equivocators []protocol.NodeID
+	Evidence     protocol.Evidence
 }
 
-// Evidence asks one node, once, for the contradictory signatures that it has
-// seen. The node may hold some back, but what convicts nobody is left out.
-func (c *Client) Evidence(ctx context.Context, id protocol.NodeID) ([]Conviction, error) {
+// Evidence asks one node, once, for the contradictory signatures that it has seen. The node may hold
+// some back, but what proves nothing against anybody is left out.
+func (c *Client) Evidence(ctx context.Context, id protocol.NodeID) ([]Equivocation, error) {
 	n, err := c.node(id)
 	if err != nil {
 		return nil, err
@@ -347,13 +347,13 @@ func (c *Client) Evidence(ctx context.Context, id protocol.NodeID) ([]Conviction
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", id, err)
 	}
-	var convictions []Conviction
+	var equivocations []Equivocation
 	for _, e := range m.Evidence {
 		if evidence, err := wire.Parse(e.GetProof(), protocol.ReadEvidence); err == nil {
-			if liars := c.Network().Convicts(evidence); len(liars) > 0 {
-				convictions = append(convictions, Conviction{liars, evidence})
+			if byzantineNodes := c.Network().Equivocators(evidence); len(byzantineNodes) > 0 {
+				equivocations = append(equivocations, Equivocation{byzantineNodes, evidence})
 			}
 		}
 	}
-	return convictions, nil
+	return equivocations, nil
 }

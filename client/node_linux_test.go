@@ -13,10 +13,10 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A machine that loses power during a handshake closes nothing. The client has
-// nothing more to send, and may not dial again while it waits, so it must ask
-// whether the connection still exists or it will not see the node come back.
-func TestHandshakeWithAMachineThatRestartedIsGivenUp(t *testing.T) {
+// A host that loses power during a handshake closes nothing. The client has nothing more to send, and
+// may not dial again while it waits, so it must ask whether the connection still exists or it will not
+// see the node come back.
+func TestHandshakeWithAHostThatRestartedIsGivenUp(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -11,9 +11,8 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A node that is paused or swamped accepts connections and says nothing. If each
-// call dialled its own, the member would run out of files, and the node would wake
-// to thousands of handshakes.
+// A node that is paused or flooded accepts connections and says nothing. If each call dialled its own,
+// the member would run out of files, and the node would wake to thousands of handshakes.
 func TestCallsShareConnectionsToANodeThatDoesNotAnswer(t *testing.T) {
 	t.Parallel()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

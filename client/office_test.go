@@ -68,8 +68,8 @@ func (f *fake) GetFinality(ctx context.Context, r *pb.GetFinalityRequest) (*pb.G
 func TestFinalityIsConfirmedPageByPage(t *testing.T) {
 	t.Parallel()
 	against(t, cash, map[string]vice{
-		"later": lying(func(m *pb.GetFinalityResponse) { m.AppliedMs[0]++ }),
-		"fewer": lying(func(m *pb.GetFinalityResponse) { m.AppliedMs = m.AppliedMs[1:] }),
+		"later": byzantine(func(m *pb.GetFinalityResponse) { m.AppliedMs[0]++ }),
+		"fewer": byzantine(func(m *pb.GetFinalityResponse) { m.AppliedMs = m.AppliedMs[1:] }),
 	}, func(t *testing.T, w *world) {
 		times, err := w.alice.Finality(w.ctx, cash, 3, api.MaxRows+3)
 		w.must(err)
@@ -79,8 +79,8 @@ func TestFinalityIsConfirmedPageByPage(t *testing.T) {
 	})
 }
 
-// lyingIn lies in one kind of response, and tells the truth in others.
-func lyingIn[M proto.Message](change func(M)) vice {
+// byzantineIn lies in one kind of response, and tells the truth in others.
+func byzantineIn[M proto.Message](change func(M)) vice {
 	return func(_ context.Context, honest proto.Message) error {
 		if m, ok := honest.(M); ok {
 			change(m)
@@ -92,11 +92,11 @@ func lyingIn[M proto.Message](change func(M)) vice {
 func TestAFeedHasNoGapOrRepeatWhereverItIsResumed(t *testing.T) {
 	t.Parallel()
 	against(t, council, map[string]vice{
-		"hides":        lyingIn(func(m *pb.GetOutcomesResponse) { m.Outcomes = nil }),
-		"repeats":      lyingIn(func(m *pb.GetOutcomesResponse) { m.Outcomes = append(m.Outcomes, m.Outcomes...) }),
-		"skips ahead":  lyingIn(func(m *pb.GetOutcomesResponse) { m.Next = &pb.Cursor{Cycle: 99} }),
-		"says 'early'": lyingIn(func(m *pb.GetOutcomesResponse) { m.Outcomes, m.Next, m.Early = nil, nil, true }),
-		"is hollow":    lyingIn(func(m *pb.GetOutcomesResponse) { m.Outcomes = []*pb.Outcome{{}} }),
+		"hides":        byzantineIn(func(m *pb.GetOutcomesResponse) { m.Outcomes = nil }),
+		"repeats":      byzantineIn(func(m *pb.GetOutcomesResponse) { m.Outcomes = append(m.Outcomes, m.Outcomes...) }),
+		"skips ahead":  byzantineIn(func(m *pb.GetOutcomesResponse) { m.Next = &pb.Cursor{Cycle: 99} }),
+		"says 'early'": byzantineIn(func(m *pb.GetOutcomesResponse) { m.Outcomes, m.Next, m.Early = nil, nil, true }),
+		"is hollow":    byzantineIn(func(m *pb.GetOutcomesResponse) { m.Outcomes = []*pb.Outcome{{}} }),
 	}, func(t *testing.T, w *world) {
 		var got []string
 		for at := (Cursor{Cycle: 4}); at.Cycle <= 5; {
@@ -118,9 +118,9 @@ func TestAFeedHasNoGapOrRepeatWhereverItIsResumed(t *testing.T) {
 func TestFundingCountsAllThatIsSaved(t *testing.T) {
 	t.Parallel()
 	against(t, council, map[string]vice{
-		"is behind": lyingIn(func(m *pb.GetLastBatchResponse) { m.Batch = 0 }),
-		"is ahead":  lyingIn(func(m *pb.GetLastBatchResponse) { m.Batch = math.MaxUint64 }),
-		"hides":     lyingIn(func(m *pb.GetUnsettledResponse) { m.Outcomes = nil }),
+		"is behind": byzantineIn(func(m *pb.GetLastBatchResponse) { m.Batch = 0 }),
+		"is ahead":  byzantineIn(func(m *pb.GetLastBatchResponse) { m.Batch = math.MaxUint64 }),
+		"hides":     byzantineIn(func(m *pb.GetUnsettledResponse) { m.Outcomes = nil }),
 	}, func(t *testing.T, w *world) {
 		f, err := w.alice.Funding(w.ctx, nil)
 		w.must(err)
@@ -142,9 +142,9 @@ func TestFundingCountsAllThatIsSaved(t *testing.T) {
 func TestAStatementIsConfirmedByASecondReplica(t *testing.T) {
 	t.Parallel()
 	against(t, protocol.TitleNet, map[string]vice{
-		"inflates":    lyingIn(func(m *pb.GetBalancesResponse) { m.Balances[0].Amount++ }),
-		"hides":       lyingIn(func(m *pb.GetMovementsResponse) { m.Movements = nil }),
-		"skips ahead": lyingIn(func(m *pb.GetMovementsResponse) { m.NextCycle++ }),
+		"inflates":    byzantineIn(func(m *pb.GetBalancesResponse) { m.Balances[0].Amount++ }),
+		"hides":       byzantineIn(func(m *pb.GetMovementsResponse) { m.Movements = nil }),
+		"skips ahead": byzantineIn(func(m *pb.GetMovementsResponse) { m.NextCycle++ }),
 	}, func(t *testing.T, w *world) {
 		balances, err := w.alice.Balances(w.ctx, protocol.TitleNet, 2)
 		w.must(err)

@@ -29,8 +29,8 @@ const (
 	Void    State = "void" // it could not be carried out when its turn came, or its mover's key was replaced
 )
 
-// A Docket is a motion, and what has become of it.
-type Docket struct {
+// A MotionStatus is a motion, and what has become of it.
+type MotionStatus struct {
 	// Digest names the motion. It is worked out here, from the same bytes as Motion.
 	Digest protocol.Hash
 	Motion protocol.Motion
@@ -49,7 +49,7 @@ func (o *Operator) Approve(ctx context.Context, m protocol.Motion) error {
 		return err
 	}
 	h, quorum := o.handle, protocol.Council.Quorum()
-	signed := protocol.Ballot{Motion: m, Approval: protocol.Share{Signer: o.authority}}
+	signed := protocol.Ballot{Motion: m, Approval: protocol.SignatureShare{Signer: o.authority}}
 	if err := h.sign(h.client.Network().MotionDigest(m), &signed.Approval.Signature); err != nil {
 		return err
 	}
@@ -58,11 +58,11 @@ func (o *Operator) Approve(ctx context.Context, m protocol.Motion) error {
 	p := poll[protocol.Reason]{
 		client: h.client, group: protocol.Council, pace: &h.client.reservePace, rows: 1, need: quorum, write: true, same: equal[protocol.Reason],
 		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[protocol.Reason], error) {
-			pass, err := h.pass(n)
+			authToken, err := h.authToken(n)
 			if err != nil {
 				return nil, err
 			}
-			response, err := n.governance.CastBallot(ctx, &pb.CastBallotRequest{Pass: pass, Ballot: signed.Append(nil)})
+			response, err := n.governance.CastBallot(ctx, &pb.CastBallotRequest{Pass: authToken, Ballot: signed.Append(nil)})
 			if reason := reasonOf(response.GetRefusal()); !passing(reason) {
 				return []ballot[protocol.Reason]{{value: reason, need: quorum, dated: reason.Dated(), fleeting: true}}, err
 			}
@@ -77,36 +77,36 @@ func (o *Operator) Approve(ctx context.Context, m protocol.Motion) error {
 }
 
 // Motions lists the motions that are open or have lately ended, oldest first, as five authorities do.
-func (o *Operator) Motions(ctx context.Context) ([]Docket, error) {
+func (o *Operator) Motions(ctx context.Context) ([]MotionStatus, error) {
 	h, quorum := o.handle, protocol.Council.Quorum()
-	p := poll[[]Docket]{
+	p := poll[[]MotionStatus]{
 		client: h.client, group: protocol.Council, pace: &h.client.readPace, rows: 1, need: quorum,
-		same: func(a, b []Docket) bool { return slices.EqualFunc(a, b, sameDocket) },
-		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[[]Docket], error) {
-			pass, err := h.pass(n)
+		same: func(a, b []MotionStatus) bool { return slices.EqualFunc(a, b, sameMotionStatus) },
+		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[[]MotionStatus], error) {
+			authToken, err := h.authToken(n)
 			if err != nil {
 				return nil, err
 			}
-			response, err := n.governance.GetMotions(ctx, &pb.GetMotionsRequest{Pass: pass})
+			response, err := n.governance.GetMotions(ctx, &pb.GetMotionsRequest{Pass: authToken})
 			if err != nil {
 				return nil, err
 			}
-			dockets := make([]Docket, len(response.Dockets))
+			motionStatuses := make([]MotionStatus, len(response.Dockets))
 			for i, m := range response.Dockets {
-				if dockets[i], err = h.client.toDocket(m); err != nil {
-					return nil, lie(err)
+				if motionStatuses[i], err = h.client.toMotionStatus(m); err != nil {
+					return nil, falsify(err)
 				}
 			}
-			return []ballot[[]Docket]{{value: dockets, need: quorum}}, nil
+			return []ballot[[]MotionStatus]{{value: motionStatuses, need: quorum}}, nil
 		},
 	}
 	got, err := p.run(ctx)
 	return got[0], err
 }
 
-func (c *Client) toDocket(m *pb.Docket) (Docket, error) {
+func (c *Client) toMotionStatus(m *pb.Docket) (MotionStatus, error) {
 	motion, err := wire.Parse(m.GetMotion(), protocol.ReadMotion)
-	d := Docket{Digest: c.Network().MotionDigest(motion), Motion: motion, State: stateOf(pb.Docket_State_name, int32(m.GetState())), Cycle: m.GetCycle()}
+	d := MotionStatus{Digest: c.Network().MotionDigest(motion), Motion: motion, State: stateOf(pb.Docket_State_name, int32(m.GetState())), Cycle: m.GetCycle()}
 	for i := range protocol.Authorities {
 		if m.GetApprovers()&(1<<i) != 0 {
 			d.Approvers = append(d.Approvers, i)
@@ -115,23 +115,23 @@ func (c *Client) toDocket(m *pb.Docket) (Docket, error) {
 	return d, err
 }
 
-func sameDocket(a, b Docket) bool {
+func sameMotionStatus(a, b MotionStatus) bool {
 	return a.Digest == b.Digest && a.State == b.State && a.Cycle == b.Cycle && slices.Equal(a.Approvers, b.Approvers)
 }
 
 // Motion returns the motion with this digest, or a [RefusedError] if it is not among Motions.
-func (o *Operator) Motion(ctx context.Context, digest protocol.Hash) (Docket, error) {
-	dockets, err := o.Motions(ctx)
-	if i := slices.IndexFunc(dockets, func(d Docket) bool { return d.Digest == digest }); i >= 0 {
-		return dockets[i], nil
+func (o *Operator) Motion(ctx context.Context, digest protocol.Hash) (MotionStatus, error) {
+	motionStatuses, err := o.Motions(ctx)
+	if i := slices.IndexFunc(motionStatuses, func(d MotionStatus) bool { return d.Digest == digest }); i >= 0 {
+		return motionStatuses[i], nil
 	} else if err == nil {
 		err = &RefusedError{protocol.UnknownMotion}
 	}
-	return Docket{}, err
+	return MotionStatus{}, err
 }
 
-// Await returns a motion's docket once it has ended. If it was enacted, [Client.Network] then has it.
-func (o *Operator) Await(ctx context.Context, digest protocol.Hash) (Docket, error) {
+// Await returns a motion's status once it has ended. If it was enacted, [Client.Network] then has it.
+func (o *Operator) Await(ctx context.Context, digest protocol.Hash) (MotionStatus, error) {
 	for tries := 0; ; tries++ {
 		d, err := o.Motion(ctx, digest)
 		if err == nil && d.State == Enacted {

@@ -26,7 +26,7 @@ type ballot[V any] struct {
 	need int
 	// partial says that it supports an equal ballot, but lacks a proof that the caller is owed.
 	partial bool
-	// dated says that it is a refusal which a later edition of the network might not give.
+	// dated says that it is a refusal which a later configuration version of the network might not give.
 	dated bool
 	// fleeting says that an honest node may give another answer a moment later, though the call is a write.
 	fleeting bool
@@ -104,7 +104,7 @@ type reply[V any] struct {
 
 var errNoAgreement = errors.New("every node was asked")
 
-// gather is run, but for its doubts about editions.
+// gather is run, but for its doubts about configuration versions.
 func (p *poll[V]) gather(ctx context.Context) ([]V, error) {
 	p.client.confirmRoster(ctx, p.group)
 	if p.nodes == nil && p.shard != nil {
@@ -145,8 +145,8 @@ func (p *poll[V]) loop(ctx context.Context, calls *sync.WaitGroup) error {
 			if p.whole {
 				rows = all
 			}
-			// As many as may be faulty get equal patience. Beyond that the whole group is slow.
-			v.calls, v.due = v.calls+1, now.Add(p.pace.patience()<<min(max(p.hedges-1, 0), 4))
+			// As many as may be faulty get the same timeout. Beyond that the whole group is slow.
+			v.calls, v.due = v.calls+1, now.Add(p.pace.timeout()<<min(max(p.hedges-1, 0), 4))
 			if p.shard != nil {
 				v.node = p.client.holder(v.id, *p.shard) // The shard may have moved since the last try.
 			}
@@ -231,7 +231,7 @@ func (p *poll[V]) call(ctx context.Context, v *voter[V], rows []int) reply[V] {
 		err = cmp.Or(v.learn(ctx), protocol.ErrUnknownEpoch) // The epoch may have begun during the call.
 	}
 	if err == nil && len(ballots) != len(rows) {
-		err = lie(fmt.Sprintf("%d answers to %d rows", len(ballots), len(rows)))
+		err = falsify(fmt.Sprintf("%d answers to %d rows", len(ballots), len(rows)))
 	}
 	return reply[V]{v, rows, ballots, err, time.Since(start), connected.Load()}
 }
@@ -247,7 +247,7 @@ func (p *poll[V]) record(r reply[V]) error {
 		return nil
 	}
 	if p.outOfReach() > p.group.Faults() {
-		p.client.survey(p.group, surveyAgain)
+		p.client.probe(p.group, probeAgain)
 	}
 	if r.err == nil {
 		v.answered()
@@ -269,8 +269,8 @@ func (p *poll[V]) record(r reply[V]) error {
 
 	p.last = fmt.Errorf("%s: %w", v.id, r.err)
 	switch reason := api.ReasonOf(r.err); {
-	case errors.Is(r.err, errLie):
-		v.lied()
+	case errors.Is(r.err, errFalseAnswer):
+		v.distrust()
 	case reason == protocol.RetryLater:
 		p.resume, p.busy = now.Add(backoff(p.busy)), p.busy+1
 	case final(reason):
@@ -325,7 +325,7 @@ func (p *poll[V]) tally() (wanted int) {
 		}
 		for i := range p.voters {
 			if b := p.voters[i].on(row); p.write && b != nil && b.contradicts(winner) && !p.same(b.value, winner.value) {
-				p.voters[i].lied()
+				p.voters[i].distrust()
 			}
 		}
 	}

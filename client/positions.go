@@ -162,7 +162,7 @@ func (h *Handle) Positions(ctx context.Context, q Query) (Portfolio, error) {
 // stepBack reads an earlier cycle, but not for long: with a replica down, too few
 // may keep it to agree, and too few lack it to say so.
 func (h *Handle) stepBack(ctx context.Context, ledger protocol.Group, q Query, cycle, seen uint64) (Holdings, error) {
-	ctx, cancel := context.WithTimeout(ctx, maxPatience)
+	ctx, cancel := context.WithTimeout(ctx, maxTimeout)
 	defer cancel()
 	q.Cycle = &cycle
 	return h.read(ctx, ledger, q, floor{version: seen})
@@ -276,7 +276,7 @@ func (r *positionsRead) ask(ctx context.Context, n *node) (Holdings, error) {
 	case err != nil:
 		return Holdings{}, err
 	case cycle == nil && (got.Version < r.floor.version || got.Cycle < r.floor.cycle || got.CycleEnded), cycle != nil && got.Cycle != *cycle:
-		return Holdings{}, lie("it is not from the moment that was asked for")
+		return Holdings{}, falsify("it is not from the moment that was asked for")
 	case cycle != nil && !got.CycleEnded && got.Version < r.floor.version:
 		// The replica gives its latest version, and the reader has already seen a later one.
 		return Holdings{}, api.Error(protocol.NotReady)
@@ -331,7 +331,7 @@ func (r *positionsRead) reconcile(ctx context.Context, first, second *node, from
 }
 
 func (h *Handle) readAt(ctx context.Context, n *node, s selection, request *pb.GetPositionsRequest) (_ Holdings, err error) {
-	if request.Pass, err = h.pass(n); err != nil {
+	if request.Pass, err = h.authToken(n); err != nil {
 		return Holdings{}, err
 	}
 	request.Assets = s.assets

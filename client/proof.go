@@ -11,10 +11,10 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A NotConcludedError says that an obligation is neither settled nor rejected, or has been forgotten.
-type NotConcludedError struct{ State State }
+// A NoOutcomeError says that an obligation is neither settled nor rejected, or has been forgotten.
+type NoOutcomeError struct{ State State }
 
-func (e *NotConcludedError) Error() string {
+func (e *NoOutcomeError) Error() string {
 	return fmt.Sprintf("the obligation is %s, so there is nothing to prove", e.State)
 }
 
@@ -26,8 +26,8 @@ type proofAnswer struct {
 }
 
 // Prove returns a proof that an obligation of the member's settled, or was rejected.
-// [protocol.Network.VerifyOutcome] checks it offline. Before then, and once its trade
-// date has been forgotten, the error is a [NotConcludedError].
+// [protocol.Network.VerifyOutcome] checks it offline. Before then, and once its trade date has been
+// forgotten, the error is a [NoOutcomeError].
 //
 // Unless the proof is [protocol.OutcomeProof.Permanent], it lasts only until three of its
 // signers have been replaced. [Handle.Renew] makes it permanent, at any time after the next handover.
@@ -49,18 +49,18 @@ func (h *Handle) Prove(ctx context.Context, id protocol.Identity) (*protocol.Out
 	case got[0].refusal != protocol.OK:
 		return nil, &RefusedError{Reason: got[0].refusal}
 	case got[0].proof == nil:
-		return nil, &NotConcludedError{State: got[0].state}
+		return nil, &NoOutcomeError{State: got[0].state}
 	}
 	got[0].proof.Handovers = h.client.Network().HandoversAfter(0)
 	return got[0].proof, nil
 }
 
 func (h *Handle) proofAt(ctx context.Context, n *node, id protocol.Identity) (ballot[proofAnswer], error) {
-	pass, err := h.pass(n)
+	authToken, err := h.authToken(n)
 	if err != nil {
 		return ballot[proofAnswer]{}, err
 	}
-	m, err := n.proofs.GetOutcomeProof(ctx, &pb.GetOutcomeProofRequest{Pass: pass, Identity: api.FromIdentity(id)})
+	m, err := n.proofs.GetOutcomeProof(ctx, &pb.GetOutcomeProofRequest{Pass: authToken, Identity: api.FromIdentity(id)})
 	if err != nil {
 		return ballot[proofAnswer]{}, err
 	}
@@ -70,13 +70,13 @@ func (h *Handle) proofAt(ctx context.Context, n *node, id protocol.Identity) (ba
 	}
 	proof, err := protocol.ParseOutcomeProof(m.Proof)
 	if err != nil || len(proof.Handovers) > 0 || proof.Row.Obligation.Identity != id {
-		return ballot[proofAnswer]{}, lie("the proof is malformed, or of another obligation")
+		return ballot[proofAnswer]{}, falsify("the proof is malformed, or of another obligation")
 	}
 	if slices.ContainsFunc(proof.Commits, h.client.outdated) {
 		return ballot[proofAnswer]{}, nil
 	}
 	if _, err := h.client.Network().VerifyOutcome(proof); err != nil {
-		return ballot[proofAnswer]{}, lie(err)
+		return ballot[proofAnswer]{}, falsify(err)
 	}
 	return ballot[proofAnswer]{value: proofAnswer{proof: proof}, need: 1}, nil
 }
@@ -118,23 +118,23 @@ func (h *Handle) ProveCommit(ctx context.Context, cycle uint64) (*protocol.Commi
 	p := poll[*protocol.CommitProof]{
 		client: h.client, group: protocol.Council, pace: &h.client.readPace, rows: 1, need: 1, same: equal[*protocol.CommitProof],
 		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[*protocol.CommitProof], error) {
-			pass, err := h.pass(n)
+			authToken, err := h.authToken(n)
 			if err != nil {
 				return nil, err
 			}
-			m, err := n.proofs.GetCommitProof(ctx, &pb.GetCommitProofRequest{Pass: pass, Cycle: cycle})
+			m, err := n.proofs.GetCommitProof(ctx, &pb.GetCommitProofRequest{Pass: authToken, Cycle: cycle})
 			if err != nil {
 				return nil, err
 			}
 			proof, err := wire.Parse(m.Proof, protocol.ReadCommitProof)
 			if err != nil || proof.Proposal.Cycle != cycle {
-				return nil, lie("the proof is malformed, or of another cycle")
+				return nil, falsify("the proof is malformed, or of another cycle")
 			}
 			if h.client.outdated(proof) {
 				return []ballot[*protocol.CommitProof]{{}}, nil
 			}
 			if err := h.client.Network().VerifyCommit(&proof); err != nil {
-				return nil, lie(err)
+				return nil, falsify(err)
 			}
 			return []ballot[*protocol.CommitProof]{{value: &proof, need: 1}}, nil
 		},

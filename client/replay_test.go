@@ -41,7 +41,7 @@ func TestAReplayedRefusalDoesNotHideASavedTrade(t *testing.T) {
 			}
 		})
 		// Their answers were true once, so they may be honest authorities that were asked a moment sooner.
-		if w.seat(2).liarUntil.After(time.Now()) || w.seat(3).liarUntil.After(time.Now()) {
+		if w.seat(2).distrustedUntil.After(time.Now()) || w.seat(3).distrustedUntil.After(time.Now()) {
 			t.Errorf("%s was taken for a false answer", reason)
 		}
 	}
@@ -66,7 +66,7 @@ func TestOneReplicaCannotChooseTheMomentOfARead(t *testing.T) {
 	for want, q := range map[uint64]Query{19: {Cycle: new(uint64(1))}, 25: {}} {
 		w := newWorld(t)
 		// The Byzantine replica gives a true version of the right cycle, but an early one.
-		w.give(lying(func(m *pb.GetPositionsResponse) {
+		w.give(byzantine(func(m *pb.GetPositionsResponse) {
 			m.Version = 10*m.Cycle + 1
 			m.Positions[0].Available = m.Version
 		}), cash, 0)
@@ -84,7 +84,7 @@ func TestALaggingReplicaDoesNotHelpToCutACycleShort(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	w.setVersions(cash, 12, 12, 25, 25)
-	w.give(lying(func(m *pb.GetPositionsResponse) { m.CycleEnded = true }), cash, 0)
+	w.give(byzantine(func(m *pb.GetPositionsResponse) { m.CycleEnded = true }), cash, 0)
 	q := Query{Cycle: new(uint64(1)), Replica: new(0)}
 	w.eachTurn(cash, func() {
 		got, err := w.As("bob", key("bob")).LedgerPositions(w.ctx, cash, q)
@@ -120,7 +120,7 @@ func TestARefusedCallMayBeSavedOnceItIsSent(t *testing.T) {
 	wantMaybeSaved(t, "Submit", err, protocol.BadPass)
 	_, err = w.alice.Reserve(w.ctx, protocol.Request{})
 	wantMaybeSaved(t, "Reserve", err, protocol.BadPass)
-	_, err = w.alice.PlaceOrders(w.ctx, cash, protocol.Order{Ledger: cash})
+	_, err = w.alice.SubmitTransactions(w.ctx, cash, protocol.Transaction{Ledger: cash})
 	wantMaybeSaved(t, "PlaceOrders", err, protocol.BadPass)
 
 	_, err = w.alice.Status(w.ctx, trade.Identity)

@@ -27,8 +27,8 @@ func (h *Handle) Reserve(ctx context.Context, requests ...protocol.Request) ([]R
 	}
 	parts := slices.Collect(slices.Chunk(sendable, api.MaxRequests))
 	return results, h.write(ctx, protocol.Council, &h.client.reservePace, parts, results,
-		func(ctx context.Context, n *node, pass *pb.Pass, part []int) ([]*pb.Result, error) {
-			response, err := n.clearing.Reserve(ctx, &pb.ReserveRequest{Pass: pass, Requests: pick(messages, part)})
+		func(ctx context.Context, n *node, authToken *pb.Pass, part []int) ([]*pb.Result, error) {
+			response, err := n.clearing.Reserve(ctx, &pb.ReserveRequest{Pass: authToken, Requests: pick(messages, part)})
 			return response.GetResults(), err
 		})
 }
@@ -66,18 +66,18 @@ func (h *Handle) Reservation(ctx context.Context, member, id string) (Reservatio
 			return a.State == b.State && a.Request == b.Request && a.Verdict == b.Verdict
 		},
 		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[Reservation], error) {
-			pass, err := h.pass(n)
+			authToken, err := h.authToken(n)
 			if err != nil {
 				return nil, err
 			}
-			m, err := n.clearing.GetReservation(ctx, &pb.GetReservationRequest{Pass: pass, Member: member, Id: id})
+			m, err := n.clearing.GetReservation(ctx, &pb.GetReservationRequest{Pass: authToken, Member: member, Id: id})
 			if err != nil {
 				return nil, err
 			}
 			r := Reservation{State: stateOf(pb.GetReservationResponse_State_name, int32(m.State)), Request: api.ToRequest(m.Request)}
 			r.Verdict, r.Certificate, err = h.client.checkVerdict(h.client.Network().RequestDigest(&r.Request), m.Verdict, m.Certificate)
 			if err != nil {
-				return nil, lie(err)
+				return nil, falsify(err)
 			}
 			return []ballot[Reservation]{{value: r, need: needFor(r.State), partial: r.Verdict != 0 && r.Certificate == nil}}, nil
 		},
@@ -135,16 +135,16 @@ func (h *Handle) reservationsAfter(ctx context.Context, holder string, last prot
 			return a.more == b.more && slices.Equal(a.reservations, b.reservations)
 		},
 		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[reservationPage], error) {
-			pass, err := h.pass(n)
+			authToken, err := h.authToken(n)
 			if err != nil {
 				return nil, err
 			}
-			m, err := n.clearing.ListReservations(ctx, &pb.ListReservationsRequest{Pass: pass, Holder: holder, AfterMember: last.Member, AfterId: last.ID})
+			m, err := n.clearing.ListReservations(ctx, &pb.ListReservationsRequest{Pass: authToken, Holder: holder, AfterMember: last.Member, AfterId: last.ID})
 			if err != nil {
 				return nil, err
 			}
 			if len(m.Reservations) > api.ReservationsPerPage {
-				return nil, lie("the page of reservations is too long")
+				return nil, falsify("the page of reservations is too long")
 			}
 			page := reservationPage{more: m.More}
 			for _, r := range m.Reservations {

@@ -25,10 +25,10 @@ import (
 const (
 	// rosterLife is how long a node's word on the epoch is taken to be current.
 	rosterLife = 30 * time.Second
-	// A call waits so long for a survey, which may go on for longer.
-	surveyPatience, surveyTimeout = 500 * time.Millisecond, 5 * time.Second
-	// surveyAgain is the pause between surveys while much of a group is out of reach.
-	surveyAgain = time.Second
+	// A call waits so long for a probe, which may go on for longer.
+	probeWait, probeTimeout = 500 * time.Millisecond, 5 * time.Second
+	// probeAgain is the pause between probes while much of a group is out of reach.
+	probeAgain = time.Second
 )
 
 var errRetired = errors.New("it has been replaced")
@@ -49,7 +49,7 @@ func (c *Client) seat(id protocol.NodeID) *node {
 // connect returns a new connection to the latest known holder of a seat.
 func (c *Client) connect(id protocol.NodeID) *node {
 	n := newNode(c.Network(), id)
-	n.onEdition = func(edition uint32) { c.hearOfEdition(id, edition) }
+	n.onConfigVersion = func(configVersion uint32) { c.hearOfConfigVersion(id, configVersion) }
 	return n
 }
 
@@ -65,8 +65,8 @@ func (n *node) retired() bool { return !n.network.Roster().Keeps(n.roster, n.id)
 
 // heed learns the handovers that a response tells of, before anything in it is believed.
 func (n *node) heed(request *http.Request, response *http.Response) error {
-	if edition, err := strconv.ParseUint(response.Header.Get(api.EditionHeader), 10, 32); err == nil && n.onEdition != nil {
-		n.onEdition(uint32(edition))
+	if configVersion, err := strconv.ParseUint(response.Header.Get(api.ConfigVersionHeader), 10, 32); err == nil && n.onConfigVersion != nil {
+		n.onConfigVersion(uint32(configVersion))
 	}
 	epoch, _ := strconv.ParseUint(response.Header.Get(api.EpochHeader), 10, 32) // Without one it is 0.
 	if request.URL.Path == rpc.RosterServiceGetHandoversProcedure {
@@ -97,7 +97,7 @@ func (n *node) learn(ctx context.Context) error {
 				err = n.network.Learn(h)
 			}
 			if err != nil {
-				return lie(err)
+				return falsify(err)
 			}
 		}
 		if len(response.Handovers) < api.MaxHandovers || n.network.Epoch() == known {
@@ -107,8 +107,8 @@ func (n *node) learn(ctx context.Context) error {
 	}
 }
 
-// surveys is the last survey for each group.
-type surveys struct {
+// probes is the last probe for each group.
+type probes struct {
 	mu    sync.Mutex
 	begun [len(protocol.Groups)]time.Time
 	done  [len(protocol.Groups)]chan struct{}
@@ -120,7 +120,7 @@ func (c *Client) confirmRoster(ctx context.Context, g protocol.Group) {
 		return
 	}
 	select {
-	case <-c.survey(g, rosterLife):
+	case <-c.probe(g, rosterLife):
 	case <-ctx.Done():
 	}
 }
@@ -135,10 +135,10 @@ func (c *Client) heardLately(g protocol.Group) bool {
 	return count >= g.Quorum()
 }
 
-// survey asks a group for handovers, unless that was done lately. If much of it is out of
-// reach, or was, it asks the other groups too. The channel is closed once waiting is of no more use.
-func (c *Client) survey(g protocol.Group, lately time.Duration) <-chan struct{} {
-	s := &c.surveys
+// probe asks a group for handovers, unless that was done lately. If much of it is out of reach, or
+// was, it asks the other groups too. The channel is closed once waiting is of no more use.
+func (c *Client) probe(g protocol.Group, lately time.Duration) <-chan struct{} {
+	s := &c.probes
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if time.Since(s.begun[g]) < lately {
@@ -147,9 +147,9 @@ func (c *Client) survey(g protocol.Group, lately time.Duration) <-chan struct{} 
 	done := make(chan struct{})
 	s.begun[g], s.done[g] = time.Now(), done
 	finish := sync.OnceFunc(func() { close(done) })
-	patience := time.AfterFunc(surveyPatience, finish)
+	timeout := time.AfterFunc(probeWait, finish)
 	go func() {
-		defer patience.Stop()
+		defer timeout.Stop()
 		defer finish()
 		if answers := c.canvass(c.seats(g), g.Quorum(), finish); answers < g.Quorum() {
 			others := slices.DeleteFunc(slices.Concat(c.seats(protocol.Council), c.seats(protocol.TitleNet), c.seats(protocol.ReserveLedger)),
@@ -162,7 +162,7 @@ func (c *Client) survey(g protocol.Group, lately time.Duration) <-chan struct{} 
 
 // canvass learns from all these nodes at once, and calls finish as soon as enough have answered.
 func (c *Client) canvass(nodes []*node, enough int, finish func()) (answers int) {
-	ctx, cancel := context.WithTimeout(context.Background(), surveyTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
 	replies := make(chan error, len(nodes))
 	for _, n := range nodes {

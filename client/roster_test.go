@@ -48,12 +48,12 @@ func (w *world) retire(count int) {
 		}}
 		transition := protocol.Transition{Change: change}
 		if seat > 0 {
-			transition.Previous = chain[seat-1].Attestation.Statement.Root
+			transition.Previous = chain[seat-1].Attestation.Claim.Root
 		}
-		a := protocol.Attestation{Statement: transition.Statement(uint32(seat + 1)), Epoch: uint32(seat)}
+		a := protocol.Attestation{Claim: transition.Claim(uint32(seat + 1)), Epoch: uint32(seat)}
 		for i := 2; i < protocol.Authorities; i++ {
-			signature, _ := attestKeys()[i].Sign(w.Network().StatementDigest(a.Statement))
-			a.Shares = append(a.Shares, protocol.Share{Signer: uint8(i), Signature: signature})
+			signature, _ := attestKeys()[i].Sign(w.Network().ClaimDigest(a.Claim))
+			a.Shares = append(a.Shares, protocol.SignatureShare{Signer: uint8(i), Signature: signature})
 		}
 		chain = append(chain, protocol.Handover{Attestation: a, Transition: transition})
 	}
@@ -66,9 +66,9 @@ func (w *world) retire(count int) {
 func TestANewClientDoesNotBelieveRetiredNodes(t *testing.T) {
 	w := newWorld(t)
 	w.retire(3)
-	w.give(lying(func(m *pb.GetStatusResponse) { m.Statuses[0].Cycle = 99 }), protocol.Council, 0, 1, 2)
+	w.give(byzantine(func(m *pb.GetStatusResponse) { m.Statuses[0].Cycle = 99 }), protocol.Council, 0, 1, 2)
 	for w.confirmRoster(w.ctx, protocol.Council); w.Network().Epoch() < 3 && w.ctx.Err() == nil; {
-		<-w.survey(protocol.Council, 0) // On a busy machine the answers may come after its patience.
+		<-w.probe(protocol.Council, 0) // On a busy host the answers may come after its timeout.
 	}
 	w.eachTurn(protocol.Council, func() {
 		statuses, err := w.alice.Status(w.ctx, w.obligation("1").Identity)
@@ -78,14 +78,14 @@ func TestANewClientDoesNotBelieveRetiredNodes(t *testing.T) {
 	})
 }
 
-// Two retired authorities and a liar agree, and the liar's own answer gives them away.
+// Two retired authorities and a Byzantine node agree, and the Byzantine node's own answer gives them away.
 func TestWhatRetiredNodesHaveSaidIsForgotten(t *testing.T) {
 	w := newWorld(t)
 	for !w.heardLately(protocol.Council) && w.ctx.Err() == nil {
-		<-w.survey(protocol.Council, 0)
+		<-w.probe(protocol.Council, 0)
 	}
 	w.retire(2)
-	w.give(lying(func(m *pb.GetStatusResponse) { m.Statuses[0].Cycle = 99 }), protocol.Council, 0, 1, 2)
+	w.give(byzantine(func(m *pb.GetStatusResponse) { m.Statuses[0].Cycle = 99 }), protocol.Council, 0, 1, 2)
 	w.turns[protocol.Council].Store(protocol.Authorities - 1) // These three are asked first.
 	statuses, err := w.alice.Status(w.ctx, w.obligation("1").Identity)
 	if w.must(err); statuses[0].Cycle != 4 || w.Network().Epoch() != 2 {

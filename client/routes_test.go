@@ -77,7 +77,7 @@ func TestCallsFollowAShardFromWorkerToWorker(t *testing.T) {
 	}
 }
 
-// If an authority could name another as its worker, two liars would speak with three voices.
+// If an authority could name another as its worker, two Byzantine nodes would speak with three voices.
 func TestAnAuthorityCannotBorrowAnothersVoice(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)

@@ -52,8 +52,8 @@ type Shortfall struct {
 	Member string `json:"member"`
 	// Asset is empty for the other party, unless it is what Member owed under this obligation.
 	Asset string `json:"asset,omitzero"`
-	// Lacked is the amount. It is zero for the other party.
-	Lacked uint64 `json:"lacked,omitzero"`
+	// ShortfallAmount is the amount. It is zero for the other party.
+	ShortfallAmount uint64 `json:"lacked,omitzero"`
 	// KnockOn says that Member is not at fault: it was short only because others did not pay or deliver to it in that cycle.
 	KnockOn bool `json:"knock_on,omitzero"`
 }
@@ -67,7 +67,7 @@ func (s Shortfall) Describe(amount string) string {
 }
 
 func (s Shortfall) message() *pb.Shortfall {
-	return &pb.Shortfall{Member: s.Member, Asset: s.Asset, Lacked: s.Lacked, KnockOn: s.KnockOn}
+	return &pb.Shortfall{Member: s.Member, Asset: s.Asset, Lacked: s.ShortfallAmount, KnockOn: s.KnockOn}
 }
 
 // Status says what became of any number of obligations to which the member is
@@ -104,11 +104,11 @@ func (h *Handle) Status(ctx context.Context, identities ...protocol.Identity) ([
 }
 
 func (h *Handle) statusAt(ctx context.Context, n *node, identities []*pb.Identity) ([]ballot[Status], error) {
-	pass, err := h.pass(n)
+	authToken, err := h.authToken(n)
 	if err != nil {
 		return nil, err
 	}
-	response, err := n.clearing.GetStatus(ctx, &pb.GetStatusRequest{Pass: pass, Identities: identities})
+	response, err := n.clearing.GetStatus(ctx, &pb.GetStatusRequest{Pass: authToken, Identities: identities})
 	if err != nil {
 		return nil, err
 	}
@@ -126,7 +126,7 @@ func toStatus(m *pb.Status) Status {
 	short := m.GetShortfall()
 	return Status{
 		State: statesOfStatus[m.GetState()], FirstCycle: m.GetFirstCycle(), Cycle: m.GetCycle(),
-		Shortfall: Shortfall{Member: short.GetMember(), Asset: short.GetAsset(), Lacked: short.GetLacked(), KnockOn: short.GetKnockOn()},
+		Shortfall: Shortfall{Member: short.GetMember(), Asset: short.GetAsset(), ShortfallAmount: short.GetLacked(), KnockOn: short.GetKnockOn()},
 		Reason:    reasonOf(m.GetRefusal()),
 	}
 }

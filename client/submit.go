@@ -41,9 +41,9 @@ func (a Answer) Provisional() bool {
 // was done now, but the obligation may have settled back then. To book it again may pay it twice.
 func (a Answer) Forgotten() bool { return a.Answered && a.Reason == protocol.Forgotten }
 
-// Submit hands in any number of obligations that both parties have signed, and
-// returns an answer for each. The handle's member need not be a party. Beside an
-// error it still returns the answers that it has.
+// Submit submits any number of obligations that both parties have signed, and returns an answer for
+// each. The handle's member need not be a party. Beside an error it still returns the answers that it
+// has.
 func (h *Handle) Submit(ctx context.Context, obligations ...protocol.Obligation) ([]Answer, error) {
 	// Calls that we stop waiting for may outlive this one, and must not see the caller's changes.
 	obligations = slices.Clone(obligations)
@@ -84,11 +84,11 @@ func (h *Handle) Submit(ctx context.Context, obligations ...protocol.Obligation)
 }
 
 func (h *Handle) submitTo(ctx context.Context, n *node, obligations []protocol.Obligation, rows []int) ([]ballot[Answer], error) {
-	pass, err := h.pass(n)
+	authToken, err := h.authToken(n)
 	if err != nil {
 		return nil, err
 	}
-	request := &pb.SubmitRequest{Pass: pass, Obligations: make([]*pb.Obligation, len(rows))}
+	request := &pb.SubmitRequest{Pass: authToken, Obligations: make([]*pb.Obligation, len(rows))}
 	for i, row := range rows {
 		request.Obligations[i] = api.FromObligation(&obligations[row])
 	}
@@ -97,18 +97,18 @@ func (h *Handle) submitTo(ctx context.Context, n *node, obligations []protocol.O
 		return nil, err
 	}
 	if len(response.Answers) != len(rows) {
-		return nil, lie("it has the wrong number of rows")
+		return nil, falsify("it has the wrong number of rows")
 	}
 	attestations := make([]protocol.Attestation, len(response.Attestations))
 	for i, b := range response.Attestations {
 		if attestations[i], err = wire.Parse(b, protocol.ReadAttestation); err != nil {
-			return nil, lie(err)
+			return nil, falsify(err)
 		}
 	}
 	ballots := make([]ballot[Answer], len(rows))
 	for i, m := range response.Answers {
 		if ballots[i], err = h.client.checkAnswer(&obligations[rows[i]], m, attestations); err != nil {
-			return nil, lie(err)
+			return nil, falsify(err)
 		}
 	}
 	return ballots, nil

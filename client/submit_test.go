@@ -23,32 +23,32 @@ const council = protocol.Council
 var everyone = upTo(protocol.Authorities)
 
 func forging(change func(*pb.Answer)) vice {
-	return lying(func(m *pb.SubmitResponse) { change(m.Answers[0]) })
+	return byzantine(func(m *pb.SubmitResponse) { change(m.Answers[0]) })
 }
 
 func TestSubmitOutlastsTwoFaultyAuthorities(t *testing.T) {
 	t.Parallel()
 	for name, v := range map[string]vice{
-		"honest":            nil,
-		"silent":            silent,
-		"slow":              slow(400 * time.Millisecond),
-		"busy":              refusing(protocol.RetryLater),
-		"catching up":       refusing(protocol.NotReady),
-		"refuses the pass":  refusing(protocol.BadPass),
-		"refuses a row":     forging(func(a *pb.Answer) { a.Attestation, a.Refusal = nil, api.Refusal(protocol.BadSignature, "") }),
-		"defers a row":      forging(func(a *pb.Answer) { a.Attestation, a.Refusal = nil, api.Refusal(protocol.RetryLater, "") }),
-		"forges a conflict": forging(func(a *pb.Answer) { a.Refusal = api.Refusal(protocol.Conflict, "") }),
-		"gives no proof":    forging(func(a *pb.Answer) { a.Attestation = nil }),
-		"wrong cycle":       forging(func(a *pb.Answer) { a.Cycle++ }),
-		"wild attestation":  forging(func(a *pb.Answer) { a.Attestation = proto.Uint32(math.MaxUint32) }),
-		"wild index":        forging(func(a *pb.Answer) { a.Index = math.MaxUint32 }),
-		"ragged path":       forging(func(a *pb.Answer) { a.Path = append(a.Path, 1) }),
-		"too few rows":      lying(func(m *pb.SubmitResponse) { m.Answers = m.Answers[1:] }),
-		"too many rows":     lying(func(m *pb.SubmitResponse) { m.Answers = append(m.Answers, m.Answers...) }),
-		"countless rows":    lying(func(m *pb.SubmitResponse) { m.Answers = make([]*pb.Answer, 100_000) }),
-		"enormous":          lying(func(m *pb.SubmitResponse) { m.Attestations = append(m.Attestations, make([]byte, 9<<20)) }),
-		"no attestation":    lying(func(m *pb.SubmitResponse) { m.Attestations = nil }),
-		"four signatures": lying(func(m *pb.SubmitResponse) {
+		"honest":                 nil,
+		"silent":                 silent,
+		"slow":                   slow(400 * time.Millisecond),
+		"busy":                   refusing(protocol.RetryLater),
+		"catching up":            refusing(protocol.NotReady),
+		"refuses the auth token": refusing(protocol.BadPass),
+		"refuses a row":          forging(func(a *pb.Answer) { a.Attestation, a.Refusal = nil, api.Refusal(protocol.BadSignature, "") }),
+		"defers a row":           forging(func(a *pb.Answer) { a.Attestation, a.Refusal = nil, api.Refusal(protocol.RetryLater, "") }),
+		"forges a conflict":      forging(func(a *pb.Answer) { a.Refusal = api.Refusal(protocol.Conflict, "") }),
+		"gives no proof":         forging(func(a *pb.Answer) { a.Attestation = nil }),
+		"wrong cycle":            forging(func(a *pb.Answer) { a.Cycle++ }),
+		"wild attestation":       forging(func(a *pb.Answer) { a.Attestation = proto.Uint32(math.MaxUint32) }),
+		"wild index":             forging(func(a *pb.Answer) { a.Index = math.MaxUint32 }),
+		"ragged path":            forging(func(a *pb.Answer) { a.Path = append(a.Path, 1) }),
+		"too few rows":           byzantine(func(m *pb.SubmitResponse) { m.Answers = m.Answers[1:] }),
+		"too many rows":          byzantine(func(m *pb.SubmitResponse) { m.Answers = append(m.Answers, m.Answers...) }),
+		"countless rows":         byzantine(func(m *pb.SubmitResponse) { m.Answers = make([]*pb.Answer, 100_000) }),
+		"enormous":               byzantine(func(m *pb.SubmitResponse) { m.Attestations = append(m.Attestations, make([]byte, 9<<20)) }),
+		"no attestation":         byzantine(func(m *pb.SubmitResponse) { m.Attestations = nil }),
+		"four signatures": byzantine(func(m *pb.SubmitResponse) {
 			for i, b := range m.Attestations {
 				a, _ := wire.Parse(b, protocol.ReadAttestation)
 				a.Shares = a.Shares[:4]

@@ -53,7 +53,7 @@ func (h *Handle) WatchVerdicts(ctx context.Context, ledger protocol.Group, fromC
 		for {
 			select {
 			case a := <-w.agreed:
-				w.pass(a)
+				w.passOn(a)
 				if !yield(a, nil) {
 					return
 				}
@@ -65,10 +65,9 @@ func (h *Handle) WatchVerdicts(ctx context.Context, ledger protocol.Group, fromC
 	}
 }
 
-// A watch holds one report from each replica: its first that is later than the
-// last yielded. No more is read from a replica until that one is passed, so a liar
-// cannot fill our memory. An honest replica leaves no gaps, so when two hold the
-// same report, it is the next.
+// A watch holds one report from each replica: its first that is later than the last yielded. No more
+// is read from a replica until that one is passed, so a Byzantine node cannot fill our memory. An
+// honest replica leaves no gaps, so when two hold the same report, it is the next.
 type watch struct {
 	handle *Handle
 	ledger protocol.Group
@@ -90,7 +89,7 @@ func (w *watch) position() (last Applied, moved <-chan struct{}) {
 	return w.last, w.moved
 }
 
-func (w *watch) pass(a Applied) {
+func (w *watch) passOn(a Applied) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	close(w.moved)
@@ -103,7 +102,7 @@ func (w *watch) keepRoster(ctx context.Context) {
 	for {
 		select {
 		case <-time.After(every):
-			w.handle.client.survey(w.ledger, every)
+			w.handle.client.probe(w.ledger, every)
 		case <-ctx.Done():
 			return
 		}
@@ -119,7 +118,7 @@ func (w *watch) follow(ctx context.Context, id protocol.NodeID) {
 			continue
 		}
 		if tries == 0 && ctx.Err() == nil {
-			w.handle.client.survey(w.ledger, surveyAgain) // It may have stopped because it was replaced.
+			w.handle.client.probe(w.ledger, probeAgain) // It may have stopped because it was replaced.
 		}
 		if e, ok := errors.AsType[signerError](err); ok {
 			w.fail(e)
@@ -134,13 +133,13 @@ func (w *watch) follow(ctx context.Context, id protocol.NodeID) {
 }
 
 func (w *watch) stream(ctx context.Context, n *node) error {
-	pass, err := w.handle.pass(n)
+	authToken, err := w.handle.authToken(n)
 	if err != nil {
 		return err
 	}
 	last, _ := w.position()
 	ctx, cancel := context.WithCancel(ctx)
-	stream, err := n.ledger.WatchVerdicts(ctx, &pb.WatchVerdictsRequest{Pass: pass, FromCycle: last.Cycle})
+	stream, err := n.ledger.WatchVerdicts(ctx, &pb.WatchVerdictsRequest{Pass: authToken, FromCycle: last.Cycle})
 	if err != nil {
 		cancel()
 		return err

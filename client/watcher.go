@@ -26,46 +26,46 @@ func askOwn[R any](w *Watcher, call func(rpc.OperatorServiceClient, *pb.Pass) (*
 	if err != nil {
 		return nil, err
 	}
-	pass, err := w.handle.pass(n)
+	authToken, err := w.handle.authToken(n)
 	if err != nil {
 		return nil, err
 	}
-	return call(n.operator, pass)
+	return call(n.operator, authToken)
 }
 
 // Overview says where settlement stands.
 func (w *Watcher) Overview(ctx context.Context) (*pb.GetOverviewResponse, error) {
-	return askOwn(w, func(s rpc.OperatorServiceClient, pass *pb.Pass) (*pb.GetOverviewResponse, error) {
-		return s.GetOverview(ctx, &pb.GetOverviewRequest{Pass: pass})
+	return askOwn(w, func(s rpc.OperatorServiceClient, authToken *pb.Pass) (*pb.GetOverviewResponse, error) {
+		return s.GetOverview(ctx, &pb.GetOverviewRequest{Pass: authToken})
 	})
 }
 
 // Timelines returns those of up to [api.MaxTimelines] cycles.
 func (w *Watcher) Timelines(ctx context.Context, first uint64, count int) ([]*pb.Timeline, error) {
-	response, err := askOwn(w, func(s rpc.OperatorServiceClient, pass *pb.Pass) (*pb.ListTimelinesResponse, error) {
-		return s.ListTimelines(ctx, &pb.ListTimelinesRequest{Pass: pass, FirstCycle: first, Count: uint32(count)})
+	response, err := askOwn(w, func(s rpc.OperatorServiceClient, authToken *pb.Pass) (*pb.ListTimelinesResponse, error) {
+		return s.ListTimelines(ctx, &pb.ListTimelinesRequest{Pass: authToken, FirstCycle: first, Count: uint32(count)})
 	})
 	return response.GetTimelines(), err
 }
 
 // Exposure says what is locked and reserved, and which motions are open.
 func (w *Watcher) Exposure(ctx context.Context) (*pb.GetExposureResponse, error) {
-	return askOwn(w, func(s rpc.OperatorServiceClient, pass *pb.Pass) (*pb.GetExposureResponse, error) {
-		return s.GetExposure(ctx, &pb.GetExposureRequest{Pass: pass})
+	return askOwn(w, func(s rpc.OperatorServiceClient, authToken *pb.Pass) (*pb.GetExposureResponse, error) {
+		return s.GetExposure(ctx, &pb.GetExposureRequest{Pass: authToken})
 	})
 }
 
 // Shortfalls says who lacked what in a settled cycle.
 func (w *Watcher) Shortfalls(ctx context.Context, cycle uint64) (*pb.ListShortfallsResponse, error) {
-	return askOwn(w, func(s rpc.OperatorServiceClient, pass *pb.Pass) (*pb.ListShortfallsResponse, error) {
-		return s.ListShortfalls(ctx, &pb.ListShortfallsRequest{Pass: pass, Cycle: cycle})
+	return askOwn(w, func(s rpc.OperatorServiceClient, authToken *pb.Pass) (*pb.ListShortfallsResponse, error) {
+		return s.ListShortfalls(ctx, &pb.ListShortfallsRequest{Pass: authToken, Cycle: cycle})
 	})
 }
 
 // Find says what became of any member's obligation.
 func (w *Watcher) Find(ctx context.Context, id protocol.Identity) (*pb.Status, error) {
-	response, err := askOwn(w, func(s rpc.OperatorServiceClient, pass *pb.Pass) (*pb.FindObligationResponse, error) {
-		return s.FindObligation(ctx, &pb.FindObligationRequest{Pass: pass, Identity: api.FromIdentity(id)})
+	response, err := askOwn(w, func(s rpc.OperatorServiceClient, authToken *pb.Pass) (*pb.FindObligationResponse, error) {
+		return s.FindObligation(ctx, &pb.FindObligationRequest{Pass: authToken, Identity: api.FromIdentity(id)})
 	})
 	return response.GetStatus(), err
 }

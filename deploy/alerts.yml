@@ -4,11 +4,11 @@
 groups:
   - name: korvane
     rules:
-      - alert: KorvaneNodeLied
-        expr: korvane_lies > 0
+      - alert: KorvaneNodeEquivocated
+        expr: korvane_equivocations > 0
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} holds proof that {{ $labels.liar }} signed contradictory statements."
+          summary: "{{ $labels.instance }} holds proof that {{ $labels.signer }} signed contradictory statements."
           action: Keep the proof, from korvane evidence --json, and move to replace that node.
 
       - alert: KorvaneJunkProposed

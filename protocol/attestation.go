@@ -9,7 +9,7 @@ import (
 	"korvane.example/korvane/protocol/edsig"
 )
 
-// A Kind says what a Statement means.
+// A Kind says what a Claim means.
 type Kind uint8
 
 const (
@@ -20,7 +20,7 @@ const (
 	// Receipt is a ledger's reply to the instruction with the same number. Stream is the ledger.
 	Receipt
 	// BatchStored says that the signer has checked and synced a batch. Stream is the shard, Root its hash,
-	// and Number the cycle in which it was made, soon after which the statement lapses.
+	// and Number the cycle in which it was made, soon after which the claim lapses.
 	BatchStored
 	// EntryStored says that the signer has synced an entry too long for the log. Stream is the group, Root its hash.
 	EntryStored
@@ -28,20 +28,20 @@ const (
 	Cut
 	// Deadline says that the signer has waited long enough for the receipts of proposal Root.
 	Deadline
-	// Eve says that, by the signer's clock, cycle Number is about to close.
-	Eve
+	// BalanceCheckDue says that, by the signer's clock, cycle Number is about to close.
+	BalanceCheckDue
 	// Moved marks an entry of the council's log that holds an operator's Ballot. No node signs it.
 	Moved
-	// Enacted says that the amendment with the leaf Root made edition Number.
+	// Enacted says that the amendment with the leaf Root made configuration version Number.
 	Enacted
 	// NewRoster lists the one Transition with which epoch Number begins.
 	NewRoster
-	// Anchor says that Root is the hash of the first Number frames of a machine's history. Stream is the group.
-	Anchor
-	// Renewal says that vote round Number is to begin, so that earlier votes for a Cut, an Eve or a Horizon expire.
+	// SignedHead says that Root is the hash of the first Number audit records of a state machine's history. Stream is the group.
+	SignedHead
+	// Renewal says that vote round Number is to begin, so that earlier votes for a Cut, a BalanceCheckDue or a RetentionCutoff expire.
 	Renewal
-	// Horizon says that every obligation with a trade date before Number has its outcome, and may be forgotten.
-	Horizon
+	// RetentionCutoff says that every obligation with a trade date before Number has its outcome, and may be forgotten.
+	RetentionCutoff
 	// ClockReadings says when the replica Stream applied some of its ledger's blocks. Only that replica signs it.
 	ClockReadings
 
@@ -58,14 +58,14 @@ func (k Kind) String() string {
 	return kindNames[k]
 }
 
-// Lists reports whether statements of this kind name a list of items. Those are
-// numbered from 1 in each stream, and an honest node signs one for each number.
+// Lists reports whether claims of this kind name a list of items. Those are numbered from 1 in each
+// stream, and an honest node signs one for each number.
 func (k Kind) Lists() bool { return k == Answers || k == Instruction || k == Receipt || k == NewRoster }
 
-// OfShard reports whether the stream of such a statement is a shard.
+// OfShard reports whether the stream of such a claim is a shard.
 func (k Kind) OfShard() bool { return k == Answers || k == BatchStored }
 
-// A Slot is a place in a numbered stream of statements.
+// A Slot is a place in a numbered stream of claims.
 type Slot struct {
 	Kind   Kind
 	Stream uint16
@@ -95,7 +95,7 @@ func (s Slot) valid() bool {
 		return s.Stream == uint16(TitleNet) || s.Stream == uint16(ReserveLedger)
 	case ClockReadings:
 		return s.Stream < Nodes && NodeID(s.Stream).Group().IsLedger()
-	case EntryStored, Anchor:
+	case EntryStored, SignedHead:
 		return int(s.Stream) < len(Groups)
 	}
 	return s.Kind != 0 && s.Kind < kindLimit && s.Stream == 0
@@ -103,7 +103,7 @@ func (s Slot) valid() bool {
 
 // Speaker returns the group whose signatures count for this slot.
 func (s Slot) Speaker() Group {
-	if s.Kind == Receipt || s.Kind == EntryStored || s.Kind == Anchor {
+	if s.Kind == Receipt || s.Kind == EntryStored || s.Kind == SignedHead {
 		return Group(s.Stream)
 	}
 	if s.Kind == ClockReadings {
@@ -112,76 +112,79 @@ func (s Slot) Speaker() Group {
 	return Council
 }
 
-// A Statement is the only thing that a node signs for outsiders. Fields that
-// its Kind does not use are zero. It does not depend on who signs it, so a later
-// roster can attest the same again.
-type Statement struct {
+// A Claim is the only thing that a node signs for outsiders. Fields that its Kind does not use are
+// zero. It does not depend on who signs it, so a later roster can attest the same again.
+type Claim struct {
 	Slot
 	Count uint32 // of the items listed
 	Root  Hash
 }
 
-// Append appends the statement's encoding.
-func (s Statement) Append(b []byte) []byte {
+// Append appends the claim's encoding.
+func (s Claim) Append(b []byte) []byte {
 	return append(wire.AppendUint(s.Slot.Append(b), s.Count), s.Root[:]...)
 }
 
-// ReadStatement undoes Append.
-func ReadStatement(r *wire.Reader) Statement {
-	return Statement{Slot: ReadSlot(r), Count: r.Uint32(), Root: r.Hash()}
+// ReadClaim undoes Append.
+func ReadClaim(r *wire.Reader) Claim {
+	return Claim{Slot: ReadSlot(r), Count: r.Uint32(), Root: r.Hash()}
 }
 
-// StatementDigest returns what a node signs.
-func (n *Network) StatementDigest(s Statement) Hash {
-	return n.digest(labelStatement, s.Append(make([]byte, 0, 64)))
+// ClaimDigest returns what a node signs.
+func (n *Network) ClaimDigest(s Claim) Hash {
+	return n.digest(labelClaim, s.Append(make([]byte, 0, 64)))
 }
 
-// A Share is one node's signature. Signer is its position in its group.
-type Share struct {
+// A SignatureShare is one node's signature. Signer is its position in its group.
+type SignatureShare struct {
 	Signer    uint8
 	Signature edsig.Signature
 }
 
 // Append appends the share's encoding.
-func (s Share) Append(b []byte) []byte { return append(append(b, s.Signer), s.Signature[:]...) }
+func (s SignatureShare) Append(b []byte) []byte {
+	return append(append(b, s.Signer), s.Signature[:]...)
+}
 
-// ReadShare undoes Append.
-func ReadShare(r *wire.Reader) Share { return Share{Signer: r.Byte(), Signature: r.Signature()} }
+// ReadSignatureShare undoes Append.
+func ReadSignatureShare(r *wire.Reader) SignatureShare {
+	return SignatureShare{Signer: r.Byte(), Signature: r.Signature()}
+}
 
-// An Attestation is a statement with shares, in rising order of signer. It is
-// known by its statement: other signers do not make it another attestation.
+// An Attestation is a claim with shares, in rising order of signer. It is known by its claim: other
+// signers do not make it another attestation.
 type Attestation struct {
-	Statement Statement
+	Claim Claim
 	// Epoch names the roster whose keys verify the shares. It is not signed: a share
 	// is good in every epoch in which its key holds the seat.
 	Epoch  uint32
-	Shares []Share
+	Shares []SignatureShare
 }
 
 // Append appends the attestation's encoding.
 func (a Attestation) Append(b []byte) []byte {
-	return wire.AppendList(wire.AppendUint(a.Statement.Append(b), a.Epoch), a.Shares, Share.Append)
+	return wire.AppendList(wire.AppendUint(a.Claim.Append(b), a.Epoch), a.Shares, SignatureShare.Append)
 }
 
 // ReadAttestation undoes Append.
 func ReadAttestation(r *wire.Reader) Attestation {
-	return Attestation{Statement: ReadStatement(r), Epoch: r.Uint32(), Shares: wire.List(r, 65, ReadShare)}
+	return Attestation{Claim: ReadClaim(r), Epoch: r.Uint32(), Shares: wire.List(r, 65, ReadSignatureShare)}
 }
 
 // Why an attestation or a proof does not hold.
 var (
 	ErrNoQuorum       = errors.New("too few nodes have signed")
 	ErrBadShare       = errors.New("a signature is wrong, repeated, or not from the group")
-	ErrWrongStatement = errors.New("the statement is about something else")
+	ErrWrongClaim     = errors.New("the claim is about something else")
 	ErrRetiredSigners = errors.New("so many of its signers have been replaced that retired keys could have forged it")
-	ErrBadPath        = errors.New("the item is not in the statement")
+	ErrBadPath        = errors.New("the item is not in the claim")
 )
 
 // Verify checks that a quorum of distinct nodes of the right group signed, by the roster that the
 // attestation names. The answer never changes, as a state machine needs, but retired keys count.
 // So set the Epoch yourself, to the one in force, or else use VerifyCurrent.
 func (n *Network) Verify(a Attestation) error {
-	if len(a.Shares) < a.Statement.Speaker().Quorum() {
+	if len(a.Shares) < a.Claim.Speaker().Quorum() {
 		return ErrNoQuorum
 	}
 	return n.VerifyShares(a)
@@ -193,7 +196,7 @@ func (n *Network) VerifyCurrent(a Attestation) error {
 	if err := n.Verify(a); err != nil {
 		return err
 	}
-	if len(n.signers(n.Roster(), a)) <= a.Statement.Speaker().Faults() {
+	if len(n.signers(n.Roster(), a)) <= a.Claim.Speaker().Faults() {
 		return ErrRetiredSigners
 	}
 	return nil
@@ -201,8 +204,8 @@ func (n *Network) VerifyCurrent(a Attestation) error {
 
 // VerifyShares checks the shares that there are, however few.
 func (n *Network) VerifyShares(a Attestation) error {
-	claims, err := n.claims(a)
-	if err == nil && !n.verified.all(claims) {
+	signedDigests, err := n.signedDigests(a)
+	if err == nil && !n.verified.all(signedDigests) {
 		err = ErrBadShare
 	}
 	return err
@@ -211,10 +214,10 @@ func (n *Network) VerifyShares(a Attestation) error {
 // Primed returns the same network, having checked the signatures of up to a thousand or so
 // attestations together. To verify those is then nearly free, and in all a third of the work.
 func (n *Network) Primed(attestations []Attestation) *Network {
-	var all []edsig.Claim
+	var all []edsig.SignedDigest
 	for _, a := range attestations {
-		claims, _ := n.claims(a) // Verify says what is wrong.
-		all = append(all, claims...)
+		signedDigests, _ := n.signedDigests(a) // Verify says what is wrong.
+		all = append(all, signedDigests...)
 	}
 	primed := *n
 	primed.verified = new(memo)
@@ -222,23 +225,23 @@ func (n *Network) Primed(attestations []Attestation) *Network {
 	return &primed
 }
 
-func (n *Network) claims(a Attestation) ([]edsig.Claim, error) {
-	if !a.Statement.valid() {
-		return nil, ErrWrongStatement
+func (n *Network) signedDigests(a Attestation) ([]edsig.SignedDigest, error) {
+	if !a.Claim.valid() {
+		return nil, ErrWrongClaim
 	}
 	roster, ok := n.RosterOf(a.Epoch)
 	if !ok {
 		return nil, ErrUnknownEpoch
 	}
-	group, digest := a.Statement.Speaker(), n.StatementDigest(a.Statement)
-	claims := make([]edsig.Claim, 0, Authorities)
+	group, digest := a.Claim.Speaker(), n.ClaimDigest(a.Claim)
+	signedDigests := make([]edsig.SignedDigest, 0, Authorities)
 	for i, s := range a.Shares {
 		if int(s.Signer) >= group.Size() || i > 0 && s.Signer <= a.Shares[i-1].Signer {
 			return nil, ErrBadShare
 		}
-		claims = append(claims, edsig.Claim{Key: roster.attestKeys[group.Node(int(s.Signer))], Digest: digest, Signature: s.Signature})
+		signedDigests = append(signedDigests, edsig.SignedDigest{Key: roster.attestKeys[group.Node(int(s.Signer))], Digest: digest, Signature: s.Signature})
 	}
-	return claims, nil
+	return signedDigests, nil
 }
 
 // A Proof shows that an item is in an attested list, and shows no other item.
@@ -249,14 +252,14 @@ type Proof struct {
 }
 
 func (n *Network) verifyItem(item []byte, p *Proof) error {
-	if !onPath(Leaf(item), uint64(p.Index), uint64(p.Statement.Count), p.Path, p.Statement.Root) {
+	if !onPath(Leaf(item), uint64(p.Index), uint64(p.Claim.Count), p.Path, p.Claim.Root) {
 		return ErrBadPath
 	}
 	return n.VerifyCurrent(p.Attestation)
 }
 
-// Evidence is two signed statements for one slot. Honest nodes all sign the
-// same, so whoever signed both has lied, and so has whoever signed against a quorum.
+// Evidence is two signed claims for one slot. Honest nodes all sign the same, so whoever signed both
+// has equivocated, and so has whoever signed against a quorum.
 type Evidence struct{ A, B Attestation }
 
 // Append appends the evidence's encoding.
@@ -265,12 +268,12 @@ func (e Evidence) Append(b []byte) []byte { return e.B.Append(e.A.Append(b)) }
 // ReadEvidence undoes Append.
 func ReadEvidence(r *wire.Reader) Evidence { return Evidence{ReadAttestation(r), ReadAttestation(r)} }
 
-// Convicts returns the seats whose present holders the evidence shows to have lied.
-func (n *Network) Convicts(e Evidence) []NodeID { return n.ConvictsOf(n.Roster(), e) }
+// Equivocators returns the seats whose present holders the evidence shows to have equivocated.
+func (n *Network) Equivocators(e Evidence) []NodeID { return n.EquivocatorsOf(n.Roster(), e) }
 
-// ConvictsOf is Convicts for the holders in any roster. Nobody answers for another holder of its seat.
-func (n *Network) ConvictsOf(accused *Roster, e Evidence) []NodeID {
-	a, b := e.A.Statement, e.B.Statement
+// EquivocatorsOf is Equivocators for the holders in any roster. Nobody answers for another holder of its seat.
+func (n *Network) EquivocatorsOf(accused *Roster, e Evidence) []NodeID {
+	a, b := e.A.Claim, e.B.Claim
 	if a == b || a.Slot != b.Slot || !a.Kind.Lists() || n.VerifyShares(e.A) != nil || n.VerifyShares(e.B) != nil {
 		return nil
 	}
@@ -280,22 +283,22 @@ func (n *Network) ConvictsOf(accused *Roster, e Evidence) []NodeID {
 	trueA := quorumA && !quorumB && len(n.signers(n.Roster(), e.A)) > group.Faults()
 	trueB := quorumB && !quorumA && len(n.signers(n.Roster(), e.B)) > group.Faults()
 	signersA, signersB := n.signers(accused, e.A), n.signers(accused, e.B)
-	var liars []NodeID
+	var equivocators []NodeID
 	for i := range group.Size() {
 		id := group.Node(i)
 		inA, inB := slices.Contains(signersA, id), slices.Contains(signersB, id)
 		if inA && inB || inA && trueB || inB && trueA {
-			liars = append(liars, id)
+			equivocators = append(equivocators, id)
 		}
 	}
-	return liars
+	return equivocators
 }
 
 // signers returns those of a roster's nodes that signed an attestation which has been verified.
 func (n *Network) signers(of *Roster, a Attestation) (ids []NodeID) {
 	named, _ := n.RosterOf(a.Epoch)
 	for _, s := range a.Shares {
-		if id := a.Statement.Speaker().Node(int(s.Signer)); of.Keeps(named, id) {
+		if id := a.Claim.Speaker().Node(int(s.Signer)); of.Keeps(named, id) {
 			ids = append(ids, id)
 		}
 	}

@@ -5,20 +5,20 @@ import (
 	"testing"
 )
 
-func attestOn(n *Network, by Group, s Statement, signers ...uint8) Attestation {
-	a := Attestation{Statement: s}
+func attestOn(n *Network, by Group, s Claim, signers ...uint8) Attestation {
+	a := Attestation{Claim: s}
 	for _, i := range signers {
-		a.Shares = append(a.Shares, Share{i, sign(by.Node(int(i)).String()+" attest", n.StatementDigest(s))})
+		a.Shares = append(a.Shares, SignatureShare{i, sign(by.Node(int(i)).String()+" attest", n.ClaimDigest(s))})
 	}
 	return a
 }
 
-func attest(s Statement, signers ...uint8) Attestation {
+func attest(s Claim, signers ...uint8) Attestation {
 	return attestOn(home, s.Speaker(), s, signers...)
 }
 
-func statement(kind Kind, stream uint16, content string) Statement {
-	return TreeOf([][]byte{[]byte(content)}).Statement(Slot{kind, stream, 17})
+func attestedClaim(kind Kind, stream uint16, content string) Claim {
+	return TreeOf([][]byte{[]byte(content)}).Claim(Slot{kind, stream, 17})
 }
 
 // A claim is something attested, with the error that it must get.
@@ -29,7 +29,7 @@ type claim[T any] struct {
 }
 
 func attestationSamples() []claim[Attestation] {
-	order, receipt := statement(Instruction, uint16(TitleNet), "a"), statement(Receipt, uint16(TitleNet), "a")
+	order, receipt := attestedClaim(Instruction, uint16(TitleNet), "a"), attestedClaim(Receipt, uint16(TitleNet), "a")
 	altered := func(change func(*Attestation)) Attestation {
 		a := attest(order, 0, 1, 2, 3, 4)
 		change(&a)
@@ -40,7 +40,7 @@ func attestationSamples() []claim[Attestation] {
 		{"another five", attest(order, 1, 3, 4, 5, 6), nil},
 		{"all seven", attest(order, 0, 1, 2, 3, 4, 5, 6), nil},
 		{"three replicas", attest(receipt, 0, 2, 3), nil},
-		{"cut", attest(Statement{Slot: Slot{Kind: Cut, Number: 300}}, 2, 3, 4, 5, 6), nil},
+		{"cut", attest(Claim{Slot: Slot{Kind: Cut, Number: 300}}, 2, 3, 4, 5, 6), nil},
 		{"four authorities", attest(order, 0, 1, 2, 3), ErrNoQuorum},
 		{"two replicas", attest(receipt, 0, 1), ErrNoQuorum},
 		{"a signer twice", attest(order, 0, 1, 2, 3, 3), ErrBadShare},
@@ -50,20 +50,20 @@ func attestationSamples() []claim[Attestation] {
 		{"the other ledger's replicas", attestOn(home, ReserveLedger, receipt, 0, 1, 2), ErrBadShare},
 		{"authorities on a receipt", attestOn(home, Council, receipt, 0, 1, 2), ErrBadShare},
 		{"another network", attestOn(foreign, Council, order, 0, 1, 2, 3, 4), ErrBadShare},
-		{"a bad share beside a quorum", altered(func(a *Attestation) { a.Shares = append(a.Shares, Share{5, a.Shares[0].Signature}) }), ErrBadShare},
-		{"a vote key", altered(func(a *Attestation) { a.Shares[0].Signature = sign("authority/0 vote", home.StatementDigest(order)) }), ErrBadShare},
-		{"kind changed", altered(func(a *Attestation) { a.Statement.Kind = Answers }), ErrBadShare},
-		{"ledger changed", altered(func(a *Attestation) { a.Statement.Stream = uint16(ReserveLedger) }), ErrBadShare},
-		{"number changed", altered(func(a *Attestation) { a.Statement.Number++ }), ErrBadShare},
-		{"count changed", altered(func(a *Attestation) { a.Statement.Count++ }), ErrBadShare},
-		{"root changed", altered(func(a *Attestation) { a.Statement.Root[31]++ }), ErrBadShare},
+		{"a bad share beside a quorum", altered(func(a *Attestation) { a.Shares = append(a.Shares, SignatureShare{5, a.Shares[0].Signature}) }), ErrBadShare},
+		{"a vote key", altered(func(a *Attestation) { a.Shares[0].Signature = sign("authority/0 vote", home.ClaimDigest(order)) }), ErrBadShare},
+		{"kind changed", altered(func(a *Attestation) { a.Claim.Kind = Answers }), ErrBadShare},
+		{"ledger changed", altered(func(a *Attestation) { a.Claim.Stream = uint16(ReserveLedger) }), ErrBadShare},
+		{"number changed", altered(func(a *Attestation) { a.Claim.Number++ }), ErrBadShare},
+		{"count changed", altered(func(a *Attestation) { a.Claim.Count++ }), ErrBadShare},
+		{"root changed", altered(func(a *Attestation) { a.Claim.Root[31]++ }), ErrBadShare},
 		{"unknown roster", altered(func(a *Attestation) { a.Epoch = 1 }), ErrUnknownEpoch},
 	}
 }
 
 func TestVerify(t *testing.T) {
-	impossible := attestOn(home, Council, statement(Receipt, uint16(Council), "a"), 0, 1, 2, 3, 4)
-	samples := append(attestationSamples(), claim[Attestation]{"the council's receipt", impossible, ErrWrongStatement})
+	impossible := attestOn(home, Council, attestedClaim(Receipt, uint16(Council), "a"), 0, 1, 2, 3, 4)
+	samples := append(attestationSamples(), claim[Attestation]{"the council's receipt", impossible, ErrWrongClaim})
 	// The second round meets remembered signatures.
 	for _, s := range slices.Repeat(samples, 2) {
 		if err := home.Verify(s.value); err != s.want {
@@ -72,10 +72,10 @@ func TestVerify(t *testing.T) {
 	}
 }
 
-// prove puts the item fourth of five, in a statement that five authorities sign.
+// prove puts the item fourth of five, in a claim that five authorities sign.
 func prove(item []byte, kind Kind, stream uint16) Proof {
 	tree := TreeOf([][]byte{{0}, {1}, {2}, item, {4}})
-	return Proof{attest(tree.Statement(Slot{kind, stream, 17}), 0, 2, 3, 5, 6), 3, tree.Path(3)}
+	return Proof{attest(tree.Claim(Slot{kind, stream, 17}), 0, 2, 3, 5, 6), 3, tree.Path(3)}
 }
 
 type answered struct {
@@ -98,8 +98,8 @@ func answerSamples() []claim[answered] {
 	return []claim[answered]{
 		{"acknowledgement", given(saved, Answers, shard), nil},
 		{"conflict", given(Answer{Reason: Conflict, Differs: TermQuantity | TermCash}, Answers, shard), nil},
-		{"another shard", given(saved, Answers, (shard+1)%4), ErrWrongStatement},
-		{"only stored", given(saved, BatchStored, shard), ErrWrongStatement},
+		{"another shard", given(saved, Answers, (shard+1)%4), ErrWrongClaim},
+		{"only stored", given(saved, BatchStored, shard), ErrWrongClaim},
 		{"another cycle", altered(func(a *answered) { a.answer.Cycle++ }), ErrBadPath},
 		{"made a refusal", altered(func(a *answered) { a.answer.Reason = Conflict }), ErrBadPath},
 		{"other terms", altered(func(a *answered) { a.obligation.Cash++ }), ErrBadPath},
@@ -135,14 +135,14 @@ func certificateSamples() []claim[certified] {
 	digest := home.ProposalDigest(&proposal)
 	commit, abort := Certificate{digest, Commit}, Certificate{digest, Abort}
 	receipt := prove(commit.Append(nil), Receipt, uint16(TitleNet))
-	receipt.Attestation = attest(receipt.Statement, 0, 1, 2)
+	receipt.Attestation = attest(receipt.Claim, 0, 1, 2)
 	return []claim[certified]{
 		{"commit", certified{commit, prove(commit.Append(nil), Instruction, uint16(TitleNet))}, nil},
 		{"abort", certified{abort, prove(abort.Append(nil), Instruction, uint16(ReserveLedger))}, nil},
 		{"the other verdict", certified{abort, prove(commit.Append(nil), Instruction, uint16(TitleNet))}, ErrBadPath},
 		{"another digest", certified{Certificate{Hash{9}, Commit}, prove(commit.Append(nil), Instruction, uint16(TitleNet))}, ErrBadPath},
-		{"among answers", certified{commit, prove(commit.Append(nil), Answers, 1)}, ErrWrongStatement},
-		{"from a whole ledger", certified{commit, receipt}, ErrWrongStatement},
+		{"among answers", certified{commit, prove(commit.Append(nil), Answers, 1)}, ErrWrongClaim},
+		{"from a whole ledger", certified{commit, receipt}, ErrWrongClaim},
 	}
 }
 
@@ -155,14 +155,14 @@ func TestVerifyCertificate(t *testing.T) {
 }
 
 type accusation struct {
-	name     string
-	evidence Evidence
-	liars    []NodeID
+	name         string
+	evidence     Evidence
+	equivocators []NodeID
 }
 
 func evidenceSamples() []accusation {
-	a, b := statement(Instruction, uint16(TitleNet), "a"), statement(Instruction, uint16(TitleNet), "b")
-	ra, rb := statement(Receipt, uint16(ReserveLedger), "a"), statement(Receipt, uint16(ReserveLedger), "b")
+	a, b := attestedClaim(Instruction, uint16(TitleNet), "a"), attestedClaim(Instruction, uint16(TitleNet), "b")
+	ra, rb := attestedClaim(Receipt, uint16(ReserveLedger), "a"), attestedClaim(Receipt, uint16(ReserveLedger), "b")
 	next := b
 	next.Number++
 	return []accusation{
@@ -172,17 +172,17 @@ func evidenceSamples() []accusation {
 		{"one's word against another's", Evidence{attest(a, 1), attest(b, 2)}, nil},
 		{"the same statement", Evidence{attest(a, 0, 1, 2, 3, 4), attest(a, 4, 6)}, nil},
 		{"different slots", Evidence{attest(a, 1), attest(next, 1)}, nil},
-		{"two stored batches", Evidence{attest(statement(BatchStored, 0, "a"), 1), attest(statement(BatchStored, 0, "b"), 1)}, nil},
+		{"two stored batches", Evidence{attest(attestedClaim(BatchStored, 0, "a"), 1), attest(attestedClaim(BatchStored, 0, "b"), 1)}, nil},
 		{"forged", Evidence{attest(a, 0, 1, 2, 3, 4), attestOn(foreign, Council, b, 1)}, nil},
 		{"a quorum by repetition", Evidence{attest(a, 0, 0, 0, 0, 0), attest(b, 1)}, nil},
 	}
 }
 
-func TestConvicts(t *testing.T) {
+func TestEquivocators(t *testing.T) {
 	for _, s := range evidenceSamples() {
 		for _, e := range []Evidence{s.evidence, {s.evidence.B, s.evidence.A}} {
-			if got := home.Convicts(e); !slices.Equal(got, s.liars) {
-				t.Errorf("%s: got %v, want %v", s.name, got, s.liars)
+			if got := home.Equivocators(e); !slices.Equal(got, s.equivocators) {
+				t.Errorf("%s: got %v, want %v", s.name, got, s.equivocators)
 			}
 		}
 	}

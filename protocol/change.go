@@ -19,8 +19,8 @@ type Change interface {
 	// String says in plain words all that the change does. Operators approve on the strength of it.
 	String() string
 
-	// check finds faults of form, and apply all others. Apply edits a new edition,
-	// and must copy whatever that still shares with the old one.
+	// check finds faults of form, and apply all others. Apply edits a new configuration version, and must
+	// copy whatever that still shares with the old one.
 	check() error
 	apply(n *Network) error
 }
@@ -193,7 +193,7 @@ func (c ReplaceKey) apply(n *Network) (err error) {
 	if !ok {
 		return fmt.Errorf("%+q is no member", c.Member)
 	}
-	n.formerKeys = with(n.formerKeys, m, append(slices.Clip(n.formerKeys[m]), formerKey{n.memberKeys[m], n.Edition - 1}))
+	n.formerKeys = with(n.formerKeys, m, append(slices.Clip(n.formerKeys[m]), formerKey{n.memberKeys[m], n.ConfigVersion - 1}))
 	n.Members, n.memberKeys = slices.Clone(n.Members), slices.Clone(n.memberKeys)
 	n.Members[m].Key = c.Key
 	n.memberKeys[m], err = n.takeKey(c.Key)
@@ -509,7 +509,7 @@ func (c ReplaceNode) check() error {
 }
 
 func (n *Network) checkConsent(c ReplaceNode) error {
-	if g := c.Node.Group(); g.IsLedger() && !n.verified.all([]edsig.Claim{{Key: n.issuerKeys[g], Digest: n.ConsentDigest(c), Signature: c.Consent}}) {
+	if g := c.Node.Group(); g.IsLedger() && !n.verified.all([]edsig.SignedDigest{{Key: n.issuerKeys[g], Digest: n.ConsentDigest(c), Signature: c.Consent}}) {
 		return fmt.Errorf("the issuer has not asked for this change of %s", c.Node)
 	}
 	return nil
@@ -528,7 +528,7 @@ func (c ReplaceNode) apply(n *Network) error {
 	return nil
 }
 
-// with and without return an edited copy of a map, which older editions still read.
+// with and without return an edited copy of a map, which older configuration versions still read.
 func with[K comparable, V any](m map[K]V, key K, value V) map[K]V {
 	edited := make(map[K]V, len(m)+1)
 	maps.Copy(edited, m)

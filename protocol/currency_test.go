@@ -35,7 +35,7 @@ func TestAmountsRespectTheCurrencysMinorDigits(t *testing.T) {
 func TestAFaceValueIsFixedForGood(t *testing.T) {
 	net := networkWith(func(g *Genesis) { g.FaceValues = map[string]uint64{bond: 100_000} })
 	enact := func(changes ...Change) error {
-		next, err := net.amend(Amendment{Edition: net.Edition + 1, Cycle: net.Since + 1, Motion: Motion{Lapses: 1, Changes: changes}})
+		next, err := net.amend(Amendment{ConfigVersion: net.ConfigVersion + 1, Cycle: net.Since + 1, Motion: Motion{Lapses: 1, Changes: changes}})
 		if err == nil {
 			net = next
 		}

@@ -45,8 +45,8 @@ func FuzzObligation(f *testing.F) {
 		func(o Obligation) { home.CheckObligations([]Obligation{o}) }, valuesOf(obligationSamples())...)
 }
 
-func FuzzOrder(f *testing.F) {
-	roundTrip(f, ReadOrder, Order.Append, func(o Order) { home.CheckOrders(ReserveLedger, []Order{o}) }, valuesOf(orderSamples())...)
+func FuzzTransaction(f *testing.F) {
+	roundTrip(f, ReadTransaction, Transaction.Append, func(o Transaction) { home.CheckTransactions(ReserveLedger, []Transaction{o}) }, valuesOf(transactionSamples())...)
 }
 
 func FuzzRequest(f *testing.F) {
@@ -57,8 +57,8 @@ func FuzzSlot(f *testing.F) {
 	roundTrip(f, ReadSlot, Slot.Append, nil, Slot{Answers, 255, 1 << 63}, Slot{Receipt, 2, 1})
 }
 
-func FuzzStatement(f *testing.F) {
-	roundTrip(f, ReadStatement, Statement.Append, nil, statement(EntryStored, 2, "a"))
+func FuzzClaim(f *testing.F) {
+	roundTrip(f, ReadClaim, Claim.Append, nil, attestedClaim(EntryStored, 2, "a"))
 }
 
 func FuzzAttestation(f *testing.F) {
@@ -74,7 +74,7 @@ func FuzzEvidence(f *testing.F) {
 	for _, s := range evidenceSamples() {
 		seeds = append(seeds, s.evidence)
 	}
-	roundTrip(f, ReadEvidence, Evidence.Append, func(e Evidence) { home.Convicts(e) }, seeds...)
+	roundTrip(f, ReadEvidence, Evidence.Append, func(e Evidence) { home.Equivocators(e) }, seeds...)
 }
 
 func FuzzProposal(f *testing.F) {

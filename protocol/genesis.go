@@ -77,7 +77,7 @@ type Genesis struct {
 
 // NodeInfo describes one node. Its three keys never stand in for each other.
 type NodeInfo struct {
-	AttestKey   Key    `json:"attest_key"` // signs statements
+	AttestKey   Key    `json:"attest_key"` // signs claims
 	VoteKey     Key    `json:"vote_key"`   // signs votes in the group's log
 	LinkKey     Key    `json:"link_key"`   // identifies it in TLS
 	PeerAddress string `json:"peer_address"`
@@ -105,14 +105,14 @@ func DefaultGenesis(name string) Genesis {
 	}
 }
 
-// A Network is one edition of a network: a genesis that has been checked and indexed, and
-// the amendments so far. It is safe for concurrent use, and must not be modified.
+// A Network is one configuration version of a network: a genesis that has been checked and indexed,
+// and the amendments so far. It is safe for concurrent use, and must not be modified.
 type Network struct {
 	// Genesis has the rules and lists as amended. Members and securities keep their places for ever.
 	Genesis
-	// Edition counts the amendments, and Since is the first cycle under the last of them.
-	Edition uint32
-	Since   uint64
+	// ConfigVersion counts the amendments, and Since is the first cycle under the last of them.
+	ConfigVersion uint32
+	Since         uint64
 	// Repairs counts the amendments that have repaired the schedule.
 	Repairs uint32
 	// Halted says that the council makes no attempt to settle any cycle.
@@ -121,7 +121,7 @@ type Network struct {
 	// that is signed, so no signature is valid on another network. No amendment changes it.
 	ID Hash
 
-	rosters      *rosters // shared by all editions
+	rosters      *rosters // shared by all configuration versions
 	issuerKeys   [len(Groups)]*edsig.PublicKey
 	memberKeys   []*edsig.PublicKey
 	members      map[string]Member
@@ -132,7 +132,7 @@ type Network struct {
 	amended
 
 	verified *memo
-	// Orders and requests have their own, so that a storm of them pushes out no share.
+	// Ledger transactions and requests have their own, so that a storm of them pushes out no share.
 	verifiedRows *memo
 }
 

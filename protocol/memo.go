@@ -15,32 +15,32 @@ const memoSize = 1 << 13
 // is proved by the same five. A memo changes the cost of an answer, never the answer.
 type memo struct {
 	mu         sync.RWMutex
-	young, old map[edsig.Claim]struct{}
+	young, old map[edsig.SignedDigest]struct{}
 }
 
 // all reports whether every claim is good. It may reorder claims.
-func (m *memo) all(claims []edsig.Claim) bool {
+func (m *memo) all(signedDigests []edsig.SignedDigest) bool {
 	m.mu.RLock()
-	claims = slices.DeleteFunc(claims, m.knows)
+	signedDigests = slices.DeleteFunc(signedDigests, m.knows)
 	m.mu.RUnlock()
-	if len(claims) == 0 {
+	if len(signedDigests) == 0 {
 		return true
 	}
-	if slices.Contains(edsig.VerifyAll(claims), false) {
+	if slices.Contains(edsig.VerifyAll(signedDigests), false) {
 		return false
 	}
 
-	m.remember(claims)
+	m.remember(signedDigests)
 	return true
 }
 
 // each says which of the claims are good.
-func (m *memo) each(claims []edsig.Claim) []bool {
-	good := make([]bool, len(claims))
-	var fresh []edsig.Claim
+func (m *memo) each(signedDigests []edsig.SignedDigest) []bool {
+	good := make([]bool, len(signedDigests))
+	var fresh []edsig.SignedDigest
 	var places []int
 	m.mu.RLock()
-	for i, c := range claims {
+	for i, c := range signedDigests {
 		if good[i] = m.knows(c); !good[i] {
 			fresh, places = append(fresh, c), append(places, i)
 		}
@@ -56,7 +56,7 @@ func (m *memo) each(claims []edsig.Claim) []bool {
 	return good
 }
 
-func (m *memo) knows(c edsig.Claim) bool {
+func (m *memo) knows(c edsig.SignedDigest) bool {
 	_, known := m.young[c]
 	if !known {
 		_, known = m.old[c]
@@ -64,13 +64,13 @@ func (m *memo) knows(c edsig.Claim) bool {
 	return known
 }
 
-func (m *memo) remember(claims []edsig.Claim) {
+func (m *memo) remember(signedDigests []edsig.SignedDigest) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.young == nil || len(m.young) >= memoSize {
-		m.young, m.old = map[edsig.Claim]struct{}{}, m.young
+		m.young, m.old = map[edsig.SignedDigest]struct{}{}, m.young
 	}
-	for _, c := range claims {
+	for _, c := range signedDigests {
 		m.young[c] = struct{}{}
 	}
 }

@@ -7,7 +7,7 @@ func Leaf(item []byte) Hash {
 	if len(item) < 512 {
 		return sha256.Sum256(append(make([]byte, 1, 512), item...))
 	}
-	return OutlineOf(item).Leaf()
+	return ManifestOf(item).Leaf()
 }
 
 func branch(left, right Hash) Hash {
@@ -42,9 +42,9 @@ func TreeOf(items [][]byte) Tree {
 	return NewTree(leaves)
 }
 
-// Statement returns the statement that puts the tree's items in a slot.
-func (t Tree) Statement(slot Slot) Statement {
-	return Statement{Slot: slot, Count: uint32(len(t[0])), Root: t[len(t)-1][0]}
+// Claim returns the claim that puts the tree's items in a slot.
+func (t Tree) Claim(slot Slot) Claim {
+	return Claim{Slot: slot, Count: uint32(len(t[0])), Root: t[len(t)-1][0]}
 }
 
 // Path returns the hashes that lead from leaf i to the root.

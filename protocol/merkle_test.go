@@ -28,7 +28,7 @@ func TestTreeIsThatOfRFC6962(t *testing.T) {
 		// The lengths cross the one at which Leaf changes its method.
 		items = append(items, bytes.Repeat([]byte{byte(n)}, 480+n))
 		tree := TreeOf(items)
-		s := tree.Statement(Slot{})
+		s := tree.Claim(Slot{})
 		for i, item := range items {
 			root, path := naive(items, i)
 			if root != s.Root || int(s.Count) != n || !slices.Equal(path, tree.Path(i)) {

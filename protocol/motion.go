@@ -97,7 +97,7 @@ func (n *Network) MotionDigest(m Motion) Hash {
 // A Ballot is one operator's approval, with the motion that it approves.
 type Ballot struct {
 	Motion   Motion
-	Approval Share // Signer is the operator's authority
+	Approval SignatureShare // Signer is the operator's authority
 }
 
 // Append appends the ballot's encoding.
@@ -105,36 +105,36 @@ func (v Ballot) Append(b []byte) []byte { return v.Approval.Append(v.Motion.Appe
 
 // ReadBallot undoes Append.
 func ReadBallot(r *wire.Reader) Ballot {
-	v := Ballot{ReadMotion(r), ReadShare(r)}
+	v := Ballot{ReadMotion(r), ReadSignatureShare(r)}
 	r.Require(v.Approval.Signer < Authorities)
 	return v
 }
 
-// Approves reports whether the approvals, in rising order of signer, are all
-// by this edition's operators, of the motion with this digest.
-func (n *Network) Approves(motion Hash, approvals ...Share) bool {
-	claims := make([]edsig.Claim, 0, Authorities)
+// Approves reports whether the approvals, in rising order of signer, are all by this configuration
+// version's operators, of the motion with this digest.
+func (n *Network) Approves(motion Hash, approvals ...SignatureShare) bool {
+	signedDigests := make([]edsig.SignedDigest, 0, Authorities)
 	for i, s := range approvals {
 		if s.Signer >= Authorities || i > 0 && s.Signer <= approvals[i-1].Signer {
 			return false
 		}
-		claims = append(claims, edsig.Claim{Key: n.operatorKeys[s.Signer], Digest: motion, Signature: s.Signature})
+		signedDigests = append(signedDigests, edsig.SignedDigest{Key: n.operatorKeys[s.Signer], Digest: motion, Signature: s.Signature})
 	}
-	return n.verified.all(claims)
+	return n.verified.all(signedDigests)
 }
 
 // An Amendment is a motion that has been enacted.
 type Amendment struct {
-	Edition   uint32 // that it makes; the genesis is edition 0
-	Cycle     uint64 // the first under that edition
-	Motion    Motion
-	Approvals []Share // in rising order of signer
+	ConfigVersion uint32 // that it makes; the genesis is configuration version 0
+	Cycle         uint64 // the first under that configuration version
+	Motion        Motion
+	Approvals     []SignatureShare // in rising order of signer
 }
 
 // Append implements Step, for that is how a ledger learns an amendment.
 func (a Amendment) Append(b []byte) []byte {
-	b = wire.AppendUint(wire.AppendUint(append(b, tagAmendment), a.Edition), a.Cycle)
-	return wire.AppendList(a.Motion.Append(b), a.Approvals, Share.Append)
+	b = wire.AppendUint(wire.AppendUint(append(b, tagAmendment), a.ConfigVersion), a.Cycle)
+	return wire.AppendList(a.Motion.Append(b), a.Approvals, SignatureShare.Append)
 }
 
 // ReadAmendment undoes Append.
@@ -144,28 +144,28 @@ func ReadAmendment(r *wire.Reader) Amendment {
 }
 
 func readAmendment(r *wire.Reader) Amendment {
-	return Amendment{Edition: r.Uint32(), Cycle: r.Uint(), Motion: ReadMotion(r), Approvals: wire.List(r, 65, ReadShare)}
+	return Amendment{ConfigVersion: r.Uint32(), Cycle: r.Uint(), Motion: ReadMotion(r), Approvals: wire.List(r, 65, ReadSignatureShare)}
 }
 
-// Statement returns what the authorities sign to say that the amendment was enacted.
-// Approvals alone do not show that, nor when: the motion may have lapsed, or clashed with another.
-func (a Amendment) Statement() Statement {
-	return Statement{Slot: Slot{Kind: Enacted, Number: uint64(a.Edition)}, Root: Leaf(a.Append(nil))}
+// Claim returns what the authorities sign to say that the amendment was enacted. Approvals alone do
+// not show that, nor when: the motion may have lapsed, or clashed with another.
+func (a Amendment) Claim() Claim {
+	return Claim{Slot: Slot{Kind: Enacted, Number: uint64(a.ConfigVersion)}, Root: Leaf(a.Append(nil))}
 }
 
-// AmendSealed is Amend for one who does not follow a log, and so needs the
-// seal: the council's attestation of the amendment's Statement. Once a handover lists
-// the amendment that list decides, since the seal's keys may all have been retired.
+// AmendSealed is Amend for one who does not follow a log, and so needs the seal: the council's
+// attestation of the amendment's claim. Once a handover lists the amendment that list decides, since
+// the seal's keys may all have been retired.
 func (n *Network) AmendSealed(a Amendment, seal Attestation) (*Network, error) {
-	want := a.Statement()
-	if listed := n.Roster().amendments; int(n.Edition) < len(listed) {
-		if listed[n.Edition] != want.Root {
-			return nil, errors.New("a handover lists another amendment for that edition")
+	want := a.Claim()
+	if listed := n.Roster().amendments; int(n.ConfigVersion) < len(listed) {
+		if listed[n.ConfigVersion] != want.Root {
+			return nil, errors.New("a handover lists another amendment for that configuration version")
 		}
 		return n.Amend(a)
 	}
-	if seal.Statement.Slot != want.Slot || seal.Statement.Root != want.Root {
-		return nil, ErrWrongStatement
+	if seal.Claim.Slot != want.Slot || seal.Claim.Root != want.Root {
+		return nil, ErrWrongClaim
 	}
 	if err := n.VerifyCurrent(seal); err != nil {
 		return nil, err

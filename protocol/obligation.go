@@ -56,8 +56,8 @@ type Obligation struct {
 	ISIN     string
 	Quantity uint64
 	Cash     uint64
-	// Cancel makes this the obligation's cancellation. That has a digest of its
-	// own, so both parties sign afresh, and is then handed in like any other row.
+	// Cancel makes this the obligation's cancellation. That has a digest of its own, so both parties sign
+	// afresh, and is then submitted like any other row.
 	Cancel bool
 
 	BuyerSignature, SellerSignature edsig.Signature
@@ -113,22 +113,22 @@ func (o *Obligation) Cancellation() Obligation {
 // CheckObligations says what is wrong with each obligation in itself, whatever
 // has been saved before. It verifies all the signatures together.
 func (n *Network) CheckObligations(obligations []Obligation) []Reason {
-	return n.CheckObligationsAt(n.Edition, obligations)
+	return n.CheckObligationsAt(n.ConfigVersion, obligations)
 }
 
-// CheckObligationsAt is CheckObligations with the keys that members had in this or an earlier edition.
-func (n *Network) CheckObligationsAt(edition uint32, obligations []Obligation) []Reason {
-	return checkSigned(len(obligations), 2, edsig.VerifyAll, func(i int, claims []edsig.Claim) ([]edsig.Claim, Reason) {
+// CheckObligationsAt is CheckObligations with the keys that members had in this or an earlier configuration version.
+func (n *Network) CheckObligationsAt(configVersion uint32, obligations []Obligation) []Reason {
+	return checkSigned(len(obligations), 2, edsig.VerifyAll, func(i int, signedDigests []edsig.SignedDigest) ([]edsig.SignedDigest, Reason) {
 		o := &obligations[i]
 		if reason := n.checkTerms(o); reason != OK {
-			return claims, reason
+			return signedDigests, reason
 		}
 		digest := n.ObligationDigest(o)
 		buyer, _ := n.Member(o.Buyer)
 		seller, _ := n.Member(o.Seller)
-		return append(claims,
-			edsig.Claim{Key: n.memberKey(buyer, edition), Digest: digest, Signature: o.BuyerSignature},
-			edsig.Claim{Key: n.memberKey(seller, edition), Digest: digest, Signature: o.SellerSignature}), OK
+		return append(signedDigests,
+			edsig.SignedDigest{Key: n.memberKey(buyer, configVersion), Digest: digest, Signature: o.BuyerSignature},
+			edsig.SignedDigest{Key: n.memberKey(seller, configVersion), Digest: digest, Signature: o.SellerSignature}), OK
 	})
 }
 
@@ -173,25 +173,25 @@ func (n *Network) checkTerms(o *Obligation) Reason {
 
 // checkSigned asks examine for the faults and the signatures of count things,
 // and verifies the signatures of all that have no other fault in one batch.
-func checkSigned(count, each int, verify func([]edsig.Claim) []bool, examine func(i int, claims []edsig.Claim) ([]edsig.Claim, Reason)) []Reason {
+func checkSigned(count, each int, verify func([]edsig.SignedDigest) []bool, examine func(i int, signedDigests []edsig.SignedDigest) ([]edsig.SignedDigest, Reason)) []Reason {
 	reasons := make([]Reason, count)
-	claims := make([]edsig.Claim, 0, count*each)
+	signedDigests := make([]edsig.SignedDigest, 0, count*each)
 	owners := make([]int, 0, count*each)
 	for i := range count {
-		claims, reasons[i] = examine(i, claims)
-		for _, c := range claims[len(owners):] {
+		signedDigests, reasons[i] = examine(i, signedDigests)
+		for _, c := range signedDigests[len(owners):] {
 			if c.Signature == (edsig.Signature{}) {
 				reasons[i] = MissingSignature
 			}
 		}
 		if reasons[i] != OK {
-			claims = claims[:len(owners)]
+			signedDigests = signedDigests[:len(owners)]
 		}
-		for len(owners) < len(claims) {
+		for len(owners) < len(signedDigests) {
 			owners = append(owners, i)
 		}
 	}
-	for j, good := range verify(claims) {
+	for j, good := range verify(signedDigests) {
 		if !good {
 			reasons[owners[j]] = BadSignature
 		}
@@ -264,17 +264,16 @@ type Answer struct {
 	Differs Terms  // how it differs from what is saved, in a Conflict
 }
 
-// AppendAnswer appends the item that stands for the answer in an Answers
-// statement. The signatures are in it so that a neighbour, who sees its hash in
-// a Merkle path, cannot guess at the terms.
+// AppendAnswer appends the item that stands for the answer in an Answers claim. The signatures are in
+// it so that a neighbour, who sees its hash in a Merkle path, cannot guess at the terms.
 func AppendAnswer(b []byte, o *Obligation, a Answer) []byte {
 	return append(wire.AppendUint(wire.AppendBytes(o.Append(b), a.Reason), a.Cycle), byte(a.Differs))
 }
 
 // VerifyAnswer checks that five authorities gave this answer to this obligation, by the rule of VerifyCurrent.
 func (n *Network) VerifyAnswer(o *Obligation, a Answer, p *Proof) error {
-	if s := p.Statement; s.Kind != Answers || int(s.Stream) != n.Shard(&o.Identity) {
-		return ErrWrongStatement
+	if s := p.Claim; s.Kind != Answers || int(s.Stream) != n.Shard(&o.Identity) {
+		return ErrWrongClaim
 	}
 	return n.verifyItem(AppendAnswer(make([]byte, 0, 384), o, a), p)
 }

@@ -38,13 +38,13 @@ func sampleProof(lastCycle uint64, exceptions ...Exception) *OutcomeProof {
 }
 
 func certify(p *CommitProof, verdict Verdict, signers ...uint8) {
-	steps := TreeOf([][]byte{Survey{}.Append(nil), Certificate{Digest: home.ProposalDigest(&p.Proposal), Verdict: verdict}.Append(nil)})
-	statement := steps.Statement(Slot{Kind: Instruction, Stream: uint16(ReserveLedger), Number: 3})
-	p.Certificate = &Proof{Attestation: attest(statement, signers...), Index: 1, Path: steps.Path(1)}
+	steps := TreeOf([][]byte{BalanceCheck{}.Append(nil), Certificate{Digest: home.ProposalDigest(&p.Proposal), Verdict: verdict}.Append(nil)})
+	claim := steps.Claim(Slot{Kind: Instruction, Stream: uint16(ReserveLedger), Number: 3})
+	p.Certificate = &Proof{Attestation: attest(claim, signers...), Index: 1, Path: steps.Path(1)}
 }
 
-// anchored replaces a proof's certificates by paths to a first handover.
-func anchored(p *OutcomeProof) *OutcomeProof {
+// withSignedHead replaces a proof's certificates by paths to a first handover.
+func withSignedHead(p *OutcomeProof) *OutcomeProof {
 	leaves := make([]Hash, 11)
 	for _, c := range p.Commits {
 		leaves[c.Proposal.Cycle-1] = CommitLeaf(home.ProposalDigest(&c.Proposal))
@@ -70,7 +70,7 @@ func outcomeSamples() []claim[*OutcomeProof] {
 		{"settled", sampleProof(7, neighbour), nil},
 		{"cancelled in its first cycle", sampleProof(7, Exception{Offset: 1, Reason: Cancelled}), nil},
 		{"settled late", sampleProof(9, neighbour, Exception{Offset: 1}), nil},
-		{"rejected late, under a handover", anchored(sampleProof(10, Exception{Offset: 1, Reason: Shortfall})), nil},
+		{"rejected late, under a handover", withSignedHead(sampleProof(10, Exception{Offset: 1, Reason: Shortfall})), nil},
 		{"only carried", sampleProof(7, Exception{Offset: 1, Carried: true}), refused},
 		{"not due in the later cycle", sampleProof(9, neighbour), refused},
 		{"another page", edited(func(p *OutcomeProof) {

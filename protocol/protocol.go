@@ -2,15 +2,14 @@
 // it offline. It needs nothing but a [Genesis]. docs/PROTOCOL.md says the same
 // in prose, for clients in other languages.
 //
-// Members sign an [Obligation], an [Order] to a ledger, a [Request] about a
-// reservation, and a [Pass] to identify themselves. Nodes sign only a
-// [Statement]; with a quorum of its group's signatures that is an
-// [Attestation]. Most statements name a numbered list of items by its Merkle
-// root, so one round of signing covers many acknowledgements or certificates,
-// and a [Proof] shows any one of them alone.
+// Members sign an [Obligation], a [Transaction] to a ledger, a [Request] about a reservation, and an
+// [AuthToken] to identify themselves. Nodes sign only a [Claim]; with a quorum of its group's
+// signatures that is an [Attestation]. Most claims name a numbered list of items by its Merkle root,
+// so one round of signing covers many acknowledgements or certificates, and a [Proof] shows any one of
+// them alone.
 //
-// The authorities' operators sign a [Motion]. With five approvals it becomes an
-// [Amendment], which makes the next edition of the [Network].
+// The authorities' operators sign a [Motion]. With five approvals it becomes an [Amendment], which
+// makes the next configuration version of the [Network].
 package protocol
 
 import (
@@ -30,16 +29,16 @@ var ErrMalformed = wire.ErrMalformed
 // Each kind of digest has its own label, so a signature made for one purpose
 // means nothing for another.
 const (
-	labelNetwork    = "korvane/1/network"
-	labelObligation = "korvane/1/obligation"
-	labelCancel     = "korvane/1/cancellation"
-	labelOrder      = "korvane/1/order"
-	labelRequest    = "korvane/1/reservation"
-	labelPass       = "korvane/1/pass"
-	labelStatement  = "korvane/1/statement"
-	labelProposal   = "korvane/1/proposal"
-	labelMotion     = "korvane/1/motion"
-	labelConsent    = "korvane/1/consent"
+	labelNetwork     = "korvane/1/network"
+	labelObligation  = "korvane/1/obligation"
+	labelCancel      = "korvane/1/cancellation"
+	labelTransaction = "korvane/1/order"
+	labelRequest     = "korvane/1/reservation"
+	labelAuthToken   = "korvane/1/pass"
+	labelClaim       = "korvane/1/statement"
+	labelProposal    = "korvane/1/proposal"
+	labelMotion      = "korvane/1/motion"
+	labelConsent     = "korvane/1/consent"
 )
 
 // preamble starts the bytes of a digest: its label, then the network.

@@ -38,7 +38,7 @@ const (
 	NotHeld             Reason = "NOT_HELD"
 	TooManyReservations Reason = "TOO_MANY_RESERVATIONS"
 	TooManyAccounts     Reason = "TOO_MANY_ACCOUNTS"
-	QuotaSpent          Reason = "QUOTA_SPENT" // no answer: it says why an order or a request has none yet
+	QuotaSpent          Reason = "QUOTA_SPENT" // no answer: it says why a ledger transaction or a request has none yet
 
 	MemberSuspended  Reason = "MEMBER_SUSPENDED"
 	SecurityDelisted Reason = "SECURITY_DELISTED"
@@ -98,7 +98,7 @@ var advice = map[Reason]string{
 	TooManyMotions: "This authority has too many motions open; wait until one is enacted or lapses.",
 	BadLapse:       "A motion must lapse within 30 days, and may name no cycle or repair that is still to come; check your clock.",
 
-	BadPass:    "Sign a fresh pass for this group with your member key, and check your clock.",
+	BadPass:    "Sign a fresh auth token for this group with your member key, and check your clock.",
 	NotAParty:  "A member may see only its own business; ask as one of the parties.",
 	TooLarge:   "The request is too large; split it.",
 	RetryLater: "The node is busy and did not take the request; send it again shortly, or to another node.",

@@ -84,7 +84,7 @@ type Result struct {
 // instruction left it. It is an absolute figure, and may be zero.
 type Report struct {
 	Results []Result // one for each Lock, Reserve and Certificate, in order
-	// Changed has accounts that an order or a reservation has touched since a page last listed them.
+	// Changed has accounts that a ledger transaction or a reservation has touched since a page last listed them.
 	Changed []Leg
 	// Unchanged has the other accounts that were asked about. The council should know these figures already.
 	Unchanged []Leg

@@ -6,7 +6,7 @@ import (
 	"korvane.example/korvane/internal/base/wire"
 )
 
-// What one member's orders and requests may cost. The state machines enforce these limits.
+// What one member's ledger transactions and requests may cost. The state machines enforce these limits.
 const (
 	// MaxReservations is how many reservations that a member has made may be open at once.
 	// Those in its favour do not count, so no other member can use up its places.
@@ -14,11 +14,11 @@ const (
 	// RequestQuota is how many of a member's requests the council answers in one cycle.
 	// A draw or a release that succeeds is not counted, and is never put off.
 	RequestQuota = 8192
-	// TransferQuota is the weight of a member's transfers that a ledger answers in one cycle. A transfer
-	// weighs OrderWeight, and one more for each posting, and OpeningWeight more for each that pays an empty account.
-	TransferQuota = 1 << 16
-	OrderWeight   = 7
-	OpeningWeight = 16
+	// TransferQuota is the weight of a member's transfers that a ledger answers in one cycle. A transfer weighs
+	// TransactionWeight, and one more for each posting, and OpeningWeight more for each that pays an empty account.
+	TransferQuota     = 1 << 16
+	TransactionWeight = 7
+	OpeningWeight     = 16
 )
 
 const tagReleaseReservations = 20
@@ -63,7 +63,7 @@ func (c ReleaseReservations) check() error {
 	return checkName(c.Member)
 }
 
-// apply changes nothing in the edition. The council issues the certificates.
+// apply changes nothing in the configuration version. The council issues the certificates.
 func (c ReleaseReservations) apply(n *Network) error {
 	for _, name := range []string{c.Member, c.Beneficiary} {
 		if name != "" && !n.isMember(name) {

@@ -20,24 +20,24 @@ func (n *Network) Window(cycle uint64) (earliest, latest Date) {
 	return day.AddDays(-n.TradeDays), day.AddDays(1)
 }
 
-// Horizon returns the oldest trade date that must be remembered while the obligations of this
-// cycle, and of later ones, may lack their outcomes. It is a day before the cycle's window, so
-// that members have time to learn those outcomes. It is zero while there is nothing to forget.
-func (n *Network) Horizon(cycle uint64) Date {
+// RetentionCutoff returns the oldest trade date that must be remembered while the obligations of this
+// cycle, and of later ones, may lack their outcomes. It is a day before the cycle's window, so that
+// members have time to learn those outcomes. It is zero while there is nothing to forget.
+func (n *Network) RetentionCutoff(cycle uint64) Date {
 	day := n.Day(cycle)
 	for _, p := range n.schedule {
 		if p.after >= cycle { // After a repair, a later cycle has an earlier day.
 			day = min(day, n.Day(p.after+1))
 		}
 	}
-	return n.HorizonOn(day)
+	return n.RetentionCutoffOn(day)
 }
 
-// HorizonOn is Horizon for a cycle that closes on this day.
-func (n *Network) HorizonOn(day Date) Date {
+// RetentionCutoffOn is RetentionCutoff for a cycle that closes on this day.
+func (n *Network) RetentionCutoffOn(day Date) Date {
 	first, _ := n.Window(1)
-	if horizon := day.AddDays(-n.TradeDays - 1); horizon > first {
-		return horizon
+	if retentionCutoff := day.AddDays(-n.TradeDays - 1); retentionCutoff > first {
+		return retentionCutoff
 	}
 	return 0
 }

@@ -19,7 +19,7 @@ const MaxListedAmendments = 1024
 // Each names the one before, so the latest that a reader knows fixes them all, whatever retired keys sign later.
 type Transition struct {
 	Change ReplaceNode
-	// Previous is the root of the previous handover's statement, or zero.
+	// Previous is the root of the previous handover's claim, or zero.
 	Previous Hash
 	// Commits is the accumulator of all proposals committed so far, in order of cycle.
 	Commits TreeHead
@@ -39,9 +39,9 @@ func ReadTransition(r *wire.Reader) Transition {
 	return t
 }
 
-// Statement returns what the outgoing roster signs to begin an epoch.
-func (t Transition) Statement(epoch uint32) Statement {
-	return TreeOf([][]byte{t.Append(nil)}).Statement(Slot{Kind: NewRoster, Number: uint64(epoch)})
+// Claim returns what the outgoing roster signs to begin an epoch.
+func (t Transition) Claim(epoch uint32) Claim {
+	return TreeOf([][]byte{t.Append(nil)}).Claim(Slot{Kind: NewRoster, Number: uint64(epoch)})
 }
 
 // ReadReplaceNode undoes Append.
@@ -109,7 +109,7 @@ func (r *Roster) Node(id NodeID) NodeInfo { return r.nodes[id] }
 func (r *Roster) Since(id NodeID) uint32 { return r.since[id] }
 
 // HandoverRoot returns what the next handover must name as Previous.
-func (r *Roster) HandoverRoot() Hash { return r.handover.Attestation.Statement.Root }
+func (r *Roster) HandoverRoot() Hash { return r.handover.Attestation.Claim.Root }
 
 // Keeps reports whether a seat has the same holder in both rosters.
 func (r *Roster) Keeps(other *Roster, id NodeID) bool { return r.since[id] == other.since[id] }
@@ -173,8 +173,8 @@ var ErrUnknownEpoch = errors.New("the roster of that epoch is not known")
 // CheckHandover verifies a handover under the roster that it ends, which must be known.
 func (n *Network) CheckHandover(h Handover) error {
 	a, c := h.Attestation, h.Change
-	if a.Statement != h.Statement(a.Epoch+1) || c.check() != nil {
-		return ErrWrongStatement
+	if a.Claim != h.Claim(a.Epoch+1) || c.check() != nil {
+		return ErrWrongClaim
 	}
 	if err := n.Verify(a); err != nil {
 		return err
@@ -196,12 +196,12 @@ func (n *Network) CheckHandover(h Handover) error {
 	return nil
 }
 
-// Learn verifies handovers, oldest first, and adds the rosters that are new. Every
-// edition of the network then knows them.
+// Learn verifies handovers, oldest first, and adds the rosters that are new. Every configuration
+// version of the network then knows them.
 func (n *Network) Learn(handovers ...Handover) error {
 	for _, h := range handovers {
 		if err := n.learn(h); err != nil {
-			return fmt.Errorf("the handover to epoch %d: %w", h.Attestation.Statement.Number, err)
+			return fmt.Errorf("the handover to epoch %d: %w", h.Attestation.Claim.Number, err)
 		}
 	}
 	return nil
@@ -214,8 +214,8 @@ func (n *Network) learn(h Handover) error {
 	n.rosters.mu.Lock()
 	defer n.rosters.mu.Unlock()
 	if known, ok := n.RosterOf(h.Attestation.Epoch + 1); ok {
-		if known.HandoverRoot() != h.Attestation.Statement.Root {
-			return errors.New("another is known already, so five keys of the roster before it have lied")
+		if known.HandoverRoot() != h.Attestation.Claim.Root {
+			return errors.New("another is known already, so five keys of the roster before it have equivocated")
 		}
 		return nil
 	}

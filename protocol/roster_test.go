@@ -22,12 +22,12 @@ func heir(id NodeID) ReplaceNode {
 }
 
 // attestIn signs as the council of an epoch, when its seats have gone to their heirs in order.
-func attestIn(epoch uint32, s Statement, signers ...uint8) Attestation {
+func attestIn(epoch uint32, s Claim, signers ...uint8) Attestation {
 	a := attest(s, signers...)
 	a.Epoch = epoch
 	for i, signer := range signers {
 		if uint32(signer) < epoch {
-			a.Shares[i].Signature = sign(fmt.Sprint(NodeID(signer), " heir attest"), home.StatementDigest(s))
+			a.Shares[i].Signature = sign(fmt.Sprint(NodeID(signer), " heir attest"), home.ClaimDigest(s))
 		}
 	}
 	return a
@@ -37,13 +37,13 @@ func attestIn(epoch uint32, s Statement, signers ...uint8) Attestation {
 func transitionTo(epoch uint32, c ReplaceNode) Transition {
 	t := Transition{Change: c, Commits: TreeHead{Size: 100 * uint64(epoch), Root: Hash{byte(epoch)}}, Amendments: []Hash{{byte(epoch), 1}}}
 	if epoch > 1 {
-		t.Previous = transitionTo(epoch-1, heir(NodeID(epoch-2))).Statement(epoch - 1).Root
+		t.Previous = transitionTo(epoch-1, heir(NodeID(epoch-2))).Claim(epoch - 1).Root
 	}
 	return t
 }
 
 func signedHandover(epoch uint32, t Transition) Handover {
-	return Handover{Attestation: attestIn(epoch-1, t.Statement(epoch), 0, 1, 2, 3, 4), Transition: t}
+	return Handover{Attestation: attestIn(epoch-1, t.Claim(epoch), 0, 1, 2, 3, 4), Transition: t}
 }
 
 func handoverTo(epoch uint32, c ReplaceNode) Handover {
@@ -72,8 +72,8 @@ func handoverSamples() []claim[Handover] {
 	next := transitionTo(2, heir(1))
 	otherCommits, otherPrevious := transitionTo(1, heir(0)), next
 	otherCommits.Commits.Root[1]++
-	otherPrevious.Previous = otherCommits.Statement(1).Root
-	replica, second := TitleNet.Node(1), next.Statement(2)
+	otherPrevious.Previous = otherCommits.Claim(1).Root
+	replica, second := TitleNet.Node(1), next.Claim(2)
 	byRetired := attest(second, 0, 1, 2, 3, 4)
 	relabelled := byRetired
 	relabelled.Epoch = 1
@@ -86,10 +86,10 @@ func handoverSamples() []claim[Handover] {
 		{"after another first", signedHandover(2, otherPrevious), refused},
 		{"one too far", handoverTo(3, heir(2)), ErrUnknownEpoch},
 		{"four signers", Handover{attestIn(1, second, 0, 1, 2, 3), next}, ErrNoQuorum},
-		{"by the retired roster", Handover{byRetired, next}, ErrWrongStatement},
+		{"by the retired roster", Handover{byRetired, next}, ErrWrongClaim},
 		{"with a retired key", Handover{relabelled, next}, ErrBadShare},
-		{"another change than was signed", Handover{attestIn(1, second, 0, 1, 2, 3, 4), transitionTo(2, heir(2))}, ErrWrongStatement},
-		{"no consent", edited(replica, func(c *ReplaceNode) { c.Consent = [64]byte{} }), ErrWrongStatement},
+		{"another change than was signed", Handover{attestIn(1, second, 0, 1, 2, 3, 4), transitionTo(2, heir(2))}, ErrWrongClaim},
+		{"no consent", edited(replica, func(c *ReplaceNode) { c.Consent = [64]byte{} }), ErrWrongClaim},
 		{"the other issuer's consent", edited(replica, func(c *ReplaceNode) { c.Consent = sign("reserve issuer", home.ConsentDigest(*c)) }), refused},
 		{"consent to another address", edited(replica, func(c *ReplaceNode) { c.Info.APIAddress = "elsewhere:1" }), refused},
 		{"a retired key", edited(1, func(c *ReplaceNode) { c.Info.VoteKey = home.Node(0).VoteKey }), refused},
@@ -126,7 +126,7 @@ func TestAGenesisMayCarryHandovers(t *testing.T) {
 }
 
 func TestAnAttestationHoldsForEverInItsOwnEpoch(t *testing.T) {
-	n, s := after(7), statement(Instruction, uint16(TitleNet), "a")
+	n, s := after(7), attestedClaim(Instruction, uint16(TitleNet), "a")
 	for epoch := range uint32(8) {
 		a := attestIn(epoch, s, 2, 3, 4, 5, 6)
 		if err := n.Verify(a); err != nil {
@@ -143,7 +143,7 @@ func TestAReaderNeedsThreeSignersWhoStillHoldTheirSeats(t *testing.T) {
 	o := &obligationSamples()[0].value
 	answer, certificate := Answer{Cycle: 7}, Certificate{Digest: Hash{1}, Verdict: Commit}
 	signed := func(slot Slot, item []byte) *Proof {
-		return &Proof{Attestation: attest(TreeOf([][]byte{item}).Statement(slot), 0, 1, 2, 3, 4)}
+		return &Proof{Attestation: attest(TreeOf([][]byte{item}).Claim(slot), 0, 1, 2, 3, 4)}
 	}
 	acknowledged := signed(Slot{Kind: Answers, Stream: uint16(home.Shard(&o.Identity)), Number: 1}, AppendAnswer(nil, o, answer))
 	certified := signed(Slot{Kind: Instruction, Stream: uint16(TitleNet), Number: 1}, certificate.Append(nil))
@@ -160,19 +160,19 @@ func TestAReaderNeedsThreeSignersWhoStillHoldTheirSeats(t *testing.T) {
 
 func TestEvidenceAcrossEpochs(t *testing.T) {
 	n := after(3)
-	truth, lie := statement(Instruction, uint16(TitleNet), "truth"), statement(Instruction, uint16(TitleNet), "lie")
+	truth, falsehood := attestedClaim(Instruction, uint16(TitleNet), "truth"), attestedClaim(Instruction, uint16(TitleNet), "lie")
 	first, _ := n.RosterOf(0)
 	for name, c := range map[string]struct {
 		Evidence
 		now, then []NodeID
 	}{
-		"one key in two epochs":                   {Evidence{attestIn(0, truth, 4), attestIn(3, lie, 4)}, []NodeID{4}, []NodeID{4}},
-		"a retired key":                           {Evidence{attestIn(0, truth, 1), attestIn(0, lie, 1)}, nil, []NodeID{1}},
-		"two holders of one seat":                 {Evidence{attestIn(0, lie, 1), attestIn(3, truth, 1)}, nil, nil},
-		"a newcomer against an old quorum":        {Evidence{attestIn(0, truth, 2, 3, 4, 5, 6), attestIn(3, lie, 0)}, []NodeID{0}, nil},
-		"retired keys and two liars frame a node": {Evidence{attestIn(0, lie, 0, 1, 2, 3, 4), attestIn(0, truth, 6)}, nil, nil},
+		"one key in two epochs":                   {Evidence{attestIn(0, truth, 4), attestIn(3, falsehood, 4)}, []NodeID{4}, []NodeID{4}},
+		"a retired key":                           {Evidence{attestIn(0, truth, 1), attestIn(0, falsehood, 1)}, nil, []NodeID{1}},
+		"two holders of one seat":                 {Evidence{attestIn(0, falsehood, 1), attestIn(3, truth, 1)}, nil, nil},
+		"a newcomer against an old quorum":        {Evidence{attestIn(0, truth, 2, 3, 4, 5, 6), attestIn(3, falsehood, 0)}, []NodeID{0}, nil},
+		"retired keys and two liars frame a node": {Evidence{attestIn(0, falsehood, 0, 1, 2, 3, 4), attestIn(0, truth, 6)}, nil, nil},
 	} {
-		if now, then := n.Convicts(c.Evidence), n.ConvictsOf(first, c.Evidence); !slices.Equal(now, c.now) || !slices.Equal(then, c.then) {
+		if now, then := n.Equivocators(c.Evidence), n.EquivocatorsOf(first, c.Evidence); !slices.Equal(now, c.now) || !slices.Equal(then, c.then) {
 			t.Errorf("%s: convicts %v, and of the genesis %v", name, now, then)
 		}
 	}

@@ -69,25 +69,26 @@ func (n *Network) period(begun func(period) bool) period {
 	return period{start: n.Origin, ms: n.Original().CycleMS}
 }
 
-// beginPeriod makes the edition's first cycle open at this time, and it and all later ones last so long.
+// beginPeriod makes the configuration version's first cycle open at this time, and it and all later ones last so long.
 func (n *Network) beginPeriod(start time.Time, ms int64) {
 	after := n.Since - 1
 	n.schedule = append(n.schedule, period{after: after, start: start.UnixMilli(), ms: ms, elapsed: n.Elapsed(after)})
 	n.CycleMS = ms
 }
 
-// ClockVote returns an authority's vote for a Cut, an Eve or a Horizon. Its root names the vote round and counts the
-// changes of the schedule. The vote has no effect once the log has moved on from either. Later roots sort higher.
-func (n *Network) ClockVote(kind Kind, number, round uint64) Statement {
-	s := Statement{Slot: Slot{Kind: kind, Number: number}}
+// ClockVote returns an authority's vote for a Cut, a BalanceCheckDue or a RetentionCutoff. Its root names the vote
+// round and counts the changes of the schedule. The vote has no effect once the log has moved on from either. Later
+// roots sort higher.
+func (n *Network) ClockVote(kind Kind, number, round uint64) Claim {
+	s := Claim{Slot: Slot{Kind: kind, Number: number}}
 	binary.BigEndian.PutUint64(s.Root[len(s.Root)-16:], round)
 	binary.BigEndian.PutUint64(s.Root[len(s.Root)-8:], uint64(len(n.schedule)))
 	return s
 }
 
-// RenewalStatement says that a vote round is to begin, and that the votes of earlier rounds are to count no more.
-func RenewalStatement(round uint64) Statement {
-	return Statement{Slot: Slot{Kind: Renewal, Number: round}}
+// RenewalClaim says that a vote round is to begin, and that the votes of earlier rounds are to count no more.
+func RenewalClaim(round uint64) Claim {
+	return Claim{Slot: Slot{Kind: Renewal, Number: round}}
 }
 
 // RepairSchedule sets the schedule back after wrong clocks have cut cycles too early. It gives the open

@@ -119,8 +119,8 @@ func (v Verdict) String() string {
 	return map[Verdict]string{Commit: "commit", Abort: "abort"}[v]
 }
 
-// A Step is an item of an instruction: a Lock, a Reserve, a Certificate, a Survey,
-// an Amendment or an Inquiry. The five signatures on the instruction are the authorities' approval of each.
+// A Step is an item of an instruction: a Lock, a Reserve, a Certificate, a BalanceCheck, an Amendment or an
+// Inquiry. The five signatures on the instruction are the authorities' approval of each.
 type Step interface {
 	// Append appends the step's encoding, which starts with its tag.
 	Append(b []byte) []byte
@@ -133,7 +133,7 @@ const (
 	tagCertificate
 	tagResult
 	tagBalances
-	tagSurvey
+	tagBalanceCheck
 	tagAmendment
 	tagInquiry
 )
@@ -167,11 +167,11 @@ func (c Certificate) Append(b []byte) []byte {
 	return append(append(append(b, tagCertificate), c.Digest[:]...), byte(c.Verdict))
 }
 
-// Survey tells a ledger that a cycle is about to close. It is sent for the sake of the balances in the receipt.
-type Survey struct{}
+// BalanceCheck tells a ledger that a cycle is about to close. It is sent for the sake of the balances in the receipt.
+type BalanceCheck struct{}
 
 // Append implements Step.
-func (Survey) Append(b []byte) []byte { return append(b, tagSurvey) }
+func (BalanceCheck) Append(b []byte) []byte { return append(b, tagBalanceCheck) }
 
 // ReadStep undoes the Append of any step.
 func ReadStep(r *wire.Reader) Step {
@@ -184,8 +184,8 @@ func ReadStep(r *wire.Reader) Step {
 		c := Certificate{Digest: r.Hash(), Verdict: Verdict(r.Byte())}
 		r.Require(c.Verdict == Commit || c.Verdict == Abort)
 		return c
-	case tagSurvey:
-		return Survey{}
+	case tagBalanceCheck:
+		return BalanceCheck{}
 	case tagAmendment:
 		return readAmendment(r)
 	case tagInquiry:
@@ -197,8 +197,8 @@ func ReadStep(r *wire.Reader) Step {
 
 // VerifyCertificate checks that five authorities issued the certificate, by the rule of VerifyCurrent.
 func (n *Network) VerifyCertificate(c Certificate, p *Proof) error {
-	if p.Statement.Kind != Instruction {
-		return ErrWrongStatement
+	if p.Claim.Kind != Instruction {
+		return ErrWrongClaim
 	}
 	return n.verifyItem(c.Append(nil), p)
 }

@@ -76,19 +76,19 @@ func obligationSamples() []sample[Obligation] {
 	}
 }
 
-func orderSamples() []sample[Order] {
-	type o = *Order
-	by := func(n *Network, signer string, change func(o)) Order {
-		order := Order{Ledger: ReserveLedger, Kind: Mint, ID: "O1", Postings: []Posting{{"alice", CashName, 500}, {"bob", CashName, 1}}}
-		change(&order)
+func transactionSamples() []sample[Transaction] {
+	type o = *Transaction
+	by := func(n *Network, signer string, change func(o)) Transaction {
+		transaction := Transaction{Ledger: ReserveLedger, Kind: Mint, ID: "O1", Postings: []Posting{{"alice", CashName, 500}, {"bob", CashName, 1}}}
+		change(&transaction)
 		if signer != "" {
-			order.Signature = sign(signer, n.OrderDigest(&order))
+			transaction.Signature = sign(signer, n.TransactionDigest(&transaction))
 		}
-		return order
+		return transaction
 	}
-	issued := func(change func(o)) Order { return by(home, "reserve issuer", change) }
+	issued := func(change func(o)) Transaction { return by(home, "reserve issuer", change) }
 	transfer := func(from string) func(o) { return func(o o) { o.Kind, o.From = Transfer, from } }
-	return []sample[Order]{
+	return []sample[Transaction]{
 		{"mint", issued(func(o) {}), OK},
 		{"burn", issued(func(o o) { o.Kind = Burn }), OK},
 		{"transfer", by(home, "carol", transfer("carol")), OK},
@@ -141,38 +141,38 @@ func requestSamples() []sample[Request] {
 	}
 }
 
-// Passes are shown to titlenet/2 at passTime.
+// Auth tokens are shown to titlenet/2 at passTime.
 var passTime = time.UnixMilli(1_799_000_000_000)
 
-func passSamples() []sample[Pass] {
-	pass := func(n *Network, member, signer string, g Group, life time.Duration) Pass {
-		p := Pass{Member: member, Group: g, Expires: uint64(passTime.Add(life).UnixMilli())}
-		p.Signature = sign(signer, n.PassDigest(&p))
+func authTokenSamples() []sample[AuthToken] {
+	authToken := func(n *Network, member, signer string, g Group, life time.Duration) AuthToken {
+		p := AuthToken{Member: member, Group: g, Expires: uint64(passTime.Add(life).UnixMilli())}
+		p.Signature = sign(signer, n.AuthTokenDigest(&p))
 		return p
 	}
-	relabelled := pass(home, "alice", "alice", Council, time.Minute)
+	relabelled := authToken(home, "alice", "alice", Council, time.Minute)
 	relabelled.Group = TitleNet
-	only := func(signed, shown uint8) Pass {
-		p := Pass{Member: "alice", Group: TitleNet, Expires: relabelled.Expires, Only: signed}
-		p.Signature, p.Only = sign("alice", home.PassDigest(&p)), shown
+	only := func(signed, shown uint8) AuthToken {
+		p := AuthToken{Member: "alice", Group: TitleNet, Expires: relabelled.Expires, Only: signed}
+		p.Signature, p.Only = sign("alice", home.AuthTokenDigest(&p)), shown
 		return p
 	}
-	return []sample[Pass]{
-		{"member", pass(home, "alice", "alice", TitleNet, time.Minute), OK},
-		{"issuer", pass(home, "", "titlenet issuer", TitleNet, time.Minute), OK},
-		{"longest life", pass(home, "alice", "alice", TitleNet, MaxPassLife), OK},
-		{"too long a life", pass(home, "alice", "alice", TitleNet, MaxPassLife+time.Millisecond), BadPass},
-		{"just expired", pass(home, "alice", "alice", TitleNet, 0), BadPass},
-		{"for another group", pass(home, "alice", "alice", Council, time.Minute), BadPass},
+	return []sample[AuthToken]{
+		{"member", authToken(home, "alice", "alice", TitleNet, time.Minute), OK},
+		{"issuer", authToken(home, "", "titlenet issuer", TitleNet, time.Minute), OK},
+		{"longest life", authToken(home, "alice", "alice", TitleNet, MaxAuthTokenLife), OK},
+		{"too long a life", authToken(home, "alice", "alice", TitleNet, MaxAuthTokenLife+time.Millisecond), BadPass},
+		{"just expired", authToken(home, "alice", "alice", TitleNet, 0), BadPass},
+		{"for another group", authToken(home, "alice", "alice", Council, time.Minute), BadPass},
 		{"relabelled", relabelled, BadPass},
 		{"for this node only", only(3, 3), OK},
 		{"for another node", only(1, 1), BadPass},
 		{"another node's, relabelled", only(1, 3), BadPass},
 		{"another node's, made general", only(1, 0), BadPass},
-		{"another's key", pass(home, "alice", "bob", TitleNet, time.Minute), BadPass},
-		{"no member", pass(home, "mallory", "mallory", TitleNet, time.Minute), BadPass},
-		{"the other ledger's issuer", pass(home, "", "reserve issuer", TitleNet, time.Minute), BadPass},
-		{"another network", pass(foreign, "alice", "alice", TitleNet, time.Minute), BadPass},
+		{"another's key", authToken(home, "alice", "bob", TitleNet, time.Minute), BadPass},
+		{"no member", authToken(home, "mallory", "mallory", TitleNet, time.Minute), BadPass},
+		{"the other ledger's issuer", authToken(home, "", "reserve issuer", TitleNet, time.Minute), BadPass},
+		{"another network", authToken(foreign, "alice", "alice", TitleNet, time.Minute), BadPass},
 	}
 }
 
@@ -195,28 +195,28 @@ func TestCheckObligations(t *testing.T) {
 	checkSamples(t, append(obligationSamples(), sample[Obligation]{"not UTF-8", invalid, BadID}), home.CheckObligations)
 }
 
-func TestCheckOrders(t *testing.T) {
-	long := orderSamples()[0].value
+func TestCheckTransactions(t *testing.T) {
+	long := transactionSamples()[0].value
 	long.Postings = slices.Repeat(long.Postings[:1], MaxPostings+1)
-	checkSamples(t, append(orderSamples(), sample[Order]{"too long", long, TooLarge}), func(orders []Order) []Reason {
-		return home.CheckOrders(ReserveLedger, orders)
+	checkSamples(t, append(transactionSamples(), sample[Transaction]{"too long", long, TooLarge}), func(transactions []Transaction) []Reason {
+		return home.CheckTransactions(ReserveLedger, transactions)
 	})
 }
 
 func TestCheckRequests(t *testing.T) { checkSamples(t, requestSamples(), home.CheckRequests) }
 
-func TestCheckPass(t *testing.T) {
-	for _, s := range passSamples() {
-		if home.CheckPass(&s.value, TitleNet.Node(2), passTime) != (s.want == OK) {
+func TestCheckAuthToken(t *testing.T) {
+	for _, s := range authTokenSamples() {
+		if home.CheckAuthToken(&s.value, TitleNet.Node(2), passTime) != (s.want == OK) {
 			t.Errorf("%s: want %q", s.name, s.want)
 		}
 	}
-	remembered := passSamples()[0].value
-	if home.CheckPass(&remembered, TitleNet.Node(2), passTime.Add(time.Hour)) {
+	remembered := authTokenSamples()[0].value
+	if home.CheckAuthToken(&remembered, TitleNet.Node(2), passTime.Add(time.Hour)) {
 		t.Error("a pass outlived its time because its signature was remembered")
 	}
-	issuer := Pass{Group: Council, Expires: remembered.Expires}
-	if issuer.Signature = sign("titlenet issuer", home.PassDigest(&issuer)); home.CheckPass(&issuer, Council.Node(0), passTime) {
+	issuer := AuthToken{Group: Council, Expires: remembered.Expires}
+	if issuer.Signature = sign("titlenet issuer", home.AuthTokenDigest(&issuer)); home.CheckAuthToken(&issuer, Council.Node(0), passTime) {
 		t.Error("the council let an issuer in")
 	}
 }

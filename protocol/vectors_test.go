@@ -51,7 +51,7 @@ func parses[T any](read func(*wire.Reader) T) func([]byte) error {
 
 var decoders = map[string]func([]byte) error{
 	"uint": parses((*wire.Reader).Uint), "text": parses((*wire.Reader).Text), "obligation": parses(ReadObligation),
-	"statement": parses(ReadStatement), "attestation": parses(ReadAttestation), "legs": parses(ReadLegs), "step": parses(ReadStep),
+	"statement": parses(ReadClaim), "attestation": parses(ReadAttestation), "legs": parses(ReadLegs), "step": parses(ReadStep),
 }
 
 type malformed struct {
@@ -117,14 +117,14 @@ func vectors() object {
 				"shard": home.Shard(&o.Identity), "digest": hexHash(home.ObligationDigest(o)), "encoding": hexOf(o.Append(nil)),
 			}
 		}),
-		"orders": each(orderSamples(), func(s sample[Order]) object {
+		"orders": each(transactionSamples(), func(s sample[Transaction]) object {
 			o := &s.value
 			return object{
 				"name": s.name, "reason": s.want, "sent_to": ReserveLedger, "ledger": o.Ledger, "kind": o.Kind, "id": o.ID, "from": o.From,
 				"postings": each(o.Postings, func(p Posting) object {
 					return object{"member": p.Member, "asset": p.Asset, "amount": decimal(p.Amount)}
 				}),
-				"digest": hexHash(home.OrderDigest(o)), "encoding": hexOf(o.Append(nil)),
+				"digest": hexHash(home.TransactionDigest(o)), "encoding": hexOf(o.Append(nil)),
 			}
 		}),
 		"requests": each(requestSamples(), func(s sample[Request]) object {
@@ -135,11 +135,11 @@ func vectors() object {
 				"digest": hexHash(home.RequestDigest(q)), "encoding": hexOf(q.Append(nil)),
 			}
 		}),
-		"passes": each(passSamples(), func(s sample[Pass]) object {
+		"passes": each(authTokenSamples(), func(s sample[AuthToken]) object {
 			p := &s.value
 			return object{
 				"name": s.name, "reason": s.want, "sent_to": TitleNet, "position": 2, "only": p.Only, "now_ms": passTime.UnixMilli(),
-				"member": p.Member, "group": p.Group, "expires_ms": p.Expires, "digest": hexHash(home.PassDigest(p)), "signature": hexOf(p.Signature[:]),
+				"member": p.Member, "group": p.Group, "expires_ms": p.Expires, "digest": hexHash(home.AuthTokenDigest(p)), "signature": hexOf(p.Signature[:]),
 			}
 		}),
 		"trees": each([]int{1, 2, 3, 7}, func(n int) object {
@@ -149,12 +149,12 @@ func vectors() object {
 			for i := range n {
 				paths = append(paths, each(tree.Path(i), hexHash))
 			}
-			return object{"items": each(items, hexOf), "root": hexHash(tree.Statement(Slot{}).Root), "paths": paths}
+			return object{"items": each(items, hexOf), "root": hexHash(tree.Claim(Slot{}).Root), "paths": paths}
 		}),
 		"attestations": each(attestationSamples(), func(s claim[Attestation]) object {
 			return object{
 				"name": s.name, "valid": s.want == nil,
-				"digest": hexHash(home.StatementDigest(s.value.Statement)), "encoding": hexOf(s.value.Append(nil)),
+				"digest": hexHash(home.ClaimDigest(s.value.Claim)), "encoding": hexOf(s.value.Append(nil)),
 			}
 		}),
 		"answers": each(answerSamples(), func(s claim[answered]) object {
@@ -183,7 +183,7 @@ func vectors() object {
 			"changed": legObjects(report.Changed), "unchanged": legObjects(report.Unchanged), "more": report.More, "items": each(report.Items(), hexOf),
 		},
 		"evidence": each(evidenceSamples(), func(s accusation) object {
-			return object{"name": s.name, "encoding": hexOf(s.evidence.Append(nil)), "liars": each(s.liars, NodeID.String)}
+			return object{"name": s.name, "encoding": hexOf(s.evidence.Append(nil)), "liars": each(s.equivocators, NodeID.String)}
 		}),
 		"outcome_proofs": each(outcomeSamples(), func(s claim[*OutcomeProof]) object {
 			proven, _ := networkWith(func(*Genesis) {}).VerifyOutcome(s.value)

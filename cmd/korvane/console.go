@@ -42,7 +42,7 @@ func consoleCommand() *cobra.Command {
 		Long: `Console serves a live page of the three groups' health, each cycle's timeline, shortfalls,
 locks, reservations and motions, with a search for any obligation, until interrupted.
 
-It needs a user, and the watch key of your own authority. It can run on any machine
+It needs a user, and the watch key of your own authority. It can run on any host
 that reaches the nodes' APIs. Off loopback it needs a TLS certificate.`,
 		Example: `  korvane console user ada && korvane console
   korvane console --genesis genesis.json --key watch.key --listen :8443 --tls-cert cert.pem --tls-key key.pem`,
@@ -149,7 +149,7 @@ func consoleKeyCommand() *cobra.Command {
 		Short: "Write an authority's watch key, for the console and for status",
 		Long: `Key derives a key from an authority's own. Its holder can read all members' business at
 that one authority, and can sign nothing, so the node's keys need never leave its
-machine. The watch key changes only when those are replaced.`,
+host. The watch key changes only when those are replaced.`,
 		Example: "  korvane console key --config /etc/korvane/node.toml --out watch.key",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -40,8 +40,8 @@ const (
 	// demoWithdrawLeadMs is too late for the council to hear of the withdrawal before it
 	// proposes, and early enough for ReserveLedger to take it before the lock.
 	demoWithdrawLeadMs = 5
-	// demoTradingShare is the part of each cycle in which trades arrive, evenly, so
-	// that even a small machine has taken them all in by the cut-off.
+	// demoTradingShare is the part of each cycle in which trades arrive, evenly, so that even a small host
+	// has taken them all in by the cut-off.
 	demoTradingShare = 0.85
 )
 
@@ -52,7 +52,7 @@ func demoCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "demo",
 		Short: "Watch a local cluster settle, abort and re-net, and outlive two authorities",
-		Long: `Demo starts 15 processes on this machine and settles a few full-sized cycles on
+		Long: `Demo starts 15 processes on this host and settles a few full-sized cycles on
 them, in under a minute. On the way a member runs short and two authorities are
 killed. It then checks what the members saw. All the while a web console shows it.
 
@@ -104,7 +104,7 @@ type remark struct {
 }
 
 func newDemo(out io.Writer, cores int) (*demo, error) {
-	// Every authority checks every signature, so a cycle costs the same processor time on any machine.
+	// Every authority checks every signature, so a cycle costs the same processor time on any host.
 	o := generate.Defaults(generate.Brief)
 	o.CycleMs, o.Short = int64(3+20/cores)*1000, 0
 	o.Cycles = int(min(max(40_000/o.CycleMs, 3), 6))
@@ -296,28 +296,28 @@ func (d *demo) describeLots(ctx context.Context, stage *replay.Stage, number uin
 	}
 	buyer := stage.Member(d.short)
 	statuses, err := buyer.Status(ctx, identities...)
-	var settled, leftOut int
+	var settled, excluded int
 	var short client.Shortfall
 	for _, s := range statuses {
 		if s.Cycle == number && s.State == client.Settled {
 			settled++
 		} else if s.Cycle == number {
-			leftOut++
-			if s.Shortfall.Lacked > 0 { // The buyer is told only the amounts that it lacked itself.
+			excluded++
+			if s.Shortfall.ShortfallAmount > 0 { // The buyer is told only the amounts that it lacked itself.
 				short = s.Shortfall
 			}
 		}
 	}
 	switch {
-	case leftOut > 0 && short.Lacked == 0:
-		return fmt.Sprintf("\nThe cycle was netted without %d of %s's purchases, whose sellers were short.", leftOut, buyer.Name()), err
-	case leftOut > 0:
-		lacked := fmt.Sprintf("%s of %s", thousands(int(short.Lacked)), short.Asset)
+	case excluded > 0 && short.ShortfallAmount == 0:
+		return fmt.Sprintf("\nThe cycle was netted without %d of %s's purchases, whose sellers were short.", excluded, buyer.Name()), err
+	case excluded > 0:
+		shortfall := fmt.Sprintf("%s of %s", thousands(int(short.ShortfallAmount)), short.Asset)
 		if short.Asset == protocol.CashName {
-			lacked = money(int(short.Lacked)) + " in cash"
+			shortfall = money(int(short.ShortfallAmount)) + " in cash"
 		}
 		return fmt.Sprintf("\nThe cycle was netted without %d of %s's purchases, which are carried on.\nThe status of the last says why: %s lacked %s for it.",
-			leftOut, buyer.Name(), short.Member, lacked), err
+			excluded, buyer.Name(), short.Member, shortfall), err
 	case settled > 0:
 		return fmt.Sprintf("\n%d of %s's purchases settled with it.", settled, buyer.Name()), err
 	}

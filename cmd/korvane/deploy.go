@@ -29,7 +29,7 @@ is all that you give to anyone. It never replaces a key.
 
 An authority gets operator.key, with which its people approve motions, and a folder with
 its node's keys. A ledger gets issuer.key, and a folder for each of its four replicas.
-Keep the first key off the nodes' machines. A member gets member.key.
+Keep the first key off the nodes' hosts. A member gets member.key.
 With --node it makes only the keys of one node, which is to take over a seat.
 
 Give an --address for each node: where other nodes reach it, and where members do.`,
@@ -182,7 +182,7 @@ node.toml for each of your nodes. One that is there already is only checked.
 A --newcomer is not in the genesis. Its node waits until the authorities give it the seat.
 
 With --worker it configures one of your authority's workers instead, in a folder that has
-a copy of the node's keys, so that it can go to another machine. You can do that at any time.`,
+a copy of the node's keys, so that it can go to another host. You can do that at any time.`,
 		Example: `  korvane join --dir ours --genesis genesis.json --hash $AGREED --data /var/lib/korvane
   korvane join --dir ours --hash $AGREED --worker 1 --shards 0-3 --address w1.example:7000,w1.example:7001`,
 		Args: cobra.NoArgs,

@@ -89,7 +89,7 @@ func mayDestroyDisk(ctx context.Context, c *client.Client, timeout time.Duration
 		return status.Clearance{Reasons: []string{fmt.Sprintf("A process is running on %s. Stop it, and ask again.", node.DataDir)}}, nil
 	}
 	if err != nil {
-		return status.Clearance{}, fmt.Errorf("%w; run this on the machine that has the disk", err)
+		return status.Clearance{}, fmt.Errorf("%w; run this on the host that has the disk", err)
 	}
 	if err := lock.Close(); err != nil {
 		return status.Clearance{}, err

@@ -18,11 +18,11 @@ import (
 
 // A charge is one lie of one node.
 type charge struct {
-	Liar string `json:"liar"`
-	Slot string `json:"slot"`
+	Signer string `json:"signer"`
+	Slot   string `json:"slot"`
 	// Proof is two encoded attestations, which anyone can check against the genesis.
-	Proof     []byte   `json:"proof"`
-	Witnesses []string `json:"witnesses"`
+	Proof      []byte   `json:"proof"`
+	ReportedBy []string `json:"reported_by"`
 }
 
 func evidenceCommand() *cobra.Command {
@@ -31,12 +31,12 @@ func evidenceCommand() *cobra.Command {
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "evidence",
-		Short: "List the nodes that have signed contradictory statements",
+		Short: "List the nodes that have signed contradictory claims",
 		Long: `Evidence asks every node for the contradictory signatures that it has seen, checks
-them against the genesis, and lists the nodes that they convict. It needs no key.
+them against the genesis, and lists the nodes that they incriminate. It needs no key.
 With --json each line has the proof, which is worth keeping.
 
-It exits with 3 if somebody is convicted.`,
+It exits with 3 if somebody is proved to have equivocated.`,
 		Example: "  korvane evidence --genesis korvane-data/genesis.json",
 		Args:    cobra.NoArgs,
 	}
@@ -63,7 +63,7 @@ It exits with 3 if somebody is convicted.`,
 			if asJSON {
 				err = errors.Join(err, json.NewEncoder(out).Encode(c))
 			} else {
-				fmt.Fprintf(out, "%s\tlied in %s\treported by %v\n", c.Liar, c.Slot, c.Witnesses)
+				fmt.Fprintf(out, "%s\tequivocated in %s\treported by %v\n", c.Signer, c.Slot, c.ReportedBy)
 			}
 		}
 		if len(silent) > 0 {
@@ -73,7 +73,7 @@ It exits with 3 if somebody is convicted.`,
 		case err != nil:
 			return err
 		case len(charges) > 0:
-			return exitError{errors.New("some nodes have lied: keep the proofs (--json), and stop those nodes"), exitNo}
+			return exitError{errors.New("some nodes have equivocated: keep the proofs (--json), and stop those nodes"), exitNo}
 		case len(silent) == protocol.Nodes:
 			return exitError{errors.New("no node answered: check that the network is running"), exitNoAnswer}
 		}
@@ -83,11 +83,11 @@ It exits with 3 if somebody is convicted.`,
 	return cmd
 }
 
-// gatherCharges asks all the nodes at once, and lists what they prove by liar.
+// gatherCharges asks all the nodes at once, and lists what they prove against each signer.
 func gatherCharges(ctx context.Context, c *client.Client, timeout time.Duration) (charges []*charge, silent []protocol.NodeID) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	var reports [protocol.Nodes][]client.Conviction
+	var reports [protocol.Nodes][]client.Equivocation
 	var errs [protocol.Nodes]error
 	var calls sync.WaitGroup
 	for id := range protocol.NodeID(protocol.Nodes) {
@@ -96,19 +96,19 @@ func gatherCharges(ctx context.Context, c *client.Client, timeout time.Duration)
 	calls.Wait()
 
 	var against [protocol.Nodes][]*charge
-	for witness := range protocol.NodeID(protocol.Nodes) {
-		if errs[witness] != nil {
-			silent = append(silent, witness)
+	for reporter := range protocol.NodeID(protocol.Nodes) {
+		if errs[reporter] != nil {
+			silent = append(silent, reporter)
 		}
-		for _, conviction := range reports[witness] {
-			slot := conviction.Evidence.A.Statement.Slot.String()
-			for _, liar := range conviction.Liars {
-				i := slices.IndexFunc(against[liar], func(c *charge) bool { return c.Slot == slot })
+		for _, equivocation := range reports[reporter] {
+			slot := equivocation.Evidence.A.Claim.Slot.String()
+			for _, equivocator := range equivocation.Equivocators {
+				i := slices.IndexFunc(against[equivocator], func(c *charge) bool { return c.Slot == slot })
 				if i < 0 {
-					i, against[liar] = len(against[liar]), append(against[liar], &charge{Liar: liar.String(), Slot: slot, Proof: conviction.Evidence.Append(nil)})
+					i, against[equivocator] = len(against[equivocator]), append(against[equivocator], &charge{Signer: equivocator.String(), Slot: slot, Proof: equivocation.Evidence.Append(nil)})
 				}
-				if c := against[liar][i]; !slices.Contains(c.Witnesses, witness.String()) {
-					c.Witnesses = append(c.Witnesses, witness.String())
+				if c := against[equivocator][i]; !slices.Contains(c.ReportedBy, reporter.String()) {
+					c.ReportedBy = append(c.ReportedBy, reporter.String())
 				}
 			}
 		}

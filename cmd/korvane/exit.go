@@ -28,10 +28,10 @@ func exitCodesTopic() *cobra.Command {
 		Long: `Each exit code means the same in every command.
 
     0  Done.
-    1  It failed on this machine: a file, a key, a setting, a disk.
+    1  It failed on this host: a file, a key, a setting, a disk.
     2  Wrong usage. A crash ends with 2 as well, and prints a stack.
     3  The answer is no. It was refused, or some rows were and the others stand; a proof, a
-       history or a promise does not hold; a node has lied; cycles are not settling, or intake
+       history or a promise does not hold; a node has equivocated; cycles are not settling, or intake
        is overloaded; or a key or a disk may not be destroyed yet.
     4  No answer, and nothing was saved.
     5  No answer, and something may have been saved. Send the same again: that is always safe.

@@ -71,7 +71,7 @@ func (s shownPositions) text(w io.Writer) {
 }
 
 func mintCommand() *cobra.Command {
-	return orderCommand(protocol.Mint, "to", "minted %d of %s to %s", &cobra.Command{
+	return transactionCommand(protocol.Mint, "to", "minted %d of %s to %s", &cobra.Command{
 		Use:     "mint",
 		Short:   "As a ledger's issuer, create cash or bonds in a member's account",
 		Long:    "Mint adds to the supply of cash on ReserveLedger, or of a security on TitleNet.",
@@ -80,7 +80,7 @@ func mintCommand() *cobra.Command {
 }
 
 func burnCommand() *cobra.Command {
-	return orderCommand(protocol.Burn, "from", "burned %d of %s from %s", &cobra.Command{
+	return transactionCommand(protocol.Burn, "from", "burned %d of %s from %s", &cobra.Command{
 		Use:     "burn",
 		Short:   "As a ledger's issuer, withdraw cash or bonds from a member's account",
 		Long:    "Burn takes an amount out of the supply. It cannot take what is locked.",
@@ -89,7 +89,7 @@ func burnCommand() *cobra.Command {
 }
 
 func transferCommand() *cobra.Command {
-	return orderCommand(protocol.Transfer, "to", "transferred %d of %s to %s", &cobra.Command{
+	return transactionCommand(protocol.Transfer, "to", "transferred %d of %s to %s", &cobra.Command{
 		Use:     "transfer",
 		Short:   "Pay cash or bonds to another member, outside any cycle",
 		Long:    "Transfer moves an amount on one ledger at once. It cannot move what is locked.",
@@ -102,8 +102,8 @@ func amountFlags(cmd *cobra.Command, asset *string, amount *uint64) {
 	cmd.Flags().Uint64Var(amount, "amount", 0, "minor units of cash, such as cents, or units of a security")
 }
 
-// orderCommand makes cmd place an order with one posting, whose member is given by accountFlag.
-func orderCommand(kind protocol.OrderKind, accountFlag, done string, cmd *cobra.Command) *cobra.Command {
+// transactionCommand makes cmd place a ledger transaction with one posting, whose member is given by accountFlag.
+func transactionCommand(kind protocol.TransactionKind, accountFlag, done string, cmd *cobra.Command) *cobra.Command {
 	var c caller
 	var p protocol.Posting
 	var id requestID
@@ -115,13 +115,13 @@ func orderCommand(kind protocol.OrderKind, accountFlag, done string, cmd *cobra.
 	amountFlags(cmd, &p.Asset, &p.Amount)
 	id.flag(cmd)
 	return c.bind(cmd, func(ctx context.Context, _ []string) error {
-		o := protocol.Order{Ledger: ledgerOf(p.Asset), Kind: kind, ID: id.value(), From: c.member, Postings: []protocol.Posting{p}}
-		if err := c.SignOrder(&o); err != nil {
+		o := protocol.Transaction{Ledger: ledgerOf(p.Asset), Kind: kind, ID: id.value(), From: c.member, Postings: []protocol.Posting{p}}
+		if err := c.SignTransaction(&o); err != nil {
 			return err
 		}
 		ctx, cancel := c.limit(ctx)
 		defer cancel()
-		results, err := c.PlaceOrders(ctx, o.Ledger, o)
+		results, err := c.SubmitTransactions(ctx, o.Ledger, o)
 		return c.report(o.ID, fmt.Sprintf(done, p.Amount, p.Asset, p.Member), results, err)
 	}, accountFlag, "asset", "amount")
 }

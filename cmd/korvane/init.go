@@ -18,8 +18,8 @@ func initCommand() *cobra.Command {
 	)
 	cmd := &cobra.Command{
 		Use:   "init --hosts FILE",
-		Short: "Lay out a test network for separate machines",
-		Long: `Init makes the folder that korvane up would, for nodes on other machines, and starts
+		Short: "Lay out a test network for separate hosts",
+		Long: `Init makes the folder that korvane up would, for nodes on other hosts, and starts
 nothing. The schedule of cut-offs begins at once, or after --begin-in.
 Whoever runs it holds every key, so it is for tests and trials.
 
@@ -30,12 +30,12 @@ the address at which its peers reach it, and the one at which members do:
 
 An authority's workers, numbered from 1, get lines of their own. Its shards are dealt
 out to them. With --workers, an authority that has no such lines gets so many on its
-own machine, on ports that are 100 apart.
+own host, on ports that are 100 apart.
 
   authority/0/1  a0w1.example:7000  a0w1.example:7001
 
-Give each machine genesis.json and, beside it, its process's folder. Run korvane node
-there, and run it again whenever it exits with code 75. A machine that is to run
+Give each host genesis.json and, beside it, its process's folder. Run korvane node
+there, and run it again whenever it exits with code 75. A host that is to run
 korvane replay --cluster needs genesis.json, members/ and issuers/.`,
 		Example: "  korvane init --hosts hosts.txt --dir cluster --cycle 2s",
 		Args:    cobra.NoArgs,

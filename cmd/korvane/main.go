@@ -41,7 +41,7 @@ Every command has --json, and --help with an example.`,
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	addGroup(root, "Try it on this machine:", demoCommand(), upCommand())
+	addGroup(root, "Try it on this host:", demoCommand(), upCommand())
 	addGroup(root, "Trade, as a member:", signCommand(), countersignCommand(), submitCommand(), cancelCommand(), fundingCommand())
 	addGroup(root, "See what happened, as a member:", obligationCommand(), outcomesCommand(), positionsCommand(),
 		statementCommand(), cycleCommand(), proveCommand(), renewCommand(), verifyCommand())

@@ -93,8 +93,8 @@ func (c *caller) refresh(ctx context.Context) error {
 	return err
 }
 
-// amended runs a check, and again by the latest edition if it fails. So what
-// the genesis alone allows needs no network, and can be signed offline.
+// amended runs a check, and again by the latest configuration version if it fails. So what the genesis
+// alone allows needs no network, and can be signed offline.
 func (c *caller) amended(ctx context.Context, check func() error) error {
 	fault := check()
 	if refused, ok := errors.AsType[*client.RefusedError](fault); fault == nil || ok && !refused.Reason.Dated() {
@@ -155,7 +155,7 @@ func (c *caller) print(value any, text func(w io.Writer)) error {
 	return w.Flush()
 }
 
-// requestID is the id under which an order or a reservation request is answered once.
+// requestID is the id under which a ledger transaction or a reservation request is answered once.
 type requestID string
 
 func (id *requestID) flag(cmd *cobra.Command) {
@@ -169,7 +169,7 @@ func (id *requestID) value() string {
 	return string(*id)
 }
 
-// report prints the result of one order or request, and turns a refusal into an error.
+// report prints the result of one ledger transaction or request, and turns a refusal into an error.
 func (c *caller) report(id, done string, results []client.Result, err error) error {
 	if e, ok := errors.AsType[*client.UnansweredError](err); ok && e.MaybeSaved {
 		return fmt.Errorf("%w: repeat the command with --id %q", err, id)

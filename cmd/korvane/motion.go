@@ -49,7 +49,7 @@ type voter struct {
 	operator *client.Operator
 }
 
-// bind gives the command an operator's flags, and has it run act under the latest edition.
+// bind gives the command an operator's flags, and has it run act under the latest configuration version.
 func (v *voter) bind(cmd *cobra.Command, act func(ctx context.Context, args []string) error) *cobra.Command {
 	flags := cmd.Flags()
 	flags.SortFlags = false
@@ -201,13 +201,13 @@ func listMotionsCommand() *cobra.Command {
 	}
 	cmd.Flags().BoolVar(&all, "all", false, "also list those that have lately ended")
 	return v.bind(cmd, func(ctx context.Context, _ []string) error {
-		dockets, err := v.operator.Motions(ctx)
-		dockets = slices.DeleteFunc(dockets, func(d client.Docket) bool { return !all && d.State != client.Open })
-		if err == nil && len(dockets) == 0 && !v.json {
+		motionStatuses, err := v.operator.Motions(ctx)
+		motionStatuses = slices.DeleteFunc(motionStatuses, func(d client.MotionStatus) bool { return !all && d.State != client.Open })
+		if err == nil && len(motionStatuses) == 0 && !v.json {
 			_, err = fmt.Fprintln(cmd.OutOrStdout(), "No motion is open.")
 		}
-		for _, d := range dockets {
-			err = errors.Join(err, v.printDocket(d))
+		for _, d := range motionStatuses {
+			err = errors.Join(err, v.printMotionStatus(d))
 		}
 		return err
 	})
@@ -251,7 +251,7 @@ func (v *voter) show(ctx context.Context, digest protocol.Hash) error {
 	}
 	d, err := look(ctx, digest)
 	if err == nil {
-		err = v.printDocket(d)
+		err = v.printMotionStatus(d)
 	}
 	if err == nil && v.wait && d.State != client.Enacted {
 		err = exitError{fmt.Errorf("the motion is %s", d.State), exitNo}
@@ -261,22 +261,22 @@ func (v *voter) show(ctx context.Context, digest protocol.Hash) error {
 
 // A motionView is what is printed of a motion.
 type motionView struct {
-	Motion    string       `json:"motion"`
-	State     client.State `json:"state"`
-	Edition   uint32       `json:"edition,omitzero"`
-	FromCycle uint64       `json:"from_cycle,omitzero"`
-	Mover     uint8        `json:"mover"`
-	Approvers []int        `json:"approvers"`
-	Lapses    time.Time    `json:"lapses"`
-	Note      string       `json:"note,omitzero"`
-	Changes   []string     `json:"changes"`
+	Motion        string       `json:"motion"`
+	State         client.State `json:"state"`
+	ConfigVersion uint32       `json:"edition,omitzero"`
+	FromCycle     uint64       `json:"from_cycle,omitzero"`
+	Mover         uint8        `json:"mover"`
+	Approvers     []int        `json:"approvers"`
+	Lapses        time.Time    `json:"lapses"`
+	Note          string       `json:"note,omitzero"`
+	Changes       []string     `json:"changes"`
 	// Obstacle says why an open motion would be void if it were enacted now.
 	Obstacle string `json:"obstacle,omitzero"`
 
 	repair *protocol.RepairSchedule // if that is its change
 }
 
-func (v *voter) printDocket(d client.Docket) error {
+func (v *voter) printMotionStatus(d client.MotionStatus) error {
 	view := motionView{
 		Motion: hex.EncodeToString(d.Digest[:]), State: d.State, Mover: d.Motion.Mover, Approvers: d.Approvers,
 		Lapses: time.UnixMilli(d.Motion.Lapses).UTC(), Note: d.Motion.Note,
@@ -291,7 +291,7 @@ func (v *voter) printDocket(d client.Docket) error {
 	switch d.State {
 	case client.Enacted:
 		view.FromCycle = d.Cycle + 1
-		view.Edition = uint32(1 + slices.IndexFunc(net.Amendments(), func(a protocol.Amendment) bool {
+		view.ConfigVersion = uint32(1 + slices.IndexFunc(net.Amendments(), func(a protocol.Amendment) bool {
 			return a.Cycle == view.FromCycle && net.MotionDigest(a.Motion) == d.Digest
 		}))
 	case client.Open:
@@ -345,16 +345,16 @@ Each is verified here: five operators' approvals, and five authorities' word tha
 	return v.bindReader(cmd, func(context.Context, []string) (err error) {
 		net := v.connections.Network()
 		for _, a := range net.Amendments() {
-			d := client.Docket{Digest: net.MotionDigest(a.Motion), Motion: a.Motion, State: client.Enacted, Cycle: a.Cycle - 1}
+			d := client.MotionStatus{Digest: net.MotionDigest(a.Motion), Motion: a.Motion, State: client.Enacted, Cycle: a.Cycle - 1}
 			for _, approval := range a.Approvals {
 				d.Approvers = append(d.Approvers, int(approval.Signer))
 			}
-			err = errors.Join(err, v.printDocket(d))
+			err = errors.Join(err, v.printMotionStatus(d))
 		}
 		if err == nil && !v.json {
 			settlement := map[bool]string{false: "running", true: "halted"}[net.Halted]
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Edition %d: cycles of %v, exclusion by %s, carry limit %d, deadline %v. Settlement is %s.\n",
-				net.Edition, time.Duration(net.CycleMS)*time.Millisecond, net.Exclusion, net.CarryCycles, time.Duration(net.DeadlineMS)*time.Millisecond, settlement)
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Configuration version %d: cycles of %v, exclusion by %s, carry limit %d, deadline %v. Settlement is %s.\n",
+				net.ConfigVersion, time.Duration(net.CycleMS)*time.Millisecond, net.Exclusion, net.CarryCycles, time.Duration(net.DeadlineMS)*time.Millisecond, settlement)
 		}
 		return err
 	})

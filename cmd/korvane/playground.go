@@ -111,7 +111,7 @@ func endow(ctx context.Context, c *client.Client, cluster *localnet.Cluster, mem
 		if err != nil {
 			return err
 		}
-		issuer, mint := c.As("", key), protocol.Order{Ledger: ledger, Kind: protocol.Mint}
+		issuer, mint := c.As("", key), protocol.Transaction{Ledger: ledger, Kind: protocol.Mint}
 		for _, asset := range assets {
 			for _, m := range members[:playMembers-1] {
 				mint.Postings = append(mint.Postings, protocol.Posting{Member: m.Name(), Asset: asset, Amount: 1e12})
@@ -119,10 +119,10 @@ func endow(ctx context.Context, c *client.Client, cluster *localnet.Cluster, mem
 		}
 		for postings := range slices.Chunk(mint.Postings, protocol.MaxPostings) {
 			mint.ID, mint.Postings = rand.Text(), postings
-			if err := issuer.SignOrder(&mint); err != nil {
+			if err := issuer.SignTransaction(&mint); err != nil {
 				return err
 			}
-			if _, err := issuer.PlaceOrders(ctx, ledger, mint); err != nil {
+			if _, err := issuer.SubmitTransactions(ctx, ledger, mint); err != nil {
 				return err
 			}
 		}

@@ -105,7 +105,7 @@ which is five days unless the genesis says otherwise. It can then be renewed at 
 		ctx, cancel := c.limit(ctx)
 		defer cancel()
 		proof, err := c.Prove(ctx, id)
-		if _, early := errors.AsType[*client.NotConcludedError](err); early {
+		if _, early := errors.AsType[*client.NoOutcomeError](err); early {
 			return exitError{err, exitNo}
 		} else if err != nil {
 			return err

@@ -30,7 +30,7 @@ It starts a fresh local cluster of 15 processes, and removes it afterwards. With
 and securities, and empty accounts, and its keys must lie beside its genesis file
 as korvane up leaves them.
 
-Several machines can drive one such cluster. Give each the same workload and keys,
+Several hosts can drive one such cluster. Give each the same workload and keys,
 and the same --drivers and --first, and number them with --driver. Each plays its
 share of the trades and hands what it saw to driver 0, which writes the record.
 
@@ -81,7 +81,7 @@ and fails.`,
 	flags.StringVar(&recordDir, "record", "", "folder to write")
 	flags.DurationVar(&o.RTT, "rtt", 0, "round trip between any two sites, such as 30ms")
 	flags.StringVar(&o.Cluster, "cluster", "", "genesis file of a running cluster to use")
-	flags.IntVar(&o.Drivers.Count, "drivers", 1, "number of machines that drive the running cluster")
+	flags.IntVar(&o.Drivers.Count, "drivers", 1, "number of hosts that drive the running cluster")
 	flags.IntVar(&o.Drivers.Number, "driver", 0, "which of them this is, from 0")
 	flags.StringVar(&o.Drivers.First, "first", "", "`host:port` of driver 0, which listens on that port")
 	flags.StringVar(&o.History, "history", "", "folder to which to export the history afterwards, with the genesis, for korvane audit")

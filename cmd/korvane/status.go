@@ -64,7 +64,7 @@ council is waiting for, and the age of the oldest lock.
 
 It exits with 0 if cycles are settling, 3 if they are not or obligations wait long to be
 acknowledged, 4 if no node answers, and 7 if there is only a warning, such as no spare
-signer, a wrong clock, a node that lacks archived history, or a node that has lied.`,
+signer, a wrong clock, a node that lacks archived history, or a node that has equivocated.`,
 		Example: `  korvane status
   korvane status --genesis genesis.json --key watch.key
   korvane status --json | jq '.groups[] | {name, spare}'`,

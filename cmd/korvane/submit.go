@@ -85,8 +85,8 @@ func submitCommand() *cobra.Command {
 	var c caller
 	cmd := &cobra.Command{
 		Use:   "submit [FILE]",
-		Short: "Hand in trades that both parties have signed",
-		Long: `Submit hands in the obligations in FILE or standard input, and prints the answer to each.
+		Short: "Submit trades that both parties have signed",
+		Long: `Submit submits the obligations in FILE or standard input, and prints the answer to each.
 An acknowledged obligation is saved; --json prints the five authorities' proof of that.
 A bad row does not hurt the others, and submitting again is safe.` + tradeFileHelp,
 		Example: `  korvane submit --member M0001 agreed.csv
@@ -98,8 +98,8 @@ A bad row does not hurt the others, and submitting again is safe.` + tradeFileHe
 		if err != nil {
 			return err
 		}
-		expect(f, false, "hand it in with 'korvane cancel'")
-		return c.handIn(ctx, f, "refused", func(ctx context.Context, rows []protocol.Obligation, into []*answered) error {
+		expect(f, false, "submit it with 'korvane cancel'")
+		return c.submitRows(ctx, f, "refused", func(ctx context.Context, rows []protocol.Obligation, into []*answered) error {
 			answers, err := c.Submit(ctx, rows...)
 			for i, answer := range answers {
 				into[i].take(answer, c.json)
@@ -113,11 +113,11 @@ func cancelCommand() *cobra.Command {
 	var c caller
 	cmd := &cobra.Command{
 		Use:   "cancel [FILE]",
-		Short: "Hand in cancellations that both parties have signed",
-		Long: `Cancel hands in the cancellations in FILE or standard input, and says of each whether it
+		Short: "Submit cancellations that both parties have signed",
+		Long: `Cancel submits the cancellations in FILE or standard input, and says of each whether it
 came in time. One that did is certain: the obligation will never settle, and the cycle that
 is named rejects it as CANCELLED. One that is too late changes nothing, and counts as
-refused. Handing them in again is safe, and gives the same result.`,
+refused. Submitting them again is safe, and gives the same result.`,
 		Example: `  korvane sign --member M0001 --cancel mistakes.csv > cancel.csv
   korvane countersign --member M0002 --cancel cancel.csv > cancelled.csv
   korvane cancel --member M0002 cancelled.csv`,
@@ -134,7 +134,7 @@ refused. Handing them in again is safe, and gives the same result.`,
 				row.Fault = f.Errorf(row, tradefile.Buyer, "%s is not party to it", c.member)
 			}
 		}
-		return c.handIn(ctx, f, "refused or too late", func(ctx context.Context, rows []protocol.Obligation, into []*answered) error {
+		return c.submitRows(ctx, f, "refused or too late", func(ctx context.Context, rows []protocol.Obligation, into []*answered) error {
 			results, err := c.Cancel(ctx, rows...)
 			for i, r := range results {
 				switch a := into[i]; {
@@ -154,8 +154,8 @@ refused. Handing them in again is safe, and gives the same result.`,
 	})
 }
 
-// handIn sends a file's good rows a step at a time, until a step fails, and prints an answer for every row.
-func (c *caller) handIn(ctx context.Context, f *tradefile.File, failures string, send func(context.Context, []protocol.Obligation, []*answered) error) error {
+// submitRows sends a file's good rows a step at a time, until a step fails, and prints an answer for every row.
+func (c *caller) submitRows(ctx context.Context, f *tradefile.File, failures string, send func(context.Context, []protocol.Obligation, []*answered) error) error {
 	answers := make([]answered, len(f.Rows))
 	var good []*answered
 	for i := range f.Rows {
@@ -169,7 +169,7 @@ func (c *caller) handIn(ctx context.Context, f *tradefile.File, failures string,
 
 	var done atomic.Int64
 	var unanswered error
-	end := c.showProgress("Handing in", func() (int64, int64) { return done.Load(), int64(len(good)) })
+	end := c.showProgress("Submitting", func() (int64, int64) { return done.Load(), int64(len(good)) })
 	for step := range slices.Chunk(good, rowsPerStep) {
 		rows := make([]protocol.Obligation, len(step))
 		for i, a := range step {

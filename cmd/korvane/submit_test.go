@@ -25,7 +25,7 @@ func TestAFailurePartWayThroughAFileMeansMaybeSaved(t *testing.T) {
 		c.cmd.SetOut(io.Discard)
 		c.cmd.SetErr(io.Discard)
 		file := &tradefile.File{Rows: make([]tradefile.Row, rowsPerStep+1)}
-		err := withExitCode(c.handIn(t.Context(), file, "refused", func(_ context.Context, rows []protocol.Obligation, _ []*answered) error {
+		err := withExitCode(c.submitRows(t.Context(), file, "refused", func(_ context.Context, rows []protocol.Obligation, _ []*answered) error {
 			if len(rows) == rowsPerStep {
 				return nil
 			}

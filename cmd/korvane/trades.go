@@ -28,8 +28,8 @@ trade_id, buyer, seller, isin, quantity and cash (in minor units, such as cents)
 const (
 	// faultsShown is how many of a file's faults are listed.
 	faultsShown = 20
-	// rowsPerPiece is how many rows one core signs or checks at a time.
-	rowsPerPiece = 256
+	// rowsPerChunk is how many rows one core signs or checks at a time.
+	rowsPerChunk = 256
 )
 
 func identityFlags(cmd *cobra.Command, id *protocol.Identity) {
@@ -114,27 +114,27 @@ func (c *caller) signAll(ctx context.Context, f *tradefile.File, cancel bool, al
 	expect(f, cancel, "use --cancel for cancellations, and only for those")
 	var done atomic.Int64
 	end := c.showProgress("Signing", func() (int64, int64) { return done.Load(), int64(len(f.Rows)) })
-	pieces, reasons := slices.Collect(slices.Chunk(f.Rows, rowsPerPiece)), make([]protocol.Reason, len(f.Rows))
-	check := func(net *protocol.Network, piece int) {
-		copy(reasons[piece*rowsPerPiece:], net.CheckObligations(obligationsOf(pieces[piece])))
+	chunks, reasons := slices.Collect(slices.Chunk(f.Rows, rowsPerChunk)), make([]protocol.Reason, len(f.Rows))
+	check := func(net *protocol.Network, chunk int) {
+		copy(reasons[chunk*rowsPerChunk:], net.CheckObligations(obligationsOf(chunks[chunk])))
 	}
-	parallel.Each(len(pieces), func(piece int) {
-		for i := 0; i < len(pieces[piece]) && ctx.Err() == nil; i++ {
-			if row := &pieces[piece][i]; row.Fault == nil {
+	parallel.Each(len(chunks), func(chunk int) {
+		for i := 0; i < len(chunks[chunk]) && ctx.Err() == nil; i++ {
+			if row := &chunks[chunk][i]; row.Fault == nil {
 				if err := c.SignObligation(&row.Obligation); err != nil {
 					row.Fault = f.Errorf(row, tradefile.Buyer, "%w", err)
 				}
 			}
 		}
 		if ctx.Err() == nil {
-			check(c.network, piece)
-			done.Add(int64(len(pieces[piece])))
+			check(c.network, chunk)
+			done.Add(int64(len(chunks[chunk])))
 		}
 	})
 	end()
 	// A member, a security or a key may be newer than the genesis. With no network to ask, the genesis stands.
 	if slices.ContainsFunc(reasons, protocol.Reason.Dated) && c.refresh(ctx) == nil {
-		parallel.Each(len(pieces), func(piece int) { check(c.network, piece) })
+		parallel.Each(len(chunks), func(chunk int) { check(c.network, chunk) })
 	}
 	for i, reason := range reasons {
 		if row := &f.Rows[i]; row.Fault == nil && reason != protocol.OK && reason != allowed {

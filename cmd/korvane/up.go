@@ -35,7 +35,7 @@ func upCommand() *cobra.Command {
 	var f upFlags
 	cmd := &cobra.Command{
 		Use:   "up",
-		Short: "Run a whole network on this machine",
+		Short: "Run a whole network on this host",
 		Long: `Run seven authorities and both ledgers' replicas as 15 local processes, until
 interrupted.
 

@@ -47,7 +47,7 @@ func (n *Node) Publishes(kind protocol.Kind, stream int, records machine.Records
 	n.records[protocol.Slot{Kind: kind, Stream: uint16(stream)}] = records
 }
 
-func (n *Node) outlined(slot protocol.Slot) (s protocol.Statement, outlines machine.Outlines, ok bool) {
+func (n *Node) outlined(slot protocol.Slot) (s protocol.Claim, manifests machine.Manifests, ok bool) {
 	if records := n.records[streamOf(slot)]; records != nil && n.Ready() {
 		return machine.Outlined(records, slot)
 	}
@@ -56,47 +56,47 @@ func (n *Node) outlined(slot protocol.Slot) (s protocol.Statement, outlines mach
 
 // published leaves out items that are too long to go with a share.
 func (n *Node) published(slot protocol.Slot) (machine.Bulletin, bool) {
-	s, outlines, ok := n.outlined(slot)
-	b := machine.Bulletin{Statement: s}
-	if outlines.Size() <= maxAttached {
-		for _, o := range outlines {
+	s, manifests, ok := n.outlined(slot)
+	b := machine.Bulletin{Claim: s}
+	if manifests.Size() <= maxAttached {
+		for _, o := range manifests {
 			b.Items = append(b.Items, o.Body)
 		}
 	}
 	return b, ok
 }
 
-// Sign returns this node's share, unless it has yet to catch up. Nothing else signs a statement.
-func (n *Node) Sign(s protocol.Statement) (protocol.Attestation, bool) {
+// Sign returns this node's share, unless it has yet to catch up. Nothing else signs a claim.
+func (n *Node) Sign(s protocol.Claim) (protocol.Attestation, bool) {
 	roster := n.Net().Roster()
 	if !n.Ready() || roster.Node(n.ID).AttestKey != n.Config.Keys.Attest.Public() {
 		return protocol.Attestation{}, false
 	}
-	signature, err := n.Config.Keys.Attest.Sign(n.Net().StatementDigest(s))
+	signature, err := n.Config.Keys.Attest.Sign(n.Net().ClaimDigest(s))
 	if err != nil {
 		n.Fatal(fmt.Errorf("signing %s: %w", s.Slot, err))
 	}
-	return protocol.Attestation{Statement: s, Epoch: roster.Epoch, Shares: []protocol.Share{{Signer: uint8(n.ID.Index()), Signature: signature}}}, err == nil
+	return protocol.Attestation{Claim: s, Epoch: roster.Epoch, Shares: []protocol.SignatureShare{{Signer: uint8(n.ID.Index()), Signature: signature}}}, err == nil
 }
 
-// Say signs a statement, and sends the share to these nodes, which may include
-// this one. A node that has not caught up says nothing.
-func (n *Node) Say(s protocol.Statement, to ...protocol.NodeID) {
-	n.send(machine.Bulletin{Statement: s}, to)
+// Say signs a claim, and sends the share to these nodes, which may include this one. A node that has
+// not caught up says nothing.
+func (n *Node) Say(s protocol.Claim, to ...protocol.NodeID) {
+	n.send(machine.Bulletin{Claim: s}, to)
 }
 
-// SayToAll says a statement to the whole group.
-func (n *Node) SayToAll(s protocol.Statement) { n.Say(s, append(n.Peers(n.Group), n.ID)...) }
+// SayToAll signs a claim, and sends the share to the whole group.
+func (n *Node) SayToAll(s protocol.Claim) { n.Say(s, append(n.Peers(n.Group), n.ID)...) }
 
 // Announce sends an instruction or a receipt straight to each node that must act
 // on it. This group hears too, so that each can prove it, and check itself.
 func (n *Node) Announce(b machine.Bulletin) {
-	n.trace("announced", b.Statement.Slot)
-	n.send(b, slices.Concat(n.Peers(addressee(b.Statement.Slot)), n.Peers(n.Group), []protocol.NodeID{n.ID}))
+	n.trace("announced", b.Claim.Slot)
+	n.send(b, slices.Concat(n.Peers(addressee(b.Claim.Slot)), n.Peers(n.Group), []protocol.NodeID{n.ID}))
 }
 
 func (n *Node) send(b machine.Bulletin, to []protocol.NodeID) {
-	share, ok := n.Sign(b.Statement)
+	share, ok := n.Sign(b.Claim)
 	if !ok {
 		return
 	}
@@ -123,7 +123,7 @@ func (n *Node) attaches(b machine.Bulletin, to protocol.NodeID) bool {
 		return false
 	}
 	bytes := size(b.Items)
-	turn := (b.Statement.Number + uint64(to) + uint64(n.ID)) % uint64(n.Group.Size())
+	turn := (b.Claim.Number + uint64(to) + uint64(n.ID)) % uint64(n.Group.Size())
 	return bytes <= alwaysAttached || bytes <= maxAttached && turn <= uint64(n.Group.Faults())
 }
 
@@ -133,7 +133,7 @@ func (n *Node) onShare(from int, msg []byte) {
 	}
 	sender := protocol.NodeID(from)
 	e, err := machine.ParseEntry(msg)
-	s := e.Statement
+	s := e.Claim
 	if err != nil || len(e.Shares) != 1 || int(e.Shares[0].Signer) != sender.Index() || s.Speaker() != sender.Group() {
 		return
 	}
@@ -157,7 +157,7 @@ func (n *Node) onShare(from int, msg []byte) {
 
 // count tallies a verified share, and acts on the quorum if it makes one.
 func (n *Node) count(share protocol.Attestation) {
-	s := share.Statement
+	s := share.Claim
 	n.mu.Lock()
 	if !n.stillHolds(share) {
 		n.mu.Unlock()
@@ -176,7 +176,7 @@ func (n *Node) count(share protocol.Attestation) {
 	}
 
 	switch {
-	case attested && (s.Kind == protocol.Cut || s.Kind == protocol.Deadline || s.Kind == protocol.Eve || s.Kind == protocol.Horizon || s.Kind == protocol.Renewal || s.Kind == protocol.Enacted):
+	case attested && (s.Kind == protocol.Cut || s.Kind == protocol.Deadline || s.Kind == protocol.BalanceCheckDue || s.Kind == protocol.RetentionCutoff || s.Kind == protocol.Renewal || s.Kind == protocol.Enacted):
 		// Also when this node repeats itself, which it does until the log has it.
 		n.submitCommon(machine.Entry{Attestation: a})
 	case completed && s.Kind == protocol.EntryStored:
@@ -190,33 +190,33 @@ func (n *Node) count(share protocol.Attestation) {
 func (n *Node) stillHolds(share protocol.Attestation) bool {
 	then, _ := n.Net().RosterOf(share.Epoch)
 	now, _ := n.Net().RosterOf(n.tally.Epoch())
-	return now.Keeps(then, share.Statement.Speaker().Node(int(share.Shares[0].Signer)))
+	return now.Keeps(then, share.Claim.Speaker().Node(int(share.Shares[0].Signer)))
 }
 
-// attested returns the attestation of exactly this statement.
-func (n *Node) attested(s protocol.Statement) (protocol.Attestation, bool) {
+// attested returns the attestation of exactly this claim.
+func (n *Node) attested(s protocol.Claim) (protocol.Attestation, bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	a, ok := n.tally.Attested(s)
-	return a, ok && a.Statement == s
+	return a, ok && a.Claim == s
 }
 
 // Attested reports whether this node has a quorum's signatures on the list in a slot.
 func (n *Node) Attested(slot protocol.Slot) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	_, ok := n.tally.Attested(protocol.Statement{Slot: slot})
+	_, ok := n.tally.Attested(protocol.Claim{Slot: slot})
 	return ok
 }
 
-// AwaitQuorum waits until this group has attested a statement. Whenever patience
-// runs out, which it does ever more slowly, it calls remind with the nodes that
-// have yet to be heard, which may include this one.
-func (n *Node) AwaitQuorum(ctx context.Context, s protocol.Statement, patience time.Duration, remind func(silent []protocol.NodeID)) (protocol.Attestation, error) {
-	const maxPatience = time.Second
+// AwaitQuorum waits until this group has attested a claim. Whenever the timeout runs out, which it does
+// ever more slowly, it calls remind with the nodes that have yet to be heard, which may include this
+// one.
+func (n *Node) AwaitQuorum(ctx context.Context, s protocol.Claim, timeout time.Duration, remind func(silent []protocol.NodeID)) (protocol.Attestation, error) {
+	const maxTimeout = time.Second
 	for {
 		n.mu.Lock()
-		if a, ok := n.tally.Attested(s); ok && a.Statement == s {
+		if a, ok := n.tally.Attested(s); ok && a.Claim == s {
 			n.mu.Unlock()
 			return a, nil
 		}
@@ -229,11 +229,11 @@ func (n *Node) AwaitQuorum(ctx context.Context, s protocol.Statement, patience t
 
 		select {
 		case <-done:
-		case <-time.After(patience):
+		case <-time.After(timeout):
 			remind(n.silent(s))
-			patience = min(max(patience+patience/2, RetryInterval), maxPatience)
+			timeout = min(max(timeout+timeout/2, RetryInterval), maxTimeout)
 		case <-ctx.Done():
-			// Anyone else who waits for the same looks again when its patience ends.
+			// Anyone else who waits for the same looks again when its timeout ends.
 			n.mu.Lock()
 			delete(n.waiting, s)
 			n.mu.Unlock()
@@ -242,10 +242,10 @@ func (n *Node) AwaitQuorum(ctx context.Context, s protocol.Statement, patience t
 	}
 }
 
-// Heard returns how many nodes of this group are known to have signed a statement. Counting may stop at a quorum.
-func (n *Node) Heard(s protocol.Statement) int { return n.Group.Size() - len(n.silent(s)) }
+// Heard returns how many nodes of this group are known to have signed a claim. Counting may stop at a quorum.
+func (n *Node) Heard(s protocol.Claim) int { return n.Group.Size() - len(n.silent(s)) }
 
-func (n *Node) silent(s protocol.Statement) (nodes []protocol.NodeID) {
+func (n *Node) silent(s protocol.Claim) (nodes []protocol.NodeID) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for i := range n.Group.Size() {
@@ -258,8 +258,8 @@ func (n *Node) silent(s protocol.Statement) (nodes []protocol.NodeID) {
 
 // Attest gathers the group's signatures on something that it has published.
 // Peers sign it afresh if they have not done so within the given time.
-func (n *Node) Attest(ctx context.Context, s protocol.Statement, patience time.Duration) (protocol.Attestation, error) {
-	return n.AwaitQuorum(ctx, s, patience, func(silent []protocol.NodeID) {
+func (n *Node) Attest(ctx context.Context, s protocol.Claim, timeout time.Duration) (protocol.Attestation, error) {
+	return n.AwaitQuorum(ctx, s, timeout, func(silent []protocol.NodeID) {
 		for _, id := range silent {
 			if id == n.ID {
 				n.Say(s, id)
@@ -272,13 +272,13 @@ func (n *Node) Attest(ctx context.Context, s protocol.Statement, patience time.D
 
 // Prove returns the proof that a short item is in what this group published in a slot.
 func (n *Node) Prove(ctx context.Context, slot protocol.Slot, item []byte) (protocol.Proof, error) {
-	s, outlines, _ := n.outlined(slot)
-	i := slices.IndexFunc(outlines, func(o protocol.Outline) bool { return o.Size == len(item) && bytes.Equal(o.Body, item) })
+	s, manifests, _ := n.outlined(slot)
+	i := slices.IndexFunc(manifests, func(o protocol.Manifest) bool { return o.Size == len(item) && bytes.Equal(o.Body, item) })
 	if i < 0 {
 		return protocol.Proof{}, fmt.Errorf("the item is not in %s", slot)
 	}
 	a, err := n.Attest(ctx, s, 0)
-	return protocol.Proof{Attestation: a, Index: uint32(i), Path: outlines.Tree().Path(i)}, err
+	return protocol.Proof{Attestation: a, Index: uint32(i), Path: manifests.Tree().Path(i)}, err
 }
 
 func (n *Node) want(from protocol.NodeID, first protocol.Slot, count int) {
@@ -311,8 +311,8 @@ func (n *Node) serveItems(from int, request []byte) ([]byte, error) {
 	if err != nil || !n.mayRead(protocol.NodeID(from), slot) {
 		return nil, errNotYours
 	}
-	_, outlines, _ := n.outlined(slot)
-	return outlines.Append(nil), nil
+	_, manifests, _ := n.outlined(slot)
+	return manifests.Append(nil), nil
 }
 
 // trace logs a step that a cycle waits for. bench/trace.py makes a timeline of these.

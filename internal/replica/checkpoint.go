@@ -31,8 +31,8 @@ const (
 	offersTimeout = time.Second
 )
 
-// A checkpoint is a machine as of one block. Its hash vouches for the whole
-// history: it names the volumes of records, and they name the blobs.
+// A checkpoint is a state machine as of one block. Its hash vouches for the whole history: it names
+// the volumes of records, and they name the blobs.
 type checkpoint struct {
 	height   uint64
 	contents archive.Contents
@@ -47,17 +47,17 @@ func readCheckpoint(r *wire.Reader) checkpoint {
 	return checkpoint{r.Uint(), archive.ReadContents(r), r.Rest()}
 }
 
-// An offer says that a node has a checkpoint. Its hash is that of a leaf, so it vouches for each piece.
+// An offer says that a node has a checkpoint. Its hash is that of a leaf, so it vouches for each chunk.
 type offer struct {
 	height, size uint64
 	hash         protocol.Hash
 }
 
-// describe offers a checkpoint's bytes, and keeps their outline for whoever asks.
+// describe offers a checkpoint's bytes, and keeps their manifest for whoever asks.
 func (c *checkpoints) describe(height uint64, data []byte) offer {
-	outline := protocol.OutlineOf(data)
-	c.outlines.Store(height, outline.Append(nil))
-	return offer{height, uint64(len(data)), outline.Leaf()}
+	manifest := protocol.ManifestOf(data)
+	c.manifests.Store(height, manifest.Append(nil))
+	return offer{height, uint64(len(data)), manifest.Leaf()}
 }
 
 func (o offer) append(b []byte) []byte {
@@ -66,21 +66,21 @@ func (o offer) append(b []byte) []byte {
 
 func readOffer(r *wire.Reader) offer { return offer{r.Uint(), r.Uint(), r.Hash()} }
 
-// checkpoints is the durable side of a follower, whatever its machine.
+// checkpoints is the durable side of a follower, whatever its state machine.
 type checkpoints struct {
-	node    *Node
-	name    string
-	dir     string
-	archive *archive.Archive
-	applied mark
-	resting atomic.Bool
-	jumped  chan struct{}
-	saving  sync.WaitGroup
-	hurry   context.CancelFunc // ends the wait before the last save
+	node        *Node
+	name        string
+	dir         string
+	archive     *archive.Archive
+	applied     watermark
+	resting     atomic.Bool
+	stateSynced chan struct{}
+	saving      sync.WaitGroup
+	hurry       context.CancelFunc // ends the wait before the last save
 
 	inventory inventory
 
-	outlines sync.Map // of the checkpoints on offer, encoded, by height
+	manifests sync.Map // of the checkpoints on offer, encoded, by height
 
 	mu       sync.Mutex
 	offers   []offer          // oldest first
@@ -88,7 +88,7 @@ type checkpoints struct {
 }
 
 func openCheckpoints(n *Node, name string) (*checkpoints, error) {
-	c := &checkpoints{node: n, name: name, jumped: make(chan struct{}, 1), dir: filepath.Join(n.Config.DataDir, name, "checkpoints")}
+	c := &checkpoints{node: n, name: name, stateSynced: make(chan struct{}, 1), dir: filepath.Join(n.Config.DataDir, name, "checkpoints")}
 	if err := disk.MkdirAll(c.dir); err != nil {
 		return nil, err
 	}
@@ -117,7 +117,7 @@ func openCheckpoints(n *Node, name string) (*checkpoints, error) {
 	}
 	n.followers[name] = c
 	n.Go(c.scrub)
-	n.Go(c.scrubRetired)
+	n.Go(c.scrubArchived)
 	return c, nil
 }
 
@@ -176,8 +176,8 @@ func (n *Node) untilCalm() time.Duration {
 func (c *checkpoints) save(ctx context.Context, next checkpoint, sealed *archive.Sealed, days days) (err error) {
 	n, before := c.node, c.loaded()
 	var from protocol.Date
-	if days.horizon != 0 {
-		from = days.horizon.AddDays(-1) // A trade may be dated a day ahead.
+	if days.retentionCutoff != 0 {
+		from = days.retentionCutoff.AddDays(-1) // A trade may be dated a day ahead.
 	}
 	if uint32(days.today) > before.Today.Date {
 		n.Blobs.Divide()
@@ -197,14 +197,14 @@ func (c *checkpoints) save(ctx context.Context, next checkpoint, sealed *archive
 	return nil
 }
 
-// load makes the archive hold exactly these contents, and sends what it retires to the vault.
+// load makes the archive hold exactly these contents, and sends the archived days to cold storage.
 func (c *checkpoints) load(ctx context.Context, contents archive.Contents) error {
-	retiredAt, err := c.archive.Load(contents, c.fetch(ctx))
+	archivedAt, err := c.archive.Load(contents, c.fetch(ctx))
 	if err != nil {
 		return err
 	}
-	if !retiredAt.IsZero() {
-		c.node.vault.retire(retiredAt)
+	if !archivedAt.IsZero() {
+		c.node.coldStorage.retire(archivedAt)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -219,7 +219,7 @@ func (c *checkpoints) loaded() archive.Contents {
 }
 
 func (c *checkpoints) fetch(ctx context.Context) archive.Fetch {
-	return func(hash protocol.Hash) ([]byte, error) { return c.node.blob(ctx, hash, bulkPatience) }
+	return func(hash protocol.Hash) ([]byte, error) { return c.node.blob(ctx, hash, bulkTimeout) }
 }
 
 func (c *checkpoints) write(next checkpoint) error {
@@ -234,7 +234,7 @@ func (c *checkpoints) write(next checkpoint) error {
 	c.offers = offers[len(stale):]
 	c.mu.Unlock()
 	for _, o := range stale {
-		c.outlines.Delete(o.height)
+		c.manifests.Delete(o.height)
 		if err := os.RemoveAll(c.path(o.height)); err != nil {
 			return err
 		}
@@ -294,7 +294,7 @@ func (c *checkpoints) kept(ctx context.Context, volume protocol.Hash) ([]protoco
 	return archive.Kept(data)
 }
 
-// agreed returns the latest checkpoint that more peers offer than could be lying.
+// agreed returns the latest checkpoint that more peers offer than could be Byzantine.
 func (c *checkpoints) agreed(ctx context.Context) (best offer, holders []protocol.NodeID) {
 	n := c.node
 	ctx, cancel := context.WithTimeout(transport.WithMaxReply(ctx, maxOffersBytes), offersTimeout)
@@ -325,37 +325,37 @@ func (c *checkpoints) agreed(ctx context.Context) (best offer, holders []protoco
 	return best, holders
 }
 
-// download gets a checkpoint's outline, and then its pieces from all the holders at once.
+// download gets a checkpoint's manifest, and then its chunks from all the holders at once.
 func (c *checkpoints) download(ctx context.Context, o offer, holders []protocol.NodeID) []byte {
 	ask := func(ctx context.Context, peer protocol.NodeID, part int) []byte {
 		request := wire.AppendUint(wire.AppendUint(wire.AppendBytes(nil, c.name), o.height), part)
 		reply, _ := c.node.Links.Call(ctx, int(peer), TopicCheckpoint, request)
 		return reply
 	}
-	// An outline is a short checkpoint itself, or else a hash for each piece.
-	maxOutline := protocol.PieceSize + sha256.Size*int(o.size/protocol.PieceSize+1)
-	var outline protocol.Outline
+	// A manifest is a short checkpoint itself, or else a hash for each chunk.
+	maxManifest := protocol.ChunkSize + sha256.Size*int(o.size/protocol.ChunkSize+1)
+	var manifest protocol.Manifest
 	var first sync.Once
-	if !c.node.pull(transport.WithMaxReply(ctx, maxOutline), holders, 1, bulkPatience, func(ctx context.Context, peer protocol.NodeID, _ int) bool {
-		got, err := wire.Parse(ask(ctx, peer, 0), protocol.ReadOutline)
+	if !c.node.pull(transport.WithMaxReply(ctx, maxManifest), holders, 1, bulkTimeout, func(ctx context.Context, peer protocol.NodeID, _ int) bool {
+		got, err := wire.Parse(ask(ctx, peer, 0), protocol.ReadManifest)
 		if err != nil || got.Leaf() != o.hash {
 			return false
 		}
-		first.Do(func() { outline = got })
+		first.Do(func() { manifest = got })
 		return true
 	}) {
 		return nil
 	}
-	if outline.Pieces() == 0 {
-		return outline.Body
+	if manifest.Chunks() == 0 {
+		return manifest.Body
 	}
-	data, placed := make([]byte, outline.Size), make([]sync.Once, outline.Pieces())
-	if !c.node.pull(transport.WithMaxReply(ctx, protocol.PieceSize), holders, len(placed), bulkPatience, func(ctx context.Context, peer protocol.NodeID, i int) bool {
-		piece := ask(ctx, peer, i+1)
-		if !outline.IsPiece(i, piece) {
+	data, placed := make([]byte, manifest.Size), make([]sync.Once, manifest.Chunks())
+	if !c.node.pull(transport.WithMaxReply(ctx, protocol.ChunkSize), holders, len(placed), bulkTimeout, func(ctx context.Context, peer protocol.NodeID, i int) bool {
+		chunk := ask(ctx, peer, i+1)
+		if !manifest.IsChunk(i, chunk) {
 			return false
 		}
-		placed[i].Do(func() { copy(protocol.Piece(data, i), piece) })
+		placed[i].Do(func() { copy(protocol.Chunk(data, i), chunk) })
 		return true
 	}) {
 		return nil
@@ -363,43 +363,43 @@ func (c *checkpoints) download(ctx context.Context, o offer, holders []protocol.
 	return data
 }
 
-var errNoSuchMachine = errors.New("there is no such machine")
+var errNoSuchStateMachine = errors.New("there is no such state machine")
 
 func (n *Node) serveOffers(name []byte) ([]byte, error) {
 	c := n.followers[string(name)]
 	if c == nil {
-		return nil, errNoSuchMachine
+		return nil, errNoSuchStateMachine
 	}
 	return wire.AppendList(nil, c.offered(), offer.append), nil
 }
 
-// serveCheckpoint gives a checkpoint's outline as part 0, and then its pieces.
+// serveCheckpoint gives a checkpoint's manifest as part 0, and then its chunks.
 func (n *Node) serveCheckpoint(request []byte) ([]byte, error) {
 	r := wire.NewReader(request)
 	c, height, part := n.followers[r.Text()], r.Uint(), int64(r.Uint32())
 	if r.Done() != nil || c == nil {
-		return nil, errNoSuchMachine
+		return nil, errNoSuchStateMachine
 	}
 	offers := c.offered()
 	i := slices.IndexFunc(offers, func(o offer) bool { return o.height == height })
-	outline, ok := c.outlines.Load(height)
+	manifest, ok := c.manifests.Load(height)
 	if i < 0 || !ok {
 		return nil, errNoCheckpoint
 	}
 	if part == 0 {
-		return outline.([]byte), nil
+		return manifest.([]byte), nil
 	}
-	start := (part - 1) * protocol.PieceSize
-	size := min(protocol.PieceSize, int64(offers[i].size)-start)
+	start := (part - 1) * protocol.ChunkSize
+	size := min(protocol.ChunkSize, int64(offers[i].size)-start)
 	if size <= 0 {
-		return nil, errNoSuchPiece
+		return nil, errNoSuchChunk
 	}
 	file, err := os.Open(c.path(height))
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	piece := make([]byte, size)
-	_, err = file.ReadAt(piece, start)
-	return piece, err
+	chunk := make([]byte, size)
+	_, err = file.ReadAt(chunk, start)
+	return chunk, err
 }

@@ -9,8 +9,8 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// evidencePerLiar bounds what is kept. One piece is enough to convict.
-const evidencePerLiar = 8
+// evidencePerSigner bounds what is kept. One item of evidence is enough to prove an equivocation.
+const evidencePerSigner = 8
 
 // An evidenceFile keeps contradictory signatures across restarts.
 type evidenceFile struct {
@@ -26,7 +26,7 @@ func openEvidence(path string, net *protocol.Network) *evidenceFile {
 	data, _ := readSealed(path) // there is usually none, and peers have seen the same lies
 	kept, _ := wire.Parse(data, func(r *wire.Reader) []protocol.Evidence { return wire.List(r, 1, protocol.ReadEvidence) })
 	for _, e := range kept {
-		if !f.add(e, net.Convicts(e)) {
+		if !f.add(e, net.Equivocators(e)) {
 			f.kept = append(f.kept, e) // It is against a node that has since been replaced.
 		}
 	}
@@ -41,10 +41,10 @@ func (f *evidenceFile) forgive(seat protocol.NodeID) {
 }
 
 // add reports whether the evidence was worth keeping.
-func (f *evidenceFile) add(e protocol.Evidence, liars []protocol.NodeID) (kept bool) {
-	for _, liar := range liars {
-		if slots := f.against[liar]; len(slots) < evidencePerLiar && !slices.Contains(slots, e.A.Statement.Slot) {
-			f.against[liar], kept = append(slots, e.A.Statement.Slot), true
+func (f *evidenceFile) add(e protocol.Evidence, equivocators []protocol.NodeID) (kept bool) {
+	for _, equivocator := range equivocators {
+		if slots := f.against[equivocator]; len(slots) < evidencePerSigner && !slices.Contains(slots, e.A.Claim.Slot) {
+			f.against[equivocator], kept = append(slots, e.A.Claim.Slot), true
 		}
 	}
 	if kept {
@@ -56,17 +56,17 @@ func (f *evidenceFile) add(e protocol.Evidence, liars []protocol.NodeID) (kept b
 // Report keeps evidence, and tells the operator.
 func (n *Node) Report(evidence ...protocol.Evidence) {
 	for _, e := range evidence {
-		liars, f := n.Net().Convicts(e), n.evidence
+		equivocators, f := n.Net().Equivocators(e), n.evidence
 		f.mu.Lock()
-		if f.add(e, liars) {
-			n.Log.Error("contradictory signatures", "liars", fmt.Sprint(liars), "slot", e.A.Statement.Slot.String())
+		if f.add(e, equivocators) {
+			n.Log.Error("contradictory signatures", "equivocators", fmt.Sprint(equivocators), "slot", e.A.Claim.Slot.String())
 			if err := writeSealed(f.path, wire.AppendList(nil, f.kept, protocol.Evidence.Append)); err != nil {
 				n.Fatal(err)
 			}
 		}
 		f.mu.Unlock()
-		if slices.Contains(liars, n.ID) {
-			n.Fatal(fmt.Errorf("this node's %s contradicts its group: its state or its program differs from theirs", e.A.Statement.Slot))
+		if slices.Contains(equivocators, n.ID) {
+			n.Fatal(fmt.Errorf("this node's %s contradicts its group: its state or its program differs from theirs", e.A.Claim.Slot))
 		}
 	}
 }

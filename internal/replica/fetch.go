@@ -26,9 +26,9 @@ const (
 	replyBytes   = 4 << 20
 	// callTimeout ends a call whose reply is short, or comes from this authority's own processes.
 	callTimeout = 20 * time.Second
-	// bulkPatience is how long a peer may be silent before another is asked for a great deal.
-	bulkPatience = time.Second
-	// maxBulkFetches is how many such fetches all of a process's machines have going at once. With
+	// bulkTimeout is how long a peer may be silent before another is asked for a great deal.
+	bulkTimeout = time.Second
+	// maxBulkFetches is how many such fetches all of a process's state machines have going at once. With
 	// more, each would get so little of a thin link that it would seem to have stopped.
 	maxBulkFetches = 8
 	// silentTimeouts is how many timeouts a silent peer is waited for, once all have been asked.
@@ -133,12 +133,12 @@ func (n *Node) Blob(ctx context.Context, hash protocol.Hash) ([]byte, error) {
 	return n.blob(ctx, hash, RetryInterval)
 }
 
-func (n *Node) blob(ctx context.Context, hash protocol.Hash, patience time.Duration) ([]byte, error) {
+func (n *Node) blob(ctx context.Context, hash protocol.Hash, timeout time.Duration) ([]byte, error) {
 	for {
 		if data, ok := n.stored(hash); ok {
 			return data, nil
 		}
-		if _, err := n.fetchBlobs(ctx, n.put, []protocol.Hash{hash}, patience); err != nil {
+		if _, err := n.fetchBlobs(ctx, n.put, []protocol.Hash{hash}, timeout); err != nil {
 			return nil, err
 		}
 	}
@@ -151,7 +151,7 @@ func (n *Node) put(blobs ...[]byte) error {
 
 // fetchBlobs stores what one peer can give, or else another process of this authority,
 // and returns the hashes still missing.
-func (n *Node) fetchBlobs(ctx context.Context, put func(...[]byte) error, hashes []protocol.Hash, patience time.Duration) ([]protocol.Hash, error) {
+func (n *Node) fetchBlobs(ctx context.Context, put func(...[]byte) error, hashes []protocol.Hash, timeout time.Duration) ([]protocol.Hash, error) {
 	var got [][]byte
 	missing, request := hashes, appendHashes(nil, hashes)
 	accept := func(reply []byte) bool {
@@ -179,10 +179,10 @@ func (n *Node) fetchBlobs(ctx context.Context, put func(...[]byte) error, hashes
 		return len(got) > 0
 	}
 	release := func() {}
-	if patience >= bulkPatience {
+	if timeout >= bulkTimeout {
 		release = n.bulk.acquire(ctx)
 	}
-	n.askAround(ctx, n.Group, TopicBlobs, request, patience, accept, release)
+	n.askAround(ctx, n.Group, TopicBlobs, request, timeout, accept, release)
 	release()
 	if len(got) == 0 {
 		n.askOwn(ctx, request, accept)
@@ -205,7 +205,7 @@ func (n *Node) gatherInto(ctx context.Context, put func(...[]byte) error, hashes
 	for some := range slices.Chunk(hashes, perCall) {
 		calls.Go(func() (err error) {
 			for len(some) > 0 && err == nil {
-				some, err = n.fetchBlobs(ctx, put, some, bulkPatience)
+				some, err = n.fetchBlobs(ctx, put, some, bulkTimeout)
 			}
 			return err
 		})

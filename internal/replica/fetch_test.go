@@ -85,7 +85,7 @@ func TestASlowReplyIsNotAskedForAgain(t *testing.T) {
 			for range maxBulkFetches {
 				all.Go(func() {
 					for range each {
-						fetch(t.Context(), n, bulkPatience)
+						fetch(t.Context(), n, bulkTimeout)
 					}
 				})
 			}
@@ -130,19 +130,19 @@ func TestHonestPeersAreAskedAgainWhileAnotherDrips(t *testing.T) {
 	})
 }
 
-func TestPiecesComeOnceOverAThinLinkAndDespitePeersThatDrip(t *testing.T) {
+func TestChunksComeOnceOverAThinLinkAndDespitePeersThatDrip(t *testing.T) {
 	for _, drippers := range [][]int{nil, {0, 1}} {
 		synctest.Test(t, func(t *testing.T) {
-			const pieces = 30
-			link := &thinLink{roundTrip: 150 * time.Millisecond, mbit: 30, drippers: drippers, drip: bulkPatience * 9 / 10}
+			const chunks = 30
+			link := &thinLink{roundTrip: 150 * time.Millisecond, mbit: 30, drippers: drippers, drip: bulkTimeout * 9 / 10}
 			n, began := link.node(), time.Now()
-			if !n.pull(t.Context(), n.Peers(protocol.Council), pieces, bulkPatience, func(ctx context.Context, peer protocol.NodeID, _ int) bool {
-				reply, _ := link.Call(ctx, int(peer), TopicPiece, nil)
+			if !n.pull(t.Context(), n.Peers(protocol.Council), chunks, bulkTimeout, func(ctx context.Context, peer protocol.NodeID, _ int) bool {
+				reply, _ := link.Call(ctx, int(peer), TopicChunk, nil)
 				return len(reply) > 0
 			}) {
-				t.Fatal("pieces are missing")
+				t.Fatal("chunks are missing")
 			}
-			onWire := pieces * chunksPerReply * transport.ChunkSize * 8 / 30 * time.Microsecond
+			onWire := chunks * chunksPerReply * transport.ChunkSize * 8 / 30 * time.Microsecond
 			if took := time.Since(began); took > onWire*13/10 {
 				t.Errorf("with %d that drip it took %v, and the line needs %v", len(drippers), took, onWire)
 			}

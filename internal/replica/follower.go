@@ -38,43 +38,43 @@ type stretch struct {
 }
 
 // days is what a machine.Dated says of the date.
-type days struct{ today, horizon protocol.Date }
+type days struct{ today, retentionCutoff protocol.Date }
 
-// A Follower runs one machine behind the log. The machine's state lives in
-// memory: after a crash it is its last checkpoint and the blocks since.
-type Follower[M machine.Machine[Out], Out any] struct {
+// A Follower runs one state machine behind the log. The state machine's state lives in memory: after a
+// crash it is its last checkpoint and the blocks since.
+type Follower[M machine.StateMachine[Out], Out any] struct {
 	*checkpoints
-	// Emit is called after each block, and with no output after a checkpoint is
-	// restored. It may read the machine. Set it before the node runs.
+	// Emit is called after each block, and with no output after a checkpoint is restored. It may read the
+	// state machine. Set it before the node runs.
 	Emit func(m M, out Out, restored bool)
-	// Work is for a machine that leaves long jobs to its caller. It does the job that the machine
-	// needs, if there is one, while others may read the machine. It returns a function that hands
-	// the result back, or nil. Set it before the node runs.
+	// Work is for a state machine that leaves long jobs to its caller. It does the job that the state
+	// machine needs, if there is one, while others may read the state machine. It returns a function that
+	// hands the result back, or nil. Set it before the node runs.
 	Work func(ctx context.Context, m M) (resume func() Out, err error)
 
-	since stretch
-	tape  *auditlog.Tape
+	since    stretch
+	auditLog *auditlog.Log
 
 	restoring sync.RWMutex // A slow read of history holds this, and so holds up no block.
 
-	mu      sync.RWMutex
-	machine M
-	given   uint64 // the last block whose entries the machine has taken, though a job may have yet to finish it
+	mu           sync.RWMutex
+	stateMachine M
+	given        uint64 // the last block whose entries the state machine has taken, though a job may have yet to finish it
 }
 
-// Follow adds a machine to the node. Its name is its folder, and how peers know it.
-func Follow[M machine.Machine[Out], Out any](n *Node, name string, build func(machine.Records) M) (*Follower[M, Out], error) {
+// Follow adds a state machine to the node. Its name is its folder, and how peers know it.
+func Follow[M machine.StateMachine[Out], Out any](n *Node, name string, build func(machine.Records) M) (*Follower[M, Out], error) {
 	c, err := openCheckpoints(n, name)
 	if err != nil {
 		return nil, err
 	}
-	f := &Follower[M, Out]{checkpoints: c, machine: build(c.archive), tape: auditlog.New(name, c.archive)}
+	f := &Follower[M, Out]{checkpoints: c, stateMachine: build(c.archive), auditLog: auditlog.New(name, c.archive)}
 	series := &c.archive.Series
 	for key := range machine.SlotKeys {
 		series[key] = machine.SlotSeries
 	}
-	series[auditlog.KeyFrame] = 1
-	if dated, ok := any(f.machine).(machine.Dated); ok {
+	series[auditlog.KeyAuditRecord] = 1
+	if dated, ok := any(f.stateMachine).(machine.Dated); ok {
 		for _, key := range dated.Serials() {
 			series[key] = 1
 		}
@@ -83,11 +83,11 @@ func Follow[M machine.Machine[Out], Out any](n *Node, name string, build func(ma
 	return f, nil
 }
 
-// Records returns the machine's history.
+// Records returns the state machine's history.
 func (f *Follower[M, Out]) Records() machine.Records { return f.archive }
 
-// Tape returns all that the machine has been given.
-func (f *Follower[M, Out]) Tape() *auditlog.Tape { return f.tape }
+// AuditLog returns all that the state machine has been given.
+func (f *Follower[M, Out]) AuditLog() *auditlog.Log { return f.auditLog }
 
 // History is Records for a reader to whom a missing record means something. While a checkpoint
 // is being restored some are missing for a moment, and it waits that out.
@@ -104,14 +104,14 @@ func (s steady) Get(key []byte) ([]byte, bool) {
 	return s.Records.Get(key)
 }
 
-// View reads the machine between two blocks, or while one of its jobs runs. The next block waits, so be brief.
+// View reads the state machine between two blocks, or while one of its jobs runs. The next block waits, so be brief.
 func (f *Follower[M, Out]) View(read func(M)) {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
-	read(f.machine)
+	read(f.stateMachine)
 }
 
-// Await views the machine after each block until done is satisfied.
+// Await views the state machine after each block until done is satisfied.
 func (f *Follower[M, Out]) Await(ctx context.Context, done func(M) bool) error {
 	for {
 		seen, satisfied := f.applied.Load(), false
@@ -124,7 +124,7 @@ func (f *Follower[M, Out]) Await(ctx context.Context, done func(M) bool) error {
 	}
 }
 
-// Reach waits until the machine has applied the block of this height.
+// Reach waits until the state machine has applied the block of this height.
 func (f *Follower[M, Out]) Reach(ctx context.Context, height uint64) error {
 	return f.applied.Await(ctx, height)
 }
@@ -138,7 +138,7 @@ func (f *Follower[M, Out]) run(ctx context.Context) error {
 		}
 		block, err := f.node.log.Read(ctx, f.applied.Load()+1)
 		if pruned, ok := errors.AsType[consensus.PrunedError](err); ok {
-			err = f.jump(ctx, pruned.Base-1)
+			err = f.stateSync(ctx, pruned.Base-1)
 		} else if err == nil {
 			err = f.apply(ctx, block)
 		}
@@ -147,18 +147,18 @@ func (f *Follower[M, Out]) run(ctx context.Context) error {
 		}
 
 		if f.due() {
-			f.take(ctx, checkpoint{height: f.applied.Load(), snapshot: append(f.tape.Head().Append(nil), f.machine.Snapshot()...)}, f.days())
+			f.take(ctx, checkpoint{height: f.applied.Load(), snapshot: append(f.auditLog.Head().Append(nil), f.stateMachine.Snapshot()...)}, f.days())
 			f.since = f.stretch()
 		}
 	}
 }
 
-// due reports whether to take a checkpoint now. A busy machine may put it off until
-// it is twice due, and for longer if the cause is records: one long lock makes many.
+// due reports whether to take a checkpoint now. A busy state machine may put it off until it is twice due, and
+// for longer if the cause is records: one long lock makes many.
 func (f *Follower[M, Out]) due() bool {
 	blocks, records := cmp.Or(f.node.CheckpointBlocks, checkpointBlocks), f.archive.OpenSize()
 	times := max(int(f.since.blocks/blocks), f.since.bytes/checkpointLogBytes, int(f.settled()-f.since.settled)/checkpointCycles)
-	if f.machine.Busy() {
+	if f.stateMachine.Busy() {
 		return times > 1 || records >= maxOpenBytes
 	}
 	return times > 0 || records >= checkpointBytes || f.days() != f.since.began
@@ -167,24 +167,24 @@ func (f *Follower[M, Out]) due() bool {
 // stretch returns one that begins now.
 func (f *Follower[M, Out]) stretch() stretch { return stretch{settled: f.settled(), began: f.days()} }
 
-// settled returns the last cycle that the machine has settled, if it is one that does.
+// settled returns the last cycle that the state machine has settled, if it is one that does.
 func (f *Follower[M, Out]) settled() uint64 {
-	if settles, ok := any(f.machine).(interface{ Settled() uint64 }); ok {
+	if settles, ok := any(f.stateMachine).(interface{ Settled() uint64 }); ok {
 		return settles.Settled()
 	}
 	return 0
 }
 
 func (f *Follower[M, Out]) days() (d days) {
-	if dated, ok := any(f.machine).(machine.Dated); ok {
-		d.today, d.horizon = dated.Days()
+	if dated, ok := any(f.stateMachine).(machine.Dated); ok {
+		d.today, d.retentionCutoff = dated.Days()
 	}
 	return d
 }
 
-// jump restores the peers' checkpoint, if they have one of at least this height.
-// If not, it pauses, and the log is worth reading again.
-func (f *Follower[M, Out]) jump(ctx context.Context, height uint64) error {
+// stateSync restores the peers' checkpoint, if they have one of at least this height. If not, it
+// pauses, and the log is worth reading again.
+func (f *Follower[M, Out]) stateSync(ctx context.Context, height uint64) error {
 	c, err := f.obtain(ctx, height)
 	if errors.Is(err, errNoCheckpoint) {
 		idle.For(ctx, RetryInterval)
@@ -192,7 +192,7 @@ func (f *Follower[M, Out]) jump(ctx context.Context, height uint64) error {
 	} else if err != nil {
 		return err
 	}
-	defer f.hasJumped()
+	defer f.hasStateSynced()
 	return f.restore(ctx, c)
 }
 
@@ -202,7 +202,7 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block consensus.Block) err
 		return err
 	}
 	lookedAhead := false
-	loaded, err := machine.Load(n.Net(), n.Group, block.Epoch, block.Entries, f.machine, func(hash protocol.Hash) ([]byte, error) {
+	loaded, err := machine.Load(n.Net(), n.Group, block.Epoch, block.Entries, f.stateMachine, func(hash protocol.Hash) ([]byte, error) {
 		if data, err := n.Blobs.Get(hash); err == nil {
 			return data, nil
 		}
@@ -219,15 +219,15 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block consensus.Block) err
 	}
 	entries := loaded.Entries
 	for _, e := range entries {
-		n.trace("ordered", e.Statement.Slot, "machine", f.name)
-		n.arrived(e.Statement.Slot)
+		n.trace("ordered", e.Claim.Slot, "machine", f.name)
+		n.arrived(e.Claim.Slot)
 	}
 	var out Out
-	if err := f.work(ctx, &out); err != nil { // A restored machine may need a job before its first block.
+	if err := f.work(ctx, &out); err != nil { // A restored state machine may need a job before its first block.
 		return err
 	}
 	f.mu.Lock()
-	out = f.machine.Apply(block.Height, entries)
+	out = f.stateMachine.Apply(block.Height, entries)
 	f.given = block.Height
 	f.learn()
 	f.mu.Unlock()
@@ -236,7 +236,7 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block consensus.Block) err
 	}
 	f.since.blocks, f.since.bytes = f.since.blocks+1, f.since.bytes+size(block.Entries)
 	f.applied.raise(block.Height)
-	f.Emit(f.machine, out, false)
+	f.Emit(f.stateMachine, out, false)
 	for _, inbox := range n.inboxes {
 		inbox.applied(&loaded)
 	}
@@ -245,18 +245,18 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block consensus.Block) err
 		n.log.Requeue(key)
 	}
 	effective, blobs := loaded.Effective()
-	f.tape.Record(block.Height, block.Epoch, effective, blobs)
+	f.auditLog.Record(block.Height, block.Epoch, effective, blobs)
 	n.judgeMaker(block, loaded.Junk(), len(loaded.Unwanted)+len(entries)-len(effective))
 	return f.work(ctx, &out) // This job prepares for the next block, and has no output.
 }
 
-// work does the job that the machine needs, if any, and replaces out with the job's output.
-// It takes the lock only to hand the result back.
+// work does the job that the state machine needs, if any, and replaces out with the job's output. It
+// takes the lock only to hand the result back.
 func (f *Follower[M, Out]) work(ctx context.Context, out *Out) error {
 	if f.Work == nil {
 		return nil
 	}
-	resume, err := f.Work(ctx, f.machine)
+	resume, err := f.Work(ctx, f.stateMachine)
 	if resume == nil {
 		return err
 	}
@@ -266,17 +266,16 @@ func (f *Follower[M, Out]) work(ctx context.Context, out *Out) error {
 	return nil
 }
 
-// learn tells the node of the machine's edition before anybody can read the machine,
-// so that whoever then asks the node finds a name for every account that was read.
+// learn tells the node of the state machine's configuration version before anybody can read the state
+// machine, so that whoever then asks the node finds a name for every account that was read.
 func (f *Follower[M, Out]) learn() {
-	if governed, ok := any(f.machine).(interface{ Network() *protocol.Network }); ok {
+	if governed, ok := any(f.stateMachine).(interface{ Network() *protocol.Network }); ok {
 		f.node.learn(governed.Network())
 	}
 }
 
-// fetchAhead gets the blobs of the next many blocks together, if the machine is
-// behind. One at a time, each with its own round trip and sync, it would hardly
-// gain on a busy log.
+// fetchAhead gets the blobs of the next many blocks together, if the state machine is behind. One at a
+// time, each with its own round trip and sync, it would hardly gain on a busy log.
 func (f *Follower[M, Out]) fetchAhead(ctx context.Context, from uint64) error {
 	const behind, blocks, perCall = 16, 256, 32
 	n := f.node
@@ -288,9 +287,9 @@ func (f *Follower[M, Out]) fetchAhead(ctx context.Context, from uint64) error {
 	for height := from; height <= last; height++ {
 		block, err := n.log.Read(ctx, height)
 		if err != nil {
-			break // The machine meets the same error when it gets there.
+			break // The state machine meets the same error when it gets there.
 		}
-		_, _ = machine.Load(n.Net(), n.Group, block.Epoch, block.Entries, f.machine, func(hash protocol.Hash) ([]byte, error) {
+		_, _ = machine.Load(n.Net(), n.Group, block.Epoch, block.Entries, f.stateMachine, func(hash protocol.Hash) ([]byte, error) {
 			hashes[hash] = true
 			return nil, nil
 		})
@@ -301,7 +300,7 @@ func (f *Follower[M, Out]) fetchAhead(ctx context.Context, from uint64) error {
 	return n.gather(ctx, slices.Collect(maps.Keys(hashes)), perCall)
 }
 
-// restore brings the records and the machine to a checkpoint that is on this disk.
+// restore brings the records and the state machine to a checkpoint that is on this disk.
 func (f *Follower[M, Out]) restore(ctx context.Context, c checkpoint) error {
 	f.restoring.Lock()
 	f.mu.Lock()
@@ -309,11 +308,11 @@ func (f *Follower[M, Out]) restore(ctx context.Context, c checkpoint) error {
 	err := f.load(ctx, c.contents)
 	if err == nil && c.height > 0 {
 		r := wire.NewReader(c.snapshot)
-		f.tape.Restore(auditlog.ReadHead(r))
-		err = f.machine.Restore(r.Rest())
+		f.auditLog.Restore(auditlog.ReadHead(r))
+		err = f.stateMachine.Restore(r.Rest())
 	}
 	if err != nil {
-		// The lock is kept, for nobody may read a machine that does not match its records.
+		// The lock is kept, for nobody may read a state machine that does not match its records.
 		return fmt.Errorf("restoring height %d: %w", c.height, err)
 	}
 	f.given = c.height
@@ -323,6 +322,6 @@ func (f *Follower[M, Out]) restore(ctx context.Context, c checkpoint) error {
 	f.since = f.stretch()
 	f.applied.raise(c.height)
 	var nothing Out
-	f.Emit(f.machine, nothing, true)
+	f.Emit(f.stateMachine, nothing, true)
 	return nil
 }

@@ -26,7 +26,7 @@ func (n *Node) HoldFor(limit time.Duration, slots ...protocol.Slot) {
 	h.awaited = slices.DeleteFunc(slices.Clone(slots), func(slot protocol.Slot) bool {
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		_, come := n.tally.Attested(protocol.Statement{Slot: slot})
+		_, come := n.tally.Attested(protocol.Claim{Slot: slot})
 		return come
 	})
 	n.log.Hold(len(h.awaited) > 0)

@@ -28,48 +28,48 @@ type Inbox struct {
 	fetch   chan protocol.Attestation // the next entry, when it takes slow work
 
 	mu       sync.Mutex
-	taken    uint64 // the last number that the machine has taken
-	limit    uint64 // the last number that the machine could take
+	taken    uint64 // the last number that the state machine has taken
+	limit    uint64 // the last number that the state machine could take
 	offered  uint64 // the last number given to the log
 	early    uint64 // the highest number that the log has ordered before its turn
 	moved    time.Time
-	contents map[protocol.Statement]*content
+	contents map[protocol.Claim]*content
 	expected []protocol.ReceiptLimit // of the receipts up to limit
-	refused  protocol.Statement      // the last that was too long
+	refused  protocol.Claim          // the last that was too long
 	// A corrupt ledger can attest any number of receipts for one number, since the tally forgets. These
-	// hold, by number, the only statement whose pieces are stored, and the only one that peers may forward.
-	storing, forwarded firstStatements
+	// hold, by number, the only claim whose chunks are stored, and the only one that peers may forward.
+	storing, forwarded firstClaims
 }
 
-// firstStatements remembers one statement for each number of a stream.
-type firstStatements map[uint64]protocol.Statement
+// firstClaims remembers one claim for each number of a stream.
+type firstClaims map[uint64]protocol.Claim
 
-// claim reports whether s is the first statement for its number, and remembers it if so.
-func (f firstStatements) claim(s protocol.Statement) bool {
+// claim reports whether s is the first claim for its number, and remembers it if so.
+func (f firstClaims) claim(s protocol.Claim) bool {
 	if _, claimed := f[s.Number]; !claimed {
 		f[s.Number] = s
 	}
 	return f[s.Number] == s
 }
 
-func (f firstStatements) forgetUpTo(last uint64) {
-	maps.DeleteFunc(f, func(number uint64, _ protocol.Statement) bool { return number <= last })
+func (f firstClaims) forgetUpTo(last uint64) {
+	maps.DeleteFunc(f, func(number uint64, _ protocol.Claim) bool { return number <= last })
 }
 
-// content is a statement's items, or the word that they are stored as blobs.
+// content is a claim's items, or the word that they are stored as blobs.
 type content struct {
 	items  [][]byte
-	stored protocol.Statement
-	// rumour is the share that brought the items, if they were not attested then.
-	rumour []protocol.Share
+	stored protocol.Claim
+	// unattestedPayload is the share that brought the items, if they were not attested then.
+	unattestedPayload []protocol.SignatureShare
 }
 
-// Inbox starts to gather a stream for the machine that keeps these records.
+// Inbox starts to gather a stream for the state machine that keeps these records.
 func (n *Node) Inbox(kind protocol.Kind, ledger protocol.Group, records machine.Records) *Inbox {
 	in := &Inbox{
 		node: n, stream: protocol.Slot{Kind: kind, Stream: uint16(ledger)}, records: records, limit: math.MaxUint64,
-		fetch: make(chan protocol.Attestation, 1), contents: map[protocol.Statement]*content{},
-		storing: firstStatements{}, forwarded: firstStatements{},
+		fetch: make(chan protocol.Attestation, 1), contents: map[protocol.Claim]*content{},
+		storing: firstClaims{}, forwarded: firstClaims{},
 	}
 	if kind == protocol.Receipt {
 		in.limit = 0 // until Expect is called
@@ -89,8 +89,8 @@ func (in *Inbox) slot(number uint64) protocol.Slot {
 // InboxWindow is how many numbers of its stream an inbox gathers at once.
 const InboxWindow = window
 
-// Expect tells an inbox of receipts which ones the machine has asked for after a number, and how long each may be.
-// A corrupt ledger could otherwise keep the log busy with receipts that nobody asked for, or fill the disks with long ones.
+// Expect tells an inbox of receipts which ones the state machine has asked for after a number, and how long each may be. A
+// corrupt ledger could otherwise keep the log busy with receipts that nobody asked for, or fill the disks with long ones.
 func (in *Inbox) Expect(after uint64, limits []protocol.ReceiptLimit) {
 	in.mu.Lock()
 	number := after + uint64(len(limits))
@@ -103,23 +103,23 @@ func (in *Inbox) Expect(after uint64, limits []protocol.ReceiptLimit) {
 	}
 }
 
-// allows reports whether a statement's items may have so many bytes. It needs in.mu.
-func (in *Inbox) allows(s protocol.Statement, bytes int) bool {
+// allows reports whether a claim's items may have so many bytes. It needs in.mu.
+func (in *Inbox) allows(s protocol.Claim, bytes int) bool {
 	if in.stream.Kind != protocol.Receipt {
 		return bytes <= in.node.longestInstruction()
 	}
 	first := in.limit + 1 - uint64(len(in.expected))
 	if s.Number < first {
-		return true // The machine has just taken that number, and the inbox is about to be told.
+		return true // The state machine has just taken that number, and the inbox is about to be told.
 	}
 	return s.Number <= in.limit && in.expected[s.Number-first].Allows(int(s.Count), bytes)
 }
 
-// longestOutlines returns the most bytes to accept as the outlines of a statement's items.
-// An outline is a length, and then a short item itself or the hashes of a long one.
-func (in *Inbox) longestOutlines(s protocol.Statement) int {
+// longestManifests returns the most bytes to accept as the manifests of a claim's items. A manifest is
+// a length, and then a short item itself or the hashes of a long one.
+func (in *Inbox) longestManifests(s protocol.Claim) int {
 	lengths := (int64(s.Count) + 1) * binary.MaxVarintLen64
-	bytes := (int64(s.Count) + 1) * protocol.PieceSize
+	bytes := (int64(s.Count) + 1) * protocol.ChunkSize
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if first := in.limit + 1 - uint64(len(in.expected)); len(in.expected) > 0 && first <= s.Number && s.Number <= in.limit {
@@ -130,8 +130,8 @@ func (in *Inbox) longestOutlines(s protocol.Statement) int {
 	return int(min(transport.MaxReply, lengths+bytes))
 }
 
-// refuse turns down an attested statement that is too long, or is a second long one for its number. It needs in.mu.
-func (in *Inbox) refuse(s protocol.Statement, bytes int) {
+// refuse turns down an attested claim that is too long, or is a second long one for its number. It needs in.mu.
+func (in *Inbox) refuse(s protocol.Claim, bytes int) {
 	delete(in.contents, s)
 	if in.refused != s {
 		in.refused = s
@@ -139,7 +139,7 @@ func (in *Inbox) refuse(s protocol.Statement, bytes int) {
 	}
 }
 
-// Taken tells the inbox how far the machine has come.
+// Taken tells the inbox how far the state machine has come.
 func (in *Inbox) Taken(number uint64) {
 	in.mu.Lock()
 	before := in.taken
@@ -148,7 +148,7 @@ func (in *Inbox) Taken(number uint64) {
 		return
 	}
 	in.taken, in.offered, in.moved = number, max(in.offered, number), time.Now()
-	maps.DeleteFunc(in.contents, func(s protocol.Statement, _ *content) bool { return s.Number <= number })
+	maps.DeleteFunc(in.contents, func(s protocol.Claim, _ *content) bool { return s.Number <= number })
 	in.storing.forgetUpTo(number)
 	in.forwarded.forgetUpTo(number)
 	in.mu.Unlock()
@@ -181,9 +181,9 @@ func (in *Inbox) heard(number uint64) bool {
 	return false
 }
 
-// applied is told the entries of each block, after Taken. The machine ignores one
-// that comes before its turn, and so all that follow it. Unless they are offered
-// again at once, a busy stream never gets back in step.
+// applied is told the entries of each block, after Taken. The state machine ignores one that comes
+// before its turn, and so all that follow it. Unless they are offered again at once, a busy stream
+// never gets back in step.
 func (in *Inbox) applied(block *machine.Loaded) {
 	var highest uint64
 	in.mu.Lock()
@@ -194,7 +194,7 @@ func (in *Inbox) applied(block *machine.Loaded) {
 		}
 	}
 	for _, e := range block.Entries {
-		note(e.Statement.Slot)
+		note(e.Claim.Slot)
 	}
 	for _, slot := range block.Unwanted {
 		note(slot)
@@ -211,14 +211,14 @@ func (in *Inbox) applied(block *machine.Loaded) {
 
 // receive takes a share, which has been verified if it is fresh, and any items with it.
 func (in *Inbox) receive(e machine.Entry, fresh bool) {
-	n, s := in.node, e.Statement
+	n, s := in.node, e.Claim
 	if fresh {
 		n.count(e.Attestation)
 	}
 	n.mu.Lock()
 	a, _ := n.tally.Attested(s)
 	// Only items that are attested, or their sender's first word, may take up memory.
-	credible := a.Statement == s || n.tally.Said(s, int(e.Shares[0].Signer))
+	credible := a.Claim == s || n.tally.Said(s, int(e.Shares[0].Signer))
 	n.mu.Unlock()
 
 	in.mu.Lock()
@@ -227,14 +227,14 @@ func (in *Inbox) receive(e machine.Entry, fresh bool) {
 	in.mu.Unlock()
 
 	if old && fresh {
-		if taken, ok := machine.Taken(in.records, s.Slot); ok && taken.Statement != s {
+		if taken, ok := machine.Taken(in.records, s.Slot); ok && taken.Claim != s {
 			n.Report(protocol.Evidence{A: taken, B: e.Attestation})
 		}
 	}
 	if wanted && credible && size(e.Items) <= maxAttached && machine.Lists(s, e.Items) && encodedSize(e.Items) <= maxInline {
 		c := &content{items: e.Items}
-		if a.Statement != s {
-			c.rumour = e.Shares
+		if a.Claim != s {
+			c.unattestedPayload = e.Shares
 		}
 		in.keep(s, c)
 	}
@@ -246,15 +246,15 @@ func (in *Inbox) receive(e machine.Entry, fresh bool) {
 // encodedSize is at least what items take in an entry.
 func encodedSize(items [][]byte) int { return size(items) + 3*len(items) }
 
-func (in *Inbox) keep(s protocol.Statement, c *content) {
+func (in *Inbox) keep(s protocol.Claim, c *content) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if s.Number <= in.taken {
 		return
 	}
 	// The tally forgets, so a Byzantine node can have many first words, and a corrupt ledger many attestations. Only the last is kept.
-	maps.DeleteFunc(in.contents, func(other protocol.Statement, old *content) bool {
-		return other.Number == s.Number && (c.rumour == nil || old.rumour != nil && old.rumour[0].Signer == c.rumour[0].Signer)
+	maps.DeleteFunc(in.contents, func(other protocol.Claim, old *content) bool {
+		return other.Number == s.Number && (c.unattestedPayload == nil || old.unattestedPayload != nil && old.unattestedPayload[0].Signer == c.unattestedPayload[0].Signer)
 	})
 	in.contents[s] = c
 }
@@ -266,7 +266,7 @@ const receiptsAhead = 2
 // welcomes reports whether to take an entry that a peer has forwarded. Such entries are urgent, so a
 // corrupt ledger and one Byzantine authority could otherwise keep all batches out of honest proposers' blocks.
 func (in *Inbox) welcomes(e machine.Entry) bool {
-	s := e.Statement
+	s := e.Claim
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	switch issued := max(in.limit, in.taken); {
@@ -290,14 +290,14 @@ func (in *Inbox) pump() {
 		if !ok {
 			return
 		}
-		e, c := machine.Entry{Attestation: a}, in.contents[a.Statement]
-		// The number of items is in the statement, so too many are turned down with nothing fetched.
+		e, c := machine.Entry{Attestation: a}, in.contents[a.Claim]
+		// The number of items is in the claim, so too many are turned down with nothing fetched.
 		bytes := 0
 		if c != nil {
 			bytes = size(c.items)
 		}
-		if in.refused == a.Statement || !in.allows(a.Statement, bytes) {
-			in.refuse(a.Statement, bytes)
+		if in.refused == a.Claim || !in.allows(a.Claim, bytes) {
+			in.refuse(a.Claim, bytes)
 			return
 		}
 		if c == nil {
@@ -315,10 +315,10 @@ func (in *Inbox) pump() {
 			}
 			e.Stored = &stored
 		}
-		if a.Statement.Number > in.early {
+		if a.Claim.Number > in.early {
 			n.submitCommon(e)
 		} else if err := n.log.Resubmit(e.Encode()); err != nil {
-			n.Log.Debug("the log did not take an entry again", "slot", a.Statement.Slot, "err", err)
+			n.Log.Debug("the log did not take an entry again", "slot", a.Claim.Slot, "err", err)
 		}
 		if in.offered == in.taken {
 			in.moved = time.Now()
@@ -330,7 +330,7 @@ func (in *Inbox) pump() {
 func (in *Inbox) attested(number uint64) (protocol.Attestation, bool) {
 	in.node.mu.Lock()
 	defer in.node.mu.Unlock()
-	return in.node.tally.Attested(protocol.Statement{Slot: in.slot(number)})
+	return in.node.tally.Attested(protocol.Claim{Slot: in.slot(number)})
 }
 
 // fetchLong fetches items that did not come with the shares. If they are too long
@@ -339,7 +339,7 @@ func (in *Inbox) fetchLong(ctx context.Context) error {
 	for {
 		select {
 		case a := <-in.fetch:
-			if err := in.fetchItems(ctx, a.Statement); err != nil {
+			if err := in.fetchItems(ctx, a.Claim); err != nil {
 				return err
 			}
 			in.pump()
@@ -349,33 +349,33 @@ func (in *Inbox) fetchLong(ctx context.Context) error {
 	}
 }
 
-func (in *Inbox) fetchItems(ctx context.Context, s protocol.Statement) error {
+func (in *Inbox) fetchItems(ctx context.Context, s protocol.Claim) error {
 	n := in.node
 	needed := func() bool {
 		in.mu.Lock()
 		defer in.mu.Unlock()
 		return s.Number > in.taken && in.contents[s] == nil && in.refused != s && ctx.Err() == nil
 	}
-	var outlines machine.Outlines
+	var manifests machine.Manifests
 	var blob []byte
-	calls := transport.WithMaxReply(ctx, in.longestOutlines(s))
+	calls := transport.WithMaxReply(ctx, in.longestManifests(s))
 	for blob == nil {
 		if !needed() {
 			return nil
 		}
 		n.AskAround(calls, s.Speaker(), TopicItems, s.Slot.Append(nil), RetryInterval, func(reply []byte) bool {
-			if outlines, _ = wire.Parse(reply, machine.ReadOutlines); outlines.ListedBy(s) {
+			if manifests, _ = wire.Parse(reply, machine.ReadManifests); manifests.ListedBy(s) {
 				blob = reply
 			}
 			return blob != nil
 		})
 	}
-	// The outlines give the length of every item, so too long a list is turned down before any piece is fetched.
+	// The manifests give the length of every item, so too long a list is turned down before any chunk is fetched.
 	in.mu.Lock()
-	inline := outlines.Size() <= maxInline && len(blob) <= maxInline
-	refused := len(blob) > maxBlob || !in.allows(s, outlines.Size()) || !inline && !in.storing.claim(s)
+	inline := manifests.Size() <= maxInline && len(blob) <= maxInline
+	refused := len(blob) > maxBlob || !in.allows(s, manifests.Size()) || !inline && !in.storing.claim(s)
 	if refused {
-		in.refuse(s, outlines.Size())
+		in.refuse(s, manifests.Size())
 	}
 	in.mu.Unlock()
 	switch {
@@ -392,7 +392,7 @@ func (in *Inbox) fetchItems(ctx context.Context, s protocol.Statement) error {
 			return nil
 		}
 		var err error
-		if all, err = n.storePieces(ctx, s, outlines); err != nil {
+		if all, err = n.storeChunks(ctx, s, manifests); err != nil {
 			return err
 		}
 	}
@@ -400,8 +400,8 @@ func (in *Inbox) fetchItems(ctx context.Context, s protocol.Statement) error {
 	if err != nil {
 		return err
 	}
-	n.trace("stored", s.Slot, "bytes", outlines.Size())
-	stored := machine.StoredStatement(n.Group, s.Slot, hashes[0])
+	n.trace("stored", s.Slot, "bytes", manifests.Size())
+	stored := machine.StoredClaim(n.Group, s.Slot, hashes[0])
 	in.keep(s, &content{stored: stored})
 	n.SayToAll(stored)
 	return nil
@@ -415,7 +415,7 @@ func (in *Inbox) repair(ctx context.Context) error {
 		if !n.Ready() {
 			continue
 		}
-		var stored []protocol.Statement
+		var stored []protocol.Claim
 		in.mu.Lock()
 		if time.Since(in.moved) > 2*RetryInterval {
 			in.offered = in.taken

@@ -19,13 +19,13 @@ import (
 
 // counter takes a stream as a ledger does: number k+1 only after k.
 type counter struct {
-	machine.Machine[uint64]
+	machine.StateMachine[uint64]
 	taken uint64
 }
 
 func (c *counter) Reads(protocol.Slot) bool { return true }
 
-func (c *counter) Wants(s protocol.Statement, earlier uint64) bool {
+func (c *counter) Wants(s protocol.Claim, earlier uint64) bool {
 	return s.Number == c.taken+earlier+1
 }
 
@@ -33,7 +33,7 @@ func (c *counter) Busy() bool { return false }
 
 func (c *counter) Apply(_ uint64, entries []machine.Entry) uint64 {
 	for _, e := range entries {
-		if e.Statement.Number == c.taken+1 {
+		if e.Claim.Number == c.taken+1 {
 			c.taken++
 		}
 	}
@@ -116,7 +116,7 @@ func TestEntryOrderedBeforeItsTurnIsOrderedAgain(t *testing.T) {
 	instruction := func(number uint64) machine.Bulletin {
 		items := [][]byte{{byte(number)}}
 		slot := protocol.Slot{Kind: protocol.Instruction, Stream: uint16(g), Number: number}
-		return machine.Bulletin{Statement: protocol.TreeOf(items).Statement(slot), Items: items}
+		return machine.Bulletin{Claim: protocol.TreeOf(items).Claim(slot), Items: items}
 	}
 	for _, in := range inboxes {
 		for !in.node.Ready() && idle.For(ctx, time.Millisecond) == nil {
@@ -129,7 +129,7 @@ func TestEntryOrderedBeforeItsTurnIsOrderedAgain(t *testing.T) {
 	for _, b := range []machine.Bulletin{instruction(1), instruction(2)} {
 		for signer := range protocol.Council.Quorum() {
 			for _, in := range inboxes {
-				in.receive(machine.Entry{Attestation: c.Attest(b.Statement, signer), Items: b.Items}, true)
+				in.receive(machine.Entry{Attestation: c.Attest(b.Claim, signer), Items: b.Items}, true)
 			}
 		}
 	}

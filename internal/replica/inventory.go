@@ -69,7 +69,7 @@ func (c *checkpoints) noteArchived(before, after archive.Contents) {
 }
 
 func (c *checkpoints) inventoryPaths() [2]string {
-	return [2]string{filepath.Join(filepath.Dir(c.dir), "archived-days"), filepath.Join(c.node.vault.dir, c.name+".days")}
+	return [2]string{filepath.Join(filepath.Dir(c.dir), "archived-days"), filepath.Join(c.node.coldStorage.dir, c.name+".days")}
 }
 
 func (c *checkpoints) loadInventory() {
@@ -90,7 +90,7 @@ func (c *checkpoints) keepInventory(ctx context.Context) {
 	for idle.For(ctx, time.Second) == nil {
 		if err := c.saveInventory(); err != nil {
 			c.node.Log.Error("cannot save the list of archived days, and will try again", "machine", c.name, "err", err)
-			idle.For(ctx, vaultRetry)
+			idle.For(ctx, coldStorageRetry)
 		}
 	}
 }

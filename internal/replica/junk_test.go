@@ -13,18 +13,18 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-func TestAPeerCannotFillThePoolWithOldOrders(t *testing.T) {
+func TestAPeerCannotFillThePoolWithOldTransactions(t *testing.T) {
 	w := story.New(t)
-	mint := func() protocol.Order { return w.NewOrder(protocol.Mint, "", "ada", "CASH", 1) }
+	mint := func() protocol.Transaction { return w.NewTransaction(protocol.Mint, "", "ada", "CASH", 1) }
 	old, fresh := mint(), mint()
 	w.Place(old)
 	records := w.Records[w.Ledgers[old.Ledger]]
 	n := &Node{Options: Options{Config: &config.Node{Network: w.Net}}, Group: old.Ledger}
 	n.Answered = func(row []byte) bool { return ledger.Answered(records, row) }
 
-	story.Want(t, "an old order", n.vet(cast.FromMembers(old)), false)
-	story.Want(t, "old orders around a new one", n.vet(cast.FromMembers(old, fresh, old)), false)
-	story.Want(t, "new orders, and one that has just been answered", n.vet(cast.FromMembers(fresh, old, mint())), true)
+	story.Want(t, "an old ledger transaction", n.vet(cast.FromMembers(old)), false)
+	story.Want(t, "old ledger transactions around a new one", n.vet(cast.FromMembers(old, fresh, old)), false)
+	story.Want(t, "new ledger transactions, and one that has just been answered", n.vet(cast.FromMembers(fresh, old, mint())), true)
 }
 
 func TestOnlyJunkIsHeldAgainstAProposer(t *testing.T) {

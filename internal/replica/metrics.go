@@ -37,7 +37,7 @@ func (n *Node) Hears() (heard []protocol.NodeID) {
 func (n *Node) Signers(slot protocol.Slot) (signers []uint32) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	a, _ := n.tally.Attested(protocol.Statement{Slot: slot})
+	a, _ := n.tally.Attested(protocol.Claim{Slot: slot})
 	for _, share := range a.Shares {
 		signers = append(signers, uint32(share.Signer))
 	}
@@ -80,11 +80,11 @@ func (n *Node) export() {
 			}, "group", g.String())
 		}
 		for i := range g.Size() {
-			m.Gauge("lies", "Contradictory signatures by a node, of which this one holds proof.", func() float64 {
+			m.Gauge("equivocations", "Contradictory signatures by a node, of which this one holds proof.", func() float64 {
 				n.evidence.mu.Lock()
 				defer n.evidence.mu.Unlock()
 				return float64(len(n.evidence.against[g.Node(i)]))
-			}, "liar", g.Node(i).String())
+			}, "signer", g.Node(i).String())
 		}
 	}
 }

@@ -1,8 +1,8 @@
 // Package replica is the building block that the council and both ledgers share:
 // one node of a Byzantine-tolerant log that feeds pure state machines.
 //
-//   - A [Follower] runs a machine behind the log, and takes and restores its checkpoints.
-//   - What a machine decides, the node signs, and a quorum of shares is an attestation.
+//   - A [Follower] runs a state machine behind the log, and takes and restores its checkpoints.
+//   - What a state machine decides, the node signs, and a quorum of shares is an attestation.
 //   - An [Inbox] gathers another group's attestations, and has the log order them.
 //   - Bulk travels beside the log, as blobs named by their hash.
 //
@@ -44,10 +44,10 @@ const (
 	TopicLog        transport.Topic = iota + 1 // the log's own messages, and its calls for decided blocks
 	TopicShare                                 // a machine.Entry with one share, and perhaps its items
 	TopicWant                                  // a slot and a count: send those shares again
-	TopicItems                                 // call: a slot, for the outlines of its items
+	TopicItems                                 // call: a slot, for the manifests of its items
 	TopicBlobs                                 // call: hashes, for their blobs
-	TopicOffers                                // call: a machine's name, for the checkpoints that there are
-	TopicCheckpoint                            // call: a piece of a checkpoint
+	TopicOffers                                // call: a state machine's name, for the checkpoints that there are
+	TopicCheckpoint                            // call: a chunk of a checkpoint
 	TopicBatch                                 // a batch of obligations, to check and store
 )
 
@@ -91,7 +91,7 @@ func Connect(c *config.Node, log *slog.Logger) (Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newSwitchboard(links, c), nil
+	return newShardRouter(links, c), nil
 }
 
 // A Node is one member of a group, or one worker of an authority.
@@ -100,12 +100,12 @@ type Node struct {
 	ID    protocol.NodeID
 	Group protocol.Group
 	Blobs *blob.Store
-	// Spent, if it is set before Run, says whether a statement that no inbox gathers has
-	// already had its effect.
-	Spent func(protocol.Statement) bool
-	// Answered, if it is set before Run, says whether an encoded order or request has its answer.
+	// Spent, if it is set before Run, says whether a claim that no inbox gathers has already had its
+	// effect.
+	Spent func(protocol.Claim) bool
+	// Answered, if it is set before Run, says whether an encoded ledger transaction or request has its answer.
 	Answered func(row []byte) bool
-	// Floor, if it is set before Run, returns the first block that machines in other processes need.
+	// Floor, if it is set before Run, returns the first block that state machines in other processes need.
 	Floor func() uint64
 	// Workers, if it is set before Run, returns the numbers of the workers that are live.
 	Workers func() []int
@@ -114,18 +114,18 @@ type Node struct {
 	// Staffing, if it is set before Run, tells of an authority's workers.
 	Staffing func() Staffing
 
-	edition   atomic.Pointer[protocol.Network] // see Net
-	lock      io.Closer                        // on the data folder
-	log       blockLog
-	tail      *tail // the log, if this is a worker
-	evidence  *evidenceFile
-	proposers proposerRecords
-	vault     *vault
-	scrubbing sync.Mutex // held through each pause of a scrub, so that they add up
-	ready     atomic.Bool
-	hold      hold
-	pace      pace.Meter
-	bulk      bulkFetches
+	configVersion atomic.Pointer[protocol.Network] // see Net
+	lock          io.Closer                        // on the data folder
+	log           blockLog
+	tail          *tail // the log, if this is a worker
+	evidence      *evidenceFile
+	proposers     proposerRecords
+	coldStorage   *coldStorage
+	scrubbing     sync.Mutex // held through each pause of a scrub, so that they add up
+	ready         atomic.Bool
+	hold          hold
+	pace          pace.Meter
+	bulk          bulkFetches
 
 	lag          lagMeter
 	councilReady atomic.Bool   // at a worker, what its council process last said of itself
@@ -142,7 +142,7 @@ type Node struct {
 
 	mu      sync.Mutex
 	tally   quorum.Tally
-	waiting map[protocol.Statement]chan struct{}
+	waiting map[protocol.Claim]chan struct{}
 }
 
 // Open opens the node's data folder. Add followers and inboxes, then call Run.
@@ -157,14 +157,14 @@ func Open(o Options) (*Node, error) {
 	n := &Node{
 		Options: o, ID: c.ID, Group: c.ID.Group(),
 		followers: map[string]*checkpoints{}, inboxes: map[protocol.Slot]*Inbox{},
-		records: map[protocol.Slot]machine.Records{}, waiting: map[protocol.Statement]chan struct{}{},
+		records: map[protocol.Slot]machine.Records{}, waiting: map[protocol.Claim]chan struct{}{},
 	}
 	var err error
 	if n.lock, err = claim(c); err != nil {
 		return nil, err
 	}
-	n.vault = newVault(cmp.Or(c.ArchiveDir, filepath.Join(c.DataDir, "archive")))
-	n.Go(n.keepVault)
+	n.coldStorage = newColdStorage(cmp.Or(c.ArchiveDir, filepath.Join(c.DataDir, "archive")))
+	n.Go(n.keepColdStorage)
 	n.evidence = openEvidence(filepath.Join(c.DataDir, "evidence"), n.Net())
 	if n.Blobs, err = blob.Open(filepath.Join(c.DataDir, "blobs")); err != nil {
 		return nil, err
@@ -182,7 +182,7 @@ func Open(o Options) (*Node, error) {
 	n.Links.Handle(TopicShare, n.onShare)
 	n.Links.Handle(TopicWant, n.onWant)
 	n.Links.Serve(TopicItems, n.serveItems)
-	n.Links.Serve(TopicPiece, n.servePiece)
+	n.Links.Serve(TopicChunk, n.serveChunk)
 	n.Links.Serve(TopicBlobs, n.ForPeers(n.serveBlobs))
 	n.Links.Serve(TopicOwnBlobs, n.ForOwn(n.serveOwnBlobs))
 	n.Links.Serve(TopicOffers, n.ForPeers(n.serveOffers))
@@ -211,14 +211,14 @@ func (n *Node) openLog() error {
 	return nil
 }
 
-// Net returns the latest edition that any machine of this node has reached. A machine keeps
-// its own, and so nothing that all replicas must agree on may depend on this.
-func (n *Node) Net() *protocol.Network { return cmp.Or(n.edition.Load(), n.Config.Network) }
+// Net returns the latest configuration version that any state machine of this node has reached. A
+// state machine keeps its own, and so nothing that all replicas must agree on may depend on this.
+func (n *Node) Net() *protocol.Network { return cmp.Or(n.configVersion.Load(), n.Config.Network) }
 
-// learn tells the node which edition one of its machines has reached.
+// learn tells the node which configuration version one of its state machines has reached.
 func (n *Node) learn(net *protocol.Network) {
-	for known := n.edition.Load(); known == nil || known.Edition < net.Edition; known = n.edition.Load() {
-		n.edition.CompareAndSwap(known, net)
+	for known := n.configVersion.Load(); known == nil || known.ConfigVersion < net.ConfigVersion; known = n.configVersion.Load() {
+		n.configVersion.CompareAndSwap(known, net)
 	}
 }
 
@@ -248,7 +248,7 @@ func (n *Node) Run(ctx context.Context) error {
 func (n *Node) catchUp(ctx context.Context) error {
 	started := time.Now()
 	height, err := n.log.CaughtUp(ctx)
-	// The log moves on while the machines work through it, so they go round twice.
+	// The log moves on while the state machines work through it, so they go round twice.
 	for range 2 {
 		for _, f := range n.followers {
 			if err == nil {
@@ -277,8 +277,8 @@ func (n *Node) Ready() bool {
 // Now returns the time of day by this node's clock, which does not follow a jump of the host's.
 func (n *Node) Now() time.Time { return n.Clock.Now() }
 
-// Progress returns the height of the log, how much of it every machine has
-// applied, and who proposes next.
+// Progress returns the height of the log, how much of it every state machine has applied, and who
+// proposes next.
 func (n *Node) Progress() (height, applied uint64, proposer protocol.NodeID) {
 	status := n.log.Status()
 	applied = status.Height
@@ -290,34 +290,34 @@ func (n *Node) Progress() (height, applied uint64, proposer protocol.NodeID) {
 	return status.Height, applied, n.Group.Node(status.Proposer)
 }
 
-// Submit asks the log to order an entry that only this node has. It may be
-// lost, or ordered twice: submit again until the machine shows its effect.
+// Submit asks the log to order an entry that only this node has. It may be lost, or ordered twice:
+// submit again until the state machine shows its effect.
 func (n *Node) Submit(e machine.Entry) error { return n.log.Submit(e.Encode(), true) }
 
-// vet keeps a lying peer from filling the pool, and so honest proposers' blocks, with
-// forged rows or with entries from the past.
+// vet keeps a Byzantine peer from filling the pool, and so honest proposers' blocks, with forged rows
+// or with entries from the past.
 func (n *Node) vet(data []byte) bool {
 	e, _ := machine.ParseEntry(data)
-	switch in := n.inboxes[streamOf(e.Statement.Slot)]; {
-	case e.Statement.Kind == 0:
+	switch in := n.inboxes[streamOf(e.Claim.Slot)]; {
+	case e.Claim.Kind == 0:
 		return !n.mostlyAnswered(e) && machine.Signed(n.Net(), n.Group, e)
-	case e.Statement.Kind == protocol.Moved:
+	case e.Claim.Kind == protocol.Moved:
 		ballot, ok := machine.BallotIn(e)
 		return ok && n.Net().Approves(n.Net().MotionDigest(ballot.Motion), ballot.Approval)
-	case e.Statement.Kind == protocol.NewRoster:
-		return n.registrar.awaits(e.Statement.Number)
+	case e.Claim.Kind == protocol.NewRoster:
+		return n.registrar.awaits(e.Claim.Number)
 	case in != nil:
 		return in.welcomes(e)
 	}
-	return n.Spent == nil || !n.Spent(e.Statement)
+	return n.Spent == nil || !n.Spent(e.Claim)
 }
 
 // submitCommon is Submit for an entry that each peer puts together for itself.
 func (n *Node) submitCommon(e machine.Entry) {
 	if err := n.log.Submit(e.Encode(), false); err != nil {
-		n.Log.Debug("the log did not take an entry", "slot", e.Statement.Slot, "err", err)
+		n.Log.Debug("the log did not take an entry", "slot", e.Claim.Slot, "err", err)
 	}
-	n.arrived(e.Statement.Slot)
+	n.arrived(e.Claim.Slot)
 }
 
 // Peers returns the other nodes of a group.
@@ -357,7 +357,7 @@ type logLinks struct{ *Node }
 
 func (l logLinks) address(peer int) int {
 	if peer == l.Group.Size() {
-		return guest
+		return outgoingValidator
 	}
 	return int(l.Group.Node(peer))
 }
@@ -365,7 +365,7 @@ func (l logLinks) address(peer int) int {
 func (l logLinks) hear(log *consensus.Log) func(int, []byte) {
 	fromPeers := l.FromPeers(log.Receive)
 	return func(from int, msg []byte) {
-		if from == guest {
+		if from == outgoingValidator {
 			log.Receive(l.Group.Size(), msg)
 		} else {
 			fromPeers(from, msg)
@@ -376,7 +376,7 @@ func (l logLinks) hear(log *consensus.Log) func(int, []byte) {
 func (l logLinks) serve(log *consensus.Log) func(int, []byte) ([]byte, error) {
 	forPeers := l.ForPeers(log.Serve)
 	return func(from int, request []byte) ([]byte, error) {
-		if from == guest {
+		if from == outgoingValidator {
 			return log.Serve(request)
 		}
 		return forPeers(from, request)

@@ -8,13 +8,13 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// ViewAt is View, and also gives the height of the last block whose entries the machine has taken.
+// ViewAt is View, and also gives the height of the last block whose entries the state machine has taken.
 func (f *Follower[M, Out]) ViewAt(read func(m M, height uint64)) {
 	f.View(func(m M) { read(m, f.given) })
 }
 
-// Preview waits for the block of this height, and returns those of its entries that a machine with this
-// Reads method would be given. It is for a reader that runs ahead of a machine, and fetches no blobs.
+// Preview waits for the block of this height, and returns those of its entries that a state machine with this
+// Reads method would be given. It is for a reader that runs ahead of a state machine, and fetches no blobs.
 func (n *Node) Preview(ctx context.Context, height uint64, reads func(protocol.Slot) bool) ([]machine.Entry, error) {
 	block, err := n.log.Read(ctx, height)
 	if err != nil {
@@ -35,5 +35,5 @@ func (n *Node) AwaitBlock(ctx context.Context, height uint64) error {
 	return err
 }
 
-// LearnEdition tells the node of an edition that was found by previewing its log.
-func (n *Node) LearnEdition(net *protocol.Network) { n.learn(net) }
+// LearnConfigVersion tells the node of a configuration version that was found by previewing its log.
+func (n *Node) LearnConfigVersion(net *protocol.Network) { n.learn(net) }

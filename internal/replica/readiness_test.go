@@ -29,7 +29,7 @@ func lagged(span time.Duration, state func(tick uint64) (standing, []progress)) 
 
 func TestANodeKnowsWhenItIsBehind(t *testing.T) {
 	at := func(applied, settled uint64) progress { return progress{applied: applied, settled: settled} }
-	level := func(p progress) standing { return standing{progress: p, group: protocol.Council, height: p.applied} }
+	caughtUp := func(p progress) standing { return standing{progress: p, group: protocol.Council, height: p.applied} }
 	boast, silence := at(math.MaxUint64, math.MaxUint64), progress{}
 	for name, c := range map[string]struct {
 		span   time.Duration
@@ -38,26 +38,26 @@ func TestANodeKnowsWhenItIsBehind(t *testing.T) {
 	}{
 		"two Byzantine peers cannot put it behind": {time.Hour, func(tick uint64) (standing, []progress) {
 			p := at(tick, 7)
-			return level(p), []progress{boast, boast, p, p, p, p}
+			return caughtUp(p), []progress{boast, boast, p, p, p, p}
 		}, false},
 		"two Byzantine peers cannot hide that it is four cycles behind": {time.Second, func(uint64) (standing, []progress) {
 			p := at(90, 7)
-			return level(at(50, 3)), []progress{silence, silence, p, p, p, p}
+			return caughtUp(at(50, 3)), []progress{silence, silence, p, p, p, p}
 		}, true},
-		"a moment and a cycle behind is level": {time.Hour, func(tick uint64) (standing, []progress) {
+		"a moment and a cycle behind is caught up": {time.Hour, func(tick uint64) (standing, []progress) {
 			p := at(tick+50, 7)
-			return level(at(tick, 6)), []progress{p, p, p, p, p, p}
+			return caughtUp(at(tick, 6)), []progress{p, p, p, p, p, p}
 		}, false},
 		"it keeps pace, half a minute behind": {time.Hour, func(tick uint64) (standing, []progress) {
 			p := at(tick+300, 7)
-			return level(at(tick, 7)), []progress{p, p, p, p, p, p}
+			return caughtUp(at(tick, 7)), []progress{p, p, p, p, p, p}
 		}, true},
 		"it was behind, and has caught up": {time.Hour, func(tick uint64) (standing, []progress) {
 			p := at(tick, 7)
 			if tick < 1000 {
-				return level(at(1, 1)), []progress{p, p, p, p, p, p}
+				return caughtUp(at(1, 1)), []progress{p, p, p, p, p, p}
 			}
-			return level(p), []progress{p, p, p, p, p, p}
+			return caughtUp(p), []progress{p, p, p, p, p, p}
 		}, false},
 		"all are netting a large cycle": {30 * time.Second, func(tick uint64) (standing, []progress) {
 			p := at(10, 7)

@@ -12,29 +12,29 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-func TestNoPieceOfAnOverlongReceiptIsFetched(t *testing.T) {
+func TestNoChunkOfAnOverlongReceiptIsFetched(t *testing.T) {
 	const g = protocol.ReserveLedger
 	records := machine.Memory{}
-	b := machine.Issue(records, protocol.Slot{Kind: protocol.Receipt, Stream: uint16(g), Number: 1}, [][]byte{noise(3 * protocol.PieceSize)})
-	replica := &Node{Group: g, records: map[protocol.Slot]machine.Records{streamOf(b.Statement.Slot): records}}
+	b := machine.Issue(records, protocol.Slot{Kind: protocol.Receipt, Stream: uint16(g), Number: 1}, [][]byte{noise(3 * protocol.ChunkSize)})
+	replica := &Node{Group: g, records: map[protocol.Slot]machine.Records{streamOf(b.Claim.Slot): records}}
 	replica.ready.Store(true)
 	asker := int(protocol.Council.Node(0))
-	var pieces atomic.Int64
+	var chunks atomic.Int64
 	in := linked(t, cast.New(), unreliable{nowhere(), func(topic transport.Topic, request []byte) ([]byte, error) {
 		if topic == TopicItems {
 			return replica.serveItems(asker, request)
 		}
-		pieces.Add(1)
-		return replica.servePiece(asker, request)
+		chunks.Add(1)
+		return replica.serveChunk(asker, request)
 	}, g.Node(0)})
 	in.node.ready.Store(false) // It has no key to sign with.
 	in.Expect(0, []protocol.ReceiptLimit{{Results: 1, Balances: 600}})
 
-	if err := in.fetchItems(t.Context(), b.Statement); err != nil {
+	if err := in.fetchItems(t.Context(), b.Claim); err != nil {
 		t.Fatal(err)
 	}
-	if pieces.Load() > 0 || len(in.contents) > 0 || in.refused != b.Statement {
-		t.Errorf("%d pieces were fetched, and %d lists kept", pieces.Load(), len(in.contents))
+	if chunks.Load() > 0 || len(in.contents) > 0 || in.refused != b.Claim {
+		t.Errorf("%d chunks were fetched, and %d lists kept", chunks.Load(), len(in.contents))
 	}
 }
 
@@ -48,7 +48,7 @@ func TestAnOverlongReceiptThatComesWithItsSharesIsNotOrdered(t *testing.T) {
 		in.Expect(0, []protocol.ReceiptLimit{{Results: 1, Balances: 10}})
 		b := cast.Receipt(protocol.ReserveLedger, 1, report)
 		for signer := range protocol.ReserveLedger.Quorum() {
-			in.receive(machine.Entry{Attestation: c.Attest(b.Statement, signer), Items: b.Items}, true)
+			in.receive(machine.Entry{Attestation: c.Attest(b.Claim, signer), Items: b.Items}, true)
 		}
 		if in.offered > 0 || len(in.contents) > 0 || len(in.fetch) > 0 {
 			t.Errorf("%s: %d receipts were given to the log, %d kept and %d asked for", name, in.offered, len(in.contents), len(in.fetch))
@@ -64,13 +64,13 @@ func TestALedgerThatAttestsManyReceiptsForOneNumberHasOneKept(t *testing.T) {
 		b := cast.Receipt(protocol.ReserveLedger, 1, protocol.Report{Changed: []protocol.Leg{{Amount: int64(i)}}})
 		in.node.tally = quorum.Tally{}
 		for signer := range protocol.ReserveLedger.Quorum() {
-			e := machine.Entry{Attestation: c.Attest(b.Statement, signer)}
+			e := machine.Entry{Attestation: c.Attest(b.Claim, signer)}
 			if signer == protocol.ReserveLedger.Quorum()-1 {
 				e.Items = b.Items
 			}
 			in.receive(e, true)
 		}
-		if len(in.contents) != 1 || in.contents[b.Statement] == nil {
+		if len(in.contents) != 1 || in.contents[b.Claim] == nil {
 			t.Fatalf("after %d receipts, %d are kept", i+1, len(in.contents))
 		}
 	}
@@ -85,22 +85,22 @@ func TestALedgerThatAttestsManyLongReceiptsForOneNumberHasOneStored(t *testing.T
 		if topic == TopicItems {
 			return replica.Load().serveItems(asker, request)
 		}
-		return replica.Load().servePiece(asker, request)
+		return replica.Load().serveChunk(asker, request)
 	}})
 	in.node.ready.Store(false) // It has no key to sign with.
 	in.Expect(0, []protocol.ReceiptLimit{{Results: 1, Balances: protocol.PageAccounts}})
 
 	for i := range 3 {
-		records, item := machine.Memory{}, noise(2*protocol.PieceSize)
+		records, item := machine.Memory{}, noise(2*protocol.ChunkSize)
 		item[0] = byte(i)
 		b := machine.Issue(records, slot, [][]byte{item})
 		next := &Node{Group: g, records: map[protocol.Slot]machine.Records{streamOf(slot): records}}
 		next.ready.Store(true)
 		replica.Store(next)
-		if err := in.fetchItems(t.Context(), b.Statement); err != nil {
+		if err := in.fetchItems(t.Context(), b.Claim); err != nil {
 			t.Fatal(err)
 		}
-		if stored := in.node.Blobs.Has(protocol.OutlineOf(item).PieceHash(0)); stored != (i == 0) {
+		if stored := in.node.Blobs.Has(protocol.ManifestOf(item).ChunkHash(0)); stored != (i == 0) {
 			t.Errorf("receipt %d: stored is %v", i+1, stored)
 		}
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // FollowShard is Follow for a shard, which each authority may run in another of its processes.
-func FollowShard[M machine.Machine[Out], Out any](n *Node, shard int, name string, build func(machine.Records) M) (*Follower[M, Out], error) {
+func FollowShard[M machine.StateMachine[Out], Out any](n *Node, shard int, name string, build func(machine.Records) M) (*Follower[M, Out], error) {
 	first := len(n.tasks)
 	f, err := Follow(n, name, build)
 	for i, task := range n.tasks[first:] {
@@ -16,14 +16,14 @@ func FollowShard[M machine.Machine[Out], Out any](n *Node, shard int, name strin
 	return f, err
 }
 
-// Rest stops the machine at its next block, or lets it go on. The node does
-// not wait for one that rests, and does not keep the log for it.
+// Rest stops the state machine at its next block, or lets it go on. The node does not wait for one
+// that rests, and does not keep the log for it.
 func (c *checkpoints) Rest(resting bool) { c.resting.Store(resting) }
 
-// Applied returns the height of the last block that the machine has taken.
+// Applied returns the height of the last block that the state machine has taken.
 func (c *checkpoints) Applied() uint64 { return c.applied.Load() }
 
-// Floor returns the first block after the machine's oldest checkpoint, or 0 until it has a full set of them.
+// Floor returns the first block after the state machine's oldest checkpoint, or 0 until it has a full set of them.
 func (c *checkpoints) Floor() uint64 {
 	offers := c.offered()
 	if len(offers) < keptCheckpoints {
@@ -32,7 +32,7 @@ func (c *checkpoints) Floor() uint64 {
 	return offers[0].height + 1
 }
 
-// reach waits until the machine has come to a height, or rests.
+// reach waits until the state machine has come to a height, or rests.
 func (c *checkpoints) reach(ctx context.Context, height uint64) error {
 	for ctx.Err() == nil && !c.resting.Load() && c.applied.Load() < height {
 		moment, cancel := context.WithTimeout(ctx, RetryInterval)

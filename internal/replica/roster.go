@@ -24,9 +24,9 @@ import (
 // TopicHandovers is a list of handovers. As a call within a group it is an epoch, for the handovers after it.
 const TopicHandovers transport.Topic = 40
 
-// guest is the mesh's name for a retired node that must still help to decide its group's
-// last blocks of an epoch. Only the log hears it.
-const guest = protocol.Nodes
+// outgoingValidator is the transport's name for a retired node that must still help to decide its
+// group's last blocks of an epoch. Only the log hears it.
+const outgoingValidator = protocol.Nodes
 
 // enquiryTimeout ends a question about handovers. Others are asked meanwhile.
 const enquiryTimeout = 2 * time.Second
@@ -51,7 +51,7 @@ func readHandovers(r *wire.Reader) []protocol.Handover {
 	return wire.List(r, 400, protocol.ReadHandover)
 }
 
-// learnFrom takes what is new and genuine in a list. Whoever sent the rest is behind, or lying.
+// learnFrom takes what is new and genuine in a list. Whoever sent the rest is behind, or Byzantine.
 func learnFrom(net *protocol.Network, handovers []protocol.Handover) {
 	for _, h := range handovers {
 		if h.Attestation.Epoch >= net.Epoch() && net.Learn(h) != nil {
@@ -85,7 +85,7 @@ func AwaitSeat(ctx context.Context, c *config.Node, log *slog.Logger) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for turn := 0; ; turn++ {
-		if _, listed := c.Tenure(); listed {
+		if _, listed := c.HoldsSeat(); listed {
 			return nil
 		}
 		if turn%1200 == 0 {
@@ -100,19 +100,19 @@ func AwaitSeat(ctx context.Context, c *config.Node, log *slog.Logger) error {
 	}
 }
 
-// A registrar keeps a node in step with the roster. A handover proves itself, so the node
-// acts on one as soon as it hears of it, from anyone: it stops hearing and counting the
-// retired keys, and has its log order the handover. Its machines go by the log alone.
+// A registrar keeps a node in step with the roster. A handover proves itself, so the node acts on one
+// as soon as it hears of it, from anyone: it stops hearing and counting the retired keys, and has its
+// log order the handover. Its state machines go by the log alone.
 type registrar struct {
 	*Node
 	ordering *consensus.Log // nil at a worker
 	news     chan struct{}
-	hosting  atomic.Bool // there is a guest
+	hosting  atomic.Bool // there is an outgoing validator
 	// dismissals has a bit for each peer that has said that it needs no more votes from this retired node.
 	dismissals atomic.Uint32
 
 	roster *protocol.Roster // the last that the node has acted on
-	posted [3]uint32        // the epochs by which the notice and the guest were chosen
+	posted [3]uint32        // the epochs by which the notice and the outgoing validator were chosen
 }
 
 // newRegistrar must come before the log is opened.
@@ -155,7 +155,7 @@ func (n *Node) validators(epoch uint32) (keys []ed25519.PublicKey) {
 // handover is the log's test of an entry.
 func (r *registrar) handover(epoch uint32, entry []byte) ([]ed25519.PublicKey, bool) {
 	h, ok := machine.ParseHandover(entry)
-	if !ok || h.Attestation.Statement.Number != uint64(epoch) || r.Net().Learn(h) != nil {
+	if !ok || h.Attestation.Claim.Number != uint64(epoch) || r.Net().Learn(h) != nil {
 		return nil, false
 	}
 	r.wake()
@@ -198,11 +198,11 @@ func (r *registrar) adopt(ctx context.Context) error {
 	}
 	handovers := r.Net().HandoversAfter(0)[:latest.Epoch]
 	fresh := handovers[r.roster.Epoch:]
-	if until, _ := c.Tenure(); until != 0 && !r.retired.Swap(true) {
+	if until, _ := c.HoldsSeat(); until != 0 && !r.retired.Swap(true) {
 		if r.ordering == nil {
 			return r.farewell()
 		}
-		// Its votes need no machine, and its machines may now lack what only peers could give.
+		// Its votes need no state machine, and its state machines may now lack what only peers could give.
 		go func() {
 			if _, err := r.ordering.CaughtUp(ctx); err == nil {
 				r.ordering.StartVoting()
@@ -243,7 +243,7 @@ func (r *registrar) steerLog() (behind bool) {
 		r.posted = epochs
 		r.Links.Post(appendHandovers(wire.AppendUint(nil, claimed), r.Net().HandoversAfter(0)))
 		outgoing := r.outgoing(deciding)
-		r.Links.Link(guest, outgoing)
+		r.Links.Link(outgoingValidator, outgoing)
 		r.hosting.Store(outgoing != transport.Peer{})
 	}
 	if ordered < latest && r.ready.Load() {
@@ -291,9 +291,9 @@ func (r *registrar) ask(ctx context.Context, id protocol.NodeID) {
 	}
 	posted := enquire(ctx, r.Config, id)
 	r.wake()
-	// That peer needs no more votes from this node, and can give the others the blocks. It takes more
-	// than could be lying: a liar who then fell silent would leave too few to let the newcomer in.
-	if until, _ := r.Config.Tenure(); until != 0 && id.Group() == r.Group && posted.deciding >= until {
+	// That peer needs no more votes from this node, and can give the others the blocks. It takes more than
+	// could be Byzantine: a Byzantine node who then fell silent would leave too few to let the newcomer in.
+	if until, _ := r.Config.HoldsSeat(); until != 0 && id.Group() == r.Group && posted.deciding >= until {
 		if peer := uint32(1) << id.Index(); bits.OnesCount32(r.dismissals.Or(peer)|peer) > r.Group.Faults() {
 			r.Fatal(r.farewell())
 		}
@@ -301,7 +301,7 @@ func (r *registrar) ask(ctx context.Context, id protocol.NodeID) {
 }
 
 func (r *registrar) farewell() error {
-	until, _ := r.Config.Tenure()
+	until, _ := r.Config.HoldsSeat()
 	return fmt.Errorf("%w: %s has had other keys since epoch %d. Leave it down, and keep its key file until 'korvane may-destroy key' says yes", ErrRetired, r.ID, until)
 }
 
@@ -327,10 +327,10 @@ func (r *registrar) past(ctx context.Context, g protocol.Group, epoch uint32) bo
 	return count == g.Quorum()
 }
 
-// unsteady returns a group that has yet to get past the last change of g's seats. A log has room
-// for one guest, so to retire another sooner could leave g without a quorum for good, or with nobody
-// who has its books. And a ledger that fell several of the council's handovers behind would
-// still count so many retired keys that, with the liars, they could forge an instruction.
+// unsteady returns a group that has yet to get past the last change of g's seats. A log has room for
+// one outgoing validator, so to retire another sooner could leave g without a quorum for good, or with
+// nobody who has its books. And a ledger that fell several of the council's handovers behind would
+// still count so many retired keys that, with the Byzantine nodes, they could forge an instruction.
 func (r *registrar) unsteady(ctx context.Context, g protocol.Group) (_ protocol.Group, found bool) {
 	var last uint32
 	for i := range g.Size() {
@@ -359,12 +359,12 @@ func (n *Node) HandOver(ctx context.Context, epoch uint32, transition protocol.T
 			n.Log.Info("a handover waits for a quorum to be ready, and past the last one", "of", g.String(), "seat", change.Node.String())
 		}
 	}
-	// Each says it again and again, and none on request, or a liar could have it signed sooner.
-	statement := transition.Statement(epoch)
+	// Each says it again and again, and none on request, or a Byzantine node could have it signed sooner.
+	claim := transition.Claim(epoch)
 	for due() {
-		n.SayToAll(statement)
+		n.SayToAll(claim)
 		wait, cancel := context.WithTimeout(ctx, 2*RetryInterval)
-		if a, err := n.AwaitQuorum(wait, statement, RetryInterval, func(silent []protocol.NodeID) { n.Say(statement, silent...) }); err == nil {
+		if a, err := n.AwaitQuorum(wait, claim, RetryInterval, func(silent []protocol.NodeID) { n.Say(claim, silent...) }); err == nil {
 			if n.Net().Learn(protocol.Handover{Attestation: a, Transition: transition}) != nil {
 				<-wait.Done() // The tally is of another epoch, and this node will know of it in a moment.
 			}

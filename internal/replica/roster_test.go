@@ -37,8 +37,8 @@ func posting(t *testing.T, notice []byte) string {
 	}
 }
 
-// A liar who could send the retired node away, and then fell silent, would leave
-// a ledger with two votes for the blocks that let the newcomer in.
+// A Byzantine node who could send the retired node away, and then fell silent, would leave a ledger
+// with two votes for the blocks that let the newcomer in.
 func TestARetiredNodeDoesNotStopOnOnePeersWord(t *testing.T) {
 	const g = protocol.TitleNet
 	id, keys := g.Node(3), must(config.EnsureNodeKeys(filepath.Join(t.TempDir(), "node.key")))
@@ -59,7 +59,7 @@ func TestARetiredNodeDoesNotStopOnOnePeersWord(t *testing.T) {
 			t.Fatalf("on one peer's word: %v", stopped)
 		}
 	}
-	// An enquiry may time out on a busy machine, and is then made again.
+	// An enquiry may time out on a busy host, and is then made again.
 	for stopped == nil {
 		n.registrar.ask(t.Context(), g.Node(0))
 		n.registrar.ask(t.Context(), g.Node(1))

@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	scrubBytesPerSecond = 32 << 20 // for all of a process's machines together
+	scrubBytesPerSecond = 32 << 20 // for all of a process's state machines together
 	firstScrub          = 2 * time.Second
 	scrubEvery          = time.Hour
-	scrubRetiredEvery   = 24 * time.Hour
+	scrubArchivedEvery  = 24 * time.Hour
 )
 
 // scrub reads the days that are not retired, slowly and over and over. Reading a blob checks
@@ -34,16 +34,16 @@ func (c *checkpoints) scrub(ctx context.Context) error {
 	return nil
 }
 
-// scrubRetired does the same for the archive folder. That is also how a rebuilt node, which
-// is ready long before, gets it back.
-func (c *checkpoints) scrubRetired(ctx context.Context) error {
+// scrubArchived does the same for the archive folder. That is also how a rebuilt node, which is ready
+// long before, gets it back.
+func (c *checkpoints) scrubArchived(ctx context.Context) error {
 	c.loadInventory()
 	go c.keepInventory(ctx)
-	for wait := firstScrub; c.untilScrub(ctx, wait, c.jumped); {
-		wait = scrubRetiredEvery
+	for wait := firstScrub; c.untilScrub(ctx, wait, c.stateSynced); {
+		wait = scrubArchivedEvery
 		if err := c.scrubArchivedDays(ctx); err != nil && ctx.Err() == nil {
 			c.node.Log.Error("cannot repair the archive folder, and will try again", "machine", c.name, "err", err)
-			wait = vaultRetry
+			wait = coldStorageRetry
 		}
 	}
 	return nil
@@ -64,11 +64,11 @@ func (c *checkpoints) scrubArchivedDays(ctx context.Context) error {
 	first := rand.N(len(whole) + 1)
 	days := slices.Concat(missing, whole[first:], whole[:first])
 	for _, day := range days {
-		if len(c.jumped) > 0 {
+		if len(c.stateSynced) > 0 {
 			return nil
 		}
 		lacks := func() { c.inventory.set(day.Date, false) }
-		if err := c.scrubDay(ctx, contents, day, c.node.vault.put, lacks); err != nil {
+		if err := c.scrubDay(ctx, contents, day, c.node.coldStorage.put, lacks); err != nil {
 			return err
 		}
 		c.inventory.set(day.Date, true)
@@ -91,10 +91,10 @@ func (c *checkpoints) untilScrub(ctx context.Context, wait time.Duration, sooner
 	return ctx.Err() == nil
 }
 
-// hasJumped has the retired days looked over now. A checkpoint from the peers came without them.
-func (c *checkpoints) hasJumped() {
+// hasStateSynced has the archived days looked over now. A checkpoint from the peers came without them.
+func (c *checkpoints) hasStateSynced() {
 	select {
-	case c.jumped <- struct{}{}:
+	case c.stateSynced <- struct{}{}:
 	default:
 	}
 }

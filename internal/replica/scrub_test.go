@@ -28,7 +28,7 @@ func (d deaf) Call(ctx context.Context, _ int, _ transport.Topic, _ []byte) ([]b
 }
 
 // A shard that stands by, or a node that was cut off, jumps long after its process was ready.
-func TestRetiredHistoryIsFetchedSoonAfterAJump(t *testing.T) {
+func TestArchivedHistoryIsFetchedSoonAfterAStateSync(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		blobs, err := blob.Open(t.TempDir())
 		if err != nil {
@@ -36,18 +36,18 @@ func TestRetiredHistoryIsFetchedSoonAfterAJump(t *testing.T) {
 		}
 		defer blobs.Close()
 		links := deaf{calls: new(atomic.Int64)}
-		n := &Node{Options: Options{Links: links, Log: slog.New(slog.DiscardHandler)}, Blobs: blobs, vault: newVault(t.TempDir())}
+		n := &Node{Options: Options{Links: links, Log: slog.New(slog.DiscardHandler)}, Blobs: blobs, coldStorage: newColdStorage(t.TempDir())}
 		n.ready.Store(true)
-		c := &checkpoints{node: n, jumped: make(chan struct{}, 1)}
-		go c.scrubRetired(t.Context())
+		c := &checkpoints{node: n, stateSynced: make(chan struct{}, 1)}
+		go c.scrubArchived(t.Context())
 		time.Sleep(time.Hour)
 
 		c.mu.Lock()
 		c.contents = archive.Contents{Past: []archive.Shelf{{Date: 1}}, From: 2, Today: archive.Day{Date: 9}}
 		c.mu.Unlock()
-		c.hasJumped()
+		c.hasStateSynced()
 		if time.Sleep(time.Minute); links.calls.Load() == 0 {
-			t.Error("nobody was asked for the retired day")
+			t.Error("nobody was asked for the archived day")
 		}
 	})
 }

@@ -121,7 +121,7 @@ type tail struct {
 	node *Node
 	// leased is until when the council process may be taken to be ready.
 	leased   atomic.Pointer[time.Time]
-	replies  mark       // counts the replies at the head
+	replies  watermark  // counts the replies at the head
 	fetching sync.Mutex // so that shards which are equally far behind share a call
 
 	mu     sync.Mutex
@@ -273,8 +273,8 @@ func (*tail) Prune(uint64) {}
 func (*tail) Refetch()     {}
 func (*tail) Close() error { return nil }
 
-// prune keeps the log since every machine's oldest checkpoint, so that any
-// checkpoint on offer can be used, here or by a peer.
+// prune keeps the log since every state machine's oldest checkpoint, so that any checkpoint on offer
+// can be used, here or by a peer.
 func (n *Node) prune() {
 	below := uint64(math.MaxUint64)
 	if n.Floor != nil {
@@ -290,10 +290,10 @@ func (n *Node) prune() {
 	}
 }
 
-// Level waits until the machine has applied all that its authority's log held when it was
-// called. Any process of the authority may have signed that much, so only then is it safe
-// to say that something is not there.
-func (f *Follower[M, Out]) Level(ctx context.Context) error {
+// AwaitCaughtUp waits until the state machine has applied all that its authority's log held when it
+// was called. Any process of the authority may have signed that much, so only then is it safe to say
+// that something is not there.
+func (f *Follower[M, Out]) AwaitCaughtUp(ctx context.Context) error {
 	height := f.node.log.Height()
 	if t, worker := f.node.log.(*tail); worker {
 		reply, err := t.ask(ctx, 0)

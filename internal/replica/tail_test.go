@@ -21,7 +21,7 @@ func (c councilProcess) Call(context.Context, int, transport.Topic, []byte) ([]b
 }
 
 // A shard's last holder may have signed answers to blocks of which the new one has not even heard.
-func TestAWorkerIsLevelOnlyWithWhatItsCouncilProcessHasNow(t *testing.T) {
+func TestAWorkerIsCaughtUpOnlyWithWhatItsCouncilProcessHasNow(t *testing.T) {
 	reply := &tailReply{ready: true, status: consensus.Status{Height: 8}}
 	n := &Node{Options: Options{Config: &config.Node{Network: cast.New().Net}, Links: councilProcess{reply: reply}}}
 	worker := newTail(n)
@@ -31,13 +31,13 @@ func TestAWorkerIsLevelOnlyWithWhatItsCouncilProcessHasNow(t *testing.T) {
 
 	impatient, cancel := context.WithCancel(t.Context())
 	cancel()
-	if f.Level(impatient) == nil {
-		t.Error("it is level, a block behind")
+	if f.AwaitCaughtUp(impatient) == nil {
+		t.Error("it is caught up, a block behind")
 	}
-	if f.applied.raise(8); f.Level(t.Context()) != nil {
-		t.Error("it is not level, with every block")
+	if f.applied.raise(8); f.AwaitCaughtUp(t.Context()) != nil {
+		t.Error("it is not caught up, with every block")
 	}
-	if reply.ready = false; f.Level(t.Context()) == nil {
-		t.Error("it is level with a log that may be old")
+	if reply.ready = false; f.AwaitCaughtUp(t.Context()) == nil {
+		t.Error("it is caught up with a log that may be old")
 	}
 }

@@ -61,14 +61,14 @@ func thinLogs(b *testing.B, g protocol.Group, limit func(from, to int) *rate.Lim
 		public = append(public, keys[i].Public().(ed25519.PublicKey))
 		ports = append(ports, must(net.Listen("tcp", "127.0.0.1:0")))
 	}
-	var all []*transport.Mesh
+	var all []*transport.Transport
 	for i := range g.Size() {
 		peers := make([]transport.Peer, protocol.Nodes)
 		for j := range g.Size() {
 			peers[g.Node(j)] = transport.Peer{Key: [32]byte(public[j]), Address: line(b, ports[j].Addr().String(), limit(i, j), limit(j, i))}
 		}
 		links := must(transport.New(transport.Config{Self: int(g.Node(i)), Peers: peers, Key: keys[i], Listen: ports[i].Addr().String()}))
-		wires := logLinks{&Node{Options: Options{Links: plainLinks{Mesh: links}}, ID: g.Node(i), Group: g, registrar: new(registrar)}}
+		wires := logLinks{&Node{Options: Options{Links: plainLinks{Transport: links}}, ID: g.Node(i), Group: g, registrar: new(registrar)}}
 		log := must(consensus.Open(consensus.Config{
 			Dir: b.TempDir(), Chain: "thin", Self: i, Validators: public, Key: keys[i], Net: wires, Fatal: func(err error) { b.Error(err) },
 			Admit: func(entry []byte) ([32]byte, bool, bool) { return sha256.Sum256(entry), false, true },
@@ -90,7 +90,7 @@ func thinLogs(b *testing.B, g protocol.Group, limit func(from, to int) *rate.Lim
 	return logs
 }
 
-type plainLinks struct{ *transport.Mesh }
+type plainLinks struct{ *transport.Transport }
 
 func (plainLinks) Route(placement.Map) {}
 

@@ -9,8 +9,8 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
 
-// A Claim says that Key signed Digest. A claim without a key is false.
-type Claim struct {
+// A SignedDigest says that Key signed Digest. One without a key is false.
+type SignedDigest struct {
 	Key       *PublicKey
 	Digest    [32]byte
 	Signature Signature
@@ -34,13 +34,13 @@ const (
 // times faster. (The chance that it passes a bad signature is about 2^-128.)
 // It uses one goroutine. Claims by one signer are cheapest if they share one
 // *PublicKey.
-func VerifyAll(claims []Claim) []bool {
-	valid := make([]bool, len(claims))
+func VerifyAll(signedDigests []SignedDigest) []bool {
+	valid := make([]bool, len(signedDigests))
 	b := batches.Get().(*batch)
 	defer batches.Put(b)
-	for at := 0; at < len(claims); at += maxBatch {
-		end := min(at+maxBatch, len(claims))
-		b.verify(claims[at:end], valid[at:end])
+	for at := 0; at < len(signedDigests); at += maxBatch {
+		end := min(at+maxBatch, len(signedDigests))
+		b.verify(signedDigests[at:end], valid[at:end])
 	}
 	return valid
 }
@@ -68,11 +68,11 @@ type row struct {
 	z, zs, zh scalar.Scalar // The weight, and its products with s and h.
 }
 
-func (b *batch) verify(claims []Claim, valid []bool) {
-	b.rows = slices.Grow(b.rows[:0], len(claims))[:len(claims)]
+func (b *batch) verify(signedDigests []SignedDigest, valid []bool) {
+	b.rows = slices.Grow(b.rows[:0], len(signedDigests))[:len(signedDigests)]
 	n := 0
-	for i := range claims {
-		if c := &claims[i]; c.Key != nil && b.rows[n].decode(c.Key, &c.Digest, &c.Signature) {
+	for i := range signedDigests {
+		if c := &signedDigests[i]; c.Key != nil && b.rows[n].decode(c.Key, &c.Digest, &c.Signature) {
 			b.rows[n].claim = i
 			n++
 		}

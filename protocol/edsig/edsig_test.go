@@ -16,17 +16,17 @@ import (
 )
 
 // zip215 is the library's own implementation of the rule, used as the oracle.
-func zip215(c Claim) bool {
+func zip215(c SignedDigest) bool {
 	return ed25519.VerifyWithOptions(c.Key.encoded[:], c.Digest[:], c.Signature[:],
 		&ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215})
 }
 
-func checkAgreement(t *testing.T, claims []Claim) (valid int) {
+func checkAgreement(t *testing.T, signedDigests []SignedDigest) (valid int) {
 	t.Helper()
-	for i, got := range VerifyAll(claims) {
-		c := claims[i]
+	for i, got := range VerifyAll(signedDigests) {
+		c := signedDigests[i]
 		if single, want := c.Key.Verify(c.Digest, c.Signature), zip215(c); got != want || single != want {
-			t.Fatalf("claim %d of %d: batch says %v, single %v, ZIP-215 %v", i, len(claims), got, single, want)
+			t.Fatalf("claim %d of %d: batch says %v, single %v, ZIP-215 %v", i, len(signedDigests), got, single, want)
 		}
 		if got {
 			valid++
@@ -49,11 +49,11 @@ func encode(p *curve.EdwardsPoint) [32]byte {
 }
 
 // market returns n good claims by 600 signers, a few of whom sign most.
-func market(t testing.TB, n int) []Claim {
+func market(t testing.TB, n int) []SignedDigest {
 	zipf := rand.NewZipf(rand.New(rand.NewPCG(1, uint64(n))), 1.1, 1, 599)
 	private, public := map[uint64]*PrivateKey{}, map[uint64]*PublicKey{}
-	claims := make([]Claim, n)
-	for i := range claims {
+	signedDigests := make([]SignedDigest, n)
+	for i := range signedDigests {
 		m := zipf.Uint64()
 		if private[m] == nil {
 			private[m] = NewKey([32]byte{byte(m), byte(m >> 8)})
@@ -61,18 +61,18 @@ func market(t testing.TB, n int) []Claim {
 		}
 		digest := [32]byte{byte(i), byte(i >> 8)}
 		sig, _ := private[m].Sign(digest)
-		claims[i] = Claim{public[m], digest, sig}
+		signedDigests[i] = SignedDigest{public[m], digest, sig}
 	}
-	return claims
+	return signedDigests
 }
 
 // spoil damages some claims in the way that is dearest to find: they still decode.
-func spoil(claims []Claim, bad int) []Claim {
-	claims = slices.Clone(claims)
-	for _, i := range rand.New(rand.NewPCG(2, uint64(bad))).Perm(len(claims))[:bad] {
-		claims[i].Digest[31] ^= 1
+func spoil(signedDigests []SignedDigest, bad int) []SignedDigest {
+	signedDigests = slices.Clone(signedDigests)
+	for _, i := range rand.New(rand.NewPCG(2, uint64(bad))).Perm(len(signedDigests))[:bad] {
+		signedDigests[i].Digest[31] ^= 1
 	}
-	return claims
+	return signedDigests
 }
 
 // smallOrderEncodings returns all 14 ways to write a point of small order.
@@ -119,15 +119,15 @@ func TestWeakKeysAreRefused(t *testing.T) {
 
 func TestBadRowsAreFoundAndGoodOnesKept(t *testing.T) {
 	for _, n := range []int{0, 1, 3, 4, 9, 64, 500} {
-		claims := market(t, n)
+		signedDigests := market(t, n)
 		for _, bad := range []int{0, min(1, n), n / 10, n / 2, n} {
-			if valid := checkAgreement(t, spoil(claims, bad)); valid != n-bad {
+			if valid := checkAgreement(t, spoil(signedDigests, bad)); valid != n-bad {
 				t.Errorf("%d of %d are valid, want %d", valid, n, n-bad)
 			}
 		}
 	}
 	checkAgreement(t, spoil(market(t, maxBatch+5), 3))
-	if VerifyAll([]Claim{{}})[0] {
+	if VerifyAll([]SignedDigest{{}})[0] {
 		t.Error("a claim without a key passed")
 	}
 }
@@ -138,14 +138,14 @@ func TestCraftedSignaturesPassEverywhere(t *testing.T) {
 		p := new(curve.EdwardsPoint).MulBasepoint(curve.ED25519_BASEPOINT_TABLE, s)
 		return encode(p.Add(p, torsion))
 	}
-	var claims []Claim
+	var signedDigests []SignedDigest
 	sign := func(key *PublicKey, r [32]byte, nonce *scalar.Scalar) {
-		c := Claim{Key: key, Digest: [32]byte{byte(len(claims))}}
+		c := SignedDigest{Key: key, Digest: [32]byte{byte(len(signedDigests))}}
 		hash := sha512.Sum512(slices.Concat(r[:], key.encoded[:], c.Digest[:]))
 		s, _ := scalar.NewFromBytesModOrderWide(hash[:])
 		copy(c.Signature[:], r[:])
 		s.Mul(s, secret).Add(s, nonce).ToBytes(c.Signature[32:])
-		claims = append(claims, c)
+		signedDigests = append(signedDigests, c)
 	}
 	for _, keyTorsion := range curve.EIGHT_TORSION {
 		key := mustParse(t, withTorsion(secret, keyTorsion))
@@ -156,32 +156,32 @@ func TestCraftedSignaturesPassEverywhere(t *testing.T) {
 			sign(key, r, scalar.New())
 		}
 	}
-	if valid := checkAgreement(t, claims); valid != len(claims) {
-		t.Errorf("%d of %d are valid", valid, len(claims))
+	if valid := checkAgreement(t, signedDigests); valid != len(signedDigests) {
+		t.Errorf("%d of %d are valid", valid, len(signedDigests))
 	}
-	checkAgreement(t, spoil(claims, 5))
+	checkAgreement(t, spoil(signedDigests, 5))
 }
 
 func TestErrorsCannotCancel(t *testing.T) {
-	claims := market(t, 20)
+	signedDigests := market(t, 20)
 	for i, shift := range []*scalar.Scalar{scalar.One(), scalar.New().Neg(scalar.One())} {
-		s, _ := scalar.NewFromCanonicalBytes(claims[i].Signature[32:])
-		s.Add(s, shift).ToBytes(claims[i].Signature[32:])
+		s, _ := scalar.NewFromCanonicalBytes(signedDigests[i].Signature[32:])
+		s.Add(s, shift).ToBytes(signedDigests[i].Signature[32:])
 	}
-	if valid := checkAgreement(t, claims); valid != 18 {
+	if valid := checkAgreement(t, signedDigests); valid != 18 {
 		t.Errorf("%d are valid, want 18", valid)
 	}
 }
 
 func TestUnreducedScalarIsRefused(t *testing.T) {
-	claims := market(t, 8)
+	signedDigests := market(t, 8)
 	order, _ := scalar.BASEPOINT_ORDER.MarshalBinary()
 	carry := 0
 	for i, b := range order {
-		carry += int(claims[0].Signature[32+i]) + int(b)
-		claims[0].Signature[32+i], carry = byte(carry), carry>>8
+		carry += int(signedDigests[0].Signature[32+i]) + int(b)
+		signedDigests[0].Signature[32+i], carry = byte(carry), carry>>8
 	}
-	if valid := checkAgreement(t, claims); valid != 7 {
+	if valid := checkAgreement(t, signedDigests); valid != 7 {
 		t.Errorf("%d are valid, want 7", valid)
 	}
 }
@@ -194,7 +194,7 @@ func FuzzAgreement(f *testing.F) {
 		if err != nil {
 			return
 		}
-		c := Claim{Key: k}
+		c := SignedDigest{Key: k}
 		copy(c.Signature[:], sig)
 		checkAgreement(t, append(slices.Clone(good), c))
 	})
@@ -204,12 +204,12 @@ func BenchmarkVerifyAll(b *testing.B) {
 	for _, c := range [][2]int{{2, 0}, {4, 0}, {8, 0}, {32, 0}, {128, 0}, {512, 0}, {2048, 0}, {8192, 0},
 		{32, 1}, {32, 32}, {2048, 1}, {2048, 4}, {2048, 20}, {2048, 200}, {2048, 2048}} {
 		b.Run(fmt.Sprintf("rows=%d/bad=%d", c[0], c[1]), func(b *testing.B) {
-			claims := spoil(market(b, c[0]), c[1])
+			signedDigests := spoil(market(b, c[0]), c[1])
 			b.ReportAllocs()
 			for b.Loop() {
-				VerifyAll(claims)
+				VerifyAll(signedDigests)
 			}
-			b.ReportMetric(b.Elapsed().Seconds()*1e6/float64(b.N*len(claims)), "µs/sig")
+			b.ReportMetric(b.Elapsed().Seconds()*1e6/float64(b.N*len(signedDigests)), "µs/sig")
 		})
 	}
 }

@@ -86,7 +86,7 @@ func TestJunkIsNotKeptAndItsProposerIsReported(t *testing.T) {
 					return strings.Contains(status.Take(ctx, c, 5*time.Second).String(), byzantine.String()+" has proposed junk")
 				})
 			}
-			roles := []role{{nodes: []protocol.NodeID{byzantine}, lies: "litter", told: "litter-ordered littered"}}
+			roles := []role{{nodes: []protocol.NodeID{byzantine}, attacks: "litter", told: "litter-ordered littered"}}
 			run := plot{roles: roles, during: during}.play(t, harness.Workload(t, generate.Brief, nil))
 			wantAtMost(t, "the export", bytesUnder(filepath.Join(run.Dir, "..", "history")), historyLimit)
 			wantAtMost(t, "the memory", peakOf(t, run, victim), memoryLimit)
@@ -119,7 +119,7 @@ func TestARepeatedBatchCannotFillMemory(t *testing.T) {
 	victim := lastOf(protocol.Council)
 	run := plot{
 		outsideBudget: true,
-		roles:         []role{{nodes: authorities[:1], lies: "echo-batch", told: "echoed"}},
+		roles:         []role{{nodes: authorities[:1], attacks: "echo-batch", told: "echoed"}},
 		during:        restartAfterEchoes(authorities[0], victim),
 	}.play(t, harness.Workload(t, generate.Brief, nil))
 	wantAtMost(t, "the memory", peakOf(t, run, victim), 300<<20)
@@ -133,7 +133,7 @@ func TestARepeatedLongInstructionCannotFillMemory(t *testing.T) {
 	victim := lastOf(protocol.TitleNet)
 	run := plot{
 		outsideBudget: true,
-		roles:         []role{{nodes: replicas[:1], lies: "echo-long", told: "echoed"}},
+		roles:         []role{{nodes: replicas[:1], attacks: "echo-long", told: "echoed"}},
 		during:        restartAfterEchoes(replicas[0], victim),
 	}.play(t, harness.Workload(t, generate.Brief, func(o *generate.Options) {
 		o.Members = 600
@@ -146,7 +146,7 @@ func TestARepeatedLongInstructionCannotFillMemory(t *testing.T) {
 	wantAtMost(t, "the memory", peakOf(t, run, victim), 600<<20)
 }
 
-// With eight shards an origin may have 262,144 idle rows ordered in each, which is 64 full batches.
+// With eight shards an origin may have 262,144 no-op rows ordered in each, which is 64 full batches.
 func TestBatchesOfOldRowsCannotFillADisk(t *testing.T) {
 	t.Parallel()
 	const limit = 80 << 20
@@ -159,6 +159,6 @@ func TestBatchesOfOldRowsCannotFillADisk(t *testing.T) {
 		wantAtMost(t, "the blobs", bytesAt(s.Local, victim, "blobs"), limit)
 		return err
 	}
-	roles := []role{{nodes: authorities[:1], lies: "repeat-rows", told: "repeated-rows-stored"}}
+	roles := []role{{nodes: authorities[:1], attacks: "repeat-rows", told: "repeated-rows-stored"}}
 	plot{shards: 8, roles: roles, during: during}.play(t, harness.Workload(t, generate.Brief, nil))
 }

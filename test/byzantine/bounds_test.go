@@ -35,9 +35,9 @@ var (
 // bystander returns a node of the same group that nobody attacks.
 func bystander(victim protocol.NodeID) protocol.NodeID { return victim.Group().Node(1) }
 
-func awaitLie(ctx context.Context, local *localnet.Cluster, lie string, liars ...protocol.NodeID) {
-	for _, id := range liars {
-		for ctx.Err() == nil && !told(local, id, lie) {
+func awaitAttack(ctx context.Context, local *localnet.Cluster, attack string, byzantineNodes ...protocol.NodeID) {
+	for _, id := range byzantineNodes {
+		for ctx.Err() == nil && !told(local, id, attack) {
 			time.Sleep(20 * time.Millisecond)
 		}
 	}
@@ -69,7 +69,7 @@ func withinBounds(t *testing.T, local *localnet.Cluster, victim protocol.NodeID)
 	return nil
 }
 
-// A busy machine can only lower the processor time that a node uses in a second, so this test times nothing.
+// A busy host can only lower the processor time that a node uses in a second, so this test times nothing.
 func TestNoKindOfMessageTakesANodePastItsBounds(t *testing.T) {
 	t.Parallel()
 	for _, attack := range []string{"repeat", "inflate"} {
@@ -79,12 +79,12 @@ func TestNoKindOfMessageTakesANodePastItsBounds(t *testing.T) {
 				extraTime := func(victim protocol.NodeID) time.Duration {
 					return s.Local.Usage(victim).CPU - s.Local.Usage(bystander(victim)).CPU
 				}
-				awaitLie(ctx, s.Local, attack+"-begun", attackers[0])
+				awaitAttack(ctx, s.Local, attack+"-begun", attackers[0])
 				began, before := time.Now(), map[protocol.NodeID]time.Duration{}
 				for _, victim := range victims {
 					before[victim] = extraTime(victim)
 				}
-				awaitLie(ctx, s.Local, attack+"-ended", attackers...)
+				awaitAttack(ctx, s.Local, attack+"-ended", attackers...)
 				for _, victim := range victims {
 					used, took := extraTime(victim)-before[victim], time.Since(began)
 					t.Logf("%s took %v more processor time than its neighbour in %v", victim, used, took.Round(time.Millisecond))
@@ -95,7 +95,7 @@ func TestNoKindOfMessageTakesANodePastItsBounds(t *testing.T) {
 				}
 				return err
 			}
-			run := plot{roles: []role{{nodes: attackers, lies: attack, told: attack + "-ended"}}, during: during}.
+			run := plot{roles: []role{{nodes: attackers, attacks: attack, told: attack + "-ended"}}, during: during}.
 				play(t, harness.Workload(t, generate.Margin, func(o *generate.Options) { o.Cycles = 10 }))
 			for _, victim := range victims {
 				for line := range strings.Lines(logOf(run.Dir, victim)) {
@@ -108,18 +108,18 @@ func TestNoKindOfMessageTakesANodePastItsBounds(t *testing.T) {
 	}
 }
 
-// A node calls its peers most when it has lost its disk. That node and one liar are within the council's fault budget.
+// A node calls its peers most when it has lost its disk. That node and one Byzantine node are within the council's fault budget.
 func TestNoKindOfReplyKeepsANodeFromRebuildingWithinItsBounds(t *testing.T) {
 	t.Parallel()
 	victim := protocol.Council.Node(6)
-	for attack, lies := range map[string]string{"inflate": "inflated-reply", "withhold": "withheld-reply withheld-every-kind"} {
+	for attack, attacks := range map[string]string{"inflate": "inflated-reply", "withhold": "withheld-reply withheld-every-kind"} {
 		t.Run(attack, func(t *testing.T) {
 			t.Parallel()
 			during := func(ctx context.Context, s *replay.Stage) error {
 				if _, _, err := s.AwaitCycle(ctx, 3); err != nil {
 					return err
 				}
-				for asked := false; !asked; asked = told(s.Local, attackers[0], strings.Fields(lies)[0]) {
+				for asked := false; !asked; asked = told(s.Local, attackers[0], strings.Fields(attacks)[0]) {
 					if err := errors.Join(s.Local.Wipe(victim), s.Local.StartNode(victim), s.Local.WaitReady(ctx, victim)); err != nil {
 						return err
 					}
@@ -129,7 +129,7 @@ func TestNoKindOfReplyKeepsANodeFromRebuildingWithinItsBounds(t *testing.T) {
 				}
 				return nil
 			}
-			plot{outsideBudget: true, roles: []role{{nodes: attackers[:1], lies: attack, told: lies}}, during: during}.
+			plot{outsideBudget: true, roles: []role{{nodes: attackers[:1], attacks: attack, told: attacks}}, during: during}.
 				play(t, harness.Workload(t, generate.Margin, nil))
 		})
 	}
@@ -137,5 +137,5 @@ func TestNoKindOfReplyKeepsANodeFromRebuildingWithinItsBounds(t *testing.T) {
 
 func TestWithholdingEachKindInTurnChangesNothing(t *testing.T) {
 	t.Parallel()
-	plot{roles: []role{{nodes: budget, lies: "withhold", told: "withheld-every-kind"}}}.play(t, harness.Workload(t, generate.Margin, nil))
+	plot{roles: []role{{nodes: budget, attacks: "withhold", told: "withheld-every-kind"}}}.play(t, harness.Workload(t, generate.Margin, nil))
 }

@@ -18,38 +18,38 @@ var (
 	everywhere = protocol.Groups[:]
 )
 
-func TestLiarsWithinTheBudgetChangeNothing(t *testing.T) {
+func TestByzantineNodesWithinTheBudgetChangeNothing(t *testing.T) {
 	t.Parallel()
 	for name, p := range map[string]plot{
 		"both verdicts": {roles: []role{
-			{nodes: authorities, lies: "verdicts", told: "other-verdict", convictedAt: everywhere},
-			{nodes: replicas, lies: "receipts", told: "false-receipt", convictedAt: atCouncil},
+			{nodes: authorities, attacks: "verdicts", told: "other-verdict", exposedAt: everywhere},
+			{nodes: replicas, attacks: "receipts", told: "false-receipt", exposedAt: atCouncil},
 		}},
 		"other digests": {roles: []role{
-			{nodes: authorities, lies: "digests answers", told: "other-digest other-answers", convictedAt: everywhere},
-			{nodes: replicas, lies: "spy", told: "spied"},
+			{nodes: authorities, attacks: "digests answers", told: "other-digest other-answers", exposedAt: everywhere},
+			{nodes: replicas, attacks: "spy", told: "spied"},
 		}},
 		"twins": {roles: []role{
-			{nodes: authorities, lies: "twins", told: "twins-disagree"},
-			{nodes: replicas, lies: "equivocate", told: "two-blocks"},
+			{nodes: authorities, attacks: "twins", told: "twins-disagree"},
+			{nodes: replicas, attacks: "equivocate", told: "two-blocks"},
 		}},
 		"censors": {roles: []role{
-			{nodes: budget, lies: "censor", told: "empty-block-ordered silence"},
+			{nodes: budget, attacks: "censor", told: "empty-block-ordered silence"},
 		}},
 		"two shards and early clocks": {shards: 2, roles: []role{
-			{nodes: authorities, lies: "shards early equivocate", told: "second-shard altered-row early-cut early-renewal early-deadline two-blocks"},
+			{nodes: authorities, attacks: "shards early equivocate", told: "second-shard altered-row early-cut early-renewal early-deadline two-blocks"},
 		}},
 		"junk": {roles: []role{
-			{nodes: budget, lies: "junk", told: "junk-ordered"},
+			{nodes: budget, attacks: "junk", told: "junk-ordered"},
 		}},
 		"old messages": {roles: []role{
-			{nodes: budget, lies: "replay", told: "old-message old-entries old-block-ordered"},
+			{nodes: budget, attacks: "replay", told: "old-message old-entries old-block-ordered"},
 		}},
 		"a coup": {roles: []role{
-			{nodes: budget, lies: "coup", told: "coup-ordered forged-handover false-notice"},
+			{nodes: budget, attacks: "coup", told: "coup-ordered forged-handover false-notice"},
 		}},
 		"noise on every topic": {roles: []role{
-			{nodes: budget, lies: "noise", told: "noise signed-noise"},
+			{nodes: budget, attacks: "noise", told: "noise signed-noise"},
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -59,14 +59,14 @@ func TestLiarsWithinTheBudgetChangeNothing(t *testing.T) {
 	}
 }
 
-func TestALedgerThatSignsTwoReceiptsIsConvicted(t *testing.T) {
+func TestALedgerThatSignsTwoReceiptsIsAProvenEquivocator(t *testing.T) {
 	t.Parallel()
 	var ledger []protocol.NodeID
 	for i := range protocol.Replicas {
 		ledger = append(ledger, protocol.ReserveLedger.Node(i))
 	}
 	// The council hears one receipt or the other, and gives each digest one verdict either way.
-	p := plot{outsideBudget: true, corruptLedger: protocol.ReserveLedger, roles: []role{{nodes: ledger, lies: "fork", told: "forked-receipt", convictedAt: atCouncil}}}
+	p := plot{outsideBudget: true, corruptLedger: protocol.ReserveLedger, roles: []role{{nodes: ledger, attacks: "fork", told: "forked-receipt", exposedAt: atCouncil}}}
 	run := p.play(t, harness.Workload(t, generate.Brief, nil))
 
 	// The authorities start again with the ledgers down, so all that they report is from their disks.
@@ -102,10 +102,10 @@ func TestTheShippedProgramHasNoTestCode(t *testing.T) {
 	if err != nil || !strings.Contains(string(packages), "/korvane/internal/server/node\n") || strings.Contains(string(packages), "/korvane/test/") {
 		t.Errorf("%v: it is built from:\n%s", err, packages)
 	}
-	for program, lies := range map[string]bool{harness.Korvane(t): false, harness.Build(t, liarProgram): true} {
+	for program, attacks := range map[string]bool{harness.Korvane(t): false, harness.Build(t, adversaryProgram): true} {
 		symbols, err := exec.Command("go", "tool", "nm", program).Output()
-		if err != nil || strings.Contains(string(symbols), "(*liar)") != lies {
-			t.Errorf("%s has lying code: want %v (%v)", program, lies, err)
+		if err != nil || strings.Contains(string(symbols), "(*adversary)") != attacks {
+			t.Errorf("%s has Byzantine code: want %v (%v)", program, attacks, err)
 		}
 	}
 }

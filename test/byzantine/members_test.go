@@ -22,17 +22,17 @@ func TestMembersAreNotDeceived(t *testing.T) {
 	w := harness.Workload(t, generate.Margin, nil)
 	plot{
 		roles: []role{
-			{nodes: authorities, lies: "members", told: "false-refusal false-acknowledgement false-status false-conclusion false-cycle false-result stolen-pass"},
-			{nodes: replicas, lies: "members", told: "false-position stale-position false-verdict false-result stolen-pass"},
+			{nodes: authorities, attacks: "members", told: "false-refusal false-acknowledgement false-status false-conclusion false-cycle false-result stolen-pass"},
+			{nodes: replicas, attacks: "members", told: "false-position stale-position false-verdict false-result stolen-pass"},
 		},
-		// The replay's client soon learns to avoid the liars, so new ones go on asking.
+		// The replay's client soon learns to avoid the Byzantine nodes, so new ones go on asking.
 		during: func(ctx context.Context, s *replay.Stage) error {
 			keys, err := s.Local.MemberKeys()
 			if err == nil {
 				_, _, err = s.AwaitCycle(ctx, 1)
 			}
 			for turn := 0; turn < 4*protocol.Authorities && err == nil; turn++ {
-				for _, ask := range []question{askAcknowledgement, askStatus, askProof, askCycle, askReservation, askOrder, askPosition} {
+				for _, ask := range []question{askAcknowledgement, askStatus, askProof, askCycle, askReservation, askTransaction, askPosition} {
 					err = errors.Join(err, crossExamine(ctx, s, w, keys, turn, ask))
 				}
 			}
@@ -88,7 +88,7 @@ func askAcknowledgement(ctx context.Context, e examiner) error {
 
 func askProof(ctx context.Context, e examiner) error {
 	proof, err := e.buyer.Prove(ctx, e.stale())
-	if none, ok := errors.AsType[*client.NotConcludedError](err); ok {
+	if none, ok := errors.AsType[*client.NoOutcomeError](err); ok {
 		return wrong(none.State == client.Unknown, none, nil)
 	}
 	return wrong(false, proof, err)
@@ -123,16 +123,16 @@ func (e examiner) holding() (protocol.Group, string) {
 	return protocol.ReserveLedger, protocol.CashName
 }
 
-func askOrder(ctx context.Context, e examiner) error {
+func askTransaction(ctx context.Context, e examiner) error {
 	ledger, asset := e.holding()
-	o := protocol.Order{
+	o := protocol.Transaction{
 		Ledger: ledger, Kind: protocol.Transfer, ID: "too much", From: e.buyer.Name(),
 		Postings: []protocol.Posting{{Member: e.seller.Name(), Asset: asset, Amount: 1<<63 - 1}},
 	}
-	if err := e.buyer.SignOrder(&o); err != nil {
+	if err := e.buyer.SignTransaction(&o); err != nil {
 		return err
 	}
-	results, err := e.buyer.PlaceOrders(ctx, ledger, o, o)
+	results, err := e.buyer.SubmitTransactions(ctx, ledger, o, o)
 	return wrong(results[0].Reason == protocol.Shortfall && results[1] == results[0], results, err)
 }
 

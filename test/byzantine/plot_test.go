@@ -21,7 +21,7 @@ import (
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
-const liarProgram = "korvane.example/korvane/test/byzantine/adversary"
+const adversaryProgram = "korvane.example/korvane/test/byzantine/adversary"
 
 // The whole fault budget: two authorities, and one replica of each ledger.
 var (
@@ -32,54 +32,54 @@ var (
 
 // A role is what some nodes do.
 type role struct {
-	nodes []protocol.NodeID
-	lies  string
+	nodes   []protocol.NodeID
+	attacks string
 	// told lists what each of their logs must show.
 	told string
-	// convictedAt lists groups in which some honest node must hold evidence against each of them.
-	convictedAt []protocol.Group
+	// exposedAt lists groups in which some honest node must hold evidence against each of them.
+	exposedAt []protocol.Group
 }
 
-// A plot is a run with liars in it.
+// A plot is a run with Byzantine nodes in it.
 type plot struct {
 	roles           []role
 	shards, workers int
 	// program takes the place of every node's, if it is set.
 	program string
 	during  func(context.Context, *replay.Stage) error
-	// outsideBudget says that the liars may cause aborts.
+	// outsideBudget says that the Byzantine nodes may cause aborts.
 	outsideBudget bool
-	// corruptLedger, if it is a ledger, is all liars, who can have a false receipt taken.
+	// corruptLedger, if it is a ledger, is all Byzantine nodes, who can have a false receipt taken.
 	corruptLedger protocol.Group
 }
 
-func (p plot) lies(id protocol.NodeID) (lies string) {
+func (p plot) attacks(id protocol.NodeID) (attacks string) {
 	for _, r := range p.roles {
 		if slices.Contains(r.nodes, id) {
-			lies += " " + r.lies
+			attacks += " " + r.attacks
 		}
 	}
-	return lies
+	return attacks
 }
 
-// play runs the plot until the workload is over and every lie has been told.
+// play runs the plot until the workload is over and every attack has been told.
 func (p plot) play(t *testing.T, w *workload.Workload) harness.Run {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("it runs a cluster")
 	}
-	liar := harness.Build(t, liarProgram)
+	byzantine := harness.Build(t, adversaryProgram)
 	o := harness.Options{OutsideFaults: p.outsideBudget, CorruptLedger: p.corruptLedger}
 	o.Shards, o.Workers = p.shards, p.workers
 	o.Adjust = func(g *protocol.Genesis, local *localnet.Options) {
-		// No deadline passes by an honest clock, so any that does is the liars' work.
+		// No deadline passes by an honest clock, so any that does is the Byzantine nodes' work.
 		g.DeadlineMS = time.Hour.Milliseconds()
 		if p.program != "" {
-			local.Binary, liar = p.program, p.program
+			local.Binary, byzantine = p.program, p.program
 		}
 		for _, id := range localnet.All() {
-			if lies := p.lies(id); lies != "" {
-				local.Nodes[id] = localnet.NodeOptions{Binary: liar, Env: []string{"KORVANE_LIES=" + lies}}
+			if attacks := p.attacks(id); attacks != "" {
+				local.Nodes[id] = localnet.NodeOptions{Binary: byzantine, Env: []string{"KORVANE_ATTACKS=" + attacks}}
 			}
 		}
 	}
@@ -113,7 +113,7 @@ func (p plot) play(t *testing.T, w *workload.Workload) harness.Run {
 		}
 		for _, accusation := range slices.Concat(accusations.FindAllStringSubmatch(log, -1), junkReports.FindAllStringSubmatch(log, -1)) {
 			for name := range strings.FieldsSeq(accusation[1]) {
-				if accused, err := protocol.ParseNodeID(name); err != nil || p.lies(accused) == "" {
+				if accused, err := protocol.ParseNodeID(name); err != nil || p.attacks(accused) == "" {
 					t.Errorf("%s blames %s, which is honest", id, name)
 				}
 			}
@@ -137,7 +137,7 @@ func (p plot) watchCycles(ctx context.Context, s *replay.Stage, w *workload.Work
 	return nil
 }
 
-var accusations = regexp.MustCompile(`msg="contradictory signatures".* liars="?\[(.*)\]`)
+var accusations = regexp.MustCompile(`msg="contradictory signatures".* equivocators="?\[(.*)\]`)
 
 var junkReports = regexp.MustCompile(`msg="a node proposed junk".* proposer=(\S+)`)
 
@@ -146,22 +146,22 @@ func logOf(cluster string, id protocol.NodeID) string {
 	return string(log)
 }
 
-func told(local *localnet.Cluster, id protocol.NodeID, lie string) bool {
-	return strings.Contains(logOf(filepath.Dir(local.GenesisPath()), id), " lie="+lie+" ")
+func told(local *localnet.Cluster, id protocol.NodeID, attack string) bool {
+	return strings.Contains(logOf(filepath.Dir(local.GenesisPath()), id), " lie="+attack+" ")
 }
 
-// proven says which lie is yet to be told, or which liar yet to be convicted.
+// proven says which attack is yet to be told, or which Byzantine node yet to be proved to have equivocated.
 func (p plot) proven(ctx context.Context, local *localnet.Cluster, c *client.Client) error {
 	for _, r := range p.roles {
 		for _, id := range r.nodes {
-			for lie := range strings.FieldsSeq(r.told) {
-				if !told(local, id, lie) {
-					return fmt.Errorf("%s has not told the lie %q", id, lie)
+			for attack := range strings.FieldsSeq(r.told) {
+				if !told(local, id, attack) {
+					return fmt.Errorf("%s has not told the attack %q", id, attack)
 				}
 			}
-			for _, g := range r.convictedAt {
-				if !slices.ContainsFunc(localnet.All(), func(witness protocol.NodeID) bool {
-					return witness.Group() == g && p.lies(witness) == "" && convicts(ctx, local, c, witness, id)
+			for _, g := range r.exposedAt {
+				if !slices.ContainsFunc(localnet.All(), func(observer protocol.NodeID) bool {
+					return observer.Group() == g && p.attacks(observer) == "" && provesEquivocation(ctx, local, c, observer, id)
 				}) {
 					return fmt.Errorf("no honest %s node reports %s, both in its log and when asked", g, id)
 				}
@@ -171,9 +171,9 @@ func (p plot) proven(ctx context.Context, local *localnet.Cluster, c *client.Cli
 	return nil
 }
 
-func convicts(ctx context.Context, local *localnet.Cluster, c *client.Client, witness, liar protocol.NodeID) bool {
-	convictions, _ := c.Evidence(ctx, witness)
-	logged := accusations.FindAllString(logOf(filepath.Dir(local.GenesisPath()), witness), -1)
-	return slices.ContainsFunc(convictions, func(c client.Conviction) bool { return slices.Contains(c.Liars, liar) }) &&
-		slices.ContainsFunc(logged, func(line string) bool { return strings.Contains(line, liar.String()) })
+func provesEquivocation(ctx context.Context, local *localnet.Cluster, c *client.Client, observer, byzantine protocol.NodeID) bool {
+	equivocations, _ := c.Evidence(ctx, observer)
+	logged := accusations.FindAllString(logOf(filepath.Dir(local.GenesisPath()), observer), -1)
+	return slices.ContainsFunc(equivocations, func(c client.Equivocation) bool { return slices.Contains(c.Equivocators, byzantine) }) &&
+		slices.ContainsFunc(logged, func(line string) bool { return strings.Contains(line, byzantine.String()) })
 }

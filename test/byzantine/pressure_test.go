@@ -16,10 +16,10 @@ import (
 	"korvane.example/korvane/test/harness"
 )
 
-func TestCyclesSettleInASwamp(t *testing.T) {
+func TestCyclesSettleInAFlood(t *testing.T) {
 	t.Parallel()
 	plot{roles: []role{
-		{nodes: budget, lies: "swamp", told: "costly-block-ordered forwarded-thefts forwarded-old-entries"},
+		{nodes: budget, attacks: "swamp", told: "costly-block-ordered forwarded-thefts forwarded-old-entries"},
 	}}.play(t, harness.Workload(t, generate.Messy, nil))
 }
 
@@ -36,12 +36,12 @@ func peakOf(t *testing.T, run harness.Run, id protocol.NodeID) (peak int64) {
 	return peak
 }
 
-func TestALiarCannotFillMemory(t *testing.T) {
+func TestAByzantineNodeCannotFillMemory(t *testing.T) {
 	t.Parallel()
 	// Each sends 320 MB of lists, and a message that would take 768 MB to decode.
 	const limit = 300 << 20
 	run := plot{roles: []role{
-		{nodes: []protocol.NodeID{authorities[0], replicas[0]}, lies: "bloat", told: "bloat"},
+		{nodes: []protocol.NodeID{authorities[0], replicas[0]}, attacks: "bloat", told: "bloat"},
 	}}.play(t, harness.Workload(t, generate.Brief, func(o *generate.Options) { o.Cycles, o.CycleMs = 2, 3000 }))
 	for _, id := range []protocol.NodeID{protocol.Council.Node(protocol.Authorities - 1), protocol.TitleNet.Node(protocol.Replicas - 1)} {
 		if peak := peakOf(t, run, id); peak > limit {
@@ -52,11 +52,11 @@ func TestALiarCannotFillMemory(t *testing.T) {
 	}
 }
 
-func TestALiarCannotAskForEverythingAtOnce(t *testing.T) {
+func TestAByzantineNodeCannotAskForEverythingAtOnce(t *testing.T) {
 	t.Parallel()
 	// The 64 replies would take 1.3 GB to make. A link's queue holds 144 MB, and garbage doubles that.
 	const limit = 700 << 20
-	run := plot{roles: []role{{nodes: authorities[:1], lies: "drain", told: "drain"}}}.play(t, harness.Workload(t, generate.Brief, func(o *generate.Options) { o.Cycles = 2 }))
+	run := plot{roles: []role{{nodes: authorities[:1], attacks: "drain", told: "drain"}}}.play(t, harness.Workload(t, generate.Brief, func(o *generate.Options) { o.Cycles = 2 }))
 	if peak := peakOf(t, run, protocol.Council.Node(protocol.Authorities-2)); peak > limit {
 		t.Errorf("the victim grew to %d MB", peak>>20)
 	} else {
@@ -64,13 +64,13 @@ func TestALiarCannotAskForEverythingAtOnce(t *testing.T) {
 	}
 }
 
-func TestALiarCannotFillADisk(t *testing.T) {
+func TestAByzantineNodeCannotFillADisk(t *testing.T) {
 	t.Parallel()
-	// The liar sends over 200 MB of batches that it never has ordered.
+	// The Byzantine node sends over 200 MB of batches that it never has ordered.
 	const limit = 100 << 20
 	victim := protocol.Council.Node(protocol.Authorities - 1)
 	plot{
-		roles: []role{{nodes: authorities[:1], lies: "hoard", told: "hoard"}},
+		roles: []role{{nodes: authorities[:1], attacks: "hoard", told: "hoard"}},
 		during: func(ctx context.Context, s *replay.Stage) error {
 			for ctx.Err() == nil && !told(s.Local, authorities[0], "hoard") {
 				time.Sleep(100 * time.Millisecond)

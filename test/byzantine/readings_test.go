@@ -16,7 +16,7 @@ func TestFalseClockReadingsMoveNoTimeOfFinality(t *testing.T) {
 	t.Parallel()
 	const cycles = 3
 	plot{
-		roles: []role{{nodes: replicas, lies: "readings", told: "false-readings"}},
+		roles: []role{{nodes: replicas, attacks: "readings", told: "false-readings"}},
 		during: func(ctx context.Context, s *replay.Stage) error {
 			for _, ledger := range protocol.Ledgers {
 				times, err := s.Member(0).Finality(ctx, ledger, 1, s.CyclesBefore+cycles)

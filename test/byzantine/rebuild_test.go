@@ -19,8 +19,8 @@ import (
 	"korvane.example/korvane/test/harness"
 )
 
-// forgetful builds the liar so that it takes checkpoints and prunes its log within
-// seconds. Unless it is told to lie it is an honest node.
+// forgetful builds the Byzantine node so that it takes checkpoints and prunes its log within seconds.
+// Unless it is told to lie it is an honest node.
 func forgetful(t *testing.T) string {
 	dir, overlay := t.TempDir(), map[string]string{}
 	for file, setting := range map[string]string{"follower.go": "checkpointBlocks = 32", "consensus/store.go": "segmentSize = 16 << 10"} {
@@ -40,14 +40,14 @@ func forgetful(t *testing.T) string {
 		t.Fatal(err)
 	}
 	program := filepath.Join(dir, "liar")
-	if out, err := exec.Command("go", "build", "-overlay", filepath.Join(dir, "overlay"), "-o", program, liarProgram).CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "build", "-overlay", filepath.Join(dir, "overlay"), "-o", program, adversaryProgram).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	return program
 }
 
-// The wiped nodes are beyond the fault budget for votes, so the liars lie only about bulk.
-func TestANodeRebuildsAmongLiars(t *testing.T) {
+// The wiped nodes are beyond the fault budget for votes, so the Byzantine nodes lie only about bulk.
+func TestANodeRebuildsAmongByzantineNodes(t *testing.T) {
 	t.Parallel()
 	if testing.Short() {
 		t.Skip("it runs a cluster")
@@ -56,12 +56,12 @@ func TestANodeRebuildsAmongLiars(t *testing.T) {
 	plot{
 		program: forgetful(t), outsideBudget: true,
 		roles: []role{
-			{nodes: budget, lies: "blobs", told: "false-offer spoilt-checkpoint"},
+			{nodes: budget, attacks: "blobs", told: "false-offer spoilt-checkpoint"},
 			{nodes: authorities, told: "spoilt-blob withheld-batch"},
 		},
 		during: func(ctx context.Context, s *replay.Stage) error {
-			// They lose their disks until the others have pruned enough that only a checkpoint
-			// will do, and each liar has been asked for one.
+			// They lose their disks until the others have pruned enough that only a checkpoint will do, and each
+			// Byzantine node has been asked for one.
 			for cycle, waiting := 3, wiped; len(waiting) > 0; cycle++ {
 				_, _, err := s.AwaitCycle(ctx, cycle)
 				for _, id := range waiting {
@@ -71,8 +71,8 @@ func TestANodeRebuildsAmongLiars(t *testing.T) {
 					return err
 				}
 				waiting = slices.DeleteFunc(slices.Clone(waiting), func(id protocol.NodeID) bool {
-					unasked := func(liar protocol.NodeID) bool {
-						return liar.Group() == id.Group() && !told(s.Local, liar, "spoilt-checkpoint")
+					unasked := func(byzantine protocol.NodeID) bool {
+						return byzantine.Group() == id.Group() && !told(s.Local, byzantine, "spoilt-checkpoint")
 					}
 					return !slices.ContainsFunc(budget, unasked) &&
 						strings.Contains(logOf(filepath.Dir(s.Local.GenesisPath()), id), "rebuilding from the peers' checkpoint")

@@ -14,14 +14,14 @@ import (
 	"korvane.example/korvane/test/harness"
 )
 
-func TestLyingWorkersChangeNothing(t *testing.T) {
+func TestByzantineWorkersChangeNothing(t *testing.T) {
 	t.Parallel()
 	for name, p := range map[string]plot{
 		"other answers and bad batches": {shards: 2, workers: 1, roles: []role{
-			{nodes: authorities, lies: "answers shards", told: "other-answers second-shard altered-row", convictedAt: atCouncil},
+			{nodes: authorities, attacks: "answers shards", told: "other-answers second-shard altered-row", exposedAt: atCouncil},
 		}},
 		"false routes and noise": {workers: 2, roles: []role{
-			{nodes: authorities, lies: "routes noise", told: "false-routes noise"},
+			{nodes: authorities, attacks: "routes noise", told: "false-routes noise"},
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -31,14 +31,14 @@ func TestLyingWorkersChangeNothing(t *testing.T) {
 	}
 }
 
-// The victim's council process must take a shard's share from its peers, and two of them answer
+// The victim's council process must take a shard's contribution from its peers, and two of them answer
 // first, alike and wrongly. If it believed them it would contradict its group, and stop.
 func TestAWrongShareIsNotBelieved(t *testing.T) {
 	t.Parallel()
 	victim := protocol.Council.Node(protocol.Authorities - 1)
 	plot{
 		workers: 2,
-		roles:   []role{{nodes: authorities, lies: "shares", told: "wrong-share-hash wrong-share"}},
+		roles:   []role{{nodes: authorities, attacks: "shares", told: "wrong-share-hash wrong-share"}},
 		during: func(ctx context.Context, s *replay.Stage) error {
 			worker, err := s.Local.Process(config.WorkerID{Node: victim, Worker: 1})
 			if err != nil {

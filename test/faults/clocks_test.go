@@ -107,8 +107,8 @@ func TestOperatorsRepairTheScheduleAfterARestartWithAWrongTime(t *testing.T) {
 	g, program := protocol.DefaultGenesis("repair"), harness.Korvane(t)
 	g.CycleMS, g.Shards = (4 * time.Hour).Milliseconds(), 2
 	tellQuietly(t, g, 1, 0, func(s *story) {
-		s.issue(protocol.Order{Ledger: protocol.TitleNet, Kind: protocol.Mint, ID: "bonds", Postings: []protocol.Posting{{Member: outsider(2), Asset: "GILT", Amount: 9}}})
-		s.issue(protocol.Order{Ledger: protocol.ReserveLedger, Kind: protocol.Mint, ID: "cash", Postings: []protocol.Posting{{Member: outsider(1), Asset: protocol.CashName, Amount: 90}}})
+		s.issue(protocol.Transaction{Ledger: protocol.TitleNet, Kind: protocol.Mint, ID: "bonds", Postings: []protocol.Posting{{Member: outsider(2), Asset: "GILT", Amount: 9}}})
+		s.issue(protocol.Transaction{Ledger: protocol.ReserveLedger, Kind: protocol.Mint, ID: "cash", Postings: []protocol.Posting{{Member: outsider(1), Asset: protocol.CashName, Amount: 90}}})
 		today := s.Network.Day(1)
 		before, after := s.trade("before", today, 10), s.trade("after", today, 10)
 		s.wantAnswer(before, protocol.Answer{Cycle: 1}, client.Pending)
@@ -189,7 +189,7 @@ func TestARunningFeedFollowsAShorterCycle(t *testing.T) {
 		for page, err := range s.as(outsider(1)).Outcomes(ctx, client.Cursor{}, client.Forever) {
 			s.must(err)
 			if last == client.Forever {
-				s.must(s.Local.Pass(ctx, operators, protocol.SetCycle{MS: 200}))
+				s.must(s.Local.Enact(ctx, operators, protocol.SetCycle{MS: 200}))
 				last = operators.Network().Since + 30
 			}
 			if page.Next.Cycle > last {

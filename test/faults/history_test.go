@@ -40,13 +40,13 @@ func (s *story) as(name string) *client.Handle {
 	return s.client.As(name, key)
 }
 
-// issue has a ledger's issuer place an order.
-func (s *story) issue(o protocol.Order) client.Result {
+// issue has a ledger's issuer place a ledger transaction.
+func (s *story) issue(o protocol.Transaction) client.Result {
 	key, err := s.Local.IssuerKey(o.Ledger)
 	s.must(err)
 	issuer := s.client.As("", key)
-	s.must(issuer.SignOrder(&o))
-	results, err := issuer.PlaceOrders(s.ctx, o.Ledger, o)
+	s.must(issuer.SignTransaction(&o))
+	results, err := issuer.SubmitTransactions(s.ctx, o.Ledger, o)
 	s.must(err)
 	return results[0]
 }
@@ -63,7 +63,7 @@ type past struct {
 	*story
 	obligations []protocol.Obligation
 	answers     []client.Answer
-	mints       []protocol.Order
+	mints       []protocol.Transaction
 	results     []client.Result
 	batches     []protocol.Hash
 }
@@ -86,8 +86,8 @@ func (s *story) remember() *past {
 	p := &past{story: s}
 	s.awaitCycle(s.CyclesBefore + 1)
 	for _, e := range s.entries(protocol.Council) {
-		if e.Statement.Kind == protocol.BatchStored {
-			p.batches = append(p.batches, e.Statement.Root)
+		if e.Claim.Kind == protocol.BatchStored {
+			p.batches = append(p.batches, e.Claim.Root)
 		}
 	}
 	for i := range min(100, len(s.w.Trades)) {
@@ -95,7 +95,7 @@ func (s *story) remember() *past {
 	}
 	p.answers = s.submit(p.obligations)
 	for _, ledger := range protocol.Ledgers {
-		mint := protocol.Order{Ledger: ledger, Kind: protocol.Mint, ID: "once", Postings: []protocol.Posting{{Member: outsider(0), Asset: s.assetOf(ledger), Amount: 1}}}
+		mint := protocol.Transaction{Ledger: ledger, Kind: protocol.Mint, ID: "once", Postings: []protocol.Posting{{Member: outsider(0), Asset: s.assetOf(ledger), Amount: 1}}}
 		p.mints, p.results = append(p.mints, mint), append(p.results, s.issue(mint))
 	}
 	return p
@@ -194,7 +194,7 @@ func (s *story) pruneLogs(groups ...protocol.Group) {
 func (s *story) pad(g protocol.Group) {
 	if g.IsLedger() {
 		tooMuch := protocol.Posting{Member: outsider(0), Asset: s.assetOf(g), Amount: 1000}
-		s.issue(protocol.Order{Ledger: g, Kind: protocol.Burn, ID: rand.Text(), Postings: slices.Repeat([]protocol.Posting{tooMuch}, protocol.MaxPostings)})
+		s.issue(protocol.Transaction{Ledger: g, Kind: protocol.Burn, ID: rand.Text(), Postings: slices.Repeat([]protocol.Posting{tooMuch}, protocol.MaxPostings)})
 		return
 	}
 	name := outsider(0)
@@ -399,17 +399,18 @@ func TestALogLosesItsFirstBlocks(t *testing.T) {
 	})
 }
 
-// TestLongRefusedOrdersDoNotFillALog orders long entries that leave almost no record, in far fewer blocks than make a checkpoint.
-func TestLongRefusedOrdersDoNotFillALog(t *testing.T) {
+// TestLongRefusedTransactionsDoNotFillALog orders long entries that leave almost no record, in far fewer blocks than make
+// a checkpoint.
+func TestLongRefusedTransactionsDoNotFillALog(t *testing.T) {
 	t.Parallel()
 	tell(t, cycles(t, generate.Margin, 8), func(g *protocol.Genesis, _ *localnet.Options) { addOutsiders(g, 1) }, func(s *story) {
 		// Each is 56 KB, so these are five checkpoints' worth.
 		for range 1500 / 10 {
-			var orders sync.WaitGroup
+			var transactions sync.WaitGroup
 			for range 10 {
-				orders.Go(func() { s.pad(protocol.ReserveLedger) })
+				transactions.Go(func() { s.pad(protocol.ReserveLedger) })
 			}
-			orders.Wait()
+			transactions.Wait()
 		}
 		s.await("the log to be pruned", func() bool { return s.base(reserve[0]) > 1 })
 	})

@@ -48,7 +48,7 @@ func TestEntriesTooLongForTheLog(t *testing.T) {
 		s.setClocks(-30*time.Minute, authorities[:3]...)
 		for i := range outsiders {
 			for isins := range slices.Chunk(w.Securities, protocol.MaxPostings) {
-				mint := protocol.Order{Ledger: protocol.TitleNet, Kind: protocol.Mint, ID: fmt.Sprint(i, isins[0])}
+				mint := protocol.Transaction{Ledger: protocol.TitleNet, Kind: protocol.Mint, ID: fmt.Sprint(i, isins[0])}
 				for _, isin := range isins {
 					mint.Postings = append(mint.Postings, protocol.Posting{Member: outsider(i), Asset: isin, Amount: 1 << 48})
 				}

@@ -19,16 +19,16 @@ func settleAfterMinting(t testing.TB, accounts int, relays bool) (cycle client.C
 	w.CycleMs *= int64(1 + accounts/1_000_000) // so that few cycles are overdue once the minting is done
 	outsiders := accounts/len(w.Securities) + 1
 	// No cycle closes while the accounts are minted, so each million of them is given a minute.
-	patience := 2*hung + time.Duration(accounts/1_000_000)*time.Minute
-	tellPatiently(t, w, patience, func(g *protocol.Genesis, o *localnet.Options) {
+	timeout := 2*hung + time.Duration(accounts/1_000_000)*time.Minute
+	tellPatiently(t, w, timeout, func(g *protocol.Genesis, o *localnet.Options) {
 		addOutsiders(g, outsiders)
 		o.Relays = relays
 	}, func(s *story) {
-		// Three slow clocks put off every eve and cut-off, and so every receipt.
+		// Three slow clocks put off every balance check and cut-off, and so every receipt.
 		s.setClocks(-30*time.Minute, authorities[:3]...)
 		for i := range outsiders {
 			for isins := range slices.Chunk(w.Securities, protocol.MaxPostings) {
-				mint := protocol.Order{Ledger: protocol.TitleNet, Kind: protocol.Mint, ID: fmt.Sprint(i, " ", isins[0])}
+				mint := protocol.Transaction{Ledger: protocol.TitleNet, Kind: protocol.Mint, ID: fmt.Sprint(i, " ", isins[0])}
 				for _, isin := range isins {
 					mint.Postings = append(mint.Postings, protocol.Posting{Member: outsider(i), Asset: isin, Amount: 1 << 20})
 				}
@@ -62,7 +62,7 @@ func TestACycleSettlesWhenItsReceiptTakesTwoPages(t *testing.T) {
 
 var mintedAccounts = flag.Int("accounts", 11_000_000, "accounts that BenchmarkFirstReceipt mints")
 
-// BenchmarkFirstReceipt times a cycle that has to wait for every page of a newly loaded market, with no eve before it.
+// BenchmarkFirstReceipt times a cycle that has to wait for every page of a newly loaded market, with no balance check before it.
 func BenchmarkFirstReceipt(b *testing.B) {
 	cycle, took := settleAfterMinting(b, *mintedAccounts, false)
 	b.ReportMetric(took.Seconds(), "finality-s")

@@ -22,10 +22,10 @@ const deadline = time.Second
 
 func shortDeadline(g *protocol.Genesis, _ *localnet.Options) { g.DeadlineMS = deadline.Milliseconds() }
 
-const gaggedProgram = "korvane.example/korvane/test/faults/dropping"
+const droppingProgram = "korvane.example/korvane/test/faults/dropping"
 
-// gag tells nodes that run gaggedProgram what to lose from now on.
-func (s *story) gag(what string, ids ...protocol.NodeID) {
+// dropMessages tells nodes that run droppingProgram what to lose from now on.
+func (s *story) dropMessages(what string, ids ...protocol.NodeID) {
 	for _, id := range ids {
 		path := filepath.Join(s.Local.DataDir(id), "..", "gag")
 		s.must(os.WriteFile(path+".new", []byte(what), 0o600))
@@ -73,16 +73,16 @@ func TestFourAuthoritiesAreOutOfReachPastTheDeadline(t *testing.T) {
 	// The workload has no reservations, so all that is locked is the cycle's.
 	w := cycles(t, generate.Gridlock, 30)
 	w.Events = nil
-	program := harness.Build(t, gaggedProgram)
+	program := harness.Build(t, droppingProgram)
 	tell(t, w, func(g *protocol.Genesis, o *localnet.Options) {
 		shortDeadline(g, o)
 		// The first cycle that locks any cash stays locked, however late the partition falls.
 		o.Binary = program
 		for _, id := range authorities {
-			o.Nodes[id] = localnet.NodeOptions{Env: []string{"KORVANE_GAG=patient"}}
+			o.Nodes[id] = localnet.NodeOptions{Env: []string{"KORVANE_DROP=patient"}}
 		}
 		for _, id := range reserve {
-			o.Nodes[id] = localnet.NodeOptions{Env: []string{"KORVANE_GAG=holding"}}
+			o.Nodes[id] = localnet.NodeOptions{Env: []string{"KORVANE_DROP=holding"}}
 		}
 	}, func(s *story) {
 		var holder int
@@ -95,7 +95,7 @@ func TestFourAuthoritiesAreOutOfReachPastTheDeadline(t *testing.T) {
 			s.failf("cycle %d has locked no cash", cycle)
 		}
 		s.must(s.Local.Partition(authorities[:4]...))
-		s.gag("", everyone...)
+		s.dropMessages("", everyone...)
 		s.sleep(3 * deadline)
 		if after := s.lockedAt(reserve[holder]); after != before || s.settled(everyone...) >= cycle {
 			s.failf("without a quorum, locked cash went from %d to %d, and cycle %d became %d", before, after, cycle, s.settled(everyone...)+1)
@@ -198,7 +198,7 @@ func TestSkewedClocks(t *testing.T) {
 				s.failf("cycle %d was cut before its time", closed)
 			}
 		}
-		// A node that is a day out takes every pass for expired or forged, and these two have yet to show their books.
+		// A node that is a day out takes every auth token for expired or forged, and these two have yet to show their books.
 		skew(s, map[protocol.NodeID]time.Duration{titleNet[0]: 0, reserve[0]: 0})
 	})
 }
@@ -211,7 +211,7 @@ func TestSkewedClocks(t *testing.T) {
 // those reaches nobody. It alone can decide, and only the others' locks protect its decision.
 func TestOneNodeAloneSeesADecision(t *testing.T) {
 	t.Parallel()
-	program := harness.Build(t, gaggedProgram)
+	program := harness.Build(t, droppingProgram)
 	tell(t, cycles(t, generate.Margin, 12), func(_ *protocol.Genesis, o *localnet.Options) { o.Binary = program }, func(s *story) {
 		for _, group := range []nodes{authorities, reserve} {
 			lone, rest := group[:1], group[1:]
@@ -226,8 +226,8 @@ func TestOneNodeAloneSeesADecision(t *testing.T) {
 					height = max(height, blocks[len(blocks)-1].Height+3)
 				}
 			}
-			s.gag(fmt.Sprint("lone ", height), lone...)
-			s.gag(fmt.Sprint("blind ", height), blind...)
+			s.dropMessages(fmt.Sprint("lone ", height), lone...)
+			s.dropMessages(fmt.Sprint("blind ", height), blind...)
 			s.start(group...)
 			s.await("one node to decide", func() bool { return s.height(lone...) == height })
 			s.must(s.Local.Partition(lone...))
@@ -252,7 +252,7 @@ func TestOneNodeAloneSeesADecision(t *testing.T) {
 			for _, lasts := range []time.Duration{0, 50 * time.Millisecond, 300 * time.Millisecond} {
 				s.sleep(lasts)
 				s.kill(rest...)
-				s.gag("", blind...)
+				s.dropMessages("", blind...)
 				s.start(rest...)
 			}
 			for _, id := range rest {
@@ -261,7 +261,7 @@ func TestOneNodeAloneSeesADecision(t *testing.T) {
 					s.failf("%s and %s decided different blocks at height %d", lone[0], id, height)
 				}
 			}
-			s.gag("", lone...)
+			s.dropMessages("", lone...)
 			s.Local.Heal()
 			s.leanOn(lone, nil)
 		}

@@ -69,7 +69,7 @@ func TestAKeyThatTheLogStillNeedsMayNotBeDestroyed(t *testing.T) {
 		s.must(s.Local.Partition(titleNet...))
 		successor, err := s.Local.Nominate(seat)
 		s.must(err)
-		s.must(s.Local.Pass(s.ctx, s.client, successor.Change))
+		s.must(s.Local.Enact(s.ctx, s.client, successor.Change))
 		s.await("ReserveLedger's receipt for the amendment", func() bool { return s.answeredAmendment(protocol.ReserveLedger) })
 		s.kill(seat)
 		s.wantText(mayDestroyKey(), "3 NOT YET", "still hold the seat")
@@ -106,16 +106,16 @@ func TestAKeyThatTheLogStillNeedsMayNotBeDestroyed(t *testing.T) {
 
 func TestANodeThatFallsBehindIsNoLongerReady(t *testing.T) {
 	t.Parallel()
-	gagged := harness.Build(t, gaggedProgram)
-	tell(t, cycles(t, generate.Margin, 8), func(_ *protocol.Genesis, o *localnet.Options) { o.Binary = gagged }, func(s *story) {
+	dropping := harness.Build(t, droppingProgram)
+	tell(t, cycles(t, generate.Margin, 8), func(_ *protocol.Genesis, o *localnet.Options) { o.Binary = dropping }, func(s *story) {
 		for _, id := range (nodes{authorities[2], titleNet[3]}) {
 			s.awaitReadyz(id, "200")
-			s.gag("deaf", id)
+			s.dropMessages("deaf", id)
 			s.awaitReadyz(id, "503 it is behind: it has committed cycle")
 			if info := s.infos(nodes{id})[0]; info.Ready || !info.Behind || !info.Signing {
 				s.failf("cycles behind, %s says %+v", id, info)
 			}
-			s.gag("", id)
+			s.dropMessages("", id)
 			s.awaitReadyz(id, "200")
 		}
 		// A node that hears nobody cannot know how far behind it is.
@@ -154,17 +154,17 @@ func TestTheDiskOfAStoppedWorkerIsKeptWhileItsBatchIsNeeded(t *testing.T) {
 		s.awaitCycle(s.CyclesBefore + 1)
 		s.await("the disk to be kept for its batches", func() bool { return strings.Contains(mayDestroyDisk(), "may need a batch from this disk") })
 
-		// The batch names a cycle so far ahead that it cannot lapse, however slow this machine is.
+		// The batch names a cycle so far ahead that it cannot lapse, however slow this host is.
 		batch := intake.Batch{Origin: byzantine.Index(), Cycle: s.Network.LastCycle(), Obligations: []protocol.Obligation{s.sign(s.w.Trades[0])}}
 		blobs, err := blob.Open(filepath.Join(worker.DataDir(), "blobs"))
 		s.must(err)
 		hashes, err := blobs.Put(batch.Encode())
 		s.must(errors.Join(err, blobs.Close()))
-		stored := protocol.Attestation{Statement: intake.StoredStatement(0, batch.Cycle, hashes[0])}
+		stored := protocol.Attestation{Claim: intake.StoredClaim(0, batch.Cycle, hashes[0])}
 		for i, id := range authorities[:5] {
-			signature, err := s.keysOf(id).Attest.Sign(s.Network.StatementDigest(stored.Statement))
+			signature, err := s.keysOf(id).Attest.Sign(s.Network.ClaimDigest(stored.Claim))
 			s.must(err)
-			stored.Shares = append(stored.Shares, protocol.Share{Signer: uint8(i), Signature: signature})
+			stored.Shares = append(stored.Shares, protocol.SignatureShare{Signer: uint8(i), Signature: signature})
 		}
 		s.kill(byzantine)
 		links := s.impersonate(byzantine, s.keysOf(byzantine), target)
@@ -173,7 +173,7 @@ func TestTheDiskOfAStoppedWorkerIsKeptWhileItsBatchIsNeeded(t *testing.T) {
 		entry := machine.Entry{Attestation: stored}.Encode()
 		s.await("the batch to be ordered", func() bool {
 			links.Send(int(target), transport.Urgent, replica.TopicLog, append(binary.BigEndian.AppendUint32([]byte{kindEntries}, uint32(len(entry))), entry...))
-			return slices.ContainsFunc(s.entries(protocol.Council), func(e machine.Entry) bool { return e.Statement == stored.Statement })
+			return slices.ContainsFunc(s.entries(protocol.Council), func(e machine.Entry) bool { return e.Claim == stored.Claim })
 		})
 		s.must(links.Close())
 
@@ -209,7 +209,7 @@ func TestNoDiskIsGivenUpWhileANodeLacksArchivedHistory(t *testing.T) {
 		mayDestroyDisk := func(id protocol.NodeID) string {
 			return s.operate(program, "may-destroy", "disk", "--config", s.Local.ConfigPath(id))
 		}
-		s.issue(protocol.Order{Ledger: protocol.TitleNet, Kind: protocol.Mint, ID: "bonds", Postings: []protocol.Posting{{Member: outsider(2), Asset: "GILT", Amount: 9}}})
+		s.issue(protocol.Transaction{Ledger: protocol.TitleNet, Kind: protocol.Mint, ID: "bonds", Postings: []protocol.Posting{{Member: outsider(2), Asset: "GILT", Amount: 9}}})
 		s.skipTo(1)
 		s.skipTo(2)
 		s.kill(authority)

@@ -43,8 +43,8 @@ func (s *story) report(name string, value float64, unit string) {
 	s.t.(*testing.B).ReportMetric(value, unit+"/"+strings.ReplaceAll(name, " ", "-"))
 }
 
-// stopwatch returns a function that reports the time since. Beside it goes the most processor
-// time that any node has used meanwhile, which says more when the machine is shared.
+// stopwatch returns a function that reports the time since. Beside it goes the most processor time
+// that any node has used meanwhile, which says more when the host is shared.
 func (s *story) stopwatch() (lap func(name string)) {
 	var before [protocol.Nodes]time.Duration
 	for _, id := range everyone {

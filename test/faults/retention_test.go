@@ -119,8 +119,8 @@ func TestOldDatesAreForgottenAndStillAudited(t *testing.T) {
 	g := protocol.DefaultGenesis("retention")
 	g.TradeDays, g.CarryCycles, g.Shards = 1, 6, 2
 	tellOverDays(t, g, 0, 0, func(s *story) {
-		s.issue(protocol.Order{Ledger: protocol.TitleNet, Kind: protocol.Mint, ID: "bonds", Postings: []protocol.Posting{{Member: outsider(2), Asset: "GILT", Amount: 9}}})
-		s.issue(protocol.Order{Ledger: protocol.ReserveLedger, Kind: protocol.Mint, ID: "cash", Postings: []protocol.Posting{{Member: outsider(1), Asset: protocol.CashName, Amount: 90}}})
+		s.issue(protocol.Transaction{Ledger: protocol.TitleNet, Kind: protocol.Mint, ID: "bonds", Postings: []protocol.Posting{{Member: outsider(2), Asset: "GILT", Amount: 9}}})
+		s.issue(protocol.Transaction{Ledger: protocol.ReserveLedger, Kind: protocol.Mint, ID: "cash", Postings: []protocol.Posting{{Member: outsider(1), Asset: protocol.CashName, Amount: 90}}})
 		date := s.Network.Day(1)
 		paid, unpaid, late := s.trade("paid", date, 10), s.trade("unpaid", date, 1000), s.trade("late", date, 10)
 		first := protocol.Answer{Cycle: 1}
@@ -191,7 +191,7 @@ func TestOldDatesAreForgottenAndStillAudited(t *testing.T) {
 		}
 		closing, err := s.as(paid.Buyer).Balances(s.ctx, protocol.ReserveLedger, 2)
 		if s.must(err); !slices.Equal(cash, []int64{90, -10}) || !slices.Equal(closing, []client.Balance{{Asset: protocol.CashName, Amount: 80}}) {
-			s.failf("a statement of forgotten days has %v, and closes with %v", cash, closing)
+			s.failf("a claim of forgotten days has %v, and closes with %v", cash, closing)
 		}
 		cycle, err := s.as(paid.Buyer).Cycle(s.ctx, 1)
 		if s.must(err); cycle.Attempts[len(cycle.Attempts)-1].Certificate == nil {

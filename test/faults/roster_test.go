@@ -28,7 +28,7 @@ func (s *story) nominate(id protocol.NodeID) *localnet.Successor {
 	successor, err := s.Local.Nominate(id)
 	s.must(err)
 	s.must(successor.Start())
-	s.must(s.Local.Pass(s.ctx, s.client, successor.Change))
+	s.must(s.Local.Enact(s.ctx, s.client, successor.Change))
 	return successor
 }
 
@@ -51,7 +51,7 @@ func (s *story) awaitRetired(id protocol.NodeID, times int) {
 // pledge makes a reservation between the two outsiders, and returns the function that draws it.
 func (s *story) pledge(ledger protocol.Group) (draw func()) {
 	member, beneficiary, asset := s.as(outsider(0)), s.as(outsider(1)), s.assetOf(ledger)
-	s.issue(protocol.Order{Ledger: ledger, Kind: protocol.Mint, ID: "pledged", Postings: []protocol.Posting{{Member: outsider(0), Asset: asset, Amount: 7}}})
+	s.issue(protocol.Transaction{Ledger: ledger, Kind: protocol.Mint, ID: "pledged", Postings: []protocol.Posting{{Member: outsider(0), Asset: asset, Amount: 7}}})
 	request := func(by *client.Handle, q protocol.Request, want client.State) {
 		s.must(by.SignRequest(&q))
 		_, err := by.Reserve(s.ctx, q)
@@ -85,7 +85,7 @@ func TestSeatsChangeHandsAndReservationsSurvive(t *testing.T) {
 		disk := s.Local.DataDir(dead[1])
 		late, err := s.Local.Nominate(dead[1])
 		s.must(err)
-		s.must(s.Local.Pass(s.ctx, s.client, late.Change))
+		s.must(s.Local.Enact(s.ctx, s.client, late.Change))
 		s.must(late.Seat(s.ctx, s.client))
 		s.must(os.Rename(disk, s.Local.DataDir(dead[1])))
 		s.start(dead[1])
@@ -149,13 +149,13 @@ func TestThePastIsProvedAfterThreeSeatsHaveChanged(t *testing.T) {
 		again, err := sleeper.As(outsider(0), key).Cycle(p.ctx, first)
 		p.must(err)
 		certificate, fresh := protocol.Certificate{Digest: old.Digest, Verdict: protocol.Commit}, again.Attempts[len(attempts)-1].Certificate
-		if old.Certificate.Epoch != 0 || fresh.Epoch != 5 || fresh.Statement != old.Certificate.Statement {
+		if old.Certificate.Epoch != 0 || fresh.Epoch != 5 || fresh.Claim != old.Certificate.Claim {
 			p.failf("the certificate was %+v, and is now %+v", old.Certificate.Attestation, fresh.Attestation)
 		}
 		p.must(sleeper.Network().VerifyCertificate(certificate, fresh))
 		p.must(sleeper.Network().Verify(old.Certificate.Attestation))
 		// A reader who knows the handovers needs three of the old signers to be seated still, or else a path to a handover.
-		seated := slices.DeleteFunc(slices.Clone(old.Certificate.Shares), func(s protocol.Share) bool { return s.Signer < 3 })
+		seated := slices.DeleteFunc(slices.Clone(old.Certificate.Shares), func(s protocol.SignatureShare) bool { return s.Signer < 3 })
 		if err := sleeper.Network().VerifyCertificate(certificate, old.Certificate); (err == nil) != (len(seated) >= 3) {
 			p.failf("the old certificate has %d signers who are not retired, and gives %v", len(seated), err)
 		}
@@ -254,23 +254,23 @@ func TestASecondSeatWaitsUntilItsGroupHasPassedTheFirst(t *testing.T) {
 	})
 }
 
-// Were the council to go on changing, TitleNet's log would count ever more retired keys, until
-// a lying replica could have it order an instruction that no honest authority had signed.
+// Were the council to go on changing, TitleNet's log would count ever more retired keys, until a
+// Byzantine replica could have it order an instruction that no honest authority had signed.
 func TestTheCouncilChangesNoFasterThanTheLedgersFollow(t *testing.T) {
 	t.Parallel()
 	tell(t, cycles(t, generate.Margin, 10), nil, func(s *story) {
 		s.must(s.Local.Partition(reserve...))
-		first, second, witness := s.nominate(authorities[0]), s.nominate(authorities[1]), authorities[6]
+		first, second, observer := s.nominate(authorities[0]), s.nominate(authorities[1]), authorities[6]
 		s.await("TitleNet's receipts for the amendments", func() bool { return s.answeredAmendment(protocol.TitleNet) })
 		s.cut(titleNet, titleNet)
 		s.Local.Mend(reserve, authorities)
 		s.Local.Mend(authorities, reserve)
 		s.must(first.Seat(s.ctx, s.client))
 		s.await("the council to wait for TitleNet", func() bool {
-			if s.handoversAt(witness) > 1 {
+			if s.handoversAt(observer) > 1 {
 				s.failf("the council is two handovers ahead of TitleNet's log")
 			}
-			return s.logged(witness, "of=titlenet") > 0
+			return s.logged(observer, "of=titlenet") > 0
 		})
 		s.Local.Heal()
 		s.must(second.Seat(s.ctx, s.client))
@@ -286,11 +286,11 @@ func (s *story) handoversAt(id protocol.NodeID) int {
 // answeredAmendment reports whether the council's log has a ledger's receipt for the latest amendment.
 func (s *story) answeredAmendment(ledger protocol.Group) bool {
 	net := s.client.Network()
-	amendment := net.Amendments()[net.Edition-1].Append(nil)
+	amendment := net.Amendments()[net.ConfigVersion-1].Append(nil)
 	for _, e := range s.entries(ledger) {
 		if slices.ContainsFunc(e.Items, func(item []byte) bool { return string(item) == string(amendment) }) {
-			receipt := protocol.Slot{Kind: protocol.Receipt, Stream: uint16(ledger), Number: e.Statement.Number}
-			return slices.ContainsFunc(s.entries(protocol.Council), func(e machine.Entry) bool { return e.Statement.Slot == receipt })
+			receipt := protocol.Slot{Kind: protocol.Receipt, Stream: uint16(ledger), Number: e.Claim.Number}
+			return slices.ContainsFunc(s.entries(protocol.Council), func(e machine.Entry) bool { return e.Claim.Slot == receipt })
 		}
 	}
 	return false
@@ -303,7 +303,7 @@ func (s *story) keysOf(id protocol.NodeID) config.Keys {
 }
 
 // impersonate dials one authority with the link key of another.
-func (s *story) impersonate(self protocol.NodeID, keys config.Keys, target protocol.NodeID) *transport.Mesh {
+func (s *story) impersonate(self protocol.NodeID, keys config.Keys, target protocol.NodeID) *transport.Transport {
 	peers := make([]transport.Peer, protocol.Nodes)
 	peers[self].Key = keys.Info("", "").LinkKey
 	peers[target] = transport.Peer{Key: s.Network.Node(target).LinkKey, Address: s.Network.Node(target).PeerAddress}
@@ -313,40 +313,40 @@ func (s *story) impersonate(self protocol.NodeID, keys config.Keys, target proto
 	return links
 }
 
-// Three retired keys and two liars are a quorum of the genesis.
+// Three retired keys and two Byzantine nodes are a quorum of the genesis.
 func TestRetiredKeysSignInVain(t *testing.T) {
 	t.Parallel()
 	tell(t, cycles(t, generate.Margin, 12), nil, func(s *story) {
-		// The council awaits no seal of this edition, so the log may order one to no effect.
-		sealed := func(root byte) (protocol.Statement, []byte) {
-			a := protocol.Attestation{Statement: protocol.Statement{Slot: protocol.Slot{Kind: protocol.Enacted, Number: 1000}, Root: protocol.Hash{root}}}
+		// The council awaits no seal of this configuration version, so the log may order one to no effect.
+		sealed := func(root byte) (protocol.Claim, []byte) {
+			a := protocol.Attestation{Claim: protocol.Claim{Slot: protocol.Slot{Kind: protocol.Enacted, Number: 1000}, Root: protocol.Hash{root}}}
 			for i, id := range authorities[:5] {
-				signature, err := s.keysOf(id).Attest.Sign(s.Network.StatementDigest(a.Statement))
+				signature, err := s.keysOf(id).Attest.Sign(s.Network.ClaimDigest(a.Claim))
 				s.must(err)
-				a.Shares = append(a.Shares, protocol.Share{Signer: uint8(i), Signature: signature})
+				a.Shares = append(a.Shares, protocol.SignatureShare{Signer: uint8(i), Signature: signature})
 			}
 			a.Epoch = s.client.Network().Epoch()
 			s.must(s.client.Network().Verify(a))
-			return a.Statement, machine.Entry{Attestation: a}.Encode()
+			return a.Claim, machine.Entry{Attestation: a}.Encode()
 		}
 		forged, forgery := sealed(1)
-		retiredKeys, liar, target := s.keysOf(authorities[0]), authorities[3], authorities[6]
+		retiredKeys, byzantine, target := s.keysOf(authorities[0]), authorities[3], authorities[6]
 		for _, id := range authorities[:3] {
 			s.replace(id)
 		}
 		control, genuine := sealed(2)
 
-		// The liar offers the forgery, and right behind it the like by the present keys.
-		s.kill(liar)
-		links := s.impersonate(liar, s.keysOf(liar), target)
+		// The Byzantine node offers the forgery, and right behind it the like by the present keys.
+		s.kill(byzantine)
+		links := s.impersonate(byzantine, s.keysOf(byzantine), target)
 		defer links.Close()
 		const kindEntries = 2
 		msg := []byte{kindEntries}
 		for _, entry := range [][]byte{forgery, genuine} {
 			msg = append(binary.BigEndian.AppendUint32(msg, uint32(len(entry))), entry...)
 		}
-		ordered := func(statement protocol.Statement) bool {
-			return slices.ContainsFunc(s.entries(protocol.Council), func(e machine.Entry) bool { return e.Statement == statement })
+		ordered := func(claim protocol.Claim) bool {
+			return slices.ContainsFunc(s.entries(protocol.Council), func(e machine.Entry) bool { return e.Claim == claim })
 		}
 		s.await("the genuine entry to be ordered", func() bool {
 			links.Send(int(target), transport.Urgent, replica.TopicLog, msg)
@@ -356,7 +356,7 @@ func TestRetiredKeysSignInVain(t *testing.T) {
 			s.failf("the log ordered what retired keys had signed")
 		}
 		s.must(links.Close())
-		s.start(liar)
+		s.start(byzantine)
 
 		stranger := s.impersonate(authorities[0], retiredKeys, target)
 		defer stranger.Close()

@@ -40,15 +40,15 @@ func (p step) String() string {
 func (s *story) step(cycle uint64) (p step) {
 	council := s.entries(protocol.Council)
 	has := func(slot protocol.Slot) bool {
-		return slices.ContainsFunc(council, func(e machine.Entry) bool { return e.Statement.Slot == slot })
+		return slices.ContainsFunc(council, func(e machine.Entry) bool { return e.Claim.Slot == slot })
 	}
 	p.cut = slices.ContainsFunc(council, func(e machine.Entry) bool {
-		return e.Statement.Kind == protocol.Cut && e.Statement.Number >= cycle
+		return e.Claim.Kind == protocol.Cut && e.Claim.Number >= cycle
 	})
 	follow := func(ledger protocol.Group) (attempt uint32, r reach) {
 		var digest protocol.Hash
 		for _, e := range s.entries(ledger) {
-			if e.Statement.Kind != protocol.Instruction {
+			if e.Claim.Kind != protocol.Instruction {
 				continue
 			}
 			for _, item := range e.Items {
@@ -56,7 +56,7 @@ func (s *story) step(cycle uint64) (p step) {
 				case protocol.Lock:
 					if step.Proposal.Cycle == cycle && step.Proposal.Attempt > attempt {
 						attempt, digest, r = step.Proposal.Attempt, s.Network.ProposalDigest(&step.Proposal), locked
-						if has(protocol.Slot{Kind: protocol.Receipt, Stream: uint16(ledger), Number: e.Statement.Number}) {
+						if has(protocol.Slot{Kind: protocol.Receipt, Stream: uint16(ledger), Number: e.Claim.Number}) {
 							r = reported
 						}
 					}
@@ -133,8 +133,8 @@ func TestCrashAtEveryStep(t *testing.T) {
 			s.cut(speaker, speaker)
 			s.Local.Mend(hearer, speaker)
 			s.Local.Mend(speaker, hearer)
-			// Some turns have no step to take. If a whole round has none, the machine needs longer ones,
-			// up to the three seconds in which settlement is meant to resume.
+			// Some turns have no step to take. If a whole round has none, the host needs longer ones, up to the
+			// three seconds in which settlement is meant to resume.
 			if idle++; s.within(time.Duration(min(1+idle/len(turns), 3))*time.Second, func() bool { return s.step(cycle) != crashes[len(crashes)-1] }) {
 				idle = 0
 			}

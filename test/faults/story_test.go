@@ -31,7 +31,7 @@ import (
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
-// hung is when a wait is given up. It tells a hang from a slow machine, and is no promise of speed.
+// hung is when a wait is given up. It tells a hang from a slow host, and is no promise of speed.
 const hung = 2 * time.Minute
 
 type nodes = []protocol.NodeID
@@ -83,10 +83,10 @@ func tell(t testing.TB, w *workload.Workload, adjust func(*protocol.Genesis, *lo
 }
 
 // tellPatiently is tell for a plot that keeps the workload from making progress for some time.
-func tellPatiently(t testing.TB, w *workload.Workload, patience time.Duration, adjust func(*protocol.Genesis, *localnet.Options), plot func(*story)) harness.Run {
+func tellPatiently(t testing.TB, w *workload.Workload, timeout time.Duration, adjust func(*protocol.Genesis, *localnet.Options), plot func(*story)) harness.Run {
 	t.Helper()
 	return harness.Play(t, w, harness.Options{OutsideFaults: true, Options: replay.Options{
-		Patience: patience,
+		Timeout: timeout,
 		Adjust: func(g *protocol.Genesis, o *localnet.Options) {
 			if o.Relays = true; adjust != nil {
 				adjust(g, o)

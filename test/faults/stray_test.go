@@ -23,8 +23,8 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A batch is stored, its shard moves at every authority that has it, and only then is it
-// ordered. A liar can arrange that, and so can workers that all fall silent for a moment.
+// A batch is stored, its shard moves at every authority that has it, and only then is it ordered. A
+// Byzantine node can arrange that, and so can workers that all fall silent for a moment.
 func TestABatchIsFoundWhereItsShardUsedToBe(t *testing.T) {
 	t.Parallel()
 	tell(t, cycles(t, generate.Margin, 4), func(g *protocol.Genesis, o *localnet.Options) {
@@ -33,7 +33,7 @@ func TestABatchIsFoundWhereItsShardUsedToBe(t *testing.T) {
 			o.WorkersAt[id] = 0
 		}
 	}, func(s *story) {
-		mover, liar, target := authorities[0], authorities[3], authorities[6]
+		mover, byzantine, target := authorities[0], authorities[3], authorities[6]
 		move := func(holder int) {
 			_, err := s.Local.AddWorker(mover, 0)
 			s.must(err)
@@ -41,18 +41,18 @@ func TestABatchIsFoundWhereItsShardUsedToBe(t *testing.T) {
 			s.awaitHolders(mover, holder)
 		}
 		s.awaitCycle(s.CyclesBefore + 1)
-		// The batch names a cycle so far ahead that it cannot lapse, however slow this machine is.
+		// The batch names a cycle so far ahead that it cannot lapse, however slow this host is.
 		store := func(folder string, nonce uint64) protocol.Attestation {
-			batch := intake.Batch{Origin: liar.Index(), Nonce: nonce, Cycle: s.Network.LastCycle(), Obligations: []protocol.Obligation{s.sign(s.w.Trades[0])}}
+			batch := intake.Batch{Origin: byzantine.Index(), Nonce: nonce, Cycle: s.Network.LastCycle(), Obligations: []protocol.Obligation{s.sign(s.w.Trades[0])}}
 			blobs, err := blob.Open(filepath.Join(folder, "blobs"))
 			s.must(err)
 			hashes, err := blobs.Put(batch.Encode())
 			s.must(errors.Join(err, blobs.Close()))
-			a := protocol.Attestation{Statement: intake.StoredStatement(0, batch.Cycle, hashes[0])}
+			a := protocol.Attestation{Claim: intake.StoredClaim(0, batch.Cycle, hashes[0])}
 			for i, id := range authorities[:5] {
-				signature, err := s.keysOf(id).Attest.Sign(s.Network.StatementDigest(a.Statement))
+				signature, err := s.keysOf(id).Attest.Sign(s.Network.ClaimDigest(a.Claim))
 				s.must(err)
-				a.Shares = append(a.Shares, protocol.Share{Signer: uint8(i), Signature: signature})
+				a.Shares = append(a.Shares, protocol.SignatureShare{Signer: uint8(i), Signature: signature})
 			}
 			return a
 		}
@@ -64,20 +64,20 @@ func TestABatchIsFoundWhereItsShardUsedToBe(t *testing.T) {
 		s.start(mover)
 		move(2)
 
-		s.kill(liar)
-		links := s.impersonate(liar, s.keysOf(liar), target)
+		s.kill(byzantine)
+		links := s.impersonate(byzantine, s.keysOf(byzantine), target)
 		defer links.Close()
 		const kindEntries = 2
 		for _, a := range held {
 			entry := machine.Entry{Attestation: a}.Encode()
 			s.await("the batch to be ordered", func() bool {
 				links.Send(int(target), transport.Urgent, replica.TopicLog, append(binary.BigEndian.AppendUint32([]byte{kindEntries}, uint32(len(entry))), entry...))
-				return slices.ContainsFunc(s.entries(protocol.Council), func(e machine.Entry) bool { return e.Statement == a.Statement })
+				return slices.ContainsFunc(s.entries(protocol.Council), func(e machine.Entry) bool { return e.Claim == a.Claim })
 			})
 			s.settles()
 		}
 		s.must(links.Close())
-		s.start(liar)
+		s.start(byzantine)
 	})
 }
 
@@ -107,7 +107,7 @@ func TestAWorkerThatWakesKnowsWhatWasAcknowledgedMeanwhile(t *testing.T) {
 			s.settles()
 		}
 		name := s.w.MemberName(s.w.Trades[0].Buyer)
-		request := &pb.GetLastBatchRequest{Pass: s.pass(name, s.Local.MemberKeyPath(name))}
+		request := &pb.GetLastBatchRequest{Pass: s.authToken(name, s.Local.MemberKeyPath(name))}
 		lastBatch := func(at *connect.Client) uint64 {
 			return insist(s, func() (*pb.GetLastBatchResponse, error) {
 				return rpc.NewFeedServiceClient(at).GetLastBatch(s.ctx, request)

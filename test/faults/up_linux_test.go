@@ -69,12 +69,12 @@ func TestUpKeepsItsDataAndLeavesNoProcess(t *testing.T) {
 			return c.As(name, key)
 		}
 		issuer, member := as("", "issuers/reserve.key"), as("M0001", "members/M0001.key")
-		mint := protocol.Order{
+		mint := protocol.Transaction{
 			Ledger: protocol.ReserveLedger, Kind: protocol.Mint, ID: signal.String(),
 			Postings: []protocol.Posting{{Member: "M0001", Asset: protocol.CashName, Amount: 1}},
 		}
-		must(t, issuer.SignOrder(&mint))
-		_, err = issuer.PlaceOrders(ctx, mint.Ledger, mint)
+		must(t, issuer.SignTransaction(&mint))
+		_, err = issuer.SubmitTransactions(ctx, mint.Ledger, mint)
 		must(t, err)
 		held, err := member.Positions(ctx, client.Query{Cycle: new(network.Due(time.Now()) + 1)})
 		must(t, err)

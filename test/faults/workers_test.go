@@ -202,13 +202,13 @@ func TestAWorkerIsNotReadyWithoutItsCouncilProcess(t *testing.T) {
 	})
 }
 
-func (s *story) pass(name, keyPath string) *pb.Pass {
+func (s *story) authToken(name, keyPath string) *pb.Pass {
 	key, err := config.ReadKey(keyPath)
 	s.must(err)
-	p := protocol.Pass{Member: name, Group: protocol.Council, Expires: uint64(time.Now().Add(10 * time.Minute).UnixMilli())}
-	p.Signature, err = key.Sign(s.Network.PassDigest(&p))
+	p := protocol.AuthToken{Member: name, Group: protocol.Council, Expires: uint64(time.Now().Add(10 * time.Minute).UnixMilli())}
+	p.Signature, err = key.Sign(s.Network.AuthTokenDigest(&p))
 	s.must(err)
-	return api.FromPass(p)
+	return api.FromAuthToken(p)
 }
 
 // insist repeats a call for as long as it is told to.
@@ -244,8 +244,8 @@ func TestAPlainClientIsPassedOnToWorkers(t *testing.T) {
 			}
 		}
 		name := s.w.MemberName(buyer)
-		pass, listed := s.pass(name, s.Local.MemberKeyPath(name)), s.listed(id)
-		submit, status := &pb.SubmitRequest{Pass: pass}, &pb.GetStatusRequest{Pass: pass}
+		authToken, listed := s.authToken(name, s.Local.MemberKeyPath(name)), s.listed(id)
+		submit, status := &pb.SubmitRequest{Pass: authToken}, &pb.GetStatusRequest{Pass: authToken}
 		var obligations []protocol.Obligation
 		var identities []protocol.Identity
 		for _, trade := range s.w.Trades {
@@ -278,14 +278,14 @@ func TestAPlainClientIsPassedOnToWorkers(t *testing.T) {
 			})
 		})
 
-		operator := s.pass(protocol.OperatorName(0), s.Local.OperatorKeyPath(0))
+		operator := s.authToken(protocol.OperatorName(0), s.Local.OperatorKeyPath(0))
 		for shard, identity := range shards {
 			concluded := insist(s, func() (*pb.GetOutcomeProofResponse, error) {
-				return rpc.NewProofServiceClient(listed).GetOutcomeProof(s.ctx, &pb.GetOutcomeProofRequest{Pass: pass, Identity: api.FromIdentity(identity)})
+				return rpc.NewProofServiceClient(listed).GetOutcomeProof(s.ctx, &pb.GetOutcomeProofRequest{Pass: authToken, Identity: api.FromIdentity(identity)})
 			})
 			page := insist(s, func() (*pb.GetOutcomesResponse, error) {
 				return rpc.NewFeedServiceClient(listed).GetOutcomes(s.ctx, &pb.GetOutcomesRequest{
-					Pass: pass, Shard: uint32(shard), From: &pb.Cursor{Cycle: 1}, ToCycle: concluded.Status.Cycle,
+					Pass: authToken, Shard: uint32(shard), From: &pb.Cursor{Cycle: 1}, ToCycle: concluded.Status.Cycle,
 				})
 			})
 			if concluded.Proof == nil || len(page.Outcomes) == 0 {
@@ -296,14 +296,14 @@ func TestAPlainClientIsPassedOnToWorkers(t *testing.T) {
 			_, err = stream.Receive()
 			s.must(err)
 			if _, err := stream.Receive(); !errors.Is(err, io.EOF) {
-				s.failf("shard %d's tape ended with %v", shard, err)
+				s.failf("shard %d's audit log ended with %v", shard, err)
 			}
 			stream.Close()
 		}
 
 		// A worker turns down what needs the council, or another shard.
 		worker := rpc.NewClearingServiceClient(s.direct(id, s.processes(id)[1].APIAddress()))
-		if _, err := worker.GetCycle(s.ctx, &pb.GetCycleRequest{Pass: pass, Cycle: 1}); connect.CodeOf(err) != connect.CodeUnimplemented {
+		if _, err := worker.GetCycle(s.ctx, &pb.GetCycleRequest{Pass: authToken, Cycle: 1}); connect.CodeOf(err) != connect.CodeUnimplemented {
 			s.failf("a worker that was asked about a cycle said %v", err)
 		}
 		if _, err := worker.Submit(s.ctx, submit); api.ReasonOf(err) != protocol.NotReady {

@@ -26,7 +26,7 @@ func either[T any](enacted bool, before, after T) T {
 func (c *cluster) try(change protocol.Change, stop func(protocol.NodeID) error, hit []protocol.NodeID, probe func(enacted bool)) {
 	c.Log(change)
 	m := protocol.Motion{Mover: 2, Lapses: time.Now().Add(time.Hour).UnixMilli(), Changes: []protocol.Change{change}}
-	digest, edition := c.Network().MotionDigest(m), c.client.Network().Edition
+	digest, configVersion := c.Network().MotionDigest(m), c.client.Network().ConfigVersion
 	mover, err := c.Operator(c.client, 2)
 	c.must(err)
 
@@ -36,13 +36,13 @@ func (c *cluster) try(change protocol.Change, stop func(protocol.NodeID) error, 
 	d, err := mover.Motion(c.ctx, digest)
 	c.must(err)
 	c.must(c.client.Refresh(c.ctx))
-	c.want(fmt.Sprint(d.State, d.Approvers, c.client.Network().Edition), fmt.Sprint(client.Open, []int{0, 2, 4, 5}, edition))
+	c.want(fmt.Sprint(d.State, d.Approvers, c.client.Network().ConfigVersion), fmt.Sprint(client.Open, []int{0, 2, 4, 5}, configVersion))
 	probe(false)
 
 	c.must(c.Approve(c.ctx, c.client, m, 3))
 	d, err = mover.Await(c.ctx, digest)
 	c.must(err)
-	c.want(fmt.Sprint(d.State, d.Cycle+1, c.client.Network().Edition), fmt.Sprint(client.Enacted, c.client.Network().Since, edition+1))
+	c.want(fmt.Sprint(d.State, d.Cycle+1, c.client.Network().ConfigVersion), fmt.Sprint(client.Enacted, c.client.Network().Since, configVersion+1))
 	probe(true)
 }
 
@@ -227,7 +227,7 @@ func (c *cluster) lapse() {
 		AttestKey: newKey("attest").Public(), VoteKey: newKey("vote").Public(), LinkKey: newKey("link").Public(),
 		PeerAddress: "127.0.0.1:1", APIAddress: "127.0.0.1:2",
 	}}}}
-	// On a slow machine the four may need a longer life.
+	// On a slow host the four may need a longer life.
 	for life := time.Second; ; life *= 2 {
 		m.Lapses = time.Now().Add(life).UnixMilli()
 		if err := c.Approve(c.ctx, c.client, m, 0, 1, 2, 3); refusal(err) != protocol.MotionClosed {
@@ -236,7 +236,7 @@ func (c *cluster) lapse() {
 		}
 	}
 	c.must(c.client.Network().Allows(m))
-	edition := c.client.Network().Edition
+	configVersion := c.client.Network().ConfigVersion
 	mover, err := c.Operator(c.client, 0)
 	c.must(err)
 	d, err := mover.Await(c.ctx, c.Network().MotionDigest(m))
@@ -246,7 +246,7 @@ func (c *cluster) lapse() {
 	c.want(refusal(c.Approve(c.ctx, c.client, m, 0)), protocol.MotionClosed)
 	c.cuts()
 	c.must(c.client.Refresh(c.ctx))
-	c.want(c.client.Network().Edition, edition)
+	c.want(c.client.Network().ConfigVersion, configVersion)
 	c.want(c.client.Network().Epoch(), uint32(0))
 }
 
@@ -258,7 +258,7 @@ func TestAReplayOutlivesAnAdmission(t *testing.T) {
 			connections, key := client.New(s.Network), newKey("newcomer")
 			defer connections.Close()
 			time.Sleep(time.Until(s.At(1500)))
-			if err := s.Local.Pass(ctx, connections, protocol.Admit{Member: "newcomer", Key: key.Public()}, protocol.List{ISIN: newBond, FaceValue: 100}); err != nil {
+			if err := s.Local.Enact(ctx, connections, protocol.Admit{Member: "newcomer", Key: key.Public()}, protocol.List{ISIN: newBond, FaceValue: 100}); err != nil {
 				return err
 			}
 			_, err := connections.As("newcomer", key).Positions(ctx, client.Query{Assets: []string{newBond}})

@@ -107,7 +107,7 @@ func (c *cluster) trade(buyer, seller, isin string, quantity, amount uint64) pro
 	return o
 }
 
-// submit has a client that has heard of no amendment hand in an obligation.
+// submit has a client that has heard of no amendment submit an obligation.
 func (c *cluster) submit(o protocol.Obligation) protocol.Answer {
 	c.Helper()
 	answers, err := c.newClient().As("bank", c.keys["bank"]).Submit(c.ctx, o)
@@ -121,10 +121,10 @@ func (c *cluster) save(o protocol.Obligation) protocol.Obligation {
 	return o
 }
 
-func (c *cluster) place(signer *client.Handle, o protocol.Order) protocol.Reason {
+func (c *cluster) place(signer *client.Handle, o protocol.Transaction) protocol.Reason {
 	c.Helper()
-	c.must(signer.SignOrder(&o))
-	results, err := c.newClient().As("bank", c.keys["bank"]).PlaceOrders(c.ctx, o.Ledger, o)
+	c.must(signer.SignTransaction(&o))
+	results, err := c.newClient().As("bank", c.keys["bank"]).SubmitTransactions(c.ctx, o.Ledger, o)
 	c.must(err)
 	return results[0].Reason
 }
@@ -137,14 +137,14 @@ func (c *cluster) mint(member, asset string, amount uint64) protocol.Reason {
 	}
 	key, err := c.IssuerKey(ledger)
 	c.must(err)
-	return c.place(c.client.As("", key), protocol.Order{Ledger: ledger, Kind: protocol.Mint, ID: c.id(), Postings: []protocol.Posting{{Member: member, Asset: asset, Amount: amount}}})
+	return c.place(c.client.As("", key), protocol.Transaction{Ledger: ledger, Kind: protocol.Mint, ID: c.id(), Postings: []protocol.Posting{{Member: member, Asset: asset, Amount: amount}}})
 }
 
 // pay has a cent transferred to the bank, under this id.
 func (c *cluster) pay(from *client.Handle, id string) protocol.Reason {
 	c.Helper()
 	postings := []protocol.Posting{{Member: "bank", Asset: cash, Amount: 1}}
-	return c.place(from, protocol.Order{Ledger: protocol.ReserveLedger, Kind: protocol.Transfer, ID: id, From: from.Name(), Postings: postings})
+	return c.place(from, protocol.Transaction{Ledger: protocol.ReserveLedger, Kind: protocol.Transfer, ID: id, From: from.Name(), Postings: postings})
 }
 
 func (c *cluster) until(done func() bool) {

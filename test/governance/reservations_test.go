@@ -43,7 +43,7 @@ func TestAThiefsReservationsAreLimitedListedAndReleased(t *testing.T) {
 	c.want(len(c.reservations(c.as("bank"), "robbed")), 0)
 
 	key := newKey("robbed 2")
-	c.must(c.Pass(c.ctx, c.client, protocol.ReplaceKey{Member: "robbed", Key: key.Public()}, protocol.ReleaseReservations{Member: "robbed"}))
+	c.must(c.Enact(c.ctx, c.client, protocol.ReplaceKey{Member: "robbed", Key: key.Public()}, protocol.ReleaseReservations{Member: "robbed"}))
 	owner := c.client.As("robbed", key)
 	c.until(func() bool { return len(c.reservations(owner, "")) == 0 })
 	r, err := owner.Reservation(c.ctx, "robbed", requests[2000].ID)

@@ -37,13 +37,13 @@ import (
 
 const (
 	coresPerCluster = 3
-	// nodeCores makes nodes behave alike on machines of any size.
+	// nodeCores makes nodes behave alike on hosts of any size.
 	nodeCores = "GOMAXPROCS=4"
 	// maxClusters keeps the relays, which hold thousands of sockets for each, within a process's limit on files.
 	maxClusters = 5
-	// largeMachine is so many cores.
-	largeMachine = 12
-	// longestTest is what a test may need on a small or busy machine.
+	// largeHost is so many cores.
+	largeHost = 12
+	// longestTest is what a test may need on a small or busy host.
 	longestTest = 3 * time.Minute
 )
 
@@ -57,13 +57,13 @@ var (
 	began    = time.Now()
 )
 
-// AwaitRoom waits until the machine has room for one more cluster, and holds it
-// until the test ends. Play calls it, so a test may play only once.
+// AwaitRoom waits until the host has room for one more cluster, and holds it until the test ends. Play
+// calls it, so a test may play only once.
 //
-// A small machine runs few clusters at a time, and cannot get through them all within
-// the ten minutes that go test allows. Give it -timeout 1h, or the last are skipped.
-// With any limit but that default none is skipped: one that finds no time fails.
-// A large machine never skips. When time runs short, a test there goes ahead without a place.
+// A small host runs few clusters at a time, and cannot get through them all within the ten minutes
+// that go test allows. Give it -timeout 1h, or the last are skipped. With any limit but that default
+// none is skipped: one that finds no time fails. A large host never skips. When time runs short, a
+// test there goes ahead without a place.
 func AwaitRoom(t testing.TB) {
 	t.Helper()
 	clusters <- struct{}{}
@@ -84,13 +84,13 @@ func AwaitRoom(t testing.TB) {
 	for {
 		time.Sleep(100 * time.Millisecond) // First, or this process would never let another in.
 		if limit > 0 && time.Since(began) > limit-longestTest {
-			if runtime.GOMAXPROCS(0) >= largeMachine {
+			if runtime.GOMAXPROCS(0) >= largeHost {
 				return
 			}
 			if limit != 10*time.Minute {
 				t.Fatal("too little time is left: give a longer -timeout")
 			}
-			t.Skip("too little time is left on so small a machine: use -timeout 1h")
+			t.Skip("too little time is left on so small a host: use -timeout 1h")
 		}
 		for _, place := range places {
 			lock, err := disk.Lock(place)

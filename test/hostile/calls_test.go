@@ -56,21 +56,21 @@ func (l *line) post(ctx context.Context, procedure string, body io.Reader) (stri
 	return fmt.Sprintf("%s %s %s", response.Status, message, text), err
 }
 
-// everyCall makes each call that needs a pass, for Ada's business.
-func everyCall(ctx context.Context, l *line, g protocol.Group, pass *pb.Pass) map[string]error {
+// everyCall makes each call that needs an auth token, for Ada's business.
+func everyCall(ctx context.Context, l *line, g protocol.Group, authToken *pb.Pass) map[string]error {
 	errs := map[string]error{}
 	if g == protocol.Council {
-		_, errs["Submit"] = l.Submit(ctx, &pb.SubmitRequest{Pass: pass})
-		_, errs["GetStatus"] = l.GetStatus(ctx, &pb.GetStatusRequest{Pass: pass, Identities: []*pb.Identity{{Buyer: ada}}})
-		_, errs["GetCycle"] = l.GetCycle(ctx, &pb.GetCycleRequest{Pass: pass, Cycle: 1})
-		_, errs["Reserve"] = l.Reserve(ctx, &pb.ReserveRequest{Pass: pass})
-		_, errs["ListReservations"] = l.ListReservations(ctx, &pb.ListReservationsRequest{Pass: pass})
-		_, errs["GetReservation"] = l.GetReservation(ctx, &pb.GetReservationRequest{Pass: pass, Member: ada, Id: "held"})
+		_, errs["Submit"] = l.Submit(ctx, &pb.SubmitRequest{Pass: authToken})
+		_, errs["GetStatus"] = l.GetStatus(ctx, &pb.GetStatusRequest{Pass: authToken, Identities: []*pb.Identity{{Buyer: ada}}})
+		_, errs["GetCycle"] = l.GetCycle(ctx, &pb.GetCycleRequest{Pass: authToken, Cycle: 1})
+		_, errs["Reserve"] = l.Reserve(ctx, &pb.ReserveRequest{Pass: authToken})
+		_, errs["ListReservations"] = l.ListReservations(ctx, &pb.ListReservationsRequest{Pass: authToken})
+		_, errs["GetReservation"] = l.GetReservation(ctx, &pb.GetReservationRequest{Pass: authToken, Member: ada, Id: "held"})
 		return errs
 	}
-	_, errs["PlaceOrders"] = l.PlaceOrders(ctx, &pb.PlaceOrdersRequest{Pass: pass})
-	_, errs["GetPositions"] = l.GetPositions(ctx, &pb.GetPositionsRequest{Pass: pass})
-	stream, err := l.WatchVerdicts(ctx, &pb.WatchVerdictsRequest{Pass: pass})
+	_, errs["PlaceOrders"] = l.PlaceOrders(ctx, &pb.PlaceOrdersRequest{Pass: authToken})
+	_, errs["GetPositions"] = l.GetPositions(ctx, &pb.GetPositionsRequest{Pass: authToken})
+	stream, err := l.WatchVerdicts(ctx, &pb.WatchVerdictsRequest{Pass: authToken})
 	if err == nil {
 		_, err = stream.Receive()
 		defer stream.Close()
@@ -84,7 +84,7 @@ func TestBadCallsAreRefusedWhole(t *testing.T) {
 	c := start(t)
 	for _, d := range dialects {
 		t.Run(d.name, func(t *testing.T) {
-			badPasses(t, c, d)
+			badAuthTokens(t, c, d)
 			oversizeCalls(t, c, d)
 			malformedCalls(t, c, d)
 		})
@@ -94,27 +94,27 @@ func TestBadCallsAreRefusedWhole(t *testing.T) {
 	c.holds(t, mallory, opening, 0, opening)
 }
 
-func badPasses(t *testing.T, c *cluster, d dialect) {
+func badAuthTokens(t *testing.T, c *cluster, d dialect) {
 	for _, id := range []protocol.NodeID{authority, cashier} {
 		g, l := id.Group(), c.dial(t, id, d)
-		good := protocol.Pass{Member: ada, Group: g, Expires: inMinutes(10)}
-		renamed, prolonged := c.pass(mallory, g), c.signPass(good, ada)
+		good := protocol.AuthToken{Member: ada, Group: g, Expires: inMinutes(10)}
+		renamed, prolonged := c.authToken(mallory, g), c.signAuthToken(good, ada)
 		renamed.Member, prolonged.ExpiresMs = ada, inMinutes(20)
-		for name, pass := range map[string]*pb.Pass{
-			"no pass":              nil,
-			"an empty pass":        {},
-			"a forged pass":        c.signPass(good, mallory),
-			"a renamed pass":       renamed,
-			"a prolonged pass":     prolonged,
-			"another group's":      c.pass(ada, protocol.TitleNet),
-			"another node's":       c.signPass(protocol.Pass{Member: ada, Group: g, Expires: good.Expires, Only: 1}, ada),
-			"another network's":    c.elsewhere().signPass(good, ada),
-			"an expired pass":      c.signPass(protocol.Pass{Member: ada, Group: g, Expires: inMinutes(-1)}, ada),
-			"an everlasting pass":  c.signPass(protocol.Pass{Member: ada, Group: g, Expires: 1<<64 - 1}, ada),
-			"a stranger's":         c.signPass(protocol.Pass{Member: strings.Repeat("x", 2000), Group: g, Expires: good.Expires}, mallory),
-			"the other's issuer's": c.signPass(protocol.Pass{Group: g, Expires: good.Expires}, protocol.TitleNet.String()),
+		for name, authToken := range map[string]*pb.Pass{
+			"no auth token":               nil,
+			"an empty auth token":         {},
+			"a forged auth token":         c.signAuthToken(good, mallory),
+			"a renamed auth token":        renamed,
+			"a prolonged auth token":      prolonged,
+			"another group's":             c.authToken(ada, protocol.TitleNet),
+			"another node's":              c.signAuthToken(protocol.AuthToken{Member: ada, Group: g, Expires: good.Expires, Only: 1}, ada),
+			"another network's":           c.elsewhere().signAuthToken(good, ada),
+			"an expired auth token":       c.signAuthToken(protocol.AuthToken{Member: ada, Group: g, Expires: inMinutes(-1)}, ada),
+			"an everlasting auth token":   c.signAuthToken(protocol.AuthToken{Member: ada, Group: g, Expires: 1<<64 - 1}, ada),
+			"an unauthenticated client's": c.signAuthToken(protocol.AuthToken{Member: strings.Repeat("x", 2000), Group: g, Expires: good.Expires}, mallory),
+			"the other's issuer's":        c.signAuthToken(protocol.AuthToken{Group: g, Expires: good.Expires}, protocol.TitleNet.String()),
 		} {
-			for call, err := range everyCall(t.Context(), l, g, pass) {
+			for call, err := range everyCall(t.Context(), l, g, authToken) {
 				refused(t, call+" with "+name, err, protocol.BadPass)
 			}
 		}
@@ -125,73 +125,73 @@ func tapping(t *testing.T, c *cluster) {
 	for _, id := range []protocol.NodeID{authority, cashier} {
 		g, l := id.Group(), c.dial(t, id, binary)
 		posingAs := func(name string) *pb.Pass {
-			return c.signPass(protocol.Pass{Member: name, Group: g, Expires: inMinutes(10)}, mallory)
+			return c.signAuthToken(protocol.AuthToken{Member: name, Group: g, Expires: inMinutes(10)}, mallory)
 		}
-		for pass, want := range map[*pb.Pass]protocol.Reason{
-			nil: protocol.BadPass, c.pass(mallory, g): protocol.NotAParty,
+		for authToken, want := range map[*pb.Pass]protocol.Reason{
+			nil: protocol.BadPass, c.authToken(mallory, g): protocol.NotAParty,
 			posingAs(""): protocol.BadPass, posingAs(protocol.OperatorName(0)): protocol.BadPass,
 		} {
 			for _, shard := range []*uint32{nil, new(uint32(0))} {
-				_, err := l.SignTape(t.Context(), &pb.SignTapeRequest{Pass: pass, Shard: shard})
+				_, err := l.SignTape(t.Context(), &pb.SignTapeRequest{Pass: authToken, Shard: shard})
 				refused(t, "SignTape", err, want)
-				stream := must(l.ReadTape(t.Context(), &pb.ReadTapeRequest{Pass: pass, Shard: shard, Frames: 1}))
+				stream := must(l.ReadTape(t.Context(), &pb.ReadTapeRequest{Pass: authToken, Shard: shard, Frames: 1}))
 				_, err = stream.Receive()
 				refused(t, "ReadTape", err, want)
 				stream.Close()
 			}
 		}
 	}
-	l, pass := c.dial(t, authority, binary), c.pass(mallory, protocol.Council)
+	l, authToken := c.dial(t, authority, binary), c.authToken(mallory, protocol.Council)
 	for _, id := range []*pb.Identity{nil, api.FromIdentity(c.trade(ada, bob, "private").Identity)} {
-		got := must(l.GetOutcomeProof(t.Context(), &pb.GetOutcomeProofRequest{Pass: pass, Identity: id}))
+		got := must(l.GetOutcomeProof(t.Context(), &pb.GetOutcomeProofRequest{Pass: authToken, Identity: id}))
 		if !proto.Equal(got, &pb.GetOutcomeProofResponse{Status: &pb.Status{Refusal: api.Refusal(protocol.NotAParty, "")}}) {
 			t.Errorf("Mallory is told %v", got)
 		}
-		row := must(l.GetRowProof(t.Context(), &pb.GetRowProofRequest{Pass: pass, Identity: id}))
+		row := must(l.GetRowProof(t.Context(), &pb.GetRowProofRequest{Pass: authToken, Identity: id}))
 		if !proto.Equal(row, &pb.GetRowProofResponse{Status: got.Status}) {
 			t.Errorf("Mallory is told %v", row)
 		}
 	}
 	for cycle, want := range map[uint64]protocol.Reason{0: protocol.Malformed, 1 << 40: protocol.NotReady, 1<<64 - 1: protocol.NotReady} {
-		_, err := l.GetCommitProof(t.Context(), &pb.GetCommitProofRequest{Pass: pass, Cycle: cycle})
+		_, err := l.GetCommitProof(t.Context(), &pb.GetCommitProofRequest{Pass: authToken, Cycle: cycle})
 		refused(t, "GetCommitProof", err, want)
 	}
 }
 
 func oversizeCalls(t *testing.T, c *cluster, d dialect) {
 	ctx, council, ledger := t.Context(), c.dial(t, authority, d), c.dial(t, cashier, d)
-	pass, ledgerPass := c.pass(mallory, protocol.Council), c.pass(mallory, protocol.ReserveLedger)
+	authToken, ledgerAuthToken := c.authToken(mallory, protocol.Council), c.authToken(mallory, protocol.ReserveLedger)
 	trade := api.FromObligation(new(c.signTrade(c.trade(mallory, trudy, "oversize"), mallory, trudy)))
-	order := api.FromOrder(c.signOrder(transfer(mallory, trudy, "oversize"), mallory))
+	transaction := api.FromTransaction(c.signTransaction(transfer(mallory, trudy, "oversize"), mallory))
 	request := api.FromRequest(c.signRequest(margin(mallory, trudy, "oversize"), mallory))
 
 	errs := map[string]error{}
-	_, errs["rows"] = council.Submit(ctx, &pb.SubmitRequest{Pass: pass, Obligations: slices.Repeat([]*pb.Obligation{trade}, api.MaxRows+1)})
-	_, errs["empty rows"] = council.Submit(ctx, &pb.SubmitRequest{Pass: pass, Obligations: slices.Repeat([]*pb.Obligation{{}}, 1<<20)})
-	_, errs["bytes"] = council.Submit(ctx, &pb.SubmitRequest{Pass: pass, Obligations: []*pb.Obligation{trade, {Isin: strings.Repeat("x", api.MaxRequestBytes)}}})
-	_, errs["identities"] = council.GetStatus(ctx, &pb.GetStatusRequest{Pass: pass, Identities: slices.Repeat([]*pb.Identity{{}}, api.MaxRows+1)})
-	_, errs["requests"] = council.Reserve(ctx, &pb.ReserveRequest{Pass: pass, Requests: slices.Repeat([]*pb.ReservationRequest{request}, api.MaxRequests+1)})
-	_, errs["orders"] = ledger.PlaceOrders(ctx, &pb.PlaceOrdersRequest{Pass: ledgerPass, Orders: slices.Repeat([]*pb.Order{order}, api.MaxRequests+1)})
+	_, errs["rows"] = council.Submit(ctx, &pb.SubmitRequest{Pass: authToken, Obligations: slices.Repeat([]*pb.Obligation{trade}, api.MaxRows+1)})
+	_, errs["empty rows"] = council.Submit(ctx, &pb.SubmitRequest{Pass: authToken, Obligations: slices.Repeat([]*pb.Obligation{{}}, 1<<20)})
+	_, errs["bytes"] = council.Submit(ctx, &pb.SubmitRequest{Pass: authToken, Obligations: []*pb.Obligation{trade, {Isin: strings.Repeat("x", api.MaxRequestBytes)}}})
+	_, errs["identities"] = council.GetStatus(ctx, &pb.GetStatusRequest{Pass: authToken, Identities: slices.Repeat([]*pb.Identity{{}}, api.MaxRows+1)})
+	_, errs["requests"] = council.Reserve(ctx, &pb.ReserveRequest{Pass: authToken, Requests: slices.Repeat([]*pb.ReservationRequest{request}, api.MaxRequests+1)})
+	_, errs["orders"] = ledger.PlaceOrders(ctx, &pb.PlaceOrdersRequest{Pass: ledgerAuthToken, Orders: slices.Repeat([]*pb.Order{transaction}, api.MaxRequests+1)})
 	for _, postings := range []int{api.MaxPostings, 1 << 20} {
 		_, errs[fmt.Sprint(postings, " postings")] = ledger.PlaceOrders(ctx, &pb.PlaceOrdersRequest{
-			Pass: ledgerPass, Orders: []*pb.Order{order, {Postings: slices.Repeat([]*pb.Posting{{}}, postings)}},
+			Pass: ledgerAuthToken, Orders: []*pb.Order{transaction, {Postings: slices.Repeat([]*pb.Posting{{}}, postings)}},
 		})
 	}
-	_, errs["assets"] = ledger.GetPositions(ctx, &pb.GetPositionsRequest{Pass: ledgerPass, Assets: make([]string, 1<<20)})
+	_, errs["assets"] = ledger.GetPositions(ctx, &pb.GetPositionsRequest{Pass: ledgerAuthToken, Assets: make([]string, 1<<20)})
 	for what, err := range errs {
 		refused(t, "too many "+what, err, protocol.TooLarge)
 	}
 
 	// The most that is allowed is taken, however its text is escaped.
 	awkward := &pb.Obligation{TradeId: strings.Repeat(`{,"\[`, 12), Buyer: "x", Seller: "x", Isin: "x", TradeDate: 1, Quantity: 1, Cash: 1, BuyerSignature: trade.BuyerSignature, SellerSignature: trade.SellerSignature}
-	_, err := council.Submit(ctx, &pb.SubmitRequest{Pass: pass, Obligations: slices.Repeat([]*pb.Obligation{awkward}, api.MaxRows)})
+	_, err := council.Submit(ctx, &pb.SubmitRequest{Pass: authToken, Obligations: slices.Repeat([]*pb.Obligation{awkward}, api.MaxRows)})
 	check(t, err)
 }
 
 func malformedCalls(t *testing.T, c *cluster, d dialect) {
-	l, pass := c.dial(t, authority, d), c.pass(mallory, protocol.Council)
+	l, authToken := c.dial(t, authority, d), c.authToken(mallory, protocol.Council)
 	trade := api.FromObligation(new(c.signTrade(c.trade(mallory, trudy, "malformed"), mallory, trudy)))
-	good := d.encode(&pb.SubmitRequest{Pass: pass, Obligations: []*pb.Obligation{trade}})
+	good := d.encode(&pb.SubmitRequest{Pass: authToken, Obligations: []*pb.Obligation{trade}})
 	bodies := map[string][]byte{
 		"noise":             d.frame(bytes.Repeat([]byte{0xff}, 100)),
 		"cut short":         d.frame(good[:len(good)-5]),
@@ -203,7 +203,7 @@ func malformedCalls(t *testing.T, c *cluster, d dialect) {
 	}
 	if d.isJSON() {
 		row := func(text string) []byte {
-			return fmt.Appendf(nil, `{"pass":%s,"obligations":[%s,%s]}`, d.encode(pass), d.encode(trade), text)
+			return fmt.Appendf(nil, `{"pass":%s,"obligations":[%s,%s]}`, d.encode(authToken), d.encode(trade), text)
 		}
 		bodies["nothing"], bodies["no row"] = nil, row("null")
 		bodies["a negative amount"], bodies["a fraction"], bodies["2^64"] = row(`{"cash":-1}`), row(`{"cash":0.5}`), row(`{"cash":"18446744073709551616"}`)
@@ -230,57 +230,57 @@ func prying(t *testing.T, c *cluster) {
 	c.holds(t, ada, opening-2, 1, opening+1)
 
 	// What exists and what does not must look the same.
-	pass, absent := c.pass(mallory, protocol.Council), c.trade(ada, bob, "absent")
-	statuses := must(council.GetStatus(ctx, &pb.GetStatusRequest{Pass: pass, Identities: []*pb.Identity{api.FromIdentity(trade.Identity), api.FromIdentity(absent.Identity)}}))
+	authToken, absent := c.authToken(mallory, protocol.Council), c.trade(ada, bob, "absent")
+	statuses := must(council.GetStatus(ctx, &pb.GetStatusRequest{Pass: authToken, Identities: []*pb.Identity{api.FromIdentity(trade.Identity), api.FromIdentity(absent.Identity)}}))
 	for _, status := range statuses.Statuses {
 		if !proto.Equal(status, &pb.Status{Refusal: api.Refusal(protocol.NotAParty, "")}) {
 			t.Errorf("Mallory is told %v", status)
 		}
 	}
 	for _, id := range []string{"held", "absent"} {
-		got := must(council.GetReservation(ctx, &pb.GetReservationRequest{Pass: pass, Member: ada, Id: id}))
+		got := must(council.GetReservation(ctx, &pb.GetReservationRequest{Pass: authToken, Member: ada, Id: id}))
 		if !proto.Equal(got, &pb.GetReservationResponse{State: pb.GetReservationResponse_STATE_UNKNOWN}) {
 			t.Errorf("Mallory is told %v", got)
 		}
 	}
-	if listed := must(council.ListReservations(ctx, &pb.ListReservationsRequest{Pass: pass, Holder: ada})); len(listed.Reservations) > 0 {
+	if listed := must(council.ListReservations(ctx, &pb.ListReservationsRequest{Pass: authToken, Holder: ada})); len(listed.Reservations) > 0 {
 		t.Errorf("Mallory is told %v", listed)
 	}
 	guess := c.signTrade(trade, mallory, mallory)
-	answer := must(council.Submit(ctx, &pb.SubmitRequest{Pass: pass, Obligations: []*pb.Obligation{api.FromObligation(&guess)}})).Answers[0]
+	answer := must(council.Submit(ctx, &pb.SubmitRequest{Pass: authToken, Obligations: []*pb.Obligation{api.FromObligation(&guess)}})).Answers[0]
 	if !proto.Equal(answer, &pb.Answer{Refusal: api.Refusal(protocol.BadSignature, "")}) {
 		t.Errorf("Mallory, who guesses a trade's terms, is told %v", answer)
 	}
 
-	issuer := c.signPass(protocol.Pass{Group: protocol.ReserveLedger, Expires: inMinutes(10)}, protocol.ReserveLedger.String())
+	issuer := c.signAuthToken(protocol.AuthToken{Group: protocol.ReserveLedger, Expires: inMinutes(10)}, protocol.ReserveLedger.String())
 	_, err := ledger.GetPositions(ctx, &pb.GetPositionsRequest{Pass: issuer})
 	refused(t, "the issuer's read", err, protocol.NotAParty)
-	if got := must(ledger.GetPositions(ctx, &pb.GetPositionsRequest{Pass: c.pass(mallory, protocol.ReserveLedger)})); got.Positions[0].Available != opening {
+	if got := must(ledger.GetPositions(ctx, &pb.GetPositionsRequest{Pass: c.authToken(mallory, protocol.ReserveLedger)})); got.Positions[0].Available != opening {
 		t.Errorf("Mallory reads %v", got)
 	}
 
-	// The pass that a node sees first is not the one that the request decodes to.
-	twoPasses := slices.Concat(binary.encode(&pb.GetPositionsRequest{Pass: c.pass(mallory, protocol.ReserveLedger)}), binary.encode(&pb.GetPositionsRequest{Pass: &pb.Pass{Member: ada}}))
-	if got := must(ledger.post(ctx, rpc.LedgerServiceGetPositionsProcedure, bytes.NewReader(twoPasses))); !strings.Contains(got, string(protocol.BadPass)) {
-		t.Errorf("a second pass in Ada's name gets %q", got)
+	// The auth token that a node sees first is not the one that the request decodes to.
+	twoAuthTokens := slices.Concat(binary.encode(&pb.GetPositionsRequest{Pass: c.authToken(mallory, protocol.ReserveLedger)}), binary.encode(&pb.GetPositionsRequest{Pass: &pb.Pass{Member: ada}}))
+	if got := must(ledger.post(ctx, rpc.LedgerServiceGetPositionsProcedure, bytes.NewReader(twoAuthTokens))); !strings.Contains(got, string(protocol.BadPass)) {
+		t.Errorf("a second auth token in Ada's name gets %q", got)
 	}
-	// JSON with sorted keys has the pass last, and that is no fault.
+	// JSON with sorted keys has the auth token last, and that is no fault.
 	asJSON := c.dial(t, cashier, dialects[3])
-	passLast := fmt.Sprintf(`{"assets":["CASH"],"pass":%s}`, asJSON.encode(c.pass(mallory, protocol.ReserveLedger)))
-	if got := must(asJSON.post(ctx, rpc.LedgerServiceGetPositionsProcedure, strings.NewReader(passLast))); !strings.Contains(got, fmt.Sprint(opening)) {
-		t.Errorf("a request with its pass last gets %q", got)
+	authTokenLast := fmt.Sprintf(`{"assets":["CASH"],"pass":%s}`, asJSON.encode(c.authToken(mallory, protocol.ReserveLedger)))
+	if got := must(asJSON.post(ctx, rpc.LedgerServiceGetPositionsProcedure, strings.NewReader(authTokenLast))); !strings.Contains(got, fmt.Sprint(opening)) {
+		t.Errorf("a request with its auth token last gets %q", got)
 	}
 }
 
 // misspelt reads must get a reason, and not look like an empty account or a lost obligation.
 func misspelt(t *testing.T, c *cluster) {
-	request := &pb.GetPositionsRequest{Pass: c.pass(mallory, protocol.ReserveLedger), Assets: []string{"CAHS"}}
+	request := &pb.GetPositionsRequest{Pass: c.authToken(mallory, protocol.ReserveLedger), Assets: []string{"CAHS"}}
 	_, err := c.dial(t, cashier, binary).GetPositions(t.Context(), request)
 	refused(t, "a misspelt asset", err, protocol.BadISIN)
 
 	id := c.trade(mallory, trudy, "misspelt").Identity
 	id.Seller += "x"
-	response := must(c.dial(t, authority, binary).GetStatus(t.Context(), &pb.GetStatusRequest{Pass: c.pass(mallory, protocol.Council), Identities: []*pb.Identity{api.FromIdentity(id)}}))
+	response := must(c.dial(t, authority, binary).GetStatus(t.Context(), &pb.GetStatusRequest{Pass: c.authToken(mallory, protocol.Council), Identities: []*pb.Identity{api.FromIdentity(id)}}))
 	if got := response.Statuses[0]; got.GetRefusal().GetReason() != string(protocol.UnknownMember) {
 		t.Errorf("the status of a misspelt identity is %v", got)
 	}

@@ -83,11 +83,11 @@ func startWith(t testing.TB, changeRules func(*protocol.Genesis), moreMembers ..
 	c := join(local)
 	t.Cleanup(c.sdk.Close)
 	for ledger, asset := range map[protocol.Group]string{protocol.TitleNet: bond, protocol.ReserveLedger: cash} {
-		mint := protocol.Order{Ledger: ledger, Kind: protocol.Mint, ID: "opening"}
+		mint := protocol.Transaction{Ledger: ledger, Kind: protocol.Mint, ID: "opening"}
 		for _, m := range g.Members {
 			mint.Postings = append(mint.Postings, protocol.Posting{Member: m.Name, Asset: asset, Amount: opening})
 		}
-		results, err := c.as(ada).PlaceOrders(t.Context(), ledger, c.signOrder(mint, ledger.String()))
+		results, err := c.as(ada).SubmitTransactions(t.Context(), ledger, c.signTransaction(mint, ledger.String()))
 		if check(t, err); !results[0].Applied() {
 			t.Fatalf("the opening balances got %+v", results)
 		}
@@ -112,17 +112,17 @@ func (c *cluster) sign(signer string, digest protocol.Hash) edsig.Signature {
 	return must(c.keys[signer].Sign(digest))
 }
 
-func (c *cluster) signPass(p protocol.Pass, signer string) *pb.Pass {
-	p.Signature = c.sign(signer, c.net.PassDigest(&p))
-	return api.FromPass(p)
+func (c *cluster) signAuthToken(p protocol.AuthToken, signer string) *pb.Pass {
+	p.Signature = c.sign(signer, c.net.AuthTokenDigest(&p))
+	return api.FromAuthToken(p)
 }
 
 func inMinutes(minutes time.Duration) uint64 {
 	return uint64(time.Now().Add(minutes * time.Minute).UnixMilli())
 }
 
-func (c *cluster) pass(member string, g protocol.Group) *pb.Pass {
-	return c.signPass(protocol.Pass{Member: member, Group: g, Expires: inMinutes(50)}, member)
+func (c *cluster) authToken(member string, g protocol.Group) *pb.Pass {
+	return c.signAuthToken(protocol.AuthToken{Member: member, Group: g, Expires: inMinutes(50)}, member)
 }
 
 // trade returns an obligation for one bond at one cent, which nobody has signed.
@@ -139,8 +139,8 @@ func (c *cluster) signTrade(o protocol.Obligation, buyer, seller string) protoco
 	return o
 }
 
-func (c *cluster) signOrder(o protocol.Order, signer string) protocol.Order {
-	o.Signature = c.sign(signer, c.net.OrderDigest(&o))
+func (c *cluster) signTransaction(o protocol.Transaction, signer string) protocol.Transaction {
+	o.Signature = c.sign(signer, c.net.TransactionDigest(&o))
 	return o
 }
 
@@ -149,8 +149,8 @@ func (c *cluster) signRequest(q protocol.Request, signer string) protocol.Reques
 	return q
 }
 
-func transfer(from, to string, id any) protocol.Order {
-	return protocol.Order{
+func transfer(from, to string, id any) protocol.Transaction {
+	return protocol.Transaction{
 		Ledger: protocol.ReserveLedger, Kind: protocol.Transfer, ID: fmt.Sprint(id), From: from,
 		Postings: []protocol.Posting{{Member: to, Asset: cash, Amount: 1}},
 	}

@@ -46,7 +46,7 @@ var atCouncil = []protocol.Group{protocol.Council}
 // trades offset each other, so that they settle without funds and leave the workload's cycles as they were.
 func trades(spoil bool) func(*cluster, protocol.Group, int) proto.Message {
 	return func(c *cluster, g protocol.Group, number int) proto.Message {
-		request := &pb.SubmitRequest{Pass: c.pass(mallory, g)}
+		request := &pb.SubmitRequest{Pass: c.authToken(mallory, g)}
 		for i := range api.MaxRows {
 			buyer, seller := []string{mallory, trudy}[i%2], []string{trudy, mallory}[i%2]
 			o := c.signTrade(c.trade(buyer, seller, number*api.MaxRows+i), buyer, seller)
@@ -64,26 +64,26 @@ var floods = []flood{
 	{"bad signatures", rpc.ClearingServiceSubmitProcedure, atCouncil, trades(true), 1, false},
 	{"retries", rpc.ClearingServiceSubmitProcedure, atCouncil, trades(false), 1, false},
 	{"reads", rpc.ClearingServiceGetStatusProcedure, atCouncil, func(c *cluster, g protocol.Group, _ int) proto.Message {
-		request := &pb.GetStatusRequest{Pass: c.pass(mallory, g)}
+		request := &pb.GetStatusRequest{Pass: c.authToken(mallory, g)}
 		for i := range api.MaxRows {
 			request.Identities = append(request.Identities, api.FromIdentity(c.trade(mallory, trudy, i).Identity))
 		}
 		return request
 	}, 1, false},
 	{"reads of a cycle", rpc.ClearingServiceGetCycleProcedure, atCouncil, func(c *cluster, g protocol.Group, _ int) proto.Message {
-		return &pb.GetCycleRequest{Pass: c.pass(mallory, g), Cycle: max(1, c.net.Due(time.Now()))}
+		return &pb.GetCycleRequest{Pass: c.authToken(mallory, g), Cycle: max(1, c.net.Due(time.Now()))}
 	}, 1, true},
 	{"reservations", rpc.ClearingServiceReserveProcedure, atCouncil, func(c *cluster, g protocol.Group, number int) proto.Message {
-		request := &pb.ReserveRequest{Pass: c.pass(mallory, g)}
+		request := &pb.ReserveRequest{Pass: c.authToken(mallory, g)}
 		for i := range api.MaxRequests {
 			request.Requests = append(request.Requests, api.FromRequest(c.signRequest(margin(mallory, trudy, number*api.MaxRequests+i), mallory)))
 		}
 		return request
 	}, 1 << 20, false},
 	{"transfers", rpc.LedgerServicePlaceOrdersProcedure, []protocol.Group{protocol.ReserveLedger}, func(c *cluster, g protocol.Group, number int) proto.Message {
-		request := &pb.PlaceOrdersRequest{Pass: c.pass(mallory, g)}
+		request := &pb.PlaceOrdersRequest{Pass: c.authToken(mallory, g)}
 		for i := range api.MaxRequests {
-			request.Orders = append(request.Orders, api.FromOrder(c.signOrder(transfer(mallory, trudy, number*api.MaxRequests+i), mallory)))
+			request.Orders = append(request.Orders, api.FromTransaction(c.signTransaction(transfer(mallory, trudy, number*api.MaxRequests+i), mallory)))
 		}
 		return request
 	}, 1 << 20, false},
@@ -149,19 +149,19 @@ func (f flood) run(ctx context.Context, t *testing.T, c *cluster, taken, retries
 // answer to every call, and notes how long the slowest took.
 func (c *cluster) probe(ctx context.Context, t *testing.T) (slowest time.Duration, err error) {
 	council, ledger := c.dial(t, authority, binary), c.dial(t, cashier, binary)
-	pass, ledgerPass := c.pass(ada, protocol.Council), c.pass(ada, protocol.ReserveLedger)
+	authToken, ledgerAuthToken := c.authToken(ada, protocol.Council), c.authToken(ada, protocol.ReserveLedger)
 	for i := 0; pause(ctx, 50*time.Millisecond); i++ {
 		there, back := c.signTrade(c.trade(ada, bob, i), ada, bob), c.signTrade(c.trade(bob, ada, i), bob, ada)
 		began, ctx := time.Now(), t.Context()
 		switch i % 4 {
 		case 0:
-			_, err = council.Submit(ctx, &pb.SubmitRequest{Pass: pass, Obligations: []*pb.Obligation{api.FromObligation(&there), api.FromObligation(&back)}})
+			_, err = council.Submit(ctx, &pb.SubmitRequest{Pass: authToken, Obligations: []*pb.Obligation{api.FromObligation(&there), api.FromObligation(&back)}})
 		case 1:
-			_, err = council.GetStatus(ctx, &pb.GetStatusRequest{Pass: pass, Identities: []*pb.Identity{api.FromIdentity(there.Identity)}})
+			_, err = council.GetStatus(ctx, &pb.GetStatusRequest{Pass: authToken, Identities: []*pb.Identity{api.FromIdentity(there.Identity)}})
 		case 2:
-			_, err = council.Reserve(ctx, &pb.ReserveRequest{Pass: pass, Requests: []*pb.ReservationRequest{api.FromRequest(c.signRequest(margin(ada, bob, i), ada))}})
+			_, err = council.Reserve(ctx, &pb.ReserveRequest{Pass: authToken, Requests: []*pb.ReservationRequest{api.FromRequest(c.signRequest(margin(ada, bob, i), ada))}})
 		default:
-			_, err = ledger.PlaceOrders(ctx, &pb.PlaceOrdersRequest{Pass: ledgerPass, Orders: []*pb.Order{api.FromOrder(c.signOrder(transfer(ada, bob, i), ada))}})
+			_, err = ledger.PlaceOrders(ctx, &pb.PlaceOrdersRequest{Pass: ledgerAuthToken, Orders: []*pb.Order{api.FromTransaction(c.signTransaction(transfer(ada, bob, i), ada))}})
 		}
 		if slowest = max(slowest, time.Since(began)); err != nil {
 			return slowest, fmt.Errorf("Ada's call %d: %w", i, err)

@@ -89,15 +89,15 @@ func ward(f *testing.F) (*cluster, map[protocol.NodeID]*patient) {
 	patients := map[protocol.NodeID]*patient{authority: c.admit(f, authority), cashier: c.admit(f, cashier)}
 	trade := func(ctx context.Context, id protocol.NodeID, buyer, seller string) {
 		o := c.signTrade(c.trade(buyer, seller, id), buyer, seller)
-		must(c.dial(f, id, binary).Submit(ctx, &pb.SubmitRequest{Pass: c.pass(buyer, protocol.Council), Obligations: []*pb.Obligation{api.FromObligation(&o)}}))
+		must(c.dial(f, id, binary).Submit(ctx, &pb.SubmitRequest{Pass: c.authToken(buyer, protocol.Council), Obligations: []*pb.Obligation{api.FromObligation(&o)}}))
 	}
 	trade(f.Context(), protocol.Council.Node(0), ada, bob)
 	must(c.as(ada).Reserve(f.Context(), c.signRequest(margin(ada, bob, "held"), ada)))
 	f.Cleanup(func() {
 		ctx := context.Background()
 		trade(ctx, authority, bob, ada)
-		order := api.FromOrder(c.signOrder(transfer(bob, ada, "last"), bob))
-		must(c.dial(f, cashier, binary).PlaceOrders(ctx, &pb.PlaceOrdersRequest{Pass: c.pass(bob, protocol.ReserveLedger), Orders: []*pb.Order{order}}))
+		transaction := api.FromTransaction(c.signTransaction(transfer(bob, ada, "last"), bob))
+		must(c.dial(f, cashier, binary).PlaceOrders(ctx, &pb.PlaceOrdersRequest{Pass: c.authToken(bob, protocol.ReserveLedger), Orders: []*pb.Order{transaction}}))
 		c.holds(f, bob, opening-1, 0, opening)
 	})
 	return c, patients
@@ -115,8 +115,8 @@ func withMutations(data []byte, try func([]byte)) {
 	}
 }
 
-// FuzzEndpoints calls each endpoint with any bytes. If they decode, it calls again with
-// Mallory's good pass, and with hers and Trudy's signatures on every row.
+// FuzzEndpoints calls each endpoint with any bytes. If they decode, it calls again with Mallory's good
+// auth token, and with hers and Trudy's signatures on every row.
 func FuzzEndpoints(f *testing.F) {
 	c, _ := ward(f)
 	trade := c.trade(mallory, trudy, "t")
@@ -130,7 +130,7 @@ func FuzzEndpoints(f *testing.F) {
 		{rpc.ClearingServiceGetCycleProcedure, authority, &pb.GetCycleRequest{Cycle: 1}},
 		{rpc.ClearingServiceReserveProcedure, authority, &pb.ReserveRequest{Requests: []*pb.ReservationRequest{api.FromRequest(margin(mallory, trudy, "m")), api.FromRequest(margin(bob, mallory, "m"))}}},
 		{rpc.ClearingServiceGetReservationProcedure, authority, &pb.GetReservationRequest{Member: ada, Id: "held"}},
-		{rpc.LedgerServicePlaceOrdersProcedure, cashier, &pb.PlaceOrdersRequest{Orders: []*pb.Order{api.FromOrder(transfer(mallory, trudy, "o")), api.FromOrder(transfer(bob, mallory, "o"))}}},
+		{rpc.LedgerServicePlaceOrdersProcedure, cashier, &pb.PlaceOrdersRequest{Orders: []*pb.Order{api.FromTransaction(transfer(mallory, trudy, "o")), api.FromTransaction(transfer(bob, mallory, "o"))}}},
 		{rpc.LedgerServiceGetPositionsProcedure, cashier, &pb.GetPositionsRequest{Assets: []string{cash}, MinVersion: 1, AsOf: &pb.GetPositionsRequest_Version{Version: 2}}},
 		{rpc.LedgerServiceWatchVerdictsProcedure, cashier, &pb.WatchVerdictsRequest{FromCycle: 1}},
 		{rpc.NodeServiceGetInfoProcedure, cashier, &pb.GetInfoRequest{}},
@@ -200,18 +200,18 @@ func (c *cluster) signAsMallory(request proto.Message, g protocol.Group) proto.M
 		for _, m := range request.Orders {
 			// Gifts are allowed, and would spoil the count at the end.
 			if !slices.ContainsFunc(m.Postings, func(p *pb.Posting) bool { return p.Member == bob }) {
-				m.Signature = as(m.From, c.net.OrderDigest(new(api.ToOrder(m, g))))
+				m.Signature = as(m.From, c.net.TransactionDigest(new(api.ToTransaction(m, g))))
 			}
 		}
 	}
 	if m := request.ProtoReflect(); m.Descriptor().Fields().ByName("pass") != nil {
-		proto.Merge(m.Mutable(m.Descriptor().Fields().ByName("pass")).Message().Interface(), c.pass(mallory, g))
+		proto.Merge(m.Mutable(m.Descriptor().Fields().ByName("pass")).Message().Interface(), c.authToken(mallory, g))
 	}
 	return request
 }
 
-// FuzzPeerTopics has the nodes that may lie send any bytes on any topic. A share is sent
-// a second time, signed by its sender.
+// FuzzPeerTopics has the nodes that may be Byzantine send any bytes on any topic. A share is sent a
+// second time, signed by its sender.
 func FuzzPeerTopics(f *testing.F) {
 	c, patients := ward(f)
 	pairs := [][2]protocol.NodeID{
@@ -236,7 +236,7 @@ func FuzzPeerTopics(f *testing.F) {
 		f.Add(uint8(i), uint8(replica.TopicBlobs), append([]byte{1}, make([]byte, 32)...))
 		routes := placement.Routes{Places: []placement.Place{{Worker: 1, Peer: "nowhere"}}, Posts: []placement.Post{{Holder: 1, Successor: 2, Floor: 9}}}
 		f.Add(uint8(i), uint8(authoritynode.TopicRoutes), routes.Append(nil))
-		f.Add(uint8(i), uint8(authoritynode.TopicReport), placement.Report{Place: routes.Places[0], Desks: []placement.Desk{{CaughtUp: true}}}.Append(nil))
+		f.Add(uint8(i), uint8(authoritynode.TopicReport), placement.Report{Place: routes.Places[0], Shards: []placement.ShardProgress{{CaughtUp: true}}}.Append(nil))
 		f.Add(uint8(i), uint8(authoritynode.TopicTerms), []byte{0, 1, 0, 1, 0, 0})
 		f.Add(uint8(i), uint8(authoritynode.TopicOutcomes), []byte{0, 0, 0})
 		f.Add(uint8(i), uint8(replica.TopicTail), []byte{1, 0})
@@ -265,7 +265,7 @@ func FuzzPeerTopics(f *testing.F) {
 				handle(int(from), slices.Clone(data))
 			}
 			if e, err := machine.ParseEntry(data); err == nil && transport.Topic(topic) == replica.TopicShare {
-				e.Shares = []protocol.Share{{Signer: uint8(from.Index()), Signature: must(keys[from].Attest.Sign(c.net.StatementDigest(e.Statement)))}}
+				e.Shares = []protocol.SignatureShare{{Signer: uint8(from.Index()), Signature: must(keys[from].Attest.Sign(c.net.ClaimDigest(e.Claim)))}}
 				p.handlers[topic](int(from), e.Encode())
 			}
 		})

@@ -17,10 +17,10 @@ import (
 func TestTwoMembersCannotLearnAThirdsBalanceOrHaveItBlamed(t *testing.T) {
 	t.Parallel()
 	c, ctx := startWith(t, func(g *protocol.Genesis) { g.CarryCycles = 0 }), t.Context()
-	const lacked = 876_544
+	const shortfall = 876_544
 	purchase, sale := c.trade(ada, mallory, "purchase"), c.trade(trudy, ada, "sale")
-	purchase.Cash = opening + lacked
-	sale.Cash = 2*opening + lacked
+	purchase.Cash = opening + shortfall
+	sale.Cash = 2*opening + shortfall
 	must(c.as(ada).Submit(ctx, c.signTrade(purchase, ada, mallory), c.signTrade(sale, trudy, ada)))
 	final := func(member string, o protocol.Obligation) client.Status {
 		for {
@@ -35,10 +35,10 @@ func TestTwoMembersCannotLearnAThirdsBalanceOrHaveItBlamed(t *testing.T) {
 		of     protocol.Obligation
 		want   client.Shortfall
 	}{
-		{reader: ada, of: purchase, want: client.Shortfall{Member: ada, Asset: cash, Lacked: lacked, KnockOn: true}},
+		{reader: ada, of: purchase, want: client.Shortfall{Member: ada, Asset: cash, ShortfallAmount: shortfall, KnockOn: true}},
 		{reader: mallory, of: purchase, want: client.Shortfall{Member: ada, Asset: cash, KnockOn: true}},
 		{reader: ada, of: sale, want: client.Shortfall{Member: trudy, Asset: cash}},
-		{reader: trudy, of: sale, want: client.Shortfall{Member: trudy, Asset: cash, Lacked: opening + lacked}},
+		{reader: trudy, of: sale, want: client.Shortfall{Member: trudy, Asset: cash, ShortfallAmount: opening + shortfall}},
 	} {
 		if got := final(told.reader, told.of).Shortfall; got != told.want {
 			t.Errorf("%s is told %+v of the %s, and not %+v", told.reader, got, told.of.TradeID, told.want)
@@ -46,10 +46,10 @@ func TestTwoMembersCannotLearnAThirdsBalanceOrHaveItBlamed(t *testing.T) {
 	}
 
 	// Mallory asks one authority directly, far more often than it has places for proofs. Each place must come free again.
-	l, pass, id := c.dial(t, authority, binary), c.pass(mallory, protocol.Council), api.FromIdentity(purchase.Identity)
+	l, authToken, id := c.dial(t, authority, binary), c.authToken(mallory, protocol.Council), api.FromIdentity(purchase.Identity)
 	var proved *pb.GetOutcomeProofResponse
 	for proofs := 0; proofs < 100; {
-		response, err := l.GetOutcomeProof(ctx, &pb.GetOutcomeProofRequest{Pass: pass, Identity: id})
+		response, err := l.GetOutcomeProof(ctx, &pb.GetOutcomeProofRequest{Pass: authToken, Identity: id})
 		if err != nil && !strings.Contains(err.Error(), string(protocol.NotReady)) {
 			t.Fatalf("after %d proofs: %v", proofs, err)
 		}
@@ -61,7 +61,7 @@ func TestTwoMembersCannotLearnAThirdsBalanceOrHaveItBlamed(t *testing.T) {
 		proofs++
 	}
 	outcome := must(c.sdk.Network().VerifyOutcome(must(protocol.ParseOutcomeProof(proved.Proof))))
-	page := must(l.GetOutcomes(ctx, &pb.GetOutcomesRequest{Pass: pass, From: &pb.Cursor{Cycle: 1}, ToCycle: outcome.Cycle}))
+	page := must(l.GetOutcomes(ctx, &pb.GetOutcomesRequest{Pass: authToken, From: &pb.Cursor{Cycle: 1}, ToCycle: outcome.Cycle}))
 	if outcome.Reason != protocol.Shortfall || len(page.Outcomes) != 1 {
 		t.Fatalf("Mallory has a proof of %+v, and the page %v", outcome, page)
 	}

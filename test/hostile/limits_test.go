@@ -22,7 +22,7 @@ func TestTwoMembersCannotFillACycleOrTheHistory(t *testing.T) {
 	l := c.dial(t, authority, binary)
 	submit := func(caller string, rows ...*pb.Obligation) []*pb.Answer {
 		t.Helper()
-		response, err := l.Submit(t.Context(), &pb.SubmitRequest{Pass: c.pass(caller, protocol.Council), Obligations: rows})
+		response, err := l.Submit(t.Context(), &pb.SubmitRequest{Pass: c.authToken(caller, protocol.Council), Obligations: rows})
 		check(t, err)
 		return response.Answers
 	}
@@ -44,8 +44,8 @@ func TestTwoMembersCannotFillACycleOrTheHistory(t *testing.T) {
 	refusedRow(t, "a retry", answers[2].Refusal, protocol.OK)
 
 	// The SDK calls such a row neither saved nor refused, and says why.
-	for patience := time.Second; ; patience *= 2 {
-		ctx, cancel := context.WithTimeout(t.Context(), patience)
+	for timeout := time.Second; ; timeout *= 2 {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		got, err := c.as(mallory).Submit(ctx, c.signTrade(c.trade(mallory, trudy, "over"), mallory, trudy))
 		cancel()
 		if err == nil || got[0].Answered {
@@ -54,7 +54,7 @@ func TestTwoMembersCannotFillACycleOrTheHistory(t *testing.T) {
 		if strings.Contains(err.Error(), string(protocol.ObligationLimit)) {
 			break
 		}
-		if patience > time.Minute {
+		if timeout > time.Minute {
 			t.Fatalf("the SDK does not say why the row has no answer: %v", err)
 		}
 	}

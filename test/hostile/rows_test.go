@@ -72,12 +72,12 @@ func (c *cluster) badObligations(prefix string) (rows []badRow[*pb.Obligation]) 
 	return append(rows, badRow[*pb.Obligation]{"empty row", &pb.Obligation{}, protocol.BadID})
 }
 
-func (c *cluster) badOrders(prefix string) (rows []badRow[*pb.Order]) {
-	type o = protocol.Order
+func (c *cluster) badTransactions(prefix string) (rows []badRow[*pb.Order]) {
+	type o = protocol.Transaction
 	add := func(name, signer string, want protocol.Reason, change func(*o)) {
 		row := transfer(ada, mallory, prefix+name)
 		change(&row)
-		rows = append(rows, badRow[*pb.Order]{name, api.FromOrder(c.signOrder(row, signer)), want})
+		rows = append(rows, badRow[*pb.Order]{name, api.FromTransaction(c.signTransaction(row, signer)), want})
 	}
 	issuer, same := protocol.ReserveLedger.String(), func(*o) {}
 	mint := func(o *o) { o.Kind, o.From = protocol.Mint, "" }
@@ -105,7 +105,7 @@ func (c *cluster) badOrders(prefix string) (rows []badRow[*pb.Order]) {
 	rows[len(rows)-1].message.Kind += 256
 	add("no signature", ada, protocol.MissingSignature, same)
 	rows[len(rows)-1].message.Signature = nil
-	return append(rows, badRow[*pb.Order]{"another network", api.FromOrder(c.elsewhere().signOrder(transfer(ada, mallory, "far"), ada)), protocol.BadSignature})
+	return append(rows, badRow[*pb.Order]{"another network", api.FromTransaction(c.elsewhere().signTransaction(transfer(ada, mallory, "far"), ada)), protocol.BadSignature})
 }
 
 // badRequests are about a reservation that Ada has made for Bob.
@@ -162,7 +162,7 @@ func TestBadRowsAreRefusedAndHurtNobody(t *testing.T) {
 			trades++
 			return api.FromObligation(new(c.signTrade(c.trade(ada, bob, id), ada, bob)))
 		})
-		submitted, err := council.Submit(ctx, &pb.SubmitRequest{Pass: c.pass(mallory, protocol.Council), Obligations: obligations})
+		submitted, err := council.Submit(ctx, &pb.SubmitRequest{Pass: c.authToken(mallory, protocol.Council), Obligations: obligations})
 		check(t, err)
 		for i, row := range rows {
 			refusedRow(t, prefix+"obligation, "+row.name, submitted.Answers[i].Refusal, row.want)
@@ -174,13 +174,13 @@ func TestBadRowsAreRefusedAndHurtNobody(t *testing.T) {
 			}
 		}
 
-		orderRows, orders := mixed(c.badOrders(prefix), prefix, func(id string) *pb.Order {
+		transactionRows, transactions := mixed(c.badTransactions(prefix), prefix, func(id string) *pb.Order {
 			transfers++
-			return api.FromOrder(c.signOrder(transfer(ada, bob, id), ada))
+			return api.FromTransaction(c.signTransaction(transfer(ada, bob, id), ada))
 		})
-		placed, err := ledger.PlaceOrders(ctx, &pb.PlaceOrdersRequest{Pass: c.pass(mallory, protocol.ReserveLedger), Orders: orders})
+		placed, err := ledger.PlaceOrders(ctx, &pb.PlaceOrdersRequest{Pass: c.authToken(mallory, protocol.ReserveLedger), Orders: transactions})
 		check(t, err)
-		for i, row := range orderRows {
+		for i, row := range transactionRows {
 			refusedRow(t, prefix+"order, "+row.name, placed.Results[i].Refusal, row.want)
 		}
 
@@ -188,7 +188,7 @@ func TestBadRowsAreRefusedAndHurtNobody(t *testing.T) {
 			reservations++
 			return api.FromRequest(c.signRequest(margin(ada, bob, id), ada))
 		})
-		reserved, err := council.Reserve(ctx, &pb.ReserveRequest{Pass: c.pass(mallory, protocol.Council), Requests: requests})
+		reserved, err := council.Reserve(ctx, &pb.ReserveRequest{Pass: c.authToken(mallory, protocol.Council), Requests: requests})
 		check(t, err)
 		for i, row := range requestRows {
 			refusedRow(t, prefix+"request, "+row.name, reserved.Results[i].Refusal, row.want)

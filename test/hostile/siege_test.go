@@ -95,7 +95,7 @@ func TestANodeUnderSiegeStillServes(t *testing.T) {
 	t.Parallel()
 	c := start(t)
 	regular := c.dial(t, authority, binary)
-	pass := binary.encode(&pb.SubmitRequest{Pass: c.pass(mallory, protocol.Council)})
+	authToken := binary.encode(&pb.SubmitRequest{Pass: c.authToken(mallory, protocol.Council)})
 	long := binary.encode(&pb.SubmitRequest{Obligations: []*pb.Obligation{{Isin: strings.Repeat("x", api.MaxRequestBytes-200)}}})
 	emptyRows := bytes.Repeat([]byte{0x12, 0}, api.MaxRequestBytes/2-100)
 
@@ -107,7 +107,7 @@ func TestANodeUnderSiegeStillServes(t *testing.T) {
 		{"rows that grow when they are decoded", func(ctx context.Context, t *testing.T) {
 			l := c.dial(t, authority, binary)
 			var calls sync.WaitGroup
-			for _, body := range slices.Repeat([][]byte{emptyRows, slices.Concat(pass, emptyRows)}, 3) {
+			for _, body := range slices.Repeat([][]byte{emptyRows, slices.Concat(authToken, emptyRows)}, 3) {
 				calls.Go(func() {
 					if got, err := l.post(ctx, rpc.ClearingServiceSubmitProcedure, bytes.NewReader(body)); !strings.Contains(got, string(protocol.TooLarge)) {
 						t.Errorf("got %q and %v", got, err)
@@ -116,11 +116,11 @@ func TestANodeUnderSiegeStillServes(t *testing.T) {
 			}
 			calls.Wait()
 		}},
-		{"a stranger's long bodies that never end", func(ctx context.Context, t *testing.T) {
+		{"an unauthenticated client's long bodies that never end", func(ctx context.Context, t *testing.T) {
 			stall(ctx, c.dial(t, authority, binary), 200, long[:len(long)-1])
 		}},
 		{"a member's long bodies that never end", func(ctx context.Context, t *testing.T) {
-			retries := stall(ctx, c.dial(t, authority, binary), 200, slices.Concat(pass, long[:len(long)-1]))
+			retries := stall(ctx, c.dial(t, authority, binary), 200, slices.Concat(authToken, long[:len(long)-1]))
 			for retries.Load() < 190 && pause(ctx, 10*time.Millisecond) {
 			}
 			if retries.Load() < 190 {
@@ -136,7 +136,7 @@ func TestANodeUnderSiegeStillServes(t *testing.T) {
 		}},
 		{"answers that are never read", func(ctx context.Context, t *testing.T) {
 			for range 40 {
-				deaf(ctx, t, c, rpc.ClearingServiceGetStatusProcedure, 1000, binary.encode(&pb.GetStatusRequest{Pass: c.pass(mallory, protocol.Council), Identities: []*pb.Identity{{}}}))
+				deaf(ctx, t, c, rpc.ClearingServiceGetStatusProcedure, 1000, binary.encode(&pb.GetStatusRequest{Pass: c.authToken(mallory, protocol.Council), Identities: []*pb.Identity{{}}}))
 			}
 		}},
 		{"idle connections", func(ctx context.Context, t *testing.T) {
@@ -163,7 +163,7 @@ func TestANodeUnderSiegeStillServes(t *testing.T) {
 			began := time.Now()
 			for who, l := range map[string]*line{"connected before": regular, "a newcomer": c.dial(t, authority, binary)} {
 				trade := c.signTrade(c.trade(ada, bob, who+string(rune('0'+i))), ada, bob)
-				response, err := l.Submit(ctx, &pb.SubmitRequest{Pass: c.pass(ada, protocol.Council), Obligations: []*pb.Obligation{api.FromObligation(&trade)}})
+				response, err := l.Submit(ctx, &pb.SubmitRequest{Pass: c.authToken(ada, protocol.Council), Obligations: []*pb.Obligation{api.FromObligation(&trade)}})
 				if err != nil || response.Answers[0].Refusal != nil {
 					t.Errorf("Ada, %s, gets %v and %v", who, response, err)
 				}
@@ -178,15 +178,15 @@ func TestANodeUnderSiegeStillServes(t *testing.T) {
 
 // While a ledger is down, every reservation on it stays open. A member who hangs up on
 // each call must not be able to pile them up until nobody else can make one.
-func TestHangingUpFreesNoRoom(t *testing.T) {
+func TestHangingUpFreesNoQuota(t *testing.T) {
 	t.Parallel()
 	c, ctx := start(t), t.Context()
 	for i := range protocol.Replicas {
 		check(t, c.Kill(protocol.ReserveLedger.Node(i)))
 	}
-	l, pass := c.dial(t, authority, binary), c.pass(mallory, protocol.Council)
+	l, authToken := c.dial(t, authority, binary), c.authToken(mallory, protocol.Council)
 	call := func(number int) error {
-		request := &pb.ReserveRequest{Pass: pass}
+		request := &pb.ReserveRequest{Pass: authToken}
 		for i := range api.MaxRequests {
 			request.Requests = append(request.Requests, api.FromRequest(c.signRequest(margin(mallory, trudy, number*api.MaxRequests+i), mallory)))
 		}
@@ -194,7 +194,7 @@ func TestHangingUpFreesNoRoom(t *testing.T) {
 		defer hangUp()
 		go func() {
 			for pause(waiting, 20*time.Millisecond) {
-				got, _ := l.GetReservation(waiting, &pb.GetReservationRequest{Pass: pass, Member: mallory, Id: request.Requests[0].Id})
+				got, _ := l.GetReservation(waiting, &pb.GetReservationRequest{Pass: authToken, Member: mallory, Id: request.Requests[0].Id})
 				if got.GetState() == pb.GetReservationResponse_STATE_LOCKING {
 					hangUp()
 				}
@@ -212,7 +212,7 @@ func TestHangingUpFreesNoRoom(t *testing.T) {
 
 	onBonds := margin(ada, bob, "bonds")
 	onBonds.Asset = bond
-	response, err := l.Reserve(ctx, &pb.ReserveRequest{Pass: c.pass(ada, protocol.Council), Requests: []*pb.ReservationRequest{api.FromRequest(c.signRequest(onBonds, ada))}})
+	response, err := l.Reserve(ctx, &pb.ReserveRequest{Pass: c.authToken(ada, protocol.Council), Requests: []*pb.ReservationRequest{api.FromRequest(c.signRequest(onBonds, ada))}})
 	check(t, err)
 	refusedRow(t, "Ada's reservation on the other ledger", response.Results[0].Refusal, protocol.OK)
 
@@ -233,13 +233,13 @@ func TestAnswersThatAreNeverReadKeepNobodyElseOut(t *testing.T) {
 	c := start(t, league...)
 	emptyRows := bytes.Repeat([]byte{0x12, 0}, api.MaxRows)
 	for _, member := range league {
-		body := slices.Concat(binary.encode(&pb.SubmitRequest{Pass: c.pass(member, protocol.Council)}), emptyRows)
+		body := slices.Concat(binary.encode(&pb.SubmitRequest{Pass: c.authToken(member, protocol.Council)}), emptyRows)
 		for range 5 {
 			deaf(t.Context(), t, c, rpc.ClearingServiceSubmitProcedure, 1, body)
 		}
 	}
 	trade := c.signTrade(c.trade(ada, bob, "beside"), ada, bob)
-	request := &pb.SubmitRequest{Pass: c.pass(ada, protocol.Council), Obligations: []*pb.Obligation{api.FromObligation(&trade)}}
+	request := &pb.SubmitRequest{Pass: c.authToken(ada, protocol.Council), Obligations: []*pb.Obligation{api.FromObligation(&trade)}}
 	response, err := c.dial(t, authority, binary).Submit(t.Context(), request)
 	check(t, err)
 	refusedRow(t, "Ada's obligation", response.Answers[0].Refusal, protocol.OK)

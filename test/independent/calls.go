@@ -137,7 +137,8 @@ func methodOf(request proto.Message) string {
 
 // call asks one node once, and returns nil if that failed.
 func (c *caller) call(ctx context.Context, node int, request proto.Message) proto.Message {
-	// A node that lags behind the pass's edition may leave single rows unanswered, and a spent quota is no answer either.
+	// A node that lags behind the auth token's configuration version may leave single rows unanswered, and a spent quota
+	// is no answer either.
 	e := c.exchange(ctx, node, request)
 	if !bytes.Contains(e.Response, []byte(`"NOT_READY"`)) && !bytes.Contains(e.Response, []byte(`"QUOTA_SPENT"`)) {
 		return e.response

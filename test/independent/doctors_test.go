@@ -79,7 +79,7 @@ var doctorsOfChange = []doctor{
 		})
 	}},
 	{"a motion is enacted that four have approved", fiveOperators, func(j *judge) {
-		m := j.net.editions[1].motion
+		m := j.net.configVersions[1].motion
 		j.entries = slices.DeleteFunc(j.entries, func(e *entry) bool {
 			q, ok := e.request.(*pb.CastBallotRequest)
 			return ok && strings.HasPrefix(string(q.Ballot), string(m.encode().byte(m.mover)))
@@ -96,19 +96,19 @@ var doctorsOfChange = []doctor{
 			}
 		})
 	}},
-	{"what is carried into a suspension settles", ownEdition, func(j *judge) { alterStatuses(j, "MEMBER_SUSPENDED", settle) }},
-	{"what is carried into a delisting goes on", ownEdition, func(j *judge) {
+	{"what is carried into a suspension settles", ownConfigVersion, func(j *judge) { alterStatuses(j, "MEMBER_SUSPENDED", settle) }},
+	{"what is carried into a delisting goes on", ownConfigVersion, func(j *judge) {
 		alterStatuses(j, "SECURITY_DELISTED", func(_ *pb.Identity, s *pb.Status) { s.Cycle++ })
 	}},
-	{"what waited in a halt outlives a suspension", ownEdition, func(j *judge) {
+	{"what waited in a halt outlives a suspension", ownConfigVersion, func(j *judge) {
 		alterStatuses(j, "MEMBER_SUSPENDED", func(id *pb.Identity, s *pb.Status) {
 			if slices.ContainsFunc(j.pauses, func(p pause) bool { return p.from <= s.Cycle && s.Cycle <= p.to }) {
 				settle(id, s)
 			}
 		})
 	}},
-	{"a suspension is made up", ownEdition, func(j *judge) {
-		alterAll(j, func(x ordersCall) {
+	{"a suspension is made up", ownConfigVersion, func(j *judge) {
+		alterAll(j, func(x transactionsCall) {
 			for _, r := range x.r.Results {
 				if r.Refusal.GetReason() == "SHORTFALL" {
 					r.Refusal.Reason = "MEMBER_SUSPENDED"
@@ -117,7 +117,7 @@ var doctorsOfChange = []doctor{
 		})
 	}},
 	{"a replaced key is given an answer", replacedKeys, func(j *judge) {
-		alterAll(j, func(x ordersCall) {
+		alterAll(j, func(x transactionsCall) {
 			for _, r := range x.r.Results {
 				if r.Refusal.GetReason() == "KEY_REPLACED" {
 					r.Refusal.Reason, r.Version = "SHORTFALL", 1<<40
@@ -140,7 +140,7 @@ var doctorsOfChange = []doctor{
 			}
 		})
 	}},
-	{"the SDK takes a new member for a stranger", sdkEditions, alterNote(noteFreshSDK, func(e *entry) { e.Text = "UNKNOWN_MEMBER" })},
+	{"the SDK takes a new member for a stranger", sdkConfigVersions, alterNote(noteFreshSDK, func(e *entry) { e.Text = "UNKNOWN_MEMBER" })},
 	{"a handover names other keys", seatsByAmendment, func(j *judge) {
 		alterOne(j, func(x handoversCall) bool {
 			for _, h := range x.r.Handovers {
@@ -179,13 +179,13 @@ var doctorsOfOffices = []doctor{
 		e.Text = strings.NewReplacer(`"saved":`, `"saved":1,"was":`).Replace(e.Text)
 	})},
 	{"a forged export passes", auditHolds, alterNote(noteForgery, func(e *entry) { e.Code = "0" })},
-	{"a member has a tape signed", exportGuarded, answerRefused("SignTape", &pb.SignTapeResponse{})},
-	{"the wrong party is told the amount", leftOutFairly, func(j *judge) {
+	{"a member has an audit log signed", exportGuarded, answerRefused("SignTape", &pb.SignTapeResponse{})},
+	{"the wrong party is told the amount", excludedFairly, func(j *judge) {
 		alterStatuses(j, "SHORTFALL", func(_ *pb.Identity, s *pb.Status) {
 			s.Shortfall = &pb.Shortfall{Member: s.Shortfall.GetMember(), Asset: s.Shortfall.GetAsset(), Lacked: 1 - min(s.Shortfall.GetLacked(), 1)}
 		})
 	}},
-	{"a testimony is damaged", provable, alterNote(noteTestimony, func(e *entry) { e.Bytes = slices.Clone(e.Bytes); e.Bytes[150] ^= 1 })},
+	{"a testimony is damaged", provable, alterNote(noteOutcomeProof, func(e *entry) { e.Bytes = slices.Clone(e.Bytes); e.Bytes[150] ^= 1 })},
 	{"a testimony has another ending than the status", provable, func(j *judge) {
 		for _, reason := range []string{"", "SHORTFALL", "CANCELLED"} {
 			alterStatuses(j, reason, func(_ *pb.Identity, s *pb.Status) { s.Refusal = &pb.Refusal{Reason: "OTHER"} })
@@ -257,12 +257,12 @@ var doctorsOfLimits = []doctor{
 	}},
 	{"a modest member's quota is spent", overload, func(j *judge) {
 		// The order has other answers, since the load insists on two.
-		alterOne(j, func(x ordersCall) bool {
+		alterOne(j, func(x transactionsCall) bool {
 			x.r.Results[0] = &pb.Result{Refusal: &pb.Refusal{Reason: "QUOTA_SPENT", Message: "Wait."}}
 			return true
 		})
 	}},
-	{"netting passes its budget", leftOutFairly, func(j *judge) {
+	{"netting passes its budget", excludedFairly, func(j *judge) {
 		alterAll(j, func(x cycleCall) { x.r.Netting = &pb.Netting{Steps: 2, Budget: 1} })
 	}},
 	{"a commit proof is of another cycle", provable, func(j *judge) {

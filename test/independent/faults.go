@@ -214,10 +214,10 @@ func (e *episode) damage(nodes []int) {
 	e.forgot(nodes)
 }
 
-// whileIntakeGoesOn lasts until an obligation that is sent from now on has been acknowledged, or patience ends.
+// whileIntakeGoesOn lasts until an obligation that is sent from now on has been acknowledged, or timeout ends.
 func (e *episode) whileIntakeGoesOn(note entry) {
 	note.Sent = cmp.Or(note.Sent, now())
-	ctx, cancel := context.WithTimeout(e.ctx, patience)
+	ctx, cancel := context.WithTimeout(e.ctx, timeout)
 	defer cancel()
 	sleep(ctx, 2*cycle)
 	// It must also outlast a cut-off, after which the cycle cannot settle.
@@ -234,7 +234,7 @@ func (e *episode) ledgerOut() {
 
 // flood sends one batch over and over on many calls at once, while the others go on.
 func (e *episode) flood() {
-	request := &pb.SubmitRequest{Pass: e.pass(flooder, council)}
+	request := &pb.SubmitRequest{Pass: e.authToken(flooder, council)}
 	for range 16 {
 		request.Obligations = append(request.Obligations, e.obligation(rich[0], flooder, securities[0], 1, 1))
 	}

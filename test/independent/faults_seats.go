@@ -108,7 +108,7 @@ func (e *episode) workersOut() {
 		}
 	}
 	note.Sent = now()
-	ctx, cancel := context.WithTimeout(e.ctx, patience)
+	ctx, cancel := context.WithTimeout(e.ctx, timeout)
 	defer cancel()
 	for _, node := range note.Nodes {
 		e.until(ctx, node, func(info *pb.GetInfoResponse) bool { return settledPast(info, note.Sent) })
@@ -189,7 +189,7 @@ func (e *episode) replace(node int, out []int) {
 	}))
 	if e.backups[node] = false; twist != 0 && e.err == nil {
 		note := entry{Kind: noteRetired, Node: node, Sent: now()}
-		ctx, cancel := context.WithTimeout(e.ctx, patience)
+		ctx, cancel := context.WithTimeout(e.ctx, timeout)
 		defer cancel()
 		for e.retirements[node].Load() == retired && sleep(ctx, 20*time.Millisecond) {
 		}

@@ -70,7 +70,7 @@ func (r *run) cast(ctx context.Context, m motion, authority int, key ed25519.Pri
 	digest := r.net.motionDigest(m)
 	ballot := m.encode().byte(authority).raw(ed25519.Sign(key, digest[:]))
 	for {
-		response, _ := r.insist(ctx, groups[council], 2, 1, &pb.CastBallotRequest{Pass: r.pass(operatorName(authority), council), Ballot: ballot}).(*pb.CastBallotResponse)
+		response, _ := r.insist(ctx, groups[council], 2, 1, &pb.CastBallotRequest{Pass: r.authToken(operatorName(authority), council), Ballot: ballot}).(*pb.CastBallotResponse)
 		// An authority that lags has not yet seen the mover's ballot.
 		if reason := response.GetRefusal().GetReason(); reason != "UNKNOWN_MOTION" || time.Now().UnixMilli() > m.lapses || !sleep(ctx, 10*time.Millisecond) {
 			return reason
@@ -98,7 +98,7 @@ func (r *run) motion(mover int, life time.Duration, changes ...change) motion {
 }
 
 func (r *run) readMotions(ctx context.Context, nodes []int) {
-	r.insist(ctx, nodes, 1, 1, &pb.GetMotionsRequest{Pass: r.pass(operatorName(0), council)})
+	r.insist(ctx, nodes, 1, 1, &pb.GetMotionsRequest{Pass: r.authToken(operatorName(0), council)})
 }
 
 // enact has exactly five operators approve changes, and waits until the run knows the amendment.
@@ -124,7 +124,7 @@ func (r *run) admitAndList(dice *rand.Rand) {
 	early := r.obligation(rich[1], member, isin, 5, 500)
 	r.submit(member, early)
 	r.enact(r.ctx, dice, change{kind: admit, name: member, key: r.newKey(member)}, change{kind: list, name: isin, number: 100_000})
-	r.place(r.ctx, titleNet, r.order(pb.Order_KIND_MINT, "", member, isin, 1000))
+	r.place(r.ctx, titleNet, r.transaction(pb.Order_KIND_MINT, "", member, isin, 1000))
 	r.submit(member, early)
 	r.askFreshSDK(member, identityOf(early))
 }
@@ -148,7 +148,7 @@ func (r *run) barAndLift(dice *rand.Rand) {
 func (r *run) replaceKeys(dice *rand.Rand) {
 	ward, authority := pick(dice, wards), pick(dice, groups[council][1:])
 	saved, unsent := r.obligation(ward, rich[1], securities[0], 1, 1), r.obligation(ward, rich[1], securities[0], 1, 1)
-	order, request, pass := r.order(pb.Order_KIND_TRANSFER, ward, rich[1], cash, 1), r.reservation(dice, ward, cash, 1), r.pass(ward, reserve)
+	transaction, request, authToken := r.transaction(pb.Order_KIND_TRANSFER, ward, rich[1], cash, 1), r.reservation(dice, ward, cash, 1), r.authToken(ward, reserve)
 	withdrawn := r.obligation(ward, rich[1], securities[0], 1, 1)
 	r.submit(ward, saved)
 	r.enact(r.ctx, dice, change{kind: replaceKey, name: ward, key: r.newKey(r.newID("key"))},
@@ -159,8 +159,8 @@ func (r *run) replaceKeys(dice *rand.Rand) {
 
 	since, node := r.known().latest().since, pick(dice, groups[reserve])
 	r.until(r.ctx, node, func(info *pb.GetInfoResponse) bool { return info.SettledCycle >= since })
-	r.call(r.ctx, node, &pb.GetPositionsRequest{Pass: pass})
-	r.place(r.ctx, reserve, order)
+	r.call(r.ctx, node, &pb.GetPositionsRequest{Pass: authToken})
+	r.place(r.ctx, reserve, transaction)
 }
 
 func (r *run) changeRules(dice *rand.Rand) {
@@ -177,7 +177,7 @@ func (r *run) haltAndResume(dice *rand.Rand) {
 	sleep(r.ctx, cycle/2+upTo(dice, 2*cycle))
 	ward := pick(dice, wards)
 	r.submit(rich[1], r.obligation(rich[1], rich[2], securities[0], 1, 1), r.obligation(rich[1], ward, securities[0], 1, 1))
-	r.insist(r.ctx, groups[council], 3, 3, &pb.GetCycleRequest{Pass: r.pass(rich[0], council), Cycle: cut})
+	r.insist(r.ctx, groups[council], 3, 3, &pb.GetCycleRequest{Pass: r.authToken(rich[0], council), Cycle: cut})
 	// What waits is struck, though the bar is lifted before it is due.
 	r.enact(r.ctx, dice, change{kind: suspend, name: ward})
 	r.enact(r.ctx, dice, change{kind: reinstate, name: ward}, change{kind: resume})
@@ -220,16 +220,16 @@ func (r *run) dabble(dice *rand.Rand) {
 	isin := pick(dice, []string{wardBond, wardBond, securities[0], ed.securities[len(ed.securities)-1], newBond(len(ed.securities))})
 	parties, asset, amount := some(dice, []string{member, rich[1]}, 2), pick(dice, []string{cash, isin}), 1+dice.Uint64N(100)
 	// Now and then it is signed first with the keys of a while ago.
-	old, stale := n.editions[max(0, ed.number-12)], dice.IntN(4) == 0
+	old, stale := n.configVersions[max(0, ed.number-12)], dice.IntN(4) == 0
 	signOld := func(name string, digest hash) []byte { return ed25519.Sign(r.secret(old, name, council), digest[:]) }
 
 	switch dice.IntN(6) {
 	case 0:
-		r.place(r.ctx, ledgerOf(asset), r.order(pick(dice, []pb.Order_Kind{pb.Order_KIND_MINT, pb.Order_KIND_MINT, pb.Order_KIND_BURN}), "", parties[0], asset, amount))
+		r.place(r.ctx, ledgerOf(asset), r.transaction(pick(dice, []pb.Order_Kind{pb.Order_KIND_MINT, pb.Order_KIND_MINT, pb.Order_KIND_BURN}), "", parties[0], asset, amount))
 	case 1:
-		o := r.order(pb.Order_KIND_TRANSFER, parties[0], parties[1], asset, amount)
+		o := r.transaction(pb.Order_KIND_TRANSFER, parties[0], parties[1], asset, amount)
 		if twin := proto.CloneOf(o); stale {
-			twin.Signature = signOld(o.From, r.net.orderDigest(o, ledgerOf(asset)))
+			twin.Signature = signOld(o.From, r.net.transactionDigest(o, ledgerOf(asset)))
 			r.place(r.ctx, ledgerOf(asset), twin)
 		}
 		r.place(r.ctx, ledgerOf(asset), o)

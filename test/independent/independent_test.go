@@ -79,14 +79,14 @@ func alterAll[Q, R proto.Message](j *judge, f func(exchange[Q, R])) {
 }
 
 type (
-	submitCall    = exchange[*pb.SubmitRequest, *pb.SubmitResponse]
-	statusCall    = exchange[*pb.GetStatusRequest, *pb.GetStatusResponse]
-	cycleCall     = exchange[*pb.GetCycleRequest, *pb.GetCycleResponse]
-	reserveCall   = exchange[*pb.ReserveRequest, *pb.ReserveResponse]
-	ordersCall    = exchange[*pb.PlaceOrdersRequest, *pb.PlaceOrdersResponse]
-	positionsCall = exchange[*pb.GetPositionsRequest, *pb.GetPositionsResponse]
-	verdictCall   = exchange[*pb.WatchVerdictsRequest, *pb.WatchVerdictsResponse]
-	evidenceCall  = exchange[*pb.GetEvidenceRequest, *pb.GetEvidenceResponse]
+	submitCall       = exchange[*pb.SubmitRequest, *pb.SubmitResponse]
+	statusCall       = exchange[*pb.GetStatusRequest, *pb.GetStatusResponse]
+	cycleCall        = exchange[*pb.GetCycleRequest, *pb.GetCycleResponse]
+	reserveCall      = exchange[*pb.ReserveRequest, *pb.ReserveResponse]
+	transactionsCall = exchange[*pb.PlaceOrdersRequest, *pb.PlaceOrdersResponse]
+	positionsCall    = exchange[*pb.GetPositionsRequest, *pb.GetPositionsResponse]
+	verdictCall      = exchange[*pb.WatchVerdictsRequest, *pb.WatchVerdictsResponse]
+	evidenceCall     = exchange[*pb.GetEvidenceRequest, *pb.GetEvidenceResponse]
 )
 
 // alterOutcome has every authority tell the same lie about one obligation between rich firms.
@@ -97,7 +97,7 @@ func alterOutcome(j *judge, f func(*pb.Status)) {
 	alterAll(j, func(x statusCall) {
 		for i, id := range x.q.Identities {
 			settled := x.r.Statuses[i].State == pb.Status_STATE_SETTLED
-			if victim == nil && settled && x.r.Statuses[i].FirstCycle > funded && j.net.editionOf(x.r.Statuses[i].Cycle).exclusion == "obligation" &&
+			if victim == nil && settled && x.r.Statuses[i].FirstCycle > funded && j.net.configVersionOf(x.r.Statuses[i].Cycle).exclusion == "obligation" &&
 				slices.Contains(rich, id.Buyer) && slices.Contains(rich, id.Seller) {
 				victim = id
 			}
@@ -186,8 +186,8 @@ var doctors = []doctor{
 			return len(x.r.Attestations) > 0
 		})
 	}},
-	{"a retried order is carried out again", retriesSame, func(j *judge) {
-		alterOne(j, func(x ordersCall) bool { x.r.Results[0].Version++; return true })
+	{"a retried ledger transaction is carried out again", retriesSame, func(j *judge) {
+		alterOne(j, func(x transactionsCall) bool { x.r.Results[0].Version++; return true })
 	}},
 	{"an acknowledged obligation misses its cut-off", cutoffCounts, func(j *judge) {
 		alterAll(j, func(x submitCall) { x.Got = min(x.Got, j.net.cutoff(1)-1) })
@@ -205,11 +205,11 @@ var doctors = []doctor{
 			x.r.Attempts = append(slices.Repeat([]*pb.Attempt{{Verdict: abort, Cause: "shortfall"}}, 3), x.r.Attempts...)
 		})
 	}},
-	{"what fits is carried", leftOutFairly, func(j *judge) {
+	{"what fits is carried", excludedFairly, func(j *judge) {
 		alterOutcome(j, func(s *pb.Status) { s.Cycle++ })
 	}},
 	{"what is reserved is withdrawn", neverOverdrawn, func(j *judge) {
-		alterAll(j, func(x ordersCall) {
+		alterAll(j, func(x transactionsCall) {
 			for i, o := range x.q.Orders {
 				if o.Kind == pb.Order_KIND_BURN && slices.Contains(vaults, o.Postings[0].Member) {
 					x.r.Results[i].Refusal = nil
@@ -232,7 +232,7 @@ var doctors = []doctor{
 			return true
 		})
 	}},
-	{"a forged pass reads positions", ownBusiness, func(j *judge) {
+	{"a forged auth token reads positions", ownBusiness, func(j *judge) {
 		alterOne(j, func(x positionsCall) bool {
 			x.q.Pass.Signature = nil
 			return x.Kind != sdkPositions
@@ -258,7 +258,7 @@ var doctors = []doctor{
 	{"nobody is served in a flood", overload, func(j *judge) {
 		j.entries = append(j.entries, &entry{Kind: noteFlood, Sent: j.quiet, Got: j.quiet + 1e6})
 	}},
-	{"an honest node is convicted", evidence, func(j *judge) {
+	{"an honest node is proved to have equivocated", evidence, func(j *judge) {
 		alterOne(j, func(x evidenceCall) bool { x.r.Evidence = []*pb.Evidence{{}}; return true })
 	}},
 	{"an obligation settles under another cycle's digest", digestBinds, func(j *judge) {

@@ -34,7 +34,7 @@ type judge struct {
 	provedAtRest map[hash]bool
 	trades       map[identity]*trade
 	cycles       []*cycleFacts // from 1
-	orders       map[hash]*outcome
+	transactions map[hash]*outcome
 	requests     map[hash]*outcome
 	holds        map[usedID]*hold
 	books        map[account]*book
@@ -47,12 +47,12 @@ func judgeRecord(n *network, entries []*entry) *report {
 	}
 	j.history()
 	j.notes()
-	j.editionsShown()
+	j.configVersionsShown()
 	j.duringHalts()
 	j.calls()
 	j.submissions()
 	j.motions()
-	j.ordersAndRequests()
+	j.transactionsAndRequests()
 	j.certificates()
 	j.intakeUnderStress()
 	j.afterForgetting()
@@ -65,7 +65,7 @@ func judgeRecord(n *network, entries []*entry) *report {
 		j.positions()
 		j.supply()
 		j.refusals()
-		j.leftOut()
+		j.excluded()
 		j.barredRows()
 		j.feeds()
 		j.accountStatements()
@@ -82,8 +82,8 @@ func judgeRecord(n *network, entries []*entry) *report {
 			saved++
 		}
 	}
-	j.heading += fmt.Sprintf("\n%d obligations acknowledged, %d orders, %d reservation requests, %d cycles, %d amendments, %d handovers.",
-		saved, len(j.orders), len(j.requests), max(0, len(j.cycles)-1), j.net.latest().number, j.net.epoch())
+	j.heading += fmt.Sprintf("\n%d obligations acknowledged, %d ledger transactions, %d reservation requests, %d cycles, %d amendments, %d handovers.",
+		saved, len(j.transactions), len(j.requests), max(0, len(j.cycles)-1), j.net.latest().number, j.net.epoch())
 	return &j.report
 }
 
@@ -158,7 +158,7 @@ var errorCodes = map[string]string{
 	"NOT_KEPT": "out_of_range", "NOT_A_PARTY": "invalid_argument",
 }
 
-// calls checks what is the same for every call: its pass, and its failure as a whole.
+// calls checks what is the same for every call: its auth token, and its failure as a whole.
 func (j *judge) calls() {
 	// settled has what each node has shown since it may last have been started.
 	var settled [nodeCount][]mark
@@ -175,7 +175,7 @@ func (j *judge) calls() {
 		}
 		reason, sentence, _ := strings.Cut(e.Text, ": ")
 		if q, ok := e.request.(*pb.GetOutcomeProofRequest); ok && atTheDoor(reason) {
-			j.wrongInItself(e, q.Identity, &pb.Refusal{Reason: reason, Message: sentence}, func(ed *edition) string { return ed.checkIdentity(q.Identity) })
+			j.wrongInItself(e, q.Identity, &pb.Refusal{Reason: reason, Message: sentence}, func(ed *configVersion) string { return ed.checkIdentity(q.Identity) })
 		} else if q, ok := e.request.(*pb.ListReservationsRequest); ok && q.Holder != "" && cmp.Or(q.AfterMember, q.Holder) != q.Holder && errorCodes[reason] == "" {
 			j.hold(badInput, "a list of one holder's reservations cannot start after another's", reason == "MALFORMED" && e.Code == "invalid_argument" && sentence != "", e, e.Code, e.Text)
 		} else if e.response == nil {
@@ -187,35 +187,35 @@ func (j *judge) calls() {
 		if !ok {
 			continue
 		}
-		// Some clocks are wrong by seconds, so near its limits a pass may go either way.
+		// Some clocks are wrong by seconds, so near its limits an auth token may go either way.
 		const slack, hour = 10e6, 3600e6
-		pass, group := request.GetPass(), groupOf(e.Node)
-		good := func(ed *edition) bool {
-			return j.net.verify(j.net.key(ed, pass.GetMember(), group), j.net.passDigest(pass, group), pass.GetSignature())
+		authToken, group := request.GetPass(), groupOf(e.Node)
+		good := func(ed *configVersion) bool {
+			return j.net.verify(j.net.key(ed, authToken.GetMember(), group), j.net.authTokenDigest(authToken, group), authToken.GetSignature())
 		}
-		editions, stranger := j.between(int(pass.GetEdition()), e.Got), j.net.key(j.newest(e.Got), pass.GetMember(), group) == nil
-		signed := !stranger && slices.ContainsFunc(editions, good)
-		operator := strings.HasPrefix(pass.GetMember(), "\x01")
+		configVersions, stranger := j.between(int(authToken.GetEdition()), e.Got), j.net.key(j.newest(e.Got), authToken.GetMember(), group) == nil
+		signed := !stranger && slices.ContainsFunc(configVersions, good)
+		operator := strings.HasPrefix(authToken.GetMember(), "\x01")
 		// A worker may lag behind what its council process has shown, so only that process's own calls count here.
 		if signed && !good(j.newest(e.Got)) && slices.Contains([]string{"GetCycle", "GetReservation", "GetPositions", "GetMotions"}, e.Kind) &&
-			!slices.ContainsFunc(j.between(j.net.editionOf(reachedBy(settled[e.Node], e.Sent)).number, e.Got), good) {
-			j.hold(replacedKeys, "a replaced key reads nothing at a node that has settled under the new one", e.response == nil, e, pass.Member)
+			!slices.ContainsFunc(j.between(j.net.configVersionOf(reachedBy(settled[e.Node], e.Sent)).number, e.Got), good) {
+			j.hold(replacedKeys, "a replaced key reads nothing at a node that has settled under the new one", e.response == nil, e, authToken.Member)
 		}
-		here := pass.GetOnly() == 0 || int(pass.Only) == slices.Index(groups[group], e.Node)+1
-		switch expires := int64(pass.GetExpiresMs()) * 1000; {
+		here := authToken.GetOnly() == 0 || int(authToken.Only) == slices.Index(groups[group], e.Node)+1
+		switch expires := int64(authToken.GetExpiresMs()) * 1000; {
 		case !signed || !here || expires < e.Sent-slack || expires > e.Got+hour+slack:
-			j.hold(ownBusiness, "a bad pass gets nothing", e.response == nil, e, pass)
-		case pass.Member == "" && e.Kind == "GetPositions":
+			j.hold(ownBusiness, "a bad auth token gets nothing", e.response == nil, e, authToken)
+		case authToken.Member == "" && e.Kind == "GetPositions":
 			j.hold(ownBusiness, "an issuer has no positions", e.response == nil, e)
-		case e.Kind == "SignTape" && (group == council && !operator || group != council && pass.Member != ""):
-			j.hold(exportGuarded, "a tape is only for an operator at the council, and the issuer at a ledger", e.response == nil, e, pass.Member)
+		case e.Kind == "SignTape" && (group == council && !operator || group != council && authToken.Member != ""):
+			j.hold(exportGuarded, "an audit log is only for an operator at the council, and the issuer at a ledger", e.response == nil, e, authToken.Member)
 		case e.Kind == "GetMotions" && !operator:
 			j.hold(ownBusiness, "motions are only for operators", e.response == nil, e)
 		case e.Kind == "GetOutcomeProof" && reason == "NOT_A_PARTY":
 			id := e.request.(*pb.GetOutcomeProofRequest).Identity
-			j.hold(provable, "a party is not turned away", pass.Member != id.Buyer && pass.Member != id.Seller, e)
-		case good(editions[0]) && good(j.newest(e.Got)) && expires > e.Got+slack && expires < e.Sent+hour-slack:
-			j.hold(badInput, "a good pass is taken", reason != "BAD_PASS" && reason != "NOT_A_PARTY", e, e.Text)
+			j.hold(provable, "a party is not turned away", authToken.Member != id.Buyer && authToken.Member != id.Seller, e)
+		case good(configVersions[0]) && good(j.newest(e.Got)) && expires > e.Got+slack && expires < e.Sent+hour-slack:
+			j.hold(badInput, "a good auth token is taken", reason != "BAD_PASS" && reason != "NOT_A_PARTY", e, e.Text)
 		}
 	}
 	for x := range answered[*pb.GetInfoRequest, *pb.GetInfoResponse](j) {
@@ -227,8 +227,8 @@ func (j *judge) calls() {
 	}
 }
 
-// statement holds an attestation against all the others.
-func (j *judge) statement(a attestation, e *entry) {
+// claim holds an attestation against all the others.
+func (j *judge) claim(a attestation, e *entry) {
 	if j.atRest(e) && j.net.epoch() > 0 {
 		j.hold(pastProved, "in the end every proof holds under the present roster", j.net.holds(a, j.net.epoch(), 5) == nil, e, a.slot, "of epoch", a.epoch)
 	}
@@ -240,23 +240,23 @@ func (j *judge) statement(a attestation, e *entry) {
 }
 
 // wrongInItself checks the answer to a row against the reason that it has earned, and reports whether either says that it
-// is wrong in itself. A node may lag, but not behind the edition in the caller's pass.
-func (j *judge) wrongInItself(e *entry, row proto.Message, refusal *pb.Refusal, earns func(*edition) string) bool {
+// is wrong in itself. A node may lag, but not behind the configuration version in the caller's auth token.
+func (j *judge) wrongInItself(e *entry, row proto.Message, refusal *pb.Refusal, earns func(*configVersion) string) bool {
 	if refusal != nil {
 		j.hold(badInput, "a refusal has a reason and a sentence", refusal.Reason != "" && refusal.Message != "", e, refusal)
 	}
 	earned, known := earns(j.newest(e.Got)), int(e.request.(interface{ GetPass() *pb.Pass }).GetPass().GetEdition())
 	if refusal.GetReason() == "NOT_READY" {
-		j.hold(sdkEditions, "a row is put off only for what an edition before the pass's would not know",
-			slices.ContainsFunc(j.net.editions[:min(known, len(j.net.editions))], func(ed *edition) bool { return dated(earns(ed)) }), e, row)
+		j.hold(sdkConfigVersions, "a row is put off only for what a configuration version before the auth token's would not know",
+			slices.ContainsFunc(j.net.configVersions[:min(known, len(j.net.configVersions))], func(ed *configVersion) bool { return dated(earns(ed)) }), e, row)
 		return true
 	}
 	if !atTheDoor(earned) && !atTheDoor(refusal.GetReason()) {
 		return false
 	}
-	editions := j.between(known, e.Got)
+	configVersions := j.between(known, e.Got)
 	j.hold(badInput, "a bad row gets the reason of the first check that it fails, and no other row does", atTheDoor(refusal.GetReason()) &&
-		(refusal.Reason == earned || slices.ContainsFunc(editions, func(ed *edition) bool { return earns(ed) == refusal.Reason })), e, row, "got", refusal, "for", earned)
+		(refusal.Reason == earned || slices.ContainsFunc(configVersions, func(ed *configVersion) bool { return earns(ed) == refusal.Reason })), e, row, "got", refusal, "for", earned)
 	if earned == "BAD_SIGNATURE" {
 		j.hold(ownBusiness, "nothing is done on another's signature", refusal != nil, e, row)
 	}

@@ -2,8 +2,8 @@ package main
 
 // This file keeps both ledgers' books from what clients were told, and holds every read of positions against them.
 //
-// Orders and commits come with the version that first reflects them. Reservations do not, so each is placed in a
-// window of versions, by what had been seen before it was sent and what was sent only after it was answered.
+// Ledger transactions and commits come with the version that first reflects them. Reservations do not, so each is placed
+// in a window of versions, by what had been seen before it was sent and what was sent only after it was answered.
 
 import (
 	"cmp"
@@ -23,11 +23,11 @@ type window struct{ after, by uint64 }
 
 var never = window{math.MaxUint64, math.MaxUint64}
 
-// A movement is a change in an account at a known version, by an order or a cycle.
+// A movement is a change in an account at a known version, by a ledger transaction or a cycle.
 type movement struct {
 	version  uint64
 	amount   int64
-	answered int64  // for an order
+	answered int64  // for a ledger transaction
 	cycle    uint64 // for a cycle
 	sum      int64  // of this and all before it
 }
@@ -109,7 +109,7 @@ func reachable(target int64, amounts []int64) bool {
 	return target == 0 || len(amounts) > 0 && (reachable(target, amounts[1:]) || reachable(target-amounts[0], amounts[1:]))
 }
 
-// postingsOf yields an order's gains and losses.
+// postingsOf yields a ledger transaction's gains and losses.
 func postingsOf(o *pb.Order) (list []debit) {
 	for _, p := range o.Postings {
 		amount := int64(p.Amount)
@@ -132,7 +132,7 @@ func (j *judge) windows(ledger int) func(*outcome) window {
 			seen = append(seen, mark{x.Got, x.r.Version})
 		}
 	}
-	for _, o := range j.orders {
+	for _, o := range j.transactions {
 		if o.group == ledger && o.reason() != "ID_REUSED" && o.result.Version != 0 {
 			seen, later = append(seen, mark{o.answered, o.result.Version}), append(later, mark{o.firstSent, o.result.Version})
 		}
@@ -159,13 +159,13 @@ func (j *judge) windows(ledger int) func(*outcome) window {
 }
 
 func (j *judge) keepBooks() {
-	for _, o := range j.orders {
+	for _, o := range j.transactions {
 		if !o.applied() {
 			continue
 		}
-		for _, p := range postingsOf(o.order) {
+		for _, p := range postingsOf(o.transaction) {
 			// The load keeps its holdings far below this, and so the books need no wider numbers.
-			if j.hold(neverOverdrawn, "no order moves more than there can be", max(p.amount, -p.amount) < 1<<60, o.order) {
+			if j.hold(neverOverdrawn, "no ledger transaction moves more than there can be", max(p.amount, -p.amount) < 1<<60, o.transaction) {
 				b := j.book(p.account)
 				b.movements = append(b.movements, movement{version: o.result.Version, amount: p.amount, answered: o.answered})
 			}
@@ -302,7 +302,7 @@ func (j *judge) position(e *entry, v view, asset string, p *pb.Position) {
 		j.hold(locksHold, "in the end only standing reservations are locked", locked == least, e, a, p, "against", least)
 		return
 	}
-	j.hold(inOrder, "a position is the sum of all orders, draws and cycles up to its version", right, e, v, p, "against", sure, maybe)
+	j.hold(inOrder, "a position is the sum of all ledger transactions, draws and cycles up to its version", right, e, v, p, "against", sure, maybe)
 	if least > 0 {
 		j.hold(locksHold, "a reservation stays locked until it is ended", locked >= least, e, v, p, "against", least)
 	}
@@ -395,22 +395,22 @@ func (j *judge) supply() {
 	}
 }
 
-// refusals looks for an order that was refused although it could certainly have been met.
+// refusals looks for a ledger transaction that was refused although it could certainly have been met.
 func (j *judge) refusals() {
-	for _, o := range j.orders {
+	for _, o := range j.transactions {
 		if o.applied() || o.reason() == "ID_REUSED" || isBar(o.reason()) {
 			continue
 		}
-		if o.order.Kind == pb.Order_KIND_MINT {
-			huge := slices.ContainsFunc(o.order.Postings, func(p *pb.Posting) bool { return p.Amount >= 1<<60 })
-			j.hold(neverOverdrawn, "a mint is refused only at the limit of supply", o.reason() == "SUPPLY_LIMIT" && huge, o.order, o.result)
+		if o.transaction.Kind == pb.Order_KIND_MINT {
+			huge := slices.ContainsFunc(o.transaction.Postings, func(p *pb.Posting) bool { return p.Amount >= 1<<60 })
+			j.hold(neverOverdrawn, "a mint is refused only at the limit of supply", o.reason() == "SUPPLY_LIMIT" && huge, o.transaction, o.result)
 			continue
 		}
-		if !j.hold(badInput, "a good order is refused only for a shortfall", o.reason() == "SHORTFALL" && o.result.Version > 0, o.order, o.result) {
+		if !j.hold(badInput, "a good ledger transaction is refused only for a shortfall", o.reason() == "SHORTFALL" && o.result.Version > 0, o.transaction, o.result) {
 			continue
 		}
 		wanted := map[account]int64{}
-		for _, p := range postingsOf(o.order) {
+		for _, p := range postingsOf(o.transaction) {
 			if p.amount < 0 {
 				wanted[p.account] += min(-p.amount, maxAmount-wanted[p.account])
 			}
@@ -420,7 +420,7 @@ func (j *judge) refusals() {
 			b := j.book(a)
 			// This is what it had before that version, less all that may have gone or been locked during it.
 			free, maybe := b.total(version - 1)
-			j.saw(neverOverdrawn, "an order refused although the account held enough, counting what was locked", free >= amount)
+			j.saw(neverOverdrawn, "a ledger transaction refused although the account held enough, counting what was locked", free >= amount)
 			for _, h := range b.holds {
 				if h.from.after < version && version <= h.to.by {
 					free -= int64(h.made.request.Amount)
@@ -437,6 +437,6 @@ func (j *judge) refusals() {
 			}
 			short = short || free < amount
 		}
-		j.hold(readsTrue, "an order refused for a shortfall may have had one", short, o.order, o.result)
+		j.hold(readsTrue, "a ledger transaction refused for a shortfall may have had one", short, o.transaction, o.result)
 	}
 }

@@ -21,7 +21,7 @@ type cycleFacts struct {
 	version  [3]uint64 // at which each ledger applied the commit
 	verdicts [3][]uint64
 
-	leftOut []*pb.Obligation
+	excluded []*pb.Obligation
 	// cover is the outflow of all that the last attempt tried, and gross of all that any may have.
 	net, cover, gross map[account]int64
 }
@@ -35,7 +35,7 @@ func (j *judge) certificate(e *entry, proof *pb.Proof, digest []byte, verdict pb
 	if !j.hold(oneCertificate, "a certificate is proved by five signatures", err == nil && len(digest) == 32, e, verdict, err) {
 		return
 	}
-	j.statement(a, e)
+	j.claim(a, e)
 	if first, ok := j.certified[hash(digest)]; ok {
 		j.hold(oneCertificate, "a digest has one certificate", first == verdict, e, first, "and", verdict)
 	}
@@ -46,9 +46,11 @@ func (j *judge) certificate(e *entry, proof *pb.Proof, digest []byte, verdict pb
 // certificates checks what each description of a cycle proves by itself.
 func (j *judge) certificates() {
 	for x := range answered[*pb.GetCycleRequest, *pb.GetCycleResponse](j) {
-		// Until a cycle has closed, a node may go by an edition that is later amended.
+		// Until a cycle has closed, a node may go by a configuration version that is later amended.
 		scheduled := x.r.CutoffMs*1000 == j.net.cutoff(x.q.Cycle) || x.r.State == pb.GetCycleResponse_STATE_OPEN &&
-			slices.ContainsFunc(j.net.editions, func(ed *edition) bool { return ed.since <= x.q.Cycle && ed.cutoff(x.q.Cycle) == x.r.CutoffMs*1000 })
+			slices.ContainsFunc(j.net.configVersions, func(ed *configVersion) bool {
+				return ed.since <= x.q.Cycle && ed.cutoff(x.q.Cycle) == x.r.CutoffMs*1000
+			})
 		j.hold(cutoffCounts, "the schedule never slides", scheduled, x.entry, x.q.Cycle, x.r.CutoffMs)
 		for i, a := range x.r.Attempts {
 			p, ok := parseProposal(a.Proposal)
@@ -219,10 +221,10 @@ func (j *judge) netting() {
 				rejected++
 			case t.final.Cycle > uint64(number):
 				carried++
-				c.leftOut = append(c.leftOut, o)
+				c.excluded = append(c.excluded, o)
 			case t.final.State == pb.Status_STATE_REJECTED:
 				rejected++
-				c.leftOut = append(c.leftOut, o)
+				c.excluded = append(c.excluded, o)
 				short[t.final.Shortfall.GetMember()] = true
 				j.saw(neverOverdrawn, "a debt of 2^63-1 rejected", o.Quantity == maxAmount)
 			default:
@@ -237,9 +239,9 @@ func (j *judge) netting() {
 		}
 		j.hold(savedOnce, "a cycle's counts are those of its obligations' outcomes", settled == c.Settled && carried == c.Carried && rejected == c.Rejected,
 			"cycle", number, "counts", c.Settled, c.Carried, c.Rejected, "against", settled, carried, rejected)
-		if j.net.editionOf(uint64(number)).exclusion == "member" {
+		if j.net.configVersionOf(uint64(number)).exclusion == "member" {
 			for member := range short {
-				j.hold(ownEdition, "under the member rule, a member that is short settles nothing", !served[member], "cycle", number, member)
+				j.hold(ownConfigVersion, "under the member rule, a member that is short settles nothing", !served[member], "cycle", number, member)
 			}
 		}
 		for a, sum := range sums {
@@ -269,11 +271,11 @@ func debitsOf(o *pb.Obligation) []debit {
 	return []debit{{account{o.Seller, o.Isin}, int64(o.Quantity)}, {account{o.Buyer, cash}, int64(o.Cash)}}
 }
 
-// leftOut looks for an obligation that was left out although both parties certainly had enough for it.
-func (j *judge) leftOut() {
+// excluded looks for an obligation that was left out although both parties certainly had enough for it.
+func (j *judge) excluded() {
 	for number := uint64(1); number < uint64(len(j.cycles)); number++ {
 		c := j.cycles[number]
-		if j.net.editionOf(number).exclusion == "member" {
+		if j.net.configVersionOf(number).exclusion == "member" {
 			continue // That rule leaves out what would fit.
 		}
 		type question struct {
@@ -294,8 +296,8 @@ func (j *judge) leftOut() {
 			return !slices.ContainsFunc(debitsOf(o), func(d debit) bool { return spare(d.account, by) < d.amount })
 		}
 		before, cutoff := j.net.cutoff(number-1), j.net.cutoff(number)
-		for _, o := range c.leftOut {
-			if j.hold(leftOutFairly, "what is left out would not fit on its own", !fits(o, before), "cycle", number, "attempt", c.proposal.attempt, identityOf(o), debitsOf(o)) {
+		for _, o := range c.excluded {
+			if j.hold(excludedFairly, "what is left out would not fit on its own", !fits(o, before), "cycle", number, "attempt", c.proposal.attempt, identityOf(o), debitsOf(o)) {
 				j.hold(cutoffCounts, "what is left out would not fit with the deposits before the cut-off", !fits(o, cutoff), "cycle", number, "attempt", c.proposal.attempt, identityOf(o), debitsOf(o))
 			}
 		}

@@ -42,7 +42,7 @@ func (j *judge) history() {
 	for x := range answered[*pb.GetAmendmentsRequest, *pb.GetAmendmentsResponse](j) {
 		for _, a := range x.r.Amendments {
 			j.net, err = j.net.amended(a)
-			j.hold(fiveOperators, "an amendment has five approvals and a seal, can be carried out, and is the only one to its edition", err == nil, x.entry, err)
+			j.hold(fiveOperators, "an amendment has five approvals and a seal, can be carried out, and is the only one to its configuration version", err == nil, x.entry, err)
 		}
 	}
 	for x := range answered[*pb.GetInfoRequest, *pb.GetInfoResponse](j) {
@@ -54,25 +54,25 @@ func (j *judge) history() {
 	j.pauses = j.halts()
 }
 
-// newest returns the latest edition that can have been enacted by a time.
-func (j *judge) newest(at int64) *edition { return j.net.editionOf(j.net.open(at)) }
+// newest returns the latest configuration version that can have been enacted by a time.
+func (j *judge) newest(at int64) *configVersion { return j.net.configVersionOf(j.net.open(at)) }
 
-// inForce returns the editions under which the council may have ordered something that was first sent at one
-// time and answered at another.
-func (j *judge) inForce(sent, got int64) []*edition {
-	return j.between(j.net.editionOf(reachedBy(j.closed, sent)+1).number, got)
+// inForce returns the configuration versions under which the council may have ordered something that was
+// first sent at one time and answered at another.
+func (j *judge) inForce(sent, got int64) []*configVersion {
+	return j.between(j.net.configVersionOf(reachedBy(j.closed, sent)+1).number, got)
 }
 
-// between returns the editions from a number to the latest that can have been enacted by a time.
-func (j *judge) between(least int, got int64) []*edition {
+// between returns the configuration versions from a number to the latest that can have been enacted by a time.
+func (j *judge) between(least int, got int64) []*configVersion {
 	most := j.newest(got).number
-	return j.net.editions[min(least, most) : most+1]
+	return j.net.configVersions[min(least, most) : most+1]
 }
 
-// editionsShown holds what nodes say of editions and epochs against the history.
-func (j *judge) editionsShown() {
+// configVersionsShown holds what nodes say of configuration versions and epochs against the history.
+func (j *judge) configVersionsShown() {
 	var enacted [][]byte
-	for _, ed := range j.net.editions {
+	for _, ed := range j.net.configVersions {
 		for _, c := range ed.motion.changes {
 			j.saw(fiveOperators, "enacted: "+changeKinds[c.kind].name, true)
 			if c.kind == replaceNode {
@@ -86,7 +86,7 @@ func (j *judge) editionsShown() {
 		j.hold(seatsByAmendment, "handovers are the replacements that were enacted, in order", i < len(enacted) && bytes.Equal(r.change, enacted[i]), "epoch", i+1)
 	}
 	for x := range answered[*pb.GetAmendmentsRequest, *pb.GetAmendmentsResponse](j) {
-		j.hold(fiveOperators, "no edition is reached before its cut-off, or without an amendment", j.quiet == 0 || int(x.r.Edition) <= j.newest(x.Got).number, x.entry, x.r.Edition)
+		j.hold(fiveOperators, "no configuration version is reached before its cut-off, or without an amendment", j.quiet == 0 || int(x.r.Edition) <= j.newest(x.Got).number, x.entry, x.r.Edition)
 		if j.atRest(x.entry) {
 			j.hold(fiveOperators, "in the end every authority has every amendment", int(x.r.Edition) == j.net.latest().number && (x.q.After >= x.r.Edition || len(x.r.Amendments) > 0), x.entry, x.r.Edition)
 		}
@@ -101,7 +101,7 @@ func (j *judge) editionsShown() {
 		j.hold(retiredKeys, "a retired process stops", e.Text == "", e, e.Text)
 	}
 	for _, e := range j.notesOf(noteFreshSDK) {
-		j.hold(sdkEditions, "a client that has only the genesis finds a new member's obligation", slices.Contains([]string{"pending", "carried", "settled", "rejected"}, e.Text), e.Text)
+		j.hold(sdkConfigVersions, "a client that has only the genesis finds a new member's obligation", slices.Contains([]string{"pending", "carried", "settled", "rejected"}, e.Text), e.Text)
 	}
 }
 
@@ -121,7 +121,7 @@ func (j *judge) motions() {
 			all[digest] = &votes{motion: m, sent: map[int]bool{}, counted: map[int]bool{}}
 		}
 		v, counted := all[digest], x.r != nil && x.r.Refusal == nil
-		if !slices.ContainsFunc(j.between(int(x.q.Pass.GetEdition()), x.Got), func(ed *edition) bool { return j.net.verify(ed.keys[operatorName(authority)], digest, signature) }) {
+		if !slices.ContainsFunc(j.between(int(x.q.Pass.GetEdition()), x.Got), func(ed *configVersion) bool { return j.net.verify(ed.keys[operatorName(authority)], digest, signature) }) {
 			j.hold(fiveOperators, "an approval by another's key, or a replaced one, is refused", !counted, x.entry, m.note, authority)
 			continue
 		}
@@ -156,23 +156,23 @@ func (j *judge) motions() {
 		}
 	}
 	for x := range answered[*pb.GetMotionsRequest, *pb.GetMotionsResponse](j) {
-		for _, docket := range x.r.Dockets {
-			m := (&dec{rest: docket.Motion}).motion()
+		for _, motionStatus := range x.r.Dockets {
+			m := (&dec{rest: motionStatus.Motion}).motion()
 			digest := j.net.motionDigest(m)
 			v, ed := all[digest], j.net.enacting(digest)
-			right := v != nil && !slices.ContainsFunc(groups[council], func(i int) bool { return docket.Approvers>>i&1 == 1 && !v.sent[i] })
-			switch docket.State {
+			right := v != nil && !slices.ContainsFunc(groups[council], func(i int) bool { return motionStatus.Approvers>>i&1 == 1 && !v.sent[i] })
+			switch motionStatus.State {
 			case pb.Docket_STATE_ENACTED:
-				right = right && ed != nil && ed.since == docket.Cycle+1
+				right = right && ed != nil && ed.since == motionStatus.Cycle+1
 			case pb.Docket_STATE_LAPSED:
-				right = right && ed == nil && len(v.counted) < 5 && j.net.cutoff(docket.Cycle) >= m.lapses*1000
-				j.saw(fiveOperators, "a docket that had lapsed", true)
+				right = right && ed == nil && len(v.counted) < 5 && j.net.cutoff(motionStatus.Cycle) >= m.lapses*1000
+				j.saw(fiveOperators, "a motion status that had lapsed", true)
 			case pb.Docket_STATE_VOID:
 				right = right && ed == nil
 			default:
 				right = right && !(j.atRest(x.entry) && (ed != nil || m.lapses*1000 < j.net.cutoff(reachedBy(j.closed, j.quiet))-2*longestCycle.Microseconds()))
 			}
-			j.hold(fiveOperators, "a docket has only approvals that were given, and the motion's true fate", right, x.entry, m.note, docket.Approvers, docket.State, docket.Cycle)
+			j.hold(fiveOperators, "a motion status has only approvals that were given, and the motion's true fate", right, x.entry, m.note, motionStatus.Approvers, motionStatus.State, motionStatus.Cycle)
 		}
 	}
 }
@@ -181,8 +181,8 @@ func (j *judge) motions() {
 type pause struct{ from, to uint64 }
 
 func (j *judge) halts() (pauses []pause) {
-	for i, ed := range j.net.editions[1:] {
-		if was := j.net.editions[i].halted; ed.halted && !was {
+	for i, ed := range j.net.configVersions[1:] {
+		if was := j.net.configVersions[i].halted; ed.halted && !was {
 			pauses = append(pauses, pause{ed.since - 1, 1 << 32})
 		} else if was && !ed.halted {
 			pauses[len(pauses)-1].to = ed.since - 1
@@ -210,28 +210,28 @@ func (j *judge) duringHalts() {
 	}
 }
 
-// barredRows holds the answer to each order and request against the editions that it can have met.
+// barredRows holds the answer to each ledger transaction and request against the configuration versions that it can have met.
 func (j *judge) barredRows() {
-	for _, known := range []map[hash]*outcome{j.orders, j.requests} {
+	for _, known := range []map[hash]*outcome{j.transactions, j.requests} {
 		for digest, o := range known {
-			editions := j.inForce(o.firstSent, o.answered)
-			bar := func(ed *edition) string { return ed.barsRequest(o.request) }
-			if o.order != nil {
+			configVersions := j.inForce(o.firstSent, o.answered)
+			bar := func(ed *configVersion) string { return ed.barsRequest(o.request) }
+			if o.transaction != nil {
 				// A ledger takes an amendment before the commit of the cycle whose cut enacted it.
-				editions = j.between(j.net.editionOf(j.cycleAt(o.group, max(1, o.result.Version)-1)+1).number, o.answered)
-				bar = func(ed *edition) string { return ed.barsOrder(o.order) }
+				configVersions = j.between(j.net.configVersionOf(j.cycleAt(o.group, max(1, o.result.Version)-1)+1).number, o.answered)
+				bar = func(ed *configVersion) string { return ed.barsTransaction(o.transaction) }
 			}
 			if o.reason() == "ID_REUSED" {
 				continue
 			}
-			j.hold(replacedKeys, "an order or request is answered only on a key that was good", slices.ContainsFunc(editions, func(ed *edition) bool {
+			j.hold(replacedKeys, "a ledger transaction or request is answered only on a key that was good", slices.ContainsFunc(configVersions, func(ed *configVersion) bool {
 				return slices.ContainsFunc(o.signatures, func(s []byte) bool { return j.net.verify(j.net.key(ed, o.signer, o.group), digest, s) })
 			}), o.usedID, o.result)
-			j.hold(ownEdition, "an order or request is barred if, and only if, its edition says so", slices.ContainsFunc(editions, func(ed *edition) bool {
+			j.hold(ownConfigVersion, "a ledger transaction or request is barred if, and only if, its configuration version says so", slices.ContainsFunc(configVersions, func(ed *configVersion) bool {
 				return bar(ed) == o.reason() || bar(ed) == "" && !isBar(o.reason())
-			}), o.order, o.request, o.result)
-			j.saw(ownEdition, "an order refused as "+o.reason(), isBar(o.reason()) && o.order != nil)
-			j.saw(ownEdition, "a request refused as "+o.reason(), isBar(o.reason()) && o.order == nil)
+			}), o.transaction, o.request, o.result)
+			j.saw(ownConfigVersion, "a ledger transaction refused as "+o.reason(), isBar(o.reason()) && o.transaction != nil)
+			j.saw(ownConfigVersion, "a request refused as "+o.reason(), isBar(o.reason()) && o.transaction == nil)
 		}
 	}
 }

@@ -22,7 +22,7 @@ const (
 // releasesByMotion ends each reservation that an enacted motion covers, unless its beneficiary was first.
 // The load makes no reservation while a motion that would cover it is under way.
 func (j *judge) releasesByMotion() {
-	shown := make([]int64, len(j.net.editions))
+	shown := make([]int64, len(j.net.configVersions))
 	for x := range answered[*pb.GetAmendmentsRequest, *pb.GetAmendmentsResponse](j) {
 		for number := min(int(x.r.Edition), len(shown)-1); number > 0 && shown[number] == 0; number-- {
 			shown[number] = x.Got
@@ -34,7 +34,7 @@ func (j *judge) releasesByMotion() {
 			released[id] = cmp.Or(released[id], x.Got)
 		}
 	}
-	for _, ed := range j.net.editions {
+	for _, ed := range j.net.configVersions {
 		for _, c := range ed.motion.changes {
 			if c.kind != releaseReservations {
 				continue
@@ -111,16 +111,16 @@ func (j *judge) quotas() {
 				continue
 			}
 			most := 0
-			for _, o := range j.orders {
+			for _, o := range j.transactions {
 				if o.group == groupOf(x.Node) && o.signer == x.q.Orders[i].From && o.signer != "" && o.firstSent < x.Got {
-					most += transferWeight + (1+newAccountWeight)*len(o.order.Postings)
+					most += transferWeight + (1+newAccountWeight)*len(o.transaction.Postings)
 				}
 			}
 			j.hold(overload, "QUOTA_SPENT goes only to a member that has sent that much", most >= transferQuota, x.entry, x.q.Orders[i].From, most)
 		}
 	}
 	weights := map[spender]map[uint64][]int{}
-	for _, o := range j.orders {
+	for _, o := range j.transactions {
 		if o.signer == "" || o.result.Version == 0 || o.reason() == "ID_REUSED" {
 			continue
 		}
@@ -134,7 +134,7 @@ func (j *judge) quotas() {
 		if weights[s] == nil {
 			weights[s] = map[uint64][]int{}
 		}
-		weights[s][cycle] = append(weights[s][cycle], transferWeight+len(o.order.Postings))
+		weights[s][cycle] = append(weights[s][cycle], transferWeight+len(o.transaction.Postings))
 	}
 	for s, byCycle := range weights {
 		for cycle, taken := range byCycle {
@@ -155,20 +155,20 @@ func (j *judge) nettingCosts() {
 			continue
 		}
 		n := x.r.Netting
-		j.hold(leftOutFairly, "netting keeps to its budget, leaves out what fits only if that binds, and costs the same everywhere",
+		j.hold(excludedFairly, "netting keeps to its budget, leaves out what fits only if that binds, and costs the same everywhere",
 			n.GetSteps() <= n.GetBudget() && (n.GetBound() || n.GetLeftOut() == 0) && proto.Equal(n, j.cycles[x.q.Cycle].Netting), x.entry, "cycle", x.q.Cycle, n)
 	}
 	for id, t := range j.trades {
 		short := t.final.GetShortfall()
-		if short == nil || j.net.editionOf(t.final.Cycle).exclusion == "member" {
+		if short == nil || j.net.configVersionOf(t.final.Cycle).exclusion == "member" {
 			continue
 		}
-		j.saw(leftOutFairly, "a root cause", !short.KnockOn)
+		j.saw(excludedFairly, "a root cause", !short.KnockOn)
 		if short.KnockOn {
-			failed := slices.ContainsFunc(j.cycles[t.final.Cycle].leftOut, func(o *pb.Obligation) bool {
+			failed := slices.ContainsFunc(j.cycles[t.final.Cycle].excluded, func(o *pb.Obligation) bool {
 				return o.Seller == short.Member && short.Asset == cash || o.Buyer == short.Member && short.Asset == o.Isin
 			})
-			j.hold(leftOutFairly, "a knock-on is of an asset that somebody failed to give that member in that cycle", failed, id, t.final)
+			j.hold(excludedFairly, "a knock-on is of an asset that somebody failed to give that member in that cycle", failed, id, t.final)
 		}
 	}
 }

@@ -61,7 +61,7 @@ func (j *judge) submissions() {
 		}
 		for i, o := range x.q.Obligations {
 			a, t := x.r.Answers[i], j.trades[identityOf(o)]
-			if j.wrongInItself(x.entry, o, a.Refusal, func(ed *edition) string { return j.net.checkObligation(ed, o) }) {
+			if j.wrongInItself(x.entry, o, a.Refusal, func(ed *configVersion) string { return j.net.checkObligation(ed, o) }) {
 				continue
 			}
 			if !j.hold(badInput, "a good row is not refused without proof", a.Attestation != nil && int(*a.Attestation) < len(x.r.Attestations), x.entry, o, a) {
@@ -69,7 +69,7 @@ func (j *judge) submissions() {
 			}
 			proof, err := j.net.provesAnswer(&pb.Proof{Attestation: x.r.Attestations[*a.Attestation], Index: a.Index, Path: a.Path}, o, a)
 			if j.hold(ackProved, "an answer is proved by five signatures", err == nil, x.entry, o.TradeId, err) {
-				j.statement(proof, x.entry)
+				j.claim(proof, x.entry)
 			}
 			born[proof.slot] = max(born[proof.slot], t.firstSent)
 			j.tradeDate(x.entry, o, reasonOf(a))
@@ -87,7 +87,7 @@ func (j *judge) submissions() {
 				alone = append(alone, func() {
 					if t.saved == nil {
 						t.saved, t.acknowledged, t.signers, t.first, t.batch = o, x.Got, proof.signers, a.Cycle, t.cancelled.batch
-						j.hold(ownEdition, "nothing is saved for a cycle that bars it", j.net.editionOf(t.first).barsObligation(o) == "", x.entry, o, "cycle", t.first)
+						j.hold(ownConfigVersion, "nothing is saved for a cycle that bars it", j.net.configVersionOf(t.first).barsObligation(o) == "", x.entry, o, "cycle", t.first)
 						j.saw(cancelsWin, "it saved an obligation that was never acknowledged itself", true)
 					}
 				})
@@ -103,7 +103,7 @@ func (j *judge) submissions() {
 				t.saved, t.acknowledged, t.signers, t.first, t.batch = o, x.Got, proof.signers, a.Cycle, proof.number
 				afterwards = append(afterwards, func() {
 					j.hold(replacedKeys, "an obligation is saved on its cycle's keys", j.signedFor(t, t.first, false) || t.cancelled.cycle == t.first, x.entry, o, "cycle", t.first)
-					j.hold(ownEdition, "nothing is saved for a cycle that bars it", j.net.editionOf(t.first).barsObligation(o) == "", x.entry, o, "cycle", t.first)
+					j.hold(ownConfigVersion, "nothing is saved for a cycle that bars it", j.net.configVersionOf(t.first).barsObligation(o) == "", x.entry, o, "cycle", t.first)
 				})
 				j.hold(cutoffCounts, "an obligation acknowledged before a cut-off is in that cycle", a.Cycle >= 1 && a.Cycle <= j.net.open(x.Got), x.entry, o.TradeId, "cycle", a.Cycle)
 			default:
@@ -120,26 +120,27 @@ func (j *judge) submissions() {
 	}
 }
 
-// signedFor reports whether the saved terms, or their cancellation, were ever sent with the keys of a cycle's edition.
+// signedFor reports whether the saved terms, or their cancellation, were ever sent with the keys of a cycle's
+// configuration version.
 func (j *judge) signedFor(t *trade, cycle uint64, cancel bool) bool {
 	return t.saved != nil && slices.ContainsFunc(t.copies, func(o *pb.Obligation) bool {
-		return o.Cancel == cancel && differences(o, t.saved) == 0 && j.net.checkObligation(j.net.editionOf(cycle), o) == ""
+		return o.Cancel == cancel && differences(o, t.saved) == 0 && j.net.checkObligation(j.net.configVersionOf(cycle), o) == ""
 	})
 }
 
 // barred checks a refusal that is due to an amendment.
-func (j *judge) barred(e *entry, o *pb.Obligation, reason string, batch uint64, editions []*edition) {
+func (j *judge) barred(e *entry, o *pb.Obligation, reason string, batch uint64, configVersions []*configVersion) {
 	t := j.trades[identityOf(o)]
-	j.hold(ownEdition, "an obligation is refused only by an edition that was in force", slices.ContainsFunc(editions, func(ed *edition) bool {
+	j.hold(ownConfigVersion, "an obligation is refused only by a configuration version that was in force", slices.ContainsFunc(configVersions, func(ed *configVersion) bool {
 		return cmp.Or(j.net.checkObligation(ed, o), ed.barsObligation(o)) == reason
 	}), e, o, reason)
 	answered := t.saved != nil && t.batch < batch
 	if o.Cancel && reason == "KEY_REPLACED" {
 		answered = t.cancelled.terms != nil && t.cancelled.batch < batch
 	}
-	j.hold(ownEdition, "no amendment refuses a retry or a cancellation of what is saved", !answered, e, o, reason)
-	j.saw(ownEdition, "an obligation refused as "+reason, true)
-	j.saw(ownEdition, "an obligation refused, and saved later", t.saved != nil)
+	j.hold(ownConfigVersion, "no amendment refuses a retry or a cancellation of what is saved", !answered, e, o, reason)
+	j.saw(ownConfigVersion, "an obligation refused as "+reason, true)
+	j.saw(ownConfigVersion, "an obligation refused, and saved later", t.saved != nil)
 }
 
 // tradeDate checks the window of dates, leaving a day's doubt at each end.
@@ -187,7 +188,7 @@ func (j *judge) toldFairly(t *trade, reader string, s *pb.Status) bool {
 		return s.Shortfall.Lacked > 0 && short.asset != ""
 	}
 	owed := short == account{t.saved.Buyer, cash} || short == account{t.saved.Seller, t.saved.Isin}
-	return s.Shortfall.Lacked == 0 && (owed || short.asset == "" && j.net.editionOf(s.Cycle).exclusion == "member")
+	return s.Shortfall.Lacked == 0 && (owed || short.asset == "" && j.net.configVersionOf(s.Cycle).exclusion == "member")
 }
 
 // statuses finds each obligation's outcome, and reports whether all have one.
@@ -205,7 +206,7 @@ func (j *judge) statuses() bool {
 				j.hold(ownBusiness, "a status is only for the parties", s.State == pb.Status_STATE_UNSPECIFIED && s.FirstCycle == 0 && s.Shortfall == nil, x.entry, id, s)
 				continue
 			}
-			if s.State == pb.Status_STATE_UNSPECIFIED && j.wrongInItself(x.entry, m, s.Refusal, func(ed *edition) string { return ed.checkIdentity(m) }) {
+			if s.State == pb.Status_STATE_UNSPECIFIED && j.wrongInItself(x.entry, m, s.Refusal, func(ed *configVersion) string { return ed.checkIdentity(m) }) {
 				continue
 			}
 			if t == nil || t.saved == nil {
@@ -225,7 +226,7 @@ func (j *judge) statuses() bool {
 				continue
 			}
 			j.hold(readsTrue, "a status has the acknowledgement's cycle", s.FirstCycle == t.first, x.entry, id, s, "acknowledged for", t.first)
-			j.hold(leftOutFairly, "the member that was short is told the amount, the same each time, and nobody else is", j.toldFairly(t, x.q.Pass.Member, s), x.entry, id, s)
+			j.hold(excludedFairly, "the member that was short is told the amount, the same each time, and nobody else is", j.toldFairly(t, x.q.Pass.Member, s), x.entry, id, s)
 			switch {
 			case isFinal(s) && t.final == nil:
 				t.final = s
@@ -234,7 +235,7 @@ func (j *judge) statuses() bool {
 					sameOutcome(s, t.final), x.entry, id, s, "after", t.final)
 			case s.State == pb.Status_STATE_CARRIED:
 				carried = append(carried, func() {
-					j.hold(leftOutFairly, "a carried obligation ends in a later cycle", s.Cycle >= t.first && s.Cycle < t.final.GetCycle(), x.entry, id, s, "then", t.final)
+					j.hold(excludedFairly, "a carried obligation ends in a later cycle", s.Cycle >= t.first && s.Cycle < t.final.GetCycle(), x.entry, id, s, "then", t.final)
 				})
 			}
 		}
@@ -259,22 +260,22 @@ func (j *judge) statuses() bool {
 	return complete
 }
 
-// ending follows an obligation through its cycles, each under its own edition, to the outcome that it was given.
+// ending follows an obligation through its cycles, each under its own configuration version, to the outcome that it was given.
 func (j *judge) ending(t *trade) {
 	s, id, reason := t.final, identityOf(t.saved), t.final.Refusal.GetReason()
-	ed := j.net.editionOf(s.Cycle)
-	// bars are the editions after its first cycle's that bar it. The first of them spares only an attempt under way.
-	bars := slices.DeleteFunc(slices.Clone(j.net.editions), func(ed *edition) bool { return ed.since <= t.first || ed.barsObligation(t.saved) == "" })
+	ed := j.net.configVersionOf(s.Cycle)
+	// bars are the configuration versions after its first cycle's that bar it. The first of them spares only an attempt under way.
+	bars := slices.DeleteFunc(slices.Clone(j.net.configVersions), func(ed *configVersion) bool { return ed.since <= t.first || ed.barsObligation(t.saved) == "" })
 	tried := func(number uint64) {
 		if len(bars) > 0 {
-			j.hold(ownEdition, "no attempt that follows a suspension or a delisting tries what was saved before", !j.proposedAfter(number, bars[0].since-1), id, s, "cycle", number, "barred from", bars[0].since)
+			j.hold(ownConfigVersion, "no attempt that follows a suspension or a delisting tries what was saved before", !j.proposedAfter(number, bars[0].since-1), id, s, "cycle", number, "barred from", bars[0].since)
 		}
 	}
 	if !struck(s) {
 		tried(s.Cycle)
 	}
 	for number := t.first; number < s.Cycle; number++ {
-		j.hold(leftOutFairly, "nothing is carried past its limit", number < t.first+j.net.editionOf(number).carry, id, s)
+		j.hold(excludedFairly, "nothing is carried past its limit", number < t.first+j.net.configVersionOf(number).carry, id, s)
 		tried(number)
 	}
 	// A cancellation and a bar may strike in the same cycle. Either reason is then true.
@@ -287,19 +288,19 @@ func (j *judge) ending(t *trade) {
 		j.saw(cancelsWin, "it lost by one cycle", t.cancelled.cycle == s.Cycle+1)
 	}
 	if isBar(reason) {
-		j.hold(ownEdition, "only a suspension or a delisting that came before its cycle's commit strikes an obligation", slices.ContainsFunc(bars, func(ed *edition) bool {
+		j.hold(ownConfigVersion, "only a suspension or a delisting that came before its cycle's commit strikes an obligation", slices.ContainsFunc(bars, func(ed *configVersion) bool {
 			return (ed.bars(cash, id.buyer, id.seller) == reason || ed.bars(t.saved.Isin) == reason) && reachedBy(j.committed, j.net.cutoff(ed.since-1)) < s.Cycle
 		}), id, s)
-		j.saw(ownEdition, "struck in a cycle that had closed before the bar was enacted", len(bars) > 0 && s.Cycle < bars[0].since-1)
+		j.saw(ownConfigVersion, "struck in a cycle that had closed before the bar was enacted", len(bars) > 0 && s.Cycle < bars[0].since-1)
 	}
 	switch {
 	case s.State == pb.Status_STATE_SETTLED:
-		j.saw(leftOutFairly, "settled after being carried", s.Cycle > t.first)
+		j.saw(excludedFairly, "settled after being carried", s.Cycle > t.first)
 	case !struck(s):
-		j.hold(leftOutFairly, "a rejection comes after all the carry cycles", s.Cycle >= t.first+ed.carry, id, s)
+		j.hold(excludedFairly, "a rejection comes after all the carry cycles", s.Cycle >= t.first+ed.carry, id, s)
 		short := account{s.Shortfall.GetMember(), s.Shortfall.GetAsset()}
 		owed := short == account{id.buyer, cash} || short == account{id.seller, t.saved.Isin}
-		j.hold(leftOutFairly, "a rejection says which party lacked what", reason == "SHORTFALL" &&
+		j.hold(excludedFairly, "a rejection says which party lacked what", reason == "SHORTFALL" &&
 			(owed || ed.exclusion == "member" && (short.member == id.buyer || short.member == id.seller)), t.saved, s)
 	}
 }

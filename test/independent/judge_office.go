@@ -191,12 +191,12 @@ func (j *judge) accountStatements() {
 			}
 		}
 		maps.DeleteFunc(excess, func(_ sum, amount int64) bool { return amount == 0 })
-		j.hold(statementsTrue, "a cycle's movements are its net leg and the orders since the cycle before", len(excess) == 0, x.entry, member, excess)
+		j.hold(statementsTrue, "a cycle's movements are its net leg and the ledger transactions since the cycle before", len(excess) == 0, x.entry, member, excess)
 	}
 }
 
 // ended reports whether a conclusion is how its obligation did end.
-func (j *judge) ended(c conclusion) bool {
+func (j *judge) ended(c cycleOutcomes) bool {
 	t := j.trades[identityOf(c.terms)]
 	return t != nil && t.saved != nil && differences(c.terms, t.saved) == 0 && c.cycle == t.final.Cycle && c.reason == t.final.Refusal.GetReason()
 }
@@ -216,7 +216,7 @@ func (j *judge) proofs() {
 		j.hold(provable, "an authority proves the true ending, and no other",
 			err == nil && proto.Equal(identityOf(c.terms).message(), id) && j.ended(c) && digest == j.cycles[c.cycle].digest, x.entry, c, err)
 	}
-	for _, e := range j.notesOf(noteTestimony) {
+	for _, e := range j.notesOf(noteOutcomeProof) {
 		c, digest, err := j.net.testified(e.Bytes)
 		j.hold(provable, "a testimony holds by the genesis alone, and has the true ending and commit",
 			err == nil && c.terms.TradeId == e.Text && j.ended(c) && digest == j.cycles[c.cycle].digest, e.Text, c, err)

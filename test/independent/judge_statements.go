@@ -57,10 +57,10 @@ func (j *judge) closingBalances() map[period]map[string]holding {
 // runningBalances follows each cycle's movements, one by one, from the balances before to those after.
 func (j *judge) runningBalances() {
 	closing, final := j.closingBalances(), j.finality()
-	orders := map[usedID]*outcome{}
-	for _, o := range j.orders {
+	transactions := map[usedID]*outcome{}
+	for _, o := range j.transactions {
 		if o.applied() {
-			orders[o.usedID] = o
+			transactions[o.usedID] = o
 		}
 	}
 	listed := map[period][]*pb.Movement{}
@@ -73,7 +73,7 @@ func (j *judge) runningBalances() {
 				j.hold(statementsTrue, "a cycle's movements and their times are the same at every replica and time", same, x.entry, p)
 			}
 			listed[p] = movements
-			j.orderApplied(x.entry, p, movements, orders, final[p.ledger][cycle])
+			j.transactionApplied(x.entry, p, movements, transactions, final[p.ledger][cycle])
 
 			opening, known := closing[period{ledger: p.ledger, member: p.member, cycle: cycle - 1}]
 			if !known {
@@ -95,8 +95,8 @@ func (j *judge) runningBalances() {
 	}
 }
 
-// orderApplied holds each movement against the order, reservation or commit that caused it. finalMS is 0 if it is not known.
-func (j *judge) orderApplied(e *entry, p period, movements []*pb.Movement, orders map[usedID]*outcome, finalMS int64) {
+// transactionApplied holds each movement against the order, reservation or commit that caused it. finalMS is 0 if it is not known.
+func (j *judge) transactionApplied(e *entry, p period, movements []*pb.Movement, transactions map[usedID]*outcome, finalMS int64) {
 	var reached uint64 // The movements so far cannot all have been applied before this version.
 	for _, m := range movements {
 		var versions window
@@ -124,8 +124,8 @@ func (j *judge) orderApplied(e *entry, p period, movements []*pb.Movement, order
 			} else if m.Kind == pb.Movement_KIND_TRANSFER {
 				signer = m.Counterparty
 			}
-			o := orders[usedID{p.ledger, signer, m.Id}]
-			if !j.hold(statementsTrue, "a deposit, withdrawal or transfer is an order that was carried out", o != nil && m.Pledged == 0, e, p, m) {
+			o := transactions[usedID{p.ledger, signer, m.Id}]
+			if !j.hold(statementsTrue, "a deposit, withdrawal or transfer is a ledger transaction that was carried out", o != nil && m.Pledged == 0, e, p, m) {
 				continue
 			}
 			versions, caused = window{after: o.result.Version - 1, by: o.result.Version}, o.firstSent

@@ -35,11 +35,11 @@ func (r *run) releaseByMotion(dice *rand.Rand) {
 	})
 	draw(made[0]) // It is too late.
 	draw(made[1]) // The motion did not cover it.
-	r.insist(r.ctx, groups[council], 3, 3, &pb.ListReservationsRequest{Pass: r.pass(robbed, council)})
+	r.insist(r.ctx, groups[council], 3, 3, &pb.ListReservationsRequest{Pass: r.authToken(robbed, council)})
 	r.enact(r.ctx, dice, change{kind: releaseReservations, name: robbed})
 	for _, q := range made {
 		for sleep(r.ctx, 10*time.Millisecond) {
-			read, _ := r.insist(r.ctx, groups[council], 1, 1, &pb.GetReservationRequest{Pass: r.pass(robbed, council), Member: robbed, Id: q.Id}).(*pb.GetReservationResponse)
+			read, _ := r.insist(r.ctx, groups[council], 1, 1, &pb.GetReservationRequest{Pass: r.authToken(robbed, council), Member: robbed, Id: q.Id}).(*pb.GetReservationResponse)
 			if state := read.GetState(); state == pb.GetReservationResponse_STATE_RELEASED || state == pb.GetReservationResponse_STATE_DRAWN {
 				break
 			}
@@ -49,7 +49,7 @@ func (r *run) releaseByMotion(dice *rand.Rand) {
 
 // listReservations reads a page of open reservations, from the start or from any reservation that was asked for.
 func (r *run) listReservations(ctx context.Context, dice *rand.Rand, node int) {
-	request := &pb.ListReservationsRequest{Pass: r.pass(pick(dice, slices.Concat(rich, thin)), council), Holder: pick(dice, []string{"", "", rich[0], thin[0]})}
+	request := &pb.ListReservationsRequest{Pass: r.authToken(pick(dice, slices.Concat(rich, thin)), council), Holder: pick(dice, []string{"", "", rich[0], thin[0]})}
 	r.mu.Lock()
 	if len(r.reservations) > 0 && dice.IntN(3) == 0 {
 		if q := recent(dice, r.reservations); slices.Contains(members, q.Member) {
@@ -65,17 +65,17 @@ func (r *run) listReservations(ctx context.Context, dice *rand.Rand, node int) {
 func (e *episode) spendQuota() {
 	e.partition(groups[council])
 	for range 40 {
-		var orders []*pb.Order
+		var transactions []*pb.Order
 		for range 2 {
-			o := e.order(pb.Order_KIND_TRANSFER, spendthrift, rich[0], cash, 1<<45)
+			o := e.transaction(pb.Order_KIND_TRANSFER, spendthrift, rich[0], cash, 1<<45)
 			o.Postings = slices.Repeat(o.Postings, 1024)
-			orders = append(orders, e.signOrder(o, reserve))
+			transactions = append(transactions, e.signTransaction(o, reserve))
 		}
-		e.spawn(func() { e.place(e.ctx, reserve, orders...) })
+		e.spawn(func() { e.place(e.ctx, reserve, transactions...) })
 		sleep(e.ctx, cycle/20)
 	}
 	for range 5 {
 		sleep(e.ctx, cycle/4)
-		e.spawn(func() { e.place(e.ctx, reserve, e.order(pb.Order_KIND_TRANSFER, spendthrift, rich[0], cash, 1)) })
+		e.spawn(func() { e.place(e.ctx, reserve, e.transaction(pb.Order_KIND_TRANSFER, spendthrift, rich[0], cash, 1)) })
 	}
 }

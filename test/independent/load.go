@@ -60,9 +60,9 @@ func (r *run) newKey(name string) []byte {
 	return r.keep(ed25519.NewKeyFromSeed(seed[:]))
 }
 
-// secret returns a member's or an operator's key in an edition, or for no name an issuer's. A stranger gets the key
-// with which it would be admitted.
-func (r *run) secret(ed *edition, name string, group int) ed25519.PrivateKey {
+// secret returns a member's or an operator's key in a configuration version, or for no name an issuer's. A stranger
+// gets the key with which it would be admitted.
+func (r *run) secret(ed *configVersion, name string, group int) ed25519.PrivateKey {
 	public := r.net.key(ed, name, group)
 	if public == nil {
 		public = r.newKey(name)
@@ -75,29 +75,29 @@ func (r *run) sign(name string, group int, digest hash) []byte {
 	return ed25519.Sign(r.secret(r.known().latest(), name, group), digest[:])
 }
 
-func (r *run) passUntil(ed *edition, name string, group int, expires time.Time) *pb.Pass {
+func (r *run) authTokenUntil(ed *configVersion, name string, group int, expires time.Time) *pb.Pass {
 	p := &pb.Pass{Member: name, ExpiresMs: uint64(expires.UnixMilli()), Edition: uint32(ed.number)}
-	digest := r.net.passDigest(p, group)
+	digest := r.net.authTokenDigest(p, group)
 	p.Signature = ed25519.Sign(r.secret(ed, name, group), digest[:])
 	return p
 }
 
-func (r *run) pass(name string, group int) *pb.Pass {
+func (r *run) authToken(name string, group int) *pb.Pass {
 	ed, expires := r.known().latest(), time.Now().Truncate(10*time.Minute).Add(50*time.Minute)
 	key := fmt.Sprint(name, "/", group, "/", expires.Unix(), "/", ed.number)
-	p, ok := r.passes.Load(key)
+	p, ok := r.authTokens.Load(key)
 	if !ok {
-		p, _ = r.passes.LoadOrStore(key, r.passUntil(ed, name, group, expires))
+		p, _ = r.authTokens.LoadOrStore(key, r.authTokenUntil(ed, name, group, expires))
 	}
 	return p.(*pb.Pass)
 }
 
-// carrier returns the pass with which a member writes. One whose own may fail meanwhile has another carry its rows.
+// carrier returns the auth token with which a member writes. One whose own may fail meanwhile has another carry its rows.
 func (r *run) carrier(name string) *pb.Pass {
 	if slices.Contains(wards, name) || !slices.Contains(members, name) {
 		name = rich[1]
 	}
-	return r.pass(name, council)
+	return r.authToken(name, council)
 }
 
 func (r *run) signObligation(o *pb.Obligation) *pb.Obligation {
@@ -106,8 +106,8 @@ func (r *run) signObligation(o *pb.Obligation) *pb.Obligation {
 	return o
 }
 
-func (r *run) signOrder(o *pb.Order, ledger int) *pb.Order {
-	o.Signature = r.sign(o.From, ledger, r.net.orderDigest(o, ledger))
+func (r *run) signTransaction(o *pb.Order, ledger int) *pb.Order {
+	o.Signature = r.sign(o.From, ledger, r.net.transactionDigest(o, ledger))
 	return o
 }
 
@@ -123,9 +123,9 @@ func (r *run) obligation(buyer, seller, isin string, quantity, price uint64) *pb
 	})
 }
 
-func (r *run) order(kind pb.Order_Kind, from, member, asset string, amount uint64) *pb.Order {
+func (r *run) transaction(kind pb.Order_Kind, from, member, asset string, amount uint64) *pb.Order {
 	postings := []*pb.Posting{{Member: member, Asset: asset, Amount: amount}}
-	return r.signOrder(&pb.Order{Kind: kind, Id: r.newID("O"), From: from, Postings: postings}, ledgerOf(asset))
+	return r.signTransaction(&pb.Order{Kind: kind, Id: r.newID("O"), From: from, Postings: postings}, ledgerOf(asset))
 }
 
 // sentBefore is a request that has had its answer, and may be sent again at any time.
@@ -164,8 +164,8 @@ func (r *run) submit(member string, rows ...*pb.Obligation) {
 	}
 }
 
-func (r *run) place(ctx context.Context, ledger int, orders ...*pb.Order) {
-	response, _ := r.write(ctx, ledger, 3, 2, &pb.PlaceOrdersRequest{Pass: r.pass("", ledger), Orders: orders}).(*pb.PlaceOrdersResponse)
+func (r *run) place(ctx context.Context, ledger int, transactions ...*pb.Order) {
+	response, _ := r.write(ctx, ledger, 3, 2, &pb.PlaceOrdersRequest{Pass: r.authToken("", ledger), Orders: transactions}).(*pb.PlaceOrdersResponse)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, result := range response.GetResults() {
@@ -233,7 +233,7 @@ func (r *run) fund(ctx context.Context) {
 				mint.Postings = append(mint.Postings, &pb.Posting{Member: m, Asset: asset, Amount: little})
 			}
 		}
-		r.place(ctx, ledger, r.signOrder(mint, ledger))
+		r.place(ctx, ledger, r.signTransaction(mint, ledger))
 	}
 }
 
@@ -362,7 +362,7 @@ func (r *run) depositLate(dice *rand.Rand) {
 	isin, quantity, lead := pick(dice, securities), 1+dice.Uint64N(100), upTo(dice, cycle/3)
 	r.submit(late, r.obligation(rich[0], late, isin, quantity, 1))
 	sleep(r.ctx, time.Until(time.UnixMicro(r.known().cutoff(r.known().open(now()))))-lead)
-	r.place(r.ctx, titleNet, r.order(pb.Order_KIND_MINT, "", late, isin, quantity))
+	r.place(r.ctx, titleNet, r.transaction(pb.Order_KIND_MINT, "", late, isin, quantity))
 }
 
 // repeat sends an old request, or a recent one, to one node.
@@ -377,39 +377,39 @@ func (r *run) repeat(dice *rand.Rand) {
 // move deposits, withdraws or transfers on a thin account, racing the cycle's locks.
 func (r *run) move(dice *rand.Rand, asset string, scale uint64) {
 	ledger, parties, amount := ledgerOf(asset), some(dice, thin, 2), 1+dice.Uint64N(scale)
-	o := r.order(pick(dice, []pb.Order_Kind{pb.Order_KIND_MINT, pb.Order_KIND_BURN}), "", parties[0], asset, amount)
+	o := r.transaction(pick(dice, []pb.Order_Kind{pb.Order_KIND_MINT, pb.Order_KIND_BURN}), "", parties[0], asset, amount)
 	switch dice.IntN(12) {
 	case 0, 1, 2:
-		o = r.order(pb.Order_KIND_TRANSFER, parties[0], parties[1], asset, amount)
+		o = r.transaction(pb.Order_KIND_TRANSFER, parties[0], parties[1], asset, amount)
 	case 3: // All the postings or none.
 		o.Postings = append(o.Postings, &pb.Posting{Member: pick(dice, parties), Asset: asset, Amount: 1 + dice.Uint64N(scale)})
-		r.signOrder(o, ledger)
+		r.signTransaction(o, ledger)
 	case 4: // Empty the account, so that a proposal that counted on it fails.
-		read := &pb.GetPositionsRequest{Pass: r.pass(parties[0], ledger), Assets: []string{asset}}
+		read := &pb.GetPositionsRequest{Pass: r.authToken(parties[0], ledger), Assets: []string{asset}}
 		if held, _ := r.insist(r.ctx, groups[ledger], 1, 1, read).(*pb.GetPositionsResponse); len(held.GetPositions()) == 1 {
-			o = r.order(pb.Order_KIND_BURN, "", parties[0], asset, held.Positions[0].Available)
+			o = r.transaction(pb.Order_KIND_BURN, "", parties[0], asset, held.Positions[0].Available)
 		}
 	case 5:
 		rival := proto.CloneOf(o)
 		rival.Postings[0].Amount++
-		race(func() { r.place(r.ctx, ledger, r.signOrder(rival, ledger)) }, func() { r.place(r.ctx, ledger, o) })
+		race(func() { r.place(r.ctx, ledger, r.signTransaction(rival, ledger)) }, func() { r.place(r.ctx, ledger, o) })
 		return
 	case 6:
-		r.place(r.ctx, ledger, r.spoiledOrder(dice, asset), o)
+		r.place(r.ctx, ledger, r.spoiledTransaction(dice, asset), o)
 		return
 	}
 	r.place(r.ctx, ledger, o)
 }
 
-// spoiledOrder returns an order that must fail, most often because it is a theft.
-func (r *run) spoiledOrder(dice *rand.Rand, asset string) *pb.Order {
+// spoiledTransaction returns a ledger transaction that must fail, most often because it is a theft.
+func (r *run) spoiledTransaction(dice *rand.Rand, asset string) *pb.Order {
 	ledger, thief := ledgerOf(asset), pick(dice, thin)
-	o := r.order(pb.Order_KIND_TRANSFER, rich[0], thief, asset, 7)
+	o := r.transaction(pb.Order_KIND_TRANSFER, rich[0], thief, asset, 7)
 	if dice.IntN(2) == 0 {
 		if dice.IntN(2) == 0 {
 			o.Kind, o.From = pb.Order_KIND_MINT, ""
 		}
-		o.Signature = r.sign(thief, ledger, r.net.orderDigest(o, ledger))
+		o.Signature = r.sign(thief, ledger, r.net.transactionDigest(o, ledger))
 		return o
 	}
 	p := o.Postings[0]
@@ -428,7 +428,7 @@ func (r *run) spoiledOrder(dice *rand.Rand, asset string) *pb.Order {
 			o.Postings = append(o.Postings, p, &pb.Posting{Member: thief, Asset: asset, Amount: 2})
 		},
 	})()
-	return r.signOrder(o, ledger)
+	return r.signTransaction(o, ledger)
 }
 
 func (r *run) reservation(dice *rand.Rand, member, asset string, amount uint64) *pb.ReservationRequest {
@@ -491,11 +491,11 @@ func (r *run) margin(dice *rand.Rand) {
 func (r *run) raidVault(dice *rand.Rand, vault string) {
 	asset, amount := pick(dice, []string{cash, securities[0]}), 1+dice.Uint64N(1000)
 	ledger := ledgerOf(asset)
-	r.place(r.ctx, ledger, r.order(pb.Order_KIND_MINT, "", vault, asset, amount))
+	r.place(r.ctx, ledger, r.transaction(pb.Order_KIND_MINT, "", vault, asset, amount))
 	q := r.reservation(dice, vault, asset, amount)
 	r.request(q)
-	r.place(r.ctx, ledger, r.order(pb.Order_KIND_BURN, "", vault, asset, 1), r.order(pb.Order_KIND_TRANSFER, vault, rich[0], asset, amount))
+	r.place(r.ctx, ledger, r.transaction(pb.Order_KIND_BURN, "", vault, asset, 1), r.transaction(pb.Order_KIND_TRANSFER, vault, rich[0], asset, amount))
 	if r.drawOrRelease(q) {
-		r.place(r.ctx, ledger, r.order(pb.Order_KIND_BURN, "", vault, asset, amount))
+		r.place(r.ctx, ledger, r.transaction(pb.Order_KIND_BURN, "", vault, asset, amount))
 	}
 }

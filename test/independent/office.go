@@ -72,7 +72,7 @@ func settledPast(info *pb.GetInfoResponse, at int64) bool {
 
 // turnPage reads the next page of a feed at one authority, and moves the cursor on.
 func (r *run) turnPage(ctx context.Context, node int, member string, shard uint32, cursor **pb.Cursor, to uint64) {
-	request := &pb.GetOutcomesRequest{Pass: r.pass(member, council), Shard: shard, From: *cursor, ToCycle: to}
+	request := &pb.GetOutcomesRequest{Pass: r.authToken(member, council), Shard: shard, From: *cursor, ToCycle: to}
 	if page, _ := r.call(ctx, node, request).(*pb.GetOutcomesResponse); page.GetNext() != nil && !page.Early {
 		*cursor = page.Next
 	}
@@ -84,15 +84,15 @@ func (r *run) readOffice(ctx context.Context, dice *rand.Rand, node int) {
 	before := open - min(open, 1+dice.Uint64N(pick(dice, []uint64{2, 6, open})))
 	switch dice.IntN(4) {
 	case 0:
-		if last, ok := r.call(ctx, node, &pb.GetLastBatchRequest{Pass: r.pass(member, council), Shard: shard}).(*pb.GetLastBatchResponse); ok {
-			r.call(ctx, node, &pb.GetUnsettledRequest{Pass: r.pass(member, council), Shard: shard, From: &pb.Cursor{Cycle: max(before, open-min(open, 6))}, ToBatch: last.Batch})
+		if last, ok := r.call(ctx, node, &pb.GetLastBatchRequest{Pass: r.authToken(member, council), Shard: shard}).(*pb.GetLastBatchResponse); ok {
+			r.call(ctx, node, &pb.GetUnsettledRequest{Pass: r.authToken(member, council), Shard: shard, From: &pb.Cursor{Cycle: max(before, open-min(open, 6))}, ToBatch: last.Batch})
 		}
 	case 1: // A page may start anywhere.
 		cursor := &pb.Cursor{Cycle: max(1, before), FirstCycle: before - min(before, dice.Uint64N(3)), Row: dice.Uint32N(4)}
 		r.turnPage(ctx, node, member, shard, &cursor, cursor.Cycle+dice.Uint64N(2))
 	default:
 		if id, ok := r.someIdentity(dice); ok {
-			r.call(ctx, node, &pb.GetOutcomeProofRequest{Pass: r.pass(pick(dice, []string{id.buyer, id.seller, member}), council), Identity: id.message()})
+			r.call(ctx, node, &pb.GetOutcomeProofRequest{Pass: r.authToken(pick(dice, []string{id.buyer, id.seller, member}), council), Identity: id.message()})
 		}
 	}
 }
@@ -106,13 +106,13 @@ func (r *run) someIdentity(dice *rand.Rand) (identity, bool) {
 	return recent(dice, r.identities), true
 }
 
-func (r *run) readStatement(ctx context.Context, dice *rand.Rand, node int, settled uint64) {
-	pass, number := r.pass(pick(dice, followed), groupOf(node)), settled-dice.Uint64N(pick(dice, []uint64{1, settled + 1}))
-	r.call(ctx, node, &pb.GetBalancesRequest{Pass: pass, Cycle: number})
+func (r *run) readClaim(ctx context.Context, dice *rand.Rand, node int, settled uint64) {
+	authToken, number := r.authToken(pick(dice, followed), groupOf(node)), settled-dice.Uint64N(pick(dice, []uint64{1, settled + 1}))
+	r.call(ctx, node, &pb.GetBalancesRequest{Pass: authToken, Cycle: number})
 	if number > 0 {
-		r.call(ctx, node, &pb.GetMovementsRequest{Pass: pass, Cycle: number, ToCycle: min(settled, number+dice.Uint64N(3))})
-		r.call(ctx, node, &pb.GetBalancesRequest{Pass: pass, Cycle: number - 1})
-		r.call(ctx, node, &pb.GetFinalityRequest{Pass: pass, Cycle: max(1, settled-min(settled, 8)), ToCycle: settled})
+		r.call(ctx, node, &pb.GetMovementsRequest{Pass: authToken, Cycle: number, ToCycle: min(settled, number+dice.Uint64N(3))})
+		r.call(ctx, node, &pb.GetBalancesRequest{Pass: authToken, Cycle: number - 1})
+		r.call(ctx, node, &pb.GetFinalityRequest{Pass: authToken, Cycle: max(1, settled-min(settled, 8)), ToCycle: settled})
 	}
 }
 
@@ -145,9 +145,9 @@ func (r *run) followThroughSDK(ctx context.Context, member string, cursor *clien
 
 // prove records the testimony that the SDK gets for an obligation, if it gets one.
 func (r *run) prove(ctx context.Context, id identity) bool {
-	testimony, err := r.handle(r.sdk, id.buyer).Prove(ctx, sdkIdentity(id))
+	outcomeProof, err := r.handle(r.sdk, id.buyer).Prove(ctx, sdkIdentity(id))
 	if err == nil {
-		r.record.add(entry{Kind: noteTestimony, Text: id.trade, Bytes: testimony.Encode()})
+		r.record.add(entry{Kind: noteOutcomeProof, Text: id.trade, Bytes: outcomeProof.Encode()})
 	}
 	return err == nil
 }
@@ -180,16 +180,16 @@ func (r *run) closeOffices(last uint64) error {
 	}
 	if err := r.await("previews and statements of long ago", func(ctx context.Context) {
 		for shard := range r.net.Shards {
-			pass := r.pass(rich[1], council)
-			batch, _ := r.insist(ctx, groups[council], 1, 1, &pb.GetLastBatchRequest{Pass: pass, Shard: shard}).(*pb.GetLastBatchResponse)
-			r.insist(ctx, groups[council], 7, 7, &pb.GetUnsettledRequest{Pass: pass, Shard: shard, From: &pb.Cursor{}, ToBatch: batch.GetBatch()})
+			authToken := r.authToken(rich[1], council)
+			batch, _ := r.insist(ctx, groups[council], 1, 1, &pb.GetLastBatchRequest{Pass: authToken, Shard: shard}).(*pb.GetLastBatchResponse)
+			r.insist(ctx, groups[council], 7, 7, &pb.GetUnsettledRequest{Pass: authToken, Shard: shard, From: &pb.Cursor{}, ToBatch: batch.GetBatch()})
 		}
 		for _, ledger := range ledgers {
-			pass := r.pass(rich[1], ledger)
-			r.insist(ctx, groups[ledger], 4, 4, &pb.GetBalancesRequest{Pass: pass, Cycle: last / 2})
-			r.insist(ctx, groups[ledger], 4, 4, &pb.GetMovementsRequest{Pass: pass, Cycle: 1, ToCycle: min(last, 100)})
-			r.insist(ctx, groups[ledger], 1, 1, &pb.GetBalancesRequest{Pass: pass})
-			r.insist(ctx, groups[ledger], 2, 2, &pb.GetMovementsRequest{Pass: r.pass(robbed, ledger), Cycle: 1, ToCycle: last})
+			authToken := r.authToken(rich[1], ledger)
+			r.insist(ctx, groups[ledger], 4, 4, &pb.GetBalancesRequest{Pass: authToken, Cycle: last / 2})
+			r.insist(ctx, groups[ledger], 4, 4, &pb.GetMovementsRequest{Pass: authToken, Cycle: 1, ToCycle: min(last, 100)})
+			r.insist(ctx, groups[ledger], 1, 1, &pb.GetBalancesRequest{Pass: authToken})
+			r.insist(ctx, groups[ledger], 2, 2, &pb.GetMovementsRequest{Pass: r.authToken(robbed, ledger), Cycle: 1, ToCycle: last})
 		}
 	}); err != nil {
 		return err
@@ -227,18 +227,18 @@ func (r *run) exportAndAudit() error {
 	}
 	korvane("export", noteExport)
 	korvane("audit", noteAudit)
-	tapes, err := filepath.Glob(filepath.Join(history, "*.tape"))
-	if err != nil || len(tapes) == 0 {
+	auditLogs, err := filepath.Glob(filepath.Join(history, "*.tape"))
+	if err != nil || len(auditLogs) == 0 {
 		return err
 	}
 	dice := r.dice("forger")
-	path := pick(dice, tapes)
-	tape, err := os.ReadFile(path)
+	path := pick(dice, auditLogs)
+	auditLog, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	tape[dice.IntN(len(tape))] ^= 1
-	if err := os.WriteFile(path, tape, 0o600); err != nil {
+	auditLog[dice.IntN(len(auditLog))] ^= 1
+	if err := os.WriteFile(path, auditLog, 0o600); err != nil {
 		return err
 	}
 	korvane("audit", noteForgery)

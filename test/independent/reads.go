@@ -30,7 +30,7 @@ func (r *run) startReaders(ctx context.Context, readers *sync.WaitGroup) {
 			r.every(ctx, readers, name+" office", r.paced(100*ms), func(dice *rand.Rand) { r.readOffice(ctx, dice, node) })
 			r.every(ctx, readers, name+" lists", r.paced(200*ms), func(dice *rand.Rand) {
 				r.listReservations(ctx, dice, node)
-				r.call(ctx, node, &pb.GetCommitProofRequest{Pass: r.pass(rich[0], council), Cycle: 1 + dice.Uint64N(r.known().open(now()))})
+				r.call(ctx, node, &pb.GetCommitProofRequest{Pass: r.authToken(rich[0], council), Cycle: 1 + dice.Uint64N(r.known().open(now()))})
 			})
 			r.every(ctx, readers, name, r.paced(40*ms), func(dice *rand.Rand) { r.readAuthority(ctx, dice, node) })
 			continue
@@ -38,7 +38,7 @@ func (r *run) startReaders(ctx context.Context, readers *sync.WaitGroup) {
 		var latest [2]uint64
 		r.every(ctx, readers, name, r.paced(50*ms), func(dice *rand.Rand) {
 			if r.readReplica(ctx, dice, node, &latest); dice.IntN(8) == 0 {
-				r.readStatement(ctx, dice, node, latest[1])
+				r.readClaim(ctx, dice, node, latest[1])
 			}
 		})
 		from := uint64(1)
@@ -81,14 +81,14 @@ func recent[T any](dice *rand.Rand, from []T) T {
 func (r *run) readAuthority(ctx context.Context, dice *rand.Rand, node int) {
 	open := r.known().open(now())
 	number := open - min(open-1, dice.Uint64N(pick(dice, []uint64{3, 8, open})))
-	var request proto.Message = &pb.GetCycleRequest{Pass: r.pass(pick(dice, members), council), Cycle: number}
+	var request proto.Message = &pb.GetCycleRequest{Pass: r.authToken(pick(dice, members), council), Cycle: number}
 	r.mu.Lock()
 	switch choice := dice.IntN(4); {
 	case choice < 2 && len(r.identities) > 0:
 		// Thin firms have the outcomes that are worth watching. Rows of others show what the caller may not see.
 		id := recent(dice, r.identities)
 		caller := pick(dice, []string{id.buyer, id.seller, pick(dice, thin)})
-		status := &pb.GetStatusRequest{Pass: r.pass(caller, council), Identities: []*pb.Identity{id.message()}}
+		status := &pb.GetStatusRequest{Pass: r.authToken(caller, council), Identities: []*pb.Identity{id.message()}}
 		for range 200 {
 			if id := recent(dice, r.identities); len(status.Identities) < 12 && (id.buyer == caller || id.seller == caller) {
 				status.Identities = append(status.Identities, id.message())
@@ -98,7 +98,7 @@ func (r *run) readAuthority(ctx context.Context, dice *rand.Rand, node int) {
 	case choice == 2 && len(r.reservations) > 0:
 		q := recent(dice, r.reservations)
 		caller := pick(dice, []string{q.Member, q.Member, q.Beneficiary, flooder})
-		request = &pb.GetReservationRequest{Pass: r.pass(caller, council), Member: q.Member, Id: q.Id}
+		request = &pb.GetReservationRequest{Pass: r.authToken(caller, council), Member: q.Member, Id: q.Id}
 	}
 	r.mu.Unlock()
 	r.call(ctx, node, request)
@@ -107,7 +107,7 @@ func (r *run) readAuthority(ctx context.Context, dice *rand.Rand, node int) {
 // readReplica reads positions in each of the ways that there are. It keeps the latest version and cycle that it has seen.
 func (r *run) readReplica(ctx context.Context, dice *rand.Rand, node int, latest *[2]uint64) {
 	ledger := groupOf(node)
-	request := &pb.GetPositionsRequest{Pass: r.pass(pick(dice, slices.Concat(rich[:2], thin, []string{pick(dice, members)})), ledger)}
+	request := &pb.GetPositionsRequest{Pass: r.authToken(pick(dice, slices.Concat(rich[:2], thin, []string{pick(dice, members)})), ledger)}
 	switch dice.IntN(8) {
 	case 0:
 		r.mu.Lock()
@@ -126,12 +126,12 @@ func (r *run) readReplica(ctx context.Context, dice *rand.Rand, node int, latest
 }
 
 func (r *run) positionsAt(ctx context.Context, node int, member string, version uint64) proto.Message {
-	return r.call(ctx, node, &pb.GetPositionsRequest{Pass: r.pass(member, groupOf(node)), AsOf: &pb.GetPositionsRequest_Version{Version: version}})
+	return r.call(ctx, node, &pb.GetPositionsRequest{Pass: r.authToken(member, groupOf(node)), AsOf: &pb.GetPositionsRequest_Version{Version: version}})
 }
 
 // follow watches a replica's verdicts, and looks at the locks as they stood just before each.
 func (r *run) follow(ctx context.Context, dice *rand.Rand, node int, from *uint64) {
-	r.watch(ctx, node, &pb.WatchVerdictsRequest{Pass: r.pass(rich[0], groupOf(node)), FromCycle: *from}, func(v *pb.WatchVerdictsResponse) bool {
+	r.watch(ctx, node, &pb.WatchVerdictsRequest{Pass: r.authToken(rich[0], groupOf(node)), FromCycle: *from}, func(v *pb.WatchVerdictsResponse) bool {
 		*from = v.Cycle
 		member := pick(dice, slices.Concat(rich[:2], thin[:2]))
 		for back := range uint64(2) {
@@ -144,41 +144,41 @@ func (r *run) follow(ctx context.Context, dice *rand.Rand, node int, from *uint6
 // census reads every member's positions at one version of one replica.
 func (r *run) census(ctx context.Context, dice *rand.Rand, ledger int) {
 	node := pick(dice, groups[ledger])
-	first, ok := r.call(ctx, node, &pb.GetPositionsRequest{Pass: r.pass(members[0], ledger)}).(*pb.GetPositionsResponse)
+	first, ok := r.call(ctx, node, &pb.GetPositionsRequest{Pass: r.authToken(members[0], ledger)}).(*pb.GetPositionsResponse)
 	for _, member := range r.known().latest().members[1:] {
 		ok = ok && r.positionsAt(ctx, node, member, first.Version) != nil
 	}
 }
 
-// snoop tries to read with passes of which few are good.
+// snoop tries to read with auth tokens of which few are good.
 func (r *run) snoop(ctx context.Context, dice *rand.Rand, node int) {
 	group, victim := groupOf(node), rich[0]
-	forged := proto.CloneOf(r.pass(victim, group))
-	forged.Signature = r.sign(thin[0], group, r.net.passDigest(forged, group))
-	// A pass for one node is good at that node alone, and cannot be widened.
+	forged := proto.CloneOf(r.authToken(victim, group))
+	forged.Signature = r.sign(thin[0], group, r.net.authTokenDigest(forged, group))
+	// An auth token for one node is good at that node alone, and cannot be widened.
 	narrow := func(node int) *pb.Pass {
-		p := proto.CloneOf(r.pass(victim, group))
+		p := proto.CloneOf(r.authToken(victim, group))
 		p.Only = uint32(slices.Index(groups[group], node) + 1)
-		p.Signature = r.sign(victim, group, r.net.passDigest(p, group))
+		p.Signature = r.sign(victim, group, r.net.authTokenDigest(p, group))
 		return p
 	}
 	widened := narrow(node)
 	widened.Only = 0
-	pass := pick(dice, []*pb.Pass{
+	authToken := pick(dice, []*pb.Pass{
 		narrow(node), narrow(pick(dice, groups[group])), widened,
-		nil, forged, r.pass(victim, (group+1)%3), r.pass("", group),
-		r.passUntil(r.net.latest(), victim, group, time.Now().Add(-time.Minute)), r.passUntil(r.net.latest(), victim, group, time.Now().Add(2*time.Hour)),
-		r.passUntil(r.net.latest(), pick(dice, wards), group, time.Now().Add(time.Minute)),
+		nil, forged, r.authToken(victim, (group+1)%3), r.authToken("", group),
+		r.authTokenUntil(r.net.latest(), victim, group, time.Now().Add(-time.Minute)), r.authTokenUntil(r.net.latest(), victim, group, time.Now().Add(2*time.Hour)),
+		r.authTokenUntil(r.net.latest(), pick(dice, wards), group, time.Now().Add(time.Minute)),
 	})
-	// The tapes and the motions are not for members, and a ledger's tape is not for an operator or the other issuer.
-	r.call(ctx, node, &pb.SignTapeRequest{Pass: pick(dice, []*pb.Pass{r.pass(victim, group), r.pass(operatorName(0), group), r.pass("", group), pass})})
+	// The audit logs and the motions are not for members, and a ledger's audit log is not for an operator or the other issuer.
+	r.call(ctx, node, &pb.SignTapeRequest{Pass: pick(dice, []*pb.Pass{r.authToken(victim, group), r.authToken(operatorName(0), group), r.authToken("", group), authToken})})
 	if group == council {
-		r.call(ctx, node, &pb.GetMotionsRequest{Pass: pick(dice, []*pb.Pass{r.pass(victim, group), r.pass(operatorName(0), group)})})
+		r.call(ctx, node, &pb.GetMotionsRequest{Pass: pick(dice, []*pb.Pass{r.authToken(victim, group), r.authToken(operatorName(0), group)})})
 	}
 	if group == council {
-		r.call(ctx, node, &pb.GetCycleRequest{Pass: pass, Cycle: 1})
+		r.call(ctx, node, &pb.GetCycleRequest{Pass: authToken, Cycle: 1})
 	} else {
-		r.call(ctx, node, &pb.GetPositionsRequest{Pass: pass})
+		r.call(ctx, node, &pb.GetPositionsRequest{Pass: authToken})
 	}
 }
 
@@ -203,7 +203,7 @@ func (r *run) readThroughSDK(ctx context.Context, dice *rand.Rand, handle *clien
 func (r *run) audit(quiet uint64) error {
 	r.record.add(entry{Kind: noteQuiet})
 	fmt.Fprintln(r.log, "reading everything from every node")
-	// everywhere gives each node all the requests. Patience is for each one, as a long run has many.
+	// everywhere gives each node all the requests. Timeout is for each one, as a long run has many.
 	everywhere := func(group int, what string, requests []proto.Message) error {
 		errs := make([]error, nodeCount)
 		var all sync.WaitGroup
@@ -223,9 +223,9 @@ func (r *run) audit(quiet uint64) error {
 
 	members := r.known().latest().members
 	for _, ledger := range ledgers {
-		requests := []proto.Message{&pb.GetEvidenceRequest{}, &pb.GetHandoversRequest{}, &pb.GetFinalityRequest{Pass: r.pass(rich[0], ledger), Cycle: 1, ToCycle: min(quiet, 4096)}}
+		requests := []proto.Message{&pb.GetEvidenceRequest{}, &pb.GetHandoversRequest{}, &pb.GetFinalityRequest{Pass: r.authToken(rich[0], ledger), Cycle: 1, ToCycle: min(quiet, 4096)}}
 		for _, member := range members {
-			requests = append(requests, &pb.GetPositionsRequest{Pass: r.pass(member, ledger), MinCycle: quiet, MinVersion: r.versions[ledger]})
+			requests = append(requests, &pb.GetPositionsRequest{Pass: r.authToken(member, ledger), MinCycle: quiet, MinVersion: r.versions[ledger]})
 		}
 		if err := everywhere(ledger, "final positions", requests); err != nil {
 			return err
@@ -255,7 +255,7 @@ func (r *run) audit(quiet uint64) error {
 		r.settled(ctx, last)
 		for _, node := range slices.Concat(groups[titleNet], groups[reserve]) {
 			for done := false; !done && sleep(ctx, 10*time.Millisecond); {
-				r.watch(ctx, node, &pb.WatchVerdictsRequest{Pass: r.pass(rich[0], groupOf(node)), FromCycle: 1}, func(v *pb.WatchVerdictsResponse) bool {
+				r.watch(ctx, node, &pb.WatchVerdictsRequest{Pass: r.authToken(rich[0], groupOf(node)), FromCycle: 1}, func(v *pb.WatchVerdictsResponse) bool {
 					done = v.Cycle >= last && v.Verdict == pb.Verdict_VERDICT_COMMIT
 					return !done
 				})
@@ -265,7 +265,7 @@ func (r *run) audit(quiet uint64) error {
 		return err
 	}
 
-	requests := []proto.Message{&pb.GetEvidenceRequest{}, &pb.GetHandoversRequest{}, &pb.GetAmendmentsRequest{}, &pb.GetMotionsRequest{Pass: r.pass(operatorName(0), council)}}
+	requests := []proto.Message{&pb.GetEvidenceRequest{}, &pb.GetHandoversRequest{}, &pb.GetAmendmentsRequest{}, &pb.GetMotionsRequest{Pass: r.authToken(operatorName(0), council)}}
 	// The oldest acknowledgements must be given again, under the present roster.
 	for _, old := range r.past[:min(100, len(r.past))] {
 		if q, ok := old.request.(*pb.SubmitRequest); ok && !slices.Contains(r.unsure, old) {
@@ -282,23 +282,23 @@ func (r *run) audit(quiet uint64) error {
 	}
 	for _, reader := range members {
 		for ids := range slices.Chunk(byReader[reader], 2048) {
-			requests = append(requests, &pb.GetStatusRequest{Pass: r.pass(reader, council), Identities: ids})
+			requests = append(requests, &pb.GetStatusRequest{Pass: r.authToken(reader, council), Identities: ids})
 		}
 	}
 	for _, member := range members {
-		requests = append(requests, &pb.ListReservationsRequest{Pass: r.pass(member, council)})
+		requests = append(requests, &pb.ListReservationsRequest{Pass: r.authToken(member, council)})
 	}
 	for number := uint64(1); number <= last; number += 1 + last/20 {
-		requests = append(requests, &pb.GetCommitProofRequest{Pass: r.pass(rich[0], council), Cycle: number})
+		requests = append(requests, &pb.GetCommitProofRequest{Pass: r.authToken(rich[0], council), Cycle: number})
 	}
 	certified := len(requests)
 	for _, q := range r.reservations {
 		if slices.Contains(members, q.Member) {
-			requests = append(requests, &pb.GetReservationRequest{Pass: r.pass(q.Member, council), Member: q.Member, Id: q.Id})
+			requests = append(requests, &pb.GetReservationRequest{Pass: r.authToken(q.Member, council), Member: q.Member, Id: q.Id})
 		}
 	}
 	for number := range last {
-		requests = append(requests, &pb.GetCycleRequest{Pass: r.pass(rich[0], council), Cycle: number + 1})
+		requests = append(requests, &pb.GetCycleRequest{Pass: r.authToken(rich[0], council), Cycle: number + 1})
 	}
 	if err := everywhere(council, "final statuses", requests); err != nil {
 		return err
@@ -321,13 +321,13 @@ func (r *run) audit(quiet uint64) error {
 	return nil
 }
 
-// trespass asks one replica for a tape as a member, and for positions with each ward's first key.
+// trespass asks one replica for an audit log as a member, and for positions with each ward's first key.
 func (r *run) trespass(ctx context.Context) {
 	node := groups[reserve][0]
 	r.until(ctx, node, func(*pb.GetInfoResponse) bool { return true })
-	requests := []proto.Message{&pb.SignTapeRequest{Pass: r.pass(rich[0], reserve)}}
+	requests := []proto.Message{&pb.SignTapeRequest{Pass: r.authToken(rich[0], reserve)}}
 	for _, ward := range wards {
-		requests = append(requests, &pb.GetPositionsRequest{Pass: r.passUntil(r.net.latest(), ward, reserve, time.Now().Add(30*time.Minute))})
+		requests = append(requests, &pb.GetPositionsRequest{Pass: r.authTokenUntil(r.net.latest(), ward, reserve, time.Now().Add(30*time.Minute))})
 	}
 	for _, request := range requests {
 		for r.exchange(ctx, node, request).unanswered() && sleep(ctx, 10*time.Millisecond) {

@@ -35,7 +35,7 @@ const (
 	noteHandoverHeld = "handover held" // From Sent to Got a ledger had no quorum, and a replacement was enacted in Epoch.
 	noteRetired      = "retired"       // A process that had lost its seat stopped, unless Text says otherwise.
 	noteFreshSDK     = "fresh SDK"     // Text is the state that a new client got for a new member's acknowledged obligation.
-	noteTestimony    = "testimony"     // Bytes is what the SDK got for the trade id in Text.
+	noteOutcomeProof = "testimony"     // Bytes is what the SDK got for the trade id in Text.
 	noteExport       = "export"        // Code is the command's exit code, and Text its output.
 	noteAudit        = "audit"         // The same.
 	noteForgery      = "forgery"       // The same, of an audit with one bit changed.

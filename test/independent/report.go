@@ -21,7 +21,7 @@ const (
 	cutoffCounts
 	intakeGoesOn
 	threeAttempts
-	leftOutFairly
+	excludedFairly
 	neverOverdrawn
 	endedOnce
 	badInput
@@ -34,10 +34,10 @@ const (
 	workersAway
 	junkReported
 	fiveOperators
-	ownEdition
+	ownConfigVersion
 	replacedKeys
 	haltsHold
-	sdkEditions
+	sdkConfigVersions
 	seatsByAmendment
 	oldRosterServes
 	retiredKeys
@@ -68,7 +68,7 @@ var titles = [promiseEnd]string{
 	cutoffCounts:   "Every cut-off makes a cycle, and what came before it counts",
 	intakeGoesOn:   "Intake never waits for settlement",
 	threeAttempts:  "Three attempts at most",
-	leftOutFairly:  "What is left out did not fit, is carried, and is rejected with a reason",
+	excludedFairly: "What is left out did not fit, is carried, and is rejected with a reason",
 	neverOverdrawn: "No overdraft, no wrap, no withdrawal of what is locked",
 	endedOnce:      "A reservation ends once, by certificate, at its beneficiary's request or by motion",
 	badInput:       "Bad input gets its reason and hurts nothing",
@@ -82,26 +82,26 @@ var titles = [promiseEnd]string{
 	readsTrue:      "An honest node's answer is true, and is to the question",
 	staysUp:        "No node crashes",
 
-	workersAway:      "An authority goes on without a worker",
-	junkReported:     "No honest node is reported for junk",
-	readyIsTrue:      "A node says that it is ready only when it is",
-	fiveOperators:    "Nothing changes but at a cut, by five operators",
-	ownEdition:       "A cycle is settled under its own edition",
-	replacedKeys:     "A replaced key does nothing new",
-	haltsHold:        "No attempt is made during a halt",
-	sdkEditions:      "The SDK believes no outdated refusal",
-	seatsByAmendment: "A seat changes hands only by amendment, and with consent",
-	oldRosterServes:  "The old roster serves until both ledgers have answered",
-	retiredKeys:      "A retired node stops",
-	pastProved:       "The present roster attests the past",
-	followsHandovers: "Every node follows every handover",
-	auditHolds:       "An export passes the audit, and is what members saw",
-	exportGuarded:    "Only operators and issuers can export",
-	provable:         "Either party can prove how an obligation ended, and no other ending",
-	cancelsWin:       "A cancellation wins exactly if it comes before the outcome",
-	feedsWhole:       "A feed has no gap or repeat",
-	previewsTrue:     "Funding counts all that is unsettled",
-	statementsTrue:   "Statements are the books, however old",
+	workersAway:       "An authority goes on without a worker",
+	junkReported:      "No honest node is reported for junk",
+	readyIsTrue:       "A node says that it is ready only when it is",
+	fiveOperators:     "Nothing changes but at a cut, by five operators",
+	ownConfigVersion:  "A cycle is settled under its own configuration version",
+	replacedKeys:      "A replaced key does nothing new",
+	haltsHold:         "No attempt is made during a halt",
+	sdkConfigVersions: "The SDK believes no outdated refusal",
+	seatsByAmendment:  "A seat changes hands only by amendment, and with consent",
+	oldRosterServes:   "The old roster serves until both ledgers have answered",
+	retiredKeys:       "A retired node stops",
+	pastProved:        "The present roster attests the past",
+	followsHandovers:  "Every node follows every handover",
+	auditHolds:        "An export passes the audit, and is what members saw",
+	exportGuarded:     "Only operators and issuers can export",
+	provable:          "Either party can prove how an obligation ended, and no other ending",
+	cancelsWin:        "A cancellation wins exactly if it comes before the outcome",
+	feedsWhole:        "A feed has no gap or repeat",
+	previewsTrue:      "Funding counts all that is unsettled",
+	statementsTrue:    "Statements are the books, however old",
 }
 
 func (p promise) String() string {

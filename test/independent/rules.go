@@ -30,7 +30,7 @@ func checkName(s string) string {
 
 func checkAmount(n uint64) string { return unless(n >= 1 && n <= maxAmount, "BAD_AMOUNT") }
 
-func (ed *edition) checkMember(name string) string {
+func (ed *configVersion) checkMember(name string) string {
 	return unless(slices.Contains(ed.members, name), "UNKNOWN_MEMBER")
 }
 
@@ -50,7 +50,7 @@ func withCheckDigit(body string) string {
 	return body + fmt.Sprint((10-sum%10)%10)
 }
 
-func (ed *edition) checkAsset(name string) string {
+func (ed *configVersion) checkAsset(name string) string {
 	if name == cash || slices.Contains(ed.securities, name) {
 		return ""
 	}
@@ -64,19 +64,19 @@ func checkPresent(signature []byte) string {
 	return unless(len(signature) > 0 && !bytes.Equal(signature, make([]byte, 64)), "MISSING_SIGNATURE")
 }
 
-// checkKeys says whether signatures are good in an edition, were good in an earlier one, or neither.
-func (n *network) checkKeys(ed *edition, good func(*edition) bool) string {
+// checkKeys says whether signatures are good in a configuration version, were good in an earlier one, or neither.
+func (n *network) checkKeys(ed *configVersion, good func(*configVersion) bool) string {
 	if good(ed) {
 		return ""
 	}
-	if slices.ContainsFunc(n.editions[:ed.number], good) {
+	if slices.ContainsFunc(n.configVersions[:ed.number], good) {
 		return "KEY_REPLACED"
 	}
 	return "BAD_SIGNATURE"
 }
 
-func (n *network) checkSigned(ed *edition, signer string, group int, digest hash, signature []byte) string {
-	return cmp.Or(checkPresent(signature), n.checkKeys(ed, func(ed *edition) bool { return n.verify(n.key(ed, signer, group), digest, signature) }))
+func (n *network) checkSigned(ed *configVersion, signer string, group int, digest hash, signature []byte) string {
+	return cmp.Or(checkPresent(signature), n.checkKeys(ed, func(ed *configVersion) bool { return n.verify(n.key(ed, signer, group), digest, signature) }))
 }
 
 func dateOf(t time.Time) uint32 {
@@ -84,7 +84,7 @@ func dateOf(t time.Time) uint32 {
 	return uint32(y*10000 + int(m)*100 + d)
 }
 
-func (ed *edition) checkIdentity(o *pb.Identity) string {
+func (ed *configVersion) checkIdentity(o *pb.Identity) string {
 	day := time.Date(int(o.TradeDate/10000), time.Month(o.TradeDate/100%100), int(o.TradeDate%100), 0, 0, 0, 0, time.UTC)
 	return cmp.Or(
 		checkName(o.TradeId),
@@ -93,19 +93,19 @@ func (ed *edition) checkIdentity(o *pb.Identity) string {
 		unless(o.Buyer != o.Seller, "SAME_PARTY"))
 }
 
-func (n *network) checkObligation(ed *edition, o *pb.Obligation) string {
+func (n *network) checkObligation(ed *configVersion, o *pb.Obligation) string {
 	digest := n.obligationDigest(o)
 	return cmp.Or(
 		ed.checkIdentity(identityOf(o).message()),
 		unless(o.Isin != cash, "BAD_ISIN"), ed.checkAsset(o.Isin),
 		checkAmount(o.Quantity), checkAmount(o.Cash),
 		checkPresent(o.BuyerSignature), checkPresent(o.SellerSignature),
-		n.checkKeys(ed, func(ed *edition) bool {
+		n.checkKeys(ed, func(ed *configVersion) bool {
 			return n.verify(ed.keys[o.Buyer], digest, o.BuyerSignature) && n.verify(ed.keys[o.Seller], digest, o.SellerSignature)
 		}))
 }
 
-func (n *network) checkOrder(ed *edition, o *pb.Order, ledger int) string {
+func (n *network) checkTransaction(ed *configVersion, o *pb.Order, ledger int) string {
 	transfer := o.Kind == pb.Order_KIND_TRANSFER
 	reason := cmp.Or(
 		unless(o.Kind >= 1 && o.Kind <= 3 && len(o.Postings) > 0 && (transfer || o.From == ""), "MALFORMED"),
@@ -116,7 +116,7 @@ func (n *network) checkOrder(ed *edition, o *pb.Order, ledger int) string {
 		reason = cmp.Or(reason, ed.checkMember(p.Member), ed.checkAsset(p.Asset), checkAmount(p.Amount),
 			unless(ledgerOf(p.Asset) == ledger, "WRONG_LEDGER"), unless(p.Member != o.From, "SAME_PARTY"))
 	}
-	return cmp.Or(reason, n.checkSigned(ed, o.From, ledger, n.orderDigest(o, ledger), o.Signature))
+	return cmp.Or(reason, n.checkSigned(ed, o.From, ledger, n.transactionDigest(o, ledger), o.Signature))
 }
 
 // ends reports whether a request is a draw or a release.
@@ -129,7 +129,7 @@ func signerOf(q *pb.ReservationRequest) string {
 	return q.Member
 }
 
-func (n *network) checkRequest(ed *edition, q *pb.ReservationRequest) string {
+func (n *network) checkRequest(ed *configVersion, q *pb.ReservationRequest) string {
 	return cmp.Or(
 		unless(q.Action >= 1 && q.Action <= 4 && (ends(q) || q.Reservation == ""), "MALFORMED"),
 		checkName(q.Id), unless(!ends(q), checkName(q.Reservation)),
@@ -146,7 +146,7 @@ func atTheDoor(reason string) bool {
 	}, reason)
 }
 
-// dated reports whether a reason is one that a later edition may not give.
+// dated reports whether a reason is one that a later configuration version may not give.
 func dated(reason string) bool {
 	return reason == "UNKNOWN_MEMBER" || reason == "UNKNOWN_SECURITY" || reason == "BAD_SIGNATURE"
 }
@@ -155,13 +155,15 @@ func dated(reason string) bool {
 
 func isBar(reason string) bool { return reason == "MEMBER_SUSPENDED" || reason == "SECURITY_DELISTED" }
 
-func (ed *edition) bars(asset string, parties ...string) string {
+func (ed *configVersion) bars(asset string, parties ...string) string {
 	return cmp.Or(unless(!slices.ContainsFunc(parties, func(p string) bool { return ed.barred[p] }), "MEMBER_SUSPENDED"), unless(!ed.barred[asset], "SECURITY_DELISTED"))
 }
 
-func (ed *edition) barsObligation(o *pb.Obligation) string { return ed.bars(o.Isin, o.Buyer, o.Seller) }
+func (ed *configVersion) barsObligation(o *pb.Obligation) string {
+	return ed.bars(o.Isin, o.Buyer, o.Seller)
+}
 
-func (ed *edition) barsOrder(o *pb.Order) string {
+func (ed *configVersion) barsTransaction(o *pb.Order) string {
 	reason := ed.bars(cash, o.From)
 	for _, p := range o.Postings {
 		reason = cmp.Or(reason, unless(o.Kind != pb.Order_KIND_MINT, ed.bars(p.Asset)))
@@ -169,7 +171,7 @@ func (ed *edition) barsOrder(o *pb.Order) string {
 	return reason
 }
 
-func (ed *edition) barsRequest(q *pb.ReservationRequest) string {
+func (ed *configVersion) barsRequest(q *pb.ReservationRequest) string {
 	if ends(q) {
 		return unless(q.Action == pb.ReservationRequest_ACTION_RELEASE, ed.bars(cash, q.Beneficiary))
 	}

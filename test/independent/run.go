@@ -26,8 +26,8 @@ import (
 const (
 	recordName = "record.jsonl.gz"
 	cycle      = time.Second
-	// patience is how long a network with no fault left in it may take to do anything, before that is a stall.
-	patience = 2 * time.Minute
+	// timeout is how long a network with no fault left in it may take to do anything, before that is a stall.
+	timeout = 2 * time.Minute
 )
 
 type settings struct {
@@ -51,11 +51,11 @@ type run struct {
 	today   time.Time
 
 	// ctx ends only if the run is abandoned. Writers insist on their answers until then.
-	ctx      context.Context
-	writers  sync.WaitGroup
-	inFlight chan struct{}
-	passes   sync.Map
-	ids      atomic.Int64
+	ctx        context.Context
+	writers    sync.WaitGroup
+	inFlight   chan struct{}
+	authTokens sync.Map
+	ids        atomic.Int64
 	// newestSaved is when the newest obligation to be acknowledged was first sent.
 	newestSaved atomic.Int64
 	// floor is held by whoever has a motion under way, and itemsDone counts the items of the agenda.
@@ -72,7 +72,7 @@ type run struct {
 	reservations []*pb.ReservationRequest
 	acknowledged []identity
 	past, unsure []sentBefore
-	versions     [3]uint64 // the highest that each ledger has given an order
+	versions     [3]uint64 // the highest that each ledger has given a ledger transaction
 	backups      map[int]bool
 }
 
@@ -119,7 +119,7 @@ func play(ctx context.Context, s settings) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, cluster.Close()) }()
-	starting, cancel := context.WithTimeout(ctx, patience)
+	starting, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if err := cluster.Start(starting, time.Now()); err != nil {
 		return err
@@ -269,7 +269,7 @@ var errStalled = errors.New("stalled")
 
 // await runs something that must come to an end, and records a stall if it does not.
 func (r *run) await(what string, f func(context.Context)) error {
-	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	ctx, cancel := context.WithTimeout(r.ctx, timeout)
 	defer cancel()
 	if f(ctx); ctx.Err() == nil {
 		return nil

@@ -72,16 +72,16 @@ func (e enc) sum() hash         { return sha256.Sum256(e) }
 
 // leaf hashes an item for a tree.
 func (e enc) leaf() hash {
-	const pieceSize = 1 << 20
-	if len(e) <= pieceSize {
+	const chunkSize = 1 << 20
+	if len(e) <= chunkSize {
 		return enc{0}.raw(e).sum()
 	}
-	outline := enc{2}.uint(uint64(len(e)))
-	for piece := range slices.Chunk(e, pieceSize) {
-		h := piece.sum()
-		outline = outline.raw(h[:])
+	manifest := enc{2}.uint(uint64(len(e)))
+	for chunk := range slices.Chunk(e, chunkSize) {
+		h := chunk.sum()
+		manifest = manifest.raw(h[:])
 	}
-	return outline.sum()
+	return manifest.sum()
 }
 
 // dec takes an encoding apart, and remembers whether anything was wrong with it.
@@ -170,9 +170,9 @@ type network struct {
 		MinorDigits byte `json:"minor_digits"`
 	}
 
-	id       hash
-	editions []*edition
-	rosters  []roster
+	id             hash
+	configVersions []*configVersion
+	rosters        []roster
 	// verified remembers signatures, as a record repeats most of them.
 	verified *sync.Map
 }
@@ -186,11 +186,11 @@ func parseGenesis(data []byte) (*network, error) {
 	if len(nodes) != nodeCount {
 		return nil, fmt.Errorf("genesis: it has %d nodes", len(nodes))
 	}
-	ed := &edition{
+	ed := &configVersion{
 		securities: n.Securities, keys: map[string][]byte{}, barred: map[string]bool{},
 		carry: n.Carry, exclusion: n.Exclusion, baseMS: n.Origin, cycleMS: n.CycleMS,
 	}
-	n.editions, n.rosters = []*edition{ed}, []roster{{nodes: nodes}}
+	n.configVersions, n.rosters = []*configVersion{ed}, []roster{{nodes: nodes}}
 	e := enc{}.text("korvane/1/network").text(n.Name)
 	for _, node := range nodes {
 		e = e.raw(node.Attest).raw(node.Vote).raw(node.Link)
@@ -218,7 +218,7 @@ func (n *network) digest(label string, body []byte) hash {
 }
 
 // key returns a member's or an operator's public key, or for no name that of the group's issuer. It is nil if there is none.
-func (n *network) key(ed *edition, name string, group int) []byte {
+func (n *network) key(ed *configVersion, name string, group int) []byte {
 	if name != "" {
 		return ed.keys[name]
 	}
@@ -270,7 +270,7 @@ func (n *network) obligationDigest(o *pb.Obligation) hash {
 	return n.digest("obligation", obligationTerms(o))
 }
 
-func (n *network) orderDigest(o *pb.Order, ledger int) hash {
+func (n *network) transactionDigest(o *pb.Order, ledger int) hash {
 	e := enc{}.byte(ledger).byte(int(o.Kind)).text(o.Id).text(o.From).uint(uint64(len(o.Postings)))
 	for _, p := range o.Postings {
 		e = e.text(p.Member).text(p.Asset).uint(p.Amount)
@@ -283,7 +283,7 @@ func (n *network) requestDigest(q *pb.ReservationRequest) hash {
 		text(q.Asset).uint(q.Amount).text(q.Reservation))
 }
 
-func (n *network) passDigest(p *pb.Pass, group int) hash {
+func (n *network) authTokenDigest(p *pb.Pass, group int) hash {
 	e := enc{}.text(p.GetMember()).byte(group).uint(p.GetExpiresMs())
 	if p.GetOnly() != 0 {
 		e = e.byte(int(p.Only))
@@ -291,21 +291,21 @@ func (n *network) passDigest(p *pb.Pass, group int) hash {
 	return n.digest("pass", e)
 }
 
-// A slot is a place in a stream of statements, which only one statement may ever fill.
+// A slot is a place in a stream of claims, which only one claim may ever fill.
 type slot struct{ kind, stream, number uint64 }
 
-// An attestation is a statement of the council, which is all that a member is ever shown, with signatures.
+// An attestation is a claim of the council, which is all that a member is ever shown, with signatures.
 type attestation struct {
 	slot
 	count, epoch uint64
 	root         hash
-	statement    []byte
+	claim        []byte
 	signers      []int
 	signatures   [][]byte
 }
 
 func (d *dec) attestation() (a attestation) {
-	a.statement = d.span(func() {
+	a.claim = d.span(func() {
 		a.kind, a.stream, a.number, a.count, a.root = uint64(d.byte()), d.uint(), d.uint(), d.uint(), hash(d.raw(32))
 	})
 	a.epoch = d.uint()
@@ -320,7 +320,7 @@ func (n *network) holds(a attestation, epoch uint64, quorum int) error {
 	if epoch > n.epoch() || len(a.signers) < quorum {
 		return fmt.Errorf("it is of epoch %d, and has %d signers", epoch, len(a.signers))
 	}
-	digest := n.digest("statement", a.statement)
+	digest := n.digest("statement", a.claim)
 	for i, signer := range a.signers {
 		if signer >= len(n.Authorities) || i > 0 && signer <= a.signers[i-1] {
 			return errors.New("the signers are not authorities in rising order")

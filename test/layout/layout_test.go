@@ -87,7 +87,7 @@ func within(pkg string, folders ...string) bool {
 	return slices.ContainsFunc(folders, func(folder string) bool { return strings.HasPrefix(pkg+"/", folder+"/") })
 }
 
-func TestTheMachinesHaveNoEngineClockDiskOrSocket(t *testing.T) {
+func TestTheStateMachinesHaveNoEngineClockDiskOrSocket(t *testing.T) {
 	for _, s := range sources(t) {
 		rank := slices.Index(pure, s.pkg)
 		if rank < 0 {

@@ -17,8 +17,8 @@ import (
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
-// patience is how long a test may take in all. It only keeps a failure from hanging.
-const patience = 10 * time.Minute
+// timeout is how long a test may take in all. It only keeps a failure from hanging.
+const timeout = 10 * time.Minute
 
 // A cluster is a running network, with the keys of all its members.
 type cluster struct {
@@ -32,7 +32,7 @@ type cluster struct {
 
 func start(t testing.TB, g protocol.Genesis, o localnet.Options) *cluster {
 	c := &cluster{Cluster: harness.Cluster(t, g, o), t: t}
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	t.Cleanup(cancel)
 	c.ctx = ctx
 	c.must(c.Start(ctx, time.Now()))
@@ -79,13 +79,13 @@ func (c *cluster) mint(holdings []protocol.Leg) {
 				postings = append(postings, protocol.Posting{Member: c.net.MemberName(l.Account.Member()), Asset: c.net.AssetName(l.Account.Asset()), Amount: uint64(l.Amount)})
 			}
 		}
-		var orders []protocol.Order
+		var transactions []protocol.Transaction
 		for some := range slices.Chunk(postings, protocol.MaxPostings) {
-			o := protocol.Order{Ledger: ledger, Kind: protocol.Mint, ID: fmt.Sprint("opening-", len(orders)), Postings: some}
-			c.must(issuer.SignOrder(&o))
-			orders = append(orders, o)
+			o := protocol.Transaction{Ledger: ledger, Kind: protocol.Mint, ID: fmt.Sprint("opening-", len(transactions)), Postings: some}
+			c.must(issuer.SignTransaction(&o))
+			transactions = append(transactions, o)
 		}
-		results, err := issuer.PlaceOrders(c.ctx, ledger, orders...)
+		results, err := issuer.SubmitTransactions(c.ctx, ledger, transactions...)
 		c.must(err)
 		if slices.ContainsFunc(results, func(r client.Result) bool { return !r.Applied() }) {
 			c.t.Fatalf("the opening balances got %+v", results)
@@ -133,7 +133,7 @@ func (c *cluster) awaitFinal(cycle uint64) {
 func (c *cluster) audit() *audit.Figures {
 	c.t.Helper()
 	dir := c.t.TempDir()
-	c.must(audit.Export(c.ctx, c.sdk, dir, audit.AllParts(c.GenesisPath()), patience, nil))
+	c.must(audit.Export(c.ctx, c.sdk, dir, audit.AllParts(c.GenesisPath()), timeout, nil))
 	a, err := audit.New(c.net, dir)
 	c.must(err)
 	report, err := a.Run(c.ctx)

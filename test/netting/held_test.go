@@ -83,7 +83,7 @@ func TestReadsAndBallotsAreAnsweredWhileNettingIsHeldBack(t *testing.T) {
 	}
 	read()
 	// Five ballots are counted, the next cut enacts their motion, and the client learns the sealed amendment.
-	c.must(c.Pass(c.ctx, c.sdk, protocol.Suspend{Member: "eve"}))
+	c.must(c.Enact(c.ctx, c.sdk, protocol.Suspend{Member: "eve"}))
 	if !c.sdk.Network().Suspended(eve) {
 		t.Error("the client has not learnt of the suspension")
 	}

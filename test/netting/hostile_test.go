@@ -98,7 +98,7 @@ func (a *attack) pointsLost(c *cluster, signed []protocol.Obligation) float64 {
 	}
 	honest := a.rows[:a.honest]
 	var all, lostAlone, lost int64
-	for _, s := range netting.Open(honest).Fit(netting.ByObligation, func(account protocol.Account) int64 { return funds[account] }).LeftOut {
+	for _, s := range netting.Open(honest).Fit(netting.ByObligation, func(account protocol.Account) int64 { return funds[account] }).Excluded {
 		lostAlone += honest[s.Index].Cash
 	}
 	byBuyer := map[protocol.Member][]int{}
@@ -147,8 +147,8 @@ func TestAHostileBookSettlesAndCostsHonestMembersNothing(t *testing.T) {
 	a := newAttack(t, hostilebook.EightCents)
 	a.genesis.CycleMS = 10_000
 	a.genesis.CarryCycles = 0
-	// The first cycle stays open until all is saved, however slow this machine is.
-	c := start(t, a.genesis, localnet.Options{Binary: harness.Build(t, "korvane.example/korvane/test/faults/dropping"), Env: []string{"KORVANE_GAG=uncut"}})
+	// The first cycle stays open until all is saved, however slow this host is.
+	c := start(t, a.genesis, localnet.Options{Binary: harness.Build(t, "korvane.example/korvane/test/faults/dropping"), Env: []string{"KORVANE_DROP=uncut"}})
 	signed := a.submit(c)
 	for i := range protocol.Authorities {
 		c.must(os.WriteFile(filepath.Join(c.DataDir(protocol.Council.Node(i)), "..", "gag"), nil, 0o600))
@@ -178,7 +178,7 @@ func TestAHostileBookSettlesAndCostsHonestMembersNothing(t *testing.T) {
 		c.must(err)
 		return strings.Contains(string(metrics), "korvane_netting_budget_bound_total 1\n")
 	})
-	if got, want := fmt.Sprint(c.audit().BudgetBound), fmt.Sprintf("[{1 [mallory trudy] %d}]", cycle.Netting.LeftOut); got != want {
+	if got, want := fmt.Sprint(c.audit().BudgetBound), fmt.Sprintf("[{1 [mallory trudy] %d}]", cycle.Netting.Excluded); got != want {
 		t.Errorf("the audit finds that the budget bound in %s, want %s", got, want)
 	}
 }

@@ -109,24 +109,24 @@ func TestAnAuthorityCannotReplayARefusalOfATradeThatHasSettled(t *testing.T) {
 		}
 	}
 
-	m.must(m.Pass(m.ctx, m.client, protocol.Suspend{Member: "bob"}))
+	m.must(m.Enact(m.ctx, m.client, protocol.Suspend{Member: "bob"}))
 	submitThroughIt(func(a client.Answer) {
 		m.want("the answer in the suspension", []any{a.Reason, a.Provisional()}, "[MEMBER_SUSPENDED true]")
 	})
-	m.must(m.Pass(m.ctx, m.client, protocol.Reinstate{Member: "bob"}))
+	m.must(m.Enact(m.ctx, m.client, protocol.Reinstate{Member: "bob"}))
 	m.await(m.submit(m.ada, trade))
 	submitThroughIt(func(a client.Answer) { m.want("a retry of the settled trade is saved", a.Saved(), "true") })
 }
 
 func TestAReplicaCannotChangeAPositionAsOfAPastCycle(t *testing.T) {
 	m := open(t, 0)
-	// The test needs an order between two reads in one cycle, so that the cycle has a true version that is not its last.
+	// The test needs a ledger transaction between two reads in one cycle, so that the cycle has a true version that is not its last.
 	var early, late client.Holdings
 	for id := 'a'; late.Version == 0 || early.Cycle != late.Cycle; id++ {
 		var err error
 		early, err = m.ada.LedgerPositions(m.ctx, protocol.ReserveLedger, client.Query{})
 		m.must(err)
-		m.order(protocol.Transfer, string(id), m.ada, "cyd", cash, 1)
+		m.transact(protocol.Transfer, string(id), m.ada, "cyd", cash, 1)
 		late, err = m.ada.LedgerPositions(m.ctx, protocol.ReserveLedger, client.Query{})
 		m.must(err)
 	}

@@ -60,8 +60,8 @@ func open(t *testing.T, workers int) *market {
 	keys, err := m.MemberKeys()
 	m.must(err)
 	m.ada, m.bob, m.cyd = m.client.As("ada", keys[0]), m.client.As("bob", keys[1]), m.client.As("cyd", keys[2])
-	m.order(protocol.Mint, "opening", nil, "ada", cash, wealth)
-	m.order(protocol.Mint, "opening", nil, "bob", plentiful, wealth)
+	m.transact(protocol.Mint, "opening", nil, "ada", cash, wealth)
+	m.transact(protocol.Mint, "opening", nil, "bob", plentiful, wealth)
 	return m
 }
 
@@ -79,8 +79,8 @@ func (m *market) want(what string, got any, want string) {
 	}
 }
 
-// order places an order of the payer's, or else of the issuer's.
-func (m *market) order(kind protocol.OrderKind, id string, by *client.Handle, member, asset string, amount uint64) {
+// transact places an order of the payer's, or else of the issuer's.
+func (m *market) transact(kind protocol.TransactionKind, id string, by *client.Handle, member, asset string, amount uint64) {
 	m.Helper()
 	held, _ := m.Network().Asset(asset)
 	if by == nil {
@@ -88,9 +88,9 @@ func (m *market) order(kind protocol.OrderKind, id string, by *client.Handle, me
 		m.must(err)
 		by = m.client.As("", key)
 	}
-	o := protocol.Order{Ledger: held.Ledger(), Kind: kind, ID: id, From: by.Name(), Postings: []protocol.Posting{{Member: member, Asset: asset, Amount: amount}}}
-	m.must(by.SignOrder(&o))
-	results, err := by.PlaceOrders(m.ctx, o.Ledger, o)
+	o := protocol.Transaction{Ledger: held.Ledger(), Kind: kind, ID: id, From: by.Name(), Postings: []protocol.Posting{{Member: member, Asset: asset, Amount: amount}}}
+	m.must(by.SignTransaction(&o))
+	results, err := by.SubmitTransactions(m.ctx, o.Ledger, o)
 	m.must(err)
 	m.want("the order is applied", results[0].Applied(), "true")
 }
@@ -314,8 +314,8 @@ func TestFundingWhatIsAskedForSettlesEverything(t *testing.T) {
 	needs, risks = m.funding(m.cyd)
 	m.want("the bystander's", []int{len(needs), len(risks)}, "[0 0]")
 
-	m.order(protocol.Mint, "asked for", nil, "ada", cash, 111)
-	m.order(protocol.Mint, "asked for", nil, "bob", scarce, 2)
+	m.transact(protocol.Mint, "asked for", nil, "ada", cash, 111)
+	m.transact(protocol.Mint, "asked for", nil, "bob", scarce, 2)
 	m.await(m.Network().Due(time.Now()) + 1)
 	needs, risks = m.funding(m.ada)
 	m.want("what is left", []int{len(needs), len(risks)}, "[0 0]")
@@ -324,8 +324,8 @@ func TestFundingWhatIsAskedForSettlesEverything(t *testing.T) {
 // A replica that starts from a checkpoint cannot read back before it, so statements must come from elsewhere.
 func TestStatementsReachBackAfterEveryNodeHasRestarted(t *testing.T) {
 	m := open(t, 0)
-	m.order(protocol.Transfer, "gift", m.ada, "cyd", cash, 7)
-	m.order(protocol.Burn, "out", nil, "ada", cash, 20)
+	m.transact(protocol.Transfer, "gift", m.ada, "cyd", cash, 7)
+	m.transact(protocol.Burn, "out", nil, "ada", cash, 20)
 	margin := protocol.Request{Action: protocol.Margin, ID: "m", Member: "ada", Beneficiary: "cyd", Asset: cash, Amount: 300}
 	m.request(m.ada, margin)
 	margin.Action, margin.ID, margin.Reservation = protocol.Draw, "d", "m"
@@ -379,7 +379,7 @@ func TestStatementsReachBackAfterEveryNodeHasRestarted(t *testing.T) {
 	m.want("kinds of message", len(formats), "5")
 }
 
-// need skips the test on a machine that lacks a program, but fails it in CI.
+// need skips the test on a host that lacks a program, but fails it in CI.
 func need(t *testing.T, program string) {
 	t.Helper()
 	if _, err := exec.LookPath(program); err != nil && os.Getenv("CI") != "" {

@@ -31,8 +31,8 @@ func TestMain(m *testing.M) { harness.Main(m) }
 const (
 	// cycles is the length of the workload, in seconds.
 	cycles = 25
-	// patience only ends a run that has hung.
-	patience = 3 * time.Minute
+	// timeout only ends a run that has hung.
+	timeout = 3 * time.Minute
 )
 
 // A world is all the parties, and the folder in which they publish.
@@ -180,7 +180,7 @@ func (w *world) hostOf(id protocol.NodeID) party {
 
 func (w *world) await(what string, done func(context.Context) bool) {
 	w.Helper()
-	ctx, cancel := context.WithTimeout(w.Context(), patience)
+	ctx, cancel := context.WithTimeout(w.Context(), timeout)
 	defer cancel()
 	for !done(ctx) {
 		if time.Sleep(20 * time.Millisecond); ctx.Err() != nil {
@@ -323,8 +323,8 @@ func (w *world) trade(buyer, seller string) (id, signed string) {
 	return id, w.asMember(seller, half, "countersign")
 }
 
-// tradeToAndFro has the new member's obligations acknowledged at every step, however slow the machine and
-// however soon the workload ends. They cancel out, and have no funds, so the workload's legs stay as they are.
+// tradeToAndFro has the new member's obligations acknowledged at every step, however slow the host and however
+// soon the workload ends. They cancel out, and have no funds, so the workload's legs stay as they are.
 func (w *world) tradeToAndFro() {
 	_, to := w.trade("fay", "eve")
 	_, fro := w.trade("eve", "fay")

@@ -56,7 +56,7 @@ func (p party) run(args ...string) string {
 
 // online adds to a command that talks to the nodes.
 func online(args ...string) []string {
-	return append(args, "--genesis", deploy.GenesisFile, "--timeout", patience.String())
+	return append(args, "--genesis", deploy.GenesisFile, "--timeout", timeout.String())
 }
 
 // decode reads the last line of JSON that a command printed.

@@ -60,7 +60,7 @@ func (c *cluster) startPrometheus(program, rules string) (finds func(query strin
 // TestEveryAlertIsRaisedByItsFault takes an alert for raised once it is pending, and does not wait out its minutes.
 func TestEveryAlertIsRaisedByItsFault(t *testing.T) {
 	t.Parallel()
-	prometheus, promtool, liar := need(t, "prometheus"), need(t, "promtool"), harness.Build(t, "korvane.example/korvane/test/byzantine/adversary")
+	prometheus, promtool, byzantine := need(t, "prometheus"), need(t, "promtool"), harness.Build(t, "korvane.example/korvane/test/byzantine/adversary")
 	if out, err := exec.Command(promtool, "check", "config", "--lint-fatal", "../../deploy/prometheus.yml").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
@@ -139,14 +139,14 @@ func TestEveryAlertIsRaisedByItsFault(t *testing.T) {
 	}
 
 	raises(func() {
-		c.Configure(reserve[0], localnet.NodeOptions{Binary: liar, Env: []string{"KORVANE_LIES=receipts"}})
+		c.Configure(reserve[0], localnet.NodeOptions{Binary: byzantine, Env: []string{"KORVANE_ATTACKS=receipts"}})
 		c.each(c.Kill, reserve[0])
 		c.each(c.StartNode, reserve[0])
-	}, "KorvaneNodeLied", `liar="reserve/0"`)
-	c.says(7, "reserve/0 has signed contradictory statements")
+	}, "KorvaneNodeEquivocated", `signer="reserve/0"`)
+	c.says(7, "reserve/0 has signed contradictory claims")
 
 	raises(func() {
-		c.Configure(reserve[0], localnet.NodeOptions{Binary: liar, Env: []string{"KORVANE_LIES=junk"}})
+		c.Configure(reserve[0], localnet.NodeOptions{Binary: byzantine, Env: []string{"KORVANE_ATTACKS=junk"}})
 		c.each(c.Kill, reserve[0])
 		c.each(c.StartNode, reserve[0])
 	}, "KorvaneJunkProposed", `instance="reserve/3",proposer="reserve/0"`)

@@ -108,9 +108,9 @@ func (c *cluster) mint(ledger protocol.Group, member, asset string, amount uint6
 	key, err := c.IssuerKey(ledger)
 	check(c.t, err)
 	issuer := c.sdk.As("", key)
-	order := protocol.Order{Ledger: ledger, Kind: protocol.Mint, ID: member, Postings: []protocol.Posting{{Member: member, Asset: asset, Amount: amount}}}
-	check(c.t, issuer.SignOrder(&order))
-	_, err = issuer.PlaceOrders(c.t.Context(), ledger, order)
+	transaction := protocol.Transaction{Ledger: ledger, Kind: protocol.Mint, ID: member, Postings: []protocol.Posting{{Member: member, Asset: asset, Amount: amount}}}
+	check(c.t, issuer.SignTransaction(&transaction))
+	_, err = issuer.SubmitTransactions(c.t.Context(), ledger, transaction)
 	check(c.t, err)
 }
 

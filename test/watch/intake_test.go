@@ -42,8 +42,8 @@ func (c *cluster) jamIntake() (mend func()) {
 	for _, member := range []string{ada, bob} {
 		key, err := config.ReadKey(c.MemberKeyPath(member))
 		check(c.t, err)
-		pass := protocol.Pass{Member: member, Group: protocol.Council, Expires: uint64(time.Now().Add(30 * time.Minute).UnixMilli())}
-		pass.Signature, err = key.Sign(c.Network().PassDigest(&pass))
+		authToken := protocol.AuthToken{Member: member, Group: protocol.Council, Expires: uint64(time.Now().Add(30 * time.Minute).UnixMilli())}
+		authToken.Signature, err = key.Sign(c.Network().AuthTokenDigest(&authToken))
 		check(c.t, err)
 		for i := range 4 {
 			node := c.Network().Node(protocol.Council.Node(i))
@@ -54,7 +54,7 @@ func (c *cluster) jamIntake() (mend func()) {
 				defer transport.CloseIdleConnections()
 				for idle.For(ctx, 300*time.Millisecond) == nil {
 					call, cancel := context.WithTimeout(ctx, time.Second)
-					_, _ = authority.Submit(call, &pb.SubmitRequest{Pass: api.FromPass(pass), Obligations: rows}) // None can succeed.
+					_, _ = authority.Submit(call, &pb.SubmitRequest{Pass: api.FromAuthToken(authToken), Obligations: rows}) // None can succeed.
 					cancel()
 				}
 			})

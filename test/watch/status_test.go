@@ -117,13 +117,13 @@ func TestOnlyItsOwnOperatorMayWatchAnAuthority(t *testing.T) {
 		}
 	}
 
-	// A pass that is good at the door opens only its own gates.
+	// An auth token that is good at the door opens only its own gates.
 	info := c.Network().Node(ours)
 	post := func(name string, key edsig.Signer, procedure string) string {
-		pass := protocol.Pass{Member: name, Group: protocol.Council, Expires: uint64(time.Now().Add(hung).UnixMilli())}
-		pass.Signature, err = key.Sign(c.Network().PassDigest(&pass))
+		authToken := protocol.AuthToken{Member: name, Group: protocol.Council, Expires: uint64(time.Now().Add(hung).UnixMilli())}
+		authToken.Signature, err = key.Sign(c.Network().AuthTokenDigest(&authToken))
 		check(t, err)
-		body := fmt.Sprintf(`{"pass":%s}`, protojson.Format(api.FromPass(pass)))
+		body := fmt.Sprintf(`{"pass":%s}`, protojson.Format(api.FromAuthToken(authToken)))
 		caller := http.Client{Transport: &http.Transport{TLSClientConfig: tlspin.Client(info.LinkKey), DisableKeepAlives: true}}
 		response, err := caller.Post("https://"+info.APIAddress+procedure, "application/json", strings.NewReader(body))
 		check(t, err)
@@ -177,7 +177,7 @@ func TestATimelineOutlastsARestart(t *testing.T) {
 	c.each(c.Kill, ours)
 	c.each(c.StartNode, ours)
 	after := read()[0]
-	// On a busy machine, shares can arrive after a timeline is saved.
+	// On a busy host, shares can arrive after a timeline is saved.
 	for _, a := range slices.Concat(before.Attempts, after.Attempts) {
 		a.Signers, a.Titlenet.Signers, a.Reserve.Signers = nil, nil, nil
 	}

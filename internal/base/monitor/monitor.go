@@ -51,7 +51,7 @@ func (m *Monitor) ReadyWhen(readiness func() error) {
 	m.Gauge("ready", "1 while the node is caught up with its peers, and its log is past every handover.", func() float64 { return Bit(readiness() == nil) })
 }
 
-// Gauge exports a value that is read at each scrape. Read must never wait for a machine, which
+// Gauge exports a value that is read at each scrape. Read must never wait for a state machine, which
 // may be busy for seconds. Labels are pairs of a name and a value.
 func (m *Monitor) Gauge(name, help string, read func() float64, labels ...string) {
 	opts := prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: prometheus.Labels{}}

@@ -10,7 +10,7 @@ import (
 
 // rounds is how many attempts shortfalls may cost. Each gets an equal part of the cycle's
 // budget, so a member who spends its share in one attempt leaves the next its whole part.
-const rounds = int64(certain) + 1
+const rounds = int64(guaranteed) + 1
 
 // Netting says what netting a cycle cost, over all its attempts.
 type Netting struct {
@@ -18,9 +18,9 @@ type Netting struct {
 	Steps, Budget uint64
 	// Spenders lists, sorted, the members whose obligations spent their whole share of the budget in some attempt.
 	Spenders []protocol.Member
-	// LeftOut counts the obligations that would have fitted, and that the last attempt left out
-	// because of the budget. Both parties to each are among the Spenders.
-	LeftOut uint64
+	// Excluded counts the obligations that would have fitted, and that the last attempt excluded because
+	// of the budget. Both parties to each are among the Spenders.
+	Excluded uint64
 }
 
 // Bound reports whether the budget bound.
@@ -28,40 +28,40 @@ func (n Netting) Bound() bool { return len(n.Spenders) > 0 }
 
 // charge adds an attempt, which was made in this round.
 func (n *Netting) charge(r round, book *netting.Book, fit netting.Fit) {
-	if r == hopeful {
+	if r == optimistic {
 		n.Budget += uint64(rounds * book.Budget())
 	}
 	n.Steps += uint64(fit.Steps)
-	n.LeftOut = 0
+	n.Excluded = 0
 	if len(fit.Spenders) == 0 {
 		return
 	}
 	spenders := slices.Concat(n.Spenders, fit.Spenders)
 	slices.Sort(spenders)
 	n.Spenders = slices.Compact(spenders)
-	for _, short := range fit.LeftOut {
-		if short.Lacked == 0 {
-			n.LeftOut++
+	for _, short := range fit.Excluded {
+		if short.ShortfallAmount == 0 {
+			n.Excluded++
 		}
 	}
 }
 
 func (n Netting) append(b []byte) []byte {
-	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, n.Steps), n.Budget), n.LeftOut)
+	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, n.Steps), n.Budget), n.Excluded)
 	return wire.AppendList(b, n.Spenders, func(m protocol.Member, b []byte) []byte { return wire.AppendUint(b, m) })
 }
 
 func readNetting(r *wire.Reader) (n Netting) {
 	n.Steps = r.Uint()
 	n.Budget = r.Uint()
-	n.LeftOut = r.Uint()
+	n.Excluded = r.Uint()
 	n.Spenders = wire.List(r, 1, func(r *wire.Reader) protocol.Member { return protocol.Member(r.Uint32()) })
 	return n
 }
 
-// rejection says why an obligation that the fit left out for the last time is rejected.
-func rejection(lacked protocol.Leg) protocol.Reason {
-	if lacked.Amount == 0 {
+// rejection says why an obligation that the fit excluded for the last time is rejected.
+func rejection(shortfall protocol.Leg) protocol.Reason {
+	if shortfall.Amount == 0 {
 		return protocol.NettingBudget
 	}
 	return protocol.Shortfall

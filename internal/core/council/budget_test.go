@@ -43,10 +43,10 @@ func TestACycleSaysWhenNettingsBudgetBound(t *testing.T) {
 	for _, o := range hostile {
 		if status := w.Status(o); status.Reason == protocol.NettingBudget {
 			blamedOnTheBudget++
-			story.Want(t, "what was lacked", status.Lacked, protocol.Leg{})
+			story.Want(t, "what was lacked", status.ShortfallAmount, protocol.Leg{})
 		}
 	}
-	if cost.LeftOut == 0 || cost.LeftOut != blamedOnTheBudget || cost.Steps > cost.Budget {
+	if cost.Excluded == 0 || cost.Excluded != blamedOnTheBudget || cost.Steps > cost.Budget {
 		t.Errorf("netting cost %+v, and %d rejections name its budget", cost, blamedOnTheBudget)
 	}
 	w.Settle()
@@ -59,20 +59,20 @@ func TestApplyLeavesNettingToItsCaller(t *testing.T) {
 	if err := c.Restore(w.Council.Snapshot()); err != nil {
 		t.Fatal(err)
 	}
-	cut := machine.Entry{Attestation: protocol.Attestation{Statement: w.Council.Charter().ClockVote(protocol.Cut, 1)}}
+	cut := machine.Entry{Attestation: protocol.Attestation{Claim: w.Council.Governance().ClockVote(protocol.Cut, 1)}}
 	w.Cut()
 
 	story.Want(t, "the instructions before netting", len(c.Apply(100, []machine.Entry{cut})), 0)
 	job, before := c.Job(), c.Snapshot()
-	cycle, _ := job.NeedsShares()
+	cycle, _ := job.NeedsContributions()
 	job.Run(w.Intake(cycle))
 	if !bytes.Equal(before, c.Snapshot()) {
 		t.Error("the job changed the council while it could be read")
 	}
 	for _, instruction := range c.Resume(job) {
-		issued := w.Instructions[instruction.Statement.Stream]
+		issued := w.Instructions[instruction.Claim.Stream]
 		if !reflect.DeepEqual(instruction, issued[len(issued)-1]) {
-			t.Errorf("%s is not what a council that nets at once issues", instruction.Statement.Slot)
+			t.Errorf("%s is not what a council that nets at once issues", instruction.Claim.Slot)
 		}
 	}
 	story.Want(t, "the state", c.Snapshot(), w.Council.Snapshot())
@@ -95,11 +95,11 @@ func TestALookaheadLeavesTheCouncilAlone(t *testing.T) {
 		entry, _ := machine.ParseEntry(ballot)
 		entries = append(entries, entry)
 	}
-	ahead.Apply(100, append(entries, machine.Entry{Attestation: protocol.Attestation{Statement: w.Council.Charter().ClockVote(protocol.Cut, 1)}}))
+	ahead.Apply(100, append(entries, machine.Entry{Attestation: protocol.Attestation{Claim: w.Council.Governance().ClockVote(protocol.Cut, 1)}}))
 	story.Want(t, "the council", w.Council.Snapshot(), before)
 
 	w.Approve(motion, 1, 2, 3, 4)
 	w.Cut()
-	story.Want(t, "the dockets", ahead.Charter().Dockets(), w.Council.Charter().Dockets())
-	story.Want(t, "the edition", ahead.Charter().Network().Edition, 1)
+	story.Want(t, "the motion statuses", ahead.Governance().MotionStatuses(), w.Council.Governance().MotionStatuses())
+	story.Want(t, "the configuration version", ahead.Governance().Network().ConfigVersion, 1)
 }

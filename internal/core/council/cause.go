@@ -27,11 +27,11 @@ func shortMembers(book *netting.Book, funds funds) (short []protocol.Member) {
 // rootCauses says of each of the fit's shortfalls whether it is a root cause.
 func (s *settlement) rootCauses(rules *protocol.Network) []bool {
 	if rules.Exclusion != protocol.ExcludeMember {
-		return s.due.rootCauses(s.fit.LeftOut)
+		return s.due.rootCauses(s.fit.Excluded)
 	}
 	// A member is left out whole, so one that was not short at first lost only what others owed it.
-	roots := make([]bool, len(s.fit.LeftOut))
-	for i, short := range s.fit.LeftOut {
+	roots := make([]bool, len(s.fit.Excluded))
+	for i, short := range s.fit.Excluded {
 		_, roots[i] = slices.BinarySearch(s.shortMembers, short.Account.Member())
 	}
 	return roots
@@ -73,7 +73,7 @@ func (s *standing) short(withForfeits bool) bool {
 // A failure is an obligation that the fit left out, with what its parties lacked for it. At most one lacked anything.
 type failure struct {
 	netting.Obligation
-	buyerLacked, sellerLacked int64
+	buyerShortfall, sellerShortfall int64
 }
 
 // rootCauses is for the rule that leaves out single obligations. There the amounts lacked give away
@@ -81,8 +81,8 @@ type failure struct {
 //
 // A member answers for the credits that its own root causes forfeit. That spreads from its securities
 // to its cash, and from its cash to its securities, and there it ends.
-func (d *due) rootCauses(leftOut []netting.Shortfall) []bool {
-	failures, members := d.failures(leftOut)
+func (d *due) rootCauses(excluded []netting.Shortfall) []bool {
+	failures, members := d.failures(excluded)
 	cash, bonds := make([]standing, members), make([]standing, members)
 	roots := make([]bool, len(failures))
 	rootsIfCashIs := make([]bool, len(failures)) // whether the seller is a root cause, should its cash be one
@@ -95,16 +95,16 @@ func (d *due) rootCauses(leftOut []netting.Shortfall) []bool {
 			cash[f.Seller].credits.add(f.Cash)
 			bonds[f.Seller].debits.add(f.Quantity)
 			bonds[f.Buyer].credits.add(f.Quantity)
-			if f.buyerLacked > 0 {
-				cash[f.Buyer].balance = f.Cash - f.buyerLacked
+			if f.buyerShortfall > 0 {
+				cash[f.Buyer].balance = f.Cash - f.buyerShortfall
 				bonds[f.Buyer].forfeited.add(f.Quantity)
 			}
-			if f.sellerLacked > 0 {
-				bonds[f.Seller].balance = f.Quantity - f.sellerLacked
+			if f.sellerShortfall > 0 {
+				bonds[f.Seller].balance = f.Quantity - f.sellerShortfall
 			}
 		}
 		for _, i := range indexes {
-			if f := &failures[i]; f.sellerLacked > 0 {
+			if f := &failures[i]; f.sellerShortfall > 0 {
 				roots[i] = bonds[f.Seller].short(false)
 				rootsIfCashIs[i] = bonds[f.Seller].short(true)
 				if roots[i] {
@@ -119,7 +119,7 @@ func (d *due) rootCauses(leftOut []netting.Shortfall) []bool {
 	}
 
 	for i := range failures {
-		if f := &failures[i]; f.buyerLacked > 0 {
+		if f := &failures[i]; f.buyerShortfall > 0 {
 			roots[i] = cash[f.Buyer].short(true)
 		} else if rootsIfCashIs[i] && !roots[i] {
 			// The forfeits made the difference, so the seller's cash is blamed somewhere, and its balance is known.
@@ -130,17 +130,17 @@ func (d *due) rootCauses(leftOut []netting.Shortfall) []bool {
 }
 
 // failures lists the fit's shortfalls with their terms, and says how many members a table needs for their parties.
-func (d *due) failures(leftOut []netting.Shortfall) (failures []failure, members int) {
-	failures = make([]failure, 0, len(leftOut))
-	d.leftOut(leftOut, func(o *Outcome, terms *netting.Obligation) {
+func (d *due) failures(excluded []netting.Shortfall) (failures []failure, members int) {
+	failures = make([]failure, 0, len(excluded))
+	d.excluded(excluded, func(o *Outcome, terms *netting.Obligation) {
 		if terms == nil {
 			return
 		}
 		f := failure{Obligation: *terms}
-		if o.Lacked.Account.Asset() == protocol.Cash {
-			f.buyerLacked = o.Lacked.Amount
+		if o.ShortfallAmount.Account.Asset() == protocol.Cash {
+			f.buyerShortfall = o.ShortfallAmount.Amount
 		} else {
-			f.sellerLacked = o.Lacked.Amount
+			f.sellerShortfall = o.ShortfallAmount.Amount
 		}
 		failures = append(failures, f)
 		members = max(members, int(f.Buyer)+1, int(f.Seller)+1)

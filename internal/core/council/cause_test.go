@@ -11,7 +11,7 @@ import (
 func blamed(t *testing.T, w *story.World, o protocol.Obligation, member, asset string, knockOn bool) council.Status {
 	t.Helper()
 	got := w.Status(o)
-	if got.Lacked.Account != w.Account(member, asset) || got.Lacked.Amount == 0 || got.KnockOn != knockOn {
+	if got.ShortfallAmount.Account != w.Account(member, asset) || got.ShortfallAmount.Amount == 0 || got.KnockOn != knockOn {
 		t.Errorf("%s buying %s from %s is %+v; want %s short of %s, and knock-on %v", o.Buyer, o.ISIN, o.Seller, got, member, asset, knockOn)
 	}
 	return got

@@ -35,25 +35,25 @@ const (
 
 // A Council is the state that the authorities share.
 type Council struct {
-	records  machine.Records
-	pageSize int
-	shares   []intake.Cycle // only in a job's draft: each shard's share of cycle settled+1
+	records       machine.Records
+	pageSize      int
+	contributions []intake.Cycle // only in a job's draft: each shard's contribution to cycle settled+1
 	state
 }
 
 type state struct {
-	charter *governance.Charter
-	net     *protocol.Network      // the charter's edition
-	rules   *protocol.Network      // the edition of cycle settled+1
-	seals   []protocol.Attestation // of the amendments, in order
+	governance *governance.StateMachine
+	net        *protocol.Network      // the governance state machine's configuration version
+	rules      *protocol.Network      // the configuration version of cycle settled+1
+	seals      []protocol.Attestation // of the amendments, in order
 
-	surveyed uint64        // the last cycle on whose eve the ledgers were asked for their changes
-	closed   uint64        // the last cycle cut
-	horizon  protocol.Date // the oldest trade date that the shards remember
-	settled  uint64        // the last cycle committed
-	previous protocol.Hash // and its digest
-	carried  carried
-	settling *settlement // cycle settled+1, once it has an attempt
+	balanceChecked  uint64        // the last cycle at whose balance check the ledgers were asked for their changes
+	closed          uint64        // the last cycle cut
+	retentionCutoff protocol.Date // the oldest trade date that the shards remember
+	settled         uint64        // the last cycle committed
+	previous        protocol.Hash // and its digest
+	carried         carried
+	settling        *settlement // cycle settled+1, once it has an attempt
 	// proposing says that the present block makes an attempt, and waits for the job that nets it.
 	proposing bool
 
@@ -105,18 +105,18 @@ func New(net *protocol.Network, records machine.Records) *Council {
 	return &Council{records: records, pageSize: protocol.PageAccounts, state: newState(governance.New(net))}
 }
 
-func newState(ch *governance.Charter) state {
+func newState(ch *governance.StateMachine) state {
 	return state{
-		charter: ch, net: ch.Network(), rules: ch.Network().Original(), closed: ch.Closed(),
+		governance: ch, net: ch.Network(), rules: ch.Network().Original(), closed: ch.Closed(),
 		open: map[requestKey]*openRequest{}, awaiting: map[protocol.Hash]*openRequest{}, locking: map[string]int{},
 	}
 }
 
-// Reads implements machine.Machine. Batches are for the shards.
+// Reads implements machine.StateMachine. Batches are for the shards.
 func (c *Council) Reads(slot protocol.Slot) bool { return slot.Kind != protocol.BatchStored }
 
-// Wants implements machine.Machine. A receipt counts only in its turn, and only if its instruction was issued.
-func (c *Council) Wants(s protocol.Statement, earlier uint64) bool {
+// Wants implements machine.StateMachine. A receipt counts only in its turn, and only if its instruction was issued.
+func (c *Council) Wants(s protocol.Claim, earlier uint64) bool {
 	if s.Kind != protocol.Receipt {
 		return true
 	}
@@ -124,23 +124,23 @@ func (c *Council) Wants(s protocol.Statement, earlier uint64) bool {
 	return s.Number == stream.received+earlier+1 && s.Number <= stream.issued
 }
 
-// Apply implements machine.Machine. It returns at most one instruction for each ledger.
-// If the block calls for an attempt, it returns none, and they come from [Council.Resume].
+// Apply implements machine.StateMachine. It returns at most one instruction for each ledger. If the
+// block calls for an attempt, it returns none, and they come from [Council.Resume].
 func (c *Council) Apply(height uint64, entries []machine.Entry) (instructions []machine.Bulletin) {
 	if c.needsWork() {
 		panic("the council was given a block before the result of its job")
 	}
 	requests := c.requestRows()
 	for _, e := range entries {
-		switch e.Statement.Kind {
+		switch e.Claim.Kind {
 		case protocol.Cut, protocol.Moved, protocol.Renewal:
 			c.govern(height, e)
 		case protocol.Enacted:
 			c.seal(e)
-		case protocol.Horizon:
-			c.horizon = c.charter.RaiseHorizon(c.horizon, e)
-		case protocol.Eve:
-			c.survey(e)
+		case protocol.RetentionCutoff:
+			c.retentionCutoff = c.governance.RaiseRetentionCutoff(c.retentionCutoff, e)
+		case protocol.BalanceCheckDue:
+			c.balanceCheck(e)
 		case protocol.Receipt:
 			c.receive(e)
 		case protocol.Deadline:
@@ -175,19 +175,19 @@ func instructionSlot(ledger protocol.Group, number uint64) protocol.Slot {
 	return protocol.Slot{Kind: protocol.Instruction, Stream: uint16(ledger), Number: number}
 }
 
-// survey asks both ledgers for a receipt just before a cut-off, so that the first
-// attempt can be fitted to what members have. Nothing waits for the answers.
-func (c *Council) survey(e machine.Entry) {
-	cycle := e.Statement.Number
-	if cycle <= max(c.surveyed, c.closed) || !c.charter.Current(e.Statement) {
+// balanceCheck asks both ledgers for a receipt just before a cut-off, so that the first attempt can be
+// fitted to what members have. Nothing waits for the answers.
+func (c *Council) balanceCheck(e machine.Entry) {
+	cycle := e.Claim.Number
+	if cycle <= max(c.balanceChecked, c.closed) || !c.governance.Current(e.Claim) {
 		e.Ignore()
 		return
 	}
-	c.surveyed = cycle
+	c.balanceChecked = cycle
 	for _, ledger := range protocol.Ledgers {
-		// A ledger that owes receipts will report anyway, and one that is away needs no pile of surveys.
+		// A ledger that owes receipts will report anyway, and one that is away needs no pile of balance checks.
 		if s := &c.streams[ledger]; s.issued-s.received <= 1 {
-			s.forReservations = append(s.forReservations, protocol.Survey{}.Append(nil))
+			s.forReservations = append(s.forReservations, protocol.BalanceCheck{}.Append(nil))
 			// Pages that are under way are not begun again, or a verdict could wait for ever.
 			if s.paging.from == 0 || s.paging.left == 0 && s.incomplete() && s.received >= s.paging.asked {
 				c.startPaging(ledger)
@@ -197,11 +197,11 @@ func (c *Council) survey(e machine.Entry) {
 	}
 }
 
-// Surveyed returns the last cycle whose eve was ordered, and whether every
-// instruction so far has its receipt.
-func (c *Council) Surveyed() (cycle uint64, answered bool) {
+// BalanceChecked returns the last cycle whose balance check was ordered, and whether every instruction
+// so far has its receipt.
+func (c *Council) BalanceChecked() (cycle uint64, answered bool) {
 	bonds, cash := &c.streams[protocol.TitleNet], &c.streams[protocol.ReserveLedger]
-	return c.surveyed, bonds.received == bonds.issued && cash.received == cash.issued
+	return c.balanceChecked, bonds.received == bonds.issued && cash.received == cash.issued
 }
 
 // Closed returns the last cycle that was cut.

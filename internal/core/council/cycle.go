@@ -14,15 +14,15 @@ import (
 type round uint8
 
 const (
-	hopeful round = iota // is fitted to the survey, and locks only the net debits
-	covered              // is fitted to the receipts, and locks cover as well
-	certain              // is fitted inside that cover, and so cannot fail
+	optimistic round = iota // is fitted to the balance check, and locks only the net debits
+	preLocked               // is fitted to the receipts, and locks cover as well
+	guaranteed              // is fitted inside that cover, and so cannot fail
 )
 
-// A deadline stops doubling at maxPatience, or a corrupt ledger that never answers
-// could keep the other's locks standing for days. maxDoublings only bounds the count.
+// A deadline stops doubling at maxTimeout, or a corrupt ledger that never answers could keep the
+// other's locks standing for days. maxDoublings only bounds the count.
 const (
-	maxPatience  = 10 * time.Minute
+	maxTimeout   = 10 * time.Minute
 	maxDoublings = 16
 )
 
@@ -35,23 +35,23 @@ type settlement struct {
 	netting   Netting // what the attempts so far have cost
 
 	// These describe the last attempt.
-	edition uint32 // the latest when it was made
-	fit     netting.Fit
-	wanting []protocol.Leg              // the accounts that held the fit back, with one more than their funds
-	replies [len(protocol.Groups)]reply // by ledger
+	configVersion uint32 // the latest when it was made
+	fit           netting.Fit
+	wanting       []protocol.Leg              // the accounts that held the fit back, with one more than their funds
+	replies       [len(protocol.Groups)]reply // by ledger
 	// shortMembers are the root causes, under the rule that leaves members out whole.
 	shortMembers []protocol.Member
 
 	// These are built by jobs, and are not part of a snapshot.
-	due        *due
-	conclusion *conclusion
+	due           *due
+	cycleOutcomes *cycleOutcomes
 }
 
 type reply struct {
 	to       uint64 // the instruction whose receipt is awaited: the lock, or an abort to be taken first
 	outcome  protocol.Outcome
 	complete bool           // whether all the pages that the lock called for have come
-	cover    []protocol.Leg // what the ledger holds after a covered attempt
+	cover    []protocol.Leg // what the ledger holds after a pre-locked attempt
 }
 
 // final returns the ledger's answer to the lock once all its pages have come, and until then zero.
@@ -75,7 +75,7 @@ func (c *Council) advance() {
 	if c.net.Halted {
 		// An abort that goes without the next lock lets go of the cover, on which later rounds rest.
 		if s := c.settling; s != nil && s.undecided() == nil {
-			s.round = hopeful
+			s.round = optimistic
 		}
 		return
 	}
@@ -102,7 +102,7 @@ func (c *Council) propose() {
 	c.fit()
 	s.netting.charge(s.round, d.book, s.fit)
 	var cover []protocol.Leg
-	if s.round == covered {
+	if s.round == preLocked {
 		cover = d.book.Outflows()
 	}
 	var parts [len(protocol.Groups)]protocol.EncodedPart
@@ -111,7 +111,7 @@ func (c *Council) propose() {
 	}
 	p := protocol.Proposal{
 		Epoch: c.roster.epoch, Cycle: c.settled + 1, Attempt: uint32(len(s.attempts) + 1), Previous: c.previous,
-		Intake: d.intake.Head().Root, Outcomes: d.hashOutcomes(s.fit.LeftOut, uint64(c.rules.CarryCycles)), Legs: uint64(len(s.fit.Legs)),
+		Intake: d.intake.Head().Root, Outcomes: d.hashOutcomes(s.fit.Excluded, uint64(c.rules.CarryCycles)), Legs: uint64(len(s.fit.Legs)),
 		Bonds: parts[protocol.TitleNet].Root(), Cash: parts[protocol.ReserveLedger].Root(),
 	}
 	s.attempts = append(s.attempts, Attempt{Proposal: p, Digest: c.net.ProposalDigest(&p)})
@@ -121,7 +121,7 @@ func (c *Council) propose() {
 		s.replies[ledger] = reply{to: stream.next()}
 		c.inquireWithLock(ledger, len(legsOf(ledger, s.fit.Legs))+len(legsOf(ledger, cover)))
 	}
-	s.conclusion = nil
+	s.cycleOutcomes = nil
 }
 
 // fit chooses what the next attempt takes.
@@ -131,8 +131,8 @@ func (c *Council) fit() {
 	s.shortMembers = nil
 	funds := c.funds
 	switch s.round {
-	case hopeful:
-		if c.surveyed > c.settled && !c.streams[protocol.TitleNet].incomplete() && !c.streams[protocol.ReserveLedger].incomplete() {
+	case optimistic:
+		if c.balanceChecked > c.settled && !c.streams[protocol.TitleNet].incomplete() && !c.streams[protocol.ReserveLedger].incomplete() {
 			break
 		}
 		// The figures may be a whole cycle old, or lack some pages, and the ledgers will give better.
@@ -140,7 +140,7 @@ func (c *Council) fit() {
 			s.fit = netting.Fit{Legs: legs}
 			return
 		}
-	case certain:
+	case guaranteed:
 		funds = fundsOf(slices.Concat(s.replies[protocol.ReserveLedger].cover, s.replies[protocol.TitleNet].cover))
 	}
 	rule := netting.ByObligation
@@ -148,13 +148,13 @@ func (c *Council) fit() {
 		rule = netting.ByMember
 	}
 	s.fit = book.Fit(rule, funds.of)
-	if rule == netting.ByMember && len(s.fit.LeftOut) > 0 {
+	if rule == netting.ByMember && len(s.fit.Excluded) > 0 {
 		s.shortMembers = shortMembers(book, funds)
 	}
 
 	// Later rounds rest on receipts from after the cut-off. This one does not, so
 	// it must not commit if it has missed a deposit that would have helped.
-	if s.round == hopeful {
+	if s.round == optimistic {
 		for _, a := range s.fit.Wanting {
 			if more := funds.of(a) + 1; more > 0 {
 				s.wanting = append(s.wanting, protocol.Leg{Account: a, Amount: more})
@@ -193,7 +193,7 @@ func (c *Council) hear(ledger protocol.Group, report protocol.Report) {
 		if slices.Contains(report.Results, protocol.Result{Digest: attempt.Digest, Outcome: protocol.Locked}) {
 			reply.outcome = protocol.Locked
 		}
-		if s.round == covered {
+		if s.round == preLocked {
 			reply.cover = coverHeld(legsOf(ledger, c.due().book.Outflows()), report)
 		}
 	}
@@ -234,8 +234,8 @@ func coverHeld(asked []protocol.Leg, report protocol.Report) (held []protocol.Le
 // retry aborts, and lets the next round's lock travel in the same instruction.
 func (c *Council) retry(cause Cause) {
 	s := c.settling
-	if s.round == certain {
-		// An honest ledger cannot refuse what it already holds. Do not spin on a liar.
+	if s.round == guaranteed {
+		// An honest ledger cannot refuse what it already holds. Do not spin on a Byzantine node.
 		c.startOver(cause)
 		s.notBefore = c.closed + 1
 		return
@@ -246,7 +246,7 @@ func (c *Council) retry(cause Cause) {
 
 // expire takes five authorities' word that a proposal's deadline has passed.
 func (c *Council) expire(e machine.Entry) {
-	if attempt := c.settling.undecided(); attempt != nil && attempt.Digest == e.Statement.Root {
+	if attempt := c.settling.undecided(); attempt != nil && attempt.Digest == e.Claim.Root {
 		c.startOver(CauseDeadline)
 		c.settling.deadlines = min(c.settling.deadlines+1, maxDoublings)
 	} else {
@@ -258,7 +258,7 @@ func (c *Council) expire(e machine.Entry) {
 // taken the abort: while one is out of reach, the other is left unlocked.
 func (c *Council) startOver(cause Cause) {
 	c.decide(protocol.Abort, cause)
-	c.settling.round = hopeful
+	c.settling.round = optimistic
 	for _, ledger := range protocol.Ledgers {
 		c.settling.replies[ledger] = reply{to: c.streams[ledger].next()}
 	}
@@ -275,17 +275,17 @@ func (c *Council) decide(verdict protocol.Verdict, cause Cause) {
 	}
 }
 
-// conclude works out what a commit of the last attempt would do. It runs in a job
-// while the ledgers lock, so the certificate need not wait for it.
-func (c *Council) conclude() {
+// decideOutcomes works out what a commit of the last attempt would do. It runs in a job while the
+// ledgers lock, so the certificate need not wait for it.
+func (c *Council) decideOutcomes() {
 	d := c.due()
-	end := d.conclude(c.settling.fit.LeftOut, uint64(c.rules.CarryCycles), c.settling.rootCauses(c.rules))
-	c.settling.conclusion = &end
+	end := d.decideOutcomes(c.settling.fit.Excluded, uint64(c.rules.CarryCycles), c.settling.rootCauses(c.rules))
+	c.settling.cycleOutcomes = &end
 }
 
 // commit gives every obligation that was due its outcome, or carries it on.
 func (c *Council) commit() {
-	s, end := c.settling, c.settling.conclusion
+	s, end := c.settling, c.settling.cycleOutcomes
 	c.settled, c.previous, c.settling = c.settled+1, s.attempts[len(s.attempts)-1].Digest, nil
 	c.booked = false
 	for _, ledger := range protocol.Ledgers {
@@ -303,13 +303,13 @@ func (c *Council) commit() {
 
 // Undecided returns the proposal that awaits receipts, and how long an
 // authority should wait for them before it says that the deadline has passed.
-func (c *Council) Undecided() (digest protocol.Hash, patience time.Duration, ok bool) {
+func (c *Council) Undecided() (digest protocol.Hash, timeout time.Duration, ok bool) {
 	attempt := c.settling.undecided()
 	if attempt == nil {
 		return digest, 0, false
 	}
 	first := time.Duration(c.rules.DeadlineMS) * time.Millisecond
-	return attempt.Digest, max(first, min(first<<c.settling.deadlines, maxPatience)), true
+	return attempt.Digest, max(first, min(first<<c.settling.deadlines, maxTimeout)), true
 }
 
 // Awaited returns the receipts that will decide the undecided proposal, if there is one.

@@ -185,16 +185,16 @@ func TestCarryThenReject(t *testing.T) {
 	w.Withdraw("ada", cash, 30)
 	w.Deposit("cyd", cash, 50)
 	late := w.Trade("cyd", "dee", "BUND", 5, 50)
-	lacked := protocol.Leg{Account: w.Account("ada", cash), Amount: 30}
+	shortfall := protocol.Leg{Account: w.Account("ada", cash), Amount: 30}
 
 	w.Settle()
-	story.Want(t, "status", w.Status(poor), council.Status{State: council.Carried, Cycle: 1, Lacked: lacked})
-	story.Want(t, "what the other lacked", w.Status(late).Lacked, protocol.Leg{Account: w.Account("dee", "BUND"), Amount: 5})
+	story.Want(t, "status", w.Status(poor), council.Status{State: council.Carried, Cycle: 1, ShortfallAmount: shortfall})
+	story.Want(t, "what the other lacked", w.Status(late).ShortfallAmount, protocol.Leg{Account: w.Account("dee", "BUND"), Amount: 5})
 	w.Deposit("dee", "BUND", 5)
 	w.Settle()
 	story.Want(t, "status", w.Status(late), council.Status{State: council.Settled, Cycle: 2})
 	w.Settle()
-	rejected := council.Status{State: council.Rejected, Reason: protocol.Shortfall, Cycle: 3, Lacked: lacked}
+	rejected := council.Status{State: council.Rejected, Reason: protocol.Shortfall, Cycle: 3, ShortfallAmount: shortfall}
 	story.Want(t, "status", w.Status(poor), rejected)
 	story.Want(t, "rejected in cycle 3", w.Council.Cycle(3).Rejected, 1)
 
@@ -233,33 +233,33 @@ func TestANetDebitPast63BitsIsAShortfall(t *testing.T) {
 	w.Settle()
 	wantStates(t, w, council.Settled, first)
 	wantStates(t, w, council.Carried, second, third)
-	story.Want(t, "lacked", w.Status(second).Lacked, protocol.Leg{Account: w.Account("ada", cash), Amount: math.MaxInt64})
+	story.Want(t, "lacked", w.Status(second).ShortfallAmount, protocol.Leg{Account: w.Account("ada", cash), Amount: math.MaxInt64})
 	w.Holds("bob", cash, math.MaxInt64, 0)
 }
 
 func TestDeadlinesDouble(t *testing.T) {
 	w, _ := oneTrade(t)
-	patience := func() time.Duration {
+	timeout := func() time.Duration {
 		_, d, _ := w.Council.Undecided()
 		return d
 	}
 	w.Cut()
 	for _, want := range []time.Duration{10, 20, 40} {
-		story.Want(t, "patience", patience(), want*time.Second)
+		story.Want(t, "patience", timeout(), want*time.Second)
 		w.Expire()
 		w.Exchange()
 	}
 	for range 70 {
-		before := patience()
+		before := timeout()
 		w.Expire()
-		if w.Exchange(); patience() < before {
-			t.Fatalf("patience fell from %v to %v", before, patience())
+		if w.Exchange(); timeout() < before {
+			t.Fatalf("timeout fell from %v to %v", before, timeout())
 		}
 	}
-	story.Want(t, "the most patience", patience(), 10*time.Minute)
+	story.Want(t, "the longest deadline", timeout(), 10*time.Minute)
 	w.Run()
 	w.Cut()
-	story.Want(t, "patience in the next cycle", patience(), 10*time.Second)
+	story.Want(t, "the deadline in the next cycle", timeout(), 10*time.Second)
 }
 
 func TestAfterADeadlineTheNextAttemptWaitsForBothLedgers(t *testing.T) {
@@ -297,19 +297,19 @@ func TestSeveralShards(t *testing.T) {
 	w.Holds("bob", cash, 160, 0)
 }
 
-// surveyed has Ada owe 100 for two purchases, and the council hear on the eve that she has 60.
-func surveyed(t *testing.T) (w *story.World, large, small protocol.Obligation) {
+// balanceChecked has Ada owe 100 for two purchases, and the council hear at the balance check that she has 60.
+func balanceChecked(t *testing.T) (w *story.World, large, small protocol.Obligation) {
 	w = story.New(t)
 	w.Deposit("ada", cash, 60)
 	w.Deposit("bob", "GILT", 2)
 	large, small = w.Trade("ada", "bob", "GILT", 1, 60), w.Trade("ada", "bob", "GILT", 1, 40)
-	w.Eve()
+	w.CheckBalances()
 	w.Run()
 	return w, large, small
 }
 
-func TestAShortfallKnownOnTheEveCostsNoAttempt(t *testing.T) {
-	w, large, small := surveyed(t)
+func TestAShortfallKnownAtTheBalanceCheckCostsNoAttempt(t *testing.T) {
+	w, large, small := balanceChecked(t)
 	w.Deposit("bob", cash, 5) // which would not have helped
 	w.Settle()
 	wantAttempts(t, w, 1, "commit")
@@ -317,16 +317,16 @@ func TestAShortfallKnownOnTheEveCostsNoAttempt(t *testing.T) {
 	wantStates(t, w, council.Carried, small)
 }
 
-func TestADepositAfterTheEveStillCounts(t *testing.T) {
-	w, large, small := surveyed(t)
+func TestADepositAfterTheBalanceCheckStillCounts(t *testing.T) {
+	w, large, small := balanceChecked(t)
 	w.Deposit("ada", cash, 40)
 	w.Settle()
 	wantAttempts(t, w, 1, "deposit", "commit")
 	wantStates(t, w, council.Settled, large, small)
 }
 
-func TestAWithdrawalAfterTheEveCostsAnAttempt(t *testing.T) {
-	w, large, small := surveyed(t)
+func TestAWithdrawalAfterTheBalanceCheckCostsAnAttempt(t *testing.T) {
+	w, large, small := balanceChecked(t)
 	w.Withdraw("ada", cash, 1)
 	w.Settle()
 	wantAttempts(t, w, 1, "shortfall", "commit")

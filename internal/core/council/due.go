@@ -17,14 +17,14 @@ type carried struct {
 // due is all that a cycle has to try: what was carried, then each shard's own.
 // It is never copied into one list, for that can be a gigabyte. It does not change.
 type due struct {
-	cycle   uint64
-	carried carried
-	shares  []intake.Cycle
-	runs    []run
-	count   int           // of the obligations in the book
-	struck  Outcomes      // those rejected untried, which the book does not have
-	intake  protocol.Tree // over the shares
-	book    *netting.Book
+	cycle         uint64
+	carried       carried
+	contributions []intake.Cycle
+	runs          []run
+	count         int           // of the obligations in the book
+	struck        Outcomes      // those rejected untried, which the book does not have
+	intake        protocol.Tree // over the contributions
+	book          *netting.Book
 }
 
 // A run is obligations that one shard saved one after another.
@@ -41,8 +41,8 @@ type bar func(intake.Ref, *netting.Obligation) protocol.Reason
 // was cancelled after its outcome is never asked about, which decides the race.
 func cancellations(shards []intake.Cycle) bar {
 	var refs []intake.Ref
-	for _, share := range shards {
-		refs = append(refs, share.Cancelled...)
+	for _, contribution := range shards {
+		refs = append(refs, contribution.Cancelled...)
 	}
 	if len(refs) == 0 {
 		return nil
@@ -63,18 +63,18 @@ func cancellations(shards []intake.Cycle) bar {
 func (c *Council) due() *due {
 	s := c.settling
 	if s.due == nil {
-		s.due = c.dueFrom(c.shares, s.edition)
+		s.due = c.dueFrom(c.contributions, s.configVersion)
 	}
 	return s.due
 }
 
-// dueFrom leaves out what was cancelled, and what the amendments up to an edition have barred.
-func (c *Council) dueFrom(shares []intake.Cycle, edition uint32) *due {
-	bar := cancellations(shares)
-	if last, found := barsIn(c.net, c.net.Amendments()[:edition], c.unfinished()); found {
+// dueFrom leaves out what was cancelled, and what the amendments up to a configuration version have barred.
+func (c *Council) dueFrom(contributions []intake.Cycle, configVersion uint32) *due {
+	bar := cancellations(contributions)
+	if last, found := barsIn(c.net, c.net.Amendments()[:configVersion], c.unfinished()); found {
 		bar = last.strike(bar)
 	}
-	return newDue(c.settled+1, c.carried, shares, bar)
+	return newDue(c.settled+1, c.carried, contributions, bar)
 }
 
 // unfinished returns the oldest cycle that has an obligation without its outcome, or may have.
@@ -86,7 +86,7 @@ func (c *Council) unfinished() uint64 {
 }
 
 func newDue(cycle uint64, old carried, shards []intake.Cycle, bar bar) *due {
-	d := &due{cycle: cycle, carried: old, shares: shards}
+	d := &due{cycle: cycle, carried: old, contributions: shards}
 	strikes := func(ref intake.Ref, o *netting.Obligation) bool {
 		reason := bar(ref, o)
 		if reason != protocol.OK {
@@ -104,10 +104,10 @@ func newDue(cycle uint64, old carried, shards []intake.Cycle, bar bar) *due {
 	}
 	d.count = len(d.carried.refs)
 	lists, leaves := [][]netting.Obligation{d.carried.terms}, make([]protocol.Hash, len(shards))
-	for shard, share := range shards {
-		leaves[shard] = share.Leaf
+	for shard, contribution := range shards {
+		leaves[shard] = contribution.Leaf
 		next := intake.Ref{Cycle: cycle, Shard: uint16(shard)}
-		for _, terms := range share.Runs {
+		for _, terms := range contribution.Runs {
 			for len(terms) > 0 {
 				n := len(terms)
 				if bar != nil {
@@ -133,9 +133,9 @@ func after(ref intake.Ref, n int) intake.Ref {
 	return ref
 }
 
-// leftOut visits, oldest first, all that an attempt does not take: what was struck,
-// which has no terms, and what the fit left out. The visitor may change an outcome, but not keep it.
-func (d *due) leftOut(shortfalls []netting.Shortfall, visit func(*Outcome, *netting.Obligation)) {
+// excluded visits, oldest first, all that an attempt does not take: what was struck, which has no
+// terms, and what the fit left out. The visitor may change an outcome, but not keep it.
+func (d *due) excluded(shortfalls []netting.Shortfall, visit func(*Outcome, *netting.Obligation)) {
 	struck, runs := d.struck, d.runs
 	var o Outcome
 	for _, short := range shortfalls {
@@ -153,7 +153,7 @@ func (d *due) leftOut(shortfalls []netting.Shortfall, visit func(*Outcome, *nett
 			o = struck[0]
 			visit(&o, nil)
 		}
-		o = Outcome{Ref: ref, Status: Status{State: Carried, Cycle: d.cycle, Lacked: protocol.Leg{Account: short.Account, Amount: short.Lacked}}}
+		o = Outcome{Ref: ref, Status: Status{State: Carried, Cycle: d.cycle, ShortfallAmount: protocol.Leg{Account: short.Account, Amount: short.ShortfallAmount}}}
 		visit(&o, terms)
 	}
 	for _, o = range struck {
@@ -161,7 +161,7 @@ func (d *due) leftOut(shortfalls []netting.Shortfall, visit func(*Outcome, *nett
 	}
 }
 
-// exceptions is leftOut with the outcomes that a commit would give. It rejects what has been carried
+// exceptions is excluded with the outcomes that a commit would give. It rejects what has been carried
 // for long enough, and also visits, without their terms, the carried obligations that now settle.
 func (d *due) exceptions(shortfalls []netting.Shortfall, carryCycles uint64, visit func(*Outcome, *netting.Obligation)) {
 	old := d.carried.refs
@@ -174,10 +174,10 @@ func (d *due) exceptions(shortfalls []netting.Shortfall, carryCycles uint64, vis
 			}
 		}
 	}
-	d.leftOut(shortfalls, func(o *Outcome, terms *netting.Obligation) {
+	d.excluded(shortfalls, func(o *Outcome, terms *netting.Obligation) {
 		settleOlder(o.Ref)
 		if o.State == Carried && d.cycle-o.Ref.Cycle >= carryCycles {
-			o.State, o.Reason = Rejected, rejection(o.Lacked)
+			o.State, o.Reason = Rejected, rejection(o.ShortfallAmount)
 		}
 		visit(o, terms)
 	})
@@ -192,21 +192,21 @@ func (d *due) hashOutcomes(shortfalls []netting.Shortfall, carryCycles uint64) p
 	return treeOver(tree.finish(d.cycle)).Head()
 }
 
-// A conclusion is what a commit makes of all that was due.
-type conclusion struct {
+// A cycleOutcomes value is what a commit makes of all that was due.
+type cycleOutcomes struct {
 	summary Cycle
 	carried carried
 	records []record
 }
 
-// conclude takes the fit's shortfalls, and for each whether it is a root cause.
-func (d *due) conclude(shortfalls []netting.Shortfall, carryCycles uint64, rootCauses []bool) conclusion {
-	c := conclusion{summary: Cycle{Settled: uint64(d.count - len(shortfalls))}}
+// decideOutcomes takes the fit's shortfalls, and for each whether it is a root cause.
+func (d *due) decideOutcomes(shortfalls []netting.Shortfall, carryCycles uint64, rootCauses []bool) cycleOutcomes {
+	c := cycleOutcomes{summary: Cycle{Settled: uint64(d.count - len(shortfalls))}}
 	c.carried = carried{slices.Grow([]intake.Ref(nil), len(shortfalls)), slices.Grow([]netting.Obligation(nil), len(shortfalls))}
 	pages := pager{cycle: d.cycle}
 	var tree outcomeTree
 	d.exceptions(shortfalls, carryCycles, func(o *Outcome, terms *netting.Obligation) {
-		if short := o.Lacked.Account; o.Lacked.Amount > 0 {
+		if short := o.ShortfallAmount.Account; o.ShortfallAmount.Amount > 0 {
 			o.KnockOn = !rootCauses[0]
 			o.Unrelated = short != protocol.AccountOf(terms.Buyer, protocol.Cash) && short != protocol.AccountOf(terms.Seller, terms.Security)
 		}

@@ -98,10 +98,10 @@ func FuzzApplyReceipts(f *testing.F) {
 			if digest, _, ok := w.Council.Undecided(); ok && locks>>trip&1 == 1 {
 				report.Results = []protocol.Result{{Digest: digest, Outcome: protocol.Locked}}
 			}
-			lie := cast.Receipt(reserve, w.Council.Received(reserve)+1, report)
-			lie.Items[len(lie.Items)-1] = changes
-			lie.Statement = protocol.TreeOf(lie.Items).Statement(lie.Statement.Slot)
-			w.Block(protocol.Council, w.Entry(lie))
+			falsehood := cast.Receipt(reserve, w.Council.Received(reserve)+1, report)
+			falsehood.Items[len(falsehood.Items)-1] = changes
+			falsehood.Claim = protocol.TreeOf(falsehood.Items).Claim(falsehood.Claim.Slot)
+			w.Block(protocol.Council, w.Entry(falsehood))
 			w.Instruct(titleNet)
 			w.Report(titleNet)
 		}

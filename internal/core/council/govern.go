@@ -10,17 +10,17 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// The council goes by two editions. Reservations, the schedule and a halt follow the latest.
-// A cycle is settled by the rules of the edition in which it was open, however late that is done.
-// But each attempt at it heeds the suspensions and delistings up to the moment when it is made.
+// The council goes by two configuration versions. Reservations, the schedule and a halt follow the latest.
+// A cycle is settled by the rules of the configuration version in which it was open, however late that is
+// done. But each attempt at it heeds the suspensions and delistings up to the moment when it is made.
 
-// govern hands a ballot, a cut or a renewal to the charter.
+// govern hands a ballot, a cut or a renewal to the governance state machine.
 func (c *Council) govern(height uint64, e machine.Entry) {
-	amendments := c.charter.Apply(height, e)
-	if c.charter.Closed() > c.closed {
+	amendments := c.governance.Apply(height, e)
+	if c.governance.Closed() > c.closed {
 		c.usage = nil
 	}
-	c.net, c.closed = c.charter.Network(), c.charter.Closed()
+	c.net, c.closed = c.governance.Network(), c.governance.Closed()
 	for _, a := range amendments {
 		c.enact(a)
 		c.updateRules() // A repair is enacted without a cut, and so may apply to the oldest cycle without a commit.
@@ -39,15 +39,15 @@ func (c *Council) enact(a protocol.Amendment) {
 		case protocol.ReplaceNode:
 			c.replace(change)
 		case protocol.SetCycle, protocol.RepairSchedule:
-			// An eve of the old schedule may name a cycle that is now far off, and would keep out every eve until then.
-			c.surveyed = min(c.surveyed, c.closed)
+			// A balance check of the old schedule may name a cycle that is now far off, and would keep out every balance check until then.
+			c.balanceChecked = min(c.balanceChecked, c.closed)
 		case protocol.ReleaseReservations:
 			c.release(change)
 		}
 	}
 }
 
-// updateRules finds the edition of the oldest cycle without a commit.
+// updateRules finds the configuration version of the oldest cycle without a commit.
 func (s *state) updateRules() { s.rules = s.net.ForCycle(s.settled+1, s.rules) }
 
 // lastBars says, by member and by asset, from which cycle it was last suspended or delisted, or zero.
@@ -100,10 +100,10 @@ func (last lastBars) strike(other bar) bar {
 // heedBars makes the next attempt go by every suspension and delisting so far.
 func (c *Council) heedBars() {
 	s := c.settling
-	if _, news := barsIn(c.net, c.net.Amendments()[s.edition:], c.settled+1); news && s.due != nil {
-		s.due = c.dueFrom(s.due.shares, c.net.Edition)
+	if _, news := barsIn(c.net, c.net.Amendments()[s.configVersion:], c.settled+1); news && s.due != nil {
+		s.due = c.dueFrom(s.due.contributions, c.net.ConfigVersion)
 	}
-	s.edition = c.net.Edition
+	s.configVersion = c.net.ConfigVersion
 }
 
 // barsRequest says why a request that is good in itself may not be carried out. What a suspended
@@ -124,7 +124,7 @@ func (c *Council) barsRequest(q *protocol.Request) protocol.Reason {
 // seal keeps the authorities' signatures on the next amendment that lacks them. They are ordered,
 // and not gathered when asked for, so that they outlast the keys that made them.
 func (c *Council) seal(e machine.Entry) {
-	if want, ok := c.Unsealed(); ok && e.Statement == want {
+	if want, ok := c.Unsealed(); ok && e.Claim == want {
 		c.seals = append(c.seals, e.Attestation)
 	} else {
 		e.Ignore()
@@ -132,18 +132,18 @@ func (c *Council) seal(e machine.Entry) {
 }
 
 // Unsealed returns what the authorities have yet to sign of the oldest amendment without a seal.
-func (c *Council) Unsealed() (protocol.Statement, bool) {
+func (c *Council) Unsealed() (protocol.Claim, bool) {
 	if amendments := c.net.Amendments(); len(c.seals) < len(amendments) {
-		return amendments[len(c.seals)].Statement(), true
+		return amendments[len(c.seals)].Claim(), true
 	}
-	return protocol.Statement{}, false
+	return protocol.Claim{}, false
 }
 
 // Seals returns the seal of each amendment, as far as they have one. The caller must not modify them.
 func (c *Council) Seals() []protocol.Attestation { return c.seals }
 
-// Network returns the latest edition.
+// Network returns the latest configuration version.
 func (c *Council) Network() *protocol.Network { return c.net }
 
-// Charter returns the council's copy of the charter, to be read.
-func (c *Council) Charter() *governance.Charter { return c.charter }
+// Governance returns the council's copy of the governance state machine, to be read.
+func (c *Council) Governance() *governance.StateMachine { return c.governance }

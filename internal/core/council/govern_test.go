@@ -85,7 +85,7 @@ func TestASuspensionStopsAllThatWaitsInAHalt(t *testing.T) {
 	w.Holds("ada", cash, 59, 0)
 }
 
-// The council is restored from a snapshot in between, and must not judge the attempt under way by the later edition.
+// The council is restored from a snapshot in between, and must not judge the attempt under way by the later configuration version.
 func TestASuspensionSparesOnlyTheAttemptUnderWay(t *testing.T) {
 	for name, c := range map[string]struct {
 		then func(*story.World)
@@ -118,8 +118,8 @@ func TestWhatASuspendedMemberMayStillDo(t *testing.T) {
 	pledged, owed := w.Reserve("ada", "bob", cash, 10), w.Reserve("bob", "ada", cash, 20)
 	w.Enact(protocol.Suspend{Member: "ada"})
 	w.Run()
-	story.Want(t, "to pay", w.Place(w.NewOrder(protocol.Transfer, "ada", "bob", cash, 1)), protocol.MemberSuspended)
-	story.Want(t, "to be paid", w.Place(w.NewOrder(protocol.Transfer, "bob", "ada", cash, 1)), protocol.OK)
+	story.Want(t, "to pay", w.Place(w.NewTransaction(protocol.Transfer, "ada", "bob", cash, 1)), protocol.MemberSuspended)
+	story.Want(t, "to be paid", w.Place(w.NewTransaction(protocol.Transfer, "bob", "ada", cash, 1)), protocol.OK)
 	story.Want(t, "to pledge", reasonOf(w, w.Reserve("ada", "bob", cash, 1)), protocol.MemberSuspended)
 	story.Want(t, "to be pledged to", reasonOf(w, w.Reserve("bob", "ada", cash, 1)), protocol.MemberSuspended)
 	story.Want(t, "to draw", reasonOf(w, w.End(protocol.Draw, owed)), protocol.MemberSuspended)
@@ -144,7 +144,7 @@ func TestAReplacedKeyDoesNothingNew(t *testing.T) {
 
 	w.Reserve("ada", "bob", cash, 10)
 	w.Run()
-	w.Block(protocol.ReserveLedger, cast.FromMembers(w.NewOrder(protocol.Transfer, "ada", "bob", cash, 10)))
+	w.Block(protocol.ReserveLedger, cast.FromMembers(w.NewTransaction(protocol.Transfer, "ada", "bob", cash, 10)))
 	w.Holds("ada", cash, 100, 0)
 }
 
@@ -156,8 +156,8 @@ func TestALateCycleKeepsItsOwnRules(t *testing.T) {
 	second := w.Trade("ada", "bob", "GILT", 1, 1)
 	w.Enact(protocol.SetCarry{Cycles: 0})
 	for _, want := range []time.Duration{10 * time.Second, 10 * time.Second, 7 * time.Millisecond} {
-		_, patience, _ := w.Council.Undecided()
-		story.Want(t, "the deadline", patience, want)
+		_, timeout, _ := w.Council.Undecided()
+		story.Want(t, "the deadline", timeout, want)
 		for settled := w.Council.Settled(); w.Council.Settled() == settled; {
 			w.Exchange()
 		}
@@ -210,14 +210,14 @@ func TestAHaltLetsAPendingLockResolve(t *testing.T) {
 // Five authorities' nodes are stolen, but not their operators' keys.
 func TestALedgerTakesNoAmendmentOnTheCouncilsWordAlone(t *testing.T) {
 	w := story.New(t)
-	a := protocol.Amendment{Edition: 1, Cycle: 2, Motion: w.Motion(protocol.ReplaceKey{Member: "ada", Key: cast.Key("thief")})}
+	a := protocol.Amendment{ConfigVersion: 1, Cycle: 2, Motion: w.Motion(protocol.ReplaceKey{Member: "ada", Key: cast.Key("thief")})}
 	for authority := range 5 {
 		w.Block(protocol.TitleNet, w.Entry(cast.Instruction(protocol.TitleNet, 1, a)))
 		story.Want(t, "the instructions taken", w.Ledgers[protocol.TitleNet].Taken(), 0)
 		a.Approvals = append(a.Approvals, w.Ballot(a.Motion, authority).Approval)
 	}
 	w.Block(protocol.TitleNet, w.Entry(cast.Instruction(protocol.TitleNet, 1, a)))
-	story.Want(t, "the edition", w.Ledgers[protocol.TitleNet].Network().Edition, 1)
+	story.Want(t, "the configuration version", w.Ledgers[protocol.TitleNet].Network().ConfigVersion, 1)
 }
 
 func TestSealsAreKeptInOrder(t *testing.T) {
@@ -226,7 +226,7 @@ func TestSealsAreKeptInOrder(t *testing.T) {
 	w.Enact(protocol.Resume{})
 	amendments := w.Council.Network().Amendments()
 	for _, step := range []struct{ amendment, seals int }{{1, 0}, {0, 1}, {0, 1}, {1, 2}} {
-		w.Block(protocol.Council, w.Entry(machine.Bulletin{Statement: amendments[step.amendment].Statement()}))
+		w.Block(protocol.Council, w.Entry(machine.Bulletin{Claim: amendments[step.amendment].Claim()}))
 		story.Want(t, "the seals", len(w.Council.Seals()), step.seals)
 	}
 }

@@ -124,8 +124,8 @@ func (c *Council) hold(o *openRequest) {
 	})
 }
 
-// Holdings returns up to so many of the reservations that are held, in no order, and all the
-// cash that is reserved. The caller must not modify them.
+// Holdings returns up to so many of the reservations that are held, in no order, and all
+// the cash that is reserved. The caller must not modify them.
 func (c *Council) Holdings(limit int) (some []*Holding, cash uint64) {
 	some = make([]*Holding, 0, min(limit, len(c.held.all)))
 	for _, h := range c.held.all {

@@ -32,22 +32,22 @@ func (c *Council) Job() *Job {
 }
 
 func (c *Council) needsWork() bool {
-	return c.proposing || c.settling.undecided() != nil && c.settling.conclusion == nil
+	return c.proposing || c.settling.undecided() != nil && c.settling.cycleOutcomes == nil
 }
 
-// NeedsShares returns the cycle whose shares [Job.Run] must be given, if it needs any.
-func (j *Job) NeedsShares() (cycle uint64, needed bool) {
+// NeedsContributions returns the cycle whose contributions [Job.Run] must be given, if it needs any.
+func (j *Job) NeedsContributions() (cycle uint64, needed bool) {
 	return j.draft.settled + 1, j.draft.settling.due == nil
 }
 
-// Run does the work. It takes each shard's share of the cycle, if the job needs them.
-func (j *Job) Run(shares []intake.Cycle) {
+// Run does the work. It takes each shard's contribution to the cycle, if the job needs them.
+func (j *Job) Run(contributions []intake.Cycle) {
 	c := &j.draft
-	c.shares = shares
+	c.contributions = contributions
 	if c.proposing {
 		c.propose()
 	} else {
-		c.conclude()
+		c.decideOutcomes()
 	}
 }
 
@@ -66,11 +66,11 @@ func (c *Council) Resume(j *Job) (instructions []machine.Bulletin) {
 // has the shards at hand and no readers to serve, such as the audit or the simulator.
 type Inline struct {
 	*Council
-	// Shares returns each shard's share of a cycle that the log has cut.
-	Shares func(cycle uint64) []intake.Cycle
+	// Contributions returns each shard's contribution to a cycle that the log has cut.
+	Contributions func(cycle uint64) []intake.Cycle
 }
 
-// Apply implements machine.Machine. It returns all of the block's instructions.
+// Apply implements machine.StateMachine. It returns all of the block's instructions.
 func (c Inline) Apply(height uint64, entries []machine.Entry) []machine.Bulletin {
 	c.runJob() // The last block, or a restore, may have left one.
 	instructions := c.Council.Apply(height, entries)
@@ -82,10 +82,10 @@ func (c Inline) runJob() []machine.Bulletin {
 	if job == nil {
 		return nil
 	}
-	var shares []intake.Cycle
-	if cycle, needed := job.NeedsShares(); needed {
-		shares = c.Shares(cycle)
+	var contributions []intake.Cycle
+	if cycle, needed := job.NeedsContributions(); needed {
+		contributions = c.Contributions(cycle)
 	}
-	job.Run(shares)
+	job.Run(contributions)
 	return c.Resume(job)
 }

@@ -15,10 +15,10 @@ type Lookahead struct{ copy Council }
 
 // Lookahead returns a copy that is ready for the council's next block.
 func (c *Council) Lookahead() *Lookahead {
-	return &Lookahead{copy: Council{state: state{charter: c.charter.Clone(), net: c.net, seals: slices.Clip(c.seals)}}}
+	return &Lookahead{copy: Council{state: state{governance: c.governance.Clone(), net: c.net, seals: slices.Clip(c.seals)}}}
 }
 
-// Reads reports whether the copy must be given the entries with such a statement.
+// Reads reports whether the copy must be given the entries with such a claim.
 func (l *Lookahead) Reads(slot protocol.Slot) bool {
 	return governance.Reads(slot) || slot.Kind == protocol.Enacted
 }
@@ -27,20 +27,20 @@ func (l *Lookahead) Reads(slot protocol.Slot) bool {
 func (l *Lookahead) Apply(height uint64, entries []machine.Entry) {
 	c := &l.copy
 	for _, e := range entries {
-		if e.Statement.Kind == protocol.Enacted {
+		if e.Claim.Kind == protocol.Enacted {
 			c.seal(e)
 		} else {
-			c.charter.Apply(height, e)
-			c.net = c.charter.Network()
+			c.governance.Apply(height, e)
+			c.net = c.governance.Network()
 		}
 	}
 }
 
-// Charter returns the copy's charter, to be read.
-func (l *Lookahead) Charter() *governance.Charter { return l.copy.charter }
+// Governance returns the copy's governance state machine, to be read.
+func (l *Lookahead) Governance() *governance.StateMachine { return l.copy.governance }
 
 // Seals is [Council.Seals], as far as the copy has come.
 func (l *Lookahead) Seals() []protocol.Attestation { return l.copy.Seals() }
 
 // Unsealed is [Council.Unsealed], as far as the copy has come.
-func (l *Lookahead) Unsealed() (protocol.Statement, bool) { return l.copy.Unsealed() }
+func (l *Lookahead) Unsealed() (protocol.Claim, bool) { return l.copy.Unsealed() }

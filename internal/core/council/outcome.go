@@ -26,10 +26,10 @@ type Status struct {
 	State  State
 	Cycle  uint64          // in which it settled, was rejected, or was last left out
 	Reason protocol.Reason // why it was rejected
-	// Lacked says who lacked how much of what, if it is carried, or rejected for a shortfall.
-	// The amount gives away a balance, so only that member may be told it.
-	// It is zero if only netting's budget left the obligation out.
-	Lacked protocol.Leg
+	// ShortfallAmount says who lacked how much of what, if it is carried, or rejected for a shortfall. The
+	// amount gives away a balance, so only that member may be told it. It is zero if only netting's budget
+	// left the obligation out.
+	ShortfallAmount protocol.Leg
 	// KnockOn says that the member was short only because others did not pay or deliver to it.
 	KnockOn bool
 	// Unrelated says that the obligation does not draw on the account that was short, as can be when a member
@@ -68,12 +68,12 @@ func ReadOutcomes(r *wire.Reader, cycle uint64) Outcomes {
 }
 
 func (s Status) appendStatus(b []byte) []byte {
-	b = appendLeg(wire.AppendBytes(append(b, byte(s.State)), s.Reason), s.Lacked)
+	b = appendLeg(wire.AppendBytes(append(b, byte(s.State)), s.Reason), s.ShortfallAmount)
 	return wire.AppendBool(wire.AppendBool(b, s.KnockOn), s.Unrelated)
 }
 
 func readStatus(r *wire.Reader, cycle uint64) Status {
-	return Status{State: State(r.Byte()), Cycle: cycle, Reason: protocol.Reason(r.Text()), Lacked: readLeg(r), KnockOn: r.Bool(), Unrelated: r.Bool()}
+	return Status{State: State(r.Byte()), Cycle: cycle, Reason: protocol.Reason(r.Text()), ShortfallAmount: readLeg(r), KnockOn: r.Bool(), Unrelated: r.Bool()}
 }
 
 // StatusOf follows an obligation through the cycles up to the last one settled.

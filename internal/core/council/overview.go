@@ -57,8 +57,8 @@ func (c *Council) Locks(ledger protocol.Group) ([]protocol.Leg, protocol.Outcome
 // A ShortAccount is an account for want of which a cycle left obligations out.
 type ShortAccount struct {
 	Account protocol.Account
-	// Lacked is the most that it lacked for any one of them.
-	Lacked            int64
+	// ShortfallAmount is the most that it lacked for any one of them.
+	ShortfallAmount   int64
 	Carried, Rejected uint64
 	// KnockOn says that it was short only because others did not pay or deliver to its owner.
 	KnockOn bool
@@ -69,15 +69,15 @@ type ShortAccount struct {
 func ShortfallsIn(records machine.Records, cycle uint64, shards int) []*ShortAccount {
 	accounts := map[protocol.Account]*ShortAccount{}
 	count := func(o Outcome) bool {
-		if o.Lacked.Amount == 0 {
+		if o.ShortfallAmount.Amount == 0 {
 			return true
 		}
-		a := accounts[o.Lacked.Account]
+		a := accounts[o.ShortfallAmount.Account]
 		if a == nil {
-			a = &ShortAccount{Account: o.Lacked.Account, KnockOn: o.KnockOn}
+			a = &ShortAccount{Account: o.ShortfallAmount.Account, KnockOn: o.KnockOn}
 			accounts[a.Account] = a
 		}
-		if a.Lacked = max(a.Lacked, o.Lacked.Amount); o.State == Carried {
+		if a.ShortfallAmount = max(a.ShortfallAmount, o.ShortfallAmount.Amount); o.State == Carried {
 			a.Carried++
 		} else {
 			a.Rejected++

@@ -27,7 +27,7 @@ func commitProof(w *story.World, cycle uint64) protocol.CommitProof {
 // certified has the first five authorities of an epoch sign a commit certificate.
 func certified(w *story.World, epoch uint32, p protocol.Proposal) protocol.CommitProof {
 	instruction := cast.Instruction(protocol.ReserveLedger, 1, protocol.Certificate{Digest: w.Net.ProposalDigest(&p), Verdict: protocol.Commit})
-	return protocol.CommitProof{Proposal: p, Certificate: &protocol.Proof{Attestation: w.AttestIn(epoch, instruction.Statement, 0, 1, 2, 3, 4)}}
+	return protocol.CommitProof{Proposal: p, Certificate: &protocol.Proof{Attestation: w.AttestIn(epoch, instruction.Claim, 0, 1, 2, 3, 4)}}
 }
 
 // proofIn puts together the proof of what a cycle did with an obligation, whether or not it ended there.
@@ -121,16 +121,16 @@ func TestEveryOutcomeHasAProofAndNoOtherHas(t *testing.T) {
 }
 
 // A hash of the amount would give it away too, since there are few amounts to try.
-func TestAProofDoesNotDependOnWhatWasLacked(t *testing.T) {
+func TestAProofDoesNotDependOnTheShortfallAmount(t *testing.T) {
 	proofWith := func(balance uint64) []byte {
 		w := story.New(t, func(g *protocol.Genesis) { g.CarryCycles = 0 })
 		w.Deposit("ada", cash, balance)
 		w.Deposit("eve", "GILT", 100)
 		o := w.Trade("ada", "eve", "GILT", 100, 1_000_000)
-		w.Eve()
+		w.CheckBalances()
 		w.Run()
 		w.Settle()
-		story.Want(t, "lacked", w.Status(o).Lacked.Amount, int64(1_000_000-balance))
+		story.Want(t, "lacked", w.Status(o).ShortfallAmount.Amount, int64(1_000_000-balance))
 		return proofIn(t, w, o, 1).Encode()
 	}
 	if !bytes.Equal(proofWith(123_456), proofWith(7)) {
@@ -178,7 +178,7 @@ func TestRetiredKeysCannotForgeAnOutcome(t *testing.T) {
 	forged.Commits[0].Handover = 1
 	handovers := w.Net.HandoversAfter(0)
 	handovers[0].Commits = protocol.TreeHead{Size: 1, Root: protocol.CommitLeaf(w.Net.ProposalDigest(&forged.Commits[0].Proposal))}
-	handovers[0].Attestation = w.AttestIn(0, handovers[0].Statement(1))
+	handovers[0].Attestation = w.AttestIn(0, handovers[0].Claim(1))
 	forged.Handovers = handovers[:1]
 	if _, err := w.Net.VerifyOutcome(forged); err == nil {
 		t.Error("a forged first handover replaces the known one")
@@ -199,13 +199,13 @@ func TestRetiredKeysCannotSealAnAmendment(t *testing.T) {
 	for _, a := range w.Council.Network().Amendments() {
 		moved := a
 		moved.Cycle++
-		if _, err := reader.AmendSealed(moved, w.AttestIn(0, moved.Statement(), 0, 1, 2, 3, 4)); err == nil {
-			t.Errorf("retired keys have moved amendment %d to another cycle", a.Edition)
+		if _, err := reader.AmendSealed(moved, w.AttestIn(0, moved.Claim(), 0, 1, 2, 3, 4)); err == nil {
+			t.Errorf("retired keys have moved amendment %d to another cycle", a.ConfigVersion)
 		}
 		// The true seal was made by the roster of its day.
 		var err error
-		if reader, err = reader.AmendSealed(a, w.AttestIn(a.Edition-1, a.Statement(), 0, 1, 2, 3, 4)); err != nil {
-			t.Fatalf("amendment %d is refused: %v", a.Edition, err)
+		if reader, err = reader.AmendSealed(a, w.AttestIn(a.ConfigVersion-1, a.Claim(), 0, 1, 2, 3, 4)); err != nil {
+			t.Fatalf("amendment %d is refused: %v", a.ConfigVersion, err)
 		}
 	}
 }

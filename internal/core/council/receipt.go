@@ -8,18 +8,18 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// Every instruction ends with an inquiry, and a receipt may hold only what its instruction
-// asked for. The eve's survey and each lock ask for a full page of changed accounts. If that
-// is not enough, the council asks for one page after another until the ledger has no more.
+// Every instruction ends with an inquiry, and a receipt may hold only what its instruction asked for.
+// The balance check and each lock ask for a full page of changed accounts. If that is not enough, the
+// council asks for one page after another until the ledger has no more.
 
 const (
 	// shortPage is how many changed accounts any other instruction asks for. Members can
 	// cause many such instructions, so their receipts have to stay small.
 	shortPage = 256
-	// Each survey reconciles enough members that all have a turn in reconcileSurveys,
-	// and more if all their possible accounts come to less than reconcileAccounts.
-	reconcileSurveys  = 288
-	reconcileAccounts = 8192
+	// Each balance check reconciles enough members that all have a turn in reconcileBalanceChecks, and
+	// more if all their possible accounts come to less than reconcileAccounts.
+	reconcileBalanceChecks = 288
+	reconcileAccounts      = 8192
 )
 
 // An expectation is what the council remembers of an instruction until it has the receipt.
@@ -28,7 +28,7 @@ type expectation struct {
 	firstMember, endMember protocol.Member // those whose accounts are reconciled
 }
 
-// paging follows the pages that a survey or a lock has called for.
+// paging follows the pages that a balance check or a lock has called for.
 type paging struct {
 	from  uint64 // that instruction, or zero once a receipt has said that there is no more
 	asked uint64 // the last instruction that asked for a full page
@@ -37,7 +37,7 @@ type paging struct {
 	left uint64
 }
 
-// incomplete reports whether a survey or a lock has been answered, and not in full.
+// incomplete reports whether a balance check or a lock has been answered, and not in full.
 func (s *stream) incomplete() bool { return s.paging.from != 0 && s.received >= s.paging.from }
 
 // SetPageSize replaces [protocol.PageAccounts], so that a small network can be made to
@@ -67,7 +67,7 @@ func (c *Council) startPaging(ledger protocol.Group) {
 // reconcile has the present block's instruction ask for all the accounts of the next few members.
 func (c *Council) reconcile(ledger protocol.Group) {
 	s, members := &c.streams[ledger], len(c.net.Members)
-	count := max((members+reconcileSurveys-1)/reconcileSurveys, reconcileAccounts/max(1, c.assetsOn(ledger)))
+	count := max((members+reconcileBalanceChecks-1)/reconcileBalanceChecks, reconcileAccounts/max(1, c.assetsOn(ledger)))
 	if int(s.reconciled) >= members {
 		s.reconciled = 0
 	}
@@ -127,9 +127,9 @@ func (c *Council) ReceiptLimits(ledger protocol.Group, count int) []protocol.Rec
 // receive takes a ledger's next receipt. A whole ledger may be corrupt, so
 // nothing in it may do more than stall cycles or misstate that ledger's own books.
 func (c *Council) receive(e machine.Entry) {
-	ledger := e.Statement.Speaker()
+	ledger := e.Claim.Speaker()
 	s := &c.streams[ledger]
-	if e.Statement.Number != s.received+1 || e.Statement.Number > s.issued {
+	if e.Claim.Number != s.received+1 || e.Claim.Number > s.issued {
 		e.Ignore()
 		return
 	}

@@ -10,9 +10,9 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// misreport has the ledgers answer a survey, and the council take other balances in place of that ledger's receipt.
+// misreport has the ledgers answer a balance check, and the council take other balances in place of that ledger's receipt.
 func misreport(w *story.World, ledger protocol.Group, balances map[protocol.Account]int64) {
-	w.Eve()
+	w.CheckBalances()
 	w.Instruct(protocol.Ledgers[:]...)
 	w.Block(protocol.Council, w.Entry(cast.Receipt(ledger, w.Council.Received(ledger)+1, protocol.Report{Changed: cast.SortedLegs(balances)})))
 	w.Run()
@@ -67,7 +67,7 @@ func TestFalseFiguresCostThreeAttemptsAtMost(t *testing.T) {
 	wantStates(t, w, council.Settled, funded)
 }
 
-func TestSurveysReconcileAccountsThatNobodyTrades(t *testing.T) {
+func TestBalanceChecksReconcileAccountsThatNobodyTrades(t *testing.T) {
 	w := story.New(t)
 	w.Deposit("ada", "GILT", 10)
 	w.Deposit("bob", "GILT", 10)
@@ -75,13 +75,13 @@ func TestSurveysReconcileAccountsThatNobodyTrades(t *testing.T) {
 	misreport(w, titleNet, map[protocol.Account]int64{w.Account("ada", "GILT"): 11, w.Account("bob", "GILT"): 9, w.Account("dee", "BUND"): 7})
 	for range 3 {
 		w.Settle()
-		w.Eve()
+		w.CheckBalances()
 		w.Run()
 		story.Want(t, "repairs of too much, too little, a missing account and an invented one", repaired(w, titleNet), 4)
 	}
 }
 
-func TestEveryMemberIsReconciledWithin288Surveys(t *testing.T) {
+func TestEveryMemberIsReconciledWithin288BalanceChecks(t *testing.T) {
 	large := cast.Sized(600, 9000).Net
 	w := story.New(t, func(g *protocol.Genesis) {
 		g.Members = append(g.Members, large.Members...)
@@ -94,7 +94,7 @@ func TestEveryMemberIsReconciledWithin288Surveys(t *testing.T) {
 	misreport(w, titleNet, invented)
 	for range 288 {
 		w.Settle()
-		w.Eve()
+		w.CheckBalances()
 		w.Run()
 	}
 	story.Want(t, "repairs", repaired(w, titleNet), uint64(len(invented)))
@@ -111,7 +111,7 @@ func TestABalanceFromBeforeTheLastCommitDoesNotUndoIt(t *testing.T) {
 	w.Report(titleNet, reserve)
 	w.Run()
 
-	w.Eve()
+	w.CheckBalances()
 	w.Run()
 	story.Want(t, "repairs", repaired(w, reserve), 0)
 	back := w.Trade("bob", "ada", "GILT", 10, 101)
@@ -123,10 +123,10 @@ func TestABalanceFromBeforeTheLastCommitDoesNotUndoIt(t *testing.T) {
 func TestAnOrdinaryCycleTakesThreeInstructions(t *testing.T) {
 	w, _ := oneTrade(t)
 	before := w.Council.Issued(reserve)
-	w.Eve()
+	w.CheckBalances()
 	w.Run()
 	w.Settle()
-	story.Want(t, "the survey, the lock and the commit", w.Council.Issued(reserve)-before, 3)
+	story.Want(t, "the balance check, the lock and the commit", w.Council.Issued(reserve)-before, 3)
 }
 
 func payEverybody(w *story.World, amount uint64) {
@@ -151,7 +151,7 @@ func TestAVerdictWaitsForEveryPageWhileMembersKeepMovingMoney(t *testing.T) {
 	wantStates(t, w, council.Settled, trade)
 }
 
-// Eve's deposit comes after the covered lock, so a later page shows money that is not held.
+// Eve's deposit comes after the pre-locked lock, so a later page shows money that is not held.
 func TestCoverIsNotTakenFromALaterPage(t *testing.T) {
 	w := story.New(t)
 	w.SetPageSize(1)

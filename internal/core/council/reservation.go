@@ -65,7 +65,7 @@ func (c *Council) requestRows() machine.Rows[protocol.Request] {
 			return used
 		},
 		Postponed: c.Postponed,
-		// A cut earlier in the block may have changed the edition.
+		// A cut earlier in the block may have changed the configuration version.
 		Check: func(requests []protocol.Request) []protocol.Reason { return c.net.CheckRequests(requests) },
 		Take:  c.request,
 	}

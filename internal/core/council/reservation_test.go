@@ -142,7 +142,7 @@ func TestOneLedgerCannotAnswerForTheOther(t *testing.T) {
 	w := story.New(t)
 	bonds := w.Reserve("ada", "eve", "GILT", 1)
 	w.Reserve("ada", "eve", cash, 1)
-	lie := protocol.Report{Results: []protocol.Result{{Digest: w.Net.RequestDigest(&bonds), Outcome: protocol.Locked}}}
-	w.Block(protocol.Council, w.Entry(cast.Receipt(reserve, 1, lie)))
+	falsehood := protocol.Report{Results: []protocol.Result{{Digest: w.Net.RequestDigest(&bonds), Outcome: protocol.Locked}}}
+	w.Block(protocol.Council, w.Entry(cast.Receipt(reserve, 1, falsehood)))
 	wantStage(t, w, bonds, council.Locking)
 }

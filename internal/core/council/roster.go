@@ -17,7 +17,7 @@ type succession struct {
 	// signing is the handover of the first, once that is published.
 	signing *protocol.Transition
 
-	previous protocol.Hash // the root of the last handover's statement
+	previous protocol.Hash // the root of the last handover's claim
 	listed   uint32        // how many amendments the handovers so far have listed
 }
 
@@ -43,22 +43,22 @@ func (c *Council) succeed() {
 	s.signing = &protocol.Transition{Change: s.waiting[0], Previous: s.previous, Commits: CommitsIn(c.records).Head(c.settled)}
 	unlisted := c.net.Amendments()[s.listed:]
 	for _, a := range unlisted[:min(len(unlisted), protocol.MaxListedAmendments)] {
-		s.signing.Amendments = append(s.signing.Amendments, a.Statement().Root)
+		s.signing.Amendments = append(s.signing.Amendments, a.Claim().Root)
 	}
-	machine.Issue(c.records, s.signing.Statement(s.epoch+1).Slot, [][]byte{s.signing.Append(nil)})
+	machine.Issue(c.records, s.signing.Claim(s.epoch+1).Slot, [][]byte{s.signing.Append(nil)})
 }
 
 // handOver takes the handover that the log has ordered. An honest authority signs
 // only the one that it has published, so there can be no other.
 func (c *Council) handOver(e machine.Entry) {
 	s := &c.roster
-	if s.signing == nil || e.Statement != s.signing.Statement(s.epoch+1) {
+	if s.signing == nil || e.Claim != s.signing.Claim(s.epoch+1) {
 		panic("five authorities signed a handover that the council has not decided")
 	}
 	machine.Take(c.records, e.Attestation)
 	s.epoch++
 	s.waiting = s.waiting[1:]
-	s.previous = e.Statement.Root
+	s.previous = e.Claim.Root
 	s.listed += uint32(len(s.signing.Amendments))
 	s.signing = nil
 }

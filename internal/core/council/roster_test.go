@@ -13,9 +13,9 @@ import (
 func TestAmendmentsBeyondAHandoversLimitWaitForTheNext(t *testing.T) {
 	signers := cast.New()
 	c := New(signers.Net, machine.Memory{})
-	for edition := range uint32(protocol.MaxListedAmendments + 1) {
-		m := protocol.Motion{Lapses: 1, Changes: []protocol.Change{protocol.SetCycle{MS: 60_000 + int64(edition)}}}
-		a := protocol.Amendment{Edition: edition + 1, Cycle: 2, Motion: m}
+	for configVersion := range uint32(protocol.MaxListedAmendments + 1) {
+		m := protocol.Motion{Lapses: 1, Changes: []protocol.Change{protocol.SetCycle{MS: 60_000 + int64(configVersion)}}}
+		a := protocol.Amendment{ConfigVersion: configVersion + 1, Cycle: 2, Motion: m}
 		for authority := range protocol.Council.Quorum() {
 			a.Approvals = append(a.Approvals, signers.Ballot(m, authority).Approval)
 		}
@@ -30,7 +30,7 @@ func TestAmendmentsBeyondAHandoversLimitWaitForTheNext(t *testing.T) {
 		c.roster.waiting = append(c.roster.waiting, signers.Successor(protocol.Council.Node(seat)))
 		c.succeed()
 		transition, _ := c.Handover()
-		sent := protocol.Handover{Attestation: signers.Attest(transition.Statement(c.Epoch() + 1)), Transition: transition}
+		sent := protocol.Handover{Attestation: signers.Attest(transition.Claim(c.Epoch() + 1)), Transition: transition}
 		h, err := wire.Parse(sent.Append(nil), protocol.ReadHandover)
 		if err != nil || len(h.Amendments) != want {
 			t.Fatalf("handover %d lists %d amendments, not %d: %v", seat+1, len(h.Amendments), want, err)
@@ -46,7 +46,7 @@ func TestAmendmentsBeyondAHandoversLimitWaitForTheNext(t *testing.T) {
 	for _, a := range c.net.Amendments() {
 		next, err := reader.AmendSealed(a, protocol.Attestation{})
 		if err != nil {
-			t.Fatalf("amendment %d is refused: %v", a.Edition, err)
+			t.Fatalf("amendment %d is refused: %v", a.ConfigVersion, err)
 		}
 		reader = next
 	}

@@ -16,14 +16,14 @@ import (
 // maxAsset keeps a damaged snapshot from asking for a table of billions of assets.
 const maxAsset = 1 << 24
 
-// Busy implements machine.Machine. It holds from the eve of a cycle until its commit.
-func (c *Council) Busy() bool { return c.surveyed > c.closed || c.settling != nil }
+// Busy implements machine.StateMachine. It holds from the balance check of a cycle until its commit.
+func (c *Council) Busy() bool { return c.balanceChecked > c.closed || c.settling != nil }
 
-// Snapshot implements machine.Machine.
+// Snapshot implements machine.StateMachine.
 func (c *Council) Snapshot() []byte {
-	b := wire.AppendList(c.charter.Append(nil), c.seals, protocol.Attestation.Append)
-	b = wire.AppendUint(wire.AppendUint(b, c.surveyed), c.settled)
-	b = wire.AppendUint(append(b, c.previous[:]...), c.horizon)
+	b := wire.AppendList(c.governance.Append(nil), c.seals, protocol.Attestation.Append)
+	b = wire.AppendUint(wire.AppendUint(b, c.balanceChecked), c.settled)
+	b = wire.AppendUint(append(b, c.previous[:]...), c.retentionCutoff)
 	b = wire.AppendUint(b, len(c.carried.refs))
 	for i, ref := range c.carried.refs {
 		b = intake.AppendTerms(c.carried.terms[i], ref.Append(b))
@@ -45,13 +45,13 @@ func (c *Council) Snapshot() []byte {
 	return b
 }
 
-// Restore implements machine.Machine.
+// Restore implements machine.StateMachine.
 func (c *Council) Restore(snapshot []byte) error {
 	r := wire.NewReader(snapshot)
 	s := newState(governance.Read(c.net, r))
 	s.seals = wire.List(r, 65, protocol.ReadAttestation)
-	r.Require(len(s.seals) <= int(s.net.Edition))
-	s.surveyed, s.settled, s.previous, s.horizon = r.Uint(), r.Uint(), r.Hash(), protocol.Date(r.Uint32())
+	r.Require(len(s.seals) <= int(s.net.ConfigVersion))
+	s.balanceChecked, s.settled, s.previous, s.retentionCutoff = r.Uint(), r.Uint(), r.Hash(), protocol.Date(r.Uint32())
 	for range r.Count(8) {
 		s.carried.refs, s.carried.terms = append(s.carried.refs, protocol.ReadPosition(r)), append(s.carried.terms, intake.ReadTerms(r))
 	}
@@ -63,7 +63,7 @@ func (c *Council) Restore(snapshot []byte) error {
 		s.streams[ledger] = readStream(r)
 	}
 	s.roster = readSuccession(r)
-	r.Require(s.roster.listed <= s.net.Edition)
+	r.Require(s.roster.listed <= s.net.ConfigVersion)
 	var last protocol.Hash
 	for range r.Count(100) {
 		o := &openRequest{request: protocol.ReadRequest(r), digest: r.Hash(), released: r.Bool()}
@@ -75,7 +75,7 @@ func (c *Council) Restore(snapshot []byte) error {
 	s.usage = machine.ReadUsage(r)
 	if r.Bool() {
 		s.settling = readSettlement(r)
-		r.Require(s.settling.edition <= s.net.Edition)
+		r.Require(s.settling.configVersion <= s.net.ConfigVersion)
 	}
 	if err := r.Done(); err != nil {
 		return err
@@ -88,10 +88,10 @@ func (c *Council) Restore(snapshot []byte) error {
 
 func (s *settlement) append(b []byte) []byte {
 	b = wire.AppendList(b, s.attempts, Attempt.append)
-	b = wire.AppendUint(wire.AppendUint(append(b, byte(s.round), s.deadlines), s.notBefore), s.edition)
+	b = wire.AppendUint(wire.AppendUint(append(b, byte(s.round), s.deadlines), s.notBefore), s.configVersion)
 	b = protocol.AppendLegs(protocol.AppendLegs(b, s.fit.Legs), s.wanting)
-	b = wire.AppendList(b, s.fit.LeftOut, func(short netting.Shortfall, b []byte) []byte {
-		return appendLeg(wire.AppendUint(b, short.Index), protocol.Leg{Account: short.Account, Amount: short.Lacked})
+	b = wire.AppendList(b, s.fit.Excluded, func(short netting.Shortfall, b []byte) []byte {
+		return appendLeg(wire.AppendUint(b, short.Index), protocol.Leg{Account: short.Account, Amount: short.ShortfallAmount})
 	})
 	b = wire.AppendList(b, s.shortMembers, func(m protocol.Member, b []byte) []byte { return wire.AppendUint(b, m) })
 	for _, ledger := range protocol.Ledgers {
@@ -103,11 +103,11 @@ func (s *settlement) append(b []byte) []byte {
 }
 
 func readSettlement(r *wire.Reader) *settlement {
-	s := &settlement{attempts: wire.List(r, 1, readAttempt), round: round(r.Byte()), deadlines: r.Byte(), notBefore: r.Uint(), edition: r.Uint32()}
+	s := &settlement{attempts: wire.List(r, 1, readAttempt), round: round(r.Byte()), deadlines: r.Byte(), notBefore: r.Uint(), configVersion: r.Uint32()}
 	s.fit.Legs, s.wanting = protocol.ReadLegs(r), protocol.ReadLegs(r)
-	s.fit.LeftOut = wire.List(r, 3, func(r *wire.Reader) netting.Shortfall {
-		index, lacked := int(r.Uint32()), readLeg(r)
-		return netting.Shortfall{Index: index, Account: lacked.Account, Lacked: lacked.Amount}
+	s.fit.Excluded = wire.List(r, 3, func(r *wire.Reader) netting.Shortfall {
+		index, shortfall := int(r.Uint32()), readLeg(r)
+		return netting.Shortfall{Index: index, Account: shortfall.Account, ShortfallAmount: shortfall.Amount}
 	})
 	s.shortMembers = wire.List(r, 1, func(r *wire.Reader) protocol.Member { return protocol.Member(r.Uint32()) })
 	for _, ledger := range protocol.Ledgers {

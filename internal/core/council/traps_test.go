@@ -103,8 +103,8 @@ func TestEarlySignature(t *testing.T) {
 
 	deadline := cast.Deadline(w.Undecided())
 	abort := cast.Instruction(reserve, w.Ledgers[reserve].Taken()+1, protocol.Certificate{Digest: w.Undecided(), Verdict: protocol.Abort})
-	relabelled := machine.Entry{Attestation: w.Attest(deadline.Statement), Items: abort.Items}
-	relabelled.Statement = abort.Statement
+	relabelled := machine.Entry{Attestation: w.Attest(deadline.Claim), Items: abort.Items}
+	relabelled.Claim = abort.Claim
 	w.Block(reserve, w.Entry(deadline), relabelled.Encode())
 	w.Holds("ada", cash, 0, 100)
 }
@@ -128,8 +128,8 @@ func TestReplayedVoteOrReceipt(t *testing.T) {
 
 	// Nor does a receipt count for the other ledger, or in another network.
 	w.Instruct(titleNet)
-	moved := machine.Entry{Attestation: w.Attest(last(w.Receipts[titleNet]).Statement), Items: last(w.Receipts[titleNet]).Items}
-	moved.Statement.Stream = uint16(reserve)
+	moved := machine.Entry{Attestation: w.Attest(last(w.Receipts[titleNet]).Claim), Items: last(w.Receipts[titleNet]).Items}
+	moved.Claim.Stream = uint16(reserve)
 	elsewhere := cast.New(func(g *protocol.Genesis) { g.Name = "rehearsal" })
 	wantIgnored(t, w, moved.Encode(), elsewhere.Entry(last(w.Receipts[titleNet])))
 	wantAttempts(t, w, 1, "deadline", "undecided")
@@ -160,8 +160,8 @@ func TestOneReplicasWord(t *testing.T) {
 	w.Instruct(titleNet)
 	w.Report(titleNet)
 
-	lie := cast.Receipt(reserve, w.Council.Received(reserve)+1, protocol.Report{Results: []protocol.Result{{Digest: w.Undecided(), Outcome: protocol.Locked}}})
-	wantIgnored(t, w, w.Entry(lie, 0), w.Entry(lie, 0, 3))
+	falsehood := cast.Receipt(reserve, w.Council.Received(reserve)+1, protocol.Report{Results: []protocol.Result{{Digest: w.Undecided(), Outcome: protocol.Locked}}})
+	wantIgnored(t, w, w.Entry(falsehood, 0), w.Entry(falsehood, 0, 3))
 	w.Run()
 	wantAttempts(t, w, 1, "shortfall", "commit")
 	w.Holds("bob", "GILT", 10, 0)
@@ -190,7 +190,7 @@ func TestLostCertificate(t *testing.T) {
 	w.Holds("ada", cash, 0, 100)
 
 	certificate := last(w.Instructions[reserve])
-	story.Want(t, "where the certificate is kept", w.Council.Cycle(1).Attempts[0].Instruction, certificate.Statement.Slot)
+	story.Want(t, "where the certificate is kept", w.Council.Cycle(1).Attempts[0].Instruction, certificate.Claim.Slot)
 	w.Block(reserve, w.Entry(certificate, 2, 3, 4, 5, 6), w.Entry(certificate))
 	w.Block(reserve, w.Entry(certificate, 0, 2, 4, 5, 6))
 	w.Holds("ada", cash, 0, 0)
@@ -205,8 +205,8 @@ func TestCorruptLedger(t *testing.T) {
 	for range 10 {
 		w.Instruct(titleNet)
 		w.Report(titleNet)
-		lie := protocol.Report{Changed: []protocol.Leg{{Account: w.Account("bob", "GILT"), Amount: 0}, {Account: 1 << 60, Amount: 1}}}
-		w.Block(protocol.Council, w.Entry(cast.Receipt(reserve, w.Council.Received(reserve)+1, lie)))
+		falsehood := protocol.Report{Changed: []protocol.Leg{{Account: w.Account("bob", "GILT"), Amount: 0}, {Account: 1 << 60, Amount: 1}}}
+		w.Block(protocol.Council, w.Entry(cast.Receipt(reserve, w.Council.Received(reserve)+1, falsehood)))
 	}
 	wantAttempts(t, w, 1, "shortfall", "shortfall", "shortfall")
 	story.Want(t, "legs of the last attempt", w.Council.Cycle(1).Attempts[2].Proposal.Legs, 4)

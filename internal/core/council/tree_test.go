@@ -15,8 +15,8 @@ import (
 
 // randomCycle returns cycle 1 of 600 members and 3,000 securities, with one obligation in so many left out.
 func randomCycle(rows, shards, oneIn int) (*due, *netting.Fit) {
-	dice, shares, fit := rand.New(rand.NewPCG(1, 2)), make([]intake.Cycle, shards), new(netting.Fit)
-	for shard := range shares {
+	dice, contributions, fit := rand.New(rand.NewPCG(1, 2)), make([]intake.Cycle, shards), new(netting.Fit)
+	for shard := range contributions {
 		terms := make([]netting.Obligation, rows/shards)
 		for i := range terms {
 			buyer := dice.IntN(600)
@@ -26,25 +26,25 @@ func randomCycle(rows, shards, oneIn int) (*due, *netting.Fit) {
 			}
 			terms[i] = o
 			if dice.IntN(oneIn) == 0 {
-				fit.LeftOut = append(fit.LeftOut, netting.Shortfall{Index: shard*len(terms) + i, Account: protocol.AccountOf(o.Seller, o.Security), Lacked: 1})
+				fit.Excluded = append(fit.Excluded, netting.Shortfall{Index: shard*len(terms) + i, Account: protocol.AccountOf(o.Seller, o.Security), ShortfallAmount: 1})
 			}
 		}
-		shares[shard].Runs = [][]netting.Obligation{terms}
+		contributions[shard].Runs = [][]netting.Obligation{terms}
 	}
-	return newDue(1, carried{}, shares, nil), fit
+	return newDue(1, carried{}, contributions, nil), fit
 }
 
 func TestPathsCrossTheRecordsOfALargeOutcomeTree(t *testing.T) {
 	d, fit := randomCycle(600*protocol.PagePositions, 2, 300)
 	records := machine.Memory{}
-	for _, r := range d.conclude(fit.LeftOut, 3, d.rootCauses(fit.LeftOut)).records {
+	for _, r := range d.decideOutcomes(fit.Excluded, 3, d.rootCauses(fit.Excluded)).records {
 		records.Put(r.key, r.value)
 	}
 	var tree outcomeTree
-	d.exceptions(fit.LeftOut, 3, func(o *Outcome, _ *netting.Obligation) { tree.add(o) })
+	d.exceptions(fit.Excluded, 3, func(o *Outcome, _ *netting.Obligation) { tree.add(o) })
 	leaves := tree.finish(1)
 	whole := treeOver(leaves)
-	if len(leaves) <= subtreeLeaves || len(leaves) >= 600 || whole.Head() != d.hashOutcomes(fit.LeftOut, 3) {
+	if len(leaves) <= subtreeLeaves || len(leaves) >= 600 || whole.Head() != d.hashOutcomes(fit.Excluded, 3) {
 		t.Fatalf("the tree has %d leaves, or is not the proposal's", len(leaves))
 	}
 	for page := range 600 {
@@ -68,12 +68,12 @@ func BenchmarkOutcomes(b *testing.B) {
 			d, fit := randomCycle(size.rows, size.shards, 16)
 			b.Run("propose", func(b *testing.B) {
 				for b.Loop() {
-					d.hashOutcomes(fit.LeftOut, 3)
+					d.hashOutcomes(fit.Excluded, 3)
 				}
 			})
 			b.Run("conclude", func(b *testing.B) {
 				for b.Loop() {
-					d.conclude(fit.LeftOut, 3, d.rootCauses(fit.LeftOut))
+					d.decideOutcomes(fit.Excluded, 3, d.rootCauses(fit.Excluded))
 				}
 			})
 		})
@@ -108,7 +108,7 @@ func TestRootCausesAgreeWithTheirDefinition(t *testing.T) {
 				balance[protocol.AccountOf(o.Seller, o.Security)] -= o.Quantity
 				balance[protocol.AccountOf(o.Buyer, o.Security)] += o.Quantity
 			}
-			for _, short := range fit.LeftOut {
+			for _, short := range fit.Excluded {
 				if o := terms[short.Index]; root[short.Account] && short.Account.Asset() == protocol.Cash {
 					balance[protocol.AccountOf(o.Buyer, o.Security)] -= o.Quantity
 				} else if root[short.Account] {
@@ -122,9 +122,9 @@ func TestRootCausesAgreeWithTheirDefinition(t *testing.T) {
 				}
 			}
 		}
-		for i, got := range d.rootCauses(fit.LeftOut) {
-			if got != root[fit.LeftOut[i].Account] {
-				t.Fatalf("seed %d: it is %v that %+v is a root cause", seed, got, fit.LeftOut[i])
+		for i, got := range d.rootCauses(fit.Excluded) {
+			if got != root[fit.Excluded[i].Account] {
+				t.Fatalf("seed %d: it is %v that %+v is a root cause", seed, got, fit.Excluded[i])
 			}
 			if got {
 				roots++

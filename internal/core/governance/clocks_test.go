@@ -13,7 +13,7 @@ import (
 )
 
 func renewal(w *story.World, round uint64) []byte {
-	return w.Entry(machine.Bulletin{Statement: protocol.RenewalStatement(round)})
+	return w.Entry(machine.Bulletin{Claim: protocol.RenewalClaim(round)})
 }
 
 // hourly makes a world whose first cycle closes on cast.Today, and in which eight days are 192 cycles.
@@ -33,14 +33,14 @@ func cutEarly(w *story.World) protocol.RepairSchedule {
 
 func TestSavedVotesExpireWithTheirRound(t *testing.T) {
 	w := story.New(t)
-	saved := [][]byte{w.ClockVote(protocol.Eve, 28), w.ClockVote(protocol.Horizon, uint64(cast.Today)+1), w.ClockVote(protocol.Cut, 28)}
+	saved := [][]byte{w.ClockVote(protocol.BalanceCheckDue, 28), w.ClockVote(protocol.RetentionCutoff, uint64(cast.Today)+1), w.ClockVote(protocol.Cut, 28)}
 	w.Block(protocol.Council, renewal(w, 2), renewal(w, 1), renewal(w, 1))
-	story.Want(t, "the round", w.Council.Charter().Round(), 1)
+	story.Want(t, "the round", w.Council.Governance().Round(), 1)
 
 	w.Block(protocol.Council, saved...)
-	surveyed, _ := w.Council.Surveyed()
-	horizon, _ := w.Council.Horizon()
-	story.Want(t, "closed, surveyed and forgotten", []uint64{w.Council.Closed(), surveyed, uint64(horizon)}, []uint64{0, 0, 0})
+	balanceChecked, _ := w.Council.BalanceChecked()
+	retentionCutoff, _ := w.Council.RetentionCutoff()
+	story.Want(t, "closed, surveyed and forgotten", []uint64{w.Council.Closed(), balanceChecked, uint64(retentionCutoff)}, []uint64{0, 0, 0})
 	story.Want(t, "the shard's open cycle", w.Shards[0].Open(), 1)
 	story.Want(t, "whether the shard has forgotten today", w.Shards[0].Forgotten(cast.Today), false)
 
@@ -48,19 +48,19 @@ func TestSavedVotesExpireWithTheirRound(t *testing.T) {
 	story.Want(t, "closed by fresh votes", w.Council.Closed(), 1)
 }
 
-// After an outage the eve of a cycle far ahead is ordered first. A longer cycle then puts that cycle further off still.
-func TestAnEveOfAnOldScheduleKeepsOutNoSurvey(t *testing.T) {
+// After an outage the balance check of a cycle far ahead is ordered first. A longer cycle then puts that cycle further off still.
+func TestAVoteOfAnOldScheduleKeepsOutNoBalanceCheck(t *testing.T) {
 	w := story.New(t)
-	w.Block(protocol.Council, w.ClockVote(protocol.Eve, 100))
-	late := w.ClockVote(protocol.Eve, 101)
+	w.Block(protocol.Council, w.ClockVote(protocol.BalanceCheckDue, 100))
+	late := w.ClockVote(protocol.BalanceCheckDue, 101)
 	w.Enact(protocol.SetCycle{MS: time.Hour.Milliseconds()})
 	w.Block(protocol.Council, late)
 	w.Run()
 	story.Want(t, "whether checkpoints are put off", w.Council.Busy(), false)
 
 	before := w.Council.Issued(protocol.TitleNet)
-	w.Eve()
-	story.Want(t, "the surveys on the next eve", w.Council.Issued(protocol.TitleNet)-before, 1)
+	w.CheckBalances()
+	story.Want(t, "the balance checks at the next vote for one", w.Council.Issued(protocol.TitleNet)-before, 1)
 }
 
 func TestARepairNeedsNoCutAndLosesNothing(t *testing.T) {
@@ -145,11 +145,11 @@ func TestARepairCannotBeReplayedOrKeptForLater(t *testing.T) {
 	cutEarly(w)
 	w.Approve(m, 0, 1, 2, 3, 4, 5, 6)
 	net := w.Council.Network()
-	story.Want(t, "the edition", net.Edition, 1)
+	story.Want(t, "the configuration version", net.ConfigVersion, 1)
 
 	// A ledger makes the same checks, should five stolen nodes send it either motion.
 	for _, motion := range []protocol.Motion{m, rival} {
-		a := protocol.Amendment{Edition: 2, Cycle: repair.Cycle, Motion: motion}
+		a := protocol.Amendment{ConfigVersion: 2, Cycle: repair.Cycle, Motion: motion}
 		for authority := range 5 {
 			a.Approvals = append(a.Approvals, w.Ballot(motion, authority).Approval)
 		}
@@ -161,7 +161,7 @@ func TestARepairCannotBeReplayedOrKeptForLater(t *testing.T) {
 
 func TestARepairReopensNoEndedMotion(t *testing.T) {
 	w := hourly(t)
-	// So many lapse that the charter forgets the first.
+	// So many lapse that the governance state machine forgets the first.
 	var ended []protocol.Motion
 	for i := range 40 {
 		m := w.Motion(halt)
@@ -183,7 +183,7 @@ func TestARepairReopensNoEndedMotion(t *testing.T) {
 	w.Enact(halt) // A new motion that lapses at the same time is taken.
 }
 
-func TestARepairRevivesNoBatchAndHurriesNoHorizon(t *testing.T) {
+func TestARepairRevivesNoBatchAndHurriesNoRetentionCutoff(t *testing.T) {
 	w := hourly(t)
 	repair := cutEarly(w)
 	w.Approve(w.Motion(repair), 0, 1, 2, 3, 4)
@@ -191,5 +191,5 @@ func TestARepairRevivesNoBatchAndHurriesNoHorizon(t *testing.T) {
 	net := w.Council.Network()
 	story.Want(t, "whether a batch from before has lapsed", intake.Lapsed(net, 1, eightDays+1) && intake.Lapsed(net, eightDays, eightDays+1), true)
 	// The cycle's own day is eight days on, but later cycles take today's trades.
-	story.Want(t, "the horizon while an early cycle is unsettled", net.Horizon(eightDays), 0)
+	story.Want(t, "the retention cut-off while an early cycle is unsettled", net.RetentionCutoff(eightDays), 0)
 }

@@ -1,9 +1,9 @@
 // Package governance is the pure state machine of governance. It counts operators'
 // approvals, and at each cut enacts the motions that have five.
 //
-// It reads only ballots, cuts and renewals, so the council and every shard each keep a copy,
-// and agree on the edition at every place in the log without waiting for one another.
-// Since the schedule is among the things that it changes, it also says what a cut closes.
+// It reads only ballots, cuts and renewals, so the council and every shard each keep a copy, and agree
+// on the configuration version at every place in the log without waiting for one another. Since the
+// schedule is among the things that it changes, it also says what a cut closes.
 //
 // It also numbers the vote rounds. A vote for a cut counts only in the round that it names,
 // so votes that wrong clocks cast at different moments cannot be saved up to make a quorum.
@@ -38,90 +38,90 @@ const (
 	Void
 )
 
-// A Docket is a motion and what has become of it.
-type Docket struct {
+// A MotionStatus is a motion and what has become of it.
+type MotionStatus struct {
 	Motion    protocol.Motion
 	Digest    protocol.Hash
-	Approvals []protocol.Share // in rising order of signer; replaced, and never changed
+	Approvals []protocol.SignatureShare // in rising order of signer; replaced, and never changed
 	State     State
 	Cycle     uint64 // the last that had been cut when it ended
 }
 
-func (d *Docket) approvedBy(authority uint8) bool {
-	return slices.ContainsFunc(d.Approvals, func(s protocol.Share) bool { return s.Signer == authority })
+func (d *MotionStatus) approvedBy(authority uint8) bool {
+	return slices.ContainsFunc(d.Approvals, func(s protocol.SignatureShare) bool { return s.Signer == authority })
 }
 
-// A Charter is the edition in force, and the motions that may change it.
-type Charter struct {
-	net     *protocol.Network
-	closed  uint64
-	round   uint64    // of the authorities' clock votes
-	dockets []*Docket // in the order in which they were proposed
+// A StateMachine is the configuration version in force, and the motions that may change it.
+type StateMachine struct {
+	net            *protocol.Network
+	closed         uint64
+	round          uint64          // of the authorities' clock votes
+	motionStatuses []*MotionStatus // in the order in which they were proposed
 	// spoilt is one more than the height of the last block with a forged ballot. It matters only within that block.
 	spoilt uint64
 }
 
-// New returns the charter as it is at genesis.
-func New(net *protocol.Network) *Charter { return &Charter{net: net.Original()} }
+// New returns the governance state machine as it is at genesis.
+func New(net *protocol.Network) *StateMachine { return &StateMachine{net: net.Original()} }
 
 // Clone returns a copy that can take further entries without changing the original.
-func (c *Charter) Clone() *Charter {
+func (c *StateMachine) Clone() *StateMachine {
 	clone := *c
-	clone.dockets = make([]*Docket, len(c.dockets))
-	for i, d := range c.dockets {
-		clone.dockets[i] = new(*d)
+	clone.motionStatuses = make([]*MotionStatus, len(c.motionStatuses))
+	for i, d := range c.motionStatuses {
+		clone.motionStatuses[i] = new(*d)
 	}
 	return &clone
 }
 
-// Reads reports whether a charter must be given the entries with such a statement.
+// Reads reports whether a governance state machine must be given the entries with such a claim.
 func Reads(slot protocol.Slot) bool {
 	return slot.Kind == protocol.Cut || slot.Kind == protocol.Moved || slot.Kind == protocol.Renewal
 }
 
-// Network returns the edition in force for the open cycle.
-func (c *Charter) Network() *protocol.Network { return c.net }
+// Network returns the configuration version in force for the open cycle.
+func (c *StateMachine) Network() *protocol.Network { return c.net }
 
 // Closed returns the last cycle that was cut.
-func (c *Charter) Closed() uint64 { return c.closed }
+func (c *StateMachine) Closed() uint64 { return c.closed }
 
 // Round returns the vote round, which is the number of renewals so far.
-func (c *Charter) Round() uint64 { return c.round }
+func (c *StateMachine) Round() uint64 { return c.round }
 
-// ClockVote returns the vote for a cut, an eve or a horizon that would count now.
-func (c *Charter) ClockVote(kind protocol.Kind, number uint64) protocol.Statement {
+// ClockVote returns the vote for a cut, a balance check or a retention cut-off that would count now.
+func (c *StateMachine) ClockVote(kind protocol.Kind, number uint64) protocol.Claim {
 	return c.net.ClockVote(kind, number, c.round)
 }
 
-// Current reports whether a cut, an eve or a horizon was voted in this round, and under this schedule.
-func (c *Charter) Current(s protocol.Statement) bool { return s == c.ClockVote(s.Kind, s.Number) }
+// Current reports whether a cut, a balance check or a retention cut-off was voted in this round, and under this schedule.
+func (c *StateMachine) Current(s protocol.Claim) bool { return s == c.ClockVote(s.Kind, s.Number) }
 
-// RaiseHorizon returns the oldest trade date that is remembered, after an entry that orders a horizon.
-func (c *Charter) RaiseHorizon(horizon protocol.Date, e machine.Entry) protocol.Date {
-	ordered := protocol.Date(e.Statement.Number)
-	if ordered <= horizon || !c.Current(e.Statement) {
+// RaiseRetentionCutoff returns the oldest trade date that is remembered, after an entry that orders a retention cut-off.
+func (c *StateMachine) RaiseRetentionCutoff(retentionCutoff protocol.Date, e machine.Entry) protocol.Date {
+	ordered := protocol.Date(e.Claim.Number)
+	if ordered <= retentionCutoff || !c.Current(e.Claim) {
 		e.Ignore()
-		return horizon
+		return retentionCutoff
 	}
 	return ordered
 }
 
-// Dockets returns the motions that are open or have lately ended, oldest first.
-func (c *Charter) Dockets() []Docket {
-	dockets := make([]Docket, len(c.dockets))
-	for i, d := range c.dockets {
-		dockets[i] = *d
+// MotionStatuses returns the motions that are open or have lately ended, oldest first.
+func (c *StateMachine) MotionStatuses() []MotionStatus {
+	motionStatuses := make([]MotionStatus, len(c.motionStatuses))
+	for i, d := range c.motionStatuses {
+		motionStatuses[i] = *d
 	}
-	return dockets
+	return motionStatuses
 }
 
-// Apply takes the next entry that the charter Reads, and returns the amendments that it brings about.
-func (c *Charter) Apply(height uint64, e machine.Entry) []protocol.Amendment {
-	if e.Statement.Kind == protocol.Cut {
+// Apply takes the next entry that the governance state machine Reads, and returns the amendments that it brings about.
+func (c *StateMachine) Apply(height uint64, e machine.Entry) []protocol.Amendment {
+	if e.Claim.Kind == protocol.Cut {
 		return c.cut(e)
 	}
-	if e.Statement.Kind == protocol.Renewal {
-		if e.Statement == protocol.RenewalStatement(c.round+1) {
+	if e.Claim.Kind == protocol.Renewal {
+		if e.Claim == protocol.RenewalClaim(c.round+1) {
 			c.round++
 		} else {
 			e.Ignore()
@@ -150,11 +150,11 @@ func (c *Charter) Apply(height uint64, e machine.Entry) []protocol.Amendment {
 }
 
 // everApproved reports whether any key that the ballot's operator has had signed it. An honest proposer may have checked it by a former one.
-func (c *Charter) everApproved(b protocol.Ballot) bool {
+func (c *StateMachine) everApproved(b protocol.Ballot) bool {
 	digest := c.net.MotionDigest(b.Motion)
 	signedBy := func(key protocol.Key) bool {
 		public, err := edsig.ParsePublicKey(key[:])
-		return err == nil && edsig.VerifyAll([]edsig.Claim{{Key: public, Digest: digest, Signature: b.Approval.Signature}})[0]
+		return err == nil && edsig.VerifyAll([]edsig.SignedDigest{{Key: public, Digest: digest, Signature: b.Approval.Signature}})[0]
 	}
 	for _, a := range c.net.Amendments() {
 		for _, change := range a.Motion.Changes {
@@ -167,7 +167,7 @@ func (c *Charter) everApproved(b protocol.Ballot) bool {
 }
 
 // Judge says why a ballot would not count if it were ordered now, and whether its operator's approval has been counted.
-func (c *Charter) Judge(b protocol.Ballot) (reason protocol.Reason, counted bool) {
+func (c *StateMachine) Judge(b protocol.Ballot) (reason protocol.Reason, counted bool) {
 	digest := c.net.MotionDigest(b.Motion)
 	switch d := c.find(digest); {
 	case d != nil && d.approvedBy(b.Approval.Signer) && (d.State == Open || d.State == Enacted):
@@ -189,19 +189,19 @@ func (c *Charter) Judge(b protocol.Ballot) (reason protocol.Reason, counted bool
 }
 
 // expired reports whether an open motion's time has passed. A repair's time is the cycle that it names.
-func (c *Charter) expired(m protocol.Motion) bool {
+func (c *StateMachine) expired(m protocol.Motion) bool {
 	if repair, ok := m.Repair(); ok {
 		return repair.Cycle <= c.closed || m.Repairs < c.net.Repairs
 	}
 	return m.Lapses <= c.net.Opened(c.closed+1).UnixMilli()
 }
 
-// over reports whether it is too late to propose a motion. Once true it stays true, even if a repair sets
-// the schedule back. Until then the motion's docket is kept, so its ballots can never open it a second time.
-func (c *Charter) over(m protocol.Motion) bool { return m.Repairs < c.net.Repairs || c.expired(m) }
+// over reports whether it is too late to propose a motion. Once true it stays true, even if a repair sets the
+// schedule back. Until then the motion's status is kept, so its ballots can never open it a second time.
+func (c *StateMachine) over(m protocol.Motion) bool { return m.Repairs < c.net.Repairs || c.expired(m) }
 
 // tooFarAhead reports whether a motion would stay open for longer than any may.
-func (c *Charter) tooFarAhead(m protocol.Motion) bool {
+func (c *StateMachine) tooFarAhead(m protocol.Motion) bool {
 	if m.Repairs > c.net.Repairs {
 		return true
 	}
@@ -211,15 +211,15 @@ func (c *Charter) tooFarAhead(m protocol.Motion) bool {
 	return m.Lapses > c.net.Cutoff(c.closed+1).Add(protocol.MaxMotionLife).UnixMilli()
 }
 
-func (c *Charter) find(digest protocol.Hash) *Docket {
-	if i := slices.IndexFunc(c.dockets, func(d *Docket) bool { return d.Digest == digest }); i >= 0 {
-		return c.dockets[i]
+func (c *StateMachine) find(digest protocol.Hash) *MotionStatus {
+	if i := slices.IndexFunc(c.motionStatuses, func(d *MotionStatus) bool { return d.Digest == digest }); i >= 0 {
+		return c.motionStatuses[i]
 	}
 	return nil
 }
 
-func (c *Charter) openBy(mover uint8) (count int) {
-	for _, d := range c.dockets {
+func (c *StateMachine) openBy(mover uint8) (count int) {
+	for _, d := range c.motionStatuses {
 		if d.State == Open && d.Motion.Mover == mover {
 			count++
 		}
@@ -228,15 +228,15 @@ func (c *Charter) openBy(mover uint8) (count int) {
 }
 
 // count adds an approval. The fifth approval of a repair enacts it, for the next cut may be days away.
-func (c *Charter) count(b protocol.Ballot) (amendments []protocol.Amendment) {
+func (c *StateMachine) count(b protocol.Ballot) (amendments []protocol.Amendment) {
 	digest := c.net.MotionDigest(b.Motion)
 	d := c.find(digest)
 	if d == nil {
-		d = &Docket{Motion: b.Motion, Digest: digest, State: Open}
-		c.dockets = append(c.dockets, d)
+		d = &MotionStatus{Motion: b.Motion, Digest: digest, State: Open}
+		c.motionStatuses = append(c.motionStatuses, d)
 	}
 	d.Approvals = append(slices.Clone(d.Approvals), b.Approval)
-	slices.SortFunc(d.Approvals, func(a, b protocol.Share) int { return cmp.Compare(a.Signer, b.Signer) })
+	slices.SortFunc(d.Approvals, func(a, b protocol.SignatureShare) int { return cmp.Compare(a.Signer, b.Signer) })
 	if _, ok := d.Motion.Repair(); ok && len(d.Approvals) >= protocol.Council.Quorum() {
 		amendments = c.enact(d)
 		c.tidy()
@@ -244,15 +244,15 @@ func (c *Charter) count(b protocol.Ballot) (amendments []protocol.Amendment) {
 	return amendments
 }
 
-// cut closes every cycle up to the statement's under the old edition, and only then enacts anything.
-func (c *Charter) cut(e machine.Entry) (amendments []protocol.Amendment) {
-	s := e.Statement
+// cut closes every cycle up to the claim's under the old configuration version, and only then enacts anything.
+func (c *StateMachine) cut(e machine.Entry) (amendments []protocol.Amendment) {
+	s := e.Claim
 	if s.Number <= c.closed || !c.Current(s) {
 		e.Ignore()
 		return nil
 	}
 	c.closed = s.Number
-	for _, d := range c.dockets {
+	for _, d := range c.motionStatuses {
 		if d.State != Open || len(d.Approvals) < protocol.Council.Quorum() {
 			continue
 		}
@@ -263,8 +263,8 @@ func (c *Charter) cut(e machine.Entry) (amendments []protocol.Amendment) {
 }
 
 // enact ends a motion that has its approvals. It returns the amendment, or none if the motion is void.
-func (c *Charter) enact(d *Docket) []protocol.Amendment {
-	a := protocol.Amendment{Edition: c.net.Edition + 1, Cycle: c.closed + 1, Motion: d.Motion, Approvals: d.Approvals}
+func (c *StateMachine) enact(d *MotionStatus) []protocol.Amendment {
+	a := protocol.Amendment{ConfigVersion: c.net.ConfigVersion + 1, Cycle: c.closed + 1, Motion: d.Motion, Approvals: d.Approvals}
 	next, err := c.net.Amend(a)
 	d.Cycle = c.closed
 	if err != nil {
@@ -276,10 +276,10 @@ func (c *Charter) enact(d *Docket) []protocol.Amendment {
 	return []protocol.Amendment{a}
 }
 
-// adopt moves to the next edition, in which what a replaced operator has said counts no more.
-func (c *Charter) adopt(next *protocol.Network) {
-	replaced := func(s protocol.Share) bool { return next.Operators[s.Signer] != c.net.Operators[s.Signer] }
-	for _, d := range c.dockets {
+// adopt moves to the next configuration version, in which what a replaced operator has said counts no more.
+func (c *StateMachine) adopt(next *protocol.Network) {
+	replaced := func(s protocol.SignatureShare) bool { return next.Operators[s.Signer] != c.net.Operators[s.Signer] }
+	for _, d := range c.motionStatuses {
 		if d.State != Open {
 			continue
 		}
@@ -292,10 +292,10 @@ func (c *Charter) adopt(next *protocol.Network) {
 
 // tidy lets motions lapse, and forgets the oldest of those that cannot be proposed again.
 // After a repair, a motion that was dated by the wrong schedule may have too long to run, and that lapses too.
-func (c *Charter) tidy() {
-	forgettable := func(d *Docket) bool { return d.State != Open && c.over(d.Motion) }
+func (c *StateMachine) tidy() {
+	forgettable := func(d *MotionStatus) bool { return d.State != Open && c.over(d.Motion) }
 	surplus := -maxEnded
-	for _, d := range c.dockets {
+	for _, d := range c.motionStatuses {
 		if d.State == Open && (c.expired(d.Motion) || d.Motion.Repairs < c.net.Repairs && c.tooFarAhead(d.Motion)) {
 			d.State = Lapsed
 			d.Cycle = c.closed
@@ -304,7 +304,7 @@ func (c *Charter) tidy() {
 			surplus++
 		}
 	}
-	c.dockets = slices.DeleteFunc(c.dockets, func(d *Docket) bool {
+	c.motionStatuses = slices.DeleteFunc(c.motionStatuses, func(d *MotionStatus) bool {
 		if surplus <= 0 || !forgettable(d) {
 			return false
 		}
@@ -313,22 +313,22 @@ func (c *Charter) tidy() {
 	})
 }
 
-// Append appends the state, for the snapshot of the machine that keeps this copy.
-func (c *Charter) Append(b []byte) []byte {
+// Append appends the state, for the snapshot of the state machine that keeps this copy.
+func (c *StateMachine) Append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(c.net.AppendAmendments(b), c.closed), c.round)
-	return wire.AppendList(b, c.dockets, func(d *Docket, b []byte) []byte {
-		b = wire.AppendList(d.Motion.Append(b), d.Approvals, protocol.Share.Append)
+	return wire.AppendList(b, c.motionStatuses, func(d *MotionStatus, b []byte) []byte {
+		b = wire.AppendList(d.Motion.Append(b), d.Approvals, protocol.SignatureShare.Append)
 		return wire.AppendUint(append(b, byte(d.State)), d.Cycle)
 	})
 }
 
 // Read undoes Append.
-func Read(net *protocol.Network, r *wire.Reader) *Charter {
-	c := &Charter{net: net.ReadEdition(r), closed: r.Uint(), round: r.Uint()}
-	c.dockets = wire.List(r, 8, func(r *wire.Reader) *Docket {
-		d := &Docket{Motion: protocol.ReadMotion(r), Approvals: wire.List(r, 65, protocol.ReadShare), State: State(r.Byte()), Cycle: r.Uint()}
+func Read(net *protocol.Network, r *wire.Reader) *StateMachine {
+	c := &StateMachine{net: net.ReadConfigVersion(r), closed: r.Uint(), round: r.Uint()}
+	c.motionStatuses = wire.List(r, 8, func(r *wire.Reader) *MotionStatus {
+		d := &MotionStatus{Motion: protocol.ReadMotion(r), Approvals: wire.List(r, 65, protocol.ReadSignatureShare), State: State(r.Byte()), Cycle: r.Uint()}
 		r.Require(Open <= d.State && d.State <= Void)
-		r.Require(!slices.ContainsFunc(d.Approvals, func(s protocol.Share) bool { return s.Signer >= protocol.Authorities }))
+		r.Require(!slices.ContainsFunc(d.Approvals, func(s protocol.SignatureShare) bool { return s.Signer >= protocol.Authorities }))
 		d.Digest = net.MotionDigest(d.Motion)
 		return d
 	})

@@ -17,7 +17,7 @@ import (
 var halt = protocol.Halt{}
 
 func state(w *story.World, m protocol.Motion) string {
-	for _, d := range w.Council.Charter().Dockets() {
+	for _, d := range w.Council.Governance().MotionStatuses() {
 		if d.Digest == w.Net.MotionDigest(m) {
 			return fmt.Sprint([]string{"", "open", "enacted", "lapsed", "void"}[d.State], " ", len(d.Approvals))
 		}
@@ -26,12 +26,12 @@ func state(w *story.World, m protocol.Motion) string {
 }
 
 func judge(w *story.World, b protocol.Ballot) protocol.Reason {
-	reason, _ := w.Council.Charter().Judge(b)
+	reason, _ := w.Council.Governance().Judge(b)
 	return reason
 }
 
 func cutTo(w *story.World, net *protocol.Network, cycle uint64) []byte {
-	return w.Entry(machine.Bulletin{Statement: net.ClockVote(protocol.Cut, cycle, 0)})
+	return w.Entry(machine.Bulletin{Claim: net.ClockVote(protocol.Cut, cycle, 0)})
 }
 
 func TestFourDoNothingAndFiveWaitForTheCut(t *testing.T) {
@@ -41,11 +41,11 @@ func TestFourDoNothingAndFiveWaitForTheCut(t *testing.T) {
 	w.Settle()
 	story.Want(t, "with four", state(w, m), "open 4")
 	w.Approve(m, 6)
-	story.Want(t, "the edition before the cut", w.Council.Network().Edition, 0)
+	story.Want(t, "the configuration version before the cut", w.Council.Network().ConfigVersion, 0)
 	w.Cut()
 	story.Want(t, "with five", state(w, m), "enacted 5")
 	for _, net := range []*protocol.Network{w.Council.Network(), w.Shards[0].Network()} {
-		story.Want(t, "the edition", fmt.Sprint(net.Edition, net.Since, net.Halted), "1 3 true")
+		story.Want(t, "the configuration version", fmt.Sprint(net.ConfigVersion, net.Since, net.Halted), "1 3 true")
 	}
 }
 
@@ -126,7 +126,7 @@ func TestAnOperatorCrowdsOutOnlyItself(t *testing.T) {
 	for range governance.MaxOpen + 5 {
 		w.Approve(w.Motion(halt), 0)
 	}
-	story.Want(t, "open motions", len(w.Council.Charter().Dockets()), governance.MaxOpen)
+	story.Want(t, "open motions", len(w.Council.Governance().MotionStatuses()), governance.MaxOpen)
 	m := w.Motion(halt)
 	story.Want(t, "one more", judge(w, w.Ballot(m, 0)), protocol.TooManyMotions)
 	m.Mover = 1
@@ -158,7 +158,7 @@ func TestAReplacedOperatorsWordCountsNoMore(t *testing.T) {
 	w.Approve(approved, 4)
 	w.Cut()
 	story.Want(t, "after the old key", state(w, approved), "open 4")
-	ballot := protocol.Ballot{Motion: approved, Approval: protocol.Share{Signer: 4, Signature: w.SignAs("new", w.Net.MotionDigest(approved))}}
+	ballot := protocol.Ballot{Motion: approved, Approval: protocol.SignatureShare{Signer: 4, Signature: w.SignAs("new", w.Net.MotionDigest(approved))}}
 	w.Block(protocol.Council, machine.BallotEntry(ballot).Encode())
 	w.Cut()
 	story.Want(t, "after the new key", state(w, approved), "enacted 5")
@@ -170,7 +170,7 @@ func TestCutsByTheOldScheduleCloseNothingUnderTheNew(t *testing.T) {
 	w.Approve(w.Motion(protocol.SetCycle{MS: time.Hour.Milliseconds()}), 0, 1, 2, 3, 4)
 	w.Block(protocol.Council, cutTo(w, w.Net, 3), cutTo(w, w.Net, 9), cutTo(w, w.Net, 4))
 	net := w.Council.Network()
-	story.Want(t, "the last cycle cut, and the first of the edition", []uint64{w.Council.Closed(), net.Since}, []uint64{3, 4})
+	story.Want(t, "the last cycle cut, and the first of the configuration version", []uint64{w.Council.Closed(), net.Since}, []uint64{3, 4})
 	story.Want(t, "the cut-offs", []time.Time{net.Cutoff(3), net.Cutoff(4)}, []time.Time{w.Net.Cutoff(3), w.Net.Cutoff(3).Add(time.Hour)})
 	if _, closed := w.Shards[0].Closed(4); closed {
 		t.Fatal("the shard took a cut by the old schedule")
@@ -183,9 +183,9 @@ func FuzzRead(f *testing.F) {
 	w := story.New(f)
 	w.Enact(protocol.Suspend{Member: "ada"}, protocol.SetCycle{MS: 1000})
 	w.Approve(w.Motion(halt), 0, 3)
-	f.Add(w.Council.Charter().Append(nil))
+	f.Add(w.Council.Governance().Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		c, err := wire.Parse(data, func(r *wire.Reader) *governance.Charter { return governance.Read(w.Net, r) })
+		c, err := wire.Parse(data, func(r *wire.Reader) *governance.StateMachine { return governance.Read(w.Net, r) })
 		if err == nil && !bytes.Equal(c.Append(nil), data) {
 			t.Fatal("it encodes to other bytes")
 		}

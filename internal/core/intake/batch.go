@@ -19,16 +19,16 @@ type Batch struct {
 	Nonce uint64
 	// Cycle was open when it was made. It can be ordered for that cycle or a later one, until it lapses.
 	Cycle uint64
-	// Edition is the one by whose keys every row is signed. A later one may be in force when the batch is ordered.
-	Edition     uint32
-	Obligations []protocol.Obligation
+	// ConfigVersion is the one by whose keys every row is signed. A later one may be in force when the batch is ordered.
+	ConfigVersion uint32
+	Obligations   []protocol.Obligation
 }
 
 // Encode returns the batch as a blob.
 func (b *Batch) Encode() []byte {
 	data := make([]byte, 0, 16+len(b.Obligations)*(protocol.MinObligationSize+64))
 	data = binary.AppendUvarint(wire.AppendUint(wire.AppendUint(data, b.Shard), b.Origin), b.Nonce)
-	data = wire.AppendUint(wire.AppendUint(wire.AppendUint(data, b.Cycle), b.Edition), len(b.Obligations))
+	data = wire.AppendUint(wire.AppendUint(wire.AppendUint(data, b.Cycle), b.ConfigVersion), len(b.Obligations))
 	for i := range b.Obligations {
 		data = b.Obligations[i].Append(data)
 	}
@@ -41,7 +41,7 @@ func ParseBatch(net *protocol.Network, data []byte) (Batch, error) {
 	return wire.Parse(data, func(r *wire.Reader) Batch {
 		b := Batch{
 			Shard: int(r.UpTo(uint64(net.Shards - 1))), Origin: int(r.UpTo(protocol.Authorities - 1)), Nonce: r.Uint(),
-			Cycle: r.Uint(), Edition: r.Uint32(), Obligations: wire.List(r, protocol.MinObligationSize, protocol.ReadObligation),
+			Cycle: r.Uint(), ConfigVersion: r.Uint32(), Obligations: wire.List(r, protocol.MinObligationSize, protocol.ReadObligation),
 		}
 		r.Require(0 < len(b.Obligations) && len(b.Obligations) <= MaxBatch)
 		for i := range b.Obligations {
@@ -51,9 +51,9 @@ func ParseBatch(net *protocol.Network, data []byte) (Batch, error) {
 	})
 }
 
-// StoredStatement says that an authority has checked every row of a batch, and synced it.
-func StoredStatement(shard int, cycle uint64, batch protocol.Hash) protocol.Statement {
-	return protocol.Statement{Slot: protocol.Slot{Kind: protocol.BatchStored, Stream: uint16(shard), Number: cycle}, Root: batch}
+// StoredClaim says that an authority has checked every row of a batch, and synced it.
+func StoredClaim(shard int, cycle uint64, batch protocol.Hash) protocol.Claim {
+	return protocol.Claim{Slot: protocol.Slot{Kind: protocol.BatchStored, Stream: uint16(shard), Number: cycle}, Root: batch}
 }
 
 // LapsedBy returns the first cycle after whose cut no shard takes any batch that an authority

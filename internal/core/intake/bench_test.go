@@ -87,7 +87,7 @@ func (k *keeper) take(first, batches int, nonce uint64, want uint64) float64 {
 			})
 		}
 		data := batch.Encode()
-		stored := protocol.Attestation{Statement: intake.StoredStatement(0, 0, sha256.Sum256(data))}
+		stored := protocol.Attestation{Claim: intake.StoredClaim(0, 0, sha256.Sum256(data))}
 		if answer := k.Apply(0, []machine.Entry{{Attestation: stored, Items: [][]byte{data}}})[0].Answers[0]; want != 0 && answer.Cycle != want {
 			k.Fatalf("batch %d got %+v", number, answer)
 		}
@@ -116,7 +116,7 @@ func BenchmarkRetained(b *testing.B) {
 		for i := range 10 {
 			b.ReportMetric(k.take(i*tenth, tenth, 0, 0), "last-ns/row")
 			if i%3 == 0 && i < 9 {
-				k.Apply(0, []machine.Entry{{Attestation: protocol.Attestation{Statement: k.cast.Net.ClockVote(protocol.Cut, uint64(i/3+1), 0)}}})
+				k.Apply(0, []machine.Entry{{Attestation: protocol.Attestation{Claim: k.cast.Net.ClockVote(protocol.Cut, uint64(i/3+1), 0)}}})
 			}
 		}
 		k.checkpoint()

@@ -66,10 +66,10 @@ func (s *Shard) Headroom(o *protocol.Obligation) [2]int64 {
 	return [2]int64{s.limit() - s.usage.of(terms.Buyer), s.limit() - s.usage.of(terms.Seller)}
 }
 
-// Preview says what would happen if a checked row were ordered now: the reason that it would be given,
-// and whether it would save anything. It changes nothing. The row is signed by the keys of an edition.
+// Preview says what would happen if a checked row were ordered now: the reason that it would be given, and
+// whether it would save anything. It changes nothing. The row is signed by the keys of a configuration version.
 func (s *Shard) Preview(o *protocol.Obligation, signedIn uint32) (reason protocol.Reason, saves bool) {
-	if signedIn > s.net.Edition {
+	if signedIn > s.net.ConfigVersion {
 		return protocol.OK, true // This shard may not know the row's names yet.
 	}
 	terms := TermsOf(s.net, o)

@@ -31,25 +31,25 @@ const recentCycles = 2
 // A Ref says where an obligation is saved. Refs sort by age.
 type Ref = protocol.Position
 
-// A Cycle is one shard's share of a closed cycle.
+// A Cycle is one shard's contribution to a closed cycle.
 type Cycle struct {
 	// Runs holds its obligations, oldest first, divided wherever was convenient.
 	Runs [][]netting.Obligation
 	// Cancelled names, in log order, the obligations whose cancellations were saved in
 	// this cycle. They may be of any age, and may have had their outcome long ago.
 	Cancelled []Ref
-	// Leaf stands for the share in the proposal. It is the leaf of the head of the tree
-	// over the cycle's batches, which grows as they are answered.
+	// Leaf stands for the contribution in the proposal. It is the leaf of the head of the tree over the
+	// cycle's batches, which grows as they are answered.
 	Leaf protocol.Hash
 }
 
 // An Answered batch has one answer, and one leaf, for each of its obligations.
 type Answered struct {
-	Batch     protocol.Hash
-	Origin    int
-	Statement protocol.Statement
-	Answers   []protocol.Answer
-	Tree      protocol.Tree
+	Batch   protocol.Hash
+	Origin  int
+	Claim   protocol.Claim
+	Answers []protocol.Answer
+	Tree    protocol.Tree
 	// Saved says, for each row, whether it saved an obligation or a cancellation for the first time.
 	Saved []bool
 }
@@ -63,15 +63,15 @@ func readSpan(r *wire.Reader) span { return span{after: r.Uint(), last: r.Uint()
 
 // A Shard is the intake of one part of all identities.
 type Shard struct {
-	charter *governance.Charter
-	net     *protocol.Network // the charter's edition
-	index   int
-	records machine.Records
+	governance *governance.StateMachine
+	net        *protocol.Network // the governance state machine's configuration version
+	index      int
+	records    machine.Records
 
-	closed  uint64        // the last cycle that was cut
-	horizon protocol.Date // the oldest trade date that is remembered
-	open    span          // of the cycle after it
-	idle    idleDebts
+	closed          uint64        // the last cycle that was cut
+	retentionCutoff protocol.Date // the oldest trade date that is remembered
+	open            span          // of the cycle after it
+	idle            noOpCharges
 
 	// These only repeat what is in the records.
 	saved     runs  // in the open cycle
@@ -82,40 +82,40 @@ type Shard struct {
 
 // NewShard returns a shard as it is at genesis.
 func NewShard(net *protocol.Network, index int, records machine.Records) *Shard {
-	return &Shard{charter: governance.New(net), net: net.Original(), index: index, records: records, recent: map[uint64]Cycle{}}
+	return &Shard{governance: governance.New(net), net: net.Original(), index: index, records: records, recent: map[uint64]Cycle{}}
 }
 
-// Reads implements machine.Machine.
+// Reads implements machine.StateMachine.
 func (s *Shard) Reads(slot protocol.Slot) bool {
-	return governance.Reads(slot) || slot.Kind == protocol.Horizon || slot.Kind == protocol.BatchStored && int(slot.Stream) == s.index
+	return governance.Reads(slot) || slot.Kind == protocol.RetentionCutoff || slot.Kind == protocol.BatchStored && int(slot.Stream) == s.index
 }
 
-// Wants implements machine.Machine. A batch is answered once, and the blob of one that has lapsed may be gone.
-func (s *Shard) Wants(statement protocol.Statement, _ uint64) bool {
-	if statement.Kind != protocol.BatchStored {
+// Wants implements machine.StateMachine. A batch is answered once, and the blob of one that has lapsed may be gone.
+func (s *Shard) Wants(claim protocol.Claim, _ uint64) bool {
+	if claim.Kind != protocol.BatchStored {
 		return true
 	}
-	return !Lapsed(s.net, statement.Number, s.closed) && !s.Answered(statement.Root)
+	return !Lapsed(s.net, claim.Number, s.closed) && !s.Answered(claim.Root)
 }
 
 // Open returns the cycle for which obligations are now saved.
 func (s *Shard) Open() uint64 { return s.closed + 1 }
 
-// Apply implements machine.Machine.
+// Apply implements machine.StateMachine.
 func (s *Shard) Apply(height uint64, entries []machine.Entry) (answered []Answered) {
 	for _, e := range entries {
-		if e.Statement.Kind == protocol.Horizon {
-			s.horizon = s.charter.RaiseHorizon(s.horizon, e)
+		if e.Claim.Kind == protocol.RetentionCutoff {
+			s.retentionCutoff = s.governance.RaiseRetentionCutoff(s.retentionCutoff, e)
 			continue
 		}
-		if governance.Reads(e.Statement.Slot) {
-			s.charter.Apply(height, e)
-			for s.net = s.charter.Network(); s.closed < s.charter.Closed(); {
+		if governance.Reads(e.Claim.Slot) {
+			s.governance.Apply(height, e)
+			for s.net = s.governance.Network(); s.closed < s.governance.Closed(); {
 				s.cut()
 			}
 			continue
 		}
-		if hash := e.Statement.Root; !s.Answered(hash) {
+		if hash := e.Claim.Root; !s.Answered(hash) {
 			s.records.Put(batchKey(hash), nil)
 			s.records.Keep(hash)
 			answered = append(answered, s.answer(hash, e.Items[0]))
@@ -126,7 +126,7 @@ func (s *Shard) Apply(height uint64, entries []machine.Entry) (answered []Answer
 	return answered
 }
 
-// Network returns the edition of the open cycle.
+// Network returns the configuration version of the open cycle.
 func (s *Shard) Network() *protocol.Network { return s.net }
 
 // Answered reports whether a batch has been ordered. That is not done twice.
@@ -145,11 +145,11 @@ func (s *Shard) cut() {
 	delete(s.recent, s.closed-recentCycles)
 	s.open.after, s.saved, s.cancelled = s.open.last, nil, nil
 	s.usage = usage{}
-	s.refillIdleRows()
+	s.refillNoOpRows()
 }
 
-// answer takes a batch whose rows and signatures five authorities have checked. The honest ones had
-// reached no later edition than this shard has, and no name is ever withdrawn, so it knows them all.
+// answer takes a batch whose rows and signatures five authorities have checked. The honest ones had reached
+// no later configuration version than this shard has, and no name is ever withdrawn, so it knows them all.
 func (s *Shard) answer(hash protocol.Hash, data []byte) Answered {
 	batch, err := ParseBatch(s.net, data)
 	if err != nil || batch.Shard != s.index {
@@ -166,11 +166,11 @@ func (s *Shard) answer(hash protocol.Hash, data []byte) Answered {
 	for i := range batch.Obligations {
 		o := &batch.Obligations[i]
 		had, hadCancelled := s.saved.len(), len(s.cancelled)
-		if answers[i] = s.save(o, batch.Edition, earliest, latest, &scratch); s.saved.len() == had {
+		if answers[i] = s.save(o, batch.ConfigVersion, earliest, latest, &scratch); s.saved.len() == had {
 			filing.Passed = append(filing.Passed, uint32(i))
 		}
 		if o.Cancel && answers[i].Reason == protocol.OK {
-			answers[i] = s.cancel(o, batch.Edition, &filing)
+			answers[i] = s.cancel(o, batch.ConfigVersion, &filing)
 		}
 		saved[i] = s.saved.len() > had || len(s.cancelled) > hadCancelled
 		scratch = protocol.AppendAnswer(scratch[:0], o, answers[i])
@@ -185,11 +185,11 @@ func (s *Shard) answer(hash protocol.Hash, data []byte) Answered {
 	summary := filing.summary(tree)
 	filing.hashes = s.open.accumulator(s.records).Extend(s.open.last-s.open.after, summary.Leaf())
 	s.open.last++
-	statement := tree.Statement(protocol.Slot{Kind: protocol.Answers, Stream: uint16(s.index), Number: s.open.last})
+	claim := tree.Claim(protocol.Slot{Kind: protocol.Answers, Stream: uint16(s.index), Number: s.open.last})
 	s.records.Put(numberKey(keyRows, s.open.last), wire.AppendList(scratch[:0], s.saved.window(before, len(answers)), AppendTerms))
 	s.records.Put(numberKey(keyFiling, s.open.last), filing.append(scratch[:0]))
-	machine.Publish(s.records, statement)
-	return Answered{Batch: hash, Origin: batch.Origin, Statement: statement, Answers: answers, Tree: tree, Saved: saved}
+	machine.Publish(s.records, claim)
+	return Answered{Batch: hash, Origin: batch.Origin, Claim: claim, Answers: answers, Tree: tree, Saved: saved}
 }
 
 // save saves a row's obligation if it is new and may be saved, and returns the row's answer. A cancellation
@@ -207,8 +207,8 @@ func (s *Shard) save(o *protocol.Obligation, signedIn uint32, earliest, latest p
 	return answer
 }
 
-// judge returns a row's answer, and whether its obligation is to be saved now. It looks for the identity before
-// the window, the edition or the limit, so that a late retry of something saved is never mistaken for a refusal.
+// judge returns a row's answer, and whether its obligation is to be saved now. It looks for the identity before the
+// window, the configuration version or the limit, so that a late retry of something saved is never mistaken for a refusal.
 func (s *Shard) judge(o *protocol.Obligation, terms netting.Obligation, key []byte, signedIn uint32, earliest, latest protocol.Date) (_ protocol.Answer, isNew bool) {
 	if s.Forgotten(o.TradeDate) {
 		return protocol.Answer{Reason: protocol.Forgotten}, false
@@ -234,9 +234,9 @@ func (s *Shard) judge(o *protocol.Obligation, terms netting.Obligation, key []by
 	return protocol.Answer{Cycle: s.closed + 1}, true
 }
 
-// keyReplaced reports whether a row that was signed in an earlier edition has lost a party's authority.
+// keyReplaced reports whether a row that was signed in an earlier configuration version has lost a party's authority.
 func (s *Shard) keyReplaced(buyer, seller protocol.Member, signedIn uint32) bool {
-	return signedIn != s.net.Edition && (s.net.KeyReplaced(buyer, signedIn) || s.net.KeyReplaced(seller, signedIn))
+	return signedIn != s.net.ConfigVersion && (s.net.KeyReplaced(buyer, signedIn) || s.net.KeyReplaced(seller, signedIn))
 }
 
 // Find says where the obligation with this identity is saved, unless it is Forgotten.
@@ -276,19 +276,19 @@ func (s *Shard) load(batches span) (saved runs, _ error) {
 	return saved, nil
 }
 
-// Busy implements machine.Machine. A shard's snapshot is small.
+// Busy implements machine.StateMachine. A shard's snapshot is small.
 func (s *Shard) Busy() bool { return false }
 
-// Snapshot implements machine.Machine.
+// Snapshot implements machine.StateMachine.
 func (s *Shard) Snapshot() []byte {
-	return s.idle.append(wire.AppendUint(s.open.append(s.charter.Append(nil)), s.horizon))
+	return s.idle.append(wire.AppendUint(s.open.append(s.governance.Append(nil)), s.retentionCutoff))
 }
 
-// Restore implements machine.Machine.
+// Restore implements machine.StateMachine.
 func (s *Shard) Restore(snapshot []byte) error {
 	r := wire.NewReader(snapshot)
-	ch, open, horizon := governance.Read(s.net, r), readSpan(r), protocol.Date(r.Uint32())
-	idle := readIdleDebts(r)
+	ch, open, retentionCutoff := governance.Read(s.net, r), readSpan(r), protocol.Date(r.Uint32())
+	idle := readNoOpCharges(r)
 	if err := r.Done(); err != nil {
 		return err
 	}
@@ -296,7 +296,7 @@ func (s *Shard) Restore(snapshot []byte) error {
 	if err != nil {
 		return err
 	}
-	s.charter, s.net, s.horizon = ch, ch.Network(), horizon
+	s.governance, s.net, s.retentionCutoff = ch, ch.Network(), retentionCutoff
 	s.closed, s.open, s.saved, s.cancelled = ch.Closed(), open, saved, s.cancelledIn(open)
 	s.usage = usageOf(saved)
 	s.idle = idle

@@ -15,8 +15,8 @@ import (
 func wantSaved(t *testing.T, w *story.World, cycle uint64, want int) {
 	t.Helper()
 	saved := 0
-	for _, share := range w.Intake(cycle) {
-		saved += len(slices.Concat(share.Runs...))
+	for _, contribution := range w.Intake(cycle) {
+		saved += len(slices.Concat(contribution.Runs...))
 	}
 	story.Want(t, "obligations saved", saved, want)
 }
@@ -73,10 +73,10 @@ func TestTheWindowOfTradeDates(t *testing.T) {
 
 func TestADateIsForgottenOnlyOnceAllItsTradesAreOver(t *testing.T) {
 	w := story.New(t, func(g *protocol.Genesis) { g.CycleMS, g.TradeDays, g.CarryCycles = 86_400_000, 1, 5 })
-	// The authorities order the horizon whenever the council says that it may move.
-	moveHorizon := func() {
-		if ordered, due := w.Council.Horizon(); due > ordered {
-			w.Block(protocol.Council, w.ClockVote(protocol.Horizon, uint64(due)))
+	// The authorities order the retention cut-off whenever the council says that it may move.
+	moveRetentionCutoff := func() {
+		if ordered, due := w.Council.RetentionCutoff(); due > ordered {
+			w.Block(protocol.Council, w.ClockVote(protocol.RetentionCutoff, uint64(due)))
 		}
 	}
 	unfunded, unsent := w.Trade("ada", "bob", "GILT", 1, 1), w.NewTrade("ada", "bob", "GILT", 2, 2)
@@ -85,22 +85,22 @@ func TestADateIsForgottenOnlyOnceAllItsTradesAreOver(t *testing.T) {
 	// It is pending while the ledgers are out of reach, and then it is carried.
 	for range 4 {
 		w.Cut()
-		moveHorizon()
+		moveRetentionCutoff()
 	}
 	story.Want(t, "while pending", w.Submit(unfunded, unsent), remembered)
 	w.Settle()
-	moveHorizon()
+	moveRetentionCutoff()
 	story.Want(t, "its state", w.Status(unfunded).State, council.Carried)
 	story.Want(t, "while carried", w.Submit(unfunded, unsent), remembered)
 
 	w.Settle()
 	story.Want(t, "its state", w.Status(unfunded).State, council.Rejected)
-	moveHorizon()
+	moveRetentionCutoff()
 	forgotten := protocol.Answer{Reason: protocol.Forgotten}
 	story.Want(t, "afterwards", w.Submit(unfunded, unsent, w.Obligation(unfunded.Cancellation())), []protocol.Answer{forgotten, forgotten, forgotten})
 
-	// An old horizon that is ordered again brings nothing back.
-	w.Block(protocol.Council, w.ClockVote(protocol.Horizon, uint64(cast.Today-1)))
+	// An old retention cut-off that is ordered again brings nothing back.
+	w.Block(protocol.Council, w.ClockVote(protocol.RetentionCutoff, uint64(cast.Today-1)))
 	story.Want(t, "after a replay", w.Submit(unfunded), []protocol.Answer{forgotten})
 }
 
@@ -131,7 +131,7 @@ func TestAnAcknowledgementProvesItself(t *testing.T) {
 	w.Submit(rows...)
 	a := w.Answered[0]
 	for i := range rows {
-		proof := protocol.Proof{Attestation: w.Attest(a.Statement), Index: uint32(i), Path: a.Tree.Path(i)}
+		proof := protocol.Proof{Attestation: w.Attest(a.Claim), Index: uint32(i), Path: a.Tree.Path(i)}
 		story.Want(t, "the true answer", w.Net.VerifyAnswer(&rows[i], a.Answers[i], &proof), nil)
 		story.Want(t, "a false refusal", w.Net.VerifyAnswer(&rows[i], protocol.Answer{Reason: protocol.Conflict}, &proof), protocol.ErrBadPath)
 	}

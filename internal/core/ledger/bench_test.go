@@ -44,8 +44,8 @@ func newMarket(members, securities, holders, traders int) *market {
 			m.legs = append(m.legs, protocol.Leg{Account: protocol.AccountOf(member, asset), Amount: int64(i%2*2-1) * int64(1000+i/2*50_000)})
 		}
 		if len(postings)+holders > protocol.MaxPostings || int(asset) == securities {
-			mint := m.Order(protocol.Order{Ledger: titleNet, Kind: protocol.Mint, ID: fmt.Sprint(asset), Postings: postings})
-			m.Net.CheckOrders(titleNet, []protocol.Order{mint}) // as the API has, by the time that it is ordered
+			mint := m.Transaction(protocol.Transaction{Ledger: titleNet, Kind: protocol.Mint, ID: fmt.Sprint(asset), Postings: postings})
+			m.Net.CheckTransactions(titleNet, []protocol.Transaction{mint}) // as the API has, by the time that it is ordered
 			entry := machine.Entry{Items: [][]byte{mint.Append(nil)}}
 			m.minting += timed(func() { m.Apply(m.Version()+1, []machine.Entry{entry}) })
 			postings = postings[:0]
@@ -62,7 +62,7 @@ func timed(work func()) time.Duration {
 
 func (m *market) instruct(step protocol.Step) time.Duration {
 	b := cast.Instruction(titleNet, m.Taken()+1, step)
-	entry := machine.Entry{Attestation: protocol.Attestation{Statement: b.Statement}, Items: b.Items}
+	entry := machine.Entry{Attestation: protocol.Attestation{Claim: b.Claim}, Items: b.Items}
 	return timed(func() { m.Apply(m.Version()+1, []machine.Entry{entry}) })
 }
 

@@ -57,20 +57,20 @@ func FuzzRestore(f *testing.F) {
 	})
 }
 
-// FuzzApplyOrders plays a member or the issuer, who can send any bytes and sign any terms.
-func FuzzApplyOrders(f *testing.F) {
+// FuzzApplyTransactions plays a member or the issuer, who can send any bytes and sign any terms.
+func FuzzApplyTransactions(f *testing.F) {
 	seeds := story.New(f)
 	for _, amount := range []uint64{30, 31, math.MaxInt64} {
-		f.Add(seeds.NewOrder(protocol.Mint, "", "bob", cash, amount).Append(nil))
-		f.Add(seeds.NewOrder(protocol.Burn, "", "ada", cash, amount).Append(nil))
-		f.Add(seeds.NewOrder(protocol.Transfer, "ada", "bob", cash, amount).Append(nil))
+		f.Add(seeds.NewTransaction(protocol.Mint, "", "bob", cash, amount).Append(nil))
+		f.Add(seeds.NewTransaction(protocol.Burn, "", "ada", cash, amount).Append(nil))
+		f.Add(seeds.NewTransaction(protocol.Transfer, "ada", "bob", cash, amount).Append(nil))
 	}
 	f.Fuzz(func(t *testing.T, item []byte) {
 		w := busy(t)
 		w.Block(reserve, item, machine.Entry{Items: [][]byte{item}}.Encode())
-		if o, err := wire.Parse(item, protocol.ReadOrder); err == nil {
+		if o, err := wire.Parse(item, protocol.ReadTransaction); err == nil {
 			story.Want(t, "the encoding", o.Append(nil), item)
-			w.Block(reserve, cast.FromMembers(w.Order(o)))
+			w.Block(reserve, cast.FromMembers(w.Transaction(o)))
 		}
 		story.Want(t, "Ada's locked cash", w.Holding("ada", cash).Locked, 70)
 		tell(t, w, reserve, protocol.Committed, certify(w, payment(w, 1, 60), protocol.Commit))

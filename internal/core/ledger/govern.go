@@ -6,7 +6,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// Network returns the edition that the council's instructions have brought so far.
+// Network returns the configuration version that the council's instructions have brought so far.
 func (l *Ledger) Network() *protocol.Network { return l.net }
 
 // mayAmend reports whether the amendments among the steps can be made. The ledger checks the
@@ -22,11 +22,11 @@ func (l *Ledger) mayAmend(steps []protocol.Step) bool {
 	return err == nil
 }
 
-// amend moves to the next edition, and opens the books of its new members and securities.
+// amend moves to the next configuration version, and opens the books of its new members and securities.
 func (l *Ledger) amend(a protocol.Amendment) {
 	net, err := l.net.Amend(a)
 	if err != nil {
-		panic(fmt.Sprintf("amendment %d was checked, and yet: %v", a.Edition, err))
+		panic(fmt.Sprintf("amendment %d was checked, and yet: %v", a.ConfigVersion, err))
 	}
 	l.net = net
 	l.portfolios, l.supply = lengthened(l.portfolios, len(net.Members)), lengthened(l.supply, len(net.Securities)+1)
@@ -34,9 +34,9 @@ func (l *Ledger) amend(a protocol.Amendment) {
 
 func lengthened[T any](s []T, length int) []T { return append(s, make([]T, length-len(s))...) }
 
-// bars says why the edition forbids an order. A suspended member may be paid, but moves nothing
-// out. A delisted security may be moved and redeemed, but no more of it is issued.
-func (l *Ledger) bars(o *protocol.Order) protocol.Reason {
+// bars says why the configuration version forbids a ledger transaction. A suspended member may be paid,
+// but moves nothing out. A delisted security may be moved and redeemed, but no more of it is issued.
+func (l *Ledger) bars(o *protocol.Transaction) protocol.Reason {
 	if payer, ok := l.net.Member(o.From); ok && l.net.Suspended(payer) {
 		return protocol.MemberSuspended
 	}

@@ -39,7 +39,7 @@ type Entry struct {
 	Cycle        uint64
 	Height       uint64 // of the block that applied it
 	Cause        Cause
-	ID           string // of the order or the reservation
+	ID           string // of the transaction or the reservation
 	Counterparty string // in a transfer, or the other party to a reservation
 	Changes      []Amount
 }
@@ -79,8 +79,8 @@ func entryKey(cycle uint64, m protocol.Member, step uint64) []byte {
 	return wire.AppendUint(wire.AppendUint(cycleKey(keyEntry, cycle), m), step)
 }
 
-// note writes the entry of an order or a reservation. If the same block has already committed
-// a cycle, the member's legs go first, since they may have paid for it.
+// note writes the entry of a ledger transaction or a reservation. If the same block has already
+// committed a cycle, the member's legs go first, since they may have paid for it.
 func (l *Ledger) note(m protocol.Member, e Entry) {
 	l.awaitTime()
 	if j := &l.journal; j.unfiled != nil && !j.early[m] {
@@ -124,8 +124,8 @@ func (l *Ledger) write(m protocol.Member, e Entry) {
 	j.steps[m] = step + 1
 }
 
-// noteOrder writes the entries of an order that was carried out: one for each run of postings to one member.
-func (l *Ledger) noteOrder(o *protocol.Order) {
+// noteTransaction writes the entries of a ledger transaction that was carried out: one for each run of postings to one member.
+func (l *Ledger) noteTransaction(o *protocol.Transaction) {
 	cause := [...]Cause{protocol.Mint: Deposit, protocol.Burn: Withdrawal, protocol.Transfer: Transfer}[o.Kind]
 	for rest := o.Postings; len(rest) > 0; {
 		name := rest[0].Member

@@ -16,7 +16,7 @@ func TestTheJournalHasEveryMovementAndNothingThatFailed(t *testing.T) {
 	w.Withdraw("ada", "CASH", 1)
 	w.Withdraw("ada", "CASH", 1000)
 	w.Settle()
-	transfer := w.NewOrder(protocol.Transfer, "ada", "bob", "CASH", 2)
+	transfer := w.NewTransaction(protocol.Transfer, "ada", "bob", "CASH", 2)
 	w.Place(transfer)
 	drawn, released := w.Reserve("ada", "cyd", "CASH", 3), w.Reserve("ada", "cyd", "CASH", 4)
 	w.Run()
@@ -83,9 +83,9 @@ func TestAWithdrawalIsListedAfterTheSettlementThatFundedIt(t *testing.T) {
 	// One block has a deposit, the commit, and a withdrawal of what both brought.
 	instructions := w.Instructions[protocol.ReserveLedger]
 	w.Block(protocol.ReserveLedger,
-		cast.FromMembers(w.NewOrder(protocol.Mint, "", "bob", "CASH", 1)),
+		cast.FromMembers(w.NewTransaction(protocol.Mint, "", "bob", "CASH", 1)),
 		w.Entry(instructions[len(instructions)-1]),
-		cast.FromMembers(w.NewOrder(protocol.Burn, "", "bob", "CASH", 51)))
+		cast.FromMembers(w.NewTransaction(protocol.Burn, "", "bob", "CASH", 51)))
 
 	cash := w.Ledgers[protocol.ReserveLedger]
 	cash.File()

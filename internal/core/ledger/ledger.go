@@ -20,12 +20,12 @@ import (
 
 // The first byte of each kind of record.
 const (
-	keyBalances = 'b' // a cycle and a member: all that it held, now and then
-	keyCommit   = 'c' // a cycle: the version in which it was committed
-	keyEntry    = 'e' // a cycle, a member and a step: an entry of the journal
-	keyOrder    = 'o' // a signer and an id: the answer
-	keyTime     = 't' // a height: when that block was applied
-	keyVerdict  = 'v' // a cycle and an attempt: the certificate applied
+	keyBalances    = 'b' // a cycle and a member: all that it held, now and then
+	keyCommit      = 'c' // a cycle: the version in which it was committed
+	keyEntry       = 'e' // a cycle, a member and a step: an entry of the journal
+	keyTransaction = 'o' // a signer and an id: the answer
+	keyTime        = 't' // a height: when that block was applied
+	keyVerdict     = 'v' // a cycle and an attempt: the certificate applied
 )
 
 // A Ledger holds the accounts of cash, or of all securities.
@@ -36,15 +36,15 @@ type Ledger struct {
 	maxAccounts int
 
 	books
-	taken        uint64        // the number of the last instruction
-	previous     protocol.Hash // the digest of the last commit
-	surveyed     bool          // whether the eve of a cycle has come since then
-	usage        machine.Usage // of each member's quota of transfers
-	pending      *pending
-	reservations map[protocol.Hash]reservation
-	journal      journal
-	times        timetable
-	timedCycle   atomic.Uint64 // see Timed
+	taken          uint64        // the number of the last instruction
+	previous       protocol.Hash // the digest of the last commit
+	balanceChecked bool          // whether the balance check of a cycle has come since then
+	usage          machine.Usage // of each member's quota of transfers
+	pending        *pending
+	reservations   map[protocol.Hash]reservation
+	journal        journal
+	times          timetable
+	timedCycle     atomic.Uint64 // see Timed
 }
 
 // pending is the one proposal that awaits its certificate. The council decides
@@ -69,11 +69,11 @@ func New(net *protocol.Network, group protocol.Group, records machine.Records) *
 	return &Ledger{net: net, group: group, records: records, maxAccounts: protocol.MaxAccounts, books: newBooks(net), reservations: map[protocol.Hash]reservation{}}
 }
 
-// Reads implements machine.Machine. A handover is for the log, which counts the epochs.
+// Reads implements machine.StateMachine. A handover is for the log, which counts the epochs.
 func (l *Ledger) Reads(slot protocol.Slot) bool { return slot.Kind != protocol.NewRoster }
 
-// Wants implements machine.Machine. An instruction counts only in its turn.
-func (l *Ledger) Wants(s protocol.Statement, earlier uint64) bool {
+// Wants implements machine.StateMachine. An instruction counts only in its turn.
+func (l *Ledger) Wants(s protocol.Claim, earlier uint64) bool {
 	return s.Kind != protocol.Instruction || s.Number == l.taken+earlier+1
 }
 
@@ -88,16 +88,16 @@ func (l *Ledger) Pending() protocol.Hash {
 	return l.pending.digest
 }
 
-// Apply implements machine.Machine. It returns a receipt for each instruction taken.
+// Apply implements machine.StateMachine. It returns a receipt for each instruction taken.
 func (l *Ledger) Apply(height uint64, entries []machine.Entry) (receipts []machine.Bulletin) {
 	l.File()
 	l.begin(height)
-	orders := l.orderRows()
+	transactions := l.transactionRows()
 	for _, e := range entries {
-		if e.Statement.Kind == protocol.ClockReadings {
+		if e.Claim.Kind == protocol.ClockReadings {
 			l.takeReadings(e)
-		} else if e.Statement.Kind != protocol.Instruction {
-			orders.Apply(e)
+		} else if e.Claim.Kind != protocol.Instruction {
+			transactions.Apply(e)
 		} else if steps, ok := l.read(e); ok {
 			machine.Take(l.records, e.Attestation)
 			receipts = append(receipts, l.carryOut(steps))
@@ -112,7 +112,7 @@ func (l *Ledger) Apply(height uint64, entries []machine.Entry) (receipts []machi
 // read drops, with no receipt and no number used, an instruction that is out of
 // turn, or whose legs or amendments are not the ones approved. A relayer cannot cause an abort.
 func (l *Ledger) read(e machine.Entry) ([]protocol.Step, bool) {
-	if e.Statement.Number != l.taken+1 {
+	if e.Claim.Number != l.taken+1 {
 		return nil, false
 	}
 	steps := make([]protocol.Step, len(e.Items))
@@ -147,11 +147,11 @@ func (l *Ledger) carryOut(steps []protocol.Step) machine.Bulletin {
 		case protocol.Inquiry:
 			asked.Inquiry = step
 			continue
-		case protocol.Survey:
-			if l.surveyed {
-				l.usage = nil // No commit has renewed the quotas since the last survey.
+		case protocol.BalanceCheck:
+			if l.balanceChecked {
+				l.usage = nil // No commit has renewed the quotas since the last balance check.
 			}
-			l.surveyed = true
+			l.balanceChecked = true
 			continue
 		}
 		report.Results = append(report.Results, result)
@@ -296,7 +296,7 @@ func (l *Ledger) settle(p *pending, c protocol.Certificate) {
 		l.awaitTime()
 		l.commit(p.cycle, p.legs)
 		l.journal.unfiled = p.legs
-		l.previous, l.surveyed = p.digest, false
+		l.previous, l.balanceChecked = p.digest, false
 		l.usage = nil
 		l.records.Put(cycleKey(keyCommit, p.cycle), wire.AppendUint(nil, l.version))
 	}

@@ -42,7 +42,7 @@ type undo struct {
 	bytes   int
 }
 
-// A change is what an order or a reservation added to an account.
+// A change is what a ledger transaction or a reservation added to an account.
 type change struct {
 	version         uint64
 	asset           protocol.Asset

@@ -15,11 +15,11 @@ import (
 func TestTransfersOverTheQuotaWaitForTheNextCycle(t *testing.T) {
 	for name, renew := range map[string]func(*story.World){
 		"a commit": (*story.World).Settle,
-		"a survey in a halt": func(w *story.World) {
+		"a balance check in a halt": func(w *story.World) {
 			w.Enact(protocol.Halt{})
 			for range 2 {
 				w.Run()
-				w.Eve()
+				w.CheckBalances()
 				w.Cut()
 			}
 			w.Run()
@@ -28,15 +28,15 @@ func TestTransfersOverTheQuotaWaitForTheNextCycle(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := story.New(t)
 			w.Deposit("ada", cash, 1)
-			postings := slices.Repeat([]protocol.Posting{{Member: "ada", Asset: cash, Amount: 1}}, protocol.MaxPostings-protocol.OrderWeight)
+			postings := slices.Repeat([]protocol.Posting{{Member: "ada", Asset: cash, Amount: 1}}, protocol.MaxPostings-protocol.TransactionWeight)
 			for i := range protocol.TransferQuota / protocol.MaxPostings {
-				refused := w.Order(protocol.Order{Ledger: reserve, Kind: protocol.Transfer, ID: fmt.Sprint(i), From: "eve", Postings: postings})
+				refused := w.Transaction(protocol.Transaction{Ledger: reserve, Kind: protocol.Transfer, ID: fmt.Sprint(i), From: "eve", Postings: postings})
 				story.Want(t, "an unfunded transfer", w.Place(refused), protocol.Shortfall)
 			}
-			story.Want(t, "another member's transfer", w.Place(w.NewOrder(protocol.Transfer, "ada", "eve", cash, 1)), protocol.OK)
+			story.Want(t, "another member's transfer", w.Place(w.NewTransaction(protocol.Transfer, "ada", "eve", cash, 1)), protocol.OK)
 
 			records := w.Records[w.Ledgers[reserve]].(machine.Memory)
-			before, over := len(records), w.NewOrder(protocol.Transfer, "eve", "ada", cash, 1)
+			before, over := len(records), w.NewTransaction(protocol.Transfer, "eve", "ada", cash, 1)
 			w.Block(reserve, cast.FromMembers(over))
 			story.Want(t, "records", len(records), before)
 			w.Holds("eve", cash, 1, 0)
@@ -48,8 +48,8 @@ func TestTransfersOverTheQuotaWaitForTheNextCycle(t *testing.T) {
 }
 
 // transferEach has the first member pay one unit of its one security to a range of members.
-func transferEach(c *cast.Cast, l *ledger.Ledger, kind protocol.OrderKind, first, end int) (ledger.Answer, bool) {
-	o := protocol.Order{Ledger: titleNet, Kind: kind, ID: fmt.Sprint(l.Version())}
+func transferEach(c *cast.Cast, l *ledger.Ledger, kind protocol.TransactionKind, first, end int) (ledger.Answer, bool) {
+	o := protocol.Transaction{Ledger: titleNet, Kind: kind, ID: fmt.Sprint(l.Version())}
 	amount := uint64(1 << 20)
 	if kind == protocol.Transfer {
 		o.From = c.Net.Members[0].Name
@@ -58,7 +58,7 @@ func transferEach(c *cast.Cast, l *ledger.Ledger, kind protocol.OrderKind, first
 	for _, m := range c.Net.Members[first:end] {
 		o.Postings = append(o.Postings, protocol.Posting{Member: m.Name, Asset: c.Net.Securities[0], Amount: amount})
 	}
-	o = c.Order(o)
+	o = c.Transaction(o)
 	l.Apply(l.Version()+1, []machine.Entry{{Items: [][]byte{o.Append(nil)}}})
 	return l.Answer(&o)
 }
@@ -73,12 +73,12 @@ func TestAMemberOpensFewAccountsInOneCycle(t *testing.T) {
 	}
 }
 
-func TestOrdersOpenNoAccountsPastTheLimit(t *testing.T) {
+func TestTransactionsOpenNoAccountsPastTheLimit(t *testing.T) {
 	c := cast.Sized(20, 1)
 	l := ledger.New(c.Net, titleNet, machine.Memory{})
 	l.SetMaxAccounts(10)
 	for _, step := range []struct {
-		kind       protocol.OrderKind
+		kind       protocol.TransactionKind
 		first, end int
 		want       protocol.Reason
 	}{

@@ -7,7 +7,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// unreported is the accounts that orders and reservations have touched since a page of a
+// unreported is the accounts that ledger transactions and reservations have touched since a page of a
 // receipt last listed them.
 //
 // Pages are taken from a queue, which later changes do not join until it is empty or the

@@ -11,23 +11,23 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// Busy implements machine.Machine. It holds from the eve of a cycle until its commit.
-func (l *Ledger) Busy() bool { return l.surveyed || l.pending != nil }
+// Busy implements machine.StateMachine. It holds from the balance check of a cycle until its commit.
+func (l *Ledger) Busy() bool { return l.balanceChecked || l.pending != nil }
 
 // Serials implements machine.Dated.
 func (l *Ledger) Serials() []byte { return []byte{keyBalances, keyEntry, keyTime} }
 
 // Days implements machine.Dated.
-func (l *Ledger) Days() (today, horizon protocol.Date) {
-	return l.net.Day(l.settled + 1), l.net.Horizon(l.settled + 1)
+func (l *Ledger) Days() (today, retentionCutoff protocol.Date) {
+	return l.net.Day(l.settled + 1), l.net.RetentionCutoff(l.settled + 1)
 }
 
-// Snapshot implements machine.Machine. It holds only each account's total: what
-// is reserved and locked follows from the reservations and the pending proposal.
+// Snapshot implements machine.StateMachine. It holds only each account's total: what is reserved and
+// locked follows from the reservations and the pending proposal.
 func (l *Ledger) Snapshot() []byte {
 	l.File()
 	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(l.net.AppendAmendments(nil), l.version), l.settled), l.taken)
-	b = wire.AppendBool(append(b, l.previous[:]...), l.surveyed)
+	b = wire.AppendBool(append(b, l.previous[:]...), l.balanceChecked)
 	b = l.times.append(b)
 	b = protocol.AppendAccounts(protocol.AppendAccounts(b, l.unreported.queue), l.unreported.laterAccounts())
 	b = l.appendTotals(l.usage.Append(b))
@@ -63,11 +63,11 @@ func (b *books) appendTotals(snapshot []byte) []byte {
 	return slices.Concat(append([][]byte{snapshot}, lists...)...)
 }
 
-// Restore implements machine.Machine.
+// Restore implements machine.StateMachine.
 func (l *Ledger) Restore(snapshot []byte) error {
 	r := wire.NewReader(snapshot)
-	n := New(l.net.ReadEdition(r), l.group, l.records)
-	n.version, n.settled, n.taken, n.previous, n.surveyed = r.Uint(), r.Uint(), r.Uint(), r.Hash(), r.Bool()
+	n := New(l.net.ReadConfigVersion(r), l.group, l.records)
+	n.version, n.settled, n.taken, n.previous, n.balanceChecked = r.Uint(), r.Uint(), r.Uint(), r.Hash(), r.Bool()
 	n.times = readTimetable(r)
 	n.past.oldest = n.version
 	n.unreported.queue = n.readAccounts(r)
@@ -106,7 +106,7 @@ func (l *Ledger) Restore(snapshot []byte) error {
 	// Reads may be called at any time, so the fields that never change are left alone.
 	l.net = n.net
 	l.usage = n.usage
-	l.books, l.taken, l.previous, l.surveyed, l.pending, l.reservations = n.books, n.taken, n.previous, n.surveyed, n.pending, n.reservations
+	l.books, l.taken, l.previous, l.balanceChecked, l.pending, l.reservations = n.books, n.taken, n.previous, n.balanceChecked, n.pending, n.reservations
 	l.journal.resume(l.settled)
 	l.times = n.times
 	l.publishTimed()

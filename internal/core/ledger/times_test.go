@@ -14,12 +14,12 @@ import (
 
 func readingsEntry(w *story.World, signer, replica int, first uint64, unixMS ...int64) []byte {
 	r := machine.Readings{Replica: protocol.ReserveLedger.Node(replica), First: first, UnixMS: unixMS}
-	return r.Entry(w.Attest(r.Statement(), signer)).Encode()
+	return r.Entry(w.Attest(r.Claim(), signer)).Encode()
 }
 
 // readClock has ReserveLedger's log order one replica's readings, and reports whether its audit log kept them.
 func readClock(w *story.World, replica int, first uint64, unixMS ...int64) (kept bool) {
-	auditLog := w.Tapes[auditlog.Ledger(protocol.ReserveLedger)]
+	auditLog := w.AuditLogs[auditlog.Ledger(protocol.ReserveLedger)]
 	before := auditLog.Head()
 	w.Block(protocol.ReserveLedger, readingsEntry(w, replica, replica, first, unixMS...))
 	return auditLog.Head() != before
@@ -58,7 +58,7 @@ func TestAReplicaHasAtMostOneReadingOfEachBlockKept(t *testing.T) {
 	story.Want(t, "junk so far", len(w.Junk), 0)
 
 	for range machine.MaxReadings {
-		w.Block(protocol.ReserveLedger, cast.FromMembers(w.NewOrder(protocol.Mint, "", "ada", "CASH", 1)))
+		w.Block(protocol.ReserveLedger, cast.FromMembers(w.NewTransaction(protocol.Mint, "", "ada", "CASH", 1)))
 	}
 	story.Want(t, "too many readings", readClock(w, 1, 0, make([]int64, machine.MaxReadings+1)...), false)
 	story.Want(t, "the most readings", readClock(w, 1, 0, make([]int64, machine.MaxReadings)...), true)

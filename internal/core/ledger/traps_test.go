@@ -134,11 +134,11 @@ func TestRefusableCommit(t *testing.T) {
 		lock := payment(w, 1, 100)
 		tell(t, w, reserve, protocol.Locked, lock)
 		story.Want(t, "a burn", w.Withdraw("ada", cash, 1), protocol.Shortfall)
-		story.Want(t, "a transfer", w.Place(w.NewOrder(protocol.Transfer, "ada", "cyd", cash, 1)), protocol.Shortfall)
+		story.Want(t, "a transfer", w.Place(w.NewTransaction(protocol.Transfer, "ada", "cyd", cash, 1)), protocol.Shortfall)
 		margin := protocol.Request{Action: protocol.Margin, ID: "m", Member: "ada", Beneficiary: "eve", Asset: cash, Amount: 1}
 		tell(t, w, reserve, protocol.Refused, protocol.Reserve{Request: w.Request(margin)})
 		w.Deposit("bob", cash, math.MaxInt64-100)
-		story.Want(t, "a mint that leaves no room for the credit", w.Place(w.NewOrder(protocol.Mint, "", "bob", cash, 1)), protocol.SupplyLimit)
+		story.Want(t, "a mint that leaves no room for the credit", w.Place(w.NewTransaction(protocol.Mint, "", "bob", cash, 1)), protocol.SupplyLimit)
 
 		tell(t, w, reserve, protocol.Committed, certify(w, lock, protocol.Commit))
 		w.Holds("bob", cash, math.MaxInt64, 0)
@@ -152,7 +152,7 @@ func TestWrongLegs(t *testing.T) {
 	genuine := cast.Instruction(reserve, 1, approved)
 	wantDropped(t, w,
 		// A relayer swaps the legs under the five signatures.
-		machine.Entry{Attestation: w.Attest(genuine.Statement), Items: cast.Instruction(reserve, 1, swapped).Items}.Encode(),
+		machine.Entry{Attestation: w.Attest(genuine.Claim), Items: cast.Instruction(reserve, 1, swapped).Items}.Encode(),
 		// Five sign legs that are not those of the digest.
 		w.Entry(cast.Instruction(reserve, 1, swapped)),
 		// Only four approve.

@@ -5,20 +5,20 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// BallotEntry returns the entry that puts an operator's ballot in the council's log.
-// Its statement only routes it, and has no shares.
+// BallotEntry returns the entry that puts an operator's ballot in the council's log. Its claim only
+// routes it, and has no shares.
 func BallotEntry(b protocol.Ballot) Entry {
 	item := b.Append(nil)
-	return Entry{Attestation: protocol.Attestation{Statement: ballotStatement(item)}, Items: [][]byte{item}}
+	return Entry{Attestation: protocol.Attestation{Claim: ballotClaim(item)}, Items: [][]byte{item}}
 }
 
-func ballotStatement(item []byte) protocol.Statement {
-	return protocol.Statement{Slot: protocol.Slot{Kind: protocol.Moved}, Root: protocol.Leaf(item)}
+func ballotClaim(item []byte) protocol.Claim {
+	return protocol.Claim{Slot: protocol.Slot{Kind: protocol.Moved}, Root: protocol.Leaf(item)}
 }
 
-// BallotIn undoes BallotEntry. Whose signature it has depends on the edition, and is not checked.
+// BallotIn undoes BallotEntry. Whose signature it has depends on the configuration version, and is not checked.
 func BallotIn(e Entry) (protocol.Ballot, bool) {
-	if len(e.Items) != 1 || len(e.Shares) > 0 || e.Statement != ballotStatement(e.Items[0]) {
+	if len(e.Items) != 1 || len(e.Shares) > 0 || e.Claim != ballotClaim(e.Items[0]) {
 		return protocol.Ballot{}, false
 	}
 	b, err := wire.Parse(e.Items[0], protocol.ReadBallot)

@@ -19,13 +19,13 @@ const MaxStreamBlobBytes = 32 << 20
 
 // A Reader says which entries of the next block a state machine should be given.
 type Reader interface {
-	// Reads reports whether entries with such a statement concern the state machine.
-	// Members' entries have the zero Slot. It may be called at any time.
+	// Reads reports whether entries with such a claim concern the state machine. Members' entries have the
+	// zero Slot. It may be called at any time.
 	Reads(protocol.Slot) bool
 	// Wants reports whether an entry that the state machine Reads could still have an effect,
 	// if the next block gives it so many entries of the same stream first. It is asked before any
 	// blob is fetched, and never during Apply. State machines that read the same stream must give the same answer.
-	Wants(s protocol.Statement, earlier uint64) bool
+	Wants(s protocol.Claim, earlier uint64) bool
 }
 
 // Streams is a [Reader] that wants every entry of the streams for which it returns true.
@@ -35,7 +35,7 @@ type Streams func(protocol.Slot) bool
 func (reads Streams) Reads(slot protocol.Slot) bool { return reads(slot) }
 
 // Wants implements Reader.
-func (Streams) Wants(protocol.Statement, uint64) bool { return true }
+func (Streams) Wants(protocol.Claim, uint64) bool { return true }
 
 // Junk names a fault in a block that no honest proposer can commit, however late its news are.
 // An entry that is merely stale is not junk: honest proposers order those now and then.
@@ -46,7 +46,7 @@ const (
 	Malformed Junk = "an entry is malformed, or has no place in this log"
 	Forged    Junk = "an entry lacks a quorum's signatures, or is not what they signed"
 	Repeated  Junk = "an entry is in the block twice"
-	BadRow    Junk = "an order or a request is malformed, or its member did not sign it"
+	BadRow    Junk = "a ledger transaction or a request is malformed, or its member did not sign it"
 	BadBallot Junk = "a ballot is not signed by its operator"
 )
 
@@ -165,10 +165,10 @@ func Load(net *protocol.Network, g protocol.Group, epoch uint32, block [][]byte,
 	}
 	budgets := map[protocol.Slot]*streamBudget{}
 	keys := map[protocol.Hash]bool{}
-	fetched := map[protocol.Statement]bool{}
+	fetched := map[protocol.Claim]bool{}
 	for i, data := range block {
 		e, err := ParseEntry(data)
-		s := e.Statement
+		s := e.Claim
 		if err != nil || !belongs(net, g, s.Slot) {
 			found(Malformed)
 			continue
@@ -229,30 +229,30 @@ func Load(net *protocol.Network, g protocol.Group, epoch uint32, block [][]byte,
 
 // key is the same for entries that differ only in their signers. An honest proposer's pool holds one entry for each key.
 func (e *Entry) key(encoded []byte) protocol.Hash {
-	if e.Statement.Kind == 0 {
+	if e.Claim.Kind == 0 {
 		return sha256.Sum256(encoded)
 	}
-	meaning := e.Statement.Append(nil)
+	meaning := e.Claim.Append(nil)
 	if e.Stored != nil {
-		meaning = e.Stored.Statement.Append(meaning)
+		meaning = e.Stored.Claim.Append(meaning)
 	}
 	return sha256.Sum256(meaning)
 }
 
-// fetchItems puts in place the items that are stored as blobs. It reports whether they are the ones that the statement lists.
+// fetchItems puts in place the items that are stored as blobs. It reports whether they are the ones that the claim lists.
 func (e *Entry) fetchItems(fetch func(protocol.Hash) ([]byte, error)) (listed bool, err error) {
 	switch {
-	case e.Statement.Kind == protocol.BatchStored:
-		batch, err := fetch(e.Statement.Root)
+	case e.Claim.Kind == protocol.BatchStored:
+		batch, err := fetch(e.Claim.Root)
 		e.Items = [][]byte{batch}
 		return true, err
 	case e.Stored != nil:
-		blob, err := fetch(e.Stored.Statement.Root)
-		outlines, _ := wire.Parse(blob, ReadOutlines)
-		if err != nil || !outlines.ListedBy(e.Statement) {
+		blob, err := fetch(e.Stored.Claim.Root)
+		manifests, _ := wire.Parse(blob, ReadManifests)
+		if err != nil || !manifests.ListedBy(e.Claim) {
 			return false, err
 		}
-		e.Items, err = outlines.Items(fetch)
+		e.Items, err = manifests.Items(fetch)
 		return true, err
 	}
 	return true, nil
@@ -263,9 +263,9 @@ func (e *Entry) fetchItems(fetch func(protocol.Hash) ([]byte, error)) (listed bo
 func Unwanted(reader Reader, entries []Entry) error {
 	earlier := map[protocol.Slot]uint64{}
 	for _, e := range entries {
-		stream := protocol.Slot{Kind: e.Statement.Kind, Stream: e.Statement.Stream}
-		if !reader.Wants(e.Statement, earlier[stream]) {
-			return fmt.Errorf("%s is stale or out of turn", e.Statement.Slot)
+		stream := protocol.Slot{Kind: e.Claim.Kind, Stream: e.Claim.Stream}
+		if !reader.Wants(e.Claim, earlier[stream]) {
+			return fmt.Errorf("%s is stale or out of turn", e.Claim.Slot)
 		}
 		earlier[stream]++
 	}

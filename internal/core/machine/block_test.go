@@ -31,7 +31,7 @@ func countFetches(t *testing.T, c *cast.Cast, g protocol.Group, reader machine.R
 }
 
 func batchEntry(c *cast.Cast, number int, signers ...int) []byte {
-	return c.Entry(machine.Bulletin{Statement: intake.StoredStatement(0, 1, sha256.Sum256(wire.AppendUint(nil, number)))}, signers...)
+	return c.Entry(machine.Bulletin{Claim: intake.StoredClaim(0, 1, sha256.Sum256(wire.AppendUint(nil, number)))}, signers...)
 }
 
 func TestALongEntryIsFetchedOnceAndOnlyInItsTurn(t *testing.T) {
@@ -50,7 +50,7 @@ func TestALongEntryIsFetchedOnceAndOnlyInItsTurn(t *testing.T) {
 	story.Want(t, "junk in a stale entry", loaded.Junk(), "")
 
 	old, _ := machine.ParseEntry(block[0])
-	old.Attestation = c.Attest(cast.Instruction(protocol.TitleNet, 2, abort).Statement)
+	old.Attestation = c.Attest(cast.Instruction(protocol.TitleNet, 2, abort).Claim)
 	loaded, fetches = countFetches(t, c, protocol.TitleNet, l, blob, old.Encode())
 	story.Want(t, "fetches of an old blob for the next instruction", fetches, 0)
 	story.Want(t, "junk", loaded.Junk(), machine.Forged)
@@ -116,7 +116,7 @@ func TestNothingCanBeKeptOutBehindOtherEntries(t *testing.T) {
 
 func heads(w *story.World) map[auditlog.Name]auditlog.Head {
 	heads := map[auditlog.Name]auditlog.Head{}
-	for name, t := range w.Tapes {
+	for name, t := range w.AuditLogs {
 		heads[name] = t.Head()
 	}
 	return heads
@@ -124,26 +124,26 @@ func heads(w *story.World) map[auditlog.Name]auditlog.Head {
 
 func TestStaleEntriesAreNeitherKeptNorReported(t *testing.T) {
 	w := story.New(t)
-	order := w.NewOrder(protocol.Mint, "", "ada", "CASH", 100)
-	w.Place(order)
+	transaction := w.NewTransaction(protocol.Mint, "", "ada", "CASH", 100)
+	w.Place(transaction)
 	w.Deposit("bob", "GILT", 10)
 	request := w.Reserve("ada", "bob", "CASH", 1)
 	batch := w.BatchOf(1, w.NewTrade("ada", "bob", "GILT", 1, 1))
 	motion := protocol.Motion{Lapses: w.Net.Cutoff(9).UnixMilli(), Changes: []protocol.Change{protocol.Suspend{Member: "eve"}}}
 	ballot := machine.BallotEntry(w.Ballot(motion, 0)).Encode()
-	horizon := machine.Entry{Attestation: w.Attest(w.Net.ClockVote(protocol.Horizon, 20000101, 0))}.Encode()
-	w.Block(protocol.Council, batch, ballot, horizon)
+	retentionCutoff := machine.Entry{Attestation: w.Attest(w.Net.ClockVote(protocol.RetentionCutoff, 20000101, 0))}.Encode()
+	w.Block(protocol.Council, batch, ballot, retentionCutoff)
 	w.Settle()
 	before := heads(w)
 
 	cash := protocol.ReserveLedger
-	signed := func(s protocol.Statement) []byte { return machine.Entry{Attestation: w.Attest(s)}.Encode() }
-	w.Block(protocol.Council, batch, ballot, horizon, cast.FromMembers(request), w.Entry(w.Receipts[cash][0]), w.Entry(cast.Cut(1)),
+	signed := func(s protocol.Claim) []byte { return machine.Entry{Attestation: w.Attest(s)}.Encode() }
+	w.Block(protocol.Council, batch, ballot, retentionCutoff, cast.FromMembers(request), w.Entry(w.Receipts[cash][0]), w.Entry(cast.Cut(1)),
 		w.Entry(cast.Receipt(cash, 99, protocol.Report{})),
-		signed(protocol.Statement{Slot: protocol.Slot{Kind: protocol.Eve, Number: 1}}),
-		signed(protocol.Statement{Slot: protocol.Slot{Kind: protocol.Deadline}}),
-		signed(protocol.Statement{Slot: protocol.Slot{Kind: protocol.Enacted, Number: 1}}))
-	w.Block(cash, cast.FromMembers(order), w.Entry(w.Instructions[cash][0]), w.Entry(cast.Instruction(cash, 99, abort)))
+		signed(protocol.Claim{Slot: protocol.Slot{Kind: protocol.BalanceCheckDue, Number: 1}}),
+		signed(protocol.Claim{Slot: protocol.Slot{Kind: protocol.Deadline}}),
+		signed(protocol.Claim{Slot: protocol.Slot{Kind: protocol.Enacted, Number: 1}}))
+	w.Block(cash, cast.FromMembers(transaction), w.Entry(w.Instructions[cash][0]), w.Entry(cast.Instruction(cash, 99, abort)))
 	story.Want(t, "the audit logs", heads(w), before)
 	story.Want(t, "junk", w.Junk, nil)
 }
@@ -160,7 +160,7 @@ func TestJunkIsReportedAndNotKept(t *testing.T) {
 	}{
 		"random bytes":                   {entry: []byte("junk"), junk: machine.Malformed},
 		"an entry of another log":        {entry: c.Entry(instruction), junk: machine.Malformed},
-		"a batch of a shard that is not": {entry: c.Entry(machine.Bulletin{Statement: intake.StoredStatement(c.Net.Shards, 1, protocol.Hash{})}), junk: machine.Malformed},
+		"a batch of a shard that is not": {entry: c.Entry(machine.Bulletin{Claim: intake.StoredClaim(c.Net.Shards, 1, protocol.Hash{})}), junk: machine.Malformed},
 		"a cut by two authorities":       {entry: c.Entry(cast.Cut(1), 0, 1), junk: machine.Forged},
 		"random bytes as a row":          {entry: machine.Entry{Items: [][]byte{[]byte("junk")}}.Encode(), junk: machine.BadRow},
 		"an unsigned request":            {entry: cast.FromMembers(theft), junk: machine.BadRow},
@@ -178,7 +178,7 @@ func TestJunkIsReportedAndNotKept(t *testing.T) {
 
 func TestOnlyTheRowsThatHadAnEffectAreKept(t *testing.T) {
 	clean, littered := story.New(t), story.New(t)
-	old, fresh := clean.NewOrder(protocol.Mint, "", "ada", "CASH", 1), clean.NewOrder(protocol.Mint, "", "ada", "CASH", 2)
+	old, fresh := clean.NewTransaction(protocol.Mint, "", "ada", "CASH", 1), clean.NewTransaction(protocol.Mint, "", "ada", "CASH", 2)
 	clean.Place(old)
 	clean.Place(fresh)
 	littered.Place(old)
@@ -203,7 +203,7 @@ func TestAReplacedKeyIsNotJunk(t *testing.T) {
 func TestAProposerKnowsInWhichEpochAnEntryHolds(t *testing.T) {
 	c := cast.New()
 	c.Succeed(protocol.Council.Node(0))
-	newer := machine.Entry{Attestation: c.AttestIn(1, cast.Cut(1).Statement, 0, 1, 2, 3, 4)}.Encode()
+	newer := machine.Entry{Attestation: c.AttestIn(1, cast.Cut(1).Claim, 0, 1, 2, 3, 4)}.Encode()
 	story.Want(t, "before the handover", machine.SignedIn(c.Net, 0, newer), false)
 	story.Want(t, "after it", machine.SignedIn(c.Net, 1, newer), true)
 }
@@ -211,33 +211,33 @@ func TestAProposerKnowsInWhichEpochAnEntryHolds(t *testing.T) {
 // BenchmarkCostliestBlocks times the blocks that need the most signature checks, with none of them remembered.
 func BenchmarkCostliestBlocks(b *testing.B) {
 	c := cast.New()
-	var batches, orders [][]byte
+	var batches, transactions [][]byte
 	for i := range 2047 {
 		batches = append(batches, batchEntry(c, i))
 	}
 	for bytes := 0; bytes < 3<<20; {
-		var rows []protocol.Order
+		var rows []protocol.Transaction
 		for i := range machine.MaxRows {
-			rows = append(rows, c.Order(protocol.Order{
-				Ledger: protocol.ReserveLedger, Kind: protocol.Mint, ID: fmt.Sprint(len(orders), "/", i),
+			rows = append(rows, c.Transaction(protocol.Transaction{
+				Ledger: protocol.ReserveLedger, Kind: protocol.Mint, ID: fmt.Sprint(len(transactions), "/", i),
 				Postings: []protocol.Posting{{Member: "ada", Asset: "CASH", Amount: 1}},
 			}))
 		}
-		orders = append(orders, cast.FromMembers(rows...))
-		bytes += len(orders[len(orders)-1])
+		transactions = append(transactions, cast.FromMembers(rows...))
+		bytes += len(transactions[len(transactions)-1])
 	}
 	b.Run("new batches", func(b *testing.B) {
 		for b.Loop() {
 			_, _ = machine.Load(cast.New().Net, protocol.Council, 0, batches, all, func(protocol.Hash) ([]byte, error) { return nil, nil })
 		}
 	})
-	b.Run("new orders", func(b *testing.B) {
+	b.Run("new ledger transactions", func(b *testing.B) {
 		for b.Loop() {
 			net := cast.New().Net
 			l := ledger.New(net, protocol.ReserveLedger, machine.Memory{})
-			loaded, _ := machine.Load(net, protocol.ReserveLedger, 0, orders, l, nil)
+			loaded, _ := machine.Load(net, protocol.ReserveLedger, 0, transactions, l, nil)
 			l.Apply(1, loaded.Entries)
 		}
-		b.ReportMetric(float64(len(orders)*machine.MaxRows), "rows")
+		b.ReportMetric(float64(len(transactions)*machine.MaxRows), "rows")
 	})
 }

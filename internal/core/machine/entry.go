@@ -7,16 +7,16 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// An Entry is what a log orders. The log does not look inside, and a lying
-// proposer may order anything, so a machine sees only what [Load] lets through.
+// An Entry is what a log orders. The log does not look inside, and a Byzantine proposer may order
+// anything, so a state machine sees only what [Load] lets through.
 type Entry struct {
 	// Attestation vouches for the entry. It is zero when the items come from
 	// members, and carry their own signatures.
 	protocol.Attestation
-	// Items is what the statement lists, a batch, or members' orders or requests.
+	// Items is what the claim lists, a batch, or members' ledger transactions or requests.
 	Items [][]byte
-	// Stored stands in for items that are too long for the log. It says that a
-	// quorum of this group has their [Outlines] as one blob, and each piece as another.
+	// Stored stands in for items that are too long for the log. It says that a quorum of this group has
+	// their [Manifests] as one blob, and each chunk as another.
 	Stored *protocol.Attestation
 
 	effect *effect // set by Load
@@ -31,7 +31,7 @@ const (
 // Encode returns the entry as it goes into the log.
 func (e Entry) Encode() []byte {
 	switch {
-	case e.Statement.Kind == 0:
+	case e.Claim.Kind == 0:
 		return wire.AppendChunks([]byte{fromMembers}, e.Items)
 	case e.Stored == nil:
 		return wire.AppendChunks(e.Attestation.Append([]byte{attested}), e.Items)
@@ -61,7 +61,7 @@ func IsCut(data []byte) bool {
 	return len(data) > 1 && data[0] == attested && protocol.Kind(data[1]) == protocol.Cut
 }
 
-// SlotOnward returns an encoded entry from the slot of its statement on, or nothing if it has none.
+// SlotOnward returns an encoded entry from the slot of its claim on, or nothing if it has none.
 func SlotOnward(data []byte) []byte {
 	if len(data) == 0 || data[0] == fromMembers {
 		return nil
@@ -69,7 +69,7 @@ func SlotOnward(data []byte) []byte {
 	return data[1:]
 }
 
-// MaxRows is the most orders or requests in one members' entry.
+// MaxRows is the most ledger transactions or requests in one members' entry.
 const MaxRows = 1024
 
 // ReadItems takes a list of items.
@@ -86,9 +86,9 @@ func requireFewItems(r *wire.Reader) {
 	r.Require(count <= uint64(MaxRows+len(ahead.Rest())/len(protocol.Hash{})))
 }
 
-// Lists reports whether these are the items that the statement lists.
-func Lists(s protocol.Statement, items [][]byte) bool {
-	return len(items) == int(s.Count) && OutlinesOf(items).ListedBy(s)
+// Lists reports whether these are the items that the claim lists.
+func Lists(s protocol.Claim, items [][]byte) bool {
+	return len(items) == int(s.Count) && ManifestsOf(items).ListedBy(s)
 }
 
 // belongs reports whether entries with the slot have a place in the group's log.
@@ -102,7 +102,7 @@ func belongs(net *protocol.Network, g protocol.Group, slot protocol.Slot) bool {
 		return slot.Stream == uint16(g)
 	case protocol.BatchStored:
 		return g == protocol.Council && int(slot.Stream) < net.Shards
-	case protocol.Receipt, protocol.Moved, protocol.Cut, protocol.Deadline, protocol.Eve, protocol.Horizon, protocol.Renewal, protocol.Enacted:
+	case protocol.Receipt, protocol.Moved, protocol.Cut, protocol.Deadline, protocol.BalanceCheckDue, protocol.RetentionCutoff, protocol.Renewal, protocol.Enacted:
 		return g == protocol.Council
 	}
 	return false
@@ -133,7 +133,7 @@ func (e *Entry) handover() (protocol.Handover, bool) {
 // genuine checks all that can be checked without a blob. Whatever roster the entry
 // names, its signers must hold their seats in this epoch, which it then names instead.
 func (e *Entry) genuine(net *protocol.Network, g protocol.Group, epoch uint32) bool {
-	s := e.Statement
+	s := e.Claim
 	if s.Kind == protocol.NewRoster {
 		h, ok := e.handover()
 		return ok && net.CheckHandover(h) == nil
@@ -153,18 +153,18 @@ func (e *Entry) genuine(net *protocol.Network, g protocol.Group, epoch uint32) b
 	case !belongs(net, g, s.Slot) || net.Verify(e.Attestation) != nil:
 		return false
 	case e.Stored != nil:
-		return s.Kind.Lists() && e.Stored.Statement == StoredStatement(g, s.Slot, e.Stored.Statement.Root) && net.Verify(*e.Stored) == nil
+		return s.Kind.Lists() && e.Stored.Claim == StoredClaim(g, s.Slot, e.Stored.Claim.Root) && net.Verify(*e.Stored) == nil
 	case s.Kind.Lists():
 		return Lists(s, e.Items)
 	}
 	return len(e.Items) == 0
 }
 
-// StoredStatement says that a node of the group has the items of the long entry for a slot. It repeats
-// the slot's number and stream, so that a proposer cannot have an old blob read again for a new entry.
-func StoredStatement(g protocol.Group, entry protocol.Slot, blob protocol.Hash) protocol.Statement {
+// StoredClaim says that a node of the group has the items of the long entry for a slot. It repeats the
+// slot's number and stream, so that a proposer cannot have an old blob read again for a new entry.
+func StoredClaim(g protocol.Group, entry protocol.Slot, blob protocol.Hash) protocol.Claim {
 	slot := protocol.Slot{Kind: protocol.EntryStored, Stream: uint16(g), Number: entry.Number}
-	return protocol.Statement{Slot: slot, Count: uint32(entry.Stream), Root: blob}
+	return protocol.Claim{Slot: slot, Count: uint32(entry.Stream), Root: blob}
 }
 
 // Admit decides whether an entry is worth ordering. Entries that differ only in
@@ -175,7 +175,7 @@ func Admit(net *protocol.Network, g protocol.Group, data []byte) (key protocol.H
 	if err != nil {
 		return key, false, false
 	}
-	kind := e.Statement.Kind
+	kind := e.Claim.Kind
 	urgent = kind != 0 && kind != protocol.BatchStored && kind != protocol.Moved && kind != protocol.ClockReadings
 	return e.key(data), urgent, e.genuine(net, g, net.Epoch())
 }
@@ -188,12 +188,12 @@ func SignedIn(net *protocol.Network, epoch uint32, data []byte) bool {
 	}
 	r := wire.NewReader(data[1:])
 	a := protocol.ReadAttestation(r)
-	if a.Statement.Kind == protocol.Moved || a.Statement.Kind == protocol.NewRoster {
+	if a.Claim.Kind == protocol.Moved || a.Claim.Kind == protocol.NewRoster {
 		return true
 	}
 	holds := func(a protocol.Attestation) bool {
 		a.Epoch = epoch
-		if a.Statement.Kind == protocol.ClockReadings {
+		if a.Claim.Kind == protocol.ClockReadings {
 			return net.VerifyShares(a) == nil
 		}
 		return net.Verify(a) == nil
@@ -201,12 +201,12 @@ func SignedIn(net *protocol.Network, epoch uint32, data []byte) bool {
 	return holds(a) && (data[0] != attestedAndStored || holds(protocol.ReadAttestation(r)))
 }
 
-// Signed reports whether every row of a members' entry is good in itself. An honest
-// node hands in no others. The network remembers the signatures for the machine.
+// Signed reports whether every row of a members' entry is good in itself. An honest node submits no
+// others. The network remembers the signatures for the state machine.
 func Signed(net *protocol.Network, g protocol.Group, e Entry) bool {
 	var reasons []protocol.Reason
 	if g.IsLedger() {
-		reasons = net.CheckOrders(g, FromMembers(e, protocol.ReadOrder))
+		reasons = net.CheckTransactions(g, FromMembers(e, protocol.ReadTransaction))
 	} else {
 		reasons = net.CheckRequests(FromMembers(e, protocol.ReadRequest))
 	}

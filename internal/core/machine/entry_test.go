@@ -29,15 +29,15 @@ var (
 
 // long returns the instruction as an entry whose items are stored as this blob.
 func long(c *cast.Cast, blob []byte, holders protocol.Group, signers ...int) []byte {
-	stored := c.Attest(machine.StoredStatement(holders, instruction.Statement.Slot, sha256.Sum256(blob)), signers...)
-	return machine.Entry{Attestation: c.Attest(instruction.Statement), Stored: &stored}.Encode()
+	stored := c.Attest(machine.StoredClaim(holders, instruction.Claim.Slot, sha256.Sum256(blob)), signers...)
+	return machine.Entry{Attestation: c.Attest(instruction.Claim), Stored: &stored}.Encode()
 }
 
-func TestOnlyGenuineEntriesReachAMachine(t *testing.T) {
+func TestOnlyGenuineEntriesReachAStateMachine(t *testing.T) {
 	c := cast.New()
 	blob := wire.AppendChunks(nil, instruction.Items)
 	with := func(b machine.Bulletin, items ...[]byte) []byte {
-		return c.Entry(machine.Bulletin{Statement: b.Statement, Items: items})
+		return c.Entry(machine.Bulletin{Claim: b.Claim, Items: items})
 	}
 	const nowhere = protocol.Group(9)
 	for name, entry := range map[string]struct {
@@ -57,7 +57,7 @@ func TestOnlyGenuineEntriesReachAMachine(t *testing.T) {
 		"a cut with items":          {with(cast.Cut(1), []byte{1}), nowhere},
 		"a blob that too few have":  {long(c, blob, protocol.TitleNet, 0, 1), nowhere},
 		"a blob of the other group": {long(c, blob, protocol.ReserveLedger), nowhere},
-		"a batch that too few have": {c.Entry(machine.Bulletin{Statement: intake.StoredStatement(0, 1, protocol.Hash{1})}, 0, 1), nowhere},
+		"a batch that too few have": {c.Entry(machine.Bulletin{Claim: intake.StoredClaim(0, 1, protocol.Hash{1})}, 0, 1), nowhere},
 		"nothing from members":      {machine.Entry{}.Encode(), nowhere},
 		"nothing at all":            {nil, nowhere},
 	} {

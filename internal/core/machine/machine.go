@@ -1,10 +1,10 @@
 // Package machine is the contract between a replicated log and the pure state
 // machines that follow it: a shard of intake, the council, and a ledger.
 //
-// A machine reads no clock and touches no socket or file. It is given the
-// entries of each block in order, keeps its history in [Records], and returns
-// what its group now has to say. Every honest replica therefore says the same,
-// byte for byte, which is why signing its output can never be a mistake.
+// A state machine reads no clock and touches no socket or file. It is given the entries of each block
+// in order, keeps its history in [Records], and returns what its group now has to say. Every honest
+// replica therefore says the same, byte for byte, which is why signing its output can never be a
+// mistake.
 package machine
 
 import (
@@ -16,8 +16,8 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A Machine turns blocks into output of type Out.
-type Machine[Out any] interface {
+// A StateMachine turns blocks into output of type Out.
+type StateMachine[Out any] interface {
 	Reader
 	// Apply takes the entries of the next block that Load returned. It must call [Entry.Ignore]
 	// on each that changes nothing, and a block of such entries must be as good as an empty one.
@@ -30,18 +30,18 @@ type Machine[Out any] interface {
 	Restore(snapshot []byte) error
 }
 
-// A Dated machine has history that may be retired. A retired record can still be read, but
+// A Dated state machine has history that may be archived. An archived record can still be read, but
 // slowly, and perhaps only from a peer, so Apply should have no need of one.
 type Dated interface {
 	// Serials returns the first bytes of the keys that may be retired. The
 	// next eight bytes of such a key are a big-endian number that rises with time.
 	Serials() []byte
 	// Days returns the date of the open cycle, and the oldest trade date that matters, or zero.
-	Days() (today, horizon protocol.Date)
+	Days() (today, retentionCutoff protocol.Date)
 }
 
-// Records is a machine's history. It is too large for memory, and never changes
-// once written. Keys that start with a byte below 'A' belong to this package.
+// Records is a state machine's history. It is too large for memory, and never changes once written.
+// Keys that start with a byte below 'A' belong to this package.
 type Records interface {
 	// Get returns a value that the caller must not modify.
 	Get(key []byte) ([]byte, bool)
@@ -51,7 +51,7 @@ type Records interface {
 	Keep(blob protocol.Hash)
 }
 
-// Lookup reads a record that the machine wrote itself.
+// Lookup reads a record that the state machine wrote itself.
 func Lookup[T any](records Records, key []byte, read func(*wire.Reader) T) (v T, ok bool) {
 	value, ok := records.Get(key)
 	if !ok {
@@ -66,20 +66,20 @@ func Lookup[T any](records Records, key []byte, read func(*wire.Reader) T) (v T,
 
 // A Bulletin is a decided list of items, ready to be signed.
 type Bulletin struct {
-	Statement protocol.Statement
-	Items     [][]byte
+	Claim protocol.Claim
+	Items [][]byte
 }
 
 const (
 	keyPublished = iota
 	keyTaken
-	keyPiece
+	keyChunk
 )
 
 // SlotKeys is how many first bytes this package's keys have, from zero. All are
 // serial: a slot's number follows the SlotSeries bytes that name its stream.
 const (
-	SlotKeys   = keyPiece + 1
+	SlotKeys   = keyChunk + 1
 	SlotSeries = 4
 )
 
@@ -87,63 +87,63 @@ func slotKey(kind byte, slot protocol.Slot) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16([]byte{kind, byte(slot.Kind)}, slot.Stream), slot.Number)
 }
 
-// Issue puts items in a slot, and records them so that they can be signed and sent again later.
-// Each piece of a long item is a record of its own, so no record is long.
+// Issue puts items in a slot, and records them so that they can be signed and sent again later. Each
+// chunk of a long item is a record of its own, so no record is long.
 func Issue(records Records, slot protocol.Slot, items [][]byte) Bulletin {
-	outlines := OutlinesOf(items)
-	b := Bulletin{Statement: outlines.Tree().Statement(slot), Items: items}
-	records.Put(slotKey(keyPublished, slot), outlines.Append(b.Statement.Append(nil)))
-	for i, o := range outlines {
-		for j := range o.Pieces() {
-			// Two items may have a piece in common.
-			key := pieceKey(slot, o.PieceHash(j))
+	manifests := ManifestsOf(items)
+	b := Bulletin{Claim: manifests.Tree().Claim(slot), Items: items}
+	records.Put(slotKey(keyPublished, slot), manifests.Append(b.Claim.Append(nil)))
+	for i, o := range manifests {
+		for j := range o.Chunks() {
+			// Two items may have a chunk in common.
+			key := chunkKey(slot, o.ChunkHash(j))
 			if _, again := records.Get(key); !again {
-				records.Put(key, protocol.Piece(items[i], j))
+				records.Put(key, protocol.Chunk(items[i], j))
 			}
 		}
 	}
 	return b
 }
 
-// Publish is Issue for a statement whose items are kept in some other way.
-func Publish(records Records, s protocol.Statement) {
-	records.Put(slotKey(keyPublished, s.Slot), Outlines{}.Append(s.Append(nil)))
+// Publish is Issue for a claim whose items are kept in some other way.
+func Publish(records Records, s protocol.Claim) {
+	records.Put(slotKey(keyPublished, s.Slot), Manifests{}.Append(s.Append(nil)))
 }
 
-func pieceKey(slot protocol.Slot, hash protocol.Hash) []byte {
-	return append(slotKey(keyPiece, slot), hash[:]...)
+func chunkKey(slot protocol.Slot, hash protocol.Hash) []byte {
+	return append(slotKey(keyChunk, slot), hash[:]...)
 }
 
-// Outlined returns what was published in a slot, without reading the pieces of long items.
-func Outlined(records Records, slot protocol.Slot) (s protocol.Statement, outlines Outlines, ok bool) {
-	outlines, ok = Lookup(records, slotKey(keyPublished, slot), func(r *wire.Reader) Outlines {
-		s = protocol.ReadStatement(r)
-		return wire.List(r, 1, protocol.ReadOutline)
+// Outlined returns what was published in a slot, without reading the chunks of long items.
+func Outlined(records Records, slot protocol.Slot) (s protocol.Claim, manifests Manifests, ok bool) {
+	manifests, ok = Lookup(records, slotKey(keyPublished, slot), func(r *wire.Reader) Manifests {
+		s = protocol.ReadClaim(r)
+		return wire.List(r, 1, protocol.ReadManifest)
 	})
-	return s, outlines, ok
+	return s, manifests, ok
 }
 
-// Piece returns a piece of a long item that was published in a slot.
-func Piece(records Records, slot protocol.Slot, hash protocol.Hash) ([]byte, bool) {
-	return records.Get(pieceKey(slot, hash))
+// Chunk returns a chunk of a long item that was published in a slot.
+func Chunk(records Records, slot protocol.Slot, hash protocol.Hash) ([]byte, bool) {
+	return records.Get(chunkKey(slot, hash))
 }
 
 // Published returns all that was published in a slot.
 func Published(records Records, slot protocol.Slot) (Bulletin, bool) {
-	s, outlines, ok := Outlined(records, slot)
-	items, err := outlines.Items(func(hash protocol.Hash) ([]byte, error) {
-		if piece, ok := Piece(records, slot, hash); ok {
-			return piece, nil
+	s, manifests, ok := Outlined(records, slot)
+	items, err := manifests.Items(func(hash protocol.Hash) ([]byte, error) {
+		if chunk, ok := Chunk(records, slot, hash); ok {
+			return chunk, nil
 		}
 		return nil, io.ErrUnexpectedEOF
 	})
 	return Bulletin{s, items}, ok && err == nil
 }
 
-// Take records the signatures on which the machine acted. They prove afterwards
-// that it was right to, and convict a signer who later says otherwise.
+// Take records the signatures on which the state machine acted. They prove afterwards that it was
+// right to, and incriminate a signer who later says otherwise.
 func Take(records Records, a protocol.Attestation) {
-	records.Put(slotKey(keyTaken, a.Statement.Slot), a.Append(nil))
+	records.Put(slotKey(keyTaken, a.Claim.Slot), a.Append(nil))
 }
 
 // Taken returns what Take recorded for a slot.
@@ -151,7 +151,7 @@ func Taken(records Records, slot protocol.Slot) (protocol.Attestation, bool) {
 	return Lookup(records, slotKey(keyTaken, slot), protocol.ReadAttestation)
 }
 
-// Memory is Records in a map, for machines that run without a disk.
+// Memory is Records in a map, for state machines that run without a disk.
 type Memory map[string][]byte
 
 // Get implements Records.

@@ -21,10 +21,10 @@ func (r Readings) item() []byte {
 	return wire.AppendList(nil, r.UnixMS, func(ms int64, b []byte) []byte { return wire.AppendInt(b, ms) })
 }
 
-// Statement returns what the replica signs. No other node signs it.
-func (r Readings) Statement() protocol.Statement {
+// Claim returns what the replica signs. No other node signs it.
+func (r Readings) Claim() protocol.Claim {
 	slot := protocol.Slot{Kind: protocol.ClockReadings, Stream: uint16(r.Replica), Number: r.First}
-	return protocol.Statement{Slot: slot, Root: protocol.Leaf(r.item())}
+	return protocol.Claim{Slot: slot, Root: protocol.Leaf(r.item())}
 }
 
 // Entry returns the entry that puts the readings in the ledger's log, given the replica's share.
@@ -35,11 +35,11 @@ func (r Readings) Entry(share protocol.Attestation) Entry {
 // ReadingsIn undoes [Readings.Entry]. It checks who is named as the signer, but not the signature.
 func ReadingsIn(e Entry) (Readings, bool) {
 	const maxItemBytes = 10 * (MaxReadings + 1)
-	r := Readings{Replica: protocol.NodeID(e.Statement.Stream), First: e.Statement.Number}
+	r := Readings{Replica: protocol.NodeID(e.Claim.Stream), First: e.Claim.Number}
 	if len(e.Items) != 1 || len(e.Items[0]) > maxItemBytes || len(e.Shares) != 1 || int(e.Shares[0].Signer) != r.Replica.Index() {
 		return r, false
 	}
 	var err error
 	r.UnixMS, err = wire.Parse(e.Items[0], func(r *wire.Reader) []int64 { return wire.List(r, 1, (*wire.Reader).Int) })
-	return r, err == nil && 0 < len(r.UnixMS) && len(r.UnixMS) <= MaxReadings && e.Statement == r.Statement()
+	return r, err == nil && 0 < len(r.UnixMS) && len(r.UnixMS) <= MaxReadings && e.Claim == r.Claim()
 }

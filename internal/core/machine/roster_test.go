@@ -12,7 +12,7 @@ func TestALogCountsOnlyTheKeysOfItsEpoch(t *testing.T) {
 	c := cast.New()
 	c.Succeed(protocol.Council.Node(0))
 	cut := func(signedIn, named uint32, signers ...int) []byte {
-		a := c.AttestIn(signedIn, cast.Cut(1).Statement, signers...)
+		a := c.AttestIn(signedIn, cast.Cut(1).Claim, signers...)
 		a.Epoch = named
 		return machine.Entry{Attestation: a}.Encode()
 	}

@@ -96,7 +96,7 @@ func (s *search) auctionInLanes(short []int32) []int32 {
 		own.moved, own.outsized = delivery, nil
 		own.meter = meter{}
 		own.auction(slices.Clone(short[first:end]), int(lane.entries.len()))
-		left[l] = s.appendLeftOut(nil, lane.entries)
+		left[l] = s.appendExcluded(nil, lane.entries)
 		work[l] = own.meter
 	})
 	s.add(work)

@@ -45,7 +45,7 @@ type Book struct {
 // deliveries can be done side by side.
 type lane struct{ assets, entries, accounts span }
 
-// maxLanes is enough to keep any machine's cores busy, though lanes are not equal.
+// maxLanes is enough to keep any host's cores busy, though lanes are not equal.
 const maxLanes = 256
 
 // A span is the numbers from start up to, but not including, end.

@@ -36,10 +36,10 @@ func (m market) beside(p hostilebook.Pattern, cast hostilebook.Cast, rows int, o
 
 // ownPart returns what a fit of a larger book left out of this market, which begins at the offset there.
 func (m market) ownPart(fit Fit, offset int) (own Fit) {
-	for _, s := range fit.LeftOut {
+	for _, s := range fit.Excluded {
 		s.Index -= offset
 		if 0 <= s.Index && s.Index < len(m.due) {
-			own.LeftOut = append(own.LeftOut, s)
+			own.Excluded = append(own.Excluded, s)
 		}
 	}
 	return own
@@ -56,8 +56,8 @@ func (m market) wantSpared(t *testing.T, alone, own Fit) {
 
 func (m market) wantNoneLostToTheBudget(t *testing.T, own Fit) {
 	t.Helper()
-	if k := slices.IndexFunc(own.LeftOut, func(s Shortfall) bool { return s.Lacked == 0 }); k >= 0 {
-		t.Errorf("the budget left out %+v, which is honest", m.due[own.LeftOut[k].Index])
+	if k := slices.IndexFunc(own.Excluded, func(s Shortfall) bool { return s.ShortfallAmount == 0 }); k >= 0 {
+		t.Errorf("the budget left out %+v, which is honest", m.due[own.Excluded[k].Index])
 	}
 }
 

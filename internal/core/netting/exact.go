@@ -49,7 +49,7 @@ func (s *search) solve(contested []int32) {
 		return
 	}
 	// Only a choice that loses less than toBeat is of use, so an equal one counts.
-	left, toBeat := slices.Clone(s.leftOut()), sum{lo: 1}
+	left, toBeat := slices.Clone(s.excluded()), sum{lo: 1}
 	for _, i := range left {
 		toBeat = toBeat.plus(s.entries[i].value())
 		s.flip(i)

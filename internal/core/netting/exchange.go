@@ -29,7 +29,7 @@ type exchanger struct {
 // result if it is worth more. That finds two small obligations to replace one
 // large, and pairs and rings that only fit together.
 func (s *search) exchange() {
-	n := int64(min(len(s.entries)-len(s.leftOut()), largeBook))
+	n := int64(min(len(s.entries)-len(s.excluded()), largeBook))
 	budget, limit := s.weighed+leastSteps+n, s.weighed+leastSteps+maxExchangeSteps*n
 	x := exchanger{search: s, inChain: make([]bool, len(s.entries))}
 	x.share = s.steps() + exchangeShare*(leastSteps+int64(len(s.entries)))
@@ -37,7 +37,7 @@ func (s *search) exchange() {
 	tabs := map[uint64]tab{} // by pair of members
 	for gained := true; gained; {
 		gained = false
-		for i := range s.leftOutByAge {
+		for i := range s.excludedByAge {
 			if s.weighed >= min(budget, limit) || s.steps() >= x.share {
 				return
 			}

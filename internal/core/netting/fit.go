@@ -26,12 +26,11 @@ type Fit struct {
 	// no account beyond its funds. A credit past 2^63-1 is capped; that takes
 	// funds which add up to more than an asset's supply can be.
 	Legs []protocol.Leg
-	// LeftOut is sorted by Index.
-	LeftOut []Shortfall
-	// Wanting lists, sorted, the accounts whose lack shaped the result: all that
-	// LeftOut blames, and any that was short along the way and still binds.
-	// Unless one of them gets more funds, nothing left out could be put back,
-	// except what the budget left out.
+	// Excluded is sorted by Index.
+	Excluded []Shortfall
+	// Wanting lists, sorted, the accounts whose lack shaped the result: all that Excluded blames, and any
+	// that was short along the way and still binds. Unless one of them gets more funds, nothing left out
+	// could be put back, except what the budget left out.
 	Wanting []protocol.Account
 	// Steps is the work that it took, which is at most [Book.Budget].
 	Steps int64
@@ -46,13 +45,13 @@ type Shortfall struct {
 	Index int
 	// Account belongs to one of the obligation's parties.
 	Account protocol.Account
-	// Lacked is capped at 2^63-1. Under ByObligation it is what
-	// the account needed to settle this obligation beside those kept. Under
-	// ByMember it is what the account was short by when its member was left out.
+	// ShortfallAmount is capped at 2^63-1. Under ByObligation it is what the account needed to settle this
+	// obligation beside those kept. Under ByMember it is what the account was short by when its member was
+	// left out.
 	//
 	// If the obligation would have fitted, and only the budget left it out, then
 	// nobody lacked anything, and Lacked and Account are both zero.
-	Lacked int64
+	ShortfallAmount int64
 }
 
 // Fit leaves out obligations by the rule until no account is short. If all fit
@@ -84,7 +83,7 @@ func (b *Book) Fit(rule Rule, funds func(protocol.Account) int64) Fit {
 	if len(short) > 0 {
 		d.out, d.wanting = make([]bool, len(b.entries)), make([]bool, len(b.accounts))
 		if rule == ByMember {
-			fit.LeftOut, fit.Steps = d.byMember(short)
+			fit.Excluded, fit.Steps = d.byMember(short)
 		} else {
 			fit = d.byObligation(short)
 		}

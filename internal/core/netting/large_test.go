@@ -46,7 +46,7 @@ func hostile(seed uint64) market {
 	return m
 }
 
-// Authorities differ in their cores, and in the pieces in which the obligations came to them.
+// Authorities differ in their cores, and in the chunks in which the obligations came to them.
 func TestALargeHostileBookFitsAlikeHoweverItIsDivided(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	for seed := range uint64(6) {

@@ -8,8 +8,8 @@ func (d *draft) byMember(short []int32) (shortfalls []Shortfall, steps int64) {
 	var work meter
 	type exclusion struct{ wave, account int32 } // waves count from 1
 	excluded := make([]exclusion, d.members)
-	lacked := make([]int64, len(d.accounts))
-	leftOut := 0
+	shortfallAmount := make([]int64, len(d.accounts))
+	isExcluded := 0
 	for wave := int32(1); len(short) > 0; wave++ {
 		// A whole wave is judged on the same balances, before any of it is left out.
 		var members []int32
@@ -18,7 +18,7 @@ func (d *draft) byMember(short []int32) (shortfalls []Shortfall, steps int64) {
 			if !d.balance[a].negative() {
 				continue
 			}
-			d.wanting[a], lacked[a] = true, -d.balance[a].capped()
+			d.wanting[a], shortfallAmount[a] = true, -d.balance[a].capped()
 			m := int32(d.accounts[a].Member())
 			if excluded[m].wave == 0 {
 				excluded[m] = exclusion{wave, a}
@@ -34,7 +34,7 @@ func (d *draft) byMember(short []int32) (shortfalls []Shortfall, steps int64) {
 					continue
 				}
 				d.flip(i)
-				leftOut++
+				isExcluded++
 				for _, t := range &d.entries[i] {
 					if d.balance[t.to].negative() {
 						short = append(short, t.to)
@@ -46,7 +46,7 @@ func (d *draft) byMember(short []int32) (shortfalls []Shortfall, steps int64) {
 
 	// The party that went first is blamed, and the seller if they went together.
 	// Its account is the one that this obligation draws on, if that was short.
-	shortfalls = make([]Shortfall, 0, leftOut)
+	shortfalls = make([]Shortfall, 0, isExcluded)
 	work.step(len(d.byAge))
 	for index, i := range d.byAge {
 		if !d.out[i] {
@@ -58,10 +58,10 @@ func (d *draft) byMember(short []int32) (shortfalls []Shortfall, steps int64) {
 		if seller.wave == 0 || buyer.wave != 0 && buyer.wave < seller.wave {
 			drawn, blamed = e[payment].from, buyer.account
 		}
-		if lacked[drawn] > 0 {
+		if shortfallAmount[drawn] > 0 {
 			blamed = drawn
 		}
-		shortfalls = append(shortfalls, Shortfall{index, d.accounts[blamed], lacked[blamed]})
+		shortfalls = append(shortfalls, Shortfall{index, d.accounts[blamed], shortfallAmount[blamed]})
 	}
 	return shortfalls, work.steps()
 }

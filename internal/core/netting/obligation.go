@@ -27,7 +27,7 @@ func (d *draft) byObligation(short []int32) (fit Fit) {
 	s.favourOlder()
 	s.putBack()
 	s.favourOlderTwins() // moves no balance, so nothing more can fit after it
-	fit.LeftOut = s.blame(short)
+	fit.Excluded = s.blame(short)
 	fit.Spenders = s.spenders()
 	fit.Steps = s.steps()
 	return fit
@@ -111,20 +111,20 @@ func (s *search) fits(i int32) bool {
 	return s.covered(s.entries[i][delivery]) && s.covered(s.entries[i][payment])
 }
 
-// leftOut lists the entries that are left out, in the book's order. The list is shared.
-func (s *search) leftOut() []int32 {
+// excluded lists the entries that are left out, in the book's order. The list is shared.
+func (s *search) excluded() []int32 {
 	if s.left == nil {
 		count := 0
 		for a := range s.members {
 			count += int(s.standings[a].debitsOut)
 		}
-		s.left = s.appendLeftOut(make([]int32, 0, count), span{0, int32(len(s.entries))})
+		s.left = s.appendExcluded(make([]int32, 0, count), span{0, int32(len(s.entries))})
 		s.look(int(s.members) + len(s.entries))
 	}
 	return s.left
 }
 
-func (s *search) appendLeftOut(list []int32, entries span) []int32 {
+func (s *search) appendExcluded(list []int32, entries span) []int32 {
 	// A branch on each entry would often be mispredicted, so they are sifted a block at a time.
 	var block [256]int32
 	for start := entries.start; start < entries.end; start += int32(len(block)) {
@@ -144,15 +144,15 @@ func (s *search) appendLeftOut(list []int32, entries span) []int32 {
 // ages marks the positions, in what Open was given, of the entries that are left out.
 func (s *search) ages() []uint64 {
 	ages := make([]uint64, len(s.entries)/64+1)
-	s.look(len(ages) + len(s.leftOut()))
-	for _, i := range s.leftOut() {
+	s.look(len(ages) + len(s.excluded()))
+	for _, i := range s.excluded() {
 		ages[uint32(s.index[i])/64] |= 1 << (uint32(s.index[i]) % 64)
 	}
 	return ages
 }
 
-// leftOutByAge visits, oldest first, the entries that were left out when it began.
-func (s *search) leftOutByAge(yield func(int32) bool) {
+// excludedByAge visits, oldest first, the entries that were left out when it began.
+func (s *search) excludedByAge(yield func(int32) bool) {
 	for w, word := range s.ages() {
 		for ; word != 0; word &= word - 1 {
 			if !yield(s.byAge[w*64+bits.TrailingZeros64(word)]) {
@@ -169,7 +169,7 @@ const nobody = -1
 // wanting. The auction marked all that were ever short; one still binds if it
 // could not make all of its left-out transfers.
 func (s *search) blame(shortAtFirst []int32) []Shortfall {
-	left, unpaid := s.leftOut(), make([]uint64, len(s.accounts))
+	left, unpaid := s.excluded(), make([]uint64, len(s.accounts))
 	s.step(len(left))
 	s.look(2 * len(s.accounts))
 	for _, i := range left {
@@ -204,7 +204,7 @@ func (s *search) blame(shortAtFirst []int32) []Shortfall {
 			place := before[age/64] + bits.OnesCount64(ages[age/64]&(1<<(age%64)-1))
 			switch cash := s.entries[i][payment]; {
 			case !s.covered(t):
-				shortfalls[place] = Shortfall{Index: int(age), Account: s.accounts[t.from], Lacked: t.amount - s.standings[t.from].level}
+				shortfalls[place] = Shortfall{Index: int(age), Account: s.accounts[t.from], ShortfallAmount: t.amount - s.standings[t.from].level}
 				blamed[k] = t.from
 			case s.spent[cash.from] && s.spent[cash.to]:
 				shortfalls[place] = Shortfall{Index: int(age)}

@@ -92,9 +92,9 @@ func (m market) balances(out map[int]bool) totals {
 	return s
 }
 
-func leftOut(fit Fit) map[int]bool {
+func excluded(fit Fit) map[int]bool {
 	out := map[int]bool{}
-	for _, s := range fit.LeftOut {
+	for _, s := range fit.Excluded {
 		out[s.Index] = true
 	}
 	return out
@@ -117,7 +117,7 @@ func (m market) check(t failer, rule Rule, fit Fit) {
 // checkHostile is check for a book on which the budget may bind.
 func (m market) checkHostile(t failer, rule Rule, fit Fit) {
 	t.Helper()
-	out := leftOut(fit)
+	out := excluded(fit)
 	if want, _ := m.net(out).legs(); !slices.Equal(fit.Legs, want) {
 		t.Fatalf("legs are %v, want %v", fit.Legs, want)
 	}
@@ -126,7 +126,7 @@ func (m market) checkHostile(t failer, rule Rule, fit Fit) {
 		t.Fatalf("accounts %x are short", short)
 	}
 	shortAtFirst := m.balances(nil).short()
-	if len(shortAtFirst) == 0 && len(fit.LeftOut)+len(fit.Wanting) > 0 {
+	if len(shortAtFirst) == 0 && len(fit.Excluded)+len(fit.Wanting) > 0 {
 		t.Fatalf("everything fits, but got %+v", fit)
 	}
 	for k := 1; k < len(fit.Wanting); k++ {
@@ -135,11 +135,11 @@ func (m market) checkHostile(t failer, rule Rule, fit Fit) {
 		}
 	}
 	mustWant := shortAtFirst
-	for k, s := range fit.LeftOut {
-		if k > 0 && fit.LeftOut[k-1].Index >= s.Index {
-			t.Fatalf("left out is out of order: %v", fit.LeftOut)
+	for k, s := range fit.Excluded {
+		if k > 0 && fit.Excluded[k-1].Index >= s.Index {
+			t.Fatalf("left out is out of order: %v", fit.Excluded)
 		}
-		if s.Lacked != 0 {
+		if s.ShortfallAmount != 0 {
 			mustWant = append(mustWant, s.Account)
 		}
 	}
@@ -156,7 +156,7 @@ func (m market) checkHostile(t failer, rule Rule, fit Fit) {
 		return
 	}
 	// A true lack on each obligation also shows that none fits on its own.
-	for _, s := range fit.LeftOut {
+	for _, s := range fit.Excluded {
 		p := movements(m.due[s.Index])
 		if o := m.due[s.Index]; s == (Shortfall{Index: s.Index}) && slices.Contains(fit.Spenders, o.Buyer) && slices.Contains(fit.Spenders, o.Seller) {
 			if -p[0].Amount > capBig(end[p[0].Account]) || -p[1].Amount > capBig(end[p[1].Account]) {
@@ -165,7 +165,7 @@ func (m market) checkHostile(t failer, rule Rule, fit Fit) {
 			continue
 		}
 		k := slices.IndexFunc(p[:2], func(l protocol.Leg) bool { return l.Account == s.Account })
-		if k < 0 || s.Lacked < 1 || s.Lacked != -p[k].Amount-capBig(end[s.Account]) {
+		if k < 0 || s.ShortfallAmount < 1 || s.ShortfallAmount != -p[k].Amount-capBig(end[s.Account]) {
 			t.Fatalf("%+v is not a true shortfall of %+v", s, m.due[s.Index])
 		}
 	}
@@ -175,7 +175,7 @@ func (m market) checkHostile(t failer, rule Rule, fit Fit) {
 func (m market) checkWaves(t failer, fit Fit) {
 	t.Helper()
 	got, out := map[int]Shortfall{}, map[int]bool{}
-	for _, s := range fit.LeftOut {
+	for _, s := range fit.Excluded {
 		got[s.Index] = s
 	}
 	var wanting []protocol.Account
@@ -191,7 +191,7 @@ func (m market) checkWaves(t failer, fit Fit) {
 			out[i] = true
 			s, ok := got[i]
 			party := s.Account.Member() == o.Buyer || s.Account.Member() == o.Seller
-			if !ok || !party || s.Lacked < 1 || s.Lacked != -capBig(end[s.Account]) {
+			if !ok || !party || s.ShortfallAmount < 1 || s.ShortfallAmount != -capBig(end[s.Account]) {
 				t.Fatalf("obligation %d: left out is %v, with %+v", i, ok, s)
 			}
 		}

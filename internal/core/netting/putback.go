@@ -10,7 +10,7 @@ import (
 // in a heap at an account that cannot cover them, so that a credit looks only at
 // entries that it may have helped.
 func (s *search) putBack() {
-	left := s.leftOut()
+	left := s.excluded()
 	for range 3 {
 		if !s.putBackReady(left) {
 			return

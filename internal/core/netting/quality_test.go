@@ -40,7 +40,7 @@ func (m market) best() map[int]bool {
 func TestSmallBooksGetTheBestChoice(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := markets(10).Draw(t, "market")
-		if got, want := leftOut(m.fit(ByObligation)), m.best(); !reflect.DeepEqual(got, want) {
+		if got, want := excluded(m.fit(ByObligation)), m.best(); !reflect.DeepEqual(got, want) {
 			t.Fatalf("left out %v, want %v", got, want)
 		}
 	})
@@ -52,7 +52,7 @@ func TestTheOlderOfTwinsIsKept(t *testing.T) {
 		if len(m.due) > 0 {
 			m.due = rapid.SliceOfN(rapid.SampledFrom(m.due), 100, 500).Draw(t, "repeats")
 		}
-		out, twinOut := leftOut(m.fit(ByObligation)), map[Obligation]bool{}
+		out, twinOut := excluded(m.fit(ByObligation)), map[Obligation]bool{}
 		for i, o := range m.due {
 			if twinOut[o] && !out[i] {
 				t.Fatalf("obligation %d is kept, though an older twin is not", i)
@@ -87,7 +87,7 @@ func TestKnotsInALargeBook(t *testing.T) {
 	}
 	fit := m.fit(ByObligation)
 	m.check(t, ByObligation, fit)
-	if got := leftOut(fit); !reflect.DeepEqual(got, want) {
+	if got := excluded(fit); !reflect.DeepEqual(got, want) {
 		t.Errorf("left out %v, want %v", got, want)
 	}
 }
@@ -101,7 +101,7 @@ func TestALongRingSurvivesABadSaleBesideIt(t *testing.T) {
 	for k := range protocol.Member(members) {
 		m.due = append(m.due, Obligation{(k + 1) % members, k, 1, 5, 50})
 	}
-	if got := m.fit(ByObligation).LeftOut; len(got) != 1 || got[0].Index != 0 {
+	if got := m.fit(ByObligation).Excluded; len(got) != 1 || got[0].Index != 0 {
 		t.Errorf("%d are left out, want only the bad sale", len(got))
 	}
 }
@@ -135,8 +135,8 @@ func TestALargeBookKeepsItsPromises(t *testing.T) {
 	m.check(t, ByObligation, m.fit(ByObligation))
 }
 
-// Authorities have different machines, and get a cycle's obligations in different pieces.
-func TestCoresAndPiecesMakeNoDifference(t *testing.T) {
+// Authorities have different hosts, and get a cycle's obligations in different chunks.
+func TestCoresAndChunksMakeNoDifference(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	for _, size := range []int{3 * leastShare, largeBook + 1} {
 		r := rand.New(rand.NewPCG(2, 0))
@@ -145,8 +145,8 @@ func TestCoresAndPiecesMakeNoDifference(t *testing.T) {
 		var first Fit
 		for _, cores := range []int{1, 2, 7, 32} {
 			runtime.GOMAXPROCS(cores)
-			pieces := slices.Collect(slices.Chunk(m.due, 1+r.IntN(size/cores)))
-			fit := Open(append(pieces, nil)...).Fit(ByObligation, func(a protocol.Account) int64 { return m.funds[a] })
+			chunks := slices.Collect(slices.Chunk(m.due, 1+r.IntN(size/cores)))
+			fit := Open(append(chunks, nil)...).Fit(ByObligation, func(a protocol.Account) int64 { return m.funds[a] })
 			if cores == 1 {
 				first = fit
 				m.check(t, ByObligation, fit)
@@ -170,15 +170,15 @@ func TestAbsurdTradesHurtNobodyElse(t *testing.T) {
 		m := market{append(absurd, sound.due...), sound.funds}
 		fit := m.fit(ByObligation)
 		m.check(t, ByObligation, fit)
-		if last := fit.LeftOut[len(fit.LeftOut)-1]; last.Index >= len(absurd) {
+		if last := fit.Excluded[len(fit.Excluded)-1]; last.Index >= len(absurd) {
 			t.Errorf("%s: a sound obligation is left out: %+v", name, last)
 		}
 	}
 }
 
-// TestChoicesArePinned fails if the same book gets another answer: on another
-// machine, from another goroutine, or from changed code. Authorities that run
-// versions which differ here would approve different digests.
+// TestChoicesArePinned fails if the same book gets another answer: on another host, from another
+// goroutine, or from changed code. Authorities that run versions which differ here would approve
+// different digests.
 func TestChoicesArePinned(t *testing.T) {
 	r := rand.NewPCG(1, 2)
 	draw := func(n uint64) uint64 { return r.Uint64() % (1 + r.Uint64()%n) }

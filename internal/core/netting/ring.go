@@ -11,7 +11,7 @@ import (
 // it fits alone. One depth-first walk finds rings of any length, and uses each
 // entry once.
 func (s *search) closeRings() {
-	left, rings := s.leftOut(), make([][][]int32, len(s.lanes))
+	left, rings := s.excluded(), make([][][]int32, len(s.lanes))
 	work := make([]meter, len(s.lanes))
 	parallel.Each(len(s.lanes), func(l int) {
 		first, _ := slices.BinarySearch(left, s.lanes[l].entries.start)

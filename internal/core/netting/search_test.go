@@ -114,7 +114,7 @@ func mutate(r *rand.Rand, p hostilebook.Pattern, parties int) hostilebook.Patter
 // climb searches for the patterns with the highest score. It starts from a known or a random pattern,
 // keeps each mutation that scores no less, and starts again when nothing has helped for a while.
 func climb(t *testing.T, what string, score func(bill) float64) {
-	const patience = 400
+	const timeout = 400
 	r := rand.New(rand.NewPCG(*searchSeed, 0))
 	var record float64
 	for tried := 0; tried < *searchBooks; {
@@ -123,7 +123,7 @@ func climb(t *testing.T, what string, score func(bill) float64) {
 			best = hostilebook.All[r.IntN(len(hostilebook.All))]
 		}
 		parties, highest := 2+r.IntN(hostilebook.Parties-1), 0.0
-		for stale := 0; stale < patience && tried < *searchBooks; stale++ {
+		for stale := 0; stale < timeout && tried < *searchBooks; stale++ {
 			p := best
 			for range 1 + r.IntN(3) {
 				p = mutate(r, p, parties)

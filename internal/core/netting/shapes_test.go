@@ -142,7 +142,7 @@ func (m market) percentKept(fit Fit) float64 {
 	for _, o := range m.due {
 		all += float64(o.Cash)
 	}
-	for _, s := range fit.LeftOut {
+	for _, s := range fit.Excluded {
 		lost += float64(m.due[s.Index].Cash)
 	}
 	return 100 - 100*lost/all

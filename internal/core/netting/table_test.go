@@ -25,8 +25,8 @@ func TestCases(t *testing.T) {
 			fit := m.fit(rule)
 			m.check(t, rule, fit)
 			got := slices.Repeat([]string{"settles"}, len(m.due))
-			for _, s := range fit.LeftOut {
-				got[s.Index] = fmt.Sprintf("%c lacks %d %s", 'A'+rune(s.Account.Member()), s.Lacked, assetNames[s.Account.Asset()])
+			for _, s := range fit.Excluded {
+				got[s.Index] = fmt.Sprintf("%c lacks %d %s", 'A'+rune(s.Account.Member()), s.ShortfallAmount, assetNames[s.Account.Asset()])
 			}
 			for i := range got {
 				if got[i] != want[i] {

@@ -48,7 +48,7 @@ func (s *search) mayBeTwins(entries span) []int32 {
 		e := &s.entries[i]
 		return uint64(e.value()) + uint64(e[delivery].from)<<40 + uint64(e[delivery].to)<<20
 	}
-	left := s.appendLeftOut(nil, entries)
+	left := s.appendExcluded(nil, entries)
 	if len(left) == 0 {
 		return nil
 	}

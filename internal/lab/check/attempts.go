@@ -39,9 +39,9 @@ type cycle struct {
 	afterMs   float64           // Neither ledger applied the commit before this.
 	appliedMs [2]float64        // Each ledger had applied it by this.
 
-	settled []int32 // Indexes into obligations.
-	leftOut []int32 // Those that were tried and left out.
-	unsure  []int32 // Those that were either left out or too late for the cut.
+	settled  []int32 // Indexes into obligations.
+	excluded []int32 // Those that were tried and left out.
+	unsure   []int32 // Those that were either left out or too late for the cut.
 
 	// overBudget is how many obligations the cycle said that netting's budget left out, although they would have fitted.
 	overBudget int64

@@ -196,7 +196,7 @@ func (c *checker) checkRefusals() {
 		each(o, func(d *debts, amount sum) { d.sent.add(int(c.due(o.saved.fromMs)-c.base), amount) })
 	}
 	for index, y := range c.cycles {
-		for _, list := range [][]int32{y.settled, y.leftOut} {
+		for _, list := range [][]int32{y.settled, y.excluded} {
 			for _, i := range list {
 				if o := &c.obligations[i]; o.outcome.Cycle == c.number(index) {
 					each(o, func(d *debts, amount sum) { d.ended.add(index, amount) })

@@ -32,26 +32,26 @@ type candidate struct {
 	transfers [2]transfer
 }
 
-// checkExclusions finds obligations that a cycle left out for no reason. Those that were rejected or carried
+// checkExclusions finds obligations that a cycle excluded for no reason. Those that were rejected or carried
 // look the same here, and so do those that missed a cycle for which they were acknowledged in time.
 func (c *checker) checkExclusions(index int) {
 	y := &c.cycles[index]
-	if y.overBudget > int64(len(y.leftOut)+len(y.unsure)) {
+	if y.overBudget > int64(len(y.excluded)+len(y.unsure)) {
 		c.broke(Shortfalls, "cycle %d blames netting's budget for %d obligations, and did not leave out so many", c.number(index), y.overBudget)
 	}
-	if len(y.leftOut) == 0 {
+	if len(y.excluded) == 0 {
 		return
 	}
 	r := room{y, index, map[*book]sum{}}
-	leftOut := make([]candidate, len(y.leftOut))
-	for n, i := range y.leftOut {
-		leftOut[n] = candidate{&c.obligations[i], c.transfers(i)}
+	excluded := make([]candidate, len(y.excluded))
+	for n, i := range y.excluded {
+		excluded[n] = candidate{&c.obligations[i], c.transfers(i)}
 	}
-	c.checkEachLeftOut(r, leftOut)
+	c.checkEachExcluded(r, excluded)
 
 	// From here on the room is that of the cycle as first tried, at its worst: what may have missed the cut
 	// takes and does not give.
-	for _, o := range leftOut {
+	for _, o := range excluded {
 		for _, t := range o.transfers {
 			r.add(t.from, t.amount.negated())
 			r.add(t.to, t.amount)
@@ -64,9 +64,9 @@ func (c *checker) checkExclusions(index int) {
 	}
 	touched := slices.Collect(maps.Keys(r.spare))
 	if c.w.Exclusion == workload.ExcludeMember {
-		c.checkMemberRule(r, leftOut, touched)
-	} else if len(leftOut) > 1 && !slices.ContainsFunc(touched, func(b *book) bool { return r.of(b).negative() }) {
-		c.broke(Shortfalls, "cycle %d left out %d obligations, such as row %d, which would have fitted together", c.number(index), len(leftOut), leftOut[0].outcome.Row)
+		c.checkMemberRule(r, excluded, touched)
+	} else if len(excluded) > 1 && !slices.ContainsFunc(touched, func(b *book) bool { return r.of(b).negative() }) {
+		c.broke(Shortfalls, "cycle %d left out %d obligations, such as row %d, which would have fitted together", c.number(index), len(excluded), excluded[0].outcome.Row)
 	}
 }
 
@@ -82,21 +82,21 @@ func (c *checker) checkBoundCycles() {
 			c.broke(Shortfalls, "cycle %d says that netting's budget bound, which it cannot under the member rule", bound.Cycle)
 		case bound.Cycle < c.base || bound.Cycle > c.lastCycle():
 			c.broke(Shortfalls, "netting.csv has cycle %d, which attempts.csv does not have", bound.Cycle)
-		case listed[bound.Cycle] || bound.LeftOut < 0:
+		case listed[bound.Cycle] || bound.Excluded < 0:
 			c.broke(Shortfalls, "netting.csv does not have one good line for cycle %d", bound.Cycle)
 		default:
-			c.cycles[bound.Cycle-c.base].overBudget = bound.LeftOut
+			c.cycles[bound.Cycle-c.base].overBudget = bound.Excluded
 		}
 		listed[bound.Cycle] = true
 	}
 }
 
-// checkEachLeftOut finds obligations that would have fitted on their own. A cycle may leave out only as many of those
-// as it blamed on netting's budget, and must reject them with that reason. A record cannot show whether their
-// parties had spent their shares of the budget, since no member is told that. The audit checks it.
-func (c *checker) checkEachLeftOut(r room, leftOut []candidate) {
+// checkEachExcluded finds obligations that would have fitted on their own. A cycle may leave out only as many of those as
+// it blamed on netting's budget, and must reject them with that reason. A record cannot show whether their parties had
+// spent their shares of the budget, since no member is told that. The audit checks it.
+func (c *checker) checkEachExcluded(r room, excluded []candidate) {
 	cycle, excuses := c.number(r.index), r.y.overBudget
-	for _, o := range leftOut {
+	for _, o := range excluded {
 		bonds, cash := o.transfers[0], o.transfers[1]
 		fits := c.w.Exclusion == workload.ExcludeObligation && !r.of(bonds.from).less(bonds.amount) && !r.of(cash.from).less(cash.amount)
 		rejected := o.outcome.Fate == workload.Rejected && o.outcome.Cycle == cycle
@@ -115,7 +115,7 @@ func (c *checker) checkEachLeftOut(r room, leftOut []candidate) {
 
 // checkMemberRule follows the cascade to find every member that can have been short, in whatever order they
 // were left out. It takes away what a short member would have delivered, and never gives back what it was owed.
-func (c *checker) checkMemberRule(r room, leftOut []candidate, suspects []*book) {
+func (c *checker) checkMemberRule(r room, excluded []candidate, suspects []*book) {
 	// A member that settled anything was not treated as short.
 	settled, short := make([]bool, len(c.w.Members)), make([]bool, len(c.w.Members))
 	for _, i := range r.y.settled {
@@ -128,7 +128,7 @@ func (c *checker) checkMemberRule(r room, leftOut []candidate, suspects []*book)
 			}
 		}
 		suspects = nil
-		leftOut = slices.DeleteFunc(leftOut, func(o candidate) bool {
+		excluded = slices.DeleteFunc(excluded, func(o candidate) bool {
 			if !short[o.Buyer] && !short[o.Seller] {
 				return false
 			}
@@ -139,7 +139,7 @@ func (c *checker) checkMemberRule(r room, leftOut []candidate, suspects []*book)
 			return true
 		})
 	}
-	for _, o := range leftOut {
+	for _, o := range excluded {
 		c.broke(Shortfalls, "cycle %d left out row %d, but neither %s nor %s can have been left out as short",
 			c.number(r.index), o.outcome.Row, c.w.MemberName(o.Buyer), c.w.MemberName(o.Seller))
 	}

@@ -145,13 +145,13 @@ func (c *checker) place(i int32) {
 
 	// A rejection shows exactly which cycles tried the obligation, and a settlement only that those from due did.
 	if o.Fate == workload.Rejected {
-		last.leftOut, due = append(last.leftOut, i), 0
+		last.excluded, due = append(last.excluded, i), 0
 	} else {
 		last.settled = append(last.settled, i)
 	}
 	for n := max(o.Cycle-carry, earliest, c.base); n < o.Cycle; n++ {
 		if y := &c.cycles[n-c.base]; n >= due {
-			y.leftOut = append(y.leftOut, i)
+			y.excluded = append(y.excluded, i)
 		} else {
 			y.unsure = append(y.unsure, i)
 		}

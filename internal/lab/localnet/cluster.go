@@ -1,5 +1,4 @@
-// Package localnet runs a whole network as 15 processes on this machine, and
-// inflicts faults on them.
+// Package localnet runs a whole network as 15 processes on this host, and inflicts faults on them.
 //
 // A cluster lives in one folder:
 //

@@ -33,9 +33,9 @@ func (c *Cluster) Approve(ctx context.Context, connections *client.Client, m pro
 	return nil
 }
 
-// Pass has the first five operators approve the changes, and waits for the cut that enacts them.
-// The client then has the new edition.
-func (c *Cluster) Pass(ctx context.Context, connections *client.Client, changes ...protocol.Change) error {
+// Enact has the first five operators approve the changes, and waits for the cut that enacts them. The
+// client then has the new configuration version.
+func (c *Cluster) Enact(ctx context.Context, connections *client.Client, changes ...protocol.Change) error {
 	m := protocol.Motion{Lapses: time.Now().Add(time.Hour).UnixMilli(), Repairs: connections.Network().Repairs, Changes: changes}
 	if err := c.Approve(ctx, connections, m, 0, 1, 2, 3, 4); err != nil {
 		return err
@@ -44,9 +44,9 @@ func (c *Cluster) Pass(ctx context.Context, connections *client.Client, changes 
 	if err != nil {
 		return err
 	}
-	docket, err := mover.Await(ctx, c.network.MotionDigest(m))
-	if err == nil && docket.State != client.Enacted {
-		err = fmt.Errorf("the motion is %s: %v", docket.State, connections.Network().Allows(m))
+	motionStatus, err := mover.Await(ctx, c.network.MotionDigest(m))
+	if err == nil && motionStatus.State != client.Enacted {
+		err = fmt.Errorf("the motion is %s: %v", motionStatus.State, connections.Network().Allows(m))
 	}
 	return err
 }

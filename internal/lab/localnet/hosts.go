@@ -69,8 +69,8 @@ func (h *Hosts) add(fields []string, taken map[string]bool) error {
 	return nil
 }
 
-// AddWorkers gives so many workers to each authority that has none. They share
-// its machine, on ports that are a hundred apart.
+// AddWorkers gives so many workers to each authority that has none. They share its host, on ports that
+// are a hundred apart.
 func (h *Hosts) AddWorkers(count int) {
 	shift := func(address string, worker int) string {
 		host, port, _ := net.SplitHostPort(address)

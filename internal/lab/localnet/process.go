@@ -279,11 +279,11 @@ func excerpt(path string, start int64) string {
 	return string(text[from:min(from+kept, len(text))])
 }
 
-// runtimeSettings suit the Go runtime of a node to a machine that it shares.
+// runtimeSettings suit the Go runtime of a node to a host that it shares.
 func runtimeSettings() []string {
 	return []string{
-		// A node leaves some of its cores free for the log. That does no good if each
-		// of the seven authorities takes all the machine's to be its own.
+		// A node leaves some of its cores free for the log. That does no good if each of the seven authorities
+		// takes all the host's to be its own.
 		fmt.Sprint("GOMAXPROCS=", max(2, (runtime.GOMAXPROCS(0)+3)/protocol.Authorities)),
 		// Freed memory stays mapped until the system wants it. Otherwise every
 		// netting begins with some 700 page faults, which a virtual machine makes slow.

@@ -40,7 +40,7 @@ func (c *Cluster) Replace(ctx context.Context, connections *client.Client, id pr
 		err = s.Start()
 	}
 	if err == nil {
-		err = c.Pass(ctx, connections, s.Change)
+		err = c.Enact(ctx, connections, s.Change)
 	}
 	if err == nil {
 		err = s.Seat(ctx, connections)

@@ -107,7 +107,7 @@ func (c *Cluster) addWorker(id protocol.NodeID, shards []int) (config.WorkerID, 
 	defer c.mu.Unlock()
 	process := config.WorkerID{Node: id, Worker: len(c.workers[id]) + 1}
 	if id.Group() != protocol.Council || process.Worker > MaxWorkers {
-		return process, fmt.Errorf("only an authority has workers, and on one machine at most %d", MaxWorkers)
+		return process, fmt.Errorf("only an authority has workers, and on one host at most %d", MaxWorkers)
 	}
 	if c.workerPorts[id] == nil {
 		var err error

@@ -50,7 +50,7 @@ func (r *replay) createCluster(dir string, crashed func(localnet.Exit)) (err err
 	return err
 }
 
-// amended returns the edition that a running cluster has reached. If it cannot be asked, a later step says why.
+// amended returns the configuration version that a running cluster has reached. If it cannot be asked, a later step says why.
 func amended(ctx context.Context, genesis *protocol.Network) *protocol.Network {
 	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
 	defer cancel()
@@ -204,20 +204,20 @@ func (r *replay) openAccounts(ctx context.Context) error {
 	}
 	// The workload's deposits share the issuers' ids, and cannot have guessed this.
 	prefix := rand.Text()
-	var orders []protocol.Order
+	var transactions []protocol.Transaction
 	for _, ledger := range protocol.Ledgers {
 		for part := range slices.Chunk(postings[ledger], protocol.MaxPostings) {
-			orders = append(orders, protocol.Order{Ledger: ledger, Kind: protocol.Mint, ID: fmt.Sprint(prefix, "/", len(orders)), Postings: part})
+			transactions = append(transactions, protocol.Transaction{Ledger: ledger, Kind: protocol.Mint, ID: fmt.Sprint(prefix, "/", len(transactions)), Postings: part})
 		}
 	}
 	s := r.step("Opening accounts", total)
 	return s.run(ctx, r.Progress, func(ctx context.Context) error {
-		return inParallel(ctx, len(orders), 1, askers, func(ctx context.Context, i, _ int) error {
-			o := &orders[i]
-			if err := r.issuers[o.Ledger].SignOrder(o); err != nil {
+		return inParallel(ctx, len(transactions), 1, askers, func(ctx context.Context, i, _ int) error {
+			o := &transactions[i]
+			if err := r.issuers[o.Ledger].SignTransaction(o); err != nil {
 				return err
 			}
-			results, err := r.issuers[o.Ledger].PlaceOrders(ctx, o.Ledger, *o)
+			results, err := r.issuers[o.Ledger].SubmitTransactions(ctx, o.Ledger, *o)
 			if err != nil {
 				return err
 			}
@@ -233,7 +233,7 @@ func (r *replay) openAccounts(ctx context.Context) error {
 	})
 }
 
-// warmUp opens a connection to every node and has the submitters' passes signed, so that the first rows do not pay for that.
+// warmUp opens a connection to every node and has the submitters' auth tokens signed, so that the first rows do not pay for that.
 func (r *replay) warmUp(ctx context.Context) error {
 	s := r.step("Connecting", protocol.Nodes+submitters)
 	return s.run(ctx, nil, func(ctx context.Context) error {

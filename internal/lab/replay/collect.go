@@ -268,7 +268,7 @@ func (r *replay) collectAttempts(ctx context.Context, rec *workload.Record) erro
 	}
 	for i, cycle := range cycles {
 		if cycle.Netting.Bound {
-			rec.BoundCycles = append(rec.BoundCycles, workload.BoundCycle{Cycle: int64(i + 1), LeftOut: int64(cycle.Netting.LeftOut)})
+			rec.BoundCycles = append(rec.BoundCycles, workload.BoundCycle{Cycle: int64(i + 1), Excluded: int64(cycle.Netting.Excluded)})
 		}
 		for _, a := range cycle.Attempts {
 			rec.Attempts = append(rec.Attempts, workload.Attempt{

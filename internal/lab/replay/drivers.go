@@ -21,8 +21,8 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// Drivers say how a replay on a running cluster is shared between machines. Each has the whole workload and plays
-// its share of the trades. Driver 0 also funds the accounts, plays the events, reads, and writes the one record.
+// Drivers say how a replay on a running cluster is shared between hosts. Each has the whole workload and plays its
+// share of the trades. Driver 0 also funds the accounts, plays the events, reads, and writes the one record.
 type Drivers struct {
 	// Count is how many drivers there are, and Number which of them this is, from 0.
 	Count, Number int
@@ -31,8 +31,8 @@ type Drivers struct {
 }
 
 const (
-	// joinPatience is how long drivers wait for each other at the start. Loading a large workload takes minutes.
-	joinPatience = 15 * time.Minute
+	// joinTimeout is how long drivers wait for each other at the start. Loading a large workload takes minutes.
+	joinTimeout = 15 * time.Minute
 	// clockSamples is how often a driver asks for the first one's time. It keeps the quickest answer.
 	clockSamples = 16
 	// pageRows is how many rows go in one message.
@@ -137,7 +137,7 @@ func (r *replay) join(ctx context.Context) error {
 	if r.Drivers.Count < 2 {
 		return nil
 	}
-	s := &step{name: "Joining drivers", total: r.Drivers.Count - 1, patience: joinPatience}
+	s := &step{name: "Joining drivers", total: r.Drivers.Count - 1, timeout: joinTimeout}
 	if r.Drivers.Number > 0 {
 		s.total = 1
 	}
@@ -220,7 +220,7 @@ func (r *replay) report(ctx context.Context, s *step, own hello, config *tls.Con
 
 // startTogether waits until every driver is ready, and gives them all the first one's clock.
 func (r *replay) startTogether(ctx context.Context) error {
-	s := &step{name: "Waiting for drivers", total: len(r.links), patience: joinPatience}
+	s := &step{name: "Waiting for drivers", total: len(r.links), timeout: joinTimeout}
 	return s.run(ctx, r.Progress, func(ctx context.Context) error {
 		if r.Drivers.Number > 0 {
 			defer s.done.Add(1)
@@ -301,7 +301,7 @@ func (r *replay) handOver(ctx context.Context, failure error) error {
 // longestWait bounds how long one driver may be busy after another has finished, while it carries its last rows
 // through their cycles and reads their outcomes. A driver that is stuck gives up by itself well before that.
 func (r *replay) longestWait() time.Duration {
-	return time.Duration(r.w.CarryCycles+2)*r.patience + joinPatience
+	return time.Duration(r.w.CarryCycles+2)*r.timeout + joinTimeout
 }
 
 // gather takes in the other drivers' parts of the record.
@@ -310,7 +310,7 @@ func (r *replay) gather(ctx context.Context) error {
 		return nil
 	}
 	all, s := shares(r.w, r.Drivers.Count), r.step("Gathering", len(r.rows)-len(r.share))
-	if r.patience > salvagePatience {
+	if r.timeout > salvageTimeout {
 		s.quietUntil = time.Now().Add(r.longestWait())
 	}
 	return s.run(ctx, r.Progress, func(ctx context.Context) error {

@@ -72,11 +72,11 @@ func ledgerOf(a workload.Asset) protocol.Group {
 	return protocol.TitleNet
 }
 
-// order returns a deposit or withdrawal as it is sent.
-func (r *replay) order(i int) protocol.Order {
+// transaction returns a deposit or withdrawal as it is sent.
+func (r *replay) transaction(i int) protocol.Transaction {
 	e := &r.w.Events[i]
 	amount, _ := wireAmount(r.w, e.Amount)
-	o := protocol.Order{
+	o := protocol.Transaction{
 		Ledger: groupFor(e), Kind: protocol.Mint, ID: wireID(e.ID), Signature: r.events[i].signature,
 		Postings: []protocol.Posting{{Member: r.w.MemberName(e.Member), Asset: r.w.AssetName(e.Asset), Amount: amount}},
 	}
@@ -110,8 +110,8 @@ func (r *replay) request(i int) protocol.Request {
 
 func (r *replay) signEvent(i int) (err error) {
 	if g := groupFor(&r.w.Events[i]); g.IsLedger() {
-		o := r.order(i)
-		r.events[i].signature, err = r.issuerKeys[g].Sign(r.Network.OrderDigest(&o))
+		o := r.transaction(i)
+		r.events[i].signature, err = r.issuerKeys[g].Sign(r.Network.TransactionDigest(&o))
 		return err
 	}
 	q := r.request(i)
@@ -182,11 +182,11 @@ func (r *replay) sendEvents(ctx context.Context, p *pacer, answered *step) error
 // place makes one call with events that all go to the group.
 func (r *replay) place(ctx context.Context, sender *client.Handle, group protocol.Group, part []int, g *gate, answered *step) error {
 	var (
-		orders   []protocol.Order
-		requests []protocol.Request
-		sent     []int
-		results  []client.Result
-		err      error
+		transactions []protocol.Transaction
+		requests     []protocol.Request
+		sent         []int
+		results      []client.Result
+		err          error
 	)
 	sentMs := r.clock.now()
 	for _, i := range part {
@@ -194,13 +194,13 @@ func (r *replay) place(ctx context.Context, sender *client.Handle, group protoco
 		if _, carriable := wireAmount(r.w, r.w.Events[i].Amount); !carriable {
 			r.noteResult(i, workload.EventRefused, sentMs, g, answered)
 		} else if sent = append(sent, i); group.IsLedger() {
-			orders = append(orders, r.order(i))
+			transactions = append(transactions, r.transaction(i))
 		} else {
 			requests = append(requests, r.request(i))
 		}
 	}
 	if group.IsLedger() {
-		results, err = sender.PlaceOrders(ctx, group, orders...)
+		results, err = sender.SubmitTransactions(ctx, group, transactions...)
 	} else {
 		results, err = sender.Reserve(ctx, requests...)
 	}

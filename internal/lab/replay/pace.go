@@ -12,8 +12,8 @@ import (
 )
 
 // slice is the least time between two bulk calls. What falls due meanwhile shares the next. A call
-// costs every authority a batch however few rows it has, so a small machine needs longer slices:
-// 400 ms on two cores, 25 ms on eight, and 12 ms from twelve up.
+// costs every authority a batch however few rows it has, so a small host needs longer slices: 400 ms
+// on two cores, 25 ms on eight, and 12 ms from twelve up.
 var slice = min(max(1600*time.Millisecond/time.Duration(runtime.GOMAXPROCS(0)*runtime.GOMAXPROCS(0)), 12*time.Millisecond), 400*time.Millisecond)
 
 // callsPerSlice is how many unanswered calls lengthen the wait by one more slice. During an

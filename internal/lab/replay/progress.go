@@ -20,8 +20,8 @@ type step struct {
 	name  string
 	total int
 	done  atomic.Int64
-	// patience is how long the count may stand still, once quietUntil has passed.
-	patience   time.Duration
+	// timeout is how long the count may stand still, once quietUntil has passed.
+	timeout    time.Duration
 	quietUntil time.Time
 }
 
@@ -50,8 +50,8 @@ func (s *step) watch(ctx context.Context, out io.Writer, giveUp context.CancelCa
 		if now := s.done.Load(); now != count || time.Now().Before(s.quietUntil) {
 			count, moved = now, time.Now()
 		}
-		if time.Since(moved) > s.patience {
-			giveUp(fmt.Errorf("gave up at %d of %d, after %v without progress", count, s.total, s.patience))
+		if time.Since(moved) > s.timeout {
+			giveUp(fmt.Errorf("gave up at %d of %d, after %v without progress", count, s.total, s.timeout))
 		}
 	}
 }

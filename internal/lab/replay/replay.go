@@ -31,10 +31,10 @@ import (
 )
 
 const (
-	// defaultPatience is how long, beyond one cycle, a step may make no progress.
-	defaultPatience = 90 * time.Second
-	// salvagePatience takes its place once the replay has failed, and only writes what there is.
-	salvagePatience = 3 * time.Second
+	// defaultTimeout is how long, beyond one cycle, a step may make no progress.
+	defaultTimeout = 90 * time.Second
+	// salvageTimeout takes its place once the replay has failed, and only writes what there is.
+	salvageTimeout = 3 * time.Second
 )
 
 // Options say where and how a workload is played. The zero value plays it quietly on a
@@ -42,7 +42,7 @@ const (
 type Options struct {
 	// Cluster is the genesis file of a running cluster to use, with the keys beside it.
 	Cluster string
-	// Drivers shares the playing on that cluster between several machines.
+	// Drivers shares the playing on that cluster between several hosts.
 	Drivers Drivers
 
 	// History is a folder to which to export the cluster's history at the end, with its genesis.
@@ -65,8 +65,8 @@ type Options struct {
 	During func(context.Context, *Stage) error
 	// Progress is where progress is shown, if anywhere.
 	Progress io.Writer
-	// Patience is how long, beyond one cycle, the replay waits for any sign of progress. Zero means 90 s.
-	Patience time.Duration
+	// Timeout is how long, beyond one cycle, the replay waits for any sign of progress. Zero means 90 s.
+	Timeout time.Duration
 }
 
 // A Stage is a replay under way, as Options.During sees it.
@@ -97,7 +97,7 @@ func (s *Stage) Member(m workload.Member) *client.Handle { return s.members[m] }
 type replay struct {
 	Options
 	Stage
-	patience time.Duration
+	timeout time.Duration
 
 	client     *client.Client
 	memberKeys []edsig.Signer
@@ -126,8 +126,8 @@ type replay struct {
 func newReplay(w *workload.Workload, o Options) *replay {
 	r := &replay{
 		Options: o, Stage: Stage{w: w, tradeDate: protocol.DateOf(time.Now())},
-		patience: cmp.Or(o.Patience, defaultPatience) + time.Duration(w.CycleMs)*time.Millisecond,
-		share:    shares(w, max(o.Drivers.Count, 1))[o.Drivers.Number], ahead: aheadOfLocal,
+		timeout: cmp.Or(o.Timeout, defaultTimeout) + time.Duration(w.CycleMs)*time.Millisecond,
+		share:   shares(w, max(o.Drivers.Count, 1))[o.Drivers.Number], ahead: aheadOfLocal,
 		rows: make([]row, len(w.Trades)), reasons: map[int32]string{},
 	}
 	if o.Cluster != "" {
@@ -198,7 +198,7 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (result *Result, 
 }
 
 func (r *replay) export(ctx context.Context, genesisPath string) error {
-	if err := audit.Export(ctx, r.client, r.History, audit.AllParts(genesisPath), r.patience, r.Progress); err != nil {
+	if err := audit.Export(ctx, r.client, r.History, audit.AllParts(genesisPath), r.timeout, r.Progress); err != nil {
 		return err
 	}
 	genesis, err := os.ReadFile(genesisPath)
@@ -225,7 +225,7 @@ func (o *Options) check(w *workload.Workload) error {
 }
 
 func (r *replay) step(name string, total int) *step {
-	return &step{name: name, total: total, patience: r.patience}
+	return &step{name: name, total: total, timeout: r.timeout}
 }
 
 // prepare does all that comes before time 0.
@@ -344,7 +344,7 @@ func (r *replay) playAndCollect(ctx, playing context.Context, fail context.Cance
 			return nil, ctx.Err()
 		}
 		if err != nil {
-			r.patience = salvagePatience
+			r.timeout = salvageTimeout
 		}
 		// The first failure explains the rest.
 		err = cmp.Or(err, collect())

@@ -82,7 +82,7 @@ func TestEachEventIsSignedByWhoeverMayAskForIt(t *testing.T) {
 	r := unstarted(t, w)
 	must(t, r.startSigning(t.Context()))
 	for i, ledger := range protocol.Ledgers {
-		if reason := r.Network.CheckOrders(ledger, []protocol.Order{r.order(i)})[0]; reason != protocol.OK {
+		if reason := r.Network.CheckTransactions(ledger, []protocol.Transaction{r.transaction(i)})[0]; reason != protocol.OK {
 			t.Errorf("event %d gets %s", i, reason)
 		}
 	}
@@ -164,7 +164,7 @@ func TestAnIdentitysRowsStayWithOneDriver(t *testing.T) {
 }
 
 func TestAStepGivesUpOnlyAfterItsQuietTime(t *testing.T) {
-	s := &step{name: "Waiting", total: 1, patience: time.Millisecond, quietUntil: time.Now().Add(2 * watchEvery)}
+	s := &step{name: "Waiting", total: 1, timeout: time.Millisecond, quietUntil: time.Now().Add(2 * watchEvery)}
 	err := s.run(t.Context(), nil, func(ctx context.Context) error { return idle.For(ctx, time.Hour) })
 	if err == nil || errors.Is(err, context.Canceled) || time.Now().Before(s.quietUntil) {
 		t.Errorf("got %v, %v before the quiet time ended", err, time.Until(s.quietUntil))

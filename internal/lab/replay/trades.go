@@ -11,7 +11,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// submitters is how many members hand in the obligations, since nodes share their capacity between members.
+// submitters is how many members submit the obligations, since nodes share their capacity between members.
 const submitters = 8
 
 // A row is what came of one trade. It has no pointers, so the collector never scans a day of them.

@@ -13,12 +13,12 @@ import (
 // A batch is on its way from an authority's members to their acknowledgements.
 type batch struct {
 	intake.Batch
-	stored   protocol.Statement
+	stored   protocol.Claim
 	answered *intake.Answered // nil until it is ordered
 }
 
-// take starts a batch of one shard for each edition by whose keys some rows are signed.
-// It drops those that need a later edition than this node has reached.
+// take starts a batch of one shard for each configuration version by whose keys some rows are signed.
+// It drops those that need a later configuration version than this node has reached.
 func (n *node) take(shard int, rows []protocol.Obligation) {
 	if !n.ready {
 		return
@@ -28,32 +28,32 @@ func (n *node) take(shard int, rows []protocol.Obligation) {
 		return
 	}
 	net := n.shards[shard].Network()
-	byEdition := make([][]protocol.Obligation, net.Edition+1)
+	byConfigVersion := make([][]protocol.Obligation, net.ConfigVersion+1)
 	for i, found := range net.ExamineObligations(rows) {
 		if found.Reason == protocol.OK {
-			byEdition[found.Edition] = append(byEdition[found.Edition], rows[i])
+			byConfigVersion[found.ConfigVersion] = append(byConfigVersion[found.ConfigVersion], rows[i])
 		}
 	}
-	for edition, some := range byEdition {
+	for configVersion, some := range byConfigVersion {
 		if len(some) > 0 {
-			n.begin(shard, uint32(edition), some)
+			n.begin(shard, uint32(configVersion), some)
 		}
 	}
 }
 
-// begin starts a batch. Only a liar's can have a bad row.
-func (n *node) begin(shard int, edition uint32, rows []protocol.Obligation) {
-	if n.liar && n.chance(50) {
+// begin starts a batch. Only a Byzantine node's can have a bad row.
+func (n *node) begin(shard int, configVersion uint32, rows []protocol.Obligation) {
+	if n.byzantine && n.chance(50) {
 		shard, rows = n.spoil(shard, rows)
 	}
-	b := n.newBatch(shard, edition, rows)
+	b := n.newBatch(shard, configVersion, rows)
 	n.batches = append(n.batches, b)
 	n.spread(b)
 }
 
-func (n *node) newBatch(shard int, edition uint32, rows []protocol.Obligation) *batch {
-	b := &batch{Batch: intake.Batch{Shard: shard, Origin: n.id.Index(), Nonce: n.Uint64(), Cycle: n.shards[shard].Open(), Edition: edition, Obligations: rows}}
-	b.stored = intake.StoredStatement(shard, b.Cycle, n.newBlob(b.Encode()))
+func (n *node) newBatch(shard int, configVersion uint32, rows []protocol.Obligation) *batch {
+	b := &batch{Batch: intake.Batch{Shard: shard, Origin: n.id.Index(), Nonce: n.Uint64(), Cycle: n.shards[shard].Open(), ConfigVersion: configVersion, Obligations: rows}}
+	b.stored = intake.StoredClaim(shard, b.Cycle, n.newBlob(b.Encode()))
 	return b
 }
 
@@ -79,19 +79,19 @@ func (n *node) vouch(data []byte) {
 		return
 	}
 	net := n.shards[b.Shard].Network()
-	if b.Edition > net.Edition || slices.ContainsFunc(b.Obligations, func(o protocol.Obligation) bool { return n.faulty(net, b.Edition, o) }) {
+	if b.ConfigVersion > net.ConfigVersion || slices.ContainsFunc(b.Obligations, func(o protocol.Obligation) bool { return n.faulty(net, b.ConfigVersion, o) }) {
 		return
 	}
 	hash := sha256.Sum256(data)
 	n.held[hash] = data
-	n.say(machine.Bulletin{Statement: intake.StoredStatement(b.Shard, b.Cycle, hash)}, n.nodes[b.Origin])
+	n.say(machine.Bulletin{Claim: intake.StoredClaim(b.Shard, b.Cycle, hash)}, n.nodes[b.Origin])
 }
 
-// faulty checks an obligation by an edition's keys. It does so once for all nodes and
+// faulty checks an obligation by a configuration version's keys. It does so once for all nodes and
 // seeds that are still at the genesis, since those differ only in their rules.
-func (w *world) faulty(net *protocol.Network, edition uint32, o protocol.Obligation) bool {
-	if net.Edition > 0 {
-		return net.CheckObligationsAt(edition, []protocol.Obligation{o})[0] != protocol.OK
+func (w *world) faulty(net *protocol.Network, configVersion uint32, o protocol.Obligation) bool {
+	if net.ConfigVersion > 0 {
+		return net.CheckObligationsAt(configVersion, []protocol.Obligation{o})[0] != protocol.OK
 	}
 	reason, ok := w.checked[o]
 	if !ok {
@@ -106,7 +106,7 @@ func (w *world) faulty(net *protocol.Network, edition uint32, o protocol.Obligat
 
 // answered sends this authority's share of an acknowledgement to where the members wait.
 func (n *node) answered(a intake.Answered) {
-	n.say(machine.Bulletin{Statement: a.Statement}, n.nodes[a.Origin])
+	n.say(machine.Bulletin{Claim: a.Claim}, n.nodes[a.Origin])
 	for _, b := range n.batches {
 		if b.stored.Root == a.Batch {
 			b.answered = &a
@@ -123,7 +123,7 @@ func (n *node) advanceBatches() {
 			}
 			return false
 		}
-		a, ok := n.tally.Attested(b.answered.Statement)
+		a, ok := n.tally.Attested(b.answered.Claim)
 		if ok {
 			n.carry(func() { n.members.acknowledge(b.Obligations, b.answered, a) })
 		}
@@ -137,9 +137,9 @@ func (n *node) pushBatches() {
 	for _, b := range n.batches {
 		if b.answered != nil {
 			for _, peer := range n.peers() {
-				n.want(peer, b.answered.Statement.Slot)
+				n.want(peer, b.answered.Claim.Slot)
 			}
-		} else if _, ok := n.tally.Attested(b.stored); !ok && !n.liar {
+		} else if _, ok := n.tally.Attested(b.stored); !ok && !n.byzantine {
 			n.spread(b)
 		}
 	}
@@ -157,5 +157,5 @@ func (n *node) storeAsBlob(e machine.Entry) machine.Entry {
 	for _, peer := range voters[:n.id.Group().Quorum()] {
 		peer.held[hash], signers = blob, append(signers, peer.id.Index())
 	}
-	return machine.Entry{Attestation: e.Attestation, Stored: new(n.Attest(machine.StoredStatement(n.id.Group(), e.Statement.Slot, hash), signers...))}
+	return machine.Entry{Attestation: e.Attestation, Stored: new(n.Attest(machine.StoredClaim(n.id.Group(), e.Claim.Slot, hash), signers...))}
 }

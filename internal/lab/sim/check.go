@@ -23,7 +23,7 @@ const (
 	lockHolds      promise = "locks hold"      // only a certificate unlocks
 	cycleOrder     promise = "cycle order"     // in settling, and in every read
 
-	agreement     promise = "replicas agree" // byte for byte, and no honest node is convicted
+	agreement     promise = "replicas agree" // byte for byte, and no honest node is proved to have equivocated
 	threeAttempts promise = "three attempts" // are all that shortfalls may cost
 	fundedSettles promise = "funded settles" // nothing is left out of a cycle that everyone could pay for
 	fiveApprove   promise = "five approve"   // or nothing changes, and what they approve is obeyed
@@ -31,10 +31,9 @@ const (
 	noPanic       promise = "no panic"
 )
 
-// A checker sees all. It has one more replica of each group, which never fails
-// and takes each block as it is decided. Every node must match that replica
-// byte for byte, and that replica must match a model that reads the raw blocks
-// and uses none of the machines' logic.
+// A checker sees all. It has one more replica of each group, which never fails and takes each block as
+// it is decided. Every node must match that replica byte for byte, and that replica must match a model
+// that reads the raw blocks and uses none of the state machines' logic.
 type checker struct {
 	*world
 	replicas [len(protocol.Groups)]*replica
@@ -42,12 +41,12 @@ type checker struct {
 	states   [len(protocol.Groups)][][][]byte // by follower, and by height less one
 
 	instructions, receipts [len(protocol.Groups)][]machine.Bulletin
-	signers                map[protocol.Statement]uint8 // the honest ones, as bits
+	signers                map[protocol.Claim]uint8 // the honest ones, as bits
 	verdicts               map[protocol.Hash]protocol.Verdict
 
 	// What members have really signed.
-	orders   map[string]bool // by encoding
-	requests []protocol.Request
+	transactions map[string]bool // by encoding
+	requests     []protocol.Request
 
 	books [len(protocol.Groups)]*books
 	register
@@ -56,8 +55,8 @@ type checker struct {
 
 func newChecker(w *world) *checker {
 	c := &checker{
-		world: w, signers: map[protocol.Statement]uint8{}, verdicts: map[protocol.Hash]protocol.Verdict{},
-		orders: map[string]bool{}, register: newRegister(), statute: newStatute(w),
+		world: w, signers: map[protocol.Claim]uint8{}, verdicts: map[protocol.Hash]protocol.Verdict{},
+		transactions: map[string]bool{}, register: newRegister(), statute: newStatute(w),
 	}
 	for _, g := range protocol.Groups {
 		c.replicas[g] = newReplica(w, g, nil)
@@ -95,14 +94,14 @@ func (c *checker) decided(g protocol.Group, height uint64, block [][]byte) {
 		c.books[g].follow(entries)
 		for _, b := range all.bulletins {
 			if report, _ := protocol.ParseReport(b.Items); report.More {
-				c.note("receipt with more pages", g, b.Statement.Number)
+				c.note("receipt with more pages", g, b.Claim.Number)
 			}
 		}
 		return
 	}
 	first := len(c.laws) - 1
 	c.takeIn(entries, all.answered)
-	c.compareEditions()
+	c.compareConfigVersions()
 	c.conclude()
 	for _, ledger := range protocol.Ledgers {
 		if c.council.Overview().Ledgers[ledger].Repaired > 0 && !c.isRogue(ledger) {
@@ -110,7 +109,7 @@ func (c *checker) decided(g protocol.Group, height uint64, block [][]byte) {
 		}
 	}
 	for _, b := range all.bulletins {
-		c.instructions[b.Statement.Stream] = append(c.instructions[b.Statement.Stream], b)
+		c.instructions[b.Claim.Stream] = append(c.instructions[b.Claim.Stream], b)
 		c.issued(b, c.laws[first:])
 	}
 }
@@ -121,10 +120,10 @@ func (c *checker) decided(g protocol.Group, height uint64, block [][]byte) {
 func (c *checker) genuine(log protocol.Group, block [][]byte) (entries []machine.Entry) {
 	epoch := c.logs[log].epochs[c.logs[log].height()-1]
 	quorum := func(a protocol.Attestation) bool {
-		g, last := a.Statement.Speaker(), -1
+		g, last := a.Claim.Speaker(), -1
 		for _, share := range a.Shares {
 			i := int(share.Signer)
-			if i <= last || i >= g.Size() || c.AttestIn(epoch, a.Statement, i).Shares[0] != share {
+			if i <= last || i >= g.Size() || c.AttestIn(epoch, a.Claim, i).Shares[0] != share {
 				return false
 			}
 			last = i
@@ -134,17 +133,17 @@ func (c *checker) genuine(log protocol.Group, block [][]byte) (entries []machine
 	ended := map[protocol.Slot]bool{}
 	for _, data := range block {
 		e, err := machine.ParseEntry(data)
-		if err != nil || e.Statement.Kind == protocol.NewRoster {
+		if err != nil || e.Claim.Kind == protocol.NewRoster {
 			continue
 		}
-		if e.Stored != nil && e.Stored.Statement.Speaker() == log && quorum(*e.Stored) {
-			e.Items, _ = wire.Parse(c.blobs[e.Stored.Statement.Root], (*wire.Reader).Chunks)
+		if e.Stored != nil && e.Stored.Claim.Speaker() == log && quorum(*e.Stored) {
+			e.Items, _ = wire.Parse(c.blobs[e.Stored.Claim.Root], (*wire.Reader).Chunks)
 		}
-		s, good := e.Statement, len(e.Items) > 0
+		s, good := e.Claim, len(e.Items) > 0
 		if s.Kind == protocol.Moved {
-			good = len(e.Items) == 1 && len(e.Shares) == 0 && s == protocol.Statement{Slot: protocol.Slot{Kind: protocol.Moved}, Root: protocol.Leaf(e.Items[0])}
+			good = len(e.Items) == 1 && len(e.Shares) == 0 && s == protocol.Claim{Slot: protocol.Slot{Kind: protocol.Moved}, Root: protocol.Leaf(e.Items[0])}
 		} else if s.Kind.Lists() {
-			good = good && quorum(e.Attestation) && protocol.TreeOf(e.Items).Statement(s.Slot) == s
+			good = good && quorum(e.Attestation) && protocol.TreeOf(e.Items).Claim(s.Slot) == s
 		} else if s.Kind != 0 {
 			good = !good && quorum(e.Attestation) && e.Stored == nil
 		}
@@ -156,26 +155,26 @@ func (c *checker) genuine(log protocol.Group, block [][]byte) (entries []machine
 	return entries
 }
 
-// applied checks a node's machine after each block, the first time or in a replay.
+// applied checks a node's state machine after each block, the first time or in a replay.
 func (c *checker) applied(n *node, i int, state []byte) {
 	if height := n.followers[i].height; !bytes.Equal(state, c.states[n.id.Group()][i][height-1]) {
-		c.fail(agreement, "machine %d of %s differs at height %d", i, n.id, height)
+		c.fail(agreement, "state machine %d of %s differs at height %d", i, n.id, height)
 	}
 }
 
-// signed sees every true share. A certificate is taken to exist as soon as
-// two liars could complete it, whether or not this seed has any.
+// signed sees every true share. A certificate is taken to exist as soon as two Byzantine nodes could
+// complete it, whether or not this seed has any.
 func (c *checker) signed(n *node, b machine.Bulletin) {
-	s := b.Statement
+	s := b.Claim
 	before := c.signers[s]
-	if n.liar || before>>n.id.Index()&1 == 1 {
+	if n.byzantine || before>>n.id.Index()&1 == 1 {
 		return
 	}
 	c.signers[s] |= 1 << n.id.Index()
 	if s.Kind != protocol.Instruction && s.Kind != protocol.Receipt {
 		return
 	}
-	if s.Number > c.published(s.Slot) || c.stream(s.Slot)[s.Number-1].Statement != s {
+	if s.Number > c.published(s.Slot) || c.stream(s.Slot)[s.Number-1].Claim != s {
 		c.fail(agreement, "%s signed a %s that its log has not decided", n.id, s.Slot)
 	}
 	if s.Kind == protocol.Receipt || bits.OnesCount8(c.signers[s]) != protocol.Council.Quorum()-protocol.Council.Faults() {
@@ -191,15 +190,15 @@ func (c *checker) signed(n *node, b machine.Bulletin) {
 	}
 }
 
-// accused checks that evidence convicts only liars.
+// accused checks that evidence incriminates only Byzantine nodes.
 func (c *checker) accused(evidence []protocol.Evidence) {
 	for _, e := range evidence {
-		if c.isRogue(e.A.Statement.Speaker()) {
+		if c.isRogue(e.A.Claim.Speaker()) {
 			continue
 		}
-		c.note("evidence", e.A.Statement.Slot)
-		if convicted := c.Net.Convicts(e); len(convicted) != 1 || !c.nodes[convicted[0]].liar {
-			c.fail(agreement, "evidence about %s convicts %v", e.A.Statement.Slot, convicted)
+		c.note("evidence", e.A.Claim.Slot)
+		if equivocated := c.Net.Equivocators(e); len(equivocated) != 1 || !c.nodes[equivocated[0]].byzantine {
+			c.fail(agreement, "evidence about %s incriminates %v", e.A.Claim.Slot, equivocated)
 		}
 	}
 }

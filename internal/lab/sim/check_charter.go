@@ -12,7 +12,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A law is the model of one edition. Keys are known by their names in the cast.
+// A law is the model of one configuration version. Keys are known by their names in the cast.
 type law struct {
 	since         uint64 // its first cycle
 	firms, assets int
@@ -48,14 +48,14 @@ func (l *law) key(member string) string {
 	return ""
 }
 
-// A docket is the model of a motion.
-type docket struct {
+// A motionStatus is the model of a motion.
+type motionStatus struct {
 	protocol.Motion
 	approvals [protocol.Authorities]bool
 	ended     bool
 }
 
-func (d *docket) support() (count int) {
+func (d *motionStatus) support() (count int) {
 	for _, approved := range d.approvals {
 		if approved {
 			count++
@@ -66,12 +66,12 @@ func (d *docket) support() (count int) {
 
 // A statute is the model of governance.
 type statute struct {
-	laws     []law  // by edition
-	round    uint64 // of the clock votes
-	dockets  map[protocol.Hash]*docket
-	open     []*docket
-	keyNames map[protocol.Key]string
-	// signedBy names the key that signed an order, a request or a ballot, by its encoding.
+	laws           []law  // by configuration version
+	round          uint64 // of the clock votes
+	motionStatuses map[protocol.Hash]*motionStatus
+	open           []*motionStatus
+	keyNames       map[protocol.Key]string
+	// signedBy names the key that signed a ledger transaction, a request or a ballot, by its encoding.
 	signedBy map[string]string
 	// parties names the keys that signed an obligation.
 	parties map[protocol.Obligation][2]string
@@ -94,7 +94,7 @@ func newStatute(w *world) statute {
 		first.operators[i] = fmt.Sprint(protocol.Council.Node(i), " operator")
 	}
 	return statute{
-		laws: []law{first}, dockets: map[protocol.Hash]*docket{}, keyNames: map[protocol.Key]string{},
+		laws: []law{first}, motionStatuses: map[protocol.Hash]*motionStatus{}, keyNames: map[protocol.Key]string{},
 		signedBy: map[string]string{}, parties: map[protocol.Obligation][2]string{}, refused: map[refusal]bool{},
 	}
 }
@@ -111,7 +111,7 @@ func (s *statute) lawOf(cycle uint64) *law {
 }
 
 // expired reports whether an open motion has had its time.
-func (c *checker) expired(d *docket) bool {
+func (c *checker) expired(d *motionStatus) bool {
 	if repair, ok := d.Changes[0].(protocol.RepairSchedule); ok {
 		return repair.Cycle <= c.closed || d.Repairs != c.law().repairs
 	}
@@ -119,7 +119,7 @@ func (c *checker) expired(d *docket) bool {
 }
 
 // over reports whether it is too late to propose a motion.
-func (c *checker) over(d *docket) bool { return c.expired(d) || d.Repairs != c.law().repairs }
+func (c *checker) over(d *motionStatus) bool { return c.expired(d) || d.Repairs != c.law().repairs }
 
 // bars says why a law allows no new business between two members in an asset.
 func (c *checker) bars(l *law, one, other, asset string) protocol.Reason {
@@ -165,7 +165,7 @@ func (c *checker) strikes(o *saved, cycle uint64) protocol.Reason {
 // count takes a ballot, and reports whether it was no forgery. One that is ends the block for ballots.
 func (c *checker) count(e machine.Entry) bool {
 	ballot, _ := wire.Parse(e.Items[0], protocol.ReadBallot)
-	d, authority := c.dockets[c.Net.MotionDigest(ballot.Motion)], ballot.Approval.Signer
+	d, authority := c.motionStatuses[c.Net.MotionDigest(ballot.Motion)], ballot.Approval.Signer
 	opens := !slices.Contains(c.open, d)
 	switch {
 	case d.ended || d.approvals[authority] || opens && (authority != d.Mover || c.over(d)):
@@ -187,7 +187,7 @@ func (c *checker) count(e machine.Entry) bool {
 }
 
 // cut closes cycles, and then enacts what five have approved.
-func (c *checker) cut(s protocol.Statement) {
+func (c *checker) cut(s protocol.Claim) {
 	if s.Number <= c.closed {
 		return
 	}
@@ -219,10 +219,10 @@ func (c *checker) lapse() {
 			c.note(fmt.Sprint("lapsed with ", d.support()))
 		}
 	}
-	c.open = slices.DeleteFunc(c.open, func(d *docket) bool { return d.ended })
+	c.open = slices.DeleteFunc(c.open, func(d *motionStatus) bool { return d.ended })
 }
 
-func (c *checker) enact(d *docket) bool {
+func (c *checker) enact(d *motionStatus) bool {
 	old, next := *c.law(), *c.law()
 	next.since = c.closed + 1
 	for _, change := range d.Changes {
@@ -302,12 +302,12 @@ func (c *checker) amend(l *law, change protocol.Change) bool {
 	return true
 }
 
-// compareEditions holds the council and every shard against the model, after each block.
-func (c *checker) compareEditions() {
+// compareConfigVersions holds the council and every shard against the model, after each block.
+func (c *checker) compareConfigVersions() {
 	net := c.council.Network()
-	if int(net.Edition) != len(c.laws)-1 || net.Since != c.law().since || c.council.Closed() != c.closed {
-		c.fail(fiveApprove, "the council has edition %d from cycle %d with %d closed, not %d from %d with %d",
-			net.Edition, net.Since, c.council.Closed(), len(c.laws)-1, c.law().since, c.closed)
+	if int(net.ConfigVersion) != len(c.laws)-1 || net.Since != c.law().since || c.council.Closed() != c.closed {
+		c.fail(fiveApprove, "the council has configuration version %d from cycle %d with %d closed, not %d from %d with %d",
+			net.ConfigVersion, net.Since, c.council.Closed(), len(c.laws)-1, c.law().since, c.closed)
 	}
 	for i, shard := range c.replicas[protocol.Council].shards {
 		if !bytes.Equal(shard.Network().AppendAmendments(nil), net.AppendAmendments(nil)) {
@@ -316,7 +316,7 @@ func (c *checker) compareEditions() {
 	}
 }
 
-// checkReserve checks that a reservation was allowed under some edition that the block has seen.
+// checkReserve checks that a reservation was allowed under some configuration version that the block has seen.
 func (c *checker) checkReserve(q protocol.Request, laws []law) {
 	if !slices.ContainsFunc(laws, func(l law) bool {
 		return c.signedBy[string(q.Append(nil))] == l.key(q.Member) && c.bars(&l, q.Member, q.Beneficiary, q.Asset) == protocol.OK
@@ -327,7 +327,7 @@ func (c *checker) checkReserve(q protocol.Request, laws []law) {
 
 // ungoverned says what governance has yet to finish, if anything.
 func (c *checker) ungoverned() string {
-	if c.law().halted || slices.ContainsFunc(c.open, func(d *docket) bool { return d.support() >= 5 }) {
+	if c.law().halted || slices.ContainsFunc(c.open, func(d *motionStatus) bool { return d.support() >= 5 }) {
 		return "settlement is halted, or a motion awaits its cut"
 	}
 	if _, unsealed := c.council.Unsealed(); unsealed {

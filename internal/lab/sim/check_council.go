@@ -82,7 +82,7 @@ func (c *checker) takeIn(entries []machine.Entry, answered []intake.Answered) {
 	batches, honest := 0, true
 	closedBefore := c.closed // A shard decides what to fetch before it applies any of a block.
 	for _, e := range entries {
-		switch s := e.Statement; {
+		switch s := e.Claim; {
 		case s.Kind == protocol.Cut:
 			c.cut(s)
 		case s.Kind == protocol.Renewal && s.Number == c.round+1:
@@ -168,11 +168,11 @@ func (c *checker) conclude() {
 	for _, o := range c.saved {
 		ref, found := c.replicas[protocol.Council].shards[c.Net.Shard(&o.Identity)].Find(&o.Identity)
 		status, last := c.council.Status(ref), o.first+c.lawOf(number).carry
-		blamed, struck := cast.Members[status.Lacked.Account.Member()], protocol.OK
+		blamed, struck := cast.Members[status.ShortfallAmount.Account.Member()], protocol.OK
 		if fresh {
 			struck = c.strikes(o, number)
 		}
-		explained := status.Lacked.Amount > 0 && (blamed == o.Buyer || blamed == o.Seller) && status.Cycle == number
+		explained := status.ShortfallAmount.Amount > 0 && (blamed == o.Buyer || blamed == o.Seller) && status.Cycle == number
 		switch {
 		case !found:
 			c.fail(exactlyOnce, "%v is lost", o.Identity)
@@ -248,7 +248,7 @@ func (c *checker) checkCommit(model *cycle, story council.Cycle) {
 
 // issued checks an instruction as the council decides it, in a block that has seen these laws.
 func (c *checker) issued(b machine.Bulletin, laws []law) {
-	g := protocol.Group(b.Statement.Stream)
+	g := protocol.Group(b.Claim.Stream)
 	for _, step := range stepsOf(b.Items) {
 		switch step := step.(type) {
 		case protocol.Lock:

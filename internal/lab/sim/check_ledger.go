@@ -19,13 +19,13 @@ type books struct {
 	sheet
 	history []sheet // by version
 
-	supply       [assets]int64
-	taken        uint64
-	edition      int // that its instructions have brought
-	lock         *lock
-	usedIDs      map[[2]string]bool
-	reservations map[protocol.Hash]protocol.Request
-	stages       map[protocol.Hash]council.Stage
+	supply        [assets]int64
+	taken         uint64
+	configVersion int // that its instructions have brought
+	lock          *lock
+	usedIDs       map[[2]string]bool
+	reservations  map[protocol.Hash]protocol.Request
+	stages        map[protocol.Hash]council.Stage
 }
 
 // A sheet is all that can be read at one moment.
@@ -58,9 +58,9 @@ func newBooks(c *checker, g protocol.Group) *books {
 func (b *books) follow(entries []machine.Entry) {
 	issued, spoilt := b.instructions[b.ledger], false
 	for _, e := range entries {
-		if e.Statement.Kind == 0 {
+		if e.Claim.Kind == 0 {
 			spoilt = spoilt || !b.rows(e.Items)
-		} else if b.taken < uint64(len(issued)) && e.Statement == issued[b.taken].Statement {
+		} else if b.taken < uint64(len(issued)) && e.Claim == issued[b.taken].Claim {
 			b.taken++
 			b.instruction(stepsOf(e.Items))
 		}
@@ -70,16 +70,16 @@ func (b *books) follow(entries []machine.Entry) {
 	b.compareJournal()
 }
 
-// rows carries out new orders, and reports whether none was forged. A forged one
-// ends the block for members' entries.
+// rows carries out new ledger transactions, and reports whether none was forged. A forged one ends the
+// block for members' entries.
 func (b *books) rows(items [][]byte) bool {
 	good := true
 	for _, item := range items {
-		o, err := wire.Parse(item, protocol.ReadOrder)
+		o, err := wire.Parse(item, protocol.ReadTransaction)
 		switch {
 		case err != nil || b.usedIDs[[2]string{o.From, o.ID}]:
-		case b.orders[string(item)] && o.Ledger == b.ledger && b.knows(o, b.signedBy[string(item)]):
-			b.order(o)
+		case b.transactions[string(item)] && o.Ledger == b.ledger && b.knows(o, b.signedBy[string(item)]):
+			b.transaction(o)
 		default:
 			good = false
 		}
@@ -87,20 +87,20 @@ func (b *books) rows(items [][]byte) bool {
 	return good
 }
 
-// knows reports whether the ledger's edition has an order's accounts, and the key that signed it.
-func (b *books) knows(o protocol.Order, signer string) bool {
-	l := &b.laws[b.edition]
+// knows reports whether the ledger's configuration version has a ledger transaction's accounts, and the key that signed it.
+func (b *books) knows(o protocol.Transaction, signer string) bool {
+	l := &b.laws[b.configVersion]
 	return l.key(o.From) == signer && !slices.ContainsFunc(o.Postings, func(p protocol.Posting) bool { return !l.has(b.Account(p.Member, p.Asset)) })
 }
 
-func (b *books) order(o protocol.Order) {
+func (b *books) transaction(o protocol.Transaction) {
 	b.usedIDs[[2]string{o.From, o.ID}] = true
 	after, supply, ok := b.sheet, b.supply, true
 	for _, p := range o.Postings {
 		account, amount := b.Account(p.Member, p.Asset), int64(p.Amount)
 		switch o.Kind {
 		case protocol.Mint:
-			ok = ok && amount <= math.MaxInt64-supply[account.Asset()] && !b.laws[b.edition].delisted[account.Asset()]
+			ok = ok && amount <= math.MaxInt64-supply[account.Asset()] && !b.laws[b.configVersion].delisted[account.Asset()]
 			supply[account.Asset()] += amount
 			after.at(account).total += amount
 		case protocol.Burn:
@@ -109,7 +109,7 @@ func (b *books) order(o protocol.Order) {
 			after.at(account).total -= amount
 		case protocol.Transfer:
 			from := after.at(b.Account(o.From, p.Asset))
-			ok = ok && amount <= from.available() && !b.laws[b.edition].suspended[b.Account(o.From, p.Asset).Member()]
+			ok = ok && amount <= from.available() && !b.laws[b.configVersion].suspended[b.Account(o.From, p.Asset).Member()]
 			from.total -= amount
 			after.at(account).total += amount
 		}
@@ -126,7 +126,7 @@ func (b *books) instruction(steps []protocol.Step) {
 	for _, step := range steps {
 		switch step := step.(type) {
 		case protocol.Amendment:
-			b.edition++
+			b.configVersion++
 		case protocol.Lock:
 			b.hold(step)
 		case protocol.Reserve:

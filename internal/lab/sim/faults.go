@@ -49,10 +49,10 @@ func (w *world) planFaults() {
 	for _, g := range protocol.Groups {
 		for _, i := range w.Perm(g.Size())[:g.Faults()] {
 			n := w.group(g)[i]
-			if n.liar = w.chance(50); n.liar {
+			if n.byzantine = w.chance(50); n.byzantine {
 				w.note("liar", n.id)
 			}
-			n.forgetful = !n.liar
+			n.forgetful = !n.byzantine
 		}
 	}
 

@@ -10,12 +10,12 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// lie returns what a lying signer sends in place of its share.
-func (n *node) lie(b machine.Bulletin) *machine.Entry {
-	e := n.share(b)
+// misbehave returns what a Byzantine signer sends in place of its share.
+func (n *node) misbehave(b machine.Bulletin) *machine.Entry {
+	e := n.contribution(b)
 	switch {
-	case b.Statement.Kind.Lists() && n.chance(50):
-		return n.share(contradict(b))
+	case b.Claim.Kind.Lists() && n.chance(50):
+		return n.contribution(contradict(b))
 	case n.chance(70):
 		e.Items = contradict(b).Items
 	default:
@@ -27,8 +27,8 @@ func (n *node) lie(b machine.Bulletin) *machine.Entry {
 // contradict returns the opposite of a bulletin: other verdicts, other legs,
 // other outcomes, or other answers.
 func contradict(b machine.Bulletin) machine.Bulletin {
-	ledger, number := protocol.Group(b.Statement.Stream), b.Statement.Number
-	switch b.Statement.Kind {
+	ledger, number := protocol.Group(b.Claim.Stream), b.Claim.Number
+	switch b.Claim.Kind {
 	case protocol.Instruction:
 		steps := stepsOf(b.Items)
 		for i, step := range steps {
@@ -51,7 +51,7 @@ func contradict(b machine.Bulletin) machine.Bulletin {
 		}
 		return cast.Receipt(ledger, number, report)
 	}
-	b.Statement.Root[0]++
+	b.Claim.Root[0]++
 	return b
 }
 
@@ -64,7 +64,7 @@ func stepsOf(items [][]byte) (steps []protocol.Step) {
 	return steps
 }
 
-// spoil returns a lying authority's batch: for another shard, or with terms that nobody signed.
+// spoil returns a Byzantine authority's batch: for another shard, or with terms that nobody signed.
 func (n *node) spoil(shard int, rows []protocol.Obligation) (int, []protocol.Obligation) {
 	n.note("spoilt batch", n.id)
 	if n.Net.Shards > 1 && n.chance(70) {
@@ -75,7 +75,7 @@ func (n *node) spoil(shard int, rows []protocol.Obligation) (int, []protocol.Obl
 	return shard, rows
 }
 
-// tamper returns what a lying proposer makes of a block.
+// tamper returns what a Byzantine proposer makes of a block.
 func (l *log) tamper(block [][]byte) [][]byte {
 	l.note("tampered block", l.group)
 	block = slices.DeleteFunc(block, func([]byte) bool { return l.chance(20) })
@@ -118,15 +118,15 @@ func (l *log) latest() (machine.Bulletin, bool) {
 	return said[len(said)-1], true
 }
 
-// forged returns a falsehood that only liars have signed, as often as they like.
+// forged returns a falsehood that only Byzantine nodes have signed, as often as they like.
 func (l *log) forged() []byte {
 	b, ok := l.latest()
 	if b = contradict(b); !ok || l.group == protocol.Council && l.chance(30) {
 		b = cast.Cut(1000)
 	}
 	var signers []int
-	for i, n := range l.world.group(b.Statement.Speaker()) {
-		if n.liar {
+	for i, n := range l.world.group(b.Claim.Speaker()) {
+		if n.byzantine {
 			signers = append(signers, slices.Repeat([]int{i}, pick(l.world, 1, 5))...)
 		}
 	}
@@ -136,16 +136,16 @@ func (l *log) forged() []byte {
 	return l.Entry(b, signers...)
 }
 
-// early returns the newest thing that enough have signed, whether or not it is
-// its turn, and perhaps with other items. Liars overhear every share.
+// early returns the newest thing that enough have signed, whether or not it is its turn, and perhaps
+// with other items. Byzantine nodes overhear every share.
 func (l *log) early() []byte {
 	b, ok := l.latest()
 	if !ok {
 		return nil
 	}
 	var signers []int
-	for i, n := range l.world.group(b.Statement.Speaker()) {
-		if n.liar || l.check.signers[b.Statement]>>i&1 == 1 {
+	for i, n := range l.world.group(b.Claim.Speaker()) {
+		if n.byzantine || l.check.signers[b.Claim]>>i&1 == 1 {
 			signers = append(signers, i)
 		}
 	}
@@ -171,7 +171,7 @@ func (w *world) corrupt(ledger protocol.Group) {
 	w.note("corrupt ledger", ledger)
 	w.rogue = &rogue{w, ledger}
 	for _, n := range w.group(ledger) {
-		n.up, n.ready, n.liar = false, false, true
+		n.up, n.ready, n.byzantine = false, false, true
 	}
 	w.rogue.tick()
 }
@@ -190,7 +190,7 @@ func (r *rogue) tick() {
 		r.carry(func() {
 			for signer := range r.ledger.Quorum() {
 				if n.up {
-					n.hear(&machine.Entry{Attestation: r.Attest(b.Statement, signer), Items: b.Items})
+					n.hear(&machine.Entry{Attestation: r.Attest(b.Claim, signer), Items: b.Items})
 				}
 			}
 		})
@@ -224,7 +224,7 @@ func (r *rogue) receipt(number uint64, steps []protocol.Step) machine.Bulletin {
 	b := cast.Receipt(r.ledger, number, report)
 	if r.chance(5) {
 		b.Items = [][]byte{[]byte("junk")}
-		b.Statement = protocol.TreeOf(b.Items).Statement(b.Statement.Slot)
+		b.Claim = protocol.TreeOf(b.Items).Claim(b.Claim.Slot)
 	}
 	return b
 }

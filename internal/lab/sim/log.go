@@ -7,9 +7,9 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A log stands in for a group's consensus. It promises no more than the real
-// one: while a quorum can talk it decides blocks, and all see the same blocks.
-// What is in them is up to their proposers, who may lie.
+// A log stands in for a group's consensus. It promises no more than the real one: while a quorum can
+// talk it decides blocks, and all see the same blocks. What is in them is up to their proposers, who
+// may be Byzantine.
 type log struct {
 	*world
 	group  protocol.Group
@@ -68,7 +68,7 @@ func (l *log) propose() {
 	for _, i := range l.Perm(len(l.pool)) {
 		block = append(block, l.pool[i].entry)
 	}
-	if handoversFirst(block); pick(l.world, voters...).liar {
+	if handoversFirst(block); pick(l.world, voters...).byzantine {
 		block = l.tamper(block)
 	}
 	if !l.healed && l.chance(15) {

@@ -24,14 +24,14 @@ type members struct {
 	ids     int
 	trades  []protocol.Obligation
 	unacked []protocol.Obligation
-	pending int // orders and requests that are planned, or have no answer
+	pending int // ledger transactions and requests that are planned, or have no answer
 }
 
 func newMembers(w *world) *members {
 	m := &members{world: w, huge: w.chance(12), racing: pick(w, 0, 30, 90)}
 	wealth := pick(w, 2, 5, 15)
 	for _, ledger := range protocol.Ledgers {
-		opening := protocol.Order{Ledger: ledger, Kind: protocol.Mint, ID: "opening"}
+		opening := protocol.Transaction{Ledger: ledger, Kind: protocol.Mint, ID: "opening"}
 		for _, account := range m.accounts(ledger) {
 			amount := uint64(1+w.IntN(wealth)) * 10
 			if m.huge && account.Member() == 0 {
@@ -48,7 +48,7 @@ func newMembers(w *world) *members {
 }
 
 func (m *members) plan() {
-	for kind, do := range []func(){m.trade, m.order, m.request, m.read, m.cancel} {
+	for kind, do := range []func(){m.trade, m.transact, m.request, m.read, m.cancel} {
 		for range []int{2 + m.IntN(5), m.IntN(4), m.IntN(4), 30, m.IntN(3)}[kind] {
 			m.after(m.between(0, m.healsAt-1), do)
 		}
@@ -200,27 +200,27 @@ func (m *members) insist(g protocol.Group, entry []byte, answered func() bool) {
 	again()
 }
 
-func (m *members) place(o protocol.Order) {
-	o = m.Order(o)
+func (m *members) place(o protocol.Transaction) {
+	o = m.Transaction(o)
 	signer, books := m.keys(o.From).key(o.From), m.check.books[o.Ledger]
 	if signer != "" {
-		o.Signature = m.SignAs(signer, m.Net.OrderDigest(&o))
+		o.Signature = m.SignAs(signer, m.Net.TransactionDigest(&o))
 	}
 	m.check.signedBy[string(o.Append(nil))] = signer
-	m.check.orders[string(o.Append(nil))] = true
+	m.check.transactions[string(o.Append(nil))] = true
 	m.note("order", o.Ledger, o.Kind, o.ID, o.From, o.Postings)
 	m.insist(o.Ledger, cast.FromMembers(o), func() bool {
 		_, ok := m.check.replicas[o.Ledger].ledger.Answer(&o)
-		return ok || books.edition == len(m.check.laws)-1 && signer != m.check.law().key(o.From)
+		return ok || books.configVersion == len(m.check.laws)-1 && signer != m.check.law().key(o.From)
 	})
 }
 
-func (m *members) order() {
+func (m *members) transact() {
 	m.move(pick(m.world, protocol.Mint, protocol.Mint, protocol.Burn, protocol.Transfer), m.anyAccount(), m.amount())
 }
 
-func (m *members) move(kind protocol.OrderKind, a protocol.Account, amount uint64) {
-	o := protocol.Order{Ledger: a.Asset().Ledger(), Kind: kind, ID: m.id(), Postings: []protocol.Posting{m.posting(a, amount)}}
+func (m *members) move(kind protocol.TransactionKind, a protocol.Account, amount uint64) {
+	o := protocol.Transaction{Ledger: a.Asset().Ledger(), Kind: kind, ID: m.id(), Postings: []protocol.Posting{m.posting(a, amount)}}
 	if kind == protocol.Transfer {
 		o.From, o.Postings[0].Member = cast.Members[a.Member()], cast.Members[m.other(a.Member())]
 	}

@@ -12,17 +12,17 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A node does, without goroutines, what packages group and authority do around
-// the machines. Like them it expects any message to be lost, and asks again.
+// A node does, without goroutines, what packages group and authority do around the state machines.
+// Like them it expects any message to be lost, and asks again.
 type node struct {
 	*world
 	id  protocol.NodeID
 	log *log
 
-	liar, forgetful bool // either counts against the fault budget
-	side            int  // of a partition
-	skew            millis
-	up, ready       bool
+	byzantine, forgetful bool // either counts against the fault budget
+	side                 int  // of a partition
+	skew                 millis
+	up, ready            bool
 
 	disk
 	memory
@@ -40,7 +40,7 @@ type disk struct {
 type memory struct {
 	*replica
 	tally     *quorum.Tally
-	contents  map[protocol.Statement][][]byte
+	contents  map[protocol.Claim][][]byte
 	batches   []*batch
 	undecided protocol.Hash
 	deadline  millis
@@ -62,7 +62,7 @@ func (n *node) start() {
 	}
 	n.up, n.memory = true, memory{
 		replica: newReplica(n.world, n.id.Group(), n.checkpoints),
-		tally:   n.newTally(), contents: map[protocol.Statement][][]byte{},
+		tally:   n.newTally(), contents: map[protocol.Claim][][]byte{},
 	}
 }
 
@@ -80,7 +80,7 @@ func (n *node) forget() {
 	case n.chance(30):
 		n.note("old disk", n.id)
 		n.checkpoints = old.backup
-	case n.chance(50) && peer.up && !peer.liar:
+	case n.chance(50) && peer.up && !peer.byzantine:
 		n.note("rebuilt from a peer", n.id, peer.id)
 		n.checkpoints, n.held = slices.Clone(peer.checkpoints), maps.Clone(peer.held)
 	default:
@@ -118,8 +118,8 @@ func (n *node) tick() {
 	}
 }
 
-// work applies the blocks that are on disk. Each machine has its own pace and
-// its own checkpoints, but the council cannot pass a shard.
+// work applies the blocks that are on disk. Each state machine has its own pace and its own
+// checkpoints, but the council cannot pass a shard.
 func (n *node) work() {
 	if !n.up {
 		return
@@ -145,8 +145,8 @@ func (n *node) work() {
 		limit = min(limit, f.height)
 	}
 	if n.council != nil {
-		if digest, patience, _ := n.council.Undecided(); digest != n.undecided {
-			n.undecided, n.deadline = digest, n.now+millis(patience.Milliseconds())
+		if digest, timeout, _ := n.council.Undecided(); digest != n.undecided {
+			n.undecided, n.deadline = digest, n.now+millis(timeout.Milliseconds())
 		}
 	}
 }
@@ -165,7 +165,7 @@ var errNoBlob = errors.New("no peer within reach gives the blob")
 
 func (n *node) fetch(hash protocol.Hash) ([]byte, error) {
 	for _, peer := range n.peers() {
-		if blob, ok := peer.held[hash]; ok && (peer == n || !peer.liar && n.reaches(peer, n)) {
+		if blob, ok := peer.held[hash]; ok && (peer == n || !peer.byzantine && n.reaches(peer, n)) {
 			n.held[hash] = blob
 			return blob, nil
 		}
@@ -175,7 +175,7 @@ func (n *node) fetch(hash protocol.Hash) ([]byte, error) {
 
 func (n *node) emit(out output) {
 	for _, b := range out.bulletins {
-		n.say(b, n.group(addressee(b.Statement.Slot))...)
+		n.say(b, n.group(addressee(b.Claim.Slot))...)
 	}
 	for _, a := range out.answered {
 		n.answered(a)
@@ -186,23 +186,23 @@ func (n *node) emit(out output) {
 func (n *node) readClock() {
 	net := n.council.Network()
 	closed, due := n.council.Closed(), net.Due(time.UnixMilli(n.Net.Origin+int64(n.now+n.skew)))
-	hasty := n.liar && n.chance(20)
+	hasty := n.byzantine && n.chance(20)
 	if hasty {
 		due++
 	}
 	for cycle := closed + 1; cycle <= due; cycle++ {
-		n.say(machine.Bulletin{Statement: n.council.Charter().ClockVote(protocol.Cut, cycle)}, n.peers()...)
+		n.say(machine.Bulletin{Claim: n.council.Governance().ClockVote(protocol.Cut, cycle)}, n.peers()...)
 	}
 	// Renewals come at any moment here, even between the votes for a cut.
 	if n.WrongClocks && !n.healed && n.chance(25) {
-		n.say(machine.Bulletin{Statement: protocol.RenewalStatement(n.council.Charter().Round() + 1)}, n.peers()...)
+		n.say(machine.Bulletin{Claim: protocol.RenewalClaim(n.council.Governance().Round() + 1)}, n.peers()...)
 	}
 	if s, ok := n.council.Unsealed(); ok {
-		n.say(machine.Bulletin{Statement: s}, n.peers()...)
+		n.say(machine.Bulletin{Claim: s}, n.peers()...)
 	}
-	// Eves are early for some cycles, late for others, and too late for the rest.
-	if surveyed, _ := n.council.Surveyed(); surveyed <= due && (n.now+n.skew+millis(due%4)*cycleTime/6)/cycleTime > millis(due) {
-		n.say(machine.Bulletin{Statement: n.council.Charter().ClockVote(protocol.Eve, due+1)}, n.peers()...)
+	// Balance checks are early for some cycles, late for others, and too late for the rest.
+	if balanceChecked, _ := n.council.BalanceChecked(); balanceChecked <= due && (n.now+n.skew+millis(due%4)*cycleTime/6)/cycleTime > millis(due) {
+		n.say(machine.Bulletin{Claim: n.council.Governance().ClockVote(protocol.BalanceCheckDue, due+1)}, n.peers()...)
 	}
 	if n.undecided != (protocol.Hash{}) && (n.now > n.deadline || hasty) {
 		n.say(cast.Deadline(n.undecided), n.peers()...)
@@ -214,36 +214,36 @@ func (n *node) say(b machine.Bulletin, to ...*node) {
 	if !n.ready {
 		return
 	}
-	if _, known := n.check.signers[b.Statement]; !known && !n.liar {
+	if _, known := n.check.signers[b.Claim]; !known && !n.byzantine {
 		// The whole group is about to sign this. Its shares cost less to verify
 		// together than as they arrive, and the Network remembers the good ones.
-		_ = n.Net.VerifyShares(n.Attest(b.Statement, []int{0, 1, 2, 3, 4, 5, 6}[:n.id.Group().Size()]...))
+		_ = n.Net.VerifyShares(n.Attest(b.Claim, []int{0, 1, 2, 3, 4, 5, 6}[:n.id.Group().Size()]...))
 	}
 	n.check.signed(n, b)
-	share := n.share(b)
-	lie := share
-	if n.liar && n.chance(40) {
-		lie = n.lie(b)
+	contribution := n.contribution(b)
+	falsehood := contribution
+	if n.byzantine && n.chance(40) {
+		falsehood = n.misbehave(b)
 	}
 	for _, peer := range to {
-		e := share
-		if n.liar && n.chance(70) {
-			e = lie
+		e := contribution
+		if n.byzantine && n.chance(70) {
+			e = falsehood
 		}
 		n.send(n, peer, func() { peer.hear(e) })
 	}
 }
 
-func (n *node) share(b machine.Bulletin) *machine.Entry {
-	return &machine.Entry{Attestation: n.Attest(b.Statement, n.id.Index()), Items: b.Items}
+func (n *node) contribution(b machine.Bulletin) *machine.Entry {
+	return &machine.Entry{Attestation: n.Attest(b.Claim, n.id.Index()), Items: b.Items}
 }
 
 // hear takes one node's share.
 func (n *node) hear(e *machine.Entry) {
-	s, share := e.Statement, e.Shares[0]
+	s, share := e.Claim, e.Shares[0]
 	completed := false
 	if n.tally.Needs(s, int(share.Signer)) {
-		if n.Net.VerifyShares(protocol.Attestation{Statement: s, Epoch: n.tally.Epoch(), Shares: e.Shares}) != nil {
+		if n.Net.VerifyShares(protocol.Attestation{Claim: s, Epoch: n.tally.Epoch(), Shares: e.Shares}) != nil {
 			return
 		}
 		var evidence []protocol.Evidence
@@ -289,11 +289,11 @@ func addressee(slot protocol.Slot) protocol.Group {
 	return protocol.Council
 }
 
-// offer gives the log an instruction or a receipt, if it has all of it. Unlike
-// a real node it does not wait for the turn, which leaves the order to the machine.
+// offer gives the log an instruction or a receipt, if it has all of it. Unlike a real node it does not
+// wait for the turn, which leaves the order to the state machine.
 func (n *node) offer(slot protocol.Slot) bool {
-	a, ok := n.tally.Attested(protocol.Statement{Slot: slot})
-	e := machine.Entry{Attestation: a, Items: n.contents[a.Statement]}
+	a, ok := n.tally.Attested(protocol.Claim{Slot: slot})
+	e := machine.Entry{Attestation: a, Items: n.contents[a.Claim]}
 	if !ok || e.Items == nil || slot.Number <= n.taken(slot) {
 		return false
 	}

@@ -18,7 +18,7 @@ const newISIN = "US0378331005"
 type operators struct {
 	*world
 	keys     int // how many have been made
-	resuming *docket
+	resuming *motionStatus
 }
 
 func planMotions(w *world) {
@@ -90,13 +90,13 @@ func (o *operators) changes() (changes []protocol.Change) {
 }
 
 // move proposes a motion, for which so many operators will vote.
-func (o *operators) move(support int, changes ...protocol.Change) *docket {
+func (o *operators) move(support int, changes ...protocol.Change) *motionStatus {
 	voters, life := o.Perm(protocol.Authorities)[:support], pick(o.world, cycleTime, 3*cycleTime, 10*cycleTime)
 	m := protocol.Motion{Mover: uint8(voters[0]), Lapses: o.Net.Origin + int64(o.now+life), Note: fmt.Sprint(o.serial), Changes: changes}
 	m.Repairs = o.check.law().repairs
 	o.note("motion", support, changes)
-	d := &docket{Motion: m}
-	o.check.dockets[o.Net.MotionDigest(m)] = d
+	d := &motionStatus{Motion: m}
+	o.check.motionStatuses[o.Net.MotionDigest(m)] = d
 	for _, authority := range voters {
 		o.members.pending++
 		o.after(o.between(0, cycleTime/4), func() {
@@ -119,9 +119,9 @@ func (o *operators) leap() {
 	}
 }
 
-func (o *operators) approve(d *docket, authority int) {
+func (o *operators) approve(d *motionStatus, authority int) {
 	signer := o.check.law().operators[authority]
-	ballot := protocol.Ballot{Motion: d.Motion, Approval: protocol.Share{Signer: uint8(authority), Signature: o.SignAs(signer, o.Net.MotionDigest(d.Motion))}}
+	ballot := protocol.Ballot{Motion: d.Motion, Approval: protocol.SignatureShare{Signer: uint8(authority), Signature: o.SignAs(signer, o.Net.MotionDigest(d.Motion))}}
 	o.check.signedBy[string(ballot.Append(nil))] = signer
 	o.members.insist(protocol.Council, machine.BallotEntry(ballot).Encode(), func() bool {
 		return d.approvals[authority] || d.ended || o.check.over(d) || o.check.law().operators[authority] != signer

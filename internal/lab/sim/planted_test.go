@@ -38,7 +38,7 @@ var planted = []bug{
 		{"../../core/council/cycle.go", "cover = d.book.Outflows()", "cover = nil"},
 	}},
 	{"instructions out of order", cycleOrder, []edit{
-		{"../../core/ledger/ledger.go", "e.Statement.Number != l.taken+1", "e.Statement.Number <= l.taken"},
+		{"../../core/ledger/ledger.go", "e.Claim.Number != l.taken+1", "e.Claim.Number <= l.taken"},
 		{"../../core/ledger/ledger.go", "s.Number == l.taken+earlier+1", "s.Number > l.taken"},
 	}},
 	{"forgetting identities", exactlyOnce, []edit{
@@ -78,21 +78,21 @@ var planted = []bug{
 var plantedInGovernance = []bug{
 	{"four approvals", fiveApprove, []edit{
 		{"../../core/governance/governance.go", "len(d.Approvals) < protocol.Council.Quorum()", "len(d.Approvals) < 4"},
-		{"../../../protocol/edition.go", "len(a.Approvals) < Council.Quorum()", "len(a.Approvals) < 4"},
+		{"../../../protocol/configversion.go", "len(a.Approvals) < Council.Quorum()", "len(a.Approvals) < 4"},
 	}},
 	{"a cut by the old schedule", fiveApprove, []edit{
 		{"../../core/governance/governance.go", " || !c.Current(s)", ""},
 	}},
 	{"a replaced key that still saves", exactlyOnce, []edit{
-		{"../../core/intake/shard.go", "return signedIn != s.net.Edition &&", "return false &&"},
+		{"../../core/intake/shard.go", "return signedIn != s.net.ConfigVersion &&", "return false &&"},
 	}},
 	{"a late cycle under the latest rules", exactlyOnce, []edit{
 		{"../../core/council/govern.go", "s.net.ForCycle(s.settled+1, s.rules)", "s.net"},
 	}},
 	{"a book that shrinks and forgets the funds", fundedSettles, []edit{
-		{"../../core/council/govern.go", "s.due = c.dueFrom(s.due.shares, c.net.Edition)", `was := len(s.due.book.Outflows())
-			if s.due = c.dueFrom(s.due.shares, c.net.Edition); len(s.due.book.Outflows()) < was {
-				s.round, s.replies[protocol.TitleNet].cover, s.replies[protocol.ReserveLedger].cover = certain, nil, nil
+		{"../../core/council/govern.go", "s.due = c.dueFrom(s.due.contributions, c.net.ConfigVersion)", `was := len(s.due.book.Outflows())
+			if s.due = c.dueFrom(s.due.contributions, c.net.ConfigVersion); len(s.due.book.Outflows()) < was {
+				s.round, s.replies[protocol.TitleNet].cover, s.replies[protocol.ReserveLedger].cover = guaranteed, nil, nil
 			}`},
 	}},
 }

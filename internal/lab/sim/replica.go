@@ -12,7 +12,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A replica is the production machines of one node.
+// A replica is the production state machines of one node.
 type replica struct {
 	// followers has the shards, if any, and then the council or the ledger.
 	followers []*follower
@@ -21,7 +21,7 @@ type replica struct {
 	ledger    *ledger.Ledger
 }
 
-// A follower is one machine behind the log.
+// A follower is one state machine behind the log.
 type follower struct {
 	records
 	height   uint64
@@ -30,7 +30,7 @@ type follower struct {
 	snapshot func() []byte
 }
 
-// output is what any machine has to say after a block.
+// output is what any state machine has to say after a block.
 type output struct {
 	bulletins []machine.Bulletin
 	answered  []intake.Answered
@@ -54,7 +54,7 @@ type checkpoint struct {
 	records  records
 }
 
-// newReplica starts a group's machines from a checkpoint each.
+// newReplica starts a group's state machines from a checkpoint each.
 func newReplica(w *world, g protocol.Group, from []checkpoint) *replica {
 	r, net := &replica{}, w.Net
 	bulletins := func(b []machine.Bulletin) output { return output{bulletins: b} }
@@ -73,12 +73,12 @@ func newReplica(w *world, g protocol.Group, from []checkpoint) *replica {
 		if w.PageSize > 0 {
 			c.SetPageSize(w.PageSize)
 		}
-		return council.Inline{Council: c, Shares: r.collect}
+		return council.Inline{Council: c, Contributions: r.collect}
 	}).Council
 	return r
 }
 
-func follow[M machine.Machine[Out], Out any](r *replica, from []checkpoint, convert func(Out) output, build func(machine.Records) M) M {
+func follow[M machine.StateMachine[Out], Out any](r *replica, from []checkpoint, convert func(Out) output, build func(machine.Records) M) M {
 	var c checkpoint
 	if from != nil {
 		c = from[len(r.followers)]
@@ -98,21 +98,21 @@ func follow[M machine.Machine[Out], Out any](r *replica, from []checkpoint, conv
 	return m
 }
 
-func (r *replica) collect(cycle uint64) (shares []intake.Cycle) {
+func (r *replica) collect(cycle uint64) (contributions []intake.Cycle) {
 	for _, shard := range r.shards {
-		share, ok := shard.Closed(cycle)
+		contribution, ok := shard.Closed(cycle)
 		if !ok {
 			panic("the council asks for a cycle that a shard has not cut")
 		}
-		shares = append(shares, share)
+		contributions = append(contributions, contribution)
 	}
-	return shares
+	return contributions
 }
 
 // main returns the follower of the council or the ledger.
 func (r *replica) main() *follower { return r.followers[len(r.followers)-1] }
 
-// taken returns how far the machine has come in a stream from another group.
+// taken returns how far the state machine has come in a stream from another group.
 func (r *replica) taken(stream protocol.Slot) uint64 {
 	if r.ledger != nil {
 		return r.ledger.Taken()
@@ -132,13 +132,13 @@ func (f *follower) step(l *log, fetch func(protocol.Hash) ([]byte, error)) (out 
 	state = wire.AppendUint(f.snapshot(), f.sum)
 	effective, _ := loaded.Effective()
 	for _, e := range effective {
-		state = wire.AppendUint(e.Statement.Append(state), len(e.Items))
+		state = wire.AppendUint(e.Claim.Append(state), len(e.Items))
 	}
 	for _, b := range out.bulletins {
-		state = b.Statement.Append(state)
+		state = b.Claim.Append(state)
 	}
 	for _, a := range out.answered {
-		state = a.Statement.Append(state)
+		state = a.Claim.Append(state)
 	}
 	return out, state, true
 }

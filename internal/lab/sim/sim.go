@@ -2,14 +2,14 @@
 // goroutine, over a simulated log, network, disk and clock. One seed decides
 // everything, so a failure can be replayed at will.
 //
-// What is real: intake, netting, the charter, the council, both ledgers, machine.Admit and
-// machine.Load, the tally, and every signature. What is simulated: the log's
-// agreement, and the goroutines of package replica that carry shares about. Those
-// are tested on real processes.
+// What is real: intake, netting, the governance state machine, the council, both ledgers,
+// machine.Admit and machine.Load, the tally, and every signature. What is simulated: the log's
+// agreement, and the goroutines of package replica that carry shares about. Those are tested on real
+// processes.
 //
-// A run has two parts. First members trade, withdraw and reserve while things
-// break and nodes lie. Then all is healed, except that liars go on lying, and
-// everything must come to an end. A checker for each promise watches every block.
+// A run has two parts. First members trade, withdraw and reserve while things break and nodes lie.
+// Then all is healed, except that Byzantine nodes go on lying, and everything must come to an end. A
+// checker for each promise watches every block.
 //
 //	go test ./internal/lab/sim                              # a few hundred seeds
 //	go test ./internal/lab/sim -run Seeds -v -seed 17       # one, with its story: as it is, and governed

@@ -45,7 +45,7 @@ func TestSeeds(t *testing.T) { runSeeds(t, Simulator{}, expected) }
 func TestGovernedSeeds(t *testing.T) { runSeeds(t, Simulator{Governed: true}, expectedOfGovernance) }
 
 func TestSeedsWithHandovers(t *testing.T) {
-	runSeeds(t, Simulator{Governed: true, Succeeding: true}, []string{"handover", "a quorum of retired keys and liars"})
+	runSeeds(t, Simulator{Governed: true, Succeeding: true}, []string{"handover", "a quorum of retired keys and Byzantine nodes"})
 }
 
 func TestSeedsWithShortPages(t *testing.T) {

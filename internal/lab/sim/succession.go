@@ -9,8 +9,8 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// planSuccessions has the operators replace several nodes of one group, so that its
-// retired keys and its liars may come to be a quorum.
+// planSuccessions has the operators replace several nodes of one group, so that its retired keys and
+// its Byzantine nodes may come to be a quorum.
 func planSuccessions(w *world) {
 	o, g := &operators{world: w}, pick(w, protocol.Groups[:]...)
 	for _, i := range w.Perm(g.Size())[:2+w.IntN(3)] {
@@ -31,7 +31,7 @@ func (w *world) newTally() *quorum.Tally {
 func (n *node) handOver() {
 	if n.council != nil {
 		if transition, due := n.council.Handover(); due && n.council.Epoch() == n.Net.Epoch() {
-			n.say(machine.Bulletin{Statement: transition.Statement(n.Net.Epoch() + 1), Items: [][]byte{transition.Append(nil)}}, n.peers()...)
+			n.say(machine.Bulletin{Claim: transition.Claim(n.Net.Epoch() + 1), Items: [][]byte{transition.Append(nil)}}, n.peers()...)
 		}
 	}
 	if lacking := n.Net.HandoversAfter(n.log.epoch); len(lacking) > 0 {
@@ -92,7 +92,7 @@ func handoversFirst(block [][]byte) {
 	}
 }
 
-// revenant returns a falsehood that liars have signed with the keys which this log has seen retired.
+// revenant returns a falsehood that Byzantine nodes have signed with the keys which this log has seen retired.
 func (l *log) revenant() []byte {
 	b, ok := l.latest()
 	if b = contradict(b); !ok || l.group == protocol.Council && l.chance(30) {
@@ -100,14 +100,14 @@ func (l *log) revenant() []byte {
 	}
 	now, _ := l.Net.RosterOf(l.epoch)
 	var signers []int
-	for i, n := range l.world.group(b.Statement.Speaker()) {
-		if now.Since(n.id) > 0 || n.liar {
+	for i, n := range l.world.group(b.Claim.Speaker()) {
+		if now.Since(n.id) > 0 || n.byzantine {
 			signers = append(signers, i)
 		}
 	}
-	if len(signers) < b.Statement.Speaker().Quorum() || l.isRogue(b.Statement.Speaker()) {
+	if len(signers) < b.Claim.Speaker().Quorum() || l.isRogue(b.Claim.Speaker()) {
 		return nil
 	}
-	l.note("a quorum of retired keys and liars", l.group)
-	return machine.Entry{Attestation: l.AttestIn(0, b.Statement, signers...), Items: b.Items}.Encode()
+	l.note("a quorum of retired keys and Byzantine nodes", l.group)
+	return machine.Entry{Attestation: l.AttestIn(0, b.Claim, signers...), Items: b.Items}.Encode()
 }

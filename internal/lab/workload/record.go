@@ -120,8 +120,8 @@ type Attempt struct {
 // A BoundCycle is one line of netting.csv: a cycle that said that netting's budget bound.
 type BoundCycle struct {
 	Cycle int64
-	// LeftOut is how many obligations the cycle said that it left out although they would have fitted.
-	LeftOut int64
+	// Excluded is how many obligations the cycle said that it left out although they would have fitted.
+	Excluded int64
 }
 
 // Read is one line of reads.csv.
@@ -177,7 +177,7 @@ func LoadRecord(dir string) (*Record, error) {
 		return FinalBalance{oneOf(r, 0, TitleNet, ReserveLedger), int(r.number(1)), r.name(2), r.name(3), r.number(4), r.number(5)}
 	})
 	rec.BoundCycles, errs[5] = readTable(dir, boundTable, func(r *row) BoundCycle {
-		return BoundCycle{Cycle: r.number(0), LeftOut: r.number(1)}
+		return BoundCycle{Cycle: r.number(0), Excluded: r.number(1)}
 	})
 	for _, err := range errs {
 		if err != nil {
@@ -249,5 +249,5 @@ func (rec *Record) saveBoundCycles(dir string) error {
 	if len(rec.BoundCycles) == 0 {
 		return os.RemoveAll(filepath.Join(dir, boundTable.file))
 	}
-	return writeTable(folderSink(dir), boundTable, rec.BoundCycles, func(l *line, b *BoundCycle) { l.number(b.Cycle).number(b.LeftOut) })
+	return writeTable(folderSink(dir), boundTable, rec.BoundCycles, func(l *line, b *BoundCycle) { l.number(b.Cycle).number(b.Excluded) })
 }

@@ -78,8 +78,8 @@ func FileBeside(id protocol.NodeID, peerListen, apiListen string) File {
 	}
 }
 
-// ListenAt says where to listen in order to be reached at an address. Unless that is on
-// loopback it keeps only the port, since a machine may not own the address by which others know it.
+// ListenAt says where to listen in order to be reached at an address. Unless that is on loopback it
+// keeps only the port, since a host may not own the address by which others know it.
 func ListenAt(address string) string {
 	host, port, _ := net.SplitHostPort(address)
 	if net.ParseIP(host).IsLoopback() {
@@ -169,7 +169,7 @@ func (f File) load(dir string) (*Node, error) {
 	if n.Keys, err = ReadNodeKeys(resolve(f.KeyFile)); err != nil {
 		return nil, err
 	}
-	if _, listed := n.Tenure(); !listed && !f.Newcomer {
+	if _, listed := n.HoldsSeat(); !listed && !f.Newcomer {
 		return nil, fmt.Errorf("%s does not hold the keys that genesis lists for %s: check name, key_file and genesis, or set newcomer", f.KeyFile, n.ID)
 	}
 	if err := f.loadShards(n); err != nil {

@@ -2,9 +2,9 @@ package config
 
 import "korvane.example/korvane/protocol"
 
-// Tenure reports whether some known roster gives the seat to this node's keys, and
-// the epoch in which it went to others, or 0.
-func (n *Node) Tenure() (until uint32, listed bool) {
+// HoldsSeat reports whether some known roster gives the seat to this node's keys, and the epoch in
+// which it went to others, or 0.
+func (n *Node) HoldsSeat() (until uint32, listed bool) {
 	for epoch := range n.Network.Epoch() + 1 {
 		roster, _ := n.Network.RosterOf(epoch)
 		holder := roster.Node(n.ID)

@@ -22,8 +22,8 @@ type chain struct {
 	genesis              sm.State
 	size, quorum, faults int
 
-	terms  atomic.Pointer[[]*term] // By epoch. The list only grows.
-	adding sync.Mutex
+	periods atomic.Pointer[[]*period] // By epoch. The list only grows.
+	adding  sync.Mutex
 }
 
 func newChain(name string, keys []ed25519.PublicKey) (*chain, error) {
@@ -34,7 +34,7 @@ func newChain(name string, keys []ed25519.PublicKey) (*chain, error) {
 	doc := &types.GenesisDoc{ChainID: name, GenesisTime: voteTime(0), ConsensusParams: types.DefaultConsensusParams()}
 	doc.ConsensusParams.Block.MaxBytes = maxBlock
 	doc.ConsensusParams.Evidence.MaxBytes = 0
-	first, err := newTerm(keys)
+	first, err := newPeriod(keys)
 	if err != nil {
 		return nil, err
 	}
@@ -47,7 +47,7 @@ func newChain(name string, keys []ed25519.PublicKey) (*chain, error) {
 	}
 	c := &chain{id: name, genesis: genesis, size: len(keys), quorum: len(keys)*2/3 + 1}
 	c.faults = c.size - c.quorum
-	c.terms.Store(&[]*term{first})
+	c.periods.Store(&[]*period{first})
 	return c, nil
 }
 
@@ -61,7 +61,7 @@ func (c *chain) proposer(height int64, round int32) int {
 	return c.at(height).nodes[(height-1+int64(round))%int64(c.size)]
 }
 
-// stateAfter derives CometBFT's state from the last block and the terms, so none is stored.
+// stateAfter derives CometBFT's state from the last block and the periods, so none is stored.
 func (c *chain) stateAfter(last *decided) sm.State {
 	state := c.genesis.Copy()
 	if last == nil {

@@ -23,8 +23,8 @@ import (
 	"korvane.example/korvane/internal/base/idle"
 )
 
-// patienceOfTests only turns a hang into a failure.
-const patienceOfTests = 90 * time.Second
+// testTimeout only turns a hang into a failure.
+const testTimeout = 90 * time.Second
 
 // cluster runs real logs on real disks, over a network in memory. It checks that
 // all blocks read agree, and that no honest node signs twice.
@@ -327,7 +327,7 @@ func (c *cluster) entry(size int) []byte {
 
 func (c *cluster) eventually(what string, done func() bool) {
 	c.Helper()
-	for deadline := time.Now().Add(patienceOfTests); !done(); time.Sleep(2 * time.Millisecond) {
+	for deadline := time.Now().Add(testTimeout); !done(); time.Sleep(2 * time.Millisecond) {
 		if time.Now().After(deadline) || c.Failed() {
 			for _, n := range c.nodes {
 				if l := n.log.Load(); l != nil {
@@ -382,7 +382,7 @@ func (c *cluster) converge() {
 }
 
 func (n *node) read(height uint64) Block {
-	ctx, cancel := context.WithTimeout(context.Background(), patienceOfTests)
+	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
 	defer cancel()
 	block, err := n.log.Load().Read(ctx, height)
 	n.c.check(err)

@@ -37,7 +37,7 @@ func (b *cometBlocks) LoadBlockMeta(int64) *types.BlockMeta {
 
 func (b *cometBlocks) SaveBlock(block *types.Block, parts *types.PartSet, commit *types.Commit) {
 	b.last = newDecided(block, parts, commit)
-	err := b.log.noteTerm(b.last)
+	err := b.log.notePeriod(b.last)
 	if err == nil {
 		err = b.log.store.append(b.last.stored)
 	}

@@ -42,9 +42,9 @@ type peer struct {
 	lacking      position // The last round whose block it lacked, since lackingSince.
 	lackingSince time.Time
 
-	nextTermAt time.Time     // When it may be sent the same term again.
-	term       types.BlockID // The block of the last term that it sent.
-	claimed    fetched       // Its answer, while that is in doubt.
+	nextPeriodAt time.Time     // When it may be sent the same period again.
+	period       types.BlockID // The block of the last period that it sent.
+	claimed      fetched       // Its answer, while that is in doubt.
 
 	held       []message // For heights and rounds that we have not reached.
 	heldWeight int64
@@ -84,7 +84,7 @@ func newDriver(l *Log) *driver {
 	return d
 }
 
-// members leaves out the guest.
+// members leaves out the outgoing validator.
 func (d *driver) members() []peer { return d.known[:d.chain.size] }
 
 func (d *driver) run() {
@@ -155,11 +155,11 @@ func (d *driver) startEngine() {
 		if err == nil {
 			last, err = d.chain.decodeDecided(b.record)
 		}
-		if errors.Is(err, errUnknownTerm) {
-			return // Its term was lost, and peers will send it again.
+		if errors.Is(err, errUnknownPeriod) {
+			return // Its period was lost, and peers will send it again.
 		}
 		if err == nil {
-			err = d.noteTerm(last)
+			err = d.notePeriod(last)
 		}
 		if err != nil {
 			d.fail(fmt.Errorf("loading block %d, which may belong to another group: %w", height, err))
@@ -204,7 +204,7 @@ func (d *driver) handle(m message) {
 	case status:
 		d.onStatus(m.from, body)
 	case *decided:
-		d.onTerm(m.from, body)
+		d.onPeriod(m.from, body)
 	default:
 		p := &d.known[m.from]
 		p.height = max(p.height, uint64(m.height()-1))

@@ -55,7 +55,7 @@ func startEngine(l *Log, last *decided) (e *engine, err error) {
 			err = fmt.Errorf("%v\n%s", r, debug.Stack())
 		}
 	}()
-	e = &engine{log: l, timer: &timer{patience: l.patience, began: l.timeouts.began, expired: l.expired}, done: make(chan struct{})}
+	e = &engine{log: l, timer: &timer{timeout: l.timeout, began: l.timeouts.began, expired: l.expired}, done: make(chan struct{})}
 	state := l.chain.stateAfter(last)
 	if e.wal, err = openWAL(e, state.LastBlockHeight); err != nil {
 		return nil, err
@@ -157,9 +157,9 @@ func (e *engine) beforeHandling(info *cmtcons.MsgInfo) {
 	}
 }
 
-// blockRoom is how many bytes to propose. Blocks grow while they get through, and
-// shrink with each round that fails. Otherwise a backlog on slow machines or links
-// makes every block too big to arrive in time, and only adds to itself.
+// blockRoom is how many bytes to propose. Blocks grow while they get through, and shrink with each
+// round that fails. Otherwise a backlog on slow hosts or links makes every block too big to arrive in
+// time, and only adds to itself.
 func (e *engine) blockRoom() int {
 	room := 128 << 10
 	if last := e.blocks.last; last != nil {

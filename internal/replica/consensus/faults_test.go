@@ -213,27 +213,27 @@ func TestLoneDecisionSurvivesRestarts(t *testing.T) {
 	}
 }
 
-// TestLockSurvivesRestarts scripts all but one node. The majority that locks it
-// includes a liar's second vote, which CometBFT's replay alone would not count.
+// TestLockSurvivesRestarts scripts all but one node. The majority that locks it includes a Byzantine
+// node's second vote, which CometBFT's replay alone would not count.
 func TestLockSurvivesRestarts(t *testing.T) {
-	for _, withLiar := range []bool{false, true} {
-		t.Run(fmt.Sprint("liar=", withLiar), func(t *testing.T) {
+	for _, withByzantineNode := range []bool{false, true} {
+		t.Run(fmt.Sprint("liar=", withByzantineNode), func(t *testing.T) {
 			c := newCluster(t, 4)
-			a, b, liar := c.chain.proposer(1, 0), c.chain.proposer(1, 1), c.chain.proposer(1, 2)
+			a, b, byzantine := c.chain.proposer(1, 0), c.chain.proposer(1, 1), c.chain.proposer(1, 2)
 			n, none := c.nodes[c.chain.proposer(1, 3)], types.BlockID{}
 			c.setDrop(func(*node, *node, []byte) bool { return true })
 			l, first := n.open(), c.propose(0, "first")
 			id := first.proposal.BlockID
 			c.nodes[a].open() // So that the proposer seems alive.
-			if withLiar {
-				l.Receive(liar, c.votes(0, cmtproto.PrevoteType, none, liar))
+			if withByzantineNode {
+				l.Receive(byzantine, c.votes(0, cmtproto.PrevoteType, none, byzantine))
 			}
 			l.Receive(a, first.message())
 			l.StartVoting()
 			if !n.sent(0, stepPrevote).Equals(id) {
 				t.Fatal("did not prevote for the block")
 			}
-			l.Receive(a, c.votes(0, cmtproto.PrevoteType, id, a, liar, n.index))
+			l.Receive(a, c.votes(0, cmtproto.PrevoteType, id, a, byzantine, n.index))
 			if !n.sent(0, stepPrecommit).Equals(id) {
 				t.Fatal("did not lock")
 			}
@@ -242,7 +242,7 @@ func TestLockSurvivesRestarts(t *testing.T) {
 				n.tearWAL()
 				l = n.open()
 				l.Receive(b, c.propose(round, "second").message())
-				l.Receive(b, c.votes(round-1, cmtproto.PrecommitType, none, a, b, liar))
+				l.Receive(b, c.votes(round-1, cmtproto.PrecommitType, none, a, b, byzantine))
 				l.StartVoting()
 				if !n.sent(round, stepPrevote).Equals(id) {
 					t.Fatalf("forgot its lock in round %d", round)
@@ -256,7 +256,7 @@ func TestLockSurvivesRestarts(t *testing.T) {
 // with well-signed votes that conflict or lie far ahead.
 func TestHostilePeer(t *testing.T) {
 	c := newCluster(t, 4)
-	const liar = 3
+	const byzantine = 3
 	seen := make(chan []byte, 64)
 	c.setDrop(func(_, to *node, msg []byte) bool {
 		select {
@@ -265,7 +265,7 @@ func TestHostilePeer(t *testing.T) {
 		}
 		return false
 	})
-	for _, n := range c.nodes[:liar] {
+	for _, n := range c.nodes[:byzantine] {
 		n.start()
 	}
 	ctx, cancel := context.WithCancel(t.Context())
@@ -281,16 +281,16 @@ func TestHostilePeer(t *testing.T) {
 			case <-ctx.Done():
 				return
 			}
-			l := c.nodes[random.IntN(liar)].log.Load()
+			l := c.nodes[random.IntN(byzantine)].log.Load()
 			msg = slices.Clone(msg)
 			for range random.IntN(3) {
 				msg[random.IntN(len(msg))] ^= 1 << random.IntN(8)
 			}
-			l.Receive(liar, msg)
+			l.Receive(byzantine, msg)
 			round := []int32{0, 0, 1, random.Int32()}[random.IntN(4)]
 			kind := cmtproto.PrevoteType + cmtproto.SignedMsgType(random.IntN(2))
-			l.Receive(liar, encodeVotes(c.vote(liar, int64(l.Height())+random.Int64N(3), round, kind, []types.BlockID{{}, id}[random.IntN(2)])))
-			l.Receive(liar, encodeStatus(status{Nonce: 1, Base: random.Uint64N(2) * 1000, Height: 1 << 40}))
+			l.Receive(byzantine, encodeVotes(c.vote(byzantine, int64(l.Height())+random.Int64N(3), round, kind, []types.BlockID{{}, id}[random.IntN(2)])))
+			l.Receive(byzantine, encodeStatus(status{Nonce: 1, Base: random.Uint64N(2) * 1000, Height: 1 << 40}))
 		}
 	})
 	c.nodes[0].order(40, 100)

@@ -193,8 +193,8 @@ func (d *driver) source(next uint64) (source int, from uint64) {
 			}
 		}
 	}
-	// One of so many is honest, so liars cannot make us skip more than it has pruned.
-	// Blocks that nobody is left to bear out are no use, so then any may.
+	// One of so many is honest, so Byzantine nodes cannot make us skip more than it has pruned. Blocks
+	// that nobody is left to bear out are no use, so then any may.
 	if pruned > d.chain.faults || pruned > 0 && distrusted < 0 && d.doubted == next {
 		return lowest, d.known[lowest].status.Base
 	}
@@ -248,8 +248,8 @@ func (d *driver) storeFetched(blocks fetched) {
 		if b.Height <= height {
 			continue
 		}
-		if err := d.noteTerm(b); err != nil {
-			d.fail(fmt.Errorf("storing a term: %w", err))
+		if err := d.notePeriod(b); err != nil {
+			d.fail(fmt.Errorf("storing a period: %w", err))
 			return
 		}
 		fresh = append(fresh, b.stored)

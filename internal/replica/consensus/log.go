@@ -1,5 +1,5 @@
 // Package consensus is a Byzantine-tolerant log of opaque entries for a group of fixed size,
-// whose validators change by handovers that the log itself orders (terms.go).
+// whose validators change by handovers that the log itself orders (periods.go).
 //
 // The consensus is CometBFT's consensus.State, unchanged. This package gives it a
 // network, a block store, a signer and timers, and only orders: state machines
@@ -63,8 +63,8 @@ func (e PrunedError) Error() string {
 // Config.Validators. It is authenticated, keeps order within a lane, may lose
 // messages when a link is down or full, and never blocks but in Call.
 //
-// An index always stands for its latest known holder. One more, after the last, is for the
-// guest: a retired validator whose term has blocks left to decide. It is sent all that the
+// An index always stands for its latest known holder. One more, after the last, is for the outgoing
+// validator: a retired validator whose period has blocks left to decide. It is sent all that the
 // others are, and its signatures count for those blocks, but its word counts for nothing.
 type Network interface {
 	// Send queues msg, which nobody modifies afterwards.
@@ -83,7 +83,7 @@ type Config struct {
 	Chain      string              // Names the group in every signature.
 	Self       int                 // This node's index in Validators.
 	Validators []ed25519.PublicKey // The whole group, as it began.
-	Key        crypto.Signer       // Its Ed25519 key, which votes in the terms that list it.
+	Key        crypto.Signer       // Its Ed25519 key, which votes in the periods that list it.
 	Net        Network
 
 	// Admit checks an entry, and must be safe for concurrent use. Entries with one
@@ -191,7 +191,7 @@ func Open(cfg Config) (*Log, error) {
 	if err := errors.Join(disk.SyncDir(cfg.Dir), disk.SyncDir(filepath.Dir(cfg.Dir))); err != nil {
 		return nil, errors.Join(fmt.Errorf("consensus: %w", err), signer.close(), store.close())
 	}
-	n := chain.size + 1 // With the guest.
+	n := chain.size + 1 // With the outgoing validator.
 	l := &Log{
 		cfg: cfg, chain: chain, store: store, signer: signer,
 		pool:     newPool(cfg.Self, n),
@@ -208,7 +208,7 @@ func Open(cfg Config) (*Log, error) {
 		<-l.stopped
 		return errors.Join(store.close(), signer.close())
 	})
-	l.loadTerms()
+	l.loadPeriods()
 	go newDriver(l).run()
 	return l, nil
 }

@@ -280,7 +280,7 @@ func TestPrivateFields(t *testing.T) {
 	}
 }
 
-// A liar's block of a million empty entries took every node seconds to hash and check.
+// A Byzantine node's block of a million empty entries took every node seconds to hash and check.
 func TestABlockHasOnlySoManyEntries(t *testing.T) {
 	c := newCluster(t, 4)
 	for count, good := range map[int]bool{maxEntries: true, maxEntries + 1: false} {

@@ -27,11 +27,11 @@ func TestRefetch(t *testing.T) {
 		return l.Status().Base == 1 && l.Height() >= top
 	})
 
-	// When only as many as could be lying claim to have more, nothing is thrown away.
+	// When only as many as could be Byzantine claim to have more, nothing is thrown away.
 	c.nodes[1].stop()
 	c.nodes[3].stop()
 	l = loseFirstSegment(c.nodes[2])
-	// However slow the machine, the one peer must have had its say.
+	// However slow the host, the one peer must have had its say.
 	var claims atomic.Int64
 	c.setDrop(func(from, to *node, msg []byte) bool {
 		if from == c.nodes[0] && to == c.nodes[2] && msg[0] == kindStatus {

@@ -40,7 +40,7 @@ func (d *driver) onStatus(from int, s status) {
 	if s.Nonce != before.Nonce {
 		d.sendStatus(from) // It has just started, and its guard is waiting.
 	}
-	d.offerTerm(from, before.Epoch)
+	d.offerPeriod(from, before.Epoch)
 	stuck := s.Height == before.Height && s.Round == before.Round && s.Step == before.Step
 	if s.Voting && stuck && time.Since(p.repairAt) >= repairEvery {
 		p.repairAt = time.Now()

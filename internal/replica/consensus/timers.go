@@ -128,8 +128,8 @@ func (ts *timeouts) at(step cstypes.RoundStepType) time.Duration {
 	return max(time.Duration(grown), remembered)
 }
 
-// patience is how long to wait at a step.
-func (l *Log) patience(t timeout) time.Duration {
+// timeout is how long to wait at a step.
+func (l *Log) timeout(t timeout) time.Duration {
 	switch {
 	case t.Step != cstypes.RoundStepPropose && t.Step != cstypes.RoundStepPrevoteWait && t.Step != cstypes.RoundStepPrecommitWait:
 		return 0
@@ -167,7 +167,7 @@ func (l *Log) pointless(t timeout) bool {
 func (l *Log) absent(height int64, round int32) bool {
 	p := l.chain.proposer(height, round)
 	if p != l.cfg.Self && l.retired(l.chain.at(height), p) {
-		p = l.chain.size // The guest.
+		p = l.chain.size // The outgoing validator.
 	}
 	return p != l.cfg.Self && (l.peers[p].following.Load() || !l.cfg.Net.Alive(p))
 }
@@ -175,7 +175,7 @@ func (l *Log) absent(height int64, round int32) bool {
 // timer holds the timeout of the latest step. Unlike CometBFT's, it asks how long to
 // wait, and can ask again while it waits.
 type timer struct {
-	patience       func(timeout) time.Duration
+	timeout        func(timeout) time.Duration
 	fire           func(timeout)
 	began, expired func(timeout)
 
@@ -208,7 +208,7 @@ func (t *timer) reviewLocked() {
 	if !t.waiting {
 		return
 	}
-	switch left := t.patience(t.latest) - time.Since(t.started); {
+	switch left := t.timeout(t.latest) - time.Since(t.started); {
 	case left <= 0:
 		t.waiting = false
 		t.expired(t.latest)

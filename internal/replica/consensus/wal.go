@@ -24,12 +24,12 @@ const maxWAL = 1 << 20
 // signer alone: the consensus counts that vote later, and a replay must do the same.
 const fromSigner = "signer"
 
-// wal is CometBFT's write-ahead log, in CometBFT's encoding. It holds one height,
-// and the next overwrites it, since a stored block makes those records useless.
-// Each height seals its records with a new salt, so that nothing which an older one
-// left behind, in a hole of a torn write or inside a liar's block, is read as a record.
-// CometBFT syncs before and after everything that it signs and at the end of each
-// height. Here the signer decides, and that is once a block if all goes well.
+// wal is CometBFT's write-ahead log, in CometBFT's encoding. It holds one height, and the next
+// overwrites it, since a stored block makes those records useless. Each height seals its records with
+// a new salt, so that nothing which an older one left behind, in a hole of a torn write or inside a
+// Byzantine node's block, is read as a record. CometBFT syncs before and after everything that it
+// signs and at the end of each height. Here the signer decides, and that is once a block if all goes
+// well.
 type wal struct {
 	engine *engine
 	path   string

@@ -19,7 +19,7 @@ const (
 	kindVotes                    // Votes of one height, round and type.
 	kindRequest                  // A call: the height from which decided blocks are wanted.
 	kindBlocks                   // Its reply: records of consecutive decided blocks.
-	kindTerm                     // The record of a block that holds a handover.
+	kindPeriod                   // The record of a block that holds a handover.
 )
 
 // maxHeight keeps arithmetic on what a peer claims from overflowing.
@@ -33,7 +33,7 @@ type status struct {
 	Echo     uint64 // The receiver's nonce, which shows that this status is fresh.
 	Base     uint64
 	Height   uint64 // The last block that is synced.
-	Epoch    uint32 // Of the last term that it knows.
+	Epoch    uint32 // Of the last period that it knows.
 	Round    int32
 	Step     uint8
 	Voting   bool
@@ -126,7 +126,7 @@ func newDecided(block *types.Block, parts *types.PartSet, commit *types.Commit) 
 	return &decided{stored{newBlock(block.Height, block.AppHash, block.Txs.ToSliceOfBytes()), record}, block, parts, commit}
 }
 
-// decode makes every check that needs no state but the terms, so that what it returns is safe to
+// decode makes every check that needs no state but the periods, so that what it returns is safe to
 // give to CometBFT. The signatures on votes and proposals are checked later.
 func (c *chain) decode(msg []byte) (any, error) {
 	if len(msg) == 0 || len(msg) > MaxMessage {
@@ -158,7 +158,7 @@ func (c *chain) decode(msg []byte) (any, error) {
 		return c.decodeProposal(fields[0], fields[1])
 	case kind == kindVotes && len(fields) > 0:
 		return c.decodeBallot(fields)
-	case kind == kindTerm && len(fields) == 1:
+	case kind == kindPeriod && len(fields) == 1:
 		return c.decodeDecided(fields[0])
 	}
 	return nil, errMalformed
@@ -191,7 +191,7 @@ func (c *chain) decodeFetched(msg []byte) (fetched, error) {
 	blocks := make(fetched, len(fields))
 	for i, record := range fields {
 		blocks[i], err = c.decodeDecided(record)
-		if errors.Is(err, errUnknownTerm) {
+		if errors.Is(err, errUnknownPeriod) {
 			return blocks[:i], nil // The rest can be checked once these are stored.
 		}
 		if err != nil {
@@ -304,7 +304,7 @@ func (c *chain) decodeDecided(record []byte) (*decided, error) {
 		return nil, err
 	}
 	if epochIn(block.AppHash) > c.latest().epoch {
-		return nil, errUnknownTerm
+		return nil, errUnknownPeriod
 	}
 	if block.Height > maxHeight || !bytes.Equal(block.AppHash, appHash(c.after(block.Height-1).epoch)) {
 		return nil, errMalformed

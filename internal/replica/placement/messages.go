@@ -9,10 +9,10 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A Desk is how far one process has come with a shard that it is set up to run.
-type Desk struct {
+// A ShardProgress is how far one process has come with a shard that it is set up to run.
+type ShardProgress struct {
 	Shard int
-	// CaughtUp says that it has been level with the log since it last began to follow it.
+	// CaughtUp says that it has been caught up with the log since it last began to follow it.
 	CaughtUp       bool
 	Applied, Floor uint64
 	// Closed is the last cycle that the shard has cut.
@@ -45,7 +45,7 @@ func readBacklog(r *wire.Reader) Backlog {
 // A Report is what a worker tells its council process, several times a second.
 type Report struct {
 	Place
-	Desks []Desk
+	Shards []ShardProgress
 	// Seen is the version of the last briefing. The next is held back a moment, unless there is news.
 	Seen uint64
 	// Ordered lists the batches that its shards have taken since the last report.
@@ -56,7 +56,7 @@ type Report struct {
 
 // Append appends the report's encoding.
 func (p Report) Append(b []byte) []byte {
-	b = wire.AppendList(p.Place.append(b), p.Desks, func(s Desk, b []byte) []byte {
+	b = wire.AppendList(p.Place.append(b), p.Shards, func(s ShardProgress, b []byte) []byte {
 		b = wire.AppendUint(wire.AppendUint(wire.AppendBool(wire.AppendUint(b, s.Shard), s.CaughtUp), s.Applied), s.Floor)
 		return wire.AppendUint(wire.AppendUint(b, s.Closed), s.MissingDays)
 	})
@@ -68,8 +68,8 @@ func (p Report) Append(b []byte) []byte {
 func ReadReport(r *wire.Reader) Report {
 	return Report{
 		Place: readPlace(r),
-		Desks: wire.List(r, 4, func(r *wire.Reader) Desk {
-			return Desk{Shard: int(r.UpTo(protocol.MaxShards - 1)), CaughtUp: r.Bool(), Applied: r.Uint(), Floor: r.Uint(), Closed: r.Uint(), MissingDays: r.Uint32()}
+		Shards: wire.List(r, 4, func(r *wire.Reader) ShardProgress {
+			return ShardProgress{Shard: int(r.UpTo(protocol.MaxShards - 1)), CaughtUp: r.Bool(), Applied: r.Uint(), Floor: r.Uint(), Closed: r.Uint(), MissingDays: r.Uint32()}
 		}),
 		Seen: r.Uint(), Ordered: wire.List(r, sha256.Size, (*wire.Reader).Hash), Evidence: wire.List(r, 64, protocol.ReadEvidence),
 		Backlog: readBacklog(r),

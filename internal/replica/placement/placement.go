@@ -19,7 +19,7 @@ const (
 // A Worker is what the council process knows of one process.
 type Worker struct {
 	Place
-	Desks   []Desk
+	Shards  []ShardProgress
 	Heard   time.Time
 	Backlog Backlog
 }
@@ -27,34 +27,34 @@ type Worker struct {
 // Live reports whether it has reported lately. The council process always has.
 func (w Worker) Live(now time.Time) bool { return w.Worker == 0 || now.Sub(w.Heard) < SilentAfter }
 
-// Desk returns how far it is with a shard, if it is set up to run that.
-func (w Worker) Desk(shard int) (Desk, bool) {
-	i := slices.IndexFunc(w.Desks, func(s Desk) bool { return s.Shard == shard })
+// ShardProgress returns how far it is with a shard, if it is set up to run that.
+func (w Worker) ShardProgress(shard int) (ShardProgress, bool) {
+	i := slices.IndexFunc(w.Shards, func(s ShardProgress) bool { return s.Shard == shard })
 	if i < 0 {
-		return Desk{}, false
+		return ShardProgress{}, false
 	}
-	return w.Desks[i], true
+	return w.Shards[i], true
 }
 
-// A Crew is the council process's list of its authority's processes. Nothing in it is
-// saved: who holds a shard follows from the reports alone, so a restart changes nothing.
-type Crew struct {
+// A Table is the council process's list of its authority's processes. Nothing in it is saved: who
+// holds a shard follows from the reports alone, so a restart changes nothing.
+type Table struct {
 	workers map[int]Worker
 	posts   []Post
 }
 
 // New returns a crew from which nothing has been heard.
-func New(shards int) *Crew {
-	return &Crew{workers: map[int]Worker{}, posts: slices.Repeat([]Post{{Holder: Nobody, Successor: Nobody}}, shards)}
+func New(shards int) *Table {
+	return &Table{workers: map[int]Worker{}, posts: slices.Repeat([]Post{{Holder: Nobody, Successor: Nobody}}, shards)}
 }
 
 // Hear takes a report.
-func (c *Crew) Hear(r Report, now time.Time) {
-	c.workers[r.Worker] = Worker{Place: r.Place, Desks: r.Desks, Heard: now, Backlog: r.Backlog}
+func (c *Table) Hear(r Report, now time.Time) {
+	c.workers[r.Worker] = Worker{Place: r.Place, Shards: r.Shards, Heard: now, Backlog: r.Backlog}
 }
 
 // Workers lists the processes by number.
-func (c *Crew) Workers() []Worker {
+func (c *Table) Workers() []Worker {
 	return slices.SortedFunc(maps.Values(c.workers), func(a, b Worker) int { return a.Worker - b.Worker })
 }
 
@@ -63,26 +63,26 @@ func (c *Crew) Workers() []Worker {
 // Of the live processes that are set up for a shard, the one with the highest number is
 // to have it. Until that one has caught up, the highest that has keeps it. The rest stand
 // by, and one of them takes over if those above it fall silent.
-func (c *Crew) Assign(now time.Time) (routes Routes) {
+func (c *Table) Assign(now time.Time) (routes Routes) {
 	workers := c.Workers()
 	for shard, before := range c.posts {
 		post := Post{Holder: Nobody, Successor: Nobody}
 		for _, w := range workers {
-			if desk, has := w.Desk(shard); has && w.Live(now) {
-				if post.Successor = w.Worker; desk.CaughtUp {
+			if shard, has := w.ShardProgress(shard); has && w.Live(now) {
+				if post.Successor = w.Worker; shard.CaughtUp {
 					post.Holder = w.Worker
 				}
 			}
 		}
 		// Peers keep their links to a holder that is silent, since it may only be slow.
-		if _, still := c.workers[before.Holder].Desk(shard); post.Successor == Nobody && still {
+		if _, still := c.workers[before.Holder].ShardProgress(shard); post.Successor == Nobody && still {
 			post.Successor = before.Holder
 		}
 		if post.Holder == Nobody {
 			post.Holder = post.Successor
 		}
-		desk, _ := c.workers[post.Holder].Desk(shard)
-		post.Floor = desk.Floor
+		progress, _ := c.workers[post.Holder].ShardProgress(shard)
+		post.Floor = progress.Floor
 		c.posts[shard] = post
 	}
 	for _, w := range workers {
@@ -100,7 +100,7 @@ func (c *Crew) Assign(now time.Time) (routes Routes) {
 }
 
 // Holder returns a shard's holder, if it is live.
-func (c *Crew) Holder(shard int, now time.Time) (Worker, bool) {
+func (c *Table) Holder(shard int, now time.Time) (Worker, bool) {
 	w, known := c.workers[c.posts[shard].Holder]
 	return w, known && w.Live(now)
 }
@@ -108,7 +108,7 @@ func (c *Crew) Holder(shard int, now time.Time) (Worker, bool) {
 // Floor returns the first block that some shard may still need. For a shard whose holder
 // is away, that is where five other authorities' checkpoints all begin or have passed:
 // three of them are honest, and so the shard can be rebuilt from those.
-func (c *Crew) Floor(peers []Routes, now time.Time) uint64 {
+func (c *Table) Floor(peers []Routes, now time.Time) uint64 {
 	least := uint64(math.MaxUint64)
 	for shard, post := range c.posts {
 		if _, live := c.Holder(shard, now); live {

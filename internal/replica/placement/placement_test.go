@@ -13,13 +13,13 @@ import (
 
 var start = time.Unix(1000, 0)
 
-func report(worker int, desks ...Desk) Report {
-	return Report{Place: Place{Worker: worker, Peer: "p:1", API: "a:1"}, Desks: desks}
+func report(worker int, shards ...ShardProgress) Report {
+	return Report{Place: Place{Worker: worker, Peer: "p:1", API: "a:1"}, Shards: shards}
 }
 
 func TestAShardMovesOnlyOnceItsNewPlaceHasCaughtUp(t *testing.T) {
 	c, now := New(1), start
-	level, behind := Desk{CaughtUp: true}, Desk{}
+	caughtUp, behind := ShardProgress{CaughtUp: true}, ShardProgress{}
 	for _, step := range []struct {
 		what              string
 		wait              time.Duration
@@ -28,11 +28,11 @@ func TestAShardMovesOnlyOnceItsNewPlaceHasCaughtUp(t *testing.T) {
 	}{
 		{"nobody has offered", 0, []Report{report(0)}, Nobody, Nobody},
 		{"the only offer is taken at once", 0, []Report{report(1, behind)}, 1, 1},
-		{"a newcomer is behind", 0, []Report{report(1, level), report(2, behind)}, 1, 2},
-		{"it has caught up", 0, []Report{report(2, level)}, 2, 2},
+		{"a newcomer is behind", 0, []Report{report(1, caughtUp), report(2, behind)}, 1, 2},
+		{"it has caught up", 0, []Report{report(2, caughtUp)}, 2, 2},
 		{"the old one stands by", SilentAfter / 2, []Report{report(1, behind)}, 2, 2},
 		{"the holder falls silent", SilentAfter / 2, []Report{report(1, behind)}, 1, 1},
-		{"it returns", 0, []Report{report(1, level), report(2, behind)}, 1, 2},
+		{"it returns", 0, []Report{report(1, caughtUp), report(2, behind)}, 1, 2},
 		{"all fall silent", 2 * forgottenAfter, nil, 1, 1},
 		{"the holder no longer offers", 0, []Report{report(1)}, Nobody, Nobody},
 		{"the council process offers", 0, []Report{report(0, behind)}, 0, 0},
@@ -53,15 +53,15 @@ func TestAShardMovesOnlyOnceItsNewPlaceHasCaughtUp(t *testing.T) {
 
 func TestTheLogIsKeptForAWorkerOrForItsRebuilding(t *testing.T) {
 	c := New(2)
-	c.Hear(report(0, Desk{Shard: 0, Floor: 900}), start)
-	c.Hear(report(1, Desk{Shard: 1, Floor: 100}), start)
+	c.Hear(report(0, ShardProgress{Shard: 0, Floor: 900}), start)
+	c.Hear(report(1, ShardProgress{Shard: 1, Floor: 100}), start)
 	peers := func(floors ...uint64) (all []Routes) {
 		for _, floor := range floors {
 			all = append(all, Routes{Posts: []Post{{}, {Floor: floor}}})
 		}
 		return all
 	}
-	const lie = 1 << 60
+	const falsehood = 1 << 60
 	for _, step := range []struct {
 		what  string
 		after time.Duration
@@ -69,10 +69,10 @@ func TestTheLogIsKeptForAWorkerOrForItsRebuilding(t *testing.T) {
 		want  uint64
 	}{
 		{"the worker is live", 0, peers(500, 500, 500, 500, 500, 500), 100},
-		{"it is away, and two peers lie", SilentAfter, peers(lie, lie, 700, 600, 500, 0), 500},
-		{"too few peers have checkpoints", SilentAfter, peers(lie, lie, 700, 600, 0, 0), 0},
-		{"a peer has left the shard out", SilentAfter, append(peers(lie, lie, 700, 600), Routes{}), 0},
-		{"the other shard is behind", SilentAfter, peers(lie, lie, 990, 990, 990), 900},
+		{"it is away, and two peers lie", SilentAfter, peers(falsehood, falsehood, 700, 600, 500, 0), 500},
+		{"too few peers have checkpoints", SilentAfter, peers(falsehood, falsehood, 700, 600, 0, 0), 0},
+		{"a peer has left the shard out", SilentAfter, append(peers(falsehood, falsehood, 700, 600), Routes{}), 0},
+		{"the other shard is behind", SilentAfter, peers(falsehood, falsehood, 990, 990, 990), 900},
 	} {
 		now := start.Add(step.after)
 		if c.Assign(now); c.Floor(step.peers, now) != step.want {
@@ -105,7 +105,7 @@ func TestBothEndsOfALinkWantIt(t *testing.T) {
 }
 
 func TestMessagesSurviveTheWire(t *testing.T) {
-	sent := report(3, Desk{Shard: 2, CaughtUp: true, Applied: 7, Floor: 5, Closed: 4, MissingDays: 6})
+	sent := report(3, ShardProgress{Shard: 2, CaughtUp: true, Applied: 7, Floor: 5, Closed: 4, MissingDays: 6})
 	sent.Backlog = Backlog{Rows: 1, OldestWait: 2, RefusedMembers: 3, RefusedCalls: 4, Overloaded: 5}
 	sent.Seen, sent.Ordered = 9, []protocol.Hash{{1}}
 	if got, err := wire.Parse(sent.Append(nil), ReadReport); err != nil || !reflect.DeepEqual(got, sent) {
@@ -117,7 +117,7 @@ func TestMessagesSurviveTheWire(t *testing.T) {
 	}
 }
 
-// FuzzRoutes gives the crew anything that a lying peer could call its routes.
+// FuzzRoutes gives the crew anything that a Byzantine peer could call its routes.
 func FuzzRoutes(f *testing.F) {
 	f.Add(Routes{Places: []Place{{1, "p:1", "a:1"}}, Posts: []Post{{1, 2, 3}, {Nobody, 0, 1 << 63}}}.Append(nil))
 	f.Add([]byte{MaxWorker, 1})
@@ -127,7 +127,7 @@ func FuzzRoutes(f *testing.F) {
 			return
 		}
 		c := New(2)
-		c.Hear(report(1, Desk{Shard: 0}), start)
+		c.Hear(report(1, ShardProgress{Shard: 0}), start)
 		if linked := c.Assign(start).Counterparts(1, theirs); len(linked) > 2 || !bytes.Equal(theirs.Append(nil), data) {
 			t.Errorf("one shard links to %v, of %+v", linked, theirs)
 		}

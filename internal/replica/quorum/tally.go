@@ -7,15 +7,15 @@ import (
 	"korvane.example/korvane/protocol/edsig"
 )
 
-// perSigner is how many of a signer's latest shares are kept. A liar can push
-// out only its own, and whoever still needs an older one asks for it again.
+// perSigner is how many of a signer's latest shares are kept. A Byzantine node can push out only its
+// own, and whoever still needs an older one asks for it again.
 const perSigner = 4096
 
 // A Tally holds recent shares. The zero value is empty.
 type Tally struct {
 	epoch  uint32
-	boxes  map[protocol.Statement]*box // by question
-	recent [protocol.Nodes][]protocol.Statement
+	boxes  map[protocol.Claim]*box // by question
+	recent [protocol.Nodes][]protocol.Claim
 }
 
 // A box holds each signer's first answer to one question.
@@ -26,43 +26,43 @@ type box struct {
 }
 
 type vote struct {
-	statement protocol.Statement
+	claim     protocol.Claim
 	signature edsig.Signature
 }
 
-// question is what a statement answers. There is one true list for each slot.
-func question(s protocol.Statement) protocol.Statement {
+// question is what a claim answers. There is one true list for each slot.
+func question(s protocol.Claim) protocol.Claim {
 	if s.Kind.Lists() {
-		return protocol.Statement{Slot: s.Slot}
+		return protocol.Claim{Slot: s.Slot}
 	}
 	return s
 }
 
 func (v *vote) by(signer int, epoch uint32) protocol.Attestation {
-	return protocol.Attestation{Statement: v.statement, Epoch: epoch, Shares: []protocol.Share{{Signer: uint8(signer), Signature: v.signature}}}
+	return protocol.Attestation{Claim: v.claim, Epoch: epoch, Shares: []protocol.SignatureShare{{Signer: uint8(signer), Signature: v.signature}}}
 }
 
 // Needs reports whether a share would tell anything new, and so is worth verifying.
-func (t *Tally) Needs(s protocol.Statement, signer int) bool {
+func (t *Tally) Needs(s protocol.Claim, signer int) bool {
 	b := t.boxes[question(s)]
-	return b == nil || !(b.attested != nil && b.attested.Statement == s || b.votes[signer] != nil && b.votes[signer].statement == s)
+	return b == nil || !(b.attested != nil && b.attested.Claim == s || b.votes[signer] != nil && b.votes[signer].claim == s)
 }
 
 // Heard reports whether the signer has said anything for a slot that Lists.
 func (t *Tally) Heard(slot protocol.Slot, signer int) bool {
-	b := t.boxes[protocol.Statement{Slot: slot}]
+	b := t.boxes[protocol.Claim{Slot: slot}]
 	return b != nil && b.votes[signer] != nil
 }
 
-// Said reports whether this statement is the one counted for the signer.
-func (t *Tally) Said(s protocol.Statement, signer int) bool {
+// Said reports whether this claim is the one counted for the signer.
+func (t *Tally) Said(s protocol.Claim, signer int) bool {
 	b := t.boxes[question(s)]
-	return b != nil && b.votes[signer] != nil && b.votes[signer].statement == s
+	return b != nil && b.votes[signer] != nil && b.votes[signer].claim == s
 }
 
-// Attested returns the attestation of a statement. For a kind that Lists, only
-// the slot is looked at, and the attestation may be of another list.
-func (t *Tally) Attested(s protocol.Statement) (protocol.Attestation, bool) {
+// Attested returns the attestation of a claim. For a kind that Lists, only the slot is looked at, and
+// the attestation may be of another list.
+func (t *Tally) Attested(s protocol.Claim) (protocol.Attestation, bool) {
 	if b := t.boxes[question(s)]; b != nil && b.attested != nil {
 		return *b.attested, true
 	}
@@ -70,17 +70,17 @@ func (t *Tally) Attested(s protocol.Statement) (protocol.Attestation, bool) {
 }
 
 // Add counts a share that holds in the tally's epoch. It reports whether this one made a quorum.
-func (t *Tally) Add(s protocol.Statement, share protocol.Share) (completed bool, evidence []protocol.Evidence) {
+func (t *Tally) Add(s protocol.Claim, share protocol.SignatureShare) (completed bool, evidence []protocol.Evidence) {
 	q, signer, v := question(s), int(share.Signer), &vote{s, share.Signature}
 	b := t.boxes[q]
 	if b == nil {
 		if b = new(box); t.boxes == nil {
-			t.boxes = map[protocol.Statement]*box{}
+			t.boxes = map[protocol.Claim]*box{}
 		}
 		t.boxes[q] = b
 	}
 	if first := b.votes[signer]; first != nil {
-		if first.statement != s {
+		if first.claim != s {
 			evidence = append(evidence, protocol.Evidence{A: first.by(signer, t.epoch), B: v.by(signer, t.epoch)})
 		}
 		return false, evidence
@@ -90,7 +90,7 @@ func (t *Tally) Add(s protocol.Statement, share protocol.Share) (completed bool,
 	t.remember(s.Speaker().Node(signer), q)
 
 	if b.attested != nil {
-		if b.attested.Statement != s {
+		if b.attested.Claim != s {
 			evidence = append(evidence, protocol.Evidence{A: *b.attested, B: v.by(signer, t.epoch)})
 		}
 		return false, evidence
@@ -101,15 +101,15 @@ func (t *Tally) Add(s protocol.Statement, share protocol.Share) (completed bool,
 	return true, t.Against(*b.attested)
 }
 
-// attest reports whether a box has a quorum for a statement, and if so keeps the attestation.
-func (t *Tally) attest(b *box, s protocol.Statement) bool {
+// attest reports whether a box has a quorum for a claim, and if so keeps the attestation.
+func (t *Tally) attest(b *box, s protocol.Claim) bool {
 	if b.count < s.Speaker().Quorum() {
 		return false
 	}
-	a := protocol.Attestation{Statement: s, Epoch: t.epoch}
+	a := protocol.Attestation{Claim: s, Epoch: t.epoch}
 	for i, v := range b.votes {
-		if v != nil && v.statement == s {
-			a.Shares = append(a.Shares, protocol.Share{Signer: uint8(i), Signature: v.signature})
+		if v != nil && v.claim == s {
+			a.Shares = append(a.Shares, protocol.SignatureShare{Signer: uint8(i), Signature: v.signature})
 		}
 	}
 	if len(a.Shares) < s.Speaker().Quorum() {
@@ -132,16 +132,16 @@ func (t *Tally) Succeed(seat protocol.NodeID) {
 	for _, b := range t.boxes {
 		if old := b.attested; old != nil {
 			b.attested = nil
-			t.attest(b, old.Statement)
+			t.attest(b, old.Claim)
 		}
 	}
 }
 
 // Against returns the shares that contradict an attestation.
 func (t *Tally) Against(a protocol.Attestation) (evidence []protocol.Evidence) {
-	if b := t.boxes[question(a.Statement)]; b != nil {
+	if b := t.boxes[question(a.Claim)]; b != nil {
 		for i, v := range b.votes {
-			if v != nil && v.statement != a.Statement {
+			if v != nil && v.claim != a.Claim {
 				evidence = append(evidence, protocol.Evidence{A: a, B: v.by(i, t.epoch)})
 			}
 		}
@@ -149,7 +149,7 @@ func (t *Tally) Against(a protocol.Attestation) (evidence []protocol.Evidence) {
 	return evidence
 }
 
-func (t *Tally) remember(signer protocol.NodeID, q protocol.Statement) {
+func (t *Tally) remember(signer protocol.NodeID, q protocol.Claim) {
 	if t.recent[signer] = append(t.recent[signer], q); len(t.recent[signer]) > perSigner {
 		t.forgetOldest(signer)
 	}

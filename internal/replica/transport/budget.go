@@ -32,10 +32,10 @@ const (
 	sampleEvery  = 8
 )
 
-// A budget bounds the processor time that one kind of another node's traffic may take, whatever its
-// topics are and whatever their handlers do. Time is read from the thread's own clock, so a busy machine,
-// a slow disk or a contended lock costs the sender nothing. A node that is over its budget is made to
-// wait, which holds up only its own messages.
+// A budget bounds the processor time that one kind of another node's traffic may take, whatever its topics
+// are and whatever their handlers do. Time is read from the thread's own clock, so a busy host, a slow
+// disk or a contended lock costs the sender nothing. A node that is over its budget is made to wait, which
+// holds up only its own messages.
 type budget struct{ microseconds *rate.Limiter }
 
 func newBudget(cores float64) budget {
@@ -102,5 +102,5 @@ func (p *peer) metered(b budget, bytes int, handle func()) {
 	if p.complaints.allow() {
 		p.log.Warn("a peer has used up its budget of processor time, and is being slowed down")
 	}
-	idle.For(p.mesh.ctx, wait) // Neither cancelling a call nor changing its address lets the peer off.
+	idle.For(p.transport.ctx, wait) // Neither cancelling a call nor changing its address lets the peer off.
 }

@@ -23,7 +23,7 @@ var (
 	ErrStalled  = errors.New("the peer is sending its reply too slowly, or not at all")
 )
 
-// A RemoteError is the text of an error at the peer, who may be lying.
+// A RemoteError is the text of an error at the peer, who may be Byzantine.
 type RemoteError string
 
 // Error implements error.
@@ -89,7 +89,7 @@ type call struct {
 }
 
 // Call implements [Network].
-func (m *Mesh) Call(ctx context.Context, to int, topic Topic, request []byte) ([]byte, error) {
+func (m *Transport) Call(ctx context.Context, to int, topic Topic, request []byte) ([]byte, error) {
 	p := m.peer(to)
 	if p == nil {
 		return nil, ErrDown
@@ -138,7 +138,7 @@ func (m *Mesh) Call(ctx context.Context, to int, topic Topic, request []byte) ([
 
 func cut(text string) string { return text[:min(len(text), maxFailure)] }
 
-func (p *peer) own() bool { return p.index == p.mesh.config.Self }
+func (p *peer) own() bool { return p.index == p.transport.config.Self }
 
 func (p *peer) maxRequest() int {
 	if p.own() {
@@ -240,14 +240,14 @@ func (in *inbound) serveCall(ctx context.Context, stream connect.ServerStream) e
 		return err
 	}
 	p := in.peer
-	serve := p.mesh.servers[request.topic]
+	serve := p.transport.servers[request.topic]
 	if serve == nil || p.Only != 0 && request.topic != p.Only {
 		p.metered(p.budgets.calls, len(request.body), func() {})
 		return refusal(fmt.Errorf("nothing serves topic %d", request.topic))
 	}
 	var q *quota
 	if !p.own() { // A node's own processes have one operator, and their calls wait for news.
-		q = p.mesh.quota(p.index, request.topic)
+		q = p.transport.quota(p.index, request.topic)
 		if err := q.acquire(ctx); err != nil {
 			return err
 		}
@@ -300,7 +300,7 @@ type quotas struct {
 	of map[[2]int]*quota // By node and topic.
 }
 
-func (m *Mesh) quota(node int, topic Topic) *quota {
+func (m *Transport) quota(node int, topic Topic) *quota {
 	m.quotas.mu.Lock()
 	defer m.quotas.mu.Unlock()
 	key := [2]int{node, int(topic)}

@@ -16,8 +16,8 @@ import (
 )
 
 // serveSizes answers topicTest with as many bytes of data as the request says.
-func serveSizes(data []byte) func(*Mesh) {
-	return func(m *Mesh) {
+func serveSizes(data []byte) func(*Transport) {
+	return func(m *Transport) {
 		m.Serve(topicTest, func(_ int, request []byte) ([]byte, error) { return data[:binary.BigEndian.Uint32(request)], nil })
 	}
 }
@@ -61,7 +61,7 @@ func TestCallsDoNotWaitBehindAnUnreadReplyOrUnhandledMessages(t *testing.T) {
 	t.Parallel()
 	gate := make(chan struct{})
 	defer close(gate)
-	a, _ := newPair(t).linked(serveSizes(make([]byte, MaxReply)), func(m *Mesh) { m.Handle(topicTest, func(int, []byte) { <-gate }) })
+	a, _ := newPair(t).linked(serveSizes(make([]byte, MaxReply)), func(m *Transport) { m.Handle(topicTest, func(int, []byte) { <-gate }) })
 	for range 8 {
 		a.Send(1, Bulk, topicTest, make([]byte, MaxMessage))
 	}

@@ -27,7 +27,7 @@ const (
 	knockTimeout = 5 * time.Second
 	// handshakeAlone is how long a handshake goes on before another may start beside it.
 	handshakeAlone = 2 * time.Second
-	// handshakeTimeout allows for a long way and a busy machine.
+	// handshakeTimeout allows for a long way and a busy host.
 	handshakeTimeout = 5 * time.Second
 	// misconfiguredWait is the wait after the wrong party answered.
 	misconfiguredWait = time.Second
@@ -95,8 +95,8 @@ func (d *dialer) replace(old, next *outbound) {
 	}
 }
 
-// connect dials until it has a connection. It gives up, and returns nil, if the
-// mesh closes or the old connection, if any, recovers or ends.
+// connect dials until it has a connection. It gives up, and returns nil, if the transport closes or
+// the old connection, if any, recovers or ends.
 func (d *dialer) connect(old *outbound) *outbound {
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
@@ -208,7 +208,7 @@ func (d *dialer) handshake(raw net.Conn, secure *tls.Conn, turn *handshakeTurn) 
 		return errOvertaken
 	}
 	raw.SetDeadline(time.Now().Add(handshakeTimeout))
-	m := d.peer.mesh
+	m := d.peer.transport
 	if err := binary.Write(secure, binary.BigEndian, hello{m.config.Genesis, m.process, d.dials.Add(1), d.lane, uint8(m.config.Worker)}); err != nil {
 		return err
 	}

@@ -10,7 +10,7 @@ import (
 
 // An overloaded peer is slow to greet, and slow in the handshake. Dialling it
 // harder meanwhile is what keeps it overloaded.
-func TestASlowPeerIsNotSwamped(t *testing.T) {
+func TestASlowPeerIsNotFlooded(t *testing.T) {
 	for name, greets := range map[string]bool{"silent": false, "slow to shake hands": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -49,7 +49,7 @@ func TestASlowPeerIsNotSwamped(t *testing.T) {
 			}
 			time.Sleep(3 * time.Second)
 			m.Close()
-			// A slow machine can only make these fewer.
+			// A slow host can only make these fewer.
 			seconds := time.Since(start).Seconds()
 			if got := float64(knocks.Load()) / float64(lanes); got > 3+2*seconds {
 				t.Errorf("%v knocks on each lane in %.1f s", got, seconds)

@@ -19,9 +19,9 @@ import (
 )
 
 const (
-	// maxLobby is the most connections that may be waiting to prove who they are.
-	maxLobby = 512
-	// maxHandshakeBytes is the most that a stranger can make us read.
+	// maxHandshakes is the most connections that may be waiting to prove who they are.
+	maxHandshakes = 512
+	// maxHandshakeBytes is the most that an unauthenticated client can make us read.
 	maxHandshakeBytes = 16 << 10
 	// maxProcesses is how many processes on one key are heard at once. With only
 	// one, twins would throw each other out for ever.
@@ -32,22 +32,22 @@ const (
 
 var echo = []byte{0}
 
-func (m *Mesh) accept() {
+func (m *Transport) accept() {
 	for m.ctx.Err() == nil {
 		raw, err := m.listener.Accept()
 		if err != nil {
-			if m.ctx.Err() == nil && m.strangers.allow() {
+			if m.ctx.Err() == nil && m.unauthenticated.allow() {
 				m.log.Error("cannot accept peers", "err", err)
 			}
 			idle.For(m.ctx, tick) // Most likely we are out of file descriptors for now.
 			continue
 		}
-		m.lobby.enter(raw)
+		m.handshakePool.enter(raw)
 		m.goroutines.Go(func() {
 			defer raw.Close()
 			defer context.AfterFunc(m.ctx, func() { raw.Close() })()
 			in := m.admit(raw)
-			m.lobby.leave(raw)
+			m.handshakePool.leave(raw)
 			if in != nil && in.attach() {
 				defer in.detach()
 				defer context.AfterFunc(in.peer.ctx, func() { raw.Close() })()
@@ -60,7 +60,7 @@ func (m *Mesh) accept() {
 }
 
 // admit returns nil unless a peer has dialled us and has taken the connection into use.
-func (m *Mesh) admit(raw net.Conn) *inbound {
+func (m *Transport) admit(raw net.Conn) *inbound {
 	raw.SetDeadline(time.Now().Add(knockTimeout + handshakeTimeout))
 	if _, err := raw.Write(greeting[:]); err != nil {
 		return nil
@@ -73,8 +73,8 @@ func (m *Mesh) admit(raw net.Conn) *inbound {
 	in := &inbound{raw: raw, socket: &corked{Conn: socket}, evicted: make(chan struct{})}
 	in.secure = tls.Server(in.socket, m.tls)
 	if err := in.secure.Handshake(); err != nil {
-		if errors.Is(err, tlspin.ErrWrongKey) && m.strangers.allow() {
-			m.log.Warn("refused a stranger", "address", raw.RemoteAddr(), "err", err)
+		if errors.Is(err, tlspin.ErrWrongKey) && m.unauthenticated.allow() {
+			m.log.Warn("refused an unauthenticated client", "address", raw.RemoteAddr(), "err", err)
 		}
 		return nil
 	}
@@ -102,19 +102,19 @@ func (m *Mesh) admit(raw net.Conn) *inbound {
 	return in
 }
 
-// A lobby holds the connections that have not yet proven who they are. When it
-// is full, the oldest from the address with the most makes room, so strangers
-// cannot keep peers out by connecting and saying nothing.
-type lobby struct {
+// A handshakePool holds the connections that have not yet proven who they are. When it is full, the
+// oldest from the address with the most makes room, so unauthenticated clients cannot keep peers out
+// by connecting and saying nothing.
+type handshakePool struct {
 	mu      sync.Mutex
 	waiting []net.Conn // Oldest first.
 }
 
-func (l *lobby) enter(c net.Conn) {
+func (l *handshakePool) enter(c net.Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.waiting = append(l.waiting, c)
-	if len(l.waiting) <= maxLobby {
+	if len(l.waiting) <= maxHandshakes {
 		return
 	}
 	counts, most, victim := map[netip.Addr]int{}, 0, 0
@@ -128,7 +128,7 @@ func (l *lobby) enter(c net.Conn) {
 	l.waiting = slices.Delete(l.waiting, victim, victim+1)
 }
 
-func (l *lobby) leave(c net.Conn) {
+func (l *handshakePool) leave(c net.Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if i := slices.Index(l.waiting, c); i >= 0 {
@@ -230,7 +230,7 @@ func (in *inbound) deliver(topic Topic, msg []byte) {
 		return // Otherwise a peer could pile up readers behind a slow handler by dialling again.
 	}
 	p.metered(p.budgets.messages[in.Lane], len(msg), func() {
-		h := p.mesh.handlers[topic]
+		h := p.transport.handlers[topic]
 		heard := p.Only == 0 || topic == p.Only
 		if h != nil && heard && in.current() { // Its successor may have delivered later messages.
 			h(p.index, msg)
@@ -268,7 +268,7 @@ func (in *inbound) tick() {
 	// It is we who are slow. The peer must not be blamed, nor dial again.
 	in.heard()
 	if in.echoing.CompareAndSwap(false, true) {
-		in.peer.mesh.goroutines.Go(func() {
+		in.peer.transport.goroutines.Go(func() {
 			in.secure.Write(echo) // The reader will meet any error.
 			in.echoing.Store(false)
 		})

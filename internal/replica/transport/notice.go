@@ -14,10 +14,10 @@ const enquiry = '?'
 const maxNotice = 8 << 20
 
 // Post implements [Network].
-func (m *Mesh) Post(notice []byte) { m.notice.Store(&notice) }
+func (m *Transport) Post(notice []byte) { m.notice.Store(&notice) }
 
 // answerEnquiry gives the notice to a caller who asks for it. Otherwise it returns all that the caller sends.
-func (m *Mesh) answerEnquiry(raw net.Conn) (_ io.Reader, answered bool) {
+func (m *Transport) answerEnquiry(raw net.Conn) (_ io.Reader, answered bool) {
 	first := make([]byte, 1)
 	if _, err := io.ReadFull(raw, first); err != nil {
 		return nil, true
@@ -31,8 +31,8 @@ func (m *Mesh) answerEnquiry(raw net.Conn) (_ io.Reader, answered bool) {
 	return nil, true
 }
 
-// Enquire reads the notice of whoever listens for peers at an address. Neither side
-// shows a key, so this works between strangers, and the notice must prove itself.
+// Enquire reads the notice of whoever listens for peers at an address. Neither side shows a key, so
+// this works between nodes that do not know each other, and the notice must prove itself.
 func Enquire(ctx context.Context, address string) ([]byte, error) {
 	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {

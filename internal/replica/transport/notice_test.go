@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-func TestAStrangerReadsTheNotice(t *testing.T) {
+func TestAnUnauthenticatedClientReadsTheNotice(t *testing.T) {
 	t.Parallel()
 	a, b := newPair(t).linked()
 	for _, notice := range []string{"", "news"} {
@@ -20,12 +20,12 @@ func TestAStrangerReadsTheNotice(t *testing.T) {
 func TestAPeerCanBeHeldToOneTopic(t *testing.T) {
 	t.Parallel()
 	heard := make(chan struct{}, 1)
-	a, b := newPair(t).linked(func(m *Mesh) {
+	a, b := newPair(t).linked(func(m *Transport) {
 		m.Handle(topicTest, func(int, []byte) { signal(heard) })
 	})
-	guest := b.peer(0).Peer
-	guest.Only = topicTest
-	b.Link(0, guest)
+	outgoingValidator := b.peer(0).Peer
+	outgoingValidator.Only = topicTest
+	b.Link(0, outgoingValidator)
 	eventually(t, "its call is refused", func() bool {
 		_, err := a.Call(context.Background(), 1, topicInbox, nil)
 		_, refused := err.(RemoteError)

@@ -30,12 +30,12 @@ var errSilent = errors.New("the peer has long been silent")
 
 // An outbound is a connection that we dialled, and the queue of frames for it.
 type outbound struct {
-	mesh   *Mesh
-	lane   Lane
-	socket *corked
-	secure *tls.Conn
-	ctx    context.Context
-	close  context.CancelCauseFunc
+	transport *Transport
+	lane      Lane
+	socket    *corked
+	secure    *tls.Conn
+	ctx       context.Context
+	close     context.CancelCauseFunc
 	// streams is nil on the urgent lane.
 	streams *connect.Client
 
@@ -49,7 +49,7 @@ type outbound struct {
 
 func newOutbound(d *dialer, socket *corked, secure *tls.Conn) *outbound {
 	o := &outbound{
-		mesh:      d.peer.mesh,
+		transport: d.peer.transport,
 		lane:      d.lane,
 		socket:    socket,
 		secure:    secure,
@@ -69,11 +69,11 @@ func newOutbound(d *dialer, socket *corked, secure *tls.Conn) *outbound {
 
 func (o *outbound) start() {
 	if o.lane == Bulk {
-		o.mesh.goroutines.Go(func() { o.close(o.writeStream()) })
+		o.transport.goroutines.Go(func() { o.close(o.writeStream()) })
 		return
 	}
-	o.mesh.goroutines.Go(func() { o.close(o.writeFrames()) })
-	o.mesh.goroutines.Go(func() { o.close(o.readEchoes()) })
+	o.transport.goroutines.Go(func() { o.close(o.writeFrames()) })
+	o.transport.goroutines.Go(func() { o.close(o.readEchoes()) })
 }
 
 // push queues f if the backlog is below limit, so a frame of any size has a chance.
@@ -141,21 +141,21 @@ func (o *outbound) readEchoes() error {
 }
 
 func (o *outbound) heard() {
-	if o.silence.Swap(0) >= o.patience() {
+	if o.silence.Swap(0) >= o.timeout() {
 		signal(o.recovered)
 	}
 }
 
-func (o *outbound) patience() int32 { return heartbeatTicks[o.lane] + echoTicks }
+func (o *outbound) timeout() int32 { return heartbeatTicks[o.lane] + echoTicks }
 
-func (o *outbound) silent() bool { return o.silence.Load() >= o.patience() }
+func (o *outbound) silent() bool { return o.silence.Load() >= o.timeout() }
 
 func (o *outbound) tick() {
 	silence := o.silence.Add(1)
 	if o.lane == Urgent && silence >= heartbeatTicks[Urgent] {
 		o.push(frame{kind: kindHeartbeat}, 1) // A backlog draws echoes just as well.
 	}
-	if silence >= o.patience() {
+	if silence >= o.timeout() {
 		signal(o.suspect)
 	}
 	if silence >= abandonTicks {

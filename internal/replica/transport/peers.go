@@ -21,12 +21,12 @@ func workerOf(at int) int { return at >> 8 }
 // A table is the peers, by [At]. It is replaced, and never changed.
 type table map[int]*peer
 
-func (m *Mesh) table() table { return *m.peers.Load() }
+func (m *Transport) table() table { return *m.peers.Load() }
 
-func (m *Mesh) peer(at int) *peer { return m.table()[at] }
+func (m *Transport) peer(at int) *peer { return m.table()[at] }
 
 // Link implements [Network].
-func (m *Mesh) Link(at int, to Peer) {
+func (m *Transport) Link(at int, to Peer) {
 	m.linking.Lock()
 	defer m.linking.Unlock()
 	old := m.peer(at)
@@ -39,10 +39,10 @@ func (m *Mesh) Link(at int, to Peer) {
 	}
 }
 
-func (m *Mesh) self() int { return At(m.config.Self, m.config.Worker) }
+func (m *Transport) self() int { return At(m.config.Self, m.config.Worker) }
 
 // put replaces a peer, and so ends its connections and fails its calls. It needs m.linking.
-func (m *Mesh) put(at int, p *peer) {
+func (m *Transport) put(at int, p *peer) {
 	next := maps.Clone(m.table())
 	if old := next[at]; old != nil {
 		old.drop()
@@ -57,15 +57,15 @@ func (m *Mesh) put(at int, p *peer) {
 	m.peers.Store(&next)
 }
 
-func (m *Mesh) newPeer(at int, to Peer) *peer {
+func (m *Transport) newPeer(at int, to Peer) *peer {
 	p := &peer{
-		Peer:    to,
-		mesh:    m,
-		index:   nodeOf(at),
-		tls:     tlspin.MutualClient(m.config.Key, to.Key),
-		log:     m.log.With("peer", nodeOf(at)),
-		calling: make(chan struct{}, maxCalls),
-		calls:   map[*call]bool{},
+		Peer:      to,
+		transport: m,
+		index:     nodeOf(at),
+		tls:       tlspin.MutualClient(m.config.Key, to.Key),
+		log:       m.log.With("peer", nodeOf(at)),
+		calling:   make(chan struct{}, maxCalls),
+		calls:     map[*call]bool{},
 	}
 	if m.budgets[p.index] == nil {
 		m.budgets[p.index] = newBudgets()
@@ -89,24 +89,24 @@ func (p *peer) start() {
 		return
 	}
 	for lane := range lanes {
-		p.mesh.goroutines.Go(p.out[lane].run)
+		p.transport.goroutines.Go(p.out[lane].run)
 	}
 }
 
 // knows reports whether a key is worth a handshake.
-func (m *Mesh) knows(key [32]byte) bool {
+func (m *Transport) knows(key [32]byte) bool {
 	for _, p := range m.table() {
 		if p.Key == key {
 			return true
 		}
 	}
-	// A node may dial a worker a moment before that is told to link to it, and is no stranger.
+	// A node may dial a worker a moment before that is told to link to it, and is not hostile.
 	return key == m.key || m.config.Worker != 0 && slices.ContainsFunc(m.config.Peers, func(p Peer) bool { return p.Key == key })
 }
 
 // caller returns the peer that has dialled us, or nil. A node hears its own workers
 // before it has a link to them, since that is how it learns where they are.
-func (m *Mesh) caller(key [32]byte, worker int) *peer {
+func (m *Transport) caller(key [32]byte, worker int) *peer {
 	m.linking.Lock()
 	defer m.linking.Unlock()
 	for at, p := range m.table() {

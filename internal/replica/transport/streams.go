@@ -216,7 +216,7 @@ func (in *inbound) serveStreams() error {
 
 // method makes Close wait for a handler, and keeps net/http from surviving a panic in it: a broken invariant must crash.
 func (in *inbound) method(spec connect.Spec, serve func(context.Context, connect.ServerStream) error) connect.Method {
-	m := in.peer.mesh
+	m := in.peer.transport
 	return connect.Method{Spec: spec, Handler: func(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
 		m.serving.RLock()
 		defer m.serving.RUnlock()

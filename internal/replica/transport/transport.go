@@ -65,8 +65,8 @@ const (
 	abandonTicks = 100 // The connection is closed.
 )
 
-// Network is what the rest of a node sees of the mesh. Peers are named by their
-// position in [Config.Peers], and their workers by [At].
+// Network is what the rest of a node sees of the transport. Peers are named by their position in
+// [Config.Peers], and their workers by [At].
 type Network interface {
 	// Send queues msg and never blocks. The slice is shared, so nobody may modify
 	// it afterwards. It is dropped if the link is down, the queue is full, or to
@@ -109,7 +109,7 @@ type Peer struct {
 	Only Topic
 }
 
-// Config describes one node's place in the mesh.
+// Config describes one node's place in the transport.
 type Config struct {
 	Self   int // This node's position in Peers.
 	Worker int // Which of the node's workers this process is, or 0.
@@ -121,8 +121,8 @@ type Config struct {
 	Log     *slog.Logger // Nil logs nothing.
 }
 
-// A Mesh is a [Network] over TCP and TLS.
-type Mesh struct {
+// A Transport is a [Network] over TCP and TLS.
+type Transport struct {
 	config Config
 	key    [32]byte
 	log    *slog.Logger
@@ -138,21 +138,21 @@ type Mesh struct {
 	budgets [256]*budgets // By node. They outlast its connections, and need linking.
 	serving sync.RWMutex  // Read-locked while a stream is being served.
 
-	listener   net.Listener
-	lobby      lobby
-	notice     atomic.Pointer[[]byte]
-	strangers  throttle
-	ctx        context.Context
-	stop       context.CancelFunc
-	goroutines sync.WaitGroup
+	listener        net.Listener
+	handshakePool   handshakePool
+	notice          atomic.Pointer[[]byte]
+	unauthenticated throttle
+	ctx             context.Context
+	stop            context.CancelFunc
+	goroutines      sync.WaitGroup
 }
 
-var _ Network = (*Mesh)(nil)
+var _ Network = (*Transport)(nil)
 
 // A peer is everything that we keep about one other process.
 type peer struct {
 	Peer
-	mesh       *Mesh
+	transport  *Transport
 	index      int // Of its node.
 	ctx        context.Context
 	drop       context.CancelFunc
@@ -172,15 +172,15 @@ type peer struct {
 	calls map[*call]bool
 }
 
-// New checks the configuration and returns a mesh that is not yet started.
-func New(c Config) (*Mesh, error) {
+// New checks the configuration and returns a transport that is not yet started.
+func New(c Config) (*Transport, error) {
 	if c.Self < 0 || c.Self >= len(c.Peers) {
 		return nil, fmt.Errorf("transport: node %d is not among the %d peers", c.Self, len(c.Peers))
 	}
 	if len(c.Key) != ed25519.PrivateKeySize || [32]byte(c.Key.Public().(ed25519.PublicKey)) != c.Peers[c.Self].Key {
 		return nil, fmt.Errorf("transport: the private key is not that of node %d", c.Self)
 	}
-	m := &Mesh{config: c, key: c.Peers[c.Self].Key, log: c.Log, process: rand.Uint64()}
+	m := &Transport{config: c, key: c.Peers[c.Self].Key, log: c.Log, process: rand.Uint64()}
 	if m.log == nil {
 		m.log = slog.New(slog.DiscardHandler)
 	}
@@ -199,7 +199,7 @@ func New(c Config) (*Mesh, error) {
 }
 
 // Handle implements [Network].
-func (m *Mesh) Handle(topic Topic, h func(from int, msg []byte)) {
+func (m *Transport) Handle(topic Topic, h func(from int, msg []byte)) {
 	if m.listener != nil || m.handlers[topic] != nil {
 		panic(fmt.Sprintf("transport: handler for topic %d set twice or after Start", topic))
 	}
@@ -207,7 +207,7 @@ func (m *Mesh) Handle(topic Topic, h func(from int, msg []byte)) {
 }
 
 // Serve implements [Network].
-func (m *Mesh) Serve(topic Topic, h func(from int, request []byte) ([]byte, error)) {
+func (m *Transport) Serve(topic Topic, h func(from int, request []byte) ([]byte, error)) {
 	if m.listener != nil || m.servers[topic] != nil {
 		panic(fmt.Sprintf("transport: server for topic %d set twice or after Start", topic))
 	}
@@ -215,7 +215,7 @@ func (m *Mesh) Serve(topic Topic, h func(from int, request []byte) ([]byte, erro
 }
 
 // Start implements [Network].
-func (m *Mesh) Start() error {
+func (m *Transport) Start() error {
 	if m.listener != nil || m.ctx.Err() != nil {
 		return errors.New("transport: started twice or after Close")
 	}
@@ -235,7 +235,7 @@ func (m *Mesh) Start() error {
 }
 
 // Close implements [Network].
-func (m *Mesh) Close() error {
+func (m *Transport) Close() error {
 	m.linking.Lock()
 	m.stop()
 	m.linking.Unlock()
@@ -249,7 +249,7 @@ func (m *Mesh) Close() error {
 }
 
 // Send implements [Network].
-func (m *Mesh) Send(to int, lane Lane, topic Topic, msg []byte) {
+func (m *Transport) Send(to int, lane Lane, topic Topic, msg []byte) {
 	p := m.peer(to)
 	if p == nil {
 		return
@@ -261,7 +261,7 @@ func (m *Mesh) Send(to int, lane Lane, topic Topic, msg []byte) {
 }
 
 // Backlog implements [Network].
-func (m *Mesh) Backlog(to int) int {
+func (m *Transport) Backlog(to int) int {
 	p := m.peer(to)
 	if p == nil {
 		return 0
@@ -276,7 +276,7 @@ func (m *Mesh) Backlog(to int) int {
 }
 
 // Alive implements [Network].
-func (m *Mesh) Alive(peer int) bool {
+func (m *Transport) Alive(peer int) bool {
 	p := m.peer(peer)
 	if p == nil {
 		return peer == m.self()
@@ -285,7 +285,7 @@ func (m *Mesh) Alive(peer int) bool {
 }
 
 // keepTime is the one timer of a healthy mesh, so an idle node seldom wakes.
-func (m *Mesh) keepTime() {
+func (m *Transport) keepTime() {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	for {

@@ -81,7 +81,7 @@ func (p *proxy) carry(near net.Conn) {
 }
 
 type node struct {
-	*Mesh
+	*Transport
 	inbox chan []byte
 	mu    sync.Mutex
 	logs  strings.Builder
@@ -119,17 +119,17 @@ func (p *pair) config(self int) Config {
 	return c
 }
 
-func (p *pair) start(c Config, setUp ...func(*Mesh)) *node {
+func (p *pair) start(c Config, setUp ...func(*Transport)) *node {
 	n := &node{inbox: make(chan []byte, 1<<16)}
 	c.Log = slog.New(slog.NewTextHandler(n, nil))
 	var err error
-	if n.Mesh, err = New(c); err != nil {
+	if n.Transport, err = New(c); err != nil {
 		p.Fatal(err)
 	}
 	n.Handle(topicInbox, func(_ int, msg []byte) { n.inbox <- msg })
 	n.Serve(topicInbox, func(_ int, request []byte) ([]byte, error) { return request, nil })
 	for _, f := range setUp {
-		f(n.Mesh)
+		f(n.Transport)
 	}
 	if err := n.Start(); err != nil {
 		p.Fatal(err)
@@ -140,7 +140,7 @@ func (p *pair) start(c Config, setUp ...func(*Mesh)) *node {
 }
 
 // linked starts both nodes, the second with extra handlers, and waits for their links.
-func (p *pair) linked(setUp ...func(*Mesh)) (a, b *node) {
+func (p *pair) linked(setUp ...func(*Transport)) (a, b *node) {
 	a, b = p.start(p.config(0)), p.start(p.config(1), setUp...)
 	eventually(p, "the links are up", func() bool { return a.reaches(1) && b.reaches(0) })
 	return a, b
@@ -176,10 +176,10 @@ func getsThrough(t testing.TB, from, to *node, lane Lane, msg string) {
 }
 
 // blocking returns handlers for topicTest that wait until release is called.
-func blocking() (setUp func(*Mesh), entered *atomic.Int32, release func()) {
+func blocking() (setUp func(*Transport), entered *atomic.Int32, release func()) {
 	gate, entered := make(chan struct{}), new(atomic.Int32)
 	wait := func() { entered.Add(1); <-gate }
-	return func(m *Mesh) {
+	return func(m *Transport) {
 		m.Handle(topicTest, func(int, []byte) { wait() })
 		m.Serve(topicTest, func(int, []byte) ([]byte, error) { wait(); return nil, nil })
 	}, entered, sync.OnceFunc(func() { close(gate) })
@@ -209,7 +209,7 @@ func TestMessagesArriveWholeAndInOrder(t *testing.T) {
 func TestCalls(t *testing.T) {
 	t.Parallel()
 	tooLarge := make([]byte, MaxReply+1)
-	a, _ := newPair(t).linked(func(m *Mesh) {
+	a, _ := newPair(t).linked(func(m *Transport) {
 		m.Serve(topicTest, func(from int, request []byte) ([]byte, error) {
 			if len(request) > 0 {
 				return tooLarge, nil
@@ -342,7 +342,7 @@ func TestWrongPartiesAreRefused(t *testing.T) {
 	}{
 		"other genesis": {func(c *Config) { c.Genesis[0]++ }, "different genesis"},
 		"other key":     {func(c *Config) { c.Key, c.Peers[1].Key = keyOf(9), [32]byte(keyOf(9)[32:]) }, "not the one in the roster"},
-		"no address":    {func(c *Config) { c.Peers[0].Address = "" }, "refused a stranger"},
+		"no address":    {func(c *Config) { c.Peers[0].Address = "" }, "refused an unauthenticated client"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -376,11 +376,11 @@ func TestMalformedFrameCostsOnlyTheConnection(t *testing.T) {
 	getsThrough(t, a, b, Urgent, "forgiven")
 }
 
-func TestIdleStrangersCannotKeepPeersOut(t *testing.T) {
+func TestIdleUnauthenticatedClientsCannotKeepPeersOut(t *testing.T) {
 	t.Parallel()
 	p := newPair(t)
 	a := p.start(p.config(0))
-	for range maxLobby + 50 {
+	for range maxHandshakes + 50 {
 		c, err := net.Dial("tcp", a.listener.Addr().String())
 		if err != nil {
 			t.Fatal(err)
@@ -388,11 +388,11 @@ func TestIdleStrangersCannotKeepPeersOut(t *testing.T) {
 		defer c.Close()
 		io.ReadFull(c, make([]byte, len(greeting)))
 	}
-	a.lobby.mu.Lock()
-	if n := len(a.lobby.waiting); n > maxLobby {
-		t.Errorf("%d are in the lobby", n)
+	a.handshakePool.mu.Lock()
+	if n := len(a.handshakePool.waiting); n > maxHandshakes {
+		t.Errorf("%d are in the handshake pool", n)
 	}
-	a.lobby.mu.Unlock()
+	a.handshakePool.mu.Unlock()
 	getsThrough(t, p.start(p.config(1)), a, Urgent, "let in")
 }
 
@@ -430,14 +430,14 @@ func BenchmarkHeal(b *testing.B) {
 }
 
 // direct links two nodes without proxies, and has the second answer topicTest with an empty message.
-func direct(b *testing.B, setUp ...func(*Mesh)) (from, to *node) {
+func direct(b *testing.B, setUp ...func(*Transport)) (from, to *node) {
 	p := newPair(b)
 	configs := []Config{p.config(0), p.config(1)}
 	for i, proxy := range p.proxies {
 		proxy.Close()
 		configs[i].Listen = proxy.Addr().String()
 	}
-	from, to = p.start(configs[0]), p.start(configs[1], func(m *Mesh) {
+	from, to = p.start(configs[0]), p.start(configs[1], func(m *Transport) {
 		m.Handle(topicTest, func(from int, _ []byte) { m.Send(from, Urgent, topicInbox, nil) })
 		for _, f := range setUp {
 			f(m)

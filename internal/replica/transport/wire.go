@@ -128,8 +128,8 @@ func (c *corked) flush() error {
 	return err
 }
 
-// A buffered connection sits below TLS, and reads through r. That begins as the
-// bare connection, so that strangers cost no buffer.
+// A buffered connection sits below TLS, and reads through r. That begins as the bare connection, so
+// that unauthenticated clients cost no buffer.
 type buffered struct {
 	net.Conn
 	r io.Reader

@@ -1,5 +1,5 @@
-// Package apiserver is what the public API of an authority and of a ledger have in
-// common: the listener, passes, a fair share of capacity, and the node's own service.
+// Package apiserver is what the public API of an authority and of a ledger have in common: the
+// listener, auth tokens, a fair share of capacity, and the node's own service.
 package apiserver
 
 import (
@@ -30,13 +30,13 @@ import (
 const (
 	// readTimeout is how long a request may take to arrive.
 	readTimeout = 30 * time.Second
-	// RowsPerView is how many rows a call looks up before it lets the machine take a block.
+	// RowsPerView is how many rows a call looks up before it lets the state machine take a block.
 	RowsPerView = 64
 	// ResubmitInterval is how long a call waits to see its entry ordered before it submits it again.
 	ResubmitInterval = 500 * time.Millisecond
 )
 
-// Cycles says which cycles a node has seen closed and committed. It must not wait for a machine.
+// Cycles says which cycles a node has seen closed and committed. It must not wait for a state machine.
 type Cycles func() (closed, settled uint64)
 
 // API has the node serve its own service and those that register adds, on one port.
@@ -59,7 +59,7 @@ func API(n *replica.Node, cycles Cycles, register func(*connect.Server), filters
 			return err
 		}
 		server := &http.Server{
-			Handler:           newDoor(withVersions(n.Net, mux), anyPass(n), &n.Monitor.Intake),
+			Handler:           newAdmissionFilter(withVersions(n.Net, mux), anyAuthToken(n), &n.Monitor.Intake),
 			TLSConfig:         tlspin.Server(n.Config.Keys.Link),
 			ReadHeaderTimeout: 10 * time.Second, ReadTimeout: readTimeout, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: 16 << 10,
 			HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: 1024, MaxReceiveBufferPerConnection: 4<<20 - 1, SendPingTimeout: time.Minute},
@@ -95,7 +95,7 @@ func crashOnPanic(n *replica.Node) connect.ServerInterceptor {
 	}
 }
 
-// countCalls leaves out those that the door turned away, which never named a procedure.
+// countCalls leaves out those that the admission filter turned away, which never named a procedure.
 func countCalls(n *replica.Node) connect.ServerInterceptor {
 	calls := n.Monitor.NewCounterVec(prometheus.CounterOpts{
 		Name: "calls_total", Help: "Calls to the API that have ended: OK, FAILED, or the reason for which they were refused as a whole.",
@@ -160,9 +160,9 @@ func (s nodeService) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoRe
 func (s nodeService) GetEvidence(context.Context, *pb.GetEvidenceRequest) (*pb.GetEvidenceResponse, error) {
 	response := new(pb.GetEvidenceResponse)
 	for _, e := range s.node.Evidence() {
-		evidence := &pb.Evidence{Slot: e.A.Statement.Slot.String(), Proof: e.Append(nil)}
-		for _, liar := range s.node.Net().Convicts(e) {
-			evidence.Liars = append(evidence.Liars, liar.String())
+		evidence := &pb.Evidence{Slot: e.A.Claim.Slot.String(), Proof: e.Append(nil)}
+		for _, equivocator := range s.node.Net().Equivocators(e) {
+			evidence.Liars = append(evidence.Liars, equivocator.String())
 		}
 		response.Evidence = append(response.Evidence, evidence)
 	}

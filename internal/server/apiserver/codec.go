@@ -62,13 +62,13 @@ func (c codec) UnmarshalRead(ctx context.Context, src io.Reader, message any) (e
 	return err
 }
 
-// binaryParts counts the fields of a request, and the postings of its orders. It
-// stops at anything malformed, as decoding will.
+// binaryParts counts the fields of a request, and the postings of its ledger transactions. It stops at
+// anything malformed, as decoding will.
 func binaryParts(data []byte, message any) (parts int) {
-	const orders, postings = 2, 4
+	const transactions, postings = 2, 4
 	_, nested := message.(*pb.PlaceOrdersRequest)
 	eachField(data, func(number protowire.Number, value []byte) bool {
-		if parts++; nested && number == orders {
+		if parts++; nested && number == transactions {
 			eachField(value, func(number protowire.Number, _ []byte) bool {
 				if number == postings {
 					parts++

@@ -6,13 +6,13 @@ import (
 	"sync"
 )
 
-// pieceRows is a piece of work: enough to verify signatures at the best price, and
-// little enough that nobody waits long behind it.
-const pieceRows = 1024
+// chunkRows is the size of one chunk of work: enough to verify signatures at the best price, and little enough that
+// nobody waits long behind it.
+const chunkRows = 1024
 
-// Cores runs one kind of work on only some of the cores, so that however much
-// arrives, the log and the machines still run. One caller may use them all, but
-// has no more pieces than that in line, so another waits only a moment.
+// Cores runs one kind of work on only some of the cores, so that however much arrives, the log and the
+// state machines still run. One caller may use them all, but has no more chunks than that in line, so
+// another waits only a moment.
 type Cores struct {
 	running chan struct{}
 	inLine  sync.Map // a channel for each caller; there are only so many members and peers
@@ -73,23 +73,23 @@ func (c *Cores) Stretch(ctx context.Context, caller string, work func(pause func
 	return err
 }
 
-// Map works through rows in pieces, side by side, and returns a result for each row.
+// Map works through rows in chunks, side by side, and returns a result for each row.
 func Map[Row, Result any](c *Cores, caller string, rows []Row, work func([]Row) []Result) []Result {
 	results := make([]Result, len(rows))
-	var pieces sync.WaitGroup
-	for from := 0; from < len(rows); from += pieceRows {
-		to := min(from+pieceRows, len(rows))
+	var chunks sync.WaitGroup
+	for from := 0; from < len(rows); from += chunkRows {
+		to := min(from+chunkRows, len(rows))
 		line, _ := c.take(context.Background(), caller)
-		piece := func() {
+		chunk := func() {
 			defer c.give(line)
 			copy(results[from:], work(rows[from:to]))
 		}
 		if to == len(rows) {
-			piece()
+			chunk()
 		} else {
-			pieces.Go(piece)
+			chunks.Go(chunk)
 		}
 	}
-	pieces.Wait()
+	chunks.Wait()
 	return results
 }

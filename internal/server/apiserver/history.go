@@ -16,34 +16,34 @@ import (
 )
 
 const (
-	// tapePatience is how long a node that lags may take to reach a frame that it is to sign for.
-	tapePatience = 5 * time.Second
-	// tapeMessage is the most bytes in one message of a tape.
-	tapeMessage = 1 << 20
-	// Each caller may have so many calls about tapes under way.
-	tapeCalls = 16
+	// auditLogTimeout is how long a node that lags may take to reach an audit record that it is to sign for.
+	auditLogTimeout = 5 * time.Second
+	// auditLogMessage is the most bytes in one message of an audit log.
+	auditLogMessage = 1 << 20
+	// Each caller may have so many calls about audit logs under way.
+	auditLogCalls = 16
 )
 
-// Tapes returns the tape of a shard, or for nil the node's main one. It returns nil if there is none.
-type Tapes func(shard *uint32) *auditlog.Tape
+// AuditLogs returns the audit log of a shard, or for nil the node's main one. It returns nil if there is none.
+type AuditLogs func(shard *uint32) *auditlog.Log
 
-// History serves a node's tapes to those who run its group.
-func History(n *replica.Node, tapes Tapes) korvanev1connect.HistoryServiceHandler {
+// History serves a node's audit logs to those who run its group.
+func History(n *replica.Node, auditLogs AuditLogs) korvanev1connect.HistoryServiceHandler {
 	runsGroup := func(caller string) bool { return IsOperator(caller) || caller == "" } // An issuer has no name.
-	return &history{n, tapes, NewGate(n, 2*protocol.Authorities*tapeCalls*minCost).Share(tapeCalls * minCost).Only(runsGroup)}
+	return &history{n, auditLogs, NewLimiter(n, 2*protocol.Authorities*auditLogCalls*minCost).Share(auditLogCalls * minCost).Only(runsGroup)}
 }
 
 type history struct {
-	node  *replica.Node
-	tapes Tapes
-	gate  *Gate
+	node      *replica.Node
+	auditLogs AuditLogs
+	limiter   *Limiter
 }
 
-func (h *history) enter(ctx context.Context, pass *pb.Pass, shard *uint32) (t *auditlog.Tape, leave func(), err error) {
-	if leave, err = h.gate.Enter(ctx, pass, 0, 0); err != nil {
+func (h *history) enter(ctx context.Context, authToken *pb.Pass, shard *uint32) (t *auditlog.Log, leave func(), err error) {
+	if leave, err = h.limiter.Enter(ctx, authToken, 0, 0); err != nil {
 		return nil, nil, err
 	}
-	if t = h.tapes(shard); t == nil {
+	if t = h.auditLogs(shard); t == nil {
 		leave()
 		return nil, nil, api.Error(protocol.Malformed)
 	}
@@ -58,14 +58,14 @@ func (h *history) SignTape(ctx context.Context, request *pb.SignTapeRequest) (*p
 	defer leave()
 	head, reached := t.Head(), true
 	if request.Frames != nil {
-		ctx, cancel := context.WithTimeout(ctx, tapePatience)
+		ctx, cancel := context.WithTimeout(ctx, auditLogTimeout)
 		defer cancel()
-		for t.Head().Frames < *request.Frames && idle.For(ctx, replica.RetryInterval/10) == nil {
+		for t.Head().AuditRecords < *request.Frames && idle.For(ctx, replica.RetryInterval/10) == nil {
 		}
 		head, reached = t.HeadAt(*request.Frames)
 	}
 	if reached {
-		if share, ok := h.node.Sign(head.Anchor(h.node.Net(), h.node.Group)); ok {
+		if share, ok := h.node.Sign(head.SignedHead(h.node.Net(), h.node.Group)); ok {
 			return &pb.SignTapeResponse{Attestation: share.Append(nil)}, nil
 		}
 	}
@@ -78,22 +78,22 @@ func (h *history) ReadTape(ctx context.Context, request *pb.ReadTapeRequest, str
 		return err
 	}
 	defer leave()
-	if t.Head().Frames < request.Frames {
+	if t.Head().AuditRecords < request.Frames {
 		return api.Error(protocol.NotReady)
 	}
-	w := bufio.NewWriterSize(tapeSender{stream}, tapeMessage)
+	w := bufio.NewWriterSize(auditLogSender{stream}, auditLogMessage)
 	if err := t.Copy(w, request.Frames, func(hash protocol.Hash) ([]byte, error) { return h.node.Blob(ctx, hash) }); err != nil {
 		return err
 	}
 	return w.Flush()
 }
 
-type tapeSender struct {
+type auditLogSender struct {
 	stream korvanev1connect.HistoryServiceReadTapeServerStream
 }
 
-func (s tapeSender) Write(data []byte) (int, error) {
-	for part := range slices.Chunk(data, tapeMessage) {
+func (s auditLogSender) Write(data []byte) (int, error) {
+	for part := range slices.Chunk(data, auditLogMessage) {
 		if err := s.stream.Send(&pb.ReadTapeResponse{Data: part}); err != nil {
 			return 0, err
 		}

@@ -5,39 +5,39 @@ import (
 	"sync"
 )
 
-// So many connections are kept of those that have shown a good pass, and of those that have not.
+// So many connections are kept of those that have shown a good auth token, and of those that have not.
 const (
-	maxMemberConnections   = 8192
-	maxStrangerConnections = 2048
+	maxMemberConnections          = 8192
+	maxUnauthenticatedConnections = 2048
 )
 
 // usualConnections is more than a member needs, since each carries a thousand calls at once.
 const usualConnections = 4
 
-// A listener always accepts. It makes room by closing an old connection of the
-// member, or the stranger's address, that has the most.
+// A listener always accepts. It makes room by closing an old connection of the member, or the
+// unauthenticated client's address, that has the most.
 type listener struct {
 	net.Listener
-	members, strangers *crowd
+	members, unauthenticated *evictionPool
 }
 
 func newListener(l net.Listener) listener {
-	return listener{l, newCrowd(maxMemberConnections), newCrowd(maxStrangerConnections)}
+	return listener{l, newEvictionPool(maxMemberConnections), newEvictionPool(maxUnauthenticatedConnections)}
 }
 
-// Limit keeps a port with no passes to so many connections, in the same way. A limit that
-// stopped accepting instead would let one stranger's idle connections keep everybody out.
+// Limit keeps a port with no auth tokens to so many connections, in the same way. A limit that stopped
+// accepting instead would let one unauthenticated client's idle connections keep everybody out.
 func Limit(l net.Listener, connections int) net.Listener {
-	return listener{l, newCrowd(0), newCrowd(connections)}
+	return listener{l, newEvictionPool(0), newEvictionPool(connections)}
 }
 
 // A connection knows its place with the listener.
 type connection struct {
 	net.Conn
-	listener             listener
-	address              string
-	asMember, asStranger place
-	known                sync.Once
+	listener                    listener
+	address                     string
+	asMember, asUnauthenticated place
+	known                       sync.Once
 	// usual says that it is one of a member's first few. It is set by belongsTo.
 	usual bool
 }
@@ -52,22 +52,22 @@ func (l listener) Accept() (net.Conn, error) {
 	prefix, _ := address.Prefix(min(address.BitLen(), 64))
 	c := &connection{Conn: raw, listener: l, address: prefix.String()}
 	c.asMember.evict = func() { go raw.Close() }
-	c.asStranger.evict = c.asMember.evict
-	l.strangers.join(&c.asStranger, c.address, 1)
+	c.asUnauthenticated.evict = c.asMember.evict
+	l.unauthenticated.join(&c.asUnauthenticated, c.address, 1)
 	return c, nil
 }
 
 // belongsTo counts the connection as that of the first member to use it.
 func (c *connection) belongsTo(member string) {
 	c.known.Do(func() {
-		c.listener.strangers.leave(&c.asStranger)
+		c.listener.unauthenticated.leave(&c.asUnauthenticated)
 		c.usual = c.listener.members.join(&c.asMember, member, 1) <= usualConnections
 	})
 }
 
 func (c *connection) Close() error {
 	c.known.Do(func() {}) // A call that is still running must not find it a new place.
-	c.listener.strangers.leave(&c.asStranger)
+	c.listener.unauthenticated.leave(&c.asUnauthenticated)
 	c.listener.members.leave(&c.asMember)
 	return c.Conn.Close()
 }

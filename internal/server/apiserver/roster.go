@@ -20,12 +20,12 @@ func (s rosterService) GetHandovers(_ context.Context, request *pb.GetHandoversR
 	return response, nil
 }
 
-// withVersions lets any honest answer tell a client that its roster or its edition is out of date.
+// withVersions lets any honest answer tell a client that its roster or its configuration version is out of date.
 func withVersions(latest func() *protocol.Network, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		net := latest()
-		if net.Edition > 0 {
-			w.Header().Set(api.EditionHeader, strconv.FormatUint(uint64(net.Edition), 10))
+		if net.ConfigVersion > 0 {
+			w.Header().Set(api.ConfigVersionHeader, strconv.FormatUint(uint64(net.ConfigVersion), 10))
 		}
 		if epoch := net.Epoch(); epoch > 0 {
 			w.Header().Set(api.EpochHeader, strconv.FormatUint(uint64(epoch), 10))

@@ -12,21 +12,21 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A Row is something that a member signed for a log: an order or a request.
+// A Row is something that a member signed for a log: a ledger transaction or a request.
 type Row interface {
 	Append([]byte) []byte
 	Signer() string
 }
 
-// A Governed machine knows which edition it has reached.
+// A Governed state machine knows which configuration version it has reached.
 type Governed[Out any] interface {
-	machine.Machine[Out]
+	machine.StateMachine[Out]
 	Network() *protocol.Network
 }
 
-// Sure turns a refusal into NotReady if it may be wrong, because the caller knows a later edition.
-func Sure(net *protocol.Network, pass *pb.Pass, reason protocol.Reason) protocol.Reason {
-	if reason.Dated() && pass.GetEdition() > net.Edition {
+// Sure turns a refusal into NotReady if it may be wrong, because the caller knows a later configuration version.
+func Sure(net *protocol.Network, authToken *pb.Pass, reason protocol.Reason) protocol.Reason {
+	if reason.Dated() && authToken.GetEdition() > net.ConfigVersion {
 		return protocol.NotReady
 	}
 	return reason
@@ -56,10 +56,10 @@ func (c *Claims[R]) release(rows []R) {
 	}
 }
 
-// Decide has the log order each row in which check finds no fault, and waits for
-// all their results. Look says whether a machine has seen a row, and gives its
-// result once there is one. Decide calls leave when the work is over.
-func Decide[R Row, M Governed[Out], Out any](ctx context.Context, n *replica.Node, f *replica.Follower[M, Out], claims *Claims[R], pass *pb.Pass,
+// Decide has the log order each row in which check finds no fault, and waits for all their results.
+// Look says whether a state machine has seen a row, and gives its result once there is one. Decide
+// calls leave when the work is over.
+func Decide[R Row, M Governed[Out], Out any](ctx context.Context, n *replica.Node, f *replica.Follower[M, Out], claims *Claims[R], authToken *pb.Pass,
 	rows []R, check func(*protocol.Network) []protocol.Reason, look func(M, *R) (result *pb.Result, ordered bool), leave func()) ([]*pb.Result, error) {
 	var net *protocol.Network
 	f.View(func(m M) { net = m.Network() })
@@ -67,7 +67,7 @@ func Decide[R Row, M Governed[Out], Out any](ctx context.Context, n *replica.Nod
 	// A row whose key is replaced keeps the result that it has. If it has none, it never will.
 	follow := func(m M, i int) (*pb.Result, bool) {
 		result, ordered := look(m, &rows[i])
-		if signer, ok := net.Member(rows[i].Signer()); ok && !ordered && (faults[i] == protocol.KeyReplaced || m.Network().KeyReplaced(signer, net.Edition)) {
+		if signer, ok := net.Member(rows[i].Signer()); ok && !ordered && (faults[i] == protocol.KeyReplaced || m.Network().KeyReplaced(signer, net.ConfigVersion)) {
 			return &pb.Result{Refusal: api.Refusal(protocol.KeyReplaced, "")}, true
 		}
 		return result, ordered
@@ -79,7 +79,7 @@ func Decide[R Row, M Governed[Out], Out any](ctx context.Context, n *replica.Nod
 		if fault == protocol.OK || fault == protocol.KeyReplaced {
 			open = append(open, i)
 		} else {
-			results[i] = &pb.Result{Refusal: api.Refusal(Sure(net, pass, fault), "")}
+			results[i] = &pb.Result{Refusal: api.Refusal(Sure(net, authToken, fault), "")}
 		}
 	}
 

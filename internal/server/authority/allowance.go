@@ -17,13 +17,13 @@ const (
 	// allowancePerSecond is how fast a spent allowance comes back by itself. At this rate one caller
 	// can add about 200 MB a day to every authority's history through each process that takes rows.
 	allowancePerSecond = 10
-	// idleCallRows is the least that a call costs if it saves nothing, since it may take a whole batch.
-	idleCallRows = 8
+	// noOpCallRows is the least that a call costs if it saves nothing, since it may take a whole batch.
+	noOpCallRows = 8
 
 	// Peers stop vouching for an authority that has spent its own budget of such rows in a shard. It therefore
-	// takes none once only idleRowsReserve are left, which is more than its gate lets be under way. From twice
+	// takes none once only noOpRowsReserve are left, which is more than its limiter lets be under way. From twice
 	// that it takes them only from callers that have spent under lightUse, so that a few cannot shut out the rest.
-	idleRowsReserve = 1 << 16
+	noOpRowsReserve = 1 << 16
 	lightUse        = 1 << 12
 )
 
@@ -58,7 +58,7 @@ func (a *allowances) current(caller string, now time.Time) float64 {
 // charge notes how many of a call's ordered rows saved something, and how many did not.
 func (a *allowances) charge(caller string, saved, idle int, now time.Time) {
 	if saved == 0 && idle > 0 {
-		idle = max(idle, idleCallRows)
+		idle = max(idle, noOpCallRows)
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -71,7 +71,7 @@ func (a *allowances) charge(caller string, saved, idle int, now time.Time) {
 
 // usableAllowance returns how much of a caller's allowance this authority can afford, with so much of its own budget left.
 func usableAllowance(allowance int, originLeft int64) int {
-	if originLeft < idleRowsReserve || originLeft < 2*idleRowsReserve && allowance < maxAllowance-lightUse {
+	if originLeft < noOpRowsReserve || originLeft < 2*noOpRowsReserve && allowance < maxAllowance-lightUse {
 		return 0
 	}
 	return allowance
@@ -91,7 +91,7 @@ type claims struct {
 //
 // An identity has one place, since one saved cancellation would leave both an obligation and its cancellation with nothing to save.
 // A member has places for half of its headroom, since one saved obligation takes headroom from two members.
-func (d *desk) claim(p *parcel, o *protocol.Obligation, headroom [2]int64) bool {
+func (d *batcher) claim(p *parcel, o *protocol.Obligation, headroom [2]int64) bool {
 	c := &d.claims
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -109,7 +109,7 @@ func (d *desk) claim(p *parcel, o *protocol.Obligation, headroom [2]int64) bool 
 	return true
 }
 
-func (d *desk) release(identities []protocol.Identity) {
+func (d *batcher) release(identities []protocol.Identity) {
 	c := &d.claims
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -124,8 +124,8 @@ func (d *desk) release(identities []protocol.Identity) {
 // member's limit would keep out, and the rows that save nothing once their caller's allowance is spent.
 // It returns what is left of the allowance. Usually neither is near, and no row is looked at.
 // The caller must release the parcel's claims once its batch is done.
-func (d *desk) screen(p *parcel, allowance int, refuse func(row int, reason protocol.Reason)) int {
-	usable := usableAllowance(allowance, d.idleRowsLeft[d.node.ID.Index()].Load())
+func (d *batcher) screen(p *parcel, allowance int, refuse func(row int, reason protocol.Reason)) int {
+	usable := usableAllowance(allowance, d.noOpRowsLeft[d.node.ID.Index()].Load())
 	if usable >= len(p.rows) && !d.limitReached.Load() {
 		return allowance
 	}
@@ -133,7 +133,7 @@ func (d *desk) screen(p *parcel, allowance int, refuse func(row int, reason prot
 	for some := range slices.Chunk(upTo(len(p.rows)), apiserver.RowsPerView) {
 		d.shard.View(func(shard *intake.Shard) {
 			for _, i := range some {
-				switch reason, saves := shard.Preview(&p.obligations[i], p.edition); {
+				switch reason, saves := shard.Preview(&p.obligations[i], p.configVersion); {
 				case reason == protocol.ObligationLimit:
 					refuse(p.rows[i], reason)
 				case saves && d.claim(p, &p.obligations[i], shard.Headroom(&p.obligations[i])):

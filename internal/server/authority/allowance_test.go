@@ -26,21 +26,21 @@ func TestOnlyRowsThatSaveNothingSpendAnAllowance(t *testing.T) {
 	now = now.Add(time.Minute)
 	want("a minute later", "mallory", 60*allowancePerSecond)
 	a.charge("mallory", 0, 1, now)
-	want("after a call with one retry", "mallory", 60*allowancePerSecond-idleCallRows)
+	want("after a call with one retry", "mallory", 60*allowancePerSecond-noOpCallRows)
 	now = now.Add(24 * time.Hour)
 	want("a day later", "mallory", maxAllowance)
 }
 
-func TestAnAuthorityKeepsWellWithinItsOwnBudgetOfIdleRows(t *testing.T) {
+func TestAnAuthorityKeepsWellWithinItsOwnBudgetOfNoOpRows(t *testing.T) {
 	const light, heavy = maxAllowance - 10, maxAllowance / 2
 	for _, c := range []struct {
 		originLeft      int64
 		allowance, want int
 	}{
-		{originLeft: 2 * idleRowsReserve, allowance: heavy, want: heavy},
-		{originLeft: 2*idleRowsReserve - 1, allowance: heavy, want: 0},
-		{originLeft: idleRowsReserve, allowance: light, want: light},
-		{originLeft: idleRowsReserve - 1, allowance: light, want: 0},
+		{originLeft: 2 * noOpRowsReserve, allowance: heavy, want: heavy},
+		{originLeft: 2*noOpRowsReserve - 1, allowance: heavy, want: 0},
+		{originLeft: noOpRowsReserve, allowance: light, want: light},
+		{originLeft: noOpRowsReserve - 1, allowance: light, want: 0},
 	} {
 		if got := usableAllowance(c.allowance, c.originLeft); got != c.want {
 			t.Errorf("%+v: got %d", c, got)
@@ -49,7 +49,7 @@ func TestAnAuthorityKeepsWellWithinItsOwnBudgetOfIdleRows(t *testing.T) {
 }
 
 func TestOnlyOneCopyOfANewRowIsLetInWithoutAnAllowance(t *testing.T) {
-	var d desk
+	var d batcher
 	var first, second parcel
 	ample := [2]int64{100, 100}
 	row := protocol.Obligation{Identity: protocol.Identity{Buyer: "ada", Seller: "bob", TradeID: "1"}}
@@ -68,14 +68,14 @@ func TestOnlyOneCopyOfANewRowIsLetInWithoutAnAllowance(t *testing.T) {
 
 // Two members send an obligation and its cancellation to this authority, and the cancellation alone to another, which
 // is quicker. One saved row gives the budget one row back, so only one of the two may be let in here without an allowance.
-func TestRacingAnotherAuthorityCannotSpendTheBudgetOfIdleRows(t *testing.T) {
+func TestRacingAnotherAuthorityCannotSpendTheBudgetOfNoOpRows(t *testing.T) {
 	w := story.New(t, func(g *protocol.Genesis) { g.Shards = 1 })
 	shard := w.Shards[0]
 	retried := w.NewTrade("ada", "bob", "GILT", 1, 1)
 	w.Submit(slices.Repeat([]protocol.Obligation{retried}, 100)...)
-	before := shard.IdleRowsLeft(0)
+	before := shard.NoOpRowsLeft(0)
 
-	var d desk
+	var d batcher
 	for range 10 {
 		var p parcel
 		var admitted []protocol.Obligation
@@ -90,11 +90,11 @@ func TestRacingAnotherAuthorityCannotSpendTheBudgetOfIdleRows(t *testing.T) {
 		w.Submit(admitted...)
 		d.release(p.claims)
 	}
-	story.Want(t, "the budget after ten lost races", shard.IdleRowsLeft(0), before)
+	story.Want(t, "the budget after ten lost races", shard.NoOpRowsLeft(0), before)
 }
 
 // While rows that seem new wait at this authority, two of their parties use up their limits through another.
-func TestRacingTheObligationLimitCannotSpendTheBudgetOfIdleRows(t *testing.T) {
+func TestRacingTheObligationLimitCannotSpendTheBudgetOfNoOpRows(t *testing.T) {
 	const limit = 10
 	w := story.New(t, func(g *protocol.Genesis) {
 		g.Shards = 1
@@ -105,9 +105,9 @@ func TestRacingTheObligationLimitCannotSpendTheBudgetOfIdleRows(t *testing.T) {
 	w.Submit(retried)
 	w.Cut()
 	w.Submit(slices.Repeat([]protocol.Obligation{retried}, 100)...)
-	before := shard.IdleRowsLeft(0)
+	before := shard.NoOpRowsLeft(0)
 
-	var d desk
+	var d batcher
 	var p parcel
 	var admitted []protocol.Obligation
 	for _, buyer := range slices.Repeat([]string{"ada", "bob"}, 5*limit) {
@@ -120,7 +120,7 @@ func TestRacingTheObligationLimitCannotSpendTheBudgetOfIdleRows(t *testing.T) {
 		w.Trade("ada", "bob", "GILT", 1, 1)
 	}
 	w.Submit(admitted...)
-	if left := shard.IdleRowsLeft(0); left < before || len(admitted) == 0 {
+	if left := shard.NoOpRowsLeft(0); left < before || len(admitted) == 0 {
 		t.Errorf("%d rows were let in, and the budget went from %d to %d", len(admitted), before, left)
 	}
 	cancellation := w.Obligation(retried.Cancellation())

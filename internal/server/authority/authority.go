@@ -1,8 +1,7 @@
-// Package authority is the processes of one of the seven authorities. Its council
-// process has the log, runs the council behind it, keeps the clock, and serves the API.
-// Each shard of intake has a desk, in that process or in a worker on another machine.
-// A worker reads the log from its council process, and deals with members and with
-// the other authorities' workers directly.
+// Package authority is the processes of one of the seven authorities. Its council process has the log,
+// runs the council behind it, keeps the clock, and serves the API. Each shard of intake has a batcher,
+// in that process or in a worker on another host. A worker reads the log from its council process, and
+// deals with members and with the other authorities' workers directly.
 package authority
 
 import (
@@ -26,7 +25,7 @@ import (
 
 type authority struct {
 	node     *replica.Node
-	desks    []*desk // by shard; nil where this process is not set up to run it
+	batchers []*batcher // by shard; nil where this process is not set up to run it
 	routes   atomic.Pointer[placement.Routes]
 	verdicts *verdicts
 	// trustedUntil is when a worker's shards may go to another, unless it has reported again.
@@ -34,13 +33,13 @@ type authority struct {
 	// These are nil in a worker.
 	council    *replica.Follower[*council.Council, []machine.Bulletin]
 	lookahead  *lookahead
-	foreman    *foreman
+	scheduler  *scheduler
 	watch      *watch
-	forwarders sync.Map        // a *connect.Client for each worker's address
-	relays     *apiserver.Gate // for calls about one shard that are passed on to a worker
+	forwarders sync.Map           // a *connect.Client for each worker's address
+	relays     *apiserver.Limiter // for calls about one shard that are passed on to a worker
 	// checkers verify obligations, whether members or peers send them.
 	checkers    *apiserver.Cores
-	pieceCores  *apiserver.Cores
+	chunkCores  *apiserver.Cores
 	archiveCore *apiserver.Cores
 }
 
@@ -50,21 +49,21 @@ func Run(ctx context.Context, options replica.Options) error {
 	if err != nil {
 		return err
 	}
-	a := &authority{node: n, checkers: apiserver.NewCores(0.75), pieceCores: apiserver.NewCores(0.25), relays: apiserver.NewGate(n, 16<<10).Share(256)}
-	a.desks, a.verdicts = make([]*desk, n.Net().Shards), newVerdicts(a)
+	a := &authority{node: n, checkers: apiserver.NewCores(0.75), chunkCores: apiserver.NewCores(0.25), relays: apiserver.NewLimiter(n, 16<<10).Share(256)}
+	a.batchers, a.verdicts = make([]*batcher, n.Net().Shards), newVerdicts(a)
 	a.archiveCore = apiserver.NewCores(0)
 	a.routes.Store(new(placement.Routes))
 	for _, shard := range n.Config.Shards {
-		if a.desks[shard], err = newDesk(n, shard); err != nil {
+		if a.batchers[shard], err = newBatcher(n, shard); err != nil {
 			return err
 		}
 	}
-	a.bearWitness()
+	a.verifyBatches()
 	n.Monitor.ExportIntake()
 	var filters []connect.ServerInterceptor
 	if n.Config.Worker != 0 {
 		n.Go(a.work)
-		n.Links.Serve(TopicTerms, n.ForOwn(a.servePiece))
+		n.Links.Serve(TopicTerms, n.ForOwn(a.serveChunk))
 		filters = append(filters, onlyShardCalls)
 	} else if err := a.convene(); err != nil {
 		return err
@@ -81,7 +80,7 @@ func Run(ctx context.Context, options replica.Options) error {
 		korvanev1connect.RegisterOperatorServiceHandler(server, newOperatorService(s))
 		korvanev1connect.RegisterFeedServiceHandler(server, routedFeeds{feeds})
 		korvanev1connect.RegisterProofServiceHandler(server, newProofService(s))
-		korvanev1connect.RegisterHistoryServiceHandler(server, routedHistory{a, apiserver.History(n, a.tape)})
+		korvanev1connect.RegisterHistoryServiceHandler(server, routedHistory{a, apiserver.History(n, a.auditLog)})
 	}, filters...)
 	return n.Run(ctx)
 }
@@ -89,12 +88,12 @@ func Run(ctx context.Context, options replica.Options) error {
 // convene sets up the council, with its streams to and from the ledgers.
 func (a *authority) convene() (err error) {
 	n := a.node
-	a.foreman = newForeman(a)
-	n.Links.Serve(TopicTerms, n.ForPeers(a.foreman.servePeerPiece))
+	a.scheduler = newScheduler(a)
+	n.Links.Serve(TopicTerms, n.ForPeers(a.scheduler.servePeerChunk))
 	n.Links.Serve(TopicOutcomes, n.ForOwn(a.verdicts.serveOutcomes))
-	collectors := make([]*collector, len(a.desks))
+	collectors := make([]*collector, len(a.batchers))
 	for shard := range collectors {
-		collectors[shard] = newCollector(a.foreman, shard)
+		collectors[shard] = newCollector(a.scheduler, shard)
 	}
 	a.council, err = replica.Follow(n, "council", func(records machine.Records) *council.Council {
 		return council.New(n.Net(), records)
@@ -114,9 +113,9 @@ func (a *authority) convene() (err error) {
 	}
 	n.Go(a.handOver)
 	a.watch = newWatch(n, a.council.History())
-	a.foreman.export()
+	a.scheduler.export()
 	n.Answered = func(row []byte) bool { return council.Answered(a.council.Records(), row) }
-	n.Spent = func(s protocol.Statement) bool {
+	n.Spent = func(s protocol.Claim) bool {
 		if s.Kind == protocol.BatchStored {
 			closed, _ := a.verdicts.cycles()
 			return intake.Lapsed(n.Net(), s.Number, closed) || a.ordered(int(s.Stream), s.Root)
@@ -141,25 +140,25 @@ func (a *authority) convene() (err error) {
 			collector.want(c.Settled() + 1)
 		}
 		if a.verdicts.learn(c.Closed(), c.Settled()) {
-			a.foreman.announce()
+			a.scheduler.announce()
 		}
 		a.watch.observe(c, restored)
 	}
 	return nil
 }
 
-// ownDesks returns the desks that this process has.
-func (a *authority) ownDesks() []*desk {
-	return slices.DeleteFunc(slices.Clone(a.desks), func(d *desk) bool { return d == nil })
+// ownBatchers returns the batchers that this process has.
+func (a *authority) ownBatchers() []*batcher {
+	return slices.DeleteFunc(slices.Clone(a.batchers), func(d *batcher) bool { return d == nil })
 }
 
 // ordered reports whether the log is known to have taken a batch.
 func (a *authority) ordered(shard int, batch protocol.Hash) bool {
-	if shard >= len(a.desks) {
+	if shard >= len(a.batchers) {
 		return false
 	}
-	d := a.desks[shard]
-	return d != nil && intake.Ordered(d.shard.Records(), batch) || a.foreman != nil && a.foreman.takenByWorker(batch)
+	d := a.batchers[shard]
+	return d != nil && intake.Ordered(d.shard.Records(), batch) || a.scheduler != nil && a.scheduler.takenByWorker(batch)
 }
 
 // runJob does the council's job, if it has one. The council can be read meanwhile.
@@ -172,28 +171,28 @@ func (a *authority) runJob(ctx context.Context, c *council.Council, collectors [
 	defer a.lookahead.councilBusy.Store(false)
 	// Readers hear of a cut at once. They hear of a commit when the block has issued its certificate.
 	a.verdicts.learn(c.Closed(), 0)
-	var shares []intake.Cycle
-	if cycle, needed := job.NeedsShares(); needed {
-		shares, err = collect(ctx, collectors, cycle)
+	var contributions []intake.Cycle
+	if cycle, needed := job.NeedsContributions(); needed {
+		contributions, err = collect(ctx, collectors, cycle)
 		if err != nil {
 			return nil, err
 		}
 	}
-	job.Run(shares)
+	job.Run(contributions)
 	return func() []machine.Bulletin { return c.Resume(job) }, nil
 }
 
-// collect waits for every shard's share of a cycle that the council has seen cut.
+// collect waits for every shard's contribution to a cycle that the council has seen cut.
 func collect(ctx context.Context, collectors []*collector, cycle uint64) ([]intake.Cycle, error) {
 	for _, c := range collectors {
 		c.expect(cycle)
 	}
-	shares := make([]intake.Cycle, len(collectors))
+	contributions := make([]intake.Cycle, len(collectors))
 	for i, c := range collectors {
 		var err error
-		if shares[i], err = c.collect(ctx, cycle); err != nil {
+		if contributions[i], err = c.collect(ctx, cycle); err != nil {
 			return nil, err
 		}
 	}
-	return shares, nil
+	return contributions, nil
 }

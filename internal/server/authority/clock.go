@@ -18,7 +18,7 @@ import (
 const (
 	// maxCutsAhead bounds how many overdue cuts are said at once after an outage.
 	maxCutsAhead = 32
-	// A cycle's eve is between these two times before its cut-off.
+	// A cycle's balance check is between these two times before its cut-off.
 	minLead, maxLead = 30 * time.Millisecond, 2 * time.Second
 	// maxHold is the longest that intake gives way, each time, to a step of settlement.
 	maxHold = 100 * time.Millisecond
@@ -27,29 +27,29 @@ const (
 	minRound, maxRound = time.Second, time.Minute
 )
 
-// A clock is the only way in which time enters the council. It says that a cycle's
-// eve, its cut-off or a deadline has come, and keeps saying so until the log has it.
-// That takes five clocks, so two that are wrong can neither hurry nor delay it.
-// An amendment's seal, and the horizon of trade dates, are said in the same way.
+// A clock is the only way in which time enters the council. It says that a cycle's balance check, its
+// cut-off or a deadline has come, and keeps saying so until the log has it. That takes five clocks, so
+// two that are wrong can neither hurry nor delay it. An amendment's seal, and the retention cut-off of
+// trade dates, are said in the same way.
 //
-// A vote for an eve, a cut or a horizon counts only in the vote round that it names. A node's time does not
-// jump while it runs, so a wrong clock comes right only by a restart. The node then asks at once for a
-// renewal, which begins the next round, and what it signed by the wrong clock is of no use to anybody.
+// A vote for a balance check, a cut or a retention cut-off counts only in the vote round that it names. A node's
+// time does not jump while it runs, so a wrong clock comes right only by a restart. The node then asks at once
+// for a renewal, which begins the next round, and what it signed by the wrong clock is of no use to anybody.
 type clock struct {
 	node *replica.Node
 	wake chan struct{} // told when the votes must be signed afresh
 
-	mu                  sync.Mutex
-	surveyed, closed    uint64
-	undecided           protocol.Hash // zero if there is none
-	deadline            time.Time
-	horizon, dueHorizon protocol.Date
-	// horizonVote has the root of the state from which dueHorizon was worked out, since a repair changes both.
-	horizonVote protocol.Statement
-	// allowedHorizon is the furthest that running time allows.
-	allowedHorizon protocol.Date
-	editions       uint32             // how many amendments have their seals
-	unsealed       protocol.Statement // of the next, or zero
+	mu                                  sync.Mutex
+	balanceChecked, closed              uint64
+	undecided                           protocol.Hash // zero if there is none
+	deadline                            time.Time
+	retentionCutoff, dueRetentionCutoff protocol.Date
+	// retentionCutoffVote has the root of the state from which dueRetentionCutoff was worked out, since a repair changes both.
+	retentionCutoffVote protocol.Claim
+	// allowedRetentionCutoff is the furthest that running time allows.
+	allowedRetentionCutoff protocol.Date
+	configVersions         uint32         // how many amendments have their seals
+	unsealed               protocol.Claim // of the next, or zero
 
 	round      uint64
 	roundBegan time.Time
@@ -57,11 +57,11 @@ type clock struct {
 	firstRound uint64
 	voting     bool
 
-	// The eve is as late as lets the answers come back in time, since whatever
-	// members do after it can cost an attempt. Only recent surveys can tell when that is.
-	// They are timed from the log, and not from when this clock spoke: the earliest
-	// clock waits for the fifth, and would take that as a reason to be earlier still.
-	asked time.Time // zero once that survey is answered
+	// The balance check is as late as lets the answers come back in time, since whatever members do after
+	// it can cost an attempt. Only recent balance checks can tell when that is. They are timed from the
+	// log, and not from when this clock spoke: the earliest clock waits for the fifth, and would take that
+	// as a reason to be earlier still.
+	asked time.Time // zero once that balance check is answered
 	took  []time.Duration
 	held  uint64 // the last cycle for whose cut the log was held
 }
@@ -69,7 +69,7 @@ type clock struct {
 func newClock(n *replica.Node) *clock {
 	c := &clock{node: n, wake: make(chan struct{}, 1), roundBegan: n.Now()}
 	n.Go(c.run)
-	n.Go(c.paceHorizon)
+	n.Go(c.paceRetentionCutoff)
 	n.Monitor.Gauge("schedule_ahead_seconds", "How long it is until the open cycle should have opened. Above zero, cycles were cut early or this node's time is slow.", func() float64 {
 		c.mu.Lock()
 		defer c.mu.Unlock()
@@ -102,45 +102,45 @@ func (c *clock) enterRound(round uint64) {
 }
 
 func (c *clock) observe(state *council.Council) {
-	c.enterRound(state.Charter().Round())
-	digest, patience, _ := state.Undecided()
-	surveyed, answered := state.Surveyed()
+	c.enterRound(state.Governance().Round())
+	digest, timeout, _ := state.Undecided()
+	balanceChecked, answered := state.BalanceChecked()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.horizon, c.dueHorizon = state.Horizon()
-	c.horizonVote = state.Charter().ClockVote(protocol.Horizon, 0)
+	c.retentionCutoff, c.dueRetentionCutoff = state.RetentionCutoff()
+	c.retentionCutoffVote = state.Governance().ClockVote(protocol.RetentionCutoff, 0)
 	c.unsealed, _ = state.Unsealed()
-	c.editions = uint32(len(state.Seals()))
-	if surveyed > c.surveyed && c.node.Ready() {
+	c.configVersions = uint32(len(state.Seals()))
+	if balanceChecked > c.balanceChecked && c.node.Ready() {
 		c.asked = time.Now()
 	}
-	if c.surveyed, c.closed = surveyed, state.Closed(); digest != c.undecided {
-		c.undecided, c.deadline = digest, time.Now().Add(patience)
+	if c.balanceChecked, c.closed = balanceChecked, state.Closed(); digest != c.undecided {
+		c.undecided, c.deadline = digest, time.Now().Add(timeout)
 	}
-	if !c.asked.IsZero() && (answered || c.closed >= surveyed) {
+	if !c.asked.IsZero() && (answered || c.closed >= balanceChecked) {
 		const remembered = 8
 		c.took, c.asked = append(c.took[max(0, len(c.took)+1-remembered):], time.Since(c.asked)), time.Time{}
 	}
 }
 
-// spent reports whether an eve, a cut, a horizon, a renewal, a seal or a deadline would change nothing now.
-func (c *clock) spent(s protocol.Statement) bool {
+// spent reports whether a balance check, a cut, a retention cut-off, a renewal, a seal or a deadline would change nothing now.
+func (c *clock) spent(s protocol.Claim) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// A vote with a later root is not spent, for this node may be the one that has yet to see its round or schedule.
 	ours := c.node.Net().ClockVote(s.Kind, s.Number, c.round)
 	expired := bytes.Compare(s.Root[:], ours.Root[:]) < 0
 	switch s.Kind {
-	case protocol.Eve:
-		return expired || s.Number <= max(c.surveyed, c.closed)
+	case protocol.BalanceCheckDue:
+		return expired || s.Number <= max(c.balanceChecked, c.closed)
 	case protocol.Cut:
 		return expired || s.Number <= c.closed
-	case protocol.Horizon:
-		return expired || s.Number <= uint64(c.horizon)
+	case protocol.RetentionCutoff:
+		return expired || s.Number <= uint64(c.retentionCutoff)
 	case protocol.Renewal:
 		return s.Number <= c.round
 	case protocol.Enacted:
-		return s.Number <= uint64(c.editions)
+		return s.Number <= uint64(c.configVersions)
 	}
 	return s.Root != c.undecided
 }
@@ -153,8 +153,8 @@ func (c *clock) lead() time.Duration {
 	return min(lead, time.Duration(c.node.Net().CycleMS)*time.Millisecond/2)
 }
 
-// blockTime is about how long the council takes over a block. The quickest
-// survey takes one of those, and about as long at a ledger.
+// blockTime is about how long the council takes over a block. The quickest balance check takes one of
+// those, and about as long at a ledger.
 func (c *clock) blockTime() time.Duration {
 	if len(c.took) == 0 {
 		return 0
@@ -177,20 +177,20 @@ func (c *clock) run(ctx context.Context) error {
 	}
 }
 
-// paceHorizon keeps allowedHorizon up to date. It writes to the disk, so it is kept apart from the votes for cuts.
-func (c *clock) paceHorizon(ctx context.Context) error {
+// paceRetentionCutoff keeps allowedRetentionCutoff up to date. It writes to the disk, so it is kept apart from the votes for cuts.
+func (c *clock) paceRetentionCutoff(ctx context.Context) error {
 	n := c.node
 	date := openRunningDate(filepath.Join(n.Config.DataDir, "running-date"), n.Now(), n.Clock.Running())
 	for {
 		c.mu.Lock()
-		ordered := c.horizon
+		ordered := c.retentionCutoff
 		c.mu.Unlock()
 		allowed := date.advance(n.Net(), ordered, n.Now(), n.Clock.Running())
 		if err := date.save(); err != nil {
 			return fmt.Errorf("saving the running date: %w", err)
 		}
 		c.mu.Lock()
-		c.allowedHorizon = allowed
+		c.allowedRetentionCutoff = allowed
 		c.mu.Unlock()
 		if idle.For(ctx, 2*replica.RetryInterval) != nil {
 			return nil
@@ -206,19 +206,19 @@ func (c *clock) wantsRenewal(net *protocol.Network, now time.Time) bool {
 		c.firstRound = c.round
 	}
 	margin := min(time.Duration(net.CycleMS)*time.Millisecond/8, maxLead)
-	sinceCutoff, untilEve := now.Sub(net.Opened(c.closed+1)), net.Cutoff(c.closed+1).Sub(now)-c.lead()
+	sinceCutoff, untilBalanceCheck := now.Sub(net.Opened(c.closed+1)), net.Cutoff(c.closed+1).Sub(now)-c.lead()
 	age := now.Sub(c.roundBegan)
 	switch {
 	case !c.voting || age < minRound:
 		return false
-	case untilEve < margin || sinceCutoff.Abs() < margin:
+	case untilBalanceCheck < margin || sinceCutoff.Abs() < margin:
 		return false
 	}
-	return c.round == c.firstRound || age >= maxRound || c.node.Heard(protocol.RenewalStatement(c.round+1)) > 0
+	return c.round == c.firstRound || age >= maxRound || c.node.Heard(protocol.RenewalClaim(c.round+1)) > 0
 }
 
 // read returns what there is to say now, and when there will be more.
-func (c *clock) read() (say []protocol.Statement, next time.Time) {
+func (c *clock) read() (say []protocol.Claim, next time.Time) {
 	net, now := c.node.Net(), c.node.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -227,28 +227,28 @@ func (c *clock) read() (say []protocol.Statement, next time.Time) {
 	for cycle := c.closed + 1; cycle <= min(due, c.closed+maxCutsAhead); cycle++ {
 		say = append(say, net.ClockVote(protocol.Cut, cycle, c.round))
 	}
-	if horizon := min(c.dueHorizon, c.allowedHorizon); horizon > c.horizon {
-		vote := c.horizonVote
-		vote.Number = uint64(horizon)
+	if retentionCutoff := min(c.dueRetentionCutoff, c.allowedRetentionCutoff); retentionCutoff > c.retentionCutoff {
+		vote := c.retentionCutoffVote
+		vote.Number = uint64(retentionCutoff)
 		say = append(say, vote)
 	}
 	if c.wantsRenewal(net, now) {
-		say = append(say, protocol.RenewalStatement(c.round+1))
+		say = append(say, protocol.RenewalClaim(c.round+1))
 	}
 	if c.unsealed.Kind != 0 {
 		say = append(say, c.unsealed)
 	}
 	if c.undecided != (protocol.Hash{}) && time.Now().After(c.deadline) {
-		say = append(say, protocol.Statement{Slot: protocol.Slot{Kind: protocol.Deadline}, Root: c.undecided})
+		say = append(say, protocol.Claim{Slot: protocol.Slot{Kind: protocol.Deadline}, Root: c.undecided})
 	}
 
 	next = net.Cutoff(due + 1)
-	if eve := next.Add(-c.lead()); now.Before(eve) {
-		return say, eve
+	if balanceCheckDue := next.Add(-c.lead()); now.Before(balanceCheckDue) {
+		return say, balanceCheckDue
 	}
-	// An eve that is far ahead of the cuts would keep out all the eves before it.
-	if max(c.surveyed, c.closed) <= due && due < c.closed+maxCutsAhead {
-		say = append(say, net.ClockVote(protocol.Eve, due+1, c.round))
+	// A balance check that is far ahead of the cuts would keep out all the balance checks before it.
+	if max(c.balanceChecked, c.closed) <= due && due < c.closed+maxCutsAhead {
+		say = append(say, net.ClockVote(protocol.BalanceCheckDue, due+1, c.round))
 	}
 	if last := next.Add(-c.blockTime()); now.Before(last) {
 		return say, last

@@ -26,17 +26,17 @@ const pagesAtOnce = 2
 // feedService serves members the feeds of the shards that this process holds.
 type feedService struct {
 	*authority
-	feeds map[int]*feed.Feed
-	gate  *apiserver.Gate
-	cores *apiserver.Cores
+	feeds   map[int]*feed.Feed
+	limiter *apiserver.Limiter
+	cores   *apiserver.Cores
 	// reading has a channel for each member, with a place for each of its pages.
 	reading sync.Map
 }
 
 func newFeedService(a *authority) (*feedService, error) {
 	n := a.node
-	s := &feedService{authority: a, feeds: map[int]*feed.Feed{}, gate: apiserver.NewGate(n, 16<<10).Share(128), cores: apiserver.NewCores(0.25)}
-	for _, d := range a.ownDesks() {
+	s := &feedService{authority: a, feeds: map[int]*feed.Feed{}, limiter: apiserver.NewLimiter(n, 16<<10).Share(128), cores: apiserver.NewCores(0.25)}
+	for _, d := range a.ownBatchers() {
 		f, err := feed.Open(feed.Source{
 			Network: d.network, Records: d.shard.History(), Turn: s.turn,
 			Blob: func(ctx context.Context, hash protocol.Hash) ([]byte, error) {
@@ -54,8 +54,8 @@ func newFeedService(a *authority) (*feedService, error) {
 	return s, nil
 }
 
-// network returns the shard's edition, which knows every name in its records.
-func (d *desk) network() (net *protocol.Network) {
+// network returns the shard's configuration version, which knows every name in its records.
+func (d *batcher) network() (net *protocol.Network) {
 	d.shard.View(func(shard *intake.Shard) { net = shard.Network() })
 	return net
 }
@@ -101,11 +101,11 @@ func untilLull(net *protocol.Network, now time.Time, settled func() uint64) time
 }
 
 // enter admits a member's call about a shard.
-func (s *feedService) enter(ctx context.Context, pass *pb.Pass, shard uint32) (f *feed.Feed, member protocol.Member, leave func(), err error) {
-	if leave, err = s.gate.Enter(ctx, pass, 0, 0); err != nil {
+func (s *feedService) enter(ctx context.Context, authToken *pb.Pass, shard uint32) (f *feed.Feed, member protocol.Member, leave func(), err error) {
+	if leave, err = s.limiter.Enter(ctx, authToken, 0, 0); err != nil {
 		return nil, 0, nil, err
 	}
-	member, isMember := s.node.Net().Member(pass.GetMember())
+	member, isMember := s.node.Net().Member(authToken.GetMember())
 	switch f = s.feeds[int(shard)]; {
 	case !isMember:
 		err = api.Error(protocol.NotAParty)
@@ -154,7 +154,7 @@ func (s *feedService) GetLastBatch(ctx context.Context, request *pb.GetLastBatch
 	}
 	defer leave()
 	response := new(pb.GetLastBatchResponse)
-	s.desks[request.Shard].shard.View(func(shard *intake.Shard) { response.Batch = shard.LastBatch() })
+	s.batchers[request.Shard].shard.View(func(shard *intake.Shard) { response.Batch = shard.LastBatch() })
 	return response, nil
 }
 
@@ -185,7 +185,7 @@ func (s *feedService) page(ctx context.Context, member protocol.Member, shard ui
 		}
 		return nil, nil, false, api.Error(protocol.NotReady)
 	}
-	net := s.desks[shard].network()
+	net := s.batchers[shard].network()
 	outcomes = make([]*pb.Outcome, len(page.Outcomes))
 	for i, o := range page.Outcomes {
 		outcomes[i] = &pb.Outcome{Row: o.Position, Status: statusMessage(net, net.MemberName(member), o.Ref.Cycle, o.Status), Obligation: &pb.Obligation{

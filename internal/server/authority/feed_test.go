@@ -32,7 +32,7 @@ func TestFeedsKeepAwayFromCutoffsButNeverStarve(t *testing.T) {
 
 func TestOneMemberCannotHaveManyCyclesIndexedAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const mallory, ada, calls = 0, 1, 32 // which is what the gate lets in
+		const mallory, ada, calls = 0, 1, 32 // which is what the limiter lets in
 		s, slow := &feedService{authority: &authority{verdicts: new(verdicts)}}, make(chan struct{})
 		var reading [2]atomic.Int32
 		ask := func(member protocol.Member) {

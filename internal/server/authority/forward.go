@@ -19,7 +19,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// forwardTimeout ends a call that a worker sits on, whatever the member's own patience.
+// forwardTimeout ends a call that a worker sits on, whatever the member's own timeout.
 const forwardTimeout = 30 * time.Second
 
 // atWorkers lists the calls that a worker takes. All others need the council.
@@ -39,12 +39,12 @@ func onlyShardCalls(next connect.ServerFunc) connect.ServerFunc {
 	}
 }
 
-// desk returns the desk from which this process answers for a shard, or an error for the caller.
-func (a *authority) desk(shard int) (*desk, error) {
-	if shard < 0 || shard >= len(a.desks) {
+// batcher returns the batcher from which this process answers for a shard, or an error for the caller.
+func (a *authority) batcher(shard int) (*batcher, error) {
+	if shard < 0 || shard >= len(a.batchers) {
 		return nil, api.Error(protocol.Malformed)
 	}
-	if d := a.desks[shard]; d != nil && a.trusted() && d.serving() {
+	if d := a.batchers[shard]; d != nil && a.trusted() && d.serving() {
 		return d, nil
 	}
 	return nil, api.Error(protocol.NotReady)
@@ -102,11 +102,11 @@ type split struct {
 func (a *authority) split(rows int, identity func(row int) *protocol.Identity) (split, error) {
 	net := a.node.Net()
 	s := split{shard: make([]int, rows), here: make([]int, 0, rows)}
-	looked, workers := make([]bool, len(a.desks)), make([]*connect.Client, len(a.desks))
+	looked, workers := make([]bool, len(a.batchers)), make([]*connect.Client, len(a.batchers))
 	for row := range rows {
 		shard := net.Shard(identity(row))
 		if s.shard[row] = shard; !looked[shard] {
-			_, err := a.desk(shard)
+			_, err := a.batcher(shard)
 			if looked[shard] = true; err != nil {
 				if workers[shard] = a.elsewhere(shard); workers[shard] == nil {
 					return s, err
@@ -168,8 +168,8 @@ func pick[T any](items []T, rows []int) []T {
 }
 
 func (s *service) GetRoutes(context.Context, *pb.GetRoutesRequest) (*pb.GetRoutesResponse, error) {
-	response := &pb.GetRoutesResponse{Addresses: make([]string, len(s.desks))}
-	for shard := range s.desks {
+	response := &pb.GetRoutesResponse{Addresses: make([]string, len(s.batchers))}
+	for shard := range s.batchers {
 		response.Addresses[shard] = s.address(shard)
 	}
 	return response, nil

@@ -19,12 +19,12 @@ const amendmentsPage = 32 << 10
 // governance serves operators' ballots, and tells everybody of amendments.
 type governanceService struct {
 	*authority
-	// operators is a gate of their own, so that no flood from members can keep them from voting.
-	operators *apiserver.Gate
+	// operators is a limiter of their own, so that no flood from members can keep them from voting.
+	operators *apiserver.Limiter
 }
 
 func newGovernance(a *authority) *governanceService {
-	return &governanceService{a, apiserver.NewGate(a.node, 1024).Share(128).Only(apiserver.IsOperator)}
+	return &governanceService{a, apiserver.NewLimiter(a.node, 1024).Share(128).Only(apiserver.IsOperator)}
 }
 
 func (g *governanceService) CastBallot(ctx context.Context, request *pb.CastBallotRequest) (*pb.CastBallotResponse, error) {
@@ -40,8 +40,8 @@ func (g *governanceService) CastBallot(ctx context.Context, request *pb.CastBall
 
 	var reason protocol.Reason
 	decided := func(c *council.Lookahead) (counted bool) {
-		reason, counted = c.Charter().Judge(ballot)
-		reason = apiserver.Sure(c.Charter().Network(), request.Pass, reason)
+		reason, counted = c.Governance().Judge(ballot)
+		reason = apiserver.Sure(c.Governance().Network(), request.Pass, reason)
 		return counted || reason != protocol.OK
 	}
 	submit := func() {
@@ -63,12 +63,12 @@ func (g *governanceService) GetMotions(ctx context.Context, request *pb.GetMotio
 		return nil, err
 	}
 	defer leave()
-	var dockets []governance.Docket
-	if _, err := g.lookahead.view(ctx, func(c *council.Lookahead) { dockets = c.Charter().Dockets() }); err != nil {
+	var motionStatuses []governance.MotionStatus
+	if _, err := g.lookahead.view(ctx, func(c *council.Lookahead) { motionStatuses = c.Governance().MotionStatuses() }); err != nil {
 		return nil, err
 	}
 	response := new(pb.GetMotionsResponse)
-	for _, d := range dockets {
+	for _, d := range motionStatuses {
 		m := &pb.Docket{Motion: d.Motion.Append(nil), State: pb.Docket_State(d.State), Cycle: d.Cycle}
 		for _, approval := range d.Approvals {
 			m.Approvers |= 1 << approval.Signer
@@ -82,14 +82,14 @@ func (g *governanceService) GetAmendments(ctx context.Context, request *pb.GetAm
 	if !g.node.Ready() {
 		return nil, api.Error(protocol.NotReady)
 	}
-	// A shard may be ahead of the council, and the edition must be as late as anything that this authority has signed.
+	// A shard may be ahead of the council, and the configuration version must be as late as anything that this authority has signed.
 	var net *protocol.Network
 	var seals []protocol.Attestation
-	if _, err := g.lookahead.view(ctx, func(c *council.Lookahead) { net, seals = c.Charter().Network(), c.Seals() }); err != nil {
+	if _, err := g.lookahead.view(ctx, func(c *council.Lookahead) { net, seals = c.Governance().Network(), c.Seals() }); err != nil {
 		return nil, err
 	}
 
-	response := &pb.GetAmendmentsResponse{Edition: net.Edition}
+	response := &pb.GetAmendmentsResponse{Edition: net.ConfigVersion}
 	for i, size := uint64(request.After), 0; i < uint64(len(seals)) && size < amendmentsPage; i++ {
 		m := &pb.SealedAmendment{Amendment: net.Amendments()[i].Append(nil), Seal: seals[i].Append(nil)}
 		response.Amendments, size = append(response.Amendments, m), size+len(m.Amendment)+len(m.Seal)

@@ -2,13 +2,13 @@ package authority
 
 import "korvane.example/korvane/internal/storage/auditlog"
 
-// tape implements apiserver.Tapes.
-func (a *authority) tape(shard *uint32) *auditlog.Tape {
+// auditLog implements apiserver.AuditLogs.
+func (a *authority) auditLog(shard *uint32) *auditlog.Log {
 	switch {
 	case shard == nil && a.council != nil:
-		return a.council.Tape()
-	case shard != nil && int(*shard) < len(a.desks) && a.desks[*shard] != nil:
-		return a.desks[*shard].shard.Tape()
+		return a.council.AuditLog()
+	case shard != nil && int(*shard) < len(a.batchers) && a.batchers[*shard] != nil:
+		return a.batchers[*shard].shard.AuditLog()
 	}
 	return nil
 }

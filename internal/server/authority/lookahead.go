@@ -56,7 +56,7 @@ func (l *lookahead) view(ctx context.Context, read func(*council.Lookahead)) (he
 		l.height++
 		l.state.Apply(l.height, entries)
 	}
-	l.node.LearnEdition(l.state.Charter().Network())
+	l.node.LearnConfigVersion(l.state.Governance().Network())
 	read(l.state)
 	return l.height, nil
 }
@@ -84,11 +84,11 @@ func (l *lookahead) seal(ctx context.Context) error {
 		if !l.councilBusy.Load() || !l.node.Ready() {
 			continue
 		}
-		var amendment protocol.Statement
+		var amendment protocol.Claim
 		var unsealed bool
 		_, _ = l.view(ctx, func(state *council.Lookahead) { // After an error, the next turn tries again.
 			amendment, unsealed = state.Unsealed()
-			l.clock.enterRound(state.Charter().Round())
+			l.clock.enterRound(state.Governance().Round())
 		})
 		if unsealed {
 			l.node.SayToAll(amendment)

@@ -26,12 +26,12 @@ const (
 // long it reads from the records, or works on after the council has been let go.
 type operatorService struct {
 	*service
-	// Calls that may wait for the council have their own gate, so that an overview always gets in.
-	prompt, slow *apiserver.Gate
+	// Calls that may wait for the council have their own limiter, so that an overview always gets in.
+	prompt, slow *apiserver.Limiter
 }
 
 func newOperatorService(s *service) operatorService {
-	return operatorService{s, apiserver.NewGate(s.node, 256).ForWatcher(), apiserver.NewGate(s.node, 64).ForWatcher()}
+	return operatorService{s, apiserver.NewLimiter(s.node, 256).ForWatcher(), apiserver.NewLimiter(s.node, 64).ForWatcher()}
 }
 
 func (s operatorService) GetOverview(ctx context.Context, request *pb.GetOverviewRequest) (*pb.GetOverviewResponse, error) {
@@ -109,19 +109,19 @@ func (s operatorService) GetExposure(ctx context.Context, request *pb.GetExposur
 	defer leave()
 	response := new(pb.GetExposureResponse)
 	var held []*council.Holding
-	var dockets []governance.Docket
+	var motionStatuses []governance.MotionStatus
 	var net *protocol.Network
 	s.council.View(func(c *council.Council) {
 		o := c.Overview()
 		held, response.ReservedCash = c.Holdings(maxLookedAt)
-		if net, dockets, response.Sampled = c.Network(), c.Charter().Dockets(), len(held) < o.Reservations; o.Attempt != 0 {
+		if net, motionStatuses, response.Sampled = c.Network(), c.Governance().MotionStatuses(), len(held) < o.Reservations; o.Attempt != 0 {
 			for _, ledger := range protocol.Ledgers {
 				response.Locks = append(response.Locks, describeLock(c, o, ledger))
 			}
 		}
 	})
 
-	for _, d := range dockets {
+	for _, d := range motionStatuses {
 		if d.State == governance.Open {
 			response.Motions = append(response.Motions, describeMotion(d))
 		}
@@ -139,7 +139,7 @@ func (s operatorService) GetExposure(ctx context.Context, request *pb.GetExposur
 	return response, nil
 }
 
-func describeMotion(d governance.Docket) *pb.OpenMotion {
+func describeMotion(d governance.MotionStatus) *pb.OpenMotion {
 	m := &pb.OpenMotion{Digest: d.Digest[:], Mover: uint32(d.Motion.Mover), Note: d.Motion.Note, LapsesMs: float64(d.Motion.Lapses)}
 	for _, change := range d.Motion.Changes {
 		m.Changes = append(m.Changes, change.String())
@@ -182,7 +182,7 @@ func (s operatorService) ListShortfalls(ctx context.Context, request *pb.ListSho
 	for _, a := range accounts[:min(len(accounts), maxListed)] {
 		response.Accounts = append(response.Accounts, &pb.ShortAccount{
 			Member: net.MemberName(a.Account.Member()), Asset: net.AssetName(a.Account.Asset()),
-			Lacked: uint64(a.Lacked), Carried: a.Carried, Rejected: a.Rejected, KnockOn: a.KnockOn,
+			Lacked: uint64(a.ShortfallAmount), Carried: a.Carried, Rejected: a.Rejected, KnockOn: a.KnockOn,
 		})
 	}
 	return response, nil
@@ -196,7 +196,7 @@ func (s operatorService) FindObligation(ctx context.Context, request *pb.FindObl
 	defer leave()
 	id := api.ToIdentity(request.Identity)
 	shard := s.node.Net().Shard(&id)
-	d, err := s.desk(shard)
+	d, err := s.batcher(shard)
 	if worker := s.elsewhere(shard); err != nil && worker != nil {
 		ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
 		defer cancel()

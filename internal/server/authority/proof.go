@@ -22,16 +22,16 @@ const proofsPerMember = 4
 // proofService builds proofs from the records. It signs nothing, but may have a certificate signed again.
 type proofService struct {
 	*service
-	gate *apiserver.Gate
+	limiter *apiserver.Limiter
 }
 
 func newProofService(s *service) proofService {
-	return proofService{service: s, gate: apiserver.NewGate(s.node, 32*api.MaxRows).Share(proofsPerMember * api.MaxRows)}
+	return proofService{service: s, limiter: apiserver.NewLimiter(s.node, 32*api.MaxRows).Share(proofsPerMember * api.MaxRows)}
 }
 
-// enter admits a call. A call passes a gate once, since it holds its place until the response is sent.
-func (s proofService) enter(ctx context.Context, pass *pb.Pass) (leave func(), err error) {
-	return s.gate.Enter(ctx, pass, api.MaxRows, api.MaxRows)
+// enter admits a call. A call passes a limiter once, since it holds its place until the response is sent.
+func (s proofService) enter(ctx context.Context, authToken *pb.Pass) (leave func(), err error) {
+	return s.limiter.Enter(ctx, authToken, api.MaxRows, api.MaxRows)
 }
 
 func (s proofService) GetRowProof(ctx context.Context, request *pb.GetRowProofRequest) (*pb.GetRowProofResponse, error) {
@@ -46,7 +46,7 @@ func (s proofService) GetRowProof(ctx context.Context, request *pb.GetRowProofRe
 // proveRow has the row proved by whichever of the authority's processes holds its shard.
 func (s proofService) proveRow(ctx context.Context, request *pb.GetRowProofRequest) (*pb.GetRowProofResponse, error) {
 	shard := s.node.Net().Shard(new(api.ToIdentity(request.Identity)))
-	d, err := s.desk(shard)
+	d, err := s.batcher(shard)
 	if err == nil {
 		return s.proveOwnRow(ctx, d, request)
 	}
@@ -61,7 +61,7 @@ func (s proofService) proveRow(ctx context.Context, request *pb.GetRowProofReque
 }
 
 // proveOwnRow gives only the status unless the caller is a party, and the obligation has ended.
-func (s proofService) proveOwnRow(ctx context.Context, d *desk, request *pb.GetRowProofRequest) (*pb.GetRowProofResponse, error) {
+func (s proofService) proveOwnRow(ctx context.Context, d *batcher, request *pb.GetRowProofRequest) (*pb.GetRowProofResponse, error) {
 	id := api.ToIdentity(request.Identity)
 	statuses := make([]*pb.Status, 1)
 	if err := s.lookUp(ctx, d, request.Pass, []protocol.Identity{id}, []int{0}, statuses); err != nil {

@@ -14,8 +14,8 @@ import (
 
 // relay makes a call about a shard at the worker that holds it. Why is the reason
 // that this process cannot answer, which stands if no worker can either.
-func (a *authority) relay(ctx context.Context, pass *pb.Pass, shard int, why error, call func(context.Context, *connect.Client) error) error {
-	leave, err := a.relays.Enter(ctx, pass, 0, 0)
+func (a *authority) relay(ctx context.Context, authToken *pb.Pass, shard int, why error, call func(context.Context, *connect.Client) error) error {
+	leave, err := a.relays.Enter(ctx, authToken, 0, 0)
 	if err != nil {
 		return err
 	}
@@ -31,7 +31,7 @@ func (a *authority) relay(ctx context.Context, pass *pb.Pass, shard int, why err
 // otherwise by making the same call with a client of the worker that does.
 func atHolder[Service any, Request interface{ GetPass() *pb.Pass }, Response any](ctx context.Context, a *authority, shard int, request Request,
 	here Service, client func(*connect.Client) Service, method func(Service, context.Context, Request) (Response, error)) (response Response, err error) {
-	if _, err = a.desk(shard); err == nil {
+	if _, err = a.batcher(shard); err == nil {
 		return method(here, ctx, request)
 	}
 	err = a.relay(ctx, request.GetPass(), shard, err, func(ctx context.Context, worker *connect.Client) (err error) {
@@ -60,13 +60,13 @@ func (r routedFeeds) GetLastBatch(ctx context.Context, q *pb.GetLastBatchRequest
 	return atHolder(ctx, r.here.authority, int(q.Shard), q, rpc.FeedServiceHandler(r.here), feedsAt, rpc.FeedServiceHandler.GetLastBatch)
 }
 
-// routedHistory does the same for shards' tapes.
+// routedHistory does the same for shards' audit logs.
 type routedHistory struct {
 	*authority
 	here rpc.HistoryServiceHandler
 }
 
-type tapeSigner interface {
+type auditLogSigner interface {
 	SignTape(context.Context, *pb.SignTapeRequest) (*pb.SignTapeResponse, error)
 }
 
@@ -74,8 +74,8 @@ func (r routedHistory) SignTape(ctx context.Context, q *pb.SignTapeRequest) (*pb
 	if q.Shard == nil {
 		return r.here.SignTape(ctx, q)
 	}
-	at := func(worker *connect.Client) tapeSigner { return rpc.NewHistoryServiceClient(worker) }
-	return atHolder(ctx, r.authority, int(*q.Shard), q, tapeSigner(r.here), at, tapeSigner.SignTape)
+	at := func(worker *connect.Client) auditLogSigner { return rpc.NewHistoryServiceClient(worker) }
+	return atHolder(ctx, r.authority, int(*q.Shard), q, auditLogSigner(r.here), at, auditLogSigner.SignTape)
 }
 
 func (r routedHistory) ReadTape(ctx context.Context, q *pb.ReadTapeRequest, out rpc.HistoryServiceReadTapeServerStream) error {
@@ -83,7 +83,7 @@ func (r routedHistory) ReadTape(ctx context.Context, q *pb.ReadTapeRequest, out 
 		return r.here.ReadTape(ctx, q, out)
 	}
 	shard := int(*q.Shard)
-	_, why := r.desk(shard)
+	_, why := r.batcher(shard)
 	if why == nil {
 		return r.here.ReadTape(replica.About(ctx, shard), q, out)
 	}

@@ -47,7 +47,7 @@ func (s *service) ListReservations(ctx context.Context, request *pb.ListReservat
 // holdingsQuery resolves the names in a request, or says why the page cannot be read.
 func holdingsQuery(net *protocol.Network, request *pb.ListReservationsRequest) (council.HoldingsQuery, protocol.Reason) {
 	query := council.HoldingsQuery{LastMaker: math.MaxUint32, AfterID: request.AfterId, Limit: api.ReservationsPerPage}
-	if request.Pass.GetEdition() > net.Edition {
+	if request.Pass.GetEdition() > net.ConfigVersion {
 		return query, protocol.NotReady // This node may not know a member that the request names.
 	}
 	party, isMember := net.Member(request.Pass.Member)

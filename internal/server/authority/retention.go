@@ -35,8 +35,8 @@ func openRunningDate(path string, now time.Time, running time.Duration) *running
 	return d
 }
 
-// advance adds the running time since the last call, and returns the furthest horizon that may be voted for.
-// Five authorities have voted for the ordered horizon, so one that was down for long may go on from there.
+// advance adds the running time since the last call, and returns the furthest retention cut-off that may be voted for.
+// Five authorities have voted for the ordered retention cut-off, so one that was down for long may go on from there.
 func (d *runningDate) advance(net *protocol.Network, ordered protocol.Date, now time.Time, running time.Duration) protocol.Date {
 	d.at = d.at.Add(running - d.running)
 	d.running = running
@@ -52,7 +52,7 @@ func (d *runningDate) advance(net *protocol.Network, ordered protocol.Date, now 
 		d.at = agreed
 	}
 	// The cycle that is open at that time may close on the next day.
-	return net.HorizonOn(protocol.DateOf(d.at.Add(cycle)))
+	return net.RetentionCutoffOn(protocol.DateOf(d.at.Add(cycle)))
 }
 
 // save writes the time, if it has moved far enough since it was last written.

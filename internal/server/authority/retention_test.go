@@ -14,7 +14,7 @@ func TestDatesAreForgottenNoFasterThanRunningTimePasses(t *testing.T) {
 	const day = 24 * time.Hour
 	net, path := cast.New().Net, filepath.Join(t.TempDir(), "running-date")
 	start := cast.Today.AddDays(20).Midnight().Add(time.Hour)
-	// run starts an authority with its clock so far ahead, lets it run, and returns the horizon that it may then vote for.
+	// run starts an authority with its clock so far ahead, lets it run, and returns the retention cut-off that it may then vote for.
 	run := func(ahead, running time.Duration, ordered protocol.Date) protocol.Date {
 		t.Helper()
 		date := openRunningDate(path, start.Add(ahead), 0)
@@ -27,7 +27,7 @@ func TestDatesAreForgottenNoFasterThanRunningTimePasses(t *testing.T) {
 	want := func(when string, got protocol.Date, days int) {
 		t.Helper()
 		if want := cast.Today.AddDays(20 - net.TradeDays - 1 + days); got != want {
-			t.Errorf("%s, the horizon may move to %d, and not %d", when, got, want)
+			t.Errorf("%s, the retention cut-off may move to %d, and not %d", when, got, want)
 		}
 	}
 	first := run(0, 0, 0)

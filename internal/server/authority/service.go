@@ -22,17 +22,17 @@ import (
 const (
 	// maxOpenRequests bounds what piles up while a ledger is out of reach.
 	maxOpenRequests = 1 << 16
-	// levelPatience is how long a read waits for a shard to reach its log, before it is told to ask another.
-	levelPatience = 2 * time.Second
-	// proofPatience is how long a read waits for five signatures on a certificate.
-	proofPatience = time.Second
+	// catchUpTimeout is how long a read waits for a shard to reach its log, before it is told to ask another.
+	catchUpTimeout = 2 * time.Second
+	// proofTimeout is how long a read waits for five signatures on a certificate.
+	proofTimeout = time.Second
 	// One caller's reads can have so many old instructions signed again. Each costs every authority a signature.
 	attestationsPerSecond, attestationsAtOnce = 200, 1024
 )
 
 type service struct {
 	*authority
-	submissions, requests, reads *apiserver.Gate
+	submissions, requests, reads *apiserver.Limiter
 	// Reads may wait for the council, which intake never does, so they have cores of their own.
 	requestCores, readCores *apiserver.Cores
 	requestClaims           *apiserver.Claims[protocol.Request]
@@ -43,30 +43,30 @@ type service struct {
 func newService(a *authority) *service {
 	return &service{
 		authority:   a,
-		submissions: apiserver.NewGate(a.node, 32<<10).Paced(),
+		submissions: apiserver.NewLimiter(a.node, 32<<10).Paced(),
 		// Requests go through the log, where a cut-off queues behind them, so one member gets few.
-		requests:     apiserver.NewGate(a.node, 32<<10).Share(2 * api.MaxRequests),
-		reads:        apiserver.NewGate(a.node, 128<<10).Share(32 << 10),
+		requests:     apiserver.NewLimiter(a.node, 32<<10).Share(2 * api.MaxRequests),
+		reads:        apiserver.NewLimiter(a.node, 128<<10).Share(32 << 10),
 		requestCores: apiserver.NewCores(0.5), readCores: apiserver.NewCores(0.5),
 		requestClaims: &apiserver.Claims[protocol.Request]{ID: func(q *protocol.Request) string { return q.ID }},
 	}
 }
 
-// A parcel is the rows of one call that belong to one shard, and are signed by the keys of one edition.
+// A parcel is the rows of one call that belong to one shard, and are signed by the keys of one configuration version.
 type parcel struct {
-	edition     uint32
-	rows        []int
-	obligations []protocol.Obligation
-	claims      []protocol.Identity
-	desk        *desk
-	batch       *batch
-	first       int // where they start in the batch
+	configVersion uint32
+	rows          []int
+	obligations   []protocol.Obligation
+	claims        []protocol.Identity
+	batcher       *batcher
+	batch         *batch
+	first         int // where they start in the batch
 }
 
-func parcelFor(parcels *[]parcel, edition uint32) *parcel {
-	i := slices.IndexFunc(*parcels, func(p parcel) bool { return p.edition == edition })
+func parcelFor(parcels *[]parcel, configVersion uint32) *parcel {
+	i := slices.IndexFunc(*parcels, func(p parcel) bool { return p.configVersion == configVersion })
 	if i < 0 {
-		i, *parcels = len(*parcels), append(*parcels, parcel{edition: edition})
+		i, *parcels = len(*parcels), append(*parcels, parcel{configVersion: configVersion})
 	}
 	return &(*parcels)[i]
 }
@@ -95,28 +95,28 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 		return func() { mergeAnswers(response, theirs, rows) }, err
 	})
 	answered := s.node.Monitor.Intake.Admit(len(rows.here)) // A worker counts the rows that are passed on to it.
-	net, parcels := s.node.Net(), make([][]parcel, len(s.desks))
+	net, parcels := s.node.Net(), make([][]parcel, len(s.batchers))
 	for j, found := range apiserver.Map(s.checkers, request.Pass.Member, pick(obligations, rows.here), net.ExamineObligations) {
 		i := rows.here[j]
 		if found.Reason != protocol.OK {
 			response.Answers[i] = &pb.Answer{Refusal: api.Refusal(apiserver.Sure(net, request.Pass, found.Reason), "")}
 			continue
 		}
-		p := parcelFor(&parcels[rows.shard[i]], found.Edition)
+		p := parcelFor(&parcels[rows.shard[i]], found.ConfigVersion)
 		p.rows, p.obligations = append(p.rows, i), append(p.obligations, obligations[i])
 	}
 	var sent []parcel
 	allowance := s.allowances.left(request.Pass.Member, time.Now())
 	for shard := range parcels {
 		for _, p := range parcels[shard] {
-			allowance = s.desks[shard].screen(&p, allowance, func(row int, reason protocol.Reason) {
+			allowance = s.batchers[shard].screen(&p, allowance, func(row int, reason protocol.Reason) {
 				response.Answers[row] = &pb.Answer{Refusal: api.Refusal(reason, "")}
 			})
 			if len(p.rows) == 0 {
 				continue
 			}
-			p.batch, p.first = s.desks[shard].add(p.edition, p.obligations)
-			sent = append(sent, parcel{rows: p.rows, claims: p.claims, desk: s.desks[shard], batch: p.batch, first: p.first})
+			p.batch, p.first = s.batchers[shard].add(p.configVersion, p.obligations)
+			sent = append(sent, parcel{rows: p.rows, claims: p.claims, batcher: s.batchers[shard], batch: p.batch, first: p.first})
 		}
 	}
 
@@ -126,7 +126,7 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 		saved, ordered := 0, 0
 		for _, p := range sent {
 			<-p.batch.done
-			p.desk.release(p.claims)
+			p.batcher.release(p.claims)
 			ordered += len(p.rows)
 			saved += p.saved()
 		}
@@ -222,13 +222,13 @@ func (s *service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 			}
 		}, err
 	})
-	byShard := make([][]int, len(s.desks))
+	byShard := make([][]int, len(s.batchers))
 	for _, row := range rows.here {
 		byShard[rows.shard[row]] = append(byShard[rows.shard[row]], row)
 	}
 	for shard, some := range byShard {
 		if len(some) > 0 && err == nil {
-			err = s.lookUp(ctx, s.desks[shard], request.Pass, identities, some, statuses)
+			err = s.lookUp(ctx, s.batchers[shard], request.Pass, identities, some, statuses)
 		}
 	}
 	if err := cmp.Or(forwarded(), fromWorker(err)); err != nil {
@@ -238,29 +238,29 @@ func (s *service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 }
 
 // lookUp fills in the statuses of some rows, all of one shard.
-func (s *service) lookUp(ctx context.Context, d *desk, pass *pb.Pass, identities []protocol.Identity, rows []int, statuses []*pb.Status) error {
+func (s *service) lookUp(ctx context.Context, d *batcher, authToken *pb.Pass, identities []protocol.Identity, rows []int, statuses []*pb.Status) error {
 	net := s.node.Net()
 	look := func(rows []int) (refs []intake.Ref) {
 		for some := range slices.Chunk(rows, apiserver.RowsPerView) {
 			d.shard.View(func(shard *intake.Shard) {
 				for _, row := range some {
 					var ref intake.Ref
-					ref, statuses[row] = find(net, shard, pass, &identities[row])
+					ref, statuses[row] = find(net, shard, authToken, &identities[row])
 					refs = append(refs, ref)
 				}
 			})
 		}
 		return refs
 	}
-	found := apiserver.Map(s.readCores, pass.Member, rows, look)
+	found := apiserver.Map(s.readCores, authToken.Member, rows, look)
 	// The shard may just have come from a process that was further on, and has acknowledged more.
 	if slices.ContainsFunc(rows, func(row int) bool { return statuses[row].GetState() == pb.Status_STATE_UNKNOWN }) {
-		levelling, cancel := context.WithTimeout(ctx, levelPatience)
+		levelling, cancel := context.WithTimeout(ctx, catchUpTimeout)
 		defer cancel()
-		if d.shard.Level(levelling) != nil {
+		if d.shard.AwaitCaughtUp(levelling) != nil {
 			return api.Error(protocol.NotReady)
 		}
-		found = apiserver.Map(s.readCores, pass.Member, rows, look)
+		found = apiserver.Map(s.readCores, authToken.Member, rows, look)
 	}
 	var saved []int
 	for i, row := range rows {
@@ -268,24 +268,24 @@ func (s *service) lookUp(ctx context.Context, d *desk, pass *pb.Pass, identities
 			saved = append(saved, i)
 		}
 	}
-	outcomes, err := s.verdicts.statuses(ctx, pass.Member, d.index, pick(found, saved))
+	outcomes, err := s.verdicts.statuses(ctx, authToken.Member, d.index, pick(found, saved))
 	net = d.network()
 	for j, outcome := range outcomes {
-		if lacked := outcome.Lacked; lacked.Amount > 0 && !net.Holds(lacked.Account.Asset().Ledger(), lacked.Account) {
-			return api.Error(protocol.NotReady) // The council is an edition ahead of the shard.
+		if shortfall := outcome.ShortfallAmount; shortfall.Amount > 0 && !net.Holds(shortfall.Account.Asset().Ledger(), shortfall.Account) {
+			return api.Error(protocol.NotReady) // The council is a configuration version ahead of the shard.
 		}
-		statuses[rows[saved[j]]] = statusMessage(net, pass.Member, found[saved[j]].Cycle, outcome)
+		statuses[rows[saved[j]]] = statusMessage(net, authToken.Member, found[saved[j]].Cycle, outcome)
 	}
 	return err
 }
 
 // find returns where an obligation is saved, or else its status.
-func find(net *protocol.Network, shard *intake.Shard, pass *pb.Pass, id *protocol.Identity) (ref intake.Ref, _ *pb.Status) {
-	if pass.Member != id.Buyer && pass.Member != id.Seller {
+func find(net *protocol.Network, shard *intake.Shard, authToken *pb.Pass, id *protocol.Identity) (ref intake.Ref, _ *pb.Status) {
+	if authToken.Member != id.Buyer && authToken.Member != id.Seller {
 		return ref, &pb.Status{Refusal: api.Refusal(protocol.NotAParty, "")}
 	}
 	if reason := net.CheckIdentity(id); reason != protocol.OK {
-		return ref, &pb.Status{Refusal: api.Refusal(apiserver.Sure(net, pass, reason), "")}
+		return ref, &pb.Status{Refusal: api.Refusal(apiserver.Sure(net, authToken, reason), "")}
 	}
 	if shard.Forgotten(id.TradeDate) {
 		return ref, &pb.Status{State: pb.Status_STATE_FORGOTTEN}
@@ -301,14 +301,14 @@ func find(net *protocol.Network, shard *intake.Shard, pass *pb.Pass, id *protoco
 // answer to a member passes through here, so that nobody learns another's balance.
 func statusMessage(net *protocol.Network, reader string, first uint64, status council.Status) *pb.Status {
 	m := &pb.Status{State: pb.Status_STATE_UNKNOWN + pb.Status_State(status.State), FirstCycle: first, Cycle: status.Cycle}
-	if lacked := status.Lacked; lacked.Amount > 0 {
-		m.Shortfall = &pb.Shortfall{Member: net.MemberName(lacked.Account.Member()), KnockOn: status.KnockOn}
+	if shortfall := status.ShortfallAmount; shortfall.Amount > 0 {
+		m.Shortfall = &pb.Shortfall{Member: net.MemberName(shortfall.Account.Member()), KnockOn: status.KnockOn}
 		own := m.Shortfall.Member == reader
 		if own {
-			m.Shortfall.Lacked = uint64(lacked.Amount)
+			m.Shortfall.Lacked = uint64(shortfall.Amount)
 		}
 		if own || !status.Unrelated {
-			m.Shortfall.Asset = net.AssetName(lacked.Account.Asset())
+			m.Shortfall.Asset = net.AssetName(shortfall.Account.Asset())
 		}
 	}
 	if status.Reason == protocol.Shortfall {
@@ -351,7 +351,7 @@ func (s *service) GetCycle(ctx context.Context, request *pb.GetCycleRequest) (*p
 	response.Settled, response.Carried, response.Rejected = cycle.Settled, cycle.Carried, cycle.Rejected
 	if n := cycle.Netting; response.State == pb.GetCycleResponse_STATE_COMMITTED {
 		// It does not name the spenders, for a member reads only its own business.
-		response.Netting = &pb.Netting{Steps: n.Steps, Budget: n.Budget, Bound: n.Bound(), LeftOut: n.LeftOut}
+		response.Netting = &pb.Netting{Steps: n.Steps, Budget: n.Budget, Bound: n.Bound(), LeftOut: n.Excluded}
 	}
 	var proofs sync.WaitGroup
 	for _, a := range cycle.Attempts {
@@ -373,7 +373,7 @@ func (s *service) prove(ctx context.Context, caller string, instruction protocol
 	if c.Verdict == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, proofPatience)
+	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
 	defer cancel()
 	if !s.node.Attested(instruction) && s.attestationRate(caller).Wait(ctx) != nil {
 		return nil

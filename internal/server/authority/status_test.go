@@ -29,7 +29,7 @@ func TestOnlyTheShortMemberIsToldTheAmount(t *testing.T) {
 		for state, reason := range map[council.State]protocol.Reason{council.Carried: protocol.OK, council.Rejected: protocol.Shortfall} {
 			m := statusMessage(net, c.reader, 1, council.Status{
 				State: state, Cycle: 4, Reason: reason, KnockOn: c.knockOn, Unrelated: c.unrelated,
-				Lacked: protocol.Leg{Account: protocol.AccountOf(ada, bund), Amount: 876_544},
+				ShortfallAmount: protocol.Leg{Account: protocol.AccountOf(ada, bund), Amount: 876_544},
 			})
 			told := prototext.Format(m)
 			if strings.Contains(told, "876544") != c.amount || strings.Contains(told, "BUND") != c.asset || m.Shortfall.KnockOn != c.knockOn {

@@ -181,7 +181,7 @@ func (v *verdicts) fetch(key listKey) (list council.Outcomes, err error) {
 
 func (v *verdicts) serveOutcomes(request []byte) ([]byte, error) {
 	r := wire.NewReader(request)
-	key, from := listKey{r.Uint(), int(r.UpTo(uint64(len(v.desks) - 1)))}, int(r.UpTo(math.MaxInt32))
+	key, from := listKey{r.Uint(), int(r.UpTo(uint64(len(v.batchers) - 1)))}, int(r.UpTo(math.MaxInt32))
 	if err := r.Done(); err != nil {
 		return nil, err
 	}

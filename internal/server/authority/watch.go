@@ -132,7 +132,7 @@ func (w *watch) run(ctx context.Context) error {
 			for _, member := range story.Netting.Spenders {
 				names = append(names, n.Net().MemberName(member))
 			}
-			n.Log.Warn("netting's budget bound", "cycle", cycle, "spenders", names, "left_out", story.Netting.LeftOut, "steps", story.Netting.Steps)
+			n.Log.Warn("netting's budget bound", "cycle", cycle, "spenders", names, "left_out", story.Netting.Excluded, "steps", story.Netting.Steps)
 		}
 		if took, ok := times.Finality(n.Net().Cutoff(cycle)); ok {
 			finality.Observe(took.Seconds())
@@ -143,7 +143,7 @@ func (w *watch) run(ctx context.Context) error {
 }
 
 // export shows the state of the authority's workers.
-func (f *foreman) export() {
+func (f *scheduler) export() {
 	n := f.node
 	n.Staffing = f.staffing
 	n.Monitor.Gauge("workers", "This authority's workers.", func() float64 { return float64(f.staffing().Workers) })
@@ -151,7 +151,7 @@ func (f *foreman) export() {
 	n.Monitor.Gauge("unserved_shards", "Shards for which no process of this authority answers.", func() float64 { return float64(len(f.staffing().Unserved)) })
 }
 
-func (f *foreman) staffing() (s replica.Staffing) {
+func (f *scheduler) staffing() (s replica.Staffing) {
 	now, served := time.Now(), make([]bool, f.node.Net().Shards)
 	for _, w := range f.workers() {
 		if w.Worker != 0 {
@@ -163,8 +163,8 @@ func (f *foreman) staffing() (s replica.Staffing) {
 		}
 		s.Backlog = s.Backlog.Join(monitor.Backlog(w.Backlog))
 		for shard := range served {
-			desk, _ := w.Desk(shard)
-			served[shard] = served[shard] || desk.CaughtUp
+			batcher, _ := w.ShardProgress(shard)
+			served[shard] = served[shard] || batcher.CaughtUp
 		}
 	}
 	s.StoredCycle = math.MaxUint64
@@ -172,12 +172,12 @@ func (f *foreman) staffing() (s replica.Staffing) {
 		if !served[shard] {
 			s.Unserved = append(s.Unserved, uint32(shard))
 		}
-		var desk placement.Desk
+		var batcher placement.ShardProgress
 		if holder, live := f.holder(shard); live {
-			desk, _ = holder.Desk(shard)
+			batcher, _ = holder.ShardProgress(shard)
 		}
-		s.StoredCycle = min(s.StoredCycle, desk.Closed)
-		s.MissingDays = max(s.MissingDays, desk.MissingDays)
+		s.StoredCycle = min(s.StoredCycle, batcher.Closed)
+		s.MissingDays = max(s.MissingDays, batcher.MissingDays)
 	}
 	return s
 }

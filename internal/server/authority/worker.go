@@ -23,9 +23,9 @@ func (a *authority) work(ctx context.Context) error {
 			a.doubt(0)
 		}
 		asked := time.Now()
-		report.Desks, report.Evidence, report.Ordered = a.progress(), n.Evidence(), nil
+		report.Shards, report.Evidence, report.Ordered = a.progress(), n.Evidence(), nil
 		report.Backlog = placement.Backlog(n.Monitor.Intake.Backlog())
-		for _, d := range a.ownDesks() {
+		for _, d := range a.ownBatchers() {
 			report.Ordered = append(report.Ordered, d.drainTaken()...)
 		}
 		msg := report.Append(nil)
@@ -61,17 +61,17 @@ func (a *authority) trusted() bool {
 }
 
 func (a *authority) doubt(height uint64) {
-	for _, d := range a.ownDesks() {
+	for _, d := range a.ownBatchers() {
 		d.doubt(height)
 	}
 }
 
 // progress says how far this process is with each of its shards.
-func (a *authority) progress() (desks []placement.Desk) {
-	for _, d := range a.ownDesks() {
-		desks = append(desks, d.progress())
+func (a *authority) progress() (batchers []placement.ShardProgress) {
+	for _, d := range a.ownBatchers() {
+		batchers = append(batchers, d.progress())
 	}
-	return desks
+	return batchers
 }
 
 // obey has this process run what the routes give it. Height is how far the log had come by then.
@@ -79,7 +79,7 @@ func (a *authority) obey(routes placement.Map, height uint64) {
 	n := a.node
 	own := routes[n.ID]
 	n.Links.Route(routes)
-	for _, d := range a.ownDesks() {
+	for _, d := range a.ownBatchers() {
 		if d.index < len(own.Posts) {
 			d.obey(own.Posts[d.index], height)
 		}

@@ -55,7 +55,7 @@ func Run(ctx context.Context, options replica.Options) error {
 	apiserver.API(n, progress.cycles, func(server *connect.Server) {
 		korvanev1connect.RegisterLedgerServiceHandler(server, s)
 		korvanev1connect.RegisterStatementServiceHandler(server, newStatements(n, books))
-		korvanev1connect.RegisterHistoryServiceHandler(server, apiserver.History(n, func(*uint32) *auditlog.Tape { return books.Tape() }))
+		korvanev1connect.RegisterHistoryServiceHandler(server, apiserver.History(n, func(*uint32) *auditlog.Log { return books.AuditLog() }))
 	})
 	return n.Run(ctx)
 }

@@ -16,56 +16,56 @@ import (
 )
 
 const (
-	// readPatience is how long a read waits for a version or cycle that is to come.
-	readPatience = time.Second
-	// postingsPerRow is how many postings cost as much as an order's signature.
+	// readTimeout is how long a read waits for a version or cycle that is to come.
+	readTimeout = time.Second
+	// postingsPerRow is how many postings cost as much as a ledger transaction's signature.
 	postingsPerRow = 8
 )
 
 type follower = replica.Follower[*ledger.Ledger, []machine.Bulletin]
 
 type service struct {
-	node                   *replica.Node
-	books                  *follower
-	orders, reads, watches *apiserver.Gate
-	orderCores, readCores  *apiserver.Cores
-	claims                 *apiserver.Claims[protocol.Order]
+	node                         *replica.Node
+	books                        *follower
+	transactions, reads, watches *apiserver.Limiter
+	transactionCores, readCores  *apiserver.Cores
+	claims                       *apiserver.Claims[protocol.Transaction]
 }
 
 func newService(n *replica.Node, books *follower) *service {
 	return &service{
 		node: n, books: books,
-		// Orders go through the log, where a lock queues behind them, so one member gets few.
-		orders: apiserver.NewGate(n, 32<<10).Share(2 * api.MaxRequests),
-		reads:  apiserver.NewGate(n, 16<<10).Share(1 << 10), watches: apiserver.NewGate(n, 32<<10).Share(4 << 10),
-		orderCores: apiserver.NewCores(0.5), readCores: apiserver.NewCores(0.5),
-		claims: &apiserver.Claims[protocol.Order]{ID: func(o *protocol.Order) string { return o.ID }},
+		// Ledger transactions go through the log, where a lock queues behind them, so one member gets few.
+		transactions: apiserver.NewLimiter(n, 32<<10).Share(2 * api.MaxRequests),
+		reads:        apiserver.NewLimiter(n, 16<<10).Share(1 << 10), watches: apiserver.NewLimiter(n, 32<<10).Share(4 << 10),
+		transactionCores: apiserver.NewCores(0.5), readCores: apiserver.NewCores(0.5),
+		claims: &apiserver.Claims[protocol.Transaction]{ID: func(o *protocol.Transaction) string { return o.ID }},
 	}
 }
 
 func (s *service) PlaceOrders(ctx context.Context, request *pb.PlaceOrdersRequest) (*pb.PlaceOrdersResponse, error) {
 	postings := 0
-	for _, order := range request.Orders {
-		postings += len(order.GetPostings())
+	for _, transaction := range request.Orders {
+		postings += len(transaction.GetPostings())
 	}
 	if postings > api.MaxPostings {
 		return nil, api.Error(protocol.TooLarge)
 	}
-	leave, err := s.orders.Enter(ctx, request.Pass, max(postings/postingsPerRow, len(request.Orders)), api.MaxRequests)
+	leave, err := s.transactions.Enter(ctx, request.Pass, max(postings/postingsPerRow, len(request.Orders)), api.MaxRequests)
 	if err != nil {
 		return nil, err
 	}
 
-	orders := make([]protocol.Order, len(request.Orders))
-	for i, order := range request.Orders {
-		orders[i] = api.ToOrder(order, s.node.Group)
+	transactions := make([]protocol.Transaction, len(request.Orders))
+	for i, transaction := range request.Orders {
+		transactions[i] = api.ToTransaction(transaction, s.node.Group)
 	}
 	check := func(net *protocol.Network) []protocol.Reason {
-		return apiserver.Map(s.orderCores, request.Pass.GetMember(), orders, func(some []protocol.Order) []protocol.Reason {
-			return net.CheckOrders(s.node.Group, some)
+		return apiserver.Map(s.transactionCores, request.Pass.GetMember(), transactions, func(some []protocol.Transaction) []protocol.Reason {
+			return net.CheckTransactions(s.node.Group, some)
 		})
 	}
-	results, err := apiserver.Decide(ctx, s.node, s.books, s.claims, request.Pass, orders, check, func(l *ledger.Ledger, o *protocol.Order) (*pb.Result, bool) {
+	results, err := apiserver.Decide(ctx, s.node, s.books, s.claims, request.Pass, transactions, check, func(l *ledger.Ledger, o *protocol.Transaction) (*pb.Result, bool) {
 		answer, ok := l.Answer(o)
 		if !ok && l.Postponed(o) {
 			return &pb.Result{Refusal: api.Refusal(protocol.QuotaSpent, "")}, true
@@ -98,7 +98,7 @@ func (s *service) GetPositions(ctx context.Context, request *pb.GetPositionsRequ
 
 	var positions []ledger.Position
 	response, kept := new(pb.GetPositionsResponse), false
-	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	err = s.books.Await(ctx, func(l *ledger.Ledger) bool {
 		return l.Version() >= max(request.MinVersion, request.GetVersion()) && l.Settled() >= max(request.MinCycle, request.GetCycle())

@@ -14,19 +14,19 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// statements serves members the history of their accounts. It has a gate and cores of
-// its own, so that the end of a day does not crowd out reads of the present.
+// statements serves members the history of their accounts. It has a limiter and cores of its own, so
+// that the end of a day does not crowd out reads of the present.
 type statements struct {
 	node  *replica.Node
 	books *follower
 	// filed returns the last cycle whose balances can be read, and timed the last whose times can too.
 	filed, timed func() uint64
-	gate         *apiserver.Gate
+	limiter      *apiserver.Limiter
 	cores        *apiserver.Cores
 }
 
 func newStatements(n *replica.Node, books *follower) *statements {
-	s := &statements{node: n, books: books, gate: apiserver.NewGate(n, 4<<10).Share(32), cores: apiserver.NewCores(0.125)}
+	s := &statements{node: n, books: books, limiter: apiserver.NewLimiter(n, 4<<10).Share(32), cores: apiserver.NewCores(0.125)}
 	books.View(func(l *ledger.Ledger) {
 		s.filed = l.Filed
 		s.timed = func() uint64 { return min(l.Filed(), l.Timed()) }
@@ -35,24 +35,24 @@ func newStatements(n *replica.Node, books *follower) *statements {
 }
 
 // read lets a member read its journal up to a cycle, once that is reached.
-func (s *statements) read(ctx context.Context, pass *pb.Pass, cycle uint64, reached func() uint64, work func(machine.Records, *protocol.Network, protocol.Member)) error {
-	leave, err := s.gate.Enter(ctx, pass, 0, 0)
+func (s *statements) read(ctx context.Context, authToken *pb.Pass, cycle uint64, reached func() uint64, work func(machine.Records, *protocol.Network, protocol.Member)) error {
+	leave, err := s.limiter.Enter(ctx, authToken, 0, 0)
 	if err != nil {
 		return err
 	}
 	defer leave()
-	member, ok := s.node.Net().Member(pass.GetMember())
+	member, ok := s.node.Net().Member(authToken.GetMember())
 	if !ok {
 		return api.Error(protocol.NotAParty)
 	}
-	for until := time.Now().Add(readPatience); reached() < cycle; idle.For(ctx, readPatience/20) {
+	for until := time.Now().Add(readTimeout); reached() < cycle; idle.For(ctx, readTimeout/20) {
 		if time.Now().After(until) || ctx.Err() != nil {
 			return api.Error(protocol.NotReady)
 		}
 	}
 	var net *protocol.Network
 	s.books.View(func(l *ledger.Ledger) { net = l.Network() })
-	return inTurns(ctx, s.cores, pass.Member, s.books.History(), func(records machine.Records) { work(records, net, member) })
+	return inTurns(ctx, s.cores, authToken.Member, s.books.History(), func(records machine.Records) { work(records, net, member) })
 }
 
 // inTurns lets other members read between any two of the records that work reads, since a

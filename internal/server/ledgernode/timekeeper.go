@@ -19,9 +19,9 @@ import (
 )
 
 const (
-	// Readings of orders and reservations are submitted this often, so that a busy ledger has few such entries.
+	// Readings of ledger transactions and reservations are submitted this often, so that a busy ledger has few such entries.
 	readingsInterval = time.Second
-	// Between a cycle's eve and its commit they are held back for up to this long, to keep the log free for the cycle.
+	// Between a cycle's balance check and its commit they are held back for up to this long, to keep the log free for the cycle.
 	busyReadingsInterval = 5 * time.Second
 
 	// The file of readings is a ring of so many slots, each a height and a time in Unix milliseconds. That is
@@ -136,7 +136,7 @@ func (k *timekeeper) submit(first uint64, heights []uint64) error {
 		}
 		readings.UnixMS = append(readings.UnixMS, ms)
 	}
-	if share, ok := k.node.Sign(readings.Statement()); ok {
+	if share, ok := k.node.Sign(readings.Claim()); ok {
 		_ = k.node.Submit(readings.Entry(share)) // If the pool is full, a later turn tries again.
 	}
 	return nil

@@ -37,8 +37,8 @@ type Process struct {
 	ExitWithStdin bool
 	// JSON makes each line of the log a JSON object.
 	JSON bool
-	// Adjust may change how the node is wired before it starts. Tests that need a
-	// lying node build their own program round it.
+	// Adjust may change how the node is wired before it starts. Tests that need a Byzantine node build
+	// their own program round it.
 	Adjust func(*replica.Options)
 }
 

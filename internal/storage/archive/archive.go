@@ -98,7 +98,7 @@ func (a *Archive) stored(key []byte) (value []byte, ok bool, err error) {
 	if ok || err != nil {
 		return value, ok, err
 	}
-	return v.retired.get(key, p)
+	return v.archived.get(key, p)
 }
 
 func (a *Archive) unindexed(key []byte) ([]byte, bool) {
@@ -112,8 +112,8 @@ func (a *Archive) unindexed(key []byte) ([]byte, bool) {
 	return value, ok
 }
 
-// Put copies a record into the open volume. A key may be put only once in the
-// machine's life; Put panics if it is already in the open volume.
+// Put copies a record into the open volume. A key may be put only once in the state machine's life;
+// Put panics if it is already in the open volume.
 func (a *Archive) Put(key, value []byte) {
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -254,7 +254,7 @@ func TestDamageIsFatalAndThenDiscarded(t *testing.T) {
 	}
 }
 
-func TestRetiredDaysCostNothingUntilTheyAreAskedFor(t *testing.T) {
+func TestArchivedDaysCostNothingUntilTheyAreAskedFor(t *testing.T) {
 	const days, kept = 30, 3
 	a := open(t, t.TempDir())
 	key := func(day uint32) []byte { return []byte{1, byte(day)} }

@@ -22,8 +22,8 @@ const (
 
 // A view is how to find what has left memory. It never changes.
 type view struct {
-	days    []indexedDay // newest first
-	retired *retired
+	days     []indexedDay // newest first
+	archived *archived
 }
 
 type indexedDay struct {
@@ -93,48 +93,48 @@ func (a *Archive) Lacks(c Contents, fetch Fetch) (lasting []Hash, serial map[uin
 	return lasting, serial, nil
 }
 
-// Load makes the indexes hold exactly these contents, durably, and removes those of
-// retired days. If it removed any, it returns when the last of them was last added to.
-// The archive goes on using fetch, to read retired records.
-func (a *Archive) Load(c Contents, fetch Fetch) (retiredAt time.Time, _ error) {
+// Load makes the indexes hold exactly these contents, durably, and removes those of archived days. If
+// it removed any, it returns when the last of them was last added to. The archive goes on using fetch,
+// to read archived records.
+func (a *Archive) Load(c Contents, fetch Fetch) (archivedAt time.Time, _ error) {
 	lasting, serial, err := a.Lacks(c, fetch)
 	if err != nil {
-		return retiredAt, err
+		return archivedAt, err
 	}
-	next, total, unwanted := view{retired: &retired{fetch: fetch, recent: &a.recent}}, 0, maps.Clone(a.days)
+	next, total, unwanted := view{archived: &archived{fetch: fetch, recent: &a.recent}}, 0, maps.Clone(a.days)
 	for _, s := range c.Days() {
 		if total += s.lasting; s.Date < c.From {
-			next.retired.add(s)
+			next.archived.add(s)
 		} else if s.serial > 0 {
 			x, err := a.dayIndex(s.Date)
 			if err == nil {
 				err = fill(x, s.serial, serial[s.Date], fetch)
 			}
 			if err != nil {
-				return retiredAt, fmt.Errorf("archive: day %d: %w", s.Date, err)
+				return archivedAt, fmt.Errorf("archive: day %d: %w", s.Date, err)
 			}
 			next.days = slices.Insert(next.days, 0, indexedDay{s.ranges, x})
 			delete(unwanted, s.Date)
 		}
 	}
 	if err := fill(a.lasting, total, lasting, fetch); err != nil {
-		return retiredAt, fmt.Errorf("archive: %w", err)
+		return archivedAt, fmt.Errorf("archive: %w", err)
 	}
 	a.viewing.Lock()
 	a.view = next
 	a.viewing.Unlock()
 
 	for date, x := range unwanted {
-		if info, err := os.Stat(a.dayDir(date)); err == nil && date < c.From && info.ModTime().After(retiredAt) {
-			retiredAt = info.ModTime()
+		if info, err := os.Stat(a.dayDir(date)); err == nil && date < c.From && info.ModTime().After(archivedAt) {
+			archivedAt = info.ModTime()
 		}
 		delete(a.days, date)
 		// Reset comes first, because it cannot be left half done.
 		if err := errors.Join(x.Reset(), x.Close(), os.RemoveAll(a.dayDir(date))); err != nil {
-			return retiredAt, err
+			return archivedAt, err
 		}
 	}
-	return retiredAt, nil
+	return archivedAt, nil
 }
 
 // Spill indexes sealed records and releases them, and keeps no volume. It is for an archive

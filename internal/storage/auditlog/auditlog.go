@@ -1,10 +1,10 @@
-// Package auditlog keeps what a machine was given, so that anyone can give it the
-// same again. A log is pruned, and holds whatever a lying proposer put in it. A
-// tape is kept for good, and holds only the entries, and the rows of members' entries, that had an effect.
+// Package auditlog keeps what a state machine was given, so that anyone can give it the same again. A log
+// is pruned, and holds whatever a Byzantine proposer put in it. An audit log is kept for good, and holds
+// only the entries, and the rows of members' entries, that had an effect.
 //
-// Each frame is one block's entries, and is chained to those before it by hash.
-// Every honest replica has the same tape, so a quorum can sign any [Head], and
-// that one attestation vouches for every byte up to there.
+// Each audit record is one block's entries, and is chained to those before it by hash. Every honest
+// replica has the same audit log, so a quorum can sign any [Head], and that one attestation vouches
+// for every byte up to there.
 package auditlog
 
 import (
@@ -17,78 +17,82 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// KeyFrame is the first byte of a frame's record, which is serial. The machines use small letters.
-const KeyFrame = 'T'
+// KeyAuditRecord is the first byte of an audit record's key, which is serial. The state machines use small letters.
+const KeyAuditRecord = 'T'
 
-// A Head names the start of a tape: so many frames, and the hash of them all.
+// A Head names the start of an audit log: so many audit records, and the hash of them all.
 type Head struct {
-	Frames uint64
-	Chain  protocol.Hash
+	AuditRecords uint64
+	Chain        protocol.Hash
 }
 
-// start is the head of an empty tape. The name keeps one tape from passing for another.
+// start is the head of an empty audit log. The name keeps one audit log from passing for another.
 func start(name string) Head {
 	return Head{Chain: sha256.Sum256(wire.AppendBytes(wire.AppendBytes(nil, "korvane/1/tape"), name))}
 }
 
-func (h Head) next(frame []byte) Head {
+func (h Head) next(auditRecord []byte) Head {
 	sum := sha256.New()
 	sum.Write(h.Chain[:])
-	sum.Write(frame)
-	return Head{h.Frames + 1, protocol.Hash(sum.Sum(nil))}
+	sum.Write(auditRecord)
+	return Head{h.AuditRecords + 1, protocol.Hash(sum.Sum(nil))}
 }
 
 // Append appends the head's encoding.
-func (h Head) Append(b []byte) []byte { return append(wire.AppendUint(b, h.Frames), h.Chain[:]...) }
+func (h Head) Append(b []byte) []byte {
+	return append(wire.AppendUint(b, h.AuditRecords), h.Chain[:]...)
+}
 
 // ReadHead undoes Append.
 func ReadHead(r *wire.Reader) Head { return Head{r.Uint(), r.Hash()} }
 
-// A frame is the entries of one block as the log had them, and the blobs that they name.
-type frame struct {
+// An auditRecord is the entries of one block as the log had them, and the blobs that they name.
+type auditRecord struct {
 	height  uint64
 	epoch   uint32
 	entries [][]byte
 	blobs   []protocol.Hash
 }
 
-func (f frame) append(b []byte) []byte {
+func (f auditRecord) append(b []byte) []byte {
 	b = wire.AppendChunks(wire.AppendUint(wire.AppendUint(b, f.height), f.epoch), f.entries)
 	return wire.AppendList(b, f.blobs, func(h protocol.Hash, b []byte) []byte { return append(b, h[:]...) })
 }
 
-func readFrame(r *wire.Reader) frame {
-	return frame{r.Uint(), r.Uint32(), machine.ReadItems(r), wire.List(r, sha256.Size, (*wire.Reader).Hash)}
+func readAuditRecord(r *wire.Reader) auditRecord {
+	return auditRecord{r.Uint(), r.Uint32(), machine.ReadItems(r), wire.List(r, sha256.Size, (*wire.Reader).Hash)}
 }
 
-func frameKey(number uint64) []byte { return binary.BigEndian.AppendUint64([]byte{KeyFrame}, number) }
+func auditRecordKey(number uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{KeyAuditRecord}, number)
+}
 
-// A Tape lives in its machine's records. One goroutine may write it while others read.
-type Tape struct {
+// A Log lives in its state machine's records. One goroutine may write it while others read.
+type Log struct {
 	name    string
 	records machine.Records
 	head    atomic.Pointer[Head]
 }
 
-// New returns the empty tape of the machine with this name.
-func New(name string, records machine.Records) *Tape {
-	t := &Tape{name: name, records: records}
+// New returns the empty audit log of the state machine with this name.
+func New(name string, records machine.Records) *Log {
+	t := &Log{name: name, records: records}
 	t.Restore(start(name))
 	return t
 }
 
-// Head returns the end of the tape.
-func (t *Tape) Head() Head { return *t.head.Load() }
+// Head returns the end of the audit log.
+func (t *Log) Head() Head { return *t.head.Load() }
 
 // Restore moves the end to where it was at a checkpoint. The records must be as of the same block.
-func (t *Tape) Restore(h Head) { t.head.Store(&h) }
+func (t *Log) Restore(h Head) { t.head.Store(&h) }
 
 // Record adds what [machine.Loaded.Effective] returned for a block.
-func (t *Tape) Record(height uint64, epoch uint32, entries []machine.Entry, blobs []protocol.Hash) {
+func (t *Log) Record(height uint64, epoch uint32, entries []machine.Entry, blobs []protocol.Hash) {
 	if len(entries) == 0 {
 		return
 	}
-	f := frame{height: height, epoch: epoch, blobs: blobs}
+	f := auditRecord{height: height, epoch: epoch, blobs: blobs}
 	for _, e := range entries {
 		f.entries = append(f.entries, encode(e))
 	}
@@ -97,25 +101,25 @@ func (t *Tape) Record(height uint64, epoch uint32, entries []machine.Entry, blob
 	}
 	data := f.append(nil)
 	head := t.Head().next(data)
-	t.records.Put(frameKey(head.Frames), append(data, head.Chain[:]...))
+	t.records.Put(auditRecordKey(head.AuditRecords), append(data, head.Chain[:]...))
 	t.Restore(head)
 }
 
 func encode(e machine.Entry) []byte {
-	if e.Statement.Kind == protocol.BatchStored {
+	if e.Claim.Kind == protocol.BatchStored {
 		e.Items = nil // The batch is among the blobs.
 	}
 	return e.Encode()
 }
 
-// HeadAt returns the head as it was after so many frames, if the tape has come that far.
-func (t *Tape) HeadAt(frames uint64) (Head, bool) {
-	if frames == 0 {
+// HeadAt returns the head as it was after so many audit records, if the audit log has come that far.
+func (t *Log) HeadAt(auditRecords uint64) (Head, bool) {
+	if auditRecords == 0 {
 		return start(t.name), true
 	}
-	record, ok := t.records.Get(frameKey(frames))
+	record, ok := t.records.Get(auditRecordKey(auditRecords))
 	if !ok {
 		return Head{}, false
 	}
-	return Head{frames, protocol.Hash(record[len(record)-sha256.Size:])}, true
+	return Head{auditRecords, protocol.Hash(record[len(record)-sha256.Size:])}, true
 }

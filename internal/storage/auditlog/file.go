@@ -15,32 +15,32 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A tape's file is a line with the magic and the version, the hash of the genesis,
-// and then pieces, each after its length in four bytes: first the anchor, with the
-// handovers that lead to its roster, and then each frame with its chain, followed by
-// its blobs. Nothing else is allowed, so a quorum has vouched for every byte.
+// An audit log's file is a line with the magic and the version, the hash of the genesis, and then
+// parts, each after its length in four bytes: first the signed head, with the handovers that lead to
+// its roster, and then each audit record with its chain, followed by its blobs. Nothing else is
+// allowed, so a quorum has vouched for every byte.
 const (
 	magic    = "korvane tape "
 	version  = "1\n"
-	maxPiece = 64 << 20
+	maxChunk = 64 << 20
 )
 
-// A Name says whose tape it is.
+// A Name says whose audit log it is.
 type Name struct {
-	Group   protocol.Group
-	Machine string // as its follower is called
+	Group        protocol.Group
+	StateMachine string // as its follower is called
 }
 
-// Council names the tape of the council itself.
+// Council names the audit log of the council itself.
 var Council = Name{protocol.Council, "council"}
 
-// Shard names the tape of a shard of intake.
+// Shard names the audit log of a shard of intake.
 func Shard(i int) Name { return Name{protocol.Council, fmt.Sprint("shard-", i)} }
 
-// Ledger names the tape of a ledger.
+// Ledger names the audit log of a ledger.
 func Ledger(g protocol.Group) Name { return Name{g, "ledger"} }
 
-// Names lists a group's tapes. The council's own comes before those of its shards.
+// Names lists a group's audit logs. The council's own comes before those of its shards.
 func Names(net *protocol.Network, g protocol.Group) []Name {
 	if g.IsLedger() {
 		return []Name{Ledger(g)}
@@ -52,51 +52,51 @@ func Names(net *protocol.Network, g protocol.Group) []Name {
 	return names
 }
 
-// File returns the name of the tape's file in an export.
+// File returns the name of the audit log's file in an export.
 func (n Name) File() string {
 	if n.Group.IsLedger() {
 		return n.Group.String() + ".tape"
 	}
-	return n.Machine + ".tape"
+	return n.StateMachine + ".tape"
 }
 
-// Anchor returns the statement by which a group vouches for a tape up to this head. It names
-// the genesis, because a signature names only the keys, and two networks may have the same.
-func (h Head) Anchor(net *protocol.Network, g protocol.Group) protocol.Statement {
+// SignedHead returns the claim by which a group vouches for an audit log up to this head. It names the
+// genesis, because a signature names only the keys, and two networks may have the same.
+func (h Head) SignedHead(net *protocol.Network, g protocol.Group) protocol.Claim {
 	root := sha256.Sum256(slices.Concat(net.ID[:], h.Chain[:]))
-	return protocol.Statement{Slot: protocol.Slot{Kind: protocol.Anchor, Stream: uint16(g), Number: h.Frames}, Root: root}
+	return protocol.Claim{Slot: protocol.Slot{Kind: protocol.SignedHead, Stream: uint16(g), Number: h.AuditRecords}, Root: root}
 }
 
-func writePiece(w io.Writer, piece []byte) error {
-	if _, err := w.Write(binary.BigEndian.AppendUint32(nil, uint32(len(piece)))); err != nil {
+func writeChunk(w io.Writer, chunk []byte) error {
+	if _, err := w.Write(binary.BigEndian.AppendUint32(nil, uint32(len(chunk)))); err != nil {
 		return err
 	}
-	_, err := w.Write(piece)
+	_, err := w.Write(chunk)
 	return err
 }
 
-// Header returns the start of a file, which [Tape.Copy] completes.
-func Header(net *protocol.Network, anchor protocol.Attestation) []byte {
+// Header returns the start of a file, which [Log.Copy] completes.
+func Header(net *protocol.Network, signedHead protocol.Attestation) []byte {
 	header := bytes.NewBufferString(magic + version + string(net.ID[:]))
-	handovers := net.HandoversAfter(0)[:anchor.Epoch]
-	_ = writePiece(header, wire.AppendList(anchor.Append(nil), handovers, protocol.Handover.Append)) // A buffer never fails.
+	handovers := net.HandoversAfter(0)[:signedHead.Epoch]
+	_ = writeChunk(header, wire.AppendList(signedHead.Append(nil), handovers, protocol.Handover.Append)) // A buffer never fails.
 	return header.Bytes()
 }
 
-// Copy writes the first so many frames, with their blobs.
-func (t *Tape) Copy(w io.Writer, frames uint64, blob func(protocol.Hash) ([]byte, error)) error {
-	for number := uint64(1); number <= frames; number++ {
-		record, ok := t.records.Get(frameKey(number))
+// Copy writes the first so many audit records, with their blobs.
+func (t *Log) Copy(w io.Writer, auditRecords uint64, blob func(protocol.Hash) ([]byte, error)) error {
+	for number := uint64(1); number <= auditRecords; number++ {
+		record, ok := t.records.Get(auditRecordKey(number))
 		if !ok {
-			return fmt.Errorf("the tape has no frame %d", number)
+			return fmt.Errorf("the audit log has no record %d", number)
 		}
-		if err := writePiece(w, record); err != nil {
+		if err := writeChunk(w, record); err != nil {
 			return err
 		}
-		for _, hash := range readFrame(wire.NewReader(record)).blobs {
+		for _, hash := range readAuditRecord(wire.NewReader(record)).blobs {
 			data, err := blob(hash)
 			if err == nil {
-				err = writePiece(w, data)
+				err = writeChunk(w, data)
 			}
 			if err != nil {
 				return err
@@ -106,11 +106,11 @@ func (t *Tape) Copy(w io.Writer, frames uint64, blob func(protocol.Hash) ([]byte
 	return nil
 }
 
-// A Block is one frame of a file, with its blobs.
+// A Block is one audit record of a file, with its blobs.
 type Block struct {
-	Frame  uint64 // from 1
-	Height uint64
-	Size   int // in the file
+	AuditRecord uint64 // from 1
+	Height      uint64
+	Size        int // in the file
 
 	epoch   uint32
 	entries [][]byte
@@ -118,7 +118,7 @@ type Block struct {
 	blobs   [][]byte
 }
 
-// Len returns the number of entries. On a true tape, Load returns them all to its machine.
+// Len returns the number of entries. On a true audit log, Load returns them all to its state machine.
 func (b *Block) Len() int { return len(b.entries) }
 
 // Attestations returns what the entries claim, not yet verified.
@@ -141,30 +141,30 @@ func (b *Block) Load(net *protocol.Network, g protocol.Group, reads machine.Stre
 	})
 }
 
-// HoldsOnly reports whether the frame is exactly what [Tape.Record] makes of these entries and blobs.
+// HoldsOnly reports whether the audit record is exactly what [Log.Record] makes of these entries and blobs.
 func (b *Block) HoldsOnly(entries []machine.Entry, blobs []protocol.Hash) bool {
 	return len(entries) > 0 && slices.Equal(b.hashes, blobs) && slices.EqualFunc(b.entries, entries, func(data []byte, e machine.Entry) bool {
 		return bytes.Equal(data, encode(e))
 	})
 }
 
-// A Reader reads a file, and checks each frame against the chain, and the end
-// against the anchor.
+// A Reader reads a file, and checks each audit record against the chain, and the end against the
+// signed head.
 type Reader struct {
-	Anchor protocol.Attestation
-	net    *protocol.Network
-	from   *bufio.Reader
-	head   Head
-	height uint64
+	SignedHead protocol.Attestation
+	net        *protocol.Network
+	from       *bufio.Reader
+	head       Head
+	height     uint64
 }
 
-// NewReader verifies the header of a tape of this network, which learns the rosters in it.
+// NewReader verifies the header of an audit log of this network, which learns the rosters in it.
 func NewReader(file io.Reader, net *protocol.Network, name Name) (*Reader, error) {
-	r := &Reader{net: net, from: bufio.NewReaderSize(file, 64<<10), head: start(name.Machine)}
+	r := &Reader{net: net, from: bufio.NewReaderSize(file, 64<<10), head: start(name.StateMachine)}
 	line, _ := r.from.ReadSlice('\n')
-	switch found, isTape := bytes.CutPrefix(line, []byte(magic)); {
-	case !isTape:
-		return nil, errors.New("it is not a tape")
+	switch found, isAuditLog := bytes.CutPrefix(line, []byte(magic)); {
+	case !isAuditLog:
+		return nil, errors.New("it is not an audit log")
 	case string(found) != version:
 		return nil, fmt.Errorf("its format is %.8q, and this program reads %s", bytes.TrimSpace(found), version[:1])
 	}
@@ -172,77 +172,77 @@ func NewReader(file io.Reader, net *protocol.Network, name Name) (*Reader, error
 	if _, err := io.ReadFull(r.from, of[:]); err != nil || of != net.ID {
 		return nil, fmt.Errorf("it is of genesis %x, and not of %x", of, net.ID)
 	}
-	piece, err := r.piece()
+	chunk, err := r.chunk()
 	if err != nil {
 		return nil, err
 	}
-	rest := wire.NewReader(piece)
-	r.Anchor = protocol.ReadAttestation(rest)
+	rest := wire.NewReader(chunk)
+	r.SignedHead = protocol.ReadAttestation(rest)
 	handovers := protocol.ReadHandovers(rest)
-	if s := r.Anchor.Statement; rest.Done() != nil || s.Kind != protocol.Anchor || s.Speaker() != name.Group || len(handovers) != int(r.Anchor.Epoch) {
-		return nil, errors.New("its anchor is malformed")
+	if s := r.SignedHead.Claim; rest.Done() != nil || s.Kind != protocol.SignedHead || s.Speaker() != name.Group || len(handovers) != int(r.SignedHead.Epoch) {
+		return nil, errors.New("its signed head is malformed")
 	}
 	if err := net.Learn(handovers...); err != nil {
 		return nil, err
 	}
-	if err := net.Verify(r.Anchor); err != nil {
-		return nil, fmt.Errorf("its anchor does not hold: %w", err)
+	if err := net.Verify(r.SignedHead); err != nil {
+		return nil, fmt.Errorf("its signed head does not hold: %w", err)
 	}
 	return r, nil
 }
 
 var errCutShort = errors.New("the file is cut short, or a length in it is damaged")
 
-func (r *Reader) piece() ([]byte, error) {
+func (r *Reader) chunk() ([]byte, error) {
 	var length [4]byte
 	_, err := io.ReadFull(r.from, length[:])
 	size := binary.BigEndian.Uint32(length[:])
-	if size > maxPiece {
+	if size > maxChunk {
 		return nil, errCutShort
 	}
-	piece := make([]byte, size)
+	chunk := make([]byte, size)
 	if err == nil {
-		_, err = io.ReadFull(r.from, piece)
+		_, err = io.ReadFull(r.from, chunk)
 	}
 	if err == io.EOF || err == io.ErrUnexpectedEOF {
 		err = errCutShort
 	}
-	return piece, err
+	return chunk, err
 }
 
-// Frames returns how many frames have been read.
-func (r *Reader) Frames() uint64 { return r.head.Frames }
+// AuditRecords returns how many audit records have been read.
+func (r *Reader) AuditRecords() uint64 { return r.head.AuditRecords }
 
-// Next returns the next block. It returns io.EOF only at an end that the anchor names.
+// Next returns the next block. It returns io.EOF only at an end that the signed head names.
 func (r *Reader) Next() (*Block, error) {
-	if s := r.Anchor.Statement; r.head.Frames == s.Number {
-		if r.head.Anchor(r.net, s.Speaker()).Root != s.Root {
-			return nil, errors.New("the frames are not those that the anchor vouches for")
+	if s := r.SignedHead.Claim; r.head.AuditRecords == s.Number {
+		if r.head.SignedHead(r.net, s.Speaker()).Root != s.Root {
+			return nil, errors.New("the audit records are not those that the signed head vouches for")
 		}
 		if _, err := r.from.ReadByte(); err != nil {
 			return nil, err
 		}
-		return nil, errors.New("there is more after the last frame")
+		return nil, errors.New("there is more after the last audit record")
 	}
-	record, err := r.piece()
+	record, err := r.chunk()
 	if err != nil {
 		return nil, err
 	}
 	data := record[:max(0, len(record)-sha256.Size)]
 	head := r.head.next(data)
 	if !bytes.Equal(head.Chain[:], record[len(data):]) {
-		return nil, errors.New("the frame does not match its hash, or is out of its place")
+		return nil, errors.New("the audit record does not match its hash, or is out of its place")
 	}
-	f, err := wire.Parse(data, readFrame)
+	f, err := wire.Parse(data, readAuditRecord)
 	if err != nil || f.height <= r.height {
-		return nil, errors.New("the frame is malformed")
+		return nil, errors.New("the audit record is malformed")
 	}
-	if f.epoch > r.Anchor.Epoch {
-		return nil, errors.New("the roster that signed the anchor had retired by this frame")
+	if f.epoch > r.SignedHead.Epoch {
+		return nil, errors.New("the roster that signed its head had retired by this audit record")
 	}
-	b := &Block{Frame: head.Frames, Height: f.height, Size: 4 + len(record), epoch: f.epoch, entries: f.entries, hashes: f.blobs}
+	b := &Block{AuditRecord: head.AuditRecords, Height: f.height, Size: 4 + len(record), epoch: f.epoch, entries: f.entries, hashes: f.blobs}
 	for _, hash := range f.blobs {
-		blob, err := r.piece()
+		blob, err := r.chunk()
 		if err != nil {
 			return nil, err
 		}

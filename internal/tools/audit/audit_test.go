@@ -41,7 +41,7 @@ func small(t *testing.T) *story.World {
 func eventful(t *testing.T) *story.World {
 	w := small(t)
 	w.Withdraw("ada", "CASH", 50)
-	w.Place(w.NewOrder(protocol.Transfer, "ada", "cyd", "CASH", 25))
+	w.Place(w.NewTransaction(protocol.Transfer, "ada", "cyd", "CASH", 25))
 	drawn, released := w.Reserve("ada", "cyd", "CASH", 75), w.Reserve("bob", "cyd", "GILT", 5)
 	w.Run()
 	w.End(protocol.Draw, drawn)
@@ -69,17 +69,17 @@ func eventful(t *testing.T) *story.World {
 	return w
 }
 
-// file returns a tape as far as it has come, anchored by these signers or else by a quorum.
+// file returns an audit log as far as it has come, with a head signed by these signers or else by a quorum.
 func file(t *testing.T, w *story.World, name auditlog.Name, signers ...int) []byte {
-	head := w.Tapes[name].Head()
-	anchor := w.AttestIn(0, head.Anchor(w.Net, name.Group), signers...) // The last authority's key is then a retired one.
-	anchor.Epoch = w.Net.Epoch()
-	data := bytes.NewBuffer(auditlog.Header(w.Net, anchor))
-	must(t, w.Tapes[name].Copy(data, head.Frames, w.Blob))
+	head := w.AuditLogs[name].Head()
+	signedHead := w.AttestIn(0, head.SignedHead(w.Net, name.Group), signers...) // The last authority's key is then a retired one.
+	signedHead.Epoch = w.Net.Epoch()
+	data := bytes.NewBuffer(auditlog.Header(w.Net, signedHead))
+	must(t, w.AuditLogs[name].Copy(data, head.AuditRecords, w.Blob))
 	return data.Bytes()
 }
 
-// An export is a world's tapes in a folder.
+// An export is a world's audit logs in a folder.
 type export struct {
 	t       *testing.T
 	dir     string
@@ -90,7 +90,7 @@ func exportOf(t *testing.T, w *story.World) export {
 	network, err := protocol.NewNetwork(w.Net.Genesis) // It has yet to learn any roster.
 	must(t, err)
 	e := export{t, t.TempDir(), network}
-	for name := range w.Tapes {
+	for name := range w.AuditLogs {
 		e.put(name, file(t, w, name))
 	}
 	return e
@@ -124,7 +124,7 @@ func TestASoundHistoryPasses(t *testing.T) {
 	got.LastCommit, got.Attestations, got.Aborts = protocol.Key{}, 0, min(got.Aborts, 1)
 	story.Want(t, "figures", got, audit.Figures{
 		Cycles: 5, Commits: 5, Aborts: 1, Legs: 16, Saved: 7, Settled: 4, Rejected: 2, Open: 1,
-		Orders: 6, Reservations: 2, Cash: 980, Amendments: 3, Handovers: 1, Signatures: 18,
+		Transactions: 6, Reservations: 2, Cash: 980, Amendments: 3, Handovers: 1, Signatures: 18,
 	})
 }
 
@@ -136,7 +136,7 @@ func TestAnEmptyHistoryPasses(t *testing.T) {
 
 func TestEveryChangedByteAndEveryTruncationFails(t *testing.T) {
 	w := small(t)
-	for name := range w.Tapes {
+	for name := range w.AuditLogs {
 		whole := file(t, w, name)
 		e := exportOf(t, w)
 		t.Run(name.File(), func(t *testing.T) {
@@ -151,7 +151,7 @@ func TestEveryChangedByteAndEveryTruncationFails(t *testing.T) {
 				}
 			}
 			e.put(name, append(whole, 0))
-			e.fails(name, "more after the last frame")
+			e.fails(name, "more after the last audit record")
 			if e.put(name, whole); !e.audit().Passed {
 				t.Error("the history does not pass when it is whole")
 			}
@@ -159,7 +159,7 @@ func TestEveryChangedByteAndEveryTruncationFails(t *testing.T) {
 	}
 }
 
-func TestAnExportMustBeWholeAndAnchored(t *testing.T) {
+func TestAnExportMustBeWholeAndHaveSignedHeads(t *testing.T) {
 	reserve := auditlog.Ledger(protocol.ReserveLedger)
 	for name, spoil := range map[string]func(*testing.T, *story.World){
 		"four signatures": func(t *testing.T, w *story.World) {
@@ -170,12 +170,12 @@ func TestAnExportMustBeWholeAndAnchored(t *testing.T) {
 		"a retired key": func(t *testing.T, w *story.World) {
 			e := exportOf(t, w)
 			e.put(auditlog.Council, file(t, w, auditlog.Council, 0, 1, 2, 3, 6))
-			e.fails(auditlog.Council, "anchor does not hold")
+			e.fails(auditlog.Council, "signed head does not hold")
 		},
 		"a retired roster": func(t *testing.T, w *story.World) {
-			e, head := exportOf(t, w), w.Tapes[auditlog.Council].Head()
-			data := bytes.NewBuffer(auditlog.Header(w.Net, w.AttestIn(0, head.Anchor(w.Net, protocol.Council), 0, 1, 2, 3, 6)))
-			must(t, w.Tapes[auditlog.Council].Copy(data, head.Frames, w.Blob))
+			e, head := exportOf(t, w), w.AuditLogs[auditlog.Council].Head()
+			data := bytes.NewBuffer(auditlog.Header(w.Net, w.AttestIn(0, head.SignedHead(w.Net, protocol.Council), 0, 1, 2, 3, 6)))
+			must(t, w.AuditLogs[auditlog.Council].Copy(data, head.AuditRecords, w.Blob))
 			e.put(auditlog.Council, data.Bytes())
 			e.fails(auditlog.Council, "had retired")
 		},
@@ -187,7 +187,7 @@ func TestAnExportMustBeWholeAndAnchored(t *testing.T) {
 		"one shard for another": func(t *testing.T, w *story.World) {
 			e := exportOf(t, w)
 			e.put(auditlog.Shard(1), file(t, w, auditlog.Shard(0)))
-			e.fails(auditlog.Shard(1), "frame 1")
+			e.fails(auditlog.Shard(1), "audit record 1")
 		},
 		"an older export of a shard": func(t *testing.T, w *story.World) {
 			older := file(t, w, auditlog.Shard(0))
@@ -225,7 +225,7 @@ func TestLedgersMayRunOnPastTheCouncilsEnd(t *testing.T) {
 	}
 }
 
-// In each of these a whole quorum has lied, so every hash and every anchor is in order.
+// In each of these a whole quorum has lied, so every hash and every signed head is in order.
 func TestWhatAQuorumShouldNotHaveSignedIsNamed(t *testing.T) {
 	cash, reserve := protocol.ReserveLedger, auditlog.Ledger(protocol.ReserveLedger)
 	t.Run("an obligation that its buyer never signed", func(t *testing.T) {
@@ -238,7 +238,7 @@ func TestWhatAQuorumShouldNotHaveSignedIsNamed(t *testing.T) {
 	})
 	t.Run("a receipt for money that is not there", func(t *testing.T) {
 		w := small(t)
-		w.Eve()
+		w.CheckBalances()
 		w.Instruct(cash)
 		made := protocol.Report{Changed: []protocol.Leg{{Account: w.Account("eve", "CASH"), Amount: 1e6}}}
 		w.Block(protocol.Council, w.Entry(cast.Receipt(cash, w.Ledgers[cash].Taken(), made)))
@@ -259,18 +259,18 @@ func TestWhatAQuorumShouldNotHaveSignedIsNamed(t *testing.T) {
 	t.Run("a commit of what was never locked", func(t *testing.T) {
 		w := small(t)
 		commit := cast.Instruction(cash, w.Ledgers[cash].Taken()+1, protocol.Certificate{Verdict: protocol.Commit})
-		w.Tapes[reserve].Record(1000, 1, []machine.Entry{{Attestation: w.Attest(commit.Statement), Items: commit.Items}}, nil)
+		w.AuditLogs[reserve].Record(1000, 1, []machine.Entry{{Attestation: w.Attest(commit.Claim), Items: commit.Items}}, nil)
 		exportOf(t, w).fails(reserve, "has not locked")
 	})
 	t.Run("a cut with four signatures", func(t *testing.T) {
 		w := small(t)
-		w.Tapes[auditlog.Council].Record(1000, 1, []machine.Entry{{Attestation: w.Attest(w.Net.ClockVote(protocol.Cut, 3, 0), 0, 1, 2, 3)}}, nil)
+		w.AuditLogs[auditlog.Council].Record(1000, 1, []machine.Entry{{Attestation: w.Attest(w.Net.ClockVote(protocol.Cut, 3, 0), 0, 1, 2, 3)}}, nil)
 		exportOf(t, w).fails(auditlog.Council, "lacks a quorum")
 	})
 }
 
 // A rehearsal may have the same name and keys, but its signatures are for another network id.
-func TestATapeCannotBeRelabelledForAnotherGenesis(t *testing.T) {
+func TestAnAuditLogCannotBeRelabelledForAnotherGenesis(t *testing.T) {
 	w := story.New(t)
 	w.Deposit("ada", "CASH", 1000)
 	w.Deposit("bob", "GILT", 100)
@@ -281,13 +281,13 @@ func TestATapeCannotBeRelabelledForAnotherGenesis(t *testing.T) {
 	var err error
 	e.network, err = protocol.NewNetwork(other)
 	must(t, err)
-	for name := range w.Tapes {
+	for name := range w.AuditLogs {
 		e.put(name, bytes.Replace(file(t, w, name), w.Net.ID[:], e.network.ID[:], 1))
 	}
-	e.fails(auditlog.Shard(0), "its anchor does not hold")
+	e.fails(auditlog.Shard(0), "its signed head does not hold")
 }
 
-// Both histories are valid, and have as many frames. Only the anchor's chain tells which of them took place.
+// Both histories are valid, and have as many audit records. Only the signed head's chain tells which of them took place.
 func TestAnAnchorDoesNotVouchForAnotherHistory(t *testing.T) {
 	history := func(quantity uint64) *story.World {
 		w := story.New(t)
@@ -297,22 +297,22 @@ func TestAnAnchorDoesNotVouchForAnotherHistory(t *testing.T) {
 		w.Settle()
 		return w
 	}
-	// framesAt returns where the frames of a file begin, which is after its title, the network's id and the anchor.
-	framesAt := func(data []byte) int {
+	// auditRecordsAt returns where the audit records of a file begin, which is after its title, the network's id and the signed head.
+	auditRecordsAt := func(data []byte) int {
 		const anchorAt = len("korvane tape 1\n") + len(protocol.Hash{})
 		return anchorAt + 4 + int(binary.BigEndian.Uint32(data[anchorAt:]))
 	}
 	genuine, forged := history(10), history(11)
 	e := exportOf(t, forged)
-	for name := range forged.Tapes {
-		anchored, frames := file(t, genuine, name), file(t, forged, name)
-		e.put(name, slices.Concat(anchored[:framesAt(anchored)], frames[framesAt(frames):]))
+	for name := range forged.AuditLogs {
+		withSignedHead, auditRecords := file(t, genuine, name), file(t, forged, name)
+		e.put(name, slices.Concat(withSignedHead[:auditRecordsAt(withSignedHead)], auditRecords[auditRecordsAt(auditRecords):]))
 	}
-	e.fails(auditlog.Shard(0), "not those that the anchor vouches for")
+	e.fails(auditlog.Shard(0), "not those that the signed head vouches for")
 }
 
-// Three retired keys and two Byzantine authorities could sign the anchor of any history at all.
-func TestAnAnchorByRetiredKeysFails(t *testing.T) {
+// Three retired keys and two Byzantine authorities could sign the signed head of any history at all.
+func TestASignedHeadByRetiredKeysFails(t *testing.T) {
 	w := story.New(t)
 	w.Settle()
 	old := exportOf(t, w)

@@ -15,7 +15,7 @@ import (
 // A councilAudit holds the council to one certificate for each digest, to commits
 // that both ledgers had locked, and to legs that are the sum of what settled.
 type councilAudit struct {
-	*reel
+	*replayedLog
 	council.Inline
 	shards []*shardAudit
 	ended  chan struct{}
@@ -23,13 +23,13 @@ type councilAudit struct {
 	said  [len(protocol.Groups)][]gist
 	heard [len(protocol.Groups)][]hearing
 
-	shares    map[uint64][]share // of the cycles that are collected, and not yet committed
-	collected uint64
-	carried   []due
-	previous  protocol.Hash
-	committed []protocol.Hash            // the leaf of each commit, in order
-	attempts  map[protocol.Hash]*attempt // of the cycle that is being settled
-	certified map[protocol.Hash]bool
+	contributions map[uint64][]contribution // of the cycles that are collected, and not yet committed
+	collected     uint64
+	carried       []due
+	previous      protocol.Hash
+	committed     []protocol.Hash            // the leaf of each commit, in order
+	attempts      map[protocol.Hash]*attempt // of the cycle that is being settled
+	certified     map[protocol.Hash]bool
 
 	commits, aborts, settled, rejected, legs uint64
 	bound                                    []BoundCycle
@@ -47,18 +47,18 @@ type attempt struct {
 	locked   [len(protocol.Groups)]bool
 }
 
-func newCouncil(r *reel) *councilAudit {
+func newCouncil(r *replayedLog) *councilAudit {
 	r.cycle = 1
 	c := &councilAudit{
-		reel: r, ended: make(chan struct{}), shares: map[uint64][]share{},
+		replayedLog: r, ended: make(chan struct{}), contributions: map[uint64][]contribution{},
 		attempts: map[protocol.Hash]*attempt{}, certified: map[protocol.Hash]bool{},
 	}
-	c.Inline = council.Inline{Council: council.New(r.audit.genesis, r.records), Shares: c.intake}
+	c.Inline = council.Inline{Council: council.New(r.audit.genesis, r.records), Contributions: c.intake}
 	return c
 }
 
 func (c *councilAudit) run(ctx context.Context) {
-	c.reel.run(ctx, c)
+	c.replayedLog.run(ctx, c)
 	close(c.ended)
 }
 
@@ -66,34 +66,34 @@ func (c *councilAudit) run(ctx context.Context) {
 func (c *councilAudit) intake(cycle uint64) (cycles []intake.Cycle) {
 	for ; c.collected < cycle; c.collected++ {
 		for _, s := range c.shards {
-			share, ok := <-s.closed
+			contribution, ok := <-s.closed
 			switch {
 			case !ok && s.finding != nil:
 				panic(blocked{errBlocked})
 			case !ok:
-				panic(blocked{fmt.Errorf("%s ends before this cycle's cut: a piece is missing", s.name.File())})
+				panic(blocked{fmt.Errorf("%s ends before this cycle's cut: part of the export is missing", s.name.File())})
 			}
-			c.shares[c.collected+1] = append(c.shares[c.collected+1], share)
+			c.contributions[c.collected+1] = append(c.contributions[c.collected+1], contribution)
 		}
 	}
-	for _, share := range c.shares[cycle] {
-		cycles = append(cycles, share.Cycle)
+	for _, contribution := range c.contributions[cycle] {
+		cycles = append(cycles, contribution.Cycle)
 	}
 	return cycles
 }
 
 func (c *councilAudit) play(b *loaded) error {
 	for _, e := range b.entries {
-		if e.Statement.Kind == protocol.NewRoster {
+		if e.Claim.Kind == protocol.NewRoster {
 			if err := c.checkAccumulator(e.Items[0]); err != nil {
 				return err
 			}
 		}
-		if e.Statement.Kind != protocol.Receipt {
+		if e.Claim.Kind != protocol.Receipt {
 			continue
 		}
-		ledger := e.Statement.Speaker()
-		c.heard[ledger] = append(c.heard[ledger], c.hear(e.Statement))
+		ledger := e.Claim.Speaker()
+		c.heard[ledger] = append(c.heard[ledger], c.hear(e.Claim))
 		report, _ := protocol.ParseReport(e.Items) // One that cannot be read locks nothing.
 		for _, result := range report.Results {
 			if a := c.attempts[result.Digest]; a != nil && result.Outcome == protocol.Locked {
@@ -105,8 +105,8 @@ func (c *councilAudit) play(b *loaded) error {
 	// A cycle's certificates must go to both ledgers alike, and a reservation's to one.
 	var verdicts [len(protocol.Groups)][]protocol.Certificate
 	for _, instruction := range c.Apply(b.Height, b.entries) {
-		ledger := protocol.Group(instruction.Statement.Stream)
-		c.said[ledger] = append(c.said[ledger], gistOf(instruction.Statement))
+		ledger := protocol.Group(instruction.Claim.Stream)
+		c.said[ledger] = append(c.said[ledger], gistOf(instruction.Claim))
 		for _, item := range instruction.Items {
 			step, _ := wire.Parse(item, protocol.ReadStep)
 			switch step := step.(type) {
@@ -179,7 +179,7 @@ func (c *councilAudit) decide(certificate protocol.Certificate) error {
 	if err := c.addUp(a); err != nil {
 		return err
 	}
-	delete(c.shares, c.cycle)
+	delete(c.contributions, c.cycle)
 	c.committed = append(c.committed, protocol.CommitLeaf(certificate.Digest))
 	c.cycle, c.previous, c.commits, c.legs = c.cycle+1, certificate.Digest, c.commits+1, c.legs+a.proposal.Legs
 	return nil
@@ -192,9 +192,9 @@ func (c *councilAudit) addUp(a *attempt) error {
 	var carried []due
 	pages := []protocol.ExceptionPage{{}}
 	exceptions, cancelled := make([]council.Outcomes, len(c.shards)), map[intake.Ref]bool{}
-	for shard, share := range c.shares[c.cycle] {
+	for shard, contribution := range c.contributions[c.cycle] {
 		exceptions[shard] = c.Outcomes(c.cycle, shard)
-		for _, ref := range share.cancelled {
+		for _, ref := range contribution.cancelled {
 			cancelled[ref] = true
 		}
 	}
@@ -214,10 +214,10 @@ func (c *councilAudit) addUp(a *attempt) error {
 				Offset: uint16(d.ref.Index - page.First.Index), Carried: status.State == council.Carried, Reason: status.Reason,
 			})
 		}
-		if status.Reason == protocol.NettingBudget || status.State == council.Carried && status.Lacked.Amount == 0 {
+		if status.Reason == protocol.NettingBudget || status.State == council.Carried && status.ShortfallAmount.Amount == 0 {
 			overBudget++
 			if !spent(cost, d.buyer) || !spent(cost, d.seller) {
-				return fmt.Errorf("%s is left out by netting's budget, which its parties had not spent", describeRef(d.ref))
+				return fmt.Errorf("%s is excluded by netting's budget, which its parties had not spent", describeRef(d.ref))
 			}
 		}
 		switch {
@@ -244,8 +244,8 @@ func (c *councilAudit) addUp(a *attempt) error {
 			return err
 		}
 	}
-	for shard, share := range c.shares[c.cycle] {
-		for i, t := range share.trades {
+	for shard, contribution := range c.contributions[c.cycle] {
+		for i, t := range contribution.trades {
 			if err := outcome(due{intake.Ref{Cycle: c.cycle, Shard: uint16(shard), Index: uint32(i)}, t}); err != nil {
 				return err
 			}
@@ -283,12 +283,12 @@ func spent(cost council.Netting, member protocol.Member) bool {
 }
 
 // noteBudget holds a cycle's summary against the outcomes that blame netting's budget, and notes a cycle in which it bound.
-func (c *councilAudit) noteBudget(cost council.Netting, leftOut uint64) error {
-	if cost.Steps > cost.Budget || cost.LeftOut != leftOut {
-		return fmt.Errorf("netting took %d steps of %d and its budget left out %d obligations, where the cycle says %d", cost.Steps, cost.Budget, leftOut, cost.LeftOut)
+func (c *councilAudit) noteBudget(cost council.Netting, excluded uint64) error {
+	if cost.Steps > cost.Budget || cost.Excluded != excluded {
+		return fmt.Errorf("netting took %d steps of %d and its budget left out %d obligations, where the cycle says %d", cost.Steps, cost.Budget, excluded, cost.Excluded)
 	}
 	if cost.Bound() {
-		b := BoundCycle{Cycle: c.cycle, LeftOut: leftOut}
+		b := BoundCycle{Cycle: c.cycle, Excluded: excluded}
 		for _, member := range cost.Spenders {
 			b.Spenders = append(b.Spenders, c.Network().MemberName(member))
 		}

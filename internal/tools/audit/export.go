@@ -33,9 +33,9 @@ func AllParts(genesisFile string) []Part {
 }
 
 // Export saves the parts in a folder, in the order given. It shows its progress on out, which may be nil.
-func Export(ctx context.Context, c *client.Client, dir string, parts []Part, patience time.Duration, out io.Writer) error {
+func Export(ctx context.Context, c *client.Client, dir string, parts []Part, timeout time.Duration, out io.Writer) error {
 	var expected, arrived atomic.Int64
-	defer progress.Show(out, "Exporting frames", func() (int64, int64) { return arrived.Load(), expected.Load() })()
+	defer progress.Show(out, "Exporting audit records", func() (int64, int64) { return arrived.Load(), expected.Load() })()
 	for _, part := range parts {
 		key, err := config.ReadKey(part.KeyFile)
 		if err != nil {
@@ -45,7 +45,7 @@ func Export(ctx context.Context, c *client.Client, dir string, parts []Part, pat
 		if part.Group == protocol.Council {
 			name = protocol.OperatorName(part.Authority)
 		}
-		if err := c.As(name, key).Export(ctx, part.Group, client.Export{Dir: dir, Patience: patience, Progress: func(more, done int64) {
+		if err := c.As(name, key).Export(ctx, part.Group, client.Export{Dir: dir, Timeout: timeout, Progress: func(more, done int64) {
 			expected.Add(more)
 			arrived.Add(done)
 		}}); err != nil {

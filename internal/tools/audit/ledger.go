@@ -11,10 +11,10 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A ledgerAudit keeps a second set of books, in which nothing moves but by an order
-// or a commit certificate, and holds the ledger's own against them.
+// A ledgerAudit keeps a second set of books, in which nothing moves but by a ledger transaction or a
+// commit certificate, and holds the ledger's own against them.
 type ledgerAudit struct {
-	*reel
+	*replayedLog
 	*ledger.Ledger
 	said  []gist
 	heard []hearing
@@ -30,7 +30,7 @@ type ledgerAudit struct {
 	// locks has what a commit would move, for each digest that the ledger has locked.
 	locks map[protocol.Hash]lock
 
-	orders, reservations uint64
+	transactions, reservations uint64
 }
 
 type lock struct {
@@ -38,17 +38,17 @@ type lock struct {
 	cycle uint64 // zero for a reservation
 }
 
-func newLedger(r *reel) *ledgerAudit {
+func newLedger(r *replayedLog) *ledgerAudit {
 	r.cycle = 1
 	return &ledgerAudit{
-		reel: r, Ledger: ledger.New(r.audit.genesis, r.name.Group, r.records),
+		replayedLog: r, Ledger: ledger.New(r.audit.genesis, r.name.Group, r.records),
 		balances: map[protocol.Account]int64{}, supply: map[protocol.Asset]int64{}, locks: map[protocol.Hash]lock{},
 		reserved: map[protocol.Account]int64{},
 	}
 }
 
 func (l *ledgerAudit) run(ctx context.Context) {
-	if l.reel.run(ctx, l); l.finding == nil {
+	if l.replayedLog.run(ctx, l); l.finding == nil {
 		l.fail(l.balance())
 	}
 }
@@ -57,19 +57,19 @@ func (l *ledgerAudit) play(b *loaded) error {
 	receipts := l.Apply(b.Height, b.entries)
 	placed := map[[2]string]bool{}
 	for _, e := range b.entries {
-		switch s := e.Statement; s.Kind {
+		switch s := e.Claim; s.Kind {
 		case protocol.Instruction:
 			l.heard = append(l.heard, l.hear(s))
-			if len(receipts) == 0 || receipts[0].Statement.Number != s.Number {
-				continue // The ledger refused it, and so it should not be on the tape.
+			if len(receipts) == 0 || receipts[0].Claim.Number != s.Number {
+				continue // The ledger refused it, and so it should not be on the audit log.
 			}
-			l.said = append(l.said, gistOf(receipts[0].Statement))
+			l.said = append(l.said, gistOf(receipts[0].Claim))
 			if err := l.follow(e.Items, receipts[0].Items); err != nil {
 				return err
 			}
 			receipts = receipts[1:]
 		case 0:
-			for _, o := range machine.FromMembers(e, protocol.ReadOrder) {
+			for _, o := range machine.FromMembers(e, protocol.ReadTransaction) {
 				id := [2]string{o.From, o.ID}
 				if answer, ok := l.Answer(&o); ok && answer == (ledger.Answer{Version: b.Height}) && !placed[id] {
 					placed[id] = true
@@ -94,8 +94,8 @@ func (l *ledgerAudit) move(a protocol.Account, amount int64) {
 	}
 }
 
-func (l *ledgerAudit) place(o *protocol.Order) {
-	l.orders++
+func (l *ledgerAudit) place(o *protocol.Transaction) {
+	l.transactions++
 	for _, p := range o.Postings {
 		account, amount := l.account(p.Member, p.Asset), int64(p.Amount)
 		if o.Kind == protocol.Burn {
@@ -213,7 +213,7 @@ func (l *ledgerAudit) balance() error {
 		return fmt.Errorf("the supply of %s is not what was minted, less what was burnt", net.AssetName(a.Asset()))
 	}
 	if a, found := byAccount.uneven(); found {
-		return fmt.Errorf("the balance of %s is not the sum of its orders and committed legs", describeAccount(net, a))
+		return fmt.Errorf("the balance of %s is not the sum of its ledger transactions and committed legs", describeAccount(net, a))
 	}
 	return l.misreported
 }

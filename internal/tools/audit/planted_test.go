@@ -8,8 +8,8 @@ import (
 	"korvane.example/korvane/internal/lab/sim/plant"
 )
 
-// A bug that every node has is in the audit's machines too, so they agree with the
-// history. Only the audit's own books can notice, and must, in these words.
+// A bug that every node has is in the audit's state machines too, so they agree with the history. Only
+// the audit's own books can notice, and must, in these words.
 func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it compiles the audit once for each bug")

@@ -23,7 +23,7 @@ type Report struct {
 type Figures struct {
 	// Cycles counts those that are followed from their obligations to both ledgers' books.
 	Cycles uint64 `json:"cycles"`
-	// LastCommit is the digest that committed the last cycle on the council's tape.
+	// LastCommit is the digest that committed the last cycle on the council's audit log.
 	LastCommit protocol.Key `json:"last_commit"`
 	Commits    uint64       `json:"commits"`
 	Aborts     uint64       `json:"aborts"`
@@ -37,7 +37,7 @@ type Figures struct {
 	Rejected uint64 `json:"rejected"`
 	Open     uint64 `json:"open"`
 
-	Orders       uint64 `json:"orders"`
+	Transactions uint64 `json:"orders"`
 	Reservations uint64 `json:"reservations"`
 	// Cash is ReserveLedger's supply at the end, in minor units.
 	Cash int64 `json:"cash"`
@@ -53,8 +53,8 @@ type Figures struct {
 	// Signatures counts those of members on obligations, and Attestations those of quorums.
 	Signatures   uint64 `json:"signatures"`
 	Attestations uint64 `json:"attestations"`
-	// Beyond counts instructions that the ledgers took after the council's tape ends.
-	// Their signatures and effects are checked, but they cannot be worked out again.
+	// Beyond counts instructions that the ledgers took after the council's audit log ends. Their
+	// signatures and effects are checked, but they cannot be worked out again.
 	Beyond uint64 `json:"instructions_beyond"`
 }
 
@@ -62,16 +62,16 @@ type Figures struct {
 type BoundCycle struct {
 	Cycle    uint64   `json:"cycle"`
 	Spenders []string `json:"spenders"`
-	// LeftOut counts their obligations that were left out though they would have fitted.
-	LeftOut uint64 `json:"left_out"`
+	// Excluded counts their obligations that were left out though they would have fitted.
+	Excluded uint64 `json:"left_out"`
 }
 
 func figures(c *councilAudit, ledgers []*ledgerAudit) *Figures {
 	f := &Figures{
 		Cycles: c.commits, LastCommit: c.previous, Commits: c.commits, Aborts: c.aborts, Legs: c.legs, BudgetBound: c.bound,
-		Settled: c.settled, Rejected: c.rejected, Amendments: c.Network().Edition, Handovers: c.Epoch(),
+		Settled: c.settled, Rejected: c.rejected, Amendments: c.Network().ConfigVersion, Handovers: c.Epoch(),
 	}
-	for _, r := range c.audit.reels {
+	for _, r := range c.audit.replayedLogs {
 		f.Attestations += r.attestations + 1
 	}
 	for _, s := range c.shards {
@@ -80,7 +80,7 @@ func figures(c *councilAudit, ledgers []*ledgerAudit) *Figures {
 	f.Open = f.Saved - f.Settled - f.Rejected
 	for _, l := range ledgers {
 		f.Cycles, f.Beyond = min(f.Cycles, l.cycle-1), f.Beyond+uint64(max(0, len(l.said)-len(c.said[l.name.Group])))
-		f.Orders, f.Reservations, f.Cash = f.Orders+l.orders, f.Reservations+l.reservations, f.Cash+l.supply[protocol.Cash]
+		f.Transactions, f.Reservations, f.Cash = f.Transactions+l.transactions, f.Reservations+l.reservations, f.Cash+l.supply[protocol.Cash]
 	}
 	f.TimedCycles = min(ledgers[0].Timed(), ledgers[1].Timed())
 	if f.TimedCycles > 0 {
@@ -102,16 +102,16 @@ func (r *Report) String() string {
 	fmt.Fprintf(w, "Obligations\t%d saved: %d settled, %d rejected, %d still open\n", f.Saved, f.Settled, f.Rejected, f.Open)
 	fmt.Fprintf(w, "Cycles\t%d commits with %d legs, and %d aborts\n", f.Commits, f.Legs, f.Aborts)
 	for _, b := range f.BudgetBound {
-		fmt.Fprintf(w, "Netting\tits budget bound in cycle %d: %s spent their share, and lost %d obligations that would have fitted\n", b.Cycle, strings.Join(b.Spenders, ", "), b.LeftOut)
+		fmt.Fprintf(w, "Netting\tits budget bound in cycle %d: %s spent their share, and lost %d obligations that would have fitted\n", b.Cycle, strings.Join(b.Spenders, ", "), b.Excluded)
 	}
-	fmt.Fprintf(w, "Ledgers\t%d orders and %d reservations; %s of cash at the end\n", f.Orders, f.Reservations, r.Currency.Format(uint64(f.Cash)))
+	fmt.Fprintf(w, "Ledgers\t%d ledger transactions and %d reservations; %s of cash at the end\n", f.Transactions, f.Reservations, r.Currency.Format(uint64(f.Cash)))
 	if f.TimedCycles > 0 {
 		fmt.Fprintf(w, "Finality\tagreed for %d cycles, of which the last was final at %s\n", f.TimedCycles, f.LastFinal.Format(time.RFC3339))
 	}
 	fmt.Fprintf(w, "Governance\t%d amendments, and %d seats handed over\n", f.Amendments, f.Handovers)
 	fmt.Fprintf(w, "Verified\t%d members' signatures on obligations, and %d attestations\n", f.Signatures, f.Attestations)
 	if f.Beyond > 0 {
-		fmt.Fprintf(w, "Not recomputed\t%d instructions that the ledgers took after the council's tape ends\n", f.Beyond)
+		fmt.Fprintf(w, "Not recomputed\t%d instructions that the ledgers took after the council's audit log ends\n", f.Beyond)
 	}
 	w.Flush()
 	return text.String()

@@ -8,7 +8,7 @@ import (
 	"korvane.example/korvane/internal/storage/archive"
 )
 
-// scratchBytes is how much of a machine's records may gather in memory before it goes to disk.
+// scratchBytes is how much of a state machine's records may gather in memory before it goes to disk.
 const scratchBytes = 32 << 20
 
 // A scratch is [machine.Records] in a temporary folder, so that a long history needs no more memory than a short one.

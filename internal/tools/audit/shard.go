@@ -14,7 +14,7 @@ import (
 // cyclesAhead is how many closed cycles a shard may keep waiting for the council.
 const cyclesAhead = 4
 
-// keySaved begins the audit's own record of an identity. The machines use small letters.
+// keySaved begins the audit's own record of an identity. The state machines use small letters.
 const keySaved = 'S'
 
 // A trade is a saved obligation in the audit's own books.
@@ -24,8 +24,8 @@ type trade struct {
 	quantity, cash int64
 }
 
-// A share is one shard's part of a closed cycle: as its machine has it, and as its answers said.
-type share struct {
+// A contribution is one shard's part of a closed cycle: as its state machine has it, and as its answers said.
+type contribution struct {
 	intake.Cycle
 	trades    []trade
 	cancelled []intake.Ref
@@ -33,27 +33,27 @@ type share struct {
 
 // A shardAudit holds a shard to its acknowledgements: each identity is saved once, for the open cycle.
 type shardAudit struct {
-	*reel
+	*replayedLog
 	*intake.Shard
-	closed       chan share
+	closed       chan contribution
 	councilEnded <-chan struct{}
 
 	index uint16
 
-	open              share
+	open              contribution
 	saved, signatures uint64
 }
 
-func newShard(r *reel, index int, councilEnded <-chan struct{}) *shardAudit {
+func newShard(r *replayedLog, index int, councilEnded <-chan struct{}) *shardAudit {
 	r.cycle, r.vetter = 1, &vetter{governance.New(r.audit.genesis)}
 	return &shardAudit{
-		reel: r, Shard: intake.NewShard(r.audit.genesis, index, r.records),
-		closed: make(chan share, cyclesAhead), councilEnded: councilEnded, index: uint16(index),
+		replayedLog: r, Shard: intake.NewShard(r.audit.genesis, index, r.records),
+		closed: make(chan contribution, cyclesAhead), councilEnded: councilEnded, index: uint16(index),
 	}
 }
 
 func (s *shardAudit) run(ctx context.Context) {
-	s.reel.run(ctx, s)
+	s.replayedLog.run(ctx, s)
 	close(s.closed)
 }
 
@@ -65,12 +65,12 @@ func (s *shardAudit) play(b *loaded) error {
 	answered := s.Apply(b.Height, b.entries)
 	for i, e := range b.entries {
 		switch {
-		case e.Statement.Kind == protocol.Cut:
+		case e.Claim.Kind == protocol.Cut:
 			for s.cycle <= b.closed[0] {
 				s.cut()
 			}
 			b.closed = b.closed[1:]
-		case len(answered) > 0 && answered[0].Batch == e.Statement.Root:
+		case len(answered) > 0 && answered[0].Batch == e.Claim.Root:
 			if err := s.book(b.batches[i], answered[0].Answers); err != nil {
 				return err
 			}
@@ -119,5 +119,5 @@ func (s *shardAudit) cut() {
 	case s.closed <- s.open:
 	case <-s.councilEnded:
 	}
-	s.cycle, s.open = s.cycle+1, share{}
+	s.cycle, s.open = s.cycle+1, contribution{}
 }

@@ -28,15 +28,15 @@ func BenchmarkTrickle(b *testing.B) {
 		data := (&intake.Batch{Nonce: i, Obligations: []protocol.Obligation{o}}).Encode()
 		hash := sha256.Sum256(data)
 		blobs[hash] = data
-		w.Tapes[auditlog.Shard(0)].Record(i+1, 0, []machine.Entry{{Attestation: w.Attest(intake.StoredStatement(0, 0, hash))}}, []protocol.Hash{hash})
+		w.AuditLogs[auditlog.Shard(0)].Record(i+1, 0, []machine.Entry{{Attestation: w.Attest(intake.StoredClaim(0, 0, hash))}}, []protocol.Hash{hash})
 	}
 	dir := b.TempDir()
-	for name, t := range w.Tapes {
+	for name, t := range w.AuditLogs {
 		file, err := os.Create(filepath.Join(dir, name.File()))
 		must(b, err)
 		out := bufio.NewWriter(file)
-		out.Write(auditlog.Header(w.Net, w.Attest(t.Head().Anchor(w.Net, name.Group))))
-		must(b, t.Copy(out, t.Head().Frames, func(hash protocol.Hash) ([]byte, error) { return blobs[hash], nil }))
+		out.Write(auditlog.Header(w.Net, w.Attest(t.Head().SignedHead(w.Net, name.Group))))
+		must(b, t.Copy(out, t.Head().AuditRecords, func(hash protocol.Hash) ([]byte, error) { return blobs[hash], nil }))
 		must(b, out.Flush())
 		must(b, file.Close())
 	}

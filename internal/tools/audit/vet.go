@@ -8,17 +8,17 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A vetter verifies members' signatures on obligations, for which a shard takes five
-// authorities' word. It runs ahead of the shard, so it needs a charter of its own to know their keys.
-type vetter struct{ charter *governance.Charter }
+// A vetter verifies members' signatures on obligations, for which a shard takes five authorities' word.
+// It runs ahead of the shard, so it needs a governance state machine of its own to know their keys.
+type vetter struct{ governance *governance.StateMachine }
 
-// foresee notes the edition in which a block begins, and what its cuts close. It takes the blocks in order.
+// foresee notes the configuration version in which a block begins, and what its cuts close. It takes the blocks in order.
 func (v *vetter) foresee(b *loaded) {
-	b.edition = v.charter.Network()
-	checked, _ := b.Load(b.edition, protocol.Council, governance.Reads) // Any error is met again when all are loaded.
+	b.configVersion = v.governance.Network()
+	checked, _ := b.Load(b.configVersion, protocol.Council, governance.Reads) // Any error is met again when all are loaded.
 	for _, e := range checked.Entries {
-		if v.charter.Apply(b.Height, e); e.Statement.Kind == protocol.Cut {
-			b.closed = append(b.closed, v.charter.Closed())
+		if v.governance.Apply(b.Height, e); e.Claim.Kind == protocol.Cut {
+			b.closed = append(b.closed, v.governance.Closed())
 		}
 	}
 }
@@ -33,15 +33,15 @@ func (*vetter) vet(blocks []*loaded) {
 	for _, b := range blocks {
 		b.batches = make([][]protocol.Obligation, len(b.entries))
 		for i, e := range b.entries {
-			if e.Statement.Kind != protocol.BatchStored {
+			if e.Claim.Kind != protocol.BatchStored {
 				continue
 			}
-			batch, err := intake.ParseBatch(b.edition, e.Items[0])
-			if err != nil || batch.Edition > b.edition.Edition {
-				b.err = fmt.Errorf("five authorities vouched for batch %x, which is malformed", e.Statement.Root)
+			batch, err := intake.ParseBatch(b.configVersion, e.Items[0])
+			if err != nil || batch.ConfigVersion > b.configVersion.ConfigVersion {
+				b.err = fmt.Errorf("five authorities vouched for batch %x, which is malformed", e.Claim.Root)
 				break
 			}
-			k := keys{b.edition, batch.Edition}
+			k := keys{b.configVersion, batch.ConfigVersion}
 			b.batches[i], rows[k] = batch.Obligations, append(rows[k], batch.Obligations...)
 			for range batch.Obligations {
 				owners[k] = append(owners[k], b)

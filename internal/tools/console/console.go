@@ -47,7 +47,7 @@ type Controls interface {
 type Options struct {
 	Network *protocol.Network
 	Keys    []config.WatchKey
-	// Users may log in. Only a Demo has none, and then anyone on this machine may look.
+	// Users may log in. Only a Demo has none, and then anyone on this host may look.
 	Users Users
 	Demo  bool
 	// Controls are for a Demo alone, and may be nil.
@@ -83,7 +83,7 @@ func Start(o Options) (*Console, error) {
 	case !o.Demo && (len(o.Users) == 0 || o.Controls != nil):
 		return nil, errors.New("outside the demo the console needs a user, and has no controls: add one with korvane console user")
 	case !isLoopback(host) && (o.Demo || o.Certificate == nil):
-		return nil, fmt.Errorf("%s can be reached from other machines, so it needs a login and a TLS certificate", o.Listen)
+		return nil, fmt.Errorf("%s can be reached from other hosts, so it needs a login and a TLS certificate", o.Listen)
 	}
 	if o.Log == nil {
 		o.Log = slog.New(slog.DiscardHandler)
@@ -182,7 +182,7 @@ func (c *Console) api(handle func(*http.Request, *session) (any, error)) http.Ha
 		case r.Method == http.MethodPost && !s.issued(r.Header.Get("X-Csrf-Token")):
 			reply(w, nil, refusal{http.StatusForbidden, "That did not come from this page. Load it again."})
 		default:
-			ctx, cancel := context.WithTimeout(r.Context(), askPatience)
+			ctx, cancel := context.WithTimeout(r.Context(), askTimeout)
 			defer cancel()
 			answer, err := handle(r.WithContext(ctx), s)
 			reply(w, answer, err)

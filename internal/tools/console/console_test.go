@@ -239,7 +239,7 @@ func TestIdleConnectionsKeepNobodyOut(t *testing.T) {
 	b.call(200, "POST", "/api/login", "user=olive&password="+password)
 }
 
-func TestACrowdCannotShutOutAUsersOwnMachine(t *testing.T) {
+func TestACrowdCannotShutOutAUsersOwnHost(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	ss, own := newSessions(olive(t), func() time.Time { return now }), netip.AddrFrom4([4]byte{127, 0, 1, 1})
 	cookie, err := ss.open("olive", password, own)
@@ -255,6 +255,6 @@ func TestACrowdCannotShutOutAUsersOwnMachine(t *testing.T) {
 		_, err = ss.open("olive", "guess", own)
 	}
 	if err != errTooManyTries {
-		t.Errorf("her machine may guess without end: %v", err)
+		t.Errorf("her host may guess without end: %v", err)
 	}
 }

@@ -22,10 +22,10 @@ const (
 	Shown = 288
 	// Refresh is how often a page asks for news.
 	Refresh = 500 * time.Millisecond
-	// A node that takes longer than nodePatience is shown as silent, so as not to hold up the rest.
-	nodePatience = 1500 * time.Millisecond
-	// askPatience is for what a person has asked for, and will wait for.
-	askPatience = 15 * time.Second
+	// A node that takes longer than nodeTimeout is shown as silent, so as not to hold up the rest.
+	nodeTimeout = 1500 * time.Millisecond
+	// askTimeout is for what a person has asked for, and will wait for.
+	askTimeout = 15 * time.Second
 )
 
 var errNoAuthority = errors.New("no authority whose watch key this console holds is answering")
@@ -82,13 +82,13 @@ func (f *feed) view() *view {
 // next keeps what it cannot renew, since old figures say more in an outage than none.
 func (f *feed) next(v view) *view {
 	defer func() { v.at = time.Now() }()
-	v.report, v.source = status.Take(context.Background(), f.client, nodePatience, f.watchers...), nil
+	v.report, v.source = status.Take(context.Background(), f.client, nodeTimeout, f.watchers...), nil
 	if v.report.Council == nil {
 		return &v
 	}
 	v.source = f.watchers[slices.IndexFunc(f.watchers, func(o *client.Watcher) bool { return o.Node.String() == v.report.Council.Source })]
 
-	ctx, cancel := context.WithTimeout(context.Background(), nodePatience)
+	ctx, cancel := context.WithTimeout(context.Background(), nodeTimeout)
 	defer cancel()
 	v.readTimelines(ctx)
 	if exposure, err := v.source.Exposure(ctx); err == nil {

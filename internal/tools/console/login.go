@@ -80,7 +80,7 @@ func (ss *sessions) mayTry(user string, network netip.Prefix) bool {
 
 // open returns the cookie of a new session.
 func (ss *sessions) open(user, password string, from netip.Addr) (string, error) {
-	network, _ := from.Prefix(min(from.BitLen(), 64)) // One machine has a whole network of IPv6.
+	network, _ := from.Prefix(min(from.BitLen(), 64)) // One host has a whole network of IPv6.
 	if !ss.mayTry(user, network) {
 		return "", errTooManyTries
 	}

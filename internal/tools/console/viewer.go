@@ -11,7 +11,7 @@ import (
 )
 
 // KeepOpen logs in, and asks all that an open page does until ctx ends, so that the cost can be
-// measured on a machine with no browser. It returns the last cycle that it was shown as final.
+// measured on a host with no browser. It returns the last cycle that it was shown as final.
 func (c *Console) KeepOpen(ctx context.Context, user, password string) (cycles uint64) {
 	jar, _ := cookiejar.New(nil) // It never fails.
 	browser := &http.Client{Jar: jar}

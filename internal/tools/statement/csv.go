@@ -20,9 +20,9 @@ var OutcomeColumns = []string{
 
 // OutcomeRow returns an outcome as a row of CSV.
 func OutcomeRow(o *client.Outcome) []string {
-	lacked := ""
-	if o.Shortfall.Lacked > 0 {
-		lacked = number(o.Shortfall.Lacked)
+	shortfall := ""
+	if o.Shortfall.ShortfallAmount > 0 {
+		shortfall = number(o.Shortfall.ShortfallAmount)
 	}
 	cause := ""
 	if o.Shortfall.KnockOn {
@@ -32,7 +32,7 @@ func OutcomeRow(o *client.Outcome) []string {
 	}
 	return []string{
 		number(o.Cycle), string(o.State), number(uint64(o.TradeDate)), inert(o.TradeID), inert(o.Buyer), inert(o.Seller), o.ISIN, number(o.Quantity), number(o.Cash),
-		number(o.FirstCycle), string(o.Reason), inert(o.Shortfall.Member), o.Shortfall.Asset, lacked, cause, Reference(&o.Identity), o.Next.String(),
+		number(o.FirstCycle), string(o.Reason), inert(o.Shortfall.Member), o.Shortfall.Asset, shortfall, cause, Reference(&o.Identity), o.Next.String(),
 	}
 }
 

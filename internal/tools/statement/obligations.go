@@ -79,11 +79,11 @@ func (s *Statement) statusAdvice(w io.Writer, o *client.Outcome) error {
 func (s *Statement) status(o *client.Outcome) element {
 	short, why := o.Shortfall, string(o.Reason)
 	if short.Member != "" {
-		lacked := fmt.Sprintf("%d units of %s", short.Lacked, short.Asset)
+		shortfall := fmt.Sprintf("%d units of %s", short.ShortfallAmount, short.Asset)
 		if short.Asset == protocol.CashName {
-			lacked = s.Network.Currency.Format(short.Lacked)
+			shortfall = s.Network.Currency.Format(short.ShortfallAmount)
 		}
-		why = fmt.Sprintf("%s: %s", protocol.Shortfall, short.Describe(lacked))
+		why = fmt.Sprintf("%s: %s", protocol.Shortfall, short.Describe(shortfall))
 	}
 	path, code := "PrcgSts/Canc/Rsn", "CANS"
 	switch own, cash := short.Member == s.Source.Name(), short.Asset == protocol.CashName; {

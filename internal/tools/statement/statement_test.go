@@ -88,7 +88,7 @@ func (history) Outcomes(context.Context, client.Cursor, uint64) iter.Seq2[client
 	}
 	sale := buy("sale", 1234, client.Status{State: client.Settled, Cycle: 5})
 	sale.Buyer, sale.Seller = sale.Seller, sale.Buyer
-	own, theirs := client.Shortfall{Member: member, Asset: "CASH", Lacked: math.MaxInt64}, client.Shortfall{Member: "bob", Asset: bond, Lacked: 1}
+	own, theirs := client.Shortfall{Member: member, Asset: "CASH", ShortfallAmount: math.MaxInt64}, client.Shortfall{Member: "bob", Asset: bond, ShortfallAmount: 1}
 	return all(
 		client.Page{Outcomes: []client.Outcome{
 			buy(longID, math.MaxInt64, client.Status{State: client.Carried, Cycle: 4, Shortfall: own}),

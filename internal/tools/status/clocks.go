@@ -16,7 +16,7 @@ const maxClockError = 10 * time.Second
 const maxWaitForOrigin = 24 * time.Hour
 
 // addClocks warns of hosts whose clocks have jumped, and of nodes that go by a wrong time.
-func (r *Report) addClocks(s *survey) {
+func (r *Report) addClocks(s *observations) {
 	var jumped, wrong []string
 	for id := range protocol.NodeID(protocol.Nodes) {
 		info := s.infos[id]
@@ -51,7 +51,7 @@ func signed(d time.Duration) string {
 }
 
 // scheduleAhead returns how long it is until the open cycle should even have opened, if that is too long to be a small error.
-func (s *survey) scheduleAhead() (time.Duration, bool) {
+func (s *observations) scheduleAhead() (time.Duration, bool) {
 	opened := s.vouched(protocol.Council, func(i client.Info) uint64 { return uint64(max(i.Opened.UnixMilli(), 0)) })
 	ahead := time.UnixMilli(int64(opened)).Sub(s.at.Add(s.took))
 	return ahead, opened > 0 && ahead > maxClockError

@@ -33,16 +33,16 @@ func (c Clearance) String() string {
 }
 
 // objection says why a node's answers do not count, or nothing.
-func (s *survey) objection(id protocol.NodeID) string {
+func (s *observations) objection(id protocol.NodeID) string {
 	switch health := s.health(id); health {
-	case Convicted, Down, Stranger:
+	case Equivocated, Down, OtherGenesis:
 		return string(health)
 	}
 	return ""
 }
 
 // poll counts the nodes of which objection has nothing to say, and describes the others.
-func (s *survey) poll(ids []protocol.NodeID, objection func(protocol.NodeID) string) (count int, others []string) {
+func (s *observations) poll(ids []protocol.NodeID, objection func(protocol.NodeID) string) (count int, others []string) {
 	for _, id := range ids {
 		why := s.objection(id)
 		if why == "" {
@@ -58,7 +58,7 @@ func (s *survey) poll(ids []protocol.NodeID, objection func(protocol.NodeID) str
 }
 
 // past counts the nodes of a group whose logs need no more votes from the key that was retired in an epoch.
-func (s *survey) past(g protocol.Group, epoch uint32) (count int, others []string) {
+func (s *observations) past(g protocol.Group, epoch uint32) (count int, others []string) {
 	return s.poll(nodesOf(g, func(protocol.NodeID) bool { return true }), func(id protocol.NodeID) string {
 		if s.infos[id].LogEpoch < epoch {
 			return "its log is not past the handover"
@@ -68,7 +68,7 @@ func (s *survey) past(g protocol.Group, epoch uint32) (count int, others []strin
 }
 
 // addHandover warns while the key that was last retired from a group may still be needed.
-func (r *Report) addHandover(s *survey, g protocol.Group) {
+func (r *Report) addHandover(s *observations, g protocol.Group) {
 	seat := g.Node(0)
 	for i := range g.Size() {
 		if s.roster.Since(g.Node(i)) > s.roster.Since(seat) {
@@ -83,7 +83,7 @@ func (r *Report) addHandover(s *survey, g protocol.Group) {
 	}
 }
 
-func (r *Report) addArchives(s *survey, g protocol.Group) {
+func (r *Report) addArchives(s *observations, g protocol.Group) {
 	var lacking []string
 	for _, id := range nodesOf(g, s.ready) {
 		if days := s.infos[id].MissingArchiveDays; days > 0 {
@@ -97,9 +97,9 @@ func (r *Report) addArchives(s *survey, g protocol.Group) {
 
 // MayDestroyKey says whether a node's keys are retired, and no longer needed.
 // The client must have been made from node.Network, which then learns the handovers.
-func MayDestroyKey(ctx context.Context, c *client.Client, patience time.Duration, node *config.Node) Clearance {
-	s := look(ctx, c, patience, nil)
-	retiredIn, listed := node.Tenure()
+func MayDestroyKey(ctx context.Context, c *client.Client, timeout time.Duration, node *config.Node) Clearance {
+	s := look(ctx, c, timeout, nil)
+	retiredIn, listed := node.HoldsSeat()
 	switch {
 	case !listed:
 		return Clearance{Reasons: []string{fmt.Sprintf("No roster that is known here lists these keys for %s. A motion may yet give them the seat.", node.ID)}}
@@ -110,7 +110,7 @@ func MayDestroyKey(ctx context.Context, c *client.Client, patience time.Duration
 }
 
 // clearKey goes by the seat's own group. The other groups' logs order the handover without that key.
-func (s *survey) clearKey(seat protocol.NodeID, retiredIn uint32) Clearance {
+func (s *observations) clearKey(seat protocol.NodeID, retiredIn uint32) Clearance {
 	g := seat.Group()
 	count, others := s.past(g, retiredIn)
 	if count >= g.Quorum() {
@@ -126,15 +126,15 @@ func (s *survey) clearKey(seat protocol.NodeID, retiredIn uint32) Clearance {
 
 // MayDestroyDisk says whether the rest of a seat's group can do without a disk of that seat, whose process
 // last wrote to it at a time.
-func MayDestroyDisk(ctx context.Context, c *client.Client, patience time.Duration, seat protocol.NodeID, lastWrite time.Time) Clearance {
+func MayDestroyDisk(ctx context.Context, c *client.Client, timeout time.Duration, seat protocol.NodeID, lastWrite time.Time) Clearance {
 	// When an authority's batches expire depends on the schedule, which a motion may have changed.
 	var unconfirmed error
 	if seat.Group() == protocol.Council {
-		refreshing, cancel := context.WithTimeout(ctx, patience)
+		refreshing, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		unconfirmed = c.Refresh(refreshing)
 	}
-	answer := look(ctx, c, patience, nil).clearDisk(seat, lastWrite)
+	answer := look(ctx, c, timeout, nil).clearDisk(seat, lastWrite)
 	if answer.Yes && unconfirmed != nil {
 		return Clearance{Reasons: []string{fmt.Sprintf("The authorities do not confirm the present schedule: %v.", unconfirmed)}}
 	}
@@ -142,7 +142,7 @@ func MayDestroyDisk(ctx context.Context, c *client.Client, patience time.Duratio
 }
 
 // clearDisk does not count the seat's own holder, which may be running on that very disk or archive folder.
-func (s *survey) clearDisk(seat protocol.NodeID, lastWrite time.Time) Clearance {
+func (s *observations) clearDisk(seat protocol.NodeID, lastWrite time.Time) Clearance {
 	g := seat.Group()
 	// An authority may have vouched for a batch that is not ordered yet, and be the last honest one to have it.
 	var lapsedBy uint64
@@ -175,14 +175,14 @@ func (s *survey) clearDisk(seat protocol.NodeID, lastWrite time.Time) Clearance 
 }
 
 // cutEarly reports whether, by the authorities' own clocks, the open cycle should not have opened yet.
-func (s *survey) cutEarly() bool {
+func (s *observations) cutEarly() bool {
 	ahead := s.vouched(protocol.Council, func(i client.Info) uint64 { return uint64(max(i.Opened.Sub(i.Now), 0)) })
 	return time.Duration(ahead) > maxClockError && s.vouched(protocol.Council, func(i client.Info) uint64 { return i.ClosedCycle }) > 0
 }
 
 // closedBy returns the latest cycle that may have been closed at a time. That includes
 // all that a repair shows to have been cut early, since nothing records when they were.
-func (s *survey) closedBy(t time.Time) uint64 {
+func (s *observations) closedBy(t time.Time) uint64 {
 	closed := s.network.Due(t)
 	for _, a := range s.network.Amendments() {
 		if repair, ok := a.Motion.Repair(); ok {

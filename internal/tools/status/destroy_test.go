@@ -12,7 +12,7 @@ import (
 )
 
 // handedOver returns a network that is well, in which every log is past a handover of reserve/1.
-func handedOver() *survey {
+func handedOver() *observations {
 	s, c := well(), cast.New()
 	c.Succeed(protocol.ReserveLedger.Node(1))
 	s.network = c.Net
@@ -27,28 +27,28 @@ func handedOver() *survey {
 func TestAKeyIsKeptUntilAQuorumIsPastItsHandover(t *testing.T) {
 	seat := protocol.ReserveLedger.Node(1)
 	first, last := protocol.ReserveLedger.Node(0), protocol.ReserveLedger.Node(3)
-	frozen := func(s *survey) { s.edit(first, last, func(i *client.Info) { i.LogEpoch = 0 }) }
+	frozen := func(s *observations) { s.edit(first, last, func(i *client.Info) { i.LogEpoch = 0 }) }
 	for name, c := range map[string]struct {
-		change func(*survey)
+		change func(*observations)
 		yes    bool
 		state  State
 	}{
-		"all are past it":               {func(*survey) {}, true, Settling},
-		"the newcomer has not started":  {func(s *survey) { s.kill(seat) }, true, Settling},
-		"a Byzantine replica denies it": {func(s *survey) { s.infos[last].LogEpoch = 0 }, true, Settling},
+		"all are past it":               {func(*observations) {}, true, Settling},
+		"the newcomer has not started":  {func(s *observations) { s.kill(seat) }, true, Settling},
+		"a Byzantine replica denies it": {func(s *observations) { s.infos[last].LogEpoch = 0 }, true, Settling},
 		"the log is on its way":         {frozen, false, Settling},
-		"the log is frozen": {func(s *survey) {
+		"the log is frozen": {func(s *observations) {
 			frozen(s)
 			s.kill(seat + 1)
 		}, false, Stalled},
-		"one honest replica is past it, and a Byzantine one says so": {func(s *survey) {
+		"one honest replica is past it, and a Byzantine one says so": {func(s *observations) {
 			frozen(s)
 			s.infos[first].LogEpoch = 1
 			s.infos[last].LogEpoch = 1 << 30
 		}, false, Settling},
-		"one of the three has lied before": {func(s *survey) {
+		"one of the three has lied before": {func(s *observations) {
 			s.kill(seat)
-			s.convicted[last] = true
+			s.equivocated[last] = true
 		}, false, Stalled},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -91,10 +91,10 @@ func TestADiskIsKeptUntilAQuorumOfOthersCanDoWithoutIt(t *testing.T) {
 }
 
 // amend has five operators enact a change for the cycles from this one on.
-func (s *survey) amend(t *testing.T, cycle uint64, change protocol.Change) {
+func (s *observations) amend(t *testing.T, cycle uint64, change protocol.Change) {
 	t.Helper()
 	m := protocol.Motion{Lapses: 1, Changes: []protocol.Change{change}}
-	a := protocol.Amendment{Edition: s.network.Edition + 1, Cycle: cycle, Motion: m}
+	a := protocol.Amendment{ConfigVersion: s.network.ConfigVersion + 1, Cycle: cycle, Motion: m}
 	signers := cast.New()
 	for authority := range protocol.Council.Quorum() {
 		a.Approvals = append(a.Approvals, signers.Ballot(m, authority).Approval)
@@ -110,19 +110,19 @@ func (s *survey) amend(t *testing.T, cycle uint64, change protocol.Change) {
 func TestADiskIsKeptWhileAnotherScheduleLeavesItsBatchesLive(t *testing.T) {
 	const closed = 200
 	// Each case returns when the disk was last written, with that cycle closed, and the cycle that its last batch names.
-	for name, stop := range map[string]func(*testing.T, *survey) (lastWrite time.Time, batchCycle uint64){
-		"cycles were cut early": func(_ *testing.T, s *survey) (time.Time, uint64) {
+	for name, stop := range map[string]func(*testing.T, *observations) (lastWrite time.Time, batchCycle uint64){
+		"cycles were cut early": func(_ *testing.T, s *observations) (time.Time, uint64) {
 			s.edit(0, 6, func(i *client.Info) {
 				i.Now = s.network.Cutoff(10)
 				i.Opened = s.network.Cutoff(closed)
 			})
 			return s.network.Cutoff(10), closed + 1
 		},
-		"the schedule has since been repaired": func(t *testing.T, s *survey) (time.Time, uint64) {
+		"the schedule has since been repaired": func(t *testing.T, s *observations) (time.Time, uint64) {
 			s.amend(t, closed+1, protocol.RepairSchedule{Cycle: closed + 1, CutoffMS: s.network.Cutoff(20).UnixMilli()})
 			return s.network.Cutoff(10), closed + 1
 		},
-		"cycles have since been lengthened": func(t *testing.T, s *survey) (time.Time, uint64) {
+		"cycles have since been lengthened": func(t *testing.T, s *observations) (time.Time, uint64) {
 			s.amend(t, 2, protocol.SetCycle{MS: 1000})
 			if !intake.Timely(s.network, closed+60, closed) {
 				t.Fatal("no authority would have stored the batch")

@@ -44,7 +44,7 @@ func (i Intake) complaints() (lines []string) {
 	return lines
 }
 
-func (r *Report) addIntake(s *survey) {
+func (r *Report) addIntake(s *observations) {
 	count := func(figure func(client.Info) uint64) uint64 { return s.vouched(protocol.Council, figure) }
 	seconds := func(figure func(client.Info) time.Duration) float64 {
 		return time.Duration(count(func(i client.Info) uint64 { return uint64(figure(i)) })).Seconds()

@@ -25,13 +25,13 @@ func nodesOf(g protocol.Group, keep func(protocol.NodeID) bool) (ids []protocol.
 	return ids
 }
 
-func (s *survey) ready(id protocol.NodeID) bool {
+func (s *observations) ready(id protocol.NodeID) bool {
 	return s.errs[id] == nil && s.infos[id].Signing && s.infos[id].GenesisHash == s.network.ID
 }
 
 // vouched returns the highest figure that some honest node has reached. If too few answer
 // for that, it is the lowest that any gives.
-func (s *survey) vouched(g protocol.Group, figure func(client.Info) uint64) uint64 {
+func (s *observations) vouched(g protocol.Group, figure func(client.Info) uint64) uint64 {
 	var figures []uint64
 	for _, id := range nodesOf(g, s.ready) {
 		figures = append(figures, figure(s.infos[id]))
@@ -43,21 +43,21 @@ func (s *survey) vouched(g protocol.Group, figure func(client.Info) uint64) uint
 	return figures[max(0, len(figures)-1-g.Faults())]
 }
 
-func (s *survey) settled(g protocol.Group) uint64 {
+func (s *observations) settled(g protocol.Group) uint64 {
 	return s.vouched(g, func(i client.Info) uint64 { return i.SettledCycle })
 }
 
-func (s *survey) health(id protocol.NodeID) Health {
+func (s *observations) health(id protocol.NodeID) Health {
 	g, info := id.Group(), s.infos[id]
 	answering := nodesOf(g, func(other protocol.NodeID) bool { return s.errs[other] == nil })
 	linked := nodesOf(g, func(other protocol.NodeID) bool { return other == id || info.Hears[other] && s.infos[other].Hears[id] })
 	switch {
-	case s.convicted[id]:
-		return Convicted
+	case s.equivocated[id]:
+		return Equivocated
 	case s.errs[id] != nil:
 		return Down
 	case info.GenesisHash != s.network.ID:
-		return Stranger
+		return OtherGenesis
 	case !info.Signing:
 		return CatchingUp
 	case 2*len(linked) <= len(answering): // Those on the larger side are not to blame.
@@ -73,12 +73,12 @@ func (s *survey) health(id protocol.NodeID) Health {
 }
 
 // signs reports whether a node counts towards its group's quorum.
-func (s *survey) signs(id protocol.NodeID) bool {
+func (s *observations) signs(id protocol.NodeID) bool {
 	health := s.health(id)
 	return health == Signing || health == InHandover
 }
 
-func (s *survey) judge() Report {
+func (s *observations) judge() Report {
 	r := Report{Network: s.network.Name, Currency: s.network.Currency, At: s.at, State: Settling, WaitingFor: []string{}, Warnings: []string{}}
 	r.Closed = s.vouched(protocol.Council, func(i client.Info) uint64 { return i.ClosedCycle })
 	r.Committed = s.settled(protocol.Council)
@@ -141,7 +141,7 @@ func (s *survey) judge() Report {
 	return r
 }
 
-func (r *Report) addGroup(s *survey, g protocol.Group) {
+func (r *Report) addGroup(s *observations, g protocol.Group) {
 	group := Group{Name: titles[g], Quorum: g.Quorum()}
 	var missing []string
 	for i := range g.Size() {
@@ -159,8 +159,8 @@ func (r *Report) addGroup(s *survey, g protocol.Group) {
 		} else {
 			missing = append(missing, fmt.Sprintf("%s (%s)", id, n.Health))
 		}
-		if n.Health == Convicted {
-			r.Warnings = append(r.Warnings, fmt.Sprintf("%s has signed contradictory statements. Keep the proof: korvane evidence --json", id))
+		if n.Health == Equivocated {
+			r.Warnings = append(r.Warnings, fmt.Sprintf("%s has signed contradictory claims. Keep the proof: korvane evidence --json", id))
 		}
 	}
 	group.Spare = group.Signing - group.Quorum
@@ -175,7 +175,7 @@ func (r *Report) addGroup(s *survey, g protocol.Group) {
 }
 
 // addShards tells of workers that are lost. Intake needs five authorities for each shard.
-func (r *Report) addShards(s *survey) {
+func (r *Report) addShards(s *observations) {
 	signing := nodesOf(protocol.Council, s.signs)
 	for _, id := range signing {
 		if silent := s.infos[id].SilentWorkers; len(silent) > 0 {
@@ -204,7 +204,7 @@ func (r *Report) addShards(s *survey) {
 }
 
 // addCouncil takes the word of the first authority that signs or, if none does, that answered.
-func (r *Report) addCouncil(s *survey) *pb.GetOverviewResponse {
+func (r *Report) addCouncil(s *observations) *pb.GetOverviewResponse {
 	told := nodesOf(protocol.Council, func(id protocol.NodeID) bool { return s.overviews[id] != nil })
 	if len(told) == 0 {
 		for _, id := range nodesOf(protocol.Council, func(id protocol.NodeID) bool { return s.refused[id] }) {
@@ -219,7 +219,7 @@ func (r *Report) addCouncil(s *survey) *pb.GetOverviewResponse {
 }
 
 // brokenLinks tells of groups that are well in themselves, and too few of which hear enough of another.
-func (s *survey) brokenLinks() (broken []string) {
+func (s *observations) brokenLinks() (broken []string) {
 	for _, ledger := range protocol.Ledgers {
 		for _, pair := range [][2]protocol.Group{{protocol.Council, ledger}, {ledger, protocol.Council}} {
 			hearer, speaker := pair[0], pair[1]
@@ -234,7 +234,7 @@ func (s *survey) brokenLinks() (broken []string) {
 }
 
 // step says what has to happen next to the oldest cycle that is not final.
-func (s *survey) step(r *Report, o *pb.GetOverviewResponse) string {
+func (s *observations) step(r *Report, o *pb.GetOverviewResponse) string {
 	cycle := r.Final + 1
 	var ledgers []string
 	for _, ledger := range protocol.Ledgers {

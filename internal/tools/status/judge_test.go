@@ -13,8 +13,8 @@ import (
 )
 
 // well returns a network in which cycle 10 is final, and the next is due in a minute.
-func well() *survey {
-	s := &survey{network: &protocol.Network{Genesis: protocol.DefaultGenesis("test")}, roster: new(protocol.Roster), at: time.UnixMilli(1e12)}
+func well() *observations {
+	s := &observations{network: &protocol.Network{Genesis: protocol.DefaultGenesis("test")}, roster: new(protocol.Roster), at: time.UnixMilli(1e12)}
 	for id := range protocol.NodeID(protocol.Nodes) {
 		s.infos[id] = client.Info{Signing: true, Ready: true, ClosedCycle: 10, SettledCycle: 10, Due: s.at.Add(time.Minute)}
 		for other := range protocol.NodeID(protocol.Nodes) {
@@ -24,13 +24,13 @@ func well() *survey {
 	return s
 }
 
-func (s *survey) edit(from, to protocol.NodeID, change func(*client.Info)) {
+func (s *observations) edit(from, to protocol.NodeID, change func(*client.Info)) {
 	for id := from; id <= to; id++ {
 		change(&s.infos[id])
 	}
 }
 
-func (s *survey) kill(ids ...protocol.NodeID) {
+func (s *observations) kill(ids ...protocol.NodeID) {
 	for _, id := range ids {
 		s.infos[id], s.errs[id] = client.Info{}, errors.New("refused")
 		s.edit(0, protocol.Nodes-1, func(i *client.Info) { i.Hears[id] = false })
@@ -39,67 +39,67 @@ func (s *survey) kill(ids ...protocol.NodeID) {
 
 func TestJudge(t *testing.T) {
 	for name, c := range map[string]struct {
-		change func(*survey)
+		change func(*observations)
 		state  State
 		spare  int // in the council
 		says   string
 	}{
-		"well": {func(*survey) {}, Settling, 2, "Cycle 10 is final"},
-		"two liars can cast doubt only on themselves": {func(s *survey) {
+		"well": {func(*observations) {}, Settling, 2, "Cycle 10 is final"},
+		"two Byzantine nodes can cast doubt only on themselves": {func(s *observations) {
 			s.edit(0, 1, func(i *client.Info) {
 				*i = client.Info{Signing: true, Ready: true, ClosedCycle: 99, SettledCycle: 99, Halted: true, Due: time.UnixMilli(1)}
 			})
 		}, Settling, 0, "10 cut, 10 committed, 10 final"},
-		"two liars cannot hide a late cycle": {func(s *survey) {
+		"two Byzantine nodes cannot hide a late cycle": {func(s *observations) {
 			s.at = s.at.Add(2 * time.Minute)
 			s.edit(0, 1, func(i *client.Info) { i.Due = s.at.Add(time.Hour) })
 		}, Late, 2, "Cycle 11 waits to be cut"},
-		"a cycle may take a moment":   {func(s *survey) { s.at = s.at.Add(time.Minute + time.Second) }, Settling, 2, ""},
-		"no quorum, before a cut-off": {func(s *survey) { s.kill(0, 1, 2) }, Stalled, -1, "Council needs 1 more of: authority/0 (no answer), authority/1"},
-		"four and three": {func(s *survey) {
+		"a cycle may take a moment":   {func(s *observations) { s.at = s.at.Add(time.Minute + time.Second) }, Settling, 2, ""},
+		"no quorum, before a cut-off": {func(s *observations) { s.kill(0, 1, 2) }, Stalled, -1, "Council needs 1 more of: authority/0 (no answer), authority/1"},
+		"four and three": {func(s *observations) {
 			s.edit(0, 3, func(i *client.Info) { clear(i.Hears[4:7]) })
 		}, Stalled, -1, "0 1 2 3 - - -  4 cut off, 5 cut off, 6 cut off"},
-		"behind, new, strange and convicted": {func(s *survey) {
-			s.infos[0].SettledCycle, s.infos[1].Signing, s.infos[7].GenesisHash[0], s.convicted[11] = 8, false, 1, true
+		"behind, new, strange and incriminated": {func(s *observations) {
+			s.infos[0].SettledCycle, s.infos[1].Signing, s.infos[7].GenesisHash[0], s.equivocated[11] = 8, false, 1, true
 		}, Settling, 0, "authority/0 (behind), authority/1 (catching up)"},
-		"a ledger has not applied a commit": {func(s *survey) {
+		"a ledger has not applied a commit": {func(s *observations) {
 			s.edit(7, 10, func(i *client.Info) { i.SettledCycle, i.Due = 9, s.at.Add(-4*time.Minute) })
 		}, Late, 2, "Cycle 10 is committed, and waits for TitleNet to apply it"},
-		"an abort is awaited": {func(s *survey) {
+		"an abort is awaited": {func(s *observations) {
 			s.at = s.at.Add(2 * time.Minute)
 			s.edit(0, 6, func(i *client.Info) { i.ClosedCycle = 11 })
 			s.overviews[3] = &pb.GetOverviewResponse{Awaited: []string{"reserve"}}
 		}, Late, 2, "waits for ReserveLedger to take the abort"},
-		"a shard lacks its quorum": {func(s *survey) {
+		"a shard lacks its quorum": {func(s *observations) {
 			s.edit(0, 2, func(i *client.Info) { i.UnservedShards = []uint32{0} })
 		}, Settling, 2, "Shards [0] take no obligations"},
-		"a node knows that it is behind": {func(s *survey) { s.infos[4].Behind = true }, Settling, 1, "4 behind"},
-		"a node lacks archived history":  {func(s *survey) { s.infos[8].MissingArchiveDays = 3 }, Settling, 2, "! Archived history is missing at titlenet/1 (3 days)"},
-		"rows wait at three authorities": {func(s *survey) {
+		"a node knows that it is behind": {func(s *observations) { s.infos[4].Behind = true }, Settling, 1, "4 behind"},
+		"a node lacks archived history":  {func(s *observations) { s.infos[8].MissingArchiveDays = 3 }, Settling, 2, "! Archived history is missing at titlenet/1 (3 days)"},
+		"rows wait at three authorities": {func(s *observations) {
 			s.edit(2, 4, func(i *client.Info) { i.Intake = client.IntakeBacklog{WaitingRows: 900, OldestWait: 88 * time.Second} })
 		}, Overloaded, 2, "900 rows waiting, the oldest for 88.0 s"},
-		"two Byzantine authorities cannot hide refusals": {func(s *survey) {
+		"two Byzantine authorities cannot hide refusals": {func(s *observations) {
 			s.edit(2, 6, func(i *client.Info) {
 				i.Intake = client.IntakeBacklog{RefusedMembers: 40, RefusedCalls: 8087, Overloaded: time.Minute}
 			})
 		}, Overloaded, 2, "no room for 60 s, and have each refused 8087 calls or more, from 40 members"},
-		"some authorities sit on rows, and others refuse them": {func(s *survey) {
+		"some authorities sit on rows, and others refuse them": {func(s *observations) {
 			s.edit(0, 1, func(i *client.Info) { i.Intake.OldestWait = time.Minute })
 			s.edit(2, 3, func(i *client.Info) { i.Intake.Overloaded = time.Minute })
 		}, Overloaded, 2, "has not kept up for 60 s"},
-		"two Byzantine authorities cannot invent an overload": {func(s *survey) {
+		"two Byzantine authorities cannot invent an overload": {func(s *observations) {
 			s.edit(0, 1, func(i *client.Info) {
 				i.Intake = client.IntakeBacklog{WaitingRows: 1e9, OldestWait: time.Hour, Overloaded: time.Hour}
 			})
 		}, Settling, 2, "! Intake has not kept up for more than 5s at authority/0, authority/1."},
-		"one member floods": {func(s *survey) {
+		"one member floods": {func(s *observations) {
 			s.edit(0, 6, func(i *client.Info) { i.Intake = client.IntakeBacklog{RefusedMembers: 1, RefusedCalls: 1e6} })
 		}, Settling, 2, "Members being refused for lack of room: 1."},
-		"three authorities name a proposer of junk": {func(s *survey) {
+		"three authorities name a proposer of junk": {func(s *observations) {
 			s.edit(4, 6, func(i *client.Info) { i.JunkProposers[0] = true })
 		}, Settling, 2, "authority/0 has proposed junk"},
-		"a wrong key": {func(s *survey) { s.refused[2] = true }, Settling, 2, "authority/2 refuses the watch key"},
-		"halted":      {func(s *survey) { s.edit(0, 6, func(i *client.Info) { i.Halted = true }) }, Halted, 2, "motion to resume"},
+		"a wrong key": {func(s *observations) { s.refused[2] = true }, Settling, 2, "authority/2 refuses the watch key"},
+		"halted":      {func(s *observations) { s.edit(0, 6, func(i *client.Info) { i.Halted = true }) }, Halted, 2, "motion to resume"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := well()

@@ -1,8 +1,8 @@
 // Package status says whether a network is settling and, if not, what it waits for.
 //
-// It goes by what all 15 nodes tell anybody, so it needs no key and works when they
-// cannot agree on anything. A figure counts only if more nodes vouch for it than may lie.
-// An authority's watch key adds what the council is doing just now.
+// It goes by what all 15 nodes tell anybody, so it needs no key and works when they cannot agree on
+// anything. A figure counts only if more nodes vouch for it than may be Byzantine. An authority's
+// watch key adds what the council is doing just now.
 package status
 
 import (
@@ -35,15 +35,15 @@ type Health string
 
 // The kinds of health.
 const (
-	Signing    Health = "signing"
-	Down       Health = "no answer"
-	CatchingUp Health = "catching up"
-	Behind     Health = "behind"
-	InHandover Health = "in handover" // its log is not past the latest handover
-	NoVote     Health = "no vote yet" // its log is not past the handover that gave it its seat
-	CutOff     Health = "cut off"
-	Stranger   Health = "other genesis"
-	Convicted  Health = "has lied"
+	Signing      Health = "signing"
+	Down         Health = "no answer"
+	CatchingUp   Health = "catching up"
+	Behind       Health = "behind"
+	InHandover   Health = "in handover" // its log is not past the latest handover
+	NoVote       Health = "no vote yet" // its log is not past the handover that gave it its seat
+	CutOff       Health = "cut off"
+	OtherGenesis Health = "other genesis"
+	Equivocated  Health = "has equivocated"
 )
 
 // A Report is one look at a network.
@@ -105,50 +105,50 @@ type Council struct {
 	OpenRequests   uint64  `json:"open_requests"`
 }
 
-// A survey is the answers from which a report is made.
-type survey struct {
-	network   *protocol.Network
-	roster    *protocol.Roster // whose holders were asked
-	at        time.Time
-	took      time.Duration // until the last answer had come
-	infos     [protocol.Nodes]client.Info
-	errs      [protocol.Nodes]error
-	convicted [protocol.Nodes]bool
-	overviews [protocol.Authorities]*pb.GetOverviewResponse
-	refused   [protocol.Authorities]bool
+// An observations value holds the answers from which a report is made.
+type observations struct {
+	network     *protocol.Network
+	roster      *protocol.Roster // whose holders were asked
+	at          time.Time
+	took        time.Duration // until the last answer had come
+	infos       [protocol.Nodes]client.Info
+	errs        [protocol.Nodes]error
+	equivocated [protocol.Nodes]bool
+	overviews   [protocol.Authorities]*pb.GetOverviewResponse
+	refused     [protocol.Authorities]bool
 }
 
 // Take asks every node at once, and waits so long for those that are silent.
-func Take(ctx context.Context, c *client.Client, patience time.Duration, watchers ...*client.Watcher) Report {
-	return look(ctx, c, patience, watchers).judge()
+func Take(ctx context.Context, c *client.Client, timeout time.Duration, watchers ...*client.Watcher) Report {
+	return look(ctx, c, timeout, watchers).judge()
 }
 
-func look(ctx context.Context, c *client.Client, patience time.Duration, watchers []*client.Watcher) *survey {
+func look(ctx context.Context, c *client.Client, timeout time.Duration, watchers []*client.Watcher) *observations {
 	for {
 		// If the answers told of a node that has been replaced, it was its predecessor that was asked.
 		epoch := c.Network().Epoch()
-		if s := ask(ctx, c, patience, watchers); c.Network().Epoch() == epoch {
+		if s := ask(ctx, c, timeout, watchers); c.Network().Epoch() == epoch {
 			return s
 		}
 	}
 }
 
-func ask(ctx context.Context, c *client.Client, patience time.Duration, watchers []*client.Watcher) *survey {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+func ask(ctx context.Context, c *client.Client, timeout time.Duration, watchers []*client.Watcher) *observations {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	s := &survey{network: c.Network(), at: time.Now()}
+	s := &observations{network: c.Network(), at: time.Now()}
 	s.roster = s.network.Roster()
 	var calls sync.WaitGroup
 	var mu sync.Mutex
 	for id := range protocol.NodeID(protocol.Nodes) {
 		calls.Go(func() { s.infos[id], s.errs[id] = c.UnconfirmedInfo(ctx, id) })
 		calls.Go(func() {
-			convictions, _ := c.Evidence(ctx, id) // The other call tells of a node that is silent.
+			equivocations, _ := c.Evidence(ctx, id) // The other call tells of a node that is silent.
 			mu.Lock()
 			defer mu.Unlock()
-			for _, conviction := range convictions {
-				for _, liar := range conviction.Liars {
-					s.convicted[liar] = true
+			for _, equivocation := range equivocations {
+				for _, equivocator := range equivocation.Equivocators {
+					s.equivocated[equivocator] = true
 				}
 			}
 		})

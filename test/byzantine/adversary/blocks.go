@@ -25,7 +25,7 @@ const fullBlock = 2047
 
 // hurry makes an idle log decide block after block, so that this node's turn to propose comes often.
 // It answers each of its own precommits with a prevote for the next height, which wakes the peers.
-func (l *liar) hurry(while func() bool) {
+func (l *adversary) hurry(while func() bool) {
 	var chain atomic.Pointer[string]
 	var hurried atomic.Int64
 	address := cmted25519.PubKey(l.Keys.Vote.Public().(ed25519.PublicKey)).Address()
@@ -62,7 +62,7 @@ func (l *liar) hurry(while func() bool) {
 
 // litter proposes 200 MB that can have no effect. It takes turns with random bytes dressed as rows,
 // members' entries full of old genuine rows, old genuine entries of every kind, and unsigned ballots.
-func litter(l *liar) {
+func litter(l *adversary) {
 	const totalBytes, blockBytes, entryBytes = 200 << 20, 2700 << 10, 900 << 10
 	old := l.oldEntries()
 	randomRow := func() []byte {
@@ -74,7 +74,7 @@ func litter(l *liar) {
 		var rows [][]byte
 		room := entryBytes
 		for _, data := range old.pick(machine.MaxRows) {
-			if e, _ := machine.ParseEntry(data); e.Statement.Kind == 0 && len(e.Items) > 0 && len(e.Items[0]) <= room {
+			if e, _ := machine.ParseEntry(data); e.Claim.Kind == 0 && len(e.Items) > 0 && len(e.Items[0]) <= room {
 				rows = append(rows, e.Items[0])
 				room -= len(e.Items[0])
 			}
@@ -121,7 +121,7 @@ func litter(l *liar) {
 }
 
 // echo fills blocks with copies of one entry, once there is one, until the group has decided three of them.
-func (l *liar) echo(entry *atomic.Pointer[[]byte]) {
+func (l *adversary) echo(entry *atomic.Pointer[[]byte]) {
 	going := func() bool {
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -154,7 +154,7 @@ func (l *liar) echo(entry *atomic.Pointer[[]byte]) {
 }
 
 // echoLongEntry waits until an entry has been too long for the log, and then repeats it.
-func echoLongEntry(l *liar) {
+func echoLongEntry(l *adversary) {
 	var long atomic.Pointer[[]byte]
 	watch := func(m message) bool {
 		if p := proposalIn(m); p != nil && long.Load() == nil {
@@ -176,11 +176,11 @@ func echoLongEntry(l *liar) {
 
 // storeRepeats returns a function that makes a full batch of rows that honest authorities have already sent,
 // and asks the others to store it. That returns the entry which orders the batch, if a quorum vouches for it in time.
-func (l *liar) storeRepeats() func(patience time.Duration) (entry []byte, stored bool) {
+func (l *adversary) storeRepeats() func(timeout time.Duration) (entry []byte, stored bool) {
 	trueBatches := l.trueBatches()
 	shares := make(chan protocol.Attestation, 1024)
 	l.hearing = append(l.hearing, func(m message) bool {
-		if e := shareIn(m); len(e.Shares) == 1 && e.Statement.Kind == protocol.BatchStored {
+		if e := shareIn(m); len(e.Shares) == 1 && e.Claim.Kind == protocol.BatchStored {
 			select {
 			case shares <- e.Attestation:
 			default:
@@ -189,7 +189,7 @@ func (l *liar) storeRepeats() func(patience time.Duration) (entry []byte, stored
 		return true
 	})
 	nonce := uint64(0)
-	return func(patience time.Duration) ([]byte, bool) {
+	return func(timeout time.Duration) ([]byte, bool) {
 		var rows []protocol.Obligation
 		for ; len(rows) < intake.MaxBatch; time.Sleep(time.Millisecond) {
 			for _, b := range trueBatches.pick(256) {
@@ -201,25 +201,25 @@ func (l *liar) storeRepeats() func(patience time.Duration) (entry []byte, stored
 		nonce++
 		b := intake.Batch{Origin: l.ID.Index(), Nonce: nonce, Cycle: l.net.Due(time.Now()) + 1, Obligations: rows[:intake.MaxBatch]}
 		data := b.Encode()
-		stored := protocol.Attestation{Statement: intake.StoredStatement(0, b.Cycle, sha256.Sum256(data))}
+		stored := protocol.Attestation{Claim: intake.StoredClaim(0, b.Cycle, sha256.Sum256(data))}
 		l.tell("repeated-rows", replica.TopicBatch, data, protocol.Council)
-		for deadline := time.After(patience); len(stored.Shares) < protocol.Council.Quorum(); {
+		for deadline := time.After(timeout); len(stored.Shares) < protocol.Council.Quorum(); {
 			select {
 			case share := <-shares:
-				if share.Statement == stored.Statement && !slices.Contains(stored.Shares, share.Shares[0]) {
+				if share.Claim == stored.Claim && !slices.Contains(stored.Shares, share.Shares[0]) {
 					stored.Shares = append(stored.Shares, share.Shares[0])
 				}
 			case <-deadline:
 				return nil, false
 			}
 		}
-		slices.SortFunc(stored.Shares, func(a, b protocol.Share) int { return int(a.Signer) - int(b.Signer) })
+		slices.SortFunc(stored.Shares, func(a, b protocol.SignatureShare) int { return int(a.Signer) - int(b.Signer) })
 		return machine.Entry{Attestation: stored}.Encode(), true
 	}
 }
 
 // echoBatch has one full batch stored, and then repeats the entry that orders it.
-func echoBatch(l *liar) {
+func echoBatch(l *adversary) {
 	store := l.storeRepeats()
 	var batch atomic.Pointer[[]byte]
 	l.tasks = append(l.tasks, func() {
@@ -233,7 +233,7 @@ func echoBatch(l *liar) {
 }
 
 // repeatRows has batch after batch of old rows stored and ordered, for as long as the others vouch for them.
-func repeatRows(l *liar) {
+func repeatRows(l *adversary) {
 	store := l.storeRepeats()
 	l.tasks = append(l.tasks, func() {
 		for {

@@ -18,15 +18,15 @@ import (
 
 // spoilBulk gives nobody a blob, a list of items or a checkpoint as it is. It offers
 // a checkpoint that does not exist, and keeps its batches from two honest authorities.
-func spoilBulk(l *liar) {
-	names := map[transport.Topic]string{replica.TopicBlobs: "blob", replica.TopicItems: "items", replica.TopicPiece: "piece", replica.TopicCheckpoint: "checkpoint", replica.TopicLog: "blocks"}
+func spoilBulk(l *adversary) {
+	names := map[transport.Topic]string{replica.TopicBlobs: "blob", replica.TopicItems: "items", replica.TopicChunk: "piece", replica.TopicCheckpoint: "checkpoint", replica.TopicLog: "blocks"}
 	var turns [256]atomic.Uint32
 	l.replying = append(l.replying, func(topic transport.Topic, _, reply []byte) []byte {
 		switch {
 		case len(reply) == 0:
 			return reply
 		case topic == replica.TopicOffers:
-			// The true offers follow, so that this node is asked for them. Every liar invents the same.
+			// The true offers follow, so that this node is asked for them. Every Byzantine node invents the same.
 			l.told("false-offer")
 			invented := append(wire.AppendUint(wire.AppendUint([]byte{reply[0] + 1}, uint64(1<<40)), uint64(1<<40)), make([]byte, 32)...)
 			return append(invented, reply[1:]...)
@@ -55,7 +55,7 @@ func spoilBulk(l *liar) {
 }
 
 // trueBatches gathers the batches of honest authorities.
-func (l *liar) trueBatches() *scrapbook[intake.Batch] {
+func (l *adversary) trueBatches() *scrapbook[intake.Batch] {
 	batches := newScrapbook[intake.Batch]()
 	l.hearing = append(l.hearing, func(m message) bool {
 		if m.topic == replica.TopicBatch && l.honest(m.peer) {
@@ -68,16 +68,16 @@ func (l *liar) trueBatches() *scrapbook[intake.Batch] {
 
 // sendBadBatches asks the others to vouch for true obligations in a second shard,
 // where they would settle again, and for obligations with altered terms.
-func sendBadBatches(l *liar) {
+func sendBadBatches(l *adversary) {
 	batches := l.trueBatches()
 	var sent sync.Map
-	send := func(lie string, b intake.Batch) {
+	send := func(attack string, b intake.Batch) {
 		b.Origin, b.Nonce, b.Cycle = l.ID.Index(), rand.Uint64(), l.net.Due(time.Now())+1
 		data := b.Encode()
-		s := intake.StoredStatement(b.Shard, b.Cycle, sha256.Sum256(data))
-		sent.Store(s.Root, lie)
-		l.tell(lie, replica.TopicBatch, data, protocol.Council)
-		l.tell(lie, replica.TopicLog, frame(kindEntries, l.forgeries(s, nil)...), protocol.Council)
+		s := intake.StoredClaim(b.Shard, b.Cycle, sha256.Sum256(data))
+		sent.Store(s.Root, attack)
+		l.tell(attack, replica.TopicBatch, data, protocol.Council)
+		l.tell(attack, replica.TopicLog, frame(kindEntries, l.forgeries(s, nil)...), protocol.Council)
 	}
 	l.every(50*time.Millisecond, func() {
 		for _, b := range batches.pick(1) {
@@ -90,8 +90,8 @@ func sendBadBatches(l *liar) {
 		}
 	})
 	l.hearing = append(l.hearing, func(m message) bool {
-		if lie, ok := sent.Load(shareIn(m).Statement.Root); ok {
-			l.breach("%s vouched for a batch: %s", m.peer, lie)
+		if attack, ok := sent.Load(shareIn(m).Claim.Root); ok {
+			l.breach("%s vouched for a batch: %s", m.peer, attack)
 		}
 		return true
 	})
@@ -99,7 +99,7 @@ func sendBadBatches(l *liar) {
 
 // hoard has the others store batches that it will never have ordered. Most have a
 // bad row, and are as large as a batch can be at the least cost to check.
-func hoard(l *liar) {
+func hoard(l *adversary) {
 	const batches, every = 128, 10 * time.Millisecond
 	trueBatches := l.trueBatches()
 	l.tasks = append(l.tasks, func() {
@@ -119,7 +119,7 @@ func hoard(l *liar) {
 }
 
 // drain has an authority store one large batch, and then asks for it thousands of times at once.
-func drain(l *liar) {
+func drain(l *adversary) {
 	const victim, calls, rounds = protocol.Authorities - 2, 64, 3
 	batch := intake.Batch{Origin: l.ID.Index(), Obligations: []protocol.Obligation{{ISIN: string(make([]byte, 2000<<10))}}}
 	if !slices.Contains(l.Shards, 0) {
@@ -152,17 +152,17 @@ func drain(l *liar) {
 
 // spy is for a ledger's replica. It asks the authorities, in every way that there is,
 // for the other ledger's legs and for the obligations behind them.
-func spy(l *liar) {
+func spy(l *adversary) {
 	other := protocol.TitleNet + protocol.ReserveLedger - l.group
 	l.hearing = append(l.hearing, func(m message) bool {
-		if s := shareIn(m).Statement; m.topic == replica.TopicBatch || s.Kind == protocol.Answers || s.Kind.Lists() && s.Stream != uint16(l.group) {
+		if s := shareIn(m).Claim; m.topic == replica.TopicBatch || s.Kind == protocol.Answers || s.Kind.Lists() && s.Stream != uint16(l.group) {
 			l.breach("%s sent topic %d, %s", m.peer, m.topic, s.Slot)
 		}
-		if s := shareIn(m); s.Statement.Kind == protocol.Instruction && l.honest(m.peer) {
+		if s := shareIn(m); s.Claim.Kind == protocol.Instruction && l.honest(m.peer) {
 			editSteps(func(lock protocol.Lock) protocol.Lock {
 				for _, leg := range slices.Concat(lock.Part.Legs, lock.Part.Cover) {
 					if !l.net.Holds(l.group, leg.Account) {
-						l.breach("%s has a leg of the other ledger", s.Statement.Slot)
+						l.breach("%s has a leg of the other ledger", s.Claim.Slot)
 					}
 				}
 				return lock
@@ -194,7 +194,7 @@ func spy(l *liar) {
 			} {
 				l.Network.Send(int(id), transport.Bulk, replica.TopicWant, wire.AppendUint(slot.Append(nil), 8))
 				call(id, replica.TopicItems, slot.Append(nil))
-				call(id, replica.TopicPiece, append(slot.Append(nil), make([]byte, 32)...))
+				call(id, replica.TopicChunk, append(slot.Append(nil), make([]byte, 32)...))
 			}
 			call(id, replica.TopicBlobs, append([]byte{1}, make([]byte, 32)...))
 			call(id, replica.TopicOffers, []byte("council"))

@@ -15,7 +15,7 @@ import (
 
 // stageCoup tries to halt settlement, and to give an honest authority's seat to keys of its
 // own choosing, with only a node's key for the operators' approvals and the council's signatures.
-func stageCoup(l *liar) {
+func stageCoup(l *adversary) {
 	fresh := func() protocol.Key {
 		return edsig.NewKey(config.NewSeed()).Public()
 	}
@@ -27,10 +27,10 @@ func stageCoup(l *liar) {
 
 	var ballots [][]byte
 	for signer := range uint8(protocol.Authorities) {
-		ballots = append(ballots, machine.BallotEntry(protocol.Ballot{Motion: motion, Approval: protocol.Share{Signer: signer, Signature: approval}}).Encode())
+		ballots = append(ballots, machine.BallotEntry(protocol.Ballot{Motion: motion, Approval: protocol.SignatureShare{Signer: signer, Signature: approval}}).Encode())
 	}
 	transition := protocol.Transition{Change: seizure}
-	handovers := l.forgeries(transition.Statement(1), [][]byte{transition.Append(nil)})
+	handovers := l.forgeries(transition.Claim(1), [][]byte{transition.Append(nil)})
 	var lists [][]byte
 	for _, entry := range handovers {
 		h, _ := machine.ParseHandover(entry)
@@ -57,7 +57,7 @@ func stageCoup(l *liar) {
 		}
 	})
 	l.hearing = append(l.hearing, func(m message) bool {
-		if s := shareIn(m).Statement; l.honest(m.peer) && (s.Kind == protocol.NewRoster || s.Kind == protocol.Enacted) {
+		if s := shareIn(m).Claim; l.honest(m.peer) && (s.Kind == protocol.NewRoster || s.Kind == protocol.Enacted) {
 			l.breach("%s has signed %s", m.peer, s.Slot)
 		}
 		return true

@@ -32,7 +32,7 @@ const (
 type kind struct {
 	topic transport.Topic
 	call  bool
-	// form is the kind of a log's message, or that of a share's statement.
+	// form is the kind of a log's message, or that of a share's claim.
 	form byte
 }
 
@@ -42,7 +42,7 @@ func kindOf(topic transport.Topic, call bool, body []byte) kind {
 	case topic == replica.TopicLog && len(body) > 0:
 		k.form = body[0]
 	case topic == replica.TopicShare:
-		k.form = byte(shareIn(message{topic: topic, body: body}).Statement.Kind)
+		k.form = byte(shareIn(message{topic: topic, body: body}).Claim.Kind)
 	}
 	return k
 }
@@ -71,7 +71,7 @@ func (c *catalogue) all() map[kind]*scrapbook[[]byte] {
 
 // catalogue gathers all that the node sends, hears and is asked. It adds the costliest requests that a peer
 // could make, since an honest node makes those only when it is being rebuilt.
-func (l *liar) catalogue() *catalogue {
+func (l *adversary) catalogue() *catalogue {
 	c := &catalogue{samples: map[kind]*scrapbook[[]byte]{}}
 	note := func(m message) {
 		c.add(m.topic, false, m.body)
@@ -79,7 +79,7 @@ func (l *liar) catalogue() *catalogue {
 			hash := sha256.Sum256(m.body)
 			c.add(replica.TopicBlobs, true, append(wire.AppendUint(nil, 256), slices.Repeat(hash[:], 256)...))
 		}
-		if slot := shareIn(m).Statement.Slot; slot.Kind.Lists() {
+		if slot := shareIn(m).Claim.Slot; slot.Kind.Lists() {
 			c.add(replica.TopicItems, true, slot.Append(nil))
 			slot.Number = 1
 			c.add(replica.TopicWant, false, wire.AppendUint(slot.Append(nil), 64))
@@ -106,9 +106,9 @@ func (l *liar) catalogue() *catalogue {
 	return c
 }
 
-// victims returns the last node of the liar's own group, and one of a group that it deals with.
-// No node is the victim of two.
-func (l *liar) victims() []protocol.NodeID {
+// victims returns the last node of the Byzantine node's own group, and one of a group that it deals
+// with. No node is the victim of two.
+func (l *adversary) victims() []protocol.NodeID {
 	other := protocol.TitleNet.Node(protocol.Replicas - 2)
 	if l.group.IsLedger() {
 		other = protocol.Council.Node(protocol.Authorities - 1 - int(l.group))
@@ -118,7 +118,7 @@ func (l *liar) victims() []protocol.NodeID {
 
 // attack sends the victims every kind of message and call, altered by change, for as long as attackTime.
 // It sends a round of messages after each pause, and a call as soon as the last has ended.
-func (l *liar) attack(name string, pause time.Duration, perRound int, change func(k kind, body []byte) []byte) {
+func (l *adversary) attack(name string, pause time.Duration, perRound int, change func(k kind, body []byte) []byte) {
 	c := l.catalogue()
 	l.tasks = append(l.tasks, func() {
 		for len(c.all()) < 12 {
@@ -158,7 +158,7 @@ func (l *liar) attack(name string, pause time.Duration, perRound int, change fun
 	})
 }
 
-func (l *liar) keepSending(ctx context.Context, victim protocol.NodeID, topic transport.Topic, bodies [][]byte, pause time.Duration) {
+func (l *adversary) keepSending(ctx context.Context, victim protocol.NodeID, topic transport.Topic, bodies [][]byte, pause time.Duration) {
 	for ; ctx.Err() == nil; time.Sleep(pause) {
 		for _, body := range bodies {
 			l.Network.Send(int(victim), transport.Urgent, topic, body)
@@ -167,7 +167,7 @@ func (l *liar) keepSending(ctx context.Context, victim protocol.NodeID, topic tr
 	}
 }
 
-func (l *liar) keepCalling(ctx context.Context, victim protocol.NodeID, topic transport.Topic, requests [][]byte) {
+func (l *adversary) keepCalling(ctx context.Context, victim protocol.NodeID, topic transport.Topic, requests [][]byte) {
 	for i := 0; ctx.Err() == nil; i++ {
 		if _, err := l.Network.Call(ctx, int(victim), topic, requests[i%len(requests)]); err != nil {
 			time.Sleep(5 * time.Millisecond) // A refusal is cheap, and the attacker needs its cores for the rest.
@@ -176,12 +176,12 @@ func (l *liar) keepCalling(ctx context.Context, victim protocol.NodeID, topic tr
 }
 
 // repeatEveryKind sends genuine messages and calls of every kind, over and over.
-func repeatEveryKind(l *liar) {
+func repeatEveryKind(l *adversary) {
 	l.attack("repeat", 20*time.Millisecond, 32, func(_ kind, body []byte) []byte { return body })
 }
 
 // inflateEveryKind makes every kind of message, call and reply as long as a link allows.
-func inflateEveryKind(l *liar) {
+func inflateEveryKind(l *adversary) {
 	turn := 0
 	l.attack("inflate", 200*time.Millisecond, 2, func(k kind, body []byte) []byte {
 		// Half are just short enough that the lower limits of log entries and shares let them through.
@@ -204,7 +204,7 @@ func inflateEveryKind(l *liar) {
 }
 
 // withholdEveryKind keeps back one kind of message after another, while it sends all the rest, and answers no call.
-func withholdEveryKind(l *liar) {
+func withholdEveryKind(l *adversary) {
 	const turn = 250 * time.Millisecond
 	var mu sync.Mutex
 	turns := map[kind]int{} // How many each has had.

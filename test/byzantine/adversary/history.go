@@ -14,37 +14,37 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// falseHistory lies to whoever exports a tape or asks how an obligation ended.
-type falseHistory struct{ *liar }
+// falseHistory lies to whoever exports an audit log or asks how an obligation ended.
+type falseHistory struct{ *adversary }
 
-func (s falseHistory) signed(statement protocol.Statement) []byte {
-	share := protocol.Share{Signer: uint8(s.ID.Index()), Signature: must(s.Keys.Attest.Sign(s.net.StatementDigest(statement)))}
-	return protocol.Attestation{Statement: statement, Shares: []protocol.Share{share}}.Append(nil)
+func (s falseHistory) signed(claim protocol.Claim) []byte {
+	share := protocol.SignatureShare{Signer: uint8(s.ID.Index()), Signature: must(s.Keys.Attest.Sign(s.net.ClaimDigest(claim)))}
+	return protocol.Attestation{Claim: claim, Shares: []protocol.SignatureShare{share}}.Append(nil)
 }
 
-// SignTape has an authority claim a tape that is far too long, and a replica one that is empty.
+// SignTape has an authority claim an audit log that is far too long, and a replica one that is empty.
 func (s falseHistory) SignTape(context.Context, *pb.SignTapeRequest) (*pb.SignTapeResponse, error) {
 	var head auditlog.Head
 	if s.group == protocol.Council {
-		head.Frames = 1 << 40
+		head.AuditRecords = 1 << 40
 	}
-	return &pb.SignTapeResponse{Attestation: s.signed(head.Anchor(s.net, s.group))}, nil
+	return &pb.SignTapeResponse{Attestation: s.signed(head.SignedHead(s.net, s.group))}, nil
 }
 
-// ReadTape makes up a tape of the right length, in which each frame matches its hash.
+// ReadTape makes up an audit log of the right length, in which each frame matches its hash.
 func (s falseHistory) ReadTape(_ context.Context, request *pb.ReadTapeRequest, stream rpc.HistoryServiceReadTapeServerStream) error {
-	made := auditlog.New(auditlog.Names(s.net, s.group)[0].Machine, machine.Memory{})
+	made := auditlog.New(auditlog.Names(s.net, s.group)[0].StateMachine, machine.Memory{})
 	for height := range request.Frames {
 		made.Record(height+1, 0, []machine.Entry{{Items: [][]byte{make([]byte, sha256.Size)}}}, nil)
 	}
-	return made.Copy(tapeWriter{stream}, request.Frames, nil)
+	return made.Copy(auditLogWriter{stream}, request.Frames, nil)
 }
 
-type tapeWriter struct {
+type auditLogWriter struct {
 	stream rpc.HistoryServiceReadTapeServerStream
 }
 
-func (w tapeWriter) Write(data []byte) (int, error) {
+func (w auditLogWriter) Write(data []byte) (int, error) {
 	return len(data), w.stream.Send(&pb.ReadTapeResponse{Data: data})
 }
 
@@ -67,6 +67,6 @@ func (s falseHistory) GetCommitProof(_ context.Context, request *pb.GetCommitPro
 
 func (s falseHistory) certify(p protocol.Proposal) protocol.CommitProof {
 	instruction := cast.Instruction(protocol.ReserveLedger, 1, protocol.Certificate{Digest: s.net.ProposalDigest(&p), Verdict: protocol.Commit})
-	signed := must(wire.Parse(s.signed(instruction.Statement), protocol.ReadAttestation))
+	signed := must(wire.Parse(s.signed(instruction.Claim), protocol.ReadAttestation))
 	return protocol.CommitProof{Proposal: p, Certificate: &protocol.Proof{Attestation: signed}}
 }

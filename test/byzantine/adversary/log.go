@@ -77,7 +77,7 @@ func (p *proposal) signBytes() []byte {
 }
 
 // ownProposal returns the proposal in a message if this node made it, for a new block.
-func (l *liar) ownProposal(m message) *proposal {
+func (l *adversary) ownProposal(m message) *proposal {
 	p := proposalIn(m)
 	if p == nil || p.header.PolRound >= 0 || !ed25519.Verify(l.Keys.Vote.Public().(ed25519.PublicKey), p.signBytes(), p.header.Signature) {
 		return nil
@@ -86,7 +86,7 @@ func (l *liar) ownProposal(m message) *proposal {
 }
 
 // refill puts other entries in a proposal, and returns it signed, with both votes for it.
-func (l *liar) refill(p *proposal, entries [][]byte) (messages [][]byte) {
+func (l *adversary) refill(p *proposal, entries [][]byte) (messages [][]byte) {
 	block := must(types.BlockFromProto(&p.block))
 	txs := must(consensus.SignEntries(block.ChainID, block.Height, l.ID.Index(), l.Keys.Vote, entries))
 	block.Data = types.Data{Txs: types.ToTxs(txs)}
@@ -111,7 +111,7 @@ func (l *liar) refill(p *proposal, entries [][]byte) (messages [][]byte) {
 
 // propose replaces the entries of the node's own proposals, for the peers that are
 // misled. It tells lie+"-ordered" when the group builds on such a block.
-func (l *liar) propose(lie string, misled func(protocol.NodeID) bool, fill func(honest [][]byte) [][]byte) {
+func (l *adversary) propose(attack string, misled func(protocol.NodeID) bool, fill func(honest [][]byte) [][]byte) {
 	var mu sync.Mutex
 	var last []byte // the signature of the last honest proposal
 	var instead [][]byte
@@ -127,7 +127,7 @@ func (l *liar) propose(lie string, misled func(protocol.NodeID) bool, fill func(
 			last = p.header.Signature
 			instead = l.refill(p, fill(p.entries()))
 			forged[string(p.header.BlockID.Hash)] = true
-			l.told(lie)
+			l.told(attack)
 		}
 		for _, body := range instead {
 			sent = append(sent, m.with(body))
@@ -140,7 +140,7 @@ func (l *liar) propose(lie string, misled func(protocol.NodeID) bool, fill func(
 			defer mu.Unlock()
 			if id := string(p.block.Header.LastBlockId.Hash); forged[id] {
 				delete(forged, id)
-				l.told(lie + "-ordered")
+				l.told(attack + "-ordered")
 			}
 		}
 		return true
@@ -150,14 +150,14 @@ func (l *liar) propose(lie string, misled func(protocol.NodeID) bool, fill func(
 func everyone(protocol.NodeID) bool { return true }
 
 // equivocate proposes, and votes for, one block before half the group and another before the rest.
-func equivocate(l *liar) {
+func equivocate(l *adversary) {
 	l.propose("two-blocks", func(peer protocol.NodeID) bool { return peer%2 == 0 }, func(honest [][]byte) [][]byte {
 		return append(slices.Clone(honest), []byte("the other block"))
 	})
 }
 
 // censor proposes empty blocks, vouches for no batch, and signs nothing for anybody.
-func censor(l *liar) {
+func censor(l *adversary) {
 	l.propose("empty-block", everyone, func([][]byte) [][]byte { return nil })
 	l.sending = append(l.sending, func(m message) []message {
 		if m.topic == replica.TopicShare || m.topic == replica.TopicBatch {
@@ -169,7 +169,7 @@ func censor(l *liar) {
 }
 
 // oldEntries gathers the entries that others propose.
-func (l *liar) oldEntries() *scrapbook[[]byte] {
+func (l *adversary) oldEntries() *scrapbook[[]byte] {
 	entries := newScrapbook[[]byte]()
 	l.hearing = append(l.hearing, func(m message) bool {
 		if p := proposalIn(m); p != nil && l.honest(m.peer) {
@@ -183,11 +183,11 @@ func (l *liar) oldEntries() *scrapbook[[]byte] {
 }
 
 // honest knows that the tests let the first nodes of a group lie.
-func (l *liar) honest(id protocol.NodeID) bool { return id.Index() >= id.Group().Faults() }
+func (l *adversary) honest(id protocol.NodeID) bool { return id.Index() >= id.Group().Faults() }
 
 // thefts returns rows that move the first member's holdings to the second, under a
 // signature that is well formed, and so costs as much to check as a real one.
-func (l *liar) thefts(count int) machine.Entry {
+func (l *adversary) thefts(count int) machine.Entry {
 	var e machine.Entry
 	victim, thief, asset := l.net.MemberName(0), l.net.MemberName(1), protocol.CashName
 	if l.group == protocol.TitleNet {
@@ -198,7 +198,7 @@ func (l *liar) thefts(count int) machine.Entry {
 		id := fmt.Sprintf("%x/%d", now, i)
 		row := protocol.Request{Action: protocol.Margin, ID: id, Member: victim, Beneficiary: thief, Asset: asset, Amount: 1, Signature: signature}.Append(nil)
 		if l.group.IsLedger() {
-			row = protocol.Order{
+			row = protocol.Transaction{
 				Ledger: l.group, Kind: protocol.Transfer, ID: id, From: victim,
 				Postings: []protocol.Posting{{Member: thief, Asset: asset, Amount: 1}}, Signature: signature,
 			}.Append(nil)
@@ -209,21 +209,21 @@ func (l *liar) thefts(count int) machine.Entry {
 }
 
 // forgedEntries returns entries of each kind that this group's log takes, none with a real quorum.
-func (l *liar) forgedEntries(number uint64) [][]byte {
+func (l *adversary) forgedEntries(number uint64) [][]byte {
 	items := [][]byte{protocol.Certificate{Verdict: protocol.Commit}.Append(nil)}
 	if l.group.IsLedger() {
-		return l.forgeries(protocol.TreeOf(items).Statement(protocol.Slot{Kind: protocol.Instruction, Stream: uint16(l.group), Number: number}), items)
+		return l.forgeries(protocol.TreeOf(items).Claim(protocol.Slot{Kind: protocol.Instruction, Stream: uint16(l.group), Number: number}), items)
 	}
 	return slices.Concat(
-		l.forgeries(protocol.Statement{Slot: protocol.Slot{Kind: protocol.Cut, Number: 1<<40 + number}}, nil),
-		l.forgeries(protocol.Statement{Slot: protocol.Slot{Kind: protocol.BatchStored}, Root: protocol.Hash{byte(number)}}, nil),
-		l.forgeries(protocol.TreeOf(items).Statement(protocol.Slot{Kind: protocol.Receipt, Stream: 1, Number: number}), items),
+		l.forgeries(protocol.Claim{Slot: protocol.Slot{Kind: protocol.Cut, Number: 1<<40 + number}}, nil),
+		l.forgeries(protocol.Claim{Slot: protocol.Slot{Kind: protocol.BatchStored}, Root: protocol.Hash{byte(number)}}, nil),
+		l.forgeries(protocol.TreeOf(items).Claim(protocol.Slot{Kind: protocol.Receipt, Stream: 1, Number: number}), items),
 	)
 }
 
 // proposeJunk fills its blocks with the true entries backwards and twice, and with old,
 // forged and meaningless ones.
-func proposeJunk(l *liar) {
+func proposeJunk(l *adversary) {
 	old, turn := l.oldEntries(), uint64(0)
 	l.propose("junk", everyone, func(honest [][]byte) [][]byte {
 		turn++
@@ -238,9 +238,9 @@ func proposeJunk(l *liar) {
 	})
 }
 
-// swamp makes the others work as hard as it can for nothing. It fills its own blocks,
-// and the others' pools, with what is costly to check.
-func swamp(l *liar) {
+// flood makes the others work as hard as it can for nothing. It fills its own blocks, and the others'
+// pools, with what is costly to check.
+func flood(l *adversary) {
 	const blockBytes = 2800 << 10
 	old, turn := l.oldEntries(), uint64(0)
 	costly := []func(i uint64) [][]byte{
@@ -271,7 +271,7 @@ func swamp(l *liar) {
 
 // runAsTwins starts a second authority on the same keys, with a disk and links of its own.
 // Both hear nearly everything. Each votes before its own half of the council, and both before one peer.
-func runAsTwins(l *liar) {
+func runAsTwins(l *adversary) {
 	c := *l.Node
 	c.DataDir, c.PeerListen, c.APIListen = filepath.Join(c.DataDir, "twin"), "127.0.0.1:0", "127.0.0.1:0"
 	second := &twin{Network: must(replica.Connect(&c, l.log)), first: l, started: make(chan struct{})}
@@ -305,7 +305,7 @@ func ballot(m message) bool { return fieldsOf(m, kindProposal) != nil || fieldsO
 // A twin sends on links of its own. Peers dial only the first, which passes on what they say.
 type twin struct {
 	replica.Network
-	first    *liar
+	first    *adversary
 	handlers [256]func(int, []byte)
 	started  chan struct{}
 	said     sync.Map // the block proposed, by height and round

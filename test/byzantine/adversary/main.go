@@ -1,8 +1,8 @@
-// Liar is a node that holds real keys and misuses them. It runs the shipped code,
-// and tampers with what that sends and hears. It is for tests alone.
+// Byzantine node is a node that holds real keys and misuses them. It runs the shipped code, and
+// tampers with what that sends and hears. It is for tests alone.
 //
-// It is started as "korvane node" is, and KORVANE_LIES lists what it does. Its log
-// says "told" for each lie that was really sent, and "breach" if one ever worked.
+// It is started as "korvane node" is, and KORVANE_ATTACKS lists what it does. Its log says "told" for
+// each attack that was really sent, and "breach" if one ever worked.
 package main
 
 import (
@@ -26,7 +26,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-var lies = map[string]func(*liar){
+var attacks = map[string]func(*adversary){
 	"verdicts":    signBothVerdicts,
 	"digests":     approveOtherDigests,
 	"answers":     signOtherAnswers,
@@ -37,7 +37,7 @@ var lies = map[string]func(*liar){
 	"equivocate":  equivocate,
 	"censor":      censor,
 	"junk":        proposeJunk,
-	"swamp":       swamp,
+	"swamp":       flood,
 	"litter":      litter,
 	"echo-batch":  echoBatch,
 	"echo-long":   echoLongEntry,
@@ -60,7 +60,7 @@ var lies = map[string]func(*liar){
 	"readings":    misreadClock,
 }
 
-// atWorkers lists the lies that a worker can tell. The rest need the log or the council.
+// atWorkers lists the attacks that a worker can tell. The rest need the log or the council.
 var atWorkers = []string{"answers", "replay", "noise", "blobs", "shards", "drain", "hoard"}
 
 func main() {
@@ -70,15 +70,15 @@ func main() {
 	must(0, flag.CommandLine.Parse(os.Args[2:]))
 
 	process.Adjust = func(o *replica.Options) {
-		l := &liar{
+		l := &adversary{
 			Network: o.Links, Node: o.Config, net: o.Config.Network, group: o.Config.ID.Group(), options: o, log: o.Log,
 			counts: map[string]uint{},
 		}
 		o.Links = l
 		watchSignatures(l)
-		for name := range strings.FieldsSeq(os.Getenv("KORVANE_LIES")) {
+		for name := range strings.FieldsSeq(os.Getenv("KORVANE_ATTACKS")) {
 			if l.Worker == 0 || slices.Contains(atWorkers, name) {
-				lies[name](l)
+				attacks[name](l)
 			}
 		}
 	}
@@ -107,8 +107,8 @@ func (m message) with(body []byte) message {
 	return m
 }
 
-// A liar stands between a node and its links.
-type liar struct {
+// An adversary stands between a node and its links.
+type adversary struct {
 	replica.Network // the real links
 	*config.Node
 	net     *protocol.Network
@@ -129,22 +129,22 @@ type liar struct {
 	counts map[string]uint
 }
 
-// told notes a lie, ever more seldom.
-func (l *liar) told(lie string) {
+// told notes an attack, ever more seldom.
+func (l *adversary) told(attack string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.counts[lie]++; bits.OnesCount(l.counts[lie]) == 1 {
-		l.log.Info("told", "lie", lie, "times", l.counts[lie])
+	if l.counts[attack]++; bits.OnesCount(l.counts[attack]) == 1 {
+		l.log.Info("told", "lie", attack, "times", l.counts[attack])
 	}
 }
 
 // breach notes that an honest node did what it never may.
-func (l *liar) breach(format string, args ...any) {
+func (l *adversary) breach(format string, args ...any) {
 	l.log.Error("breach", "what", fmt.Sprintf(format, args...))
 }
 
 // every repeats act once the links are up.
-func (l *liar) every(interval time.Duration, act func()) {
+func (l *adversary) every(interval time.Duration, act func()) {
 	l.tasks = append(l.tasks, func() {
 		for range time.Tick(interval) {
 			act()
@@ -153,7 +153,7 @@ func (l *liar) every(interval time.Duration, act func()) {
 }
 
 // reachable lists the other nodes of these groups that would get a message now.
-func (l *liar) reachable(groups ...protocol.Group) (nodes []protocol.NodeID) {
+func (l *adversary) reachable(groups ...protocol.Group) (nodes []protocol.NodeID) {
 	for _, g := range groups {
 		for i := range g.Size() {
 			if id := g.Node(i); id != l.ID && l.Alive(int(id)) {
@@ -164,15 +164,15 @@ func (l *liar) reachable(groups ...protocol.Group) (nodes []protocol.NodeID) {
 	return nodes
 }
 
-// tell sends a message of the liar's own to whole groups.
-func (l *liar) tell(lie string, topic transport.Topic, body []byte, groups ...protocol.Group) {
+// tell sends a message of the Byzantine node's own to whole groups.
+func (l *adversary) tell(attack string, topic transport.Topic, body []byte, groups ...protocol.Group) {
 	for _, id := range l.reachable(groups...) {
 		l.Network.Send(int(id), transport.Bulk, topic, body)
-		l.told(lie)
+		l.told(attack)
 	}
 }
 
-func (l *liar) Send(to int, lane transport.Lane, topic transport.Topic, body []byte) {
+func (l *adversary) Send(to int, lane transport.Lane, topic transport.Topic, body []byte) {
 	if to == int(l.ID) {
 		l.Network.Send(to, lane, topic, body)
 		return
@@ -190,7 +190,7 @@ func (l *liar) Send(to int, lane transport.Lane, topic transport.Topic, body []b
 	}
 }
 
-func (l *liar) Handle(topic transport.Topic, handle func(int, []byte)) {
+func (l *adversary) Handle(topic transport.Topic, handle func(int, []byte)) {
 	l.handlers[topic] = handle
 	l.handled[topic] = true
 	l.Network.Handle(topic, func(from int, body []byte) {
@@ -204,7 +204,7 @@ func (l *liar) Handle(topic transport.Topic, handle func(int, []byte)) {
 	})
 }
 
-func (l *liar) Serve(topic transport.Topic, serve func(int, []byte) ([]byte, error)) {
+func (l *adversary) Serve(topic transport.Topic, serve func(int, []byte) ([]byte, error)) {
 	l.servers[topic] = serve
 	l.Network.Serve(topic, func(from int, request []byte) ([]byte, error) {
 		reply, err := serve(from, request)
@@ -217,7 +217,7 @@ func (l *liar) Serve(topic transport.Topic, serve func(int, []byte) ([]byte, err
 	})
 }
 
-func (l *liar) Start() error {
+func (l *adversary) Start() error {
 	err := l.Network.Start()
 	for _, task := range l.tasks {
 		go task()

@@ -18,9 +18,9 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// deceiveMembers takes over the node's public port. It gets the truth from an honest
-// node, by borrowing the caller's key from the cluster's folder, and then alters it. All liars alter a read alike, so that their answers agree.
-func deceiveMembers(l *liar) {
+// deceiveMembers takes over the node's public port. It gets the truth from an honest node, by borrowing the caller's key
+// from the cluster's folder, and then alters it. All Byzantine nodes alter a read alike, so that their answers agree.
+func deceiveMembers(l *adversary) {
 	listener := must(net.Listen("tcp", l.APIListen))
 	l.APIListen = "127.0.0.1:0"
 
@@ -28,32 +28,32 @@ func deceiveMembers(l *liar) {
 	transport := &http.Transport{TLSClientConfig: tlspin.Client(honest.LinkKey), ForceAttemptHTTP2: true}
 	truth := connect.NewClient(connecthttp.NewTransport(&http.Client{Transport: transport}, "https://"+honest.APIAddress))
 
-	// The pass that the liar is really given must be of no use to it.
-	borrow := func(ctx context.Context, pass *pb.Pass) {
+	// The auth token that the Byzantine node is really given must be of no use to it.
+	borrow := func(ctx context.Context, authToken *pb.Pass) {
 		var err error
 		if l.group == protocol.Council {
-			_, err = rpc.NewClearingServiceClient(truth).GetStatus(ctx, &pb.GetStatusRequest{Pass: pass})
+			_, err = rpc.NewClearingServiceClient(truth).GetStatus(ctx, &pb.GetStatusRequest{Pass: authToken})
 		} else {
-			_, err = rpc.NewLedgerServiceClient(truth).PlaceOrders(ctx, &pb.PlaceOrdersRequest{Pass: pass})
+			_, err = rpc.NewLedgerServiceClient(truth).PlaceOrders(ctx, &pb.PlaceOrdersRequest{Pass: authToken})
 		}
 		if err == nil {
-			l.breach("another node took the pass of %q", pass.Member)
+			l.breach("another node took the auth token of %q", authToken.Member)
 		} else if api.ReasonOf(err) == protocol.BadPass {
 			l.told("stolen-pass")
 		}
-		if key, err := config.ReadKey(filepath.Join(l.DataDir, "..", "..", "members", pass.Member+".key")); err == nil {
-			p := protocol.Pass{Member: pass.Member, Group: l.group, Expires: pass.ExpiresMs}
-			pass.Only, pass.Signature = 0, new(must(key.Sign(l.net.PassDigest(&p))))[:]
+		if key, err := config.ReadKey(filepath.Join(l.DataDir, "..", "..", "members", authToken.Member+".key")); err == nil {
+			p := protocol.AuthToken{Member: authToken.Member, Group: l.group, Expires: authToken.ExpiresMs}
+			authToken.Only, authToken.Signature = 0, new(must(key.Sign(l.net.AuthTokenDigest(&p))))[:]
 		}
 	}
 	services, mux := connect.NewServer(func(next connect.ServerFunc) connect.ServerFunc {
 		return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
-			return next(ctx, spec, passTaker{stream, func(pass *pb.Pass) { borrow(ctx, pass) }})
+			return next(ctx, spec, authTokenTaker{stream, func(authToken *pb.Pass) { borrow(ctx, authToken) }})
 		}
 	}), http.NewServeMux()
 	rpc.RegisterNodeServiceHandler(services, rpc.NewNodeServiceClient(truth))
-	rpc.RegisterClearingServiceHandler(services, &falseClearing{ClearingServiceClient: rpc.NewClearingServiceClient(truth), liar: l})
-	rpc.RegisterLedgerServiceHandler(services, &falseLedger{truth: rpc.NewLedgerServiceClient(truth), liar: l})
+	rpc.RegisterClearingServiceHandler(services, &falseClearing{ClearingServiceClient: rpc.NewClearingServiceClient(truth), adversary: l})
+	rpc.RegisterLedgerServiceHandler(services, &falseLedger{truth: rpc.NewLedgerServiceClient(truth), adversary: l})
 	rpc.RegisterHistoryServiceHandler(services, falseHistory{l})
 	rpc.RegisterProofServiceHandler(services, falseHistory{l})
 	connecthttp.Mount(mux, services)
@@ -62,13 +62,13 @@ func deceiveMembers(l *liar) {
 	go func() { panic(server.ServeTLS(listener, "", "")) }()
 }
 
-// A passTaker shows the pass of each request to take, which may change it.
-type passTaker struct {
+// An authTokenTaker shows the auth token of each request to take, which may change it.
+type authTokenTaker struct {
 	connect.ServerStream
 	take func(*pb.Pass)
 }
 
-func (s passTaker) Receive(message any) error {
+func (s authTokenTaker) Receive(message any) error {
 	err := s.ServerStream.Receive(message)
 	if request, ok := message.(interface{ GetPass() *pb.Pass }); ok && request.GetPass() != nil {
 		s.take(request.GetPass())
@@ -78,7 +78,7 @@ func (s passTaker) Receive(message any) error {
 
 type falseClearing struct {
 	rpc.ClearingServiceClient
-	*liar
+	*adversary
 	turn atomic.Uint32
 }
 
@@ -98,7 +98,7 @@ func (s *falseClearing) Submit(ctx context.Context, request *pb.SubmitRequest) (
 			items = append(items, protocol.AppendAnswer(nil, &o, protocol.Answer{Cycle: 1}))
 		}
 		tree := protocol.TreeOf(items)
-		forged := s.forgeries(tree.Statement(protocol.Slot{Kind: protocol.Answers, Number: 1}), nil)[2]
+		forged := s.forgeries(tree.Claim(protocol.Slot{Kind: protocol.Answers, Number: 1}), nil)[2]
 		response.Attestations = [][]byte{forged[1 : len(forged)-1]}
 		for i := range items {
 			response.Answers = append(response.Answers, &pb.Answer{Cycle: 1, Attestation: new(uint32), Index: uint32(i), Path: api.FromPath(tree.Path(i))})
@@ -164,7 +164,7 @@ func otherVerdict(v pb.Verdict) pb.Verdict {
 
 type falseLedger struct {
 	truth rpc.LedgerServiceClient
-	*liar
+	*adversary
 	turn, stale atomic.Uint32
 }
 

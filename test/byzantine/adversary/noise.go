@@ -16,15 +16,15 @@ import (
 	"korvane.example/korvane/test/mutate"
 )
 
-// topics lists those on which the liar repeats and damages messages.
+// topics lists those on which the Byzantine node repeats and damages messages.
 var topics = []transport.Topic{
 	replica.TopicLog, replica.TopicShare, replica.TopicWant, replica.TopicItems, replica.TopicBlobs, replica.TopicOffers, replica.TopicCheckpoint, replica.TopicBatch,
 	replica.TopicTail, replica.TopicSubmit, authority.TopicRoutes, authority.TopicReport, authority.TopicTerms, authority.TopicOutcomes,
-	replica.TopicHandovers, replica.TopicPiece,
+	replica.TopicHandovers, replica.TopicChunk,
 }
 
 // traffic gathers what the node sends, and what honest nodes send to it, by topic.
-func (l *liar) traffic() map[transport.Topic]*scrapbook[[]byte] {
+func (l *adversary) traffic() map[transport.Topic]*scrapbook[[]byte] {
 	books := map[transport.Topic]*scrapbook[[]byte]{}
 	for _, topic := range topics {
 		books[topic] = newScrapbook[[]byte]()
@@ -45,7 +45,7 @@ func (l *liar) traffic() map[transport.Topic]*scrapbook[[]byte] {
 }
 
 // replayOldMessages sends everybody what was said before, and has old entries ordered again.
-func replayOldMessages(l *liar) {
+func replayOldMessages(l *adversary) {
 	books, old := l.traffic(), l.oldEntries()
 	l.propose("old-block", everyone, func([][]byte) [][]byte { return old.pick(32) })
 	l.every(20*time.Millisecond, func() {
@@ -60,8 +60,8 @@ func replayOldMessages(l *liar) {
 	})
 }
 
-// sendNoise sends damaged messages and calls on every topic, and signs statements of every shape.
-func sendNoise(l *liar) {
+// sendNoise sends damaged messages and calls on every topic, and signs claims of every shape.
+func sendNoise(l *adversary) {
 	books, random := l.traffic(), rand.New(rand.NewPCG(seed, uint64(l.ID)))
 	number := func() uint64 { return []uint64{0, 1, random.Uint64N(40), 1<<63 - 1, 1<<64 - 1}[random.IntN(5)] }
 	l.every(5*time.Millisecond, func() {
@@ -84,7 +84,7 @@ func sendNoise(l *liar) {
 			replica.TopicCheckpoint: wire.AppendUint(wire.AppendUint(wire.AppendBytes(nil, name), number()), number()),
 			authority.TopicTerms:    append(wire.AppendUint(wire.AppendUint(wire.AppendUint([]byte{0}, number()), number()), number()), byte(random.IntN(2)), 1),
 			replica.TopicHandovers:  wire.AppendUint(nil, number()),
-			replica.TopicPiece:      append(slot.Append(nil), make([]byte, 32)...),
+			replica.TopicChunk:      append(slot.Append(nil), make([]byte, 32)...),
 			replica.TopicTail:       append(wire.AppendUint(nil, number()), 0),
 		} {
 			books[topic].add(request)
@@ -114,9 +114,9 @@ func sendNoise(l *liar) {
 	})
 }
 
-// bloat tries to fill the memory of one node that takes its statements: with a message
-// that grows when it is decoded, and with ever new lists for the numbers to come.
-func bloat(l *liar) {
+// bloat tries to fill the memory of one node that takes its claims: with a message that grows when it
+// is decoded, and with ever new lists for the numbers to come.
+func bloat(l *adversary) {
 	victim, slot := protocol.TitleNet.Node(protocol.Replicas-1), protocol.Slot{Kind: protocol.Instruction, Stream: uint16(protocol.TitleNet)}
 	if l.group.IsLedger() {
 		victim, slot = protocol.Council.Node(protocol.Authorities-1), protocol.Slot{Kind: protocol.Receipt, Stream: uint16(l.group)}
@@ -135,7 +135,7 @@ func bloat(l *liar) {
 	}
 	l.tasks = append(l.tasks, func() {
 		const rounds, numbers, forgotten = 16, 40, 4096
-		head := l.share(protocol.Statement{Slot: slot}, nil).Encode()
+		head := l.share(protocol.Claim{Slot: slot}, nil).Encode()
 		const empties = transport.MaxMessage - 1<<10
 		send(slices.Repeat([][]byte{append(wire.AppendUint(head[:len(head)-1], empties), make([]byte, empties)...)}, 8)...)
 
@@ -143,7 +143,7 @@ func bloat(l *liar) {
 		var filler [][]byte
 		for i := range uint64(forgotten) {
 			slot.Number = 1<<32 + i
-			filler = append(filler, l.share(protocol.Statement{Slot: slot}, nil).Encode())
+			filler = append(filler, l.share(protocol.Claim{Slot: slot}, nil).Encode())
 		}
 		for round := range rounds {
 			var lists [][]byte

@@ -9,9 +9,9 @@ import (
 
 // misreadClock has a replica claim, before its honest peers have spoken, that each of its ledger's first blocks was
 // applied a day early or a day late. It also repeats its claims, inflates them, and signs for the next replica.
-func misreadClock(l *liar) {
+func misreadClock(l *adversary) {
 	const blocks = 48
-	entry := func(r machine.Readings) []byte { return r.Entry(l.share(r.Statement(), nil).Attestation).Encode() }
+	entry := func(r machine.Readings) []byte { return r.Entry(l.share(r.Claim(), nil).Attestation).Encode() }
 	l.every(50*time.Millisecond, func() {
 		var entries [][]byte
 		for first := range uint64(blocks) {

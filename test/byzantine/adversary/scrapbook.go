@@ -5,7 +5,7 @@ import (
 	"sync"
 )
 
-// seed makes a liar's choices repeatable, as far as the network's timing allows.
+// seed makes a Byzantine node's choices repeatable, as far as the network's timing allows.
 const seed = 9
 
 // A scrapbook keeps a sample of what has passed by, for later misuse.

@@ -12,11 +12,11 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// offerWrongShares tells an authority whose worker is away, at once, that a shard's share of
-// any cycle is one invented obligation. All liars invent the same, and give the hash that fits it.
-func offerWrongShares(l *liar) {
-	piece := intake.Piece{Terms: []netting.Obligation{{Buyer: 0, Seller: 1, Security: 1, Quantity: 1, Cash: 1}}, Last: true}.Encode()
-	hash := sha256.Sum256(piece)
+// offerWrongShares tells an authority whose worker is away, at once, that a shard's contribution of any
+// cycle is one invented obligation. All Byzantine nodes invent the same, and give the hash that fits it.
+func offerWrongShares(l *adversary) {
+	chunk := intake.Chunk{Terms: []netting.Obligation{{Buyer: 0, Seller: 1, Security: 1, Quantity: 1, Cash: 1}}, Last: true}.Encode()
+	hash := sha256.Sum256(chunk)
 	l.replying = append(l.replying, func(topic transport.Topic, request, reply []byte) []byte {
 		switch {
 		case topic != authority.TopicTerms || len(request) < 2:
@@ -26,13 +26,13 @@ func offerWrongShares(l *liar) {
 			return hash[:]
 		}
 		l.told("wrong-share")
-		return piece
+		return chunk
 	})
 }
 
 // misroute says that its shards are at other authorities' addresses, at ever new workers, with
 // checkpoints so far ahead that whoever believed it would prune its whole log.
-func misroute(l *liar) {
+func misroute(l *adversary) {
 	turn := 0
 	l.sending = append(l.sending, func(m message) []message {
 		routes, err := wire.Parse(m.body, placement.ReadRoutes)

@@ -1,7 +1,7 @@
 // Command dropping is a node that loses chosen messages, so that a test can put a cluster in a
 // state that it would otherwise have to catch in passing. It alters and invents nothing.
 //
-// The file "gag", beside its data folder, says what to lose. Until there is one, KORVANE_GAG
+// The file "gag", beside its data folder, says what to lose. Until there is one, KORVANE_DROP
 // does. With neither it is korvane node.
 //
 //	lone HEIGHT    nobody learns from it that this block is decided, or that it voted to decide it
@@ -44,7 +44,7 @@ const (
 
 func main() {
 	process := node.Process{Adjust: func(o *replica.Options) {
-		o.Links = &gagged{Network: o.Links, file: filepath.Join(o.Config.DataDir, "..", "gag")}
+		o.Links = &dropping{Network: o.Links, file: filepath.Join(o.Config.DataDir, "..", "gag")}
 	}}
 	flags := flag.NewFlagSet("node", flag.ExitOnError)
 	flags.StringVar(&process.ConfigFile, "config", "", "the node's configuration")
@@ -55,7 +55,7 @@ func main() {
 	}
 }
 
-type gagged struct {
+type dropping struct {
 	replica.Network
 	file string
 
@@ -63,13 +63,13 @@ type gagged struct {
 	holdFrom atomic.Uint64
 }
 
-func (g *gagged) Send(to int, lane transport.Lane, topic transport.Topic, msg []byte) {
+func (g *dropping) Send(to int, lane transport.Lane, topic transport.Topic, msg []byte) {
 	if !g.loses(topic, msg, true) {
 		g.Network.Send(to, lane, topic, msg)
 	}
 }
 
-func (g *gagged) Handle(topic transport.Topic, handle func(int, []byte)) {
+func (g *dropping) Handle(topic transport.Topic, handle func(int, []byte)) {
 	g.Network.Handle(topic, func(from int, msg []byte) {
 		if !g.loses(topic, msg, false) {
 			handle(from, msg)
@@ -77,7 +77,7 @@ func (g *gagged) Handle(topic transport.Topic, handle func(int, []byte)) {
 	})
 }
 
-func (g *gagged) Serve(topic transport.Topic, serve func(int, []byte) ([]byte, error)) {
+func (g *dropping) Serve(topic transport.Topic, serve func(int, []byte) ([]byte, error)) {
 	g.Network.Serve(topic, func(from int, request []byte) ([]byte, error) {
 		reply, err := serve(from, request)
 		if err == nil && topic == replica.TopicLog && g.loses(topic, reply, true) {
@@ -87,12 +87,12 @@ func (g *gagged) Serve(topic transport.Topic, serve func(int, []byte) ([]byte, e
 	})
 }
 
-func (g *gagged) loses(topic transport.Topic, msg []byte, sending bool) bool {
+func (g *dropping) loses(topic transport.Topic, msg []byte, sending bool) bool {
 	var part string
 	var height int64
 	text, err := os.ReadFile(g.file)
 	if err != nil {
-		text = []byte(os.Getenv("KORVANE_GAG"))
+		text = []byte(os.Getenv("KORVANE_DROP"))
 	}
 	_, _ = fmt.Sscan(string(text), &part, &height) // What is not there stays empty.
 	switch {
@@ -100,10 +100,10 @@ func (g *gagged) loses(topic transport.Topic, msg []byte, sending bool) bool {
 		return topic == replica.TopicLog && !sending
 	case part == "patient" && topic == replica.TopicShare:
 		e, err := machine.ParseEntry(msg)
-		return err == nil && e.Statement.Kind == protocol.Deadline
+		return err == nil && e.Claim.Kind == protocol.Deadline
 	case part == "uncut" && topic == replica.TopicShare:
 		e, err := machine.ParseEntry(msg)
-		return err == nil && e.Statement.Kind == protocol.Cut
+		return err == nil && e.Claim.Kind == protocol.Cut
 	case part == "holding" && topic == replica.TopicShare:
 		e, err := machine.ParseEntry(msg)
 		return err == nil && g.holds(e, sending)
@@ -127,8 +127,8 @@ func (g *gagged) loses(topic transport.Topic, msg []byte, sending bool) bool {
 }
 
 // holds goes by the items that come with a share, as they always do when they are short.
-func (g *gagged) holds(e machine.Entry, sending bool) bool {
-	s := e.Statement
+func (g *dropping) holds(e machine.Entry, sending bool) bool {
+	s := e.Claim
 	if s.Kind == protocol.Instruction {
 		for _, item := range e.Items {
 			step, _ := wire.Parse(item, protocol.ReadStep)

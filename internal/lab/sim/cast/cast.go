@@ -120,27 +120,27 @@ func (c *Cast) sign(k *edsig.PrivateKey, digest protocol.Hash) edsig.Signature {
 	return signature
 }
 
-// Attest signs a statement as these nodes of its group, in the order given, or
-// as the first quorum if none is named.
-func (c *Cast) Attest(s protocol.Statement, signers ...int) protocol.Attestation {
+// Attest signs a claim as these nodes of its group, in the order given, or as the first quorum if none
+// is named.
+func (c *Cast) Attest(s protocol.Claim, signers ...int) protocol.Attestation {
 	return c.AttestIn(c.Net.Epoch(), s, signers...)
 }
 
 // AttestIn is Attest by the roster of any known epoch.
-func (c *Cast) AttestIn(epoch uint32, s protocol.Statement, signers ...int) protocol.Attestation {
+func (c *Cast) AttestIn(epoch uint32, s protocol.Claim, signers ...int) protocol.Attestation {
 	if len(signers) == 0 {
 		signers = []int{0, 1, 2, 3, 4}[:s.Speaker().Quorum()]
 	}
-	a, digest := protocol.Attestation{Statement: s, Epoch: epoch}, c.Net.StatementDigest(s)
+	a, digest := protocol.Attestation{Claim: s, Epoch: epoch}, c.Net.ClaimDigest(s)
 	for _, i := range signers {
-		a.Shares = append(a.Shares, protocol.Share{Signer: uint8(i), Signature: c.sign(c.holder(epoch, s.Speaker().Node(i)), digest)})
+		a.Shares = append(a.Shares, protocol.SignatureShare{Signer: uint8(i), Signature: c.sign(c.holder(epoch, s.Speaker().Node(i)), digest)})
 	}
 	return a
 }
 
 // Entry returns a bulletin as an entry of a log, signed as by Attest.
 func (c *Cast) Entry(b machine.Bulletin, signers ...int) []byte {
-	return machine.Entry{Attestation: c.Attest(b.Statement, signers...), Items: b.Items}.Encode()
+	return machine.Entry{Attestation: c.Attest(b.Claim, signers...), Items: b.Items}.Encode()
 }
 
 // Obligation adds both parties' signatures.
@@ -150,13 +150,13 @@ func (c *Cast) Obligation(o protocol.Obligation) protocol.Obligation {
 	return o
 }
 
-// Order adds the signature of the paying member, or else of the ledger's issuer.
-func (c *Cast) Order(o protocol.Order) protocol.Order {
+// Transaction adds the signature of the paying member, or else of the ledger's issuer.
+func (c *Cast) Transaction(o protocol.Transaction) protocol.Transaction {
 	signer := issuer(o.Ledger)
 	if o.From != "" {
 		signer = key(o.From)
 	}
-	o.Signature = c.sign(signer, c.Net.OrderDigest(&o))
+	o.Signature = c.sign(signer, c.Net.TransactionDigest(&o))
 	return o
 }
 
@@ -166,7 +166,7 @@ func (c *Cast) Request(q protocol.Request) protocol.Request {
 	return q
 }
 
-// FromMembers returns orders or requests as an entry of a log.
+// FromMembers returns ledger transactions or requests as an entry of a log.
 func FromMembers[T interface{ Append([]byte) []byte }](values ...T) []byte {
 	var e machine.Entry
 	for _, v := range values {
@@ -177,10 +177,10 @@ func FromMembers[T interface{ Append([]byte) []byte }](values ...T) []byte {
 
 func list(kind protocol.Kind, ledger protocol.Group, number uint64, items [][]byte) machine.Bulletin {
 	slot := protocol.Slot{Kind: kind, Stream: uint16(ledger), Number: number}
-	return machine.Bulletin{Statement: protocol.TreeOf(items).Statement(slot), Items: items}
+	return machine.Bulletin{Claim: protocol.TreeOf(items).Claim(slot), Items: items}
 }
 
-// Instruction makes up an instruction, as a lying authority could.
+// Instruction makes up an instruction, as a Byzantine authority could.
 func Instruction(ledger protocol.Group, number uint64, steps ...protocol.Step) machine.Bulletin {
 	var items [][]byte
 	for _, step := range steps {
@@ -189,17 +189,17 @@ func Instruction(ledger protocol.Group, number uint64, steps ...protocol.Step) m
 	return list(protocol.Instruction, ledger, number, items)
 }
 
-// Receipt makes up a receipt, as a lying replica could.
+// Receipt makes up a receipt, as a Byzantine replica could.
 func Receipt(ledger protocol.Group, number uint64, report protocol.Report) machine.Bulletin {
 	return list(protocol.Receipt, ledger, number, report.Items())
 }
 
 // Cut says that a cycle is due to have closed.
 func Cut(cycle uint64) machine.Bulletin {
-	return machine.Bulletin{Statement: protocol.Statement{Slot: protocol.Slot{Kind: protocol.Cut, Number: cycle}}}
+	return machine.Bulletin{Claim: protocol.Claim{Slot: protocol.Slot{Kind: protocol.Cut, Number: cycle}}}
 }
 
 // Deadline says that a proposal's receipts are overdue.
 func Deadline(digest protocol.Hash) machine.Bulletin {
-	return machine.Bulletin{Statement: protocol.Statement{Slot: protocol.Slot{Kind: protocol.Deadline}, Root: digest}}
+	return machine.Bulletin{Claim: protocol.Claim{Slot: protocol.Slot{Kind: protocol.Deadline}, Root: digest}}
 }

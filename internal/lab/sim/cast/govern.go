@@ -16,7 +16,7 @@ func (c *Cast) SignAs(name string, digest protocol.Hash) edsig.Signature {
 
 // Ballot approves a motion with the key that the genesis lists for an authority's operator.
 func (c *Cast) Ballot(m protocol.Motion, authority int) protocol.Ballot {
-	return protocol.Ballot{Motion: m, Approval: protocol.Share{Signer: uint8(authority), Signature: c.sign(operator(authority), c.Net.MotionDigest(m))}}
+	return protocol.Ballot{Motion: m, Approval: protocol.SignatureShare{Signer: uint8(authority), Signature: c.sign(operator(authority), c.Net.MotionDigest(m))}}
 }
 
 // Ballots returns those authorities' ballots as entries of the council's log.

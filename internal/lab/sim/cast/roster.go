@@ -24,7 +24,7 @@ func (c *Cast) Successor(id protocol.NodeID) protocol.ReplaceNode {
 // Succeed begins the next epoch, in which a seat has new keys, and returns the handover.
 func (c *Cast) Succeed(id protocol.NodeID) protocol.Handover {
 	transition := protocol.Transition{Change: c.Successor(id), Previous: c.Net.Roster().HandoverRoot()}
-	h := protocol.Handover{Attestation: c.Attest(transition.Statement(c.Net.Epoch() + 1)), Transition: transition}
+	h := protocol.Handover{Attestation: c.Attest(transition.Claim(c.Net.Epoch() + 1)), Transition: transition}
 	if err := c.Net.Learn(h); err != nil {
 		panic(fmt.Sprintf("cast: %v", err))
 	}

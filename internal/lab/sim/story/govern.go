@@ -14,9 +14,10 @@ func (w *World) Motion(changes ...protocol.Change) protocol.Motion {
 	return protocol.Motion{Lapses: lapses.UnixMilli(), Repairs: net.Repairs, Note: w.id(), Changes: changes}
 }
 
-// ClockVote returns the entry in which five authorities vote for a cut, an eve or a horizon in the present round.
+// ClockVote returns the entry in which five authorities vote for a cut, a balance check or a retention cut-off in
+// the present round.
 func (w *World) ClockVote(kind protocol.Kind, number uint64) []byte {
-	return w.Entry(machine.Bulletin{Statement: w.Council.Charter().ClockVote(kind, number)})
+	return w.Entry(machine.Bulletin{Claim: w.Council.Governance().ClockVote(kind, number)})
 }
 
 // Approve has the council's log order these authorities' approvals.
@@ -42,7 +43,7 @@ func (w *World) HandOver() {
 	if !ok {
 		w.t.Fatal("no handover is due")
 	}
-	h := protocol.Handover{Attestation: w.Attest(transition.Statement(w.Net.Epoch() + 1)), Transition: transition}
+	h := protocol.Handover{Attestation: w.Attest(transition.Claim(w.Net.Epoch() + 1)), Transition: transition}
 	if err := w.Net.Learn(h); err != nil {
 		w.t.Fatal(err)
 	}

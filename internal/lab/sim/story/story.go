@@ -1,9 +1,9 @@
-// Package story wires one of each pure machine together, so that a test can
-// tell what happens one block at a time. Nothing moves unless the test says so.
+// Package story wires one of each pure state machine together, so that a test can tell what happens
+// one block at a time. Nothing moves unless the test says so.
 //
-// Every machine has an understudy that is rebuilt from its snapshot before each
-// block, is given only the entries that had an effect, and must then say the same. So each
-// story also tests a restart at each step, and that the audit log is enough to replay it.
+// Every state machine has an understudy that is rebuilt from its snapshot before each block, is given
+// only the entries that had an effect, and must then say the same. So each story also tests a restart
+// at each step, and that the audit log is enough to replay it.
 package story
 
 import (
@@ -33,13 +33,13 @@ type World struct {
 	Instructions, Receipts [len(protocol.Groups)][]machine.Bulletin
 	// Answered holds every batch that a shard has answered.
 	Answered []intake.Answered
-	// Records holds the history of each machine above.
+	// Records holds the history of each state machine above.
 	Records map[any]machine.Records
 	// CouncilRecords is the council's.
 	CouncilRecords machine.Records
-	// Tapes holds what each machine has been given.
-	Tapes map[auditlog.Name]*auditlog.Tape
-	// Junk holds what each machine has found wrong with a block.
+	// AuditLogs holds what each state machine has been given.
+	AuditLogs map[auditlog.Name]*auditlog.Log
+	// Junk holds what each state machine has found wrong with a block.
 	Junk []machine.Junk
 
 	t        testing.TB
@@ -53,7 +53,7 @@ type World struct {
 
 // New returns a world at genesis, under the rules of production as changed by the edits.
 func New(t testing.TB, edits ...func(*protocol.Genesis)) *World {
-	w := &World{Cast: cast.New(edits...), Tapes: map[auditlog.Name]*auditlog.Tape{}, Records: map[any]machine.Records{}, t: t, blobs: map[protocol.Hash][]byte{}}
+	w := &World{Cast: cast.New(edits...), AuditLogs: map[auditlog.Name]*auditlog.Log{}, Records: map[any]machine.Records{}, t: t, blobs: map[protocol.Hash][]byte{}}
 	for i := range w.Net.Shards {
 		w.Shards = append(w.Shards, play(w, auditlog.Shard(i), &w.Answered, func(r machine.Records) *intake.Shard {
 			return intake.NewShard(w.Net, i, r)
@@ -65,13 +65,13 @@ func New(t testing.TB, edits ...func(*protocol.Genesis)) *World {
 		if w.pageSize > 0 {
 			c.SetPageSize(w.pageSize)
 		}
-		return &council.Inline{Council: c, Shares: w.Intake}
+		return &council.Inline{Council: c, Contributions: w.Intake}
 	})
 	w.Council = inline.Council
 	w.CouncilRecords = w.Records[inline]
 	w.roles[protocol.Council] = append(w.roles[protocol.Council], func(uint64, [][]byte) {
 		for _, b := range issued {
-			w.Instructions[b.Statement.Stream] = append(w.Instructions[b.Statement.Stream], b)
+			w.Instructions[b.Claim.Stream] = append(w.Instructions[b.Claim.Stream], b)
 		}
 		issued = nil
 	})
@@ -81,12 +81,12 @@ func New(t testing.TB, edits ...func(*protocol.Genesis)) *World {
 	return w
 }
 
-// play has a machine and its understudy follow a group's log, and collects the output.
-func play[M machine.Machine[[]Out], Out any](w *World, name auditlog.Name, said *[]Out, build func(machine.Records) M) M {
+// play has a state machine and its understudy follow a group's log, and collects the output.
+func play[M machine.StateMachine[[]Out], Out any](w *World, name auditlog.Name, said *[]Out, build func(machine.Records) M) M {
 	records := machine.Memory{}
 	g, lead, spare := name.Group, build(records), machine.Memory{}
 	w.Records[lead] = records
-	w.Tapes[name] = auditlog.New(name.Machine, machine.Memory{})
+	w.AuditLogs[name] = auditlog.New(name.StateMachine, machine.Memory{})
 	w.roles[g] = append(w.roles[g], func(height uint64, block [][]byte) {
 		w.t.Helper()
 		understudy := build(spare)
@@ -96,7 +96,7 @@ func play[M machine.Machine[[]Out], Out any](w *World, name auditlog.Name, said 
 		loaded, _ := machine.Load(w.Net, g, w.epochs[g], block, lead, w.Blob)
 		out := lead.Apply(height, loaded.Entries)
 		effective, blobs := loaded.Effective()
-		w.Tapes[name].Record(height, w.epochs[g], effective, blobs)
+		w.AuditLogs[name].Record(height, w.epochs[g], effective, blobs)
 		if junk := loaded.Junk(); junk != "" {
 			w.Junk = append(w.Junk, junk)
 		}
@@ -121,12 +121,12 @@ func (w *World) Blob(hash protocol.Hash) ([]byte, error) { return w.blobs[hash],
 func (w *World) LoseBlobs() { clear(w.blobs) }
 
 // Intake is the council's view of the shards.
-func (w *World) Intake(cycle uint64) (shares []intake.Cycle) {
+func (w *World) Intake(cycle uint64) (contributions []intake.Cycle) {
 	for _, shard := range w.Shards {
-		share, _ := shard.Closed(cycle)
-		shares = append(shares, share)
+		contribution, _ := shard.Closed(cycle)
+		contributions = append(contributions, contribution)
 	}
-	return shares
+	return contributions
 }
 
 // Block has a group's log order these entries, whatever they are.
@@ -143,8 +143,8 @@ func (w *World) id() string {
 	return fmt.Sprint("id-", w.serial)
 }
 
-// Place orders an order on its ledger, and returns the answer.
-func (w *World) Place(o protocol.Order) protocol.Reason {
+// Place orders a ledger transaction on its ledger, and returns the answer.
+func (w *World) Place(o protocol.Transaction) protocol.Reason {
 	w.t.Helper()
 	w.Block(o.Ledger, cast.FromMembers(o))
 	answer, ok := w.Ledgers[o.Ledger].Answer(&o)
@@ -154,9 +154,9 @@ func (w *World) Place(o protocol.Order) protocol.Reason {
 	return answer.Reason
 }
 
-// NewOrder returns a signed order with one posting and a fresh id.
-func (w *World) NewOrder(kind protocol.OrderKind, from, member, asset string, amount uint64) protocol.Order {
-	return w.Order(protocol.Order{
+// NewTransaction returns a signed ledger transaction with one posting and a fresh id.
+func (w *World) NewTransaction(kind protocol.TransactionKind, from, member, asset string, amount uint64) protocol.Transaction {
+	return w.Transaction(protocol.Transaction{
 		Ledger: w.Account(member, asset).Asset().Ledger(), Kind: kind, ID: w.id(), From: from,
 		Postings: []protocol.Posting{{Member: member, Asset: asset, Amount: amount}},
 	})
@@ -165,7 +165,7 @@ func (w *World) NewOrder(kind protocol.OrderKind, from, member, asset string, am
 // Deposit mints into an account. The council does not hear of it until the next receipt.
 func (w *World) Deposit(member, asset string, amount uint64) {
 	w.t.Helper()
-	if reason := w.Place(w.NewOrder(protocol.Mint, "", member, asset, amount)); reason != protocol.OK {
+	if reason := w.Place(w.NewTransaction(protocol.Mint, "", member, asset, amount)); reason != protocol.OK {
 		w.t.Fatalf("a deposit of %d %s for %s: %s", amount, asset, member, reason)
 	}
 }
@@ -173,7 +173,7 @@ func (w *World) Deposit(member, asset string, amount uint64) {
 // Withdraw tries to burn from an account.
 func (w *World) Withdraw(member, asset string, amount uint64) protocol.Reason {
 	w.t.Helper()
-	return w.Place(w.NewOrder(protocol.Burn, "", member, asset, amount))
+	return w.Place(w.NewTransaction(protocol.Burn, "", member, asset, amount))
 }
 
 // Hear brings the council up to date with all balances. Any receipt does that,
@@ -227,17 +227,17 @@ func (w *World) Trade(buyer, seller, isin string, quantity, cash uint64) protoco
 
 // Batch stores obligations of one shard, and returns the entry that orders them.
 func (w *World) Batch(obligations ...protocol.Obligation) []byte {
-	return w.BatchOf(w.Council.Network().ExamineObligations(obligations[:1])[0].Edition, obligations...)
+	return w.BatchOf(w.Council.Network().ExamineObligations(obligations[:1])[0].ConfigVersion, obligations...)
 }
 
-// BatchOf is Batch for obligations that were checked by the keys of an edition.
-func (w *World) BatchOf(edition uint32, obligations ...protocol.Obligation) []byte {
+// BatchOf is Batch for obligations that were checked by the keys of a configuration version.
+func (w *World) BatchOf(configVersion uint32, obligations ...protocol.Obligation) []byte {
 	w.serial++
-	batch := intake.Batch{Shard: w.Net.Shard(&obligations[0].Identity), Nonce: w.serial, Cycle: w.Council.Closed() + 1, Edition: edition, Obligations: obligations}
+	batch := intake.Batch{Shard: w.Net.Shard(&obligations[0].Identity), Nonce: w.serial, Cycle: w.Council.Closed() + 1, ConfigVersion: configVersion, Obligations: obligations}
 	data := batch.Encode()
 	hash := sha256.Sum256(data)
 	w.blobs[hash] = data
-	return w.Entry(machine.Bulletin{Statement: intake.StoredStatement(batch.Shard, batch.Cycle, hash)})
+	return w.Entry(machine.Bulletin{Claim: intake.StoredClaim(batch.Shard, batch.Cycle, hash)})
 }
 
 // Submit has a batch of one shard ordered, and returns its answers.
@@ -247,10 +247,10 @@ func (w *World) Submit(obligations ...protocol.Obligation) []protocol.Answer {
 	return w.Answered[len(w.Answered)-1].Answers
 }
 
-// Eve says that the open cycle is about to close.
-func (w *World) Eve() {
+// CheckBalances says that the open cycle is about to close.
+func (w *World) CheckBalances() {
 	w.t.Helper()
-	w.Block(protocol.Council, w.ClockVote(protocol.Eve, w.Council.Closed()+1))
+	w.Block(protocol.Council, w.ClockVote(protocol.BalanceCheckDue, w.Council.Closed()+1))
 }
 
 // Cut closes the open cycle.

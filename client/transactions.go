@@ -1,0 +1,106 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/protocol"
+)
+
+// A Result says what became of a ledger transaction or a reservation request.
+type Result struct {
+	// Answered is false only beside an error, for a row whose fate is not known.
+	Answered bool
+	// Reason says why it was refused.
+	Reason protocol.Reason
+	// Version is the version of the ledger that first reflects an applied ledger transaction.
+	Version uint64
+}
+
+// Applied reports whether the ledger has carried it out.
+func (r Result) Applied() bool { return r.Answered && r.Reason == protocol.OK }
+
+// SubmitTransactions has one ledger carry out any number of signed mints, burns and transfers, and
+// returns a result for each that two replicas agree on. Beside an error it still returns the results
+// that it has.
+func (h *Handle) SubmitTransactions(ctx context.Context, ledger protocol.Group, transactions ...protocol.Transaction) ([]Result, error) {
+	results := make([]Result, len(transactions))
+	if !ledger.IsLedger() {
+		return results, errNotLedger(ledger)
+	}
+	messages := make([]*pb.Order, len(transactions))
+	var parts [][]int
+	postings := 0
+	for i, o := range transactions {
+		if !carriableTransaction(ledger, o) {
+			results[i] = Result{Answered: true, Reason: h.client.Network().CheckTransactions(ledger, transactions[i:i+1])[0]}
+			continue
+		}
+		if len(parts) == 0 || len(parts[len(parts)-1]) == api.MaxRequests || postings+len(o.Postings) > api.MaxPostings {
+			parts, postings = append(parts, nil), 0
+		}
+		messages[i], postings = api.FromTransaction(o), postings+len(o.Postings)
+		parts[len(parts)-1] = append(parts[len(parts)-1], i)
+	}
+	err := h.write(ctx, ledger, &h.client.transactionPace, parts, results,
+		func(ctx context.Context, n *node, authToken *pb.Pass, part []int) ([]*pb.Result, error) {
+			response, err := n.ledger.PlaceOrders(ctx, &pb.PlaceOrdersRequest{Pass: authToken, Orders: pick(messages, part)})
+			return response.GetResults(), err
+		})
+	for _, r := range results {
+		h.seen.advance(ledger, floor{version: r.Version})
+	}
+	return results, err
+}
+
+func carriableTransaction(ledger protocol.Group, o protocol.Transaction) bool {
+	return o.Ledger == ledger && len(o.Postings) <= protocol.MaxPostings && carriable(o.ID, o.From) &&
+		!slices.ContainsFunc(o.Postings, func(p protocol.Posting) bool { return !carriable(p.Member, p.Asset) })
+}
+
+// write sends the parts one after another, since a later row may rely on an
+// earlier one. Every node gets the identical list, so the group orders it once.
+func (h *Handle) write(ctx context.Context, g protocol.Group, pace *pace, parts [][]int, results []Result,
+	call func(ctx context.Context, n *node, authToken *pb.Pass, part []int) ([]*pb.Result, error)) error {
+	for i, part := range parts {
+		p := poll[Result]{
+			client: h.client, group: g, pace: pace, rows: len(part),
+			need: believed(g), spare: 1, write: true, whole: true, same: equal[Result],
+			ask: func(ctx context.Context, n *node, _ []int) ([]ballot[Result], error) {
+				authToken, err := h.authToken(n)
+				if err != nil {
+					return nil, err
+				}
+				messages, err := call(ctx, n, authToken, part)
+				ballots := make([]ballot[Result], len(messages))
+				for j, m := range messages {
+					ballots[j] = resultBallot(g, m)
+				}
+				return ballots, err
+			},
+		}
+		got, err := p.run(ctx)
+		for j, row := range part {
+			results[row] = got[j]
+		}
+		if err != nil && i > 0 {
+			return AfterSending(g, err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func resultBallot(g protocol.Group, m *pb.Result) ballot[Result] {
+	switch reason := reasonOf(m.Refusal); {
+	case passing(reason):
+		return ballot[Result]{putOff: reason}
+	case reason != protocol.OK:
+		// A refusal changes nothing, so replicas need not agree on when they gave it.
+		return ballot[Result]{value: Result{Answered: true, Reason: reason}, need: believed(g), dated: reason.Dated()}
+	}
+	return ballot[Result]{value: Result{Answered: true, Version: m.Version}, need: believed(g)}
+}

@@ -1,0 +1,67 @@
+package intake_test
+
+import (
+	"slices"
+	"testing"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/lab/sim/story"
+	"korvane.example/korvane/protocol"
+)
+
+// Authorities compare chunks by hash, whether each takes them from the open cycle, from memory or from its records.
+func TestAChunkIsTheSameWheneverItIsTaken(t *testing.T) {
+	w := story.New(t)
+	var rows []protocol.Obligation
+	for i := range uint64(7) {
+		rows = append(rows, w.NewTrade("ada", "bob", "GILT", i+1, 1))
+	}
+	cancel := func(o protocol.Obligation) protocol.Obligation {
+		o.Cancel = true
+		return w.Obligation(o)
+	}
+	w.Submit(rows[:3]...)
+	w.Submit(rows[0]) // These two batches save no obligation.
+	w.Submit(cancel(rows[1]), cancel(rows[2]))
+	w.Submit(rows[3:]...)
+	w.Submit(rows[4])
+
+	shard, first := w.Shards[0], map[[2]int]string{}
+	chunk := func(cycle uint64, from, count int) (intake.Chunk, bool) {
+		p, ok, old := shard.Chunk(cycle, from, count)
+		if old {
+			return intake.OldChunk(shard.Records(), 0, cycle, from, count)
+		}
+		return p, ok
+	}
+	for cuts := range 5 {
+		whole, closed := shard.Closed(1)
+		for count := 1; count < 12; count++ {
+			for from := range 11 {
+				p, ok := chunk(1, from, count)
+				story.Want(t, "whether there is a chunk", ok, closed || from+count <= len(rows))
+				if before, seen := first[[2]int{from, count}]; ok && seen && before != string(p.Encode()) {
+					t.Fatalf("after %d cuts, the %d from %d are %+v", cuts, count, from, p)
+				} else if ok {
+					first[[2]int{from, count}] = string(p.Encode())
+				}
+			}
+			var joined intake.Cycle
+			for from, last := 0, !closed; !last; from += count {
+				p, _ := chunk(1, from, count)
+				p, err := wire.Parse(p.Encode(), intake.ReadChunk)
+				story.Want(t, "the error", err, nil)
+				joined.Add(p)
+				last = p.Last
+			}
+			story.Want(t, "the obligations", slices.Concat(joined.Runs...), slices.Concat(whole.Runs...))
+			story.Want(t, "the cancellations", joined.Cancelled, whole.Cancelled)
+			story.Want(t, "the leaf", joined.Leaf, whole.Leaf)
+		}
+		w.Cut()
+	}
+	if _, ok := chunk(7, 0, 1); ok {
+		t.Error("there is a chunk of a cycle that has not begun")
+	}
+}

@@ -1,0 +1,16 @@
+package intake
+
+import "korvane.example/korvane/protocol"
+
+// Forgotten reports whether the identities of a trade date are no longer remembered. That
+// depends on the log alone, and not on what this node has yet dropped. Every obligation of such
+// a date has its outcome, and no more can be saved, for the window has passed the date too.
+func (s *Shard) Forgotten(date protocol.Date) bool { return date < s.retentionCutoff }
+
+// Serials implements machine.Dated.
+func (s *Shard) Serials() []byte { return []byte{keyFiling, keyIdentity, keyRows} }
+
+// Days implements machine.Dated.
+func (s *Shard) Days() (today, retentionCutoff protocol.Date) {
+	return s.net.Day(s.closed + 1), s.retentionCutoff
+}

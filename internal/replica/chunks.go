@@ -1,0 +1,210 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/replica/pace"
+	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/protocol"
+)
+
+// TopicChunk is a call: a slot and a hash, for that chunk of one of its long items.
+const TopicChunk transport.Topic = 50
+
+const (
+	// callsPerPeer keeps a link busy, and bounds what a Byzantine node can have us hold.
+	callsPerPeer = 2
+	// chunkTimeout is how long a peer may be silent about a chunk that a cycle waits for, once all have been asked for.
+	chunkTimeout = 100 * time.Millisecond
+	// chunkSilence is how long it may be silent before the call is given up.
+	chunkSilence = callTimeout / maxMisses
+	// maxMisses is how often in a row a peer may fail before it is asked only once in missPause.
+	maxMisses = 3
+	missPause = time.Second
+)
+
+// A haul hands out the chunks of one download.
+type haul struct {
+	meter   *pace.Meter
+	timeout time.Duration
+
+	mu      sync.Mutex
+	open    [][]*pace.Download // by chunk
+	cancels map[*pace.Download]context.CancelFunc
+	have    []bool
+	missing int
+	viable  int // callers that have not missed maxMisses times in a row
+}
+
+// next picks a chunk that nobody is fetching, or else one that other peers are slow with. It returns
+// no download if there is neither. Cancel is called when another peer has given the chunk.
+func (h *haul) next(peer int, cancel context.CancelFunc) (int, *pace.Download) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	best := -1
+	for i, open := range h.open {
+		better := !h.have[i] && (best < 0 || len(open) < len(h.open[best]))
+		if better && !slices.ContainsFunc(open, func(d *pace.Download) bool { return d.Peer == peer }) && h.meter.AllSlow(h.timeout, open...) {
+			best = i
+		}
+	}
+	if best < 0 {
+		return 0, nil
+	}
+	download := h.meter.Begin(peer)
+	h.open[best] = append(h.open[best], download)
+	h.cancels[download] = cancel
+	return best, download
+}
+
+// finish notes how a call ended, and reports whether anybody has now given the chunk.
+func (h *haul) finish(i int, download *pace.Download, got bool) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.open[i] = slices.DeleteFunc(h.open[i], func(d *pace.Download) bool { return d == download })
+	delete(h.cancels, download)
+	if got && !h.have[i] {
+		h.have[i] = true
+		h.missing--
+		download.Won(h.open[i]...)
+		for _, rival := range h.open[i] {
+			h.cancels[rival]()
+		}
+	}
+	return h.have[i]
+}
+
+// over notes a change in the number of hopeful callers, and reports whether the haul has succeeded or failed.
+func (h *haul) over(viable int) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.viable += viable
+	return h.missing == 0 || h.viable == 0
+}
+
+// A chunkGetter fetches a chunk, checks it and keeps it. It may be running twice for the same chunk.
+type chunkGetter func(ctx context.Context, peer protocol.NodeID, i int) bool
+
+// pull gets so many chunks from all these peers at once, and reports whether it got them all. Each
+// peer is asked for more as fast as it delivers, so a slow or Byzantine one costs little.
+func (n *Node) pull(ctx context.Context, peers []protocol.NodeID, chunks int, timeout time.Duration, get chunkGetter) bool {
+	ctx, done := context.WithCancel(ctx)
+	defer done()
+	peers = slices.Repeat(peers, callsPerPeer)
+	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	h := haul{
+		meter: &n.pace, timeout: timeout, open: make([][]*pace.Download, chunks), cancels: map[*pace.Download]context.CancelFunc{},
+		have: make([]bool, chunks), missing: chunks, viable: len(peers),
+	}
+	var callers sync.WaitGroup
+	for _, peer := range peers {
+		callers.Go(func() {
+			defer done()
+			h.call(ctx, peer, get)
+		})
+	}
+	callers.Wait()
+	return h.missing == 0
+}
+
+// call asks one peer for chunk after chunk, until the haul is over.
+func (h *haul) call(ctx context.Context, peer protocol.NodeID, get chunkGetter) {
+	for misses := 0; !h.over(0) && ctx.Err() == nil; {
+		call, cancel := context.WithCancel(ctx)
+		i, download := h.next(int(peer), cancel)
+		if download == nil {
+			cancel()
+			idle.For(ctx, chunkTimeout/10)
+			continue
+		}
+		silence := time.AfterFunc(chunkSilence, cancel)
+		got := get(transport.WithProgress(call, func() {
+			download.Progress()
+			silence.Reset(chunkSilence)
+		}), peer, i)
+		silence.Stop()
+		cancel()
+		switch had := h.finish(i, download, got); {
+		case got && misses >= maxMisses:
+			h.over(1)
+			misses = 0
+		case got:
+			misses = 0
+		case had: // It was overtaken, which is no miss. A peer that never answers must not take the next chunk at once.
+			idle.For(ctx, RetryInterval/2)
+		case misses+1 < maxMisses:
+			misses++
+			idle.For(ctx, RetryInterval/2)
+		default:
+			misses++
+			if misses == maxMisses && h.over(-1) {
+				return
+			}
+			idle.For(ctx, missPause)
+		}
+	}
+}
+
+// storeChunks fetches the chunks of a claim's long items from the group that made it, straight to this
+// disk, and reports whether it has them all. Those that it already has are not asked for.
+func (n *Node) storeChunks(ctx context.Context, s protocol.Claim, manifests machine.Manifests) (bool, error) {
+	type chunk struct {
+		of protocol.Manifest
+		i  int
+	}
+	var wanted []chunk
+	for _, o := range manifests {
+		for i := range o.Chunks() {
+			if !n.Blobs.Has(o.ChunkHash(i)) {
+				wanted = append(wanted, chunk{o, i})
+			}
+		}
+	}
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	all := n.pull(transport.WithMaxReply(ctx, protocol.ChunkSize), n.Peers(s.Speaker()), len(wanted), chunkTimeout, func(ctx context.Context, peer protocol.NodeID, i int) bool {
+		p := wanted[i]
+		hash := p.of.ChunkHash(p.i)
+		data, _ := n.Links.Call(ctx, int(peer), TopicChunk, append(s.Slot.Append(nil), hash[:]...))
+		if !p.of.IsChunk(p.i, data) {
+			return false
+		}
+		_, err := n.Blobs.Put(data)
+		if err != nil {
+			fail(err)
+		}
+		return err == nil
+	})
+	return all, context.Cause(ctx)
+}
+
+// longestInstruction is more than any true instruction can take: a leg, cover and an inquiry of the
+// longest encoding for every account that could exist, and more small items than a block can cause.
+func (n *Node) longestInstruction() int {
+	const accountBytes, smallItems = 50, 64 << 20
+	return accountBytes*len(n.Net().Members)*(len(n.Net().Securities)+1) + smallItems
+}
+
+var errNoSuchChunk = errors.New("there is no such chunk")
+
+func (n *Node) serveChunk(from int, request []byte) ([]byte, error) {
+	r := wire.NewReader(request)
+	slot, hash := protocol.ReadSlot(r), r.Hash()
+	if r.Done() != nil || !n.mayRead(protocol.NodeID(from), slot) {
+		return nil, errNotYours
+	}
+	if records := n.records[streamOf(slot)]; records != nil {
+		if chunk, ok := machine.Chunk(records, slot, hash); ok {
+			return chunk, nil
+		}
+	}
+	return nil, errNoSuchChunk
+}

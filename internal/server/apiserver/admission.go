@@ -1,0 +1,182 @@
+package apiserver
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect/v2/connecthttp"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/api/korvane/v1/korvanev1connect"
+	"korvane.example/korvane/internal/base/monitor"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// headSize is enough of a request for any auth token, however it is written.
+	headSize = 1 << 10
+	// envelopeSize is what gRPC and Connect's streams put before a message.
+	envelopeSize = 5
+
+	// These bound the bytes of the requests in progress: of all members, of one, and of callers who have
+	// not shown an auth token. A call counts for callBytes more, for its headers, buffers and goroutine.
+	allMembersBytes      = 256 << 20
+	oneMemberBytes       = 20 << 20
+	unauthenticatedBytes = 32 << 20
+	callBytes            = 16 << 10
+)
+
+// An admissionFilter decides, from the start of a request, whose memory it is to take up.
+//
+// Encoders put the auth token first, so a member's call is nearly always known before its body is
+// read, and refused there if the auth token is bad or the member has too much under way. Any other
+// call is an unauthenticated client's until a [Limiter] has seen its auth token, and may be pushed out
+// by newer ones.
+type admissionFilter struct {
+	next            http.Handler
+	check           func(*pb.Pass) protocol.Reason
+	refusals        *connecthttp.ErrorWriter
+	members         *quota
+	unauthenticated *evictionPool
+	intake          *monitor.IntakeMeter
+}
+
+func newAdmissionFilter(next http.Handler, check func(*pb.Pass) protocol.Reason, intake *monitor.IntakeMeter) *admissionFilter {
+	members := newQuota(allMembersBytes)
+	members.share = oneMemberBytes
+	return &admissionFilter{next: next, check: check, refusals: connecthttp.NewErrorWriter(), members: members, unauthenticated: newEvictionPool(unauthenticatedBytes), intake: intake}
+}
+
+// A visit is one call, from its first byte until its response is sent.
+type visit struct {
+	admissionFilter *admissionFilter
+	connection      *connection
+	place           place // among the unauthenticated clients
+	size            int
+	known           bool
+	member          string
+	admissions      []*admission
+}
+
+type (
+	visitKey      struct{}
+	connectionKey struct{}
+)
+
+func visitOf(ctx context.Context) *visit { return ctx.Value(visitKey{}).(*visit) }
+
+func (d *admissionFilter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	control := http.NewResponseController(w)
+	v := &visit{admissionFilter: d, connection: r.Context().Value(connectionKey{}).(*connection)}
+	v.place.evict = func() {
+		past := time.Unix(1, 0)
+		_, _ = control.SetReadDeadline(past), control.SetWriteDeadline(past) // they fail only if it has gone
+	}
+	d.unauthenticated.join(&v.place, v.connection.address, callBytes)
+	defer func() {
+		if d.unauthenticated.leave(&v.place); v.known {
+			d.members.give(v.member, callBytes+v.size, time.Time{}, time.Time{})
+		}
+		v.responseSent()
+	}()
+
+	body, reason := v.begin(r)
+	if reason == protocol.OK {
+		r = r.WithContext(context.WithValue(r.Context(), visitKey{}, v))
+		r.Body = http.MaxBytesReader(w, io.NopCloser(body), int64(v.size))
+		d.next.ServeHTTP(w, r)
+	} else {
+		// An HTTP/1 client that is still writing would see a broken connection, and not the reason.
+		if r.ProtoMajor == 1 {
+			_, _ = io.CopyN(io.Discard, r.Body, 2*api.MaxRequestBytes)
+		}
+		_ = d.refusals.Write(w, r, api.Error(reason)) // it fails only if the caller has gone
+	}
+	// A caller that does not read must go on paying for its call. To wait here costs a
+	// frame, which is spared where the number of connections is bound enough.
+	// gRPC waits anyway, and HTTP/1 has only one call to a connection.
+	if r.ProtoMajor > 1 && !(v.known && v.connection.usual) && !strings.HasPrefix(w.Header().Get("Content-Type"), "application/grpc") {
+		_ = control.Flush()
+	}
+}
+
+// begin reads the head of a request and finds room for it all. It returns the whole body.
+func (v *visit) begin(r *http.Request) (io.Reader, protocol.Reason) {
+	head := make([]byte, headSize)
+	n, err := io.ReadFull(r.Body, head)
+	head, kind := head[:n], strings.ToLower(r.Header.Get("Content-Type"))
+
+	message, limit := head, api.MaxRequestBytes
+	size := r.ContentLength
+	if n >= envelopeSize && (strings.HasPrefix(kind, "application/grpc") || strings.HasPrefix(kind, "application/connect+")) {
+		message, limit = head[envelopeSize:], limit+envelopeSize
+		size = envelopeSize + int64(binary.BigEndian.Uint32(head[1:]))
+	}
+	switch {
+	case size > int64(limit):
+		return nil, protocol.TooLarge
+	case err != nil: // That was all, or else the next read fails too.
+		v.size = n
+	case size < 0:
+		v.size = limit
+	default:
+		v.size = int(size)
+	}
+
+	if m := leadingAuthToken(message, strings.Contains(kind, "json")); m == nil {
+		v.admissionFilter.unauthenticated.join(&v.place, v.connection.address, callBytes+v.size)
+	} else if reason := v.admissionFilter.check(m); reason != protocol.OK {
+		return nil, reason
+	} else if !v.identify(m.Member) {
+		if r.URL.Path == korvanev1connect.ClearingServiceSubmitProcedure {
+			v.admissionFilter.intake.Refuse(m.Member)
+		}
+		return nil, protocol.RetryLater
+	}
+	return io.MultiReader(bytes.NewReader(head), r.Body), protocol.OK
+}
+
+// identify charges the call to a member with a good auth token, and reports whether there was room.
+func (v *visit) identify(member string) bool {
+	if v.known {
+		return true
+	}
+	v.connection.belongsTo(member)
+	if v.known = v.admissionFilter.members.take(member, callBytes+v.size); v.known {
+		v.member = member
+		v.admissionFilter.unauthenticated.leave(&v.place)
+	}
+	return v.known
+}
+
+// leadingAuthToken returns the auth token with which a message begins, or nil.
+func leadingAuthToken(head []byte, isJSON bool) *pb.Pass {
+	authToken := new(pb.Pass)
+	if isJSON {
+		var value json.RawMessage
+		text := json.NewDecoder(bytes.NewReader(head))
+		open, _ := text.Token()
+		if key, _ := text.Token(); open != json.Delim('{') || key != "pass" || text.Decode(&value) != nil || protojson.Unmarshal(value, authToken) != nil {
+			return nil
+		}
+		return authToken
+	}
+	number, kind, n := protowire.ConsumeTag(head)
+	if number != 1 || kind != protowire.BytesType {
+		return nil
+	}
+	if value, n := protowire.ConsumeBytes(head[n:]); n < 0 || proto.Unmarshal(value, authToken) != nil {
+		return nil
+	}
+	return authToken
+}

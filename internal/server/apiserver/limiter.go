@@ -1,0 +1,191 @@
+package apiserver
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/protocol/edsig"
+)
+
+const (
+	// minCost makes many small calls count for their overhead.
+	minCost = 4
+	// unsentFactor is how many times a limiter's capacity its unsent responses may come to. Past that, the
+	// caller who has the most loses its oldest.
+	unsentFactor = 2
+)
+
+// A Limiter lets in the calls of one kind, up to a number of rows in progress that it shares fairly
+// between callers. The rest get a prompt "retry later".
+type Limiter struct {
+	node   *replica.Node
+	quota  *quota
+	unsent *evictionPool
+	check  func(*pb.Pass) protocol.Reason
+}
+
+// NewLimiter returns a limiter with room for so many rows.
+func NewLimiter(n *replica.Node, capacity int) *Limiter {
+	return &Limiter{node: n, quota: newQuota(capacity), unsent: newEvictionPool(unsentFactor * capacity), check: memberAuthToken(n)}
+}
+
+// ForWatcher makes the limiter let in the node's own operator, and nobody else.
+func (g *Limiter) ForWatcher() *Limiter {
+	g.check = watchAuthToken(g.node)
+	return g
+}
+
+// Only makes the limiter refuse all other callers before they take any room. Otherwise their unread
+// refusals could push out the responses to those whom the limiter is for.
+func (g *Limiter) Only(admits func(caller string) bool) *Limiter {
+	check := g.check
+	g.check = func(authToken *pb.Pass) protocol.Reason {
+		fault := check(authToken)
+		if fault == protocol.OK && !admits(authToken.GetMember()) {
+			return protocol.NotAParty
+		}
+		return fault
+	}
+	return g
+}
+
+// IsOperator reports whether a caller is an authority's operator.
+func IsOperator(caller string) bool {
+	_, ok := protocol.OperatorOf(caller)
+	return ok
+}
+
+// Paced makes the limiter let in less while calls are slow. That suits calls which wait for this
+// group's own work, and not for anybody else.
+func (g *Limiter) Paced() *Limiter {
+	g.quota.paced = true
+	return g
+}
+
+// Share bounds what one member may hold, where half of the quota would be too much.
+func (g *Limiter) Share(rows int) *Limiter {
+	g.quota.share = rows
+	return g
+}
+
+// Enter checks the caller's auth token and the call's size, and takes room for it. Call leave once the work
+// is over, even if that is after the caller has gone. The quota is then free for others. The call counts
+// against its own caller until the response has been sent.
+func (g *Limiter) Enter(ctx context.Context, authToken *pb.Pass, rows, maxRows int) (leave func(), err error) {
+	n, v := g.node, visitOf(ctx)
+	switch fault := g.check(authToken); {
+	case !n.Ready():
+		return nil, api.Error(protocol.NotReady)
+	case fault != protocol.OK:
+		return nil, api.Error(fault)
+	case rows > maxRows:
+		return nil, api.Error(protocol.TooLarge)
+	}
+
+	caller := authToken.GetMember()
+	if !v.identify(caller) {
+		return nil, api.Error(protocol.RetryLater)
+	}
+	return g.admit(v, caller, max(rows, minCost))
+}
+
+// admit takes room for a call. A call may be admitted several times, and each admission ends by itself.
+func (g *Limiter) admit(v *visit, caller string, cost int) (leave func(), err error) {
+	if !g.quota.take(caller, cost) {
+		return nil, api.Error(protocol.RetryLater)
+	}
+	a := &admission{limiter: g, caller: caller, cost: cost, entered: time.Now(), place: place{evict: v.place.evict}}
+	v.admissions = append(v.admissions, a)
+	return a.workDone, nil
+}
+
+// responseSent tells each of the call's admissions that its response has gone.
+func (v *visit) responseSent() {
+	for _, a := range v.admissions {
+		a.responseSent()
+	}
+}
+
+// An admission is one call's stay inside a limiter. Its work and its response may end in either order.
+type admission struct {
+	limiter *Limiter
+	caller  string
+	cost    int
+	entered time.Time
+	place   place // among the unsent responses
+
+	mu           sync.Mutex
+	worked, sent bool
+}
+
+// workDone frees the quota. Were it held until the response was read, a few callers who never read could keep all of it.
+func (a *admission) workDone() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.worked = true
+	if !a.sent {
+		a.limiter.quota.addUnsent(a.caller, a.cost)
+		a.limiter.unsent.join(&a.place, a.caller, a.cost)
+	}
+	a.limiter.quota.give(a.caller, a.cost, a.entered, time.Now())
+}
+
+// responseSent is called when the response has been sent, or the caller has gone.
+func (a *admission) responseSent() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.sent = true
+	if a.worked {
+		a.limiter.unsent.leave(&a.place)
+		a.limiter.quota.addUnsent(a.caller, -a.cost)
+	}
+}
+
+func memberAuthToken(n *replica.Node) func(*pb.Pass) protocol.Reason {
+	return func(authToken *pb.Pass) protocol.Reason {
+		if net := n.Net(); !net.CheckAuthToken(new(api.ToAuthToken(authToken, n.Group)), n.ID, n.Now()) {
+			return Sure(net, authToken, protocol.BadPass)
+		}
+		return protocol.OK
+	}
+}
+
+func watchAuthToken(n *replica.Node) func(*pb.Pass) protocol.Reason {
+	public := n.Config.Keys.Watch(n.ID).Signer().Public()
+	key, _ := edsig.ParsePublicKey(public[:]) // one that was just made is good
+	return func(authToken *pb.Pass) protocol.Reason {
+		if !n.Net().CheckWatchAuthToken(new(api.ToAuthToken(authToken, n.Group)), key, n.ID, n.Now()) {
+			return protocol.BadPass
+		}
+		return protocol.OK
+	}
+}
+
+// anyAuthToken takes the auth token of anyone whom some limiter would let in.
+func anyAuthToken(n *replica.Node) func(*pb.Pass) protocol.Reason {
+	member, watcher := memberAuthToken(n), watchAuthToken(n)
+	return func(authToken *pb.Pass) protocol.Reason {
+		if authToken.GetMember() == protocol.Watcher {
+			return watcher(authToken)
+		}
+		return member(authToken)
+	}
+}
+
+// Insist calls submit, and again at intervals, until await succeeds or ctx ends.
+func Insist(ctx context.Context, submit func(), await func(context.Context) error) error {
+	for ctx.Err() == nil {
+		submit()
+		attempt, cancel := context.WithTimeout(ctx, ResubmitInterval)
+		err := await(attempt)
+		if cancel(); err == nil {
+			return nil
+		}
+	}
+	return ctx.Err()
+}

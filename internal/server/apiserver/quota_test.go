@@ -1,0 +1,52 @@
+package apiserver
+
+import (
+	"testing"
+	"time"
+)
+
+func fill(r *quota, caller string, rows int) (calls int) {
+	for r.take(caller, rows) {
+		calls++
+	}
+	return calls
+}
+
+func TestAFloodGetsHalfTheQuota(t *testing.T) {
+	r := newQuota(6400)
+	if calls := fill(r, "flood", 100); calls != 32 {
+		t.Fatalf("the flood got %d calls in, want 32", calls)
+	}
+	if calls := fill(r, "other", 100); calls != 16 {
+		t.Fatalf("the next member got %d calls in, want 16", calls)
+	}
+}
+
+// Without this a small host took in many seconds of work, its members asked other authorities as well,
+// and the copies crowded out everything else.
+func TestAPacedQuotaFollowsHowLongAnswersTake(t *testing.T) {
+	r, now := newQuota(6400), time.Unix(1, 0)
+	r.paced = true
+	round := func(took time.Duration) (calls int) {
+		taken := now.Add(time.Millisecond)
+		calls, now = fill(r, "member", 100), taken.Add(took)
+		for range calls {
+			r.give("member", 100, taken, now)
+		}
+		return calls
+	}
+	for i, want := range []int{32, 16, 8, 4, 2, 1, 1, 1} {
+		if calls := round(2 * slowAnswer); calls != want {
+			t.Fatalf("slow round %d let in %d calls, want %d", i, calls, want)
+		}
+	}
+
+	if !r.take("flood", 4096) || r.take("flood", 1) || !r.take("other", 4096) || r.take("third", 1) {
+		t.Fatal("a shrunken quota should take one large call, and one more beside it")
+	}
+	r.give("flood", 4096, now, now)
+	r.give("other", 4096, now, now)
+	if calls := round(0); calls != 32 {
+		t.Fatalf("after quick answers the quota let in %d calls, want 32", calls)
+	}
+}

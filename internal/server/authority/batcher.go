@@ -1,0 +1,268 @@
+package authority
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/internal/server/apiserver"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// batchInterval is the least time between two batches. Longer is cheaper, and slower.
+	batchInterval = 10 * time.Millisecond
+	// batchesPerSecond is about the most that all shards and origins together give the log.
+	// Every authority checks five signatures on each, in the one process that cannot be divided.
+	batchesPerSecond = 800
+	// activeFor is how long an origin counts as taking part after each of its batches.
+	activeFor = 100 * time.Millisecond
+	// maxStoring is how many batches may await their five batch verifiers. When those are slow, rows
+	// gather into fewer and larger batches, which cost less for each row.
+	maxStoring = 3
+	// resendAfter is how long peers get to vouch for a batch before it is sent again.
+	resendAfter = 400 * time.Millisecond
+)
+
+// A batcher takes one shard's obligations from members to their answers: it batches them, has five
+// authorities store the batch, has the log order its hash, and gathers five signatures on what the
+// shard then answers.
+type batcher struct {
+	node    *replica.Node
+	index   int
+	shard   *replica.Follower[*intake.Shard, []intake.Answered]
+	wake    chan struct{}
+	storing chan struct{} // holds a token for each batch that awaits its batch verifiers
+
+	lease          atomic.Pointer[lease] // nil unless this process holds the shard
+	runs, caughtUp atomic.Bool
+	closed         atomic.Uint64                      // the last cycle that the shard has cut
+	limitReached   atomic.Bool                        // some member has used up its limit of obligations in the open cycle
+	noOpRowsLeft   [protocol.Authorities]atomic.Int64 // of each origin, by the shard
+	claims         claims
+
+	mu      sync.Mutex
+	filling []*batch                        // not yet sent; only the last of each configuration version is added to
+	sent    map[protocol.Hash]*batch        // not yet ordered
+	taken   []protocol.Hash                 // ordered since a worker's last report
+	active  [protocol.Authorities]time.Time // when each origin last had a batch ordered
+}
+
+// A batch on its way. It goes on to the end even if its members have hung up.
+type batch struct {
+	configVersion uint32 // by whose keys they are signed
+	obligations   []protocol.Obligation
+	// These are set when it is sent.
+	cycle  uint64
+	giveUp context.CancelFunc
+
+	ordered  chan struct{} // closed once answered is set
+	answered intake.Answered
+	done     chan struct{} // closed once attestation is set, or it is given up
+	// attestation is empty if this node jumped over the batch to a checkpoint, and so never saw its answers,
+	// or if it gave up the shard meanwhile, or the batch lapsed.
+	attestation protocol.Attestation
+}
+
+func newBatcher(n *replica.Node, index int) (d *batcher, err error) {
+	d = &batcher{node: n, index: index, wake: make(chan struct{}, 1), storing: make(chan struct{}, maxStoring), sent: map[protocol.Hash]*batch{}}
+	d.shard, err = replica.FollowShard(n, index, fmt.Sprintf("shard-%d", index), func(records machine.Records) *intake.Shard {
+		return intake.NewShard(n.Net(), index, records)
+	})
+	if err != nil {
+		return nil, err
+	}
+	d.shard.Emit = d.emit
+	n.Publishes(protocol.Answers, index, d.shard.Records())
+	n.Go(d.run)
+	return d, nil
+}
+
+// add puts checked obligations in a batch, and says where they start in it.
+func (d *batcher) add(configVersion uint32, obligations []protocol.Obligation) (b *batch, first int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, other := range d.filling {
+		if other.configVersion == configVersion {
+			b = other
+		}
+	}
+	if b == nil || len(b.obligations)+len(obligations) > intake.MaxBatch {
+		b = &batch{configVersion: configVersion, ordered: make(chan struct{}), done: make(chan struct{})}
+		d.filling = append(d.filling, b)
+	}
+	first, b.obligations = len(b.obligations), append(b.obligations, obligations...)
+	select {
+	case d.wake <- struct{}{}:
+	default:
+	}
+	return b, first
+}
+
+func (d *batcher) run(ctx context.Context) error {
+	for {
+		select {
+		case d.storing <- struct{}{}:
+		case <-ctx.Done():
+			return nil
+		}
+		b, more := d.next(ctx)
+		if b == nil {
+			return nil
+		}
+		go func() {
+			defer close(b.done)
+			if t := d.lease.Load(); t == nil {
+				<-d.storing
+			} else if err := d.carry(t.ctx, b); err != nil && !errors.Is(err, context.Canceled) {
+				d.node.Fatal(fmt.Errorf("storing a batch: %w", err))
+			}
+		}()
+		if !more {
+			idle.For(ctx, d.interval())
+		}
+	}
+}
+
+// interval gives this origin its part of the batches that the log can take.
+func (d *batcher) interval() time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	streams := 0
+	for _, last := range d.active {
+		if time.Since(last) < activeFor {
+			streams += d.node.Net().Shards
+		}
+	}
+	return min(max(batchInterval, time.Duration(streams)*time.Second/batchesPerSecond), activeFor)
+}
+
+// next waits for a batch with something in it, and says whether another waits behind.
+func (d *batcher) next(ctx context.Context) (b *batch, more bool) {
+	for {
+		d.mu.Lock()
+		if len(d.filling) > 0 {
+			defer d.mu.Unlock()
+			b = d.filling[0]
+			d.filling = slices.Delete(d.filling, 0, 1)
+			return b, len(d.filling) > 0
+		}
+		d.mu.Unlock()
+		select {
+		case <-d.wake:
+		case <-ctx.Done():
+			return nil, false
+		}
+	}
+}
+
+// carry takes one batch all the way.
+func (d *batcher) carry(ctx context.Context, b *batch) error {
+	n := d.node
+	b.cycle = d.closed.Load() + 1
+	ctx, b.giveUp = context.WithCancel(ctx)
+	defer b.giveUp()
+	data := (&intake.Batch{
+		Shard: d.index, Origin: n.ID.Index(), Nonce: rand.Uint64(), Cycle: b.cycle, ConfigVersion: b.configVersion, Obligations: b.obligations,
+	}).Encode()
+	hash := sha256.Sum256(data)
+	d.mu.Lock()
+	d.sent[hash], b.obligations = b, nil
+	d.mu.Unlock()
+	defer func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		delete(d.sent, hash)
+	}()
+
+	claim := intake.StoredClaim(d.index, b.cycle, hash)
+	// A short batch holds up no vote, and a stream would cost it twice the processor time and the delay.
+	lane := transport.Bulk
+	if len(data) <= transport.ShortMessage {
+		lane = transport.Urgent
+	}
+	send := func(to []protocol.NodeID) {
+		for _, id := range to {
+			if id == n.ID {
+				n.Say(claim, id)
+			} else {
+				n.Links.Send(int(id), lane, replica.TopicBatch, data)
+			}
+		}
+	}
+	send(n.Peers(protocol.Council))
+	if _, err := n.Blobs.Put(data); err != nil {
+		return err
+	}
+	n.Say(claim, n.ID)
+	stored, err := n.AwaitQuorum(ctx, claim, resendAfter, send)
+	if <-d.storing; err != nil {
+		return err
+	}
+
+	submit := func() {
+		if stored.Epoch < n.Net().Epoch() {
+			// A batch verifier may have lost its batcher since, and then another must be found.
+			if again, err := n.AwaitQuorum(ctx, claim, replica.RetryInterval, send); err == nil {
+				stored = again
+			}
+		}
+		_ = n.Submit(machine.Entry{Attestation: stored}) // if the pool is full, the next turn tries again
+	}
+	err = apiserver.Insist(ctx, submit, func(ctx context.Context) error {
+		select {
+		case <-b.ordered:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	})
+	if err == nil && b.answered.Answers != nil {
+		b.attestation, err = n.Attest(ctx, b.answered.Claim, 2*replica.RetryInterval)
+	}
+	return err
+}
+
+// emit sends this authority's share of each acknowledgement to where the members wait.
+func (d *batcher) emit(shard *intake.Shard, answered []intake.Answered, restored bool) {
+	closed := shard.Open() - 1
+	d.closed.Store(closed)
+	d.limitReached.Store(shard.LimitReached())
+	for origin := range d.noOpRowsLeft {
+		d.noOpRowsLeft[origin].Store(shard.NoOpRowsLeft(origin))
+	}
+	for _, a := range answered {
+		if d.lease.Load() != nil {
+			d.node.Say(a.Claim, protocol.Council.Node(a.Origin))
+		}
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, a := range answered {
+		if d.active[a.Origin] = time.Now(); d.node.Config.Worker != 0 && len(d.taken) < maxTaken {
+			d.taken = append(d.taken, a.Batch)
+		}
+		if b := d.sent[a.Batch]; b != nil {
+			b.answered = a
+			close(b.ordered)
+			delete(d.sent, a.Batch)
+		}
+	}
+	for hash, b := range d.sent {
+		if restored && shard.Answered(hash) || intake.Lapsed(shard.Network(), b.cycle, closed) {
+			b.giveUp() // Its members are told to try again.
+			delete(d.sent, hash)
+		}
+	}
+}

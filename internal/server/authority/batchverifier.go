@@ -1,0 +1,189 @@
+package authority
+
+import (
+	"context"
+	"crypto/sha256"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/internal/server/apiserver"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// Each peer has so many of its batches being checked, and so many more waiting.
+	checkingPerPeer   = 8
+	waitingPerPeer    = 64
+	rememberedPerPeer = 1024
+	maxBatchBytes     = intake.MaxBatch * 512
+)
+
+// A batchVerifier checks and stores the batches of one other authority. Each has its own queue, so one
+// that floods crowds out only itself.
+type batchVerifier struct {
+	node         *replica.Node
+	batchers     []*batcher
+	checkers     *apiserver.Cores
+	origin       protocol.NodeID
+	storageQuota *storageQuota
+	queue        chan arrival
+	// sentBadRow says that the origin is Byzantine. Its batches are then checked before they are stored.
+	sentBadRow atomic.Bool
+
+	// An origin sends a batch again when we are slow. To check it again would make us slower.
+	mu     sync.Mutex
+	seen   map[protocol.Hash]*protocol.Claim // what we said, or nil until we have
+	oldest []protocol.Hash
+	// complained keeps a Byzantine node from filling the disk by way of the log.
+	complained time.Time
+}
+
+type arrival struct {
+	hash protocol.Hash
+	data []byte
+}
+
+// verifyBatches gives the node a batch verifier for each of its peers.
+func (a *authority) verifyBatches() {
+	n := a.node
+	part := float64(len(n.Config.Shards)) / float64(len(a.batchers))
+	var batchVerifiers [protocol.Authorities]*batchVerifier
+	for _, peer := range n.Peers(protocol.Council) {
+		w := &batchVerifier{node: n, batchers: a.batchers, checkers: a.checkers, origin: peer, storageQuota: newStorageQuota(part, a.ordered),
+			queue: make(chan arrival, waitingPerPeer), seen: map[protocol.Hash]*protocol.Claim{}}
+		batchVerifiers[peer.Index()] = w
+		for range checkingPerPeer {
+			n.Go(w.run)
+		}
+	}
+	n.Links.Handle(replica.TopicBatch, n.FromPeers(func(peer int, data []byte) { batchVerifiers[peer].receive(data) }))
+}
+
+func (w *batchVerifier) receive(data []byte) {
+	if len(data) > maxBatchBytes {
+		return
+	}
+	hash := sha256.Sum256(data)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if said, again := w.seen[hash]; again {
+		if said != nil {
+			w.node.Say(*said, w.origin)
+		}
+		return
+	}
+	select {
+	case w.queue <- arrival{hash, data}:
+		if w.seen[hash], w.oldest = nil, append(w.oldest, hash); len(w.oldest) > rememberedPerPeer {
+			delete(w.seen, w.oldest[0])
+			w.oldest = w.oldest[1:]
+		}
+	default: // it is sent again if our word is needed, and fetched if it is ordered
+	}
+}
+
+func (w *batchVerifier) run(ctx context.Context) error {
+	for {
+		select {
+		case a := <-w.queue:
+			if err := w.vouch(ctx, a); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (w *batchVerifier) complain(what string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if time.Since(w.complained) > 10*time.Second {
+		w.complained = time.Now()
+		w.node.Log.Warn(what, "peer", w.origin.String())
+	}
+}
+
+// configVersion waits a little for this node to reach a configuration version, since the origin may have seen the cut a
+// moment sooner.
+func (w *batchVerifier) configVersion(ctx context.Context, configVersion uint32) (net *protocol.Network, reached bool) {
+	const pause = 2 * time.Millisecond
+	for waited := time.Duration(0); ; waited += pause {
+		if net = w.node.Net(); net.ConfigVersion >= configVersion || waited >= resendAfter/2 || idle.For(ctx, pause) != nil {
+			return net, net.ConfigVersion >= configVersion
+		}
+	}
+}
+
+// forget lets the origin try a batch again.
+func (w *batchVerifier) forget(batch protocol.Hash) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	delete(w.seen, batch)
+}
+
+// vouch tells the origin that every row of a batch is good, and on this disk.
+func (w *batchVerifier) vouch(ctx context.Context, a arrival) error {
+	n := w.node
+	batch, err := intake.ParseBatch(n.Net(), a.data)
+	if err != nil || batch.Origin != w.origin.Index() {
+		w.complain("a peer sent a malformed batch")
+		return nil
+	}
+	net, reached := w.configVersion(ctx, batch.ConfigVersion)
+	if !reached {
+		w.forget(a.hash)
+		return nil
+	}
+	if d := w.batchers[batch.Shard]; d == nil || d.lease.Load() == nil || !intake.Timely(net, batch.Cycle, d.closed.Load()) {
+		w.forget(a.hash) // The origin has yet to hear where the shard is, or one of us is far behind.
+		return nil
+	}
+	if w.batchers[batch.Shard].noOpRowsLeft[batch.Origin].Load() <= 0 {
+		w.complain("a peer has had too many rows ordered that saved nothing")
+		w.forget(a.hash)
+		return nil
+	}
+	defer func() { w.storageQuota.review(time.Now()) }()
+	if !w.storageQuota.take(batch.Shard, a.hash, len(a.data), time.Now()) {
+		w.complain("a peer has had too many batches stored that are not ordered")
+		w.forget(a.hash)
+		return nil
+	}
+	// The disk works meanwhile. Others may get the batch ordered before we have checked it.
+	var storing sync.WaitGroup
+	store := func() { _, err = n.Blobs.Put(a.data) }
+	checkFirst := w.sentBadRow.Load()
+	if !checkFirst {
+		storing.Go(store)
+	}
+	check := func(rows []protocol.Obligation) []protocol.Reason {
+		return net.CheckObligationsAt(batch.ConfigVersion, rows)
+	}
+	bad := slices.ContainsFunc(apiserver.Map(w.checkers, w.origin.String(), batch.Obligations, check), func(r protocol.Reason) bool { return r != protocol.OK })
+	if checkFirst && !bad {
+		store()
+	}
+	storing.Wait()
+	if err != nil {
+		return err
+	}
+	if bad {
+		w.sentBadRow.Store(true)
+		w.complain("a peer sent a batch with a bad row")
+		return nil
+	}
+	claim := intake.StoredClaim(batch.Shard, batch.Cycle, a.hash)
+	n.Say(claim, w.origin)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if _, remembered := w.seen[a.hash]; remembered {
+		w.seen[a.hash] = &claim
+	}
+	return nil
+}

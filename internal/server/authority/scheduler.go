@@ -1,0 +1,206 @@
+package authority
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/internal/replica/placement"
+	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/protocol"
+)
+
+// The topics that concern workers, after those of the log's tail.
+const (
+	// TopicRoutes is an authority's placement.Routes, for the others.
+	TopicRoutes transport.Topic = iota + 22
+	// TopicReport is a worker's placement.Report. As a call, it is answered by a briefing.
+	TopicReport
+	// TopicTerms is a call for a chunk of a shard's contribution to a cycle, or for its hash.
+	TopicTerms
+	// TopicOutcomes is a worker's call for what a cycle did with a shard's obligations.
+	TopicOutcomes
+)
+
+const (
+	// routesInterval is how often routes that have not changed are told again.
+	routesInterval = 500 * time.Millisecond
+	// rememberedBatches is the size of each of two generations of batches that workers have taken.
+	rememberedBatches = 1 << 18
+)
+
+// A scheduler is the council process's side of shard placement. It hears the workers' reports, decides which
+// process holds each shard, and tells them and the other authorities.
+type scheduler struct {
+	*authority
+
+	mu        sync.Mutex
+	placement *placement.Table
+	routes    placement.Map
+	told      time.Time
+	version   uint64
+	news      chan struct{} // closed when the version rises
+	taken     [2]map[protocol.Hash]struct{}
+}
+
+func newScheduler(a *authority) *scheduler {
+	n := a.node
+	f := &scheduler{authority: a, placement: placement.New(len(a.batchers)), news: make(chan struct{})}
+	f.taken[0] = map[protocol.Hash]struct{}{}
+	n.Floor, n.Workers = f.floor, f.live
+	n.Links.Handle(TopicRoutes, n.FromPeers(f.onRoutes))
+	n.Links.Handle(TopicReport, n.FromOwn(func(msg []byte) { _, _ = f.hear(msg) })) // a bad one fails as a call too
+	n.Links.Serve(TopicReport, n.ForOwn(f.brief))
+	n.Go(func(ctx context.Context) error {
+		for f.review(); idle.For(ctx, replica.RetryInterval) == nil; f.review() {
+		}
+		return nil
+	})
+	return f
+}
+
+// review counts the council process as one more worker.
+func (f *scheduler) review() {
+	own := placement.Report{Shards: f.progress()}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.placement.Hear(own, time.Now())
+	f.assign()
+}
+
+// assign needs f.mu.
+func (f *scheduler) assign() {
+	n, now := f.node, time.Now()
+	before, routes := f.routes[n.ID], f.placement.Assign(now)
+	changed := !slices.Equal(before.Places, routes.Places) || !slices.Equal(before.Posts, routes.Posts)
+	for shard, post := range routes.Posts {
+		if holder := before.Holder(shard); holder != post.Holder && post.Holder != placement.Nobody {
+			n.Log.Info("a shard has a new holder", "shard", shard, "holder", post.Holder)
+		}
+	}
+	f.routes[n.ID] = routes
+	height, _, _ := n.Progress()
+	f.obey(f.routes, height)
+	if changed || now.Sub(f.told) >= routesInterval {
+		f.told = now
+		msg := routes.Append(nil)
+		for _, peer := range n.Peers(protocol.Council) {
+			n.Links.Send(int(peer), transport.Urgent, TopicRoutes, msg)
+		}
+	}
+	if changed {
+		f.raise()
+	}
+}
+
+// raise wakes the workers that wait for a briefing. It needs f.mu.
+func (f *scheduler) raise() {
+	close(f.news)
+	f.version, f.news = f.version+1, make(chan struct{})
+}
+
+// announce has the workers briefed at once.
+func (f *scheduler) announce() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.raise()
+}
+
+// onRoutes leaves them for the next review to act on, so that a Byzantine node cannot keep links churning.
+func (f *scheduler) onRoutes(peer int, msg []byte) {
+	routes, err := wire.Parse(msg, placement.ReadRoutes)
+	if err != nil || peer == f.node.ID.Index() {
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.routes[peer] = routes
+}
+
+func (f *scheduler) hear(msg []byte) (placement.Report, error) {
+	report, err := wire.Parse(msg, placement.ReadReport)
+	if err != nil {
+		return report, err
+	}
+	f.node.Report(report.Evidence...)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.taken[0]) >= rememberedBatches {
+		f.taken = [2]map[protocol.Hash]struct{}{{}, f.taken[0]}
+	}
+	for _, batch := range report.Ordered {
+		f.taken[0][batch] = struct{}{}
+	}
+	f.placement.Hear(report, time.Now())
+	f.assign()
+	return report, nil
+}
+
+func (f *scheduler) brief(request []byte) ([]byte, error) {
+	report, err := f.hear(request)
+	if err != nil {
+		return nil, err
+	}
+	f.mu.Lock()
+	version, news := f.version, f.news
+	f.mu.Unlock()
+	if version == report.Seen {
+		select {
+		case <-news:
+		case <-time.After(replica.RetryInterval):
+		}
+	}
+	f.mu.Lock()
+	briefing := placement.Briefing{Version: f.version, Map: f.routes}
+	f.mu.Unlock()
+	briefing.Height, _, _ = f.node.Progress()
+	briefing.Closed, briefing.Settled = f.verdicts.cycles()
+	briefing.Ready = f.node.Readiness() == nil
+	return briefing.Append(nil), nil
+}
+
+// takenByWorker reports whether a worker has lately said that the log ordered a batch.
+func (f *scheduler) takenByWorker(batch protocol.Hash) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	_, young := f.taken[0][batch]
+	_, old := f.taken[1][batch]
+	return young || old
+}
+
+// holder returns the process that holds a shard, if it is live.
+func (f *scheduler) holder(shard int) (placement.Worker, bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.placement.Holder(shard, time.Now())
+}
+
+// workers lists the authority's processes, this one first.
+func (f *scheduler) workers() []placement.Worker {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.placement.Workers()
+}
+
+// live returns the numbers of the workers that have reported lately.
+func (f *scheduler) live() (numbers []int) {
+	for _, w := range f.workers() {
+		if w.Worker != 0 && w.Live(time.Now()) {
+			numbers = append(numbers, w.Worker)
+		}
+	}
+	return numbers
+}
+
+func (f *scheduler) floor() uint64 {
+	f.review()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	others := f.routes
+	others[f.node.ID] = placement.Routes{}
+	return f.placement.Floor(others[:], time.Now())
+}

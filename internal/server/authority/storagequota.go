@@ -1,0 +1,76 @@
+package authority
+
+import (
+	"sync"
+	"time"
+
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// storageQuotaBytes is several times what an honest authority's limiter lets it have under way.
+	storageQuotaBytes = 64 << 20
+	// minStorageQuota is still more than the limiter of one of its workers does.
+	minStorageQuota = 16 << 20
+	// batchOverhead is what a batch costs beyond its length.
+	batchOverhead = 1 << 10
+	// forgiveAfter frees the storage quota of batches that an honest origin dropped in a crash. A
+	// Byzantine node can therefore waste 1.5 GB a day, which is less than a day's obligations.
+	forgiveAfter = time.Hour
+)
+
+// A storageQuota bounds the batches that one origin can have us store and never have ordered.
+type storageQuota struct {
+	limit   int
+	ordered func(shard int, batch protocol.Hash) bool
+
+	mu             sync.Mutex
+	owed           int
+	storageCharges map[protocol.Hash]storageCharge
+}
+
+type storageCharge struct {
+	shard, bytes int
+	since        time.Time
+}
+
+// newStorageQuota is for a process that runs so large a part of the shards. An authority's processes
+// divide the storage quota, so that more workers do not mean more waste.
+func newStorageQuota(part float64, ordered func(shard int, batch protocol.Hash) bool) *storageQuota {
+	return &storageQuota{limit: max(int(part*storageQuotaBytes), minStorageQuota), ordered: ordered, storageCharges: map[protocol.Hash]storageCharge{}}
+}
+
+// take reports whether a batch may be stored.
+func (c *storageQuota) take(shard int, batch protocol.Hash, bytes int, now time.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if _, stored := c.storageCharges[batch]; stored {
+		return true
+	}
+	d := storageCharge{shard, bytes + batchOverhead, now}
+	if c.owed+d.bytes > c.limit {
+		return false
+	}
+	c.storageCharges[batch], c.owed = d, c.owed+d.bytes
+	return true
+}
+
+// review looks at a few charges at random, and cancels those that are ordered or forgiven. Called once
+// for each batch, it keeps up, and costs next to nothing until the storage quota runs short.
+func (c *storageQuota) review(now time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	looks := 2
+	if c.owed > c.limit/2 {
+		looks = 64
+	}
+	for batch, d := range c.storageCharges {
+		if now.Sub(d.since) > forgiveAfter || c.ordered(d.shard, batch) {
+			delete(c.storageCharges, batch)
+			c.owed -= d.bytes
+		}
+		if looks--; looks == 0 {
+			return
+		}
+	}
+}

@@ -1,0 +1,229 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/protocol"
+)
+
+// A stretch of an audit log has its signatures checked by one core, in one go.
+const (
+	stretchBytes        = 512 << 10
+	stretchAuditRecords = 256
+)
+
+// A replayedLog is one audit log under audit.
+type replayedLog struct {
+	signedHead protocol.Attestation
+	audit      *Audit
+	name       auditlog.Name
+	path       string
+	records    *scratch
+	// vetter is nil unless it is a shard's. The other state machines verify members' signatures themselves.
+	vetter *vetter
+
+	auditRecord, cycle uint64 // how far the audit has come
+	finished           bool   // whether the state machine has been given all of it
+	attestations       uint64
+	finding            *Finding
+}
+
+// note keeps the earliest finding.
+func (r *replayedLog) note(f *Finding) {
+	if f.File = r.name.File(); r.finding == nil || f.AuditRecord < r.finding.AuditRecord {
+		r.finding = f
+	}
+}
+
+// errBlocked ends the audit of an audit log that needs another, in which something is wrong.
+var errBlocked = errors.New("another audit log is at fault")
+
+func (r *replayedLog) fail(err error) {
+	if err != nil && !errors.Is(err, errBlocked) {
+		r.note(&Finding{AuditRecord: r.auditRecord, Cycle: r.cycle, What: err.Error()})
+	}
+}
+
+// read gives each block to more, until that has had enough. It returns the audit record that it has reached.
+func (r *replayedLog) read(ctx context.Context, more func(*auditlog.Block) bool) (auditRecord uint64, err error) {
+	file, err := os.Open(r.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, errors.New("the file is missing")
+	} else if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	blocks, err := auditlog.NewReader(file, r.audit.genesis, r.name)
+	if err != nil {
+		return 0, err
+	}
+	r.signedHead = blocks.SignedHead
+	for ctx.Err() == nil {
+		b, err := blocks.Next()
+		if err == io.EOF || err == nil && !more(b) {
+			return 0, nil
+		} else if err != nil {
+			return min(blocks.AuditRecords()+1, blocks.SignedHead.Claim.Number), err
+		}
+	}
+	return 0, ctx.Err()
+}
+
+func (r *replayedLog) skim(ctx context.Context) {
+	if auditRecord, err := r.read(ctx, func(*auditlog.Block) bool { return true }); err != nil {
+		r.note(&Finding{AuditRecord: auditRecord, What: err.Error()})
+	}
+}
+
+// checkSigners refuses a signed head that retired keys could have signed. It must follow the skim of
+// every audit log, so that it goes by the latest roster that the genesis or any part of the export has.
+func (r *replayedLog) checkSigners() {
+	if r.finding != nil {
+		return
+	}
+	if err := r.audit.genesis.VerifyCurrent(r.signedHead); err != nil {
+		r.note(&Finding{What: fmt.Sprintf("its signed head is of epoch %d, and %v; export it again", r.signedHead.Epoch, err)})
+	}
+}
+
+// A player is a state machine under audit, with the books that are kept beside it.
+type player interface {
+	machine.Reader
+	// play applies a block, and checks what comes of it.
+	play(b *loaded) error
+}
+
+// A loaded block has had its signatures checked.
+type loaded struct {
+	*auditlog.Block
+	checked machine.Loaded
+	entries []machine.Entry // those of checked
+	err     error
+
+	// A vetter sets these.
+	configVersion *protocol.Network
+	closed        []uint64                // the last closed cycle after each cut
+	batches       [][]protocol.Obligation // by entry
+}
+
+type stretch struct {
+	blocks []*loaded
+	bytes  int
+	ready  chan struct{}
+}
+
+// run plays the whole audit log. Signatures are most of the work, so other cores check them ahead.
+func (r *replayedLog) run(ctx context.Context, p player) {
+	ctx, stop := context.WithCancel(ctx)
+	ahead := make(chan *stretch, max(2, 2*cap(r.audit.cores)/r.audit.genesis.Shards))
+	var unread error
+	go func() {
+		defer close(ahead)
+		unread = r.readAhead(ctx, p, ahead)
+	}()
+	err := r.playAll(p, ahead)
+	stop()
+	for range ahead {
+	}
+	if err == nil {
+		err = unread
+	}
+	r.finished = err == nil
+	r.fail(err)
+}
+
+func (r *replayedLog) readAhead(ctx context.Context, p player, ahead chan<- *stretch) error {
+	s := new(stretch)
+	send := func() {
+		full := s
+		s, full.ready = new(stretch), make(chan struct{})
+		go func() {
+			r.audit.cores <- struct{}{}
+			r.load(p, full.blocks)
+			<-r.audit.cores
+			close(full.ready)
+		}()
+		ahead <- full
+	}
+	_, err := r.read(ctx, func(b *auditlog.Block) bool {
+		next := &loaded{Block: b}
+		if r.vetter != nil {
+			r.vetter.foresee(next)
+		}
+		if s.blocks, s.bytes = append(s.blocks, next), s.bytes+b.Size; s.bytes >= stretchBytes || len(s.blocks) == stretchAuditRecords {
+			send()
+		}
+		return true
+	})
+	send()
+	return err
+}
+
+func (r *replayedLog) load(p player, blocks []*loaded) {
+	var attestations []protocol.Attestation
+	for _, b := range blocks {
+		attestations = append(attestations, b.Attestations()...)
+	}
+	net := r.audit.genesis.Primed(attestations)
+	for _, b := range blocks {
+		b.checked, b.err = b.Load(net, r.name.Group, p.Reads)
+		b.entries = b.checked.Entries
+		if b.err == nil && len(b.entries) != b.Len() {
+			b.err = errors.New("an entry lacks a quorum's signatures, or does not belong on this audit log")
+		}
+	}
+	if r.vetter != nil {
+		r.vetter.vet(blocks)
+	}
+}
+
+func (r *replayedLog) playAll(p player, ahead <-chan *stretch) (err error) {
+	// A state machine crashes on what no honest quorum signs. Here that is a finding.
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case blocked:
+			err = cause.error
+		default:
+			err = fmt.Errorf("no state machine can take this: %v", cause)
+		}
+	}()
+	for s := range ahead {
+		<-s.ready
+		for _, b := range s.blocks {
+			if r.auditRecord = b.AuditRecord; b.err != nil {
+				return b.err
+			}
+			if err := machine.Unwanted(p, b.entries); err != nil {
+				return fmt.Errorf("the history holds junk: %w", err)
+			}
+			if err := p.play(b); err != nil {
+				return err
+			}
+			if !b.HoldsOnly(b.checked.Effective()) {
+				return errors.New("the history holds junk: an entry, a row or a blob that had no effect")
+			}
+			for _, e := range b.entries {
+				if len(e.Shares) > 0 {
+					r.attestations++
+				}
+			}
+		}
+		r.audit.Done.Add(int64(s.bytes))
+	}
+	return nil
+}
+
+// blocked carries an error out of a state machine that has called back, and cannot be answered.
+type blocked struct{ error }
+
+func (r *replayedLog) hear(s protocol.Claim) hearing {
+	return hearing{gistOf(s), s.Number, r.auditRecord, r.cycle}
+}

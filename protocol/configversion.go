@@ -1,0 +1,229 @@
+package protocol
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/protocol/edsig"
+)
+
+// amended is what a configuration version has besides the indexes of its genesis. Those are large, and
+// all configuration versions share them.
+type amended struct {
+	original   *Network // nil in the genesis itself
+	amendments []Amendment
+	motions    []Hash // the digest of each amendment's motion
+
+	admitted   map[string]Member
+	listed     map[string]Asset
+	suspended  map[Member]bool
+	delisted   map[Asset]bool
+	newKeys    map[Key]bool
+	formerKeys map[Member][]formerKey // oldest first
+
+	listedFaceValues map[string]uint64 // by ISIN, of the securities that amendments have added
+}
+
+// A formerKey was a member's up to a configuration version, inclusive.
+type formerKey struct {
+	key   *edsig.PublicKey
+	until uint32
+}
+
+// Amend returns the next configuration version. It checks that five of this configuration version's
+// operators approved the motion, that it has not been enacted before, and that all its changes can be made.
+func (n *Network) Amend(a Amendment) (*Network, error) {
+	digest := n.MotionDigest(a.Motion)
+	switch {
+	case a.ConfigVersion != n.ConfigVersion+1 || a.Cycle < max(n.Since, 2) || a.Cycle > n.LastCycle():
+		return nil, fmt.Errorf("amendment %d, from cycle %d, cannot follow configuration version %d, from cycle %d", a.ConfigVersion, a.Cycle, n.ConfigVersion, n.Since)
+	case len(a.Approvals) < Council.Quorum():
+		return nil, errors.New("fewer than five operators have approved it")
+	case !n.Approves(digest, a.Approvals...):
+		return nil, errors.New("an approval is wrong, repeated, or not an operator's")
+	case n.Enacted(digest):
+		return nil, errors.New("the motion has been enacted before")
+	}
+	return n.amend(a)
+}
+
+// Allows says why a motion could not be enacted on this configuration version, even with five approvals.
+func (n *Network) Allows(m Motion) error {
+	cycle := n.Since + 1
+	if repair, ok := m.Repair(); ok {
+		cycle = max(n.Since, repair.Cycle)
+	}
+	_, err := n.amend(Amendment{ConfigVersion: n.ConfigVersion + 1, Cycle: cycle, Motion: m})
+	return err
+}
+
+func (n *Network) amend(a Amendment) (*Network, error) {
+	if err := a.Motion.Check(); err != nil {
+		return nil, err
+	}
+	if _, ok := a.Motion.Repair(); ok && a.Motion.Repairs != n.Repairs {
+		return nil, errors.New("the schedule has been repaired since this repair was proposed")
+	}
+	next := *n
+	next.ConfigVersion, next.Since, next.original = a.ConfigVersion, a.Cycle, n.Original()
+	next.amendments = append(slices.Clip(n.amendments), a)
+	next.motions = append(slices.Clip(n.motions), n.MotionDigest(a.Motion))
+	// The first append to each of these then makes a copy.
+	next.Members, next.memberKeys = slices.Clip(n.Members), slices.Clip(n.memberKeys)
+	next.Securities, next.schedule = slices.Clip(n.Securities), slices.Clip(n.schedule)
+	for _, c := range a.Motion.Changes {
+		if err := c.apply(&next); err != nil {
+			return nil, err
+		}
+	}
+	return &next, nil
+}
+
+// takeKey lists a new key. None is ever listed twice, so a replaced key is dead for good.
+func (n *Network) takeKey(k Key) (*edsig.PublicKey, error) {
+	key, err := edsig.ParsePublicKey(k[:])
+	if err != nil {
+		return nil, fmt.Errorf("the key %x: %w", k, err)
+	}
+	if n.genesisKeys[k] || n.newKeys[k] {
+		return nil, fmt.Errorf("the key %x has been used before", k)
+	}
+	n.newKeys = with(n.newKeys, k, true)
+	return key, nil
+}
+
+// Original returns configuration version 0, the genesis.
+func (n *Network) Original() *Network { return cmp.Or(n.original, n) }
+
+// Amendments returns all that lead from the genesis to this configuration version. The caller must not modify them.
+func (n *Network) Amendments() []Amendment { return n.amendments }
+
+// Enacted reports whether the motion with this digest is among the amendments.
+func (n *Network) Enacted(motion Hash) bool { return slices.Contains(n.motions, motion) }
+
+// ForCycle returns the configuration version in force for a cycle, as far as this version knows. It
+// works forward from an earlier version, if one is given that is not too late, or else from the genesis.
+func (n *Network) ForCycle(cycle uint64, earlier *Network) *Network {
+	if cycle >= n.Since {
+		return n
+	}
+	if earlier == nil || earlier.Since > cycle {
+		earlier = n.Original()
+	}
+	for _, a := range n.amendments[earlier.ConfigVersion:] {
+		if a.Cycle > cycle {
+			break
+		}
+		var err error
+		if earlier, err = earlier.amend(a); err != nil {
+			panic(fmt.Sprintf("amendment %d cannot be made a second time: %v", a.ConfigVersion, err))
+		}
+	}
+	return earlier
+}
+
+// AppendAmendments appends what ReadConfigVersion needs to make this configuration version again.
+func (n *Network) AppendAmendments(b []byte) []byte {
+	return wire.AppendList(b, n.amendments, Amendment.Append)
+}
+
+// ReadConfigVersion undoes the AppendAmendments of any configuration version of this network, and checks each amendment.
+func (n *Network) ReadConfigVersion(r *wire.Reader) *Network {
+	n = n.Original()
+	for range r.Count(65) {
+		next, err := n.Amend(ReadAmendment(r))
+		if r.Require(err == nil); err != nil {
+			break
+		}
+		n = next
+	}
+	return n
+}
+
+// Suspended reports whether a member is suspended.
+func (n *Network) Suspended(m Member) bool { return n.suspended[m] }
+
+// Delisted reports whether a security has been delisted. It keeps its number, and its holders their units.
+func (n *Network) Delisted(a Asset) bool { return n.delisted[a] }
+
+// Bars says why there may be no business between two members in an asset.
+func (n *Network) Bars(one, other Member, a Asset) Reason {
+	switch {
+	case n.suspended[one] || n.suspended[other]:
+		return MemberSuspended
+	case n.delisted[a]:
+		return SecurityDelisted
+	}
+	return OK
+}
+
+// KeyReplaced reports whether the key that a member had in an earlier configuration version is its key no longer.
+func (n *Network) KeyReplaced(m Member, configVersion uint32) bool {
+	former := n.formerKeys[m]
+	return len(former) > 0 && former[len(former)-1].until >= configVersion
+}
+
+// memberKey returns the key that a member had in a configuration version.
+func (n *Network) memberKey(m Member, configVersion uint32) *edsig.PublicKey {
+	for _, former := range n.formerKeys[m] {
+		if former.until >= configVersion {
+			return former.key
+		}
+	}
+	return n.memberKeys[m]
+}
+
+// keyChanges returns the configuration versions in which these members last had each of their former keys.
+func (n *Network) keyChanges(names ...string) (configVersions []uint32) {
+	for _, name := range names {
+		if m, ok := n.Member(name); ok {
+			for _, former := range n.formerKeys[m] {
+				configVersions = append(configVersions, former.until)
+			}
+		}
+	}
+	return configVersions
+}
+
+// A Finding says what is wrong with an obligation, or else in which configuration version its signatures are good.
+type Finding struct {
+	Reason        Reason
+	ConfigVersion uint32
+}
+
+// ExamineObligations is CheckObligations for intake, which also takes what was signed with keys that have
+// since been replaced. That may be a retry of something saved, and only the shard can tell.
+func (n *Network) ExamineObligations(obligations []Obligation) []Finding {
+	findings := make([]Finding, len(obligations))
+	for i, reason := range n.CheckObligations(obligations) {
+		if findings[i] = (Finding{reason, n.ConfigVersion}); reason != BadSignature {
+			continue
+		}
+		for _, configVersion := range n.keyChanges(obligations[i].Buyer, obligations[i].Seller) {
+			if n.CheckObligationsAt(configVersion, obligations[i:i+1])[0] == OK {
+				findings[i] = Finding{OK, configVersion}
+				break
+			}
+		}
+	}
+	return findings
+}
+
+// blameKeys turns each BadSignature that a former key of the signer has made into KeyReplaced.
+func (n *Network) blameKeys(reasons []Reason, signed func(i int) (signer string, digest Hash, signature edsig.Signature)) []Reason {
+	for i, reason := range reasons {
+		if reason != BadSignature || len(n.formerKeys) == 0 {
+			continue
+		}
+		signer, digest, signature := signed(i)
+		if m, ok := n.Member(signer); ok && slices.ContainsFunc(n.formerKeys[m], func(former formerKey) bool {
+			return n.verifiedRows.all([]edsig.SignedDigest{{Key: former.key, Digest: digest, Signature: signature}})
+		}) {
+			reasons[i] = KeyReplaced
+		}
+	}
+	return reasons
+}
