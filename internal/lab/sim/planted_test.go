@@ -52,7 +52,7 @@ var planted = []bug{
 		{"../../core/intake/shard.go", "saved, s.cancelledIn(open)", "saved, nil"},
 	}},
 	{"a cancellation that misses what was carried", exactlyOnce, []edit{
-		{"../../core/intake/filing.go", "s.cancelled = append(s.cancelled, ref)", "if ref.Cycle == cycle { s.cancelled = append(s.cancelled, ref) }"},
+		{"../../core/intake/filing.go", "s.cancelled = append(s.cancelled, ref)", "if ref.Cycle == answer.Cycle { s.cancelled = append(s.cancelled, ref) }"},
 	}},
 	{"a draw that pays nobody", conservation, []edit{
 		{"../../core/ledger/ledger.go", "l.move(protocol.AccountOf(r.beneficiary, r.account.Asset()), r.amount)", ""},
