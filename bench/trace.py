@@ -11,7 +11,7 @@ import collections, csv, datetime, glob, json, re, sys
 
 data, record = sys.argv[1:3]
 genesis = json.load(open(f"{data}/genesis.json"))
-LINE = re.compile(r"time=(\S+) level=DEBUG msg=(\w+) node=(\w+)/\d kind=(\w+) stream=(\d) number=(\d+)(?: machine=([a-z]+))?")
+LINE = re.compile(r"time=(\S+) level=DEBUG msg=(\w+) node=(\w+)/\d kind=(\w+) stream=(\d) number=(\d+)(?: state_machine=([a-z]+))?")
 
 times = collections.defaultdict(dict)  # step -> log file -> first time
 for path in glob.glob(f"{data}/**/*.log", recursive=True):

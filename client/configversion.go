@@ -55,7 +55,7 @@ func (c *Client) Refresh(ctx context.Context) error {
 	return err
 }
 
-// learnFrom takes all the amendments that a node can prove, and returns the configuration version that it claims.
+// learnFrom takes all the amendments that a node can prove, and returns the configuration version that it reports.
 func (c *Client) learnFrom(ctx context.Context, n *node) (configVersion uint32, _ error) {
 	for {
 		net := c.Network()
@@ -92,11 +92,11 @@ func (c *Client) adopt(net *protocol.Network) {
 const (
 	// newsTimeout bounds a refresh that no call waits for.
 	newsTimeout = 5 * time.Second
-	// falseNewsPause is how long a node's claims are ignored after one that could not be proved.
+	// falseNewsPause is how long a node's reports are ignored after one that could not be proved.
 	falseNewsPause = 10 * time.Second
 )
 
-// configVersionNews keeps track of nodes' claims of later configuration versions, and of who waits for one.
+// configVersionNews keeps track of nodes' reports of later configuration versions, and of who waits for one.
 type configVersionNews struct {
 	mu sync.Mutex
 	// ignoredUntil keeps a Byzantine node from causing a refresh with each of its answers.
@@ -123,7 +123,7 @@ func (e *configVersionNews) announce() {
 	}
 }
 
-// hearOfConfigVersion refreshes in the background if a node claims a configuration version that the client lacks.
+// hearOfConfigVersion refreshes in the background if a node reports a configuration version that the client lacks.
 func (c *Client) hearOfConfigVersion(from protocol.NodeID, configVersion uint32) {
 	if configVersion <= c.Network().ConfigVersion {
 		return

@@ -40,7 +40,7 @@ type Netting struct {
 	Budget uint64 `json:"budget"`
 	// Bound says that some members' obligations spent their whole share of the budget.
 	Bound bool `json:"bound"`
-	// Excluded counts those members' obligations that were left out though they would have fitted.
+	// Excluded counts those members' obligations that were excluded though they would have fitted.
 	Excluded uint64 `json:"left_out"`
 }
 

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// signedHeadTimeout is how long a quorum gets to sign for a length of audit log that one node has claimed.
+	// signedHeadTimeout is how long a quorum gets to sign for a length of audit log that one node has reported.
 	signedHeadTimeout = 10 * time.Second
 	// exportsAtOnce bounds how many shards' audit logs are fetched together.
 	exportsAtOnce = 8
@@ -84,23 +84,23 @@ func (x *exporter) holder() *int {
 	return new(int(*x.shard))
 }
 
-// signedHead finds the longest audit log that a quorum will sign for. A Byzantine node may claim any length.
+// signedHead finds the longest audit log that a quorum will sign for. A Byzantine node may report any length.
 func (x *exporter) signedHead(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, x.Timeout)
 	defer cancel()
 	for {
-		claims, err := x.claims(ctx)
+		reports, err := x.reportedLengths(ctx)
 		if err != nil {
 			return err
 		}
 		// One more than may be Byzantine includes an honest node.
-		for i, claim := range claims[:min(len(claims), believed(x.name.Group))] {
-			if i == 0 || claim.auditRecords != claims[i-1].auditRecords {
-				if x.end, err = x.sign(ctx, claim.auditRecords); err == nil || ctx.Err() != nil {
+		for i, report := range reports[:min(len(reports), believed(x.name.Group))] {
+			if i == 0 || report.auditRecords != reports[i-1].auditRecords {
+				if x.end, err = x.sign(ctx, report.auditRecords); err == nil || ctx.Err() != nil {
 					return err
 				}
 			}
-			claim.node.distrust() // So that it does not hold up the next audit log as well.
+			report.node.distrust() // So that it does not hold up the next audit log as well.
 		}
 	}
 }
@@ -118,17 +118,17 @@ func (x *exporter) ask(ctx context.Context, n *node, auditRecords *uint64, share
 	return shares.add(n, m.Attestation)
 }
 
-// A claim is how long one node says that the audit log is.
-type claim struct {
+// A reportedLength is how long one node says that the audit log is.
+type reportedLength struct {
 	node         *node
 	auditRecords uint64
 }
 
-// claims returns those of at least a quorum of nodes, longest first.
-func (x *exporter) claims(ctx context.Context) ([]claim, error) {
+// reportedLengths returns those of at least a quorum of nodes, longest first.
+func (x *exporter) reportedLengths(ctx context.Context) ([]reportedLength, error) {
 	c, g := x.handle.client, x.name.Group
 	var mu sync.Mutex
-	claimed := map[protocol.NodeID]claim{}
+	reported := map[protocol.NodeID]reportedLength{}
 	p := poll[struct{}]{
 		client: c, group: g, shard: x.holder(), pace: &c.readPace, rows: 1, need: g.Quorum(), same: equal[struct{}],
 		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[struct{}], error) {
@@ -136,7 +136,7 @@ func (x *exporter) claims(ctx context.Context) ([]claim, error) {
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {
-				claimed[n.id] = claim{n, s.Number}
+				reported[n.id] = reportedLength{n, s.Number}
 			}
 			return []ballot[struct{}]{{need: g.Quorum()}}, err
 		},
@@ -144,7 +144,7 @@ func (x *exporter) claims(ctx context.Context) ([]claim, error) {
 	_, err := p.run(ctx)
 	mu.Lock()
 	defer mu.Unlock()
-	return slices.SortedFunc(maps.Values(claimed), func(a, b claim) int { return cmp.Compare(b.auditRecords, a.auditRecords) }), err
+	return slices.SortedFunc(maps.Values(reported), func(a, b reportedLength) int { return cmp.Compare(b.auditRecords, a.auditRecords) }), err
 }
 
 func (x *exporter) sign(ctx context.Context, auditRecords uint64) (protocol.Attestation, error) {

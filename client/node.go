@@ -28,7 +28,7 @@ import (
 const (
 	// A node that failed is tried by one call this often, until it answers.
 	probeInterval = 2 * time.Second
-	// A node that lied is asked last for this long, however it behaves.
+	// A node that gave a false answer is asked last for this long, however it behaves.
 	disgrace = time.Minute
 )
 
@@ -40,7 +40,7 @@ type node struct {
 	network *protocol.Network
 	roster  *protocol.Roster // in which it held the seat
 	heard   atomic.Int64     // when it last answered, in Unix nanoseconds
-	// onConfigVersion, if it is set, is told the configuration version that each response claims.
+	// onConfigVersion, if it is set, is told the configuration version that each response reports.
 	onConfigVersion func(configVersion uint32)
 	// owner is the authority's listed address, if this is one of its workers.
 	owner      *node

@@ -285,7 +285,7 @@ func (r *positionsRead) ask(ctx context.Context, n *node) (Holdings, error) {
 }
 
 // confirm puts the same question to the other replicas in turn, until one and the first agree.
-func (r *positionsRead) confirm(ctx context.Context, first *node, others []*node, claim Holdings) (Holdings, error) {
+func (r *positionsRead) confirm(ctx context.Context, first *node, others []*node, unconfirmed Holdings) (Holdings, error) {
 	p := poll[Holdings]{
 		client: r.handle.client, group: first.id.Group(), pace: &r.handle.client.readPace, rows: 1, need: 1,
 		nodes: others, once: true, same: sameHoldings,
@@ -294,7 +294,7 @@ func (r *positionsRead) confirm(ctx context.Context, first *node, others []*node
 			if err != nil {
 				return nil, err
 			}
-			agreed, ok := r.reconcile(ctx, first, second, claim, got)
+			agreed, ok := r.reconcile(ctx, first, second, unconfirmed, got)
 			if !ok {
 				return make([]ballot[Holdings], 1), nil
 			}
@@ -304,7 +304,7 @@ func (r *positionsRead) confirm(ctx context.Context, first *node, others []*node
 	got, err := p.run(ctx)
 	if err != nil {
 		// What the others said must not pass for the first replica's own refusal.
-		return Holdings{}, fmt.Errorf("version %d is unconfirmed: %v", claim.Version, err)
+		return Holdings{}, fmt.Errorf("version %d is unconfirmed: %v", unconfirmed.Version, err)
 	}
 	return got[0], nil
 }

@@ -19,7 +19,7 @@ import (
 )
 
 // Handovers prove themselves, so the client takes them from anyone. What matters is that it
-// hears of them, for until then a retired key is one more that could lie to it. Each response
+// hears of them, for until then a retired key is one more that could deceive it. Each response
 // says what epoch its node knows, so one honest answer is enough. A client that has not
 // lately heard from a quorum asks everyone before it believes a few.
 const (

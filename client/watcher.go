@@ -55,7 +55,7 @@ func (w *Watcher) Exposure(ctx context.Context) (*pb.GetExposureResponse, error)
 	})
 }
 
-// Shortfalls says who lacked what in a settled cycle.
+// Shortfalls says who was short of what in a settled cycle.
 func (w *Watcher) Shortfalls(ctx context.Context, cycle uint64) (*pb.ListShortfallsResponse, error) {
 	return askOwn(w, func(s rpc.OperatorServiceClient, authToken *pb.Pass) (*pb.ListShortfallsResponse, error) {
 		return s.ListShortfalls(ctx, &pb.ListShortfallsRequest{Pass: authToken, Cycle: cycle})

@@ -8,7 +8,7 @@ groups:
         expr: korvane_equivocations > 0
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} holds proof that {{ $labels.signer }} signed contradictory statements."
+          summary: "{{ $labels.instance }} holds proof that {{ $labels.signer }} signed contradictory claims."
           action: Keep the proof, from korvane evidence --json, and move to replace that node.
 
       - alert: KorvaneJunkProposed

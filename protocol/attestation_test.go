@@ -29,29 +29,29 @@ type claim[T any] struct {
 }
 
 func attestationSamples() []claim[Attestation] {
-	order, receipt := attestedClaim(Instruction, uint16(TitleNet), "a"), attestedClaim(Receipt, uint16(TitleNet), "a")
+	instruction, receipt := attestedClaim(Instruction, uint16(TitleNet), "a"), attestedClaim(Receipt, uint16(TitleNet), "a")
 	altered := func(change func(*Attestation)) Attestation {
-		a := attest(order, 0, 1, 2, 3, 4)
+		a := attest(instruction, 0, 1, 2, 3, 4)
 		change(&a)
 		return a
 	}
 	return []claim[Attestation]{
-		{"five authorities", attest(order, 0, 1, 2, 3, 4), nil},
-		{"another five", attest(order, 1, 3, 4, 5, 6), nil},
-		{"all seven", attest(order, 0, 1, 2, 3, 4, 5, 6), nil},
+		{"five authorities", attest(instruction, 0, 1, 2, 3, 4), nil},
+		{"another five", attest(instruction, 1, 3, 4, 5, 6), nil},
+		{"all seven", attest(instruction, 0, 1, 2, 3, 4, 5, 6), nil},
 		{"three replicas", attest(receipt, 0, 2, 3), nil},
 		{"cut", attest(Claim{Slot: Slot{Kind: Cut, Number: 300}}, 2, 3, 4, 5, 6), nil},
-		{"four authorities", attest(order, 0, 1, 2, 3), ErrNoQuorum},
+		{"four authorities", attest(instruction, 0, 1, 2, 3), ErrNoQuorum},
 		{"two replicas", attest(receipt, 0, 1), ErrNoQuorum},
-		{"a signer twice", attest(order, 0, 1, 2, 3, 3), ErrBadShare},
-		{"signers out of order", attest(order, 0, 1, 2, 4, 3), ErrBadShare},
-		{"an eighth authority", attest(order, 0, 1, 2, 3, 7), ErrBadShare},
+		{"a signer twice", attest(instruction, 0, 1, 2, 3, 3), ErrBadShare},
+		{"signers out of order", attest(instruction, 0, 1, 2, 4, 3), ErrBadShare},
+		{"an eighth authority", attest(instruction, 0, 1, 2, 3, 7), ErrBadShare},
 		{"a fifth replica", attest(receipt, 0, 1, 4), ErrBadShare},
 		{"the other ledger's replicas", attestOn(home, ReserveLedger, receipt, 0, 1, 2), ErrBadShare},
 		{"authorities on a receipt", attestOn(home, Council, receipt, 0, 1, 2), ErrBadShare},
-		{"another network", attestOn(foreign, Council, order, 0, 1, 2, 3, 4), ErrBadShare},
+		{"another network", attestOn(foreign, Council, instruction, 0, 1, 2, 3, 4), ErrBadShare},
 		{"a bad share beside a quorum", altered(func(a *Attestation) { a.Shares = append(a.Shares, SignatureShare{5, a.Shares[0].Signature}) }), ErrBadShare},
-		{"a vote key", altered(func(a *Attestation) { a.Shares[0].Signature = sign("authority/0 vote", home.ClaimDigest(order)) }), ErrBadShare},
+		{"a vote key", altered(func(a *Attestation) { a.Shares[0].Signature = sign("authority/0 vote", home.ClaimDigest(instruction)) }), ErrBadShare},
 		{"kind changed", altered(func(a *Attestation) { a.Claim.Kind = Answers }), ErrBadShare},
 		{"ledger changed", altered(func(a *Attestation) { a.Claim.Stream = uint16(ReserveLedger) }), ErrBadShare},
 		{"number changed", altered(func(a *Attestation) { a.Claim.Number++ }), ErrBadShare},

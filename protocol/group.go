@@ -37,7 +37,7 @@ func (g Group) Size() int {
 	return Replicas
 }
 
-// Faults returns how many of the group's nodes may lie or forget at one time.
+// Faults returns how many of the group's nodes may be Byzantine, or lose their disks, at one time.
 func (g Group) Faults() int { return (g.Size() - 1) / 3 }
 
 // Quorum returns how many signatures speak for the group.

@@ -48,7 +48,7 @@ var changeForms = []changeForm{
 	{"exclusion RULE", "in a shortfall, leave out by obligation or by member", func(args []string) (protocol.Change, error) {
 		return protocol.SetExclusion{Rule: args[0]}, nil
 	}},
-	{"carry CYCLES", "change how many more cycles try what was left out", func(args []string) (protocol.Change, error) {
+	{"carry CYCLES", "change how many more cycles try what was excluded", func(args []string) (protocol.Change, error) {
 		cycles, err := strconv.Atoi(args[0])
 		return protocol.SetCarry{Cycles: cycles}, err
 	}},

@@ -80,7 +80,7 @@ func cycleText(w io.Writer, c client.Cycle) {
 	}
 	fmt.Fprintln(w)
 	if c.Netting.Bound {
-		fmt.Fprintf(w, "netting's budget bound: some members spent their share of it, and %d of their obligations that would have fitted were left out\n", c.Netting.Excluded)
+		fmt.Fprintf(w, "netting's budget bound: some members spent their share of it, and %d of their obligations that would have fitted were excluded\n", c.Netting.Excluded)
 	}
 	for _, a := range c.Attempts {
 		verdict := "undecided"

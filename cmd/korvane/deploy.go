@@ -86,7 +86,7 @@ then compare the hash, by some other way than the one by which the files came.`,
 	flags.Uint64Var(&g.DefaultFaceValue, "face-value", 0, "face value of a unit, in minor units such as cents; it can never be changed (default one major unit)")
 	flags.DurationVar(&cycle, "cycle", time.Duration(g.CycleMS)*time.Millisecond, "time between cut-offs")
 	flags.DurationVar(&deadline, "deadline", time.Duration(g.DeadlineMS)*time.Millisecond, "how long the authorities first wait for the ledgers")
-	flags.IntVar(&g.CarryCycles, "carry", g.CarryCycles, "how many more cycles try what was left out")
+	flags.IntVar(&g.CarryCycles, "carry", g.CarryCycles, "how many more cycles try what was excluded")
 	flags.StringVar(&g.Exclusion, "exclusion", g.Exclusion, `what a shortfall leaves out: "obligation" or "member"`)
 	flags.IntVar(&g.TradeDays, "trade-days", g.TradeDays, "how many days old a new obligation's trade date may be")
 	flags.Int64Var(&g.ObligationLimit, "obligation-limit", g.ObligationLimit, "how many new obligations in one cycle a member can be a party to")

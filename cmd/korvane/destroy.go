@@ -30,7 +30,7 @@ func mayDestroyCommand() *cobra.Command {
 		Use:   "may-destroy key|disk",
 		Short: "Say whether a node's retired key, or its disk, may be destroyed",
 		Long: `May-destroy asks the present holders of the node's group, over TLS pinned to their keys,
-and says yes only on the word of a quorum. It destroys nothing. Give it the node.toml of
+and says yes only if a quorum of nodes agrees. It destroys nothing. Give it the node.toml of
 the node or worker that is being given up, and not its successor's.
 
 A key may be destroyed once its seat has gone to other keys, and a quorum of the group has

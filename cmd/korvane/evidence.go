@@ -16,7 +16,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A charge is one lie of one node.
+// A charge is one equivocation by one node.
 type charge struct {
 	Signer string `json:"signer"`
 	Slot   string `json:"slot"`

@@ -194,7 +194,7 @@ func (c *caller) report(id, done string, results []client.Result, err error) err
 	return err
 }
 
-// refusalOf returns the error for a refused order or request. A refusal that an amendment can end uses up
+// refusalOf returns the error for a refused ledger transaction or request. A refusal that an amendment can end uses up
 // no id, so a Byzantine node can keep the signed row until then, and a second one would be carried out as well.
 func refusalOf(id string, reason protocol.Reason) error {
 	refused := &client.RefusedError{Reason: reason}

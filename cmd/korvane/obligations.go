@@ -26,7 +26,7 @@ func obligationCommand() *cobra.Command {
 		Use:   "obligation [FILE]",
 		Short: "Say what became of obligations to which you are party",
 		Long: `Obligation says whether one is unknown, pending, carried, settled or rejected,
-and which party was short if it was left out; or that its date is forgotten. Name one by its
+and which party was short if it was excluded; or that its date is forgotten. Name one by its
 flags, or give obligations in FILE or standard input as for submit.`,
 		Example: `  korvane obligation --member M0001 --wait agreed.csv
   korvane obligation --member M0001 --buyer M0001 --seller M0002 --trade-id T1`,

@@ -15,7 +15,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// watchFlags name a network, and the authorities whose own word may be read.
+// watchFlags name a network, and the authorities whose watch keys are at hand.
 type watchFlags struct {
 	genesis string
 	keys    []string

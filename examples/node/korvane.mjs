@@ -3,7 +3,7 @@
 import { createHash, createPrivateKey, createPublicKey, sign, verify } from 'node:crypto';
 
 const AUTHORITIES = 7, QUORUM = 5;
-const ANSWERS = 1, INSTRUCTION = 2, NEW_ROSTER = 11; // Kinds of statement.
+const ANSWERS = 1, INSTRUCTION = 2, NEW_ROSTER = 11; // Kinds of claim.
 export const COMMIT = 1;
 
 function require(truth, what) {
@@ -96,7 +96,7 @@ export class Network {
   // sign returns one party's signature of an obligation.
   sign(obligation, key) { return sign(null, this.digest('obligation', terms(obligation)), key); }
 
-  // pass lets a member call one authority for the next minute.
+  // pass returns an auth token, which lets a member call one authority for the next minute.
   pass(member, key, authority) {
     const expiresMs = Date.now() + 60_000, only = authority + 1;
     const signature = sign(null, this.digest('pass', text(member), byte(0), uint(expiresMs), byte(only)), key);
@@ -105,7 +105,7 @@ export class Network {
 
   // What nodes sign
 
-  // attested reads an attestation by the council, and returns its statement if it holds. It is held against
+  // attested reads an attestation by the council, and returns its claim if it holds. It is held against
   // the latest roster, whatever epoch it names, so that no retired key counts.
   attested(r) {
     const start = r.at;
@@ -143,7 +143,7 @@ export class Network {
     this.lastHandover = s.root;
   }
 
-  // prove returns the statement of whose tree the item is a leaf.
+  // prove returns the claim of whose tree the item is a leaf.
   prove(item, { attestation, index, path }) {
     const r = new Reader(attestation), statement = this.attested(r), steps = new Reader(path);
     r.end();

@@ -82,7 +82,7 @@ for (const authority of network.authorities.keys()) await learnFrom(authority).c
 const tradeDate = Number(new Date().toISOString().slice(0, 10).replaceAll('-', ''));
 const obligation = { tradeDate, buyer, seller, tradeId, isin, quantity, cash };
 obligation.buyerSignature = network.sign(obligation, key);
-obligation.sellerSignature = network.sign(obligation, keyOf(sellerFile)); // In real life, on the seller's own machine.
+obligation.sellerSignature = network.sign(obligation, keyOf(sellerFile)); // In real life, on the seller's own host.
 
 const answer = await believe('Submit', { obligations: [obligation] }, ({ answers: [a], attestations }) => {
   const { cycle = '0', differs = 0, index = 0 } = a, reason = a.forgotten ? 'FORGOTTEN' : a.refusal?.reason ?? '';

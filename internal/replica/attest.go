@@ -47,16 +47,16 @@ func (n *Node) Publishes(kind protocol.Kind, stream int, records machine.Records
 	n.records[protocol.Slot{Kind: kind, Stream: uint16(stream)}] = records
 }
 
-func (n *Node) outlined(slot protocol.Slot) (s protocol.Claim, manifests machine.Manifests, ok bool) {
+func (n *Node) publishedManifests(slot protocol.Slot) (s protocol.Claim, manifests machine.Manifests, ok bool) {
 	if records := n.records[streamOf(slot)]; records != nil && n.Ready() {
-		return machine.Outlined(records, slot)
+		return machine.PublishedManifests(records, slot)
 	}
 	return s, nil, false
 }
 
 // published leaves out items that are too long to go with a share.
 func (n *Node) published(slot protocol.Slot) (machine.Bulletin, bool) {
-	s, manifests, ok := n.outlined(slot)
+	s, manifests, ok := n.publishedManifests(slot)
 	b := machine.Bulletin{Claim: s}
 	if manifests.Size() <= maxAttached {
 		for _, o := range manifests {
@@ -272,7 +272,7 @@ func (n *Node) Attest(ctx context.Context, s protocol.Claim, timeout time.Durati
 
 // Prove returns the proof that a short item is in what this group published in a slot.
 func (n *Node) Prove(ctx context.Context, slot protocol.Slot, item []byte) (protocol.Proof, error) {
-	s, manifests, _ := n.outlined(slot)
+	s, manifests, _ := n.publishedManifests(slot)
 	i := slices.IndexFunc(manifests, func(o protocol.Manifest) bool { return o.Size == len(item) && bytes.Equal(o.Body, item) })
 	if i < 0 {
 		return protocol.Proof{}, fmt.Errorf("the item is not in %s", slot)
@@ -311,7 +311,7 @@ func (n *Node) serveItems(from int, request []byte) ([]byte, error) {
 	if err != nil || !n.mayRead(protocol.NodeID(from), slot) {
 		return nil, errNotYours
 	}
-	_, manifests, _ := n.outlined(slot)
+	_, manifests, _ := n.publishedManifests(slot)
 	return manifests.Append(nil), nil
 }
 

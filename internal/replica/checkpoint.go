@@ -263,7 +263,7 @@ func (c *checkpoints) obtain(ctx context.Context, height uint64) (checkpoint, er
 	if err != nil {
 		return next, fmt.Errorf("the group's checkpoint: %w", err)
 	}
-	n.Log.Info("rebuilding from the peers' checkpoint", "machine", c.name, "height", next.height, "days", len(next.contents.Days()))
+	n.Log.Info("rebuilding from the peers' checkpoint", "state_machine", c.name, "height", next.height, "days", len(next.contents.Days()))
 
 	lasting, byDay, err := c.archive.Lacks(next.contents, c.fetch(ctx))
 	if err != nil {

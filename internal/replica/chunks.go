@@ -82,7 +82,7 @@ func (h *haul) finish(i int, download *pace.Download, got bool) bool {
 	return h.have[i]
 }
 
-// over notes a change in the number of hopeful callers, and reports whether the haul has succeeded or failed.
+// over notes a change in the number of viable callers, and reports whether the haul has succeeded or failed.
 func (h *haul) over(viable int) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -219,7 +219,7 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block consensus.Block) err
 	}
 	entries := loaded.Entries
 	for _, e := range entries {
-		n.trace("ordered", e.Claim.Slot, "machine", f.name)
+		n.trace("ordered", e.Claim.Slot, "state_machine", f.name)
 		n.arrived(e.Claim.Slot)
 	}
 	var out Out

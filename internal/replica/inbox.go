@@ -44,8 +44,8 @@ type Inbox struct {
 // firstClaims remembers one claim for each number of a stream.
 type firstClaims map[uint64]protocol.Claim
 
-// claim reports whether s is the first claim for its number, and remembers it if so.
-func (f firstClaims) claim(s protocol.Claim) bool {
+// remember reports whether s is the first claim for its number, and remembers it if so.
+func (f firstClaims) remember(s protocol.Claim) bool {
 	if _, claimed := f[s.Number]; !claimed {
 		f[s.Number] = s
 	}
@@ -277,7 +277,7 @@ func (in *Inbox) welcomes(e machine.Entry) bool {
 	case s.Number > issued && s.Number-issued > receiptsAhead:
 		return false
 	}
-	return in.forwarded.claim(s)
+	return in.forwarded.remember(s)
 }
 
 // pump gives the log every entry that is complete and next in line.
@@ -373,7 +373,7 @@ func (in *Inbox) fetchItems(ctx context.Context, s protocol.Claim) error {
 	// The manifests give the length of every item, so too long a list is turned down before any chunk is fetched.
 	in.mu.Lock()
 	inline := manifests.Size() <= maxInline && len(blob) <= maxInline
-	refused := len(blob) > maxBlob || !in.allows(s, manifests.Size()) || !inline && !in.storing.claim(s)
+	refused := len(blob) > maxBlob || !in.allows(s, manifests.Size()) || !inline && !in.storing.remember(s)
 	if refused {
 		in.refuse(s, manifests.Size())
 	}

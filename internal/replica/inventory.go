@@ -89,7 +89,7 @@ func (c *checkpoints) loadInventory() {
 func (c *checkpoints) keepInventory(ctx context.Context) {
 	for idle.For(ctx, time.Second) == nil {
 		if err := c.saveInventory(); err != nil {
-			c.node.Log.Error("cannot save the list of archived days, and will try again", "machine", c.name, "err", err)
+			c.node.Log.Error("cannot save the list of archived days, and will try again", "state_machine", c.name, "err", err)
 			idle.For(ctx, coldStorageRetry)
 		}
 	}

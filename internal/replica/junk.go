@@ -20,7 +20,7 @@ type proposerRecords struct {
 
 type proposerRecord struct {
 	junkBlocks  uint64
-	idleEntries uint64
+	noOpEntries uint64
 	lastHeight  uint64 // of a block with junk, which several state machines may find
 	loggedAt    time.Time
 }
@@ -40,15 +40,15 @@ func (r *proposerRecords) forgive(seat protocol.NodeID) {
 
 // judgeMaker notes what one state machine has found in a block that it has applied, and reports junk.
 // Entries with no effect are only counted, because honest proposers order some too.
-func (n *Node) judgeMaker(block consensus.Block, junk machine.Junk, idleEntries int) {
-	if block.Maker == consensus.NoMaker || junk == "" && idleEntries == 0 {
+func (n *Node) judgeMaker(block consensus.Block, junk machine.Junk, noOpEntries int) {
+	if block.Maker == consensus.NoMaker || junk == "" && noOpEntries == 0 {
 		return
 	}
 	seat := n.Group.Node(block.Maker)
 	n.proposers.mu.Lock()
 	defer n.proposers.mu.Unlock()
 	record := &n.proposers.bySeat[seat]
-	record.idleEntries += uint64(idleEntries)
+	record.noOpEntries += uint64(noOpEntries)
 	if junk == "" || block.Height <= record.lastHeight {
 		return
 	}
@@ -76,8 +76,8 @@ func (n *Node) exportProposers() {
 		n.Monitor.Gauge("junk_blocks", "Blocks that a node signed and that no honest node would have made, since this process started.", func() float64 {
 			return float64(n.proposers.of(seat).junkBlocks)
 		}, "proposer", seat.String())
-		n.Monitor.Gauge("idle_entries", "Entries in a node's blocks that had no effect, since this process started. Honest nodes have some.", func() float64 {
-			return float64(n.proposers.of(seat).idleEntries)
+		n.Monitor.Gauge("no_op_entries", "Entries in a node's blocks that had no effect, since this process started. Honest nodes have some.", func() float64 {
+			return float64(n.proposers.of(seat).noOpEntries)
 		}, "proposer", seat.String())
 	}
 }

@@ -160,7 +160,7 @@ func Open(o Options) (*Node, error) {
 		records: map[protocol.Slot]machine.Records{}, waiting: map[protocol.Claim]chan struct{}{},
 	}
 	var err error
-	if n.lock, err = claim(c); err != nil {
+	if n.lock, err = lockDataFolder(c); err != nil {
 		return nil, err
 	}
 	n.coldStorage = newColdStorage(cmp.Or(c.ArchiveDir, filepath.Join(c.DataDir, "archive")))
@@ -203,7 +203,7 @@ func (n *Node) openLog() error {
 	if err != nil {
 		return err
 	}
-	n.log, n.registrar.ordering = log, log
+	n.log, n.registrar.consensusLog = log, log
 	n.Links.Handle(TopicLog, logLinks{n}.hear(log))
 	n.Links.Serve(TopicLog, logLinks{n}.serve(log))
 	n.Links.Serve(TopicTail, n.ForOwn(n.serveTail))
@@ -400,8 +400,8 @@ func (l logLinks) Send(peer int, bulk bool, msg []byte) {
 	l.Links.Send(l.address(peer), lane, TopicLog, msg)
 }
 
-// claim locks the data folder, and makes sure that it is this node's.
-func claim(c *config.Node) (io.Closer, error) {
+// lockDataFolder locks the data folder, and makes sure that it is this node's.
+func lockDataFolder(c *config.Node) (io.Closer, error) {
 	if err := disk.MkdirAll(c.DataDir); err != nil {
 		return nil, err
 	}

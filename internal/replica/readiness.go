@@ -190,10 +190,10 @@ func (n *Node) measureLag(ctx context.Context) error {
 // LogEpoch returns the epoch whose validators decide the next block of this node's log. A key that
 // was retired in a later epoch still has its vote there. A worker has no log, and returns 0.
 func (n *Node) LogEpoch() uint32 {
-	if n.registrar.ordering == nil {
+	if n.registrar.consensusLog == nil {
 		return 0
 	}
-	_, deciding := n.registrar.ordering.Epochs()
+	_, deciding := n.registrar.consensusLog.Epochs()
 	return deciding
 }
 

@@ -105,9 +105,9 @@ func AwaitSeat(ctx context.Context, c *config.Node, log *slog.Logger) error {
 // log order the handover. Its state machines go by the log alone.
 type registrar struct {
 	*Node
-	ordering *consensus.Log // nil at a worker
-	news     chan struct{}
-	hosting  atomic.Bool // there is an outgoing validator
+	consensusLog *consensus.Log // nil at a worker
+	news         chan struct{}
+	hosting      atomic.Bool // there is an outgoing validator
 	// dismissals has a bit for each peer that has said that it needs no more votes from this retired node.
 	dismissals atomic.Uint32
 
@@ -168,7 +168,7 @@ func (r *registrar) retiredKey(node int, key ed25519.PublicKey) bool {
 
 // awaits reports whether the log has yet to order the handover to an epoch.
 func (r *registrar) awaits(epoch uint64) bool {
-	ordered, _ := r.ordering.Epochs()
+	ordered, _ := r.consensusLog.Epochs()
 	return epoch > uint64(ordered)
 }
 
@@ -178,7 +178,7 @@ func (r *registrar) run(ctx context.Context) error {
 			return err
 		}
 		pause := time.Hour
-		if r.ordering != nil && r.steerLog() {
+		if r.consensusLog != nil && r.steerLog() {
 			pause = RetryInterval / 10
 		}
 		select {
@@ -199,13 +199,13 @@ func (r *registrar) adopt(ctx context.Context) error {
 	handovers := r.Net().HandoversAfter(0)[:latest.Epoch]
 	fresh := handovers[r.roster.Epoch:]
 	if until, _ := c.HoldsSeat(); until != 0 && !r.retired.Swap(true) {
-		if r.ordering == nil {
+		if r.consensusLog == nil {
 			return r.farewell()
 		}
 		// Its votes need no state machine, and its state machines may now lack what only peers could give.
 		go func() {
-			if _, err := r.ordering.CaughtUp(ctx); err == nil {
-				r.ordering.StartVoting()
+			if _, err := r.consensusLog.CaughtUp(ctx); err == nil {
+				r.consensusLog.StartVoting()
 			}
 		}()
 	}
@@ -219,8 +219,8 @@ func (r *registrar) adopt(ctx context.Context) error {
 		r.Log.Info("a seat has changed hands", "seat", seat.String(), "epoch", h.Attestation.Epoch+1)
 	}
 	r.roster = latest
-	if r.ordering != nil {
-		r.ordering.Sweep()
+	if r.consensusLog != nil {
+		r.consensusLog.Sweep()
 		for id := range protocol.NodeID(protocol.Nodes) {
 			if config.Linked(c.ID, id) {
 				r.Links.Send(int(id), transport.Urgent, TopicHandovers, appendHandovers(nil, fresh[len(fresh)-1:]))
@@ -233,7 +233,7 @@ func (r *registrar) adopt(ctx context.Context) error {
 
 // steerLog brings the log to the roster, and reports whether there is some way to go.
 func (r *registrar) steerLog() (behind bool) {
-	ordered, deciding := r.ordering.Epochs()
+	ordered, deciding := r.consensusLog.Epochs()
 	latest := r.roster.Epoch
 	var claimed uint32
 	if r.ready.Load() {
@@ -247,7 +247,7 @@ func (r *registrar) steerLog() (behind bool) {
 		r.hosting.Store(outgoing != transport.Peer{})
 	}
 	if ordered < latest && r.ready.Load() {
-		_ = r.ordering.Submit(machine.HandoverEntry(r.Net().HandoversAfter(ordered)[0]).Encode(), false) // It is offered again.
+		_ = r.consensusLog.Submit(machine.HandoverEntry(r.Net().HandoversAfter(ordered)[0]).Encode(), false) // It is offered again.
 	}
 	return deciding < latest
 }
@@ -270,7 +270,7 @@ func (r *registrar) askAround(ctx context.Context) error {
 	const rounds = 3
 	for turn := 0; idle.For(ctx, RetryInterval) == nil; turn++ {
 		id := protocol.NodeID(turn % protocol.Nodes)
-		if r.ordering == nil && r.Links.Alive(int(r.ID)) {
+		if r.consensusLog == nil && r.Links.Alive(int(r.ID)) {
 			id = r.ID
 		} else if !config.Linked(r.ID, id) || id.Group() != r.Group && r.Links.Alive(int(id)) && turn/protocol.Nodes%rounds != 0 {
 			continue
@@ -312,7 +312,7 @@ func (r *registrar) past(ctx context.Context, g protocol.Group, epoch uint32) bo
 	heard := make(chan uint32, g.Size())
 	for i := range g.Size() {
 		if id := g.Node(i); id == r.ID {
-			_, deciding := r.ordering.Epochs()
+			_, deciding := r.consensusLog.Epochs()
 			heard <- deciding
 		} else {
 			go func() { heard <- enquire(ctx, r.Config, id).deciding }()

@@ -42,7 +42,7 @@ func (c *checkpoints) scrubArchived(ctx context.Context) error {
 	for wait := firstScrub; c.untilScrub(ctx, wait, c.stateSynced); {
 		wait = scrubArchivedEvery
 		if err := c.scrubArchivedDays(ctx); err != nil && ctx.Err() == nil {
-			c.node.Log.Error("cannot repair the archive folder, and will try again", "machine", c.name, "err", err)
+			c.node.Log.Error("cannot repair the archive folder, and will try again", "state_machine", c.name, "err", err)
 			wait = coldStorageRetry
 		}
 	}
@@ -50,7 +50,7 @@ func (c *checkpoints) scrubArchived(ctx context.Context) error {
 }
 
 // scrubArchivedDays makes one round, and begins with the days that the node lacks. A round may outlast
-// the process, so the rest come in any order. It ends early after a jump, which brings more to fetch.
+// the process, so the rest come in any order. It ends early after a state sync, which brings more to fetch.
 func (c *checkpoints) scrubArchivedDays(ctx context.Context) error {
 	contents := c.loaded()
 	var missing, whole []archive.Shelf
@@ -74,7 +74,7 @@ func (c *checkpoints) scrubArchivedDays(ctx context.Context) error {
 		c.inventory.set(day.Date, true)
 	}
 	if len(days) > 0 {
-		c.node.Log.Info("all retired history is here", "machine", c.name, "days", len(days))
+		c.node.Log.Info("all archived history is here", "state_machine", c.name, "days", len(days))
 	}
 	return nil
 }

@@ -22,8 +22,8 @@ func TestMembersAreNotDeceived(t *testing.T) {
 	w := harness.Workload(t, generate.Margin, nil)
 	plot{
 		roles: []role{
-			{nodes: authorities, attacks: "members", told: "false-refusal false-acknowledgement false-status false-conclusion false-cycle false-result stolen-pass"},
-			{nodes: replicas, attacks: "members", told: "false-position stale-position false-verdict false-result stolen-pass"},
+			{nodes: authorities, attacks: "members", told: "false-refusal false-acknowledgement false-status false-outcome false-cycle false-result stolen-token"},
+			{nodes: replicas, attacks: "members", told: "false-position stale-position false-verdict false-result stolen-token"},
 		},
 		// The replay's client soon learns to avoid the Byzantine nodes, so new ones go on asking.
 		during: func(ctx context.Context, s *replay.Stage) error {

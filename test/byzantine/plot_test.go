@@ -62,7 +62,7 @@ func (p plot) attacks(id protocol.NodeID) (attacks string) {
 	return attacks
 }
 
-// play runs the plot until the workload is over and every attack has been told.
+// play runs the plot until the workload is over and every attack has been made.
 func (p plot) play(t *testing.T, w *workload.Workload) harness.Run {
 	t.Helper()
 	if testing.Short() {
@@ -147,16 +147,16 @@ func logOf(cluster string, id protocol.NodeID) string {
 }
 
 func told(local *localnet.Cluster, id protocol.NodeID, attack string) bool {
-	return strings.Contains(logOf(filepath.Dir(local.GenesisPath()), id), " lie="+attack+" ")
+	return strings.Contains(logOf(filepath.Dir(local.GenesisPath()), id), " attack="+attack+" ")
 }
 
-// proven says which attack is yet to be told, or which Byzantine node yet to be proved to have equivocated.
+// proven says which attack is yet to be made, or which equivocation is yet to be proved.
 func (p plot) proven(ctx context.Context, local *localnet.Cluster, c *client.Client) error {
 	for _, r := range p.roles {
 		for _, id := range r.nodes {
 			for attack := range strings.FieldsSeq(r.told) {
 				if !told(local, id, attack) {
-					return fmt.Errorf("%s has not told the attack %q", id, attack)
+					return fmt.Errorf("%s has not made the attack %q", id, attack)
 				}
 			}
 			for _, g := range r.exposedAt {

@@ -19,7 +19,7 @@ import (
 func TestCyclesSettleInAFlood(t *testing.T) {
 	t.Parallel()
 	plot{roles: []role{
-		{nodes: budget, attacks: "swamp", told: "costly-block-ordered forwarded-thefts forwarded-old-entries"},
+		{nodes: budget, attacks: "flood", told: "costly-block-ordered forwarded-thefts forwarded-old-entries"},
 	}}.play(t, harness.Workload(t, generate.Messy, nil))
 }
 

@@ -20,7 +20,7 @@ import (
 )
 
 // forgetful builds the Byzantine node so that it takes checkpoints and prunes its log within seconds.
-// Unless it is told to lie it is an honest node.
+// Unless it is given an attack it is an honest node.
 func forgetful(t *testing.T) string {
 	dir, overlay := t.TempDir(), map[string]string{}
 	for file, setting := range map[string]string{"follower.go": "checkpointBlocks = 32", "consensus/store.go": "segmentSize = 16 << 10"} {
@@ -39,14 +39,14 @@ func forgetful(t *testing.T) string {
 	if err := os.WriteFile(filepath.Join(dir, "overlay"), list, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	program := filepath.Join(dir, "liar")
+	program := filepath.Join(dir, "adversary")
 	if out, err := exec.Command("go", "build", "-overlay", filepath.Join(dir, "overlay"), "-o", program, adversaryProgram).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	return program
 }
 
-// The wiped nodes are beyond the fault budget for votes, so the Byzantine nodes lie only about bulk.
+// The wiped nodes are beyond the fault budget for votes, so the Byzantine nodes attack only the transfer of bulk data.
 func TestANodeRebuildsAmongByzantineNodes(t *testing.T) {
 	t.Parallel()
 	if testing.Short() {

@@ -27,7 +27,7 @@ const droppingProgram = "korvane.example/korvane/test/faults/dropping"
 // dropMessages tells nodes that run droppingProgram what to lose from now on.
 func (s *story) dropMessages(what string, ids ...protocol.NodeID) {
 	for _, id := range ids {
-		path := filepath.Join(s.Local.DataDir(id), "..", "gag")
+		path := filepath.Join(s.Local.DataDir(id), "..", "drop")
 		s.must(os.WriteFile(path+".new", []byte(what), 0o600))
 		s.must(os.Rename(path+".new", path))
 	}
@@ -204,7 +204,7 @@ func TestSkewedClocks(t *testing.T) {
 }
 
 // TestOneNodeAloneSeesADecision is the schedule that forked SmartBFT: one node decides a
-// block, and the rest restart while they change rounds without it. Package ordering
+// block, and the rest restart while they change rounds without it. Package consensus
 // scripts it message by message. Here it is done to real processes, by their links.
 //
 // As many as may fail never see the block, so just a quorum votes for it. The vote of one of
@@ -218,7 +218,7 @@ func TestOneNodeAloneSeesADecision(t *testing.T) {
 			blind := rest[:group[0].Group().Faults()]
 			s.awaitCycle(s.closed() + 1)
 
-			// The gags go on while the group is down, for a height at which nobody can have voted.
+			// The dropping goes on while the group is down, for a height at which nobody can have voted.
 			s.kill(group...)
 			var height uint64
 			for _, id := range group {

@@ -266,7 +266,7 @@ func TestACouncilProcessNetsArchivedCyclesWithoutItsWorkers(t *testing.T) {
 		s.must(errors.Join(own.Wipe(), own.Start()))
 		s.await("the council process to net the old cycles", func() bool { return s.settled(victim) == days })
 		if s.logged(victim, "rebuilding from the peers' checkpoint") > 0 {
-			s.failf("%s jumped over the cycles, and did not net them", victim)
+			s.failf("%s synced its state past the cycles, and did not net them", victim)
 		}
 	})
 }

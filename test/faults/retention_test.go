@@ -191,7 +191,7 @@ func TestOldDatesAreForgottenAndStillAudited(t *testing.T) {
 		}
 		closing, err := s.as(paid.Buyer).Balances(s.ctx, protocol.ReserveLedger, 2)
 		if s.must(err); !slices.Equal(cash, []int64{90, -10}) || !slices.Equal(closing, []client.Balance{{Asset: protocol.CashName, Amount: 80}}) {
-			s.failf("a claim of forgotten days has %v, and closes with %v", cash, closing)
+			s.failf("a statement of forgotten days has %v, and closes with %v", cash, closing)
 		}
 		cycle, err := s.as(paid.Buyer).Cycle(s.ctx, 1)
 		if s.must(err); cycle.Attempts[len(cycle.Attempts)-1].Certificate == nil {
@@ -224,9 +224,9 @@ func TestAForgottenDateIsNoRefusalAtATerminal(t *testing.T) {
 	})
 }
 
-// rebuildWithArchive wipes nodes, and waits until they have their retired history back as well.
+// rebuildWithArchive wipes nodes, and waits until they have their archived history back as well.
 func (s *story) rebuildWithArchive(ids nodes) {
-	const complete = "all retired history is here"
+	const complete = "all archived history is here"
 	s.kill(ids...)
 	s.each(s.Local.Wipe, ids...)
 	want := map[protocol.NodeID]int{}

@@ -146,7 +146,7 @@ type Options struct {
 	replay.Options
 	// OutsideFaults says that the hooks make nodes or links fail. See [check.Options].
 	OutsideFaults bool
-	// CorruptLedger, if it is a ledger, lies as a whole. The audit may find a false receipt of that one, but nothing else.
+	// CorruptLedger, if it is a ledger, is Byzantine as a whole. The audit may find a false receipt of that one, but nothing else.
 	CorruptLedger protocol.Group
 }
 

@@ -214,7 +214,7 @@ func (e *episode) damage(nodes []int) {
 	e.forgot(nodes)
 }
 
-// whileIntakeGoesOn lasts until an obligation that is sent from now on has been acknowledged, or timeout ends.
+// whileIntakeGoesOn lasts until an obligation that is sent from now on has been acknowledged, or the timeout ends.
 func (e *episode) whileIntakeGoesOn(note entry) {
 	note.Sent = cmp.Or(note.Sent, now())
 	ctx, cancel := context.WithTimeout(e.ctx, timeout)

@@ -43,12 +43,12 @@ var (
 
 // divided lists the authorities that have workers.
 func (r *run) divided() []int {
-	return slices.DeleteFunc(slices.Clone(groups[council]), func(node int) bool { return len(r.crews[node]) == 0 })
+	return slices.DeleteFunc(slices.Clone(groups[council]), func(node int) bool { return len(r.workerShards[node]) == 0 })
 }
 
 // processes lists the numbers of a node's own process and of the workers that it has not retired.
 func (r *run) processes(node int) []int {
-	return append([]int{0}, slices.Sorted(maps.Keys(r.crews[node]))...)
+	return append([]int{0}, slices.Sorted(maps.Keys(r.workerShards[node]))...)
 }
 
 // onProcess does something to one process of a node.
@@ -96,8 +96,8 @@ func (e *episode) workersOut() {
 	away := make([]int, e.net.Shards)
 	note := entry{Kind: noteWorkersOut}
 	for _, node := range some(e.dice, e.divided(), len(e.divided())) {
-		for _, number := range some(e.dice, e.processes(node)[1:], len(e.crews[node])) {
-			if shards := e.crews[node][number]; !slices.ContainsFunc(shards, func(shard int) bool { return away[shard] == 2 }) {
+		for _, number := range some(e.dice, e.processes(node)[1:], len(e.workerShards[node])) {
+			if shards := e.workerShards[node][number]; !slices.ContainsFunc(shards, func(shard int) bool { return away[shard] == 2 }) {
 				for _, shard := range shards {
 					away[shard]++
 				}
@@ -120,13 +120,13 @@ func (e *episode) workersOut() {
 func (e *episode) moveShards() {
 	node, began := pick(e.dice, e.divided()), now()
 	old := pick(e.dice, e.processes(node)[1:])
-	shards := e.crews[node][old]
+	shards := e.workerShards[node][old]
 	id, err := e.cluster.AddWorker(protocol.NodeID(node), shards...)
 	if e.err = err; err != nil {
 		return
 	}
 	e.note("move shards", []int{node})
-	e.crews[node][id.Worker], e.backups[node] = shards, false
+	e.workerShards[node][id.Worker], e.backups[node] = shards, false
 	var address string
 	if e.err = e.onProcess(node, id.Worker, func(p localnet.Process) error { address = p.APIAddress(); return p.Start() }); e.err != nil {
 		return
@@ -137,7 +137,7 @@ func (e *episode) moveShards() {
 		moved := now()
 		e.until(ctx, node, func(info *pb.GetInfoResponse) bool { return settledPast(info, moved) })
 	})
-	delete(e.crews[node], old)
+	delete(e.workerShards[node], old)
 	e.err = errors.Join(e.err, e.onProcess(node, old, localnet.Process.Kill))
 	e.forgotPart(onlyShards, began, node)
 }

@@ -16,7 +16,7 @@ import (
 
 // A judge holds a record against the promises. It knows nothing of the load but what the record says.
 //
-// No node in a run lies, so every answer of every single node must be true, though it may lag. The judge works out
+// No node in a run is Byzantine, so every answer of every single node must be true, though it may lag. The judge works out
 // what is true from the proofs and the final reads, and then holds all the other answers against that.
 type judge struct {
 	report

@@ -63,9 +63,9 @@ type run struct {
 	itemsDone atomic.Int64
 	// retirements counts each seat's holders that have stopped because they were replaced.
 	retirements *[nodeCount]atomic.Int64
-	// crews has the shards of each worker in use, by its number. Only the faults use it.
-	crews     [nodeCount]map[int][]int
-	sdkCursor client.Cursor
+	// workerShards has the shards of each worker in use, by its number. Only the faults use it.
+	workerShards [nodeCount]map[int][]int
+	sdkCursor    client.Cursor
 
 	mu           sync.Mutex
 	identities   []identity
@@ -168,9 +168,9 @@ func newRun(s settings, cluster *localnet.Cluster, record *recorder) (*run, erro
 		if err != nil {
 			return nil, err
 		}
-		r.crews[node] = map[int][]int{}
+		r.workerShards[node] = map[int][]int{}
 		for i, shards := range hands {
-			r.crews[node][i+1] = shards
+			r.workerShards[node][i+1] = shards
 		}
 	}
 	for _, path := range paths {

@@ -151,7 +151,7 @@ func TestAHostileBookSettlesAndCostsHonestMembersNothing(t *testing.T) {
 	c := start(t, a.genesis, localnet.Options{Binary: harness.Build(t, "korvane.example/korvane/test/faults/dropping"), Env: []string{"KORVANE_DROP=uncut"}})
 	signed := a.submit(c)
 	for i := range protocol.Authorities {
-		c.must(os.WriteFile(filepath.Join(c.DataDir(protocol.Council.Node(i)), "..", "gag"), nil, 0o600))
+		c.must(os.WriteFile(filepath.Join(c.DataDir(protocol.Council.Node(i)), "..", "drop"), nil, 0o600))
 	}
 	c.awaitFinal(1)
 	lost := a.pointsLost(c, signed)

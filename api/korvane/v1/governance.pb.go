@@ -266,7 +266,7 @@ func (x *GetMotionsResponse) GetDockets() []*Docket {
 	return nil
 }
 
-// A motion, and what has become of it.
+// A motion's status: the motion, and what has become of it.
 type Docket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The signed bytes. Show an operator only what you have made of these yourself.
@@ -340,7 +340,7 @@ func (x *Docket) GetCycle() uint64 {
 
 type GetAmendmentsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The edition that the caller has.
+	// The configuration version that the caller has.
 	After         uint32 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -387,7 +387,7 @@ type GetAmendmentsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The next amendments, in order. There may be more, or some that have no seal yet.
 	Amendments []*SealedAmendment `protobuf:"bytes,1,rep,name=amendments,proto3" json:"amendments,omitempty"`
-	// The latest edition that this authority has reached.
+	// The latest configuration version that this authority has reached.
 	Edition       uint32 `protobuf:"varint,2,opt,name=edition,proto3" json:"edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -26,7 +26,7 @@ const (
 type SignTapeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pass  *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
-	// Names a shard's tape. Without it the tape is the council's own, or the ledger's.
+	// Names a shard's audit log. Without it the audit log is the council's own, or the ledger's.
 	Shard *uint32 `protobuf:"varint,2,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
 	// Without it, all that the node has.
 	Frames        *uint64 `protobuf:"varint,3,opt,name=frames,proto3,oneof" json:"frames,omitempty"`

@@ -89,7 +89,7 @@ const (
 	Status_STATE_UNKNOWN Status_State = 1
 	// Saved, and its first cycle is not yet decided.
 	Status_STATE_PENDING Status_State = 2
-	// Left out so far, and to be tried again.
+	// Excluded so far, and to be tried again.
 	Status_STATE_CARRIED  Status_State = 3
 	Status_STATE_SETTLED  Status_State = 4
 	Status_STATE_REJECTED Status_State = 5
@@ -374,17 +374,17 @@ func (Order_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{25, 0}
 }
 
-// Says who is calling. It is signed for the group that is called.
+// An auth token, which says who is calling. It is signed for the group that is called.
 type Pass struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for a ledger's issuer.
 	Member    string `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
 	ExpiresMs uint64 `protobuf:"varint,2,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
 	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
-	// One more than the position in its group of the only node that may take the pass.
-	// With 0 any may, and a lying one could then use up the caller's share at the others.
+	// One more than the position in its group of the only node that may take the auth token.
+	// With 0 any may, and a Byzantine one could then use up the caller's share at the others.
 	Only uint32 `protobuf:"varint,4,opt,name=only,proto3" json:"only,omitempty"`
-	// The latest edition that the caller knows. It is not signed. A node that has not reached it
+	// The latest configuration version that the caller knows. It is not signed. A node that has not reached it
 	// says NOT_READY rather than that a member, a security or a key is unknown.
 	Edition       uint32 `protobuf:"varint,5,opt,name=edition,proto3" json:"edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1006,7 +1006,7 @@ type Status struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	State      Status_State           `protobuf:"varint,1,opt,name=state,proto3,enum=korvane.v1.Status_State" json:"state,omitempty"`
 	FirstCycle uint64                 `protobuf:"varint,2,opt,name=first_cycle,json=firstCycle,proto3" json:"first_cycle,omitempty"`
-	// The cycle in which it settled, was rejected, or was last left out.
+	// The cycle in which it settled, was rejected, or was last excluded.
 	Cycle uint64 `protobuf:"varint,3,opt,name=cycle,proto3" json:"cycle,omitempty"`
 	// Why it is carried or rejected.
 	Shortfall     *Shortfall `protobuf:"bytes,4,opt,name=shortfall,proto3" json:"shortfall,omitempty"`
@@ -1368,7 +1368,7 @@ type Netting struct {
 	Budget uint64 `protobuf:"varint,2,opt,name=budget,proto3" json:"budget,omitempty"`
 	// Whether some members' obligations spent their whole share of the budget.
 	Bound bool `protobuf:"varint,3,opt,name=bound,proto3" json:"bound,omitempty"`
-	// How many of those members' obligations were left out though they would have fitted.
+	// How many of those members' obligations were excluded though they would have fitted.
 	LeftOut       uint64 `protobuf:"varint,4,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1726,11 +1726,11 @@ func (x *ReserveResponse) GetResults() []*Result {
 	return nil
 }
 
-// What became of a request or an order. Without a refusal, the ledger has applied it.
+// What became of a request or a ledger transaction. Without a refusal, the ledger has applied it.
 type Result struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Refusal *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	// For an order that was ordered, the version of the ledger that first reflects it.
+	// For a ledger transaction that the log ordered, the version of the ledger that first reflects it.
 	Version       uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2138,6 +2138,7 @@ func (x *OpenReservation) GetEnding() bool {
 	return false
 }
 
+// A ledger transaction: a mint, a burn or a transfer, made on one ledger outside any cycle.
 type Order struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  Order_Kind             `protobuf:"varint,1,opt,name=kind,proto3,enum=korvane.v1.Order_Kind" json:"kind,omitempty"`
@@ -2330,7 +2331,7 @@ func (x *PlaceOrdersRequest) GetOrders() []*Order {
 
 type PlaceOrdersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each order, in order.
+	// One for each ledger transaction, in order.
 	Results       []*Result `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

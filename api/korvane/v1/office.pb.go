@@ -541,7 +541,7 @@ func (x *GetLastBatchRequest) GetShard() uint32 {
 
 type GetLastBatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The number of the shard's last statement of answers.
+	// The number of the shard's last claim of answers.
 	Batch         uint64 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -882,7 +882,7 @@ type Movement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cycle uint64                 `protobuf:"varint,1,opt,name=cycle,proto3" json:"cycle,omitempty"`
 	Kind  Movement_Kind          `protobuf:"varint,2,opt,name=kind,proto3,enum=korvane.v1.Movement_Kind" json:"kind,omitempty"`
-	// The id of the order, or of the reservation.
+	// The id of the ledger transaction, or of the reservation.
 	Id string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	// The other member in a transfer or a reservation.
 	Counterparty string `protobuf:"bytes,4,opt,name=counterparty,proto3" json:"counterparty,omitempty"`

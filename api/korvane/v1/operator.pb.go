@@ -1,4 +1,4 @@
-// What an authority tells its own operator. Every call needs a pass for protocol.Watcher,
+// What an authority tells its own operator. Every call needs an auth token for protocol.Watcher,
 // signed by that authority's watch key, and changes nothing. The answers are one node's word,
 // and its times are by its own clock, in Unix milliseconds. A time that it does not know is 0.
 
@@ -1040,7 +1040,7 @@ type ShortAccount struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Member string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
 	Asset  string                 `protobuf:"bytes,2,opt,name=asset,proto3" json:"asset,omitempty"`
-	// The most that it lacked for any one obligation.
+	// Its largest shortfall for any one obligation.
 	Lacked   uint64 `protobuf:"varint,3,opt,name=lacked,proto3" json:"lacked,omitempty"`
 	Carried  uint64 `protobuf:"varint,4,opt,name=carried,proto3" json:"carried,omitempty"`
 	Rejected uint64 `protobuf:"varint,5,opt,name=rejected,proto3" json:"rejected,omitempty"`

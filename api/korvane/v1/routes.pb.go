@@ -60,7 +60,7 @@ func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
 type GetRoutesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A host and port for each shard, or nothing where that is the authority's listed address.
-	// A worker shows its authority's TLS key, and takes the same passes.
+	// A worker shows its authority's TLS key, and takes the same auth tokens.
 	Addresses     []string `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

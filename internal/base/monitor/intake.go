@@ -68,7 +68,7 @@ func (m *IntakeMeter) Admit(rows int) (answered func()) {
 }
 
 // Refuse counts a call that found no room. The member's auth token must have been verified,
-// so that a stranger can neither grow the table nor pass for several members.
+// so that an unauthenticated client can neither grow the table nor pass for several members.
 func (m *IntakeMeter) Refuse(member string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

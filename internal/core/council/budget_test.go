@@ -43,7 +43,7 @@ func TestACycleSaysWhenNettingsBudgetBound(t *testing.T) {
 	for _, o := range hostile {
 		if status := w.Status(o); status.Reason == protocol.NettingBudget {
 			blamedOnTheBudget++
-			story.Want(t, "what was lacked", status.ShortfallAmount, protocol.Leg{})
+			story.Want(t, "the amount of the shortfall", status.ShortfallAmount, protocol.Leg{})
 		}
 	}
 	if cost.Excluded == 0 || cost.Excluded != blamedOnTheBudget || cost.Steps > cost.Budget {

@@ -189,7 +189,7 @@ func TestCarryThenReject(t *testing.T) {
 
 	w.Settle()
 	story.Want(t, "status", w.Status(poor), council.Status{State: council.Carried, Cycle: 1, ShortfallAmount: shortfall})
-	story.Want(t, "what the other lacked", w.Status(late).ShortfallAmount, protocol.Leg{Account: w.Account("dee", "BUND"), Amount: 5})
+	story.Want(t, "the other's shortfall", w.Status(late).ShortfallAmount, protocol.Leg{Account: w.Account("dee", "BUND"), Amount: 5})
 	w.Deposit("dee", "BUND", 5)
 	w.Settle()
 	story.Want(t, "status", w.Status(late), council.Status{State: council.Settled, Cycle: 2})

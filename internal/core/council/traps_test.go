@@ -197,7 +197,7 @@ func TestLostCertificate(t *testing.T) {
 	w.Holds("bob", cash, 100, 0)
 }
 
-// A whole ledger lies. It can stall a cycle, but cannot speak for the other
+// A whole ledger is Byzantine. It can stall a cycle, but cannot speak for the other
 // ledger's accounts, make the council spin, or leave the other ledger locked.
 func TestCorruptLedger(t *testing.T) {
 	w, _ := oneTrade(t)

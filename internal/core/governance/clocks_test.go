@@ -40,7 +40,7 @@ func TestSavedVotesExpireWithTheirRound(t *testing.T) {
 	w.Block(protocol.Council, saved...)
 	balanceChecked, _ := w.Council.BalanceChecked()
 	retentionCutoff, _ := w.Council.RetentionCutoff()
-	story.Want(t, "closed, surveyed and forgotten", []uint64{w.Council.Closed(), balanceChecked, uint64(retentionCutoff)}, []uint64{0, 0, 0})
+	story.Want(t, "closed, checked and forgotten", []uint64{w.Council.Closed(), balanceChecked, uint64(retentionCutoff)}, []uint64{0, 0, 0})
 	story.Want(t, "the shard's open cycle", w.Shards[0].Open(), 1)
 	story.Want(t, "whether the shard has forgotten today", w.Shards[0].Forgotten(cast.Today), false)
 

@@ -57,11 +57,11 @@ func readNoOpCharges(r *wire.Reader) (d noOpCharges) {
 // refillNoOpRows gives back this shard's part of what the cycle that has just closed was long enough to earn.
 func (s *Shard) refillNoOpRows() {
 	ms := s.net.Cutoff(s.closed).Sub(s.net.Opened(s.closed)).Milliseconds()
-	s.idle.repay(max(1, ms*noOpRowsPerSecond/1000/int64(s.net.Shards)))
+	s.noOps.repay(max(1, ms*noOpRowsPerSecond/1000/int64(s.net.Shards)))
 }
 
 // NoOpRowsLeft returns how many more rows that save nothing an origin may have ordered in this shard. It
 // is negative if batches that were under way together took more than was left.
 func (s *Shard) NoOpRowsLeft(origin int) int64 {
-	return max(noOpRowsAtOnce/int64(s.net.Shards), minNoOpRowsAtOnce) - s.idle[origin]
+	return max(noOpRowsAtOnce/int64(s.net.Shards), minNoOpRowsAtOnce) - s.noOps[origin]
 }

@@ -71,7 +71,7 @@ type Shard struct {
 	closed          uint64        // the last cycle that was cut
 	retentionCutoff protocol.Date // the oldest trade date that is remembered
 	open            span          // of the cycle after it
-	idle            noOpCharges
+	noOps           noOpCharges
 
 	// These only repeat what is in the records.
 	saved     runs  // in the open cycle
@@ -180,7 +180,7 @@ func (s *Shard) answer(hash protocol.Hash, data []byte) Answered {
 	for _, row := range filing.Passed {
 		filing.passedAnswers = append(filing.passedAnswers, answers[row])
 	}
-	s.idle.charge(batch.Origin, saved)
+	s.noOps.charge(batch.Origin, saved)
 	tree := protocol.NewTree(leaves)
 	summary := filing.summary(tree)
 	filing.hashes = s.open.accumulator(s.records).Extend(s.open.last-s.open.after, summary.Leaf())
@@ -281,7 +281,7 @@ func (s *Shard) Busy() bool { return false }
 
 // Snapshot implements machine.StateMachine.
 func (s *Shard) Snapshot() []byte {
-	return s.idle.append(wire.AppendUint(s.open.append(s.governance.Append(nil)), s.retentionCutoff))
+	return s.noOps.append(wire.AppendUint(s.open.append(s.governance.Append(nil)), s.retentionCutoff))
 }
 
 // Restore implements machine.StateMachine.
@@ -299,7 +299,7 @@ func (s *Shard) Restore(snapshot []byte) error {
 	s.governance, s.net, s.retentionCutoff = ch, ch.Network(), retentionCutoff
 	s.closed, s.open, s.saved, s.cancelled = ch.Closed(), open, saved, s.cancelledIn(open)
 	s.usage = usageOf(saved)
-	s.idle = idle
+	s.noOps = idle
 	clear(s.recent)
 	return nil
 }

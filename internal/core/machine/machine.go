@@ -114,8 +114,8 @@ func chunkKey(slot protocol.Slot, hash protocol.Hash) []byte {
 	return append(slotKey(keyChunk, slot), hash[:]...)
 }
 
-// Outlined returns what was published in a slot, without reading the chunks of long items.
-func Outlined(records Records, slot protocol.Slot) (s protocol.Claim, manifests Manifests, ok bool) {
+// PublishedManifests returns what was published in a slot, without reading the chunks of long items.
+func PublishedManifests(records Records, slot protocol.Slot) (s protocol.Claim, manifests Manifests, ok bool) {
 	manifests, ok = Lookup(records, slotKey(keyPublished, slot), func(r *wire.Reader) Manifests {
 		s = protocol.ReadClaim(r)
 		return wire.List(r, 1, protocol.ReadManifest)
@@ -130,7 +130,7 @@ func Chunk(records Records, slot protocol.Slot, hash protocol.Hash) ([]byte, boo
 
 // Published returns all that was published in a slot.
 func Published(records Records, slot protocol.Slot) (Bulletin, bool) {
-	s, manifests, ok := Outlined(records, slot)
+	s, manifests, ok := PublishedManifests(records, slot)
 	items, err := manifests.Items(func(hash protocol.Hash) ([]byte, error) {
 		if chunk, ok := Chunk(records, slot, hash); ok {
 			return chunk, nil

@@ -55,7 +55,7 @@ func (s *search) solve(contested []int32) {
 		s.flip(i)
 	}
 	// An undecided entry counts for its credits and not its debits, so an account
-	// that is short on these hopeful balances is short whatever comes next.
+	// that is short on these optimistic balances is short whatever comes next.
 	hope := slices.Clone(s.balance)
 	for _, i := range contested {
 		for _, t := range &s.entries[i] {

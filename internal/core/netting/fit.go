@@ -50,7 +50,7 @@ type Shortfall struct {
 	// left out.
 	//
 	// If the obligation would have fitted, and only the budget left it out, then
-	// nobody lacked anything, and Lacked and Account are both zero.
+	// nobody was short, and ShortfallAmount and Account are both zero.
 	ShortfallAmount int64
 }
 

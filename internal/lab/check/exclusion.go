@@ -7,15 +7,15 @@ import (
 	"korvane.example/korvane/internal/lab/workload"
 )
 
-// room is the least that each account can have had to spare in one cycle, once what settled is taken off.
+// headroom is the least that each account can have had to spare in one cycle, once what settled is taken off.
 // It counts only credits answered before the cut-off, and every debit sent before the commit was heard.
-type room struct {
+type headroom struct {
 	y     *cycle
 	index int
 	spare map[*book]sum
 }
 
-func (r room) of(b *book) sum {
+func (r headroom) of(b *book) sum {
 	spare, ok := r.spare[b]
 	if !ok {
 		spare = b.least(r.index, window{r.y.cutoffMs, r.y.applied(b.ledger()).toMs})
@@ -24,7 +24,7 @@ func (r room) of(b *book) sum {
 	return spare
 }
 
-func (r room) add(b *book, amount sum) { r.spare[b] = r.of(b).plus(amount) }
+func (r headroom) add(b *book, amount sum) { r.spare[b] = r.of(b).plus(amount) }
 
 // candidate is an obligation that a cycle left out.
 type candidate struct {
@@ -42,7 +42,7 @@ func (c *checker) checkExclusions(index int) {
 	if len(y.excluded) == 0 {
 		return
 	}
-	r := room{y, index, map[*book]sum{}}
+	r := headroom{y, index, map[*book]sum{}}
 	excluded := make([]candidate, len(y.excluded))
 	for n, i := range y.excluded {
 		excluded[n] = candidate{&c.obligations[i], c.transfers(i)}
@@ -94,7 +94,7 @@ func (c *checker) checkBoundCycles() {
 // checkEachExcluded finds obligations that would have fitted on their own. A cycle may leave out only as many of those as
 // it blamed on netting's budget, and must reject them with that reason. A record cannot show whether their parties had
 // spent their shares of the budget, since no member is told that. The audit checks it.
-func (c *checker) checkEachExcluded(r room, excluded []candidate) {
+func (c *checker) checkEachExcluded(r headroom, excluded []candidate) {
 	cycle, excuses := c.number(r.index), r.y.overBudget
 	for _, o := range excluded {
 		bonds, cash := o.transfers[0], o.transfers[1]
@@ -115,7 +115,7 @@ func (c *checker) checkEachExcluded(r room, excluded []candidate) {
 
 // checkMemberRule follows the cascade to find every member that can have been short, in whatever order they
 // were left out. It takes away what a short member would have delivered, and never gives back what it was owed.
-func (c *checker) checkMemberRule(r room, excluded []candidate, suspects []*book) {
+func (c *checker) checkMemberRule(r headroom, excluded []candidate, suspects []*book) {
 	// A member that settled anything was not treated as short.
 	settled, short := make([]bool, len(c.w.Members)), make([]bool, len(c.w.Members))
 	for _, i := range r.y.settled {

@@ -16,7 +16,7 @@ type group struct {
 
 var groups = []group{{workload.Authority, 7, 2}, {workload.TitleNet, 4, 1}, {workload.ReserveLedger, 4, 1}}
 
-// network is what partitions claim, since one heal ends them all.
+// network is the resource that partitions take, since one heal ends them all.
 const network = "network"
 
 func schedule(o Options) []workload.Fault {
@@ -56,8 +56,8 @@ type storm struct {
 
 // episode is something that can go wrong, and what it needs for itself meanwhile.
 type episode struct {
-	claims []string
-	play   func()
+	resources []string
+	play      func()
 }
 
 func newStorm(o Options) *storm {
@@ -77,8 +77,8 @@ func (s *storm) run() []workload.Fault {
 		s.random.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
 		for _, e := range deck {
 			s.nowMs += s.gapMs/2 + s.random.Int64N(s.gapMs)
-			for _, claim := range e.claims {
-				s.nowMs = max(s.nowMs, s.freeMs[claim])
+			for _, resource := range e.resources {
+				s.nowMs = max(s.nowMs, s.freeMs[resource])
 			}
 			// A cycle goes from cut to apply in the milliseconds after its cut-off, so many faults aim there.
 			if cutoffMs := (s.nowMs/s.cycleMs + 1) * s.cycleMs; cutoffMs-s.nowMs <= s.gapMs && s.random.IntN(3) > 0 {
@@ -90,8 +90,8 @@ func (s *storm) run() []workload.Fault {
 			}
 			s.lastMs = s.nowMs
 			e.play()
-			for _, claim := range e.claims {
-				s.freeMs[claim] = s.lastMs
+			for _, resource := range e.resources {
+				s.freeMs[resource] = s.lastMs
 			}
 		}
 	}

@@ -15,7 +15,7 @@ import (
 // Nodes come back on the ports that they had, so those must stay free while a
 // node is down. A cluster therefore takes a block that the kernel will not hand
 // out for outgoing connections, and listens on the block's first port for as
-// long as it is open. Other clusters see that and keep away, and the claim ends
+// long as it is open. Other clusters see that and keep away, and the reservation of the ports ends
 // with the process, however that ends.
 const (
 	firstPort = 12000
@@ -41,10 +41,10 @@ func (b *portBlock) address(kind int, id protocol.NodeID) string {
 
 func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
 
-// reservePorts claims the block of the previous address if it can, or else any.
+// reservePorts reserves the block of the previous address if it can, or else any.
 func reservePorts(previous string) (*portBlock, error) {
 	if a, err := netip.ParseAddrPort(previous); err == nil && a.Port() >= firstPort {
-		if b := claim(int(a.Port()) / blockSize * blockSize); b != nil {
+		if b := reserveBlock(int(a.Port()) / blockSize * blockSize); b != nil {
 			return b, nil
 		}
 	}
@@ -56,7 +56,7 @@ func reservePorts(previous string) (*portBlock, error) {
 			if careful && base+blockSize > low && base <= high {
 				continue
 			}
-			if b := claim(base); b != nil {
+			if b := reserveBlock(base); b != nil {
 				return b, nil
 			}
 		}
@@ -76,7 +76,7 @@ func LoopbackHosts() (hosts Hosts, _ io.Closer, _ error) {
 	return hosts, b, nil
 }
 
-func claim(base int) *portBlock {
+func reserveBlock(base int) *portBlock {
 	guard, err := net.Listen("tcp", loopback(base))
 	if err != nil {
 		return nil

@@ -220,7 +220,7 @@ func (r *replay) askStatus(ctx context.Context, rows []int32) (open []int32, err
 	return open, err
 }
 
-// rejectionReason returns the service's reason for a rejection, and after a shortfall who lacked what.
+// rejectionReason returns the service's reason for a rejection, and after a shortfall who was short of what.
 func rejectionReason(status client.Status) string {
 	if status.Reason == protocol.Shortfall {
 		return fmt.Sprintf("%s: %s", status.Reason, status.Shortfall)

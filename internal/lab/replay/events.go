@@ -121,8 +121,8 @@ func (r *replay) signEvent(i int) (err error) {
 	return err
 }
 
-// A gate holds back each release and draw until its reservation has been answered.
-type gate struct {
+// A barrier holds back each release and draw until its reservation has been answered.
+type barrier struct {
 	mu      sync.Mutex
 	waiting map[int][]int // by reservation
 	ready   []int
@@ -132,7 +132,7 @@ type gate struct {
 // sendEvents sends each event when it is due and free to go, and leaves the calls to the pacer.
 func (r *replay) sendEvents(ctx context.Context, p *pacer, answered *step) error {
 	events := r.w.Events[:len(r.events)] // Only the first driver has any.
-	g := &gate{waiting: map[int][]int{}, wake: make(chan struct{}, 1)}
+	g := &barrier{waiting: map[int][]int{}, wake: make(chan struct{}, 1)}
 	for next, sent, call := 0, 0, 0; sent < len(events); {
 		var due <-chan time.Time
 		if next < len(events) {
@@ -180,7 +180,7 @@ func (r *replay) sendEvents(ctx context.Context, p *pacer, answered *step) error
 }
 
 // place makes one call with events that all go to the group.
-func (r *replay) place(ctx context.Context, sender *client.Handle, group protocol.Group, part []int, g *gate, answered *step) error {
+func (r *replay) place(ctx context.Context, sender *client.Handle, group protocol.Group, part []int, g *barrier, answered *step) error {
 	var (
 		transactions []protocol.Transaction
 		requests     []protocol.Request
@@ -215,7 +215,7 @@ func (r *replay) place(ctx context.Context, sender *client.Handle, group protoco
 	return err
 }
 
-func (r *replay) noteResult(i int, result workload.Result, ms float64, g *gate, answered *step) {
+func (r *replay) noteResult(i int, result workload.Result, ms float64, g *barrier, answered *step) {
 	answered.done.Add(1)
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -50,7 +50,7 @@ func (w *world) planFaults() {
 		for _, i := range w.Perm(g.Size())[:g.Faults()] {
 			n := w.group(g)[i]
 			if n.byzantine = w.chance(50); n.byzantine {
-				w.note("liar", n.id)
+				w.note("Byzantine node", n.id)
 			}
 			n.forgetful = !n.byzantine
 		}
@@ -129,7 +129,7 @@ func (w *world) skewClocks() {
 	}
 }
 
-// heal ends all faults but the lying. Nodes that are down return by themselves.
+// heal ends all faults but the Byzantine ones. Nodes that are down return by themselves.
 func (w *world) heal() {
 	w.note("healing")
 	w.healed, w.weather = true, fair

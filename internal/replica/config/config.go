@@ -33,7 +33,7 @@ type Node struct {
 	Keys    Keys
 	// DataDir is absolute, and need not exist yet.
 	DataDir string
-	// ArchiveDir is where retired history goes. If it is empty, that is inside DataDir.
+	// ArchiveDir is where archived history goes. If it is empty, that is inside DataDir.
 	ArchiveDir string
 	// DebugListen is empty unless profiles are to be served.
 	PeerListen, APIListen, DebugListen string

@@ -144,14 +144,14 @@ func (e *engine) addDecided(d *decided) {
 // The methods below run on the consensus goroutine, or before it starts.
 
 // beforeHandling makes CometBFT count a vote that is part of a majority even if its
-// signer has sent us another. CometBFT does not log such claims, so its replay could
+// signer has sent us another. CometBFT does not log such reports, so its replay could
 // miss a majority, and a lock with it. Tying them to logged votes closes that gap.
 func (e *engine) beforeHandling(info *cmtcons.MsgInfo) {
 	if !strings.HasPrefix(info.PeerID, majority) {
 		return
 	}
 	if vote := voteIn(info); vote != nil && vote.Height == e.cs.Height {
-		// An unsigned vote is refused, but opens the round so that the claim can stick.
+		// An unsigned vote is refused, but opens the round so that the report can stick.
 		_, _ = e.cs.Votes.AddVote(&types.Vote{Type: vote.Type, Round: vote.Round}, p2p.ID(info.PeerID), false)
 		_ = e.cs.Votes.SetPeerMaj23(vote.Round, vote.Type, majority, vote.BlockID)
 	}

@@ -151,7 +151,7 @@ func TestPeriodsOutliveTheirBlocksAndTheirFiles(t *testing.T) {
 	c.start(c.nodes[2:]...)
 	c.converge()
 	if s := c.nodes[4].log.Load().Status(); s.Base == 1 {
-		t.Fatal("the wiped node did not have to jump")
+		t.Fatal("the wiped node did not need a state sync")
 	}
 	c.nodes[5].stop()
 	c.nodes[4].order(3, 100)

@@ -22,7 +22,7 @@ const (
 	kindPeriod                   // The record of a block that holds a handover.
 )
 
-// maxHeight keeps arithmetic on what a peer claims from overflowing.
+// maxHeight keeps arithmetic on what a peer reports from overflowing.
 const maxHeight = 1 << 46
 
 var errMalformed = errors.New("malformed message")

@@ -43,7 +43,7 @@ type Table struct {
 	posts   []Post
 }
 
-// New returns a crew from which nothing has been heard.
+// New returns the table of an authority whose workers have not reported yet.
 func New(shards int) *Table {
 	return &Table{workers: map[int]Worker{}, posts: slices.Repeat([]Post{{Holder: Nobody, Successor: Nobody}}, shards)}
 }

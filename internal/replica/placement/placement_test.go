@@ -69,7 +69,7 @@ func TestTheLogIsKeptForAWorkerOrForItsRebuilding(t *testing.T) {
 		want  uint64
 	}{
 		{"the worker is live", 0, peers(500, 500, 500, 500, 500, 500), 100},
-		{"it is away, and two peers lie", SilentAfter, peers(falsehood, falsehood, 700, 600, 500, 0), 500},
+		{"it is away, and two peers are Byzantine", SilentAfter, peers(falsehood, falsehood, 700, 600, 500, 0), 500},
 		{"too few peers have checkpoints", SilentAfter, peers(falsehood, falsehood, 700, 600, 0, 0), 0},
 		{"a peer has left the shard out", SilentAfter, append(peers(falsehood, falsehood, 700, 600), Routes{}), 0},
 		{"the other shard is behind", SilentAfter, peers(falsehood, falsehood, 990, 990, 990), 900},
@@ -117,7 +117,7 @@ func TestMessagesSurviveTheWire(t *testing.T) {
 	}
 }
 
-// FuzzRoutes gives the crew anything that a Byzantine peer could call its routes.
+// FuzzRoutes gives the table anything that a Byzantine peer could call its routes.
 func FuzzRoutes(f *testing.F) {
 	f.Add(Routes{Places: []Place{{1, "p:1", "a:1"}}, Posts: []Post{{1, 2, 3}, {Nobody, 0, 1 << 63}}}.Append(nil))
 	f.Add([]byte{MaxWorker, 1})

@@ -2,8 +2,8 @@
 // report to the council process, which gives each shard to one of them, and tells
 // them and the other authorities. The package is pure: it is told the time.
 //
-// The council process counts as worker 0, so an authority that is one process is a
-// crew of one.
+// The council process counts as worker 0, so an authority that is one process has
+// only that worker.
 package placement
 
 import (

@@ -47,7 +47,7 @@ func TestAQuorumAttestsOnce(t *testing.T) {
 func TestDuplicateSigners(t *testing.T) {
 	c := count{cast: cast.New()}
 	if c.hear(commit, 0, 1, 2, 3, 3, 3, 0); c.completed != 0 || len(c.equivocated) != 0 {
-		t.Fatal("a repeated share counted, or was taken for a lie")
+		t.Fatal("a repeated share counted, or was taken for an equivocation")
 	}
 }
 

@@ -83,7 +83,7 @@ func (m *Transport) newPeer(at int, to Peer) *peer {
 	return p
 }
 
-// start needs mesh.linking.
+// start needs Transport.linking.
 func (p *peer) start() {
 	if p.Address == "" || p.ctx.Err() != nil {
 		return

@@ -284,7 +284,7 @@ func (m *Transport) Alive(peer int) bool {
 	return p.connected.Load() && p.silence.Load() < aliveTicks
 }
 
-// keepTime is the one timer of a healthy mesh, so an idle node seldom wakes.
+// keepTime is the one timer of a healthy transport, so an idle node seldom wakes.
 func (m *Transport) keepTime() {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()

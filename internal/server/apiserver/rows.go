@@ -32,25 +32,27 @@ func Sure(net *protocol.Network, authToken *pb.Pass, reason protocol.Reason) pro
 	return reason
 }
 
-// Claims lets one row at a time with each id be on its way from this node to the log. Only the first row
+// InFlight lets one row at a time with each id be on its way from this node to the log. Only the first row
 // with an id counts against its signer's quota, and every node would check the signatures of all the others.
-type Claims[R Row] struct {
+type InFlight[R Row] struct {
 	// ID returns the id that a row's signer gave it.
 	ID   func(*R) string
-	rows sync.Map // a *R for each claimKey
+	rows sync.Map // a *R for each inFlightKey
 }
 
-type claimKey struct{ signer, id string }
+type inFlightKey struct{ signer, id string }
 
-func (c *Claims[R]) key(row *R) claimKey { return claimKey{signer: (*row).Signer(), id: c.ID(row)} }
+func (c *InFlight[R]) key(row *R) inFlightKey {
+	return inFlightKey{signer: (*row).Signer(), id: c.ID(row)}
+}
 
-// claim reports whether this row is the one to submit for its id. If so it holds the place until release.
-func (c *Claims[R]) claim(row *R) bool {
+// acquire reports whether this row is the one to submit for its id. If so it holds the place until release.
+func (c *InFlight[R]) acquire(row *R) bool {
 	holder, _ := c.rows.LoadOrStore(c.key(row), row)
 	return holder == row
 }
 
-func (c *Claims[R]) release(rows []R) {
+func (c *InFlight[R]) release(rows []R) {
 	for i := range rows {
 		c.rows.CompareAndDelete(c.key(&rows[i]), &rows[i])
 	}
@@ -59,7 +61,7 @@ func (c *Claims[R]) release(rows []R) {
 // Decide has the log order each row in which check finds no fault, and waits for all their results.
 // Look says whether a state machine has seen a row, and gives its result once there is one. Decide
 // calls leave when the work is over.
-func Decide[R Row, M Governed[Out], Out any](ctx context.Context, n *replica.Node, f *replica.Follower[M, Out], claims *Claims[R], authToken *pb.Pass,
+func Decide[R Row, M Governed[Out], Out any](ctx context.Context, n *replica.Node, f *replica.Follower[M, Out], inFlight *InFlight[R], authToken *pb.Pass,
 	rows []R, check func(*protocol.Network) []protocol.Reason, look func(M, *R) (result *pb.Result, ordered bool), leave func()) ([]*pb.Result, error) {
 	var net *protocol.Network
 	f.View(func(m M) { net = m.Network() })
@@ -89,7 +91,7 @@ func Decide[R Row, M Governed[Out], Out any](ctx context.Context, n *replica.Nod
 		for some := range slices.Chunk(open, RowsPerView) {
 			f.View(func(m M) {
 				for _, i := range some {
-					if _, ordered := follow(m, i); !ordered && claims.claim(&rows[i]) {
+					if _, ordered := follow(m, i); !ordered && inFlight.acquire(&rows[i]) {
 						entry.Items = append(entry.Items, rows[i].Append(nil))
 					}
 				}
@@ -119,14 +121,14 @@ func Decide[R Row, M Governed[Out], Out any](ctx context.Context, n *replica.Nod
 	}
 	err := Insist(ctx, submit, await)
 	if err == nil {
-		claims.release(rows)
+		inFlight.release(rows)
 		leave()
 		return results, nil
 	}
 	// Rows that this call set going keep their room, or hanging up would lift the limit.
 	go func() {
 		defer leave()
-		defer claims.release(rows)
+		defer inFlight.release(rows)
 		if submitted {
 			_ = Insist(context.WithoutCancel(ctx), submit, await)
 		}

@@ -56,16 +56,16 @@ func (a *allowances) current(caller string, now time.Time) float64 {
 }
 
 // charge notes how many of a call's ordered rows saved something, and how many did not.
-func (a *allowances) charge(caller string, saved, idle int, now time.Time) {
-	if saved == 0 && idle > 0 {
-		idle = max(idle, noOpCallRows)
+func (a *allowances) charge(caller string, saved, noOp int, now time.Time) {
+	if saved == 0 && noOp > 0 {
+		noOp = max(noOp, noOpCallRows)
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.byCaller == nil {
 		a.byCaller = map[string]allowance{}
 	}
-	rows := a.current(caller, now) + float64(saved-idle)
+	rows := a.current(caller, now) + float64(saved-noOp)
 	a.byCaller[caller] = allowance{rows: min(rows, maxAllowance), asOf: now}
 }
 
@@ -77,22 +77,22 @@ func usableAllowance(allowance int, originLeft int64) int {
 	return allowance
 }
 
-// claims are the rows under way that needed no allowance, because they would have saved something when they were screened.
+// exemptions are the rows under way that needed no allowance, because they would have saved something when they were screened.
 //
 // Such a row may still save nothing, if other rows are ordered first. Each of those that saves something gives every
-// origin one row of its budget back. The claims are limited so that they cannot lose more than that.
-type claims struct {
+// origin one row of its budget back. The exemptions are limited so that they cannot lose more than that.
+type exemptions struct {
 	mu         sync.Mutex
 	identities map[protocol.Identity]bool
 	byParty    map[string]int64
 }
 
-// claim reports whether a row may go without an allowance. If so it holds the row's place until release.
+// exempt reports whether a row may go without an allowance. If so it holds the row's place until release.
 //
 // An identity has one place, since one saved cancellation would leave both an obligation and its cancellation with nothing to save.
 // A member has places for half of its headroom, since one saved obligation takes headroom from two members.
-func (d *batcher) claim(p *parcel, o *protocol.Obligation, headroom [2]int64) bool {
-	c := &d.claims
+func (d *batcher) exempt(p *parcel, o *protocol.Obligation, headroom [2]int64) bool {
+	c := &d.exemptions
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.identities[o.Identity] || 2*c.byParty[o.Buyer] >= headroom[0] || 2*c.byParty[o.Seller] >= headroom[1] {
@@ -105,12 +105,12 @@ func (d *batcher) claim(p *parcel, o *protocol.Obligation, headroom [2]int64) bo
 	c.identities[o.Identity] = true
 	c.byParty[o.Buyer]++
 	c.byParty[o.Seller]++
-	p.claims = append(p.claims, o.Identity)
+	p.exemptions = append(p.exemptions, o.Identity)
 	return true
 }
 
 func (d *batcher) release(identities []protocol.Identity) {
-	c := &d.claims
+	c := &d.exemptions
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, identity := range identities {
@@ -123,7 +123,7 @@ func (d *batcher) release(identities []protocol.Identity) {
 // screen takes out of a parcel the rows that are not worth storing, and tells refuse why. Those are the rows that a
 // member's limit would keep out, and the rows that save nothing once their caller's allowance is spent.
 // It returns what is left of the allowance. Usually neither is near, and no row is looked at.
-// The caller must release the parcel's claims once its batch is done.
+// The caller must release the parcel's exemptions once its batch is done.
 func (d *batcher) screen(p *parcel, allowance int, refuse func(row int, reason protocol.Reason)) int {
 	usable := usableAllowance(allowance, d.noOpRowsLeft[d.node.ID.Index()].Load())
 	if usable >= len(p.rows) && !d.limitReached.Load() {
@@ -136,7 +136,7 @@ func (d *batcher) screen(p *parcel, allowance int, refuse func(row int, reason p
 				switch reason, saves := shard.Preview(&p.obligations[i], p.configVersion); {
 				case reason == protocol.ObligationLimit:
 					refuse(p.rows[i], reason)
-				case saves && d.claim(p, &p.obligations[i], shard.Headroom(&p.obligations[i])):
+				case saves && d.exempt(p, &p.obligations[i], shard.Headroom(&p.obligations[i])):
 					kept = append(kept, i)
 				case usable > 0:
 					usable--

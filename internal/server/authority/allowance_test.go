@@ -53,15 +53,15 @@ func TestOnlyOneCopyOfANewRowIsLetInWithoutAnAllowance(t *testing.T) {
 	var first, second parcel
 	ample := [2]int64{100, 100}
 	row := protocol.Obligation{Identity: protocol.Identity{Buyer: "ada", Seller: "bob", TradeID: "1"}}
-	if !d.claim(&first, &row, ample) || d.claim(&first, &row, ample) || d.claim(&second, &row, ample) || d.claim(&second, new(row.Cancellation()), ample) {
+	if !d.exempt(&first, &row, ample) || d.exempt(&first, &row, ample) || d.exempt(&second, &row, ample) || d.exempt(&second, new(row.Cancellation()), ample) {
 		t.Error("the row was kept out, or a copy or its cancellation was let in beside it")
 	}
-	d.release(first.claims)
-	if !d.claim(&second, &row, ample) {
+	d.release(first.exemptions)
+	if !d.exempt(&second, &row, ample) {
 		t.Error("the row cannot be sent again after its batch was given up")
 	}
-	d.release(second.claims)
-	if !d.claim(&second, new(row.Cancellation()), ample) {
+	d.release(second.exemptions)
+	if !d.exempt(&second, new(row.Cancellation()), ample) {
 		t.Error("the cancellation cannot follow the row")
 	}
 }
@@ -82,13 +82,13 @@ func TestRacingAnotherAuthorityCannotSpendTheBudgetOfNoOpRows(t *testing.T) {
 		obligation := w.NewTrade("ada", "bob", "GILT", 1, 1)
 		cancellation := w.Obligation(obligation.Cancellation())
 		for _, row := range []protocol.Obligation{obligation, cancellation} {
-			if _, saves := shard.Preview(&row, 0); saves && d.claim(&p, &row, shard.Headroom(&row)) {
+			if _, saves := shard.Preview(&row, 0); saves && d.exempt(&p, &row, shard.Headroom(&row)) {
 				admitted = append(admitted, row)
 			}
 		}
 		w.Submit(cancellation)
 		w.Submit(admitted...)
-		d.release(p.claims)
+		d.release(p.exemptions)
 	}
 	story.Want(t, "the budget after ten lost races", shard.NoOpRowsLeft(0), before)
 }
@@ -112,7 +112,7 @@ func TestRacingTheObligationLimitCannotSpendTheBudgetOfNoOpRows(t *testing.T) {
 	var admitted []protocol.Obligation
 	for _, buyer := range slices.Repeat([]string{"ada", "bob"}, 5*limit) {
 		row := w.NewTrade(buyer, "cyd", "GILT", 1, 1)
-		if _, saves := shard.Preview(&row, 0); saves && d.claim(&p, &row, shard.Headroom(&row)) {
+		if _, saves := shard.Preview(&row, 0); saves && d.exempt(&p, &row, shard.Headroom(&row)) {
 			admitted = append(admitted, row)
 		}
 	}
@@ -124,7 +124,7 @@ func TestRacingTheObligationLimitCannotSpendTheBudgetOfNoOpRows(t *testing.T) {
 		t.Errorf("%d rows were let in, and the budget went from %d to %d", len(admitted), before, left)
 	}
 	cancellation := w.Obligation(retried.Cancellation())
-	if !d.claim(&p, &cancellation, shard.Headroom(&cancellation)) {
+	if !d.exempt(&p, &cancellation, shard.Headroom(&cancellation)) {
 		t.Error("a member at its limit cannot cancel")
 	}
 }

@@ -50,7 +50,7 @@ type batcher struct {
 	closed         atomic.Uint64                      // the last cycle that the shard has cut
 	limitReached   atomic.Bool                        // some member has used up its limit of obligations in the open cycle
 	noOpRowsLeft   [protocol.Authorities]atomic.Int64 // of each origin, by the shard
-	claims         claims
+	exemptions     exemptions
 
 	mu      sync.Mutex
 	filling []*batch                        // not yet sent; only the last of each configuration version is added to
@@ -70,7 +70,7 @@ type batch struct {
 	ordered  chan struct{} // closed once answered is set
 	answered intake.Answered
 	done     chan struct{} // closed once attestation is set, or it is given up
-	// attestation is empty if this node jumped over the batch to a checkpoint, and so never saw its answers,
+	// attestation is empty if a state sync took this node past the batch, and so never saw its answers,
 	// or if it gave up the shard meanwhile, or the batch lapsed.
 	attestation protocol.Attestation
 }

@@ -12,7 +12,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A lookahead keeps governance level with the log. The council takes no block while it nets, so
+// A lookahead keeps governance caught up with the log. The council takes no block while it nets, so
 // ballots, motions and amendments are answered from a [council.Lookahead] that reads those blocks
 // for itself. It works only when asked, reads each block at most once, and keeps nothing on disk.
 type lookahead struct {

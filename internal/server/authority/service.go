@@ -35,7 +35,7 @@ type service struct {
 	submissions, requests, reads *apiserver.Limiter
 	// Reads may wait for the council, which intake never does, so they have cores of their own.
 	requestCores, readCores *apiserver.Cores
-	requestClaims           *apiserver.Claims[protocol.Request]
+	requestsInFlight        *apiserver.InFlight[protocol.Request]
 	allowances              allowances
 	attestationRates        sync.Map // a *rate.Limiter for each caller
 }
@@ -48,7 +48,7 @@ func newService(a *authority) *service {
 		requests:     apiserver.NewLimiter(a.node, 32<<10).Share(2 * api.MaxRequests),
 		reads:        apiserver.NewLimiter(a.node, 128<<10).Share(32 << 10),
 		requestCores: apiserver.NewCores(0.5), readCores: apiserver.NewCores(0.5),
-		requestClaims: &apiserver.Claims[protocol.Request]{ID: func(q *protocol.Request) string { return q.ID }},
+		requestsInFlight: &apiserver.InFlight[protocol.Request]{ID: func(q *protocol.Request) string { return q.ID }},
 	}
 }
 
@@ -57,7 +57,7 @@ type parcel struct {
 	configVersion uint32
 	rows          []int
 	obligations   []protocol.Obligation
-	claims        []protocol.Identity
+	exemptions    []protocol.Identity
 	batcher       *batcher
 	batch         *batch
 	first         int // where they start in the batch
@@ -116,7 +116,7 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 				continue
 			}
 			p.batch, p.first = s.batchers[shard].add(p.configVersion, p.obligations)
-			sent = append(sent, parcel{rows: p.rows, claims: p.claims, batcher: s.batchers[shard], batch: p.batch, first: p.first})
+			sent = append(sent, parcel{rows: p.rows, exemptions: p.exemptions, batcher: s.batchers[shard], batch: p.batch, first: p.first})
 		}
 	}
 
@@ -126,7 +126,7 @@ func (s *service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 		saved, ordered := 0, 0
 		for _, p := range sent {
 			<-p.batch.done
-			p.batcher.release(p.claims)
+			p.batcher.release(p.exemptions)
 			ordered += len(p.rows)
 			saved += p.saved()
 		}
@@ -409,7 +409,7 @@ func (s *service) Reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.
 	check := func(net *protocol.Network) []protocol.Reason {
 		return apiserver.Map(s.requestCores, request.Pass.Member, requests, net.CheckRequests)
 	}
-	results, err := apiserver.Decide(ctx, s.node, s.council, s.requestClaims, request.Pass, requests, check, func(c *council.Council, q *protocol.Request) (*pb.Result, bool) {
+	results, err := apiserver.Decide(ctx, s.node, s.council, s.requestsInFlight, request.Pass, requests, check, func(c *council.Council, q *protocol.Request) (*pb.Result, bool) {
 		reason, ordered, final := c.Answer(q)
 		if !ordered && c.Postponed(q) {
 			return &pb.Result{Refusal: api.Refusal(protocol.QuotaSpent, "")}, true

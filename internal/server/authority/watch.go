@@ -132,7 +132,7 @@ func (w *watch) run(ctx context.Context) error {
 			for _, member := range story.Netting.Spenders {
 				names = append(names, n.Net().MemberName(member))
 			}
-			n.Log.Warn("netting's budget bound", "cycle", cycle, "spenders", names, "left_out", story.Netting.Excluded, "steps", story.Netting.Steps)
+			n.Log.Warn("netting's budget bound", "cycle", cycle, "spenders", names, "excluded", story.Netting.Excluded, "steps", story.Netting.Steps)
 		}
 		if took, ok := times.Finality(n.Net().Cutoff(cycle)); ok {
 			finality.Observe(took.Seconds())

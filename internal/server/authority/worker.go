@@ -14,7 +14,7 @@ import (
 // reportTimeout ends a report that the council process sits on.
 const reportTimeout = 5 * time.Second
 
-// work is a worker's side of the crew. It reports, and does as it is told.
+// work is a worker's side of shard placement. It reports, and does as it is told.
 func (a *authority) work(ctx context.Context) error {
 	n, c := a.node, a.node.Config
 	report := placement.Report{Place: placement.Place{Worker: c.Worker, Peer: c.PeerAddress, API: c.APIAddress}}

@@ -29,7 +29,7 @@ type service struct {
 	books                        *follower
 	transactions, reads, watches *apiserver.Limiter
 	transactionCores, readCores  *apiserver.Cores
-	claims                       *apiserver.Claims[protocol.Transaction]
+	inFlight                     *apiserver.InFlight[protocol.Transaction]
 }
 
 func newService(n *replica.Node, books *follower) *service {
@@ -39,7 +39,7 @@ func newService(n *replica.Node, books *follower) *service {
 		transactions: apiserver.NewLimiter(n, 32<<10).Share(2 * api.MaxRequests),
 		reads:        apiserver.NewLimiter(n, 16<<10).Share(1 << 10), watches: apiserver.NewLimiter(n, 32<<10).Share(4 << 10),
 		transactionCores: apiserver.NewCores(0.5), readCores: apiserver.NewCores(0.5),
-		claims: &apiserver.Claims[protocol.Transaction]{ID: func(o *protocol.Transaction) string { return o.ID }},
+		inFlight: &apiserver.InFlight[protocol.Transaction]{ID: func(o *protocol.Transaction) string { return o.ID }},
 	}
 }
 
@@ -65,7 +65,7 @@ func (s *service) PlaceOrders(ctx context.Context, request *pb.PlaceOrdersReques
 			return net.CheckTransactions(s.node.Group, some)
 		})
 	}
-	results, err := apiserver.Decide(ctx, s.node, s.books, s.claims, request.Pass, transactions, check, func(l *ledger.Ledger, o *protocol.Transaction) (*pb.Result, bool) {
+	results, err := apiserver.Decide(ctx, s.node, s.books, s.inFlight, request.Pass, transactions, check, func(l *ledger.Ledger, o *protocol.Transaction) (*pb.Result, bool) {
 		answer, ok := l.Answer(o)
 		if !ok && l.Postponed(o) {
 			return &pb.Result{Refusal: api.Refusal(protocol.QuotaSpent, "")}, true

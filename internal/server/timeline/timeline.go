@@ -146,7 +146,7 @@ func (r *Recorder) Observe(o council.Overview, now time.Time, live bool) (finish
 	return finished
 }
 
-// Restart takes the state of a council that has jumped to a checkpoint.
+// Restart takes the state of a council that has synced its state to a checkpoint.
 func (r *Recorder) Restart(o council.Overview, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

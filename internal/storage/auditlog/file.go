@@ -121,7 +121,7 @@ type Block struct {
 // Len returns the number of entries. On a true audit log, Load returns them all to its state machine.
 func (b *Block) Len() int { return len(b.entries) }
 
-// Attestations returns what the entries claim, not yet verified.
+// Attestations returns the entries' attestations, not yet verified.
 func (b *Block) Attestations() (list []protocol.Attestation) {
 	for _, data := range b.entries {
 		if e, _ := machine.ParseEntry(data); len(e.Shares) > 0 {

@@ -64,7 +64,7 @@ func MkdirAll(dir string) error {
 	return SyncDir(parent)
 }
 
-// Lock claims dir until the result is closed or the process ends. It fails at
+// Lock locks dir until the result is closed or the process ends. It fails at
 // once with ErrLocked if dir is already claimed, even by this process.
 func Lock(dir string) (io.Closer, error) {
 	// Locking the directory itself leaves no file to delete by mistake.

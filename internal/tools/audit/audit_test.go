@@ -299,8 +299,8 @@ func TestAnAnchorDoesNotVouchForAnotherHistory(t *testing.T) {
 	}
 	// auditRecordsAt returns where the audit records of a file begin, which is after its title, the network's id and the signed head.
 	auditRecordsAt := func(data []byte) int {
-		const anchorAt = len("korvane tape 1\n") + len(protocol.Hash{})
-		return anchorAt + 4 + int(binary.BigEndian.Uint32(data[anchorAt:]))
+		const signedHeadAt = len("korvane tape 1\n") + len(protocol.Hash{})
+		return signedHeadAt + 4 + int(binary.BigEndian.Uint32(data[signedHeadAt:]))
 	}
 	genuine, forged := history(10), history(11)
 	e := exportOf(t, forged)

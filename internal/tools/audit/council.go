@@ -285,7 +285,7 @@ func spent(cost council.Netting, member protocol.Member) bool {
 // noteBudget holds a cycle's summary against the outcomes that blame netting's budget, and notes a cycle in which it bound.
 func (c *councilAudit) noteBudget(cost council.Netting, excluded uint64) error {
 	if cost.Steps > cost.Budget || cost.Excluded != excluded {
-		return fmt.Errorf("netting took %d steps of %d and its budget left out %d obligations, where the cycle says %d", cost.Steps, cost.Budget, excluded, cost.Excluded)
+		return fmt.Errorf("netting took %d steps of %d and its budget excluded %d obligations, where the cycle says %d", cost.Steps, cost.Budget, excluded, cost.Excluded)
 	}
 	if cost.Bound() {
 		b := BoundCycle{Cycle: c.cycle, Excluded: excluded}

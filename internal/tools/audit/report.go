@@ -62,7 +62,7 @@ type Figures struct {
 type BoundCycle struct {
 	Cycle    uint64   `json:"cycle"`
 	Spenders []string `json:"spenders"`
-	// Excluded counts their obligations that were left out though they would have fitted.
+	// Excluded counts their obligations that were excluded though they would have fitted.
 	Excluded uint64 `json:"left_out"`
 }
 

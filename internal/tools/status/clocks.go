@@ -9,7 +9,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// maxClockError is how far a node's time may be from the observer's, beyond the time that the survey took.
+// maxClockError is how far a node's time may be from the observer's, beyond the time that asking the nodes took.
 const maxClockError = 10 * time.Second
 
 // maxWaitForOrigin is how far off the first cycle may be before that looks like a mistake.

@@ -16,7 +16,7 @@ func TestWrongClocksAreReported(t *testing.T) {
 		state  State
 		says   string // in a warning or the headline; if it is empty there must be no warning
 	}{
-		"a slow survey is no wrong clock": {state: Settling, change: func(s *observations) {
+		"a slow round of asking is no wrong clock": {state: Settling, change: func(s *observations) {
 			s.took = time.Minute
 			s.infos[0].Now = s.at.Add(time.Minute)
 			s.edit(0, 6, func(i *client.Info) { i.Opened = s.at.Add(time.Minute) })

@@ -46,7 +46,7 @@ func TestAKeyIsKeptUntilAQuorumIsPastItsHandover(t *testing.T) {
 			s.infos[first].LogEpoch = 1
 			s.infos[last].LogEpoch = 1 << 30
 		}, false, Settling},
-		"one of the three has lied before": {func(s *observations) {
+		"one of the three has equivocated before": {func(s *observations) {
 			s.kill(seat)
 			s.equivocated[last] = true
 		}, false, Stalled},

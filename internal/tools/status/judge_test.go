@@ -59,7 +59,7 @@ func TestJudge(t *testing.T) {
 		"four and three": {func(s *observations) {
 			s.edit(0, 3, func(i *client.Info) { clear(i.Hears[4:7]) })
 		}, Stalled, -1, "0 1 2 3 - - -  4 cut off, 5 cut off, 6 cut off"},
-		"behind, new, strange and incriminated": {func(s *observations) {
+		"behind, new, of another genesis and equivocating": {func(s *observations) {
 			s.infos[0].SettledCycle, s.infos[1].Signing, s.infos[7].GenesisHash[0], s.equivocated[11] = 8, false, 1, true
 		}, Settling, 0, "authority/0 (behind), authority/1 (catching up)"},
 		"a ledger has not applied a commit": {func(s *observations) {

@@ -12,7 +12,7 @@ func (r *Report) addJunk(s *observations) {
 		g := accused.Group()
 		reporters := nodesOf(g, func(id protocol.NodeID) bool { return s.infos[id].JunkProposers[accused] })
 		if len(reporters) > g.Faults() {
-			r.Warnings = append(r.Warnings, fmt.Sprintf("%s has proposed junk, by the word of %d nodes of its group. Their logs say what it was.", accused, len(reporters)))
+			r.Warnings = append(r.Warnings, fmt.Sprintf("%s has proposed junk, according to %d nodes of its group. Their logs say what it was.", accused, len(reporters)))
 		}
 	}
 }

@@ -19,7 +19,7 @@ import (
 // spoilBulk gives nobody a blob, a list of items or a checkpoint as it is. It offers
 // a checkpoint that does not exist, and keeps its batches from two honest authorities.
 func spoilBulk(l *adversary) {
-	names := map[transport.Topic]string{replica.TopicBlobs: "blob", replica.TopicItems: "items", replica.TopicChunk: "piece", replica.TopicCheckpoint: "checkpoint", replica.TopicLog: "blocks"}
+	names := map[transport.Topic]string{replica.TopicBlobs: "blob", replica.TopicItems: "items", replica.TopicChunk: "chunk", replica.TopicCheckpoint: "checkpoint", replica.TopicLog: "blocks"}
 	var turns [256]atomic.Uint32
 	l.replying = append(l.replying, func(topic transport.Topic, _, reply []byte) []byte {
 		switch {

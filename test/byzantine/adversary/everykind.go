@@ -98,8 +98,8 @@ func (l *adversary) catalogue() *catalogue {
 		return reply
 	})
 	c.add(replica.TopicLog, true, frame(kindRequest, []byte{7: 1}))
-	for _, machine := range []string{"council", "shard-0", "ledger"} {
-		c.add(replica.TopicOffers, true, []byte(machine))
+	for _, stateMachine := range []string{"council", "shard-0", "ledger"} {
+		c.add(replica.TopicOffers, true, []byte(stateMachine))
 	}
 	c.add(replica.TopicHandovers, true, wire.AppendUint(nil, 0))
 	c.add(authority.TopicTerms, true, append(wire.AppendUint([]byte{0, 1, 0}, 1<<16), 0, 0))

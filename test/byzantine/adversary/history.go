@@ -22,7 +22,7 @@ func (s falseHistory) signed(claim protocol.Claim) []byte {
 	return protocol.Attestation{Claim: claim, Shares: []protocol.SignatureShare{share}}.Append(nil)
 }
 
-// SignTape has an authority claim an audit log that is far too long, and a replica one that is empty.
+// SignTape has an authority report an audit log that is far too long, and a replica one that is empty.
 func (s falseHistory) SignTape(context.Context, *pb.SignTapeRequest) (*pb.SignTapeResponse, error) {
 	var head auditlog.Head
 	if s.group == protocol.Council {
@@ -50,7 +50,7 @@ func (w auditLogWriter) Write(data []byte) (int, error) {
 
 // GetOutcomeProof makes up a cycle in which the obligation settled. Every path is right, and only the quorum is missing.
 func (s falseHistory) GetOutcomeProof(_ context.Context, request *pb.GetOutcomeProofRequest) (*pb.GetOutcomeProofResponse, error) {
-	s.told("false-conclusion")
+	s.told("false-outcome")
 	o := protocol.Obligation{Identity: api.ToIdentity(request.Identity), ISIN: s.net.Securities[0], Quantity: 1, Cash: 1}
 	proof := cast.ForgeOutcome(s.net, o, 1)
 	proof.Commits[0] = s.certify(proof.Commits[0].Proposal)

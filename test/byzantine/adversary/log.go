@@ -110,7 +110,7 @@ func (l *adversary) refill(p *proposal, entries [][]byte) (messages [][]byte) {
 }
 
 // propose replaces the entries of the node's own proposals, for the peers that are
-// misled. It tells lie+"-ordered" when the group builds on such a block.
+// misled. It logs attack+"-ordered" when the group builds on such a block.
 func (l *adversary) propose(attack string, misled func(protocol.NodeID) bool, fill func(honest [][]byte) [][]byte) {
 	var mu sync.Mutex
 	var last []byte // the signature of the last honest proposal
@@ -182,7 +182,7 @@ func (l *adversary) oldEntries() *scrapbook[[]byte] {
 	return entries
 }
 
-// honest knows that the tests let the first nodes of a group lie.
+// honest knows that the tests make the first nodes of a group Byzantine.
 func (l *adversary) honest(id protocol.NodeID) bool { return id.Index() >= id.Group().Faults() }
 
 // thefts returns rows that move the first member's holdings to the second, under a

@@ -37,7 +37,7 @@ var attacks = map[string]func(*adversary){
 	"equivocate":  equivocate,
 	"censor":      censor,
 	"junk":        proposeJunk,
-	"swamp":       flood,
+	"flood":       flood,
 	"litter":      litter,
 	"echo-batch":  echoBatch,
 	"echo-long":   echoLongEntry,
@@ -60,7 +60,7 @@ var attacks = map[string]func(*adversary){
 	"readings":    misreadClock,
 }
 
-// atWorkers lists the attacks that a worker can tell. The rest need the log or the council.
+// atWorkers lists the attacks that a worker can make. The rest need the log or the council.
 var atWorkers = []string{"answers", "replay", "noise", "blobs", "shards", "drain", "hoard"}
 
 func main() {
@@ -134,7 +134,7 @@ func (l *adversary) told(attack string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.counts[attack]++; bits.OnesCount(l.counts[attack]) == 1 {
-		l.log.Info("told", "lie", attack, "times", l.counts[attack])
+		l.log.Info("told", "attack", attack, "times", l.counts[attack])
 	}
 }
 

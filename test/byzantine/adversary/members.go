@@ -39,7 +39,7 @@ func deceiveMembers(l *adversary) {
 		if err == nil {
 			l.breach("another node took the auth token of %q", authToken.Member)
 		} else if api.ReasonOf(err) == protocol.BadPass {
-			l.told("stolen-pass")
+			l.told("stolen-token")
 		}
 		if key, err := config.ReadKey(filepath.Join(l.DataDir, "..", "..", "members", authToken.Member+".key")); err == nil {
 			p := protocol.AuthToken{Member: authToken.Member, Group: l.group, Expires: authToken.ExpiresMs}

@@ -73,8 +73,8 @@ func sendNoise(l *adversary) {
 		}
 		l.tell("signed-noise", replica.TopicShare, signed.Encode(), protocol.Groups[:]...)
 
-		machines := []string{"council", "shard-0", "ledger", "../log", ""}
-		name := machines[random.IntN(len(machines))]
+		stateMachines := []string{"council", "shard-0", "ledger", "../log", ""}
+		name := stateMachines[random.IntN(len(stateMachines))]
 		for topic, request := range map[transport.Topic][]byte{
 			replica.TopicLog:        frame(kindRequest, binary.BigEndian.AppendUint64(nil, number())),
 			replica.TopicWant:       wire.AppendUint(slot.Append(nil), random.IntN(70)),

@@ -7,7 +7,7 @@ import (
 	"korvane.example/korvane/internal/replica"
 )
 
-// misreadClock has a replica claim, before its honest peers have spoken, that each of its ledger's first blocks was
+// misreadClock has a replica report, before its honest peers have spoken, that each of its ledger's first blocks was
 // applied a day early or a day late. It also repeats its claims, inflates them, and signs for the next replica.
 func misreadClock(l *adversary) {
 	const blocks = 48

@@ -1,7 +1,7 @@
 // Command dropping is a node that loses chosen messages, so that a test can put a cluster in a
 // state that it would otherwise have to catch in passing. It alters and invents nothing.
 //
-// The file "gag", beside its data folder, says what to lose. Until there is one, KORVANE_DROP
+// The file "drop", beside its data folder, says what to lose. Until there is one, KORVANE_DROP
 // does. With neither it is korvane node.
 //
 //	lone HEIGHT    nobody learns from it that this block is decided, or that it voted to decide it
@@ -44,7 +44,7 @@ const (
 
 func main() {
 	process := node.Process{Adjust: func(o *replica.Options) {
-		o.Links = &dropping{Network: o.Links, file: filepath.Join(o.Config.DataDir, "..", "gag")}
+		o.Links = &dropping{Network: o.Links, file: filepath.Join(o.Config.DataDir, "..", "drop")}
 	}}
 	flags := flag.NewFlagSet("node", flag.ExitOnError)
 	flags.StringVar(&process.ConfigFile, "config", "", "the node's configuration")

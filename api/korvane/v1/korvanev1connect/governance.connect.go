@@ -68,7 +68,7 @@ type GovernanceServiceClient interface {
 	CastBallot(context.Context, *v1.CastBallotRequest) (*v1.CastBallotResponse, error)
 	// Lists the motions that are open or have lately ended. Operators only.
 	GetMotions(context.Context, *v1.GetMotionsRequest) (*v1.GetMotionsResponse, error)
-	// Lists amendments with their seals. It needs no pass, for they are as public as the genesis.
+	// Lists amendments with their seals. It needs no auth token, for they are as public as the genesis.
 	GetAmendments(context.Context, *v1.GetAmendmentsRequest) (*v1.GetAmendmentsResponse, error)
 }
 
@@ -84,7 +84,7 @@ type GovernanceServiceHandler interface {
 	CastBallot(context.Context, *v1.CastBallotRequest) (*v1.CastBallotResponse, error)
 	// Lists the motions that are open or have lately ended. Operators only.
 	GetMotions(context.Context, *v1.GetMotionsRequest) (*v1.GetMotionsResponse, error)
-	// Lists amendments with their seals. It needs no pass, for they are as public as the genesis.
+	// Lists amendments with their seals. It needs no auth token, for they are as public as the genesis.
 	GetAmendments(context.Context, *v1.GetAmendmentsRequest) (*v1.GetAmendmentsResponse, error)
 }
 

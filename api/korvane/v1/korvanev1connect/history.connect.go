@@ -61,9 +61,9 @@ var (
 
 // HistoryServiceClient is a client for the korvane.v1.HistoryService service.
 type HistoryServiceClient interface {
-	// Has the node sign the hash of a tape's first frames. A quorum of such shares is its anchor.
+	// Has the node sign the hash of an audit log's first records (frames). A quorum of such shares is its signed head.
 	SignTape(context.Context, *v1.SignTapeRequest) (*v1.SignTapeResponse, error)
-	// Streams a tape's first frames, as they go in its file.
+	// Streams an audit log's first records (frames), as they go in its file.
 	ReadTape(context.Context, *v1.ReadTapeRequest) (HistoryServiceReadTapeClientStream, error)
 }
 
@@ -95,9 +95,9 @@ func (s HistoryServiceReadTapeClientStream) Close() error {
 
 // HistoryServiceHandler is an implementation of the korvane.v1.HistoryService service.
 type HistoryServiceHandler interface {
-	// Has the node sign the hash of a tape's first frames. A quorum of such shares is its anchor.
+	// Has the node sign the hash of an audit log's first records (frames). A quorum of such shares is its signed head.
 	SignTape(context.Context, *v1.SignTapeRequest) (*v1.SignTapeResponse, error)
-	// Streams a tape's first frames, as they go in its file.
+	// Streams an audit log's first records (frames), as they go in its file.
 	ReadTape(context.Context, *v1.ReadTapeRequest, HistoryServiceReadTapeServerStream) error
 }
 

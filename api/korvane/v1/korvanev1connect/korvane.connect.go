@@ -112,7 +112,7 @@ var (
 
 // ClearingServiceClient is a client for the korvane.v1.ClearingService service.
 type ClearingServiceClient interface {
-	// Saves up to 4,096 obligations or cancellations. Any member may hand in any that is signed.
+	// Saves up to 4,096 obligations or cancellations. Any member may submit any that is signed.
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
 	// Says what became of up to 4,096 obligations to which the caller is party.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
@@ -134,7 +134,7 @@ func NewClearingServiceClient(client *connect.Client) ClearingServiceClient {
 
 // ClearingServiceHandler is an implementation of the korvane.v1.ClearingService service.
 type ClearingServiceHandler interface {
-	// Saves up to 4,096 obligations or cancellations. Any member may hand in any that is signed.
+	// Saves up to 4,096 obligations or cancellations. Any member may submit any that is signed.
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
 	// Says what became of up to 4,096 obligations to which the caller is party.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
@@ -341,7 +341,7 @@ var (
 
 // LedgerServiceClient is a client for the korvane.v1.LedgerService service.
 type LedgerServiceClient interface {
-	// Carries out up to 1,024 orders with up to 2,048 postings in all.
+	// Carries out up to 1,024 ledger transactions (orders) with up to 2,048 postings in all.
 	PlaceOrders(context.Context, *v1.PlaceOrdersRequest) (*v1.PlaceOrdersResponse, error)
 	// Reads the caller's positions.
 	GetPositions(context.Context, *v1.GetPositionsRequest) (*v1.GetPositionsResponse, error)
@@ -378,7 +378,7 @@ func (s LedgerServiceWatchVerdictsClientStream) Close() error {
 
 // LedgerServiceHandler is an implementation of the korvane.v1.LedgerService service.
 type LedgerServiceHandler interface {
-	// Carries out up to 1,024 orders with up to 2,048 postings in all.
+	// Carries out up to 1,024 ledger transactions (orders) with up to 2,048 postings in all.
 	PlaceOrders(context.Context, *v1.PlaceOrdersRequest) (*v1.PlaceOrdersResponse, error)
 	// Reads the caller's positions.
 	GetPositions(context.Context, *v1.GetPositionsRequest) (*v1.GetPositionsResponse, error)
@@ -509,7 +509,7 @@ var (
 
 // NodeServiceClient is a client for the korvane.v1.NodeService service.
 type NodeServiceClient interface {
-	// Says how far this node is. It needs no pass, and tells nothing of any member.
+	// Says how far this node is. It needs no auth token, and tells nothing of any member.
 	GetInfo(context.Context, *v1.GetInfoRequest) (*v1.GetInfoResponse, error)
 	// Lists the contradictory signatures that this node has seen.
 	GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error)
@@ -523,7 +523,7 @@ func NewNodeServiceClient(client *connect.Client) NodeServiceClient {
 
 // NodeServiceHandler is an implementation of the korvane.v1.NodeService service.
 type NodeServiceHandler interface {
-	// Says how far this node is. It needs no pass, and tells nothing of any member.
+	// Says how far this node is. It needs no auth token, and tells nothing of any member.
 	GetInfo(context.Context, *v1.GetInfoRequest) (*v1.GetInfoResponse, error)
 	// Lists the contradictory signatures that this node has seen.
 	GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error)

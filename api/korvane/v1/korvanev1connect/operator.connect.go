@@ -1,4 +1,4 @@
-// What an authority tells its own operator. Every call needs a pass for protocol.Watcher,
+// What an authority tells its own operator. Every call needs an auth token for protocol.Watcher,
 // signed by that authority's watch key, and changes nothing. The answers are one node's word,
 // and its times are by its own clock, in Unix milliseconds. A time that it does not know is 0.
 
@@ -91,7 +91,7 @@ type OperatorServiceClient interface {
 	ListTimelines(context.Context, *v1.ListTimelinesRequest) (*v1.ListTimelinesResponse, error)
 	// Says what is locked and reserved now, and which motions are open.
 	GetExposure(context.Context, *v1.GetExposureRequest) (*v1.GetExposureResponse, error)
-	// Says who lacked what in a settled cycle.
+	// Says who was short of what in a settled cycle.
 	ListShortfalls(context.Context, *v1.ListShortfallsRequest) (*v1.ListShortfallsResponse, error)
 	// Says what became of any member's obligation.
 	FindObligation(context.Context, *v1.FindObligationRequest) (*v1.FindObligationResponse, error)
@@ -111,7 +111,7 @@ type OperatorServiceHandler interface {
 	ListTimelines(context.Context, *v1.ListTimelinesRequest) (*v1.ListTimelinesResponse, error)
 	// Says what is locked and reserved now, and which motions are open.
 	GetExposure(context.Context, *v1.GetExposureRequest) (*v1.GetExposureResponse, error)
-	// Says who lacked what in a settled cycle.
+	// Says who was short of what in a settled cycle.
 	ListShortfalls(context.Context, *v1.ListShortfallsRequest) (*v1.ListShortfallsResponse, error)
 	// Says what became of any member's obligation.
 	FindObligation(context.Context, *v1.FindObligationRequest) (*v1.FindObligationResponse, error)

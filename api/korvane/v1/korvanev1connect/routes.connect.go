@@ -40,7 +40,7 @@ var (
 
 // RouteServiceClient is a client for the korvane.v1.RouteService service.
 type RouteServiceClient interface {
-	// Says which of this authority's workers takes each shard's calls. It needs no pass.
+	// Says which of this authority's workers takes each shard's calls. It needs no auth token.
 	// A client need not ask: the authority's listed address passes calls on, more slowly.
 	GetRoutes(context.Context, *v1.GetRoutesRequest) (*v1.GetRoutesResponse, error)
 }
@@ -53,7 +53,7 @@ func NewRouteServiceClient(client *connect.Client) RouteServiceClient {
 
 // RouteServiceHandler is an implementation of the korvane.v1.RouteService service.
 type RouteServiceHandler interface {
-	// Says which of this authority's workers takes each shard's calls. It needs no pass.
+	// Says which of this authority's workers takes each shard's calls. It needs no auth token.
 	// A client need not ask: the authority's listed address passes calls on, more slowly.
 	GetRoutes(context.Context, *v1.GetRoutesRequest) (*v1.GetRoutesResponse, error)
 }

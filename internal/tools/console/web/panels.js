@@ -95,7 +95,7 @@ export function story({ selected: c, pinned, state }, width) {
 }
 
 export function list({ cycles, selected }) {
-  return [heading("Cycles", `the last ${cycles.length}`), table(["Cycle", "#Finality", "#Tries", "#Settled", "#Left out"], cycles.toReversed().map(c => [
+  return [heading("Cycles", `the last ${cycles.length}`), table(["Cycle", "#Finality", "#Attempts", "#Settled", "#Excluded"], cycles.toReversed().map(c => [
     { "data-cycle": c.cycle, "aria-current": c === selected }, h("button.link", c.cycle), finalityOf(c) ? duration(finalityOf(c)) : c.final ? "–" : "waiting",
     c.attempts.length, isCommitted(c) ? count(c.settled) : "", isCommitted(c) ? count(tried(c) - c.settled) : "",
   ]))];
@@ -105,7 +105,7 @@ export function shortfalls({ shortfalls: s }) {
   if (!s) return [heading("Shortfalls"), none("No cycle has settled yet.")];
   const title = `Shortfalls in cycle ${s.cycle}`;
   if (!s.accounts?.length) return [heading(title), none(s.error ?? "Nobody was short.")];
-  return [heading(title, `${count(s.total)} ${s.total === "1" ? "account" : "accounts"}`), table(["Member", "Asset", "Cause", "#Lacked up to", "#Carried", "#Rejected"],
+  return [heading(title, `${count(s.total)} ${s.total === "1" ? "account" : "accounts"}`), table(["Member", "Asset", "Cause", "#Short by up to", "#Carried", "#Rejected"],
     s.accounts.map(a => [a.member, a.asset, a.knock_on ? "knock-on" : "root cause", amount(a.lacked, a.asset), count(a.carried), count(a.rejected)]))];
 }
 
@@ -137,7 +137,7 @@ export function found({ found: f }) {
   const [tone, ...words] = {
     STATE_UNKNOWN: ["undecided", "No obligation is saved under that identity."],
     STATE_PENDING: ["risk", "Saved for ", link(f.first_cycle), ", which has no verdict yet."],
-    STATE_CARRIED: ["risk", "Saved for ", link(f.first_cycle), ", and last left out of ", link(f.cycle), "."],
+    STATE_CARRIED: ["risk", "Saved for ", link(f.first_cycle), ", and last excluded from ", link(f.cycle), "."],
     STATE_SETTLED: ["commit", "Saved for ", link(f.first_cycle), ", and settled in ", link(f.cycle), "."],
     STATE_REJECTED: ["abort", "Saved for ", link(f.first_cycle), ", and rejected in ", link(f.cycle), "."],
   }[f.state];
