@@ -23,7 +23,7 @@ import (
 const (
 	MaxRows         = 4096 // obligations or identities
 	MaxRequests     = 1024 // reservation requests or ledger transactions
-	MaxPostings     = 2048 // over all the orders
+	MaxPostings     = 2048 // over all the ledger transactions
 	MaxTimelines    = 64   // cycles
 	MaxRequestBytes = 4 << 20
 )

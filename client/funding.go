@@ -129,7 +129,7 @@ func positive(n *big.Int) *big.Int {
 	return n
 }
 
-// A Risk is an unsettled obligation that may be left out of the next cycle. If it was carried,
+// A Risk is an unsettled obligation that may be excluded from the next cycle. If it was carried,
 // its Shortfall says which party was short the last time.
 type Risk struct {
 	Outcome
@@ -138,7 +138,7 @@ type Risk struct {
 }
 
 // AtRisk yields those of the same obligations that were carried, or that take from an account
-// which is short. Which of the latter the council would leave out depends on everybody's business.
+// which is short. Which of the latter the council would exclude depends on everybody's business.
 // Under the "member" rule it would be all of the member's. They are read again, not kept in memory.
 func (f *Funding) AtRisk(ctx context.Context) iter.Seq2[Risk, error] {
 	short, anyShort := map[string]bool{}, ""

@@ -29,7 +29,7 @@ type Movement struct {
 	Cycle uint64
 	// Kind is "deposit", "withdrawal", "transfer", "pledge", "release", "draw", or "settlement" for a cycle's net leg.
 	Kind string
-	// ID is that of the order or the reservation, and Counterparty the other member in a transfer or a reservation.
+	// ID is that of the ledger transaction or the reservation, and Counterparty the other member in a transfer or a reservation.
 	ID, Counterparty string
 	Asset            string
 	// Amount is negative for what the member lost.

@@ -78,7 +78,7 @@ func TestANewClientDoesNotBelieveRetiredNodes(t *testing.T) {
 	})
 }
 
-// Two retired authorities and a Byzantine node agree, and the Byzantine node's own answer gives them away.
+// Two retired authorities and a Byzantine node agree, and that node's own answer gives them away.
 func TestWhatRetiredNodesHaveSaidIsForgotten(t *testing.T) {
 	w := newWorld(t)
 	for !w.heardLately(protocol.Council) && w.ctx.Err() == nil {

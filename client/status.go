@@ -36,7 +36,7 @@ type Status struct {
 	// State is empty if the question was refused, or beside an error if it went unanswered.
 	State      State  `json:"state"`
 	FirstCycle uint64 `json:"first_cycle,omitzero"`
-	// Cycle is where it settled, was rejected, or was last left out.
+	// Cycle is where it settled, was rejected, or was last excluded.
 	Cycle uint64 `json:"cycle,omitzero"`
 	// Shortfall says why it is carried or rejected.
 	Shortfall Shortfall `json:"shortfall,omitzero"`

@@ -320,7 +320,7 @@ func (c SetExclusion) apply(n *Network) error {
 
 const maxCarry = 1 << 20
 
-// SetCarry changes how many more cycles try an obligation that was left out.
+// SetCarry changes how many more cycles try an obligation that was excluded.
 type SetCarry struct{ Cycles int }
 
 // Append implements Change.

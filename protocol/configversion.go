@@ -33,7 +33,7 @@ type formerKey struct {
 	until uint32
 }
 
-// Amend returns the next configuration version. It checks that five of this configuration version's
+// Amend returns the next configuration version. It checks that five of this version's
 // operators approved the motion, that it has not been enacted before, and that all its changes can be made.
 func (n *Network) Amend(a Amendment) (*Network, error) {
 	digest := n.MotionDigest(a.Motion)

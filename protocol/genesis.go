@@ -42,7 +42,7 @@ type Genesis struct {
 	// Until an amendment changes CycleMS, cycle n is due to close at Origin + n*CycleMS, in Unix milliseconds.
 	Origin  int64 `json:"origin_ms"`
 	CycleMS int64 `json:"cycle_ms"`
-	// CarryCycles is how many more cycles try an obligation that was left out.
+	// CarryCycles is how many more cycles try an obligation that was excluded.
 	CarryCycles int    `json:"carry_cycles"`
 	Exclusion   string `json:"exclusion"`
 	// DeadlineMS is how long the authorities first wait for receipts before they abort.

@@ -48,7 +48,7 @@ func ReadProposal(r *wire.Reader) Proposal {
 // ProposalDigest returns the proposal's digest.
 func (n *Network) ProposalDigest(p *Proposal) Hash { return n.digest(labelProposal, p.Append(nil)) }
 
-// A Part is one ledger's share of a proposal. Both lists are sorted by account.
+// A Part is what concerns one ledger in a proposal. Both lists are sorted by account.
 type Part struct {
 	Legs []Leg
 	// Cover asks the ledger to lock up to these amounts, as far as there is any,

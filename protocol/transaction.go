@@ -20,7 +20,7 @@ const (
 	Transfer
 )
 
-// MaxPostings is the most postings in one order.
+// MaxPostings is the most postings in one ledger transaction.
 const MaxPostings = 1024
 
 // A Transaction moves assets on one ledger, outside any cycle: all its postings or none. The ledger

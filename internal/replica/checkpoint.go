@@ -204,7 +204,7 @@ func (c *checkpoints) load(ctx context.Context, contents archive.Contents) error
 		return err
 	}
 	if !archivedAt.IsZero() {
-		c.node.coldStorage.retire(archivedAt)
+		c.node.coldStorage.archive(archivedAt)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -245,7 +245,7 @@ func (c *checkpoints) write(next checkpoint) error {
 var errNoCheckpoint = errors.New("the peers have no such checkpoint just now")
 
 // obtain gets a checkpoint of at least this height from the peers, with the history
-// that is not retired, and puts them on this disk. It may fail with errNoCheckpoint.
+// that is not archived, and puts them on this disk. It may fail with errNoCheckpoint.
 func (c *checkpoints) obtain(ctx context.Context, height uint64) (checkpoint, error) {
 	c.finishSaving()
 	n := c.node

@@ -25,15 +25,15 @@ const (
 // A coldStorage is the blobs of archived days, in the archive folder. That may be on cheap storage
 // which is slow, full or away, so neither a start nor a cycle ever depends on it.
 type coldStorage struct {
-	dir     string
-	store   atomic.Pointer[blob.Store] // nil until it is open
-	opening sync.Mutex
-	readers chan struct{}
-	retired chan time.Time // all that was written before this may move
+	dir      string
+	store    atomic.Pointer[blob.Store] // nil until it is open
+	opening  sync.Mutex
+	readers  chan struct{}
+	archived chan time.Time // all that was written before this may move
 }
 
 func newColdStorage(dir string) *coldStorage {
-	return &coldStorage{dir: dir, readers: make(chan struct{}, coldStorageReaders), retired: make(chan time.Time, 1)}
+	return &coldStorage{dir: dir, readers: make(chan struct{}, coldStorageReaders), archived: make(chan time.Time, 1)}
 }
 
 func (v *coldStorage) open() (*blob.Store, error) {
@@ -83,11 +83,11 @@ func (v *coldStorage) get(hash protocol.Hash) ([]byte, bool) {
 	}
 }
 
-// retire asks for the files from before a time to be moved. If a request is already
+// archive asks for the files from before a time to be moved. If a request is already
 // waiting, they go with the next day's.
-func (v *coldStorage) retire(before time.Time) {
+func (v *coldStorage) archive(before time.Time) {
 	select {
-	case v.retired <- before:
+	case v.archived <- before:
 	default:
 	}
 }
@@ -109,7 +109,7 @@ func (n *Node) keepColdStorage(ctx context.Context) error {
 	}
 	for {
 		select {
-		case before := <-v.retired:
+		case before := <-v.archived:
 			insist("move history to", func() error {
 				moved, err := n.Blobs.Move(before, func(blobs ...[]byte) error {
 					idle.For(ctx, n.untilCalm())

@@ -56,7 +56,7 @@ func (f firstClaims) forgetUpTo(last uint64) {
 	maps.DeleteFunc(f, func(number uint64, _ protocol.Claim) bool { return number <= last })
 }
 
-// content is a claim's items, or the word that they are stored as blobs.
+// content is a claim's items, or the attestation that they are stored as blobs.
 type content struct {
 	items  [][]byte
 	stored protocol.Claim
@@ -157,7 +157,7 @@ func (in *Inbox) Taken(number uint64) {
 	// The log may have taken something other than what this node was sent.
 	for number := min(number, before+window); number > before; number-- {
 		if !in.heard(number) {
-			continue // After a restore it may be retired, and slow to read.
+			continue // After a restore it may be archived, and slow to read.
 		}
 		if a, ok := machine.Taken(in.records, in.slot(number)); ok {
 			in.node.mu.Lock()

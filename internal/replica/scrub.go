@@ -18,7 +18,7 @@ const (
 	scrubArchivedEvery  = 24 * time.Hour
 )
 
-// scrub reads the days that are not retired, slowly and over and over. Reading a blob checks
+// scrub reads the days that are not archived, slowly and over and over. Reading a blob checks
 // it, and one that fails is fetched from a peer, so damage is found while there are good copies.
 func (c *checkpoints) scrub(ctx context.Context) error {
 	for wait := firstScrub; c.untilScrub(ctx, wait, nil); wait = scrubEvery {

@@ -131,7 +131,7 @@ func (p *past) recall() {
 		if got := p.issue(mint); !got.Applied() || got != p.results[i] {
 			p.failf("a mint was answered %+v, and its retry %+v", p.results[i], got)
 		}
-		// A replica that had forgotten the order would obey it again when the log brings it.
+		// A replica that had forgotten the transaction would obey it again when the log brings it.
 		mint.Postings = slices.Repeat(mint.Postings, 2)
 		if got := p.issue(mint); got.Reason != protocol.IDReused {
 			p.failf("a mint with an old id was answered %+v", got)

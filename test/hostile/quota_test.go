@@ -64,7 +64,7 @@ func TestRowsThatShareAnIDAreNotAllOrdered(t *testing.T) {
 			request.Orders = append(request.Orders, api.FromTransaction(c.signTransaction(o, mallory)))
 		}
 		results := must(replica.PlaceOrders(ctx, request)).Results
-		refusedRow(t, "the first order", results[0].Refusal, protocol.OK)
+		refusedRow(t, "the first transaction", results[0].Refusal, protocol.OK)
 		for _, result := range results[1:] {
 			refusedRow(t, "another with its id", result.Refusal, protocol.IDReused)
 		}

@@ -181,7 +181,7 @@ func TestBadRowsAreRefusedAndHurtNobody(t *testing.T) {
 		placed, err := ledger.PlaceOrders(ctx, &pb.PlaceOrdersRequest{Pass: c.authToken(mallory, protocol.ReserveLedger), Orders: transactions})
 		check(t, err)
 		for i, row := range transactionRows {
-			refusedRow(t, prefix+"order, "+row.name, placed.Results[i].Refusal, row.want)
+			refusedRow(t, prefix+"transaction, "+row.name, placed.Results[i].Refusal, row.want)
 		}
 
 		requestRows, requests := mixed(c.badRequests(prefix, held), prefix, func(id string) *pb.ReservationRequest {

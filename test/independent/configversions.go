@@ -302,7 +302,7 @@ func (n *network) enacting(digest hash) *configVersion {
 type roster struct {
 	nodes   []genesisNode
 	change  enc
-	root    hash // of the handover's statement
+	root    hash // of the handover's claim
 	commits treeHead
 }
 

@@ -256,7 +256,7 @@ var doctorsOfLimits = []doctor{
 		})
 	}},
 	{"a modest member's quota is spent", overload, func(j *judge) {
-		// The order has other answers, since the load insists on two.
+		// The transaction has other answers, since the load insists on two.
 		alterOne(j, func(x transactionsCall) bool {
 			x.r.Results[0] = &pb.Result{Refusal: &pb.Refusal{Reason: "QUOTA_SPENT", Message: "Wait."}}
 			return true

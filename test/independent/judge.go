@@ -233,7 +233,7 @@ func (j *judge) claim(a attestation, e *entry) {
 		j.hold(pastProved, "in the end every proof holds under the present roster", j.net.holds(a, j.net.epoch(), 5) == nil, e, a.slot, "of epoch", a.epoch)
 	}
 	if first, ok := j.statements[a.slot]; ok {
-		j.hold(evidence, "a slot has one statement", first.root == a.root && first.count == a.count, e, a.slot)
+		j.hold(evidence, "a slot has one claim", first.root == a.root && first.count == a.count, e, a.slot)
 	} else {
 		j.statements[a.slot] = a
 	}

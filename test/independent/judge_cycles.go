@@ -271,7 +271,7 @@ func debitsOf(o *pb.Obligation) []debit {
 	return []debit{{account{o.Seller, o.Isin}, int64(o.Quantity)}, {account{o.Buyer, cash}, int64(o.Cash)}}
 }
 
-// excluded looks for an obligation that was left out although both parties certainly had enough for it.
+// excluded looks for an obligation that a cycle did not settle although both parties certainly had enough for it.
 func (j *judge) excluded() {
 	for number := uint64(1); number < uint64(len(j.cycles)); number++ {
 		c := j.cycles[number]

@@ -99,7 +99,7 @@ func (j *judge) reservationLists() {
 }
 
 // quotas checks that QUOTA_SPENT goes only to a member that can have spent it, and that nobody gets past the quota.
-// That it is no answer, and uses no id, follows from the rules for orders: the load sends each such row again.
+// That it is no answer, and uses no id, follows from the rules for ledger transactions: the load sends each such row again.
 func (j *judge) quotas() {
 	type spender struct {
 		ledger int

@@ -15,7 +15,7 @@ import (
 type acknowledgement struct {
 	terms *pb.Obligation
 	cycle uint64
-	batch uint64 // the lowest number of a statement that had it
+	batch uint64 // the lowest number of a claim that had it
 }
 
 // A trade is all that is known under one identity.

@@ -95,7 +95,7 @@ func (j *judge) runningBalances() {
 	}
 }
 
-// transactionApplied holds each movement against the order, reservation or commit that caused it. finalMS is 0 if it is not known.
+// transactionApplied holds each movement against the ledger transaction, reservation or commit that caused it. finalMS is 0 if it is not known.
 func (j *judge) transactionApplied(e *entry, p period, movements []*pb.Movement, transactions map[usedID]*outcome, finalMS int64) {
 	var reached uint64 // The movements so far cannot all have been applied before this version.
 	for _, m := range movements {

@@ -398,7 +398,7 @@ func (n *network) provesAnswer(p *pb.Proof, o *pb.Obligation, answer *pb.Answer)
 	a, err := n.proves(p, item.raw(obligationTerms(o)).raw(o.BuyerSignature).raw(o.SellerSignature).
 		text(reasonOf(answer)).uint(answer.Cycle).byte(int(answer.Differs)))
 	if err == nil && (a.kind != kindAnswers || a.stream != n.shard(identityOf(o))) {
-		err = fmt.Errorf("the statement is of kind %d and stream %d", a.kind, a.stream)
+		err = fmt.Errorf("the claim is of kind %d and stream %d", a.kind, a.stream)
 	}
 	return a, err
 }
@@ -406,7 +406,7 @@ func (n *network) provesAnswer(p *pb.Proof, o *pb.Obligation, answer *pb.Answer)
 func (n *network) provesVerdict(p *pb.Proof, digest []byte, verdict pb.Verdict) (attestation, error) {
 	a, err := n.proves(p, enc{3}.raw(digest).byte(int(verdict)))
 	if err == nil && (a.kind != kindInstruction || a.stream != titleNet && a.stream != reserve) {
-		err = fmt.Errorf("the statement is of kind %d and stream %d", a.kind, a.stream)
+		err = fmt.Errorf("the claim is of kind %d and stream %d", a.kind, a.stream)
 	}
 	return a, err
 }

@@ -135,7 +135,7 @@ func TestImportsGoOneWay(t *testing.T) {
 			case within(imported, "github.com/cometbft") && s.pkg != "internal/replica/consensus":
 				why = "only the log knows its engine"
 			case within(s.pkg, "internal/replica", "internal/server/apiserver", "api", "client") && within(imported, slices.Concat(council, ledger)...):
-				why = "what all groups share knows no machine in particular"
+				why = "what all groups share knows no state machine in particular"
 			case within(s.pkg, council...) && within(imported, ledger...), within(s.pkg, ledger...) && within(imported, council...):
 				why = "the council and the ledgers have only the protocol in common"
 			case within(imported, tools...) && !within(s.pkg, tools...) && !within(s.pkg, "cmd"):

@@ -79,7 +79,7 @@ func (m *market) want(what string, got any, want string) {
 	}
 }
 
-// transact places an order of the payer's, or else of the issuer's.
+// transact submits a ledger transaction of the payer's, or else of the issuer's.
 func (m *market) transact(kind protocol.TransactionKind, id string, by *client.Handle, member, asset string, amount uint64) {
 	m.Helper()
 	held, _ := m.Network().Asset(asset)
@@ -92,7 +92,7 @@ func (m *market) transact(kind protocol.TransactionKind, id string, by *client.H
 	m.must(by.SignTransaction(&o))
 	results, err := by.SubmitTransactions(m.ctx, o.Ledger, o)
 	m.must(err)
-	m.want("the order is applied", results[0].Applied(), "true")
+	m.want("the transaction is applied", results[0].Applied(), "true")
 }
 
 func (m *market) request(by *client.Handle, q protocol.Request) {

@@ -51,7 +51,7 @@ func (t total) less(other total) bool {
 	return t.high < other.high || t.high == other.high && t.low < other.low
 }
 
-// A standing is how an account would stand if the obligations that were left out settled after all.
+// A standing is how an account would stand if the obligations that were excluded settled after all.
 type standing struct {
 	// balance is what it has beside the obligations that are kept. It is known only if the account is blamed.
 	balance         int64
@@ -70,13 +70,13 @@ func (s *standing) short(withForfeits bool) bool {
 	return has.less(owes)
 }
 
-// A failure is an obligation that the fit left out, with what its parties lacked for it. At most one lacked anything.
+// A failure is an obligation that the fit excluded, with its parties' shortfalls. At most one party has a shortfall.
 type failure struct {
 	netting.Obligation
 	buyerShortfall, sellerShortfall int64
 }
 
-// rootCauses is for the rule that leaves out single obligations. There the amounts lacked give away
+// rootCauses is for the rule that excludes single obligations. There the shortfall amounts give away
 // the balances, so it needs no funds, and can run while the ledgers lock and the funds change.
 //
 // A member answers for the credits that its own root causes forfeit. That spreads from its securities

@@ -164,7 +164,7 @@ func (c *Council) fit() {
 	s.fit.Wanting = nil
 }
 
-// legsOf returns one ledger's share of sorted legs, in which cash comes first.
+// legsOf returns one ledger's part of sorted legs, in which cash comes first.
 func legsOf(ledger protocol.Group, legs []protocol.Leg) []protocol.Leg {
 	bonds, _ := slices.BinarySearchFunc(legs, protocol.AccountOf(0, protocol.Cash+1), func(l protocol.Leg, a protocol.Account) int {
 		return cmp.Compare(l.Account, a)
@@ -244,7 +244,7 @@ func (c *Council) retry(cause Cause) {
 	s.round++
 }
 
-// expire takes five authorities' word that a proposal's deadline has passed.
+// expire takes five authorities' attestation that a proposal's deadline has passed.
 func (c *Council) expire(e machine.Entry) {
 	if attempt := c.settling.undecided(); attempt != nil && attempt.Digest == e.Claim.Root {
 		c.startOver(CauseDeadline)

@@ -8,7 +8,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// carried is the obligations that every cycle so far has left out, oldest first.
+// carried is the obligations that every cycle so far has excluded, oldest first.
 type carried struct {
 	refs  []intake.Ref
 	terms []netting.Obligation
@@ -134,7 +134,7 @@ func after(ref intake.Ref, n int) intake.Ref {
 }
 
 // excluded visits, oldest first, all that an attempt does not take: what was struck, which has no
-// terms, and what the fit left out. The visitor may change an outcome, but not keep it.
+// terms, and what the fit excluded. The visitor may change an outcome, but not keep it.
 func (d *due) excluded(shortfalls []netting.Shortfall, visit func(*Outcome, *netting.Obligation)) {
 	struck, runs := d.struck, d.runs
 	var o Outcome

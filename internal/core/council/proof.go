@@ -139,7 +139,7 @@ func accumulatorKey(cycle uint64) []byte {
 }
 
 // CommitsIn returns the accumulator of the committed proposals, in which cycle n has the index n-1.
-// Its records are never retired, so a commit can be proved at any age.
+// Its records are never archived, so a commit can be proved at any age.
 func CommitsIn(records machine.Records) protocol.Accumulator {
 	return func(index uint64) []protocol.Hash {
 		hashes, _ := machine.Lookup(records, accumulatorKey(index+1), protocol.ReadHashes)

@@ -77,7 +77,7 @@ func (c *Council) reconcile(ledger protocol.Group) {
 }
 
 // inquireWithLock prepares for the receipt of a lock that names so many accounts. It asks for
-// the accounts that held the fit back, so no obligation is left out on a figure that is too low.
+// the accounts that held the fit back, so no obligation is excluded on a figure that is too low.
 func (c *Council) inquireWithLock(ledger protocol.Group, accounts int) {
 	s := &c.streams[ledger]
 	c.startPaging(ledger)

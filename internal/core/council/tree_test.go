@@ -13,7 +13,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// randomCycle returns cycle 1 of 600 members and 3,000 securities, with one obligation in so many left out.
+// randomCycle returns cycle 1 of 600 members and 3,000 securities, with one obligation in so many excluded.
 func randomCycle(rows, shards, oneIn int) (*due, *netting.Fit) {
 	dice, contributions, fit := rand.New(rand.NewPCG(1, 2)), make([]intake.Cycle, shards), new(netting.Fit)
 	for shard := range contributions {
@@ -61,7 +61,7 @@ func TestPathsCrossTheRecordsOfALargeOutcomeTree(t *testing.T) {
 }
 
 // BenchmarkOutcomes times the hashing that lies between the cut-off and the lock, and the
-// work that is done while the ledgers lock. One obligation in 16 is left out.
+// work that is done while the ledgers lock. One obligation in 16 is excluded.
 func BenchmarkOutcomes(b *testing.B) {
 	for _, size := range []struct{ rows, shards int }{{40_000, 1}, {30_000_000, 32}} {
 		b.Run(fmt.Sprint(size.rows), func(b *testing.B) {

@@ -1,4 +1,4 @@
-// Package governance is the pure state machine of governance. It counts operators'
+// Package governance is the pure state machine that changes a network's rules. It counts operators'
 // approvals, and at each cut enacts the motions that have five.
 //
 // It reads only ballots, cuts and renewals, so the council and every shard each keep a copy, and agree

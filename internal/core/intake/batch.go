@@ -81,7 +81,7 @@ func LapsedBy(net *protocol.Network, closed uint64) uint64 {
 const shelfLife = time.Minute
 
 // Lapsed reports whether a batch that names a cycle is no longer taken, once another is closed.
-// Disks are replaced in the end, so the word that five have a batch cannot be good for ever.
+// Disks are replaced in the end, so the attestation that five have a batch cannot be good for ever.
 func Lapsed(net *protocol.Network, cycle, closed uint64) bool {
 	return cycle < closed && net.Elapsed(closed)-net.Elapsed(cycle) >= shelfLife.Milliseconds()
 }

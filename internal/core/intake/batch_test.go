@@ -10,7 +10,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A Byzantine node keeps five authorities' word that they have a batch until all their disks have been replaced.
+// A Byzantine node keeps five authorities' attestation that they have a batch until all their disks have been replaced.
 func TestABatchThatIsHeldBackLapses(t *testing.T) {
 	for cycleMS, cuts := range map[int64]int{300_000: 2, 60_000: 2, 25_000: 4} {
 		w := story.New(t, func(g *protocol.Genesis) { g.CycleMS = cycleMS })

@@ -33,7 +33,7 @@ type StateMachine[Out any] interface {
 // A Dated state machine has history that may be archived. An archived record can still be read, but
 // slowly, and perhaps only from a peer, so Apply should have no need of one.
 type Dated interface {
-	// Serials returns the first bytes of the keys that may be retired. The
+	// Serials returns the first bytes of the keys that may be archived. The
 	// next eight bytes of such a key are a big-endian number that rises with time.
 	Serials() []byte
 	// Days returns the date of the open cycle, and the oldest trade date that matters, or zero.

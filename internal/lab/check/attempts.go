@@ -43,7 +43,7 @@ type cycle struct {
 	excluded []int32 // Those that were tried and left out.
 	unsure   []int32 // Those that were either left out or too late for the cut.
 
-	// overBudget is how many obligations the cycle said that netting's budget left out, although they would have fitted.
+	// overBudget is how many obligations the cycle said that netting's budget excluded, although they would have fitted.
 	overBudget int64
 }
 

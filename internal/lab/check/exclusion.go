@@ -26,7 +26,7 @@ func (r headroom) of(b *book) sum {
 
 func (r headroom) add(b *book, amount sum) { r.spare[b] = r.of(b).plus(amount) }
 
-// candidate is an obligation that a cycle left out.
+// candidate is an obligation that a cycle excluded.
 type candidate struct {
 	*obligation
 	transfers [2]transfer
@@ -91,7 +91,7 @@ func (c *checker) checkBoundCycles() {
 	}
 }
 
-// checkEachExcluded finds obligations that would have fitted on their own. A cycle may leave out only as many of those as
+// checkEachExcluded finds obligations that would have fitted on their own. A cycle may exclude only as many of those as
 // it blamed on netting's budget, and must reject them with that reason. A record cannot show whether their parties had
 // spent their shares of the budget, since no member is told that. The audit checks it.
 func (c *checker) checkEachExcluded(r headroom, excluded []candidate) {

@@ -114,7 +114,7 @@ func (c *checker) checkAnswer(t *workload.Trade, o *workload.Outcome) bool {
 	return false
 }
 
-// place checks the cycle in which an obligation ended, and lists it there and wherever it was left out before.
+// place checks the cycle in which an obligation ended, and lists it there and wherever it was excluded before.
 func (c *checker) place(i int32) {
 	ob := &c.obligations[i]
 	o, carry, due := ob.outcome, int64(c.w.CarryCycles), c.due(ob.saved.toMs)

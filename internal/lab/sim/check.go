@@ -25,7 +25,7 @@ const (
 
 	agreement     promise = "replicas agree" // byte for byte, and no honest node is proved to have equivocated
 	threeAttempts promise = "three attempts" // are all that shortfalls may cost
-	fundedSettles promise = "funded settles" // nothing is left out of a cycle that everyone could pay for
+	fundedSettles promise = "funded settles" // nothing is excluded from a cycle that everyone could pay for
 	fiveApprove   promise = "five approve"   // or nothing changes, and what they approve is obeyed
 	progress      promise = "progress"       // after healing
 	noPanic       promise = "no panic"

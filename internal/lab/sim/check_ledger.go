@@ -118,7 +118,7 @@ func (b *books) transaction(o protocol.Transaction) {
 		b.sheet, b.supply = after, supply
 	}
 	if answer, answered := b.replicas[b.ledger].ledger.Answer(&o); !answered || ok != (answer.Reason == protocol.OK) {
-		b.fail(conservation, "order %s on %s is answered with %q", o.ID, b.ledger, answer.Reason)
+		b.fail(conservation, "transaction %s on %s is answered with %q", o.ID, b.ledger, answer.Reason)
 	}
 }
 

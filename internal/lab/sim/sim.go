@@ -8,7 +8,7 @@
 // processes.
 //
 // A run has two parts. First members trade, withdraw and reserve while things break and Byzantine nodes misbehave.
-// Then all is healed, except that Byzantine nodes go on misbehaving, and everything must come to an end. A
+// Then all is healed, except that those nodes go on misbehaving, and everything must come to an end. A
 // checker for each promise watches every block.
 //
 //	go test ./internal/lab/sim                              # a few hundred seeds

@@ -120,7 +120,7 @@ type Attempt struct {
 // A BoundCycle is one line of netting.csv: a cycle that said that netting's budget bound.
 type BoundCycle struct {
 	Cycle int64
-	// Excluded is how many obligations the cycle said that it left out although they would have fitted.
+	// Excluded is how many obligations the cycle said that it excluded although they would have fitted.
 	Excluded int64
 }
 

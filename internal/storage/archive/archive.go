@@ -7,8 +7,8 @@
 // only a cache of them.
 //
 // Most records are serial: their keys rise with time. Those have an index for each
-// day, which is removed when the day is retired. They can still be read after that,
-// slowly, so retiring changes no answer. Other records are lasting, and stay indexed.
+// day, which is removed when the day is archived. They can still be read after that,
+// slowly, so archiving changes no answer. Other records are lasting, and stay indexed.
 package archive
 
 import (
@@ -64,7 +64,7 @@ func Open(dir string, fatal func(error)) (*Archive, error) {
 	return a, nil
 }
 
-// Get looks among all the records. For a retired one it waits until its volume
+// Get looks among all the records. For an archived one it waits until its volume
 // can be fetched. The caller must not modify the value.
 func (a *Archive) Get(key []byte) ([]byte, bool) {
 	// Memory comes first: a record leaves it only after reaching an index.

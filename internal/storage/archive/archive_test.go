@@ -282,7 +282,7 @@ func TestArchivedDaysCostNothingUntilTheyAreAskedFor(t *testing.T) {
 	})
 	defer a.Close()
 	fetches("a key that is to come", 0, func() { a.Get(key(days + 1)) })
-	fetches("a retired key, twice", 2, func() {
+	fetches("an archived key, twice", 2, func() {
 		for range 2 {
 			if got, _ := a.Get(key(5)); !bytes.Equal(got, key(5)) {
 				t.Errorf("it gave %x", got)

@@ -77,7 +77,7 @@ func (v openVolume) get(key []byte) (value []byte, ok bool) {
 	return bytes.Clone(value), ok
 }
 
-// recent is the retired lists and volumes that were last read.
+// recent is the archived lists and volumes that were last read.
 type recent struct {
 	days    few[Day]
 	volumes few[openVolume]

@@ -21,7 +21,7 @@ type Fetch func(Hash) ([]byte, error)
 type Contents struct {
 	Past  []Shelf // oldest first
 	Today Day
-	// From is the first day that is not retired.
+	// From is the first day that is not archived.
 	From uint32
 }
 
@@ -116,7 +116,7 @@ func (s Shelf) read(fetch Fetch) (Day, error) {
 }
 
 // Extend stores sealed records as volumes of this day, and returns the contents with them.
-// Days before from are retired. Neither date ever goes back.
+// Days before from are archived. Neither date ever goes back.
 func (c Contents) Extend(sealed *Sealed, today, from uint32, put func(...[]byte) ([]Hash, error)) (Contents, error) {
 	lasting, serial := sealed.Volumes()
 	blobs := slices.Concat(lasting, serial)

@@ -69,7 +69,7 @@ func usable(x *index.Index, volumes int) int {
 }
 
 // Lacks returns the volumes that Load would have to read: the lasting ones, and the serial
-// ones of each day that is not retired. It must not run beside Load.
+// ones of each day that is not archived. It must not run beside Load.
 func (a *Archive) Lacks(c Contents, fetch Fetch) (lasting []Hash, serial map[uint32][]Hash, _ error) {
 	days, total := c.Days(), 0
 	for _, s := range days {

@@ -49,7 +49,7 @@ func TestLongSealsSplitTheSameWayInAnyOrder(t *testing.T) {
 			first = volumes
 		}
 		if len(volumes) != 4 || !slices.EqualFunc(volumes, first, bytes.Equal) {
-			t.Fatalf("order %d gave %d different volumes", seed, len(volumes))
+			t.Fatalf("transaction %d gave %d different volumes", seed, len(volumes))
 		}
 		if kept, err := Kept(volumes[0]); len(kept) != len(sizes) {
 			t.Fatalf("kept %d, %v", len(kept), err)

@@ -1,5 +1,5 @@
-// Package auditlog keeps what a state machine was given, so that anyone can give it the same again. A log
-// is pruned, and holds whatever a Byzantine proposer put in it. An audit log is kept for good, and holds
+// Package auditlog keeps what a state machine was given, so that anyone can give it the same again. The consensus
+// log is pruned, and holds whatever a Byzantine proposer put in it. An audit log is kept for good, and holds
 // only the entries, and the rows of members' entries, that had an effect.
 //
 // Each audit record is one block's entries, and is chained to those before it by hash. Every honest

@@ -15,7 +15,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A Part is one group's share of an export, and who may ask for it.
+// A Part is what one group gives to an export, and who may ask for it.
 type Part struct {
 	deploy.Operator
 	// KeyFile has the key of the authority's operator, or of the ledger's issuer.

@@ -8,7 +8,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A vetter verifies members' signatures on obligations, for which a shard takes five authorities' word.
+// A vetter verifies members' signatures on obligations, for which a shard relies on five authorities' attestation.
 // It runs ahead of the shard, so it needs a governance state machine of its own to know their keys.
 type vetter struct{ governance *governance.StateMachine }
 

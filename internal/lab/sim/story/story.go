@@ -143,13 +143,13 @@ func (w *World) id() string {
 	return fmt.Sprint("id-", w.serial)
 }
 
-// Place orders a ledger transaction on its ledger, and returns the answer.
+// Place has a ledger's log order a transaction, and returns the answer.
 func (w *World) Place(o protocol.Transaction) protocol.Reason {
 	w.t.Helper()
 	w.Block(o.Ledger, cast.FromMembers(o))
 	answer, ok := w.Ledgers[o.Ledger].Answer(&o)
 	if !ok {
-		w.t.Fatalf("order %s has no answer", o.ID)
+		w.t.Fatalf("transaction %s has no answer", o.ID)
 	}
 	return answer.Reason
 }
