@@ -39,7 +39,9 @@ func (h *Handle) Cancel(ctx context.Context, cancellations ...protocol.Obligatio
 	identities := make([]protocol.Identity, len(cancellations))
 	var open []int
 	for i, answer := range answers {
-		if results[i].Answer, identities[i] = answer, cancellations[i].Identity; answer.Saved() {
+		results[i].Answer = answer
+		identities[i] = cancellations[i].Identity
+		if answer.Saved() {
 			open = append(open, i)
 		}
 	}
@@ -64,8 +66,12 @@ func (c *Cancellation) decide(s Status) {
 	case s.State == Forgotten:
 		c.Status = s
 	case s.Final():
-		c.Decided, c.Won, c.Status = true, s.Reason == protocol.Cancelled, s
+		c.Decided = true
+		c.Won = s.Reason == protocol.Cancelled
+		c.Status = s
 	case s.State == Pending && s.FirstCycle == c.Cycle, s.State == Carried && s.Cycle+1 == c.Cycle:
-		c.Decided, c.Won, c.Status = true, true, s
+		c.Decided = true
+		c.Won = true
+		c.Status = s
 	}
 }

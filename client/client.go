@@ -161,7 +161,7 @@ func (h *Handle) SignRequest(q *protocol.Request) error {
 func (h *Handle) sign(digest protocol.Hash, into *edsig.Signature) error {
 	signature, err := h.signer.Sign(digest)
 	if err != nil {
-		return signerError{err}
+		return signerError{error: err}
 	}
 	*into = signature
 	return nil

@@ -96,7 +96,8 @@ func (c *Client) checkCycle(number uint64, m *pb.GetCycleResponse) (ballot[Cycle
 		if proposal.Cycle != number || int(proposal.Attempt) != i+1 || !bytes.Equal(am.Digest, a.Digest[:]) {
 			return b, errors.New("a proposal does not match its cycle, place or digest")
 		}
-		if a.Verdict, a.Certificate, err = c.checkVerdict(a.Digest, am.Verdict, am.Certificate); err != nil {
+		a.Verdict, a.Certificate, err = c.checkVerdict(a.Digest, am.Verdict, am.Certificate)
+		if err != nil {
 			return b, err
 		}
 		b.partial = b.partial || a.Verdict != 0 && a.Certificate == nil

@@ -47,7 +47,8 @@ func (h *Handle) Export(ctx context.Context, g protocol.Group, e Export) error {
 	if err := disk.MkdirAll(e.Dir); err != nil {
 		return err
 	}
-	if e.Timeout = cmp.Or(e.Timeout, time.Minute); e.Progress == nil {
+	e.Timeout = cmp.Or(e.Timeout, time.Minute)
+	if e.Progress == nil {
 		e.Progress = func(int64, int64) {}
 	}
 	all, ctx := errgroup.WithContext(ctx)
@@ -96,7 +97,8 @@ func (x *exporter) signedHead(ctx context.Context) error {
 		// One more than may be Byzantine includes an honest node.
 		for i, report := range reports[:min(len(reports), believed(x.name.Group))] {
 			if i == 0 || report.auditRecords != reports[i-1].auditRecords {
-				if x.end, err = x.sign(ctx, report.auditRecords); err == nil || ctx.Err() != nil {
+				x.end, err = x.sign(ctx, report.auditRecords)
+				if err == nil || ctx.Err() != nil {
 					return err
 				}
 			}
@@ -136,7 +138,7 @@ func (x *exporter) reportedLengths(ctx context.Context) ([]reportedLength, error
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {
-				reported[n.id] = reportedLength{n, s.Number}
+				reported[n.id] = reportedLength{node: n, auditRecords: s.Number}
 			}
 			return []ballot[struct{}]{{need: g.Quorum()}}, err
 		},

@@ -85,7 +85,7 @@ func (h *Handle) Outcomes(ctx context.Context, from Cursor, last uint64) iter.Se
 		}
 		shards := make([]shardFeed, h.client.Network().Shards)
 		if int(from.Shard) >= len(shards) || from.Cycle > h.client.Network().LastCycle() {
-			yield(Page{}, &RefusedError{protocol.Malformed})
+			yield(Page{}, &RefusedError{Reason: protocol.Malformed})
 			return
 		}
 		for i := range shards {
@@ -107,7 +107,7 @@ func (h *Handle) Outcomes(ctx context.Context, from Cursor, last uint64) iter.Se
 			err := fills.Wait()
 			for i := 0; i < len(shards) && err == nil; {
 				s := &shards[i]
-				if some := s.take(cycle); len(some) > 0 && !yield(Page{some, some[len(some)-1].Next}, nil) {
+				if some := s.take(cycle); len(some) > 0 && !yield(Page{Outcomes: some, Next: some[len(some)-1].Next}, nil) {
 					return
 				}
 				if s.lacks(cycle) {
@@ -143,7 +143,8 @@ func (s *shardFeed) take(cycle uint64) (some []Outcome) {
 	for n < len(s.held) && s.held[n].Cycle == cycle {
 		n++
 	}
-	some, s.held = s.held[:n:n], s.held[n:]
+	some = s.held[:n:n]
+	s.held = s.held[n:]
 	return some
 }
 
@@ -197,9 +198,11 @@ func (s *shardFeed) fill(ctx context.Context) error {
 			s.next = page.next
 			return nil
 		case to > from.Cycle:
-			to, wait = from.Cycle+(to-from.Cycle)/2, 0
+			to = from.Cycle + (to-from.Cycle)/2
+			wait = 0
 		default:
-			if wait = untilDue(); wait <= 0 {
+			wait = untilDue()
+			if wait <= 0 {
 				tries++
 				wait = 4 * backoff(tries)
 			}
@@ -242,11 +245,20 @@ func (h *Handle) agreeOnPage(ctx context.Context, shard uint32, call func(contex
 				return nil, err
 			}
 			next := m.GetNext()
-			page := shardPage{make([]Outcome, len(m.GetOutcomes())), Cursor{next.GetCycle(), shard, next.GetFirstCycle(), next.GetRow()}, m.GetEarly()}
+			page := shardPage{
+				outcomes: make([]Outcome, len(m.GetOutcomes())),
+				next:     Cursor{Cycle: next.GetCycle(), Shard: shard, FirstCycle: next.GetFirstCycle(), Row: next.GetRow()},
+				early:    m.GetEarly(),
+			}
 			for i, outcome := range m.GetOutcomes() {
 				o, status := outcome.GetObligation(), toStatus(outcome.GetStatus())
 				page.outcomes[i] = Outcome{
-					api.ToIdentity(o), o.GetIsin(), o.GetQuantity(), o.GetCash(), status, Cursor{status.Cycle, shard, status.FirstCycle, outcome.GetRow() + 1},
+					Identity: api.ToIdentity(o), ISIN: o.GetIsin(), Quantity: o.GetQuantity(), Cash: o.GetCash(), Status: status, Next: Cursor{
+						Cycle:      status.Cycle,
+						Shard:      shard,
+						FirstCycle: status.FirstCycle,
+						Row:        outcome.GetRow() + 1,
+					},
 				}
 			}
 			return []ballot[shardPage]{{value: page, need: believed(protocol.Council)}}, nil

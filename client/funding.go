@@ -80,7 +80,8 @@ func (h *Handle) Funding(ctx context.Context, progress func(obligations int)) (*
 			o := &some[i]
 			cash, units := of(protocol.CashName).Out, of(o.ISIN).In
 			if o.Seller == h.name {
-				cash, units = of(protocol.CashName).In, of(o.ISIN).Out
+				cash = of(protocol.CashName).In
+				units = of(o.ISIN).Out
 			}
 			cash.Add(cash, amount.SetUint64(o.Cash))
 			units.Add(units, amount.SetUint64(o.Quantity))
@@ -92,7 +93,8 @@ func (h *Handle) Funding(ctx context.Context, progress func(obligations int)) (*
 	shards.SetLimit(shardsAtOnce)
 	for shard := range uint32(len(f.batches)) {
 		shards.Go(func() (err error) {
-			if f.batches[shard], err = h.lastBatch(shardCtx, shard); err != nil {
+			f.batches[shard], err = h.lastBatch(shardCtx, shard)
+			if err != nil {
 				return err
 			}
 			return f.unsettled(shardCtx, shard, count)
@@ -116,7 +118,8 @@ func (h *Handle) Funding(ctx context.Context, progress func(obligations int)) (*
 	}) {
 		need := needs[asset]
 		worst := new(big.Int).Sub(need.Out, amount.SetUint64(need.Holds))
-		need.Short, need.Worst = positive(new(big.Int).Sub(worst, need.In)), positive(worst)
+		need.Short = positive(new(big.Int).Sub(worst, need.In))
+		need.Worst = positive(worst)
 		f.Needs = append(f.Needs, *need)
 	}
 	return f, nil
@@ -144,7 +147,8 @@ func (f *Funding) AtRisk(ctx context.Context) iter.Seq2[Risk, error] {
 	short, anyShort := map[string]bool{}, ""
 	for _, need := range slices.Backward(f.Needs) {
 		if need.Short.Sign() > 0 {
-			short[need.Asset], anyShort = true, need.Asset
+			short[need.Asset] = true
+			anyShort = need.Asset
 		}
 	}
 	if f.handle.client.Network().Exclusion != protocol.ExcludeMember {
@@ -155,11 +159,12 @@ func (f *Funding) AtRisk(ctx context.Context) iter.Seq2[Risk, error] {
 		for shard := uint32(0); more && int(shard) < len(f.batches); shard++ {
 			err := f.unsettled(ctx, shard, func(some []Outcome) bool {
 				for i := 0; more && i < len(some); i++ {
-					risk, owed := Risk{some[i], anyShort}, protocol.CashName
+					risk, owed := Risk{Outcome: some[i], ShortOf: anyShort}, protocol.CashName
 					if risk.Seller == f.handle.name {
 						owed = risk.ISIN
 					}
-					if risk.Next = (Cursor{}); short[owed] {
+					risk.Next = (Cursor{})
+					if short[owed] {
 						risk.ShortOf = owed
 					}
 					if risk.ShortOf != "" || risk.State == Carried {
@@ -192,7 +197,8 @@ func (f *Funding) unsettled(ctx context.Context, shard uint32, visit func([]Outc
 		case !visit(page.outcomes):
 			return nil
 		default:
-			if next = page.next; f.progress != nil {
+			next = page.next
+			if f.progress != nil {
 				f.progress(len(page.outcomes))
 			}
 		}

@@ -104,8 +104,8 @@ func dial(network *protocol.Network, roster *protocol.Roster, id protocol.NodeID
 	// The sum leaves room for securities that are listed while the client runs.
 	fields := 2*api.MaxRows + len(network.Securities) + 16
 	n := new(node)
-	caller := connect.NewClient(connecthttp.NewTransport(direct{n}, "https://"+address,
-		connecthttp.WithCodecs(boundedCodec{connectproto.NewBinaryCodec(), fields}),
+	caller := connect.NewClient(connecthttp.NewTransport(direct{node: n}, "https://"+address,
+		connecthttp.WithCodecs(boundedCodec{BinaryCodec: connectproto.NewBinaryCodec(), maxFields: fields}),
 		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(max(8<<20, 128*fields))))
 	*n = node{
 		id: id, address: address, network: network, roster: roster, transport: transport,
@@ -351,7 +351,7 @@ func (c *Client) Evidence(ctx context.Context, id protocol.NodeID) ([]Equivocati
 	for _, e := range m.Evidence {
 		if evidence, err := wire.Parse(e.GetProof(), protocol.ReadEvidence); err == nil {
 			if byzantineNodes := c.Network().Equivocators(evidence); len(byzantineNodes) > 0 {
-				equivocations = append(equivocations, Equivocation{byzantineNodes, evidence})
+				equivocations = append(equivocations, Equivocation{Equivocators: byzantineNodes, Evidence: evidence})
 			}
 		}
 	}

@@ -19,7 +19,7 @@ type Operator struct {
 
 // AsOperator returns the operator of the authority with this position, from 0 to 6.
 func (c *Client) AsOperator(authority int, signer edsig.Signer) *Operator {
-	return &Operator{c.As(protocol.OperatorName(authority), signer), uint8(authority)}
+	return &Operator{handle: c.As(protocol.OperatorName(authority), signer), authority: uint8(authority)}
 }
 
 // The states of a motion, beside Open.
@@ -71,7 +71,7 @@ func (o *Operator) Approve(ctx context.Context, m protocol.Motion) error {
 	}
 	got, err := p.run(ctx)
 	if err == nil && got[0] != protocol.OK {
-		err = &RefusedError{got[0]}
+		err = &RefusedError{Reason: got[0]}
 	}
 	return err
 }
@@ -93,7 +93,8 @@ func (o *Operator) Motions(ctx context.Context) ([]MotionStatus, error) {
 			}
 			motionStatuses := make([]MotionStatus, len(response.Dockets))
 			for i, m := range response.Dockets {
-				if motionStatuses[i], err = h.client.toMotionStatus(m); err != nil {
+				motionStatuses[i], err = h.client.toMotionStatus(m)
+				if err != nil {
 					return nil, falsify(err)
 				}
 			}
@@ -125,7 +126,7 @@ func (o *Operator) Motion(ctx context.Context, digest protocol.Hash) (MotionStat
 	if i := slices.IndexFunc(motionStatuses, func(d MotionStatus) bool { return d.Digest == digest }); i >= 0 {
 		return motionStatuses[i], nil
 	} else if err == nil {
-		err = &RefusedError{protocol.UnknownMotion}
+		err = &RefusedError{Reason: protocol.UnknownMotion}
 	}
 	return MotionStatus{}, err
 }

@@ -116,7 +116,9 @@ func (p *poll[V]) gather(ctx context.Context) ([]V, error) {
 	for i, n := range p.nodes {
 		p.voters[i].node = n
 	}
-	p.results, p.open, p.dated = make([]V, p.rows), upTo(p.rows), nil
+	p.results = make([]V, p.rows)
+	p.open = upTo(p.rows)
+	p.dated = nil
 
 	ctx, cancel := context.WithCancel(ctx)
 	var calls sync.WaitGroup
@@ -146,7 +148,8 @@ func (p *poll[V]) loop(ctx context.Context, calls *sync.WaitGroup) error {
 				rows = all
 			}
 			// As many as may be faulty get the same timeout. Beyond that the whole group is slow.
-			v.calls, v.due = v.calls+1, now.Add(p.pace.timeout()<<min(max(p.hedges-1, 0), 4))
+			v.calls++
+			v.due = now.Add(p.pace.timeout() << min(max(p.hedges-1, 0), 4))
 			if p.shard != nil {
 				v.node = p.client.holder(v.id, *p.shard) // The shard may have moved since the last try.
 			}
@@ -164,7 +167,8 @@ func (p *poll[V]) loop(ctx context.Context, calls *sync.WaitGroup) error {
 			if err := p.record(r); err != nil {
 				return err
 			}
-			if wanted = p.tally(); wanted == 0 {
+			wanted = p.tally()
+			if wanted == 0 {
 				p.blameSilent()
 				return nil
 			}
@@ -185,7 +189,8 @@ func (p *poll[V]) underWay(now time.Time) (count int) {
 		case now.Before(v.due):
 			count++
 		default:
-			v.overdue, hedge = true, 1
+			v.overdue = true
+			hedge = 1
 		}
 	}
 	p.hedges += hedge
@@ -233,16 +238,20 @@ func (p *poll[V]) call(ctx context.Context, v *voter[V], rows []int) reply[V] {
 	if err == nil && len(ballots) != len(rows) {
 		err = falsify(fmt.Sprintf("%d answers to %d rows", len(ballots), len(rows)))
 	}
-	return reply[V]{v, rows, ballots, err, time.Since(start), connected.Load()}
+	return reply[V]{voter: v, rows: rows, ballots: ballots, err: err, took: time.Since(start), connected: connected.Load()}
 }
 
 // record notes a reply. It returns an error that ends the poll, if there is one.
 func (p *poll[V]) record(r reply[V]) error {
 	v, now := r.voter, time.Now()
-	v.due, v.overdue, v.rest = time.Time{}, false, now.Add(backoff(v.calls))
-	v.unreachable, v.refusal = r.err != nil && !r.connected, protocol.OK
+	v.due = time.Time{}
+	v.overdue = false
+	v.rest = now.Add(backoff(v.calls))
+	v.unreachable = r.err != nil && !r.connected
+	v.refusal = protocol.OK
 	gone := v.retired()
-	if p.forgetRetired(); gone {
+	p.forgetRetired()
+	if gone {
 		p.last = fmt.Errorf("%s: %w", v.id, errRetired)
 		return nil
 	}
@@ -272,7 +281,8 @@ func (p *poll[V]) record(r reply[V]) error {
 	case errors.Is(r.err, errFalseAnswer):
 		v.distrust()
 	case reason == protocol.RetryLater:
-		p.resume, p.busy = now.Add(backoff(p.busy)), p.busy+1
+		p.resume = now.Add(backoff(p.busy))
+		p.busy++
 	case final(reason):
 		v.refusal = reason
 		count := 0
@@ -282,7 +292,7 @@ func (p *poll[V]) record(r reply[V]) error {
 			}
 		}
 		if count >= refusalsNeeded(p.group, reason) {
-			return &RefusedError{reason}
+			return &RefusedError{Reason: reason}
 		}
 	default:
 		p.blame(v)
@@ -317,10 +327,12 @@ func (p *poll[V]) tally() (wanted int) {
 	for _, row := range p.open {
 		winner, lacking := p.count(row)
 		if winner == nil {
-			open, wanted = append(open, row), max(wanted, lacking)
+			open = append(open, row)
+			wanted = max(wanted, lacking)
 			continue
 		}
-		if p.results[row] = winner.value; winner.dated {
+		p.results[row] = winner.value
+		if winner.dated {
 			p.dated = append(p.dated, row)
 		}
 		for i := range p.voters {
@@ -376,7 +388,8 @@ func (p *poll[V]) blameSilent() {
 }
 
 func (p *poll[V]) blame(v *voter[V]) {
-	if v.failed(); p.shard != nil {
+	v.failed()
+	if p.shard != nil {
 		p.client.refresh(p.client.seat(v.id), routesAfterFailure)
 	}
 }

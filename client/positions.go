@@ -82,7 +82,8 @@ func (r *Reader) advance(ledger protocol.Group, f floor) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.versions[ledger], r.cycle = max(r.versions[ledger], f.version), max(r.cycle, f.cycle)
+	r.versions[ledger] = max(r.versions[ledger], f.version)
+	r.cycle = max(r.cycle, f.cycle)
 }
 
 // raise returns the higher of the reader's floor and the given one.
@@ -92,7 +93,7 @@ func (r *Reader) raise(ledger protocol.Group, f floor) floor {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return floor{max(r.versions[ledger], f.version), max(r.cycle, f.cycle)}
+	return floor{version: max(r.versions[ledger], f.version), cycle: max(r.cycle, f.cycle)}
 }
 
 func (h *Handle) floorFor(ledger protocol.Group, q Query) floor {
@@ -100,8 +101,8 @@ func (h *Handle) floorFor(ledger protocol.Group, q Query) floor {
 }
 
 func (h *Handle) remember(ledger protocol.Group, q Query, got Holdings) {
-	h.seen.advance(ledger, floor{got.Version, got.Cycle})
-	q.Reader.advance(ledger, floor{got.Version, got.Cycle})
+	h.seen.advance(ledger, floor{version: got.Version, cycle: got.Cycle})
+	q.Reader.advance(ledger, floor{version: got.Version, cycle: got.Cycle})
 }
 
 // LedgerPositions reads the member's positions on one ledger. Two replicas are asked the
@@ -147,7 +148,8 @@ func (h *Handle) Positions(ctx context.Context, q Query) (Portfolio, error) {
 				continue
 			}
 			if err != nil || earlier.Version < floors[ahead].version {
-				floors[ahead].cycle, floors[behind].cycle = latest, latest
+				floors[ahead].cycle = latest
+				floors[behind].cycle = latest
 				continue
 			}
 			got[ahead] = earlier
@@ -205,7 +207,7 @@ func (c *Client) selectAssets(ctx context.Context, ledger protocol.Group, assets
 	for _, name := range assets {
 		asset, listed := c.Network().Asset(name)
 		if !listed {
-			return s, &RefusedError{protocol.UnknownSecurity}
+			return s, &RefusedError{Reason: protocol.UnknownSecurity}
 		}
 		if asset.Ledger() == ledger {
 			s.assets = append(s.assets, name)
@@ -313,9 +315,13 @@ func (r *positionsRead) confirm(ctx context.Context, first *node, others []*node
 // One of the two is honest, so the result is true, and is no older than an honest answer to the question.
 // Confirming only the version that one replica names would let it choose any moment of the past.
 func (r *positionsRead) reconcile(ctx context.Context, first, second *node, fromFirst, fromSecond Holdings) (Holdings, bool) {
-	later, earlier, behind := fromFirst, fromSecond, second
+	later := fromFirst
+	earlier := fromSecond
+	behind := second
 	if fromSecond.Version > fromFirst.Version {
-		later, earlier, behind = fromSecond, fromFirst, first
+		later = fromSecond
+		earlier = fromFirst
+		behind = first
 	}
 	if earlier.Version < later.Version {
 		var err error
@@ -331,7 +337,8 @@ func (r *positionsRead) reconcile(ctx context.Context, first, second *node, from
 }
 
 func (h *Handle) readAt(ctx context.Context, n *node, s selection, request *pb.GetPositionsRequest) (_ Holdings, err error) {
-	if request.Pass, err = h.authToken(n); err != nil {
+	request.Pass, err = h.authToken(n)
+	if err != nil {
 		return Holdings{}, err
 	}
 	request.Assets = s.assets
@@ -342,7 +349,7 @@ func (h *Handle) readAt(ctx context.Context, n *node, s selection, request *pb.G
 	got := Holdings{Version: m.Version, Cycle: m.Cycle, CycleEnded: m.CycleEnded, Node: n.id}
 	if !s.none {
 		for _, p := range m.Positions {
-			got.Positions = append(got.Positions, Position{p.Asset, p.Available, p.Locked, p.Reserved})
+			got.Positions = append(got.Positions, Position{Asset: p.Asset, Available: p.Available, Locked: p.Locked, Reserved: p.Reserved})
 		}
 	}
 	return got, nil

@@ -20,7 +20,8 @@ func (h *Handle) Reserve(ctx context.Context, requests ...protocol.Request) ([]R
 	var sendable []int
 	for i, q := range requests {
 		if carriable(q.ID, q.Member, q.Beneficiary, q.Asset, q.Reservation) {
-			messages[i], sendable = api.FromRequest(q), append(sendable, i)
+			messages[i] = api.FromRequest(q)
+			sendable = append(sendable, i)
 		} else {
 			results[i] = Result{Answered: true, Reason: h.client.Network().CheckRequestTerms(&q)}
 		}

@@ -145,7 +145,8 @@ func (c *Client) probe(g protocol.Group, lately time.Duration) <-chan struct{} {
 		return s.done[g]
 	}
 	done := make(chan struct{})
-	s.begun[g], s.done[g] = time.Now(), done
+	s.begun[g] = time.Now()
+	s.done[g] = done
 	finish := sync.OnceFunc(func() { close(done) })
 	timeout := time.AfterFunc(probeWait, finish)
 	go func() {
@@ -179,7 +180,8 @@ func (c *Client) canvass(nodes []*node, enough int, finish func()) (answers int)
 	}
 	for range nodes {
 		if <-replies == nil {
-			if answers++; answers == enough {
+			answers++
+			if answers == enough {
 				finish()
 			}
 		}
@@ -191,7 +193,9 @@ func (c *Client) canvass(nodes []*node, enough int, finish func()) (answers int)
 func (p *poll[V]) forgetRetired() {
 	for i := range p.voters {
 		if v := &p.voters[i]; v.retired() {
-			if v.ballots, v.refusal = nil, protocol.OK; v.due.IsZero() {
+			v.ballots = nil
+			v.refusal = protocol.OK
+			if v.due.IsZero() {
 				*v = voter[V]{node: p.client.seat(v.id)}
 			}
 		}

@@ -60,7 +60,9 @@ func (c *Client) refresh(n *node, lately time.Duration) {
 		response, err := n.router.GetRoutes(ctx, &pb.GetRoutesRequest{})
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if r.asking, r.asked = false, time.Now(); err == nil && len(response.Addresses) == c.Network().Shards {
+		r.asking = false
+		r.asked = time.Now()
+		if err == nil && len(response.Addresses) == c.Network().Shards {
 			c.reroute(n, response.Addresses)
 		}
 	}()
@@ -124,7 +126,8 @@ func (c *Client) byShard(ctx context.Context, rows []int, identity func(row int)
 	for left := len(rows); left > 0; {
 		for shard, rows := range shards {
 			if part := rows[:min(len(rows), api.MaxRows)]; len(part) > 0 {
-				shards[shard], left = rows[len(part):], left-len(part)
+				shards[shard] = rows[len(part):]
+				left -= len(part)
 				calls.Go(func() error { return call(ctx, shard, part) })
 			}
 		}

@@ -83,7 +83,8 @@ func (h *Handle) Status(ctx context.Context, identities ...protocol.Identity) ([
 		case !carriable(id.Buyer, id.Seller):
 			statuses[i].Reason = protocol.UnknownMember
 		default:
-			messages[i], sendable = api.FromIdentity(id), append(sendable, i)
+			messages[i] = api.FromIdentity(id)
+			sendable = append(sendable, i)
 		}
 	}
 	identity := func(row int) *protocol.Identity { return &identities[row] }

@@ -77,7 +77,8 @@ func (h *Handle) Submit(ctx context.Context, obligations ...protocol.Obligation)
 		}
 		return err
 	})
-	if h.acknowledged.note(answers); sent.Load() {
+	h.acknowledged.note(answers)
+	if sent.Load() {
 		err = AfterSending(protocol.Council, err)
 	}
 	return answers, err
@@ -101,13 +102,15 @@ func (h *Handle) submitTo(ctx context.Context, n *node, obligations []protocol.O
 	}
 	attestations := make([]protocol.Attestation, len(response.Attestations))
 	for i, b := range response.Attestations {
-		if attestations[i], err = wire.Parse(b, protocol.ReadAttestation); err != nil {
+		attestations[i], err = wire.Parse(b, protocol.ReadAttestation)
+		if err != nil {
 			return nil, falsify(err)
 		}
 	}
 	ballots := make([]ballot[Answer], len(rows))
 	for i, m := range response.Answers {
-		if ballots[i], err = h.client.checkAnswer(&obligations[rows[i]], m, attestations); err != nil {
+		ballots[i], err = h.client.checkAnswer(&obligations[rows[i]], m, attestations)
+		if err != nil {
 			return nil, falsify(err)
 		}
 	}
@@ -132,7 +135,8 @@ func (c *Client) checkAnswer(o *protocol.Obligation, m *pb.Answer, attestations 
 	if err != nil {
 		return ballot[Answer]{}, err
 	}
-	a.Cycle, a.Differs = m.Cycle, protocol.Terms(m.Differs)
+	a.Cycle = m.Cycle
+	a.Differs = protocol.Terms(m.Differs)
 	a.Proof = &protocol.Proof{Attestation: attestations[*m.Attestation], Index: m.Index, Path: path}
 	// An answer is news, so no retired key may count. It may have been signed just before a handover.
 	network, named := c.Network(), a.Proof.Epoch

@@ -39,9 +39,11 @@ func (h *Handle) SubmitTransactions(ctx context.Context, ledger protocol.Group, 
 			continue
 		}
 		if len(parts) == 0 || len(parts[len(parts)-1]) == api.MaxRequests || postings+len(o.Postings) > api.MaxPostings {
-			parts, postings = append(parts, nil), 0
+			parts = append(parts, nil)
+			postings = 0
 		}
-		messages[i], postings = api.FromTransaction(o), postings+len(o.Postings)
+		messages[i] = api.FromTransaction(o)
+		postings += len(o.Postings)
 		parts[len(parts)-1] = append(parts[len(parts)-1], i)
 	}
 	err := h.write(ctx, ledger, &h.client.transactionPace, parts, results,

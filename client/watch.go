@@ -93,7 +93,8 @@ func (w *watch) passOn(a Applied) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	close(w.moved)
-	w.last, w.moved = a, make(chan struct{})
+	w.last = a
+	w.moved = make(chan struct{})
 }
 
 // keepRoster asks for handovers, since a stream that began before one does not tell of it.
@@ -123,7 +124,7 @@ func (w *watch) follow(ctx context.Context, id protocol.NodeID) {
 		if e, ok := errors.AsType[signerError](err); ok {
 			w.fail(e)
 		} else if reason := api.ReasonOf(err); final(reason) && w.refuse(n, reason) {
-			w.fail(&RefusedError{reason})
+			w.fail(&RefusedError{Reason: reason})
 		}
 		select {
 		case <-time.After(backoff(min(tries, 4))):
@@ -176,7 +177,8 @@ func (w *watch) stream(ctx context.Context, n *node) error {
 func (w *watch) hold(n *node, a Applied) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.held[n.id.Index()], w.refusals[n.id.Index()] = a, protocol.OK
+	w.held[n.id.Index()] = a
+	w.refusals[n.id.Index()] = protocol.OK
 	w.heard(n)
 	if !a.after(w.last) || a == w.lastAgreed || occurrences(w.held[:], a) < believed(w.ledger) {
 		return false
@@ -199,7 +201,8 @@ func (w *watch) heard(n *node) {
 	w.voices[n.id.Index()] = n
 	for i, voice := range w.voices {
 		if voice != nil && voice.retired() {
-			w.held[i], w.refusals[i] = Applied{}, protocol.OK
+			w.held[i] = Applied{}
+			w.refusals[i] = protocol.OK
 		}
 	}
 }

@@ -18,7 +18,7 @@ type Watcher struct {
 
 // AsWatcher returns a reader for the holder of an authority's watch key.
 func (c *Client) AsWatcher(authority protocol.NodeID, key edsig.Signer) *Watcher {
-	return &Watcher{authority, c.As(protocol.Watcher, key)}
+	return &Watcher{Node: authority, handle: c.As(protocol.Watcher, key)}
 }
 
 func askOwn[R any](w *Watcher, call func(rpc.OperatorServiceClient, *pb.Pass) (*R, error)) (*R, error) {

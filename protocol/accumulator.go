@@ -21,7 +21,12 @@ func (t Tree) Head() TreeHead { return TreeHead{Size: uint64(len(t[0])), Root: t
 func (h TreeHead) Append(b []byte) []byte { return append(wire.AppendUint(b, h.Size), h.Root[:]...) }
 
 // ReadTreeHead undoes Append.
-func ReadTreeHead(r *wire.Reader) TreeHead { return TreeHead{Size: r.Uint(), Root: r.Hash()} }
+func ReadTreeHead(r *wire.Reader) TreeHead {
+	return TreeHead{
+		Size: r.Uint(),
+		Root: r.Hash(),
+	}
+}
 
 // Leaf returns the hash that stands for the whole list in another tree.
 func (h TreeHead) Leaf() Hash { return Leaf(h.Append(nil)) }
@@ -38,7 +43,12 @@ type Inclusion struct {
 
 func (p Inclusion) append(b []byte) []byte { return AppendHashes(wire.AppendUint(b, p.Index), p.Path) }
 
-func readInclusion(r *wire.Reader) Inclusion { return Inclusion{Index: r.Uint(), Path: ReadHashes(r)} }
+func readInclusion(r *wire.Reader) Inclusion {
+	return Inclusion{
+		Index: r.Uint(),
+		Path:  ReadHashes(r),
+	}
+}
 
 // AppendHashes appends a list of hashes.
 func AppendHashes(b []byte, hashes []Hash) []byte {

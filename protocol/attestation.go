@@ -82,7 +82,11 @@ func (s Slot) Append(b []byte) []byte {
 
 // ReadSlot undoes Append. It accepts only slots that some group can speak for.
 func ReadSlot(r *wire.Reader) Slot {
-	s := Slot{Kind: Kind(r.Byte()), Stream: uint16(r.UpTo(MaxShards - 1)), Number: r.Uint()}
+	s := Slot{
+		Kind:   Kind(r.Byte()),
+		Stream: uint16(r.UpTo(MaxShards - 1)),
+		Number: r.Uint(),
+	}
 	r.Require(s.valid())
 	return s
 }
@@ -127,7 +131,11 @@ func (s Claim) Append(b []byte) []byte {
 
 // ReadClaim undoes Append.
 func ReadClaim(r *wire.Reader) Claim {
-	return Claim{Slot: ReadSlot(r), Count: r.Uint32(), Root: r.Hash()}
+	return Claim{
+		Slot:  ReadSlot(r),
+		Count: r.Uint32(),
+		Root:  r.Hash(),
+	}
 }
 
 // ClaimDigest returns what a node signs.
@@ -148,7 +156,10 @@ func (s SignatureShare) Append(b []byte) []byte {
 
 // ReadSignatureShare undoes Append.
 func ReadSignatureShare(r *wire.Reader) SignatureShare {
-	return SignatureShare{Signer: r.Byte(), Signature: r.Signature()}
+	return SignatureShare{
+		Signer:    r.Byte(),
+		Signature: r.Signature(),
+	}
 }
 
 // An Attestation is a claim with shares, in rising order of signer. It is known by its claim: other
@@ -168,7 +179,11 @@ func (a Attestation) Append(b []byte) []byte {
 
 // ReadAttestation undoes Append.
 func ReadAttestation(r *wire.Reader) Attestation {
-	return Attestation{Claim: ReadClaim(r), Epoch: r.Uint32(), Shares: wire.List(r, 65, ReadSignatureShare)}
+	return Attestation{
+		Claim:  ReadClaim(r),
+		Epoch:  r.Uint32(),
+		Shares: wire.List(r, 65, ReadSignatureShare),
+	}
 }
 
 // Why an attestation or a proof does not hold.
@@ -266,7 +281,12 @@ type Evidence struct{ A, B Attestation }
 func (e Evidence) Append(b []byte) []byte { return e.B.Append(e.A.Append(b)) }
 
 // ReadEvidence undoes Append.
-func ReadEvidence(r *wire.Reader) Evidence { return Evidence{ReadAttestation(r), ReadAttestation(r)} }
+func ReadEvidence(r *wire.Reader) Evidence {
+	return Evidence{
+		A: ReadAttestation(r),
+		B: ReadAttestation(r),
+	}
+}
 
 // Equivocators returns the seats whose present holders the evidence shows to have equivocated.
 func (n *Network) Equivocators(e Evidence) []NodeID { return n.EquivocatorsOf(n.Roster(), e) }

@@ -48,39 +48,68 @@ const (
 func readChange(r *wire.Reader) Change {
 	switch r.Byte() {
 	case tagAdmit:
-		return Admit{r.Text(), r.Hash()}
+		return Admit{
+			Member: r.Text(),
+			Key:    r.Hash(),
+		}
 	case tagSuspend:
-		return Suspend{r.Text()}
+		return Suspend{Member: r.Text()}
 	case tagReinstate:
-		return Reinstate{r.Text()}
+		return Reinstate{Member: r.Text()}
 	case tagReplaceKey:
-		return ReplaceKey{r.Text(), r.Hash()}
+		return ReplaceKey{
+			Member: r.Text(),
+			Key:    r.Hash(),
+		}
 	case tagList:
-		return List{ISIN: r.Text(), FaceValue: r.Uint()}
+		return List{
+			ISIN:      r.Text(),
+			FaceValue: r.Uint(),
+		}
 	case tagDelist:
-		return Delist{r.Text()}
+		return Delist{ISIN: r.Text()}
 	case tagSetCycle:
-		return SetCycle{int64(r.Uint32())}
+		return SetCycle{MS: int64(r.Uint32())}
 	case tagSetExclusion:
-		return SetExclusion{r.Text()}
+		return SetExclusion{Rule: r.Text()}
 	case tagSetCarry:
-		return SetCarry{int(r.UpTo(maxCarry))}
+		return SetCarry{Cycles: int(r.UpTo(maxCarry))}
 	case tagSetDeadline:
-		return SetDeadline{int64(r.Uint32())}
+		return SetDeadline{MS: int64(r.Uint32())}
 	case tagSetObligationLimit:
 		return SetObligationLimit{Obligations: int64(r.Uint32())}
 	case tagRepairSchedule:
-		return RepairSchedule{Cycle: r.Uint(), CutoffMS: int64(r.UpTo(maxTime))}
+		return RepairSchedule{
+			Cycle:    r.Uint(),
+			CutoffMS: int64(r.UpTo(maxTime)),
+		}
 	case tagReleaseReservations:
-		return ReleaseReservations{Member: r.Text(), Beneficiary: r.Text(), ID: r.Text()}
+		return ReleaseReservations{
+			Member:      r.Text(),
+			Beneficiary: r.Text(),
+			ID:          r.Text(),
+		}
 	case tagHalt:
 		return Halt{}
 	case tagResume:
 		return Resume{}
 	case tagReplaceOperator:
-		return ReplaceOperator{r.Byte(), r.Hash()}
+		return ReplaceOperator{
+			Authority: r.Byte(),
+			Key:       r.Hash(),
+		}
 	case tagReplaceNode:
-		return ReplaceNode{NodeID(r.Byte()), NodeInfo{r.Hash(), r.Hash(), r.Hash(), r.Text(), r.Text()}, r.Signature()}
+		return ReplaceNode{
+			Node: NodeID(r.Byte()),
+			Info: NodeInfo{
+				AttestKey:   r.Hash(),
+				VoteKey:     r.Hash(),
+				LinkKey:     r.Hash(),
+				PeerAddress: r.Text(),
+				APIAddress:  r.Text(),
+			},
+			Consent: r.Signature(),
+		}
 	}
 	r.Require(false)
 	return nil
@@ -121,7 +150,7 @@ func (c Admit) apply(n *Network) error {
 	}
 	key, err := n.takeKey(c.Key)
 	n.admitted = with(n.admitted, c.Member, Member(len(n.Members)))
-	n.Members = append(n.Members, MemberInfo{c.Member, c.Key})
+	n.Members = append(n.Members, MemberInfo{Name: c.Member, Key: c.Key})
 	n.memberKeys = append(n.memberKeys, key)
 	return err
 }
@@ -193,8 +222,9 @@ func (c ReplaceKey) apply(n *Network) (err error) {
 	if !ok {
 		return fmt.Errorf("%+q is no member", c.Member)
 	}
-	n.formerKeys = with(n.formerKeys, m, append(slices.Clip(n.formerKeys[m]), formerKey{n.memberKeys[m], n.ConfigVersion - 1}))
-	n.Members, n.memberKeys = slices.Clone(n.Members), slices.Clone(n.memberKeys)
+	n.formerKeys = with(n.formerKeys, m, append(slices.Clip(n.formerKeys[m]), formerKey{key: n.memberKeys[m], until: n.ConfigVersion - 1}))
+	n.Members = slices.Clone(n.Members)
+	n.memberKeys = slices.Clone(n.memberKeys)
 	n.Members[m].Key = c.Key
 	n.memberKeys[m], err = n.takeKey(c.Key)
 	return err

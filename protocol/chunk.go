@@ -72,7 +72,8 @@ func ReadManifest(r *wire.Reader) Manifest {
 	if o.Chunks() > 0 {
 		size = o.Chunks() * sha256.Size
 	}
-	if o.Body = r.Take(size); len(o.Body) < size {
+	o.Body = r.Take(size)
+	if len(o.Body) < size {
 		return Manifest{}
 	}
 	return o

@@ -68,12 +68,16 @@ func (n *Network) amend(a Amendment) (*Network, error) {
 		return nil, errors.New("the schedule has been repaired since this repair was proposed")
 	}
 	next := *n
-	next.ConfigVersion, next.Since, next.original = a.ConfigVersion, a.Cycle, n.Original()
+	next.ConfigVersion = a.ConfigVersion
+	next.Since = a.Cycle
+	next.original = n.Original()
 	next.amendments = append(slices.Clip(n.amendments), a)
 	next.motions = append(slices.Clip(n.motions), n.MotionDigest(a.Motion))
 	// The first append to each of these then makes a copy.
-	next.Members, next.memberKeys = slices.Clip(n.Members), slices.Clip(n.memberKeys)
-	next.Securities, next.schedule = slices.Clip(n.Securities), slices.Clip(n.schedule)
+	next.Members = slices.Clip(n.Members)
+	next.memberKeys = slices.Clip(n.memberKeys)
+	next.Securities = slices.Clip(n.Securities)
+	next.schedule = slices.Clip(n.schedule)
 	for _, c := range a.Motion.Changes {
 		if err := c.apply(&next); err != nil {
 			return nil, err
@@ -135,7 +139,8 @@ func (n *Network) ReadConfigVersion(r *wire.Reader) *Network {
 	n = n.Original()
 	for range r.Count(65) {
 		next, err := n.Amend(ReadAmendment(r))
-		if r.Require(err == nil); err != nil {
+		r.Require(err == nil)
+		if err != nil {
 			break
 		}
 		n = next
@@ -199,12 +204,13 @@ type Finding struct {
 func (n *Network) ExamineObligations(obligations []Obligation) []Finding {
 	findings := make([]Finding, len(obligations))
 	for i, reason := range n.CheckObligations(obligations) {
-		if findings[i] = (Finding{reason, n.ConfigVersion}); reason != BadSignature {
+		findings[i] = (Finding{Reason: reason, ConfigVersion: n.ConfigVersion})
+		if reason != BadSignature {
 			continue
 		}
 		for _, configVersion := range n.keyChanges(obligations[i].Buyer, obligations[i].Seller) {
 			if n.CheckObligationsAt(configVersion, obligations[i:i+1])[0] == OK {
-				findings[i] = Finding{OK, configVersion}
+				findings[i] = Finding{Reason: OK, ConfigVersion: configVersion}
 				break
 			}
 		}

@@ -31,7 +31,11 @@ func (p Position) Append(b []byte) []byte {
 
 // ReadPosition undoes Append.
 func ReadPosition(r *wire.Reader) Position {
-	return Position{Cycle: r.Uint(), Shard: uint16(r.UpTo(MaxShards)), Index: r.Uint32()}
+	return Position{
+		Cycle: r.Uint(),
+		Shard: uint16(r.UpTo(MaxShards)),
+		Index: r.Uint32(),
+	}
 }
 
 // PagePositions is how many neighbouring positions have their exceptions on one page.
@@ -74,9 +78,16 @@ func (p *ExceptionPage) Append(b []byte) []byte {
 }
 
 func readExceptionPage(r *wire.Reader) ExceptionPage {
-	p := ExceptionPage{First: ReadPosition(r), Next: ReadPosition(r)}
+	p := ExceptionPage{
+		First: ReadPosition(r),
+		Next:  ReadPosition(r),
+	}
 	for range r.UpTo(PagePositions) {
-		p.Exceptions = append(p.Exceptions, Exception{Offset: uint16(r.UpTo(PagePositions - 1)), Carried: r.Bool(), Reason: Reason(r.Text())})
+		p.Exceptions = append(p.Exceptions, Exception{
+			Offset:  uint16(r.UpTo(PagePositions - 1)),
+			Carried: r.Bool(),
+			Reason:  Reason(r.Text()),
+		})
 	}
 	return p
 }

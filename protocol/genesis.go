@@ -234,7 +234,8 @@ func (n *Network) indexKeys() (err error) {
 		if bad == nil && seen[k] {
 			bad = errors.New("it is used twice")
 		}
-		if seen[k] = true; bad != nil && err == nil {
+		seen[k] = true
+		if bad != nil && err == nil {
 			err = fmt.Errorf("a key of %s: %w", owner, bad)
 		}
 		return key

@@ -41,14 +41,17 @@ func (m *memo) each(signedDigests []edsig.SignedDigest) []bool {
 	var places []int
 	m.mu.RLock()
 	for i, c := range signedDigests {
-		if good[i] = m.knows(c); !good[i] {
-			fresh, places = append(fresh, c), append(places, i)
+		good[i] = m.knows(c)
+		if !good[i] {
+			fresh = append(fresh, c)
+			places = append(places, i)
 		}
 	}
 	m.mu.RUnlock()
 	proven := fresh[:0]
 	for j, ok := range edsig.VerifyAll(fresh) {
-		if good[places[j]] = ok; ok {
+		good[places[j]] = ok
+		if ok {
 			proven = append(proven, fresh[j])
 		}
 	}
@@ -68,7 +71,8 @@ func (m *memo) remember(signedDigests []edsig.SignedDigest) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.young == nil || len(m.young) >= memoSize {
-		m.young, m.old = map[edsig.SignedDigest]struct{}{}, m.young
+		m.old = m.young
+		m.young = map[edsig.SignedDigest]struct{}{}
 	}
 	for _, c := range signedDigests {
 		m.young[c] = struct{}{}

@@ -41,7 +41,12 @@ func (m Motion) Append(b []byte) []byte {
 
 // ReadMotion undoes Append. It accepts only a motion that passes Check.
 func ReadMotion(r *wire.Reader) Motion {
-	m := Motion{Mover: r.Byte(), Lapses: int64(r.UpTo(maxTime)), Repairs: r.Uint32(), Note: r.Text()}
+	m := Motion{
+		Mover:   r.Byte(),
+		Lapses:  int64(r.UpTo(maxTime)),
+		Repairs: r.Uint32(),
+		Note:    r.Text(),
+	}
 	for range r.UpTo(MaxChanges) {
 		m.Changes = append(m.Changes, readChange(r))
 	}
@@ -105,7 +110,10 @@ func (v Ballot) Append(b []byte) []byte { return v.Approval.Append(v.Motion.Appe
 
 // ReadBallot undoes Append.
 func ReadBallot(r *wire.Reader) Ballot {
-	v := Ballot{ReadMotion(r), ReadSignatureShare(r)}
+	v := Ballot{
+		Motion:   ReadMotion(r),
+		Approval: ReadSignatureShare(r),
+	}
 	r.Require(v.Approval.Signer < Authorities)
 	return v
 }
@@ -144,7 +152,12 @@ func ReadAmendment(r *wire.Reader) Amendment {
 }
 
 func readAmendment(r *wire.Reader) Amendment {
-	return Amendment{ConfigVersion: r.Uint32(), Cycle: r.Uint(), Motion: ReadMotion(r), Approvals: wire.List(r, 65, ReadSignatureShare)}
+	return Amendment{
+		ConfigVersion: r.Uint32(),
+		Cycle:         r.Uint(),
+		Motion:        ReadMotion(r),
+		Approvals:     wire.List(r, 65, ReadSignatureShare),
+	}
 }
 
 // Claim returns what the authorities sign to say that the amendment was enacted. Approvals alone do

@@ -90,9 +90,18 @@ func ReadObligation(r *wire.Reader) Obligation {
 		date = r.Uint32()
 	}
 	return Obligation{
-		Identity: Identity{TradeDate: Date(date), Buyer: r.Text(), Seller: r.Text(), TradeID: r.Text()},
-		ISIN:     r.Text(), Quantity: r.Uint(), Cash: r.Uint(), Cancel: cancel,
-		BuyerSignature: r.Signature(), SellerSignature: r.Signature(),
+		Identity: Identity{
+			TradeDate: Date(date),
+			Buyer:     r.Text(),
+			Seller:    r.Text(),
+			TradeID:   r.Text(),
+		},
+		ISIN:            r.Text(),
+		Quantity:        r.Uint(),
+		Cash:            r.Uint(),
+		Cancel:          cancel,
+		BuyerSignature:  r.Signature(),
+		SellerSignature: r.Signature(),
 	}
 }
 

@@ -46,9 +46,13 @@ func ReadRowProof(r *wire.Reader) RowProof {
 	return RowProof{
 		Obligation: ReadObligation(r),
 		InAnswers:  readInclusion(r),
-		Batch:      BatchSummary{Answers: ReadTreeHead(r), First: r.Uint32(), Passed: wire.List(r, 1, (*wire.Reader).Uint32)},
-		InBatches:  readInclusion(r),
-		Batches:    ReadTreeHead(r),
+		Batch: BatchSummary{
+			Answers: ReadTreeHead(r),
+			First:   r.Uint32(),
+			Passed:  wire.List(r, 1, (*wire.Reader).Uint32),
+		},
+		InBatches: readInclusion(r),
+		Batches:   ReadTreeHead(r),
 	}
 }
 
@@ -95,11 +99,18 @@ func (p CommitProof) Append(b []byte) []byte {
 
 // ReadCommitProof undoes Append.
 func ReadCommitProof(r *wire.Reader) CommitProof {
-	p := CommitProof{Proposal: ReadProposal(r), Handover: r.Uint32()}
+	p := CommitProof{
+		Proposal: ReadProposal(r),
+		Handover: r.Uint32(),
+	}
 	if p.Permanent() {
 		p.Path = ReadHashes(r)
 	} else {
-		p.Certificate = &Proof{Attestation: ReadAttestation(r), Index: r.Uint32(), Path: ReadHashes(r)}
+		p.Certificate = &Proof{
+			Attestation: ReadAttestation(r),
+			Index:       r.Uint32(),
+			Path:        ReadHashes(r),
+		}
 	}
 	return p
 }
@@ -179,7 +190,12 @@ func ParseOutcomeProof(data []byte) (*OutcomeProof, error) {
 	if string(r.Take(len(outcomeProofFormat))) != outcomeProofFormat {
 		return nil, fmt.Errorf("it does not begin with %q, which is the format that this program reads", outcomeProofFormat)
 	}
-	p := &OutcomeProof{Row: ReadRowProof(r), InIntake: readInclusion(r), Page: readExceptionPage(r), InOutcomes: readInclusion(r)}
+	p := &OutcomeProof{
+		Row:        ReadRowProof(r),
+		InIntake:   readInclusion(r),
+		Page:       readExceptionPage(r),
+		InOutcomes: readInclusion(r),
+	}
 	for range r.UpTo(2) {
 		p.Commits = append(p.Commits, ReadCommitProof(r))
 	}

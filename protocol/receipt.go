@@ -35,7 +35,12 @@ func (q Inquiry) Append(b []byte) []byte {
 }
 
 func readInquiry(r *wire.Reader) Inquiry {
-	return Inquiry{Changed: r.Uint32(), Accounts: ReadAccounts(r), FirstMember: Member(r.Uint32()), EndMember: Member(r.Uint32())}
+	return Inquiry{
+		Changed:     r.Uint32(),
+		Accounts:    ReadAccounts(r),
+		FirstMember: Member(r.Uint32()),
+		EndMember:   Member(r.Uint32()),
+	}
 }
 
 // AppendAccounts appends accounts that are sorted and distinct.
@@ -130,7 +135,10 @@ func ParseReportUpTo(items [][]byte, balances int) (report Report, err error) {
 		r := wire.NewReader(item)
 		if i < len(items)-1 {
 			r.Require(r.Byte() == tagResult)
-			result := Result{Digest: r.Hash(), Outcome: Outcome(r.Byte())}
+			result := Result{
+				Digest:  r.Hash(),
+				Outcome: Outcome(r.Byte()),
+			}
 			r.Require(Locked <= result.Outcome && result.Outcome <= Aborted)
 			report.Results = append(report.Results, result)
 		} else {
@@ -156,7 +164,10 @@ func readBalances(r *wire.Reader, limit int) []Leg {
 	balances := make([]Leg, count)
 	var last Account
 	for i := range balances {
-		balance := Leg{Account: last + Account(r.Uint()), Amount: r.Int()}
+		balance := Leg{
+			Account: last + Account(r.Uint()),
+			Amount:  r.Int(),
+		}
 		if i > 0 && balance.Account <= last || balance.Amount < 0 {
 			r.Require(false)
 			return nil

@@ -34,7 +34,12 @@ func (t Transition) Append(b []byte) []byte {
 
 // ReadTransition undoes Append.
 func ReadTransition(r *wire.Reader) Transition {
-	t := Transition{Change: ReadReplaceNode(r), Previous: r.Hash(), Commits: ReadTreeHead(r), Amendments: ReadHashes(r)}
+	t := Transition{
+		Change:     ReadReplaceNode(r),
+		Previous:   r.Hash(),
+		Commits:    ReadTreeHead(r),
+		Amendments: ReadHashes(r),
+	}
 	r.Require(len(t.Amendments) <= MaxListedAmendments)
 	return t
 }
@@ -63,7 +68,10 @@ func (h Handover) Append(b []byte) []byte { return h.Transition.Append(h.Attesta
 
 // ReadHandover undoes Append.
 func ReadHandover(r *wire.Reader) Handover {
-	return Handover{Attestation: ReadAttestation(r), Transition: ReadTransition(r)}
+	return Handover{
+		Attestation: ReadAttestation(r),
+		Transition:  ReadTransition(r),
+	}
 }
 
 // ReadHandovers takes a list of all the handovers from the genesis to some epoch.
@@ -221,8 +229,11 @@ func (n *Network) learn(h Handover) error {
 	}
 	known, c := *n.rosters.known.Load(), h.Change
 	next := *known[len(known)-1]
-	next.Epoch, next.handover, next.before = next.Epoch+1, h, known[len(known)-1]
-	next.nodes[c.Node], next.since[c.Node] = c.Info, next.Epoch
+	next.Epoch++
+	next.handover = h
+	next.before = known[len(known)-1]
+	next.nodes[c.Node] = c.Info
+	next.since[c.Node] = next.Epoch
 	next.amendments = slices.Concat(next.amendments, h.Amendments)
 	next.attestKeys[c.Node], _ = edsig.ParsePublicKey(c.Info.AttestKey[:]) // It has been checked.
 	n.rosters.known.Store(new(append(known[:len(known):len(known)], &next)))

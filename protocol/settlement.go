@@ -39,9 +39,15 @@ func (p *Proposal) Append(b []byte) []byte {
 // ReadProposal undoes Append.
 func ReadProposal(r *wire.Reader) Proposal {
 	return Proposal{
-		Epoch: r.Uint32(), Cycle: r.Uint(), Attempt: r.Uint32(),
-		Previous: r.Hash(), Intake: r.Hash(), Outcomes: ReadTreeHead(r),
-		Legs: r.Uint(), Bonds: r.Hash(), Cash: r.Hash(),
+		Epoch:    r.Uint32(),
+		Cycle:    r.Uint(),
+		Attempt:  r.Uint32(),
+		Previous: r.Hash(),
+		Intake:   r.Hash(),
+		Outcomes: ReadTreeHead(r),
+		Legs:     r.Uint(),
+		Bonds:    r.Hash(),
+		Cash:     r.Hash(),
 	}
 }
 
@@ -95,12 +101,16 @@ func ReadLegs(r *wire.Reader) []Leg {
 	legs := make([]Leg, count)
 	var last Account
 	for i := range legs {
-		leg := Leg{Account: last + Account(r.Uint()), Amount: r.Int()}
+		leg := Leg{
+			Account: last + Account(r.Uint()),
+			Amount:  r.Int(),
+		}
 		if i > 0 && leg.Account <= last || leg.Amount == 0 || leg.Amount == math.MinInt64 {
 			r.Require(false)
 			return nil
 		}
-		legs[i], last = leg, leg.Account
+		legs[i] = leg
+		last = leg.Account
 	}
 	return legs
 }
@@ -177,11 +187,20 @@ func (BalanceCheck) Append(b []byte) []byte { return append(b, tagBalanceCheck) 
 func ReadStep(r *wire.Reader) Step {
 	switch r.Byte() {
 	case tagLock:
-		return Lock{ReadProposal(r), Part{Legs: ReadLegs(r), Cover: ReadLegs(r)}}
+		return Lock{
+			Proposal: ReadProposal(r),
+			Part: Part{
+				Legs:  ReadLegs(r),
+				Cover: ReadLegs(r),
+			},
+		}
 	case tagReserve:
-		return Reserve{ReadRequest(r)}
+		return Reserve{Request: ReadRequest(r)}
 	case tagCertificate:
-		c := Certificate{Digest: r.Hash(), Verdict: Verdict(r.Byte())}
+		c := Certificate{
+			Digest:  r.Hash(),
+			Verdict: Verdict(r.Byte()),
+		}
 		r.Require(c.Verdict == Commit || c.Verdict == Abort)
 		return c
 	case tagBalanceCheck:

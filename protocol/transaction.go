@@ -59,9 +59,16 @@ func (o Transaction) Append(b []byte) []byte { return append(o.appendTerms(b), o
 // ReadTransaction undoes Append.
 func ReadTransaction(r *wire.Reader) Transaction {
 	return Transaction{
-		Ledger: Group(r.Byte()), Kind: TransactionKind(r.Byte()), ID: r.Text(), From: r.Text(),
+		Ledger: Group(r.Byte()),
+		Kind:   TransactionKind(r.Byte()),
+		ID:     r.Text(),
+		From:   r.Text(),
 		Postings: wire.List(r, 3, func(r *wire.Reader) Posting {
-			return Posting{Member: r.Text(), Asset: r.Text(), Amount: r.Uint()}
+			return Posting{
+				Member: r.Text(),
+				Asset:  r.Text(),
+				Amount: r.Uint(),
+			}
 		}),
 		Signature: r.Signature(),
 	}
@@ -204,8 +211,14 @@ func (q Request) Append(b []byte) []byte { return append(q.appendTerms(b), q.Sig
 // ReadRequest undoes Append.
 func ReadRequest(r *wire.Reader) Request {
 	return Request{
-		Action: Action(r.Byte()), ID: r.Text(), Member: r.Text(), Beneficiary: r.Text(),
-		Asset: r.Text(), Amount: r.Uint(), Reservation: r.Text(), Signature: r.Signature(),
+		Action:      Action(r.Byte()),
+		ID:          r.Text(),
+		Member:      r.Text(),
+		Beneficiary: r.Text(),
+		Asset:       r.Text(),
+		Amount:      r.Uint(),
+		Reservation: r.Text(),
+		Signature:   r.Signature(),
 	}
 }
 

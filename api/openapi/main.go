@@ -58,7 +58,7 @@ func describe(protos []*descriptorpb.FileDescriptorProto) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	d := description{object{}, object{"Error": object{"type": "object", "properties": object{
+	d := description{paths: object{}, schemas: object{"Error": object{"type": "object", "properties": object{
 		"code":    object{"type": "string", "description": "Connect's code, such as unavailable."},
 		"message": object{"type": "string", "description": "It starts with a stable reason and a colon, such as RETRY_LATER."},
 	}}}}
@@ -97,7 +97,8 @@ func reference(name protoreflect.FullName) object {
 func (d description) method(service protoreflect.ServiceDescriptor, m protoreflect.MethodDescriptor) {
 	kind, framing := "application/json", ""
 	if m.IsStreamingServer() || m.IsStreamingClient() {
-		kind, framing = "application/connect+json", "This is a Connect stream: each message follows a byte of flags, and its length in four bytes."
+		kind = "application/connect+json"
+		framing = "This is a Connect stream: each message follows a byte of flags, and its length in four bytes."
 	}
 	content := func(kind string, schema object) object { return object{kind: object{"schema": schema}} }
 	d.paths["/"+string(service.FullName())+"/"+string(m.Name())] = object{"post": explain(object{
@@ -135,7 +136,8 @@ func (d description) enum(e protoreflect.EnumDescriptor) object {
 	sentences := []string{comment(e)}
 	for i := range e.Values().Len() {
 		value := e.Values().Get(i)
-		if names = append(names, value.Name()); comment(value) != "" {
+		names = append(names, value.Name())
+		if comment(value) != "" {
 			sentences = append(sentences, string(value.Name())+":", comment(value))
 		}
 	}

@@ -45,7 +45,7 @@ Without --as it exports all three, with the keys that lie beside a test network'
 		if as != "" {
 			operator, err := deploy.ParseOperator(as)
 			if err != nil {
-				return exitError{err, exitUsage}
+				return exitError{error: err, code: exitUsage}
 			}
 			parts = []audit.Part{{Operator: operator, KeyFile: key}}
 		}
@@ -63,7 +63,8 @@ Without --as it exports all three, with the keys that lie beside a test network'
 		for _, part := range parts {
 			for _, name := range auditlog.Names(network, part.Group) {
 				path := filepath.Join(dir, name.File())
-				files, text = append(files, path), text+"Wrote "+path+"\n"
+				files = append(files, path)
+				text = text + "Wrote " + path + "\n"
 			}
 		}
 		return tell(cmd.OutOrStdout(), asJSON, map[string][]string{"files": files}, text)
@@ -107,13 +108,14 @@ It exits with 3 if something is wrong with the history.`,
 		if err == nil && report.Passed {
 			a.Done.Store(a.Size) // The files' headers are not counted on the way.
 		}
-		if end(); err != nil {
+		end()
+		if err != nil {
 			return err
 		}
 		if err := tell(cmd.OutOrStdout(), asJSON, report, report.String()); err != nil || report.Passed {
 			return err
 		}
-		return exitError{errors.New("the history is not sound"), exitNo}
+		return exitError{error: errors.New("the history is not sound"), code: exitNo}
 	}
 	return cmd
 }

@@ -20,66 +20,66 @@ type changeForm struct {
 }
 
 var changeForms = []changeForm{
-	{"admit MEMBER KEY", "admit a member, with its public key", func(args []string) (protocol.Change, error) {
+	{usage: "admit MEMBER KEY", help: "admit a member, with its public key", parse: func(args []string) (protocol.Change, error) {
 		key, err := parseKey(args[1])
 		return protocol.Admit{Member: args[0], Key: key}, err
 	}},
-	{"suspend MEMBER", "refuse its new business, and reject its unsettled obligations", func(args []string) (protocol.Change, error) {
+	{usage: "suspend MEMBER", help: "refuse its new business, and reject its unsettled obligations", parse: func(args []string) (protocol.Change, error) {
 		return protocol.Suspend{Member: args[0]}, nil
 	}},
-	{"reinstate MEMBER", "end a suspension", func(args []string) (protocol.Change, error) {
+	{usage: "reinstate MEMBER", help: "end a suspension", parse: func(args []string) (protocol.Change, error) {
 		return protocol.Reinstate{Member: args[0]}, nil
 	}},
-	{"replace-key MEMBER KEY", "give a member a new key", func(args []string) (protocol.Change, error) {
+	{usage: "replace-key MEMBER KEY", help: "give a member a new key", parse: func(args []string) (protocol.Change, error) {
 		key, err := parseKey(args[1])
 		return protocol.ReplaceKey{Member: args[0], Key: key}, err
 	}},
-	{"list ISIN FACE-VALUE", "list a security; a unit's face value is in minor units, and for good", func(args []string) (protocol.Change, error) {
+	{usage: "list ISIN FACE-VALUE", help: "list a security; a unit's face value is in minor units, and for good", parse: func(args []string) (protocol.Change, error) {
 		faceValue, err := parseFaceValue(args[1])
 		return protocol.List{ISIN: args[0], FaceValue: faceValue}, err
 	}},
-	{"delist ISIN", "refuse new business in it, and reject what is unsettled", func(args []string) (protocol.Change, error) {
+	{usage: "delist ISIN", help: "refuse new business in it, and reject what is unsettled", parse: func(args []string) (protocol.Change, error) {
 		return protocol.Delist{ISIN: args[0]}, nil
 	}},
-	{"cycle DURATION", "change the length of a cycle", func(args []string) (protocol.Change, error) {
+	{usage: "cycle DURATION", help: "change the length of a cycle", parse: func(args []string) (protocol.Change, error) {
 		ms, err := parseMilliseconds(args[0])
 		return protocol.SetCycle{MS: ms}, err
 	}},
-	{"exclusion RULE", "in a shortfall, leave out by obligation or by member", func(args []string) (protocol.Change, error) {
+	{usage: "exclusion RULE", help: "in a shortfall, leave out by obligation or by member", parse: func(args []string) (protocol.Change, error) {
 		return protocol.SetExclusion{Rule: args[0]}, nil
 	}},
-	{"carry CYCLES", "change how many more cycles try what was excluded", func(args []string) (protocol.Change, error) {
+	{usage: "carry CYCLES", help: "change how many more cycles try what was excluded", parse: func(args []string) (protocol.Change, error) {
 		cycles, err := strconv.Atoi(args[0])
 		return protocol.SetCarry{Cycles: cycles}, err
 	}},
-	{"deadline DURATION", "change how long the council waits for receipts", func(args []string) (protocol.Change, error) {
+	{usage: "deadline DURATION", help: "change how long the council waits for receipts", parse: func(args []string) (protocol.Change, error) {
 		ms, err := parseMilliseconds(args[0])
 		return protocol.SetDeadline{MS: ms}, err
 	}},
-	{"obligation-limit COUNT", "change how many new obligations a member can have in a cycle", func(args []string) (protocol.Change, error) {
+	{usage: "obligation-limit COUNT", help: "change how many new obligations a member can have in a cycle", parse: func(args []string) (protocol.Change, error) {
 		count, err := strconv.ParseInt(args[0], 10, 64)
 		return protocol.SetObligationLimit{Obligations: count}, err
 	}},
-	{"release-all MEMBER", "give a member back all that it has reserved for others", func(args []string) (protocol.Change, error) {
+	{usage: "release-all MEMBER", help: "give a member back all that it has reserved for others", parse: func(args []string) (protocol.Change, error) {
 		return protocol.ReleaseReservations{Member: args[0]}, nil
 	}},
-	{"release-for MEMBER BENEFICIARY", "give it back all that it has reserved for one beneficiary", func(args []string) (protocol.Change, error) {
+	{usage: "release-for MEMBER BENEFICIARY", help: "give it back all that it has reserved for one beneficiary", parse: func(args []string) (protocol.Change, error) {
 		return protocol.ReleaseReservations{Member: args[0], Beneficiary: args[1]}, requireWord(args[1])
 	}},
-	{"release-one MEMBER ID", "give it back one reservation", func(args []string) (protocol.Change, error) {
+	{usage: "release-one MEMBER ID", help: "give it back one reservation", parse: func(args []string) (protocol.Change, error) {
 		return protocol.ReleaseReservations{Member: args[0], ID: args[1]}, requireWord(args[1])
 	}},
-	{"halt", "stop settling; intake goes on", func([]string) (protocol.Change, error) { return protocol.Halt{}, nil }},
-	{"resume", "settle again, the waiting cycles first", func([]string) (protocol.Change, error) { return protocol.Resume{}, nil }},
-	{"repair-schedule", "after wrong clocks have cut cycles early, go by this computer's time; must stand alone", func([]string) (protocol.Change, error) {
+	{usage: "halt", help: "stop settling; intake goes on", parse: func([]string) (protocol.Change, error) { return protocol.Halt{}, nil }},
+	{usage: "resume", help: "settle again, the waiting cycles first", parse: func([]string) (protocol.Change, error) { return protocol.Resume{}, nil }},
+	{usage: "repair-schedule", help: "after wrong clocks have cut cycles early, go by this computer's time; must stand alone", parse: func([]string) (protocol.Change, error) {
 		return protocol.RepairSchedule{Cycle: 2, CutoffMS: 1}, nil // The command fills these in, once it has asked the authorities.
 	}},
-	{"replace-operator AUTHORITY KEY", "give an authority's vote to another key", func(args []string) (protocol.Change, error) {
+	{usage: "replace-operator AUTHORITY KEY", help: "give an authority's vote to another key", parse: func(args []string) (protocol.Change, error) {
 		authority, badAuthority := parseAuthority(args[0])
 		key, badKey := parseKey(args[1])
 		return protocol.ReplaceOperator{Authority: uint8(authority), Key: key}, errors.Join(badAuthority, badKey)
 	}},
-	{"replace-node FILE", "give a node's seat to the one that the public.json FILE describes", func(args []string) (protocol.Change, error) {
+	{usage: "replace-node FILE", help: "give a node's seat to the one that the public.json FILE describes", parse: func(args []string) (protocol.Change, error) {
 		d, err := deploy.Read(args[0])
 		if err != nil {
 			return nil, err
@@ -124,7 +124,8 @@ func parseChanges(args []string) (changes []protocol.Change, _ error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", form.usage, err)
 		}
-		changes, args = append(changes, change), args[words:]
+		changes = append(changes, change)
+		args = args[words:]
 	}
 	return changes, nil
 }

@@ -45,7 +45,8 @@ It exits with 3 if a promise was broken.`,
 			loads.Go(func() (err error) { defer read.Add(1); w, err = workload.Load(workloadDir); return })
 			loads.Go(func() (err error) { defer read.Add(1); rec, err = workload.LoadRecord(recordDir); return })
 			err := loads.Wait()
-			if end(); err != nil {
+			end()
+			if err != nil {
 				return err
 			}
 			options.Progress = cmd.ErrOrStderr()
@@ -58,7 +59,7 @@ It exits with 3 if a promise was broken.`,
 				_, err = fmt.Fprint(cmd.OutOrStdout(), report)
 			}
 			if err == nil && !report.Passed {
-				err = exitError{errors.New("the record breaks a promise"), exitNo}
+				err = exitError{error: errors.New("the record breaks a promise"), code: exitNo}
 			}
 			return err
 		},

@@ -48,10 +48,12 @@ that reaches the nodes' APIs. Off loopback it needs a TLS certificate.`,
   korvane console --genesis genesis.json --key watch.key --listen :8443 --tls-cert cert.pem --tls-key key.pem`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if o.Network, o.Keys, err = f.read(); err != nil {
+			o.Network, o.Keys, err = f.read()
+			if err != nil {
 				return err
 			}
-			if o.Users, err = console.ReadUsers(users); errors.Is(err, fs.ErrNotExist) {
+			o.Users, err = console.ReadUsers(users)
+			if errors.Is(err, fs.ErrNotExist) {
 				return fmt.Errorf("there is no %s: add a user first, with korvane console user NAME", users)
 			} else if err != nil {
 				return err
@@ -130,7 +132,7 @@ func readPassword(cmd *cobra.Command) (string, error) {
 	terminal := term.NewTerminal(struct {
 		io.Reader
 		io.Writer
-	}{os.Stdin, cmd.ErrOrStderr()}, "")
+	}{Reader: os.Stdin, Writer: cmd.ErrOrStderr()}, "")
 	password, err := terminal.ReadPassword("Password: ")
 	if err != nil {
 		return "", errors.New("no password was given")

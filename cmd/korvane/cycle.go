@@ -33,7 +33,7 @@ certificate is verified here, and --json prints them in full.`,
 			}
 			number = max(c.network.Due(time.Now()), 1)
 		} else if number, err = strconv.ParseUint(args[0], 10, 64); err != nil || number == 0 {
-			return exitError{fmt.Errorf("%q is no cycle: they are numbered from 1", args[0]), exitUsage}
+			return exitError{error: fmt.Errorf("%q is no cycle: they are numbered from 1", args[0]), code: exitUsage}
 		}
 		ctx, cancel := c.limit(ctx)
 		defer cancel()
@@ -58,7 +58,7 @@ func cycleJSON(c client.Cycle) any {
 	attempts := []attempt{}
 	for _, a := range c.Attempts {
 		attempts = append(attempts, attempt{
-			a.Attempt, hex.EncodeToString(a.Digest[:]), a.Proposal.Append(nil), a.Legs, a.Verdict.String(), a.Cause, proofJSON(a.Certificate),
+			Number: a.Attempt, Digest: hex.EncodeToString(a.Digest[:]), Proposal: a.Proposal.Append(nil), Legs: a.Legs, Verdict: a.Verdict.String(), Cause: a.Cause, Certificate: proofJSON(a.Certificate),
 		})
 	}
 	return struct {
@@ -70,7 +70,7 @@ func cycleJSON(c client.Cycle) any {
 		Rejected uint64         `json:"rejected"`
 		Attempts []attempt      `json:"attempts"`
 		Netting  client.Netting `json:"netting,omitzero"`
-	}{c.Number, c.State, c.Cutoff.UnixMilli(), c.Settled, c.Carried, c.Rejected, attempts, c.Netting}
+	}{Cycle: c.Number, State: c.State, CutoffMS: c.Cutoff.UnixMilli(), Settled: c.Settled, Carried: c.Carried, Rejected: c.Rejected, Attempts: attempts, Netting: c.Netting}
 }
 
 func cycleText(w io.Writer, c client.Cycle) {

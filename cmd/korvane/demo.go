@@ -68,8 +68,10 @@ It exits with 3 if a promise was broken.`,
 			if err != nil {
 				return err
 			}
-			if d.stay = stay; asJSON {
-				d.out, d.events = cmd.ErrOrStderr(), json.NewEncoder(cmd.OutOrStdout())
+			d.stay = stay
+			if asJSON {
+				d.out = cmd.ErrOrStderr()
+				d.events = json.NewEncoder(cmd.OutOrStdout())
 			}
 			return d.run(cmd.Context())
 		},
@@ -106,7 +108,8 @@ type remark struct {
 func newDemo(out io.Writer, cores int) (*demo, error) {
 	// Every authority checks every signature, so a cycle costs the same processor time on any host.
 	o := generate.Defaults(generate.Brief)
-	o.CycleMs, o.Short = int64(3+20/cores)*1000, 0
+	o.CycleMs = int64(3+20/cores) * 1000
+	o.Short = 0
 	o.Cycles = int(min(max(40_000/o.CycleMs, 3), 6))
 	d := &demo{size: o, out: out}
 
@@ -119,7 +122,8 @@ func newDemo(out io.Writer, cores int) (*demo, error) {
 	spec, name := market.Spec, fmt.Sprintf("M%04d", d.size.Members)
 	spec.Members = append(spec.Members, name)
 	w, cycleMs := workload.New(spec), float64(o.CycleMs)
-	d.w, d.short = w, workload.Member(o.Members)
+	d.w = w
+	d.short = workload.Member(o.Members)
 
 	for i, t := range market.Trades {
 		t.ID = w.InternTradeID(market.TradeID(t.ID))
@@ -138,18 +142,20 @@ func newDemo(out io.Writer, cores int) (*demo, error) {
 	w.Trades = append(w.Trades, d.lots...)
 	slices.SortStableFunc(w.Trades, func(a, b workload.Trade) int { return cmp.Compare(a.AtMs, b.AtMs) })
 
-	withdrawMs, depositMs, killMs := demoShortCycle*cycleMs-demoWithdrawLeadMs, (demoShortCycle+0.4)*cycleMs, (demoShortCycle+0.5)*cycleMs
+	withdrawMs := demoShortCycle*cycleMs - demoWithdrawLeadMs
+	depositMs := (demoShortCycle + 0.4) * cycleMs
+	killMs := (demoShortCycle + 0.5) * cycleMs
 	w.Events = []workload.Event{
 		{AtMs: withdrawMs, ID: "out", Kind: workload.Withdraw, Member: d.short, Amount: demoWithdrawCents},
 		{AtMs: depositMs, ID: "in", Kind: workload.Deposit, Member: d.short, Amount: demoWithdrawCents},
 	}
 	w.Faults = []workload.Fault{{AtMs: killMs, Action: workload.Kill, Targets: demoVictims}}
 	d.remarks = []remark{
-		{0, "Trading opens."},
-		{withdrawMs, fmt.Sprintf("%s owes %s for %d purchases, and withdraws %s of it just before the cut-off.",
+		{atMs: 0, text: "Trading opens."},
+		{atMs: withdrawMs, text: fmt.Sprintf("%s owes %s for %d purchases, and withdraws %s of it just before the cut-off.",
 			name, money(demoLots*demoLotCents), demoLots, money(demoWithdrawCents))},
-		{depositMs, fmt.Sprintf("%s deposits %s.", name, money(demoWithdrawCents))},
-		{killMs, fmt.Sprintf("%s and %s are killed in the middle of trading. Five are left: a bare quorum.", demoVictims[0], demoVictims[1])},
+		{atMs: depositMs, text: fmt.Sprintf("%s deposits %s.", name, money(demoWithdrawCents))},
+		{atMs: killMs, text: fmt.Sprintf("%s and %s are killed in the middle of trading. Five are left: a bare quorum.", demoVictims[0], demoVictims[1])},
 	}
 	return d, nil
 }
@@ -176,8 +182,9 @@ Signing %s obligations and starting 15 processes...
 	}
 	report := check.Record(d.w, result.Record, check.Options{})
 	fmt.Fprintf(d.out, "\n%s", report)
-	if d.announce("report", report); !report.Passed {
-		return exitError{errors.New("a promise was broken"), exitNo}
+	d.announce("report", report)
+	if !report.Passed {
+		return exitError{error: errors.New("a promise was broken"), code: exitNo}
 	}
 	if d.stay {
 		if err := d.linger(ctx, dir); ctx.Err() == nil {

@@ -97,11 +97,11 @@ then compare the hash, by some other way than the one by which the files came.`,
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		start, err := time.Parse(time.RFC3339, origin)
 		if err != nil {
-			return exitError{fmt.Errorf("--origin: write a time such as 2027-03-01T00:00:00Z, not %q", origin), exitUsage}
+			return exitError{error: fmt.Errorf("--origin: write a time such as 2027-03-01T00:00:00Z, not %q", origin), code: exitUsage}
 		}
 		g.Currency, err = protocol.CurrencyOf(currency)
 		if err != nil {
-			return exitError{fmt.Errorf("--currency: %w", err), exitUsage}
+			return exitError{error: fmt.Errorf("--currency: %w", err), code: exitUsage}
 		}
 		g.DefaultFaceValue = cmp.Or(g.DefaultFaceValue, g.Currency.MajorUnit())
 		errList := readSecurities(securities, &g)
@@ -109,7 +109,9 @@ then compare the hash, by some other way than the one by which the files came.`,
 		if err := errors.Join(errList, errParties); err != nil {
 			return err
 		}
-		g.Origin, g.CycleMS, g.DeadlineMS = start.UnixMilli(), cycle.Milliseconds(), deadline.Milliseconds()
+		g.Origin = start.UnixMilli()
+		g.CycleMS = cycle.Milliseconds()
+		g.DeadlineMS = deadline.Milliseconds()
 		network, err := deploy.Assemble(g, parties)
 		if err != nil {
 			return err
@@ -202,7 +204,7 @@ a copy of the node's keys, so that it can go to another host. You can do that at
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("dir"), cmd.MarkFlagRequired("hash")))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if (*protocol.Key)(&j.Hash).UnmarshalText([]byte(hash)) != nil {
-			return exitError{errors.New("--hash must be all 64 hexadecimal digits"), exitUsage}
+			return exitError{error: errors.New("--hash must be all 64 hexadecimal digits"), code: exitUsage}
 		}
 		j.Worker.PeerAddress, j.Worker.APIAddress, _ = strings.Cut(address, ",")
 		network, err := config.ReadGenesis(genesis)
@@ -248,7 +250,8 @@ keygen --node has made. The authorities cannot give it a ledger's seat without t
 		if err != nil {
 			return err
 		}
-		if change.Consent, err = key.Sign(network.ConsentDigest(change)); err != nil {
+		change.Consent, err = key.Sign(network.ConsentDigest(change))
+		if err != nil {
 			return err
 		}
 		if err := network.Allows(protocol.Motion{Lapses: 1, Changes: []protocol.Change{change}}); err != nil {

@@ -69,7 +69,7 @@ It exits with 0 for yes, and with 3 for not yet.`,
 				return err
 			}
 			if !answer.Yes {
-				return reported{exitError{error: fmt.Errorf("the %s may not be destroyed yet", args[0]), code: exitNo}}
+				return reported{error: exitError{error: fmt.Errorf("the %s may not be destroyed yet", args[0]), code: exitNo}}
 			}
 			return nil
 		},

@@ -73,9 +73,9 @@ It exits with 3 if somebody is proved to have equivocated.`,
 		case err != nil:
 			return err
 		case len(charges) > 0:
-			return exitError{errors.New("some nodes have equivocated: keep the proofs (--json), and stop those nodes"), exitNo}
+			return exitError{error: errors.New("some nodes have equivocated: keep the proofs (--json), and stop those nodes"), code: exitNo}
 		case len(silent) == protocol.Nodes:
-			return exitError{errors.New("no node answered: check that the network is running"), exitNoAnswer}
+			return exitError{error: errors.New("no node answered: check that the network is running"), code: exitNoAnswer}
 		}
 		fmt.Fprintln(cmd.ErrOrStderr(), "No node that answered has seen a contradiction.")
 		return nil
@@ -105,7 +105,8 @@ func gatherCharges(ctx context.Context, c *client.Client, timeout time.Duration)
 			for _, equivocator := range equivocation.Equivocators {
 				i := slices.IndexFunc(against[equivocator], func(c *charge) bool { return c.Slot == slot })
 				if i < 0 {
-					i, against[equivocator] = len(against[equivocator]), append(against[equivocator], &charge{Signer: equivocator.String(), Slot: slot, Proof: equivocation.Evidence.Append(nil)})
+					i = len(against[equivocator])
+					against[equivocator] = append(against[equivocator], &charge{Signer: equivocator.String(), Slot: slot, Proof: equivocation.Evidence.Append(nil)})
 				}
 				if c := against[equivocator][i]; !slices.Contains(c.ReportedBy, reporter.String()) {
 					c.ReportedBy = append(c.ReportedBy, reporter.String())

@@ -60,16 +60,16 @@ func (r reported) Unwrap() error { return r.error }
 // withExitCode gives a refusal, or the lack of an answer, its exit code.
 func withExitCode(err error) error {
 	if _, ok := errors.AsType[*client.RefusedError](err); ok {
-		return exitError{err, exitNo}
+		return exitError{error: err, code: exitNo}
 	}
 	if e, ok := errors.AsType[*client.UnansweredError](err); ok {
 		if errors.Is(e, client.ErrUnreachable) {
 			err = fmt.Errorf("%w\nCheck that the network is running, and that --genesis has its addresses", err)
 		}
 		if e.MaybeSaved {
-			return exitError{err, exitMaybeSaved}
+			return exitError{error: err, code: exitMaybeSaved}
 		}
-		return exitError{err, exitNoAnswer}
+		return exitError{error: err, code: exitNoAnswer}
 	}
 	return err
 }

@@ -40,7 +40,8 @@ and those that were carried. With --json the needs come first, and then each of 
 				read.Add(int64(obligations))
 				moved()
 			})
-			if end(); err != nil {
+			end()
+			if err != nil {
 				return err
 			}
 			if err := c.printNeeds(f, all); err != nil {
@@ -55,7 +56,8 @@ and those that were carried. With --json the needs come first, and then each of 
 				row.ShortOf = risk.ShortOf
 				out.add(row, nil, func(w io.Writer) {
 					fmt.Fprintf(w, "%s%s: %s", heading, c.describeTrade(&risk.Outcome), describeStatus(risk.Status))
-					if heading = ""; risk.ShortOf != "" {
+					heading = ""
+					if risk.ShortOf != "" {
 						fmt.Fprintf(w, "; you are short of %s", risk.ShortOf)
 					}
 					fmt.Fprintln(w)
@@ -80,7 +82,7 @@ func (c *caller) printNeeds(f *client.Funding, all bool) error {
 		Obligations int           `json:"obligations"`
 		Funded      bool          `json:"funded"`
 		Needs       []client.Need `json:"needs"`
-	}{c.member, f.After, cutoff.UnixMilli(), f.Obligations, funded, needs}, func(w io.Writer) {
+	}{Member: c.member, After: f.After, CutoffMS: cutoff.UnixMilli(), Obligations: f.Obligations, Funded: funded, Needs: needs}, func(w io.Writer) {
 		fmt.Fprintf(w, "%s, after cycle %d: %d unsettled. The next cut-off is at %s UTC, in %v.\n",
 			c.member, f.After, f.Obligations, cutoff.UTC().Format(time.TimeOnly), time.Until(cutoff).Round(time.Second))
 		if len(needs) > 0 {

@@ -41,7 +41,8 @@ func (c *caller) bind(cmd *cobra.Command, act func(ctx context.Context, args []s
 	keyDefault := "issuers/LEDGER.key"
 	if c.issues == nil {
 		flags.StringVar(&c.member, "member", "", "the member to act as")
-		keyDefault, required = "members/NAME.key", append(required, "member")
+		keyDefault = "members/NAME.key"
+		required = append(required, "member")
 	}
 	genesisFlag(cmd, &c.genesis)
 	flags.StringVar(&c.key, "key", "", "private key `file` (default "+keyDefault+" beside the genesis)")
@@ -53,7 +54,8 @@ func (c *caller) bind(cmd *cobra.Command, act func(ctx context.Context, args []s
 	c.cmd = cmd
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		var err error
-		if c.network, err = readGenesis(c.genesis); err != nil {
+		c.network, err = readGenesis(c.genesis)
+		if err != nil {
 			return err
 		}
 		c.connections = client.New(c.network, client.FailFast())
@@ -112,12 +114,16 @@ func (c *caller) identify() error {
 	var owner, path string
 	if c.issues != nil {
 		ledger := ledgerOf(*c.issues)
-		owner, path = "the issuer on "+ledger.String(), filepath.Join("issuers", ledger.String()+".key")
-		if listed = c.network.Reserve.Issuer; ledger == protocol.TitleNet {
+		owner = "the issuer on " + ledger.String()
+		path = filepath.Join("issuers", ledger.String()+".key")
+		listed = c.network.Reserve.Issuer
+		if ledger == protocol.TitleNet {
 			listed = c.network.TitleNet.Issuer
 		}
 	} else if m, ok := c.network.Member(c.member); ok {
-		owner, path, listed = c.member, filepath.Join("members", url.PathEscape(c.member)+".key"), c.network.Members[m].Key
+		owner = c.member
+		path = filepath.Join("members", url.PathEscape(c.member)+".key")
+		listed = c.network.Members[m].Key
 	} else {
 		return fmt.Errorf("%q is not a member: check --member against %s", c.member, c.genesis)
 	}
@@ -183,7 +189,7 @@ func (c *caller) report(id, done string, results []client.Result, err error) err
 		Version uint64          `json:"version,omitzero"`
 		Reason  protocol.Reason `json:"reason,omitzero"`
 		Advice  string          `json:"advice,omitzero"`
-	}{id, r.Applied(), r.Version, r.Reason, r.Reason.Advice()}, func(w io.Writer) {
+	}{ID: id, Applied: r.Applied(), Version: r.Version, Reason: r.Reason, Advice: r.Reason.Advice()}, func(w io.Writer) {
 		if r.Applied() {
 			fmt.Fprintf(w, "%s (id %s)\n", done, id)
 		}

@@ -57,8 +57,9 @@ func (v *voter) bind(cmd *cobra.Command, act func(ctx context.Context, args []st
 	flags.StringVar(&v.key, "key", "", "the operator's private key `file` (default operators/authority-N.key beside the genesis)")
 	cobra.CheckErr(cmd.MarkFlagRequired("authority"))
 	return v.bindReader(cmd, func(ctx context.Context, args []string) (err error) {
-		if v.seat, err = parseAuthority(v.authority); err != nil {
-			return exitError{err, exitUsage}
+		v.seat, err = parseAuthority(v.authority)
+		if err != nil {
+			return exitError{error: err, code: exitUsage}
 		}
 		if v.key == "" {
 			v.key = filepath.Join(filepath.Dir(v.genesis), "operators", fmt.Sprintf("authority-%d.key", v.seat))
@@ -124,7 +125,8 @@ A KEY is the public.json that its owner has made with korvane keygen, or the key
 				return fmt.Errorf("--lapse must be above 0 and at most %v", protocol.MaxMotionLife)
 			}
 			m.Lapses = time.Now().Add(life).UnixMilli()
-			if m.Changes, err = parseChanges(args); err != nil {
+			m.Changes, err = parseChanges(args)
+			if err != nil {
 				return err
 			}
 			return m.Check()
@@ -140,14 +142,14 @@ A KEY is the public.json that its owner has made with korvane keygen, or the key
 				return beforeWriting(err)
 			}
 			if !ahead {
-				return exitError{errors.New("by this computer's clock the schedule is not ahead, so there is nothing to repair"), exitNo}
+				return exitError{error: errors.New("by this computer's clock the schedule is not ahead, so there is nothing to repair"), code: exitNo}
 			}
 			m.Changes[0] = repair
 		}
 		m.Mover = uint8(v.seat)
 		m.Repairs = v.connections.Network().Repairs
 		if err := v.connections.Network().Allows(m); err != nil {
-			return exitError{fmt.Errorf("it could not be enacted: %w", err), exitNo}
+			return exitError{error: fmt.Errorf("it could not be enacted: %w", err), code: exitNo}
 		}
 		return v.approve(ctx, m)
 	})
@@ -237,7 +239,7 @@ func (v *voter) approve(ctx context.Context, m protocol.Motion) error {
 		_, refused := errors.AsType[*client.RefusedError](err)
 		if unanswered || refused {
 			// The cause is only text, or it would choose the exit code of a command that changed nothing.
-			return exitError{fmt.Errorf("your approval of motion %x is counted, but: %v", digest, err), exitMaybeSaved}
+			return exitError{error: fmt.Errorf("your approval of motion %x is counted, but: %v", digest, err), code: exitMaybeSaved}
 		}
 		return err
 	}
@@ -247,14 +249,15 @@ func (v *voter) approve(ctx context.Context, m protocol.Motion) error {
 func (v *voter) show(ctx context.Context, digest protocol.Hash) error {
 	look := v.operator.Motion
 	if v.wait {
-		ctx, look = v.cmd.Context(), v.operator.Await
+		ctx = v.cmd.Context()
+		look = v.operator.Await
 	}
 	d, err := look(ctx, digest)
 	if err == nil {
 		err = v.printMotionStatus(d)
 	}
 	if err == nil && v.wait && d.State != client.Enacted {
-		err = exitError{fmt.Errorf("the motion is %s", d.State), exitNo}
+		err = exitError{error: fmt.Errorf("the motion is %s", d.State), code: exitNo}
 	}
 	return err
 }

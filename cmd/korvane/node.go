@@ -24,7 +24,7 @@ with 78 when its seat has gone to other keys.`,
 			err := process.Run(command.Context())
 			if err != nil && process.JSON {
 				process.NewLog().Error("stopped", "err", err)
-				return reported{err}
+				return reported{error: err}
 			}
 			return err
 		},

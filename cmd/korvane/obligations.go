@@ -66,7 +66,7 @@ flags, or give obligations in FILE or standard input as for submit.`,
 			out.add(struct {
 				TradeID string `json:"trade_id"`
 				client.Status
-			}{identities[i].TradeID, s}, nil, func(w io.Writer) {
+			}{TradeID: identities[i].TradeID, Status: s}, nil, func(w io.Writer) {
 				fmt.Fprintf(w, "trade %q: %s\n", identities[i].TradeID, describeStatus(s))
 			})
 		}
@@ -81,7 +81,8 @@ func (c *caller) statuses(ctx context.Context, identities []protocol.Identity, w
 	for len(all) < len(identities) {
 		asking, cancel := c.limit(ctx)
 		statuses, err := c.Status(asking, identities[len(all):min(len(all)+rowsPerStep, len(identities))]...)
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			return nil, err
 		}
 		if first := slices.IndexFunc(statuses, undecided); wait && first >= 0 {

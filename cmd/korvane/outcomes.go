@@ -30,7 +30,18 @@ type outcome struct {
 }
 
 func outcomeJSON(o *client.Outcome) outcome {
-	return outcome{o.TradeDate, o.TradeID, o.Buyer, o.Seller, o.ISIN, o.Quantity, o.Cash, o.Status, o.Next, ""}
+	return outcome{
+		TradeDate: o.TradeDate,
+		TradeID:   o.TradeID,
+		Buyer:     o.Buyer,
+		Seller:    o.Seller,
+		ISIN:      o.ISIN,
+		Quantity:  o.Quantity,
+		Cash:      o.Cash,
+		Status:    o.Status,
+		Next:      o.Next,
+		ShortOf:   "",
+	}
 }
 
 func (c *caller) describeTrade(o *client.Outcome) string {
@@ -77,12 +88,14 @@ as --from, and you get exactly the rest, whichever nodes have come or gone meanw
 		if err != nil {
 			return err
 		}
-		if last = cmp.Or(last, settled); follow {
+		last = cmp.Or(last, settled)
+		if follow {
 			last = client.Forever
 		}
 		var reached atomic.Uint64
 		start, end := max(from.Cycle, 1), func() {}
-		if reached.Store(start); !follow && !progress.IsTerminal(cmd.OutOrStdout()) {
+		reached.Store(start)
+		if !follow && !progress.IsTerminal(cmd.OutOrStdout()) {
 			end = c.showProgress("Reading cycles", func() (int64, int64) { return int64(reached.Load() - start), int64(last + 1 - start) })
 		}
 		out := c.table(statement.OutcomeColumns)
@@ -107,7 +120,8 @@ as --from, and you get exactly the rest, whichever nodes have come or gone meanw
 		if err = c.patiently(ctx, func(ctx context.Context, moved func()) error { return read(ctx, min(last, settled), moved) }); err == nil {
 			err = read(ctx, last, func() {})
 		}
-		switch end(); {
+		end()
+		switch {
 		case err != nil && ctx.Err() != nil:
 			return fmt.Errorf("interrupted: go on with --from %s", from)
 		case err != nil:

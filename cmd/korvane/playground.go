@@ -87,7 +87,8 @@ func (p *playground) run(ctx context.Context, cluster *localnet.Cluster) error {
 		return err
 	}
 	p.mu.Lock()
-	p.cluster, p.harmed = cluster, map[protocol.NodeID]string{}
+	p.cluster = cluster
+	p.harmed = map[protocol.NodeID]string{}
 	p.mu.Unlock()
 
 	var pledging sync.WaitGroup
@@ -118,7 +119,8 @@ func endow(ctx context.Context, c *client.Client, cluster *localnet.Cluster, mem
 			}
 		}
 		for postings := range slices.Chunk(mint.Postings, protocol.MaxPostings) {
-			mint.ID, mint.Postings = rand.Text(), postings
+			mint.ID = rand.Text()
+			mint.Postings = postings
 			if err := issuer.SignTransaction(&mint); err != nil {
 				return err
 			}
@@ -134,12 +136,16 @@ func inventTrades(members []*client.Handle, securities []string) []protocol.Obli
 	trades := make([]protocol.Obligation, playTrades)
 	for i := range trades {
 		pair := mathrand.Perm(len(members))
-		buyer, seller, quantity := members[pair[0]], members[pair[1]], 1+mathrand.Uint64N(1000)
+		buyer := members[pair[0]]
+		seller := members[pair[1]]
+		quantity := 1 + mathrand.Uint64N(1000)
 		trades[i] = protocol.Obligation{
 			Identity: protocol.Identity{TradeDate: protocol.DateOf(time.Now()), Buyer: buyer.Name(), Seller: seller.Name(), TradeID: rand.Text()},
 			ISIN:     securities[mathrand.IntN(len(securities))], Quantity: quantity, Cash: quantity * (95_00 + mathrand.Uint64N(10_00)),
 		}
-		_, _ = buyer.SignObligation(&trades[i]), seller.SignObligation(&trades[i]) // A party's own key cannot fail.
+		// A party's own key cannot fail.
+		_ = buyer.SignObligation(&trades[i])
+		_ = seller.SignObligation(&trades[i])
 	}
 	return trades
 }
@@ -160,9 +166,13 @@ func pledge(ctx context.Context, members []*client.Handle, interval time.Duratio
 			Asset: protocol.CashName, Amount: (1 + mathrand.Uint64N(200)) * 25_000_00,
 		}
 		ask(member, q)
-		if standing = append(standing, q); len(standing) > playReservations {
-			q, standing = standing[0], standing[1:]
-			q.Action, q.Reservation, q.ID = protocol.Release, q.ID, "end-"+q.ID
+		standing = append(standing, q)
+		if len(standing) > playReservations {
+			q = standing[0]
+			standing = standing[1:]
+			q.Action = protocol.Release
+			q.Reservation = q.ID
+			q.ID = "end-" + q.ID
 			ask(house, q)
 			idle.For(ctx, interval)
 		}

@@ -79,7 +79,7 @@ func readProof(path string) (*protocol.OutcomeProof, error) {
 	}
 	proof, err := protocol.ParseOutcomeProof(data)
 	if err != nil {
-		return nil, exitError{fmt.Errorf("%s proves nothing: %w", path, err), exitNo}
+		return nil, exitError{error: fmt.Errorf("%s proves nothing: %w", path, err), code: exitNo}
 	}
 	return proof, nil
 }
@@ -106,7 +106,7 @@ which is five days unless the genesis says otherwise. It can then be renewed at 
 		defer cancel()
 		proof, err := c.Prove(ctx, id)
 		if _, early := errors.AsType[*client.NoOutcomeError](err); early {
-			return exitError{err, exitNo}
+			return exitError{error: err, code: exitNo}
 		} else if err != nil {
 			return err
 		}
@@ -137,7 +137,7 @@ It exits with 3, and leaves the file alone, if the proof is false.`,
 		defer cancel()
 		proof, err = c.Renew(ctx, proof)
 		if _, forged := errors.AsType[*client.FalseProofError](err); forged {
-			return exitError{err, exitNo}
+			return exitError{error: err, code: exitNo}
 		} else if err != nil {
 			return err
 		}
@@ -172,9 +172,9 @@ It exits with 3 if the proof does not hold, or must first be renewed.`,
 		}
 		proven, err := verifyProof(network, proof)
 		if errors.Is(err, protocol.ErrRetiredSigners) {
-			return exitError{fmt.Errorf("%s proves nothing until a member has run korvane renew on it: %w", args[0], err), exitNo}
+			return exitError{error: fmt.Errorf("%s proves nothing until a member has run korvane renew on it: %w", args[0], err), code: exitNo}
 		} else if err != nil {
-			return exitError{fmt.Errorf("%s proves nothing: %w", args[0], err), exitNo}
+			return exitError{error: fmt.Errorf("%s proves nothing: %w", args[0], err), code: exitNo}
 		}
 		return tell(cmd.OutOrStdout(), asJSON, proven, proven.String())
 	}

@@ -33,7 +33,9 @@ unlock it yourself; five authorities' operators can, by a motion. You may have
 	cmd.Flags().BoolVar(&guarantee, "guarantee", false, "make it a guarantee, and not margin")
 	id.flag(cmd)
 	return c.bind(cmd, func(ctx context.Context, _ []string) error {
-		q.Action, q.ID, q.Member = protocol.Margin, id.value(), c.member
+		q.Action = protocol.Margin
+		q.ID = id.value()
+		q.Member = c.member
 		if guarantee {
 			q.Action = protocol.Guarantee
 		}
@@ -94,9 +96,11 @@ func endingCommand(action protocol.Action, done string, cmd *cobra.Command) *cob
 		}
 		q := r.Request
 		if q.Beneficiary != c.member {
-			return exitError{fmt.Errorf("only its beneficiary, %s, can end this reservation", q.Beneficiary), exitNo}
+			return exitError{error: fmt.Errorf("only its beneficiary, %s, can end this reservation", q.Beneficiary), code: exitNo}
 		}
-		q.Action, q.ID, q.Reservation = action, id.value(), args[0]
+		q.Action = action
+		q.ID = id.value()
+		q.Reservation = args[0]
 		return c.request(ctx, q, fmt.Sprintf(done, q.Amount, q.Asset, q.Member))
 	}, "holder")
 }
@@ -118,7 +122,9 @@ certificate is verified here, and --json prints it.`,
 		if err != nil {
 			return err
 		}
-		q, kind, digest := r.Request, reservationKind(r.Request), c.network.RequestDigest(&r.Request)
+		q := r.Request
+		kind := reservationKind(r.Request)
+		digest := c.network.RequestDigest(&r.Request)
 		return c.print(struct {
 			ID          string          `json:"id"`
 			Kind        string          `json:"kind"`
@@ -131,8 +137,8 @@ certificate is verified here, and --json prints it.`,
 			Verdict     string          `json:"verdict,omitzero"`
 			Certificate json.RawMessage `json:"certificate,omitzero"`
 		}{
-			q.ID, kind, r.State, q.Member, q.Beneficiary, q.Asset, q.Amount,
-			hex.EncodeToString(digest[:]), r.Verdict.String(), proofJSON(r.Certificate),
+			ID: q.ID, Kind: kind, State: r.State, Holder: q.Member, Beneficiary: q.Beneficiary, Asset: q.Asset, Amount: q.Amount,
+			Digest: hex.EncodeToString(digest[:]), Verdict: r.Verdict.String(), Certificate: proofJSON(r.Certificate),
 		}, func(w io.Writer) {
 			fmt.Fprintf(w, "%s %q, %d of %s from %s in favour of %s: %s\n", kind, q.ID, q.Amount, q.Asset, q.Member, q.Beneficiary, r.State)
 			if r.Certificate != nil {

@@ -48,7 +48,7 @@ misled by keys that were retired before it was written. Keep it up to date.`,
 					Node  string `json:"node"`
 					Since uint32 `json:"since_epoch"`
 					protocol.NodeInfo
-				}{id.String(), roster.Since(id), node}))
+				}{Node: id.String(), Since: roster.Since(id), NodeInfo: node}))
 			} else {
 				fmt.Fprintf(out, "%s\t%d\t%s\t%s\t%x\n", id, roster.Since(id), node.PeerAddress, node.APIAddress, node.AttestKey)
 			}

@@ -58,9 +58,9 @@ A day is the cycles that close on it in UTC, as far as they have settled.`,
 		formats = slices.Compact(slices.Sorted(slices.Values(formats)))
 		switch {
 		case slices.ContainsFunc(formats, func(f string) bool { return !slices.Contains(statement.Formats, f) }):
-			return exitError{fmt.Errorf("the formats are %s, and all", strings.Join(statement.Formats, ", ")), exitUsage}
+			return exitError{error: fmt.Errorf("the formats are %s, and all", strings.Join(statement.Formats, ", ")), code: exitUsage}
 		case cycle == 0 && !protocol.Date(day).Valid():
-			return exitError{errors.New("give a cycle from 1, or a real day such as 20270104"), exitUsage}
+			return exitError{error: errors.New("give a cycle from 1, or a real day such as 20270104"), code: exitUsage}
 		}
 		// The days on which cycles fall depend on amendments.
 		if err := c.refresh(ctx); err != nil {
@@ -71,13 +71,15 @@ A day is the cycles that close on it in UTC, as far as they have settled.`,
 			return err
 		}
 		// A member may hear that a cycle has settled a moment before the ledgers show it, so one that has closed is waited for.
-		period, ok, name := statement.Period{First: cycle, Last: cycle}, cycle <= max(settled, c.network.Due(time.Now())), fmt.Sprint("cycle-", cycle)
+		period := statement.Period{First: cycle, Last: cycle}
+		ok := cycle <= max(settled, c.network.Due(time.Now()))
+		name := fmt.Sprint("cycle-", cycle)
 		if cycle == 0 {
 			name = fmt.Sprint("day-", day)
 			period, ok = statement.Day(c.network, protocol.Date(day), settled)
 		}
 		if !ok {
-			return exitError{fmt.Errorf("nothing of that has settled; the last cycle that has is %d", settled), exitNo}
+			return exitError{error: fmt.Errorf("nothing of that has settled; the last cycle that has is %d", settled), code: exitNo}
 		}
 		dir = filepath.Clean(cmp.Or(dir, url.PathEscape(c.member)+"-"+name))
 		s := &statement.Statement{Source: c.Handle, Network: c.network, Period: period}
@@ -90,7 +92,7 @@ A day is the cycles that close on it in UTC, as far as they have settled.`,
 			First   uint64 `json:"first_cycle"`
 			Last    uint64 `json:"last_cycle"`
 			Interim bool   `json:"interim"`
-		}{dir, s.Files, s.First, s.Last, s.Interim}, func(w io.Writer) {
+		}{Folder: dir, Files: s.Files, First: s.First, Last: s.Last, Interim: s.Interim}, func(w io.Writer) {
 			fmt.Fprintf(w, "wrote %d files to %s, for cycles %d to %d\n", s.Files, dir, s.First, s.Last)
 			if s.Interim {
 				fmt.Fprintln(w, "The day has more cycles to come.")
@@ -104,7 +106,8 @@ func (c *caller) writeStatement(ctx context.Context, s *statement.Statement, for
 	if _, err := os.Lstat(dir); err == nil {
 		return fmt.Errorf("%s is there already: remove it, or give another --out", dir)
 	}
-	if s.Dir, err = os.MkdirTemp(filepath.Dir(dir), ".partial-statement-"); err != nil {
+	s.Dir, err = os.MkdirTemp(filepath.Dir(dir), ".partial-statement-")
+	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(s.Dir)) }()
@@ -121,7 +124,8 @@ func (c *caller) writeStatement(ctx context.Context, s *statement.Statement, for
 		if err == nil {
 			done.Store(int64(s.Last + 1 - s.First))
 		}
-		if end(); err != nil {
+		end()
+		if err != nil {
 			return err
 		}
 	}

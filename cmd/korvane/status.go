@@ -33,7 +33,8 @@ func (f *watchFlags) read() (*protocol.Network, []config.WatchKey, error) {
 	}
 	keys := make([]config.WatchKey, len(f.keys))
 	for i, path := range f.keys {
-		if keys[i], err = config.ReadWatchKey(path); err != nil {
+		keys[i], err = config.ReadWatchKey(path)
+		if err != nil {
 			return nil, nil, err
 		}
 	}
@@ -85,7 +86,7 @@ signer, a wrong clock, a node that lacks archived history, or a node that has eq
 				return err
 			}
 			if code := statusCode(report); code != 0 {
-				return reported{exitError{fmt.Errorf("the network is %s", report.State), code}}
+				return reported{error: exitError{error: fmt.Errorf("the network is %s", report.State), code: code}}
 			}
 			return nil
 		},

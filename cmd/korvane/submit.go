@@ -39,11 +39,16 @@ type answered struct {
 }
 
 func (a *answered) take(answer client.Answer, withProof bool) {
-	a.Cycle, a.Reason, a.Differs, a.Advice = answer.Cycle, answer.Reason, answer.Differs.String(), answer.Reason.Advice()
+	a.Cycle = answer.Cycle
+	a.Reason = answer.Reason
+	a.Differs = answer.Differs.String()
+	a.Advice = answer.Reason.Advice()
 	if answer.Saved() {
 		a.Answer = "acknowledged"
 	} else if answer.Forgotten() {
-		a.Answer, a.Reason = "forgotten", protocol.OK // A reason would read as a refusal.
+		// A reason would read as a refusal.
+		a.Answer = "forgotten"
+		a.Reason = protocol.OK
 	} else if answer.Refused() {
 		a.Answer = "refused"
 	}
@@ -142,7 +147,9 @@ refused. Submitting them again is safe, and gives the same result.`,
 					a.take(r.Answer, c.json)
 					a.Answer = "cancelled"
 				case r.Decided:
-					a.Answer, a.Cycle, a.Advice = "too late", r.Status.Cycle, "it was "+describeStatus(r.Status)
+					a.Answer = "too late"
+					a.Cycle = r.Status.Cycle
+					a.Advice = "it was " + describeStatus(r.Status)
 				case r.Saved():
 					a.Advice = fmt.Sprintf("it is saved, and wins unless cycle %d or an earlier one decides the obligation", r.Cycle-1)
 				default:
@@ -160,8 +167,11 @@ func (c *caller) submitRows(ctx context.Context, f *tradefile.File, failures str
 	var good []*answered
 	for i := range f.Rows {
 		row, a := &f.Rows[i], &answers[i]
-		if *a = (answered{Row: i + 1, Line: row.Line, TradeID: row.TradeID, Answer: "unanswered"}); row.Fault != nil {
-			a.Answer, a.Reason, a.Advice = "refused", protocol.Malformed, row.Fault.Error()
+		*a = (answered{Row: i + 1, Line: row.Line, TradeID: row.TradeID, Answer: "unanswered"})
+		if row.Fault != nil {
+			a.Answer = "refused"
+			a.Reason = protocol.Malformed
+			a.Advice = row.Fault.Error()
 		} else {
 			good = append(good, a)
 		}
@@ -177,7 +187,8 @@ func (c *caller) submitRows(ctx context.Context, f *tradefile.File, failures str
 		}
 		limited, cancel := c.limit(ctx)
 		unanswered = send(limited, rows, step)
-		if cancel(); unanswered != nil {
+		cancel()
+		if unanswered != nil {
 			if done.Load() > 0 {
 				unanswered = client.AfterSending(protocol.Council, unanswered)
 			}
@@ -187,10 +198,13 @@ func (c *caller) submitRows(ctx context.Context, f *tradefile.File, failures str
 	}
 	end()
 
-	failed, forgotten, out := 0, 0, c.table(answeredColumns)
+	failed := 0
+	forgotten := 0
+	out := c.table(answeredColumns)
 	for i := range answers {
 		a := &answers[i]
-		if out.add(a, a.fields, a.text); a.Answer == "refused" || a.Answer == "too late" {
+		out.add(a, a.fields, a.text)
+		if a.Answer == "refused" || a.Answer == "too late" {
 			failed++
 		} else if a.Answer == "forgotten" {
 			forgotten++
@@ -198,10 +212,10 @@ func (c *caller) submitRows(ctx context.Context, f *tradefile.File, failures str
 	}
 	err := cmp.Or(unanswered, out.flush())
 	if err == nil && forgotten > 0 {
-		return exitError{fmt.Errorf("%d of %d have a forgotten date, and may have settled long ago; %d %s", forgotten, len(answers), failed, failures), exitForgotten}
+		return exitError{error: fmt.Errorf("%d of %d have a forgotten date, and may have settled long ago; %d %s", forgotten, len(answers), failed, failures), code: exitForgotten}
 	}
 	if err == nil && failed > 0 {
-		return exitError{fmt.Errorf("%d of %d %s", failed, len(answers), failures), exitNo}
+		return exitError{error: fmt.Errorf("%d of %d %s", failed, len(answers), failures), code: exitNo}
 	}
 	return err
 }

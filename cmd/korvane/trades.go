@@ -67,7 +67,7 @@ With --trade-date, the file need not have that column.`,
 		f := &tradefile.File{Name: "the flags", Rows: []tradefile.Row{{Obligation: o}}}
 		switch byFlags := cmd.Flags().Changed("trade-id"); {
 		case byFlags && len(args) > 0:
-			return exitError{errors.New("give either a file or the terms of one trade"), exitUsage}
+			return exitError{error: errors.New("give either a file or the terms of one trade"), code: exitUsage}
 		case byFlags:
 		case cmd.Flags().Changed("trade-date"):
 			f, err = readTrades(cmd, args, o.TradeDate)
@@ -163,9 +163,10 @@ func expect(f *tradefile.File, cancellations bool, advice string) {
 func readTrades(cmd *cobra.Command, args []string, date protocol.Date) (*tradefile.File, error) {
 	name, read := "standard input", func(string) ([]byte, error) { return io.ReadAll(cmd.InOrStdin()) }
 	if len(args) > 0 && args[0] != "-" {
-		name, read = args[0], os.ReadFile
+		name = args[0]
+		read = os.ReadFile
 	} else if len(args) == 0 && progress.IsTerminal(os.Stdin) {
-		return nil, exitError{fmt.Errorf("give a file of trades: see '%s --help'", cmd.CommandPath()), exitUsage}
+		return nil, exitError{error: fmt.Errorf("give a file of trades: see '%s --help'", cmd.CommandPath()), code: exitUsage}
 	}
 	data, err := read(name)
 	if err != nil {

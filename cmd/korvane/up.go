@@ -110,12 +110,14 @@ func (f *upFlags) genesis() (protocol.Genesis, error) {
 	}
 	currency, err := protocol.CurrencyOf(cmp.Or(f.currency, protocol.DefaultGenesis("").Currency.Code))
 	if err != nil {
-		return protocol.Genesis{}, exitError{fmt.Errorf("--currency: %w", err), exitUsage}
+		return protocol.Genesis{}, exitError{error: fmt.Errorf("--currency: %w", err), code: exitUsage}
 	}
 	g := protocol.DefaultGenesis("local")
 	g.Currency = currency
 	g.DefaultFaceValue = currency.MajorUnit()
-	g.CycleMS, g.Exclusion, g.Shards = f.cycle.Milliseconds(), f.exclusion, cmp.Or(f.shards, f.workers, 1)
+	g.CycleMS = f.cycle.Milliseconds()
+	g.Exclusion = f.exclusion
+	g.Shards = cmp.Or(f.shards, f.workers, 1)
 	g.CarryCycles = f.carry
 	// In a larger market the busiest member is busier.
 	g.ObligationLimit = cmp.Or(f.obligationLimit, max(g.ObligationLimit, 2500*int64(f.members)))
@@ -167,7 +169,13 @@ func describeCluster(out io.Writer, c *localnet.Cluster, asJSON bool) error {
 				continue
 			}
 			p, _ := c.Process(name)
-			processes = append(processes, runningProcess{name.String(), "https://" + p.APIAddress(), "http://" + p.DebugAddress() + "/metrics", p.Usage().PID, p.LogPath()})
+			processes = append(processes, runningProcess{
+				Name:    name.String(),
+				API:     "https://" + p.APIAddress(),
+				Metrics: "http://" + p.DebugAddress() + "/metrics",
+				PID:     p.Usage().PID,
+				Log:     p.LogPath(),
+			})
 		}
 	}
 	if asJSON {

@@ -78,7 +78,8 @@ func (b *batch) verify(signedDigests []SignedDigest, valid []bool) {
 		}
 	}
 	rows := b.rows[:n]
-	b.valid, b.budget = valid, searchBudget*n
+	b.valid = valid
+	b.budget = searchBudget * n
 	if n < minBatch {
 		b.checkSingly(rows)
 		return
@@ -112,17 +113,21 @@ func (b *batch) sum(rows []row) *curve.EdwardsPoint {
 	for i := range rows {
 		r := &rows[i]
 		base.Add(&base, &r.zs)
-		scalars, points = append(scalars, &r.z), append(points, &r.r)
+		scalars = append(scalars, &r.z)
+		points = append(points, &r.r)
 		if slot, seen := b.slots[r.key]; seen {
 			weights[slot].Add(&weights[slot], &r.zh)
 			continue
 		}
 		b.slots[r.key] = len(weights)
 		weights = append(weights, r.zh)
-		scalars, points = append(scalars, &weights[len(weights)-1]), append(points, &r.key.point)
+		scalars = append(scalars, &weights[len(weights)-1])
+		points = append(points, &r.key.point)
 	}
 	base.Neg(&base)
-	b.keyWeights, b.scalars, b.points = weights, scalars, points
+	b.keyWeights = weights
+	b.scalars = scalars
+	b.points = points
 	return new(curve.EdwardsPoint).MultiscalarMulVartime(scalars, points)
 }
 

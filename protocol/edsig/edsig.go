@@ -35,7 +35,7 @@ type PrivateKey struct{ key ed25519.PrivateKey }
 
 // NewKey derives a key from an RFC 8032 seed.
 func NewKey(seed [32]byte) *PrivateKey {
-	return &PrivateKey{ed25519.NewKeyFromSeed(seed[:])}
+	return &PrivateKey{key: ed25519.NewKeyFromSeed(seed[:])}
 }
 
 // Public returns the encoded public key.

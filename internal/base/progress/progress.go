@@ -29,14 +29,17 @@ func Show(out io.Writer, name string, count func() (done, total int64)) (end fun
 		done, total := count()
 		fmt.Fprintf(out, "%-24s%d of %d in %.1f s\n", name, done, total, time.Since(began).Seconds())
 	}
-	draw, every, erase := line, LineEvery, func() {}
+	draw := line
+	every := LineEvery
+	erase := func() {}
 	if IsTerminal(out) {
 		bars := mpb.New(mpb.WithOutput(out), mpb.WithWidth(32), mpb.WithRefreshRate(redrawEvery))
 		// A bar that is made with no total never completes by itself, and so can always be dropped.
 		bar := bars.AddBar(0,
 			mpb.PrependDecorators(decor.Name(fmt.Sprintf("%-23s", name))),
 			mpb.AppendDecorators(decor.CountersNoUnit("%d of %d")))
-		every, erase = redrawEvery, func() {
+		every = redrawEvery
+		erase = func() {
 			bar.Abort(true)
 			bars.Wait()
 		}

@@ -72,7 +72,8 @@ func Parse[T any](b []byte, read func(*Reader) T) (T, error) {
 // Require fails the reader unless ok.
 func (r *Reader) Require(ok bool) {
 	if !ok {
-		r.rest, r.failed = nil, true
+		r.rest = nil
+		r.failed = true
 	}
 }
 
@@ -89,7 +90,8 @@ func (r *Reader) Rest() []byte { return r.Take(len(r.rest)) }
 
 // Take takes n bytes, or returns nil if there are fewer.
 func (r *Reader) Take(n int) []byte {
-	if r.Require(n <= len(r.rest)); r.failed {
+	r.Require(n <= len(r.rest))
+	if r.failed {
 		return nil
 	}
 	b := r.rest[:n:n]
@@ -127,7 +129,8 @@ func (r *Reader) Signature() (s [64]byte) {
 // Uint takes an unsigned number in its shortest form.
 func (r *Reader) Uint() uint64 {
 	v, n := binary.Uvarint(r.rest)
-	if r.Require(n == 1 || n > 1 && r.rest[n-1] != 0); r.failed {
+	r.Require(n == 1 || n > 1 && r.rest[n-1] != 0)
+	if r.failed {
 		return 0
 	}
 	r.rest = r.rest[n:]
@@ -137,7 +140,8 @@ func (r *Reader) Uint() uint64 {
 // UpTo takes an unsigned number that may not exceed limit.
 func (r *Reader) UpTo(limit uint64) uint64 {
 	v := r.Uint()
-	if r.Require(v <= limit); r.failed {
+	r.Require(v <= limit)
+	if r.failed {
 		return 0
 	}
 	return v

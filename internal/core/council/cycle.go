@@ -267,7 +267,8 @@ func (c *Council) startOver(cause Cause) {
 // decide issues the one certificate of the undecided attempt.
 func (c *Council) decide(verdict protocol.Verdict, cause Cause) {
 	attempt := c.settling.undecided()
-	attempt.Verdict, attempt.Cause = verdict, cause
+	attempt.Verdict = verdict
+	attempt.Cause = cause
 	attempt.Instruction = instructionSlot(protocol.ReserveLedger, c.streams[protocol.ReserveLedger].next())
 	step := protocol.Certificate{Digest: attempt.Digest, Verdict: verdict}.Append(nil)
 	for _, ledger := range protocol.Ledgers {
@@ -286,12 +287,16 @@ func (c *Council) decideOutcomes() {
 // commit gives every obligation that was due its outcome, or carries it on.
 func (c *Council) commit() {
 	s, end := c.settling, c.settling.cycleOutcomes
-	c.settled, c.previous, c.settling = c.settled+1, s.attempts[len(s.attempts)-1].Digest, nil
+	c.settled++
+	c.previous = s.attempts[len(s.attempts)-1].Digest
+	c.settling = nil
 	c.booked = false
 	for _, ledger := range protocol.Ledgers {
 		c.streams[ledger].lastCommit = c.streams[ledger].next()
 	}
-	c.lastLegs, c.carried, end.summary.Attempts = s.fit.Legs, end.carried, s.attempts
+	c.lastLegs = s.fit.Legs
+	c.carried = end.carried
+	end.summary.Attempts = s.attempts
 	end.summary.Netting = s.netting
 	for _, r := range end.records {
 		c.records.Put(r.key, r.value)

@@ -90,7 +90,7 @@ func newDue(cycle uint64, old carried, shards []intake.Cycle, bar bar) *due {
 	strikes := func(ref intake.Ref, o *netting.Obligation) bool {
 		reason := bar(ref, o)
 		if reason != protocol.OK {
-			d.struck = append(d.struck, Outcome{ref, Status{State: Rejected, Cycle: cycle, Reason: reason}})
+			d.struck = append(d.struck, Outcome{Ref: ref, Status: Status{State: Rejected, Cycle: cycle, Reason: reason}})
 		}
 		return reason != protocol.OK
 	}
@@ -98,7 +98,8 @@ func newDue(cycle uint64, old carried, shards []intake.Cycle, bar bar) *due {
 		d.carried = carried{}
 		for i, ref := range old.refs {
 			if !strikes(ref, &old.terms[i]) {
-				d.carried.refs, d.carried.terms = append(d.carried.refs, ref), append(d.carried.terms, old.terms[i])
+				d.carried.refs = append(d.carried.refs, ref)
+				d.carried.terms = append(d.carried.terms, old.terms[i])
 			}
 		}
 	}
@@ -116,15 +117,18 @@ func newDue(cycle uint64, old carried, shards []intake.Cycle, bar bar) *due {
 					}
 				}
 				if n > 0 {
-					d.runs, lists = append(d.runs, run{d.count, next, terms[:n]}), append(lists, terms[:n])
+					d.runs = append(d.runs, run{start: d.count, first: next, terms: terms[:n]})
+					lists = append(lists, terms[:n])
 					d.count += n
 				}
 				n = min(n+1, len(terms)) // past the one that was struck, if any
-				next, terms = after(next, n), terms[n:]
+				next = after(next, n)
+				terms = terms[n:]
 			}
 		}
 	}
-	d.intake, d.book = protocol.NewTree(leaves), netting.Open(lists...)
+	d.intake = protocol.NewTree(leaves)
+	d.book = netting.Open(lists...)
 	return d
 }
 
@@ -142,12 +146,14 @@ func (d *due) excluded(shortfalls []netting.Shortfall, visit func(*Outcome, *net
 		var ref intake.Ref
 		var terms *netting.Obligation
 		if i := short.Index; i < len(d.carried.refs) {
-			ref, terms = d.carried.refs[i], &d.carried.terms[i]
+			ref = d.carried.refs[i]
+			terms = &d.carried.terms[i]
 		} else {
 			for i >= runs[0].start+len(runs[0].terms) {
 				runs = runs[1:]
 			}
-			ref, terms = after(runs[0].first, i-runs[0].start), &runs[0].terms[i-runs[0].start]
+			ref = after(runs[0].first, i-runs[0].start)
+			terms = &runs[0].terms[i-runs[0].start]
 		}
 		for ; len(struck) > 0 && struck[0].Ref.Compare(ref) < 0; struck = struck[1:] {
 			o = struck[0]
@@ -177,7 +183,8 @@ func (d *due) exceptions(shortfalls []netting.Shortfall, carryCycles uint64, vis
 	d.excluded(shortfalls, func(o *Outcome, terms *netting.Obligation) {
 		settleOlder(o.Ref)
 		if o.State == Carried && d.cycle-o.Ref.Cycle >= carryCycles {
-			o.State, o.Reason = Rejected, rejection(o.ShortfallAmount)
+			o.State = Rejected
+			o.Reason = rejection(o.ShortfallAmount)
 		}
 		visit(o, terms)
 	})
@@ -202,7 +209,7 @@ type cycleOutcomes struct {
 // decideOutcomes takes the fit's shortfalls, and for each whether it is a root cause.
 func (d *due) decideOutcomes(shortfalls []netting.Shortfall, carryCycles uint64, rootCauses []bool) cycleOutcomes {
 	c := cycleOutcomes{summary: Cycle{Settled: uint64(d.count - len(shortfalls))}}
-	c.carried = carried{slices.Grow([]intake.Ref(nil), len(shortfalls)), slices.Grow([]netting.Obligation(nil), len(shortfalls))}
+	c.carried = carried{refs: slices.Grow([]intake.Ref(nil), len(shortfalls)), terms: slices.Grow([]netting.Obligation(nil), len(shortfalls))}
 	pages := pager{cycle: d.cycle}
 	var tree outcomeTree
 	d.exceptions(shortfalls, carryCycles, func(o *Outcome, terms *netting.Obligation) {

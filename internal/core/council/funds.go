@@ -127,9 +127,11 @@ func mergeInto(list, more []protocol.Leg) []protocol.Leg {
 	list = append(list, more...)
 	for j := len(more); j > 0; {
 		if i > 0 && list[i-1].Account > more[j-1].Account {
-			i, list[i+j-1] = i-1, list[i-1]
+			list[i+j-1] = list[i-1]
+			i--
 		} else {
-			j, list[i+j-1] = j-1, more[j-1]
+			list[i+j-1] = more[j-1]
+			j--
 		}
 	}
 	return list

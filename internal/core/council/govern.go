@@ -20,7 +20,8 @@ func (c *Council) govern(height uint64, e machine.Entry) {
 	if c.governance.Closed() > c.closed {
 		c.usage = nil
 	}
-	c.net, c.closed = c.governance.Network(), c.governance.Closed()
+	c.net = c.governance.Network()
+	c.closed = c.governance.Closed()
 	for _, a := range amendments {
 		c.enact(a)
 		c.updateRules() // A repair is enacted without a cut, and so may apply to the oldest cycle without a commit.
@@ -57,7 +58,8 @@ type lastBars struct{ members, assets []uint64 }
 func barsIn(net *protocol.Network, amendments []protocol.Amendment, cycle uint64) (last lastBars, found bool) {
 	note := func(list *[]uint64, i int, from uint64) {
 		if !found {
-			last, found = lastBars{make([]uint64, len(net.Members)), make([]uint64, len(net.Securities)+1)}, true
+			last = lastBars{members: make([]uint64, len(net.Members)), assets: make([]uint64, len(net.Securities)+1)}
+			found = true
 		}
 		(*list)[i] = max((*list)[i], from)
 	}

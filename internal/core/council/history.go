@@ -39,9 +39,14 @@ func (a Attempt) append(b []byte) []byte {
 }
 
 func readAttempt(r *wire.Reader) Attempt {
-	a := Attempt{Proposal: protocol.ReadProposal(r), Digest: r.Hash(), Verdict: protocol.Verdict(r.Byte())}
+	a := Attempt{
+		Proposal: protocol.ReadProposal(r),
+		Digest:   r.Hash(),
+		Verdict:  protocol.Verdict(r.Byte()),
+	}
 	if a.Verdict != 0 {
-		a.Cause, a.Instruction = Cause(r.Text()), protocol.ReadSlot(r)
+		a.Cause = Cause(r.Text())
+		a.Instruction = protocol.ReadSlot(r)
 	}
 	return a
 }
@@ -71,7 +76,13 @@ func (c *Council) Cycle(cycle uint64) Cycle {
 // CycleIn tells the story of a settled cycle, to one who has the council's records.
 func CycleIn(records machine.Records, cycle uint64) Cycle {
 	story, _ := machine.Lookup(records, cycleKey(cycle), func(r *wire.Reader) Cycle {
-		return Cycle{wire.List(r, 1, readAttempt), r.Uint(), r.Uint(), r.Uint(), readNetting(r)}
+		return Cycle{
+			Attempts: wire.List(r, 1, readAttempt),
+			Settled:  r.Uint(),
+			Carried:  r.Uint(),
+			Rejected: r.Uint(),
+			Netting:  readNetting(r),
+		}
 	})
 	return story
 }

@@ -106,8 +106,13 @@ func readHoldings(r *wire.Reader) (hs holdings) {
 		digest := r.Hash()
 		r.Require(bytes.Compare(last[:], digest[:]) < 0)
 		hs.add(digest, &Holding{
-			ID: r.Text(), Action: protocol.Action(r.Byte()), Account: protocol.Account(r.Uint()),
-			Beneficiary: protocol.Member(r.Uint32()), Amount: r.Uint(), Since: r.Uint(), Ending: r.Bool(),
+			ID:          r.Text(),
+			Action:      protocol.Action(r.Byte()),
+			Account:     protocol.Account(r.Uint()),
+			Beneficiary: protocol.Member(r.Uint32()),
+			Amount:      r.Uint(),
+			Since:       r.Uint(),
+			Ending:      r.Bool(),
 		})
 		last = digest
 	}

@@ -64,7 +64,12 @@ func (list Outcomes) Append(b []byte) []byte {
 
 // ReadOutcomes undoes Append, for the outcomes of this cycle.
 func ReadOutcomes(r *wire.Reader, cycle uint64) Outcomes {
-	return wire.List(r, 7, func(r *wire.Reader) Outcome { return Outcome{protocol.ReadPosition(r), readStatus(r, cycle)} })
+	return wire.List(r, 7, func(r *wire.Reader) Outcome {
+		return Outcome{
+			Ref:    protocol.ReadPosition(r),
+			Status: readStatus(r, cycle),
+		}
+	})
 }
 
 func (s Status) appendStatus(b []byte) []byte {
@@ -73,7 +78,14 @@ func (s Status) appendStatus(b []byte) []byte {
 }
 
 func readStatus(r *wire.Reader, cycle uint64) Status {
-	return Status{State: State(r.Byte()), Cycle: cycle, Reason: protocol.Reason(r.Text()), ShortfallAmount: readLeg(r), KnockOn: r.Bool(), Unrelated: r.Bool()}
+	return Status{
+		State:           State(r.Byte()),
+		Cycle:           cycle,
+		Reason:          protocol.Reason(r.Text()),
+		ShortfallAmount: readLeg(r),
+		KnockOn:         r.Bool(),
+		Unrelated:       r.Bool(),
+	}
 }
 
 // StatusOf follows an obligation through the cycles up to the last one settled.
@@ -82,7 +94,8 @@ func StatusOf(ref intake.Ref, settled uint64, find func(cycle uint64) (Status, b
 	status := Status{State: Pending}
 	for cycle := ref.Cycle; cycle <= settled && status.State < Settled; cycle++ {
 		var exception bool
-		if status, exception = find(cycle); !exception {
+		status, exception = find(cycle)
+		if !exception {
 			return Status{State: Settled, Cycle: cycle}
 		}
 	}
@@ -93,7 +106,8 @@ func StatusOf(ref intake.Ref, settled uint64, find func(cycle uint64) (Status, b
 func (c *Council) Status(ref intake.Ref) Status {
 	return StatusOf(ref, c.settled, func(cycle uint64) (found Status, ok bool) {
 		readPage(c.records, cycle, ref.Page(), func(o Outcome) bool {
-			found, ok = o.Status, o.Ref == ref
+			found = o.Status
+			ok = o.Ref == ref
 			return o.Ref.Index < ref.Index
 		})
 		return found, ok
@@ -135,7 +149,10 @@ func readPage(records machine.Records, cycle uint64, page intake.Ref, visit func
 	}
 	r := wire.NewReader(data[2:])
 	for range binary.BigEndian.Uint16(data) {
-		if !visit(Outcome{after(page, int(r.UpTo(protocol.PagePositions))), readStatus(r, cycle)}) {
+		if !visit(Outcome{
+			Ref:    after(page, int(r.UpTo(protocol.PagePositions))),
+			Status: readStatus(r, cycle),
+		}) {
 			return
 		}
 	}
@@ -158,7 +175,8 @@ func (p *pager) add(o Outcome) {
 		p.turn()
 		p.page = page
 	}
-	p.count, p.body = p.count+1, o.appendStatus(wire.AppendUint(p.body, o.Ref.Index%protocol.PagePositions))
+	p.count++
+	p.body = o.appendStatus(wire.AppendUint(p.body, o.Ref.Index%protocol.PagePositions))
 }
 
 func (p *pager) turn() {
@@ -166,7 +184,9 @@ func (p *pager) turn() {
 		return
 	}
 	value := append(binary.BigEndian.AppendUint16(make([]byte, 0, 2+len(p.body)), p.count), p.body...)
-	p.records, p.count, p.body = append(p.records, record{pageKey(p.cycle, p.page), value}), 0, p.body[:0]
+	p.records = append(p.records, record{key: pageKey(p.cycle, p.page), value: value})
+	p.count = 0
+	p.body = p.body[:0]
 	for len(p.contents) <= int(p.page.Shard) {
 		p.contents = append(p.contents, nil)
 	}
@@ -178,7 +198,7 @@ func (p *pager) finish() []record {
 	for shard, pages := range p.contents {
 		if len(pages) > 0 {
 			list := wire.AppendList(nil, pages, intake.Ref.Append)
-			p.records = append(p.records, record{contentsKey(p.cycle, uint16(shard)), list})
+			p.records = append(p.records, record{key: contentsKey(p.cycle, uint16(shard)), value: list})
 		}
 	}
 	return p.records
@@ -189,5 +209,8 @@ func appendLeg(b []byte, l protocol.Leg) []byte {
 }
 
 func readLeg(r *wire.Reader) protocol.Leg {
-	return protocol.Leg{Account: protocol.Account(r.Uint()), Amount: r.Int()}
+	return protocol.Leg{
+		Account: protocol.Account(r.Uint()),
+		Amount:  r.Int(),
+	}
 }

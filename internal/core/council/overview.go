@@ -77,7 +77,8 @@ func ShortfallsIn(records machine.Records, cycle uint64, shards int) []*ShortAcc
 			a = &ShortAccount{Account: o.ShortfallAmount.Account, KnockOn: o.KnockOn}
 			accounts[a.Account] = a
 		}
-		if a.ShortfallAmount = max(a.ShortfallAmount, o.ShortfallAmount.Amount); o.State == Carried {
+		a.ShortfallAmount = max(a.ShortfallAmount, o.ShortfallAmount.Amount)
+		if o.State == Carried {
 			a.Carried++
 		} else {
 			a.Rejected++

@@ -27,7 +27,12 @@ type branch struct {
 func (b branch) append(to []byte) []byte { return append(b.first.Append(to), b.hash[:]...) }
 
 func readBranches(r *wire.Reader) []branch {
-	return wire.List(r, 35, func(r *wire.Reader) branch { return branch{first: protocol.ReadPosition(r), hash: r.Hash()} })
+	return wire.List(r, 35, func(r *wire.Reader) branch {
+		return branch{
+			first: protocol.ReadPosition(r),
+			hash:  r.Hash(),
+		}
+	})
 }
 
 func treeOver(branches []branch) protocol.Tree {
@@ -95,7 +100,10 @@ func treeRecords(cycle uint64, shards []protocol.Hash, leaves []branch) (records
 
 func treeTopIn(records machine.Records, cycle uint64) (treeTop, bool) {
 	return machine.Lookup(records, treeKey(cycle, 0), func(r *wire.Reader) treeTop {
-		return treeTop{shards: protocol.ReadHashes(r), subtrees: readBranches(r)}
+		return treeTop{
+			shards:   protocol.ReadHashes(r),
+			subtrees: readBranches(r),
+		}
 	})
 }
 

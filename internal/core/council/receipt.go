@@ -217,11 +217,27 @@ func (s *stream) append(b []byte) []byte {
 }
 
 func readStream(r *wire.Reader) stream {
-	s := stream{received: r.Uint(), lastCommit: r.Uint(), repaired: r.Uint(), reconciled: protocol.Member(r.Uint32())}
-	s.paging = paging{from: r.Uint(), asked: r.Uint(), left: r.Uint()}
+	s := stream{
+		received:   r.Uint(),
+		lastCommit: r.Uint(),
+		repaired:   r.Uint(),
+		reconciled: protocol.Member(r.Uint32()),
+	}
+	s.paging = paging{
+		from:  r.Uint(),
+		asked: r.Uint(),
+		left:  r.Uint(),
+	}
 	s.expected = wire.List(r, 4, func(r *wire.Reader) expectation {
-		limit := protocol.ReceiptLimit{Results: int(r.Uint32()), Balances: int(r.UpTo(1 << 40))}
-		return expectation{limit: limit, firstMember: protocol.Member(r.Uint32()), endMember: protocol.Member(r.Uint32())}
+		limit := protocol.ReceiptLimit{
+			Results:  int(r.Uint32()),
+			Balances: int(r.UpTo(1 << 40)),
+		}
+		return expectation{
+			limit:       limit,
+			firstMember: protocol.Member(r.Uint32()),
+			endMember:   protocol.Member(r.Uint32()),
+		}
 	})
 	s.issued = s.received + uint64(len(s.expected))
 	return s

@@ -13,7 +13,7 @@ import (
 
 type requestKey struct{ signer, id string }
 
-func keyOf(q *protocol.Request) requestKey { return requestKey{q.Signer(), q.ID} }
+func keyOf(q *protocol.Request) requestKey { return requestKey{signer: q.Signer(), id: q.ID} }
 
 func (k requestKey) record(kind byte) []byte {
 	return append(wire.AppendBytes([]byte{kind}, k.signer), k.id...)
@@ -40,7 +40,10 @@ func (c *Council) lookup(key requestKey) (a answered, open, ok bool) {
 		return answered{request: o.request}, true, true
 	}
 	a, ok = machine.Lookup(c.records, key.record(keyRequest), func(r *wire.Reader) answered {
-		return answered{protocol.ReadRequest(r), protocol.Reason(r.Text())}
+		return answered{
+			request: protocol.ReadRequest(r),
+			reason:  protocol.Reason(r.Text()),
+		}
 	})
 	return a, false, ok
 }
@@ -199,7 +202,8 @@ func (c *Council) closeRequest(ledger protocol.Group, result protocol.Result) {
 // has its answer. OK means that the ledger has applied it.
 func (c *Council) Answer(q *protocol.Request) (reason protocol.Reason, ordered, final bool) {
 	a, open, ok := c.lookup(keyOf(q))
-	if a.request.Signature = q.Signature; ok && a.request != *q {
+	a.request.Signature = q.Signature
+	if ok && a.request != *q {
 		return protocol.IDReused, true, true
 	}
 	return a.reason, ok, ok && !open
@@ -233,7 +237,7 @@ type Reservation struct {
 
 // Reservation describes the reservation that a member made under an id.
 func (c *Council) Reservation(member, id string) Reservation {
-	key := requestKey{member, id}
+	key := requestKey{signer: member, id: id}
 	a, open, ok := c.lookup(key)
 	switch {
 	case !ok || !a.request.Action.Reserves():
@@ -244,9 +248,13 @@ func (c *Council) Reservation(member, id string) Reservation {
 		return Reservation{Stage: Refused, Request: a.request}
 	}
 	r, ended := machine.Lookup(c.records, key.record(keyEnding), func(r *wire.Reader) Reservation {
-		return Reservation{Verdict: protocol.Verdict(r.Byte()), Instruction: protocol.ReadSlot(r)}
+		return Reservation{
+			Verdict:     protocol.Verdict(r.Byte()),
+			Instruction: protocol.ReadSlot(r),
+		}
 	})
-	switch r.Request = a.request; {
+	r.Request = a.request
+	switch {
 	case !ended:
 		r.Stage = Held
 	case c.held.all[c.net.RequestDigest(&a.request)] != nil:

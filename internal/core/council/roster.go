@@ -87,7 +87,10 @@ func (s *succession) append(b []byte) []byte {
 }
 
 func readSuccession(r *wire.Reader) succession {
-	s := succession{epoch: r.Uint32(), waiting: wire.List(r, 100, protocol.ReadReplaceNode)}
+	s := succession{
+		epoch:   r.Uint32(),
+		waiting: wire.List(r, 100, protocol.ReadReplaceNode),
+	}
 	s.told[protocol.TitleNet] = r.Uint()
 	s.told[protocol.ReserveLedger] = r.Uint()
 	s.previous = r.Hash()

@@ -39,7 +39,8 @@ func (c *Council) Snapshot() []byte {
 		return wire.AppendBool(append(o.request.Append(b), o.digest[:]...), o.released)
 	})
 	b = c.usage.Append(c.held.append(b))
-	if b = wire.AppendBool(b, c.settling != nil); c.settling != nil {
+	b = wire.AppendBool(b, c.settling != nil)
+	if c.settling != nil {
 		b = c.settling.append(b)
 	}
 	return b
@@ -51,9 +52,13 @@ func (c *Council) Restore(snapshot []byte) error {
 	s := newState(governance.Read(c.net, r))
 	s.seals = wire.List(r, 65, protocol.ReadAttestation)
 	r.Require(len(s.seals) <= int(s.net.ConfigVersion))
-	s.balanceChecked, s.settled, s.previous, s.retentionCutoff = r.Uint(), r.Uint(), r.Hash(), protocol.Date(r.Uint32())
+	s.balanceChecked = r.Uint()
+	s.settled = r.Uint()
+	s.previous = r.Hash()
+	s.retentionCutoff = protocol.Date(r.Uint32())
 	for range r.Count(8) {
-		s.carried.refs, s.carried.terms = append(s.carried.refs, protocol.ReadPosition(r)), append(s.carried.terms, intake.ReadTerms(r))
+		s.carried.refs = append(s.carried.refs, protocol.ReadPosition(r))
+		s.carried.terms = append(s.carried.terms, intake.ReadTerms(r))
 	}
 	funds := protocol.ReadLegs(r)
 	r.Require(!slices.ContainsFunc(funds, func(l protocol.Leg) bool { return l.Amount < 0 || l.Account.Asset() > maxAsset }))
@@ -66,7 +71,11 @@ func (c *Council) Restore(snapshot []byte) error {
 	r.Require(s.roster.listed <= s.net.ConfigVersion)
 	var last protocol.Hash
 	for range r.Count(100) {
-		o := &openRequest{request: protocol.ReadRequest(r), digest: r.Hash(), released: r.Bool()}
+		o := &openRequest{
+			request:  protocol.ReadRequest(r),
+			digest:   r.Hash(),
+			released: r.Bool(),
+		}
 		r.Require(bytes.Compare(last[:], o.digest[:]) < 0 && s.open[keyOf(&o.request)] == nil)
 		s.await(o)
 		last = o.digest
@@ -103,15 +112,28 @@ func (s *settlement) append(b []byte) []byte {
 }
 
 func readSettlement(r *wire.Reader) *settlement {
-	s := &settlement{attempts: wire.List(r, 1, readAttempt), round: round(r.Byte()), deadlines: r.Byte(), notBefore: r.Uint(), configVersion: r.Uint32()}
-	s.fit.Legs, s.wanting = protocol.ReadLegs(r), protocol.ReadLegs(r)
+	s := &settlement{
+		attempts:      wire.List(r, 1, readAttempt),
+		round:         round(r.Byte()),
+		deadlines:     r.Byte(),
+		notBefore:     r.Uint(),
+		configVersion: r.Uint32(),
+	}
+	s.fit.Legs = protocol.ReadLegs(r)
+	s.wanting = protocol.ReadLegs(r)
 	s.fit.Excluded = wire.List(r, 3, func(r *wire.Reader) netting.Shortfall {
-		index, shortfall := int(r.Uint32()), readLeg(r)
+		index := int(r.Uint32())
+		shortfall := readLeg(r)
 		return netting.Shortfall{Index: index, Account: shortfall.Account, ShortfallAmount: shortfall.Amount}
 	})
 	s.shortMembers = wire.List(r, 1, func(r *wire.Reader) protocol.Member { return protocol.Member(r.Uint32()) })
 	for _, ledger := range protocol.Ledgers {
-		s.replies[ledger] = reply{to: r.Uint(), outcome: protocol.Outcome(r.Byte()), cover: protocol.ReadLegs(r), complete: r.Bool()}
+		s.replies[ledger] = reply{
+			to:       r.Uint(),
+			outcome:  protocol.Outcome(r.Byte()),
+			cover:    protocol.ReadLegs(r),
+			complete: r.Bool(),
+		}
 	}
 	s.netting = readNetting(r)
 	return s

@@ -283,8 +283,10 @@ func (c *StateMachine) adopt(next *protocol.Network) {
 		if d.State != Open {
 			continue
 		}
-		if d.Approvals = slices.DeleteFunc(slices.Clone(d.Approvals), replaced); !d.approvedBy(d.Motion.Mover) {
-			d.State, d.Cycle = Void, c.closed
+		d.Approvals = slices.DeleteFunc(slices.Clone(d.Approvals), replaced)
+		if !d.approvedBy(d.Motion.Mover) {
+			d.State = Void
+			d.Cycle = c.closed
 		}
 	}
 	c.net = next
@@ -324,9 +326,18 @@ func (c *StateMachine) Append(b []byte) []byte {
 
 // Read undoes Append.
 func Read(net *protocol.Network, r *wire.Reader) *StateMachine {
-	c := &StateMachine{net: net.ReadConfigVersion(r), closed: r.Uint(), round: r.Uint()}
+	c := &StateMachine{
+		net:    net.ReadConfigVersion(r),
+		closed: r.Uint(),
+		round:  r.Uint(),
+	}
 	c.motionStatuses = wire.List(r, 8, func(r *wire.Reader) *MotionStatus {
-		d := &MotionStatus{Motion: protocol.ReadMotion(r), Approvals: wire.List(r, 65, protocol.ReadSignatureShare), State: State(r.Byte()), Cycle: r.Uint()}
+		d := &MotionStatus{
+			Motion:    protocol.ReadMotion(r),
+			Approvals: wire.List(r, 65, protocol.ReadSignatureShare),
+			State:     State(r.Byte()),
+			Cycle:     r.Uint(),
+		}
 		r.Require(Open <= d.State && d.State <= Void)
 		r.Require(!slices.ContainsFunc(d.Approvals, func(s protocol.SignatureShare) bool { return s.Signer >= protocol.Authorities }))
 		d.Digest = net.MotionDigest(d.Motion)

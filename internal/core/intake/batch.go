@@ -40,8 +40,12 @@ func (b *Batch) Encode() []byte {
 func ParseBatch(net *protocol.Network, data []byte) (Batch, error) {
 	return wire.Parse(data, func(r *wire.Reader) Batch {
 		b := Batch{
-			Shard: int(r.UpTo(uint64(net.Shards - 1))), Origin: int(r.UpTo(protocol.Authorities - 1)), Nonce: r.Uint(),
-			Cycle: r.Uint(), ConfigVersion: r.Uint32(), Obligations: wire.List(r, protocol.MinObligationSize, protocol.ReadObligation),
+			Shard:         int(r.UpTo(uint64(net.Shards - 1))),
+			Origin:        int(r.UpTo(protocol.Authorities - 1)),
+			Nonce:         r.Uint(),
+			Cycle:         r.Uint(),
+			ConfigVersion: r.Uint32(),
+			Obligations:   wire.List(r, protocol.MinObligationSize, protocol.ReadObligation),
 		}
 		r.Require(0 < len(b.Obligations) && len(b.Obligations) <= MaxBatch)
 		for i := range b.Obligations {

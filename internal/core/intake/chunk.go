@@ -32,12 +32,19 @@ func (p Chunk) Encode() []byte {
 
 // ReadChunk undoes Encode.
 func ReadChunk(r *wire.Reader) Chunk {
-	return Chunk{wire.List(r, 5, ReadTerms), wire.List(r, 3, protocol.ReadPosition), r.Bool(), r.Hash()}
+	return Chunk{
+		Terms:     wire.List(r, 5, ReadTerms),
+		Cancelled: wire.List(r, 3, protocol.ReadPosition),
+		Last:      r.Bool(),
+		Leaf:      r.Hash(),
+	}
 }
 
 // Add puts the next chunk at the end of a contribution.
 func (c *Cycle) Add(p Chunk) {
-	c.Runs, c.Cancelled, c.Leaf = append(c.Runs, p.Terms), append(c.Cancelled, p.Cancelled...), p.Leaf
+	c.Runs = append(c.Runs, p.Terms)
+	c.Cancelled = append(c.Cancelled, p.Cancelled...)
+	c.Leaf = p.Leaf
 }
 
 // Chunk returns count items of a cycle's contribution, starting at from. It returns fewer only at the
@@ -48,7 +55,8 @@ func (s *Shard) Chunk(cycle uint64, from, count int) (p Chunk, ok, old bool) {
 		saved := runs(c.Runs)
 		return ending(saved.window(from, count), c, max(from-saved.len(), 0), count), true, false
 	}
-	if ok = cycle == s.closed+1 && from+count <= s.saved.len(); ok {
+	ok = cycle == s.closed+1 && from+count <= s.saved.len()
+	if ok {
 		p.Terms = s.saved.window(from, count)
 	}
 	return p, ok, cycle <= s.closed
@@ -72,7 +80,8 @@ func OldChunk(records machine.Records, shard int, cycle uint64, from, count int)
 // ending fills a chunk up with a cycle's cancellations, less so many that came before it.
 func ending(terms []netting.Obligation, c Cycle, skip, count int) Chunk {
 	p := Chunk{Terms: terms, Cancelled: window(c.Cancelled, skip, count-len(terms))}
-	if p.Last = p.Len() < count; p.Last {
+	p.Last = p.Len() < count
+	if p.Last {
 		p.Leaf = c.Leaf
 	}
 	return p

@@ -46,7 +46,11 @@ func readFiling(r *wire.Reader) Filing {
 		Passed:    wire.List(r, 1, (*wire.Reader).Uint32),
 		Cancelled: wire.List(r, 3, protocol.ReadPosition),
 		passedAnswers: wire.List(r, 3, func(r *wire.Reader) protocol.Answer {
-			return protocol.Answer{Reason: protocol.Reason(r.Text()), Cycle: r.Uint(), Differs: protocol.Terms(r.Byte())}
+			return protocol.Answer{
+				Reason:  protocol.Reason(r.Text()),
+				Cycle:   r.Uint(),
+				Differs: protocol.Terms(r.Byte()),
+			}
 		}),
 		hashes: protocol.ReadHashes(r),
 	}
@@ -77,7 +81,12 @@ func cancellationKey(ref Ref) []byte { return ref.Append(append(make([]byte, 0, 
 
 // CancellationOf returns an obligation's cancellation, if one is saved.
 func CancellationOf(records machine.Records, ref Ref) (Cancellation, bool) {
-	return machine.Lookup(records, cancellationKey(ref), func(r *wire.Reader) Cancellation { return Cancellation{r.Uint(), r.Uint()} })
+	return machine.Lookup(records, cancellationKey(ref), func(r *wire.Reader) Cancellation {
+		return Cancellation{
+			Cycle: r.Uint(),
+			Batch: r.Uint(),
+		}
+	})
 }
 
 // cancel saves the cancellation of an obligation that is saved, and answers with the cycle from

@@ -28,7 +28,8 @@ func (r *runs) add(obligations ...netting.Obligation) {
 		}
 		last := &(*r)[len(*r)-1]
 		n := min(len(obligations), runLength-len(*last))
-		*last, obligations = append(*last, obligations[:n]...), obligations[n:]
+		*last = append(*last, obligations[:n]...)
+		obligations = obligations[n:]
 	}
 }
 
@@ -36,7 +37,8 @@ func (r *runs) add(obligations ...netting.Obligation) {
 func (r runs) window(from, count int) (terms []netting.Obligation) {
 	for end := min(from+count, r.len()); from < end; {
 		some := window(r[from/runLength], from%runLength, end-from)
-		if from += len(some); terms == nil {
+		from += len(some)
+		if terms == nil {
 			terms = slices.Clip(some)
 		} else {
 			terms = append(terms, some...)

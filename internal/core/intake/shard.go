@@ -59,7 +59,12 @@ type span struct{ after, last uint64 }
 
 func (s span) append(b []byte) []byte { return wire.AppendUint(wire.AppendUint(b, s.after), s.last) }
 
-func readSpan(r *wire.Reader) span { return span{after: r.Uint(), last: r.Uint()} }
+func readSpan(r *wire.Reader) span {
+	return span{
+		after: r.Uint(),
+		last:  r.Uint(),
+	}
+}
 
 // A Shard is the intake of one part of all identities.
 type Shard struct {
@@ -110,7 +115,8 @@ func (s *Shard) Apply(height uint64, entries []machine.Entry) (answered []Answer
 		}
 		if governance.Reads(e.Claim.Slot) {
 			s.governance.Apply(height, e)
-			for s.net = s.governance.Network(); s.closed < s.governance.Closed(); {
+			s.net = s.governance.Network()
+			for s.closed < s.governance.Closed() {
 				s.cut()
 			}
 			continue
@@ -143,7 +149,9 @@ func (s *Shard) cut() {
 	s.records.Put(numberKey(keyCycle, s.closed), s.open.append(nil))
 	s.recent[s.closed] = Cycle{Runs: s.saved, Cancelled: s.cancelled, Leaf: s.open.head(s.records).Leaf()}
 	delete(s.recent, s.closed-recentCycles)
-	s.open.after, s.saved, s.cancelled = s.open.last, nil, nil
+	s.open.after = s.open.last
+	s.saved = nil
+	s.cancelled = nil
 	s.usage = usage{}
 	s.refillNoOpRows()
 }
@@ -166,7 +174,8 @@ func (s *Shard) answer(hash protocol.Hash, data []byte) Answered {
 	for i := range batch.Obligations {
 		o := &batch.Obligations[i]
 		had, hadCancelled := s.saved.len(), len(s.cancelled)
-		if answers[i] = s.save(o, batch.ConfigVersion, earliest, latest, &scratch); s.saved.len() == had {
+		answers[i] = s.save(o, batch.ConfigVersion, earliest, latest, &scratch)
+		if s.saved.len() == had {
 			filing.Passed = append(filing.Passed, uint32(i))
 		}
 		if o.Cancel && answers[i].Reason == protocol.OK {
@@ -199,7 +208,13 @@ func (s *Shard) save(o *protocol.Obligation, signedIn uint32, earliest, latest p
 	key := identityKey((*scratch)[:0], o.TradeDate, terms.Buyer, terms.Seller, o.TradeID)
 	answer, isNew := s.judge(o, terms, key, signedIn, earliest, latest)
 	if isNew {
-		*scratch = entry{s.closed + 1, uint32(s.saved.len()), terms.Security, terms.Quantity, terms.Cash}.append(key)
+		*scratch = entry{
+			cycle:    s.closed + 1,
+			index:    uint32(s.saved.len()),
+			security: terms.Security,
+			quantity: terms.Quantity,
+			cash:     terms.Cash,
+		}.append(key)
 		s.records.Put(key, (*scratch)[len(key):])
 		s.saved.add(terms)
 		s.usage.add(terms)
@@ -287,7 +302,9 @@ func (s *Shard) Snapshot() []byte {
 // Restore implements machine.StateMachine.
 func (s *Shard) Restore(snapshot []byte) error {
 	r := wire.NewReader(snapshot)
-	ch, open, retentionCutoff := governance.Read(s.net, r), readSpan(r), protocol.Date(r.Uint32())
+	ch := governance.Read(s.net, r)
+	open := readSpan(r)
+	retentionCutoff := protocol.Date(r.Uint32())
 	idle := readNoOpCharges(r)
 	if err := r.Done(); err != nil {
 		return err
@@ -296,8 +313,13 @@ func (s *Shard) Restore(snapshot []byte) error {
 	if err != nil {
 		return err
 	}
-	s.governance, s.net, s.retentionCutoff = ch, ch.Network(), retentionCutoff
-	s.closed, s.open, s.saved, s.cancelled = ch.Closed(), open, saved, s.cancelledIn(open)
+	s.governance = ch
+	s.net = ch.Network()
+	s.retentionCutoff = retentionCutoff
+	s.closed = ch.Closed()
+	s.open = open
+	s.saved = saved
+	s.cancelled = s.cancelledIn(open)
 	s.usage = usageOf(saved)
 	s.noOps = idle
 	clear(s.recent)
@@ -330,7 +352,13 @@ func (e entry) append(b []byte) []byte {
 }
 
 func readEntry(r *wire.Reader) entry {
-	return entry{r.Uint(), r.Uint32(), protocol.Asset(r.Uint32()), r.Int(), r.Int()}
+	return entry{
+		cycle:    r.Uint(),
+		index:    r.Uint32(),
+		security: protocol.Asset(r.Uint32()),
+		quantity: r.Int(),
+		cash:     r.Int(),
+	}
 }
 
 func (e entry) differs(o netting.Obligation) (terms protocol.Terms) {
@@ -364,7 +392,10 @@ func AppendTerms(o netting.Obligation, b []byte) []byte {
 // ReadTerms undoes AppendTerms.
 func ReadTerms(r *wire.Reader) netting.Obligation {
 	return netting.Obligation{
-		Buyer: protocol.Member(r.Uint32()), Seller: protocol.Member(r.Uint32()), Security: protocol.Asset(r.Uint32()),
-		Quantity: r.Int(), Cash: r.Int(),
+		Buyer:    protocol.Member(r.Uint32()),
+		Seller:   protocol.Member(r.Uint32()),
+		Security: protocol.Asset(r.Uint32()),
+		Quantity: r.Int(),
+		Cash:     r.Int(),
 	}
 }

@@ -66,7 +66,7 @@ func (b *books) change(a protocol.Account, total, reserved int64) {
 	if r < 0 || t < r || t-r < b.held.amount(a) {
 		panic(fmt.Sprintf("account %x would have %d, with %d reserved and %d locked", a, t, r, b.held.amount(a)))
 	}
-	b.past.changed(a.Member(), change{b.version, a.Asset(), total, reserved})
+	b.past.changed(a.Member(), change{version: b.version, asset: a.Asset(), total: total, reserved: reserved})
 	b.unreported.add(a)
 }
 

@@ -29,7 +29,8 @@ func (l *Ledger) amend(a protocol.Amendment) {
 		panic(fmt.Sprintf("amendment %d was checked, and yet: %v", a.ConfigVersion, err))
 	}
 	l.net = net
-	l.portfolios, l.supply = lengthened(l.portfolios, len(net.Members)), lengthened(l.supply, len(net.Securities)+1)
+	l.portfolios = lengthened(l.portfolios, len(net.Members))
+	l.supply = lengthened(l.supply, len(net.Securities)+1)
 }
 
 func lengthened[T any](s []T, length int) []T { return append(s, make([]T, length-len(s))...) }

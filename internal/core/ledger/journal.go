@@ -58,7 +58,11 @@ func (a Amount) append(b []byte) []byte {
 
 func readAmounts(r *wire.Reader) []Amount {
 	return wire.List(r, 3, func(r *wire.Reader) Amount {
-		return Amount{Asset: protocol.Asset(r.Uint32()), Amount: r.Int(), Pledged: r.Int()}
+		return Amount{
+			Asset:   protocol.Asset(r.Uint32()),
+			Amount:  r.Int(),
+			Pledged: r.Int(),
+		}
 	})
 }
 
@@ -210,10 +214,19 @@ func Entries(records machine.Records, m protocol.Member, from Place, last uint64
 	next = from
 	for changes, steps := 0, 0; next.Cycle <= last && changes < pageChanges && steps < pageSteps; steps++ {
 		e, ok := machine.Lookup(records, entryKey(next.Cycle, m, next.Step), func(r *wire.Reader) Entry {
-			return Entry{Cycle: next.Cycle, Height: r.Uint(), Cause: Cause(r.Byte()), ID: r.Text(), Counterparty: r.Text(), Changes: readAmounts(r)}
+			return Entry{
+				Cycle:        next.Cycle,
+				Height:       r.Uint(),
+				Cause:        Cause(r.Byte()),
+				ID:           r.Text(),
+				Counterparty: r.Text(),
+				Changes:      readAmounts(r),
+			}
 		})
-		if next.Step++; ok {
-			entries, changes = append(entries, e), changes+len(e.Changes)
+		next.Step++
+		if ok {
+			entries = append(entries, e)
+			changes += len(e.Changes)
 		} else {
 			next = Place{Cycle: next.Cycle + 1}
 		}

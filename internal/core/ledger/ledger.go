@@ -118,7 +118,8 @@ func (l *Ledger) read(e machine.Entry) ([]protocol.Step, bool) {
 	steps := make([]protocol.Step, len(e.Items))
 	for i, item := range e.Items {
 		var err error
-		if steps[i], err = wire.Parse(item, protocol.ReadStep); err != nil {
+		steps[i], err = wire.Parse(item, protocol.ReadStep)
+		if err != nil {
 			return nil, false
 		}
 		if lock, ok := steps[i].(protocol.Lock); ok && lock.PartIn(item).Root() != lock.Proposal.Root(l.group) {
@@ -236,11 +237,13 @@ func (member *portfolio) toHold(legs, cover []protocol.Leg) []protocol.Leg {
 		var h protocol.Leg
 		fromLegs := len(cover) == 0 || len(legs) > 0 && legs[0].Account <= cover[0].Account
 		if fromLegs {
-			h, legs = protocol.Leg{Account: legs[0].Account, Amount: -legs[0].Amount}, legs[1:]
+			h = protocol.Leg{Account: legs[0].Account, Amount: -legs[0].Amount}
+			legs = legs[1:]
 		}
 		if len(cover) > 0 && (!fromLegs || cover[0].Account == h.Account) {
 			h.Account = cover[0].Account
-			h.Amount, cover = max(h.Amount, min(cover[0].Amount, member.free(h.Account.Asset()))), cover[1:]
+			h.Amount = max(h.Amount, min(cover[0].Amount, member.free(h.Account.Asset())))
+			cover = cover[1:]
 		}
 		if h.Amount > 0 {
 			held = append(held, h)
@@ -257,7 +260,8 @@ func (l *Ledger) reserve(q *protocol.Request) protocol.Result {
 	r := reservation{account: l.account(q.Member, q.Asset), amount: int64(q.Amount), id: q.ID}
 	r.beneficiary, _ = l.net.Member(q.Beneficiary)
 	if l.net.Holds(l.group, r.account) && l.available(r.account) >= r.amount {
-		l.reservations[result.Digest], result.Outcome = r, protocol.Locked
+		l.reservations[result.Digest] = r
+		result.Outcome = protocol.Locked
 		l.change(r.account, 0, r.amount)
 		l.notePledge(Pledge, r, r.amount)
 	}
@@ -296,7 +300,8 @@ func (l *Ledger) settle(p *pending, c protocol.Certificate) {
 		l.awaitTime()
 		l.commit(p.cycle, p.legs)
 		l.journal.unfiled = p.legs
-		l.previous, l.balanceChecked = p.digest, false
+		l.previous = p.digest
+		l.balanceChecked = false
 		l.usage = nil
 		l.records.Put(cycleKey(keyCommit, p.cycle), wire.AppendUint(nil, l.version))
 	}
@@ -317,7 +322,7 @@ func (l *Ledger) Verdict(cycle uint64, attempt uint32) (Applied, bool) {
 	}
 	return machine.Lookup(l.records, verdictKey(cycle, attempt), func(r *wire.Reader) Applied {
 		c, _ := protocol.ReadStep(r).(protocol.Certificate)
-		return Applied{c, r.Uint()}
+		return Applied{Certificate: c, Version: r.Uint()}
 	})
 }
 

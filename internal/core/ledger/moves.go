@@ -34,7 +34,8 @@ func spreadOut(legs []protocol.Leg, members int) spread {
 	sorted, ends := sortBy(legs, members, func(a protocol.Account) int { return int(a.Member()) })
 	s, start := make(spread, members), 0
 	for m, end := range ends {
-		s[m], start = sorted[start:end:end], end
+		s[m] = sorted[start:end:end]
+		start = end
 	}
 	return s
 }
@@ -98,7 +99,8 @@ type tab struct {
 }
 
 func (t *tab) add(leg protocol.Leg) {
-	if t.legs = append(t.legs, leg); len(t.legs) >= 4*t.summed+manyLegs {
+	t.legs = append(t.legs, leg)
+	if len(t.legs) >= 4*t.summed+manyLegs {
 		t.sum()
 	}
 }
@@ -114,7 +116,8 @@ func (t *tab) sum() []protocol.Leg {
 	} else {
 		var members, assets int
 		for _, leg := range legs {
-			members, assets = max(members, int(leg.Account.Member())+1), max(assets, int(leg.Account.Asset())+1)
+			members = max(members, int(leg.Account.Member())+1)
+			assets = max(assets, int(leg.Account.Asset())+1)
 		}
 		legs, _ = sortBy(legs, members, func(a protocol.Account) int { return int(a.Member()) })
 		legs, _ = sortBy(legs, assets, func(a protocol.Account) int { return int(a.Asset()) })

@@ -71,7 +71,8 @@ func (p *past) committed(legs spread) {
 
 func (p *past) end() {
 	if p.current.bytes > 0 {
-		p.blocks, p.bytes = append(p.blocks, p.current), p.bytes+p.current.bytes
+		p.blocks = append(p.blocks, p.current)
+		p.bytes += p.current.bytes
 	}
 	p.current = undo{}
 	for len(p.blocks) > maxPastBlocks || len(p.blocks) > minPastBlocks && p.bytes > pastBytes+pastCycles*p.cycleBytes {
@@ -83,8 +84,10 @@ func (p *past) end() {
 				delete(p.changes, m)
 			}
 		}
-		p.oldest, p.bytes = first.version, p.bytes-first.bytes
-		*first, p.blocks = undo{}, p.blocks[1:]
+		p.oldest = first.version
+		p.bytes -= first.bytes
+		*first = undo{}
+		p.blocks = p.blocks[1:]
 	}
 }
 
@@ -106,7 +109,8 @@ func (b *books) Positions(m protocol.Member, version uint64) (positions []Positi
 		if u.version <= version {
 			break
 		}
-		cycle, held = u.settled, u.held
+		cycle = u.settled
+		held = u.held
 		for _, legs := range u.commits {
 			for _, leg := range legs.of(m) {
 				totals.add(leg.Account.Asset(), -leg.Amount)
@@ -126,7 +130,7 @@ func (b *books) Positions(m protocol.Member, version uint64) (positions []Positi
 	}
 	positions = slices.Grow(positions, len(totals))
 	for asset, total := range totals {
-		positions = append(positions, Position{asset, total - locked[asset], locked[asset], reserved[asset]})
+		positions = append(positions, Position{Asset: asset, Available: total - locked[asset], Locked: locked[asset], Reserved: reserved[asset]})
 	}
 	slices.SortFunc(positions, func(a, b Position) int { return cmp.Compare(a.Asset, b.Asset) })
 	return positions, cycle, true

@@ -37,7 +37,8 @@ func (l *Ledger) Snapshot() []byte {
 		b = wire.AppendUint(wire.AppendUint(append(b, digest[:]...), r.account), r.beneficiary)
 		return wire.AppendBytes(wire.AppendInt(b, r.amount), r.id)
 	})
-	if b = wire.AppendBool(b, l.pending != nil); l.pending != nil {
+	b = wire.AppendBool(b, l.pending != nil)
+	if l.pending != nil {
 		p := l.pending
 		b = wire.AppendBool(wire.AppendUint(wire.AppendUint(append(b, p.digest[:]...), p.cycle), p.attempt), p.locked)
 		b = protocol.AppendLegs(protocol.AppendLegs(b, p.legs.byAccount()), l.held.byAccount())
@@ -67,7 +68,11 @@ func (b *books) appendTotals(snapshot []byte) []byte {
 func (l *Ledger) Restore(snapshot []byte) error {
 	r := wire.NewReader(snapshot)
 	n := New(l.net.ReadConfigVersion(r), l.group, l.records)
-	n.version, n.settled, n.taken, n.previous, n.balanceChecked = r.Uint(), r.Uint(), r.Uint(), r.Hash(), r.Bool()
+	n.version = r.Uint()
+	n.settled = r.Uint()
+	n.taken = r.Uint()
+	n.previous = r.Hash()
+	n.balanceChecked = r.Bool()
 	n.times = readTimetable(r)
 	n.past.oldest = n.version
 	n.unreported.queue = n.readAccounts(r)
@@ -86,14 +91,28 @@ func (l *Ledger) Restore(snapshot []byte) error {
 	}
 	var last protocol.Hash
 	for range r.Count(35) {
-		digest, res := r.Hash(), reservation{protocol.Account(r.Uint()), protocol.Member(r.Uint32()), r.Int(), r.Text()}
+		digest := r.Hash()
+		res := reservation{
+			account:     protocol.Account(r.Uint()),
+			beneficiary: protocol.Member(r.Uint32()),
+			amount:      r.Int(),
+			id:          r.Text(),
+		}
 		r.Require(bytes.Compare(last[:], digest[:]) < 0)
-		if n.reservations[digest], last = res, digest; spare(res.account, res.amount) {
+		n.reservations[digest] = res
+		last = digest
+		if spare(res.account, res.amount) {
 			n.portfolios[res.account.Member()].reserved.add(res.account.Asset(), res.amount)
 		}
 	}
 	if r.Bool() {
-		n.pending = &pending{r.Hash(), r.Uint(), r.Uint32(), r.Bool(), spreadOut(n.readLegs(r), len(n.portfolios))}
+		n.pending = &pending{
+			digest:  r.Hash(),
+			cycle:   r.Uint(),
+			attempt: r.Uint32(),
+			locked:  r.Bool(),
+			legs:    spreadOut(n.readLegs(r), len(n.portfolios)),
+		}
 		held := n.readLegs(r)
 		for _, leg := range held {
 			spare(leg.Account, leg.Amount)
@@ -106,7 +125,12 @@ func (l *Ledger) Restore(snapshot []byte) error {
 	// Reads may be called at any time, so the fields that never change are left alone.
 	l.net = n.net
 	l.usage = n.usage
-	l.books, l.taken, l.previous, l.balanceChecked, l.pending, l.reservations = n.books, n.taken, n.previous, n.balanceChecked, n.pending, n.reservations
+	l.books = n.books
+	l.taken = n.taken
+	l.previous = n.previous
+	l.balanceChecked = n.balanceChecked
+	l.pending = n.pending
+	l.reservations = n.reservations
 	l.journal.resume(l.settled)
 	l.times = n.times
 	l.publishTimed()
@@ -138,12 +162,14 @@ func (l *Ledger) readTotals(r *wire.Reader, m protocol.Member) {
 	totals := make(amounts, count)
 	var last protocol.Asset
 	for i := range count {
-		asset, total := protocol.Asset(r.Uint32()), r.Int()
+		asset := protocol.Asset(r.Uint32())
+		total := r.Int()
 		if i > 0 && asset <= last || !l.net.Holds(l.group, protocol.AccountOf(m, asset)) || total <= 0 || total > math.MaxInt64-l.supply[asset] {
 			r.Require(false)
 			return
 		}
-		totals[asset], last = total, asset
+		totals[asset] = total
+		last = asset
 		l.supply[asset] += total
 	}
 	l.portfolios[m].totals = totals

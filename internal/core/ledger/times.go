@@ -126,12 +126,19 @@ func (t *timetable) append(b []byte) []byte {
 }
 
 func readTimetable(r *wire.Reader) timetable {
-	t := timetable{timed: r.Uint(), lastMS: r.Int()}
+	t := timetable{
+		timed:  r.Uint(),
+		lastMS: r.Int(),
+	}
 	for replica := range t.next {
 		t.next[replica] = r.Uint()
 	}
 	t.untimed = wire.List(r, 3, func(r *wire.Reader) untimedBlock {
-		return untimedBlock{height: r.Uint(), settledBefore: r.Uint(), readings: wire.List(r, 1, (*wire.Reader).Int)}
+		return untimedBlock{
+			height:        r.Uint(),
+			settledBefore: r.Uint(),
+			readings:      wire.List(r, 1, (*wire.Reader).Int),
+		}
 	})
 	for replica := range t.next {
 		r.Require(t.firstUnread(replica)-t.timed <= uint64(len(t.untimed)))

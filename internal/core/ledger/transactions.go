@@ -22,7 +22,11 @@ func transactionKey(o *protocol.Transaction) []byte {
 // Answer returns the answer to a ledger transaction, once its id has been used.
 func (l *Ledger) Answer(o *protocol.Transaction) (Answer, bool) {
 	return machine.Lookup(l.records, transactionKey(o), func(r *wire.Reader) Answer {
-		digest, answer := r.Hash(), Answer{protocol.Reason(r.Text()), r.Uint()}
+		digest := r.Hash()
+		answer := Answer{
+			Reason:  protocol.Reason(r.Text()),
+			Version: r.Uint(),
+		}
 		if digest != l.net.TransactionDigest(o) {
 			answer.Reason = protocol.IDReused
 		}
@@ -103,12 +107,15 @@ func (l *Ledger) execute(o *protocol.Transaction) protocol.Reason {
 func (l *Ledger) obstacle(kind protocol.TransactionKind, payer protocol.Member, postings []protocol.Leg) protocol.Reason {
 	drawn := map[protocol.Account]int64{}
 	for _, p := range postings {
-		source, room, reason := p.Account, int64(0), protocol.Shortfall
+		source := p.Account
+		room := int64(0)
+		reason := protocol.Shortfall
 		if kind != protocol.Burn {
 			source = protocol.AccountOf(payer, source.Asset())
 		}
 		if kind == protocol.Mint {
-			room, reason = math.MaxInt64-l.supply[source.Asset()], protocol.SupplyLimit
+			room = math.MaxInt64 - l.supply[source.Asset()]
+			reason = protocol.SupplyLimit
 		} else {
 			room = l.available(source)
 		}

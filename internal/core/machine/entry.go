@@ -138,7 +138,8 @@ func (e *Entry) genuine(net *protocol.Network, g protocol.Group, epoch uint32) b
 		h, ok := e.handover()
 		return ok && net.CheckHandover(h) == nil
 	}
-	if e.Epoch = epoch; e.Stored != nil {
+	e.Epoch = epoch
+	if e.Stored != nil {
 		e.Stored.Epoch = epoch
 	}
 	switch {

@@ -137,7 +137,7 @@ func Published(records Records, slot protocol.Slot) (Bulletin, bool) {
 		}
 		return nil, io.ErrUnexpectedEOF
 	})
-	return Bulletin{s, items}, ok && err == nil
+	return Bulletin{Claim: s, Items: items}, ok && err == nil
 }
 
 // Take records the signatures on which the state machine acted. They prove afterwards that it was

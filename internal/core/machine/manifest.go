@@ -57,13 +57,15 @@ func (list Manifests) ListedBy(s protocol.Claim) bool {
 func (list Manifests) Items(chunk func(protocol.Hash) ([]byte, error)) ([][]byte, error) {
 	items := make([][]byte, len(list))
 	for i, o := range list {
-		if items[i] = o.Body; o.Chunks() == 0 {
+		items[i] = o.Body
+		if o.Chunks() == 0 {
 			continue
 		}
 		chunks := make([][]byte, o.Chunks())
 		for j := range chunks {
 			var err error
-			if chunks[j], err = chunk(o.ChunkHash(j)); err != nil {
+			chunks[j], err = chunk(o.ChunkHash(j))
+			if err != nil {
 				return nil, err
 			}
 		}

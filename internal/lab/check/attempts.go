@@ -50,7 +50,7 @@ type cycle struct {
 // applied returns when a ledger applied the commit. A broken record's times can be the wrong way round, which is
 // reported where they are read; elsewhere, windows are kept in order.
 func (y *cycle) applied(ledger int) window {
-	return window{y.afterMs, max(y.afterMs, y.appliedMs[ledger])}
+	return window{fromMs: y.afterMs, toMs: max(y.afterMs, y.appliedMs[ledger])}
 }
 
 // decidedMs is a time by which the cycle's contents were fixed.
@@ -184,6 +184,7 @@ func (c *checker) timeCycles() {
 				byMs[l] = heard.Ms
 			}
 		}
-		y.afterMs, y.appliedMs = y.cutoffMs, byMs
+		y.afterMs = y.cutoffMs
+		y.appliedMs = byMs
 	}
 }

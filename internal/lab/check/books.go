@@ -104,8 +104,8 @@ type transfer struct {
 func (c *checker) transfers(i int32) [2]transfer {
 	t := c.obligations[i].Trade
 	return [2]transfer{
-		{c.book(t.Seller, t.ISIN), c.book(t.Buyer, t.ISIN), wide(t.Quantity)},
-		{c.book(t.Buyer, workload.Cash), c.book(t.Seller, workload.Cash), wide(t.Cash)},
+		{from: c.book(t.Seller, t.ISIN), to: c.book(t.Buyer, t.ISIN), amount: wide(t.Quantity)},
+		{from: c.book(t.Buyer, workload.Cash), to: c.book(t.Seller, workload.Cash), amount: wide(t.Cash)},
 	}
 }
 
@@ -126,7 +126,8 @@ func (c *checker) postSettled(index int) (moved []*book) {
 			}
 			i, ok := at[accountOf(m, a)]
 			if !ok {
-				i, movements = int32(len(movements)), append(movements, movement{account: accountOf(m, a)})
+				i = int32(len(movements))
+				movements = append(movements, movement{account: accountOf(m, a)})
 				at[accountOf(m, a)] = i
 			}
 			movements[i].amount = movements[i].amount.plus(wide(amount))

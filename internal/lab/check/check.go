@@ -113,7 +113,8 @@ func Record(w *workload.Workload, rec *workload.Record, o Options) Report {
 
 func (c *checker) broke(p Promise, format string, args ...any) {
 	f := c.findings[p]
-	if f.Violations++; f.Violations <= examplesKept {
+	f.Violations++
+	if f.Violations <= examplesKept {
 		f.Examples = append(f.Examples, fmt.Sprintf(format, args...))
 	}
 }

@@ -88,7 +88,7 @@ func (c *checker) matchEvents() []event {
 	events := make([]event, 0, len(c.w.Events))
 	index := make(map[string]int, len(c.w.Events))
 	for i := range c.w.Events {
-		e := event{Event: &c.w.Events[i], window: window{c.w.Events[i].AtMs - earlyMs, workload.Never}}
+		e := event{Event: &c.w.Events[i], window: window{fromMs: c.w.Events[i].AtMs - earlyMs, toMs: workload.Never}}
 		if len(lines[e.ID]) == 0 {
 			c.broke(Events, "event %s has no line", e.ID)
 			continue
@@ -112,7 +112,8 @@ func (c *checker) matchEvents() []event {
 			}
 		}
 		if at, ok := index[e.ID]; !ok {
-			index[e.ID], events = len(events), append(events, e)
+			index[e.ID] = len(events)
+			events = append(events, e)
 		} else if e.result == workload.EventApplied && events[at].result != workload.EventApplied {
 			events[at] = e
 		}

@@ -18,7 +18,7 @@ type headroom struct {
 func (r headroom) of(b *book) sum {
 	spare, ok := r.spare[b]
 	if !ok {
-		spare = b.least(r.index, window{r.y.cutoffMs, r.y.applied(b.ledger()).toMs})
+		spare = b.least(r.index, window{fromMs: r.y.cutoffMs, toMs: r.y.applied(b.ledger()).toMs})
 		r.spare[b] = spare
 	}
 	return spare
@@ -42,10 +42,10 @@ func (c *checker) checkExclusions(index int) {
 	if len(y.excluded) == 0 {
 		return
 	}
-	r := headroom{y, index, map[*book]sum{}}
+	r := headroom{y: y, index: index, spare: map[*book]sum{}}
 	excluded := make([]candidate, len(y.excluded))
 	for n, i := range y.excluded {
-		excluded[n] = candidate{&c.obligations[i], c.transfers(i)}
+		excluded[n] = candidate{obligation: &c.obligations[i], transfers: c.transfers(i)}
 	}
 	c.checkEachExcluded(r, excluded)
 
@@ -119,7 +119,8 @@ func (c *checker) checkMemberRule(r headroom, excluded []candidate, suspects []*
 	// A member that settled anything was not treated as short.
 	settled, short := make([]bool, len(c.w.Members)), make([]bool, len(c.w.Members))
 	for _, i := range r.y.settled {
-		settled[c.obligations[i].Buyer], settled[c.obligations[i].Seller] = true, true
+		settled[c.obligations[i].Buyer] = true
+		settled[c.obligations[i].Seller] = true
 	}
 	for len(suspects) > 0 {
 		for _, b := range suspects {

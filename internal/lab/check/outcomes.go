@@ -33,7 +33,7 @@ func (c *checker) checkOutcomes() {
 		case o.Answer == workload.Refused:
 			refused = append(refused, i)
 		case *at == 0:
-			c.obligations = append(c.obligations, obligation{t, o, window{t.AtMs - earlyMs, o.AnsweredMs}})
+			c.obligations = append(c.obligations, obligation{Trade: t, outcome: o, saved: window{fromMs: t.AtMs - earlyMs, toMs: o.AnsweredMs}})
 			*at = int32(len(c.obligations))
 		default:
 			twin := &c.obligations[*at-1]
@@ -117,7 +117,9 @@ func (c *checker) checkAnswer(t *workload.Trade, o *workload.Outcome) bool {
 // place checks the cycle in which an obligation ended, and lists it there and wherever it was excluded before.
 func (c *checker) place(i int32) {
 	ob := &c.obligations[i]
-	o, carry, due := ob.outcome, int64(c.w.CarryCycles), c.due(ob.saved.toMs)
+	o := ob.outcome
+	carry := int64(c.w.CarryCycles)
+	due := c.due(ob.saved.toMs)
 	if o.Fate == workload.NoFate {
 		c.broke(Obligations, "row %d was acknowledged, but neither settled nor rejected", o.Row)
 		return
@@ -145,7 +147,8 @@ func (c *checker) place(i int32) {
 
 	// A rejection shows exactly which cycles tried the obligation, and a settlement only that those from due did.
 	if o.Fate == workload.Rejected {
-		last.excluded, due = append(last.excluded, i), 0
+		last.excluded = append(last.excluded, i)
+		due = 0
 	} else {
 		last.settled = append(last.settled, i)
 	}

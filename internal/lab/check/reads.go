@@ -42,7 +42,9 @@ func (c *checker) checkRead(r *workload.Read) {
 		c.broke(Order, "reader %s saw cycle %d, which attempts.csv does not have", r.Reader, r.Cycle)
 		return
 	}
-	b, index, when := c.book(member, asset), int(max(r.Cycle-c.base, -1)), window{math.Inf(-1), r.AnsweredMs}
+	b := c.book(member, asset)
+	index := int(max(r.Cycle-c.base, -1))
+	when := window{fromMs: math.Inf(-1), toMs: r.AnsweredMs}
 	if index >= 0 {
 		when.fromMs = c.cycles[index].afterMs
 	}

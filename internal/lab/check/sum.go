@@ -14,16 +14,16 @@ type sum struct {
 	low  uint64
 }
 
-func wide[N ~int64](n N) sum { return sum{int64(n) >> 63, uint64(n)} }
+func wide[N ~int64](n N) sum { return sum{high: int64(n) >> 63, low: uint64(n)} }
 
 func (a sum) plus(b sum) sum {
 	low, carry := bits.Add64(a.low, b.low, 0)
-	return sum{a.high + b.high + int64(carry), low}
+	return sum{high: a.high + b.high + int64(carry), low: low}
 }
 
 func (a sum) minus(b sum) sum {
 	low, borrow := bits.Sub64(a.low, b.low, 0)
-	return sum{a.high - b.high - int64(borrow), low}
+	return sum{high: a.high - b.high - int64(borrow), low: low}
 }
 
 func (a sum) negated() sum    { return sum{}.minus(a) }

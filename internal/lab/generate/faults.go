@@ -14,7 +14,7 @@ type group struct {
 	nodes, forgetful int
 }
 
-var groups = []group{{workload.Authority, 7, 2}, {workload.TitleNet, 4, 1}, {workload.ReserveLedger, 4, 1}}
+var groups = []group{{name: workload.Authority, nodes: 7, forgetful: 2}, {name: workload.TitleNet, nodes: 4, forgetful: 1}, {name: workload.ReserveLedger, nodes: 4, forgetful: 1}}
 
 // network is the resource that partitions take, since one heal ends them all.
 const network = "network"
@@ -100,13 +100,13 @@ func (s *storm) run() []workload.Fault {
 func (s *storm) deck() []episode {
 	authorities := groups[0]
 	deck := []episode{
-		{[]string{network}, func() { s.partition(s.some(authorities, 3)) }},
-		{[]string{network}, func() { s.partition(s.some(authorities, 4)) }},
-		{[]string{network}, func() { s.partition(s.everyone()[:1+s.random.IntN(7)]) }},
-		{[]string{workload.Authority, workload.TitleNet, workload.ReserveLedger}, func() { s.outage(workload.Kill, workload.Start, s.everyone()) }},
+		{resources: []string{network}, play: func() { s.partition(s.some(authorities, 3)) }},
+		{resources: []string{network}, play: func() { s.partition(s.some(authorities, 4)) }},
+		{resources: []string{network}, play: func() { s.partition(s.everyone()[:1+s.random.IntN(7)]) }},
+		{resources: []string{workload.Authority, workload.TitleNet, workload.ReserveLedger}, play: func() { s.outage(workload.Kill, workload.Start, s.everyone()) }},
 	}
 	for _, g := range groups[1:] {
-		deck = append(deck, episode{[]string{network}, func() { s.partition(s.some(g, g.nodes)) }})
+		deck = append(deck, episode{resources: []string{network}, play: func() { s.partition(s.some(g, g.nodes)) }})
 	}
 	for _, g := range groups {
 		several := func() []workload.Target { return s.some(g, 1+s.random.IntN(g.nodes-1)) }
@@ -125,10 +125,10 @@ func (s *storm) deck() []episode {
 				s.outage(workload.Rollback, workload.Start, nodes)
 			},
 		} {
-			deck = append(deck, episode{[]string{g.name}, play})
+			deck = append(deck, episode{resources: []string{g.name}, play: play})
 		}
 		// The leader is cut off, perhaps as the only one to know a decision, and the group restarts meanwhile.
-		deck = append(deck, episode{[]string{g.name, network}, func() {
+		deck = append(deck, episode{resources: []string{g.name, network}, play: func() {
 			s.add(workload.Partition, g.leader())
 			s.wait()
 			if s.random.IntN(2) == 0 {

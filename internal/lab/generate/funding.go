@@ -25,8 +25,8 @@ func (u usages) spend(a account, amount workload.Amount) *usage {
 }
 
 func (u usages) receive(t *workload.Trade) {
-	u.spend(account{t.Buyer, t.ISIN}, -t.Quantity)
-	u.spend(account{t.Seller, workload.Cash}, -t.Cash)
+	u.spend(account{member: t.Buyer, asset: t.ISIN}, -t.Quantity)
+	u.spend(account{member: t.Seller, asset: workload.Cash}, -t.Cash)
 }
 
 // fundForAnyCut gives each ordinary account the least that covers its outflows if every inflow comes half a
@@ -34,7 +34,9 @@ func (u usages) receive(t *workload.Trade) {
 func (m *market) fundForAnyCut() {
 	var mu sync.Mutex
 	workload.OnAllCores(func(core, cores int) {
-		used, trades, received := usages{}, m.w.Trades, 0
+		used := usages{}
+		trades := m.w.Trades
+		received := 0
 		spend := func(a account, amount workload.Amount) {
 			if int((uint32(a.member)+uint32(a.asset))%uint32(cores)) == core {
 				u := used.spend(a, amount)
@@ -45,13 +47,13 @@ func (m *market) fundForAnyCut() {
 			t := &trades[i]
 			for ; trades[received].AtMs < t.AtMs-float64(m.CycleMs)/2; received++ {
 				if r := &trades[received]; m.prospects[received] == certain {
-					spend(account{r.Buyer, r.ISIN}, -r.Quantity)
-					spend(account{r.Seller, workload.Cash}, -r.Cash)
+					spend(account{member: r.Buyer, asset: r.ISIN}, -r.Quantity)
+					spend(account{member: r.Seller, asset: workload.Cash}, -r.Cash)
 				}
 			}
 			if m.prospects[i] != unfunded {
-				spend(account{t.Seller, t.ISIN}, t.Quantity)
-				spend(account{t.Buyer, workload.Cash}, t.Cash)
+				spend(account{member: t.Seller, asset: t.ISIN}, t.Quantity)
+				spend(account{member: t.Buyer, asset: workload.Cash}, t.Cash)
 			}
 		}
 		mu.Lock()
@@ -63,7 +65,7 @@ func (m *market) fundForAnyCut() {
 		}
 	})
 	if m.Shape == Dealer {
-		delete(m.opening, account{0, workload.Cash})
+		delete(m.opening, account{member: 0, asset: workload.Cash})
 	}
 }
 
@@ -75,7 +77,7 @@ func (m *market) fundTightly() {
 		var debited []account
 		for ; next < len(m.w.Trades) && m.w.Trades[next].AtMs < m.cutoffMs(); next++ {
 			t := &m.w.Trades[next]
-			bonds, cash := account{t.Seller, t.ISIN}, account{t.Buyer, workload.Cash}
+			bonds, cash := account{member: t.Seller, asset: t.ISIN}, account{member: t.Buyer, asset: workload.Cash}
 			used.spend(bonds, t.Quantity)
 			used.spend(cash, t.Cash)
 			debited = append(debited, bonds, cash)

@@ -15,9 +15,10 @@ func (m *market) stormMargin(n int) {
 	reach := min(stormMs/float64(m.CycleMs), 0.125)
 	for range n {
 		atMs := m.between(1-reach, 1+reach)
-		from, amount := account{m.trader(), m.liquidSecurity()}, m.lot()
+		from, amount := account{member: m.trader(), asset: m.liquidSecurity()}, m.lot()
 		if m.chance(0.7) {
-			from.asset, amount = workload.Cash, amount*m.prices[from.asset]
+			amount *= m.prices[from.asset]
+			from.asset = workload.Cash
 		}
 		switch p := m.random.Float64(); {
 		case p < 0.02:
@@ -25,7 +26,8 @@ func (m *market) stormMargin(n int) {
 		case p < 0.05:
 			quantity := m.lot()
 			if contested, ok := m.endow(quantity); ok {
-				from, amount = contested, quantity
+				from = contested
+				amount = quantity
 				m.add(m.sale(m.early(), from, m.counterparty(from), amount), doubtful)
 			}
 		default:

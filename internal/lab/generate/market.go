@@ -78,7 +78,8 @@ func newMarket(o Options, w *workload.Workload) *market {
 		m.cashless = max(1, o.Members/100)
 		m.traders -= m.cashless
 	}
-	m.memberOdds, m.securityOdds = zipf(m.traders, o.Skew), zipf(o.Securities, o.Skew)
+	m.memberOdds = zipf(m.traders, o.Skew)
+	m.securityOdds = zipf(o.Securities, o.Skew)
 	for range o.Securities + 1 {
 		m.prices = append(m.prices, 8000+m.random.Int64N(4000))
 	}
@@ -144,7 +145,7 @@ func (m *market) role(a account) role {
 // counterparty draws another trader, whose account in the asset is ordinary.
 func (m *market) counterparty(a account) workload.Member {
 	for {
-		if other := m.trader(); other != a.member && m.role(account{other, a.asset}) == ordinary {
+		if other := m.trader(); other != a.member && m.role(account{member: other, asset: a.asset}) == ordinary {
 			return other
 		}
 	}
@@ -187,8 +188,8 @@ func (m *market) sale(atMs float64, from account, buyer workload.Member, quantit
 
 func (m *market) ordinaryTrade() workload.Trade {
 	for {
-		from, buyer := account{m.trader(), workload.Asset(1 + m.rank(m.securityOdds, m.Securities))}, m.trader()
-		if buyer == from.member || m.role(from) != ordinary || m.role(account{buyer, from.asset}) != ordinary {
+		from, buyer := account{member: m.trader(), asset: workload.Asset(1 + m.rank(m.securityOdds, m.Securities))}, m.trader()
+		if buyer == from.member || m.role(from) != ordinary || m.role(account{member: buyer, asset: from.asset}) != ordinary {
 			continue
 		}
 		// A dealer without cash is short only if it buys more than it sells.
@@ -199,7 +200,9 @@ func (m *market) ordinaryTrade() workload.Trade {
 	}
 }
 
-func (m *market) add(t workload.Trade, p prospect) { m.drafts = append(m.drafts, draft{t, p}) }
+func (m *market) add(t workload.Trade, p prospect) {
+	m.drafts = append(m.drafts, draft{Trade: t, prospect: p})
+}
 
 func (m *market) addEvent(atMs float64, kind workload.Kind, a account, amount int64, ref string) string {
 	id := m.nextID("E")

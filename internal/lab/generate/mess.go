@@ -16,7 +16,7 @@ func (m *market) makeMess(first int) {
 		// Whether the original or its twin is saved may be a race, so nobody relies on what they deliver.
 		m.drafts[i].prospect = doubtful
 		original := &m.drafts[i].Trade
-		twin := draft{*original, unfunded}
+		twin := draft{Trade: *original, prospect: unfunded}
 		if m.chance(0.7) {
 			twin.AtMs = min(twin.AtMs+float64(m.random.Int64N(2*m.CycleMs)), float64(int64(m.Cycles)*m.CycleMs-1))
 		}
@@ -82,7 +82,8 @@ func (m *market) spoilers() []spoiler {
 func (m *market) stageHugeTrades() {
 	huge := func(atMs float64, from account, buyer workload.Member, quantity, cash workload.Amount) {
 		t := m.sale(atMs, from, buyer, 1)
-		t.Quantity, t.Cash = quantity, cash
+		t.Quantity = quantity
+		t.Cash = cash
 		m.add(t, unfunded)
 	}
 	atMs := m.early()

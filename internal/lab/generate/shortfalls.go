@@ -18,7 +18,7 @@ func (m *market) borrow(n int) []account {
 	var lent []account
 	asset := m.illiquidSecurity()
 	for i := 0; i < tries && len(lent) < n; i++ {
-		if a := (account{m.anyTrader(), asset}); m.role(a) == staged && m.freeFrom[a] <= m.cycle {
+		if a := (account{member: m.anyTrader(), asset: asset}); m.role(a) == staged && m.freeFrom[a] <= m.cycle {
 			m.freeFrom[a] = m.cycle + m.CarryCycles + 3
 			lent = append(lent, a)
 		}
@@ -29,8 +29,9 @@ func (m *market) borrow(n int) []account {
 // endow gives an opening balance to a staged account that was never lent before, and never will be again.
 func (m *market) endow(amount int64) (account, bool) {
 	for range tries {
-		if a := (account{m.anyTrader(), m.illiquidSecurity()}); m.role(a) == staged && m.freeFrom[a] == 0 {
-			m.freeFrom[a], m.opening[a] = math.MaxInt, amount
+		if a := (account{member: m.anyTrader(), asset: m.illiquidSecurity()}); m.role(a) == staged && m.freeFrom[a] == 0 {
+			m.freeFrom[a] = math.MaxInt
+			m.opening[a] = amount
 			return a, true
 		}
 	}
@@ -47,7 +48,7 @@ func (m *market) stageShortfalls(n int) {
 			n -= m.stagePartHolding()
 		case p < 0.28:
 			buyer := workload.Member(m.traders + m.random.IntN(m.cashless))
-			m.add(m.sale(m.anyTime(), account{m.trader(), m.liquidSecurity()}, buyer, m.lot()), doubtful)
+			m.add(m.sale(m.anyTime(), account{member: m.trader(), asset: m.liquidSecurity()}, buyer, m.lot()), doubtful)
 			n--
 		default:
 			m.stageNakedSale()
@@ -59,7 +60,7 @@ func (m *market) stageShortfalls(n int) {
 // stageNakedSale sells bonds that the seller does not have. Large firms fail more often, but all do.
 func (m *market) stageNakedSale() {
 	for {
-		from := account{m.trader(), m.illiquidSecurity()}
+		from := account{member: m.trader(), asset: m.illiquidSecurity()}
 		if m.chance(0.5) {
 			from.member = m.anyTrader()
 		}
@@ -91,7 +92,9 @@ func (m *market) stageChain(n int) int {
 // stagePartHolding sells three lots from a holding that covers any two, so that there is a choice of which to
 // leave out. It returns how many fail.
 func (m *market) stagePartHolding() int {
-	a, b, c := m.lot(), m.lot(), m.lot()
+	a := m.lot()
+	b := m.lot()
+	c := m.lot()
 	from, ok := m.endow(a + b + c - 1 - m.random.Int64N(min(a, b, c)))
 	if !ok {
 		return 0
@@ -107,7 +110,7 @@ func (m *market) stagePartHolding() int {
 func (m *market) stageCascade() {
 	asset, quantity := m.liquidSecurity(), m.lot()
 	for link := workload.Member(m.traders + m.cashless); int(link) < m.Members-1; link++ {
-		m.add(m.sale(m.early(), account{link, asset}, link+1, quantity), doubtful)
+		m.add(m.sale(m.early(), account{member: link, asset: asset}, link+1, quantity), doubtful)
 	}
 }
 

@@ -128,15 +128,18 @@ func Open(dir string, options Options) (*Cluster, error) {
 
 func open(dir string, options Options, genesis func(*Cluster) (protocol.Genesis, error)) (_ *Cluster, err error) {
 	c := &Cluster{options: options, lastHit: map[workload.Target]protocol.NodeID{}}
-	if c.dir, err = filepath.Abs(dir); err != nil {
+	c.dir, err = filepath.Abs(dir)
+	if err != nil {
 		return nil, err
 	}
 	if options.Binary == "" {
-		if c.options.Binary, err = os.Executable(); err != nil {
+		c.options.Binary, err = os.Executable()
+		if err != nil {
 			return nil, err
 		}
 	}
-	if c.lock, err = disk.Lock(c.dir); err != nil {
+	c.lock, err = disk.Lock(c.dir)
+	if err != nil {
 		return nil, err
 	}
 	c.ctx, c.stop = context.WithCancel(context.Background())
@@ -152,12 +155,14 @@ func open(dir string, options Options, genesis func(*Cluster) (protocol.Genesis,
 	if err != nil {
 		return nil, err
 	}
-	if c.ports, err = reservePorts(g.Authorities[0].PeerAddress); err != nil {
+	c.ports, err = reservePorts(g.Authorities[0].PeerAddress)
+	if err != nil {
 		return nil, err
 	}
 	for _, id := range All() {
 		info := entry(&g, id)
-		info.PeerAddress, info.APIAddress = c.ports.address(peerPort, id), c.ports.address(apiPort, id)
+		info.PeerAddress = c.ports.address(peerPort, id)
+		info.APIAddress = c.ports.address(apiPort, id)
 	}
 	if err := c.saveGenesis(g); err != nil {
 		return nil, err

@@ -84,7 +84,8 @@ func (c *Cluster) resolve(f workload.Fault, leader LeaderFunc) (ids []protocol.N
 			}
 			hit = []*node{p.n}
 		}
-		ids, processes = append(ids, id), append(processes, hit)
+		ids = append(ids, id)
+		processes = append(processes, hit)
 	}
 	return ids, processes, nil
 }

@@ -70,7 +70,8 @@ func folderOf(id config.WorkerID) string { return strings.ReplaceAll(id.String()
 func (c *Cluster) MemberKeys() (keys []*edsig.PrivateKey, err error) {
 	keys = make([]*edsig.PrivateKey, len(c.network.Members))
 	for i, m := range c.network.Members {
-		if keys[i], err = config.ReadKey(c.MemberKeyPath(m.Name)); err != nil {
+		keys[i], err = config.ReadKey(c.MemberKeyPath(m.Name))
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -144,7 +145,8 @@ func (c *Cluster) saveGenesis(g protocol.Genesis) error {
 func (n *node) saveConfig() error {
 	c := n.cluster
 	f := config.FileBeside(n.id, n.address(peerPort), n.address(apiPort))
-	f.DebugListen, f.ClockOffset = n.address(debugPort), n.options.ClockOffset.String()
+	f.DebugListen = n.address(debugPort)
+	f.ClockOffset = n.options.ClockOffset.String()
 	if n.worker != 0 {
 		f = f.ForWorker(n.name(), n.shards, f.PeerListen, f.APIListen)
 		f.KeyFile = filepath.Join("..", n.folder(0), keyFile)

@@ -65,7 +65,7 @@ func (h *Hosts) add(fields []string, taken map[string]bool) error {
 	for len(h[id.Node]) <= id.Worker {
 		h[id.Node] = append(h[id.Node], Host{})
 	}
-	h[id.Node][id.Worker] = Host{fields[1], fields[2]}
+	h[id.Node][id.Worker] = Host{Peer: fields[1], API: fields[2]}
 	return nil
 }
 
@@ -79,7 +79,7 @@ func (h *Hosts) AddWorkers(count int) {
 	}
 	for id, hosts := range h[:protocol.Authorities] {
 		for worker := 1; worker <= count && len(hosts) == 1; worker++ {
-			h[id] = append(h[id], Host{shift(hosts[0].Peer, worker), shift(hosts[0].API, worker)})
+			h[id] = append(h[id], Host{Peer: shift(hosts[0].Peer, worker), API: shift(hosts[0].API, worker)})
 		}
 	}
 }
@@ -106,7 +106,8 @@ func LayOut(dir string, g protocol.Genesis, hosts Hosts) error {
 	g.Origin = origin
 	for _, id := range All() {
 		info := entry(&g, id)
-		info.PeerAddress, info.APIAddress = hosts[id][0].Peer, hosts[id][0].API
+		info.PeerAddress = hosts[id][0].Peer
+		info.APIAddress = hosts[id][0].API
 		if err := c.layOutNode(id, hosts[id], g.Shards); err != nil {
 			return err
 		}

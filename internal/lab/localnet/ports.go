@@ -71,7 +71,7 @@ func LoopbackHosts() (hosts Hosts, _ io.Closer, _ error) {
 		return hosts, nil, err
 	}
 	for _, id := range All() {
-		hosts[id] = []Host{{b.address(peerPort, id), b.address(apiPort, id)}}
+		hosts[id] = []Host{{Peer: b.address(peerPort, id), API: b.address(apiPort, id)}}
 	}
 	return hosts, b, nil
 }
@@ -81,7 +81,7 @@ func reserveBlock(base int) *portBlock {
 	if err != nil {
 		return nil
 	}
-	b := &portBlock{guard, base}
+	b := &portBlock{Listener: guard, base: base}
 	for _, kind := range []int{apiPort, peerPort, debugPort} {
 		for i := range max(protocol.Nodes, MaxWorkers+1) {
 			l, err := net.Listen("tcp", loopback(base+kind+i))

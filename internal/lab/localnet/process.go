@@ -133,7 +133,7 @@ func (n *node) usage() Usage {
 	}
 	cpu, peak := measure(p.Pid)
 	n.used.PeakRSS = max(n.used.PeakRSS, peak)
-	return Usage{p.Pid, n.used.CPU + cpu, n.used.PeakRSS}
+	return Usage{PID: p.Pid, CPU: n.used.CPU + cpu, PeakRSS: n.used.PeakRSS}
 }
 
 func (n *node) logPath() string { return filepath.Join(n.cluster.dir, n.folder(0), logFile) }
@@ -161,7 +161,9 @@ func (n *node) start() error {
 	}
 	cmd := exec.Command(cmp.Or(n.options.Binary, c.options.Binary), "node", "--config", n.path(configFile), "--exit-with-stdin")
 	cmd.Env = slices.Concat(os.Environ(), runtimeSettings(), c.options.Env, n.options.Env)
-	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, childAttributes()
+	cmd.Stdout = log
+	cmd.Stderr = log
+	cmd.SysProcAttr = childAttributes()
 	// The pipe is never written. It closes when this process ends, and the node then follows.
 	if _, err := cmd.StdinPipe(); err != nil {
 		return err
@@ -189,7 +191,15 @@ func (n *node) supervise(cmd *exec.Cmd, logStart int64, mayFail bool, started ch
 
 	// A node may have failed just before it was told to end, and that still counts.
 	if code := state.ExitCode(); !p.told.Load() || code > 0 {
-		c.report(Exit{n.id, n.worker, time.Now(), code, state.String(), excerpt(n.logPath(), logStart), mayFail})
+		c.report(Exit{
+			Node:   n.id,
+			Worker: n.worker,
+			At:     time.Now(),
+			Code:   code,
+			Status: state.String(),
+			Log:    excerpt(n.logPath(), logStart),
+			Meant:  mayFail,
+		})
 	}
 	n.usageMu.Lock()
 	n.used.CPU += state.UserTime() + state.SystemTime()

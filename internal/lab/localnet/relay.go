@@ -160,7 +160,7 @@ func delayed(ctx context.Context, delay func() time.Duration, next func() []byte
 		for more := true; more; {
 			data := bytes.Clone(next())
 			select {
-			case inFlight <- chunk{data, time.Now().Add(delay())}:
+			case inFlight <- chunk{data: data, due: time.Now().Add(delay())}:
 				more = len(data) > 0
 			case <-ctx.Done():
 				return

@@ -72,10 +72,12 @@ func (c *Cluster) nominate(id protocol.NodeID, previousAddress string) (*Success
 	s := &Successor{cluster: c}
 	for _, old := range c.processes(id) {
 		n := &node{cluster: c, id: id, worker: old.worker, holder: old.holder + 1, shards: old.shards, delegates: old.delegates, ports: ports}
-		s.processes, err = append(s.processes, n), errors.Join(err, disk.MkdirAll(n.path("")))
+		s.processes = append(s.processes, n)
+		err = errors.Join(err, disk.MkdirAll(n.path("")))
 	}
 	c.mu.Lock()
-	c.successors, c.successorPorts = append(c.successors, s), append(c.successorPorts, ports)
+	c.successors = append(c.successors, s)
+	c.successorPorts = append(c.successorPorts, ports)
 	c.mu.Unlock()
 	own := s.processes[0]
 	keys, badKeys := config.EnsureNodeKeys(own.path(keyFile))
@@ -128,7 +130,9 @@ func (s *Successor) seat() {
 	seated, retired := s.aside(), c.processes(id)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.nodes[id], c.workers[id], s.processes = seated[0], seated[1:], retired
+	c.nodes[id] = seated[0]
+	c.workers[id] = seated[1:]
+	s.processes = retired
 }
 
 // reseat finds the successors that were seated when the cluster last ran.

@@ -53,7 +53,8 @@ func (c *Cluster) hire() error {
 			count = own
 		}
 		if fresh {
-			if t.Workers, err = Divide(c.network.Shards, count); err != nil {
+			t.Workers, err = Divide(c.network.Shards, count)
+			if err != nil {
 				return err
 			}
 			t.Delegates = count > 0
@@ -82,7 +83,8 @@ func (c *Cluster) saveTeams() error {
 	for i := range teams {
 		teams[i].Delegates = c.nodes[i].delegates
 		for _, n := range c.workers[i] {
-			teams[i].Workers, workers = append(teams[i].Workers, n.shards), workers+1
+			teams[i].Workers = append(teams[i].Workers, n.shards)
+			workers++
 		}
 	}
 	text, err := json.Marshal(teams)
@@ -111,12 +113,14 @@ func (c *Cluster) addWorker(id protocol.NodeID, shards []int) (config.WorkerID, 
 	}
 	if c.workerPorts[id] == nil {
 		var err error
-		if c.workerPorts[id], err = reservePorts(""); err != nil {
+		c.workerPorts[id], err = reservePorts("")
+		if err != nil {
 			return process, err
 		}
 	}
 	n := &node{cluster: c, id: id, worker: process.Worker, shards: shards, ports: c.workerPorts[id], options: c.options.Nodes[id]}
-	n.holder, n.linkKey = c.nodes[id].holder, c.nodes[id].linkKey
+	n.holder = c.nodes[id].holder
+	n.linkKey = c.nodes[id].linkKey
 	c.workers[id] = append(c.workers[id], n)
 	return process, os.MkdirAll(n.path(""), 0o700)
 }
@@ -145,7 +149,7 @@ func (c *Cluster) Process(id config.WorkerID) (Process, error) {
 	if id.Worker < 0 || id.Worker >= len(all) {
 		return Process{}, fmt.Errorf("there is no %s: %s has %d workers", id, id.Node, len(all)-1)
 	}
-	return Process{all[id.Worker]}, nil
+	return Process{n: all[id.Worker]}, nil
 }
 
 // Start is [Cluster.StartNode] for one process.

@@ -24,7 +24,10 @@ import (
 // createCluster lays out a local cluster for the workload, and calls crashed if a node ever does.
 func (r *replay) createCluster(dir string, crashed func(localnet.Exit)) (err error) {
 	g := protocol.DefaultGenesis("replay")
-	g.CycleMS, g.CarryCycles, g.Exclusion, g.Securities = r.w.CycleMs, r.w.CarryCycles, r.w.Exclusion, r.w.Securities
+	g.CycleMS = r.w.CycleMs
+	g.CarryCycles = r.w.CarryCycles
+	g.Exclusion = r.w.Exclusion
+	g.Securities = r.w.Securities
 	g.Shards = cmp.Or(r.Shards, r.Workers, g.Shards)
 	// A workload names no limit, so it gets one that it cannot reach, however its rows fall among the shards.
 	g.ObligationLimit = max(g.ObligationLimit, min(2*int64(len(r.w.Trades)), protocol.MaxObligationLimit))
@@ -44,7 +47,8 @@ func (r *replay) createCluster(dir string, crashed func(localnet.Exit)) (err err
 	if r.Adjust != nil {
 		r.Adjust(&g, &options)
 	}
-	if r.Local, err = localnet.Create(dir, g, options); err == nil {
+	r.Local, err = localnet.Create(dir, g, options)
+	if err == nil {
 		r.Network = r.Local.Network()
 	}
 	return err
@@ -105,14 +109,16 @@ func (r *replay) readKeys(genesisPath string) (err error) {
 	r.memberKeys = make([]edsig.Signer, len(r.w.Members))
 	for i, name := range r.w.Members {
 		m, _ := r.Network.Member(name)
-		if r.memberKeys[i], err = read("members", name, r.Network.Members[m].Key); err != nil {
+		r.memberKeys[i], err = read("members", name, r.Network.Members[m].Key)
+		if err != nil {
 			return err
 		}
 	}
 	for ledger, public := range map[protocol.Group]protocol.Key{
 		protocol.TitleNet: r.Network.TitleNet.Issuer, protocol.ReserveLedger: r.Network.Reserve.Issuer,
 	} {
-		if r.issuerKeys[ledger], err = read("issuers", ledger.String(), public); err != nil {
+		r.issuerKeys[ledger], err = read("issuers", ledger.String(), public)
+		if err != nil {
 			return err
 		}
 	}
@@ -170,7 +176,10 @@ func (r *replay) checkUnused(ctx context.Context) error {
 				info, err := r.info(ctx, g.Node(i))
 				if err != nil {
 					last = err
-				} else if up++; info.GenesisHash != r.Network.ID {
+					continue
+				}
+				up++
+				if info.GenesisHash != r.Network.ID {
 					return fmt.Errorf("%s runs another genesis than %s", g.Node(i), r.Cluster)
 				}
 			}
@@ -199,7 +208,8 @@ func (r *replay) openAccounts(ctx context.Context) error {
 	for _, b := range r.w.Balances {
 		if ledger := ledgerOf(b.Asset); b.Amount > 0 {
 			p := protocol.Posting{Member: r.w.MemberName(b.Member), Asset: r.w.AssetName(b.Asset), Amount: uint64(b.Amount)}
-			postings[ledger], total = append(postings[ledger], p), total+1
+			postings[ledger] = append(postings[ledger], p)
+			total++
 		}
 	}
 	// The workload's deposits share the issuers' ids, and cannot have guessed this.

@@ -137,7 +137,9 @@ func (r *replay) awaitReplicas(ctx context.Context, replicas []protocol.NodeID) 
 
 // fillRecord puts into a record all that was heard of rows, events and positions.
 func (r *replay) fillRecord(rec *workload.Record) {
-	rec.Outcomes, rec.Events, rec.Reads = make([]workload.Outcome, len(r.rows)), make([]workload.EventResult, len(r.events)), r.reads
+	rec.Outcomes = make([]workload.Outcome, len(r.rows))
+	rec.Events = make([]workload.EventResult, len(r.events))
+	rec.Reads = r.reads
 	for i, row := range r.rows {
 		rec.Outcomes[i] = workload.Outcome{
 			Row: int32(i + 1), TradeID: r.w.TradeID(r.w.Trades[i].ID), Answer: row.Answer, AnsweredMs: row.AnsweredMs,
@@ -151,7 +153,8 @@ func (r *replay) fillRecord(rec *workload.Record) {
 		rec.Events[i] = workload.EventResult{ID: r.w.Events[i].ID, SentMs: e.sentMs, AnsweredMs: e.answeredMs, Result: e.result}
 	}
 	slices.SortStableFunc(rec.Reads, func(a, b workload.Read) int { return cmp.Compare(a.SentMs, b.SentMs) })
-	r.rows, r.reasons = nil, nil
+	r.rows = nil
+	r.reasons = nil
 }
 
 // listUnknown shares out the acknowledged rows between calls, in each of which one buyer asks.
@@ -209,9 +212,11 @@ func (r *replay) askStatus(ctx context.Context, rows []int32) (open []int32, err
 	for j, status := range statuses {
 		switch o := &r.rows[rows[j]]; status.State {
 		case client.Settled:
-			o.Fate, o.Cycle = workload.Settled, int32(r.recordCycle(status.Cycle))
+			o.Fate = workload.Settled
+			o.Cycle = int32(r.recordCycle(status.Cycle))
 		case client.Rejected:
-			o.Fate, o.Cycle = workload.Rejected, int32(r.recordCycle(status.Cycle))
+			o.Fate = workload.Rejected
+			o.Cycle = int32(r.recordCycle(status.Cycle))
 			r.noteReason(rows[j], rejectionReason(status))
 		default:
 			open = append(open, rows[j])
@@ -241,7 +246,8 @@ func (r *replay) collectAttempts(ctx context.Context, rec *workload.Record) erro
 	s := r.step("Reading cycles", len(cycles))
 	err := s.run(ctx, r.Progress, func(ctx context.Context) error {
 		err := inParallel(ctx, len(cycles), 1, askers, func(ctx context.Context, i, _ int) (err error) {
-			if cycles[i], err = r.committedCycle(ctx, r.CyclesBefore+uint64(i)+1); err == nil {
+			cycles[i], err = r.committedCycle(ctx, r.CyclesBefore+uint64(i)+1)
+			if err == nil {
 				s.done.Add(1)
 			}
 			return err
@@ -294,7 +300,9 @@ func (r *replay) collectBalances(ctx context.Context, rec *workload.Record, repl
 		return inParallel(ctx, len(lines), 1, askers, func(ctx context.Context, i, _ int) error {
 			// The replicas are asked side by side, and listed one after another.
 			replica, m := i%len(replicas), i/len(replicas)
-			id, member, own := replicas[replica], r.members[m], &lines[replica*len(r.members)+m]
+			id := replicas[replica]
+			member := r.members[m]
+			own := &lines[replica*len(r.members)+m]
 			return until(ctx, func() (bool, error) {
 				// A large dealer holds most securities, and is asked for along with the others.
 				limited, cancel := context.WithTimeout(ctx, nodeLimit+time.Duration(len(r.w.Securities))*100*time.Microsecond)

@@ -147,7 +147,7 @@ func (r *replay) join(ctx context.Context) error {
 		if err := errors.Join(errDigest, errKey); err != nil {
 			return err
 		}
-		own := hello{r.Drivers.Count, r.Drivers.Number, digest}
+		own := hello{Count: r.Drivers.Count, Number: r.Drivers.Number, Workload: digest}
 		if own.Number == 0 {
 			return r.admit(ctx, s, own, tlspin.MutualServer(key, func(k [32]byte) bool { return k == public }))
 		}
@@ -169,14 +169,18 @@ func (r *replay) admit(ctx context.Context, s *step, own hello, config *tls.Conf
 		if err != nil {
 			return err
 		}
-		l, theirs, answer := newLink(conn), hello{}, welcome{TradeDate: r.tradeDate}
+		l := newLink(conn)
+		theirs := hello{}
+		answer := welcome{TradeDate: r.tradeDate}
 		brief, cancel := context.WithTimeout(ctx, 5*nodeLimit)
 		err = l.receive(brief, &theirs)
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			l.Close() // It is a stranger, or a driver that will call again.
 			continue
 		}
-		switch l.number = theirs.Number; {
+		l.number = theirs.Number
+		switch {
 		case theirs.Workload != own.Workload:
 			answer.Problem = fmt.Sprintf("driver %d has another workload than driver 0", l.number)
 		case theirs.Count != own.Count:
@@ -210,7 +214,9 @@ func (r *replay) report(ctx context.Context, s *step, own hello, config *tls.Con
 			l.Close()
 			return false, nil
 		}
-		if r.links, r.tradeDate = []*link{l}, answer.TradeDate; answer.Problem != "" {
+		r.links = []*link{l}
+		r.tradeDate = answer.TradeDate
+		if answer.Problem != "" {
 			return false, errors.New(answer.Problem)
 		}
 		s.done.Add(1)
@@ -232,12 +238,12 @@ func (r *replay) startTogether(ctx context.Context) error {
 		r.setClock(2 * time.Second)
 		return r.onEachLink(ctx, func(ctx context.Context, l *link) error {
 			for range clockSamples - 1 {
-				if err := l.ask(ctx, start{r.CyclesBefore, r.clock.now()}, new(ready)); err != nil {
+				if err := l.ask(ctx, start{CyclesBefore: r.CyclesBefore, NowMs: r.clock.now()}, new(ready)); err != nil {
 					return err
 				}
 			}
 			s.done.Add(1)
-			return l.send(ctx, start{r.CyclesBefore, r.clock.now()})
+			return l.send(ctx, start{CyclesBefore: r.CyclesBefore, NowMs: r.clock.now()})
 		})
 	})
 }
@@ -248,12 +254,13 @@ func (r *replay) learnClock(ctx context.Context, l *link) error {
 	for sample := range clockSamples {
 		var answer start
 		asked := time.Now()
-		if err := l.ask(ctx, ready{sample}, &answer); err != nil {
+		if err := l.ask(ctx, ready{Sample: sample}, &answer); err != nil {
 			return fmt.Errorf("driver 0: %w", err)
 		}
 		if took := time.Since(asked); took < quickest {
-			quickest, r.CyclesBefore = took, answer.CyclesBefore
-			r.clock = clock{clock{asked.Add(took / 2)}.at(-answer.NowMs)}
+			quickest = took
+			r.CyclesBefore = answer.CyclesBefore
+			r.clock = clock{zero: clock{zero: asked.Add(took / 2)}.at(-answer.NowMs)}
 		}
 	}
 	return nil
@@ -281,7 +288,8 @@ func (r *replay) handOver(ctx context.Context, failure error) error {
 		for indexes := range slices.Chunk(r.share, pageRows) {
 			p := page{Rows: make([]row, len(indexes)), Reasons: map[int32]string{}}
 			for j, i := range indexes {
-				if p.Rows[j] = r.rows[i]; r.reasons[i] != "" {
+				p.Rows[j] = r.rows[i]
+				if r.reasons[i] != "" {
 					p.Reasons[i] = r.reasons[i]
 				}
 			}
@@ -324,16 +332,19 @@ func (r *replay) gather(ctx context.Context) error {
 				}
 				r.mu.Lock()
 				for j, row := range p.Rows {
-					if r.rows[left[j]] = row; p.Reasons[left[j]] != "" {
+					r.rows[left[j]] = row
+					if p.Reasons[left[j]] != "" {
 						r.reasons[left[j]] = p.Reasons[left[j]]
 					}
 				}
-				r.lateMs, left = append(r.lateMs, p.LateMs...), left[len(p.Rows):]
+				r.lateMs = append(r.lateMs, p.LateMs...)
+				left = left[len(p.Rows):]
 				r.mu.Unlock()
-				if s.done.Add(int64(len(p.Rows))); len(p.Rows) > 0 {
+				s.done.Add(int64(len(p.Rows)))
+				if len(p.Rows) > 0 {
 					continue
 				}
-				err := l.send(ctx, receipt{len(all[l.number]) - len(left)})
+				err := l.send(ctx, receipt{Rows: len(all[l.number]) - len(left)})
 				if p.Failure != "" {
 					return errors.New(p.Failure)
 				}

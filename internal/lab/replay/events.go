@@ -98,7 +98,9 @@ func (r *replay) request(i int) protocol.Request {
 		return q
 	}
 	// With no such reservation there is no beneficiary either, so the member asks, and is refused.
-	q.Action, q.Reservation, q.Beneficiary = protocol.Release, wireID(e.Ref), q.Member
+	q.Action = protocol.Release
+	q.Reservation = wireID(e.Ref)
+	q.Beneficiary = q.Member
 	if j := r.events[i].reservation; j != noReservation {
 		q.Beneficiary = r.w.Events[j].Ref
 	}
@@ -166,7 +168,8 @@ func (r *replay) sendEvents(ctx context.Context, p *pacer, answered *step) error
 			for part := range slices.Chunk(byGroup[group], api.MaxRequests) {
 				sender := r.issuers[group]
 				if group == protocol.Council {
-					sender, call = r.submitter(call), call+1
+					sender = r.submitter(call)
+					call++
 				}
 				p.call(func() error { return r.place(ctx, sender, group, part, g, answered) })
 			}
@@ -193,7 +196,10 @@ func (r *replay) place(ctx context.Context, sender *client.Handle, group protoco
 		r.events[i].sentMs = sentMs
 		if _, carriable := wireAmount(r.w, r.w.Events[i].Amount); !carriable {
 			r.noteResult(i, workload.EventRefused, sentMs, g, answered)
-		} else if sent = append(sent, i); group.IsLedger() {
+			continue
+		}
+		sent = append(sent, i)
+		if group.IsLedger() {
 			transactions = append(transactions, r.transaction(i))
 		} else {
 			requests = append(requests, r.request(i))
@@ -219,7 +225,8 @@ func (r *replay) noteResult(i int, result workload.Result, ms float64, g *barrie
 	answered.done.Add(1)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	r.events[i].result, r.events[i].answeredMs = result, ms
+	r.events[i].result = result
+	r.events[i].answeredMs = ms
 	if freed := g.waiting[i]; freed != nil {
 		g.ready = append(g.ready, freed...)
 		delete(g.waiting, i)

@@ -105,7 +105,9 @@ gather:
 		select {
 		case info := <-answers:
 			if id, err := protocol.ParseNodeID(info.Proposer); err == nil && id.Group() == g && info.Height >= height {
-				leader, height, late = id, info.Height, time.After(time.Until(due))
+				leader = id
+				height = info.Height
+				late = time.After(time.Until(due))
 			}
 		case <-late:
 			break gather

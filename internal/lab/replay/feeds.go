@@ -57,7 +57,8 @@ func (r *replay) attachFeeds(ctx context.Context) *feeds {
 	var following sync.WaitGroup
 	for i := range f.members {
 		m := &f.members[i]
-		m.handle, m.next = f.client.As(r.w.Members[i], r.memberKeys[i]), client.Cursor{Cycle: r.CyclesBefore + 1}
+		m.handle = f.client.As(r.w.Members[i], r.memberKeys[i])
+		m.next = client.Cursor{Cycle: r.CyclesBefore + 1}
 		following.Go(func() { f.follow(ctx, m, client.Forever, new(atomic.Int64)) })
 	}
 	f.stop = func() {
@@ -87,17 +88,21 @@ func (f *feeds) follow(ctx context.Context, m *memberFeed, last uint64, ended *a
 				return
 			}
 			// Carrying on is told once for each cycle, so those tellings cancel out when the obligation ends.
-			if t := (telling{o.Identity, o.ISIN, o.Quantity, o.Cash, o.State, o.Cycle}); o.Final() {
-				m.sum, m.ended = m.sum+maphash.Comparable(f.seed, t), m.ended+1
+			if t := (telling{id: o.Identity, isin: o.ISIN, quantity: o.Quantity, cash: o.Cash, state: o.State, cycle: o.Cycle}); o.Final() {
+				m.sum += maphash.Comparable(f.seed, t)
+				m.ended++
 				ended.Add(1)
-				for t.state, t.cycle = client.Carried, o.FirstCycle; t.cycle < o.Cycle; t.cycle++ {
+				t.state = client.Carried
+				for cycle := o.FirstCycle; cycle < o.Cycle; cycle++ {
+					t.cycle = cycle
 					m.sum -= maphash.Comparable(f.seed, t)
 				}
 			} else {
 				m.sum += maphash.Comparable(f.seed, t)
 			}
 		}
-		if m.count += len(page.Outcomes); len(page.Outcomes) == 0 {
+		m.count += len(page.Outcomes)
+		if len(page.Outcomes) == 0 {
 			m.lagMs = append(m.lagMs, float64(time.Since(f.client.Network().Cutoff(m.next.Cycle)))/float64(time.Millisecond))
 		}
 		m.next = page.Next
@@ -114,12 +119,21 @@ func (r *replay) checkFeeds(ctx context.Context, f *feeds) (*FeedFigures, error)
 			continue
 		}
 		trade := &r.w.Trades[i]
-		t := telling{r.Identity(trade), r.w.AssetName(trade.ISIN), uint64(trade.Quantity), uint64(trade.Cash), client.Settled, r.CyclesBefore + uint64(row.Cycle)}
-		if last = max(last, t.cycle); row.Fate == workload.Rejected {
+		t := telling{
+			id:       r.Identity(trade),
+			isin:     r.w.AssetName(trade.ISIN),
+			quantity: uint64(trade.Quantity),
+			cash:     uint64(trade.Cash),
+			state:    client.Settled,
+			cycle:    r.CyclesBefore + uint64(row.Cycle),
+		}
+		last = max(last, t.cycle)
+		if row.Fate == workload.Rejected {
 			t.state = client.Rejected
 		}
 		hash := maphash.Comparable(f.seed, t)
-		want[trade.Buyer], want[trade.Seller] = append(want[trade.Buyer], hash), append(want[trade.Seller], hash)
+		want[trade.Buyer] = append(want[trade.Buyer], hash)
+		want[trade.Seller] = append(want[trade.Seller], hash)
 	}
 
 	s := r.step("Finishing the feeds", 0)
@@ -152,7 +166,8 @@ func (r *replay) checkFeeds(ctx context.Context, f *feeds) (*FeedFigures, error)
 		if m.err != nil {
 			return nil, fmt.Errorf("the feed of %s: %w", m.handle.Name(), m.err)
 		}
-		figures.Outcomes, lags = figures.Outcomes+m.count, append(lags, m.lagMs...)
+		figures.Outcomes += m.count
+		lags = append(lags, m.lagMs...)
 	}
 	figures.Lag = workload.SpreadOf(lags)
 	return figures, nil

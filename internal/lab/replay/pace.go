@@ -26,7 +26,7 @@ type clock struct{ zero time.Time }
 // clockFrom anchors a time of day to the monotonic clock, which no adjustment moves.
 func clockFrom(zero time.Time) clock {
 	now := time.Now()
-	return clock{now.Add(zero.Sub(now))}
+	return clock{zero: now.Add(zero.Sub(now))}
 }
 
 func (c clock) now() float64 { return float64(time.Since(c.zero)) / float64(time.Millisecond) }

@@ -48,7 +48,8 @@ func (s *step) watch(ctx context.Context, out io.Writer, giveUp context.CancelCa
 	count, moved := int64(0), time.Now()
 	for idle.For(ctx, watchEvery) == nil {
 		if now := s.done.Load(); now != count || time.Now().Before(s.quietUntil) {
-			count, moved = now, time.Now()
+			count = now
+			moved = time.Now()
 		}
 		if time.Since(moved) > s.timeout {
 			giveUp(fmt.Errorf("gave up at %d of %d, after %v without progress", count, s.total, s.timeout))

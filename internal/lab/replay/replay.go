@@ -156,7 +156,8 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (result *Result, 
 
 	genesisPath := o.Cluster
 	if o.Cluster != "" {
-		if r.Network, err = config.ReadGenesis(o.Cluster); err != nil {
+		r.Network, err = config.ReadGenesis(o.Cluster)
+		if err != nil {
 			return nil, err
 		}
 		r.Network = amended(ctx, r.Network)

@@ -54,7 +54,8 @@ func (r *replay) processes() []config.WorkerID {
 	if r.Local != nil {
 		for _, id := range localnet.All() {
 			all := r.Local.Processes(id)
-			own, workers = append(own, all[0]), append(workers, all[1:]...)
+			own = append(own, all[0])
+			workers = append(workers, all[1:]...)
 		}
 	}
 	return append(own, workers...)

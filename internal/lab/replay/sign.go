@@ -115,13 +115,15 @@ func (s *signer) take(ctx context.Context, n int) ([]signed, error) {
 			if !ok {
 				return nil, context.Cause(ctx)
 			}
-			if <-next.ready; next.err != nil {
+			<-next.ready
+			if next.err != nil {
 				return nil, next.err
 			}
 			s.left = next.rows
 		}
 		some := min(n-len(rows), len(s.left))
-		rows, s.left = append(rows, s.left[:some]...), s.left[some:]
+		rows = append(rows, s.left[:some]...)
+		s.left = s.left[some:]
 	}
 	return rows, nil
 }
@@ -130,10 +132,12 @@ func (r *replay) signTrade(row *signed) (err error) {
 	t := &r.w.Trades[row.index]
 	o, _ := r.obligation(row)
 	digest := r.Network.ObligationDigest(&o)
-	if row.buyer, err = r.signAs(t.Buyer, digest); err != nil {
+	row.buyer, err = r.signAs(t.Buyer, digest)
+	if err != nil {
 		return err
 	}
-	if row.seller, err = r.signAs(t.Seller, digest); err != nil {
+	row.seller, err = r.signAs(t.Seller, digest)
+	if err != nil {
 		return err
 	}
 	if t.BadSignature {

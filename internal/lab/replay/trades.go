@@ -68,7 +68,8 @@ func (r *replay) sendTrades(ctx context.Context, p *pacer, answered *step) error
 		}
 		submitter := r.submitter(call)
 		p.call(func() error { return r.submit(ctx, submitter, rows, dueMs, answered) })
-		if left = left[n:]; n < most {
+		left = left[n:]
+		if n < most {
 			freeMs = now + float64(p.gap())/float64(time.Millisecond)
 		}
 	}
@@ -85,14 +86,17 @@ func (r *replay) submit(ctx context.Context, submitter *client.Handle, rows []si
 	obligations, sent := make([]protocol.Obligation, 0, len(rows)), make([]int32, 0, len(rows))
 	for i := range rows {
 		if o, carriable := r.obligation(&rows[i]); carriable {
-			obligations, sent = append(obligations, o), append(sent, rows[i].index)
+			obligations = append(obligations, o)
+			sent = append(sent, rows[i].index)
 		} else {
 			r.noteAnswer(rows[i].index, protocol.BadAmount, r.clock.now())
 		}
 	}
 	lateMs := r.clock.now() - dueMs
 	answers, err := submitter.Submit(ctx, obligations...)
-	now, latest, count := r.clock.now(), uint64(0), len(rows)
+	now := r.clock.now()
+	latest := uint64(0)
+	count := len(rows)
 	for j, a := range answers {
 		if !a.Answered {
 			count--
@@ -106,7 +110,8 @@ func (r *replay) submit(ctx context.Context, submitter *client.Handle, rows []si
 	answered.done.Add(int64(count))
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.lastIntake, r.lateMs = max(r.lastIntake, latest), append(r.lateMs, lateMs)
+	r.lastIntake = max(r.lastIntake, latest)
+	r.lateMs = append(r.lateMs, lateMs)
 	return err
 }
 

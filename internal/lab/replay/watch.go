@@ -34,7 +34,7 @@ func (r *replay) watchLedger(ctx context.Context, ledger protocol.Group) error {
 		} else if err != nil {
 			return fmt.Errorf("watching %s: %w", ledger, err)
 		}
-		h := hearing{applied, r.clock.now()}
+		h := hearing{Applied: applied, ms: r.clock.now()}
 		r.mu.Lock()
 		r.heard[ledger] = append(r.heard[ledger], h)
 		if applied.Verdict == protocol.Commit {
@@ -98,8 +98,10 @@ func (r *replay) read(ctx context.Context, number int) {
 		if !begun[ledger] && got.Cycle <= r.CyclesBefore && position.Available == 0 && position.Locked == 0 {
 			continue
 		}
-		read.AnsweredMs, read.Node = r.clock.now(), got.Node.String()
-		read.Cycle, read.Total = r.recordCycle(max(got.Cycle, r.CyclesBefore)), int64(position.Available+position.Locked)
+		read.AnsweredMs = r.clock.now()
+		read.Node = got.Node.String()
+		read.Cycle = r.recordCycle(max(got.Cycle, r.CyclesBefore))
+		read.Total = int64(position.Available + position.Locked)
 		r.mu.Lock()
 		r.reads = append(r.reads, read)
 		r.mu.Unlock()
@@ -113,7 +115,8 @@ func (r *replay) busyAccount(random *rand.Rand) (workload.Member, workload.Asset
 	from := sort.Search(len(trades), func(i int) bool { return trades[i].AtMs >= now-2*float64(r.w.CycleMs) })
 	to := sort.Search(len(trades), func(i int) bool { return trades[i].AtMs > now })
 	if from == to {
-		from, to = 0, len(trades)
+		from = 0
+		to = len(trades)
 	}
 	if from < to {
 		if t := &trades[from+random.IntN(to-from)]; r.w.Wrong(t) == "" {

@@ -155,7 +155,8 @@ func (n *node) storeAsBlob(e machine.Entry) machine.Entry {
 	hash := n.newBlob(blob)
 	var signers []int
 	for _, peer := range voters[:n.id.Group().Quorum()] {
-		peer.held[hash], signers = blob, append(signers, peer.id.Index())
+		peer.held[hash] = blob
+		signers = append(signers, peer.id.Index())
 	}
 	return machine.Entry{Attestation: e.Attestation, Stored: new(n.Attest(machine.StoredClaim(n.id.Group(), e.Claim.Slot, hash), signers...))}
 }

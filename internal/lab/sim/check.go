@@ -86,7 +86,8 @@ func (c *checker) decided(g protocol.Group, height uint64, block [][]byte) {
 	for i, f := range c.replicas[g].followers {
 		out, state, _ := f.step(c.logs[g], func(hash protocol.Hash) ([]byte, error) { return c.blobs[hash], nil })
 		c.states[g][i] = append(c.states[g][i], state)
-		all.bulletins, all.answered = append(all.bulletins, out.bulletins...), append(all.answered, out.answered...)
+		all.bulletins = append(all.bulletins, out.bulletins...)
+		all.answered = append(all.answered, out.answered...)
 	}
 	entries := c.genuine(g, block)
 	if g.IsLedger() {
@@ -148,7 +149,8 @@ func (c *checker) genuine(log protocol.Group, block [][]byte) (entries []machine
 			good = !good && quorum(e.Attestation) && e.Stored == nil
 		}
 		stream := protocol.Slot{Kind: s.Kind, Stream: s.Stream}
-		if ended[stream] = ended[stream] || !good; !ended[stream] {
+		ended[stream] = ended[stream] || !good
+		if !ended[stream] {
 			entries = append(entries, e)
 		}
 	}

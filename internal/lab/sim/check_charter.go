@@ -151,7 +151,9 @@ func (c *checker) forbids(o protocol.Obligation) protocol.Reason {
 
 // strikes says why the latest attempt at a cycle must reject, untried, an obligation that is due.
 func (c *checker) strikes(o *saved, cycle uint64) protocol.Reason {
-	switch l, a, b := &c.cycles[cycle-1].law, c.Account(o.Buyer, o.ISIN), c.Account(o.Seller, o.ISIN); {
+	l := &c.cycles[cycle-1].law
+	a, b := c.Account(o.Buyer, o.ISIN), c.Account(o.Seller, o.ISIN)
+	switch {
 	case o.cancelled == cycle:
 		return protocol.Cancelled
 	case o.first < l.suspendedFrom[a.Member()] || o.first < l.suspendedFrom[b.Member()]:
@@ -203,7 +205,8 @@ func (c *checker) cut(s protocol.Claim) {
 	c.closed = s.Number
 	for _, d := range c.open {
 		if !d.ended && d.support() >= 5 {
-			if d.ended = true; c.enact(d) && several {
+			d.ended = true
+			if c.enact(d) && several {
 				c.note("enacted by a cut of several cycles")
 			}
 		}
@@ -237,14 +240,16 @@ func (c *checker) enact(d *motionStatus) bool {
 			c.releases = append(c.releases, release)
 		}
 	}
-	if c.laws = append(c.laws, next); next.halted && uint64(len(c.cycles)) > c.committed {
+	c.laws = append(c.laws, next)
+	if next.halted && uint64(len(c.cycles)) > c.committed {
 		c.cycles[c.committed].halts++
 	}
 	for _, other := range c.open {
 		for i := range other.approvals {
 			if other.approvals[i] && !other.ended && next.operators[i] != old.operators[i] {
 				c.note("approval dropped")
-				other.approvals[i], other.ended = false, i == int(other.Mover)
+				other.approvals[i] = false
+				other.ended = i == int(other.Mover)
 			}
 		}
 	}
@@ -254,7 +259,8 @@ func (c *checker) enact(d *motionStatus) bool {
 // amend makes one change, and reports whether that could be done.
 func (c *checker) amend(l *law, change protocol.Change) bool {
 	set := func(flag *bool, to bool) (changed bool) {
-		changed, *flag = *flag != to, to
+		changed = *flag != to
+		*flag = to
 		return changed
 	}
 	member := func(name string) int { return slices.Index(cast.Members, name) }
@@ -280,7 +286,10 @@ func (c *checker) amend(l *law, change protocol.Change) bool {
 		l.delistedFrom[asset(change.ISIN)] = l.since
 		return set(&l.delisted[asset(change.ISIN)], true)
 	case protocol.SetCycle:
-		l.schedules, l.after, l.start, l.cycleMS = l.schedules+1, c.closed, l.cutoff(c.closed), change.MS
+		l.schedules++
+		l.start = l.cutoff(c.closed) // by the old schedule
+		l.after = c.closed
+		l.cycleMS = change.MS
 	case protocol.RepairSchedule:
 		earlier := change.CutoffMS < l.cutoff(change.Cycle)
 		l.schedules++

@@ -63,7 +63,9 @@ type nets [assets][firms]big.Int
 
 func (c *checker) net(n *nets, o *saved) {
 	move := func(from, to, asset string, amount uint64) {
-		a, b, v := c.Account(from, asset), c.Account(to, asset), new(big.Int).SetUint64(amount)
+		a := c.Account(from, asset)
+		b := c.Account(to, asset)
+		v := new(big.Int).SetUint64(amount)
 		n.at(a).Sub(n.at(a), v)
 		n.at(b).Add(n.at(b), v)
 	}
@@ -92,12 +94,14 @@ func (c *checker) takeIn(entries []machine.Entry, answered []intake.Answered) {
 		case s.Kind == protocol.BatchStored && c.Lapsing && closedBefore >= s.Number+lapseCycles:
 			c.lapsed[s.Root] = true
 		case s.Kind == protocol.BatchStored && !c.batches[s.Root]:
-			c.batches[s.Root], batches = true, batches+1
+			c.batches[s.Root] = true
+			batches++
 			batch, _ := intake.ParseBatch(c.Net, c.blobs[s.Root])
 			var want []protocol.Answer
 			for _, o := range batch.Obligations {
 				if reason := c.forbids(o); reason != protocol.OK {
-					c.refused[refusal{o, reason}], want = true, append(want, protocol.Answer{Reason: reason})
+					c.refused[refusal{Obligation: o, Reason: reason}] = true
+					want = append(want, protocol.Answer{Reason: reason})
 					continue
 				}
 				if c.identities[o.Identity] == nil && o.TradeDate == cast.Today {
@@ -120,7 +124,8 @@ func (c *checker) takeIn(entries []machine.Entry, answered []intake.Answered) {
 }
 
 func (c *checker) cancel(o *saved) {
-	switch o.cancelled = c.closed + 1; {
+	o.cancelled = c.closed + 1
+	switch {
 	case o.Cancel:
 		c.note("cancellation overtakes", o.Identity)
 	case o.final.State != 0:
@@ -153,7 +158,7 @@ func (c *checker) answerTo(o protocol.Obligation) protocol.Answer {
 // acknowledged checks an answer that a member has been able to verify.
 func (c *checker) acknowledged(o protocol.Obligation, answer protocol.Answer) {
 	c.note("answer "+cmp.Or(string(answer.Reason), "saved"), o.Identity, o.ISIN, o.Quantity, o.Cash)
-	if want := c.answerTo(o); answer != want && !c.refused[refusal{o, answer.Reason}] {
+	if want := c.answerTo(o); answer != want && !c.refused[refusal{Obligation: o, Reason: answer.Reason}] {
 		c.fail(exactlyOnce, "%v was answered with %v, not %v", o.Identity, answer, want)
 	}
 }
@@ -231,7 +236,8 @@ func (c *checker) checkCommit(model *cycle, story council.Cycle) {
 		if a.Verdict == protocol.Abort {
 			c.note("abort for " + string(a.Cause))
 		}
-		if run++; run == 3 {
+		run++
+		if run == 3 {
 			c.note("third attempt")
 		}
 		if run > 3*(1+model.halts) && c.rogue == nil {
@@ -280,7 +286,8 @@ func (c *checker) proposed(g protocol.Group, lock protocol.Lock) {
 		c.cycles = append(c.cycles, &cycle{least: map[protocol.Account]int64{}})
 	}
 	model, tried := c.cycles[p.Cycle-1], 0
-	model.law, model.whole = *c.law(), nets{}
+	model.law = *c.law()
+	model.whole = nets{}
 	for _, o := range c.saved {
 		if o.first <= p.Cycle && o.final.State == 0 && c.strikes(o, p.Cycle) == protocol.OK {
 			c.net(&model.whole, o)

@@ -95,7 +95,9 @@ func (b *books) knows(o protocol.Transaction, signer string) bool {
 
 func (b *books) transaction(o protocol.Transaction) {
 	b.usedIDs[[2]string{o.From, o.ID}] = true
-	after, supply, ok := b.sheet, b.supply, true
+	after := b.sheet
+	supply := b.supply
+	ok := true
 	for _, p := range o.Postings {
 		account, amount := b.Account(p.Member, p.Asset), int64(p.Amount)
 		switch o.Kind {
@@ -115,7 +117,8 @@ func (b *books) transaction(o protocol.Transaction) {
 		}
 	}
 	if ok {
-		b.sheet, b.supply = after, supply
+		b.sheet = after
+		b.supply = supply
 	}
 	if answer, answered := b.replicas[b.ledger].ledger.Answer(&o); !answered || ok != (answer.Reason == protocol.OK) {
 		b.fail(conservation, "transaction %s on %s is answered with %q", o.ID, b.ledger, answer.Reason)
@@ -134,7 +137,8 @@ func (b *books) instruction(steps []protocol.Step) {
 			b.stages[digest] = council.Refused
 			if account := b.at(b.Account(q.Member, q.Asset)); account.available() >= int64(q.Amount) {
 				account.reserved += int64(q.Amount)
-				b.reservations[digest], b.stages[digest] = q, council.Held
+				b.reservations[digest] = q
+				b.stages[digest] = council.Held
 			}
 		case protocol.Certificate:
 			b.obey(step)
@@ -147,7 +151,7 @@ func (b *books) hold(step protocol.Lock) {
 		b.fail(cycleOrder, "%s is asked for a second lock", b.ledger)
 		return
 	}
-	b.lock = &lock{b.Net.ProposalDigest(&step.Proposal), step.Proposal.Cycle, true}
+	b.lock = &lock{digest: b.Net.ProposalDigest(&step.Proposal), cycle: step.Proposal.Cycle, granted: true}
 	model := b.cycles[b.lock.cycle-1]
 	for _, a := range accountsOf(b.ledger) {
 		if least, seen := model.least[a]; !seen || b.at(a).available() < least {
@@ -173,7 +177,8 @@ func (b *books) obey(c protocol.Certificate) {
 		from, amount := b.at(b.Account(q.Member, q.Asset)), int64(q.Amount)
 		from.reserved -= amount
 		b.note("reservation ended by "+c.Verdict.String(), q.ID)
-		if b.stages[c.Digest] = council.Released; c.Verdict == protocol.Commit {
+		b.stages[c.Digest] = council.Released
+		if c.Verdict == protocol.Commit {
 			b.stages[c.Digest] = council.Drawn
 			from.total -= amount
 			b.at(b.Account(q.Beneficiary, q.Asset)).total += amount
@@ -185,12 +190,14 @@ func (b *books) obey(c protocol.Certificate) {
 		return
 	}
 	for _, a := range accountsOf(b.ledger) {
-		if b.at(a).locked = 0; c.Verdict == protocol.Commit {
+		b.at(a).locked = 0
+		if c.Verdict == protocol.Commit {
 			b.at(a).total += b.cycles[b.lock.cycle-1].settled.at(a).Int64()
 		}
 	}
 	if c.Verdict == protocol.Commit {
-		if b.cycle++; b.cycle != b.lock.cycle {
+		b.cycle++
+		if b.cycle != b.lock.cycle {
 			b.fail(cycleOrder, "%s is told to commit cycle %d in place of %d", b.ledger, b.lock.cycle, b.cycle)
 		}
 	}
@@ -225,7 +232,8 @@ func (b *books) compare(l *ledger.Ledger) {
 	for m := range protocol.Member(firms) {
 		got, _, _ := positions(l, m, l.Version())
 		for asset, want := range b.row(m) {
-			switch supply[asset] += got[asset].total; {
+			supply[asset] += got[asset].total
+			switch {
 			case got[asset].locked < want.locked:
 				b.fail(lockHolds, "member %d has %d of asset %d locked, not %d", m, got[asset].locked, asset, want.locked)
 			case got[asset] != want:

@@ -49,7 +49,8 @@ func (w *world) planFaults() {
 	for _, g := range protocol.Groups {
 		for _, i := range w.Perm(g.Size())[:g.Faults()] {
 			n := w.group(g)[i]
-			if n.byzantine = w.chance(50); n.byzantine {
+			n.byzantine = w.chance(50)
+			if n.byzantine {
 				w.note("Byzantine node", n.id)
 			}
 			n.forgetful = !n.byzantine
@@ -132,7 +133,8 @@ func (w *world) skewClocks() {
 // heal ends all faults but the Byzantine ones. Nodes that are down return by themselves.
 func (w *world) heal() {
 	w.note("healing")
-	w.healed, w.weather = true, fair
+	w.healed = true
+	w.weather = fair
 	w.rejoin()
 	for _, n := range w.nodes {
 		n.skew /= 50

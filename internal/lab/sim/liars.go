@@ -38,7 +38,8 @@ func contradict(b machine.Bulletin) machine.Bulletin {
 				steps[i] = step
 			case protocol.Lock:
 				step.Part = protocol.Part{}
-				step.Proposal.Bonds, step.Proposal.Cash = step.Part.Root(), step.Part.Root()
+				step.Proposal.Bonds = step.Part.Root()
+				step.Proposal.Cash = step.Part.Root()
 				steps[i] = step
 			}
 		}
@@ -121,7 +122,8 @@ func (l *log) latest() (machine.Bulletin, bool) {
 // forged returns a falsehood that only Byzantine nodes have signed, as often as they like.
 func (l *log) forged() []byte {
 	b, ok := l.latest()
-	if b = contradict(b); !ok || l.group == protocol.Council && l.chance(30) {
+	b = contradict(b)
+	if !ok || l.group == protocol.Council && l.chance(30) {
 		b = cast.Cut(1000)
 	}
 	var signers []int
@@ -169,9 +171,11 @@ func (w *world) isRogue(g protocol.Group) bool { return w.rogue != nil && w.rogu
 
 func (w *world) corrupt(ledger protocol.Group) {
 	w.note("corrupt ledger", ledger)
-	w.rogue = &rogue{w, ledger}
+	w.rogue = &rogue{world: w, ledger: ledger}
 	for _, n := range w.group(ledger) {
-		n.up, n.ready, n.byzantine = false, false, true
+		n.up = false
+		n.ready = false
+		n.byzantine = true
 	}
 	w.rogue.tick()
 }

@@ -51,7 +51,8 @@ func (l *log) submit(from *node, entry []byte) {
 	if !ok || slices.ContainsFunc(l.pool, func(p pooled) bool { return p.key == key }) {
 		return
 	}
-	if l.pool = append(l.pool, pooled{key, entry}); len(l.pool) == 1 {
+	l.pool = append(l.pool, pooled{key: key, entry: entry})
+	if len(l.pool) == 1 {
 		l.after(l.roundTime(), l.propose)
 	}
 }
@@ -68,7 +69,8 @@ func (l *log) propose() {
 	for _, i := range l.Perm(len(l.pool)) {
 		block = append(block, l.pool[i].entry)
 	}
-	if handoversFirst(block); pick(l.world, voters...).byzantine {
+	handoversFirst(block)
+	if pick(l.world, voters...).byzantine {
 		block = l.tamper(block)
 	}
 	if !l.healed && l.chance(15) {

@@ -41,7 +41,8 @@ func newMembers(w *world) *members {
 		}
 		m.place(opening)
 	}
-	if m.plan(); w.Governed {
+	m.plan()
+	if w.Governed {
 		m.plan() // The run is longer.
 	}
 	return m
@@ -87,7 +88,8 @@ func (m *members) keys(signers ...string) *law {
 
 func (m *members) sign(o protocol.Obligation) protocol.Obligation {
 	l, digest := m.keys(o.Buyer, o.Seller), m.Net.ObligationDigest(&o)
-	o.BuyerSignature, o.SellerSignature = m.SignAs(l.key(o.Buyer), digest), m.SignAs(l.key(o.Seller), digest)
+	o.BuyerSignature = m.SignAs(l.key(o.Buyer), digest)
+	o.SellerSignature = m.SignAs(l.key(o.Seller), digest)
 	m.check.parties[o] = [2]string{l.key(o.Buyer), l.key(o.Seller)}
 	return o
 }
@@ -126,7 +128,8 @@ func (m *members) trade() {
 			ISIN:     m.securities[m.IntN(m.check.law().assets-1)], Quantity: m.amount(), Cash: m.amount(),
 		}
 		if len(m.trades) > 0 && m.chance(30) {
-			switch o = pick(m.world, m.trades...); m.IntN(5) {
+			o = pick(m.world, m.trades...)
+			switch m.IntN(5) {
 			case 0:
 				o.Cash = m.amount()
 			case 1:
@@ -136,7 +139,9 @@ func (m *members) trade() {
 			}
 		}
 		o = m.sign(o)
-		rows, m.trades, m.unacked = append(rows, o), append(m.trades, o), append(m.unacked, o)
+		rows = append(rows, o)
+		m.trades = append(m.trades, o)
+		m.unacked = append(m.unacked, o)
 	}
 	m.submit(rows)
 }
@@ -222,7 +227,8 @@ func (m *members) transact() {
 func (m *members) move(kind protocol.TransactionKind, a protocol.Account, amount uint64) {
 	o := protocol.Transaction{Ledger: a.Asset().Ledger(), Kind: kind, ID: m.id(), Postings: []protocol.Posting{m.posting(a, amount)}}
 	if kind == protocol.Transfer {
-		o.From, o.Postings[0].Member = cast.Members[a.Member()], cast.Members[m.other(a.Member())]
+		o.From = cast.Members[a.Member()]
+		o.Postings[0].Member = cast.Members[m.other(a.Member())]
 	}
 	m.place(o)
 }
@@ -253,7 +259,9 @@ func (m *members) reserve(a protocol.Account, amount uint64) {
 	})
 	for range m.IntN(3) {
 		q := made
-		if q.Action, q.Reservation = pick(m.world, protocol.Draw, protocol.Release), made.ID; m.chance(15) {
+		q.Action = pick(m.world, protocol.Draw, protocol.Release)
+		q.Reservation = made.ID
+		if m.chance(15) {
 			q.Beneficiary = q.Member
 		}
 		m.pending++

@@ -60,7 +60,8 @@ func (n *node) start() {
 	if n.up || n.isRogue(n.id.Group()) {
 		return
 	}
-	n.up, n.memory = true, memory{
+	n.up = true
+	n.memory = memory{
 		replica: newReplica(n.world, n.id.Group(), n.checkpoints),
 		tally:   n.newTally(), contents: map[protocol.Claim][][]byte{},
 	}
@@ -68,7 +69,9 @@ func (n *node) start() {
 
 func (n *node) crash(downFor millis) {
 	n.note("crash", n.id)
-	n.up, n.ready, n.memory = false, false, memory{}
+	n.up = false
+	n.ready = false
+	n.memory = memory{}
 	n.after(downFor, n.start)
 }
 
@@ -82,7 +85,8 @@ func (n *node) forget() {
 		n.checkpoints = old.backup
 	case n.chance(50) && peer.up && !peer.byzantine:
 		n.note("rebuilt from a peer", n.id, peer.id)
-		n.checkpoints, n.held = slices.Clone(peer.checkpoints), maps.Clone(peer.held)
+		n.checkpoints = slices.Clone(peer.checkpoints)
+		n.held = maps.Clone(peer.held)
 	default:
 		n.note("empty disk", n.id)
 	}
@@ -97,15 +101,18 @@ func (n *node) tick() {
 	heard := 0
 	for _, peer := range n.peers() {
 		if n.reaches(n, peer) && n.reaches(peer, n) {
-			n.stored, heard = max(n.stored, peer.stored), heard+1
+			n.stored = max(n.stored, peer.stored)
+			heard++
 		}
 	}
-	if n.work(); !n.up {
+	n.work()
+	if !n.up {
 		return
 	}
 	// This is the signing guard.
 	behind := slices.ContainsFunc(n.followers, func(f *follower) bool { return f.height < n.stored })
-	if n.ready = n.ready || heard >= n.id.Group().Quorum() && !behind; !n.ready {
+	n.ready = n.ready || heard >= n.id.Group().Quorum() && !behind
+	if !n.ready {
 		return
 	}
 	for _, stream := range inboxes[n.id.Group()] {
@@ -146,7 +153,8 @@ func (n *node) work() {
 	}
 	if n.council != nil {
 		if digest, timeout, _ := n.council.Undecided(); digest != n.undecided {
-			n.undecided, n.deadline = digest, n.now+millis(timeout.Milliseconds())
+			n.undecided = digest
+			n.deadline = n.now + millis(timeout.Milliseconds())
 		}
 	}
 }
@@ -306,7 +314,8 @@ func (n *node) offer(slot protocol.Slot) bool {
 
 // repair offers again what the log has not taken, and asks for the first that is missing.
 func (n *node) repair(slot protocol.Slot) {
-	for slot.Number = n.taken(slot) + 1; n.offer(slot); {
+	slot.Number = n.taken(slot) + 1
+	for n.offer(slot) {
 		slot.Number++
 	}
 	// A request for what nobody has published gets no answer, and need not be simulated.

@@ -46,10 +46,10 @@ var planted = []bug{
 		{"../../core/intake/shard.go", "s.records.Put(key, (*scratch)[len(key):])", "if _, ok := s.records.Get(key); !ok { s.records.Put(key, (*scratch)[len(key):]) }"},
 	}},
 	{"dropping what was carried", exactlyOnce, []edit{
-		{"../../core/council/cycle.go", "s.fit.Legs, end.carried, s.attempts", "s.fit.Legs, carried{}, s.attempts"},
+		{"../../core/council/cycle.go", "c.carried = end.carried", "c.carried = carried{}"},
 	}},
 	{"a cancellation that a restart forgets", agreement, []edit{
-		{"../../core/intake/shard.go", "saved, s.cancelledIn(open)", "saved, nil"},
+		{"../../core/intake/shard.go", "s.cancelled = s.cancelledIn(open)", "s.cancelled = nil"},
 	}},
 	{"a cancellation that misses what was carried", exactlyOnce, []edit{
 		{"../../core/intake/filing.go", "s.cancelled = append(s.cancelled, ref)", "if ref.Cycle == answer.Cycle { s.cancelled = append(s.cancelled, ref) }"},
@@ -103,7 +103,7 @@ var plantedInHandovers = []bug{
 		{"../../core/council/roster.go", "c.streams[ledger].received < s.told[ledger]", "c.streams[ledger].received < 0"},
 	}},
 	{"an entry that names its own epoch", fiveApprove, []edit{
-		{"../../core/machine/entry.go", "if e.Epoch = epoch; e.Stored != nil {", "if e.Stored != nil {"},
+		{"../../core/machine/entry.go", "e.Epoch = epoch\n", "\n"},
 	}},
 }
 

@@ -83,7 +83,7 @@ func follow[M machine.StateMachine[Out], Out any](r *replica, from []checkpoint,
 	if from != nil {
 		c = from[len(r.followers)]
 	}
-	f := &follower{records: records{machine.Memory{}, c.records.sum}, height: c.height}
+	f := &follower{records: records{Memory: machine.Memory{}, sum: c.records.sum}, height: c.height}
 	maps.Copy(f.Memory, c.records.Memory)
 	m := build(&f.records)
 	if c.height > 0 {
@@ -144,5 +144,5 @@ func (f *follower) step(l *log, fetch func(protocol.Hash) ([]byte, error)) (out 
 }
 
 func (f *follower) checkpoint() checkpoint {
-	return checkpoint{f.height, f.snapshot(), records{maps.Clone(f.Memory), f.sum}}
+	return checkpoint{height: f.height, snapshot: f.snapshot(), records: records{Memory: maps.Clone(f.Memory), sum: f.sum}}
 }

@@ -121,9 +121,11 @@ func (s *Simulator) Run(seed uint64) (result Result) {
 	}()
 
 	w.Cast = s.network(w.IntN(len(rules)))
-	w.healsAt, w.securities = w.between(2*cycleTime, 4*cycleTime), cast.Securities
+	w.healsAt = w.between(2*cycleTime, 4*cycleTime)
+	w.securities = cast.Securities
 	if s.Governed {
-		w.healsAt, w.securities = w.healsAt+2*cycleTime, []string{cast.Securities[0], newISIN}
+		w.healsAt += 2 * cycleTime
+		w.securities = []string{cast.Securities[0], newISIN}
 	}
 	w.check = newChecker(w)
 	for _, g := range protocol.Groups {
@@ -133,7 +135,8 @@ func (s *Simulator) Run(seed uint64) (result Result) {
 		w.nodes[id] = newNode(w, protocol.NodeID(id))
 	}
 	w.members = newMembers(w)
-	if w.planFaults(); s.Governed {
+	w.planFaults()
+	if s.Governed {
 		planMotions(w)
 	}
 	if s.Succeeding {
@@ -158,9 +161,14 @@ func (s *Simulator) network(i int) *cast.Cast {
 	if s.casts[i] == nil || s.Succeeding { // A network remembers its handovers.
 		s.casts[i] = cast.New(func(g *protocol.Genesis) {
 			r := rules[i]
-			g.CycleMS, g.DeadlineMS, g.Exclusion, g.Shards, g.CarryCycles = int64(cycleTime), int64(r.deadline), r.exclusion, r.shards, r.carry
+			g.CycleMS = int64(cycleTime)
+			g.DeadlineMS = int64(r.deadline)
+			g.Exclusion = r.exclusion
+			g.Shards = r.shards
+			g.CarryCycles = r.carry
 			if s.Governed {
-				g.Members, g.Securities = g.Members[:firms-1], g.Securities[:1]
+				g.Members = g.Members[:firms-1]
+				g.Securities = g.Securities[:1]
 			}
 		})
 	}
@@ -191,7 +199,8 @@ func (w *world) fail(p promise, format string, args ...any) {
 
 // note counts something that happened, and tells it.
 func (w *world) note(what string, details ...any) {
-	if w.Counts[what]++; w.Story != nil {
+	w.Counts[what]++
+	if w.Story != nil {
 		fmt.Fprintln(w.Story, append([]any{fmt.Sprintf("%6d ms  %s", w.now, what)}, details...)...)
 	}
 }
@@ -213,7 +222,7 @@ func (w *world) group(g protocol.Group) []*node { return w.nodes[g.Node(0):][:g.
 
 func (w *world) after(d millis, do func()) {
 	w.serial++
-	heap.Push(&w.events, &event{w.now + d, w.serial, do})
+	heap.Push(&w.events, &event{at: w.now + d, serial: w.serial, do: do})
 }
 
 type event struct {

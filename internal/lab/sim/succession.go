@@ -61,7 +61,8 @@ func (w *world) learn(e machine.Entry) {
 	}
 	if n := w.nodes[h.Change.Node]; n.up {
 		w.after(0, func() {
-			if n.crash(w.between(1, cycleTime/2)); n.forgetful && !w.healed {
+			n.crash(w.between(1, cycleTime/2))
+			if n.forgetful && !w.healed {
 				n.forget()
 			}
 		})
@@ -77,7 +78,8 @@ func amends(instruction machine.Bulletin, change protocol.Change) bool {
 
 // append adds a block, and applies the real log's rule for the end of an epoch.
 func (l *log) append(block [][]byte) {
-	l.blocks, l.epochs = append(l.blocks, block), append(l.epochs, l.epoch)
+	l.blocks = append(l.blocks, block)
+	l.epochs = append(l.epochs, l.epoch)
 	if len(block) > 0 {
 		if h, ok := machine.ParseHandover(block[0]); ok && h.Attestation.Epoch == l.epoch && l.Net.CheckHandover(h) == nil {
 			l.epoch++
@@ -95,7 +97,8 @@ func handoversFirst(block [][]byte) {
 // revenant returns a falsehood that Byzantine nodes have signed with the keys which this log has seen retired.
 func (l *log) revenant() []byte {
 	b, ok := l.latest()
-	if b = contradict(b); !ok || l.group == protocol.Council && l.chance(30) {
+	b = contradict(b)
+	if !ok || l.group == protocol.Council && l.chance(30) {
 		b = cast.Cut(1000)
 	}
 	now, _ := l.Net.RosterOf(l.epoch)

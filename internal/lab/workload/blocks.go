@@ -28,7 +28,7 @@ func findBlocks(f io.ReaderAt, offset int64) ([]block, error) {
 	for buffer := make([]byte, blockBytes); ; {
 		n, err := f.ReadAt(buffer, offset)
 		if err == io.EOF {
-			return append(blocks, block{offset, int64(n), bytes.Count(buffer[:n], []byte("\n")) + 1}), nil
+			return append(blocks, block{offset: offset, size: int64(n), lines: bytes.Count(buffer[:n], []byte("\n")) + 1}), nil
 		} else if err != nil {
 			return nil, err
 		}
@@ -40,7 +40,7 @@ func findBlocks(f io.ReaderAt, offset int64) ([]block, error) {
 		if n == 0 {
 			return nil, errors.New("a row is longer than a block")
 		}
-		blocks = append(blocks, block{offset, int64(n), bytes.Count(buffer[:n], []byte("\n"))})
+		blocks = append(blocks, block{offset: offset, size: int64(n), lines: bytes.Count(buffer[:n], []byte("\n"))})
 		offset += int64(n)
 	}
 }
@@ -56,7 +56,9 @@ func readBlocks[T any](f io.ReaderAt, offset int64, header row, parse func(*row)
 	for _, b := range blocks {
 		lines += b.lines
 	}
-	all, parts, start := make([]T, lines), make([]part[T], len(blocks)), 0
+	all := make([]T, lines)
+	parts := make([]part[T], len(blocks))
+	start := 0
 	var readers errgroup.Group
 	readers.SetLimit(runtime.GOMAXPROCS(0))
 	for i, b := range blocks {
@@ -80,7 +82,8 @@ func readBlocks[T any](f io.ReaderAt, offset int64, header row, parse func(*row)
 		if p.firstMs < lastMs {
 			return nil, nil, false
 		}
-		lastMs, parts[i].rows = p.lastMs, all[end:end+len(p.rows)]
+		lastMs = p.lastMs
+		parts[i].rows = all[end : end+len(p.rows)]
 		end += copy(parts[i].rows, p.rows)
 	}
 	return parts, all[:end], true
@@ -98,7 +101,7 @@ func writeRows[T any](out io.Writer, rows []T, format func(*line, *T)) (err erro
 		for some := range slices.Chunk(rows, blockRows) {
 			text := make(chan []byte, 1)
 			queue <- text
-			l := line{<-spare}
+			l := line{b: <-spare}
 			go func() {
 				for i := range some {
 					format(&l, &some[i])

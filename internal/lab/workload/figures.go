@@ -64,10 +64,12 @@ func Summarize(w *Workload, rec *Record) Figures {
 		}
 		waits = append(waits, final-a.CutoffMs)
 		if n := len(w.Trades); n > 0 && a.CutoffMs-float64(w.CycleMs) <= w.Trades[n-1].AtMs {
-			legs, busy = legs+a.Legs, busy+1
+			legs += a.Legs
+			busy++
 		}
 	}
-	f.Finality, f.MeanLegs = SpreadOf(waits), legs/max(busy, 1)
+	f.Finality = SpreadOf(waits)
+	f.MeanLegs = legs / max(busy, 1)
 	return f
 }
 
@@ -97,19 +99,23 @@ func (f *Figures) addOutcomes(w *Workload, rec *Record) {
 			continue
 		}
 		cash := float64(max(w.Trades[o.Row-1].Cash, 1))
-		f.Obligations, value, lastMs = f.Obligations+1, value+cash, max(lastMs, o.AnsweredMs)
+		f.Obligations++
+		value += cash
+		lastMs = max(lastMs, o.AnsweredMs)
 		switch o.Fate {
 		case Rejected:
 			f.Rejected++
 		case Settled:
 			f.Settled++
 			if o.Cycle <= first+int64(o.AnsweredMs)/w.CycleMs {
-				prompt, promptValue = prompt+1, promptValue+cash
+				prompt++
+				promptValue += cash
 			}
 		}
 	}
 	if f.Obligations > 0 {
-		f.FirstCycleByCount, f.FirstCycleByValue = prompt/float64(f.Obligations), promptValue/value
+		f.FirstCycleByCount = prompt / float64(f.Obligations)
+		f.FirstCycleByValue = promptValue / value
 		f.PerSecond = 1000 * float64(f.Obligations) / max(lastMs-w.Trades[0].AtMs, 1)
 	}
 }
@@ -135,7 +141,8 @@ func (f *Figures) addEvents(w *Workload, rec *Record) {
 			reservations = append(reservations, r.AnsweredMs-from)
 		}
 	}
-	f.Event, f.Reservation = SpreadOf(all), SpreadOf(reservations)
+	f.Event = SpreadOf(all)
+	f.Reservation = SpreadOf(reservations)
 }
 
 // SpreadOf sums up some waits, which it sorts.

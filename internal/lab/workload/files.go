@@ -39,16 +39,19 @@ func Load(dir string) (*Workload, error) {
 	}
 	w := New(spec)
 	supply := make([]int64, len(w.Securities)+1)
-	if w.Balances, err = readTable(dir, openingTable, func(r *row) Balance { return w.parseBalance(r, supply) }); err != nil {
+	w.Balances, err = readTable(dir, openingTable, func(r *row) Balance { return w.parseBalance(r, supply) })
+	if err != nil {
 		return nil, err
 	}
 	if err = w.loadTrades(dir); err != nil {
 		return nil, err
 	}
-	if w.Events, err = readTable(dir, eventsTable, w.parseEvent); err != nil {
+	w.Events, err = readTable(dir, eventsTable, w.parseEvent)
+	if err != nil {
 		return nil, err
 	}
-	if w.Faults, err = readTable(dir, faultsTable, parseFault); err != nil {
+	w.Faults, err = readTable(dir, faultsTable, parseFault)
+	if err != nil {
 		return nil, err
 	}
 	return w, nil
@@ -93,7 +96,7 @@ func loadSpec(path string) (Spec, error) {
 }
 
 func (w *Workload) parseBalance(r *row, supply []int64) Balance {
-	b := Balance{w.InternMember(r.text(0)), w.InternAsset(r.text(1)), r.number(2)}
+	b := Balance{Member: w.InternMember(r.text(0)), Asset: w.InternAsset(r.text(1)), Amount: r.number(2)}
 	switch {
 	case b.Member < 0:
 		r.fail(0, "%q is not among the members in %s", r.text(0), specFile)
@@ -154,11 +157,13 @@ func parseFault(r *row) Fault {
 		node, worker, single := strings.Cut(node, "/")
 		n, err := strconv.ParseUint(node, 10, 16)
 		target := Target{Group: group, Node: int(n)}
-		if target.Worker, _ = strconv.Atoi(worker); single && (target.Worker < 1 || group != Authority || node == "leader") {
+		target.Worker, _ = strconv.Atoi(worker)
+		if single && (target.Worker < 1 || group != Authority || node == "leader") {
 			r.fail(2, "%q is no worker: write one as authority/2/1, counting workers from 1", field)
 		}
 		if node == "leader" {
-			target.Node, err = Leader, nil
+			target.Node = Leader
+			err = nil
 		}
 		if err != nil || group != Authority && group != TitleNet && group != ReserveLedger {
 			r.fail(2, "%q is not authority, titlenet or reserve, then a slash, then a number or leader", field)
@@ -201,7 +206,8 @@ func (c *lineCounter) Write(text []byte) (int, error) {
 func (w *Workload) Digest() (digest [sha256.Size]byte, err error) {
 	hash := sha256.New()
 	err = w.write(func(file string, write func(io.Writer) error) error {
-		if fmt.Fprintf(hash, "\x00%s\x00", file); write == nil {
+		fmt.Fprintf(hash, "\x00%s\x00", file)
+		if write == nil {
 			return nil
 		}
 		return write(hash)

@@ -161,20 +161,36 @@ func LoadRecord(dir string) (*Record, error) {
 	results.optional = true
 	rec.Outcomes, errs[0] = readTable(dir, outcomesTable, parseOutcome)
 	rec.Events, errs[1] = readTable(dir, results, func(r *row) EventResult {
-		return EventResult{strings.Clone(r.text(0)), r.msOrNever(1), r.msOrNever(2), Result(choice(r, 3, resultWords...))}
+		return EventResult{ID: strings.Clone(r.text(0)), SentMs: r.msOrNever(1), AnsweredMs: r.msOrNever(2), Result: Result(choice(r, 3, resultWords...))}
 	})
 	rec.Attempts, errs[2] = readTable(dir, attemptsTable, func(r *row) Attempt {
 		verdict := func(column int) Verdict { return Verdict(choice(r, column, verdictWords...)) }
 		return Attempt{
-			r.number(0), int(r.number(1)), r.text(2), verdict(3), int(r.number(4)), r.ms(5),
-			Applied{verdict(6), r.msOrNever(7)}, Applied{verdict(8), r.msOrNever(9)},
+			Cycle: r.number(0), Attempt: int(r.number(1)), Digest: r.text(2), Verdict: verdict(3), Legs: int(r.number(4)), CutoffMs: r.ms(5),
+			TitleNet: Applied{Verdict: verdict(6), Ms: r.msOrNever(7)}, Reserve: Applied{Verdict: verdict(8), Ms: r.msOrNever(9)},
 		}
 	})
 	rec.Reads, errs[3] = readTable(dir, readsTable, func(r *row) Read {
-		return Read{r.name(0), r.ms(1), r.ms(2), r.name(3), r.name(4), r.number(5), r.number(6), r.name(7)}
+		return Read{
+			Reader:     r.name(0),
+			SentMs:     r.ms(1),
+			AnsweredMs: r.ms(2),
+			Member:     r.name(3),
+			Asset:      r.name(4),
+			Cycle:      r.number(5),
+			Total:      r.number(6),
+			Node:       r.name(7),
+		}
 	})
 	rec.Balances, errs[4] = readTable(dir, finalTable, func(r *row) FinalBalance {
-		return FinalBalance{oneOf(r, 0, TitleNet, ReserveLedger), int(r.number(1)), r.name(2), r.name(3), r.number(4), r.number(5)}
+		return FinalBalance{
+			Ledger:    oneOf(r, 0, TitleNet, ReserveLedger),
+			Replica:   int(r.number(1)),
+			Member:    r.name(2),
+			Asset:     r.name(3),
+			Available: r.number(4),
+			Locked:    r.number(5),
+		}
 	})
 	rec.BoundCycles, errs[5] = readTable(dir, boundTable, func(r *row) BoundCycle {
 		return BoundCycle{Cycle: r.number(0), Excluded: r.number(1)}

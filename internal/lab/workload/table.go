@@ -90,7 +90,8 @@ func readParts[T any](dir string, t table, parse func(*row) T) ([]part[T], []T, 
 
 func newReader(in io.Reader) *csv.Reader {
 	reader := csv.NewReader(bufio.NewReaderSize(in, 64<<10))
-	reader.ReuseRecord, reader.FieldsPerRecord = true, -1
+	reader.ReuseRecord = true
+	reader.FieldsPerRecord = -1
 	return reader
 }
 
@@ -98,8 +99,9 @@ func newReader(in io.Reader) *csv.Reader {
 func readRows[T any](r *row, rows []T, parse func(*row) T) (p part[T], err error) {
 	r.names = map[string]string{}
 	for last := slices.Index(r.at, slices.Max(r.at)); ; {
-		if r.fields, err = r.reader.Read(); err == io.EOF {
-			return part[T]{rows, r.kept, p.firstMs, r.lastMs}, nil
+		r.fields, err = r.reader.Read()
+		if err == io.EOF {
+			return part[T]{rows: rows, kept: r.kept, firstMs: p.firstMs, lastMs: r.lastMs}, nil
 		} else if err != nil {
 			return p, fmt.Errorf("%s: %w", r.path, err)
 		}
@@ -107,7 +109,8 @@ func readRows[T any](r *row, rows []T, parse func(*row) T) (p part[T], err error
 			r.fail(last, "the line ends before it")
 			return p, r.err
 		}
-		if rows = append(rows, parse(r)); r.err != nil {
+		rows = append(rows, parse(r))
+		if r.err != nil {
 			return p, r.err
 		}
 		if len(rows) == 1 {

@@ -159,14 +159,18 @@ func (f File) load(dir string) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("name: %w", err)
 	}
-	n.ID, n.Worker = process.Node, process.Worker
-	if n.ClockOffset, err = time.ParseDuration(cmp.Or(f.ClockOffset, "0")); err != nil {
+	n.ID = process.Node
+	n.Worker = process.Worker
+	n.ClockOffset, err = time.ParseDuration(cmp.Or(f.ClockOffset, "0"))
+	if err != nil {
 		return nil, fmt.Errorf(`clock_offset: write a duration such as "-1.5s", not %q`, f.ClockOffset)
 	}
-	if n.Network, err = ReadGenesis(resolve(f.Genesis)); err != nil {
+	n.Network, err = ReadGenesis(resolve(f.Genesis))
+	if err != nil {
 		return nil, err
 	}
-	if n.Keys, err = ReadNodeKeys(resolve(f.KeyFile)); err != nil {
+	n.Keys, err = ReadNodeKeys(resolve(f.KeyFile))
+	if err != nil {
 		return nil, err
 	}
 	if _, listed := n.HoldsSeat(); !listed && !f.Newcomer {
@@ -175,7 +179,8 @@ func (f File) load(dir string) (*Node, error) {
 	if err := f.loadShards(n); err != nil {
 		return nil, err
 	}
-	if n.PeerAddresses, err = f.peerAddresses(n); err != nil {
+	n.PeerAddresses, err = f.peerAddresses(n)
+	if err != nil {
 		return nil, err
 	}
 	n.overridden = map[protocol.NodeID]bool{}

@@ -70,7 +70,7 @@ func ReadNodeKeys(path string) (Keys, error) {
 	if err != nil {
 		return Keys{}, err
 	}
-	return Keys{edsig.NewKey([32]byte(seeds[0])), ed25519.NewKeyFromSeed(seeds[1]), ed25519.NewKeyFromSeed(seeds[2])}, nil
+	return Keys{Attest: edsig.NewKey([32]byte(seeds[0])), Vote: ed25519.NewKeyFromSeed(seeds[1]), Link: ed25519.NewKeyFromSeed(seeds[2])}, nil
 }
 
 // EnsureKey returns the public half of the key in a file, which it makes if there is none.
@@ -118,7 +118,8 @@ func readSeeds(path string, names ...string) ([][]byte, error) {
 	}
 	seeds := make([][]byte, len(names))
 	for i, name := range names {
-		if seeds[i], err = hex.DecodeString(values[name]); err != nil || len(seeds[i]) != ed25519.SeedSize {
+		seeds[i], err = hex.DecodeString(values[name])
+		if err != nil || len(seeds[i]) != ed25519.SeedSize {
 			return nil, wrong
 		}
 	}

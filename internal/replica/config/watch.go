@@ -23,7 +23,7 @@ type WatchKey struct {
 // Watch returns the watch key of the node that has these keys.
 func (k Keys) Watch(id protocol.NodeID) WatchKey {
 	seed, _ := hkdf.Key(sha256.New, k.Link.Seed(), nil, "korvane watch key", 32) // only a greater length can fail
-	return WatchKey{id, [32]byte(seed)}
+	return WatchKey{Node: id, seed: [32]byte(seed)}
 }
 
 // Signer returns the key itself.

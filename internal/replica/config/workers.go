@@ -30,19 +30,21 @@ func (id WorkerID) String() string {
 // ParseWorkerID undoes String.
 func ParseWorkerID(name string) (id WorkerID, err error) {
 	if i := strings.LastIndexByte(name, '/'); strings.Count(name, "/") == 2 {
-		if id.Worker, err = strconv.Atoi(name[i+1:]); err != nil || id.Worker < 1 || id.Worker > placement.MaxWorker {
+		id.Worker, err = strconv.Atoi(name[i+1:])
+		if err != nil || id.Worker < 1 || id.Worker > placement.MaxWorker {
 			return id, fmt.Errorf("%q is no worker: number them from 1 to %d", name, placement.MaxWorker)
 		}
 		name = name[:i]
 	}
-	if id.Node, err = protocol.ParseNodeID(name); err == nil && id.Worker != 0 && id.Node.Group() != protocol.Council {
+	id.Node, err = protocol.ParseNodeID(name)
+	if err == nil && id.Worker != 0 && id.Node.Group() != protocol.Council {
 		err = fmt.Errorf("%s has no workers: only an authority does", name)
 	}
 	return id, err
 }
 
 // Process returns the name of the process that this configuration is for.
-func (n *Node) Process() WorkerID { return WorkerID{n.ID, n.Worker} }
+func (n *Node) Process() WorkerID { return WorkerID{Node: n.ID, Worker: n.Worker} }
 
 // FormatShards writes a list of shards as node.toml does.
 func FormatShards(shards []int) string {
@@ -78,7 +80,10 @@ func ParseShards(text string, count int) (shards []int, _ error) {
 
 // ForWorker turns an authority's settings into those of a worker that is reached at these addresses.
 func (f File) ForWorker(id WorkerID, shards []int, peerAddress, apiAddress string) File {
-	f.Name, f.Shards, f.PeerAddress, f.APIAddress = id.String(), FormatShards(shards), peerAddress, apiAddress
+	f.Name = id.String()
+	f.Shards = FormatShards(shards)
+	f.PeerAddress = peerAddress
+	f.APIAddress = apiAddress
 	return f
 }
 
@@ -93,8 +98,10 @@ func (f File) loadShards(n *Node) (err error) {
 	case n.ID.Group() != protocol.Council:
 		return nil
 	}
-	n.PeerAddress, n.APIAddress = f.PeerAddress, f.APIAddress
-	if n.Shards, err = ParseShards(cmp.Or(f.Shards, "all"), n.Network.Shards); err != nil {
+	n.PeerAddress = f.PeerAddress
+	n.APIAddress = f.APIAddress
+	n.Shards, err = ParseShards(cmp.Or(f.Shards, "all"), n.Network.Shards)
+	if err != nil {
 		return fmt.Errorf("shards: %w", err)
 	}
 	return nil

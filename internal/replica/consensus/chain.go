@@ -68,8 +68,11 @@ func (c *chain) stateAfter(last *decided) sm.State {
 		return state
 	}
 	height := last.block.Height
-	state.LastValidators, state.Validators, state.NextValidators = c.validators(height), c.validators(height+1), c.validators(height+2)
-	state.LastBlockHeight, state.AppHash = height, appHash(c.after(height).epoch)
+	state.LastValidators = c.validators(height)
+	state.Validators = c.validators(height + 1)
+	state.NextValidators = c.validators(height + 2)
+	state.LastBlockHeight = height
+	state.AppHash = appHash(c.after(height).epoch)
 	state.LastBlockID = last.commit.BlockID
 	state.LastBlockTime = last.block.Time
 	state.LastResultsHash = sm.TxResultsHash(emptyResults(len(last.block.Txs)))

@@ -133,7 +133,8 @@ func (d *driver) tick() {
 	if d.engine != nil {
 		d.engine.timer.review() // The proposer may have died meanwhile.
 	}
-	if d.ticks++; d.ticks%statusEvery == 0 {
+	d.ticks++
+	if d.ticks%statusEvery == 0 {
 		d.announce()
 	}
 }
@@ -171,7 +172,8 @@ func (d *driver) startEngine() {
 		d.fail(fmt.Errorf("starting the consensus: %w", err))
 		return
 	}
-	d.engine, d.at = engine, position{}
+	d.engine = engine
+	d.at = position{}
 	d.announce()
 }
 
@@ -194,7 +196,8 @@ func (d *driver) guard() {
 		}
 	}
 	if reached >= d.chain.quorum {
-		d.guarded, d.reached = true, height
+		d.guarded = true
+		d.reached = height
 		close(d.caughtUp)
 	}
 }
@@ -213,7 +216,8 @@ func (d *driver) handle(m message) {
 			return
 		}
 		// The newest are kept, as fetching makes up for the oldest.
-		p.held, p.heldWeight = append(p.held, m), p.heldWeight+m.weight
+		p.held = append(p.held, m)
+		p.heldWeight += m.weight
 		for p.heldWeight > maxPeerWeight {
 			p.heldWeight -= p.held[0].weight
 			p.held[0] = message{}
@@ -312,7 +316,7 @@ func (d *driver) deliverBallot(from int, votes ballot) bool {
 		return false
 	}
 	for _, vote := range votes {
-		if d.once(given{from, round, kind, vote.ValidatorIndex}) {
+		if d.once(given{from: from, round: round, kind: kind, index: vote.ValidatorIndex}) {
 			d.engine.addVote(vote, false)
 		}
 	}

@@ -57,7 +57,8 @@ func startEngine(l *Log, last *decided) (e *engine, err error) {
 	}()
 	e = &engine{log: l, timer: &timer{timeout: l.timeout, began: l.timeouts.began, expired: l.expired}, done: make(chan struct{})}
 	state := l.chain.stateAfter(last)
-	if e.wal, err = openWAL(e, state.LastBlockHeight); err != nil {
+	e.wal, err = openWAL(e, state.LastBlockHeight)
+	if err != nil {
 		return nil, err
 	}
 	// CometBFT needs an event bus. One that has been stopped drops events at once.
@@ -182,14 +183,23 @@ func (e *engine) pushProposal(msg *cmtcons.Message) {
 		e.block = append(e.block, p.Part.Bytes...)
 		if p.Part.Index+1 == e.proposal.BlockID.PartSetHeader.Total {
 			e.log.broadcast(encodeProposal(e.proposal, e.block))
-			e.proposal, e.block = nil, nil
+			e.proposal = nil
+			e.block = nil
 		}
 	}
 }
 
 func (e *engine) publish() {
 	cs := e.cs
-	v := view{cs.Height, cs.Round, cs.Step, cs.Votes, cs.Proposal, cs.ProposalBlockParts, cs.ProposalBlock != nil && cs.ProposalBlockParts.IsComplete()}
+	v := view{
+		height:   cs.Height,
+		round:    cs.Round,
+		step:     cs.Step,
+		votes:    cs.Votes,
+		proposal: cs.Proposal,
+		parts:    cs.ProposalBlockParts,
+		complete: cs.ProposalBlock != nil && cs.ProposalBlockParts.IsComplete(),
+	}
 	old := e.log.view.Load()
 	if old != nil && *old == v {
 		return
@@ -230,7 +240,8 @@ func (e *engine) SignVote(_ string, pb *cmtproto.Vote) error {
 	if err := e.signing(func() error { return e.log.signer.signVote(vote, func() error { return e.wal.syncWith(vote) }) }); err != nil {
 		return err
 	}
-	pb.Timestamp, pb.Signature = vote.Timestamp, vote.Signature
+	pb.Timestamp = vote.Timestamp
+	pb.Signature = vote.Signature
 	e.log.broadcast(encodeVotes(vote))
 	return nil
 }

@@ -134,7 +134,8 @@ func (d *driver) fetch() {
 		return
 	}
 	if d.behindAt != next {
-		d.behindAt, d.behindSince = next, time.Now()
+		d.behindAt = next
+		d.behindSince = time.Now()
 	}
 	if d.engine != nil && time.Since(d.behindSince) < fetchAfter && !d.farBehind() {
 		return
@@ -170,7 +171,9 @@ func (d *driver) ask(peer int, from uint64) {
 // source picks a peer to ask, or -1, and the height to ask from. Peers take turns,
 // so that a slow one cannot set the pace.
 func (d *driver) source(next uint64) (source int, from uint64) {
-	distrusted, lowest, pruned := -1, -1, 0
+	distrusted := -1
+	lowest := -1
+	pruned := 0
 	for turn := range d.known {
 		i := (d.asked + 1 + turn) % len(d.known)
 		p := &d.known[i]
@@ -188,7 +191,8 @@ func (d *driver) source(next uint64) (source int, from uint64) {
 		case p.status.Base <= next:
 			return i, next
 		case i < d.chain.size:
-			if pruned++; lowest < 0 || p.status.Base < d.known[lowest].status.Base {
+			pruned++
+			if lowest < 0 || p.status.Base < d.known[lowest].status.Base {
 				lowest = i
 			}
 		}
@@ -231,7 +235,8 @@ func (d *driver) onAnswer(a answer) {
 		return
 	} else if d.engine != nil && next > d.passedUpTo && last < next+nearBlocks {
 		// If the consensus does not take them, the next answer is stored directly.
-		d.passedUpTo, d.passedAt = last, time.Now()
+		d.passedUpTo = last
+		d.passedAt = time.Now()
 		for _, b := range blocks[next-blocks[0].Height:] {
 			d.engine.addDecided(b)
 		}

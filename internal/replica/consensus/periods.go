@@ -51,7 +51,8 @@ func newPeriod(keys []ed25519.PublicKey) (*period, error) {
 	}
 	t := &period{ordered: -1, keys: keys, set: types.NewValidatorSet(validators)}
 	for set := t.set; len(t.turns) < len(keys); set = set.CopyIncrementProposerPriority(1) {
-		t.turns, t.nodes = append(t.turns, set), append(t.nodes, index[string(t.set.Validators[len(t.nodes)].PubKey.Bytes())])
+		t.turns = append(t.turns, set)
+		t.nodes = append(t.nodes, index[string(t.set.Validators[len(t.nodes)].PubKey.Bytes())])
 	}
 	return t, nil
 }
@@ -150,7 +151,9 @@ func (l *Log) addPeriod(b *decided, save func(*period) error) error {
 	if err != nil {
 		return err
 	}
-	t.epoch, t.ordered, t.record = b.Epoch+1, b.block.Height, b.record
+	t.epoch = b.Epoch + 1
+	t.ordered = b.block.Height
+	t.record = b.record
 	if err := save(t); err != nil {
 		return err
 	}
@@ -222,7 +225,9 @@ func (d *driver) corroborate(from int, blocks fetched) fetched {
 	if d.doubted != blocks[0].Height {
 		d.forgetDoubts()
 	}
-	d.doubted, d.doubtedAt, d.known[from].claimed = blocks[0].Height, time.Now(), blocks
+	d.doubted = blocks[0].Height
+	d.doubtedAt = time.Now()
+	d.known[from].claimed = blocks
 	for end := len(blocks); end > 0; end-- {
 		vouching := 0
 		for _, p := range d.members() {

@@ -168,7 +168,8 @@ func (p *pool) empty() bool {
 func (p *pool) hold(held bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.held = held; !held && len(p.byKey) > 0 {
+	p.held = held
+	if !held && len(p.byKey) > 0 {
 		signal(p.arrived)
 	}
 }
@@ -196,7 +197,8 @@ func (p *pool) oldest(room int) (entries [][]byte) {
 	for class := range p.queues {
 		for element := p.queues[class].Front(); element != nil; element = element.Next() {
 			entry := element.Value.(*pending).entry
-			if room -= len(entry) + framing; room < 0 && len(entries) > 0 || len(entries) == maxEntries {
+			room -= len(entry) + framing
+			if room < 0 && len(entries) > 0 || len(entries) == maxEntries {
 				return entries
 			}
 			entries = append(entries, entry)
@@ -212,7 +214,8 @@ func (p *pool) tick(t time.Time, roundsFailing bool) (due [][]byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if t.Sub(p.rotatedAt) >= memorySpan {
-		p.recent, p.rotatedAt = [2]map[[32]byte]*pending{{}, p.recent[0]}, t
+		p.recent = [2]map[[32]byte]*pending{{}, p.recent[0]}
+		p.rotatedAt = t
 	}
 	room := maxForward
 	for class := range p.own {
@@ -224,7 +227,8 @@ func (p *pool) tick(t time.Time, roundsFailing bool) (due [][]byte) {
 			if t.Before(e.forwardAt) {
 				continue
 			}
-			if room -= e.weight(); room < 0 && len(due) > 0 {
+			room -= e.weight()
+			if room < 0 && len(due) > 0 {
 				return due
 			}
 			e.forwardAt = t.Add((resendAfter + transferTime(len(e.entry))) << min(e.resends, maxDoublings))

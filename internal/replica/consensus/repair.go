@@ -23,7 +23,9 @@ func (d *driver) sendStatus(to int) {
 	if v := d.view.Load(); v != nil {
 		s.Voting = true
 		if uint64(v.height) == s.Height+1 {
-			s.Round, s.Step, s.HasBlock = v.round, uint8(v.step), v.hasBlock()
+			s.Round = v.round
+			s.Step = uint8(v.step)
+			s.HasBlock = v.hasBlock()
 		}
 	}
 	d.send(to, encodeStatus(s))
@@ -32,10 +34,13 @@ func (d *driver) sendStatus(to int) {
 func (d *driver) onStatus(from int, s status) {
 	p := &d.known[from]
 	before := p.status
-	p.status, p.height, p.heardAt = s, s.Height, time.Now()
+	p.status = s
+	p.height = s.Height
+	p.heardAt = time.Now()
 	d.peers[from].following.Store(!s.Voting)
 	if s.Echo == d.nonce && (!p.fresh || s.Height < p.lowest) {
-		p.fresh, p.lowest = true, s.Height
+		p.fresh = true
+		p.lowest = s.Height
 	}
 	if s.Nonce != before.Nonce {
 		d.sendStatus(from) // It has just started, and its guard is waiting.

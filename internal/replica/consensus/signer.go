@@ -39,9 +39,9 @@ type position struct {
 
 func positionOf(vote *types.Vote) position {
 	if vote.Type == cmtproto.PrevoteType {
-		return position{vote.Height, vote.Round, stepPrevote}
+		return position{Height: vote.Height, Round: vote.Round, Step: stepPrevote}
 	}
-	return position{vote.Height, vote.Round, stepPrecommit}
+	return position{Height: vote.Height, Round: vote.Round, Step: stepPrecommit}
 }
 
 func (p position) after(q position) bool {
@@ -73,7 +73,9 @@ func openSigner(path string, c *chain, key crypto.Signer) (*signer, error) {
 	}
 	for slot := range int64(2) {
 		if last, votes, ok := s.decode(data[slot*slotSize:][:slotSize]); ok && last.after(s.last) {
-			s.last, s.votes, s.slot = last, votes, 1-slot
+			s.last = last
+			s.votes = votes
+			s.slot = 1 - slot
 		}
 	}
 	// This gives a new file its full size, and syncs what a crash left unsynced.
@@ -158,7 +160,8 @@ func (s *signer) signVote(vote *types.Vote, syncWAL func() error) (err error) {
 		}
 		return errSignedBefore
 	}
-	if vote.Signature, err = s.sign(types.VoteSignBytes(s.chain.id, vote.ToProto())); err != nil {
+	vote.Signature, err = s.sign(types.VoteSignBytes(s.chain.id, vote.ToProto()))
+	if err != nil {
 		return err
 	}
 	// A precommit for a block takes a lock, which only the WAL can bring back.
@@ -168,14 +171,15 @@ func (s *signer) signVote(vote *types.Vote, syncWAL func() error) (err error) {
 			return err
 		}
 	}
-	if s.advance(at, vote); locks && inTurn {
+	s.advance(at, vote)
+	if locks && inTurn {
 		return s.note() // One sync has saved both the lock and the vote.
 	}
 	return s.save()
 }
 
 func (s *signer) signProposal(proposal *cmtproto.Proposal, syncWAL func() error) (err error) {
-	at := position{proposal.Height, proposal.Round, stepProposal}
+	at := position{Height: proposal.Height, Round: proposal.Round, Step: stepProposal}
 	if !at.after(s.last) {
 		return errSignedBefore
 	}
@@ -184,7 +188,8 @@ func (s *signer) signProposal(proposal *cmtproto.Proposal, syncWAL func() error)
 			return err
 		}
 	}
-	if proposal.Signature, err = s.sign(types.ProposalSignBytes(s.chain.id, proposal)); err != nil {
+	proposal.Signature, err = s.sign(types.ProposalSignBytes(s.chain.id, proposal))
+	if err != nil {
 		return err
 	}
 	// The prevote that follows syncs this. A power cut in between can lead to a second

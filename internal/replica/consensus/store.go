@@ -127,7 +127,8 @@ func (s *store) openTail() (err error) {
 	if len(s.segments) == 0 {
 		return nil
 	}
-	if s.tail, err = os.OpenFile(s.path(s.last().first), os.O_WRONLY, 0); err != nil {
+	s.tail, err = os.OpenFile(s.path(s.last().first), os.O_WRONLY, 0)
+	if err != nil {
 		return err
 	}
 	end := s.last().end()
@@ -165,7 +166,8 @@ func (s *store) roll(first uint64) error {
 	if err != nil {
 		return err
 	}
-	if s.tail, err = os.OpenFile(s.path(first), os.O_WRONLY, 0); err != nil {
+	s.tail, err = os.OpenFile(s.path(first), os.O_WRONLY, 0)
+	if err != nil {
 		return err
 	}
 	return disk.SyncDir(s.dir)
@@ -304,7 +306,8 @@ func (s *store) prune(below uint64) error {
 	s.mu.Lock()
 	var gone []*segment
 	for len(s.segments) > 1 && s.segments[0].next() <= below {
-		gone, s.segments = append(gone, s.segments[0]), s.segments[1:]
+		gone = append(gone, s.segments[0])
+		s.segments = s.segments[1:]
 	}
 	s.mu.Unlock()
 	for _, seg := range gone {
@@ -321,7 +324,8 @@ func (s *store) truncate(height uint64) error {
 	defer s.removing.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.recent, s.recentWeight = nil, 0
+	s.recent = nil
+	s.recentWeight = 0
 	if err := s.closeTail(); err != nil {
 		return err
 	}

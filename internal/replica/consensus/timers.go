@@ -189,9 +189,11 @@ type timer struct {
 func (t *timer) schedule(next timeout) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	at := func(t timeout) position { return position{t.Height, t.Round, int32(t.Step)} }
+	at := func(t timeout) position { return position{Height: t.Height, Round: t.Round, Step: int32(t.Step)} }
 	if at(next).after(at(t.latest)) {
-		t.latest, t.started, t.waiting = next, time.Now(), true
+		t.latest = next
+		t.started = time.Now()
+		t.waiting = true
 		t.began(next)
 		t.reviewLocked()
 	}
@@ -236,7 +238,7 @@ func newTicker[T ~timeout](t *timer, _ <-chan T) ticker[T] {
 		}
 		fired <- T(due)
 	}
-	return ticker[T]{t, fired}
+	return ticker[T]{timer: t, fired: fired}
 }
 
 func (t ticker[T]) ScheduleTimeout(next T)  { t.schedule(timeout(next)) }

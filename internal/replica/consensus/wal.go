@@ -103,7 +103,8 @@ func (w *wal) rewrite(after int64, records []consensus.WALMessage) (err error) {
 // begin starts the next height. Until its first sync the file still shows the last.
 func (w *wal) begin(end consensus.EndHeightMessage) error {
 	grown := w.end > maxWAL
-	if w.unsent.Reset(); grown {
+	w.unsent.Reset()
+	if grown {
 		w.unsent = bytes.Buffer{}
 		return errors.Join(w.file.Close(), w.rewrite(end.Height, nil))
 	}

@@ -81,7 +81,8 @@ func split(b []byte) (fields [][]byte, err error) {
 			return nil, errMalformed
 		}
 		end := 4 + int(binary.BigEndian.Uint32(b))
-		fields, b = append(fields, b[4:end:end]), b[end:]
+		fields = append(fields, b[4:end:end])
+		b = b[end:]
 	}
 	return fields, nil
 }
@@ -123,7 +124,12 @@ func blockBytes(parts *types.PartSet) []byte {
 
 func newDecided(block *types.Block, parts *types.PartSet, commit *types.Commit) *decided {
 	record := join(nil, must(commit.ToProto().Marshal()), blockBytes(parts))
-	return &decided{stored{newBlock(block.Height, block.AppHash, block.Txs.ToSliceOfBytes()), record}, block, parts, commit}
+	return &decided{
+		stored: stored{Block: newBlock(block.Height, block.AppHash, block.Txs.ToSliceOfBytes()), record: record},
+		block:  block,
+		parts:  parts,
+		commit: commit,
+	}
 }
 
 // decode makes every check that needs no state but the periods, so that what it returns is safe to
@@ -258,7 +264,7 @@ func (c *chain) decodeProposal(header, data []byte) (proposed, error) {
 	} else if last.Height != 0 || last.Round != 0 || !last.BlockID.IsZero() {
 		err = errMalformed
 	}
-	return proposed{proposal, parts}, err
+	return proposed{proposal: proposal, parts: parts}, err
 }
 
 func decodeBlock(data []byte, id types.BlockID) (*types.Block, *types.PartSet, error) {

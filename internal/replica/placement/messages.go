@@ -37,8 +37,11 @@ func (k Backlog) append(b []byte) []byte {
 
 func readBacklog(r *wire.Reader) Backlog {
 	return Backlog{
-		Rows: r.Uint(), OldestWait: time.Duration(r.UpTo(math.MaxInt64)),
-		RefusedMembers: r.Uint32(), RefusedCalls: r.Uint(), Overloaded: time.Duration(r.UpTo(math.MaxInt64)),
+		Rows:           r.Uint(),
+		OldestWait:     time.Duration(r.UpTo(math.MaxInt64)),
+		RefusedMembers: r.Uint32(),
+		RefusedCalls:   r.Uint(),
+		Overloaded:     time.Duration(r.UpTo(math.MaxInt64)),
 	}
 }
 
@@ -69,10 +72,19 @@ func ReadReport(r *wire.Reader) Report {
 	return Report{
 		Place: readPlace(r),
 		Shards: wire.List(r, 4, func(r *wire.Reader) ShardProgress {
-			return ShardProgress{Shard: int(r.UpTo(protocol.MaxShards - 1)), CaughtUp: r.Bool(), Applied: r.Uint(), Floor: r.Uint(), Closed: r.Uint(), MissingDays: r.Uint32()}
+			return ShardProgress{
+				Shard:       int(r.UpTo(protocol.MaxShards - 1)),
+				CaughtUp:    r.Bool(),
+				Applied:     r.Uint(),
+				Floor:       r.Uint(),
+				Closed:      r.Uint(),
+				MissingDays: r.Uint32(),
+			}
 		}),
-		Seen: r.Uint(), Ordered: wire.List(r, sha256.Size, (*wire.Reader).Hash), Evidence: wire.List(r, 64, protocol.ReadEvidence),
-		Backlog: readBacklog(r),
+		Seen:     r.Uint(),
+		Ordered:  wire.List(r, sha256.Size, (*wire.Reader).Hash),
+		Evidence: wire.List(r, 64, protocol.ReadEvidence),
+		Backlog:  readBacklog(r),
 	}
 }
 
@@ -99,7 +111,13 @@ func (f Briefing) Append(b []byte) []byte {
 
 // ReadBriefing undoes Append.
 func ReadBriefing(r *wire.Reader) Briefing {
-	f := Briefing{Version: r.Uint(), Height: r.Uint(), Closed: r.Uint(), Settled: r.Uint(), Ready: r.Bool()}
+	f := Briefing{
+		Version: r.Uint(),
+		Height:  r.Uint(),
+		Closed:  r.Uint(),
+		Settled: r.Uint(),
+		Ready:   r.Bool(),
+	}
 	for i := range f.Map {
 		f.Map[i] = ReadRoutes(r)
 	}

@@ -69,7 +69,8 @@ func (c *Table) Assign(now time.Time) (routes Routes) {
 		post := Post{Holder: Nobody, Successor: Nobody}
 		for _, w := range workers {
 			if shard, has := w.ShardProgress(shard); has && w.Live(now) {
-				if post.Successor = w.Worker; shard.CaughtUp {
+				post.Successor = w.Worker
+				if shard.CaughtUp {
 					post.Holder = w.Worker
 				}
 			}

@@ -33,7 +33,11 @@ func (p Place) append(b []byte) []byte {
 }
 
 func readPlace(r *wire.Reader) Place {
-	p := Place{int(r.UpTo(MaxWorker)), r.Text(), r.Text()}
+	p := Place{
+		Worker: int(r.UpTo(MaxWorker)),
+		Peer:   r.Text(),
+		API:    r.Text(),
+	}
 	r.Require(p.Worker != 0 && len(p.Peer) <= maxAddress && len(p.API) <= maxAddress)
 	return p
 }
@@ -98,7 +102,11 @@ func ReadRoutes(r *wire.Reader) (routes Routes) {
 		routes.Places = append(routes.Places, readPlace(r))
 	}
 	for range r.UpTo(protocol.MaxShards) {
-		routes.Posts = append(routes.Posts, Post{int(r.Byte()), int(r.Byte()), r.Uint()})
+		routes.Posts = append(routes.Posts, Post{
+			Holder:    int(r.Byte()),
+			Successor: int(r.Byte()),
+			Floor:     r.Uint(),
+		})
 	}
 	return routes
 }

@@ -71,10 +71,13 @@ func (t *Tally) Attested(s protocol.Claim) (protocol.Attestation, bool) {
 
 // Add counts a share that holds in the tally's epoch. It reports whether this one made a quorum.
 func (t *Tally) Add(s protocol.Claim, share protocol.SignatureShare) (completed bool, evidence []protocol.Evidence) {
-	q, signer, v := question(s), int(share.Signer), &vote{s, share.Signature}
+	q := question(s)
+	signer := int(share.Signer)
+	v := &vote{claim: s, signature: share.Signature}
 	b := t.boxes[q]
 	if b == nil {
-		if b = new(box); t.boxes == nil {
+		b = new(box)
+		if t.boxes == nil {
 			t.boxes = map[protocol.Claim]*box{}
 		}
 		t.boxes[q] = b
@@ -150,7 +153,8 @@ func (t *Tally) Against(a protocol.Attestation) (evidence []protocol.Evidence) {
 }
 
 func (t *Tally) remember(signer protocol.NodeID, q protocol.Claim) {
-	if t.recent[signer] = append(t.recent[signer], q); len(t.recent[signer]) > perSigner {
+	t.recent[signer] = append(t.recent[signer], q)
+	if len(t.recent[signer]) > perSigner {
 		t.forgetOldest(signer)
 	}
 }
@@ -159,7 +163,8 @@ func (t *Tally) forgetOldest(signer protocol.NodeID) {
 	q := t.recent[signer][0]
 	b := t.boxes[q]
 	b.votes[signer.Index()] = nil
-	if b.count--; b.count == 0 {
+	b.count--
+	if b.count == 0 {
 		delete(t.boxes, q)
 	}
 	t.recent[signer] = t.recent[signer][1:]

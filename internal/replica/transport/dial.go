@@ -104,7 +104,8 @@ func (d *dialer) connect(old *outbound) *outbound {
 	defer cancel()
 	var recovered, ended <-chan struct{}
 	if old != nil {
-		recovered, ended = old.recovered, old.ctx.Done()
+		recovered = old.recovered
+		ended = old.ctx.Done()
 	}
 	ready, failed := make(chan *outbound), make(chan error)
 	var turn handshakeTurn
@@ -121,7 +122,8 @@ func (d *dialer) connect(old *outbound) *outbound {
 		case <-d.hurry:
 			knock.Reset(0)
 		case <-knock.C:
-			if knock.Reset(wait); !turn.busy() {
+			knock.Reset(wait)
+			if !turn.busy() {
 				wait = min(2*wait, knockAtMost)
 				attempts.Go(func() { d.attempt(ctx, &turn, ready, failed) })
 			}
@@ -136,7 +138,8 @@ func (d *dialer) connect(old *outbound) *outbound {
 			knock.Reset(redialAfter)
 		case next := <-ready:
 			if old != nil {
-				if idle.For(old.ctx, lastChance); old.ctx.Err() == nil && !old.silent() {
+				idle.For(old.ctx, lastChance)
+				if old.ctx.Err() == nil && !old.silent() {
 					next.close(nil)
 					return nil
 				}
@@ -209,7 +212,13 @@ func (d *dialer) handshake(raw net.Conn, secure *tls.Conn, turn *handshakeTurn) 
 	}
 	raw.SetDeadline(time.Now().Add(handshakeTimeout))
 	m := d.peer.transport
-	if err := binary.Write(secure, binary.BigEndian, hello{m.config.Genesis, m.process, d.dials.Add(1), d.lane, uint8(m.config.Worker)}); err != nil {
+	if err := binary.Write(secure, binary.BigEndian, hello{
+		Genesis: m.config.Genesis,
+		Process: m.process,
+		Dial:    d.dials.Add(1),
+		Lane:    d.lane,
+		Worker:  uint8(m.config.Worker),
+	}); err != nil {
 		return err
 	}
 	var genesis [32]byte

@@ -83,7 +83,8 @@ func (m *Transport) admit(raw net.Conn) *inbound {
 	if binary.Read(in.secure, binary.BigEndian, &in.hello) != nil || in.Lane >= lanes {
 		return nil
 	}
-	if in.peer = m.caller(key, int(in.Worker)); in.peer == nil {
+	in.peer = m.caller(key, int(in.Worker))
+	if in.peer == nil {
 		return nil
 	}
 	if _, err := in.secure.Write(m.config.Genesis[:]); err != nil {
@@ -117,11 +118,15 @@ func (l *handshakePool) enter(c net.Conn) {
 	if len(l.waiting) <= maxHandshakes {
 		return
 	}
-	counts, most, victim := map[netip.Addr]int{}, 0, 0
+	counts := map[netip.Addr]int{}
+	most := 0
+	victim := 0
 	for i, c := range slices.Backward(l.waiting) {
 		from := c.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()
-		if counts[from]++; counts[from] >= most {
-			most, victim = counts[from], i
+		counts[from]++
+		if counts[from] >= most {
+			most = counts[from]
+			victim = i
 		}
 	}
 	l.waiting[victim].Close()

@@ -115,7 +115,9 @@ func (o *outbound) drain(send func([]frame) error) error {
 		case <-o.wake:
 		}
 		o.mu.Lock()
-		frames, o.queue = o.queue, frames[:0]
+		spare := frames[:0]
+		frames = o.queue
+		o.queue = spare
 		cost := o.backlog
 		o.mu.Unlock()
 

@@ -80,11 +80,14 @@ func (d *admissionFilter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	v := &visit{admissionFilter: d, connection: r.Context().Value(connectionKey{}).(*connection)}
 	v.place.evict = func() {
 		past := time.Unix(1, 0)
-		_, _ = control.SetReadDeadline(past), control.SetWriteDeadline(past) // they fail only if it has gone
+		// These fail only if the connection has gone.
+		_ = control.SetReadDeadline(past)
+		_ = control.SetWriteDeadline(past)
 	}
 	d.unauthenticated.join(&v.place, v.connection.address, callBytes)
 	defer func() {
-		if d.unauthenticated.leave(&v.place); v.known {
+		d.unauthenticated.leave(&v.place)
+		if v.known {
 			d.members.give(v.member, callBytes+v.size, time.Time{}, time.Time{})
 		}
 		v.responseSent()
@@ -119,7 +122,8 @@ func (v *visit) begin(r *http.Request) (io.Reader, protocol.Reason) {
 	message, limit := head, api.MaxRequestBytes
 	size := r.ContentLength
 	if n >= envelopeSize && (strings.HasPrefix(kind, "application/grpc") || strings.HasPrefix(kind, "application/connect+")) {
-		message, limit = head[envelopeSize:], limit+envelopeSize
+		message = head[envelopeSize:]
+		limit += envelopeSize
 		size = envelopeSize + int64(binary.BigEndian.Uint32(head[1:]))
 	}
 	switch {
@@ -152,7 +156,8 @@ func (v *visit) identify(member string) bool {
 		return true
 	}
 	v.connection.belongsTo(member)
-	if v.known = v.admissionFilter.members.take(member, callBytes+v.size); v.known {
+	v.known = v.admissionFilter.members.take(member, callBytes+v.size)
+	if v.known {
 		v.member = member
 		v.admissionFilter.unauthenticated.leave(&v.place)
 	}

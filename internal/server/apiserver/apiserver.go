@@ -43,8 +43,8 @@ type Cycles func() (closed, settled uint64)
 // Every call passes the filters first.
 func API(n *replica.Node, cycles Cycles, register func(*connect.Server), filters ...connect.ServerInterceptor) {
 	services := connect.NewServer(append(filters, crashOnPanic(n), countCalls(n), withReasons)...)
-	korvanev1connect.RegisterNodeServiceHandler(services, nodeService{n, cycles})
-	korvanev1connect.RegisterRosterServiceHandler(services, rosterService{n.Net()})
+	korvanev1connect.RegisterNodeServiceHandler(services, nodeService{node: n, cycles: cycles})
+	korvanev1connect.RegisterRosterServiceHandler(services, rosterService{net: n.Net()})
 	register(services)
 
 	mux := http.NewServeMux()
@@ -129,7 +129,8 @@ func (s nodeService) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoRe
 	}
 	if info.Signing {
 		info.ClosedCycle, info.SettledCycle = s.cycles()
-		info.DueMs, info.Halted = n.Net().Cutoff(info.SettledCycle+1).UnixMilli(), n.Net().Halted
+		info.DueMs = n.Net().Cutoff(info.SettledCycle + 1).UnixMilli()
+		info.Halted = n.Net().Halted
 	}
 	if info.ClosedCycle > 0 {
 		info.OpenedMs = n.Net().Opened(info.ClosedCycle + 1).UnixMilli()
@@ -138,7 +139,9 @@ func (s nodeService) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoRe
 	info.ClockJumpMs = n.Clock.Jump().Milliseconds()
 	if n.Staffing != nil {
 		staff := n.Staffing()
-		info.Workers, info.SilentWorkers, info.UnservedShards = staff.Workers, staff.Silent, staff.Unserved
+		info.Workers = staff.Workers
+		info.SilentWorkers = staff.Silent
+		info.UnservedShards = staff.Unserved
 		info.StoredCycle = staff.StoredCycle
 		backlog = backlog.Join(staff.Backlog)
 	}

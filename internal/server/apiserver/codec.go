@@ -37,7 +37,7 @@ type codec struct {
 func codecs() []connect.Codec {
 	binary, cores := connectproto.NewBinaryCodec(), NewCores(0.5)
 	binary.UnmarshalOptions.DiscardUnknown = true
-	return []connect.Codec{codec{binary, binaryParts, cores}, codec{connectproto.NewJSONCodec(), jsonParts, cores}}
+	return []connect.Codec{codec{Codec: binary, parts: binaryParts, cores: cores}, codec{Codec: connectproto.NewJSONCodec(), parts: jsonParts, cores: cores}}
 }
 
 // UnmarshalRead implements connect.Codec.
@@ -68,7 +68,8 @@ func binaryParts(data []byte, message any) (parts int) {
 	const transactions, postings = 2, 4
 	_, nested := message.(*pb.PlaceOrdersRequest)
 	eachField(data, func(number protowire.Number, value []byte) bool {
-		if parts++; nested && number == transactions {
+		parts++
+		if nested && number == transactions {
 			eachField(value, func(number protowire.Number, _ []byte) bool {
 				if number == postings {
 					parts++
@@ -93,7 +94,8 @@ func eachField(data []byte, more func(protowire.Number, []byte) bool) {
 			_, _, tag := protowire.ConsumeTag(data)
 			value, _ = protowire.ConsumeBytes(data[tag:])
 		}
-		if data = data[size:]; !more(number, value) {
+		data = data[size:]
+		if !more(number, value) {
 			return
 		}
 	}
@@ -101,7 +103,9 @@ func eachField(data []byte, more func(protowire.Number, []byte) bool) {
 
 // jsonParts counts the objects and arrays of a request, or its values, of which a row has fewer than 16.
 func jsonParts(data []byte, _ any) int {
-	opened, commas, quoted := 0, 0, false
+	opened := 0
+	commas := 0
+	quoted := false
 	for i := 0; i < len(data); i++ {
 		switch c := data[i]; {
 		case c == '"':
@@ -122,7 +126,7 @@ func jsonParts(data []byte, _ any) int {
 // withReasons gives a request that cannot be read a reason code, like any other refusal.
 func withReasons(next connect.ServerFunc) connect.ServerFunc {
 	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
-		return next(ctx, spec, reasoned{stream})
+		return next(ctx, spec, reasoned{ServerStream: stream})
 	}
 }
 

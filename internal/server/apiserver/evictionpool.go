@@ -41,13 +41,17 @@ func (c *evictionPool) join(p *place, name string, weight int) (places int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.remove(p)
-	if p.owner = c.owners[name]; p.owner == nil {
+	p.owner = c.owners[name]
+	if p.owner == nil {
 		p.owner = &owner{name: name}
 		c.owners[name] = p.owner
 	}
-	p.weight, p.element = weight, p.owner.places.PushBack(p)
-	p.owner.weight, places = p.owner.weight+weight, p.owner.places.Len()
-	for c.weight += weight; c.weight > c.limit; {
+	p.weight = weight
+	p.element = p.owner.places.PushBack(p)
+	p.owner.weight += weight
+	places = p.owner.places.Len()
+	c.weight += weight
+	for c.weight > c.limit {
 		var heaviest *owner
 		for _, o := range c.owners {
 			if heaviest == nil || o.weight > heaviest.weight {
@@ -70,7 +74,10 @@ func (c *evictionPool) leave(p *place) {
 func (c *evictionPool) remove(p *place) {
 	if o := p.owner; o != nil {
 		o.places.Remove(p.element)
-		if o.weight, c.weight, p.owner = o.weight-p.weight, c.weight-p.weight, nil; o.weight == 0 {
+		o.weight -= p.weight
+		c.weight -= p.weight
+		p.owner = nil
+		if o.weight == 0 {
 			delete(c.owners, o.name)
 		}
 	}

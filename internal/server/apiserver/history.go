@@ -30,7 +30,11 @@ type AuditLogs func(shard *uint32) *auditlog.Log
 // History serves a node's audit logs to those who run its group.
 func History(n *replica.Node, auditLogs AuditLogs) korvanev1connect.HistoryServiceHandler {
 	runsGroup := func(caller string) bool { return IsOperator(caller) || caller == "" } // An issuer has no name.
-	return &history{n, auditLogs, NewLimiter(n, 2*protocol.Authorities*auditLogCalls*minCost).Share(auditLogCalls * minCost).Only(runsGroup)}
+	return &history{
+		node:      n,
+		auditLogs: auditLogs,
+		limiter:   NewLimiter(n, 2*protocol.Authorities*auditLogCalls*minCost).Share(auditLogCalls * minCost).Only(runsGroup),
+	}
 }
 
 type history struct {
@@ -43,7 +47,8 @@ func (h *history) enter(ctx context.Context, authToken *pb.Pass, shard *uint32) 
 	if leave, err = h.limiter.Enter(ctx, authToken, 0, 0); err != nil {
 		return nil, nil, err
 	}
-	if t = h.auditLogs(shard); t == nil {
+	t = h.auditLogs(shard)
+	if t == nil {
 		leave()
 		return nil, nil, api.Error(protocol.Malformed)
 	}
@@ -81,7 +86,7 @@ func (h *history) ReadTape(ctx context.Context, request *pb.ReadTapeRequest, str
 	if t.Head().AuditRecords < request.Frames {
 		return api.Error(protocol.NotReady)
 	}
-	w := bufio.NewWriterSize(auditLogSender{stream}, auditLogMessage)
+	w := bufio.NewWriterSize(auditLogSender{stream: stream}, auditLogMessage)
 	if err := t.Copy(w, request.Frames, func(hash protocol.Hash) ([]byte, error) { return h.node.Blob(ctx, hash) }); err != nil {
 		return err
 	}

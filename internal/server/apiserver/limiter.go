@@ -183,7 +183,8 @@ func Insist(ctx context.Context, submit func(), await func(context.Context) erro
 		submit()
 		attempt, cancel := context.WithTimeout(ctx, ResubmitInterval)
 		err := await(attempt)
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			return nil
 		}
 	}

@@ -22,13 +22,13 @@ type listener struct {
 }
 
 func newListener(l net.Listener) listener {
-	return listener{l, newEvictionPool(maxMemberConnections), newEvictionPool(maxUnauthenticatedConnections)}
+	return listener{Listener: l, members: newEvictionPool(maxMemberConnections), unauthenticated: newEvictionPool(maxUnauthenticatedConnections)}
 }
 
 // Limit keeps a port with no auth tokens to so many connections, in the same way. A limit that stopped
 // accepting instead would let one unauthenticated client's idle connections keep everybody out.
 func Limit(l net.Listener, connections int) net.Listener {
-	return listener{l, newEvictionPool(0), newEvictionPool(connections)}
+	return listener{Listener: l, members: newEvictionPool(0), unauthenticated: newEvictionPool(connections)}
 }
 
 // A connection knows its place with the listener.

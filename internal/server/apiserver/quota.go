@@ -44,7 +44,8 @@ func (r *quota) take(caller string, rows int) bool {
 	if r.held[caller]+r.unsent[caller]+rows > min(r.share, r.size-r.used-rows) && !r.squeezesIn(caller) {
 		return false
 	}
-	r.held[caller], r.used = r.held[caller]+rows, r.used+rows
+	r.held[caller] += rows
+	r.used += rows
 	return true
 }
 
@@ -74,7 +75,9 @@ func (r *quota) addUnsent(caller string, rows int) {
 func (r *quota) give(caller string, rows int, taken, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.held[caller], r.used = r.held[caller]-rows, r.used-rows; r.held[caller] == 0 {
+	r.held[caller] -= rows
+	r.used -= rows
+	if r.held[caller] == 0 {
 		delete(r.held, caller)
 	}
 	switch {
@@ -83,6 +86,7 @@ func (r *quota) give(caller string, rows int, taken, now time.Time) {
 		r.size = min(r.size+rows, r.full)
 	case taken.After(r.halvedAt):
 		// What counts is what was in the quota, which may be far less than its size.
-		r.size, r.halvedAt = max(min(r.size/2, r.used+rows), r.full/maxShrink), now
+		r.size = max(min(r.size/2, r.used+rows), r.full/maxShrink)
+		r.halvedAt = now
 	}
 }

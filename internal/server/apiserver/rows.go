@@ -109,7 +109,8 @@ func Decide[R Row, M Governed[Out], Out any](ctx context.Context, n *replica.Nod
 					if len(open) == 0 {
 						break
 					}
-					if results[open[0]], _ = follow(m, open[0]); results[open[0]] == nil {
+					results[open[0]], _ = follow(m, open[0])
+					if results[open[0]] == nil {
 						return false
 					}
 					open = open[1:]

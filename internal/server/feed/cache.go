@@ -71,7 +71,9 @@ func (e *entry) use(ctx context.Context, work func(*index) error) error {
 
 func (e *entry) reweigh(w weight) {
 	total := &e.cache.total
-	total.memory, total.disk, e.weight = total.memory+w.memory-e.weight.memory, total.disk+w.disk-e.weight.disk, w
+	total.memory = total.memory + w.memory - e.weight.memory
+	total.disk = total.disk + w.disk - e.weight.disk
+	e.weight = w
 }
 
 func (e *entry) release() {
@@ -79,7 +81,8 @@ func (e *entry) release() {
 	least := c.least()
 	var dropped []*entry
 	c.mu.Lock()
-	if e.users--; e.users == 0 {
+	e.users--
+	if e.users == 0 {
 		e.place = c.idle.PushFront(e)
 	}
 	for c.idle.Len() > least && (c.total.memory > c.limit.memory || c.total.disk > c.limit.disk) {

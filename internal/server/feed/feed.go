@@ -209,13 +209,15 @@ func (r *reading) decided(ctx context.Context, wanted func(*Row, council.Status)
 func (r *reading) visit(ctx context.Context, first, through uint64, judge func(*Row) (council.Status, bool)) error {
 	next := &r.page.Next
 	if next.First != first {
-		next.First, next.Row = first, 0
+		next.First = first
+		next.Row = 0
 	}
 	return r.rowsOf(ctx, first, through, r.member, next.Row, func(row *Row) bool {
 		if status, wanted := judge(row); wanted {
-			r.page.Outcomes = append(r.page.Outcomes, Outcome{*row, status})
+			r.page.Outcomes = append(r.page.Outcomes, Outcome{Row: *row, Status: status})
 		}
-		next.Row, r.rows = row.Position+1, r.rows+1
+		next.Row = row.Position + 1
+		r.rows++
 		return !r.full()
 	})
 }

@@ -89,11 +89,14 @@ func (x *index) add(net *protocol.Network, number uint64, filing intake.Filing, 
 				s = new(shelf)
 				x.members[party] = s
 			}
-			s.tail, s.tailRows = wire.AppendBytes(s.tail, row), s.tailRows+1
+			s.tail = wire.AppendBytes(s.tail, row)
+			s.tailRows++
 		}
-		at, x.unsent = at+1, x.unsent+2*int64(len(row)+1)
+		at++
+		x.unsent += 2 * int64(len(row)+1)
 	}
-	x.shard, x.last = filing.First.Shard, number
+	x.shard = filing.First.Shard
+	x.last = number
 	return nil
 }
 
@@ -108,14 +111,17 @@ func (x *index) spill(dir string) (err error) {
 	if err != nil {
 		return err
 	}
-	x.path, x.unsent = file.Name(), 0
+	x.path = file.Name()
+	x.unsent = 0
 	w := bufio.NewWriterSize(file, 256<<10)
 	for _, s := range x.members {
 		if s.tailRows > 0 {
 			_, _ = w.Write(s.tail) // Flush reports it.
-			s.segments = append(s.segments, segment{x.written, uint32(len(s.tail)), s.tailRows, crc32.ChecksumIEEE(s.tail)})
-			x.written, x.segments = x.written+int64(len(s.tail)), x.segments+1
-			s.tail, s.tailRows = nil, 0
+			s.segments = append(s.segments, segment{offset: x.written, size: uint32(len(s.tail)), rows: s.tailRows, sum: crc32.ChecksumIEEE(s.tail)})
+			x.written += int64(len(s.tail))
+			x.segments++
+			s.tail = nil
+			s.tailRows = 0
 		}
 	}
 	return errors.Join(w.Flush(), file.Close())
@@ -165,7 +171,9 @@ func (f *Feed) rowsOf(ctx context.Context, cycle, through uint64, member protoco
 			if own := x.members[member]; own != nil {
 				s.shelf = *own
 			}
-			s.path, s.row.Ref, ready = x.path, intake.Ref{Cycle: cycle, Shard: x.shard}, true
+			s.path = x.path
+			s.row.Ref = intake.Ref{Cycle: cycle, Shard: x.shard}
+			ready = true
 			return nil
 		}); err != nil {
 			return err
@@ -236,14 +244,18 @@ func (s *scan) rows(data []byte) (more bool) {
 	for ; len(data) > 0; s.row.Position++ {
 		size, n := binary.Uvarint(data)
 		encoded := data[n : n+int(size)]
-		if data = data[n+int(size):]; s.row.Position < s.from {
+		data = data[n+int(size):]
+		if s.row.Position < s.from {
 			continue
 		}
 		r, row := wire.NewReader(encoded), &s.row
 		if r.Uint() > s.through {
 			return false
 		}
-		row.Ref.Index, row.TradeDate, row.TradeID, row.Terms = r.Uint32(), protocol.Date(r.Uint32()), r.Text(), intake.ReadTerms(r)
+		row.Ref.Index = r.Uint32()
+		row.TradeDate = protocol.Date(r.Uint32())
+		row.TradeID = r.Text()
+		row.Terms = intake.ReadTerms(r)
 		if !s.visit(row) {
 			return false
 		}

@@ -19,8 +19,11 @@ type progress struct {
 func (p *progress) observe(l *ledger.Ledger, now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.settled = l.Settled(); p.pending != l.Pending() {
-		if p.pending, p.lockedSince = l.Pending(), (time.Time{}); p.pending != (protocol.Hash{}) {
+	p.settled = l.Settled()
+	if p.pending != l.Pending() {
+		p.pending = l.Pending()
+		p.lockedSince = (time.Time{})
+		if p.pending != (protocol.Hash{}) {
 			p.lockedSince = now
 		}
 	}

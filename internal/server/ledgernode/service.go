@@ -158,8 +158,10 @@ func (s *service) WatchVerdicts(ctx context.Context, request *pb.WatchVerdictsRe
 		}); err != nil {
 			return err
 		}
-		if attempt++; applied.Verdict == protocol.Commit {
-			cycle, attempt = cycle+1, 1
+		attempt++
+		if applied.Verdict == protocol.Commit {
+			cycle++
+			attempt = 1
 		}
 	}
 }

@@ -58,7 +58,7 @@ func (s *statements) read(ctx context.Context, authToken *pb.Pass, cycle uint64,
 // inTurns lets other members read between any two of the records that work reads, since a
 // member can make its own history as long as it likes. After an error, the work is worthless.
 func inTurns(ctx context.Context, cores *apiserver.Cores, member string, history machine.Records, work func(machine.Records)) error {
-	return cores.Stretch(ctx, member, func(pause func() bool) { work(pausing{history, pause}) })
+	return cores.Stretch(ctx, member, func(pause func() bool) { work(pausing{Records: history, pause: pause}) })
 }
 
 // pausing records all seem to be missing once their reader has gone.
@@ -87,7 +87,8 @@ func (s *statements) GetMovements(ctx context.Context, request *pb.GetMovementsR
 	response := new(pb.GetMovementsResponse)
 	return response, s.read(ctx, request.Pass, request.ToCycle, s.timed, func(records machine.Records, net *protocol.Network, member protocol.Member) {
 		entries, next := ledger.Entries(records, member, ledger.Place{Cycle: request.Cycle, Step: request.Step}, request.ToCycle)
-		response.NextCycle, response.NextStep = next.Cycle, next.Step
+		response.NextCycle = next.Cycle
+		response.NextStep = next.Step
 		var height uint64
 		var applied int64
 		for _, e := range entries {

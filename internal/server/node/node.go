@@ -93,7 +93,8 @@ func (p Process) Run(ctx context.Context) error {
 	if err := replica.AwaitSeat(ctx, c, log); err != nil {
 		return nil // It was told to stop.
 	}
-	if options.Links, err = replica.Connect(c, log); err != nil {
+	options.Links, err = replica.Connect(c, log)
+	if err != nil {
 		return err
 	}
 	if p.Adjust != nil {

@@ -24,7 +24,8 @@ func OpenFile(path string) (*File, []Times) {
 		for line := range bytes.Lines(data) {
 			var t Times
 			if json.Unmarshal(line, &t) == nil && len(t.Attempts) > 0 {
-				all, f.lines = append(all, t), f.lines+1
+				all = append(all, t)
+				f.lines++
 			}
 		}
 	}
@@ -33,8 +34,10 @@ func OpenFile(path string) (*File, []Times) {
 
 // Append adds a timeline.
 func (f *File) Append(t Times) error {
-	if f.lines++; f.lines > Kept {
-		if f.lines = 1; os.Rename(f.path, f.path+".old") != nil {
+	f.lines++
+	if f.lines > Kept {
+		f.lines = 1
+		if os.Rename(f.path, f.path+".old") != nil {
 			_ = os.Remove(f.path) // It must not grow for ever.
 		}
 	}

@@ -92,7 +92,7 @@ func (r *Recorder) Saw(slot protocol.Slot, now time.Time) {
 		seen = &r.receipts[slot.Stream][slot.Number%recent]
 	}
 	if seen.number != slot.Number {
-		*seen = sighting{slot.Number, Millis(now)}
+		*seen = sighting{number: slot.Number, at: Millis(now)}
 	}
 }
 
@@ -109,13 +109,15 @@ func (r *Recorder) Observe(o council.Overview, now time.Time, live bool) (finish
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	before, at := r.overview, 0.0
-	if r.overview = o; live {
+	r.overview = o
+	if live {
 		at = Millis(now)
 	}
 	if o.Settled != before.Settled || o.Attempt != before.Attempt {
 		if before.Attempt != 0 {
 			p := r.open[len(r.open)-1]
-			p.attempt().Decided, p.commits = at, o.Settled > before.Settled
+			p.attempt().Decided = at
+			p.commits = o.Settled > before.Settled
 			for _, ledger := range protocol.Ledgers {
 				p.attempt().Ledgers[ledger].Certificate = o.Ledgers[ledger].Issued
 			}
@@ -137,7 +139,8 @@ func (r *Recorder) Observe(o council.Overview, now time.Time, live bool) (finish
 			over = over && l.Certificate != 0 && l.Certificate <= received
 		}
 		if over && p.commits {
-			if r.final = p.times.Cycle; live {
+			r.final = p.times.Cycle
+			if live {
 				finished = append(finished, r.final)
 			}
 		}
@@ -150,7 +153,9 @@ func (r *Recorder) Observe(o council.Overview, now time.Time, live bool) (finish
 func (r *Recorder) Restart(o council.Overview, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.overview, r.open, r.final = o, nil, o.Settled
+	r.overview = o
+	r.open = nil
+	r.final = o.Settled
 	r.begin(now, 0)
 }
 
@@ -208,7 +213,7 @@ func (r *Recorder) Times(cycle uint64, complete func(*Attempt)) Times {
 	for i := range times.Attempts {
 		complete(&times.Attempts[i])
 	}
-	return Times{cycle, times.Cut, slices.Clone(times.Attempts)}
+	return Times{Cycle: cycle, Cut: times.Cut, Attempts: slices.Clone(times.Attempts)}
 }
 
 // Finality returns how long after its cut-off both ledgers had applied a cycle, if that is known.

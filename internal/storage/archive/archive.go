@@ -141,8 +141,9 @@ func (a *Archive) OpenSize() int {
 func (a *Archive) Seal() *Sealed {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	s := &Sealed{a.open, &a.Series}
-	a.open, a.sealed = new(table), append(a.sealed, s)
+	s := &Sealed{table: a.open, series: &a.Series}
+	a.open = new(table)
+	a.sealed = append(a.sealed, s)
 	return s
 }
 
@@ -157,7 +158,8 @@ func (a *Archive) Release(s *Sealed) {
 func (a *Archive) DropUnindexed() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.open, a.sealed = new(table), nil
+	a.open = new(table)
+	a.sealed = nil
 }
 
 // Close releases the directory. Readers must have stopped: a later Get is fatal.

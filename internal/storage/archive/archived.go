@@ -105,7 +105,8 @@ func (f *few[T]) get(hash Hash, load func() (T, error)) (T, error) {
 		f.held = slices.Delete(f.held, i, i+1)
 	} else {
 		var err error
-		if first.value, err = load(); err != nil {
+		first.value, err = load()
+		if err != nil {
 			return first.value, err
 		}
 	}

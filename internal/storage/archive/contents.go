@@ -58,9 +58,19 @@ func (c Contents) Append(b []byte) []byte {
 // ReadContents undoes Append.
 func ReadContents(r *wire.Reader) Contents {
 	past := wire.List(r, hashSize, func(r *wire.Reader) Shelf {
-		return Shelf{r.Uint32(), r.Hash(), int(r.Uint32()), int(r.Uint32()), readRanges(r)}
+		return Shelf{
+			Date:    r.Uint32(),
+			Hash:    r.Hash(),
+			lasting: int(r.Uint32()),
+			serial:  int(r.Uint32()),
+			ranges:  readRanges(r),
+		}
 	})
-	return Contents{past, readDay(r), r.Uint32()}
+	return Contents{
+		Past:  past,
+		Today: readDay(r),
+		From:  r.Uint32(),
+	}
 }
 
 func (d Day) append(b []byte) []byte {
@@ -69,9 +79,16 @@ func (d Day) append(b []byte) []byte {
 }
 
 func readDay(r *wire.Reader) Day {
-	return Day{r.Uint32(), wire.List(r, hashSize, (*wire.Reader).Hash), wire.List(r, hashSize, func(r *wire.Reader) Volume {
-		return Volume{r.Hash(), readRanges(r)}
-	})}
+	return Day{
+		Date:    r.Uint32(),
+		Lasting: wire.List(r, hashSize, (*wire.Reader).Hash),
+		Serial: wire.List(r, hashSize, func(r *wire.Reader) Volume {
+			return Volume{
+				Hash:   r.Hash(),
+				ranges: readRanges(r),
+			}
+		}),
+	}
 }
 
 // SerialHashes returns the hashes of the day's serial volumes.
@@ -131,14 +148,15 @@ func (c Contents) Extend(sealed *Sealed, today, from uint32, put func(...[]byte)
 	if turned {
 		shelf := c.Today.shelf()
 		shelf.Hash = hashes[len(hashes)-1]
-		c.Past, c.Today = append(slices.Clip(c.Past), shelf), Day{}
+		c.Past = append(slices.Clip(c.Past), shelf)
+		c.Today = Day{}
 	}
 	c.Today.Date = max(c.Today.Date, today)
 	c.From = min(max(c.From, from), c.Today.Date)
 	c.Today.Lasting = slices.Concat(c.Today.Lasting, hashes[:len(lasting)])
 	c.Today.Serial = slices.Clip(c.Today.Serial)
 	for i, volume := range serial {
-		c.Today.Serial = append(c.Today.Serial, Volume{hashes[len(lasting)+i], sealed.series.rangesOf(volume)})
+		c.Today.Serial = append(c.Today.Serial, Volume{Hash: hashes[len(lasting)+i], ranges: sealed.series.rangesOf(volume)})
 	}
 	return c, nil
 }
@@ -162,14 +180,14 @@ func (s *Series) place(key []byte) (p place, serial bool) {
 	length := min(int(s[key[0]]), len(key))
 	copy(padded[:4], key[:length])
 	copy(padded[4:], key[length:])
-	return place{binary.BigEndian.Uint32(padded[:]), binary.BigEndian.Uint64(padded[4:])}, true
+	return place{series: binary.BigEndian.Uint32(padded[:]), number: binary.BigEndian.Uint64(padded[4:])}, true
 }
 
 func (s *Series) rangesOf(volume []byte) (all ranges) {
 	_, records, _ := split(volume)
 	for key, _, rest, ok := index.Cut(records); ok; key, _, rest, ok = index.Cut(rest) {
 		p, _ := s.place(key)
-		all.join(span{p.series, p.number, p.number})
+		all.join(span{series: p.series, low: p.number, high: p.number})
 	}
 	return all
 }
@@ -194,7 +212,8 @@ func (all *ranges) join(more ...span) {
 			*all = slices.Insert(*all, i, s)
 		}
 		old := &(*all)[i]
-		old.low, old.high = min(old.low, s.low), max(old.high, s.high)
+		old.low = min(old.low, s.low)
+		old.high = max(old.high, s.high)
 	}
 }
 
@@ -206,7 +225,8 @@ func (all ranges) append(b []byte) []byte {
 
 func readRanges(r *wire.Reader) ranges {
 	return wire.List(r, 3, func(r *wire.Reader) span {
-		series, low := r.Uint32(), r.Uint()
-		return span{series, low, low + r.Uint()}
+		series := r.Uint32()
+		low := r.Uint()
+		return span{series: series, low: low, high: low + r.Uint()}
 	})
 }

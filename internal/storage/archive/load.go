@@ -36,7 +36,8 @@ func (a *Archive) dayDir(date uint32) string {
 }
 
 func (a *Archive) openIndexes() (err error) {
-	if a.lasting, err = index.Open(filepath.Join(a.dir, lastingName), a.fatal); err != nil {
+	a.lasting, err = index.Open(filepath.Join(a.dir, lastingName), a.fatal)
+	if err != nil {
 		return err
 	}
 	folders, err := os.ReadDir(a.dir)
@@ -78,7 +79,8 @@ func (a *Archive) Lacks(c Contents, fetch Fetch) (lasting []Hash, serial map[uin
 	skip, serial := usable(a.lasting, total), map[uint32][]Hash{}
 	for _, s := range days {
 		hasLasting, hasSerial := min(skip, s.lasting), s.serial
-		if skip -= hasLasting; s.Date >= c.From {
+		skip -= hasLasting
+		if s.Date >= c.From {
 			hasSerial = usable(a.days[s.Date], s.serial)
 		}
 		if hasLasting == s.lasting && hasSerial == s.serial {
@@ -88,7 +90,8 @@ func (a *Archive) Lacks(c Contents, fetch Fetch) (lasting []Hash, serial map[uin
 		if err != nil {
 			return nil, nil, err
 		}
-		lasting, serial[s.Date] = append(lasting, day.Lasting[hasLasting:]...), day.SerialHashes()[hasSerial:]
+		lasting = append(lasting, day.Lasting[hasLasting:]...)
+		serial[s.Date] = day.SerialHashes()[hasSerial:]
 	}
 	return lasting, serial, nil
 }
@@ -101,9 +104,12 @@ func (a *Archive) Load(c Contents, fetch Fetch) (archivedAt time.Time, _ error) 
 	if err != nil {
 		return archivedAt, err
 	}
-	next, total, unwanted := view{archived: &archived{fetch: fetch, recent: &a.recent}}, 0, maps.Clone(a.days)
+	next := view{archived: &archived{fetch: fetch, recent: &a.recent}}
+	total := 0
+	unwanted := maps.Clone(a.days)
 	for _, s := range c.Days() {
-		if total += s.lasting; s.Date < c.From {
+		total += s.lasting
+		if s.Date < c.From {
 			next.archived.add(s)
 		} else if s.serial > 0 {
 			x, err := a.dayIndex(s.Date)
@@ -113,7 +119,7 @@ func (a *Archive) Load(c Contents, fetch Fetch) (archivedAt time.Time, _ error) 
 			if err != nil {
 				return archivedAt, fmt.Errorf("archive: day %d: %w", s.Date, err)
 			}
-			next.days = slices.Insert(next.days, 0, indexedDay{s.ranges, x})
+			next.days = slices.Insert(next.days, 0, indexedDay{ranges: s.ranges, index: x})
 			delete(unwanted, s.Date)
 		}
 	}
@@ -165,11 +171,14 @@ func fill(x *index.Index, total int, lacking []Hash, fetch Fetch) error {
 		if err != nil {
 			return err
 		}
-		if batches, size = append(batches, records), size+len(records); size >= indexBytes || i == len(lacking)-1 {
+		batches = append(batches, records)
+		size += len(records)
+		if size >= indexBytes || i == len(lacking)-1 {
 			if err := x.Add(x.Count(), x.Count()+len(batches), batches...); err != nil {
 				return err
 			}
-			batches, size = nil, 0
+			batches = nil
+			size = 0
 		}
 	}
 	return nil

@@ -69,7 +69,7 @@ func (t *table) put(key, value []byte) {
 		t.chunks = append(t.chunks, make([]byte, 0, max(need, min(t.size, chunkSize))))
 		last++
 	}
-	t.place(slot{hash, uint32(last), uint32(len(t.chunks[last]))})
+	t.place(slot{hash: hash, chunk: uint32(last), offset: uint32(len(t.chunks[last]))})
 	t.chunks[last] = index.Append(t.chunks[last], key, value)
 	t.count++
 	t.size += len(key) + len(value)

@@ -41,7 +41,7 @@ func (s *Sealed) Volumes() (lasting, serial [][]byte) {
 	for _, chunk := range s.table.chunks {
 		for len(chunk) > 0 {
 			key, _, rest, _ := index.Cut(chunk)
-			e := entry{key, chunk[:len(chunk)-len(rest)]}
+			e := entry{key: key, record: chunk[:len(chunk)-len(rest)]}
 			if _, serial := s.series.place(key); serial {
 				many = append(many, e)
 			} else {
@@ -66,7 +66,8 @@ func bind(kept []Hash, entries []entry) [][]byte {
 			if next > volumeSize && size > headerSize {
 				break
 			}
-			size, records = next, records+1
+			size = next
+			records++
 		}
 		volume := binary.BigEndian.AppendUint32(append(make([]byte, 0, size), magic...), uint32(hashes))
 		for _, hash := range kept[:hashes] {
@@ -75,7 +76,9 @@ func bind(kept []Hash, entries []entry) [][]byte {
 		for _, e := range entries[:records] {
 			volume = append(volume, e.record...)
 		}
-		volumes, kept, entries = append(volumes, volume), kept[hashes:], entries[records:]
+		volumes = append(volumes, volume)
+		kept = kept[hashes:]
+		entries = entries[records:]
 	}
 	return volumes
 }
@@ -105,7 +108,8 @@ func split(volume []byte) (kept [][32]byte, records []byte, err error) {
 	}
 	kept = make([][hashSize]byte, count)
 	for i := range kept {
-		kept[i], rest = [hashSize]byte(rest), rest[hashSize:]
+		kept[i] = [hashSize]byte(rest)
+		rest = rest[hashSize:]
 		if i > 0 && bytes.Compare(kept[i-1][:], kept[i][:]) >= 0 {
 			return nil, nil, errors.New("kept hashes out of order")
 		}

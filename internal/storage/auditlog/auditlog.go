@@ -35,7 +35,7 @@ func (h Head) next(auditRecord []byte) Head {
 	sum := sha256.New()
 	sum.Write(h.Chain[:])
 	sum.Write(auditRecord)
-	return Head{h.AuditRecords + 1, protocol.Hash(sum.Sum(nil))}
+	return Head{AuditRecords: h.AuditRecords + 1, Chain: protocol.Hash(sum.Sum(nil))}
 }
 
 // Append appends the head's encoding.
@@ -44,7 +44,12 @@ func (h Head) Append(b []byte) []byte {
 }
 
 // ReadHead undoes Append.
-func ReadHead(r *wire.Reader) Head { return Head{r.Uint(), r.Hash()} }
+func ReadHead(r *wire.Reader) Head {
+	return Head{
+		AuditRecords: r.Uint(),
+		Chain:        r.Hash(),
+	}
+}
 
 // An auditRecord is the entries of one block as the log had them, and the blobs that they name.
 type auditRecord struct {
@@ -60,7 +65,12 @@ func (f auditRecord) append(b []byte) []byte {
 }
 
 func readAuditRecord(r *wire.Reader) auditRecord {
-	return auditRecord{r.Uint(), r.Uint32(), machine.ReadItems(r), wire.List(r, sha256.Size, (*wire.Reader).Hash)}
+	return auditRecord{
+		height:  r.Uint(),
+		epoch:   r.Uint32(),
+		entries: machine.ReadItems(r),
+		blobs:   wire.List(r, sha256.Size, (*wire.Reader).Hash),
+	}
 }
 
 func auditRecordKey(number uint64) []byte {
@@ -121,5 +131,5 @@ func (t *Log) HeadAt(auditRecords uint64) (Head, bool) {
 	if !ok {
 		return Head{}, false
 	}
-	return Head{auditRecords, protocol.Hash(record[len(record)-sha256.Size:])}, true
+	return Head{AuditRecords: auditRecords, Chain: protocol.Hash(record[len(record)-sha256.Size:])}, true
 }

@@ -32,13 +32,13 @@ type Name struct {
 }
 
 // Council names the audit log of the council itself.
-var Council = Name{protocol.Council, "council"}
+var Council = Name{Group: protocol.Council, StateMachine: "council"}
 
 // Shard names the audit log of a shard of intake.
-func Shard(i int) Name { return Name{protocol.Council, fmt.Sprint("shard-", i)} }
+func Shard(i int) Name { return Name{Group: protocol.Council, StateMachine: fmt.Sprint("shard-", i)} }
 
 // Ledger names the audit log of a ledger.
-func Ledger(g protocol.Group) Name { return Name{g, "ledger"} }
+func Ledger(g protocol.Group) Name { return Name{Group: g, StateMachine: "ledger"} }
 
 // Names lists a group's audit logs. The council's own comes before those of its shards.
 func Names(net *protocol.Network, g protocol.Group) []Name {
@@ -249,8 +249,10 @@ func (r *Reader) Next() (*Block, error) {
 		if sha256.Sum256(blob) != hash {
 			return nil, fmt.Errorf("blob %x does not match its hash", hash)
 		}
-		b.blobs, b.Size = append(b.blobs, blob), b.Size+4+len(blob)
+		b.blobs = append(b.blobs, blob)
+		b.Size = b.Size + 4 + len(blob)
 	}
-	r.head, r.height = head, f.height
+	r.head = head
+	r.height = f.height
 	return b, nil
 }

@@ -73,7 +73,8 @@ func Open(dir string) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{lock: lock}
-	if s.large, err = openLargeFiles(filepath.Join(dir, "large"), &s.failure); err == nil {
+	s.large, err = openLargeFiles(filepath.Join(dir, "large"), &s.failure)
+	if err == nil {
 		s.segments, err = openSegments(filepath.Join(dir, "segments"), filepath.Join(dir, "index"), &s.failure)
 	}
 	if err != nil {
@@ -114,7 +115,7 @@ func (s *Store) Put(data ...[]byte) ([][32]byte, error) {
 				return nil, err
 			}
 		} else if stored, ok := s.segments.read(hash); !ok || !bytes.Equal(stored, data[i]) {
-			fresh = append(fresh, entry{hash, data[i]})
+			fresh = append(fresh, entry{hash: hash, data: data[i]})
 		}
 	}
 	if err := s.segments.append(fresh); err != nil {

@@ -36,7 +36,8 @@ func (c *cache) add(e entry) {
 	if c.blobs == nil {
 		c.blobs = make(map[[32]byte][]byte)
 	}
-	c.blobs[e.hash], c.order = data[:len(data):len(data)], append(c.order, e.hash)
+	c.blobs[e.hash] = data[:len(data):len(data)]
+	c.order = append(c.order, e.hash)
 	c.size += len(data) + cacheOverhead
 	for c.size > cacheSize {
 		c.size -= len(c.blobs[c.order[0]]) + cacheOverhead

@@ -65,7 +65,8 @@ func (c *catalogue) catchUp(end int) error {
 			if err := c.index.Add(first, number, found.batch()); err != nil {
 				return err
 			}
-			first, found = number, make(locations)
+			first = number
+			found = make(locations)
 		}
 		if err := s.recover(c.dir, found); err != nil {
 			return err

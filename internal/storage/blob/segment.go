@@ -50,7 +50,7 @@ func listSegments(dir string) ([]segment, error) {
 
 // locate says where a blob is if its record starts at the given offset.
 func (s segment) locate(at int, data []byte) location {
-	return location{s, uint32(at + headerSize), uint32(len(data))}
+	return location{segment: s, offset: uint32(at + headerSize), size: uint32(len(data))}
 }
 
 // appendRecord adds a record that will start at the given offset in the file.
@@ -63,11 +63,12 @@ func (s segment) scan(contents []byte, found locations) {
 	mark := binary.BigEndian.AppendUint64(nil, s.mark)
 	for at := 0; ; {
 		skip := bytes.Index(contents[at:], mark)
-		if at += skip; skip < 0 || len(contents)-at < headerSize {
+		at += skip
+		if skip < 0 || len(contents)-at < headerSize {
 			return
 		}
 		header, rest := contents[at:at+headerSize], contents[at+headerSize:]
-		l := location{s, binary.BigEndian.Uint32(header[markSize:]), binary.BigEndian.Uint32(header[markSize+4:])}
+		l := location{segment: s, offset: binary.BigEndian.Uint32(header[markSize:]), size: binary.BigEndian.Uint32(header[markSize+4:])}
 		hash := [32]byte(header[markSize+8:])
 		if int(l.offset) != at+headerSize || int(l.size) > min(len(rest), smallSize) || sha256.Sum256(rest[:l.size]) != hash {
 			at++
@@ -133,8 +134,8 @@ func decodeLocation(b []byte) (location, bool) {
 	if len(b) != locationSize {
 		return location{}, false
 	}
-	s := segment{binary.BigEndian.Uint32(b), binary.BigEndian.Uint64(b[4:])}
-	l := location{s, binary.BigEndian.Uint32(b[12:]), binary.BigEndian.Uint32(b[16:])}
+	s := segment{number: binary.BigEndian.Uint32(b), mark: binary.BigEndian.Uint64(b[4:])}
+	l := location{segment: s, offset: binary.BigEndian.Uint32(b[12:]), size: binary.BigEndian.Uint32(b[16:])}
 	return l, l.size <= smallSize
 }
 

@@ -69,7 +69,8 @@ func (s *segments) read(hash [32]byte) ([]byte, bool) {
 	}
 	s.mu.RUnlock()
 	if !ok {
-		if l, ok = s.catalogue.find(hash); !ok {
+		l, ok = s.catalogue.find(hash)
+		if !ok {
 			return nil, false
 		}
 	}
@@ -84,7 +85,7 @@ func (s *segments) append(entries []entry) error {
 		for ; n < len(entries) && size < roundSize; n++ {
 			size += headerSize + len(entries[n].data)
 		}
-		r := request{entries[:n], size, make(chan error, 1)}
+		r := request{entries: entries[:n], size: size, done: make(chan error, 1)}
 		s.requests <- r
 		if err := <-r.done; err != nil {
 			return err
@@ -113,7 +114,8 @@ func (s *segments) gather(first request) []request {
 	for size := first.size; size < roundSize; {
 		select {
 		case r := <-s.requests:
-			round, size = append(round, r), size+r.size
+			round = append(round, r)
+			size += r.size
 		default:
 			return round
 		}
@@ -164,7 +166,7 @@ func (s *segments) roll() error {
 	if err := s.failure.err(); err != nil {
 		return err
 	}
-	next := segment{s.next, rand.Uint64()}
+	next := segment{number: s.next, mark: rand.Uint64()}
 	file, err := os.OpenFile(filepath.Join(s.dir, next.name()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
@@ -172,10 +174,16 @@ func (s *segments) roll() error {
 	if err := disk.SyncDir(s.dir); err != nil {
 		return errors.Join(err, file.Close())
 	}
-	lastFile, last, blobs := s.file, s.active, s.current
-	s.file, s.active, s.next, s.size = file, next, s.next+1, 0
+	lastFile := s.file
+	last := s.active
+	blobs := s.current
+	s.file = file
+	s.active = next
+	s.next++
+	s.size = 0
 	s.mu.Lock()
-	s.finished, s.current = blobs, make(locations)
+	s.finished = blobs
+	s.current = make(locations)
 	s.mu.Unlock()
 	if lastFile == nil {
 		return nil

@@ -78,7 +78,7 @@ func Lock(dir string) (io.Closer, error) {
 		}
 		return nil, errors.Join(fmt.Errorf("lock %s: %w", dir, err), f.Close())
 	}
-	return lock{f}, nil
+	return lock{dir: f}, nil
 }
 
 type lock struct{ dir *os.File }

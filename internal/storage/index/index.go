@@ -183,17 +183,18 @@ func (x *Index) Add(first, end int, batches ...[]byte) error {
 		}
 		keys += int64(n)
 		sources[i] = func() (block []byte, _ error) {
-			block, batch = batch, nil
+			block = batch
+			batch = nil
 			return block, nil
 		}
 	}
 
 	x.writing.Lock()
 	defer x.writing.Unlock()
-	if err := x.admit(span{first, end}); err != nil {
+	if err := x.admit(span{first: first, end: end}); err != nil {
 		return err
 	}
-	added, err := writeRun(x.ctx, x.dir, span{first, end}, keys, sources)
+	added, err := writeRun(x.ctx, x.dir, span{first: first, end: end}, keys, sources)
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if err != nil {
@@ -261,11 +262,13 @@ func (x *Index) merge(ctx context.Context, inputs []*run) error {
 	leisurely := func(next source) source {
 		return func() ([]byte, error) {
 			block, err := next()
-			if read += len(block); read >= disk.PaceSize {
+			read += len(block)
+			if read >= disk.PaceSize {
 				x.mu.RLock()
 				hurry := len(x.runs) >= hurryAtRuns
 				x.mu.RUnlock()
-				if read = 0; !hurry {
+				read = 0
+				if !hurry {
 					time.Sleep(time.Second * disk.PaceSize / mergeBytesPerSecond)
 				}
 			}
@@ -278,7 +281,7 @@ func (x *Index) merge(ctx context.Context, inputs []*run) error {
 		keys += r.trailer.Keys
 		sources = append(sources, leisurely(r.blocks()))
 	}
-	output, err := writeRun(ctx, x.dir, span{inputs[0].first, inputs[len(inputs)-1].end}, keys, sources)
+	output, err := writeRun(ctx, x.dir, span{first: inputs[0].first, end: inputs[len(inputs)-1].end}, keys, sources)
 
 	x.mu.Lock()
 	x.merged.Broadcast()

@@ -44,7 +44,8 @@ type cursor struct {
 
 func (c *cursor) advance() (more bool, err error) {
 	if len(c.rest) == 0 {
-		if c.rest, err = c.next(); len(c.rest) == 0 {
+		c.rest, err = c.next()
+		if len(c.rest) == 0 {
 			return false, err
 		}
 	}
@@ -52,7 +53,9 @@ func (c *cursor) advance() (more bool, err error) {
 	if !ok {
 		return false, fmt.Errorf("%w: malformed record", ErrDamaged)
 	}
-	c.key, c.record, c.rest = key, c.rest[:len(c.rest)-len(rest)], rest
+	c.key = key
+	c.record = c.rest[:len(c.rest)-len(rest)]
+	c.rest = rest
 	return true, nil
 }
 

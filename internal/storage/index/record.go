@@ -48,7 +48,8 @@ func Check(batch []byte) (int, error) {
 		if count > 0 && bytes.Compare(previous, key) >= 0 {
 			return 0, errors.New("records out of order")
 		}
-		previous, batch = key, rest
+		previous = key
+		batch = rest
 	}
 	return count, nil
 }

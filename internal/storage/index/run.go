@@ -76,7 +76,7 @@ func decodeExtent(b []byte) extent {
 	if len(b) != extentSize {
 		return extent{Offset: -1}
 	}
-	return extent{int64(binary.BigEndian.Uint64(b)), int64(binary.BigEndian.Uint64(b[8:]))}
+	return extent{Offset: int64(binary.BigEndian.Uint64(b)), Size: int64(binary.BigEndian.Uint64(b[8:]))}
 }
 
 type group struct {
@@ -105,7 +105,7 @@ func (r *run) load() error {
 	t := &r.trailer
 	size := int64(binary.Size(t))
 	// The salt is still zero, which is what the trailer is checked with.
-	data, err := r.read(nil, extent{r.size - size - crc32.Size, size})
+	data, err := r.read(nil, extent{Offset: r.size - size - crc32.Size, Size: size})
 	if err != nil {
 		return err
 	}
@@ -117,7 +117,7 @@ func (r *run) load() error {
 		return err
 	}
 	for key, value, rest, ok := Cut(data); ok; key, value, rest, ok = Cut(rest) {
-		r.groups = append(r.groups, group{key, decodeExtent(value)})
+		r.groups = append(r.groups, group{last: key, directory: decodeExtent(value)})
 	}
 	if len(r.groups) > 0 {
 		r.filters, err = unix.Mmap(int(r.file.Fd()), 0, len(r.groups)*filterSize, unix.PROT_READ, unix.MAP_SHARED)
@@ -187,7 +187,8 @@ func (r *run) mayHold(g int, p *probe) (maybe bool, err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if fault := recover(); fault != nil {
-			maybe, err = false, r.damaged(fault)
+			maybe = false
+			err = r.damaged(fault)
 		}
 	}()
 	line, ok := verify(r.trailer.Salt, int64(offset), frame)

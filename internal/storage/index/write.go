@@ -83,7 +83,8 @@ func (w *writer) add(key, record []byte) error {
 	}
 	p := newProbe(xxhash.Sum64(key))
 	p.set(w.filter[:])
-	if w.keys++; w.keys%groupKeys == 0 {
+	w.keys++
+	if w.keys%groupKeys == 0 {
 		return w.endGroup()
 	}
 	return nil
@@ -92,7 +93,7 @@ func (w *writer) add(key, record []byte) error {
 // frame writes data and its checksum. The buffered writer remembers any error
 // and returns it from Flush.
 func (w *writer) frame(salt uint32, data []byte) extent {
-	e := extent{w.offset, int64(len(data))}
+	e := extent{Offset: w.offset, Size: int64(len(data))}
 	_, _ = w.out.Write(data)
 	_, _ = w.out.Write(binary.BigEndian.AppendUint32(w.out.AvailableBuffer(), checksum(salt, e.Offset, data)))
 	w.offset += e.Size + crc32.Size
@@ -133,7 +134,7 @@ func (w *writer) finish(s span) error {
 			return err
 		}
 	}
-	t := trailer{format, w.salt, int64(s.first), int64(s.end), w.keys, w.frame(w.salt, w.groups)}
+	t := trailer{Format: format, Salt: w.salt, First: int64(s.first), End: int64(s.end), Keys: w.keys, Groups: w.frame(w.salt, w.groups)}
 	data, err := binary.Append(nil, binary.BigEndian, t)
 	if err != nil {
 		return err

@@ -68,9 +68,11 @@ func (a *Audit) Run(ctx context.Context) (_ *Report, err error) {
 	// Damage is by far the likeliest fault, and can be found in a fraction of the time.
 	a.each(func(r *replayedLog) { r.skim(ctx) })
 	a.each((*replayedLog).checkSigners)
-	if report.Finding = a.first(); report.Finding == nil {
+	report.Finding = a.first()
+	if report.Finding == nil {
 		for _, r := range a.replayedLogs {
-			if r.records, err = newScratch(fail); err != nil {
+			r.records, err = newScratch(fail)
+			if err != nil {
 				return nil, err
 			}
 			defer func() { err = errors.Join(err, r.records.remove()) }()
@@ -78,7 +80,8 @@ func (a *Audit) Run(ctx context.Context) (_ *Report, err error) {
 		a.replay(ctx, report)
 		report.Finding = a.first()
 	}
-	if report.Passed = report.Finding == nil; !report.Passed {
+	report.Passed = report.Finding == nil
+	if !report.Passed {
 		report.Figures = nil
 	}
 	return report, context.Cause(ctx)
@@ -128,7 +131,7 @@ type gist struct {
 	root  protocol.Hash
 }
 
-func gistOf(s protocol.Claim) gist { return gist{s.Count, s.Root} }
+func gistOf(s protocol.Claim) gist { return gist{count: s.Count, root: s.Root} }
 
 // compare holds what one group took against what the other's state machine said in the audit. The
 // audit logs of a running network cannot all end at one moment, so the ledgers' are cut last: they

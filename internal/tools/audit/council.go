@@ -69,9 +69,9 @@ func (c *councilAudit) intake(cycle uint64) (cycles []intake.Cycle) {
 			contribution, ok := <-s.closed
 			switch {
 			case !ok && s.finding != nil:
-				panic(blocked{errBlocked})
+				panic(blocked{error: errBlocked})
 			case !ok:
-				panic(blocked{fmt.Errorf("%s ends before this cycle's cut: part of the export is missing", s.name.File())})
+				panic(blocked{error: fmt.Errorf("%s ends before this cycle's cut: part of the export is missing", s.name.File())})
 			}
 			c.contributions[c.collected+1] = append(c.contributions[c.collected+1], contribution)
 		}
@@ -181,7 +181,10 @@ func (c *councilAudit) decide(certificate protocol.Certificate) error {
 	}
 	delete(c.contributions, c.cycle)
 	c.committed = append(c.committed, protocol.CommitLeaf(certificate.Digest))
-	c.cycle, c.previous, c.commits, c.legs = c.cycle+1, certificate.Digest, c.commits+1, c.legs+a.proposal.Legs
+	c.cycle++
+	c.previous = certificate.Digest
+	c.commits++
+	c.legs += a.proposal.Legs
 	return nil
 }
 
@@ -202,7 +205,8 @@ func (c *councilAudit) addUp(a *attempt) error {
 	outcome := func(d due) error {
 		status := council.Status{State: council.Settled}
 		if next := exceptions[d.ref.Shard]; len(next) > 0 && next[0].Ref == d.ref {
-			status, exceptions[d.ref.Shard] = next[0].Status, next[1:]
+			status = next[0].Status
+			exceptions[d.ref.Shard] = next[1:]
 		}
 		if status.State != council.Settled || d.ref.Cycle < c.cycle {
 			if first := d.ref.Page(); first != pages[len(pages)-1].First {
@@ -246,7 +250,7 @@ func (c *councilAudit) addUp(a *attempt) error {
 	}
 	for shard, contribution := range c.contributions[c.cycle] {
 		for i, t := range contribution.trades {
-			if err := outcome(due{intake.Ref{Cycle: c.cycle, Shard: uint16(shard), Index: uint32(i)}, t}); err != nil {
+			if err := outcome(due{ref: intake.Ref{Cycle: c.cycle, Shard: uint16(shard), Index: uint32(i)}, trade: t}); err != nil {
 				return err
 			}
 		}

@@ -27,7 +27,7 @@ func AllParts(genesisFile string) []Part {
 	dir := filepath.Dir(genesisFile)
 	parts := []Part{{KeyFile: filepath.Join(dir, "operators", "authority-0.key")}}
 	for _, g := range protocol.Ledgers {
-		parts = append(parts, Part{deploy.Operator{Group: g}, filepath.Join(dir, "issuers", g.String()+".key")})
+		parts = append(parts, Part{Operator: deploy.Operator{Group: g}, KeyFile: filepath.Join(dir, "issuers", g.String()+".key")})
 	}
 	return parts
 }

@@ -48,7 +48,8 @@ func newLedger(r *replayedLog) *ledgerAudit {
 }
 
 func (l *ledgerAudit) run(ctx context.Context) {
-	if l.replayedLog.run(ctx, l); l.finding == nil {
+	l.replayedLog.run(ctx, l)
+	if l.finding == nil {
 		l.fail(l.balance())
 	}
 }
@@ -101,7 +102,8 @@ func (l *ledgerAudit) place(o *protocol.Transaction) {
 		if o.Kind == protocol.Burn {
 			amount = -amount
 		}
-		if l.move(account, amount); o.Kind == protocol.Transfer {
+		l.move(account, amount)
+		if o.Kind == protocol.Transfer {
 			l.move(l.account(o.From, p.Asset), -amount)
 		} else {
 			l.supply[account.Asset()] += amount
@@ -130,7 +132,7 @@ func (l *ledgerAudit) follow(instruction, receipt [][]byte) error {
 		step, _ := wire.Parse(item, protocol.ReadStep)
 		switch step := step.(type) {
 		case protocol.Lock:
-			offer(net.ProposalDigest(&step.Proposal), lock{step.Part.Legs, step.Proposal.Cycle})
+			offer(net.ProposalDigest(&step.Proposal), lock{legs: step.Part.Legs, cycle: step.Proposal.Cycle})
 		case protocol.Reserve:
 			q := &step.Request
 			offer(net.RequestDigest(q), lock{legs: []protocol.Leg{

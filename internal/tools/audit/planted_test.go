@@ -26,7 +26,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 			{"../../core/council/due.go", "return protocol.Cancelled", "return protocol.OK"},
 		},
 		"cycle 4: the leg of ada in CASH is not the sum": {
-			{"../../core/council/cycle.go", "s.fit.Legs, end.carried, s.attempts", "s.fit.Legs, carried{}, s.attempts"},
+			{"../../core/council/cycle.go", "c.carried = end.carried", "c.carried = carried{}"},
 		},
 		"is committed, though a ledger had not locked it": {
 			{"../../core/council/cycle.go", "case bonds == 0 || cash == 0:", "case bonds == 0 && cash == 0:"},

@@ -37,7 +37,8 @@ type replayedLog struct {
 
 // note keeps the earliest finding.
 func (r *replayedLog) note(f *Finding) {
-	if f.File = r.name.File(); r.finding == nil || f.AuditRecord < r.finding.AuditRecord {
+	f.File = r.name.File()
+	if r.finding == nil || f.AuditRecord < r.finding.AuditRecord {
 		r.finding = f
 	}
 }
@@ -143,7 +144,8 @@ func (r *replayedLog) readAhead(ctx context.Context, p player, ahead chan<- *str
 	s := new(stretch)
 	send := func() {
 		full := s
-		s, full.ready = new(stretch), make(chan struct{})
+		s = new(stretch)
+		full.ready = make(chan struct{})
 		go func() {
 			r.audit.cores <- struct{}{}
 			r.load(p, full.blocks)
@@ -157,7 +159,9 @@ func (r *replayedLog) readAhead(ctx context.Context, p player, ahead chan<- *str
 		if r.vetter != nil {
 			r.vetter.foresee(next)
 		}
-		if s.blocks, s.bytes = append(s.blocks, next), s.bytes+b.Size; s.bytes >= stretchBytes || len(s.blocks) == stretchAuditRecords {
+		s.blocks = append(s.blocks, next)
+		s.bytes += b.Size
+		if s.bytes >= stretchBytes || len(s.blocks) == stretchAuditRecords {
 			send()
 		}
 		return true
@@ -198,7 +202,8 @@ func (r *replayedLog) playAll(p player, ahead <-chan *stretch) (err error) {
 	for s := range ahead {
 		<-s.ready
 		for _, b := range s.blocks {
-			if r.auditRecord = b.AuditRecord; b.err != nil {
+			r.auditRecord = b.AuditRecord
+			if b.err != nil {
 				return b.err
 			}
 			if err := machine.Unwanted(p, b.entries); err != nil {
@@ -225,5 +230,5 @@ func (r *replayedLog) playAll(p player, ahead <-chan *stretch) (err error) {
 type blocked struct{ error }
 
 func (r *replayedLog) hear(s protocol.Claim) hearing {
-	return hearing{gistOf(s), s.Number, r.auditRecord, r.cycle}
+	return hearing{gist: gistOf(s), number: s.Number, auditRecord: r.auditRecord, cycle: r.cycle}
 }

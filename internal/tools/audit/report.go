@@ -75,12 +75,16 @@ func figures(c *councilAudit, ledgers []*ledgerAudit) *Figures {
 		f.Attestations += r.attestations + 1
 	}
 	for _, s := range c.shards {
-		f.Saved, f.Signatures = f.Saved+s.saved, f.Signatures+s.signatures
+		f.Saved += s.saved
+		f.Signatures += s.signatures
 	}
 	f.Open = f.Saved - f.Settled - f.Rejected
 	for _, l := range ledgers {
-		f.Cycles, f.Beyond = min(f.Cycles, l.cycle-1), f.Beyond+uint64(max(0, len(l.said)-len(c.said[l.name.Group])))
-		f.Transactions, f.Reservations, f.Cash = f.Transactions+l.transactions, f.Reservations+l.reservations, f.Cash+l.supply[protocol.Cash]
+		f.Cycles = min(f.Cycles, l.cycle-1)
+		f.Beyond += uint64(max(0, len(l.said)-len(c.said[l.name.Group])))
+		f.Transactions += l.transactions
+		f.Reservations += l.reservations
+		f.Cash += l.supply[protocol.Cash]
 	}
 	f.TimedCycles = min(ledgers[0].Timed(), ledgers[1].Timed())
 	if f.TimedCycles > 0 {

@@ -35,7 +35,8 @@ func newScratch(failed func(error)) (*scratch, error) {
 // Put implements machine.Records.
 func (s *scratch) Put(key, value []byte) {
 	s.Archive.Put(key, value)
-	if s.size += len(key) + len(value); s.size < scratchBytes {
+	s.size += len(key) + len(value)
+	if s.size < scratchBytes {
 		return
 	}
 	s.writing.Wait()

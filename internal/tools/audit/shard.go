@@ -45,7 +45,8 @@ type shardAudit struct {
 }
 
 func newShard(r *replayedLog, index int, councilEnded <-chan struct{}) *shardAudit {
-	r.cycle, r.vetter = 1, &vetter{governance.New(r.audit.genesis)}
+	r.cycle = 1
+	r.vetter = &vetter{governance: governance.New(r.audit.genesis)}
 	return &shardAudit{
 		replayedLog: r, Shard: intake.NewShard(r.audit.genesis, index, r.records),
 		closed: make(chan contribution, cyclesAhead), councilEnded: councilEnded, index: uint16(index),
@@ -87,7 +88,11 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 		o := &obligations[i]
 		key := o.Identity.Append(append(buffer, keySaved))
 		ref, known := machine.Lookup(s.records, key, func(r *wire.Reader) intake.Ref {
-			return intake.Ref{Cycle: r.Uint(), Shard: s.index, Index: r.Uint32()}
+			return intake.Ref{
+				Cycle: r.Uint(),
+				Shard: s.index,
+				Index: r.Uint32(),
+			}
 		})
 		switch {
 		case answer.Reason != protocol.OK:
@@ -104,7 +109,8 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 			t.security, _ = net.Asset(o.ISIN)
 			ref = intake.Ref{Cycle: s.cycle, Shard: s.index, Index: uint32(len(s.open.trades))}
 			s.records.Put(key, wire.AppendUint(wire.AppendUint(key[len(key):], ref.Cycle), ref.Index))
-			s.saved, s.open.trades = s.saved+1, append(s.open.trades, t)
+			s.saved++
+			s.open.trades = append(s.open.trades, t)
 		}
 		if o.Cancel {
 			s.open.cancelled = append(s.open.cancelled, ref)
@@ -119,5 +125,6 @@ func (s *shardAudit) cut() {
 	case s.closed <- s.open:
 	case <-s.councilEnded:
 	}
-	s.cycle, s.open = s.cycle+1, contribution{}
+	s.cycle++
+	s.open = contribution{}
 }

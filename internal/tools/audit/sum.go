@@ -19,7 +19,8 @@ func (t tally) add(a protocol.Account, amount int64) {
 func (t tally) uneven() (lowest protocol.Account, found bool) {
 	for a, sum := range t {
 		if sum != [2]uint64{} && (!found || a < lowest) {
-			lowest, found = a, true
+			lowest = a
+			found = true
 		}
 	}
 	return lowest, found

@@ -17,7 +17,8 @@ func (v *vetter) foresee(b *loaded) {
 	b.configVersion = v.governance.Network()
 	checked, _ := b.Load(b.configVersion, protocol.Council, governance.Reads) // Any error is met again when all are loaded.
 	for _, e := range checked.Entries {
-		if v.governance.Apply(b.Height, e); e.Claim.Kind == protocol.Cut {
+		v.governance.Apply(b.Height, e)
+		if e.Claim.Kind == protocol.Cut {
 			b.closed = append(b.closed, v.governance.Closed())
 		}
 	}
@@ -41,8 +42,9 @@ func (*vetter) vet(blocks []*loaded) {
 				b.err = fmt.Errorf("five authorities vouched for batch %x, which is malformed", e.Claim.Root)
 				break
 			}
-			k := keys{b.configVersion, batch.ConfigVersion}
-			b.batches[i], rows[k] = batch.Obligations, append(rows[k], batch.Obligations...)
+			k := keys{network: b.configVersion, signedIn: batch.ConfigVersion}
+			b.batches[i] = batch.Obligations
+			rows[k] = append(rows[k], batch.Obligations...)
 			for range batch.Obligations {
 				owners[k] = append(owners[k], b)
 			}

@@ -164,7 +164,7 @@ func reply(w http.ResponseWriter, answer any, err error) {
 	if err != nil {
 		r, ok := errors.AsType[refusal](err)
 		if !ok {
-			r = refusal{http.StatusBadGateway, err.Error()}
+			r = refusal{code: http.StatusBadGateway, text: err.Error()}
 		}
 		w.WriteHeader(r.code)
 		answer = map[string]string{"error": r.text}
@@ -178,9 +178,9 @@ func (c *Console) api(handle func(*http.Request, *session) (any, error)) http.Ha
 		s := c.sessionOf(r)
 		switch {
 		case s == nil:
-			reply(w, nil, refusal{http.StatusUnauthorized, "Log in first."})
+			reply(w, nil, refusal{code: http.StatusUnauthorized, text: "Log in first."})
 		case r.Method == http.MethodPost && !s.issued(r.Header.Get("X-Csrf-Token")):
-			reply(w, nil, refusal{http.StatusForbidden, "That did not come from this page. Load it again."})
+			reply(w, nil, refusal{code: http.StatusForbidden, text: "That did not come from this page. Load it again."})
 		default:
 			ctx, cancel := context.WithTimeout(r.Context(), askTimeout)
 			defer cancel()
@@ -216,7 +216,8 @@ func (c *Console) state(r *http.Request, s *session) (any, error) {
 		User: s.user, Token: s.token, Demo: c.options.Demo, Example: c.options.Example,
 	}
 	if c.options.Controls != nil {
-		state.Controls, state.Harmed = true, c.options.Controls.Harmed()
+		state.Controls = true
+		state.Harmed = c.options.Controls.Harmed()
 	}
 	return state, nil
 }
@@ -224,7 +225,7 @@ func (c *Console) state(r *http.Request, s *session) (any, error) {
 func (c *Console) shortfalls(r *http.Request, _ *session) (any, error) {
 	cycle, err := strconv.ParseUint(r.FormValue("cycle"), 10, 64)
 	if err != nil {
-		return nil, refusal{http.StatusBadRequest, "Name a cycle by its number."}
+		return nil, refusal{code: http.StatusBadRequest, text: "Name a cycle by its number."}
 	}
 	return c.feed.shortfallsOf(r.Context(), cycle)
 }
@@ -232,7 +233,7 @@ func (c *Console) shortfalls(r *http.Request, _ *session) (any, error) {
 func (c *Console) obligation(r *http.Request, s *session) (any, error) {
 	day, err := time.Parse(time.DateOnly, r.FormValue("date"))
 	if err != nil {
-		return nil, refusal{http.StatusBadRequest, "Write the trade date as 2027-01-31."}
+		return nil, refusal{code: http.StatusBadRequest, text: "Write the trade date as 2027-01-31."}
 	}
 	id := protocol.Identity{TradeDate: protocol.DateOf(day), Buyer: r.FormValue("buyer"), Seller: r.FormValue("seller"), TradeID: r.FormValue("trade")}
 	source, err := c.feed.authority()
@@ -253,7 +254,7 @@ func (c *Console) control(r *http.Request, _ *session) (any, error) {
 		err = c.options.Controls.Do(r.PostFormValue("action"), id)
 	}
 	if err != nil {
-		return nil, refusal{http.StatusBadRequest, err.Error()}
+		return nil, refusal{code: http.StatusBadRequest, text: err.Error()}
 	}
 	return struct{}{}, nil
 }

@@ -82,7 +82,8 @@ func (f *feed) view() *view {
 // next keeps what it cannot renew, since old figures say more in an outage than none.
 func (f *feed) next(v view) *view {
 	defer func() { v.at = time.Now() }()
-	v.report, v.source = status.Take(context.Background(), f.client, nodeTimeout, f.watchers...), nil
+	v.report = status.Take(context.Background(), f.client, nodeTimeout, f.watchers...)
+	v.source = nil
 	if v.report.Council == nil {
 		return &v
 	}
@@ -100,7 +101,8 @@ func (f *feed) next(v view) *view {
 func (v *view) readTimelines(ctx context.Context) {
 	if first := max(v.report.Committed, Shown) - Shown + 1; first > v.first {
 		v.timelines = v.timelines[min(first-v.first, uint64(len(v.timelines))):]
-		v.first, v.final = first, max(v.final, first-1)
+		v.first = first
+		v.final = max(v.final, first-1)
 	}
 	for from := v.final + 1; from <= v.first+Shown; from += api.MaxTimelines {
 		page, err := v.source.Timelines(ctx, from, api.MaxTimelines)
@@ -109,7 +111,8 @@ func (v *view) readTimelines(ctx context.Context) {
 		}
 		v.timelines = slices.Clip(v.timelines[:from-v.first]) // Older views still have the rest.
 		for _, t := range page {
-			if v.timelines = append(v.timelines, encode(t)); t.Final && v.first+uint64(len(v.timelines)) == v.final+2 {
+			v.timelines = append(v.timelines, encode(t))
+			if t.Final && v.first+uint64(len(v.timelines)) == v.final+2 {
 				v.final++
 			}
 		}

@@ -26,8 +26,8 @@ const (
 )
 
 var (
-	errTooManyTries = refusal{http.StatusTooManyRequests, "Too many tries. Wait a minute."}
-	errWrongLogin   = refusal{http.StatusUnauthorized, "The name or the password is wrong."}
+	errTooManyTries = refusal{code: http.StatusTooManyRequests, text: "Too many tries. Wait a minute."}
+	errWrongLogin   = refusal{code: http.StatusUnauthorized, text: "The name or the password is wrong."}
 )
 
 type session struct {
@@ -94,7 +94,8 @@ func (ss *sessions) open(user, password string, from netip.Addr) (string, error)
 	count := 0
 	for hash, s := range ss.byHash {
 		if s.user == user {
-			if count++; count == 1 || s.expires.Before(ss.byHash[oldest].expires) {
+			count++
+			if count == 1 || s.expires.Before(ss.byHash[oldest].expires) {
 				oldest = hash
 			}
 		}
@@ -103,7 +104,7 @@ func (ss *sessions) open(user, password string, from netip.Addr) (string, error)
 		delete(ss.byHash, oldest)
 	}
 	cookie := rand.Text()
-	ss.byHash[sha256.Sum256([]byte(cookie))] = &session{user, rand.Text(), ss.now().Add(sessionLife)}
+	ss.byHash[sha256.Sum256([]byte(cookie))] = &session{user: user, token: rand.Text(), expires: ss.now().Add(sessionLife)}
 	return cookie, nil
 }
 

@@ -34,7 +34,8 @@ func ReadUsers(path string) (Users, error) {
 	}
 	users := Users{}
 	for i, line := range strings.Split(string(text), "\n") {
-		if line = strings.TrimSpace(line); line == "" {
+		line = strings.TrimSpace(line)
+		if line == "" {
 			continue
 		}
 		name, hash, _ := strings.Cut(line, ":")

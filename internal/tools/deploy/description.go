@@ -48,7 +48,7 @@ func ParseOperator(name string) (Operator, error) {
 // Operators lists all nine.
 func Operators() (all []Operator) {
 	for i := range protocol.Authorities {
-		all = append(all, Operator{protocol.Council, i})
+		all = append(all, Operator{Group: protocol.Council, Authority: i})
 	}
 	return append(all, Operator{Group: protocol.TitleNet}, Operator{Group: protocol.ReserveLedger})
 }
@@ -154,7 +154,8 @@ func (d *Description) Replacement() (change protocol.ReplaceNode, _ error) {
 	if len(ids) != 1 {
 		return change, fmt.Errorf("the description of %s is not of one node: make one with korvane keygen --node", d.Name())
 	}
-	change.Node, change.Info = ids[0], d.Nodes[0]
+	change.Node = ids[0]
+	change.Info = d.Nodes[0]
 	copy(change.Consent[:], d.Consent)
 	return change, nil
 }
@@ -197,7 +198,8 @@ func (d *Description) Generate(dir string) error {
 	}
 	if d.Node == "" {
 		var err error
-		if d.Key, err = config.EnsureKey(filepath.Join(dir, d.keyFile())); err != nil {
+		d.Key, err = config.EnsureKey(filepath.Join(dir, d.keyFile()))
+		if err != nil {
 			return err
 		}
 	}

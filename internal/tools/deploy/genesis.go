@@ -40,7 +40,8 @@ func Assemble(g protocol.Genesis, parties []*Description) (*protocol.Network, er
 		case o.Group == protocol.ReserveLedger:
 			g.Reserve = protocol.LedgerInfo{Issuer: d.Key, Replicas: d.Nodes}
 		default:
-			g.Authorities, g.Operators = append(g.Authorities, d.Nodes[0]), append(g.Operators, d.Key)
+			g.Authorities = append(g.Authorities, d.Nodes[0])
+			g.Operators = append(g.Operators, d.Key)
 		}
 	}
 	return protocol.NewNetwork(g)
@@ -154,8 +155,10 @@ func (j Joining) addWorker(network *protocol.Network, d *Description) (path stri
 
 // configure writes a process's settings in its folder, unless it has some, and checks those that it then has.
 func (j Joining) configure(folder string, f config.File) (path string, err error) {
-	if f.Newcomer = j.Newcomer; j.DataDir != "" {
-		if f.DataDir, err = filepath.Abs(filepath.Join(j.DataDir, folder)); err != nil {
+	f.Newcomer = j.Newcomer
+	if j.DataDir != "" {
+		f.DataDir, err = filepath.Abs(filepath.Join(j.DataDir, folder))
+		if err != nil {
 			return "", err
 		}
 	}

@@ -72,7 +72,8 @@ func (s *Statement) cashStatement(ctx context.Context, w io.Writer) error {
 			return nil // A pledge or a release books nothing.
 		}
 		if m.Cycle != cycle {
-			cycle, entries = m.Cycle, 0
+			cycle = m.Cycle
+			entries = 0
 		}
 		split := s.parts(uint64(max(m.Amount, -m.Amount)))
 		for i, part := range split {

@@ -90,11 +90,15 @@ func (s *Statement) status(o *client.Outcome) element {
 	case o.Reason == protocol.Cancelled:
 		code = "CANI"
 	case o.State == client.Carried && short == (client.Shortfall{}):
-		path, code, why = "SttlmSts/Flng/Rsn", "OTHR", string(protocol.NettingBudget)
+		path = "SttlmSts/Flng/Rsn"
+		code = "OTHR"
+		why = string(protocol.NettingBudget)
 	case o.State == client.Carried && short.KnockOn:
-		path, code = "SttlmSts/Flng/Rsn", "LINK"
+		path = "SttlmSts/Flng/Rsn"
+		code = "LINK"
 	case o.State == client.Carried && short.Asset == "":
-		path, code = "SttlmSts/Flng/Rsn", "OTHR"
+		path = "SttlmSts/Flng/Rsn"
+		code = "OTHR"
 	case o.State == client.Carried:
 		path = "SttlmSts/Flng/Rsn"
 		code = map[[2]bool]string{{true, true}: "MONY", {true, false}: "LACK", {false, true}: "CMON", {false, false}: "CLAC"}[[2]bool{own, cash}]
@@ -118,9 +122,12 @@ func (s *Statement) obligationReports(ctx context.Context) error {
 			if nets[o.ISIN] == nil {
 				nets[o.ISIN] = new(net)
 			}
-			n, units, cash := nets[o.ISIN], int64(o.Quantity), -int64(o.Cash)
+			n := nets[o.ISIN]
+			units := int64(o.Quantity)
+			cash := -int64(o.Cash)
 			if o.Seller == s.Source.Name() {
-				units, cash = -units, -cash
+				units = -units
+				cash = -cash
 			}
 			n.units.Add(&n.units, amount.SetInt64(units))
 			n.cash.Add(&n.cash, amount.SetInt64(cash))
@@ -129,7 +136,8 @@ func (s *Statement) obligationReports(ctx context.Context) error {
 			return nil
 		}
 		defer clear(nets)
-		if maps.DeleteFunc(nets, func(_ string, n *net) bool { return n.units.Sign() == 0 && n.cash.Sign() == 0 }); len(nets) == 0 {
+		maps.DeleteFunc(nets, func(_ string, n *net) bool { return n.units.Sign() == 0 && n.cash.Sign() == 0 })
+		if len(nets) == 0 {
 			return nil
 		}
 		cycle := page.Next.Cycle - 1

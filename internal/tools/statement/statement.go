@@ -171,7 +171,8 @@ type books struct {
 
 func (s *Statement) open(ctx context.Context, ledger protocol.Group) (b books, err error) {
 	b.ledger = ledger
-	if b.opening, err = s.Source.Balances(ctx, ledger, s.First-1); err == nil {
+	b.opening, err = s.Source.Balances(ctx, ledger, s.First-1)
+	if err == nil {
 		b.closing, err = s.Source.Balances(ctx, ledger, s.Last)
 	}
 	return b, err

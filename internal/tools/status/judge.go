@@ -92,7 +92,8 @@ func (s *observations) judge() Report {
 			continue
 		}
 		due := time.UnixMilli(int64(s.vouched(g, func(i client.Info) uint64 { return uint64(i.Due.UnixMilli()) })))
-		if r.Final = min(r.Final, s.settled(g)); r.Due.IsZero() || due.Before(r.Due) {
+		r.Final = min(r.Final, s.settled(g))
+		if r.Due.IsZero() || due.Before(r.Due) {
 			r.Due = due
 		}
 	}
@@ -115,7 +116,8 @@ func (s *observations) judge() Report {
 	halted := s.vouched(protocol.Council, func(i client.Info) uint64 { return map[bool]uint64{true: 1}[i.Halted] }) == 1
 	switch {
 	case !slices.Contains(s.errs[:], nil):
-		r.State, r.Headline = Unreachable, "No node answers."
+		r.State = Unreachable
+		r.Headline = "No node answers."
 		r.WaitingFor = []string{fmt.Sprintf("The network is not running, or cannot be reached from here: %v", s.errs[0])}
 	case r.State == Stalled:
 		r.Headline = when
@@ -124,10 +126,12 @@ func (s *observations) judge() Report {
 		r.Headline = fmt.Sprintf("Cycles have been cut too early. By this computer's clock, the schedule is %v ahead.", ahead.Round(time.Second))
 		r.WaitingFor = append(r.WaitingFor, "Put the authorities' clocks right and restart them. Then five operators must approve: korvane motion propose repair-schedule")
 	case halted:
-		r.State, r.Headline = Halted, "Governance has halted settlement."
+		r.State = Halted
+		r.Headline = "Governance has halted settlement."
 		r.WaitingFor = append(r.WaitingFor, "Five authorities' operators must approve a motion to resume.")
 	case overdue:
-		r.State, r.Headline = Late, when
+		r.State = Late
+		r.Headline = when
 		r.WaitingFor = append(s.brokenLinks(), s.step(&r, overview))
 	case r.Intake.slow():
 		r.State = Overloaded
@@ -214,7 +218,13 @@ func (r *Report) addCouncil(s *observations) *pb.GetOverviewResponse {
 	}
 	id := told[max(0, slices.IndexFunc(told, s.signs))]
 	o := s.overviews[id]
-	r.Council = &Council{id.String(), o.LockAgeMs / 1000, o.Carried, o.Reservations, o.OpenRequests}
+	r.Council = &Council{
+		Source:         id.String(),
+		LockAgeSeconds: o.LockAgeMs / 1000,
+		Carried:        o.Carried,
+		Reservations:   o.Reservations,
+		OpenRequests:   o.OpenRequests,
+	}
 	return o
 }
 

@@ -158,7 +158,8 @@ func ask(ctx context.Context, c *client.Client, timeout time.Duration, watchers 
 			overview, err := o.Overview(ctx)
 			mu.Lock()
 			defer mu.Unlock()
-			s.overviews[o.Node], s.refused[o.Node] = overview, api.ReasonOf(err) == protocol.BadPass
+			s.overviews[o.Node] = overview
+			s.refused[o.Node] = api.ReasonOf(err) == protocol.BadPass
 		})
 	}
 	calls.Wait()

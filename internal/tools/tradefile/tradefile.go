@@ -116,7 +116,8 @@ func Parse(name string, data []byte, date protocol.Date) (*File, error) {
 func (f *File) parseJSON(data []byte) {
 	var row Row
 	for line := range bytes.Lines(data) {
-		if row = (Row{Line: row.Line + 1}); len(bytes.TrimSpace(line)) == 0 {
+		row = (Row{Line: row.Line + 1})
+		if len(bytes.TrimSpace(line)) == 0 {
 			continue
 		}
 		var m pb.Obligation
@@ -131,7 +132,8 @@ func (f *File) parseJSON(data []byte) {
 
 func (f *File) parseCSV(data []byte, date protocol.Date) error {
 	r := csv.NewReader(bytes.NewReader(data))
-	r.FieldsPerRecord, r.ReuseRecord = -1, true
+	r.FieldsPerRecord = -1
+	r.ReuseRecord = true
 	for width := 0; ; {
 		record, err := r.Read()
 		if e, ok := errors.AsType[*csv.ParseError](err); ok {
@@ -141,7 +143,8 @@ func (f *File) parseCSV(data []byte, date protocol.Date) error {
 		}
 		row := Row{}
 		row.Line, _ = r.FieldPos(0)
-		switch row.TradeDate = date; {
+		row.TradeDate = date
+		switch {
 		case width == 0:
 			if err := f.parseHeader(record, row.Line, date != 0); err != nil {
 				return err
@@ -195,7 +198,8 @@ func set(o *protocol.Obligation, c Column, text string) (want string) {
 		}
 		var date uint64
 		date, err = strconv.ParseUint(text, 10, 32)
-		o.TradeDate, want = protocol.Date(date), "a date such as 20270104 or 2027-01-04"
+		o.TradeDate = protocol.Date(date)
+		want = "a date such as 20270104 or 2027-01-04"
 	case TradeID:
 		o.TradeID = text
 	case Buyer:
@@ -211,7 +215,8 @@ func set(o *protocol.Obligation, c Column, text string) (want string) {
 		o.Cash, err = strconv.ParseUint(text, 10, 64)
 		want = "a whole number of minor units, such as cents, in at most 19 digits and nothing else"
 	case Cancel:
-		if want = "true or false"; text != "" {
+		want = "true or false"
+		if text != "" {
 			o.Cancel, err = strconv.ParseBool(text)
 		}
 	case BuyerSignature, SellerSignature:
@@ -220,7 +225,8 @@ func set(o *protocol.Obligation, c Column, text string) (want string) {
 			signature = &o.SellerSignature
 		}
 		decoded, err := base64.StdEncoding.DecodeString(text)
-		if copy(signature[:], decoded); err != nil || text != "" && len(decoded) != len(signature) {
+		copy(signature[:], decoded)
+		if err != nil || text != "" && len(decoded) != len(signature) {
 			return "a signature: 64 bytes in base64"
 		}
 	}
@@ -260,7 +266,8 @@ func (f *File) writeJSON(out io.Writer) error {
 	for i := range f.Rows {
 		o := &f.Rows[i].Obligation
 		m := api.FromObligation(o)
-		m.BuyerSignature, m.SellerSignature = given(&o.BuyerSignature), given(&o.SellerSignature)
+		m.BuyerSignature = given(&o.BuyerSignature)
+		m.SellerSignature = given(&o.SellerSignature)
 		text, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(m)
 		if err == nil {
 			// This takes out the spaces that protojson varies on purpose.

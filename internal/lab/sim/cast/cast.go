@@ -65,7 +65,8 @@ func operator(authority int) *edsig.PrivateKey {
 // New returns a network with the rules of production, as changed by the edits.
 func New(edits ...func(*protocol.Genesis)) *Cast {
 	g := protocol.DefaultGenesis("cast")
-	g.Origin, g.Securities = time.Date(2027, 1, 15, 12, 0, 0, 0, time.UTC).UnixMilli(), Securities
+	g.Origin = time.Date(2027, 1, 15, 12, 0, 0, 0, time.UTC).UnixMilli()
+	g.Securities = Securities
 	for _, name := range Members {
 		g.Members = append(g.Members, protocol.MemberInfo{Name: name, Key: key(name).Public()})
 	}
@@ -97,7 +98,8 @@ func New(edits ...func(*protocol.Genesis)) *Cast {
 // Sized returns a network with so many members and securities.
 func Sized(members, securities int) *Cast {
 	return New(func(g *protocol.Genesis) {
-		g.Members, g.Securities = nil, nil
+		g.Members = nil
+		g.Securities = nil
 		for i := range members {
 			name := fmt.Sprint("member ", i)
 			g.Members = append(g.Members, protocol.MemberInfo{Name: name, Key: key(name).Public()})
@@ -109,13 +111,13 @@ func Sized(members, securities int) *Cast {
 }
 
 func (c *Cast) sign(k *edsig.PrivateKey, digest protocol.Hash) edsig.Signature {
-	signature, ok := c.signed[signing{k, digest}]
+	signature, ok := c.signed[signing{key: k, digest: digest}]
 	if !ok {
 		if len(c.signed) >= maxRemembered {
 			clear(c.signed)
 		}
 		signature, _ = k.Sign(digest) // a key in memory never fails
-		c.signed[signing{k, digest}] = signature
+		c.signed[signing{key: k, digest: digest}] = signature
 	}
 	return signature
 }
@@ -146,7 +148,8 @@ func (c *Cast) Entry(b machine.Bulletin, signers ...int) []byte {
 // Obligation adds both parties' signatures.
 func (c *Cast) Obligation(o protocol.Obligation) protocol.Obligation {
 	digest := c.Net.ObligationDigest(&o)
-	o.BuyerSignature, o.SellerSignature = c.sign(key(o.Buyer), digest), c.sign(key(o.Seller), digest)
+	o.BuyerSignature = c.sign(key(o.Buyer), digest)
+	o.SellerSignature = c.sign(key(o.Seller), digest)
 	return o
 }
 

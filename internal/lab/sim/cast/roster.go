@@ -15,7 +15,8 @@ func (c *Cast) Successor(id protocol.NodeID) protocol.ReplaceNode {
 		AttestKey: key(name).Public(), VoteKey: key(name + " vote").Public(), LinkKey: key(name + " link").Public(),
 		PeerAddress: "successor.example:7000", APIAddress: "successor.example:8000",
 	}}
-	if c.successors[change.Info.AttestKey] = key(name); id.Group().IsLedger() {
+	c.successors[change.Info.AttestKey] = key(name)
+	if id.Group().IsLedger() {
 		change.Consent = c.sign(issuer(id.Group()), c.Net.ConsentDigest(change))
 	}
 	return change

@@ -26,7 +26,9 @@ func Overlay(t *testing.T, edits []Edit, added map[string]string) string {
 		return path
 	}
 	for _, e := range edits {
-		file, old, planted := e[0], e[1], e[2]
+		file := e[0]
+		old := e[1]
+		planted := e[2]
 		from := file
 		if edited, ok := replace[file]; ok {
 			from = edited

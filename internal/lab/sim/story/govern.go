@@ -31,7 +31,8 @@ func (w *World) Enact(changes ...protocol.Change) {
 	w.t.Helper()
 	m := w.Motion(changes...)
 	w.Approve(m, 0, 1, 2, 3, 4)
-	if w.Cut(); !w.Council.Network().Enacted(w.Net.MotionDigest(m)) {
+	w.Cut()
+	if !w.Council.Network().Enacted(w.Net.MotionDigest(m)) {
 		w.t.Fatalf("%v was not enacted: %v", changes, w.Council.Network().Allows(m))
 	}
 }

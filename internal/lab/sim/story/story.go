@@ -84,7 +84,9 @@ func New(t testing.TB, edits ...func(*protocol.Genesis)) *World {
 // play has a state machine and its understudy follow a group's log, and collects the output.
 func play[M machine.StateMachine[[]Out], Out any](w *World, name auditlog.Name, said *[]Out, build func(machine.Records) M) M {
 	records := machine.Memory{}
-	g, lead, spare := name.Group, build(records), machine.Memory{}
+	g := name.Group
+	lead := build(records)
+	spare := machine.Memory{}
 	w.Records[lead] = records
 	w.AuditLogs[name] = auditlog.New(name.StateMachine, machine.Memory{})
 	w.roles[g] = append(w.roles[g], func(height uint64, block [][]byte) {
@@ -205,7 +207,9 @@ func (w *World) Reserve(member, beneficiary, asset string, amount uint64) protoc
 // End asks, as the beneficiary, for a reservation to be drawn or released.
 func (w *World) End(action protocol.Action, made protocol.Request) protocol.Request {
 	w.t.Helper()
-	made.Action, made.ID, made.Reservation = action, "", made.ID
+	made.Action = action
+	made.Reservation = made.ID
+	made.ID = ""
 	return w.Ask(made)
 }
 
