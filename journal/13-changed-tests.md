@@ -131,3 +131,43 @@ Read up to 174ee74.
 
 On two cores, `TestCyclesSettleInASwamp` failed once, and passed when run alone. Every cycle had settled, and the honest replicas held as many accounts as each other.
 The replay was waiting for the lying replica to catch up. Its log shows that it had filled its own links, which is the likely reason that it could not. The test was not changed.
+
+## The reading after the work on bounded costs
+
+By somebody who wrote none of the changes since d4ae1c5. The authors listed theirs. The reader also went through the lines removed from existing tests, from the
+simulator and from the Byzantine nodes, filtered for conditions, numbers and assertions, and read the fault tests' changes in full. No fault test's limit or seed was loosened.
+
+These six were **not as strict**, and are mended. The mends are this reader's own, and have had no second reading.
+
+| change | what was lost | mend |
+| --- | --- | --- |
+| `TestATapeCannotBeRelabelledForAnotherGenesis` expects the anchor's signatures to fail | That is right, since the id now covers the genesis. But it was the only test that named the comparison of a tape's chain with its anchor. | `TestAnAnchorDoesNotVouchForAnotherHistory` puts a true anchor before another valid history. |
+| `TestALiarCannotFillADisk` is unchanged, but its bad batches are no longer stored | No test on real processes reached the storage quota. | `TestValidBatchesThatAreNeverOrderedCannotFillADisk`, with the same limit of 100 MB. |
+| The noisy Byzantine node draws kinds of statement up to one past `Renewal` | Kinds were renumbered afterwards, so it sent neither clock readings nor the first unknown kind after the last. | It goes to one past `ClockReadings`. |
+| The simulator accepts an abort certificate that a motion covers | It ignored the id in a release, so a release of one reservation would have excused all. No seed makes such a motion yet. | It compares the id. The independent check now makes such motions. |
+| `FuzzApplyReceipts` lets the deadline pass if no receipt was taken | A council that refused every receipt would have passed. | Only a receipt that can be over the documented limit is excused. |
+| The independent judge no longer demands `lacked` of every rejection | Only the short party is told it now, and in the end only buyers asked. A seller's amount was checked by chance. | Sellers that can be short ask too. |
+
+The rest stand.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `TestThePastIsProvedAfterThreeSeatsHaveChanged` | Yes. It demanded that an informed reader believe retired keys. | Stricter: both outcomes are pinned, and the path to the handover is demanded. |
+| `TestRetiredKeysSignInVain` signs seals in place of batches | Yes. The log now refuses its control. | Yes. The control has the forgery's form, and must still be ordered. |
+| `skipTo` moves running time, and more members share the padding | Promise 7 changed, and requests have a quota. | Yes. Every node still restarts, and the rows and assertions are the same. |
+| `TestWhatTheIDAndTheHashCover`, and the tests that follow the new id | Yes. It asserted the defect. | Stricter, by reflection. |
+| `TestATestimonyHoldsOnlyAsItWasSigned` is replaced | The type is gone. | Yes for forgeries. **Its bound of 1,200 bytes has no successor**; no document promises a size. |
+| A write that gets `BAD_PASS` "may be saved" | Promise 16 changed. | Yes. The reason and three authorities are still demanded. |
+| Statements' expected movements, currencies and face amounts | B4 changed. | Stricter. |
+| `TestCoverIsHeldThoughTheLegsDoNotFit`, `TestCorruptLedger`, the simulator's corrupt ledger, the long receipt | Receipts now have balances, and no differences. | Yes. What is held is asserted as before. Seeds with a corrupt ledger draw one more number, so they are other runs than before. |
+| `TestChoicesArePinned` has a new hash | It pins, and does not judge. | Yes. `check` gains the budget, and no threshold of quality changed. |
+| `TestAbandonedCallsCannotPileUpAtThePeer` | Calls now wait, and are not refused. | Stricter: 4 handlers where there were 64. |
+| `TestRetiredKeysCannotRewriteHistory`, and the lies "spy", "blobs" and "bloat" | Blocks are now replies, and no message can have 32 MiB. | Yes. The forgery, the total of bytes and the limits are the same. |
+| `TestEveryAlertIsRaisedByItsFault` | Readiness changed. | Yes for every old alert. The new alert about archives is raised only by a test of its rule. |
+| `ready` became `signing` in waits and in the independent judge | It is the old field under a new name. | Yes. |
+| The independent judge: `cycle_ended`, the empty page of outcomes, whole outcome proofs | The formats changed. | Yes. Each has a rule of its own. |
+| The planted bugs, the understudy, vote rounds, lapsing batches, reports of junk, early renewals | These are new features. | Yes, or stricter. Only the new kind of run has fewer seeds. |
+| Pure packages may call `currency.GetDigits`, and the tree functions of `tlog` (not listed by its author) | These are new uses. | Yes. They are allowed by name, and none has a clock or I/O. |
+
+Read up to about 8a00685, and one later change: `TestOnlyOneCopyOfANewRowIsLetInWithoutAnAllowance` now keeps a cancellation out while its obligation is under way, which is stricter.
+The independent check's own load also grew: its agenda has one more item, and its long run one more fault, so a seed now deals them in another order.

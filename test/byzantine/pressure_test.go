@@ -95,3 +95,20 @@ func TestAByzantineNodeCannotFillADisk(t *testing.T) {
 		},
 	}.play(t, harness.Workload(t, generate.Brief, nil))
 }
+
+// A batch with a bad row is not stored once its origin is known to be Byzantine, so only valid ones reach the storage quota.
+func TestValidBatchesThatAreNeverOrderedCannotFillADisk(t *testing.T) {
+	t.Parallel()
+	const limit = 100 << 20
+	victim := lastOf(protocol.Council)
+	during := func(ctx context.Context, s *replay.Stage) error {
+		err := awaitCondition(ctx, "the victim to refuse a batch", func() bool {
+			refused := strings.Contains(logOf(filepath.Dir(s.Local.GenesisPath()), victim), "too many batches stored that are not ordered")
+			return refused || bytesAt(s.Local, victim, "blobs") > limit
+		})
+		wantAtMost(t, "the blobs", bytesAt(s.Local, victim, "blobs"), limit)
+		return err
+	}
+	roles := []role{{nodes: authorities[:1], attacks: "hoard-valid", told: "hoard-valid"}}
+	plot{roles: roles, during: during}.play(t, harness.Workload(t, generate.Brief, nil))
+}

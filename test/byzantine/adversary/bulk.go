@@ -118,6 +118,23 @@ func hoard(l *adversary) {
 	})
 }
 
+// hoardValid has one authority store full batches of a valid row without end, and never has them ordered.
+func hoardValid(l *adversary) {
+	trueBatches := l.trueBatches()
+	l.tasks = append(l.tasks, func() {
+		for range time.Tick(50 * time.Millisecond) {
+			for _, b := range trueBatches.pick(1) {
+				b.Origin = l.ID.Index()
+				b.Nonce = rand.Uint64()
+				b.Cycle = l.net.Due(time.Now()) + 1
+				b.Obligations = slices.Repeat(b.Obligations[:1], intake.MaxBatch)
+				l.Network.Send(protocol.Authorities-1, transport.Bulk, replica.TopicBatch, b.Encode())
+				l.told("hoard-valid")
+			}
+		}
+	})
+}
+
 // drain has an authority store one large batch, and then asks for it thousands of times at once.
 func drain(l *adversary) {
 	const victim, calls, rounds = protocol.Authorities - 2, 64, 3

@@ -49,6 +49,7 @@ var attacks = map[string]func(*adversary){
 	"shards":      sendBadBatches,
 	"drain":       drain,
 	"hoard":       hoard,
+	"hoard-valid": hoardValid,
 	"spy":         spy,
 	"members":     deceiveMembers,
 	"shares":      offerWrongShares,
@@ -61,7 +62,7 @@ var attacks = map[string]func(*adversary){
 }
 
 // atWorkers lists the attacks that a worker can make. The rest need the log or the council.
-var atWorkers = []string{"answers", "replay", "noise", "blobs", "shards", "drain", "hoard"}
+var atWorkers = []string{"answers", "replay", "noise", "blobs", "shards", "drain", "hoard", "hoard-valid"}
 
 func main() {
 	var process node.Process
