@@ -16,9 +16,6 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// TopicChunk is a call: a slot and a hash, for that chunk of one of its long items.
-const TopicChunk transport.Topic = 50
-
 const (
 	// callsPerPeer keeps a link busy, and bounds what a Byzantine node can have us hold.
 	callsPerPeer = 2

@@ -39,18 +39,6 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// The topics of the messages between nodes.
-const (
-	TopicLog        transport.Topic = iota + 1 // the log's own messages, and its calls for decided blocks
-	TopicShare                                 // a machine.Entry with one share, and perhaps its items
-	TopicWant                                  // a slot and a count: send those shares again
-	TopicItems                                 // call: a slot, for the manifests of its items
-	TopicBlobs                                 // call: hashes, for their blobs
-	TopicOffers                                // call: a state machine's name, for the checkpoints that there are
-	TopicCheckpoint                            // call: a chunk of a checkpoint
-	TopicBatch                                 // a batch of obligations, to check and store
-)
-
 // RetryInterval is how long a node waits before it asks for something again.
 const RetryInterval = 100 * time.Millisecond
 

@@ -19,9 +19,6 @@ import (
 // answering and the pacing of handovers go by the signing guard, [Node.Ready], because a node that
 // is behind or in a handover must go on voting to get any further.
 
-// TopicProgress is a node's [progress], which it sends to the others of its group every RetryInterval.
-const TopicProgress transport.Topic = 41
-
 const (
 	// progressLifetime is how long a peer's report of its progress counts.
 	progressLifetime = 3 * time.Second

@@ -21,9 +21,6 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// TopicHandovers is a list of handovers. As a call within a group it is an epoch, for the handovers after it.
-const TopicHandovers transport.Topic = 40
-
 // outgoingValidator is the transport's name for a retired node that must still help to decide its
 // group's last blocks of an epoch. Only the log hears it.
 const outgoingValidator = protocol.Nodes

@@ -8,9 +8,6 @@ import (
 	"korvane.example/korvane/internal/replica/transport"
 )
 
-// TopicOwnBlobs is TopicBlobs between the processes of one authority.
-const TopicOwnBlobs transport.Topic = 26
-
 // askOwn asks this authority's other processes for blobs, until accept likes a reply. Peers ask
 // only a shard's holder, so a batch that was stored before the shard moved is found in no other way.
 func (n *Node) askOwn(ctx context.Context, request []byte, accept func(reply []byte) bool) {

@@ -15,12 +15,6 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// The topics between a worker and its council process, as far as they concern the log.
-const (
-	TopicTail   transport.Topic = iota + 20 // call: a height, for the blocks from there on
-	TopicSubmit                             // an entry to order
-)
-
 const (
 	// tailLease is how long a worker trusts that its council process is ready.
 	tailLease = 2 * time.Second

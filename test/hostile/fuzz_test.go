@@ -235,10 +235,10 @@ func FuzzPeerTopics(f *testing.F) {
 		f.Add(uint8(i), uint8(replica.TopicHandovers), []byte{0})
 		f.Add(uint8(i), uint8(replica.TopicBlobs), append([]byte{1}, make([]byte, 32)...))
 		routes := placement.Routes{Places: []placement.Place{{Worker: 1, Peer: "nowhere"}}, Posts: []placement.Post{{Holder: 1, Successor: 2, Floor: 9}}}
-		f.Add(uint8(i), uint8(authoritynode.TopicRoutes), routes.Append(nil))
-		f.Add(uint8(i), uint8(authoritynode.TopicReport), placement.Report{Place: routes.Places[0], Shards: []placement.ShardProgress{{CaughtUp: true}}}.Append(nil))
-		f.Add(uint8(i), uint8(authoritynode.TopicTerms), []byte{0, 1, 0, 1, 0, 0})
-		f.Add(uint8(i), uint8(authoritynode.TopicOutcomes), []byte{0, 0, 0})
+		f.Add(uint8(i), uint8(replica.TopicRoutes), routes.Append(nil))
+		f.Add(uint8(i), uint8(replica.TopicReport), placement.Report{Place: routes.Places[0], Shards: []placement.ShardProgress{{CaughtUp: true}}}.Append(nil))
+		f.Add(uint8(i), uint8(replica.TopicTerms), []byte{0, 1, 0, 1, 0, 0})
+		f.Add(uint8(i), uint8(replica.TopicOutcomes), []byte{0, 0, 0})
 		f.Add(uint8(i), uint8(replica.TopicTail), []byte{1, 0})
 		for _, name := range []string{"council", "ledger"} {
 			f.Add(uint8(i), uint8(replica.TopicOffers), []byte(name))
@@ -257,7 +257,7 @@ func FuzzPeerTopics(f *testing.F) {
 				if err == nil && from.Group() != to.Group() && !own {
 					t.Errorf("%s tells %s %x, when asked %x on topic %d", to, from, reply, data, topic)
 				}
-				if err == nil && slices.Contains([]transport.Topic{replica.TopicTail, authoritynode.TopicReport, authoritynode.TopicOutcomes}, transport.Topic(topic)) {
+				if err == nil && slices.Contains([]transport.Topic{replica.TopicTail, replica.TopicReport, replica.TopicOutcomes}, transport.Topic(topic)) {
 					t.Errorf("%s takes %s for its own worker, on topic %d", to, from, topic)
 				}
 			}

@@ -125,7 +125,7 @@ func (s source) uses(pkg string) (names []string) {
 
 func TestImportsGoOneWay(t *testing.T) {
 	var (
-		council = []string{"internal/server/authority", "internal/core/governance", "internal/core/council", "internal/server/feed", "internal/core/intake", "internal/core/netting"}
+		council = []string{"internal/server/authority", "internal/server/worker", "internal/server/shards", "internal/core/governance", "internal/core/council", "internal/server/feed", "internal/core/intake", "internal/core/netting"}
 		ledger  = []string{"internal/core/ledger", "internal/server/ledgernode"}
 	)
 	for _, s := range sources(t) {

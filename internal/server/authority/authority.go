@@ -1,15 +1,11 @@
-// Package authority is the processes of one of the seven authorities. Its council process has the log,
-// runs the council behind it, keeps the clock, and serves the API. Each shard of intake has a batcher,
-// in that process or in a worker on another host. A worker reads the log from its council process, and
-// deals with members and with the other authorities' workers directly.
+// Package authority is the council process of one of the seven authorities. It has the log, runs the
+// council behind it, keeps the clock, and serves the API. It runs the shards of intake itself (package shards),
+// or assigns them to workers on other hosts (package worker) and passes on the calls about them.
 package authority
 
 import (
 	"context"
-	"slices"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -18,80 +14,74 @@ import (
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/replica"
-	"korvane.example/korvane/internal/replica/placement"
 	"korvane.example/korvane/internal/server/apiserver"
+	"korvane.example/korvane/internal/server/shards"
 	"korvane.example/korvane/protocol"
 )
 
 type authority struct {
-	node     *replica.Node
-	batchers []*batcher // by shard; nil where this process is not set up to run it
-	routes   atomic.Pointer[placement.Routes]
-	verdicts *verdicts
-	// trustedUntil is when a worker's shards may go to another, unless it has reported again.
-	trustedUntil atomic.Pointer[time.Time]
-	// These are nil in a worker.
+	node       *replica.Node
+	shards     *shards.Set
 	council    *replica.Follower[*council.Council, []machine.Bulletin]
 	lookahead  *lookahead
 	scheduler  *scheduler
 	watch      *watch
-	forwarders sync.Map           // a *connect.Client for each worker's address
-	relays     *apiserver.Limiter // for calls about one shard that are passed on to a worker
-	// checkers verify obligations, whether members or peers send them.
-	checkers    *apiserver.Cores
-	chunkCores  *apiserver.Cores
-	archiveCore *apiserver.Cores
+	forwarders sync.Map // a *connect.Client for each worker's address
 }
 
-// Run runs one process of the authority until ctx ends or it fails.
+// Run runs the council process until ctx ends or it fails.
 func Run(ctx context.Context, options replica.Options) error {
 	n, err := replica.Open(options)
 	if err != nil {
 		return err
 	}
-	a := &authority{node: n, checkers: apiserver.NewCores(0.75), chunkCores: apiserver.NewCores(0.25), relays: apiserver.NewLimiter(n, 16<<10).Share(256)}
-	a.batchers, a.verdicts = make([]*batcher, n.Net().Shards), newVerdicts(a)
-	a.archiveCore = apiserver.NewCores(0)
-	a.routes.Store(new(placement.Routes))
-	for _, shard := range n.Config.Shards {
-		if a.batchers[shard], err = newBatcher(n, shard); err != nil {
-			return err
-		}
-	}
-	a.verifyBatches()
-	n.Monitor.ExportIntake()
-	var filters []connect.ServerInterceptor
-	if n.Config.Worker != 0 {
-		n.Go(a.work)
-		n.Links.Serve(TopicTerms, n.ForOwn(a.serveChunk))
-		filters = append(filters, onlyShardCalls)
-	} else if err := a.convene(); err != nil {
+	a := &authority{node: n}
+	a.shards, err = shards.Open(n, a)
+	if err != nil {
 		return err
 	}
-	feeds, err := newFeedService(a)
+	if err := a.convene(); err != nil {
+		return err
+	}
+	if err := a.serveAPI(); err != nil {
+		return err
+	}
+	return n.Run(ctx)
+}
+
+func (a *authority) serveAPI() error {
+	feeds, err := a.shards.OpenFeeds()
 	if err != nil {
 		return err
 	}
 	s := newService(a)
-	apiserver.API(n, a.verdicts.cycles, func(server *connect.Server) {
+	apiserver.API(a.node, a.shards.Cycles, func(server *connect.Server) {
 		korvanev1connect.RegisterClearingServiceHandler(server, s)
 		korvanev1connect.RegisterRouteServiceHandler(server, s)
 		korvanev1connect.RegisterGovernanceServiceHandler(server, newGovernance(a))
 		korvanev1connect.RegisterOperatorServiceHandler(server, newOperatorService(s))
-		korvanev1connect.RegisterFeedServiceHandler(server, routedFeeds{feeds})
-		korvanev1connect.RegisterProofServiceHandler(server, newProofService(s))
-		korvanev1connect.RegisterHistoryServiceHandler(server, routedHistory{a, apiserver.History(n, a.auditLog)})
-	}, filters...)
-	return n.Run(ctx)
+		korvanev1connect.RegisterFeedServiceHandler(server, feeds)
+		korvanev1connect.RegisterProofServiceHandler(server, s)
+		korvanev1connect.RegisterHistoryServiceHandler(server, a.shards.History(a.council.AuditLog()))
+	})
+	return nil
+}
+
+// Trusted implements [shards.Process]. The council process decides for itself who holds each shard.
+func (*authority) Trusted() bool { return true }
+
+// OrderedElsewhere implements [shards.Process].
+func (a *authority) OrderedElsewhere(batch protocol.Hash) bool {
+	return a.scheduler.takenByWorker(batch)
 }
 
 // convene sets up the council, with its streams to and from the ledgers.
 func (a *authority) convene() (err error) {
 	n := a.node
-	a.scheduler = newScheduler(a)
-	n.Links.Serve(TopicTerms, n.ForPeers(a.scheduler.servePeerChunk))
-	n.Links.Serve(TopicOutcomes, n.ForOwn(a.verdicts.serveOutcomes))
-	collectors := make([]*collector, len(a.batchers))
+	a.scheduler = newScheduler(n, a.shards)
+	n.Links.Serve(replica.TopicTerms, n.ForPeers(a.scheduler.servePeerChunk))
+	n.Links.Serve(replica.TopicOutcomes, n.ForOwn(a.serveOutcomes))
+	collectors := make([]*collector, n.Net().Shards)
 	for shard := range collectors {
 		collectors[shard] = newCollector(a.scheduler, shard)
 	}
@@ -117,8 +107,8 @@ func (a *authority) convene() (err error) {
 	n.Answered = func(row []byte) bool { return council.Answered(a.council.Records(), row) }
 	n.Spent = func(s protocol.Claim) bool {
 		if s.Kind == protocol.BatchStored {
-			closed, _ := a.verdicts.cycles()
-			return intake.Lapsed(n.Net(), s.Number, closed) || a.ordered(int(s.Stream), s.Root)
+			closed, _ := a.shards.Cycles()
+			return intake.Lapsed(n.Net(), s.Number, closed) || a.shards.Ordered(int(s.Stream), s.Root)
 		}
 		return clock.spent(s)
 	}
@@ -139,26 +129,12 @@ func (a *authority) convene() (err error) {
 		for _, collector := range collectors {
 			collector.want(c.Settled() + 1)
 		}
-		if a.verdicts.learn(c.Closed(), c.Settled()) {
+		if a.shards.LearnCycles(c.Closed(), c.Settled()) {
 			a.scheduler.announce()
 		}
 		a.watch.observe(c, restored)
 	}
 	return nil
-}
-
-// ownBatchers returns the batchers that this process has.
-func (a *authority) ownBatchers() []*batcher {
-	return slices.DeleteFunc(slices.Clone(a.batchers), func(d *batcher) bool { return d == nil })
-}
-
-// ordered reports whether the log is known to have taken a batch.
-func (a *authority) ordered(shard int, batch protocol.Hash) bool {
-	if shard >= len(a.batchers) {
-		return false
-	}
-	d := a.batchers[shard]
-	return d != nil && intake.Ordered(d.shard.Records(), batch) || a.scheduler != nil && a.scheduler.takenByWorker(batch)
 }
 
 // runJob does the council's job, if it has one. The council can be read meanwhile.
@@ -170,7 +146,7 @@ func (a *authority) runJob(ctx context.Context, c *council.Council, collectors [
 	a.lookahead.councilBusy.Store(true)
 	defer a.lookahead.councilBusy.Store(false)
 	// Readers hear of a cut at once. They hear of a commit when the block has issued its certificate.
-	a.verdicts.learn(c.Closed(), 0)
+	a.shards.LearnCycles(c.Closed(), 0)
 	var contributions []intake.Cycle
 	if cycle, needed := job.NeedsContributions(); needed {
 		contributions, err = collect(ctx, collectors, cycle)

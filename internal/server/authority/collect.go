@@ -3,10 +3,7 @@ package authority
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/binary"
-	"errors"
 	"maps"
-	"math"
 	"sync"
 	"time"
 
@@ -14,13 +11,14 @@ import (
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/internal/server/shards"
 	"korvane.example/korvane/protocol"
 )
 
 const (
 	// Chunks grow while they come at once, so that little crosses after a cut, and few round trips make up
 	// for a long absence.
-	minChunk, maxChunk = 1 << 12, 1 << 16
+	minChunk, maxChunk = 1 << 12, shards.MaxChunk
 	// cyclesAhead is how many unsettled cycles are gathered at once.
 	cyclesAhead = 2
 	// laggingBlocks is how far a worker may be behind the log before peers are asked too.
@@ -31,103 +29,30 @@ const (
 	chunkRetry = 5 * time.Millisecond
 )
 
-// A chunkRequest asks for [intake.Shard.Chunk]. The reply is empty if there is none yet.
-type chunkRequest struct {
-	shard       int
-	cycle       uint64
-	from, count int
-	hashOnly    bool // between authorities
-	wait        bool // inside one: give the chunk a moment to come
-}
-
-func (q chunkRequest) encode() []byte {
-	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, q.shard), q.cycle), q.from), q.count)
-	return wire.AppendBool(wire.AppendBool(b, q.hashOnly), q.wait)
-}
-
-// maxReply allows each row five numbers of the longest encoding, and the chunk its counts and its hash.
-func (q chunkRequest) maxReply() int { return 5*binary.MaxVarintLen64*q.count + 128 }
-
-func (a *authority) parseChunkRequest(data []byte) (chunkRequest, error) {
-	return wire.Parse(data, func(r *wire.Reader) chunkRequest {
-		return chunkRequest{int(r.UpTo(uint64(len(a.batchers) - 1))), r.Uint(), int(r.UpTo(math.MaxInt32 - maxChunk)), int(r.UpTo(maxChunk)), r.Bool(), r.Bool()}
-	})
-}
-
-var errNotHeld = errors.New("no live process of this authority holds that shard")
-
-// serveChunk answers a worker's own council process.
-func (a *authority) serveChunk(request []byte) ([]byte, error) {
-	q, err := a.parseChunkRequest(request)
-	if err != nil {
-		return nil, err
-	}
-	if a.batchers[q.shard] == nil {
-		return nil, errNotHeld
-	}
-	return a.chunk(q), nil
-}
-
-func (a *authority) chunk(q chunkRequest) (data []byte) {
-	d := a.batchers[q.shard]
-	var timeout time.Duration
-	if q.wait {
-		timeout = replica.RetryInterval
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
-	defer cancel()
-	var p intake.Chunk
-	var ok, old bool
-	_ = d.shard.Await(ctx, func(s *intake.Shard) bool { // ok says how it went
-		p, ok, old = s.Chunk(q.cycle, q.from, q.count)
-		return ok || old
-	})
-	encode := func() {
-		if old {
-			p, ok = intake.OldChunk(d.shard.History(), d.index, q.cycle, q.from, q.count)
-		}
-		if ok {
-			data = p.Encode()
-		}
-	}
-	// Peers never wait, and only so many cores are theirs to keep busy. An archived cycle is slow to
-	// read, so those have one core of their own, and a Byzantine peer that asks for them delays no recent one.
-	cores, net := a.chunkCores, a.node.Net()
-	if settled := a.verdicts.settled(); old && net.Day(q.cycle) < net.RetentionCutoff(settled+1) {
-		cores = a.archiveCore
-	}
-	if q.wait {
-		encode()
-	} else if ok || old {
-		_ = cores.Do(context.Background(), "", encode) // it fails only with its context
-	}
-	return data
-}
-
 // ownChunk asks whichever of this authority's processes holds the shard.
-func (f *scheduler) ownChunk(ctx context.Context, q chunkRequest) ([]byte, error) {
-	holder, live := f.holder(q.shard)
+func (f *scheduler) ownChunk(ctx context.Context, q shards.ChunkRequest) ([]byte, error) {
+	holder, live := f.holder(q.Shard)
 	at := transport.At(int(f.node.ID), holder.Worker)
 	switch {
 	case !live || !f.node.Links.Alive(at):
-		return nil, errNotHeld
+		return nil, shards.ErrNotHeld
 	case holder.Worker == 0:
-		return f.chunk(q), nil
+		return f.shards.Chunk(q), nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, chunkTimeout)
 	defer cancel()
-	return f.node.Links.Call(ctx, at, TopicTerms, q.encode())
+	return f.node.Links.Call(ctx, at, replica.TopicTerms, q.Encode())
 }
 
 // servePeerChunk answers another authority, whose own worker is away.
 func (f *scheduler) servePeerChunk(request []byte) ([]byte, error) {
-	q, err := f.parseChunkRequest(request)
+	q, err := f.shards.ParseChunkRequest(request)
 	if err != nil {
 		return nil, err
 	}
-	q.wait = false
+	q.Wait = false
 	data, err := f.ownChunk(context.Background(), q)
-	if len(data) > 0 && q.hashOnly {
+	if len(data) > 0 && q.HashOnly {
 		hash := sha256.Sum256(data)
 		return hash[:], nil
 	}
@@ -177,10 +102,7 @@ func (c *collector) want(cycle uint64) *contribution {
 }
 
 // local reports whether the shard is held in this process, where its contribution needs no copy.
-func (c *collector) local() bool {
-	d := c.batchers[c.shard]
-	return d != nil && d.lease.Load() != nil
-}
+func (c *collector) local() bool { return c.shards.Holds(c.shard) }
 
 // expect says that the council has seen a cycle cut, and is about to wait for it.
 func (c *collector) expect(cycle uint64) {
@@ -200,7 +122,7 @@ func (c *collector) collect(ctx context.Context, cycle uint64) (whole intake.Cyc
 	for found := false; !found && ctx.Err() == nil; {
 		moment, cancel := context.WithTimeout(ctx, replica.RetryInterval)
 		if c.local() {
-			found = c.batchers[c.shard].shard.Await(moment, func(shard *intake.Shard) (ok bool) {
+			found = c.shards.Follower(c.shard).Await(moment, func(shard *intake.Shard) (ok bool) {
 				whole, ok = shard.Closed(cycle)
 				return ok
 			}) == nil
@@ -245,9 +167,9 @@ func (c *collector) run(ctx context.Context) error {
 		var data []byte
 		waited := false
 		if s != nil && !c.local() {
-			q := chunkRequest{shard: c.shard, cycle: cycle, from: s.length, count: count, wait: c.caughtUp(awaited)}
+			q := shards.ChunkRequest{Shard: c.shard, Cycle: cycle, From: s.length, Count: count, Wait: c.caughtUp(awaited)}
 			var err error
-			if data, err = c.ownChunk(ctx, q); len(data) == 0 && (err != nil || !q.wait) {
+			if data, err = c.ownChunk(ctx, q); len(data) == 0 && (err != nil || !q.Wait) {
 				data = c.fromPeers(ctx, q)
 			} else {
 				waited = true
@@ -289,13 +211,13 @@ func (c *collector) caughtUp(awaited time.Time) bool {
 }
 
 // fromPeers returns a chunk on whose hash more authorities agree than could be Byzantine, or nothing.
-func (c *collector) fromPeers(ctx context.Context, q chunkRequest) (chunk []byte) {
+func (c *collector) fromPeers(ctx context.Context, q shards.ChunkRequest) (chunk []byte) {
 	ctx, cancel := context.WithTimeout(ctx, chunkTimeout)
 	defer cancel()
-	q.hashOnly = true
-	hash, ok := c.agreed(ctx, q.encode())
-	if q.hashOnly = false; ok {
-		c.node.AskAround(transport.WithMaxReply(ctx, q.maxReply()), protocol.Council, TopicTerms, q.encode(), replica.RetryInterval, func(reply []byte) bool {
+	q.HashOnly = true
+	hash, ok := c.agreed(ctx, q.Encode())
+	if q.HashOnly = false; ok {
+		c.node.AskAround(transport.WithMaxReply(ctx, q.MaxReply()), protocol.Council, replica.TopicTerms, q.Encode(), replica.RetryInterval, func(reply []byte) bool {
 			if sha256.Sum256(reply) == hash {
 				chunk = reply
 			}
@@ -312,7 +234,7 @@ func (c *collector) agreed(ctx context.Context, request []byte) (protocol.Hash, 
 	replies := make(chan []byte, len(peers))
 	for _, peer := range peers {
 		go func() {
-			reply, _ := c.node.Links.Call(transport.WithMaxReply(ctx, sha256.Size), int(peer), TopicTerms, request)
+			reply, _ := c.node.Links.Call(transport.WithMaxReply(ctx, sha256.Size), int(peer), replica.TopicTerms, request)
 			replies <- reply
 		}()
 	}

@@ -7,7 +7,6 @@ import (
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
-	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/core/governance"
 	"korvane.example/korvane/internal/server/apiserver"
@@ -26,12 +25,12 @@ const (
 // long it reads from the records, or works on after the council has been let go.
 type operatorService struct {
 	*service
-	// Calls that may wait for the council have their own limiter, so that an overview always gets in.
-	prompt, slow *apiserver.Limiter
+	// prompt is apart from the limiter of calls that may wait for the council, so that an overview always gets in.
+	prompt *apiserver.Limiter
 }
 
 func newOperatorService(s *service) operatorService {
-	return operatorService{s, apiserver.NewLimiter(s.node, 256).ForWatcher(), apiserver.NewLimiter(s.node, 64).ForWatcher()}
+	return operatorService{service: s, prompt: apiserver.NewLimiter(s.node, 256).ForWatcher()}
 }
 
 func (s operatorService) GetOverview(ctx context.Context, request *pb.GetOverviewRequest) (*pb.GetOverviewResponse, error) {
@@ -57,7 +56,7 @@ func (s operatorService) GetOverview(ctx context.Context, request *pb.GetOvervie
 }
 
 func (s operatorService) ListTimelines(ctx context.Context, request *pb.ListTimelinesRequest) (*pb.ListTimelinesResponse, error) {
-	leave, err := s.slow.Enter(ctx, request.Pass, 0, 0)
+	leave, err := s.OperatorReads.Enter(ctx, request.Pass, 0, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +101,7 @@ func describeTimeline(story council.Cycle, times timeline.Times) *pb.Timeline {
 }
 
 func (s operatorService) GetExposure(ctx context.Context, request *pb.GetExposureRequest) (*pb.GetExposureResponse, error) {
-	leave, err := s.slow.Enter(ctx, request.Pass, 0, 0)
+	leave, err := s.OperatorReads.Enter(ctx, request.Pass, 0, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -168,7 +167,7 @@ func describeLock(c *council.Council, o council.Overview, ledger protocol.Group)
 }
 
 func (s operatorService) ListShortfalls(ctx context.Context, request *pb.ListShortfallsRequest) (*pb.ListShortfallsResponse, error) {
-	leave, err := s.slow.Enter(ctx, request.Pass, 0, 0)
+	leave, err := s.OperatorReads.Enter(ctx, request.Pass, 0, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -186,34 +185,4 @@ func (s operatorService) ListShortfalls(ctx context.Context, request *pb.ListSho
 		})
 	}
 	return response, nil
-}
-
-func (s operatorService) FindObligation(ctx context.Context, request *pb.FindObligationRequest) (*pb.FindObligationResponse, error) {
-	leave, err := s.slow.Enter(ctx, request.Pass, 0, 0)
-	if err != nil {
-		return nil, err
-	}
-	defer leave()
-	id := api.ToIdentity(request.Identity)
-	shard := s.node.Net().Shard(&id)
-	d, err := s.batcher(shard)
-	if worker := s.elsewhere(shard); err != nil && worker != nil {
-		ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
-		defer cancel()
-		response, err := rpc.NewOperatorServiceClient(worker).FindObligation(ctx, request)
-		return response, fromWorker(err)
-	} else if err != nil {
-		return nil, err
-	}
-	// The operator is told what the buyer would be, or the seller if it was the one who was short.
-	var found [1]*pb.Status
-	for _, party := range []string{id.Buyer, id.Seller} {
-		if err := s.lookUp(ctx, d, &pb.Pass{Member: party}, []protocol.Identity{id}, []int{0}, found[:]); err != nil {
-			return nil, fromWorker(err)
-		}
-		if found[0].GetShortfall().GetMember() != id.Seller {
-			break
-		}
-	}
-	return &pb.FindObligationResponse{Status: found[0]}, nil
 }

@@ -11,7 +11,7 @@ import (
 )
 
 func (s *service) ListReservations(ctx context.Context, request *pb.ListReservationsRequest) (*pb.ListReservationsResponse, error) {
-	leave, err := s.reads.Enter(ctx, request.Pass, api.MaxRows, api.MaxRows)
+	leave, err := s.Reads.Enter(ctx, request.Pass, api.MaxRows, api.MaxRows)
 	if err != nil {
 		return nil, err
 	}
@@ -28,7 +28,7 @@ func (s *service) ListReservations(ctx context.Context, request *pb.ListReservat
 			page, response.More = c.HoldingsOf(query)
 		}
 	}
-	if s.readCores.Do(ctx, request.Pass.Member, func() { s.council.View(read) }) != nil {
+	if s.ReadCores.Do(ctx, request.Pass.Member, func() { s.council.View(read) }) != nil {
 		return nil, api.Error(protocol.RetryLater)
 	}
 	if reason != protocol.OK {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"korvane.example/korvane/internal/base/idle"
@@ -11,19 +12,8 @@ import (
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/replica/placement"
 	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/internal/server/shards"
 	"korvane.example/korvane/protocol"
-)
-
-// The topics that concern workers, after those of the log's tail.
-const (
-	// TopicRoutes is an authority's placement.Routes, for the others.
-	TopicRoutes transport.Topic = iota + 22
-	// TopicReport is a worker's placement.Report. As a call, it is answered by a briefing.
-	TopicReport
-	// TopicTerms is a call for a chunk of a shard's contribution to a cycle, or for its hash.
-	TopicTerms
-	// TopicOutcomes is a worker's call for what a cycle did with a shard's obligations.
-	TopicOutcomes
 )
 
 const (
@@ -36,7 +26,9 @@ const (
 // A scheduler is the council process's side of shard placement. It hears the workers' reports, decides which
 // process holds each shard, and tells them and the other authorities.
 type scheduler struct {
-	*authority
+	node   *replica.Node
+	shards *shards.Set
+	own    atomic.Pointer[placement.Routes] // this authority's routes, for readers that must not wait for mu
 
 	mu        sync.Mutex
 	placement *placement.Table
@@ -47,14 +39,14 @@ type scheduler struct {
 	taken     [2]map[protocol.Hash]struct{}
 }
 
-func newScheduler(a *authority) *scheduler {
-	n := a.node
-	f := &scheduler{authority: a, placement: placement.New(len(a.batchers)), news: make(chan struct{})}
+func newScheduler(n *replica.Node, set *shards.Set) *scheduler {
+	f := &scheduler{node: n, shards: set, placement: placement.New(n.Net().Shards), news: make(chan struct{})}
+	f.own.Store(new(placement.Routes))
 	f.taken[0] = map[protocol.Hash]struct{}{}
 	n.Floor, n.Workers = f.floor, f.live
-	n.Links.Handle(TopicRoutes, n.FromPeers(f.onRoutes))
-	n.Links.Handle(TopicReport, n.FromOwn(func(msg []byte) { _, _ = f.hear(msg) })) // a bad one fails as a call too
-	n.Links.Serve(TopicReport, n.ForOwn(f.brief))
+	n.Links.Handle(replica.TopicRoutes, n.FromPeers(f.onRoutes))
+	n.Links.Handle(replica.TopicReport, n.FromOwn(func(msg []byte) { _, _ = f.hear(msg) })) // a bad one fails as a call too
+	n.Links.Serve(replica.TopicReport, n.ForOwn(f.brief))
 	n.Go(func(ctx context.Context) error {
 		for f.review(); idle.For(ctx, replica.RetryInterval) == nil; f.review() {
 		}
@@ -65,7 +57,7 @@ func newScheduler(a *authority) *scheduler {
 
 // review counts the council process as one more worker.
 func (f *scheduler) review() {
-	own := placement.Report{Shards: f.progress()}
+	own := placement.Report{Shards: f.shards.Progress()}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.placement.Hear(own, time.Now())
@@ -84,12 +76,14 @@ func (f *scheduler) assign() {
 	}
 	f.routes[n.ID] = routes
 	height, _, _ := n.Progress()
-	f.obey(f.routes, height)
+	n.Links.Route(f.routes)
+	f.shards.Obey(routes, height)
+	f.own.Store(&routes)
 	if changed || now.Sub(f.told) >= routesInterval {
 		f.told = now
 		msg := routes.Append(nil)
 		for _, peer := range n.Peers(protocol.Council) {
-			n.Links.Send(int(peer), transport.Urgent, TopicRoutes, msg)
+			n.Links.Send(int(peer), transport.Urgent, replica.TopicRoutes, msg)
 		}
 	}
 	if changed {
@@ -158,7 +152,7 @@ func (f *scheduler) brief(request []byte) ([]byte, error) {
 	briefing := placement.Briefing{Version: f.version, Map: f.routes}
 	f.mu.Unlock()
 	briefing.Height, _, _ = f.node.Progress()
-	briefing.Closed, briefing.Settled = f.verdicts.cycles()
+	briefing.Closed, briefing.Settled = f.shards.Cycles()
 	briefing.Ready = f.node.Readiness() == nil
 	return briefing.Append(nil), nil
 }
@@ -203,4 +197,11 @@ func (f *scheduler) floor() uint64 {
 	others := f.routes
 	others[f.node.ID] = placement.Routes{}
 	return f.placement.Floor(others[:], time.Now())
+}
+
+// address returns where members reach the worker that holds a shard, or nothing.
+func (f *scheduler) address(shard int) string {
+	routes := f.own.Load()
+	place, _ := routes.Place(routes.Holder(shard))
+	return place.API
 }

@@ -1,5 +1,5 @@
 // Package node is the process of any one node: it reads the configuration, and
-// runs an authority or a ledger's replica until it is told to stop or must.
+// runs a council process, a worker or a ledger's replica until it is told to stop or must.
 package node
 
 import (
@@ -19,6 +19,7 @@ import (
 	"korvane.example/korvane/internal/server/apiserver"
 	"korvane.example/korvane/internal/server/authority"
 	"korvane.example/korvane/internal/server/ledgernode"
+	"korvane.example/korvane/internal/server/worker"
 	"korvane.example/korvane/protocol"
 )
 
@@ -100,7 +101,10 @@ func (p Process) Run(ctx context.Context) error {
 	if p.Adjust != nil {
 		p.Adjust(&options)
 	}
-	if c.ID.Group() == protocol.Council {
+	switch {
+	case c.Worker != 0:
+		return worker.Run(ctx, options)
+	case c.ID.Group() == protocol.Council:
 		return authority.Run(ctx, options)
 	}
 	return ledgernode.Run(ctx, options)

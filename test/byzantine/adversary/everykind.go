@@ -13,7 +13,6 @@ import (
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/replica/transport"
-	"korvane.example/korvane/internal/server/authority"
 	"korvane.example/korvane/protocol"
 )
 
@@ -102,7 +101,7 @@ func (l *adversary) catalogue() *catalogue {
 		c.add(replica.TopicOffers, true, []byte(stateMachine))
 	}
 	c.add(replica.TopicHandovers, true, wire.AppendUint(nil, 0))
-	c.add(authority.TopicTerms, true, append(wire.AppendUint([]byte{0, 1, 0}, 1<<16), 0, 0))
+	c.add(replica.TopicTerms, true, append(wire.AppendUint([]byte{0, 1, 0}, 1<<16), 0, 0))
 	return c
 }
 

@@ -11,7 +11,6 @@ import (
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/replica/transport"
-	"korvane.example/korvane/internal/server/authority"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/mutate"
 )
@@ -19,7 +18,7 @@ import (
 // topics lists those on which the Byzantine node repeats and damages messages.
 var topics = []transport.Topic{
 	replica.TopicLog, replica.TopicShare, replica.TopicWant, replica.TopicItems, replica.TopicBlobs, replica.TopicOffers, replica.TopicCheckpoint, replica.TopicBatch,
-	replica.TopicTail, replica.TopicSubmit, authority.TopicRoutes, authority.TopicReport, authority.TopicTerms, authority.TopicOutcomes,
+	replica.TopicTail, replica.TopicSubmit, replica.TopicRoutes, replica.TopicReport, replica.TopicTerms, replica.TopicOutcomes,
 	replica.TopicHandovers, replica.TopicChunk,
 }
 
@@ -82,7 +81,7 @@ func sendNoise(l *adversary) {
 			replica.TopicBlobs:      append([]byte{2}, make([]byte, 64)...),
 			replica.TopicOffers:     []byte(name),
 			replica.TopicCheckpoint: wire.AppendUint(wire.AppendUint(wire.AppendBytes(nil, name), number()), number()),
-			authority.TopicTerms:    append(wire.AppendUint(wire.AppendUint(wire.AppendUint([]byte{0}, number()), number()), number()), byte(random.IntN(2)), 1),
+			replica.TopicTerms:      append(wire.AppendUint(wire.AppendUint(wire.AppendUint([]byte{0}, number()), number()), number()), byte(random.IntN(2)), 1),
 			replica.TopicHandovers:  wire.AppendUint(nil, number()),
 			replica.TopicChunk:      append(slot.Append(nil), make([]byte, 32)...),
 			replica.TopicTail:       append(wire.AppendUint(nil, number()), 0),

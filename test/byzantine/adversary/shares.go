@@ -6,9 +6,9 @@ import (
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/netting"
+	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/replica/placement"
 	"korvane.example/korvane/internal/replica/transport"
-	"korvane.example/korvane/internal/server/authority"
 	"korvane.example/korvane/protocol"
 )
 
@@ -19,7 +19,7 @@ func offerWrongShares(l *adversary) {
 	hash := sha256.Sum256(chunk)
 	l.replying = append(l.replying, func(topic transport.Topic, request, reply []byte) []byte {
 		switch {
-		case topic != authority.TopicTerms || len(request) < 2:
+		case topic != replica.TopicTerms || len(request) < 2:
 			return reply
 		case request[len(request)-2] == 1:
 			l.told("wrong-share-hash")
@@ -36,7 +36,7 @@ func misroute(l *adversary) {
 	turn := 0
 	l.sending = append(l.sending, func(m message) []message {
 		routes, err := wire.Parse(m.body, placement.ReadRoutes)
-		if m.topic != authority.TopicRoutes || err != nil {
+		if m.topic != replica.TopicRoutes || err != nil {
 			return []message{m}
 		}
 		l.told("false-routes")

@@ -1,4 +1,4 @@
-package authority
+package shards
 
 import (
 	"sync/atomic"
@@ -33,7 +33,7 @@ func TestFeedsKeepAwayFromCutoffsButNeverStarve(t *testing.T) {
 func TestOneMemberCannotHaveManyCyclesIndexedAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const mallory, ada, calls = 0, 1, 32 // which is what the limiter lets in
-		s, slow := &feedService{authority: &authority{verdicts: new(verdicts)}}, make(chan struct{})
+		s, slow := &feedService{set: &Set{verdicts: new(verdicts)}}, make(chan struct{})
 		var reading [2]atomic.Int32
 		ask := func(member protocol.Member) {
 			_, _, _, _ = s.page(t.Context(), member, 0, 0, func() (feed.Page, error) {

@@ -1,4 +1,4 @@
-package authority
+package shards
 
 import (
 	"context"
@@ -14,13 +14,13 @@ import (
 
 // relay makes a call about a shard at the worker that holds it. Why is the reason
 // that this process cannot answer, which stands if no worker can either.
-func (a *authority) relay(ctx context.Context, authToken *pb.Pass, shard int, why error, call func(context.Context, *connect.Client) error) error {
-	leave, err := a.relays.Enter(ctx, authToken, 0, 0)
+func (set *Set) relay(ctx context.Context, authToken *pb.Pass, shard int, why error, call func(context.Context, *connect.Client) error) error {
+	leave, err := set.relays.Enter(ctx, authToken, 0, 0)
 	if err != nil {
 		return err
 	}
 	defer leave()
-	worker := a.elsewhere(shard)
+	worker := set.process.Elsewhere(shard)
 	if worker == nil {
 		return why
 	}
@@ -29,12 +29,12 @@ func (a *authority) relay(ctx context.Context, authToken *pb.Pass, shard int, wh
 
 // atHolder answers a call about one shard: with here if this process holds that, and
 // otherwise by making the same call with a client of the worker that does.
-func atHolder[Service any, Request interface{ GetPass() *pb.Pass }, Response any](ctx context.Context, a *authority, shard int, request Request,
+func atHolder[Service any, Request interface{ GetPass() *pb.Pass }, Response any](ctx context.Context, set *Set, shard int, request Request,
 	here Service, client func(*connect.Client) Service, method func(Service, context.Context, Request) (Response, error)) (response Response, err error) {
-	if _, err = a.batcher(shard); err == nil {
+	if _, err = set.batcher(shard); err == nil {
 		return method(here, ctx, request)
 	}
-	err = a.relay(ctx, request.GetPass(), shard, err, func(ctx context.Context, worker *connect.Client) (err error) {
+	err = set.relay(ctx, request.GetPass(), shard, err, func(ctx context.Context, worker *connect.Client) (err error) {
 		ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
 		defer cancel()
 		response, err = method(client(worker), ctx, request)
@@ -49,20 +49,20 @@ type routedFeeds struct{ here *feedService }
 func feedsAt(worker *connect.Client) rpc.FeedServiceHandler { return rpc.NewFeedServiceClient(worker) }
 
 func (r routedFeeds) GetOutcomes(ctx context.Context, q *pb.GetOutcomesRequest) (*pb.GetOutcomesResponse, error) {
-	return atHolder(ctx, r.here.authority, int(q.Shard), q, rpc.FeedServiceHandler(r.here), feedsAt, rpc.FeedServiceHandler.GetOutcomes)
+	return atHolder(ctx, r.here.set, int(q.Shard), q, rpc.FeedServiceHandler(r.here), feedsAt, rpc.FeedServiceHandler.GetOutcomes)
 }
 
 func (r routedFeeds) GetUnsettled(ctx context.Context, q *pb.GetUnsettledRequest) (*pb.GetUnsettledResponse, error) {
-	return atHolder(ctx, r.here.authority, int(q.Shard), q, rpc.FeedServiceHandler(r.here), feedsAt, rpc.FeedServiceHandler.GetUnsettled)
+	return atHolder(ctx, r.here.set, int(q.Shard), q, rpc.FeedServiceHandler(r.here), feedsAt, rpc.FeedServiceHandler.GetUnsettled)
 }
 
 func (r routedFeeds) GetLastBatch(ctx context.Context, q *pb.GetLastBatchRequest) (*pb.GetLastBatchResponse, error) {
-	return atHolder(ctx, r.here.authority, int(q.Shard), q, rpc.FeedServiceHandler(r.here), feedsAt, rpc.FeedServiceHandler.GetLastBatch)
+	return atHolder(ctx, r.here.set, int(q.Shard), q, rpc.FeedServiceHandler(r.here), feedsAt, rpc.FeedServiceHandler.GetLastBatch)
 }
 
 // routedHistory does the same for shards' audit logs.
 type routedHistory struct {
-	*authority
+	set  *Set
 	here rpc.HistoryServiceHandler
 }
 
@@ -75,7 +75,7 @@ func (r routedHistory) SignTape(ctx context.Context, q *pb.SignTapeRequest) (*pb
 		return r.here.SignTape(ctx, q)
 	}
 	at := func(worker *connect.Client) auditLogSigner { return rpc.NewHistoryServiceClient(worker) }
-	return atHolder(ctx, r.authority, int(*q.Shard), q, auditLogSigner(r.here), at, auditLogSigner.SignTape)
+	return atHolder(ctx, r.set, int(*q.Shard), q, auditLogSigner(r.here), at, auditLogSigner.SignTape)
 }
 
 func (r routedHistory) ReadTape(ctx context.Context, q *pb.ReadTapeRequest, out rpc.HistoryServiceReadTapeServerStream) error {
@@ -83,11 +83,11 @@ func (r routedHistory) ReadTape(ctx context.Context, q *pb.ReadTapeRequest, out 
 		return r.here.ReadTape(ctx, q, out)
 	}
 	shard := int(*q.Shard)
-	_, why := r.batcher(shard)
+	_, why := r.set.batcher(shard)
 	if why == nil {
 		return r.here.ReadTape(replica.About(ctx, shard), q, out)
 	}
-	return r.relay(ctx, q.Pass, shard, why, func(ctx context.Context, worker *connect.Client) error {
+	return r.set.relay(ctx, q.Pass, shard, why, func(ctx context.Context, worker *connect.Client) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		in, err := rpc.NewHistoryServiceClient(worker).ReadTape(ctx, q)

@@ -1,33 +1,26 @@
-package authority
+package shards
 
 import (
 	"context"
-	"errors"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/core/intake"
 )
 
 const (
-	// outcomesPerCall keeps a reply to some megabytes.
-	outcomesPerCall = 1 << 19
 	// keptOutcomes bounds what is cached, at 64 bytes each. A list counts for listOverhead more. A cycle of
 	// 30 million has nearly 2 million, and each call that spans more cycles than fit has them fetched again.
 	keptOutcomes, listOverhead = 1 << 23, 16
-	outcomesTimeout            = 10 * time.Second
 )
 
 // verdicts is what the council has decided, as any process of the authority sees it.
 // A settled cycle's outcomes never change, so each list is fetched once.
 type verdicts struct {
-	*authority
+	process                   Process
 	closedCycle, settledCycle atomic.Uint64
 	// fetching lets one list be fetched at a time, however members ask.
 	fetching chan struct{}
@@ -44,8 +37,8 @@ type listKey struct {
 	shard int
 }
 
-func newVerdicts(a *authority) *verdicts {
-	return &verdicts{authority: a, fetching: make(chan struct{}, 1), lists: map[listKey]council.Outcomes{}}
+func newVerdicts(process Process) *verdicts {
+	return &verdicts{process: process, fetching: make(chan struct{}, 1), lists: map[listKey]council.Outcomes{}}
 }
 
 // learn reports whether a cycle has settled. It has one caller at a time. A council
@@ -132,7 +125,7 @@ func (v *verdicts) outcomes(ctx context.Context, cycle uint64, shard int) (counc
 	if list, ok := v.cached(key); ok {
 		return list, nil
 	}
-	list, err := v.fetch(key)
+	list, err := v.process.Outcomes(cycle, shard)
 	if err != nil {
 		return nil, err
 	}
@@ -153,39 +146,5 @@ func (v *verdicts) cached(key listKey) (council.Outcomes, bool) {
 	return list, ok
 }
 
-var errUnsettled = errors.New("that cycle has not settled here")
-
-// fetch goes on even if the member has gone, since others will ask the same.
-func (v *verdicts) fetch(key listKey) (list council.Outcomes, err error) {
-	if v.council != nil {
-		var settled uint64
-		if v.council.View(func(c *council.Council) { settled = c.Settled() }); key.cycle > settled {
-			return nil, errUnsettled
-		}
-		return council.OutcomesIn(v.council.History(), key.cycle, key.shard), nil
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), outcomesTimeout)
-	defer cancel()
-	for {
-		request := wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, key.cycle), key.shard), len(list))
-		reply, err := v.node.Links.Call(ctx, int(v.node.ID), TopicOutcomes, request)
-		if err != nil {
-			return nil, err
-		}
-		more, err := wire.Parse(reply, func(r *wire.Reader) council.Outcomes { return council.ReadOutcomes(r, key.cycle) })
-		if list = append(list, more...); err != nil || len(more) < outcomesPerCall {
-			return list, err
-		}
-	}
-}
-
-func (v *verdicts) serveOutcomes(request []byte) ([]byte, error) {
-	r := wire.NewReader(request)
-	key, from := listKey{r.Uint(), int(r.UpTo(uint64(len(v.batchers) - 1)))}, int(r.UpTo(math.MaxInt32))
-	if err := r.Done(); err != nil {
-		return nil, err
-	}
-	list, err := v.fetch(key)
-	list = list[min(from, len(list)):]
-	return list[:min(outcomesPerCall, len(list))].Append(nil), err
-}
+// OutcomesPerCall keeps a council process's reply on [replica.TopicOutcomes] to some megabytes.
+const OutcomesPerCall = 1 << 19

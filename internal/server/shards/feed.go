@@ -1,4 +1,4 @@
-package authority
+package shards
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
+	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/core/intake"
@@ -25,7 +26,7 @@ const pagesAtOnce = 2
 
 // feedService serves members the feeds of the shards that this process holds.
 type feedService struct {
-	*authority
+	set     *Set
 	feeds   map[int]*feed.Feed
 	limiter *apiserver.Limiter
 	cores   *apiserver.Cores
@@ -33,17 +34,18 @@ type feedService struct {
 	reading sync.Map
 }
 
-func newFeedService(a *authority) (*feedService, error) {
-	n := a.node
-	s := &feedService{authority: a, feeds: map[int]*feed.Feed{}, limiter: apiserver.NewLimiter(n, 16<<10).Share(128), cores: apiserver.NewCores(0.25)}
-	for _, d := range a.ownBatchers() {
+// OpenFeeds opens the feeds of this process's shards, and returns their service.
+func (set *Set) OpenFeeds() (rpc.FeedServiceHandler, error) {
+	n := set.node
+	s := &feedService{set: set, feeds: map[int]*feed.Feed{}, limiter: apiserver.NewLimiter(n, 16<<10).Share(128), cores: apiserver.NewCores(0.25)}
+	for _, d := range set.ownBatchers() {
 		f, err := feed.Open(feed.Source{
 			Network: d.network, Records: d.shard.History(), Turn: s.turn,
 			Blob: func(ctx context.Context, hash protocol.Hash) ([]byte, error) {
 				return n.Blob(replica.About(ctx, d.index), hash)
 			},
 			Outcomes: func(ctx context.Context, cycle uint64) (council.Outcomes, error) {
-				return a.verdicts.outcomes(ctx, cycle, d.index)
+				return set.verdicts.outcomes(ctx, cycle, d.index)
 			},
 		}, filepath.Join(n.Config.DataDir, "feed", fmt.Sprint(d.index)))
 		if err != nil {
@@ -51,7 +53,7 @@ func newFeedService(a *authority) (*feedService, error) {
 		}
 		s.feeds[d.index] = f
 	}
-	return s, nil
+	return routedFeeds{here: s}, nil
 }
 
 // network returns the shard's configuration version, which knows every name in its records.
@@ -78,7 +80,7 @@ func (s *feedService) turn(ctx context.Context, work func()) error {
 }
 
 func (s *feedService) untilLull() time.Duration {
-	return untilLull(s.node.Net(), s.node.Now(), s.verdicts.settled)
+	return untilLull(s.set.node.Net(), s.set.node.Now(), s.set.verdicts.settled)
 }
 
 // untilLull returns how long to keep out of settlement's way before asking again. That is from
@@ -105,7 +107,7 @@ func (s *feedService) enter(ctx context.Context, authToken *pb.Pass, shard uint3
 	if leave, err = s.limiter.Enter(ctx, authToken, 0, 0); err != nil {
 		return nil, 0, nil, err
 	}
-	member, isMember := s.node.Net().Member(authToken.GetMember())
+	member, isMember := s.set.node.Net().Member(authToken.GetMember())
 	switch f = s.feeds[int(shard)]; {
 	case !isMember:
 		err = api.Error(protocol.NotAParty)
@@ -154,7 +156,7 @@ func (s *feedService) GetLastBatch(ctx context.Context, request *pb.GetLastBatch
 	}
 	defer leave()
 	response := new(pb.GetLastBatchResponse)
-	s.batchers[request.Shard].shard.View(func(shard *intake.Shard) { response.Batch = shard.LastBatch() })
+	s.set.batchers[request.Shard].shard.View(func(shard *intake.Shard) { response.Batch = shard.LastBatch() })
 	return response, nil
 }
 
@@ -164,7 +166,7 @@ func toCursor(m *pb.Cursor) feed.Cursor {
 
 // page reads a page that needs a cycle to be committed, and converts it.
 func (s *feedService) page(ctx context.Context, member protocol.Member, shard uint32, committed uint64, read func() (feed.Page, error)) (outcomes []*pb.Outcome, next *pb.Cursor, early bool, err error) {
-	if committed > s.verdicts.settled() {
+	if committed > s.set.verdicts.settled() {
 		return nil, nil, true, nil
 	}
 	known, _ := s.reading.LoadOrStore(member, make(chan struct{}, pagesAtOnce))
@@ -181,11 +183,11 @@ func (s *feedService) page(ctx context.Context, member protocol.Member, shard ui
 		return nil, nil, true, nil
 	case err != nil:
 		if ctx.Err() == nil {
-			s.node.Log.Warn("a feed cannot be read", "error", err)
+			s.set.node.Log.Warn("a feed cannot be read", "error", err)
 		}
 		return nil, nil, false, api.Error(protocol.NotReady)
 	}
-	net := s.batchers[shard].network()
+	net := s.set.batchers[shard].network()
 	outcomes = make([]*pb.Outcome, len(page.Outcomes))
 	for i, o := range page.Outcomes {
 		outcomes[i] = &pb.Outcome{Row: o.Position, Status: statusMessage(net, net.MemberName(member), o.Ref.Cycle, o.Status), Obligation: &pb.Obligation{

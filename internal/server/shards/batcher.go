@@ -1,4 +1,4 @@
-package authority
+package shards
 
 import (
 	"context"
@@ -41,7 +41,7 @@ const (
 type batcher struct {
 	node    *replica.Node
 	index   int
-	shard   *replica.Follower[*intake.Shard, []intake.Answered]
+	shard   *Follower
 	wake    chan struct{}
 	storing chan struct{} // holds a token for each batch that awaits its batch verifiers
 

@@ -1,4 +1,4 @@
-package authority
+package shards
 
 import (
 	"context"
@@ -49,12 +49,12 @@ type arrival struct {
 }
 
 // verifyBatches gives the node a batch verifier for each of its peers.
-func (a *authority) verifyBatches() {
-	n := a.node
-	part := float64(len(n.Config.Shards)) / float64(len(a.batchers))
+func (set *Set) verifyBatches() {
+	n := set.node
+	part := float64(len(n.Config.Shards)) / float64(len(set.batchers))
 	var batchVerifiers [protocol.Authorities]*batchVerifier
 	for _, peer := range n.Peers(protocol.Council) {
-		w := &batchVerifier{node: n, batchers: a.batchers, checkers: a.checkers, origin: peer, storageQuota: newStorageQuota(part, a.ordered),
+		w := &batchVerifier{node: n, batchers: set.batchers, checkers: set.checkers, origin: peer, storageQuota: newStorageQuota(part, set.Ordered),
 			queue: make(chan arrival, waitingPerPeer), seen: map[protocol.Hash]*protocol.Claim{}}
 		batchVerifiers[peer.Index()] = w
 		for range checkingPerPeer {

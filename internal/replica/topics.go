@@ -1,0 +1,34 @@
+package replica
+
+import "korvane.example/korvane/internal/replica/transport"
+
+// These are the numbers of all messages between processes. They are part of the protocol, so none may change or be used again.
+// A message is one-way unless its comment says that it is a call.
+const (
+	// Between nodes, about logs and attestations.
+
+	TopicLog        transport.Topic = 1  // the log's own messages, and its calls for decided blocks
+	TopicShare      transport.Topic = 2  // a machine.Entry with one signature share, and perhaps its items
+	TopicWant       transport.Topic = 3  // a slot and a count: send those shares again
+	TopicItems      transport.Topic = 4  // call: a slot, for the manifests of its items
+	TopicChunk      transport.Topic = 50 // call: a slot and a hash, for that chunk of one of its long items
+	TopicBlobs      transport.Topic = 5  // call: hashes, for their blobs
+	TopicOffers     transport.Topic = 6  // call: a state machine's name, for the checkpoints that there are
+	TopicCheckpoint transport.Topic = 7  // call: a chunk of a checkpoint
+	TopicHandovers  transport.Topic = 40 // a list of handovers; or a call: an epoch, for the handovers after it
+	TopicProgress   transport.Topic = 41 // how far the sender's state machines have come, every RetryInterval
+
+	// Between authorities, about their shards. The server wing handles these.
+
+	TopicBatch  transport.Topic = 8  // a batch of obligations, to check and store
+	TopicRoutes transport.Topic = 22 // which of the sender's processes holds each shard
+	TopicTerms  transport.Topic = 24 // call: a chunk of a shard's contribution to a cycle, or its hash; also asked of a worker
+
+	// Between a worker and its council process. The server wing handles these too.
+
+	TopicTail     transport.Topic = 20 // call: a height, for the blocks from there on
+	TopicSubmit   transport.Topic = 21 // an entry to order
+	TopicReport   transport.Topic = 23 // a worker's report; as a call, it is answered by a briefing
+	TopicOutcomes transport.Topic = 25 // call: what a cycle did with a shard's obligations
+	TopicOwnBlobs transport.Topic = 26 // call: as TopicBlobs
+)

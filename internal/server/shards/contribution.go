@@ -1,0 +1,100 @@
+package shards
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"math"
+	"time"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/replica"
+)
+
+// MaxChunk is the most rows in one chunk of a contribution.
+const MaxChunk = 1 << 16
+
+// A ChunkRequest asks for [intake.Shard.Chunk]. The reply is empty if there is none yet.
+type ChunkRequest struct {
+	Shard       int
+	Cycle       uint64
+	From, Count int
+	HashOnly    bool // between authorities
+	Wait        bool // inside one: give the chunk a moment to come
+}
+
+// Encode returns the request as it is sent on [replica.TopicTerms].
+func (q ChunkRequest) Encode() []byte {
+	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, q.Shard), q.Cycle), q.From), q.Count)
+	return wire.AppendBool(wire.AppendBool(b, q.HashOnly), q.Wait)
+}
+
+// MaxReply allows each row five numbers of the longest encoding, and the chunk its counts and its hash.
+func (q ChunkRequest) MaxReply() int { return 5*binary.MaxVarintLen64*q.Count + 128 }
+
+// ParseChunkRequest undoes Encode, and refuses a shard that does not exist.
+func (set *Set) ParseChunkRequest(data []byte) (ChunkRequest, error) {
+	return wire.Parse(data, func(r *wire.Reader) ChunkRequest {
+		return ChunkRequest{
+			Shard:    int(r.UpTo(uint64(len(set.batchers) - 1))),
+			Cycle:    r.Uint(),
+			From:     int(r.UpTo(math.MaxInt32 - MaxChunk)),
+			Count:    int(r.UpTo(MaxChunk)),
+			HashOnly: r.Bool(),
+			Wait:     r.Bool(),
+		}
+	})
+}
+
+// ErrNotHeld is the answer to a request for a chunk of a shard that is not there.
+var ErrNotHeld = errors.New("no live process of this authority holds that shard")
+
+// ServeChunk answers a worker's own council process.
+func (set *Set) ServeChunk(request []byte) ([]byte, error) {
+	q, err := set.ParseChunkRequest(request)
+	if err != nil {
+		return nil, err
+	}
+	if set.batchers[q.Shard] == nil {
+		return nil, ErrNotHeld
+	}
+	return set.Chunk(q), nil
+}
+
+// Chunk returns the encoded chunk of a shard that this process runs, or nothing.
+func (set *Set) Chunk(q ChunkRequest) (data []byte) {
+	d := set.batchers[q.Shard]
+	var timeout time.Duration
+	if q.Wait {
+		timeout = replica.RetryInterval
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	var p intake.Chunk
+	var ok, old bool
+	_ = d.shard.Await(ctx, func(s *intake.Shard) bool { // ok says how it went
+		p, ok, old = s.Chunk(q.Cycle, q.From, q.Count)
+		return ok || old
+	})
+	encode := func() {
+		if old {
+			p, ok = intake.OldChunk(d.shard.History(), d.index, q.Cycle, q.From, q.Count)
+		}
+		if ok {
+			data = p.Encode()
+		}
+	}
+	// Peers never wait, and only so many cores are theirs to keep busy. An archived cycle is slow to
+	// read, so those have one core of their own, and a Byzantine peer that asks for them delays no recent one.
+	cores, net := set.chunkCores, set.node.Net()
+	if settled := set.verdicts.settled(); old && net.Day(q.Cycle) < net.RetentionCutoff(settled+1) {
+		cores = set.archiveCore
+	}
+	if q.Wait {
+		encode()
+	} else if ok || old {
+		_ = cores.Do(context.Background(), "", encode) // it fails only with its context
+	}
+	return data
+}

@@ -1,0 +1,77 @@
+package shards
+
+import (
+	"context"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/protocol"
+)
+
+// GetRowProof proves that an obligation was saved.
+func (s *Service) GetRowProof(ctx context.Context, request *pb.GetRowProofRequest) (*pb.GetRowProofResponse, error) {
+	leave, err := s.Proofs.Enter(ctx, request.Pass, api.MaxRows, api.MaxRows)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	return s.ProveRow(ctx, request)
+}
+
+// ProveRow has the row proved by whichever of the authority's processes holds its shard. The caller must have
+// entered s.Proofs. A call enters a limiter only once, since it holds its place until the response is sent.
+func (s *Service) ProveRow(ctx context.Context, request *pb.GetRowProofRequest) (*pb.GetRowProofResponse, error) {
+	shard := s.set.node.Net().Shard(new(api.ToIdentity(request.Identity)))
+	d, err := s.set.batcher(shard)
+	if err == nil {
+		return s.proveOwnRow(ctx, d, request)
+	}
+	worker := s.set.process.Elsewhere(shard)
+	if worker == nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
+	defer cancel()
+	response, err := rpc.NewProofServiceClient(worker).GetRowProof(ctx, request)
+	return response, fromWorker(err)
+}
+
+// proveOwnRow gives only the status unless the caller is a party, and the obligation has ended.
+func (s *Service) proveOwnRow(ctx context.Context, d *batcher, request *pb.GetRowProofRequest) (*pb.GetRowProofResponse, error) {
+	id := api.ToIdentity(request.Identity)
+	statuses := make([]*pb.Status, 1)
+	if err := s.lookUp(ctx, d, request.Pass, []protocol.Identity{id}, []int{0}, statuses); err != nil {
+		return nil, fromWorker(err)
+	}
+	status := statuses[0]
+	if status.State != pb.Status_STATE_SETTLED && status.State != pb.Status_STATE_REJECTED {
+		return &pb.GetRowProofResponse{Status: status}, nil
+	}
+
+	var ref intake.Ref
+	var remembered bool
+	d.shard.View(func(shard *intake.Shard) { ref, remembered = shard.Find(&id) })
+	if !remembered {
+		return nil, api.Error(protocol.NotReady)
+	}
+	row, found := intake.FindRow(d.shard.History(), ref)
+	if !found {
+		return nil, api.Error(protocol.NotReady) // The council took the cycle from peers, ahead of this shard.
+	}
+	blob, err := s.set.node.Blob(replica.About(ctx, d.index), row.Batch)
+	if err != nil {
+		return nil, api.Error(protocol.NotReady)
+	}
+	var proof protocol.RowProof
+	if ended := s.ReadCores.Do(ctx, request.Pass.Member, func() { proof, err = row.Prove(d.network(), blob) }); ended != nil {
+		return nil, ended
+	}
+	if err != nil {
+		s.set.node.Log.Warn("a row cannot be proved", "error", err)
+		return nil, api.Error(protocol.NotReady)
+	}
+	return &pb.GetRowProofResponse{Status: status, Proof: proof.Append(nil)}, nil
+}

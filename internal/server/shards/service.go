@@ -1,0 +1,352 @@
+package shards
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/server/apiserver"
+	"korvane.example/korvane/protocol"
+)
+
+// catchUpTimeout is how long a read waits for a shard to reach its log, before it is told to ask another.
+const catchUpTimeout = 2 * time.Second
+
+// proofsPerMember is how many calls for proofs one member may have under way at a process.
+// Each may hold a whole batch in memory, and hash it.
+const proofsPerMember = 4
+
+// A Service answers the calls about obligations, which need only their shards. A council process
+// counts its other calls of the same kinds against the exported limiters and cores.
+type Service struct {
+	// Reads bounds members' reads, and Proofs their calls for proofs.
+	Reads, Proofs *apiserver.Limiter
+	// OperatorReads bounds those of the operator's calls that may wait for a state machine.
+	OperatorReads *apiserver.Limiter
+	// ReadCores are apart from intake's, because reads may wait for the council and intake never does.
+	ReadCores *apiserver.Cores
+
+	set         *Set
+	submissions *apiserver.Limiter
+	allowances  allowances
+}
+
+// NewService returns the service for a process's shards.
+func NewService(set *Set) *Service {
+	n := set.node
+	return &Service{
+		Reads:         apiserver.NewLimiter(n, 128<<10).Share(32 << 10),
+		Proofs:        apiserver.NewLimiter(n, 32*api.MaxRows).Share(proofsPerMember * api.MaxRows),
+		OperatorReads: apiserver.NewLimiter(n, 64).ForWatcher(),
+		ReadCores:     apiserver.NewCores(0.5),
+		set:           set,
+		submissions:   apiserver.NewLimiter(n, 32<<10).Paced(),
+	}
+}
+
+// A parcel is the rows of one call that belong to one shard, and are signed by the keys of one configuration version.
+type parcel struct {
+	configVersion uint32
+	rows          []int
+	obligations   []protocol.Obligation
+	exemptions    []protocol.Identity
+	batcher       *batcher
+	batch         *batch
+	first         int // where they start in the batch
+}
+
+func parcelFor(parcels *[]parcel, configVersion uint32) *parcel {
+	i := slices.IndexFunc(*parcels, func(p parcel) bool { return p.configVersion == configVersion })
+	if i < 0 {
+		i, *parcels = len(*parcels), append(*parcels, parcel{configVersion: configVersion})
+	}
+	return &(*parcels)[i]
+}
+
+// Submit saves obligations, and returns five authorities' answer to each.
+func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.SubmitResponse, error) {
+	leave, err := s.submissions.Enter(ctx, request.Pass, len(request.Obligations), api.MaxRows)
+	if api.ReasonOf(err) == protocol.RetryLater {
+		s.set.node.Monitor.Intake.Refuse(request.Pass.GetMember())
+	}
+	if err != nil {
+		return nil, err
+	}
+	obligations := make([]protocol.Obligation, len(request.Obligations))
+	for i, o := range request.Obligations {
+		obligations[i] = api.ToObligation(o)
+	}
+
+	response := &pb.SubmitResponse{Answers: make([]*pb.Answer, len(obligations))}
+	rows, err := s.set.split(len(obligations), func(row int) *protocol.Identity { return &obligations[row].Identity })
+	if err != nil {
+		leave()
+		return nil, err
+	}
+	forwarded := rows.forward(ctx, func(ctx context.Context, worker rpc.ClearingServiceClient, rows []int) (func(), error) {
+		theirs, err := worker.Submit(ctx, &pb.SubmitRequest{Pass: request.Pass, Obligations: pick(request.Obligations, rows)})
+		return func() { mergeAnswers(response, theirs, rows) }, err
+	})
+	answered := s.set.node.Monitor.Intake.Admit(len(rows.here)) // A worker counts the rows that are passed on to it.
+	net, parcels := s.set.node.Net(), make([][]parcel, len(s.set.batchers))
+	for j, found := range apiserver.Map(s.set.checkers, request.Pass.Member, pick(obligations, rows.here), net.ExamineObligations) {
+		i := rows.here[j]
+		if found.Reason != protocol.OK {
+			response.Answers[i] = &pb.Answer{Refusal: api.Refusal(apiserver.Sure(net, request.Pass, found.Reason), "")}
+			continue
+		}
+		p := parcelFor(&parcels[rows.shard[i]], found.ConfigVersion)
+		p.rows, p.obligations = append(p.rows, i), append(p.obligations, obligations[i])
+	}
+	var sent []parcel
+	allowance := s.allowances.left(request.Pass.Member, time.Now())
+	for shard := range parcels {
+		for _, p := range parcels[shard] {
+			allowance = s.set.batchers[shard].screen(&p, allowance, func(row int, reason protocol.Reason) {
+				response.Answers[row] = &pb.Answer{Refusal: api.Refusal(reason, "")}
+			})
+			if len(p.rows) == 0 {
+				continue
+			}
+			p.batch, p.first = s.set.batchers[shard].add(p.configVersion, p.obligations)
+			sent = append(sent, parcel{rows: p.rows, exemptions: p.exemptions, batcher: s.set.batchers[shard], batch: p.batch, first: p.first})
+		}
+	}
+
+	// The room stays taken until the batches are through, or hanging up would lift the limit.
+	finish := func() error {
+		defer leave()
+		saved, ordered := 0, 0
+		for _, p := range sent {
+			<-p.batch.done
+			p.batcher.release(p.exemptions)
+			ordered += len(p.rows)
+			saved += p.saved()
+		}
+		s.allowances.charge(request.Pass.Member, saved, ordered-saved, time.Now())
+		answered()
+		return forwarded()
+	}
+	for _, p := range sent {
+		select {
+		case <-p.batch.done:
+		case <-ctx.Done():
+			go finish()
+			return nil, ctx.Err()
+		}
+	}
+	if err := finish(); err != nil {
+		return nil, err
+	}
+
+	for _, p := range sent {
+		if len(p.batch.attestation.Shares) == 0 {
+			return nil, api.Error(protocol.NotReady)
+		}
+		p.answer(response)
+	}
+	return response, nil
+}
+
+// mergeAnswers adds a worker's answers to some of the rows.
+func mergeAnswers(response, theirs *pb.SubmitResponse, rows []int) {
+	for i, answer := range theirs.Answers {
+		if response.Answers[rows[i]] = answer; answer.Attestation != nil {
+			*answer.Attestation += uint32(len(response.Attestations))
+		}
+	}
+	response.Attestations = append(response.Attestations, theirs.Attestations...)
+}
+
+// saved counts the rows that saved something for the first time. The batch must be done.
+func (p parcel) saved() (count int) {
+	select {
+	case <-p.batch.ordered:
+	default:
+		return 0 // It was given up, but its rows may have been stored.
+	}
+	for _, saved := range p.batch.answered.Saved[p.first:][:len(p.rows)] {
+		if saved {
+			count++
+		}
+	}
+	return count
+}
+
+func (p parcel) answer(response *pb.SubmitResponse) {
+	attestation := uint32(len(response.Attestations))
+	response.Attestations = append(response.Attestations, p.batch.attestation.Append(nil))
+	for i, row := range p.rows {
+		index := p.first + i
+		a, particulars := p.batch.answered.Answers[index], ""
+		if a.Differs != 0 {
+			particulars = fmt.Sprintf("It differs in: %s.", a.Differs)
+		}
+		response.Answers[row] = &pb.Answer{
+			Refusal: api.Refusal(a.Reason, particulars), Cycle: a.Cycle, Differs: uint32(a.Differs),
+			Attestation: &attestation, Index: uint32(index), Path: api.FromPath(p.batch.answered.Tree.Path(index)),
+		}
+		if m := response.Answers[row]; a.Reason == protocol.Forgotten {
+			m.Refusal, m.Forgotten = nil, a.Reason.Advice()
+		}
+	}
+}
+
+// GetStatus says what has become of obligations.
+func (s *Service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+	leave, err := s.Reads.Enter(ctx, request.Pass, len(request.Identities), api.MaxRows)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	identities := make([]protocol.Identity, len(request.Identities))
+	for i, id := range request.Identities {
+		identities[i] = api.ToIdentity(id)
+	}
+	rows, err := s.set.split(len(identities), func(row int) *protocol.Identity { return &identities[row] })
+	if err != nil {
+		return nil, err
+	}
+	statuses := make([]*pb.Status, len(identities))
+	forwarded := rows.forward(ctx, func(ctx context.Context, worker rpc.ClearingServiceClient, rows []int) (func(), error) {
+		theirs, err := worker.GetStatus(ctx, &pb.GetStatusRequest{Pass: request.Pass, Identities: pick(request.Identities, rows)})
+		return func() {
+			for i, status := range theirs.Statuses {
+				statuses[rows[i]] = status
+			}
+		}, err
+	})
+	byShard := make([][]int, len(s.set.batchers))
+	for _, row := range rows.here {
+		byShard[rows.shard[row]] = append(byShard[rows.shard[row]], row)
+	}
+	for shard, some := range byShard {
+		if len(some) > 0 && err == nil {
+			err = s.lookUp(ctx, s.set.batchers[shard], request.Pass, identities, some, statuses)
+		}
+	}
+	if err := cmp.Or(forwarded(), fromWorker(err)); err != nil {
+		return nil, err
+	}
+	return &pb.GetStatusResponse{Statuses: statuses}, nil
+}
+
+// lookUp fills in the statuses of some rows, all of one shard.
+func (s *Service) lookUp(ctx context.Context, d *batcher, authToken *pb.Pass, identities []protocol.Identity, rows []int, statuses []*pb.Status) error {
+	net := s.set.node.Net()
+	look := func(rows []int) (refs []intake.Ref) {
+		for some := range slices.Chunk(rows, apiserver.RowsPerView) {
+			d.shard.View(func(shard *intake.Shard) {
+				for _, row := range some {
+					var ref intake.Ref
+					ref, statuses[row] = find(net, shard, authToken, &identities[row])
+					refs = append(refs, ref)
+				}
+			})
+		}
+		return refs
+	}
+	found := apiserver.Map(s.ReadCores, authToken.Member, rows, look)
+	// The shard may just have come from a process that was further on, and has acknowledged more.
+	if slices.ContainsFunc(rows, func(row int) bool { return statuses[row].GetState() == pb.Status_STATE_UNKNOWN }) {
+		levelling, cancel := context.WithTimeout(ctx, catchUpTimeout)
+		defer cancel()
+		if d.shard.AwaitCaughtUp(levelling) != nil {
+			return api.Error(protocol.NotReady)
+		}
+		found = apiserver.Map(s.ReadCores, authToken.Member, rows, look)
+	}
+	var saved []int
+	for i, row := range rows {
+		if statuses[row] == nil {
+			saved = append(saved, i)
+		}
+	}
+	outcomes, err := s.set.verdicts.statuses(ctx, authToken.Member, d.index, pick(found, saved))
+	net = d.network()
+	for j, outcome := range outcomes {
+		if shortfall := outcome.ShortfallAmount; shortfall.Amount > 0 && !net.Holds(shortfall.Account.Asset().Ledger(), shortfall.Account) {
+			return api.Error(protocol.NotReady) // The council is a configuration version ahead of the shard.
+		}
+		statuses[rows[saved[j]]] = statusMessage(net, authToken.Member, found[saved[j]].Cycle, outcome)
+	}
+	return err
+}
+
+// find returns where an obligation is saved, or else its status.
+func find(net *protocol.Network, shard *intake.Shard, authToken *pb.Pass, id *protocol.Identity) (ref intake.Ref, _ *pb.Status) {
+	if authToken.Member != id.Buyer && authToken.Member != id.Seller {
+		return ref, &pb.Status{Refusal: api.Refusal(protocol.NotAParty, "")}
+	}
+	if reason := net.CheckIdentity(id); reason != protocol.OK {
+		return ref, &pb.Status{Refusal: api.Refusal(apiserver.Sure(net, authToken, reason), "")}
+	}
+	if shard.Forgotten(id.TradeDate) {
+		return ref, &pb.Status{State: pb.Status_STATE_FORGOTTEN}
+	}
+	ref, saved := shard.Find(id)
+	if !saved {
+		return ref, &pb.Status{State: pb.Status_STATE_UNKNOWN}
+	}
+	return ref, nil
+}
+
+// statusMessage returns what one party to an obligation may know of its status. Every
+// answer to a member passes through here, so that nobody learns another's balance.
+func statusMessage(net *protocol.Network, reader string, first uint64, status council.Status) *pb.Status {
+	m := &pb.Status{State: pb.Status_STATE_UNKNOWN + pb.Status_State(status.State), FirstCycle: first, Cycle: status.Cycle}
+	if shortfall := status.ShortfallAmount; shortfall.Amount > 0 {
+		m.Shortfall = &pb.Shortfall{Member: net.MemberName(shortfall.Account.Member()), KnockOn: status.KnockOn}
+		own := m.Shortfall.Member == reader
+		if own {
+			m.Shortfall.Lacked = uint64(shortfall.Amount)
+		}
+		if own || !status.Unrelated {
+			m.Shortfall.Asset = net.AssetName(shortfall.Account.Asset())
+		}
+	}
+	if status.Reason == protocol.Shortfall {
+		m.Refusal = api.Refusal(protocol.Shortfall, fmt.Sprintf("In cycle %d, %s.", status.Cycle, api.DescribeShortfall(m.Shortfall)))
+	} else {
+		m.Refusal = api.Refusal(status.Reason, "")
+	}
+	return m
+}
+
+// FindObligation tells the operator the status of any obligation.
+func (s *Service) FindObligation(ctx context.Context, request *pb.FindObligationRequest) (*pb.FindObligationResponse, error) {
+	leave, err := s.OperatorReads.Enter(ctx, request.Pass, 0, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	id := api.ToIdentity(request.Identity)
+	shard := s.set.node.Net().Shard(&id)
+	d, err := s.set.batcher(shard)
+	if worker := s.set.process.Elsewhere(shard); err != nil && worker != nil {
+		ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
+		defer cancel()
+		response, err := rpc.NewOperatorServiceClient(worker).FindObligation(ctx, request)
+		return response, fromWorker(err)
+	} else if err != nil {
+		return nil, err
+	}
+	// The operator is told what the buyer would be, or the seller if it was the one who was short.
+	var found [1]*pb.Status
+	for _, party := range []string{id.Buyer, id.Seller} {
+		if err := s.lookUp(ctx, d, &pb.Pass{Member: party}, []protocol.Identity{id}, []int{0}, found[:]); err != nil {
+			return nil, fromWorker(err)
+		}
+		if found[0].GetShortfall().GetMember() != id.Seller {
+			break
+		}
+	}
+	return &pb.FindObligationResponse{Status: found[0]}, nil
+}

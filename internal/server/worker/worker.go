@@ -1,0 +1,124 @@
+// Package worker is a process that runs some of an authority's shards on another host. It reads the log
+// from its council process, and deals with members and with the other authorities' workers directly.
+package worker
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/internal/replica/placement"
+	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/internal/server/shards"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// reportTimeout ends a report that the council process sits on.
+	reportTimeout = 5 * time.Second
+	// outcomesTimeout ends the fetching of one list of outcomes.
+	outcomesTimeout = 10 * time.Second
+)
+
+type worker struct {
+	node   *replica.Node
+	shards *shards.Set
+	// trustedUntil is when the worker's shards may go to another, unless it has reported again.
+	trustedUntil atomic.Pointer[time.Time]
+}
+
+// Run runs the worker until ctx ends or it fails.
+func Run(ctx context.Context, options replica.Options) error {
+	n, err := replica.Open(options)
+	if err != nil {
+		return err
+	}
+	w := &worker{node: n}
+	w.shards, err = shards.Open(n, w)
+	if err != nil {
+		return err
+	}
+	n.Go(w.report)
+	n.Links.Serve(replica.TopicTerms, n.ForOwn(w.shards.ServeChunk))
+	if err := w.serveAPI(); err != nil {
+		return err
+	}
+	return n.Run(ctx)
+}
+
+// report is a worker's side of shard placement. It reports to the council process, and does as it is told.
+func (w *worker) report(ctx context.Context) error {
+	n, c := w.node, w.node.Config
+	report := placement.Report{Place: placement.Place{Worker: c.Worker, Peer: c.PeerAddress, API: c.APIAddress}}
+	for ctx.Err() == nil {
+		if !w.Trusted() {
+			w.shards.Doubt(0)
+		}
+		asked := time.Now()
+		report.Shards = w.shards.Progress()
+		report.Evidence = n.Evidence()
+		report.Backlog = placement.Backlog(n.Monitor.Intake.Backlog())
+		report.Ordered = w.shards.DrainOrdered()
+		msg := report.Append(nil)
+		call, cancel := context.WithTimeout(ctx, reportTimeout)
+		reply, err := n.Links.Call(call, int(n.ID), replica.TopicReport, msg)
+		cancel()
+		if err != nil {
+			w.trustedUntil.Store(nil) // It may be starting afresh, and know of no worker.
+			// The council process cannot answer until it knows where this one is.
+			n.Links.Send(int(n.ID), transport.Urgent, replica.TopicReport, msg)
+			idle.For(ctx, replica.RetryInterval/2)
+			continue
+		}
+		briefing, err := wire.Parse(reply, placement.ReadBriefing)
+		if err != nil {
+			return err
+		}
+		report.Seen = briefing.Version
+		n.FollowReadiness(briefing.Ready)
+		w.shards.LearnCycles(briefing.Closed, briefing.Settled)
+		if !w.Trusted() {
+			w.shards.Doubt(briefing.Height)
+		}
+		n.Links.Route(briefing.Map)
+		w.shards.Obey(briefing.Map[n.ID], briefing.Height)
+		w.trustedUntil.Store(new(asked.Add(placement.SilentAfter)))
+	}
+	return nil
+}
+
+// Trusted implements [shards.Process]. It reports whether it is too soon for the council process to have taken this one for dead.
+func (w *worker) Trusted() bool {
+	until := w.trustedUntil.Load()
+	return until != nil && time.Now().Before(*until)
+}
+
+// Outcomes implements [shards.Process]. It asks the council process, a page at a time.
+func (w *worker) Outcomes(cycle uint64, shard int) (list council.Outcomes, err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), outcomesTimeout)
+	defer cancel()
+	for {
+		request := wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, cycle), shard), len(list))
+		reply, err := w.node.Links.Call(ctx, int(w.node.ID), replica.TopicOutcomes, request)
+		if err != nil {
+			return nil, err
+		}
+		more, err := wire.Parse(reply, func(r *wire.Reader) council.Outcomes { return council.ReadOutcomes(r, cycle) })
+		list = append(list, more...)
+		if err != nil || len(more) < shards.OutcomesPerCall {
+			return list, err
+		}
+	}
+}
+
+// Elsewhere implements [shards.Process]. A worker passes on nothing, so a call cannot go round in circles.
+func (*worker) Elsewhere(int) *connect.Client { return nil }
+
+// OrderedElsewhere implements [shards.Process]. A worker hears of no batches but its own shards'.
+func (*worker) OrderedElsewhere(protocol.Hash) bool { return false }
