@@ -114,6 +114,18 @@ func ToIdentity(m Identified) protocol.Identity {
 	return protocol.Identity{TradeDate: protocol.Date(m.GetTradeDate()), Buyer: m.GetBuyer(), Seller: m.GetSeller(), TradeID: m.GetTradeId()}
 }
 
+// WithTerms is a message that holds an obligation's terms.
+type WithTerms interface {
+	GetIsin() string
+	GetQuantity() uint64
+	GetCash() uint64
+}
+
+// ToTerms converts a message.
+func ToTerms(m WithTerms) protocol.Terms {
+	return protocol.Terms{ISIN: m.GetIsin(), Quantity: m.GetQuantity(), Cash: m.GetCash()}
+}
+
 // FromObligation converts an obligation to a message that shares its signatures.
 func FromObligation(o *protocol.Obligation) *pb.Obligation {
 	return &pb.Obligation{
@@ -126,7 +138,7 @@ func FromObligation(o *protocol.Obligation) *pb.Obligation {
 // ToObligation converts a message.
 func ToObligation(m *pb.Obligation) protocol.Obligation {
 	return protocol.Obligation{
-		Identity: ToIdentity(m), ISIN: m.GetIsin(), Quantity: m.GetQuantity(), Cash: m.GetCash(), Cancel: m.GetCancel(),
+		Identity: ToIdentity(m), Terms: ToTerms(m), Cancel: m.GetCancel(),
 		BuyerSignature: signature(m.GetBuyerSignature()), SellerSignature: signature(m.GetSellerSignature()),
 	}
 }

@@ -9,7 +9,7 @@
 //
 //	o := protocol.Obligation{
 //		Identity: protocol.Identity{TradeDate: 20270104, Buyer: "M0001", Seller: "M0002", TradeID: "T1"},
-//		ISIN:     "XS0000000009", Quantity: 100, Cash: 9_950_00,
+//		Terms:    protocol.Terms{ISIN: "XS0000000009", Quantity: 100, Cash: 9_950_00},
 //	}
 //	err := buyer.SignObligation(&o) // and the seller does the same
 //	answers, err := buyer.Submit(ctx, o)

@@ -167,7 +167,7 @@ func (w *world) briefly() context.Context {
 func (w *world) obligation(id string) protocol.Obligation {
 	o := protocol.Obligation{
 		Identity: protocol.Identity{TradeDate: 20270104, Buyer: "alice", Seller: "bob", TradeID: id},
-		ISIN:     bond, Quantity: 5, Cash: 500,
+		Terms:    protocol.Terms{ISIN: bond, Quantity: 5, Cash: 500},
 	}
 	w.must(w.alice.SignObligation(&o))
 	w.must(w.bob.SignObligation(&o))

@@ -58,8 +58,7 @@ func (c *Cursor) UnmarshalText(text []byte) error {
 // An Outcome is one of the member's obligations, and what a cycle did with it.
 type Outcome struct {
 	protocol.Identity
-	ISIN           string
-	Quantity, Cash uint64
+	protocol.Terms
 	Status
 	// Next is where a feed goes on after this outcome.
 	Next Cursor
@@ -253,7 +252,7 @@ func (h *Handle) agreeOnPage(ctx context.Context, shard uint32, call func(contex
 			for i, outcome := range m.GetOutcomes() {
 				o, status := outcome.GetObligation(), toStatus(outcome.GetStatus())
 				page.outcomes[i] = Outcome{
-					Identity: api.ToIdentity(o), ISIN: o.GetIsin(), Quantity: o.GetQuantity(), Cash: o.GetCash(), Status: status, Next: Cursor{
+					Identity: api.ToIdentity(o), Terms: api.ToTerms(o), Status: status, Next: Cursor{
 						Cycle:      status.Cycle,
 						Shard:      shard,
 						FirstCycle: status.FirstCycle,

@@ -136,7 +136,7 @@ func (c *Client) checkAnswer(o *protocol.Obligation, m *pb.Answer, attestations 
 		return ballot[Answer]{}, err
 	}
 	a.Cycle = m.Cycle
-	a.Differs = protocol.Terms(m.Differs)
+	a.Differs = protocol.TermSet(m.Differs)
 	a.Proof = &protocol.Proof{Attestation: attestations[*m.Attestation], Index: m.Index, Path: path}
 	// An answer is news, so no retired key may count. It may have been signed just before a handover.
 	network, named := c.Network(), a.Proof.Epoch

@@ -49,13 +49,10 @@ func (n *Network) Shard(id *Identity) int {
 	return int(binary.BigEndian.Uint32(h[:]) % uint32(n.Shards))
 }
 
-// An Obligation binds the seller to deliver Quantity units of a security, and
-// the buyer to pay Cash cents. Both sign the same digest.
+// An Obligation binds a buyer and a seller to its terms. Both sign the same digest.
 type Obligation struct {
 	Identity
-	ISIN     string
-	Quantity uint64
-	Cash     uint64
+	Terms
 	// Cancel makes this the obligation's cancellation. That has a digest of its own, so both parties sign
 	// afresh, and is then submitted like any other row.
 	Cancel bool
@@ -66,20 +63,18 @@ type Obligation struct {
 // MinObligationSize is the fewest bytes that an obligation's encoding can have.
 const MinObligationSize = 7 + 2*len(edsig.Signature{})
 
-func (o *Obligation) appendTerms(b []byte) []byte {
-	b = wire.AppendBytes(o.Identity.Append(b), o.ISIN)
-	return wire.AppendUint(wire.AppendUint(b, o.Quantity), o.Cash)
-}
+// appendSigned appends what the parties sign.
+func (o *Obligation) appendSigned(b []byte) []byte { return o.appendTerms(o.Identity.Append(b)) }
 
 // cancelMark begins the encoding of a cancellation. It is no date.
 const cancelMark = 1
 
-// Append appends the obligation's encoding: its terms, then both signatures.
+// Append appends the obligation's encoding: its identity, its terms, then both signatures.
 func (o *Obligation) Append(b []byte) []byte {
 	if o.Cancel {
 		b = append(b, cancelMark)
 	}
-	return append(append(o.appendTerms(b), o.BuyerSignature[:]...), o.SellerSignature[:]...)
+	return append(append(o.appendSigned(b), o.BuyerSignature[:]...), o.SellerSignature[:]...)
 }
 
 // ReadObligation undoes Append.
@@ -96,9 +91,7 @@ func ReadObligation(r *wire.Reader) Obligation {
 			Seller:    r.Text(),
 			TradeID:   r.Text(),
 		},
-		ISIN:            r.Text(),
-		Quantity:        r.Uint(),
-		Cash:            r.Uint(),
+		Terms:           readTerms(r),
 		Cancel:          cancel,
 		BuyerSignature:  r.Signature(),
 		SellerSignature: r.Signature(),
@@ -111,12 +104,12 @@ func (n *Network) ObligationDigest(o *Obligation) Hash {
 	if o.Cancel {
 		label = labelCancel
 	}
-	return sha256.Sum256(o.appendTerms(n.preamble(make([]byte, 0, 384), label)))
+	return sha256.Sum256(o.appendSigned(n.preamble(make([]byte, 0, 384), label)))
 }
 
 // Cancellation returns the cancellation of this obligation, not yet signed.
 func (o *Obligation) Cancellation() Obligation {
-	return Obligation{Identity: o.Identity, ISIN: o.ISIN, Quantity: o.Quantity, Cash: o.Cash, Cancel: true}
+	return Obligation{Identity: o.Identity, Terms: o.Terms, Cancel: true}
 }
 
 // CheckObligations says what is wrong with each obligation in itself, whatever
@@ -244,33 +237,12 @@ func unlisted(isin string) Reason {
 	return UnknownSecurity
 }
 
-// Terms is a set of the terms in which two versions of an obligation differ.
-type Terms uint8
-
-// The terms that are not part of the identity.
-const (
-	TermISIN Terms = 1 << iota
-	TermQuantity
-	TermCash
-)
-
-// String lists the terms, as in "quantity, cash".
-func (t Terms) String() string {
-	var names []string
-	for i, name := range []string{"isin", "quantity", "cash"} {
-		if t&(1<<i) != 0 {
-			names = append(names, name)
-		}
-	}
-	return strings.Join(names, ", ")
-}
-
 // An Answer is what the council says of an obligation once it is ordered. If
 // Reason is OK it is an acknowledgement, and a retry gets the same one.
 type Answer struct {
 	Reason  Reason
-	Cycle   uint64 // the first cycle that will try it, or that a cancellation strikes it from
-	Differs Terms  // how it differs from what is saved, in a Conflict
+	Cycle   uint64  // the first cycle that will try it, or that a cancellation strikes it from
+	Differs TermSet // how it differs from what is saved, in a Conflict
 }
 
 // AppendAnswer appends the item that stands for the answer in an Answers claim. The signatures are in

@@ -159,9 +159,7 @@ type OutcomeProof struct {
 // A ProvenOutcome is what an OutcomeProof shows.
 type ProvenOutcome struct {
 	Identity
-	ISIN     string
-	Quantity uint64
-	Cash     uint64
+	Terms
 	// Cycle is the one that settled or rejected the obligation, and Digest is that of its committed proposal.
 	Cycle  uint64
 	Digest Hash
@@ -246,7 +244,7 @@ func (n *Network) followPaths(p *OutcomeProof) (ProvenOutcome, error) {
 	}
 	o := &p.Row.Obligation
 	return ProvenOutcome{
-		Identity: o.Identity, ISIN: o.ISIN, Quantity: o.Quantity, Cash: o.Cash,
+		Identity: o.Identity, Terms: o.Terms,
 		Cycle: last.Cycle, Digest: n.ProposalDigest(last), Reason: exception.Reason,
 	}, nil
 }

@@ -21,26 +21,28 @@ type outcome struct {
 	TradeID   string        `json:"trade_id"`
 	Buyer     string        `json:"buyer"`
 	Seller    string        `json:"seller"`
-	ISIN      string        `json:"isin"`
-	Quantity  uint64        `json:"quantity,string"`
-	Cash      uint64        `json:"cash,string"`
+	outcomeTerms
 	client.Status
 	Next    client.Cursor `json:"next,omitzero"`
 	ShortOf string        `json:"short_of,omitzero"`
 }
 
+// outcomeTerms gives JSON names to protocol.Terms. The conversion compiles only while both have the same fields.
+type outcomeTerms struct {
+	ISIN     string `json:"isin"`
+	Quantity uint64 `json:"quantity,string"`
+	Cash     uint64 `json:"cash,string"`
+}
+
 func outcomeJSON(o *client.Outcome) outcome {
 	return outcome{
-		TradeDate: o.TradeDate,
-		TradeID:   o.TradeID,
-		Buyer:     o.Buyer,
-		Seller:    o.Seller,
-		ISIN:      o.ISIN,
-		Quantity:  o.Quantity,
-		Cash:      o.Cash,
-		Status:    o.Status,
-		Next:      o.Next,
-		ShortOf:   "",
+		TradeDate:    o.TradeDate,
+		TradeID:      o.TradeID,
+		Buyer:        o.Buyer,
+		Seller:       o.Seller,
+		outcomeTerms: outcomeTerms(o.Terms),
+		Status:       o.Status,
+		Next:         o.Next,
 	}
 }
 

@@ -141,7 +141,7 @@ func inventTrades(members []*client.Handle, securities []string) []protocol.Obli
 		quantity := 1 + mathrand.Uint64N(1000)
 		trades[i] = protocol.Obligation{
 			Identity: protocol.Identity{TradeDate: protocol.DateOf(time.Now()), Buyer: buyer.Name(), Seller: seller.Name(), TradeID: rand.Text()},
-			ISIN:     securities[mathrand.IntN(len(securities))], Quantity: quantity, Cash: quantity * (95_00 + mathrand.Uint64N(10_00)),
+			Terms:    protocol.Terms{ISIN: securities[mathrand.IntN(len(securities))], Quantity: quantity, Cash: quantity * (95_00 + mathrand.Uint64N(10_00))},
 		}
 		// A party's own key cannot fail.
 		_ = buyer.SignObligation(&trades[i])

@@ -16,27 +16,32 @@ import (
 
 // A provenOutcome is what a proof shows, as it is printed.
 type provenOutcome struct {
-	TradeDate protocol.Date     `json:"trade_date"`
-	Buyer     string            `json:"buyer"`
-	Seller    string            `json:"seller"`
-	TradeID   string            `json:"trade_id"`
-	ISIN      string            `json:"isin"`
-	Quantity  uint64            `json:"quantity"`
-	Cash      uint64            `json:"cash"`
-	State     client.State      `json:"state"`
-	Reason    protocol.Reason   `json:"reason,omitzero"`
-	Cycle     uint64            `json:"cycle"`
-	Digest    protocol.Key      `json:"digest"`
-	Currency  protocol.Currency `json:"currency"`
+	TradeDate protocol.Date `json:"trade_date"`
+	Buyer     string        `json:"buyer"`
+	Seller    string        `json:"seller"`
+	TradeID   string        `json:"trade_id"`
+	provenTerms
+	State    client.State      `json:"state"`
+	Reason   protocol.Reason   `json:"reason,omitzero"`
+	Cycle    uint64            `json:"cycle"`
+	Digest   protocol.Key      `json:"digest"`
+	Currency protocol.Currency `json:"currency"`
 	// Epoch is that of the latest roster against which the proof was checked.
 	Epoch     uint32 `json:"epoch"`
 	Permanent bool   `json:"permanent"`
 }
 
+// provenTerms gives JSON names to protocol.Terms. The conversion compiles only while both have the same fields.
+type provenTerms struct {
+	ISIN     string `json:"isin"`
+	Quantity uint64 `json:"quantity"`
+	Cash     uint64 `json:"cash"`
+}
+
 func verifyProof(network *protocol.Network, proof *protocol.OutcomeProof) (provenOutcome, error) {
 	o, err := network.VerifyOutcome(proof)
 	proven := provenOutcome{
-		TradeDate: o.TradeDate, Buyer: o.Buyer, Seller: o.Seller, TradeID: o.TradeID, ISIN: o.ISIN, Quantity: o.Quantity, Cash: o.Cash,
+		TradeDate: o.TradeDate, Buyer: o.Buyer, Seller: o.Seller, TradeID: o.TradeID, provenTerms: provenTerms(o.Terms),
 		State: client.Settled, Reason: o.Reason, Cycle: o.Cycle, Digest: o.Digest, Currency: network.Currency,
 		Epoch: network.Epoch(), Permanent: proof.Permanent(),
 	}

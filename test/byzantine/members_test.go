@@ -78,7 +78,7 @@ func (e examiner) stale() protocol.Identity {
 }
 
 func askAcknowledgement(ctx context.Context, e examiner) error {
-	o := protocol.Obligation{Identity: e.stale(), ISIN: e.w.Securities[0], Quantity: 1, Cash: 1}
+	o := protocol.Obligation{Identity: e.stale(), Terms: protocol.Terms{ISIN: e.w.Securities[0], Quantity: 1, Cash: 1}}
 	if err := errors.Join(e.buyer.SignObligation(&o), e.seller.SignObligation(&o)); err != nil {
 		return err
 	}

@@ -102,7 +102,7 @@ func (s *story) remember() *past {
 }
 
 func (s *story) sign(t workload.Trade) protocol.Obligation {
-	o := protocol.Obligation{Identity: s.Identity(&t), ISIN: s.w.AssetName(t.ISIN), Quantity: uint64(t.Quantity), Cash: uint64(t.Cash)}
+	o := protocol.Obligation{Identity: s.Identity(&t), Terms: protocol.Terms{ISIN: s.w.AssetName(t.ISIN), Quantity: uint64(t.Quantity), Cash: uint64(t.Cash)}}
 	s.must(s.Member(t.Buyer).SignObligation(&o))
 	s.must(s.Member(t.Seller).SignObligation(&o))
 	return o

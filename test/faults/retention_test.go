@@ -88,7 +88,7 @@ func (s *story) skipTo(cycles uint64) {
 }
 
 func (s *story) trade(id string, date protocol.Date, cash uint64) protocol.Obligation {
-	o := protocol.Obligation{Identity: protocol.Identity{TradeDate: date, Buyer: outsider(1), Seller: outsider(2), TradeID: id}, ISIN: "GILT", Quantity: 1, Cash: cash}
+	o := protocol.Obligation{Identity: protocol.Identity{TradeDate: date, Buyer: outsider(1), Seller: outsider(2), TradeID: id}, Terms: protocol.Terms{ISIN: "GILT", Quantity: 1, Cash: cash}}
 	s.must(s.as(o.Buyer).SignObligation(&o))
 	s.must(s.as(o.Seller).SignObligation(&o))
 	return o

@@ -102,7 +102,7 @@ func (c *cluster) id() string { return fmt.Sprint("id-", c.serial.Add(1)) }
 
 func (c *cluster) trade(buyer, seller, isin string, quantity, amount uint64) protocol.Obligation {
 	id := protocol.Identity{TradeDate: protocol.DateOf(time.Now()), Buyer: buyer, Seller: seller, TradeID: c.id()}
-	o := protocol.Obligation{Identity: id, ISIN: isin, Quantity: quantity, Cash: amount}
+	o := protocol.Obligation{Identity: id, Terms: protocol.Terms{ISIN: isin, Quantity: quantity, Cash: amount}}
 	c.must(errors.Join(c.as(buyer).SignObligation(&o), c.as(seller).SignObligation(&o)))
 	return o
 }
@@ -219,7 +219,7 @@ func (c *cluster) load() (finish func()) {
 			for i := range rows {
 				pair := rand.Perm(len(traders))
 				id := protocol.Identity{TradeDate: protocol.DateOf(time.Now()), Buyer: traders[pair[0]], Seller: traders[pair[1]], TradeID: c.id()}
-				rows[i] = protocol.Obligation{Identity: id, ISIN: bond, Quantity: 1 + rand.Uint64N(100), Cash: 1 + rand.Uint64N(10_000)}
+				rows[i] = protocol.Obligation{Identity: id, Terms: protocol.Terms{ISIN: bond, Quantity: 1 + rand.Uint64N(100), Cash: 1 + rand.Uint64N(10_000)}}
 				err = errors.Join(err, handles[id.Buyer].SignObligation(&rows[i]), handles[id.Seller].SignObligation(&rows[i]))
 			}
 			answers, failure := handles[traders[0]].Submit(c.ctx, rows...)

@@ -129,7 +129,7 @@ func (c *cluster) authToken(member string, g protocol.Group) *pb.Pass {
 func (c *cluster) trade(buyer, seller string, id any) protocol.Obligation {
 	return protocol.Obligation{
 		Identity: protocol.Identity{TradeDate: protocol.DateOf(c.net.Cutoff(0)), Buyer: buyer, Seller: seller, TradeID: fmt.Sprint(id)},
-		ISIN:     c.net.Securities[0], Quantity: 1, Cash: 1,
+		Terms:    protocol.Terms{ISIN: c.net.Securities[0], Quantity: 1, Cash: 1},
 	}
 }
 

@@ -97,7 +97,7 @@ func (c *cluster) mint(holdings []protocol.Leg) {
 func (c *cluster) sign(id int, buyer, seller protocol.Member, security protocol.Asset, quantity, cash int64) protocol.Obligation {
 	o := protocol.Obligation{
 		Identity: protocol.Identity{TradeDate: protocol.DateOf(c.net.Cutoff(0)), Buyer: c.net.MemberName(buyer), Seller: c.net.MemberName(seller), TradeID: fmt.Sprint(id)},
-		ISIN:     c.net.AssetName(security), Quantity: uint64(quantity), Cash: uint64(cash),
+		Terms:    protocol.Terms{ISIN: c.net.AssetName(security), Quantity: uint64(quantity), Cash: uint64(cash)},
 	}
 	digest := c.net.ObligationDigest(&o)
 	o.BuyerSignature, _ = c.keys[buyer].Sign(digest) // A key in memory does not fail.

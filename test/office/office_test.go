@@ -105,7 +105,7 @@ func (m *market) request(by *client.Handle, q protocol.Request) {
 
 // trade returns an obligation of one unit, and its cancellation.
 func (m *market) trade(id, isin string, cents uint64) (o, cancellation protocol.Obligation) {
-	o = protocol.Obligation{Identity: protocol.Identity{TradeDate: m.today, Buyer: "ada", Seller: "bob", TradeID: id}, ISIN: isin, Quantity: 1, Cash: cents}
+	o = protocol.Obligation{Identity: protocol.Identity{TradeDate: m.today, Buyer: "ada", Seller: "bob", TradeID: id}, Terms: protocol.Terms{ISIN: isin, Quantity: 1, Cash: cents}}
 	cancellation = o.Cancellation()
 	m.must(errors.Join(m.ada.SignObligation(&o), m.bob.SignObligation(&o), m.ada.SignObligation(&cancellation), m.bob.SignObligation(&cancellation)))
 	return o, cancellation

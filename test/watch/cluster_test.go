@@ -116,7 +116,7 @@ func (c *cluster) mint(ledger protocol.Group, member, asset string, amount uint6
 
 // buy has a member buy one bond from Bob.
 func (c *cluster) buy(buyer, id string, cash uint64) protocol.Identity {
-	o := protocol.Obligation{Identity: protocol.Identity{TradeDate: protocol.DateOf(time.Now()), Buyer: buyer, Seller: bob, TradeID: id}, ISIN: bond, Quantity: 1, Cash: cash}
+	o := protocol.Obligation{Identity: protocol.Identity{TradeDate: protocol.DateOf(time.Now()), Buyer: buyer, Seller: bob, TradeID: id}, Terms: protocol.Terms{ISIN: bond, Quantity: 1, Cash: cash}}
 	check(c.t, errors.Join(c.as(buyer).SignObligation(&o), c.as(bob).SignObligation(&o)))
 	_, err := c.as(bob).Submit(c.t.Context(), o)
 	check(c.t, err)

@@ -33,7 +33,7 @@ func (c *cluster) jamIntake() (mend func()) {
 		workers = append(workers, worker)
 	}
 	// One good row makes a call wait. The empty ones fill the room, and cost nothing to check.
-	o := protocol.Obligation{Identity: protocol.Identity{TradeDate: protocol.DateOf(time.Now()), Buyer: ada, Seller: bob, TradeID: "jam"}, ISIN: bond, Quantity: 1, Cash: 1}
+	o := protocol.Obligation{Identity: protocol.Identity{TradeDate: protocol.DateOf(time.Now()), Buyer: ada, Seller: bob, TradeID: "jam"}, Terms: protocol.Terms{ISIN: bond, Quantity: 1, Cash: 1}}
 	check(c.t, errors.Join(c.as(ada).SignObligation(&o), c.as(bob).SignObligation(&o)))
 	rows := append(slices.Repeat([]*pb.Obligation{{}}, api.MaxRows-1), api.FromObligation(&o))
 

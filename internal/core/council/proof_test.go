@@ -105,7 +105,7 @@ func TestEveryOutcomeHasAProofAndNoOtherHas(t *testing.T) {
 			proof := proofIn(t, w, o, cycle)
 			got, err := w.Net.VerifyOutcome(proof)
 			want := protocol.ProvenOutcome{
-				Identity: o.Identity, ISIN: o.ISIN, Quantity: o.Quantity, Cash: o.Cash, Cycle: status.Cycle, Digest: got.Digest, Reason: status.Reason,
+				Identity: o.Identity, Terms: o.Terms, Cycle: status.Cycle, Digest: got.Digest, Reason: status.Reason,
 			}
 			if (err == nil) != (cycle == status.Cycle) || err == nil && got != want {
 				t.Fatalf("%s is %+v, and its proof for cycle %d gives %+v, %v", o.TradeID, status, cycle, got, err)

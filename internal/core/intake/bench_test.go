@@ -83,7 +83,7 @@ func (k *keeper) take(first, batches int, nonce uint64, want uint64) float64 {
 					TradeDate: cast.Today, TradeID: "T" + strconv.Itoa(1e9+number*batchRows+i),
 					Buyer: net.Members[buyer].Name, Seller: net.Members[buyer+1+random.IntN(len(net.Members)-buyer-1)].Name,
 				},
-				ISIN: net.Securities[random.IntN(len(net.Securities))], Quantity: 1 + random.Uint64N(1e5), Cash: 1 + random.Uint64N(1e9),
+				Terms: protocol.Terms{ISIN: net.Securities[random.IntN(len(net.Securities))], Quantity: 1 + random.Uint64N(1e5), Cash: 1 + random.Uint64N(1e9)},
 			})
 		}
 		data := batch.Encode()

@@ -49,7 +49,7 @@ func readFiling(r *wire.Reader) Filing {
 			return protocol.Answer{
 				Reason:  protocol.Reason(r.Text()),
 				Cycle:   r.Uint(),
-				Differs: protocol.Terms(r.Byte()),
+				Differs: protocol.TermSet(r.Byte()),
 			}
 		}),
 		hashes: protocol.ReadHashes(r),

@@ -229,8 +229,8 @@ func (s *Shard) judge(o *protocol.Obligation, terms netting.Obligation, key []by
 		return protocol.Answer{Reason: protocol.Forgotten}, false
 	}
 	if first, ok := machine.Lookup(s.records, key, readEntry); ok {
-		if differs := first.differs(terms); differs != 0 {
-			return protocol.Answer{Reason: protocol.Conflict, Differs: differs}, false
+		if saved := first.terms(s.net); saved != o.Terms {
+			return protocol.Answer{Reason: protocol.Conflict, Differs: protocol.Differences(saved, o.Terms)}, false
 		}
 		return protocol.Answer{Cycle: first.cycle}, false
 	}
@@ -361,17 +361,9 @@ func readEntry(r *wire.Reader) entry {
 	}
 }
 
-func (e entry) differs(o netting.Obligation) (terms protocol.Terms) {
-	if e.security != o.Security {
-		terms |= protocol.TermISIN
-	}
-	if e.quantity != o.Quantity {
-		terms |= protocol.TermQuantity
-	}
-	if e.cash != o.Cash {
-		terms |= protocol.TermCash
-	}
-	return terms
+// terms returns the terms as the parties signed them.
+func (e entry) terms(net *protocol.Network) protocol.Terms {
+	return protocol.Terms{ISIN: net.AssetName(e.security), Quantity: uint64(e.quantity), Cash: uint64(e.cash)}
 }
 
 // TermsOf returns what netting needs to know of an obligation that has been checked.

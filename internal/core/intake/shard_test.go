@@ -35,7 +35,7 @@ func TestARetryGetsTheSameAnswer(t *testing.T) {
 func TestAConflictIsToldWhichTermsDiffer(t *testing.T) {
 	w := story.New(t)
 	saved := w.Trade("ada", "bob", "GILT", 10, 100)
-	for want, edit := range map[protocol.Terms]func(*protocol.Obligation){
+	for want, edit := range map[protocol.TermSet]func(*protocol.Obligation){
 		protocol.TermISIN:                         func(o *protocol.Obligation) { o.ISIN = "BUND" },
 		protocol.TermQuantity:                     func(o *protocol.Obligation) { o.Quantity++ },
 		protocol.TermQuantity | protocol.TermCash: func(o *protocol.Obligation) { o.Quantity, o.Cash = 100, 10 },

@@ -44,11 +44,10 @@ type FeedFigures struct {
 
 // A telling is what a feed says of one obligation in one cycle.
 type telling struct {
-	id             protocol.Identity
-	isin           string
-	quantity, cash uint64
-	state          client.State
-	cycle          uint64
+	id    protocol.Identity
+	terms protocol.Terms
+	state client.State
+	cycle uint64
 }
 
 func (r *replay) attachFeeds(ctx context.Context) *feeds {
@@ -88,7 +87,7 @@ func (f *feeds) follow(ctx context.Context, m *memberFeed, last uint64, ended *a
 				return
 			}
 			// Carrying on is told once for each cycle, so those tellings cancel out when the obligation ends.
-			if t := (telling{id: o.Identity, isin: o.ISIN, quantity: o.Quantity, cash: o.Cash, state: o.State, cycle: o.Cycle}); o.Final() {
+			if t := (telling{id: o.Identity, terms: o.Terms, state: o.State, cycle: o.Cycle}); o.Final() {
 				m.sum += maphash.Comparable(f.seed, t)
 				m.ended++
 				ended.Add(1)
@@ -120,12 +119,10 @@ func (r *replay) checkFeeds(ctx context.Context, f *feeds) (*FeedFigures, error)
 		}
 		trade := &r.w.Trades[i]
 		t := telling{
-			id:       r.Identity(trade),
-			isin:     r.w.AssetName(trade.ISIN),
-			quantity: uint64(trade.Quantity),
-			cash:     uint64(trade.Cash),
-			state:    client.Settled,
-			cycle:    r.CyclesBefore + uint64(row.Cycle),
+			id:    r.Identity(trade),
+			terms: protocol.Terms{ISIN: r.w.AssetName(trade.ISIN), Quantity: uint64(trade.Quantity), Cash: uint64(trade.Cash)},
+			state: client.Settled,
+			cycle: r.CyclesBefore + uint64(row.Cycle),
 		}
 		last = max(last, t.cycle)
 		if row.Fate == workload.Rejected {

@@ -140,7 +140,7 @@ func (c *checker) answerTo(o protocol.Obligation) protocol.Answer {
 	if first == nil {
 		return protocol.Answer{Reason: protocol.StaleTradeDate}
 	}
-	var differs protocol.Terms
+	var differs protocol.TermSet
 	for i, other := range []bool{o.ISIN != first.ISIN, o.Quantity != first.Quantity, o.Cash != first.Cash} {
 		if other {
 			differs |= protocol.TermISIN << i

@@ -18,7 +18,7 @@ func planLapses(w *world) {
 	for i := range 6 {
 		o := w.members.sign(protocol.Obligation{
 			Identity: protocol.Identity{TradeDate: cast.Today, Buyer: cast.Members[0], Seller: cast.Members[1], TradeID: "held back " + string(rune('a'+i))},
-			ISIN:     w.securities[0], Quantity: 1, Cash: 1,
+			Terms:    protocol.Terms{ISIN: w.securities[0], Quantity: 1, Cash: 1},
 		})
 		w.members.pending++
 		h := &heldBatch{origin: origin, row: o, delay: lapseCycles - 3 + uint64(i)}

@@ -219,7 +219,7 @@ func BenchmarkIndex(b *testing.B) {
 	for i := range batch.Obligations {
 		batch.Obligations[i] = protocol.Obligation{
 			Identity: protocol.Identity{TradeDate: cast.Today, Buyer: cast.Members[i%5], Seller: cast.Members[(i+1)%5], TradeID: fmt.Sprint("T", 1e8+i)},
-			ISIN:     "GILT", Quantity: 1e5, Cash: 1e9,
+			Terms:    protocol.Terms{ISIN: "GILT", Quantity: 1e5, Cash: 1e9},
 		}
 	}
 	data, dir := batch.Encode(), b.TempDir()

@@ -23,7 +23,7 @@ func BenchmarkTrickle(b *testing.B) {
 	w, blobs := story.New(b), map[protocol.Hash][]byte{}
 	for i := range uint64(obligations) {
 		o := w.Obligation(protocol.Obligation{
-			Identity: protocol.Identity{TradeDate: cast.Today, Buyer: "ada", Seller: "bob", TradeID: fmt.Sprint(i)}, ISIN: "GILT", Quantity: 1, Cash: 1,
+			Identity: protocol.Identity{TradeDate: cast.Today, Buyer: "ada", Seller: "bob", TradeID: fmt.Sprint(i)}, Terms: protocol.Terms{ISIN: "GILT", Quantity: 1, Cash: 1},
 		})
 		data := (&intake.Batch{Nonce: i, Obligations: []protocol.Obligation{o}}).Encode()
 		hash := sha256.Sum256(data)

@@ -84,7 +84,7 @@ func (history) Movements(_ context.Context, ledger protocol.Group, _, _ uint64) 
 func (history) Outcomes(context.Context, client.Cursor, uint64) iter.Seq2[client.Page, error] {
 	buy := func(id string, amount uint64, s client.Status) client.Outcome {
 		s.FirstCycle = 4
-		return client.Outcome{Identity: protocol.Identity{TradeDate: cast.Today, Buyer: member, Seller: "bob", TradeID: id}, ISIN: bond, Quantity: amount, Cash: amount, Status: s}
+		return client.Outcome{Identity: protocol.Identity{TradeDate: cast.Today, Buyer: member, Seller: "bob", TradeID: id}, Terms: protocol.Terms{ISIN: bond, Quantity: amount, Cash: amount}, Status: s}
 	}
 	sale := buy("sale", 1234, client.Status{State: client.Settled, Cycle: 5})
 	sale.Buyer, sale.Seller = sale.Seller, sale.Buyer

@@ -138,7 +138,7 @@ func hoardValid(l *adversary) {
 // drain has an authority store one large batch, and then asks for it thousands of times at once.
 func drain(l *adversary) {
 	const victim, calls, rounds = protocol.Authorities - 2, 64, 3
-	batch := intake.Batch{Origin: l.ID.Index(), Obligations: []protocol.Obligation{{ISIN: string(make([]byte, 2000<<10))}}}
+	batch := intake.Batch{Origin: l.ID.Index(), Obligations: []protocol.Obligation{{Terms: protocol.Terms{ISIN: string(make([]byte, 2000<<10))}}}}
 	if !slices.Contains(l.Shards, 0) {
 		return
 	}

@@ -51,7 +51,7 @@ func (w auditLogWriter) Write(data []byte) (int, error) {
 // GetOutcomeProof makes up a cycle in which the obligation settled. Every path is right, and only the quorum is missing.
 func (s falseHistory) GetOutcomeProof(_ context.Context, request *pb.GetOutcomeProofRequest) (*pb.GetOutcomeProofResponse, error) {
 	s.told("false-outcome")
-	o := protocol.Obligation{Identity: api.ToIdentity(request.Identity), ISIN: s.net.Securities[0], Quantity: 1, Cash: 1}
+	o := protocol.Obligation{Identity: api.ToIdentity(request.Identity), Terms: protocol.Terms{ISIN: s.net.Securities[0], Quantity: 1, Cash: 1}}
 	proof := cast.ForgeOutcome(s.net, o, 1)
 	proof.Commits[0] = s.certify(proof.Commits[0].Proposal)
 	return &pb.GetOutcomeProofResponse{Proof: proof.Encode()}, nil

@@ -216,7 +216,7 @@ func (w *World) End(action protocol.Action, made protocol.Request) protocol.Requ
 // NewTrade returns a signed obligation of today with a fresh id.
 func (w *World) NewTrade(buyer, seller, isin string, quantity, cash uint64) protocol.Obligation {
 	id := protocol.Identity{TradeDate: cast.Today, Buyer: buyer, Seller: seller, TradeID: w.id()}
-	return w.Obligation(protocol.Obligation{Identity: id, ISIN: isin, Quantity: quantity, Cash: cash})
+	return w.Obligation(protocol.Obligation{Identity: id, Terms: protocol.Terms{ISIN: isin, Quantity: quantity, Cash: cash}})
 }
 
 // Trade has a new obligation saved.

@@ -1,0 +1,69 @@
+package protocol
+
+import (
+	"strings"
+
+	"korvane.example/korvane/internal/base/wire"
+)
+
+// Terms are what an obligation binds its parties to: the seller delivers Quantity units of a security,
+// and the buyer pays Cash minor units of the currency. A row with the identity of a saved obligation
+// is a retry if its terms are equal (==), and a conflict otherwise.
+//
+// This is the one declaration of the terms. Other types embed it or are converted from it. The tests in
+// internal/core/intake/terms_test.go find its fields by reflection, and fail until a new field
+// is signed, encoded, saved, carried by the API and the trade files, and named in a conflict.
+type Terms struct {
+	ISIN     string
+	Quantity uint64
+	Cash     uint64
+}
+
+func (t *Terms) appendTerms(b []byte) []byte {
+	b = wire.AppendBytes(b, t.ISIN)
+	b = wire.AppendUint(b, t.Quantity)
+	return wire.AppendUint(b, t.Cash)
+}
+
+func readTerms(r *wire.Reader) Terms {
+	return Terms{
+		ISIN:     r.Text(),
+		Quantity: r.Uint(),
+		Cash:     r.Uint(),
+	}
+}
+
+// A TermSet names some of the fields of [Terms].
+type TermSet uint8
+
+// There is one bit for each field of [Terms], in the order of the fields.
+const (
+	TermISIN TermSet = 1 << iota
+	TermQuantity
+	TermCash
+)
+
+// Differences names the fields in which two versions of an obligation's terms differ.
+func Differences(a, b Terms) (set TermSet) {
+	if a.ISIN != b.ISIN {
+		set |= TermISIN
+	}
+	if a.Quantity != b.Quantity {
+		set |= TermQuantity
+	}
+	if a.Cash != b.Cash {
+		set |= TermCash
+	}
+	return set
+}
+
+// String lists the terms, as in "quantity, cash".
+func (s TermSet) String() string {
+	var names []string
+	for i, name := range []string{"isin", "quantity", "cash"} {
+		if s&(1<<i) != 0 {
+			names = append(names, name)
+		}
+	}
+	return strings.Join(names, ", ")
+}
