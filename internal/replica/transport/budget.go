@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"math/rand/v2"
 	"runtime"
 	"time"
 
@@ -27,14 +26,16 @@ const (
 	// A message is charged for its way through TLS and the kernel, which its handler's time leaves out.
 	messageCharge = 10 * time.Microsecond
 	byteCharge    = 2 * time.Nanosecond
-	// Of the messages up to shortMessage bytes, one in sampleEvery is timed, and counts for the rest.
-	shortMessage = 4 << 10
-	sampleEvery  = 8
+	// Reading a thread's clock ties the handler to that thread, which slows it when it waits for a lock. So while
+	// a budget is nearly full, a message of up to shortMessage bytes is charged the time that passes instead.
+	// That is never less than its processor time, and is cut off at maxElapsed, which no short message needs.
+	shortMessage = 256 << 10
+	maxElapsed   = maxSaved / 4
 )
 
 // A budget bounds the processor time that one kind of another node's traffic may take, whatever its topics
 // are and whatever their handlers do. Time is read from the thread's own clock, so a busy host, a slow
-// disk or a contended lock costs the sender nothing. A node that is over its budget is made to wait, which
+// disk or a contended lock never holds the sender up. A node that is over its budget is made to wait, which
 // holds up only its own messages.
 type budget struct{ microseconds *rate.Limiter }
 
@@ -59,13 +60,13 @@ func newBudgets() *budgets {
 // It returns how long the sender must now wait before the next.
 func (b budget) spend(bytes int, handle func()) (wait time.Duration) {
 	cost := messageCharge + time.Duration(bytes)*byteCharge
-	switch {
-	case bytes > shortMessage:
-		cost += processorTime(handle)
-	case rand.IntN(sampleEvery) == 0:
-		cost += sampleEvery * processorTime(handle)
-	default:
+	began := time.Now()
+	nearlyFull := b.microseconds.TokensAt(began) > float64((maxSaved - maxElapsed).Microseconds())
+	if bytes <= shortMessage && nearlyFull {
 		handle()
+		cost += min(time.Since(began), maxElapsed)
+	} else {
+		cost += processorTime(handle)
 	}
 	now := time.Now()
 	for ; cost > 0; cost -= maxSaved {

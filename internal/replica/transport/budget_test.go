@@ -6,17 +6,21 @@ import (
 )
 
 func TestABudgetChargesForWorkAndNotForWaiting(t *testing.T) {
-	const cores, long = 0.001, shortMessage + 1
-	b := newBudget(cores)
-	if wait := b.spend(long, func() { time.Sleep(maxSaved + 100*time.Millisecond) }); wait > 0 {
-		t.Errorf("a handler that only slept made its sender wait %v", wait)
-	}
-	wait := b.spend(long, func() {
-		for until := threadTime() + maxSaved + 200*time.Millisecond; threadTime() < until; {
+	const cores = 0.001
+	for _, bytes := range []int{1, shortMessage + 1} {
+		b := newBudget(cores)
+		for range 5 {
+			if wait := b.spend(bytes, func() { time.Sleep(maxElapsed) }); wait > 0 {
+				t.Errorf("handlers of %d bytes that only slept made their sender wait %v", bytes, wait)
+			}
 		}
-	})
-	if wait < 100*time.Second {
-		t.Errorf("a sender that is 200 ms over a budget of %v cores waits only %v", cores, wait)
+		wait := b.spend(bytes, func() {
+			for until := threadTime() + maxSaved + 200*time.Millisecond; threadTime() < until; {
+			}
+		})
+		if wait < 100*time.Second {
+			t.Errorf("a sender of %d bytes that is 200 ms over a budget of %v cores waits only %v", bytes, cores, wait)
+		}
 	}
 }
 
