@@ -21,7 +21,7 @@ type Cancellation struct {
 	Status Status
 }
 
-// Cancel submits cancellations that both parties have signed, and says of each whether it won. The
+// Cancel sends cancellations that both parties have signed, and says of each whether it won. The
 // member must be party to them all. If one comes while its obligation is in a cycle that is being
 // settled, Cancel waits for that cycle. Beside an error it still returns what it knows.
 //

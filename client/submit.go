@@ -41,7 +41,7 @@ func (a Answer) Provisional() bool {
 // was done now, but the obligation may have settled back then. To book it again may pay it twice.
 func (a Answer) Forgotten() bool { return a.Answered && a.Reason == protocol.Forgotten }
 
-// Submit submits any number of obligations that both parties have signed, and returns an answer for
+// Submit sends any number of obligations that both parties have signed, and returns an answer for
 // each. The handle's member need not be a party. Beside an error it still returns the answers that it
 // has.
 func (h *Handle) Submit(ctx context.Context, obligations ...protocol.Obligation) ([]Answer, error) {

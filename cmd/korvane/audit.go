@@ -81,7 +81,7 @@ func auditCommand() *cobra.Command {
 		Long: `Audit needs no key and no network. It verifies every signature in what korvane export
 wrote, nets every cycle again, and follows each certificate to both ledgers' receipts,
 balances and supply, through every amendment and change of roster. It names the first
-thing that is wrong. A changed byte or a missing chunk is wrong too.
+thing that is wrong. A changed byte or a missing part is wrong too.
 
 An older export is sound as far as it goes, so look at the cycle in which it ends.
 

@@ -26,7 +26,7 @@ func checkCommand() *cobra.Command {
 whether each promise was kept. It prints a verdict on each, with the first violations,
 and then the record's figures.
 
-Where requests raced, it accepts any transaction that the recorded times allow.
+Where requests raced, it accepts any order that the recorded times allow.
 
 It exits with 3 if a promise was broken.`,
 		Example: `  korvane check --workload hour --record hour-record

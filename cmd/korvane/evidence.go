@@ -33,10 +33,10 @@ func evidenceCommand() *cobra.Command {
 		Use:   "evidence",
 		Short: "List the nodes that have signed contradictory claims",
 		Long: `Evidence asks every node for the contradictory signatures that it has seen, checks
-them against the genesis, and lists the nodes that they incriminate. It needs no key.
+them against the genesis, and lists the nodes that have equivocated. It needs no key.
 With --json each line has the proof, which is worth keeping.
 
-It exits with 3 if somebody is proved to have equivocated.`,
+It exits with 3 if it lists any node.`,
 		Example: "  korvane evidence --genesis korvane-data/genesis.json",
 		Args:    cobra.NoArgs,
 	}

@@ -341,7 +341,7 @@ func amendmentsCommand() *cobra.Command {
 		Use:   "amendments",
 		Short: "List the motions that have been enacted",
 		Long: `Amendments lists all that has changed since the genesis, oldest first. It needs no key.
-Each is verified here: five operators' approvals, and five authorities' signatures saying that it was enacted.`,
+Each is verified here: five operators approved it, and five authorities signed that it was enacted.`,
 		Example: "  korvane amendments --json",
 		Args:    cobra.NoArgs,
 	}

@@ -91,7 +91,7 @@ func submitCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "submit [FILE]",
 		Short: "Submit trades that both parties have signed",
-		Long: `Submit submits the obligations in FILE or standard input, and prints the answer to each.
+		Long: `Submit sends the obligations in FILE or standard input, and prints the answer to each.
 An acknowledged obligation is saved; --json prints the five authorities' proof of that.
 A bad row does not hurt the others, and submitting again is safe.` + tradeFileHelp,
 		Example: `  korvane submit --member M0001 agreed.csv
@@ -119,7 +119,7 @@ func cancelCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "cancel [FILE]",
 		Short: "Submit cancellations that both parties have signed",
-		Long: `Cancel submits the cancellations in FILE or standard input, and says of each whether it
+		Long: `Cancel sends the cancellations in FILE or standard input, and says of each whether it
 came in time. One that did is certain: the obligation will never settle, and the cycle that
 is named rejects it as CANCELLED. One that is too late changes nothing, and counts as
 refused. Submitting them again is safe, and gives the same result.`,
