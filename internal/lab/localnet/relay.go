@@ -20,6 +20,8 @@ const (
 	chunkSize      = 64 << 10
 	// maxInFlight is how many chunks a slow link holds, as a TCP window would.
 	maxInFlight = 512
+	// attemptsPerProcess is how many connection attempts a relay holds for each process that dials it: one for each lane.
+	attemptsPerProcess = 2
 )
 
 // A relay carries the connections that one node dials to one process of another.
@@ -27,12 +29,18 @@ const (
 // While it is cut it is a black hole. A new connection leads nowhere, as if its
 // first packet were lost. An old one carries nothing, not even the news that an
 // end has closed, and goes on where it stopped once the cut is healed, as TCP does.
+//
+// A node repeats its attempts to reach a silent peer, and keeps about nine open on each lane.
+// One process holds the relays of a whole cluster, so that would be thousands of sockets.
+// A relay therefore accepts only a few attempts at once. The others wait in the kernel's
+// queue, where they cost no file and look to the node like any other silence.
 type relay struct {
 	listener net.Listener
 	target   func() string // Whoever holds the seat.
 	delay    time.Duration // Each way.
 	links    func() (dialler, target *shapedLink)
 	healed   atomic.Pointer[chan struct{}] // Nil unless the relay is cut.
+	attempts chan struct{}                 // Holds a token for each connection on which the dialler has not yet spoken.
 }
 
 func (c *Cluster) startRelays() error {
@@ -51,6 +59,7 @@ func (c *Cluster) startRelays() error {
 					return err
 				}
 				r := &relay{listener: listener, target: func() string { return c.processes(to)[n.worker].address(peerPort) }}
+				r.attempts = make(chan struct{}, attemptsPerProcess*len(c.processes(from)))
 				r.links = func() (_, _ *shapedLink) { return c.link(from), c.link(to) }
 				if sameSite := from.Group() == to.Group() && from.Group().IsLedger(); !sameSite {
 					r.delay = c.options.RTT / 2
@@ -76,20 +85,39 @@ func (r *relay) run(ctx context.Context) {
 	var connections sync.WaitGroup
 	defer connections.Wait()
 	for ctx.Err() == nil {
+		select {
+		case r.attempts <- struct{}{}:
+		case <-ctx.Done():
+			return
+		}
+		endAttempt := sync.OnceFunc(func() { <-r.attempts })
 		near, err := r.listener.Accept()
 		if err != nil {
+			endAttempt()
 			idle.For(ctx, 10*time.Millisecond) // Most likely we are out of file descriptors for now.
 			continue
 		}
-		connections.Go(func() { r.carry(ctx, near) })
+		connections.Go(func() { r.carry(ctx, near, endAttempt) })
 	}
 }
 
-func (r *relay) carry(ctx context.Context, near net.Conn) {
+func (r *relay) carry(ctx context.Context, near net.Conn, endAttempt func()) {
+	defer endAttempt()
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	closeWith(ctx, near)
-	if r.healed.Load() != nil {
+	_, err := near.Write(nil)
+	if err != nil {
+		return // The dialler gave up while the attempt was in the queue.
+	}
+	if healed := r.healed.Load(); healed != nil {
+		go func() {
+			select {
+			case <-*healed:
+				endAttempt() // This attempt is lost for good, and must not hold up the next.
+			case <-ctx.Done():
+			}
+		}()
 		io.Copy(io.Discard, near)
 		return
 	}
@@ -100,9 +128,30 @@ func (r *relay) carry(ctx context.Context, near net.Conn) {
 	closeWith(ctx, far)
 	var directions sync.WaitGroup
 	dialler, target := r.links()
-	directions.Go(func() { r.forward(ctx, far, near, path{from: dialler, to: target, between: r.delay}); hangUp() })
-	directions.Go(func() { r.forward(ctx, near, far, path{from: target, to: dialler, between: r.delay}); hangUp() })
+	outward, back := path{from: dialler, to: target, between: r.delay}, path{from: target, to: dialler, between: r.delay}
+	// A direction that cannot write leaves it to the other to pass on the end, behind what is still in flight.
+	directions.Go(func() {
+		if r.forward(ctx, notifyingWriter{Writer: far, notify: endAttempt}, near, outward) {
+			hangUp()
+		}
+	})
+	directions.Go(func() {
+		if r.forward(ctx, near, far, back) {
+			hangUp()
+		}
+	})
 	directions.Wait()
+}
+
+// A notifyingWriter calls notify before each write.
+type notifyingWriter struct {
+	io.Writer
+	notify func()
+}
+
+func (w notifyingWriter) Write(data []byte) (int, error) {
+	w.notify()
+	return w.Writer.Write(data)
 }
 
 // closeWith resets c when ctx ends. A polite close would tie up a port for a
@@ -119,7 +168,8 @@ type chunk struct {
 }
 
 // forward copies until the source has ended and the news of that has got through.
-func (r *relay) forward(ctx context.Context, to io.Writer, sender net.Conn, p path) {
+// It returns false if the destination ended first.
+func (r *relay) forward(ctx context.Context, to io.Writer, sender net.Conn, p path) (senderEnded bool) {
 	from := p.reader(ctx, sender)
 	buffer := make([]byte, firstChunkSize)
 	next := func() []byte {
@@ -139,15 +189,14 @@ func (r *relay) forward(ctx context.Context, to io.Writer, sender net.Conn, p pa
 			select {
 			case <-*healed:
 			case <-ctx.Done():
-				return
+				return false
 			}
 		}
 		if len(data) == 0 {
-			return
+			return true
 		}
 		if _, err := to.Write(data); err != nil {
-			<-ctx.Done() // The other direction passes on the end, behind what is still in flight.
-			return
+			return false
 		}
 	}
 }
