@@ -14,6 +14,7 @@ import (
 
 	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/harness"
 )
 
 // TestMain puts this test binary on the path as korvane.
@@ -31,6 +32,7 @@ func TestScripts(t *testing.T) {
 }
 
 func makeCluster(env *testscript.Env) error {
+	harness.AwaitRoom(env.T().(testing.TB))
 	binary, err := exec.LookPath("korvane")
 	if err != nil {
 		return err

@@ -1,3 +1,5 @@
+//go:build long
+
 package byzantine
 
 import (
@@ -128,7 +130,7 @@ func TestARepeatedBatchCannotFillMemory(t *testing.T) {
 func TestARepeatedLongInstructionCannotFillMemory(t *testing.T) {
 	t.Parallel()
 	if !*heavyAttacks {
-		t.Skip("an instruction is long only with 400,000 obligations: use -heavy-attacks")
+		t.Skip("an instruction is long only with 400,000 obligations: test/long runs this test by itself, with -heavy-attacks")
 	}
 	victim := lastOf(protocol.TitleNet)
 	run := plot{

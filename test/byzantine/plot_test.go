@@ -1,3 +1,5 @@
+//go:build long
+
 package byzantine
 
 import (
@@ -19,7 +21,7 @@ import (
 	"korvane.example/korvane/test/harness"
 )
 
-func TestMain(m *testing.M) { harness.Main(m) }
+func TestMain(m *testing.M) { harness.MainLong(m) }
 
 const adversaryProgram = "korvane.example/korvane/test/byzantine/adversary"
 
@@ -51,6 +53,8 @@ type plot struct {
 	outsideBudget bool
 	// corruptLedger, if it is a ledger, is all Byzantine nodes, who can have a false receipt taken.
 	corruptLedger protocol.Group
+	// excused lists Byzantine replicas whose attacks may keep them from ever catching up.
+	excused []protocol.NodeID
 }
 
 func (p plot) attacks(id protocol.NodeID) (attacks string) {
@@ -71,6 +75,7 @@ func (p plot) play(t *testing.T, w *workload.Workload) harness.Run {
 	byzantine := harness.Build(t, adversaryProgram)
 	o := harness.Options{OutsideFaults: p.outsideBudget, CorruptLedger: p.corruptLedger}
 	o.Shards, o.Workers = p.shards, p.workers
+	o.Excused = p.excused
 	o.Adjust = func(g *protocol.Genesis, local *localnet.Options) {
 		// No deadline passes by an honest clock, so any that does is the Byzantine nodes' work.
 		g.DeadlineMS = time.Hour.Milliseconds()

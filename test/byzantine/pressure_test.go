@@ -1,3 +1,5 @@
+//go:build long
+
 package byzantine
 
 import (
@@ -18,7 +20,8 @@ import (
 
 func TestCyclesSettleInAFlood(t *testing.T) {
 	t.Parallel()
-	plot{roles: []role{
+	// A replica that floods fills its own links, and so may fall behind for good. All the honest ones must keep up.
+	plot{excused: replicas, roles: []role{
 		{nodes: budget, attacks: "flood", told: "costly-block-ordered forwarded-thefts forwarded-old-entries"},
 	}}.play(t, harness.Workload(t, generate.Messy, nil))
 }

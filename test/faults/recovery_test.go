@@ -1,3 +1,5 @@
+//go:build long
+
 package faults
 
 import (
@@ -17,8 +19,8 @@ import (
 
 // These benchmarks time recovery at the brief's size, and check the record as the tests do:
 //
-//	go test ./test/faults -run '^$' -bench Resume -benchtime 1x -v -timeout 1h   # 5 minutes
-//	go test ./test/faults -run '^$' -bench AfterADay -benchtime 1x -v -timeout 1h   # 10 minutes, 30 GB of disk
+//	go test -tags long ./test/faults -run '^$' -bench Resume -benchtime 1x -v -timeout 1h   # 5 minutes
+//	go test -tags long ./test/faults -run '^$' -bench AfterADay -benchtime 1x -v -timeout 1h   # 10 minutes, 30 GB of disk
 
 var (
 	dayCycles = flag.Int("day-cycles", 288, "how many `cycles` of history BenchmarkAfterADay makes")

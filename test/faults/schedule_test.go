@@ -1,3 +1,5 @@
+//go:build long
+
 package faults
 
 import (
@@ -58,7 +60,7 @@ func TestRandomSchedule(t *testing.T) {
 
 // TestLongRandomSchedule is run by hand:
 //
-//	go test ./test/faults -run LongRandom -v -timeout 1h -long 480 -seed 2
+//	go test -tags long ./test/faults -run LongRandom -v -timeout 1h -long 480 -seed 2
 func TestLongRandomSchedule(t *testing.T) {
 	if *longCycles == 0 {
 		t.Skip("it runs only with -long")

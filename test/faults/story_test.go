@@ -1,3 +1,5 @@
+//go:build long
+
 // Package faults makes real processes fail while they are under load.
 //
 // Each test plays a workload, and a story beside it that hurts the nodes. The
@@ -29,7 +31,7 @@ import (
 	"korvane.example/korvane/test/harness"
 )
 
-func TestMain(m *testing.M) { harness.Main(m) }
+func TestMain(m *testing.M) { harness.MainLong(m) }
 
 // hung is when a wait is given up. It tells a hang from a slow host, and is no promise of speed.
 const hung = 2 * time.Minute

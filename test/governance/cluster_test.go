@@ -1,3 +1,5 @@
+//go:build long
+
 // Package governance holds the tests of motions on real processes.
 package governance
 
@@ -21,7 +23,7 @@ import (
 	"korvane.example/korvane/test/harness"
 )
 
-func TestMain(m *testing.M) { harness.Main(m) }
+func TestMain(m *testing.M) { harness.MainLong(m) }
 
 const (
 	bond, doomedBond, newBond = "XS0000000009", "XS0000000017", "US0378331005"

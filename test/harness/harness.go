@@ -10,6 +10,9 @@
 //	}
 //
 // A run that fails leaves its workload, record, logs and disks behind, and says where.
+//
+// Most such tests belong to the long suites, which test/long runs. Their files have the
+// build tag "long", and their TestMain calls [MainLong].
 package harness
 
 import (
@@ -18,10 +21,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"testing"
-	"time"
 
 	"korvane.example/korvane/internal/lab/check"
 	"korvane.example/korvane/internal/lab/generate"
@@ -30,80 +31,17 @@ import (
 	"korvane.example/korvane/internal/lab/workload"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/storage/auditlog"
-	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/internal/tools/audit"
 	"korvane.example/korvane/protocol"
 )
 
-const (
-	coresPerCluster = 3
-	// nodeCores makes nodes behave alike on hosts of any size.
-	nodeCores = "GOMAXPROCS=4"
-	// maxClusters keeps the relays, which hold thousands of sockets for each, within a process's limit on files.
-	maxClusters = 5
-	// largeHost is so many cores.
-	largeHost = 12
-	// longestTest is what a test may need on a small or busy host.
-	longestTest = 3 * time.Minute
-)
+// nodeCores makes nodes behave alike on hosts of any size.
+const nodeCores = "GOMAXPROCS=4"
 
 // Workers has every test run its shards in worker processes:
 //
-//	go test ./test/faults ./test/byzantine -timeout 1h -workers 2
+//	go test -tags long ./test/faults ./test/byzantine -timeout 1h -workers 2
 var Workers = flag.Int("workers", 0, "give each authority so many worker processes, unless the test has a layout of its own")
-
-var (
-	clusters = make(chan struct{}, maxClusters)
-	began    = time.Now()
-)
-
-// AwaitRoom waits until the host has room for one more cluster, and holds it until the test ends. Play
-// calls it, so a test may play only once.
-//
-// A small host runs few clusters at a time, and cannot get through them all within the ten minutes
-// that go test allows. Give it -timeout 1h, or the last are skipped. With any limit but that default
-// none is skipped: one that finds no time fails. A large host never skips. When time runs short, a
-// test there goes ahead without a place.
-func AwaitRoom(t testing.TB) {
-	t.Helper()
-	clusters <- struct{}{}
-	t.Cleanup(func() { <-clusters })
-	// Other packages are tested at the same time, by other processes, so the places are files.
-	places := make([]string, max(1, runtime.GOMAXPROCS(0)/coresPerCluster))
-	for i := range places {
-		places[i] = filepath.Join(os.TempDir(), fmt.Sprint("korvane-room-", os.Getuid()), fmt.Sprint(i))
-		if err := disk.MkdirAll(places[i]); err != nil {
-			t.Fatal(err)
-		}
-	}
-	// A fuzz test is bound by the limit too, but is not told its deadline. A benchmark is not bound.
-	limit := flag.Lookup("test.timeout").Value.(flag.Getter).Get().(time.Duration)
-	if _, benchmark := t.(*testing.B); benchmark {
-		limit = 0
-	}
-	for {
-		time.Sleep(100 * time.Millisecond) // First, or this process would never let another in.
-		if limit > 0 && time.Since(began) > limit-longestTest {
-			if runtime.GOMAXPROCS(0) >= largeHost {
-				return
-			}
-			if limit != 10*time.Minute {
-				t.Fatal("too little time is left: give a longer -timeout")
-			}
-			t.Skip("too little time is left on so small a host: use -timeout 1h")
-		}
-		for _, place := range places {
-			lock, err := disk.Lock(place)
-			if err == nil {
-				t.Cleanup(func() { lock.Close() })
-				return
-			}
-			if !errors.Is(err, disk.ErrLocked) {
-				t.Fatal(err)
-			}
-		}
-	}
-}
 
 // Cluster lays out a cluster for a test that drives it by hand, once there is room, and does not start it.
 // It runs the shipped program unless o names another. The test fails at its end if a node has crashed.
@@ -175,9 +113,13 @@ func Play(t testing.TB, w *workload.Workload, o Options) Run {
 			local.Workers, g.Shards = *Workers, max(g.Shards, *Workers)
 		}
 	}
+	checks := check.Options{OutsideFaults: o.OutsideFaults, ExcusedReplicas: map[string]int{}}
+	for _, id := range o.Excused {
+		checks.ExcusedReplicas[id.Group().String()]++
+	}
 	result, err := replay.Run(t.Context(), w, o.Options)
 	if result != nil {
-		if report := check.Record(w, result.Record, check.Options{OutsideFaults: o.OutsideFaults}); err == nil && !report.Passed {
+		if report := check.Record(w, result.Record, checks); err == nil && !report.Passed {
 			err = errors.New(report.String())
 		}
 		if err == nil {

@@ -1,3 +1,5 @@
+//go:build long
+
 package hostile
 
 import (
@@ -22,7 +24,7 @@ import (
 	"korvane.example/korvane/test/harness"
 )
 
-func TestMain(m *testing.M) { harness.Main(m) }
+func TestMain(m *testing.M) { harness.MainLong(m) }
 
 const (
 	// Ada and Bob are honest. Mallory and Trudy are in league.

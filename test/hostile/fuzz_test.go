@@ -1,3 +1,5 @@
+//go:build long
+
 package hostile
 
 import (
@@ -30,7 +32,7 @@ import (
 
 // Each worker of a fuzzing run starts a cluster, so run these with -parallel 1 or 2:
 //
-//	go test ./test/hostile -run '^$' -fuzz Endpoints -parallel 1
+//	go test -tags long ./test/hostile -run '^$' -fuzz Endpoints -parallel 1
 
 // A patient is a node of the cluster that runs in this process, so that the fuzzer sees
 // what its inputs reach, and can speak to it as any peer.

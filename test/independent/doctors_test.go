@@ -1,3 +1,5 @@
+//go:build long
+
 package main
 
 // These doctors forge what the load is sure to have put in the record, whatever its timing.

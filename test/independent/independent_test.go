@@ -1,3 +1,5 @@
+//go:build long
+
 package main
 
 import (
@@ -11,6 +13,8 @@ import (
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/test/harness"
 )
+
+func TestMain(m *testing.M) { harness.MainLong(m) }
 
 // TestShortRun plays each basic fault once, judges the record, and then shows that the judge notices when it is doctored.
 func TestShortRun(t *testing.T) {

@@ -1,3 +1,5 @@
+//go:build long
+
 package netting
 
 import (
@@ -15,7 +17,7 @@ import (
 	"korvane.example/korvane/test/harness"
 )
 
-func TestMain(m *testing.M) { harness.Main(m) }
+func TestMain(m *testing.M) { harness.MainLong(m) }
 
 // timeout is how long a test may take in all. It only keeps a failure from hanging.
 const timeout = 10 * time.Minute

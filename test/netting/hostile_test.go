@@ -1,3 +1,5 @@
+//go:build long
+
 package netting
 
 import (
@@ -186,7 +188,7 @@ func TestAHostileBookSettlesAndCostsHonestMembersNothing(t *testing.T) {
 // BenchmarkHostileCycle times a cycle of 40,000 honest obligations and 200,035 hostile ones,
 // from its cut-off until a member has read it on both ledgers. Each run takes a cycle and some seconds.
 //
-//	go test ./test/netting -run '^$' -bench HostileCycle -benchtime 1x -count 3
+//	go test -tags long ./test/netting -run '^$' -bench HostileCycle -benchtime 1x -count 3
 func BenchmarkHostileCycle(b *testing.B) {
 	i := slices.IndexFunc(hostilebook.All, func(p hostilebook.Pattern) bool { return p.Name == *patternName })
 	if i < 0 || b.N > 1 {

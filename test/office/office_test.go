@@ -1,3 +1,5 @@
+//go:build long
+
 // Package office tests what a member's back office uses, on real processes.
 package office
 
@@ -26,7 +28,7 @@ import (
 	"korvane.example/korvane/test/harness"
 )
 
-func TestMain(m *testing.M) { harness.Main(m) }
+func TestMain(m *testing.M) { harness.MainLong(m) }
 
 // Ada buys from Bob. He has plenty of the first security, and none of the second.
 const (

@@ -1,3 +1,5 @@
+//go:build long
+
 // Package operators runs a network as its real parties would: each in a folder of its
 // own, with nothing but the korvane program, and none with another's keys.
 package operators
@@ -26,7 +28,7 @@ import (
 	"korvane.example/korvane/test/harness"
 )
 
-func TestMain(m *testing.M) { harness.Main(m) }
+func TestMain(m *testing.M) { harness.MainLong(m) }
 
 const (
 	// cycles is the length of the workload, in seconds.

@@ -1,3 +1,5 @@
+//go:build long
+
 package watch
 
 import (
@@ -19,7 +21,7 @@ import (
 	"korvane.example/korvane/test/harness"
 )
 
-func TestMain(m *testing.M) { harness.Main(m) }
+func TestMain(m *testing.M) { harness.MainLong(m) }
 
 // hung is when a wait is given up. It is no promise of speed.
 const hung = 3 * time.Minute

@@ -105,7 +105,7 @@ func (c *checker) running(ledger string) int {
 			nodes[t.Node] = s
 		}
 	}
-	running := replicas
+	running := replicas - c.ExcusedReplicas[ledger]
 	for _, s := range nodes {
 		running -= s.dead + s.paused
 	}

@@ -63,6 +63,8 @@ type Options struct {
 	// OutsideFaults says that nodes or links failed in ways that faults.csv does not list. Cycles may then take
 	// any number of attempts, and one replica of each ledger is enough in the final balances.
 	OutsideFaults bool
+	// ExcusedReplicas counts, by the name of their ledger, Byzantine replicas that were not asked for final balances.
+	ExcusedReplicas map[string]int
 	// Progress is where progress is shown, if anywhere.
 	Progress io.Writer
 }

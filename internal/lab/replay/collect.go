@@ -96,9 +96,12 @@ func (r *replay) info(ctx context.Context, id protocol.NodeID) (client.Info, err
 	return r.client.UnconfirmedInfo(ctx, id)
 }
 
-// runningReplicas lists those of both ledgers. On somebody else's cluster, they are those that answer.
+// runningReplicas lists those of both ledgers that are not excused. On somebody else's cluster, they are those that answer.
 func (r *replay) runningReplicas(ctx context.Context) (running []protocol.NodeID) {
 	for id := protocol.NodeID(protocol.Authorities); id < protocol.Nodes; id++ {
+		if slices.Contains(r.Excused, id) {
+			continue
+		}
 		if r.Local != nil {
 			if slices.Contains(r.Local.Running(), id) {
 				running = append(running, id)

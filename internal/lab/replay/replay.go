@@ -59,6 +59,10 @@ type Options struct {
 	// Adjust may change a local cluster before it is made, such as its programs, clocks or relays.
 	Adjust func(*protocol.Genesis, *localnet.Options)
 
+	// Excused lists Byzantine replicas that may never catch up. The replay neither waits for them
+	// at the end, nor reads their final balances.
+	Excused []protocol.NodeID
+
 	// Feeds has every member follow its outcomes meanwhile, and fails the replay if one is told wrong.
 	Feeds bool
 	// During runs from time 0, beside the workload. The replay waits for it, and fails if it does.
