@@ -84,7 +84,7 @@ With the data on a RAM disk the median fell from about 75 ms to 48. So half of a
 - A precommit synced the WAL and then the signer's file. The vote now goes in the WAL, and one sync saves both (bcc5d88).
 
 A review found two ways in which these could lose a lock after a power cut. Both are fixed, and are in
-[13-changed-tests.md](13-changed-tests.md). The block itself is still synced before anything is signed. Skipping that would
+[13-changed-tests.md](runs/13-changed-tests.md). The block itself is still synced before anything is signed. Skipping that would
 be safe for consensus, and save one sync more, but "on five disks" is a promise.
 
 **A busy log makes a cut wait**, for the block that is under way. Worse, the cash receipt came 3 ms before the bonds receipt,

@@ -100,7 +100,7 @@ alone, on a quarter of the cores.
 
 - A batch is ordered on the word of five that they hold it, however long ago they said so. If a lying origin keeps that word
   back until all three honest holders have moved the shard or lost their disks, the shard waits for a batch that nobody
-  offers. Three lost disks could always do that, but moves make it likelier. The word [now lapses](25-reviews.md).
+  offers. Three lost disks could always do that, but moves make it likelier. The word [now lapses](runs/25-reviews.md).
 - A council process remembers only the last quarter to half a million batches that its workers took. A liar can have an
   older one ordered again, to no effect, at about the cost of a new one.
 - A worker's key file has the vote key, which it never uses.

@@ -51,7 +51,7 @@ it, since the lock of the next cycle may name the new accounts.
 
 Its own. With the latest, an outcome would depend on how long a ledger had been out of reach. A halt is the exception, or it could not stop a
 backlog, and a resumption could never start one. Ledgers are told at the cut and not when settlement gets there, or a stolen
-key would stay good for the whole of a halt. Suspension and delisting became exceptions too, after [a review](25-reviews.md).
+key would stay good for the whole of a halt. Suspension and delisting became exceptions too, after [a review](runs/25-reviews.md).
 
 ## The cost of an edition
 

@@ -80,7 +80,7 @@ keys. It catches both bugs that we planted. There all nodes hear of a handover a
 
 Seed 22 of `TestHandoversAmidRandomFaults` hung. It had announced a handover before the last newcomer had caught up, and wiped a third node, so
 one replica of four had the history, and the others rightly would not take doubtful blocks on its word alone. The test now waits, as an operator must.
-**Nothing enforces that wait**: motions that replace three replicas of a ledger in haste can stop it. ([A review](25-reviews.md) has since paced the handovers.)
+**Nothing enforces that wait**: motions that replace three replicas of a ledger in haste can stop it. ([A review](runs/25-reviews.md) has since paced the handovers.)
 
 Not tested: a retired process that stays up and lies, on real processes (its keys and the SDK's side are); a handover at the Market tier; separate machines.
 A newcomer cannot fetch history before its handover, so with a long history its seat is a fault for as long as a rebuild takes.

@@ -72,7 +72,7 @@ new history shares one index. After an error of years, that would be a reason fo
 The feed looked for an amendment only if a cycle came earlier or later than it expected. It never asked early, so it never saw a shorter cycle. Now every response names its
 node's edition, and the SDK refreshes in the background and wakes its feeds.
 
-The eve that [journal 25](25-reviews.md) suspected was a real fault. It also kept the council "busy", which puts off checkpoints. An eve now names its schedule, and a new schedule forgets the old eves.
+The eve that [journal 25](runs/25-reviews.md) suspected was a real fault. It also kept the council "busy", which puts off checkpoints. An eve now names its schedule, and a new schedule forgets the old eves.
 
 ## What the tests show
 

@@ -1,6 +1,6 @@
 # Measuring the Market tier
 
-The results and the machines are in [PERFORMANCE.md](../docs/PERFORMANCE.md#market-tier), and the runs have the same letters here.
+The results and the machines are in [PERFORMANCE.md](../../docs/PERFORMANCE.md#market-tier), and the runs have the same letters here.
 All are single runs on shared hosts, which at times took a whole core from one of our machines.
 
 ## The tools
@@ -71,5 +71,5 @@ keep its authorities' council processes fetching, one list at a time for each wo
 
 - Past its limit a cluster does less. Offered 375,000 a second, run C's empty cluster acknowledged 215,000, having done 292,000 just before. We suspect
   the calls that are turned away and sent again whole, and those that the SDK repeats at a second authority.
-- Retention was measured before the index was divided by day. [18](18-retention.md) has one shard's figures since.
+- Retention was measured before the index was divided by day. [18](../18-retention.md) has one shard's figures since.
 - Nothing at this size was run with the default three cycles of carrying, with a lost disk, or with feeds attached.

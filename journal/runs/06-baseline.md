@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `b46afb6`, tagged `baseline`, is the first that settles the brief end to end. Later versions are measured against it.
+The baseline is commit `b46afb6`, the first that settles the brief end to end. Later versions are measured against it.
 Its first attempt takes every obligation, and it learns who is short from the refused lock.
 
 Twelve cycles of 40,000 obligations, `cycle_ms` 5000, 3% short, seed 11, and four more cycles in which the last are

@@ -12,7 +12,7 @@ findings was shown by a test that failed on the code as it was.
 | **One liar could dismiss a retired node** whose vote was still needed, and then fall silent. | group: `TestARetiredNodeDoesNotStopOnOnePeersWord` | It takes more peers than could be lying. |
 | **Halt, suspend a defaulter, resume: its waiting trades settled.** So did a thief's, in the cycle whose cut suspended its victim. | council: `TestASuspensionStopsAllThatWaitsInAHalt`, `TestASuspensionSparesOnlyTheAttemptUnderWay` | Each attempt heeds every suspension and delisting so far. |
 
-The last gives up something that [journal 20](20-governance.md) had wanted: an outcome now depends on whether its attempt was made before
+The last gives up something that [journal 20](../20-governance.md) had wanted: an outcome now depends on whether its attempt was made before
 the amendment. That is still a function of the log. The snapshot names the edition of the attempt under way, so a restored council leaves out
 the same. Any of the three rounds may lose obligations, for the cover of more is enough for fewer. The simulator's model follows the
 rule, and 3,000 governed seeds pass. It does not ask that everything funded settles in a cycle whose book shrank between two attempts.
@@ -27,13 +27,13 @@ The liar `coup` forges ballots, handovers and notices. It found nothing.
 - The pacing and the dismissal rest on notices, which are sent in the clear. Whoever can forge several peers' traffic can undo both, and
   liars count towards the quorum that the pacing asks for. It guards against haste, and is no part of the fault budget.
 - "Ready" does not include retired history. Seats that are replaced in quick succession can lose it, as can wipes. Keep the old archive folders.
-  (Since then `status`, an alert and `korvane may-destroy` tell of it: [journal 33](33-readiness.md).)
+  (Since then `status`, an alert and `korvane may-destroy` tell of it: [journal 33](../33-readiness.md).)
 - A testimony is verified under the epoch that it names, so five keys of a past council can forge one even for a reader who knows every handover.
   Only destroying retired keys prevents that.
 - A cancellation that is saved during a halt loses to the waiting cycle that has its obligation. That is promise B1, but may surprise.
 - A new key alone does not strike what the old one has saved. A suspension does.
 - An eve names no schedule. If a longer cycle is enacted just after a long outage, an eve of the old schedule may be far ahead, and
-  no survey is made until then. That can cost an attempt, and no answer. This was read, and not tested. It was real: see [journal 29](29-clocks.md).
+  no survey is made until then. That can cost an attempt, and no answer. This was read, and not tested. It was real: see [journal 29](../29-clocks.md).
 
 ## Workers, long items, retention and netting
 
@@ -58,7 +58,7 @@ Reading found nothing wrong in the council's outcomes and funds, the ledgers' bo
 
 ### Not fixed
 
-These were only read at the time. All four have since been tested; [journal 33](33-readiness.md) has the details.
+These were only read at the time. All four have since been tested; [journal 33](../33-readiness.md) has the details.
 
 | read | what became of it |
 | --- | --- |
@@ -102,7 +102,7 @@ the console's CSRF checks, its building of elements from text, and its demo cont
 
 ## The tools and the documents
 
-Somebody who had not seen the code wrote [the Node.js client](../examples/node) from PROTOCOL.md, the schema and the vectors. It settled
+Somebody who had not seen the code wrote [the Node.js client](../../examples/node) from PROTOCOL.md, the schema and the vectors. It settled
 a trade at its first run, and later one after a handover. The page had not said how the JSON looks, in what order to make the calls, or how a
 certificate is tied to its cycle, and it now does. They then followed the README and the runbook by hand, with nine operators' folders.
 

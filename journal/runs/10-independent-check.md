@@ -3,7 +3,7 @@
 ## The problem
 
 The service's own tests share its code and its authors' reading of the brief. So
-[test/independent](../test/independent) was written from the brief, `docs/` and the schema by somebody who had not read
+[test/independent](../../test/independent) was written from the brief, `docs/` and the schema by somebody who had not read
 the service. It also tests the claim that PROTOCOL.md is enough to write a client. It was: the signatures, proofs and
 hashes of legs agreed with the nodes on the first run.
 

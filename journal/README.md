@@ -1,0 +1,61 @@
+# The design journal
+
+Each entry says what the problem was, which options were tried, and why one was chosen. An entry is a record of its day, so it keeps the words, paths and figures of that day.
+Older entries say *machine* for state machine, *liar* for Byzantine node, *tape* for audit log, *eve* or *survey* for balance check, and *edition* for configuration version.
+[ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes the system as it is now.
+
+## Decisions
+
+The figure is the one that mattered most, and the entry gives its conditions. Most are single runs on a busy host. "Reasoned" means that the loser was not built.
+The commit is the one that brought the choice in.
+
+| entry | choice | loser | figure | commit |
+| --- | --- | --- | --- | --- |
+| [01 DvP](01-dvp-variant.md) | Two-phase commit, with a Byzantine-tolerant log as the coordinator | Hashed time locks; each authority signing one verdict with no log | Reasoned. The Spin model shows the second deadlocking at four votes to three. | 22428c5 |
+| [01 DvP](01-dvp-variant.md) | Five Ed25519 signatures on a Merkle root | A threshold BLS signature | 0.25 ms to verify, against 1.1 ms | b7dbb13 |
+| [02 Consensus](02-engine.md) | CometBFT's consensus on our own network, store and timers | A stock CometBFT node; SmartBFT, which forked | 5.8 ms for an entry against the stock node's 19 ms, though ours had its network in memory | 957b7c2 |
+| [03 Shortfalls](03-shortfalls.md) | Exclude single obligations, by auction, exchange and exact search | A greedy rule; excluding whole members | At 90% funding, 65.8% of value settles against greedy's 61.5% | 73ae02e |
+| [04 Storage](04-storage.md) | Our own write-once index of sorted files | Pebble | 3 µs a key, against 6.9 µs | 7d0c4cf |
+| [05 Signatures](05-signatures.md) | Verify in batches under ZIP-215, merging each key's terms | Verify one by one | 7.6 µs a signature in a batch of 8,192, against 34 µs | 1cdce16 |
+| [07 Simulation](07-simulation.md) | Run the production state machines by seed, against a separate model | Tests on real processes alone | It caught all of 13 planted bugs. | 3a7841b |
+| [12 Workloads](12-workloads-and-check.md) | Stage shortfalls on accounts that ordinary trading never touches | Top up every account in each cycle | 2.93% to 3.08% short in each of 288 cycles | 3e7f0f5 |
+| [14 Finality](14-finality.md) | A balance check just before the cut-off | Learn who is short from a refused lock | Median finality of 70 to 75 ms, against 103 to 112 ms | 6a1eb47 |
+| [14 Finality](14-finality.md) | Lock cover from the second attempt | Lock cover from the first (6e6f585) | At most 303 million of cash locked, against 1,580 million | 9231cf4 |
+| [15 Netting at scale](15-netting-at-scale.md) | Index on all cores, and net runs of securities side by side | Net on one core | 2.1 s for 30 million obligations, against 8.3 s | 0b4b551 |
+| [16 Workers](16-workers.md) | A worker is the same node, reading its council process's log | A node for each shard; relaying through the council process | Median finality of 38 ms with a worker, and 36 ms without | 54cfca0 |
+| [17 Long instructions](17-long-legs.md) | Hash a long item in chunks, inside the Merkle tree | Raise the size limits; split a lock into many instructions | Reasoned. With accounts kept by member too, 3 million legs lock in 235 ms, against 1,074 ms. | a046645 |
+| [18 Retention](18-retention.md) | The log orders the retention cut-off, and each day has its own index | Each node forgets by its own clock | Reasoned | 3c895ee |
+| [20 Governance](20-governance.md) | A small state machine, of which the council and each shard keep a copy | The council alone decides, and shards wait for it | Reasoned | c1ce6ec |
+| [21 Key rotation](21-roster.md) | A handover that proves itself, with no epoch in what is signed | The council tells the log when to switch | Median finality of 81 ms after three handovers, and 82 ms with none | 891a3d7 |
+| [22 Audit](22-audit.md) | A hash-chained audit log for each state machine | Never prune the logs; export the records | Reasoned. A day of 11.5 million obligations is audited in 78 s. | 9c507a8 |
+| [23 Back office](23-back-office.md) | Index a cycle by member when a feed first asks | Index by member at intake | Reasoned. Indexing takes 816 ns an obligation, away from the cut-off. | b8fdb09 |
+| [23 Back office](23-back-office.md) | A cancellation is a row like any other | An entry for the council | Reasoned | 5437335 |
+| [24 Console](24-console.md) | Each authority notes the time of each step for itself | The console times what it sees; times in the log | It showed a median of 46 ms where members measured 45.3 ms. | 7638d73 |
+| [26 Netting's budget](26-netting-budget.md) | A budget of steps, with a part for each attempt, stage and obligation | One counter for the cycle; a part for each member | A hostile book of 200,035 rows takes 0.5 to 0.8 s, where it took 406 s. | 55fef7a |
+| [27 Blocks](27-blocks.md) | Ask the state machine before fetching, and keep only what had an effect | Refuse bad blocks in consensus | Reasoned. Before, one proposer could add 460 to 1,300 GB of history a day. | 2644ba5 |
+| [28 Streams](28-streams.md) | Calls on Connect streams, which can be cancelled | Our own call frames | A rebuilt node receives 1.08 times its history, where it received 561 MB for 84 MB and never finished. | 60644c0 |
+| [28 Streams](28-streams.md) | Votes stay in our own frames | Votes on streams too | 64 to 119 µs a message, against 176 to 241 µs | 60644c0 |
+| [29 Clocks](29-clocks.md) | Count running time, and let votes expire with their round | Follow the host's clock; have the log refuse a cut that is not due | Reasoned. Before, a jump that lasted 10 s cut about 2,000 cycles. | 81c2b32 |
+| [30 Receipts](30-receipts.md) | Each instruction bounds its receipt, which has absolute balances in pages | A fixed limit in bytes; differences only | Reporting 10 million accounts takes 3.2 s, where it took 1.4 s unbounded. | 101ff63 |
+| [31 Proofs](31-proofs.md) | Merkle paths to an accumulator in each handover | Five signatures on each outcome | Hashing after the cut takes 76 to 101 ms for 30 million rows, where it took 48 to 70 ms. | 34dea31 |
+| [32 Wrong answers](32-wrong-answers.md) | Believe a refusal that can end only from three authorities | Sign the time into the answer; let every refusal use up the identity | Reasoned | dadd143 |
+| [33 Readiness](33-readiness.md) | Report "ready" apart from "signing", by peers' reports of their progress | Make the guard on signing stricter | Reasoned: the stricter guard would deadlock. | a5ba04c |
+
+## Runs and reviews
+
+These are in [runs/](runs). They record what was tried against the system and what it found, and choose nothing new.
+
+| entry | what it records |
+| --- | --- |
+| [06 The baseline](runs/06-baseline.md) | The first version that settled end to end, commit b46afb6, and how it collapsed on two cores |
+| [08 Faults](runs/08-faults.md) | Crashes, partitions and damaged disks on 15 real processes, and the stalls that they found |
+| [09 Byzantine nodes](runs/09-byzantine-nodes.md) | Nodes with real keys that break the protocol, and attacks on the public port |
+| [10 The independent check](runs/10-independent-check.md) | A client written from the documents alone, which judges every answer |
+| [The independent check again](runs/independent-check-bounded-costs.md) | Its runs after every message was given a limit |
+| [11 Separate hosts](runs/11-separate-machines.md) | Power cuts, partitions and destroyed hosts |
+| [13 Changed tests](runs/13-changed-tests.md) | Every test that was changed, and a second reader's view of whether it is as strict |
+| [19 The Market tier](runs/19-market-tier.md) | Cycles of 30 million obligations, and what went wrong first |
+| [25 Reviews](runs/25-reviews.md) | Reviews by people who did not write the code, with what they left open |
+| [Review: Byzantine nodes](runs/review-byzantine-nodes.md) | An attempt to exhaust honest nodes from the position of their peers |
+| [Review: hostile members](runs/review-hostile-members.md) | The same from the position of members |
+| [Review: wrong answers](runs/review-wrong-answers.md) | An attempt to make a member, an operator or an auditor believe something false |
