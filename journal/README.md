@@ -1,7 +1,7 @@
 # The design journal
 
-Each entry says what the problem was, which options were tried, and why one was chosen. An entry is a record of its day, so it keeps the words, paths and figures of that day.
-Older entries say *machine* for state machine, *liar* for Byzantine node, *tape* for audit log, *eve* or *survey* for balance check, and *edition* for configuration version.
+Each entry says what the problem was, which options were tried, and why one was chosen. An entry is a record of its day, so it keeps the words, paths and
+figures of that day. [Entry 37](37-layout-and-words.md#the-words) has the key to the older words, such as *liar* for Byzantine node and *tape* for audit log.
 [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes the system as it is now.
 
 ## Decisions
@@ -40,6 +40,7 @@ The commit is the one that brought the choice in.
 | [31 Proofs](31-proofs.md) | Merkle paths to an accumulator in each handover | Five signatures on each outcome | Hashing after the cut takes 76 to 101 ms for 30 million rows, where it took 48 to 70 ms. | 34dea31 |
 | [32 Wrong answers](32-wrong-answers.md) | Believe a refusal that can end only from three authorities | Sign the time into the answer; let every refusal use up the identity | Reasoned | dadd143 |
 | [33 Readiness](33-readiness.md) | Report "ready" apart from "signing", by peers' reports of their progress | Make the guard on signing stricter | Reasoned: the stricter guard would deadlock. | a5ba04c |
+| [37 Layout and words](37-layout-and-words.md) | Seven wings, and the field's own words, with the API's names unchanged | 35 folders side by side; renaming by search and replace | Nothing that is signed, stored or sent changed. | e7bdc62, d48b43c |
 
 ## Runs and reviews
 
