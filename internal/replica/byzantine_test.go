@@ -9,30 +9,45 @@ import (
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/replica/transport"
 	"korvane.example/korvane/protocol"
 )
 
-// lonely returns the inbox for ReserveLedger's receipts of an authority that has no peers.
-func lonely(t *testing.T, c *cast.Cast) *Inbox { return linked(t, c, nowhere()) }
+// A testInbox is an inbox with the node that it belongs to.
+type testInbox struct {
+	*Inbox
+	node *Node
+}
 
-func nowhere() Network {
+// cutUpTo is the role of a council that has cut so many cycles.
+type cutUpTo struct {
+	noRole
+	last uint64
+}
+
+func (c cutUpTo) Spent(s protocol.Claim) bool { return s.Number <= c.last }
+
+// lonely returns the inbox for ReserveLedger's receipts of an authority that has no peers.
+func lonely(t *testing.T, c *cast.Cast) testInbox { return linked(t, c, nowhere()) }
+
+func nowhere() transport.Network {
 	return logWires{self: protocol.Council.Node(0), queues: new([protocol.Nodes]chan wired)}
 }
 
 // linked is the same on other links. They cannot be changed later, as the log uses them from the start.
-func linked(t *testing.T, c *cast.Cast, links Network) *Inbox {
+func linked(t *testing.T, c *cast.Cast, links transport.Network) testInbox {
 	id := protocol.Council.Node(0)
 	seed := sha256.Sum256([]byte(id.String() + " vote"))
 	n, err := Open(Options{
 		Config: &config.Node{ID: id, Network: c.Net, DataDir: t.TempDir(), Keys: config.Keys{Vote: ed25519.NewKeyFromSeed(seed[:])}},
 		Log:    slog.New(slog.DiscardHandler), Links: links, Fatal: func(err error) { t.Error(err) },
-	})
+	}, noRole{}, Alone{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { n.log.Close() })
+	t.Cleanup(func() { n.Registrar.consensusLog.Close() })
 	n.ready.Store(true)
-	return n.Inbox(protocol.Receipt, protocol.ReserveLedger, machine.Memory{})
+	return testInbox{Inbox: n.Inbox(protocol.Receipt, protocol.ReserveLedger, machine.Memory{}), node: n}
 }
 
 func receipt(number uint64) machine.Bulletin {
@@ -62,7 +77,7 @@ func TestAPeerCannotForwardForgedOrSpentEntries(t *testing.T) {
 	c := cast.New()
 	in := lonely(t, c)
 	in.Taken(2)
-	in.node.Spent = func(s protocol.Claim) bool { return s.Number <= 7 }
+	in.node.role = cutUpTo{last: 7}
 	good := c.Request(protocol.Request{Action: protocol.Margin, ID: "m", Member: "ada", Beneficiary: "bob", Asset: protocol.CashName, Amount: 1})
 	forged := good
 	forged.Amount++

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/base/watermark"
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/replica/transport"
 	"korvane.example/korvane/internal/storage/archive"
@@ -68,11 +69,13 @@ func readOffer(r *wire.Reader) offer { return offer{r.Uint(), r.Uint(), r.Hash()
 
 // checkpoints is the durable side of a follower, whatever its state machine.
 type checkpoints struct {
-	node        *Node
+	self        *Self
+	fetcher     *Fetcher
+	followers   *Followers
 	name        string
 	dir         string
 	archive     *archive.Archive
-	applied     watermark
+	applied     watermark.Height
 	resting     atomic.Bool
 	stateSynced chan struct{}
 	saving      sync.WaitGroup
@@ -87,8 +90,8 @@ type checkpoints struct {
 	contents archive.Contents // as the archive has loaded them
 }
 
-func openCheckpoints(n *Node, name string) (*checkpoints, error) {
-	c := &checkpoints{node: n, name: name, stateSynced: make(chan struct{}, 1), dir: filepath.Join(n.Config.DataDir, name, "checkpoints")}
+func openCheckpoints(n *Self, fetcher *Fetcher, followers *Followers, name string) (*checkpoints, error) {
+	c := &checkpoints{self: n, fetcher: fetcher, followers: followers, name: name, stateSynced: make(chan struct{}, 1), dir: filepath.Join(n.Config.DataDir, name, "checkpoints")}
 	if err := disk.MkdirAll(c.dir); err != nil {
 		return nil, err
 	}
@@ -115,9 +118,7 @@ func openCheckpoints(n *Node, name string) (*checkpoints, error) {
 	if c.archive, err = archive.Open(filepath.Join(n.Config.DataDir, name, "index"), damaged); err != nil {
 		return nil, err
 	}
-	n.followers[name] = c
-	n.Go(c.scrub)
-	n.Go(c.scrubArchived)
+	followers.byName[name] = c
 	return c, nil
 }
 
@@ -149,9 +150,9 @@ func (c *checkpoints) take(ctx context.Context, next checkpoint, days days) {
 	leisure, hurry := context.WithCancel(context.Background())
 	c.hurry = hurry
 	c.saving.Go(func() {
-		idle.For(leisure, c.node.untilCalm())
+		idle.For(leisure, c.self.untilCalm())
 		if err := c.save(ctx, next, sealed, days); err != nil && ctx.Err() == nil {
-			c.node.Fatal(fmt.Errorf("saving a checkpoint of %s: %w", c.name, err))
+			c.self.Fatal(fmt.Errorf("saving a checkpoint of %s: %w", c.name, err))
 		}
 	})
 }
@@ -163,26 +164,18 @@ func (c *checkpoints) finishSaving() {
 	c.saving.Wait()
 }
 
-// untilCalm says how long to put off a burst of writing, so that it does not fall
-// on a cut-off. Most checkpoints are due then, since that is when trades bunch up.
-func (n *Node) untilCalm() time.Duration {
-	now, cycle := n.Now(), time.Duration(n.Net().CycleMS)*time.Millisecond
-	before, after := min(cycle/3, time.Second), min(cycle/8, time.Second)
-	return max(0, n.Net().Cutoff(n.Net().Due(now.Add(before))).Add(after).Sub(now))
-}
-
 // save writes the volumes, then the checkpoint, then the index, so that after a
 // crash each can be brought up to the one before it.
 func (c *checkpoints) save(ctx context.Context, next checkpoint, sealed *archive.Sealed, days days) (err error) {
-	n, before := c.node, c.loaded()
+	before := c.loaded()
 	var from protocol.Date
 	if days.retentionCutoff != 0 {
 		from = days.retentionCutoff.AddDays(-1) // A trade may be dated a day ahead.
 	}
 	if uint32(days.today) > before.Today.Date {
-		n.Blobs.Divide()
+		c.fetcher.Blobs.Divide()
 	}
-	if next.contents, err = before.Extend(sealed, uint32(days.today), uint32(from), n.Blobs.Put); err != nil {
+	if next.contents, err = before.Extend(sealed, uint32(days.today), uint32(from), c.fetcher.Blobs.Put); err != nil {
 		return err
 	}
 	if err := c.write(next); err != nil {
@@ -193,7 +186,7 @@ func (c *checkpoints) save(ctx context.Context, next checkpoint, sealed *archive
 		return err
 	}
 	c.archive.Release(sealed)
-	n.prune()
+	c.followers.prune()
 	return nil
 }
 
@@ -204,7 +197,7 @@ func (c *checkpoints) load(ctx context.Context, contents archive.Contents) error
 		return err
 	}
 	if !archivedAt.IsZero() {
-		c.node.coldStorage.archive(archivedAt)
+		c.fetcher.coldStorage.archive(archivedAt)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -219,7 +212,7 @@ func (c *checkpoints) loaded() archive.Contents {
 }
 
 func (c *checkpoints) fetch(ctx context.Context) archive.Fetch {
-	return func(hash protocol.Hash) ([]byte, error) { return c.node.blob(ctx, hash, bulkTimeout) }
+	return func(hash protocol.Hash) ([]byte, error) { return c.fetcher.blob(ctx, hash, bulkTimeout) }
 }
 
 func (c *checkpoints) write(next checkpoint) error {
@@ -248,13 +241,13 @@ var errNoCheckpoint = errors.New("the peers have no such checkpoint just now")
 // that is not archived, and puts them on this disk. It may fail with errNoCheckpoint.
 func (c *checkpoints) obtain(ctx context.Context, height uint64) (checkpoint, error) {
 	c.finishSaving()
-	n := c.node
+	n := c.self
 	var data []byte
 	if o, holders := c.agreed(ctx); len(holders) > 0 && o.height >= height {
 		data = c.download(ctx, o, holders)
 	} else {
 		// Peers prune only below their checkpoints, so the gap in our log may be damage.
-		n.log.Refetch()
+		c.followers.orderer.log.Refetch()
 	}
 	if data == nil {
 		return checkpoint{}, errNoCheckpoint
@@ -270,14 +263,14 @@ func (c *checkpoints) obtain(ctx context.Context, height uint64) (checkpoint, er
 		return next, err
 	}
 	fresh := slices.Concat(slices.Collect(maps.Values(byDay))...)
-	if err := errors.Join(n.gather(ctx, lasting, blobsPerCall), n.gather(ctx, fresh, 4)); err != nil {
+	if err := errors.Join(c.fetcher.gather(ctx, lasting, blobsPerCall), c.fetcher.gather(ctx, fresh, 4)); err != nil {
 		return next, err
 	}
 	var kept []protocol.Hash
 	for i, hash := range fresh {
 		more, err := c.kept(ctx, hash)
 		if kept = append(kept, more...); err == nil && (len(kept) >= 1<<16 || i == len(fresh)-1) {
-			kept, err = nil, n.gather(ctx, kept, blobsPerCall)
+			kept, err = nil, c.fetcher.gather(ctx, kept, blobsPerCall)
 		}
 		if err != nil {
 			return next, err
@@ -287,7 +280,7 @@ func (c *checkpoints) obtain(ctx context.Context, height uint64) (checkpoint, er
 }
 
 func (c *checkpoints) kept(ctx context.Context, volume protocol.Hash) ([]protocol.Hash, error) {
-	data, err := c.node.Blob(ctx, volume)
+	data, err := c.fetcher.Blob(ctx, volume)
 	if err != nil {
 		return nil, err
 	}
@@ -296,7 +289,7 @@ func (c *checkpoints) kept(ctx context.Context, volume protocol.Hash) ([]protoco
 
 // agreed returns the latest checkpoint that more peers offer than could be Byzantine.
 func (c *checkpoints) agreed(ctx context.Context) (best offer, holders []protocol.NodeID) {
-	n := c.node
+	n := c.self
 	ctx, cancel := context.WithTimeout(transport.WithMaxReply(ctx, maxOffersBytes), offersTimeout)
 	defer cancel()
 	peers := n.Peers(n.Group)
@@ -329,14 +322,14 @@ func (c *checkpoints) agreed(ctx context.Context) (best offer, holders []protoco
 func (c *checkpoints) download(ctx context.Context, o offer, holders []protocol.NodeID) []byte {
 	ask := func(ctx context.Context, peer protocol.NodeID, part int) []byte {
 		request := wire.AppendUint(wire.AppendUint(wire.AppendBytes(nil, c.name), o.height), part)
-		reply, _ := c.node.Links.Call(ctx, int(peer), TopicCheckpoint, request)
+		reply, _ := c.self.Links.Call(ctx, int(peer), TopicCheckpoint, request)
 		return reply
 	}
 	// A manifest is a short checkpoint itself, or else a hash for each chunk.
 	maxManifest := protocol.ChunkSize + sha256.Size*int(o.size/protocol.ChunkSize+1)
 	var manifest protocol.Manifest
 	var first sync.Once
-	if !c.node.pull(transport.WithMaxReply(ctx, maxManifest), holders, 1, bulkTimeout, func(ctx context.Context, peer protocol.NodeID, _ int) bool {
+	if !c.fetcher.pull(transport.WithMaxReply(ctx, maxManifest), holders, 1, bulkTimeout, func(ctx context.Context, peer protocol.NodeID, _ int) bool {
 		got, err := wire.Parse(ask(ctx, peer, 0), protocol.ReadManifest)
 		if err != nil || got.Leaf() != o.hash {
 			return false
@@ -350,7 +343,7 @@ func (c *checkpoints) download(ctx context.Context, o offer, holders []protocol.
 		return manifest.Body
 	}
 	data, placed := make([]byte, manifest.Size), make([]sync.Once, manifest.Chunks())
-	if !c.node.pull(transport.WithMaxReply(ctx, protocol.ChunkSize), holders, len(placed), bulkTimeout, func(ctx context.Context, peer protocol.NodeID, i int) bool {
+	if !c.fetcher.pull(transport.WithMaxReply(ctx, protocol.ChunkSize), holders, len(placed), bulkTimeout, func(ctx context.Context, peer protocol.NodeID, i int) bool {
 		chunk := ask(ctx, peer, i+1)
 		if !manifest.IsChunk(i, chunk) {
 			return false
@@ -363,43 +356,28 @@ func (c *checkpoints) download(ctx context.Context, o offer, holders []protocol.
 	return data
 }
 
-var errNoSuchStateMachine = errors.New("there is no such state machine")
+// Rest stops the state machine at its next block, or lets it go on. The node does not wait for one
+// that rests, and does not keep the log for it.
+func (c *checkpoints) Rest(resting bool) { c.resting.Store(resting) }
 
-func (n *Node) serveOffers(name []byte) ([]byte, error) {
-	c := n.followers[string(name)]
-	if c == nil {
-		return nil, errNoSuchStateMachine
+// Applied returns the height of the last block that the state machine has taken.
+func (c *checkpoints) Applied() uint64 { return c.applied.Load() }
+
+// Floor returns the first block after the state machine's oldest checkpoint, or 0 until it has a full set of them.
+func (c *checkpoints) Floor() uint64 {
+	offers := c.offered()
+	if len(offers) < keptCheckpoints {
+		return 0
 	}
-	return wire.AppendList(nil, c.offered(), offer.append), nil
+	return offers[0].height + 1
 }
 
-// serveCheckpoint gives a checkpoint's manifest as part 0, and then its chunks.
-func (n *Node) serveCheckpoint(request []byte) ([]byte, error) {
-	r := wire.NewReader(request)
-	c, height, part := n.followers[r.Text()], r.Uint(), int64(r.Uint32())
-	if r.Done() != nil || c == nil {
-		return nil, errNoSuchStateMachine
+// reach waits until the state machine has come to a height, or rests.
+func (c *checkpoints) reach(ctx context.Context, height uint64) error {
+	for ctx.Err() == nil && !c.resting.Load() && c.applied.Load() < height {
+		moment, cancel := context.WithTimeout(ctx, RetryInterval)
+		_ = c.applied.Await(moment, height) // the loop looks for itself
+		cancel()
 	}
-	offers := c.offered()
-	i := slices.IndexFunc(offers, func(o offer) bool { return o.height == height })
-	manifest, ok := c.manifests.Load(height)
-	if i < 0 || !ok {
-		return nil, errNoCheckpoint
-	}
-	if part == 0 {
-		return manifest.([]byte), nil
-	}
-	start := (part - 1) * protocol.ChunkSize
-	size := min(protocol.ChunkSize, int64(offers[i].size)-start)
-	if size <= 0 {
-		return nil, errNoSuchChunk
-	}
-	file, err := os.Open(c.path(height))
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	chunk := make([]byte, size)
-	_, err = file.ReadAt(chunk, start)
-	return chunk, err
+	return ctx.Err()
 }

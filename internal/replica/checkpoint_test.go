@@ -14,7 +14,8 @@ import (
 func openCheckpointsIn(t *testing.T, dir string) *checkpoints {
 	t.Helper()
 	options := Options{Config: &config.Node{DataDir: dir}, Log: slog.New(slog.DiscardHandler), Fatal: func(err error) { t.Error(err) }}
-	c, err := openCheckpoints(&Node{Options: options, followers: map[string]*checkpoints{}}, "machine")
+	self := &Self{Options: options}
+	c, err := openCheckpoints(self, &Fetcher{Self: self}, &Followers{byName: map[string]*checkpoints{}}, "machine")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -2,14 +2,12 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"korvane.example/korvane/internal/base/idle"
-	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/replica/pace"
 	"korvane.example/korvane/internal/replica/transport"
@@ -22,7 +20,7 @@ const (
 	// chunkTimeout is how long a peer may be silent about a chunk that a cycle waits for, once all have been asked for.
 	chunkTimeout = 100 * time.Millisecond
 	// chunkSilence is how long it may be silent before the call is given up.
-	chunkSilence = callTimeout / maxMisses
+	chunkSilence = CallTimeout / maxMisses
 	// maxMisses is how often in a row a peer may fail before it is asked only once in missPause.
 	maxMisses = 3
 	missPause = time.Second
@@ -92,13 +90,13 @@ type chunkGetter func(ctx context.Context, peer protocol.NodeID, i int) bool
 
 // pull gets so many chunks from all these peers at once, and reports whether it got them all. Each
 // peer is asked for more as fast as it delivers, so a slow or Byzantine one costs little.
-func (n *Node) pull(ctx context.Context, peers []protocol.NodeID, chunks int, timeout time.Duration, get chunkGetter) bool {
+func (f *Fetcher) pull(ctx context.Context, peers []protocol.NodeID, chunks int, timeout time.Duration, get chunkGetter) bool {
 	ctx, done := context.WithCancel(ctx)
 	defer done()
 	peers = slices.Repeat(peers, callsPerPeer)
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	h := haul{
-		meter: &n.pace, timeout: timeout, open: make([][]*pace.Download, chunks), cancels: map[*pace.Download]context.CancelFunc{},
+		meter: &f.pace, timeout: timeout, open: make([][]*pace.Download, chunks), cancels: map[*pace.Download]context.CancelFunc{},
 		have: make([]bool, chunks), missing: chunks, viable: len(peers),
 	}
 	var callers sync.WaitGroup
@@ -152,7 +150,7 @@ func (h *haul) call(ctx context.Context, peer protocol.NodeID, get chunkGetter) 
 
 // storeChunks fetches the chunks of a claim's long items from the group that made it, straight to this
 // disk, and reports whether it has them all. Those that it already has are not asked for.
-func (n *Node) storeChunks(ctx context.Context, s protocol.Claim, manifests machine.Manifests) (bool, error) {
+func (f *Fetcher) storeChunks(ctx context.Context, s protocol.Claim, manifests machine.Manifests) (bool, error) {
 	type chunk struct {
 		of protocol.Manifest
 		i  int
@@ -160,48 +158,25 @@ func (n *Node) storeChunks(ctx context.Context, s protocol.Claim, manifests mach
 	var wanted []chunk
 	for _, o := range manifests {
 		for i := range o.Chunks() {
-			if !n.Blobs.Has(o.ChunkHash(i)) {
+			if !f.Blobs.Has(o.ChunkHash(i)) {
 				wanted = append(wanted, chunk{o, i})
 			}
 		}
 	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	all := n.pull(transport.WithMaxReply(ctx, protocol.ChunkSize), n.Peers(s.Speaker()), len(wanted), chunkTimeout, func(ctx context.Context, peer protocol.NodeID, i int) bool {
+	all := f.pull(transport.WithMaxReply(ctx, protocol.ChunkSize), f.Peers(s.Speaker()), len(wanted), chunkTimeout, func(ctx context.Context, peer protocol.NodeID, i int) bool {
 		p := wanted[i]
 		hash := p.of.ChunkHash(p.i)
-		data, _ := n.Links.Call(ctx, int(peer), TopicChunk, append(s.Slot.Append(nil), hash[:]...))
+		data, _ := f.Links.Call(ctx, int(peer), TopicChunk, append(s.Slot.Append(nil), hash[:]...))
 		if !p.of.IsChunk(p.i, data) {
 			return false
 		}
-		_, err := n.Blobs.Put(data)
+		_, err := f.Blobs.Put(data)
 		if err != nil {
 			fail(err)
 		}
 		return err == nil
 	})
 	return all, context.Cause(ctx)
-}
-
-// longestInstruction is more than any true instruction can take: a leg, cover and an inquiry of the
-// longest encoding for every account that could exist, and more small items than a block can cause.
-func (n *Node) longestInstruction() int {
-	const accountBytes, smallItems = 50, 64 << 20
-	return accountBytes*len(n.Net().Members)*(len(n.Net().Securities)+1) + smallItems
-}
-
-var errNoSuchChunk = errors.New("there is no such chunk")
-
-func (n *Node) serveChunk(from int, request []byte) ([]byte, error) {
-	r := wire.NewReader(request)
-	slot, hash := protocol.ReadSlot(r), r.Hash()
-	if r.Done() != nil || !n.mayRead(protocol.NodeID(from), slot) {
-		return nil, errNotYours
-	}
-	if records := n.records[streamOf(slot)]; records != nil {
-		if chunk, ok := machine.Chunk(records, slot, hash); ok {
-			return chunk, nil
-		}
-	}
-	return nil, errNoSuchChunk
 }

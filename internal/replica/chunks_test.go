@@ -23,7 +23,7 @@ func noise(size int) []byte {
 // unreliable is peers of which the first sits on every call, the second spoils
 // every reply, and the others answer truly.
 type unreliable struct {
-	Network
+	transport.Network
 	serve func(topic transport.Topic, request []byte) ([]byte, error)
 	first protocol.NodeID
 }
@@ -48,7 +48,7 @@ func TestAReceiptLongerThanAnyMessageArrivesDespiteByzantineNodes(t *testing.T) 
 	records, items := machine.Memory{}, [][]byte{{1}, noise(transport.MaxReply + 1)}
 	b := machine.Issue(records, protocol.Slot{Kind: protocol.Receipt, Stream: uint16(g), Number: 1}, items)
 	c := cast.Sized(1000, 1000)
-	replica := &Node{Group: g, records: map[protocol.Slot]machine.Records{streamOf(b.Claim.Slot): records}}
+	replica := &Attester{Self: &Self{Group: g}, records: map[protocol.Slot]machine.Records{streamOf(b.Claim.Slot): records}}
 	replica.ready.Store(true)
 	asker := int(protocol.Council.Node(0))
 	in := linked(t, c, unreliable{nowhere(), func(topic transport.Topic, request []byte) ([]byte, error) {
@@ -65,7 +65,7 @@ func TestAReceiptLongerThanAnyMessageArrivesDespiteByzantineNodes(t *testing.T) 
 		t.Fatal(err)
 	}
 	entry := machine.Entry{Attestation: c.Attest(b.Claim), Stored: new(c.Attest(in.contents[b.Claim].stored))}
-	loaded, err := machine.Load(c.Net, protocol.Council, 0, [][]byte{entry.Encode()}, machine.Streams(func(protocol.Slot) bool { return true }), n.Blobs.Get)
+	loaded, err := machine.Load(c.Net, protocol.Council, 0, [][]byte{entry.Encode()}, machine.Streams(func(protocol.Slot) bool { return true }), n.Fetcher.Blobs.Get)
 	entries := loaded.Entries
 	if err != nil || len(entries) != 1 || !slices.EqualFunc(entries[0].Items, items, bytes.Equal) {
 		t.Fatalf("the state machine is given %d entries, and %v", len(entries), err)
@@ -82,7 +82,9 @@ func TestALongCheckpointArrivesDespiteByzantineNodes(t *testing.T) {
 		t.Fatal(err)
 	}
 	c := openCheckpointsIn(t, t.TempDir())
-	c.node.Links = unreliable{serve: func(_ transport.Topic, request []byte) ([]byte, error) { return holder.node.serveCheckpoint(request) }}
+	c.self.Links = unreliable{serve: func(_ transport.Topic, request []byte) ([]byte, error) {
+		return holder.followers.serveCheckpoint(request)
+	}}
 	if got := c.download(t.Context(), holder.offered()[0], []protocol.NodeID{0, 1, 2}); !bytes.Equal(got, saved.encode()) {
 		t.Errorf("it got %d bytes that are not the checkpoint", len(got))
 	}
@@ -97,7 +99,7 @@ func TestChunksComeFromEveryPeerAtOnce(t *testing.T) {
 	asked.Add(len(peers))
 	var first [3]sync.Once
 	// No peer answers until all have been asked.
-	if !new(Node).pull(t.Context(), peers, 20, chunkTimeout, func(_ context.Context, peer protocol.NodeID, _ int) bool {
+	if !new(Fetcher).pull(t.Context(), peers, 20, chunkTimeout, func(_ context.Context, peer protocol.NodeID, _ int) bool {
 		first[peer].Do(asked.Done)
 		asked.Wait()
 		return true

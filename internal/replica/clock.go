@@ -9,12 +9,12 @@ import (
 )
 
 // watchClock logs each jump of the host's clock. It also keeps reading that clock, so that an idle node notices a short jump too.
-func (n *Node) watchClock(ctx context.Context) error {
+func (s *Self) watchClock(ctx context.Context) error {
 	var logged time.Duration
 	for idle.For(ctx, 2*RetryInterval) == nil {
-		jump := n.Clock.Jump()
+		jump := s.Clock.Jump()
 		if jump != 0 && (jump-logged).Abs() > steadyclock.Tolerance {
-			n.Log.Warn("the host's clock has jumped; this node goes on by its running time, and would take the host's time at a restart", "by", jump)
+			s.Log.Warn("the host's clock has jumped; this node goes on by its running time, and would take the host's time at a restart", "by", jump)
 			logged = jump
 		}
 		if jump == 0 {
@@ -22,4 +22,12 @@ func (n *Node) watchClock(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// untilCalm says how long to put off a burst of writing, so that it does not fall
+// on a cut-off. Most checkpoints are due then, since that is when trades bunch up.
+func (s *Self) untilCalm() time.Duration {
+	now, cycle := s.Now(), time.Duration(s.Net().CycleMS)*time.Millisecond
+	before, after := min(cycle/3, time.Second), min(cycle/8, time.Second)
+	return max(0, s.Net().Cutoff(s.Net().Due(now.Add(before))).Add(after).Sub(now))
 }

@@ -93,11 +93,11 @@ func (v *coldStorage) archive(before time.Time) {
 }
 
 // keepColdStorage opens the archive folder, if there is one yet, and moves old blobs into it.
-func (n *Node) keepColdStorage(ctx context.Context) error {
-	v := n.coldStorage
+func (f *Fetcher) keepColdStorage(ctx context.Context) error {
+	v := f.coldStorage
 	insist := func(what string, do func() error) {
 		for err := do(); err != nil && ctx.Err() == nil; err = do() {
-			n.Log.Error("cannot "+what+" the archive folder, and will try again", "folder", v.dir, "err", err)
+			f.Log.Error("cannot "+what+" the archive folder, and will try again", "folder", v.dir, "err", err)
 			idle.For(ctx, coldStorageRetry)
 		}
 	}
@@ -111,12 +111,12 @@ func (n *Node) keepColdStorage(ctx context.Context) error {
 		select {
 		case before := <-v.archived:
 			insist("move history to", func() error {
-				moved, err := n.Blobs.Move(before, func(blobs ...[]byte) error {
-					idle.For(ctx, n.untilCalm())
+				moved, err := f.Blobs.Move(before, func(blobs ...[]byte) error {
+					idle.For(ctx, f.untilCalm())
 					return v.put(blobs...)
 				})
 				if moved > 0 {
-					n.Log.Info("moved history to the archive folder", "bytes", moved)
+					f.Log.Info("moved history to the archive folder", "bytes", moved)
 				}
 				return err
 			})
@@ -127,9 +127,9 @@ func (n *Node) keepColdStorage(ctx context.Context) error {
 }
 
 // stored returns a blob that is on this node's disks, and intact.
-func (n *Node) stored(hash protocol.Hash) ([]byte, bool) {
-	if data, err := n.Blobs.Get(hash); err == nil {
+func (f *Fetcher) stored(hash protocol.Hash) ([]byte, bool) {
+	if data, err := f.Blobs.Get(hash); err == nil {
 		return data, true
 	}
-	return n.coldStorage.get(hash)
+	return f.coldStorage.get(hash)
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"sync"
 
@@ -12,8 +13,9 @@ import (
 // evidencePerSigner bounds what is kept. One item of evidence is enough to prove an equivocation.
 const evidencePerSigner = 8
 
-// An evidenceFile keeps contradictory signatures across restarts.
-type evidenceFile struct {
+// An EvidenceFile keeps contradictory signatures across restarts.
+type EvidenceFile struct {
+	*Self
 	path string
 
 	mu      sync.Mutex
@@ -21,12 +23,12 @@ type evidenceFile struct {
 	against [protocol.Nodes][]protocol.Slot
 }
 
-func openEvidence(path string, net *protocol.Network) *evidenceFile {
-	f := &evidenceFile{path: path}
-	data, _ := readSealed(path) // there is usually none, and peers have seen the same lies
+func openEvidence(self *Self) *EvidenceFile {
+	f := &EvidenceFile{Self: self, path: filepath.Join(self.Config.DataDir, "evidence")}
+	data, _ := readSealed(f.path) // there is usually none, and peers have seen the same lies
 	kept, _ := wire.Parse(data, func(r *wire.Reader) []protocol.Evidence { return wire.List(r, 1, protocol.ReadEvidence) })
 	for _, e := range kept {
-		if !f.add(e, net.Equivocators(e)) {
+		if !f.add(e, self.Net().Equivocators(e)) {
 			f.kept = append(f.kept, e) // It is against a node that has since been replaced.
 		}
 	}
@@ -34,14 +36,14 @@ func openEvidence(path string, net *protocol.Network) *evidenceFile {
 }
 
 // forgive makes room for evidence against a seat's new holder.
-func (f *evidenceFile) forgive(seat protocol.NodeID) {
+func (f *EvidenceFile) forgive(seat protocol.NodeID) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.against[seat] = nil
 }
 
 // add reports whether the evidence was worth keeping.
-func (f *evidenceFile) add(e protocol.Evidence, equivocators []protocol.NodeID) (kept bool) {
+func (f *EvidenceFile) add(e protocol.Evidence, equivocators []protocol.NodeID) (kept bool) {
 	for _, equivocator := range equivocators {
 		if slots := f.against[equivocator]; len(slots) < evidencePerSigner && !slices.Contains(slots, e.A.Claim.Slot) {
 			f.against[equivocator], kept = append(slots, e.A.Claim.Slot), true
@@ -54,26 +56,33 @@ func (f *evidenceFile) add(e protocol.Evidence, equivocators []protocol.NodeID) 
 }
 
 // Report keeps evidence, and tells the operator.
-func (n *Node) Report(evidence ...protocol.Evidence) {
+func (f *EvidenceFile) Report(evidence ...protocol.Evidence) {
 	for _, e := range evidence {
-		equivocators, f := n.Net().Equivocators(e), n.evidence
+		equivocators := f.Net().Equivocators(e)
 		f.mu.Lock()
 		if f.add(e, equivocators) {
-			n.Log.Error("contradictory signatures", "equivocators", fmt.Sprint(equivocators), "slot", e.A.Claim.Slot.String())
+			f.Log.Error("contradictory signatures", "equivocators", fmt.Sprint(equivocators), "slot", e.A.Claim.Slot.String())
 			if err := writeSealed(f.path, wire.AppendList(nil, f.kept, protocol.Evidence.Append)); err != nil {
-				n.Fatal(err)
+				f.Fatal(err)
 			}
 		}
 		f.mu.Unlock()
-		if slices.Contains(equivocators, n.ID) {
-			n.Fatal(fmt.Errorf("this node's %s contradicts its group: its state or its program differs from theirs", e.A.Claim.Slot))
+		if slices.Contains(equivocators, f.ID) {
+			f.Fatal(fmt.Errorf("this node's %s contradicts its group: its state or its program differs from theirs", e.A.Claim.Slot))
 		}
 	}
 }
 
-// Evidence returns the contradictory signatures that this node has seen.
-func (n *Node) Evidence() []protocol.Evidence {
-	n.evidence.mu.Lock()
-	defer n.evidence.mu.Unlock()
-	return slices.Clone(n.evidence.kept)
+// List returns the contradictory signatures that this node has seen.
+func (f *EvidenceFile) List() []protocol.Evidence {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Clone(f.kept)
+}
+
+// count returns how many equivocations of a seat's holder are proved.
+func (f *EvidenceFile) count(seat protocol.NodeID) int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.against[seat])
 }

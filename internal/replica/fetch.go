@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -24,8 +25,8 @@ const (
 	// A call asks for at most blobsPerCall, and its reply stops after replyBytes.
 	blobsPerCall = 256
 	replyBytes   = 4 << 20
-	// callTimeout ends a call whose reply is short, or comes from this authority's own processes.
-	callTimeout = 20 * time.Second
+	// CallTimeout ends a call whose reply is short, or comes from this node's own processes.
+	CallTimeout = 20 * time.Second
 	// bulkTimeout is how long a peer may be silent before another is asked for a great deal.
 	bulkTimeout = time.Second
 	// maxBulkFetches is how many such fetches all of a process's state machines have going at once. With
@@ -35,22 +36,46 @@ const (
 	silentTimeouts = 20
 )
 
+// A Fetcher keeps this node's blobs, and gets from other nodes whatever is too long to come unasked.
+type Fetcher struct {
+	*Self
+	Blobs *blob.Store
+
+	siblings    Siblings
+	coldStorage *coldStorage
+	pace        pace.Meter
+	bulk        bulkFetches
+	scrubbing   sync.Mutex // held through each pause of a scrub, so that they add up
+}
+
+func openFetcher(self *Self, siblings Siblings) (*Fetcher, error) {
+	c := self.Config
+	blobs, err := blob.Open(filepath.Join(c.DataDir, "blobs"))
+	if err != nil {
+		return nil, err
+	}
+	f := &Fetcher{Self: self, Blobs: blobs, siblings: siblings, coldStorage: newColdStorage(cmp.Or(c.ArchiveDir, filepath.Join(c.DataDir, "archive")))}
+	self.Go(f.keepColdStorage)
+	self.Links.Serve(TopicBlobs, self.ForPeers(f.ServeBlobs))
+	return f, nil
+}
+
 // AskAround calls the nodes of a group in random order until accept likes a reply, and then cancels the
 // other calls. It asks a further peer only when the replies under way are too slow, as package pace
 // judges by the timeout. If nobody could help, it pauses before it returns, so callers may simply loop.
-func (n *Node) AskAround(ctx context.Context, g protocol.Group, topic transport.Topic, request []byte, timeout time.Duration, accept func(reply []byte) bool) {
-	n.askAround(ctx, g, topic, request, timeout, accept, func() {})
+func (f *Fetcher) AskAround(ctx context.Context, g protocol.Group, topic transport.Topic, request []byte, timeout time.Duration, accept func(reply []byte) bool) {
+	f.askAround(ctx, g, topic, request, timeout, accept, func() {})
 }
 
 // askAround calls exhausted, perhaps many times, when it has no peer left to ask and is not happy with any.
-func (n *Node) askAround(ctx context.Context, g protocol.Group, topic transport.Topic, request []byte, timeout time.Duration, accept func(reply []byte) bool, exhausted func()) {
+func (f *Fetcher) askAround(ctx context.Context, g protocol.Group, topic transport.Topic, request []byte, timeout time.Duration, accept func(reply []byte) bool, exhausted func()) {
 	calls, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
 		download *pace.Download
 		reply    []byte
 	}
-	unasked := n.inOrderOfAsking(g)
+	unasked := f.inOrderOfAsking(g)
 	answers := make(chan answer, len(unasked))
 	var open []*pace.Download
 	var unhelpful []int
@@ -61,13 +86,13 @@ func (n *Node) askAround(ctx context.Context, g protocol.Group, topic transport.
 	defer review.Stop()
 	for len(unasked) > 0 || slices.ContainsFunc(open, moving) {
 		switch {
-		case !n.pace.AllSlow(timeout, open...):
+		case !f.pace.AllSlow(timeout, open...):
 		case len(unasked) > 0:
-			download := n.pace.Begin(unasked[0])
+			download := f.pace.Begin(unasked[0])
 			unasked = unasked[1:]
 			open = append(open, download)
 			go func() {
-				reply, _ := n.Links.Call(transport.WithProgress(calls, download.Progress), download.Peer, topic, request)
+				reply, _ := f.Links.Call(transport.WithProgress(calls, download.Progress), download.Peer, topic, request)
 				answers <- answer{download: download, reply: reply}
 			}()
 		case time.Now().After(askAgainAt) && slices.ContainsFunc(open, dripping):
@@ -97,13 +122,13 @@ func (n *Node) askAround(ctx context.Context, g protocol.Group, topic transport.
 }
 
 // inOrderOfAsking shuffles the live peers of a group, and puts last those that have lately wasted most time.
-func (n *Node) inOrderOfAsking(g protocol.Group) (live []int) {
+func (f *Fetcher) inOrderOfAsking(g protocol.Group) (live []int) {
 	demotions := map[int]time.Duration{}
-	peers := n.Peers(g)
+	peers := f.Peers(g)
 	for _, i := range rand.Perm(len(peers)) {
-		if peer := int(peers[i]); n.Links.Alive(peer) {
+		if peer := int(peers[i]); f.Links.Alive(peer) {
 			live = append(live, peer)
-			demotions[peer] = n.pace.Demotion(peer)
+			demotions[peer] = f.pace.Demotion(peer)
 		}
 	}
 	slices.SortStableFunc(live, func(a, b int) int { return cmp.Compare(demotions[a], demotions[b]) })
@@ -129,29 +154,29 @@ func (b *bulkFetches) acquire(ctx context.Context) (release func()) {
 
 // Blob returns a blob that a quorum of the group holds. If this node lacks it,
 // or its copy is damaged, it gets one from a peer. Either way it is then on this disk.
-func (n *Node) Blob(ctx context.Context, hash protocol.Hash) ([]byte, error) {
-	return n.blob(ctx, hash, RetryInterval)
+func (f *Fetcher) Blob(ctx context.Context, hash protocol.Hash) ([]byte, error) {
+	return f.blob(ctx, hash, RetryInterval)
 }
 
-func (n *Node) blob(ctx context.Context, hash protocol.Hash, timeout time.Duration) ([]byte, error) {
+func (f *Fetcher) blob(ctx context.Context, hash protocol.Hash, timeout time.Duration) ([]byte, error) {
 	for {
-		if data, ok := n.stored(hash); ok {
+		if data, ok := f.stored(hash); ok {
 			return data, nil
 		}
-		if _, err := n.fetchBlobs(ctx, n.put, []protocol.Hash{hash}, timeout); err != nil {
+		if _, err := f.fetchBlobs(ctx, f.put, []protocol.Hash{hash}, timeout); err != nil {
 			return nil, err
 		}
 	}
 }
 
-func (n *Node) put(blobs ...[]byte) error {
-	_, err := n.Blobs.Put(blobs...)
+func (f *Fetcher) put(blobs ...[]byte) error {
+	_, err := f.Blobs.Put(blobs...)
 	return err
 }
 
-// fetchBlobs stores what one peer can give, or else another process of this authority,
+// fetchBlobs stores what one peer can give, or else another process of this node,
 // and returns the hashes still missing.
-func (n *Node) fetchBlobs(ctx context.Context, put func(...[]byte) error, hashes []protocol.Hash, timeout time.Duration) ([]protocol.Hash, error) {
+func (f *Fetcher) fetchBlobs(ctx context.Context, put func(...[]byte) error, hashes []protocol.Hash, timeout time.Duration) ([]protocol.Hash, error) {
 	var got [][]byte
 	missing, request := hashes, appendHashes(nil, hashes)
 	accept := func(reply []byte) bool {
@@ -180,12 +205,12 @@ func (n *Node) fetchBlobs(ctx context.Context, put func(...[]byte) error, hashes
 	}
 	release := func() {}
 	if timeout >= bulkTimeout {
-		release = n.bulk.acquire(ctx)
+		release = f.bulk.acquire(ctx)
 	}
-	n.askAround(ctx, n.Group, TopicBlobs, request, timeout, accept, release)
+	f.askAround(ctx, f.Group, TopicBlobs, request, timeout, accept, release)
 	release()
 	if len(got) == 0 {
-		n.askOwn(ctx, request, accept)
+		f.siblings.AskForBlobs(ctx, request, accept)
 	}
 	if len(got) == 0 {
 		return missing, ctx.Err()
@@ -194,18 +219,18 @@ func (n *Node) fetchBlobs(ctx context.Context, put func(...[]byte) error, hashes
 }
 
 // gather makes sure that all these blobs are on this disk, asking perCall at a time.
-func (n *Node) gather(ctx context.Context, hashes []protocol.Hash, perCall int) error {
-	return n.gatherInto(ctx, n.put, slices.DeleteFunc(slices.Clone(hashes), n.Blobs.Has), perCall)
+func (f *Fetcher) gather(ctx context.Context, hashes []protocol.Hash, perCall int) error {
+	return f.gatherInto(ctx, f.put, slices.DeleteFunc(slices.Clone(hashes), f.Blobs.Has), perCall)
 }
 
 // gatherInto gets blobs from the peers, and puts them.
-func (n *Node) gatherInto(ctx context.Context, put func(...[]byte) error, hashes []protocol.Hash, perCall int) error {
+func (f *Fetcher) gatherInto(ctx context.Context, put func(...[]byte) error, hashes []protocol.Hash, perCall int) error {
 	calls, ctx := errgroup.WithContext(ctx)
-	calls.SetLimit(n.Group.Size())
+	calls.SetLimit(f.Group.Size())
 	for some := range slices.Chunk(hashes, perCall) {
 		calls.Go(func() (err error) {
 			for len(some) > 0 && err == nil {
-				some, err = n.fetchBlobs(ctx, put, some, bulkTimeout)
+				some, err = f.fetchBlobs(ctx, put, some, bulkTimeout)
 			}
 			return err
 		})
@@ -213,7 +238,8 @@ func (n *Node) gatherInto(ctx context.Context, put func(...[]byte) error, hashes
 	return calls.Wait()
 }
 
-func (n *Node) serveBlobs(request []byte) ([]byte, error) {
+// ServeBlobs answers a request for blobs from what is on this node's disks.
+func (f *Fetcher) ServeBlobs(request []byte) ([]byte, error) {
 	hashes, err := wire.Parse(request, readHashes)
 	if err != nil {
 		return nil, err
@@ -221,7 +247,7 @@ func (n *Node) serveBlobs(request []byte) ([]byte, error) {
 	var blobs [][]byte
 	total := 0
 	for _, hash := range hashes[:min(len(hashes), blobsPerCall)] {
-		data, _ := n.stored(hash)
+		data, _ := f.stored(hash)
 		if blobs, total = append(blobs, data), total+len(data); total >= replyBytes {
 			break
 		}

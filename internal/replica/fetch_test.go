@@ -18,7 +18,7 @@ import (
 
 // thinLink is six peers behind one line. Each reply is 4 MiB, and an honest one begins with a 1.
 type thinLink struct {
-	Network
+	transport.Network
 	roundTrip time.Duration
 	mbit      float64
 	// drippers send junk without end, just often enough not to be silent.
@@ -62,12 +62,12 @@ func (l *thinLink) Call(ctx context.Context, to int, _ transport.Topic, _ []byte
 	return []byte{1}, nil
 }
 
-func (l *thinLink) node() *Node {
-	return &Node{Options: Options{Links: l}, ID: 6, Group: protocol.Council}
+func (l *thinLink) node() *Fetcher {
+	return &Fetcher{Self: &Self{Options: Options{Links: l}, ID: 6, Group: protocol.Council}, siblings: Alone{}}
 }
 
 // fetch asks until it has a reply, and returns how long that took.
-func fetch(ctx context.Context, n *Node, timeout time.Duration) time.Duration {
+func fetch(ctx context.Context, n *Fetcher, timeout time.Duration) time.Duration {
 	began := time.Now()
 	for got := false; !got && time.Since(began) < time.Hour; {
 		n.AskAround(ctx, protocol.Council, TopicBlobs, nil, timeout, func([]byte) bool { got = true; return true })
@@ -153,7 +153,7 @@ func TestChunksComeOnceOverAThinLinkAndDespitePeersThatDrip(t *testing.T) {
 // paddingLink is six peers. The first two send chunks fast enough to be waited for, and end
 // their replies just before another peer would be asked. Only the first blob in those is right.
 type paddingLink struct {
-	Network
+	transport.Network
 	blobs [][]byte
 }
 
@@ -178,7 +178,7 @@ func (l paddingLink) Call(ctx context.Context, to int, _ transport.Topic, reques
 func TestPeersThatPadAReplyAndThenEndItHoldOnlyOneFetch(t *testing.T) {
 	for _, blobs := range [][][]byte{{{1}}, {{1}, {2}}} {
 		synctest.Test(t, func(t *testing.T) {
-			n := &Node{Options: Options{Links: paddingLink{blobs: blobs}}, ID: 6, Group: protocol.Council}
+			n := &Fetcher{Self: &Self{Options: Options{Links: paddingLink{blobs: blobs}}, ID: 6, Group: protocol.Council}, siblings: Alone{}}
 			var hashes []protocol.Hash
 			for _, blob := range blobs {
 				hashes = append(hashes, sha256.Sum256(blob))

@@ -3,8 +3,12 @@ package replica
 import (
 	"crypto/sha256"
 	"fmt"
+	"io"
 	"os"
+	"path/filepath"
+	"strings"
 
+	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/protocol"
 )
@@ -29,4 +33,28 @@ func readSealed(path string) ([]byte, error) {
 		return nil, fmt.Errorf("%s is damaged", path)
 	}
 	return file[:size], nil
+}
+
+// lockDataFolder locks the data folder, and makes sure that it is this node's.
+func lockDataFolder(c *config.Node) (io.Closer, error) {
+	if err := disk.MkdirAll(c.DataDir); err != nil {
+		return nil, err
+	}
+	lock, err := disk.Lock(c.DataDir)
+	if err != nil {
+		return nil, err
+	}
+	path := filepath.Join(c.DataDir, "owner")
+	format := fmt.Sprint(", in format ", diskFormat)
+	owner := fmt.Sprintf("%s of genesis %x%s", c.ID, c.Network.ID, format)
+	// A label that is missing or damaged says nothing, and is written afresh.
+	switch found, err := readSealed(path); {
+	case err != nil:
+		return lock, writeSealed(path, []byte(owner))
+	case !strings.HasSuffix(string(found), format):
+		return nil, fmt.Errorf("%s belongs to %s, and this program reads format %d: run the version that wrote it, or give it an empty folder to rebuild from its peers", c.DataDir, found, diskFormat)
+	case string(found) != owner:
+		return nil, fmt.Errorf("%s belongs to %s, but this is %s: correct data_dir, or give it an empty folder", c.DataDir, found, owner)
+	}
+	return lock, nil
 }

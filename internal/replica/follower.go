@@ -40,17 +40,27 @@ type stretch struct {
 // days is what a machine.Dated says of the date.
 type days struct{ today, retentionCutoff protocol.Date }
 
+// A Setup says how to run one state machine.
+type Setup[M machine.StateMachine[Out], Out any] struct {
+	// Name is the state machine's folder, and how peers know it.
+	Name  string
+	Build func(machine.Records) M
+	// Emit is called after each block, and with no output after a checkpoint is restored. It may read the state machine.
+	Emit func(m M, out Out, restored bool)
+	// Work, unless nil, is for a state machine that leaves long jobs to its caller. It does the job that the
+	// state machine needs, if there is one, while others may read the state machine. It returns a function that
+	// hands the result back, or nil.
+	Work func(ctx context.Context, m M) (resume func() Out, err error)
+	// Context, unless nil, derives the context under which the follower calls other nodes.
+	Context func(context.Context) context.Context
+}
+
 // A Follower runs one state machine behind the log. The state machine's state lives in memory: after a
 // crash it is its last checkpoint and the blocks since.
 type Follower[M machine.StateMachine[Out], Out any] struct {
 	*checkpoints
-	// Emit is called after each block, and with no output after a checkpoint is restored. It may read the
-	// state machine. Set it before the node runs.
-	Emit func(m M, out Out, restored bool)
-	// Work is for a state machine that leaves long jobs to its caller. It does the job that the state
-	// machine needs, if there is one, while others may read the state machine. It returns a function that
-	// hands the result back, or nil. Set it before the node runs.
-	Work func(ctx context.Context, m M) (resume func() Out, err error)
+	node  *Node
+	setup Setup[M, Out]
 
 	since    stretch
 	auditLog *auditlog.Log
@@ -62,13 +72,13 @@ type Follower[M machine.StateMachine[Out], Out any] struct {
 	given        uint64 // the last block whose entries the state machine has taken, though a job may have yet to finish it
 }
 
-// Follow adds a state machine to the node. Its name is its folder, and how peers know it.
-func Follow[M machine.StateMachine[Out], Out any](n *Node, name string, build func(machine.Records) M) (*Follower[M, Out], error) {
-	c, err := openCheckpoints(n, name)
+// Follow adds a state machine to the node.
+func Follow[M machine.StateMachine[Out], Out any](n *Node, setup Setup[M, Out]) (*Follower[M, Out], error) {
+	c, err := openCheckpoints(n.Self, n.Fetcher, n.Followers, setup.Name)
 	if err != nil {
 		return nil, err
 	}
-	f := &Follower[M, Out]{checkpoints: c, stateMachine: build(c.archive), auditLog: auditlog.New(name, c.archive)}
+	f := &Follower[M, Out]{checkpoints: c, node: n, setup: setup, stateMachine: setup.Build(c.archive), auditLog: auditlog.New(setup.Name, c.archive)}
 	series := &c.archive.Series
 	for key := range machine.SlotKeys {
 		series[key] = machine.SlotSeries
@@ -79,7 +89,14 @@ func Follow[M machine.StateMachine[Out], Out any](n *Node, name string, build fu
 			series[key] = 1
 		}
 	}
-	n.Go(f.run)
+	for _, task := range []func(context.Context) error{c.scrub, c.scrubArchived, f.run} {
+		n.Go(func(ctx context.Context) error {
+			if setup.Context != nil {
+				ctx = setup.Context(ctx)
+			}
+			return task(ctx)
+		})
+	}
 	return f, nil
 }
 
@@ -129,6 +146,20 @@ func (f *Follower[M, Out]) Reach(ctx context.Context, height uint64) error {
 	return f.applied.Await(ctx, height)
 }
 
+// AwaitCaughtUp waits until the state machine has applied all that its node's log held when it
+// was called. Any process of the node may have signed that much, so only then is it safe to say
+// that something is not there.
+func (f *Follower[M, Out]) AwaitCaughtUp(ctx context.Context) error {
+	if f.node.mirror == nil {
+		return f.applied.Await(ctx, f.node.Orderer.log.Height())
+	}
+	height, err := f.node.mirror.Head(ctx)
+	if err != nil {
+		return err
+	}
+	return f.applied.Await(ctx, height)
+}
+
 func (f *Follower[M, Out]) run(ctx context.Context) error {
 	if err := f.restore(ctx, f.newest()); err != nil {
 		return err
@@ -136,7 +167,7 @@ func (f *Follower[M, Out]) run(ctx context.Context) error {
 	for {
 		for f.resting.Load() && idle.For(ctx, RetryInterval) == nil {
 		}
-		block, err := f.node.log.Read(ctx, f.applied.Load()+1)
+		block, err := f.node.Orderer.log.Read(ctx, f.applied.Load()+1)
 		if pruned, ok := errors.AsType[consensus.PrunedError](err); ok {
 			err = f.stateSync(ctx, pruned.Base-1)
 		} else if err == nil {
@@ -198,12 +229,12 @@ func (f *Follower[M, Out]) stateSync(ctx context.Context, height uint64) error {
 
 func (f *Follower[M, Out]) apply(ctx context.Context, block consensus.Block) error {
 	n := f.node
-	if err := n.awaitEpoch(ctx, block.Epoch); err != nil {
+	if err := n.Registrar.awaitEpoch(ctx, block.Epoch); err != nil {
 		return err
 	}
 	lookedAhead := false
 	loaded, err := machine.Load(n.Net(), n.Group, block.Epoch, block.Entries, f.stateMachine, func(hash protocol.Hash) ([]byte, error) {
-		if data, err := n.Blobs.Get(hash); err == nil {
+		if data, err := n.Fetcher.Blobs.Get(hash); err == nil {
 			return data, nil
 		}
 		if !lookedAhead {
@@ -212,15 +243,15 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block consensus.Block) err
 				return nil, err
 			}
 		}
-		return n.Blob(ctx, hash)
+		return n.Fetcher.Blob(ctx, hash)
 	})
 	if err != nil {
 		return err
 	}
 	entries := loaded.Entries
 	for _, e := range entries {
-		n.trace("ordered", e.Claim.Slot, "state_machine", f.name)
-		n.arrived(e.Claim.Slot)
+		n.Attester.trace("ordered", e.Claim.Slot, "state_machine", f.name)
+		n.Orderer.arrived(e.Claim.Slot)
 	}
 	var out Out
 	if err := f.work(ctx, &out); err != nil { // A restored state machine may need a job before its first block.
@@ -235,28 +266,28 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block consensus.Block) err
 		return err
 	}
 	f.since.blocks, f.since.bytes = f.since.blocks+1, f.since.bytes+size(block.Entries)
-	f.applied.raise(block.Height)
-	f.Emit(f.stateMachine, out, false)
-	for _, inbox := range n.inboxes {
+	f.applied.Raise(block.Height)
+	f.setup.Emit(f.stateMachine, out, false)
+	for _, inbox := range n.Attester.inboxes {
 		inbox.applied(&loaded)
 	}
 	// No cycle waits for what follows.
 	for _, key := range loaded.Postponed() {
-		n.log.Requeue(key)
+		n.Orderer.log.Requeue(key)
 	}
 	effective, blobs := loaded.Effective()
 	f.auditLog.Record(block.Height, block.Epoch, effective, blobs)
-	n.judgeMaker(block, loaded.Junk(), len(loaded.Unwanted)+len(entries)-len(effective))
+	n.Proposers.judgeMaker(block, loaded.Junk(), len(loaded.Unwanted)+len(entries)-len(effective))
 	return f.work(ctx, &out) // This job prepares for the next block, and has no output.
 }
 
 // work does the job that the state machine needs, if any, and replaces out with the job's output. It
 // takes the lock only to hand the result back.
 func (f *Follower[M, Out]) work(ctx context.Context, out *Out) error {
-	if f.Work == nil {
+	if f.setup.Work == nil {
 		return nil
 	}
-	resume, err := f.Work(ctx, f.stateMachine)
+	resume, err := f.setup.Work(ctx, f.stateMachine)
 	if resume == nil {
 		return err
 	}
@@ -270,7 +301,7 @@ func (f *Follower[M, Out]) work(ctx context.Context, out *Out) error {
 // machine, so that whoever then asks the node finds a name for every account that was read.
 func (f *Follower[M, Out]) learn() {
 	if governed, ok := any(f.stateMachine).(interface{ Network() *protocol.Network }); ok {
-		f.node.learn(governed.Network())
+		f.node.LearnConfigVersion(governed.Network())
 	}
 }
 
@@ -279,13 +310,13 @@ func (f *Follower[M, Out]) learn() {
 func (f *Follower[M, Out]) fetchAhead(ctx context.Context, from uint64) error {
 	const behind, blocks, perCall = 16, 256, 32
 	n := f.node
-	last := min(n.log.Height(), from+blocks)
+	last := min(n.Orderer.log.Height(), from+blocks)
 	if last < from+behind {
 		return nil
 	}
 	hashes := map[protocol.Hash]bool{} // A Byzantine proposer may put the same entry in many blocks.
 	for height := from; height <= last; height++ {
-		block, err := n.log.Read(ctx, height)
+		block, err := n.Orderer.log.Read(ctx, height)
 		if err != nil {
 			break // The state machine meets the same error when it gets there.
 		}
@@ -297,7 +328,7 @@ func (f *Follower[M, Out]) fetchAhead(ctx context.Context, from uint64) error {
 			break // What follows may have lapsed by then, and be nowhere.
 		}
 	}
-	return n.gather(ctx, slices.Collect(maps.Keys(hashes)), perCall)
+	return n.Fetcher.gather(ctx, slices.Collect(maps.Keys(hashes)), perCall)
 }
 
 // restore brings the records and the state machine to a checkpoint that is on this disk.
@@ -320,8 +351,8 @@ func (f *Follower[M, Out]) restore(ctx context.Context, c checkpoint) error {
 	f.mu.Unlock()
 	f.restoring.Unlock()
 	f.since = f.stretch()
-	f.applied.raise(c.height)
+	f.applied.Raise(c.height)
 	var nothing Out
-	f.Emit(f.stateMachine, nothing, true)
+	f.setup.Emit(f.stateMachine, nothing, true)
 	return nil
 }

@@ -22,7 +22,11 @@ const maxInline = consensus.MaxEntry - 4<<10
 // An Inbox brings one numbered stream from another group into this group's log,
 // in order. Every node does the same, so none can hold anything back.
 type Inbox struct {
-	node    *Node
+	*Self
+	attester *Attester
+	fetcher  *Fetcher
+	orderer  *Orderer
+
 	stream  protocol.Slot
 	records machine.Records
 	fetch   chan protocol.Attestation // the next entry, when it takes slow work
@@ -67,14 +71,15 @@ type content struct {
 // Inbox starts to gather a stream for the state machine that keeps these records.
 func (n *Node) Inbox(kind protocol.Kind, ledger protocol.Group, records machine.Records) *Inbox {
 	in := &Inbox{
-		node: n, stream: protocol.Slot{Kind: kind, Stream: uint16(ledger)}, records: records, limit: math.MaxUint64,
+		Self: n.Self, attester: n.Attester, fetcher: n.Fetcher, orderer: n.Orderer,
+		stream: protocol.Slot{Kind: kind, Stream: uint16(ledger)}, records: records, limit: math.MaxUint64,
 		fetch: make(chan protocol.Attestation, 1), contents: map[protocol.Claim]*content{},
 		storing: firstClaims{}, forwarded: firstClaims{},
 	}
 	if kind == protocol.Receipt {
 		in.limit = 0 // until Expect is called
 	}
-	n.inboxes[in.stream] = in
+	n.Attester.inboxes[in.stream] = in
 	n.Go(in.repair)
 	n.Go(in.fetchLong)
 	return in
@@ -106,7 +111,7 @@ func (in *Inbox) Expect(after uint64, limits []protocol.ReceiptLimit) {
 // allows reports whether a claim's items may have so many bytes. It needs in.mu.
 func (in *Inbox) allows(s protocol.Claim, bytes int) bool {
 	if in.stream.Kind != protocol.Receipt {
-		return bytes <= in.node.longestInstruction()
+		return bytes <= in.longestInstruction()
 	}
 	first := in.limit + 1 - uint64(len(in.expected))
 	if s.Number < first {
@@ -135,7 +140,7 @@ func (in *Inbox) refuse(s protocol.Claim, bytes int) {
 	delete(in.contents, s)
 	if in.refused != s {
 		in.refused = s
-		in.node.Log.Error("a group has attested more than it was asked for, and that is not taken", "slot", s.Slot, "items", s.Count, "bytes", bytes)
+		in.Log.Error("a group has attested more than it was asked for, and that is not taken", "slot", s.Slot, "items", s.Count, "bytes", bytes)
 	}
 }
 
@@ -160,21 +165,16 @@ func (in *Inbox) Taken(number uint64) {
 			continue // After a restore it may be archived, and slow to read.
 		}
 		if a, ok := machine.Taken(in.records, in.slot(number)); ok {
-			in.node.mu.Lock()
-			evidence := in.node.tally.Against(a)
-			in.node.mu.Unlock()
-			in.node.Report(evidence...)
+			in.attester.compare(a)
 		}
 	}
 }
 
 // heard reports whether the tally has any share for a number.
 func (in *Inbox) heard(number uint64) bool {
-	n, slot := in.node, in.slot(number)
-	n.mu.Lock()
-	defer n.mu.Unlock()
+	slot := in.slot(number)
 	for signer := range slot.Speaker().Size() {
-		if n.tally.Heard(slot, signer) {
+		if in.attester.heardFrom(slot, signer) {
 			return true
 		}
 	}
@@ -211,15 +211,13 @@ func (in *Inbox) applied(block *machine.Loaded) {
 
 // receive takes a share, which has been verified if it is fresh, and any items with it.
 func (in *Inbox) receive(e machine.Entry, fresh bool) {
-	n, s := in.node, e.Claim
+	s := e.Claim
 	if fresh {
-		n.count(e.Attestation)
+		in.attester.count(e.Attestation)
 	}
-	n.mu.Lock()
-	a, _ := n.tally.Attested(s)
+	attested, said := in.attester.backing(s, int(e.Shares[0].Signer))
 	// Only items that are attested, or their sender's first word, may take up memory.
-	credible := a.Claim == s || n.tally.Said(s, int(e.Shares[0].Signer))
-	n.mu.Unlock()
+	credible := attested || said
 
 	in.mu.Lock()
 	old := s.Number <= in.taken
@@ -228,12 +226,12 @@ func (in *Inbox) receive(e machine.Entry, fresh bool) {
 
 	if old && fresh {
 		if taken, ok := machine.Taken(in.records, s.Slot); ok && taken.Claim != s {
-			n.Report(protocol.Evidence{A: taken, B: e.Attestation})
+			in.attester.evidence.Report(protocol.Evidence{A: taken, B: e.Attestation})
 		}
 	}
 	if wanted && credible && size(e.Items) <= maxAttached && machine.Lists(s, e.Items) && encodedSize(e.Items) <= maxInline {
 		c := &content{items: e.Items}
-		if a.Claim != s {
+		if !attested {
 			c.unattestedPayload = e.Shares
 		}
 		in.keep(s, c)
@@ -282,11 +280,10 @@ func (in *Inbox) welcomes(e machine.Entry) bool {
 
 // pump gives the log every entry that is complete and next in line.
 func (in *Inbox) pump() {
-	n := in.node
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	for n.Ready() && in.offered < min(in.taken+window, in.limit) {
-		a, ok := in.attested(in.offered + 1)
+	for in.Ready() && in.offered < min(in.taken+window, in.limit) {
+		a, ok := in.attester.attestationIn(in.slot(in.offered + 1))
 		if !ok {
 			return
 		}
@@ -309,28 +306,22 @@ func (in *Inbox) pump() {
 			return
 		}
 		if e.Items = c.items; c.items == nil {
-			stored, ok := n.attested(c.stored)
+			stored, ok := in.attester.attested(c.stored)
 			if !ok {
 				return
 			}
 			e.Stored = &stored
 		}
 		if a.Claim.Number > in.early {
-			n.submitCommon(e)
-		} else if err := n.log.Resubmit(e.Encode()); err != nil {
-			n.Log.Debug("the log did not take an entry again", "slot", a.Claim.Slot, "err", err)
+			in.orderer.submitCommon(e)
+		} else if err := in.orderer.log.Resubmit(e.Encode()); err != nil {
+			in.Log.Debug("the log did not take an entry again", "slot", a.Claim.Slot, "err", err)
 		}
 		if in.offered == in.taken {
 			in.moved = time.Now()
 		}
 		in.offered++
 	}
-}
-
-func (in *Inbox) attested(number uint64) (protocol.Attestation, bool) {
-	in.node.mu.Lock()
-	defer in.node.mu.Unlock()
-	return in.node.tally.Attested(protocol.Claim{Slot: in.slot(number)})
 }
 
 // fetchLong fetches items that did not come with the shares. If they are too long
@@ -350,7 +341,6 @@ func (in *Inbox) fetchLong(ctx context.Context) error {
 }
 
 func (in *Inbox) fetchItems(ctx context.Context, s protocol.Claim) error {
-	n := in.node
 	needed := func() bool {
 		in.mu.Lock()
 		defer in.mu.Unlock()
@@ -363,7 +353,7 @@ func (in *Inbox) fetchItems(ctx context.Context, s protocol.Claim) error {
 		if !needed() {
 			return nil
 		}
-		n.AskAround(calls, s.Speaker(), TopicItems, s.Slot.Append(nil), RetryInterval, func(reply []byte) bool {
+		in.fetcher.AskAround(calls, s.Speaker(), TopicItems, s.Slot.Append(nil), RetryInterval, func(reply []byte) bool {
 			if manifests, _ = wire.Parse(reply, machine.ReadManifests); manifests.ListedBy(s) {
 				blob = reply
 			}
@@ -392,27 +382,26 @@ func (in *Inbox) fetchItems(ctx context.Context, s protocol.Claim) error {
 			return nil
 		}
 		var err error
-		if all, err = n.storeChunks(ctx, s, manifests); err != nil {
+		if all, err = in.fetcher.storeChunks(ctx, s, manifests); err != nil {
 			return err
 		}
 	}
-	hashes, err := n.Blobs.Put(blob)
+	hashes, err := in.fetcher.Blobs.Put(blob)
 	if err != nil {
 		return err
 	}
-	n.trace("stored", s.Slot, "bytes", manifests.Size())
-	stored := machine.StoredClaim(n.Group, s.Slot, hashes[0])
+	in.attester.trace("stored", s.Slot, "bytes", manifests.Size())
+	stored := machine.StoredClaim(in.Group, s.Slot, hashes[0])
 	in.keep(s, &content{stored: stored})
-	n.SayToAll(stored)
+	in.attester.SayToAll(stored)
 	return nil
 }
 
 // repair makes up for lost messages: it offers again what the log has not
 // taken, and asks the other group for the first shares that are missing.
 func (in *Inbox) repair(ctx context.Context) error {
-	n := in.node
 	for idle.For(ctx, RetryInterval) == nil {
-		if !n.Ready() {
+		if !in.Ready() {
 			continue
 		}
 		var stored []protocol.Claim
@@ -429,11 +418,11 @@ func (in *Inbox) repair(ctx context.Context) error {
 		in.mu.Unlock()
 
 		for _, s := range stored {
-			n.SayToAll(s)
+			in.attester.SayToAll(s)
 		}
 		in.pump()
 		for ; first <= limit; first++ {
-			if _, ok := in.attested(first); !ok {
+			if !in.attester.Attested(in.slot(first)) {
 				in.ask(in.slot(first), int(limit-first+1))
 				break
 			}
@@ -443,13 +432,16 @@ func (in *Inbox) repair(ctx context.Context) error {
 }
 
 func (in *Inbox) ask(first protocol.Slot, count int) {
-	n := in.node
-	for _, id := range n.Peers(first.Speaker()) {
-		n.mu.Lock()
-		heard := n.tally.Heard(first, id.Index())
-		n.mu.Unlock()
-		if !heard {
-			n.want(id, first, count)
+	for _, id := range in.Peers(first.Speaker()) {
+		if !in.attester.heardFrom(first, id.Index()) {
+			in.attester.want(id, first, count)
 		}
 	}
+}
+
+// longestInstruction is more than any true instruction can take: a leg, cover and an inquiry of the
+// longest encoding for every account that could exist, and more small items than a block can cause.
+func (in *Inbox) longestInstruction() int {
+	const accountBytes, smallItems = 50, 64 << 20
+	return accountBytes*len(in.Net().Members)*(len(in.Net().Securities)+1) + smallItems
 }

@@ -12,7 +12,6 @@ import (
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/replica/config"
-	"korvane.example/korvane/internal/replica/consensus"
 	"korvane.example/korvane/internal/replica/transport"
 	"korvane.example/korvane/protocol"
 )
@@ -42,7 +41,7 @@ func (c *counter) Apply(_ uint64, entries []machine.Entry) uint64 {
 
 // logWires carries the log's messages between the nodes of one process.
 type logWires struct {
-	Network
+	transport.Network
 	self   protocol.NodeID
 	queues *[protocol.Nodes]chan wired
 }
@@ -91,13 +90,17 @@ func TestEntryOrderedBeforeItsTurnIsOrderedAgain(t *testing.T) {
 		n, err := Open(Options{
 			Config: &config.Node{ID: id, Network: c.Net, DataDir: t.TempDir(), Keys: config.Keys{Vote: ed25519.NewKeyFromSeed(seed[:])}},
 			Log:    slog.New(slog.DiscardHandler), Links: logWires{self: id, queues: &queues}, Fatal: func(err error) { t.Error(err) },
+		}, noRole{}, Alone{})
+		check(err)
+		defer n.Registrar.consensusLog.Close()
+		var in *Inbox
+		f, err := Follow(n, Setup[*counter, uint64]{
+			Name:  "counter",
+			Build: func(machine.Records) *counter { return new(counter) },
+			Emit:  func(_ *counter, taken uint64, _ bool) { in.Taken(taken) },
 		})
 		check(err)
-		defer n.log.Close()
-		f, err := Follow(n, "counter", func(machine.Records) *counter { return new(counter) })
-		check(err)
-		in := n.Inbox(protocol.Instruction, g, f.Records())
-		f.Emit = func(_ *counter, taken uint64, _ bool) { in.Taken(taken) }
+		in = n.Inbox(protocol.Instruction, g, f.Records())
 		inboxes, followers = append(inboxes, in), append(followers, f)
 		go f.run(ctx)
 		go n.catchUp(ctx)
@@ -105,7 +108,7 @@ func TestEntryOrderedBeforeItsTurnIsOrderedAgain(t *testing.T) {
 			for {
 				select {
 				case w := <-queues[id]:
-					n.log.(*consensus.Log).Receive(w.from.Index(), w.msg)
+					n.Registrar.consensusLog.Receive(w.from.Index(), w.msg)
 				case <-ctx.Done():
 					return
 				}
@@ -119,10 +122,10 @@ func TestEntryOrderedBeforeItsTurnIsOrderedAgain(t *testing.T) {
 		return machine.Bulletin{Claim: protocol.TreeOf(items).Claim(slot), Items: items}
 	}
 	for _, in := range inboxes {
-		for !in.node.Ready() && idle.For(ctx, time.Millisecond) == nil {
+		for !in.Ready() && idle.For(ctx, time.Millisecond) == nil {
 		}
 	}
-	check(inboxes[0].node.log.Submit(c.Entry(instruction(2)), true))
+	check(inboxes[0].orderer.log.Submit(c.Entry(instruction(2)), true))
 	for _, f := range followers {
 		check(f.applied.Await(ctx, 1))
 	}

@@ -69,7 +69,7 @@ func (c *checkpoints) noteArchived(before, after archive.Contents) {
 }
 
 func (c *checkpoints) inventoryPaths() [2]string {
-	return [2]string{filepath.Join(filepath.Dir(c.dir), "archived-days"), filepath.Join(c.node.coldStorage.dir, c.name+".days")}
+	return [2]string{filepath.Join(filepath.Dir(c.dir), "archived-days"), filepath.Join(c.fetcher.coldStorage.dir, c.name+".days")}
 }
 
 func (c *checkpoints) loadInventory() {
@@ -89,7 +89,7 @@ func (c *checkpoints) loadInventory() {
 func (c *checkpoints) keepInventory(ctx context.Context) {
 	for idle.For(ctx, time.Second) == nil {
 		if err := c.saveInventory(); err != nil {
-			c.node.Log.Error("cannot save the list of archived days, and will try again", "state_machine", c.name, "err", err)
+			c.self.Log.Error("cannot save the list of archived days, and will try again", "state_machine", c.name, "err", err)
 			idle.For(ctx, coldStorageRetry)
 		}
 	}
@@ -123,20 +123,6 @@ func (c *checkpoints) MissingDays() (missing uint32) {
 		if !c.inventory.has(day.Date) {
 			missing++
 		}
-	}
-	return missing
-}
-
-// MissingDays returns the most archived days that any running state machine of this node lacks.
-// A council process counts its live workers' shards as well.
-func (n *Node) MissingDays() (missing uint32) {
-	for _, f := range n.followers {
-		if !f.resting.Load() {
-			missing = max(missing, f.MissingDays())
-		}
-	}
-	if n.Staffing != nil {
-		missing = max(missing, n.Staffing().MissingDays)
 	}
 	return missing
 }

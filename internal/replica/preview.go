@@ -16,11 +16,11 @@ func (f *Follower[M, Out]) ViewAt(read func(m M, height uint64)) {
 // Preview waits for the block of this height, and returns those of its entries that a state machine with this
 // Reads method would be given. It is for a reader that runs ahead of a state machine, and fetches no blobs.
 func (n *Node) Preview(ctx context.Context, height uint64, reads func(protocol.Slot) bool) ([]machine.Entry, error) {
-	block, err := n.log.Read(ctx, height)
+	block, err := n.Orderer.log.Read(ctx, height)
 	if err != nil {
 		return nil, err
 	}
-	if err := n.awaitEpoch(ctx, block.Epoch); err != nil {
+	if err := n.Registrar.awaitEpoch(ctx, block.Epoch); err != nil {
 		return nil, err
 	}
 	loaded, err := machine.Load(n.Net(), n.Group, block.Epoch, block.Entries, machine.Streams(reads), func(protocol.Hash) ([]byte, error) {
@@ -31,9 +31,6 @@ func (n *Node) Preview(ctx context.Context, height uint64, reads func(protocol.S
 
 // AwaitBlock waits until the log has the block of this height.
 func (n *Node) AwaitBlock(ctx context.Context, height uint64) error {
-	_, err := n.log.Read(ctx, height)
+	_, err := n.Orderer.log.Read(ctx, height)
 	return err
 }
-
-// LearnConfigVersion tells the node of a configuration version that was found by previewing its log.
-func (n *Node) LearnConfigVersion(net *protocol.Network) { n.learn(net) }

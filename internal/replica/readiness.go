@@ -16,7 +16,7 @@ import (
 
 // Readiness is what a node tells its operator: that it has caught up, and that its log is past
 // every handover that it knows of. Nothing inside the node waits for it. Voting, signing,
-// answering and the pacing of handovers go by the signing guard, [Node.Ready], because a node that
+// answering and the pacing of handovers go by the signing guard, [Self.Ready], because a node that
 // is behind or in a handover must go on voting to get any further.
 
 const (
@@ -29,7 +29,7 @@ const (
 	maxLogLag = 10 * time.Minute
 )
 
-// ErrBehind is wrapped by [Node.Readiness] while the node's state machines are behind its peers or its own log.
+// ErrBehind is wrapped by [Health.Readiness] while the node's state machines are behind its peers or its own log.
 var ErrBehind = errors.New("it is behind")
 
 // progress is how far a node's state machines have come.
@@ -159,24 +159,40 @@ func (m *lagMeter) isolated(g protocol.Group, now time.Time) error {
 	return nil
 }
 
-func (n *Node) standing() standing {
-	own := standing{group: n.Group, logLag: maxPeerLag}
-	own.height, own.applied, _ = n.Progress()
-	if n.settledCycle != nil {
-		own.settled = n.settledCycle()
-		own.logLag = min(max(2*time.Duration(n.Net().CycleMS)*time.Millisecond, maxPeerLag), maxLogLag)
+// Health measures how far the node is behind its peers and its own log, and whom it hears.
+type Health struct {
+	*Self
+	followers *Followers
+	registrar *Registrar
+	role      Role
+	lag       lagMeter
+}
+
+func newHealth(self *Self, followers *Followers, registrar *Registrar, role Role) *Health {
+	h := &Health{Self: self, followers: followers, registrar: registrar, role: role}
+	self.Go(h.measureLag)
+	self.Links.Handle(TopicProgress, self.FromPeers(func(peer int, msg []byte) { h.lag.hear(peer, msg, time.Now()) }))
+	return h
+}
+
+func (h *Health) standing() standing {
+	own := standing{group: h.Group, logLag: maxPeerLag}
+	own.height, own.applied, _ = h.followers.Progress()
+	if h.mirror == nil {
+		own.settled, _ = h.role.Settlement()
+		own.logLag = min(max(2*time.Duration(h.Net().CycleMS)*time.Millisecond, maxPeerLag), maxLogLag)
 	}
 	return own
 }
 
 // measureLag tells the peers how far this node is, and notes how far they and its own log are.
-func (n *Node) measureLag(ctx context.Context) error {
+func (h *Health) measureLag(ctx context.Context) error {
 	for ctx.Err() == nil {
-		own := n.standing()
-		n.lag.sample(own, time.Now())
-		if n.Config.Worker == 0 {
-			for _, peer := range n.Peers(n.Group) {
-				n.Links.Send(int(peer), transport.Urgent, TopicProgress, own.encode())
+		own := h.standing()
+		h.lag.sample(own, time.Now())
+		if h.mirror == nil {
+			for _, peer := range h.Peers(h.Group) {
+				h.Links.Send(int(peer), transport.Urgent, TopicProgress, own.encode())
 			}
 		}
 		idle.For(ctx, RetryInterval)
@@ -184,37 +200,43 @@ func (n *Node) measureLag(ctx context.Context) error {
 	return nil
 }
 
-// LogEpoch returns the epoch whose validators decide the next block of this node's log. A key that
-// was retired in a later epoch still has its vote there. A worker has no log, and returns 0.
-func (n *Node) LogEpoch() uint32 {
-	if n.registrar.consensusLog == nil {
-		return 0
-	}
-	_, deciding := n.registrar.consensusLog.Epochs()
-	return deciding
-}
-
-// FollowReadiness tells a worker whether its council process is ready.
-func (n *Node) FollowReadiness(ready bool) { n.councilReady.Store(ready) }
-
 // Readiness returns nil if the node is ready in the operator's sense, and otherwise says why it is not.
 // Unlike the signing guard it fails again whenever the node falls behind. It never waits for a state machine.
-func (n *Node) Readiness() error {
-	if !n.Ready() {
+func (h *Health) Readiness() error {
+	if !h.Ready() {
 		return errors.New("it has not caught up with its peers, and does not sign yet")
 	}
 	now := time.Now()
-	if err := n.lag.behind(n.standing(), now); err != nil {
+	if err := h.lag.behind(h.standing(), now); err != nil {
 		return err
 	}
-	if n.Config.Worker != 0 {
-		if !n.councilReady.Load() {
-			return errors.New("its council process is not ready")
-		}
-		return nil
+	if h.mirror != nil {
+		return h.mirror.Readiness()
 	}
-	if epoch := n.LogEpoch(); epoch < n.Net().Epoch() {
+	if epoch := h.registrar.LogEpoch(); epoch < h.Net().Epoch() {
 		return fmt.Errorf("its log is not past the handover to epoch %d, and may still need the retired key's vote", epoch+1)
 	}
-	return n.lag.isolated(n.Group, now)
+	return h.lag.isolated(h.Group, now)
+}
+
+// Hears lists the other nodes that this one has heard from in the last moment.
+func (h *Health) Hears() (heard []protocol.NodeID) {
+	for id := range protocol.NodeID(protocol.Nodes) {
+		if id != h.ID && h.Links.Alive(int(id)) {
+			heard = append(heard, id)
+		}
+	}
+	return heard
+}
+
+func (h *Health) heardOf(g protocol.Group) (count int) {
+	for _, id := range h.Hears() {
+		if id.Group() == g {
+			count++
+		}
+	}
+	if g == h.Group && h.Ready() {
+		count++
+	}
+	return count
 }

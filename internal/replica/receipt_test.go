@@ -16,7 +16,7 @@ func TestNoChunkOfAnOverlongReceiptIsFetched(t *testing.T) {
 	const g = protocol.ReserveLedger
 	records := machine.Memory{}
 	b := machine.Issue(records, protocol.Slot{Kind: protocol.Receipt, Stream: uint16(g), Number: 1}, [][]byte{noise(3 * protocol.ChunkSize)})
-	replica := &Node{Group: g, records: map[protocol.Slot]machine.Records{streamOf(b.Claim.Slot): records}}
+	replica := &Attester{Self: &Self{Group: g}, records: map[protocol.Slot]machine.Records{streamOf(b.Claim.Slot): records}}
 	replica.ready.Store(true)
 	asker := int(protocol.Council.Node(0))
 	var chunks atomic.Int64
@@ -62,7 +62,7 @@ func TestALedgerThatAttestsManyReceiptsForOneNumberHasOneKept(t *testing.T) {
 	in := lonely(t, c)
 	for i := range 10 {
 		b := cast.Receipt(protocol.ReserveLedger, 1, protocol.Report{Changed: []protocol.Leg{{Amount: int64(i)}}})
-		in.node.tally = quorum.Tally{}
+		in.attester.tally = quorum.Tally{}
 		for signer := range protocol.ReserveLedger.Quorum() {
 			e := machine.Entry{Attestation: c.Attest(b.Claim, signer)}
 			if signer == protocol.ReserveLedger.Quorum()-1 {
@@ -79,7 +79,7 @@ func TestALedgerThatAttestsManyReceiptsForOneNumberHasOneKept(t *testing.T) {
 func TestALedgerThatAttestsManyLongReceiptsForOneNumberHasOneStored(t *testing.T) {
 	const g = protocol.ReserveLedger
 	slot := protocol.Slot{Kind: protocol.Receipt, Stream: uint16(g), Number: 1}
-	var replica atomic.Pointer[Node]
+	var replica atomic.Pointer[Attester]
 	asker := int(protocol.Council.Node(0))
 	in := linked(t, cast.New(), unreliable{Network: nowhere(), first: protocol.TitleNet.Node(0), serve: func(topic transport.Topic, request []byte) ([]byte, error) {
 		if topic == TopicItems {
@@ -94,13 +94,13 @@ func TestALedgerThatAttestsManyLongReceiptsForOneNumberHasOneStored(t *testing.T
 		records, item := machine.Memory{}, noise(2*protocol.ChunkSize)
 		item[0] = byte(i)
 		b := machine.Issue(records, slot, [][]byte{item})
-		next := &Node{Group: g, records: map[protocol.Slot]machine.Records{streamOf(slot): records}}
+		next := &Attester{Self: &Self{Group: g}, records: map[protocol.Slot]machine.Records{streamOf(slot): records}}
 		next.ready.Store(true)
 		replica.Store(next)
 		if err := in.fetchItems(t.Context(), b.Claim); err != nil {
 			t.Fatal(err)
 		}
-		if stored := in.node.Blobs.Has(protocol.ManifestOf(item).ChunkHash(0)); stored != (i == 0) {
+		if stored := in.node.Fetcher.Blobs.Has(protocol.ManifestOf(item).ChunkHash(0)); stored != (i == 0) {
 			t.Errorf("receipt %d: stored is %v", i+1, stored)
 		}
 	}

@@ -57,10 +57,10 @@ func learnFrom(net *protocol.Network, handovers []protocol.Handover) {
 	}
 }
 
-func enquire(ctx context.Context, c *config.Node, id protocol.NodeID) notice {
+func enquire(ctx context.Context, read func(context.Context, string) ([]byte, error), c *config.Node, id protocol.NodeID) notice {
 	ctx, cancel := context.WithTimeout(ctx, enquiryTimeout)
 	defer cancel()
-	data, _ := transport.Enquire(ctx, c.Dials(id)) // Nothing does not parse.
+	data, _ := read(ctx, c.Dials(id)) // Nothing does not parse.
 	posted, err := wire.Parse(data, func(r *wire.Reader) notice { return notice{r.Uint32(), readHandovers(r)} })
 	if err != nil {
 		return notice{}
@@ -72,7 +72,7 @@ func enquire(ctx context.Context, c *config.Node, id protocol.NodeID) notice {
 func rostersPath(c *config.Node) string { return filepath.Join(c.DataDir, "rosters") }
 
 // AwaitSeat reads the handovers on this disk. If no roster so far lists this node's keys,
-// it then waits until one does. It must come before [Connect].
+// it then waits until one does. It must come before the links are made.
 func AwaitSeat(ctx context.Context, c *config.Node, log *slog.Logger) error {
 	data, _ := readSealed(rostersPath(c)) // Peers have the same.
 	kept, _ := wire.Parse(data, readHandovers)
@@ -89,7 +89,7 @@ func AwaitSeat(ctx context.Context, c *config.Node, log *slog.Logger) error {
 			log.Info("waiting for the authorities to give the seat to this node's keys", "epoch", c.Network.Epoch())
 		}
 		if id := protocol.NodeID(turn % protocol.Nodes); config.Linked(c.ID, id) {
-			asking.Go(func() { enquire(ctx, c, id) })
+			asking.Go(func() { enquire(ctx, transport.Enquire, c, id) })
 		}
 		if idle.For(ctx, RetryInterval/2) != nil {
 			return ctx.Err()
@@ -97,12 +97,16 @@ func AwaitSeat(ctx context.Context, c *config.Node, log *slog.Logger) error {
 	}
 }
 
-// A registrar keeps a node in step with the roster. A handover proves itself, so the node acts on one
+// A Registrar keeps a node in step with the roster. A handover proves itself, so the node acts on one
 // as soon as it hears of it, from anyone: it stops hearing and counting the retired keys, and has its
 // log order the handover. Its state machines go by the log alone.
-type registrar struct {
-	*Node
-	consensusLog *consensus.Log // nil at a worker
+type Registrar struct {
+	*Self
+	attester  *Attester
+	evidence  *EvidenceFile
+	proposers *ProposerRecords
+
+	consensusLog *consensus.Log // nil at a node with a mirror
 	news         chan struct{}
 	hosting      atomic.Bool // there is an outgoing validator
 	// dismissals has a bit for each peer that has said that it needs no more votes from this retired node.
@@ -113,8 +117,8 @@ type registrar struct {
 }
 
 // newRegistrar must come before the log is opened.
-func newRegistrar(n *Node) *registrar {
-	r := &registrar{Node: n, news: make(chan struct{}, 1)}
+func newRegistrar(n *Self, attester *Attester, evidence *EvidenceFile, proposers *ProposerRecords) *Registrar {
+	r := &Registrar{Self: n, attester: attester, evidence: evidence, proposers: proposers, news: make(chan struct{}, 1)}
 	r.roster, _ = n.Net().RosterOf(0)
 	n.Links.Handle(TopicHandovers, func(_ int, msg []byte) { r.hear(msg) })
 	n.Links.Serve(TopicHandovers, n.ForPeers(func(request []byte) ([]byte, error) {
@@ -126,13 +130,13 @@ func newRegistrar(n *Node) *registrar {
 	return r
 }
 
-func (r *registrar) hear(list []byte) {
+func (r *Registrar) hear(list []byte) {
 	handovers, _ := wire.Parse(list, readHandovers)
 	learnFrom(r.Net(), handovers)
 	r.wake()
 }
 
-func (r *registrar) wake() {
+func (r *Registrar) wake() {
 	select {
 	case r.news <- struct{}{}:
 	default:
@@ -140,17 +144,17 @@ func (r *registrar) wake() {
 }
 
 // validators returns the vote keys of this node's group.
-func (n *Node) validators(epoch uint32) (keys []ed25519.PublicKey) {
-	roster, _ := n.Net().RosterOf(epoch)
-	for i := range n.Group.Size() {
-		key := roster.Node(n.Group.Node(i)).VoteKey
+func (r *Registrar) validators(epoch uint32) (keys []ed25519.PublicKey) {
+	roster, _ := r.Net().RosterOf(epoch)
+	for i := range r.Group.Size() {
+		key := roster.Node(r.Group.Node(i)).VoteKey
 		keys = append(keys, key[:])
 	}
 	return keys
 }
 
 // handover is the log's test of an entry.
-func (r *registrar) handover(epoch uint32, entry []byte) ([]ed25519.PublicKey, bool) {
+func (r *Registrar) handover(epoch uint32, entry []byte) ([]ed25519.PublicKey, bool) {
 	h, ok := machine.ParseHandover(entry)
 	if !ok || h.Attestation.Claim.Number != uint64(epoch) || r.Net().Learn(h) != nil {
 		return nil, false
@@ -159,17 +163,17 @@ func (r *registrar) handover(epoch uint32, entry []byte) ([]ed25519.PublicKey, b
 	return r.validators(epoch), true
 }
 
-func (r *registrar) retiredKey(node int, key ed25519.PublicKey) bool {
+func (r *Registrar) retiredKey(node int, key ed25519.PublicKey) bool {
 	return r.Net().Node(r.Group.Node(node)).VoteKey != protocol.Key(key)
 }
 
 // awaits reports whether the log has yet to order the handover to an epoch.
-func (r *registrar) awaits(epoch uint64) bool {
+func (r *Registrar) awaits(epoch uint64) bool {
 	ordered, _ := r.consensusLog.Epochs()
 	return epoch > uint64(ordered)
 }
 
-func (r *registrar) run(ctx context.Context) error {
+func (r *Registrar) run(ctx context.Context) error {
 	for {
 		if err := r.adopt(ctx); err != nil {
 			return err
@@ -188,7 +192,7 @@ func (r *registrar) run(ctx context.Context) error {
 }
 
 // adopt acts on the handovers that have been learned since it last ran.
-func (r *registrar) adopt(ctx context.Context) error {
+func (r *Registrar) adopt(ctx context.Context) error {
 	c, latest := r.Config, r.Net().Roster()
 	if latest == r.roster {
 		return nil
@@ -208,9 +212,7 @@ func (r *registrar) adopt(ctx context.Context) error {
 	}
 	for _, h := range fresh {
 		seat := h.Change.Node
-		r.mu.Lock()
-		r.tally.Succeed(seat)
-		r.mu.Unlock()
+		r.attester.succeed(seat)
 		r.evidence.forgive(seat)
 		r.proposers.forgive(seat)
 		r.Log.Info("a seat has changed hands", "seat", seat.String(), "epoch", h.Attestation.Epoch+1)
@@ -229,7 +231,7 @@ func (r *registrar) adopt(ctx context.Context) error {
 }
 
 // steerLog brings the log to the roster, and reports whether there is some way to go.
-func (r *registrar) steerLog() (behind bool) {
+func (r *Registrar) steerLog() (behind bool) {
 	ordered, deciding := r.consensusLog.Epochs()
 	latest := r.roster.Epoch
 	var claimed uint32
@@ -250,7 +252,7 @@ func (r *registrar) steerLog() (behind bool) {
 }
 
 // outgoing returns the first of an epoch's validators to have been retired, if there is one.
-func (r *registrar) outgoing(epoch uint32) transport.Peer {
+func (r *Registrar) outgoing(epoch uint32) transport.Peer {
 	then, known := r.Net().RosterOf(epoch)
 	for _, h := range r.Net().HandoversAfter(epoch) {
 		if seat := h.Change.Node; known && seat.Group() == r.Group && seat != r.ID && !then.Keeps(r.roster, seat) {
@@ -260,9 +262,9 @@ func (r *registrar) outgoing(epoch uint32) transport.Peer {
 	return transport.Peer{}
 }
 
-// askAround asks each peer in turn for handovers, in case the news was lost. A worker
-// asks its own council process, for as long as that answers.
-func (r *registrar) askAround(ctx context.Context) error {
+// askAround asks each peer in turn for handovers, in case the news was lost. A node with a mirror
+// asks its source, for as long as that answers.
+func (r *Registrar) askAround(ctx context.Context) error {
 	// Other groups answer no calls, and a notice takes a connection, so theirs are read in one round of so many.
 	const rounds = 3
 	for turn := 0; idle.For(ctx, RetryInterval) == nil; turn++ {
@@ -277,7 +279,7 @@ func (r *registrar) askAround(ctx context.Context) error {
 	return nil
 }
 
-func (r *registrar) ask(ctx context.Context, id protocol.NodeID) {
+func (r *Registrar) ask(ctx context.Context, id protocol.NodeID) {
 	if id.Group() == r.Group && r.Links.Alive(int(id)) && !r.retired.Load() {
 		ctx, cancel := context.WithTimeout(ctx, enquiryTimeout)
 		defer cancel()
@@ -286,7 +288,7 @@ func (r *registrar) ask(ctx context.Context, id protocol.NodeID) {
 			return
 		}
 	}
-	posted := enquire(ctx, r.Config, id)
+	posted := enquire(ctx, r.Enquire, r.Config, id)
 	r.wake()
 	// That peer needs no more votes from this node, and can give the others the blocks. It takes more than
 	// could be Byzantine: a Byzantine node who then fell silent would leave too few to let the newcomer in.
@@ -297,13 +299,13 @@ func (r *registrar) ask(ctx context.Context, id protocol.NodeID) {
 	}
 }
 
-func (r *registrar) farewell() error {
+func (r *Registrar) farewell() error {
 	until, _ := r.Config.HoldsSeat()
 	return fmt.Errorf("%w: %s has had other keys since epoch %d. Leave it down, and keep its key file until 'korvane may-destroy key' says yes", ErrRetired, r.ID, until)
 }
 
 // past reports whether a quorum of a group has caught up, and is decided by the validators of an epoch or a later one.
-func (r *registrar) past(ctx context.Context, g protocol.Group, epoch uint32) bool {
+func (r *Registrar) past(ctx context.Context, g protocol.Group, epoch uint32) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	heard := make(chan uint32, g.Size())
@@ -312,7 +314,7 @@ func (r *registrar) past(ctx context.Context, g protocol.Group, epoch uint32) bo
 			_, deciding := r.consensusLog.Epochs()
 			heard <- deciding
 		} else {
-			go func() { heard <- enquire(ctx, r.Config, id).deciding }()
+			go func() { heard <- enquire(ctx, r.Enquire, r.Config, id).deciding }()
 		}
 	}
 	count := 0
@@ -328,7 +330,7 @@ func (r *registrar) past(ctx context.Context, g protocol.Group, epoch uint32) bo
 // one outgoing validator, so to retire another sooner could leave g without a quorum for good, or with
 // nobody who has its books. And a ledger that fell several of the council's handovers behind would
 // still count so many retired keys that, with the Byzantine nodes, they could forge an instruction.
-func (r *registrar) unsteady(ctx context.Context, g protocol.Group) (_ protocol.Group, found bool) {
+func (r *Registrar) unsteady(ctx context.Context, g protocol.Group) (_ protocol.Group, found bool) {
 	var last uint32
 	for i := range g.Size() {
 		last = max(last, r.Net().Roster().Since(g.Node(i)))
@@ -343,40 +345,50 @@ func (r *registrar) unsteady(ctx context.Context, g protocol.Group) (_ protocol.
 
 // HandOver signs the handover that this node's council has published, once the seat's group can
 // bear it, and gathers the outgoing roster's signatures. It returns once the epoch has begun.
-func (n *Node) HandOver(ctx context.Context, epoch uint32, transition protocol.Transition) {
+func (r *Registrar) HandOver(ctx context.Context, epoch uint32, transition protocol.Transition) {
 	change := transition.Change
-	due := func() bool { return n.Net().Epoch() < epoch && ctx.Err() == nil }
+	due := func() bool { return r.Net().Epoch() < epoch && ctx.Err() == nil }
 	for said := map[protocol.Group]bool{}; due(); _ = idle.For(ctx, RetryInterval) {
-		g, found := n.registrar.unsteady(ctx, change.Node.Group())
+		g, found := r.unsteady(ctx, change.Node.Group())
 		if !found {
 			break
 		}
 		if !said[g] {
 			said[g] = true
-			n.Log.Info("a handover waits for a quorum to be ready, and past the last one", "of", g.String(), "seat", change.Node.String())
+			r.Log.Info("a handover waits for a quorum to be ready, and past the last one", "of", g.String(), "seat", change.Node.String())
 		}
 	}
 	// Each says it again and again, and none on request, or a Byzantine node could have it signed sooner.
 	claim := transition.Claim(epoch)
 	for due() {
-		n.SayToAll(claim)
+		r.attester.SayToAll(claim)
 		wait, cancel := context.WithTimeout(ctx, 2*RetryInterval)
-		if a, err := n.AwaitQuorum(wait, claim, RetryInterval, func(silent []protocol.NodeID) { n.Say(claim, silent...) }); err == nil {
-			if n.Net().Learn(protocol.Handover{Attestation: a, Transition: transition}) != nil {
+		if a, err := r.attester.AwaitQuorum(wait, claim, RetryInterval, func(silent []protocol.NodeID) { r.attester.Say(claim, silent...) }); err == nil {
+			if r.Net().Learn(protocol.Handover{Attestation: a, Transition: transition}) != nil {
 				<-wait.Done() // The tally is of another epoch, and this node will know of it in a moment.
 			}
-			n.registrar.wake()
+			r.wake()
 		}
 		cancel()
 	}
 }
 
 // awaitEpoch waits until the node knows the roster that a block goes by.
-func (n *Node) awaitEpoch(ctx context.Context, epoch uint32) error {
-	for n.Net().Epoch() < epoch {
+func (r *Registrar) awaitEpoch(ctx context.Context, epoch uint32) error {
+	for r.Net().Epoch() < epoch {
 		if idle.For(ctx, RetryInterval/20) != nil {
 			return ctx.Err()
 		}
 	}
 	return nil
+}
+
+// LogEpoch returns the epoch whose validators decide the next block of this node's log. A key that
+// was retired in a later epoch still has its vote there. A node with a mirror returns 0.
+func (r *Registrar) LogEpoch() uint32 {
+	if r.consensusLog == nil {
+		return 0
+	}
+	_, deciding := r.consensusLog.Epochs()
+	return deciding
 }

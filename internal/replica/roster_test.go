@@ -51,18 +51,18 @@ func TestARetiredNodeDoesNotStopOnOnePeersWord(t *testing.T) {
 	n := must(Open(Options{
 		Config: conf, Log: slog.New(slog.DiscardHandler), Fatal: func(err error) { stopped = err },
 		Links: logWires{self: id, queues: new([protocol.Nodes]chan wired)},
-	}))
-	defer n.log.Close()
+	}, noRole{}, Alone{}))
+	defer n.Registrar.consensusLog.Close()
 	n.retired.Store(true)
 	for range 3 {
-		if n.registrar.ask(t.Context(), g.Node(0)); stopped != nil {
+		if n.Registrar.ask(t.Context(), g.Node(0)); stopped != nil {
 			t.Fatalf("on one peer's word: %v", stopped)
 		}
 	}
 	// An enquiry may time out on a busy host, and is then made again.
 	for stopped == nil {
-		n.registrar.ask(t.Context(), g.Node(0))
-		n.registrar.ask(t.Context(), g.Node(1))
+		n.Registrar.ask(t.Context(), g.Node(0))
+		n.Registrar.ask(t.Context(), g.Node(1))
 	}
 	if !errors.Is(stopped, ErrRetired) {
 		t.Errorf("on two peers' word: %v", stopped)

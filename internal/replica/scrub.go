@@ -25,7 +25,7 @@ func (c *checkpoints) scrub(ctx context.Context) error {
 		contents := c.loaded()
 		for _, day := range contents.Days() {
 			if day.Date >= contents.From {
-				if err := c.scrubDay(ctx, contents, day, c.node.put, func() {}); err != nil {
+				if err := c.scrubDay(ctx, contents, day, c.fetcher.put, func() {}); err != nil {
 					return err
 				}
 			}
@@ -42,7 +42,7 @@ func (c *checkpoints) scrubArchived(ctx context.Context) error {
 	for wait := firstScrub; c.untilScrub(ctx, wait, c.stateSynced); {
 		wait = scrubArchivedEvery
 		if err := c.scrubArchivedDays(ctx); err != nil && ctx.Err() == nil {
-			c.node.Log.Error("cannot repair the archive folder, and will try again", "state_machine", c.name, "err", err)
+			c.self.Log.Error("cannot repair the archive folder, and will try again", "state_machine", c.name, "err", err)
 			wait = coldStorageRetry
 		}
 	}
@@ -68,13 +68,13 @@ func (c *checkpoints) scrubArchivedDays(ctx context.Context) error {
 			return nil
 		}
 		lacks := func() { c.inventory.set(day.Date, false) }
-		if err := c.scrubDay(ctx, contents, day, c.node.coldStorage.put, lacks); err != nil {
+		if err := c.scrubDay(ctx, contents, day, c.fetcher.coldStorage.put, lacks); err != nil {
 			return err
 		}
 		c.inventory.set(day.Date, true)
 	}
 	if len(days) > 0 {
-		c.node.Log.Info("all archived history is here", "state_machine", c.name, "days", len(days))
+		c.self.Log.Info("all archived history is here", "state_machine", c.name, "days", len(days))
 	}
 	return nil
 }
@@ -86,7 +86,7 @@ func (c *checkpoints) untilScrub(ctx context.Context, wait time.Duration, sooner
 	case <-sooner:
 	case <-ctx.Done():
 	}
-	for !c.node.Ready() && idle.For(ctx, firstScrub) == nil {
+	for !c.self.Ready() && idle.For(ctx, firstScrub) == nil {
 	}
 	return ctx.Err() == nil
 }
@@ -102,14 +102,14 @@ func (c *checkpoints) hasStateSynced() {
 // scrubDay reads a day's list, its volumes and the blobs that they keep, and puts those that are missing.
 // It calls lacks before it asks the peers for any.
 func (c *checkpoints) scrubDay(ctx context.Context, contents archive.Contents, shelf archive.Shelf, put func(...[]byte) error, lacks func()) error {
-	n, read := c.node, 0
+	read := 0
 	check := func(hashes ...protocol.Hash) error {
-		return n.gatherInto(ctx, put, slices.DeleteFunc(slices.Clone(hashes), func(hash protocol.Hash) bool {
-			data, ok := n.stored(hash)
+		return c.fetcher.gatherInto(ctx, put, slices.DeleteFunc(slices.Clone(hashes), func(hash protocol.Hash) bool {
+			data, ok := c.fetcher.stored(hash)
 			if read += len(data); read >= scrubBytesPerSecond/16 {
-				n.scrubbing.Lock()
+				c.fetcher.scrubbing.Lock()
 				idle.For(ctx, time.Duration(read)*time.Second/scrubBytesPerSecond)
-				n.scrubbing.Unlock()
+				c.fetcher.scrubbing.Unlock()
 				read = 0
 			}
 			if !ok {
@@ -122,7 +122,7 @@ func (c *checkpoints) scrubDay(ctx context.Context, contents archive.Contents, s
 		if err := check(hash); err != nil {
 			return nil, err
 		}
-		return n.Blob(ctx, hash)
+		return c.fetcher.Blob(ctx, hash)
 	})
 	if err == nil {
 		err = check(day.Lasting...)

@@ -15,7 +15,7 @@ import (
 
 // deaf is peers that never answer. It counts the calls.
 type deaf struct {
-	Network
+	transport.Network
 	calls *atomic.Int64
 }
 
@@ -36,9 +36,10 @@ func TestArchivedHistoryIsFetchedSoonAfterAStateSync(t *testing.T) {
 		}
 		defer blobs.Close()
 		links := deaf{calls: new(atomic.Int64)}
-		n := &Node{Options: Options{Links: links, Log: slog.New(slog.DiscardHandler)}, Blobs: blobs, coldStorage: newColdStorage(t.TempDir())}
+		n := &Self{Options: Options{Links: links, Log: slog.New(slog.DiscardHandler)}}
+		fetcher := &Fetcher{Self: n, Blobs: blobs, siblings: Alone{}, coldStorage: newColdStorage(t.TempDir())}
 		n.ready.Store(true)
-		c := &checkpoints{node: n, stateSynced: make(chan struct{}, 1)}
+		c := &checkpoints{self: n, fetcher: fetcher, stateSynced: make(chan struct{}, 1)}
 		go c.scrubArchived(t.Context())
 		time.Sleep(time.Hour)
 

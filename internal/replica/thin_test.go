@@ -7,13 +7,13 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"korvane.example/korvane/internal/replica/consensus"
-	"korvane.example/korvane/internal/replica/placement"
 	"korvane.example/korvane/internal/replica/transport"
 	"korvane.example/korvane/protocol"
 )
@@ -68,7 +68,7 @@ func thinLogs(b *testing.B, g protocol.Group, limit func(from, to int) *rate.Lim
 			peers[g.Node(j)] = transport.Peer{Key: [32]byte(public[j]), Address: line(b, ports[j].Addr().String(), limit(i, j), limit(j, i))}
 		}
 		links := must(transport.New(transport.Config{Self: int(g.Node(i)), Peers: peers, Key: keys[i], Listen: ports[i].Addr().String()}))
-		wires := logLinks{&Node{Options: Options{Links: plainLinks{Transport: links}}, ID: g.Node(i), Group: g, registrar: new(registrar)}}
+		wires := logLinks{Self: &Self{Options: Options{Links: links}, ID: g.Node(i), Group: g}, hosting: new(atomic.Bool)}
 		log := must(consensus.Open(consensus.Config{
 			Dir: b.TempDir(), Chain: "thin", Self: i, Validators: public, Key: keys[i], Net: wires, Fatal: func(err error) { b.Error(err) },
 			Admit: func(entry []byte) ([32]byte, bool, bool) { return sha256.Sum256(entry), false, true },
@@ -89,10 +89,6 @@ func thinLogs(b *testing.B, g protocol.Group, limit func(from, to int) *rate.Lim
 	}
 	return logs
 }
-
-type plainLinks struct{ *transport.Transport }
-
-func (plainLinks) Route(placement.Map) {}
 
 // BenchmarkMegabyteEntry times how long it takes, over real links of 8 Mbit/s, until every node has a block with an
 // entry of 1 MB that each was given. The second entry shows what the timeouts have remembered.

@@ -22,10 +22,11 @@ import (
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/replica/config"
-	"korvane.example/korvane/internal/replica/placement"
 	"korvane.example/korvane/internal/replica/transport"
 	authoritynode "korvane.example/korvane/internal/server/authority"
 	"korvane.example/korvane/internal/server/ledgernode"
+	"korvane.example/korvane/internal/server/placement"
+	"korvane.example/korvane/internal/server/shardrouter"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/mutate"
 )
@@ -37,7 +38,7 @@ import (
 // A patient is a node of the cluster that runs in this process, so that the fuzzer sees
 // what its inputs reach, and can speak to it as any peer.
 type patient struct {
-	replica.Network
+	transport.Network
 	handlers [256]func(int, []byte)
 	servers  [256]func(int, []byte) ([]byte, error)
 
@@ -64,7 +65,8 @@ func (p *patient) Serve(topic transport.Topic, serve func(int, []byte) ([]byte, 
 func (c *cluster) admit(t testing.TB, id protocol.NodeID) *patient {
 	check(t, c.Kill(id))
 	settings, log := must(config.Load(c.ConfigPath(id))), slog.New(slog.DiscardHandler)
-	p := &patient{Network: must(replica.Connect(settings, log)), heard: map[transport.Topic][][]byte{}}
+	router := must(shardrouter.Connect(settings, log))
+	p := &patient{Network: router, heard: map[transport.Topic][][]byte{}}
 	ctx, stop := context.WithCancel(context.Background())
 	fatal := func(err error) {
 		if ctx.Err() == nil {
@@ -73,7 +75,9 @@ func (c *cluster) admit(t testing.TB, id protocol.NodeID) *patient {
 	}
 	run := ledgernode.Run
 	if id.Group() == protocol.Council {
-		run = authoritynode.Run
+		run = func(ctx context.Context, options replica.Options) error {
+			return authoritynode.Run(ctx, options, router)
+		}
 	}
 	go func() { fatal(run(ctx, replica.Options{Config: settings, Log: log, Links: p, Fatal: fatal})) }()
 	t.Cleanup(func() {

@@ -18,7 +18,7 @@ const module = "korvane.example/korvane/"
 
 // pure lists the state machines and all that they are made of. Each may import only those before it.
 var pure = strings.Fields(`
-	internal/base/wire internal/base/parallel protocol/edsig protocol internal/core/machine internal/replica/quorum internal/replica/placement
+	internal/base/wire internal/base/parallel protocol/edsig protocol internal/core/machine internal/replica/quorum internal/server/placement
 	internal/core/ledger internal/core/netting internal/core/governance internal/core/intake internal/core/council`)
 
 // harmless lists packages that know nothing of the world outside the process.
@@ -125,8 +125,9 @@ func (s source) uses(pkg string) (names []string) {
 
 func TestImportsGoOneWay(t *testing.T) {
 	var (
-		council = []string{"internal/server/authority", "internal/server/worker", "internal/server/shards", "internal/core/governance", "internal/core/council", "internal/server/feed", "internal/core/intake", "internal/core/netting"}
-		ledger  = []string{"internal/core/ledger", "internal/server/ledgernode"}
+		council  = []string{"internal/server/authority", "internal/server/worker", "internal/server/shards", "internal/core/governance", "internal/core/council", "internal/server/feed", "internal/core/intake", "internal/core/netting"}
+		sharding = []string{"internal/server/placement", "internal/server/shardrouter", "internal/server/logtail"}
+		ledger   = []string{"internal/core/ledger", "internal/server/ledgernode"}
 	)
 	for _, s := range sources(t) {
 		for _, imported := range s.imports {
@@ -136,6 +137,11 @@ func TestImportsGoOneWay(t *testing.T) {
 				why = "only the log knows its engine"
 			case within(s.pkg, "internal/replica", "internal/server/apiserver", "api", "client") && within(imported, slices.Concat(council, ledger)...):
 				why = "what all groups share knows no state machine in particular"
+			case within(s.pkg, "internal/replica", "internal/server/apiserver", "internal/server/ledgernode") && within(imported, sharding...):
+				why = "only an authority's processes know of shards and workers"
+			case within(s.pkg, "internal/server/shards", "internal/server/worker") && imported == "internal/server/authority",
+				within(s.pkg, "internal/server/shards", "internal/server/authority") && imported == "internal/server/worker":
+				why = "a council process and a worker are two programs over package shards"
 			case within(s.pkg, council...) && within(imported, ledger...), within(s.pkg, ledger...) && within(imported, council...):
 				why = "the council and the ledgers have only the protocol in common"
 			case within(imported, tools...) && !within(s.pkg, tools...) && !within(s.pkg, "cmd"):

@@ -8,9 +8,11 @@ import (
 	"strconv"
 	"strings"
 
-	"korvane.example/korvane/internal/replica/placement"
 	"korvane.example/korvane/protocol"
 )
+
+// MaxWorker is the highest number that a worker may have.
+const MaxWorker = 254
 
 // A WorkerID names one process of a node. Worker 0 is the node's own, which at an
 // authority is its council process.
@@ -31,8 +33,8 @@ func (id WorkerID) String() string {
 func ParseWorkerID(name string) (id WorkerID, err error) {
 	if i := strings.LastIndexByte(name, '/'); strings.Count(name, "/") == 2 {
 		id.Worker, err = strconv.Atoi(name[i+1:])
-		if err != nil || id.Worker < 1 || id.Worker > placement.MaxWorker {
-			return id, fmt.Errorf("%q is no worker: number them from 1 to %d", name, placement.MaxWorker)
+		if err != nil || id.Worker < 1 || id.Worker > MaxWorker {
+			return id, fmt.Errorf("%q is no worker: number them from 1 to %d", name, MaxWorker)
 		}
 		name = name[:i]
 	}

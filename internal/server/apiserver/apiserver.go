@@ -22,6 +22,7 @@ import (
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/api/korvane/v1/korvanev1connect"
+	"korvane.example/korvane/internal/base/monitor"
 	"korvane.example/korvane/internal/base/tlspin"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/protocol"
@@ -39,11 +40,27 @@ const (
 // Cycles says which cycles a node has seen closed and committed. It must not wait for a state machine.
 type Cycles func() (closed, settled uint64)
 
+// Staffing counts an authority's workers, and lists those that are silent and the shards for which no process answers.
+type Staffing struct {
+	Workers          uint32
+	Silent, Unserved []uint32
+	// MissingDays is the most archived days that the holder of any shard lacks.
+	MissingDays uint32
+	// StoredCycle is the last cycle that every shard has cut, so that all batches ordered until then are on
+	// this authority's disks. It is 0 while a shard is unserved.
+	StoredCycle uint64
+	// Backlog is that of the live workers together.
+	Backlog monitor.Backlog
+}
+
+// NoWorkers is the staffing of any process but a council process.
+func NoWorkers() Staffing { return Staffing{} }
+
 // API has the node serve its own service and those that register adds, on one port.
 // Every call passes the filters first.
-func API(n *replica.Node, cycles Cycles, register func(*connect.Server), filters ...connect.ServerInterceptor) {
+func API(n *replica.Node, cycles Cycles, staffing func() Staffing, register func(*connect.Server), filters ...connect.ServerInterceptor) {
 	services := connect.NewServer(append(filters, crashOnPanic(n), countCalls(n), withReasons)...)
-	korvanev1connect.RegisterNodeServiceHandler(services, nodeService{node: n, cycles: cycles})
+	korvanev1connect.RegisterNodeServiceHandler(services, nodeService{node: n, cycles: cycles, staffing: staffing})
 	korvanev1connect.RegisterRosterServiceHandler(services, rosterService{net: n.Net()})
 	register(services)
 
@@ -114,17 +131,18 @@ func countCalls(n *replica.Node) connect.ServerInterceptor {
 }
 
 type nodeService struct {
-	node   *replica.Node
-	cycles Cycles
+	node     *replica.Node
+	cycles   Cycles
+	staffing func() Staffing
 }
 
 func (s nodeService) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoResponse, error) {
 	n := s.node
-	height, applied, proposer := n.Progress()
-	readiness, backlog := n.Readiness(), n.Monitor.Intake.Backlog()
+	height, applied, proposer := n.Followers.Progress()
+	readiness, backlog := n.Health.Readiness(), n.Monitor.Intake.Backlog()
 	info := &pb.GetInfoResponse{
 		Node: n.ID.String(), GenesisHash: n.Net().ID[:], Signing: n.Ready(),
-		Ready: readiness == nil, Behind: errors.Is(readiness, replica.ErrBehind), LogEpoch: n.LogEpoch(), MissingArchiveDays: n.MissingDays(),
+		Ready: readiness == nil, Behind: errors.Is(readiness, replica.ErrBehind), LogEpoch: n.Registrar.LogEpoch(), MissingArchiveDays: n.Followers.MissingDays(),
 		Height: height, Applied: applied, Proposer: proposer.String(),
 	}
 	if info.Signing {
@@ -137,24 +155,22 @@ func (s nodeService) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoRe
 	}
 	info.NowMs = n.Now().UnixMilli()
 	info.ClockJumpMs = n.Clock.Jump().Milliseconds()
-	if n.Staffing != nil {
-		staff := n.Staffing()
-		info.Workers = staff.Workers
-		info.SilentWorkers = staff.Silent
-		info.UnservedShards = staff.Unserved
-		info.StoredCycle = staff.StoredCycle
-		backlog = backlog.Join(staff.Backlog)
-	}
+	staff := s.staffing()
+	info.Workers = staff.Workers
+	info.SilentWorkers = staff.Silent
+	info.UnservedShards = staff.Unserved
+	info.StoredCycle = staff.StoredCycle
+	backlog = backlog.Join(staff.Backlog)
 	if n.Group == protocol.Council {
 		info.Intake = &pb.IntakeBacklog{
 			WaitingRows: backlog.Rows, OldestWaitMs: uint64(backlog.OldestWait.Milliseconds()),
 			RefusedMembers: backlog.RefusedMembers, RefusedCalls: backlog.RefusedCalls, OverloadedMs: uint64(backlog.Overloaded.Milliseconds()),
 		}
 	}
-	for _, id := range n.JunkProposers() {
+	for _, id := range n.Proposers.OfJunk() {
 		info.JunkProposers = append(info.JunkProposers, id.String())
 	}
-	for _, id := range n.Hears() {
+	for _, id := range n.Health.Hears() {
 		info.Hears = append(info.Hears, id.String())
 	}
 	return info, nil
@@ -162,7 +178,7 @@ func (s nodeService) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoRe
 
 func (s nodeService) GetEvidence(context.Context, *pb.GetEvidenceRequest) (*pb.GetEvidenceResponse, error) {
 	response := new(pb.GetEvidenceResponse)
-	for _, e := range s.node.Evidence() {
+	for _, e := range s.node.Evidence.List() {
 		evidence := &pb.Evidence{Slot: e.A.Claim.Slot.String(), Proof: e.Append(nil)}
 		for _, equivocator := range s.node.Net().Equivocators(e) {
 			evidence.Liars = append(evidence.Liars, equivocator.String())

@@ -70,7 +70,7 @@ func (h *history) SignTape(ctx context.Context, request *pb.SignTapeRequest) (*p
 		head, reached = t.HeadAt(*request.Frames)
 	}
 	if reached {
-		if share, ok := h.node.Sign(head.SignedHead(h.node.Net(), h.node.Group)); ok {
+		if share, ok := h.node.Attester.Sign(head.SignedHead(h.node.Net(), h.node.Group)); ok {
 			return &pb.SignTapeResponse{Attestation: share.Append(nil)}, nil
 		}
 	}
@@ -87,7 +87,7 @@ func (h *history) ReadTape(ctx context.Context, request *pb.ReadTapeRequest, str
 		return api.Error(protocol.NotReady)
 	}
 	w := bufio.NewWriterSize(auditLogSender{stream: stream}, auditLogMessage)
-	if err := t.Copy(w, request.Frames, func(hash protocol.Hash) ([]byte, error) { return h.node.Blob(ctx, hash) }); err != nil {
+	if err := t.Copy(w, request.Frames, func(hash protocol.Hash) ([]byte, error) { return h.node.Fetcher.Blob(ctx, hash) }); err != nil {
 		return err
 	}
 	return w.Flush()

@@ -99,7 +99,7 @@ func Decide[R Row, M Governed[Out], Out any](ctx context.Context, n *replica.Nod
 		}
 		if len(entry.Items) > 0 {
 			submitted = true
-			_ = n.Submit(entry) // if the pool is full, the next turn tries again
+			_ = n.Orderer.Submit(entry) // if the pool is full, the next turn tries again
 		}
 	}
 	await := func(ctx context.Context) (err error) {

@@ -6,6 +6,7 @@ package authority
 import (
 	"context"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -15,6 +16,7 @@ import (
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/server/apiserver"
+	"korvane.example/korvane/internal/server/shardrouter"
 	"korvane.example/korvane/internal/server/shards"
 	"korvane.example/korvane/protocol"
 )
@@ -23,23 +25,30 @@ type authority struct {
 	node       *replica.Node
 	shards     *shards.Set
 	council    *replica.Follower[*council.Council, []machine.Bulletin]
+	clock      *clock
+	collectors []*collector // by shard
+	receipts   [len(protocol.Groups)]*replica.Inbox
+	held       protocol.Slot // what the log was last held for, so that an attempt holds it only once
 	lookahead  *lookahead
 	scheduler  *scheduler
 	watch      *watch
 	forwarders sync.Map // a *connect.Client for each worker's address
 }
 
-// Run runs the council process until ctx ends or it fails.
-func Run(ctx context.Context, options replica.Options) error {
-	n, err := replica.Open(options)
+// Run runs the council process until ctx ends or it fails. The router must be the one under options.Links.
+func Run(ctx context.Context, options replica.Options, router *shardrouter.Router) error {
+	a := new(authority)
+	n, err := replica.Open(options, a, a)
 	if err != nil {
 		return err
 	}
-	a := &authority{node: n}
+	a.node = n
 	a.shards, err = shards.Open(n, a)
 	if err != nil {
 		return err
 	}
+	a.scheduler = newScheduler(n, a.shards, router)
+	a.serveWorkers()
 	if err := a.convene(); err != nil {
 		return err
 	}
@@ -55,7 +64,7 @@ func (a *authority) serveAPI() error {
 		return err
 	}
 	s := newService(a)
-	apiserver.API(a.node, a.shards.Cycles, func(server *connect.Server) {
+	apiserver.API(a.node, a.shards.Cycles, a.scheduler.staffing, func(server *connect.Server) {
 		korvanev1connect.RegisterClearingServiceHandler(server, s)
 		korvanev1connect.RegisterRouteServiceHandler(server, s)
 		korvanev1connect.RegisterGovernanceServiceHandler(server, newGovernance(a))
@@ -67,74 +76,78 @@ func (a *authority) serveAPI() error {
 	return nil
 }
 
-// Trusted implements [shards.Process]. The council process decides for itself who holds each shard.
-func (*authority) Trusted() bool { return true }
-
-// OrderedElsewhere implements [shards.Process].
-func (a *authority) OrderedElsewhere(batch protocol.Hash) bool {
-	return a.scheduler.takenByWorker(batch)
-}
-
 // convene sets up the council, with its streams to and from the ledgers.
 func (a *authority) convene() (err error) {
 	n := a.node
-	a.scheduler = newScheduler(n, a.shards)
 	n.Links.Serve(replica.TopicTerms, n.ForPeers(a.scheduler.servePeerChunk))
-	n.Links.Serve(replica.TopicOutcomes, n.ForOwn(a.serveOutcomes))
-	collectors := make([]*collector, n.Net().Shards)
-	for shard := range collectors {
-		collectors[shard] = newCollector(a.scheduler, shard)
+	for shard := range n.Net().Shards {
+		a.collectors = append(a.collectors, newCollector(a.scheduler, shard))
 	}
-	a.council, err = replica.Follow(n, "council", func(records machine.Records) *council.Council {
-		return council.New(n.Net(), records)
+	a.council, err = replica.Follow(n, replica.Setup[*council.Council, []machine.Bulletin]{
+		Name:  "council",
+		Build: func(records machine.Records) *council.Council { return council.New(n.Net(), records) },
+		Emit:  a.emit,
+		Work: func(ctx context.Context, c *council.Council) (func() []machine.Bulletin, error) {
+			return a.runJob(ctx, c, a.collectors)
+		},
 	})
 	if err != nil {
 		return err
 	}
-	clock := newClock(n)
-	a.lookahead = newLookahead(n, a.council, clock)
-	a.council.Work = func(ctx context.Context, c *council.Council) (func() []machine.Bulletin, error) {
-		return a.runJob(ctx, c, collectors)
-	}
-	var receipts [len(protocol.Groups)]*replica.Inbox
+	a.clock = newClock(n)
+	a.lookahead = newLookahead(n, a.council, a.clock)
 	for _, ledger := range protocol.Ledgers {
-		n.Publishes(protocol.Instruction, int(ledger), a.council.Records())
-		receipts[ledger] = n.Inbox(protocol.Receipt, ledger, a.council.Records())
+		n.Attester.Publishes(protocol.Instruction, int(ledger), a.council.Records())
+		a.receipts[ledger] = n.Inbox(protocol.Receipt, ledger, a.council.Records())
 	}
 	n.Go(a.handOver)
 	a.watch = newWatch(n, a.council.History())
-	a.scheduler.export()
-	n.Answered = func(row []byte) bool { return council.Answered(a.council.Records(), row) }
-	n.Spent = func(s protocol.Claim) bool {
-		if s.Kind == protocol.BatchStored {
-			closed, _ := a.shards.Cycles()
-			return intake.Lapsed(n.Net(), s.Number, closed) || a.shards.Ordered(int(s.Stream), s.Root)
-		}
-		return clock.spent(s)
-	}
-	var held protocol.Slot // so that an attempt holds the log only once
-	a.council.Emit = func(c *council.Council, instructions []machine.Bulletin, restored bool) {
-		for _, instruction := range instructions {
-			n.Announce(instruction)
-		}
-		if awaited := c.Awaited(); len(awaited) > 0 && awaited[0] != held {
-			held = awaited[0]
-			n.HoldFor(maxHold, awaited...)
-		}
-		clock.observe(c)
-		for _, ledger := range protocol.Ledgers {
-			receipts[ledger].Expect(c.Received(ledger), c.ReceiptLimits(ledger, replica.InboxWindow))
-			receipts[ledger].Taken(c.Received(ledger))
-		}
-		for _, collector := range collectors {
-			collector.want(c.Settled() + 1)
-		}
-		if a.shards.LearnCycles(c.Closed(), c.Settled()) {
-			a.scheduler.announce()
-		}
-		a.watch.observe(c, restored)
-	}
 	return nil
+}
+
+// emit acts on what the council has done in one block.
+func (a *authority) emit(c *council.Council, instructions []machine.Bulletin, restored bool) {
+	for _, instruction := range instructions {
+		a.node.Attester.Announce(instruction)
+	}
+	if awaited := c.Awaited(); len(awaited) > 0 && awaited[0] != a.held {
+		a.held = awaited[0]
+		a.node.HoldFor(maxHold, awaited...)
+	}
+	a.clock.observe(c)
+	for _, ledger := range protocol.Ledgers {
+		a.receipts[ledger].Expect(c.Received(ledger), c.ReceiptLimits(ledger, replica.InboxWindow))
+		a.receipts[ledger].Taken(c.Received(ledger))
+	}
+	for _, collector := range a.collectors {
+		collector.want(c.Settled() + 1)
+	}
+	newlySettled := a.shards.LearnCycles(c.Closed(), c.Settled())
+	if newlySettled {
+		a.scheduler.announce()
+	}
+	a.watch.observe(c, restored)
+}
+
+// Spent implements [replica.Role].
+func (a *authority) Spent(s protocol.Claim) bool {
+	if s.Kind == protocol.BatchStored {
+		closed, _ := a.shards.Cycles()
+		return intake.Lapsed(a.node.Net(), s.Number, closed) || a.shards.Ordered(int(s.Stream), s.Root)
+	}
+	return a.clock.spent(s)
+}
+
+// Answered implements [replica.Role].
+func (a *authority) Answered(row []byte) bool { return council.Answered(a.council.Records(), row) }
+
+// Saw implements [replica.Role].
+func (a *authority) Saw(slot protocol.Slot) { a.watch.Saw(slot, a.node.Now()) }
+
+// Settlement implements [replica.Role].
+func (a *authority) Settlement() (settled uint64, lockedSince time.Time) {
+	overview, _, lockedSince := a.watch.Now()
+	return overview.Settled, lockedSince
 }
 
 // runJob does the council's job, if it has one. The council can be read meanwhile.

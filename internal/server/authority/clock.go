@@ -166,7 +166,7 @@ func (c *clock) run(ctx context.Context) error {
 	for {
 		say, next := c.read()
 		for _, s := range say {
-			c.node.SayToAll(s)
+			c.node.Attester.SayToAll(s)
 		}
 		select {
 		case <-time.After(min(replica.RetryInterval, next.Sub(c.node.Now()))):
@@ -214,7 +214,7 @@ func (c *clock) wantsRenewal(net *protocol.Network, now time.Time) bool {
 	case untilBalanceCheck < margin || sinceCutoff.Abs() < margin:
 		return false
 	}
-	return c.round == c.firstRound || age >= maxRound || c.node.Heard(protocol.RenewalClaim(c.round+1)) > 0
+	return c.round == c.firstRound || age >= maxRound || c.node.Attester.Heard(protocol.RenewalClaim(c.round+1)) > 0
 }
 
 // read returns what there is to say now, and when there will be more.
@@ -257,7 +257,7 @@ func (c *clock) read() (say []protocol.Claim, next time.Time) {
 	if c.held <= due && due < c.closed+maxCutsAhead {
 		c.held = due + 1
 		// If this clock is slow, the cut may have come already.
-		if cut := net.ClockVote(protocol.Cut, c.held, c.round); c.closed < c.held && c.node.Heard(cut) < protocol.Council.Quorum() {
+		if cut := net.ClockVote(protocol.Cut, c.held, c.round); c.closed < c.held && c.node.Attester.Heard(cut) < protocol.Council.Quorum() {
 			c.node.HoldFor(min(next.Sub(now)+minLead, maxHold), cut.Slot)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 
 // With cycles shorter than a hold, each hold would begin before the last had ended.
 func TestNoHoldForACutThatIsNotSaid(t *testing.T) {
-	n := &replica.Node{Options: replica.Options{Config: &config.Node{Network: &protocol.Network{}}}}
+	n := &replica.Node{Self: &replica.Self{Options: replica.Options{Config: &config.Node{Network: &protocol.Network{}}}}}
 	n.Net().CycleMS = 50
 	c := &clock{node: n, took: []time.Duration{time.Second}}
 	start, elapsed := time.Now(), time.Duration(0)

@@ -206,7 +206,7 @@ func (c *collector) run(ctx context.Context) error {
 func (c *collector) caughtUp(awaited time.Time) bool {
 	holder, _ := c.holder(c.shard)
 	batcher, _ := holder.ShardProgress(c.shard)
-	height, _, _ := c.node.Progress()
+	height, _, _ := c.node.Followers.Progress()
 	return batcher.Applied+laggingBlocks >= height && (awaited.IsZero() || time.Since(awaited) < replica.RetryInterval/2)
 }
 
@@ -217,7 +217,7 @@ func (c *collector) fromPeers(ctx context.Context, q shards.ChunkRequest) (chunk
 	q.HashOnly = true
 	hash, ok := c.agreed(ctx, q.Encode())
 	if q.HashOnly = false; ok {
-		c.node.AskAround(transport.WithMaxReply(ctx, q.MaxReply()), protocol.Council, replica.TopicTerms, q.Encode(), replica.RetryInterval, func(reply []byte) bool {
+		c.node.Fetcher.AskAround(transport.WithMaxReply(ctx, q.MaxReply()), protocol.Council, replica.TopicTerms, q.Encode(), replica.RetryInterval, func(reply []byte) bool {
 			if sha256.Sum256(reply) == hash {
 				chunk = reply
 			}

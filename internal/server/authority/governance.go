@@ -48,7 +48,7 @@ func (g *governanceService) CastBallot(ctx context.Context, request *pb.CastBall
 		var done bool
 		_, err := g.lookahead.view(ctx, func(c *council.Lookahead) { done = decided(c) })
 		if err == nil && !done {
-			_ = g.node.Submit(machine.BallotEntry(ballot)) // if the pool is full, the next turn tries again
+			_ = g.node.Orderer.Submit(machine.BallotEntry(ballot)) // if the pool is full, the next turn tries again
 		}
 	}
 	if err := apiserver.Insist(ctx, submit, func(ctx context.Context) error { return g.lookahead.await(ctx, decided) }); err != nil {

@@ -41,7 +41,7 @@ func (l *lookahead) view(ctx context.Context, read func(*council.Lookahead)) (he
 	case <-ctx.Done():
 		return 0, ctx.Err()
 	}
-	end, _, _ := l.node.Progress()
+	end, _, _ := l.node.Followers.Progress()
 	l.council.ViewAt(func(c *council.Council, height uint64) {
 		if l.state == nil || height > l.height {
 			l.state = c.Lookahead()
@@ -91,7 +91,7 @@ func (l *lookahead) seal(ctx context.Context) error {
 			l.clock.enterRound(state.Governance().Round())
 		})
 		if unsealed {
-			l.node.SayToAll(amendment)
+			l.node.Attester.SayToAll(amendment)
 		}
 	}
 	return nil

@@ -19,6 +19,6 @@ func (a *authority) handOver(ctx context.Context) error {
 		}); err != nil {
 			return err
 		}
-		a.node.HandOver(ctx, epoch, transition)
+		a.node.Registrar.HandOver(ctx, epoch, transition)
 	}
 }

@@ -2,16 +2,20 @@ package authority
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/base/monitor"
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/replica"
-	"korvane.example/korvane/internal/replica/placement"
 	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/internal/server/apiserver"
+	"korvane.example/korvane/internal/server/placement"
+	"korvane.example/korvane/internal/server/shardrouter"
 	"korvane.example/korvane/internal/server/shards"
 	"korvane.example/korvane/protocol"
 )
@@ -28,6 +32,7 @@ const (
 type scheduler struct {
 	node   *replica.Node
 	shards *shards.Set
+	router *shardrouter.Router
 	own    atomic.Pointer[placement.Routes] // this authority's routes, for readers that must not wait for mu
 
 	mu        sync.Mutex
@@ -39,11 +44,11 @@ type scheduler struct {
 	taken     [2]map[protocol.Hash]struct{}
 }
 
-func newScheduler(n *replica.Node, set *shards.Set) *scheduler {
-	f := &scheduler{node: n, shards: set, placement: placement.New(n.Net().Shards), news: make(chan struct{})}
+func newScheduler(n *replica.Node, set *shards.Set, router *shardrouter.Router) *scheduler {
+	f := &scheduler{node: n, shards: set, router: router, placement: placement.New(n.Net().Shards), news: make(chan struct{})}
 	f.own.Store(new(placement.Routes))
 	f.taken[0] = map[protocol.Hash]struct{}{}
-	n.Floor, n.Workers = f.floor, f.live
+	f.export()
 	n.Links.Handle(replica.TopicRoutes, n.FromPeers(f.onRoutes))
 	n.Links.Handle(replica.TopicReport, n.FromOwn(func(msg []byte) { _, _ = f.hear(msg) })) // a bad one fails as a call too
 	n.Links.Serve(replica.TopicReport, n.ForOwn(f.brief))
@@ -75,8 +80,8 @@ func (f *scheduler) assign() {
 		}
 	}
 	f.routes[n.ID] = routes
-	height, _, _ := n.Progress()
-	n.Links.Route(f.routes)
+	height, _, _ := n.Followers.Progress()
+	f.router.Route(f.routes)
 	f.shards.Obey(routes, height)
 	f.own.Store(&routes)
 	if changed || now.Sub(f.told) >= routesInterval {
@@ -120,7 +125,7 @@ func (f *scheduler) hear(msg []byte) (placement.Report, error) {
 	if err != nil {
 		return report, err
 	}
-	f.node.Report(report.Evidence...)
+	f.node.Evidence.Report(report.Evidence...)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if len(f.taken[0]) >= rememberedBatches {
@@ -151,9 +156,9 @@ func (f *scheduler) brief(request []byte) ([]byte, error) {
 	f.mu.Lock()
 	briefing := placement.Briefing{Version: f.version, Map: f.routes}
 	f.mu.Unlock()
-	briefing.Height, _, _ = f.node.Progress()
+	briefing.Height, _, _ = f.node.Followers.Progress()
 	briefing.Closed, briefing.Settled = f.shards.Cycles()
-	briefing.Ready = f.node.Readiness() == nil
+	briefing.Ready = f.node.Health.Readiness() == nil
 	return briefing.Append(nil), nil
 }
 
@@ -204,4 +209,43 @@ func (f *scheduler) address(shard int) string {
 	routes := f.own.Load()
 	place, _ := routes.Place(routes.Holder(shard))
 	return place.API
+}
+
+// export shows the state of the authority's workers.
+func (f *scheduler) export() {
+	n := f.node
+	n.Monitor.Gauge("workers", "This authority's workers.", func() float64 { return float64(f.staffing().Workers) })
+	n.Monitor.Gauge("silent_workers", "Those of them that have stopped reporting.", func() float64 { return float64(len(f.staffing().Silent)) })
+	n.Monitor.Gauge("unserved_shards", "Shards for which no process of this authority answers.", func() float64 { return float64(len(f.staffing().Unserved)) })
+}
+
+func (f *scheduler) staffing() (s apiserver.Staffing) {
+	now, served := time.Now(), make([]bool, f.node.Net().Shards)
+	for _, w := range f.workers() {
+		if w.Worker != 0 {
+			s.Workers++
+		}
+		if !w.Live(now) {
+			s.Silent = append(s.Silent, uint32(w.Worker))
+			continue
+		}
+		s.Backlog = s.Backlog.Join(monitor.Backlog(w.Backlog))
+		for shard := range served {
+			batcher, _ := w.ShardProgress(shard)
+			served[shard] = served[shard] || batcher.CaughtUp
+		}
+	}
+	s.StoredCycle = math.MaxUint64
+	for shard := range served {
+		if !served[shard] {
+			s.Unserved = append(s.Unserved, uint32(shard))
+		}
+		var batcher placement.ShardProgress
+		if holder, live := f.holder(shard); live {
+			batcher, _ = holder.ShardProgress(shard)
+		}
+		s.StoredCycle = min(s.StoredCycle, batcher.Closed)
+		s.MissingDays = max(s.MissingDays, batcher.MissingDays)
+	}
+	return s
 }

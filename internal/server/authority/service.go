@@ -109,10 +109,10 @@ func (s *service) prove(ctx context.Context, caller string, instruction protocol
 	}
 	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
 	defer cancel()
-	if !s.node.Attested(instruction) && s.attestationRate(caller).Wait(ctx) != nil {
+	if !s.node.Attester.Attested(instruction) && s.attestationRate(caller).Wait(ctx) != nil {
 		return nil
 	}
-	proof, err := s.node.Prove(ctx, instruction, c.Append(nil))
+	proof, err := s.node.Attester.Prove(ctx, instruction, c.Append(nil))
 	if err != nil {
 		return nil
 	}

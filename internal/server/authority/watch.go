@@ -2,17 +2,13 @@ package authority
 
 import (
 	"context"
-	"math"
 	"path/filepath"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"korvane.example/korvane/internal/base/monitor"
 	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/replica"
-	"korvane.example/korvane/internal/replica/placement"
 	"korvane.example/korvane/internal/server/timeline"
 	"korvane.example/korvane/protocol"
 )
@@ -31,11 +27,6 @@ type watch struct {
 func newWatch(n *replica.Node, records machine.Records) *watch {
 	file, earlier := timeline.OpenFile(filepath.Join(n.Config.DataDir, "timelines"))
 	w := &watch{Recorder: timeline.New(earlier), node: n, records: records, file: file, finished: make(chan uint64, timeline.Kept)}
-	n.Saw = func(slot protocol.Slot) { w.Saw(slot, n.Now()) }
-	n.ExportSettlement(func() (uint64, time.Time) {
-		o, _, since := w.Now()
-		return o.Settled, since
-	})
 	gauge := func(name, help string, read func(council.Overview) int) {
 		n.Monitor.Gauge(name, help, func() float64 {
 			o, _, _ := w.Now()
@@ -81,7 +72,7 @@ func (w *watch) observe(c *council.Council, restored bool) {
 func (w *watch) times(cycle uint64) timeline.Times {
 	fill := func(signers *[]uint32, kind protocol.Kind, ledger protocol.Group, number uint64) {
 		if *signers == nil && number != 0 {
-			*signers = w.node.Signers(protocol.Slot{Kind: kind, Stream: uint16(ledger), Number: number})
+			*signers = w.node.Attester.Signers(protocol.Slot{Kind: kind, Stream: uint16(ledger), Number: number})
 		}
 	}
 	return w.Times(cycle, func(a *timeline.Attempt) {
@@ -140,44 +131,4 @@ func (w *watch) run(ctx context.Context) error {
 				"settled", story.Settled, "carried", story.Carried, "rejected", story.Rejected)
 		}
 	}
-}
-
-// export shows the state of the authority's workers.
-func (f *scheduler) export() {
-	n := f.node
-	n.Staffing = f.staffing
-	n.Monitor.Gauge("workers", "This authority's workers.", func() float64 { return float64(f.staffing().Workers) })
-	n.Monitor.Gauge("silent_workers", "Those of them that have stopped reporting.", func() float64 { return float64(len(f.staffing().Silent)) })
-	n.Monitor.Gauge("unserved_shards", "Shards for which no process of this authority answers.", func() float64 { return float64(len(f.staffing().Unserved)) })
-}
-
-func (f *scheduler) staffing() (s replica.Staffing) {
-	now, served := time.Now(), make([]bool, f.node.Net().Shards)
-	for _, w := range f.workers() {
-		if w.Worker != 0 {
-			s.Workers++
-		}
-		if !w.Live(now) {
-			s.Silent = append(s.Silent, uint32(w.Worker))
-			continue
-		}
-		s.Backlog = s.Backlog.Join(monitor.Backlog(w.Backlog))
-		for shard := range served {
-			batcher, _ := w.ShardProgress(shard)
-			served[shard] = served[shard] || batcher.CaughtUp
-		}
-	}
-	s.StoredCycle = math.MaxUint64
-	for shard := range served {
-		if !served[shard] {
-			s.Unserved = append(s.Unserved, uint32(shard))
-		}
-		var batcher placement.ShardProgress
-		if holder, live := f.holder(shard); live {
-			batcher, _ = holder.ShardProgress(shard)
-		}
-		s.StoredCycle = min(s.StoredCycle, batcher.Closed)
-		s.MissingDays = max(s.MissingDays, batcher.MissingDays)
-	}
-	return s
 }

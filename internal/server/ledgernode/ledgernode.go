@@ -5,6 +5,7 @@ package ledgernode
 
 import (
 	"context"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -17,45 +18,70 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
+// A process is one replica's parts, and its [replica.Role].
+type process struct {
+	node         *replica.Node
+	books        *follower
+	instructions *replica.Inbox
+	timekeeper   *timekeeper
+	progress     progress
+}
+
 // Run runs the replica until ctx ends or it fails.
 func Run(ctx context.Context, options replica.Options) error {
-	n, err := replica.Open(options)
+	p := new(process)
+	n, err := replica.Open(options, p, replica.Alone{})
 	if err != nil {
 		return err
 	}
-	books, err := replica.Follow(n, "ledger", func(records machine.Records) *ledger.Ledger {
-		return ledger.New(n.Config.Network, n.Group, records)
+	p.node = n
+	p.books, err = replica.Follow(n, replica.Setup[*ledger.Ledger, []machine.Bulletin]{
+		Name:  "ledger",
+		Build: func(records machine.Records) *ledger.Ledger { return ledger.New(n.Config.Network, n.Group, records) },
+		Emit:  p.emit,
 	})
 	if err != nil {
 		return err
 	}
-	n.Answered = func(row []byte) bool { return ledger.Answered(books.Records(), row) }
-	n.Publishes(protocol.Receipt, int(n.Group), books.Records())
-	instructions := n.Inbox(protocol.Instruction, n.Group, books.Records())
-	timekeeper, err := newTimekeeper(n, books)
+	n.Attester.Publishes(protocol.Receipt, int(n.Group), p.books.Records())
+	p.instructions = n.Inbox(protocol.Instruction, n.Group, p.books.Records())
+	p.timekeeper, err = newTimekeeper(n, p.books)
 	if err != nil {
 		return err
 	}
-	progress := new(progress)
-	n.ExportSettlement(progress.read)
-	books.Emit = func(l *ledger.Ledger, receipts []machine.Bulletin, _ bool) {
-		for _, receipt := range receipts {
-			n.Announce(receipt)
-		}
-		timekeeper.observe(l)
-		instructions.Taken(l.Taken())
-		progress.observe(l, n.Now())
-		if len(receipts) > 0 && n.Group == protocol.ReserveLedger {
-			n.Log.Debug("held", "cents", l.Held())
-		}
-		l.File()
-	}
 
-	s := newService(n, books)
-	apiserver.API(n, progress.cycles, func(server *connect.Server) {
+	s := newService(n, p.books)
+	apiserver.API(n, p.progress.cycles, apiserver.NoWorkers, func(server *connect.Server) {
 		korvanev1connect.RegisterLedgerServiceHandler(server, s)
-		korvanev1connect.RegisterStatementServiceHandler(server, newStatements(n, books))
-		korvanev1connect.RegisterHistoryServiceHandler(server, apiserver.History(n, func(*uint32) *auditlog.Log { return books.AuditLog() }))
+		korvanev1connect.RegisterStatementServiceHandler(server, newStatements(n, p.books))
+		korvanev1connect.RegisterHistoryServiceHandler(server, apiserver.History(n, func(*uint32) *auditlog.Log { return p.books.AuditLog() }))
 	})
 	return n.Run(ctx)
 }
+
+// emit acts on what the ledger has done in one block.
+func (p *process) emit(l *ledger.Ledger, receipts []machine.Bulletin, _ bool) {
+	n := p.node
+	for _, receipt := range receipts {
+		n.Attester.Announce(receipt)
+	}
+	p.timekeeper.observe(l)
+	p.instructions.Taken(l.Taken())
+	p.progress.observe(l, n.Now())
+	if len(receipts) > 0 && n.Group == protocol.ReserveLedger {
+		n.Log.Debug("held", "cents", l.Held())
+	}
+	l.File()
+}
+
+// Spent implements [replica.Role]. A ledger finds out only by applying a claim.
+func (*process) Spent(protocol.Claim) bool { return false }
+
+// Answered implements [replica.Role].
+func (p *process) Answered(row []byte) bool { return ledger.Answered(p.books.Records(), row) }
+
+// Saw implements [replica.Role]. A ledger keeps no timelines.
+func (*process) Saw(protocol.Slot) {}
+
+// Settlement implements [replica.Role].
+func (p *process) Settlement() (settled uint64, lockedSince time.Time) { return p.progress.read() }

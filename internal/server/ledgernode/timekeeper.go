@@ -136,8 +136,8 @@ func (k *timekeeper) submit(first uint64, heights []uint64) error {
 		}
 		readings.UnixMS = append(readings.UnixMS, ms)
 	}
-	if share, ok := k.node.Sign(readings.Claim()); ok {
-		_ = k.node.Submit(readings.Entry(share)) // If the pool is full, a later turn tries again.
+	if share, ok := k.node.Attester.Sign(readings.Claim()); ok {
+		_ = k.node.Orderer.Submit(readings.Entry(share)) // If the pool is full, a later turn tries again.
 	}
 	return nil
 }

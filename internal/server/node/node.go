@@ -19,6 +19,7 @@ import (
 	"korvane.example/korvane/internal/server/apiserver"
 	"korvane.example/korvane/internal/server/authority"
 	"korvane.example/korvane/internal/server/ledgernode"
+	"korvane.example/korvane/internal/server/shardrouter"
 	"korvane.example/korvane/internal/server/worker"
 	"korvane.example/korvane/protocol"
 )
@@ -94,18 +95,19 @@ func (p Process) Run(ctx context.Context) error {
 	if err := replica.AwaitSeat(ctx, c, log); err != nil {
 		return nil // It was told to stop.
 	}
-	options.Links, err = replica.Connect(c, log)
+	router, err := shardrouter.Connect(c, log)
 	if err != nil {
 		return err
 	}
+	options.Links = router
 	if p.Adjust != nil {
 		p.Adjust(&options)
 	}
 	switch {
 	case c.Worker != 0:
-		return worker.Run(ctx, options)
+		return worker.Run(ctx, options, router)
 	case c.ID.Group() == protocol.Council:
-		return authority.Run(ctx, options)
+		return authority.Run(ctx, options, router)
 	}
 	return ledgernode.Run(ctx, options)
 }

@@ -17,6 +17,7 @@ import (
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/replica/transport"
 	"korvane.example/korvane/internal/server/apiserver"
+	"korvane.example/korvane/internal/server/shardrouter"
 	"korvane.example/korvane/protocol"
 )
 
@@ -77,14 +78,16 @@ type batch struct {
 
 func newBatcher(n *replica.Node, index int) (d *batcher, err error) {
 	d = &batcher{node: n, index: index, wake: make(chan struct{}, 1), storing: make(chan struct{}, maxStoring), sent: map[protocol.Hash]*batch{}}
-	d.shard, err = replica.FollowShard(n, index, fmt.Sprintf("shard-%d", index), func(records machine.Records) *intake.Shard {
-		return intake.NewShard(n.Net(), index, records)
+	d.shard, err = replica.Follow(n, replica.Setup[*intake.Shard, []intake.Answered]{
+		Name:    fmt.Sprintf("shard-%d", index),
+		Build:   func(records machine.Records) *intake.Shard { return intake.NewShard(n.Net(), index, records) },
+		Emit:    d.emit,
+		Context: func(ctx context.Context) context.Context { return shardrouter.About(ctx, index) },
 	})
 	if err != nil {
 		return nil, err
 	}
-	d.shard.Emit = d.emit
-	n.Publishes(protocol.Answers, index, d.shard.Records())
+	n.Attester.Publishes(protocol.Answers, index, d.shard.Records())
 	n.Go(d.run)
 	return d, nil
 }
@@ -195,18 +198,18 @@ func (d *batcher) carry(ctx context.Context, b *batch) error {
 	send := func(to []protocol.NodeID) {
 		for _, id := range to {
 			if id == n.ID {
-				n.Say(claim, id)
+				n.Attester.Say(claim, id)
 			} else {
 				n.Links.Send(int(id), lane, replica.TopicBatch, data)
 			}
 		}
 	}
 	send(n.Peers(protocol.Council))
-	if _, err := n.Blobs.Put(data); err != nil {
+	if _, err := n.Fetcher.Blobs.Put(data); err != nil {
 		return err
 	}
-	n.Say(claim, n.ID)
-	stored, err := n.AwaitQuorum(ctx, claim, resendAfter, send)
+	n.Attester.Say(claim, n.ID)
+	stored, err := n.Attester.AwaitQuorum(ctx, claim, resendAfter, send)
 	if <-d.storing; err != nil {
 		return err
 	}
@@ -214,11 +217,11 @@ func (d *batcher) carry(ctx context.Context, b *batch) error {
 	submit := func() {
 		if stored.Epoch < n.Net().Epoch() {
 			// A batch verifier may have lost its batcher since, and then another must be found.
-			if again, err := n.AwaitQuorum(ctx, claim, replica.RetryInterval, send); err == nil {
+			if again, err := n.Attester.AwaitQuorum(ctx, claim, replica.RetryInterval, send); err == nil {
 				stored = again
 			}
 		}
-		_ = n.Submit(machine.Entry{Attestation: stored}) // if the pool is full, the next turn tries again
+		_ = n.Orderer.Submit(machine.Entry{Attestation: stored}) // if the pool is full, the next turn tries again
 	}
 	err = apiserver.Insist(ctx, submit, func(ctx context.Context) error {
 		select {
@@ -229,7 +232,7 @@ func (d *batcher) carry(ctx context.Context, b *batch) error {
 		}
 	})
 	if err == nil && b.answered.Answers != nil {
-		b.attestation, err = n.Attest(ctx, b.answered.Claim, 2*replica.RetryInterval)
+		b.attestation, err = n.Attester.Attest(ctx, b.answered.Claim, 2*replica.RetryInterval)
 	}
 	return err
 }
@@ -244,7 +247,7 @@ func (d *batcher) emit(shard *intake.Shard, answered []intake.Answered, restored
 	}
 	for _, a := range answered {
 		if d.lease.Load() != nil {
-			d.node.Say(a.Claim, protocol.Council.Node(a.Origin))
+			d.node.Attester.Say(a.Claim, protocol.Council.Node(a.Origin))
 		}
 	}
 	d.mu.Lock()

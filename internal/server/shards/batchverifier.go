@@ -73,7 +73,7 @@ func (w *batchVerifier) receive(data []byte) {
 	defer w.mu.Unlock()
 	if said, again := w.seen[hash]; again {
 		if said != nil {
-			w.node.Say(*said, w.origin)
+			w.node.Attester.Say(*said, w.origin)
 		}
 		return
 	}
@@ -157,7 +157,7 @@ func (w *batchVerifier) vouch(ctx context.Context, a arrival) error {
 	}
 	// The disk works meanwhile. Others may get the batch ordered before we have checked it.
 	var storing sync.WaitGroup
-	store := func() { _, err = n.Blobs.Put(a.data) }
+	store := func() { _, err = n.Fetcher.Blobs.Put(a.data) }
 	checkFirst := w.sentBadRow.Load()
 	if !checkFirst {
 		storing.Go(store)
@@ -179,7 +179,7 @@ func (w *batchVerifier) vouch(ctx context.Context, a arrival) error {
 		return nil
 	}
 	claim := intake.StoredClaim(batch.Shard, batch.Cycle, a.hash)
-	n.Say(claim, w.origin)
+	n.Attester.Say(claim, w.origin)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if _, remembered := w.seen[a.hash]; remembered {

@@ -14,9 +14,9 @@ import (
 	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/core/intake"
-	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/server/apiserver"
 	"korvane.example/korvane/internal/server/feed"
+	"korvane.example/korvane/internal/server/shardrouter"
 	"korvane.example/korvane/protocol"
 )
 
@@ -42,7 +42,7 @@ func (set *Set) OpenFeeds() (rpc.FeedServiceHandler, error) {
 		f, err := feed.Open(feed.Source{
 			Network: d.network, Records: d.shard.History(), Turn: s.turn,
 			Blob: func(ctx context.Context, hash protocol.Hash) ([]byte, error) {
-				return n.Blob(replica.About(ctx, d.index), hash)
+				return n.Fetcher.Blob(shardrouter.About(ctx, d.index), hash)
 			},
 			Outcomes: func(ctx context.Context, cycle uint64) (council.Outcomes, error) {
 				return set.verdicts.outcomes(ctx, cycle, d.index)

@@ -3,7 +3,7 @@ package shards
 import (
 	"context"
 
-	"korvane.example/korvane/internal/replica/placement"
+	"korvane.example/korvane/internal/server/placement"
 	"korvane.example/korvane/protocol"
 )
 
@@ -55,7 +55,7 @@ func (d *batcher) serving() bool {
 }
 
 func (d *batcher) progress() placement.ShardProgress {
-	height, _, _ := d.node.Progress()
+	height, _, _ := d.node.Followers.Progress()
 	applied := d.shard.Applied()
 	switch {
 	case !d.runs.Load():

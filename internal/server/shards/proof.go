@@ -7,7 +7,7 @@ import (
 	pb "korvane.example/korvane/api/korvane/v1"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/internal/core/intake"
-	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/internal/server/shardrouter"
 	"korvane.example/korvane/protocol"
 )
 
@@ -61,7 +61,7 @@ func (s *Service) proveOwnRow(ctx context.Context, d *batcher, request *pb.GetRo
 	if !found {
 		return nil, api.Error(protocol.NotReady) // The council took the cycle from peers, ahead of this shard.
 	}
-	blob, err := s.set.node.Blob(replica.About(ctx, d.index), row.Batch)
+	blob, err := s.set.node.Fetcher.Blob(shardrouter.About(ctx, d.index), row.Batch)
 	if err != nil {
 		return nil, api.Error(protocol.NotReady)
 	}

@@ -9,7 +9,7 @@ import (
 
 	pb "korvane.example/korvane/api/korvane/v1"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
-	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/internal/server/shardrouter"
 )
 
 // relay makes a call about a shard at the worker that holds it. Why is the reason
@@ -85,7 +85,7 @@ func (r routedHistory) ReadTape(ctx context.Context, q *pb.ReadTapeRequest, out 
 	shard := int(*q.Shard)
 	_, why := r.set.batcher(shard)
 	if why == nil {
-		return r.here.ReadTape(replica.About(ctx, shard), q, out)
+		return r.here.ReadTape(shardrouter.About(ctx, shard), q, out)
 	}
 	return r.set.relay(ctx, q.Pass, shard, why, func(ctx context.Context, worker *connect.Client) error {
 		ctx, cancel := context.WithCancel(ctx)

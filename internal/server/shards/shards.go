@@ -13,8 +13,8 @@ import (
 	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/replica"
-	"korvane.example/korvane/internal/replica/placement"
 	"korvane.example/korvane/internal/server/apiserver"
+	"korvane.example/korvane/internal/server/placement"
 	"korvane.example/korvane/protocol"
 )
 

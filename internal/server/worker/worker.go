@@ -4,6 +4,8 @@ package worker
 
 import (
 	"context"
+	"errors"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -13,8 +15,10 @@ import (
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/replica"
-	"korvane.example/korvane/internal/replica/placement"
 	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/internal/server/logtail"
+	"korvane.example/korvane/internal/server/placement"
+	"korvane.example/korvane/internal/server/shardrouter"
 	"korvane.example/korvane/internal/server/shards"
 	"korvane.example/korvane/protocol"
 )
@@ -27,24 +31,31 @@ const (
 )
 
 type worker struct {
+	*logtail.Tail
 	node   *replica.Node
+	router *shardrouter.Router
 	shards *shards.Set
+	// councilReady is what the council process last said of its own readiness.
+	councilReady atomic.Bool
 	// trustedUntil is when the worker's shards may go to another, unless it has reported again.
 	trustedUntil atomic.Pointer[time.Time]
 }
 
-// Run runs the worker until ctx ends or it fails.
-func Run(ctx context.Context, options replica.Options) error {
-	n, err := replica.Open(options)
+// Run runs the worker until ctx ends or it fails. The router must be the one under options.Links.
+func Run(ctx context.Context, options replica.Options, router *shardrouter.Router) error {
+	w := &worker{Tail: logtail.New(options.Config, options.Links), router: router}
+	n, err := replica.OpenMirror(options, w, w)
 	if err != nil {
 		return err
 	}
-	w := &worker{node: n}
+	w.node = n
 	w.shards, err = shards.Open(n, w)
 	if err != nil {
 		return err
 	}
+	n.Go(w.Tail.Run)
 	n.Go(w.report)
+	n.Links.Serve(replica.TopicOwnBlobs, n.ForOwn(n.Fetcher.ServeBlobs))
 	n.Links.Serve(replica.TopicTerms, n.ForOwn(w.shards.ServeChunk))
 	if err := w.serveAPI(); err != nil {
 		return err
@@ -62,7 +73,7 @@ func (w *worker) report(ctx context.Context) error {
 		}
 		asked := time.Now()
 		report.Shards = w.shards.Progress()
-		report.Evidence = n.Evidence()
+		report.Evidence = n.Evidence.List()
 		report.Backlog = placement.Backlog(n.Monitor.Intake.Backlog())
 		report.Ordered = w.shards.DrainOrdered()
 		msg := report.Append(nil)
@@ -81,12 +92,12 @@ func (w *worker) report(ctx context.Context) error {
 			return err
 		}
 		report.Seen = briefing.Version
-		n.FollowReadiness(briefing.Ready)
+		w.councilReady.Store(briefing.Ready)
 		w.shards.LearnCycles(briefing.Closed, briefing.Settled)
 		if !w.Trusted() {
 			w.shards.Doubt(briefing.Height)
 		}
-		n.Links.Route(briefing.Map)
+		w.router.Route(briefing.Map)
 		w.shards.Obey(briefing.Map[n.ID], briefing.Height)
 		w.trustedUntil.Store(new(asked.Add(placement.SilentAfter)))
 	}
@@ -122,3 +133,22 @@ func (*worker) Elsewhere(int) *connect.Client { return nil }
 
 // OrderedElsewhere implements [shards.Process]. A worker hears of no batches but its own shards'.
 func (*worker) OrderedElsewhere(protocol.Hash) bool { return false }
+
+// Readiness implements [replica.Mirror].
+func (w *worker) Readiness() error {
+	if !w.councilReady.Load() {
+		return errors.New("its council process is not ready")
+	}
+	return nil
+}
+
+// AskForBlobs implements [replica.Siblings]. It asks the council process, which asks the other workers.
+func (w *worker) AskForBlobs(ctx context.Context, request []byte, accept func(reply []byte) bool) {
+	shards.AskProcesses(ctx, w.node, []int{0}, request, accept)
+}
+
+// Floor implements [replica.Siblings]. A worker has no log to keep for others.
+func (*worker) Floor() uint64 { return math.MaxUint64 }
+
+// MissingDays implements [replica.Siblings]. A worker answers only for its own shards.
+func (*worker) MissingDays() uint32 { return 0 }

@@ -13,6 +13,7 @@ import (
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/internal/server/shardrouter"
 	"korvane.example/korvane/protocol"
 )
 
@@ -142,7 +143,7 @@ func drain(l *adversary) {
 	if !slices.Contains(l.Shards, 0) {
 		return
 	}
-	ctx := replica.About(context.Background(), 0)
+	ctx := shardrouter.About(context.Background(), 0)
 	l.tasks = append(l.tasks, func() {
 		var data, request, reply []byte
 		for ; data == nil || len(reply) < len(data); time.Sleep(replica.RetryInterval) {

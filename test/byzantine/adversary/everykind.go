@@ -13,6 +13,7 @@ import (
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/internal/server/shardrouter"
 	"korvane.example/korvane/protocol"
 )
 
@@ -133,7 +134,7 @@ func (l *adversary) attack(name string, pause time.Duration, perRound int, chang
 			}
 		}
 		l.told(name + "-begun")
-		ctx, cancel := context.WithTimeout(replica.About(context.Background(), 0), attackTime)
+		ctx, cancel := context.WithTimeout(shardrouter.About(context.Background(), 0), attackTime)
 		defer cancel()
 		var attackers sync.WaitGroup
 		for k, samples := range c.all() {

@@ -19,6 +19,7 @@ import (
 	"korvane.example/korvane/internal/replica/consensus"
 	"korvane.example/korvane/internal/replica/transport"
 	"korvane.example/korvane/internal/server/authority"
+	"korvane.example/korvane/internal/server/shardrouter"
 	"korvane.example/korvane/protocol"
 )
 
@@ -274,9 +275,10 @@ func flood(l *adversary) {
 func runAsTwins(l *adversary) {
 	c := *l.Node
 	c.DataDir, c.PeerListen, c.APIListen = filepath.Join(c.DataDir, "twin"), "127.0.0.1:0", "127.0.0.1:0"
-	second := &twin{Network: must(replica.Connect(&c, l.log)), first: l, started: make(chan struct{})}
+	router := must(shardrouter.Connect(&c, l.log))
+	second := &twin{Network: router, first: l, started: make(chan struct{})}
 	options := replica.Options{Config: &c, Log: l.log.With("twin", 2), Links: second, Fatal: l.options.Fatal}
-	l.tasks = append(l.tasks, func() { must(0, authority.Run(context.Background(), options)) })
+	l.tasks = append(l.tasks, func() { must(0, authority.Run(context.Background(), options, router)) })
 
 	l.sending = append(l.sending, func(m message) []message {
 		if second.compare(m); ballot(m) && m.peer > sharedPeer {
@@ -304,7 +306,7 @@ func ballot(m message) bool { return fieldsOf(m, kindProposal) != nil || fieldsO
 
 // A twin sends on links of its own. Peers dial only the first, which passes on what they say.
 type twin struct {
-	replica.Network
+	transport.Network
 	first    *adversary
 	handlers [256]func(int, []byte)
 	started  chan struct{}

@@ -110,7 +110,7 @@ func (m message) with(body []byte) message {
 
 // An adversary stands between a node and its links.
 type adversary struct {
-	replica.Network // the real links
+	transport.Network // the real links
 	*config.Node
 	net     *protocol.Network
 	group   protocol.Group

@@ -11,6 +11,7 @@ import (
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/internal/server/shardrouter"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/mutate"
 )
@@ -102,7 +103,7 @@ func sendNoise(l *adversary) {
 				go func() {
 					ctx, cancel := context.WithTimeout(context.Background(), 100*time.Millisecond)
 					defer cancel()
-					_, _ = l.Call(replica.About(ctx, 0), to, topic, body) // only the peer's survival matters
+					_, _ = l.Call(shardrouter.About(ctx, 0), to, topic, body) // only the peer's survival matters
 				}()
 				l.told("noise")
 			}

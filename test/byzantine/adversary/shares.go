@@ -7,8 +7,8 @@ import (
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/internal/replica"
-	"korvane.example/korvane/internal/replica/placement"
 	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/internal/server/placement"
 	"korvane.example/korvane/protocol"
 )
 

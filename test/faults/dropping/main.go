@@ -56,7 +56,7 @@ func main() {
 }
 
 type dropping struct {
-	replica.Network
+	transport.Network
 	file string
 
 	debiting sync.Map // the numbers of the instructions that ask for something to be locked

@@ -1,27 +1,23 @@
-package replica
+// Package shardrouter sends what concerns one shard to whichever process of an authority holds that shard.
+// The code above it names only the authority.
+package shardrouter
 
 import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/replica/config"
-	"korvane.example/korvane/internal/replica/placement"
 	"korvane.example/korvane/internal/replica/transport"
+	"korvane.example/korvane/internal/server/placement"
 	"korvane.example/korvane/protocol"
 )
-
-// Network is the transport as a node uses it. What concerns one shard is sent to an authority like
-// anything else, and goes to whichever of its processes holds that shard.
-type Network interface {
-	transport.Network
-	// Route says where the shards now are, and links to the processes that this one must reach.
-	Route(placement.Map)
-}
 
 type shardKey struct{}
 
@@ -34,23 +30,24 @@ func About(ctx context.Context, shard int) context.Context {
 // subject reads which shard a message concerns, if any.
 func subject(topic transport.Topic, msg []byte) (shard int, ok bool) {
 	switch topic {
-	case TopicShare:
+	case replica.TopicShare:
 		msg = machine.SlotOnward(msg)
 		fallthrough
-	case TopicWant:
+	case replica.TopicWant:
 		if len(msg) == 0 || !protocol.Kind(msg[0]).OfShard() {
 			return 0, false
 		}
 		msg = msg[1:]
 		fallthrough
-	case TopicBatch:
+	case replica.TopicBatch:
 		number, _ := binary.Uvarint(msg)
 		return int(number % protocol.MaxShards), true
 	}
 	return 0, false
 }
 
-type shardRouter struct {
+// A Router is the transport, with knowledge of where the shards are.
+type Router struct {
 	transport.Network
 	config *config.Node
 	routes atomic.Pointer[placement.Map]
@@ -59,13 +56,28 @@ type shardRouter struct {
 	linked map[int]transport.Peer // what Route has linked
 }
 
-func newShardRouter(links transport.Network, c *config.Node) *shardRouter {
-	s := &shardRouter{Network: links, config: c}
+// Connect returns the links that a node's configuration describes.
+func Connect(c *config.Node, log *slog.Logger) (*Router, error) {
+	peers := make([]transport.Peer, protocol.Nodes)
+	for id := range peers {
+		peers[id] = transport.Peer{Key: c.Network.Node(protocol.NodeID(id)).LinkKey, Address: c.Dials(protocol.NodeID(id))}
+		if c.Worker != 0 && id != int(c.ID) {
+			peers[id].Address = "" // Its council process says whom else it needs.
+		}
+	}
+	peers[c.ID].Key = c.Keys.Info("", "").LinkKey // It may be retired, and still have blocks to decide.
+	links, err := transport.New(transport.Config{
+		Self: int(c.ID), Worker: c.Worker, Peers: peers, Key: c.Keys.Link, Listen: c.PeerListen, Genesis: c.Network.ID, Log: log,
+	})
+	if err != nil {
+		return nil, err
+	}
+	s := &Router{Network: links, config: c}
 	s.routes.Store(new(placement.Map))
-	return s
+	return s, nil
 }
 
-func (s *shardRouter) holder(to, shard int) int {
+func (s *Router) holder(to, shard int) int {
 	if to < 0 || to >= protocol.Authorities || to == int(s.config.ID) {
 		return to
 	}
@@ -73,7 +85,7 @@ func (s *shardRouter) holder(to, shard int) int {
 }
 
 // Send implements transport.Network.
-func (s *shardRouter) Send(to int, lane transport.Lane, topic transport.Topic, msg []byte) {
+func (s *Router) Send(to int, lane transport.Lane, topic transport.Topic, msg []byte) {
 	if shard, ok := subject(topic, msg); ok {
 		to = s.holder(to, shard)
 	}
@@ -81,7 +93,7 @@ func (s *shardRouter) Send(to int, lane transport.Lane, topic transport.Topic, m
 }
 
 // Call implements transport.Network.
-func (s *shardRouter) Call(ctx context.Context, to int, topic transport.Topic, request []byte) ([]byte, error) {
+func (s *Router) Call(ctx context.Context, to int, topic transport.Topic, request []byte) ([]byte, error) {
 	if shard, ok := ctx.Value(shardKey{}).(int); ok {
 		to = s.holder(to, shard)
 	}
@@ -89,7 +101,7 @@ func (s *shardRouter) Call(ctx context.Context, to int, topic transport.Topic, r
 }
 
 // Alive implements transport.Network. To a worker, another authority is alive if any of its processes is.
-func (s *shardRouter) Alive(peer int) bool {
+func (s *Router) Alive(peer int) bool {
 	if s.Network.Alive(peer) {
 		return true
 	}
@@ -97,8 +109,8 @@ func (s *shardRouter) Alive(peer int) bool {
 		slices.ContainsFunc(s.routes.Load()[peer].Places, func(p placement.Place) bool { return s.Network.Alive(transport.At(peer, p.Worker)) })
 }
 
-// Route implements Network.
-func (s *shardRouter) Route(routes placement.Map) {
+// Route says where the shards now are, and links to the processes that this one must reach.
+func (s *Router) Route(routes placement.Map) {
 	c, wanted := s.config, map[int]transport.Peer{}
 	own := routes[c.ID]
 	for i, theirs := range routes {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/protocol"
 )
 
@@ -135,4 +136,10 @@ func FuzzRoutes(f *testing.F) {
 			t.Error("two peers had the log pruned")
 		}
 	})
+}
+
+func TestEveryWorkerThatCanBeConfiguredCanBePlaced(t *testing.T) {
+	if MaxWorker != config.MaxWorker {
+		t.Errorf("workers are placed up to number %d, and configured up to %d", MaxWorker, config.MaxWorker)
+	}
 }

@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"errors"
+	"os"
+	"slices"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/protocol"
+)
+
+// Followers is all the state machines that one process runs. It offers their checkpoints, and prunes the log behind them.
+type Followers struct {
+	*Self
+	orderer  *Orderer
+	siblings Siblings
+	byName   map[string]*checkpoints // fixed before the node runs
+}
+
+func newFollowers(self *Self, orderer *Orderer, siblings Siblings) *Followers {
+	all := &Followers{Self: self, orderer: orderer, siblings: siblings, byName: map[string]*checkpoints{}}
+	self.Links.Serve(TopicOffers, self.ForPeers(all.serveOffers))
+	self.Links.Serve(TopicCheckpoint, self.ForPeers(all.serveCheckpoint))
+	return all
+}
+
+// Progress returns the height of the log, how much of it every state machine has applied, and who
+// proposes next.
+func (all *Followers) Progress() (height, applied uint64, proposer protocol.NodeID) {
+	status := all.orderer.log.Status()
+	applied = status.Height
+	for _, f := range all.byName {
+		if !f.resting.Load() {
+			applied = min(applied, f.applied.Load())
+		}
+	}
+	return status.Height, applied, all.Group.Node(status.Proposer)
+}
+
+// prune keeps the log since every state machine's oldest checkpoint, so that any checkpoint on offer
+// can be used, here or by a peer.
+func (all *Followers) prune() {
+	below := all.siblings.Floor()
+	for _, f := range all.byName {
+		if !f.resting.Load() {
+			below = min(below, f.Floor())
+		}
+	}
+	if below > 0 {
+		all.orderer.log.Prune(below)
+	}
+}
+
+// MissingDays returns the most archived days that any running state machine of this node lacks.
+// It counts the siblings' as well.
+func (all *Followers) MissingDays() (missing uint32) {
+	for _, f := range all.byName {
+		if !f.resting.Load() {
+			missing = max(missing, f.MissingDays())
+		}
+	}
+	return max(missing, all.siblings.MissingDays())
+}
+
+var errNoSuchStateMachine = errors.New("there is no such state machine")
+
+func (all *Followers) serveOffers(name []byte) ([]byte, error) {
+	c := all.byName[string(name)]
+	if c == nil {
+		return nil, errNoSuchStateMachine
+	}
+	return wire.AppendList(nil, c.offered(), offer.append), nil
+}
+
+// serveCheckpoint gives a checkpoint's manifest as part 0, and then its chunks.
+func (all *Followers) serveCheckpoint(request []byte) ([]byte, error) {
+	r := wire.NewReader(request)
+	c, height, part := all.byName[r.Text()], r.Uint(), int64(r.Uint32())
+	if r.Done() != nil || c == nil {
+		return nil, errNoSuchStateMachine
+	}
+	offers := c.offered()
+	i := slices.IndexFunc(offers, func(o offer) bool { return o.height == height })
+	manifest, ok := c.manifests.Load(height)
+	if i < 0 || !ok {
+		return nil, errNoCheckpoint
+	}
+	if part == 0 {
+		return manifest.([]byte), nil
+	}
+	start := (part - 1) * protocol.ChunkSize
+	size := min(protocol.ChunkSize, int64(offers[i].size)-start)
+	if size <= 0 {
+		return nil, errNoSuchChunk
+	}
+	file, err := os.Open(c.path(height))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	chunk := make([]byte, size)
+	_, err = file.ReadAt(chunk, start)
+	return chunk, err
+}

@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/replica/consensus"
+	"korvane.example/korvane/protocol"
+)
+
+// A Log is a group's log, as any process of a node can use it. [consensus.Log] describes the methods.
+type Log interface {
+	Read(ctx context.Context, height uint64) (consensus.Block, error)
+	Height() uint64
+	Status() consensus.Status
+	CaughtUp(ctx context.Context) (uint64, error)
+	Submit(entry []byte, forward bool) error
+}
+
+// An ownLog adds what only the process that votes can do.
+type ownLog interface {
+	Log
+	StartVoting()
+	Resubmit(entry []byte) error
+	Requeue(key [32]byte)
+	Hold(held bool)
+	Prune(below uint64)
+	Refetch()
+}
+
+// A mirroredLog leaves all that to its source. Whoever submitted an entry that was passed over submits it again.
+type mirroredLog struct{ Log }
+
+func (m mirroredLog) Resubmit(entry []byte) error { return m.Submit(entry, true) }
+
+func (mirroredLog) Requeue([32]byte) {}
+func (mirroredLog) StartVoting()     {}
+func (mirroredLog) Hold(bool)        {}
+func (mirroredLog) Prune(uint64)     {}
+func (mirroredLog) Refetch()         {}
+
+// An Orderer gives entries to the log, and keeps the log free for those that a cycle waits for.
+type Orderer struct {
+	log    ownLog
+	logger *slog.Logger
+	hold   hold
+}
+
+// Log returns the log.
+func (o *Orderer) Log() Log { return o.log }
+
+// Submit asks the log to order an entry that only this node has. It may be lost, or ordered twice:
+// submit again until the state machine shows its effect.
+func (o *Orderer) Submit(e machine.Entry) error { return o.log.Submit(e.Encode(), true) }
+
+// submitCommon is Submit for an entry that each peer puts together for itself.
+func (o *Orderer) submitCommon(e machine.Entry) {
+	if err := o.log.Submit(e.Encode(), false); err != nil {
+		o.logger.Debug("the log did not take an entry", "slot", e.Claim.Slot, "err", err)
+	}
+	o.arrived(e.Claim.Slot)
+}
+
+// A log orders one block at a time, and under load it is always in the middle of
+// one. An entry that a cycle waits for would wait for that block first. A hold
+// keeps the log free when such entries are about to come; all else rides with them.
+type hold struct {
+	mu      sync.Mutex
+	awaited []protocol.Slot
+	limit   *time.Timer
+}
+
+// holdFor replaces the hold. Attested says which of the slots have come already.
+func (o *Orderer) holdFor(limit time.Duration, slots []protocol.Slot, attested func(protocol.Slot) bool) {
+	h := &o.hold
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.awaited = slices.DeleteFunc(slices.Clone(slots), attested)
+	o.log.Hold(len(h.awaited) > 0)
+	if h.limit != nil {
+		h.limit.Stop()
+	}
+	h.limit = time.AfterFunc(limit, func() { o.arrived(slots...) })
+}
+
+// arrived ends the hold, if nothing else is awaited.
+func (o *Orderer) arrived(slots ...protocol.Slot) {
+	h := &o.hold
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(h.awaited) == 0 {
+		return
+	}
+	h.awaited = slices.DeleteFunc(h.awaited, func(slot protocol.Slot) bool { return slices.Contains(slots, slot) })
+	if len(h.awaited) == 0 {
+		o.log.Hold(false)
+	}
+}

@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"korvane.example/korvane/protocol"
+)
+
+// A Role is what a node needs to know of the state machines that it runs. No method may wait for one of them.
+type Role interface {
+	// Spent reports whether a claim that no inbox gathers has already had its effect.
+	Spent(protocol.Claim) bool
+	// Answered reports whether an encoded ledger transaction or request has its answer.
+	Answered(row []byte) bool
+	// Saw is told when a cut is ordered, and when a receipt has its quorum.
+	Saw(protocol.Slot)
+	// Settlement returns the last cycle that is committed here, and the time since which
+	// something has been locked for a cycle, which is zero if nothing is.
+	Settlement() (settled uint64, lockedSince time.Time)
+}
+
+// noRole is the role of a node with a mirror, which vets no entries and settles no cycles.
+type noRole struct{}
+
+func (noRole) Spent(protocol.Claim) bool       { return false }
+func (noRole) Answered([]byte) bool            { return false }
+func (noRole) Saw(protocol.Slot)               {}
+func (noRole) Settlement() (uint64, time.Time) { return 0, time.Time{} }
+
+// Siblings are the other processes that run state machines behind this node's log.
+type Siblings interface {
+	// Floor returns the first block that they still need.
+	Floor() uint64
+	// MissingDays returns the most archived days that any of their state machines lacks.
+	MissingDays() uint32
+	// AskForBlobs gives them a request that [Fetcher.ServeBlobs] can answer, until accept likes a reply.
+	AskForBlobs(ctx context.Context, request []byte, accept func(reply []byte) bool)
+}
+
+// Alone is the Siblings of a node that is one process.
+type Alone struct{}
+
+// Floor implements [Siblings].
+func (Alone) Floor() uint64 { return math.MaxUint64 }
+
+// MissingDays implements [Siblings].
+func (Alone) MissingDays() uint32 { return 0 }
+
+// AskForBlobs implements [Siblings].
+func (Alone) AskForBlobs(context.Context, []byte, func([]byte) bool) {}
+
+// A Mirror is a view of the log of another process of the same node, which is its source.
+type Mirror interface {
+	Log
+	// Head asks the source how far its log has come. It fails while the source is catching up.
+	Head(ctx context.Context) (uint64, error)
+	// Current reports whether the source has lately said that it may sign.
+	Current() bool
+	// Readiness returns an error unless the source is ready in the sense of [Health.Readiness].
+	Readiness() error
+}
