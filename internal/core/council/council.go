@@ -1,7 +1,7 @@
 // Package council is the pure state machine of the seven authorities. It closes
 // cycles, nets them, instructs both ledgers, and decides each verdict.
 //
-// These hold after every block:
+// These hold after every block, and invariants.go asserts them:
 //
 //   - At most one attempt is undecided, and it belongs to the oldest cycle
 //     without a commit. Cycles therefore lock and settle in order.
@@ -13,6 +13,7 @@
 // the log alone, so approving a proposal takes no further round of ordering:
 // five signatures on the instruction are five approvals of its digest.
 // The council neither waits nor starts goroutines: it hands netting to its caller as a [Job].
+// Netting and hashing use several cores through parallel.Each, which leaves nothing running.
 package council
 
 import (
@@ -168,6 +169,7 @@ func (c *Council) finishBlock() (instructions []machine.Bulletin) {
 			instructions = append(instructions, instruction)
 		}
 	}
+	c.assertAfterBlock()
 	return instructions
 }
 

@@ -266,6 +266,7 @@ func (c *Council) startOver(cause Cause) {
 
 // decide issues the one certificate of the undecided attempt.
 func (c *Council) decide(verdict protocol.Verdict, cause Cause) {
+	c.settling.assertMayDecide(verdict)
 	attempt := c.settling.undecided()
 	attempt.Verdict = verdict
 	attempt.Cause = cause
@@ -281,6 +282,7 @@ func (c *Council) decide(verdict protocol.Verdict, cause Cause) {
 func (c *Council) decideOutcomes() {
 	d := c.due()
 	end := d.decideOutcomes(c.settling.fit.Excluded, uint64(c.rules.CarryCycles), c.settling.rootCauses(c.rules))
+	end.summary.assertAccountsFor(d.count + len(d.struck))
 	c.settling.cycleOutcomes = &end
 }
 

@@ -91,6 +91,7 @@ func (l *Ledger) Pending() protocol.Hash {
 // Apply implements machine.StateMachine. It returns a receipt for each instruction taken.
 func (l *Ledger) Apply(height uint64, entries []machine.Entry) (receipts []machine.Bulletin) {
 	l.File()
+	pendingBefore := l.pending
 	l.begin(height)
 	transactions := l.transactionRows()
 	for _, e := range entries {
@@ -101,11 +102,13 @@ func (l *Ledger) Apply(height uint64, entries []machine.Entry) (receipts []machi
 		} else if steps, ok := l.read(e); ok {
 			machine.Take(l.records, e.Attestation)
 			receipts = append(receipts, l.carryOut(steps))
+			assert(l.taken == e.Claim.Number, "instructions are taken in the order of their numbers")
 		} else {
 			e.Ignore()
 		}
 	}
 	l.past.end()
+	l.assertAfterBlock(pendingBefore, len(receipts))
 	return receipts
 }
 
@@ -294,6 +297,7 @@ func (l *Ledger) obey(c protocol.Certificate) protocol.Outcome {
 }
 
 func (l *Ledger) settle(p *pending, c protocol.Certificate) {
+	l.assertMaySettle(p, c)
 	l.hold(nil)
 	if c.Verdict == protocol.Commit {
 		l.File()

@@ -108,7 +108,7 @@ func (l *Ledger) obstacle(kind protocol.TransactionKind, payer protocol.Member, 
 	drawn := map[protocol.Account]int64{}
 	for _, p := range postings {
 		source := p.Account
-		room := int64(0)
+		var room int64
 		reason := protocol.Shortfall
 		if kind != protocol.Burn {
 			source = protocol.AccountOf(payer, source.Asset())

@@ -26,6 +26,7 @@ var planted = []bug{
 		{"log.go", "\tif !l.healed && l.chance(15) {", "\tl.signEarly(block, voters)\n\tif !l.healed && l.chance(15) {"},
 	}},
 	{"a lock with a timer", lockHolds, []edit{
+		plant.WithoutAssertions("../../core/ledger"),
 		{"../../core/ledger/ledger.go", "\tl.begin(height)\n", `	l.begin(height)
 			if p := l.pending; p != nil && len(l.past.blocks) > 0 && height > l.past.blocks[len(l.past.blocks)-1].version+1 {
 				l.settle(p, protocol.Certificate{Digest: p.digest, Verdict: protocol.Abort})
@@ -33,6 +34,7 @@ var planted = []bug{
 		`},
 	}},
 	{"commit on one receipt", oneCertificate, []edit{
+		plant.WithoutAssertions("../../core/council"),
 		{"../../core/council/cycle.go", "case bonds == 0 || cash == 0:", "case bonds == 0 && cash == 0:"},
 		{"../../core/council/cycle.go", "bonds != protocol.Locked || cash != protocol.Locked", "bonds != protocol.Locked && cash != protocol.Locked"},
 	}},
@@ -40,6 +42,7 @@ var planted = []bug{
 		{"../../core/council/cycle.go", "cover = d.book.Outflows()", "cover = nil"},
 	}},
 	{"instructions out of order", cycleOrder, []edit{
+		plant.WithoutAssertions("../../core/ledger"),
 		{"../../core/ledger/ledger.go", "e.Claim.Number != l.taken+1", "e.Claim.Number <= l.taken"},
 		{"../../core/ledger/ledger.go", "s.Number == l.taken+earlier+1", "s.Number > l.taken"},
 	}},

@@ -31,6 +31,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 			{"../../core/council/cycle.go", "c.carried = end.carried", "c.carried = carried{}"},
 		},
 		"is committed, though a ledger had not locked it": {
+			plant.WithoutAssertions("../../core/council"),
 			{"../../core/council/cycle.go", "case bonds == 0 || cash == 0:", "case bonds == 0 && cash == 0:"},
 			{"../../core/council/cycle.go", "bonds != protocol.Locked || cash != protocol.Locked", "bonds != protocol.Locked && cash != protocol.Locked"},
 		},

@@ -13,6 +13,12 @@ import (
 // An Edit is a file, some text that is in it once, and the text to put in its place.
 type Edit = [3]string
 
+// WithoutAssertions is the edit that turns off the assertions of the package in a folder.
+// An assertion would stop some bugs before the check that is being tested could see them.
+func WithoutAssertions(folder string) Edit {
+	return Edit{filepath.Join(folder, "invariants.go"), "if !holds {", "if false {"}
+}
+
 // Overlay writes the edited files, and returns a list of them and of the added ones for
 // the go command's -overlay flag. The source is left alone.
 func Overlay(t *testing.T, edits []Edit, added map[string]string) string {
