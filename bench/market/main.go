@@ -49,7 +49,7 @@ func makeWorkload(args []string) error {
 	from := flags.Float64("from", 0, "rows a second at the start of the ramp that follows")
 	to := flags.Float64("to", 0, "rows a second at its end")
 	seconds := flags.Float64("seconds", 0, "its length")
-	flags.Parse(args)
+	_ = flags.Parse(args) // It exits on an error.
 	w, err := generate.Workload(o)
 	if err != nil {
 		return err

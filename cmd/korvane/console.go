@@ -128,7 +128,7 @@ func readPassword(cmd *cobra.Command) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	defer term.Restore(stdin, before)
+	defer term.Restore(stdin, before) //nolint:errcheck // Nothing more can be done for the terminal.
 	terminal := term.NewTerminal(struct {
 		io.Reader
 		io.Writer

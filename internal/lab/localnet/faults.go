@@ -183,7 +183,7 @@ func backUpAll(processes []*node) error {
 			if err := p.freeze(true); err != nil {
 				return err
 			}
-			defer p.freeze(p.paused.Load())
+			defer p.freeze(p.paused.Load())    //nolint:errcheck // It fails only if the process has ended.
 			for p.alive() && !stopped(p.Pid) { // A thread first finishes the write that it is in.
 				time.Sleep(time.Millisecond)
 			}

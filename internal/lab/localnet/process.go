@@ -186,7 +186,7 @@ func (n *node) supervise(cmd *exec.Cmd, logStart int64, mayFail bool, started ch
 	p, began := &process{Process: cmd.Process, done: make(chan struct{})}, time.Now()
 	n.process.Store(p)
 	started <- nil
-	cmd.Wait()
+	_ = cmd.Wait() // ProcessState says how it ended.
 	state, c := cmd.ProcessState, n.cluster
 
 	// A node may have failed just before it was told to end, and that still counts.
@@ -249,7 +249,7 @@ func (n *node) kill() {
 	n.usage() // The peak cannot be read afterwards.
 	if p := n.process.Swap(nil); p != nil {
 		p.told.Store(true)
-		p.Kill()
+		_ = p.Kill() // It may have ended already.
 		<-p.done
 	}
 }
@@ -260,8 +260,8 @@ func (n *node) shutDown() {
 	if p := n.process.Load(); p.alive() {
 		n.usage()
 		p.told.Store(true)
-		p.Signal(syscall.SIGTERM)
-		p.Signal(syscall.SIGCONT)
+		_ = p.Signal(syscall.SIGTERM) // It may have ended already.
+		_ = p.Signal(syscall.SIGCONT)
 		select {
 		case <-p.done:
 		case <-time.After(shutdownWait):

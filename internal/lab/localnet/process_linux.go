@@ -44,6 +44,6 @@ func measure(pid int) (cpu time.Duration, peak int64) {
 	}
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
 	_, rest, _ := strings.Cut(string(status), "VmHWM:")
-	fmt.Sscan(rest, &peak)
+	_, _ = fmt.Sscan(rest, &peak) // A process that has ended has no figure.
 	return cpu, peak << 10
 }

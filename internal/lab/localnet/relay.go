@@ -118,7 +118,7 @@ func (r *relay) carry(ctx context.Context, near net.Conn, endAttempt func()) {
 			case <-ctx.Done():
 			}
 		}()
-		io.Copy(io.Discard, near)
+		_, _ = io.Copy(io.Discard, near)
 		return
 	}
 	far, err := new(net.Dialer).DialContext(ctx, "tcp", r.target())

@@ -249,7 +249,7 @@ func (r *replay) warmUp(ctx context.Context) error {
 	return s.run(ctx, nil, func(ctx context.Context) error {
 		return inParallel(ctx, s.total, 1, askers, func(ctx context.Context, i, _ int) error {
 			if i < protocol.Nodes {
-				r.info(ctx, protocol.NodeID(i)) // A running cluster may have some nodes down.
+				_, _ = r.info(ctx, protocol.NodeID(i)) // A running cluster may have some nodes down.
 				return nil
 			}
 			_, err := r.submitter(i).Cycle(ctx, 1)

@@ -65,7 +65,7 @@ func (r *replay) awaitSettlement(ctx context.Context) error {
 			if lull := r.Network.Cutoff(number).Add(-quietBeforeCutoff); time.Until(lull) > 0 {
 				// What fails here is asked again at the end.
 				brief, cancel := context.WithDeadline(ctx, lull)
-				r.askUnknown(brief, new(step))
+				_ = r.askUnknown(brief, new(step))
 				cancel()
 			}
 			if err := await(number); err != nil {

@@ -292,7 +292,7 @@ func (r *replay) playAndCollect(ctx, playing context.Context, fail context.Cance
 	if wait := time.Until(r.clock.at(0)); r.Progress != nil && wait > progress.LineEvery {
 		fmt.Fprintf(r.Progress, "Time 0 is the cut-off at %s, in %.0f s\n", r.clock.at(0).Format(time.TimeOnly), wait.Seconds())
 	}
-	r.clock.waitFor(playing, 0) // If this ends early, so does the play.
+	_ = r.clock.waitFor(playing, 0) // If this ends early, so does the play.
 	var attached *feeds
 	var feedFigures *FeedFigures
 	if r.Feeds && r.first() {

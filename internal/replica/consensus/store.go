@@ -342,6 +342,6 @@ func (s *store) truncate(height uint64) error {
 }
 
 func (s *store) close() error {
-	<-s.spare
+	<-s.spare //nolint:errcheck // The spare segment will not be used.
 	return s.closeTail()
 }

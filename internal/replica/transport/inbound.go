@@ -274,7 +274,7 @@ func (in *inbound) tick() {
 	in.heard()
 	if in.echoing.CompareAndSwap(false, true) {
 		in.peer.transport.goroutines.Go(func() {
-			in.secure.Write(echo) // The reader will meet any error.
+			_, _ = in.secure.Write(echo) // The reader will meet any error.
 			in.echoing.Store(false)
 		})
 	}

@@ -26,7 +26,7 @@ func (m *Transport) answerEnquiry(raw net.Conn) (_ io.Reader, answered bool) {
 		return io.MultiReader(bytes.NewReader(first), raw), false
 	}
 	if notice := m.notice.Load(); notice != nil {
-		raw.Write(*notice) // The enquirer asks again.
+		_, _ = raw.Write(*notice) // The enquirer asks again.
 	}
 	return nil, true
 }

@@ -62,7 +62,7 @@ func newOutbound(d *dialer, socket *corked, secure *tls.Conn) *outbound {
 	if o.lane == Bulk {
 		o.streams = o.newStreams()
 	} else {
-		o.push(frame{kind: kindHeartbeat}, 1)
+		_ = o.push(frame{kind: kindHeartbeat}, 1)
 	}
 	return o
 }
@@ -155,7 +155,7 @@ func (o *outbound) silent() bool { return o.silence.Load() >= o.timeout() }
 func (o *outbound) tick() {
 	silence := o.silence.Add(1)
 	if o.lane == Urgent && silence >= heartbeatTicks[Urgent] {
-		o.push(frame{kind: kindHeartbeat}, 1) // A backlog draws echoes just as well.
+		_ = o.push(frame{kind: kindHeartbeat}, 1) // A backlog draws echoes just as well.
 	}
 	if silence >= o.timeout() {
 		signal(o.suspect)

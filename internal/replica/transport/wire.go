@@ -64,8 +64,8 @@ const (
 func writeFrame(w *bufio.Writer, f frame) {
 	header := append(w.AvailableBuffer(), byte(f.kind), byte(f.topic))
 	header = binary.BigEndian.AppendUint32(header, uint32(len(f.body)))
-	w.Write(header)
-	w.Write(f.body)
+	_, _ = w.Write(header)
+	_, _ = w.Write(f.body)
 }
 
 func readFrame(r *bufio.Reader) (frame, error) {
@@ -78,7 +78,7 @@ func readFrame(r *bufio.Reader) (frame, error) {
 	if f.kind >= kinds || length > MaxMessage {
 		return frame{}, fmt.Errorf("%w: kind %d, %d bytes", errMalformed, f.kind, length)
 	}
-	r.Discard(headerSize)
+	_, _ = r.Discard(headerSize) // Peek has buffered it.
 	f.body = make([]byte, length)
 	_, err = io.ReadFull(r, f.body)
 	return f, err

@@ -138,7 +138,7 @@ func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 		select {
 		case <-p.batch.done:
 		case <-ctx.Done():
-			go finish()
+			go finish() //nolint:errcheck // The caller has hung up.
 			return nil, ctx.Err()
 		}
 	}

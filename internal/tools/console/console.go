@@ -107,7 +107,7 @@ func Start(o Options) (*Console, error) {
 		c.URL = "https://" + port.Addr().String()
 		port = tls.NewListener(port, &tls.Config{Certificates: []tls.Certificate{*o.Certificate}, MinVersion: tls.VersionTLS12})
 	}
-	go c.server.Serve(port) // It ends only with Close.
+	go c.server.Serve(port) //nolint:errcheck // It ends only with Close.
 	return c, nil
 }
 
