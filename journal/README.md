@@ -41,6 +41,7 @@ The commit is the one that brought the choice in.
 | [32 Wrong answers](32-wrong-answers.md) | Believe a refusal that can end only from three authorities | Sign the time into the answer; let every refusal use up the identity | Reasoned | dadd143 |
 | [33 Readiness](33-readiness.md) | Report "ready" apart from "signing", by peers' reports of their progress | Make the guard on signing stricter | Reasoned: the stricter guard would deadlock. | a5ba04c |
 | [37 Layout and words](37-layout-and-words.md) | Seven wings, and the field's own words, with the API's names unchanged | 35 folders side by side; renaming by search and replace | Nothing that is signed, stored or sent changed. | e7bdc62, d48b43c |
+| [40 Style and assertions](40-style-and-assertions.md) | One change of state on a line, held by a test; an obligation's terms in one struct | Leaving both to review; saving a hash of the terms (reasoned) | 910 places rewritten in the first pass, and the vectors unchanged | bd8c1d7, de67655 |
 
 ## Runs and reviews
 
