@@ -17,7 +17,10 @@ const (
 	// coresPerCluster is what one cluster under load and faults needs to keep up with cycles of a second.
 	coresPerCluster = 4
 	// filesPerCluster is what the test's own process may need for one cluster, nearly all for its relays' sockets.
-	filesPerCluster = 4096
+	// The most that was measured is 2,521, for a cluster with workers that was starved of cores.
+	filesPerCluster = 3000
+	// fewestFiles leaves room for one cluster.
+	fewestFiles = 4096
 )
 
 // clusters holds a token for each cluster that this process runs.
@@ -44,11 +47,11 @@ func MainLong(m *testing.M) {
 }
 
 func checkHost(cores int, files uint64) error {
-	if cores >= coresPerCluster && files >= filesPerCluster {
+	if cores >= coresPerCluster && files >= fewestFiles {
 		return nil
 	}
 	return fmt.Errorf("this host is too small for the long suites: they need %d cores and a hard limit of %d open files (ulimit -Hn), "+
-		"and it has %d cores and a limit of %d; plain `go test ./...` needs only two cores", coresPerCluster, filesPerCluster, cores, files)
+		"and it has %d cores and a limit of %d; plain `go test ./...` needs only two cores", coresPerCluster, fewestFiles, cores, files)
 }
 
 // AwaitRoom waits until the host has room for one more cluster, and holds it until the test ends.

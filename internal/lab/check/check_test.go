@@ -162,6 +162,11 @@ func TestGoodRecordsPass(t *testing.T) {
 	if report := checkStory(t, Options{OutsideFaults: true}, fourAttempts, lostReplica); !report.Passed {
 		t.Errorf("faults from outside:\n%s", report)
 	}
+	for ledger, want := range map[string]bool{"titlenet": true, "reserve": false} {
+		if report := checkStory(t, Options{ExcusedReplicas: map[string]int{ledger: 1}}, lostReplica); report.Passed != want {
+			t.Errorf("a replica of titlenet is missing, and one of %s is excused:\n%s", ledger, report)
+		}
+	}
 }
 
 // Rows 6 and 7 would both fit. A new row 8 never fits, so no cycle could have settled all that it was given.

@@ -11,9 +11,10 @@
 // Then all is healed, except that those nodes go on misbehaving, and everything must come to an end. A
 // checker for each promise watches every block.
 //
-//	go test ./internal/lab/sim                              # a few hundred seeds
-//	go test ./internal/lab/sim -run Seeds -v -seed 17       # one, with its story: as it is, and governed
-//	go test ./internal/lab/sim -run Seeds -v -seeds 100000 -timeout 0
+//	go test ./internal/lab/sim                                    # 300 seeds as they are, and 300 governed
+//	go test -tags long ./internal/lab/sim -run Seeds              # also with handovers, wrong clocks and more
+//	go test -tags long ./internal/lab/sim -run Seeds -v -seed 17  # one seed, with its story
+//	go test -tags long ./internal/lab/sim -run Seeds -v -seeds 100000 -timeout 0
 package sim
 
 import (

@@ -44,27 +44,6 @@ func TestSeeds(t *testing.T) { runSeeds(t, Simulator{}, expected) }
 
 func TestGovernedSeeds(t *testing.T) { runSeeds(t, Simulator{Governed: true}, expectedOfGovernance) }
 
-func TestSeedsWithHandovers(t *testing.T) {
-	runSeeds(t, Simulator{Governed: true, Succeeding: true}, []string{"handover", "a quorum of retired keys and Byzantine nodes"})
-}
-
-func TestSeedsWithShortPages(t *testing.T) {
-	runSeeds(t, Simulator{PageSize: 1}, []string{"receipt with more pages", "abort for deposit", "third attempt", "corrupt ledger"})
-}
-
-func TestSeedsWithWrongClocks(t *testing.T) {
-	runSeeds(t, Simulator{Governed: true, WrongClocks: true}, []string{"enacted protocol.RepairSchedule", "cut by expired votes"})
-}
-
-func TestSeedsWithReleasesByMotion(t *testing.T) {
-	runSeeds(t, Simulator{Governed: true, Releasing: true}, []string{"reservation released by motion"})
-}
-
-// A run is twenty times as long as the others, so there are fewer.
-func TestSeedsWithLapsingBatches(t *testing.T) {
-	runSeeds(t, Simulator{Lapsing: true}, []string{"held batch taken", "held batch lapsed"})
-}
-
 func runSeeds(t *testing.T, kind Simulator, expected []string) {
 	if *oneSeed != 0 {
 		kind.Story = os.Stdout

@@ -1,0 +1,26 @@
+//go:build long
+
+package sim
+
+import "testing"
+
+func TestSeedsWithHandovers(t *testing.T) {
+	runSeeds(t, Simulator{Governed: true, Succeeding: true}, []string{"handover", "a quorum of retired keys and Byzantine nodes"})
+}
+
+func TestSeedsWithShortPages(t *testing.T) {
+	runSeeds(t, Simulator{PageSize: 1}, []string{"receipt with more pages", "abort for deposit", "third attempt", "corrupt ledger"})
+}
+
+func TestSeedsWithWrongClocks(t *testing.T) {
+	runSeeds(t, Simulator{Governed: true, WrongClocks: true}, []string{"enacted protocol.RepairSchedule", "cut by expired votes"})
+}
+
+func TestSeedsWithReleasesByMotion(t *testing.T) {
+	runSeeds(t, Simulator{Governed: true, Releasing: true}, []string{"reservation released by motion"})
+}
+
+// A run is twenty times as long as the others, so there are fewer.
+func TestSeedsWithLapsingBatches(t *testing.T) {
+	runSeeds(t, Simulator{Lapsing: true}, []string{"held batch taken", "held batch lapsed"})
+}
