@@ -363,7 +363,8 @@ func (at *Attester) mayRead(reader protocol.NodeID, slot protocol.Slot) bool {
 
 func (at *Attester) onWant(from int, msg []byte) {
 	r, reader := wire.NewReader(msg), protocol.NodeID(from)
-	slot, count := protocol.ReadSlot(r), r.UpTo(window)
+	slot := protocol.ReadSlot(r)
+	count := r.UpTo(window)
 	if r.Done() != nil || !at.mayRead(reader, slot) {
 		return
 	}
@@ -412,7 +413,8 @@ var errNoSuchChunk = errors.New("there is no such chunk")
 
 func (at *Attester) serveChunk(from int, request []byte) ([]byte, error) {
 	r := wire.NewReader(request)
-	slot, hash := protocol.ReadSlot(r), r.Hash()
+	slot := protocol.ReadSlot(r)
+	hash := r.Hash()
 	if r.Done() != nil || !at.mayRead(protocol.NodeID(from), slot) {
 		return nil, errNotYours
 	}

@@ -45,7 +45,11 @@ func (c checkpoint) encode() []byte {
 }
 
 func readCheckpoint(r *wire.Reader) checkpoint {
-	return checkpoint{r.Uint(), archive.ReadContents(r), r.Rest()}
+	return checkpoint{
+		height:   r.Uint(),
+		contents: archive.ReadContents(r),
+		snapshot: r.Rest(),
+	}
 }
 
 // An offer says that a node has a checkpoint. Its hash is that of a leaf, so it vouches for each chunk.
@@ -58,14 +62,20 @@ type offer struct {
 func (c *checkpoints) describe(height uint64, data []byte) offer {
 	manifest := protocol.ManifestOf(data)
 	c.manifests.Store(height, manifest.Append(nil))
-	return offer{height, uint64(len(data)), manifest.Leaf()}
+	return offer{height: height, size: uint64(len(data)), hash: manifest.Leaf()}
 }
 
 func (o offer) append(b []byte) []byte {
 	return append(wire.AppendUint(wire.AppendUint(b, o.height), o.size), o.hash[:]...)
 }
 
-func readOffer(r *wire.Reader) offer { return offer{r.Uint(), r.Uint(), r.Hash()} }
+func readOffer(r *wire.Reader) offer {
+	return offer{
+		height: r.Uint(),
+		size:   r.Uint(),
+		hash:   r.Hash(),
+	}
+}
 
 // checkpoints is the durable side of a follower, whatever its state machine.
 type checkpoints struct {
@@ -115,7 +125,8 @@ func openCheckpoints(n *Self, fetcher *Fetcher, followers *Followers, name strin
 		}
 	}
 	damaged := func(err error) { n.Fatal(fmt.Errorf("%w: %w", ErrDamaged, err)) }
-	if c.archive, err = archive.Open(filepath.Join(n.Config.DataDir, name, "index"), damaged); err != nil {
+	c.archive, err = archive.Open(filepath.Join(n.Config.DataDir, name, "index"), damaged)
+	if err != nil {
 		return nil, err
 	}
 	followers.byName[name] = c
@@ -175,7 +186,8 @@ func (c *checkpoints) save(ctx context.Context, next checkpoint, sealed *archive
 	if uint32(days.today) > before.Today.Date {
 		c.fetcher.Blobs.Divide()
 	}
-	if next.contents, err = before.Extend(sealed, uint32(days.today), uint32(from), c.fetcher.Blobs.Put); err != nil {
+	next.contents, err = before.Extend(sealed, uint32(days.today), uint32(from), c.fetcher.Blobs.Put)
+	if err != nil {
 		return err
 	}
 	if err := c.write(next); err != nil {
@@ -269,8 +281,10 @@ func (c *checkpoints) obtain(ctx context.Context, height uint64) (checkpoint, er
 	var kept []protocol.Hash
 	for i, hash := range fresh {
 		more, err := c.kept(ctx, hash)
-		if kept = append(kept, more...); err == nil && (len(kept) >= 1<<16 || i == len(fresh)-1) {
-			kept, err = nil, c.fetcher.gather(ctx, kept, blobsPerCall)
+		kept = append(kept, more...)
+		if err == nil && (len(kept) >= 1<<16 || i == len(fresh)-1) {
+			err = c.fetcher.gather(ctx, kept, blobsPerCall)
+			kept = nil
 		}
 		if err != nil {
 			return next, err
@@ -311,7 +325,8 @@ func (c *checkpoints) agreed(ctx context.Context) (best offer, holders []protoco
 				}
 			}
 			if len(have) > n.Group.Faults() && o.height > best.height {
-				best, holders = o, have
+				best = o
+				holders = have
 			}
 		}
 	}

@@ -159,7 +159,7 @@ func (f *Fetcher) storeChunks(ctx context.Context, s protocol.Claim, manifests m
 	for _, o := range manifests {
 		for i := range o.Chunks() {
 			if !f.Blobs.Has(o.ChunkHash(i)) {
-				wanted = append(wanted, chunk{o, i})
+				wanted = append(wanted, chunk{of: o, i: i})
 			}
 		}
 	}

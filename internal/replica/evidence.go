@@ -46,7 +46,8 @@ func (f *EvidenceFile) forgive(seat protocol.NodeID) {
 func (f *EvidenceFile) add(e protocol.Evidence, equivocators []protocol.NodeID) (kept bool) {
 	for _, equivocator := range equivocators {
 		if slots := f.against[equivocator]; len(slots) < evidencePerSigner && !slices.Contains(slots, e.A.Claim.Slot) {
-			f.against[equivocator], kept = append(slots, e.A.Claim.Slot), true
+			f.against[equivocator] = append(slots, e.A.Claim.Slot)
+			kept = true
 		}
 	}
 	if kept {

@@ -248,7 +248,9 @@ func (f *Fetcher) ServeBlobs(request []byte) ([]byte, error) {
 	total := 0
 	for _, hash := range hashes[:min(len(hashes), blobsPerCall)] {
 		data, _ := f.stored(hash)
-		if blobs, total = append(blobs, data), total+len(data); total >= replyBytes {
+		blobs = append(blobs, data)
+		total += len(data)
+		if total >= replyBytes {
 			break
 		}
 	}

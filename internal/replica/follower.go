@@ -108,7 +108,9 @@ func (f *Follower[M, Out]) AuditLog() *auditlog.Log { return f.auditLog }
 
 // History is Records for a reader to whom a missing record means something. While a checkpoint
 // is being restored some are missing for a moment, and it waits that out.
-func (f *Follower[M, Out]) History() machine.Records { return steady{f.archive, &f.restoring} }
+func (f *Follower[M, Out]) History() machine.Records {
+	return steady{Records: f.archive, mu: &f.restoring}
+}
 
 type steady struct {
 	machine.Records
@@ -132,7 +134,8 @@ func (f *Follower[M, Out]) View(read func(M)) {
 func (f *Follower[M, Out]) Await(ctx context.Context, done func(M) bool) error {
 	for {
 		seen, satisfied := f.applied.Load(), false
-		if f.View(func(m M) { satisfied = done(m) }); satisfied {
+		f.View(func(m M) { satisfied = done(m) })
+		if satisfied {
 			return nil
 		}
 		if err := f.applied.Await(ctx, seen+1); err != nil {
@@ -265,7 +268,8 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block consensus.Block) err
 	if err := f.work(ctx, &out); err != nil { // This job finishes the block.
 		return err
 	}
-	f.since.blocks, f.since.bytes = f.since.blocks+1, f.since.bytes+size(block.Entries)
+	f.since.blocks++
+	f.since.bytes += size(block.Entries)
 	f.applied.Raise(block.Height)
 	f.setup.Emit(f.stateMachine, out, false)
 	for _, inbox := range n.Attester.inboxes {

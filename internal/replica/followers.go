@@ -75,7 +75,9 @@ func (all *Followers) serveOffers(name []byte) ([]byte, error) {
 // serveCheckpoint gives a checkpoint's manifest as part 0, and then its chunks.
 func (all *Followers) serveCheckpoint(request []byte) ([]byte, error) {
 	r := wire.NewReader(request)
-	c, height, part := all.byName[r.Text()], r.Uint(), int64(r.Uint32())
+	c := all.byName[r.Text()]
+	height := r.Uint()
+	part := int64(r.Uint32())
 	if r.Done() != nil || c == nil {
 		return nil, errNoSuchStateMachine
 	}

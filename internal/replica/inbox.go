@@ -152,7 +152,9 @@ func (in *Inbox) Taken(number uint64) {
 		in.mu.Unlock()
 		return
 	}
-	in.taken, in.offered, in.moved = number, max(in.offered, number), time.Now()
+	in.taken = number
+	in.offered = max(in.offered, number)
+	in.moved = time.Now()
 	maps.DeleteFunc(in.contents, func(s protocol.Claim, _ *content) bool { return s.Number <= number })
 	in.storing.forgetUpTo(number)
 	in.forwarded.forgetUpTo(number)
@@ -201,7 +203,8 @@ func (in *Inbox) applied(block *machine.Loaded) {
 	}
 	early := highest > in.taken
 	if early {
-		in.early, in.offered = max(in.early, highest), in.taken
+		in.early = max(in.early, highest)
+		in.offered = in.taken
 	}
 	in.mu.Unlock()
 	if early {
@@ -305,7 +308,8 @@ func (in *Inbox) pump() {
 			}
 			return
 		}
-		if e.Items = c.items; c.items == nil {
+		e.Items = c.items
+		if c.items == nil {
 			stored, ok := in.attester.attested(c.stored)
 			if !ok {
 				return
@@ -354,7 +358,8 @@ func (in *Inbox) fetchItems(ctx context.Context, s protocol.Claim) error {
 			return nil
 		}
 		in.fetcher.AskAround(calls, s.Speaker(), TopicItems, s.Slot.Append(nil), RetryInterval, func(reply []byte) bool {
-			if manifests, _ = wire.Parse(reply, machine.ReadManifests); manifests.ListedBy(s) {
+			manifests, _ = wire.Parse(reply, machine.ReadManifests)
+			if manifests.ListedBy(s) {
 				blob = reply
 			}
 			return blob != nil

@@ -61,7 +61,12 @@ func enquire(ctx context.Context, read func(context.Context, string) ([]byte, er
 	ctx, cancel := context.WithTimeout(ctx, enquiryTimeout)
 	defer cancel()
 	data, _ := read(ctx, c.Dials(id)) // Nothing does not parse.
-	posted, err := wire.Parse(data, func(r *wire.Reader) notice { return notice{r.Uint32(), readHandovers(r)} })
+	posted, err := wire.Parse(data, func(r *wire.Reader) notice {
+		return notice{
+			deciding:  r.Uint32(),
+			handovers: readHandovers(r),
+		}
+	})
 	if err != nil {
 		return notice{}
 	}

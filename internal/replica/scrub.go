@@ -106,7 +106,8 @@ func (c *checkpoints) scrubDay(ctx context.Context, contents archive.Contents, s
 	check := func(hashes ...protocol.Hash) error {
 		return c.fetcher.gatherInto(ctx, put, slices.DeleteFunc(slices.Clone(hashes), func(hash protocol.Hash) bool {
 			data, ok := c.fetcher.stored(hash)
-			if read += len(data); read >= scrubBytesPerSecond/16 {
+			read += len(data)
+			if read >= scrubBytesPerSecond/16 {
 				c.fetcher.scrubbing.Lock()
 				idle.For(ctx, time.Duration(read)*time.Second/scrubBytesPerSecond)
 				c.fetcher.scrubbing.Unlock()

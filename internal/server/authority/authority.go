@@ -179,7 +179,8 @@ func collect(ctx context.Context, collectors []*collector, cycle uint64) ([]inta
 	contributions := make([]intake.Cycle, len(collectors))
 	for i, c := range collectors {
 		var err error
-		if contributions[i], err = c.collect(ctx, cycle); err != nil {
+		contributions[i], err = c.collect(ctx, cycle)
+		if err != nil {
 			return nil, err
 		}
 	}

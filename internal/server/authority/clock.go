@@ -114,12 +114,16 @@ func (c *clock) observe(state *council.Council) {
 	if balanceChecked > c.balanceChecked && c.node.Ready() {
 		c.asked = time.Now()
 	}
-	if c.balanceChecked, c.closed = balanceChecked, state.Closed(); digest != c.undecided {
-		c.undecided, c.deadline = digest, time.Now().Add(timeout)
+	c.balanceChecked = balanceChecked
+	c.closed = state.Closed()
+	if digest != c.undecided {
+		c.undecided = digest
+		c.deadline = time.Now().Add(timeout)
 	}
 	if !c.asked.IsZero() && (answered || c.closed >= balanceChecked) {
 		const remembered = 8
-		c.took, c.asked = append(c.took[max(0, len(c.took)+1-remembered):], time.Since(c.asked)), time.Time{}
+		c.took = append(c.took[max(0, len(c.took)+1-remembered):], time.Since(c.asked))
+		c.asked = time.Time{}
 	}
 }
 

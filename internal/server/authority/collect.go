@@ -107,7 +107,8 @@ func (c *collector) local() bool { return c.shards.Holds(c.shard) }
 // expect says that the council has seen a cycle cut, and is about to wait for it.
 func (c *collector) expect(cycle uint64) {
 	c.want(cycle)
-	if c.await(time.Now()); !c.local() {
+	c.await(time.Now())
+	if !c.local() {
 		select {
 		case c.wake <- struct{}{}:
 		default:
@@ -129,7 +130,8 @@ func (c *collector) collect(ctx context.Context, cycle uint64) (whole intake.Cyc
 		} else {
 			select {
 			case <-s.done:
-				whole, found = s.Cycle, true
+				whole = s.Cycle
+				found = true
 			case <-moment.Done():
 			}
 		}
@@ -181,13 +183,16 @@ func (c *collector) run(ctx context.Context) error {
 				return err
 			}
 			s.Add(p)
-			if s.length, count = s.length+p.Len(), min(2*count, maxChunk); p.Last {
+			s.length += p.Len()
+			count = min(2*count, maxChunk)
+			if p.Last {
 				count = minChunk
 				close(s.done)
 			}
 			continue
 		}
-		if count = minChunk; !waited {
+		count = minChunk
+		if !waited {
 			pause := replica.RetryInterval
 			if !awaited.IsZero() {
 				pause = chunkRetry
@@ -216,7 +221,8 @@ func (c *collector) fromPeers(ctx context.Context, q shards.ChunkRequest) (chunk
 	defer cancel()
 	q.HashOnly = true
 	hash, ok := c.agreed(ctx, q.Encode())
-	if q.HashOnly = false; ok {
+	q.HashOnly = false
+	if ok {
 		c.node.Fetcher.AskAround(transport.WithMaxReply(ctx, q.MaxReply()), protocol.Council, replica.TopicTerms, q.Encode(), replica.RetryInterval, func(reply []byte) bool {
 			if sha256.Sum256(reply) == hash {
 				chunk = reply
@@ -247,7 +253,8 @@ func (c *collector) agreed(ctx context.Context, request []byte) (protocol.Hash, 
 		select {
 		case reply := <-replies:
 			if len(reply) == sha256.Size {
-				if votes[protocol.Hash(reply)]++; votes[protocol.Hash(reply)] > faults {
+				votes[protocol.Hash(reply)]++
+				if votes[protocol.Hash(reply)] > faults {
 					return protocol.Hash(reply), true
 				}
 			}

@@ -24,7 +24,7 @@ type governanceService struct {
 }
 
 func newGovernance(a *authority) *governanceService {
-	return &governanceService{a, apiserver.NewLimiter(a.node, 1024).Share(128).Only(apiserver.IsOperator)}
+	return &governanceService{authority: a, operators: apiserver.NewLimiter(a.node, 1024).Share(128).Only(apiserver.IsOperator)}
 }
 
 func (g *governanceService) CastBallot(ctx context.Context, request *pb.CastBallotRequest) (*pb.CastBallotResponse, error) {
@@ -85,14 +85,18 @@ func (g *governanceService) GetAmendments(ctx context.Context, request *pb.GetAm
 	// A shard may be ahead of the council, and the configuration version must be as late as anything that this authority has signed.
 	var net *protocol.Network
 	var seals []protocol.Attestation
-	if _, err := g.lookahead.view(ctx, func(c *council.Lookahead) { net, seals = c.Governance().Network(), c.Seals() }); err != nil {
+	if _, err := g.lookahead.view(ctx, func(c *council.Lookahead) {
+		net = c.Governance().Network()
+		seals = c.Seals()
+	}); err != nil {
 		return nil, err
 	}
 
 	response := &pb.GetAmendmentsResponse{Edition: net.ConfigVersion}
 	for i, size := uint64(request.After), 0; i < uint64(len(seals)) && size < amendmentsPage; i++ {
 		m := &pb.SealedAmendment{Amendment: net.Amendments()[i].Append(nil), Seal: seals[i].Append(nil)}
-		response.Amendments, size = append(response.Amendments, m), size+len(m.Amendment)+len(m.Seal)
+		response.Amendments = append(response.Amendments, m)
+		size += len(m.Amendment) + len(m.Seal)
 	}
 	return response, nil
 }

@@ -74,7 +74,8 @@ func (s operatorService) ListTimelines(ctx context.Context, request *pb.ListTime
 			s.council.View(func(c *council.Council) { story = c.Cycle(cycle) })
 		}
 		t := describeTimeline(story, s.watch.times(cycle))
-		t.CutoffMs, t.Final = timeline.Millis(s.node.Net().Cutoff(cycle)), cycle <= final
+		t.CutoffMs = timeline.Millis(s.node.Net().Cutoff(cycle))
+		t.Final = cycle <= final
 		response.Timelines = append(response.Timelines, t)
 	}
 	return response, nil
@@ -113,7 +114,10 @@ func (s operatorService) GetExposure(ctx context.Context, request *pb.GetExposur
 	s.council.View(func(c *council.Council) {
 		o := c.Overview()
 		held, response.ReservedCash = c.Holdings(maxLookedAt)
-		if net, motionStatuses, response.Sampled = c.Network(), c.Governance().MotionStatuses(), len(held) < o.Reservations; o.Attempt != 0 {
+		net = c.Network()
+		motionStatuses = c.Governance().MotionStatuses()
+		response.Sampled = len(held) < o.Reservations
+		if o.Attempt != 0 {
 			for _, ledger := range protocol.Ledgers {
 				response.Locks = append(response.Locks, describeLock(c, o, ledger))
 			}

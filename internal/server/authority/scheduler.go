@@ -53,7 +53,9 @@ func newScheduler(n *replica.Node, set *shards.Set, router *shardrouter.Router) 
 	n.Links.Handle(replica.TopicReport, n.FromOwn(func(msg []byte) { _, _ = f.hear(msg) })) // a bad one fails as a call too
 	n.Links.Serve(replica.TopicReport, n.ForOwn(f.brief))
 	n.Go(func(ctx context.Context) error {
-		for f.review(); idle.For(ctx, replica.RetryInterval) == nil; f.review() {
+		f.review()
+		for idle.For(ctx, replica.RetryInterval) == nil {
+			f.review()
 		}
 		return nil
 	})
@@ -99,7 +101,8 @@ func (f *scheduler) assign() {
 // raise wakes the workers that wait for a briefing. It needs f.mu.
 func (f *scheduler) raise() {
 	close(f.news)
-	f.version, f.news = f.version+1, make(chan struct{})
+	f.version++
+	f.news = make(chan struct{})
 }
 
 // announce has the workers briefed at once.

@@ -82,7 +82,9 @@ func (s *service) GetCycle(ctx context.Context, request *pb.GetCycleRequest) (*p
 			response.State = pb.GetCycleResponse_STATE_SETTLING
 		}
 	})
-	response.Settled, response.Carried, response.Rejected = cycle.Settled, cycle.Carried, cycle.Rejected
+	response.Settled = cycle.Settled
+	response.Carried = cycle.Carried
+	response.Rejected = cycle.Rejected
 	if n := cycle.Netting; response.State == pb.GetCycleResponse_STATE_COMMITTED {
 		// It does not name the spenders, for a member reads only its own business.
 		response.Netting = &pb.Netting{Steps: n.Steps, Budget: n.Budget, Bound: n.Bound(), LeftOut: n.Excluded}
@@ -131,7 +133,8 @@ func (s *service) Reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.
 		return nil, err
 	}
 	var open int
-	if s.council.View(func(c *council.Council) { open = c.OpenRequests() }); open > maxOpenRequests {
+	s.council.View(func(c *council.Council) { open = c.OpenRequests() })
+	if open > maxOpenRequests {
 		leave()
 		return nil, api.Error(protocol.RetryLater)
 	}

@@ -47,11 +47,20 @@ func (t tailReply) encode() []byte {
 
 func readTailReply(r *wire.Reader) tailReply {
 	return tailReply{
-		ready:     r.Bool(),
-		status:    consensus.Status{Height: r.Uint(), Base: r.Uint(), Proposer: int(r.UpTo(protocol.Authorities - 1))},
+		ready: r.Bool(),
+		status: consensus.Status{
+			Height:   r.Uint(),
+			Base:     r.Uint(),
+			Proposer: int(r.UpTo(protocol.Authorities - 1)),
+		},
 		handovers: wire.List(r, 64, protocol.ReadHandover),
 		blocks: wire.List(r, 2, func(r *wire.Reader) consensus.Block {
-			return consensus.Block{Height: r.Uint(), Epoch: r.Uint32(), Maker: int(r.UpTo(protocol.Authorities)) + consensus.NoMaker, Entries: r.Chunks()}
+			return consensus.Block{
+				Height:  r.Uint(),
+				Epoch:   r.Uint32(),
+				Maker:   int(r.UpTo(protocol.Authorities)) + consensus.NoMaker,
+				Entries: r.Chunks(),
+			}
 		}),
 	}
 }
@@ -65,7 +74,8 @@ func Serve(n *replica.Node) {
 // serveTail waits a moment for the first block, so that a worker has each as soon as it is decided.
 func serveTail(n *replica.Node, request []byte) ([]byte, error) {
 	log, r := n.Orderer.Log(), wire.NewReader(request)
-	from, epoch := r.Uint(), r.Uint32()
+	from := r.Uint()
+	epoch := r.Uint32()
 	if err := r.Done(); err != nil {
 		return nil, err
 	}
@@ -77,9 +87,12 @@ func serveTail(n *replica.Node, request []byte) ([]byte, error) {
 		if err != nil {
 			break // The status says whether it is pruned, or yet to come.
 		}
-		reply.blocks, bytes = append(reply.blocks, block), bytes+weight(block.Entries)
+		reply.blocks = append(reply.blocks, block)
+		bytes += weight(block.Entries)
 	}
-	reply.ready, reply.status, reply.handovers = n.Ready(), log.Status(), n.Net().HandoversAfter(epoch)
+	reply.ready = n.Ready()
+	reply.status = log.Status()
+	reply.handovers = n.Net().HandoversAfter(epoch)
 	return reply.encode(), nil
 }
 
@@ -153,12 +166,15 @@ func (t *Tail) ask(ctx context.Context, from uint64) (tailReply, error) {
 	t.status = reply.status
 	for _, block := range reply.blocks {
 		if _, kept := t.blocks[block.Height]; !kept {
-			t.blocks[block.Height], t.oldest, t.bytes = block, append(t.oldest, block.Height), t.bytes+weight(block.Entries)
+			t.blocks[block.Height] = block
+			t.oldest = append(t.oldest, block.Height)
+			t.bytes += weight(block.Entries)
 		}
 	}
-	for ; t.bytes > tailBytes; t.oldest = t.oldest[1:] {
+	for t.bytes > tailBytes {
 		t.bytes -= weight(t.blocks[t.oldest[0]].Entries)
 		delete(t.blocks, t.oldest[0])
+		t.oldest = t.oldest[1:]
 	}
 	return reply, nil
 }

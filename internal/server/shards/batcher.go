@@ -105,7 +105,8 @@ func (d *batcher) add(configVersion uint32, obligations []protocol.Obligation) (
 		b = &batch{configVersion: configVersion, ordered: make(chan struct{}), done: make(chan struct{})}
 		d.filling = append(d.filling, b)
 	}
-	first, b.obligations = len(b.obligations), append(b.obligations, obligations...)
+	first = len(b.obligations)
+	b.obligations = append(b.obligations, obligations...)
 	select {
 	case d.wake <- struct{}{}:
 	default:
@@ -181,7 +182,8 @@ func (d *batcher) carry(ctx context.Context, b *batch) error {
 	}).Encode()
 	hash := sha256.Sum256(data)
 	d.mu.Lock()
-	d.sent[hash], b.obligations = b, nil
+	d.sent[hash] = b
+	b.obligations = nil
 	d.mu.Unlock()
 	defer func() {
 		d.mu.Lock()
@@ -210,7 +212,8 @@ func (d *batcher) carry(ctx context.Context, b *batch) error {
 	}
 	n.Attester.Say(claim, n.ID)
 	stored, err := n.Attester.AwaitQuorum(ctx, claim, resendAfter, send)
-	if <-d.storing; err != nil {
+	<-d.storing
+	if err != nil {
 		return err
 	}
 
@@ -253,7 +256,8 @@ func (d *batcher) emit(shard *intake.Shard, answered []intake.Answered, restored
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, a := range answered {
-		if d.active[a.Origin] = time.Now(); d.node.Config.Worker != 0 && len(d.taken) < maxTaken {
+		d.active[a.Origin] = time.Now()
+		if d.node.Config.Worker != 0 && len(d.taken) < maxTaken {
 			d.taken = append(d.taken, a.Batch)
 		}
 		if b := d.sent[a.Batch]; b != nil {

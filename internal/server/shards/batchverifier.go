@@ -78,8 +78,10 @@ func (w *batchVerifier) receive(data []byte) {
 		return
 	}
 	select {
-	case w.queue <- arrival{hash, data}:
-		if w.seen[hash], w.oldest = nil, append(w.oldest, hash); len(w.oldest) > rememberedPerPeer {
+	case w.queue <- arrival{hash: hash, data: data}:
+		w.seen[hash] = nil
+		w.oldest = append(w.oldest, hash)
+		if len(w.oldest) > rememberedPerPeer {
 			delete(w.seen, w.oldest[0])
 			w.oldest = w.oldest[1:]
 		}
@@ -114,7 +116,8 @@ func (w *batchVerifier) complain(what string) {
 func (w *batchVerifier) configVersion(ctx context.Context, configVersion uint32) (net *protocol.Network, reached bool) {
 	const pause = 2 * time.Millisecond
 	for waited := time.Duration(0); ; waited += pause {
-		if net = w.node.Net(); net.ConfigVersion >= configVersion || waited >= resendAfter/2 || idle.For(ctx, pause) != nil {
+		net = w.node.Net()
+		if net.ConfigVersion >= configVersion || waited >= resendAfter/2 || idle.For(ctx, pause) != nil {
 			return net, net.ConfigVersion >= configVersion
 		}
 	}

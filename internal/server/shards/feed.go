@@ -69,7 +69,8 @@ func (s *feedService) turn(ctx context.Context, work func()) error {
 			idle.For(ctx, wait)
 		}
 		if err := s.cores.Do(ctx, "", func() {
-			if done = s.untilLull() == 0 && ctx.Err() == nil; done {
+			done = s.untilLull() == 0 && ctx.Err() == nil
+			if done {
 				work()
 			}
 		}); err != nil || !done && ctx.Err() != nil {
@@ -108,7 +109,8 @@ func (s *feedService) enter(ctx context.Context, authToken *pb.Pass, shard uint3
 		return nil, 0, nil, err
 	}
 	member, isMember := s.set.node.Net().Member(authToken.GetMember())
-	switch f = s.feeds[int(shard)]; {
+	f = s.feeds[int(shard)]
+	switch {
 	case !isMember:
 		err = api.Error(protocol.NotAParty)
 	case f == nil:

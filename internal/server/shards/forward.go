@@ -51,10 +51,13 @@ func (set *Set) split(rows int, identity func(row int) *protocol.Identity) (spli
 	looked, workers := make([]bool, len(set.batchers)), make([]*connect.Client, len(set.batchers))
 	for row := range rows {
 		shard := net.Shard(identity(row))
-		if s.shard[row] = shard; !looked[shard] {
+		s.shard[row] = shard
+		if !looked[shard] {
 			_, err := set.batcher(shard)
-			if looked[shard] = true; err != nil {
-				if workers[shard] = set.process.Elsewhere(shard); workers[shard] == nil {
+			looked[shard] = true
+			if err != nil {
+				workers[shard] = set.process.Elsewhere(shard)
+				if workers[shard] == nil {
 					return s, err
 				}
 			}

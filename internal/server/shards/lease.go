@@ -32,7 +32,7 @@ func (d *batcher) obey(post placement.Post, height uint64) {
 	switch t := d.lease.Load(); {
 	case t == nil && post.Holder == self:
 		ctx, end := context.WithCancel(context.Background())
-		d.lease.Store(&lease{ctx, end, height})
+		d.lease.Store(&lease{ctx: ctx, end: end, from: height})
 	case t != nil && post.Holder != self:
 		d.lease.Store(nil)
 		t.end()
@@ -44,7 +44,7 @@ func (d *batcher) obey(post placement.Post, height uint64) {
 func (d *batcher) doubt(height uint64) {
 	d.caughtUp.Store(false)
 	if t := d.lease.Load(); t != nil {
-		d.lease.Store(&lease{t.ctx, t.end, max(t.from, height)})
+		d.lease.Store(&lease{ctx: t.ctx, end: t.end, from: max(t.from, height)})
 	}
 }
 
@@ -73,6 +73,7 @@ func (d *batcher) progress() placement.ShardProgress {
 func (d *batcher) drainTaken() (batches []protocol.Hash) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	batches, d.taken = d.taken, nil
+	batches = d.taken
+	d.taken = nil
 	return batches
 }

@@ -65,7 +65,8 @@ type parcel struct {
 func parcelFor(parcels *[]parcel, configVersion uint32) *parcel {
 	i := slices.IndexFunc(*parcels, func(p parcel) bool { return p.configVersion == configVersion })
 	if i < 0 {
-		i, *parcels = len(*parcels), append(*parcels, parcel{configVersion: configVersion})
+		i = len(*parcels)
+		*parcels = append(*parcels, parcel{configVersion: configVersion})
 	}
 	return &(*parcels)[i]
 }
@@ -103,7 +104,8 @@ func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 			continue
 		}
 		p := parcelFor(&parcels[rows.shard[i]], found.ConfigVersion)
-		p.rows, p.obligations = append(p.rows, i), append(p.obligations, obligations[i])
+		p.rows = append(p.rows, i)
+		p.obligations = append(p.obligations, obligations[i])
 	}
 	var sent []parcel
 	allowance := s.allowances.left(request.Pass.Member, time.Now())
@@ -158,7 +160,8 @@ func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 // mergeAnswers adds a worker's answers to some of the rows.
 func mergeAnswers(response, theirs *pb.SubmitResponse, rows []int) {
 	for i, answer := range theirs.Answers {
-		if response.Answers[rows[i]] = answer; answer.Attestation != nil {
+		response.Answers[rows[i]] = answer
+		if answer.Attestation != nil {
 			*answer.Attestation += uint32(len(response.Attestations))
 		}
 	}
@@ -194,7 +197,8 @@ func (p parcel) answer(response *pb.SubmitResponse) {
 			Attestation: &attestation, Index: uint32(index), Path: api.FromPath(p.batch.answered.Tree.Path(index)),
 		}
 		if m := response.Answers[row]; a.Reason == protocol.Forgotten {
-			m.Refusal, m.Forgotten = nil, a.Reason.Advice()
+			m.Refusal = nil
+			m.Forgotten = a.Reason.Advice()
 		}
 	}
 }

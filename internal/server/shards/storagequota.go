@@ -47,11 +47,12 @@ func (c *storageQuota) take(shard int, batch protocol.Hash, bytes int, now time.
 	if _, stored := c.storageCharges[batch]; stored {
 		return true
 	}
-	d := storageCharge{shard, bytes + batchOverhead, now}
+	d := storageCharge{shard: shard, bytes: bytes + batchOverhead, since: now}
 	if c.owed+d.bytes > c.limit {
 		return false
 	}
-	c.storageCharges[batch], c.owed = d, c.owed+d.bytes
+	c.storageCharges[batch] = d
+	c.owed += d.bytes
 	return true
 }
 
@@ -69,7 +70,8 @@ func (c *storageQuota) review(now time.Time) {
 			delete(c.storageCharges, batch)
 			c.owed -= d.bytes
 		}
-		if looks--; looks == 0 {
+		looks--
+		if looks == 0 {
 			return
 		}
 	}

@@ -112,7 +112,7 @@ func followCycles(refs []intake.Ref, settled uint64, load func(cycle uint64) (co
 
 // outcomes returns the exceptions of a settled cycle, for one shard.
 func (v *verdicts) outcomes(ctx context.Context, cycle uint64, shard int) (council.Outcomes, error) {
-	key := listKey{cycle, shard}
+	key := listKey{cycle: cycle, shard: shard}
 	if list, ok := v.cached(key); ok {
 		return list, nil
 	}
@@ -131,11 +131,14 @@ func (v *verdicts) outcomes(ctx context.Context, cycle uint64, shard int) (counc
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	for v.size += len(list) + listOverhead; v.size > keptOutcomes && len(v.oldest) > 0; v.oldest = v.oldest[1:] {
+	v.size += len(list) + listOverhead
+	for v.size > keptOutcomes && len(v.oldest) > 0 {
 		v.size -= len(v.lists[v.oldest[0]]) + listOverhead
 		delete(v.lists, v.oldest[0])
+		v.oldest = v.oldest[1:]
 	}
-	v.lists[key], v.oldest = list, append(v.oldest, key)
+	v.lists[key] = list
+	v.oldest = append(v.oldest, key)
 	return list, nil
 }
 
