@@ -8,12 +8,11 @@ import (
 	"errors"
 	"io"
 	"net"
-	"net/netip"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"korvane.example/korvane/internal/base/eviction"
 	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/base/tlspin"
 )
@@ -42,12 +41,13 @@ func (m *Transport) accept() {
 			idle.For(m.ctx, tick) // Most likely we are out of file descriptors for now.
 			continue
 		}
-		m.handshakePool.enter(raw)
+		place := &eviction.Place{Evict: func() { raw.Close() }}
+		m.handshakePool.Join(place, raw.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().String(), 1)
 		m.goroutines.Go(func() {
 			defer raw.Close()
 			defer context.AfterFunc(m.ctx, func() { raw.Close() })()
 			in := m.admit(raw)
-			m.handshakePool.leave(raw)
+			m.handshakePool.Leave(place)
 			if in != nil && in.attach() {
 				defer in.detach()
 				defer context.AfterFunc(in.peer.ctx, func() { raw.Close() })()
@@ -101,44 +101,6 @@ func (m *Transport) admit(raw net.Conn) *inbound {
 	}
 	raw.SetDeadline(time.Time{})
 	return in
-}
-
-// A handshakePool holds the connections that have not yet proven who they are. When it is full, the
-// oldest from the address with the most makes room, so unauthenticated clients cannot keep peers out
-// by connecting and saying nothing.
-type handshakePool struct {
-	mu      sync.Mutex
-	waiting []net.Conn // Oldest first.
-}
-
-func (l *handshakePool) enter(c net.Conn) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.waiting = append(l.waiting, c)
-	if len(l.waiting) <= maxHandshakes {
-		return
-	}
-	counts := map[netip.Addr]int{}
-	most := 0
-	victim := 0
-	for i, c := range slices.Backward(l.waiting) {
-		from := c.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()
-		counts[from]++
-		if counts[from] >= most {
-			most = counts[from]
-			victim = i
-		}
-	}
-	l.waiting[victim].Close()
-	l.waiting = slices.Delete(l.waiting, victim, victim+1)
-}
-
-func (l *handshakePool) leave(c net.Conn) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if i := slices.Index(l.waiting, c); i >= 0 {
-		l.waiting = slices.Delete(l.waiting, i, i+1)
-	}
 }
 
 // An inbound is a connection that a peer dialled.

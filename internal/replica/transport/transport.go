@@ -31,6 +31,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"korvane.example/korvane/internal/base/eviction"
 	"korvane.example/korvane/internal/base/tlspin"
 )
 
@@ -139,7 +140,7 @@ type Transport struct {
 	serving sync.RWMutex  // Read-locked while a stream is being served.
 
 	listener        net.Listener
-	handshakePool   handshakePool
+	handshakePool   *eviction.Pool // the connections that have not yet proven who they are, by address
 	notice          atomic.Pointer[[]byte]
 	unauthenticated throttle
 	ctx             context.Context
@@ -180,7 +181,7 @@ func New(c Config) (*Transport, error) {
 	if len(c.Key) != ed25519.PrivateKeySize || [32]byte(c.Key.Public().(ed25519.PublicKey)) != c.Peers[c.Self].Key {
 		return nil, fmt.Errorf("transport: the private key is not that of node %d", c.Self)
 	}
-	m := &Transport{config: c, key: c.Peers[c.Self].Key, log: c.Log, process: rand.Uint64()}
+	m := &Transport{config: c, key: c.Peers[c.Self].Key, log: c.Log, process: rand.Uint64(), handshakePool: eviction.NewPool(maxHandshakes)}
 	if m.log == nil {
 		m.log = slog.New(slog.DiscardHandler)
 	}

@@ -388,11 +388,9 @@ func TestIdleUnauthenticatedClientsCannotKeepPeersOut(t *testing.T) {
 		defer c.Close()
 		io.ReadFull(c, make([]byte, len(greeting)))
 	}
-	a.handshakePool.mu.Lock()
-	if n := len(a.handshakePool.waiting); n > maxHandshakes {
+	if n := a.handshakePool.Weight(); n > maxHandshakes {
 		t.Errorf("%d are in the handshake pool", n)
 	}
-	a.handshakePool.mu.Unlock()
 	getsThrough(t, p.start(p.config(1)), a, Urgent, "let in")
 }
 

@@ -18,6 +18,7 @@ import (
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/api/korvane/v1/korvanev1connect"
+	"korvane.example/korvane/internal/base/eviction"
 	"korvane.example/korvane/internal/base/monitor"
 	"korvane.example/korvane/protocol"
 )
@@ -47,21 +48,21 @@ type admissionFilter struct {
 	check           func(*pb.Pass) protocol.Reason
 	refusals        *connecthttp.ErrorWriter
 	members         *quota
-	unauthenticated *evictionPool
+	unauthenticated *eviction.Pool
 	intake          *monitor.IntakeMeter
 }
 
 func newAdmissionFilter(next http.Handler, check func(*pb.Pass) protocol.Reason, intake *monitor.IntakeMeter) *admissionFilter {
 	members := newQuota(allMembersBytes)
 	members.share = oneMemberBytes
-	return &admissionFilter{next: next, check: check, refusals: connecthttp.NewErrorWriter(), members: members, unauthenticated: newEvictionPool(unauthenticatedBytes), intake: intake}
+	return &admissionFilter{next: next, check: check, refusals: connecthttp.NewErrorWriter(), members: members, unauthenticated: eviction.NewPool(unauthenticatedBytes), intake: intake}
 }
 
 // A visit is one call, from its first byte until its response is sent.
 type visit struct {
 	admissionFilter *admissionFilter
 	connection      *connection
-	place           place // among the unauthenticated clients
+	place           eviction.Place // among the unauthenticated clients
 	size            int
 	known           bool
 	member          string
@@ -78,15 +79,15 @@ func visitOf(ctx context.Context) *visit { return ctx.Value(visitKey{}).(*visit)
 func (d *admissionFilter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	control := http.NewResponseController(w)
 	v := &visit{admissionFilter: d, connection: r.Context().Value(connectionKey{}).(*connection)}
-	v.place.evict = func() {
+	v.place.Evict = func() {
 		past := time.Unix(1, 0)
 		// These fail only if the connection has gone.
 		_ = control.SetReadDeadline(past)
 		_ = control.SetWriteDeadline(past)
 	}
-	d.unauthenticated.join(&v.place, v.connection.address, callBytes)
+	d.unauthenticated.Join(&v.place, v.connection.address, callBytes)
 	defer func() {
-		d.unauthenticated.leave(&v.place)
+		d.unauthenticated.Leave(&v.place)
 		if v.known {
 			d.members.give(v.member, callBytes+v.size, time.Time{}, time.Time{})
 		}
@@ -138,7 +139,7 @@ func (v *visit) begin(r *http.Request) (io.Reader, protocol.Reason) {
 	}
 
 	if m := leadingAuthToken(message, strings.Contains(kind, "json")); m == nil {
-		v.admissionFilter.unauthenticated.join(&v.place, v.connection.address, callBytes+v.size)
+		v.admissionFilter.unauthenticated.Join(&v.place, v.connection.address, callBytes+v.size)
 	} else if reason := v.admissionFilter.check(m); reason != protocol.OK {
 		return nil, reason
 	} else if !v.identify(m.Member) {
@@ -159,7 +160,7 @@ func (v *visit) identify(member string) bool {
 	v.known = v.admissionFilter.members.take(member, callBytes+v.size)
 	if v.known {
 		v.member = member
-		v.admissionFilter.unauthenticated.leave(&v.place)
+		v.admissionFilter.unauthenticated.Leave(&v.place)
 	}
 	return v.known
 }

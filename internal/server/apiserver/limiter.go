@@ -7,6 +7,7 @@ import (
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/base/eviction"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/protocol/edsig"
@@ -25,13 +26,13 @@ const (
 type Limiter struct {
 	node   *replica.Node
 	quota  *quota
-	unsent *evictionPool
+	unsent *eviction.Pool
 	check  func(*pb.Pass) protocol.Reason
 }
 
 // NewLimiter returns a limiter with room for so many rows.
 func NewLimiter(n *replica.Node, capacity int) *Limiter {
-	return &Limiter{node: n, quota: newQuota(capacity), unsent: newEvictionPool(unsentFactor * capacity), check: memberAuthToken(n)}
+	return &Limiter{node: n, quota: newQuota(capacity), unsent: eviction.NewPool(unsentFactor * capacity), check: memberAuthToken(n)}
 }
 
 // ForWatcher makes the limiter let in the node's own operator, and nobody else.
@@ -99,7 +100,7 @@ func (g *Limiter) admit(v *visit, caller string, cost int) (leave func(), err er
 	if !g.quota.take(caller, cost) {
 		return nil, api.Error(protocol.RetryLater)
 	}
-	a := &admission{limiter: g, caller: caller, cost: cost, entered: time.Now(), place: place{evict: v.place.evict}}
+	a := &admission{limiter: g, caller: caller, cost: cost, entered: time.Now(), place: eviction.Place{Evict: v.place.Evict}}
 	v.admissions = append(v.admissions, a)
 	return a.workDone, nil
 }
@@ -117,7 +118,7 @@ type admission struct {
 	caller  string
 	cost    int
 	entered time.Time
-	place   place // among the unsent responses
+	place   eviction.Place // among the unsent responses
 
 	mu           sync.Mutex
 	worked, sent bool
@@ -130,7 +131,7 @@ func (a *admission) workDone() {
 	a.worked = true
 	if !a.sent {
 		a.limiter.quota.addUnsent(a.caller, a.cost)
-		a.limiter.unsent.join(&a.place, a.caller, a.cost)
+		a.limiter.unsent.Join(&a.place, a.caller, a.cost)
 	}
 	a.limiter.quota.give(a.caller, a.cost, a.entered, time.Now())
 }
@@ -141,7 +142,7 @@ func (a *admission) responseSent() {
 	defer a.mu.Unlock()
 	a.sent = true
 	if a.worked {
-		a.limiter.unsent.leave(&a.place)
+		a.limiter.unsent.Leave(&a.place)
 		a.limiter.quota.addUnsent(a.caller, -a.cost)
 	}
 }

@@ -1,9 +1,13 @@
 package apiserver
 
-import "testing"
+import (
+	"testing"
+
+	"korvane.example/korvane/internal/base/eviction"
+)
 
 func TestACallThatEntersTwiceGivesBackBothPlaces(t *testing.T) {
-	g := &Limiter{quota: newQuota(1000), unsent: newEvictionPool(1000)}
+	g := &Limiter{quota: newQuota(1000), unsent: eviction.NewPool(1000)}
 	g.Share(20)
 	// Two admissions fill the member's share, so a place that leaked would keep a later call out.
 	for call := range 3 {

@@ -3,6 +3,8 @@ package apiserver
 import (
 	"net"
 	"sync"
+
+	"korvane.example/korvane/internal/base/eviction"
 )
 
 // So many connections are kept of those that have shown a good auth token, and of those that have not.
@@ -18,17 +20,17 @@ const usualConnections = 4
 // unauthenticated client's address, that has the most.
 type listener struct {
 	net.Listener
-	members, unauthenticated *evictionPool
+	members, unauthenticated *eviction.Pool
 }
 
 func newListener(l net.Listener) listener {
-	return listener{Listener: l, members: newEvictionPool(maxMemberConnections), unauthenticated: newEvictionPool(maxUnauthenticatedConnections)}
+	return listener{Listener: l, members: eviction.NewPool(maxMemberConnections), unauthenticated: eviction.NewPool(maxUnauthenticatedConnections)}
 }
 
 // Limit keeps a port with no auth tokens to so many connections, in the same way. A limit that stopped
 // accepting instead would let one unauthenticated client's idle connections keep everybody out.
 func Limit(l net.Listener, connections int) net.Listener {
-	return listener{Listener: l, members: newEvictionPool(0), unauthenticated: newEvictionPool(connections)}
+	return listener{Listener: l, members: eviction.NewPool(0), unauthenticated: eviction.NewPool(connections)}
 }
 
 // A connection knows its place with the listener.
@@ -36,7 +38,7 @@ type connection struct {
 	net.Conn
 	listener                    listener
 	address                     string
-	asMember, asUnauthenticated place
+	asMember, asUnauthenticated eviction.Place
 	known                       sync.Once
 	// usual says that it is one of a member's first few. It is set by belongsTo.
 	usual bool
@@ -51,23 +53,23 @@ func (l listener) Accept() (net.Conn, error) {
 	address := raw.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
 	prefix, _ := address.Prefix(min(address.BitLen(), 64))
 	c := &connection{Conn: raw, listener: l, address: prefix.String()}
-	c.asMember.evict = func() { go raw.Close() }
-	c.asUnauthenticated.evict = c.asMember.evict
-	l.unauthenticated.join(&c.asUnauthenticated, c.address, 1)
+	c.asMember.Evict = func() { go raw.Close() }
+	c.asUnauthenticated.Evict = c.asMember.Evict
+	l.unauthenticated.Join(&c.asUnauthenticated, c.address, 1)
 	return c, nil
 }
 
 // belongsTo counts the connection as that of the first member to use it.
 func (c *connection) belongsTo(member string) {
 	c.known.Do(func() {
-		c.listener.unauthenticated.leave(&c.asUnauthenticated)
-		c.usual = c.listener.members.join(&c.asMember, member, 1) <= usualConnections
+		c.listener.unauthenticated.Leave(&c.asUnauthenticated)
+		c.usual = c.listener.members.Join(&c.asMember, member, 1) <= usualConnections
 	})
 }
 
 func (c *connection) Close() error {
 	c.known.Do(func() {}) // A call that is still running must not find it a new place.
-	c.listener.unauthenticated.leave(&c.asUnauthenticated)
-	c.listener.members.leave(&c.asMember)
+	c.listener.unauthenticated.Leave(&c.asUnauthenticated)
+	c.listener.members.Leave(&c.asMember)
 	return c.Conn.Close()
 }
