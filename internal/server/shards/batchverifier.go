@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/replica"
@@ -36,9 +38,8 @@ type batchVerifier struct {
 	sentBadRow atomic.Bool
 
 	// An origin sends a batch again when we are slow. To check it again would make us slower.
-	mu     sync.Mutex
-	seen   map[protocol.Hash]*protocol.Claim // what we said, or nil until we have
-	oldest []protocol.Hash
+	mu   sync.Mutex
+	seen *simplelru.LRU[protocol.Hash, *protocol.Claim] // what we said, which is zero until we have
 	// complained keeps a Byzantine node from filling the disk by way of the log.
 	complained time.Time
 }
@@ -54,8 +55,9 @@ func (set *Set) verifyBatches() {
 	part := float64(len(n.Config.Shards)) / float64(len(set.batchers))
 	var batchVerifiers [protocol.Authorities]*batchVerifier
 	for _, peer := range n.Peers(protocol.Council) {
+		seen, _ := simplelru.NewLRU[protocol.Hash, *protocol.Claim](rememberedPerPeer, nil) // It fails only for a size below 1.
 		w := &batchVerifier{node: n, batchers: set.batchers, checkers: set.checkers, origin: peer, storageQuota: newStorageQuota(part, set.Ordered),
-			queue: make(chan arrival, waitingPerPeer), seen: map[protocol.Hash]*protocol.Claim{}}
+			queue: make(chan arrival, waitingPerPeer), seen: seen}
 		batchVerifiers[peer.Index()] = w
 		for range checkingPerPeer {
 			n.Go(w.run)
@@ -71,20 +73,15 @@ func (w *batchVerifier) receive(data []byte) {
 	hash := sha256.Sum256(data)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if said, again := w.seen[hash]; again {
-		if said != nil {
+	if said, again := w.seen.Peek(hash); again {
+		if said.Kind != 0 {
 			w.node.Attester.Say(*said, w.origin)
 		}
 		return
 	}
 	select {
 	case w.queue <- arrival{hash: hash, data: data}:
-		w.seen[hash] = nil
-		w.oldest = append(w.oldest, hash)
-		if len(w.oldest) > rememberedPerPeer {
-			delete(w.seen, w.oldest[0])
-			w.oldest = w.oldest[1:]
-		}
+		w.seen.Add(hash, new(protocol.Claim))
 	default: // it is sent again if our word is needed, and fetched if it is ordered
 	}
 }
@@ -127,7 +124,7 @@ func (w *batchVerifier) configVersion(ctx context.Context, configVersion uint32)
 func (w *batchVerifier) forget(batch protocol.Hash) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	delete(w.seen, batch)
+	w.seen.Remove(batch)
 }
 
 // vouch tells the origin that every row of a batch is good, and on this disk.
@@ -185,8 +182,8 @@ func (w *batchVerifier) vouch(ctx context.Context, a arrival) error {
 	n.Attester.Say(claim, w.origin)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if _, remembered := w.seen[a.hash]; remembered {
-		w.seen[a.hash] = &claim
+	if said, remembered := w.seen.Peek(a.hash); remembered {
+		*said = claim
 	}
 	return nil
 }
