@@ -24,8 +24,7 @@ const (
 
 // notYetStyled lists the packages that the rules do not hold yet.
 var notYetStyled = strings.Fields(`
-	internal/core/netting internal/core/netting/search
-	internal/replica internal/server/authority internal/server/shards internal/server/worker internal/server/logtail`)
+	internal/core/netting internal/core/netting/search`)
 
 func TestOneChangeOfStateOnALineAndKeyedLiterals(t *testing.T) {
 	sources(t) // Reading the files here tells the go command's test cache that the result depends on them.
