@@ -38,10 +38,14 @@ If a node crashes, or the cluster stops making progress, replay writes what it h
 and fails.`,
 		Example: `  korvane replay --workload hour --record hour-record
   korvane replay --workload hour --record hour-record --rtt 30ms
+  korvane replay --workload hour --record hour-record --clients 600
   korvane replay --workload hour --record hour-record --cluster cluster/genesis.json
   korvane replay --workload hour --cluster cluster/genesis.json --drivers 3 --driver 1 --first d0.example:7100`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if o.Clients < 0 {
+				return exitError{error: errors.New("--clients must not be negative"), code: exitUsage}
+			}
 			spareMemory()
 			w, err := workload.Load(workloadDir)
 			if err != nil {
@@ -81,6 +85,7 @@ and fails.`,
 	flags.StringVar(&recordDir, "record", "", "folder to write")
 	flags.DurationVar(&o.RTT, "rtt", 0, "round trip between any two sites, such as 30ms")
 	flags.StringVar(&o.Cluster, "cluster", "", "genesis file of a running cluster to use")
+	flags.IntVar(&o.Clients, "clients", 0, "send the obligations from so many separate SDK clients, each with its own connections; by default one gathers them all")
 	flags.IntVar(&o.Drivers.Count, "drivers", 1, "number of hosts that drive the running cluster")
 	flags.IntVar(&o.Drivers.Number, "driver", 0, "which of them this is, from 0")
 	flags.StringVar(&o.Drivers.First, "first", "", "`host:port` of driver 0, which listens on that port")

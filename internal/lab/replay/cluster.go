@@ -21,19 +21,25 @@ import (
 	"korvane.example/korvane/protocol/edsig"
 )
 
+// SetRules gives a genesis the rules, members and securities of a workload that has up to so many rows.
+func SetRules(g *protocol.Genesis, spec workload.Spec, rows int64) {
+	g.CycleMS = spec.CycleMs
+	g.CarryCycles = spec.CarryCycles
+	g.Exclusion = spec.Exclusion
+	g.Securities = spec.Securities
+	// A workload names no limit, so it gets one that it cannot reach, however its rows fall among the shards.
+	g.ObligationLimit = max(g.ObligationLimit, min(2*rows, protocol.MaxObligationLimit))
+	g.Members = nil
+	for _, name := range spec.Members {
+		g.Members = append(g.Members, protocol.MemberInfo{Name: name})
+	}
+}
+
 // createCluster lays out a local cluster for the workload, and calls crashed if a node ever does.
 func (r *replay) createCluster(dir string, crashed func(localnet.Exit)) (err error) {
 	g := protocol.DefaultGenesis("replay")
-	g.CycleMS = r.w.CycleMs
-	g.CarryCycles = r.w.CarryCycles
-	g.Exclusion = r.w.Exclusion
-	g.Securities = r.w.Securities
+	SetRules(&g, r.w.Spec, int64(len(r.w.Trades)))
 	g.Shards = cmp.Or(r.Shards, r.Workers, g.Shards)
-	// A workload names no limit, so it gets one that it cannot reach, however its rows fall among the shards.
-	g.ObligationLimit = max(g.ObligationLimit, min(2*int64(len(r.w.Trades)), protocol.MaxObligationLimit))
-	for _, name := range r.w.Members {
-		g.Members = append(g.Members, protocol.MemberInfo{Name: name})
-	}
 	options := localnet.Options{
 		RTT:     r.RTT,
 		Workers: r.Workers,
@@ -163,6 +169,7 @@ func (r *replay) connect() {
 	for _, ledger := range protocol.Ledgers {
 		r.issuers[ledger] = r.client.As("", r.issuerKeys[ledger])
 	}
+	r.connectSenders()
 }
 
 // checkUnused makes sure that somebody else's cluster is up, and that the workload's members hold nothing there.

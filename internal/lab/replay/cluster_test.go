@@ -63,6 +63,16 @@ func TestOnRealProcesses(t *testing.T) {
 		}
 	})
 
+	t.Run("separate clients make one record", func(t *testing.T) {
+		w, o := messy(t), local
+		o.Clients = 12
+		result, err := Run(t.Context(), w, o)
+		must(t, err)
+		if report := check.Record(w, result.Record, check.Options{}); !report.Passed {
+			t.Error(report)
+		}
+	})
+
 	t.Run("a crash fails the replay and leaves what there is", func(t *testing.T) {
 		o, victim := local, protocol.TitleNet.Node(1)
 		o.During = func(_ context.Context, s *Stage) error {

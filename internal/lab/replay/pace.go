@@ -16,7 +16,7 @@ import (
 // on two cores, 25 ms on eight, and 12 ms from twelve up.
 var slice = min(max(1600*time.Millisecond/time.Duration(runtime.GOMAXPROCS(0)*runtime.GOMAXPROCS(0)), 12*time.Millisecond), 400*time.Millisecond)
 
-// callsPerSlice is how many unanswered calls lengthen the wait by one more slice. During an
+// callsPerSlice is how many unanswered calls of each client lengthen the wait by one more slice. During an
 // outage rows then still go out, but in hundreds of calls rather than tens of thousands.
 const callsPerSlice = 32
 
@@ -43,6 +43,7 @@ func (c clock) waitFor(ctx context.Context, ms float64) error {
 type pacer struct {
 	calls      *errgroup.Group
 	slice      time.Duration
+	clients    int // How many make the calls, if more than one does.
 	unanswered atomic.Int64
 }
 
@@ -56,7 +57,7 @@ func (p *pacer) call(f func() error) {
 
 // gap returns how long to let the next call's rows gather.
 func (p *pacer) gap() time.Duration {
-	return p.slice * time.Duration(1+p.unanswered.Load()/callsPerSlice)
+	return p.slice * time.Duration(1+p.unanswered.Load()/int64(max(p.clients, 1))/callsPerSlice)
 }
 
 // inParallel calls work for each run of at most size numbers below n, so many at once.

@@ -44,6 +44,8 @@ type Options struct {
 	Cluster string
 	// Drivers shares the playing on that cluster between several hosts.
 	Drivers Drivers
+	// Clients is how many separate SDK clients send the obligations. With zero, one gathers every member's rows.
+	Clients int
 
 	// History is a folder to which to export the cluster's history at the end, with its genesis.
 	History string
@@ -104,6 +106,7 @@ type replay struct {
 	timeout time.Duration
 
 	client     *client.Client
+	senders    []sender
 	memberKeys []edsig.Signer
 	issuerKeys [len(protocol.Groups)]edsig.Signer
 	issuers    [len(protocol.Groups)]*client.Handle
@@ -188,6 +191,9 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (result *Result, 
 	defer func() {
 		if r.client != nil {
 			r.client.Close()
+		}
+		for _, s := range r.senders {
+			s.client.Close()
 		}
 		for _, l := range r.links {
 			l.Close()
@@ -387,7 +393,7 @@ func (r *replay) play(ctx context.Context) error {
 				return err
 			}
 			// However many drivers there are, together they make as many calls as one would.
-			return r.sendTrades(ctx, &pacer{calls: all, slice: slice * time.Duration(max(r.Drivers.Count, 1))}, answered)
+			return r.sendTrades(ctx, &pacer{calls: all, slice: slice * time.Duration(max(r.Drivers.Count, 1)), clients: r.Clients}, answered)
 		})
 		if r.During != nil {
 			all.Go(func() error { return r.During(ctx, &r.Stage) })

@@ -66,8 +66,9 @@ func (r *replay) sendTrades(ctx context.Context, p *pacer, answered *step) error
 		if err != nil {
 			return err
 		}
-		submitter := r.submitter(call)
-		p.call(func() error { return r.submit(ctx, submitter, rows, dueMs, answered) })
+		for _, c := range r.consign(rows, call) {
+			p.call(func() error { return r.submit(ctx, c.submitter, c.rows, dueMs, answered) })
+		}
 		left = left[n:]
 		if n < most {
 			freeMs = now + float64(p.gap())/float64(time.Millisecond)

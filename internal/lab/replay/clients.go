@@ -1,0 +1,58 @@
+package replay
+
+import (
+	"korvane.example/korvane/client"
+)
+
+// A sender is one of the separate SDK clients that Options.Clients asks for. It has its own connections, and its
+// own view of which nodes are quick, as the back office of one member would.
+type sender struct {
+	client *client.Client
+	member *client.Handle
+}
+
+// connectSenders gives client n to member n, and goes round again if there are more clients than members.
+func (r *replay) connectSenders() {
+	for number := range r.Clients {
+		c := client.New(r.Network)
+		member := number % len(r.members)
+		r.senders = append(r.senders, sender{client: c, member: c.As(r.w.Members[member], r.memberKeys[member])})
+	}
+}
+
+// A consignment is rows that go to the cluster in one call of the SDK.
+type consignment struct {
+	submitter *client.Handle
+	rows      []signed
+}
+
+// consign divides the rows that have fallen due among those who send them. Each client sends what its members buy.
+// Without separate clients, all the rows go together.
+func (r *replay) consign(rows []signed, call int) (consignments []consignment) {
+	if len(r.senders) == 0 {
+		return []consignment{{submitter: r.submitter(call), rows: rows}}
+	}
+	places := map[int]int{}
+	for _, row := range rows {
+		number := r.senderOf(row.index)
+		place, known := places[number]
+		if !known {
+			place = len(consignments)
+			places[number] = place
+			consignments = append(consignments, consignment{submitter: r.senders[number].member})
+		}
+		consignments[place].rows = append(consignments[place].rows, row)
+	}
+	return consignments
+}
+
+// senderOf returns the number of the client that sends a trade. Where a member has several, they take turns.
+func (r *replay) senderOf(trade int32) int {
+	buyer := max(int(r.w.Trades[trade].Buyer), 0) // The first client sends for buyers who are not members.
+	clients, members := len(r.senders), len(r.members)
+	if clients <= members {
+		return buyer % clients
+	}
+	own := (clients - buyer + members - 1) / members
+	return buyer + int(trade)%own*members
+}
