@@ -8,13 +8,16 @@ import (
 	"github.com/spf13/cobra"
 
 	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/lab/replay"
+	"korvane.example/korvane/internal/lab/workload"
 )
 
 func initCommand() *cobra.Command {
 	var (
-		f         upFlags
-		hostsFile string
-		beginIn   time.Duration
+		f           upFlags
+		hostsFile   string
+		workloadDir string
+		beginIn     time.Duration
 	)
 	cmd := &cobra.Command{
 		Use:   "init --hosts FILE",
@@ -28,16 +31,22 @@ the address at which its peers reach it, and the one at which members do:
 
   authority/0  a0.example:7000  a0.example:7001
 
+A line may go on to say where that process keeps its data, and where it serves metrics:
+
+  titlenet/0  t0.example:7000  t0.example:7001  data=/var/lib/korvane  metrics=:9100
+
 An authority's workers, numbered from 1, get lines of their own. Its shards are dealt
 out to them. With --workers, an authority that has no such lines gets so many on its
 own host, on ports that are 100 apart.
 
   authority/0/1  a0w1.example:7000  a0w1.example:7001
 
+With --workload, the network gets that workload's members, securities and rules.
+
 Give each host genesis.json and, beside it, its process's folder. Run korvane node
 there, and run it again whenever it exits with code 75. A host that is to run
 korvane replay --cluster needs genesis.json, members/ and issuers/.`,
-		Example: "  korvane init --hosts hosts.txt --dir cluster --cycle 2s",
+		Example: "  korvane init --hosts hosts.txt --dir cluster --cycle 2s\n  korvane init --hosts hosts.txt --dir cluster --workload hour",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			text, err := os.ReadFile(hostsFile)
@@ -54,6 +63,13 @@ korvane replay --cluster needs genesis.json, members/ and issuers/.`,
 			if err != nil {
 				return err
 			}
+			if workloadDir != "" {
+				spec, mostTrades, err := workload.Peek(workloadDir)
+				if err != nil {
+					return err
+				}
+				replay.SetRules(&g, spec, mostTrades)
+			}
 			g.Origin = time.Now().Add(beginIn).UnixMilli()
 			if err := localnet.LayOut(f.dir, g, hosts); err != nil {
 				return err
@@ -65,6 +81,10 @@ korvane replay --cluster needs genesis.json, members/ and issuers/.`,
 	f.define(cmd)
 	cmd.Flags().StringVar(&hostsFile, "hosts", "", "`file` of the nodes' addresses")
 	cmd.Flags().DurationVar(&beginIn, "begin-in", 0, "time from now at which the first cycle opens")
+	cmd.Flags().StringVar(&workloadDir, "workload", "", "`folder` of a workload whose members, securities and rules the network is to have")
+	for _, rule := range []string{"cycle", "members", "securities", "exclusion", "carry", "obligation-limit"} {
+		cmd.MarkFlagsMutuallyExclusive("workload", rule)
+	}
 	cobra.CheckErr(cmd.MarkFlagRequired("hosts"))
 	return cmd
 }

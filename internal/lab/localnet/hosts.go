@@ -1,6 +1,7 @@
 package localnet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -15,13 +16,17 @@ import (
 )
 
 // A Host says where one process is reached by its peers and by members.
-type Host struct{ Peer, API string }
+type Host struct {
+	Peer, API string
+	// Data is its data folder, and Metrics is where it listens for scrapers. Either may be empty.
+	Data, Metrics string
+}
 
 // Hosts lists, by NodeID, the host of each node's own process and then those of its workers.
 type Hosts [protocol.Nodes][]Host
 
 // ParseHosts reads a line for each node and each worker: its name, its address for
-// peers and its address for members. A # begins a comment.
+// peers and its address for members. Then data=FOLDER and metrics=ADDRESS may follow. A # begins a comment.
 func ParseHosts(text string) (hosts Hosts, err error) {
 	taken := map[string]bool{}
 	for i, line := range strings.Split(text, "\n") {
@@ -43,20 +48,20 @@ func ParseHosts(text string) (hosts Hosts, err error) {
 }
 
 func (h *Hosts) add(fields []string, taken map[string]bool) error {
-	if len(fields) != 3 {
+	if len(fields) < 3 {
 		return fmt.Errorf("write a node's name and two addresses, not %q", strings.Join(fields, " "))
 	}
 	id, err := config.ParseWorkerID(fields[0])
 	if err != nil {
 		return err
 	}
-	for _, address := range fields[1:] {
+	for _, address := range fields[1:3] {
 		host, port, _ := net.SplitHostPort(address)
 		if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 || host == "" {
 			return fmt.Errorf("write host:port, not %q", address)
 		}
 	}
-	for _, field := range fields {
+	for _, field := range fields[:3] {
 		if taken[field] {
 			return fmt.Errorf("%s is given twice", field)
 		}
@@ -66,6 +71,24 @@ func (h *Hosts) add(fields []string, taken map[string]bool) error {
 		h[id.Node] = append(h[id.Node], Host{})
 	}
 	h[id.Node][id.Worker] = Host{Peer: fields[1], API: fields[2]}
+	return h[id.Node][id.Worker].set(fields[3:])
+}
+
+// set takes the settings at the end of a line.
+func (h *Host) set(settings []string) error {
+	for _, setting := range settings {
+		name, value, _ := strings.Cut(setting, "=")
+		_, port, _ := net.SplitHostPort(value)
+		_, badPort := strconv.ParseUint(port, 10, 16)
+		switch {
+		case name == "data" && value != "":
+			h.Data = value
+		case name == "metrics" && badPort == nil:
+			h.Metrics = value
+		default:
+			return fmt.Errorf("after a node's name and two addresses, write data=FOLDER or metrics=HOST:PORT, not %q", setting)
+		}
+	}
 	return nil
 }
 
@@ -79,7 +102,14 @@ func (h *Hosts) AddWorkers(count int) {
 	}
 	for id, hosts := range h[:protocol.Authorities] {
 		for worker := 1; worker <= count && len(hosts) == 1; worker++ {
-			h[id] = append(h[id], Host{Peer: shift(hosts[0].Peer, worker), API: shift(hosts[0].API, worker)})
+			added := Host{Peer: shift(hosts[0].Peer, worker), API: shift(hosts[0].API, worker)}
+			if hosts[0].Data != "" {
+				added.Data = fmt.Sprintf("%s-worker-%d", filepath.Clean(hosts[0].Data), worker)
+			}
+			if hosts[0].Metrics != "" {
+				added.Metrics = shift(hosts[0].Metrics, worker)
+			}
+			h[id] = append(h[id], added)
 		}
 	}
 }
@@ -125,6 +155,8 @@ func (c *Cluster) layOutNode(id protocol.NodeID, hosts []Host, shards int) error
 		name := config.WorkerID{Node: id, Worker: worker}
 		folder := filepath.Join(c.dir, folderOf(name))
 		f := config.FileBeside(id, config.ListenAt(host.Peer), config.ListenAt(host.API))
+		f.DataDir = cmp.Or(host.Data, f.DataDir)
+		f.MetricsListen = host.Metrics
 		if worker > 0 {
 			f = f.ForWorker(name, hands[worker-1], host.Peer, host.API)
 			if err := errors.Join(disk.MkdirAll(folder), disk.WriteFile(filepath.Join(folder, keyFile), keys)); err != nil {

@@ -57,6 +57,20 @@ func Load(dir string) (*Workload, error) {
 	return w, nil
 }
 
+// Peek reads a workload's description, and bounds the number of its trades without reading them.
+func Peek(dir string) (spec Spec, mostTrades int64, err error) {
+	const shortestLine = int64(len("0,t,b,s,i,1,1,"))
+	spec, err = loadSpec(filepath.Join(dir, specFile))
+	if err != nil {
+		return spec, 0, err
+	}
+	trades, err := os.Stat(filepath.Join(dir, tradesTable.file))
+	if err != nil {
+		return spec, 0, err
+	}
+	return spec, trades.Size() / shortestLine, nil
+}
+
 func loadSpec(path string) (Spec, error) {
 	var spec Spec
 	raw, err := os.ReadFile(path)
