@@ -29,7 +29,7 @@ type memoryLinks struct {
 	handlers [256]func(int, []byte)
 	servers  [256]func(int, []byte) ([]byte, error)
 	queue    chan func()
-	cutOff   atomic.Bool
+	up       atomic.Bool // It is set once the handlers are, since a log sends as soon as it is open.
 }
 
 func (l *memoryLinks) Handle(topic transport.Topic, handle func(int, []byte)) {
@@ -45,7 +45,7 @@ func (*memoryLinks) Post([]byte)              {}
 func (*memoryLinks) Link(int, transport.Peer) {}
 
 func (l *memoryLinks) Alive(peer int) bool {
-	return peer < protocol.Nodes && !l.cutOff.Load() && !l.all[peer].cutOff.Load()
+	return peer < protocol.Nodes && l.up.Load() && l.all[peer].up.Load()
 }
 
 func (l *memoryLinks) Send(to int, _ transport.Lane, topic transport.Topic, msg []byte) {
@@ -117,6 +117,7 @@ func runTitleNet(t *testing.T, c *cast.Cast, links *[protocol.Nodes]*memoryLinks
 		})
 	}
 	for _, l := range links {
+		l.up.Store(true)
 		go l.deliver(t.Context())
 	}
 	for _, r := range replicas {
@@ -145,10 +146,10 @@ func TestANodeThatIsCutOffStopsBeingReadyWhenItsPeersReportsLapse(t *testing.T) 
 			}
 		}
 		after(time.Minute, "its start", true)
-		links[r.ID].cutOff.Store(true)
+		links[r.ID].up.Store(false)
 		after(progressLifetime-2*RetryInterval, "it was cut off", true)
 		after(3*RetryInterval, "that", false)
-		links[r.ID].cutOff.Store(false)
+		links[r.ID].up.Store(true)
 		after(2*RetryInterval, "it came back", true)
 	})
 }
