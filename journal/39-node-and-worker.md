@@ -37,6 +37,8 @@ One assignment is still made after construction, inside `Open`. The log asks the
 whatever we pass in, so an interface would have driven only half of a node. The one thing that went round the links, reading a peer's notice, is now passed in too.
 `timers_test.go` runs four whole replicas, with CometBFT and real disks, on the fake clock. Six minutes of their time took 0.7 s, and one replica asked exactly 3,000 times in
 five minutes for an instruction that was lost. These tests are not deterministic, because Go still chooses the order of the goroutines.
+Under the race detector they failed in two ways. The test's own links delivered before the handlers were set. And once the detector itself crashed: Go 1.26 gives all of a
+bubble's timers one race context, which two processors can use at once. That cause was read from the runtime's source, and not proved. The tests now run on one processor.
 
 **One eviction pool.** The peer port's pool of handshakes was a second copy of the API's. They differed in one rule. Among owners with equally much, the peer port
 closed the oldest connection, and the API closed whichever a map gave first. The shared pool has the first rule, since a crowd with one connection from each address could

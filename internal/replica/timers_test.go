@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"log/slog"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -126,6 +127,14 @@ func runTitleNet(t *testing.T, c *cast.Cast, links *[protocol.Nodes]*memoryLinks
 	return replicas
 }
 
+// onFakeClock runs a test in a bubble, on one processor. The race detector has one context for all of a
+// bubble's timers, and can crash if two processors fire them at once (https://go.dev/issue/78156).
+func onFakeClock(t *testing.T, test func(*testing.T)) {
+	before := runtime.GOMAXPROCS(1)
+	defer runtime.GOMAXPROCS(before)
+	synctest.Test(t, test)
+}
+
 func newMemoryLinks() *[protocol.Nodes]*memoryLinks {
 	all := new([protocol.Nodes]*memoryLinks)
 	for id := range all {
@@ -135,7 +144,7 @@ func newMemoryLinks() *[protocol.Nodes]*memoryLinks {
 }
 
 func TestANodeThatIsCutOffStopsBeingReadyWhenItsPeersReportsLapse(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
 		links := newMemoryLinks()
 		r := runTitleNet(t, cast.New(), links)[3]
 		after := func(wait time.Duration, what string, ready bool) {
@@ -155,7 +164,7 @@ func TestANodeThatIsCutOffStopsBeingReadyWhenItsPeersReportsLapse(t *testing.T) 
 }
 
 func TestAnInstructionThatWasLostIsAskedForUntilItComes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
 		const outage = 5 * time.Minute
 		c, links := cast.New(), newMemoryLinks()
 		instruction := cast.Instruction(protocol.TitleNet, 1, protocol.BalanceCheck{})
