@@ -254,6 +254,14 @@ func TestCancellationsRaceSettlementWhileNodesFail(t *testing.T) {
 	last = max(last, m.Network().Due(time.Now()))
 	mu.Unlock()
 	m.must(following.Wait())
+	// Only Bob is ever short, and only he is told by how much.
+	for i := range feeds[1] {
+		shortfall := &feeds[1][i].Shortfall
+		if (shortfall.Member == "bob") != (shortfall.ShortfallAmount > 0) {
+			t.Fatalf("Bob was told %+v", feeds[1][i])
+		}
+		shortfall.ShortfallAmount = 0
+	}
 	if !slices.Equal(feeds[0], feeds[1]) || len(feeds[2]) > 0 {
 		t.Fatalf("Ada, Bob and the bystander were told %d, %d and %d outcomes, and the first two should be the same", len(feeds[0]), len(feeds[1]), len(feeds[2]))
 	}
