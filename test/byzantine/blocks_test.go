@@ -4,7 +4,6 @@ package byzantine
 
 import (
 	"context"
-	"flag"
 	"fmt"
 	"io/fs"
 	"path/filepath"
@@ -20,8 +19,6 @@ import (
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/test/harness"
 )
-
-var heavyAttacks = flag.Bool("heavy-attacks", false, "also run the attacks that need minutes of signature checks to set up")
 
 func lastOf(g protocol.Group) protocol.NodeID { return g.Node(g.Size() - 1) }
 
@@ -127,11 +124,9 @@ func TestARepeatedBatchCannotFillMemory(t *testing.T) {
 	wantAtMost(t, "the memory", peakOf(t, run, victim), 300<<20)
 }
 
+// An instruction is long only with 400,000 obligations. Its three cycles take six minutes on any host.
 func TestARepeatedLongInstructionCannotFillMemory(t *testing.T) {
 	t.Parallel()
-	if !*heavyAttacks {
-		t.Skip("an instruction is long only with 400,000 obligations: test/long runs this test by itself, with -heavy-attacks")
-	}
 	victim := lastOf(protocol.TitleNet)
 	run := plot{
 		outsideBudget: true,
