@@ -17,7 +17,7 @@ import (
 
 // holdingProgram builds korvane with one change: netting waits at a chosen book, as testdata/hold.go says.
 func holdingProgram(t *testing.T) string {
-	const source = "../../internal/core/netting/"
+	const source = "../../internal/core/netting/search/"
 	overlay := plant.Overlay(t,
 		[]plant.Edit{{source + "open.go", "piles, count := deal(due)", "hold(due); piles, count := deal(due)"}},
 		map[string]string{source + "hold.go": filepath.Join("testdata", "hold.go")})

@@ -1,6 +1,8 @@
-package netting
+package search
 
 import (
+	"cmp"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -11,9 +13,13 @@ import (
 // finds a choice that fits and then improves it for as long as that pays.
 // Estimates only steer the search: whether a choice fits is decided on the
 // exact balances. journal/03-shortfalls.md has the figures behind each stage.
-func (d *draft) byObligation(short []int32) (fit Fit) {
-	s := newSearch(d)
+func (d *draft) byObligation(short []int32, request Request) (fit Fit) {
+	s := newSolver(d)
+	s.limit = cmp.Or(request.Steps, math.MaxInt64)
 	contested := s.contested(short)
+	least := d.findFloor(short, &s.meter)
+	fit.LeastLost = least.lost
+	turnover := s.turnover(request.Purchases)
 	unmended := slices.Clone(short)
 	if len(s.entries) > largeBook {
 		unmended = s.auctionInLanes(short)
@@ -22,21 +28,33 @@ func (d *draft) byObligation(short []int32) (fit Fit) {
 	s.auction(unmended, len(s.entries))
 	s.putBack()
 	s.closeRings()
-	s.exchange()
-	s.solve(contested)
+	if s.gap(least) > turnover/negligible {
+		s.exchange()
+	}
+	isBest := s.solve(contested)
+	promising := s.gap(least) > turnover/worthwhile
+	if isBest {
+		fit.LeastLost = s.lost()
+	} else if promising && request.Effort == Deep && s.steps() < s.limit {
+		fit.LeastLost = s.deepen(least, turnover)
+	}
 	s.favourOlder()
 	s.putBack()
-	s.favourOlderTwins() // moves no balance, so nothing more can fit after it
+	if !s.giveWay(request.Marks) {
+		s.favourOlderTwins() // moves no balance, so nothing more can fit after it
+	}
 	fit.Excluded = s.blame(short)
+	fit.Lost = s.lost()
 	fit.Spenders = s.spenders()
 	fit.Steps = s.steps()
 	return fit
 }
 
-// A search is a draft with the working state of ByObligation.
-type search struct {
+// A solver is a draft with the working state of ByObligation.
+type solver struct {
 	*draft
 	meter
+	limit     int64      // the step at which the stages that only improve a choice stop
 	spent     []bool     // by member: whether one of its entries has spent its share of putBack
 	lapped    []bool     // by account: whether it has gone round its debits maxLaps times
 	standings []standing // by account
@@ -63,23 +81,26 @@ type standing struct {
 	nextDebit, nextCredit int32
 }
 
-func newSearch(d *draft) *search {
-	s := &search{draft: d, standings: make([]standing, len(d.accounts))}
-	s.queued, s.flips = make([]bool, len(d.accounts)), make([]uint8, len(d.entries))
-	s.spent, s.lapped = make([]bool, d.members), make([]bool, len(d.accounts))
+func newSolver(d *draft) *solver {
+	s := &solver{draft: d, standings: make([]standing, len(d.accounts))}
+	s.queued = make([]bool, len(d.accounts))
+	s.flips = make([]uint8, len(d.entries))
+	s.spent = make([]bool, d.members)
+	s.lapped = make([]bool, len(d.accounts))
 	s.step(len(d.accounts))
 	open := func(accounts span) {
 		for a := accounts.start; a < accounts.end; a++ {
-			s.standings[a].level, s.standings[a].price = s.balance[a].capped(), s.faceValue(a)
+			s.standings[a].level = s.balance[a].Capped()
+			s.standings[a].price = s.faceValue(a)
 		}
 	}
-	open(span{0, s.members})
+	open(span{start: 0, end: s.members})
 	parallel.Each(len(s.lanes), func(l int) { open(s.lanes[l].accounts) })
 	return s
 }
 
 // flip is draft.flip, keeping the standings up to date.
-func (s *search) flip(i int32) {
+func (s *solver) flip(i int32) {
 	s.out[i] = !s.out[i]
 	for _, t := range s.entries[i][s.moved:] {
 		s.move(t, s.out[i])
@@ -89,49 +110,54 @@ func (s *search) flip(i int32) {
 }
 
 // move undoes a transfer that is now left out, or makes one that is put back.
-func (s *search) move(t transfer, out bool) {
+func (s *solver) move(t transfer, out bool) {
 	change := int32(-1)
 	if out {
-		t.amount, change = -t.amount, 1
+		t.amount = -t.amount
+		change = 1
 	}
-	paid, got := s.balance[t.from].plus(-t.amount), s.balance[t.to].plus(t.amount)
-	s.balance[t.from], s.balance[t.to] = paid, got
+	paid, got := s.balance[t.from].Plus(-t.amount), s.balance[t.to].Plus(t.amount)
+	s.balance[t.from] = paid
+	s.balance[t.to] = got
 	from, to := &s.standings[t.from], &s.standings[t.to]
-	from.level, from.debitsOut = paid.capped(), from.debitsOut+change
-	to.level, to.creditsOut = got.capped(), to.creditsOut+change
+	from.level = paid.Capped()
+	from.debitsOut += change
+	to.level = got.Capped()
+	to.creditsOut += change
 }
 
-func (s *search) short(a int32) bool { return s.standings[a].level < 0 }
+func (s *solver) short(a int32) bool { return s.standings[a].level < 0 }
 
 // covered reports whether the source of a left-out transfer could make it.
-func (s *search) covered(t transfer) bool { return s.standings[t.from].level >= t.amount }
+func (s *solver) covered(t transfer) bool { return s.standings[t.from].level >= t.amount }
 
 // fits reports whether a left-out entry could be put back on its own.
-func (s *search) fits(i int32) bool {
+func (s *solver) fits(i int32) bool {
 	return s.covered(s.entries[i][delivery]) && s.covered(s.entries[i][payment])
 }
 
 // excluded lists the entries that are left out, in the book's order. The list is shared.
-func (s *search) excluded() []int32 {
+func (s *solver) excluded() []int32 {
 	if s.left == nil {
 		count := 0
 		for a := range s.members {
 			count += int(s.standings[a].debitsOut)
 		}
-		s.left = s.appendExcluded(make([]int32, 0, count), span{0, int32(len(s.entries))})
+		s.left = s.appendExcluded(make([]int32, 0, count), span{start: 0, end: int32(len(s.entries))})
 		s.look(int(s.members) + len(s.entries))
 	}
 	return s.left
 }
 
-func (s *search) appendExcluded(list []int32, entries span) []int32 {
+func (s *solver) appendExcluded(list []int32, entries span) []int32 {
 	// A branch on each entry would often be mispredicted, so they are sifted a block at a time.
 	var block [256]int32
 	for start := entries.start; start < entries.end; start += int32(len(block)) {
 		n := 0
 		for k, out := range s.out[start:min(start+int32(len(block)), entries.end)] {
 			var step int
-			if block[uint8(n)] = start + int32(k); out {
+			block[uint8(n)] = start + int32(k)
+			if out {
 				step = 1
 			}
 			n += step
@@ -142,7 +168,7 @@ func (s *search) appendExcluded(list []int32, entries span) []int32 {
 }
 
 // ages marks the positions, in what Open was given, of the entries that are left out.
-func (s *search) ages() []uint64 {
+func (s *solver) ages() []uint64 {
 	ages := make([]uint64, len(s.entries)/64+1)
 	s.look(len(ages) + len(s.excluded()))
 	for _, i := range s.excluded() {
@@ -152,7 +178,7 @@ func (s *search) ages() []uint64 {
 }
 
 // excludedByAge visits, oldest first, the entries that were left out when it began.
-func (s *search) excludedByAge(yield func(int32) bool) {
+func (s *solver) excludedByAge(yield func(int32) bool) {
 	for w, word := range s.ages() {
 		for ; word != 0; word &= word - 1 {
 			if !yield(s.byAge[w*64+bits.TrailingZeros64(word)]) {
@@ -168,7 +194,7 @@ const nobody = -1
 // blame explains each entry that is left out, and settles which accounts are
 // wanting. The auction marked all that were ever short; one still binds if it
 // could not make all of its left-out transfers.
-func (s *search) blame(shortAtFirst []int32) []Shortfall {
+func (s *solver) blame(shortAtFirst []int32) []Shortfall {
 	left, unpaid := s.excluded(), make([]uint64, len(s.accounts))
 	s.step(len(left))
 	s.look(2 * len(s.accounts))

@@ -1,11 +1,12 @@
-package netting
+package search
 
 import "slices"
 
 // byMember applies ByMember. Each member's obligations are visited once, so the
 // number of waves does not matter to the cost, and the budget never binds.
-func (d *draft) byMember(short []int32) (shortfalls []Shortfall, steps int64) {
+func (d *draft) byMember(short []int32) (fit Fit) {
 	var work meter
+	fit.LeastLost = d.findFloor(short, &work).lost
 	type exclusion struct{ wave, account int32 } // waves count from 1
 	excluded := make([]exclusion, d.members)
 	shortfallAmount := make([]int64, len(d.accounts))
@@ -15,13 +16,14 @@ func (d *draft) byMember(short []int32) (shortfalls []Shortfall, steps int64) {
 		var members []int32
 		work.step(len(short))
 		for _, a := range short {
-			if !d.balance[a].negative() {
+			if !d.balance[a].Negative() {
 				continue
 			}
-			d.wanting[a], shortfallAmount[a] = true, -d.balance[a].capped()
+			d.wanting[a] = true
+			shortfallAmount[a] = -d.balance[a].Capped()
 			m := int32(d.accounts[a].Member())
 			if excluded[m].wave == 0 {
-				excluded[m] = exclusion{wave, a}
+				excluded[m] = exclusion{wave: wave, account: a}
 				members = append(members, m)
 			}
 			excluded[m].account = min(excluded[m].account, a)
@@ -34,9 +36,10 @@ func (d *draft) byMember(short []int32) (shortfalls []Shortfall, steps int64) {
 					continue
 				}
 				d.flip(i)
+				fit.Lost = fit.Lost.Plus(d.entries[i].value())
 				isExcluded++
 				for _, t := range &d.entries[i] {
-					if d.balance[t.to].negative() {
+					if d.balance[t.to].Negative() {
 						short = append(short, t.to)
 					}
 				}
@@ -46,7 +49,7 @@ func (d *draft) byMember(short []int32) (shortfalls []Shortfall, steps int64) {
 
 	// The party that went first is blamed, and the seller if they went together.
 	// Its account is the one that this obligation draws on, if that was short.
-	shortfalls = make([]Shortfall, 0, isExcluded)
+	fit.Excluded = make([]Shortfall, 0, isExcluded)
 	work.step(len(d.byAge))
 	for index, i := range d.byAge {
 		if !d.out[i] {
@@ -56,12 +59,14 @@ func (d *draft) byMember(short []int32) (shortfalls []Shortfall, steps int64) {
 		buyer, seller := excluded[e[payment].from], excluded[e[payment].to]
 		drawn, blamed := e[delivery].from, seller.account
 		if seller.wave == 0 || buyer.wave != 0 && buyer.wave < seller.wave {
-			drawn, blamed = e[payment].from, buyer.account
+			drawn = e[payment].from
+			blamed = buyer.account
 		}
 		if shortfallAmount[drawn] > 0 {
 			blamed = drawn
 		}
-		shortfalls = append(shortfalls, Shortfall{index, d.accounts[blamed], shortfallAmount[blamed]})
+		fit.Excluded = append(fit.Excluded, Shortfall{Index: index, Account: d.accounts[blamed], ShortfallAmount: shortfallAmount[blamed]})
 	}
-	return shortfalls, work.steps()
+	fit.Steps = work.steps()
+	return fit
 }

@@ -1,4 +1,4 @@
-package netting
+package search
 
 import (
 	"math/bits"
@@ -21,6 +21,8 @@ const (
 	// looksPerLevel is the cost of one level of a heap or a sort, which may miss the cache.
 	looksPerLevel = 2
 
+	// maxScans is how often findFloor may look through an account's debits for impossible ones.
+	maxScans = 8
 	// auctionShare is the most steps, for each entry, that an auction spends while it may change its mind.
 	auctionShare = 32
 	// maxLaps is an account's share of the auction: how often it may go round its debits
@@ -33,19 +35,37 @@ const (
 	// spareWaits is shared by the entries that have used their own, so that a small book is finished exactly.
 	spareWaits = 1 << 14
 
+	// fairShare is the steps, for each entry, after which giveWay starts no further round. leastFairSteps is added.
+	fairShare      = 128
+	leastFairSteps = 1 << 20
+	// placeLooks is an account's share of one such round, for each of its debits. leastPlaceLooks is added.
+	placeLooks      = 128
+	leastPlaceLooks = 128
+
 	// These add up the shares, and the worst that the stages which must finish can cost.
-	// journal/26-netting-budget.md has the sum.
-	budgetPerBook    = 1 << 21
-	budgetPerAccount = 32
-	budgetPerEntry   = 320
-	budgetPerLevel   = 9 // for each entry, and each level of a heap or a sort that holds them all
+	// journal/26-netting-budget.md and journal/35-netting-value.md have the sum.
+	budgetPerBook    = 1 << 22
+	budgetPerAccount = 48
+	budgetPerEntry   = 512
+	budgetPerLevel   = 16 // for each entry, and each level of a heap or a sort that holds them all
+	// budgetPerCoreEntry is what the deep search adds, for each entry up to maxCore.
+	budgetPerCoreEntry = 2400
 )
 
-// Budget returns the most steps that one call of Fit takes, under either rule and whatever the funds.
-func (b *Book) Budget() int64 {
-	entries, levels := int64(len(b.entries)), int64(bits.Len(uint(len(b.entries))))
-	return budgetPerBook + budgetPerAccount*int64(len(b.accounts)) + (budgetPerEntry+budgetPerLevel*levels)*entries
+// Budget returns the most steps that one call of Fit takes on a book of so many obligations and
+// accounts, under either rule, at either effort and whatever the funds.
+func Budget(obligations, accounts int) int64 {
+	return quickBudget(obligations, accounts) + budgetPerCoreEntry*int64(min(obligations, maxCore))
 }
+
+// quickBudget is Budget without the deep search.
+func quickBudget(obligations, accounts int) int64 {
+	levels := int64(bits.Len(uint(obligations)))
+	return budgetPerBook + budgetPerAccount*int64(accounts) + (budgetPerEntry+budgetPerLevel*levels)*int64(obligations)
+}
+
+// Budget returns the most steps that one call of Fit takes.
+func (b *Book) Budget() int64 { return Budget(len(b.entries), len(b.accounts)) }
 
 // A meter counts work. Each lane has its own, and their sum does not depend on the cores.
 type meter struct {
@@ -67,6 +87,9 @@ func (m *meter) step(count int) { m.looks += looksPerStep * int64(count) }
 // sort counts the sorting of so many entries.
 func (m *meter) sort(count int) { m.look(looksPerLevel * count * bits.Len(uint(count))) }
 
+// search counts one binary search among so many.
+func (m *meter) search(count int) { m.look(looksPerLevel * bits.Len(uint(count))) }
+
 // add counts the work of some lanes.
 func (m *meter) add(lanes []meter) {
 	for _, lane := range lanes {
@@ -76,7 +99,7 @@ func (m *meter) add(lanes []meter) {
 }
 
 // spenders lists, in order, the parties to the entries that have spent their share.
-func (s *search) spenders() (members []protocol.Member) {
+func (s *solver) spenders() (members []protocol.Member) {
 	s.look(len(s.spent))
 	for member, spent := range s.spent {
 		if spent {

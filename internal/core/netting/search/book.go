@@ -1,11 +1,11 @@
-// Package netting turns a cycle's obligations into legs, and chooses what to
-// leave out when members are short.
+// Package search chooses what to leave out of an explicit list of obligations
+// when members are short.
 //
 // Seven authorities must reach one digest, so everything here is a function of
 // its arguments alone: whole numbers, fixed tie-breaks, and a budget of steps
 // rather than of time (see budget.go). Any change to what Fit chooses is therefore a change of
 // protocol, which all authorities must make at the same cycle.
-package netting
+package search
 
 import (
 	"fmt"
@@ -28,7 +28,7 @@ type Book struct {
 	// a cash account, whose number is therefore the member's own.
 	accounts []protocol.Account
 	members  int32
-	net      []sum   // by account, with nothing left out
+	net      []Sum   // by account, with nothing left out
 	outflow  []int64 // by account, gross and capped
 
 	// Entries are sorted by security and then by age, so that work on one
@@ -108,18 +108,19 @@ func (b *Book) Outflows() []protocol.Leg {
 }
 
 // legs lists the movements that are not zero, and checks that each asset's sum is.
-func (b *Book) legs(net []sum) (legs []protocol.Leg, exact bool) {
-	legs, exact = make([]protocol.Leg, 0, len(net)), true
-	var total sum
+func (b *Book) legs(net []Sum) (legs []protocol.Leg, exact bool) {
+	legs = make([]protocol.Leg, 0, len(net))
+	exact = true
+	var total Sum
 	for a, n := range net {
 		account := b.accounts[a]
-		if n != (sum{}) {
-			legs = append(legs, protocol.Leg{Account: account, Amount: n.capped()})
-			exact = exact && n.exact()
-			total = total.add(n)
+		if n != (Sum{}) {
+			legs = append(legs, protocol.Leg{Account: account, Amount: n.Capped()})
+			exact = exact && n.Exact()
+			total = total.Add(n)
 		}
 		last := a+1 == len(net) || b.accounts[a+1].Asset() != account.Asset()
-		if last && total != (sum{}) {
+		if last && total != (Sum{}) {
 			panic(fmt.Sprintf("netting: asset %d does not sum to zero", account.Asset()))
 		}
 	}

@@ -1,4 +1,4 @@
-package netting
+package search
 
 import (
 	"fmt"
@@ -62,7 +62,7 @@ func TestALargeHostileBookFitsAlikeHoweverItIsDivided(t *testing.T) {
 				n := min(len(rest), r.IntN(3)*r.IntN(20_000))
 				lists, rest = append(lists, rest[:n]), rest[n:]
 			}
-			if again := Open(lists...).Fit(ByObligation, func(a protocol.Account) int64 { return m.funds[a] }); !reflect.DeepEqual(fit, again) {
+			if again := Open(lists...).fitFunds(ByObligation, func(a protocol.Account) int64 { return m.funds[a] }); !reflect.DeepEqual(fit, again) {
 				t.Fatal("the fit depends on the cores, or on how the obligations were divided")
 			}
 		})

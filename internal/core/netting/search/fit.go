@@ -1,7 +1,8 @@
-package netting
+package search
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"korvane.example/korvane/protocol"
@@ -11,14 +12,53 @@ import (
 type Rule uint8
 
 const (
-	// ByObligation leaves out single obligations, keeping as much cash value as
-	// it can and the older of two that are otherwise alike. Nothing that it
+	// ByObligation leaves out single obligations, keeping as much cash value as it can. But an older
+	// delivery takes the place of a newer one of the same quantity, and a [Mark] takes precedence too. Nothing that it
 	// leaves out would fit on its own, unless both its parties are among the Spenders.
 	ByObligation Rule = iota
 	// ByMember leaves out every obligation to which a short member is party,
 	// in waves, until nobody is short.
 	ByMember
 )
+
+// An Effort says how long ByObligation may search for value.
+type Effort uint8
+
+const (
+	// Deep searches for seconds, but only when a bound shows that there may be value to win.
+	Deep Effort = iota
+	// Quick never does.
+	Quick
+)
+
+// A Mark lets an obligation take the place of a later debit of the same account, whatever
+// their values, whenever that exchange alone leaves no account short.
+type Mark uint8
+
+const (
+	// AheadForBuyer applies to the buyer's cash, and AheadForSeller to the seller's securities.
+	AheadForBuyer Mark = 1 << iota
+	AheadForSeller
+	// Carried is the mark of an obligation that an earlier cycle left out.
+	Carried = AheadForBuyer | AheadForSeller
+)
+
+// A Request says how to fit a book.
+type Request struct {
+	Rule   Rule
+	Effort Effort
+	// Funds gives an account's level before any obligation of the book, which must not be negative.
+	// Fit calls it once for each account that has an outflow, in order and from the calling goroutine.
+	Funds func(protocol.Account) Sum
+	// Marks is by position in what Open was given. Obligations beyond its end have no mark.
+	Marks []Mark
+	// Purchases is, by member, the cash of all its purchases in the cycle, capped. It is the yardstick for
+	// whether there is value to win. It is needed only if the book is a part of the cycle.
+	Purchases []int64
+	// Steps, unless it is zero, is when the stages that only improve a choice stop.
+	// The stages that must finish still do, within [Book.Budget].
+	Steps int64
+}
 
 // A Fit is the part of a book that members' funds can settle.
 type Fit struct {
@@ -37,6 +77,9 @@ type Fit struct {
 	// Spenders lists, sorted, the members whose obligations spent their whole share
 	// of the budget. It is empty unless the budget bound.
 	Spenders []protocol.Member
+	// Lost is the cash value of Excluded. No choice among this book's obligations that leaves no account
+	// short loses less than LeastLost.
+	Lost, LeastLost Sum
 }
 
 // A Shortfall says why an obligation was left out.
@@ -55,37 +98,42 @@ type Shortfall struct {
 }
 
 // Fit leaves out obligations by the rule until no account is short. If all fit
-// together, none is left out. It calls funds once for each account that has an
-// outflow, in order and from the calling goroutine; no answer may be negative.
-func (b *Book) Fit(rule Rule, funds func(protocol.Account) int64) Fit {
+// together, none is left out.
+func (b *Book) Fit(request Request) Fit {
+	rule := request.Rule
 	if rule != ByObligation && rule != ByMember {
 		panic(fmt.Sprintf("netting: unknown rule %d", rule))
 	}
 	d := &draft{Book: b, balance: slices.Clone(b.net)}
-	held := make([]int64, len(b.accounts))
+	held := make([]Sum, len(b.accounts))
+	d.held = held
 	var short []int32
 	for a, outflow := range b.outflow {
 		if outflow == 0 {
 			continue
 		}
 		// Ledgers report no more than the outflow, so nothing may depend on more.
-		held[a] = min(funds(b.accounts[a]), outflow)
-		if held[a] < 0 {
+		held[a] = request.Funds(b.accounts[a])
+		if outflow < math.MaxInt64 && SumOf(outflow).Less(held[a]) {
+			held[a] = SumOf(outflow)
+		}
+		if held[a].Negative() {
 			panic(fmt.Sprintf("netting: account %#x has negative funds", b.accounts[a]))
 		}
-		d.balance[a] = d.balance[a].plus(held[a])
-		if d.balance[a].negative() {
+		d.balance[a] = d.balance[a].Add(held[a])
+		if d.balance[a].Negative() {
 			short = append(short, int32(a))
 		}
 	}
 
 	var fit Fit
 	if len(short) > 0 {
-		d.out, d.wanting = make([]bool, len(b.entries)), make([]bool, len(b.accounts))
+		d.out = make([]bool, len(b.entries))
+		d.wanting = make([]bool, len(b.accounts))
 		if rule == ByMember {
-			fit.Excluded, fit.Steps = d.byMember(short)
+			fit = d.byMember(short)
 		} else {
-			fit = d.byObligation(short)
+			fit = d.byObligation(short, request)
 		}
 		for a, wanting := range d.wanting {
 			if wanting {
@@ -94,10 +142,10 @@ func (b *Book) Fit(rule Rule, funds func(protocol.Account) int64) Fit {
 		}
 	}
 	for a, balance := range d.balance {
-		if balance.negative() {
+		if balance.Negative() {
 			panic(fmt.Sprintf("netting: account %#x is still short", b.accounts[a]))
 		}
-		d.balance[a] = balance.plus(-held[a])
+		d.balance[a] = balance.Sub(held[a])
 	}
 	fit.Steps += int64(len(b.accounts)) // for the passes above, and the one below
 	fit.Legs, _ = b.legs(d.balance)
@@ -107,7 +155,8 @@ func (b *Book) Fit(rule Rule, funds func(protocol.Account) int64) Fit {
 // A draft is a choice of obligations to keep, which may leave accounts short.
 type draft struct {
 	*Book
-	balance []sum  // by account: funds, plus the net of what is kept
+	balance []Sum  // by account: funds, plus the net of what is kept
+	held    []Sum  // by account: funds
 	out     []bool // by entry: whether it is left out
 	wanting []bool // by account: whether it belongs in Fit.Wanting
 }
@@ -119,7 +168,7 @@ func (d *draft) flip(i int32) {
 		if d.out[i] {
 			t.amount = -t.amount
 		}
-		d.balance[t.from] = d.balance[t.from].plus(-t.amount)
-		d.balance[t.to] = d.balance[t.to].plus(t.amount)
+		d.balance[t.from] = d.balance[t.from].Plus(-t.amount)
+		d.balance[t.to] = d.balance[t.to].Plus(t.amount)
 	}
 }

@@ -1,14 +1,14 @@
-package netting
+package search
 
 import "slices"
 
-// favourOlder lets age break ties among the debits of each account that has
-// been short: a left-out entry takes the place of a younger one of equal value,
+// favourOlder lets age break ties among the payments of each member that has
+// been short of cash: a left-out entry takes the place of a younger one of equal value,
 // wherever the funds allow.
-func (s *search) favourOlder() {
-	t := tieBreaker{search: s}
-	s.look(len(s.wanting))
-	for a, wasShort := range s.wanting {
+func (s *solver) favourOlder() {
+	t := tieBreaker{solver: s}
+	s.look(int(s.members))
+	for a, wasShort := range s.wanting[:s.members] {
 		if wasShort {
 			t.breakTies(int32(a))
 		}
@@ -17,7 +17,7 @@ func (s *search) favourOlder() {
 
 // A tieBreaker holds the buffers that one account after another reuses.
 type tieBreaker struct {
-	*search
+	*solver
 	left  []int32
 	links []link
 }
@@ -35,7 +35,8 @@ func (t *tieBreaker) breakTies(a int32) {
 	// Few entries tie, so a sieve on value spares the map most of them.
 	values := newSieve(out)
 	t.look(2 * len(debits))
-	t.left, t.links = t.left[:0], append(t.links[:0], link{entry: -1})
+	t.left = t.left[:0]
+	t.links = append(t.links[:0], link{entry: -1})
 	heads := map[int64]int32{}
 	for _, i := range slices.Backward(debits) {
 		value := t.entries[i].value()
@@ -43,7 +44,7 @@ func (t *tieBreaker) breakTies(a int32) {
 			t.left = append(t.left, i)
 			values.add(uint64(value))
 		} else if values.has(uint64(value)) {
-			t.links = append(t.links, link{i, heads[value]})
+			t.links = append(t.links, link{entry: i, next: heads[value]})
 			heads[value] = int32(len(t.links) - 1)
 		}
 	}
@@ -54,7 +55,9 @@ func (t *tieBreaker) breakTies(a int32) {
 		for n := 0; n < window && at != 0 && t.older(i, t.links[at].entry); n++ {
 			kept := t.links[at]
 			t.look(4)
-			if t.swap(i, kept.entry) {
+			if t.canSwap(i, kept.entry) {
+				t.flip(i)
+				t.flip(kept.entry)
 				if before == 0 {
 					heads[key] = kept.next
 				} else {
@@ -62,14 +65,15 @@ func (t *tieBreaker) breakTies(a int32) {
 				}
 				break
 			}
-			before, at = at, kept.next
+			before = at
+			at = kept.next
 		}
 	}
 }
 
-// swap puts back entry i and leaves out entry j, unless that makes an account
-// short. They have one buyer or one seller, so no account loses by both changes.
-func (s *search) swap(i, j int32) bool {
+// canSwap reports whether entry i can be put back and entry j left out, with no account short.
+// They have one buyer or one seller, so no account loses by both changes.
+func (s *solver) canSwap(i, j int32) bool {
 	for side, in := range &s.entries[i] {
 		out := s.entries[j][side]
 		paid, lost := in.amount, out.amount
@@ -83,7 +87,5 @@ func (s *search) swap(i, j int32) bool {
 			return false
 		}
 	}
-	s.flip(i)
-	s.flip(j)
 	return true
 }

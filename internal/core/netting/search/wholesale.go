@@ -1,4 +1,4 @@
-package netting
+package search
 
 import (
 	"math"
@@ -12,7 +12,7 @@ const wholesale = 1024
 // of purchases. It finds how far back in age the lack reaches, and leaves out those
 // purchases since then that nobody relies on. Going through them in the book's order,
 // and not by age, is what makes it quick: that order is the one in memory.
-func (s *search) sweep(short []int32) {
+func (s *solver) sweep(short []int32) {
 	s.look(len(short))
 	dealers := slices.DeleteFunc(slices.Clone(short), func(a int32) bool {
 		return a >= s.members || len(s.debits(a)) < wholesale || !s.short(a) || len(s.narrow(a)) < len(s.debits(a))
@@ -34,14 +34,17 @@ func (s *search) sweep(short []int32) {
 			lack, n := -own.level, 0
 			for lack -= lack / 32; n < len(debits); n++ {
 				if i := debits[n]; !s.out[i] {
-					if lack -= s.entries[i].value(); lack <= 0 {
+					lack -= s.entries[i].value()
+					if lack <= 0 {
 						break
 					}
 				}
 			}
 			s.look(n)
 			if n >= wholesale {
-				since[a], own.nextDebit, reached = s.index[debits[n-1]], own.nextDebit+int32(n), reached+n
+				since[a] = s.index[debits[n-1]]
+				own.nextDebit += int32(n)
+				reached += n
 			}
 		}
 		// A sweep reads every entry, so it is worth it only for a fair share of them.

@@ -1,4 +1,4 @@
-package netting
+package search
 
 import (
 	"slices"
@@ -10,7 +10,7 @@ import (
 // security round, if the cash allows. Such a ring needs no bonds, though none of
 // it fits alone. One depth-first walk finds rings of any length, and uses each
 // entry once.
-func (s *search) closeRings() {
+func (s *solver) closeRings() {
 	left, rings := s.excluded(), make([][][]int32, len(s.lanes))
 	work := make([]meter, len(s.lanes))
 	parallel.Each(len(s.lanes), func(l int) {
@@ -24,7 +24,7 @@ func (s *search) closeRings() {
 	}
 }
 
-func (s *search) findRings(left []int32, work *meter) (rings [][]int32) {
+func (s *solver) findRings(left []int32, work *meter) (rings [][]int32) {
 	work.step(len(left))
 	// Few deliveries go on where another ends, so sieves spare the map most of them.
 	left = slices.DeleteFunc(slices.Clone(left), func(i int32) bool {
@@ -47,8 +47,9 @@ func (s *search) findRings(left []int32, work *meter) (rings [][]int32) {
 	onward := map[stop][]int32{} // the deliveries not yet walked, oldest first
 	for _, i := range left {
 		if t := s.entries[i][delivery]; arrivals.has(place(t.from, t.amount)) && departures.has(place(t.to, t.amount)) {
-			from := stop{t.from, t.amount}
-			starts, onward[from] = append(starts, from), append(onward[from], i)
+			from := stop{account: t.from, quantity: t.amount}
+			starts = append(starts, from)
+			onward[from] = append(onward[from], i)
 		}
 	}
 	work.step(12 * len(starts)) // The walk goes up and down each delivery once, through two maps.
@@ -58,10 +59,13 @@ func (s *search) findRings(left []int32, work *meter) (rings [][]int32) {
 		for len(onward[at]) > 0 || len(path) > 0 {
 			back := len(path) - 1 // from a dead end
 			if next := onward[at]; len(next) > 0 {
-				onward[at], depth[at.account] = next[1:], len(path)
-				path, at.account = append(path, next[0]), s.entries[next[0]][delivery].to
+				onward[at] = next[1:]
+				depth[at.account] = len(path)
+				path = append(path, next[0])
+				at.account = s.entries[next[0]][delivery].to
 				var closed bool
-				if back, closed = depth[at.account]; !closed {
+				back, closed = depth[at.account]
+				if !closed {
 					continue
 				}
 				rings = append(rings, slices.Clone(path[back:]))
@@ -76,7 +80,7 @@ func (s *search) findRings(left []int32, work *meter) (rings [][]int32) {
 }
 
 // tryRing puts back a whole ring, unless that leaves a buyer short of cash.
-func (s *search) tryRing(ring []int32) {
+func (s *solver) tryRing(ring []int32) {
 	for _, i := range ring {
 		s.flip(i)
 	}

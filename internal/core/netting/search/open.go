@@ -1,4 +1,4 @@
-package netting
+package search
 
 import (
 	"fmt"
@@ -42,14 +42,19 @@ func Open(due ...[]Obligation) *Book {
 	parallel.Each(len(b.lanes), func(l int) { holders[l] = b.accountsOf(&b.lanes[l], ends) })
 	accounts := b.members
 	for l := range b.lanes {
-		b.lanes[l].accounts = span{accounts, accounts + int32(len(holders[l]))}
+		b.lanes[l].accounts = span{start: accounts, end: accounts + int32(len(holders[l]))}
 		accounts += int32(len(holders[l]))
 	}
-	b.accounts, b.net, b.outflow = make([]protocol.Account, accounts), make([]sum, accounts), make([]int64, accounts)
+	b.accounts = make([]protocol.Account, accounts)
+	b.net = make([]Sum, accounts)
+	b.outflow = make([]int64, accounts)
 	b.postings.start = make([]int32, 2*accounts+1)
 	for m, c := range cash {
-		b.accounts[m], b.net[m], b.outflow[m] = protocol.AccountOf(protocol.Member(m), protocol.Cash), c.net, c.outflow
-		b.postings.start[2*m], b.postings.start[2*m+1] = c.debits, c.credits
+		b.accounts[m] = protocol.AccountOf(protocol.Member(m), protocol.Cash)
+		b.net[m] = c.net
+		b.outflow[m] = c.outflow
+		b.postings.start[2*m] = c.debits
+		b.postings.start[2*m+1] = c.credits
 	}
 	b.postings.start[2*accounts] = int32(4 * count)
 	parallel.Each(len(b.lanes), func(l int) { b.number(&b.lanes[l], ends, holders[l]) })
@@ -67,7 +72,7 @@ type pile struct {
 }
 
 type cashFlow struct {
-	net             sum
+	net             Sum
 	outflow         int64
 	debits, credits int32
 }
@@ -81,8 +86,10 @@ func deal(due [][]Obligation) (piles []pile, count int) {
 	for _, list := range due {
 		for len(list) > 0 {
 			p, n := &piles[dealt/share], min(len(list), share-dealt%share)
-			p.first, p.lists = int32(dealt/share*share), append(p.lists, list[:n])
-			list, dealt = list[n:], dealt+n
+			p.first = int32(dealt / share * share)
+			p.lists = append(p.lists, list[:n])
+			list = list[n:]
+			dealt += n
 		}
 	}
 	return piles, count
@@ -104,15 +111,20 @@ func (p *pile) count() {
 				return
 			}
 			if highest := int(max(o.Buyer, o.Seller)); highest >= len(byMember) || int(o.Security) >= len(bySecurity) {
-				byMember, bySecurity = reach(byMember, highest), reach(bySecurity, int(o.Security))
+				byMember = reach(byMember, highest)
+				bySecurity = reach(bySecurity, int(o.Security))
 			}
 			bySecurity[o.Security]++
 			buyer, seller := &byMember[o.Buyer], &byMember[o.Seller]
-			buyer.net, buyer.outflow, buyer.debits = buyer.net.plus(-o.Cash), cappedAdd(buyer.outflow, o.Cash), buyer.debits+1
-			seller.net, seller.credits = seller.net.plus(o.Cash), seller.credits+1
+			buyer.net = buyer.net.Plus(-o.Cash)
+			buyer.outflow = cappedAdd(buyer.outflow, o.Cash)
+			buyer.debits++
+			seller.net = seller.net.Plus(o.Cash)
+			seller.credits++
 		}
 	}
-	p.bySecurity, p.byMember = bySecurity, byMember
+	p.bySecurity = bySecurity
+	p.byMember = byMember
 }
 
 // place tells each pile where its entries of each asset go, and returns where each asset's end.
@@ -121,7 +133,8 @@ func (b *Book) place(piles []pile) (ends []int32) {
 		if p.invalid != nil {
 			panic(fmt.Sprintf("netting: an obligation is invalid: %+v", *p.invalid))
 		}
-		ends, b.members = reach(ends, len(p.bySecurity)-1), max(b.members, int32(len(p.byMember)))
+		ends = reach(ends, len(p.bySecurity)-1)
+		b.members = max(b.members, int32(len(p.byMember)))
 	}
 	var next int32
 	for asset := range ends {
@@ -145,7 +158,8 @@ func (b *Book) addCash(piles []pile) []cashFlow {
 		for p := len(piles) - 1; p >= 0; p-- {
 			if m < len(piles[p].byMember) {
 				c := &piles[p].byMember[m]
-				total.net, total.outflow = total.net.add(c.net), cappedAdd(total.outflow, c.outflow)
+				total.net = total.net.Add(c.net)
+				total.outflow = cappedAdd(total.outflow, c.outflow)
 				next += c.debits
 				c.debits = next
 			}
@@ -171,15 +185,21 @@ func (b *Book) enter(p *pile) {
 			o := &list[k]
 			i := p.bySecurity[o.Security]
 			p.bySecurity[o.Security]++
-			b.index[i], b.byAge[index] = index, i
+			b.index[i] = index
+			b.byAge[index] = i
 			index++
 			cash, bonds := &b.entries[i][payment], &b.entries[i][delivery]
-			cash.from, cash.to, cash.amount = int32(o.Buyer), int32(o.Seller), o.Cash
-			bonds.from, bonds.to, bonds.amount = int32(o.Seller), int32(o.Buyer), o.Quantity
+			cash.from = int32(o.Buyer)
+			cash.to = int32(o.Seller)
+			cash.amount = o.Cash
+			bonds.from = int32(o.Seller)
+			bonds.to = int32(o.Buyer)
+			bonds.amount = o.Quantity
 			buyer, seller := &p.byMember[o.Buyer], &p.byMember[o.Seller]
 			buyer.debits--
 			seller.credits--
-			posted[buyer.debits], posted[seller.credits] = i, i
+			posted[buyer.debits] = i
+			posted[seller.credits] = i
 		}
 	}
 }
@@ -187,7 +207,7 @@ func (b *Book) enter(p *pile) {
 // divide makes lanes of about equal length. They depend on the obligations alone.
 func (b *Book) divide(ends []int32) {
 	length := int32(max(leastShare, len(b.entries)/maxLanes))
-	next := lane{assets: span{1, 1}}
+	next := lane{assets: span{start: 1, end: 1}}
 	for asset := 1; asset < len(ends); asset++ {
 		next.assets.end, next.entries.end = int32(asset+1), ends[asset]
 		if next.entries.len() >= length || asset == len(ends)-1 {
@@ -227,7 +247,9 @@ func (b *Book) accountsOf(l *lane, ends []int32) []protocol.Account {
 // number puts the numbers of a lane's accounts in its entries, and adds up and posts its deliveries.
 func (b *Book) number(l *lane, ends []int32, holders []protocol.Account) {
 	copy(b.accounts[l.accounts.start:], holders)
-	numbers, marks, posted := make([]int32, b.members), b.postings.start, b.postings.list
+	numbers := make([]int32, b.members)
+	marks := b.postings.start
+	posted := b.postings.list
 	for first := l.accounts.start; first < l.accounts.end; {
 		asset, next := b.accounts[first].Asset(), first
 		for ; next < l.accounts.end && b.accounts[next].Asset() == asset; next++ {
@@ -236,9 +258,11 @@ func (b *Book) number(l *lane, ends []int32, holders []protocol.Account) {
 		start, end := ends[asset-1], ends[asset]
 		for i := start; i < end; i++ {
 			t := &b.entries[i][delivery]
-			t.from, t.to = numbers[t.from], numbers[t.to]
-			b.net[t.from], b.outflow[t.from] = b.net[t.from].plus(-t.amount), cappedAdd(b.outflow[t.from], t.amount)
-			b.net[t.to] = b.net[t.to].plus(t.amount)
+			t.from = numbers[t.from]
+			t.to = numbers[t.to]
+			b.net[t.from] = b.net[t.from].Plus(-t.amount)
+			b.outflow[t.from] = cappedAdd(b.outflow[t.from], t.amount)
+			b.net[t.to] = b.net[t.to].Plus(t.amount)
 			marks[2*t.from]++
 			marks[2*t.to+1]++
 		}
@@ -253,7 +277,8 @@ func (b *Book) number(l *lane, ends []int32, holders []protocol.Account) {
 			debit, credit := &marks[2*t.from], &marks[2*t.to+1]
 			*debit--
 			*credit--
-			posted[*debit], posted[*credit] = i, i
+			posted[*debit] = i
+			posted[*credit] = i
 		}
 		first = next
 	}

@@ -1,4 +1,4 @@
-package netting
+package search
 
 import (
 	"bytes"
@@ -18,12 +18,11 @@ import (
 	"testing"
 
 	"korvane.example/korvane/internal/lab/sim/hostilebook"
-	"korvane.example/korvane/protocol"
 )
 
 // A longer search, of about five minutes, prints the worst patterns that it finds:
 //
-//	go test ./internal/core/netting -v -run 'SearchForExpensiveBooks|StepsCountEveryLoop' -books 60000 -seed 7
+//	go test ./internal/core/netting/search -v -run 'SearchForExpensiveBooks|StepsCountEveryLoop' -books 60000 -seed 7
 var (
 	searchBooks = flag.Int("books", 1000, "how many books each search for expensive ones tries")
 	searchSeed  = flag.Uint64("seed", 1, "the seed of those searches")
@@ -43,14 +42,17 @@ var loopTurns atomic.Int64
 type bill struct{ rows, steps, budget, turns int64 }
 
 // net fits a pattern under both rules, holds it to the budget, and returns the cost of the dearer rule.
-func net(t *testing.T, p hostilebook.Pattern, rows int) (cost bill) {
+// In a book of an odd length, the older half is carried.
+func net(t *testing.T, p hostilebook.Pattern, rows int, effort Effort) (cost bill) {
 	t.Helper()
 	m, _ := market{}.beside(p, hostilebook.Strangers(0, 1), rows, false)
+	m.effort = effort
+	m.marks = slices.Repeat([]Mark{Carried}, len(m.due)%2*len(m.due)/2)
 	book := Open(m.due)
 	for _, rule := range []Rule{ByMember, ByObligation} {
 		before := loopTurns.Load()
-		fit := book.Fit(rule, func(a protocol.Account) int64 { return m.funds[a] })
-		cost = bill{rows: int64(len(m.due)), steps: fit.Steps, budget: book.Budget(), turns: loopTurns.Load() - before}
+		fit := book.Fit(m.request(rule))
+		cost = bill{rows: int64(len(m.due)), steps: fit.Steps, budget: m.budget(book), turns: loopTurns.Load() - before}
 		if cost.steps > cost.budget || cost.turns > turnsPerStep*(cost.steps+100) {
 			t.Fatalf("under rule %d this cost %+v:\n%#v", rule, cost, p)
 		}
@@ -113,23 +115,27 @@ func mutate(r *rand.Rand, p hostilebook.Pattern, parties int) hostilebook.Patter
 
 // climb searches for the patterns with the highest score. It starts from a known or a random pattern,
 // keeps each mutation that scores no less, and starts again when nothing has helped for a while.
-func climb(t *testing.T, what string, score func(bill) float64) {
+func climb(t *testing.T, effort Effort, what string, score func(bill) float64) {
 	const timeout = 400
 	r := rand.New(rand.NewPCG(*searchSeed, 0))
 	var record float64
-	for tried := 0; tried < *searchBooks; {
+	books := *searchBooks
+	if effort == Deep {
+		books /= 16
+	}
+	for tried := 0; tried < books; {
 		var best hostilebook.Pattern
 		if r.IntN(3) == 0 {
 			best = hostilebook.All[r.IntN(len(hostilebook.All))]
 		}
 		parties, highest := 2+r.IntN(hostilebook.Parties-1), 0.0
-		for stale := 0; stale < timeout && tried < *searchBooks; stale++ {
+		for stale := 0; stale < timeout && tried < books; stale++ {
 			p := best
 			for range 1 + r.IntN(3) {
 				p = mutate(r, p, parties)
 			}
 			tried++
-			cost := net(t, p, searchRows)
+			cost := net(t, p, searchRows, effort)
 			if cost.rows < searchRows/2 {
 				continue
 			}
@@ -140,7 +146,7 @@ func climb(t *testing.T, what string, score func(bill) float64) {
 				best, highest = p, score(cost)
 			}
 		}
-		if cost := net(t, best, confirmRows); cost.rows > 0 && score(cost) > record {
+		if cost := net(t, best, confirmRows, effort); cost.rows > 0 && score(cost) > record {
 			record = score(cost)
 			t.Logf("%.1f %s in a small book, and %.1f in a large one (%+v):\n%#v", highest, what, record, cost, best)
 		}
@@ -149,7 +155,9 @@ func climb(t *testing.T, what string, score func(bill) float64) {
 
 func TestSearchForExpensiveBooks(t *testing.T) {
 	t.Parallel()
-	climb(t, "steps for each row", func(b bill) float64 { return float64(b.steps) / float64(b.rows) })
+	for _, effort := range []Effort{Quick, Deep} {
+		climb(t, effort, "steps for each row", func(b bill) float64 { return float64(b.steps) / float64(b.rows) })
+	}
 }
 
 // FuzzBudget lets Go's fuzzer guide the mutations. Each byte seeds one.
@@ -163,7 +171,8 @@ func FuzzBudget(f *testing.F) {
 		for i, change := range changes {
 			p = mutate(rand.New(rand.NewPCG(uint64(change), uint64(i))), p, 2+int(change)%(hostilebook.Parties-1))
 		}
-		net(t, p, int(rows))
+		net(t, p, int(rows), Quick)
+		net(t, p, int(rows), Deep)
 		m, _ := market{}.beside(p, strangers, int(rows), false)
 		m.checkHostile(t, ByObligation, m.fit(ByObligation))
 	})
@@ -175,9 +184,11 @@ func TestStepsCountEveryLoop(t *testing.T) {
 	t.Parallel()
 	if Open([]Obligation{{0, 1, 1, 1, 1}}); loopTurns.Load() > 0 {
 		for _, p := range hostilebook.All {
-			net(t, p, confirmRows)
+			net(t, p, confirmRows, Deep)
 		}
-		climb(t, "turns for each step", func(b bill) float64 { return float64(b.turns) / float64(b.steps+100) })
+		for _, effort := range []Effort{Quick, Deep} {
+			climb(t, effort, "turns for each step", func(b bill) float64 { return float64(b.turns) / float64(b.steps+100) })
+		}
 		return
 	}
 	if testing.Short() {

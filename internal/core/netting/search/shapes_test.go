@@ -1,4 +1,4 @@
-package netting
+package search
 
 import (
 	"math"
@@ -52,7 +52,7 @@ func (s tier) trades(r *rand.Rand) []Obligation {
 // fund gives each account a percentage of its net need, and a percentage of
 // the gap between that need and its gross outflow.
 func fund(due []Obligation, ofNeed, ofGap int64) market {
-	book, m := Open(due), market{due, map[protocol.Account]int64{}}
+	book, m := Open(due), market{due: due, funds: map[protocol.Account]int64{}}
 	legs, _ := book.Whole()
 	for _, l := range legs {
 		if l.Amount < 0 {

@@ -1,4 +1,4 @@
-package netting
+package search
 
 import (
 	"testing"
@@ -17,7 +17,7 @@ func benchmark(b *testing.B, m market, rule Rule) {
 	b.ReportAllocs()
 	for b.Loop() {
 		asked := 0
-		fit = Open(m.due).Fit(rule, func(protocol.Account) int64 {
+		fit = Open(m.due).fitFunds(rule, func(protocol.Account) int64 {
 			asked++
 			return funds[asked-1]
 		})

@@ -1,4 +1,4 @@
-package netting
+package search
 
 import (
 	"math"
@@ -17,22 +17,22 @@ const (
 
 // An exchanger tries exchanges one after another.
 type exchanger struct {
-	*search
+	*solver
 	chain   []int32 // the entries flipped in this exchange
 	inChain []bool  // by entry
 	lacking []int32 // accounts that this exchange may have made short
-	gain    sum
+	gain    Sum
 	share   int64 // the step at which exchanges have spent their share of the budget
 }
 
 // exchange forces each left-out entry back in turn, oldest first, and keeps the
 // result if it is worth more. That finds two small obligations to replace one
 // large, and pairs and rings that only fit together.
-func (s *search) exchange() {
+func (s *solver) exchange() {
 	n := int64(min(len(s.entries)-len(s.excluded()), largeBook))
 	budget, limit := s.weighed+leastSteps+n, s.weighed+leastSteps+maxExchangeSteps*n
-	x := exchanger{search: s, inChain: make([]bool, len(s.entries))}
-	x.share = s.steps() + exchangeShare*(leastSteps+int64(len(s.entries)))
+	x := exchanger{solver: s, inChain: make([]bool, len(s.entries))}
+	x.share = min(s.limit, s.steps()+exchangeShare*(leastSteps+int64(len(s.entries))))
 	opening := leastSteps + n
 	tabs := map[uint64]tab{} // by pair of members
 	for gained := true; gained; {
@@ -45,7 +45,7 @@ func (s *search) exchange() {
 				continue
 			}
 			cash := s.entries[i][payment]
-			pair := uint64(min(cash.from, cash.to))<<32 | uint64(max(cash.from, cash.to))
+			pair := s.entries[i].pair()
 			s.step(1)
 			t := tabs[pair]
 			if t.closed(opening) {
@@ -54,7 +54,7 @@ func (s *search) exchange() {
 			began, earned := s.weighed, int64(0)
 			if !s.hopeless(i) && x.try(i) {
 				gained = true
-				earned = cappedMulDiv(x.gain.capped(), stepsPerGain, max(s.averagePurchase(cash.from), s.averagePurchase(cash.to)), limit)
+				earned = cappedMulDiv(x.gain.Capped(), stepsPerGain, max(s.averagePurchase(cash.from), s.averagePurchase(cash.to)), limit)
 				budget = min(budget+earned, limit)
 			}
 			t.spent += s.weighed - began
@@ -76,13 +76,13 @@ func (t tab) closed(opening int64) bool { return t.spent > opening || t.wasted >
 
 // averagePurchase is the yardstick for a gain. It is a party's own, for
 // anybody can inflate the average of a whole book with two wash trades.
-func (s *search) averagePurchase(member int32) int64 {
+func (s *solver) averagePurchase(member int32) int64 {
 	return max(1, s.outflow[member]/int64(max(1, len(s.debits(member)))))
 }
 
 // hopeless reports whether one of a left-out entry's sources could not cover it,
 // and has nothing to leave out or put back that would help.
-func (s *search) hopeless(i int32) bool {
+func (s *solver) hopeless(i int32) bool {
 	s.weighed++
 	for _, t := range &s.entries[i] {
 		from := &s.standings[t.from]
@@ -95,11 +95,13 @@ func (s *search) hopeless(i int32) bool {
 
 // try makes one exchange around a left-out entry, or changes nothing.
 func (x *exchanger) try(i int32) (gained bool) {
-	x.chain, x.lacking, x.gain = x.chain[:0], x.lacking[:0], sum{}
+	x.chain = x.chain[:0]
+	x.lacking = x.lacking[:0]
+	x.gain = Sum{}
 	x.extend(i)
 	if x.mend(-x.entries[i].value() / 4) {
 		x.fill()
-		gained = sum{}.less(x.gain)
+		gained = Sum{}.Less(x.gain)
 	}
 	for _, j := range x.chain {
 		x.inChain[j] = false
@@ -113,12 +115,15 @@ func (x *exchanger) try(i int32) (gained bool) {
 // extend flips an entry as part of the exchange.
 func (x *exchanger) extend(i int32) {
 	x.flip(i)
-	x.chain, x.inChain[i] = append(x.chain, i), true
+	x.chain = append(x.chain, i)
+	x.inChain[i] = true
 	e := &x.entries[i]
 	if x.out[i] {
-		x.gain, x.lacking = x.gain.plus(-e.value()), append(x.lacking, e[delivery].to, e[payment].to)
+		x.gain = x.gain.Plus(-e.value())
+		x.lacking = append(x.lacking, e[delivery].to, e[payment].to)
 	} else {
-		x.gain, x.lacking = x.gain.plus(e.value()), append(x.lacking, e[delivery].from, e[payment].from)
+		x.gain = x.gain.Plus(e.value())
+		x.lacking = append(x.lacking, e[delivery].from, e[payment].from)
 	}
 }
 
@@ -131,7 +136,7 @@ func (x *exchanger) mend(floor int64) bool {
 		if len(x.lacking) == 0 {
 			return true
 		}
-		if len(x.chain) > maxChain || x.gain.capped() < floor {
+		if len(x.chain) > maxChain || x.gain.Capped() < floor {
 			return false
 		}
 		// The account with the fewest choices goes first, to fail early.
@@ -153,7 +158,8 @@ func (x *exchanger) cheapest(a int32) int32 {
 		for _, i := range list {
 			if x.out[i] == out && !x.inChain[i] {
 				if cost := x.cost(i); cost < least || cost == least && out && x.out[best] {
-					best, least = i, cost
+					best = i
+					least = cost
 				}
 			}
 		}

@@ -1,4 +1,4 @@
-package netting
+package search
 
 import (
 	"math"
@@ -41,13 +41,14 @@ const (
 //
 // Once its share of the budget is spent nothing more is put back. Every turn then
 // leaves out an entry, so the auction ends within as many turns as there are entries.
-func (s *search) auction(short []int32, entries int) {
+func (s *solver) auction(short []int32, entries int) {
 	queued, flips := s.queued, s.flips
 	for _, a := range short {
-		queued[a], s.wanting[a] = true, true
+		queued[a] = true
+		s.wanting[a] = true
 	}
 	budget := s.weighed + leastSteps + auctionSteps*int64(entries)
-	share := s.steps() + auctionShare*leastSteps/auctionSteps + auctionShare*int64(entries)
+	share := min(s.limit, s.steps()+auctionShare*leastSteps/auctionSteps+auctionShare*int64(entries))
 	var next []int32
 	for len(short) > 0 {
 		s.step(len(short))
@@ -75,7 +76,8 @@ func (s *search) auction(short []int32, entries int) {
 			for _, t := range s.entries[i][s.moved:] {
 				for _, b := range [...]int32{t.from, t.to} {
 					if s.short(b) && !queued[b] {
-						queued[b], s.wanting[b] = true, true
+						queued[b] = true
+						s.wanting[b] = true
 						next = append(next, b)
 					}
 				}
@@ -87,14 +89,16 @@ func (s *search) auction(short []int32, entries int) {
 
 // auctionInLanes lets every lane mend its securities accounts, side by side. They
 // all see the cash as it was at the start. It returns who is then short of cash.
-func (s *search) auctionInLanes(short []int32) []int32 {
+func (s *solver) auctionInLanes(short []int32) []int32 {
 	left, work := make([][]int32, len(s.lanes)), make([]meter, len(s.lanes))
 	parallel.Each(len(s.lanes), func(l int) {
 		lane, own := &s.lanes[l], *s
 		first, _ := slices.BinarySearch(short, lane.accounts.start)
 		end, _ := slices.BinarySearch(short, lane.accounts.end)
-		own.moved, own.outsized = delivery, nil
+		own.moved = delivery
+		own.outsized = nil
 		own.meter = meter{}
+		own.limit = cappedMulDiv(s.limit, int64(lane.entries.len()), int64(len(s.entries)), s.limit)
 		own.auction(slices.Clone(short[first:end]), int(lane.entries.len()))
 		left[l] = s.appendExcluded(nil, lane.entries)
 		work[l] = own.meter
@@ -120,7 +124,7 @@ func (s *search) auctionInLanes(short []int32) []int32 {
 
 // faceValue is an account's opening price. For a security it is the price of
 // the account's latest sale. Cash opens at half, as it is the easier to mend.
-func (s *search) faceValue(a int32) int64 {
+func (s *solver) faceValue(a int32) int64 {
 	debits := s.debits(a)
 	if s.side(a) == payment || len(debits) == 0 {
 		return par / 2
@@ -133,21 +137,26 @@ func (s *search) faceValue(a int32) int64 {
 // all of them, unless a few dwarf the rest and one of those must go whatever
 // else does. Without this, one absurd trade with a dealer would first unpick all
 // of the dealer's sound ones. It looks again only when the lack has doubled.
-func (s *search) narrow(a int32) []int32 {
-	own, side, debits := &s.standings[a], s.side(a), s.debits(a)
+func (s *solver) narrow(a int32) []int32 {
+	own := &s.standings[a]
+	side := s.side(a)
+	debits := s.debits(a)
 	lack := -own.level
 	if lack/2 <= own.surveyed {
 		return debits
 	}
 	s.weighed += int64(len(debits) / 8)
-	outsized, others, rest := s.outsized[:0], 0, int64(0)
+	outsized := s.outsized[:0]
+	others := 0
+	rest := int64(0)
 	for _, i := range debits {
 		switch amount := s.entries[i][side].amount; {
 		case s.out[i]:
 		case amount > lack/64:
 			outsized = append(outsized, i)
 		default:
-			others, rest = others+1, cappedAdd(rest, amount)
+			others++
+			rest = cappedAdd(rest, amount)
 		}
 	}
 	s.outsized = outsized
@@ -160,18 +169,19 @@ func (s *search) narrow(a int32) []int32 {
 
 // bid returns the entry that a short account should flip, and its cost for a
 // unit of lack. On a tie the younger is left out, and the older put back.
-func (s *search) bid(a int32, debits []int32, flips []uint8, mayPutBack bool) (best int32, paid int64) {
+func (s *solver) bid(a int32, debits []int32, flips []uint8, mayPutBack bool) (best int32, paid int64) {
 	own, side := &s.standings[a], s.side(a)
 	lack, price := -own.level, own.price
 	own.price = 0 // its own relief is the divisor, and must not count twice
-	best, paid = -1, math.MaxInt64
+	best = -1
+	paid = math.MaxInt64
 	weigh := func(i int32) int64 {
 		cost, relief := s.cost(i), min(lack, s.entries[i][side].amount)
 		if cost < 0 {
 			return -cappedMulDiv(-cost, par, relief, ceiling)
 		}
 		// Most lose, and it takes no division to see that.
-		if paid < ceiling && (paid < 0 || !product(cost, par).less(product(paid+1, relief))) {
+		if paid < ceiling && (paid < 0 || !product(cost, par).Less(product(paid+1, relief))) {
 			return ceiling
 		}
 		return cappedMulDiv(cost, par, relief, ceiling)
@@ -189,7 +199,9 @@ func (s *search) bid(a int32, debits []int32, flips []uint8, mayPutBack bool) (b
 		most = 1
 		mayPutBack = false
 	}
-	at, weighed, n := min(int(own.nextDebit), len(debits)), 0, 0
+	at := min(int(own.nextDebit), len(debits))
+	weighed := 0
+	n := 0
 	for ; n < len(debits) && weighed < most && (n < 4*width || weighed == 0); n++ {
 		if at == len(debits) {
 			at = 0
@@ -199,7 +211,9 @@ func (s *search) bid(a int32, debits []int32, flips []uint8, mayPutBack bool) (b
 		if !s.out[i] {
 			weighed++
 			if rate := weigh(i); rate < paid || rate == paid && s.older(best, i) {
-				best, paid, own.nextDebit = i, rate, int32(at)
+				best = i
+				paid = rate
+				own.nextDebit = int32(at)
 			}
 			if side == payment && paid <= par {
 				// A payment that harms nobody is hard to beat, and a dealer may have to find thousands.
@@ -219,7 +233,8 @@ func (s *search) bid(a int32, debits []int32, flips []uint8, mayPutBack bool) (b
 		for _, i := range credits {
 			if s.out[i] && flips[i] < maxFlips && !s.debitsLappedAccount(i) {
 				if rate := weigh(i); rate < paid || rate == paid && s.out[best] && s.older(i, best) {
-					best, paid = i, rate
+					best = i
+					paid = rate
 				}
 			}
 		}
@@ -230,7 +245,7 @@ func (s *search) bid(a int32, debits []int32, flips []uint8, mayPutBack bool) (b
 
 // debitsLappedAccount reports whether putting an entry back would give more debits
 // to search to an account that has used up its laps.
-func (s *search) debitsLappedAccount(i int32) bool {
+func (s *solver) debitsLappedAccount(i int32) bool {
 	return s.lapped[s.entries[i][payment].from] || s.lapped[s.entries[i][delivery].from]
 }
 
@@ -240,7 +255,8 @@ func slide(list []int32, at *int32, n int) []int32 {
 		return list
 	}
 	start := min(int(*at), len(list)-n)
-	if *at = int32(start + n); int(*at) == len(list) {
+	*at = int32(start + n)
+	if int(*at) == len(list) {
 		*at = 0
 	}
 	return list[start : start+n]
@@ -248,7 +264,7 @@ func slide(list []int32, at *int32, n int) []int32 {
 
 // cost estimates the value lost by flipping an entry, counting the lack that
 // this would cause or relieve at each account's price.
-func (s *search) cost(i int32) int64 {
+func (s *solver) cost(i int32) int64 {
 	s.weighed++
 	e := &s.entries[i]
 	cash, quantity := e[payment].amount, e[delivery].amount

@@ -1,4 +1,4 @@
-package netting
+package search
 
 import (
 	"crypto/sha256"
@@ -37,11 +37,16 @@ func (m market) best() map[int]bool {
 	return best
 }
 
+// The best choice stands, unless fairness requires an exchange in it. Its loss is the bound in any case.
 func TestSmallBooksGetTheBestChoice(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := markets(10).Draw(t, "market")
-		if got, want := excluded(m.fit(ByObligation)), m.best(); !reflect.DeepEqual(got, want) {
+		fit, want := m.fit(ByObligation), m.best()
+		if got := excluded(fit); m.unfairness(want) == "" && !reflect.DeepEqual(got, want) {
 			t.Fatalf("left out %v, want %v", got, want)
+		}
+		if fit.LeastLost != m.valueOf(want) {
+			t.Fatalf("the least loss is %v, want %v", fit.LeastLost, m.valueOf(want))
 		}
 	})
 }
@@ -111,7 +116,7 @@ func TestALongRingSurvivesABadSaleBesideIt(t *testing.T) {
 func TestBriefSizedCycles(t *testing.T) {
 	least := map[string]float64{
 		"funded": 100, "fails": 96.85, "fails-lean": 96.65, "fails-bare": 96.5,
-		"cascade": 99.82, "dealer-cash": 75.3, "dealer-bonds": 92.45, "ninety": 79.5,
+		"cascade": 99.82, "dealer-cash": 75.3, "dealer-bonds": 92.25, "ninety": 80,
 	}
 	for _, shape := range shapes {
 		t.Run(shape.name, func(t *testing.T) {
@@ -146,7 +151,7 @@ func TestCoresAndChunksMakeNoDifference(t *testing.T) {
 		for _, cores := range []int{1, 2, 7, 32} {
 			runtime.GOMAXPROCS(cores)
 			chunks := slices.Collect(slices.Chunk(m.due, 1+r.IntN(size/cores)))
-			fit := Open(append(chunks, nil)...).Fit(ByObligation, func(a protocol.Account) int64 { return m.funds[a] })
+			fit := Open(append(chunks, nil)...).fitFunds(ByObligation, func(a protocol.Account) int64 { return m.funds[a] })
 			if cores == 1 {
 				first = fit
 				m.check(t, ByObligation, fit)
@@ -167,7 +172,7 @@ func TestAbsurdTradesHurtNobodyElse(t *testing.T) {
 		"mixed":           {{0, 1, 1, 1, most}, {0, 300, 1, 1, 1 << 50}, {2, 0, 1, most, 1}, {5, 1, 2, 1 << 40, 1 << 54}},
 		"many":            slices.Repeat([]Obligation{{4, 598, 1, 1 << 33, 1 << 47}}, 40),
 	} {
-		m := market{append(absurd, sound.due...), sound.funds}
+		m := market{due: append(absurd, sound.due...), funds: sound.funds}
 		fit := m.fit(ByObligation)
 		m.check(t, ByObligation, fit)
 		if last := fit.Excluded[len(fit.Excluded)-1]; last.Index >= len(absurd) {
@@ -193,8 +198,8 @@ func TestChoicesArePinned(t *testing.T) {
 	var group sync.WaitGroup
 	for range 4 {
 		group.Go(func() {
-			const want = "945de7b6531a17f3"
-			digest := sha256.Sum256(fmt.Append(nil, book.Fit(ByObligation, funds), book.Fit(ByMember, funds)))
+			const want = "a37d4890a40e00eb"
+			digest := sha256.Sum256(fmt.Append(nil, book.fitFunds(ByObligation, funds), book.fitFunds(ByMember, funds)))
 			if got := fmt.Sprintf("%x", digest[:8]); got != want {
 				t.Errorf("the choices hash to %s, want %s", got, want)
 			}
@@ -210,8 +215,8 @@ func TestBrokenCallsPanic(t *testing.T) {
 		"negative cash":  func() { Open([]Obligation{{0, 1, 1, 1, -1}}) },
 		"one party":      func() { Open([]Obligation{{1, 1, 1, 1, 1}}) },
 		"cash as bonds":  func() { Open([]Obligation{{0, 1, protocol.Cash, 1, 1}}) },
-		"negative funds": func() { Open([]Obligation{good}).Fit(ByMember, func(protocol.Account) int64 { return -1 }) },
-		"unknown rule":   func() { Open(nil).Fit(ByMember+1, nil) },
+		"negative funds": func() { Open([]Obligation{good}).fitFunds(ByMember, func(protocol.Account) int64 { return -1 }) },
+		"unknown rule":   func() { Open(nil).fitFunds(ByMember+1, nil) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			defer func() {

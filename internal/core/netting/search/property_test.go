@@ -1,4 +1,4 @@
-package netting
+package search
 
 import (
 	"maps"
@@ -15,12 +15,29 @@ import (
 
 // A market is the input to one Fit.
 type market struct {
-	due   []Obligation
-	funds map[protocol.Account]int64
+	due    []Obligation
+	funds  map[protocol.Account]int64
+	marks  []Mark
+	effort Effort
 }
 
-func (m market) fit(rule Rule) Fit {
-	return Open(m.due).Fit(rule, func(a protocol.Account) int64 { return m.funds[a] })
+func (m market) request(rule Rule) Request {
+	return Request{Rule: rule, Effort: m.effort, Marks: m.marks, Funds: func(a protocol.Account) Sum { return SumOf(m.funds[a]) }}
+}
+
+func (m market) fit(rule Rule) Fit { return Open(m.due).Fit(m.request(rule)) }
+
+// budget is the most steps that the market's effort may take.
+func (m market) budget(book *Book) int64 {
+	if m.effort == Quick {
+		return quickBudget(len(book.entries), len(book.accounts))
+	}
+	return book.Budget()
+}
+
+// fitFunds is Fit with the default effort, for funds that a ledger could report.
+func (b *Book) fitFunds(rule Rule, funds func(protocol.Account) int64) Fit {
+	return b.Fit(Request{Rule: rule, Funds: func(a protocol.Account) Sum { return SumOf(funds(a)) }})
 }
 
 // movements returns an obligation's two debits, then its two credits.
@@ -148,8 +165,15 @@ func (m market) checkHostile(t failer, rule Rule, fit Fit) {
 			t.Fatalf("account %x is not among the wanting", a)
 		}
 	}
-	if budget := Open(m.due).Budget(); fit.Steps > budget {
+	if budget := m.budget(Open(m.due)); fit.Steps > budget {
 		t.Fatalf("it took %d steps, and the budget is %d", fit.Steps, budget)
+	}
+	var lost Sum
+	for _, s := range fit.Excluded {
+		lost = lost.Plus(m.due[s.Index].Cash)
+	}
+	if fit.Lost != lost || lost.Less(fit.LeastLost) || fit.LeastLost.Negative() {
+		t.Fatalf("it lost %v, but reports %v, and that any choice loses %v", lost, fit.Lost, fit.LeastLost)
 	}
 	if rule == ByMember {
 		m.checkWaves(t, fit)
@@ -262,11 +286,11 @@ func TestFitKeepsItsPromises(t *testing.T) {
 
 			// A used book, told only what a ledger would report, gives the same answer.
 			book, unasked := Open(m.due), map[protocol.Account]int64{}
-			book.Fit(rule, func(protocol.Account) int64 { return 0 })
+			book.fitFunds(rule, func(protocol.Account) int64 { return 0 })
 			for _, l := range book.Outflows() {
 				unasked[l.Account] = l.Amount
 			}
-			again := book.Fit(rule, func(a protocol.Account) int64 {
+			again := book.fitFunds(rule, func(a protocol.Account) int64 {
 				outflow, ok := unasked[a]
 				if !ok {
 					t.Fatalf("account %x was asked about twice, or has no outflow", a)

@@ -1,4 +1,4 @@
-package netting
+package search
 
 import (
 	"cmp"
@@ -9,7 +9,7 @@ import (
 // by value and age, which is nearly always the end of it. Otherwise the rest wait
 // in a heap at an account that cannot cover them, so that a credit looks only at
 // entries that it may have helped.
-func (s *search) putBack() {
+func (s *solver) putBack() {
 	left := s.excluded()
 	for range 3 {
 		if !s.putBackReady(left) {
@@ -23,7 +23,7 @@ func (s *search) putBack() {
 	s.look(len(s.accounts) + len(left))
 	for _, i := range left {
 		if s.out[i] {
-			room.try(i)
+			room.admit(i)
 		}
 	}
 	room.wake()
@@ -39,7 +39,7 @@ func (s *search) putBack() {
 }
 
 // putBackReady restores those of some entries that fit at once, and reports whether there were any.
-func (s *search) putBackReady(left []int32) bool {
+func (s *solver) putBackReady(left []int32) bool {
 	var ready []int32
 	for _, i := range left {
 		if s.out[i] && s.fits(i) {
@@ -58,7 +58,7 @@ func (s *search) putBackReady(left []int32) bool {
 }
 
 // byValueAndAge orders entries with the most valuable first, and then the oldest.
-func (s *search) byValueAndAge(i, j int32) int {
+func (s *solver) byValueAndAge(i, j int32) int {
 	return cmp.Or(cmp.Compare(s.entries[j].value(), s.entries[i].value()), cmp.Compare(s.index[i], s.index[j]))
 }
 
@@ -69,7 +69,7 @@ func (s *search) byValueAndAge(i, j int32) int {
 // entries the work would be quadratic. So each entry has a share of waits. Only obligations
 // that its own parties signed can move those accounts, so nobody else can spend that share.
 type waitingRoom struct {
-	*search
+	*solver
 	heaps    []span // by account: its part of waiters, which is a heap with the smallest amount, then the oldest, first
 	waiters  []waiter
 	credited []int32 // accounts whose waiters are yet to be woken
@@ -78,8 +78,8 @@ type waitingRoom struct {
 }
 
 // newWaitingRoom gives each account room for all its debits that are left out.
-func newWaitingRoom(s *search) *waitingRoom {
-	r := &waitingRoom{search: s, heaps: make([]span, len(s.accounts)), spare: spareWaits}
+func newWaitingRoom(s *solver) *waitingRoom {
+	r := &waitingRoom{solver: s, heaps: make([]span, len(s.accounts)), spare: spareWaits}
 	var next int32
 	for a := range r.heaps {
 		r.heaps[a] = span{start: next, end: next}
@@ -113,6 +113,18 @@ func (r *waitingRoom) try(i int32) {
 	}
 	r.flip(i)
 	r.credited = append(r.credited, e[payment].to, e[delivery].to)
+}
+
+// admit is an entry's first try in this room. It is free, for other members decide how many rooms there are.
+func (r *waitingRoom) admit(i int32) {
+	for _, t := range &r.entries[i] {
+		if !r.covered(t) {
+			r.step(1)
+			r.push(t.from, waiter{amount: t.amount, index: r.index[i], entry: i})
+			return
+		}
+	}
+	r.try(i)
 }
 
 func (r *waitingRoom) wait(i int32, t transfer) {

@@ -1,4 +1,4 @@
-package netting
+package search
 
 import (
 	"cmp"
@@ -10,7 +10,7 @@ import (
 
 // favourOlderTwins makes sure that of entries with the very same terms, those kept
 // are the oldest. That moves no balance, so every lane can see to its own.
-func (s *search) favourOlderTwins() {
+func (s *solver) favourOlderTwins() {
 	work := make([]meter, len(s.lanes))
 	parallel.Each(len(s.lanes), func(l int) {
 		suspects := s.mayBeTwins(s.lanes[l].entries)
@@ -43,7 +43,7 @@ func (s *search) favourOlderTwins() {
 }
 
 // mayBeTwins returns every entry that has a twin with the other fate, and a few more.
-func (s *search) mayBeTwins(entries span) []int32 {
+func (s *solver) mayBeTwins(entries span) []int32 {
 	hash := func(i int32) uint64 {
 		e := &s.entries[i]
 		return uint64(e.value()) + uint64(e[delivery].from)<<40 + uint64(e[delivery].to)<<20
@@ -81,9 +81,16 @@ type sieve struct {
 	shift int
 }
 
-func newSieve(size int) sieve {
+func newSieve(size int) (s sieve) {
+	s.reset(size)
+	return s
+}
+
+// reset empties the sieve, and makes it the right size for so many numbers.
+func (s *sieve) reset(size int) {
 	width := bits.Len(uint(size)) + 6
-	return sieve{make([]uint64, 1<<width/64), 64 - width}
+	s.words = append(s.words[:0], make([]uint64, 1<<width/64)...)
+	s.shift = 64 - width
 }
 
 func (s sieve) place(n uint64) (word *uint64, bit uint64) {

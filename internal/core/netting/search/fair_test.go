@@ -1,0 +1,136 @@
+package search
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"korvane.example/korvane/protocol"
+)
+
+// unfairness tries every exchange that fairness speaks of, and describes the first that would leave no account short.
+func (m market) unfairness(out map[int]bool) string {
+	levels := map[protocol.Account]Sum{}
+	for a, amount := range m.funds {
+		levels[a] = SumOf(amount)
+	}
+	kept := map[protocol.Account][]int{} // by the account debited
+	for j, o := range m.due {
+		for _, l := range movements(o) {
+			if !out[j] {
+				levels[l.Account] = levels[l.Account].Plus(l.Amount)
+			}
+			if !out[j] && l.Amount < 0 {
+				kept[l.Account] = append(kept[l.Account], j)
+			}
+		}
+	}
+	harmless := func(i, j int) bool {
+		in, gone := movements(m.due[i]), movements(m.due[j])
+		for _, l := range [...]protocol.Leg{in[0], in[1], gone[2], gone[3]} {
+			level := levels[l.Account]
+			for k := range in {
+				if in[k].Account == l.Account {
+					level = level.Plus(in[k].Amount)
+				}
+				if gone[k].Account == l.Account {
+					level = level.Plus(-gone[k].Amount)
+				}
+			}
+			if level.Negative() {
+				return false
+			}
+		}
+		return true
+	}
+	for i, o := range m.due {
+		var mark Mark
+		if i < len(m.marks) {
+			mark = m.marks[i]
+		}
+		for _, j := range kept[protocol.AccountOf(o.Seller, o.Security)] {
+			if out[i] && j > i && (mark&AheadForSeller != 0 || m.due[j].Quantity == o.Quantity) && harmless(i, j) {
+				return fmt.Sprintf("delivery %d %+v could take the place of %d %+v", i, o, j, m.due[j])
+			}
+		}
+		if !out[i] || mark&AheadForBuyer == 0 {
+			continue
+		}
+		for _, j := range kept[protocol.AccountOf(o.Buyer, protocol.Cash)] {
+			if j > i && harmless(i, j) {
+				return fmt.Sprintf("payment %d %+v could take the place of %d %+v", i, o, j, m.due[j])
+			}
+		}
+	}
+	return ""
+}
+
+func (m market) wantFair(t failer) {
+	t.Helper()
+	fit := m.fit(ByObligation)
+	m.check(t, ByObligation, fit)
+	if problem := m.unfairness(excluded(fit)); problem != "" {
+		t.Fatalf("%s", problem)
+	}
+}
+
+func TestAnOlderDeliveryOfTheSameQuantityGoesFirst(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m := markets(rapid.SampledFrom([]int{8, 40, 400}).Draw(t, "most")).Draw(t, "market")
+		for i := range m.due {
+			m.due[i].Quantity = m.due[rapid.IntRange(0, min(i, 3)).Draw(t, "like")].Quantity
+		}
+		m.wantFair(t)
+	})
+}
+
+func TestACarriedObligationTakesThePlaceOfANewerDebit(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m := markets(rapid.SampledFrom([]int{8, 40, 400}).Draw(t, "most")).Draw(t, "market")
+		mark := rapid.SampledFrom([]Mark{Carried, Carried, Carried, AheadForBuyer, AheadForSeller, 0})
+		m.marks = rapid.SliceOfN(mark, len(m.due)/2, len(m.due)).Draw(t, "marks")
+		m.wantFair(t)
+	})
+}
+
+// The steps suffice for full cycles, of which a third is carried.
+func TestFullCyclesAreFair(t *testing.T) {
+	for _, shape := range shapes {
+		t.Run(shape.name, func(t *testing.T) {
+			t.Parallel()
+			r := rand.New(rand.NewPCG(3, 0))
+			m := shape.short(r, tier{members: 600, securities: 3000, obligations: 20_000, skew: 1.3, lots: true}.trades(r))
+			m.effort = Quick
+			m.marks = slices.Repeat([]Mark{Carried}, len(m.due)/3)
+			m.wantFair(t)
+		})
+	}
+}
+
+func TestALaterSaleAtAHigherPriceDoesNotJumpTheQueue(t *testing.T) {
+	const seller, first, friend = 0, 1, 2
+	m := market{
+		due: []Obligation{
+			{Buyer: first, Seller: seller, Security: 1, Quantity: 100, Cash: 9_000},
+			{Buyer: friend, Seller: seller, Security: 1, Quantity: 100, Cash: 9_900},
+		},
+		funds: map[protocol.Account]int64{
+			protocol.AccountOf(seller, 1): 100, protocol.AccountOf(first, protocol.Cash): 9_000, protocol.AccountOf(friend, protocol.Cash): 9_900,
+		},
+	}
+	if out := excluded(m.fit(ByObligation)); out[0] || !out[1] {
+		t.Errorf("left out %v, want only the later sale", out)
+	}
+	// With another quantity it wins once, and then the first sale is carried and goes ahead.
+	m.due[1].Quantity = 99
+	if out := excluded(m.fit(ByObligation)); !out[0] || out[1] {
+		t.Errorf("left out %v, want only the less valuable sale", out)
+	}
+	m.marks = []Mark{Carried}
+	if out := excluded(m.fit(ByObligation)); out[0] || !out[1] {
+		t.Errorf("left out %v, want the carried sale kept", out)
+	}
+}
