@@ -33,7 +33,7 @@ type Cycle struct {
 	Netting Netting
 }
 
-// Netting says what netting a cycle cost, over all its attempts.
+// Netting says what netting a cycle cost, over all its attempts, and what it achieved.
 type Netting struct {
 	// Steps never passes Budget.
 	Steps  uint64 `json:"steps"`
@@ -42,6 +42,10 @@ type Netting struct {
 	Bound bool `json:"bound"`
 	// Excluded counts those members' obligations that were excluded though they would have fitted.
 	Excluded uint64 `json:"left_out"`
+	// ValueSettled is the cash that the cycle settled, in ten-thousandths of the cash of all the obligations that it tried.
+	ValueSettled uint32 `json:"value_settled_bp"`
+	// ValueBound is on the same scale. No choice of whole obligations that members' funds cover settles more.
+	ValueBound uint32 `json:"value_bound_bp"`
 }
 
 // An Attempt is one proposal to settle a cycle. Its number and its count of legs are in the Proposal.
@@ -85,7 +89,10 @@ func (c *Client) checkCycle(number uint64, m *pb.GetCycleResponse) (ballot[Cycle
 	b := ballot[Cycle]{need: believed(protocol.Council), value: Cycle{
 		Number: number, State: stateOf(pb.GetCycleResponse_State_name, int32(m.State)), Cutoff: time.UnixMilli(m.CutoffMs),
 		Settled: m.Settled, Carried: m.Carried, Rejected: m.Rejected,
-		Netting: Netting{Steps: m.Netting.GetSteps(), Budget: m.Netting.GetBudget(), Bound: m.Netting.GetBound(), Excluded: m.Netting.GetLeftOut()},
+		Netting: Netting{
+			Steps: m.Netting.GetSteps(), Budget: m.Netting.GetBudget(), Bound: m.Netting.GetBound(), Excluded: m.Netting.GetLeftOut(),
+			ValueSettled: m.Netting.GetValueSettledBp(), ValueBound: m.Netting.GetValueBoundBp(),
+		},
 	}}
 	for i, am := range m.Attempts {
 		proposal, err := wire.Parse(am.Proposal, protocol.ReadProposal)

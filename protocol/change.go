@@ -43,6 +43,7 @@ const (
 	tagReplaceNode
 	tagSetObligationLimit
 	tagRepairSchedule
+	tagSetEffort
 )
 
 func readChange(r *wire.Reader) Change {
@@ -72,6 +73,8 @@ func readChange(r *wire.Reader) Change {
 		return SetCycle{MS: int64(r.Uint32())}
 	case tagSetExclusion:
 		return SetExclusion{Rule: r.Text()}
+	case tagSetEffort:
+		return SetEffort{Effort: r.Text()}
 	case tagSetCarry:
 		return SetCarry{Cycles: int(r.UpTo(maxCarry))}
 	case tagSetDeadline:
@@ -345,6 +348,27 @@ func (c SetExclusion) check() error {
 
 func (c SetExclusion) apply(n *Network) error {
 	n.Exclusion = c.Rule
+	return nil
+}
+
+// SetEffort changes how hard netting searches for value.
+type SetEffort struct{ Effort string }
+
+// Append implements Change.
+func (c SetEffort) Append(b []byte) []byte { return appendNamed(b, tagSetEffort, c.Effort) }
+
+// String implements Change.
+func (c SetEffort) String() string {
+	if c.Effort == EffortQuick {
+		return "In a shortfall, choose quickly what to leave out, even if a longer search would settle much more."
+	}
+	return "In a shortfall, search for some seconds if that may settle much more value."
+}
+
+func (c SetEffort) check() error { return checkEffort(c.Effort) }
+
+func (c SetEffort) apply(n *Network) error {
+	n.Effort = c.Effort
 	return nil
 }
 

@@ -35,7 +35,7 @@ var everyChange = []Change{
 	List{ISIN: realISIN, FaceValue: 100}, Delist{bond}, SetCycle{60_000}, SetExclusion{ExcludeMember}, SetCarry{1}, SetDeadline{2500}, Halt{}, Resume{},
 	ReplaceOperator{6, publicKey("authority/6 operator 2")},
 	ReplaceNode{Node: 3, Info: NodeInfo{publicKey("new attest"), publicKey("new vote"), publicKey("new link"), "127.0.0.1:7100", "127.0.0.1:8100"}},
-	SetObligationLimit{Obligations: 5000},
+	SetObligationLimit{Obligations: 5000}, SetEffort{Effort: EffortQuick},
 	ReleaseReservations{Member: "alice", Beneficiary: "bob", ID: "margin-7"},
 }
 
@@ -109,6 +109,7 @@ func TestChangesThatCannotBeMade(t *testing.T) {
 		"a cycle must":      SetCycle{0},
 		"the deadline must": SetDeadline{maxPeriod + 1},
 		"the carry limit":   SetCarry{-1},
+		"effort must":       SetEffort{Effort: "heroic"},
 		"exclusion must":    SetExclusion{"nobody"},
 		"not halted":        Resume{},
 		"only an authority": ReplaceOperator{7, publicKey("x")},

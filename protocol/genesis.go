@@ -25,6 +25,19 @@ const (
 	ExcludeMember     = "member"     // leave out all business of a short member
 )
 
+// The efforts with which netting searches for value.
+const (
+	EffortQuick = "quick" // never delay finality to settle more
+	EffortDeep  = "deep"  // search for seconds, in a cycle where there may be much to win
+)
+
+func checkEffort(effort string) error {
+	if effort != EffortQuick && effort != EffortDeep {
+		return fmt.Errorf("effort must be %q or %q", EffortQuick, EffortDeep)
+	}
+	return nil
+}
+
 // CashName is how Cash is written wherever an ISIN could stand.
 const CashName = "CASH"
 
@@ -45,6 +58,8 @@ type Genesis struct {
 	// CarryCycles is how many more cycles try an obligation that was excluded.
 	CarryCycles int    `json:"carry_cycles"`
 	Exclusion   string `json:"exclusion"`
+	// Effort says how hard netting searches for value when it excludes by obligation.
+	Effort string `json:"effort"`
 	// DeadlineMS is how long the authorities first wait for receipts before they abort.
 	DeadlineMS int64 `json:"deadline_ms"`
 	// TradeDays is how many days old the trade date of a new obligation may be.
@@ -100,7 +115,7 @@ type MemberInfo struct {
 func DefaultGenesis(name string) Genesis {
 	return Genesis{
 		Version: Version, Name: name, CycleMS: 300_000, CarryCycles: 3,
-		Exclusion: ExcludeObligation, DeadlineMS: 10_000, TradeDays: 5, ObligationLimit: 1_000_000, Shards: 1,
+		Exclusion: ExcludeObligation, Effort: EffortDeep, DeadlineMS: 10_000, TradeDays: 5, ObligationLimit: 1_000_000, Shards: 1,
 		Currency: Currency{Code: "EUR", MinorDigits: 2}, DefaultFaceValue: 100,
 	}
 }
@@ -192,7 +207,7 @@ func (g *Genesis) checkRules() error {
 	case len(g.Operators) != Authorities:
 		return fmt.Errorf("there must be %d operator_keys, one for each authority", Authorities)
 	}
-	return nil
+	return checkEffort(g.Effort)
 }
 
 func (n *Network) indexNames() error {
@@ -271,6 +286,7 @@ func (g *Genesis) hash() Hash {
 		b = wire.AppendUint(b, uint64(v))
 	}
 	b = wire.AppendBytes(b, g.Exclusion)
+	b = wire.AppendBytes(b, g.Effort)
 	for _, k := range g.Operators {
 		b = append(b, k[:]...)
 	}

@@ -74,6 +74,7 @@ func TestBadGenesisIsRefused(t *testing.T) {
 		"carry_cycles":                func(g *Genesis) { g.CarryCycles = -1 },
 		"trade_days":                  func(g *Genesis) { g.TradeDays = 0 },
 		"shards":                      func(g *Genesis) { g.Shards = MaxShards + 1 },
+		"effort":                      func(g *Genesis) { g.Effort = "" },
 		"exclusion":                   func(g *Genesis) { g.Exclusion = "nobody" },
 		"ISO 4217":                    func(g *Genesis) { g.Currency.Code = "ZZZ" },
 		"minor_digits must be 0":      func(g *Genesis) { g.Currency.Code = "JPY" },

@@ -48,6 +48,9 @@ var changeForms = []changeForm{
 	{usage: "exclusion RULE", help: "in a shortfall, leave out by obligation or by member", parse: func(args []string) (protocol.Change, error) {
 		return protocol.SetExclusion{Rule: args[0]}, nil
 	}},
+	{usage: "effort LEVEL", help: "in a shortfall, search for value quickly or deeply: quick or deep", parse: func(args []string) (protocol.Change, error) {
+		return protocol.SetEffort{Effort: args[0]}, nil
+	}},
 	{usage: "carry CYCLES", help: "change how many more cycles try what was excluded", parse: func(args []string) (protocol.Change, error) {
 		cycles, err := strconv.Atoi(args[0])
 		return protocol.SetCarry{Cycles: cycles}, err

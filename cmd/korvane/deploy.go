@@ -87,6 +87,7 @@ then compare the hash, by some other way than the one by which the files came.`,
 	flags.DurationVar(&cycle, "cycle", time.Duration(g.CycleMS)*time.Millisecond, "time between cut-offs")
 	flags.DurationVar(&deadline, "deadline", time.Duration(g.DeadlineMS)*time.Millisecond, "how long the authorities first wait for the ledgers")
 	flags.IntVar(&g.CarryCycles, "carry", g.CarryCycles, "how many more cycles try what was excluded")
+	flags.StringVar(&g.Effort, "effort", g.Effort, effortHelp)
 	flags.StringVar(&g.Exclusion, "exclusion", g.Exclusion, `what a shortfall leaves out: "obligation" or "member"`)
 	flags.IntVar(&g.TradeDays, "trade-days", g.TradeDays, "how many days old a new obligation's trade date may be")
 	flags.Int64Var(&g.ObligationLimit, "obligation-limit", g.ObligationLimit, "how many new obligations in one cycle a member can be a party to")

@@ -356,8 +356,8 @@ Each is verified here: five operators approved it, and five authorities signed t
 		}
 		if err == nil && !v.json {
 			settlement := map[bool]string{false: "running", true: "halted"}[net.Halted]
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Configuration version %d: cycles of %v, exclusion by %s, carry limit %d, deadline %v. Settlement is %s.\n",
-				net.ConfigVersion, time.Duration(net.CycleMS)*time.Millisecond, net.Exclusion, net.CarryCycles, time.Duration(net.DeadlineMS)*time.Millisecond, settlement)
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Configuration version %d: cycles of %v, exclusion by %s, %s effort, carry limit %d, deadline %v. Settlement is %s.\n",
+				net.ConfigVersion, time.Duration(net.CycleMS)*time.Millisecond, net.Exclusion, net.Effort, net.CarryCycles, time.Duration(net.DeadlineMS)*time.Millisecond, settlement)
 		}
 		return err
 	})

@@ -93,6 +93,7 @@ and fails.`,
 	flags.StringVar(&o.Data, "data", "", "folder in which to make the cluster and keep it, with its logs")
 	flags.IntVar(&o.Shards, "shards", 0, "intake shards at each authority (default 1, or one for each worker)")
 	flags.IntVar(&o.Workers, "workers", 0, "worker processes at each authority; with 0 it is one process")
+	flags.StringVar(&o.Effort, "effort", "", effortHelp+` (default "deep")`)
 	flags.BoolVar(&o.Feeds, "feeds", false, "have every member follow its outcomes meanwhile, and check them")
 	flags.BoolVar(&withConsole, "console", false, "keep an operator's console open on the cluster, as a browser would")
 	flags.BoolVar(&asJSON, "json", false, "print the figures as JSON")

@@ -21,8 +21,11 @@ import (
 // upReadyWait allows for nodes that have a long history to take up again.
 const upReadyWait = 5 * time.Minute
 
+const effortHelp = `how hard netting searches for value in a shortfall: "quick" or "deep"`
+
 // upFlags describe the cluster that korvane up is to run, or korvane init to lay out.
 type upFlags struct {
+	effort                      string
 	dir, exclusion, currency    string
 	json                        bool
 	cycle                       time.Duration
@@ -59,6 +62,7 @@ func (f *upFlags) define(cmd *cobra.Command) {
 	flags.IntVar(&f.securities, "securities", 3000, "number of securities")
 	flags.StringVar(&f.currency, "currency", protocol.DefaultGenesis("").Currency.Code, "the ISO 4217 `code` of the cash")
 	flags.StringVar(&f.exclusion, "exclusion", protocol.ExcludeObligation, `what a shortfall leaves out: "obligation" or "member"`)
+	flags.StringVar(&f.effort, "effort", protocol.EffortDeep, effortHelp)
 	flags.IntVar(&f.shards, "shards", 0, "number of intake shards (default 1, or one for each worker)")
 	flags.IntVar(&f.workers, "workers", 0, "worker processes at each authority; with 0 it is one process")
 	flags.IntVar(&f.carry, "carry", protocol.DefaultGenesis("").CarryCycles, "further cycles in which an obligation is tried before it is rejected")
@@ -117,6 +121,7 @@ func (f *upFlags) genesis() (protocol.Genesis, error) {
 	g.DefaultFaceValue = currency.MajorUnit()
 	g.CycleMS = f.cycle.Milliseconds()
 	g.Exclusion = f.exclusion
+	g.Effort = cmp.Or(f.effort, g.Effort)
 	g.Shards = cmp.Or(f.shards, f.workers, 1)
 	g.CarryCycles = f.carry
 	// In a larger market the busiest member is busier.
@@ -141,6 +146,7 @@ func (f *upFlags) checkAgainst(n *protocol.Network, given func(flag string) bool
 		{"securities", f.securities, len(n.Securities)},
 		{"currency", f.currency, n.Currency.Code},
 		{"exclusion", f.exclusion, n.Exclusion},
+		{"effort", f.effort, n.Effort},
 		{"carry", f.carry, n.CarryCycles},
 		{"obligation-limit", f.obligationLimit, n.ObligationLimit},
 		{"shards", f.shards, n.Shards},

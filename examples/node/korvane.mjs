@@ -78,7 +78,7 @@ export class Network {
     const rules = [genesis.version, genesis.origin_ms, genesis.cycle_ms, genesis.carry_cycles, genesis.deadline_ms, genesis.trade_days, genesis.obligation_limit, genesis.shards];
     const members = genesis.members ?? [], securities = genesis.securities ?? [];
     this.id = H(text('korvane/1/network'), text(genesis.name), ...[...nodes.flatMap(keysOf), ...this.issuers].map(hex),
-      ...rules.map(n => uint(n)), text(genesis.exclusion), ...genesis.operator_keys.map(hex),
+      ...rules.map(n => uint(n)), text(genesis.exclusion), text(genesis.effort), ...genesis.operator_keys.map(hex),
       uint(members.length), Buffer.concat(members.flatMap(m => [text(m.name), hex(m.key)])),
       uint(securities.length), Buffer.concat(securities.flatMap(isin => [text(isin), uint(genesis.face_values?.[isin] ?? genesis.default_face_value)])),
       text(genesis.currency.code), byte(genesis.currency.minor_digits));

@@ -30,6 +30,7 @@ const (
 	replaceNode
 	setObligationLimit
 	repairSchedule
+	setEffort
 	releaseReservations = 20
 )
 
@@ -41,6 +42,7 @@ var changeKinds = [...]struct{ name, fields string }{
 	setCarry: {"carry", "u"}, setDeadline: {"deadline", "u"}, halt: {"halt", ""}, resume: {"resume", ""},
 	replaceOperator: {"replace operator", "bk"}, replaceNode: {"replace node", "bs"},
 	setObligationLimit: {"obligation limit", "u"}, repairSchedule: {"repair schedule", "uc"},
+	setEffort:           {"effort", "t"},
 	releaseReservations: {"release reservations", "tr"},
 }
 

@@ -155,6 +155,7 @@ type network struct {
 	ObligationLimit   uint64 `json:"obligation_limit"`
 	Shards            uint32
 	Exclusion         string
+	Effort            string
 	Authorities       []genesisNode
 	Operators         []hexBytes `json:"operator_keys"`
 	TitleNet, Reserve genesisLedger
@@ -196,7 +197,7 @@ func parseGenesis(data []byte) (*network, error) {
 		e = e.raw(node.Attest).raw(node.Vote).raw(node.Link)
 	}
 	e = e.raw(n.TitleNet.Issuer).raw(n.Reserve.Issuer).uint(n.Version).uint(uint64(n.Origin)).uint(uint64(n.CycleMS)).uint(n.Carry).uint(n.DeadlineMS).
-		uint(uint64(n.TradeDays)).uint(n.ObligationLimit).uint(uint64(n.Shards)).text(n.Exclusion)
+		uint(uint64(n.TradeDays)).uint(n.ObligationLimit).uint(uint64(n.Shards)).text(n.Exclusion).text(n.Effort)
 	for i, key := range n.Operators {
 		e, ed.keys[operatorName(i)] = e.raw(key), key
 	}

@@ -24,7 +24,7 @@ const (
 
 // notYetStyled lists the packages that the rules do not hold yet.
 var notYetStyled = strings.Fields(`
-	internal/core/netting internal/core/netting/search`)
+	internal/core/netting`)
 
 func TestOneChangeOfStateOnALineAndKeyedLiterals(t *testing.T) {
 	sources(t) // Reading the files here tells the go command's test cache that the result depends on them.

@@ -19,6 +19,7 @@ import (
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/core/netting"
+	"korvane.example/korvane/internal/core/netting/search"
 	"korvane.example/korvane/internal/lab/generate"
 	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/internal/lab/sim/hostilebook"
@@ -100,7 +101,7 @@ func (a *attack) pointsLost(c *cluster, signed []protocol.Obligation) float64 {
 	}
 	honest := a.rows[:a.honest]
 	var all, lostAlone, lost int64
-	for _, s := range netting.Open(honest).Fit(netting.ByObligation, func(account protocol.Account) int64 { return funds[account] }).Excluded {
+	for _, s := range netting.Open(nil, honest).Fit(netting.ByObligation, search.Deep, func(account protocol.Account) int64 { return funds[account] }).Excluded {
 		lostAlone += honest[s.Index].Cash
 	}
 	byBuyer := map[protocol.Member][]int{}

@@ -1360,7 +1360,7 @@ func (x *GetCycleResponse) GetNetting() *Netting {
 	return nil
 }
 
-// What netting a cycle cost, over all its attempts.
+// What netting a cycle cost, over all its attempts, and what it achieved.
 type Netting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The steps that it took, which never pass the budget.
@@ -1369,7 +1369,12 @@ type Netting struct {
 	// Whether some members' obligations spent their whole share of the budget.
 	Bound bool `protobuf:"varint,3,opt,name=bound,proto3" json:"bound,omitempty"`
 	// How many of those members' obligations were excluded though they would have fitted.
-	LeftOut       uint64 `protobuf:"varint,4,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	LeftOut uint64 `protobuf:"varint,4,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	// The cash that the cycle settled, in ten-thousandths of the cash of all the obligations that it tried, rounded down.
+	// The amounts are for operators, since they could show what one member traded or lacked.
+	ValueSettledBp uint32 `protobuf:"varint,5,opt,name=value_settled_bp,json=valueSettledBp,proto3" json:"value_settled_bp,omitempty"`
+	// On the same scale and rounded up: no choice of whole obligations that members' funds cover settles more.
+	ValueBoundBp  uint32 `protobuf:"varint,6,opt,name=value_bound_bp,json=valueBoundBp,proto3" json:"value_bound_bp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1428,6 +1433,20 @@ func (x *Netting) GetBound() bool {
 func (x *Netting) GetLeftOut() uint64 {
 	if x != nil {
 		return x.LeftOut
+	}
+	return 0
+}
+
+func (x *Netting) GetValueSettledBp() uint32 {
+	if x != nil {
+		return x.ValueSettledBp
+	}
+	return 0
+}
+
+func (x *Netting) GetValueBoundBp() uint32 {
+	if x != nil {
+		return x.ValueBoundBp
 	}
 	return 0
 }
@@ -3369,12 +3388,14 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\n" +
 	"STATE_OPEN\x10\x01\x12\x12\n" +
 	"\x0eSTATE_SETTLING\x10\x02\x12\x13\n" +
-	"\x0fSTATE_COMMITTED\x10\x03\"h\n" +
+	"\x0fSTATE_COMMITTED\x10\x03\"\xb8\x01\n" +
 	"\aNetting\x12\x14\n" +
 	"\x05steps\x18\x01 \x01(\x04R\x05steps\x12\x16\n" +
 	"\x06budget\x18\x02 \x01(\x04R\x06budget\x12\x14\n" +
 	"\x05bound\x18\x03 \x01(\bR\x05bound\x12\x19\n" +
-	"\bleft_out\x18\x04 \x01(\x04R\aleftOut\"\xe3\x01\n" +
+	"\bleft_out\x18\x04 \x01(\x04R\aleftOut\x12(\n" +
+	"\x10value_settled_bp\x18\x05 \x01(\rR\x0evalueSettledBp\x12$\n" +
+	"\x0evalue_bound_bp\x18\x06 \x01(\rR\fvalueBoundBp\"\xe3\x01\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1a\n" +

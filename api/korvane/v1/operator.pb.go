@@ -286,10 +286,15 @@ type Timeline struct {
 	CutMs    float64            `protobuf:"fixed64,3,opt,name=cut_ms,json=cutMs,proto3" json:"cut_ms,omitempty"`
 	Attempts []*AttemptTimeline `protobuf:"bytes,4,rep,name=attempts,proto3" json:"attempts,omitempty"`
 	// Both ledgers have applied its commit, and the timeline will not change.
-	Final         bool   `protobuf:"varint,5,opt,name=final,proto3" json:"final,omitempty"`
-	Settled       uint64 `protobuf:"varint,6,opt,name=settled,proto3" json:"settled,omitempty"`
-	Carried       uint64 `protobuf:"varint,7,opt,name=carried,proto3" json:"carried,omitempty"`
-	Rejected      uint64 `protobuf:"varint,8,opt,name=rejected,proto3" json:"rejected,omitempty"`
+	Final    bool   `protobuf:"varint,5,opt,name=final,proto3" json:"final,omitempty"`
+	Settled  uint64 `protobuf:"varint,6,opt,name=settled,proto3" json:"settled,omitempty"`
+	Carried  uint64 `protobuf:"varint,7,opt,name=carried,proto3" json:"carried,omitempty"`
+	Rejected uint64 `protobuf:"varint,8,opt,name=rejected,proto3" json:"rejected,omitempty"`
+	// The cash of the obligations that it tried, the cash of those that it settled, and an upper bound on
+	// what any choice of whole obligations could have settled. Each is capped at 2^63-1.
+	ValueDue      uint64 `protobuf:"varint,9,opt,name=value_due,json=valueDue,proto3" json:"value_due,omitempty"`
+	ValueSettled  uint64 `protobuf:"varint,10,opt,name=value_settled,json=valueSettled,proto3" json:"value_settled,omitempty"`
+	ValueBound    uint64 `protobuf:"varint,11,opt,name=value_bound,json=valueBound,proto3" json:"value_bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +381,27 @@ func (x *Timeline) GetCarried() uint64 {
 func (x *Timeline) GetRejected() uint64 {
 	if x != nil {
 		return x.Rejected
+	}
+	return 0
+}
+
+func (x *Timeline) GetValueDue() uint64 {
+	if x != nil {
+		return x.ValueDue
+	}
+	return 0
+}
+
+func (x *Timeline) GetValueSettled() uint64 {
+	if x != nil {
+		return x.ValueSettled
+	}
+	return 0
+}
+
+func (x *Timeline) GetValueBound() uint64 {
+	if x != nil {
+		return x.ValueBound
 	}
 	return 0
 }
@@ -1241,7 +1267,7 @@ const file_korvane_v1_operator_proto_rawDesc = "" +
 	"firstCycle\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\"K\n" +
 	"\x15ListTimelinesResponse\x122\n" +
-	"\ttimelines\x18\x01 \x03(\v2\x14.korvane.v1.TimelineR\ttimelines\"\xf3\x01\n" +
+	"\ttimelines\x18\x01 \x03(\v2\x14.korvane.v1.TimelineR\ttimelines\"\xd6\x02\n" +
 	"\bTimeline\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x1b\n" +
 	"\tcutoff_ms\x18\x02 \x01(\x01R\bcutoffMs\x12\x15\n" +
@@ -1250,7 +1276,12 @@ const file_korvane_v1_operator_proto_rawDesc = "" +
 	"\x05final\x18\x05 \x01(\bR\x05final\x12\x18\n" +
 	"\asettled\x18\x06 \x01(\x04R\asettled\x12\x18\n" +
 	"\acarried\x18\a \x01(\x04R\acarried\x12\x1a\n" +
-	"\brejected\x18\b \x01(\x04R\brejected\"\xca\x02\n" +
+	"\brejected\x18\b \x01(\x04R\brejected\x12\x1b\n" +
+	"\tvalue_due\x18\t \x01(\x04R\bvalueDue\x12#\n" +
+	"\rvalue_settled\x18\n" +
+	" \x01(\x04R\fvalueSettled\x12\x1f\n" +
+	"\vvalue_bound\x18\v \x01(\x04R\n" +
+	"valueBound\"\xca\x02\n" +
 	"\x0fAttemptTimeline\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x12\n" +
 	"\x04legs\x18\x02 \x01(\x04R\x04legs\x12-\n" +

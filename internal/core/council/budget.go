@@ -21,6 +21,8 @@ type Netting struct {
 	// Excluded counts the obligations that would have fitted, and that the last attempt excluded because
 	// of the budget. Both parties to each are among the Spenders.
 	Excluded uint64
+	// Value is that of the last attempt.
+	Value Value
 }
 
 // Bound reports whether the budget bound.
@@ -32,6 +34,7 @@ func (n *Netting) charge(r round, book *netting.Book, fit netting.Fit) {
 		n.Budget += uint64(rounds * book.Budget())
 	}
 	n.Steps += uint64(fit.Steps)
+	n.Value = valueOf(book.Value(), fit)
 	n.Excluded = 0
 	if len(fit.Spenders) == 0 {
 		return
@@ -48,6 +51,7 @@ func (n *Netting) charge(r round, book *netting.Book, fit netting.Fit) {
 
 func (n Netting) append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, n.Steps), n.Budget), n.Excluded)
+	b = n.Value.append(b)
 	return wire.AppendList(b, n.Spenders, func(m protocol.Member, b []byte) []byte { return wire.AppendUint(b, m) })
 }
 
@@ -55,6 +59,7 @@ func readNetting(r *wire.Reader) (n Netting) {
 	n.Steps = r.Uint()
 	n.Budget = r.Uint()
 	n.Excluded = r.Uint()
+	n.Value = readValue(r)
 	n.Spenders = wire.List(r, 1, func(r *wire.Reader) protocol.Member { return protocol.Member(r.Uint32()) })
 	return n
 }

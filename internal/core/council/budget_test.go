@@ -19,7 +19,7 @@ func eightCents(w *story.World) (rows []protocol.Obligation) {
 	for _, l := range hostilebook.EightCents.Holdings(parts) {
 		w.Deposit(w.Net.MemberName(l.Account.Member()), w.Net.AssetName(l.Account.Asset()), uint64(l.Amount))
 	}
-	for _, r := range hostilebook.EightCents.Rows(parts, 3000) {
+	for _, r := range hostilebook.EightCents.Rows(parts, 10_000) {
 		rows = append(rows, w.NewTrade(w.Net.MemberName(r.Buyer), w.Net.MemberName(r.Seller), w.Net.AssetName(r.Security), uint64(r.Quantity), uint64(r.Cash)))
 	}
 	for some := range slices.Chunk(rows, 500) {

@@ -147,7 +147,7 @@ func (c *Council) fit() {
 	if c.rules.Exclusion == protocol.ExcludeMember {
 		rule = netting.ByMember
 	}
-	s.fit = book.Fit(rule, funds.of)
+	s.fit = book.Fit(rule, effortOf(c.rules), funds.of)
 	if rule == netting.ByMember && len(s.fit.Excluded) > 0 {
 		s.shortMembers = shortMembers(book, funds)
 	}

@@ -128,7 +128,7 @@ func newDue(cycle uint64, old carried, shards []intake.Cycle, bar bar) *due {
 		}
 	}
 	d.intake = protocol.NewTree(leaves)
-	d.book = netting.Open(lists...)
+	d.book = netting.Open(lists[0], lists[1:]...)
 	return d
 }
 

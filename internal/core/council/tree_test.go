@@ -10,6 +10,7 @@ import (
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/core/netting"
+	"korvane.example/korvane/internal/core/netting/search"
 	"korvane.example/korvane/protocol"
 )
 
@@ -97,7 +98,7 @@ func TestRootCausesAgreeWithTheirDefinition(t *testing.T) {
 			held[protocol.AccountOf(o.Seller, o.Security)] = dice.Int64N(12)
 		}
 		d := newDue(1, carried{}, []intake.Cycle{{Runs: [][]netting.Obligation{terms}}}, nil)
-		fit := d.book.Fit(netting.ByObligation, func(a protocol.Account) int64 { return held[a] })
+		fit := d.book.Fit(netting.ByObligation, search.Deep, func(a protocol.Account) int64 { return held[a] })
 
 		root := map[protocol.Account]bool{}
 		for round := range 10 {

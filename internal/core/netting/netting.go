@@ -3,6 +3,8 @@
 package netting
 
 import (
+	"slices"
+
 	"korvane.example/korvane/internal/core/netting/search"
 	"korvane.example/korvane/protocol"
 )
@@ -11,6 +13,7 @@ import (
 type (
 	Obligation = search.Obligation
 	Rule       = search.Rule
+	Effort     = search.Effort
 	Fit        = search.Fit
 	Shortfall  = search.Shortfall
 )
@@ -22,12 +25,23 @@ const (
 )
 
 // A Book is a cycle's obligations with their accounts indexed.
-type Book struct{ *search.Book }
+type Book struct {
+	*search.Book
+	marks []search.Mark
+}
 
-// Open indexes the obligations, which are given oldest first, in any number of lists.
-func Open(due ...[]Obligation) *Book { return &Book{Book: search.Open(due...)} }
+// Open indexes the obligations that earlier cycles carried, and then the new ones, in any number of lists. All are oldest first.
+func Open(carried []Obligation, fresh ...[]Obligation) *Book {
+	return &Book{
+		Book:  search.Open(append([][]Obligation{carried}, fresh...)...),
+		marks: slices.Repeat([]search.Mark{search.Carried}, len(carried)),
+	}
+}
 
 // Fit leaves out obligations by the rule until no account is short.
-func (b *Book) Fit(rule Rule, funds func(protocol.Account) int64) Fit {
-	return b.Book.Fit(search.Request{Rule: rule, Funds: func(a protocol.Account) search.Sum { return search.SumOf(funds(a)) }})
+func (b *Book) Fit(rule Rule, effort Effort, funds func(protocol.Account) int64) Fit {
+	return b.Book.Fit(search.Request{
+		Rule: rule, Effort: effort, Marks: b.marks,
+		Funds: func(a protocol.Account) search.Sum { return search.SumOf(funds(a)) },
+	})
 }

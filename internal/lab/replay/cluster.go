@@ -39,6 +39,7 @@ func SetRules(g *protocol.Genesis, spec workload.Spec, rows int64) {
 func (r *replay) createCluster(dir string, crashed func(localnet.Exit)) (err error) {
 	g := protocol.DefaultGenesis("replay")
 	SetRules(&g, r.w.Spec, int64(len(r.w.Trades)))
+	g.Effort = cmp.Or(r.Effort, g.Effort)
 	g.Shards = cmp.Or(r.Shards, r.Workers, g.Shards)
 	options := localnet.Options{
 		RTT:     r.RTT,

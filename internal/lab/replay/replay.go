@@ -58,6 +58,8 @@ type Options struct {
 	Shards int
 	// Workers is how many worker processes each of its authorities has. By default each gets one shard.
 	Workers int
+	// Effort is the netting effort of a cluster that the replay makes. Empty means the default.
+	Effort string
 	// Adjust may change a local cluster before it is made, such as its programs, clocks or relays.
 	Adjust func(*protocol.Genesis, *localnet.Options)
 
@@ -227,8 +229,8 @@ func (o *Options) check(w *workload.Workload) error {
 		return errors.New("the round trip must not be negative")
 	case o.Cluster != "" && len(w.Faults) > 0:
 		return errors.New("the workload has faults, and those can be played only on a fresh local cluster")
-	case o.Cluster != "" && (o.RTT != 0 || o.Shards != 0 || o.Workers != 0 || o.Data != ""):
-		return errors.New("a round trip, shards and a data folder can be set only for a fresh local cluster")
+	case o.Cluster != "" && (o.RTT != 0 || o.Shards != 0 || o.Workers != 0 || o.Effort != "" || o.Data != ""):
+		return errors.New("a round trip, shards, an effort and a data folder can be set only for a fresh local cluster")
 	case o.Cluster == "" && o.Drivers.Count > 1:
 		return errors.New("several drivers need a cluster that is already running")
 	}

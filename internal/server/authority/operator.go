@@ -82,7 +82,11 @@ func (s operatorService) ListTimelines(ctx context.Context, request *pb.ListTime
 }
 
 func describeTimeline(story council.Cycle, times timeline.Times) *pb.Timeline {
-	t := &pb.Timeline{Cycle: times.Cycle, CutMs: times.Cut, Settled: story.Settled, Carried: story.Carried, Rejected: story.Rejected}
+	value := story.Netting.Value
+	t := &pb.Timeline{
+		Cycle: times.Cycle, CutMs: times.Cut, Settled: story.Settled, Carried: story.Carried, Rejected: story.Rejected,
+		ValueDue: value.Due, ValueSettled: value.Settled, ValueBound: value.Bound,
+	}
 	for _, a := range story.Attempts {
 		var seen timeline.Attempt
 		if i := slices.IndexFunc(times.Attempts, func(t timeline.Attempt) bool { return t.Number == a.Proposal.Attempt }); i >= 0 {

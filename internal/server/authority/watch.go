@@ -95,6 +95,9 @@ func (w *watch) run(ctx context.Context) error {
 	outcomes := n.Monitor.NewCounterVec(prometheus.CounterOpts{
 		Name: "obligations_total", Help: "What cycles did with obligations. One that is carried counts again in the next.",
 	}, []string{"outcome"})
+	value := n.Monitor.NewCounterVec(prometheus.CounterOpts{
+		Name: "value_total", Help: "The cash, in minor units, that final cycles had due, that they settled, and the bound on what any choice could have settled.",
+	}, []string{"part"})
 	steps := n.Monitor.NewCounter(prometheus.CounterOpts{Name: "netting_steps_total", Help: "The steps that netting took, in cycles that are final."})
 	bound := n.Monitor.NewCounter(prometheus.CounterOpts{
 		Name: "netting_budget_bound_total", Help: "Final cycles in which some members' obligations spent their whole share of netting's budget.",
@@ -116,6 +119,9 @@ func (w *watch) run(ctx context.Context) error {
 		outcomes.WithLabelValues("settled").Add(float64(story.Settled))
 		outcomes.WithLabelValues("carried").Add(float64(story.Carried))
 		outcomes.WithLabelValues("rejected").Add(float64(story.Rejected))
+		value.WithLabelValues("due").Add(float64(story.Netting.Value.Due))
+		value.WithLabelValues("settled").Add(float64(story.Netting.Value.Settled))
+		value.WithLabelValues("bound").Add(float64(story.Netting.Value.Bound))
 		steps.Add(float64(story.Netting.Steps))
 		if story.Netting.Bound() {
 			bound.Inc()

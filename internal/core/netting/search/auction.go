@@ -83,7 +83,8 @@ func (s *solver) auction(short []int32, entries int) {
 				}
 			}
 		}
-		short, next = next, short[:0]
+		short, next = next, short
+		next = next[:0]
 	}
 }
 

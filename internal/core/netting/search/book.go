@@ -28,6 +28,7 @@ type Book struct {
 	// a cash account, whose number is therefore the member's own.
 	accounts []protocol.Account
 	members  int32
+	value    Sum     // the cash of all the entries
 	net      []Sum   // by account, with nothing left out
 	outflow  []int64 // by account, gross and capped
 
@@ -93,6 +94,9 @@ func (p *postings) credits(a int32) []int32 { return p.list[p.start[2*int(a)+1]:
 // Whole nets every obligation. The legs are sorted by account, and none is
 // zero. If one is beyond ±(2^63-1), it is capped and ok is false.
 func (b *Book) Whole() (legs []protocol.Leg, ok bool) { return b.legs(b.net) }
+
+// Value returns the cash of all the obligations.
+func (b *Book) Value() Sum { return b.value }
 
 // Outflows returns each account's gross outflow over all the obligations, as a
 // positive amount capped at 2^63-1. It is sorted by account and omits zeros.

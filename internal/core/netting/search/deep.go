@@ -27,10 +27,11 @@ const (
 
 // dives lists the tries at a choice that fits. Rounding to the nearest keeps the most value, but where cash is
 // very scarce it can strand more of it than there is. So each try keeps only items with a larger fraction.
-var dives = []struct{ leastFraction, mendShare int64 }{
+// The last rounds so far down that it is worth its time only if a large percentage of the turnover is at stake.
+var dives = []struct{ leastFraction, mendShare, leastAtStake int64 }{
 	{leastFraction: one * 50 / 100, mendShare: 80},
 	{leastFraction: one * 73 / 100, mendShare: 350},
-	{leastFraction: one * 95 / 100, mendShare: 150},
+	{leastFraction: one * 95 / 100, mendShare: 150, leastAtStake: 33},
 }
 
 // pair identifies an entry's two parties, whichever of them buys.
@@ -58,13 +59,17 @@ func (s *solver) deepen(least floor, turnover int64) (leastLost Sum) {
 		prices[p.account] = p.price * p.unit
 	}
 	least.lost = greater(least.lost, s.leastLostAt(prices, least.impossible))
-	if s.gap(least) <= turnover/stillWorthwhile && len(s.excluded()) <= len(s.entries)/fewExcluded {
+	atStake := s.gap(least)
+	if atStake <= turnover/stillWorthwhile && len(s.excluded()) <= len(s.entries)/fewExcluded {
 		return least.lost
 	}
 
 	size := int64(min(len(entries), fullCore))
 	limit := min(s.limit, began+deepShare*int64(len(entries)))
 	for _, try := range dives {
+		if atStake < turnover/100*try.leastAtStake {
+			break
+		}
 		c.dive(fractional.clone(), try.leastFraction, limit)
 		mended := c.mend(min(limit, s.steps()+size*try.mendShare))
 		if mended || s.steps() >= limit {

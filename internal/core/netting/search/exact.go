@@ -79,7 +79,10 @@ func (s *solver) solve(contested []int32) (best bool) {
 		if len(rest) == 0 {
 			left = append(left[:0], out...)
 			toBeat = lost
-		} else if steps++; steps <= solveSteps {
+			return
+		}
+		steps++
+		if steps <= solveSteps {
 			e := &s.entries[rest[0]]
 			branch(e, e[payment].from, e[delivery].from, rest[1:], out, lost)
 			branch(e, e[payment].to, e[delivery].to, rest[1:], append(out, rest[0]), lost.Plus(e.value()))

@@ -46,7 +46,8 @@ func (c *core) mend(limit int64) bool {
 				}
 			}
 		}
-		short, next = next, short[:0]
+		short, next = next, short
+		next = next[:0]
 	}
 	return mended
 }

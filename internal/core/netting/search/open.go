@@ -66,6 +66,7 @@ type pile struct {
 	first   int32 // the position of the oldest
 	lists   [][]Obligation
 	invalid *Obligation
+	value   Sum
 	// These first count the pile's own, and then say where its next ones go.
 	bySecurity []int32
 	byMember   []cashFlow
@@ -103,6 +104,7 @@ func reach[T any](table []T, i int) []T {
 func (p *pile) count() {
 	var bySecurity []int32
 	var byMember []cashFlow
+	var value Sum
 	for _, list := range p.lists {
 		for i := range list {
 			o := &list[i]
@@ -114,6 +116,7 @@ func (p *pile) count() {
 				byMember = reach(byMember, highest)
 				bySecurity = reach(bySecurity, int(o.Security))
 			}
+			value = value.Plus(o.Cash)
 			bySecurity[o.Security]++
 			buyer, seller := &byMember[o.Buyer], &byMember[o.Seller]
 			buyer.net = buyer.net.Plus(-o.Cash)
@@ -125,6 +128,7 @@ func (p *pile) count() {
 	}
 	p.bySecurity = bySecurity
 	p.byMember = byMember
+	p.value = value
 }
 
 // place tells each pile where its entries of each asset go, and returns where each asset's end.
@@ -133,6 +137,7 @@ func (b *Book) place(piles []pile) (ends []int32) {
 		if p.invalid != nil {
 			panic(fmt.Sprintf("netting: an obligation is invalid: %+v", *p.invalid))
 		}
+		b.value = b.value.Add(p.value)
 		ends = reach(ends, len(p.bySecurity)-1)
 		b.members = max(b.members, int32(len(p.byMember)))
 	}
@@ -140,7 +145,9 @@ func (b *Book) place(piles []pile) (ends []int32) {
 	for asset := range ends {
 		for p := range piles {
 			if counts := piles[p].bySecurity; asset < len(counts) {
-				counts[asset], next = next, next+counts[asset]
+				count := counts[asset]
+				counts[asset] = next
+				next += count
 			}
 		}
 		ends[asset] = next
@@ -209,7 +216,8 @@ func (b *Book) divide(ends []int32) {
 	length := int32(max(leastShare, len(b.entries)/maxLanes))
 	next := lane{assets: span{start: 1, end: 1}}
 	for asset := 1; asset < len(ends); asset++ {
-		next.assets.end, next.entries.end = int32(asset+1), ends[asset]
+		next.assets.end = int32(asset + 1)
+		next.entries.end = ends[asset]
 		if next.entries.len() >= length || asset == len(ends)-1 {
 			b.lanes = append(b.lanes, next)
 			next = lane{assets: span{start: next.assets.end}, entries: span{start: next.entries.end}}

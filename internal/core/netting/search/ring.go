@@ -73,7 +73,8 @@ func (s *solver) findRings(left []int32, work *meter) (rings [][]int32) {
 			for _, i := range path[back:] {
 				delete(depth, s.entries[i][delivery].from)
 			}
-			path, at.account = path[:back], s.entries[path[back]][delivery].from
+			at.account = s.entries[path[back]][delivery].from
+			path = path[:back]
 		}
 	}
 	return rings

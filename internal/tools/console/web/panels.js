@@ -8,6 +8,8 @@ const heading = (title, ...aside) => h("h2", title, h("span.aside", aside));
 const ledgers = { titlenet: "TitleNet", reserve: "ReserveLedger" };
 const tried = c => Number(c.settled) + Number(c.carried) + Number(c.rejected);
 const shareOf = c => tried(c) ? c.settled / tried(c) : undefined;
+const valueShare = (c, part) => percent(Number(c[part]) / Number(c.value_due));
+const hasValue = c => isCommitted(c) && Number(c.value_due) > 0;
 const isCommitted = c => c.attempts.at(-1)?.verdict === "VERDICT_COMMIT";
 
 function finalityOf(c) {
@@ -89,15 +91,17 @@ export function story({ selected: c, pinned, state }, width) {
   const outcome = finalityOf(c) ? `final after ${duration(finalityOf(c))}` : c.final ? "final" : "under way";
   return [
     heading(`Cycle ${c.cycle}`, `cut-off ${clock(c.cutoff_ms)} UTC · ${outcome}`, pinned && h("button", { "data-cycle": "" }, "Follow the latest")),
+    hasValue(c) && h("p.muted", `Of ${amount(c.value_due, "CASH")} due it settled ${amount(c.value_settled, "CASH")}. Members' funds allowed at most ${amount(c.value_bound, "CASH")}.`),
     c.attempts.some(a => !a.proposed_ms) && none("This authority was away or catching up then, so it lacks some times and signers."),
     timeline(c, Math.max(width, 480), Date.parse(state.status.at)),
   ];
 }
 
 export function list({ cycles, selected }) {
-  return [heading("Cycles", `the last ${cycles.length}`), table(["Cycle", "#Finality", "#Attempts", "#Settled", "#Excluded"], cycles.toReversed().map(c => [
+  return [heading("Cycles", `the last ${cycles.length}`), table(["Cycle", "#Finality", "#Attempts", "#Settled", "#Excluded", "#Value", "#At most"], cycles.toReversed().map(c => [
     { "data-cycle": c.cycle, "aria-current": c === selected }, h("button.link", c.cycle), finalityOf(c) ? duration(finalityOf(c)) : c.final ? "–" : "waiting",
     c.attempts.length, isCommitted(c) ? count(c.settled) : "", isCommitted(c) ? count(tried(c) - c.settled) : "",
+    hasValue(c) ? valueShare(c, "value_settled") : "", hasValue(c) ? valueShare(c, "value_bound") : "",
   ]))];
 }
 
