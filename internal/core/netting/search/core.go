@@ -77,7 +77,7 @@ func (c *core) list(p int32, kind int) []line {
 func (s *solver) newCore(entries []int32, atRisk func(account int32) bool) *core {
 	c := &core{meter: &s.meter, items: make([]item, len(entries)), kept: make([]bool, len(entries)), pots: make([]pot, 1), random: 1}
 	type turnover struct{ cash, units, largest int64 }
-	turnovers := make([]turnover, 1)
+	turnovers := []turnover{{}}
 	numbers, pairs := make([]int32, len(s.accounts)), map[uint64]int32{}
 	sizes := make([]int64, len(entries))
 	for k, i := range entries {

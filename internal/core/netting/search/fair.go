@@ -21,7 +21,10 @@ func (s *solver) giveWay(marks []Mark) (finished bool) {
 	for l := range ushers {
 		ushers[l] = usher{solver: s, marks: marks}
 	}
+	s.watch = &watch{calm: make([]bool, len(s.accounts)), noted: make([]bool, len(s.accounts))}
+	defer func() { s.watch = nil }()
 	for s.steps() < share {
+		s.watch.rouse(s)
 		// Looking changes nothing, so the lanes look side by side.
 		parallel.Each(len(ushers), func(l int) { ushers[l].survey(s.lanes[l].accounts) })
 		exchanged, abandoned := false, false
@@ -47,6 +50,43 @@ func (s *solver) giveWay(marks []Mark) (finished bool) {
 	return false
 }
 
+// A watch spares later rounds the securities accounts in which nothing can have changed.
+type watch struct {
+	// calm says, by account, that it has no exchange to make, and that no change in anybody's cash could give it one.
+	calm []bool
+	// before has each securities account that this round has moved, with its level until then.
+	before []transfer
+	noted  []bool // by account: whether it is in before
+}
+
+// note is told of each entry that is about to be flipped.
+func (w *watch) note(s *solver, i int32) {
+	t := s.entries[i][delivery]
+	for _, a := range [...]int32{t.from, t.to} {
+		if !w.noted[a] {
+			w.noted[a] = true
+			w.before = append(w.before, transfer{to: a, amount: s.standings[a].level})
+		}
+	}
+}
+
+// rouse ends the calm of the accounts that have moved, and of those that deliver to one that has more to spare.
+func (w *watch) rouse(s *solver) {
+	s.step(len(w.before))
+	for _, was := range w.before {
+		w.noted[was.to] = false
+		w.calm[was.to] = false
+		if s.standings[was.to].level <= was.amount {
+			continue
+		}
+		s.look(len(s.credits(was.to)))
+		for _, i := range s.credits(was.to) {
+			w.calm[s.entries[i][delivery].from] = false
+		}
+	}
+	w.before = w.before[:0]
+}
+
 // An usher finds the exchanges that fairness requires, in one account after another.
 type usher struct {
 	*solver
@@ -57,10 +97,11 @@ type usher struct {
 	abandoned bool    // whether some account has used up its share of a round
 
 	// These describe one account.
-	claimants  []int32 // the debits that are left out or may come to be, oldest first
-	places     []place
-	remaining  partition // by place: the root is the next place that may still be taken
-	quantities sieve     // of the claimants with no mark
+	claimants []int32 // the debits that are left out or may come to be, oldest first
+	places    []place
+	remaining partition // by place: the root is the next place that may still be taken
+	// wanted has the quantities of the claimants with no mark, by the files in which they look.
+	wanted sieve
 }
 
 // A place is a kept debit that might have to give way. It is filed under an account that it credits, where
@@ -95,7 +136,7 @@ func (u *usher) divided(accounts span) []int32 {
 	list := u.unfair[:0]
 	u.work.look(2 * int(accounts.len()))
 	for a := accounts.start; a < accounts.end; a++ {
-		if out := int(u.standings[a].debitsOut); out > 0 && out < len(u.debits(a)) {
+		if out := int(u.standings[a].debitsOut); out > 0 && out < len(u.debits(a)) && !u.watch.calm[a] {
 			list = append(list, a)
 		}
 	}
@@ -145,10 +186,11 @@ func (u *usher) gather(a int32) bool {
 	side, debits := u.side(a), u.debits(a)
 	u.claimants = u.claimants[:0]
 	u.places = u.places[:0]
-	u.quantities.reset(int(u.standings[a].debitsOut))
+	u.wanted.reset(2 * int(u.standings[a].debitsOut))
 	u.work.look(looksPerStep + 3*len(debits))
 	// An older debit with a mark needs a place of at least this amount. It is unsigned, so that at first none will do.
 	least := uint64(math.MaxUint64)
+	awaitsCash := side == payment
 	for _, i := range slices.Backward(debits) {
 		if !u.out[i] && len(u.claimants) == 0 {
 			continue
@@ -156,21 +198,32 @@ func (u *usher) gather(a int32) bool {
 		e := &u.entries[i]
 		amount := e[side].amount
 		switch {
-		case u.out[i] && u.claimsAt(side, i):
-			u.claimants = append(u.claimants, i)
-			if u.mark(i) != 0 {
-				least = min(least, uint64(amount-min(amount, u.standings[a].level)))
-			} else {
-				u.quantities.add(uint64(amount))
+		case !u.out[i]:
+			filed := len(u.places)
+			if uint64(amount) >= least {
+				u.file(i, side)
+			} else if side == delivery {
+				u.fileIfWanted(i)
 			}
-		case !u.out[i] && (uint64(amount) >= least || u.quantities.has(uint64(amount))):
-			if u.mark(i) != 0 {
+			if len(u.places) > filed && u.mark(i) != 0 {
 				u.claimants = append(u.claimants, i)
 			}
-			u.file(i, side)
+		case !u.claimsAt(side, i):
+		case u.mark(i) != 0:
+			u.claimants = append(u.claimants, i)
+			least = min(least, uint64(amount-min(amount, u.standings[a].level)))
+		default:
+			u.claimants = append(u.claimants, i)
+			u.wanted.add(wish(e[delivery].to, amount))
+			if u.covered(e[payment]) {
+				u.wanted.add(wish(anybody, amount))
+			} else {
+				awaitsCash = true
+			}
 		}
 	}
 	if len(u.places) == 0 {
+		u.watch.calm[a] = !awaitsCash
 		return false
 	}
 	u.work.sort(len(u.places))
@@ -185,6 +238,20 @@ func (u *usher) gather(a int32) bool {
 func (u *usher) claimsAt(side int, i int32) bool {
 	forCash := u.mark(i)&AheadForBuyer != 0 && u.covered(u.entries[i][delivery])
 	return forCash == (side == payment)
+}
+
+// wish mixes a file and a quantity into a number for a sieve.
+func wish(filed int32, quantity int64) uint64 { return uint64(filed)<<32 + uint64(quantity) }
+
+// fileIfWanted adds those places of a kept delivery at which an older one of the same quantity may look.
+func (u *usher) fileIfWanted(j int32) {
+	t := &u.entries[j][delivery]
+	if u.wanted.has(wish(t.to, t.amount)) {
+		u.places = append(u.places, place{amount: t.amount, filed: t.to, entry: j, age: u.index[j]})
+	}
+	if u.wanted.has(wish(anybody, t.amount)) && u.standings[t.to].level >= t.amount {
+		u.places = append(u.places, place{amount: t.amount, filed: anybody, entry: j, age: u.index[j]})
+	}
 }
 
 // file adds the places of a kept debit.

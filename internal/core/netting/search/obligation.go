@@ -64,6 +64,7 @@ type solver struct {
 	// moved is the first side whose transfers a flip moves. A lane leaves payments for later.
 	moved    int
 	left     []int32 // what leftOut returned, until that changes
+	watch    *watch  // set while giveWay runs
 	outsized []int32 // narrow's result, kept to save allocating it again
 }
 
@@ -101,6 +102,9 @@ func newSolver(d *draft) *solver {
 
 // flip is draft.flip, keeping the standings up to date.
 func (s *solver) flip(i int32) {
+	if s.watch != nil {
+		s.watch.note(s, i)
+	}
 	s.out[i] = !s.out[i]
 	for _, t := range s.entries[i][s.moved:] {
 		s.move(t, s.out[i])
