@@ -11,6 +11,9 @@ const (
 	slowAnswer = time.Second
 	// A paced quota is never smaller than its full size over this.
 	maxShrink = 64
+	// lightRows is how many rows each caller may have in progress however far a paced quota has shrunk.
+	// One flood can make answers slow, and ordinary traffic then fills what is left.
+	lightRows = 16
 )
 
 // A quota shares out a number of rows in progress. A caller may hold no more than is left for the
@@ -41,7 +44,11 @@ func newQuota(size int) *quota {
 func (r *quota) take(caller string, rows int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.held[caller]+r.unsent[caller]+rows > min(r.share, r.size-r.used-rows) && !r.squeezesIn(caller) {
+	wanted, size := r.held[caller]+r.unsent[caller]+rows, r.size
+	if wanted <= lightRows {
+		size = r.full
+	}
+	if wanted > min(r.share, size-r.used-rows) && !r.squeezesIn(caller) {
 		return false
 	}
 	r.held[caller] += rows
