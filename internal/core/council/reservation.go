@@ -158,8 +158,8 @@ func (c *Council) release(change protocol.ReleaseReservations) {
 	}
 }
 
-func (c *Council) ledgerOf(q *protocol.Request) protocol.Group {
-	asset, _ := c.net.Asset(q.Asset)
+func (s *state) ledgerOf(q *protocol.Request) protocol.Group {
+	asset, _ := s.net.Asset(q.Asset)
 	return asset.Ledger()
 }
 
@@ -167,6 +167,7 @@ func (c *Council) ledgerOf(q *protocol.Request) protocol.Group {
 func (s *state) await(o *openRequest) {
 	s.open[keyOf(&o.request)] = o
 	s.awaiting[o.digest] = o
+	s.openAt[s.ledgerOf(&o.request)]++
 	if o.request.Action.Reserves() {
 		s.locking[o.request.Member]++
 	}
@@ -196,6 +197,7 @@ func (c *Council) closeRequest(ledger protocol.Group, result protocol.Result) {
 	c.answer(&o.request, reason)
 	delete(c.awaiting, o.digest)
 	delete(c.open, keyOf(&o.request))
+	c.openAt[ledger]--
 }
 
 // Answer says whether a request's id has been ordered, and whether the request
@@ -211,6 +213,9 @@ func (c *Council) Answer(q *protocol.Request) (reason protocol.Reason, ordered, 
 
 // OpenRequests returns how many requests await a ledger.
 func (c *Council) OpenRequests() int { return len(c.open) }
+
+// OpenRequestsAt returns how many requests await this ledger.
+func (c *Council) OpenRequestsAt(ledger protocol.Group) int { return c.openAt[ledger] }
 
 // A Stage is how far a reservation has come.
 type Stage uint8

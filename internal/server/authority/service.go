@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// maxOpenRequests bounds what piles up while a ledger is out of reach.
-	maxOpenRequests = 1 << 16
 	// proofTimeout is how long a read waits for five signatures on a certificate.
 	proofTimeout = time.Second
 	// One caller's reads can have so many old instructions signed again. Each costs every authority a signature.
@@ -28,7 +26,7 @@ const (
 type service struct {
 	*authority
 	*shards.Service
-	requests         *apiserver.Limiter
+	requests         requestLimiters
 	requestCores     *apiserver.Cores
 	requestsInFlight *apiserver.InFlight[protocol.Request]
 	attestationRates sync.Map // a *rate.Limiter for each caller
@@ -36,10 +34,9 @@ type service struct {
 
 func newService(a *authority) *service {
 	return &service{
-		authority: a,
-		Service:   shards.NewService(a.shards),
-		// Requests go through the log, where a cut-off queues behind them, so one member gets few.
-		requests:         apiserver.NewLimiter(a.node, 32<<10).Share(2 * api.MaxRequests),
+		authority:        a,
+		Service:          shards.NewService(a.shards),
+		requests:         newRequestLimiters(a.node),
 		requestCores:     apiserver.NewCores(0.5),
 		requestsInFlight: &apiserver.InFlight[protocol.Request]{ID: func(q *protocol.Request) string { return q.ID }},
 	}
@@ -129,13 +126,14 @@ func (s *service) attestationRate(caller string) *rate.Limiter {
 }
 
 func (s *service) Reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.ReserveResponse, error) {
-	leave, err := s.requests.Enter(ctx, request.Pass, len(request.Requests), api.MaxRequests)
+	ledgers := ledgersOf(request.Requests)
+	leave, err := s.requests.enter(ctx, request, ledgers)
 	if err != nil {
 		return nil, err
 	}
-	var open int
-	s.council.View(func(c *council.Council) { open = c.OpenRequests() })
-	if open > maxOpenRequests {
+	var backlogged bool
+	s.council.View(func(c *council.Council) { backlogged = ledgers.backlogged(c, maxOpenRequests) })
+	if backlogged {
 		leave()
 		return nil, api.Error(protocol.RetryLater)
 	}

@@ -1,0 +1,73 @@
+package authority
+
+import (
+	"context"
+	"slices"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/internal/server/apiserver"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// maxOpenRequests bounds what piles up for one ledger while it is out of reach.
+	maxOpenRequests = 1 << 16
+	// waitingRows bounds the rows of the calls that wait for one set of ledgers.
+	waitingRows = 32 << 10
+	// memberRows bounds one member's rows in progress. Requests go through the log, where a cut-off queues behind them.
+	memberRows = 2 * api.MaxRequests
+)
+
+// A ledgerSet says which ledgers must answer a call's requests.
+type ledgerSet struct{ titleNet, reserve bool }
+
+func ledgersOf(requests []*pb.ReservationRequest) ledgerSet {
+	return ledgerSet{
+		titleNet: slices.ContainsFunc(requests, func(q *pb.ReservationRequest) bool { return q.GetAsset() != protocol.CashName }),
+		reserve:  slices.ContainsFunc(requests, func(q *pb.ReservationRequest) bool { return q.GetAsset() == protocol.CashName }),
+	}
+}
+
+// backlogged reports whether more than limit requests await one of these ledgers.
+func (l ledgerSet) backlogged(c *council.Council, limit int) bool {
+	return l.titleNet && c.OpenRequestsAt(protocol.TitleNet) > limit || l.reserve && c.OpenRequestsAt(protocol.ReserveLedger) > limit
+}
+
+// requestLimiters bound the calls to Reserve. A call keeps its room until its ledgers have answered. Each set
+// of ledgers therefore has room of its own, so that calls to a ledger that is down cannot take the other's.
+type requestLimiters struct {
+	// byMember only enforces each member's share. It is larger than all of byLedgers together.
+	byMember  *apiserver.Limiter
+	byLedgers map[ledgerSet]*apiserver.Limiter
+}
+
+func newRequestLimiters(n *replica.Node) requestLimiters {
+	return requestLimiters{
+		byMember: apiserver.NewLimiter(n, 4*waitingRows).Share(memberRows),
+		byLedgers: map[ledgerSet]*apiserver.Limiter{
+			{titleNet: true}:                apiserver.NewLimiter(n, waitingRows),
+			{reserve: true}:                 apiserver.NewLimiter(n, waitingRows),
+			{titleNet: true, reserve: true}: apiserver.NewLimiter(n, waitingRows),
+		},
+	}
+}
+
+// enter takes room for a call, as [apiserver.Limiter.Enter] does.
+func (r requestLimiters) enter(ctx context.Context, request *pb.ReserveRequest, ledgers ledgerSet) (leave func(), err error) {
+	leaveMember, err := r.byMember.Enter(ctx, request.Pass, len(request.Requests), api.MaxRequests)
+	if err != nil || len(request.Requests) == 0 {
+		return leaveMember, err
+	}
+	leaveLedgers, err := r.byLedgers[ledgers].Enter(ctx, request.Pass, len(request.Requests), api.MaxRequests)
+	if err != nil {
+		leaveMember()
+		return nil, err
+	}
+	return func() {
+		leaveLedgers()
+		leaveMember()
+	}, nil
+}
