@@ -171,3 +171,33 @@ The rest stand.
 
 Read up to about 8a00685, and one later change: `TestOnlyOneCopyOfANewRowIsLetInWithoutAnAllowance` now keeps a cancellation out while its obligation is under way, which is stricter.
 The independent check's own load also grew: its agenda has one more item, and its long run one more fault, so a seed now deals them in another order.
+
+## The reading after the new layout
+
+By somebody who wrote none of these changes. The first table is the second reading that the last section's mends lacked.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `TestAnAnchorDoesNotVouchForAnotherHistory` (as it was named then) | A check had lost its only test. | Yes. Both histories are valid, and it demands the complaint of that one comparison. |
+| `TestValidBatchesThatAreNeverOrderedCannotFillADisk` | The old attack no longer reached the quota. | Yes. It cannot pass in vain, for it waits until the victim refuses a batch or passes the limit. |
+| The noisy node's kinds | Yes. | Yes. It draws every kind, zero, and the first unknown one. A new last kind would again have to be named there. |
+| The simulator compares a release's id | Yes. | Stricter. |
+| `FuzzApplyReceipts` excuses only a receipt of over 62 bytes | Yes. | Stricter. PROTOCOL.md gives 20 bytes for each of the two accounts, and 22 besides. |
+| Sellers that can be short ask for their outcomes | Yes. | Stricter. The judge demands an amount for the short party, and none for the other. |
+| The judge demands `MALFORMED` of a list of one holder that starts after another member | The judge and the documents. Such a list has only the holder's rows, so no page ends there. | Stricter. Success now breaks the rule too, and every other call is judged as before. |
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| The planted bug of a missed cancellation names `answer.Cycle`, and three others follow lines that were split | They no longer compiled or matched. | Yes. They are the same bugs, and a run of the simulator's planted bugs caught each. |
+| Four planted bugs turn off the new assertions | No, but an assertion would now stop the bug before the check under test. | Yes. The same complaints are demanded. No test plants a bug for the assertions themselves here. |
+| The checkers were restyled | It is not a repair. | Yes, in the simulator's governance and nodes, which were edited by hand. A new schedule's start is still taken from the old one. The mechanical edits were not read. |
+| test/layout lists whole wings as tools | It is not a repair. | Yes. The wings hold the packages of the old list, and there are more rules. |
+| `TestAWorkerIsCaughtUpOnlyWithWhatItsCouncilProcessHasNow` is two tests | No. Its parts are now in two packages. | Yes. All three demands remain, on each side of one method, `Head`. |
+| The build tag `long` | It is not a repair. | Yes in CI, which runs `test/long` with the same seeds. Plain `go test ./...` checks much less than it did. |
+| `TestCyclesSettleInAFlood` does not wait for the two flooding replicas | Yes. It demanded that a Byzantine node keep up, which nothing promises. See "Left as it is". | Yes for every honest node. All three honest replicas of each ledger must still catch up and match. |
+| The harness gives a cluster four cores, where it gave three, and never skips | The skipping was wrong. | Yes in what is demanded, and stricter in that nothing is skipped. **Clusters are a little less starved**, and the long suites no longer run on two cores. Starvation is what found the fault below. |
+| A relay accepts two attempts at once for each process | The tool, which ran out of files. | Yes. The first attempts of a cut are still lost for good, so a node that did not try again would still hang. A link may come back up to 600 ms sooner. |
+| `TestCancellationsRaceSettlementWhileNodesFail` allows the feeds to differ in the amount | Yes. It demanded that the buyer be told the seller's shortfall. | Stricter. The seller must be told an amount, the buyer none, and all else must be equal. |
+
+One change is this reader's own, and has had no second reading. `TestAPacedQuotaFollowsHowLongAnswersTake` demanded that a shrunken quota with two large calls refuse a third
+member one row. That is [the fault](review-hostile-members.md#found-later) that `TestAFloodStarvesNobody` found. It now demands the refusal of 17 rows, and three new tests pin what happens up to 16.

@@ -29,6 +29,24 @@ in the line for lists that are not cached, where it could have over a thousand. 
 carried and that settled later. So the replay now writes what each such cycle said to `netting.csv`, and the check allows exactly that many, with the right reason on a rejection, and none under the member rule.
 Test: check `TestOnlyACycleThatBlamesNettingsBudgetMayLeaveOutWhatFits`. No test replays a hostile book from end to end.
 
+## Found later
+
+**One flood could keep out a member's smallest call.** On an overloaded host, `TestAFloodStarvesNobody/retries` failed once: a `Submit` of two rows got `RETRY_LATER`.
+The quota of `Submit` shrinks while answers are slow, down to 512 rows. A flood's one call of 4,096 rows is then more than the whole quota. Others could
+get in only by the rule for a shrunken quota, which closed once they held half of it. Ordinary traffic does that.
+
+The logs do not say which limit refused the call, so we read every source of that reason, and then recorded the quota's state at each call. In eight runs on two to four cores
+it never fell below 3,092 rows, and had room for a small call. On one core, with the flood starting 2.5 s late, it fell to 512, and had no room at 42 of 2,600 calls. In one such state
+its size was 1,118, the flood held 4,096 rows, and seven honest members held 560. The test's own probe did not meet such a moment again.
+
+A member with at most 16 rows in progress is now held against the quota's full size. With 60 members that adds at most 960 rows to a shrunken quota, and the full size still bounds all.
+An equal share of the shrunken quota would fall below one call's cost at 128 members, and a higher floor for the quota would only move the point at which it closes (both reasoned).
+`TestAFloodAndOrdinaryTrafficCannotKeepOutALightCaller` builds the state, and failed on the old code. The fault test is unchanged.
+
+**A ledger that was down could stop reservations on the other.** Both shared the limit of 65,536 open requests. They also shared the limiter of `Reserve`, in which a call
+keeps its room until its ledger answers, and sixteen members filled that first. Each ledger now has its own of both, and calls that name both ledgers have a third limiter.
+A member's share is still for both together, because it bounds what a cut-off can queue behind. With one limiter, `TestALedgerThatIsDownTakesNoRoomFromTheOther` fails.
+
 ## Read and found sound
 
 - Quotas of requests and transfers are charged to the signer, and a replay finds its id used. A reservation takes only its maker's place. The obligation limit needs the victim's signature.
