@@ -42,6 +42,7 @@ The commit is the one that brought the choice in.
 | [33 Readiness](33-readiness.md) | Report "ready" apart from "signing", by peers' reports of their progress | Make the guard on signing stricter | Reasoned: the stricter guard would deadlock. | a5ba04c |
 | [34 Worst costs](34-worst-costs.md) | A limit on each member's obligations and retries, and a budget of processor time for each peer | A price for each topic; timing one message in eight by the thread's clock | A peer that repeats everything costs 1.6 cores. All the bounds together cost an ordinary cycle 3 ms. | e74698d, 0b62638 |
 | [35 Netting for value](35-netting-value.md) | A deep search with prices, only when a cheap bound shows value to win | Always search deeply; fines for shortfalls; undo whole securities | With cash at 1% of need, 75% of the value settles where 6% did | |
+| [36 Tally and peel](36-tally-and-peel.md) | Keep sums as obligations arrive, and search only what short accounts open | Net the whole book after the cut; search all that is opened, however much | From the cut to the signed lock, 30 million take 0.9 s where they took 4.9 s. | |
 | [37 Layout and words](37-layout-and-words.md) | Seven wings, and the field's own words, with the API's names unchanged | 35 folders side by side; renaming by search and replace | Nothing that is signed, stored or sent changed. | e7bdc62, d48b43c |
 | [38 Tests on two cores](38-tests-on-two-cores.md) | Keep the long suites behind a build tag, and bound the relays' connection attempts | Skip tests when time is short; smaller workloads on a small host | `go test ./...` passes in under 8 minutes on two cores, where it failed after 41. | c32deb5 |
 | [39 Node and worker](39-node-and-worker.md) | A node of named parts, a worker with its own package, and timers tested with `testing/synctest` | Embedding the parts; an interface for clocks | `Node` went from 91 methods to 10. Six minutes of four replicas run in 0.7 s. | 61d652b, d17a412 |

@@ -101,7 +101,7 @@ func (a *attack) pointsLost(c *cluster, signed []protocol.Obligation) float64 {
 	}
 	honest := a.rows[:a.honest]
 	var all, lostAlone, lost int64
-	for _, s := range netting.Open(nil, honest).Fit(netting.ByObligation, search.Deep, func(account protocol.Account) int64 { return funds[account] }).Excluded {
+	for _, s := range search.Open(honest).Fit(search.Request{Funds: func(account protocol.Account) search.Sum { return search.SumOf(funds[account]) }}).Excluded {
 		lostAlone += honest[s.Index].Cash
 	}
 	byBuyer := map[protocol.Member][]int{}

@@ -29,7 +29,7 @@ type Netting struct {
 func (n Netting) Bound() bool { return len(n.Spenders) > 0 }
 
 // charge adds an attempt, which was made in this round.
-func (n *Netting) charge(r round, book *netting.Book, fit netting.Fit) {
+func (n *Netting) charge(r round, book netting.Book, fit netting.Fit) {
 	if r == optimistic {
 		n.Budget += uint64(rounds * book.Budget())
 	}

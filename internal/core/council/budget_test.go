@@ -64,8 +64,11 @@ func TestApplyLeavesNettingToItsCaller(t *testing.T) {
 
 	story.Want(t, "the instructions before netting", len(c.Apply(100, []machine.Entry{cut})), 0)
 	job, before := c.Job(), c.Snapshot()
-	cycle, _ := job.NeedsContributions()
-	job.Run(w.Intake(cycle))
+	tally := c.NewTally()
+	for shard, contribution := range w.Intake(tally.Cycle()) {
+		tally.Add(shard, contribution)
+	}
+	job.Run(tally)
 	if !bytes.Equal(before, c.Snapshot()) {
 		t.Error("the job changed the council while it could be read")
 	}

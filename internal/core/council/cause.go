@@ -13,7 +13,7 @@ import (
 // delivered. Otherwise it is a knock-on: its owner had funded all that it owed on balance, and others failed it.
 
 // shortMembers lists, sorted, the members who would be overdrawn if nothing were left out.
-func shortMembers(book *netting.Book, funds funds) (short []protocol.Member) {
+func shortMembers(book netting.Book, funds funds) (short []protocol.Member) {
 	legs, exact := book.Whole()
 	for _, leg := range legs {
 		if leg.Amount < 0 && funds.of(leg.Account) < -leg.Amount || !exact && leg.Amount == -math.MaxInt64 {
@@ -131,20 +131,17 @@ func (d *due) rootCauses(excluded []netting.Shortfall) []bool {
 
 // failures lists the fit's shortfalls with their terms, and says how many members a table needs for their parties.
 func (d *due) failures(excluded []netting.Shortfall) (failures []failure, members int) {
-	failures = make([]failure, 0, len(excluded))
-	d.excluded(excluded, func(o *Outcome, terms *netting.Obligation) {
-		if terms == nil {
-			return
-		}
-		f := failure{Obligation: *terms}
-		if o.ShortfallAmount.Account.Asset() == protocol.Cash {
-			f.buyerShortfall = o.ShortfallAmount.Amount
+	failures = make([]failure, len(excluded))
+	for i, short := range excluded {
+		f := &failures[i]
+		f.Obligation = d.rows.Terms(short.Index)
+		if short.Account.Asset() == protocol.Cash {
+			f.buyerShortfall = short.ShortfallAmount
 		} else {
-			f.sellerShortfall = o.ShortfallAmount.Amount
+			f.sellerShortfall = short.ShortfallAmount
 		}
-		failures = append(failures, f)
 		members = max(members, int(f.Buyer)+1, int(f.Seller)+1)
-	})
+	}
 	return failures, members
 }
 

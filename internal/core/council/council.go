@@ -18,8 +18,8 @@ package council
 
 import (
 	"korvane.example/korvane/internal/core/governance"
-	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
 )
 
@@ -36,9 +36,10 @@ const (
 
 // A Council is the state that the authorities share.
 type Council struct {
-	records       machine.Records
-	pageSize      int
-	contributions []intake.Cycle // only in a job's draft: each shard's contribution to cycle settled+1
+	records  machine.Records
+	pageSize int
+	limits   netting.Limits
+	tally    *Tally // only in a job's draft: that of cycle settled+1
 	state
 }
 
@@ -104,7 +105,7 @@ func (s *stream) next() uint64 { return s.issued + 1 }
 
 // New returns the council as it is at genesis.
 func New(net *protocol.Network, records machine.Records) *Council {
-	return &Council{records: records, pageSize: protocol.PageAccounts, state: newState(governance.New(net))}
+	return &Council{records: records, pageSize: protocol.PageAccounts, limits: netting.DefaultLimits(), state: newState(governance.New(net))}
 }
 
 func newState(ch *governance.StateMachine) state {

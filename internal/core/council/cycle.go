@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
@@ -105,14 +106,23 @@ func (c *Council) propose() {
 	if s.round == preLocked {
 		cover = d.book.Outflows()
 	}
+	// The two ledgers' parts and the outcomes are hashed side by side.
 	var parts [len(protocol.Groups)]protocol.EncodedPart
-	for _, ledger := range protocol.Ledgers {
+	var roots [len(protocol.Groups)]protocol.Hash
+	var outcomes protocol.TreeHead
+	parallel.Each(len(protocol.Ledgers)+1, func(i int) {
+		if i == len(protocol.Ledgers) {
+			outcomes = d.hashOutcomes(s.fit.Excluded, uint64(c.rules.CarryCycles))
+			return
+		}
+		ledger := protocol.Ledgers[i]
 		parts[ledger] = protocol.Part{Legs: legsOf(ledger, s.fit.Legs), Cover: legsOf(ledger, cover)}.Encode()
-	}
+		roots[ledger] = parts[ledger].Root()
+	})
 	p := protocol.Proposal{
 		Epoch: c.roster.epoch, Cycle: c.settled + 1, Attempt: uint32(len(s.attempts) + 1), Previous: c.previous,
-		Intake: d.intake.Head().Root, Outcomes: d.hashOutcomes(s.fit.Excluded, uint64(c.rules.CarryCycles)), Legs: uint64(len(s.fit.Legs)),
-		Bonds: parts[protocol.TitleNet].Root(), Cash: parts[protocol.ReserveLedger].Root(),
+		Intake: d.intake.Head().Root, Outcomes: outcomes, Legs: uint64(len(s.fit.Legs)),
+		Bonds: roots[protocol.TitleNet], Cash: roots[protocol.ReserveLedger],
 	}
 	s.attempts = append(s.attempts, Attempt{Proposal: p, Digest: c.net.ProposalDigest(&p)})
 	for _, ledger := range protocol.Ledgers {
@@ -147,7 +157,7 @@ func (c *Council) fit() {
 	if c.rules.Exclusion == protocol.ExcludeMember {
 		rule = netting.ByMember
 	}
-	s.fit = book.Fit(rule, effortOf(c.rules), funds.of)
+	s.fit = book.Fit(netting.Request{Rule: rule, Effort: effortOf(c.rules), Funds: netting.Funds(funds)})
 	if rule == netting.ByMember && len(s.fit.Excluded) > 0 {
 		s.shortMembers = shortMembers(book, funds)
 	}
@@ -155,6 +165,7 @@ func (c *Council) fit() {
 	// Later rounds rest on receipts from after the cut-off. This one does not, so
 	// it must not commit if it has missed a deposit that would have helped.
 	if s.round == optimistic {
+		s.wanting = slices.Grow(s.wanting, len(s.fit.Wanting))
 		for _, a := range s.fit.Wanting {
 			if more := funds.of(a) + 1; more > 0 {
 				s.wanting = append(s.wanting, protocol.Leg{Account: a, Amount: more})
@@ -282,7 +293,7 @@ func (c *Council) decide(verdict protocol.Verdict, cause Cause) {
 func (c *Council) decideOutcomes() {
 	d := c.due()
 	end := d.decideOutcomes(c.settling.fit.Excluded, uint64(c.rules.CarryCycles), c.settling.rootCauses(c.rules))
-	end.summary.assertAccountsFor(d.count + len(d.struck))
+	end.summary.assertAccountsFor(d.rows.Len())
 	c.settling.cycleOutcomes = &end
 }
 

@@ -3,6 +3,7 @@ package council
 import (
 	"slices"
 
+	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
@@ -14,67 +15,33 @@ type carried struct {
 	terms []netting.Obligation
 }
 
-// due is all that a cycle has to try: what was carried, then each shard's own.
-// It is never copied into one list, for that can be a gigabyte. It does not change.
+// due is all that a cycle has to try: what was carried, and what the shards saved for it. It does not change.
 type due struct {
-	cycle         uint64
-	carried       carried
-	contributions []intake.Cycle
-	runs          []run
-	count         int           // of the obligations in the book
-	struck        Outcomes      // those rejected untried, which the book does not have
-	intake        protocol.Tree // over the contributions
-	book          *netting.Book
-}
-
-// A run is obligations that one shard saved one after another.
-type run struct {
-	start int // the first one's position in the book
-	first intake.Ref
-	terms []netting.Obligation
-}
-
-// A bar says why an obligation may not be tried at all, or returns OK. It is asked in order of age.
-type bar func(intake.Ref, *netting.Obligation) protocol.Reason
-
-// cancellations strikes what was cancelled during the cycle, if it is still due. One that
-// was cancelled after its outcome is never asked about, which decides the race.
-func cancellations(shards []intake.Cycle) bar {
-	var refs []intake.Ref
-	for _, contribution := range shards {
-		refs = append(refs, contribution.Cancelled...)
-	}
-	if len(refs) == 0 {
-		return nil
-	}
-	slices.SortFunc(refs, intake.Ref.Compare)
-	return func(ref intake.Ref, _ *netting.Obligation) protocol.Reason {
-		for len(refs) > 0 && refs[0].Compare(ref) < 0 {
-			refs = refs[1:]
-		}
-		if len(refs) > 0 && refs[0] == ref {
-			return protocol.Cancelled
-		}
-		return protocol.OK
-	}
+	*Tally
+	strands []strand
+	// These are the sorted positions of the obligations that are rejected untried, and of those among them that were cancelled.
+	struck, cancelled []uint32
+	bars              lastBars
+	intake            protocol.Tree // over the contributions
+	book              netting.Book
 }
 
 // due opens the book the first time, which is always in a job.
 func (c *Council) due() *due {
 	s := c.settling
 	if s.due == nil {
-		s.due = c.dueFrom(c.contributions, s.configVersion)
+		s.due = c.dueFrom(c.tally, s.configVersion)
 	}
 	return s.due
 }
 
 // dueFrom leaves out what was cancelled, and what the amendments up to a configuration version have barred.
-func (c *Council) dueFrom(contributions []intake.Cycle, configVersion uint32) *due {
-	bar := cancellations(contributions)
-	if last, found := barsIn(c.net, c.net.Amendments()[:configVersion], c.unfinished()); found {
-		bar = last.strike(bar)
+func (c *Council) dueFrom(t *Tally, configVersion uint32) *due {
+	if t.cycle != c.settled+1 || !t.Complete() {
+		panic("the job was not given the complete tally of its cycle")
 	}
-	return newDue(c.settled+1, c.carried, contributions, bar)
+	bars, _ := barsIn(c.net, c.net.Amendments()[:configVersion], c.unfinished())
+	return newDue(t, bars)
 }
 
 // unfinished returns the oldest cycle that has an obligation without its outcome, or may have.
@@ -85,117 +52,151 @@ func (c *Council) unfinished() uint64 {
 	return c.settled + 1
 }
 
-func newDue(cycle uint64, old carried, shards []intake.Cycle, bar bar) *due {
-	d := &due{cycle: cycle, carried: old, contributions: shards}
-	strikes := func(ref intake.Ref, o *netting.Obligation) bool {
-		reason := bar(ref, o)
-		if reason != protocol.OK {
-			d.struck = append(d.struck, Outcome{Ref: ref, Status: Status{State: Rejected, Cycle: cycle, Reason: reason}})
-		}
-		return reason != protocol.OK
-	}
-	if bar != nil {
-		d.carried = carried{}
-		for i, ref := range old.refs {
-			if !strikes(ref, &old.terms[i]) {
-				d.carried.refs = append(d.carried.refs, ref)
-				d.carried.terms = append(d.carried.terms, old.terms[i])
+func newDue(t *Tally, bars lastBars) *due {
+	d := &due{Tally: t, strands: t.strands(), bars: bars}
+	leaves := make([]protocol.Hash, len(t.shards))
+	for shard, in := range t.shards {
+		leaves[shard] = in.leaf
+		// An obligation that was cancelled after its outcome is not due, which decides the race.
+		for _, ref := range in.cancelled {
+			if position, found := positionOf(d.strands, ref); found {
+				d.cancelled = append(d.cancelled, position)
 			}
 		}
 	}
-	d.count = len(d.carried.refs)
-	lists, leaves := [][]netting.Obligation{d.carried.terms}, make([]protocol.Hash, len(shards))
-	for shard, contribution := range shards {
-		leaves[shard] = contribution.Leaf
-		next := intake.Ref{Cycle: cycle, Shard: uint16(shard)}
-		for _, terms := range contribution.Runs {
-			for len(terms) > 0 {
-				n := len(terms)
-				if bar != nil {
-					for n = 0; n < len(terms) && !strikes(after(next, n), &terms[n]); {
-						n++
-					}
-				}
-				if n > 0 {
-					d.runs = append(d.runs, run{start: d.count, first: next, terms: terms[:n]})
-					lists = append(lists, terms[:n])
-					d.count += n
-				}
-				n = min(n+1, len(terms)) // past the one that was struck, if any
-				next = after(next, n)
-				terms = terms[n:]
-			}
-		}
+	slices.Sort(d.cancelled)
+	d.cancelled = slices.Compact(d.cancelled)
+	d.struck = d.cancelled
+	if bars.members != nil {
+		d.struck = d.cancelledOrBarred()
 	}
 	d.intake = protocol.NewTree(leaves)
-	d.book = netting.Open(lists[0], lists[1:]...)
+	d.book = t.rows.Open(d.struck)
 	return d
 }
+
+// cancelledOrBarred reads every obligation, so it is left for the rare cycle that has a suspension or a delisting.
+func (d *due) cancelledOrBarred() []uint32 {
+	const partLength = 1 << 16
+	parts := make([][]uint32, d.rows.Len()/partLength+1)
+	parallel.Each(len(parts), func(part int) {
+		next, _ := slices.BinarySearch(d.cancelled, uint32(part*partLength))
+		var struck []uint32
+		for position := part * partLength; position < min(d.rows.Len(), (part+1)*partLength); position++ {
+			if next < len(d.cancelled) && int(d.cancelled[next]) == position {
+				next++
+			} else if d.barOf(position) == protocol.OK {
+				continue
+			}
+			struck = append(struck, uint32(position))
+		}
+		parts[part] = struck
+	})
+	return slices.Concat(parts...)
+}
+
+func (d *due) barOf(position int) protocol.Reason {
+	cycle := d.cycle
+	if position < len(d.carried.refs) {
+		cycle = d.carried.refs[position].Cycle
+	}
+	return d.bars.reason(cycle, d.rows.Terms(position))
+}
+
+func (d *due) whyStruck(position uint32) protocol.Reason {
+	if _, cancelled := slices.BinarySearch(d.cancelled, position); cancelled {
+		return protocol.Cancelled
+	}
+	return d.barOf(int(position))
+}
+
+// expired reports whether an obligation that is left out now has been carried for long enough.
+func (d *due) expired(savedFor, carryCycles uint64) bool { return d.cycle-savedFor >= carryCycles }
 
 func after(ref intake.Ref, n int) intake.Ref {
 	ref.Index += uint32(n)
 	return ref
 }
 
-// excluded visits, oldest first, all that an attempt does not take: what was struck, which has no
-// terms, and what the fit excluded. The visitor may change an outcome, but not keep it.
-func (d *due) excluded(shortfalls []netting.Shortfall, visit func(*Outcome, *netting.Obligation)) {
-	struck, runs := d.struck, d.runs
+// notShort stands in for the index of a shortfall, in an exception that has none.
+const notShort = -1
+
+// exceptions visits, in the order of their Refs, the outcomes that a commit would give to a strand's obligations that are
+// struck, left out, or settled late. It passes the index of each one's shortfall. The visitor may change an outcome, but not keep it.
+func (d *due) exceptions(s *strand, shortfalls []netting.Shortfall, carryCycles uint64, visit func(o *Outcome, shortfall int)) {
 	var o Outcome
-	for _, short := range shortfalls {
-		var ref intake.Ref
-		var terms *netting.Obligation
-		if i := short.Index; i < len(d.carried.refs) {
-			ref = d.carried.refs[i]
-			terms = &d.carried.terms[i]
-		} else {
-			for i >= runs[0].start+len(runs[0].terms) {
-				runs = runs[1:]
+	short, struck := 0, 0
+	for _, r := range s.runs {
+		start, end := int(r.position), int(r.position+r.length)
+		short = gallop(short, len(shortfalls), func(i int) bool { return shortfalls[i].Index >= start })
+		struck = gallop(struck, len(d.struck), func(i int) bool { return int(d.struck[i]) >= start })
+		for {
+			nextShort, nextStruck := end, end
+			if short < len(shortfalls) {
+				nextShort = shortfalls[short].Index
 			}
-			ref = after(runs[0].first, i-runs[0].start)
-			terms = &runs[0].terms[i-runs[0].start]
+			if struck < len(d.struck) {
+				nextStruck = int(d.struck[struck])
+			}
+			position := min(nextShort, nextStruck, end)
+			if s.cycle < d.cycle {
+				position = start // A carried obligation is a run of its own, and is an exception even if it settles.
+			}
+			if position == end {
+				break
+			}
+			o.Ref = intake.Ref{Cycle: s.cycle, Shard: s.shard, Index: r.index + uint32(position) - r.position}
+			o.Status = Status{State: Settled, Cycle: d.cycle}
+			index := notShort
+			switch position {
+			case nextStruck:
+				o.State = Rejected
+				o.Reason = d.whyStruck(uint32(position))
+				struck++
+			case nextShort:
+				o.State = Carried
+				o.ShortfallAmount = protocol.Leg{Account: shortfalls[short].Account, Amount: shortfalls[short].ShortfallAmount}
+				if d.expired(s.cycle, carryCycles) {
+					o.State = Rejected
+					o.Reason = rejection(o.ShortfallAmount)
+				}
+				index = short
+				short++
+			}
+			visit(&o, index)
+			start = position + 1
 		}
-		for ; len(struck) > 0 && struck[0].Ref.Compare(ref) < 0; struck = struck[1:] {
-			o = struck[0]
-			visit(&o, nil)
-		}
-		o = Outcome{Ref: ref, Status: Status{State: Carried, Cycle: d.cycle, ShortfallAmount: protocol.Leg{Account: short.Account, Amount: short.ShortfallAmount}}}
-		visit(&o, terms)
-	}
-	for _, o = range struck {
-		visit(&o, nil)
 	}
 }
 
-// exceptions is excluded with the outcomes that a commit would give. It rejects what has been carried
-// for long enough, and also visits, without their terms, the carried obligations that now settle.
-func (d *due) exceptions(shortfalls []netting.Shortfall, carryCycles uint64, visit func(*Outcome, *netting.Obligation)) {
-	old := d.carried.refs
-	var settled Outcome
-	settleOlder := func(than intake.Ref) {
-		for ; len(old) > 0 && old[0].Compare(than) <= 0; old = old[1:] {
-			if old[0] != than {
-				settled = Outcome{Ref: old[0], Status: Status{State: Settled, Cycle: d.cycle}}
-				visit(&settled, nil)
-			}
+// gallop returns the first index from low up to high at which reached is true, or else high. It is quick if that is near low.
+func gallop(low, high int, reached func(int) bool) int {
+	step := 1
+	for low+step <= high && !reached(low+step-1) {
+		low += step
+		step *= 2
+	}
+	for step /= 2; step > 0; step /= 2 {
+		if low+step <= high && !reached(low+step-1) {
+			low += step
 		}
 	}
-	d.excluded(shortfalls, func(o *Outcome, terms *netting.Obligation) {
-		settleOlder(o.Ref)
-		if o.State == Carried && d.cycle-o.Ref.Cycle >= carryCycles {
-			o.State = Rejected
-			o.Reason = rejection(o.ShortfallAmount)
-		}
-		visit(o, terms)
-	})
-	settleOlder(intake.Ref{Cycle: d.cycle})
+	return low
 }
 
-// hashOutcomes returns the proposal's commitment to the outcomes. It is on the way from
-// the cut-off to finality, so it hashes only the exceptions, and leaves their causes to conclude.
+// hashOutcomes returns the proposal's commitment to the outcomes. It is on the way from the cut-off
+// to finality, so it hashes only the exceptions, a strand on each core, and leaves their causes to conclude.
 func (d *due) hashOutcomes(shortfalls []netting.Shortfall, carryCycles uint64) protocol.TreeHead {
+	parts := make([]*outcomeTree, len(d.strands))
+	parallel.Each(len(parts), func(i int) {
+		part := new(outcomeTree)
+		d.exceptions(&d.strands[i], shortfalls, carryCycles, func(o *Outcome, _ int) { part.add(o) })
+		parts[i] = part
+	})
 	var tree outcomeTree
-	d.exceptions(shortfalls, carryCycles, func(o *Outcome, _ *netting.Obligation) { tree.add(o) })
+	for _, part := range parts {
+		tree.join(part)
+	}
 	return treeOver(tree.finish(d.cycle)).Head()
 }
 
@@ -208,29 +209,35 @@ type cycleOutcomes struct {
 
 // decideOutcomes takes the fit's shortfalls, and for each whether it is a root cause.
 func (d *due) decideOutcomes(shortfalls []netting.Shortfall, carryCycles uint64, rootCauses []bool) cycleOutcomes {
-	c := cycleOutcomes{summary: Cycle{Settled: uint64(d.count - len(shortfalls))}}
-	c.carried = carried{refs: slices.Grow([]intake.Ref(nil), len(shortfalls)), terms: slices.Grow([]netting.Obligation(nil), len(shortfalls))}
+	c := cycleOutcomes{summary: Cycle{Settled: uint64(d.rows.Len() - len(d.struck) - len(shortfalls))}}
 	pages := pager{cycle: d.cycle}
 	var tree outcomeTree
-	d.exceptions(shortfalls, carryCycles, func(o *Outcome, terms *netting.Obligation) {
+	visit := func(o *Outcome, shortfall int) {
 		if short := o.ShortfallAmount.Account; o.ShortfallAmount.Amount > 0 {
-			o.KnockOn = !rootCauses[0]
+			terms := d.rows.Terms(shortfalls[shortfall].Index)
+			o.KnockOn = !rootCauses[shortfall]
 			o.Unrelated = short != protocol.AccountOf(terms.Buyer, protocol.Cash) && short != protocol.AccountOf(terms.Seller, terms.Security)
-		}
-		if terms != nil {
-			rootCauses = rootCauses[1:]
 		}
 		pages.add(*o)
 		tree.add(o)
 		switch o.State {
 		case Carried:
-			c.carried.refs = append(c.carried.refs, o.Ref)
-			c.carried.terms = append(c.carried.terms, *terms)
+			c.summary.Carried++
 		case Rejected:
 			c.summary.Rejected++
 		}
-	})
-	c.summary.Carried = uint64(len(c.carried.refs))
+	}
+	for i := range d.strands {
+		d.exceptions(&d.strands[i], shortfalls, carryCycles, visit)
+	}
 	c.records = append(pages.finish(), treeRecords(d.cycle, d.intake[0], tree.finish(d.cycle))...)
+
+	// The obligations that have been carried for longest come first, so those that are carried on are the last.
+	kept := shortfalls[len(shortfalls)-int(c.summary.Carried):]
+	c.carried = carried{refs: slices.Grow([]intake.Ref(nil), len(kept)), terms: slices.Grow([]netting.Obligation(nil), len(kept))}
+	for _, short := range kept {
+		c.carried.refs = append(c.carried.refs, d.refAt(short.Index))
+		c.carried.terms = append(c.carried.terms, d.rows.Terms(short.Index))
+	}
 	return c
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
 )
 
@@ -30,15 +31,7 @@ func find(list []protocol.Leg, a protocol.Account) (int, bool) {
 }
 
 // of is safe for concurrent use.
-func (f funds) of(a protocol.Account) int64 {
-	if int(a.Asset()) < len(f) {
-		list := f[a.Asset()]
-		if i, ok := find(list, a); ok {
-			return list[i].Amount
-		}
-	}
-	return 0
-}
+func (f funds) of(a protocol.Account) int64 { return netting.Funds(f).Of(a) }
 
 // addWithinRange adds a movement to a balance. Only a corrupt ledger can push an account out of range, where it is stopped.
 func addWithinRange(balance, movement int64) int64 {

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"korvane.example/korvane/internal/core/governance"
-	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
@@ -81,29 +80,23 @@ func barsIn(net *protocol.Network, amendments []protocol.Amendment, cycle uint64
 	return last, found
 }
 
-// strike rejects whatever was saved before a party was suspended, or its security delisted, unless
-// another bar does. That holds even if the bar has been lifted since: a thief may have signed it.
-func (last lastBars) strike(other bar) bar {
-	return func(ref intake.Ref, o *netting.Obligation) (reason protocol.Reason) {
-		if other != nil {
-			reason = other(ref, o)
-		}
-		switch {
-		case reason != protocol.OK:
-		case ref.Cycle < max(last.members[o.Buyer], last.members[o.Seller]):
-			reason = protocol.MemberSuspended
-		case ref.Cycle < last.assets[o.Security]:
-			reason = protocol.SecurityDelisted
-		}
-		return reason
+// reason says why an obligation that was saved for a cycle is rejected, if it was saved before a party was
+// suspended or its security delisted. That holds even if the bar has been lifted since: a thief may have signed it.
+func (last lastBars) reason(cycle uint64, o netting.Obligation) protocol.Reason {
+	switch {
+	case cycle < max(last.members[o.Buyer], last.members[o.Seller]):
+		return protocol.MemberSuspended
+	case cycle < last.assets[o.Security]:
+		return protocol.SecurityDelisted
 	}
+	return protocol.OK
 }
 
 // heedBars makes the next attempt go by every suspension and delisting so far.
 func (c *Council) heedBars() {
 	s := c.settling
 	if _, news := barsIn(c.net, c.net.Amendments()[s.configVersion:], c.settled+1); news && s.due != nil {
-		s.due = c.dueFrom(s.due.contributions, c.net.ConfigVersion)
+		s.due = c.dueFrom(s.due.Tally, c.net.ConfigVersion)
 	}
 	s.configVersion = c.net.ConfigVersion
 }

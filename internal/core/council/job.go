@@ -35,15 +35,13 @@ func (c *Council) needsWork() bool {
 	return c.proposing || c.settling.undecided() != nil && c.settling.cycleOutcomes == nil
 }
 
-// NeedsContributions returns the cycle whose contributions [Job.Run] must be given, if it needs any.
-func (j *Job) NeedsContributions() (cycle uint64, needed bool) {
-	return j.draft.settled + 1, j.draft.settling.due == nil
-}
+// NeedsTally reports whether [Job.Run] must be given the tally of the oldest cycle without a commit.
+func (j *Job) NeedsTally() bool { return j.draft.settling.due == nil }
 
-// Run does the work. It takes each shard's contribution to the cycle, if the job needs them.
-func (j *Job) Run(contributions []intake.Cycle) {
+// Run does the work. It takes the cycle's tally, which must be complete, if the job needs it.
+func (j *Job) Run(tally *Tally) {
 	c := &j.draft
-	c.contributions = contributions
+	c.tally = tally
 	if c.proposing {
 		c.propose()
 	} else {
@@ -66,8 +64,8 @@ func (c *Council) Resume(j *Job) (instructions []machine.Bulletin) {
 // has the shards at hand and no readers to serve, such as the audit or the simulator.
 type Inline struct {
 	*Council
-	// Contributions returns each shard's contribution to a cycle that the log has cut.
-	Contributions func(cycle uint64) []intake.Cycle
+	// Contributions returns each shard's contribution to a cycle that the log has cut, in one chunk.
+	Contributions func(cycle uint64) []intake.Chunk
 }
 
 // Apply implements machine.StateMachine. It returns all of the block's instructions.
@@ -82,10 +80,13 @@ func (c Inline) runJob() []machine.Bulletin {
 	if job == nil {
 		return nil
 	}
-	var contributions []intake.Cycle
-	if cycle, needed := job.NeedsContributions(); needed {
-		contributions = c.Contributions(cycle)
+	var tally *Tally
+	if job.NeedsTally() {
+		tally = c.NewTally()
+		for shard, contribution := range c.Contributions(tally.Cycle()) {
+			tally.Add(shard, contribution)
+		}
 	}
-	job.Run(contributions)
+	job.Run(tally)
 	return c.Resume(job)
 }

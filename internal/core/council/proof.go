@@ -68,6 +68,21 @@ func (t *outcomeTree) turn(next intake.Ref) {
 	t.page.Exceptions = t.page.Exceptions[:0]
 }
 
+// join adds the exceptions of another tree, which all come later and on other pages.
+func (t *outcomeTree) join(later *outcomeTree) {
+	if len(later.leaves) == 0 {
+		return
+	}
+	// Every tree's first leaf is an empty page that leads up to its first exception.
+	first := later.page.First
+	if len(later.leaves) > 1 {
+		first = later.leaves[1].first
+	}
+	t.turn(first)
+	t.leaves = append(t.leaves, later.leaves[1:]...)
+	t.page = later.page
+}
+
 func (t *outcomeTree) finish(cycle uint64) []branch {
 	t.turn(intake.Ref{Cycle: cycle + 1})
 	return t.leaves

@@ -10,13 +10,21 @@ import (
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/core/netting"
-	"korvane.example/korvane/internal/core/netting/search"
 	"korvane.example/korvane/protocol"
 )
 
-// randomCycle returns cycle 1 of 600 members and 3,000 securities, with one obligation in so many excluded.
+// dueOf returns cycle 1 of some shards, each of which has saved its obligations in one block.
+func dueOf(contributions ...[]netting.Obligation) *due {
+	t := &Tally{cycle: 1, limits: netting.DefaultLimits(), shards: make([]inflow, len(contributions))}
+	for shard, terms := range contributions {
+		t.Add(shard, intake.Chunk{Terms: terms, Runs: []intake.Run{{Height: uint64(shard), Count: len(terms)}}, Last: true})
+	}
+	return newDue(t, lastBars{})
+}
+
+// randomCycle returns cycle 1 of 600 members and 3,000 securities, with one obligation in so many left out.
 func randomCycle(rows, shards, oneIn int) (*due, *netting.Fit) {
-	dice, contributions, fit := rand.New(rand.NewPCG(1, 2)), make([]intake.Cycle, shards), new(netting.Fit)
+	dice, contributions, fit := rand.New(rand.NewPCG(1, 2)), make([][]netting.Obligation, shards), new(netting.Fit)
 	for shard := range contributions {
 		terms := make([]netting.Obligation, rows/shards)
 		for i := range terms {
@@ -30,9 +38,9 @@ func randomCycle(rows, shards, oneIn int) (*due, *netting.Fit) {
 				fit.Excluded = append(fit.Excluded, netting.Shortfall{Index: shard*len(terms) + i, Account: protocol.AccountOf(o.Seller, o.Security), ShortfallAmount: 1})
 			}
 		}
-		contributions[shard].Runs = [][]netting.Obligation{terms}
+		contributions[shard] = terms
 	}
-	return newDue(1, carried{}, contributions, nil), fit
+	return dueOf(contributions...), fit
 }
 
 func TestPathsCrossTheRecordsOfALargeOutcomeTree(t *testing.T) {
@@ -42,7 +50,9 @@ func TestPathsCrossTheRecordsOfALargeOutcomeTree(t *testing.T) {
 		records.Put(r.key, r.value)
 	}
 	var tree outcomeTree
-	d.exceptions(fit.Excluded, 3, func(o *Outcome, _ *netting.Obligation) { tree.add(o) })
+	for i := range d.strands {
+		d.exceptions(&d.strands[i], fit.Excluded, 3, func(o *Outcome, _ int) { tree.add(o) })
+	}
 	leaves := tree.finish(1)
 	whole := treeOver(leaves)
 	if len(leaves) <= subtreeLeaves || len(leaves) >= 600 || whole.Head() != d.hashOutcomes(fit.Excluded, 3) {
@@ -97,8 +107,12 @@ func TestRootCausesAgreeWithTheirDefinition(t *testing.T) {
 			held[protocol.AccountOf(o.Buyer, protocol.Cash)] = dice.Int64N(12)
 			held[protocol.AccountOf(o.Seller, o.Security)] = dice.Int64N(12)
 		}
-		d := newDue(1, carried{}, []intake.Cycle{{Runs: [][]netting.Obligation{terms}}}, nil)
-		fit := d.book.Fit(netting.ByObligation, search.Deep, func(a protocol.Account) int64 { return held[a] })
+		var balances funds
+		for _, a := range slices.Sorted(maps.Keys(held)) {
+			balances.move([]protocol.Leg{{Account: a, Amount: held[a]}})
+		}
+		d := dueOf(terms)
+		fit := d.book.Fit(netting.Request{Rule: netting.ByObligation, Funds: netting.Funds(balances)})
 
 		root := map[protocol.Account]bool{}
 		for round := range 10 {

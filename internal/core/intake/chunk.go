@@ -1,11 +1,7 @@
 package intake
 
 import (
-	"fmt"
-	"sort"
-
 	"korvane.example/korvane/internal/base/wire"
-	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
 )
@@ -14,101 +10,64 @@ import (
 // sequence: its obligations, and then its cancellations. Obligations are only ever added at the end,
 // so most chunks exist long before the cut, and are alike at every authority.
 type Chunk struct {
-	Terms     []netting.Obligation
+	// Terms has the obligations, oldest first, and Runs says which blocks of the log saved them.
+	Terms []netting.Obligation
+	Runs  []Run
+	// Cancelled names, in log order, the obligations whose cancellations were saved in
+	// this cycle. They may be of any age, and may have had their outcome long ago.
 	Cancelled []Ref
 	// Last says that the contribution ends inside this chunk. Only then is Leaf set.
 	Last bool
+	// Leaf stands for the contribution in the proposal. It is the leaf of the head of the tree over the
+	// cycle's batches, which grows as they are answered.
 	Leaf protocol.Hash
+}
+
+// A Run counts the obligations of a chunk that one block saved.
+type Run struct {
+	Height uint64
+	Count  int
 }
 
 // Len returns how much of the sequence the chunk covers.
 func (p Chunk) Len() int { return len(p.Terms) + len(p.Cancelled) }
 
+// add appends obligations that the block of this height saved.
+func (p *Chunk) add(height uint64, terms []netting.Obligation) {
+	if len(terms) == 0 {
+		return
+	}
+	if len(p.Runs) == 0 || p.Runs[len(p.Runs)-1].Height != height {
+		p.Runs = append(p.Runs, Run{Height: height})
+	}
+	p.Runs[len(p.Runs)-1].Count += len(terms)
+	p.Terms = append(p.Terms, terms...)
+}
+
 // Encode returns the chunk in about a dozen bytes for each obligation.
 func (p Chunk) Encode() []byte {
 	b := wire.AppendList(make([]byte, 0, 64+16*p.Len()), p.Terms, AppendTerms)
+	b = wire.AppendList(b, p.Runs, func(r Run, b []byte) []byte { return wire.AppendUint(wire.AppendUint(b, r.Height), r.Count) })
 	return append(wire.AppendBool(wire.AppendList(b, p.Cancelled, Ref.Append), p.Last), p.Leaf[:]...)
 }
 
 // ReadChunk undoes Encode.
-func ReadChunk(r *wire.Reader) Chunk {
-	return Chunk{
-		Terms:     wire.List(r, 5, ReadTerms),
-		Cancelled: wire.List(r, 3, protocol.ReadPosition),
-		Last:      r.Bool(),
-		Leaf:      r.Hash(),
-	}
-}
-
-// Add puts the next chunk at the end of a contribution.
-func (c *Cycle) Add(p Chunk) {
-	c.Runs = append(c.Runs, p.Terms)
-	c.Cancelled = append(c.Cancelled, p.Cancelled...)
-	c.Leaf = p.Leaf
-}
-
-// Chunk returns count items of a cycle's contribution, starting at from. It returns fewer only at the
-// end of the contribution, and nothing until it can. The caller must not modify them. A cycle that has
-// left memory is old, and is to be had from [OldChunk].
-func (s *Shard) Chunk(cycle uint64, from, count int) (p Chunk, ok, old bool) {
-	if c, recent := s.recent[cycle]; recent {
-		saved := runs(c.Runs)
-		return ending(saved.window(from, count), c, max(from-saved.len(), 0), count), true, false
-	}
-	ok = cycle == s.closed+1 && from+count <= s.saved.len()
-	if ok {
-		p.Terms = s.saved.window(from, count)
-	}
-	return p, ok, cycle <= s.closed
-}
-
-// OldChunk is [Shard.Chunk] for a cycle that is cut. It needs only the shard's records, so that a peer
-// who asks for much does not make the shard wait.
-func OldChunk(records machine.Records, shard int, cycle uint64, from, count int) (Chunk, bool) {
-	batches, closed := machine.Lookup(records, numberKey(keyCycle, cycle), readSpan)
-	if !closed {
-		return Chunk{}, false
-	}
-	s := &Shard{index: shard, records: records}
-	terms, end := s.loadChunk(batches, from, count)
-	if len(terms) == count {
-		return Chunk{Terms: terms}, true
-	}
-	return ending(terms, Cycle{Cancelled: s.cancelledIn(batches), Leaf: batches.head(records).Leaf()}, max(from-end, 0), count), true
-}
-
-// ending fills a chunk up with a cycle's cancellations, less so many that came before it.
-func ending(terms []netting.Obligation, c Cycle, skip, count int) Chunk {
-	p := Chunk{Terms: terms, Cancelled: window(c.Cancelled, skip, count-len(terms))}
-	p.Last = p.Len() < count
-	if p.Last {
-		p.Leaf = c.Leaf
-	}
-	return p
-}
-
-// loadChunk reads only the batches that it needs. It also says how far those reach.
-func (s *Shard) loadChunk(batches span, from, count int) (terms []netting.Obligation, end int) {
-	start := func(i int) int {
-		filing, ok := Filed(s.records, batches.after+1+uint64(i))
-		if !ok {
-			panic(fmt.Sprintf("shard %d has no filing of its batch %d", s.index, batches.after+1+uint64(i)))
+func ReadChunk(r *wire.Reader) (p Chunk) {
+	p.Terms = wire.List(r, 5, ReadTerms)
+	p.Runs = wire.List(r, 2, func(r *wire.Reader) Run {
+		return Run{
+			Height: r.Uint(),
+			Count:  int(r.Uint32()),
 		}
-		return int(filing.First.Index)
+	})
+	counted := 0
+	for _, run := range p.Runs {
+		r.Require(run.Count > 0)
+		counted += run.Count
 	}
-	total := int(batches.last - batches.after)
-	if total == 0 {
-		return nil, 0
-	}
-	first := sort.Search(total, func(i int) bool { return start(i) > from }) - 1
-	last := sort.Search(total, func(i int) bool { return start(i) >= from+count })
-	saved, err := s.load(span{after: batches.after + uint64(first), last: batches.after + uint64(last)})
-	if err != nil {
-		panic(err)
-	}
-	return saved.window(from-start(first), count), start(first) + saved.len()
-}
-
-func window[T any](items []T, from, count int) []T {
-	return items[min(from, len(items)):min(from+count, len(items))]
+	r.Require(counted == len(p.Terms))
+	p.Cancelled = wire.List(r, 3, protocol.ReadPosition)
+	p.Last = r.Bool()
+	p.Leaf = r.Hash()
+	return p
 }

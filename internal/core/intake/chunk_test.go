@@ -29,11 +29,7 @@ func TestAChunkIsTheSameWheneverItIsTaken(t *testing.T) {
 
 	shard, first := w.Shards[0], map[[2]int]string{}
 	chunk := func(cycle uint64, from, count int) (intake.Chunk, bool) {
-		p, ok, old := shard.Chunk(cycle, from, count)
-		if old {
-			return intake.OldChunk(shard.Records(), 0, cycle, from, count)
-		}
-		return p, ok
+		return shard.Contribution(cycle).Chunk(shard.Records(), from, count)
 	}
 	for cuts := range 5 {
 		whole, closed := shard.Closed(1)
@@ -47,15 +43,19 @@ func TestAChunkIsTheSameWheneverItIsTaken(t *testing.T) {
 					first[[2]int{from, count}] = string(p.Encode())
 				}
 			}
-			var joined intake.Cycle
+			var joined intake.Chunk
 			for from, last := 0, !closed; !last; from += count {
 				p, _ := chunk(1, from, count)
 				p, err := wire.Parse(p.Encode(), intake.ReadChunk)
 				story.Want(t, "the error", err, nil)
-				joined.Add(p)
+				joined.Terms = append(joined.Terms, p.Terms...)
+				joined.Runs = append(joined.Runs, p.Runs...)
+				joined.Cancelled = append(joined.Cancelled, p.Cancelled...)
+				joined.Leaf = p.Leaf
 				last = p.Last
 			}
-			story.Want(t, "the obligations", slices.Concat(joined.Runs...), slices.Concat(whole.Runs...))
+			story.Want(t, "the obligations", joined.Terms, whole.Terms)
+			story.Want(t, "the blocks that saved them", heights(joined), heights(whole))
 			story.Want(t, "the cancellations", joined.Cancelled, whole.Cancelled)
 			story.Want(t, "the leaf", joined.Leaf, whole.Leaf)
 		}
@@ -64,4 +64,16 @@ func TestAChunkIsTheSameWheneverItIsTaken(t *testing.T) {
 	if _, ok := chunk(7, 0, 1); ok {
 		t.Error("there is a chunk of a cycle that has not begun")
 	}
+}
+
+// heights returns the height of the block that saved each of a chunk's obligations.
+func heights(p intake.Chunk) (list []uint64) {
+	for _, run := range p.Runs {
+		list = append(list, slices.Repeat([]uint64{run.Height}, run.Count)...)
+	}
+	return list
+}
+
+func TestAShardKeepsOnlyTheEndOfALongCycleInMemory(t *testing.T) {
+	intake.CheckLongCycle(t, story.New(t).Net)
 }

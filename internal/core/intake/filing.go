@@ -113,11 +113,11 @@ func (s *Shard) judgeCancellation(ref Ref, terms netting.Obligation, signedIn ui
 	return protocol.Answer{Cycle: s.closed + 1}, true
 }
 
-func (s *Shard) cancelledIn(batches span) (refs []Ref) {
+func cancelledIn(records machine.Records, shard int, batches span) (refs []Ref) {
 	for number := batches.after + 1; number <= batches.last; number++ {
-		filing, ok := Filed(s.records, number)
+		filing, ok := Filed(records, number)
 		if !ok {
-			panic(fmt.Sprintf("shard %d has no filing of its batch %d", s.index, number))
+			panic(fmt.Sprintf("shard %d has no filing of its batch %d", shard, number))
 		}
 		refs = append(refs, filing.Cancelled...)
 	}

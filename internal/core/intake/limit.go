@@ -14,15 +14,6 @@ type usage struct {
 	most     int64 // the highest of those counts
 }
 
-func usageOf(saved runs) (u usage) {
-	for _, run := range saved {
-		for _, terms := range run {
-			u.add(terms)
-		}
-	}
-	return u
-}
-
 func (u *usage) add(terms netting.Obligation) {
 	for _, member := range [...]protocol.Member{terms.Buyer, terms.Seller} {
 		if missing := int(member) + 1 - len(u.byMember); missing > 0 {

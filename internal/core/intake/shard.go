@@ -1,7 +1,7 @@
 // Package intake is the pure state machine that decides which obligations are
 // saved. A shard follows the council's log, sorts new obligations from retries
 // and conflicts in log order, and hands each closed cycle to the council.
-// Shards share nothing, and none of them ever waits for settlement.
+// Shards contribution nothing, and none of them ever waits for settlement.
 package intake
 
 import (
@@ -25,23 +25,11 @@ const (
 	keyCancelled = 'x' // a Ref: when its cancellation was saved
 )
 
-// recentCycles is how many closed cycles stay in memory for the council to collect.
+// recentCycles is how many closed cycles keep their last batches in memory for the council to collect.
 const recentCycles = 2
 
-// A Ref says where an obligation is saved. Refs sort by age.
+// A Ref says where an obligation is saved. Refs of one shard sort by age.
 type Ref = protocol.Position
-
-// A Cycle is one shard's contribution to a closed cycle.
-type Cycle struct {
-	// Runs holds its obligations, oldest first, divided wherever was convenient.
-	Runs [][]netting.Obligation
-	// Cancelled names, in log order, the obligations whose cancellations were saved in
-	// this cycle. They may be of any age, and may have had their outcome long ago.
-	Cancelled []Ref
-	// Leaf stands for the contribution in the proposal. It is the leaf of the head of the tree over the
-	// cycle's batches, which grows as they are answered.
-	Leaf protocol.Hash
-}
 
 // An Answered batch has one answer, and one leaf, for each of its obligations.
 type Answered struct {
@@ -79,15 +67,16 @@ type Shard struct {
 	noOps           noOpCharges
 
 	// These only repeat what is in the records.
-	saved     runs  // in the open cycle
+	tail      tail  // of the open cycle
+	saved     int   // how many obligations the open cycle has
 	cancelled []Ref // in the open cycle
 	usage     usage // in the open cycle
-	recent    map[uint64]Cycle
+	recent    map[uint64]Contribution
 }
 
 // NewShard returns a shard as it is at genesis.
 func NewShard(net *protocol.Network, index int, records machine.Records) *Shard {
-	return &Shard{governance: governance.New(net), net: net.Original(), index: index, records: records, recent: map[uint64]Cycle{}}
+	return &Shard{governance: governance.New(net), net: net.Original(), index: index, records: records, recent: map[uint64]Contribution{}}
 }
 
 // Reads implements machine.StateMachine.
@@ -124,7 +113,7 @@ func (s *Shard) Apply(height uint64, entries []machine.Entry) (answered []Answer
 		if hash := e.Claim.Root; !s.Answered(hash) {
 			s.records.Put(batchKey(hash), nil)
 			s.records.Keep(hash)
-			answered = append(answered, s.answer(hash, e.Items[0]))
+			answered = append(answered, s.answer(height, hash, e.Items[0]))
 		} else {
 			e.Ignore()
 		}
@@ -145,12 +134,17 @@ func Ordered(records machine.Records, batch protocol.Hash) bool {
 }
 
 func (s *Shard) cut() {
+	contribution := s.openContribution()
+	contribution.closed = true
+	contribution.cancelled = s.cancelled
+	contribution.leaf = s.open.head(s.records).Leaf()
 	s.closed++
 	s.records.Put(numberKey(keyCycle, s.closed), s.open.append(nil))
-	s.recent[s.closed] = Cycle{Runs: s.saved, Cancelled: s.cancelled, Leaf: s.open.head(s.records).Leaf()}
+	s.recent[s.closed] = contribution
 	delete(s.recent, s.closed-recentCycles)
 	s.open.after = s.open.last
-	s.saved = nil
+	s.tail = nil
+	s.saved = 0
 	s.cancelled = nil
 	s.usage = usage{}
 	s.refillNoOpRows()
@@ -158,30 +152,30 @@ func (s *Shard) cut() {
 
 // answer takes a batch whose rows and signatures five authorities have checked. The honest ones had reached
 // no later configuration version than this shard has, and no name is ever withdrawn, so it knows them all.
-func (s *Shard) answer(hash protocol.Hash, data []byte) Answered {
+func (s *Shard) answer(height uint64, hash protocol.Hash, data []byte) Answered {
 	batch, err := ParseBatch(s.net, data)
 	if err != nil || batch.Shard != s.index {
 		panic(fmt.Sprintf("five authorities vouched for batch %x, which is not one of shard %d", hash, s.index))
 	}
 	earliest, latest := s.net.Window(s.closed + 1)
 
-	before := s.saved.len()
-	filing := Filing{Batch: hash, First: Ref{Cycle: s.closed + 1, Shard: uint16(s.index), Index: uint32(before)}}
+	rows := savedBatch{first: s.saved, height: height, terms: make([]netting.Obligation, 0, len(batch.Obligations))}
+	filing := Filing{Batch: hash, First: Ref{Cycle: s.closed + 1, Shard: uint16(s.index), Index: uint32(s.saved)}}
 	answers := make([]protocol.Answer, len(batch.Obligations))
 	leaves := make([]protocol.Hash, len(batch.Obligations))
 	saved := make([]bool, len(batch.Obligations))
 	var scratch []byte
 	for i := range batch.Obligations {
 		o := &batch.Obligations[i]
-		had, hadCancelled := s.saved.len(), len(s.cancelled)
-		answers[i] = s.save(o, batch.ConfigVersion, earliest, latest, &scratch)
-		if s.saved.len() == had {
+		had, hadCancelled := s.saved, len(s.cancelled)
+		answers[i] = s.save(o, batch.ConfigVersion, earliest, latest, &rows, &scratch)
+		if s.saved == had {
 			filing.Passed = append(filing.Passed, uint32(i))
 		}
 		if o.Cancel && answers[i].Reason == protocol.OK {
 			answers[i] = s.cancel(o, batch.ConfigVersion, &filing)
 		}
-		saved[i] = s.saved.len() > had || len(s.cancelled) > hadCancelled
+		saved[i] = s.saved > had || len(s.cancelled) > hadCancelled
 		scratch = protocol.AppendAnswer(scratch[:0], o, answers[i])
 		leaves[i] = protocol.Leaf(scratch)
 	}
@@ -195,7 +189,8 @@ func (s *Shard) answer(hash protocol.Hash, data []byte) Answered {
 	filing.hashes = s.open.accumulator(s.records).Extend(s.open.last-s.open.after, summary.Leaf())
 	s.open.last++
 	claim := tree.Claim(protocol.Slot{Kind: protocol.Answers, Stream: uint16(s.index), Number: s.open.last})
-	s.records.Put(numberKey(keyRows, s.open.last), wire.AppendList(scratch[:0], s.saved.window(before, len(answers)), AppendTerms))
+	s.records.Put(numberKey(keyRows, s.open.last), rows.append(scratch[:0]))
+	s.tail = s.tail.with(rows)
 	s.records.Put(numberKey(keyFiling, s.open.last), filing.append(scratch[:0]))
 	machine.Publish(s.records, claim)
 	return Answered{Batch: hash, Origin: batch.Origin, Claim: claim, Answers: answers, Tree: tree, Saved: saved}
@@ -203,20 +198,15 @@ func (s *Shard) answer(hash protocol.Hash, data []byte) Answered {
 
 // save saves a row's obligation if it is new and may be saved, and returns the row's answer. A cancellation
 // that overtakes its obligation saves it here, so that a late copy finds it cancelled.
-func (s *Shard) save(o *protocol.Obligation, signedIn uint32, earliest, latest protocol.Date, scratch *[]byte) protocol.Answer {
+func (s *Shard) save(o *protocol.Obligation, signedIn uint32, earliest, latest protocol.Date, rows *savedBatch, scratch *[]byte) protocol.Answer {
 	terms := TermsOf(s.net, o)
 	key := identityKey((*scratch)[:0], o.TradeDate, terms.Buyer, terms.Seller, o.TradeID)
 	answer, isNew := s.judge(o, terms, key, signedIn, earliest, latest)
 	if isNew {
-		*scratch = entry{
-			cycle:    s.closed + 1,
-			index:    uint32(s.saved.len()),
-			security: terms.Security,
-			quantity: terms.Quantity,
-			cash:     terms.Cash,
-		}.append(key)
+		*scratch = entry{cycle: s.closed + 1, index: uint32(s.saved), security: terms.Security, quantity: terms.Quantity, cash: terms.Cash}.append(key)
 		s.records.Put(key, (*scratch)[len(key):])
-		s.saved.add(terms)
+		rows.terms = append(rows.terms, terms)
+		s.saved++
 		s.usage.add(terms)
 	}
 	return answer
@@ -265,32 +255,6 @@ func (s *Shard) Find(id *protocol.Identity) (Ref, bool) {
 	return Ref{Cycle: e.cycle, Shard: uint16(s.index), Index: e.index}, ok
 }
 
-// Closed returns a cycle once it is cut. The caller must not modify it.
-func (s *Shard) Closed(cycle uint64) (Cycle, bool) {
-	if c, ok := s.recent[cycle]; ok || cycle > s.closed {
-		return c, ok
-	}
-	span, ok := machine.Lookup(s.records, numberKey(keyCycle, cycle), readSpan)
-	saved, err := s.load(span)
-	if err != nil {
-		panic(err)
-	}
-	return Cycle{Runs: saved, Cancelled: s.cancelledIn(span), Leaf: span.head(s.records).Leaf()}, ok
-}
-
-func (s *Shard) load(batches span) (saved runs, _ error) {
-	for number := batches.after + 1; number <= batches.last; number++ {
-		rows, ok := machine.Lookup(s.records, numberKey(keyRows, number), func(r *wire.Reader) []netting.Obligation {
-			return wire.List(r, 5, ReadTerms)
-		})
-		if !ok {
-			return nil, fmt.Errorf("shard %d has no record of its batch %d", s.index, number)
-		}
-		saved.add(rows...)
-	}
-	return saved, nil
-}
-
 // Busy implements machine.StateMachine. A shard's snapshot is small.
 func (s *Shard) Busy() bool { return false }
 
@@ -309,18 +273,29 @@ func (s *Shard) Restore(snapshot []byte) error {
 	if err := r.Done(); err != nil {
 		return err
 	}
-	saved, err := s.load(open)
-	if err != nil {
-		return err
+	var used usage
+	var last tail
+	saved := 0
+	for number := open.after + 1; number <= open.last; number++ {
+		rows, err := loadBatch(s.records, s.index, number)
+		if err != nil {
+			return err
+		}
+		for _, terms := range rows.terms {
+			used.add(terms)
+		}
+		last = last.with(rows)
+		saved += len(rows.terms)
 	}
 	s.governance = ch
 	s.net = ch.Network()
 	s.retentionCutoff = retentionCutoff
 	s.closed = ch.Closed()
 	s.open = open
+	s.tail = last
 	s.saved = saved
-	s.cancelled = s.cancelledIn(open)
-	s.usage = usageOf(saved)
+	s.cancelled = cancelledIn(s.records, s.index, open)
+	s.usage = used
 	s.noOps = idle
 	clear(s.recent)
 	return nil

@@ -1,7 +1,6 @@
 package intake_test
 
 import (
-	"slices"
 	"testing"
 
 	"korvane.example/korvane/internal/core/council"
@@ -16,7 +15,7 @@ func wantSaved(t *testing.T, w *story.World, cycle uint64, want int) {
 	t.Helper()
 	saved := 0
 	for _, contribution := range w.Intake(cycle) {
-		saved += len(slices.Concat(contribution.Runs...))
+		saved += len(contribution.Terms)
 	}
 	story.Want(t, "obligations saved", saved, want)
 }

@@ -1,21 +1,32 @@
-// Package netting turns a cycle's obligations into legs, and chooses what to
-// leave out when members are short.
+// Package netting turns a cycle's obligations into legs, and chooses what to leave out when members are short.
+//
+// A [Tally] takes the obligations as they arrive, oldest first, and keeps each account's sums. After the cut-off
+// a small book goes whole to package search. A large book is fitted in four stages:
+//
+//  1. Peel (peel.go). Each short account opens its newest debits until it is whole, and so does each
+//     account that this makes short. The obligations that stay closed can settle on their own.
+//  2. Search (contest.go). Package search chooses among the obligations that were opened, unless there are too many.
+//  3. Finish (putback.go, exchange.go). Over the whole book, an obligation that fits is put back, and an
+//     older obligation takes the place of a newer one where the rules of fairness say so.
+//  4. Blame (blame.go). Each obligation that is left out is told which account lacked how much.
+//
+// Seven authorities must reach one digest. So the result depends only on the obligations, their order and the
+// funds. It does not depend on the number of cores, or on how the obligations were divided among calls of Add.
 package netting
 
 import (
-	"slices"
-
 	"korvane.example/korvane/internal/core/netting/search"
 	"korvane.example/korvane/protocol"
 )
 
-// These are described in package search.
+// These are described in package search. A Shortfall's Index is the obligation's position in the Tally.
 type (
 	Obligation = search.Obligation
 	Rule       = search.Rule
 	Effort     = search.Effort
 	Fit        = search.Fit
 	Shortfall  = search.Shortfall
+	Sum        = search.Sum
 )
 
 // These are the rules for what is left out.
@@ -24,24 +35,106 @@ const (
 	ByMember     = search.ByMember
 )
 
-// A Book is a cycle's obligations with their accounts indexed.
-type Book struct {
-	*search.Book
-	marks []search.Mark
+// A Request says how to fit a book.
+type Request struct {
+	Rule   Rule
+	Effort Effort
+	Funds  Funds
 }
 
-// Open indexes the obligations that earlier cycles carried, and then the new ones, in any number of lists. All are oldest first.
-func Open(carried []Obligation, fresh ...[]Obligation) *Book {
-	return &Book{
-		Book:  search.Open(append([][]Obligation{carried}, fresh...)...),
-		marks: slices.Repeat([]search.Mark{search.Carried}, len(carried)),
+// Funds lists, for each asset, what accounts can pay. Each list is sorted by account, and has no negative amount.
+type Funds [][]protocol.Leg
+
+func (f Funds) in(asset protocol.Asset) []protocol.Leg {
+	if int(asset) >= len(f) {
+		return nil
 	}
+	return f[asset]
+}
+
+// Of returns what one account can pay.
+func (f Funds) Of(account protocol.Account) int64 {
+	list := f.in(account.Asset())
+	low, high := 0, len(list)
+	for low < high {
+		middle := (low + high) / 2
+		if list[middle].Account < account {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	if low < len(list) && list[low].Account == account {
+		return list[low].Amount
+	}
+	return 0
+}
+
+// A Book is the obligations that a cycle tries. Fit does not change it, so it serves every attempt.
+type Book struct {
+	small *smallBook // or nil
+	large largeBook
+}
+
+// Whole nets every obligation. The legs are sorted by account, and none is zero.
+// If one is beyond ±(2^63-1), it is capped and exact is false.
+func (b Book) Whole() (legs []protocol.Leg, exact bool) {
+	if b.small != nil {
+		return b.small.Whole()
+	}
+	return b.large.legs(nil, true, func(v *visit) Sum { return v.net })
+}
+
+// Outflows returns each account's gross outflow, capped at 2^63-1. It is sorted by account
+// and omits zeros. Funds beyond these amounts make no difference to Fit.
+func (b Book) Outflows() []protocol.Leg {
+	if b.small != nil {
+		return b.small.Outflows()
+	}
+	legs, _ := b.large.legs(nil, false, func(v *visit) Sum { return v.outflow })
+	return legs
+}
+
+// Value returns the cash of all the obligations.
+func (b Book) Value() Sum {
+	if b.small != nil {
+		return b.small.Value()
+	}
+	return b.large.value
+}
+
+// Budget returns the most steps that one call of Fit takes, under either rule and whatever the funds.
+// A large book has that of a search of all of it, and as much again for the stages around
+// the search. journal/36-tally-and-peel.md adds those up.
+func (b Book) Budget() int64 {
+	if b.small != nil {
+		return b.small.Budget()
+	}
+	return 2 * search.Budget(b.large.length, b.large.count)
 }
 
 // Fit leaves out obligations by the rule until no account is short.
-func (b *Book) Fit(rule Rule, effort Effort, funds func(protocol.Account) int64) Fit {
-	return b.Book.Fit(search.Request{
-		Rule: rule, Effort: effort, Marks: b.marks,
-		Funds: func(a protocol.Account) search.Sum { return search.SumOf(funds(a)) },
-	})
+func (b Book) Fit(request Request) Fit {
+	if b.small != nil {
+		return b.small.fit(request)
+	}
+	return b.large.fit(request)
+}
+
+// Limits says how many obligations package search is given, and how long the rest may take. All authorities must use the same.
+type Limits struct {
+	// Small is the size up to which a book always goes whole to the search.
+	Small int
+	// Crowded is the size up to which a book goes whole to the search if the peel opens a quarter of it.
+	Crowded int
+	// Contested is the most opened obligations that the search is given.
+	Contested int
+	// Waits is divided among the members by how many obligations each has signed. It says how
+	// often those may be tried again in vain, and binds only in a book of millions of obligations.
+	Waits int64
+}
+
+// DefaultLimits returns the limits of a real network. journal/36-tally-and-peel.md has the figures behind them.
+func DefaultLimits() Limits {
+	return Limits{Small: 1 << 18, Crowded: 1 << 22, Contested: 6 << 20, Waits: 1 << 24}
 }

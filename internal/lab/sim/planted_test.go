@@ -54,7 +54,7 @@ var planted = []bug{
 		{"../../core/council/cycle.go", "c.carried = end.carried", "c.carried = carried{}"},
 	}},
 	{"a cancellation that a restart forgets", agreement, []edit{
-		{"../../core/intake/shard.go", "s.cancelled = s.cancelledIn(open)", "s.cancelled = nil"},
+		{"../../core/intake/shard.go", "s.cancelled = cancelledIn(s.records, s.index, open)", "s.cancelled = nil"},
 	}},
 	{"a cancellation that misses what was carried", exactlyOnce, []edit{
 		{"../../core/intake/filing.go", "s.cancelled = append(s.cancelled, ref)", "if ref.Cycle == answer.Cycle { s.cancelled = append(s.cancelled, ref) }"},
@@ -95,8 +95,8 @@ var plantedInGovernance = []bug{
 		{"../../core/council/govern.go", "s.net.ForCycle(s.settled+1, s.rules)", "s.net"},
 	}},
 	{"a book that shrinks and forgets the funds", fundedSettles, []edit{
-		{"../../core/council/govern.go", "s.due = c.dueFrom(s.due.contributions, c.net.ConfigVersion)", `was := len(s.due.book.Outflows())
-			if s.due = c.dueFrom(s.due.contributions, c.net.ConfigVersion); len(s.due.book.Outflows()) < was {
+		{"../../core/council/govern.go", "s.due = c.dueFrom(s.due.Tally, c.net.ConfigVersion)", `was := len(s.due.book.Outflows())
+			if s.due = c.dueFrom(s.due.Tally, c.net.ConfigVersion); len(s.due.book.Outflows()) < was {
 				s.round, s.replies[protocol.TitleNet].cover, s.replies[protocol.ReserveLedger].cover = guaranteed, nil, nil
 			}`},
 	}},

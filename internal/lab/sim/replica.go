@@ -9,6 +9,7 @@ import (
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/ledger"
 	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
 )
 
@@ -73,6 +74,9 @@ func newReplica(w *world, g protocol.Group, from []checkpoint) *replica {
 		if w.PageSize > 0 {
 			c.SetPageSize(w.PageSize)
 		}
+		if w.Peeling {
+			c.SetNettingLimits(netting.Limits{Contested: 4})
+		}
 		return council.Inline{Council: c, Contributions: r.collect}
 	}).Council
 	return r
@@ -98,7 +102,7 @@ func follow[M machine.StateMachine[Out], Out any](r *replica, from []checkpoint,
 	return m
 }
 
-func (r *replica) collect(cycle uint64) (contributions []intake.Cycle) {
+func (r *replica) collect(cycle uint64) (contributions []intake.Chunk) {
 	for _, shard := range r.shards {
 		contribution, ok := shard.Closed(cycle)
 		if !ok {

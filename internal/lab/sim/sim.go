@@ -66,6 +66,8 @@ type Simulator struct {
 	Lapsing bool
 	// PageSize, unless it is zero, is how many changed accounts the council asks for in one receipt.
 	PageSize int
+	// Peeling has the council net every book as it nets a large one.
+	Peeling bool
 	// WrongClocks, in a governed run, has clocks cut cycles early, operators repair the schedule, and votes expire.
 	WrongClocks bool
 

@@ -24,3 +24,9 @@ func TestSeedsWithReleasesByMotion(t *testing.T) {
 func TestSeedsWithLapsingBatches(t *testing.T) {
 	runSeeds(t, Simulator{Lapsing: true}, []string{"held batch taken", "held batch lapsed"})
 }
+
+func TestSeedsWithPeeledBooks(t *testing.T) {
+	runSeeds(t, Simulator{Governed: true, Peeling: true}, []string{
+		"third attempt", "obligation cancelled", "obligation member_suspended", "barred between attempts", "enacted protocol.SetExclusion", "power cut",
+	})
+}

@@ -26,7 +26,7 @@ type authority struct {
 	shards     *shards.Set
 	council    *replica.Follower[*council.Council, []machine.Bulletin]
 	clock      *clock
-	collectors []*collector // by shard
+	gatherer   *gatherer
 	receipts   [len(protocol.Groups)]*replica.Inbox
 	held       protocol.Slot // what the log was last held for, so that an attempt holds it only once
 	lookahead  *lookahead
@@ -80,16 +80,12 @@ func (a *authority) serveAPI() error {
 func (a *authority) convene() (err error) {
 	n := a.node
 	n.Links.Serve(replica.TopicTerms, n.ForPeers(a.scheduler.servePeerChunk))
-	for shard := range n.Net().Shards {
-		a.collectors = append(a.collectors, newCollector(a.scheduler, shard))
-	}
+	a.gatherer = newGatherer(a.scheduler)
 	a.council, err = replica.Follow(n, replica.Setup[*council.Council, []machine.Bulletin]{
 		Name:  "council",
 		Build: func(records machine.Records) *council.Council { return council.New(n.Net(), records) },
 		Emit:  a.emit,
-		Work: func(ctx context.Context, c *council.Council) (func() []machine.Bulletin, error) {
-			return a.runJob(ctx, c, a.collectors)
-		},
+		Work:  a.runJob,
 	})
 	if err != nil {
 		return err
@@ -119,9 +115,7 @@ func (a *authority) emit(c *council.Council, instructions []machine.Bulletin, re
 		a.receipts[ledger].Expect(c.Received(ledger), c.ReceiptLimits(ledger, replica.InboxWindow))
 		a.receipts[ledger].Taken(c.Received(ledger))
 	}
-	for _, collector := range a.collectors {
-		collector.want(c.Settled() + 1)
-	}
+	a.gatherer.follow(c)
 	newlySettled := a.shards.LearnCycles(c.Closed(), c.Settled())
 	if newlySettled {
 		a.scheduler.announce()
@@ -151,7 +145,7 @@ func (a *authority) Settlement() (settled uint64, lockedSince time.Time) {
 }
 
 // runJob does the council's job, if it has one. The council can be read meanwhile.
-func (a *authority) runJob(ctx context.Context, c *council.Council, collectors []*collector) (resume func() []machine.Bulletin, err error) {
+func (a *authority) runJob(ctx context.Context, c *council.Council) (resume func() []machine.Bulletin, err error) {
 	job := c.Job()
 	if job == nil {
 		return nil, nil
@@ -160,29 +154,13 @@ func (a *authority) runJob(ctx context.Context, c *council.Council, collectors [
 	defer a.lookahead.councilBusy.Store(false)
 	// Readers hear of a cut at once. They hear of a commit when the block has issued its certificate.
 	a.shards.LearnCycles(c.Closed(), 0)
-	var contributions []intake.Cycle
-	if cycle, needed := job.NeedsContributions(); needed {
-		contributions, err = collect(ctx, collectors, cycle)
+	var tally *council.Tally
+	if job.NeedsTally() {
+		tally, err = a.gatherer.await(ctx, c)
 		if err != nil {
 			return nil, err
 		}
 	}
-	job.Run(contributions)
+	job.Run(tally)
 	return func() []machine.Bulletin { return c.Resume(job) }, nil
-}
-
-// collect waits for every shard's contribution to a cycle that the council has seen cut.
-func collect(ctx context.Context, collectors []*collector, cycle uint64) ([]intake.Cycle, error) {
-	for _, c := range collectors {
-		c.expect(cycle)
-	}
-	contributions := make([]intake.Cycle, len(collectors))
-	for i, c := range collectors {
-		var err error
-		contributions[i], err = c.collect(ctx, cycle)
-		if err != nil {
-			return nil, err
-		}
-	}
-	return contributions, nil
 }

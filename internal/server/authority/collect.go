@@ -3,8 +3,6 @@ package authority
 import (
 	"context"
 	"crypto/sha256"
-	"maps"
-	"sync"
 	"time"
 
 	"korvane.example/korvane/internal/base/wire"
@@ -19,8 +17,8 @@ const (
 	// Chunks grow while they come at once, so that little crosses after a cut, and few round trips make up
 	// for a long absence.
 	minChunk, maxChunk = 1 << 12, shards.MaxChunk
-	// cyclesAhead is how many unsettled cycles are gathered at once.
-	cyclesAhead = 2
+	// maxQueued is how many of a shard's obligations may wait in memory for another shard's older ones.
+	maxQueued = maxChunk
 	// laggingBlocks is how far a worker may be behind the log before peers are asked too.
 	laggingBlocks = 256
 	// chunkTimeout ends one try for a chunk.
@@ -59,152 +57,78 @@ func (f *scheduler) servePeerChunk(request []byte) ([]byte, error) {
 	return data, err
 }
 
-// A collector gets one shard's contribution to each cycle for the council. From a worker it takes the
-// contribution chunk by chunk as it grows, so that only the last crosses after the cut.
+// A collector gets one shard's contribution to each cycle for the council's tally. It takes the
+// contribution chunk by chunk as it grows, so that only the last chunk crosses after the cut.
 type collector struct {
 	*scheduler
 	shard int
 	wake  chan struct{}
-
-	mu            sync.Mutex
-	first         uint64 // the oldest cycle that is wanted
-	contributions map[uint64]*contribution
-	// awaited is since when the council has waited for the first, or zero.
-	awaited time.Time
 }
 
-type contribution struct {
-	intake.Cycle
-	length int
-	done   chan struct{}
-}
-
-func newCollector(f *scheduler, shard int) *collector {
-	c := &collector{scheduler: f, shard: shard, wake: make(chan struct{}, 1), contributions: map[uint64]*contribution{}}
-	f.node.Go(c.run)
-	return c
-}
-
-// want says which cycle the council settles next, and lets go of those before.
-func (c *collector) want(cycle uint64) *contribution {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if cycle != c.first {
-		c.first = cycle
-		maps.DeleteFunc(c.contributions, func(other uint64, _ *contribution) bool { return other < cycle || other >= cycle+cyclesAhead })
-		for next := cycle; next < cycle+cyclesAhead; next++ {
-			if c.contributions[next] == nil {
-				c.contributions[next] = &contribution{done: make(chan struct{})}
-			}
-		}
-	}
-	return c.contributions[cycle]
-}
-
-// local reports whether the shard is held in this process, where its contribution needs no copy.
+// local reports whether the shard is held in this process.
 func (c *collector) local() bool { return c.shards.Holds(c.shard) }
 
-// expect says that the council has seen a cycle cut, and is about to wait for it.
-func (c *collector) expect(cycle uint64) {
-	c.want(cycle)
-	c.await(time.Now())
-	if !c.local() {
-		select {
-		case c.wake <- struct{}{}:
-		default:
-		}
+// pause waits until the collector is woken, or for some time.
+func (c *collector) pause(ctx context.Context, longest time.Duration) {
+	select {
+	case <-c.wake:
+	case <-time.After(longest):
+	case <-ctx.Done():
 	}
 }
 
-// collect waits for the contribution that is expected.
-func (c *collector) collect(ctx context.Context, cycle uint64) (whole intake.Cycle, err error) {
-	s := c.want(cycle)
-	defer c.await(time.Time{})
-	for found := false; !found && ctx.Err() == nil; {
-		moment, cancel := context.WithTimeout(ctx, replica.RetryInterval)
-		if c.local() {
-			found = c.shards.Follower(c.shard).Await(moment, func(shard *intake.Shard) (ok bool) {
-				whole, ok = shard.Closed(cycle)
-				return ok
-			}) == nil
-		} else {
-			select {
-			case <-s.done:
-				whole = s.Cycle
-				found = true
-			case <-moment.Done():
-			}
+// collect adds the shard's whole contribution to a cycle's tally, unless the council moves on first.
+func (c *collector) collect(ctx context.Context, g *gathering) error {
+	q := shards.ChunkRequest{Shard: c.shard, Cycle: g.cycle, Count: minChunk}
+	for ctx.Err() == nil && g.awaitRoom(ctx, c.shard) {
+		p, found, err := c.fetch(ctx, q, g.awaitedSince())
+		if err != nil {
+			return err
 		}
-		cancel()
-	}
-	return whole, ctx.Err()
-}
-
-func (c *collector) await(since time.Time) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.awaited = since
-}
-
-// next returns the oldest share that is incomplete, and since when the council has waited.
-func (c *collector) next() (cycle uint64, s *contribution, awaited time.Time) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for cycle = c.first; c.contributions[cycle] != nil; cycle++ {
-		select {
-		case <-c.contributions[cycle].done:
-		default:
-			if cycle == c.first {
-				awaited = c.awaited
-			}
-			return cycle, c.contributions[cycle], awaited
-		}
-	}
-	return 0, nil, time.Time{}
-}
-
-func (c *collector) run(ctx context.Context) error {
-	for count := minChunk; ctx.Err() == nil; {
-		cycle, s, awaited := c.next()
-		var data []byte
-		waited := false
-		if s != nil && !c.local() {
-			q := shards.ChunkRequest{Shard: c.shard, Cycle: cycle, From: s.length, Count: count, Wait: c.caughtUp(awaited)}
-			var err error
-			if data, err = c.ownChunk(ctx, q); len(data) == 0 && (err != nil || !q.Wait) {
-				data = c.fromPeers(ctx, q)
-			} else {
-				waited = true
-			}
-		}
-		if len(data) > 0 {
-			p, err := wire.Parse(data, intake.ReadChunk)
-			if err != nil {
-				return err
-			}
-			s.Add(p)
-			s.length += p.Len()
-			count = min(2*count, maxChunk)
-			if p.Last {
-				count = minChunk
-				close(s.done)
-			}
+		if !found {
+			q.Count = minChunk
 			continue
 		}
-		count = minChunk
-		if !waited {
-			pause := replica.RetryInterval
-			if !awaited.IsZero() {
-				pause = chunkRetry
-			}
-			select {
-			case <-c.wake:
-			case <-time.After(pause):
-			case <-ctx.Done():
-			}
+		g.add(c.shard, p)
+		if p.Last {
+			break
 		}
+		q.From += p.Len()
+		q.Count = min(2*q.Count, maxChunk)
 	}
 	return nil
+}
+
+// fetch tries once for a chunk. If it finds none, it has waited for a moment.
+func (c *collector) fetch(ctx context.Context, q shards.ChunkRequest, awaited time.Time) (p intake.Chunk, found bool, err error) {
+	if c.local() {
+		q.Wait = true
+		contribution, ready := c.shards.Contribution(ctx, q)
+		if ready {
+			p, found = contribution.Chunk(c.shards.Follower(c.shard).History(), q.From, q.Count)
+		}
+		if ready && !found {
+			c.pause(ctx, chunkRetry)
+		}
+		return p, found, nil
+	}
+	q.Wait = c.caughtUp(awaited)
+	data, err := c.ownChunk(ctx, q)
+	waited := err == nil && q.Wait
+	if len(data) == 0 && !waited {
+		data = c.fromPeers(ctx, q)
+	}
+	switch {
+	case len(data) > 0:
+		p, err = wire.Parse(data, intake.ReadChunk)
+		return p, true, err
+	case waited:
+	case awaited.IsZero():
+		c.pause(ctx, replica.RetryInterval)
+	default:
+		c.pause(ctx, chunkRetry)
+	}
+	return p, false, nil
 }
 
 // caughtUp reports whether the shard's holder is near enough to the end of the log to be waited for.

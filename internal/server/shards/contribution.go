@@ -15,7 +15,7 @@ import (
 // MaxChunk is the most rows in one chunk of a contribution.
 const MaxChunk = 1 << 16
 
-// A ChunkRequest asks for [intake.Shard.Chunk]. The reply is empty if there is none yet.
+// A ChunkRequest asks for [intake.Contribution.Chunk]. The reply is empty if there is none yet.
 type ChunkRequest struct {
 	Shard       int
 	Cycle       uint64
@@ -30,8 +30,8 @@ func (q ChunkRequest) Encode() []byte {
 	return wire.AppendBool(wire.AppendBool(b, q.HashOnly), q.Wait)
 }
 
-// MaxReply allows each row five numbers of the longest encoding, and the chunk its counts and its hash.
-func (q ChunkRequest) MaxReply() int { return 5*binary.MaxVarintLen64*q.Count + 128 }
+// MaxReply allows each row seven numbers of the longest encoding, and the chunk its counts and its hash.
+func (q ChunkRequest) MaxReply() int { return 7*binary.MaxVarintLen64*q.Count + 128 }
 
 // ParseChunkRequest undoes Encode, and refuses a shard that does not exist.
 func (set *Set) ParseChunkRequest(data []byte) (ChunkRequest, error) {
@@ -62,25 +62,30 @@ func (set *Set) ServeChunk(request []byte) ([]byte, error) {
 	return set.Chunk(q), nil
 }
 
-// Chunk returns the encoded chunk of a shard that this process runs, or nothing.
-func (set *Set) Chunk(q ChunkRequest) (data []byte) {
-	d := set.batchers[q.Shard]
+// Contribution returns a view of a shard that this process runs, and whether that has the chunk yet.
+func (set *Set) Contribution(ctx context.Context, q ChunkRequest) (contribution intake.Contribution, ready bool) {
 	var timeout time.Duration
 	if q.Wait {
 		timeout = replica.RetryInterval
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	var p intake.Chunk
-	var ok, old bool
-	_ = d.shard.Await(ctx, func(s *intake.Shard) bool { // ok says how it went
-		p, ok, old = s.Chunk(q.Cycle, q.From, q.Count)
-		return ok || old
+	_ = set.batchers[q.Shard].shard.Await(ctx, func(s *intake.Shard) bool { // ready says how it went
+		contribution = s.Contribution(q.Cycle)
+		ready = contribution.Has(q.From, q.Count)
+		return ready
 	})
+	return contribution, ready
+}
+
+// Chunk returns the encoded chunk of a shard that this process runs, or nothing.
+func (set *Set) Chunk(q ChunkRequest) (data []byte) {
+	contribution, ready := set.Contribution(context.Background(), q)
+	if !ready {
+		return nil
+	}
 	encode := func() {
-		if old {
-			p, ok = intake.OldChunk(d.shard.History(), d.index, q.Cycle, q.From, q.Count)
-		}
+		p, ok := contribution.Chunk(set.batchers[q.Shard].shard.History(), q.From, q.Count)
 		if ok {
 			data = p.Encode()
 		}
@@ -88,12 +93,12 @@ func (set *Set) Chunk(q ChunkRequest) (data []byte) {
 	// Peers never wait, and only so many cores are theirs to keep busy. An archived cycle is slow to
 	// read, so those have one core of their own, and a Byzantine peer that asks for them delays no recent one.
 	cores, net := set.chunkCores, set.node.Net()
-	if settled := set.verdicts.settled(); old && net.Day(q.Cycle) < net.RetentionCutoff(settled+1) {
+	if settled := set.verdicts.settled(); contribution.Old() && net.Day(q.Cycle) < net.RetentionCutoff(settled+1) {
 		cores = set.archiveCore
 	}
 	if q.Wait {
 		encode()
-	} else if ok || old {
+	} else {
 		_ = cores.Do(context.Background(), "", encode) // it fails only with its context
 	}
 	return data

@@ -63,7 +63,7 @@ func (c *councilAudit) run(ctx context.Context) {
 }
 
 // intake waits for the shards, as the council does in a node.
-func (c *councilAudit) intake(cycle uint64) (cycles []intake.Cycle) {
+func (c *councilAudit) intake(cycle uint64) (chunks []intake.Chunk) {
 	for ; c.collected < cycle; c.collected++ {
 		for _, s := range c.shards {
 			contribution, ok := <-s.closed
@@ -77,9 +77,9 @@ func (c *councilAudit) intake(cycle uint64) (cycles []intake.Cycle) {
 		}
 	}
 	for _, contribution := range c.contributions[cycle] {
-		cycles = append(cycles, contribution.Cycle)
+		chunks = append(chunks, contribution.Chunk)
 	}
-	return cycles
+	return chunks
 }
 
 func (c *councilAudit) play(b *loaded) error {

@@ -25,7 +25,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 			{"../../core/intake/shard.go", "s.records.Put(key, (*scratch)[len(key):])", "if _, ok := s.records.Get(key); !ok { s.records.Put(key, (*scratch)[len(key):]) }"},
 		},
 		"was cancelled in time, and is not rejected": {
-			{"../../core/council/due.go", "return protocol.Cancelled", "return protocol.OK"},
+			{"../../core/council/due.go", "positionOf(d.strands, ref); found {", "positionOf(d.strands, ref); found && false {"},
 		},
 		"cycle 4: the leg of ada in CASH is not the sum": {
 			{"../../core/council/cycle.go", "c.carried = end.carried", "c.carried = carried{}"},

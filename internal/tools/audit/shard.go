@@ -26,7 +26,7 @@ type trade struct {
 
 // A contribution is one shard's part of a closed cycle: as its state machine has it, and as its answers said.
 type contribution struct {
-	intake.Cycle
+	intake.Chunk
 	trades    []trade
 	cancelled []intake.Ref
 }
@@ -120,7 +120,7 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 }
 
 func (s *shardAudit) cut() {
-	s.open.Cycle, _ = s.Closed(s.cycle)
+	s.open.Chunk, _ = s.Closed(s.cycle)
 	select {
 	case s.closed <- s.open:
 	case <-s.councilEnded:

@@ -15,7 +15,7 @@ import (
 // offerWrongShares tells an authority whose worker is away, at once, that a shard's contribution of any
 // cycle is one invented obligation. All Byzantine nodes invent the same, and give the hash that fits it.
 func offerWrongShares(l *adversary) {
-	chunk := intake.Chunk{Terms: []netting.Obligation{{Buyer: 0, Seller: 1, Security: 1, Quantity: 1, Cash: 1}}, Last: true}.Encode()
+	chunk := intake.Chunk{Terms: []netting.Obligation{{Buyer: 0, Seller: 1, Security: 1, Quantity: 1, Cash: 1}}, Runs: []intake.Run{{Height: 1, Count: 1}}, Last: true}.Encode()
 	hash := sha256.Sum256(chunk)
 	l.replying = append(l.replying, func(topic transport.Topic, request, reply []byte) []byte {
 		switch {

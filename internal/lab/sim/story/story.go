@@ -123,7 +123,7 @@ func (w *World) Blob(hash protocol.Hash) ([]byte, error) { return w.blobs[hash],
 func (w *World) LoseBlobs() { clear(w.blobs) }
 
 // Intake is the council's view of the shards.
-func (w *World) Intake(cycle uint64) (contributions []intake.Cycle) {
+func (w *World) Intake(cycle uint64) (contributions []intake.Chunk) {
 	for _, shard := range w.Shards {
 		contribution, _ := shard.Closed(cycle)
 		contributions = append(contributions, contribution)

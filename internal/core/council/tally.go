@@ -1,0 +1,195 @@
+package council
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/netting"
+	"korvane.example/korvane/protocol"
+)
+
+// A Tally takes the shards' contributions of the oldest cycle without a commit, chunk by chunk as they grow, and hands the
+// obligations to netting in order of age. So the sums are ready at the cut-off. It is not part of the council's
+// state: the council's caller fills it, on any one goroutine at a time, and gives it to the job that needs it.
+//
+// Carried obligations are the oldest. After them, age is the block of the council's log that saved the obligation,
+// whatever the shard. Within a block the shards take turns to go first, and each keeps its own order. That order
+// follows from the log, so it makes no difference how the contributions were divided or when each chunk came.
+type Tally struct {
+	cycle   uint64
+	limits  netting.Limits
+	carried carried
+	shards  []inflow
+	// rows is made with the first chunk, since many carried obligations take a while to add.
+	rows *netting.Tally
+	// runs says where each obligation that is not carried was saved. It is in order of age.
+	runs []run
+}
+
+// An inflow is what a tally has of one shard's contribution.
+type inflow struct {
+	// queue has the chunks, or their ends, that must wait until no other shard can have anything older.
+	queue     []intake.Chunk
+	queued    int
+	tallied   uint32
+	cancelled []intake.Ref
+	ended     bool
+	leaf      protocol.Hash
+}
+
+// A run is obligations of one shard and cycle that follow each other, both there and in the tally.
+type run struct {
+	position uint32 // the first one's, in the tally
+	index    uint32 // the first one's, in its shard
+	length   uint32
+	shard    uint16
+}
+
+// SetNettingLimits replaces [netting.DefaultLimits], so that a small network can be netted as a large one is.
+// Every replica must have the same limits from its first block on.
+func (c *Council) SetNettingLimits(limits netting.Limits) { c.limits = limits }
+
+// NewTally returns an empty tally for the oldest cycle without a commit.
+func (c *Council) NewTally() *Tally {
+	return &Tally{cycle: c.settled + 1, limits: c.limits, carried: c.carried, shards: make([]inflow, c.net.Shards)}
+}
+
+// Cycle returns the cycle that is being tallied.
+func (t *Tally) Cycle() uint64 { return t.cycle }
+
+// Queued returns how many of a shard's obligations wait for another shard's next chunk.
+func (t *Tally) Queued(shard int) int { return t.shards[shard].queued }
+
+// Complete reports whether the tally has every shard's last chunk.
+func (t *Tally) Complete() bool {
+	return !slices.ContainsFunc(t.shards, func(in inflow) bool { return !in.ended })
+}
+
+// Add takes the next chunk of a shard's contribution. It keeps the chunk, so the caller must not change it.
+func (t *Tally) Add(shard int, p intake.Chunk) {
+	if t.rows == nil {
+		t.rows = netting.NewTally(t.limits, t.carried.terms)
+	}
+	in := &t.shards[shard]
+	if in.ended {
+		panic("the tally was given a chunk after a shard's last")
+	}
+	if len(p.Terms) > 0 {
+		in.queue = append(in.queue, intake.Chunk{Terms: p.Terms, Runs: p.Runs})
+		in.queued += len(p.Terms)
+	}
+	in.cancelled = append(in.cancelled, p.Cancelled...)
+	in.ended = p.Last
+	in.leaf = p.Leaf
+	for next, known := t.oldest(); known; next, known = t.oldest() {
+		t.take(next)
+	}
+}
+
+// oldest returns the shard that has the oldest obligation not yet tallied, if there is one and that is certain.
+func (t *Tally) oldest() (shard int, known bool) {
+	var height uint64
+	var turn int
+	for i := range t.shards {
+		in := &t.shards[i]
+		if len(in.queue) == 0 {
+			// A contribution's cancellations come after all its obligations.
+			if !in.ended && len(in.cancelled) == 0 {
+				return 0, false
+			}
+			continue
+		}
+		h := in.queue[0].Runs[0].Height
+		if known && h > height {
+			continue
+		}
+		own := (i + len(t.shards) - int(h%uint64(len(t.shards)))) % len(t.shards)
+		if !known || h < height || own < turn {
+			shard = i
+			known = true
+			height = h
+			turn = own
+		}
+	}
+	return shard, known
+}
+
+// take tallies the first run in a shard's queue.
+func (t *Tally) take(shard int) {
+	in := &t.shards[shard]
+	p := &in.queue[0]
+	count := p.Runs[0].Count
+	if len(t.runs) == 0 || int(t.runs[len(t.runs)-1].shard) != shard {
+		t.runs = append(t.runs, run{position: uint32(t.rows.Len()), index: in.tallied, shard: uint16(shard)})
+	}
+	t.runs[len(t.runs)-1].length += uint32(count)
+	t.rows.Add(p.Terms[:count])
+	in.tallied += uint32(count)
+	in.queued -= count
+	p.Terms = p.Terms[count:]
+	p.Runs = p.Runs[1:]
+	if len(p.Runs) == 0 {
+		*p = intake.Chunk{}
+		in.queue = in.queue[1:]
+	}
+}
+
+// refAt says where the obligation at a position was saved.
+func (t *Tally) refAt(position int) intake.Ref {
+	if position < len(t.carried.refs) {
+		return t.carried.refs[position]
+	}
+	r := t.runs[sort.Search(len(t.runs), func(i int) bool { return int(t.runs[i].position) > position })-1]
+	return intake.Ref{Cycle: t.cycle, Shard: r.shard, Index: r.index + uint32(position) - r.position}
+}
+
+// A strand is the obligations that are due from one shard and one cycle. Their order is the same by Ref and by age.
+type strand struct {
+	cycle uint64
+	shard uint16
+	runs  []run
+}
+
+func (s *strand) compare(ref intake.Ref) int {
+	return cmp.Or(cmp.Compare(s.cycle, ref.Cycle), cmp.Compare(s.shard, ref.Shard))
+}
+
+// strands divides the obligations of a complete tally, in the order of their Refs.
+func (t *Tally) strands() (strands []strand) {
+	byShard := make([][]run, len(t.shards))
+	finish := func(cycle uint64) {
+		for shard, runs := range byShard {
+			if len(runs) > 0 {
+				strands = append(strands, strand{cycle: cycle, shard: uint16(shard), runs: runs})
+			}
+		}
+		clear(byShard)
+	}
+	for position, ref := range t.carried.refs {
+		byShard[ref.Shard] = append(byShard[ref.Shard], run{position: uint32(position), index: ref.Index, length: 1, shard: ref.Shard})
+		if position+1 == len(t.carried.refs) || t.carried.refs[position+1].Cycle != ref.Cycle {
+			finish(ref.Cycle)
+		}
+	}
+	for _, r := range t.runs {
+		byShard[r.shard] = append(byShard[r.shard], r)
+	}
+	finish(t.cycle)
+	return strands
+}
+
+// positionOf finds an obligation among some strands, if it is due.
+func positionOf(strands []strand, ref intake.Ref) (position uint32, found bool) {
+	s := sort.Search(len(strands), func(i int) bool { return strands[i].compare(ref) >= 0 })
+	if s == len(strands) || strands[s].compare(ref) != 0 {
+		return 0, false
+	}
+	runs := strands[s].runs
+	r := sort.Search(len(runs), func(i int) bool { return runs[i].index+runs[i].length > ref.Index })
+	if r == len(runs) || runs[r].index > ref.Index {
+		return 0, false
+	}
+	return runs[r].position + ref.Index - runs[r].index, true
+}

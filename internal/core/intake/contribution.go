@@ -1,0 +1,177 @@
+package intake
+
+import (
+	"fmt"
+	"math"
+	"sort"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/core/netting"
+	"korvane.example/korvane/protocol"
+)
+
+// A savedBatch is the obligations that one batch saved.
+type savedBatch struct {
+	first  int    // how many the shard had saved for the cycle before it
+	height uint64 // of the block that ordered it
+	terms  []netting.Obligation
+}
+
+func (b savedBatch) end() int { return b.first + len(b.terms) }
+
+func (b savedBatch) append(to []byte) []byte {
+	return wire.AppendList(wire.AppendUint(wire.AppendUint(to, b.first), b.height), b.terms, AppendTerms)
+}
+
+func loadBatch(records machine.Records, shard int, number uint64) (savedBatch, error) {
+	b, ok := machine.Lookup(records, numberKey(keyRows, number), func(r *wire.Reader) savedBatch {
+		return savedBatch{
+			first:  int(r.Uint32()),
+			height: r.Uint(),
+			terms:  wire.List(r, 5, ReadTerms),
+		}
+	})
+	if !ok {
+		return b, fmt.Errorf("shard %d has no record of its batch %d", shard, number)
+	}
+	return b, nil
+}
+
+// tailRows is how many of a cycle's newest obligations a shard keeps in memory: two megabytes. A
+// council that keeps up takes its chunks from those. All others are read from the records.
+const tailRows = 1 << 16
+
+// A tail is the last batches of a cycle that saved anything. It is only appended to, so a SignatureShare can keep one.
+type tail []savedBatch
+
+func (t tail) with(b savedBatch) tail {
+	if len(b.terms) == 0 {
+		return t
+	}
+	if 2*len(b.terms) < cap(b.terms) {
+		b.terms = append([]netting.Obligation(nil), b.terms...) // Most of the batch saved nothing.
+	}
+	t = append(t, b)
+	// Older batches are dropped many at a time, and by a copy, so that their memory is freed.
+	if b.end()-t[0].first > tailRows+tailRows/2 {
+		keep := sort.Search(len(t), func(i int) bool { return b.end()-t[i].end() < tailRows })
+		t = append(tail(nil), t[keep:]...)
+	}
+	return t
+}
+
+// A contribution is one shard's part of a cycle, as it was at one moment. It needs only the shard's
+// records, so whoever reads much of it does not make the shard wait.
+type Contribution struct {
+	shard int
+	cycle uint64
+	// old says that the cycle was cut long ago, and that the records must supply all the rest.
+	old bool
+
+	batches span
+	saved   int
+	tail    tail
+	// These are set once the cycle is cut.
+	closed    bool
+	cancelled []Ref
+	leaf      protocol.Hash
+}
+
+// Contribution returns the shard's part of a cycle so far.
+func (s *Shard) Contribution(cycle uint64) Contribution {
+	if cycle == s.closed+1 {
+		return s.openContribution()
+	}
+	if contribution, recent := s.recent[cycle]; recent {
+		return contribution
+	}
+	return Contribution{shard: s.index, cycle: cycle, old: cycle <= s.closed}
+}
+
+func (s *Shard) openContribution() Contribution {
+	return Contribution{shard: s.index, cycle: s.closed + 1, batches: s.open, saved: s.saved, tail: s.tail}
+}
+
+// Closed returns the whole contribution of a cycle in one chunk, once it is cut.
+func (s *Shard) Closed(cycle uint64) (Chunk, bool) {
+	return s.Contribution(cycle).Chunk(s.records, 0, math.MaxInt)
+}
+
+// Old reports whether all of the contribution must be read from the records.
+func (s Contribution) Old() bool { return s.old }
+
+// Has reports whether chunk can return so many items from an index, or else the end of the contribution.
+func (s Contribution) Has(from, count int) bool { return s.old || s.closed || count <= s.saved-from }
+
+// Chunk returns count items of the contribution, starting at from. It returns fewer only at the end of
+// the contribution, and nothing until it can.
+func (s Contribution) Chunk(records machine.Records, from, count int) (p Chunk, ok bool) {
+	if !s.Has(from, count) || s.old && !s.recall(records) {
+		return p, false
+	}
+	wanted := max(0, min(count, s.saved-from))
+	p.Terms = make([]netting.Obligation, 0, wanted)
+	take := func(b savedBatch) { p.add(b.height, window(b.terms, from+len(p.Terms)-b.first, wanted-len(p.Terms))) }
+	switch {
+	case wanted == 0:
+	case len(s.tail) > 0 && s.tail[0].first <= from:
+		for i := sort.Search(len(s.tail), func(i int) bool { return s.tail[i].end() > from }); len(p.Terms) < wanted; i++ {
+			take(s.tail[i])
+		}
+	default:
+		for number := s.batchAt(records, from); len(p.Terms) < wanted; number++ {
+			take(s.mustLoad(records, number))
+		}
+	}
+	if wanted == count {
+		return p, true
+	}
+
+	if s.old {
+		s.cancelled = cancelledIn(records, s.shard, s.batches)
+		s.leaf = s.batches.head(records).Leaf()
+	}
+	p.Cancelled = window(s.cancelled, max(from-s.saved, 0), count-wanted)
+	p.Last = p.Len() < count
+	if p.Last {
+		p.Leaf = s.leaf
+	}
+	return p, true
+}
+
+// recall reads an old contribution's span of batches and its count of obligations. It reports whether the cycle has any record.
+func (s *Contribution) recall(records machine.Records) bool {
+	batches, closed := machine.Lookup(records, numberKey(keyCycle, s.cycle), readSpan)
+	s.batches = batches
+	if batches.last > batches.after {
+		s.saved = s.mustLoad(records, batches.last).end()
+	}
+	return closed
+}
+
+func (s *Contribution) mustLoad(records machine.Records, number uint64) savedBatch {
+	b, err := loadBatch(records, s.shard, number)
+	if err != nil {
+		panic(err)
+	}
+	return b
+}
+
+// batchAt returns the number of the batch that saved the obligation with this index.
+func (s *Contribution) batchAt(records machine.Records, index int) uint64 {
+	later := sort.Search(int(s.batches.last-s.batches.after), func(i int) bool {
+		filing, ok := Filed(records, s.batches.after+1+uint64(i))
+		if !ok {
+			panic(fmt.Sprintf("shard %d has no filing of its batch %d", s.shard, s.batches.after+1+uint64(i)))
+		}
+		return int(filing.First.Index) > index
+	})
+	return s.batches.after + uint64(later)
+}
+
+// window returns as many of count items from an index as there are.
+func window[T any](items []T, from, count int) []T {
+	items = items[min(from, len(items)):]
+	return items[:min(count, len(items))]
+}

@@ -1,0 +1,62 @@
+package netting
+
+import (
+	"slices"
+
+	"korvane.example/korvane/internal/base/parallel"
+	"korvane.example/korvane/protocol"
+)
+
+// blame lists the obligations that are left out, each with the shortfall that explain finds, and adds up their cash.
+// Explain is also given the number of the seller's securities account.
+func (f *fitting) blame(explain func(o *Obligation, seller uint32) protocol.Leg) (shortfalls []Shortfall, lost Sum) {
+	ranks := f.out.ranks(f.struck)
+	shortfalls = make([]Shortfall, ranks[len(ranks)-1])
+	values := make([]Sum, f.out.stripes())
+	parallel.Each(len(values), func(stripe int) {
+		part := shortfalls[ranks[stripe]:ranks[stripe+1]]
+		var value Sum
+		var terms [overlap]Obligation
+		var sellers [overlap]uint32
+		for positions := range slices.Chunk(f.out.inStripe(make([]uint32, 0, len(part)), stripe, f.struck), overlap) {
+			// Short passes let the processor wait for many cache misses at once.
+			for i, position := range positions {
+				f.unpack(f.at(position), &terms[i])
+			}
+			for i := range positions {
+				sellers[i] = f.assets[terms[i].Security].number(terms[i].Seller)
+			}
+			f.warm(sellers[:len(positions)])
+			for i, position := range positions {
+				short := explain(&terms[i], sellers[i])
+				part[i] = Shortfall{Index: int(position), Account: short.Account, ShortfallAmount: short.Amount}
+				value = value.Plus(terms[i].Cash)
+			}
+			part = part[len(positions):]
+		}
+		values[stripe] = value
+	})
+	for _, value := range values {
+		lost = lost.Add(value)
+	}
+	f.steps += int64(len(shortfalls))
+	return shortfalls, lost
+}
+
+// lackingAccount says which account lacks how much for an obligation that ByObligation has left out.
+// If both parties lack something, it is the seller's, unless only the buyer was short before anything was left out.
+func (f *fitting) lackingAccount(o *Obligation, seller uint32) protocol.Leg {
+	buyer := uint32(o.Buyer)
+	buyerLacks, sellerLacks := !f.has(buyer, o.Cash), !f.has(seller, o.Quantity)
+	switch {
+	case buyerLacks && (!sellerLacks || f.shortAtFirst.has(buyer) && !f.shortAtFirst.has(seller)):
+		f.wanting.addShared(buyer)
+		return protocol.Leg{Account: protocol.AccountOf(o.Buyer, protocol.Cash), Amount: o.Cash - f.standings[buyer].level.Capped()}
+	case sellerLacks:
+		f.wanting.addShared(seller)
+		return protocol.Leg{Account: protocol.AccountOf(o.Seller, o.Security), Amount: o.Quantity - f.standings[seller].level.Capped()}
+	case !f.spent[o.Buyer] || !f.spent[o.Seller]:
+		panic("netting: an obligation that fits was left out, though its parties had not spent their share")
+	}
+	return protocol.Leg{}
+}

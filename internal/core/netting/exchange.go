@@ -1,0 +1,352 @@
+package netting
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"sort"
+
+	"korvane.example/korvane/internal/base/parallel"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// The exchanges get no further round once they have taken exchangeShare steps for each
+	// obligation and exchangeSpare more, or maxExchangeSteps in all.
+	exchangeShare    = 32
+	exchangeSpare    = 1 << 18
+	maxExchangeSteps = 1 << 27
+	// maxDebits is how many of an account's newest debits one round looks at.
+	maxDebits = 1 << 22
+	// pairShare and pairSpare are an account's share of a round: how many pairs it may
+	// weigh for each debit that was looked at, and how many more.
+	pairShare = 8
+	pairSpare = 16
+	// examinerQueues is how many accounts one core takes at a time.
+	examinerQueues = 64
+)
+
+// exchange applies the two rules of fairness to the whole book. A carried obligation takes the place of a newer
+// debit of the same account, and a delivery takes the place of a newer one of the same account and quantity,
+// whenever that exchange alone leaves no account short.
+//
+// In each round the cores look for such pairs, one account at a time. Then the exchanges are made in a fixed
+// order, and whatever fits after them is put back. An account is looked at again if it has changed, or if it had
+// such a pair that only the levels forbade. Every change keeps an older obligation, so the rounds come to an end.
+func (r *waitingRoom) exchange() {
+	limit := r.steps + min(exchangeShare*int64(r.size)+exchangeSpare, maxExchangeSteps)
+	for exchanged := true; exchanged && r.steps < limit; {
+		queues := r.changed
+		r.changed = nil
+		findings := make([]finding, (len(queues)+examinerQueues-1)/examinerQueues)
+		parallel.Each(len(findings), func(part int) {
+			x := examiner{waitingRoom: r}
+			for _, index := range queues[part*examinerQueues : min(len(queues), (part+1)*examinerQueues)] {
+				q := r.queues.at(index)
+				q.changed = x.examine(q)
+				if q.changed {
+					x.again = append(x.again, index)
+				}
+			}
+			findings[part] = x.finding
+		})
+		for _, found := range findings {
+			r.changed = append(r.changed, found.again...)
+			r.steps += found.work
+		}
+		exchanged = false
+		for _, found := range findings {
+			for _, p := range found.pairs {
+				exchanged = r.swap(p) || exchanged
+			}
+		}
+		r.wake()
+	}
+}
+
+// A pair is the positions of an obligation that is out, and of a newer one whose place it claims.
+type pair struct{ older, newer uint32 }
+
+// swap makes an exchange, unless an earlier one of the round has come in its way.
+func (r *waitingRoom) swap(p pair) bool {
+	r.steps += 4
+	if !r.out.has(p.older) || r.out.has(p.newer) {
+		return false
+	}
+	var older, newer entry
+	r.load(p.older, &older)
+	r.load(p.newer, &newer)
+	if !r.canSwap(&older, &newer) {
+		return false
+	}
+	r.putBack(&older)
+	r.leaveOut(&newer)
+	r.noteKept(&older)
+	for _, t := range &newer.transfers {
+		r.noteCredit(t.from)
+	}
+	r.try(&newer, 0)
+	return true
+}
+
+// canSwap reports whether one obligation could be put back and another left out, with no account
+// short. They have one buyer or one seller, so no account loses by both changes.
+func (f *fitting) canSwap(in, out *entry) bool {
+	for side, made := range &in.transfers {
+		undone := out.transfers[side]
+		paid, lost := made.amount, undone.amount
+		if made.from == undone.from {
+			paid -= undone.amount
+		}
+		if made.to == undone.to {
+			lost -= made.amount
+		}
+		if !f.has(made.from, paid) || !f.has(undone.to, lost) {
+			return false
+		}
+	}
+	return true
+}
+
+// A finding is what one core has found in a round.
+type finding struct {
+	pairs []pair
+	again []uint32 // the queues to look at in the next round
+	work  int64
+}
+
+// An examiner looks for pairs among one account's debits. It changes nothing but its own lists, which it uses again.
+//
+// An exchange gives back only what the newer obligation took. So that one must debit every account
+// that cannot cover the older, and it is enough to look at the account at which the older waits.
+type examiner struct {
+	*waitingRoom
+	finding
+	account       uint32
+	side          int
+	waiting, kept []debit // newest first
+	places        []place
+	sieve         bitmap
+	share         int
+}
+
+type debit struct {
+	Obligation
+	position uint32
+	paired   bool
+}
+
+// A place is a debit that is kept, as pairUp sorts it.
+type place struct {
+	amount int64
+	key    uint32
+	kept   uint32 // its index in examiner.kept
+	// skip leads towards the next place that is not paired.
+	skip uint32
+}
+
+// A kinship is what two debits of one account have in common besides. If they credit the same
+// account, then one makes up for the other, and an exchange may be possible that otherwise is not.
+type kinship uint8
+
+const (
+	unrelated kinship = iota
+	sameSeller
+	sameSecuritiesCredited
+	// sameDelivery is for two payments that deliver the same quantity from the same account.
+	sameDelivery
+)
+
+// key returns a number that is the same for obligations with a kinship, and seldom for others.
+func (k kinship) key(o *Obligation) uint32 {
+	switch k {
+	case sameSeller:
+		return uint32(o.Seller)
+	case sameSecuritiesCredited:
+		return uint32(mix(uint64(protocol.AccountOf(o.Buyer, o.Security))) >> 32)
+	case sameDelivery:
+		return uint32(mix(mix(uint64(protocol.AccountOf(o.Seller, o.Security)))+uint64(o.Quantity)) >> 32)
+	}
+	return 0
+}
+
+func mix(n uint64) uint64 { return (n ^ n>>32) * 0x9e3779b97f4a7c15 }
+
+// examine finds an account's pairs. It reports whether any debit that waits there has a newer one that is kept.
+func (x *examiner) examine(q *queue) (contested bool) {
+	x.account = q.account
+	x.side = x.fitting.side(q.account)
+	x.gather(q.oldest)
+	if len(x.waiting) == 0 {
+		return false
+	}
+	x.share = pairShare*(len(x.waiting)+len(x.kept)) + pairSpare
+	firstCarried := sort.Search(len(x.waiting), func(i int) bool { return int(x.waiting[i].position) < x.carried })
+	others, carried := x.waiting[:firstCarried], x.waiting[firstCarried:]
+	x.pairUp(carried, sameSecuritiesCredited, false)
+	if x.side == payment {
+		x.pairUp(carried, sameSeller, false)
+		x.pairUp(carried, unrelated, false)
+		x.pairUp(others, sameDelivery, false)
+	} else {
+		x.pairUp(carried, unrelated, false)
+		x.pairUp(others, sameSecuritiesCredited, true)
+		x.pairUp(others, unrelated, true)
+	}
+	return true
+}
+
+// gather lists the debits back to a position that the account cannot cover, and the newer ones that are kept.
+func (x *examiner) gather(oldest uint32) {
+	x.waiting = x.waiting[:0]
+	x.kept = x.kept[:0]
+	newest := x.standings[x.account].next
+	if x.searched {
+		newest = x.withNumber(x.account).newest
+	}
+	var d debit
+	newer, looked := 0, 0
+	for next := newest; next > oldest && looked < maxDebits; looked++ {
+		d.position = next - 1
+		packed := x.at(d.position)
+		next = packed.older[x.side]
+		x.unpack(packed, &d.Obligation)
+		switch {
+		case !x.out.has(d.position):
+			x.kept = append(x.kept, d)
+		case len(x.kept) > 0 && !x.aside.has(d.position) && !x.has(x.account, amountOf(&d.Obligation, x.side)):
+			x.waiting = append(x.waiting, d)
+			newer = len(x.kept)
+		}
+	}
+	x.work += int64(1 + looked)
+	x.kept = x.kept[:newer]
+}
+
+// mayYield reports whether a kept debit could give its place to one of this kinship: each
+// account that it credits, and that the other would not, must be able to do without it.
+func (x *examiner) mayYield(o *Obligation, k kinship) bool {
+	switch {
+	case k == sameSecuritiesCredited || k == sameDelivery:
+		return true
+	case x.side == payment && k == unrelated && !x.has(uint32(o.Seller), o.Cash):
+		return false
+	}
+	return x.has(x.assets[o.Security].number(o.Buyer), o.Quantity)
+}
+
+// listPlaces sorts the kept debits that may yield to some waiting ones, by key, then by amount, and then newest first.
+func (x *examiner) listPlaces(waiting []debit, k kinship, sameAmount bool) {
+	width := bits.Len(uint(len(waiting))) + 6
+	hash := func(o *Obligation) uint32 {
+		n := uint64(k.key(o))
+		if sameAmount {
+			n = mix(n) + uint64(o.Quantity)
+		}
+		return uint32(mix(n) >> (64 - width))
+	}
+	x.sieve = append(x.sieve[:0], make(bitmap, 1<<width/64)...)
+	x.places = x.places[:0]
+	// Both lists are read from the oldest, so the sieve has only debits that are older than the one at hand.
+	unsifted := len(waiting)
+	for i := len(x.kept) - 1; i >= 0; i-- {
+		d := &x.kept[i]
+		for ; unsifted > 0 && waiting[unsifted-1].position < d.position; unsifted-- {
+			if w := &waiting[unsifted-1]; !w.paired {
+				x.sieve.add(hash(&w.Obligation))
+			}
+		}
+		if !d.paired && x.sieve.has(hash(&d.Obligation)) && x.mayYield(&d.Obligation, k) {
+			x.places = append(x.places, place{amount: amountOf(&d.Obligation, x.side), key: k.key(&d.Obligation), kept: uint32(i)})
+		}
+	}
+	x.work += int64(len(x.kept)+len(waiting))/4 + int64(len(x.places)*bits.Len(uint(len(x.places)))/4)
+	slices.SortFunc(x.places, func(a, b place) int {
+		if a.key != b.key {
+			return cmp.Compare(a.key, b.key)
+		}
+		if a.amount != b.amount {
+			return cmp.Compare(a.amount, b.amount)
+		}
+		return cmp.Compare(a.kept, b.kept)
+	})
+	for i := range x.places {
+		x.places[i].skip = uint32(i)
+	}
+}
+
+// pairUp pairs waiting debits, oldest first, with kept debits of one kinship. Each takes the
+// smallest that is enough, or else one of the very same amount, and among those the newest.
+func (x *examiner) pairUp(waiting []debit, k kinship, sameAmount bool) {
+	if len(waiting) == 0 {
+		return
+	}
+	x.listPlaces(waiting, k, sameAmount)
+	for i := len(waiting) - 1; i >= 0 && len(x.places) > 0; i-- {
+		w := &waiting[i]
+		if !w.paired && x.mayEnter(&w.Obligation, k) {
+			x.findPlace(w, k, sameAmount)
+		}
+	}
+}
+
+// mayEnter reports whether a waiting debit's other account can cover it, or would be helped by one of this kinship.
+func (x *examiner) mayEnter(o *Obligation, k kinship) bool {
+	if x.side == delivery {
+		return k == sameSecuritiesCredited || x.has(uint32(o.Buyer), o.Cash)
+	}
+	return k != unrelated || x.has(x.assets[o.Security].number(o.Seller), o.Quantity)
+}
+
+func (x *examiner) findPlace(w *debit, k kinship, sameAmount bool) {
+	key, least := k.key(&w.Obligation), amountOf(&w.Obligation, x.side)
+	if !sameAmount {
+		least -= x.standings[x.account].level.Capped()
+	}
+	at := sort.Search(len(x.places), func(i int) bool {
+		return x.places[i].key > key || x.places[i].key == key && x.places[i].amount >= least
+	})
+	x.work++
+	for at = x.unpaired(at); at < len(x.places) && x.places[at].key == key; at = x.unpaired(at + 1) {
+		d := &x.kept[x.places[at].kept]
+		if sameAmount && (d.Quantity != w.Quantity || d.position < w.position) {
+			return
+		}
+		if x.mayDisplace(w, d) {
+			x.pairs = append(x.pairs, pair{older: w.position, newer: d.position})
+			w.paired = true
+			d.paired = true
+			x.places[at].skip++
+			return
+		}
+		x.work++
+		x.share--
+		if x.share <= 0 {
+			return // From now on each debit is offered only the first place that it finds.
+		}
+	}
+}
+
+// mayDisplace reports whether a rule of fairness gives a waiting debit the place of another, and the levels allow it.
+func (x *examiner) mayDisplace(w, d *debit) bool {
+	sameDelivery := w.Seller == d.Seller && w.Security == d.Security && w.Quantity == d.Quantity
+	if d.position < w.position || int(w.position) >= x.carried && !sameDelivery {
+		return false
+	}
+	var older, newer entry
+	x.resolve(w.position, &w.Obligation, &older)
+	x.resolve(d.position, &d.Obligation, &newer)
+	return x.canSwap(&older, &newer)
+}
+
+// unpaired returns the first place from an index on that is not paired, or the end.
+func (x *examiner) unpaired(at int) int {
+	for at < len(x.places) && int(x.places[at].skip) != at {
+		next := x.places[at].skip
+		if int(next) < len(x.places) {
+			x.places[at].skip = x.places[next].skip
+		}
+		at = int(next)
+	}
+	return at
+}

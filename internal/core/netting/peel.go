@@ -1,0 +1,321 @@
+package netting
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"sync/atomic"
+
+	"korvane.example/korvane/internal/base/parallel"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// An account that was short at first opens more than it must, so that the search has a choice:
+	// a part of its lack again, and then so many further debits.
+	marginDivisor = 2
+	marginDebits  = 16
+	// purses is how many groups the cash accounts are divided into.
+	purses = 16
+	// turnDebits ends an account's turn. It then waits behind the others, so that many chains are followed at once.
+	turnDebits = 12
+	// halfDebits ends a worker's half of a round, which bounds the lists that it makes.
+	halfDebits = 1 << 18
+	// parallelRows is the least work in one half of a round for which the next is shared among the cores.
+	parallelRows = 1 << 10
+)
+
+// A peeler takes obligations out, each short account's newest first, until no account is short.
+//
+// It works in rounds. In the first half of a round each lane mends its securities accounts, and in
+// the second each purse mends its cash accounts. A worker changes only its own accounts, and leaves the
+// rest for the end of the half. So the workers can run side by side, or in any order, with the same result.
+type peeler struct {
+	*fitting
+	workers [2][]peelWorker // by side: the purses and the lanes
+	active  [2]uint64       // by side: the workers that have something to do
+	// draining makes an account take out all its debits, and leaves the accounts that become short to the caller.
+	draining    bool
+	becameShort []shortAccount
+	lastWork    int
+}
+
+type peelWorker struct {
+	turns []turn
+	// payments are taken out by a purse, and a lane has yet to undo their deliveries.
+	// A purse lists them for each lane, and a lane has one list.
+	payments [][]uint32
+	// cash is by member: the changes that wait for the end of the half. touched lists those members.
+	cash        []Sum
+	touched     []uint32
+	becameShort []shortAccount
+	work        int
+}
+
+// A turn has an account take out debits until its level is at least a target, and then some more.
+type turn struct {
+	shortAccount
+	more   int32
+	target int64
+	// ceiling is the account's funds and all its credits. It is set once the account has begun.
+	ceiling int64
+	begun   bool
+}
+
+func newPeeler(f *fitting) *peeler {
+	p := &peeler{fitting: f, lastWork: parallelRows}
+	p.workers[payment] = make([]peelWorker, purses)
+	p.workers[delivery] = make([]peelWorker, lanes)
+	for w := range p.workers[payment] {
+		p.workers[payment][w].payments = make([][]uint32, lanes)
+	}
+	for w := range p.workers[delivery] {
+		p.workers[delivery][w].payments = make([][]uint32, 1)
+	}
+	return p
+}
+
+// peel mends the accounts that are short at first, and all that they make short.
+func (p *peeler) peel(short []shortAccount) {
+	for _, a := range short {
+		p.schedule(turn{shortAccount: a, more: marginDebits, target: -p.standings[a.number].level.Capped() / marginDivisor})
+	}
+	p.run()
+}
+
+func (p *peeler) schedule(t turn) {
+	side, w := delivery, laneOf(t.name.Asset())
+	if t.name.Asset() == protocol.Cash {
+		side = payment
+		w = int(t.number % purses)
+	}
+	p.workers[side][w].turns = append(p.workers[side][w].turns, t)
+	p.active[side] |= 1 << w
+}
+
+func (p *peeler) run() {
+	for p.active[delivery]|p.active[payment] != 0 {
+		p.half(delivery)
+		p.half(payment)
+	}
+}
+
+// half runs one side's workers, and then passes on what they have left for others.
+func (p *peeler) half(side int) {
+	var list [lanes]uint8
+	count := 0
+	for ; p.active[side] != 0; p.active[side] &= p.active[side] - 1 {
+		list[count] = uint8(bits.TrailingZeros64(p.active[side]))
+		count++
+	}
+	if count == 0 {
+		return
+	}
+	// A hostile chain can make a round of each obligation, and waking the cores would then cost more than the work.
+	if p.lastWork < parallelRows {
+		for _, w := range list[:count] {
+			p.work(side, &p.workers[side][w])
+		}
+	} else {
+		shared := list
+		parallel.Each(count, func(i int) { p.work(side, &p.workers[side][shared[i]]) })
+	}
+	p.lastWork = 0
+	for _, w := range list[:count] {
+		p.passOn(side, int(w))
+	}
+	p.steps += int64(p.lastWork)
+}
+
+func (p *peeler) passOn(side, number int) {
+	w := &p.workers[side][number]
+	p.lastWork += w.work
+	w.work = 0
+	if len(w.turns) > 0 {
+		p.active[side] |= 1 << number
+	}
+	p.becameShort = append(p.becameShort, w.becameShort...)
+	w.becameShort = w.becameShort[:0]
+	for _, member := range w.touched {
+		level := &p.standings[member].level
+		wasShort := level.Negative()
+		*level = level.Add(w.cash[member])
+		w.cash[member] = Sum{}
+		if wasShort || !level.Negative() {
+			continue
+		}
+		a := shortAccount{name: protocol.AccountOf(protocol.Member(member), protocol.Cash), number: member}
+		if p.draining {
+			p.becameShort = append(p.becameShort, a)
+		} else {
+			p.schedule(turn{shortAccount: a})
+		}
+	}
+	w.touched = w.touched[:0]
+	if side == delivery {
+		return
+	}
+	for lane, positions := range w.payments {
+		if len(positions) > 0 {
+			undone := &p.workers[delivery][lane].payments[0]
+			*undone = append(*undone, positions...)
+			w.payments[lane] = positions[:0]
+			p.active[delivery] |= 1 << lane
+		}
+	}
+}
+
+// work gives each of a worker's accounts its turn. A lane also gives one to each account that it makes short.
+func (p *peeler) work(side int, w *peelWorker) {
+	if w.cash == nil {
+		w.cash = make([]Sum, p.members())
+	}
+	if side == delivery {
+		var terms [overlap]Obligation
+		var numbers [2 * overlap]uint32
+		for positions := range slices.Chunk(w.payments[0], overlap) {
+			for i, position := range positions {
+				p.unpack(p.at(position), &terms[i])
+			}
+			for i := range positions {
+				security := &p.assets[terms[i].Security]
+				numbers[2*i] = security.number(terms[i].Seller)
+				numbers[2*i+1] = security.number(terms[i].Buyer)
+			}
+			p.warm(numbers[:2*len(positions)])
+			for i := range positions {
+				p.undeliver(w, numbers[2*i], &terms[i])
+			}
+		}
+		w.work += len(w.payments[0])
+		w.payments[0] = w.payments[0][:0]
+	}
+	done := 0
+	for begun := w.work; done < len(w.turns) && w.work-begun < halfDebits; {
+		end := min(len(w.turns), done+overlap)
+		p.prepare(side, w.turns[done:end])
+		for ; done < end; done++ {
+			t := w.turns[done]
+			finished := p.take(side, w, &t)
+			if !finished {
+				w.turns = append(w.turns, t)
+			}
+		}
+	}
+	w.turns = append(w.turns[:0], w.turns[done:]...)
+}
+
+// prepare brings what some turns are likely to need into the cache. It follows all their
+// chains in step, so that the processor can wait for many cache misses at once.
+func (p *peeler) prepare(side int, turns []turn) {
+	if len(turns) < 2 {
+		return
+	}
+	var terms [overlap]Obligation
+	var next, buyers [overlap]uint32
+	var lacks [overlap]int64
+	count := 0
+	for _, t := range turns {
+		if own := &p.standings[t.number]; own.next != 0 {
+			next[count] = own.next
+			lacks[count] = own.level.Plus(-t.target).Capped()
+			if p.draining || t.more > 0 {
+				lacks[count] = -math.MaxInt64
+			}
+			count++
+		}
+	}
+	for depth := 0; depth < turnDebits && count > 0; depth++ {
+		for i := range count {
+			packed := p.at(next[i] - 1)
+			p.unpack(packed, &terms[i])
+			atomic.LoadUint64(&p.out[(next[i]-1)/64])
+			next[i] = packed.older[side]
+		}
+		if side == delivery {
+			for i := range count {
+				buyers[i] = p.assets[terms[i].Security].number(terms[i].Buyer)
+			}
+			p.warm(buyers[:count])
+		}
+		going := 0
+		for i := range count {
+			if lack := min(lacks[i], 0) + amountOf(&terms[i], side); lack < 0 && next[i] != 0 {
+				next[going] = next[i]
+				lacks[going] = lack
+				going++
+			}
+		}
+		count = going
+	}
+}
+
+// take is one turn. It reports whether the account has finished.
+func (p *peeler) take(side int, w *peelWorker, t *turn) (finished bool) {
+	own := &p.standings[t.number]
+	w.work++
+	var o Obligation
+	if !t.begun {
+		asset := &p.assets[t.name.Asset()]
+		sums := &asset.accounts[t.number-asset.first]
+		t.ceiling = sums.net.Add(sums.outflow).Plus(p.Funds.Of(t.name)).Capped()
+		t.begun = true
+	}
+	for range turnDebits {
+		if own.next == 0 {
+			return true
+		}
+		enough := !p.draining && p.has(t.number, t.target)
+		if enough && t.more == 0 {
+			return true
+		}
+		position := own.next - 1
+		packed := p.at(position)
+		own.next = packed.older[side]
+		w.work++
+		if !p.out.addShared(position) {
+			continue
+		}
+		if enough {
+			t.more--
+		}
+		p.unpack(packed, &o)
+		if amountOf(&o, side) > t.ceiling {
+			p.aside.addShared(position)
+		}
+		w.credit(o.Seller, -o.Cash)
+		if side == payment {
+			own.level = own.level.Plus(o.Cash)
+			w.payments[laneOf(o.Security)] = append(w.payments[laneOf(o.Security)], position)
+			continue
+		}
+		w.credit(o.Buyer, o.Cash)
+		p.undeliver(w, t.number, &o)
+	}
+	return false
+}
+
+// undeliver gives an obligation's securities back to the seller's account, which has this number.
+func (p *peeler) undeliver(w *peelWorker, seller uint32, o *Obligation) {
+	p.credit(seller, o.Quantity)
+	number := p.assets[o.Security].number(o.Buyer)
+	level := &p.standings[number].level
+	wasShort := level.Negative()
+	*level = level.Plus(-o.Quantity)
+	if wasShort || !level.Negative() {
+		return
+	}
+	a := shortAccount{name: protocol.AccountOf(o.Buyer, o.Security), number: number}
+	if p.draining {
+		w.becameShort = append(w.becameShort, a)
+	} else {
+		w.turns = append(w.turns, turn{shortAccount: a})
+	}
+}
+
+func (w *peelWorker) credit(member protocol.Member, amount int64) {
+	if w.cash[member] == (Sum{}) {
+		w.touched = append(w.touched, uint32(member))
+	}
+	w.cash[member] = w.cash[member].Plus(amount)
+}

@@ -1,0 +1,56 @@
+package netting
+
+import (
+	"slices"
+	"sort"
+
+	"korvane.example/korvane/internal/core/netting/search"
+	"korvane.example/korvane/protocol"
+)
+
+// A smallBook goes whole to the search.
+type smallBook struct {
+	*search.Book
+	struck []uint32
+	marks  []search.Mark
+}
+
+// openSmall opens the lists without the obligations at some sorted positions.
+func openSmall(lists [][]Obligation, carried int, struck []uint32) *smallBook {
+	b := &smallBook{struck: struck}
+	var kept [][]Obligation
+	position := 0
+	for _, list := range lists {
+		for len(struck) > 0 && int(struck[0]) < position+len(list) {
+			before := int(struck[0]) - position
+			kept = append(kept, list[:before])
+			list = list[before+1:]
+			position += before + 1
+			struck = struck[1:]
+		}
+		kept = append(kept, list)
+		position += len(list)
+	}
+	struckCarried := sort.Search(len(b.struck), func(i int) bool { return int(b.struck[i]) >= carried })
+	b.marks = slices.Repeat([]search.Mark{search.Carried}, carried-struckCarried)
+	b.Book = search.Open(kept...)
+	return b
+}
+
+func (b *smallBook) fit(request Request) Fit {
+	fit := b.Book.Fit(search.Request{
+		Rule:   request.Rule,
+		Effort: request.Effort,
+		Marks:  b.marks,
+		Funds:  func(a protocol.Account) Sum { return search.SumOf(request.Funds.Of(a)) },
+	})
+	// The search does not count the struck obligations, which have positions too.
+	skipped := 0
+	for i := range fit.Excluded {
+		for skipped < len(b.struck) && int(b.struck[skipped]) <= fit.Excluded[i].Index+skipped {
+			skipped++
+		}
+		fit.Excluded[i].Index += skipped
+	}
+	return fit
+}

@@ -1,0 +1,247 @@
+package netting
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+	"sort"
+
+	"korvane.example/korvane/internal/base/parallel"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// lanes is how many groups the securities are divided into. Lanes meet only in cash, so their
+	// deliveries can be worked on side by side. The number is fixed, so the cores make no difference.
+	lanes = 64
+	// postingRows is how many obligations are gathered before their deliveries are posted, lane by lane.
+	postingRows = 1 << 15
+	// overlap is how many obligations one core works on together.
+	overlap = 64
+)
+
+func laneOf(security protocol.Asset) int { return int(security % lanes) }
+
+// A Tally takes a cycle's obligations, oldest first, and keeps each account's sums.
+// An obligation's position is how many came before it.
+type Tally struct {
+	limits  Limits
+	length  int
+	carried int
+	opened  bool
+
+	// While the book is small, these have the lists that Add was given, and the first position in each.
+	lists  [][]Obligation
+	starts []int
+
+	// These are used once it is large.
+	rows
+	accounts
+	value    Sum
+	signed   []int64 // by member: the obligations to which it is a party
+	struck   bitmap
+	unposted [lanes][]uint32 // the positions whose deliveries are not yet in the sums
+	waiting  int             // how many those are
+}
+
+// NewTally returns a tally that begins with the obligations that earlier cycles left out, oldest first.
+func NewTally(limits Limits, carried []Obligation) *Tally {
+	t := &Tally{limits: limits, carried: len(carried)}
+	t.Add(carried)
+	return t
+}
+
+// Len returns how many obligations there are.
+func (t *Tally) Len() int { return t.length }
+
+func (t *Tally) small() bool { return t.length <= t.limits.Small }
+
+// Add takes obligations that are newer than all before. It may keep the list, so the caller must not change it.
+// Intake has checked every obligation, so Add or Open panics on one that is invalid.
+func (t *Tally) Add(obligations []Obligation) {
+	if t.opened || t.length+len(obligations) > maxRows {
+		panic("netting: the cycle can take no more obligations")
+	}
+	if len(obligations) == 0 {
+		return
+	}
+	t.lists = append(t.lists, obligations)
+	t.starts = append(t.starts, t.length)
+	t.length += len(obligations)
+	if t.small() {
+		return
+	}
+	for _, list := range t.lists {
+		for i := range list {
+			t.enter(&list[i])
+		}
+	}
+	t.lists = nil
+	t.starts = nil
+}
+
+// enter stores an obligation of a large book, and posts its payment.
+func (t *Tally) enter(o *Obligation) {
+	if o.Quantity < 1 || o.Cash < 1 || o.Buyer == o.Seller || o.Security == protocol.Cash {
+		panic(fmt.Sprintf("netting: an obligation is invalid: %+v", *o))
+	}
+	if missing := int(o.Security) + 1 - len(t.assets); missing > 0 {
+		t.assets = append(t.assets, make([]asset, missing)...)
+	}
+	cash := &t.assets[protocol.Cash]
+	for len(cash.accounts) <= int(max(o.Buyer, o.Seller)) {
+		cash.accounts = append(cash.accounts, account{member: protocol.Member(len(cash.accounts))})
+		t.signed = append(t.signed, 0)
+	}
+	t.signed[o.Buyer]++
+	t.signed[o.Seller]++
+	packed, buyer := t.pack(o), &cash.accounts[o.Buyer]
+	packed.older[payment] = buyer.newest
+	position := t.push(packed)
+	buyer.newest = position + 1
+	t.pay(o, o.Cash)
+	t.postLater(position, o.Security)
+	if t.waiting == postingRows {
+		t.postDeliveries(t.deliverNew)
+	}
+}
+
+// pay adds an obligation's cash to the sums, or takes it away if the amount is negative.
+func (t *Tally) pay(o *Obligation, amount int64) {
+	cash := t.assets[protocol.Cash].accounts
+	move(&cash[o.Buyer], &cash[o.Seller], amount)
+	t.value = t.value.Plus(amount)
+}
+
+func move(from, to *account, amount int64) {
+	from.net = from.net.Plus(-amount)
+	from.outflow = from.outflow.Plus(amount)
+	to.net = to.net.Plus(amount)
+}
+
+func (t *Tally) postLater(position uint32, security protocol.Asset) {
+	t.unposted[laneOf(security)] = append(t.unposted[laneOf(security)], position)
+	t.waiting++
+}
+
+// postDeliveries has each lane post the deliveries that wait, oldest first and a few at a time.
+func (t *Tally) postDeliveries(post func(positions []uint32)) {
+	parallel.Each(lanes, func(lane int) {
+		for positions := range slices.Chunk(t.unposted[lane], overlap) {
+			post(positions)
+		}
+		t.unposted[lane] = t.unposted[lane][:0]
+	})
+	t.waiting = 0
+}
+
+// deliverNew makes several short passes, so that the processor can wait for many cache misses at once.
+func (t *Tally) deliverNew(positions []uint32) {
+	var terms [overlap]Obligation
+	var from, to [overlap]uint32
+	for i, position := range positions {
+		t.unpack(t.at(position), &terms[i])
+	}
+	for i := range positions {
+		o := &terms[i]
+		if security := &t.assets[o.Security]; security.slots != nil {
+			from[i] = security.guess(o.Seller)
+			to[i] = security.guess(o.Buyer)
+		}
+	}
+	for i := range positions {
+		o := &terms[i]
+		security := &t.assets[o.Security]
+		from[i] = security.confirm(from[i], o.Seller)
+		to[i] = security.confirm(to[i], o.Buyer)
+	}
+	for i, position := range positions {
+		o := &terms[i]
+		security := &t.assets[o.Security]
+		seller := &security.accounts[from[i]]
+		move(seller, &security.accounts[to[i]], o.Quantity)
+		t.at(position).older[delivery] = seller.newest
+		seller.newest = position + 1
+		if cheapest := &security.cheapest; cheapest.quantity == 0 || productLess(o.Cash, cheapest.quantity, cheapest.cash, o.Quantity) {
+			*cheapest = wideAmounts{quantity: o.Quantity, cash: o.Cash}
+		}
+	}
+}
+
+// productLess reports whether a*b < c*d. No argument is negative.
+func productLess(a, b, c, d int64) bool {
+	high, low := bits.Mul64(uint64(a), uint64(b))
+	otherHigh, otherLow := bits.Mul64(uint64(c), uint64(d))
+	return high < otherHigh || high == otherHigh && low < otherLow
+}
+
+// Terms returns the obligation at a position. Several cores may call it at once.
+func (t *Tally) Terms(position int) (o Obligation) {
+	if !t.small() {
+		t.unpack(t.at(uint32(position)), &o)
+		return o
+	}
+	list := sort.SearchInts(t.starts, position+1) - 1
+	return t.lists[list][position-t.starts[list]]
+}
+
+// Open returns the book of all the obligations but those at some sorted positions, which are struck: they
+// are not to be tried at all. No obligation can be added afterwards. Open may be called again with
+// other positions, and the earlier book must then no longer be used.
+func (t *Tally) Open(struck []uint32) Book {
+	first := !t.opened
+	t.opened = true
+	if t.small() {
+		return Book{small: openSmall(t.lists, t.carried, struck)}
+	}
+	if first {
+		t.postDeliveries(t.deliverNew)
+		t.number()
+		t.struck = newBitmap(t.length)
+	}
+	t.strike(struck)
+	return Book{large: largeBook{Tally: t, size: t.length - len(struck)}}
+}
+
+// strike takes obligations out of the sums, and puts back any others that were struck before. All stay in their chains.
+func (t *Tally) strike(positions []uint32) {
+	before := t.struck
+	t.struck = newBitmap(t.length)
+	for _, position := range positions {
+		t.struck.add(position)
+	}
+	change := func(position uint32, amount int64) int64 {
+		if t.struck.has(position) {
+			return -amount
+		}
+		return amount
+	}
+	deliver := func(positions []uint32) {
+		for _, position := range positions {
+			o := t.Terms(int(position))
+			security := &t.assets[o.Security]
+			from, to := security.number(o.Seller)-security.first, security.number(o.Buyer)-security.first
+			move(&security.accounts[from], &security.accounts[to], change(position, o.Quantity))
+		}
+	}
+	var changed []uint32
+	for stripe := range before.stripes() {
+		changed = t.struck.inStripe(changed[:0], stripe, before)
+		changed = before.inStripe(changed, stripe, t.struck)
+		for _, position := range changed {
+			o := t.Terms(int(position))
+			t.pay(&o, change(position, o.Cash))
+			t.postLater(position, o.Security)
+		}
+		if t.waiting >= postingRows {
+			t.postDeliveries(deliver)
+		}
+	}
+	t.postDeliveries(deliver)
+}
+
+// A largeBook is a tally that has been opened.
+type largeBook struct {
+	*Tally
+	size int // how many obligations are not struck
+}

@@ -1,0 +1,145 @@
+package authority
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/core/intake"
+)
+
+// A gatherer keeps the tally of the oldest cycle without a commit up to date with the shards.
+// Later cycles wait in the shards' records until their turn comes, so they cost no memory.
+type gatherer struct {
+	collectors []*collector
+	current    atomic.Pointer[gathering]
+}
+
+// A gathering is one cycle's tally, while the collectors add to it.
+type gathering struct {
+	cycle    uint64
+	complete chan struct{}
+	// replaced is closed when the council has gone on to another cycle.
+	replaced chan struct{}
+	// awaited is since when the council has waited for the tally.
+	awaited atomic.Pointer[time.Time]
+
+	mu    sync.Mutex
+	tally *council.Tally
+	// added is closed and replaced each time that the tally takes a chunk.
+	added chan struct{}
+}
+
+func newGatherer(f *scheduler) *gatherer {
+	g := &gatherer{}
+	for shard := range f.node.Net().Shards {
+		c := &collector{scheduler: f, shard: shard, wake: make(chan struct{}, 1)}
+		g.collectors = append(g.collectors, c)
+		f.node.Go(func(ctx context.Context) error { return g.run(ctx, c) })
+	}
+	return g
+}
+
+// run has one collector serve each cycle in turn.
+func (g *gatherer) run(ctx context.Context, c *collector) error {
+	var finished uint64
+	for ctx.Err() == nil {
+		current := g.current.Load()
+		if current == nil || current.cycle == finished {
+			c.pause(ctx, time.Minute)
+			continue
+		}
+		finished = current.cycle
+		if err := c.collect(ctx, current); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// follow begins the tally of the cycle that the council settles next, unless that has been begun.
+// Only the council's follower calls it.
+func (g *gatherer) follow(c *council.Council) *gathering {
+	previous := g.current.Load()
+	if previous != nil && previous.cycle == c.Settled()+1 {
+		return previous
+	}
+	next := &gathering{
+		cycle: c.Settled() + 1, tally: c.NewTally(),
+		complete: make(chan struct{}), replaced: make(chan struct{}), added: make(chan struct{}),
+	}
+	g.current.Store(next)
+	if previous != nil {
+		close(previous.replaced)
+	}
+	g.wake()
+	return next
+}
+
+func (g *gatherer) wake() {
+	for _, c := range g.collectors {
+		select {
+		case c.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// await returns the complete tally of the cycle that the council settles next, and has seen cut.
+func (g *gatherer) await(ctx context.Context, c *council.Council) (*council.Tally, error) {
+	current := g.follow(c)
+	current.awaited.Store(new(time.Now()))
+	g.wake()
+	select {
+	case <-current.complete:
+		return current.tally, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// awaitedSince returns since when the council has waited for the tally, or zero.
+func (g *gathering) awaitedSince() time.Time {
+	if since := g.awaited.Load(); since != nil {
+		return *since
+	}
+	return time.Time{}
+}
+
+// awaitRoom waits until few enough of a shard's obligations are queued. It reports whether the tally is still wanted.
+// The tally takes obligations until some shard's queue is empty, so there is always a collector that need not wait.
+func (g *gathering) awaitRoom(ctx context.Context, shard int) (wanted bool) {
+	for {
+		g.mu.Lock()
+		queued, added := g.tally.Queued(shard), g.added
+		g.mu.Unlock()
+		if queued < maxQueued {
+			select {
+			case <-g.replaced:
+				return false
+			default:
+				return true
+			}
+		}
+		select {
+		case <-added:
+		case <-g.replaced:
+			return false
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+func (g *gathering) add(shard int, p intake.Chunk) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.tally.Add(shard, p)
+	close(g.added)
+	g.added = make(chan struct{})
+	if g.tally.Complete() {
+		close(g.complete)
+	}
+}
