@@ -1,0 +1,38 @@
+# Two stalls that were none
+
+The whole suite ran at e02edf0 on a host with a load average of about 200. Two fault tests failed with "gave up at N of N, without progress".
+Their nodes' logs show that nothing had stopped. The replay's watchdog counted only the workload's answers, and the workload had ended long before.
+So its timeout, which is meant for a stall, had become a limit on the whole length of the test's story.
+
+## What the logs show
+
+**`TestFailedWritesStopANode`** has a workload of 15 s, and was ended 4 minutes after it. Every node had stopped when it should, with the right reason, and had
+come back. The story was in its last step. Authority 2 logged cycles as final to the last second. But the host finished a cycle about every 0.56 s, where one is cut
+every 0.5 s, so the backlog grew to 43 s. Each step of the story waits for that backlog to settle.
+
+**`TestJunkIsNotKeptAndItsProposerIsReported/authority`** has a workload of 6 s, and was ended 91 s after it. Cycles were final to the last second, 0.4 to 2.8 s after their
+cut-offs in those that we sampled. The Byzantine node needs about 100 turns to propose its 200 MB, and had had about 70. On four cores of a less busy host it needs 44 s.
+
+## Had the system become slower?
+
+We ran the first test before and after the work on bounded costs. These are single runs, and the processor time includes the build.
+
+| cores | d4ae1c5 | 7d3b8ea |
+| --- | --- | --- |
+| four | 44 s, with 128 s of processor time for 65 cycles | 57 s, with 182 s of processor time for 91 cycles |
+| two | 130 s; cycles 61, 91 and 121 were final after 0.6, 0.9 and 0.8 s | 149 s; the same cycles after 0.8, 0.7 and 0.8 s |
+| one, ended by hand | cycle 6 was final after 127 s | cycle 23 was final after 127 s |
+
+The processor time for a cycle is the same, and both commits fall behind in the same way when they are short of cores. The newer one took 15 and 29% longer over the story.
+We did not find out whether that is noise.
+
+## What changed
+
+- A story may call `Stage.Milestone`, which restarts the watchdog. It does so only once the workload is answered, so a story cannot hide a workload that is stuck.
+- The first test calls it after each of its first three faults. Each of its waits still gives up after 2 minutes.
+- The second calls it after each tenth of the junk, and only when a cycle that was cut after the last milestone has committed. Before, it waited for no cycle later than the workload's.
+- The message now says when only the story is unfinished.
+
+No timeout, workload or seed changed, and a hang is found as soon after it begins as before. The two tests no longer limit their total length to one timeout.
+On one core the second test still fails, because the first tenth of the junk takes over 91 s there. The long suites ask for four.
+Other stories have the same hidden limit on their length. None of them reached it in that run, and we left them alone.
