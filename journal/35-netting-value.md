@@ -103,6 +103,7 @@ An obligation's first wait in each round of putting back is now free. Otherwise 
 ## What is left
 
 - With no cash anywhere, a choice must balance to the cent. Neither search finds one of any size, and the reported bound is far above what is possible.
+- The cheap test cannot tell a loose bound from value to win. Where every account is a little short, the deep search takes its seconds for as little as 0.2 points.
 - The deep search uses one core. Seven authorities that share four cores wait for each other.
 - It stops at 262,144 obligations, so a larger cycle still has the cliffs unless its contested part is smaller.
 - A book with 1% of its cash, laid over our generator's trades, was 4.6 points below the bound from the search's own prices.
