@@ -9,12 +9,22 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// searchSteps is when the search of a large book stops improving its choice.
-const searchSteps = 1 << 29
+const (
+	// searchSteps is when the search of a large book stops improving its choice.
+	searchSteps = 1 << 29
+	// A member is busy if it is party to more opened obligations than Limits.Contested over busyDivisor.
+	busyDivisor = 32
+	// Busy members are looked for only if at most mostOverflow times Limits.Contested were opened.
+	mostOverflow = 16
+	// countingParts is how many parts of the book are counted side by side, each with its own table of members.
+	countingParts = 16
+)
 
 // contest has the search choose among the obligations that the peel has opened, apart from the hopeless.
-// It reports whether it did: there may be too many.
-func (f *fitting) contest() (searched bool) {
+// It reports whether the search had them all. If there are too many, those between two busy members stay out,
+// so that a few members cannot turn the search off for the others. If there are still too many, there is no search.
+func (f *fitting) contest() (complete bool) {
+	complete = true
 	aside := f.aside
 	contested := f.out
 	ranks := contested.ranks(aside)
@@ -29,7 +39,17 @@ func (f *fitting) contest() (searched bool) {
 		ranks = contested.ranks(aside)
 		count = f.size
 	} else if count > f.limits.Contested {
-		return false
+		if count/mostOverflow >= f.limits.Contested {
+			return false
+		}
+		complete = false
+		aside = f.asideOrBusy()
+		f.steps += 2 * int64(count)
+		ranks = contested.ranks(aside)
+		count = ranks[len(ranks)-1]
+		if count > f.limits.Contested {
+			return false
+		}
 	}
 
 	positions, obligations := make([]uint32, count), make([]Obligation, count)
@@ -54,7 +74,46 @@ func (f *fitting) contest() (searched bool) {
 	})
 	f.steps += fit.Steps + int64(count)
 	f.adopt(fit, positions)
-	return true
+	f.searched = true
+	return complete
+}
+
+// asideOrBusy returns the obligations that are aside, and the opened ones whose parties are both busy.
+func (f *fitting) asideOrBusy() bitmap {
+	eachOpened := func(visit func(part int, position uint32, o *Obligation)) {
+		parallel.Each(countingParts, func(part int) {
+			var positions []uint32
+			var o Obligation
+			for stripe := part; stripe < f.out.stripes(); stripe += countingParts {
+				positions = f.out.inStripe(positions[:0], stripe, f.aside)
+				for _, position := range positions {
+					f.unpack(f.at(position), &o)
+					visit(part, position, &o)
+				}
+			}
+		})
+	}
+	var counts [countingParts][]uint32
+	for part := range counts {
+		counts[part] = make([]uint32, f.members())
+	}
+	eachOpened(func(part int, _ uint32, o *Obligation) {
+		counts[part][o.Buyer]++
+		counts[part][o.Seller]++
+	})
+	opened := make([]int, f.members())
+	for _, part := range &counts {
+		for member, count := range part {
+			opened[member] += int(count)
+		}
+	}
+	aside := slices.Clone(f.aside)
+	eachOpened(func(_ int, position uint32, o *Obligation) {
+		if min(opened[o.Buyer], opened[o.Seller]) > f.limits.Contested/busyDivisor {
+			aside.add(position) // No two stripes share a word.
+		}
+	})
+	return aside
 }
 
 // openAll takes out every obligation.

@@ -22,7 +22,7 @@ type fitting struct {
 	// one of its accounts could not cover it even with every credit and no other debit.
 	aside bitmap
 	steps int64
-	// searched says that the search has chosen among the obligations that were opened.
+	// searched says that the search has chosen among the obligations that were opened, or some of them.
 	searched bool
 	// spent says, by member, whether one of its obligations has spent its share of the budget.
 	spent []bool
@@ -64,8 +64,8 @@ func (b largeBook) fit(request Request) Fit {
 func (f *fitting) byObligation(short []shortAccount) ([]Shortfall, Sum) {
 	newPeeler(f).peel(short)
 	room := newWaitingRoom(f)
-	f.searched = f.contest()
-	if !f.searched {
+	complete := f.contest()
+	if !complete {
 		room.sweep()
 	}
 	room.fill()
