@@ -119,18 +119,32 @@ type WithTerms interface {
 	GetIsin() string
 	GetQuantity() uint64
 	GetCash() uint64
+	GetShape() uint32
 }
 
 // ToTerms converts a message.
 func ToTerms(m WithTerms) protocol.Terms {
-	return protocol.Terms{ISIN: m.GetIsin(), Quantity: m.GetQuantity(), Cash: m.GetCash()}
+	return protocol.Terms{ISIN: m.GetIsin(), Quantity: m.GetQuantity(), Cash: m.GetCash(), Shape: small(m.GetShape())}
+}
+
+// FromPartOf converts an obligation's place in its trade to its message, which is nil if the trade is unshaped.
+func FromPartOf(p protocol.PartOf) *pb.PartOf {
+	if p.Part == 0 {
+		return nil
+	}
+	return &pb.PartOf{Part: uint32(p.Part), Parts: uint32(p.Parts), TradeQuantity: p.TradeQuantity, TradeCash: p.TradeCash}
+}
+
+// ToPartOf undoes FromPartOf.
+func ToPartOf(m *pb.PartOf) protocol.PartOf {
+	return protocol.PartOf{Part: small(m.GetPart()), Parts: small(m.GetParts()), TradeQuantity: m.GetTradeQuantity(), TradeCash: m.GetTradeCash()}
 }
 
 // FromObligation converts an obligation to a message that shares its signatures.
 func FromObligation(o *protocol.Obligation) *pb.Obligation {
 	return &pb.Obligation{
 		TradeDate: uint32(o.TradeDate), Buyer: o.Buyer, Seller: o.Seller, TradeId: o.TradeID,
-		Isin: o.ISIN, Quantity: o.Quantity, Cash: o.Cash, Cancel: o.Cancel,
+		Isin: o.ISIN, Quantity: o.Quantity, Cash: o.Cash, Shape: uint32(o.Shape), Cancel: o.Cancel,
 		BuyerSignature: o.BuyerSignature[:], SellerSignature: o.SellerSignature[:],
 	}
 }

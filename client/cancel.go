@@ -16,7 +16,10 @@ type Cancellation struct {
 	// Decided is false if it was refused or its date is forgotten, or beside an error.
 	Decided bool
 	// Won says that the obligation will never settle: the answer's cycle rejects it, or has.
+	// Of a shaped trade it says so of every part.
 	Won bool
+	// Taken has the numbers, from 1, of the parts of a shaped trade that the cancellation took. The others had ended before.
+	Taken []uint8
 	// Status is the obligation's when that was decided. If the cancellation lost, it says to what.
 	Status Status
 }
@@ -63,6 +66,8 @@ func (h *Handle) Cancel(ctx context.Context, cancellations ...protocol.Obligatio
 // decide applies the rule: a cancellation wins if its obligation is still due in the cancellation's cycle.
 func (c *Cancellation) decide(s Status) {
 	switch {
+	case s.State == Shaped:
+		c.decideParts(s)
 	case s.State == Forgotten:
 		c.Status = s
 	case s.Final():
@@ -74,4 +79,23 @@ func (c *Cancellation) decide(s Status) {
 		c.Won = true
 		c.Status = s
 	}
+}
+
+// decideParts decides a shaped trade's cancellation once the rule has decided it for every part.
+func (c *Cancellation) decideParts(s Status) {
+	var taken []uint8
+	for i, part := range s.Parts {
+		own := Cancellation{Answer: c.Answer}
+		own.decide(part.Status)
+		if !own.Decided {
+			return
+		}
+		if own.Won {
+			taken = append(taken, uint8(i+1))
+		}
+	}
+	c.Decided = true
+	c.Won = len(taken) == len(s.Parts)
+	c.Taken = taken
+	c.Status = s
 }

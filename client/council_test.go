@@ -37,11 +37,12 @@ func TestStatus(t *testing.T) {
 		"denies":       byzantine(denying),
 		"wrong cycle":  byzantine(func(m *pb.GetStatusResponse) { m.Statuses[0].Cycle++ }),
 		"wild state":   byzantine(func(m *pb.GetStatusResponse) { m.Statuses[0].State = -5 }),
+		"adds a part":  byzantine(func(m *pb.GetStatusResponse) { m.Statuses[0].Parts = []*pb.PartStatus{{Quantity: 1}} }),
 		"too few rows": byzantine(func(m *pb.GetStatusResponse) { m.Statuses = nil }),
 	}, func(t *testing.T, w *world) {
 		got, err := w.alice.Status(w.ctx, identity("a"), identity("\xff"), identity("unknown"))
 		want := []Status{{State: Settled, FirstCycle: 3, Cycle: 4}, {Reason: protocol.BadID}, {State: Unknown}}
-		if w.must(err); !slices.Equal(got, want) {
+		if w.must(err); !slices.EqualFunc(got, want, Status.Equal) {
 			t.Fatalf("%+v", got)
 		}
 	})

@@ -58,10 +58,17 @@ func (c *Cursor) UnmarshalText(text []byte) error {
 // An Outcome is one of the member's obligations, and what a cycle did with it.
 type Outcome struct {
 	protocol.Identity
+	// Terms are the obligation's own. If PartOf is set, it is only a part of the trade with this identity.
 	protocol.Terms
+	PartOf protocol.PartOf
 	Status
 	// Next is where a feed goes on after this outcome.
 	Next Cursor
+}
+
+// Equal reports whether two outcomes say the same.
+func (o Outcome) Equal(other Outcome) bool {
+	return o.Identity == other.Identity && o.Terms == other.Terms && o.PartOf == other.PartOf && o.Status.Equal(other.Status) && o.Next == other.Next
 }
 
 // A Page is some outcomes of one cycle. A cycle's last page has none, and its Next is the following cycle.
@@ -232,7 +239,7 @@ func (h *Handle) agreeOnPage(ctx context.Context, shard uint32, call func(contex
 	p := poll[shardPage]{
 		client: h.client, group: protocol.Council, shard: new(int(shard)), pace: &h.client.pagePace, rows: 1, need: believed(protocol.Council),
 		same: func(a, b shardPage) bool {
-			return a.early == b.early && a.next == b.next && slices.Equal(a.outcomes, b.outcomes)
+			return a.early == b.early && a.next == b.next && slices.EqualFunc(a.outcomes, b.outcomes, Outcome.Equal)
 		},
 		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[shardPage], error) {
 			authToken, err := h.authToken(n)
@@ -252,7 +259,7 @@ func (h *Handle) agreeOnPage(ctx context.Context, shard uint32, call func(contex
 			for i, outcome := range m.GetOutcomes() {
 				o, status := outcome.GetObligation(), toStatus(outcome.GetStatus())
 				page.outcomes[i] = Outcome{
-					Identity: api.ToIdentity(o), Terms: api.ToTerms(o), Status: status, Next: Cursor{
+					Identity: api.ToIdentity(o), Terms: api.ToTerms(o), PartOf: api.ToPartOf(outcome.GetPartOf()), Status: status, Next: Cursor{
 						Cycle:      status.Cycle,
 						Shard:      shard,
 						FirstCycle: status.FirstCycle,

@@ -159,7 +159,7 @@ func TestAStatementIsConfirmedByASecondReplica(t *testing.T) {
 }
 
 func TestWhenACancellationIsDecided(t *testing.T) {
-	for status, want := range map[Status]string{
+	for status, want := range map[*Status]string{
 		{State: Unknown}:                                        "open",
 		{State: Pending, FirstCycle: 4}:                         "open",
 		{State: Pending, FirstCycle: 5}:                         "won",
@@ -170,7 +170,7 @@ func TestWhenACancellationIsDecided(t *testing.T) {
 		{State: Rejected, Cycle: 5, Reason: protocol.Cancelled}: "won",
 	} {
 		c := Cancellation{Answer: Answer{Answer: protocol.Answer{Cycle: 5}}}
-		if c.decide(status); c.Decided != (want != "open") || c.Won != (want == "won") {
+		if c.decide(*status); c.Decided != (want != "open") || c.Won != (want == "won") {
 			t.Errorf("%+v should leave it %s", status, want)
 		}
 	}

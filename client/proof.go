@@ -32,13 +32,19 @@ type proofAnswer struct {
 // Unless the proof is [protocol.OutcomeProof.Permanent], it lasts only until three of its
 // signers have been replaced. [Handle.Renew] makes it permanent, at any time after the next handover.
 func (h *Handle) Prove(ctx context.Context, id protocol.Identity) (*protocol.OutcomeProof, error) {
+	return h.ProvePart(ctx, id, 0)
+}
+
+// ProvePart is Prove for one part of a shaped trade, counted from 1. Each part has a proof of its
+// own as soon as it has ended, and the whole trade has none. The part 0 stands for an unshaped trade.
+func (h *Handle) ProvePart(ctx context.Context, id protocol.Identity, part uint8) (*protocol.OutcomeProof, error) {
 	if reason := h.client.Network().CheckIdentity(&id); reason == protocol.BadID || !carriable(id.Buyer, id.Seller) {
 		return nil, &RefusedError{Reason: reason}
 	}
 	p := poll[proofAnswer]{
 		client: h.client, group: protocol.Council, pace: &h.client.readPace, rows: 1, need: 1, same: equal[proofAnswer],
 		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[proofAnswer], error) {
-			b, err := h.proofAt(ctx, n, id)
+			b, err := h.proofAt(ctx, n, id, part)
 			return []ballot[proofAnswer]{b}, err
 		},
 	}
@@ -55,12 +61,12 @@ func (h *Handle) Prove(ctx context.Context, id protocol.Identity) (*protocol.Out
 	return got[0].proof, nil
 }
 
-func (h *Handle) proofAt(ctx context.Context, n *node, id protocol.Identity) (ballot[proofAnswer], error) {
+func (h *Handle) proofAt(ctx context.Context, n *node, id protocol.Identity, part uint8) (ballot[proofAnswer], error) {
 	authToken, err := h.authToken(n)
 	if err != nil {
 		return ballot[proofAnswer]{}, err
 	}
-	m, err := n.proofs.GetOutcomeProof(ctx, &pb.GetOutcomeProofRequest{Pass: authToken, Identity: api.FromIdentity(id)})
+	m, err := n.proofs.GetOutcomeProof(ctx, &pb.GetOutcomeProofRequest{Pass: authToken, Identity: api.FromIdentity(id), Part: uint32(part)})
 	if err != nil {
 		return ballot[proofAnswer]{}, err
 	}
@@ -69,7 +75,7 @@ func (h *Handle) proofAt(ctx context.Context, n *node, id protocol.Identity) (ba
 		return ballot[proofAnswer]{value: none, need: protocol.Council.Quorum()}, nil
 	}
 	proof, err := protocol.ParseOutcomeProof(m.Proof)
-	if err != nil || len(proof.Handovers) > 0 || proof.Row.Obligation.Identity != id {
+	if err != nil || len(proof.Handovers) > 0 || proof.Row.Obligation.Identity != id || proof.Row.Part != part {
 		return ballot[proofAnswer]{}, falsify("the proof is malformed, or of another obligation")
 	}
 	if slices.ContainsFunc(proof.Commits, h.client.outdated) {

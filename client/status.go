@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"korvane.example/korvane/api"
@@ -19,6 +20,8 @@ const (
 	Carried  State = "carried" // left out so far, and to be tried again
 	Settled  State = "settled"
 	Rejected State = "rejected"
+	// Shaped is the state of a shaped trade for good. Only its parts are pending, carried, settled or rejected.
+	Shaped State = "shaped"
 	// Forgotten says that the trade date is no longer remembered. If it was ever saved, it has long had its outcome.
 	Forgotten State = "forgotten"
 )
@@ -42,10 +45,31 @@ type Status struct {
 	Shortfall Shortfall `json:"shortfall,omitzero"`
 	// Reason says why it was rejected, or why the question was refused.
 	Reason protocol.Reason `json:"reason,omitzero"`
+	// Parts has the parts of a shaped trade, in order. Proofs and feeds number them from 1.
+	Parts []PartStatus `json:"parts,omitzero"`
 }
 
-// Final reports whether the obligation is settled or rejected.
-func (s Status) Final() bool { return s.State == Settled || s.State == Rejected }
+// A PartStatus says what became of one of the obligations into which a shaped trade is divided.
+type PartStatus struct {
+	Quantity uint64 `json:"quantity,string"`
+	Cash     uint64 `json:"cash,string"`
+	Status
+}
+
+// Final reports whether the obligation is settled or rejected, or else whether every part of a shaped trade is one or the other.
+func (s Status) Final() bool {
+	if s.State == Shaped {
+		return !slices.ContainsFunc(s.Parts, func(p PartStatus) bool { return !p.Final() })
+	}
+	return s.State == Settled || s.State == Rejected
+}
+
+// Equal reports whether two statuses say the same.
+func (s Status) Equal(other Status) bool {
+	samePart := func(a, b PartStatus) bool { return a.Quantity == b.Quantity && a.Cash == b.Cash && a.Equal(b.Status) }
+	return s.State == other.State && s.FirstCycle == other.FirstCycle && s.Cycle == other.Cycle &&
+		s.Shortfall == other.Shortfall && s.Reason == other.Reason && slices.EqualFunc(s.Parts, other.Parts, samePart)
+}
 
 // A Shortfall says which party could not pay or deliver. The two parties are told different things.
 type Shortfall struct {
@@ -91,7 +115,7 @@ func (h *Handle) Status(ctx context.Context, identities ...protocol.Identity) ([
 	return statuses, h.client.byShard(ctx, sendable, identity, func(ctx context.Context, shard int, part []int) error {
 		p := poll[Status]{
 			client: h.client, group: protocol.Council, shard: &shard, pace: &h.client.readPace, rows: len(part),
-			need: believed(protocol.Council), same: equal[Status],
+			need: believed(protocol.Council), same: Status.Equal,
 			ask: func(ctx context.Context, n *node, rows []int) ([]ballot[Status], error) {
 				return h.statusAt(ctx, n, pick(messages, pick(part, rows)))
 			},
@@ -115,7 +139,13 @@ func (h *Handle) statusAt(ctx context.Context, n *node, identities []*pb.Identit
 	}
 	ballots := make([]ballot[Status], len(response.Statuses))
 	for i, m := range response.Statuses {
+		if len(m.GetParts()) > protocol.MaxParts {
+			return nil, falsify("a trade has too many parts")
+		}
 		s := toStatus(m)
+		for _, part := range m.GetParts() {
+			s.Parts = append(s.Parts, PartStatus{Quantity: part.GetQuantity(), Cash: part.GetCash(), Status: toStatus(part.GetStatus())})
+		}
 		if !passing(s.Reason) {
 			ballots[i] = ballot[Status]{value: s, need: needFor(s.State), dated: s.Reason.Dated()}
 		}
@@ -123,6 +153,7 @@ func (h *Handle) statusAt(ctx context.Context, n *node, identities []*pb.Identit
 	return ballots, nil
 }
 
+// toStatus converts the status of one obligation, and so leaves out any parts.
 func toStatus(m *pb.Status) Status {
 	short := m.GetShortfall()
 	return Status{
@@ -135,6 +166,7 @@ func toStatus(m *pb.Status) Status {
 var statesOfStatus = map[pb.Status_State]State{
 	pb.Status_STATE_UNKNOWN: Unknown, pb.Status_STATE_PENDING: Pending, pb.Status_STATE_CARRIED: Carried,
 	pb.Status_STATE_SETTLED: Settled, pb.Status_STATE_REJECTED: Rejected, pb.Status_STATE_FORGOTTEN: Forgotten,
+	pb.Status_STATE_SHAPED: Shaped,
 }
 
 // needFor says how many authorities must report a state. Five have signed for

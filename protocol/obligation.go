@@ -26,7 +26,7 @@ func (d Date) Valid() bool {
 		d == DateOf(time.Date(int(d/10000), time.Month(d/100%100), int(d%100), 0, 0, 0, 0, time.UTC))
 }
 
-// An Identity names an obligation. At most one obligation is saved under each.
+// An Identity names a trade. At most one is saved under each: one obligation, or the parts of one shaped trade.
 type Identity struct {
 	TradeDate Date
 	Buyer     string
@@ -64,10 +64,18 @@ type Obligation struct {
 const MinObligationSize = 7 + 2*len(edsig.Signature{})
 
 // appendSigned appends what the parties sign.
-func (o *Obligation) appendSigned(b []byte) []byte { return o.appendTerms(o.Identity.Append(b)) }
+func (o *Obligation) appendSigned(b []byte) []byte {
+	if o.Shape != 0 {
+		b = append(b, shapeMark, o.Shape)
+	}
+	return o.appendTerms(o.Identity.Append(b))
+}
 
-// cancelMark begins the encoding of a cancellation. It is no date.
-const cancelMark = 1
+// These marks may come before the trade date, in this order. Neither is a date, so a plain obligation pays nothing for them.
+const (
+	cancelMark = 1
+	shapeMark  = 2 // The shape follows it.
+)
 
 // Append appends the obligation's encoding: its identity, its terms, then both signatures.
 func (o *Obligation) Append(b []byte) []byte {
@@ -84,6 +92,12 @@ func ReadObligation(r *wire.Reader) Obligation {
 	if cancel {
 		date = r.Uint32()
 	}
+	var shape uint8
+	if date == shapeMark {
+		shape = r.Byte()
+		r.Require(shape != 0)
+		date = r.Uint32()
+	}
 	return Obligation{
 		Identity: Identity{
 			TradeDate: Date(date),
@@ -91,7 +105,7 @@ func ReadObligation(r *wire.Reader) Obligation {
 			Seller:    r.Text(),
 			TradeID:   r.Text(),
 		},
-		Terms:           readTerms(r),
+		Terms:           readTerms(r, shape),
 		Cancel:          cancel,
 		BuyerSignature:  r.Signature(),
 		SellerSignature: r.Signature(),
@@ -169,6 +183,8 @@ func (n *Network) checkTerms(o *Obligation) Reason {
 		return unlisted(o.ISIN)
 	case !validAmount(o.Quantity) || !validAmount(o.Cash):
 		return BadAmount
+	case !o.validShape():
+		return BadShape
 	}
 	return OK
 }

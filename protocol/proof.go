@@ -16,11 +16,31 @@ type BatchSummary struct {
 	First uint32
 	// Passed lists in order the rows that saved no obligation, such as retries.
 	Passed []uint32
+	// Shaped lists in order the rows that saved several obligations.
+	Shaped []ShapedRow
+}
+
+// A ShapedRow is a row of a batch that saved a shaped trade, whose parts have consecutive positions.
+type ShapedRow struct {
+	Row   uint32
+	Parts uint8
+}
+
+// Append appends the row's encoding.
+func (s ShapedRow) Append(b []byte) []byte { return append(wire.AppendUint(b, s.Row), s.Parts) }
+
+// ReadShapedRow undoes Append.
+func ReadShapedRow(r *wire.Reader) ShapedRow {
+	return ShapedRow{
+		Row:   r.Uint32(),
+		Parts: r.Byte(),
+	}
 }
 
 func (s *BatchSummary) append(b []byte) []byte {
 	b = wire.AppendUint(s.Answers.Append(b), s.First)
-	return wire.AppendList(b, s.Passed, func(row uint32, b []byte) []byte { return wire.AppendUint(b, row) })
+	b = wire.AppendList(b, s.Passed, func(row uint32, b []byte) []byte { return wire.AppendUint(b, row) })
+	return wire.AppendList(b, s.Shaped, ShapedRow.Append)
 }
 
 // Leaf returns the hash that stands for the batch.
@@ -30,26 +50,30 @@ func (s *BatchSummary) Leaf() Hash { return Leaf(s.append(nil)) }
 type RowProof struct {
 	// Obligation is the row that saved it. That is its cancellation, if the cancellation arrived first.
 	Obligation Obligation
-	InAnswers  Inclusion
-	Batch      BatchSummary
-	InBatches  Inclusion
-	Batches    TreeHead
+	// Part says which of a shaped trade's obligations is meant, from 1. It is 0 for an unshaped trade.
+	Part      uint8
+	InAnswers Inclusion
+	Batch     BatchSummary
+	InBatches Inclusion
+	Batches   TreeHead
 }
 
 // Append appends the proof's encoding.
 func (p *RowProof) Append(b []byte) []byte {
-	return p.Batches.Append(p.InBatches.append(p.Batch.append(p.InAnswers.append(p.Obligation.Append(b)))))
+	return p.Batches.Append(p.InBatches.append(p.Batch.append(p.InAnswers.append(append(p.Obligation.Append(b), p.Part)))))
 }
 
 // ReadRowProof undoes Append.
 func ReadRowProof(r *wire.Reader) RowProof {
 	return RowProof{
 		Obligation: ReadObligation(r),
+		Part:       r.Byte(),
 		InAnswers:  readInclusion(r),
 		Batch: BatchSummary{
 			Answers: ReadTreeHead(r),
 			First:   r.Uint32(),
 			Passed:  wire.List(r, 1, (*wire.Reader).Uint32),
+			Shaped:  wire.List(r, 2, ReadShapedRow),
 		},
 		InBatches: readInclusion(r),
 		Batches:   ReadTreeHead(r),
@@ -68,8 +92,19 @@ func (n *Network) Locate(p *RowProof, cycle uint64) (Position, error) {
 	if passed {
 		return Position{}, errors.New("the row is a retry, and not the one that saved the obligation")
 	}
-	return Position{Cycle: cycle, Shard: uint16(n.Shard(&p.Obligation.Identity)), Index: p.Batch.First + row - uint32(passedBefore)}, nil
+	if !p.Obligation.validShape() || !p.Obligation.HasPart(int(p.Part)) {
+		return Position{}, errors.New("the trade has no such part")
+	}
+	index := p.Batch.First + row - uint32(passedBefore) + uint32(p.partIndex())
+	for _, shaped := range p.Batch.Shaped {
+		if shaped.Row < row {
+			index += uint32(shaped.Parts) - 1
+		}
+	}
+	return Position{Cycle: cycle, Shard: uint16(n.Shard(&p.Obligation.Identity)), Index: index}, nil
 }
+
+func (p *RowProof) partIndex() int { return PartOf{Part: p.Part}.Index() }
 
 // CommitLeaf returns the hash that stands for a committed proposal in a handover's accumulator.
 func CommitLeaf(digest Hash) Hash { return Leaf(digest[:]) }
@@ -159,7 +194,9 @@ type OutcomeProof struct {
 // A ProvenOutcome is what an OutcomeProof shows.
 type ProvenOutcome struct {
 	Identity
+	// Terms are those of the one obligation that is proved. If PartOf is set, that is only a part of the trade.
 	Terms
+	PartOf
 	// Cycle is the one that settled or rejected the obligation, and Digest is that of its committed proposal.
 	Cycle  uint64
 	Digest Hash
@@ -242,9 +279,9 @@ func (n *Network) followPaths(p *OutcomeProof) (ProvenOutcome, error) {
 	if exception.Carried || !listed && last.Cycle != first.Cycle {
 		return ProvenOutcome{}, fmt.Errorf("the obligation did not end in cycle %d", last.Cycle)
 	}
-	o := &p.Row.Obligation
+	o, part := &p.Row.Obligation, p.Row.partIndex()
 	return ProvenOutcome{
-		Identity: o.Identity, Terms: o.Terms,
+		Identity: o.Identity, Terms: o.Parts()[part], PartOf: o.PartOf(part),
 		Cycle: last.Cycle, Digest: n.ProposalDigest(last), Reason: exception.Reason,
 	}, nil
 }

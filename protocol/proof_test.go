@@ -8,11 +8,19 @@ import (
 
 // sampleProof builds a proof of an obligation at index 513 of cycle 7, on whose page the last of the cycles lists these exceptions.
 func sampleProof(lastCycle uint64, exceptions ...Exception) *OutcomeProof {
-	o := obligationSamples()[0].value
+	return samplePartProof(0, 0, lastCycle, exceptions...)
+}
+
+// samplePartProof is sampleProof for a trade of any shape. If it is shaped, it follows another of two parts, and so begins at index 514.
+func samplePartProof(shape, part uint8, lastCycle uint64, exceptions ...Exception) *OutcomeProof {
+	o := signedObligation(home, func(o *Obligation) { o.Shape = shape })
 	answers := TreeOf([][]byte{{1}, {2}, AppendAnswer(nil, &o, Answer{Cycle: 7})})
 	row := RowProof{
-		Obligation: o, InAnswers: Inclusion{Index: 2, Path: answers.Path(2)},
+		Obligation: o, Part: part, InAnswers: Inclusion{Index: 2, Path: answers.Path(2)},
 		Batch: BatchSummary{Answers: answers.Head(), First: 512, Passed: []uint32{0}},
+	}
+	if shape != 0 {
+		row.Batch.Shaped = []ShapedRow{{Row: 1, Parts: 2}, {Row: 2, Parts: shape}}
 	}
 	batches := NewTree([]Hash{{3}, row.Batch.Leaf()})
 	row.InBatches, row.Batches = Inclusion{Index: 1, Path: batches.Path(1)}, batches.Head()
@@ -79,6 +87,11 @@ func outcomeSamples() []claim[*OutcomeProof] {
 		{"four signatures", edited(func(p *OutcomeProof) { certify(&p.Commits[0], Commit, 0, 1, 2, 3) }), refused},
 		{"an abort", edited(func(p *OutcomeProof) { certify(&p.Commits[0], Abort, 0, 1, 2, 3, 4) }), refused},
 		{"three signers retired", edited(func(p *OutcomeProof) { p.Handovers = handoverChain(3) }), refused},
+		{"the second of three parts, rejected", samplePartProof(3, 2, 7, Exception{Offset: 3, Reason: Shortfall}, Exception{Offset: 4, Carried: true}), nil},
+		{"a part that was only carried", samplePartProof(3, 3, 7, Exception{Offset: 4, Carried: true}), refused},
+		{"a shaped trade as a whole", samplePartProof(3, 0, 7), refused},
+		{"a part past the last", samplePartProof(3, 4, 7), refused},
+		{"a part of an unshaped trade", samplePartProof(0, 1, 7), refused},
 	}
 }
 

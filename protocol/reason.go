@@ -17,6 +17,7 @@ const (
 	UnknownSecurity  Reason = "UNKNOWN_SECURITY"
 	WrongLedger      Reason = "WRONG_LEDGER"
 	BadAmount        Reason = "BAD_AMOUNT"
+	BadShape         Reason = "BAD_SHAPE"
 	MissingSignature Reason = "MISSING_SIGNATURE"
 	BadSignature     Reason = "BAD_SIGNATURE"
 
@@ -51,6 +52,7 @@ const (
 
 	BadPass    Reason = "BAD_PASS"
 	NotAParty  Reason = "NOT_A_PARTY"
+	NoSuchPart Reason = "NO_SUCH_PART"
 	TooLarge   Reason = "TOO_LARGE"
 	RetryLater Reason = "RETRY_LATER"
 	NotReady   Reason = "NOT_READY"
@@ -67,6 +69,7 @@ var advice = map[Reason]string{
 	UnknownSecurity:  "That security is not listed on this network; check it against the genesis file.",
 	WrongLedger:      "Send cash to ReserveLedger and securities to TitleNet.",
 	BadAmount:        "Use whole amounts from 1 to 9223372036854775807.",
+	BadShape:         "Use a shape of 2 to 16 parts that leaves each at least one unit and one cent, or 0 for none.",
 	MissingSignature: "A signature is missing; have each party sign, then send it again.",
 	BadSignature:     "A signature does not match; have each party sign these very terms for this network.",
 
@@ -100,6 +103,7 @@ var advice = map[Reason]string{
 
 	BadPass:    "Sign a fresh auth token for this group with your member key, and check your clock.",
 	NotAParty:  "A member may see only its own business; ask as one of the parties.",
+	NoSuchPart: "Each part of a shaped trade has a proof of its own; name a part from 1 to the trade's shape, and none for an unshaped trade.",
 	TooLarge:   "The request is too large; split it.",
 	RetryLater: "The node is busy and did not take the request; send it again shortly, or to another node.",
 	NotReady:   "The node is catching up; ask another node.",

@@ -73,6 +73,14 @@ func obligationSamples() []sample[Obligation] {
 		{"cash changed", tampered(func(o o) { o.Cash++ }), BadSignature},
 		{"S is not reduced", tampered(func(o o) { o.BuyerSignature = plusOrder(o.BuyerSignature) }), BadSignature},
 		{"another network", signedObligation(foreign, func(o) {}), BadSignature},
+		{"shaped", signed(func(o o) { o.Cash, o.Shape = 995_033, 5 }), OK},
+		{"largest amounts in the largest shape", signed(func(o o) { o.Quantity, o.Cash, o.Shape = math.MaxInt64-1, math.MaxInt64, MaxParts }), OK},
+		{"a shaped trade's cancellation", signed(func(o o) { o.Cancel, o.Shape = true, 5 }), OK},
+		{"a shape that was not signed", tampered(func(o o) { o.Shape = 2 }), BadSignature},
+		{"a shape of one part", signed(func(o o) { o.Shape = 1 }), BadShape},
+		{"a shape of 17 parts", signed(func(o o) { o.Quantity, o.Cash, o.Shape = 1<<40, 1<<40, 17 }), BadShape},
+		{"too few units for its shape", signed(func(o o) { o.Shape = 9 }), BadShape},
+		{"too few cents for its shape", signed(func(o o) { o.Cash, o.Shape = 3, 3 }), BadShape},
 	}
 }
 

@@ -17,19 +17,24 @@ type Terms struct {
 	ISIN     string
 	Quantity uint64
 	Cash     uint64
+	// Shape is the number of obligations into which the service divides the trade, from 2 to [MaxParts], or 0 to
+	// leave it whole. Each part settles or fails by itself. See [Terms.Parts] and [Terms.Shaped].
+	Shape uint8
 }
 
+// appendTerms leaves out the shape, which goes before the identity.
 func (t *Terms) appendTerms(b []byte) []byte {
 	b = wire.AppendBytes(b, t.ISIN)
 	b = wire.AppendUint(b, t.Quantity)
 	return wire.AppendUint(b, t.Cash)
 }
 
-func readTerms(r *wire.Reader) Terms {
+func readTerms(r *wire.Reader, shape uint8) Terms {
 	return Terms{
 		ISIN:     r.Text(),
 		Quantity: r.Uint(),
 		Cash:     r.Uint(),
+		Shape:    shape,
 	}
 }
 
@@ -41,6 +46,7 @@ const (
 	TermISIN TermSet = 1 << iota
 	TermQuantity
 	TermCash
+	TermShape
 )
 
 // Differences names the fields in which two versions of an obligation's terms differ.
@@ -54,13 +60,16 @@ func Differences(a, b Terms) (set TermSet) {
 	if a.Cash != b.Cash {
 		set |= TermCash
 	}
+	if a.Shape != b.Shape {
+		set |= TermShape
+	}
 	return set
 }
 
 // String lists the terms, as in "quantity, cash".
 func (s TermSet) String() string {
 	var names []string
-	for i, name := range []string{"isin", "quantity", "cash"} {
+	for i, name := range []string{"isin", "quantity", "cash", "shape"} {
 		if s&(1<<i) != 0 {
 			names = append(names, name)
 		}

@@ -42,6 +42,14 @@ func legObjects(legs []Leg) []object {
 	})
 }
 
+// partObjects lists the parts of a good shaped trade.
+func partObjects(s sample[Obligation]) []object {
+	if s.want != OK || s.value.Shape == 0 {
+		return []object{}
+	}
+	return each(s.value.Parts(), func(t Terms) object { return object{"quantity": decimal(t.Quantity), "cash": decimal(t.Cash)} })
+}
+
 func parses[T any](read func(*wire.Reader) T) func([]byte) error {
 	return func(b []byte) error {
 		_, err := wire.Parse(b, read)
@@ -69,6 +77,7 @@ func malformedSamples() []malformed {
 		{"shorter than it says", "text", []byte{2, 'a'}},
 		{"a byte too many", "obligation", append(o.Append(nil), 0)},
 		{"a date of 33 bits", "obligation", slices.Concat(wire.AppendUint(nil, uint64(1<<32+20270104)), o.Append(nil)[4:])},
+		{"a mark before a shape of 0", "obligation", slices.Concat([]byte{shapeMark, 0}, o.Append(nil))},
 		{"kind 0", "statement", slot(0, 0)},
 		{"kind 99", "statement", slot(99, 0)},
 		{"shard 256", "statement", slot(byte(Answers), 0x80, 2)},
@@ -114,6 +123,7 @@ func vectors() object {
 			return object{
 				"name": s.name, "reason": s.want, "trade_date": o.TradeDate, "buyer": o.Buyer, "seller": o.Seller, "trade_id": o.TradeID,
 				"isin": o.ISIN, "quantity": decimal(o.Quantity), "cash": decimal(o.Cash), "cancel": o.Cancel,
+				"shape": o.Shape, "parts": partObjects(s),
 				"shard": home.Shard(&o.Identity), "digest": hexHash(home.ObligationDigest(o)), "encoding": hexOf(o.Append(nil)),
 			}
 		}),
@@ -187,7 +197,7 @@ func vectors() object {
 		}),
 		"outcome_proofs": each(outcomeSamples(), func(s claim[*OutcomeProof]) object {
 			proven, _ := networkWith(func(*Genesis) {}).VerifyOutcome(s.value)
-			return object{"name": s.name, "valid": s.want == nil, "encoding": hexOf(s.value.Encode()), "cycle": proven.Cycle, "reason": proven.Reason}
+			return object{"name": s.name, "valid": s.want == nil, "encoding": hexOf(s.value.Encode()), "cycle": proven.Cycle, "reason": proven.Reason, "part": proven.Part}
 		}),
 		"first_handover": hexOf(handoverChain(1)[0].Append(nil)),
 		"handovers": each(handoverSamples(), func(s claim[Handover]) object {

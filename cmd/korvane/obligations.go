@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -26,8 +27,9 @@ func obligationCommand() *cobra.Command {
 		Use:   "obligation [FILE]",
 		Short: "Say what became of obligations to which you are party",
 		Long: `Obligation says whether one is unknown, pending, carried, settled or rejected,
-and which party was short if it was excluded; or that its date is forgotten. Name one by its
-flags, or give obligations in FILE or standard input as for submit.`,
+and which party was short if it was excluded; or that its date is forgotten. Of a shaped
+trade it says that of each part. Name one by its flags,
+or give obligations in FILE or standard input as for submit.`,
 		Example: `  korvane obligation --member M0001 --wait agreed.csv
   korvane obligation --member M0001 --buyer M0001 --seller M0002 --trade-id T1`,
 		Args: cobra.MaximumNArgs(1),
@@ -77,7 +79,7 @@ flags, or give obligations in FILE or standard input as for submit.`,
 func (c *caller) statuses(ctx context.Context, identities []protocol.Identity, wait bool) (all []client.Status, _ error) {
 	var done atomic.Int64
 	defer c.showProgress("Asking", func() (int64, int64) { return done.Load(), int64(len(identities)) })()
-	undecided := func(s client.Status) bool { return s.State == client.Pending || s.State == client.Carried }
+	undecided := func(s client.Status) bool { return s.FirstCycle > 0 && !s.Final() }
 	for len(all) < len(identities) {
 		asking, cancel := c.limit(ctx)
 		statuses, err := c.Status(asking, identities[len(all):min(len(all)+rowsPerStep, len(identities))]...)
@@ -115,10 +117,25 @@ func describeStatus(s client.Status) string {
 		return "forgotten: its date is no longer remembered; if it was saved, it is among your outcomes of that time"
 	case client.Pending:
 		return fmt.Sprintf("pending for cycle %d", s.FirstCycle)
+	case client.Shaped:
+		return describeParts(s.Parts)
 	case client.Carried:
 		return fmt.Sprintf("carried on from cycle %d%s", s.Cycle, why)
 	}
 	return fmt.Sprintf("%s in cycle %d%s", s.State, s.Cycle, why)
+}
+
+// describeParts counts the parts that have settled, and then gives each part a line.
+func describeParts(parts []client.PartStatus) string {
+	var lines strings.Builder
+	settled := 0
+	for i, part := range parts {
+		fmt.Fprintf(&lines, "\n  part %d, %d for %d: %s", i+1, part.Quantity, part.Cash, describeStatus(part.Status))
+		if part.State == client.Settled {
+			settled++
+		}
+	}
+	return fmt.Sprintf("shaped, with %d of %d parts settled%s", settled, len(parts), &lines)
 }
 
 // proofJSON writes a proof as the API does, or returns nil for none.

@@ -22,6 +22,7 @@ type outcome struct {
 	Buyer     string        `json:"buyer"`
 	Seller    string        `json:"seller"`
 	outcomeTerms
+	PartOf protocol.PartOf `json:"part_of,omitzero"`
 	client.Status
 	Next    client.Cursor `json:"next,omitzero"`
 	ShortOf string        `json:"short_of,omitzero"`
@@ -32,6 +33,7 @@ type outcomeTerms struct {
 	ISIN     string `json:"isin"`
 	Quantity uint64 `json:"quantity,string"`
 	Cash     uint64 `json:"cash,string"`
+	Shape    uint8  `json:"shape,omitzero"`
 }
 
 func outcomeJSON(o *client.Outcome) outcome {
@@ -41,6 +43,7 @@ func outcomeJSON(o *client.Outcome) outcome {
 		Buyer:        o.Buyer,
 		Seller:       o.Seller,
 		outcomeTerms: outcomeTerms(o.Terms),
+		PartOf:       o.PartOf,
 		Status:       o.Status,
 		Next:         o.Next,
 	}
@@ -48,9 +51,17 @@ func outcomeJSON(o *client.Outcome) outcome {
 
 func (c *caller) describeTrade(o *client.Outcome) string {
 	if o.Buyer == c.member {
-		return fmt.Sprintf("trade %q, buy %d of %s from %s for %d", o.TradeID, o.Quantity, o.ISIN, o.Seller, o.Cash)
+		return fmt.Sprintf("trade %q%s, buy %d of %s from %s for %d", o.TradeID, describePart(o.PartOf), o.Quantity, o.ISIN, o.Seller, o.Cash)
 	}
-	return fmt.Sprintf("trade %q, sell %d of %s to %s for %d", o.TradeID, o.Quantity, o.ISIN, o.Buyer, o.Cash)
+	return fmt.Sprintf("trade %q%s, sell %d of %s to %s for %d", o.TradeID, describePart(o.PartOf), o.Quantity, o.ISIN, o.Buyer, o.Cash)
+}
+
+// describePart returns a clause to follow a trade's id, which is empty unless the trade is shaped.
+func describePart(p protocol.PartOf) string {
+	if p.Part == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" (part %d of %d)", p.Part, p.Parts)
 }
 
 // lastSettled returns the last cycle that both ledgers have applied.

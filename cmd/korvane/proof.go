@@ -21,6 +21,7 @@ type provenOutcome struct {
 	Seller    string        `json:"seller"`
 	TradeID   string        `json:"trade_id"`
 	provenTerms
+	PartOf   protocol.PartOf   `json:"part_of,omitzero"`
 	State    client.State      `json:"state"`
 	Reason   protocol.Reason   `json:"reason,omitzero"`
 	Cycle    uint64            `json:"cycle"`
@@ -36,12 +37,13 @@ type provenTerms struct {
 	ISIN     string `json:"isin"`
 	Quantity uint64 `json:"quantity"`
 	Cash     uint64 `json:"cash"`
+	Shape    uint8  `json:"shape,omitzero"`
 }
 
 func verifyProof(network *protocol.Network, proof *protocol.OutcomeProof) (provenOutcome, error) {
 	o, err := network.VerifyOutcome(proof)
 	proven := provenOutcome{
-		TradeDate: o.TradeDate, Buyer: o.Buyer, Seller: o.Seller, TradeID: o.TradeID, provenTerms: provenTerms(o.Terms),
+		TradeDate: o.TradeDate, Buyer: o.Buyer, Seller: o.Seller, TradeID: o.TradeID, provenTerms: provenTerms(o.Terms), PartOf: o.PartOf,
 		State: client.Settled, Reason: o.Reason, Cycle: o.Cycle, Digest: o.Digest, Currency: network.Currency,
 		Epoch: network.Epoch(), Permanent: proof.Permanent(),
 	}
@@ -60,9 +62,9 @@ func (o provenOutcome) String() string {
 	if !o.Permanent {
 		life = "The proof lasts until three of its signers are replaced. After the next handover, korvane renew makes it permanent."
 	}
-	return fmt.Sprintf("Trade %q of %d, in which %s buys %d of %s from %s for %s,\n%s in cycle %d, which was committed as %x.\n"+
+	return fmt.Sprintf("Trade %q of %d%s, in which %s buys %d of %s from %s for %s,\n%s in cycle %d, which was committed as %x.\n"+
 		"This was checked against the roster of epoch %d. Keys retired since then could have forged it: see korvane roster --save.\n%s\n",
-		o.TradeID, o.TradeDate, o.Buyer, o.Quantity, o.ISIN, o.Seller, o.Currency.Format(o.Cash), ending, o.Cycle, o.Digest[:], o.Epoch, life)
+		o.TradeID, o.TradeDate, describePart(o.PartOf), o.Buyer, o.Quantity, o.ISIN, o.Seller, o.Currency.Format(o.Cash), ending, o.Cycle, o.Digest[:], o.Epoch, life)
 }
 
 // saveProof writes a proof that the SDK has fetched, and says what it shows.
@@ -93,23 +95,26 @@ func proveCommand() *cobra.Command {
 	var c caller
 	var id protocol.Identity
 	var out string
+	var part uint8
 	cmd := &cobra.Command{
 		Use:   "prove --out FILE",
 		Short: "Fetch a proof that your obligation settled, or was rejected",
 		Long: `Prove writes a proof of a few kilobytes: the signed obligation, and Merkle paths from it
 and from its outcome to the proposal that was committed. Anyone who has the genesis can
-check it with korvane verify. It shows nobody else's trades.
+check it with korvane verify. It shows nobody else's trades. Each part of a shaped
+trade has a proof of its own: name it with --part.
 Fetch it after the obligation has ended, and within the network's window of trade dates,
 which is five days unless the genesis says otherwise. It can then be renewed at any age.`,
 		Example: "  korvane prove --member M0001 --buyer M0001 --seller M0002 --trade-id T1 --out T1.proof",
 		Args:    cobra.NoArgs,
 	}
 	identityFlags(cmd, &id)
+	cmd.Flags().Uint8Var(&part, "part", 0, "which part of a shaped trade to prove, from 1")
 	cmd.Flags().StringVar(&out, "out", "", "`file` to write")
 	return c.bind(cmd, func(ctx context.Context, _ []string) error {
 		ctx, cancel := c.limit(ctx)
 		defer cancel()
-		proof, err := c.Prove(ctx, id)
+		proof, err := c.ProvePart(ctx, id, part)
 		if _, early := errors.AsType[*client.NoOutcomeError](err); early {
 			return exitError{error: err, code: exitNo}
 		} else if err != nil {

@@ -34,6 +34,9 @@ Several hosts can drive one such cluster. Give each the same workload and keys,
 and the same --drivers and --first, and number them with --driver. Each plays its
 share of the trades and hands what it saw to driver 0, which writes the record.
 
+With --shape, a row with more cash than that is halved until its last part has no
+more, in at most 16 parts. The record's parts.csv then says what became of each.
+
 If a node crashes, or the cluster stops making progress, replay writes what it has
 and fails.`,
 		Example: `  korvane replay --workload hour --record hour-record
@@ -94,6 +97,7 @@ and fails.`,
 	flags.IntVar(&o.Shards, "shards", 0, "intake shards at each authority (default 1, or one for each worker)")
 	flags.IntVar(&o.Workers, "workers", 0, "worker processes at each authority; with 0 it is one process")
 	flags.StringVar(&o.Effort, "effort", "", effortHelp+` (default "deep")`)
+	flags.Uint64Var(&o.ShapeAbove, "shape", 0, "shape the rows with more cash than so many `cents` into parts")
 	flags.BoolVar(&o.Feeds, "feeds", false, "have every member follow its outcomes meanwhile, and check them")
 	flags.BoolVar(&withConsole, "console", false, "keep an operator's console open on the cluster, as a browser would")
 	flags.BoolVar(&asJSON, "json", false, "print the figures as JSON")

@@ -74,9 +74,13 @@ func controlCluster(ts *testscript.TestScript, _ bool, args []string) {
 	}
 }
 
-// remember does "remember NAME PATTERN", which sets a variable to that part of the last output.
+// remember does "remember NAME PATTERN", which sets a variable to that part of the last output, or to the pattern's last group.
 func remember(ts *testscript.TestScript, _ bool, args []string) {
-	ts.Setenv(args[0], regexp.MustCompile(args[1]).FindString(ts.ReadFile("stdout")))
+	found := regexp.MustCompile(args[1]).FindStringSubmatch(ts.ReadFile("stdout"))
+	if found == nil {
+		ts.Fatalf("the output does not match %q", args[1])
+	}
+	ts.Setenv(args[0], found[len(found)-1])
 }
 
 // exits does "exits CODE korvane ARG...".

@@ -27,7 +27,7 @@ type answered struct {
 	Row     int    `json:"row"`
 	Line    int    `json:"line"`
 	TradeID string `json:"trade_id"`
-	// Answer is "acknowledged", "refused", "forgotten" or "unanswered", or else "cancelled" or "too late".
+	// Answer is "acknowledged", "refused", "forgotten" or "unanswered", or else "cancelled", "partly cancelled" or "too late".
 	Answer  string          `json:"answer"`
 	Cycle   uint64          `json:"cycle,omitzero"`
 	Reason  protocol.Reason `json:"reason,omitzero"`
@@ -122,7 +122,8 @@ func cancelCommand() *cobra.Command {
 		Long: `Cancel sends the cancellations in FILE or standard input, and says of each whether it
 came in time. One that did is certain: the obligation will never settle, and the cycle that
 is named rejects it as CANCELLED. One that is too late changes nothing, and counts as
-refused. Submitting them again is safe, and gives the same result.`,
+refused. That of a shaped trade takes the parts that are left, and counts as too late
+unless it takes them all. Submitting them again is safe, and gives the same result.`,
 		Example: `  korvane sign --member M0001 --cancel mistakes.csv > cancel.csv
   korvane countersign --member M0002 --cancel cancel.csv > cancelled.csv
   korvane cancel --member M0002 cancelled.csv`,
@@ -146,6 +147,13 @@ refused. Submitting them again is safe, and gives the same result.`,
 				case r.Won:
 					a.take(r.Answer, c.json)
 					a.Answer = "cancelled"
+				case len(r.Taken) > 0:
+					a.take(r.Answer, c.json)
+					a.Answer = "partly cancelled"
+					a.Advice = fmt.Sprintf("cycle %d rejects parts %d of %d, and the others had ended before", r.Cycle, r.Taken, len(r.Status.Parts))
+				case r.Decided && r.Status.State == client.Shaped:
+					a.Answer = "too late"
+					a.Advice = "all its parts had ended before: see 'korvane obligation'"
 				case r.Decided:
 					a.Answer = "too late"
 					a.Cycle = r.Status.Cycle
@@ -204,7 +212,7 @@ func (c *caller) submitRows(ctx context.Context, f *tradefile.File, failures str
 	for i := range answers {
 		a := &answers[i]
 		out.add(a, a.fields, a.text)
-		if a.Answer == "refused" || a.Answer == "too late" {
+		if a.Answer == "refused" || a.Answer == "too late" || a.Answer == "partly cancelled" {
 			failed++
 		} else if a.Answer == "forgotten" {
 			forgotten++

@@ -23,7 +23,8 @@ import (
 const tradeFileHelp = `
 
 A file is CSV, or JSON with one obligation to a line. CSV needs a header with trade_date,
-trade_id, buyer, seller, isin, quantity and cash (in minor units, such as cents). Other columns are dropped.`
+trade_id, buyer, seller, isin, quantity and cash (in minor units, such as cents). It may have
+a shape, which is the number of parts into which to divide the trade. Other columns are dropped.`
 
 const (
 	// faultsShown is how many of a file's faults are listed.
@@ -44,13 +45,18 @@ func signCommand() *cobra.Command {
 	var c caller
 	var o protocol.Obligation
 	var cancel bool
+	var parts uint8
 	cmd := &cobra.Command{
 		Use:   "sign [FILE]",
 		Short: "Sign trades as their buyer or seller",
 		Long: `Sign prints the trades in FILE or standard input, or the one that the flags describe, with
 your signature, for the other party to countersign. If any is wrong it prints none, and
 says where. It sends nothing.` + tradeFileHelp + `
-With --trade-date, the file need not have that column.`,
+With --trade-date, the file need not have that column.
+
+A shaped trade is divided into a half, a quarter and so on, and each part settles or fails
+by itself. With --shape, each trade that has no shape gets that many parts, or as many as
+leave each part a unit and a cent. A cancellation must have the same shape as its trade.`,
 		Example: `  korvane sign --member M0001 trades.csv > signed.csv
   korvane sign --member M0001 --cancel mistakes.csv > cancel.csv
   korvane sign --member M0001 --buyer M0001 --seller M0002 --trade-id T1 \
@@ -61,11 +67,14 @@ With --trade-date, the file need not have that column.`,
 	cmd.Flags().StringVar(&o.ISIN, "isin", "", "the security")
 	cmd.Flags().Uint64Var(&o.Quantity, "quantity", 0, "units that the seller delivers")
 	cmd.Flags().Uint64Var(&o.Cash, "cash", 0, "what the buyer pays, in minor units such as cents")
+	cmd.Flags().Uint8Var(&parts, "shape", 0, "divide each trade into up to so many `parts`, from 2 to 16")
 	cmd.Flags().BoolVar(&cancel, "cancel", false, "sign the trades' cancellations instead")
 	cmd.MarkFlagsRequiredTogether("buyer", "seller", "trade-id", "isin", "quantity", "cash")
 	return c.bind(cmd, func(ctx context.Context, args []string) (err error) {
 		f := &tradefile.File{Name: "the flags", Rows: []tradefile.Row{{Obligation: o}}}
 		switch byFlags := cmd.Flags().Changed("trade-id"); {
+		case parts == 1 || parts > protocol.MaxParts:
+			return exitError{error: fmt.Errorf("give --shape from 2 to %d parts", protocol.MaxParts), code: exitUsage}
 		case byFlags && len(args) > 0:
 			return exitError{error: errors.New("give either a file or the terms of one trade"), code: exitUsage}
 		case byFlags:
@@ -78,7 +87,11 @@ With --trade-date, the file need not have that column.`,
 			return err
 		}
 		for i := range f.Rows {
-			if row := &f.Rows[i]; cancel && !row.Cancel {
+			row := &f.Rows[i]
+			if row.Shape == 0 {
+				row.Terms = row.Shaped(int(parts))
+			}
+			if cancel && !row.Cancel {
 				row.Obligation = row.Cancellation()
 			}
 		}

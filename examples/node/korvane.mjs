@@ -65,7 +65,8 @@ export const publicKey = (key) =>
 // What members sign
 
 const identity = (o) => join(uint(o.tradeDate), text(o.buyer), text(o.seller), text(o.tradeId));
-const terms = (o) => join(identity(o), text(o.isin), uint(o.quantity), uint(o.cash));
+const shape = (o) => (o.shape ? Buffer.of(2, o.shape) : Buffer.of());
+const terms = (o) => join(shape(o), identity(o), text(o.isin), uint(o.quantity), uint(o.cash));
 export const encode = (o) => join(terms(o), o.buyerSignature, o.sellerSignature);
 
 const keysOf = (node) => [node.attest_key, node.vote_key, node.link_key];

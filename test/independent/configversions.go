@@ -414,14 +414,21 @@ func (n *network) committed(p commitProof, epoch uint64) error {
 func (n *network) provenOutcome(proof []byte) (c cycleOutcomes, digest hash, err error) {
 	rest, ok := bytes.CutPrefix(proof, []byte("korvane outcome proof 1\n"))
 	d := &dec{rest: rest}
+	var shape uint64
 	obligation := d.span(func() {
 		date := d.uint()
 		if date == 1 { // It is a cancellation.
 			date = d.uint()
 		}
-		c.terms = &pb.Obligation{TradeDate: uint32(date), Buyer: d.text(), Seller: d.text(), TradeId: d.text(), Isin: d.text(), Quantity: d.uint(), Cash: d.uint()}
+		if date == 2 { // It is shaped.
+			shape = uint64(d.byte())
+			date = d.uint()
+		}
+		c.terms = &pb.Obligation{TradeDate: uint32(date), Buyer: d.text(), Seller: d.text(), TradeId: d.text(), Isin: d.text(), Quantity: d.uint(), Cash: d.uint(), Shape: uint32(shape)}
 		d.raw(128)
 	})
+	part := uint64(d.byte())
+	ok = ok && part <= shape && (part == 0) == (shape == 0)
 	inAnswers := d.inclusion()
 	var answers, batches treeHead
 	var index uint64
@@ -434,6 +441,12 @@ func (n *network) provenOutcome(proof []byte) (c cycleOutcomes, digest hash, err
 				index--
 			}
 		}
+		for range min(d.uint(), 4096) {
+			if row, parts := d.uint(), uint64(d.byte()); row < inAnswers.index {
+				index += parts - 1
+			}
+		}
+		index += max(part, 1) - 1
 	})
 	inBatches := d.inclusion()
 	share := d.span(func() { batches = d.treeHead() })

@@ -262,7 +262,7 @@ func TestCancellationsRaceSettlementWhileNodesFail(t *testing.T) {
 		}
 		shortfall.ShortfallAmount = 0
 	}
-	if !slices.Equal(feeds[0], feeds[1]) || len(feeds[2]) > 0 {
+	if !slices.EqualFunc(feeds[0], feeds[1], client.Outcome.Equal) || len(feeds[2]) > 0 {
 		t.Fatalf("Ada, Bob and the bystander were told %d, %d and %d outcomes, and the first two should be the same", len(feeds[0]), len(feeds[1]), len(feeds[2]))
 	}
 	var units, cents uint64
@@ -274,7 +274,7 @@ func TestCancellationsRaceSettlementWhileNodesFail(t *testing.T) {
 			t.Fatalf("%+v follows cycle %d", o, told-1)
 		case o.State == client.Carried && o.Cycle < r.Cycle:
 			continue
-		case o.State == client.Settled && !r.Won && o.Cycle < r.Cycle && o.Status == r.Status:
+		case o.State == client.Settled && !r.Won && o.Cycle < r.Cycle && o.Status.Equal(r.Status):
 			units, cents = units+o.Quantity, cents+o.Cash
 		case o.Reason != protocol.Cancelled || !r.Won || o.Cycle != r.Cycle:
 			t.Fatalf("the feed says %+v, and the cancellation was told %+v", o, r)

@@ -235,9 +235,11 @@ func (x *ReadTapeResponse) GetData() []byte {
 }
 
 type GetOutcomeProofRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pass          *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
-	Identity      *Identity              `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Pass     *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	Identity *Identity              `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
+	// Which part of a shaped trade to prove, from 1. It must be 0 for an unshaped trade.
+	Part          uint32 `protobuf:"varint,3,opt,name=part,proto3" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,9 +288,16 @@ func (x *GetOutcomeProofRequest) GetIdentity() *Identity {
 	return nil
 }
 
+func (x *GetOutcomeProofRequest) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
 type GetOutcomeProofResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// How far the obligation has come.
+	// How far the obligation has come. For a shaped trade, it is that of the part that was named.
 	Status *Status `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
 	// Once it is settled or rejected, the encoded outcome proof. Its list of handovers is empty, for the caller to fill.
 	Proof         []byte `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
@@ -341,9 +350,11 @@ func (x *GetOutcomeProofResponse) GetProof() []byte {
 }
 
 type GetRowProofRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pass          *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
-	Identity      *Identity              `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Pass     *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	Identity *Identity              `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
+	// Which part of a shaped trade to prove, from 1. It must be 0 for an unshaped trade.
+	Part          uint32 `protobuf:"varint,3,opt,name=part,proto3" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -390,6 +401,13 @@ func (x *GetRowProofRequest) GetIdentity() *Identity {
 		return x.Identity
 	}
 	return nil
+}
+
+func (x *GetRowProofRequest) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
 }
 
 type GetRowProofResponse struct {
@@ -562,16 +580,18 @@ const file_korvane_v1_history_proto_rawDesc = "" +
 	"\x06frames\x18\x03 \x01(\x04R\x06framesB\b\n" +
 	"\x06_shard\"&\n" +
 	"\x10ReadTapeResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"p\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\x84\x01\n" +
 	"\x16GetOutcomeProofRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x120\n" +
-	"\bidentity\x18\x02 \x01(\v2\x14.korvane.v1.IdentityR\bidentity\"[\n" +
+	"\bidentity\x18\x02 \x01(\v2\x14.korvane.v1.IdentityR\bidentity\x12\x12\n" +
+	"\x04part\x18\x03 \x01(\rR\x04part\"[\n" +
 	"\x17GetOutcomeProofResponse\x12*\n" +
 	"\x06status\x18\x01 \x01(\v2\x12.korvane.v1.StatusR\x06status\x12\x14\n" +
-	"\x05proof\x18\x02 \x01(\fR\x05proof\"l\n" +
+	"\x05proof\x18\x02 \x01(\fR\x05proof\"\x80\x01\n" +
 	"\x12GetRowProofRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x120\n" +
-	"\bidentity\x18\x02 \x01(\v2\x14.korvane.v1.IdentityR\bidentity\"W\n" +
+	"\bidentity\x18\x02 \x01(\v2\x14.korvane.v1.IdentityR\bidentity\x12\x12\n" +
+	"\x04part\x18\x03 \x01(\rR\x04part\"W\n" +
 	"\x13GetRowProofResponse\x12*\n" +
 	"\x06status\x18\x01 \x01(\v2\x12.korvane.v1.StatusR\x06status\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\"S\n" +

@@ -95,6 +95,8 @@ const (
 	Status_STATE_REJECTED Status_State = 5
 	// Its trade date is no longer remembered. If it was ever saved, it has long had its outcome.
 	Status_STATE_FORGOTTEN Status_State = 6
+	// Saved as a shaped trade. Only its parts are pending, carried, settled or rejected.
+	Status_STATE_SHAPED Status_State = 7
 )
 
 // Enum value maps for Status_State.
@@ -107,6 +109,7 @@ var (
 		4: "STATE_SETTLED",
 		5: "STATE_REJECTED",
 		6: "STATE_FORGOTTEN",
+		7: "STATE_SHAPED",
 	}
 	Status_State_value = map[string]int32{
 		"STATE_UNSPECIFIED": 0,
@@ -116,6 +119,7 @@ var (
 		"STATE_SETTLED":     4,
 		"STATE_REJECTED":    5,
 		"STATE_FORGOTTEN":   6,
+		"STATE_SHAPED":      7,
 	}
 )
 
@@ -198,7 +202,7 @@ func (x GetCycleResponse_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GetCycleResponse_State.Descriptor instead.
 func (GetCycleResponse_State) EnumDescriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{13, 0}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type ReservationRequest_Action int32
@@ -253,7 +257,7 @@ func (x ReservationRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReservationRequest_Action.Descriptor instead.
 func (ReservationRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{16, 0}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type GetReservationResponse_State int32
@@ -319,7 +323,7 @@ func (x GetReservationResponse_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GetReservationResponse_State.Descriptor instead.
 func (GetReservationResponse_State) EnumDescriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{21, 0}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type Order_Kind int32
@@ -371,7 +375,7 @@ func (x Order_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Order_Kind.Descriptor instead.
 func (Order_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{25, 0}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{26, 0}
 }
 
 // An auth token, which says who is calling. It is signed for the group that is called.
@@ -525,7 +529,10 @@ type Obligation struct {
 	BuyerSignature  []byte `protobuf:"bytes,8,opt,name=buyer_signature,json=buyerSignature,proto3" json:"buyer_signature,omitempty"`
 	SellerSignature []byte `protobuf:"bytes,9,opt,name=seller_signature,json=sellerSignature,proto3" json:"seller_signature,omitempty"`
 	// Makes this the cancellation of the obligation with these terms. The signatures are then on that.
-	Cancel        bool `protobuf:"varint,10,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	Cancel bool `protobuf:"varint,10,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	// The number of obligations into which the service is to divide the trade, from 2 to 16, or 0 to leave it whole.
+	// They are of a half, a quarter and so on, and each settles or fails by itself. The parties sign it like any other term.
+	Shape         uint32 `protobuf:"varint,11,opt,name=shape,proto3" json:"shape,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -628,6 +635,13 @@ func (x *Obligation) GetCancel() bool {
 		return x.Cancel
 	}
 	return false
+}
+
+func (x *Obligation) GetShape() uint32 {
+	if x != nil {
+		return x.Shape
+	}
+	return 0
 }
 
 type SubmitRequest struct {
@@ -744,7 +758,7 @@ type Answer struct {
 	Refusal *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The first cycle that will try a saved obligation, or from which a cancellation strikes it if it is still due.
 	Cycle uint64 `protobuf:"varint,2,opt,name=cycle,proto3" json:"cycle,omitempty"`
-	// In a CONFLICT, the terms that differ: 1 isin, 2 quantity, 4 cash.
+	// In a CONFLICT, the terms that differ: 1 isin, 2 quantity, 4 cash, 8 shape.
 	Differs uint32 `protobuf:"varint,3,opt,name=differs,proto3" json:"differs,omitempty"`
 	// Which of the response's attestations proves this answer.
 	Attestation *uint32 `protobuf:"varint,4,opt,name=attestation,proto3,oneof" json:"attestation,omitempty"`
@@ -1009,8 +1023,10 @@ type Status struct {
 	// The cycle in which it settled, was rejected, or was last excluded.
 	Cycle uint64 `protobuf:"varint,3,opt,name=cycle,proto3" json:"cycle,omitempty"`
 	// Why it is carried or rejected.
-	Shortfall     *Shortfall `protobuf:"bytes,4,opt,name=shortfall,proto3" json:"shortfall,omitempty"`
-	Refusal       *Refusal   `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Shortfall *Shortfall `protobuf:"bytes,4,opt,name=shortfall,proto3" json:"shortfall,omitempty"`
+	Refusal   *Refusal   `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The parts of a shaped trade, in order.
+	Parts         []*PartStatus `protobuf:"bytes,6,rep,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1080,6 +1096,75 @@ func (x *Status) GetRefusal() *Refusal {
 	return nil
 }
 
+func (x *Status) GetParts() []*PartStatus {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+// One of the obligations into which a shaped trade is divided.
+type PartStatus struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Quantity uint64                 `protobuf:"varint,1,opt,name=quantity,proto3" json:"quantity,omitempty"`
+	Cash     uint64                 `protobuf:"varint,2,opt,name=cash,proto3" json:"cash,omitempty"`
+	// Its refusal, if it has one, is a reason without a message.
+	Status        *Status `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartStatus) Reset() {
+	*x = PartStatus{}
+	mi := &file_korvane_v1_korvane_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartStatus) ProtoMessage() {}
+
+func (x *PartStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_korvane_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartStatus.ProtoReflect.Descriptor instead.
+func (*PartStatus) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PartStatus) GetQuantity() uint64 {
+	if x != nil {
+		return x.Quantity
+	}
+	return 0
+}
+
+func (x *PartStatus) GetCash() uint64 {
+	if x != nil {
+		return x.Cash
+	}
+	return 0
+}
+
+func (x *PartStatus) GetStatus() *Status {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
 // Says which party could not pay or deliver. The two parties are told different things.
 type Shortfall struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1096,7 +1181,7 @@ type Shortfall struct {
 
 func (x *Shortfall) Reset() {
 	*x = Shortfall{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[10]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1193,7 @@ func (x *Shortfall) String() string {
 func (*Shortfall) ProtoMessage() {}
 
 func (x *Shortfall) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[10]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1206,7 @@ func (x *Shortfall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shortfall.ProtoReflect.Descriptor instead.
 func (*Shortfall) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{10}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Shortfall) GetMember() string {
@@ -1164,7 +1249,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[11]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1261,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[11]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1274,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{11}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Proof) GetAttestation() []byte {
@@ -1223,7 +1308,7 @@ type GetCycleRequest struct {
 
 func (x *GetCycleRequest) Reset() {
 	*x = GetCycleRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[12]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1320,7 @@ func (x *GetCycleRequest) String() string {
 func (*GetCycleRequest) ProtoMessage() {}
 
 func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[12]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1333,7 @@ func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleRequest.ProtoReflect.Descriptor instead.
 func (*GetCycleRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{12}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetCycleRequest) GetPass() *Pass {
@@ -1283,7 +1368,7 @@ type GetCycleResponse struct {
 
 func (x *GetCycleResponse) Reset() {
 	*x = GetCycleResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[13]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1380,7 @@ func (x *GetCycleResponse) String() string {
 func (*GetCycleResponse) ProtoMessage() {}
 
 func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[13]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1393,7 @@ func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleResponse.ProtoReflect.Descriptor instead.
 func (*GetCycleResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{13}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetCycleResponse) GetState() GetCycleResponse_State {
@@ -1381,7 +1466,7 @@ type Netting struct {
 
 func (x *Netting) Reset() {
 	*x = Netting{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[14]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1478,7 @@ func (x *Netting) String() string {
 func (*Netting) ProtoMessage() {}
 
 func (x *Netting) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[14]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1491,7 @@ func (x *Netting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Netting.ProtoReflect.Descriptor instead.
 func (*Netting) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{14}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Netting) GetSteps() uint64 {
@@ -1470,7 +1555,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[15]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1567,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[15]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1580,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{15}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Attempt) GetNumber() uint32 {
@@ -1564,7 +1649,7 @@ type ReservationRequest struct {
 
 func (x *ReservationRequest) Reset() {
 	*x = ReservationRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[16]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1661,7 @@ func (x *ReservationRequest) String() string {
 func (*ReservationRequest) ProtoMessage() {}
 
 func (x *ReservationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[16]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1674,7 @@ func (x *ReservationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationRequest.ProtoReflect.Descriptor instead.
 func (*ReservationRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{16}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReservationRequest) GetAction() ReservationRequest_Action {
@@ -1658,7 +1743,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[17]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1755,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[17]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1768,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{17}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReserveRequest) GetPass() *Pass {
@@ -1710,7 +1795,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[18]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1807,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[18]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1820,7 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{18}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReserveResponse) GetResults() []*Result {
@@ -1757,7 +1842,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[19]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1854,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[19]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1867,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{19}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Result) GetRefusal() *Refusal {
@@ -1810,7 +1895,7 @@ type GetReservationRequest struct {
 
 func (x *GetReservationRequest) Reset() {
 	*x = GetReservationRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[20]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1907,7 @@ func (x *GetReservationRequest) String() string {
 func (*GetReservationRequest) ProtoMessage() {}
 
 func (x *GetReservationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[20]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1920,7 @@ func (x *GetReservationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReservationRequest.ProtoReflect.Descriptor instead.
 func (*GetReservationRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{20}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetReservationRequest) GetPass() *Pass {
@@ -1872,7 +1957,7 @@ type GetReservationResponse struct {
 
 func (x *GetReservationResponse) Reset() {
 	*x = GetReservationResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[21]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +1969,7 @@ func (x *GetReservationResponse) String() string {
 func (*GetReservationResponse) ProtoMessage() {}
 
 func (x *GetReservationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[21]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +1982,7 @@ func (x *GetReservationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReservationResponse.ProtoReflect.Descriptor instead.
 func (*GetReservationResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{21}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetReservationResponse) GetState() GetReservationResponse_State {
@@ -1943,7 +2028,7 @@ type ListReservationsRequest struct {
 
 func (x *ListReservationsRequest) Reset() {
 	*x = ListReservationsRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[22]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2040,7 @@ func (x *ListReservationsRequest) String() string {
 func (*ListReservationsRequest) ProtoMessage() {}
 
 func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[22]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2053,7 @@ func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservationsRequest.ProtoReflect.Descriptor instead.
 func (*ListReservationsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{22}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListReservationsRequest) GetPass() *Pass {
@@ -2011,7 +2096,7 @@ type ListReservationsResponse struct {
 
 func (x *ListReservationsResponse) Reset() {
 	*x = ListReservationsResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[23]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2108,7 @@ func (x *ListReservationsResponse) String() string {
 func (*ListReservationsResponse) ProtoMessage() {}
 
 func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[23]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2121,7 @@ func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservationsResponse.ProtoReflect.Descriptor instead.
 func (*ListReservationsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{23}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListReservationsResponse) GetReservations() []*OpenReservation {
@@ -2073,7 +2158,7 @@ type OpenReservation struct {
 
 func (x *OpenReservation) Reset() {
 	*x = OpenReservation{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[24]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2085,7 +2170,7 @@ func (x *OpenReservation) String() string {
 func (*OpenReservation) ProtoMessage() {}
 
 func (x *OpenReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[24]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2098,7 +2183,7 @@ func (x *OpenReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenReservation.ProtoReflect.Descriptor instead.
 func (*OpenReservation) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{24}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OpenReservation) GetMember() string {
@@ -2173,7 +2258,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[25]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2185,7 +2270,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[25]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2198,7 +2283,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{25}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Order) GetKind() Order_Kind {
@@ -2247,7 +2332,7 @@ type Posting struct {
 
 func (x *Posting) Reset() {
 	*x = Posting{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[26]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2344,7 @@ func (x *Posting) String() string {
 func (*Posting) ProtoMessage() {}
 
 func (x *Posting) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[26]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2357,7 @@ func (x *Posting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Posting.ProtoReflect.Descriptor instead.
 func (*Posting) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{26}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Posting) GetMember() string {
@@ -2306,7 +2391,7 @@ type PlaceOrdersRequest struct {
 
 func (x *PlaceOrdersRequest) Reset() {
 	*x = PlaceOrdersRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[27]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2318,7 +2403,7 @@ func (x *PlaceOrdersRequest) String() string {
 func (*PlaceOrdersRequest) ProtoMessage() {}
 
 func (x *PlaceOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[27]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2331,7 +2416,7 @@ func (x *PlaceOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlaceOrdersRequest.ProtoReflect.Descriptor instead.
 func (*PlaceOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{27}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PlaceOrdersRequest) GetPass() *Pass {
@@ -2358,7 +2443,7 @@ type PlaceOrdersResponse struct {
 
 func (x *PlaceOrdersResponse) Reset() {
 	*x = PlaceOrdersResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[28]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2370,7 +2455,7 @@ func (x *PlaceOrdersResponse) String() string {
 func (*PlaceOrdersResponse) ProtoMessage() {}
 
 func (x *PlaceOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[28]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2383,7 +2468,7 @@ func (x *PlaceOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlaceOrdersResponse.ProtoReflect.Descriptor instead.
 func (*PlaceOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{28}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PlaceOrdersResponse) GetResults() []*Result {
@@ -2414,7 +2499,7 @@ type GetPositionsRequest struct {
 
 func (x *GetPositionsRequest) Reset() {
 	*x = GetPositionsRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[29]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2511,7 @@ func (x *GetPositionsRequest) String() string {
 func (*GetPositionsRequest) ProtoMessage() {}
 
 func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[29]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2524,7 @@ func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsRequest.ProtoReflect.Descriptor instead.
 func (*GetPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{29}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetPositionsRequest) GetPass() *Pass {
@@ -2529,7 +2614,7 @@ type GetPositionsResponse struct {
 
 func (x *GetPositionsResponse) Reset() {
 	*x = GetPositionsResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[30]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2541,7 +2626,7 @@ func (x *GetPositionsResponse) String() string {
 func (*GetPositionsResponse) ProtoMessage() {}
 
 func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[30]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2554,7 +2639,7 @@ func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsResponse.ProtoReflect.Descriptor instead.
 func (*GetPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{30}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetPositionsResponse) GetVersion() uint64 {
@@ -2598,7 +2683,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[31]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2610,7 +2695,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[31]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2708,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{31}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Position) GetAsset() string {
@@ -2665,7 +2750,7 @@ type WatchVerdictsRequest struct {
 
 func (x *WatchVerdictsRequest) Reset() {
 	*x = WatchVerdictsRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[32]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2677,7 +2762,7 @@ func (x *WatchVerdictsRequest) String() string {
 func (*WatchVerdictsRequest) ProtoMessage() {}
 
 func (x *WatchVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[32]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2690,7 +2775,7 @@ func (x *WatchVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*WatchVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{32}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WatchVerdictsRequest) GetPass() *Pass {
@@ -2721,7 +2806,7 @@ type WatchVerdictsResponse struct {
 
 func (x *WatchVerdictsResponse) Reset() {
 	*x = WatchVerdictsResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[33]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +2818,7 @@ func (x *WatchVerdictsResponse) String() string {
 func (*WatchVerdictsResponse) ProtoMessage() {}
 
 func (x *WatchVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[33]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +2831,7 @@ func (x *WatchVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*WatchVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{33}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WatchVerdictsResponse) GetCycle() uint64 {
@@ -2792,7 +2877,7 @@ type GetInfoRequest struct {
 
 func (x *GetInfoRequest) Reset() {
 	*x = GetInfoRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[34]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2804,7 +2889,7 @@ func (x *GetInfoRequest) String() string {
 func (*GetInfoRequest) ProtoMessage() {}
 
 func (x *GetInfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[34]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2817,7 +2902,7 @@ func (x *GetInfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInfoRequest.ProtoReflect.Descriptor instead.
 func (*GetInfoRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{34}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{35}
 }
 
 type GetInfoResponse struct {
@@ -2872,7 +2957,7 @@ type GetInfoResponse struct {
 
 func (x *GetInfoResponse) Reset() {
 	*x = GetInfoResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[35]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2884,7 +2969,7 @@ func (x *GetInfoResponse) String() string {
 func (*GetInfoResponse) ProtoMessage() {}
 
 func (x *GetInfoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[35]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2897,7 +2982,7 @@ func (x *GetInfoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInfoResponse.ProtoReflect.Descriptor instead.
 func (*GetInfoResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{35}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetInfoResponse) GetNode() string {
@@ -3085,7 +3170,7 @@ type IntakeBacklog struct {
 
 func (x *IntakeBacklog) Reset() {
 	*x = IntakeBacklog{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[36]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3097,7 +3182,7 @@ func (x *IntakeBacklog) String() string {
 func (*IntakeBacklog) ProtoMessage() {}
 
 func (x *IntakeBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[36]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3110,7 +3195,7 @@ func (x *IntakeBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntakeBacklog.ProtoReflect.Descriptor instead.
 func (*IntakeBacklog) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{36}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *IntakeBacklog) GetWaitingRows() uint64 {
@@ -3156,7 +3241,7 @@ type GetEvidenceRequest struct {
 
 func (x *GetEvidenceRequest) Reset() {
 	*x = GetEvidenceRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[37]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +3253,7 @@ func (x *GetEvidenceRequest) String() string {
 func (*GetEvidenceRequest) ProtoMessage() {}
 
 func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[37]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3266,7 @@ func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*GetEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{37}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{38}
 }
 
 type GetEvidenceResponse struct {
@@ -3193,7 +3278,7 @@ type GetEvidenceResponse struct {
 
 func (x *GetEvidenceResponse) Reset() {
 	*x = GetEvidenceResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[38]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3205,7 +3290,7 @@ func (x *GetEvidenceResponse) String() string {
 func (*GetEvidenceResponse) ProtoMessage() {}
 
 func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[38]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3218,7 +3303,7 @@ func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*GetEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{38}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetEvidenceResponse) GetEvidence() []*Evidence {
@@ -3241,7 +3326,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[39]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3253,7 +3338,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[39]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3266,7 +3351,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{39}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Evidence) GetLiars() []string {
@@ -3305,7 +3390,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\aedition\x18\x05 \x01(\rR\aedition\";\n" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xa4\x02\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xba\x02\n" +
 	"\n" +
 	"Obligation\x12\x1d\n" +
 	"\n" +
@@ -3319,7 +3404,8 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x0fbuyer_signature\x18\b \x01(\fR\x0ebuyerSignature\x12)\n" +
 	"\x10seller_signature\x18\t \x01(\fR\x0fsellerSignature\x12\x16\n" +
 	"\x06cancel\x18\n" +
-	" \x01(\bR\x06cancel\"o\n" +
+	" \x01(\bR\x06cancel\x12\x14\n" +
+	"\x05shape\x18\v \x01(\rR\x05shape\"o\n" +
 	"\rSubmitRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x128\n" +
 	"\vobligations\x18\x02 \x03(\v2\x16.korvane.v1.ObligationR\vobligations\"b\n" +
@@ -3347,14 +3433,15 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"identities\x18\x02 \x03(\v2\x14.korvane.v1.IdentityR\n" +
 	"identities\"C\n" +
 	"\x11GetStatusResponse\x12.\n" +
-	"\bstatuses\x18\x01 \x03(\v2\x12.korvane.v1.StatusR\bstatuses\"\xe9\x02\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x12.korvane.v1.StatusR\bstatuses\"\xa9\x03\n" +
 	"\x06Status\x12.\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x18.korvane.v1.Status.StateR\x05state\x12\x1f\n" +
 	"\vfirst_cycle\x18\x02 \x01(\x04R\n" +
 	"firstCycle\x12\x14\n" +
 	"\x05cycle\x18\x03 \x01(\x04R\x05cycle\x123\n" +
 	"\tshortfall\x18\x04 \x01(\v2\x15.korvane.v1.ShortfallR\tshortfall\x12-\n" +
-	"\arefusal\x18\x05 \x01(\v2\x13.korvane.v1.RefusalR\arefusal\"\x93\x01\n" +
+	"\arefusal\x18\x05 \x01(\v2\x13.korvane.v1.RefusalR\arefusal\x12,\n" +
+	"\x05parts\x18\x06 \x03(\v2\x16.korvane.v1.PartStatusR\x05parts\"\xa5\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_UNKNOWN\x10\x01\x12\x11\n" +
@@ -3362,7 +3449,13 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\rSTATE_CARRIED\x10\x03\x12\x11\n" +
 	"\rSTATE_SETTLED\x10\x04\x12\x12\n" +
 	"\x0eSTATE_REJECTED\x10\x05\x12\x13\n" +
-	"\x0fSTATE_FORGOTTEN\x10\x06\"l\n" +
+	"\x0fSTATE_FORGOTTEN\x10\x06\x12\x10\n" +
+	"\fSTATE_SHAPED\x10\a\"h\n" +
+	"\n" +
+	"PartStatus\x12\x1a\n" +
+	"\bquantity\x18\x01 \x01(\x04R\bquantity\x12\x12\n" +
+	"\x04cash\x18\x02 \x01(\x04R\x04cash\x12*\n" +
+	"\x06status\x18\x03 \x01(\v2\x12.korvane.v1.StatusR\x06status\"l\n" +
 	"\tShortfall\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\tR\x05asset\x12\x16\n" +
@@ -3585,7 +3678,7 @@ func file_korvane_v1_korvane_proto_rawDescGZIP() []byte {
 }
 
 var file_korvane_v1_korvane_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_korvane_v1_korvane_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_korvane_v1_korvane_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_korvane_v1_korvane_proto_goTypes = []any{
 	(Verdict)(0),                      // 0: korvane.v1.Verdict
 	(Status_State)(0),                 // 1: korvane.v1.Status.State
@@ -3603,36 +3696,37 @@ var file_korvane_v1_korvane_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),          // 13: korvane.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),         // 14: korvane.v1.GetStatusResponse
 	(*Status)(nil),                    // 15: korvane.v1.Status
-	(*Shortfall)(nil),                 // 16: korvane.v1.Shortfall
-	(*Proof)(nil),                     // 17: korvane.v1.Proof
-	(*GetCycleRequest)(nil),           // 18: korvane.v1.GetCycleRequest
-	(*GetCycleResponse)(nil),          // 19: korvane.v1.GetCycleResponse
-	(*Netting)(nil),                   // 20: korvane.v1.Netting
-	(*Attempt)(nil),                   // 21: korvane.v1.Attempt
-	(*ReservationRequest)(nil),        // 22: korvane.v1.ReservationRequest
-	(*ReserveRequest)(nil),            // 23: korvane.v1.ReserveRequest
-	(*ReserveResponse)(nil),           // 24: korvane.v1.ReserveResponse
-	(*Result)(nil),                    // 25: korvane.v1.Result
-	(*GetReservationRequest)(nil),     // 26: korvane.v1.GetReservationRequest
-	(*GetReservationResponse)(nil),    // 27: korvane.v1.GetReservationResponse
-	(*ListReservationsRequest)(nil),   // 28: korvane.v1.ListReservationsRequest
-	(*ListReservationsResponse)(nil),  // 29: korvane.v1.ListReservationsResponse
-	(*OpenReservation)(nil),           // 30: korvane.v1.OpenReservation
-	(*Order)(nil),                     // 31: korvane.v1.Order
-	(*Posting)(nil),                   // 32: korvane.v1.Posting
-	(*PlaceOrdersRequest)(nil),        // 33: korvane.v1.PlaceOrdersRequest
-	(*PlaceOrdersResponse)(nil),       // 34: korvane.v1.PlaceOrdersResponse
-	(*GetPositionsRequest)(nil),       // 35: korvane.v1.GetPositionsRequest
-	(*GetPositionsResponse)(nil),      // 36: korvane.v1.GetPositionsResponse
-	(*Position)(nil),                  // 37: korvane.v1.Position
-	(*WatchVerdictsRequest)(nil),      // 38: korvane.v1.WatchVerdictsRequest
-	(*WatchVerdictsResponse)(nil),     // 39: korvane.v1.WatchVerdictsResponse
-	(*GetInfoRequest)(nil),            // 40: korvane.v1.GetInfoRequest
-	(*GetInfoResponse)(nil),           // 41: korvane.v1.GetInfoResponse
-	(*IntakeBacklog)(nil),             // 42: korvane.v1.IntakeBacklog
-	(*GetEvidenceRequest)(nil),        // 43: korvane.v1.GetEvidenceRequest
-	(*GetEvidenceResponse)(nil),       // 44: korvane.v1.GetEvidenceResponse
-	(*Evidence)(nil),                  // 45: korvane.v1.Evidence
+	(*PartStatus)(nil),                // 16: korvane.v1.PartStatus
+	(*Shortfall)(nil),                 // 17: korvane.v1.Shortfall
+	(*Proof)(nil),                     // 18: korvane.v1.Proof
+	(*GetCycleRequest)(nil),           // 19: korvane.v1.GetCycleRequest
+	(*GetCycleResponse)(nil),          // 20: korvane.v1.GetCycleResponse
+	(*Netting)(nil),                   // 21: korvane.v1.Netting
+	(*Attempt)(nil),                   // 22: korvane.v1.Attempt
+	(*ReservationRequest)(nil),        // 23: korvane.v1.ReservationRequest
+	(*ReserveRequest)(nil),            // 24: korvane.v1.ReserveRequest
+	(*ReserveResponse)(nil),           // 25: korvane.v1.ReserveResponse
+	(*Result)(nil),                    // 26: korvane.v1.Result
+	(*GetReservationRequest)(nil),     // 27: korvane.v1.GetReservationRequest
+	(*GetReservationResponse)(nil),    // 28: korvane.v1.GetReservationResponse
+	(*ListReservationsRequest)(nil),   // 29: korvane.v1.ListReservationsRequest
+	(*ListReservationsResponse)(nil),  // 30: korvane.v1.ListReservationsResponse
+	(*OpenReservation)(nil),           // 31: korvane.v1.OpenReservation
+	(*Order)(nil),                     // 32: korvane.v1.Order
+	(*Posting)(nil),                   // 33: korvane.v1.Posting
+	(*PlaceOrdersRequest)(nil),        // 34: korvane.v1.PlaceOrdersRequest
+	(*PlaceOrdersResponse)(nil),       // 35: korvane.v1.PlaceOrdersResponse
+	(*GetPositionsRequest)(nil),       // 36: korvane.v1.GetPositionsRequest
+	(*GetPositionsResponse)(nil),      // 37: korvane.v1.GetPositionsResponse
+	(*Position)(nil),                  // 38: korvane.v1.Position
+	(*WatchVerdictsRequest)(nil),      // 39: korvane.v1.WatchVerdictsRequest
+	(*WatchVerdictsResponse)(nil),     // 40: korvane.v1.WatchVerdictsResponse
+	(*GetInfoRequest)(nil),            // 41: korvane.v1.GetInfoRequest
+	(*GetInfoResponse)(nil),           // 42: korvane.v1.GetInfoResponse
+	(*IntakeBacklog)(nil),             // 43: korvane.v1.IntakeBacklog
+	(*GetEvidenceRequest)(nil),        // 44: korvane.v1.GetEvidenceRequest
+	(*GetEvidenceResponse)(nil),       // 45: korvane.v1.GetEvidenceResponse
+	(*Evidence)(nil),                  // 46: korvane.v1.Evidence
 }
 var file_korvane_v1_korvane_proto_depIdxs = []int32{
 	6,  // 0: korvane.v1.SubmitRequest.pass:type_name -> korvane.v1.Pass
@@ -3643,64 +3737,66 @@ var file_korvane_v1_korvane_proto_depIdxs = []int32{
 	12, // 5: korvane.v1.GetStatusRequest.identities:type_name -> korvane.v1.Identity
 	15, // 6: korvane.v1.GetStatusResponse.statuses:type_name -> korvane.v1.Status
 	1,  // 7: korvane.v1.Status.state:type_name -> korvane.v1.Status.State
-	16, // 8: korvane.v1.Status.shortfall:type_name -> korvane.v1.Shortfall
+	17, // 8: korvane.v1.Status.shortfall:type_name -> korvane.v1.Shortfall
 	7,  // 9: korvane.v1.Status.refusal:type_name -> korvane.v1.Refusal
-	6,  // 10: korvane.v1.GetCycleRequest.pass:type_name -> korvane.v1.Pass
-	2,  // 11: korvane.v1.GetCycleResponse.state:type_name -> korvane.v1.GetCycleResponse.State
-	21, // 12: korvane.v1.GetCycleResponse.attempts:type_name -> korvane.v1.Attempt
-	20, // 13: korvane.v1.GetCycleResponse.netting:type_name -> korvane.v1.Netting
-	0,  // 14: korvane.v1.Attempt.verdict:type_name -> korvane.v1.Verdict
-	17, // 15: korvane.v1.Attempt.certificate:type_name -> korvane.v1.Proof
-	3,  // 16: korvane.v1.ReservationRequest.action:type_name -> korvane.v1.ReservationRequest.Action
-	6,  // 17: korvane.v1.ReserveRequest.pass:type_name -> korvane.v1.Pass
-	22, // 18: korvane.v1.ReserveRequest.requests:type_name -> korvane.v1.ReservationRequest
-	25, // 19: korvane.v1.ReserveResponse.results:type_name -> korvane.v1.Result
-	7,  // 20: korvane.v1.Result.refusal:type_name -> korvane.v1.Refusal
-	6,  // 21: korvane.v1.GetReservationRequest.pass:type_name -> korvane.v1.Pass
-	4,  // 22: korvane.v1.GetReservationResponse.state:type_name -> korvane.v1.GetReservationResponse.State
-	22, // 23: korvane.v1.GetReservationResponse.request:type_name -> korvane.v1.ReservationRequest
-	0,  // 24: korvane.v1.GetReservationResponse.verdict:type_name -> korvane.v1.Verdict
-	17, // 25: korvane.v1.GetReservationResponse.certificate:type_name -> korvane.v1.Proof
-	6,  // 26: korvane.v1.ListReservationsRequest.pass:type_name -> korvane.v1.Pass
-	30, // 27: korvane.v1.ListReservationsResponse.reservations:type_name -> korvane.v1.OpenReservation
-	5,  // 28: korvane.v1.Order.kind:type_name -> korvane.v1.Order.Kind
-	32, // 29: korvane.v1.Order.postings:type_name -> korvane.v1.Posting
-	6,  // 30: korvane.v1.PlaceOrdersRequest.pass:type_name -> korvane.v1.Pass
-	31, // 31: korvane.v1.PlaceOrdersRequest.orders:type_name -> korvane.v1.Order
-	25, // 32: korvane.v1.PlaceOrdersResponse.results:type_name -> korvane.v1.Result
-	6,  // 33: korvane.v1.GetPositionsRequest.pass:type_name -> korvane.v1.Pass
-	37, // 34: korvane.v1.GetPositionsResponse.positions:type_name -> korvane.v1.Position
-	6,  // 35: korvane.v1.WatchVerdictsRequest.pass:type_name -> korvane.v1.Pass
-	0,  // 36: korvane.v1.WatchVerdictsResponse.verdict:type_name -> korvane.v1.Verdict
-	42, // 37: korvane.v1.GetInfoResponse.intake:type_name -> korvane.v1.IntakeBacklog
-	45, // 38: korvane.v1.GetEvidenceResponse.evidence:type_name -> korvane.v1.Evidence
-	9,  // 39: korvane.v1.ClearingService.Submit:input_type -> korvane.v1.SubmitRequest
-	13, // 40: korvane.v1.ClearingService.GetStatus:input_type -> korvane.v1.GetStatusRequest
-	18, // 41: korvane.v1.ClearingService.GetCycle:input_type -> korvane.v1.GetCycleRequest
-	23, // 42: korvane.v1.ClearingService.Reserve:input_type -> korvane.v1.ReserveRequest
-	26, // 43: korvane.v1.ClearingService.GetReservation:input_type -> korvane.v1.GetReservationRequest
-	28, // 44: korvane.v1.ClearingService.ListReservations:input_type -> korvane.v1.ListReservationsRequest
-	33, // 45: korvane.v1.LedgerService.PlaceOrders:input_type -> korvane.v1.PlaceOrdersRequest
-	35, // 46: korvane.v1.LedgerService.GetPositions:input_type -> korvane.v1.GetPositionsRequest
-	38, // 47: korvane.v1.LedgerService.WatchVerdicts:input_type -> korvane.v1.WatchVerdictsRequest
-	40, // 48: korvane.v1.NodeService.GetInfo:input_type -> korvane.v1.GetInfoRequest
-	43, // 49: korvane.v1.NodeService.GetEvidence:input_type -> korvane.v1.GetEvidenceRequest
-	10, // 50: korvane.v1.ClearingService.Submit:output_type -> korvane.v1.SubmitResponse
-	14, // 51: korvane.v1.ClearingService.GetStatus:output_type -> korvane.v1.GetStatusResponse
-	19, // 52: korvane.v1.ClearingService.GetCycle:output_type -> korvane.v1.GetCycleResponse
-	24, // 53: korvane.v1.ClearingService.Reserve:output_type -> korvane.v1.ReserveResponse
-	27, // 54: korvane.v1.ClearingService.GetReservation:output_type -> korvane.v1.GetReservationResponse
-	29, // 55: korvane.v1.ClearingService.ListReservations:output_type -> korvane.v1.ListReservationsResponse
-	34, // 56: korvane.v1.LedgerService.PlaceOrders:output_type -> korvane.v1.PlaceOrdersResponse
-	36, // 57: korvane.v1.LedgerService.GetPositions:output_type -> korvane.v1.GetPositionsResponse
-	39, // 58: korvane.v1.LedgerService.WatchVerdicts:output_type -> korvane.v1.WatchVerdictsResponse
-	41, // 59: korvane.v1.NodeService.GetInfo:output_type -> korvane.v1.GetInfoResponse
-	44, // 60: korvane.v1.NodeService.GetEvidence:output_type -> korvane.v1.GetEvidenceResponse
-	50, // [50:61] is the sub-list for method output_type
-	39, // [39:50] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	16, // 10: korvane.v1.Status.parts:type_name -> korvane.v1.PartStatus
+	15, // 11: korvane.v1.PartStatus.status:type_name -> korvane.v1.Status
+	6,  // 12: korvane.v1.GetCycleRequest.pass:type_name -> korvane.v1.Pass
+	2,  // 13: korvane.v1.GetCycleResponse.state:type_name -> korvane.v1.GetCycleResponse.State
+	22, // 14: korvane.v1.GetCycleResponse.attempts:type_name -> korvane.v1.Attempt
+	21, // 15: korvane.v1.GetCycleResponse.netting:type_name -> korvane.v1.Netting
+	0,  // 16: korvane.v1.Attempt.verdict:type_name -> korvane.v1.Verdict
+	18, // 17: korvane.v1.Attempt.certificate:type_name -> korvane.v1.Proof
+	3,  // 18: korvane.v1.ReservationRequest.action:type_name -> korvane.v1.ReservationRequest.Action
+	6,  // 19: korvane.v1.ReserveRequest.pass:type_name -> korvane.v1.Pass
+	23, // 20: korvane.v1.ReserveRequest.requests:type_name -> korvane.v1.ReservationRequest
+	26, // 21: korvane.v1.ReserveResponse.results:type_name -> korvane.v1.Result
+	7,  // 22: korvane.v1.Result.refusal:type_name -> korvane.v1.Refusal
+	6,  // 23: korvane.v1.GetReservationRequest.pass:type_name -> korvane.v1.Pass
+	4,  // 24: korvane.v1.GetReservationResponse.state:type_name -> korvane.v1.GetReservationResponse.State
+	23, // 25: korvane.v1.GetReservationResponse.request:type_name -> korvane.v1.ReservationRequest
+	0,  // 26: korvane.v1.GetReservationResponse.verdict:type_name -> korvane.v1.Verdict
+	18, // 27: korvane.v1.GetReservationResponse.certificate:type_name -> korvane.v1.Proof
+	6,  // 28: korvane.v1.ListReservationsRequest.pass:type_name -> korvane.v1.Pass
+	31, // 29: korvane.v1.ListReservationsResponse.reservations:type_name -> korvane.v1.OpenReservation
+	5,  // 30: korvane.v1.Order.kind:type_name -> korvane.v1.Order.Kind
+	33, // 31: korvane.v1.Order.postings:type_name -> korvane.v1.Posting
+	6,  // 32: korvane.v1.PlaceOrdersRequest.pass:type_name -> korvane.v1.Pass
+	32, // 33: korvane.v1.PlaceOrdersRequest.orders:type_name -> korvane.v1.Order
+	26, // 34: korvane.v1.PlaceOrdersResponse.results:type_name -> korvane.v1.Result
+	6,  // 35: korvane.v1.GetPositionsRequest.pass:type_name -> korvane.v1.Pass
+	38, // 36: korvane.v1.GetPositionsResponse.positions:type_name -> korvane.v1.Position
+	6,  // 37: korvane.v1.WatchVerdictsRequest.pass:type_name -> korvane.v1.Pass
+	0,  // 38: korvane.v1.WatchVerdictsResponse.verdict:type_name -> korvane.v1.Verdict
+	43, // 39: korvane.v1.GetInfoResponse.intake:type_name -> korvane.v1.IntakeBacklog
+	46, // 40: korvane.v1.GetEvidenceResponse.evidence:type_name -> korvane.v1.Evidence
+	9,  // 41: korvane.v1.ClearingService.Submit:input_type -> korvane.v1.SubmitRequest
+	13, // 42: korvane.v1.ClearingService.GetStatus:input_type -> korvane.v1.GetStatusRequest
+	19, // 43: korvane.v1.ClearingService.GetCycle:input_type -> korvane.v1.GetCycleRequest
+	24, // 44: korvane.v1.ClearingService.Reserve:input_type -> korvane.v1.ReserveRequest
+	27, // 45: korvane.v1.ClearingService.GetReservation:input_type -> korvane.v1.GetReservationRequest
+	29, // 46: korvane.v1.ClearingService.ListReservations:input_type -> korvane.v1.ListReservationsRequest
+	34, // 47: korvane.v1.LedgerService.PlaceOrders:input_type -> korvane.v1.PlaceOrdersRequest
+	36, // 48: korvane.v1.LedgerService.GetPositions:input_type -> korvane.v1.GetPositionsRequest
+	39, // 49: korvane.v1.LedgerService.WatchVerdicts:input_type -> korvane.v1.WatchVerdictsRequest
+	41, // 50: korvane.v1.NodeService.GetInfo:input_type -> korvane.v1.GetInfoRequest
+	44, // 51: korvane.v1.NodeService.GetEvidence:input_type -> korvane.v1.GetEvidenceRequest
+	10, // 52: korvane.v1.ClearingService.Submit:output_type -> korvane.v1.SubmitResponse
+	14, // 53: korvane.v1.ClearingService.GetStatus:output_type -> korvane.v1.GetStatusResponse
+	20, // 54: korvane.v1.ClearingService.GetCycle:output_type -> korvane.v1.GetCycleResponse
+	25, // 55: korvane.v1.ClearingService.Reserve:output_type -> korvane.v1.ReserveResponse
+	28, // 56: korvane.v1.ClearingService.GetReservation:output_type -> korvane.v1.GetReservationResponse
+	30, // 57: korvane.v1.ClearingService.ListReservations:output_type -> korvane.v1.ListReservationsResponse
+	35, // 58: korvane.v1.LedgerService.PlaceOrders:output_type -> korvane.v1.PlaceOrdersResponse
+	37, // 59: korvane.v1.LedgerService.GetPositions:output_type -> korvane.v1.GetPositionsResponse
+	40, // 60: korvane.v1.LedgerService.WatchVerdicts:output_type -> korvane.v1.WatchVerdictsResponse
+	42, // 61: korvane.v1.NodeService.GetInfo:output_type -> korvane.v1.GetInfoResponse
+	45, // 62: korvane.v1.NodeService.GetEvidence:output_type -> korvane.v1.GetEvidenceResponse
+	52, // [52:63] is the sub-list for method output_type
+	41, // [41:52] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_korvane_v1_korvane_proto_init() }
@@ -3709,7 +3805,7 @@ func file_korvane_v1_korvane_proto_init() {
 		return
 	}
 	file_korvane_v1_korvane_proto_msgTypes[5].OneofWrappers = []any{}
-	file_korvane_v1_korvane_proto_msgTypes[29].OneofWrappers = []any{
+	file_korvane_v1_korvane_proto_msgTypes[30].OneofWrappers = []any{
 		(*GetPositionsRequest_Version)(nil),
 		(*GetPositionsRequest_Cycle)(nil),
 	}
@@ -3719,7 +3815,7 @@ func file_korvane_v1_korvane_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_korvane_v1_korvane_proto_rawDesc), len(file_korvane_v1_korvane_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

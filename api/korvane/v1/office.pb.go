@@ -92,7 +92,7 @@ func (x Movement_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Movement_Kind.Descriptor instead.
 func (Movement_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{13, 0}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // A place in one member's outcomes in one shard. They are in the order of these fields.
@@ -161,11 +161,13 @@ func (x *Cursor) GetRow() uint32 {
 
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Its terms, without the signatures.
+	// Its terms, without the signatures. A part of a shaped trade has the trade's identity, and its own quantity and cash.
 	Obligation *Obligation `protobuf:"bytes,1,opt,name=obligation,proto3" json:"obligation,omitempty"`
 	Status     *Status     `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	// With the status's two cycles, this makes the outcome's cursor.
-	Row           uint32 `protobuf:"varint,3,opt,name=row,proto3" json:"row,omitempty"`
+	Row uint32 `protobuf:"varint,3,opt,name=row,proto3" json:"row,omitempty"`
+	// Set if the obligation is only a part of a shaped trade.
+	PartOf        *PartOf `protobuf:"bytes,4,opt,name=part_of,json=partOf,proto3" json:"part_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +223,84 @@ func (x *Outcome) GetRow() uint32 {
 	return 0
 }
 
+func (x *Outcome) GetPartOf() *PartOf {
+	if x != nil {
+		return x.PartOf
+	}
+	return nil
+}
+
+// Places an obligation in its shaped trade.
+type PartOf struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The obligation's number, from 1, among so many parts.
+	Part  uint32 `protobuf:"varint,1,opt,name=part,proto3" json:"part,omitempty"`
+	Parts uint32 `protobuf:"varint,2,opt,name=parts,proto3" json:"parts,omitempty"`
+	// Those of the whole trade, as its parties signed it.
+	TradeQuantity uint64 `protobuf:"varint,3,opt,name=trade_quantity,json=tradeQuantity,proto3" json:"trade_quantity,omitempty"`
+	TradeCash     uint64 `protobuf:"varint,4,opt,name=trade_cash,json=tradeCash,proto3" json:"trade_cash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartOf) Reset() {
+	*x = PartOf{}
+	mi := &file_korvane_v1_office_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartOf) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartOf) ProtoMessage() {}
+
+func (x *PartOf) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_office_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartOf.ProtoReflect.Descriptor instead.
+func (*PartOf) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PartOf) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *PartOf) GetParts() uint32 {
+	if x != nil {
+		return x.Parts
+	}
+	return 0
+}
+
+func (x *PartOf) GetTradeQuantity() uint64 {
+	if x != nil {
+		return x.TradeQuantity
+	}
+	return 0
+}
+
+func (x *PartOf) GetTradeCash() uint64 {
+	if x != nil {
+		return x.TradeCash
+	}
+	return 0
+}
+
 type GetOutcomesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pass  *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
@@ -235,7 +315,7 @@ type GetOutcomesRequest struct {
 
 func (x *GetOutcomesRequest) Reset() {
 	*x = GetOutcomesRequest{}
-	mi := &file_korvane_v1_office_proto_msgTypes[2]
+	mi := &file_korvane_v1_office_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -247,7 +327,7 @@ func (x *GetOutcomesRequest) String() string {
 func (*GetOutcomesRequest) ProtoMessage() {}
 
 func (x *GetOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[2]
+	mi := &file_korvane_v1_office_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -260,7 +340,7 @@ func (x *GetOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{2}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetOutcomesRequest) GetPass() *Pass {
@@ -305,7 +385,7 @@ type GetOutcomesResponse struct {
 
 func (x *GetOutcomesResponse) Reset() {
 	*x = GetOutcomesResponse{}
-	mi := &file_korvane_v1_office_proto_msgTypes[3]
+	mi := &file_korvane_v1_office_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +397,7 @@ func (x *GetOutcomesResponse) String() string {
 func (*GetOutcomesResponse) ProtoMessage() {}
 
 func (x *GetOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[3]
+	mi := &file_korvane_v1_office_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +410,7 @@ func (x *GetOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*GetOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{3}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetOutcomesResponse) GetOutcomes() []*Outcome {
@@ -368,7 +448,7 @@ type GetUnsettledRequest struct {
 
 func (x *GetUnsettledRequest) Reset() {
 	*x = GetUnsettledRequest{}
-	mi := &file_korvane_v1_office_proto_msgTypes[4]
+	mi := &file_korvane_v1_office_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +460,7 @@ func (x *GetUnsettledRequest) String() string {
 func (*GetUnsettledRequest) ProtoMessage() {}
 
 func (x *GetUnsettledRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[4]
+	mi := &file_korvane_v1_office_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +473,7 @@ func (x *GetUnsettledRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUnsettledRequest.ProtoReflect.Descriptor instead.
 func (*GetUnsettledRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{4}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetUnsettledRequest) GetPass() *Pass {
@@ -438,7 +518,7 @@ type GetUnsettledResponse struct {
 
 func (x *GetUnsettledResponse) Reset() {
 	*x = GetUnsettledResponse{}
-	mi := &file_korvane_v1_office_proto_msgTypes[5]
+	mi := &file_korvane_v1_office_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +530,7 @@ func (x *GetUnsettledResponse) String() string {
 func (*GetUnsettledResponse) ProtoMessage() {}
 
 func (x *GetUnsettledResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[5]
+	mi := &file_korvane_v1_office_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +543,7 @@ func (x *GetUnsettledResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUnsettledResponse.ProtoReflect.Descriptor instead.
 func (*GetUnsettledResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{5}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetUnsettledResponse) GetOutcomes() []*Outcome {
@@ -497,7 +577,7 @@ type GetLastBatchRequest struct {
 
 func (x *GetLastBatchRequest) Reset() {
 	*x = GetLastBatchRequest{}
-	mi := &file_korvane_v1_office_proto_msgTypes[6]
+	mi := &file_korvane_v1_office_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +589,7 @@ func (x *GetLastBatchRequest) String() string {
 func (*GetLastBatchRequest) ProtoMessage() {}
 
 func (x *GetLastBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[6]
+	mi := &file_korvane_v1_office_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +602,7 @@ func (x *GetLastBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLastBatchRequest.ProtoReflect.Descriptor instead.
 func (*GetLastBatchRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{6}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetLastBatchRequest) GetPass() *Pass {
@@ -549,7 +629,7 @@ type GetLastBatchResponse struct {
 
 func (x *GetLastBatchResponse) Reset() {
 	*x = GetLastBatchResponse{}
-	mi := &file_korvane_v1_office_proto_msgTypes[7]
+	mi := &file_korvane_v1_office_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +641,7 @@ func (x *GetLastBatchResponse) String() string {
 func (*GetLastBatchResponse) ProtoMessage() {}
 
 func (x *GetLastBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[7]
+	mi := &file_korvane_v1_office_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +654,7 @@ func (x *GetLastBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLastBatchResponse.ProtoReflect.Descriptor instead.
 func (*GetLastBatchResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{7}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetLastBatchResponse) GetBatch() uint64 {
@@ -595,7 +675,7 @@ type GetBalancesRequest struct {
 
 func (x *GetBalancesRequest) Reset() {
 	*x = GetBalancesRequest{}
-	mi := &file_korvane_v1_office_proto_msgTypes[8]
+	mi := &file_korvane_v1_office_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +687,7 @@ func (x *GetBalancesRequest) String() string {
 func (*GetBalancesRequest) ProtoMessage() {}
 
 func (x *GetBalancesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[8]
+	mi := &file_korvane_v1_office_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +700,7 @@ func (x *GetBalancesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalancesRequest.ProtoReflect.Descriptor instead.
 func (*GetBalancesRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{8}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetBalancesRequest) GetPass() *Pass {
@@ -647,7 +727,7 @@ type GetBalancesResponse struct {
 
 func (x *GetBalancesResponse) Reset() {
 	*x = GetBalancesResponse{}
-	mi := &file_korvane_v1_office_proto_msgTypes[9]
+	mi := &file_korvane_v1_office_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +739,7 @@ func (x *GetBalancesResponse) String() string {
 func (*GetBalancesResponse) ProtoMessage() {}
 
 func (x *GetBalancesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[9]
+	mi := &file_korvane_v1_office_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +752,7 @@ func (x *GetBalancesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalancesResponse.ProtoReflect.Descriptor instead.
 func (*GetBalancesResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{9}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetBalancesResponse) GetBalances() []*Balance {
@@ -695,7 +775,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_korvane_v1_office_proto_msgTypes[10]
+	mi := &file_korvane_v1_office_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +787,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[10]
+	mi := &file_korvane_v1_office_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +800,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{10}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Balance) GetAsset() string {
@@ -758,7 +838,7 @@ type GetMovementsRequest struct {
 
 func (x *GetMovementsRequest) Reset() {
 	*x = GetMovementsRequest{}
-	mi := &file_korvane_v1_office_proto_msgTypes[11]
+	mi := &file_korvane_v1_office_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +850,7 @@ func (x *GetMovementsRequest) String() string {
 func (*GetMovementsRequest) ProtoMessage() {}
 
 func (x *GetMovementsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[11]
+	mi := &file_korvane_v1_office_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +863,7 @@ func (x *GetMovementsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMovementsRequest.ProtoReflect.Descriptor instead.
 func (*GetMovementsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{11}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetMovementsRequest) GetPass() *Pass {
@@ -827,7 +907,7 @@ type GetMovementsResponse struct {
 
 func (x *GetMovementsResponse) Reset() {
 	*x = GetMovementsResponse{}
-	mi := &file_korvane_v1_office_proto_msgTypes[12]
+	mi := &file_korvane_v1_office_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +919,7 @@ func (x *GetMovementsResponse) String() string {
 func (*GetMovementsResponse) ProtoMessage() {}
 
 func (x *GetMovementsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[12]
+	mi := &file_korvane_v1_office_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +932,7 @@ func (x *GetMovementsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMovementsResponse.ProtoReflect.Descriptor instead.
 func (*GetMovementsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{12}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetMovementsResponse) GetMovements() []*Movement {
@@ -899,7 +979,7 @@ type Movement struct {
 
 func (x *Movement) Reset() {
 	*x = Movement{}
-	mi := &file_korvane_v1_office_proto_msgTypes[13]
+	mi := &file_korvane_v1_office_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +991,7 @@ func (x *Movement) String() string {
 func (*Movement) ProtoMessage() {}
 
 func (x *Movement) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[13]
+	mi := &file_korvane_v1_office_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1004,7 @@ func (x *Movement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Movement.ProtoReflect.Descriptor instead.
 func (*Movement) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{13}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Movement) GetCycle() uint64 {
@@ -995,7 +1075,7 @@ type GetFinalityRequest struct {
 
 func (x *GetFinalityRequest) Reset() {
 	*x = GetFinalityRequest{}
-	mi := &file_korvane_v1_office_proto_msgTypes[14]
+	mi := &file_korvane_v1_office_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1087,7 @@ func (x *GetFinalityRequest) String() string {
 func (*GetFinalityRequest) ProtoMessage() {}
 
 func (x *GetFinalityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[14]
+	mi := &file_korvane_v1_office_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1100,7 @@ func (x *GetFinalityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFinalityRequest.ProtoReflect.Descriptor instead.
 func (*GetFinalityRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{14}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetFinalityRequest) GetPass() *Pass {
@@ -1054,7 +1134,7 @@ type GetFinalityResponse struct {
 
 func (x *GetFinalityResponse) Reset() {
 	*x = GetFinalityResponse{}
-	mi := &file_korvane_v1_office_proto_msgTypes[15]
+	mi := &file_korvane_v1_office_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1146,7 @@ func (x *GetFinalityResponse) String() string {
 func (*GetFinalityResponse) ProtoMessage() {}
 
 func (x *GetFinalityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_office_proto_msgTypes[15]
+	mi := &file_korvane_v1_office_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1159,7 @@ func (x *GetFinalityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFinalityResponse.ProtoReflect.Descriptor instead.
 func (*GetFinalityResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_office_proto_rawDescGZIP(), []int{15}
+	return file_korvane_v1_office_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetFinalityResponse) GetAppliedMs() []int64 {
@@ -1099,13 +1179,20 @@ const file_korvane_v1_office_proto_rawDesc = "" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x1f\n" +
 	"\vfirst_cycle\x18\x02 \x01(\x04R\n" +
 	"firstCycle\x12\x10\n" +
-	"\x03row\x18\x03 \x01(\rR\x03row\"\x7f\n" +
+	"\x03row\x18\x03 \x01(\rR\x03row\"\xac\x01\n" +
 	"\aOutcome\x126\n" +
 	"\n" +
 	"obligation\x18\x01 \x01(\v2\x16.korvane.v1.ObligationR\n" +
 	"obligation\x12*\n" +
 	"\x06status\x18\x02 \x01(\v2\x12.korvane.v1.StatusR\x06status\x12\x10\n" +
-	"\x03row\x18\x03 \x01(\rR\x03row\"\x93\x01\n" +
+	"\x03row\x18\x03 \x01(\rR\x03row\x12+\n" +
+	"\apart_of\x18\x04 \x01(\v2\x12.korvane.v1.PartOfR\x06partOf\"x\n" +
+	"\x06PartOf\x12\x12\n" +
+	"\x04part\x18\x01 \x01(\rR\x04part\x12\x14\n" +
+	"\x05parts\x18\x02 \x01(\rR\x05parts\x12%\n" +
+	"\x0etrade_quantity\x18\x03 \x01(\x04R\rtradeQuantity\x12\x1d\n" +
+	"\n" +
+	"trade_cash\x18\x04 \x01(\x04R\ttradeCash\"\x93\x01\n" +
 	"\x12GetOutcomesRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12&\n" +
@@ -1196,64 +1283,66 @@ func file_korvane_v1_office_proto_rawDescGZIP() []byte {
 }
 
 var file_korvane_v1_office_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_korvane_v1_office_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_korvane_v1_office_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_korvane_v1_office_proto_goTypes = []any{
 	(Movement_Kind)(0),           // 0: korvane.v1.Movement.Kind
 	(*Cursor)(nil),               // 1: korvane.v1.Cursor
 	(*Outcome)(nil),              // 2: korvane.v1.Outcome
-	(*GetOutcomesRequest)(nil),   // 3: korvane.v1.GetOutcomesRequest
-	(*GetOutcomesResponse)(nil),  // 4: korvane.v1.GetOutcomesResponse
-	(*GetUnsettledRequest)(nil),  // 5: korvane.v1.GetUnsettledRequest
-	(*GetUnsettledResponse)(nil), // 6: korvane.v1.GetUnsettledResponse
-	(*GetLastBatchRequest)(nil),  // 7: korvane.v1.GetLastBatchRequest
-	(*GetLastBatchResponse)(nil), // 8: korvane.v1.GetLastBatchResponse
-	(*GetBalancesRequest)(nil),   // 9: korvane.v1.GetBalancesRequest
-	(*GetBalancesResponse)(nil),  // 10: korvane.v1.GetBalancesResponse
-	(*Balance)(nil),              // 11: korvane.v1.Balance
-	(*GetMovementsRequest)(nil),  // 12: korvane.v1.GetMovementsRequest
-	(*GetMovementsResponse)(nil), // 13: korvane.v1.GetMovementsResponse
-	(*Movement)(nil),             // 14: korvane.v1.Movement
-	(*GetFinalityRequest)(nil),   // 15: korvane.v1.GetFinalityRequest
-	(*GetFinalityResponse)(nil),  // 16: korvane.v1.GetFinalityResponse
-	(*Obligation)(nil),           // 17: korvane.v1.Obligation
-	(*Status)(nil),               // 18: korvane.v1.Status
-	(*Pass)(nil),                 // 19: korvane.v1.Pass
+	(*PartOf)(nil),               // 3: korvane.v1.PartOf
+	(*GetOutcomesRequest)(nil),   // 4: korvane.v1.GetOutcomesRequest
+	(*GetOutcomesResponse)(nil),  // 5: korvane.v1.GetOutcomesResponse
+	(*GetUnsettledRequest)(nil),  // 6: korvane.v1.GetUnsettledRequest
+	(*GetUnsettledResponse)(nil), // 7: korvane.v1.GetUnsettledResponse
+	(*GetLastBatchRequest)(nil),  // 8: korvane.v1.GetLastBatchRequest
+	(*GetLastBatchResponse)(nil), // 9: korvane.v1.GetLastBatchResponse
+	(*GetBalancesRequest)(nil),   // 10: korvane.v1.GetBalancesRequest
+	(*GetBalancesResponse)(nil),  // 11: korvane.v1.GetBalancesResponse
+	(*Balance)(nil),              // 12: korvane.v1.Balance
+	(*GetMovementsRequest)(nil),  // 13: korvane.v1.GetMovementsRequest
+	(*GetMovementsResponse)(nil), // 14: korvane.v1.GetMovementsResponse
+	(*Movement)(nil),             // 15: korvane.v1.Movement
+	(*GetFinalityRequest)(nil),   // 16: korvane.v1.GetFinalityRequest
+	(*GetFinalityResponse)(nil),  // 17: korvane.v1.GetFinalityResponse
+	(*Obligation)(nil),           // 18: korvane.v1.Obligation
+	(*Status)(nil),               // 19: korvane.v1.Status
+	(*Pass)(nil),                 // 20: korvane.v1.Pass
 }
 var file_korvane_v1_office_proto_depIdxs = []int32{
-	17, // 0: korvane.v1.Outcome.obligation:type_name -> korvane.v1.Obligation
-	18, // 1: korvane.v1.Outcome.status:type_name -> korvane.v1.Status
-	19, // 2: korvane.v1.GetOutcomesRequest.pass:type_name -> korvane.v1.Pass
-	1,  // 3: korvane.v1.GetOutcomesRequest.from:type_name -> korvane.v1.Cursor
-	2,  // 4: korvane.v1.GetOutcomesResponse.outcomes:type_name -> korvane.v1.Outcome
-	1,  // 5: korvane.v1.GetOutcomesResponse.next:type_name -> korvane.v1.Cursor
-	19, // 6: korvane.v1.GetUnsettledRequest.pass:type_name -> korvane.v1.Pass
-	1,  // 7: korvane.v1.GetUnsettledRequest.from:type_name -> korvane.v1.Cursor
-	2,  // 8: korvane.v1.GetUnsettledResponse.outcomes:type_name -> korvane.v1.Outcome
-	1,  // 9: korvane.v1.GetUnsettledResponse.next:type_name -> korvane.v1.Cursor
-	19, // 10: korvane.v1.GetLastBatchRequest.pass:type_name -> korvane.v1.Pass
-	19, // 11: korvane.v1.GetBalancesRequest.pass:type_name -> korvane.v1.Pass
-	11, // 12: korvane.v1.GetBalancesResponse.balances:type_name -> korvane.v1.Balance
-	19, // 13: korvane.v1.GetMovementsRequest.pass:type_name -> korvane.v1.Pass
-	14, // 14: korvane.v1.GetMovementsResponse.movements:type_name -> korvane.v1.Movement
-	0,  // 15: korvane.v1.Movement.kind:type_name -> korvane.v1.Movement.Kind
-	19, // 16: korvane.v1.GetFinalityRequest.pass:type_name -> korvane.v1.Pass
-	3,  // 17: korvane.v1.FeedService.GetOutcomes:input_type -> korvane.v1.GetOutcomesRequest
-	5,  // 18: korvane.v1.FeedService.GetUnsettled:input_type -> korvane.v1.GetUnsettledRequest
-	7,  // 19: korvane.v1.FeedService.GetLastBatch:input_type -> korvane.v1.GetLastBatchRequest
-	9,  // 20: korvane.v1.StatementService.GetBalances:input_type -> korvane.v1.GetBalancesRequest
-	12, // 21: korvane.v1.StatementService.GetMovements:input_type -> korvane.v1.GetMovementsRequest
-	15, // 22: korvane.v1.StatementService.GetFinality:input_type -> korvane.v1.GetFinalityRequest
-	4,  // 23: korvane.v1.FeedService.GetOutcomes:output_type -> korvane.v1.GetOutcomesResponse
-	6,  // 24: korvane.v1.FeedService.GetUnsettled:output_type -> korvane.v1.GetUnsettledResponse
-	8,  // 25: korvane.v1.FeedService.GetLastBatch:output_type -> korvane.v1.GetLastBatchResponse
-	10, // 26: korvane.v1.StatementService.GetBalances:output_type -> korvane.v1.GetBalancesResponse
-	13, // 27: korvane.v1.StatementService.GetMovements:output_type -> korvane.v1.GetMovementsResponse
-	16, // 28: korvane.v1.StatementService.GetFinality:output_type -> korvane.v1.GetFinalityResponse
-	23, // [23:29] is the sub-list for method output_type
-	17, // [17:23] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	18, // 0: korvane.v1.Outcome.obligation:type_name -> korvane.v1.Obligation
+	19, // 1: korvane.v1.Outcome.status:type_name -> korvane.v1.Status
+	3,  // 2: korvane.v1.Outcome.part_of:type_name -> korvane.v1.PartOf
+	20, // 3: korvane.v1.GetOutcomesRequest.pass:type_name -> korvane.v1.Pass
+	1,  // 4: korvane.v1.GetOutcomesRequest.from:type_name -> korvane.v1.Cursor
+	2,  // 5: korvane.v1.GetOutcomesResponse.outcomes:type_name -> korvane.v1.Outcome
+	1,  // 6: korvane.v1.GetOutcomesResponse.next:type_name -> korvane.v1.Cursor
+	20, // 7: korvane.v1.GetUnsettledRequest.pass:type_name -> korvane.v1.Pass
+	1,  // 8: korvane.v1.GetUnsettledRequest.from:type_name -> korvane.v1.Cursor
+	2,  // 9: korvane.v1.GetUnsettledResponse.outcomes:type_name -> korvane.v1.Outcome
+	1,  // 10: korvane.v1.GetUnsettledResponse.next:type_name -> korvane.v1.Cursor
+	20, // 11: korvane.v1.GetLastBatchRequest.pass:type_name -> korvane.v1.Pass
+	20, // 12: korvane.v1.GetBalancesRequest.pass:type_name -> korvane.v1.Pass
+	12, // 13: korvane.v1.GetBalancesResponse.balances:type_name -> korvane.v1.Balance
+	20, // 14: korvane.v1.GetMovementsRequest.pass:type_name -> korvane.v1.Pass
+	15, // 15: korvane.v1.GetMovementsResponse.movements:type_name -> korvane.v1.Movement
+	0,  // 16: korvane.v1.Movement.kind:type_name -> korvane.v1.Movement.Kind
+	20, // 17: korvane.v1.GetFinalityRequest.pass:type_name -> korvane.v1.Pass
+	4,  // 18: korvane.v1.FeedService.GetOutcomes:input_type -> korvane.v1.GetOutcomesRequest
+	6,  // 19: korvane.v1.FeedService.GetUnsettled:input_type -> korvane.v1.GetUnsettledRequest
+	8,  // 20: korvane.v1.FeedService.GetLastBatch:input_type -> korvane.v1.GetLastBatchRequest
+	10, // 21: korvane.v1.StatementService.GetBalances:input_type -> korvane.v1.GetBalancesRequest
+	13, // 22: korvane.v1.StatementService.GetMovements:input_type -> korvane.v1.GetMovementsRequest
+	16, // 23: korvane.v1.StatementService.GetFinality:input_type -> korvane.v1.GetFinalityRequest
+	5,  // 24: korvane.v1.FeedService.GetOutcomes:output_type -> korvane.v1.GetOutcomesResponse
+	7,  // 25: korvane.v1.FeedService.GetUnsettled:output_type -> korvane.v1.GetUnsettledResponse
+	9,  // 26: korvane.v1.FeedService.GetLastBatch:output_type -> korvane.v1.GetLastBatchResponse
+	11, // 27: korvane.v1.StatementService.GetBalances:output_type -> korvane.v1.GetBalancesResponse
+	14, // 28: korvane.v1.StatementService.GetMovements:output_type -> korvane.v1.GetMovementsResponse
+	17, // 29: korvane.v1.StatementService.GetFinality:output_type -> korvane.v1.GetFinalityResponse
+	24, // [24:30] is the sub-list for method output_type
+	18, // [18:24] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_korvane_v1_office_proto_init() }
@@ -1268,7 +1357,7 @@ func file_korvane_v1_office_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_korvane_v1_office_proto_rawDesc), len(file_korvane_v1_office_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -33,8 +33,15 @@ func certified(w *story.World, epoch uint32, p protocol.Proposal) protocol.Commi
 // proofIn puts together the proof of what a cycle did with an obligation, whether or not it ended there.
 func proofIn(t *testing.T, w *story.World, o protocol.Obligation, cycle uint64) *protocol.OutcomeProof {
 	t.Helper()
+	return partProofIn(t, w, o, 0, cycle)
+}
+
+// partProofIn is proofIn for the part of a trade with this index.
+func partProofIn(t *testing.T, w *story.World, o protocol.Obligation, index int, cycle uint64) *protocol.OutcomeProof {
+	t.Helper()
 	shard := w.Shards[w.Net.Shard(&o.Identity)]
-	ref, _ := shard.Find(&o.Identity)
+	first, _ := shard.Find(&o.Identity)
+	ref := intake.PartRef(first, index)
 	row, found := intake.FindRow(w.Records[shard], ref)
 	proof, ok := council.ProveOutcomeIn(w.CouncilRecords, ref, cycle)
 	if !found || !ok {

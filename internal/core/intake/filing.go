@@ -17,6 +17,8 @@ type Filing struct {
 	First Ref
 	// Passed lists the rows that saved no obligation, in order.
 	Passed []uint32
+	// Shaped lists the rows that saved several obligations, in order.
+	Shaped []protocol.ShapedRow
 	// Cancelled names the obligations that it was the first to cancel.
 	Cancelled []Ref
 
@@ -27,11 +29,12 @@ type Filing struct {
 }
 
 func (f *Filing) summary(answers protocol.Tree) protocol.BatchSummary {
-	return protocol.BatchSummary{Answers: answers.Head(), First: f.First.Index, Passed: f.Passed}
+	return protocol.BatchSummary{Answers: answers.Head(), First: f.First.Index, Passed: f.Passed, Shaped: f.Shaped}
 }
 
 func (f *Filing) append(b []byte) []byte {
 	b = wire.AppendList(f.First.Append(append(b, f.Batch[:]...)), f.Passed, func(row uint32, b []byte) []byte { return wire.AppendUint(b, row) })
+	b = wire.AppendList(b, f.Shaped, protocol.ShapedRow.Append)
 	b = wire.AppendList(b, f.Cancelled, Ref.Append)
 	b = wire.AppendList(b, f.passedAnswers, func(a protocol.Answer, b []byte) []byte {
 		return append(wire.AppendUint(wire.AppendBytes(b, a.Reason), a.Cycle), byte(a.Differs))
@@ -44,6 +47,7 @@ func readFiling(r *wire.Reader) Filing {
 		Batch:     r.Hash(),
 		First:     protocol.ReadPosition(r),
 		Passed:    wire.List(r, 1, (*wire.Reader).Uint32),
+		Shaped:    wire.List(r, 2, protocol.ReadShapedRow),
 		Cancelled: wire.List(r, 3, protocol.ReadPosition),
 		passedAnswers: wire.List(r, 3, func(r *wire.Reader) protocol.Answer {
 			return protocol.Answer{
@@ -79,7 +83,7 @@ type Cancellation struct {
 
 func cancellationKey(ref Ref) []byte { return ref.Append(append(make([]byte, 0, 16), keyCancelled)) }
 
-// CancellationOf returns an obligation's cancellation, if one is saved.
+// CancellationOf returns an obligation's cancellation, if one is saved. That of a shaped trade is under its first part.
 func CancellationOf(records machine.Records, ref Ref) (Cancellation, bool) {
 	return machine.Lookup(records, cancellationKey(ref), func(r *wire.Reader) Cancellation {
 		return Cancellation{
@@ -90,14 +94,17 @@ func CancellationOf(records machine.Records, ref Ref) (Cancellation, bool) {
 }
 
 // cancel saves the cancellation of an obligation that is saved, and answers with the cycle from
-// which it strikes it. Only the council knows whether the obligation is still due by then.
+// which it strikes it. Only the council knows whether the obligation is still due by then, so
+// it is told of every part of a shaped trade.
 func (s *Shard) cancel(o *protocol.Obligation, signedIn uint32, filing *Filing) protocol.Answer {
 	ref, _ := s.Find(&o.Identity)
 	answer, isNew := s.judgeCancellation(ref, TermsOf(s.net, o), signedIn)
 	if isNew {
 		s.records.Put(cancellationKey(ref), wire.AppendUint(wire.AppendUint(nil, answer.Cycle), s.open.last+1))
-		s.cancelled = append(s.cancelled, ref)
-		filing.Cancelled = append(filing.Cancelled, ref)
+		for part := range o.PartCount() {
+			s.cancelled = append(s.cancelled, PartRef(ref, part))
+			filing.Cancelled = append(filing.Cancelled, PartRef(ref, part))
+		}
 	}
 	return answer
 }

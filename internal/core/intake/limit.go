@@ -37,13 +37,17 @@ func (s *Shard) limit() int64 {
 	return (s.net.ObligationLimit + shards - 1) / shards
 }
 
-// overLimit reports whether either party has used up its limit in the open cycle.
-func (s *Shard) overLimit(terms netting.Obligation) bool {
-	return s.LimitReached() && max(s.usage.of(terms.Buyer), s.usage.of(terms.Seller)) >= s.limit()
+// overLimit reports whether a trade of so many parts would take either party over its limit in the open cycle. Two
+// members that have used nothing may always make one trade, or else a shape above the limit would wait for ever.
+func (s *Shard) overLimit(terms netting.Obligation, parts int) bool {
+	used := max(s.usage.of(terms.Buyer), s.usage.of(terms.Seller))
+	return used > 0 && used+int64(parts) > s.limit()
 }
 
-// LimitReached reports whether any member has used up its limit in the open cycle.
-func (s *Shard) LimitReached() bool { return s.usage.most >= s.limit() }
+// LimitReached reports whether some member is so near its limit in the open cycle that a trade of the largest shape is over it.
+func (s *Shard) LimitReached() bool {
+	return s.usage.most > 0 && s.usage.most+protocol.MaxParts > s.limit()
+}
 
 // Headroom returns how many more obligations the buyer and the seller of a row may each be party to in the
 // open cycle. The limit does not apply to the cancellation of an obligation that is saved.

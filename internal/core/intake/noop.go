@@ -28,8 +28,9 @@ func (d *noOpCharges) repay(rows int64) {
 	}
 }
 
-// charge notes what a batch has done with each of its rows.
-func (d *noOpCharges) charge(origin int, saved []bool) {
+// charge notes what a batch has done with each of its rows. A shaped trade gives a row back for
+// each of its parts, since it can take as many other rows' places under its parties' limits.
+func (d *noOpCharges) charge(origin int, saved []bool, shaped []protocol.ShapedRow) {
 	var useful int64
 	for _, row := range saved {
 		if row {
@@ -37,6 +38,9 @@ func (d *noOpCharges) charge(origin int, saved []bool) {
 		}
 	}
 	d[origin] += int64(len(saved)) - useful
+	for _, row := range shaped {
+		useful += int64(row.Parts) - 1
+	}
 	d.repay(useful)
 }
 

@@ -56,14 +56,21 @@ func (r SavedRow) Prove(net *protocol.Network, blob []byte) (protocol.RowProof, 
 	filing, _ := Filed(r.records, r.batches.after+1+r.number)
 	leaves := make([]protocol.Hash, len(batch.Obligations))
 	passed, row := 0, -1
+	next := filing.First.Index // where the next row that saves anything begins
+	var part protocol.PartOf
 	var item []byte
 	for i := range batch.Obligations {
 		answer := protocol.Answer{Cycle: r.ref.Cycle}
 		if passed < len(filing.Passed) && int(filing.Passed[passed]) == i {
 			answer = filing.passedAnswers[passed]
 			passed++
-		} else if filing.First.Index+uint32(i-passed) == r.ref.Index {
-			row = i
+		} else {
+			terms := batch.Obligations[i].Terms
+			if next <= r.ref.Index && r.ref.Index < next+uint32(terms.PartCount()) {
+				row = i
+				part = terms.PartOf(int(r.ref.Index - next))
+			}
+			next += uint32(terms.PartCount())
 		}
 		item = protocol.AppendAnswer(item[:0], &batch.Obligations[i], answer)
 		leaves[i] = protocol.Leaf(item)
@@ -75,6 +82,7 @@ func (r SavedRow) Prove(net *protocol.Network, blob []byte) (protocol.RowProof, 
 	}
 	return protocol.RowProof{
 		Obligation: batch.Obligations[row],
+		Part:       part.Part,
 		InAnswers:  protocol.Inclusion{Index: uint64(row), Path: answers.Path(row)},
 		Batch:      summary,
 		InBatches:  r.batches.accumulator(r.records).Prove(r.number, r.batches.last-r.batches.after),

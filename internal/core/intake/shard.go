@@ -171,6 +171,8 @@ func (s *Shard) answer(height uint64, hash protocol.Hash, data []byte) Answered 
 		answers[i] = s.save(o, batch.ConfigVersion, earliest, latest, &rows, &scratch)
 		if s.saved == had {
 			filing.Passed = append(filing.Passed, uint32(i))
+		} else if o.Shape != 0 {
+			filing.Shaped = append(filing.Shaped, protocol.ShapedRow{Row: uint32(i), Parts: o.Shape})
 		}
 		if o.Cancel && answers[i].Reason == protocol.OK {
 			answers[i] = s.cancel(o, batch.ConfigVersion, &filing)
@@ -183,7 +185,7 @@ func (s *Shard) answer(height uint64, hash protocol.Hash, data []byte) Answered 
 	for _, row := range filing.Passed {
 		filing.passedAnswers = append(filing.passedAnswers, answers[row])
 	}
-	s.noOps.charge(batch.Origin, saved)
+	s.noOps.charge(batch.Origin, saved, filing.Shaped)
 	tree := protocol.NewTree(leaves)
 	summary := filing.summary(tree)
 	filing.hashes = s.open.accumulator(s.records).Extend(s.open.last-s.open.after, summary.Leaf())
@@ -203,11 +205,21 @@ func (s *Shard) save(o *protocol.Obligation, signedIn uint32, earliest, latest p
 	key := identityKey((*scratch)[:0], o.TradeDate, terms.Buyer, terms.Seller, o.TradeID)
 	answer, isNew := s.judge(o, terms, key, signedIn, earliest, latest)
 	if isNew {
-		*scratch = entry{cycle: s.closed + 1, index: uint32(s.saved), security: terms.Security, quantity: terms.Quantity, cash: terms.Cash}.append(key)
+		*scratch = entry{
+			cycle:    s.closed + 1,
+			index:    uint32(s.saved),
+			security: terms.Security,
+			quantity: terms.Quantity,
+			cash:     terms.Cash,
+			shape:    o.Shape,
+		}.append(key)
 		s.records.Put(key, (*scratch)[len(key):])
-		rows.terms = append(rows.terms, terms)
-		s.saved++
-		s.usage.add(terms)
+		before := len(rows.terms)
+		rows.terms = AppendParts(rows.terms, o, terms)
+		for _, part := range rows.terms[before:] {
+			s.saved++
+			s.usage.add(part)
+		}
 	}
 	return answer
 }
@@ -233,7 +245,7 @@ func (s *Shard) judge(o *protocol.Obligation, terms netting.Obligation, key []by
 		return protocol.Answer{Reason: protocol.StaleTradeDate}, false
 	case o.TradeDate > latest:
 		return protocol.Answer{Reason: protocol.FutureTradeDate}, false
-	case s.overLimit(terms):
+	case s.overLimit(terms, o.PartCount()):
 		return protocol.Answer{Reason: protocol.ObligationLimit}, false
 	}
 	return protocol.Answer{Cycle: s.closed + 1}, true
@@ -244,15 +256,21 @@ func (s *Shard) keyReplaced(buyer, seller protocol.Member, signedIn uint32) bool
 	return signedIn != s.net.ConfigVersion && (s.net.KeyReplaced(buyer, signedIn) || s.net.KeyReplaced(seller, signedIn))
 }
 
-// Find says where the obligation with this identity is saved, unless it is Forgotten.
+// Find says where the obligation with this identity is saved, unless it is Forgotten. For a shaped trade that is its first part.
 func (s *Shard) Find(id *protocol.Identity) (Ref, bool) {
+	first, _, saved := s.FindTrade(id)
+	return first, saved
+}
+
+// FindTrade is Find, and also returns the terms that the parties signed.
+func (s *Shard) FindTrade(id *protocol.Identity) (first Ref, _ protocol.Terms, saved bool) {
 	buyer, knownBuyer := s.net.Member(id.Buyer)
 	seller, knownSeller := s.net.Member(id.Seller)
 	if !knownBuyer || !knownSeller || s.Forgotten(id.TradeDate) {
-		return Ref{}, false
+		return Ref{}, protocol.Terms{}, false
 	}
 	e, ok := machine.Lookup(s.records, identityKey(nil, id.TradeDate, buyer, seller, id.TradeID), readEntry)
-	return Ref{Cycle: e.cycle, Shard: uint16(s.index), Index: e.index}, ok
+	return Ref{Cycle: e.cycle, Shard: uint16(s.index), Index: e.index}, e.terms(s.net), ok
 }
 
 // Busy implements machine.StateMachine. A shard's snapshot is small.
@@ -319,26 +337,38 @@ type entry struct {
 	index          uint32
 	security       protocol.Asset
 	quantity, cash int64
+	shape          uint8
 }
 
 func (e entry) append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, e.cycle), e.index), e.security)
+	if e.shape != 0 {
+		b = append(wire.AppendInt(b, shapeMark), e.shape)
+	}
 	return wire.AppendInt(wire.AppendInt(b, e.quantity), e.cash)
 }
 
+// shapeMark comes before the shape in an entry that has one. It is no quantity, so other entries pay nothing for it.
+const shapeMark = 0
+
 func readEntry(r *wire.Reader) entry {
-	return entry{
+	e := entry{
 		cycle:    r.Uint(),
 		index:    r.Uint32(),
 		security: protocol.Asset(r.Uint32()),
 		quantity: r.Int(),
-		cash:     r.Int(),
 	}
+	if e.quantity == shapeMark {
+		e.shape = r.Byte()
+		e.quantity = r.Int()
+	}
+	e.cash = r.Int()
+	return e
 }
 
 // terms returns the terms as the parties signed them.
 func (e entry) terms(net *protocol.Network) protocol.Terms {
-	return protocol.Terms{ISIN: net.AssetName(e.security), Quantity: uint64(e.quantity), Cash: uint64(e.cash)}
+	return protocol.Terms{ISIN: net.AssetName(e.security), Quantity: uint64(e.quantity), Cash: uint64(e.cash), Shape: e.shape}
 }
 
 // TermsOf returns what netting needs to know of an obligation that has been checked.

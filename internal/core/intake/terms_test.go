@@ -23,7 +23,7 @@ func eachTerm(t *testing.T, test func(t *testing.T, w *story.World, field string
 			second := first
 			switch value := reflect.ValueOf(&second.Terms).Elem().FieldByIndex(field.Index); {
 			case value.CanUint():
-				value.SetUint(value.Uint() + 1)
+				value.SetUint(value.Uint() + 2) // 1 is no shape.
 			case value.CanInt():
 				value.SetInt(value.Int() + 1)
 			case value.Kind() == reflect.Bool:

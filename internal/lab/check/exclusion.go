@@ -66,7 +66,7 @@ func (c *checker) checkExclusions(index int) {
 	if c.w.Exclusion == workload.ExcludeMember {
 		c.checkMemberRule(r, excluded, touched)
 	} else if len(excluded) > 1 && !slices.ContainsFunc(touched, func(b *book) bool { return r.of(b).negative() }) {
-		c.broke(Shortfalls, "cycle %d left out %d obligations, such as row %d, which would have fitted together", c.number(index), len(excluded), excluded[0].outcome.Row)
+		c.broke(Shortfalls, "cycle %d left out %d obligations, such as %s, which would have fitted together", c.number(index), len(excluded), excluded[0].obligation)
 	}
 }
 
@@ -106,9 +106,9 @@ func (c *checker) checkEachExcluded(r headroom, excluded []candidate) {
 		case excuses > 0 && (blamed || !rejected):
 			excuses--
 		case blamed:
-			c.broke(Shortfalls, "row %d was rejected as %s, but cycle %d blames that budget for only %d obligations", o.outcome.Row, nettingBudget, cycle, r.y.overBudget)
+			c.broke(Shortfalls, "%s was rejected as %s, but cycle %d blames that budget for only %d obligations", o.obligation, nettingBudget, cycle, r.y.overBudget)
 		default:
-			c.broke(Shortfalls, "cycle %d left out row %d, which would have fitted", cycle, o.outcome.Row)
+			c.broke(Shortfalls, "cycle %d left out %s, which would have fitted", cycle, o.obligation)
 		}
 	}
 }
@@ -141,7 +141,7 @@ func (c *checker) checkMemberRule(r headroom, excluded []candidate, suspects []*
 		})
 	}
 	for _, o := range excluded {
-		c.broke(Shortfalls, "cycle %d left out row %d, but neither %s nor %s can have been left out as short",
-			c.number(r.index), o.outcome.Row, c.w.MemberName(o.Buyer), c.w.MemberName(o.Seller))
+		c.broke(Shortfalls, "cycle %d left out %s, but neither %s nor %s can have been left out as short",
+			c.number(r.index), o.obligation, c.w.MemberName(o.Buyer), c.w.MemberName(o.Seller))
 	}
 }

@@ -1,17 +1,28 @@
 package check
 
 import (
+	"fmt"
+
 	"korvane.example/korvane/internal/lab/workload"
 )
 
 // earlyMs is how long before its at_ms a row may have been sent, since timers and written times are rounded.
 const earlyMs = 1
 
-// obligation is an identity that was acknowledged.
+// obligation is an identity that was acknowledged, or one part of it if it was shaped.
 type obligation struct {
 	*workload.Trade
 	outcome *workload.Outcome
 	saved   window // From its first sending to its first acknowledgement.
+	part    int32  // From 1, or 0 if the row was not shaped.
+}
+
+// String names the obligation as the record does.
+func (ob *obligation) String() string {
+	if ob.part > 0 {
+		return fmt.Sprintf("part %d of row %d", ob.part, ob.outcome.Row)
+	}
+	return fmt.Sprintf("row %d", ob.outcome.Row)
 }
 
 func sameTerms(a, b *workload.Trade) bool {
@@ -58,6 +69,7 @@ func (c *checker) checkOutcomes() {
 			c.broke(Obligations, "row %d was refused (%s) before row %d, with which it conflicts, was sent", i+1, lines[i].Reason, c.obligations[at-1].outcome.Row)
 		}
 	}
+	c.divideShaped(identities)
 	for i := range c.obligations {
 		c.place(int32(i))
 	}
@@ -120,12 +132,12 @@ func (c *checker) place(i int32) {
 	o := ob.outcome
 	carry := int64(c.w.CarryCycles)
 	due := c.due(ob.saved.toMs)
-	if o.Fate == workload.NoFate {
-		c.broke(Obligations, "row %d was acknowledged, but neither settled nor rejected", o.Row)
+	if !o.Fate.Ended() {
+		c.broke(Obligations, "%s was acknowledged, but neither settled nor rejected", ob)
 		return
 	}
 	if o.Cycle < c.base || o.Cycle > c.lastCycle() {
-		c.broke(Obligations, "row %d was %s in cycle %d, which attempts.csv does not have", o.Row, o.Fate, o.Cycle)
+		c.broke(Obligations, "%s was %s in cycle %d, which attempts.csv does not have", ob, o.Fate, o.Cycle)
 		return
 	}
 	// A cut can be late, so nothing but the cycle's own commit bounds what it may have taken in.
@@ -136,11 +148,11 @@ func (c *checker) place(i int32) {
 	last := &c.cycles[o.Cycle-c.base]
 	switch {
 	case o.Cycle < earliest:
-		c.broke(Obligations, "row %d was sent at %v ms, but %s in cycle %d, which was over by %v", o.Row, ob.AtMs, o.Fate, o.Cycle, last.decidedMs())
+		c.broke(Obligations, "%s was sent at %v ms, but %s in cycle %d, which was over by %v", ob, ob.AtMs, o.Fate, o.Cycle, last.decidedMs())
 	case o.Cycle-carry > due:
-		c.broke(Obligations, "row %d was acknowledged in time for cycle %d, but %s only in cycle %d", o.Row, due, o.Fate, o.Cycle)
+		c.broke(Obligations, "%s was acknowledged in time for cycle %d, but %s only in cycle %d", ob, due, o.Fate, o.Cycle)
 	case o.Fate == workload.Rejected && o.Cycle-carry < earliest:
-		c.broke(Obligations, "row %d was rejected in cycle %d, but cannot have been tried before cycle %d, and is due %d more", o.Row, o.Cycle, earliest, carry)
+		c.broke(Obligations, "%s was rejected in cycle %d, but cannot have been tried before cycle %d, and is due %d more", ob, o.Cycle, earliest, carry)
 	default:
 		last.afterMs = max(last.afterMs, ob.saved.fromMs)
 	}

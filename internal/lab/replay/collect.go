@@ -142,6 +142,7 @@ func (r *replay) awaitReplicas(ctx context.Context, replicas []protocol.NodeID) 
 func (r *replay) fillRecord(rec *workload.Record) {
 	rec.Outcomes = make([]workload.Outcome, len(r.rows))
 	rec.Events = make([]workload.EventResult, len(r.events))
+	rec.Parts = r.listParts()
 	rec.Reads = r.reads
 	for i, row := range r.rows {
 		rec.Outcomes[i] = workload.Outcome{
@@ -158,6 +159,7 @@ func (r *replay) fillRecord(rec *workload.Record) {
 	slices.SortStableFunc(rec.Reads, func(a, b workload.Read) int { return cmp.Compare(a.SentMs, b.SentMs) })
 	r.rows = nil
 	r.reasons = nil
+	r.parts = nil
 }
 
 // listUnknown shares out the acknowledged rows between calls, in each of which one buyer asks.
@@ -213,11 +215,14 @@ func (r *replay) askStatus(ctx context.Context, rows []int32) (open []int32, err
 	}
 	statuses, err := r.members[r.w.Trades[rows[0]].Buyer].Status(ctx, identities...)
 	for j, status := range statuses {
-		switch o := &r.rows[rows[j]]; status.State {
-		case client.Settled:
+		switch o := &r.rows[rows[j]]; {
+		case status.State == client.Shaped && status.Final():
+			o.Fate = workload.Shaped
+			r.noteParts(rows[j], status.Parts)
+		case status.State == client.Settled:
 			o.Fate = workload.Settled
 			o.Cycle = int32(r.recordCycle(status.Cycle))
-		case client.Rejected:
+		case status.State == client.Rejected:
 			o.Fate = workload.Rejected
 			o.Cycle = int32(r.recordCycle(status.Cycle))
 			r.noteReason(rows[j], rejectionReason(status))
@@ -241,6 +246,9 @@ func (r *replay) collectAttempts(ctx context.Context, rec *workload.Record) erro
 	var last int64
 	for i := range rec.Outcomes {
 		last = max(last, rec.Outcomes[i].Cycle)
+	}
+	for i := range rec.Parts {
+		last = max(last, rec.Parts[i].Cycle)
 	}
 	for _, read := range rec.Reads {
 		last = max(last, read.Cycle)

@@ -45,6 +45,7 @@ type (
 	hello struct {
 		Count, Number int
 		Workload      [sha256.Size]byte
+		ShapeAbove    uint64
 	}
 	welcome struct {
 		TradeDate protocol.Date
@@ -60,6 +61,7 @@ type (
 	page struct {
 		Rows    []row
 		Reasons map[int32]string
+		Parts   map[int32][]workload.Part
 		LateMs  []float64
 		Failure string
 	}
@@ -147,7 +149,7 @@ func (r *replay) join(ctx context.Context) error {
 		if err := errors.Join(errDigest, errKey); err != nil {
 			return err
 		}
-		own := hello{Count: r.Drivers.Count, Number: r.Drivers.Number, Workload: digest}
+		own := hello{Count: r.Drivers.Count, Number: r.Drivers.Number, Workload: digest, ShapeAbove: r.ShapeAbove}
 		if own.Number == 0 {
 			return r.admit(ctx, s, own, tlspin.MutualServer(key, func(k [32]byte) bool { return k == public }))
 		}
@@ -183,6 +185,8 @@ func (r *replay) admit(ctx context.Context, s *step, own hello, config *tls.Conf
 		switch {
 		case theirs.Workload != own.Workload:
 			answer.Problem = fmt.Sprintf("driver %d has another workload than driver 0", l.number)
+		case theirs.ShapeAbove != own.ShapeAbove:
+			answer.Problem = fmt.Sprintf("driver %d shapes other rows than driver 0", l.number)
 		case theirs.Count != own.Count:
 			answer.Problem = fmt.Sprintf("driver %d counts %d drivers, and driver 0 counts %d", l.number, theirs.Count, own.Count)
 		case slices.ContainsFunc(r.links, func(other *link) bool { return other.number == l.number }):
@@ -286,11 +290,14 @@ func (r *replay) handOver(ctx context.Context, failure error) error {
 	s.quietUntil = time.Now().Add(r.longestWait())
 	return s.run(ctx, r.Progress, func(ctx context.Context) error {
 		for indexes := range slices.Chunk(r.share, pageRows) {
-			p := page{Rows: make([]row, len(indexes)), Reasons: map[int32]string{}}
+			p := page{Rows: make([]row, len(indexes)), Reasons: map[int32]string{}, Parts: map[int32][]workload.Part{}}
 			for j, i := range indexes {
 				p.Rows[j] = r.rows[i]
 				if r.reasons[i] != "" {
 					p.Reasons[i] = r.reasons[i]
+				}
+				if r.parts[i] != nil {
+					p.Parts[i] = r.parts[i]
 				}
 			}
 			if err := l.send(ctx, p); err != nil {
@@ -335,6 +342,9 @@ func (r *replay) gather(ctx context.Context) error {
 					r.rows[left[j]] = row
 					if p.Reasons[left[j]] != "" {
 						r.reasons[left[j]] = p.Reasons[left[j]]
+					}
+					if p.Parts[left[j]] != nil {
+						r.parts[left[j]] = p.Parts[left[j]]
 					}
 				}
 				r.lateMs = append(r.lateMs, p.LateMs...)

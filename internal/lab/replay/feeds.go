@@ -44,10 +44,11 @@ type FeedFigures struct {
 
 // A telling is what a feed says of one obligation in one cycle.
 type telling struct {
-	id    protocol.Identity
-	terms protocol.Terms
-	state client.State
-	cycle uint64
+	id     protocol.Identity
+	terms  protocol.Terms
+	partOf protocol.PartOf
+	state  client.State
+	cycle  uint64
 }
 
 func (r *replay) attachFeeds(ctx context.Context) *feeds {
@@ -87,7 +88,7 @@ func (f *feeds) follow(ctx context.Context, m *memberFeed, last uint64, ended *a
 				return
 			}
 			// Carrying on is told once for each cycle, so those tellings cancel out when the obligation ends.
-			if t := (telling{id: o.Identity, terms: o.Terms, state: o.State, cycle: o.Cycle}); o.Final() {
+			if t := (telling{id: o.Identity, terms: o.Terms, partOf: o.PartOf, state: o.State, cycle: o.Cycle}); o.Final() {
 				m.sum += maphash.Comparable(f.seed, t)
 				m.ended++
 				ended.Add(1)
@@ -118,19 +119,17 @@ func (r *replay) checkFeeds(ctx context.Context, f *feeds) (*FeedFigures, error)
 			continue
 		}
 		trade := &r.w.Trades[i]
-		t := telling{
-			id:    r.Identity(trade),
-			terms: protocol.Terms{ISIN: r.w.AssetName(trade.ISIN), Quantity: uint64(trade.Quantity), Cash: uint64(trade.Cash)},
-			state: client.Settled,
-			cycle: r.CyclesBefore + uint64(row.Cycle),
+		parts := r.parts[int32(i)]
+		if row.Fate != workload.Shaped {
+			parts = []workload.Part{{Quantity: trade.Quantity, Cash: trade.Cash, Fate: row.Fate, Cycle: int64(row.Cycle)}}
 		}
-		last = max(last, t.cycle)
-		if row.Fate == workload.Rejected {
-			t.state = client.Rejected
+		for _, part := range parts {
+			t := r.lastTelling(trade, part, len(parts))
+			last = max(last, t.cycle)
+			hash := maphash.Comparable(f.seed, t)
+			want[trade.Buyer] = append(want[trade.Buyer], hash)
+			want[trade.Seller] = append(want[trade.Seller], hash)
 		}
-		hash := maphash.Comparable(f.seed, t)
-		want[trade.Buyer] = append(want[trade.Buyer], hash)
-		want[trade.Seller] = append(want[trade.Seller], hash)
 	}
 
 	s := r.step("Finishing the feeds", 0)
@@ -168,4 +167,21 @@ func (r *replay) checkFeeds(ctx context.Context, f *feeds) (*FeedFigures, error)
 	}
 	figures.Lag = workload.SpreadOf(lags)
 	return figures, nil
+}
+
+// lastTelling returns what a feed must say when one of a trade's obligations ends. An unshaped trade has only the part 0.
+func (r *replay) lastTelling(trade *workload.Trade, part workload.Part, parts int) telling {
+	t := telling{
+		id:    r.Identity(trade),
+		terms: protocol.Terms{ISIN: r.w.AssetName(trade.ISIN), Quantity: uint64(part.Quantity), Cash: uint64(part.Cash)},
+		state: client.Settled,
+		cycle: r.CyclesBefore + uint64(part.Cycle),
+	}
+	if part.Part > 0 {
+		t.partOf = protocol.PartOf{Part: uint8(part.Part), Parts: uint8(parts), TradeQuantity: uint64(trade.Quantity), TradeCash: uint64(trade.Cash)}
+	}
+	if part.Fate == workload.Rejected {
+		t.state = client.Rejected
+	}
+	return t
 }

@@ -68,6 +68,8 @@ type Options struct {
 	// at the end, nor reads their final balances.
 	Excused []protocol.NodeID
 
+	// ShapeAbove, unless it is zero, has the rows with more cash than that shaped into parts.
+	ShapeAbove uint64
 	// Feeds has every member follow its outcomes meanwhile, and fails the replay if one is told wrong.
 	Feeds bool
 	// During runs from time 0, beside the workload. The replay waits for it, and fails if it does.
@@ -134,9 +136,10 @@ type replay struct {
 	unknown [][]int32
 
 	// The stage's lock guards these too.
-	reasons    map[int32]string // by row, for those refused or rejected
-	lastIntake uint64           // the latest first cycle of any acknowledged obligation
-	lateMs     []float64        // by how much each call left later than the pace had it
+	reasons    map[int32]string          // by row, for those refused or rejected
+	parts      map[int32][]workload.Part // by row, for those that were shaped
+	lastIntake uint64                    // the latest first cycle of any acknowledged obligation
+	lateMs     []float64                 // by how much each call left later than the pace had it
 	reads      []workload.Read
 }
 
@@ -145,7 +148,7 @@ func newReplay(w *workload.Workload, o Options) *replay {
 		Options: o, Stage: Stage{w: w, tradeDate: protocol.DateOf(time.Now())},
 		timeout: cmp.Or(o.Timeout, defaultTimeout) + time.Duration(w.CycleMs)*time.Millisecond,
 		share:   shares(w, max(o.Drivers.Count, 1))[o.Drivers.Number], ahead: aheadOfLocal,
-		rows: make([]row, len(w.Trades)), reasons: map[int32]string{},
+		rows: make([]row, len(w.Trades)), reasons: map[int32]string{}, parts: map[int32][]workload.Part{},
 	}
 	if o.Cluster != "" {
 		r.ahead = aheadOfRunning

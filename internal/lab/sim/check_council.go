@@ -28,11 +28,15 @@ type register struct {
 	releases []protocol.ReleaseReservations
 }
 
+// A saved is one obligation: a trade, or a part of a shaped one.
 type saved struct {
-	protocol.Obligation
-	first     uint64         // the cycle that must first try it
-	cancelled uint64         // the cycle in which its cancellation was saved, if one was
-	final     council.Status // zero until it is settled or rejected
+	protocol.Obligation                // the trade as it was signed
+	index               int            // among the trade's parts
+	own                 protocol.Terms // the part's
+	parts               []*saved       // all of the trade's, in its first
+	first               uint64         // the cycle that must first try it
+	cancelled           uint64         // the cycle in which its cancellation was saved, if one was
+	final               council.Status // zero until it is settled or rejected
 }
 
 type cycle struct {
@@ -69,8 +73,8 @@ func (c *checker) net(n *nets, o *saved) {
 		n.at(a).Sub(n.at(a), v)
 		n.at(b).Add(n.at(b), v)
 	}
-	move(o.Buyer, o.Seller, protocol.CashName, o.Cash)
-	move(o.Seller, o.Buyer, o.ISIN, o.Quantity)
+	move(o.Buyer, o.Seller, protocol.CashName, o.own.Cash)
+	move(o.Seller, o.Buyer, o.ISIN, o.own.Quantity)
 }
 
 func (n *nets) at(a protocol.Account) *big.Int { return &n[a.Asset()][a.Member()] }
@@ -105,11 +109,10 @@ func (c *checker) takeIn(entries []machine.Entry, answered []intake.Answered) {
 					continue
 				}
 				if c.identities[o.Identity] == nil && o.TradeDate == cast.Today {
-					c.identities[o.Identity] = &saved{Obligation: o, first: c.closed + 1}
-					c.saved = append(c.saved, c.identities[o.Identity])
+					c.save(o)
 				}
 				if o.Cancel && c.answerTo(o) == (protocol.Answer{}) {
-					c.cancel(c.identities[o.Identity])
+					c.cancelParts(c.identities[o.Identity].parts)
 				}
 				want = append(want, c.answerTo(o))
 			}
@@ -120,6 +123,29 @@ func (c *checker) takeIn(entries []machine.Entry, answered []intake.Answered) {
 	}
 	if batches != len(answered) {
 		c.fail(exactlyOnce, "%d batches are new, but %d were answered", batches, len(answered))
+	}
+}
+
+func (c *checker) save(o protocol.Obligation) {
+	var parts []*saved
+	for index, own := range o.Parts() {
+		parts = append(parts, &saved{Obligation: o, index: index, own: own, first: c.closed + 1})
+	}
+	parts[0].parts = parts
+	c.identities[o.Identity] = parts[0]
+	c.saved = append(c.saved, parts...)
+}
+
+func (c *checker) cancelParts(parts []*saved) {
+	left := 0
+	for _, part := range parts {
+		c.cancel(part)
+		if part.final.State == 0 {
+			left++
+		}
+	}
+	if 0 < left && left < len(parts) {
+		c.note("cancellation of the parts that are left", parts[0].Identity)
 	}
 }
 
@@ -141,7 +167,7 @@ func (c *checker) answerTo(o protocol.Obligation) protocol.Answer {
 		return protocol.Answer{Reason: protocol.StaleTradeDate}
 	}
 	var differs protocol.TermSet
-	for i, other := range []bool{o.ISIN != first.ISIN, o.Quantity != first.Quantity, o.Cash != first.Cash} {
+	for i, other := range []bool{o.ISIN != first.ISIN, o.Quantity != first.Quantity, o.Cash != first.Cash, o.Shape != first.Shape} {
 		if other {
 			differs |= protocol.TermISIN << i
 		}
@@ -158,6 +184,9 @@ func (c *checker) answerTo(o protocol.Obligation) protocol.Answer {
 // acknowledged checks an answer that a member has been able to verify.
 func (c *checker) acknowledged(o protocol.Obligation, answer protocol.Answer) {
 	c.note("answer "+cmp.Or(string(answer.Reason), "saved"), o.Identity, o.ISIN, o.Quantity, o.Cash)
+	if answer.Differs == protocol.TermShape {
+		c.note("conflict in the shape alone", o.Identity)
+	}
 	if want := c.answerTo(o); answer != want && !c.refused[refusal{Obligation: o, Reason: answer.Reason}] {
 		c.fail(exactlyOnce, "%v was answered with %v, not %v", o.Identity, answer, want)
 	}
@@ -172,7 +201,7 @@ func (c *checker) conclude() {
 	}
 	for _, o := range c.saved {
 		ref, found := c.replicas[protocol.Council].shards[c.Net.Shard(&o.Identity)].Find(&o.Identity)
-		status, last := c.council.Status(ref), o.first+c.lawOf(number).carry
+		status, last := c.council.Status(intake.PartRef(ref, o.index)), o.first+c.lawOf(number).carry
 		blamed, struck := cast.Members[status.ShortfallAmount.Account.Member()], protocol.OK
 		if fresh {
 			struck = c.strikes(o, number)

@@ -54,6 +54,9 @@ func (m *members) plan() {
 			m.after(m.between(0, m.healsAt-1), do)
 		}
 	}
+	for i := 0; m.Shaping && i < 5; i++ {
+		m.after(m.between(0, m.healsAt-1), m.cancelTheRest)
+	}
 }
 
 func accountsOf(ledger protocol.Group) (accounts []protocol.Account) {
@@ -138,6 +141,11 @@ func (m *members) trade() {
 				o.Buyer, o.Seller = o.Seller, o.Buyer
 			}
 		}
+		if m.Shaping && m.chance(60) {
+			o.Terms = o.Shaped(pick(m.world, 0, 2, 3, protocol.MaxParts))
+		} else {
+			o.Terms = o.Shaped(int(o.Shape)) // Less cash may allow fewer parts.
+		}
 		o = m.sign(o)
 		rows = append(rows, o)
 		m.trades = append(m.trades, o)
@@ -162,6 +170,20 @@ func (m *members) cancel() {
 	cancellation := m.sign(o.Cancellation())
 	m.unacked = append(m.unacked, cancellation)
 	m.submit([]protocol.Obligation{cancellation})
+}
+
+// cancelTheRest withdraws a shaped trade of which some parts have ended and others have not, if there is one.
+func (m *members) cancelTheRest() {
+	ended := func(part *saved) bool { return part.final.State != 0 }
+	due := func(part *saved) bool { return !ended(part) }
+	for _, o := range m.check.saved {
+		if o.cancelled == 0 && slices.ContainsFunc(o.parts, ended) && slices.ContainsFunc(o.parts, due) {
+			cancellation := m.sign(o.Cancellation())
+			m.unacked = append(m.unacked, cancellation)
+			m.submit([]protocol.Obligation{cancellation})
+			return
+		}
+	}
 }
 
 func (m *members) submit(rows []protocol.Obligation) {

@@ -64,6 +64,8 @@ type Simulator struct {
 	Releasing bool
 	// Lapsing, in a run that is not governed, has batches held back until they lapse. That takes a simulated minute more.
 	Lapsing bool
+	// Shaping has members shape some of their trades, and send some again in another shape.
+	Shaping bool
 	// PageSize, unless it is zero, is how many changed accounts the council asks for in one receipt.
 	PageSize int
 	// Peeling has the council net every book as it nets a large one.

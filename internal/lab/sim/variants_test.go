@@ -30,3 +30,7 @@ func TestSeedsWithPeeledBooks(t *testing.T) {
 		"third attempt", "obligation cancelled", "obligation member_suspended", "barred between attempts", "enacted protocol.SetExclusion", "power cut",
 	})
 }
+
+func TestSeedsWithShapedTrades(t *testing.T) {
+	runSeeds(t, Simulator{Shaping: true}, []string{"conflict in the shape alone", "cancellation of the parts that are left", "obligation rejected"})
+}

@@ -22,7 +22,7 @@ type Spread struct {
 type Figures struct {
 	Rows        int `json:"rows"`
 	Refused     int `json:"refused"`
-	Obligations int `json:"obligations"` // Acknowledged, with retries counted once.
+	Obligations int `json:"obligations"` // Acknowledged, with retries counted once. Each part of a shaped row counts.
 	Settled     int `json:"settled"`
 	Rejected    int `json:"rejected"`
 	Attempts    int `json:"attempts"`
@@ -94,23 +94,33 @@ func (f *Figures) addOutcomes(w *Workload, rec *Record) {
 
 	first := rec.FirstCycle(w.CycleMs)
 	var prompt, promptValue, value, lastMs float64
-	for _, o := range earliest {
-		if o == nil {
-			continue
-		}
-		cash := float64(max(w.Trades[o.Row-1].Cash, 1))
+	count := func(amount Amount, answeredMs float64, fate Fate, cycle int64) {
+		cash := float64(max(amount, 1))
 		f.Obligations++
 		value += cash
-		lastMs = max(lastMs, o.AnsweredMs)
-		switch o.Fate {
+		lastMs = max(lastMs, answeredMs)
+		switch fate {
 		case Rejected:
 			f.Rejected++
 		case Settled:
 			f.Settled++
-			if o.Cycle <= first+int64(o.AnsweredMs)/w.CycleMs {
+			if cycle <= first+int64(answeredMs)/w.CycleMs {
 				prompt++
 				promptValue += cash
 			}
+		}
+	}
+	for _, o := range earliest {
+		if o != nil && o.Fate != Shaped {
+			count(w.Trades[o.Row-1].Cash, o.AnsweredMs, o.Fate, o.Cycle)
+		}
+	}
+	for _, p := range rec.Parts {
+		if p.Row < 1 || int(p.Row) > len(w.Trades) {
+			continue
+		}
+		if o := earliest[identities[p.Row-1]]; o != nil && o.Fate == Shaped {
+			count(p.Cash, o.AnsweredMs, p.Fate, p.Cycle)
 		}
 	}
 	if f.Obligations > 0 {

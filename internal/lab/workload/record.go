@@ -14,6 +14,8 @@ const Never = math.MaxFloat64
 // Record is a whole record folder: what the clients sent and got back.
 type Record struct {
 	Outcomes []Outcome
+	// Parts is empty unless some rows were shaped.
+	Parts    []Part
 	Events   []EventResult
 	Attempts []Attempt
 	Reads    []Read
@@ -40,6 +42,8 @@ const (
 	NoFate Fate = iota
 	Settled
 	Rejected
+	// Shaped is the fate of a row that was divided. Each of its parts has a fate of its own.
+	Shaped
 )
 
 // Result is how an event ended.
@@ -64,7 +68,7 @@ const (
 
 var (
 	answerWords  = []string{"", "acknowledged", "refused"}
-	fateWords    = []string{"", "settled", "rejected"}
+	fateWords    = []string{"", "settled", "rejected", "shaped"}
 	resultWords  = []string{"", "applied", "refused"}
 	verdictWords = []string{"", "commit", "abort"}
 )
@@ -88,8 +92,21 @@ type Outcome struct {
 	Fate       Fate
 	TradeID    string
 	AnsweredMs float64 // Saved only with an Answer.
-	Cycle      int64   // Saved only with a Fate.
+	Cycle      int64   // Saved only if it is settled or rejected.
 	Reason     string
+}
+
+// Ended reports whether the fate is Settled or Rejected, which are those that have a cycle.
+func (f Fate) Ended() bool { return f == Settled || f == Rejected }
+
+// Part is one line of parts.csv: one of the obligations into which a shaped row was divided.
+type Part struct {
+	Row            int32 // The first acknowledged row of its identity, from 1.
+	Part           int32 // From 1.
+	Quantity, Cash Amount
+	Fate           Fate
+	Cycle          int64 // Saved only if it is settled or rejected.
+	Reason         string
 }
 
 // EventResult is one line of a record's events.csv.
@@ -143,6 +160,7 @@ type FinalBalance struct {
 
 var (
 	outcomesTable = table{file: "outcomes.csv", columns: []string{"row", "trade_id", "answered_ms", "answer", "outcome", "cycle", "reason"}, long: true}
+	partsTable    = table{file: "parts.csv", columns: []string{"row", "part", "quantity", "cash", "outcome", "cycle", "reason"}, optional: true, long: true}
 	resultsTable  = table{file: "events.csv", columns: []string{"event_id", "sent_ms", "answered_ms", "result"}}
 	attemptsTable = table{file: "attempts.csv", columns: []string{"cycle", "attempt", "digest", "verdict", "legs", "cutoff_ms", "titlenet_verdict", "titlenet_ms", "reserve_verdict", "reserve_ms"}}
 	readsTable    = table{file: "reads.csv", columns: []string{"reader", "sent_ms", "answered_ms", "member", "asset", "cycle", "total", "node"}}
@@ -154,7 +172,7 @@ var (
 func LoadRecord(dir string) (*Record, error) {
 	var (
 		rec  Record
-		errs [6]error
+		errs [7]error
 	)
 	// A record always gets an events.csv, but one without it can still be understood.
 	results := resultsTable
@@ -195,6 +213,7 @@ func LoadRecord(dir string) (*Record, error) {
 	rec.BoundCycles, errs[5] = readTable(dir, boundTable, func(r *row) BoundCycle {
 		return BoundCycle{Cycle: r.number(0), Excluded: r.number(1)}
 	})
+	rec.Parts, errs[6] = readTable(dir, partsTable, parsePart)
 	for _, err := range errs {
 		if err != nil {
 			return nil, err
@@ -204,18 +223,36 @@ func LoadRecord(dir string) (*Record, error) {
 }
 
 func parseOutcome(r *row) Outcome {
-	number := r.number(0)
-	if number != int64(int32(number)) {
-		r.fail(0, "%d is out of range", number)
-	}
 	o := Outcome{
-		Row: int32(number), TradeID: strings.Clone(r.text(1)), AnsweredMs: r.msOrNever(2),
+		Row: r.smallNumber(0), TradeID: strings.Clone(r.text(1)), AnsweredMs: r.msOrNever(2),
 		Answer: Answer(choice(r, 3, answerWords...)), Fate: Fate(choice(r, 4, fateWords...)), Reason: r.name(6),
 	}
-	if o.Fate != NoFate {
+	if o.Fate.Ended() || o.Fate == Shaped && r.text(5) != "" {
 		o.Cycle = r.number(5)
 	}
 	return o
+}
+
+func parsePart(r *row) Part {
+	p := Part{
+		Row: r.smallNumber(0), Part: r.smallNumber(1), Quantity: Amount(r.number(2)), Cash: Amount(r.number(3)),
+		Fate: Fate(choice(r, 4, fateWords[:Shaped]...)), Reason: r.name(6),
+	}
+	if p.Fate.Ended() {
+		p.Cycle = r.number(5)
+	}
+	return p
+}
+
+// ending writes the columns outcome, cycle and reason.
+func (l *line) ending(fate Fate, cycle int64, reason string) {
+	l.text(fate.String())
+	if fate.Ended() {
+		l.number(cycle)
+	} else {
+		l.text("")
+	}
+	l.text(reason)
 }
 
 // Save writes the record into dir, which it creates if need be.
@@ -233,13 +270,10 @@ func (rec *Record) Save(dir string) error {
 	return errors.Join(
 		writeTable(to, outcomesTable, rec.Outcomes, func(l *line, o *Outcome) {
 			l.number(int64(o.Row)).text(o.TradeID).ms(when(o.Answer != Unanswered, o.AnsweredMs))
-			l.text(o.Answer.String()).text(o.Fate.String())
-			if o.Fate == NoFate {
-				l.text("")
-			} else {
-				l.number(o.Cycle)
-			}
-			l.text(o.Reason)
+			l.text(o.Answer.String()).ending(o.Fate, o.Cycle, o.Reason)
+		}),
+		writeTable(to, partsTable, rec.Parts, func(l *line, p *Part) {
+			l.number(int64(p.Row)).number(int64(p.Part)).number(int64(p.Quantity)).number(int64(p.Cash)).ending(p.Fate, p.Cycle, p.Reason)
 		}),
 		writeTable(to, resultsTable, rec.Events, func(l *line, e *EventResult) {
 			l.text(e.ID).ms(e.SentMs).ms(when(e.Result != NoResult, e.AnsweredMs)).text(e.Result.String())

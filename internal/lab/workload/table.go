@@ -154,6 +154,14 @@ func (r *row) number(column int) int64 {
 	return n
 }
 
+func (r *row) smallNumber(column int) int32 {
+	n := r.number(column)
+	if n != int64(int32(n)) {
+		r.fail(column, "%d is out of range", n)
+	}
+	return int32(n)
+}
+
 func (r *row) ms(column int) float64 {
 	ms, err := strconv.ParseFloat(r.text(column), 64)
 	if err != nil || math.IsNaN(ms) || math.IsInf(ms, 0) {

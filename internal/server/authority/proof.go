@@ -18,7 +18,7 @@ func (s *service) GetOutcomeProof(ctx context.Context, request *pb.GetOutcomePro
 		return nil, err
 	}
 	defer leave()
-	saved, err := s.ProveRow(ctx, &pb.GetRowProofRequest{Pass: request.Pass, Identity: request.Identity})
+	saved, err := s.ProveRow(ctx, &pb.GetRowProofRequest{Pass: request.Pass, Identity: request.Identity, Part: request.Part})
 	if err != nil {
 		return nil, err
 	}

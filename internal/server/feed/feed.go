@@ -136,7 +136,7 @@ func (f *Feed) Unsettled(ctx context.Context, member protocol.Member, from Curso
 		lastCycle = filing.First.Cycle
 	}
 	stands := func(row *Row) bool {
-		c, cancelled := intake.CancellationOf(records, row.Ref)
+		c, cancelled := intake.CancellationOf(records, row.firstPart())
 		return !cancelled || c.Batch > lastBatch || c.Cycle > max(row.Ref.Cycle, settled+1)
 	}
 

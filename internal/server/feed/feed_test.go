@@ -237,3 +237,33 @@ func BenchmarkIndex(b *testing.B) {
 	b.ReportMetric(float64(b.Elapsed())/rows, "ns/obligation")
 	b.ReportMetric(float64(x.written+x.unsent)/rows, "bytes/obligation")
 }
+
+func TestEachPartOfAShapedTradeHasItsOwnOutcome(t *testing.T) {
+	w := story.New(t)
+	w.Deposit("ada", "CASH", 50)
+	w.Deposit("bob", "GILT", 10)
+	shaped, plain := w.Reshape(w.NewTrade("ada", "bob", "GILT", 9, 90), 3), w.NewTrade("ada", "dee", "BUND", 1, 100)
+	w.Submit(shaped, shaped, plain)
+	w.Settle()
+	w.Submit(w.Obligation(shaped.Cancellation()))
+
+	page, err := open(t, w).Outcomes(t.Context(), 0, Cursor{Cycle: 1}, 1)
+	story.Want(t, "outcomes", []any{len(page.Outcomes), err}, []any{4, nil})
+	for index, part := range shaped.Parts() {
+		o := page.Outcomes[index]
+		story.Want(t, "a part", []any{o.TradeID, o.PartOf, uint64(o.Terms.Quantity), uint64(o.Terms.Cash), o.Status},
+			[]any{shaped.TradeID, shaped.PartOf(index), part.Quantity, part.Cash, w.PartStatuses(shaped)[index]})
+	}
+	story.Want(t, "the plain trade", page.Outcomes[3].PartOf, protocol.PartOf{})
+
+	// The parts that are left are sure to be cancelled, so they need no funding.
+	unsettled := func(lastBatch uint64) []line {
+		return readAll(t, []*Feed{cramped(t, w)}, Cursor{Cycle: 1}, 1, func(f *Feed, at Cursor) (Page, error) {
+			return f.Unsettled(t.Context(), 0, at, lastBatch)
+		})
+	}
+	if before := unsettled(1); len(before) < 2 || before[0].id != shaped.TradeID {
+		t.Errorf("before the cancellation these are unsettled: %v", before)
+	}
+	story.Want(t, "after the cancellation", unsettled(2), []line{{id: plain.TradeID, status: w.Status(plain)}})
+}

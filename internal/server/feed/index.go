@@ -23,7 +23,16 @@ type Row struct {
 	Position  uint32
 	TradeDate protocol.Date
 	TradeID   string
-	Terms     netting.Obligation
+	// Terms are the obligation's own, also if it is a part of a shaped trade.
+	Terms netting.Obligation
+	protocol.PartOf
+}
+
+// firstPart returns where the row's trade is saved.
+func (r *Row) firstPart() intake.Ref {
+	first := r.Ref
+	first.Index -= uint32(r.Index())
+	return first
 }
 
 // An index is one cycle's obligations by member, as far as its batches have been read.
@@ -73,6 +82,7 @@ func (x *index) add(net *protocol.Network, number uint64, filing intake.Filing, 
 		x.members = map[protocol.Member]*shelf{}
 	}
 	var row []byte
+	var parts []netting.Obligation
 	at, passed := filing.First.Index, filing.Passed
 	for i := range batch.Obligations {
 		if len(passed) > 0 && passed[0] == uint32(i) {
@@ -80,24 +90,50 @@ func (x *index) add(net *protocol.Network, number uint64, filing intake.Filing, 
 			continue
 		}
 		o := &batch.Obligations[i]
-		terms := intake.TermsOf(net, o)
-		row = wire.AppendUint(wire.AppendUint(wire.AppendUint(row[:0], number), at), o.TradeDate)
-		row = intake.AppendTerms(terms, wire.AppendBytes(row, o.TradeID))
-		for _, party := range [...]protocol.Member{terms.Buyer, terms.Seller} {
-			s := x.members[party]
-			if s == nil {
-				s = new(shelf)
-				x.members[party] = s
-			}
-			s.tail = wire.AppendBytes(s.tail, row)
-			s.tailRows++
+		parts = intake.AppendParts(parts[:0], o, intake.TermsOf(net, o))
+		for part, terms := range parts {
+			row = wire.AppendUint(wire.AppendUint(wire.AppendUint(row[:0], number), at), o.TradeDate)
+			row = intake.AppendTerms(terms, wire.AppendBytes(row, o.TradeID))
+			row = appendPartOf(row, o.PartOf(part))
+			x.shelve(terms.Buyer, row)
+			x.shelve(terms.Seller, row)
+			at++
 		}
-		at++
-		x.unsent += 2 * int64(len(row)+1)
 	}
 	x.shard = filing.First.Shard
 	x.last = number
 	return nil
+}
+
+func (x *index) shelve(party protocol.Member, row []byte) {
+	s := x.members[party]
+	if s == nil {
+		s = new(shelf)
+		x.members[party] = s
+	}
+	s.tail = wire.AppendBytes(s.tail, row)
+	s.tailRows++
+	x.unsent += int64(len(row) + 1)
+}
+
+func appendPartOf(b []byte, p protocol.PartOf) []byte {
+	if p.Part == 0 {
+		return append(b, 0)
+	}
+	return wire.AppendUint(wire.AppendUint(append(b, p.Part, p.Parts), p.TradeQuantity), p.TradeCash)
+}
+
+func readPartOf(r *wire.Reader) protocol.PartOf {
+	part := r.Byte()
+	if part == 0 {
+		return protocol.PartOf{}
+	}
+	return protocol.PartOf{
+		Part:          part,
+		Parts:         r.Byte(),
+		TradeQuantity: r.Uint(),
+		TradeCash:     r.Uint(),
+	}
 }
 
 // spill moves the rows in memory to the file. It is not synced, for a restart empties the folder.
@@ -256,6 +292,7 @@ func (s *scan) rows(data []byte) (more bool) {
 		row.TradeDate = protocol.Date(r.Uint32())
 		row.TradeID = r.Text()
 		row.Terms = intake.ReadTerms(r)
+		row.PartOf = readPartOf(r)
 		if !s.visit(row) {
 			return false
 		}

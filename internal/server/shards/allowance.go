@@ -83,7 +83,7 @@ func usableAllowance(allowance int, originLeft int64) int {
 // origin one row of its budget back. The exemptions are limited so that they cannot lose more than that.
 type exemptions struct {
 	mu         sync.Mutex
-	identities map[protocol.Identity]bool
+	identities map[protocol.Identity]int64 // with the number of obligations that each would save
 	byParty    map[string]int64
 }
 
@@ -91,20 +91,22 @@ type exemptions struct {
 //
 // An identity has one place, since one saved cancellation would leave both an obligation and its cancellation with nothing to save.
 // A member has places for half of its headroom, since one saved obligation takes headroom from two members.
+// A shaped trade takes one of those places for each of its parts.
 func (d *batcher) exempt(p *parcel, o *protocol.Obligation, headroom [2]int64) bool {
 	c := &d.exemptions
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.identities[o.Identity] || 2*c.byParty[o.Buyer] >= headroom[0] || 2*c.byParty[o.Seller] >= headroom[1] {
+	parts := int64(o.PartCount())
+	if c.identities[o.Identity] > 0 || 2*(c.byParty[o.Buyer]+parts-1) >= headroom[0] || 2*(c.byParty[o.Seller]+parts-1) >= headroom[1] {
 		return false
 	}
 	if c.identities == nil {
-		c.identities = map[protocol.Identity]bool{}
+		c.identities = map[protocol.Identity]int64{}
 		c.byParty = map[string]int64{}
 	}
-	c.identities[o.Identity] = true
-	c.byParty[o.Buyer]++
-	c.byParty[o.Seller]++
+	c.identities[o.Identity] = parts
+	c.byParty[o.Buyer] += parts
+	c.byParty[o.Seller] += parts
 	p.exemptions = append(p.exemptions, o.Identity)
 	return true
 }
@@ -114,9 +116,9 @@ func (d *batcher) release(identities []protocol.Identity) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, identity := range identities {
+		c.byParty[identity.Buyer] -= c.identities[identity]
+		c.byParty[identity.Seller] -= c.identities[identity]
 		delete(c.identities, identity)
-		c.byParty[identity.Buyer]--
-		c.byParty[identity.Seller]--
 	}
 }
 

@@ -49,7 +49,7 @@ type batcher struct {
 	lease          atomic.Pointer[lease] // nil unless this process holds the shard
 	runs, caughtUp atomic.Bool
 	closed         atomic.Uint64                      // the last cycle that the shard has cut
-	limitReached   atomic.Bool                        // some member has used up its limit of obligations in the open cycle
+	limitReached   atomic.Bool                        // some member has used up, or nearly, its limit of obligations in the open cycle
 	noOpRowsLeft   [protocol.Authorities]atomic.Int64 // of each origin, by the shard
 	exemptions     exemptions
 

@@ -192,7 +192,7 @@ func (s *feedService) page(ctx context.Context, member protocol.Member, shard ui
 	net := s.set.batchers[shard].network()
 	outcomes = make([]*pb.Outcome, len(page.Outcomes))
 	for i, o := range page.Outcomes {
-		outcomes[i] = &pb.Outcome{Row: o.Position, Status: statusMessage(net, net.MemberName(member), o.Ref.Cycle, o.Status), Obligation: &pb.Obligation{
+		outcomes[i] = &pb.Outcome{Row: o.Position, PartOf: api.FromPartOf(o.PartOf), Status: statusMessage(net, net.MemberName(member), o.Ref.Cycle, o.Status), Obligation: &pb.Obligation{
 			TradeDate: uint32(o.TradeDate), Buyer: net.MemberName(o.Terms.Buyer), Seller: net.MemberName(o.Terms.Seller), TradeId: o.TradeID,
 			Isin: net.AssetName(o.Terms.Security), Quantity: uint64(o.Terms.Quantity), Cash: uint64(o.Terms.Cash),
 		}}

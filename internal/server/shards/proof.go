@@ -46,7 +46,7 @@ func (s *Service) proveOwnRow(ctx context.Context, d *batcher, request *pb.GetRo
 	if err := s.lookUp(ctx, d, request.Pass, []protocol.Identity{id}, []int{0}, statuses); err != nil {
 		return nil, fromWorker(err)
 	}
-	status := statuses[0]
+	status, index := partStatus(statuses[0], request.Part)
 	if status.State != pb.Status_STATE_SETTLED && status.State != pb.Status_STATE_REJECTED {
 		return &pb.GetRowProofResponse{Status: status}, nil
 	}
@@ -57,7 +57,7 @@ func (s *Service) proveOwnRow(ctx context.Context, d *batcher, request *pb.GetRo
 	if !remembered {
 		return nil, api.Error(protocol.NotReady)
 	}
-	row, found := intake.FindRow(d.shard.History(), ref)
+	row, found := intake.FindRow(d.shard.History(), intake.PartRef(ref, index))
 	if !found {
 		return nil, api.Error(protocol.NotReady) // The council took the cycle from peers, ahead of this shard.
 	}
@@ -74,4 +74,16 @@ func (s *Service) proveOwnRow(ctx context.Context, d *batcher, request *pb.GetRo
 		return nil, api.Error(protocol.NotReady)
 	}
 	return &pb.GetRowProofResponse{Status: status, Proof: proof.Append(nil)}, nil
+}
+
+// partStatus returns the status of the obligation that a caller has named by its number in a trade, and its index there.
+func partStatus(trade *pb.Status, number uint32) (_ *pb.Status, index int) {
+	saved := trade.FirstCycle > 0
+	switch {
+	case !saved, number == 0 && len(trade.Parts) == 0:
+		return trade, 0
+	case number == 0, uint64(number) > uint64(len(trade.Parts)):
+		return &pb.Status{Refusal: api.Refusal(protocol.NoSuchPart, "")}, 0
+	}
+	return trade.Parts[number-1].Status, int(number - 1)
 }

@@ -239,23 +239,47 @@ func (s *Service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 	if err := cmp.Or(forwarded(), fromWorker(err)); err != nil {
 		return nil, err
 	}
+	if rows := countParts(statuses) / partsPerRow; rows > 0 {
+		// The parts can make the response many times as long as the request, and it may never be read.
+		leave, err := s.Reads.Enter(ctx, request.Pass, rows, rows)
+		if err != nil {
+			return nil, err
+		}
+		leave()
+	}
 	return &pb.GetStatusResponse{Statuses: statuses}, nil
+}
+
+// partsPerRow is how many parts of shaped trades in a response count for one row against its caller's share of reads.
+const partsPerRow = 4
+
+func countParts(statuses []*pb.Status) (parts int) {
+	for _, status := range statuses {
+		parts += len(status.GetParts())
+	}
+	return parts
+}
+
+// A savedTrade is what a shard has saved under one identity.
+type savedTrade struct {
+	first intake.Ref
+	terms protocol.Terms
 }
 
 // lookUp fills in the statuses of some rows, all of one shard.
 func (s *Service) lookUp(ctx context.Context, d *batcher, authToken *pb.Pass, identities []protocol.Identity, rows []int, statuses []*pb.Status) error {
 	net := s.set.node.Net()
-	look := func(rows []int) (refs []intake.Ref) {
+	look := func(rows []int) (trades []savedTrade) {
 		for some := range slices.Chunk(rows, apiserver.RowsPerView) {
 			d.shard.View(func(shard *intake.Shard) {
 				for _, row := range some {
-					var ref intake.Ref
-					ref, statuses[row] = find(net, shard, authToken, &identities[row])
-					refs = append(refs, ref)
+					var trade savedTrade
+					trade, statuses[row] = find(net, shard, authToken, &identities[row])
+					trades = append(trades, trade)
 				}
 			})
 		}
-		return refs
+		return trades
 	}
 	found := apiserver.Map(s.ReadCores, authToken.Member, rows, look)
 	// The shard may just have come from a process that was further on, and has acknowledged more.
@@ -268,38 +292,66 @@ func (s *Service) lookUp(ctx context.Context, d *batcher, authToken *pb.Pass, id
 		found = apiserver.Map(s.ReadCores, authToken.Member, rows, look)
 	}
 	var saved []int
+	var refs []intake.Ref
 	for i, row := range rows {
 		if statuses[row] == nil {
 			saved = append(saved, i)
+			for part := range found[i].terms.PartCount() {
+				refs = append(refs, intake.PartRef(found[i].first, part))
+			}
 		}
 	}
-	outcomes, err := s.set.verdicts.statuses(ctx, authToken.Member, d.index, pick(found, saved))
+	outcomes, err := s.set.verdicts.statuses(ctx, authToken.Member, d.index, refs)
+	if err != nil {
+		return err
+	}
 	net = d.network()
-	for j, outcome := range outcomes {
+	for _, outcome := range outcomes {
 		if shortfall := outcome.ShortfallAmount; shortfall.Amount > 0 && !net.Holds(shortfall.Account.Asset().Ledger(), shortfall.Account) {
 			return api.Error(protocol.NotReady) // The council is a configuration version ahead of the shard.
 		}
-		statuses[rows[saved[j]]] = statusMessage(net, authToken.Member, found[saved[j]].Cycle, outcome)
 	}
-	return err
+	for _, i := range saved {
+		count := found[i].terms.PartCount()
+		statuses[rows[i]] = tradeStatusMessage(net, authToken.Member, found[i], outcomes[:count])
+		outcomes = outcomes[count:]
+	}
+	return nil
+}
+
+// tradeStatusMessage is statusMessage for a trade, given the status of each of its obligations.
+// A shaped trade has no outcome of its own, even when all its parts have the same.
+func tradeStatusMessage(net *protocol.Network, reader string, trade savedTrade, statuses []council.Status) *pb.Status {
+	if trade.terms.Shape == 0 {
+		return statusMessage(net, reader, trade.first.Cycle, statuses[0])
+	}
+	m := &pb.Status{State: pb.Status_STATE_SHAPED, FirstCycle: trade.first.Cycle}
+	for i, part := range trade.terms.Parts() {
+		status := statusMessage(net, reader, trade.first.Cycle, statuses[i])
+		if status.Refusal != nil {
+			status.Refusal.Message = "" // Sixteen sentences for each of 4,096 trades would be 20 MB.
+		}
+		m.Parts = append(m.Parts, &pb.PartStatus{Quantity: part.Quantity, Cash: part.Cash, Status: status})
+	}
+	return m
 }
 
 // find returns where an obligation is saved, or else its status.
-func find(net *protocol.Network, shard *intake.Shard, authToken *pb.Pass, id *protocol.Identity) (ref intake.Ref, _ *pb.Status) {
+func find(net *protocol.Network, shard *intake.Shard, authToken *pb.Pass, id *protocol.Identity) (trade savedTrade, _ *pb.Status) {
 	if authToken.Member != id.Buyer && authToken.Member != id.Seller {
-		return ref, &pb.Status{Refusal: api.Refusal(protocol.NotAParty, "")}
+		return trade, &pb.Status{Refusal: api.Refusal(protocol.NotAParty, "")}
 	}
 	if reason := net.CheckIdentity(id); reason != protocol.OK {
-		return ref, &pb.Status{Refusal: api.Refusal(apiserver.Sure(net, authToken, reason), "")}
+		return trade, &pb.Status{Refusal: api.Refusal(apiserver.Sure(net, authToken, reason), "")}
 	}
 	if shard.Forgotten(id.TradeDate) {
-		return ref, &pb.Status{State: pb.Status_STATE_FORGOTTEN}
+		return trade, &pb.Status{State: pb.Status_STATE_FORGOTTEN}
 	}
-	ref, saved := shard.Find(id)
+	first, terms, saved := shard.FindTrade(id)
 	if !saved {
-		return ref, &pb.Status{State: pb.Status_STATE_UNKNOWN}
+		return trade, &pb.Status{State: pb.Status_STATE_UNKNOWN}
 	}
-	return ref, nil
+	return savedTrade{first: first, terms: terms}, nil
 }
 
 // statusMessage returns what one party to an obligation may know of its status. Every
@@ -343,14 +395,20 @@ func (s *Service) FindObligation(ctx context.Context, request *pb.FindObligation
 		return nil, err
 	}
 	// The operator is told what the buyer would be, or the seller if it was the one who was short.
-	var found [1]*pb.Status
-	for _, party := range []string{id.Buyer, id.Seller} {
-		if err := s.lookUp(ctx, d, &pb.Pass{Member: party}, []protocol.Identity{id}, []int{0}, found[:]); err != nil {
+	var told [2]*pb.Status
+	for i, party := range []string{id.Buyer, id.Seller} {
+		if err := s.lookUp(ctx, d, &pb.Pass{Member: party}, []protocol.Identity{id}, []int{0}, told[i:]); err != nil {
 			return nil, fromWorker(err)
 		}
-		if found[0].GetShortfall().GetMember() != id.Seller {
-			break
+	}
+	status, sellers := told[0], told[1]
+	if status.GetShortfall().GetMember() == id.Seller {
+		status = sellers
+	}
+	for i, part := range sellers.Parts {
+		if i < len(status.Parts) && part.Status.GetShortfall().GetMember() == id.Seller {
+			status.Parts[i] = part
 		}
 	}
-	return &pb.FindObligationResponse{Status: found[0]}, nil
+	return &pb.FindObligationResponse{Status: status}, nil
 }

@@ -128,6 +128,23 @@ func TestASoundHistoryPasses(t *testing.T) {
 	})
 }
 
+func TestEachPartOfAShapedTradeIsAudited(t *testing.T) {
+	w := small(t)
+	shaped := w.Reshape(w.NewTrade("ada", "bob", "GILT", 50, 1500), 3) // Ada has 900, which is enough for the first part alone.
+	w.Submit(shaped, w.Reshape(shaped, 0))
+	w.Settle()
+	w.Submit(w.Obligation(shaped.Cancellation()))
+	w.Settle()
+	report := exportOf(t, w).audit()
+	if !report.Passed {
+		t.Fatal(report)
+	}
+	f := report.Figures
+	if f.Saved != 4 || f.Open != 0 || f.Settled < 2 || f.Rejected < 1 {
+		t.Errorf("the figures are %+v", f)
+	}
+}
+
 func TestAnEmptyHistoryPasses(t *testing.T) {
 	if report := exportOf(t, story.New(t)).audit(); !report.Passed {
 		t.Fatal(report)

@@ -103,20 +103,40 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 		case answer.Cycle != s.cycle:
 			return fmt.Errorf("%s is acknowledged for cycle %d, which is not the open one", describe(o), answer.Cycle)
 		default:
-			t := trade{quantity: int64(o.Quantity), cash: int64(o.Cash)}
+			parts := o.Parts()
+			if !addsUp(parts, o.Terms) {
+				return fmt.Errorf("%s is acknowledged, and its parts do not add up to its terms", describe(o))
+			}
+			var t trade
 			t.buyer, _ = net.Member(o.Buyer)
 			t.seller, _ = net.Member(o.Seller)
 			t.security, _ = net.Asset(o.ISIN)
 			ref = intake.Ref{Cycle: s.cycle, Shard: s.index, Index: uint32(len(s.open.trades))}
 			s.records.Put(key, wire.AppendUint(wire.AppendUint(key[len(key):], ref.Cycle), ref.Index))
-			s.saved++
-			s.open.trades = append(s.open.trades, t)
+			for _, part := range parts {
+				t.quantity = int64(part.Quantity)
+				t.cash = int64(part.Cash)
+				s.saved++
+				s.open.trades = append(s.open.trades, t)
+			}
 		}
-		if o.Cancel {
-			s.open.cancelled = append(s.open.cancelled, ref)
+		for part := 0; o.Cancel && part < o.PartCount(); part++ {
+			s.open.cancelled = append(s.open.cancelled, intake.PartRef(ref, part))
 		}
 	}
 	return nil
+}
+
+// addsUp reports whether a trade has the parts that were signed for, none empty, which together are just the trade.
+func addsUp(parts []protocol.Terms, whole protocol.Terms) bool {
+	for _, part := range parts {
+		if part.Quantity == 0 || part.Quantity > whole.Quantity || part.Cash == 0 || part.Cash > whole.Cash {
+			return false
+		}
+		whole.Quantity -= part.Quantity
+		whole.Cash -= part.Cash
+	}
+	return len(parts) == whole.PartCount() && whole.Quantity == 0 && whole.Cash == 0
 }
 
 func (s *shardAudit) cut() {

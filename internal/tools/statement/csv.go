@@ -16,6 +16,7 @@ import (
 var OutcomeColumns = []string{
 	"cycle", "state", "trade_date", "trade_id", "buyer", "seller", "isin", "quantity", "cash",
 	"first_cycle", "reason", "short_member", "short_asset", "lacked", "cause", "reference", "next",
+	"part", "parts", "trade_quantity", "trade_cash",
 }
 
 // OutcomeRow returns an outcome as a row of CSV.
@@ -30,10 +31,14 @@ func OutcomeRow(o *client.Outcome) []string {
 	} else if o.Shortfall.Member != "" {
 		cause = "root"
 	}
-	return []string{
-		number(o.Cycle), string(o.State), number(uint64(o.TradeDate)), inert(o.TradeID), inert(o.Buyer), inert(o.Seller), o.ISIN, number(o.Quantity), number(o.Cash),
-		number(o.FirstCycle), string(o.Reason), inert(o.Shortfall.Member), o.Shortfall.Asset, shortfall, cause, Reference(&o.Identity), o.Next.String(),
+	partOf := make([]string, 4)
+	if p := o.PartOf; p.Part > 0 {
+		partOf = []string{number(uint64(p.Part)), number(uint64(p.Parts)), number(p.TradeQuantity), number(p.TradeCash)}
 	}
+	return append([]string{
+		number(o.Cycle), string(o.State), number(uint64(o.TradeDate)), inert(o.TradeID), inert(o.Buyer), inert(o.Seller), o.ISIN, number(o.Quantity), number(o.Cash),
+		number(o.FirstCycle), string(o.Reason), inert(o.Shortfall.Member), o.Shortfall.Asset, shortfall, cause, obligationReference(o), o.Next.String(),
+	}, partOf...)
 }
 
 // inert keeps a spreadsheet from running text that another member chose. Text that begins

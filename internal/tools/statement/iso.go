@@ -12,6 +12,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"korvane.example/korvane/client"
 	"korvane.example/korvane/protocol"
 )
 
@@ -121,8 +122,16 @@ func digest(data []byte) string {
 	return base32.StdEncoding.EncodeToString(hash[:20])
 }
 
-// Reference returns what stands for an obligation in messages, the same for both its parties.
+// Reference returns what stands for a trade in messages, the same for both its parties.
 func Reference(id *protocol.Identity) string { return digest(id.Append(nil)) }
+
+// obligationReference returns the trade's reference, with a number after it for a part of a shaped trade. That makes 35 characters.
+func obligationReference(o *client.Outcome) string {
+	if o.PartOf.Part == 0 {
+		return Reference(&o.Identity)
+	}
+	return fmt.Sprintf("%s-%02d", Reference(&o.Identity), o.PartOf.Part)
+}
 
 // fits reports whether a name can stand, unchanged, in a field of so many characters.
 func fits(name string, characters int) bool {

@@ -18,7 +18,7 @@ func (s *Statement) eachMessage(ctx context.Context, format string, wanted func(
 	return s.eachPage(ctx, func(page client.Page) error {
 		for i := range page.Outcomes {
 			if o := &page.Outcomes[i]; wanted(o) {
-				name := fmt.Sprintf("%s/cycle-%d/%s.xml", format, o.Cycle, Reference(&o.Identity))
+				name := fmt.Sprintf("%s/cycle-%d/%s.xml", format, o.Cycle, obligationReference(o))
 				if err := s.file(name, func(w io.Writer) error { return write(w, o) }); err != nil {
 					return err
 				}
@@ -28,9 +28,10 @@ func (s *Statement) eachMessage(ctx context.Context, format string, wanted func(
 	})
 }
 
-// A trade is the elements that both messages about an obligation have.
+// A trade is the elements that both messages about an obligation have. Each part of a shaped trade
+// is a settlement transaction of its own, and the trade is the pool that they are in.
 type trade struct {
-	ownID, reference, date, security, account, direction, payment, kind, deliverer, receiver, exact element
+	ownID, reference, pool, date, security, account, direction, payment, kind, deliverer, receiver, exact element
 }
 
 func (s *Statement) trade(o *client.Outcome) trade {
@@ -39,14 +40,25 @@ func (s *Statement) trade(o *client.Outcome) trade {
 		ownID = o.TradeID
 	}
 	return trade{
-		ownID: leaf("AcctOwnrTxId", ownID), reference: leaf("MktInfrstrctrTxId", Reference(&o.Identity)),
+		ownID: leaf("AcctOwnrTxId", ownID), reference: leaf("MktInfrstrctrTxId", obligationReference(o)),
+		pool: when(o.PartOf.Part > 0, leaf("PoolId", Reference(&o.Identity))),
 		date: leaf("TradDt/Dt/Dt", midnight(o.TradeDate).Format(time.DateOnly)), security: leaf("FinInstrmId/ISIN", o.ISIN),
 		account: leaf("SfkpgAcct/Id", accountID(s.Source.Name())), direction: direction(o.Buyer == s.Source.Name()),
 		payment: leaf("Pmt", "APMT"), kind: leaf("SttlmParams/SctiesTxTp/Cd", "TRAD"),
 		deliverer: partyID("DlvrgSttlmPties/Pty1/Id", o.Seller), receiver: partyID("RcvgSttlmPties/Pty1/Id", o.Buyer),
 		exact: supplement("Obligation", leaf("TradeId", o.TradeID), leaf("Buyer", o.Buyer), leaf("Seller", o.Seller),
-			s.exactQuantity(o.ISIN, o.Quantity), s.money("Cash", o.Cash), leaf("Cycle", number(o.Cycle))),
+			s.exactQuantity(o.ISIN, o.Quantity), s.money("Cash", o.Cash), leaf("Cycle", number(o.Cycle)), s.partOf(o)),
 	}
+}
+
+// partOf is what a supplement says of the whole trade, if the obligation is only a part of it.
+func (s *Statement) partOf(o *client.Outcome) element {
+	p := o.PartOf
+	if p.Part == 0 {
+		return element{}
+	}
+	return tree("PartOf", leaf("Part", number(uint64(p.Part))), leaf("Parts", number(uint64(p.Parts))),
+		s.exactQuantity(o.ISIN, p.TradeQuantity), s.money("Cash", p.TradeCash))
 }
 
 // price leaves out an amount that has too many digits. It is in the supplement.
@@ -58,7 +70,7 @@ func (s *Statement) price(path string, o *client.Outcome) element {
 func (s *Statement) confirmation(w io.Writer, o *client.Outcome) error {
 	t := s.trade(o)
 	return newDocument(w, "sese.025.001.11", "SctiesSttlmTxConf").finish(
-		tree("TxIdDtls", t.ownID, t.reference, t.direction, t.payment),
+		tree("TxIdDtls", t.ownID, t.reference, t.direction, t.payment, t.pool),
 		tree("TradDtls", t.date, leaf("FctvSttlmDt/Dt/DtTm", timestamp(s.finalAt(o.Cycle)))),
 		t.security, tree("QtyAndAcctDtls", s.quantity("SttldQty/Qty", o.ISIN, o.Quantity), t.account),
 		t.kind, t.deliverer, t.receiver, s.price("SttldAmt", o), t.exact)
@@ -69,7 +81,7 @@ func (s *Statement) statusAdvice(w io.Writer, o *client.Outcome) error {
 	t := s.trade(o)
 	return newDocument(w, "sese.024.001.12", "SctiesSttlmTxStsAdvc").finish(
 		tree("TxId", t.ownID, t.reference), s.status(o),
-		tree("TxDtls", t.account, t.security, s.quantity("SttlmQty/Qty", o.ISIN, o.Quantity), s.price("SttlmAmt", o),
+		tree("TxDtls", t.pool, t.account, t.security, s.quantity("SttlmQty/Qty", o.ISIN, o.Quantity), s.price("SttlmAmt", o),
 			leaf("SttlmDt/Dt/DtTm", s.cutoff(o.FirstCycle)), t.date, t.direction, t.payment, t.kind, t.receiver, t.deliverer),
 		t.exact)
 }

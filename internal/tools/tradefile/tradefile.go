@@ -4,6 +4,7 @@ package tradefile
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"encoding/csv"
 	"encoding/json"
@@ -37,10 +38,11 @@ const (
 	Cancel
 	BuyerSignature
 	SellerSignature
+	Shape
 	columns
 )
 
-var names = [columns]string{"trade_date", "trade_id", "buyer", "seller", "isin", "quantity", "cash", "cancel", "buyer_signature", "seller_signature"}
+var names = [columns]string{"trade_date", "trade_id", "buyer", "seller", "isin", "quantity", "cash", "cancel", "buyer_signature", "seller_signature", "shape"}
 
 // A File is some rows, each an obligation or a fault.
 type File struct {
@@ -87,6 +89,8 @@ func Blame(net *protocol.Network, o *protocol.Obligation, reason protocol.Reason
 		return Quantity
 	case reason == protocol.BadAmount:
 		return Cash
+	case reason == protocol.BadShape:
+		return Shape
 	case reason == protocol.MissingSignature, reason == protocol.BadSignature:
 		if signer == o.Buyer {
 			return SellerSignature
@@ -214,6 +218,11 @@ func set(o *protocol.Obligation, c Column, text string) (want string) {
 	case Cash:
 		o.Cash, err = strconv.ParseUint(text, 10, 64)
 		want = "a whole number of minor units, such as cents, in at most 19 digits and nothing else"
+	case Shape:
+		var parts uint64
+		parts, err = strconv.ParseUint(cmp.Or(text, "0"), 10, 8)
+		o.Shape = uint8(parts)
+		want = "a number of parts from 2 to 16, or else 0 or nothing"
 	case Cancel:
 		want = "true or false"
 		if text != "" {
@@ -250,13 +259,17 @@ func (f *File) Write(out io.Writer) error {
 		return f.writeJSON(out)
 	}
 	w := csv.NewWriter(out)
-	_ = w.Write(names[:]) // It remembers its first error.
+	width := Shape // The last column is written only if some row needs it.
+	if slices.ContainsFunc(f.Rows, func(row Row) bool { return row.Shape != 0 }) {
+		width = columns
+	}
+	_ = w.Write(names[:width]) // It remembers its first error.
 	for i := range f.Rows {
 		o, encode := &f.Rows[i], base64.StdEncoding.EncodeToString
 		_ = w.Write([]string{
 			fmt.Sprint(o.TradeDate), o.TradeID, o.Buyer, o.Seller, o.ISIN, fmt.Sprint(o.Quantity), fmt.Sprint(o.Cash),
-			fmt.Sprint(o.Cancel), encode(given(&o.BuyerSignature)), encode(given(&o.SellerSignature)),
-		})
+			fmt.Sprint(o.Cancel), encode(given(&o.BuyerSignature)), encode(given(&o.SellerSignature)), fmt.Sprint(o.Shape),
+		}[:width])
 	}
 	w.Flush()
 	return w.Error()

@@ -344,6 +344,25 @@ func (w *World) Status(o protocol.Obligation) council.Status {
 	return w.Council.Status(ref)
 }
 
+// PartStatuses says what became of each part of a saved trade.
+func (w *World) PartStatuses(o protocol.Obligation) (statuses []council.Status) {
+	w.t.Helper()
+	first, terms, ok := w.Shards[w.Net.Shard(&o.Identity)].FindTrade(&o.Identity)
+	if !ok {
+		w.t.Fatalf("trade %s is not saved", o.TradeID)
+	}
+	for part := range terms.PartCount() {
+		statuses = append(statuses, w.Council.Status(intake.PartRef(first, part)))
+	}
+	return statuses
+}
+
+// Reshape returns the same trade with another shape, signed afresh.
+func (w *World) Reshape(o protocol.Obligation, shape uint8) protocol.Obligation {
+	o.Shape = shape
+	return w.Obligation(o)
+}
+
 // Account names a holding, even of a member or in a security that an amendment has added.
 func (w *World) Account(member, asset string) protocol.Account {
 	m, _ := w.Council.Network().Member(member)

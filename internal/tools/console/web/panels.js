@@ -137,6 +137,13 @@ export function governance({ state: { exposure: e } }) {
 export function found({ found: f }) {
   if (!f) return null;
   if (f.error || f.state === "STATE_UNSPECIFIED") return h("p.bad", f.error ?? f.refusal.message);
+  if (f.state !== "STATE_SHAPED") return obligation(f);
+  return h("div", h("p", h("span.pill.undecided", "shaped"), ` Divided into ${f.parts.length} parts, each of which settles or fails by itself.`),
+    f.parts.map((p, i) => obligation(p.status, `Part ${i + 1}, ${p.quantity} units for ${amount(p.cash, "CASH")}: `)));
+}
+
+// obligation says what became of an unshaped trade, or of one part of a shaped one.
+function obligation(f, label = "") {
   const link = n => h("button.link", { "data-cycle": n }, `cycle ${n}`), short = f.shortfall;
   const [tone, ...words] = {
     STATE_UNKNOWN: ["undecided", "No obligation is saved under that identity."],
@@ -145,6 +152,6 @@ export function found({ found: f }) {
     STATE_SETTLED: ["commit", "Saved for ", link(f.first_cycle), ", and settled in ", link(f.cycle), "."],
     STATE_REJECTED: ["abort", "Saved for ", link(f.first_cycle), ", and rejected in ", link(f.cycle), "."],
   }[f.state];
-  return h("p", h(`span.pill.${tone}`, f.state.slice(6).toLowerCase()), " ", words, " ",
-    short ? `${short.member} lacked ${amount(short.lacked, short.asset)} of ${short.asset}${short.knock_on ? ", only because others did not pay or deliver to it" : ""}.` : f.refusal?.message);
+  return h("p", label, h(`span.pill.${tone}`, f.state.slice(6).toLowerCase()), " ", words, " ",
+    short ? `${short.member} lacked ${amount(short.lacked, short.asset)} of ${short.asset}${short.knock_on ? ", only because others did not pay or deliver to it" : ""}.` : f.refusal?.message || f.refusal?.reason);
 }
