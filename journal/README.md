@@ -47,6 +47,7 @@ The commit is the one that brought the choice in.
 | [38 Tests on two cores](38-tests-on-two-cores.md) | Keep the long suites behind a build tag, and bound the relays' connection attempts | Skip tests when time is short; smaller workloads on a small host | `go test ./...` passes in under 8 minutes on two cores, where it failed after 41. | c32deb5 |
 | [39 Node and worker](39-node-and-worker.md) | A node of named parts, a worker with its own package, and timers tested with `testing/synctest` | Embedding the parts; an interface for clocks | `Node` went from 91 methods to 10. Six minutes of four replicas run in 0.7 s. | 61d652b, d17a412 |
 | [40 Style and assertions](40-style-and-assertions.md) | One change of state on a line, held by a test; an obligation's terms in one struct | Leaving both to review; saving a hash of the terms (reasoned) | 910 places rewritten in the first pass, and the vectors unchanged | bd8c1d7, de67655 |
+| [41 Shaped trades](41-shaping.md) | The shard divides a trade into parts at consecutive positions | Members send the parts as trades; the council divides (both reasoned) | With every account a tenth short, 90% of the value settles, where half did, for 1.9 times the obligations. | |
 
 ## Runs and reviews
 
