@@ -57,7 +57,7 @@ var planted = []bug{
 		{"../../core/intake/shard.go", "s.cancelled = cancelledIn(s.records, s.index, open)", "s.cancelled = nil"},
 	}},
 	{"a cancellation that misses what was carried", exactlyOnce, []edit{
-		{"../../core/intake/filing.go", "s.cancelled = append(s.cancelled, ref)", "if ref.Cycle == answer.Cycle { s.cancelled = append(s.cancelled, ref) }"},
+		{"../../core/intake/filing.go", "s.cancelled = append(s.cancelled, PartRef(ref, part))", "if ref.Cycle == answer.Cycle { s.cancelled = append(s.cancelled, PartRef(ref, part)) }"},
 	}},
 	{"a draw that pays nobody", conservation, []edit{
 		{"../../core/ledger/ledger.go", "l.move(protocol.AccountOf(r.beneficiary, r.account.Asset()), r.amount)", ""},
