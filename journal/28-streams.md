@@ -67,7 +67,7 @@ one has finished, a download is now credited with all that the line has carried.
 | 10 Mbit/s, 30 ms | 86.9 MB | 109.2 MB | 1.26 | 88.5 s |
 | no cap | 88.5 MB | 93.5 MB | 1.06 | 2.5 s |
 
-We did not find out where the rest of the surplus at 10 Mbit/s goes.
+We did not find out then where the rest of the surplus at 10 Mbit/s goes. [A later run](runs/two-stalls-that-were-none.md#the-surplus-of-a-rebuild-over-10-mbits) did.
 
 ## Timeouts
 

@@ -24,7 +24,8 @@ const (
 	maxBlob = blob.MaxSize
 	// A call asks for at most blobsPerCall, and its reply stops after replyBytes.
 	blobsPerCall = 256
-	replyBytes   = 4 << 20
+	// On a thin link, longer replies look slow to package pace more often, and are then fetched twice.
+	replyBytes = 2 << 20
 	// CallTimeout ends a call whose reply is short, or comes from this node's own processes.
 	CallTimeout = 20 * time.Second
 	// bulkTimeout is how long a peer may be silent before another is asked for a great deal.

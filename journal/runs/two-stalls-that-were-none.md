@@ -36,3 +36,20 @@ We did not find out whether that is noise.
 No timeout, workload or seed changed, and a hang is found as soon after it begins as before. The two tests no longer limit their total length to one timeout.
 On one core the second test still fails, because the first tenth of the junk takes over 91 s there. The long suites ask for four.
 Other stories have the same hidden limit on their length. None of them reached it in that run, and we left them alone.
+
+## The surplus of a rebuild over 10 Mbit/s
+
+`BenchmarkRebuild` failed in two of three runs. We do not have their output. Its case of 10 Mbit/s had received 1.26, 1.284 and 1.299 times its history in three runs that passed,
+and the limit is 1.3, so that is the likely cause. We counted the bytes of each topic in a throwaway copy of the transport.
+
+| what the node received | replies of 4 MiB | replies of 2 MiB |
+| --- | --- | --- |
+| replies with blobs that were cancelled, because another peer had been asked too | 10.8 MB | none |
+| blocks that it fetched, cancelled ones included | 6.5 MB | 5.7 MB |
+| the running group's votes and signature shares | 0.09 MB a second | 0.09 MB a second |
+
+The cluster of the first column was short of cores, and its rebuild did not end within 2 minutes, so that column may overstate the waste.
+Seven replies of 4 MiB that share the link need about 27 s each, and package pace gives a download about 30 s to itself. That this is what asked the second peer is reasoned, not measured.
+
+`replyBytes` is now 2 MiB. The case of 10 Mbit/s gave 1.18 and 1.20, and the other three cases are as before. The benchmark is unchanged.
+On a link that is slower still we expect replies to be fetched twice again. A fast link with a long round trip now needs twice as many calls, and we did not measure that.
