@@ -198,7 +198,7 @@ By somebody who wrote none of these changes. The first table is the second readi
 | The harness gives a cluster four cores, where it gave three, and never skips | The skipping was wrong. | Yes in what is demanded, and stricter in that nothing is skipped. **Clusters are a little less starved**, and the long suites no longer run on two cores. Starvation is what found the fault below. |
 | A relay accepts two attempts at once for each process | The tool, which ran out of files. | Yes. The first attempts of a cut are still lost for good, so a node that did not try again would still hang. A link may come back up to 600 ms sooner. |
 | `TestCancellationsRaceSettlementWhileNodesFail` allows the feeds to differ in the amount | Yes. It demanded that the buyer be told the seller's shortfall. | Stricter. The seller must be told an amount, the buyer none, and all else must be equal. |
-| `TestFailedWritesStopANode` and `TestJunkIsNotKeptAndItsProposerIsReported` restart the replay's watchdog at milestones | Yes. The watchdog is for a stall, and reported one while cycles were final to the last second, by the author's reading of the logs. | Yes for hangs and for every assertion, and the second also demands ten more commits. **Looser on total length**: the timeout now holds for each of four parts, and of ten. That limit was an accident, and no promise gives it, so it is not restored. A slowdown of that size would now pass these two tests. |
+| `TestFailedWritesStopANode` and `TestJunkIsNotKeptAndItsProposerIsReported` restart the replay's watchdog at milestones | Yes. The watchdog is for a stall, and reported one while cycles were final to the last second, by the author's reading of the logs. | Yes for hangs and for every assertion, and the second also demands ten more commits. **Looser on total length**: the timeout now holds for each of four parts, and of ten. A slowdown of that size would have passed these two tests, so the change was reverted. |
 
 One change is this reader's own, and has had no second reading. `TestAPacedQuotaFollowsHowLongAnswersTake` demanded that a shrunken quota with two large calls refuse a third
 member one row. That is [the fault](review-hostile-members.md#found-later) that `TestAFloodStarvesNobody` found. It now demands the refusal of 17 rows, and three new tests pin what happens up to 16.

@@ -26,16 +26,13 @@ We ran the first test before and after the work on bounded costs. These are sing
 The processor time for a cycle is the same, and both commits fall behind in the same way when they are short of cores. The newer one took 15 and 29% longer over the story.
 We did not find out whether that is noise.
 
-## What changed
+## What we changed, and took back
 
-- A story may call `Stage.Milestone`, which restarts the watchdog. It does so only once the workload is answered, so a story cannot hide a workload that is stuck.
-- The first test calls it after each of its first three faults. Each of its waits still gives up after 2 minutes.
-- The second calls it after each tenth of the junk, and only when a cycle that was cut after the last milestone has committed. Before, it waited for no cycle later than the workload's.
-- The message now says when only the story is unfinished.
+Commit 6610d1c let a story restart the watchdog at milestones, and used that in both tests. A second reader found them as strict for hangs and
+assertions, but looser on their total length. A fault test may only be replaced by one as strict, so we reverted it, and both tests are as they were.
 
-No timeout, workload or seed changed, and a hang is found as soon after it begins as before. The two tests no longer limit their total length to one timeout.
-On one core the second test still fails, because the first tenth of the junk takes over 91 s there. The long suites ask for four.
-Other stories have the same hidden limit on their length. None of them reached it in that run, and we left them alone.
+They failed on cores that other work was using too. With the four cores for each cluster that the long suites ask for, they pass. The weakness
+that they showed is real and remains: a network that is slower than its schedule falls ever further behind.
 
 ## The surplus of a rebuild over 10 Mbit/s
 

@@ -62,28 +62,6 @@ func wantAtMost(t *testing.T, what string, size, limit int64) {
 	}
 }
 
-// awaitJunk waits until a Byzantine node has proposed all its junk, and calls meanwhile every few milliseconds.
-// The council needs about 900 blocks for that, which take minutes on a busy host. So each tenth of the junk is
-// a milestone, once an honest node of the same group has also seen the commit of a cycle cut after the last milestone.
-func awaitJunk(ctx context.Context, s *replay.Stage, c *client.Client, byzantine protocol.NodeID, meanwhile func()) error {
-	for tenth := 1; tenth <= 10; tenth++ {
-		cycle := s.Network.Due(time.Now()) + 1
-		err := awaitCondition(ctx, fmt.Sprintf("%d tenths of the junk, and cycle %d", tenth, cycle), func() bool {
-			meanwhile()
-			if !told(s.Local, byzantine, fmt.Sprint("litter-tenth-", tenth)) {
-				return false
-			}
-			info, err := c.UnconfirmedInfo(ctx, lastOf(byzantine.Group()))
-			return err == nil && info.SettledCycle >= cycle
-		})
-		if err != nil {
-			return err
-		}
-		s.Milestone()
-	}
-	return nil
-}
-
 // Each Byzantine node proposes 200 MB. The audit at the end of the run fails if any of it is in an audit log.
 func TestJunkIsNotKeptAndItsProposerIsReported(t *testing.T) {
 	t.Parallel()
@@ -93,16 +71,16 @@ func TestJunkIsNotKeptAndItsProposerIsReported(t *testing.T) {
 			victim := lastOf(byzantine.Group())
 			during := func(ctx context.Context, s *replay.Stage) error {
 				var longestLog int64
-				c := client.New(s.Network)
-				defer c.Close()
-				err := awaitJunk(ctx, s, c, byzantine, func() {
+				if err := awaitCondition(ctx, "all the junk to be proposed", func() bool {
 					longestLog = max(longestLog, bytesAt(s.Local, victim, filepath.Join("log", "blocks")))
-				})
-				if err != nil {
+					return told(s.Local, byzantine, "littered")
+				}); err != nil {
 					return err
 				}
 				wantAtMost(t, "the longest log", longestLog, logLimit)
 				wantAtMost(t, "the blobs", bytesAt(s.Local, victim, "blobs"), historyLimit)
+				c := client.New(s.Network)
+				defer c.Close()
 				return awaitCondition(ctx, "the status to name the proposer", func() bool {
 					return strings.Contains(status.Take(ctx, c, 5*time.Second).String(), byzantine.String()+" has proposed junk")
 				})

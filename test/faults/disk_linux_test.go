@@ -59,7 +59,6 @@ func TestFailedWritesStopANode(t *testing.T) {
 		p.awaitStop(since, "file too large", padLedgers)
 		p.awaitReady(victims...)
 		p.leanOn(victims, p.recall)
-		p.Milestone()
 
 		// Writes to /dev/full fail as on a full disk, and syncs of /dev/null fail.
 		for _, c := range []struct{ device, file, reason string }{
@@ -81,7 +80,6 @@ func TestFailedWritesStopANode(t *testing.T) {
 			p.each(func(id protocol.NodeID) error { return os.Remove(path(id)) }, victims...)
 			p.start(victims...)
 			p.leanOn(victims, p.recall)
-			p.Milestone()
 		}
 
 		p.t.Log("checkpoints cannot be written")

@@ -23,31 +23,6 @@ type step struct {
 	// timeout is how long the count may stand still, once quietUntil has passed.
 	timeout    time.Duration
 	quietUntil time.Time
-	// milestones, if it is not nil, counts the progress of other work that the step waits for. It restarts
-	// the timeout only once the step's own count is full, so that it cannot hide a stall of that count.
-	milestones *atomic.Int64
-}
-
-// progress returns a number that changes whenever the step has come further.
-func (s *step) progress() int64 {
-	done := s.done.Load()
-	if s.onlyWaits(done) {
-		return done + s.milestones.Load()
-	}
-	return done
-}
-
-// onlyWaits reports whether, at this count, the step has nothing left to do but to wait for the other work.
-func (s *step) onlyWaits(done int64) bool { return s.milestones != nil && done >= int64(s.total) }
-
-// stalled says what has stood still.
-func (s *step) stalled() error {
-	done := s.done.Load()
-	if s.onlyWaits(done) {
-		return fmt.Errorf("all %d are done, but what runs beside them has not ended, and has passed no milestone for %v (it passed %d before)",
-			s.total, s.timeout, s.milestones.Load())
-	}
-	return fmt.Errorf("gave up at %d of %d, after %v without progress", done, s.total, s.timeout)
 }
 
 // run does the step's work and shows its progress on out, which may be nil. If the
@@ -72,12 +47,12 @@ func (s *step) watch(ctx context.Context, out io.Writer, giveUp context.CancelCa
 	defer progress.Show(out, s.name, func() (int64, int64) { return s.done.Load(), int64(s.total) })()
 	count, moved := int64(0), time.Now()
 	for idle.For(ctx, watchEvery) == nil {
-		if now := s.progress(); now != count || time.Now().Before(s.quietUntil) {
+		if now := s.done.Load(); now != count || time.Now().Before(s.quietUntil) {
 			count = now
 			moved = time.Now()
 		}
 		if time.Since(moved) > s.timeout {
-			giveUp(s.stalled())
+			giveUp(fmt.Errorf("gave up at %d of %d, after %v without progress", count, s.total, s.timeout))
 		}
 	}
 }

@@ -16,7 +16,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -73,7 +72,6 @@ type Options struct {
 	// Feeds has every member follow its outcomes meanwhile, and fails the replay if one is told wrong.
 	Feeds bool
 	// During runs from time 0, beside the workload. The replay waits for it, and fails if it does.
-	// Once the workload is answered, During must end or call [Stage.Milestone] within each Timeout.
 	During func(context.Context, *Stage) error
 	// Progress is where progress is shown, if anywhere.
 	Progress io.Writer
@@ -95,8 +93,6 @@ type Stage struct {
 	clock     clock
 	members   []*client.Handle
 
-	milestones atomic.Int64
-
 	mu        sync.Mutex
 	heard     [len(protocol.Groups)][]hearing
 	committed [len(protocol.Groups)]uint64
@@ -104,10 +100,6 @@ type Stage struct {
 
 // At returns the time of day that is so many milliseconds after time 0.
 func (s *Stage) At(ms float64) time.Time { return s.clock.at(ms) }
-
-// Milestone tells the replay that Options.During has finished one part of its work, and is not stuck.
-// Call it a fixed number of times, and not in a loop that waits, or a hang would never be found.
-func (s *Stage) Milestone() { s.milestones.Add(1) }
 
 // Member returns a handle that acts for one of the workload's members.
 func (s *Stage) Member(m workload.Member) *client.Handle { return s.members[m] }
@@ -397,7 +389,6 @@ func (r *replay) play(ctx context.Context) error {
 	}
 	answered := r.step("Playing", len(r.share)+len(r.events))
 	answered.quietUntil = r.clock.at(lastMs)
-	answered.milestones = &r.milestones
 	return answered.run(ctx, r.Progress, func(ctx context.Context) error {
 		all, ctx := errgroup.WithContext(ctx)
 		all.Go(func() error { return r.playFaults(ctx) })

@@ -8,9 +8,7 @@ import (
 	"os"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"korvane.example/korvane/internal/base/idle"
@@ -162,41 +160,6 @@ func TestAnIdentitysRowsStayWithOneDriver(t *testing.T) {
 		if d := driver[int32(i)]; d == 0 || d != driver[first] {
 			t.Errorf("row %d is not with row %d", i+1, first+1)
 		}
-	}
-}
-
-func TestMilestonesCountAsProgressOnlyOnceAStepsOwnWorkIsDone(t *testing.T) {
-	const timeout, milestones = time.Minute, 4
-	for _, c := range []struct {
-		name      string
-		done      int64
-		lastsFor  time.Duration
-		complaint string
-	}{
-		{name: "the step's own work is stuck", done: 1, lastsFor: timeout, complaint: "gave up at 1 of 2"},
-		{name: "the other work gets stuck later", done: 2, lastsFor: milestones*timeout/2 + timeout, complaint: "it passed 4 before"},
-	} {
-		t.Run(c.name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				s := &step{name: "Playing", total: 2, timeout: timeout, milestones: new(atomic.Int64)}
-				s.done.Store(c.done)
-				began := time.Now()
-				err := s.run(t.Context(), nil, func(ctx context.Context) error {
-					for range milestones {
-						err := idle.For(ctx, timeout/2)
-						if err != nil {
-							return err
-						}
-						s.milestones.Add(1)
-					}
-					return idle.For(ctx, time.Hour)
-				})
-				took := time.Since(began)
-				if err == nil || !strings.Contains(err.Error(), c.complaint) || (took-c.lastsFor).Abs() > time.Second {
-					t.Errorf("got %v after %v, want %q after %v", err, took, c.complaint, c.lastsFor)
-				}
-			})
-		})
 	}
 }
 

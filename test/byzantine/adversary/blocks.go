@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -113,9 +112,6 @@ func litter(l *adversary) {
 			}
 			entries = append(entries, entry)
 			left.Add(-int64(len(entry)))
-		}
-		for tenth := range 10 * (totalBytes - left.Load()) / totalBytes {
-			l.told(fmt.Sprint("litter-tenth-", tenth+1))
 		}
 		if left.Load() <= 0 {
 			l.told("littered")
