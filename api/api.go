@@ -28,6 +28,9 @@ const (
 	MaxRequestBytes = 4 << 20
 )
 
+// MaxStatusBytes has room for the longest response to GetStatus, in which every trade has the largest shape.
+const MaxStatusBytes = 16 << 20
+
 // MaxHandovers is the most that one response lists.
 const MaxHandovers = 1024
 

@@ -106,7 +106,7 @@ func dial(network *protocol.Network, roster *protocol.Roster, id protocol.NodeID
 	n := new(node)
 	caller := connect.NewClient(connecthttp.NewTransport(direct{node: n}, "https://"+address,
 		connecthttp.WithCodecs(boundedCodec{BinaryCodec: connectproto.NewBinaryCodec(), maxFields: fields}),
-		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(max(16<<20, 128*fields))))
+		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(max(api.MaxStatusBytes, 128*fields))))
 	*n = node{
 		id: id, address: address, network: network, roster: roster, transport: transport,
 		rosters:    rpc.NewRosterServiceClient(caller),
