@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
 
+	"korvane.example/korvane/api"
 	"korvane.example/korvane/internal/base/tlspin"
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/replica"
@@ -79,8 +80,13 @@ func (a *authority) Elsewhere(shard int) *connect.Client {
 			ForceAttemptHTTP2: true, MaxConnsPerHost: 2, IdleConnTimeout: time.Minute, DisableCompression: true,
 			HTTP2: &http.HTTP2Config{SendPingTimeout: 3 * time.Second, PingTimeout: 7 * time.Second},
 		}
-		known, _ = a.forwarders.LoadOrStore(address, connect.NewClient(
-			connecthttp.NewTransport(&http.Client{Transport: transport}, "https://"+address, connecthttp.WithCompressors())))
+		known, _ = a.forwarders.LoadOrStore(address, workerClient(&http.Client{Transport: transport}, address))
 	}
 	return known.(*connect.Client)
+}
+
+// workerClient returns a client that passes members' calls on to a worker.
+func workerClient(client *http.Client, address string) *connect.Client {
+	return connect.NewClient(connecthttp.NewTransport(client, "https://"+address,
+		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(api.MaxStatusBytes)))
 }
