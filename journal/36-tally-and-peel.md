@@ -35,7 +35,7 @@ puts back and exchanges over the whole book. It does not rely on the search, so 
 | How much to search | All that is opened, up to 33 million | 184 s for 28 million obligations and no funds at all | no |
 | | Up to 6.3 million, and otherwise put back oldest first | 16 s for the same book. With everybody at 90%, 85.3% of value for 92.1%. With cash at 10%, 89.2% for 93.8%. | yes |
 | Hostile books | Sixteen waits for each obligation, as in the search | Not finished after 100 s at 300 million | no |
-| | Also a share of waits for each member, and weeding whole heaps | 11 to 13 s at 30 million, over half of it a fixed cost | yes |
+| | Also a share of waits for each member, and weeding whole heaps | 49 to 54 s at 300 million, on 8 quiet cores | yes |
 | Cache misses in the peel | One chain at a time | 0.41 s at 30 million with 3% short, and 7.9 s with no funds | no |
 | | Sorted accounts, and 64 chains in step | 0.21 s, and 5.6 s | yes |
 
@@ -60,6 +60,7 @@ obligation, against the 320 and 9 for each level of a heap that the other half a
 
 ## Not done
 
+- The targets of 0.7 s and 5 s are missed by a quarter and a third. The search, filling the waiting room, and encoding and hashing the legs each run mostly on one core.
 - The work while the ledgers lock, which decides each excluded obligation's outcome, is as it was: on one core, with over 100 bytes for each. It was not measured at
   300 million. If most of such a cycle is excluded, it would need more memory than netting does.
 - Later rounds of exchanges look again at every account that still has a newer debit kept. Looking only where a level has risen would save most of that.
