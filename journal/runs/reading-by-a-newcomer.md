@@ -6,4 +6,4 @@ One function, `catchUp`, took a second search.
 
 They had one thing wrong: they took three attempts for an absolute limit, though a missed deadline starts the count again. They also listed
 thirteen unclear or untrue sentences, among them that a node can only be stopped by being killed, and that "fitted" was never defined. We
-rewrote eleven. "Wings" stays, and the sentence on netting's bounds went with the netting that it described.
+rewrote twelve, and kept the word "wings".

@@ -22,16 +22,9 @@ const (
 	severalReads  = "give each read of a wire.Reader its own line"
 )
 
-// notYetStyled lists the packages that the rules do not hold yet.
-var notYetStyled = strings.Fields(`
-	internal/core/netting`)
-
 func TestOneChangeOfStateOnALineAndKeyedLiterals(t *testing.T) {
 	sources(t) // Reading the files here tells the go command's test cache that the result depends on them.
 	for _, pkg := range load(t, "./api/...", "./client/...", "./cmd/...", "./internal/...", "./protocol/...") {
-		if slices.Contains(notYetStyled, strings.TrimPrefix(pkg.PkgPath, module)) {
-			continue
-		}
 		for _, fault := range styleFaults(pkg) {
 			t.Errorf("%s: %s", fault.at, fault.rule)
 		}
