@@ -355,6 +355,7 @@ func (n *network) handedOver(d *dec) (*network, error) {
 // A cycleOutcomes says how an obligation ended.
 type cycleOutcomes struct {
 	terms  *pb.Obligation
+	part   uint32
 	cycle  uint64
 	reason string
 }
@@ -428,6 +429,7 @@ func (n *network) provenOutcome(proof []byte) (c cycleOutcomes, digest hash, err
 		d.raw(128)
 	})
 	part := uint64(d.byte())
+	c.part = uint32(part)
 	ok = ok && part <= shape && (part == 0) == (shape == 0)
 	inAnswers := d.inclusion()
 	var answers, batches treeHead

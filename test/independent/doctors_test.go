@@ -277,3 +277,46 @@ var doctorsOfLimits = []doctor{
 		alterAll(j, func(x infoCall) { x.r.LogEpoch = 0 })
 	}},
 }
+
+// alterShaped offers every status of a shaped trade.
+func alterShaped(f func(*pb.Status)) func(*judge) {
+	return func(j *judge) {
+		alterAll(j, func(x statusCall) {
+			for _, s := range x.r.Statuses {
+				if s.State == pb.Status_STATE_SHAPED {
+					f(s)
+				}
+			}
+		})
+	}
+}
+
+// alterNetting has every authority tell the same lie about netting.
+func alterNetting(f func(*pb.Netting)) func(*judge) {
+	return func(j *judge) {
+		alterAll(j, func(x cycleCall) {
+			if x.r.Netting != nil {
+				f(x.r.Netting)
+			}
+		})
+	}
+}
+
+var doctorsOfNetting = []doctor{
+	{"a part has a cent too many", shapesHold, alterShaped(func(s *pb.Status) { s.Parts[0].Cash++ })},
+	{"a part is lost", shapesHold, alterShaped(func(s *pb.Status) { s.Parts = s.Parts[1:] })},
+	{"a shaped trade settles as a whole", shapesHold, alterShaped(func(s *pb.Status) { s.State = pb.Status_STATE_SETTLED })},
+	{"a part ends in another cycle than the one that counted it", savedOnce, alterShaped(func(s *pb.Status) { s.Parts[0].Status.Cycle++ })},
+	{"another shape is no conflict", retriesSame, func(j *judge) {
+		alterAll(j, func(x submitCall) {
+			for _, a := range x.r.Answers {
+				if a.Differs == 8 {
+					a.Reset()
+					a.Attestation = new(uint32(0))
+				}
+			}
+		})
+	}},
+	{"a cycle overstates its value", excludedFairly, alterNetting(func(n *pb.Netting) { n.ValueSettledBp++ })},
+	{"a bound is less than what settled", excludedFairly, alterNetting(func(n *pb.Netting) { n.ValueBoundBp = 0 })},
+}

@@ -51,6 +51,7 @@ func judgeRecord(n *network, entries []*entry) *report {
 	j.duringHalts()
 	j.calls()
 	j.submissions()
+	j.divideTrades()
 	j.motions()
 	j.transactionsAndRequests()
 	j.certificates()
@@ -72,15 +73,15 @@ func judgeRecord(n *network, entries []*entry) *report {
 		j.runningBalances()
 		j.quotas()
 		j.nettingCosts()
+		j.values()
+		j.shapedEndings()
 		j.proofs()
 		j.commitProofs()
 		j.audited()
 	}
 	saved := 0
-	for _, t := range j.trades {
-		if t.saved != nil {
-			saved++
-		}
+	for range j.obligations() {
+		saved++
 	}
 	j.heading += fmt.Sprintf("\n%d obligations acknowledged, %d ledger transactions, %d reservation requests, %d cycles, %d amendments, %d handovers.",
 		saved, len(j.transactions), len(j.requests), max(0, len(j.cycles)-1), j.net.latest().number, j.net.epoch())
@@ -176,6 +177,8 @@ func (j *judge) calls() {
 		reason, sentence, _ := strings.Cut(e.Text, ": ")
 		if q, ok := e.request.(*pb.GetOutcomeProofRequest); ok && atTheDoor(reason) {
 			j.wrongInItself(e, q.Identity, &pb.Refusal{Reason: reason, Message: sentence}, func(ed *configVersion) string { return ed.checkIdentity(q.Identity) })
+		} else if ok && reason == "NO_SUCH_PART" {
+			j.hold(badInput, "a failed call has a reason, its code and a sentence", e.Code == "invalid_argument" && sentence != "", e, e.Code, e.Text)
 		} else if q, ok := e.request.(*pb.ListReservationsRequest); ok && q.Holder != "" && cmp.Or(q.AfterMember, q.Holder) != q.Holder && errorCodes[reason] == "" {
 			j.hold(badInput, "a list of one holder's reservations cannot start after another's", reason == "MALFORMED" && e.Code == "invalid_argument" && sentence != "", e, e.Code, e.Text)
 		} else if e.response == nil {

@@ -22,6 +22,8 @@ type cycleFacts struct {
 	verdicts [3][]uint64
 
 	excluded []*pb.Obligation
+	// settled and leftOut are the obligations that the last attempt tried.
+	settled, leftOut []*trade
 	// cover is the outflow of all that the last attempt tried, and gross of all that any may have.
 	net, cover, gross map[account]int64
 }
@@ -186,8 +188,8 @@ func (j *judge) verdicts() bool {
 // netting nets what each cycle is said to have settled, and compares that with the proposal that was certified.
 func (j *judge) netting() {
 	due := make([][]*trade, len(j.cycles))
-	for _, t := range j.trades {
-		for number := t.first; t.saved != nil && number <= t.final.Cycle; number++ {
+	for _, t := range j.obligations() {
+		for number := t.first; number <= t.final.Cycle; number++ {
 			due[number] = append(due[number], t)
 		}
 	}
@@ -221,14 +223,17 @@ func (j *judge) netting() {
 				rejected++
 			case t.final.Cycle > uint64(number):
 				carried++
+				c.leftOut = append(c.leftOut, t)
 				c.excluded = append(c.excluded, o)
 			case t.final.State == pb.Status_STATE_REJECTED:
 				rejected++
 				c.excluded = append(c.excluded, o)
+				c.leftOut = append(c.leftOut, t)
 				short[t.final.Shortfall.GetMember()] = true
 				j.saw(neverOverdrawn, "a debt of 2^63-1 rejected", o.Quantity == maxAmount)
 			default:
 				settled++
+				c.settled = append(c.settled, t)
 				settledLate = settledLate || t.first < uint64(number)
 				served[o.Buyer], served[o.Seller] = true, true
 				add(account{o.Seller, o.Isin}, -int64(o.Quantity))
@@ -301,6 +306,7 @@ func (j *judge) excluded() {
 				j.hold(cutoffCounts, "what is left out would not fit with the deposits before the cut-off", !fits(o, cutoff), "cycle", number, "attempt", c.proposal.attempt, identityOf(o), debitsOf(o))
 			}
 		}
+		j.olderFirst(number, func(a account) int64 { return spare(a, cutoff) })
 		for a, amount := range c.net {
 			j.saw(cutoffCounts, "a debit that needed a deposit from the last fifth of its cycle", amount < 0 && spare(a, cutoff-(cutoff-before)/5) < 0 && spare(a, cutoff) >= 0)
 		}

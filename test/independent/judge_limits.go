@@ -158,7 +158,7 @@ func (j *judge) nettingCosts() {
 		j.hold(excludedFairly, "netting keeps to its budget, leaves out what fits only if that binds, and costs the same everywhere",
 			n.GetSteps() <= n.GetBudget() && (n.GetBound() || n.GetLeftOut() == 0) && proto.Equal(n, j.cycles[x.q.Cycle].Netting), x.entry, "cycle", x.q.Cycle, n)
 	}
-	for id, t := range j.trades {
+	for id, t := range j.obligations() {
 		short := t.final.GetShortfall()
 		if short == nil || j.net.configVersionOf(t.final.Cycle).exclusion == "member" {
 			continue

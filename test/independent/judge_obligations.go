@@ -18,7 +18,7 @@ type acknowledgement struct {
 	batch uint64 // the lowest number of a claim that had it
 }
 
-// A trade is all that is known under one identity.
+// A trade is all that is known under one identity, or of one part of a shaped trade.
 type trade struct {
 	firstSent    int64
 	copies       []*pb.Obligation // each different row that was sent
@@ -30,10 +30,15 @@ type trade struct {
 	final        *pb.Status
 	told         map[string]*pb.Shortfall // by party, in the final status
 	finalAt      uint8                    // a bit for each authority that gave its final status
+
+	// obligations are the parts of a shaped trade, or else the saved trade itself. Only they have outcomes.
+	obligations []*trade
+	// partOf is set in a part, whose saved terms are its own.
+	partOf *pb.PartOf
 }
 
 func differences(a, b *pb.Obligation) (sum uint32) {
-	for i, differs := range []bool{a.Isin != b.Isin, a.Quantity != b.Quantity, a.Cash != b.Cash} {
+	for i, differs := range []bool{a.Isin != b.Isin, a.Quantity != b.Quantity, a.Cash != b.Cash, a.Shape != b.Shape} {
 		if differs {
 			sum += 1 << i
 		}
@@ -75,6 +80,7 @@ func (j *judge) submissions() {
 			j.tradeDate(x.entry, o, reasonOf(a))
 			switch {
 			case a.Refusal.GetReason() == "CONFLICT":
+				j.saw(shapesHold, "a conflict of shape alone", a.Differs == 8)
 				afterwards = append(afterwards, func() {
 					j.hold(retriesSame, "a conflict is with saved terms, and says which differ",
 						t.saved != nil && a.Differs != 0 && a.Differs == differences(o, t.saved), x.entry, o, "differs", a.Differs, "from", t.saved)
@@ -195,6 +201,29 @@ func (j *judge) toldFairly(t *trade, reader string, s *pb.Status) bool {
 func (j *judge) statuses() bool {
 	forgot := j.notesOf(noteForgot)
 	var carried []func()
+	// learn takes what a party was told of one obligation.
+	learn := func(e *entry, reader string, t *trade, s *pb.Status) {
+		id := identityOf(t.saved)
+		if e.Sent > j.quiet && j.hold(savedOnce, "in the end every authority has an outcome for it", isFinal(s), e, id, s) {
+			t.finalAt |= 1 << e.Node
+		}
+		if s.State == pb.Status_STATE_UNKNOWN {
+			return
+		}
+		j.hold(readsTrue, "a status has the acknowledgement's cycle", s.FirstCycle == t.first, e, id, s, "acknowledged for", t.first)
+		j.hold(excludedFairly, "the member that was short is told the amount, the same each time, and nobody else is", j.toldFairly(t, reader, s), e, id, s)
+		switch {
+		case isFinal(s) && t.final == nil:
+			t.final = s
+		case isFinal(s):
+			j.hold(savedOnce, "an outcome is the same at every node and time",
+				sameOutcome(s, t.final), e, id, s, "after", t.final)
+		case s.State == pb.Status_STATE_CARRIED:
+			carried = append(carried, func() {
+				j.hold(excludedFairly, "a carried obligation ends in a later cycle", s.Cycle >= t.first && s.Cycle < t.final.GetCycle(), e, id, s, "then", t.final)
+			})
+		}
+	}
 	for x := range answered[*pb.GetStatusRequest, *pb.GetStatusResponse](j) {
 		if !j.hold(readsTrue, "there is an answer for each row", len(x.r.Statuses) == len(x.q.Identities), x.entry) {
 			continue
@@ -203,7 +232,7 @@ func (j *judge) statuses() bool {
 			id, s := identity{m.TradeDate, m.Buyer, m.Seller, m.TradeId}, x.r.Statuses[i]
 			t := j.trades[id]
 			if caller := x.q.Pass.Member; caller != id.buyer && caller != id.seller {
-				j.hold(ownBusiness, "a status is only for the parties", s.State == pb.Status_STATE_UNSPECIFIED && s.FirstCycle == 0 && s.Shortfall == nil, x.entry, id, s)
+				j.hold(ownBusiness, "a status is only for the parties", s.State == pb.Status_STATE_UNSPECIFIED && s.FirstCycle == 0 && s.Shortfall == nil && len(s.Parts) == 0, x.entry, id, s)
 				continue
 			}
 			if s.State == pb.Status_STATE_UNSPECIFIED && j.wrongInItself(x.entry, m, s.Refusal, func(ed *configVersion) string { return ed.checkIdentity(m) }) {
@@ -219,24 +248,8 @@ func (j *judge) statuses() bool {
 			}) {
 				j.hold(ackProved, "a signer that has not lost its disk knows what it acknowledged", s.State != pb.Status_STATE_UNKNOWN, x.entry, id, "acknowledged at", t.acknowledged)
 			}
-			if x.Sent > j.quiet && j.hold(savedOnce, "in the end every authority has an outcome for it", isFinal(s), x.entry, id, s) {
-				t.finalAt |= 1 << x.Node
-			}
-			if s.State == pb.Status_STATE_UNKNOWN {
-				continue
-			}
-			j.hold(readsTrue, "a status has the acknowledgement's cycle", s.FirstCycle == t.first, x.entry, id, s, "acknowledged for", t.first)
-			j.hold(excludedFairly, "the member that was short is told the amount, the same each time, and nobody else is", j.toldFairly(t, x.q.Pass.Member, s), x.entry, id, s)
-			switch {
-			case isFinal(s) && t.final == nil:
-				t.final = s
-			case isFinal(s):
-				j.hold(savedOnce, "an outcome is the same at every node and time",
-					sameOutcome(s, t.final), x.entry, id, s, "after", t.final)
-			case s.State == pb.Status_STATE_CARRIED:
-				carried = append(carried, func() {
-					j.hold(excludedFairly, "a carried obligation ends in a later cycle", s.Cycle >= t.first && s.Cycle < t.final.GetCycle(), x.entry, id, s, "then", t.final)
-				})
+			for k, status := range j.statusesOf(x.entry, t, s) {
+				learn(x.entry, x.q.Pass.Member, t.obligations[k], status)
 			}
 		}
 	}
@@ -245,10 +258,7 @@ func (j *judge) statuses() bool {
 	}
 
 	complete := true
-	for id, t := range j.trades {
-		if t.saved == nil {
-			continue
-		}
+	for id, t := range j.obligations() {
 		s := t.final
 		if !j.hold(savedOnce, "an acknowledged obligation is settled or rejected in a committed cycle",
 			bits.OnesCount8(t.finalAt) == len(groups[council]) && s.Cycle >= max(1, t.first) && s.Cycle < uint64(len(j.cycles)), id, s) {

@@ -35,10 +35,9 @@ type line struct {
 // byFeed sorts the saved obligations into their parties' feeds.
 func (j *judge) byFeed() map[feed][]*trade {
 	feeds := map[feed][]*trade{}
-	for id, t := range j.trades {
-		if shard := j.net.shard(id); t.saved != nil {
-			feeds[feed{id.buyer, shard}], feeds[feed{id.seller, shard}] = append(feeds[feed{id.buyer, shard}], t), append(feeds[feed{id.seller, shard}], t)
-		}
+	for id, t := range j.obligations() {
+		shard := j.net.shard(id)
+		feeds[feed{id.buyer, shard}], feeds[feed{id.seller, shard}] = append(feeds[feed{id.buyer, shard}], t), append(feeds[feed{id.seller, shard}], t)
 	}
 	return feeds
 }
@@ -51,7 +50,7 @@ func says(o *pb.Outcome, t *trade, cycle uint64) bool {
 	} else if cycle == t.final.Cycle {
 		state = t.final.State
 	}
-	return o.Obligation != nil && bytes.Equal(obligationTerms(o.Obligation), obligationTerms(t.saved)) &&
+	return sameObligation(o, t) &&
 		o.Status.GetState() == state && o.Status.Cycle == cycle && o.Status.FirstCycle == t.first
 }
 
@@ -67,7 +66,7 @@ func (j *judge) feeds() {
 	for x := range answered[*pb.GetOutcomesRequest, *pb.GetOutcomesResponse](j) {
 		for _, o := range x.r.Outcomes {
 			if x.Kind != sdkFeed && o.Obligation != nil {
-				rows[partyTo{x.q.Pass.GetMember(), j.trades[identityOf(o.Obligation)]}] = uint64(o.Row)
+				rows[partyTo{x.q.Pass.GetMember(), j.obligation(identityOf(o.Obligation), o.PartOf.GetPart())}] = uint64(o.Row)
 			}
 		}
 	}
@@ -124,17 +123,22 @@ func (j *judge) feeds() {
 
 // previews checks the lists from which a member works out what to fund.
 func (j *judge) previews(trades map[feed][]*trade) {
+	type partID struct {
+		identity
+		part uint32
+	}
 	for x := range answered[*pb.GetUnsettledRequest, *pb.GetUnsettledResponse](j) {
-		after, listed := x.q.From.GetCycle(), map[identity]*pb.Outcome{}
+		after, listed := x.q.From.GetCycle(), map[partID]*pb.Outcome{}
 		for _, o := range x.r.Outcomes {
-			listed[identityOf(cmp.Or(o.Obligation, new(pb.Obligation)))] = o
+			listed[partID{identity: identityOf(cmp.Or(o.Obligation, new(pb.Obligation))), part: o.PartOf.GetPart()}] = o
 		}
 		right, wrong := len(listed) == len(x.r.Outcomes), any("a repeat")
 		for _, t := range trades[feed{x.q.Pass.GetMember(), uint64(x.q.Shard)}] {
 			// The batches are those of the first answers that came back, so the true ones may be earlier.
 			doomed := t.cancelled.cycle != 0 && t.cancelled.cycle <= max(t.first, after+1)
-			o, good := listed[identityOf(t.saved)], false
-			if delete(listed, identityOf(t.saved)); o != nil {
+			id := partID{identity: identityOf(t.saved), part: t.partOf.GetPart()}
+			o, good := listed[id], false
+			if delete(listed, id); o != nil {
 				good = t.final.Cycle > after && says(o, t, after) && !(doomed && t.cancelled.batch <= x.q.ToBatch)
 			} else {
 				good = t.final.Cycle <= after || doomed || t.batch > x.q.ToBatch || x.r.Next.GetCycle() <= after
@@ -197,8 +201,9 @@ func (j *judge) accountStatements() {
 
 // ended reports whether a conclusion is how its obligation did end.
 func (j *judge) ended(c cycleOutcomes) bool {
-	t := j.trades[identityOf(c.terms)]
-	return t != nil && t.saved != nil && differences(c.terms, t.saved) == 0 && c.cycle == t.final.Cycle && c.reason == t.final.Refusal.GetReason()
+	id := identityOf(c.terms)
+	t := j.obligation(id, c.part)
+	return t != nil && differences(c.terms, j.trades[id].saved) == 0 && c.cycle == t.final.Cycle && c.reason == t.final.Refusal.GetReason()
 }
 
 func (j *judge) proofs() {
@@ -214,12 +219,13 @@ func (j *judge) proofs() {
 		}
 		c, digest, err := j.net.provenOutcome(x.r.Proof)
 		j.hold(provable, "an authority proves the true ending, and no other",
-			err == nil && proto.Equal(identityOf(c.terms).message(), id) && j.ended(c) && digest == j.cycles[c.cycle].digest, x.entry, c, err)
+			err == nil && proto.Equal(identityOf(c.terms).message(), id) && c.part == x.q.Part && j.ended(c) && digest == j.cycles[c.cycle].digest, x.entry, c, err)
 	}
 	for _, e := range j.notesOf(noteOutcomeProof) {
 		c, digest, err := j.net.testified(e.Bytes)
 		j.hold(provable, "a testimony holds by the genesis alone, and has the true ending and commit",
 			err == nil && c.terms.TradeId == e.Text && j.ended(c) && digest == j.cycles[c.cycle].digest, e.Text, c, err)
+		j.saw(shapesHold, "a part proved through the SDK", c.part != 0)
 		j.saw(provable, "a testimony of "+cmp.Or(c.reason, "settlement"), true)
 	}
 }
@@ -227,10 +233,8 @@ func (j *judge) proofs() {
 // audited holds the audit's figures against what members saw.
 func (j *judge) audited() {
 	var saved, settled uint64
-	for _, t := range j.trades {
-		if t.saved != nil {
-			saved++
-		}
+	for _, t := range j.obligations() {
+		saved++
 		if t.final.GetState() == pb.Status_STATE_SETTLED {
 			settled++
 		}

@@ -157,6 +157,10 @@ func (r *run) submit(member string, rows ...*pb.Obligation) {
 		}
 		if i < len(response.GetAnswers()) && response.Answers[i].Cycle != 0 {
 			r.acknowledged = append(r.acknowledged, identityOf(o))
+			if o.Shape != 0 {
+				r.shapes[identityOf(o)] = o.Shape
+				r.shapedTrades = append(r.shapedTrades, o)
+			}
 		}
 	}
 	if member != flooder && slices.ContainsFunc(response.GetAnswers(), func(a *pb.Answer) bool { return a.Refusal == nil }) {
@@ -260,6 +264,7 @@ func (r *run) startWriters(ctx context.Context) {
 			}
 		})
 	}
+	r.startShaping(ctx)
 	for _, vault := range vaults {
 		r.every(ctx, &r.writers, vault, r.paced(100*ms), func(dice *rand.Rand) { r.raidVault(dice, vault) })
 	}

@@ -92,7 +92,7 @@ func (r *run) readOffice(ctx context.Context, dice *rand.Rand, node int) {
 		r.turnPage(ctx, node, member, shard, &cursor, cursor.Cycle+dice.Uint64N(2))
 	default:
 		if id, ok := r.someIdentity(dice); ok {
-			r.call(ctx, node, &pb.GetOutcomeProofRequest{Pass: r.authToken(pick(dice, []string{id.buyer, id.seller, member}), council), Identity: id.message()})
+			r.call(ctx, node, &pb.GetOutcomeProofRequest{Pass: r.authToken(pick(dice, []string{id.buyer, id.seller, member}), council), Identity: id.message(), Part: r.somePart(id)})
 		}
 	}
 }
@@ -133,7 +133,12 @@ func (r *run) followThroughSDK(ctx context.Context, member string, cursor *clien
 		}
 		response := &pb.GetOutcomesResponse{Next: &pb.Cursor{Cycle: page.Next.Cycle}}
 		for _, o := range page.Outcomes {
+			var partOf *pb.PartOf
+			if p := o.PartOf; p != (protocol.PartOf{}) {
+				partOf = &pb.PartOf{Part: uint32(p.Part), Parts: uint32(p.Parts), TradeQuantity: p.TradeQuantity, TradeCash: p.TradeCash}
+			}
 			response.Outcomes = append(response.Outcomes, &pb.Outcome{
+				PartOf:     partOf,
 				Obligation: &pb.Obligation{TradeDate: uint32(o.TradeDate), Buyer: o.Buyer, Seller: o.Seller, TradeId: o.TradeID, Isin: o.ISIN, Quantity: o.Quantity, Cash: o.Cash},
 				Status:     &pb.Status{State: states[o.State], FirstCycle: o.FirstCycle, Cycle: o.Status.Cycle},
 			})
@@ -145,7 +150,7 @@ func (r *run) followThroughSDK(ctx context.Context, member string, cursor *clien
 
 // prove records the testimony that the SDK gets for an obligation, if it gets one.
 func (r *run) prove(ctx context.Context, id identity) bool {
-	outcomeProof, err := r.handle(r.sdk, id.buyer).Prove(ctx, sdkIdentity(id))
+	outcomeProof, err := r.handle(r.sdk, id.buyer).ProvePart(ctx, sdkIdentity(id), uint8(r.somePart(id)))
 	if err == nil {
 		r.record.add(entry{Kind: noteOutcomeProof, Text: id.trade, Bytes: outcomeProof.Encode()})
 	}

@@ -28,6 +28,7 @@ func (r *run) startReaders(ctx context.Context, readers *sync.WaitGroup) {
 				r.routes[node].Store(routes)
 			})
 			r.every(ctx, readers, name+" office", r.paced(100*ms), func(dice *rand.Rand) { r.readOffice(ctx, dice, node) })
+			r.every(ctx, readers, name+" shapes", r.paced(200*ms), func(dice *rand.Rand) { r.readShaped(ctx, dice, node) })
 			r.every(ctx, readers, name+" lists", r.paced(200*ms), func(dice *rand.Rand) {
 				r.listReservations(ctx, dice, node)
 				r.call(ctx, node, &pb.GetCommitProofRequest{Pass: r.authToken(rich[0], council), Cycle: 1 + dice.Uint64N(r.known().open(now()))})

@@ -50,6 +50,7 @@ const (
 	feedsWhole
 	previewsTrue
 	statementsTrue
+	shapesHold
 	readyIsTrue
 	digestBinds
 	readsTrue
@@ -102,13 +103,14 @@ var titles = [promiseEnd]string{
 	feedsWhole:        "A feed has no gap or repeat",
 	previewsTrue:      "Funding counts all that is unsettled",
 	statementsTrue:    "Statements are the books, however old",
+	shapesHold:        "A shaped trade is divided as both parties signed it, and each part ends by itself",
 }
 
 func (p promise) String() string {
 	if p < fiveOperators {
 		return fmt.Sprint(int(p))
 	}
-	return strings.Fields("G1 G2 G3 G4 G5 R1 R2 R3 R4 R5 A1 A2 A3 B1 B2 B3 B4 W1 P1 P2 P3")[p-fiveOperators]
+	return strings.Fields("G1 G2 G3 G4 G5 R1 R2 R3 R4 R5 A1 A2 A3 B1 B2 B3 B4 B5 W1 P1 P2 P3")[p-fiveOperators]
 }
 
 // A tally is one rule of a promise, or one situation that puts it to the test.

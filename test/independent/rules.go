@@ -99,6 +99,7 @@ func (n *network) checkObligation(ed *configVersion, o *pb.Obligation) string {
 		ed.checkIdentity(identityOf(o).message()),
 		unless(o.Isin != cash, "BAD_ISIN"), ed.checkAsset(o.Isin),
 		checkAmount(o.Quantity), checkAmount(o.Cash),
+		unless(o.Shape == 0 || divide(o) != nil, "BAD_SHAPE"),
 		checkPresent(o.BuyerSignature), checkPresent(o.SellerSignature),
 		n.checkKeys(ed, func(ed *configVersion) bool {
 			return n.verify(ed.keys[o.Buyer], digest, o.BuyerSignature) && n.verify(ed.keys[o.Seller], digest, o.SellerSignature)
@@ -142,7 +143,7 @@ func (n *network) checkRequest(ed *configVersion, q *pb.ReservationRequest) stri
 func atTheDoor(reason string) bool {
 	return slices.Contains([]string{
 		"MALFORMED", "TOO_LARGE", "BAD_ID", "BAD_TRADE_DATE", "UNKNOWN_MEMBER", "SAME_PARTY", "BAD_ISIN", "UNKNOWN_SECURITY",
-		"WRONG_LEDGER", "BAD_AMOUNT", "MISSING_SIGNATURE", "BAD_SIGNATURE",
+		"WRONG_LEDGER", "BAD_AMOUNT", "BAD_SHAPE", "MISSING_SIGNATURE", "BAD_SIGNATURE",
 	}, reason)
 }
 

@@ -71,6 +71,8 @@ type run struct {
 	identities   []identity
 	reservations []*pb.ReservationRequest
 	acknowledged []identity
+	shapedTrades []*pb.Obligation // those that were acknowledged
+	shapes       map[identity]uint32
 	past, unsure []sentBefore
 	versions     [3]uint64 // the highest that each ledger has given a ledger transaction
 	backups      map[int]bool
@@ -156,7 +158,7 @@ func newRun(s settings, cluster *localnet.Cluster, record *recorder) (*run, erro
 	record.add(entry{Kind: noteGenesis, Request: file, Text: fmt.Sprintf("-seed %d -duration %s -rate %d, and workers %v", s.seed, s.duration, s.rate, s.workers)})
 	r := &run{
 		settings: s, caller: newCaller(n, record), cluster: cluster, today: time.Now(),
-		inFlight: make(chan struct{}, 300), backups: map[int]bool{}, floor: make(chan struct{}, 1), sdk: client.New(cluster.Network()),
+		inFlight: make(chan struct{}, 300), backups: map[int]bool{}, shapes: map[identity]uint32{}, floor: make(chan struct{}, 1), sdk: client.New(cluster.Network()),
 	}
 	paths := []string{cluster.IssuerKeyPath(titleNet), cluster.IssuerKeyPath(reserve)}
 	for _, name := range members {

@@ -261,7 +261,11 @@ func (n *network) shard(id identity) uint64 {
 }
 
 func obligationTerms(o *pb.Obligation) enc {
-	return identityOf(o).encode().text(o.Isin).uint(o.Quantity).uint(o.Cash)
+	var e enc
+	if o.Shape != 0 {
+		e = enc{2, byte(o.Shape)}
+	}
+	return e.raw(identityOf(o).encode()).text(o.Isin).uint(o.Quantity).uint(o.Cash)
 }
 
 func (n *network) obligationDigest(o *pb.Obligation) hash {
