@@ -87,6 +87,9 @@ func TestHostileBooksSpareOtherMembers(t *testing.T) {
 	const rows = 40_000
 	honest := generate(lotsTier, shapes[3].short, 1)
 	alone := honest.fit(ByObligation)
+	quick := honest
+	quick.effort = Quick
+	aloneIfQuick := quick.fit(ByObligation)
 	for _, p := range hostilebook.All {
 		t.Run(p.Name, func(t *testing.T) {
 			t.Parallel()
@@ -95,7 +98,11 @@ func TestHostileBooksSpareOtherMembers(t *testing.T) {
 				fit := m.fit(ByObligation)
 				m.checkHostile(t, ByObligation, fit)
 				honest.wantSpared(t, alone, honest.ownPart(fit, offset))
-				if steps, budget := m.fit(ByMember).Steps, Open(m.due).Budget(); steps > budget {
+				m.effort = Quick
+				fit = m.fit(ByObligation)
+				m.checkHostile(t, ByObligation, fit)
+				honest.wantSpared(t, aloneIfQuick, honest.ownPart(fit, offset))
+				if steps, budget := m.fit(ByMember).Steps, m.budget(Open(m.due)); steps > budget {
 					t.Errorf("by member it took %d steps, and the budget is %d", steps, budget)
 				}
 			}

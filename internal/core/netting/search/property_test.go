@@ -301,6 +301,9 @@ func TestFitKeepsItsPromises(t *testing.T) {
 			if !reflect.DeepEqual(fit, again) {
 				t.Fatalf("got %+v, then %+v", fit, again)
 			}
+
+			m.effort = Quick
+			m.check(t, rule, m.fit(rule))
 		}))
 	}
 }

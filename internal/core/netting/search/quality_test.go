@@ -1,6 +1,7 @@
 package search
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"math"
@@ -45,6 +46,7 @@ func TestSmallBooksGetTheBestChoice(t *testing.T) {
 		if got := excluded(fit); m.unfairness(want) == "" && !reflect.DeepEqual(got, want) {
 			t.Fatalf("left out %v, want %v", got, want)
 		}
+		m.wantFair(t)
 		if fit.LeastLost != m.valueOf(want) {
 			t.Fatalf("the least loss is %v, want %v", fit.LeastLost, m.valueOf(want))
 		}
@@ -118,6 +120,7 @@ func TestBriefSizedCycles(t *testing.T) {
 		"funded": 100, "fails": 96.85, "fails-lean": 96.65, "fails-bare": 96.5,
 		"cascade": 99.82, "dealer-cash": 75.3, "dealer-bonds": 92.25, "ninety": 80,
 	}
+	leastIfQuick := map[string]float64{"ninety": 79.5}
 	for _, shape := range shapes {
 		t.Run(shape.name, func(t *testing.T) {
 			t.Parallel()
@@ -126,6 +129,13 @@ func TestBriefSizedCycles(t *testing.T) {
 			m.check(t, ByObligation, fit)
 			if kept := m.percentKept(fit); kept < least[shape.name] {
 				t.Errorf("kept %.2f%% of the value, want at least %.2f%%", kept, least[shape.name])
+			}
+			quick := m
+			quick.effort = Quick
+			fit = quick.fit(ByObligation)
+			quick.check(t, ByObligation, fit)
+			if kept, want := m.percentKept(fit), cmp.Or(leastIfQuick[shape.name], least[shape.name]); kept < want {
+				t.Errorf("the quick search kept %.2f%% of the value, want at least %.2f%%", kept, want)
 			}
 			if shape.name != "cascade" { // The obvious version is slow over 70 waves.
 				m.check(t, ByMember, m.fit(ByMember))

@@ -175,6 +175,8 @@ func FuzzBudget(f *testing.F) {
 		net(t, p, int(rows), Deep)
 		m, _ := market{}.beside(p, strangers, int(rows), false)
 		m.checkHostile(t, ByObligation, m.fit(ByObligation))
+		m.effort = Quick
+		m.checkHostile(t, ByObligation, m.fit(ByObligation))
 	})
 }
 
@@ -184,6 +186,7 @@ func TestStepsCountEveryLoop(t *testing.T) {
 	t.Parallel()
 	if Open([]Obligation{{0, 1, 1, 1, 1}}); loopTurns.Load() > 0 {
 		for _, p := range hostilebook.All {
+			net(t, p, confirmRows, Quick)
 			net(t, p, confirmRows, Deep)
 		}
 		for _, effort := range []Effort{Quick, Deep} {
