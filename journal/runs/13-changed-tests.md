@@ -202,3 +202,24 @@ By somebody who wrote none of these changes. The first table is the second readi
 
 One change is this reader's own, and has had no second reading. `TestAPacedQuotaFollowsHowLongAnswersTake` demanded that a shrunken quota with two large calls refuse a third
 member one row. That is [the fault](review-hostile-members.md#found-later) that `TestAFloodStarvesNobody` found. It now demands the refusal of 17 rows, and three new tests pin what happens up to 16.
+
+## The reading of the new netting and of shaped trades
+
+By somebody who wrote none of these changes. One loosening was not listed by its author. Every old test of netting now ran at the `deep` effort, with its larger
+budget. So the `quick` search, which was all that there was before, had lost its floors of value, its property test and its hostile books. These are restored, and pass.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| The old tests of netting run at the `deep` effort | No. | Not until `TestBriefSizedCycles`, `TestFitKeepsItsPromises`, `TestHostileBooksSpareOtherMembers`, `FuzzBudget` and the known patterns of `TestStepsCountEveryLoop` were made to run at both efforts. `TestTwoMembersWithEightCentsSpendOnlyTheirOwnShare` and the other quality tests still run only at `deep`. |
+| The floor for dealer-bonds falls from 92.45 to 92.25 | Promise 11 changed. With the fair exchanges turned off, this reader got 92.49 again. | Yes. The margin is 0.04 of a point, as before. |
+| `TestSmallBooksGetTheBestChoice` excuses a best choice that is unfair | Promise 11 changed. | Not quite, for it demanded nothing of the choice in such a book. It now demands that the choice be fair and keep every promise. **Nothing bounds the value that it loses.** The bound must be exact, which is new. |
+| The budget is larger, and the deep climbs try a sixteenth as many books | The documented budget changed. | **Looser by that much**: the quick search may take about 1.7 times the steps for each obligation. Its climbs are as long as before. |
+| "Scarce bonds go to the better price" has another quantity | Promise 11 changed. | Yes. The old rows remain, with the result that the promise now requires. |
+| `TestACycleSaysWhenNettingsBudgetBound` has 10,000 hostile rows, and `TestChoicesArePinned` a new hash | The first had lost its premise, and the second does not judge. | Yes. No assertion changed. |
+| `TestRunsActAsOneSlice` is deleted, and the tests of chunks and of the council follow the tally | Its type is gone. | Yes. Chunks must now agree on heights too. |
+| Four planted bugs follow code that moved | They no longer matched. | Yes, by reading. They are the same bugs, with the same findings demanded. This reader did not run them. |
+| `Status.Equal` replaces `==`, an unsigned term changes by 2, and `remember` takes a group | Statuses have parts, and 1 is no shape. | Yes. `remember` now fails if nothing matches. |
+| The simulator and `korvane check` follow each part | It is a new feature. | Yes for unshaped trades. The simulator takes the parts from the service's own formula, so the independent check has another. |
+| `TestAPacedQuotaFollowsHowLongAnswersTake` demands the refusal of 17 rows, not of one | Yes. It demanded that a flood keep out an idle member, against promise 19. | Yes. Three new tests pin the first 16 rows, and that the quota cannot be overfilled. |
+
+Two fault tests were for a while allowed a longer story. That was taken back, so they are as they were. The restorations above have had no second reading.
