@@ -33,3 +33,30 @@ That change to the judge has had no second reading.
 | A ready node signs, is not behind, and has a log past every handover that it has shown | 20,044 |
 
 No run made netting's budget bind, repaired the schedule, or showed a node that called itself behind. So those promises rest on the service's own tests.
+
+## After the new netting, and shaped trades
+
+Somebody else, who also wrote none of the service, extended the check from the documents. It now shapes trades (B5), works out each cycle's share of value,
+and looks for a carried obligation that could have taken the place of a newer debit (11). The host was busy, with a load average of 100 to 260.
+
+| commit of the service | checker | seed, rate | faults | obligations | cycles, amendments, handovers | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| a draft of the shaped trades, before the search's last changes | before the extension | 3001, 400 a second | all 21, in about 7 m 30 s | 142,288 | over 1,000, 134, 3 | **None.** It was ended by hand during its final reads, which the judge reports as a stall. No rule that needs no final state was broken. |
+| another such draft | extended | 1, 100 a second, with workers | 8 of the short run's 9 | not counted | about 180 cycles | **None.** It was ended by hand, with settlement 4 minutes behind. |
+| between b2779ab and 3319323 | extended | 3002, 100 a second, a worker at each authority | 12 in 3 m 56 s | 19,087 | 211, 58, 3 | No promise was broken. |
+
+The first two runs were the checker's own mistake. They shared four cores, on which even an empty cycle then took over a second, and both were ended to leave time
+for the third. So **no run with every kind of fault has been judged on this code**. Seed 3002 had the faults of the short run and those of workers.
+It had no flood, no spent quota, no damaged disk, and no kill, pause or partition of arbitrary nodes, but for killing them all.
+
+| rule or situation, with seed 3002 | times |
+| --- | --- |
+| A shaped trade | 876 |
+| Its parts settled in different cycles | 58 |
+| Some parts settled, and others were rejected for a shortfall, or were cancelled | 164, and 7 |
+| A conflict of shape alone | 904 |
+| A carried obligation could not have taken the place of a newer debit | 10,077 |
+| A cycle reports the share of value that it settled, and a bound that is no less | 194 |
+
+Only 8 of those cycles reported a share between 0 and the whole, probably because the load's debts of 2^63 swamp the others. So that rule is weakly tested.
+The short run's load now has the shaped trades too. Every other actor draws what it drew before.
