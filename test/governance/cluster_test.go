@@ -257,7 +257,9 @@ func (c *cluster) load() (finish func()) {
 				if s.State != client.Settled {
 					s = c.after(last, protocol.Obligation{Identity: ids[i]})
 				}
-				c.want(s, client.Status{State: client.Settled, FirstCycle: s.FirstCycle, Cycle: s.FirstCycle})
+				if want := (client.Status{State: client.Settled, FirstCycle: s.FirstCycle, Cycle: s.FirstCycle}); !s.Equal(want) {
+					c.Fatalf("got %+v, want %+v", s, want)
+				}
 			}
 		}
 		c.Logf("the load was %d obligations over %d cycles", len(sent), last)
