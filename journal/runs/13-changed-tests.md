@@ -223,3 +223,12 @@ budget. So the `quick` search, which was all that there was before, had lost its
 | `TestAPacedQuotaFollowsHowLongAnswersTake` demands the refusal of 17 rows, not of one | Yes. It demanded that a flood keep out an idle member, against promise 19. | Yes. Three new tests pin the first 16 rows, and that the quota cannot be overfilled. |
 
 Two fault tests were for a while allowed a longer story. That was taken back, so they are as they were. The restorations above have had no second reading.
+
+## After the whole suite had run on the new netting
+
+| change | why |
+| --- | --- |
+| governance compares statuses with `Equal` | A status may now have parts, so `!=` panicked. A second reader found it as strict. |
+| `TestCyclesSettleDespiteAShortfallAndAKilledAuthority` also pauses three authorities over the second cut-off | It demanded an abort, but got one only if a reservation fell between the balance check and the lock. On a quiet host none did. Without a balance check the council tries everything, so a ledger must refuse. The workload, the seed, the kill and every assertion are unchanged. |
+
+The same second reader found that the independent check's new shaped trades only add to `TestShortRun`'s load and rules.

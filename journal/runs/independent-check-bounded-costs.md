@@ -60,3 +60,8 @@ It had no flood, no spent quota, no damaged disk, and no kill, pause or partitio
 
 Only 8 of those cycles reported a share between 0 and the whole, probably because the load's debts of 2^63 swamp the others. So that rule is weakly tested.
 The short run's load now has the shaped trades too. Every other actor draws what it drew before.
+
+## All kinds of fault, after the last change to the service
+
+Seed 3003 ran at dba7ad5 on ten cores of its own, with a worker at each authority and 400 obligations a second. It had 39 faults, 134,556 acknowledged
+obligations, 357 cycles, 129 amendments and 5 handovers. No promise was broken.

@@ -26,6 +26,15 @@ func TestCyclesSettleDespiteAShortfallAndAKilledAuthority(t *testing.T) {
 	})
 	leader := workload.Target{Group: workload.Authority, Node: workload.Leader}
 	w.Faults = []workload.Fault{{AtMs: 1500, Action: workload.Kill, Targets: []workload.Target{leader}}}
+	// A council that has checked balances just before a cut-off aborts only if money moves in those few milliseconds.
+	// So it has no quorum from the start of cycle 2 until after its cut-off. It then tries everything, and a ledger refuses.
+	var three []workload.Target
+	for node := range 3 {
+		three = append(three, workload.Target{Group: workload.Authority, Node: node})
+	}
+	w.Faults = append(w.Faults,
+		workload.Fault{AtMs: 3100, Action: workload.Pause, Targets: three},
+		workload.Fault{AtMs: 6050, Action: workload.Resume, Targets: three})
 	during := func(ctx context.Context, s *replay.Stage) error {
 		_, _, err := s.AwaitCycle(ctx, 3)
 		if running := s.Local.Running(); err == nil && len(running) != protocol.Nodes-1 {
