@@ -24,10 +24,13 @@ declare -A shape=(
 	[value]="--cycles 1 --carry 0"
 	[value-tight]="--cycles 1 --carry 0 --shape tight"
 	[margin]="--shape margin"
+	[margin-rtt]="--shape margin"
+	[late]="--late 0.005"
+	[late-rtt]="--late 0.005"
 	[deaths]="--faults cutoff"
 	[intake]="--obligations 120000"
 )
-(($#)) || set -- day day-rtt cascade dealer value value-tight margin deaths intake audit unwatched watched large
+(($#)) || set -- day day-rtt cascade dealer value value-tight margin margin-rtt late late-rtt deaths intake audit unwatched watched large
 
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT

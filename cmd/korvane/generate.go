@@ -30,6 +30,9 @@ and a burst before each cut-off. At the default size a cycle nets to about 12,00
   messy      as brief, with retries, conflicts, bad rows, bad signatures, huge amounts,
              rings and every kind of event
 
+With --late, that share of any shape's obligations can settle only because of a deposit,
+of bonds or of cash, that is sent in the last --late-ms before the cut-off.
+
 Faults, for a local cluster:
 
   none
@@ -40,6 +43,7 @@ Faults, for a local cluster:
              about 35 gaps to meet every kind`,
 		Example: `  korvane generate --workload hour
   korvane generate --workload day --cycles 288 --cycle-ms 2000 --seed 7
+  korvane generate --workload late --late 0.005
   korvane generate --workload storm --shape messy --obligations 5000 --cycles 60 --cycle-ms 2000 --faults random
   korvane generate --workload market --members 6000 --securities 100000 --obligations 30000000 --cycles 3 --cycle-ms 300000 --carry 1 --skew 1.28`,
 		Args: cobra.NoArgs,
@@ -73,6 +77,8 @@ Faults, for a local cluster:
 	flags.IntVar(&o.CarryCycles, "carry", o.CarryCycles, "further cycles in which an obligation is tried before it is rejected")
 	flags.StringVar(&o.Exclusion, "exclusion", o.Exclusion, "what a shortfall leaves out: obligation or member")
 	flags.Float64Var(&o.Short, "short", o.Short, "share of obligations short; unless given, 0 for cascade, dealer, tight and gridlock")
+	flags.Float64Var(&o.Late, "late", o.Late, "share of obligations that a deposit funds just before the cut-off")
+	flags.Int64Var(&o.LateMs, "late-ms", o.LateMs, "how long before the cut-off those deposits begin")
 	flags.Float64Var(&o.Skew, "skew", o.Skew, "Zipf exponent of members and securities; lower gives more legs")
 	flags.Uint64Var(&o.Seed, "seed", o.Seed, "seed of all random choices")
 	flags.StringVar((*string)(&o.Faults), "faults", string(o.Faults), "fault schedule: none, cutoff or random")

@@ -57,6 +57,8 @@ type Options struct {
 	CarryCycles int
 	Exclusion   string
 	Short       float64 // The share of each cycle's new obligations that is staged to fail, from 0 to 0.5.
+	Late        float64 // The share that a deposit funds just before the cut-off, from 0 to 0.25.
+	LateMs      int64   // How long before the cut-off those deposits begin.
 	Skew        float64 // The Zipf exponent of members and securities. The lower, the more legs.
 	Seed        uint64
 	Faults      Faults
@@ -70,7 +72,7 @@ type Options struct {
 func Defaults(shape Shape) Options {
 	o := Options{
 		Shape: shape, Members: 600, Securities: 3000, Obligations: 40000, Cycles: 12, CycleMs: 5000,
-		CarryCycles: 3, Exclusion: workload.ExcludeObligation, Skew: 1.37, Seed: 1, Faults: NoFaults,
+		CarryCycles: 3, Exclusion: workload.ExcludeObligation, LateMs: 100, Skew: 1.37, Seed: 1, Faults: NoFaults,
 	}
 	if shape == Brief || shape == Margin || shape == Messy {
 		o.Short = 0.03
@@ -98,6 +100,10 @@ func (o Options) validate() error {
 		return errors.New("carry must be from 0 to 1000 cycles")
 	case !(o.Short >= 0 && o.Short <= 0.5):
 		return errors.New("the share short must be from 0 to 0.5")
+	case !(o.Late >= 0 && o.Late <= 0.25):
+		return errors.New("the share funded late must be from 0 to 0.25")
+	case o.Late > 0 && o.LateMs < 1:
+		return errors.New("late funding must begin at least 1 ms before the cut-off")
 	case !(o.Skew >= 0 && o.Skew <= 2):
 		return errors.New("the skew must be from 0 to 2")
 	case o.FaultGapMs != 0 && o.FaultGapMs < 10:
@@ -145,6 +151,7 @@ func (m *market) tradeCycle() {
 	full := len(m.drafts) + m.Obligations
 	m.drafts = slices.Grow(m.drafts, m.Obligations)
 	m.stageShortfalls(int(math.Ceil(m.Short * float64(m.Obligations))))
+	m.stageLateFunding(int(math.Ceil(m.Late * float64(m.Obligations))))
 	switch m.Shape {
 	case Cascade:
 		m.stageCascade()

@@ -162,6 +162,36 @@ func TestMarginRacesEachCutoff(t *testing.T) {
 	}
 }
 
+func TestLateDepositsFundSalesJustBeforeEachCutoff(t *testing.T) {
+	o := small(Brief)
+	o.Short = 0
+	o.Late = 0.02
+	w := generate(t, o)
+	cash := 0
+	for _, e := range w.Events {
+		if before := o.CycleMs - int64(e.AtMs)%o.CycleMs; e.Kind != workload.Deposit || before > o.LateMs {
+			t.Fatalf("%+v is not a late deposit", e)
+		}
+		if e.Asset == workload.Cash {
+			cash++
+		}
+	}
+	if len(w.Events) != 40*o.Cycles || cash == 0 || cash == len(w.Events) {
+		t.Errorf("%d deposits, of which %d are cash", len(w.Events), cash)
+	}
+	for c, f := range settle(w, 0) {
+		if f.short != 0 {
+			t.Errorf("with the deposits, cycle %d has %d short", c, f.short)
+		}
+	}
+	w.Events = nil
+	for c, f := range settle(w, 0) {
+		if f.short < 40 {
+			t.Errorf("without the deposits, cycle %d has only %d short", c, f.short)
+		}
+	}
+}
+
 func TestOnlyMessyHasBadRows(t *testing.T) {
 	for _, shape := range Shapes {
 		w := generate(t, small(shape))
@@ -191,12 +221,14 @@ func TestEveryShapeLoadsAtTheSmallestSizes(t *testing.T) {
 			o := Defaults(shape)
 			o.Members, o.Securities, o.Obligations, o.CycleMs = 10+int(seed%3), 2+int(seed%4), 1+int(seed*seed), 10
 			o.Short, o.CarryCycles, o.Seed, o.Faults = float64(seed%2)/2, int(seed%3), seed, RandomFaults
-			dir := t.TempDir()
-			if err := generate(t, o).Save(dir); err != nil {
-				t.Fatal(err)
-			}
-			if _, err := workload.Load(dir); err != nil {
-				t.Errorf("%+v: %v", o, err)
+			for _, o.Late = range []float64{0, 0.25} {
+				dir := t.TempDir()
+				if err := generate(t, o).Save(dir); err != nil {
+					t.Fatal(err)
+				}
+				if _, err := workload.Load(dir); err != nil {
+					t.Errorf("%+v: %v", o, err)
+				}
 			}
 		}
 	}

@@ -52,8 +52,9 @@ type market struct {
 	random *rand.Rand
 	cycle  int // From 0.
 
-	// Members are ranked by size: first the traders, then those without cash, then the links of a cascade.
-	traders, cashless int
+	// Members are ranked by size: first the traders, then those without cash, then those who bring their cash
+	// late, then the links of a cascade.
+	traders, cashless, latePayers int
 	// Securities up to liquid have only ordinary accounts.
 	liquid                   int
 	memberOdds, securityOdds *odds
@@ -77,6 +78,11 @@ func newMarket(o Options, w *workload.Workload) *market {
 	if o.Short > 0 {
 		m.cashless = max(1, o.Members/100)
 		m.traders -= m.cashless
+	}
+	// The smallest markets cannot spare a trader.
+	if o.Late > 0 && m.traders >= 8 {
+		m.latePayers = max(1, o.Members/50)
+		m.traders -= m.latePayers
 	}
 	m.memberOdds = zipf(m.traders, o.Skew)
 	m.securityOdds = zipf(o.Securities, o.Skew)
@@ -136,6 +142,8 @@ func (m *market) role(a account) role {
 		return staged
 	case member >= m.traders && member < m.traders+m.cashless && a.asset == workload.Cash:
 		return empty
+	case member >= m.traders+m.cashless && member < m.traders+m.cashless+m.latePayers:
+		return staged
 	case asset <= m.liquid:
 		return ordinary
 	}

@@ -109,7 +109,7 @@ func (m *market) stagePartHolding() int {
 // short only after the one before has been left out, under either rule.
 func (m *market) stageCascade() {
 	asset, quantity := m.liquidSecurity(), m.lot()
-	for link := workload.Member(m.traders + m.cashless); int(link) < m.Members-1; link++ {
+	for link := workload.Member(m.traders + m.cashless + m.latePayers); int(link) < m.Members-1; link++ {
 		m.add(m.sale(m.early(), account{member: link, asset: asset}, link+1, quantity), doubtful)
 	}
 }
