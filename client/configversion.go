@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/protocol"
@@ -59,25 +60,41 @@ func (c *Client) Refresh(ctx context.Context) error {
 func (c *Client) learnFrom(ctx context.Context, n *node) (configVersion uint32, _ error) {
 	for {
 		net := c.Network()
-		response, err := n.governance.GetAmendments(ctx, &pb.GetAmendmentsRequest{After: net.ConfigVersion})
+		roster := net.Roster()
+		response, err := n.governance.GetAmendments(ctx, &pb.GetAmendmentsRequest{After: net.ConfigVersion, Accumulated: uint32(roster.Amendments().Size)})
 		if err != nil {
 			return 0, err
 		}
-		for _, m := range response.Amendments {
-			amendment, badAmendment := wire.Parse(m.GetAmendment(), protocol.ReadAmendment)
-			seal, badSeal := wire.Parse(m.GetSeal(), protocol.ReadAttestation)
-			if err = errors.Join(badAmendment, badSeal); err == nil {
-				net, err = net.AmendSealed(amendment, seal)
-			}
-			if err != nil {
-				return 0, falsify(err)
-			}
-			c.adopt(net)
+		net, err = c.adoptSealed(net, response.Amendments)
+		if err != nil && net.Roster() != roster {
+			continue // The paths lead to a handover that is no longer the latest.
+		}
+		if err != nil {
+			return 0, falsify(err)
 		}
 		if len(response.Amendments) == 0 || response.Edition <= net.ConfigVersion {
 			return response.Edition, nil
 		}
 	}
+}
+
+// adoptSealed takes amendments up to the first that is not proved, and returns the configuration version that it reached.
+func (c *Client) adoptSealed(net *protocol.Network, amendments []*pb.SealedAmendment) (*protocol.Network, error) {
+	for _, m := range amendments {
+		amendment, badAmendment := wire.Parse(m.GetAmendment(), protocol.ReadAmendment)
+		seal, badSeal := wire.Parse(m.GetSeal(), protocol.ReadAttestation)
+		path, badPath := api.ToPath(m.GetPath())
+		if err := errors.Join(badAmendment, badSeal, badPath); err != nil {
+			return net, err
+		}
+		next, err := net.AmendSealed(amendment, seal, path)
+		if err != nil {
+			return net, err
+		}
+		net = next
+		c.adopt(net)
+	}
+	return net, nil
 }
 
 func (c *Client) adopt(net *protocol.Network) {

@@ -13,9 +13,10 @@ import (
 // amended is what a configuration version has besides the indexes of its genesis. Those are large, and
 // all configuration versions share them.
 type amended struct {
-	original   *Network // nil in the genesis itself
-	amendments []Amendment
-	motions    []Hash // the digest of each amendment's motion
+	original        *Network // nil in the genesis itself
+	amendments      []Amendment
+	amendmentHashes [][]Hash // what their accumulator stores for each
+	motions         []Hash   // the digest of each amendment's motion
 
 	admitted   map[string]Member
 	listed     map[string]Asset
@@ -72,6 +73,7 @@ func (n *Network) amend(a Amendment) (*Network, error) {
 	next.Since = a.Cycle
 	next.original = n.Original()
 	next.amendments = append(slices.Clip(n.amendments), a)
+	next.amendmentHashes = append(slices.Clip(n.amendmentHashes), n.amendmentTree().Extend(uint64(n.ConfigVersion), a.Claim().Root))
 	next.motions = append(slices.Clip(n.motions), n.MotionDigest(a.Motion))
 	// The first append to each of these then makes a copy.
 	next.Members = slices.Clip(n.Members)
@@ -104,6 +106,22 @@ func (n *Network) Original() *Network { return cmp.Or(n.original, n) }
 
 // Amendments returns all that lead from the genesis to this configuration version. The caller must not modify them.
 func (n *Network) Amendments() []Amendment { return n.amendments }
+
+func (n *Network) amendmentTree() Accumulator {
+	return func(index uint64) []Hash { return n.amendmentHashes[index] }
+}
+
+// AmendmentsHead returns the accumulator of all the amendments, as a handover carries it.
+func (n *Network) AmendmentsHead() TreeHead { return n.amendmentTree().Head(uint64(n.ConfigVersion)) }
+
+// AmendmentPath returns the path of an amendment, counted from 0, in the accumulator of the first so many.
+// It returns nothing if the amendment is not among those, or if this configuration version has fewer.
+func (n *Network) AmendmentPath(index, size uint64) []Hash {
+	if index >= size || size > uint64(n.ConfigVersion) {
+		return nil
+	}
+	return n.amendmentTree().Prove(index, size).Path
+}
 
 // Enacted reports whether the motion with this digest is among the amendments.
 func (n *Network) Enacted(motion Hash) bool { return slices.Contains(n.motions, motion) }

@@ -49,7 +49,7 @@ func amendmentVectors() []object {
 			seal.Shares = append(seal.Shares, SignatureShare{uint8(id), sign(id.String()+" attest", n.ClaimDigest(seal.Claim))})
 		}
 		var err error
-		if n, err = n.AmendSealed(a, seal); err != nil {
+		if n, err = n.AmendSealed(a, seal, nil); err != nil {
 			panic(err)
 		}
 		return object{

@@ -167,13 +167,13 @@ func (a Amendment) Claim() Claim {
 }
 
 // AmendSealed is Amend for one who does not follow a log, and so needs the seal: the council's
-// attestation of the amendment's claim. Once a handover lists the amendment that list decides, since
-// the seal's keys may all have been retired.
-func (n *Network) AmendSealed(a Amendment, seal Attestation) (*Network, error) {
+// attestation of the amendment's claim. The seal's keys may all be retired in time. So an amendment that
+// came before the latest known handover needs its path in that handover's accumulator instead.
+func (n *Network) AmendSealed(a Amendment, seal Attestation, path []Hash) (*Network, error) {
 	want := a.Claim()
-	if listed := n.Roster().amendments; int(n.ConfigVersion) < len(listed) {
-		if listed[n.ConfigVersion] != want.Root {
-			return nil, errors.New("a handover lists another amendment for that configuration version")
+	if head := n.Roster().Amendments(); uint64(n.ConfigVersion) < head.Size {
+		if !head.includes(want.Root, Inclusion{Index: uint64(n.ConfigVersion), Path: path}) {
+			return nil, errors.New("the latest handover does not have that amendment for that configuration version")
 		}
 		return n.Amend(a)
 	}

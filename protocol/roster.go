@@ -12,9 +12,6 @@ import (
 	"korvane.example/korvane/protocol/edsig"
 )
 
-// MaxListedAmendments is the most amendments that one handover lists. Any more wait for the next.
-const MaxListedAmendments = 1024
-
 // A Transition is what the outgoing roster signs to end its epoch: the change of a seat, and the history so far.
 // Each names the one before, so the latest that a reader knows fixes them all, whatever retired keys sign later.
 type Transition struct {
@@ -23,25 +20,23 @@ type Transition struct {
 	Previous Hash
 	// Commits is the accumulator of all proposals committed so far, in order of cycle.
 	Commits TreeHead
-	// Amendments has, in order, the leaves of those that no earlier handover lists.
-	Amendments []Hash
+	// Amendments is the accumulator of all amendments so far, in order.
+	Amendments TreeHead
 }
 
 // Append appends the transition's encoding.
 func (t Transition) Append(b []byte) []byte {
-	return AppendHashes(t.Commits.Append(append(t.Change.Append(b), t.Previous[:]...)), t.Amendments)
+	return t.Amendments.Append(t.Commits.Append(append(t.Change.Append(b), t.Previous[:]...)))
 }
 
 // ReadTransition undoes Append.
 func ReadTransition(r *wire.Reader) Transition {
-	t := Transition{
+	return Transition{
 		Change:     ReadReplaceNode(r),
 		Previous:   r.Hash(),
 		Commits:    ReadTreeHead(r),
-		Amendments: ReadHashes(r),
+		Amendments: ReadTreeHead(r),
 	}
-	r.Require(len(t.Amendments) <= MaxListedAmendments)
-	return t
 }
 
 // Claim returns what the outgoing roster signs to begin an epoch.
@@ -106,7 +101,6 @@ type Roster struct {
 	since      [Nodes]uint32
 	attestKeys [Nodes]*edsig.PublicKey
 	handover   Handover
-	amendments []Hash // the leaves that the handovers so far have listed
 	before     *Roster
 }
 
@@ -118,6 +112,9 @@ func (r *Roster) Since(id NodeID) uint32 { return r.since[id] }
 
 // HandoverRoot returns what the next handover must name as Previous.
 func (r *Roster) HandoverRoot() Hash { return r.handover.Attestation.Claim.Root }
+
+// Amendments returns the accumulator of the amendments that came before the roster's handover.
+func (r *Roster) Amendments() TreeHead { return r.handover.Amendments }
 
 // Keeps reports whether a seat has the same holder in both rosters.
 func (r *Roster) Keeps(other *Roster, id NodeID) bool { return r.since[id] == other.since[id] }
@@ -234,7 +231,6 @@ func (n *Network) learn(h Handover) error {
 	next.before = known[len(known)-1]
 	next.nodes[c.Node] = c.Info
 	next.since[c.Node] = next.Epoch
-	next.amendments = slices.Concat(next.amendments, h.Amendments)
 	next.attestKeys[c.Node], _ = edsig.ParsePublicKey(c.Info.AttestKey[:]) // It has been checked.
 	n.rosters.known.Store(new(append(known[:len(known):len(known)], &next)))
 	return nil

@@ -35,7 +35,7 @@ func attestIn(epoch uint32, s Claim, signers ...uint8) Attestation {
 
 // transitionTo follows the handovers of handoverChain.
 func transitionTo(epoch uint32, c ReplaceNode) Transition {
-	t := Transition{Change: c, Commits: TreeHead{Size: 100 * uint64(epoch), Root: Hash{byte(epoch)}}, Amendments: []Hash{{byte(epoch), 1}}}
+	t := Transition{Change: c, Commits: TreeHead{Size: 100 * uint64(epoch), Root: Hash{byte(epoch)}}, Amendments: TreeHead{Size: uint64(epoch), Root: Hash{byte(epoch), 1}}}
 	if epoch > 1 {
 		t.Previous = transitionTo(epoch-1, heir(NodeID(epoch-2))).Claim(epoch - 1).Root
 	}

@@ -320,7 +320,7 @@ func (n *network) handedOver(d *dec) (*network, error) {
 	a := d.attestation()
 	transition := d.span(func() {
 		c, previous, commits = d.change(), hash(d.raw(32)), d.treeHead()
-		d.hashes()
+		d.treeHead()
 	})
 	if err := n.holds(a, a.epoch, 5); err != nil {
 		return n, err

@@ -341,7 +341,9 @@ func (x *Docket) GetCycle() uint64 {
 type GetAmendmentsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The configuration version that the caller has.
-	After         uint32 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	After uint32 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	// How many amendments the accumulator has in the latest handover that the caller knows. Those come with their paths.
+	Accumulated   uint32 `protobuf:"varint,2,opt,name=accumulated,proto3" json:"accumulated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,6 +381,13 @@ func (*GetAmendmentsRequest) Descriptor() ([]byte, []int) {
 func (x *GetAmendmentsRequest) GetAfter() uint32 {
 	if x != nil {
 		return x.After
+	}
+	return 0
+}
+
+func (x *GetAmendmentsRequest) GetAccumulated() uint32 {
+	if x != nil {
+		return x.Accumulated
 	}
 	return 0
 }
@@ -441,7 +450,9 @@ type SealedAmendment struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Amendment []byte                 `protobuf:"bytes,1,opt,name=amendment,proto3" json:"amendment,omitempty"`
 	// The council's attestation that it was enacted.
-	Seal          []byte `protobuf:"bytes,2,opt,name=seal,proto3" json:"seal,omitempty"`
+	Seal []byte `protobuf:"bytes,2,opt,name=seal,proto3" json:"seal,omitempty"`
+	// Its path in the accumulator that the request names, if it is in that.
+	Path          []byte `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -490,6 +501,13 @@ func (x *SealedAmendment) GetSeal() []byte {
 	return nil
 }
 
+func (x *SealedAmendment) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
 var File_korvane_v1_governance_proto protoreflect.FileDescriptor
 
 const file_korvane_v1_governance_proto_rawDesc = "" +
@@ -517,17 +535,19 @@ const file_korvane_v1_governance_proto_rawDesc = "" +
 	"\rSTATE_ENACTED\x10\x02\x12\x10\n" +
 	"\fSTATE_LAPSED\x10\x03\x12\x0e\n" +
 	"\n" +
-	"STATE_VOID\x10\x04\",\n" +
+	"STATE_VOID\x10\x04\"N\n" +
 	"\x14GetAmendmentsRequest\x12\x14\n" +
-	"\x05after\x18\x01 \x01(\rR\x05after\"n\n" +
+	"\x05after\x18\x01 \x01(\rR\x05after\x12 \n" +
+	"\vaccumulated\x18\x02 \x01(\rR\vaccumulated\"n\n" +
 	"\x15GetAmendmentsResponse\x12;\n" +
 	"\n" +
 	"amendments\x18\x01 \x03(\v2\x1b.korvane.v1.SealedAmendmentR\n" +
 	"amendments\x12\x18\n" +
-	"\aedition\x18\x02 \x01(\rR\aedition\"C\n" +
+	"\aedition\x18\x02 \x01(\rR\aedition\"W\n" +
 	"\x0fSealedAmendment\x12\x1c\n" +
 	"\tamendment\x18\x01 \x01(\fR\tamendment\x12\x12\n" +
-	"\x04seal\x18\x02 \x01(\fR\x04seal2\x83\x02\n" +
+	"\x04seal\x18\x02 \x01(\fR\x04seal\x12\x12\n" +
+	"\x04path\x18\x03 \x01(\fR\x04path2\x83\x02\n" +
 	"\x11GovernanceService\x12K\n" +
 	"\n" +
 	"CastBallot\x12\x1d.korvane.v1.CastBallotRequest\x1a\x1e.korvane.v1.CastBallotResponse\x12K\n" +

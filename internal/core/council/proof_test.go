@@ -204,14 +204,15 @@ func TestRetiredKeysCannotSealAnAmendment(t *testing.T) {
 
 	reader := w.Net
 	for _, a := range w.Council.Network().Amendments() {
+		path := w.Council.Network().AmendmentPath(uint64(reader.ConfigVersion), reader.Roster().Amendments().Size)
 		moved := a
 		moved.Cycle++
-		if _, err := reader.AmendSealed(moved, w.AttestIn(0, moved.Claim(), 0, 1, 2, 3, 4)); err == nil {
+		if _, err := reader.AmendSealed(moved, w.AttestIn(0, moved.Claim(), 0, 1, 2, 3, 4), path); err == nil {
 			t.Errorf("retired keys have moved amendment %d to another cycle", a.ConfigVersion)
 		}
 		// The true seal was made by the roster of its day.
 		var err error
-		if reader, err = reader.AmendSealed(a, w.AttestIn(a.ConfigVersion-1, a.Claim(), 0, 1, 2, 3, 4)); err != nil {
+		if reader, err = reader.AmendSealed(a, w.AttestIn(a.ConfigVersion-1, a.Claim(), 0, 1, 2, 3, 4), path); err != nil {
 			t.Fatalf("amendment %d is refused: %v", a.ConfigVersion, err)
 		}
 	}

@@ -18,7 +18,6 @@ type succession struct {
 	signing *protocol.Transition
 
 	previous protocol.Hash // the root of the last handover's claim
-	listed   uint32        // how many amendments the handovers so far have listed
 }
 
 // replace queues a change whose amendment the present block issues to both ledgers.
@@ -40,10 +39,11 @@ func (c *Council) succeed() {
 			return
 		}
 	}
-	s.signing = &protocol.Transition{Change: s.waiting[0], Previous: s.previous, Commits: CommitsIn(c.records).Head(c.settled)}
-	unlisted := c.net.Amendments()[s.listed:]
-	for _, a := range unlisted[:min(len(unlisted), protocol.MaxListedAmendments)] {
-		s.signing.Amendments = append(s.signing.Amendments, a.Claim().Root)
+	s.signing = &protocol.Transition{
+		Change:     s.waiting[0],
+		Previous:   s.previous,
+		Commits:    CommitsIn(c.records).Head(c.settled),
+		Amendments: c.net.AmendmentsHead(),
 	}
 	machine.Issue(c.records, s.signing.Claim(s.epoch+1).Slot, [][]byte{s.signing.Append(nil)})
 }
@@ -59,7 +59,6 @@ func (c *Council) handOver(e machine.Entry) {
 	s.epoch++
 	s.waiting = s.waiting[1:]
 	s.previous = e.Claim.Root
-	s.listed += uint32(len(s.signing.Amendments))
 	s.signing = nil
 }
 
@@ -78,7 +77,7 @@ func (c *Council) Handover() (protocol.Transition, bool) {
 func (s *succession) append(b []byte) []byte {
 	b = wire.AppendList(wire.AppendUint(b, s.epoch), s.waiting, protocol.ReplaceNode.Append)
 	b = wire.AppendUint(wire.AppendUint(b, s.told[protocol.TitleNet]), s.told[protocol.ReserveLedger])
-	b = wire.AppendUint(append(b, s.previous[:]...), s.listed)
+	b = append(b, s.previous[:]...)
 	b = wire.AppendBool(b, s.signing != nil)
 	if s.signing != nil {
 		b = s.signing.Append(b)
@@ -94,7 +93,6 @@ func readSuccession(r *wire.Reader) succession {
 	s.told[protocol.TitleNet] = r.Uint()
 	s.told[protocol.ReserveLedger] = r.Uint()
 	s.previous = r.Hash()
-	s.listed = r.Uint32()
 	if r.Bool() {
 		s.signing = new(protocol.ReadTransition(r))
 		r.Require(len(s.waiting) > 0)

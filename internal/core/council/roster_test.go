@@ -1,7 +1,6 @@
 package council
 
 import (
-	"slices"
 	"testing"
 
 	"korvane.example/korvane/internal/base/wire"
@@ -10,10 +9,12 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-func TestAmendmentsBeyondAHandoversLimitWaitForTheNext(t *testing.T) {
+// Three handovers retire enough keys to void every seal, however many amendments came before them.
+func TestANewReaderFollowsAnyNumberOfAmendmentsPastHandovers(t *testing.T) {
+	const amendments = 3100
 	signers := cast.New()
 	c := New(signers.Net, machine.Memory{})
-	for configVersion := range uint32(protocol.MaxListedAmendments + 1) {
+	for configVersion := range uint32(amendments) {
 		m := protocol.Motion{Lapses: 1, Changes: []protocol.Change{protocol.SetCycle{MS: 60_000 + int64(configVersion)}}}
 		a := protocol.Amendment{ConfigVersion: configVersion + 1, Cycle: 2, Motion: m}
 		for authority := range protocol.Council.Quorum() {
@@ -26,14 +27,14 @@ func TestAmendmentsBeyondAHandoversLimitWaitForTheNext(t *testing.T) {
 		c.net = next
 	}
 
-	for seat, want := range []int{protocol.MaxListedAmendments, 1, 0} {
+	for seat := range 3 {
 		c.roster.waiting = append(c.roster.waiting, signers.Successor(protocol.Council.Node(seat)))
 		c.succeed()
 		transition, _ := c.Handover()
 		sent := protocol.Handover{Attestation: signers.Attest(transition.Claim(c.Epoch() + 1)), Transition: transition}
 		h, err := wire.Parse(sent.Append(nil), protocol.ReadHandover)
-		if err != nil || len(h.Amendments) != want {
-			t.Fatalf("handover %d lists %d amendments, not %d: %v", seat+1, len(h.Amendments), want, err)
+		if err != nil {
+			t.Fatal(err)
 		}
 		c.handOver(machine.HandoverEntry(h))
 		if err := signers.Net.Learn(h); err != nil {
@@ -41,19 +42,15 @@ func TestAmendmentsBeyondAHandoversLimitWaitForTheNext(t *testing.T) {
 		}
 	}
 
-	// The lists alone bring a new reader up to date, so it does not matter who made the seals.
 	reader := signers.Net
-	for _, a := range c.net.Amendments() {
-		next, err := reader.AmendSealed(a, protocol.Attestation{})
+	for i, a := range c.net.Amendments() {
+		if _, err := reader.AmendSealed(a, protocol.Attestation{}, c.net.AmendmentPath(uint64(i)^1, amendments)); err == nil {
+			t.Fatalf("amendment %d is taken with its neighbour's path", a.ConfigVersion)
+		}
+		next, err := reader.AmendSealed(a, protocol.Attestation{}, c.net.AmendmentPath(uint64(i), amendments))
 		if err != nil {
 			t.Fatalf("amendment %d is refused: %v", a.ConfigVersion, err)
 		}
 		reader = next
-	}
-
-	tooLong := signers.Net.HandoversAfter(0)[0]
-	tooLong.Amendments = append(slices.Clone(tooLong.Amendments), protocol.Hash{})
-	if _, err := wire.Parse(tooLong.Append(nil), protocol.ReadHandover); err == nil {
-		t.Error("a handover may list more amendments than the limit")
 	}
 }

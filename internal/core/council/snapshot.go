@@ -68,7 +68,6 @@ func (c *Council) Restore(snapshot []byte) error {
 		s.streams[ledger] = readStream(r)
 	}
 	s.roster = readSuccession(r)
-	r.Require(s.roster.listed <= s.net.ConfigVersion)
 	var last protocol.Hash
 	for range r.Count(100) {
 		o := &openRequest{

@@ -355,7 +355,8 @@ func (c *checker) checkSeals() {
 	net := c.Net
 	for i, seal := range c.council.Seals() {
 		var err error
-		if net, err = net.AmendSealed(c.council.Network().Amendments()[i], seal); err != nil {
+		path := c.council.Network().AmendmentPath(uint64(i), net.Roster().Amendments().Size)
+		if net, err = net.AmendSealed(c.council.Network().Amendments()[i], seal, path); err != nil {
 			c.fail(fiveApprove, "amendment %d does not prove itself: %v", i+1, err)
 			return
 		}

@@ -92,11 +92,19 @@ func (g *governanceService) GetAmendments(ctx context.Context, request *pb.GetAm
 		return nil, err
 	}
 
+	if request.Accumulated > net.ConfigVersion {
+		return nil, api.Error(protocol.NotReady)
+	}
+
 	response := &pb.GetAmendmentsResponse{Edition: net.ConfigVersion}
 	for i, size := uint64(request.After), 0; i < uint64(len(seals)) && size < amendmentsPage; i++ {
-		m := &pb.SealedAmendment{Amendment: net.Amendments()[i].Append(nil), Seal: seals[i].Append(nil)}
+		m := &pb.SealedAmendment{
+			Amendment: net.Amendments()[i].Append(nil),
+			Seal:      seals[i].Append(nil),
+			Path:      api.FromPath(net.AmendmentPath(i, uint64(request.Accumulated))),
+		}
 		response.Amendments = append(response.Amendments, m)
-		size += len(m.Amendment) + len(m.Seal)
+		size += len(m.Amendment) + len(m.Seal) + len(m.Path)
 	}
 	return response, nil
 }
