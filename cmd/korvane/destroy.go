@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,12 +11,10 @@ import (
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/server/shards"
 	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/internal/tools/status"
 )
-
-// timestampLag is how far a file's time may be behind its last write after a power cut, since a node syncs only the data.
-const timestampLag = time.Minute
 
 func mayDestroyCommand() *cobra.Command {
 	var (
@@ -39,7 +35,7 @@ vote the group can be stopped for good.
 
 A disk, with its archive folder, may be destroyed or wiped once its process has stopped, and
 a quorum of the other nodes is ready and has all archived history. An authority's disk must
-also wait, for about four cycles, until every batch that it stored is ordered or has expired.
+also wait, for about three cycles, until every batch that it stored is ordered or has expired.
 The answer is for one disk: ask again after each.
 
 It exits with 0 for yes, and with 3 for not yet.`,
@@ -94,28 +90,9 @@ func mayDestroyDisk(ctx context.Context, c *client.Client, timeout time.Duration
 	if err := lock.Close(); err != nil {
 		return status.Clearance{}, err
 	}
-	lastWrite, err := newestChange(node.DataDir)
+	vouchedAfter, err := shards.LastVouchedAfter(node.DataDir)
 	if err != nil {
 		return status.Clearance{}, err
 	}
-	return status.MayDestroyDisk(ctx, c, timeout, node.ID, lastWrite.Add(node.ClockOffset+timestampLag)), nil
-}
-
-// newestChange returns the latest time at which anything in a folder was written.
-func newestChange(dir string) (newest time.Time, err error) {
-	dir, err = filepath.EvalSymlinks(dir)
-	if err != nil {
-		return newest, err
-	}
-	err = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
-		if err != nil {
-			return err
-		}
-		info, err := entry.Info()
-		if err == nil && info.ModTime().After(newest) {
-			newest = info.ModTime()
-		}
-		return err
-	})
-	return newest, err
+	return status.MayDestroyDisk(ctx, c, timeout, node.ID, vouchedAfter), nil
 }

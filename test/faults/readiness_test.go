@@ -215,7 +215,7 @@ func TestNoDiskIsGivenUpWhileANodeLacksArchivedHistory(t *testing.T) {
 		s.skipTo(1)
 		s.skipTo(2)
 		s.kill(authority)
-		// By the times of its files the disk was last written in cycle 1, so its batches lapse with the cut of cycle 3.
+		// The disk has vouched for no batch since cycle 1, so its batches lapse with the cut of cycle 3.
 		s.await("the disk to be kept for its batches", func() bool {
 			answer := mayDestroyDisk(authority)
 			s.wantText(answer, "3 NOT YET")

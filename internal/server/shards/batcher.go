@@ -43,6 +43,7 @@ type batcher struct {
 	node    *replica.Node
 	index   int
 	shard   *Follower
+	vouched *vouchedMark // shared by the process's batchers
 	wake    chan struct{}
 	storing chan struct{} // holds a token for each batch that awaits its batch verifiers
 
@@ -76,8 +77,8 @@ type batch struct {
 	attestation protocol.Attestation
 }
 
-func newBatcher(n *replica.Node, index int) (d *batcher, err error) {
-	d = &batcher{node: n, index: index, wake: make(chan struct{}, 1), storing: make(chan struct{}, maxStoring), sent: map[protocol.Hash]*batch{}}
+func newBatcher(n *replica.Node, index int, vouched *vouchedMark) (d *batcher, err error) {
+	d = &batcher{node: n, index: index, vouched: vouched, wake: make(chan struct{}, 1), storing: make(chan struct{}, maxStoring), sent: map[protocol.Hash]*batch{}}
 	d.shard, err = replica.Follow(n, replica.Setup[*intake.Shard, []intake.Answered]{
 		Name:    fmt.Sprintf("shard-%d", index),
 		Build:   func(records machine.Records) *intake.Shard { return intake.NewShard(n.Net(), index, records) },
@@ -207,6 +208,9 @@ func (d *batcher) carry(ctx context.Context, b *batch) error {
 		}
 	}
 	send(n.Peers(protocol.Council))
+	if err := d.vouched.raise(b.cycle - 1); err != nil {
+		return err
+	}
 	if _, err := n.Fetcher.Blobs.Put(data); err != nil {
 		return err
 	}

@@ -140,11 +140,12 @@ func (w *batchVerifier) vouch(ctx context.Context, a arrival) error {
 		w.forget(a.hash)
 		return nil
 	}
-	if d := w.batchers[batch.Shard]; d == nil || d.lease.Load() == nil || !intake.Timely(net, batch.Cycle, d.closed.Load()) {
+	d := w.batchers[batch.Shard]
+	if d == nil || d.lease.Load() == nil || !intake.Timely(net, batch.Cycle, d.closed.Load()) {
 		w.forget(a.hash) // The origin has yet to hear where the shard is, or one of us is far behind.
 		return nil
 	}
-	if w.batchers[batch.Shard].noOpRowsLeft[batch.Origin].Load() <= 0 {
+	if d.noOpRowsLeft[batch.Origin].Load() <= 0 {
 		w.complain("a peer has had too many rows ordered that saved nothing")
 		w.forget(a.hash)
 		return nil
@@ -177,6 +178,9 @@ func (w *batchVerifier) vouch(ctx context.Context, a arrival) error {
 		w.sentBadRow.Store(true)
 		w.complain("a peer sent a batch with a bad row")
 		return nil
+	}
+	if err := d.vouched.raise(d.closed.Load()); err != nil {
+		return err
 	}
 	claim := intake.StoredClaim(batch.Shard, batch.Cycle, a.hash)
 	n.Attester.Say(claim, w.origin)

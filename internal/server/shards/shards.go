@@ -49,6 +49,10 @@ type Set struct {
 
 // Open adds to a node the shards that its configuration lists. It calls no method of the process before the node runs.
 func Open(n *replica.Node, process Process) (*Set, error) {
+	vouched, err := openVouchedMark(n.Config.DataDir)
+	if err != nil {
+		return nil, err
+	}
 	set := &Set{
 		node:        n,
 		process:     process,
@@ -60,7 +64,7 @@ func Open(n *replica.Node, process Process) (*Set, error) {
 		archiveCore: apiserver.NewCores(0),
 	}
 	for _, shard := range n.Config.Shards {
-		d, err := newBatcher(n, shard)
+		d, err := newBatcher(n, shard, vouched)
 		if err != nil {
 			return nil, err
 		}

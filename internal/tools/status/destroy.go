@@ -125,8 +125,8 @@ func (s *observations) clearKey(seat protocol.NodeID, retiredIn uint32) Clearanc
 }
 
 // MayDestroyDisk says whether the rest of a seat's group can do without a disk of that seat, whose process
-// last wrote to it at a time.
-func MayDestroyDisk(ctx context.Context, c *client.Client, timeout time.Duration, seat protocol.NodeID, lastWrite time.Time) Clearance {
+// last vouched for a batch while a cycle was the last one closed.
+func MayDestroyDisk(ctx context.Context, c *client.Client, timeout time.Duration, seat protocol.NodeID, vouchedAfter uint64) Clearance {
 	// When an authority's batches expire depends on the schedule, which a motion may have changed.
 	var unconfirmed error
 	if seat.Group() == protocol.Council {
@@ -134,7 +134,7 @@ func MayDestroyDisk(ctx context.Context, c *client.Client, timeout time.Duration
 		defer cancel()
 		unconfirmed = c.Refresh(refreshing)
 	}
-	answer := look(ctx, c, timeout, nil).clearDisk(seat, lastWrite)
+	answer := look(ctx, c, timeout, nil).clearDisk(seat, vouchedAfter)
 	if answer.Yes && unconfirmed != nil {
 		return Clearance{Reasons: []string{fmt.Sprintf("The authorities do not confirm the present schedule: %v.", unconfirmed)}}
 	}
@@ -142,15 +142,12 @@ func MayDestroyDisk(ctx context.Context, c *client.Client, timeout time.Duration
 }
 
 // clearDisk does not count the seat's own holder, which may be running on that very disk or archive folder.
-func (s *observations) clearDisk(seat protocol.NodeID, lastWrite time.Time) Clearance {
+func (s *observations) clearDisk(seat protocol.NodeID, vouchedAfter uint64) Clearance {
 	g := seat.Group()
 	// An authority may have vouched for a batch that is not ordered yet, and be the last honest one to have it.
 	var lapsedBy uint64
 	if g == protocol.Council {
-		if s.cutEarly() {
-			return Clearance{Reasons: []string{"Cycles have been cut too early, so a batch on this disk may last for longer than its age says. Repair the schedule first."}}
-		}
-		lapsedBy = intake.LapsedBy(s.network, s.closedBy(lastWrite))
+		lapsedBy = intake.LapsedBy(s.network, vouchedAfter)
 	}
 	count, others := s.poll(nodesOf(g, func(id protocol.NodeID) bool { return id != seat }), func(id protocol.NodeID) string {
 		switch info := s.infos[id]; {
@@ -172,22 +169,4 @@ func (s *observations) clearDisk(seat protocol.NodeID, lastWrite time.Time) Clea
 	}
 	reasons := []string{fmt.Sprintf("Only %d other nodes of %s can do without this disk, and it takes %d.", count, titles[g], g.Quorum())}
 	return Clearance{Reasons: append(reasons, others...)}
-}
-
-// cutEarly reports whether, by the authorities' own clocks, the open cycle should not have opened yet.
-func (s *observations) cutEarly() bool {
-	ahead := s.vouched(protocol.Council, func(i client.Info) uint64 { return uint64(max(i.Opened.Sub(i.Now), 0)) })
-	return time.Duration(ahead) > maxClockError && s.vouched(protocol.Council, func(i client.Info) uint64 { return i.ClosedCycle }) > 0
-}
-
-// closedBy returns the latest cycle that may have been closed at a time. That includes
-// all that a repair shows to have been cut early, since nothing records when they were.
-func (s *observations) closedBy(t time.Time) uint64 {
-	closed := s.network.Due(t)
-	for _, a := range s.network.Amendments() {
-		if repair, ok := a.Motion.Repair(); ok {
-			closed = max(closed, repair.Cycle-1)
-		}
-	}
-	return closed
 }

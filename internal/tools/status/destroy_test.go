@@ -76,14 +76,13 @@ func TestADiskIsKeptUntilAQuorumOfOthersCanDoWithoutIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := handedOver()
-			lastWrite := s.network.Cutoff(stoppedIn).Add(time.Millisecond)
 			s.edit(0, 6, func(i *client.Info) { i.StoredCycle = intake.LapsedBy(s.network, stoppedIn) })
 			s.edit(1, 1, c.change)
-			if got := s.clearDisk(0, lastWrite); !got.Yes {
+			if got := s.clearDisk(0, stoppedIn); !got.Yes {
 				t.Errorf("five others are well, and the answer is %s", got)
 			}
 			s.edit(2, 2, c.change)
-			if got := s.clearDisk(0, lastWrite); !strings.Contains(got.String(), c.says) || got.Yes != (c.says == "YES") {
+			if got := s.clearDisk(0, stoppedIn); !strings.Contains(got.String(), c.says) || got.Yes != (c.says == "YES") {
 				t.Errorf("want %q, and the answer is %s", c.says, got)
 			}
 		})
@@ -109,34 +108,41 @@ func (s *observations) amend(t *testing.T, cycle uint64, change protocol.Change)
 // A Byzantine authority can keep five votes for a batch, and have it ordered after the honest voters' disks are gone.
 func TestADiskIsKeptWhileAnotherScheduleLeavesItsBatchesLive(t *testing.T) {
 	const closed = 200
-	// Each case returns when the disk was last written, with that cycle closed, and the cycle that its last batch names.
-	for name, stop := range map[string]func(*testing.T, *observations) (lastWrite time.Time, batchCycle uint64){
-		"cycles were cut early": func(_ *testing.T, s *observations) (time.Time, uint64) {
+	// Each case returns the cycle that the disk's last batch names, which was stored with that cycle closed.
+	for name, stop := range map[string]func(*testing.T, *observations) (batchCycle uint64){
+		"cycles were cut early": func(_ *testing.T, s *observations) uint64 {
 			s.edit(0, 6, func(i *client.Info) {
 				i.Now = s.network.Cutoff(10)
 				i.Opened = s.network.Cutoff(closed)
 			})
-			return s.network.Cutoff(10), closed + 1
+			return closed + 1
 		},
-		"the schedule has since been repaired": func(t *testing.T, s *observations) (time.Time, uint64) {
+		"the authorities' clocks are still ahead, or real time has caught up": func(_ *testing.T, s *observations) uint64 {
+			s.edit(0, 6, func(i *client.Info) {
+				i.Now = s.network.Cutoff(closed)
+				i.Opened = s.network.Cutoff(closed)
+			})
+			return closed + 1
+		},
+		"the schedule has since been repaired": func(t *testing.T, s *observations) uint64 {
 			s.amend(t, closed+1, protocol.RepairSchedule{Cycle: closed + 1, CutoffMS: s.network.Cutoff(20).UnixMilli()})
-			return s.network.Cutoff(10), closed + 1
+			return closed + 1
 		},
-		"cycles have since been lengthened": func(t *testing.T, s *observations) (time.Time, uint64) {
+		"cycles have since been lengthened": func(t *testing.T, s *observations) uint64 {
 			s.amend(t, 2, protocol.SetCycle{MS: 1000})
 			if !intake.Timely(s.network, closed+60, closed) {
 				t.Fatal("no authority would have stored the batch")
 			}
 			s.amend(t, closed+2, protocol.SetCycle{MS: time.Hour.Milliseconds()})
-			return s.network.Cutoff(closed), closed + 60
+			return closed + 60
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := handedOver()
-			lastWrite, batchCycle := stop(t, s)
+			batchCycle := stop(t, s)
 			for cycle := uint64(closed); !intake.Lapsed(s.network, batchCycle, cycle); cycle++ {
 				s.edit(0, 6, func(i *client.Info) { i.StoredCycle = cycle })
-				if got := s.clearDisk(0, lastWrite); got.Yes {
+				if got := s.clearDisk(0, closed); got.Yes {
 					t.Fatalf("after cycle %d a batch of cycle %d is live, and the answer is %s", cycle, batchCycle, got)
 				}
 			}
@@ -144,7 +150,7 @@ func TestADiskIsKeptWhileAnotherScheduleLeavesItsBatchesLive(t *testing.T) {
 				i.Now = s.network.Cutoff(closed + 100)
 				i.StoredCycle = closed + 100
 			})
-			if got := s.clearDisk(0, lastWrite); !got.Yes {
+			if got := s.clearDisk(0, closed); !got.Yes {
 				t.Errorf("every batch has lapsed, and the answer is %s", got)
 			}
 		})

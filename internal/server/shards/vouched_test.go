@@ -1,0 +1,30 @@
+package shards
+
+import "testing"
+
+func TestTheLastCycleOfVouchingOutlastsARestartAndNeverFalls(t *testing.T) {
+	dataDir := t.TempDir()
+	// Each step is a run of the process, whose shards may be at different cycles, or behind where they were.
+	for _, step := range []struct {
+		closed []uint64
+		want   uint64
+	}{
+		{nil, 0},
+		{[]uint64{2000, 1999}, 2000},
+		{[]uint64{7}, 2000},
+		{[]uint64{2001}, 2001},
+	} {
+		mark, err := openVouchedMark(dataDir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, closed := range step.closed {
+			if err := mark.raise(closed); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if got, err := LastVouchedAfter(dataDir); got != step.want || err != nil {
+			t.Errorf("after cycles %v the disk says %d, not %d: %v", step.closed, got, step.want, err)
+		}
+	}
+}
