@@ -25,6 +25,13 @@ type period struct {
 	ms    int64
 	// elapsed is the total length of the cycles before it.
 	elapsed int64
+	// repair says that a repair began the period.
+	repair bool
+}
+
+// due returns the last cycle whose cut-off, by this period's schedule, is no later than t.
+func (p period) due(t time.Time) uint64 {
+	return p.after + uint64(max(t.UnixMilli()-p.start, 0)/p.ms)
 }
 
 // Cutoff returns when a cycle is due to close. The first cycle is number 1, and none is after LastCycle.
@@ -48,8 +55,18 @@ func (n *Network) Elapsed(cycle uint64) int64 {
 // Due returns the last cycle that is due to have closed at t, or 0. It never falls as t rises:
 // the cycles that were cut too early count as due from the moment that a repair names.
 func (n *Network) Due(t time.Time) uint64 {
-	p := n.period(func(p period) bool { return p.start <= t.UnixMilli() })
-	return p.after + uint64(max(t.UnixMilli()-p.start, 0)/p.ms)
+	return n.period(func(p period) bool { return p.start <= t.UnixMilli() }).due(t)
+}
+
+// Booked returns the last cycle that statements count as closed at t. It differs from Due in that the cycles which
+// were cut too early count only from the new cut-off of their repair. So a repair changes no day that is already over.
+func (n *Network) Booked(t time.Time) uint64 {
+	return n.period(func(p period) bool {
+		if p.repair {
+			return p.start+p.ms <= t.UnixMilli()
+		}
+		return p.start <= t.UnixMilli()
+	}).due(t)
 }
 
 // LastCycle returns the last cycle whose cut-off can be written down.
@@ -128,6 +145,7 @@ func (c RepairSchedule) apply(n *Network) error {
 		return fmt.Errorf("the new cut-off must be after the network's origin, and before the present one, which is %s", scheduled.UTC().Format(timeLayout))
 	}
 	n.beginPeriod(cutoff.Add(-time.Duration(n.CycleMS)*time.Millisecond), n.CycleMS)
+	n.schedule[len(n.schedule)-1].repair = true
 	n.Repairs++
 	return nil
 }

@@ -75,6 +75,9 @@ A day is the cycles that close on it in UTC, as far as they have settled.`,
 		ok := cycle <= max(settled, c.network.Due(time.Now()))
 		name := fmt.Sprint("cycle-", cycle)
 		if cycle == 0 {
+			if err := c.checkSchedule(ctx, settled); err != nil {
+				return err
+			}
 			name = fmt.Sprint("day-", day)
 			period, ok = statement.Day(c.network, protocol.Date(day), settled)
 		}
@@ -99,6 +102,18 @@ A day is the cycles that close on it in UTC, as far as they have settled.`,
 			}
 		})
 	})
+}
+
+// checkSchedule fails unless it is certain on which days the settled cycles fall.
+func (c *caller) checkSchedule(ctx context.Context, settled uint64) error {
+	ctx, cancel := c.limit(ctx)
+	defer cancel()
+	early, err := statement.CutEarly(ctx, c.Handle, c.network, settled, time.Now())
+	if early {
+		return exitError{code: exitNo, error: fmt.Errorf("cycle %d was cut before its time, or this host's clock is behind. "+
+			"A repair of the schedule would move cycles between days, so ask again once a cycle has settled on time, or use --cycle", settled)}
+	}
+	return err
 }
 
 // writeStatement works in a folder beside the one that is wanted, so that half a statement never has its name.

@@ -41,9 +41,30 @@ type Period struct {
 // Day returns the cycles that close on a day in UTC, as far as they have settled. It reports false if there are none.
 func Day(net *protocol.Network, day protocol.Date, settled uint64) (Period, bool) {
 	start := midnight(day)
-	last := net.Due(start.AddDate(0, 0, 1).Add(-time.Millisecond))
-	p := Period{First: net.Due(start.Add(-time.Millisecond)) + 1, Last: min(last, settled), Day: day, Interim: settled < last}
+	last := net.Booked(start.AddDate(0, 0, 1).Add(-time.Millisecond))
+	p := Period{First: net.Booked(start.Add(-time.Millisecond)) + 1, Last: min(last, settled), Day: day, Interim: settled < last}
 	return p, p.First <= p.Last
+}
+
+// clockTolerance is how far the reader's clock, or a ledger's, may be behind the authorities'.
+const clockTolerance = 10 * time.Second
+
+// CutEarly reports whether the last settled cycle was cut ahead of the schedule, by the reader's clock or by a ledger's.
+// No day's statement can be relied on then, because a repair of the schedule will move cycles from one day to another.
+func CutEarly(ctx context.Context, source Source, net *protocol.Network, settled uint64, now time.Time) (bool, error) {
+	if settled == 0 {
+		return false, nil
+	}
+	applied, err := source.Finality(ctx, protocol.ReserveLedger, settled, settled)
+	if err != nil {
+		return false, err
+	}
+	for _, t := range append(applied, now) {
+		if net.Booked(t.Add(clockTolerance)) < settled {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 func midnight(d protocol.Date) time.Time {
