@@ -19,6 +19,10 @@ const (
 	TransferQuota     = 1 << 16
 	TransactionWeight = 7
 	OpeningWeight     = 16
+	// An issuer must be able to load a market, so it may spend IssuerQuota at once, and opens accounts at no extra
+	// weight. It regains IssuerQuotaPerCycle whenever members' quotas are renewed.
+	IssuerQuota         = 1 << 26
+	IssuerQuotaPerCycle = 1 << 18
 )
 
 const tagReleaseReservations = 20

@@ -63,4 +63,4 @@ All of these are reasoned, not tested.
 - A dozen or more members can fill the 256 MB for request bodies, or the gate for `WatchVerdicts`, at almost no cost. A stream that starts at cycle 1 reads records outside the rationed cores.
 - A league can still spend an origin's budget of idle rows down to its reserve. Honest retries then get `RETRY_LIMIT` there until new rows repay it.
 - `GetStatus` about old cycles decodes whole lists, which takes one core and pushes recent lists out of the cache. It should read only the pages that it needs. A feed's page also holds one list while it waits.
-- An issuer has no quota, so its key can fill its own ledger's disk.
+- An issuer had no quota, so its key could fill its own ledger's disk. It now has one (ledger: `TestAnIssuerOverItsQuotaWaitsForTheNextCycle`).

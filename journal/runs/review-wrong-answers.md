@@ -40,10 +40,10 @@ Also read and found sound: positions and pages in outcome proofs; the charter ac
 and is asked before the window of dates; the lapse of batches by elapsed time; cancellations; funding; lists of reservations; replaced members' keys; and the anchors of exports.
 The audit's replay of the books, the console and the archive's indexes by day were not read.
 
-## Left
+## Left then, and fixed since
 
-- `may-destroy disk` cannot see early cuts while the authorities' clocks are still ahead and the disk's host is right, or once real time has caught up without a repair.
-  The cure is to read the last stored batch's cycle from the disk itself. PROMISES.md says so.
-- After more than 3,072 amendments with no handover, three handovers can retire the signers of seals that no handover lists yet. New clients then stop at that edition until
-  more handovers follow. A tree in place of the list would cure it. PROMISES.md says so.
-- While the schedule is ahead, `statement --day` writes a closing statement for a day that is not over, and the repair then changes that day's cycles. STATEMENTS.md says so.
+| what was wrong | fix | test |
+| --- | --- | --- |
+| `may-destroy disk` went by the times of files. It could not see early cuts while the authorities' clocks were still ahead, or once real time had caught up without a repair. | A process writes down the last closed cycle before it vouches for a batch, at most once a cycle. The command reads that, and no clock. The guesses from clocks and repairs are deleted. | status: `TestADiskIsKeptWhileAnotherScheduleLeavesItsBatchesLive`; shards: `TestTheLastCycleOfVouchingOutlastsARestartAndNeverFalls` |
+| After more than 3,072 amendments with no handover, three handovers could retire the signers of seals that no handover listed yet, and new clients stopped there. | A handover carries the head of an accumulator of all amendments, and `GetAmendments` gives paths. A running hash would need no paths, but a client could then keep nothing until it had read to the end. | council: `TestANewReaderFollowsAnyNumberOfAmendmentsPastHandovers`, which replaces the test of the list's limit |
+| While the schedule was ahead, `statement --day` wrote a closing statement that the repair then changed. A repair just before midnight could also add cycles to a day that had closed on time. | No day is written while the last settled cycle was early, by the reader's clock or the ledger's. Early cycles count on the day of the repair's new cut-off. | statement: `TestNoDayIsStatedWhileCyclesAreEarly`, `TestARepairChangesNoDayThatWasClosed` |

@@ -34,12 +34,14 @@ type Ledger struct {
 	group       protocol.Group
 	records     machine.Records
 	maxAccounts int
+	issuerQuota uint64
 
 	books
 	taken          uint64        // the number of the last instruction
 	previous       protocol.Hash // the digest of the last commit
 	balanceChecked bool          // whether the balance check of a cycle has come since then
 	usage          machine.Usage // of each member's quota of transfers
+	issuerUsage    uint64        // of the issuer's quota
 	pending        *pending
 	reservations   map[protocol.Hash]reservation
 	journal        journal
@@ -66,7 +68,7 @@ type reservation struct {
 
 // New returns a ledger as it is at genesis.
 func New(net *protocol.Network, group protocol.Group, records machine.Records) *Ledger {
-	return &Ledger{net: net, group: group, records: records, maxAccounts: protocol.MaxAccounts, books: newBooks(net), reservations: map[protocol.Hash]reservation{}}
+	return &Ledger{net: net, group: group, records: records, maxAccounts: protocol.MaxAccounts, issuerQuota: protocol.IssuerQuota, books: newBooks(net), reservations: map[protocol.Hash]reservation{}}
 }
 
 // Reads implements machine.StateMachine. A handover is for the log, which counts the epochs.
@@ -153,7 +155,7 @@ func (l *Ledger) carryOut(steps []protocol.Step) machine.Bulletin {
 			continue
 		case protocol.BalanceCheck:
 			if l.balanceChecked {
-				l.usage = nil // No commit has renewed the quotas since the last balance check.
+				l.renewQuotas() // No commit has renewed the quotas since the last balance check.
 			}
 			l.balanceChecked = true
 			continue
@@ -306,7 +308,7 @@ func (l *Ledger) settle(p *pending, c protocol.Certificate) {
 		l.journal.unfiled = p.legs
 		l.previous = p.digest
 		l.balanceChecked = false
-		l.usage = nil
+		l.renewQuotas()
 		l.records.Put(cycleKey(keyCommit, p.cycle), wire.AppendUint(nil, l.version))
 	}
 	l.pending = nil

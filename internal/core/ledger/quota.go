@@ -4,20 +4,38 @@ import "korvane.example/korvane/protocol"
 
 // Every ledger transaction that a ledger answers is recorded for good, even a refusal, so each member has a quota
 // of transfers. The ledger has no clock. It renews the quotas at each commit, or at each balance check during a
-// halt. The issuer has no quota: it can do as it likes with its own ledger, and must be able to load a market.
+// halt. The issuer's quota is far larger, and is renewed only in part each time.
 
-// Postponed reports whether a ledger transaction's payer has spent its quota. Such a transaction gets no answer and
+// Postponed reports whether a ledger transaction's signer has spent its quota. Such a transaction gets no answer and
 // does not use up its id.
 func (l *Ledger) Postponed(o *protocol.Transaction) bool {
+	if o.Kind != protocol.Transfer {
+		return l.issuerUsage >= l.issuerQuota
+	}
 	payer, isMember := l.net.Member(o.From)
 	return isMember && l.usage[payer] >= protocol.TransferQuota
 }
 
-// charge counts a ledger transaction's weight against its payer's quota.
-func (l *Ledger) charge(o *protocol.Transaction, weight int) {
-	if payer, isMember := l.net.Member(o.From); isMember {
+// charge counts the weight of a ledger transaction's record against its signer's quota.
+func (l *Ledger) charge(o *protocol.Transaction) {
+	weight := protocol.TransactionWeight + len(o.Postings)
+	if o.Kind != protocol.Transfer {
+		l.issuerUsage += uint64(weight)
+	} else if payer, isMember := l.net.Member(o.From); isMember {
 		l.usage.Add(payer, weight)
 	}
+}
+
+// chargeOpenings counts the accounts that a transfer has opened against its payer's quota.
+func (l *Ledger) chargeOpenings(o *protocol.Transaction, openings int) {
+	if payer, isMember := l.net.Member(o.From); isMember {
+		l.usage.Add(payer, protocol.OpeningWeight*openings)
+	}
+}
+
+func (l *Ledger) renewQuotas() {
+	l.usage = nil
+	l.issuerUsage -= min(l.issuerUsage, protocol.IssuerQuotaPerCycle)
 }
 
 // openings counts the postings of a mint or a transfer that pay an empty account.

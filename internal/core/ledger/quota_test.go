@@ -47,6 +47,21 @@ func TestTransfersOverTheQuotaWaitForTheNextCycle(t *testing.T) {
 	}
 }
 
+func TestAnIssuerOverItsQuotaWaitsForTheNextCycle(t *testing.T) {
+	w := story.New(t)
+	w.Ledgers[reserve].SetIssuerQuota(2 * (protocol.TransactionWeight + 1))
+	w.Deposit("ada", cash, 1)
+	w.Deposit("ada", cash, 1)
+
+	over := w.NewTransaction(protocol.Mint, "", "ada", cash, 1)
+	w.Block(reserve, cast.FromMembers(over))
+	w.Holds("ada", cash, 2, 0)
+	story.Want(t, "a member's transfer", w.Place(w.NewTransaction(protocol.Transfer, "ada", "eve", cash, 1)), protocol.OK)
+
+	w.Settle()
+	story.Want(t, "the same mint in the next cycle", w.Place(over), protocol.OK)
+}
+
 // transferEach has the first member pay one unit of its one security to a range of members.
 func transferEach(c *cast.Cast, l *ledger.Ledger, kind protocol.TransactionKind, first, end int) (ledger.Answer, bool) {
 	o := protocol.Transaction{Ledger: titleNet, Kind: kind, ID: fmt.Sprint(l.Version())}

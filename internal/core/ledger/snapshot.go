@@ -30,7 +30,7 @@ func (l *Ledger) Snapshot() []byte {
 	b = wire.AppendBool(append(b, l.previous[:]...), l.balanceChecked)
 	b = l.times.append(b)
 	b = protocol.AppendAccounts(protocol.AppendAccounts(b, l.unreported.queue), l.unreported.laterAccounts())
-	b = l.appendTotals(l.usage.Append(b))
+	b = l.appendTotals(wire.AppendUint(l.usage.Append(b), l.issuerUsage))
 	digests := slices.SortedFunc(maps.Keys(l.reservations), func(a, b protocol.Hash) int { return bytes.Compare(a[:], b[:]) })
 	b = wire.AppendList(b, digests, func(digest protocol.Hash, b []byte) []byte {
 		r := l.reservations[digest]
@@ -80,6 +80,7 @@ func (l *Ledger) Restore(snapshot []byte) error {
 		n.unreported.add(a)
 	}
 	n.usage = machine.ReadUsage(r)
+	n.issuerUsage = r.Uint()
 	for m := range protocol.Member(len(n.portfolios)) {
 		n.readTotals(r, m)
 	}
@@ -125,6 +126,7 @@ func (l *Ledger) Restore(snapshot []byte) error {
 	// Reads may be called at any time, so the fields that never change are left alone.
 	l.net = n.net
 	l.usage = n.usage
+	l.issuerUsage = n.issuerUsage
 	l.books = n.books
 	l.taken = n.taken
 	l.previous = n.previous

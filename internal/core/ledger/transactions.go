@@ -62,7 +62,7 @@ func (l *Ledger) transactionRows() machine.Rows[protocol.Transaction] {
 // place answers a new ledger transaction that is good in itself.
 func (l *Ledger) place(o *protocol.Transaction) {
 	digest := l.net.TransactionDigest(o)
-	l.charge(o, protocol.TransactionWeight+len(o.Postings))
+	l.charge(o)
 	reason := l.execute(o)
 	l.records.Put(transactionKey(o), wire.AppendUint(wire.AppendBytes(digest[:], reason), l.version))
 }
@@ -84,7 +84,7 @@ func (l *Ledger) execute(o *protocol.Transaction) protocol.Reason {
 	if !l.hasRoomFor(o.Kind, openings) {
 		return protocol.TooManyAccounts
 	}
-	l.charge(o, protocol.OpeningWeight*openings)
+	l.chargeOpenings(o, openings)
 	for _, p := range postings {
 		switch asset := p.Account.Asset(); o.Kind {
 		case protocol.Mint:
