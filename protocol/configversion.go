@@ -189,8 +189,8 @@ func (n *Network) KeyReplaced(m Member, configVersion uint32) bool {
 	return len(former) > 0 && former[len(former)-1].until >= configVersion
 }
 
-// memberKey returns the key that a member had in a configuration version.
-func (n *Network) memberKey(m Member, configVersion uint32) *edsig.PublicKey {
+// MemberKeyAt returns the key that a member had in a configuration version.
+func (n *Network) MemberKeyAt(m Member, configVersion uint32) *edsig.PublicKey {
 	for _, former := range n.formerKeys[m] {
 		if former.until >= configVersion {
 			return former.key

@@ -1,6 +1,9 @@
 package protocol
 
-import "crypto/sha256"
+import (
+	"crypto/sha256"
+	"slices"
+)
 
 // Leaf returns the hash that stands for an item in a Tree.
 func Leaf(item []byte) Hash {
@@ -24,13 +27,17 @@ type Tree [][]Hash
 func NewTree(leaves []Hash) Tree {
 	t := Tree{leaves}
 	for level := leaves; len(level) > 1; t = append(t, level) {
-		above := make([]Hash, 0, (len(level)+1)/2)
-		for ; len(level) > 1; level = level[2:] {
-			above = append(above, branch(level[0], level[1]))
-		}
-		level = append(above, level...)
+		level = levelAbove(level)
 	}
 	return t
+}
+
+func levelAbove(level []Hash) []Hash {
+	above := make([]Hash, 0, (len(level)+1)/2)
+	for ; len(level) > 1; level = level[2:] {
+		above = append(above, branch(level[0], level[1]))
+	}
+	return append(above, level...)
 }
 
 // TreeOf builds the tree over at least one item.
@@ -55,6 +62,69 @@ func (t Tree) Path(i int) []Hash {
 			path = append(path, level[i^1])
 		}
 		i /= 2
+	}
+	return path
+}
+
+// RangePath returns the hashes that lead from count neighbouring leaves to the root: at most two for each level.
+func (t Tree) RangePath(first, count int) (path []Hash) {
+	for end, level := first+count, 0; level < len(t)-1; level++ {
+		if first%2 == 1 {
+			path = append(path, t[level][first-1])
+		}
+		if end%2 == 1 && end < len(t[level]) {
+			path = append(path, t[level][end])
+		}
+		first /= 2
+		end = (end + 1) / 2
+	}
+	return path
+}
+
+// A Subtree is the part of a tree that lies above some neighbouring leaves.
+type Subtree struct {
+	levels [][]Hash // each begins at an even place, and the last is the root
+	first  int
+}
+
+// VerifyRange checks that the leaves stand in this tree from a place on, given their RangePath.
+func (h TreeHead) VerifyRange(first int, leaves, path []Hash) (Subtree, error) {
+	if first < 0 || len(leaves) == 0 || uint64(first)+uint64(len(leaves)) > h.Size {
+		return Subtree{}, ErrBadPath
+	}
+	s := Subtree{first: first}
+	level := leaves
+	for size := h.Size; size > 1; size = (size + 1) / 2 {
+		end := first + len(level)
+		before, after := first%2, 0
+		if uint64(end) < size {
+			after = end % 2
+		}
+		if len(path) < before+after {
+			return Subtree{}, ErrBadPath
+		}
+		level = slices.Concat(path[:before], level, path[before:before+after])
+		path = path[before+after:]
+		s.levels = append(s.levels, level)
+		level = levelAbove(level)
+		first /= 2
+	}
+	if len(path) > 0 || level[0] != h.Root {
+		return Subtree{}, ErrBadPath
+	}
+	return s, nil
+}
+
+// Path is [Tree.Path] for one of the leaves that were verified. Its place counts from the start of the whole tree.
+func (s Subtree) Path(i int) []Hash {
+	path := make([]Hash, 0, len(s.levels))
+	first := s.first
+	for _, level := range s.levels {
+		if sibling := (i ^ 1) - (first &^ 1); sibling < len(level) {
+			path = append(path, level[sibling])
+		}
+		i /= 2
+		first /= 2
 	}
 	return path
 }

@@ -55,3 +55,33 @@ func TestABranchIsNoItem(t *testing.T) {
 		}
 	}
 }
+
+func TestARangeOfLeavesGivesEachItsOwnPath(t *testing.T) {
+	for size := 1; size <= 19; size++ {
+		leaves := make([]Hash, size)
+		for i := range leaves {
+			leaves[i] = Leaf([]byte{byte(i)})
+		}
+		tree := NewTree(leaves)
+		for first := range size {
+			for end := first + 1; end <= size; end++ {
+				path := tree.RangePath(first, end-first)
+				subtree, err := tree.Head().VerifyRange(first, leaves[first:end], path)
+				if err != nil {
+					t.Fatalf("leaves %d to %d of %d: %v", first, end, size, err)
+				}
+				for i := first; i < end; i++ {
+					if !slices.Equal(subtree.Path(i), tree.Path(i)) {
+						t.Fatalf("leaves %d to %d of %d give leaf %d a wrong path", first, end, size, i)
+					}
+				}
+				_, moved := tree.Head().VerifyRange(first+1, leaves[first:end], path)
+				_, padded := tree.Head().VerifyRange(first, leaves[first:end], append(path, Hash{}))
+				_, altered := tree.Head().VerifyRange(first, append([]Hash{{}}, leaves[first+1:end]...), path)
+				if moved == nil || padded == nil || altered == nil {
+					t.Fatalf("leaves %d to %d of %d: a false range passed: %v, %v, %v", first, end, size, moved, padded, altered)
+				}
+			}
+		}
+	}
+}

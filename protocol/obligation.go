@@ -60,9 +60,6 @@ type Obligation struct {
 	BuyerSignature, SellerSignature edsig.Signature
 }
 
-// MinObligationSize is the fewest bytes that an obligation's encoding can have.
-const MinObligationSize = 7 + 2*len(edsig.Signature{})
-
 // appendSigned appends what the parties sign.
 func (o *Obligation) appendSigned(b []byte) []byte {
 	if o.Shape != 0 {
@@ -143,8 +140,8 @@ func (n *Network) CheckObligationsAt(configVersion uint32, obligations []Obligat
 		buyer, _ := n.Member(o.Buyer)
 		seller, _ := n.Member(o.Seller)
 		return append(signedDigests,
-			edsig.SignedDigest{Key: n.memberKey(buyer, configVersion), Digest: digest, Signature: o.BuyerSignature},
-			edsig.SignedDigest{Key: n.memberKey(seller, configVersion), Digest: digest, Signature: o.SellerSignature}), OK
+			edsig.SignedDigest{Key: n.MemberKeyAt(buyer, configVersion), Digest: digest, Signature: o.BuyerSignature},
+			edsig.SignedDigest{Key: n.MemberKeyAt(seller, configVersion), Digest: digest, Signature: o.SellerSignature}), OK
 	})
 }
 
@@ -181,9 +178,31 @@ func (n *Network) checkTerms(o *Obligation) Reason {
 		return reason
 	case !listed || asset == Cash:
 		return unlisted(o.ISIN)
-	case !validAmount(o.Quantity) || !validAmount(o.Cash):
+	}
+	return o.checkAmounts()
+}
+
+// CheckNumbered makes the checks of CheckObligations, but for the signatures, on an
+// obligation whose parties and security are listed and are given by number.
+func CheckNumbered(date Date, tradeID string, buyer, seller Member, security Asset, amounts Terms) Reason {
+	switch {
+	case !validName(tradeID):
+		return BadID
+	case !date.Valid():
+		return BadTradeDate
+	case buyer == seller:
+		return SameParty
+	case security == Cash:
+		return BadISIN
+	}
+	return amounts.checkAmounts()
+}
+
+func (t Terms) checkAmounts() Reason {
+	switch {
+	case !validAmount(t.Quantity) || !validAmount(t.Cash):
 		return BadAmount
-	case !o.validShape():
+	case !t.validShape():
 		return BadShape
 	}
 	return OK

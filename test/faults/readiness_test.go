@@ -157,7 +157,7 @@ func TestTheDiskOfAStoppedWorkerIsKeptWhileItsBatchIsNeeded(t *testing.T) {
 		s.await("the disk to be kept for its batches", func() bool { return strings.Contains(mayDestroyDisk(), "may need a batch from this disk") })
 
 		// The batch names a cycle so far ahead that it cannot lapse, however slow this host is.
-		batch := intake.Batch{Origin: byzantine.Index(), Cycle: s.Network.LastCycle(), Obligations: []protocol.Obligation{s.sign(s.w.Trades[0])}}
+		batch := intake.Batch{Header: intake.Header{Origin: byzantine.Index(), Cycle: s.Network.LastCycle()}, Rows: intake.SignedRows(s.Network, s.sign(s.w.Trades[0]))}
 		blobs, err := blob.Open(filepath.Join(worker.DataDir(), "blobs"))
 		s.must(err)
 		hashes, err := blobs.Put(batch.Encode())

@@ -45,7 +45,7 @@ func TestABatchIsFoundWhereItsShardUsedToBe(t *testing.T) {
 		s.awaitCycle(s.CyclesBefore + 1)
 		// The batch names a cycle so far ahead that it cannot lapse, however slow this host is.
 		store := func(folder string, nonce uint64) protocol.Attestation {
-			batch := intake.Batch{Origin: byzantine.Index(), Nonce: nonce, Cycle: s.Network.LastCycle(), Obligations: []protocol.Obligation{s.sign(s.w.Trades[0])}}
+			batch := intake.Batch{Header: intake.Header{Origin: byzantine.Index(), Nonce: nonce, Cycle: s.Network.LastCycle()}, Rows: intake.SignedRows(s.Network, s.sign(s.w.Trades[0]))}
 			blobs, err := blob.Open(filepath.Join(folder, "blobs"))
 			s.must(err)
 			hashes, err := blobs.Put(batch.Encode())

@@ -85,6 +85,9 @@ func (r *Reader) Done() error {
 	return nil
 }
 
+// Len returns how many bytes are left.
+func (r *Reader) Len() int { return len(r.rest) }
+
 // Rest takes all that is left.
 func (r *Reader) Rest() []byte { return r.Take(len(r.rest)) }
 

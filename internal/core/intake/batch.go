@@ -1,18 +1,19 @@
 package intake
 
 import (
-	"encoding/binary"
+	"iter"
+	"slices"
 	"time"
 
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/protocol"
 )
 
-// MaxBatch is the most obligations in one batch.
+// MaxBatch is the most rows in one batch, counting those that its bundles omit.
 const MaxBatch = 4096
 
-// A Batch is obligations of one shard that one authority took in together.
-type Batch struct {
+// A Header is all of a batch that can be read without knowing its configuration version.
+type Header struct {
 	Shard  int
 	Origin int // the authority whose members await the answers
 	// Nonce makes a retry a new batch, for each batch is answered only once.
@@ -21,38 +22,139 @@ type Batch struct {
 	Cycle uint64
 	// ConfigVersion is the one by whose keys every row is signed. A later one may be in force when the batch is ordered.
 	ConfigVersion uint32
-	Obligations   []protocol.Obligation
 }
 
-// Encode returns the batch as a blob.
+// A Batch is rows of one shard that one authority took in together.
+//
+// Its encoding is the header, the first row's trade date, the rows without their signatures, the bundles,
+// and then the signatures. So whoever needs only the terms can read them alone.
+type Batch struct {
+	Header
+	Rows []Row
+	// Bundles cover, in order, the rows that have no signatures of their own.
+	Bundles []Bundle
+}
+
+// Encode returns the batch as a blob. It must have a row.
 func (b *Batch) Encode() []byte {
-	data := make([]byte, 0, 16+len(b.Obligations)*(protocol.MinObligationSize+64))
-	data = binary.AppendUvarint(wire.AppendUint(wire.AppendUint(data, b.Shard), b.Origin), b.Nonce)
-	data = wire.AppendUint(wire.AppendUint(wire.AppendUint(data, b.Cycle), b.ConfigVersion), len(b.Obligations))
-	for i := range b.Obligations {
-		data = b.Obligations[i].Append(data)
+	const usualRowSize = 40
+	usualDate := b.Rows[0].TradeDate
+	rows := make([]byte, 0, len(b.Rows)*usualRowSize)
+	for i := range b.Rows {
+		rows = b.Rows[i].append(rows, usualDate)
+	}
+	data := make([]byte, 0, 64+len(rows)+len(b.Bundles)*2*minBundleSize+b.signedRows()*len(Signatures{}))
+	data = wire.AppendUint(wire.AppendUint(wire.AppendUint(data, b.Shard), b.Origin), b.Nonce)
+	data = wire.AppendUint(wire.AppendUint(data, b.Cycle), b.ConfigVersion)
+	data = wire.AppendBytes(wire.AppendUint(wire.AppendUint(data, usualDate), len(b.Rows)), rows)
+	data = wire.AppendList(data, b.Bundles, Bundle.append)
+	for i := range b.Rows {
+		if signatures := b.Rows[i].Signatures; signatures != nil {
+			data = append(data, signatures[:]...)
+		}
 	}
 	return data
 }
 
-// ParseBatch undoes Encode. It refuses a batch with a row of another shard:
-// two shards would each take that row as new, and it would settle twice.
+func (b *Batch) signedRows() (count int) {
+	for i := range b.Rows {
+		if b.Rows[i].Signatures != nil {
+			count++
+		}
+	}
+	return count
+}
+
+func readHeader(r *wire.Reader, net *protocol.Network) Header {
+	return Header{
+		Shard:         int(r.UpTo(uint64(net.Shards - 1))),
+		Origin:        int(r.UpTo(protocol.Authorities - 1)),
+		Nonce:         r.Uint(),
+		Cycle:         r.Uint(),
+		ConfigVersion: r.Uint32(),
+	}
+}
+
+// ParseHeader returns the header of an encoded batch, and looks no further.
+func ParseHeader(net *protocol.Network, data []byte) (Header, error) {
+	return wire.Parse(data, func(r *wire.Reader) Header {
+		defer r.Rest()
+		return readHeader(r, net)
+	})
+}
+
+// ParseBatch undoes Encode. The network must have a name for every number. It refuses a batch with a row of another
+// shard: two shards would each take that row as new, and it would settle twice. The batch shares memory with data.
 func ParseBatch(net *protocol.Network, data []byte) (Batch, error) {
+	b, err := ParseOrdered(net, data)
+	for i := range b.Rows {
+		if id := b.Rows[i].Identity(net); net.Shard(&id) != b.Shard {
+			return Batch{}, wire.ErrMalformed
+		}
+	}
+	return b, err
+}
+
+// ParseOrdered is ParseBatch for a batch that a shard has answered. It does not hash each identity to find its shard.
+func ParseOrdered(net *protocol.Network, data []byte) (Batch, error) {
 	return wire.Parse(data, func(r *wire.Reader) Batch {
-		b := Batch{
-			Shard:         int(r.UpTo(uint64(net.Shards - 1))),
-			Origin:        int(r.UpTo(protocol.Authorities - 1)),
-			Nonce:         r.Uint(),
-			Cycle:         r.Uint(),
-			ConfigVersion: r.Uint32(),
-			Obligations:   wire.List(r, protocol.MinObligationSize, protocol.ReadObligation),
+		b := Batch{Header: readHeader(r, net)}
+		usualDate := protocol.Date(r.Uint32())
+		count := r.UpTo(uint64(min(MaxBatch, r.Len()/minRowSize)))
+		rows := newRowReader(r.Bytes(), usualDate)
+		b.Bundles = wire.List(r, minBundleSize, readBundle)
+		b.Rows = make([]Row, count)
+		for i := range b.Rows {
+			row := &b.Rows[i]
+			rows.read(row)
+			r.Require(row.named(net))
+			if row.Signatures == nil {
+				continue
+			}
+			if signatures := r.Take(len(Signatures{})); signatures != nil {
+				row.Signatures = (*Signatures)(signatures)
+			}
 		}
-		r.Require(0 < len(b.Obligations) && len(b.Obligations) <= MaxBatch)
-		for i := range b.Obligations {
-			r.Require(net.Shard(&b.Obligations[i].Identity) == b.Shard)
-		}
+		r.Require(rows.Done() == nil && count > 0 && b.Rows[0].TradeDate == usualDate && b.bundlesFit())
 		return b
 	})
+}
+
+// All yields each row's number, and its obligation as its answer has it. That is valid until the next one.
+func (b *Batch) All(net *protocol.Network) iter.Seq2[int, *protocol.Obligation] {
+	return func(yield func(int, *protocol.Obligation) bool) {
+		var o protocol.Obligation
+		for i := range b.Rows {
+			o = b.Rows[i].Obligation(net)
+			if !yield(i, &o) {
+				return
+			}
+		}
+	}
+}
+
+// Obligations returns all the rows with their names.
+func (b *Batch) Obligations(net *protocol.Network) []protocol.Obligation {
+	obligations := make([]protocol.Obligation, len(b.Rows))
+	for i, o := range b.All(net) {
+		obligations[i] = *o
+	}
+	return obligations
+}
+
+// Check returns the fault of the first row or bundle that has one. The network must have reached the batch's configuration version.
+func (b *Batch) Check(net *protocol.Network) protocol.Reason {
+	return FirstFault(slices.Concat(CheckRows(net, b.ConfigVersion, b.Rows), b.CheckBundles(net, b.Bundles)))
+}
+
+// FirstFault returns the first of some reasons that is not OK, if there is one.
+func FirstFault(reasons []protocol.Reason) protocol.Reason {
+	for _, reason := range reasons {
+		if reason != protocol.OK {
+			return reason
+		}
+	}
+	return protocol.OK
 }
 
 // StoredClaim says that an authority has checked every row of a batch, and synced it.

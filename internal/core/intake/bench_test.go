@@ -75,10 +75,11 @@ const batchRows = 1000
 func (k *keeper) take(first, batches int, nonce uint64, want uint64) float64 {
 	net, before := k.cast.Net, cpuTime()
 	for number := first; number < first+batches; number++ {
-		random, batch := rand.New(rand.NewPCG(uint64(number), 0)), intake.Batch{Nonce: nonce}
+		random := rand.New(rand.NewPCG(uint64(number), 0))
+		obligations := make([]protocol.Obligation, 0, batchRows)
 		for i := range batchRows {
 			buyer := random.IntN(len(net.Members) - 1)
-			batch.Obligations = append(batch.Obligations, protocol.Obligation{
+			obligations = append(obligations, protocol.Obligation{
 				Identity: protocol.Identity{
 					TradeDate: cast.Today, TradeID: "T" + strconv.Itoa(1e9+number*batchRows+i),
 					Buyer: net.Members[buyer].Name, Seller: net.Members[buyer+1+random.IntN(len(net.Members)-buyer-1)].Name,
@@ -86,7 +87,7 @@ func (k *keeper) take(first, batches int, nonce uint64, want uint64) float64 {
 				Terms: protocol.Terms{ISIN: net.Securities[random.IntN(len(net.Securities))], Quantity: 1 + random.Uint64N(1e5), Cash: 1 + random.Uint64N(1e9)},
 			})
 		}
-		data := batch.Encode()
+		data := (&intake.Batch{Header: intake.Header{Nonce: nonce}, Rows: intake.SignedRows(net, obligations...)}).Encode()
 		stored := protocol.Attestation{Claim: intake.StoredClaim(0, 0, sha256.Sum256(data))}
 		if answer := k.Apply(0, []machine.Entry{{Attestation: stored, Items: [][]byte{data}}})[0].Answers[0]; want != 0 && answer.Cycle != want {
 			k.Fatalf("batch %d got %+v", number, answer)

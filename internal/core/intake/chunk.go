@@ -23,43 +23,59 @@ type Chunk struct {
 	Leaf protocol.Hash
 }
 
-// A Run counts the obligations of a chunk that one block saved.
+// A Run counts the obligations of a chunk that one block saved, and that came the same way.
 type Run struct {
 	Height uint64
-	Count  int
+	// Venue is the venue in whose bundles they came, or 0 if both parties signed them.
+	Venue uint32
+	Count int
 }
 
 // Len returns how much of the sequence the chunk covers.
 func (p Chunk) Len() int { return len(p.Terms) + len(p.Cancelled) }
 
-// add appends obligations that the block of this height saved.
-func (p *Chunk) add(height uint64, terms []netting.Obligation) {
+// add appends some of the obligations of a run.
+func (p *Chunk) add(run Run, terms []netting.Obligation) {
 	if len(terms) == 0 {
 		return
 	}
-	if len(p.Runs) == 0 || p.Runs[len(p.Runs)-1].Height != height {
-		p.Runs = append(p.Runs, Run{Height: height})
-	}
-	p.Runs[len(p.Runs)-1].Count += len(terms)
+	run.Count = len(terms)
+	p.Runs = appendRun(p.Runs, run)
 	p.Terms = append(p.Terms, terms...)
+}
+
+// appendRun appends a run, or makes the last one longer if it is of the same block and venue.
+func appendRun(runs []Run, run Run) []Run {
+	if last := len(runs) - 1; last >= 0 && runs[last].Height == run.Height && runs[last].Venue == run.Venue {
+		runs[last].Count += run.Count
+		return runs
+	}
+	return append(runs, run)
+}
+
+func (r Run) append(b []byte) []byte {
+	return wire.AppendUint(wire.AppendUint(wire.AppendUint(b, r.Height), r.Venue), r.Count)
+}
+
+func readRun(r *wire.Reader) Run {
+	return Run{
+		Height: r.Uint(),
+		Venue:  r.Uint32(),
+		Count:  int(r.Uint32()),
+	}
 }
 
 // Encode returns the chunk in about a dozen bytes for each obligation.
 func (p Chunk) Encode() []byte {
 	b := wire.AppendList(make([]byte, 0, 64+16*p.Len()), p.Terms, AppendTerms)
-	b = wire.AppendList(b, p.Runs, func(r Run, b []byte) []byte { return wire.AppendUint(wire.AppendUint(b, r.Height), r.Count) })
+	b = wire.AppendList(b, p.Runs, Run.append)
 	return append(wire.AppendBool(wire.AppendList(b, p.Cancelled, Ref.Append), p.Last), p.Leaf[:]...)
 }
 
 // ReadChunk undoes Encode.
 func ReadChunk(r *wire.Reader) (p Chunk) {
 	p.Terms = wire.List(r, 5, ReadTerms)
-	p.Runs = wire.List(r, 2, func(r *wire.Reader) Run {
-		return Run{
-			Height: r.Uint(),
-			Count:  int(r.Uint32()),
-		}
-	})
+	p.Runs = wire.List(r, 3, readRun)
 	counted := 0
 	for _, run := range p.Runs {
 		r.Require(run.Count > 0)

@@ -16,12 +16,20 @@ type savedBatch struct {
 	first  int    // how many the shard had saved for the cycle before it
 	height uint64 // of the block that ordered it
 	terms  []netting.Obligation
+	runs   []Run
+}
+
+// add appends the obligations that a row makes.
+func (b *savedBatch) add(row *Row) {
+	b.terms = row.AppendParts(b.terms)
+	b.runs = appendRun(b.runs, Run{Height: b.height, Venue: row.bundledBy(), Count: row.PartCount()})
 }
 
 func (b savedBatch) end() int { return b.first + len(b.terms) }
 
 func (b savedBatch) append(to []byte) []byte {
-	return wire.AppendList(wire.AppendUint(wire.AppendUint(to, b.first), b.height), b.terms, AppendTerms)
+	to = wire.AppendList(wire.AppendUint(wire.AppendUint(to, b.first), b.height), b.terms, AppendTerms)
+	return wire.AppendList(to, b.runs, Run.append)
 }
 
 func loadBatch(records machine.Records, shard int, number uint64) (savedBatch, error) {
@@ -30,6 +38,7 @@ func loadBatch(records machine.Records, shard int, number uint64) (savedBatch, e
 			first:  int(r.Uint32()),
 			height: r.Uint(),
 			terms:  wire.List(r, 5, ReadTerms),
+			runs:   wire.List(r, 3, readRun),
 		}
 	})
 	if !ok {
@@ -112,7 +121,16 @@ func (s Contribution) Chunk(records machine.Records, from, count int) (p Chunk, 
 	}
 	wanted := max(0, min(count, s.saved-from))
 	p.Terms = make([]netting.Obligation, 0, wanted)
-	take := func(b savedBatch) { p.add(b.height, window(b.terms, from+len(p.Terms)-b.first, wanted-len(p.Terms))) }
+	take := func(b savedBatch) {
+		at := 0
+		for _, run := range b.runs {
+			p.add(run, window(b.terms[at:at+run.Count], from+len(p.Terms)-b.first-at, wanted-len(p.Terms)))
+			at += run.Count
+			if len(p.Terms) == wanted {
+				return
+			}
+		}
+	}
 	switch {
 	case wanted == 0:
 	case len(s.tail) > 0 && s.tail[0].first <= from:

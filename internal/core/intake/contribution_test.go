@@ -12,15 +12,15 @@ import (
 
 // saveRows has a shard save so many obligations in a block. Their cash counts up from first.
 func saveRows(s *Shard, height uint64, first, count int) {
-	batch := Batch{Nonce: height}
+	var obligations []protocol.Obligation
 	earliest, _ := s.net.Window(s.Open())
 	for i := first; i < first+count; i++ {
-		batch.Obligations = append(batch.Obligations, protocol.Obligation{
+		obligations = append(obligations, protocol.Obligation{
 			Identity: protocol.Identity{TradeDate: earliest, Buyer: "ada", Seller: "bob", TradeID: strconv.Itoa(i)},
 			Terms:    protocol.Terms{ISIN: s.net.Securities[0], Quantity: 1, Cash: uint64(i)},
 		})
 	}
-	data := batch.Encode()
+	data := (&Batch{Header: Header{Nonce: height}, Rows: SignedRows(s.net, obligations...)}).Encode()
 	stored := protocol.Attestation{Claim: StoredClaim(0, 0, sha256.Sum256(data))}
 	s.Apply(height, []machine.Entry{{Attestation: stored, Items: [][]byte{data}}})
 }
@@ -46,7 +46,7 @@ func CheckLongCycle(t *testing.T, net *protocol.Network) {
 			for i := from; i < from+2500; i++ {
 				terms := s.tail[0].terms[0]
 				terms.Cash = int64(1 + i)
-				want.add(uint64(1+i/batchRows), append(want.Terms[:0:0], terms))
+				want.add(Run{Height: uint64(1 + i/batchRows)}, append(want.Terms[:0:0], terms))
 			}
 			if got, _ := s.Contribution(1).Chunk(records, from, 2500); !reflect.DeepEqual(got, want) {
 				t.Fatalf("the chunk from %d has the wrong obligations, or the runs %v", from, got.Runs)

@@ -5,7 +5,6 @@ import (
 
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/machine"
-	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
 )
 
@@ -96,12 +95,12 @@ func CancellationOf(records machine.Records, ref Ref) (Cancellation, bool) {
 // cancel saves the cancellation of an obligation that is saved, and answers with the cycle from
 // which it strikes it. Only the council knows whether the obligation is still due by then, so
 // it is told of every part of a shaped trade.
-func (s *Shard) cancel(o *protocol.Obligation, signedIn uint32, filing *Filing) protocol.Answer {
-	ref, _ := s.Find(&o.Identity)
-	answer, isNew := s.judgeCancellation(ref, TermsOf(s.net, o), signedIn)
+func (s *Shard) cancel(row *Row, signedIn uint32, filing *Filing) protocol.Answer {
+	ref, _, _ := s.find(row)
+	answer, isNew := s.judgeCancellation(ref, row, signedIn)
 	if isNew {
 		s.records.Put(cancellationKey(ref), wire.AppendUint(wire.AppendUint(nil, answer.Cycle), s.open.last+1))
-		for part := range o.PartCount() {
+		for part := range row.PartCount() {
 			s.cancelled = append(s.cancelled, PartRef(ref, part))
 			filing.Cancelled = append(filing.Cancelled, PartRef(ref, part))
 		}
@@ -110,11 +109,11 @@ func (s *Shard) cancel(o *protocol.Obligation, signedIn uint32, filing *Filing) 
 }
 
 // judgeCancellation returns the answer to the cancellation of a saved obligation, and whether it is to be saved now.
-func (s *Shard) judgeCancellation(ref Ref, terms netting.Obligation, signedIn uint32) (_ protocol.Answer, isNew bool) {
+func (s *Shard) judgeCancellation(ref Ref, row *Row, signedIn uint32) (_ protocol.Answer, isNew bool) {
 	if first, again := CancellationOf(s.records, ref); again {
 		return protocol.Answer{Cycle: first.Cycle}, false
 	}
-	if s.keyReplaced(terms.Buyer, terms.Seller, signedIn) {
+	if s.keyReplaced(row, signedIn) {
 		return protocol.Answer{Reason: protocol.KeyReplaced}, false
 	}
 	return protocol.Answer{Cycle: s.closed + 1}, true

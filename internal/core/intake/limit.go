@@ -37,11 +37,11 @@ func (s *Shard) limit() int64 {
 	return (s.net.ObligationLimit + shards - 1) / shards
 }
 
-// overLimit reports whether a trade of so many parts would take either party over its limit in the open cycle. Two
+// overLimit reports whether a trade would take either party over its limit in the open cycle. Two
 // members that have used nothing may always make one trade, or else a shape above the limit would wait for ever.
-func (s *Shard) overLimit(terms netting.Obligation, parts int) bool {
-	used := max(s.usage.of(terms.Buyer), s.usage.of(terms.Seller))
-	return used > 0 && used+int64(parts) > s.limit()
+func (s *Shard) overLimit(row *Row) bool {
+	used := max(s.usage.of(row.Buyer), s.usage.of(row.Seller))
+	return used > 0 && used+int64(row.PartCount()) > s.limit()
 }
 
 // LimitReached reports whether some member is so near its limit in the open cycle that a trade of the largest shape is over it.
@@ -67,13 +67,16 @@ func (s *Shard) Preview(o *protocol.Obligation, signedIn uint32) (reason protoco
 	if signedIn > s.net.ConfigVersion {
 		return protocol.OK, true // This shard may not know the row's names yet.
 	}
-	terms := TermsOf(s.net, o)
+	row, known := RowOf(s.net, o)
+	if !known {
+		return protocol.OK, true // The row was checked in a later configuration version, by keys of this one.
+	}
 	earliest, latest := s.net.Window(s.closed + 1)
-	answer, isNew := s.judge(o, terms, identityKey(nil, o.TradeDate, terms.Buyer, terms.Seller, o.TradeID), signedIn, earliest, latest)
+	answer, isNew := s.judge(&row, identityKey(nil, &row), signedIn, earliest, latest)
 	if isNew || !o.Cancel || answer.Reason != protocol.OK {
 		return answer.Reason, isNew
 	}
 	ref, _ := s.Find(&o.Identity)
-	answer, isNew = s.judgeCancellation(ref, terms, signedIn)
+	answer, isNew = s.judgeCancellation(ref, &row, signedIn)
 	return answer.Reason, isNew
 }

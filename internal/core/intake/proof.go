@@ -49,30 +49,32 @@ func FindRow(records machine.Records, ref Ref) (SavedRow, bool) {
 
 // Prove builds the row's proof. It hashes the answers to the whole batch again, which spares intake from storing them.
 func (r SavedRow) Prove(net *protocol.Network, blob []byte) (protocol.RowProof, error) {
-	batch, err := ParseBatch(net, blob)
+	batch, err := ParseOrdered(net, blob)
 	if err != nil {
 		return protocol.RowProof{}, fmt.Errorf("batch %x: %w", r.Batch, err)
 	}
 	filing, _ := Filed(r.records, r.batches.after+1+r.number)
-	leaves := make([]protocol.Hash, len(batch.Obligations))
+	leaves := make([]protocol.Hash, len(batch.Rows))
 	passed, row := 0, -1
 	next := filing.First.Index // where the next row that saves anything begins
 	var part protocol.PartOf
+	var proved protocol.Obligation
 	var item []byte
-	for i := range batch.Obligations {
+	for i, o := range batch.All(net) {
 		answer := protocol.Answer{Cycle: r.ref.Cycle}
 		if passed < len(filing.Passed) && int(filing.Passed[passed]) == i {
 			answer = filing.passedAnswers[passed]
 			passed++
 		} else {
-			terms := batch.Obligations[i].Terms
+			terms := o.Terms
 			if next <= r.ref.Index && r.ref.Index < next+uint32(terms.PartCount()) {
 				row = i
+				proved = *o
 				part = terms.PartOf(int(r.ref.Index - next))
 			}
 			next += uint32(terms.PartCount())
 		}
-		item = protocol.AppendAnswer(item[:0], &batch.Obligations[i], answer)
+		item = protocol.AppendAnswer(item[:0], o, answer)
 		leaves[i] = protocol.Leaf(item)
 	}
 	answers := protocol.NewTree(leaves)
@@ -81,7 +83,7 @@ func (r SavedRow) Prove(net *protocol.Network, blob []byte) (protocol.RowProof, 
 		return protocol.RowProof{}, errors.New("the batch does not match its filing")
 	}
 	return protocol.RowProof{
-		Obligation: batch.Obligations[row],
+		Obligation: proved,
 		Part:       part.Part,
 		InAnswers:  protocol.Inclusion{Index: uint64(row), Path: answers.Path(row)},
 		Batch:      summary,

@@ -14,12 +14,19 @@ func PartRef(first Ref, index int) Ref {
 	return first
 }
 
-// AppendParts appends the obligations that a checked row makes, given its TermsOf.
-func AppendParts(parts []netting.Obligation, o *protocol.Obligation, whole netting.Obligation) []netting.Obligation {
-	if o.Shape == 0 {
+// PartCount returns how many obligations the row's trade makes.
+func (r *Row) PartCount() int { return r.amounts().PartCount() }
+
+// PartOf returns the place in the row's trade of its obligation with this index.
+func (r *Row) PartOf(index int) protocol.PartOf { return r.amounts().PartOf(index) }
+
+// AppendParts appends the obligations that a checked row makes.
+func (r *Row) AppendParts(parts []netting.Obligation) []netting.Obligation {
+	whole := r.Whole()
+	if r.Shape == 0 {
 		return append(parts, whole)
 	}
-	for _, terms := range o.Parts() {
+	for _, terms := range r.amounts().Parts() {
 		part := whole
 		part.Quantity = int64(terms.Quantity)
 		part.Cash = int64(terms.Cash)

@@ -159,23 +159,23 @@ func (s *Shard) answer(height uint64, hash protocol.Hash, data []byte) Answered 
 	}
 	earliest, latest := s.net.Window(s.closed + 1)
 
-	rows := savedBatch{first: s.saved, height: height, terms: make([]netting.Obligation, 0, len(batch.Obligations))}
+	rows := savedBatch{first: s.saved, height: height, terms: make([]netting.Obligation, 0, len(batch.Rows))}
 	filing := Filing{Batch: hash, First: Ref{Cycle: s.closed + 1, Shard: uint16(s.index), Index: uint32(s.saved)}}
-	answers := make([]protocol.Answer, len(batch.Obligations))
-	leaves := make([]protocol.Hash, len(batch.Obligations))
-	saved := make([]bool, len(batch.Obligations))
+	answers := make([]protocol.Answer, len(batch.Rows))
+	leaves := make([]protocol.Hash, len(batch.Rows))
+	saved := make([]bool, len(batch.Rows))
 	var scratch []byte
-	for i := range batch.Obligations {
-		o := &batch.Obligations[i]
+	for i, o := range batch.All(s.net) {
+		row := &batch.Rows[i]
 		had, hadCancelled := s.saved, len(s.cancelled)
-		answers[i] = s.save(o, batch.ConfigVersion, earliest, latest, &rows, &scratch)
+		answers[i] = s.save(row, batch.ConfigVersion, earliest, latest, &rows, &scratch)
 		if s.saved == had {
 			filing.Passed = append(filing.Passed, uint32(i))
 		} else if o.Shape != 0 {
 			filing.Shaped = append(filing.Shaped, protocol.ShapedRow{Row: uint32(i), Parts: o.Shape})
 		}
 		if o.Cancel && answers[i].Reason == protocol.OK {
-			answers[i] = s.cancel(o, batch.ConfigVersion, &filing)
+			answers[i] = s.cancel(row, batch.ConfigVersion, &filing)
 		}
 		saved[i] = s.saved > had || len(s.cancelled) > hadCancelled
 		scratch = protocol.AppendAnswer(scratch[:0], o, answers[i])
@@ -200,22 +200,21 @@ func (s *Shard) answer(height uint64, hash protocol.Hash, data []byte) Answered 
 
 // save saves a row's obligation if it is new and may be saved, and returns the row's answer. A cancellation
 // that overtakes its obligation saves it here, so that a late copy finds it cancelled.
-func (s *Shard) save(o *protocol.Obligation, signedIn uint32, earliest, latest protocol.Date, rows *savedBatch, scratch *[]byte) protocol.Answer {
-	terms := TermsOf(s.net, o)
-	key := identityKey((*scratch)[:0], o.TradeDate, terms.Buyer, terms.Seller, o.TradeID)
-	answer, isNew := s.judge(o, terms, key, signedIn, earliest, latest)
+func (s *Shard) save(row *Row, signedIn uint32, earliest, latest protocol.Date, rows *savedBatch, scratch *[]byte) protocol.Answer {
+	key := identityKey((*scratch)[:0], row)
+	answer, isNew := s.judge(row, key, signedIn, earliest, latest)
 	if isNew {
 		*scratch = entry{
 			cycle:    s.closed + 1,
 			index:    uint32(s.saved),
-			security: terms.Security,
-			quantity: terms.Quantity,
-			cash:     terms.Cash,
-			shape:    o.Shape,
+			security: row.Security,
+			quantity: int64(row.Quantity),
+			cash:     int64(row.Cash),
+			shape:    row.Shape,
 		}.append(key)
 		s.records.Put(key, (*scratch)[len(key):])
 		before := len(rows.terms)
-		rows.terms = AppendParts(rows.terms, o, terms)
+		rows.add(row)
 		for _, part := range rows.terms[before:] {
 			s.saved++
 			s.usage.add(part)
@@ -226,34 +225,34 @@ func (s *Shard) save(o *protocol.Obligation, signedIn uint32, earliest, latest p
 
 // judge returns a row's answer, and whether its obligation is to be saved now. It looks for the identity before the
 // window, the configuration version or the limit, so that a late retry of something saved is never mistaken for a refusal.
-func (s *Shard) judge(o *protocol.Obligation, terms netting.Obligation, key []byte, signedIn uint32, earliest, latest protocol.Date) (_ protocol.Answer, isNew bool) {
-	if s.Forgotten(o.TradeDate) {
+func (s *Shard) judge(row *Row, key []byte, signedIn uint32, earliest, latest protocol.Date) (_ protocol.Answer, isNew bool) {
+	if s.Forgotten(row.TradeDate) {
 		return protocol.Answer{Reason: protocol.Forgotten}, false
 	}
 	if first, ok := machine.Lookup(s.records, key, readEntry); ok {
-		if saved := first.terms(s.net); saved != o.Terms {
-			return protocol.Answer{Reason: protocol.Conflict, Differs: protocol.Differences(saved, o.Terms)}, false
+		if saved, terms := first.terms(s.net), row.Terms(s.net); saved != terms {
+			return protocol.Answer{Reason: protocol.Conflict, Differs: protocol.Differences(saved, terms)}, false
 		}
 		return protocol.Answer{Cycle: first.cycle}, false
 	}
-	switch barred := s.net.Bars(terms.Buyer, terms.Seller, terms.Security); {
-	case s.keyReplaced(terms.Buyer, terms.Seller, signedIn):
+	switch barred := s.net.Bars(row.Buyer, row.Seller, row.Security); {
+	case s.keyReplaced(row, signedIn):
 		return protocol.Answer{Reason: protocol.KeyReplaced}, false
 	case barred != protocol.OK:
 		return protocol.Answer{Reason: barred}, false
-	case o.TradeDate < earliest:
+	case row.TradeDate < earliest:
 		return protocol.Answer{Reason: protocol.StaleTradeDate}, false
-	case o.TradeDate > latest:
+	case row.TradeDate > latest:
 		return protocol.Answer{Reason: protocol.FutureTradeDate}, false
-	case s.overLimit(terms, o.PartCount()):
+	case s.overLimit(row):
 		return protocol.Answer{Reason: protocol.ObligationLimit}, false
 	}
 	return protocol.Answer{Cycle: s.closed + 1}, true
 }
 
 // keyReplaced reports whether a row that was signed in an earlier configuration version has lost a party's authority.
-func (s *Shard) keyReplaced(buyer, seller protocol.Member, signedIn uint32) bool {
-	return signedIn != s.net.ConfigVersion && (s.net.KeyReplaced(buyer, signedIn) || s.net.KeyReplaced(seller, signedIn))
+func (s *Shard) keyReplaced(row *Row, signedIn uint32) bool {
+	return signedIn != s.net.ConfigVersion && (s.net.KeyReplaced(row.Buyer, signedIn) || s.net.KeyReplaced(row.Seller, signedIn))
 }
 
 // Find says where the obligation with this identity is saved, unless it is Forgotten. For a shaped trade that is its first part.
@@ -264,12 +263,19 @@ func (s *Shard) Find(id *protocol.Identity) (Ref, bool) {
 
 // FindTrade is Find, and also returns the terms that the parties signed.
 func (s *Shard) FindTrade(id *protocol.Identity) (first Ref, _ protocol.Terms, saved bool) {
-	buyer, knownBuyer := s.net.Member(id.Buyer)
-	seller, knownSeller := s.net.Member(id.Seller)
-	if !knownBuyer || !knownSeller || s.Forgotten(id.TradeDate) {
+	row, known := rowOfIdentity(s.net, id)
+	if !known {
 		return Ref{}, protocol.Terms{}, false
 	}
-	e, ok := machine.Lookup(s.records, identityKey(nil, id.TradeDate, buyer, seller, id.TradeID), readEntry)
+	return s.find(&row)
+}
+
+// find is FindTrade for a row's identity.
+func (s *Shard) find(row *Row) (first Ref, _ protocol.Terms, saved bool) {
+	if s.Forgotten(row.TradeDate) {
+		return Ref{}, protocol.Terms{}, false
+	}
+	e, ok := machine.Lookup(s.records, identityKey(nil, row), readEntry)
 	return Ref{Cycle: e.cycle, Shard: uint16(s.index), Index: e.index}, e.terms(s.net), ok
 }
 
@@ -326,9 +332,9 @@ func numberKey(kind byte, number uint64) []byte {
 }
 
 // identityKey holds the identity whole, not a hash of it, so two can never be confused.
-func identityKey(b []byte, date protocol.Date, buyer, seller protocol.Member, tradeID string) []byte {
-	b = binary.BigEndian.AppendUint32(append(b, keyIdentity), uint32(date))
-	return append(wire.AppendUint(wire.AppendUint(b, buyer), seller), tradeID...)
+func identityKey(b []byte, row *Row) []byte {
+	b = binary.BigEndian.AppendUint32(append(b, keyIdentity), uint32(row.TradeDate))
+	return append(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, row.Buyer), row.Seller), row.Venue), row.TradeID...)
 }
 
 // An entry of the index holds all that is needed to answer a retry or a conflict.

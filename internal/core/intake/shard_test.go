@@ -140,7 +140,7 @@ func TestAnObligationCannotEnterTwoShards(t *testing.T) {
 	w := story.New(t, func(g *protocol.Genesis) { g.Shards = 4 })
 	o := w.Trade("ada", "bob", "GILT", 1, 1)
 	for shard := range 5 {
-		_, err := intake.ParseBatch(w.Net, (&intake.Batch{Shard: shard, Obligations: []protocol.Obligation{o}}).Encode())
+		_, err := intake.ParseBatch(w.Net, (&intake.Batch{Header: intake.Header{Shard: shard}, Rows: intake.SignedRows(w.Net, o)}).Encode())
 		story.Want(t, "whether the shard takes it", err == nil, shard == w.Net.Shard(&o.Identity))
 	}
 	w.Cut()
@@ -159,7 +159,7 @@ func TestRestoreRefusesASnapshotAheadOfItsRecords(t *testing.T) {
 func FuzzParseBatch(f *testing.F) {
 	seeds := story.New(f)
 	rows := []protocol.Obligation{seeds.NewTrade("ada", "bob", "GILT", 10, 100), seeds.NewTrade("bob", "ada", "GILT", 1<<63-1, 1<<63-1)}
-	f.Add((&intake.Batch{Origin: 6, Nonce: 1 << 63, Obligations: rows}).Encode())
+	f.Add((&intake.Batch{Header: intake.Header{Origin: 6, Nonce: 1 << 63}, Rows: intake.SignedRows(seeds.Net, rows...)}).Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		batch, err := intake.ParseBatch(seeds.Net, data)
 		if err != nil {
@@ -167,7 +167,7 @@ func FuzzParseBatch(f *testing.F) {
 		}
 		story.Want(t, "the encoding", batch.Encode(), data)
 		w := story.New(t)
-		for _, o := range batch.Obligations {
+		for _, o := range batch.Obligations(seeds.Net) {
 			if o = w.Obligation(o); w.Net.CheckObligations([]protocol.Obligation{o})[0] == protocol.OK {
 				w.Submit(o)
 			}

@@ -9,6 +9,7 @@ import (
 
 	"korvane.example/korvane/api"
 	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/internal/tools/tradefile"
 	"korvane.example/korvane/protocol"
@@ -57,14 +58,16 @@ func TestChangingAnyTermIsAConflict(t *testing.T) {
 }
 
 func TestEveryTermIsSignedAndSurvivesEveryEncoding(t *testing.T) {
-	eachTerm(t, func(t *testing.T, _ *story.World, _ string, first, second protocol.Obligation) {
+	eachTerm(t, func(t *testing.T, w *story.World, _ string, first, second protocol.Obligation) {
 		if first.BuyerSignature == second.BuyerSignature {
 			t.Error("the parties do not sign it")
 		}
 		decoded, err := wire.Parse(second.Append(nil), protocol.ReadObligation)
 		if err != nil || decoded != second {
-			t.Errorf("a batch has %+v, not %+v (%v)", decoded, second, err)
+			t.Errorf("a proof has %+v, not %+v (%v)", decoded, second, err)
 		}
+		batch, err := intake.ParseOrdered(w.Net, (&intake.Batch{Rows: intake.SignedRows(w.Net, first, second)}).Encode())
+		story.Want(t, "after a batch", []any{batch.Obligations(w.Net), err}, []any{[]protocol.Obligation{first, second}, nil})
 		story.Want(t, "after the API's message", api.ToObligation(api.FromObligation(&second)), second)
 
 		file := tradefile.File{Rows: []tradefile.Row{{Obligation: second}}}

@@ -13,8 +13,9 @@ import (
 // A batch is on its way from an authority's members to their acknowledgements.
 type batch struct {
 	intake.Batch
-	stored   protocol.Claim
-	answered *intake.Answered // nil until it is ordered
+	obligations []protocol.Obligation
+	stored      protocol.Claim
+	answered    *intake.Answered // nil until it is ordered
 }
 
 // take starts a batch of one shard for each configuration version by whose keys some rows are signed.
@@ -52,9 +53,21 @@ func (n *node) begin(shard int, configVersion uint32, rows []protocol.Obligation
 }
 
 func (n *node) newBatch(shard int, configVersion uint32, rows []protocol.Obligation) *batch {
-	b := &batch{Batch: intake.Batch{Shard: shard, Origin: n.id.Index(), Nonce: n.Uint64(), Cycle: n.shards[shard].Open(), ConfigVersion: configVersion, Obligations: rows}}
+	header := intake.Header{Shard: shard, Origin: n.id.Index(), Nonce: n.Uint64(), Cycle: n.shards[shard].Open(), ConfigVersion: configVersion}
+	b := &batch{Batch: intake.Batch{Header: header, Rows: intake.SignedRows(n.latestNetwork(), rows...)}, obligations: rows}
 	b.stored = intake.StoredClaim(shard, b.Cycle, n.newBlob(b.Encode()))
 	return b
+}
+
+// latestNetwork returns the latest configuration version that any of the node's shards has reached.
+func (n *node) latestNetwork() *protocol.Network {
+	latest := n.Net
+	for _, shard := range n.shards {
+		if shard.Network().ConfigVersion > latest.ConfigVersion {
+			latest = shard.Network()
+		}
+	}
+	return latest
 }
 
 func (w *world) newBlob(data []byte) protocol.Hash {
@@ -74,12 +87,13 @@ func (n *node) spread(b *batch) {
 
 // vouch tells a batch's origin that every row is good, and on this disk.
 func (n *node) vouch(data []byte) {
-	b, err := intake.ParseBatch(n.Net, data)
+	header, err := intake.ParseHeader(n.Net, data)
 	if err != nil {
 		return
 	}
-	net := n.shards[b.Shard].Network()
-	if b.ConfigVersion > net.ConfigVersion || slices.ContainsFunc(b.Obligations, func(o protocol.Obligation) bool { return n.faulty(net, b.ConfigVersion, o) }) {
+	net := n.shards[header.Shard].Network()
+	b, err := intake.ParseBatch(net, data)
+	if err != nil || b.ConfigVersion > net.ConfigVersion || slices.ContainsFunc(b.Obligations(net), func(o protocol.Obligation) bool { return n.faulty(net, b.ConfigVersion, o) }) {
 		return
 	}
 	hash := sha256.Sum256(data)
@@ -125,7 +139,7 @@ func (n *node) advanceBatches() {
 		}
 		a, ok := n.tally.Attested(b.answered.Claim)
 		if ok {
-			n.carry(func() { n.members.acknowledge(b.Obligations, b.answered, a) })
+			n.carry(func() { n.members.acknowledge(b.obligations, b.answered, a) })
 		}
 		return ok
 	})

@@ -100,9 +100,10 @@ func (c *checker) takeIn(entries []machine.Entry, answered []intake.Answered) {
 		case s.Kind == protocol.BatchStored && !c.batches[s.Root]:
 			c.batches[s.Root] = true
 			batches++
-			batch, _ := intake.ParseBatch(c.Net, c.blobs[s.Root])
+			net := c.replicas[protocol.Council].shards[s.Stream].Network()
+			batch, _ := intake.ParseBatch(net, c.blobs[s.Root])
 			var want []protocol.Answer
-			for _, o := range batch.Obligations {
+			for _, o := range batch.Obligations(net) {
 				if reason := c.forbids(o); reason != protocol.OK {
 					c.refused[refusal{Obligation: o, Reason: reason}] = true
 					want = append(want, protocol.Answer{Reason: reason})

@@ -215,13 +215,14 @@ func TestWhatIsToComeIsEarly(t *testing.T) {
 // BenchmarkIndex reads one batch into an index, over and over, as for a cycle of any size.
 func BenchmarkIndex(b *testing.B) {
 	net := cast.New().Net
-	batch := intake.Batch{Obligations: make([]protocol.Obligation, intake.MaxBatch)}
-	for i := range batch.Obligations {
-		batch.Obligations[i] = protocol.Obligation{
+	obligations := make([]protocol.Obligation, intake.MaxBatch)
+	for i := range obligations {
+		obligations[i] = protocol.Obligation{
 			Identity: protocol.Identity{TradeDate: cast.Today, Buyer: cast.Members[i%5], Seller: cast.Members[(i+1)%5], TradeID: fmt.Sprint("T", 1e8+i)},
 			Terms:    protocol.Terms{ISIN: "GILT", Quantity: 1e5, Cash: 1e9},
 		}
 	}
+	batch := intake.Batch{Rows: intake.SignedRows(net, obligations...)}
 	data, dir := batch.Encode(), b.TempDir()
 	var x index
 	for b.Loop() {

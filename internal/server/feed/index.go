@@ -74,7 +74,7 @@ func (x *index) discard() {
 
 // add takes in the rows that a batch saved.
 func (x *index) add(net *protocol.Network, number uint64, filing intake.Filing, data []byte) error {
-	batch, err := intake.ParseBatch(net, data)
+	batch, err := intake.ParseOrdered(net, data)
 	if err != nil {
 		return fmt.Errorf("batch %d: %w", number, err)
 	}
@@ -84,13 +84,13 @@ func (x *index) add(net *protocol.Network, number uint64, filing intake.Filing, 
 	var row []byte
 	var parts []netting.Obligation
 	at, passed := filing.First.Index, filing.Passed
-	for i := range batch.Obligations {
+	for i := range batch.Rows {
 		if len(passed) > 0 && passed[0] == uint32(i) {
 			passed = passed[1:]
 			continue
 		}
-		o := &batch.Obligations[i]
-		parts = intake.AppendParts(parts[:0], o, intake.TermsOf(net, o))
+		o := &batch.Rows[i]
+		parts = o.AppendParts(parts[:0])
 		for part, terms := range parts {
 			row = wire.AppendUint(wire.AppendUint(wire.AppendUint(row[:0], number), at), o.TradeDate)
 			row = intake.AppendTerms(terms, wire.AppendBytes(row, o.TradeID))

@@ -178,9 +178,8 @@ func (d *batcher) carry(ctx context.Context, b *batch) error {
 	b.cycle = d.closed.Load() + 1
 	ctx, b.giveUp = context.WithCancel(ctx)
 	defer b.giveUp()
-	data := (&intake.Batch{
-		Shard: d.index, Origin: n.ID.Index(), Nonce: rand.Uint64(), Cycle: b.cycle, ConfigVersion: b.configVersion, Obligations: b.obligations,
-	}).Encode()
+	header := intake.Header{Shard: d.index, Origin: n.ID.Index(), Nonce: rand.Uint64(), Cycle: b.cycle, ConfigVersion: b.configVersion}
+	data := (&intake.Batch{Header: header, Rows: intake.SignedRows(n.Net(), b.obligations...)}).Encode()
 	hash := sha256.Sum256(data)
 	d.mu.Lock()
 	d.sent[hash] = b

@@ -3,7 +3,6 @@ package shards
 import (
 	"context"
 	"crypto/sha256"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -127,17 +126,30 @@ func (w *batchVerifier) forget(batch protocol.Hash) {
 	w.seen.Remove(batch)
 }
 
+// sound reports whether every row and every signature of a batch is good.
+func (w *batchVerifier) sound(net *protocol.Network, batch *intake.Batch) bool {
+	checkRows := func(rows []intake.Row) []protocol.Reason { return intake.CheckRows(net, batch.ConfigVersion, rows) }
+	checkBundles := func(bundles []intake.Bundle) []protocol.Reason { return batch.CheckBundles(net, bundles) }
+	return intake.FirstFault(apiserver.Map(w.checkers, w.origin.String(), batch.Rows, checkRows)) == protocol.OK &&
+		intake.FirstFault(apiserver.Map(w.checkers, w.origin.String(), batch.Bundles, checkBundles)) == protocol.OK
+}
+
 // vouch tells the origin that every row of a batch is good, and on this disk.
 func (w *batchVerifier) vouch(ctx context.Context, a arrival) error {
 	n := w.node
-	batch, err := intake.ParseBatch(n.Net(), a.data)
-	if err != nil || batch.Origin != w.origin.Index() {
+	header, err := intake.ParseHeader(n.Net(), a.data)
+	if err != nil || header.Origin != w.origin.Index() {
 		w.complain("a peer sent a malformed batch")
 		return nil
 	}
-	net, reached := w.configVersion(ctx, batch.ConfigVersion)
+	net, reached := w.configVersion(ctx, header.ConfigVersion)
 	if !reached {
 		w.forget(a.hash)
+		return nil
+	}
+	batch, err := intake.ParseBatch(net, a.data)
+	if err != nil {
+		w.complain("a peer sent a malformed batch")
 		return nil
 	}
 	d := w.batchers[batch.Shard]
@@ -163,10 +175,7 @@ func (w *batchVerifier) vouch(ctx context.Context, a arrival) error {
 	if !checkFirst {
 		storing.Go(store)
 	}
-	check := func(rows []protocol.Obligation) []protocol.Reason {
-		return net.CheckObligationsAt(batch.ConfigVersion, rows)
-	}
-	bad := slices.ContainsFunc(apiserver.Map(w.checkers, w.origin.String(), batch.Obligations, check), func(r protocol.Reason) bool { return r != protocol.OK })
+	bad := !w.sound(net, &batch)
 	if checkFirst && !bad {
 		store()
 	}

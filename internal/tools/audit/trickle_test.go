@@ -25,7 +25,7 @@ func BenchmarkTrickle(b *testing.B) {
 		o := w.Obligation(protocol.Obligation{
 			Identity: protocol.Identity{TradeDate: cast.Today, Buyer: "ada", Seller: "bob", TradeID: fmt.Sprint(i)}, Terms: protocol.Terms{ISIN: "GILT", Quantity: 1, Cash: 1},
 		})
-		data := (&intake.Batch{Nonce: i, Obligations: []protocol.Obligation{o}}).Encode()
+		data := (&intake.Batch{Header: intake.Header{Nonce: i}, Rows: intake.SignedRows(w.Net, o)}).Encode()
 		hash := sha256.Sum256(data)
 		blobs[hash] = data
 		w.AuditLogs[auditlog.Shard(0)].Record(i+1, 0, []machine.Entry{{Attestation: w.Attest(intake.StoredClaim(0, 0, hash))}}, []protocol.Hash{hash})

@@ -30,7 +30,7 @@ func (*vetter) vet(blocks []*loaded) {
 		network  *protocol.Network
 		signedIn uint32
 	}
-	rows, owners := map[keys][]protocol.Obligation{}, map[keys][]*loaded{}
+	rows, owners := map[keys][]intake.Row{}, map[keys][]*loaded{}
 	for _, b := range blocks {
 		b.batches = make([][]protocol.Obligation, len(b.entries))
 		for i, e := range b.entries {
@@ -42,18 +42,22 @@ func (*vetter) vet(blocks []*loaded) {
 				b.err = fmt.Errorf("five authorities vouched for batch %x, which is malformed", e.Claim.Root)
 				break
 			}
+			if reason := intake.FirstFault(batch.CheckBundles(b.configVersion, batch.Bundles)); reason != protocol.OK {
+				b.err = fmt.Errorf("five authorities vouched for batch %x, which has a bad bundle: %s", e.Claim.Root, reason)
+				break
+			}
 			k := keys{network: b.configVersion, signedIn: batch.ConfigVersion}
-			b.batches[i] = batch.Obligations
-			rows[k] = append(rows[k], batch.Obligations...)
-			for range batch.Obligations {
+			b.batches[i] = batch.Obligations(b.configVersion)
+			rows[k] = append(rows[k], batch.Rows...)
+			for range batch.Rows {
 				owners[k] = append(owners[k], b)
 			}
 		}
 	}
 	for k, all := range rows {
-		for i, reason := range k.network.CheckObligationsAt(k.signedIn, all) {
+		for i, reason := range intake.CheckRows(k.network, k.signedIn, all) {
 			if b := owners[k][i]; reason != protocol.OK && b.err == nil {
-				b.err = fmt.Errorf("five authorities vouched for %s, which is bad: %s", describe(&all[i]), reason)
+				b.err = fmt.Errorf("five authorities vouched for %s, which is bad: %s", describe(new(all[i].Obligation(k.network))), reason)
 			}
 		}
 	}

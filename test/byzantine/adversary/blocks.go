@@ -190,16 +190,16 @@ func (l *adversary) storeRepeats() func(timeout time.Duration) (entry []byte, st
 	})
 	nonce := uint64(0)
 	return func(timeout time.Duration) ([]byte, bool) {
-		var rows []protocol.Obligation
+		var rows []intake.Row
 		for ; len(rows) < intake.MaxBatch; time.Sleep(time.Millisecond) {
 			for _, b := range trueBatches.pick(256) {
 				if b.Shard == 0 {
-					rows = append(rows, b.Obligations...)
+					rows = append(rows, b.Rows...)
 				}
 			}
 		}
 		nonce++
-		b := intake.Batch{Origin: l.ID.Index(), Nonce: nonce, Cycle: l.net.Due(time.Now()) + 1, Obligations: rows[:intake.MaxBatch]}
+		b := intake.Batch{Header: intake.Header{Origin: l.ID.Index(), Nonce: nonce, Cycle: l.net.Due(time.Now()) + 1}, Rows: rows[:intake.MaxBatch]}
 		data := b.Encode()
 		stored := protocol.Attestation{Claim: intake.StoredClaim(0, b.Cycle, sha256.Sum256(data))}
 		l.tell("repeated-rows", replica.TopicBatch, data, protocol.Council)

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -85,8 +86,8 @@ func sendBadBatches(l *adversary) {
 			moved, altered := b, b
 			moved.Shard = (b.Shard + 1) % l.net.Shards
 			send("second-shard", moved)
-			altered.Obligations = slices.Clone(b.Obligations)
-			altered.Obligations[0].Cash++
+			altered.Rows = slices.Clone(b.Rows)
+			altered.Rows[0].Cash++
 			send("altered-row", altered)
 		}
 	})
@@ -98,6 +99,18 @@ func sendBadBatches(l *adversary) {
 	})
 }
 
+// pad gives the only row of a batch a trade id of two megabytes, which leaves the row in the batch's shard.
+func pad(net *protocol.Network, b *intake.Batch) {
+	id := make([]byte, 2000<<10)
+	for try := uint64(0); ; try++ {
+		binary.BigEndian.PutUint64(id, try)
+		b.Rows[0].TradeID = string(id)
+		if net.Shard(new(b.Rows[0].Identity(net))) == b.Shard {
+			return
+		}
+	}
+}
+
 // hoard has the others store batches that it will never have ordered. Most have a
 // bad row, and are as large as a batch can be at the least cost to check.
 func hoard(l *adversary) {
@@ -107,8 +120,8 @@ func hoard(l *adversary) {
 		for sent := 0; sent < batches; time.Sleep(every) {
 			for _, b := range trueBatches.pick(1) {
 				if b.Origin, b.Nonce, b.Cycle = l.ID.Index(), rand.Uint64(), l.net.Due(time.Now())+1; sent%8 != 0 {
-					b.Obligations = slices.Clone(b.Obligations[:1])
-					b.Obligations[0].ISIN = string(make([]byte, 2000<<10))
+					b.Rows = slices.Clone(b.Rows[:1])
+					pad(l.net, &b)
 				}
 				// One victim keeps the test's disk small.
 				l.Network.Send(protocol.Authorities-1, transport.Bulk, replica.TopicBatch, b.Encode())
@@ -128,7 +141,7 @@ func hoardValid(l *adversary) {
 				b.Origin = l.ID.Index()
 				b.Nonce = rand.Uint64()
 				b.Cycle = l.net.Due(time.Now()) + 1
-				b.Obligations = slices.Repeat(b.Obligations[:1], intake.MaxBatch)
+				b.Rows = slices.Repeat(b.Rows[:1], intake.MaxBatch)
 				l.Network.Send(protocol.Authorities-1, transport.Bulk, replica.TopicBatch, b.Encode())
 				l.told("hoard-valid")
 			}
@@ -139,7 +152,8 @@ func hoardValid(l *adversary) {
 // drain has an authority store one large batch, and then asks for it thousands of times at once.
 func drain(l *adversary) {
 	const victim, calls, rounds = protocol.Authorities - 2, 64, 3
-	batch := intake.Batch{Origin: l.ID.Index(), Obligations: []protocol.Obligation{{Terms: protocol.Terms{ISIN: string(make([]byte, 2000<<10))}}}}
+	batch := intake.Batch{Header: intake.Header{Origin: l.ID.Index()}, Rows: []intake.Row{{Signatures: new(intake.Signatures)}}}
+	pad(l.net, &batch)
 	if !slices.Contains(l.Shards, 0) {
 		return
 	}

@@ -237,7 +237,8 @@ func (w *World) Batch(obligations ...protocol.Obligation) []byte {
 // BatchOf is Batch for obligations that were checked by the keys of a configuration version.
 func (w *World) BatchOf(configVersion uint32, obligations ...protocol.Obligation) []byte {
 	w.serial++
-	batch := intake.Batch{Shard: w.Net.Shard(&obligations[0].Identity), Nonce: w.serial, Cycle: w.Council.Closed() + 1, ConfigVersion: configVersion, Obligations: obligations}
+	header := intake.Header{Shard: w.Net.Shard(&obligations[0].Identity), Nonce: w.serial, Cycle: w.Council.Closed() + 1, ConfigVersion: configVersion}
+	batch := intake.Batch{Header: header, Rows: intake.SignedRows(w.Council.Network(), obligations...)}
 	data := batch.Encode()
 	hash := sha256.Sum256(data)
 	w.blobs[hash] = data

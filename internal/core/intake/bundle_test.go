@@ -1,0 +1,27 @@
+package intake
+
+import (
+	"testing"
+)
+
+func TestBundlesMustCoverJustTheRowsWithoutSignatures(t *testing.T) {
+	signed, first, second := Row{Signatures: new(Signatures)}, Row{Venue: 1}, Row{Venue: 2}
+	for name, c := range map[string]struct {
+		rows    []Row
+		bundles []Bundle
+		fit     bool
+	}{
+		"none":                         {rows: []Row{signed}, fit: true},
+		"two, with a row between":      {rows: []Row{first, first, signed, second}, bundles: []Bundle{{Count: 2}, {First: 3, Count: 1}}, fit: true},
+		"a row that nobody signed":     {rows: []Row{first, first}, bundles: []Bundle{{Count: 1}}},
+		"a row of another venue":       {rows: []Row{first, second}, bundles: []Bundle{{Count: 2}}},
+		"a row of no venue":            {rows: []Row{{}}, bundles: []Bundle{{Count: 1}}},
+		"one row twice, and one never": {rows: []Row{first, first}, bundles: []Bundle{{Count: 1}, {Count: 1}}},
+		"a signed row":                 {rows: []Row{{Venue: 1, Signatures: new(Signatures)}, first}, bundles: []Bundle{{Count: 1}}},
+		"past the end":                 {rows: []Row{first}, bundles: []Bundle{{Count: 2}}},
+	} {
+		if b := (Batch{Rows: c.rows, Bundles: c.bundles}); b.bundlesFit() != c.fit {
+			t.Errorf("%s: the bundles fit: %v", name, !c.fit)
+		}
+	}
+}

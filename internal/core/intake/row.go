@@ -1,0 +1,242 @@
+package intake
+
+import (
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/netting"
+	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/protocol/edsig"
+)
+
+// A Row is an obligation or a cancellation as a batch holds it, with its parties and its security by number.
+// No name is ever withdrawn, so a number means the same in every configuration version that has it.
+type Row struct {
+	TradeDate     protocol.Date
+	Buyer, Seller protocol.Member
+	// Venue is the number of the venue that is part of the trade's identity, or 0 if there is none.
+	Venue   uint32
+	TradeID string
+
+	Security       protocol.Asset
+	Shape          uint8
+	Cancel         bool
+	Quantity, Cash uint64
+
+	// Signatures is nil in a row of a [Bundle], for which its venue has signed.
+	Signatures *Signatures
+}
+
+// Signatures is the buyer's signature, and then the seller's.
+type Signatures [2 * len(edsig.Signature{})]byte
+
+func (s *Signatures) buyer() edsig.Signature  { return edsig.Signature(s[:len(s)/2]) }
+func (s *Signatures) seller() edsig.Signature { return edsig.Signature(s[len(s)/2:]) }
+
+// RowOf numbers the names of an obligation, and leaves out its signatures. It reports whether the network has all the names.
+func RowOf(net *protocol.Network, o *protocol.Obligation) (_ Row, known bool) {
+	row, knownParties := rowOfIdentity(net, &o.Identity)
+	security, knownSecurity := net.Asset(o.ISIN)
+	row.Security = security
+	row.Shape = o.Shape
+	row.Cancel = o.Cancel
+	row.Quantity = o.Quantity
+	row.Cash = o.Cash
+	return row, knownParties && knownSecurity
+}
+
+func rowOfIdentity(net *protocol.Network, id *protocol.Identity) (_ Row, known bool) {
+	buyer, knownBuyer := net.Member(id.Buyer)
+	seller, knownSeller := net.Member(id.Seller)
+	return Row{TradeDate: id.TradeDate, Buyer: buyer, Seller: seller, TradeID: id.TradeID}, knownBuyer && knownSeller
+}
+
+// SignedRows returns the rows for obligations that both parties have signed. The network must have all their names.
+func SignedRows(net *protocol.Network, obligations ...protocol.Obligation) []Row {
+	rows := make([]Row, len(obligations))
+	signatures := make([]Signatures, len(obligations))
+	for i := range obligations {
+		o := &obligations[i]
+		row, known := RowOf(net, o)
+		if !known {
+			panic("an obligation with an unknown name cannot be a row of a batch")
+		}
+		copy(signatures[i][:], o.BuyerSignature[:])
+		copy(signatures[i][len(o.BuyerSignature):], o.SellerSignature[:])
+		row.Signatures = &signatures[i]
+		rows[i] = row
+	}
+	return rows
+}
+
+// Identity returns the row's identity, with its names.
+func (r *Row) Identity(net *protocol.Network) protocol.Identity {
+	return protocol.Identity{TradeDate: r.TradeDate, Buyer: net.MemberName(r.Buyer), Seller: net.MemberName(r.Seller), TradeID: r.TradeID}
+}
+
+// Terms returns the terms as the parties or their venue signed them.
+func (r *Row) Terms(net *protocol.Network) protocol.Terms {
+	terms := r.amounts()
+	terms.ISIN = net.AssetName(r.Security)
+	return terms
+}
+
+// amounts returns the terms without the security's name, which is all that dividing a trade needs.
+func (r *Row) amounts() protocol.Terms {
+	return protocol.Terms{Quantity: r.Quantity, Cash: r.Cash, Shape: r.Shape}
+}
+
+// Obligation undoes RowOf, and adds the row's signatures if it has any. It allocates nothing.
+func (r *Row) Obligation(net *protocol.Network) protocol.Obligation {
+	o := protocol.Obligation{Identity: r.Identity(net), Terms: r.Terms(net), Cancel: r.Cancel}
+	if r.Signatures != nil {
+		o.BuyerSignature = r.Signatures.buyer()
+		o.SellerSignature = r.Signatures.seller()
+	}
+	return o
+}
+
+// Whole returns what netting needs to know of the trade, were it not divided.
+func (r *Row) Whole() netting.Obligation {
+	return netting.Obligation{Buyer: r.Buyer, Seller: r.Seller, Security: r.Security, Quantity: int64(r.Quantity), Cash: int64(r.Cash)}
+}
+
+// bundledBy returns the venue in whose bundle the row came, or 0 if both parties signed it.
+func (r *Row) bundledBy() uint32 {
+	if r.Signatures != nil {
+		return 0
+	}
+	return r.Venue
+}
+
+// CheckRows says what is wrong with each row in itself, given the configuration version by whose keys the
+// rows are signed. It verifies all the parties' signatures together. A bundle's is for [Batch.CheckBundles].
+func CheckRows(net *protocol.Network, signedIn uint32, rows []Row) []protocol.Reason {
+	reasons := make([]protocol.Reason, len(rows))
+	var signedDigests []edsig.SignedDigest
+	var owners []int32
+	for i := range rows {
+		row := &rows[i]
+		reasons[i] = protocol.CheckNumbered(row.TradeDate, row.TradeID, row.Buyer, row.Seller, row.Security, row.amounts())
+		if reasons[i] != protocol.OK || row.Signatures == nil {
+			continue
+		}
+		o := row.Obligation(net)
+		if o.BuyerSignature == (edsig.Signature{}) || o.SellerSignature == (edsig.Signature{}) {
+			reasons[i] = protocol.MissingSignature
+			continue
+		}
+		if signedDigests == nil {
+			signedDigests = make([]edsig.SignedDigest, 0, 2*(len(rows)-i))
+			owners = make([]int32, 0, len(rows)-i)
+		}
+		digest := net.ObligationDigest(&o)
+		signedDigests = append(signedDigests,
+			edsig.SignedDigest{Key: net.MemberKeyAt(row.Buyer, signedIn), Digest: digest, Signature: o.BuyerSignature},
+			edsig.SignedDigest{Key: net.MemberKeyAt(row.Seller, signedIn), Digest: digest, Signature: o.SellerSignature})
+		owners = append(owners, int32(i))
+	}
+	for j, good := range edsig.VerifyAll(signedDigests) {
+		if !good {
+			reasons[owners[j/2]] = protocol.BadSignature
+		}
+	}
+	return reasons
+}
+
+// A row begins with these flags, as one number. Each optional field follows in the order of its flag, so
+// a new one costs nothing to the rows that lack it. Seven flags fit in the first byte.
+const (
+	flagBundled   = 1 << iota // the row has no signatures
+	flagVenue                 // the venue's number follows
+	flagOtherDate             // the trade date follows, because it is not that of the batch's first row
+	flagShape                 // the shape follows
+	flagCancel
+	allFlags = 1<<iota - 1
+)
+
+// minRowSize is the fewest bytes that a row's encoding can have.
+const minRowSize = 7
+
+func (r *Row) flags(usualDate protocol.Date) (flags uint64) {
+	if r.Signatures == nil {
+		flags |= flagBundled
+	}
+	if r.Venue != 0 {
+		flags |= flagVenue
+	}
+	if r.TradeDate != usualDate {
+		flags |= flagOtherDate
+	}
+	if r.Shape != 0 {
+		flags |= flagShape
+	}
+	if r.Cancel {
+		flags |= flagCancel
+	}
+	return flags
+}
+
+// append appends all of the row but its signatures.
+func (r *Row) append(b []byte, usualDate protocol.Date) []byte {
+	flags := r.flags(usualDate)
+	b = wire.AppendUint(b, flags)
+	if flags&flagVenue != 0 {
+		b = wire.AppendUint(b, r.Venue)
+	}
+	if flags&flagOtherDate != 0 {
+		b = wire.AppendUint(b, r.TradeDate)
+	}
+	if flags&flagShape != 0 {
+		b = append(b, r.Shape)
+	}
+	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, r.Buyer), r.Seller), r.Security)
+	b = wire.AppendUint(wire.AppendUint(b, r.Quantity), r.Cash)
+	return wire.AppendBytes(b, r.TradeID)
+}
+
+// A rowReader reads rows that follow each other. Their trade ids all share one copy of the bytes.
+type rowReader struct {
+	*wire.Reader
+	text      string
+	usualDate protocol.Date
+}
+
+func newRowReader(data []byte, usualDate protocol.Date) rowReader {
+	return rowReader{Reader: wire.NewReader(data), text: string(data), usualDate: usualDate}
+}
+
+// offset returns how many bytes have been read.
+func (r rowReader) offset() int { return len(r.text) - r.Len() }
+
+// unread stands for a row's signatures, which are elsewhere in its batch, until they are read.
+var unread = new(Signatures)
+
+// read undoes append.
+func (r rowReader) read(row *Row) {
+	flags := r.UpTo(allFlags)
+	*row = Row{TradeDate: r.usualDate, Cancel: flags&flagCancel != 0}
+	if flags&flagBundled == 0 {
+		row.Signatures = unread
+	}
+	if flags&flagVenue != 0 {
+		row.Venue = r.Uint32()
+	}
+	if flags&flagOtherDate != 0 {
+		row.TradeDate = protocol.Date(r.Uint32())
+	}
+	if flags&flagShape != 0 {
+		row.Shape = r.Byte()
+	}
+	r.Require(flags == row.flags(r.usualDate))
+	row.Buyer = protocol.Member(r.Uint32())
+	row.Seller = protocol.Member(r.Uint32())
+	row.Security = protocol.Asset(r.Uint32())
+	row.Quantity = r.Uint()
+	row.Cash = r.Uint()
+	length := len(r.Bytes())
+	row.TradeID = r.text[r.offset()-length : r.offset()]
+}
+
+// named reports whether the network has a name for each of the row's numbers.
+func (r *Row) named(net *protocol.Network) bool {
+	return int(r.Buyer) < len(net.Members) && int(r.Seller) < len(net.Members) && int(r.Security) <= len(net.Securities) && r.Venue == 0
+}
