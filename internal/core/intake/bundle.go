@@ -82,7 +82,8 @@ func readBundle(r *wire.Reader) Bundle {
 // bundlesFit reports whether the bundles, in order, cover just the rows without signatures, each with one venue's
 // rows, and whether the batch is within MaxBatch when the omitted rows are counted.
 func (b *Batch) bundlesFit() bool {
-	next, bundled, size := 0, 0, len(b.Rows)
+	next, bundled := 0, 0
+	size := len(b.Rows)
 	for i := range b.Bundles {
 		bundle := &b.Bundles[i]
 		if bundle.First < next || bundle.First+bundle.Count > len(b.Rows) {
