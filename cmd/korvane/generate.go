@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"korvane.example/korvane/internal/lab/generate"
+	"korvane.example/korvane/internal/lab/workload"
 )
 
 func generateCommand() *cobra.Command {
@@ -40,12 +41,18 @@ Faults, for a local cluster:
              die at a cut-off and stay dead
   random     kills, pauses, wipes, rollbacks and partitions, many just after a cut-off,
              within the fault budget and all undone by the last cut-off; it takes
-             about 35 gaps to meet every kind`,
+             about 35 gaps to meet every kind
+
+With --shares, the workload is divided into folders share-0, share-1 and so on, one for
+each driver of korvane replay. They are made one after another, at about 120 bytes of
+memory for each row of one share. With --share too, only that one is made, so each
+driver can make its own.`,
 		Example: `  korvane generate --workload hour
   korvane generate --workload day --cycles 288 --cycle-ms 2000 --seed 7
   korvane generate --workload late --late 0.005
   korvane generate --workload storm --shape messy --obligations 5000 --cycles 60 --cycle-ms 2000 --faults random
-  korvane generate --workload market --members 6000 --securities 100000 --obligations 30000000 --cycles 3 --cycle-ms 300000 --carry 1 --skew 1.28`,
+  korvane generate --workload market --members 6000 --securities 100000 --obligations 30000000 --cycles 3 --cycle-ms 300000 --carry 1 --skew 1.28
+  korvane generate --workload peak --members 6000 --securities 100000 --obligations 300000000 --cycles 2 --cycle-ms 300000 --shares 16 --share 5`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if !cmd.Flags().Changed("short") {
@@ -53,16 +60,31 @@ Faults, for a local cluster:
 			}
 			spareMemory()
 			o.Progress = cmd.ErrOrStderr()
-			w, err := generate.Workload(o)
-			if err != nil {
-				return err
+			numbers := []int{o.Share.Number}
+			for !cmd.Flags().Changed("share") && len(numbers) < min(o.Share.Count, workload.MaxShares) {
+				numbers = append(numbers, len(numbers))
 			}
-			if err := w.SaveWithProgress(dir, o.Progress); err != nil {
-				return err
+			var trades, events, faults int
+			for _, number := range numbers {
+				o.Share.Number = number
+				w, err := generate.Workload(o)
+				if err != nil {
+					return err
+				}
+				folder := dir
+				if o.Share.Divided() {
+					folder = workload.ShareFolder(dir, number)
+				}
+				if err := w.SaveWithProgress(folder, o.Progress); err != nil {
+					return err
+				}
+				trades += len(w.Trades)
+				events += len(w.Events)
+				faults += len(w.Faults)
 			}
 			return tell(cmd.OutOrStdout(), asJSON,
-				map[string]any{"workload": dir, "trades": len(w.Trades), "events": len(w.Events), "faults": len(w.Faults), "cycles": o.Cycles},
-				fmt.Sprintf("Wrote %d trades, %d events and %d faults over %d cycles to %s\n", len(w.Trades), len(w.Events), len(w.Faults), o.Cycles, dir))
+				map[string]any{"workload": dir, "trades": trades, "events": events, "faults": faults, "cycles": o.Cycles},
+				fmt.Sprintf("Wrote %d trades, %d events and %d faults over %d cycles to %s\n", trades, events, faults, o.Cycles, dir))
 		},
 	}
 	flags := cmd.Flags()
@@ -83,6 +105,8 @@ Faults, for a local cluster:
 	flags.Uint64Var(&o.Seed, "seed", o.Seed, "seed of all random choices")
 	flags.StringVar((*string)(&o.Faults), "faults", string(o.Faults), "fault schedule: none, cutoff or random")
 	flags.Int64Var(&o.FaultGapMs, "fault-gap-ms", 0, "usual time from one random fault to the next (default one cycle)")
+	flags.IntVar(&o.Share.Count, "shares", 0, "divide the workload into so many shares")
+	flags.IntVar(&o.Share.Number, "share", 0, "make only this share, numbered from 0")
 	flags.BoolVar(&asJSON, "json", false, "print what was written as JSON")
 	cobra.CheckErr(cmd.MarkFlagRequired("workload"))
 	return cmd

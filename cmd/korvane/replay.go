@@ -34,6 +34,11 @@ Several hosts can drive one such cluster. Give each the same workload and keys,
 and the same --drivers and --first, and number them with --driver. Each plays its
 share of the trades and hands what it saw to driver 0, which writes the record.
 
+A workload that is too large for one host is divided (see korvane generate --shares).
+Give each driver one share, a --record of its own and the same --first. Each then
+funds and plays its share, and writes that share of the record and of the figures.
+A driver needs about 200 bytes of memory for each row of its share.
+
 With --shape, a row with more cash than that is halved until its last part has no
 more, in at most 16 parts. The record's parts.csv then says what became of each.
 
@@ -43,18 +48,22 @@ and fails.`,
   korvane replay --workload hour --record hour-record --rtt 30ms
   korvane replay --workload hour --record hour-record --clients 600
   korvane replay --workload hour --record hour-record --cluster cluster/genesis.json
-  korvane replay --workload hour --cluster cluster/genesis.json --drivers 3 --driver 1 --first d0.example:7100`,
+  korvane replay --workload hour --cluster cluster/genesis.json --drivers 3 --driver 1 --first d0.example:7100
+  korvane replay --workload peak/share-5 --record record/share-5 --cluster cluster/genesis.json --first d0.example:7100`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if o.Clients < 0 {
 				return exitError{error: errors.New("--clients must not be negative"), code: exitUsage}
+			}
+			if shares, _ := workload.CountShares(workloadDir); shares > 0 {
+				return exitError{error: fmt.Errorf("%s has %d shares; give each driver one, such as %s", workloadDir, shares, workload.ShareFolder(workloadDir, 0)), code: exitUsage}
 			}
 			spareMemory()
 			w, err := workload.Load(workloadDir)
 			if err != nil {
 				return err
 			}
-			if o.Drivers.Number == 0 {
+			if o.Drivers.Number == 0 || w.Share.Divided() {
 				if err := checkRecordDir(recordDir, workloadDir); err != nil {
 					return err
 				}

@@ -39,9 +39,10 @@ type cycle struct {
 	afterMs   float64           // Neither ledger applied the commit before this.
 	appliedMs [2]float64        // Each ledger had applied it by this.
 
-	settled  []int32 // Indexes into obligations.
-	excluded []int32 // Those that were tried and left out.
-	unsure   []int32 // Those that were either left out or too late for the cut.
+	legs     []posting  // What settled, netted for each account.
+	settlers []bool     // By member, whether anything of its settled.
+	excluded []*leftOut // The obligations that were tried and left out.
+	unsure   []*leftOut // Those that were either left out or too late for the cut.
 
 	// overBudget is how many obligations the cycle said that netting's budget excluded, although they would have fitted.
 	overBudget int64
@@ -56,16 +57,31 @@ func (y *cycle) applied(ledger int) window {
 // decidedMs is a time by which the cycle's contents were fixed.
 func (y *cycle) decidedMs() float64 { return min(y.appliedMs[titleNet], y.appliedMs[reserve]) }
 
-func (c *checker) number(index int) int64 { return c.base + int64(index) }
-func (c *checker) lastCycle() int64       { return c.number(len(c.cycles) - 1) }
+// A timetable says when each cycle was due and when it was applied.
+type timetable struct {
+	cycleMs int64
+	first   int64   // The first cycle cut after time 0.
+	base    int64   // The number of cycles[0].
+	cycles  []cycle // Up to the last one in attempts.csv.
+}
+
+// newTimetable reads attempts.csv as the check of the whole record will, and leaves its faults for that to report.
+func newTimetable(w *workload.Workload, rec *workload.Record, named []int64) timetable {
+	c := &checker{violations: violations{}, w: w, rec: rec, joined: joined{named: named}}
+	c.checkAttempts()
+	return c.timetable
+}
+
+func (c *timetable) number(index int) int64 { return c.base + int64(index) }
+func (c *timetable) lastCycle() int64       { return c.number(len(c.cycles) - 1) }
 
 // due returns the first cycle whose cut-off is after a time.
-func (c *checker) due(ms float64) int64 {
-	return c.first + int64(max(0, min(ms/float64(c.w.CycleMs), math.MaxInt32)))
+func (c *timetable) due(ms float64) int64 {
+	return c.first + int64(max(0, min(ms/float64(c.cycleMs), math.MaxInt32)))
 }
 
 // firstOpenAt returns the index of the first cycle that may still have been undecided at a time.
-func (c *checker) firstOpenAt(ms float64) int {
+func (c *timetable) firstOpenAt(ms float64) int {
 	return sort.Search(len(c.cycles), func(i int) bool { return c.cycles[i].decidedMs() >= ms })
 }
 
@@ -116,6 +132,7 @@ func (c *checker) checkAttempts() {
 // layOutCycles fixes which cycles are followed. Numbers need not start at 1, as the cluster may be older than the
 // replay, and a cycle due by time 0 may have been cut late enough to take in obligations.
 func (c *checker) layOutCycles(lines []workload.Attempt) {
+	c.cycleMs = c.w.CycleMs
 	c.first = (&workload.Record{Attempts: lines}).FirstCycle(c.w.CycleMs)
 	if c.first < 1 || c.first > math.MaxInt64/2 {
 		c.broke(Order, "cycle %d has cutoff_ms %v, so the first cut-off made no cycle", lines[0].Cycle, lines[0].CutoffMs)
@@ -134,10 +151,8 @@ func (c *checker) layOutCycles(lines []workload.Attempt) {
 			last = max(last, a.Cycle)
 		}
 	}
-	for i := range c.rec.Outcomes {
-		if o := &c.rec.Outcomes[i]; o.Fate != workload.NoFate {
-			follow(o.Cycle)
-		}
+	for _, number := range c.joined.named {
+		follow(number)
 	}
 	c.cycles = make([]cycle, last-c.base+1)
 	for i := range c.cycles {

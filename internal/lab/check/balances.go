@@ -1,18 +1,31 @@
 package check
 
 import (
+	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
+	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/lab/workload"
 )
 
 // replicas is how many each ledger has.
 const replicas = 4
 
-// checkFinalBalances holds every replica's accounts against the books.
-func (c *checker) checkFinalBalances() {
-	listed := [2]map[int]map[account]*workload.FinalBalance{{}, {}}
+// A replica is one node of a ledger.
+type replica struct{ Ledger, Number int }
+
+func (r replica) String() string { return fmt.Sprintf("%s/%d", ledgerNames[r.Ledger], r.Number) }
+
+// A holding is a line of the record's balances.csv.
+type holding struct {
+	Account           account
+	Available, Locked int64
+}
+
+// listHoldings sorts the share's final balances by replica.
+func (c *rowChecker) listHoldings() {
 	for i := range c.rec.Balances {
 		line := &c.rec.Balances[i]
 		member, knownMember := c.w.FindMember(line.Member)
@@ -23,24 +36,30 @@ func (c *checker) checkFinalBalances() {
 			}
 			continue
 		}
-		ledger, a := listed[ledgerOf(asset)], c.book(member, asset).account
-		if ledger[line.Replica] == nil {
-			ledger[line.Replica] = map[account]*workload.FinalBalance{}
-		}
-		if ledger[line.Replica][a] != nil {
-			c.broke(Supply, "%s/%d lists %s twice", line.Ledger, line.Replica, c.name(a))
-		}
-		ledger[line.Replica][a] = line
+		r := replica{Ledger: ledgerOf(asset), Number: line.Replica}
+		c.summary.Holdings[r] = append(c.summary.Holdings[r], holding{Account: accountOf(member, asset), Available: line.Available, Locked: line.Locked})
 	}
-	for l, ledger := range listed {
-		books := c.sortedBooks(func(b *book) bool { return b.ledger() == l })
-		for _, replica := range slices.Sorted(maps.Keys(ledger)) {
-			c.checkReplica(l, replica, ledger[replica], books)
+}
+
+// checkFinalBalances holds every replica's accounts against the books.
+func (c *checker) checkFinalBalances() {
+	holdings := c.joined.holdings
+	all := slices.SortedFunc(maps.Keys(holdings), func(a, b replica) int { return cmp.Compare(a.Number, b.Number) })
+	parallel.Each(len(all), func(i int) {
+		slices.SortFunc(holdings[all[i]], func(a, b holding) int { return cmp.Compare(a.Account, b.Account) })
+	})
+	for l := range ledgerNames {
+		books, listed := c.sortedBooks(func(b *book) bool { return b.ledger() == l }), 0
+		for _, r := range all {
+			if r.Ledger == l {
+				c.checkReplica(r, holdings[r], books)
+				listed++
+			}
 		}
 		// A ledger on which nobody holds anything may have no lines at all.
 		holds := slices.ContainsFunc(books, func(b *book) bool { return b.closing() != (sum{}) })
-		if running := c.running(ledgerNames[l]); holds && len(ledger) < running {
-			c.broke(Certificates, "there are final balances from %d replicas of %s, but %d should be running", len(ledger), ledgerNames[l], running)
+		if running := c.running(ledgerNames[l]); holds && listed < running {
+			c.broke(Certificates, "there are final balances from %d replicas of %s, but %d should be running", listed, ledgerNames[l], running)
 		}
 	}
 }
@@ -49,12 +68,24 @@ func (b *book) closing() sum {
 	return b.opening.plus(b.settled.total()).plus(totalOf(b.gained.byEnd)).minus(totalOf(b.lost.byEnd))
 }
 
-func (c *checker) checkReplica(ledger, replica int, lines map[account]*workload.FinalBalance, books []*book) {
-	node, supply := workload.Target{Group: ledgerNames[ledger], Node: replica}, make([]sum, len(c.supply))
-	for _, b := range books {
-		var line workload.FinalBalance
-		if listed := lines[b.account]; listed != nil {
-			line = *listed
+// checkReplica goes through every account that has a line or a book. Both lists are in the order of their accounts.
+func (c *checker) checkReplica(node replica, lines []holding, books []*book) {
+	supply := make([]sum, len(c.supply))
+	for len(lines)+len(books) > 0 {
+		var b *book
+		if len(books) == 0 || len(lines) > 0 && lines[0].Account < books[0].account {
+			b = c.existingBook(lines[0].Account)
+		} else {
+			b = books[0]
+			books = books[1:]
+		}
+		var line holding
+		for count := 0; len(lines) > 0 && lines[0].Account == b.account; count++ {
+			if count > 0 {
+				c.broke(Supply, "%s lists %s twice", node, c.name(b.account))
+			}
+			line = lines[0]
+			lines = lines[1:]
 		}
 		total := wide(line.Available).plus(wide(line.Locked))
 		supply[b.asset()] = supply[b.asset()].plus(total)
@@ -69,7 +100,7 @@ func (c *checker) checkReplica(ledger, replica int, lines map[account]*workload.
 		}
 	}
 	for i, want := range c.supply {
-		if asset := workload.Asset(i); ledgerOf(asset) == ledger && supply[i] != want {
+		if asset := workload.Asset(i); ledgerOf(asset) == node.Ledger && supply[i] != want {
 			c.broke(Supply, "%s ends with a supply of %v of %s, but the issuer's is %v", node, supply[i], c.w.AssetName(asset), want)
 		}
 	}

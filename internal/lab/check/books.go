@@ -3,7 +3,6 @@ package check
 import (
 	"cmp"
 	"slices"
-	"sync"
 
 	"korvane.example/korvane/internal/lab/workload"
 )
@@ -49,6 +48,14 @@ func (c *checker) book(m workload.Member, a workload.Asset) *book {
 	return b
 }
 
+// existingBook is like book, but returns an empty book that is not kept for an account that has none.
+func (c *checker) existingBook(a account) *book {
+	if b := c.books[a]; b != nil {
+		return b
+	}
+	return &book{account: a, eventFlows: noEvents}
+}
+
 // flows returns the book's events, to be added to.
 func (b *book) flows() *eventFlows {
 	if b.eventFlows == noEvents {
@@ -57,29 +64,25 @@ func (b *book) flows() *eventFlows {
 	return b.eventFlows
 }
 
-// sortBooks gives an order to reports that would otherwise follow a map's.
-func sortBooks(books []*book) {
-	slices.SortFunc(books, func(a, b *book) int { return cmp.Compare(a.account, b.account) })
-}
-
-// sortedBooks returns the wanted books in order.
+// sortedBooks returns the wanted books in the order of their accounts.
 func (c *checker) sortedBooks(wanted func(*book) bool) (books []*book) {
 	for _, b := range c.books {
 		if wanted(b) {
 			books = append(books, b)
 		}
 	}
-	sortBooks(books)
+	slices.SortFunc(books, func(a, b *book) int { return cmp.Compare(a.account, b.account) })
 	return books
 }
 
 func (c *checker) openBooks() {
 	c.supply = make([]sum, len(c.w.Securities)+1)
-	for _, line := range c.w.Balances {
-		b := c.book(line.Member, line.Asset)
-		b.opening = b.opening.plus(wide(line.Amount))
-		c.supply[line.Asset] = c.supply[line.Asset].plus(wide(line.Amount))
+	for _, p := range c.joined.opening {
+		asset := p.Account.asset()
+		c.book(p.Account.member(), asset).opening = p.Amount
+		c.supply[asset] = c.supply[asset].plus(p.Amount)
 	}
+	c.joined.opening = nil
 }
 
 // after returns the opening balance plus the legs up to a cycle index, without events.
@@ -97,75 +100,34 @@ func (b *book) least(index int, w window) sum {
 
 // transfer is half of an obligation: its bonds or its cash.
 type transfer struct {
-	from, to *book
+	from, to account
 	amount   sum
 }
 
-func (c *checker) transfers(i int32) [2]transfer {
-	t := c.obligations[i].Trade
+func transfersOf(buyer, seller workload.Member, isin workload.Asset, quantity, cash workload.Amount) [2]transfer {
 	return [2]transfer{
-		{from: c.book(t.Seller, t.ISIN), to: c.book(t.Buyer, t.ISIN), amount: wide(t.Quantity)},
-		{from: c.book(t.Buyer, workload.Cash), to: c.book(t.Seller, workload.Cash), amount: wide(t.Cash)},
+		{from: accountOf(seller, isin), to: accountOf(buyer, isin), amount: wide(quantity)},
+		{from: accountOf(buyer, workload.Cash), to: accountOf(seller, workload.Cash), amount: wide(cash)},
 	}
 }
 
-// postSettled posts what settled in a cycle to the books, and returns those that it touched.
-func (c *checker) postSettled(index int) (moved []*book) {
-	// Each core sums accounts of its own.
-	type movement struct {
-		account
-		amount sum
-	}
-	var mu sync.Mutex
-	workload.OnAllCores(func(core, cores int) {
-		var movements []movement
-		at := map[account]int32{}
-		post := func(m workload.Member, a workload.Asset, amount workload.Amount) {
-			if int((uint32(m)+uint32(a))%uint32(cores)) != core {
-				return
-			}
-			i, ok := at[accountOf(m, a)]
-			if !ok {
-				i = int32(len(movements))
-				movements = append(movements, movement{account: accountOf(m, a)})
-				at[accountOf(m, a)] = i
-			}
-			movements[i].amount = movements[i].amount.plus(wide(amount))
-		}
-		for _, i := range c.cycles[index].settled {
-			t := c.obligations[i].Trade
-			post(t.Seller, t.ISIN, -t.Quantity)
-			post(t.Buyer, t.ISIN, t.Quantity)
-			post(t.Buyer, workload.Cash, -t.Cash)
-			post(t.Seller, workload.Cash, t.Cash)
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		for _, m := range movements {
-			b := c.book(m.member(), m.asset())
-			b.settled.add(index, m.amount)
-			moved = append(moved, b)
-		}
-	})
-	sortBooks(moved)
-	return moved
+func (o *leftOut) transfers() [2]transfer {
+	return transfersOf(o.Buyer, o.Seller, o.ISIN, o.Quantity, o.Cash)
 }
 
-// checkSettlement posts each cycle's settled obligations to the books, and holds the cycle against them.
+// checkSettlement posts each cycle's legs to the books, and holds the cycle against them.
 func (c *checker) checkSettlement() {
 	for index := range c.cycles {
 		y := &c.cycles[index]
-		moved := c.postSettled(index)
-		legs := 0
-		for _, b := range moved {
-			leg := b.after(index).minus(b.after(index - 1))
-			if leg != (sum{}) {
-				legs++
-			}
-			if most := b.most(index, y.applied(b.ledger())); leg.negative() && most.negative() {
+		for _, leg := range y.legs {
+			b := c.book(leg.Account.member(), leg.Account.asset())
+			b.settled.add(index, leg.Amount)
+			if most := b.most(index, y.applied(b.ledger())); leg.Amount.negative() && most.negative() {
 				c.broke(Supply, "cycle %d overdrew %s by at least %v", c.number(index), c.name(b.account), most.negated())
 			}
 		}
+		legs := len(y.legs)
+		y.legs = nil
 		if y.commit != nil && y.commit.Legs != legs {
 			c.broke(Certificates, "cycle %d committed %d legs, but what settled in it nets to %d", c.number(index), y.commit.Legs, legs)
 		}

@@ -4,11 +4,16 @@
 // and when it was answered, so each step is known to lie in a window of time. Something is a violation only if
 // it is one wherever in their windows the steps fell: the check can miss a fault that a race hides, but a good
 // record never fails.
+//
+// The check has two stages, so that no host need hold all the rows of a large record. [Summarize] judges each row of
+// one share, and keeps what the cycles and accounts must then be held against. [Join] adds up the summaries of all
+// the shares, and judges the rest. An undivided record is the case of one share.
 package check
 
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -69,55 +74,87 @@ type Options struct {
 	Progress io.Writer
 }
 
-// checker is what has been learnt of a record so far.
-type checker struct {
-	Options
-	w        *workload.Workload
-	rec      *workload.Record
-	findings map[Promise]*Finding
+// violations gathers what is broken, by promise.
+type violations map[Promise]*Finding
 
-	first       int64   // The first cycle cut after time 0.
-	base        int64   // The number of cycles[0].
-	cycles      []cycle // Up to the last one in attempts.csv.
-	obligations []obligation
-	books       map[account]*book
-	supply      []sum   // By asset, at the end.
-	refusals    []event // The refused withdrawals and reservations.
+func (v violations) of(p Promise) *Finding {
+	if v[p] == nil {
+		v[p] = new(Finding)
+	}
+	return v[p]
 }
 
-// Record checks a record against its workload.
-func Record(w *workload.Workload, rec *workload.Record, o Options) Report {
-	report := Report{Passed: true, Findings: append([]Finding(nil), promises...)}
-	c := &checker{Options: o, w: w, rec: rec, findings: map[Promise]*Finding{}, books: map[account]*book{}}
-	for i := range report.Findings {
-		c.findings[report.Findings[i].Promise] = &report.Findings[i]
+func (v violations) broke(p Promise, format string, args ...any) {
+	f := v.of(p)
+	f.Violations++
+	if len(f.Examples) < examplesKept {
+		f.Examples = append(f.Examples, fmt.Sprintf(format, args...))
 	}
-	figures := make(chan workload.Figures, 1)
-	steps := []func(){
-		c.checkAttempts, c.checkBoundCycles, c.checkOutcomes,
-		// The figures take as much memory as checking the outcomes does, so they come after it.
-		func() { go func() { figures <- workload.Summarize(w, rec) }() },
-		c.openBooks, c.checkEvents, c.checkSettlement, c.checkDebitEvents, c.checkRefusals, c.checkReads, c.checkFinalBalances,
-	}
-	var done atomic.Int64
-	defer progress.Show(o.Progress, "Checking", func() (int64, int64) { return done.Load(), int64(len(steps)) })()
-	for _, step := range steps {
-		step()
-		done.Add(1)
-	}
+}
 
-	for _, f := range report.Findings {
-		report.Passed = report.Passed && f.Violations == 0
+// checker is what has been learnt of a whole record so far. Its workload and record have no trades, outcomes or
+// balances, since it knows those only from the summaries.
+type checker struct {
+	Options
+	violations
+	timetable
+	w   *workload.Workload
+	rec *workload.Record
+
+	shares int
+	load   func(share int) (*Summary, error)
+	joined joined
+
+	books    map[account]*book
+	supply   []sum   // By asset, at the end.
+	refusals []event // The refused withdrawals and reservations.
+	owed     map[account]*debts
+}
+
+// Record checks a record against its workload, which must not be a share of a divided one.
+func Record(w *workload.Workload, rec *workload.Record, o Options) Report {
+	summary := Summarize(w, rec, o.Progress)
+	report, err := Join(1, func(int) (*Summary, error) { return summary, nil }, o)
+	if err != nil {
+		panic(fmt.Sprint("check: a share must be joined with the others: ", err))
 	}
-	report.Figures = <-figures
 	return report
 }
 
-func (c *checker) broke(p Promise, format string, args ...any) {
-	f := c.findings[p]
-	f.Violations++
-	if f.Violations <= examplesKept {
-		f.Examples = append(f.Examples, fmt.Sprintf(format, args...))
+// Join checks a whole record, given the summaries of all its shares. It holds one summary at a time, and may load
+// each of them twice. It fails if they are not the shares of one workload, each of them once.
+func Join(shares int, load func(share int) (*Summary, error), o Options) (Report, error) {
+	c := &checker{Options: o, violations: violations{}, shares: shares, load: load, books: map[account]*book{}}
+	if err := c.joinSummaries(); err != nil {
+		return Report{}, err
+	}
+	var err error
+	steps := []func(){
+		c.checkAttempts, c.checkBoundCycles, c.fillCycles, c.openBooks, c.checkEvents, c.checkSettlement, c.checkDebitEvents,
+		func() { err = c.joinDebts() },
+		c.checkRefusals, c.checkReads, c.checkFinalBalances,
+	}
+	runSteps(o.Progress, "Checking", steps)
+	if err != nil {
+		return Report{}, err
+	}
+
+	report := Report{Passed: true, Findings: slices.Clone(promises), Figures: c.joined.totals.Figures(c.w, c.rec)}
+	for i := range report.Findings {
+		f := &report.Findings[i]
+		f.Violations = c.of(f.Promise).Violations
+		f.Examples = c.of(f.Promise).Examples
+		report.Passed = report.Passed && f.Violations == 0
+	}
+	return report, nil
+}
+
+func runSteps(out io.Writer, name string, steps []func()) {
+	var done atomic.Int64
+	defer progress.Show(out, name, func() (int64, int64) { return done.Load(), int64(len(steps)) })()
+	for _, step := range steps {
+		step()
+		done.Add(1)
 	}
 }
 

@@ -143,7 +143,7 @@ func checkStory(t *testing.T, o Options, edits ...edit) Report {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return Record(w, rec, o)
+	return checkWholeAndDivided(t, w, rec, o)
 }
 
 func TestGoodRecordsPass(t *testing.T) {
@@ -331,7 +331,7 @@ func TestRacesRaiseNoFalseAlarm(t *testing.T) {
 				for seed := range uint64(35) {
 					w := smallWorkload(t, shape, exclusion, seed)
 					lagMs, first := []float64{1, 20, 50, 150, 400, 1000, 3000}[seed%7], []int64{1, 500}[seed/7%2]
-					if report := Record(w, play(w, seed, lagMs, first), Options{}); !report.Passed {
+					if report := checkWholeAndDivided(t, w, play(w, seed, lagMs, first), Options{}); !report.Passed {
 						t.Fatalf("seed %d:\n%s", seed, report)
 					}
 				}
@@ -349,7 +349,7 @@ func TestAnyChangedFateFails(t *testing.T) {
 		if o.Fate = workload.Settled; was.Fate == workload.Settled {
 			o.Fate = workload.Rejected
 		}
-		if Record(w, rec, Options{}).Passed {
+		if checkWholeAndDivided(t, w, rec, Options{}).Passed {
 			t.Errorf("row %d passes as both %q and %q", o.Row, was.Fate, o.Fate)
 		}
 		*o = was
@@ -371,6 +371,9 @@ func TestWildRecordsCauseNoPanic(t *testing.T) {
 			*rapid.SampledFrom(times).Draw(t, "field") = ms.Draw(t, "ms")
 		}
 		Record(w, rec, Options{})
+		if _, err := joinShares(divide(w, rec, 2), Options{}); err != nil {
+			t.Fatal(err)
+		}
 	})
 	if Record(w, new(workload.Record), Options{}).Passed {
 		t.Error("an empty record passes")

@@ -176,39 +176,10 @@ func (c *checker) postEnd(e, reservation *event) {
 // checkRefusals finds withdrawals and reservations that were refused though they could be met. A cycle may lock
 // cover for an account's gross outflow, so all that it owed on obligations still open counts as locked.
 func (c *checker) checkRefusals() {
-	if len(c.refusals) == 0 {
-		return
-	}
-	type debts struct{ sent, ended series } // By the cycle index of sending, and of the outcome.
-	owed := map[account]*debts{}
-	for _, e := range c.refusals {
-		owed[accountOf(e.Member, e.Asset)] = new(debts)
-	}
-	each := func(o *obligation, post func(*debts, sum)) {
-		if d := owed[accountOf(o.Seller, o.ISIN)]; d != nil {
-			post(d, wide(o.Quantity))
-		}
-		if d := owed[accountOf(o.Buyer, workload.Cash)]; d != nil {
-			post(d, wide(o.Cash))
-		}
-	}
-	for i := range c.obligations {
-		o := &c.obligations[i]
-		each(o, func(d *debts, amount sum) { d.sent.add(int(c.due(o.saved.fromMs)-c.base), amount) })
-	}
-	for index, y := range c.cycles {
-		for _, list := range [][]int32{y.settled, y.excluded} {
-			for _, i := range list {
-				if o := &c.obligations[i]; o.outcome.Cycle == c.number(index) {
-					each(o, func(d *debts, amount sum) { d.ended.add(index, amount) })
-				}
-			}
-		}
-	}
 	for _, e := range c.refusals {
 		b := c.book(e.Member, e.Asset)
 		done := sort.Search(len(c.cycles), func(i int) bool { return c.cycles[i].appliedMs[b.ledger()] >= e.fromMs }) - 1
-		d := owed[b.account]
+		d := c.owed[b.account]
 		locked := d.sent.through(int(c.due(e.toMs) - c.base)).minus(d.ended.through(done))
 		if least := b.least(done, e.window).minus(locked); !least.less(wide(e.Amount)) {
 			c.broke(Events, "event %s asked for %d and was refused, though %s had at least %v free", e.ID, e.Amount, c.name(b.account), least)

@@ -12,25 +12,20 @@ import (
 type headroom struct {
 	y     *cycle
 	index int
-	spare map[*book]sum
+	book  func(account) *book
+	spare map[account]sum
 }
 
-func (r headroom) of(b *book) sum {
-	spare, ok := r.spare[b]
+func (r headroom) of(a account) sum {
+	spare, ok := r.spare[a]
 	if !ok {
-		spare = b.least(r.index, window{fromMs: r.y.cutoffMs, toMs: r.y.applied(b.ledger()).toMs})
-		r.spare[b] = spare
+		spare = r.book(a).least(r.index, window{fromMs: r.y.cutoffMs, toMs: r.y.applied(a.ledger()).toMs})
+		r.spare[a] = spare
 	}
 	return spare
 }
 
-func (r headroom) add(b *book, amount sum) { r.spare[b] = r.of(b).plus(amount) }
-
-// candidate is an obligation that a cycle excluded.
-type candidate struct {
-	*obligation
-	transfers [2]transfer
-}
+func (r headroom) add(a account, amount sum) { r.spare[a] = r.of(a).plus(amount) }
 
 // checkExclusions finds obligations that a cycle excluded for no reason. Those that were rejected or carried
 // look the same here, and so do those that missed a cycle for which they were acknowledged in time.
@@ -42,31 +37,28 @@ func (c *checker) checkExclusions(index int) {
 	if len(y.excluded) == 0 {
 		return
 	}
-	r := headroom{y: y, index: index, spare: map[*book]sum{}}
-	excluded := make([]candidate, len(y.excluded))
-	for n, i := range y.excluded {
-		excluded[n] = candidate{obligation: &c.obligations[i], transfers: c.transfers(i)}
-	}
+	r := headroom{y: y, index: index, book: c.existingBook, spare: map[account]sum{}}
+	excluded := y.excluded
 	c.checkEachExcluded(r, excluded)
 
 	// From here on the room is that of the cycle as first tried, at its worst: what may have missed the cut
 	// takes and does not give.
 	for _, o := range excluded {
-		for _, t := range o.transfers {
+		for _, t := range o.transfers() {
 			r.add(t.from, t.amount.negated())
 			r.add(t.to, t.amount)
 		}
 	}
-	for _, i := range y.unsure {
-		for _, t := range c.transfers(i) {
+	for _, o := range y.unsure {
+		for _, t := range o.transfers() {
 			r.add(t.from, t.amount.negated())
 		}
 	}
 	touched := slices.Collect(maps.Keys(r.spare))
 	if c.w.Exclusion == workload.ExcludeMember {
-		c.checkMemberRule(r, excluded, touched)
-	} else if len(excluded) > 1 && !slices.ContainsFunc(touched, func(b *book) bool { return r.of(b).negative() }) {
-		c.broke(Shortfalls, "cycle %d left out %d obligations, such as %s, which would have fitted together", c.number(index), len(excluded), excluded[0].obligation)
+		c.checkMemberRule(r, slices.Clone(excluded), touched)
+	} else if len(excluded) > 1 && !slices.ContainsFunc(touched, func(a account) bool { return r.of(a).negative() }) {
+		c.broke(Shortfalls, "cycle %d left out %d obligations, such as %s, which would have fitted together", c.number(index), len(excluded), excluded[0])
 	}
 }
 
@@ -94,46 +86,43 @@ func (c *checker) checkBoundCycles() {
 // checkEachExcluded finds obligations that would have fitted on their own. A cycle may exclude only as many of those as
 // it blamed on netting's budget, and must reject them with that reason. A record cannot show whether their parties had
 // spent their shares of the budget, since no member is told that. The audit checks it.
-func (c *checker) checkEachExcluded(r headroom, excluded []candidate) {
+func (c *checker) checkEachExcluded(r headroom, excluded []*leftOut) {
 	cycle, excuses := c.number(r.index), r.y.overBudget
 	for _, o := range excluded {
-		bonds, cash := o.transfers[0], o.transfers[1]
+		transfers := o.transfers()
+		bonds, cash := transfers[0], transfers[1]
 		fits := c.w.Exclusion == workload.ExcludeObligation && !r.of(bonds.from).less(bonds.amount) && !r.of(cash.from).less(cash.amount)
-		rejected := o.outcome.Fate == workload.Rejected && o.outcome.Cycle == cycle
-		blamed := rejected && o.outcome.Reason == nettingBudget
+		rejected := o.Rejected && o.Ended == cycle
+		blamed := rejected && o.Blamed
 		switch {
 		case !fits && !blamed:
 		case excuses > 0 && (blamed || !rejected):
 			excuses--
 		case blamed:
-			c.broke(Shortfalls, "%s was rejected as %s, but cycle %d blames that budget for only %d obligations", o.obligation, nettingBudget, cycle, r.y.overBudget)
+			c.broke(Shortfalls, "%s was rejected as %s, but cycle %d blames that budget for only %d obligations", o, nettingBudget, cycle, r.y.overBudget)
 		default:
-			c.broke(Shortfalls, "cycle %d left out %s, which would have fitted", cycle, o.obligation)
+			c.broke(Shortfalls, "cycle %d left out %s, which would have fitted", cycle, o)
 		}
 	}
 }
 
 // checkMemberRule follows the cascade to find every member that can have been short, in whatever order they
 // were left out. It takes away what a short member would have delivered, and never gives back what it was owed.
-func (c *checker) checkMemberRule(r headroom, excluded []candidate, suspects []*book) {
+func (c *checker) checkMemberRule(r headroom, excluded []*leftOut, suspects []account) {
 	// A member that settled anything was not treated as short.
-	settled, short := make([]bool, len(c.w.Members)), make([]bool, len(c.w.Members))
-	for _, i := range r.y.settled {
-		settled[c.obligations[i].Buyer] = true
-		settled[c.obligations[i].Seller] = true
-	}
+	settled, short := r.y.settlers, make([]bool, len(c.w.Members))
 	for len(suspects) > 0 {
-		for _, b := range suspects {
-			if m := b.member(); !settled[m] && !short[m] && r.of(b).negative() {
+		for _, a := range suspects {
+			if m := a.member(); !settled[m] && !short[m] && r.of(a).negative() {
 				short[m] = true
 			}
 		}
 		suspects = nil
-		excluded = slices.DeleteFunc(excluded, func(o candidate) bool {
+		excluded = slices.DeleteFunc(excluded, func(o *leftOut) bool {
 			if !short[o.Buyer] && !short[o.Seller] {
 				return false
 			}
-			for _, t := range o.transfers {
+			for _, t := range o.transfers() {
 				r.add(t.to, t.amount.negated())
 				suspects = append(suspects, t.to)
 			}
@@ -142,6 +131,6 @@ func (c *checker) checkMemberRule(r headroom, excluded []candidate, suspects []*
 	}
 	for _, o := range excluded {
 		c.broke(Shortfalls, "cycle %d left out %s, but neither %s nor %s can have been left out as short",
-			c.number(r.index), o.obligation, c.w.MemberName(o.Buyer), c.w.MemberName(o.Seller))
+			c.number(r.index), o, c.w.MemberName(o.Buyer), c.w.MemberName(o.Seller))
 	}
 }

@@ -77,7 +77,7 @@ func play(w *workload.Workload, seed uint64, lagMs float64, first int64) *worklo
 		for replica := range replicas {
 			m.rec.Balances = append(m.rec.Balances, workload.FinalBalance{
 				Ledger: ledgerNames[a.ledger()], Replica: replica, Member: w.MemberName(a.member()), Asset: w.AssetName(a.asset()),
-				Available: int64(available.low), Locked: int64(m.locked[a].low),
+				Available: int64(available.Low), Locked: int64(m.locked[a].Low),
 			})
 		}
 	}
@@ -163,7 +163,7 @@ func (m *model) planRead(ms float64, a account) {
 		m.rec.Reads = append(m.rec.Reads, workload.Read{
 			Reader: fmt.Sprint(len(m.rec.Reads)), SentMs: answeredMs - m.lag(), AnsweredMs: answeredMs, Node: "model",
 			Member: m.w.MemberName(a.member()), Asset: m.w.AssetName(a.asset()),
-			Cycle: m.settledCycle, Total: int64(m.available[a].plus(m.locked[a]).low),
+			Cycle: m.settledCycle, Total: int64(m.available[a].plus(m.locked[a]).Low),
 		})
 	})
 }

@@ -15,14 +15,17 @@ type obligation struct {
 	outcome *workload.Outcome
 	saved   window // From its first sending to its first acknowledgement.
 	part    int32  // From 1, or 0 if the row was not shaped.
+	placed  bool   // Whether it ended in a cycle that the record has.
 }
 
 // String names the obligation as the record does.
-func (ob *obligation) String() string {
-	if ob.part > 0 {
-		return fmt.Sprintf("part %d of row %d", ob.part, ob.outcome.Row)
+func (ob *obligation) String() string { return nameRow(ob.outcome.Row, ob.part) }
+
+func nameRow(row, part int32) string {
+	if part > 0 {
+		return fmt.Sprintf("part %d of row %d", part, row)
 	}
-	return fmt.Sprintf("row %d", ob.outcome.Row)
+	return fmt.Sprintf("row %d", row)
 }
 
 func sameTerms(a, b *workload.Trade) bool {
@@ -30,8 +33,8 @@ func sameTerms(a, b *workload.Trade) bool {
 }
 
 // checkOutcomes holds each row's answer against the row and its twins, and puts obligations into cycles.
-func (c *checker) checkOutcomes() {
-	lines, identities := c.linesByRow(), c.w.Identities()
+func (c *rowChecker) checkOutcomes() {
+	lines, identities := c.linesByRow(), c.identities
 	c.obligations = make([]obligation, 0, len(lines))
 	saved := make([]int32, len(lines)) // By identity: one more than its index into obligations.
 	var refused []int
@@ -71,15 +74,28 @@ func (c *checker) checkOutcomes() {
 	}
 	c.divideShaped(identities)
 	for i := range c.obligations {
-		c.place(int32(i))
+		c.place(&c.obligations[i])
 	}
-	for i := 1; i < len(c.cycles); i++ {
-		c.cycles[i].afterMs = max(c.cycles[i].afterMs, c.cycles[i-1].afterMs)
+}
+
+// checkShare finds rows that belong to another share. A twin of theirs could be there, and would go unseen.
+func (c *rowChecker) checkShare() {
+	share := c.w.Share
+	if !share.Divided() {
+		return
+	}
+	var id []byte
+	for i := range c.w.Trades {
+		t := &c.w.Trades[i]
+		id = append(id[:0], c.w.TradeID(t.ID)...)
+		if home := workload.ShareOf(id, share.Count); home != share.Number && c.w.Wrong(t) == "" {
+			c.broke(Obligations, "row %d belongs to share %d, so it cannot be held against its retries and conflicts", i+1, home)
+		}
 	}
 }
 
 // linesByRow returns the line for each index into Trades, or nil.
-func (c *checker) linesByRow() []*workload.Outcome {
+func (c *rowChecker) linesByRow() []*workload.Outcome {
 	lines := make([]*workload.Outcome, len(c.w.Trades))
 	for i := range c.rec.Outcomes {
 		switch o := &c.rec.Outcomes[i]; {
@@ -100,7 +116,7 @@ func (c *checker) linesByRow() []*workload.Outcome {
 }
 
 // checkAnswer checks what can be told from one row alone, and reports whether it is a good row with an answer.
-func (c *checker) checkAnswer(t *workload.Trade, o *workload.Outcome) bool {
+func (c *rowChecker) checkAnswer(t *workload.Trade, o *workload.Outcome) bool {
 	if id := c.w.TradeID(t.ID); o.TradeID != id {
 		c.broke(Obligations, "row %d is trade %q, but its line says %q", o.Row, id, o.TradeID)
 	}
@@ -126,9 +142,8 @@ func (c *checker) checkAnswer(t *workload.Trade, o *workload.Outcome) bool {
 	return false
 }
 
-// place checks the cycle in which an obligation ended, and lists it there and wherever it was excluded before.
-func (c *checker) place(i int32) {
-	ob := &c.obligations[i]
+// place checks the cycle in which an obligation ended, and lists it if any cycle may have left it out.
+func (c *rowChecker) place(ob *obligation) {
 	o := ob.outcome
 	carry := int64(c.w.CarryCycles)
 	due := c.due(ob.saved.toMs)
@@ -157,18 +172,14 @@ func (c *checker) place(i int32) {
 		last.afterMs = max(last.afterMs, ob.saved.fromMs)
 	}
 
-	// A rejection shows exactly which cycles tried the obligation, and a settlement only that those from due did.
-	if o.Fate == workload.Rejected {
-		last.excluded = append(last.excluded, i)
-		due = 0
-	} else {
-		last.settled = append(last.settled, i)
-	}
-	for n := max(o.Cycle-carry, earliest, c.base); n < o.Cycle; n++ {
-		if y := &c.cycles[n-c.base]; n >= due {
-			y.excluded = append(y.excluded, i)
-		} else {
-			y.unsure = append(y.unsure, i)
-		}
+	ob.placed = true
+
+	firstTried := max(o.Cycle-carry, earliest)
+	if o.Fate == workload.Rejected || firstTried < o.Cycle {
+		c.summary.LeftOut = append(c.summary.LeftOut, leftOut{
+			Row: o.Row, Part: ob.part, Buyer: ob.Buyer, Seller: ob.Seller, ISIN: ob.ISIN, Quantity: ob.Quantity, Cash: ob.Cash,
+			Earliest: firstTried, Due: due, Ended: o.Cycle,
+			Rejected: o.Fate == workload.Rejected, Blamed: o.Reason == nettingBudget,
+		})
 	}
 }

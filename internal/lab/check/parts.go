@@ -14,7 +14,7 @@ const maxParts = 16
 
 // divideShaped replaces each shaped row among the obligations by its parts, which
 // all later steps then hold to the same promises as any other obligation.
-func (c *checker) divideShaped(identities []int32) {
+func (c *rowChecker) divideShaped(identities []int32) {
 	byIdentity := c.partsByIdentity(identities)
 	var parts []obligation
 	c.obligations = slices.DeleteFunc(c.obligations, func(ob obligation) bool {
@@ -43,7 +43,7 @@ func (c *checker) divideShaped(identities []int32) {
 }
 
 // partsByIdentity returns the lines of parts.csv in the order of their numbers.
-func (c *checker) partsByIdentity(identities []int32) map[int32][]*workload.Part {
+func (c *rowChecker) partsByIdentity(identities []int32) map[int32][]*workload.Part {
 	byIdentity := map[int32][]*workload.Part{}
 	for i := range c.rec.Parts {
 		p := &c.rec.Parts[i]
@@ -62,7 +62,7 @@ func (c *checker) partsByIdentity(identities []int32) map[int32][]*workload.Part
 
 // checkParts holds a shaped row's parts against its terms, and reports whether they are a division of it.
 // They may stand under the identity's first acknowledged row, or under its very first.
-func (c *checker) checkParts(whole *obligation, lines []*workload.Part, firstRow int32) bool {
+func (c *rowChecker) checkParts(whole *obligation, lines []*workload.Part, firstRow int32) bool {
 	if whole.outcome.Cycle != 0 {
 		c.broke(Obligations, "%s was shaped, and yet has a cycle of its own", whole)
 	}

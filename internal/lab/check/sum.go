@@ -10,29 +10,29 @@ import (
 
 // sum is a signed number of 128 bits. No record has enough rows of 64 bits to overflow it.
 type sum struct {
-	high int64
-	low  uint64
+	High int64
+	Low  uint64
 }
 
-func wide[N ~int64](n N) sum { return sum{high: int64(n) >> 63, low: uint64(n)} }
+func wide[N ~int64](n N) sum { return sum{High: int64(n) >> 63, Low: uint64(n)} }
 
 func (a sum) plus(b sum) sum {
-	low, carry := bits.Add64(a.low, b.low, 0)
-	return sum{high: a.high + b.high + int64(carry), low: low}
+	low, carry := bits.Add64(a.Low, b.Low, 0)
+	return sum{High: a.High + b.High + int64(carry), Low: low}
 }
 
 func (a sum) minus(b sum) sum {
-	low, borrow := bits.Sub64(a.low, b.low, 0)
-	return sum{high: a.high - b.high - int64(borrow), low: low}
+	low, borrow := bits.Sub64(a.Low, b.Low, 0)
+	return sum{High: a.High - b.High - int64(borrow), Low: low}
 }
 
 func (a sum) negated() sum    { return sum{}.minus(a) }
-func (a sum) negative() bool  { return a.high < 0 }
+func (a sum) negative() bool  { return a.High < 0 }
 func (a sum) less(b sum) bool { return a.minus(b).negative() }
 
 func (a sum) String() string {
-	n := new(big.Int).Lsh(big.NewInt(a.high), 64)
-	return n.Add(n, new(big.Int).SetUint64(a.low)).String()
+	n := new(big.Int).Lsh(big.NewInt(a.High), 64)
+	return n.Add(n, new(big.Int).SetUint64(a.Low)).String()
 }
 
 // series is a running total by cycle index.

@@ -63,6 +63,8 @@ type Options struct {
 	Seed        uint64
 	Faults      Faults
 	FaultGapMs  int64 // The mean time from one random fault to the next, or 0 for one cycle.
+	// Share picks one share of a divided workload, which then has its part of Obligations. See shares.go.
+	Share workload.Share
 	// Progress is where progress is shown, if anywhere.
 	Progress io.Writer
 }
@@ -92,8 +94,10 @@ func (o Options) validate() error {
 		return errors.New("members must be from 10 to a million")
 	case o.Securities < 2 || o.Securities > 1e7:
 		return errors.New("securities must be from 2 to ten million")
-	case o.Obligations < 1 || o.Cycles < 1 || o.Obligations > 1e9/o.Cycles:
-		return errors.New("obligations and cycles must be at least 1, and their product at most a thousand million")
+	case o.Share.Check() != nil:
+		return o.Share.Check()
+	case o.Obligations < 1 || o.Cycles < 1 || o.ownObligations() > 1e9/o.Cycles:
+		return errors.New("obligations and cycles must be at least 1, and their product at most a thousand million in each share")
 	case o.CycleMs < 10 || o.CycleMs > 86_400_000:
 		return errors.New("a cycle must last from 10 ms to a day")
 	case o.CarryCycles < 0 || o.CarryCycles > 1000:
@@ -109,7 +113,7 @@ func (o Options) validate() error {
 	case o.FaultGapMs != 0 && o.FaultGapMs < 10:
 		return errors.New("the gap between faults must be at least 10 ms")
 	}
-	return nil
+	return o.checkDivision()
 }
 
 // Workload generates a workload. It fails only if the options are out of range.
@@ -117,13 +121,14 @@ func Workload(o Options) (*workload.Workload, error) {
 	if err := o.validate(); err != nil {
 		return nil, err
 	}
-	spec := workload.Spec{Name: string(o.Shape), CycleMs: o.CycleMs, CarryCycles: o.CarryCycles, Exclusion: o.Exclusion}
+	spec := workload.Spec{Name: string(o.Shape), CycleMs: o.CycleMs, CarryCycles: o.CarryCycles, Exclusion: o.Exclusion, Share: o.Share}
 	for i := range o.Members {
 		spec.Members = append(spec.Members, fmt.Sprintf("M%04d", i+1))
 	}
 	for i := range o.Securities {
 		spec.Securities = append(spec.Securities, ISIN(i))
 	}
+	o.Obligations = o.ownObligations()
 	w := workload.New(spec)
 	w.Trades = make([]workload.Trade, 0, o.Obligations*o.Cycles)
 	m := newMarket(o, w)

@@ -63,13 +63,14 @@ type market struct {
 	drafts    []draft
 	prospects []prospect // One for each of w.Trades.
 	serial    int64
+	id        []byte // Room in which to spell an id.
 	opening   map[account]int64
 	freeFrom  map[account]int // The cycle from which a staged account may be lent again.
 }
 
 func newMarket(o Options, w *workload.Workload) *market {
 	m := &market{
-		Options: o, w: w, random: rand.New(rand.NewPCG(o.Seed, 1)), traders: o.Members, liquid: max(1, o.Securities/8),
+		Options: o, w: w, random: rand.New(rand.NewPCG(o.Seed, 1)), traders: o.Members, liquid: liquidSecurities(o),
 		opening: map[account]int64{}, freeFrom: map[account]int{},
 	}
 	if o.Shape == Cascade {
@@ -89,8 +90,11 @@ func newMarket(o Options, w *workload.Workload) *market {
 	for range o.Securities + 1 {
 		m.prices = append(m.prices, 8000+m.random.Int64N(4000))
 	}
+	m.leaveOtherShares()
 	return m
 }
+
+func liquidSecurities(o Options) int { return max(1, o.Securities/8) }
 
 // odds are those of ranks under a Zipf law.
 type odds struct {
@@ -181,9 +185,20 @@ func (m *market) lot() int64 {
 	return int64(min(smallestLot*math.Pow(1-m.random.Float64(), -1/lotTail), largestLot))
 }
 
-func (m *market) nextID(prefix string) string {
-	m.serial++
-	return string(strconv.AppendInt(append(make([]byte, 0, 32), prefix...), m.serial, 10))
+func (m *market) nextID(prefix string) string { return m.nextPaddedID(prefix, 0) }
+
+// nextPaddedID returns a new id of at least so many bytes. It skips the serial numbers whose ids belong to other shares.
+func (m *market) nextPaddedID(prefix string, length int) string {
+	for {
+		m.serial++
+		m.id = strconv.AppendInt(append(m.id[:0], prefix...), m.serial, 10)
+		for len(m.id) < length {
+			m.id = append(m.id, '-')
+		}
+		if !m.Share.Divided() || workload.ShareOf(m.id, m.Share.Count) == m.Share.Number {
+			return string(m.id)
+		}
+	}
 }
 
 // sale prices a trade within half a percent of the security's price.

@@ -2,7 +2,6 @@ package generate
 
 import (
 	"math"
-	"strings"
 
 	"korvane.example/korvane/internal/lab/workload"
 )
@@ -45,10 +44,7 @@ func (m *market) spoilers() []spoiler {
 			change(t)
 		}
 	}
-	padded := func(length int) workload.TradeID {
-		id := m.nextID("L")
-		return w.InternTradeID(id + strings.Repeat("-", length-len(id)))
-	}
+	padded := func(length int) workload.TradeID { return w.InternTradeID(m.nextPaddedID("L", length)) }
 	return []spoiler{
 		retry, retry, retry, retry, retry, retry,
 		good(func(t *draft) { t.Quantity++ }),

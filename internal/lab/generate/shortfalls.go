@@ -16,7 +16,7 @@ const (
 // borrow lends up to n staged accounts in one security, until whatever is staged on them now has ended.
 func (m *market) borrow(n int) []account {
 	var lent []account
-	asset := m.illiquidSecurity()
+	asset := m.ownSecurity()
 	for i := 0; i < tries && len(lent) < n; i++ {
 		if a := (account{member: m.anyTrader(), asset: asset}); m.role(a) == staged && m.freeFrom[a] <= m.cycle {
 			m.freeFrom[a] = m.cycle + m.CarryCycles + 3
@@ -29,7 +29,7 @@ func (m *market) borrow(n int) []account {
 // endow gives an opening balance to a staged account that was never lent before, and never will be again.
 func (m *market) endow(amount int64) (account, bool) {
 	for range tries {
-		if a := (account{member: m.anyTrader(), asset: m.illiquidSecurity()}); m.role(a) == staged && m.freeFrom[a] == 0 {
+		if a := (account{member: m.anyTrader(), asset: m.ownSecurity()}); m.role(a) == staged && m.freeFrom[a] == 0 {
 			m.freeFrom[a] = math.MaxInt
 			m.opening[a] = amount
 			return a, true

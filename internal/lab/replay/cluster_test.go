@@ -12,6 +12,7 @@ import (
 
 	"korvane.example/korvane/internal/lab/check"
 	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/internal/lab/workload"
 	"korvane.example/korvane/protocol"
 )
 
@@ -59,6 +60,25 @@ func TestOnRealProcesses(t *testing.T) {
 			t.Error("a driver other than the first has a result")
 		}
 		if report := check.Record(w, results[0].Record, check.Options{}); !report.Passed {
+			t.Error(report)
+		}
+	})
+
+	t.Run("three drivers of a divided workload make its three records", func(t *testing.T) {
+		var shares []*workload.Workload
+		for number := range 3 {
+			shares = append(shares, messyShare(t, workload.Share{Number: number, Count: 3}))
+		}
+		owner := &replay{Options: local, Stage: Stage{w: shares[0]}}
+		must(t, owner.createCluster(t.TempDir(), func(localnet.Exit) {}))
+		defer owner.Local.Close()
+		must(t, owner.Local.Start(t.Context(), time.Now()))
+
+		results, errs := drive(t, owner.Local.GenesisPath(), shares...)
+		must(t, errors.Join(errs...))
+		report, err := check.Join(3, func(i int) (*check.Summary, error) { return check.Summarize(shares[i], results[i].Record, nil), nil }, check.Options{})
+		must(t, err)
+		if !report.Passed {
 			t.Error(report)
 		}
 	})

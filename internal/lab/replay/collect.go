@@ -243,7 +243,7 @@ func rejectionReason(status client.Status) string {
 
 // collectAttempts joins the council's account of each cycle, up to the last that the record names, with the ledgers'.
 func (r *replay) collectAttempts(ctx context.Context, rec *workload.Record) error {
-	var last int64
+	last := r.lastNamed
 	for i := range rec.Outcomes {
 		last = max(last, rec.Outcomes[i].Cycle)
 	}
@@ -303,17 +303,21 @@ func verdictOf(v protocol.Verdict) workload.Verdict {
 }
 
 // collectBalances reads every member's accounts at each replica. Cycles are still being cut,
-// but they are empty, so it does not matter that the reads take a while.
+// but they are empty, so it does not matter that the reads take a while. The drivers of a divided workload take the members in turn.
 func (r *replay) collectBalances(ctx context.Context, rec *workload.Record, replicas []protocol.NodeID) error {
-	lines := make([][]workload.FinalBalance, len(replicas)*len(r.members))
+	var members []*client.Handle
+	for m := r.w.Share.Number; m < len(r.members); m += max(r.w.Share.Count, 1) {
+		members = append(members, r.members[m])
+	}
+	lines := make([][]workload.FinalBalance, len(replicas)*len(members))
 	s := r.step("Reading balances", len(lines))
 	err := s.run(ctx, r.Progress, func(ctx context.Context) error {
 		return inParallel(ctx, len(lines), 1, askers, func(ctx context.Context, i, _ int) error {
 			// The replicas are asked side by side, and listed one after another.
 			replica, m := i%len(replicas), i/len(replicas)
 			id := replicas[replica]
-			member := r.members[m]
-			own := &lines[replica*len(r.members)+m]
+			member := members[m]
+			own := &lines[replica*len(members)+m]
 			return until(ctx, func() (bool, error) {
 				// A large dealer holds most securities, and is asked for along with the others.
 				limited, cancel := context.WithTimeout(ctx, nodeLimit+time.Duration(len(r.w.Securities))*100*time.Microsecond)

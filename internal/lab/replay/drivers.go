@@ -8,7 +8,6 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"math"
 	"net"
 	"slices"
@@ -21,8 +20,12 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// Drivers say how a replay on a running cluster is shared between hosts. Each has the whole workload and plays its
-// share of the trades. Driver 0 also funds the accounts, plays the events, reads, and writes the one record.
+// Drivers say how a replay on a running cluster is shared between hosts. Driver 0 keeps the time, reads positions, and
+// asks the council about its cycles.
+//
+// If the workload is divided, each driver has one share of it, plays all of that, and writes that share of the record.
+// Otherwise each has the whole workload and plays a share of its trades. Driver 0 then also funds the accounts, plays
+// the events, and writes the one record.
 type Drivers struct {
 	// Count is how many drivers there are, and Number which of them this is, from 0.
 	Count, Number int
@@ -51,22 +54,33 @@ type (
 		TradeDate protocol.Date
 		Problem   string
 	}
+	// unused says that the first driver found the cluster's accounts empty, so that shares may now be funded.
+	unused struct{ Members int }
 	// ready is sent by a driver that could begin. The first answers with a start, and so clockSamples times.
-	ready struct{ Sample int }
+	ready struct {
+		Sample int
+		Opened [len(protocol.Groups)]uint64
+	}
 	start struct {
 		CyclesBefore uint64
 		NowMs        float64
 	}
 	// A page has what came of the next rows of a driver's share. The last has no rows, and the rest of its account.
 	page struct {
-		Rows    []row
-		Reasons map[int32]string
-		Parts   map[int32][]workload.Part
-		LateMs  []float64
-		Failure string
+		Rows      []row
+		Reasons   map[int32]string
+		Parts     map[int32][]workload.Part
+		LateMs    []float64
+		LastCycle int64
+		Failure   string
 	}
 	// receipt tells a driver that its pages have arrived.
 	receipt struct{ Rows int }
+	// A timeline is what every share of a divided record says of the cycles.
+	timeline struct {
+		Attempts    []workload.Attempt
+		BoundCycles []workload.BoundCycle
+	}
 )
 
 // A link joins the first driver and another, whose number it has.
@@ -120,10 +134,28 @@ func shares(w *workload.Workload, drivers int) [][]int32 {
 	var id []byte
 	for i := range w.Trades {
 		id = append(id[:0], w.TradeID(w.Trades[i].ID)...)
-		d := crc32.ChecksumIEEE(id) % uint32(drivers)
+		d := workload.ShareOf(id, drivers)
 		all[d] = append(all[d], int32(i))
 	}
 	return all
+}
+
+// ownRows returns the indexes of the trades that a driver plays.
+func ownRows(w *workload.Workload, d Drivers) []int32 {
+	if w.Share.Divided() {
+		return shares(w, 1)[0]
+	}
+	return shares(w, max(d.Count, 1))[d.Number]
+}
+
+// commonDigest returns a hash of what all the drivers of a workload must have alike.
+func commonDigest(w *workload.Workload) ([sha256.Size]byte, error) {
+	if !w.Share.Divided() {
+		return w.Digest()
+	}
+	spec := w.Spec
+	spec.Share.Number = 0
+	return workload.New(spec).Digest()
 }
 
 // linkKey returns the key by which drivers know each other. Only who holds an issuer's key can derive it.
@@ -144,7 +176,7 @@ func (r *replay) join(ctx context.Context) error {
 		s.total = 1
 	}
 	return s.run(ctx, r.Progress, func(ctx context.Context) error {
-		digest, errDigest := r.w.Digest()
+		digest, errDigest := commonDigest(r.w)
 		key, public, errKey := r.linkKey()
 		if err := errors.Join(errDigest, errKey); err != nil {
 			return err
@@ -228,6 +260,27 @@ func (r *replay) report(ctx context.Context, s *step, own hello, config *tls.Con
 	})
 }
 
+// agreeUnused keeps the other drivers from funding accounts until the first has seen that they are all empty.
+func (r *replay) agreeUnused(ctx context.Context) error {
+	if r.first() {
+		return r.onEachLink(ctx, func(ctx context.Context, l *link) error { return l.send(ctx, unused{Members: len(r.members)}) })
+	}
+	s := &step{name: "Waiting for driver 0", total: 1, timeout: joinTimeout}
+	return s.run(ctx, r.Progress, func(ctx context.Context) error { return r.links[0].receive(ctx, new(unused)) })
+}
+
+// awaitReady waits until another driver could begin, and notes by when the accounts of its share were open.
+func (r *replay) awaitReady(ctx context.Context, l *link) error {
+	var theirs ready
+	err := l.receive(ctx, &theirs)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for ledger, version := range theirs.Opened {
+		r.opened[ledger] = max(r.opened[ledger], version)
+	}
+	return err
+}
+
 // startTogether waits until every driver is ready, and gives them all the first one's clock.
 func (r *replay) startTogether(ctx context.Context) error {
 	s := &step{name: "Waiting for drivers", total: len(r.links), timeout: joinTimeout}
@@ -236,7 +289,7 @@ func (r *replay) startTogether(ctx context.Context) error {
 			defer s.done.Add(1)
 			return r.learnClock(ctx, r.links[0])
 		}
-		if err := r.onEachLink(ctx, func(ctx context.Context, l *link) error { return l.receive(ctx, new(ready)) }); err != nil {
+		if err := r.onEachLink(ctx, r.awaitReady); err != nil {
 			return err
 		}
 		r.setClock(2 * time.Second)
@@ -258,7 +311,7 @@ func (r *replay) learnClock(ctx context.Context, l *link) error {
 	for sample := range clockSamples {
 		var answer start
 		asked := time.Now()
-		if err := l.ask(ctx, ready{Sample: sample}, &answer); err != nil {
+		if err := l.ask(ctx, ready{Sample: sample, Opened: r.opened}, &answer); err != nil {
 			return fmt.Errorf("driver 0: %w", err)
 		}
 		if took := time.Since(asked); took < quickest {
@@ -285,11 +338,16 @@ func (r *replay) onEachLink(ctx context.Context, work func(context.Context, *lin
 }
 
 // handOver sends the first driver this one's part of the record, and the failure that cut it short, if any.
+// A driver that keeps a record of its own sends no rows.
 func (r *replay) handOver(ctx context.Context, failure error) error {
-	s, l := r.step("Handing over", len(r.share)), r.links[0]
+	rows := r.share
+	if r.keepsRecord() {
+		rows = nil
+	}
+	s, l := r.step("Handing over", len(rows)), r.links[0]
 	s.quietUntil = time.Now().Add(r.longestWait())
 	return s.run(ctx, r.Progress, func(ctx context.Context) error {
-		for indexes := range slices.Chunk(r.share, pageRows) {
+		for indexes := range slices.Chunk(rows, pageRows) {
 			p := page{Rows: make([]row, len(indexes)), Reasons: map[int32]string{}, Parts: map[int32][]workload.Part{}}
 			for j, i := range indexes {
 				p.Rows[j] = r.rows[i]
@@ -305,7 +363,7 @@ func (r *replay) handOver(ctx context.Context, failure error) error {
 			}
 			s.done.Add(int64(len(indexes)))
 		}
-		last := page{LateMs: r.lateMs}
+		last := page{LateMs: r.lateMs, LastCycle: r.lastCycleOfRows()}
 		if failure != nil {
 			last.Failure = failure.Error()
 		}
@@ -324,7 +382,10 @@ func (r *replay) gather(ctx context.Context) error {
 	if len(r.links) == 0 {
 		return nil
 	}
-	all, s := shares(r.w, r.Drivers.Count), r.step("Gathering", len(r.rows)-len(r.share))
+	all, s := make([][]int32, r.Drivers.Count), r.step("Gathering", len(r.rows)-len(r.share))
+	if !r.w.Share.Divided() {
+		all = shares(r.w, r.Drivers.Count)
+	}
 	if r.timeout > salvageTimeout {
 		s.quietUntil = time.Now().Add(r.longestWait())
 	}
@@ -348,6 +409,7 @@ func (r *replay) gather(ctx context.Context) error {
 					}
 				}
 				r.lateMs = append(r.lateMs, p.LateMs...)
+				r.lastNamed = max(r.lastNamed, p.LastCycle)
 				left = left[len(p.Rows):]
 				r.mu.Unlock()
 				s.done.Add(int64(len(p.Rows)))
@@ -361,5 +423,48 @@ func (r *replay) gather(ctx context.Context) error {
 				return err
 			}
 		})
+	})
+}
+
+// lastCycleOfRows returns the last cycle in which one of this driver's rows or their parts ended.
+func (r *replay) lastCycleOfRows() (last int64) {
+	for i := range r.rows {
+		last = max(last, int64(r.rows[i].Cycle))
+	}
+	for _, parts := range r.parts {
+		for _, part := range parts {
+			last = max(last, part.Cycle)
+		}
+	}
+	return last
+}
+
+// tellCycles gives the drivers of the other shares the first one's account of the cycles. A check needs that beside each share's rows.
+func (r *replay) tellCycles(ctx context.Context, rec *workload.Record) error {
+	if !r.w.Share.Divided() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+	defer cancel()
+	return r.onEachLink(ctx, func(ctx context.Context, l *link) error {
+		return l.send(ctx, timeline{Attempts: rec.Attempts, BoundCycles: rec.BoundCycles})
+	})
+}
+
+// learnCycles takes what tellCycles sends, and waits until this driver has itself heard of the last of those cycles.
+func (r *replay) learnCycles(ctx context.Context, rec *workload.Record) error {
+	s := r.step("Waiting for driver 0", 1)
+	if r.timeout > salvageTimeout {
+		s.quietUntil = time.Now().Add(r.longestWait())
+	}
+	return s.run(ctx, r.Progress, func(ctx context.Context) error {
+		var told timeline
+		if err := r.links[0].receive(ctx, &told); err != nil || len(told.Attempts) == 0 {
+			return err
+		}
+		rec.Attempts = told.Attempts
+		rec.BoundCycles = told.BoundCycles
+		last := told.Attempts[len(told.Attempts)-1].Cycle
+		return until(ctx, func() (bool, error) { return r.recordCycle(r.finalCycle()) >= last, nil })
 	})
 }

@@ -133,7 +133,7 @@ type barrier struct {
 
 // sendEvents sends each event when it is due and free to go, and leaves the calls to the pacer.
 func (r *replay) sendEvents(ctx context.Context, p *pacer, answered *step) error {
-	events := r.w.Events[:len(r.events)] // Only the first driver has any.
+	events := r.w.Events[:len(r.events)] // Only a driver that keeps a record has any.
 	g := &barrier{waiting: map[int][]int{}, wake: make(chan struct{}, 1)}
 	for next, sent, call := 0, 0, 0; sent < len(events); {
 		var due <-chan time.Time

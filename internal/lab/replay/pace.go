@@ -16,6 +16,14 @@ import (
 // on two cores, 25 ms on eight, and 12 ms from twelve up.
 var slice = min(max(1600*time.Millisecond/time.Duration(runtime.GOMAXPROCS(0)*runtime.GOMAXPROCS(0)), 12*time.Millisecond), 400*time.Millisecond)
 
+// longestSharedSlice bounds what sharing the work between drivers adds to a row's wait.
+const longestSharedSlice = 75 * time.Millisecond
+
+// sliceOfEach returns the slice for each of so many drivers. A few of them together make as many calls as one would.
+func sliceOfEach(drivers int) time.Duration {
+	return max(slice, min(slice*time.Duration(drivers), longestSharedSlice))
+}
+
 // callsPerSlice is how many unanswered calls of each client lengthen the wait by one more slice. During an
 // outage rows then still go out, but in hundreds of calls rather than tens of thousands.
 const callsPerSlice = 32

@@ -42,7 +42,7 @@ const (
 type Options struct {
 	// Cluster is the genesis file of a running cluster to use, with the keys beside it.
 	Cluster string
-	// Drivers shares the playing on that cluster between several hosts.
+	// Drivers shares the playing on that cluster between several hosts. A share of a divided workload sets their count and number.
 	Drivers Drivers
 	// Clients is how many separate SDK clients send the obligations. With zero, one gathers every member's rows.
 	Clients int
@@ -131,6 +131,7 @@ type replay struct {
 	reasons    map[int32]string          // by row, for those refused or rejected
 	parts      map[int32][]workload.Part // by row, for those that were shaped
 	lastIntake uint64                    // the latest first cycle of any acknowledged obligation
+	lastNamed  int64                     // the last cycle that another driver's record names
 	lateMs     []float64                 // by how much each call left later than the pace had it
 	reads      []workload.Read
 }
@@ -139,13 +140,13 @@ func newReplay(w *workload.Workload, o Options) *replay {
 	r := &replay{
 		Options: o, Stage: Stage{w: w, tradeDate: protocol.DateOf(time.Now())},
 		timeout: cmp.Or(o.Timeout, defaultTimeout) + time.Duration(w.CycleMs)*time.Millisecond,
-		share:   shares(w, max(o.Drivers.Count, 1))[o.Drivers.Number], ahead: aheadOfLocal,
+		share:   ownRows(w, o.Drivers), ahead: aheadOfLocal,
 		rows: make([]row, len(w.Trades)), reasons: map[int32]string{}, parts: map[int32][]workload.Part{},
 	}
 	if o.Cluster != "" {
 		r.ahead = aheadOfRunning
 	}
-	if r.first() {
+	if r.keepsRecord() {
 		r.events = newEvents(w)
 	}
 	return r
@@ -154,10 +155,18 @@ func newReplay(w *workload.Workload, o Options) *replay {
 // first reports whether this is the only driver, or the first of several.
 func (r *replay) first() bool { return r.Drivers.Number == 0 }
 
+// keepsRecord reports whether this driver opens the accounts and plays the events of the workload that it has, and ends
+// with a record of it. Each driver of a divided workload does that for its share. Otherwise only the first does.
+func (r *replay) keepsRecord() bool { return r.first() || r.w.Share.Divided() }
+
 // Run plays a workload. If it fails after time 0, it returns what it has beside the error,
 // unless the context has ended. It leaves no process behind, and no file outside Options.Data.
-// Of several drivers, only the first has a result.
+// Of several drivers, only the first has a result, unless the workload is divided: each then has that of its share.
 func Run(ctx context.Context, w *workload.Workload, o Options) (result *Result, err error) {
+	if w.Share.Divided() && o.Drivers.Count <= 1 && o.Drivers.Number == 0 {
+		o.Drivers.Count = w.Share.Count
+		o.Drivers.Number = w.Share.Number
+	}
 	if err := o.check(w); err != nil {
 		return nil, err
 	}
@@ -234,6 +243,10 @@ func (o *Options) check(w *workload.Workload) error {
 		return errors.New("the workload has faults, and those can be played only on a fresh local cluster")
 	case o.Cluster != "" && (o.RTT != 0 || o.Shards != 0 || o.Workers != 0 || o.Effort != "" || o.Data != ""):
 		return errors.New("a round trip, shards, an effort and a data folder can be set only for a fresh local cluster")
+	case w.Share.Divided() && (o.Drivers.Count != w.Share.Count || o.Drivers.Number != w.Share.Number):
+		return fmt.Errorf("the workload is share %d of %d, and must be played by that driver of so many", w.Share.Number, w.Share.Count)
+	case w.Share.Divided() && o.Feeds:
+		return errors.New("feeds cannot be checked against one share of a workload")
 	case o.Cluster == "" && o.Drivers.Count > 1:
 		return errors.New("several drivers need a cluster that is already running")
 	}
@@ -272,7 +285,10 @@ func (r *replay) prepare(ctx context.Context) error {
 		}
 		r.connect()
 	}
-	if r.first() {
+	if err := r.agreeUnused(ctx); err != nil {
+		return err
+	}
+	if r.keepsRecord() {
 		if err := r.openAccounts(ctx); err != nil {
 			return err
 		}
@@ -332,7 +348,12 @@ func (r *replay) playAndCollect(ctx, playing context.Context, fail context.Cance
 	rec := new(workload.Record)
 	steps := []func() error{
 		func() error { return r.collectOutcomes(ctx) },
-		func() error { return r.gather(ctx) },
+		func() error {
+			if !r.first() {
+				return r.handOver(ctx, err)
+			}
+			return r.gather(ctx)
+		},
 		func() (failure error) {
 			if attached != nil && err == nil {
 				feedFigures, failure = r.checkFeeds(ctx, attached)
@@ -341,7 +362,10 @@ func (r *replay) playAndCollect(ctx, playing context.Context, fail context.Cance
 		},
 		func() error {
 			r.fillRecord(rec)
-			return r.collectAttempts(ctx, rec)
+			if !r.first() {
+				return r.learnCycles(ctx, rec)
+			}
+			return cmp.Or(r.collectAttempts(ctx, rec), r.tellCycles(ctx, rec))
 		},
 		func() error {
 			// Another driver's last rows may have taken a cycle more than this one's.
@@ -352,8 +376,8 @@ func (r *replay) playAndCollect(ctx, playing context.Context, fail context.Cance
 		},
 		func() error { return r.collectBalances(ctx, rec, replicas) },
 	}
-	if !r.first() {
-		steps = append(steps[:1], func() error { return r.handOver(ctx, err) })
+	if !r.keepsRecord() {
+		steps = steps[:2]
 	}
 	for _, collect := range steps {
 		if ctx.Err() != nil {
@@ -367,7 +391,7 @@ func (r *replay) playAndCollect(ctx, playing context.Context, fail context.Cance
 	}
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
-	} else if !r.first() {
+	} else if !r.keepsRecord() {
 		return nil, err
 	}
 	result := r.result(rec, before, after)
@@ -397,8 +421,7 @@ func (r *replay) play(ctx context.Context) error {
 			if err := r.awaitZero(ctx); err != nil {
 				return err
 			}
-			// However many drivers there are, together they make as many calls as one would.
-			return r.sendTrades(ctx, &pacer{calls: all, slice: slice * time.Duration(max(r.Drivers.Count, 1)), clients: r.Clients}, answered)
+			return r.sendTrades(ctx, &pacer{calls: all, slice: sliceOfEach(r.Drivers.Count), clients: r.Clients}, answered)
 		})
 		if r.During != nil {
 			all.Go(func() error { return r.During(ctx, &r.Stage) })

@@ -26,8 +26,11 @@ func must(t *testing.T, err error) {
 }
 
 // messy returns a small workload with every kind of row and event.
-func messy(t *testing.T) *workload.Workload {
+func messy(t *testing.T) *workload.Workload { return messyShare(t, workload.Share{}) }
+
+func messyShare(t *testing.T, share workload.Share) *workload.Workload {
 	o := generate.Defaults(generate.Messy)
+	o.Share = share
 	o.Members, o.Securities, o.Obligations, o.Cycles, o.CycleMs, o.CarryCycles = 40, 60, 600, 3, 1000, 1
 	w, err := generate.Workload(o)
 	must(t, err)

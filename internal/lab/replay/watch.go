@@ -92,10 +92,11 @@ func (r *replay) read(ctx context.Context, number int) {
 			continue
 		}
 		// A new reader may be shown any moment, but the record begins with the opening balances.
-		// Only an account that is not yet open is passed over: any other answer is judged.
+		// Only an account that is not yet open is passed over: any other answer is judged. Shares open an account by degrees.
 		ledger, position := ledgerOf(asset), got.Of(read.Asset)
 		begun[ledger] = begun[ledger] || got.Version >= r.opened[ledger]
-		if !begun[ledger] && got.Cycle <= r.CyclesBefore && position.Available == 0 && position.Locked == 0 {
+		opening := r.w.Share.Divided() || position.Available == 0 && position.Locked == 0
+		if !begun[ledger] && got.Cycle <= r.CyclesBefore && opening {
 			continue
 		}
 		read.AnsweredMs = r.clock.now()

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -50,10 +51,59 @@ func (rec *Record) FirstCycle(cycleMs int64) int64 {
 	return a.Cycle + 1 - int64(math.Round(a.CutoffMs/float64(cycleMs)))
 }
 
+// RowTotals are what the figures need to know of a record's rows. Those of a divided record's shares can be added up.
+type RowTotals struct {
+	Rows, Refused, Obligations, Settled, Rejected int
+	// Prompt counts the obligations that settled in their first cycle. The values are sums of cash.
+	Prompt             int
+	PromptValue, Value float64
+	// FirstAtMs and LastAtMs are when the first row and the last were due, and LastAnswerMs is the last acknowledgement.
+	FirstAtMs, LastAtMs, LastAnswerMs float64
+	// Waits counts the acknowledged rows by how many milliseconds they waited, to the microsecond.
+	Waits map[float64]int
+}
+
+// Add adds the totals of another share.
+func (t *RowTotals) Add(other *RowTotals) {
+	if other.Rows == 0 {
+		return
+	}
+	if t.Rows == 0 {
+		t.FirstAtMs = other.FirstAtMs
+		t.Waits = map[float64]int{}
+	}
+	t.Rows += other.Rows
+	t.Refused += other.Refused
+	t.Obligations += other.Obligations
+	t.Settled += other.Settled
+	t.Rejected += other.Rejected
+	t.Prompt += other.Prompt
+	t.PromptValue += other.PromptValue
+	t.Value += other.Value
+	t.FirstAtMs = min(t.FirstAtMs, other.FirstAtMs)
+	t.LastAtMs = max(t.LastAtMs, other.LastAtMs)
+	t.LastAnswerMs = max(t.LastAnswerMs, other.LastAnswerMs)
+	for ms, rows := range other.Waits {
+		t.Waits[ms] += rows
+	}
+}
+
 // Summarize works out a record's figures. It skips what a broken or unfinished record lacks.
 func Summarize(w *Workload, rec *Record) Figures {
-	f := Figures{Rows: len(w.Trades), Attempts: len(rec.Attempts)}
-	f.addOutcomes(w, rec)
+	return TotalRows(w, rec, w.Identities()).Figures(w, rec)
+}
+
+// Figures works out a record's figures from the totals of its rows, and from its attempts and events.
+func (t *RowTotals) Figures(w *Workload, rec *Record) Figures {
+	f := Figures{
+		Rows: t.Rows, Refused: t.Refused, Obligations: t.Obligations, Settled: t.Settled, Rejected: t.Rejected,
+		Attempts: len(rec.Attempts), Acknowledgement: spreadOfCounts(t.Waits),
+	}
+	if t.Obligations > 0 {
+		f.FirstCycleByCount = float64(t.Prompt) / float64(t.Obligations)
+		f.FirstCycleByValue = t.PromptValue / t.Value
+		f.PerSecond = 1000 * float64(t.Obligations) / max(t.LastAnswerMs-t.FirstAtMs, 1)
+	}
 	f.addEvents(w, rec)
 	var waits []float64
 	var legs, busy int
@@ -63,7 +113,7 @@ func Summarize(w *Workload, rec *Record) Figures {
 			continue
 		}
 		waits = append(waits, final-a.CutoffMs)
-		if n := len(w.Trades); n > 0 && a.CutoffMs-float64(w.CycleMs) <= w.Trades[n-1].AtMs {
+		if t.Rows > 0 && a.CutoffMs-float64(w.CycleMs) <= t.LastAtMs {
 			legs += a.Legs
 			busy++
 		}
@@ -73,40 +123,42 @@ func Summarize(w *Workload, rec *Record) Figures {
 	return f
 }
 
-func (f *Figures) addOutcomes(w *Workload, rec *Record) {
-	identities := w.Identities()
+// TotalRows adds up a record's rows. The identities are those of [Workload.Identities].
+func TotalRows(w *Workload, rec *Record, identities []int32) *RowTotals {
+	t := &RowTotals{Rows: len(w.Trades), Waits: map[float64]int{}}
+	if t.Rows > 0 {
+		t.FirstAtMs = w.Trades[0].AtMs
+		t.LastAtMs = w.Trades[t.Rows-1].AtMs
+	}
 	earliest := make([]*Outcome, len(w.Trades))
-	waits := make([]float64, 0, len(rec.Outcomes))
 	for i := range rec.Outcomes {
 		o := &rec.Outcomes[i]
 		if o.Answer == Refused {
-			f.Refused++
+			t.Refused++
 		}
 		if o.Answer != Acknowledged || o.AnsweredMs == Never || o.Row < 1 || int(o.Row) > len(w.Trades) {
 			continue
 		}
-		waits = append(waits, o.AnsweredMs-w.Trades[o.Row-1].AtMs)
+		t.Waits[toMicrosecond(o.AnsweredMs-w.Trades[o.Row-1].AtMs)]++
 		if e := &earliest[identities[o.Row-1]]; *e == nil || o.AnsweredMs < (*e).AnsweredMs {
 			*e = o
 		}
 	}
-	f.Acknowledgement = SpreadOf(waits)
 
 	first := rec.FirstCycle(w.CycleMs)
-	var prompt, promptValue, value, lastMs float64
 	count := func(amount Amount, answeredMs float64, fate Fate, cycle int64) {
 		cash := float64(max(amount, 1))
-		f.Obligations++
-		value += cash
-		lastMs = max(lastMs, answeredMs)
+		t.Obligations++
+		t.Value += cash
+		t.LastAnswerMs = max(t.LastAnswerMs, answeredMs)
 		switch fate {
 		case Rejected:
-			f.Rejected++
+			t.Rejected++
 		case Settled:
-			f.Settled++
+			t.Settled++
 			if cycle <= first+int64(answeredMs)/w.CycleMs {
-				prompt++
-				promptValue += cash
+				t.Prompt++
+				t.PromptValue += cash
 			}
 		}
 	}
@@ -123,11 +175,7 @@ func (f *Figures) addOutcomes(w *Workload, rec *Record) {
 			count(p.Cash, o.AnsweredMs, p.Fate, p.Cycle)
 		}
 	}
-	if f.Obligations > 0 {
-		f.FirstCycleByCount = prompt / float64(f.Obligations)
-		f.FirstCycleByValue = promptValue / value
-		f.PerSecond = 1000 * float64(f.Obligations) / max(lastMs-w.Trades[0].AtMs, 1)
-	}
+	return t
 }
 
 func (f *Figures) addEvents(w *Workload, rec *Record) {
@@ -155,14 +203,34 @@ func (f *Figures) addEvents(w *Workload, rec *Record) {
 	f.Reservation = SpreadOf(reservations)
 }
 
-// SpreadOf sums up some waits, which it sorts.
+func toMicrosecond(ms float64) float64 { return math.Round(ms*1000) / 1000 }
+
+// SpreadOf sums up some waits.
 func SpreadOf(waits []float64) Spread {
-	if len(waits) == 0 {
-		return Spread{}
+	counts := map[float64]int{}
+	for _, ms := range waits {
+		counts[toMicrosecond(ms)]++
 	}
-	slices.Sort(waits)
-	rank := func(percent int) float64 { return math.Round(waits[(len(waits)*percent+99)/100-1]*1000) / 1000 }
-	return Spread{Count: len(waits), P50Ms: rank(50), P99Ms: rank(99), WorstMs: rank(100)}
+	return spreadOfCounts(counts)
+}
+
+// spreadOfCounts sums up waits, given how often each length occurred.
+func spreadOfCounts(counts map[float64]int) (s Spread) {
+	for _, count := range counts {
+		s.Count += count
+	}
+	shorter := 0
+	for _, ms := range slices.Sorted(maps.Keys(counts)) {
+		if 100*shorter < 50*s.Count {
+			s.P50Ms = ms
+		}
+		if 100*shorter < 99*s.Count {
+			s.P99Ms = ms
+		}
+		s.WorstMs = ms
+		shorter += counts[ms]
+	}
+	return s
 }
 
 // String lays the figures out for a terminal, one to a line.

@@ -57,9 +57,13 @@ func Load(dir string) (*Workload, error) {
 	return w, nil
 }
 
-// Peek reads a workload's description, and bounds the number of its trades without reading them.
+// Peek reads a workload's description, and bounds the number of its trades without reading them. For a divided
+// workload it takes one share, or the folder of them all, and counts on the other shares being about as large.
 func Peek(dir string) (spec Spec, mostTrades int64, err error) {
 	const shortestLine = int64(len("0,t,b,s,i,1,1,"))
+	if shares, _ := CountShares(dir); shares > 0 {
+		dir = ShareFolder(dir, 0)
+	}
 	spec, err = loadSpec(filepath.Join(dir, specFile))
 	if err != nil {
 		return spec, 0, err
@@ -68,7 +72,7 @@ func Peek(dir string) (spec Spec, mostTrades int64, err error) {
 	if err != nil {
 		return spec, 0, err
 	}
-	return spec, trades.Size() / shortestLine, nil
+	return spec, trades.Size() / shortestLine * int64(max(spec.Share.Count, 1)), nil
 }
 
 func loadSpec(path string) (Spec, error) {
@@ -103,6 +107,8 @@ func loadSpec(path string) (Spec, error) {
 		problem = "members must all differ"
 	case !distinct(append([]string{CashName}, spec.Securities...)):
 		problem = "securities must differ from each other and from CASH"
+	case spec.Share.Check() != nil:
+		problem = spec.Share.Check().Error()
 	default:
 		return spec, nil
 	}

@@ -9,6 +9,7 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -32,9 +33,16 @@ type Spec struct {
 	Exclusion   string   `json:"exclusion,omitempty"` // Load fills in the default.
 	Members     []string `json:"members"`
 	Securities  []string `json:"securities"`
+	Share       Share    `json:"share,omitzero"`
 }
 
-// Workload is a whole workload folder. It must not be copied. Once built, it is safe for concurrent reading.
+// SameMarket reports whether two descriptions differ in nothing but the number of their share.
+func (s *Spec) SameMarket(other *Spec) bool {
+	return s.Name == other.Name && s.CycleMs == other.CycleMs && s.CarryCycles == other.CarryCycles && s.Exclusion == other.Exclusion &&
+		s.Share.Count == other.Share.Count && slices.Equal(s.Members, other.Members) && slices.Equal(s.Securities, other.Securities)
+}
+
+// Workload is a workload folder, which may be one share of a larger workload. It must not be copied. Once built, it is safe for concurrent reading.
 type Workload struct {
 	Spec
 	Balances []Balance
