@@ -7,9 +7,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
@@ -76,6 +75,9 @@ type Page struct {
 	Outcomes []Outcome
 	// Next is where to resume. Store it together with whatever was made of the page.
 	Next Cursor
+	// Unlisted is set on a cycle's last page if only exceptions were asked for. It counts the obligations that settled in
+	// their first cycle. The count is whole if the feed began no later than the start of that cycle.
+	Unlisted uint64
 }
 
 // Outcomes yields what each cycle did with the member's obligations, from the cursor to the end
@@ -84,65 +86,121 @@ type Page struct {
 // which three does not matter, so there is no gap or repeat however nodes come and go. It ends after
 // yielding an error.
 func (h *Handle) Outcomes(ctx context.Context, from Cursor, last uint64) iter.Seq2[Page, error] {
+	return h.Feed(ctx, Selection{From: from, Last: last})
+}
+
+// A Selection is a part of a member's feed.
+type Selection struct {
+	From Cursor
+	// Last is the last cycle, or Forever.
+	Last uint64
+	// ExceptionsOnly leaves out the obligations that settled in their first cycle, and has each cycle's last
+	// page count them. So an obligation that was acknowledged for a cycle, and is not listed in it, settled in
+	// it. An authority's operator may select this too, and is then told of every member's obligations.
+	ExceptionsOnly bool
+	// Shards lists the shards to read, or is nil for all. A large member can so divide its feed among
+	// goroutines or hosts, each with a cursor of its own.
+	Shards []uint32
+}
+
+// Feed is [Handle.Outcomes] for a selection.
+func (h *Handle) Feed(ctx context.Context, selection Selection) iter.Seq2[Page, error] {
 	return func(yield func(Page, error) bool) {
-		from := from
-		if from.Cycle == 0 {
-			from = Cursor{Cycle: 1}
+		selection := selection
+		if selection.From.Cycle == 0 {
+			selection.From = Cursor{Cycle: 1}
 		}
-		shards := make([]shardFeed, h.client.Network().Shards)
-		if int(from.Shard) >= len(shards) || from.Cycle > h.client.Network().LastCycle() {
+		shards, ok := h.shardFeeds(selection)
+		if !ok {
 			yield(Page{}, &RefusedError{Reason: protocol.Malformed})
 			return
 		}
-		for i := range shards {
-			shards[i] = shardFeed{handle: h, last: last, next: Cursor{Cycle: from.Cycle, Shard: uint32(i)}}
-			if i < int(from.Shard) {
-				shards[i].next.Cycle++
-			}
-		}
-		shards[from.Shard].next = from
-
-		for cycle := from.Cycle; cycle <= last; cycle++ {
-			fills, fillCtx := errgroup.WithContext(ctx)
-			fills.SetLimit(shardsAtOnce)
-			for i := range shards {
-				if s := &shards[i]; s.lacks(cycle) {
-					fills.Go(func() error { return s.fill(fillCtx) })
+		var fills sync.WaitGroup
+		defer fills.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		for cycle := selection.From.Cycle; cycle <= selection.Last; cycle++ {
+			end := Page{Next: Cursor{Cycle: cycle + 1}}
+			for i, s := range shards {
+				for _, ahead := range shards[i:min(i+shardsAtOnce, len(shards))] {
+					ahead.readAhead(ctx, cycle, &fills)
+				}
+				for more := true; more; {
+					if err := s.await(); err != nil {
+						yield(Page{}, err)
+						return
+					}
+					some := s.take(cycle)
+					end.Unlisted += s.unlisted
+					s.unlisted = 0
+					more = s.readAhead(ctx, cycle, &fills)
+					if len(some) > 0 && !yield(Page{Outcomes: some, Next: some[len(some)-1].Next}, nil) {
+						return
+					}
 				}
 			}
-			err := fills.Wait()
-			for i := 0; i < len(shards) && err == nil; {
-				s := &shards[i]
-				if some := s.take(cycle); len(some) > 0 && !yield(Page{Outcomes: some, Next: some[len(some)-1].Next}, nil) {
-					return
-				}
-				if s.lacks(cycle) {
-					err = s.fill(ctx)
-				} else {
-					i++
-				}
-			}
-			if err != nil {
-				yield(Page{}, err)
-				return
-			}
-			if !yield(Page{Next: Cursor{Cycle: cycle + 1}}, nil) {
+			if !yield(end, nil) {
 				return
 			}
 		}
 	}
 }
 
-// A shardFeed holds at most one page of a shard's outcomes.
-type shardFeed struct {
-	handle *Handle
-	last   uint64
-	begun  bool
-	held   []Outcome
-	next   Cursor // after those
+// shardFeeds returns the selected shards in order, each at its first cursor. It reports whether the selection is possible.
+func (h *Handle) shardFeeds(selection Selection) (shards []*shardFeed, ok bool) {
+	net, from := h.client.Network(), selection.From
+	outside := func(shard uint32) bool { return shard >= uint32(net.Shards) }
+	if outside(from.Shard) || slices.ContainsFunc(selection.Shards, outside) || from.Cycle > net.LastCycle() {
+		return nil, false
+	}
+	for shard := range uint32(net.Shards) {
+		if selection.Shards != nil && !slices.Contains(selection.Shards, shard) {
+			continue
+		}
+		next := Cursor{Cycle: from.Cycle, Shard: shard}
+		if shard < from.Shard {
+			next.Cycle++
+		} else if shard == from.Shard {
+			next = from
+		}
+		shards = append(shards, &shardFeed{handle: h, last: selection.Last, exceptionsOnly: selection.ExceptionsOnly, next: next})
+	}
+	return shards, len(shards) > 0
 }
 
-func (s *shardFeed) lacks(cycle uint64) bool { return len(s.held) == 0 && s.next.Cycle <= cycle }
+// A shardFeed holds at most one page of a shard's outcomes.
+type shardFeed struct {
+	handle         *Handle
+	last           uint64
+	exceptionsOnly bool
+	// filled is not nil while a page is being read. The fields below it belong to that reading until it has sent its result.
+	filled chan error
+
+	begun    bool
+	held     []Outcome
+	unlisted uint64
+	next     Cursor // after those
+}
+
+// readAhead begins to read the next page, if that is needed for a cycle. It reports whether one is on its way.
+func (s *shardFeed) readAhead(ctx context.Context, cycle uint64, fills *sync.WaitGroup) bool {
+	if s.filled == nil && len(s.held) == 0 && s.next.Cycle <= cycle {
+		filled := make(chan error, 1)
+		s.filled = filled
+		fills.Go(func() { filled <- s.fill(ctx) })
+	}
+	return s.filled != nil
+}
+
+// await waits for the page that is on its way, if one is.
+func (s *shardFeed) await() error {
+	filled := s.filled
+	if filled == nil {
+		return nil
+	}
+	s.filled = nil
+	return <-filled
+}
 
 func (s *shardFeed) take(cycle uint64) (some []Outcome) {
 	n := 0
@@ -152,6 +210,20 @@ func (s *shardFeed) take(cycle uint64) (some []Outcome) {
 	some = s.held[:n:n]
 	s.held = s.held[n:]
 	return some
+}
+
+type progressKey struct{}
+
+// WithProgress returns a context under which feeds and the reads for statements call progress for each page that the nodes
+// have confirmed, even one with nothing to yield. That tells a long read from one that is stuck. Calls may overlap.
+func WithProgress(ctx context.Context, progress func()) context.Context {
+	return context.WithValue(ctx, progressKey{}, progress)
+}
+
+func reportProgress(ctx context.Context) {
+	if progress, ok := ctx.Value(progressKey{}).(func()); ok {
+		progress()
+	}
 }
 
 // fill gets the next page. It asks for all the cycles that should be committed by now, and for fewer if they are not.
@@ -194,14 +266,18 @@ func (s *shardFeed) fill(ctx context.Context) error {
 		}
 		asked := to // Calls that are not waited for may outlive this turn.
 		page, err := h.agreeOnPage(ctx, from.Shard, func(ctx context.Context, n *node, authToken *pb.Pass) (pageMessage, error) {
-			return n.feed.GetOutcomes(ctx, &pb.GetOutcomesRequest{Pass: authToken, Shard: from.Shard, From: from.message(), ToCycle: asked})
+			return n.feed.GetOutcomes(ctx, &pb.GetOutcomesRequest{
+				Pass: authToken, Shard: from.Shard, From: from.message(), ToCycle: asked, ExceptionsOnly: s.exceptionsOnly,
+			})
 		})
 		switch {
 		case err != nil:
 			return err
 		case !page.early:
 			s.held = page.outcomes
+			s.unlisted = page.unlisted
 			s.next = page.next
+			reportProgress(ctx)
 			return nil
 		case to > from.Cycle:
 			to = from.Cycle + (to-from.Cycle)/2
@@ -229,6 +305,7 @@ type pageMessage interface {
 // A shardPage is one answer about one shard.
 type shardPage struct {
 	outcomes []Outcome
+	unlisted uint64
 	next     Cursor
 	early    bool
 }
@@ -239,7 +316,7 @@ func (h *Handle) agreeOnPage(ctx context.Context, shard uint32, call func(contex
 	p := poll[shardPage]{
 		client: h.client, group: protocol.Council, shard: new(int(shard)), pace: &h.client.pagePace, rows: 1, need: believed(protocol.Council),
 		same: func(a, b shardPage) bool {
-			return a.early == b.early && a.next == b.next && slices.EqualFunc(a.outcomes, b.outcomes, Outcome.Equal)
+			return a.early == b.early && a.next == b.next && a.unlisted == b.unlisted && slices.EqualFunc(a.outcomes, b.outcomes, Outcome.Equal)
 		},
 		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[shardPage], error) {
 			authToken, err := h.authToken(n)
@@ -255,6 +332,9 @@ func (h *Handle) agreeOnPage(ctx context.Context, shard uint32, call func(contex
 				outcomes: make([]Outcome, len(m.GetOutcomes())),
 				next:     Cursor{Cycle: next.GetCycle(), Shard: shard, FirstCycle: next.GetFirstCycle(), Row: next.GetRow()},
 				early:    m.GetEarly(),
+			}
+			if outcomes, ok := m.(*pb.GetOutcomesResponse); ok {
+				page.unlisted = outcomes.GetUnlisted()
 			}
 			for i, outcome := range m.GetOutcomes() {
 				o, status := outcome.GetObligation(), toStatus(outcome.GetStatus())

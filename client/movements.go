@@ -128,5 +128,8 @@ func agreeAtLedger[V any](ctx context.Context, h *Handle, ledger protocol.Group,
 		},
 	}
 	got, err := p.run(ctx)
+	if err == nil {
+		reportProgress(ctx)
+	}
 	return got[0], err
 }

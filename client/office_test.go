@@ -95,6 +95,7 @@ func TestAFeedHasNoGapOrRepeatWhereverItIsResumed(t *testing.T) {
 		"hides":        byzantineIn(func(m *pb.GetOutcomesResponse) { m.Outcomes = nil }),
 		"repeats":      byzantineIn(func(m *pb.GetOutcomesResponse) { m.Outcomes = append(m.Outcomes, m.Outcomes...) }),
 		"skips ahead":  byzantineIn(func(m *pb.GetOutcomesResponse) { m.Next = &pb.Cursor{Cycle: 99} }),
+		"miscounts":    byzantineIn(func(m *pb.GetOutcomesResponse) { m.Unlisted++ }),
 		"says 'early'": byzantineIn(func(m *pb.GetOutcomesResponse) { m.Outcomes, m.Next, m.Early = nil, nil, true }),
 		"is hollow":    byzantineIn(func(m *pb.GetOutcomesResponse) { m.Outcomes = []*pb.Outcome{{}} }),
 	}, func(t *testing.T, w *world) {

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/base/progress"
+	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/tools/statement"
 	"korvane.example/korvane/protocol"
 )
@@ -75,11 +77,27 @@ func (c *caller) lastSettled(ctx context.Context) (uint64, error) {
 	return held.Cycle, err
 }
 
+// selectShards reads the flag --shards of a command that needs at least one.
+func selectShards(text string, net *protocol.Network) (selected []uint32, _ error) {
+	shards, err := config.ParseShards(text, net.Shards)
+	if err == nil && len(shards) == 0 {
+		err = errors.New("name at least one")
+	}
+	if err != nil {
+		return nil, exitError{error: fmt.Errorf("--shards: %w", err), code: exitUsage}
+	}
+	for _, shard := range shards {
+		selected = append(selected, uint32(shard))
+	}
+	return selected, nil
+}
+
 func outcomesCommand() *cobra.Command {
 	var c caller
 	var from client.Cursor
 	var last uint64
-	var follow bool
+	var follow, exceptions bool
+	var shards string
 	cmd := &cobra.Command{
 		Use:   "outcomes",
 		Short: "List what each cycle did with your obligations, and go on from where you stopped",
@@ -87,16 +105,27 @@ func outcomesCommand() *cobra.Command {
 up to the last cycle that has settled. Three authorities agree on each.
 
 Every row has a cursor ("next", in JSON and CSV). Give the last that you have dealt with
-as --from, and you get exactly the rest, whichever nodes have come or gone meanwhile.`,
+as --from, and you get exactly the rest, whichever nodes have come or gone meanwhile.
+
+With millions of obligations in a cycle, use --exceptions. It leaves out all that settled in
+the cycle for which they were acknowledged, and only counts them. Or divide the list among
+several commands with --shards, each with a cursor of its own.`,
 		Example: `  korvane outcomes --member M0001 --from 12 --to 15
-  korvane outcomes --member M0001 --from 15.0.14.40 --follow --json`,
+  korvane outcomes --member M0001 --from 15.0.14.40 --follow --json
+  korvane outcomes --member M0001 --from 12 --to 12 --exceptions --shards 0-3`,
 		Args: cobra.NoArgs,
 	}
 	cmd.Flags().TextVar(&from, "from", client.Cursor{Cycle: 1}, "the cycle or `cursor` at which to start")
 	cmd.Flags().Uint64Var(&last, "to", 0, "end with this `cycle`, and wait for it if need be")
 	cmd.Flags().BoolVar(&follow, "follow", false, "wait for every cycle to come, until interrupted")
+	cmd.Flags().BoolVar(&exceptions, "exceptions", false, "list only what was carried, rejected or settled late")
+	cmd.Flags().StringVar(&shards, "shards", "all", "list only the obligations of these `shards`, such as 0-3,8")
 	cmd.MarkFlagsMutuallyExclusive("to", "follow")
 	return c.bindTable(cmd, func(ctx context.Context, _ []string) error {
+		selected, err := selectShards(shards, c.network)
+		if err != nil {
+			return err
+		}
 		settled, err := c.lastSettled(ctx)
 		if err != nil {
 			return err
@@ -107,13 +136,14 @@ as --from, and you get exactly the rest, whichever nodes have come or gone meanw
 		}
 		var reached atomic.Uint64
 		start, end := max(from.Cycle, 1), func() {}
+		whole := from == client.Cursor{Cycle: from.Cycle}
 		reached.Store(start)
 		if !follow && !progress.IsTerminal(cmd.OutOrStdout()) {
 			end = c.showProgress("Reading cycles", func() (int64, int64) { return int64(reached.Load() - start), int64(last + 1 - start) })
 		}
 		out := c.table(statement.OutcomeColumns)
 		read := func(ctx context.Context, last uint64, moved func()) error {
-			for page, err := range c.Outcomes(ctx, from, last) {
+			for page, err := range c.Feed(ctx, client.Selection{From: from, Last: last, ExceptionsOnly: exceptions, Shards: selected}) {
 				for i := range page.Outcomes {
 					o := &page.Outcomes[i]
 					out.add(outcomeJSON(o), func() []string { return statement.OutcomeRow(o) }, func(w io.Writer) {
@@ -122,6 +152,10 @@ as --from, and you get exactly the rest, whichever nodes have come or gone meanw
 				}
 				if err := cmp.Or(err, out.flush()); err != nil {
 					return err
+				}
+				// A count would be partial for a cycle in the middle of which the list began.
+				if cycle := page.Next.Cycle - 1; exceptions && len(page.Outcomes) == 0 && (cycle > start || whole) {
+					fmt.Fprintf(cmd.ErrOrStderr(), "Cycle %d settled %d more that were acknowledged for it.\n", cycle, page.Unlisted)
 				}
 				from = page.Next
 				reached.Store(from.Cycle)

@@ -41,7 +41,8 @@ func (c *caller) patiently(ctx context.Context, work func(ctx context.Context, m
 	defer cancel(nil)
 	timer := time.AfterFunc(c.timeout, func() { cancel(fmt.Errorf("nothing came for %v", c.timeout)) })
 	defer timer.Stop()
-	err := work(ctx, func() { timer.Reset(c.timeout) })
+	moved := func() { timer.Reset(c.timeout) }
+	err := work(client.WithProgress(ctx, moved), moved)
 	if e, ok := errors.AsType[*client.UnansweredError](err); ok && ctx.Err() != nil {
 		e.Cause = context.Cause(ctx)
 	}

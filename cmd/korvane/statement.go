@@ -26,6 +26,7 @@ func statementCommand() *cobra.Command {
 	var day uint32
 	var formats []string
 	var dir string
+	var exceptions bool
 	cmd := &cobra.Command{
 		Use:   "statement",
 		Short: "Write your statements for a cycle or a day, as CSV or ISO 20022",
@@ -49,6 +50,7 @@ A day is the cycles that close on it in UTC, as far as they have settled.`,
 	flags.Uint32Var(&day, "day", 0, "the day, as `YYYYMMDD`")
 	flags.StringSliceVar(&formats, "format", []string{"csv"}, "which to write, or all")
 	flags.StringVar(&dir, "out", "", "the `folder` to make (default MEMBER-cycle-N, or MEMBER-day-YYYYMMDD)")
+	flags.BoolVar(&exceptions, "exceptions", false, "leave what settled in its first cycle out of outcomes.csv and sese.025")
 	cmd.MarkFlagsOneRequired("cycle", "day")
 	cmd.MarkFlagsMutuallyExclusive("cycle", "day")
 	return c.bind(cmd, func(ctx context.Context, _ []string) error {
@@ -85,7 +87,7 @@ A day is the cycles that close on it in UTC, as far as they have settled.`,
 			return exitError{error: fmt.Errorf("nothing of that has settled; the last cycle that has is %d", settled), code: exitNo}
 		}
 		dir = filepath.Clean(cmp.Or(dir, url.PathEscape(c.member)+"-"+name))
-		s := &statement.Statement{Source: c.Handle, Network: c.network, Period: period}
+		s := &statement.Statement{Source: c.Handle, Network: c.network, Period: period, ExceptionsOnly: exceptions}
 		if err := c.writeStatement(ctx, s, formats, dir); err != nil {
 			return err
 		}

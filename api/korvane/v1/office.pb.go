@@ -102,7 +102,7 @@ type Cursor struct {
 	Cycle uint64 `protobuf:"varint,1,opt,name=cycle,proto3" json:"cycle,omitempty"`
 	// The cycle for which the obligation was saved.
 	FirstCycle uint64 `protobuf:"varint,2,opt,name=first_cycle,json=firstCycle,proto3" json:"first_cycle,omitempty"`
-	// The obligation's position, from 0, among the caller's of that first cycle and shard.
+	// The obligation's position among the caller's of that first cycle and shard. It rises from 0, and may skip numbers.
 	Row           uint32 `protobuf:"varint,3,opt,name=row,proto3" json:"row,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -308,9 +308,12 @@ type GetOutcomesRequest struct {
 	// Start here. To start with a cycle, give only that.
 	From *Cursor `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
 	// Go no further than the end of this cycle.
-	ToCycle       uint64 `protobuf:"varint,4,opt,name=to_cycle,json=toCycle,proto3" json:"to_cycle,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ToCycle uint64 `protobuf:"varint,4,opt,name=to_cycle,json=toCycle,proto3" json:"to_cycle,omitempty"`
+	// List only what was carried, rejected or settled late, and count the rest. Such a page ends with its cycle.
+	// An authority's operator may ask this too, and is told of every member's obligations.
+	ExceptionsOnly bool `protobuf:"varint,5,opt,name=exceptions_only,json=exceptionsOnly,proto3" json:"exceptions_only,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetOutcomesRequest) Reset() {
@@ -371,6 +374,13 @@ func (x *GetOutcomesRequest) GetToCycle() uint64 {
 	return 0
 }
 
+func (x *GetOutcomesRequest) GetExceptionsOnly() bool {
+	if x != nil {
+		return x.ExceptionsOnly
+	}
+	return false
+}
+
 type GetOutcomesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Up to 4,096. There may be none though more follow.
@@ -378,7 +388,10 @@ type GetOutcomesResponse struct {
 	// Where to go on. Its cycle is past to_cycle after the last page.
 	Next *Cursor `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	// This node has not yet seen to_cycle committed, and says nothing else.
-	Early         bool `protobuf:"varint,3,opt,name=early,proto3" json:"early,omitempty"`
+	Early bool `protobuf:"varint,3,opt,name=early,proto3" json:"early,omitempty"`
+	// With exceptions_only, this counts obligations that settled in their first cycle. The counts of a cycle's pages
+	// add up to all such obligations, if the first page begins with the cycle and each other at the last one's next.
+	Unlisted      uint64 `protobuf:"varint,4,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -432,6 +445,13 @@ func (x *GetOutcomesResponse) GetEarly() bool {
 		return x.Early
 	}
 	return false
+}
+
+func (x *GetOutcomesResponse) GetUnlisted() uint64 {
+	if x != nil {
+		return x.Unlisted
+	}
+	return 0
 }
 
 type GetUnsettledRequest struct {
@@ -1192,16 +1212,18 @@ const file_korvane_v1_office_proto_rawDesc = "" +
 	"\x05parts\x18\x02 \x01(\rR\x05parts\x12%\n" +
 	"\x0etrade_quantity\x18\x03 \x01(\x04R\rtradeQuantity\x12\x1d\n" +
 	"\n" +
-	"trade_cash\x18\x04 \x01(\x04R\ttradeCash\"\x93\x01\n" +
+	"trade_cash\x18\x04 \x01(\x04R\ttradeCash\"\xbc\x01\n" +
 	"\x12GetOutcomesRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12&\n" +
 	"\x04from\x18\x03 \x01(\v2\x12.korvane.v1.CursorR\x04from\x12\x19\n" +
-	"\bto_cycle\x18\x04 \x01(\x04R\atoCycle\"\x84\x01\n" +
+	"\bto_cycle\x18\x04 \x01(\x04R\atoCycle\x12'\n" +
+	"\x0fexceptions_only\x18\x05 \x01(\bR\x0eexceptionsOnly\"\xa0\x01\n" +
 	"\x13GetOutcomesResponse\x12/\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x13.korvane.v1.OutcomeR\boutcomes\x12&\n" +
 	"\x04next\x18\x02 \x01(\v2\x12.korvane.v1.CursorR\x04next\x12\x14\n" +
-	"\x05early\x18\x03 \x01(\bR\x05early\"\x94\x01\n" +
+	"\x05early\x18\x03 \x01(\bR\x05early\x12\x1a\n" +
+	"\bunlisted\x18\x04 \x01(\x04R\bunlisted\"\x94\x01\n" +
 	"\x13GetUnsettledRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12&\n" +

@@ -14,6 +14,8 @@ type Filing struct {
 	Batch protocol.Hash
 	// First is where the first row that it saved went. The others follow in order.
 	First Ref
+	// Count is how many obligations it saved.
+	Count uint32
 	// Passed lists the rows that saved no obligation, in order.
 	Passed []uint32
 	// Shaped lists the rows that saved several obligations, in order.
@@ -32,7 +34,7 @@ func (f *Filing) summary(answers protocol.Tree) protocol.BatchSummary {
 }
 
 func (f *Filing) append(b []byte) []byte {
-	b = wire.AppendList(f.First.Append(append(b, f.Batch[:]...)), f.Passed, func(row uint32, b []byte) []byte { return wire.AppendUint(b, row) })
+	b = wire.AppendList(wire.AppendUint(f.First.Append(append(b, f.Batch[:]...)), f.Count), f.Passed, func(row uint32, b []byte) []byte { return wire.AppendUint(b, row) })
 	b = wire.AppendList(b, f.Shaped, protocol.ShapedRow.Append)
 	b = wire.AppendList(b, f.Cancelled, Ref.Append)
 	b = wire.AppendList(b, f.passedAnswers, func(a protocol.Answer, b []byte) []byte {
@@ -45,6 +47,7 @@ func readFiling(r *wire.Reader) Filing {
 	return Filing{
 		Batch:     r.Hash(),
 		First:     protocol.ReadPosition(r),
+		Count:     r.Uint32(),
 		Passed:    wire.List(r, 1, (*wire.Reader).Uint32),
 		Shaped:    wire.List(r, 2, protocol.ReadShapedRow),
 		Cancelled: wire.List(r, 3, protocol.ReadPosition),

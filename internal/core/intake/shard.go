@@ -182,6 +182,7 @@ func (s *Shard) answer(height uint64, hash protocol.Hash, data []byte) Answered 
 		leaves[i] = protocol.Leaf(scratch)
 	}
 
+	filing.Count = uint32(s.saved) - filing.First.Index
 	for _, row := range filing.Passed {
 		filing.passedAnswers = append(filing.passedAnswers, answers[row])
 	}

@@ -3,6 +3,8 @@ package feed
 import (
 	"container/list"
 	"context"
+	"errors"
+	"os"
 	"sync"
 )
 
@@ -12,21 +14,29 @@ const entryBytes = 4 << 10
 // A weight is in bytes.
 type weight struct{ memory, disk int64 }
 
-// A cache keeps the indexes of the cycles most lately asked about. It drops
-// none that is in use, and keeps a few whatever they weigh.
-type cache struct {
-	least func() int
+// cacheLimit is for a whole process. The disk holds about 75 million obligations, which is more than a cycle of
+// any worker that keeps up. What no longer fits is indexed again when somebody asks.
+var cacheLimit = weight{memory: 256 << 20, disk: 4 << 30}
+
+// A Cache keeps the indexes that were most lately asked about, for all the shards of a process. It drops none that is in use.
+type Cache struct {
+	dir   string
 	limit weight
 
 	mu      sync.Mutex
-	entries map[uint64]*entry
+	entries map[indexKey]*entry
 	idle    list.List // of the entries not in use, the latest first
 	total   weight
 }
 
+// OpenCache returns a cache whose scratch files are in dir, which it empties.
+func OpenCache(dir string) (*Cache, error) {
+	return &Cache{dir: dir, limit: cacheLimit, entries: map[indexKey]*entry{}}, errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700))
+}
+
 type entry struct {
-	cache *cache
-	cycle uint64
+	cache *Cache
+	key   indexKey
 	lock  chan struct{} // guards index
 	index index
 
@@ -36,14 +46,14 @@ type entry struct {
 	weight weight
 }
 
-// take returns a cycle's entry, whose index is empty if it is new. Release it afterwards.
-func (c *cache) take(cycle uint64) *entry {
+// take returns an entry, whose index is empty if it is new. Release it afterwards.
+func (c *Cache) take(key indexKey) *entry {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	e := c.entries[cycle]
+	e := c.entries[key]
 	if e == nil {
-		e = &entry{cache: c, cycle: cycle, lock: make(chan struct{}, 1)}
-		c.entries[cycle] = e
+		e = &entry{cache: c, key: key, lock: make(chan struct{}, 1)}
+		c.entries[key] = e
 		e.reweigh(weight{memory: entryBytes})
 	} else if e.users == 0 {
 		c.idle.Remove(e.place)
@@ -78,17 +88,16 @@ func (e *entry) reweigh(w weight) {
 
 func (e *entry) release() {
 	c := e.cache
-	least := c.least()
 	var dropped []*entry
 	c.mu.Lock()
 	e.users--
 	if e.users == 0 {
 		e.place = c.idle.PushFront(e)
 	}
-	for c.idle.Len() > least && (c.total.memory > c.limit.memory || c.total.disk > c.limit.disk) {
+	for c.idle.Len() > 0 && (c.total.memory > c.limit.memory || c.total.disk > c.limit.disk) {
 		oldest := c.idle.Remove(c.idle.Back()).(*entry)
 		oldest.reweigh(weight{})
-		delete(c.entries, oldest.cycle)
+		delete(c.entries, oldest.key)
 		dropped = append(dropped, oldest)
 	}
 	c.mu.Unlock()

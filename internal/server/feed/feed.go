@@ -1,9 +1,13 @@
 // Package feed answers a member's questions about all its obligations in one shard: what
 // each cycle did with them, and which have yet to settle.
 //
-// Intake keeps nothing by member, and this asks nothing of it. When somebody first asks
-// about a cycle, its batches are read back and sorted by member into a scratch file,
-// which serves everybody else. The files are only a cache.
+// Intake keeps nothing by member, and this asks nothing of it. A shard's part of a cycle is divided into
+// stretches of 262,144 obligations. When somebody first asks about a stretch, its batches are read back and
+// sorted by member into a scratch file, which serves everybody else. A page covers only a few stretches, so the
+// first comes as soon in a large cycle as in a small one. The files are only a cache.
+//
+// A stretch has a second index, with only the obligations that did not settle in their first cycle. That one is
+// small. It serves every later cycle into which they are carried, and readers who ask for exceptions only.
 //
 // A page follows from the question and the log alone, whatever is cached. So honest
 // authorities give equal pages, and a member may take the next one from any of them.
@@ -12,7 +16,7 @@ package feed
 import (
 	"context"
 	"errors"
-	"os"
+	"math"
 	"sort"
 
 	"korvane.example/korvane/internal/core/council"
@@ -21,61 +25,70 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// limits end a page when it has so many outcomes, or when so many rows have been looked
-// at for it, or so many batches might have had to be read.
+// limits end a page when it has so many outcomes, or when so many rows have been looked at for
+// it, or when so many batches or obligations might have had to be indexed.
 type limits struct {
 	outcomes, rows int
 	batches        uint64
+	// covered counts anybody's obligations. A page that begins a cycle has the lower limit, so that it comes sooner.
+	covered, coveredAtFirst uint32
 }
 
-// pageLimits are part of the protocol, since authorities must give equal pages.
-var pageLimits = limits{outcomes: 4096, rows: 1 << 17, batches: 1024}
+// pageLimits are part of the protocol, since authorities must give equal pages. So is stretchRows.
+var pageLimits = limits{outcomes: 4096, rows: 1 << 17, batches: 1024, covered: 8 * stretchRows, coveredAtFirst: 2 * stretchRows}
 
 const (
+	// stretchRows is how many obligations of one cycle and shard are indexed together.
+	stretchRows = 1 << 18
 	// cycleBatches is what a cycle counts for besides its batches.
 	cycleBatches = 4
-	// runBytes is how much of an index gathers in memory before it goes to the file.
-	runBytes = 8 << 20
+	// olderDiscount divides what an older cycle's obligations count for. Their index is usually still there.
+	olderDiscount = 4
 )
 
 // ErrEarly says that the shard has not yet come to what was asked about.
 var ErrEarly = errors.New("the shard has not come so far")
 
+// A Reader is somebody who has a feed. A member's is its number.
+type Reader uint32
+
+// Operator reads everybody's exceptions, and nothing else.
+const Operator Reader = math.MaxUint32
+
 // A Source is where a feed finds a shard's history.
 type Source struct {
+	Shard uint16
 	// Network returns the latest. Members and securities never change their numbers.
 	Network func() *protocol.Network
 	Records machine.Records
-	Blob    func(context.Context, protocol.Hash) ([]byte, error)
+	// Blob returns a batch. It is called before each piece of indexing, and may wait until that is in nobody's way.
+	Blob func(context.Context, protocol.Hash) ([]byte, error)
 	// Outcomes returns the exceptions of a committed cycle. It is called for every page.
 	Outcomes func(ctx context.Context, cycle uint64) (council.Outcomes, error)
 	// Turn runs a short piece of work when that is in nobody's way, unless ctx ends first.
 	Turn func(ctx context.Context, work func()) error
+	// IndexTurn runs the indexing of a stretch, unless ctx ends first. It bounds how many are in memory at once.
+	IndexTurn func(ctx context.Context, work func()) error
 }
 
 // A Feed is safe for concurrent use.
 type Feed struct {
-	source   Source
-	dir      string
-	limits   limits
-	runBytes int64
-	indexes  cache
+	source      Source
+	indexes     *Cache
+	limits      limits
+	stretchRows uint32
 }
 
-// Open returns a feed whose scratch files are in dir, which it empties.
-func Open(source Source, dir string) (*Feed, error) {
-	return &Feed{source: source, dir: dir, limits: pageLimits, runBytes: runBytes, indexes: cache{
-		// A cycle's outcomes reach back as far as obligations are carried, and the open cycle is asked about too.
-		least: func() int { return source.Network().CarryCycles + 3 },
-		limit: weight{memory: 64 << 20, disk: 2 << 30}, entries: map[uint64]*entry{},
-	}}, errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700))
+// New returns a shard's feed.
+func New(source Source, indexes *Cache) *Feed {
+	return &Feed{source: source, indexes: indexes, limits: pageLimits, stretchRows: stretchRows}
 }
 
-// A Cursor is a place among one member's outcomes, which are in the order of its fields.
+// A Cursor is a place among one reader's outcomes, which are in the order of its fields.
 type Cursor struct {
 	Cycle uint64 // that had the outcome
 	First uint64 // the obligation's first cycle
-	Row   uint32 // its position among the member's obligations of that first cycle
+	Row   uint32 // its [Row.Position]
 }
 
 // An Outcome is what a cycle did with an obligation, or else that it is pending.
@@ -87,25 +100,36 @@ type Outcome struct {
 // A Page is some outcomes, and where to go on.
 type Page struct {
 	Outcomes []Outcome
+	// Unlisted is set by [Feed.Exceptions]. It counts the reader's obligations that settled in
+	// their first cycle, in the stretches that the page began.
+	Unlisted uint64
 	Next     Cursor
 }
 
 // A reading fills a page.
 type reading struct {
 	*Feed
-	member protocol.Member
-	page   Page
-	rows   int // that it has looked at
+	reader    Reader
+	page      Page
+	rows      int    // that it has looked at
+	allowance uint32 // how many more obligations it may cover
+	ended     bool
 }
 
-func (r *reading) full() bool {
-	return len(r.page.Outcomes) >= r.limits.outcomes || r.rows >= r.limits.rows
+func (f *Feed) newReading(reader Reader, from Cursor) *reading {
+	r := &reading{Feed: f, reader: reader, page: Page{Next: from}, allowance: f.limits.covered}
+	if from.First == 0 {
+		r.allowance = f.limits.coveredAtFirst
+	}
+	return r
 }
+
+func always(*Row, council.Status) bool { return true }
 
 // Outcomes returns a page of what cycles did with a member's obligations. The
 // council must have committed the last cycle.
-func (f *Feed) Outcomes(ctx context.Context, member protocol.Member, from Cursor, last uint64) (Page, error) {
-	r := reading{Feed: f, member: member, page: Page{Next: from}}
+func (f *Feed) Outcomes(ctx context.Context, reader Reader, from Cursor, last uint64) (Page, error) {
+	r := f.newReading(reader, from)
 	for batches := uint64(0); r.page.Next.Cycle <= last && batches < r.limits.batches; {
 		cycle := r.page.Next.Cycle
 		before, _ := intake.Batches(f.source.Records, cycle-1)
@@ -114,7 +138,7 @@ func (f *Feed) Outcomes(ctx context.Context, member protocol.Member, from Cursor
 			return Page{}, ErrEarly
 		}
 		batches += cycleBatches + through - before
-		if err := r.decided(ctx, func(*Row, council.Status) bool { return true }); err != nil || r.full() {
+		if err := r.decided(ctx, false, always); err != nil || r.ended {
 			return r.page, err
 		}
 		r.page.Next = Cursor{Cycle: cycle + 1}
@@ -122,10 +146,24 @@ func (f *Feed) Outcomes(ctx context.Context, member protocol.Member, from Cursor
 	return r.page, nil
 }
 
+// Exceptions is Outcomes without the obligations that settled in their first cycle, which it
+// only counts. Its page ends with the cursor's cycle, so that a count is of one cycle.
+func (f *Feed) Exceptions(ctx context.Context, reader Reader, from Cursor, last uint64) (Page, error) {
+	r := f.newReading(reader, from)
+	if from.Cycle > last {
+		return r.page, nil
+	}
+	if err := r.decided(ctx, true, always); err != nil || r.ended {
+		return r.page, err
+	}
+	r.page.Next = Cursor{Cycle: from.Cycle + 1}
+	return r.page, nil
+}
+
 // Unsettled returns a page of a member's obligations that were carried on from the
 // cursor's cycle, or saved since by a batch up to the last. It leaves out those whose
 // cancellation is sure to win. The council must have committed that cycle.
-func (f *Feed) Unsettled(ctx context.Context, member protocol.Member, from Cursor, lastBatch uint64) (Page, error) {
+func (f *Feed) Unsettled(ctx context.Context, reader Reader, from Cursor, lastBatch uint64) (Page, error) {
 	records, settled := f.source.Records, from.Cycle
 	lastCycle := settled
 	if lastBatch > 0 {
@@ -140,10 +178,10 @@ func (f *Feed) Unsettled(ctx context.Context, member protocol.Member, from Curso
 		return !cancelled || c.Batch > lastBatch || c.Cycle > max(row.Ref.Cycle, settled+1)
 	}
 
-	r := reading{Feed: f, member: member, page: Page{Next: from}}
+	r := f.newReading(reader, from)
 	if settled > 0 {
-		err := r.decided(ctx, func(row *Row, s council.Status) bool { return s.State == council.Carried && stands(row) })
-		if err != nil || r.full() {
+		err := r.decided(ctx, true, func(row *Row, s council.Status) bool { return s.State == council.Carried && stands(row) })
+		if err != nil || r.ended {
 			return r.page, err
 		}
 	}
@@ -160,8 +198,10 @@ func (f *Feed) Unsettled(ctx context.Context, member protocol.Member, from Curso
 			return Page{}, ErrEarly
 		}
 		batches += cycleBatches + through - before
-		err := r.visit(ctx, first, through, func(row *Row) (council.Status, bool) { return council.Status{State: council.Pending}, stands(row) })
-		if err != nil || r.full() {
+		err := r.visit(ctx, walk{first: first, through: through, judge: func(row *Row) (council.Status, bool) {
+			return council.Status{State: council.Pending}, stands(row)
+		}})
+		if err != nil || r.ended {
 			return r.page, err
 		}
 	}
@@ -170,7 +210,7 @@ func (f *Feed) Unsettled(ctx context.Context, member protocol.Member, from Curso
 }
 
 // decided adds the wanted outcomes of the cursor's cycle, from the cursor on.
-func (r *reading) decided(ctx context.Context, wanted func(*Row, council.Status) bool) error {
+func (r *reading) decided(ctx context.Context, exceptionsOnly bool, wanted func(*Row, council.Status) bool) error {
 	cycle := r.page.Next.Cycle
 	if r.page.Next.First > cycle {
 		return nil
@@ -179,9 +219,9 @@ func (r *reading) decided(ctx context.Context, wanted func(*Row, council.Status)
 	if err != nil {
 		return err
 	}
-	for from := r.page.Next.First; from <= cycle && !r.full(); {
+	for from := r.page.Next.First; from <= cycle && !r.ended; {
 		// An older cycle matters only if something of it was still due, which would be an exception.
-		rest = rest[sort.Search(len(rest), func(i int) bool { return rest[i].Ref.Cycle >= from }):]
+		rest = since(rest, from, 0)
 		first := cycle
 		if len(rest) > 0 {
 			first = rest[0].Ref.Cycle
@@ -190,13 +230,18 @@ func (r *reading) decided(ctx context.Context, wanted func(*Row, council.Status)
 		if !closed {
 			return ErrEarly
 		}
-		if err := r.visit(ctx, first, through, func(row *Row) (council.Status, bool) {
-			status, exception := rest.Find(row.Ref)
-			if !exception {
-				status = council.Status{State: council.Settled, Cycle: cycle}
+		w := walk{first: first, through: through, exceptional: exceptionsOnly || first < cycle}
+		w.exceptions = rest[:len(rest)-len(since(rest, first+1, 0))]
+		ahead := w.exceptions
+		w.judge = func(row *Row) (council.Status, bool) {
+			ahead = skipTo(ahead, row.Ref.Index)
+			if len(ahead) > 0 && ahead[0].Ref.Index == row.Ref.Index {
+				return ahead[0].Status, wanted(row, ahead[0].Status)
 			}
-			return status, (exception || first == cycle) && wanted(row, status)
-		}); err != nil {
+			status := council.Status{State: council.Settled, Cycle: cycle}
+			return status, first == cycle && wanted(row, status)
+		}
+		if err := r.visit(ctx, w); err != nil {
 			return err
 		}
 		from = first + 1
@@ -204,20 +249,101 @@ func (r *reading) decided(ctx context.Context, wanted func(*Row, council.Status)
 	return nil
 }
 
-// visit moves the cursor over the member's rows of one first cycle, as far as a batch,
-// and adds those to which judge gives a status. It stops when the page is full.
-func (r *reading) visit(ctx context.Context, first, through uint64, judge func(*Row) (council.Status, bool)) error {
+// since returns one shard's exceptions from an obligation on.
+func since(list council.Outcomes, cycle uint64, index uint32) council.Outcomes {
+	return list[sort.Search(len(list), func(i int) bool {
+		ref := list[i].Ref
+		return ref.Cycle > cycle || ref.Cycle == cycle && ref.Index >= index
+	}):]
+}
+
+// skipTo is since for a list of one first cycle, in which the index is likely to be near the front.
+func skipTo(list council.Outcomes, index uint32) council.Outcomes {
+	if len(list) == 0 || list[0].Ref.Index >= index {
+		return list
+	}
+	// Indexes differ, so the one that is wanted cannot be further off than this.
+	within := min(len(list), int(index-list[0].Ref.Index))
+	return list[sort.Search(within, func(i int) bool { return list[i].Ref.Index >= index }):]
+}
+
+// A walk goes through a reader's rows of one first cycle, as far as a batch.
+type walk struct {
+	first, through uint64
+	// exceptional leaves out the rows that settled in their first cycle.
+	exceptional bool
+	// exceptions has those of the cursor's cycle that are of this first cycle.
+	exceptions council.Outcomes
+	// judge says whether a row goes on the page, and with which status. It is given the rows in order.
+	judge func(*Row) (council.Status, bool)
+}
+
+// visit moves the cursor along a walk, until that is over or the page has ended.
+func (r *reading) visit(ctx context.Context, w walk) error {
 	next := &r.page.Next
-	if next.First != first {
-		next.First = first
+	if next.First != w.first {
+		next.First = w.first
 		next.Row = 0
 	}
-	return r.rowsOf(ctx, first, through, r.member, next.Row, func(row *Row) bool {
-		if status, wanted := judge(row); wanted {
-			r.page.Outcomes = append(r.page.Outcomes, Outcome{Row: *row, Status: status})
+	saved, err := r.savedIn(w.first, w.through)
+	if err != nil {
+		return err
+	}
+	older := w.first < next.Cycle
+	for next.Row < saved {
+		start := next.Row - next.Row%r.stretchRows
+		if older {
+			ahead := since(w.exceptions, w.first, start)
+			if len(ahead) == 0 {
+				return nil
+			}
+			start = ahead[0].Ref.Index - ahead[0].Ref.Index%r.stretchRows
+			next.Row = max(next.Row, start)
 		}
-		next.Row = row.Position + 1
-		r.rows++
-		return !r.full()
-	})
+		if r.allowance == 0 {
+			r.ended = true
+			return nil
+		}
+		key := indexKey{shard: r.source.Shard, cycle: w.first, start: start, exceptional: w.exceptional}
+		end := min(start+r.stretchRows, saved)
+		begins := next.Row == start
+		omitted, err := r.rowsOf(ctx, key, end, w.through, r.reader, next.Row, func(row *Row) bool { return r.take(row, w) })
+		if begins && !older {
+			r.page.Unlisted += uint64(omitted)
+		}
+		if err != nil || r.ended {
+			return err
+		}
+		next.Row = start + r.stretchRows
+		covered := end - start
+		if older {
+			covered /= olderDiscount
+		}
+		r.allowance -= min(r.allowance, covered)
+	}
+	return nil
+}
+
+// take moves the cursor past a row, and reports whether the page has room for more.
+func (r *reading) take(row *Row, w walk) bool {
+	if status, wanted := w.judge(row); wanted {
+		r.page.Outcomes = append(r.page.Outcomes, Outcome{Row: *row, Status: status})
+	}
+	r.page.Next.Row = row.Position + 1
+	r.rows++
+	r.ended = len(r.page.Outcomes) >= r.limits.outcomes || r.rows >= r.limits.rows
+	return !r.ended
+}
+
+// savedIn returns how many obligations the shard had saved for a cycle, once it had answered a batch.
+func (f *Feed) savedIn(cycle, through uint64) (uint32, error) {
+	before, closed := intake.Batches(f.source.Records, cycle-1)
+	if closed && through <= before {
+		return 0, nil
+	}
+	filing, filed := intake.Filed(f.source.Records, through)
+	if !closed || !filed {
+		return 0, ErrEarly
+	}
+	return filing.First.Index + filing.Count, nil
 }

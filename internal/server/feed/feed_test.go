@@ -11,34 +11,35 @@ import (
 	"testing"
 
 	"korvane.example/korvane/internal/core/council"
-	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
 )
 
 func open(t testing.TB, w *story.World) *Feed {
-	f, err := Open(Source{
+	cache, err := OpenCache(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return New(Source{
 		Network: w.Shards[0].Network, Records: w.Records[w.Shards[0]],
 		Blob: func(_ context.Context, hash protocol.Hash) ([]byte, error) { return w.Blob(hash) },
 		Outcomes: func(_ context.Context, cycle uint64) (council.Outcomes, error) {
 			return w.Council.Outcomes(cycle, 0), nil
 		},
-		Turn: func(_ context.Context, work func()) error {
-			work()
-			return nil
-		},
-	}, t.TempDir())
-	if err != nil {
-		t.Fatal(err)
-	}
-	return f
+		Turn: atOnce, IndexTurn: atOnce,
+	}, cache)
 }
 
-// cramped returns a feed that spills after every batch, keeps no index, and turns the page at every chance.
+func atOnce(_ context.Context, work func()) error {
+	work()
+	return nil
+}
+
+// cramped returns a feed that keeps no index, and turns the page at every chance.
 func cramped(t *testing.T, w *story.World) *Feed {
 	f := open(t, w)
-	f.runBytes, f.limits, f.indexes.limit, f.indexes.least = 1, limits{outcomes: 2, rows: 3, batches: 1}, weight{}, func() int { return 0 }
+	f.limits, f.indexes.limit = limits{outcomes: 2, rows: 3, batches: 1, covered: 1, coveredAtFirst: 1}, weight{}
 	return f
 }
 
@@ -65,8 +66,15 @@ func readAll(t *testing.T, feeds []*Feed, from Cursor, last uint64, read func(*F
 
 // The feed is held against the status of every obligation, asked one by one after each cycle.
 func TestAFeedTellsWhatTheCouncilDecided(t *testing.T) {
+	for _, rows := range []uint32{1, 2, 3, 7, stretchRows} {
+		t.Run(fmt.Sprint("stretches of ", rows), func(t *testing.T) { holdFeedAgainstStatuses(t, rows) })
+	}
+}
+
+func holdFeedAgainstStatuses(t *testing.T, stretch uint32) {
 	w, random := story.New(t), rand.New(rand.NewPCG(1, 2))
 	roomy, tight := open(t, w), cramped(t, w)
+	roomy.stretchRows, tight.stretchRows = stretch, stretch
 	var saved []protocol.Obligation
 	var hopeless protocol.Obligation
 	cancelled, told, seen := map[string]bool{}, map[string][]line{}, map[string]int{}
@@ -117,7 +125,7 @@ func TestAFeedTellsWhatTheCouncilDecided(t *testing.T) {
 		checkUnsettled := func() {
 			for m, name := range cast.Members {
 				story.Want(t, name+"'s unsettled", readAll(t, []*Feed{tight, roomy}, Cursor{Cycle: cycle - 1}, cycle-1, func(f *Feed, at Cursor) (Page, error) {
-					return f.Unsettled(t.Context(), protocol.Member(m), at, lastBatch)
+					return f.Unsettled(t.Context(), Reader(m), at, lastBatch)
 				}), due[name])
 			}
 		}
@@ -127,24 +135,43 @@ func TestAFeedTellsWhatTheCouncilDecided(t *testing.T) {
 		w.Settle()
 		checkUnsettled()
 
+		exceptions, unlisted := map[Reader][]line{}, map[Reader]uint64{}
 		for _, o := range saved {
 			if s := w.Status(o); s.Cycle == cycle {
 				told[o.Buyer], told[o.Seller] = append(told[o.Buyer], line{o.TradeID, s}), append(told[o.Seller], line{o.TradeID, s})
 				ref, _ := w.Shards[0].Find(&o.Identity)
 				seen[fmt.Sprint(s.State, s.Reason, ref.Cycle < cycle)]++
+				for _, reader := range []Reader{Reader(slices.Index(cast.Members, o.Buyer)), Reader(slices.Index(cast.Members, o.Seller)), Operator} {
+					if s.State == council.Settled && ref.Cycle == cycle {
+						unlisted[reader]++
+					} else {
+						exceptions[reader] = append(exceptions[reader], line{o.TradeID, s})
+					}
+				}
+			}
+		}
+		for _, reader := range []Reader{0, 1, 2, 3, 4, Operator} {
+			for _, feeds := range [][]*Feed{{roomy}, {tight}, {tight, tight, roomy}} {
+				var counted uint64
+				story.Want(t, "exceptions", readAll(t, feeds, Cursor{Cycle: cycle}, cycle, func(f *Feed, at Cursor) (Page, error) {
+					page, err := f.Exceptions(t.Context(), reader, at, cycle)
+					counted += page.Unlisted
+					return page, err
+				}), exceptions[reader])
+				story.Want(t, "what is not listed", counted, unlisted[reader])
 			}
 		}
 		for m, name := range cast.Members {
 			for _, feeds := range [][]*Feed{{roomy}, {tight}, {tight, tight, roomy}} {
 				story.Want(t, name+"'s outcomes", readAll(t, feeds, Cursor{Cycle: 1}, cycle, func(f *Feed, at Cursor) (Page, error) {
-					return f.Outcomes(t.Context(), protocol.Member(m), at, cycle)
+					return f.Outcomes(t.Context(), Reader(m), at, cycle)
 				}), told[name])
 			}
 		}
 	}
 	// Each of carried, settled and cancelled, both at once and late, and rejected for a shortfall.
 	story.Want(t, "kinds of outcome", len(seen), 7)
-	left, _ := os.ReadDir(tight.dir)
+	left, _ := os.ReadDir(tight.indexes.dir)
 	story.Want(t, "files that outlive their index", len(left), 0)
 }
 
@@ -164,7 +191,7 @@ func TestADamagedIndexIsNotBelievedButMadeAgain(t *testing.T) {
 	f := open(t, w)
 	read := func() (Page, error) { return f.Outcomes(t.Context(), 0, Cursor{Cycle: 1}, 1) }
 	want, _ := read()
-	files, _ := filepath.Glob(filepath.Join(f.dir, "*"))
+	files, _ := filepath.Glob(filepath.Join(f.indexes.dir, "*"))
 	data, err := os.ReadFile(files[0])
 	if slices.Reverse(data); err != nil || os.WriteFile(files[0], data, 0o600) != nil {
 		t.Fatal(err)
@@ -186,7 +213,7 @@ func TestReadersShareIndexesThatComeAndGo(t *testing.T) {
 	}
 	f := cramped(t, w)
 	var readers sync.WaitGroup
-	for member := range protocol.Member(16) {
+	for member := range Reader(16) {
 		readers.Go(func() {
 			count := 0
 			for at := (Cursor{Cycle: 1}); at.Cycle <= 4; {
@@ -212,31 +239,46 @@ func TestWhatIsToComeIsEarly(t *testing.T) {
 	story.Want(t, "errors", []error{errOutcomes, errUnsettled}, []error{ErrEarly, ErrEarly})
 }
 
-// BenchmarkIndex reads one batch into an index, over and over, as for a cycle of any size.
-func BenchmarkIndex(b *testing.B) {
-	net := cast.New().Net
-	obligations := make([]protocol.Obligation, intake.MaxBatch)
-	for i := range obligations {
-		obligations[i] = protocol.Obligation{
-			Identity: protocol.Identity{TradeDate: cast.Today, Buyer: cast.Members[i%5], Seller: cast.Members[(i+1)%5], TradeID: fmt.Sprint("T", 1e8+i)},
-			Terms:    protocol.Terms{ISIN: "GILT", Quantity: 1e5, Cash: 1e9},
+func TestAFirstPageNeedsOnlyTheStartOfItsCycle(t *testing.T) {
+	w := story.New(t)
+	for range 40 {
+		w.Trade("ada", "bob", "GILT", 1, 1)
+	}
+	w.Settle()
+	f, batches := open(t, w), 0
+	f.stretchRows, f.limits.coveredAtFirst = 4, 8
+	f.source.Blob = func(_ context.Context, hash protocol.Hash) ([]byte, error) {
+		batches++
+		return w.Blob(hash)
+	}
+	for reader, want := range []int{8, 8, 0} {
+		page, err := f.Outcomes(t.Context(), Reader(reader), Cursor{Cycle: 1}, 1)
+		story.Want(t, "the first page, and the batches read so far", []any{len(page.Outcomes), page.Next, err, batches}, []any{want, Cursor{Cycle: 1, First: 1, Row: 8}, nil, 8})
+	}
+}
+
+// A page may begin anywhere in a shelf of many segments, whether that is still in memory or in its file.
+func TestALargeMembersRowsAreResumedAtAnyPosition(t *testing.T) {
+	w := story.New(t)
+	rows := make([]protocol.Obligation, 1000)
+	for i := range rows {
+		rows[i] = w.NewTrade("ada", cast.Members[1+i%2], "GILT", 1, 1)
+		rows[i].TradeID = fmt.Sprintf("%060d", i)
+		rows[i] = w.Obligation(rows[i])
+	}
+	w.Submit(rows...)
+	for _, inFile := range []bool{false, true} {
+		f := open(t, w)
+		f.limits.outcomes = 1
+		if inFile {
+			f.stretchRows = uint32(len(rows))
+		}
+		lines := readAll(t, []*Feed{f}, Cursor{}, 0, func(f *Feed, at Cursor) (Page, error) { return f.Unsettled(t.Context(), 1, at, 1) })
+		story.Want(t, "rows, and whether there is a file", []any{len(lines), f.indexes.total.disk > 0}, []any{500, inFile})
+		for i, l := range lines {
+			story.Want(t, "a row", l.id, rows[2*i].TradeID)
 		}
 	}
-	batch := intake.Batch{Rows: intake.SignedRows(net, obligations...)}
-	data, dir := batch.Encode(), b.TempDir()
-	var x index
-	for b.Loop() {
-		err := x.add(net, x.last+1, intake.Filing{}, data)
-		if err == nil && x.unsent >= runBytes {
-			err = x.spill(dir)
-		}
-		if err != nil {
-			b.Fatal(err)
-		}
-	}
-	rows := float64(b.N * intake.MaxBatch)
-	b.ReportMetric(float64(b.Elapsed())/rows, "ns/obligation")
-	b.ReportMetric(float64(x.written+x.unsent)/rows, "bytes/obligation")
 }
 
 func TestEachPartOfAShapedTradeHasItsOwnOutcome(t *testing.T) {

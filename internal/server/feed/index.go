@@ -2,66 +2,78 @@ package feed
 
 import (
 	"bufio"
+	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
+	"maps"
 	"os"
+	"slices"
+	"sort"
 
 	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/core/intake"
-	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
 )
 
-// A Row is a saved obligation, as one of its parties sees it.
-type Row struct {
-	Ref intake.Ref
-	// Position counts the member's obligations of that first cycle and shard, from 0.
-	Position  uint32
-	TradeDate protocol.Date
-	TradeID   string
-	// Terms are the obligation's own, also if it is a part of a shaped trade.
-	Terms netting.Obligation
-	protocol.PartOf
+// segmentBytes ends a segment, so that a page reads little that it does not need.
+const segmentBytes = 16 << 10
+
+// An indexKey names an index of one stretch.
+type indexKey struct {
+	shard uint16
+	cycle uint64
+	start uint32 // the index of the stretch's first obligation
+	// exceptional says that the index has only the obligations that did not settle in their first cycle.
+	exceptional bool
 }
 
-// firstPart returns where the row's trade is saved.
-func (r *Row) firstPart() intake.Ref {
-	first := r.Ref
-	first.Index -= uint32(r.Index())
-	return first
-}
-
-// An index is one cycle's obligations by member, as far as its batches have been read.
-// They gather in memory, and go to the file a run at a time.
+// An index is one stretch's obligations by reader. They gather on shelves in memory as
+// far as its batches have been read, and go to a file once no more can come.
 type index struct {
-	shard   uint16
-	last    uint64 // the number of the last batch read
-	members map[protocol.Member]*shelf
+	batch   uint64 // the number of the next batch to read, or 0 before the first
+	reached uint32 // the index of the next obligation
+	date    protocol.Date
+	shelves map[Reader]*shelf
+	bytes   int64 // on the shelves, or in the file
 
-	path            string // empty until something is written
-	written, unsent int64
-	segments        int
+	path     string
+	segments []segment // of the file, by reader and position
+	omitted  []omission
 }
 
-// A shelf is one member's rows. Both lists only grow, so a copy of a shelf can be read at leisure.
+// A shelf is one reader's rows. It only grows, so a copy of it can be read at leisure.
 type shelf struct {
-	segments []segment
-	tail     []byte
-	tailRows uint32
+	data     []byte
+	segments []segment // with offsets in data, and no sizes or sums yet
+	// rows counts the reader's obligations so far, and omitted those of them that the index leaves out.
+	rows, omitted uint32
+	last          place // of the last row in data
 }
 
-// A segment is one member's part of a run.
+// A place is a row's position and its index in the shard. Each row is stored with its distance from the one before.
+type place struct{ position, index uint32 }
+
+// A segment is some consecutive rows of one reader.
 type segment struct {
-	offset          int64
-	size, rows, sum uint32
+	reader            Reader
+	first             place
+	offset, size, sum uint32
+}
+
+// An omission counts the obligations of one reader that an index leaves out.
+type omission struct {
+	reader Reader
+	count  uint32
 }
 
 func (x *index) weigh() weight {
-	return weight{memory: 2*x.unsent + 48*int64(x.segments) + 96*int64(len(x.members)), disk: x.written}
+	if x.path == "" {
+		return weight{memory: 2*x.bytes + 160*int64(len(x.shelves))}
+	}
+	return weight{memory: 24*int64(cap(x.segments)) + 8*int64(cap(x.omitted)), disk: x.bytes}
 }
 
 // discard leaves the index as new.
@@ -72,153 +84,160 @@ func (x *index) discard() {
 	*x = index{}
 }
 
-// add takes in the rows that a batch saved.
-func (x *index) add(net *protocol.Network, number uint64, filing intake.Filing, data []byte) error {
-	batch, err := intake.ParseOrdered(net, data)
-	if err != nil {
-		return fmt.Errorf("batch %d: %w", number, err)
-	}
-	if x.members == nil {
-		x.members = map[protocol.Member]*shelf{}
-	}
-	var row []byte
-	var parts []netting.Obligation
-	at, passed := filing.First.Index, filing.Passed
-	for i := range batch.Rows {
-		if len(passed) > 0 && passed[0] == uint32(i) {
-			passed = passed[1:]
-			continue
-		}
-		o := &batch.Rows[i]
-		parts = o.AppendParts(parts[:0])
-		for part, terms := range parts {
-			row = wire.AppendUint(wire.AppendUint(wire.AppendUint(row[:0], number), at), o.TradeDate)
-			row = intake.AppendTerms(terms, wire.AppendBytes(row, o.TradeID))
-			row = appendPartOf(row, o.PartOf(part))
-			x.shelve(terms.Buyer, row)
-			x.shelve(terms.Seller, row)
-			at++
-		}
-	}
-	x.shard = filing.First.Shard
-	x.last = number
-	return nil
-}
-
-func (x *index) shelve(party protocol.Member, row []byte) {
-	s := x.members[party]
+func (x *index) shelfOf(reader Reader) *shelf {
+	s := x.shelves[reader]
 	if s == nil {
 		s = new(shelf)
-		x.members[party] = s
+		x.shelves[reader] = s
 	}
-	s.tail = wire.AppendBytes(s.tail, row)
-	s.tailRows++
-	x.unsent += int64(len(row) + 1)
+	return s
 }
 
-func appendPartOf(b []byte, p protocol.PartOf) []byte {
-	if p.Part == 0 {
-		return append(b, 0)
-	}
-	return wire.AppendUint(wire.AppendUint(append(b, p.Part, p.Parts), p.TradeQuantity), p.TradeCash)
+// add shelves the rows that a batch saved, as far as they are in the stretch. Exceptions are those of the
+// stretch's cycle, and matter only to an exceptional index.
+func (x *index) add(net *protocol.Network, key indexKey, end uint32, filing intake.Filing, data []byte, exceptions council.Outcomes) error {
+	var body []byte
+	var readers []Reader
+	exceptions = since(exceptions, key.cycle, max(key.start, filing.First.Index))
+	err := eachSaved(net, filing, data, func(row *Row) {
+		if row.Ref.Index < key.start || row.Ref.Index >= end {
+			return
+		}
+		readers = row.appendReaders(readers[:0])
+		if key.exceptional {
+			readers = append(readers, Operator)
+			if len(exceptions) == 0 || exceptions[0].Ref != row.Ref {
+				x.omit(readers)
+				return
+			}
+			exceptions = exceptions[1:]
+		}
+		x.date = cmp.Or(x.date, row.TradeDate)
+		body = row.appendBody(body[:0], x.date)
+		for _, reader := range readers {
+			s := x.shelfOf(reader)
+			x.bytes += int64(s.put(reader, place{position: key.start + s.rows, index: row.Ref.Index}, body))
+		}
+	})
+	x.batch++
+	x.reached = min(filing.First.Index+filing.Count, end)
+	return err
 }
 
-func readPartOf(r *wire.Reader) protocol.PartOf {
-	part := r.Byte()
-	if part == 0 {
-		return protocol.PartOf{}
-	}
-	return protocol.PartOf{
-		Part:          part,
-		Parts:         r.Byte(),
-		TradeQuantity: r.Uint(),
-		TradeCash:     r.Uint(),
+func (x *index) omit(readers []Reader) {
+	for _, reader := range readers {
+		s := x.shelfOf(reader)
+		s.rows++
+		s.omitted++
 	}
 }
 
-// spill moves the rows in memory to the file. It is not synced, for a restart empties the folder.
-func (x *index) spill(dir string) (err error) {
-	var file *os.File
-	if x.path == "" {
-		file, err = os.CreateTemp(dir, "")
-	} else {
-		file, err = os.OpenFile(x.path, os.O_WRONLY|os.O_APPEND, 0)
+// put adds a row, and returns its size.
+func (s *shelf) put(reader Reader, at place, body []byte) int {
+	before := len(s.data)
+	if len(s.segments) == 0 || before-int(s.segments[len(s.segments)-1].offset) >= segmentBytes {
+		s.segments = append(s.segments, segment{reader: reader, first: at, offset: uint32(before)})
+		s.last = at
 	}
+	s.data = append(wire.AppendUint(wire.AppendUint(s.data, at.position-s.last.position), at.index-s.last.index), body...)
+	s.last = at
+	s.rows++
+	return len(s.data) - before
+}
+
+// segment returns the rows of one of the shelf's segments.
+func (s *shelf) segment(i int) []byte {
+	if i+1 < len(s.segments) {
+		return s.data[s.segments[i].offset:s.segments[i+1].offset]
+	}
+	return s.data[s.segments[i].offset:]
+}
+
+// spill moves the shelves to a file. It is not synced, for a restart empties the folder.
+func (x *index) spill(dir string) error {
+	file, err := os.CreateTemp(dir, "")
 	if err != nil {
 		return err
 	}
 	x.path = file.Name()
-	x.unsent = 0
 	w := bufio.NewWriterSize(file, 256<<10)
-	for _, s := range x.members {
-		if s.tailRows > 0 {
-			_, _ = w.Write(s.tail) // Flush reports it.
-			s.segments = append(s.segments, segment{offset: x.written, size: uint32(len(s.tail)), rows: s.tailRows, sum: crc32.ChecksumIEEE(s.tail)})
-			x.written += int64(len(s.tail))
-			x.segments++
-			s.tail = nil
-			s.tailRows = 0
+	var offset uint32
+	for _, reader := range slices.Sorted(maps.Keys(x.shelves)) {
+		s := x.shelves[reader]
+		for i, seg := range s.segments {
+			data := s.segment(i)
+			_, _ = w.Write(data) // Flush reports it.
+			x.segments = append(x.segments, segment{reader: reader, first: seg.first, offset: offset, size: uint32(len(data)), sum: crc32.ChecksumIEEE(data)})
+			offset += uint32(len(data))
+		}
+		if s.omitted > 0 {
+			x.omitted = append(x.omitted, omission{reader: reader, count: s.omitted})
 		}
 	}
+	x.shelves = nil
 	return errors.Join(w.Flush(), file.Close())
 }
 
-// extend reads one more batch of the cycle into its index.
-func (f *Feed) extend(ctx context.Context, x *index, cycle, number uint64) error {
-	filing, ok := intake.Filed(f.source.Records, number)
-	if !ok {
-		return ErrEarly
+// extend reads batches into an index until it has the obligations before an index, which a batch up to through has saved.
+// If the caller hangs up, what was read is kept for the next.
+func (f *Feed) extend(ctx context.Context, x *index, key indexKey, end uint32, through uint64, exceptions council.Outcomes) error {
+	records, net := f.source.Records, f.source.Network()
+	if x.batch == 0 {
+		before, _ := intake.Batches(records, key.cycle-1)
+		x.batch = before + 1 + uint64(sort.Search(int(through-before), func(i int) bool {
+			filing, _ := intake.Filed(records, before+1+uint64(i)) // Every batch up to through is filed.
+			return filing.First.Index+filing.Count > key.start
+		}))
+		x.shelves = map[Reader]*shelf{}
 	}
-	data, err := f.source.Blob(ctx, filing.Batch)
-	if err != nil {
-		return err
-	}
-	last, closed := intake.Batches(f.source.Records, cycle)
-	if gone := f.source.Turn(ctx, func() {
-		err = x.add(f.source.Network(), number, filing, data)
-		if err == nil && (x.unsent >= f.runBytes || x.unsent > 0 && closed && number == last) {
-			err = x.spill(f.dir)
+	for x.reached < end {
+		filing, filed := intake.Filed(records, x.batch)
+		if !filed || x.batch > through {
+			x.discard()
+			return ErrEarly
 		}
-	}); gone != nil {
-		return gone
-	}
-	if err != nil {
-		x.discard()
-	}
-	return err
-}
-
-// rowsOf visits a member's rows of a cycle, from a position and as far as a batch, for as long as more are wanted.
-func (f *Feed) rowsOf(ctx context.Context, cycle, through uint64, member protocol.Member, from uint32, visit func(*Row) (more bool)) error {
-	before, closed := intake.Batches(f.source.Records, cycle-1)
-	if !closed {
-		return ErrEarly
-	}
-	entry := f.indexes.take(cycle)
-	defer entry.release()
-
-	// Each caller reads a batch in its turn. If it hangs up, nothing is lost and nothing goes on.
-	s := scan{from: from, through: through, visit: visit}
-	for ready := false; !ready; {
-		if err := entry.use(ctx, func(x *index) error {
-			if last := max(x.last, before); last < through {
-				return f.extend(ctx, x, cycle, last+1)
-			}
-			if own := x.members[member]; own != nil {
-				s.shelf = *own
-			}
-			s.path = x.path
-			s.row.Ref = intake.Ref{Cycle: cycle, Shard: x.shard}
-			ready = true
-			return nil
-		}); err != nil {
+		if filing.Count == 0 {
+			x.batch++
+			continue
+		}
+		data, err := f.source.Blob(ctx, filing.Batch)
+		if err != nil {
 			return err
 		}
+		if err := x.add(net, key, key.start+f.stretchRows, filing, data, exceptions); err != nil {
+			x.discard()
+			return fmt.Errorf("batch %x: %w", filing.Batch, err)
+		}
+	}
+	last, closed := intake.Batches(records, key.cycle)
+	if x.reached == key.start+f.stretchRows || closed && through == last {
+		if err := x.spill(f.indexes.dir); err != nil {
+			x.discard()
+			return err
+		}
+	}
+	return nil
+}
+
+// rowsOf visits a reader's rows of one stretch, from a position and up to an index, for as long as more are wanted.
+// It returns how many of the reader's obligations the whole index leaves out.
+func (f *Feed) rowsOf(ctx context.Context, key indexKey, end uint32, through uint64, reader Reader, from uint32, visit func(*Row) (more bool)) (omitted uint32, _ error) {
+	entry := f.indexes.take(key)
+	defer entry.release()
+	s := scan{from: from, end: end, visit: visit, row: Row{Ref: intake.Ref{Cycle: key.cycle, Shard: key.shard}}}
+	if err := entry.use(ctx, func(x *index) error {
+		if err := f.complete(ctx, x, key, end, through); err != nil {
+			return err
+		}
+		omitted = s.choose(x, reader)
+		return nil
+	}); err != nil || len(s.segments) == 0 {
+		return omitted, err
 	}
 
 	var err error
 	if gone := f.source.Turn(ctx, func() { err = s.run() }); gone != nil {
-		return gone
+		return 0, gone
 	}
 	if err != nil {
 		// The file is damaged or gone. The next caller makes it afresh.
@@ -229,71 +248,94 @@ func (f *Feed) rowsOf(ctx context.Context, cycle, through uint64, member protoco
 			return nil
 		})
 	}
-	return err
+	return omitted, err
 }
 
-// A scan goes through a copy of a shelf.
+// complete extends an index in its turn, unless it has come far enough.
+func (f *Feed) complete(ctx context.Context, x *index, key indexKey, end uint32, through uint64) (err error) {
+	if x.reached >= end {
+		return nil
+	}
+	var exceptions council.Outcomes
+	if key.exceptional {
+		exceptions, err = f.source.Outcomes(ctx, key.cycle)
+		if err != nil {
+			return err
+		}
+	}
+	gone := f.source.IndexTurn(ctx, func() { err = f.extend(ctx, x, key, end, through, exceptions) })
+	return cmp.Or(gone, err)
+}
+
+// A scan goes through one reader's segments, which are in a file or else on a copy of a shelf.
 type scan struct {
 	shelf
-	path    string
-	from    uint32
-	through uint64
-	visit   func(*Row) bool
-	row     Row
+	path  string
+	date  protocol.Date
+	from  uint32 // a position
+	end   uint32 // an index
+	visit func(*Row) bool
+	row   Row
+}
+
+// choose takes a reader's segments from an index, and returns how many of its obligations that leaves out.
+func (s *scan) choose(x *index, reader Reader) (omitted uint32) {
+	s.path = x.path
+	s.date = x.date
+	if own := x.shelves[reader]; own != nil {
+		s.shelf = *own
+		return own.omitted
+	}
+	rest := x.segments[sort.Search(len(x.segments), func(i int) bool { return x.segments[i].reader >= reader }):]
+	s.segments = rest[:sort.Search(len(rest), func(i int) bool { return rest[i].reader > reader })]
+	i, found := slices.BinarySearchFunc(x.omitted, reader, func(o omission, reader Reader) int { return cmp.Compare(o.reader, reader) })
+	if !found {
+		return 0
+	}
+	return x.omitted[i].count
 }
 
 func (s *scan) run() error {
-	var file io.ReaderAt
+	var file *os.File
+	if s.path != "" {
+		var err error
+		file, err = os.Open(s.path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+	}
 	var data []byte
-	for _, seg := range s.segments {
-		if s.row.Position+seg.rows <= s.from {
-			s.row.Position += seg.rows
-			continue
-		}
+	later := sort.Search(len(s.segments), func(i int) bool { return s.segments[i].first.position > s.from })
+	for i := max(later-1, 0); i < len(s.segments); i++ {
+		seg := s.segments[i]
 		if file == nil {
-			opened, err := os.Open(s.path)
-			if err != nil {
-				return err
+			data = s.segment(i)
+		} else {
+			data = slices.Grow(data[:0], int(seg.size))[:seg.size]
+			if _, err := file.ReadAt(data, int64(seg.offset)); err != nil {
+				return fmt.Errorf("%s: %w", s.path, err)
 			}
-			defer opened.Close()
-			file = opened
+			if crc32.ChecksumIEEE(data) != seg.sum {
+				return fmt.Errorf("%s is damaged", s.path)
+			}
 		}
-		if cap(data) < int(seg.size) {
-			data = make([]byte, seg.size)
-		}
-		data = data[:seg.size]
-		if _, err := file.ReadAt(data, seg.offset); err != nil {
-			return fmt.Errorf("%s: %w", s.path, err)
-		}
-		if crc32.ChecksumIEEE(data) != seg.sum {
-			return fmt.Errorf("%s is damaged", s.path)
-		}
-		if !s.rows(data) {
+		if !s.rows(seg.first, data) {
 			return nil
 		}
 	}
-	s.rows(s.tail)
 	return nil
 }
 
-func (s *scan) rows(data []byte) (more bool) {
-	for ; len(data) > 0; s.row.Position++ {
-		size, n := binary.Uvarint(data)
-		encoded := data[n : n+int(size)]
-		data = data[n+int(size):]
-		if s.row.Position < s.from {
-			continue
-		}
-		r, row := wire.NewReader(encoded), &s.row
-		if r.Uint() > s.through {
-			return false
-		}
-		row.Ref.Index = r.Uint32()
-		row.TradeDate = protocol.Date(r.Uint32())
-		row.TradeID = r.Text()
-		row.Terms = intake.ReadTerms(r)
-		row.PartOf = readPartOf(r)
-		if !s.visit(row) {
+func (s *scan) rows(first place, data []byte) (more bool) {
+	row := &s.row
+	row.Position = first.position
+	row.Ref.Index = first.index
+	for r := wire.NewReader(data); r.Len() > 0; {
+		row.Position += r.Uint32()
+		row.Ref.Index += r.Uint32()
+		row.readBody(r, s.date)
+		if row.Ref.Index >= s.end || row.Position >= s.from && !s.visit(row) {
 			return false
 		}
 	}

@@ -1,9 +1,9 @@
 package shards
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"path/filepath"
 	"sync"
 	"time"
@@ -20,38 +20,51 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// pagesAtOnce is how many pages a process reads for one member at a time. Each may have a whole
-// cycle indexed, and so takes a place in the line for the cores, and a file that cannot be dropped.
+// pagesAtOnce is how many pages a process reads for one caller at a time. Each may have stretches
+// of a cycle indexed, and so takes a place in the line for the cores, and a file that cannot be dropped.
 const pagesAtOnce = 2
+
+// blobTimeout is how long a core that is set aside for indexing waits for a batch that this process has lost.
+const blobTimeout = 5 * time.Second
 
 // feedService serves members the feeds of the shards that this process holds.
 type feedService struct {
 	set     *Set
 	feeds   map[int]*feed.Feed
 	limiter *apiserver.Limiter
-	cores   *apiserver.Cores
-	// reading has a channel for each member, with a place for each of its pages.
+	// Indexing has cores of its own, so that pages which are ready do not wait for those which are not.
+	indexCores, pageCores *apiserver.Cores
+	// reading has a channel for each caller, with a place for each of its pages.
 	reading sync.Map
 }
 
 // OpenFeeds opens the feeds of this process's shards, and returns their service.
 func (set *Set) OpenFeeds() (rpc.FeedServiceHandler, error) {
 	n := set.node
-	s := &feedService{set: set, feeds: map[int]*feed.Feed{}, limiter: apiserver.NewLimiter(n, 16<<10).Share(128), cores: apiserver.NewCores(0.25)}
+	s := &feedService{
+		set: set, feeds: map[int]*feed.Feed{}, limiter: apiserver.NewLimiter(n, 64<<10).Share(128),
+		indexCores: apiserver.NewCores(0.25), pageCores: apiserver.NewCores(0.25),
+	}
+	cache, err := feed.OpenCache(filepath.Join(n.Config.DataDir, "feed"))
+	if err != nil {
+		return nil, err
+	}
 	for _, d := range set.ownBatchers() {
-		f, err := feed.Open(feed.Source{
-			Network: d.network, Records: d.shard.History(), Turn: s.turn,
+		s.feeds[d.index] = feed.New(feed.Source{
+			Shard: uint16(d.index), Network: d.network, Records: d.shard.History(), Turn: s.turn,
+			IndexTurn: func(ctx context.Context, work func()) error { return s.indexCores.Do(ctx, "", work) },
 			Blob: func(ctx context.Context, hash protocol.Hash) ([]byte, error) {
+				if err := s.awaitLull(ctx); err != nil {
+					return nil, err
+				}
+				ctx, cancel := context.WithTimeout(ctx, blobTimeout)
+				defer cancel()
 				return n.Fetcher.Blob(shardrouter.About(ctx, d.index), hash)
 			},
 			Outcomes: func(ctx context.Context, cycle uint64) (council.Outcomes, error) {
 				return set.verdicts.outcomes(ctx, cycle, d.index)
 			},
-		}, filepath.Join(n.Config.DataDir, "feed", fmt.Sprint(d.index)))
-		if err != nil {
-			return nil, err
-		}
-		s.feeds[d.index] = f
+		}, cache)
 	}
 	return routedFeeds{here: s}, nil
 }
@@ -65,10 +78,10 @@ func (d *batcher) network() (net *protocol.Network) {
 // turn runs a piece of a feed's work on a few of the cores, and never near a cut-off.
 func (s *feedService) turn(ctx context.Context, work func()) error {
 	for done := false; !done; {
-		for wait := s.untilLull(); wait > 0 && ctx.Err() == nil; wait = s.untilLull() {
-			idle.For(ctx, wait)
+		if err := s.awaitLull(ctx); err != nil {
+			return err
 		}
-		if err := s.cores.Do(ctx, "", func() {
+		if err := s.pageCores.Do(ctx, "", func() {
 			done = s.untilLull() == 0 && ctx.Err() == nil
 			if done {
 				work()
@@ -78,6 +91,13 @@ func (s *feedService) turn(ctx context.Context, work func()) error {
 		}
 	}
 	return nil
+}
+
+func (s *feedService) awaitLull(ctx context.Context) error {
+	for wait := s.untilLull(); wait > 0 && ctx.Err() == nil; wait = s.untilLull() {
+		idle.For(ctx, wait)
+	}
+	return ctx.Err()
 }
 
 func (s *feedService) untilLull() time.Duration {
@@ -103,27 +123,34 @@ func untilLull(net *protocol.Network, now time.Time, settled func() uint64) time
 	return 0
 }
 
-// enter admits a member's call about a shard.
-func (s *feedService) enter(ctx context.Context, authToken *pb.Pass, shard uint32) (f *feed.Feed, member protocol.Member, leave func(), err error) {
+// enter admits a call about a shard. Operators can export the whole history anyway, so some calls are open to them.
+func (s *feedService) enter(ctx context.Context, authToken *pb.Pass, shard uint32, openToOperators bool) (f *feed.Feed, reader feed.Reader, leave func(), err error) {
 	if leave, err = s.limiter.Enter(ctx, authToken, 0, 0); err != nil {
 		return nil, 0, nil, err
 	}
-	member, isMember := s.set.node.Net().Member(authToken.GetMember())
+	reader, known := s.readerOf(authToken.GetMember(), openToOperators)
 	f = s.feeds[int(shard)]
 	switch {
-	case !isMember:
+	case !known:
 		err = api.Error(protocol.NotAParty)
 	case f == nil:
 		err = api.Error(protocol.Malformed)
 	default:
-		return f, member, leave, nil
+		return f, reader, leave, nil
 	}
 	leave()
 	return nil, 0, nil, err
 }
 
+func (s *feedService) readerOf(caller string, openToOperators bool) (_ feed.Reader, known bool) {
+	if member, isMember := s.set.node.Net().Member(caller); isMember {
+		return feed.Reader(member), true
+	}
+	return feed.Operator, openToOperators && apiserver.IsOperator(caller)
+}
+
 func (s *feedService) GetOutcomes(ctx context.Context, request *pb.GetOutcomesRequest) (*pb.GetOutcomesResponse, error) {
-	f, member, leave, err := s.enter(ctx, request.Pass, request.Shard)
+	f, reader, leave, err := s.enter(ctx, request.Pass, request.Shard, request.ExceptionsOnly)
 	if err != nil {
 		return nil, err
 	}
@@ -131,28 +158,32 @@ func (s *feedService) GetOutcomes(ctx context.Context, request *pb.GetOutcomesRe
 	if request.From.GetCycle() == 0 {
 		return nil, api.Error(protocol.Malformed)
 	}
-	response := new(pb.GetOutcomesResponse)
-	response.Outcomes, response.Next, response.Early, err = s.page(ctx, member, request.Shard, request.ToCycle, func() (feed.Page, error) {
-		return f.Outcomes(ctx, member, toCursor(request.From), request.ToCycle)
+	read := f.Outcomes
+	if request.ExceptionsOnly {
+		read = f.Exceptions
+	}
+	return s.page(ctx, request.Pass.GetMember(), request.Shard, request.ToCycle, func() (feed.Page, error) {
+		return read(ctx, reader, toCursor(request.From), request.ToCycle)
 	})
-	return response, err
 }
 
 func (s *feedService) GetUnsettled(ctx context.Context, request *pb.GetUnsettledRequest) (*pb.GetUnsettledResponse, error) {
-	f, member, leave, err := s.enter(ctx, request.Pass, request.Shard)
+	f, reader, leave, err := s.enter(ctx, request.Pass, request.Shard, false)
 	if err != nil {
 		return nil, err
 	}
 	defer leave()
-	response := new(pb.GetUnsettledResponse)
-	response.Outcomes, response.Next, response.Early, err = s.page(ctx, member, request.Shard, request.From.GetCycle(), func() (feed.Page, error) {
-		return f.Unsettled(ctx, member, toCursor(request.From), request.ToBatch)
+	page, err := s.page(ctx, request.Pass.GetMember(), request.Shard, request.From.GetCycle(), func() (feed.Page, error) {
+		return f.Unsettled(ctx, reader, toCursor(request.From), request.ToBatch)
 	})
-	return response, err
+	if err != nil {
+		return nil, err
+	}
+	return &pb.GetUnsettledResponse{Outcomes: page.Outcomes, Next: page.Next, Early: page.Early}, nil
 }
 
 func (s *feedService) GetLastBatch(ctx context.Context, request *pb.GetLastBatchRequest) (*pb.GetLastBatchResponse, error) {
-	_, _, leave, err := s.enter(ctx, request.Pass, request.Shard)
+	_, _, leave, err := s.enter(ctx, request.Pass, request.Shard, false)
 	if err != nil {
 		return nil, err
 	}
@@ -167,35 +198,57 @@ func toCursor(m *pb.Cursor) feed.Cursor {
 }
 
 // page reads a page that needs a cycle to be committed, and converts it.
-func (s *feedService) page(ctx context.Context, member protocol.Member, shard uint32, committed uint64, read func() (feed.Page, error)) (outcomes []*pb.Outcome, next *pb.Cursor, early bool, err error) {
+func (s *feedService) page(ctx context.Context, caller string, shard uint32, committed uint64, read func() (feed.Page, error)) (*pb.GetOutcomesResponse, error) {
 	if committed > s.set.verdicts.settled() {
-		return nil, nil, true, nil
+		return &pb.GetOutcomesResponse{Early: true}, nil
 	}
-	known, _ := s.reading.LoadOrStore(member, make(chan struct{}, pagesAtOnce))
+	known, _ := s.reading.LoadOrStore(caller, make(chan struct{}, pagesAtOnce))
 	places := known.(chan struct{})
 	select {
 	case places <- struct{}{}:
 		defer func() { <-places }()
 	case <-ctx.Done():
-		return nil, nil, false, ctx.Err()
+		return nil, ctx.Err()
 	}
 	page, err := read()
 	switch {
 	case errors.Is(err, feed.ErrEarly):
-		return nil, nil, true, nil
+		return &pb.GetOutcomesResponse{Early: true}, nil
 	case err != nil:
 		if ctx.Err() == nil {
 			s.set.node.Log.Warn("a feed cannot be read", "error", err)
 		}
-		return nil, nil, false, api.Error(protocol.NotReady)
+		return nil, api.Error(protocol.NotReady)
 	}
 	net := s.set.batchers[shard].network()
-	outcomes = make([]*pb.Outcome, len(page.Outcomes))
-	for i, o := range page.Outcomes {
-		outcomes[i] = &pb.Outcome{Row: o.Position, PartOf: api.FromPartOf(o.PartOf), Status: statusMessage(net, net.MemberName(member), o.Ref.Cycle, o.Status), Obligation: &pb.Obligation{
+	response := &pb.GetOutcomesResponse{Next: &pb.Cursor{Cycle: page.Next.Cycle, FirstCycle: page.Next.First, Row: page.Next.Row}, Unlisted: page.Unlisted}
+	if len(page.Outcomes) == 0 {
+		return response, nil
+	}
+	return response, s.turn(ctx, func() { response.Outcomes = outcomeMessages(net, caller, page.Outcomes) })
+}
+
+// outcomeMessages converts a page for its reader. Most of its obligations simply settled, and those share one status.
+func outcomeMessages(net *protocol.Network, reader string, outcomes []feed.Outcome) []*pb.Outcome {
+	list := make([]*pb.Outcome, len(outcomes))
+	messages, obligations := make([]pb.Outcome, len(outcomes)), make([]pb.Obligation, len(outcomes))
+	var settled *pb.Status
+	for i := range outcomes {
+		o, m := &outcomes[i], &messages[i]
+		obligations[i] = pb.Obligation{
 			TradeDate: uint32(o.TradeDate), Buyer: net.MemberName(o.Terms.Buyer), Seller: net.MemberName(o.Terms.Seller), TradeId: o.TradeID,
 			Isin: net.AssetName(o.Terms.Security), Quantity: uint64(o.Terms.Quantity), Cash: uint64(o.Terms.Cash),
-		}}
+		}
+		if o.Status != (council.Status{State: council.Settled, Cycle: o.Ref.Cycle}) {
+			m.Status = statusMessage(net, reader, o.Ref.Cycle, o.Status)
+		} else if settled.GetCycle() != o.Ref.Cycle {
+			settled = statusMessage(net, reader, o.Ref.Cycle, o.Status)
+		}
+		m.Status = cmp.Or(m.Status, settled)
+		m.Obligation = &obligations[i]
+		m.Row = o.Position
+		m.PartOf = api.FromPartOf(o.PartOf)
+		list[i] = m
 	}
-	return outcomes, &pb.Cursor{Cycle: page.Next.Cycle, FirstCycle: page.Next.First, Row: page.Next.Row}, false, nil
+	return list
 }

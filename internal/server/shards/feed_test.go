@@ -36,7 +36,7 @@ func TestOneMemberCannotHaveManyCyclesIndexedAtOnce(t *testing.T) {
 		s, slow := &feedService{set: &Set{verdicts: new(verdicts)}}, make(chan struct{})
 		var reading [2]atomic.Int32
 		ask := func(member protocol.Member) {
-			_, _, _, _ = s.page(t.Context(), member, 0, 0, func() (feed.Page, error) {
+			_, _ = s.page(t.Context(), cast.Members[member], 0, 0, func() (feed.Page, error) {
 				reading[member].Add(1)
 				<-slow
 				return feed.Page{}, feed.ErrEarly

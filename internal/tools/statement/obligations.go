@@ -14,8 +14,8 @@ import (
 )
 
 // eachMessage writes a file for each outcome that is wanted, in a folder for each cycle.
-func (s *Statement) eachMessage(ctx context.Context, format string, wanted func(*client.Outcome) bool, write func(io.Writer, *client.Outcome) error) error {
-	return s.eachPage(ctx, func(page client.Page) error {
+func (s *Statement) eachMessage(ctx context.Context, format string, exceptionsOnly bool, wanted func(*client.Outcome) bool, write func(io.Writer, *client.Outcome) error) error {
+	return s.eachPage(ctx, exceptionsOnly, func(page client.Page) error {
 		for i := range page.Outcomes {
 			if o := &page.Outcomes[i]; wanted(o) {
 				name := fmt.Sprintf("%s/cycle-%d/%s.xml", format, o.Cycle, obligationReference(o))
@@ -125,7 +125,7 @@ type net struct{ units, cash big.Int }
 func (s *Statement) obligationReports(ctx context.Context) error {
 	nets := map[string]*net{}
 	var amount big.Int
-	return s.eachPage(ctx, func(page client.Page) error {
+	return s.eachPage(ctx, false, func(page client.Page) error {
 		for i := range page.Outcomes {
 			o := &page.Outcomes[i]
 			if o.State != client.Settled {

@@ -21,7 +21,7 @@ var shapedTrade = protocol.Obligation{
 	Terms:    protocol.Terms{ISIN: bond, Quantity: 80, Cash: 8000, Shape: 4},
 }
 
-func (shaping) Outcomes(context.Context, client.Cursor, uint64) iter.Seq2[client.Page, error] {
+func (shaping) Feed(context.Context, client.Selection) iter.Seq2[client.Page, error] {
 	part := func(index int, s client.Status) client.Outcome {
 		s.FirstCycle = 4
 		return client.Outcome{Identity: shapedTrade.Identity, Terms: shapedTrade.Parts()[index], PartOf: shapedTrade.PartOf(index), Status: s}

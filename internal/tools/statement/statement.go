@@ -26,7 +26,7 @@ type Source interface {
 	Balances(ctx context.Context, ledger protocol.Group, cycle uint64) ([]client.Balance, error)
 	Movements(ctx context.Context, ledger protocol.Group, first, last uint64) iter.Seq2[client.Movement, error]
 	Finality(ctx context.Context, ledger protocol.Group, first, last uint64) ([]time.Time, error)
-	Outcomes(ctx context.Context, from client.Cursor, last uint64) iter.Seq2[client.Page, error]
+	Feed(ctx context.Context, selection client.Selection) iter.Seq2[client.Page, error]
 }
 
 // A Period is the cycles that a statement covers.
@@ -76,6 +76,8 @@ type Statement struct {
 	Source  Source
 	Network *protocol.Network
 	Period
+	// ExceptionsOnly leaves the obligations that settled in their first cycle out of outcomes.csv and sese.025.
+	ExceptionsOnly bool
 	// Dir is the folder to write in.
 	Dir string
 	// Reached is told each cycle that reading has come to, again and again. It may be nil.
@@ -103,9 +105,9 @@ func (s *Statement) Write(ctx context.Context, format string) error {
 		}
 		return s.file("outcomes.csv", func(w io.Writer) error { return s.outcomesCSV(ctx, w) })
 	case "sese.024":
-		return s.eachMessage(ctx, format, func(o *client.Outcome) bool { return o.State != client.Settled }, s.statusAdvice)
+		return s.eachMessage(ctx, format, true, func(o *client.Outcome) bool { return o.State != client.Settled }, s.statusAdvice)
 	case "sese.025":
-		return s.eachMessage(ctx, format, func(o *client.Outcome) bool { return o.State == client.Settled }, s.confirmation)
+		return s.eachMessage(ctx, format, s.ExceptionsOnly, func(o *client.Outcome) bool { return o.State == client.Settled }, s.confirmation)
 	case "secl.010":
 		return s.obligationReports(ctx)
 	case "semt.002":
@@ -171,8 +173,8 @@ func (s *Statement) reached(cycle uint64) {
 }
 
 // eachPage visits the period's outcomes. A cycle ends with an empty page.
-func (s *Statement) eachPage(ctx context.Context, visit func(client.Page) error) error {
-	for page, err := range s.Source.Outcomes(ctx, client.Cursor{Cycle: s.First}, s.Last) {
+func (s *Statement) eachPage(ctx context.Context, exceptionsOnly bool, visit func(client.Page) error) error {
+	for page, err := range s.Source.Feed(ctx, client.Selection{From: client.Cursor{Cycle: s.First}, Last: s.Last, ExceptionsOnly: exceptionsOnly}) {
 		if err == nil {
 			s.reached(page.Next.Cycle)
 			err = visit(page)

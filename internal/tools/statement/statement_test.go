@@ -81,7 +81,7 @@ func (history) Movements(_ context.Context, ledger protocol.Group, _, _ uint64) 
 		client.Movement{Cycle: 5, Kind: "settlement", Asset: "CASH", Amount: -(math.MaxInt64 - 1234)})
 }
 
-func (history) Outcomes(context.Context, client.Cursor, uint64) iter.Seq2[client.Page, error] {
+func (history) Feed(context.Context, client.Selection) iter.Seq2[client.Page, error] {
 	buy := func(id string, amount uint64, s client.Status) client.Outcome {
 		s.FirstCycle = 4
 		return client.Outcome{Identity: protocol.Identity{TradeDate: cast.Today, Buyer: member, Seller: "bob", TradeID: id}, Terms: protocol.Terms{ISIN: bond, Quantity: amount, Cash: amount}, Status: s}
@@ -301,7 +301,7 @@ func (p pestered) Movements(context.Context, protocol.Group, uint64, uint64) ite
 		client.Movement{Cycle: 4, Kind: "withdrawal", ID: "w", Asset: "CASH", Amount: -1})
 }
 
-func (p pestered) Outcomes(context.Context, client.Cursor, uint64) iter.Seq2[client.Page, error] {
+func (p pestered) Feed(context.Context, client.Selection) iter.Seq2[client.Page, error] {
 	return all(client.Page{Outcomes: []client.Outcome{{
 		Identity: protocol.Identity{Buyer: p.text, Seller: p.text, TradeID: p.text},
 		Status:   client.Status{Cycle: 4, Shortfall: client.Shortfall{Member: p.text}},

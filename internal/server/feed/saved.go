@@ -1,0 +1,83 @@
+package feed
+
+import (
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/netting"
+	"korvane.example/korvane/protocol"
+)
+
+// A Row is a saved obligation, as one of its readers sees it.
+type Row struct {
+	Ref intake.Ref
+	// Position is the index at which the obligation's stretch starts, plus how many of the reader's obligations come
+	// before it in that stretch. So it tells the reader very little about how much others have traded.
+	Position  uint32
+	TradeDate protocol.Date
+	TradeID   string
+	// Terms are the obligation's own, also if it is a part of a shaped trade.
+	Terms netting.Obligation
+	protocol.PartOf
+}
+
+// firstPart returns where the row's trade is saved.
+func (r *Row) firstPart() intake.Ref {
+	first := r.Ref
+	first.Index -= uint32(r.Index())
+	return first
+}
+
+// appendReaders appends everybody in whose feed the row is, apart from the operators.
+func (r *Row) appendReaders(readers []Reader) []Reader {
+	return append(readers, Reader(r.Terms.Buyer), Reader(r.Terms.Seller))
+}
+
+// appendBody appends all but the row's place. The trade date is given as its distance from another.
+func (r *Row) appendBody(b []byte, base protocol.Date) []byte {
+	b = wire.AppendInt(b, int64(r.TradeDate)-int64(base))
+	b = intake.AppendTerms(r.Terms, wire.AppendBytes(b, r.TradeID))
+	if r.Part == 0 {
+		return append(b, 0)
+	}
+	return wire.AppendUint(wire.AppendUint(append(b, r.Part, r.Parts), r.TradeQuantity), r.TradeCash)
+}
+
+// readBody undoes appendBody.
+func (r *Row) readBody(from *wire.Reader, base protocol.Date) {
+	r.TradeDate = protocol.Date(int64(base) + from.Int())
+	r.TradeID = from.Text()
+	r.Terms = intake.ReadTerms(from)
+	r.PartOf = protocol.PartOf{Part: from.Byte()}
+	if r.Part != 0 {
+		r.Parts = from.Byte()
+		r.TradeQuantity = from.Uint()
+		r.TradeCash = from.Uint()
+	}
+}
+
+// eachSaved visits the obligations that a batch saved, in order. The row is good only during its visit.
+func eachSaved(net *protocol.Network, filing intake.Filing, data []byte, visit func(*Row)) error {
+	batch, err := intake.ParseOrdered(net, data)
+	if err != nil {
+		return err
+	}
+	row, passed := Row{Ref: filing.First}, filing.Passed
+	var parts []netting.Obligation
+	for i := range batch.Rows {
+		if len(passed) > 0 && passed[0] == uint32(i) {
+			passed = passed[1:]
+			continue
+		}
+		o := &batch.Rows[i]
+		row.TradeDate = o.TradeDate
+		row.TradeID = o.TradeID
+		parts = o.AppendParts(parts[:0])
+		for part, terms := range parts {
+			row.Terms = terms
+			row.PartOf = o.PartOf(part)
+			visit(&row)
+			row.Ref.Index++
+		}
+	}
+	return nil
+}
