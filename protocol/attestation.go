@@ -44,11 +44,13 @@ const (
 	RetentionCutoff
 	// ClockReadings says when the replica Stream applied some of its ledger's blocks. Only that replica signs it.
 	ClockReadings
+	// Mandates marks an entry of the council's log that holds members' mandates. No node signs it.
+	Mandates
 
 	kindLimit
 )
 
-var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve", "ballot", "amendment", "roster", "anchor", "renewal", "horizon", "readings"}
+var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve", "ballot", "amendment", "roster", "anchor", "renewal", "horizon", "readings", "mandates"}
 
 // String names the kind.
 func (k Kind) String() string {

@@ -47,7 +47,8 @@ const (
 )
 
 func readChange(r *wire.Reader) Change {
-	switch r.Byte() {
+	tag := r.Byte()
+	switch tag {
 	case tagAdmit:
 		return Admit{
 			Member: r.Text(),
@@ -114,8 +115,7 @@ func readChange(r *wire.Reader) Change {
 			Consent: r.Signature(),
 		}
 	}
-	r.Require(false)
-	return nil
+	return readVenueChange(tag, r)
 }
 
 func appendNamed(b []byte, tag byte, name string) []byte {
@@ -148,6 +148,9 @@ func (c Admit) String() string {
 func (c Admit) check() error { return checkName(c.Member) }
 
 func (c Admit) apply(n *Network) error {
+	if n.isVenue(c.Member) {
+		return fmt.Errorf("%+q is the name of a venue", c.Member)
+	}
 	if n.isMember(c.Member) {
 		return fmt.Errorf("%+q is a member already", c.Member)
 	}
@@ -202,7 +205,7 @@ func (c Reinstate) apply(n *Network) error {
 	return nil
 }
 
-// ReplaceKey gives a member a new key. The old one then authorises nothing new.
+// ReplaceKey gives a member a new key. The old one then authorises nothing new, so the mandates that it signed end.
 type ReplaceKey struct {
 	Member string
 	Key    Key

@@ -84,6 +84,7 @@ type Genesis struct {
 	// A security of the genesis that is not in it has DefaultFaceValue. Read them with [Network.FaceValue].
 	FaceValues       map[string]uint64 `json:"face_values,omitempty"`
 	DefaultFaceValue uint64            `json:"default_face_value"`
+	Venues           []VenueInfo       `json:"venues,omitempty"`
 
 	// Handovers may bring the file up to date, so that its reader need not learn them
 	// from nodes that have since been replaced. They prove themselves, and no hash covers them.
@@ -136,14 +137,16 @@ type Network struct {
 	// that is signed, so no signature is valid on another network. No amendment changes it.
 	ID Hash
 
-	rosters      *rosters // shared by all configuration versions
-	issuerKeys   [len(Groups)]*edsig.PublicKey
-	memberKeys   []*edsig.PublicKey
-	members      map[string]Member
-	assets       map[string]Asset
-	operatorKeys [Authorities]*edsig.PublicKey
-	genesisKeys  map[Key]bool
-	schedule     []period // those that amendments have begun
+	rosters        *rosters // shared by all configuration versions
+	issuerKeys     [len(Groups)]*edsig.PublicKey
+	memberKeys     []*edsig.PublicKey
+	members        map[string]Member
+	assets         map[string]Asset
+	operatorKeys   [Authorities]*edsig.PublicKey
+	genesisKeys    map[Key]bool
+	schedule       []period // those that amendments have begun
+	venues         map[string]Venue
+	venueStandings []venueStanding // in the order of Venues
 	amended
 
 	verified *memo
@@ -168,7 +171,7 @@ func ParseGenesis(data []byte) (*Network, error) {
 // NewNetwork checks and indexes a genesis.
 func NewNetwork(g Genesis) (*Network, error) {
 	n := &Network{Genesis: g, Since: 1, verified: new(memo), verifiedRows: new(memo)}
-	for _, step := range []func() error{g.checkRules, g.Currency.check, n.indexNames, n.checkFaceValues, n.indexKeys} {
+	for _, step := range []func() error{g.checkRules, g.Currency.check, n.indexNames, n.checkFaceValues, n.indexKeys, n.indexVenues} {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("genesis: %w", err)
 		}
@@ -297,6 +300,9 @@ func (g *Genesis) hash() Hash {
 		return wire.AppendUint(wire.AppendBytes(b, isin), cmp.Or(g.FaceValues[isin], g.DefaultFaceValue))
 	})
 	b = append(wire.AppendBytes(b, g.Currency.Code), g.Currency.MinorDigits)
+	if len(g.Venues) > 0 {
+		b = wire.AppendList(b, g.Venues, VenueInfo.append)
+	}
 	return sha256.Sum256(b)
 }
 

@@ -111,7 +111,8 @@ func TestBadGenesisIsRefused(t *testing.T) {
 
 // The test finds the fields by reflection, so it fails when somebody adds one and forgets to hash it.
 func TestTheIDCoversEveryFieldOfTheGenesis(t *testing.T) {
-	g := networkWith(func(*Genesis) {}).Genesis
+	home := networkWith(withVenues)
+	g := networkWith(withVenues).Genesis
 	if g.hash() != home.ID {
 		t.Fatal("the ID is not the hash of the genesis")
 	}
@@ -160,7 +161,7 @@ func TestTheIDCoversEveryFieldOfTheGenesis(t *testing.T) {
 		"members":    func(g *Genesis) { slices.Reverse(g.Members) },
 		"securities": func(g *Genesis) { slices.Reverse(g.Securities) },
 	} {
-		if networkWith(reverse).ID == home.ID {
+		if networkWith(reverse).ID == networkWith(func(*Genesis) {}).ID {
 			t.Errorf("the ID does not cover the order of the %s", name)
 		}
 	}

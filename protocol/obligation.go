@@ -32,10 +32,16 @@ type Identity struct {
 	Buyer     string
 	Seller    string
 	TradeID   string
+	// Venue names the venue that sends the trade, and is empty if both parties sign it. A venue
+	// therefore has identities of its own, and can neither probe nor take up anybody else's.
+	Venue string
 }
 
 // Append appends the identity's encoding.
 func (id *Identity) Append(b []byte) []byte {
+	if id.Venue != "" {
+		b = wire.AppendBytes(append(b, venueMark), id.Venue)
+	}
 	b = wire.AppendUint(b, id.TradeDate)
 	return wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(b, id.Buyer), id.Seller), id.TradeID)
 }
@@ -49,7 +55,8 @@ func (n *Network) Shard(id *Identity) int {
 	return int(binary.BigEndian.Uint32(h[:]) % uint32(n.Shards))
 }
 
-// An Obligation binds a buyer and a seller to its terms. Both sign the same digest.
+// An Obligation binds a buyer and a seller to its terms. Both sign the same digest, unless
+// a venue signs it for them in a [Bundle].
 type Obligation struct {
 	Identity
 	Terms
@@ -58,7 +65,13 @@ type Obligation struct {
 	Cancel bool
 
 	BuyerSignature, SellerSignature edsig.Signature
+	// Salt stands in for the signatures if the row is FromVenue. It follows from the bundle.
+	Salt Salt
 }
+
+// FromVenue reports whether the row needs a venue's signature, and not the parties'. The
+// cancellation of a venue's trade is signed by both parties, like any other.
+func (o *Obligation) FromVenue() bool { return o.Venue != "" && !o.Cancel }
 
 // appendSigned appends what the parties sign.
 func (o *Obligation) appendSigned(b []byte) []byte {
@@ -68,16 +81,20 @@ func (o *Obligation) appendSigned(b []byte) []byte {
 	return o.appendTerms(o.Identity.Append(b))
 }
 
-// These marks may come before the trade date, in this order. Neither is a date, so a plain obligation pays nothing for them.
+// These marks may come before the trade date, in this order. None is a date, so a plain obligation pays nothing for them.
 const (
 	cancelMark = 1
 	shapeMark  = 2 // The shape follows it.
+	venueMark  = 3 // The venue's name follows it.
 )
 
-// Append appends the obligation's encoding: its identity, its terms, then both signatures.
+// Append appends the obligation's encoding: its identity, its terms, then both signatures or else its salt.
 func (o *Obligation) Append(b []byte) []byte {
 	if o.Cancel {
 		b = append(b, cancelMark)
+	}
+	if o.FromVenue() {
+		return append(o.appendSigned(b), o.Salt[:]...)
 	}
 	return append(append(o.appendSigned(b), o.BuyerSignature[:]...), o.SellerSignature[:]...)
 }
@@ -95,18 +112,30 @@ func ReadObligation(r *wire.Reader) Obligation {
 		r.Require(shape != 0)
 		date = r.Uint32()
 	}
-	return Obligation{
+	var venue string
+	if date == venueMark {
+		venue = r.Text()
+		r.Require(venue != "")
+		date = r.Uint32()
+	}
+	o := Obligation{
 		Identity: Identity{
 			TradeDate: Date(date),
 			Buyer:     r.Text(),
 			Seller:    r.Text(),
 			TradeID:   r.Text(),
+			Venue:     venue,
 		},
-		Terms:           readTerms(r, shape),
-		Cancel:          cancel,
-		BuyerSignature:  r.Signature(),
-		SellerSignature: r.Signature(),
+		Terms:  readTerms(r, shape),
+		Cancel: cancel,
 	}
+	if o.FromVenue() {
+		copy(o.Salt[:], r.Take(len(o.Salt)))
+		return o
+	}
+	o.BuyerSignature = r.Signature()
+	o.SellerSignature = r.Signature()
+	return o
 }
 
 // ObligationDigest returns what the buyer and the seller each sign.
@@ -136,6 +165,9 @@ func (n *Network) CheckObligationsAt(configVersion uint32, obligations []Obligat
 		if reason := n.checkTerms(o); reason != OK {
 			return signedDigests, reason
 		}
+		if o.FromVenue() {
+			return signedDigests, MissingSignature // It comes without its bundle.
+		}
 		digest := n.ObligationDigest(o)
 		buyer, _ := n.Member(o.Buyer)
 		seller, _ := n.Member(o.Seller)
@@ -156,6 +188,8 @@ func (n *Network) CheckIdentity(id *Identity) Reason {
 		return UnknownMember
 	case id.Buyer == id.Seller:
 		return SameParty
+	case id.Venue != "" && !n.isVenue(id.Venue):
+		return UnknownVenue
 	}
 	return OK
 }
@@ -280,7 +314,7 @@ type Answer struct {
 	Differs TermSet // how it differs from what is saved, in a Conflict
 }
 
-// AppendAnswer appends the item that stands for the answer in an Answers claim. The signatures are in
+// AppendAnswer appends the item that stands for the answer in an Answers claim. The signatures or the salt are in
 // it so that a neighbour, who sees its hash in a Merkle path, cannot guess at the terms.
 func AppendAnswer(b []byte, o *Obligation, a Answer) []byte {
 	return append(wire.AppendUint(wire.AppendBytes(o.Append(b), a.Reason), a.Cycle), byte(a.Differs))

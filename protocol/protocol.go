@@ -8,6 +8,8 @@
 // so one round of signing covers many acknowledgements or certificates, and a [Proof] shows any one of
 // them alone.
 //
+// A member may sign a [Mandate] for a venue, which then signs a [Bundle] of trades in its place.
+//
 // The authorities' operators sign a [Motion]. With five approvals it becomes an [Amendment], which
 // makes the next configuration version of the [Network].
 package protocol
@@ -38,6 +40,8 @@ const (
 	labelClaim       = "korvane/1/statement"
 	labelProposal    = "korvane/1/proposal"
 	labelMotion      = "korvane/1/motion"
+	labelMandate     = "korvane/1/mandate"
+	labelBundle      = "korvane/1/bundle"
 	labelConsent     = "korvane/1/consent"
 )
 

@@ -45,6 +45,13 @@ const (
 	SecurityDelisted Reason = "SECURITY_DELISTED"
 	KeyReplaced      Reason = "KEY_REPLACED"
 
+	UnknownVenue     Reason = "UNKNOWN_VENUE"
+	VenueSuspended   Reason = "VENUE_SUSPENDED"
+	VenueLimit       Reason = "VENUE_LIMIT" // no answer: it says why a row has none yet
+	NoMandate        Reason = "NO_MANDATE"
+	OverMandate      Reason = "OVER_MANDATE"
+	BadMandateNumber Reason = "BAD_MANDATE_NUMBER"
+
 	UnknownMotion  Reason = "UNKNOWN_MOTION"
 	MotionClosed   Reason = "MOTION_CLOSED"
 	TooManyMotions Reason = "TOO_MANY_MOTIONS"
@@ -89,12 +96,19 @@ var advice = map[Reason]string{
 	UnknownReservation:  "No reservation has this id and these terms; check them with the member who made it.",
 	TooManyReservations: "You have 4,096 reservations open, which is the limit; have some drawn or released, and use a new id.",
 	TooManyAccounts:     "The ledger has too many accounts to open more; pay accounts that already hold the asset, and use a new id.",
-	QuotaSpent:          "This is not a refusal: the signer has used its quota of transfers or requests for this cycle; send it again after the cut-off.",
+	QuotaSpent:          "This is not a refusal: the signer has used its quota of transfers, requests or mandates for this cycle; send it again after the cut-off.",
 	NotHeld:             "The reservation is not held: it was refused, is not yet locked, or was already drawn or released.",
 
 	MemberSuspended:  "A party has been suspended by the authorities; nothing new can be done with it until it is reinstated.",
 	SecurityDelisted: "The security has been delisted by the authorities; settle the trade elsewhere.",
 	KeyReplaced:      "It was signed with a key that has since been replaced; sign it again with the new key.",
+
+	UnknownVenue:     "That is not a venue of this network; check the name against the network's list of venues.",
+	VenueSuspended:   "The venue has been suspended by the authorities; its parties may sign the trade themselves, without a venue.",
+	VenueLimit:       "This is not a refusal: the venue has reached its limit of new obligations for this cycle; send it again after the cut-off.",
+	NoMandate:        "The buyer or the seller has no live mandate for this venue; send it again once both have given one.",
+	OverMandate:      "It would have taken the buyer or the seller over a limit of its mandate for this venue; have the limit raised, and use a new trade id.",
+	BadMandateNumber: "A mandate must have the number after that of the member's last one for this venue; read that number, and sign again.",
 
 	UnknownMotion:  "No such motion is open; its mover must propose it before others can approve it.",
 	MotionClosed:   "The motion has been enacted, has lapsed, or is void; propose a new one.",
@@ -122,7 +136,7 @@ func (r Reason) Lasting() bool { return r == OK || r == Conflict || r == Forgott
 // that the same trade can then be saved under the same identity.
 func (r Reason) Provisional() bool {
 	switch r {
-	case MemberSuspended, SecurityDelisted, KeyReplaced, FutureTradeDate, StaleTradeDate:
+	case MemberSuspended, SecurityDelisted, KeyReplaced, FutureTradeDate, StaleTradeDate, VenueSuspended, NoMandate:
 		return true
 	}
 	return r.Dated()
@@ -130,5 +144,5 @@ func (r Reason) Provisional() bool {
 
 // Dated reports whether an amendment could put the fault right, so that a node which lags may find it wrongly.
 func (r Reason) Dated() bool {
-	return r == UnknownMember || r == UnknownSecurity || r == BadSignature || r == BadPass
+	return r == UnknownMember || r == UnknownSecurity || r == UnknownVenue || r == BadSignature || r == BadPass
 }

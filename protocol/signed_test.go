@@ -20,7 +20,7 @@ type sample[T any] struct {
 }
 
 func signedObligation(n *Network, change func(*Obligation)) Obligation {
-	o := Obligation{Identity: Identity{20270104, "alice", "bob", "T1"}, Terms: Terms{ISIN: bond, Quantity: 100, Cash: 995_000}}
+	o := Obligation{Identity: Identity{TradeDate: 20270104, Buyer: "alice", Seller: "bob", TradeID: "T1"}, Terms: Terms{ISIN: bond, Quantity: 100, Cash: 995_000}}
 	change(&o)
 	o.BuyerSignature, o.SellerSignature = sign(o.Buyer, n.ObligationDigest(&o)), sign(o.Seller, n.ObligationDigest(&o))
 	return o

@@ -282,11 +282,15 @@ func (n *Network) AuthTokenDigest(p *AuthToken) Hash {
 // Watcher is the name in the auth token of whoever holds an authority's watch key. No member can have it.
 const Watcher = "\twatcher"
 
-// CheckAuthToken reports whether a member's, an issuer's or an operator's auth token is good at this node and time.
+// CheckAuthToken reports whether a member's, an issuer's, an operator's or a venue's auth token is good
+// at this node and time. Only the council takes the last two.
 func (n *Network) CheckAuthToken(p *AuthToken, at NodeID, now time.Time) bool {
 	key := n.signerKey(at.Group(), p.Member)
 	if i, ok := OperatorOf(p.Member); ok && at.Group() == Council {
 		key = n.operatorKeys[i]
+	}
+	if venue, ok := n.Venue(p.Member); ok && at.Group() == Council {
+		key = n.venueKey(venue, n.ConfigVersion)
 	}
 	return n.checkAuthToken(p, key, at, now)
 }

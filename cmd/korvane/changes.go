@@ -34,6 +34,25 @@ var changeForms = []changeForm{
 		key, err := parseKey(args[1])
 		return protocol.ReplaceKey{Member: args[0], Key: key}, err
 	}},
+	{usage: "admit-venue VENUE KEY LIMIT", help: "admit a trading venue, which may save LIMIT obligations in a cycle", parse: func(args []string) (protocol.Change, error) {
+		key, badKey := parseKey(args[1])
+		limit, badLimit := strconv.ParseInt(args[2], 10, 64)
+		return protocol.AdmitVenue{Venue: args[0], Key: key, Limit: limit}, errors.Join(badKey, badLimit)
+	}},
+	{usage: "suspend-venue VENUE", help: "refuse its new trades, and reject its unsettled obligations", parse: func(args []string) (protocol.Change, error) {
+		return protocol.SuspendVenue{Venue: args[0]}, nil
+	}},
+	{usage: "reinstate-venue VENUE", help: "end a venue's suspension", parse: func(args []string) (protocol.Change, error) {
+		return protocol.ReinstateVenue{Venue: args[0]}, nil
+	}},
+	{usage: "replace-venue-key VENUE KEY", help: "give a venue a new key", parse: func(args []string) (protocol.Change, error) {
+		key, err := parseKey(args[1])
+		return protocol.ReplaceVenueKey{Venue: args[0], Key: key}, err
+	}},
+	{usage: "venue-limit VENUE LIMIT", help: "change how many obligations a venue can save in a cycle", parse: func(args []string) (protocol.Change, error) {
+		limit, err := strconv.ParseInt(args[1], 10, 64)
+		return protocol.SetVenueLimit{Venue: args[0], Limit: limit}, err
+	}},
 	{usage: "list ISIN FACE-VALUE", help: "list a security; a unit's face value is in minor units, and for good", parse: func(args []string) (protocol.Change, error) {
 		faceValue, err := parseFaceValue(args[1])
 		return protocol.List{ISIN: args[0], FaceValue: faceValue}, err

@@ -171,6 +171,8 @@ func (n *Node) vet(data []byte) bool {
 	switch in := n.Attester.inboxes[streamOf(e.Claim.Slot)]; {
 	case e.Claim.Kind == 0:
 		return !n.mostlyAnswered(e) && machine.Signed(n.Net(), n.Group, e)
+	case e.Claim.Kind == protocol.Mandates:
+		return n.role.Timely(machine.FromMembers(e, protocol.ReadMandate)) && machine.Signed(n.Net(), n.Group, e)
 	case e.Claim.Kind == protocol.Moved:
 		ballot, ok := machine.BallotIn(e)
 		return ok && n.Net().Approves(n.Net().MotionDigest(ballot.Motion), ballot.Approval)

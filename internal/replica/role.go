@@ -14,6 +14,8 @@ type Role interface {
 	Spent(protocol.Claim) bool
 	// Answered reports whether an encoded ledger transaction or request has its answer.
 	Answered(row []byte) bool
+	// Timely reports whether the log would now take most of these mandates. Anybody can copy the others from old blocks.
+	Timely([]protocol.Mandate) bool
 	// Saw is told when a cut is ordered, and when a receipt has its quorum.
 	Saw(protocol.Slot)
 	// Settlement returns the last cycle that is committed here, and the time since which
@@ -26,6 +28,7 @@ type noRole struct{}
 
 func (noRole) Spent(protocol.Claim) bool       { return false }
 func (noRole) Answered([]byte) bool            { return false }
+func (noRole) Timely([]protocol.Mandate) bool  { return false }
 func (noRole) Saw(protocol.Slot)               {}
 func (noRole) Settlement() (uint64, time.Time) { return 0, time.Time{} }
 

@@ -136,7 +136,7 @@ func (c *Council) Apply(height uint64, entries []machine.Entry) (instructions []
 	requests := c.requestRows()
 	for _, e := range entries {
 		switch e.Claim.Kind {
-		case protocol.Cut, protocol.Moved, protocol.Renewal:
+		case protocol.Cut, protocol.Moved, protocol.Renewal, protocol.Mandates:
 			c.govern(height, e)
 		case protocol.Enacted:
 			c.seal(e)

@@ -1,9 +1,11 @@
 // Package governance is the pure state machine that changes a network's rules. It counts operators'
 // approvals, and at each cut enacts the motions that have five.
 //
-// It reads only ballots, cuts and renewals, so the council and every shard each keep a copy, and agree
+// It reads only ballots, mandates, cuts and renewals, so the council and every shard each keep a copy, and agree
 // on the configuration version at every place in the log without waiting for one another. Since the
 // schedule is among the things that it changes, it also says what a cut closes.
+//
+// It keeps the members' mandates for venues, which take effect at their own place in the log.
 //
 // It also numbers the vote rounds. A vote for a cut counts only in the round that it names,
 // so votes that wrong clocks cast at different moments cannot be saved up to make a quorum.
@@ -57,7 +59,8 @@ type StateMachine struct {
 	closed         uint64
 	round          uint64          // of the authorities' clock votes
 	motionStatuses []*MotionStatus // in the order in which they were proposed
-	// spoilt is one more than the height of the last block with a forged ballot. It matters only within that block.
+	mandates       Mandates
+	// spoilt is one more than the height of the last block with a forged ballot or mandate. It matters only within that block.
 	spoilt uint64
 }
 
@@ -76,7 +79,7 @@ func (c *StateMachine) Clone() *StateMachine {
 
 // Reads reports whether a governance state machine must be given the entries with such a claim.
 func Reads(slot protocol.Slot) bool {
-	return slot.Kind == protocol.Cut || slot.Kind == protocol.Moved || slot.Kind == protocol.Renewal
+	return slot.Kind == protocol.Cut || slot.Kind == protocol.Moved || slot.Kind == protocol.Renewal || slot.Kind == protocol.Mandates
 }
 
 // Network returns the configuration version in force for the open cycle.
@@ -119,6 +122,10 @@ func (c *StateMachine) MotionStatuses() []MotionStatus {
 func (c *StateMachine) Apply(height uint64, e machine.Entry) []protocol.Amendment {
 	if e.Claim.Kind == protocol.Cut {
 		return c.cut(e)
+	}
+	if e.Claim.Kind == protocol.Mandates {
+		c.ApplyMandates(height, e)
+		return nil
 	}
 	if e.Claim.Kind == protocol.Renewal {
 		if e.Claim == protocol.RenewalClaim(c.round+1) {
@@ -318,6 +325,7 @@ func (c *StateMachine) tidy() {
 // Append appends the state, for the snapshot of the state machine that keeps this copy.
 func (c *StateMachine) Append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(c.net.AppendAmendments(b), c.closed), c.round)
+	b = c.mandates.append(b)
 	return wire.AppendList(b, c.motionStatuses, func(d *MotionStatus, b []byte) []byte {
 		b = wire.AppendList(d.Motion.Append(b), d.Approvals, protocol.SignatureShare.Append)
 		return wire.AppendUint(append(b, byte(d.State)), d.Cycle)
@@ -331,6 +339,7 @@ func Read(net *protocol.Network, r *wire.Reader) *StateMachine {
 		closed: r.Uint(),
 		round:  r.Uint(),
 	}
+	c.mandates = readMandates(c.net, r)
 	c.motionStatuses = wire.List(r, 8, func(r *wire.Reader) *MotionStatus {
 		d := &MotionStatus{
 			Motion:    protocol.ReadMotion(r),

@@ -46,7 +46,7 @@ const (
 	Malformed Junk = "an entry is malformed, or has no place in this log"
 	Forged    Junk = "an entry lacks a quorum's signatures, or is not what they signed"
 	Repeated  Junk = "an entry is in the block twice"
-	BadRow    Junk = "a ledger transaction or a request is malformed, or its member did not sign it"
+	BadRow    Junk = "a ledger transaction, a request or a mandate is malformed, or its member did not sign it"
 	BadBallot Junk = "a ballot is not signed by its operator"
 )
 
@@ -229,7 +229,7 @@ func Load(net *protocol.Network, g protocol.Group, epoch uint32, block [][]byte,
 
 // key is the same for entries that differ only in their signers. An honest proposer's pool holds one entry for each key.
 func (e *Entry) key(encoded []byte) protocol.Hash {
-	if e.Claim.Kind == 0 {
+	if e.Claim.Kind == 0 || e.Claim.Kind == protocol.Mandates {
 		return sha256.Sum256(encoded)
 	}
 	meaning := e.Claim.Append(nil)

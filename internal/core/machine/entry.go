@@ -69,7 +69,7 @@ func SlotOnward(data []byte) []byte {
 	return data[1:]
 }
 
-// MaxRows is the most ledger transactions or requests in one members' entry.
+// MaxRows is the most ledger transactions, requests or mandates in one members' entry.
 const MaxRows = 1024
 
 // ReadItems takes a list of items.
@@ -102,7 +102,7 @@ func belongs(net *protocol.Network, g protocol.Group, slot protocol.Slot) bool {
 		return slot.Stream == uint16(g)
 	case protocol.BatchStored:
 		return g == protocol.Council && int(slot.Stream) < net.Shards
-	case protocol.Receipt, protocol.Moved, protocol.Cut, protocol.Deadline, protocol.BalanceCheckDue, protocol.RetentionCutoff, protocol.Renewal, protocol.Enacted:
+	case protocol.Receipt, protocol.Moved, protocol.Mandates, protocol.Cut, protocol.Deadline, protocol.BalanceCheckDue, protocol.RetentionCutoff, protocol.Renewal, protocol.Enacted:
 		return g == protocol.Council
 	}
 	return false
@@ -145,6 +145,8 @@ func (e *Entry) genuine(net *protocol.Network, g protocol.Group, epoch uint32) b
 	switch {
 	case s.Kind == 0:
 		return 0 < len(e.Items) && len(e.Items) <= MaxRows
+	case s.Kind == protocol.Mandates:
+		return s == mandatesClaim && len(e.Shares) == 0 && 0 < len(e.Items) && len(e.Items) <= MaxRows && g == protocol.Council
 	case s.Kind == protocol.Moved:
 		_, ok := BallotIn(*e)
 		return ok && g == protocol.Council
@@ -177,7 +179,7 @@ func Admit(net *protocol.Network, g protocol.Group, data []byte) (key protocol.H
 		return key, false, false
 	}
 	kind := e.Claim.Kind
-	urgent = kind != 0 && kind != protocol.BatchStored && kind != protocol.Moved && kind != protocol.ClockReadings
+	urgent = kind != 0 && kind != protocol.BatchStored && kind != protocol.Moved && kind != protocol.Mandates && kind != protocol.ClockReadings
 	return e.key(data), urgent, e.genuine(net, g, net.Epoch())
 }
 
@@ -189,7 +191,7 @@ func SignedIn(net *protocol.Network, epoch uint32, data []byte) bool {
 	}
 	r := wire.NewReader(data[1:])
 	a := protocol.ReadAttestation(r)
-	if a.Claim.Kind == protocol.Moved || a.Claim.Kind == protocol.NewRoster {
+	if a.Claim.Kind == protocol.Moved || a.Claim.Kind == protocol.Mandates || a.Claim.Kind == protocol.NewRoster {
 		return true
 	}
 	holds := func(a protocol.Attestation) bool {
@@ -206,9 +208,12 @@ func SignedIn(net *protocol.Network, epoch uint32, data []byte) bool {
 // others. The network remembers the signatures for the state machine.
 func Signed(net *protocol.Network, g protocol.Group, e Entry) bool {
 	var reasons []protocol.Reason
-	if g.IsLedger() {
+	switch {
+	case e.Claim.Kind == protocol.Mandates:
+		reasons = net.CheckMandates(FromMembers(e, protocol.ReadMandate))
+	case g.IsLedger():
 		reasons = net.CheckTransactions(g, FromMembers(e, protocol.ReadTransaction))
-	} else {
+	default:
 		reasons = net.CheckRequests(FromMembers(e, protocol.ReadRequest))
 	}
 	return len(reasons) == len(e.Items) && !slices.ContainsFunc(reasons, func(r protocol.Reason) bool { return r != protocol.OK })

@@ -6,6 +6,7 @@ package authority
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -32,6 +33,7 @@ type authority struct {
 	lookahead  *lookahead
 	scheduler  *scheduler
 	watch      *watch
+	mandates   atomic.Pointer[mandatesInForce]
 	forwarders sync.Map // a *connect.Client for each worker's address
 }
 
@@ -116,6 +118,7 @@ func (a *authority) emit(c *council.Council, instructions []machine.Bulletin, re
 		a.receipts[ledger].Taken(c.Received(ledger))
 	}
 	a.gatherer.follow(c)
+	a.mandates.Store(mandatesOf(c.Governance()))
 	newlySettled := a.shards.LearnCycles(c.Closed(), c.Settled())
 	if newlySettled {
 		a.scheduler.announce()

@@ -77,6 +77,9 @@ func (p *process) emit(l *ledger.Ledger, receipts []machine.Bulletin, _ bool) {
 // Spent implements [replica.Role]. A ledger finds out only by applying a claim.
 func (*process) Spent(protocol.Claim) bool { return false }
 
+// Timely implements [replica.Role]. A ledger's log takes no mandates.
+func (p *process) Timely([]protocol.Mandate) bool { return false }
+
 // Answered implements [replica.Role].
 func (p *process) Answered(row []byte) bool { return ledger.Answered(p.books.Records(), row) }
 

@@ -1,0 +1,102 @@
+package protocol
+
+import (
+	"math"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/protocol/edsig"
+)
+
+// NoLimit may stand for either of a mandate's limits. Any other limit is at most 2^63-1.
+const NoLimit = math.MaxUint64
+
+// MandateQuota is how often a member can change its mandate to one venue in one cycle.
+// The revocation of a live mandate is never put off.
+const MandateQuota = 32
+
+// Limits bound one member's open obligations from one venue. An obligation is open from the moment
+// at which it is saved until it is settled or rejected. Both limits are in the currency's minor units.
+type Limits struct {
+	// Cash bounds the sum of their cash, bought or sold.
+	Cash uint64
+	// Face bounds the face amount of what the member is to deliver under them, whatever the price.
+	Face uint64
+}
+
+// Append appends the limits' encoding.
+func (l Limits) Append(b []byte) []byte { return wire.AppendUint(wire.AppendUint(b, l.Cash), l.Face) }
+
+// ReadLimits undoes Append.
+func ReadLimits(r *wire.Reader) Limits {
+	return Limits{
+		Cash: r.Uint(),
+		Face: r.Uint(),
+	}
+}
+
+func validLimit(limit uint64) bool { return limit <= math.MaxInt64 || limit == NoLimit }
+
+// A Mandate lets a venue bind a member to trades without the member's signature on each. It takes
+// the place of the member's last mandate to that venue, and ends if the member's key is replaced.
+type Mandate struct {
+	Member, Venue string
+	// Number counts the member's mandates to this venue, from 1. Only the very next number is taken,
+	// so an old mandate cannot be replayed, and a thief cannot use up the numbers.
+	Number uint64
+	// Revoke makes this the end of the venue's authority. The limits must then be zero.
+	Revoke bool
+	Limits
+	Signature edsig.Signature
+}
+
+func (m *Mandate) appendTerms(b []byte) []byte {
+	b = wire.AppendUint(wire.AppendBytes(wire.AppendBytes(b, m.Member), m.Venue), m.Number)
+	return m.Limits.Append(wire.AppendBool(b, m.Revoke))
+}
+
+// Append appends the mandate's encoding.
+func (m Mandate) Append(b []byte) []byte { return append(m.appendTerms(b), m.Signature[:]...) }
+
+// ReadMandate undoes Append.
+func ReadMandate(r *wire.Reader) Mandate {
+	return Mandate{
+		Member:    r.Text(),
+		Venue:     r.Text(),
+		Number:    r.Uint(),
+		Revoke:    r.Bool(),
+		Limits:    ReadLimits(r),
+		Signature: r.Signature(),
+	}
+}
+
+// MandateDigest returns what the member signs.
+func (n *Network) MandateDigest(m *Mandate) Hash { return n.digest(labelMandate, m.appendTerms(nil)) }
+
+// CheckMandates says what is wrong with each mandate in itself.
+func (n *Network) CheckMandates(mandates []Mandate) []Reason {
+	reasons := checkSigned(len(mandates), 1, n.verifiedRows.each, func(i int, signedDigests []edsig.SignedDigest) ([]edsig.SignedDigest, Reason) {
+		m := &mandates[i]
+		if reason := n.CheckMandateTerms(m); reason != OK {
+			return signedDigests, reason
+		}
+		return append(signedDigests, edsig.SignedDigest{Key: n.signerKey(Council, m.Member), Digest: n.MandateDigest(m), Signature: m.Signature}), OK
+	})
+	return n.blameKeys(reasons, func(i int) (string, Hash, edsig.Signature) {
+		return mandates[i].Member, n.MandateDigest(&mandates[i]), mandates[i].Signature
+	})
+}
+
+// CheckMandateTerms checks all of a mandate but its signature.
+func (n *Network) CheckMandateTerms(m *Mandate) Reason {
+	switch {
+	case !n.isMember(m.Member):
+		return UnknownMember
+	case !n.isVenue(m.Venue):
+		return UnknownVenue
+	case m.Number == 0 || m.Revoke && m.Limits != Limits{}:
+		return Malformed
+	case !validLimit(m.Cash) || !validLimit(m.Face):
+		return BadAmount
+	}
+	return OK
+}
