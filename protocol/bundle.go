@@ -155,31 +155,33 @@ func (b *Bundle) Keep(leaves []Hash, kept []int) Bundle {
 	return smaller
 }
 
-// CheckBundleAt says what is wrong with a bundle's signature, by the key that its venue had in this or an
-// earlier configuration version. It does not look at the trades, which [Network.CheckBundled] does.
-func (n *Network) CheckBundleAt(configVersion uint32, b *Bundle, leaves []Hash) Reason {
-	venue, listed := n.Venue(b.Venue)
-	digest, wellFormed := n.BundleDigest(b, leaves)
-	switch {
-	case !listed:
-		return UnknownVenue
-	case !wellFormed:
-		return Malformed
-	case b.Signature == edsig.Signature{}:
-		return MissingSignature
-	case !edsig.VerifyAll([]edsig.SignedDigest{{Key: n.venueKey(venue, configVersion), Digest: digest, Signature: b.Signature}})[0]:
-		return BadSignature
-	}
-	return OK
+// CheckBundlesAt says what is wrong with the signature of each bundle, given its leaves, by the key that its venue
+// had in this or an earlier configuration version. It does not look at the trades, which [Network.CheckBundled] does.
+func (n *Network) CheckBundlesAt(configVersion uint32, bundles []Bundle, leaves [][]Hash) []Reason {
+	return checkSigned(len(bundles), 1, edsig.VerifyAll, func(i int, signedDigests []edsig.SignedDigest) ([]edsig.SignedDigest, Reason) {
+		venue, listed := n.Venue(bundles[i].Venue)
+		if !listed {
+			return signedDigests, UnknownVenue
+		}
+		digest, wellFormed := n.BundleDigest(&bundles[i], leaves[i])
+		if !wellFormed {
+			return signedDigests, Malformed
+		}
+		return append(signedDigests, edsig.SignedDigest{Key: n.venueKey(venue, configVersion), Digest: digest, Signature: bundles[i].Signature}), OK
+	})
 }
 
-// ExamineBundle is CheckBundleAt for intake, as ExamineObligations is for rows that both parties sign.
+func (n *Network) checkBundleAt(configVersion uint32, b *Bundle, leaves []Hash) Reason {
+	return n.CheckBundlesAt(configVersion, []Bundle{*b}, [][]Hash{leaves})[0]
+}
+
+// ExamineBundle is CheckBundlesAt for intake, as ExamineObligations is for rows that both parties sign.
 func (n *Network) ExamineBundle(b *Bundle, leaves []Hash) Finding {
-	reason := n.CheckBundleAt(n.ConfigVersion, b, leaves)
+	reason := n.checkBundleAt(n.ConfigVersion, b, leaves)
 	if reason == BadSignature {
 		venue, _ := n.Venue(b.Venue)
 		for _, former := range slices.Backward(n.venueStandings[venue-1].formerKeys) {
-			if n.CheckBundleAt(former.until, b, leaves) == OK {
+			if n.checkBundleAt(former.until, b, leaves) == OK {
 				return Finding{Reason: OK, ConfigVersion: former.until}
 			}
 		}

@@ -38,7 +38,7 @@ func TestAnyPartOfABundleKeepsItsSignature(t *testing.T) {
 	for _, size := range []int{1, 2, 3, 7, 8, 100, 1000, MaxBundle} {
 		b, _, leaves := signedBundle("XAMS", size)
 		for {
-			if reason := market.CheckBundleAt(0, &b, leaves); reason != OK || len(b.Omitted) > 12*len(leaves) {
+			if reason := market.checkBundleAt(0, &b, leaves); reason != OK || len(b.Omitted) > 12*len(leaves) {
 				t.Fatalf("%d of %d trades, with %d omissions: %q", len(leaves), size, len(b.Omitted), reason)
 			}
 			if len(leaves) == 1 {
@@ -97,7 +97,7 @@ func TestABundleCannotBeForged(t *testing.T) {
 	} {
 		b := good
 		changed := c.change(&b, slices.Clone(leaves))
-		if got := market.CheckBundleAt(0, &b, changed); got != c.want {
+		if got := market.checkBundleAt(0, &b, changed); got != c.want {
 			t.Errorf("%s: got %q, want %q", name, got, c.want)
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// MaxBatch is the most rows in one batch, counting those that its bundles omit.
+// MaxBatch is the most rows in one batch, counting each of its bundles' omissions as one.
 const MaxBatch = 4096
 
 // A Header is all of a batch that can be read without knowing its configuration version.
@@ -124,8 +124,17 @@ func ParseOrdered(net *protocol.Network, data []byte) (Batch, error) {
 func (b *Batch) All(net *protocol.Network) iter.Seq2[int, *protocol.Obligation] {
 	return func(yield func(int, *protocol.Obligation) bool) {
 		var o protocol.Obligation
+		var salter protocol.Bundle
+		bundles := b.Bundles
 		for i := range b.Rows {
 			o = b.Rows[i].Obligation(net)
+			if len(bundles) > 0 && bundles[0].First == i {
+				salter.Seed = bundles[0].Seed
+				bundles = bundles[1:]
+			}
+			if o.FromVenue() {
+				o.Salt = protocol.SaltOf(salter.Leaf(&o))
+			}
 			if !yield(i, &o) {
 				return
 			}

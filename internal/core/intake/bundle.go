@@ -1,48 +1,35 @@
 package intake
 
 import (
-	"iter"
-
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/protocol/edsig"
 )
 
-// A Bundle is a stretch of a batch's rows that one venue has signed together, by the root of a tree with a leaf for each.
+// A Bundle is a stretch of a batch's rows that one venue has signed together. With
+// the name of those rows' venue, it makes a [protocol.Bundle], which describes the other fields.
 type Bundle struct {
 	// First and Count say which rows of the batch are the bundle's. All name the same venue.
 	First, Count int
-	// Seed is the secret from which each place's salt is derived, so that nobody can guess a row from its hash.
-	Seed      protocol.Hash
-	Signature edsig.Signature
-	// Omitted stands, in order of place, for the rows that the venue signed and the origin refused.
-	// Their leaves keep the root as it was, so a bad row does not hurt its neighbours.
-	Omitted []OmittedRow
+	Seed         [32]byte
+	Signature    edsig.Signature
+	Omitted      []protocol.Omission
 }
 
-// An OmittedRow is all that a batch keeps of a row that was left out of its bundle.
-type OmittedRow struct {
-	Place int // among the leaves of the venue's tree
-	Leaf  protocol.Hash
-}
-
-// Size returns how many leaves the venue's tree has.
-func (b *Bundle) Size() int { return b.Count + len(b.Omitted) }
-
-// Places yields the number in the batch of each of the bundle's rows, with its place among the leaves of the venue's tree.
-func (b *Bundle) Places() iter.Seq2[int, int] {
-	return func(yield func(row, place int) bool) {
-		row, omitted := b.First, b.Omitted
-		for place := range b.Size() {
-			if len(omitted) > 0 && omitted[0].Place == place {
-				omitted = omitted[1:]
-				continue
-			}
-			if !yield(row, place) {
-				return
-			}
-			row++
+// Add appends checked obligations to the batch: a venue's trades with their bundle, or else rows
+// that both parties have signed, with none. The network must have all their names.
+func (b *Batch) Add(net *protocol.Network, bundle *protocol.Bundle, obligations ...protocol.Obligation) {
+	if bundle == nil {
+		b.Rows = append(b.Rows, SignedRows(net, obligations...)...)
+		return
+	}
+	b.Bundles = append(b.Bundles, Bundle{First: len(b.Rows), Count: len(obligations), Seed: bundle.Seed, Signature: bundle.Signature, Omitted: bundle.Omitted})
+	for i := range obligations {
+		row, known := RowOf(net, &obligations[i])
+		if !known {
+			panic("a trade with an unknown name cannot be a row of a batch")
 		}
+		b.Rows = append(b.Rows, row)
 	}
 }
 
@@ -52,9 +39,7 @@ const minBundleSize = 3 + len(protocol.Hash{}) + len(edsig.Signature{})
 func (b Bundle) append(to []byte) []byte {
 	to = wire.AppendUint(wire.AppendUint(to, b.First), b.Count)
 	to = append(append(to, b.Seed[:]...), b.Signature[:]...)
-	return wire.AppendList(to, b.Omitted, func(o OmittedRow, to []byte) []byte {
-		return append(wire.AppendUint(to, o.Place), o.Leaf[:]...)
-	})
+	return wire.AppendList(to, b.Omitted, protocol.Omission.Append)
 }
 
 func readBundle(r *wire.Reader) Bundle {
@@ -63,24 +48,15 @@ func readBundle(r *wire.Reader) Bundle {
 		Count:     int(r.UpTo(MaxBatch)),
 		Seed:      r.Hash(),
 		Signature: r.Signature(),
-		Omitted: wire.List(r, 1+len(protocol.Hash{}), func(r *wire.Reader) OmittedRow {
-			return OmittedRow{
-				Place: int(r.UpTo(MaxBatch)),
-				Leaf:  r.Hash(),
-			}
-		}),
+		Omitted:   protocol.ReadOmissions(r),
 	}
-	next := 0
-	for _, omitted := range b.Omitted {
-		r.Require(next <= omitted.Place)
-		next = omitted.Place + 1
-	}
-	r.Require(b.Count > 0 && next <= b.Size())
+	r.Require(b.Count > 0)
 	return b
 }
 
 // bundlesFit reports whether the bundles, in order, cover just the rows without signatures, each with one venue's
-// rows, and whether the batch is within MaxBatch when the omitted rows are counted.
+// trades, and whether the batch is within MaxBatch when each omission is counted as a row. Only a
+// cancellation can both name a venue and have the parties' signatures.
 func (b *Batch) bundlesFit() bool {
 	next, bundled := 0, 0
 	size := len(b.Rows)
@@ -99,14 +75,25 @@ func (b *Batch) bundlesFit() bool {
 		bundled += bundle.Count
 		size += len(bundle.Omitted)
 	}
+	for i := range b.Rows {
+		if row := &b.Rows[i]; row.Venue != 0 && row.Signatures != nil && !row.Cancel {
+			return false
+		}
+	}
 	return bundled+b.signedRows() == len(b.Rows) && size <= MaxBatch
 }
 
-// CheckBundles says what is wrong with the signature on each of some of the batch's bundles.
-func (b *Batch) CheckBundles(_ *protocol.Network, bundles []Bundle) []protocol.Reason {
-	reasons := make([]protocol.Reason, len(bundles))
-	for i := range bundles {
-		reasons[i] = protocol.BadSignature // The network has no venue whose key could have made it.
+// CheckBundles says what is wrong with the signature on each of some of the batch's bundles. It verifies them together.
+func (b *Batch) CheckBundles(net *protocol.Network, bundles []Bundle) []protocol.Reason {
+	signed := make([]protocol.Bundle, len(bundles))
+	leaves := make([][]protocol.Hash, len(bundles))
+	for i, bundle := range bundles {
+		signed[i] = protocol.Bundle{Venue: net.VenueName(b.Rows[bundle.First].Venue), Seed: bundle.Seed, Omitted: bundle.Omitted, Signature: bundle.Signature}
+		leaves[i] = make([]protocol.Hash, bundle.Count)
+		for j := range leaves[i] {
+			o := b.Rows[bundle.First+j].Obligation(net)
+			leaves[i][j] = signed[i].Leaf(&o)
+		}
 	}
-	return reasons
+	return net.CheckBundlesAt(b.ConfigVersion, signed, leaves)
 }

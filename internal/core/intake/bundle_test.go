@@ -18,6 +18,9 @@ func TestBundlesMustCoverJustTheRowsWithoutSignatures(t *testing.T) {
 		"a row of no venue":            {rows: []Row{{}}, bundles: []Bundle{{Count: 1}}},
 		"one row twice, and one never": {rows: []Row{first, first}, bundles: []Bundle{{Count: 1}, {Count: 1}}},
 		"a signed row":                 {rows: []Row{{Venue: 1, Signatures: new(Signatures)}, first}, bundles: []Bundle{{Count: 1}}},
+		"a cancellation in a bundle":   {rows: []Row{{Venue: 1, Cancel: true}}, bundles: []Bundle{{Count: 1}}},
+		"a venue's trade, signed":      {rows: []Row{{Venue: 1, Signatures: new(Signatures)}}},
+		"a cancellation of one":        {rows: []Row{{Venue: 1, Cancel: true, Signatures: new(Signatures)}}, fit: true},
 		"past the end":                 {rows: []Row{first}, bundles: []Bundle{{Count: 2}}},
 	} {
 		if b := (Batch{Rows: c.rows, Bundles: c.bundles}); b.bundlesFit() != c.fit {

@@ -27,8 +27,10 @@ type Chunk struct {
 type Run struct {
 	Height uint64
 	// Venue is the venue in whose bundles they came, or 0 if both parties signed them.
-	Venue uint32
-	Count int
+	Venue protocol.Venue
+	// Mandates is how many mandates the log had taken before them, if they came from a venue.
+	Mandates uint64
+	Count    int
 }
 
 // Len returns how much of the sequence the chunk covers.
@@ -44,9 +46,9 @@ func (p *Chunk) add(run Run, terms []netting.Obligation) {
 	p.Terms = append(p.Terms, terms...)
 }
 
-// appendRun appends a run, or makes the last one longer if it is of the same block and venue.
+// appendRun appends a run, or makes the last one longer if it is of the same block, venue and mandates.
 func appendRun(runs []Run, run Run) []Run {
-	if last := len(runs) - 1; last >= 0 && runs[last].Height == run.Height && runs[last].Venue == run.Venue {
+	if last := len(runs) - 1; last >= 0 && runs[last].Height == run.Height && runs[last].Venue == run.Venue && runs[last].Mandates == run.Mandates {
 		runs[last].Count += run.Count
 		return runs
 	}
@@ -54,14 +56,15 @@ func appendRun(runs []Run, run Run) []Run {
 }
 
 func (r Run) append(b []byte) []byte {
-	return wire.AppendUint(wire.AppendUint(wire.AppendUint(b, r.Height), r.Venue), r.Count)
+	return wire.AppendUint(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, r.Height), r.Venue), r.Mandates), r.Count)
 }
 
 func readRun(r *wire.Reader) Run {
 	return Run{
-		Height: r.Uint(),
-		Venue:  r.Uint32(),
-		Count:  int(r.Uint32()),
+		Height:   r.Uint(),
+		Venue:    protocol.Venue(r.UpTo(protocol.MaxVenues)),
+		Mandates: r.Uint(),
+		Count:    int(r.Uint32()),
 	}
 }
 

@@ -19,10 +19,14 @@ type savedBatch struct {
 	runs   []Run
 }
 
-// add appends the obligations that a row makes.
-func (b *savedBatch) add(row *Row) {
+// add appends the obligations that a row makes, after the log has taken so many mandates.
+func (b *savedBatch) add(row *Row, mandates uint64) {
 	b.terms = row.AppendParts(b.terms)
-	b.runs = appendRun(b.runs, Run{Height: b.height, Venue: row.bundledBy(), Count: row.PartCount()})
+	run := Run{Height: b.height, Venue: row.bundledBy(), Count: row.PartCount()}
+	if run.Venue != 0 {
+		run.Mandates = mandates
+	}
+	b.runs = appendRun(b.runs, run)
 }
 
 func (b savedBatch) end() int { return b.first + len(b.terms) }

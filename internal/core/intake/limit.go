@@ -12,9 +12,24 @@ import (
 type usage struct {
 	byMember []int64
 	most     int64 // the highest of those counts
+	// byVenue counts those that came in each venue's bundles, which are in no member's count.
+	byVenue [protocol.MaxVenues + 1]int64
 }
 
-func (u *usage) add(terms netting.Obligation) {
+func (u *usage) addRuns(runs []Run, terms []netting.Obligation) {
+	for _, run := range runs {
+		for _, o := range terms[:run.Count] {
+			u.add(run.Venue, o)
+		}
+		terms = terms[run.Count:]
+	}
+}
+
+func (u *usage) add(bundledBy protocol.Venue, terms netting.Obligation) {
+	if bundledBy != 0 {
+		u.byVenue[bundledBy]++
+		return
+	}
 	for _, member := range [...]protocol.Member{terms.Buyer, terms.Seller} {
 		if missing := int(member) + 1 - len(u.byMember); missing > 0 {
 			u.byMember = append(u.byMember, make([]int64, missing)...)
@@ -44,18 +59,22 @@ func (s *Shard) overLimit(row *Row) bool {
 	return used > 0 && used+int64(row.PartCount()) > s.limit()
 }
 
-// LimitReached reports whether some member is so near its limit in the open cycle that a trade of the largest shape is over it.
+// LimitReached reports whether some member or venue is so near its limit in the open cycle that a trade of the largest shape is over it.
 func (s *Shard) LimitReached() bool {
-	return s.usage.most > 0 && s.usage.most+protocol.MaxParts > s.limit()
+	return s.usage.most > 0 && s.usage.most+protocol.MaxParts > s.limit() || s.venueLimitReached()
 }
 
 // Headroom returns how many more obligations the buyer and the seller of a row may each be party to in the
-// open cycle. The limit does not apply to the cancellation of an obligation that is saved.
+// open cycle. The limit does not apply to the cancellation of an obligation that is saved. For a venue's
+// trade, both numbers are the venue's own headroom.
 func (s *Shard) Headroom(o *protocol.Obligation) [2]int64 {
 	if o.Cancel {
 		if _, saved := s.Find(&o.Identity); saved {
 			return [2]int64{math.MaxInt64, math.MaxInt64}
 		}
+	}
+	if venue, listed := s.net.Venue(o.Venue); listed && o.FromVenue() {
+		return [2]int64{s.venueHeadroom(venue), s.venueHeadroom(venue)}
 	}
 	terms := TermsOf(s.net, o)
 	return [2]int64{s.limit() - s.usage.of(terms.Buyer), s.limit() - s.usage.of(terms.Seller)}

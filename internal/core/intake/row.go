@@ -13,7 +13,7 @@ type Row struct {
 	TradeDate     protocol.Date
 	Buyer, Seller protocol.Member
 	// Venue is the number of the venue that is part of the trade's identity, or 0 if there is none.
-	Venue   uint32
+	Venue   protocol.Venue
 	TradeID string
 
 	Security       protocol.Asset
@@ -46,7 +46,9 @@ func RowOf(net *protocol.Network, o *protocol.Obligation) (_ Row, known bool) {
 func rowOfIdentity(net *protocol.Network, id *protocol.Identity) (_ Row, known bool) {
 	buyer, knownBuyer := net.Member(id.Buyer)
 	seller, knownSeller := net.Member(id.Seller)
-	return Row{TradeDate: id.TradeDate, Buyer: buyer, Seller: seller, TradeID: id.TradeID}, knownBuyer && knownSeller
+	venue, knownVenue := net.Venue(id.Venue)
+	row := Row{TradeDate: id.TradeDate, Buyer: buyer, Seller: seller, Venue: venue, TradeID: id.TradeID}
+	return row, knownBuyer && knownSeller && (knownVenue || id.Venue == "")
 }
 
 // SignedRows returns the rows for obligations that both parties have signed. The network must have all their names.
@@ -69,7 +71,9 @@ func SignedRows(net *protocol.Network, obligations ...protocol.Obligation) []Row
 
 // Identity returns the row's identity, with its names.
 func (r *Row) Identity(net *protocol.Network) protocol.Identity {
-	return protocol.Identity{TradeDate: r.TradeDate, Buyer: net.MemberName(r.Buyer), Seller: net.MemberName(r.Seller), TradeID: r.TradeID}
+	return protocol.Identity{
+		TradeDate: r.TradeDate, Buyer: net.MemberName(r.Buyer), Seller: net.MemberName(r.Seller), TradeID: r.TradeID, Venue: net.VenueName(r.Venue),
+	}
 }
 
 // Terms returns the terms as the parties or their venue signed them.
@@ -100,8 +104,8 @@ func (r *Row) Whole() netting.Obligation {
 }
 
 // bundledBy returns the venue in whose bundle the row came, or 0 if both parties signed it.
-func (r *Row) bundledBy() uint32 {
-	if r.Signatures != nil {
+func (r *Row) bundledBy() protocol.Venue {
+	if r.Signatures != nil || r.Cancel {
 		return 0
 	}
 	return r.Venue
@@ -218,7 +222,7 @@ func (r rowReader) read(row *Row) {
 		row.Signatures = unread
 	}
 	if flags&flagVenue != 0 {
-		row.Venue = r.Uint32()
+		row.Venue = protocol.Venue(r.Uint32())
 	}
 	if flags&flagOtherDate != 0 {
 		row.TradeDate = protocol.Date(r.Uint32())
@@ -238,5 +242,5 @@ func (r rowReader) read(row *Row) {
 
 // named reports whether the network has a name for each of the row's numbers.
 func (r *Row) named(net *protocol.Network) bool {
-	return int(r.Buyer) < len(net.Members) && int(r.Seller) < len(net.Members) && int(r.Security) <= len(net.Securities) && r.Venue == 0
+	return int(r.Buyer) < len(net.Members) && int(r.Seller) < len(net.Members) && int(r.Security) <= len(net.Securities) && int(r.Venue) <= len(net.Venues)
 }

@@ -215,10 +215,10 @@ func (s *Shard) save(row *Row, signedIn uint32, earliest, latest protocol.Date, 
 		}.append(key)
 		s.records.Put(key, (*scratch)[len(key):])
 		before := len(rows.terms)
-		rows.add(row)
+		rows.add(row, s.governance.Mandates().Changes())
 		for _, part := range rows.terms[before:] {
 			s.saved++
-			s.usage.add(part)
+			s.usage.add(row.bundledBy(), part)
 		}
 	}
 	return answer
@@ -236,17 +236,8 @@ func (s *Shard) judge(row *Row, key []byte, signedIn uint32, earliest, latest pr
 		}
 		return protocol.Answer{Cycle: first.cycle}, false
 	}
-	switch barred := s.net.Bars(row.Buyer, row.Seller, row.Security); {
-	case s.keyReplaced(row, signedIn):
-		return protocol.Answer{Reason: protocol.KeyReplaced}, false
-	case barred != protocol.OK:
-		return protocol.Answer{Reason: barred}, false
-	case row.TradeDate < earliest:
-		return protocol.Answer{Reason: protocol.StaleTradeDate}, false
-	case row.TradeDate > latest:
-		return protocol.Answer{Reason: protocol.FutureTradeDate}, false
-	case s.overLimit(row):
-		return protocol.Answer{Reason: protocol.ObligationLimit}, false
+	if reason := s.refusal(row, signedIn, earliest, latest); reason != protocol.OK {
+		return protocol.Answer{Reason: reason}, false
 	}
 	return protocol.Answer{Cycle: s.closed + 1}, true
 }
@@ -306,9 +297,7 @@ func (s *Shard) Restore(snapshot []byte) error {
 		if err != nil {
 			return err
 		}
-		for _, terms := range rows.terms {
-			used.add(terms)
-		}
+		used.addRuns(rows.runs, rows.terms)
 		last = last.with(rows)
 		saved += len(rows.terms)
 	}

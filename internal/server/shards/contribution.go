@@ -30,8 +30,8 @@ func (q ChunkRequest) Encode() []byte {
 	return wire.AppendBool(wire.AppendBool(b, q.HashOnly), q.Wait)
 }
 
-// MaxReply allows each row seven numbers of the longest encoding, and the chunk its counts and its hash.
-func (q ChunkRequest) MaxReply() int { return 7*binary.MaxVarintLen64*q.Count + 128 }
+// MaxReply allows each row nine numbers of the longest encoding, and the chunk its counts and its hash.
+func (q ChunkRequest) MaxReply() int { return 9*binary.MaxVarintLen64*q.Count + 128 }
 
 // ParseChunkRequest undoes Encode, and refuses a shard that does not exist.
 func (set *Set) ParseChunkRequest(data []byte) (ChunkRequest, error) {

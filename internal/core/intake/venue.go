@@ -1,0 +1,56 @@
+package intake
+
+import "korvane.example/korvane/protocol"
+
+// mandated reports whether both parties to a venue's trade have a live mandate. A shard cannot count the
+// mandates' limits, because a member's trades are spread over all the shards. The council does that.
+func (s *Shard) mandated(row *Row) bool {
+	mandates := s.governance.Mandates()
+	return mandates.Of(row.Venue, row.Buyer).Live(s.net, row.Buyer) && mandates.Of(row.Venue, row.Seller).Live(s.net, row.Seller)
+}
+
+// venueHeadroom returns how many more obligations a venue may save in this shard in the open cycle.
+// They do not count against their parties' own limits, or a venue could keep out trades that are not its own.
+func (s *Shard) venueHeadroom(venue protocol.Venue) int64 {
+	shards := int64(s.net.Shards)
+	return (s.net.Venues[venue-1].Limit+shards-1)/shards - s.usage.byVenue[venue]
+}
+
+// overVenueLimit is overLimit for a trade of a bundle.
+func (s *Shard) overVenueLimit(row *Row) bool {
+	return s.usage.byVenue[row.Venue] > 0 && int64(row.PartCount()) > s.venueHeadroom(row.Venue)
+}
+
+// venueLimitReached is LimitReached for the venues.
+func (s *Shard) venueLimitReached() bool {
+	for i := range s.net.Venues {
+		if venue := protocol.Venue(i + 1); s.usage.byVenue[venue] > 0 && s.venueHeadroom(venue) < protocol.MaxParts {
+			return true
+		}
+	}
+	return false
+}
+
+// refusal says why a row whose identity is new may not be saved now.
+func (s *Shard) refusal(row *Row, signedIn uint32, earliest, latest protocol.Date) protocol.Reason {
+	bundled := row.bundledBy() != 0
+	switch barred := s.net.Bars(row.Buyer, row.Seller, row.Security); {
+	case !bundled && s.keyReplaced(row, signedIn), bundled && s.net.VenueKeyReplaced(row.Venue, signedIn):
+		return protocol.KeyReplaced
+	case barred != protocol.OK:
+		return barred
+	case bundled && s.net.VenueSuspended(row.Venue):
+		return protocol.VenueSuspended
+	case bundled && !s.mandated(row):
+		return protocol.NoMandate
+	case row.TradeDate < earliest:
+		return protocol.StaleTradeDate
+	case row.TradeDate > latest:
+		return protocol.FutureTradeDate
+	case bundled && s.overVenueLimit(row):
+		return protocol.VenueLimit
+	case !bundled && s.overLimit(row):
+		return protocol.ObligationLimit
+	}
+	return protocol.OK
+}
