@@ -10,8 +10,13 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connectproto"
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/internal/base/wire"
@@ -56,6 +61,29 @@ func Error(reason protocol.Reason) error {
 		code = connect.CodeInvalidArgument
 	}
 	return connect.NewError(code, string(reason)+": "+reason.Advice())
+}
+
+// retryInfo is the standard detail in which an error says when to come back.
+const retryInfo = "google.rpc.RetryInfo"
+
+// RetryLater returns the error with which a busy node turns down a call, and says how long the caller should stay away.
+func RetryLater(wait time.Duration) error {
+	refusal, _ := errors.AsType[*connect.Error](Error(protocol.RetryLater))
+	detail, _ := connectproto.NewErrorDetail(&errdetails.RetryInfo{RetryDelay: durationpb.New(wait)}) // It cannot fail to encode.
+	return refusal.WithDetail(detail)
+}
+
+// RetryAfter undoes RetryLater. For any other error it returns zero.
+func RetryAfter(err error) time.Duration {
+	if e, ok := errors.AsType[*connect.Error](err); ok && ReasonOf(err) == protocol.RetryLater {
+		for _, detail := range e.Details() {
+			var info errdetails.RetryInfo
+			if detail.Type == retryInfo && proto.Unmarshal(detail.Value, &info) == nil {
+				return max(info.RetryDelay.AsDuration(), 0)
+			}
+		}
+	}
+	return 0
 }
 
 // ReasonOf undoes Error. For any other error it returns OK.

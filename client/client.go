@@ -77,6 +77,7 @@ func (c *Client) now() time.Time { return time.Now().Add(c.clockOffset) }
 func New(network *protocol.Network, options ...Option) *Client {
 	c := new(Client)
 	c.network.Store(network)
+	c.submitPace.mean.Store(int64(firstSubmitPace))
 	c.refreshes.turn = make(chan struct{}, 1)
 	for _, option := range options {
 		option(c)
@@ -105,6 +106,7 @@ type Handle struct {
 	signer       edsig.Signer
 	seen         Reader
 	acknowledged acknowledged
+	outbox       outbox
 
 	mu         sync.Mutex
 	authTokens [protocol.Nodes]*pb.Pass

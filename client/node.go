@@ -223,6 +223,16 @@ func (p *pace) observe(took time.Duration) {
 	p.mean.Store(mean + (int64(min(took, maxTimeout))-mean)/8)
 }
 
+// observeQueued is observe for calls that may wait in a queue. A queue grows faster than the mean would follow,
+// and to ask a second node for every call would then double the load.
+func (p *pace) observeQueued(took time.Duration) {
+	if mean := p.mean.Load(); int64(took) > mean {
+		p.mean.Store(mean + (int64(min(took, maxTimeout))-mean)/2)
+	} else {
+		p.observe(took)
+	}
+}
+
 // timeout is how long to wait for a node before asking another as well.
 func (p *pace) timeout() time.Duration {
 	return min(max(3*time.Duration(p.mean.Load()), minTimeout), maxTimeout)
@@ -285,8 +295,11 @@ type IntakeBacklog struct {
 	// RefusedMembers are being told to retry later, and have had RefusedCalls turned away since that began.
 	RefusedMembers uint32
 	RefusedCalls   uint64
-	// Overloaded is how long two or more members have been refused without a pause.
+	// Overloaded is how long two or more members have been refused or delayed without a pause.
 	Overloaded time.Duration
+	// ReportedRows are held back by such members, by their own account, and the oldest has waited for ReportedWait.
+	ReportedRows uint64
+	ReportedWait time.Duration
 }
 
 func toIntakeBacklog(m *pb.IntakeBacklog) IntakeBacklog {
@@ -295,6 +308,7 @@ func toIntakeBacklog(m *pb.IntakeBacklog) IntakeBacklog {
 	return IntakeBacklog{
 		WaitingRows: m.GetWaitingRows(), OldestWait: span(m.GetOldestWaitMs()),
 		RefusedMembers: m.GetRefusedMembers(), RefusedCalls: m.GetRefusedCalls(), Overloaded: span(m.GetOverloadedMs()),
+		ReportedRows: m.GetReportedRows(), ReportedWait: span(m.GetReportedWaitMs()),
 	}
 }
 

@@ -68,6 +68,10 @@ type poll[V any] struct {
 	shard *int
 	// nodes lists whom to ask, if not the whole group by rank.
 	nodes []*node
+	// busyUntil, unless it is nil, says until when each node has asked this caller to stay away. Only Submit has it.
+	busyUntil func(protocol.NodeID) time.Time
+	// settled, unless it is nil, is told after each answer which rows now have their results for good.
+	settled func(rows []int, results []V)
 
 	voters  []voter[V]
 	open    []int // the rows still unsettled; replaced and never changed, as calls share it
@@ -90,6 +94,7 @@ type voter[V any] struct {
 	due         time.Time
 	overdue     bool
 	unreachable bool
+	faulty      bool      // Its last call failed, and not because it was busy.
 	rest        time.Time // it is not asked again before this
 }
 
@@ -138,6 +143,7 @@ func (p *poll[V]) loop(ctx context.Context, calls *sync.WaitGroup) error {
 	for wanted := p.need + p.spare; ctx.Err() == nil; {
 		now := time.Now()
 		p.forgetRetired()
+		p.stayAway()
 		for range wanted - p.underWay(now) {
 			v := p.next(now)
 			if v == nil {
@@ -151,6 +157,7 @@ func (p *poll[V]) loop(ctx context.Context, calls *sync.WaitGroup) error {
 			v.calls++
 			v.due = now.Add(p.pace.timeout() << min(max(p.hedges-1, 0), 4))
 			if p.shard != nil {
+				p.client.refresh(p.client.seat(v.id), routesEvery)
 				v.node = p.client.holder(v.id, *p.shard) // The shard may have moved since the last try.
 			}
 			calls.Go(func() { replies <- p.call(ctx, v, rows) })
@@ -167,7 +174,7 @@ func (p *poll[V]) loop(ctx context.Context, calls *sync.WaitGroup) error {
 			if err := p.record(r); err != nil {
 				return err
 			}
-			wanted = p.tally()
+			wanted = p.tally(r.err == nil)
 			if wanted == 0 {
 				p.blameSilent()
 				return nil
@@ -178,6 +185,19 @@ func (p *poll[V]) loop(ctx context.Context, calls *sync.WaitGroup) error {
 		}
 	}
 	return &UnansweredError{Group: p.group, Cause: ctx.Err(), Last: p.last}
+}
+
+// stayAway rests the nodes that have asked for that, in answer to this poll or another of the same caller.
+func (p *poll[V]) stayAway() {
+	if p.busyUntil == nil {
+		return
+	}
+	for i := range p.voters {
+		v := &p.voters[i]
+		if until := p.busyUntil(v.id); until.After(v.rest) {
+			v.rest = until
+		}
+	}
 }
 
 // underWay counts the calls that are not overdue.
@@ -248,6 +268,7 @@ func (p *poll[V]) record(r reply[V]) error {
 	v.overdue = false
 	v.rest = now.Add(backoff(v.calls))
 	v.unreachable = r.err != nil && !r.connected
+	v.faulty = false
 	v.refusal = protocol.OK
 	gone := v.retired()
 	p.forgetRetired()
@@ -260,7 +281,11 @@ func (p *poll[V]) record(r reply[V]) error {
 	}
 	if r.err == nil {
 		v.answered()
-		p.pace.observe(r.took)
+		if p.busyUntil != nil {
+			p.pace.observeQueued(r.took)
+		} else {
+			p.pace.observe(r.took)
+		}
 		if v.ballots == nil {
 			v.ballots = make([]ballot[V], p.rows)
 		}
@@ -296,8 +321,23 @@ func (p *poll[V]) record(r reply[V]) error {
 		}
 	default:
 		p.blame(v)
+		v.faulty = true
+		if p.busyUntil != nil && p.faulty() > p.group.Faults() {
+			// The group is down or starting. Every member's every call would otherwise knock at all its nodes twice a second.
+			p.resume = now.Add(backoff(p.busy))
+			p.busy++
+		}
 	}
 	return nil
+}
+
+func (p *poll[V]) faulty() (count int) {
+	for i := range p.voters {
+		if p.voters[i].faulty {
+			count++
+		}
+	}
+	return count
 }
 
 // final reports whether an honest node that gives this reason would give it again.
@@ -322,8 +362,8 @@ func refusalsNeeded(g protocol.Group, reason protocol.Reason) int {
 }
 
 // tally settles the rows that it can, and returns how many more ballots the rest need.
-func (p *poll[V]) tally() (wanted int) {
-	var open []int
+func (p *poll[V]) tally(answered bool) (wanted int) {
+	var open, settled []int
 	for _, row := range p.open {
 		winner, lacking := p.count(row)
 		if winner == nil {
@@ -334,6 +374,8 @@ func (p *poll[V]) tally() (wanted int) {
 		p.results[row] = winner.value
 		if winner.dated {
 			p.dated = append(p.dated, row)
+		} else if p.settled != nil {
+			settled = append(settled, row)
 		}
 		for i := range p.voters {
 			if b := p.voters[i].on(row); p.write && b != nil && b.contradicts(winner) && !p.same(b.value, winner.value) {
@@ -342,6 +384,9 @@ func (p *poll[V]) tally() (wanted int) {
 		}
 	}
 	p.open = open
+	if answered && p.settled != nil {
+		p.settled(settled, p.results)
+	}
 	return wanted
 }
 

@@ -16,7 +16,10 @@ import (
 const (
 	// An authority is asked for its routes this often while it is in use, and sooner after a failure.
 	routesEvery, routesAfterFailure = 10 * time.Second, 250 * time.Millisecond
-	routesTimeout                   = 5 * time.Second
+	// routesUnused is the same for the authorities that are not being called. Otherwise a member that
+	// trades a few times a minute would make seven calls for routes with each row.
+	routesUnused  = 10 * time.Minute
+	routesTimeout = 5 * time.Second
 	// originTurn is how long all clients prefer one authority for a shard. It then fills a few
 	// large batches where seven would each fill small ones, and the turns spread its work.
 	originTurn = 200 * time.Millisecond
@@ -35,7 +38,7 @@ type routes struct {
 // until the routes are known, the authority's listed address passes calls on.
 func (c *Client) holder(id protocol.NodeID, shard int) *node {
 	n := c.seat(id)
-	c.refresh(n, routesEvery)
+	c.refresh(n, routesUnused)
 	r := &n.routes
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
+	"time"
 	"unicode/utf8"
 
 	"korvane.example/korvane/api"
@@ -44,47 +44,30 @@ func (a Answer) Forgotten() bool { return a.Answered && a.Reason == protocol.For
 // Submit sends any number of obligations that both parties have signed, and returns an answer for
 // each. The handle's member need not be a party. Beside an error it still returns the answers that it
 // has.
+//
+// A handle sends its rows in the order in which it was given them, as fast as the authorities take them.
+// Small calls of Submit that are made at the same time may share one call to an authority.
 func (h *Handle) Submit(ctx context.Context, obligations ...protocol.Obligation) ([]Answer, error) {
 	// Calls that we stop waiting for may outlive this one, and must not see the caller's changes.
-	obligations = slices.Clone(obligations)
-	answers := make([]Answer, len(obligations))
-	sendable := make([]int, 0, len(obligations))
-	for i := range obligations {
-		if o := &obligations[i]; carriable(o.Buyer, o.Seller, o.TradeID, o.ISIN) {
-			sendable = append(sendable, i)
+	s := newSubmission(slices.Clone(obligations))
+	network := h.client.Network()
+	byShard := make([][]int, network.Shards)
+	for i := range s.obligations {
+		if o := &s.obligations[i]; carriable(o.Buyer, o.Seller, o.TradeID, o.ISIN) {
+			shard := network.Shard(&o.Identity)
+			byShard[shard] = append(byShard[shard], i)
 		} else {
-			reason := h.client.Network().CheckObligations(obligations[i : i+1])[0]
-			answers[i] = Answer{Answer: protocol.Answer{Reason: reason}, Answered: true}
+			reason := network.CheckObligations(s.obligations[i : i+1])[0]
+			s.answers[i] = Answer{Answer: protocol.Answer{Reason: reason}, Answered: true}
 		}
 	}
-
-	var sent atomic.Bool
-	identity := func(row int) *protocol.Identity { return &obligations[row].Identity }
-	err := h.client.byShard(ctx, sendable, identity, func(ctx context.Context, shard int, part []int) error {
-		p := poll[Answer]{
-			client: h.client, group: protocol.Council, shard: &shard, pace: &h.client.submitPace, rows: len(part), need: 1, write: true,
-			same: func(a, b Answer) bool { return a.Answer == b.Answer },
-			ask: func(ctx context.Context, n *node, rows []int) ([]ballot[Answer], error) {
-				return h.submitTo(ctx, n, obligations, pick(part, rows))
-			},
-		}
-		got, err := p.run(ctx)
-		for i, row := range part {
-			answers[row] = got[i]
-		}
-		if p.sent.Load() {
-			sent.Store(true)
-		}
-		return err
-	})
-	h.acknowledged.note(answers)
-	if sent.Load() {
-		err = AfterSending(protocol.Council, err)
-	}
-	return answers, err
+	err := h.send(ctx, s, byShard)
+	h.acknowledged.note(s.answers)
+	return s.answers, err
 }
 
-func (h *Handle) submitTo(ctx context.Context, n *node, obligations []protocol.Obligation, rows []int) ([]ballot[Answer], error) {
+// submitTo makes one call, and sets queued to how long the node says that it waited for its turn.
+func (h *Handle) submitTo(ctx context.Context, n *node, obligations []protocol.Obligation, rows []int, queued *time.Duration) ([]ballot[Answer], error) {
 	authToken, err := h.authToken(n)
 	if err != nil {
 		return nil, err
@@ -93,10 +76,12 @@ func (h *Handle) submitTo(ctx context.Context, n *node, obligations []protocol.O
 	for i, row := range rows {
 		request.Obligations[i] = api.FromObligation(&obligations[row])
 	}
+	request.BacklogRows, request.BacklogMs = h.outbox.backlog()
 	response, err := n.clearing.Submit(ctx, request)
 	if err != nil {
 		return nil, err
 	}
+	*queued = time.Duration(response.QueuedMs) * time.Millisecond
 	if len(response.Answers) != len(rows) {
 		return nil, falsify("it has the wrong number of rows")
 	}

@@ -242,6 +242,14 @@ func (n *Network) Primed(attestations []Attestation) *Network {
 	return &primed
 }
 
+// Apart returns the same network with a short memory of its own for good signatures. Clients in one process
+// that each have such a copy do as much work as if they ran on separate hosts.
+func (n *Network) Apart() *Network {
+	apart := *n
+	apart.verified = &memo{size: 64}
+	return &apart
+}
+
 func (n *Network) signedDigests(a Attestation) ([]edsig.SignedDigest, error) {
 	if !a.Claim.valid() {
 		return nil, ErrWrongClaim

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -14,6 +15,7 @@ const memoSize = 1 << 13
 // arrives, when it is pooled and when it is applied, and every row of a batch
 // is proved by the same five. A memo changes the cost of an answer, never the answer.
 type memo struct {
+	size       int // of each generation, if not memoSize
 	mu         sync.RWMutex
 	young, old map[edsig.SignedDigest]struct{}
 }
@@ -70,7 +72,7 @@ func (m *memo) knows(c edsig.SignedDigest) bool {
 func (m *memo) remember(signedDigests []edsig.SignedDigest) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.young == nil || len(m.young) >= memoSize {
+	if m.young == nil || len(m.young) >= cmp.Or(m.size, memoSize) {
 		m.old = m.young
 		m.young = map[edsig.SignedDigest]struct{}{}
 	}

@@ -3,6 +3,8 @@
 //
 //	market workload [flags] DIR
 //	market waits WORKLOAD RECORD FROM-TO...
+//	market steps [flags] DIR RATE:SECONDS...
+//	market saved WORKLOAD RECORD FROM-TO...
 package main
 
 import (
@@ -21,11 +23,16 @@ import (
 
 func main() {
 	debug.SetGCPercent(20)
-	err := errors.New("usage: market workload [flags] DIR | market waits WORKLOAD RECORD FROM-TO [FROM-TO ...]")
+	err := errors.New("usage: market workload [flags] DIR | market waits WORKLOAD RECORD FROM-TO [FROM-TO ...] |\n" +
+		"market steps [flags] DIR RATE:SECONDS [RATE:SECONDS ...] | market saved WORKLOAD RECORD FROM-TO [FROM-TO ...]")
 	if args := os.Args[1:]; len(args) > 1 && args[0] == "workload" {
 		err = makeWorkload(args[1:])
 	} else if len(args) > 2 && args[0] == "waits" {
 		err = printWaits(args[1], args[2], args[3:])
+	} else if len(args) > 2 && args[0] == "steps" {
+		err = makeSteps(args[1:])
+	} else if len(args) > 2 && args[0] == "saved" {
+		err = printSaved(args[1], args[2], args[3:])
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)

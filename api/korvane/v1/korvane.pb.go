@@ -645,9 +645,13 @@ func (x *Obligation) GetShape() uint32 {
 }
 
 type SubmitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pass          *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
-	Obligations   []*Obligation          `protobuf:"bytes,2,rep,name=obligations,proto3" json:"obligations,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Pass        *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	Obligations []*Obligation          `protobuf:"bytes,2,rep,name=obligations,proto3" json:"obligations,omitempty"`
+	// How many more rows the caller is holding back, and how long its oldest unanswered row has waited.
+	// They are only shown to operators, and change nobody's place in the queue.
+	BacklogRows   uint32 `protobuf:"varint,14,opt,name=backlog_rows,json=backlogRows,proto3" json:"backlog_rows,omitempty"`
+	BacklogMs     uint32 `protobuf:"varint,15,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -696,12 +700,28 @@ func (x *SubmitRequest) GetObligations() []*Obligation {
 	return nil
 }
 
+func (x *SubmitRequest) GetBacklogRows() uint32 {
+	if x != nil {
+		return x.BacklogRows
+	}
+	return 0
+}
+
+func (x *SubmitRequest) GetBacklogMs() uint32 {
+	if x != nil {
+		return x.BacklogMs
+	}
+	return 0
+}
+
 type SubmitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each obligation, in order.
 	Answers []*Answer `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
 	// Encoded attestations. Many answers share one.
-	Attestations  [][]byte `protobuf:"bytes,2,rep,name=attestations,proto3" json:"attestations,omitempty"`
+	Attestations [][]byte `protobuf:"bytes,2,rep,name=attestations,proto3" json:"attestations,omitempty"`
+	// How long the call waited for its turn. A client sizes its window by this.
+	QueuedMs      uint32 `protobuf:"varint,15,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -748,6 +768,13 @@ func (x *SubmitResponse) GetAttestations() [][]byte {
 		return x.Attestations
 	}
 	return nil
+}
+
+func (x *SubmitResponse) GetQueuedMs() uint32 {
+	if x != nil {
+		return x.QueuedMs
+	}
+	return 0
 }
 
 // An acknowledgement, a refusal, or word that the date is forgotten.
@@ -3162,10 +3189,13 @@ type IntakeBacklog struct {
 	// Members that are being told RETRY_LATER, and how many of their calls have been since that began.
 	RefusedMembers uint32 `protobuf:"varint,3,opt,name=refused_members,json=refusedMembers,proto3" json:"refused_members,omitempty"`
 	RefusedCalls   uint64 `protobuf:"varint,4,opt,name=refused_calls,json=refusedCalls,proto3" json:"refused_calls,omitempty"`
-	// How long two or more members have been refused without a pause.
-	OverloadedMs  uint64 `protobuf:"varint,5,opt,name=overloaded_ms,json=overloadedMs,proto3" json:"overloaded_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// How long two or more members have been refused, or kept waiting for their turn, without a pause.
+	OverloadedMs uint64 `protobuf:"varint,5,opt,name=overloaded_ms,json=overloadedMs,proto3" json:"overloaded_ms,omitempty"`
+	// The rows that such members say they are holding back, and the longest wait that any of them reports. Nothing proves these.
+	ReportedRows   uint64 `protobuf:"varint,6,opt,name=reported_rows,json=reportedRows,proto3" json:"reported_rows,omitempty"`
+	ReportedWaitMs uint64 `protobuf:"varint,7,opt,name=reported_wait_ms,json=reportedWaitMs,proto3" json:"reported_wait_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *IntakeBacklog) Reset() {
@@ -3229,6 +3259,20 @@ func (x *IntakeBacklog) GetRefusedCalls() uint64 {
 func (x *IntakeBacklog) GetOverloadedMs() uint64 {
 	if x != nil {
 		return x.OverloadedMs
+	}
+	return 0
+}
+
+func (x *IntakeBacklog) GetReportedRows() uint64 {
+	if x != nil {
+		return x.ReportedRows
+	}
+	return 0
+}
+
+func (x *IntakeBacklog) GetReportedWaitMs() uint64 {
+	if x != nil {
+		return x.ReportedWaitMs
 	}
 	return 0
 }
@@ -3405,13 +3449,17 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x10seller_signature\x18\t \x01(\fR\x0fsellerSignature\x12\x16\n" +
 	"\x06cancel\x18\n" +
 	" \x01(\bR\x06cancel\x12\x14\n" +
-	"\x05shape\x18\v \x01(\rR\x05shape\"o\n" +
+	"\x05shape\x18\v \x01(\rR\x05shape\"\xb1\x01\n" +
 	"\rSubmitRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x128\n" +
-	"\vobligations\x18\x02 \x03(\v2\x16.korvane.v1.ObligationR\vobligations\"b\n" +
+	"\vobligations\x18\x02 \x03(\v2\x16.korvane.v1.ObligationR\vobligations\x12!\n" +
+	"\fbacklog_rows\x18\x0e \x01(\rR\vbacklogRows\x12\x1d\n" +
+	"\n" +
+	"backlog_ms\x18\x0f \x01(\rR\tbacklogMs\"\x7f\n" +
 	"\x0eSubmitResponse\x12,\n" +
 	"\aanswers\x18\x01 \x03(\v2\x12.korvane.v1.AnswerR\aanswers\x12\"\n" +
-	"\fattestations\x18\x02 \x03(\fR\fattestations\"\xe6\x01\n" +
+	"\fattestations\x18\x02 \x03(\fR\fattestations\x12\x1b\n" +
+	"\tqueued_ms\x18\x0f \x01(\rR\bqueuedMs\"\xe6\x01\n" +
 	"\x06Answer\x12-\n" +
 	"\arefusal\x18\x01 \x01(\v2\x13.korvane.v1.RefusalR\arefusal\x12\x14\n" +
 	"\x05cycle\x18\x02 \x01(\x04R\x05cycle\x12\x18\n" +
@@ -3632,13 +3680,15 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\tlog_epoch\x18> \x01(\rR\blogEpoch\x120\n" +
 	"\x14missing_archive_days\x18? \x01(\rR\x12missingArchiveDays\x12!\n" +
 	"\fstored_cycle\x18@ \x01(\x04R\vstoredCycle\x121\n" +
-	"\x06intake\x18A \x01(\v2\x19.korvane.v1.IntakeBacklogR\x06intake\"\xcb\x01\n" +
+	"\x06intake\x18A \x01(\v2\x19.korvane.v1.IntakeBacklogR\x06intake\"\x9a\x02\n" +
 	"\rIntakeBacklog\x12!\n" +
 	"\fwaiting_rows\x18\x01 \x01(\x04R\vwaitingRows\x12$\n" +
 	"\x0eoldest_wait_ms\x18\x02 \x01(\x04R\foldestWaitMs\x12'\n" +
 	"\x0frefused_members\x18\x03 \x01(\rR\x0erefusedMembers\x12#\n" +
 	"\rrefused_calls\x18\x04 \x01(\x04R\frefusedCalls\x12#\n" +
-	"\roverloaded_ms\x18\x05 \x01(\x04R\foverloadedMs\"\x14\n" +
+	"\roverloaded_ms\x18\x05 \x01(\x04R\foverloadedMs\x12#\n" +
+	"\rreported_rows\x18\x06 \x01(\x04R\freportedRows\x12(\n" +
+	"\x10reported_wait_ms\x18\a \x01(\x04R\x0ereportedWaitMs\"\x14\n" +
 	"\x12GetEvidenceRequest\"G\n" +
 	"\x13GetEvidenceResponse\x120\n" +
 	"\bevidence\x18\x01 \x03(\v2\x14.korvane.v1.EvidenceR\bevidence\"J\n" +

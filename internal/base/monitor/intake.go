@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// refusalGap ends a member's run of refusals. The SDK tries a refused call again within half a second,
-// at one of seven authorities, so a member that is still waiting is refused here again sooner than this.
+// refusalGap ends a member's run of refusals and delays. The SDK goes round the seven authorities, and stays away
+// from one for two seconds at most, so a member that is still waiting is held back here again sooner than this.
 const refusalGap = 4 * time.Second
 
 // A Backlog says how obligations fare on their way in. It names no member.
@@ -18,10 +18,14 @@ type Backlog struct {
 	// RefusedMembers are being told to retry later, and have had RefusedCalls turned away since that began.
 	RefusedMembers uint32
 	RefusedCalls   uint64
-	// Overloaded is how long two members have both been refused without a pause. The rows of a refused
-	// call wait at the member, where no node can count them, so this stands in for their wait.
+	// Overloaded is how long two members have both been refused or delayed without a pause. Their other rows
+	// wait at the member, where no node can count them, so this stands in for their wait.
 	// One member alone does not count: it may only be sending more than its share.
 	Overloaded time.Duration
+	// ReportedRows is how many rows the members that are refused or delayed say they are holding back, and
+	// ReportedWait the longest wait that any of them reports. Any member can make these up, so they raise no alarm.
+	ReportedRows uint64
+	ReportedWait time.Duration
 }
 
 // Join returns the backlog of two processes together. The same members may be refused at both.
@@ -32,6 +36,8 @@ func (b Backlog) Join(other Backlog) Backlog {
 		RefusedMembers: max(b.RefusedMembers, other.RefusedMembers),
 		RefusedCalls:   b.RefusedCalls + other.RefusedCalls,
 		Overloaded:     max(b.Overloaded, other.Overloaded),
+		ReportedRows:   max(b.ReportedRows, other.ReportedRows),
+		ReportedWait:   max(b.ReportedWait, other.ReportedWait),
 	}
 }
 
@@ -44,10 +50,12 @@ type IntakeMeter struct {
 	refusals map[string]refusalRun
 }
 
-// A refusalRun is one member's refusals, with less than refusalGap between any two.
+// A refusalRun is one member's refusals and delays, with less than refusalGap between any two.
 type refusalRun struct {
-	first, last time.Time
-	calls       uint64
+	first, last  time.Time
+	calls        uint64 // that were refused
+	reportedRows uint32
+	reportedWait time.Duration
 }
 
 // Admit counts a call's rows as waiting until answered is called.
@@ -69,7 +77,23 @@ func (m *IntakeMeter) Admit(rows int) (answered func()) {
 
 // Refuse counts a call that found no room. The member's auth token must have been verified,
 // so that an unauthenticated client can neither grow the table nor pass for several members.
-func (m *IntakeMeter) Refuse(member string) {
+func (m *IntakeMeter) Refuse(member string) { m.holdBack(member, 1) }
+
+// Delay is Refuse for a call that was let in after a long wait.
+func (m *IntakeMeter) Delay(member string) { m.holdBack(member, 0) }
+
+// Report notes what a member says of its own backlog. It is ignored unless the member is being held back here.
+func (m *IntakeMeter) Report(member string, rows uint32, wait time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if run, held := m.refusals[member]; held {
+		run.reportedRows = rows
+		run.reportedWait = wait
+		m.refusals[member] = run
+	}
+}
+
+func (m *IntakeMeter) holdBack(member string, refusedCalls uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	now, run := time.Now(), m.refusals[member]
@@ -77,7 +101,7 @@ func (m *IntakeMeter) Refuse(member string) {
 		run = refusalRun{first: now}
 	}
 	run.last = now
-	run.calls++
+	run.calls += refusedCalls
 	if m.refusals == nil {
 		m.refusals = map[string]refusalRun{}
 	}
@@ -98,7 +122,11 @@ func (m *IntakeMeter) Backlog() Backlog {
 			delete(m.refusals, member)
 			continue
 		}
-		b.RefusedMembers++
+		if run.calls > 0 {
+			b.RefusedMembers++
+		}
+		b.ReportedRows += uint64(run.reportedRows)
+		b.ReportedWait = max(b.ReportedWait, run.reportedWait)
 		b.RefusedCalls += run.calls
 		length := run.last.Sub(run.first)
 		b.Overloaded = max(b.Overloaded, min(longest, length))
@@ -118,7 +146,13 @@ func (m *Monitor) ExportIntake() {
 	m.Gauge("intake_refused_members", "Members whose obligations are being refused for lack of room.", func() float64 {
 		return float64(m.Intake.Backlog().RefusedMembers)
 	})
-	m.Gauge("intake_overload_seconds", "How long two or more members have been refused without a pause.", func() float64 {
+	m.Gauge("intake_overload_seconds", "How long two or more members have been refused or delayed without a pause.", func() float64 {
 		return m.Intake.Backlog().Overloaded.Seconds()
+	})
+	m.Gauge("intake_reported_rows", "Obligations that refused or delayed members say they are holding back.", func() float64 {
+		return float64(m.Intake.Backlog().ReportedRows)
+	})
+	m.Gauge("intake_reported_wait_seconds", "The longest wait that any of those members reports.", func() float64 {
+		return m.Intake.Backlog().ReportedWait.Seconds()
 	})
 }

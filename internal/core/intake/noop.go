@@ -67,5 +67,10 @@ func (s *Shard) refillNoOpRows() {
 // NoOpRowsLeft returns how many more rows that save nothing an origin may have ordered in this shard. It
 // is negative if batches that were under way together took more than was left.
 func (s *Shard) NoOpRowsLeft(origin int) int64 {
-	return max(noOpRowsAtOnce/int64(s.net.Shards), minNoOpRowsAtOnce) - s.noOps[origin]
+	return NoOpBudget(s.net) - s.noOps[origin]
+}
+
+// NoOpBudget returns how many rows that save nothing an origin may have ordered in one shard, in a burst.
+func NoOpBudget(net *protocol.Network) int64 {
+	return max(noOpRowsAtOnce/int64(net.Shards), minNoOpRowsAtOnce)
 }

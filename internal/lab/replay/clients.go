@@ -4,8 +4,8 @@ import (
 	"korvane.example/korvane/client"
 )
 
-// A sender is one of the separate SDK clients that Options.Clients asks for. It has its own connections, and its
-// own view of which nodes are quick, as the back office of one member would.
+// A sender is one of the separate SDK clients that Options.Clients asks for. It has its own connections, its own checks of
+// signatures, and its own view of which nodes are quick, as the back office of one member would.
 type sender struct {
 	client *client.Client
 	member *client.Handle
@@ -14,7 +14,7 @@ type sender struct {
 // connectSenders gives client n to member n, and goes round again if there are more clients than members.
 func (r *replay) connectSenders() {
 	for number := range r.Clients {
-		c := client.New(r.Network)
+		c := client.New(r.Network.Apart())
 		member := number % len(r.members)
 		r.senders = append(r.senders, sender{client: c, member: c.As(r.w.Members[member], r.memberKeys[member])})
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"io"
+	"math"
 	"net/http"
 	"strings"
 	"time"
@@ -19,7 +20,6 @@ import (
 	pb "korvane.example/korvane/api/korvane/v1"
 	"korvane.example/korvane/api/korvane/v1/korvanev1connect"
 	"korvane.example/korvane/internal/base/eviction"
-	"korvane.example/korvane/internal/base/monitor"
 	"korvane.example/korvane/protocol"
 )
 
@@ -42,20 +42,25 @@ const (
 // Encoders put the auth token first, so a member's call is nearly always known before its body is
 // read, and refused there if the auth token is bad or the member has too much under way. Any other
 // call is an unauthenticated client's until a [Limiter] has seen its auth token, and may be pushed out
-// by newer ones.
+// by newer ones. When members' calls together take too much, the member that has the most loses its oldest,
+// so a league that fills the memory keeps out nobody who has less.
 type admissionFilter struct {
 	next            http.Handler
 	check           func(*pb.Pass) protocol.Reason
 	refusals        *connecthttp.ErrorWriter
-	members         *quota
+	shares          *quota // bounds each member alone
+	members         *eviction.Pool
 	unauthenticated *eviction.Pool
-	intake          *monitor.IntakeMeter
+	submissions     *Queue // nil at a ledger
 }
 
-func newAdmissionFilter(next http.Handler, check func(*pb.Pass) protocol.Reason, intake *monitor.IntakeMeter) *admissionFilter {
-	members := newQuota(allMembersBytes)
-	members.share = oneMemberBytes
-	return &admissionFilter{next: next, check: check, refusals: connecthttp.NewErrorWriter(), members: members, unauthenticated: eviction.NewPool(unauthenticatedBytes), intake: intake}
+func newAdmissionFilter(next http.Handler, check func(*pb.Pass) protocol.Reason, submissions *Queue) *admissionFilter {
+	shares := newQuota(math.MaxInt)
+	shares.share = oneMemberBytes
+	return &admissionFilter{
+		next: next, check: check, refusals: connecthttp.NewErrorWriter(), submissions: submissions,
+		shares: shares, members: eviction.NewPool(allMembersBytes), unauthenticated: eviction.NewPool(unauthenticatedBytes),
+	}
 }
 
 // A visit is one call, from its first byte until its response is sent.
@@ -63,6 +68,7 @@ type visit struct {
 	admissionFilter *admissionFilter
 	connection      *connection
 	place           eviction.Place // among the unauthenticated clients
+	asMember        eviction.Place
 	size            int
 	known           bool
 	member          string
@@ -89,13 +95,14 @@ func (d *admissionFilter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer func() {
 		d.unauthenticated.Leave(&v.place)
 		if v.known {
-			d.members.give(v.member, callBytes+v.size, time.Time{}, time.Time{})
+			d.members.Leave(&v.asMember)
+			d.shares.give(v.member, callBytes+v.size)
 		}
 		v.responseSent()
 	}()
 
-	body, reason := v.begin(r)
-	if reason == protocol.OK {
+	body, refusal := v.begin(r)
+	if refusal == nil {
 		r = r.WithContext(context.WithValue(r.Context(), visitKey{}, v))
 		r.Body = http.MaxBytesReader(w, io.NopCloser(body), int64(v.size))
 		d.next.ServeHTTP(w, r)
@@ -104,7 +111,7 @@ func (d *admissionFilter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if r.ProtoMajor == 1 {
 			_, _ = io.CopyN(io.Discard, r.Body, 2*api.MaxRequestBytes)
 		}
-		_ = d.refusals.Write(w, r, api.Error(reason)) // it fails only if the caller has gone
+		_ = d.refusals.Write(w, r, refusal) // it fails only if the caller has gone
 	}
 	// A caller that does not read must go on paying for its call. To wait here costs a
 	// frame, which is spared where the number of connections is bound enough.
@@ -115,7 +122,7 @@ func (d *admissionFilter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 // begin reads the head of a request and finds room for it all. It returns the whole body.
-func (v *visit) begin(r *http.Request) (io.Reader, protocol.Reason) {
+func (v *visit) begin(r *http.Request) (io.Reader, error) {
 	head := make([]byte, headSize)
 	n, err := io.ReadFull(r.Body, head)
 	head, kind := head[:n], strings.ToLower(r.Header.Get("Content-Type"))
@@ -129,7 +136,7 @@ func (v *visit) begin(r *http.Request) (io.Reader, protocol.Reason) {
 	}
 	switch {
 	case size > int64(limit):
-		return nil, protocol.TooLarge
+		return nil, api.Error(protocol.TooLarge)
 	case err != nil: // That was all, or else the next read fails too.
 		v.size = n
 	case size < 0:
@@ -141,14 +148,32 @@ func (v *visit) begin(r *http.Request) (io.Reader, protocol.Reason) {
 	if m := leadingAuthToken(message, strings.Contains(kind, "json")); m == nil {
 		v.admissionFilter.unauthenticated.Join(&v.place, v.connection.address, callBytes+v.size)
 	} else if reason := v.admissionFilter.check(m); reason != protocol.OK {
-		return nil, reason
-	} else if !v.identify(m.Member) {
-		if r.URL.Path == korvanev1connect.ClearingServiceSubmitProcedure {
-			v.admissionFilter.intake.Refuse(m.Member)
-		}
-		return nil, protocol.RetryLater
+		return nil, api.Error(reason)
+	} else if err := v.findRoom(m.Member, r.URL.Path); err != nil {
+		return nil, err
 	}
-	return io.MultiReader(bytes.NewReader(head), r.Body), protocol.OK
+	return io.MultiReader(bytes.NewReader(head), r.Body), nil
+}
+
+// findRoom refuses a member's call, before its body is read, if there is no memory for it or no place in the queue.
+func (v *visit) findRoom(member, procedure string) error {
+	queue := v.admissionFilter.submissions
+	if queue == nil || procedure != korvanev1connect.ClearingServiceSubmitProcedure {
+		if !v.identify(member) {
+			return api.Error(protocol.RetryLater)
+		}
+		return nil
+	}
+	var err error
+	if v.identify(member) {
+		err = queue.refuseUnread(member, v.size)
+	} else {
+		err = api.RetryLater(maxRetryAfter)
+	}
+	if err != nil {
+		queue.meter.Refuse(member)
+	}
+	return err
 }
 
 // identify charges the call to a member with a good auth token, and reports whether there was room.
@@ -157,10 +182,12 @@ func (v *visit) identify(member string) bool {
 		return true
 	}
 	v.connection.belongsTo(member)
-	v.known = v.admissionFilter.members.take(member, callBytes+v.size)
+	v.known = v.admissionFilter.shares.take(member, callBytes+v.size)
 	if v.known {
 		v.member = member
 		v.admissionFilter.unauthenticated.Leave(&v.place)
+		v.asMember.Evict = v.place.Evict
+		v.admissionFilter.members.Join(&v.asMember, member, callBytes+v.size)
 	}
 	return v.known
 }

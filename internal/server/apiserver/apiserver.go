@@ -57,8 +57,8 @@ type Staffing struct {
 func NoWorkers() Staffing { return Staffing{} }
 
 // API has the node serve its own service and those that register adds, on one port.
-// Every call passes the filters first.
-func API(n *replica.Node, cycles Cycles, staffing func() Staffing, register func(*connect.Server), filters ...connect.ServerInterceptor) {
+// Every call passes the filters first. Submissions is nil at a ledger.
+func API(n *replica.Node, cycles Cycles, staffing func() Staffing, submissions *Queue, register func(*connect.Server), filters ...connect.ServerInterceptor) {
 	services := connect.NewServer(append(filters, crashOnPanic(n), countCalls(n), withReasons)...)
 	korvanev1connect.RegisterNodeServiceHandler(services, nodeService{node: n, cycles: cycles, staffing: staffing})
 	korvanev1connect.RegisterRosterServiceHandler(services, rosterService{net: n.Net()})
@@ -76,7 +76,7 @@ func API(n *replica.Node, cycles Cycles, staffing func() Staffing, register func
 			return err
 		}
 		server := &http.Server{
-			Handler:           newAdmissionFilter(withVersions(n.Net, mux), anyAuthToken(n), &n.Monitor.Intake),
+			Handler:           newAdmissionFilter(withVersions(n.Net, mux), anyAuthToken(n), submissions),
 			TLSConfig:         tlspin.Server(n.Config.Keys.Link),
 			ReadHeaderTimeout: 10 * time.Second, ReadTimeout: readTimeout, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: 16 << 10,
 			HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: 1024, MaxReceiveBufferPerConnection: 4<<20 - 1, SendPingTimeout: time.Minute},
@@ -165,6 +165,7 @@ func (s nodeService) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoRe
 		info.Intake = &pb.IntakeBacklog{
 			WaitingRows: backlog.Rows, OldestWaitMs: uint64(backlog.OldestWait.Milliseconds()),
 			RefusedMembers: backlog.RefusedMembers, RefusedCalls: backlog.RefusedCalls, OverloadedMs: uint64(backlog.Overloaded.Milliseconds()),
+			ReportedRows: backlog.ReportedRows, ReportedWaitMs: uint64(backlog.ReportedWait.Milliseconds()),
 		}
 	}
 	for _, id := range n.Proposers.OfJunk() {

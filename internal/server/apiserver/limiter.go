@@ -3,7 +3,6 @@ package apiserver
 import (
 	"context"
 	"sync"
-	"time"
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
@@ -61,13 +60,6 @@ func IsOperator(caller string) bool {
 	return ok
 }
 
-// Paced makes the limiter let in less while calls are slow. That suits calls which wait for this
-// group's own work, and not for anybody else.
-func (g *Limiter) Paced() *Limiter {
-	g.quota.paced = true
-	return g
-}
-
 // Share bounds what one member may hold, where half of the quota would be too much.
 func (g *Limiter) Share(rows int) *Limiter {
 	g.quota.share = rows
@@ -78,21 +70,25 @@ func (g *Limiter) Share(rows int) *Limiter {
 // is over, even if that is after the caller has gone. The quota is then free for others. The call counts
 // against its own caller until the response has been sent.
 func (g *Limiter) Enter(ctx context.Context, authToken *pb.Pass, rows, maxRows int) (leave func(), err error) {
-	n, v := g.node, visitOf(ctx)
-	switch fault := g.check(authToken); {
-	case !n.Ready():
-		return nil, api.Error(protocol.NotReady)
-	case fault != protocol.OK:
-		return nil, api.Error(fault)
-	case rows > maxRows:
-		return nil, api.Error(protocol.TooLarge)
+	if err := checkCall(ctx, g.node, g.check, authToken, rows, maxRows); err != nil {
+		return nil, err
 	}
+	return g.admit(visitOf(ctx), authToken.GetMember(), max(rows, minCost))
+}
 
-	caller := authToken.GetMember()
-	if !v.identify(caller) {
-		return nil, api.Error(protocol.RetryLater)
+// checkCall says why a call is refused whatever room there is. Otherwise it charges the call's memory to its caller.
+func checkCall(ctx context.Context, n *replica.Node, check func(*pb.Pass) protocol.Reason, authToken *pb.Pass, rows, maxRows int) error {
+	switch fault := check(authToken); {
+	case !n.Ready():
+		return api.Error(protocol.NotReady)
+	case fault != protocol.OK:
+		return api.Error(fault)
+	case rows > maxRows:
+		return api.Error(protocol.TooLarge)
+	case !visitOf(ctx).identify(authToken.GetMember()):
+		return api.Error(protocol.RetryLater)
 	}
-	return g.admit(v, caller, max(rows, minCost))
+	return nil
 }
 
 // admit takes room for a call. A call may be admitted several times, and each admission ends by itself.
@@ -100,9 +96,18 @@ func (g *Limiter) admit(v *visit, caller string, cost int) (leave func(), err er
 	if !g.quota.take(caller, cost) {
 		return nil, api.Error(protocol.RetryLater)
 	}
-	a := &admission{limiter: g, caller: caller, cost: cost, entered: time.Now(), place: eviction.Place{Evict: v.place.Evict}}
-	v.admissions = append(v.admissions, a)
+	a := v.admit(&admission{
+		caller: caller, cost: cost, unsent: g.unsent,
+		addUnsent: func(rows int) { g.quota.addUnsent(caller, rows) },
+		release:   func() { g.quota.give(caller, cost) },
+	})
 	return a.workDone, nil
+}
+
+func (v *visit) admit(a *admission) *admission {
+	a.place.Evict = v.place.Evict
+	v.admissions = append(v.admissions, a)
+	return a
 }
 
 // responseSent tells each of the call's admissions that its response has gone.
@@ -114,11 +119,13 @@ func (v *visit) responseSent() {
 
 // An admission is one call's stay inside a limiter. Its work and its response may end in either order.
 type admission struct {
-	limiter *Limiter
-	caller  string
-	cost    int
-	entered time.Time
-	place   eviction.Place // among the unsent responses
+	caller string
+	cost   int
+	unsent *eviction.Pool
+	place  eviction.Place // among the unsent responses
+	// addUnsent changes the rows that count against the caller alone, and release frees the room for others.
+	addUnsent func(rows int)
+	release   func()
 
 	mu           sync.Mutex
 	worked, sent bool
@@ -130,10 +137,10 @@ func (a *admission) workDone() {
 	defer a.mu.Unlock()
 	a.worked = true
 	if !a.sent {
-		a.limiter.quota.addUnsent(a.caller, a.cost)
-		a.limiter.unsent.Join(&a.place, a.caller, a.cost)
+		a.addUnsent(a.cost)
+		a.unsent.Join(&a.place, a.caller, a.cost)
 	}
-	a.limiter.quota.give(a.caller, a.cost, a.entered, time.Now())
+	a.release()
 }
 
 // responseSent is called when the response has been sent, or the caller has gone.
@@ -142,8 +149,8 @@ func (a *admission) responseSent() {
 	defer a.mu.Unlock()
 	a.sent = true
 	if a.worked {
-		a.limiter.unsent.Leave(&a.place)
-		a.limiter.quota.addUnsent(a.caller, -a.cost)
+		a.unsent.Leave(&a.place)
+		a.addUnsent(-a.cost)
 	}
 }
 

@@ -66,7 +66,7 @@ func (a *authority) serveAPI() error {
 		return err
 	}
 	s := newService(a)
-	apiserver.API(a.node, a.shards.Cycles, a.scheduler.staffing, func(server *connect.Server) {
+	apiserver.API(a.node, a.shards.Cycles, a.scheduler.staffing, s.Submissions, func(server *connect.Server) {
 		korvanev1connect.RegisterClearingServiceHandler(server, s)
 		korvanev1connect.RegisterRouteServiceHandler(server, s)
 		korvanev1connect.RegisterGovernanceServiceHandler(server, newGovernance(a))

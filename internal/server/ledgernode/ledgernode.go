@@ -51,7 +51,7 @@ func Run(ctx context.Context, options replica.Options) error {
 	}
 
 	s := newService(n, p.books)
-	apiserver.API(n, p.progress.cycles, apiserver.NoWorkers, func(server *connect.Server) {
+	apiserver.API(n, p.progress.cycles, apiserver.NoWorkers, nil, func(server *connect.Server) {
 		korvanev1connect.RegisterLedgerServiceHandler(server, s)
 		korvanev1connect.RegisterStatementServiceHandler(server, newStatements(n, p.books))
 		korvanev1connect.RegisterHistoryServiceHandler(server, apiserver.History(n, func(*uint32) *auditlog.Log { return p.books.AuditLog() }))

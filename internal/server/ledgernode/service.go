@@ -20,16 +20,19 @@ const (
 	readTimeout = time.Second
 	// postingsPerRow is how many postings cost as much as a ledger transaction's signature.
 	postingsPerRow = 8
+	// So many streams of verdicts may be open for all members, and for one.
+	allWatches, watchesPerMember = 8192, 128
 )
 
 type follower = replica.Follower[*ledger.Ledger, []machine.Bulletin]
 
 type service struct {
-	node                         *replica.Node
-	books                        *follower
-	transactions, reads, watches *apiserver.Limiter
-	transactionCores, readCores  *apiserver.Cores
-	inFlight                     *apiserver.InFlight[protocol.Transaction]
+	node                        *replica.Node
+	books                       *follower
+	transactions, reads         *apiserver.Limiter
+	watches                     *apiserver.Streams
+	transactionCores, readCores *apiserver.Cores
+	inFlight                    *apiserver.InFlight[protocol.Transaction]
 }
 
 func newService(n *replica.Node, books *follower) *service {
@@ -37,7 +40,7 @@ func newService(n *replica.Node, books *follower) *service {
 		node: n, books: books,
 		// Ledger transactions go through the log, where a lock queues behind them, so one member gets few.
 		transactions: apiserver.NewLimiter(n, 32<<10).Share(2 * api.MaxRequests),
-		reads:        apiserver.NewLimiter(n, 16<<10).Share(1 << 10), watches: apiserver.NewLimiter(n, 32<<10).Share(4 << 10),
+		reads:        apiserver.NewLimiter(n, 16<<10).Share(1 << 10), watches: apiserver.NewStreams(n, allWatches, watchesPerMember),
 		transactionCores: apiserver.NewCores(0.5), readCores: apiserver.NewCores(0.5),
 		inFlight: &apiserver.InFlight[protocol.Transaction]{ID: func(o *protocol.Transaction) string { return o.ID }},
 	}
@@ -137,7 +140,7 @@ func (s *service) GetPositions(ctx context.Context, request *pb.GetPositionsRequ
 }
 
 func (s *service) WatchVerdicts(ctx context.Context, request *pb.WatchVerdictsRequest, stream korvanev1connect.LedgerServiceWatchVerdictsServerStream) error {
-	leave, err := s.watches.Enter(ctx, request.Pass, 0, 0)
+	leave, err := s.watches.Enter(ctx, request.Pass)
 	if err != nil {
 		return err
 	}
@@ -145,12 +148,23 @@ func (s *service) WatchVerdicts(ctx context.Context, request *pb.WatchVerdictsRe
 	if err := stream.SendHeaders(); err != nil {
 		return err
 	}
+	var settled uint64
 	for cycle, attempt := max(request.FromCycle, 1), uint32(1); ; {
 		var applied ledger.Applied
-		if err := s.books.Await(ctx, func(l *ledger.Ledger) (ok bool) {
+		look := func(l *ledger.Ledger) (ok bool) {
 			applied, ok = l.Verdict(cycle, attempt)
+			settled = l.Settled()
 			return ok
-		}); err != nil {
+		}
+		// A stream that is catching up takes its turn on the cores for reads. One that is up to date waits for nobody.
+		found := false
+		if cycle < settled {
+			err = s.readCores.Do(ctx, request.Pass.Member, func() { s.books.View(func(l *ledger.Ledger) { found = look(l) }) })
+		}
+		if err == nil && !found {
+			err = s.books.Await(ctx, look)
+		}
+		if err != nil {
 			return err
 		}
 		if err := stream.Send(&pb.WatchVerdictsResponse{

@@ -28,11 +28,14 @@ type Backlog struct {
 	RefusedMembers uint32
 	RefusedCalls   uint64
 	Overloaded     time.Duration
+	ReportedRows   uint64
+	ReportedWait   time.Duration
 }
 
 func (k Backlog) append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(b, k.Rows), uint64(k.OldestWait))
-	return wire.AppendUint(wire.AppendUint(wire.AppendUint(b, k.RefusedMembers), k.RefusedCalls), uint64(k.Overloaded))
+	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, k.RefusedMembers), k.RefusedCalls), uint64(k.Overloaded))
+	return wire.AppendUint(wire.AppendUint(b, k.ReportedRows), uint64(k.ReportedWait))
 }
 
 func readBacklog(r *wire.Reader) Backlog {
@@ -42,6 +45,8 @@ func readBacklog(r *wire.Reader) Backlog {
 		RefusedMembers: r.Uint32(),
 		RefusedCalls:   r.Uint(),
 		Overloaded:     time.Duration(r.UpTo(math.MaxInt64)),
+		ReportedRows:   r.Uint(),
+		ReportedWait:   time.Duration(r.UpTo(math.MaxInt64)),
 	}
 }
 

@@ -21,7 +21,7 @@ const (
 	noOpCallRows = 8
 
 	// Peers stop vouching for an authority that has spent its own budget of such rows in a shard. It therefore
-	// takes none once only noOpRowsReserve are left, which is more than its limiter lets be under way. From twice
+	// takes none once only noOpRowsReserve are left, which is twice what its queue lets be under way. From twice
 	// that it takes them only from callers that have spent under lightUse, so that a few cannot shut out the rest.
 	noOpRowsReserve = 1 << 16
 	lightUse        = 1 << 12
@@ -77,6 +77,43 @@ func usableAllowance(allowance int, originLeft int64) int {
 	return allowance
 }
 
+// portions keeps a quarter of this origin's budget of no-op rows in one shard from the callers' allowances, and divides it equally.
+// A league can spend all the rest, but not another caller's portion. The portions are renewed when the rest has come back.
+type portions struct {
+	mu    sync.Mutex
+	drawn map[string]int64
+}
+
+// setAside returns how much of the budget the portions take together.
+func setAside(net *protocol.Network) int64 { return intake.NoOpBudget(net) / 4 }
+
+// usable is usableAllowance for what the portions leave of the budget.
+func (p *portions) usable(net *protocol.Network, allowance int, originLeft int64) int {
+	common := originLeft - setAside(net)
+	if common >= noOpRowsReserve {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.drawn = nil
+	}
+	return usableAllowance(allowance, common)
+}
+
+// draw takes one row from a caller's portion, and reports whether there was one.
+func (p *portions) draw(net *protocol.Network, caller string, originLeft int64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	callers := int64(len(net.Members) + protocol.Authorities) // Operators may submit too.
+	// A restart forgets what was drawn, so the budget itself is looked at as well.
+	if p.drawn[caller] >= setAside(net)/callers || originLeft < noOpRowsReserve/2 {
+		return false
+	}
+	if p.drawn == nil {
+		p.drawn = map[string]int64{}
+	}
+	p.drawn[caller]++
+	return true
+}
+
 // exemptions are the rows under way that needed no allowance, because they would have saved something when they were screened.
 //
 // Such a row may still save nothing, if other rows are ordered first. Each of those that saves something gives every
@@ -126,8 +163,9 @@ func (d *batcher) release(identities []protocol.Identity) {
 // member's limit would keep out, and the rows that save nothing once their caller's allowance is spent.
 // It returns what is left of the allowance. Usually neither is near, and no row is looked at.
 // The caller must release the parcel's exemptions once its batch is done.
-func (d *batcher) screen(p *parcel, allowance int, refuse func(row int, reason protocol.Reason)) int {
-	usable := usableAllowance(allowance, d.noOpRowsLeft[d.node.ID.Index()].Load())
+func (d *batcher) screen(p *parcel, caller string, allowance int, refuse func(row int, reason protocol.Reason)) int {
+	net, originLeft := d.node.Net(), d.noOpRowsLeft[d.node.ID.Index()].Load()
+	usable := d.portions.usable(net, allowance, originLeft)
 	if usable >= len(p.rows) && !d.limitReached.Load() {
 		return allowance
 	}
@@ -142,6 +180,9 @@ func (d *batcher) screen(p *parcel, allowance int, refuse func(row int, reason p
 					kept = append(kept, i)
 				case usable > 0:
 					usable--
+					allowance--
+					kept = append(kept, i)
+				case allowance > 0 && d.portions.draw(net, caller, originLeft):
 					allowance--
 					kept = append(kept, i)
 				default:

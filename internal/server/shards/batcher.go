@@ -53,6 +53,7 @@ type batcher struct {
 	limitReached   atomic.Bool                        // some member has used up, or nearly, its limit of obligations in the open cycle
 	noOpRowsLeft   [protocol.Authorities]atomic.Int64 // of each origin, by the shard
 	exemptions     exemptions
+	portions       portions
 
 	mu      sync.Mutex
 	filling []*batch                        // not yet sent; only the last of each configuration version is added to

@@ -32,6 +32,9 @@ func fromWorker(err error) error {
 	if err == nil {
 		return nil
 	}
+	if wait := api.RetryAfter(err); wait > 0 {
+		return api.RetryLater(wait)
+	}
 	if reason := api.ReasonOf(err); reason != protocol.OK {
 		return api.Error(reason)
 	}

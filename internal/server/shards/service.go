@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
 	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
@@ -26,6 +28,8 @@ const proofsPerMember = 4
 // A Service answers the calls about obligations, which need only their shards. A council process
 // counts its other calls of the same kinds against the exported limiters and cores.
 type Service struct {
+	// Submissions decides whose rows go next.
+	Submissions *apiserver.Queue
 	// Reads bounds members' reads, and Proofs their calls for proofs.
 	Reads, Proofs *apiserver.Limiter
 	// OperatorReads bounds those of the operator's calls that may wait for a state machine.
@@ -33,21 +37,27 @@ type Service struct {
 	// ReadCores are apart from intake's, because reads may wait for the council and intake never does.
 	ReadCores *apiserver.Cores
 
-	set         *Set
-	submissions *apiserver.Limiter
-	allowances  allowances
+	set        *Set
+	examiner   *apiserver.Pool[protocol.Obligation, protocol.Finding]
+	allowances allowances
 }
 
 // NewService returns the service for a process's shards.
 func NewService(set *Set) *Service {
 	n := set.node
+	examine := func(rows []protocol.Obligation) []protocol.Finding { return n.Net().ExamineObligations(rows) }
+	// A signature by a former key fails the batch's check first, like a bad one.
+	spoils := func(found protocol.Finding) bool {
+		return found.Reason == protocol.BadSignature || found.ConfigVersion < n.Net().ConfigVersion
+	}
 	return &Service{
+		Submissions:   apiserver.NewQueue(n),
 		Reads:         apiserver.NewLimiter(n, 128<<10).Share(32 << 10),
 		Proofs:        apiserver.NewLimiter(n, 32*api.MaxRows).Share(proofsPerMember * api.MaxRows),
 		OperatorReads: apiserver.NewLimiter(n, 64).ForWatcher(),
 		ReadCores:     apiserver.NewCores(0.5),
 		set:           set,
-		submissions:   apiserver.NewLimiter(n, 32<<10).Paced(),
+		examiner:      apiserver.NewPool(set.checkers, examine, spoils),
 	}
 }
 
@@ -73,9 +83,9 @@ func parcelFor(parcels *[]parcel, configVersion uint32) *parcel {
 
 // Submit saves obligations, and returns five authorities' answer to each.
 func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.SubmitResponse, error) {
-	leave, err := s.submissions.Enter(ctx, request.Pass, len(request.Obligations), api.MaxRows)
-	if api.ReasonOf(err) == protocol.RetryLater {
-		s.set.node.Monitor.Intake.Refuse(request.Pass.GetMember())
+	turn, err := s.Submissions.Enter(ctx, request.Pass, len(request.Obligations), api.MaxRows)
+	if err == nil || api.ReasonOf(err) == protocol.RetryLater {
+		s.set.node.Monitor.Intake.Report(request.Pass.GetMember(), request.BacklogRows, time.Duration(request.BacklogMs)*time.Millisecond)
 	}
 	if err != nil {
 		return nil, err
@@ -85,10 +95,10 @@ func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 		obligations[i] = api.ToObligation(o)
 	}
 
-	response := &pb.SubmitResponse{Answers: make([]*pb.Answer, len(obligations))}
+	response := &pb.SubmitResponse{Answers: make([]*pb.Answer, len(obligations)), QueuedMs: uint32(turn.Queued.Milliseconds())}
 	rows, err := s.set.split(len(obligations), func(row int) *protocol.Identity { return &obligations[row].Identity })
 	if err != nil {
-		leave()
+		turn.Leave()
 		return nil, err
 	}
 	forwarded := rows.forward(ctx, func(ctx context.Context, worker rpc.ClearingServiceClient, rows []int) (func(), error) {
@@ -97,7 +107,7 @@ func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 	})
 	answered := s.set.node.Monitor.Intake.Admit(len(rows.here)) // A worker counts the rows that are passed on to it.
 	net, parcels := s.set.node.Net(), make([][]parcel, len(s.set.batchers))
-	for j, found := range apiserver.Map(s.set.checkers, request.Pass.Member, pick(obligations, rows.here), net.ExamineObligations) {
+	for j, found := range s.examiner.Do(request.Pass.Member, pick(obligations, rows.here)) {
 		i := rows.here[j]
 		if found.Reason != protocol.OK {
 			response.Answers[i] = &pb.Answer{Refusal: api.Refusal(apiserver.Sure(net, request.Pass, found.Reason), "")}
@@ -111,7 +121,7 @@ func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 	allowance := s.allowances.left(request.Pass.Member, time.Now())
 	for shard := range parcels {
 		for _, p := range parcels[shard] {
-			allowance = s.set.batchers[shard].screen(&p, allowance, func(row int, reason protocol.Reason) {
+			allowance = s.set.batchers[shard].screen(&p, request.Pass.Member, allowance, func(row int, reason protocol.Reason) {
 				response.Answers[row] = &pb.Answer{Refusal: api.Refusal(reason, "")}
 			})
 			if len(p.rows) == 0 {
@@ -124,7 +134,7 @@ func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 
 	// The room stays taken until the batches are through, or hanging up would lift the limit.
 	finish := func() error {
-		defer leave()
+		defer turn.Leave()
 		saved, ordered := 0, 0
 		for _, p := range sent {
 			<-p.batch.done
@@ -134,7 +144,9 @@ func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 		}
 		s.allowances.charge(request.Pass.Member, saved, ordered-saved, time.Now())
 		answered()
-		return forwarded()
+		err := forwarded()
+		turn.Ordered = ordered + attested(response, rows.away)
+		return err
 	}
 	for _, p := range sent {
 		select {
@@ -157,8 +169,21 @@ func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 	return response, nil
 }
 
+// attested counts the rows that workers have had ordered.
+func attested(response *pb.SubmitResponse, away map[*connect.Client][]int) (count int) {
+	for _, rows := range away {
+		for _, row := range rows {
+			if answer := response.Answers[row]; answer != nil && answer.Attestation != nil {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 // mergeAnswers adds a worker's answers to some of the rows.
 func mergeAnswers(response, theirs *pb.SubmitResponse, rows []int) {
+	response.QueuedMs = max(response.QueuedMs, theirs.QueuedMs)
 	for i, answer := range theirs.Answers {
 		response.Answers[rows[i]] = answer
 		if answer.Attestation != nil {

@@ -48,7 +48,7 @@ func (w *worker) serveAPI() error {
 		return err
 	}
 	s := service{Service: shards.NewService(w.shards)}
-	apiserver.API(w.node, w.shards.Cycles, apiserver.NoWorkers, func(server *connect.Server) {
+	apiserver.API(w.node, w.shards.Cycles, apiserver.NoWorkers, s.Submissions, func(server *connect.Server) {
 		rpc.RegisterClearingServiceHandler(server, s)
 		rpc.RegisterRouteServiceHandler(server, s)
 		rpc.RegisterGovernanceServiceHandler(server, s)

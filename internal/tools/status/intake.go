@@ -21,8 +21,11 @@ type Intake struct {
 	// RefusedMembers are being told to retry later, and have had RefusedCalls turned away since that began.
 	RefusedMembers uint64 `json:"refused_members"`
 	RefusedCalls   uint64 `json:"refused_calls"`
-	// OverloadSeconds is how long two or more members have been refused without a pause.
+	// OverloadSeconds is how long two or more members have been refused or delayed without a pause.
 	OverloadSeconds float64 `json:"overload_seconds"`
+	// ReportedRows are held back by such members, and the oldest has waited so long. That is only the members' own account.
+	ReportedRows        uint64  `json:"reported_rows"`
+	ReportedWaitSeconds float64 `json:"reported_wait_seconds"`
 
 	// waitSeconds is the longer of the two waits, which is vouched for as one figure: some
 	// authorities may sit on rows while others refuse them.
@@ -37,7 +40,11 @@ func (i Intake) complaints() (lines []string) {
 	if i.OldestWaitSeconds > slowIntake.Seconds() {
 		lines = append(lines, fmt.Sprintf("Authorities have let in obligations %.0f s ago that five have yet to store and answer.", i.OldestWaitSeconds))
 	}
-	if i.OverloadSeconds > slowIntake.Seconds() {
+	switch {
+	case i.OverloadSeconds <= slowIntake.Seconds():
+	case i.RefusedCalls == 0:
+		lines = append(lines, fmt.Sprintf("Authorities have had no room for %.0f s, and keep members waiting for their turn.", i.OverloadSeconds))
+	default:
 		lines = append(lines, fmt.Sprintf("Authorities have had no room for %.0f s, and have each refused %d calls or more, from %d members.",
 			i.OverloadSeconds, i.RefusedCalls, i.RefusedMembers))
 	}
@@ -50,12 +57,14 @@ func (r *Report) addIntake(s *observations) {
 		return time.Duration(count(func(i client.Info) uint64 { return uint64(figure(i)) })).Seconds()
 	}
 	r.Intake = Intake{
-		WaitingRows:       count(func(i client.Info) uint64 { return i.Intake.WaitingRows }),
-		OldestWaitSeconds: seconds(func(i client.Info) time.Duration { return i.Intake.OldestWait }),
-		RefusedMembers:    count(func(i client.Info) uint64 { return uint64(i.Intake.RefusedMembers) }),
-		RefusedCalls:      count(func(i client.Info) uint64 { return i.Intake.RefusedCalls }),
-		OverloadSeconds:   seconds(func(i client.Info) time.Duration { return i.Intake.Overloaded }),
-		waitSeconds:       seconds(waitAt),
+		WaitingRows:         count(func(i client.Info) uint64 { return i.Intake.WaitingRows }),
+		OldestWaitSeconds:   seconds(func(i client.Info) time.Duration { return i.Intake.OldestWait }),
+		RefusedMembers:      count(func(i client.Info) uint64 { return uint64(i.Intake.RefusedMembers) }),
+		RefusedCalls:        count(func(i client.Info) uint64 { return i.Intake.RefusedCalls }),
+		OverloadSeconds:     seconds(func(i client.Info) time.Duration { return i.Intake.Overloaded }),
+		ReportedRows:        count(func(i client.Info) uint64 { return i.Intake.ReportedRows }),
+		ReportedWaitSeconds: seconds(func(i client.Info) time.Duration { return i.Intake.ReportedWait }),
+		waitSeconds:         seconds(waitAt),
 	}
 	// One or two authorities are believed about themselves alone. Members' calls go on to the others.
 	slow := nodesOf(protocol.Council, func(id protocol.NodeID) bool { return s.ready(id) && waitAt(s.infos[id]) > slowIntake })

@@ -51,6 +51,9 @@ func (r Report) String() string {
 	fmt.Fprintf(&b, "\nCycles: %d cut, %d committed, %d final.\n", r.Closed, r.Committed, r.Final)
 	fmt.Fprintf(&b, "Intake: %d rows waiting, the oldest for %.1f s. Members being refused for lack of room: %d.\n",
 		r.Intake.WaitingRows, r.Intake.OldestWaitSeconds, r.Intake.RefusedMembers)
+	if r.Intake.ReportedRows > 0 {
+		fmt.Fprintf(&b, "Members say that they hold back %d more rows, and that the oldest has waited %.1f s.\n", r.Intake.ReportedRows, r.Intake.ReportedWaitSeconds)
+	}
 	var workers []string
 	for i, n := range r.Groups[0].Nodes {
 		if n.Workers > 0 {

@@ -43,6 +43,8 @@ export function verdict({ state: { status }, cycles }) {
     figure("last finality", last && finalityOf(last) && duration(finalityOf(last))),
     figure("obligations settled", last && count(last.settled)),
     figure("carried", status.council && count(status.council.carried)),
+    figure("rows waiting at intake", count(status.intake.waiting_rows + status.intake.reported_rows)),
+    figure("their oldest wait", duration(Math.round(1000 * Math.max(status.intake.oldest_wait_seconds, status.intake.reported_wait_seconds)))),
     status.closed_cycle - status.committed_cycle > 1
       ? figure("cycles waiting", status.closed_cycle - status.committed_cycle)
       : figure("to the next cut-off", next > 0 ? `${Math.ceil(next / 1000)} s` : undefined));

@@ -1,0 +1,113 @@
+package main
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"math"
+	"slices"
+
+	"korvane.example/korvane/internal/lab/generate"
+	"korvane.example/korvane/internal/lab/workload"
+)
+
+// makeSteps generates the brief's 600 members, who send at one steady rate after another.
+func makeSteps(args []string) error {
+	o := generate.Defaults(generate.Brief)
+	o.CarryCycles = 0
+	flags := flag.NewFlagSet("steps", flag.ExitOnError)
+	flags.Int64Var(&o.CycleMs, "cycle-ms", 10_000, "time between cut-offs")
+	flags.Uint64Var(&o.Seed, "seed", 1, "seed of all random choices")
+	flags.Float64Var(&o.Skew, "skew", o.Skew, "Zipf exponent of members and securities")
+	_ = flags.Parse(args) // It exits on an error.
+
+	var dueMs []float64
+	var startMs float64
+	for _, step := range flags.Args()[1:] {
+		var rate, seconds float64
+		if _, err := fmt.Sscanf(step, "%f:%f", &rate, &seconds); err != nil || rate <= 0 || seconds <= 0 {
+			return fmt.Errorf("write rows a second and seconds such as 50000:60, not %q", step)
+		}
+		for i := range int(rate * seconds) {
+			dueMs = append(dueMs, math.Floor(startMs+1000*float64(i)/rate))
+		}
+		startMs += 1000 * seconds
+	}
+	o.Cycles = int(math.Ceil(startMs / float64(o.CycleMs)))
+	o.Obligations = len(dueMs)/max(o.Cycles, 1) + 1
+	w, err := generate.Workload(o)
+	if err != nil {
+		return err
+	}
+	w.Trades = w.Trades[:min(len(dueMs), len(w.Trades))]
+	for i := range w.Trades {
+		w.Trades[i].AtMs = dueMs[i]
+	}
+	w.Events = nil
+	fmt.Printf("%d rows in %.0f s\n", len(w.Trades), startMs/1000)
+	return w.Save(flags.Arg(0))
+}
+
+// lightShare is the share of all rows under which a member counts as sending little.
+const lightShare = 0.001
+
+// printSaved says for each stretch of seconds how many rows were acknowledged in it, and how long the rows that were due in it waited.
+// It ends with each cycle's time to finality.
+func printSaved(workloadDir, recordDir string, bounds []string) error {
+	w, err := workload.Load(workloadDir)
+	if err != nil {
+		return err
+	}
+	rec, err := workload.LoadRecord(recordDir)
+	if err != nil {
+		return err
+	}
+	bought := map[workload.Member]float64{}
+	for i := range w.Trades {
+		bought[w.Trades[i].Buyer] += 1 / float64(len(w.Trades))
+	}
+	var shares []float64
+	for _, share := range bought {
+		shares = append(shares, share)
+	}
+	slices.SortFunc(shares, func(a, b float64) int { return cmp.Compare(b, a) })
+	heavy := slices.IndexFunc(shares, func(share float64) bool { return share < lightShare })
+	fmt.Printf("%d members send, the largest %.0f%% of the rows; %d are not light\n", len(shares), 100*shares[0], heavy)
+
+	for _, bound := range bounds {
+		var from, to float64
+		if _, err := fmt.Sscanf(bound, "%f-%f", &from, &to); err != nil || to <= from {
+			return fmt.Errorf("write a stretch of seconds such as 0-900, not %q", bound)
+		}
+		within := func(ms float64) bool { return from*1000 <= ms && ms < to*1000 }
+		var waits, lightWaits []float64
+		saved := 0
+		for i := range rec.Outcomes {
+			o := &rec.Outcomes[i]
+			t := &w.Trades[o.Row-1]
+			if o.Answer != workload.Acknowledged {
+				continue
+			}
+			if within(o.AnsweredMs) {
+				saved++
+			}
+			if within(t.AtMs) {
+				waits = append(waits, o.AnsweredMs-t.AtMs)
+			}
+			if within(t.AtMs) && bought[t.Buyer] < lightShare {
+				lightWaits = append(lightWaits, o.AnsweredMs-t.AtMs)
+			}
+		}
+		all, light := workload.SpreadOf(waits), workload.SpreadOf(lightWaits)
+		fmt.Printf("%8s s: offered %6.0f/s, saved %6.0f/s; waits p50 %5.0f, p99 %5.0f, worst %5.0f ms; of light members %5.0f, %5.0f, %5.0f ms\n",
+			bound, float64(all.Count)/(to-from), float64(saved)/(to-from), all.P50Ms, all.P99Ms, all.WorstMs, light.P50Ms, light.P99Ms, light.WorstMs)
+	}
+	fmt.Print("finality by cycle, in ms:")
+	for _, a := range rec.Attempts {
+		if a.Verdict == workload.Commit {
+			fmt.Printf(" %.0f", max(a.TitleNet.Ms, a.Reserve.Ms)-a.CutoffMs)
+		}
+	}
+	fmt.Println()
+	return nil
+}

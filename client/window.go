@@ -1,0 +1,86 @@
+package client
+
+import (
+	"time"
+
+	"korvane.example/korvane/api"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// A window starts with one full call for each authority, and stays within these numbers of rows.
+	firstWindow = protocol.Authorities * api.MaxRows
+	minWindow   = 256
+	maxWindow   = 32 * api.MaxRows
+	// targetQueueing is how long a call should wait for its turn at an authority. It is enough that the member
+	// never misses a turn. Any more rows wait better here, where they are in order and cost the authority nothing.
+	targetQueueing = 400 * time.Millisecond
+
+	// A call of under smallCall rows costs both sides more for being a call than for its rows. Only smallCallsAtOnce
+	// calls are under way before such rows wait for more, and partCallsAtOnce before any call that is not full does.
+	smallCall        = 64
+	smallCallsAtOnce = 4
+	partCallsAtOnce  = 32
+	// maxGathering is the longest that a small call waits for more rows, beyond waiting for its place.
+	maxGathering = 100 * time.Millisecond
+)
+
+// A window bounds the rows that one member has under way in one shard. It has no clock and no lock.
+type window struct {
+	size     float64
+	rows     int
+	calls    int
+	lastSent time.Time
+}
+
+// fullCall is the size of a call when plenty of rows wait. A window holds one for each authority, so that all seven take part.
+func (w *window) fullCall() int {
+	return min(max(int(w.size)/protocol.Authorities, smallCall), api.MaxRows)
+}
+
+// next says how many of the waiting rows to send now. If none, and time alone would change that, it says how long to wait.
+// Usual is how long a call has lately taken.
+func (w *window) next(waiting int, usual time.Duration, now time.Time) (rows int, wait time.Duration) {
+	rows = min(waiting, w.fullCall())
+	switch {
+	case rows == 0 || w.calls == 0:
+		return rows, 0
+	case w.rows+rows > int(w.size):
+		return 0, 0
+	case rows == w.fullCall(), rows >= smallCall && w.calls < partCallsAtOnce:
+		return rows, 0
+	case w.calls >= smallCallsAtOnce:
+		return 0, 0
+	}
+	// The few small calls are spread over a round trip, and not sent in a clump.
+	wait = w.lastSent.Add(min(usual/smallCallsAtOnce, maxGathering)).Sub(now)
+	if wait > 0 {
+		return 0, wait
+	}
+	return rows, 0
+}
+
+func (w *window) sent(rows int, now time.Time) {
+	w.rows += rows
+	w.calls++
+	w.lastSent = now
+}
+
+func (w *window) ended(rows int) {
+	w.rows -= rows
+	w.calls--
+}
+
+// answered adapts the window to how long a call waited for its turn. Each row adds up to one row, or takes up to half
+// a row. Two Byzantine authorities that always report a long wait therefore take less than five honest ones add.
+func (w *window) answered(rows int, queued time.Duration) {
+	spare := max(1-float64(queued)/float64(targetQueueing), -0.5)
+	if spare < 0 || w.rows >= int(w.size)/2 {
+		w.resize(spare * float64(rows))
+	}
+}
+
+// refused shrinks the window after an authority has had no room for a call.
+func (w *window) refused(rows int) { w.resize(-0.5 * float64(rows)) }
+
+func (w *window) resize(by float64) { w.size = min(max(w.size+by, minWindow), maxWindow) }

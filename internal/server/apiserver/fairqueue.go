@@ -1,0 +1,224 @@
+package apiserver
+
+import (
+	"slices"
+	"time"
+
+	"korvane.example/korvane/api"
+)
+
+const (
+	// maxWindow is the most rows that one process has in progress, whatever its window has grown to.
+	maxWindow = 32 << 10
+	// The window starts at firstWindow, so that the first burst after a restart is about a second of a small host's work.
+	firstWindow = 8 << 10
+	minWindow   = 512
+	// targetService is how long a call should take from its turn until its answer. The window follows it, because
+	// no fixed number of rows suits both a large host and a small one. More in progress would only wait
+	// behind the processors, where nobody can be served first and a cut-off waits too.
+	targetService = 800 * time.Millisecond
+
+	// A member with at most lightRows here goes ahead without waiting. Only such calls get the last lightRoom rows of maxWindow.
+	lightRows = 16
+	lightRoom = 2 << 10
+
+	// maxCredit is how far behind the others a member that has sent less than its share may stand. Without it such
+	// a member would wait, after each call, for every member of a league to have one full call served.
+	maxCredit = api.MaxRows
+
+	// A refused caller is told to stay away for as long as its calls have been waiting, within these bounds.
+	minRetryAfter = 50 * time.Millisecond
+	maxRetryAfter = time.Second
+)
+
+// A fairQueue decides whose rows go next, by start-time fair queueing (Goyal, Vin and Cheng, 1996).
+//
+// Members that have calls waiting get equal numbers of rows, however many calls they make and however large.
+// What one member does not use goes to the others, and a member that is alone gets everything.
+// It has no clock and no lock.
+type fairQueue struct {
+	// window is how many rows may be in progress. The call that fills it may overfill it.
+	window     float64
+	inProgress int
+	waiting    int
+	// virtualTime is the furthest position from which a call has been served.
+	virtualTime int64
+	members     map[string]*flow // There are only so many members.
+	backlogged  []*flow          // those with calls waiting, in the order in which they began to wait
+}
+
+// A flow is one member's part of a fairQueue.
+type flow struct {
+	// position rises by each row that the member is served. The member with the lowest goes next.
+	position   int64
+	calls      []*queuedCall // oldest first
+	waiting    int
+	inProgress int
+	// unsent counts the rows of its responses that are made and not yet sent.
+	unsent int
+}
+
+// A queuedCall waits until decided is closed. It has then either begun, or been refused.
+type queuedCall struct {
+	flow    *flow
+	rows    int
+	arrived time.Time
+	decided chan struct{}
+
+	began time.Time
+	// filled says that the window was at least half full, so that the call's speed says something about the window's size.
+	filled     bool
+	retryAfter time.Duration // zero unless it was refused
+}
+
+func newFairQueue() *fairQueue {
+	return &fairQueue{window: firstWindow, members: map[string]*flow{}}
+}
+
+func (q *fairQueue) flowOf(member string) *flow {
+	if q.members[member] == nil {
+		q.members[member] = &flow{position: q.virtualTime - maxCredit}
+	}
+	return q.members[member]
+}
+
+// start is the position from which a member's next call is served.
+func (q *fairQueue) start(f *flow) int64 { return max(f.position, q.virtualTime-maxCredit) }
+
+// end is the position at which a member's waiting calls will all have been served.
+func (q *fairQueue) end(f *flow) int64 { return q.start(f) + int64(f.waiting) }
+
+// last returns the member whose waiting calls would be served last.
+func (q *fairQueue) last() (last *flow) {
+	for _, f := range q.backlogged {
+		if last == nil || q.end(f) >= q.end(last) {
+			last = f
+		}
+	}
+	return last
+}
+
+func (q *fairQueue) isLight(f *flow, rows int) bool {
+	return f.inProgress+f.waiting+f.unsent+rows <= lightRows && q.inProgress+rows <= maxWindow
+}
+
+func (q *fairQueue) hasRoom(rows int) bool {
+	return q.inProgress < int(q.window) && (q.inProgress+rows <= maxWindow-lightRoom || q.inProgress == 0)
+}
+
+// memberLimit is how many rows one member may have waiting. All members together may have twice that.
+func (q *fairQueue) memberLimit() int { return max(int(q.window), api.MaxRows) }
+
+// refuses reports whether a call of so many rows would be refused now.
+func (q *fairQueue) refuses(f *flow, rows int) bool {
+	switch {
+	case q.isLight(f, rows):
+		return false
+	case f.unsent >= maxWindow/2, f.waiting > 0 && f.waiting+rows > q.memberLimit():
+		return true
+	case q.waiting == 0 || q.waiting+rows <= 2*q.memberLimit():
+		return false
+	}
+	return q.end(f)+int64(rows) >= q.end(q.last())
+}
+
+func (q *fairQueue) retryAfter(f *flow, now time.Time) time.Duration {
+	if len(f.calls) == 0 {
+		f = q.last()
+	}
+	if f == nil {
+		return minRetryAfter
+	}
+	return min(max(now.Sub(f.calls[0].arrived), minRetryAfter), maxRetryAfter)
+}
+
+// join begins a call, refuses it, or has it wait. To make room it refuses the calls that would be served last.
+func (q *fairQueue) join(member string, rows int, now time.Time) *queuedCall {
+	f := q.flowOf(member)
+	c := &queuedCall{flow: f, rows: rows, arrived: now, decided: make(chan struct{})}
+	if q.refuses(f, rows) {
+		c.retryAfter = q.retryAfter(f, now)
+		close(c.decided)
+		return c
+	}
+	f.position = q.start(f)
+	if q.isLight(f, rows) && (q.waiting > 0 || !q.hasRoom(rows)) {
+		q.begin(c, now)
+		return c
+	}
+	if len(f.calls) == 0 {
+		q.backlogged = append(q.backlogged, f)
+	}
+	f.calls = append(f.calls, c)
+	f.waiting += rows
+	q.waiting += rows
+	q.serve(now)
+	for q.waiting > 2*q.memberLimit() {
+		calls := q.last().calls
+		q.refuse(calls[len(calls)-1], now)
+	}
+	return c
+}
+
+// serve begins waiting calls while the window has room.
+func (q *fairQueue) serve(now time.Time) {
+	for len(q.backlogged) > 0 && q.inProgress < int(q.window) {
+		next := q.backlogged[0]
+		for _, f := range q.backlogged {
+			if f.position < next.position {
+				next = f
+			}
+		}
+		c := next.calls[0]
+		if !q.hasRoom(c.rows) {
+			return
+		}
+		q.virtualTime = max(q.virtualTime, next.position)
+		q.remove(c)
+		q.begin(c, now)
+	}
+}
+
+func (q *fairQueue) begin(c *queuedCall, now time.Time) {
+	c.flow.position += int64(c.rows)
+	c.flow.inProgress += c.rows
+	q.inProgress += c.rows
+	c.began = now
+	c.filled = q.inProgress >= int(q.window)/2
+	close(c.decided)
+}
+
+func (q *fairQueue) remove(c *queuedCall) {
+	f := c.flow
+	f.calls = slices.DeleteFunc(f.calls, func(other *queuedCall) bool { return other == c })
+	f.waiting -= c.rows
+	q.waiting -= c.rows
+	if len(f.calls) == 0 {
+		q.backlogged = slices.DeleteFunc(q.backlogged, func(other *flow) bool { return other == f })
+	}
+}
+
+// refuse ends the wait of a call, unless that has ended already.
+func (q *fairQueue) refuse(c *queuedCall, now time.Time) {
+	if !c.began.IsZero() || c.retryAfter > 0 {
+		return
+	}
+	c.retryAfter = q.retryAfter(c.flow, now)
+	q.remove(c)
+	close(c.decided)
+}
+
+// finish ends a call that has begun. Only the rows that went through the log adapt the window,
+// or a member could swell it with rows that are refused at no cost.
+//
+// Each such row adds up to one row to the window if it was quicker than targetService, and takes
+// up to half a row if it was slower. In one round the window therefore doubles or halves at most.
+func (q *fairQueue) finish(c *queuedCall, ordered int, now time.Time) {
+	c.flow.inProgress -= c.rows
+	q.inProgress -= c.rows
+	spare := max(1-float64(now.Sub(c.began))/float64(targetService), -0.5)
+	if spare < 0 || c.filled {
+		q.window = min(max(q.window+spare*float64(ordered), minWindow), maxWindow)
+	}
+	q.serve(now)
+}

@@ -1,0 +1,134 @@
+package apiserver
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/base/eviction"
+	"korvane.example/korvane/internal/base/monitor"
+	"korvane.example/korvane/internal/replica"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// maxQueueing is how long a call waits for its turn. With targetService it is less than the SDK waits before it
+	// asks another authority as well, which would have the whole group do the work twice.
+	maxQueueing = 1500 * time.Millisecond
+	// longQueueing is a wait that shows a member to be held back, as a refusal does.
+	longQueueing = 200 * time.Millisecond
+	// bytesPerRow turns the length of a request that has not been read into rows. Most rows are shorter,
+	// so a call that is refused by this count would have been refused by the true one.
+	bytesPerRow = 256
+)
+
+// A Queue lets in calls of Submit. It is a [Limiter] whose callers wait for their turn in a [fairQueue].
+type Queue struct {
+	node   *replica.Node
+	check  func(*pb.Pass) protocol.Reason
+	meter  *monitor.IntakeMeter
+	unsent *eviction.Pool
+
+	mu   sync.Mutex
+	fair *fairQueue
+}
+
+// NewQueue returns the queue of one process.
+func NewQueue(n *replica.Node) *Queue {
+	q := newQueue(&n.Monitor.Intake)
+	q.node = n
+	q.check = memberAuthToken(n)
+	n.Monitor.Gauge("intake_window_rows", "How many obligations this process lets be in progress at once. It shrinks while answers are slow.", func() float64 {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		return q.fair.window
+	})
+	return q
+}
+
+func newQueue(meter *monitor.IntakeMeter) *Queue {
+	return &Queue{meter: meter, unsent: eviction.NewPool(unsentFactor * maxWindow), fair: newFairQueue()}
+}
+
+// A Turn is a call's permission to go ahead.
+type Turn struct {
+	// Queued is how long the call waited for it.
+	Queued time.Duration
+	// Ordered is for the caller to set before Leave: how many of the call's rows went through the log.
+	Ordered int
+
+	admission *admission
+}
+
+// Leave must be called once the work is over, even if that is after the caller has gone.
+func (t *Turn) Leave() { t.admission.workDone() }
+
+// refuseUnread returns an error if a call of so many bytes has no chance, so that it need not be read.
+func (q *Queue) refuseUnread(member string, bytes int) error {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	f := q.fair.flowOf(member)
+	if q.fair.refuses(f, min(max(bytes/bytesPerRow, minCost), api.MaxRows)) {
+		return api.RetryLater(q.fair.retryAfter(f, time.Now()))
+	}
+	return nil
+}
+
+// Enter checks the caller's auth token and the call's size, and waits for the call's turn.
+func (q *Queue) Enter(ctx context.Context, authToken *pb.Pass, rows, maxRows int) (*Turn, error) {
+	if err := checkCall(ctx, q.node, q.check, authToken, rows, maxRows); err != nil {
+		return nil, err
+	}
+	return q.await(ctx, visitOf(ctx), authToken.GetMember(), max(rows, minCost))
+}
+
+func (q *Queue) await(ctx context.Context, v *visit, member string, rows int) (*Turn, error) {
+	q.mu.Lock()
+	c := q.fair.join(member, rows, time.Now())
+	q.mu.Unlock()
+	select {
+	case <-c.decided:
+	default:
+		q.wait(ctx, c)
+	}
+	if c.retryAfter > 0 {
+		q.meter.Refuse(member)
+		return nil, api.RetryLater(c.retryAfter)
+	}
+
+	turn := &Turn{Queued: c.began.Sub(c.arrived)}
+	if turn.Queued >= longQueueing {
+		q.meter.Delay(member)
+	}
+	addUnsent := func(rows int) {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		c.flow.unsent += rows
+	}
+	release := func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.fair.finish(c, turn.Ordered, time.Now())
+	}
+	turn.admission = v.admit(&admission{caller: member, cost: rows, unsent: q.unsent, addUnsent: addUnsent, release: release})
+	return turn, nil
+}
+
+// wait returns once the call has begun or is refused.
+func (q *Queue) wait(ctx context.Context, c *queuedCall) {
+	defer q.meter.Admit(c.rows)()
+	timeout := time.NewTimer(maxQueueing)
+	defer timeout.Stop()
+	select {
+	case <-c.decided:
+		return
+	case <-timeout.C:
+	case <-ctx.Done():
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.fair.refuse(c, time.Now())
+	q.fair.serve(time.Now()) // It may have stood in the way of a smaller call.
+}
