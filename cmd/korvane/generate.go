@@ -11,7 +11,7 @@ import (
 
 func generateCommand() *cobra.Command {
 	o := generate.Defaults(generate.Brief)
-	var dir string
+	var dir, whole string
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "generate --workload DIR",
@@ -46,7 +46,8 @@ Faults, for a local cluster:
 With --shares, the workload is divided into folders share-0, share-1 and so on, one for
 each driver of korvane replay. They are made one after another, at about 120 bytes of
 memory for each row of one share. With --share too, only that one is made, so each
-driver can make its own.`,
+driver can make its own. With --divide, the shares are copied row by row from a workload
+that exists, however large it is.`,
 		Example: `  korvane generate --workload hour
   korvane generate --workload day --cycles 288 --cycle-ms 2000 --seed 7
   korvane generate --workload late --late 0.005
@@ -63,6 +64,13 @@ driver can make its own.`,
 			numbers := []int{o.Share.Number}
 			for !cmd.Flags().Changed("share") && len(numbers) < min(o.Share.Count, workload.MaxShares) {
 				numbers = append(numbers, len(numbers))
+			}
+			if whole != "" {
+				trades, err := workload.Divide(whole, dir, o.Share.Count, numbers)
+				if err != nil {
+					return err
+				}
+				return tell(cmd.OutOrStdout(), asJSON, map[string]any{"workload": dir, "trades": trades}, fmt.Sprintf("Wrote %d trades to %s\n", trades, dir))
 			}
 			var trades, events, faults int
 			for _, number := range numbers {
@@ -107,6 +115,7 @@ driver can make its own.`,
 	flags.Int64Var(&o.FaultGapMs, "fault-gap-ms", 0, "usual time from one random fault to the next (default one cycle)")
 	flags.IntVar(&o.Share.Count, "shares", 0, "divide the workload into so many shares")
 	flags.IntVar(&o.Share.Number, "share", 0, "make only this share, numbered from 0")
+	flags.StringVar(&whole, "divide", "", "`folder` of a workload to divide into --shares, in place of making a new one")
 	flags.BoolVar(&asJSON, "json", false, "print what was written as JSON")
 	cobra.CheckErr(cmd.MarkFlagRequired("workload"))
 	return cmd

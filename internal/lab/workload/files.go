@@ -33,6 +33,17 @@ var (
 // Load reads a workload folder. Trades and events that are wrong in themselves are kept. A file that cannot
 // be understood is an error that names its line and column.
 func Load(dir string) (*Workload, error) {
+	w, err := loadWithoutTrades(dir)
+	if err == nil {
+		err = w.loadTrades(dir)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return w, nil
+}
+
+func loadWithoutTrades(dir string) (*Workload, error) {
 	spec, err := loadSpec(filepath.Join(dir, specFile))
 	if err != nil {
 		return nil, err
@@ -41,9 +52,6 @@ func Load(dir string) (*Workload, error) {
 	supply := make([]int64, len(w.Securities)+1)
 	w.Balances, err = readTable(dir, openingTable, func(r *row) Balance { return w.parseBalance(r, supply) })
 	if err != nil {
-		return nil, err
-	}
-	if err = w.loadTrades(dir); err != nil {
 		return nil, err
 	}
 	w.Events, err = readTable(dir, eventsTable, w.parseEvent)

@@ -27,14 +27,15 @@ type table struct {
 // row is the line being read. Its methods take an index into the table's columns, and keep the first error.
 type row struct {
 	table
-	path   string
-	reader *csv.Reader
-	at     []int // Where the file has each of the table's columns.
-	fields []string
-	names  map[string]string
-	kept   []byte
-	lastMs float64
-	err    error
+	path      string
+	reader    *csv.Reader
+	at        []int // Where the file has each of the table's columns.
+	rightmost int   // Which of the table's columns comes last in the file.
+	fields    []string
+	names     map[string]string
+	kept      []byte
+	lastMs    float64
+	err       error
 }
 
 // part is what one reader made of a run of rows.
@@ -60,32 +61,58 @@ func readParts[T any](dir string, t table, parse func(*row) T) ([]part[T], []T, 
 		return nil, nil, err
 	}
 	defer f.Close()
-	in, skipped := bufio.NewReaderSize(f, 1<<20), 0
-	const byteOrderMark = "\uFEFF"
-	if start, _ := in.Peek(len(byteOrderMark)); string(start) == byteOrderMark {
-		skipped, _ = in.Discard(len(byteOrderMark))
-	}
-	r := &row{table: t, path: path, reader: newReader(in)}
-	header, err := r.reader.Read()
-	if err == io.EOF && t.optional {
-		return nil, nil, nil
-	} else if err != nil && err != io.EOF {
-		return nil, nil, fmt.Errorf("%s: %w", path, err)
-	}
-	for _, name := range t.columns {
-		at := slices.Index(header, name)
-		if at < 0 {
-			return nil, nil, fmt.Errorf("%s:1: column %s: not in the header", path, name)
-		}
-		r.at = append(r.at, at)
+	r, offset, err := readHeader(f, t)
+	if err != nil || r == nil {
+		return nil, nil, err
 	}
 	if t.long {
-		if parts, rows, ok := readBlocks(f, int64(skipped)+r.reader.InputOffset(), *r, parse); ok {
+		if parts, rows, ok := readBlocks(f, offset, *r, parse); ok {
 			return parts, rows, nil
 		}
 	}
 	whole, err := readRows(r, nil, parse)
 	return []part[T]{whole}, whole.rows, err
+}
+
+// readHeader finds the table's columns, and returns the offset of the first row. An optional file that is empty has no reader.
+func readHeader(f *os.File, t table) (r *row, offset int64, err error) {
+	in, skipped := bufio.NewReaderSize(f, 1<<20), 0
+	const byteOrderMark = "\uFEFF"
+	if start, _ := in.Peek(len(byteOrderMark)); string(start) == byteOrderMark {
+		skipped, _ = in.Discard(len(byteOrderMark))
+	}
+	r = &row{table: t, path: f.Name(), reader: newReader(in)}
+	header, err := r.reader.Read()
+	if err == io.EOF && t.optional {
+		return nil, 0, nil
+	} else if err != nil && err != io.EOF {
+		return nil, 0, fmt.Errorf("%s: %w", r.path, err)
+	}
+	for column, name := range t.columns {
+		at := slices.Index(header, name)
+		if at < 0 {
+			return nil, 0, fmt.Errorf("%s:1: column %s: not in the header", r.path, name)
+		}
+		r.at = append(r.at, at)
+		if at > r.at[r.rightmost] {
+			r.rightmost = column
+		}
+	}
+	return r, int64(skipped) + r.reader.InputOffset(), nil
+}
+
+// next goes on to the next line, unless there is an error. That is io.EOF at the end of the file.
+func (r *row) next() bool {
+	if r.err != nil {
+		return false
+	}
+	r.fields, r.err = r.reader.Read()
+	if r.err != nil && r.err != io.EOF {
+		r.err = fmt.Errorf("%s: %w", r.path, r.err)
+	} else if r.err == nil && len(r.fields) <= r.at[r.rightmost] {
+		r.fail(r.rightmost, "the line ends before it")
+	}
+	return r.err == nil
 }
 
 func newReader(in io.Reader) *csv.Reader {
@@ -98,25 +125,16 @@ func newReader(in io.Reader) *csv.Reader {
 // readRows parses all that the row's reader has left, and appends it to rows.
 func readRows[T any](r *row, rows []T, parse func(*row) T) (p part[T], err error) {
 	r.names = map[string]string{}
-	for last := slices.Index(r.at, slices.Max(r.at)); ; {
-		r.fields, err = r.reader.Read()
-		if err == io.EOF {
-			return part[T]{rows: rows, kept: r.kept, firstMs: p.firstMs, lastMs: r.lastMs}, nil
-		} else if err != nil {
-			return p, fmt.Errorf("%s: %w", r.path, err)
-		}
-		if len(r.fields) <= r.at[last] {
-			r.fail(last, "the line ends before it")
-			return p, r.err
-		}
+	for r.next() {
 		rows = append(rows, parse(r))
-		if r.err != nil {
-			return p, r.err
-		}
 		if len(rows) == 1 {
 			p.firstMs = r.lastMs
 		}
 	}
+	if r.err != io.EOF {
+		return p, r.err
+	}
+	return part[T]{rows: rows, kept: r.kept, firstMs: p.firstMs, lastMs: r.lastMs}, nil
 }
 
 func (r *row) fail(column int, format string, args ...any) {
