@@ -1,10 +1,13 @@
 package main
 
 import (
+	"context"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"korvane.example/korvane/internal/base/idle"
 )
 
 // mostGarbage is about how much garbage gathers beside a whole workload, or a very large cycle.
@@ -19,7 +22,7 @@ func spareMemory() {
 	go func() {
 		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 		percent := uint64(100)
-		for range time.Tick(time.Second) {
+		for idle.Beat(context.Background(), time.Second) == nil {
 			metrics.Read(live)
 			// Setting it stops the world for a moment, so that is done only for a change.
 			if want := max(5, 100*mostGarbage/max(live[0].Value.Uint64(), mostGarbage)); want != percent {

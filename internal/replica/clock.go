@@ -11,7 +11,7 @@ import (
 // watchClock logs each jump of the host's clock. It also keeps reading that clock, so that an idle node notices a short jump too.
 func (s *Self) watchClock(ctx context.Context) error {
 	var logged time.Duration
-	for idle.For(ctx, 2*RetryInterval) == nil {
+	for idle.Beat(ctx, 2*RetryInterval) == nil {
 		jump := s.Clock.Jump()
 		if jump != 0 && (jump-logged).Abs() > steadyclock.Tolerance {
 			s.Log.Warn("the host's clock has jumped; this node goes on by its running time, and would take the host's time at a restart", "by", jump)

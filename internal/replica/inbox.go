@@ -405,7 +405,8 @@ func (in *Inbox) fetchItems(ctx context.Context, s protocol.Claim) error {
 // repair makes up for lost messages: it offers again what the log has not
 // taken, and asks the other group for the first shares that are missing.
 func (in *Inbox) repair(ctx context.Context) error {
-	for idle.For(ctx, RetryInterval) == nil {
+	var asking idle.Routine
+	for idle.Beat(ctx, RetryInterval) == nil {
 		if !in.Ready() {
 			continue
 		}
@@ -420,12 +421,16 @@ func (in *Inbox) repair(ctx context.Context) error {
 			}
 		}
 		first, limit := in.taken+1, in.taken+window
+		resting := in.Resting() && time.Since(in.moved) > idle.RestPeriod
 		in.mu.Unlock()
 
 		for _, s := range stored {
 			in.attester.SayToAll(s)
 		}
 		in.pump()
+		if !asking.Due(resting) {
+			continue
+		}
 		for ; first <= limit; first++ {
 			if !in.attester.Attested(in.slot(first)) {
 				in.ask(in.slot(first), int(limit-first+1))

@@ -87,7 +87,7 @@ func (c *checkpoints) loadInventory() {
 
 // keepInventory saves each change of the list. It has a goroutine of its own, since the archive folder may be slow.
 func (c *checkpoints) keepInventory(ctx context.Context) {
-	for idle.For(ctx, time.Second) == nil {
+	for idle.Beat(ctx, time.Second) == nil {
 		if err := c.saveInventory(); err != nil {
 			c.self.Log.Error("cannot save the list of archived days, and will try again", "state_machine", c.name, "err", err)
 			idle.For(ctx, coldStorageRetry)

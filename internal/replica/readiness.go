@@ -27,6 +27,11 @@ const (
 	// maxLogLag bounds how long a node may take to apply a block of its own log. It gets two cycles,
 	// since netting may take most of one, and never less than maxPeerLag.
 	maxLogLag = 10 * time.Minute
+
+	// wakeBefore is how long before a cut-off a node ends its rest. It is enough to find out which peers are alive.
+	wakeBefore = 700 * time.Millisecond
+	// restAfter is how long after a link has come or gone a node may rest.
+	restAfter = 3 * time.Second
 )
 
 // ErrBehind is wrapped by [Health.Readiness] while the node's state machines are behind its peers or its own log.
@@ -166,6 +171,10 @@ type Health struct {
 	registrar *Registrar
 	role      Role
 	lag       lagMeter
+
+	// Only reviewRest uses these.
+	heard   []protocol.NodeID
+	stirred time.Time // when there was last a reason not to rest
 }
 
 func newHealth(self *Self, followers *Followers, registrar *Registrar, role Role) *Health {
@@ -187,17 +196,35 @@ func (h *Health) standing() standing {
 
 // measureLag tells the peers how far this node is, and notes how far they and its own log are.
 func (h *Health) measureLag(ctx context.Context) error {
+	var telling idle.Routine
 	for ctx.Err() == nil {
 		own := h.standing()
 		h.lag.sample(own, time.Now())
-		if h.mirror == nil {
+		h.reviewRest(own)
+		if h.mirror == nil && telling.Due(h.Resting()) {
 			for _, peer := range h.Peers(h.Group) {
 				h.Links.Send(int(peer), transport.Urgent, TopicProgress, own.encode())
 			}
 		}
-		idle.For(ctx, RetryInterval)
+		idle.Beat(ctx, RetryInterval)
 	}
 	return nil
+}
+
+// reviewRest decides what [Self.Resting] reports. A node with a mirror knows of no settled cycle, and never rests.
+func (h *Health) reviewRest(own standing) {
+	if h.mirror != nil {
+		return
+	}
+	if heard := h.Hears(); !slices.Equal(heard, h.heard) || !h.Ready() || h.registrar.LogEpoch() < h.Net().Epoch() {
+		h.heard = heard
+		h.stirred = time.Now()
+	}
+	resting := time.Since(h.stirred) > restAfter && own.settled >= h.Net().Due(h.Now().Add(wakeBefore))
+	if resting != h.Resting() {
+		h.resting.Store(resting)
+		h.Links.Rest(resting)
+	}
 }
 
 // Readiness returns nil if the node is ready in the operator's sense, and otherwise says why it is not.

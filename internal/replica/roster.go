@@ -272,7 +272,12 @@ func (r *Registrar) outgoing(epoch uint32) transport.Peer {
 func (r *Registrar) askAround(ctx context.Context) error {
 	// Other groups answer no calls, and a notice takes a connection, so theirs are read in one round of so many.
 	const rounds = 3
-	for turn := 0; idle.For(ctx, RetryInterval) == nil; turn++ {
+	var asking idle.Routine
+	for turn := 0; idle.Beat(ctx, RetryInterval) == nil; {
+		if !asking.Due(r.Resting()) {
+			continue
+		}
+		turn++
 		id := protocol.NodeID(turn % protocol.Nodes)
 		if r.consensusLog == nil && r.Links.Alive(int(r.ID)) {
 			id = r.ID

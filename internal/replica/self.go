@@ -44,6 +44,7 @@ type Self struct {
 	configVersion atomic.Pointer[protocol.Network] // see Net
 	ready         atomic.Bool                      // it has passed its signing guard
 	retired       atomic.Bool                      // its seat has gone to other keys
+	resting       atomic.Bool                      // see Resting
 	mirror        Mirror                           // nil if it has a log of its own
 	tasks         []func(context.Context) error    // fixed before the node runs
 }
@@ -81,6 +82,10 @@ func (s *Self) Go(task func(context.Context) error) { s.tasks = append(s.tasks, 
 func (s *Self) Ready() bool {
 	return s.ready.Load() && !s.retired.Load() && (s.mirror == nil || s.mirror.Current())
 }
+
+// Resting reports whether no cut-off is near, every cycle is settled, and no link has lately come or gone.
+// A message is then unlikely to have been lost, and nothing urgent waits for one, so the node repeats itself less often.
+func (s *Self) Resting() bool { return s.resting.Load() }
 
 // Now returns the time of day by this node's clock, which does not follow a jump of the host's.
 func (s *Self) Now() time.Time { return s.Clock.Now() }

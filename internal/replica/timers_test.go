@@ -43,6 +43,7 @@ func (l *memoryLinks) Serve(topic transport.Topic, serve func(int, []byte) ([]by
 
 func (*memoryLinks) Start() error             { return nil }
 func (*memoryLinks) Post([]byte)              {}
+func (*memoryLinks) Rest(bool)                {}
 func (*memoryLinks) Link(int, transport.Peer) {}
 
 func (l *memoryLinks) Alive(peer int) bool {

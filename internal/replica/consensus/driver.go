@@ -9,11 +9,15 @@ import (
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"korvane.example/korvane/internal/base/idle"
 )
 
 const (
 	tickEvery   = 25 * time.Millisecond
 	statusEvery = 4 // Ticks.
+	// helpFor is how long the driver goes on ticking after a status that shows a peer in need of its own.
+	helpFor = 3 * statusEvery * tickEvery
 
 	// One peer's messages may weigh this much in the inbox, and as much again while
 	// they are held. A message weighs its length and messageWeight more.
@@ -72,6 +76,9 @@ type driver struct {
 	known  []peer
 	ticks  int
 
+	announcedAt time.Time
+	helpUntil   time.Time
+
 	at      position // The height and round for which messages were last released.
 	given   map[given]bool
 	guarded bool // CaughtUp has been let through.
@@ -91,23 +98,52 @@ func (d *driver) run() {
 	defer close(d.stopped)
 	defer d.calls.Wait()
 	defer d.stopEngine()
-	ticker := time.NewTicker(tickEvery)
-	defer ticker.Stop()
+	timer := time.NewTimer(tickEvery)
+	defer timer.Stop()
 	d.announce()
+	resting, ticked := false, false
 	for d.ctx.Err() == nil {
 		d.review()
+		if ticked || resting != d.mayRest() {
+			resting = d.mayRest()
+			ticked = false
+			timer.Reset(d.untilTick(resting))
+		}
 		select {
 		case m := <-d.inbox:
 			d.peers[m.from].queued.Add(-m.weight)
 			d.handle(m)
 		case a := <-d.answers:
 			d.onAnswer(a)
-		case <-ticker.C:
+		case <-timer.C:
+			ticked = true
 			d.tick()
 		case <-d.nudge:
 		case <-d.ctx.Done():
 		}
 	}
+}
+
+// mayRest reports whether nothing is under way, here or at a peer that relies on this node. The driver then
+// ticks only to send its status once in each idle.RestPeriod. Whatever ends the rest also wakes the driver.
+func (d *driver) mayRest() bool {
+	v, height := d.view.Load(), d.Height()
+	if v == nil || !v.idle() || !d.guarded || !d.pool.empty() || len(d.open) > 0 || d.doubted != 0 || time.Now().Before(d.helpUntil) {
+		return false
+	}
+	for i := range d.known {
+		if d.known[i].height > height && d.reachable(i) {
+			return false
+		}
+	}
+	return true
+}
+
+func (d *driver) untilTick(resting bool) time.Duration {
+	if !resting {
+		return tickEvery
+	}
+	return min(time.Until(d.announcedAt.Truncate(idle.RestPeriod).Add(idle.RestPeriod)), idle.RestPeriod)
 }
 
 // review does whatever the last event has made possible.
@@ -134,7 +170,7 @@ func (d *driver) tick() {
 		d.engine.timer.review() // The proposer may have died meanwhile.
 	}
 	d.ticks++
-	if d.ticks%statusEvery == 0 {
+	if d.ticks%statusEvery == 0 || !d.announcedAt.Truncate(idle.RestPeriod).Equal(time.Now().Truncate(idle.RestPeriod)) {
 		d.announce()
 	}
 }

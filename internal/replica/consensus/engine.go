@@ -33,6 +33,13 @@ type view struct {
 
 func (v *view) hasBlock() bool { return v.proposal != nil && v.complete }
 
+// idle reports whether the consensus is waiting for something to order.
+func (v *view) idle() bool { return !begun(v.round, v.step) }
+
+func begun(round int32, step cstypes.RoundStepType) bool {
+	return round > 0 || step > cstypes.RoundStepNewRound
+}
+
 // engine is one run of CometBFT's consensus.State. A node that falls far behind
 // stops it, fetches, and starts another.
 type engine struct {
@@ -205,7 +212,7 @@ func (e *engine) publish() {
 		return
 	}
 	e.log.view.Store(new(v))
-	if old == nil || old.height != v.height || old.round != v.round {
+	if old == nil || old.height != v.height || old.round != v.round || old.idle() != v.idle() {
 		signal(e.log.nudge)
 	}
 }

@@ -26,7 +26,7 @@ const (
 	// Blocks that are in doubt wait this long, at most, for the answers that are on their way.
 	maxDoubt = 30 * time.Second
 	// A peer's word on what it keeps is good for this long.
-	statusLife = time.Second
+	statusLife = 2500 * time.Millisecond
 )
 
 // fetcher is the driver's state for getting decided blocks from peers.

@@ -264,6 +264,9 @@ func (l *Log) Submit(entry []byte, forward bool) error {
 	if full {
 		return ErrBusy
 	}
+	if added {
+		signal(l.nudge)
+	}
 	if added && forward {
 		l.broadcast(frame(kindEntries, entry))
 	}

@@ -18,7 +18,7 @@ const (
 	resendAfter  = 300 * time.Millisecond // It doubles each time, up to maxDoublings.
 	maxDoublings = 4
 	maxForward   = 128 << 10 // The weight sent in one tick.
-	// An ordered key is remembered for between one and two of these.
+	// An ordered key is remembered for between one and two of these, or two ticks of a driver at rest.
 	memorySpan = 600 * time.Millisecond
 )
 

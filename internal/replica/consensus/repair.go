@@ -4,12 +4,14 @@ import (
 	"slices"
 	"time"
 
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/types"
 )
 
 const repairEvery = 50 * time.Millisecond
 
 func (d *driver) announce() {
+	d.announcedAt = time.Now()
 	for to := range d.known {
 		if to != d.cfg.Self {
 			d.sendStatus(to)
@@ -47,6 +49,9 @@ func (d *driver) onStatus(from int, s status) {
 	}
 	d.offerPeriod(from, before.Epoch)
 	stuck := s.Height == before.Height && s.Round == before.Round && s.Step == before.Step
+	if !s.Voting || stuck && (s.Height < d.Height() || begun(s.Round, cstypes.RoundStepType(s.Step))) {
+		d.helpUntil = time.Now().Add(helpFor)
+	}
 	if s.Voting && stuck && time.Since(p.repairAt) >= repairEvery {
 		p.repairAt = time.Now()
 		d.repair(from, s)

@@ -227,7 +227,7 @@ func (in *inbound) heard() {
 
 func (in *inbound) tick() {
 	if in.Lane == Bulk || !in.handling.Load() { // HTTP/2 goes on reading while a handler runs.
-		if in.silence.Add(1) >= abandonTicks {
+		if in.silence.Add(1) >= abandonTicks+heartbeatTicks[in.Lane]*int32(idle.RestPeriod/tick) { // The peer may be at rest.
 			in.raw.Close()
 		}
 		return

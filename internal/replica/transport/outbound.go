@@ -15,13 +15,15 @@ import (
 var queueBytes = [lanes]int{Urgent: 32 << 20, Bulk: 128 << 20}
 
 // heartbeatTicks is how long a lane goes without an echo before it asks for one. Alive rests
-// on the urgent lane, so the other can save the processor. Its heartbeats are HTTP/2's pings.
-var heartbeatTicks = [lanes]int32{Urgent: 1, Bulk: int32(pingEvery / tick)}
+// on the urgent lane, so the other can save the processor. Its heartbeats are calls that nobody serves.
+var heartbeatTicks = [lanes]int32{Urgent: 1, Bulk: 10}
 
 const (
-	pingEvery = 10 * tick
 	// echoTicks is how long a heartbeat may go unanswered before we dial afresh.
 	echoTicks = 3
+	// watchTicks is how long a link does without rest after a late echo. If the round trip
+	// is long, only a steady stream of heartbeats keeps it from seeming silent.
+	watchTicks = 600
 	// frameCost is what a queued frame counts for besides its body.
 	frameCost = 64
 )
@@ -30,16 +32,17 @@ var errSilent = errors.New("the peer has long been silent")
 
 // An outbound is a connection that we dialled, and the queue of frames for it.
 type outbound struct {
-	transport *Transport
-	lane      Lane
-	socket    *corked
-	secure    *tls.Conn
-	ctx       context.Context
-	close     context.CancelCauseFunc
+	peer   *peer
+	lane   Lane
+	socket *corked
+	secure *tls.Conn
+	ctx    context.Context
+	close  context.CancelCauseFunc
 	// streams is nil on the urgent lane.
 	streams *connect.Client
 
 	silence                  atomic.Int32 // Ticks since the last echo.
+	watch                    atomic.Int32 // Ticks until it may rest again.
 	wake, suspect, recovered chan struct{}
 
 	mu      sync.Mutex
@@ -49,7 +52,7 @@ type outbound struct {
 
 func newOutbound(d *dialer, socket *corked, secure *tls.Conn) *outbound {
 	o := &outbound{
-		transport: d.peer.transport,
+		peer:      d.peer,
 		lane:      d.lane,
 		socket:    socket,
 		secure:    secure,
@@ -69,11 +72,11 @@ func newOutbound(d *dialer, socket *corked, secure *tls.Conn) *outbound {
 
 func (o *outbound) start() {
 	if o.lane == Bulk {
-		o.transport.goroutines.Go(func() { o.close(o.writeStream()) })
+		o.peer.transport.goroutines.Go(func() { o.close(o.writeStream()) })
 		return
 	}
-	o.transport.goroutines.Go(func() { o.close(o.writeFrames()) })
-	o.transport.goroutines.Go(func() { o.close(o.readEchoes()) })
+	o.peer.transport.goroutines.Go(func() { o.close(o.writeFrames()) })
+	o.peer.transport.goroutines.Go(func() { o.close(o.readEchoes()) })
 }
 
 // push queues f if the backlog is below limit, so a frame of any size has a chance.
@@ -139,13 +142,23 @@ func (o *outbound) readEchoes() error {
 			return err
 		}
 		o.heard()
+		o.peer.silence.Store(0) // The peer may be at rest, and send no heartbeats of its own.
 	}
 }
 
 func (o *outbound) heard() {
-	if o.silence.Swap(0) >= o.timeout() {
+	silence := o.silence.Swap(0)
+	if silence >= o.timeout()-1 {
+		o.watch.Store(watchTicks)
+	}
+	if silence >= o.timeout() {
 		signal(o.recovered)
 	}
+}
+
+// mayRest reports whether the connection is there, and has answered its heartbeats promptly.
+func (o *outbound) mayRest() bool {
+	return o != nil && o.silence.Load() < heartbeatTicks[o.lane] && o.watch.Load() == 0
 }
 
 func (o *outbound) timeout() int32 { return heartbeatTicks[o.lane] + echoTicks }
@@ -156,6 +169,12 @@ func (o *outbound) tick() {
 	silence := o.silence.Add(1)
 	if o.lane == Urgent && silence >= heartbeatTicks[Urgent] {
 		_ = o.push(frame{kind: kindHeartbeat}, 1) // A backlog draws echoes just as well.
+	}
+	if o.lane == Bulk && silence == heartbeatTicks[Bulk] {
+		o.peer.transport.goroutines.Go(o.ping)
+	}
+	if o.watch.Load() > 0 {
+		o.watch.Add(-1)
 	}
 	if silence >= o.timeout() {
 		signal(o.suspect)

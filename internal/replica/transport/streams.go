@@ -144,11 +144,8 @@ func (d dialledStreams) Do(request *http.Request) (*http.Response, error) {
 }
 
 func (o *outbound) newStreams() *connect.Client {
-	config := http2Config()
-	config.SendPingTimeout = pingEvery
-	config.PingTimeout = 100 * abandonTicks * tick // The ticks decide when silence has lasted too long.
 	transport := &http.Transport{
-		Protocols: onlyHTTP2(), HTTP2: config, DisableCompression: true, MaxResponseHeaderBytes: maxHeaderBytes,
+		Protocols: onlyHTTP2(), HTTP2: http2Config(), DisableCompression: true, MaxResponseHeaderBytes: maxHeaderBytes,
 		DialContext: func(context.Context, string, string) (net.Conn, error) {
 			_, err := o.secure.Write(make([]byte, headerSize)) // The heartbeat by which we take the connection.
 			return &bulkConn{Conn: o.secure, socket: o.socket, heard: o.heard, closed: func() { o.close(io.EOF) }}, err
@@ -157,6 +154,13 @@ func (o *outbound) newStreams() *connect.Client {
 	conn := sync.OnceValues(func() (*http.ClientConn, error) { return transport.NewClientConn(o.ctx, "http", "peer:80") })
 	return connect.NewClient(connecthttp.NewTransport(dialledStreams(conn), "http://peer",
 		connecthttp.WithCodecs(codec{}), connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(lengthSize+ChunkSize)))
+}
+
+// ping makes a call on topic zero, which nobody serves. The refusal shows that the peer still hears us.
+func (o *outbound) ping() {
+	ctx, cancel := context.WithTimeout(WithMaxReply(o.ctx, 0), abandonTicks*tick)
+	defer cancel()
+	_, _ = exchange(ctx, o.streams, packet{}, new(atomic.Int64), func() {})
 }
 
 // writeStream sends the bulk lane's one-way messages.

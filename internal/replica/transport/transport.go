@@ -32,6 +32,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/base/eviction"
+	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/base/tlspin"
 )
 
@@ -90,6 +91,9 @@ type Network interface {
 	// Alive reports whether the peer was heard from in the last 300 to 400 ms.
 	// It turns false as soon as the peer's connection closes. A node is alive to itself.
 	Alive(peer int) bool
+	// Rest says whether healthy links are to be tested only once a second, which spares an idle
+	// node's processor. Alive then turns false up to a second later.
+	Rest(resting bool)
 	// Link sets a peer's key and address, at any time. If either changes, the old
 	// connections end. With no address, the peer is neither dialled nor accepted.
 	Link(peer int, to Peer)
@@ -132,6 +136,7 @@ type Transport struct {
 	tls      *tls.Config
 	peers    atomic.Pointer[table]
 	linking  sync.Mutex // Held to replace peers, and to start or close.
+	resting  atomic.Bool
 	handlers [256]func(from int, msg []byte)
 	servers  [256]func(from int, request []byte) ([]byte, error)
 
@@ -285,25 +290,27 @@ func (m *Transport) Alive(peer int) bool {
 	return p.connected.Load() && p.silence.Load() < aliveTicks
 }
 
+// Rest implements [Network].
+func (m *Transport) Rest(resting bool) { m.resting.Store(resting) }
+
 // keepTime is the one timer of a healthy transport, so an idle node seldom wakes.
 func (m *Transport) keepTime() {
-	ticker := time.NewTicker(tick)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-m.ctx.Done():
-			return
-		case <-ticker.C:
-			for _, p := range m.table() {
-				p.tick()
-			}
+	var testing idle.Routine
+	for idle.Beat(m.ctx, tick) == nil {
+		due := testing.Due(m.resting.Load())
+		for _, p := range m.table() {
+			p.tick(due)
 		}
 	}
 }
 
-func (p *peer) tick() {
+// tick lets a tick pass on a peer's links. Unless it is due, none passes while nothing is awaited from the peer.
+func (p *peer) tick(due bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if !due && len(p.calls) == 0 && p.out[Urgent].current.Load().mayRest() && p.out[Bulk].current.Load().mayRest() {
+		return
+	}
 	if p.connected.Load() {
 		p.silence.Add(1)
 	}

@@ -173,7 +173,7 @@ func (c *clock) run(ctx context.Context) error {
 			c.node.Attester.SayToAll(s)
 		}
 		select {
-		case <-time.After(min(replica.RetryInterval, next.Sub(c.node.Now()))):
+		case <-time.After(min(idle.UntilBeat(replica.RetryInterval), next.Sub(c.node.Now()))):
 		case <-c.wake:
 		case <-ctx.Done():
 			return nil
@@ -196,7 +196,7 @@ func (c *clock) paceRetentionCutoff(ctx context.Context) error {
 		c.mu.Lock()
 		c.allowedRetentionCutoff = allowed
 		c.mu.Unlock()
-		if idle.For(ctx, 2*replica.RetryInterval) != nil {
+		if idle.Beat(ctx, 2*replica.RetryInterval) != nil {
 			return nil
 		}
 	}

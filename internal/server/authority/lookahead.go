@@ -80,7 +80,7 @@ func (l *lookahead) await(ctx context.Context, done func(*council.Lookahead) boo
 // times. A client that has heard of an amendment reads nothing more until it has the seal.
 // It also tells the clock of a new vote round, or no further cycle could be cut until netting had ended.
 func (l *lookahead) seal(ctx context.Context) error {
-	for idle.For(ctx, replica.RetryInterval) == nil {
+	for idle.Beat(ctx, replica.RetryInterval) == nil {
 		if !l.councilBusy.Load() || !l.node.Ready() {
 			continue
 		}

@@ -39,6 +39,7 @@ type scheduler struct {
 	placement *placement.Table
 	routes    placement.Map
 	told      time.Time
+	telling   idle.Routine
 	version   uint64
 	news      chan struct{} // closed when the version rises
 	taken     [2]map[protocol.Hash]struct{}
@@ -54,7 +55,7 @@ func newScheduler(n *replica.Node, set *shards.Set, router *shardrouter.Router) 
 	n.Links.Serve(replica.TopicReport, n.ForOwn(f.brief))
 	n.Go(func(ctx context.Context) error {
 		f.review()
-		for idle.For(ctx, replica.RetryInterval) == nil {
+		for idle.Beat(ctx, replica.RetryInterval) == nil {
 			f.review()
 		}
 		return nil
@@ -86,7 +87,7 @@ func (f *scheduler) assign() {
 	f.router.Route(f.routes)
 	f.shards.Obey(routes, height)
 	f.own.Store(&routes)
-	if changed || now.Sub(f.told) >= routesInterval {
+	if f.telling.Due(true) || changed || !n.Resting() && now.Sub(f.told) >= routesInterval {
 		f.told = now
 		msg := routes.Append(nil)
 		for _, peer := range n.Peers(protocol.Council) {

@@ -84,7 +84,7 @@ func (k *timekeeper) run(ctx context.Context) error {
 	since := time.Now()
 	// The log has been given the readings from this block on, and is given them again only after a while.
 	submitted := uint64(math.MaxUint64)
-	for idle.For(ctx, replica.RetryInterval) == nil {
+	for idle.Beat(ctx, replica.RetryInterval) == nil {
 		if k.unsynced.Swap(false) {
 			if err := disk.SyncData(k.file); err != nil {
 				return fmt.Errorf("syncing the readings of the clock: %w", err)
