@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/replica/consensus"
 	"korvane.example/korvane/internal/replica/transport"
 	"korvane.example/korvane/protocol"
 )
@@ -44,6 +46,7 @@ type logWires struct {
 	transport.Network
 	self   protocol.NodeID
 	queues *[protocol.Nodes]chan wired
+	logs   *[protocol.Nodes]atomic.Pointer[consensus.Log]
 }
 
 type wired struct {
@@ -57,7 +60,12 @@ func (w logWires) Send(to int, _ transport.Lane, _ transport.Topic, msg []byte) 
 	default:
 	}
 }
-func (logWires) Call(context.Context, int, transport.Topic, []byte) ([]byte, error) {
+
+// Call serves decided blocks, which a node needs if the others have made the first one without it.
+func (w logWires) Call(_ context.Context, to int, topic transport.Topic, request []byte) ([]byte, error) {
+	if log := w.logs[to].Load(); log != nil && topic == TopicLog {
+		return log.Serve(request)
+	}
 	return nil, transport.ErrDown
 }
 func (logWires) Alive(int) bool                                           { return true }
@@ -82,6 +90,7 @@ func TestEntryOrderedBeforeItsTurnIsOrderedAgain(t *testing.T) {
 	for i := range g.Size() {
 		queues[g.Node(i)] = make(chan wired, 1024)
 	}
+	var logs [protocol.Nodes]atomic.Pointer[consensus.Log]
 	var inboxes []*Inbox
 	var followers []*Follower[*counter, uint64]
 	for i := range g.Size() {
@@ -89,10 +98,11 @@ func TestEntryOrderedBeforeItsTurnIsOrderedAgain(t *testing.T) {
 		seed := sha256.Sum256([]byte(id.String() + " vote"))
 		n, err := Open(Options{
 			Config: &config.Node{ID: id, Network: c.Net, DataDir: t.TempDir(), Keys: config.Keys{Vote: ed25519.NewKeyFromSeed(seed[:])}},
-			Log:    slog.New(slog.DiscardHandler), Links: logWires{self: id, queues: &queues}, Fatal: func(err error) { t.Error(err) },
+			Log:    slog.New(slog.DiscardHandler), Links: logWires{self: id, queues: &queues, logs: &logs}, Fatal: func(err error) { t.Error(err) },
 		}, noRole{}, Alone{})
 		check(err)
 		defer n.Registrar.consensusLog.Close()
+		logs[id].Store(n.Registrar.consensusLog)
 		var in *Inbox
 		f, err := Follow(n, Setup[*counter, uint64]{
 			Name:  "counter",
