@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/base/steadyclock"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/lab/sim/cast"
@@ -165,9 +166,15 @@ func TestANodeThatIsCutOffStopsBeingReadyWhenItsPeersReportsLapse(t *testing.T) 
 }
 
 func TestAnInstructionThatWasLostIsAskedForUntilItComes(t *testing.T) {
+	t.Run("while a cycle is due", func(t *testing.T) { loseAnInstruction(t, -time.Hour, RetryInterval) })
+	t.Run("at rest", func(t *testing.T) { loseAnInstruction(t, time.Hour, idle.RestPeriod) })
+}
+
+// loseAnInstruction runs a network whose origin is some time from now, and expects replicas to ask at an interval.
+func loseAnInstruction(t *testing.T, untilOrigin, interval time.Duration) {
 	onFakeClock(t, func(t *testing.T) {
 		const outage = 5 * time.Minute
-		c, links := cast.New(), newMemoryLinks()
+		c, links := cast.New(func(g *protocol.Genesis) { g.Origin = time.Now().Add(untilOrigin).UnixMilli() }), newMemoryLinks()
 		instruction := cast.Instruction(protocol.TitleNet, 1, protocol.BalanceCheck{})
 		var answering atomic.Bool
 		var asked atomic.Int64
@@ -188,7 +195,7 @@ func TestAnInstructionThatWasLostIsAskedForUntilItComes(t *testing.T) {
 		time.Sleep(time.Minute + RetryInterval/2)
 		asked.Store(0)
 		time.Sleep(outage)
-		if got, want := asked.Load(), int64(outage/RetryInterval); got != want {
+		if got, want := asked.Load(), int64(outage/interval); got != want {
 			t.Errorf("in %v one replica asked one authority %d times, and not %d", outage, got, want)
 		}
 		answering.Store(true)
