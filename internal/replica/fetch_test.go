@@ -197,3 +197,71 @@ func TestPeersThatPadAReplyAndThenEndItHoldOnlyOneFetch(t *testing.T) {
 		})
 	}
 }
+
+// dawdlingLink is six peers. The first two wait, and then give the true reply slowly, or say that they have nothing.
+type dawdlingLink struct {
+	transport.Network
+	chunks         int
+	wait, perChunk time.Duration
+	empty          bool
+	behaving       atomic.Bool
+}
+
+const (
+	honestWait     = time.Millisecond
+	honestPerChunk = 250 * time.Microsecond
+)
+
+func (*dawdlingLink) Alive(int) bool { return true }
+
+func (l *dawdlingLink) Call(ctx context.Context, to int, _ transport.Topic, _ []byte) ([]byte, error) {
+	wait, perChunk, dawdles := honestWait, honestPerChunk, to < 2 && !l.behaving.Load()
+	if dawdles {
+		wait, perChunk = l.wait, l.perChunk
+	}
+	idle.For(ctx, wait)
+	if dawdles && l.empty {
+		transport.Progress(ctx)
+		return nil, nil
+	}
+	for range l.chunks {
+		if idle.For(ctx, perChunk) != nil {
+			return nil, ctx.Err()
+		}
+		transport.Progress(ctx)
+	}
+	return []byte{1}, nil
+}
+
+func TestPeersThatAnswerTrulyButSlowlyAreAskedLast(t *testing.T) {
+	for name, c := range map[string]struct {
+		link             *dawdlingLink
+		timeout, longest time.Duration
+	}{
+		"a short blob":    {link: &dawdlingLink{chunks: 1, wait: 95 * time.Millisecond}, timeout: RetryInterval, longest: 200 * time.Millisecond},
+		"nothing":         {link: &dawdlingLink{chunks: 1, wait: 95 * time.Millisecond, empty: true}, timeout: RetryInterval, longest: 200 * time.Millisecond},
+		"a batch":         {link: &dawdlingLink{chunks: 64, wait: 80 * time.Millisecond, perChunk: 12 * time.Millisecond}, timeout: RetryInterval, longest: time.Second},
+		"history":         {link: &dawdlingLink{chunks: 64, wait: 800 * time.Millisecond, perChunk: 120 * time.Millisecond}, timeout: bulkTimeout, longest: 7 * time.Second},
+		"history, faster": {link: &dawdlingLink{chunks: 64, wait: 900 * time.Millisecond, perChunk: 30 * time.Millisecond}, timeout: bulkTimeout, longest: 3 * time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			n := &Fetcher{Self: &Self{Options: Options{Links: c.link}, ID: 6, Group: protocol.Council}, siblings: Alone{}}
+			c.link.behaving.Store(true)
+			for range 100 {
+				fetch(t.Context(), n, c.timeout)
+			}
+			c.link.behaving.Store(false)
+			const span = 9 * time.Minute
+			var lost, longest time.Duration
+			for end := time.Now().Add(span); time.Now().Before(end); time.Sleep(time.Second) {
+				took := fetch(t.Context(), n, c.timeout)
+				lost += took - honestWait - time.Duration(c.link.chunks)*honestPerChunk
+				longest = max(longest, took)
+			}
+			t.Logf("%s: fetches lost %v of %v, and the longest took %v", name, lost, span, longest)
+			if lost > span/50 || longest > c.longest {
+				t.Errorf("%s: that is too much", name)
+			}
+		})
+	}
+}

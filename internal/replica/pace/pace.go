@@ -15,6 +15,11 @@ import (
 const (
 	// chunksPerTimeout is how many chunks are expected in each timeout, unless the peers have lately been slower.
 	chunksPerTimeout = 8
+	// quickChunksPerTimeout takes its place once the peers' pace is known. All chunks that the link has carried count
+	// towards it, since a download that shares the link is slow through no fault of its peer.
+	quickChunksPerTimeout = 32
+	// jitter is how much longer than leniency allows any reply may take.
+	jitter = 20 * time.Millisecond
 	// leniency is how many times slower than the typical peer a download may be.
 	leniency = 3
 	// longest is how many timeouts a download has to itself, however well it is going. Its bytes
@@ -97,13 +102,20 @@ func (m *Meter) AllSlow(timeout time.Duration, downloads ...*Download) bool {
 	defer m.mu.Unlock()
 	usual := typical(m.perChunk)
 	perChunk := max(timeout/chunksPerTimeout, leniency*usual)
+	perCarried := max(timeout/quickChunksPerTimeout, leniency*usual)
 	timeout += 2 * min(typical(m.latency), maxLatency)
+	together := 0
 	for _, d := range downloads {
-		chunks := d.chunks
+		together += d.chunks
+	}
+	for _, d := range downloads {
+		carried := m.chunks - d.before
+		forOthers := max(0, carried-together) // Two slow rivals must not excuse each other.
+		transfer := min(time.Duration(d.chunks)*perChunk, time.Duration(d.chunks+forOthers)*perCarried)
 		if usual == 0 { // Nothing has finished yet, so the link may be full. All that it has carried counts.
-			chunks = m.chunks - d.before
+			transfer = time.Duration(carried) * perChunk
 		}
-		earned := min(timeout+time.Duration(chunks)*perChunk, longest*timeout) << (len(downloads) - 1)
+		earned := min(timeout+transfer, longest*timeout) << (len(downloads) - 1)
 		silence := timeout
 		if d.chunks > 0 {
 			silence += perChunk
@@ -123,11 +135,41 @@ func typical(samples map[int]sample) time.Duration {
 			recent = append(recent, s.took)
 		}
 	}
-	if len(recent) == 0 {
+	return median(recent)
+}
+
+func median(times []time.Duration) time.Duration {
+	if len(times) == 0 {
 		return 0
 	}
-	slices.Sort(recent)
-	return recent[(len(recent)-1)/2]
+	slices.Sort(times)
+	return times[(len(times)-1)/2]
+}
+
+// typicalOfOthers is the median over all but one peer. Old samples count, since fetches may be rare.
+func typicalOfOthers(samples map[int]sample, peer int) (took time.Duration, known bool) {
+	others := make([]time.Duration, 0, 16)
+	for other, s := range samples {
+		if other != peer {
+			others = append(others, s.took)
+		}
+	}
+	return median(others), len(others) > 0
+}
+
+// demoteIfSlow demotes a peer whose reply has just ended, if the other peers would have been much quicker. It
+// could otherwise answer truly, or say that it has nothing, at the slowest pace that is waited for. It needs m.mu.
+func (d *Download) demoteIfSlow() {
+	m := d.meter
+	latency, latencyKnown := typicalOfOthers(m.latency, d.Peer)
+	perChunk, rateKnown := typicalOfOthers(m.perChunk, d.Peer)
+	if !latencyKnown || !rateKnown && d.chunks > 2 {
+		return
+	}
+	expected := latency + time.Duration(m.chunks-d.before)*perChunk
+	if took := time.Since(d.began); took > leniency*expected+jitter {
+		m.demote(d.Peer, took-expected)
+	}
 }
 
 // Won notes that the reply was checked and found good, while these rivals for the same thing were still open.
@@ -135,6 +177,7 @@ func (d *Download) Won(rivals ...*Download) {
 	m := d.meter
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	d.demoteIfSlow()
 	if d.chunks > 0 {
 		m.latency[d.Peer] = sample{took: d.first.Sub(d.began), at: d.last}
 	}
@@ -155,6 +198,8 @@ func (d *Download) Failed() {
 	defer d.meter.mu.Unlock()
 	if d.chunks > 1 {
 		d.meter.demote(d.Peer, time.Since(d.began))
+	} else {
+		d.demoteIfSlow()
 	}
 }
 
@@ -167,7 +212,7 @@ func (m *Meter) demote(peer int, wasted time.Duration) {
 }
 
 // Demotion returns for how much longer a peer should be asked last, or zero. That follows when it
-// loses to a peer that was asked after it, or sends a long reply that is of no use.
+// loses to a peer that was asked after it, sends a long reply that is of no use, or is much slower than the others.
 func (m *Meter) Demotion(peer int) time.Duration {
 	m.mu.Lock()
 	defer m.mu.Unlock()
