@@ -45,7 +45,10 @@ func linked(t *testing.T, c *cast.Cast, links transport.Network) testInbox {
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { n.Registrar.consensusLog.Close() })
+	t.Cleanup(func() {
+		n.Registrar.consensusLog.Close()
+		n.Fetcher.Blobs.Close()
+	})
 	n.ready.Store(true)
 	return testInbox{Inbox: n.Inbox(protocol.Receipt, protocol.ReserveLedger, machine.Memory{}), node: n}
 }

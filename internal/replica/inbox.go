@@ -39,10 +39,44 @@ type Inbox struct {
 	moved    time.Time
 	contents map[protocol.Claim]*content
 	expected []protocol.ReceiptLimit // of the receipts up to limit
-	refused  protocol.Claim          // the last that was too long
+	refused  protocol.Claim          // the last that was too long, or came too soon after another long one
+	retryAt  time.Time               // when the refused claim may be fetched after all, or zero for never
 	// A corrupt ledger can attest any number of receipts for one number, since the tally forgets. These
-	// hold, by number, the only claim whose chunks are stored, and the only one that peers may forward.
-	storing, forwarded firstClaims
+	// hold, by number, the claim whose chunks are stored, and the only one that peers may forward.
+	storing   map[uint64]longClaim
+	forwarded firstClaims
+}
+
+// A long claim keeps out others for its number for firstLongWait, and each successor for twice as long, up to maxLongWait.
+// Authorities that a corrupt ledger has given different receipts can so come to store the same one in the end.
+const (
+	firstLongWait = time.Minute
+	maxLongWait   = time.Hour
+)
+
+// A longClaim is one whose chunks an inbox stores.
+type longClaim struct {
+	claim protocol.Claim
+	since time.Time
+	wait  time.Duration
+}
+
+// mayStore reports whether to store a claim's chunks now, and if so notes that. If not, it says when. It needs in.mu.
+func (in *Inbox) mayStore(s protocol.Claim) (ok bool, later time.Time) {
+	last := in.storing[s.Number]
+	if last.claim == s {
+		return true, time.Time{}
+	}
+	if until := last.since.Add(last.wait); time.Now().Before(until) {
+		return false, until
+	}
+	in.storing[s.Number] = longClaim{claim: s, since: time.Now(), wait: min(max(2*last.wait, firstLongWait), maxLongWait)}
+	return true, time.Time{}
+}
+
+// isRefused needs in.mu.
+func (in *Inbox) isRefused(s protocol.Claim) bool {
+	return in.refused == s && (in.retryAt.IsZero() || time.Now().Before(in.retryAt))
 }
 
 // firstClaims remembers one claim for each number of a stream.
@@ -74,7 +108,7 @@ func (n *Node) Inbox(kind protocol.Kind, ledger protocol.Group, records machine.
 		Self: n.Self, attester: n.Attester, fetcher: n.Fetcher, orderer: n.Orderer,
 		stream: protocol.Slot{Kind: kind, Stream: uint16(ledger)}, records: records, limit: math.MaxUint64,
 		fetch: make(chan protocol.Attestation, 1), contents: map[protocol.Claim]*content{},
-		storing: firstClaims{}, forwarded: firstClaims{},
+		storing: map[uint64]longClaim{}, forwarded: firstClaims{},
 	}
 	if kind == protocol.Receipt {
 		in.limit = 0 // until Expect is called
@@ -135,9 +169,11 @@ func (in *Inbox) longestManifests(s protocol.Claim) int {
 	return int(min(transport.MaxReply, lengths+bytes))
 }
 
-// refuse turns down an attested claim that is too long, or is a second long one for its number. It needs in.mu.
-func (in *Inbox) refuse(s protocol.Claim, bytes int) {
+// refuse turns down an attested claim that is too long, or is a further long one for its number. It does so
+// until retryAt, or for good if that is zero. It needs in.mu.
+func (in *Inbox) refuse(s protocol.Claim, bytes int, retryAt time.Time) {
 	delete(in.contents, s)
+	in.retryAt = retryAt
 	if in.refused != s {
 		in.refused = s
 		in.Log.Error("a group has attested more than it was asked for, and that is not taken", "slot", s.Slot, "items", s.Count, "bytes", bytes)
@@ -156,7 +192,7 @@ func (in *Inbox) Taken(number uint64) {
 	in.offered = max(in.offered, number)
 	in.moved = time.Now()
 	maps.DeleteFunc(in.contents, func(s protocol.Claim, _ *content) bool { return s.Number <= number })
-	in.storing.forgetUpTo(number)
+	maps.DeleteFunc(in.storing, func(stored uint64, _ longClaim) bool { return stored <= number })
 	in.forwarded.forgetUpTo(number)
 	in.mu.Unlock()
 	in.pump()
@@ -296,8 +332,12 @@ func (in *Inbox) pump() {
 		if c != nil {
 			bytes = size(c.items)
 		}
-		if in.refused == a.Claim || !in.allows(a.Claim, bytes) {
-			in.refuse(a.Claim, bytes)
+		if in.isRefused(a.Claim) {
+			delete(in.contents, a.Claim)
+			return
+		}
+		if !in.allows(a.Claim, bytes) {
+			in.refuse(a.Claim, bytes, time.Time{})
 			return
 		}
 		if c == nil {
@@ -348,7 +388,7 @@ func (in *Inbox) fetchItems(ctx context.Context, s protocol.Claim) error {
 	needed := func() bool {
 		in.mu.Lock()
 		defer in.mu.Unlock()
-		return s.Number > in.taken && in.contents[s] == nil && in.refused != s && ctx.Err() == nil
+		return s.Number > in.taken && in.contents[s] == nil && !in.isRefused(s) && ctx.Err() == nil
 	}
 	var manifests machine.Manifests
 	var blob []byte
@@ -368,13 +408,17 @@ func (in *Inbox) fetchItems(ctx context.Context, s protocol.Claim) error {
 	// The manifests give the length of every item, so too long a list is turned down before any chunk is fetched.
 	in.mu.Lock()
 	inline := manifests.Size() <= maxInline && len(blob) <= maxInline
-	refused := len(blob) > maxBlob || !in.allows(s, manifests.Size()) || !inline && !in.storing.remember(s)
-	if refused {
-		in.refuse(s, manifests.Size())
+	allowed := len(blob) <= maxBlob && in.allows(s, manifests.Size())
+	var retryAt time.Time
+	if allowed && !inline {
+		allowed, retryAt = in.mayStore(s)
+	}
+	if !allowed {
+		in.refuse(s, manifests.Size(), retryAt)
 	}
 	in.mu.Unlock()
 	switch {
-	case refused:
+	case !allowed:
 		return nil
 	case inline:
 		items, _ := wire.Parse(blob, machine.ReadItems)

@@ -3,6 +3,8 @@ package replica
 import (
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/lab/sim/cast"
@@ -104,6 +106,45 @@ func TestALedgerThatAttestsManyLongReceiptsForOneNumberHasOneStored(t *testing.T
 			t.Errorf("receipt %d: stored is %v", i+1, stored)
 		}
 	}
+}
+
+// A corrupt ledger may give the authorities different long receipts, so that no five store the same.
+func TestAnotherLongReceiptIsStoredAfterAWaitThatDoubles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const g = protocol.ReserveLedger
+		slot := protocol.Slot{Kind: protocol.Receipt, Stream: uint16(g), Number: 1}
+		var replica atomic.Pointer[Attester]
+		asker := int(protocol.Council.Node(0))
+		in := linked(t, cast.New(), unreliable{Network: nowhere(), first: protocol.TitleNet.Node(0), serve: func(topic transport.Topic, request []byte) ([]byte, error) {
+			if topic == TopicItems {
+				return replica.Load().serveItems(asker, request)
+			}
+			return replica.Load().serveChunk(asker, request)
+		}})
+		in.node.ready.Store(false) // It has no key to sign with.
+		in.Expect(0, []protocol.ReceiptLimit{{Results: 1, Balances: protocol.PageAccounts}})
+
+		for i, wait := range []time.Duration{0, time.Minute, 2 * time.Minute} {
+			records, item := machine.Memory{}, noise(2*protocol.ChunkSize)
+			item[0] = byte(i)
+			b := machine.Issue(records, slot, [][]byte{item})
+			next := &Attester{Self: &Self{Group: g}, records: map[protocol.Slot]machine.Records{streamOf(slot): records}}
+			next.ready.Store(true)
+			replica.Store(next)
+			stored := func() bool {
+				if err := in.fetchItems(t.Context(), b.Claim); err != nil {
+					t.Fatal(err)
+				}
+				return in.node.Fetcher.Blobs.Has(protocol.ManifestOf(item).ChunkHash(0))
+			}
+			if wait > 0 {
+				time.Sleep(wait * 3 / 4)
+				story.Want(t, "stored before its wait is over", stored(), false)
+				time.Sleep(wait / 4)
+			}
+			story.Want(t, "stored after its wait", stored(), true)
+		}
+	})
 }
 
 // Receipts are urgent, and so go before every batch in an honest proposer's block.
