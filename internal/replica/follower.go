@@ -281,6 +281,7 @@ func (f *Follower[M, Out]) apply(ctx context.Context, block consensus.Block) err
 	}
 	effective, blobs := loaded.Effective()
 	f.auditLog.Record(block.Height, block.Epoch, effective, blobs)
+	n.forwarders.repay(effective)
 	n.Proposers.judgeMaker(block, loaded.Junk(), len(loaded.Unwanted)+len(entries)-len(effective))
 	return f.work(ctx, &out) // This job prepares for the next block, and has no output.
 }

@@ -52,8 +52,9 @@ type Node struct {
 	Evidence  *EvidenceFile
 	Proposers *ProposerRecords
 
-	role Role
-	lock io.Closer // on the data folder
+	role       Role
+	forwarders *forwarders
+	lock       io.Closer // on the data folder
 }
 
 // Open opens the data folder of a node that has a log of its own. Add followers and inboxes, then call Run.
@@ -76,7 +77,7 @@ func Open(o Options, role Role, siblings Siblings) (*Node, error) {
 		Admit:      func(entry []byte) ([32]byte, bool, bool) { return machine.Admit(n.Net(), n.Group, entry) },
 		SignedIn:   func(epoch uint32, entry []byte) bool { return machine.SignedIn(n.Net(), epoch, entry) },
 		Closes:     machine.IsCut,
-		Vet:        n.vet,
+		Vet:        n.screen,
 		Fatal:      n.Fatal,
 		Log:        n.Log,
 	})
@@ -114,6 +115,7 @@ func assemble(self *Self, role Role, siblings Siblings) (*Node, error) {
 	}
 	n.Evidence = openEvidence(self)
 	n.Proposers = &ProposerRecords{Self: self}
+	n.forwarders = &forwarders{Self: self}
 	n.Orderer = &Orderer{logger: self.Log}
 	n.Followers = newFollowers(self, n.Orderer, siblings)
 	n.Attester = newAttester(self, n.Orderer, n.Evidence, role)
@@ -162,6 +164,21 @@ func (n *Node) catchUp(ctx context.Context) error {
 	n.Orderer.log.StartVoting()
 	n.Log.Info("caught up", "height", height, "took", time.Since(started).Round(time.Millisecond))
 	return nil
+}
+
+// screen calls take, at once or later, if an entry that a peer has forwarded may wait in the pool.
+func (n *Node) screen(from int, data []byte, take func()) {
+	check := func() {
+		if n.vet(data) {
+			take()
+		}
+	}
+	e, _ := machine.ParseEntry(data)
+	if cost := forwardCost(e); cost > 0 {
+		n.forwarders.accept(from, cost, check)
+	} else {
+		check()
+	}
 }
 
 // vet keeps a Byzantine peer from filling the pool, and so honest proposers' blocks, with forged rows

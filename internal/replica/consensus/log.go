@@ -90,9 +90,9 @@ type Config struct {
 	// key mean the same, though their bytes may differ. Urgent ones go first. It gives the
 	// key even of an entry that it turns down. Call Sweep when it has become stricter.
 	Admit func(entry []byte) (key [32]byte, urgent, ok bool)
-	// Vet, if set, may turn down an admitted entry that a peer forwards. Unlike
-	// Admit it is asked only once, and its answer may change with time.
-	Vet func(entry []byte) bool
+	// Vet, if set, decides about an admitted entry that a peer forwards. It calls take, at once or later, to put
+	// the entry in the pool. Unlike Admit it is asked only once, and its answer may change with time.
+	Vet func(from int, entry []byte, take func())
 	// SignedIn, if set, reports whether an admitted entry holds in an epoch. This node proposes no other.
 	SignedIn func(epoch uint32, entry []byte) bool
 	// Closes, if set, picks out entries that go at the end of their block.
@@ -172,6 +172,9 @@ func Open(cfg Config) (*Log, error) {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
+	if cfg.Vet == nil {
+		cfg.Vet = func(_ int, _ []byte, take func()) { take() }
+	}
 	chain, err := newChain(cfg.Chain, cfg.Validators)
 	if err != nil {
 		return nil, fmt.Errorf("consensus: %w", err)
@@ -228,8 +231,8 @@ func (l *Log) Receive(from int, msg []byte) {
 	case forwarded:
 		for _, entry := range body {
 			key, urgent, ok := l.cfg.Admit(entry)
-			if ok && !l.pool.knows(key) && (l.cfg.Vet == nil || l.cfg.Vet(entry)) {
-				l.pool.add(from, key, urgent, entry, false)
+			if ok && !l.pool.knows(key) {
+				l.cfg.Vet(from, entry, func() { l.pool.add(from, key, urgent, entry, false) })
 			}
 		}
 	default:

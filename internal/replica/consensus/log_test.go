@@ -329,3 +329,14 @@ func TestPrecommitSurvivesInTheWALAlone(t *testing.T) {
 		t.Fatal("forgot its lock")
 	}
 }
+
+// A peer that has spent its allowance for forwarding must still have its entries ordered, though the group is idle.
+func TestAnEntryThatNoPeerTakesIsOrderedInItsOwnersTurn(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.setDrop(func(_, _ *node, msg []byte) bool { return msg[0] == kindEntries })
+	c.startAll()
+	for _, n := range c.nodes {
+		n.order(2, 100)
+	}
+}
