@@ -26,6 +26,8 @@ const (
 	// A message is charged for its way through TLS and the kernel, which its handler's time leaves out.
 	messageCharge = 10 * time.Microsecond
 	byteCharge    = 2 * time.Nanosecond
+	// recordCharge is for a TLS record on the urgent lane, which may hold a single byte.
+	recordCharge = 2 * time.Microsecond
 	// Reading a thread's clock ties the handler to that thread, which slows it when it waits for a lock. So while
 	// a budget is nearly full, a message of up to shortMessage bytes is charged the time that passes instead.
 	// That is never less than its processor time, and is cut off at maxElapsed, which no short message needs.
@@ -68,6 +70,11 @@ func (b budget) spend(bytes int, handle func()) (wait time.Duration) {
 	} else {
 		cost += processorTime(handle)
 	}
+	return b.take(cost)
+}
+
+// take returns how long the sender must wait, now that it has cost so much.
+func (b budget) take(cost time.Duration) (wait time.Duration) {
 	now := time.Now()
 	for ; cost > 0; cost -= maxSaved {
 		wait = b.microseconds.ReserveN(now, int(min(cost, maxSaved).Microseconds())).DelayFrom(now)
@@ -96,7 +103,17 @@ func (p *peer) metered(b budget, bytes int, handle func()) {
 		handle() // A node's own processes have one operator.
 		return
 	}
-	wait := b.spend(bytes, handle)
+	p.slowDown(b.spend(bytes, handle))
+}
+
+// charge is for work that no handler does, such as answering a ping. It returns once the peer may be heard again.
+func (p *peer) charge(lane Lane, cost time.Duration) {
+	if !p.own() {
+		p.slowDown(p.budgets.messages[lane].take(cost))
+	}
+}
+
+func (p *peer) slowDown(wait time.Duration) {
 	if wait <= 0 {
 		return
 	}

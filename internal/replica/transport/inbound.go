@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -14,6 +15,7 @@ import (
 
 	"korvane.example/korvane/internal/base/eviction"
 	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/base/overhead"
 	"korvane.example/korvane/internal/base/tlspin"
 )
 
@@ -41,12 +43,13 @@ func (m *Transport) accept() {
 			idle.For(m.ctx, tick) // Most likely we are out of file descriptors for now.
 			continue
 		}
-		place := &eviction.Place{Evict: func() { raw.Close() }}
-		m.handshakePool.Join(place, raw.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().String(), 1)
+		open, evict := context.WithCancel(m.ctx)
+		context.AfterFunc(open, func() { raw.Close() })
+		place := &eviction.Place{Evict: evict}
+		m.handshakePool.Join(place, overhead.Address(raw), 1)
 		m.goroutines.Go(func() {
-			defer raw.Close()
-			defer context.AfterFunc(m.ctx, func() { raw.Close() })()
-			in := m.admit(raw)
+			defer evict()
+			in := m.admit(open, raw)
 			m.handshakePool.Leave(place)
 			if in != nil && in.attach() {
 				defer in.detach()
@@ -60,16 +63,22 @@ func (m *Transport) accept() {
 }
 
 // admit returns nil unless a peer has dialled us and has taken the connection into use.
-func (m *Transport) admit(raw net.Conn) *inbound {
+func (m *Transport) admit(ctx context.Context, raw net.Conn) *inbound {
 	raw.SetDeadline(time.Now().Add(knockTimeout + handshakeTimeout))
 	if _, err := raw.Write(greeting[:]); err != nil {
 		return nil
 	}
-	rest, answered := m.answerEnquiry(raw)
-	if answered {
+	first := make([]byte, 1)
+	if _, err := io.ReadFull(raw, first); err != nil || m.turnstile.Wait(ctx, overhead.Address(raw)) != nil {
 		return nil
 	}
-	socket := &buffered{Conn: raw, r: io.LimitReader(rest, maxHandshakeBytes)}
+	if first[0] == enquiry {
+		if notice := m.notice.Load(); notice != nil {
+			_, _ = raw.Write(*notice) // The enquirer asks again.
+		}
+		return nil
+	}
+	socket := &buffered{Conn: raw, r: io.LimitReader(io.MultiReader(bytes.NewReader(first), raw), maxHandshakeBytes)}
 	in := &inbound{raw: raw, socket: &corked{Conn: socket}, evicted: make(chan struct{})}
 	in.secure = tls.Server(in.socket, m.tls)
 	if err := in.secure.Handshake(); err != nil {
@@ -213,6 +222,7 @@ func (in *inbound) Read(b []byte) (int, error) {
 		return n, err
 	}
 	in.heard()
+	in.peer.charge(Urgent, recordCharge)
 	if time.Since(in.echoed) >= echoEvery {
 		in.echoed = time.Now()
 		_, err = in.secure.Write(echo)

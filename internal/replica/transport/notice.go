@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bytes"
 	"context"
 	"io"
 	"net"
@@ -15,21 +14,6 @@ const maxNotice = 8 << 20
 
 // Post implements [Network].
 func (m *Transport) Post(notice []byte) { m.notice.Store(&notice) }
-
-// answerEnquiry gives the notice to a caller who asks for it. Otherwise it returns all that the caller sends.
-func (m *Transport) answerEnquiry(raw net.Conn) (_ io.Reader, answered bool) {
-	first := make([]byte, 1)
-	if _, err := io.ReadFull(raw, first); err != nil {
-		return nil, true
-	}
-	if first[0] != enquiry {
-		return io.MultiReader(bytes.NewReader(first), raw), false
-	}
-	if notice := m.notice.Load(); notice != nil {
-		_, _ = raw.Write(*notice) // The enquirer asks again.
-	}
-	return nil, true
-}
 
 // Enquire reads the notice of whoever listens for peers at an address. Neither side shows a key, so
 // this works between nodes that do not know each other, and the notice must prove itself.

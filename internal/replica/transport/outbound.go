@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 
 	"connectrpc.com/connect/v2"
+
+	"korvane.example/korvane/internal/base/idle"
 )
 
 // queueBytes is the backlog at which a lane takes no more messages.
@@ -142,7 +144,8 @@ func (o *outbound) readEchoes() error {
 			return err
 		}
 		o.heard()
-		o.peer.silence.Store(0) // The peer may be at rest, and send no heartbeats of its own.
+		o.peer.silence.Store(0)       // The peer may be at rest, and send no heartbeats of its own.
+		idle.For(o.ctx, echoEvery/10) // A flood of echoes then costs next to nothing.
 	}
 }
 

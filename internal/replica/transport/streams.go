@@ -15,6 +15,8 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
+
+	"korvane.example/korvane/internal/base/overhead"
 )
 
 // The bulk lane is HTTP/2, on a connection that has been through the same handshake as the
@@ -103,10 +105,12 @@ func (codec) UnmarshalRead(_ context.Context, r io.Reader, message any) error {
 	return nil
 }
 
-// A bulkConn is what HTTP/2 runs on. It reports each read, and gives the kernel a write's TLS records together.
+// A bulkConn is what HTTP/2 runs on. It reports each read, charges the peer for its frames, and gives the kernel a write's TLS records together.
 type bulkConn struct {
 	net.Conn
 	socket *corked
+	peer   *peer
+	meter  overhead.Meter
 	heard  func()
 	closed func()
 }
@@ -115,6 +119,7 @@ func (c *bulkConn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
 	if n > 0 {
 		c.heard()
+		c.peer.charge(Bulk, c.meter.Cost(b[:n]))
 	}
 	return n, err
 }
@@ -148,7 +153,7 @@ func (o *outbound) newStreams() *connect.Client {
 		Protocols: onlyHTTP2(), HTTP2: http2Config(), DisableCompression: true, MaxResponseHeaderBytes: maxHeaderBytes,
 		DialContext: func(context.Context, string, string) (net.Conn, error) {
 			_, err := o.secure.Write(make([]byte, headerSize)) // The heartbeat by which we take the connection.
-			return &bulkConn{Conn: o.secure, socket: o.socket, heard: o.heard, closed: func() { o.close(io.EOF) }}, err
+			return &bulkConn{Conn: o.secure, socket: o.socket, peer: o.peer, heard: o.heard, closed: func() { o.close(io.EOF) }}, err
 		},
 	}
 	conn := sync.OnceValues(func() (*http.ClientConn, error) { return transport.NewClientConn(o.ctx, "http", "peer:80") })
@@ -214,7 +219,10 @@ func (in *inbound) serveStreams() error {
 		ErrorLog: slog.NewLogLogger(in.peer.log.Handler(), slog.LevelDebug),
 	}
 	conns := make(chan net.Conn, 1)
-	conns <- &bulkConn{Conn: in.secure, socket: in.socket, heard: in.heard, closed: sync.OnceFunc(func() { close(conns) })}
+	conns <- &bulkConn{
+		Conn: in.secure, socket: in.socket, peer: in.peer, meter: overhead.FromClient(),
+		heard: in.heard, closed: sync.OnceFunc(func() { close(conns) }),
+	}
 	return server.Serve(oneConn{conns: conns, address: in.raw.LocalAddr()})
 }
 

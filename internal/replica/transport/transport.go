@@ -33,6 +33,7 @@ import (
 
 	"korvane.example/korvane/internal/base/eviction"
 	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/base/overhead"
 	"korvane.example/korvane/internal/base/tlspin"
 )
 
@@ -145,7 +146,8 @@ type Transport struct {
 	serving sync.RWMutex  // Read-locked while a stream is being served.
 
 	listener        net.Listener
-	handshakePool   *eviction.Pool // the connections that have not yet proven who they are, by address
+	handshakePool   *eviction.Pool      // the connections that have not yet proven who they are, by address
+	turnstile       *overhead.Turnstile // for their handshakes and enquiries
 	notice          atomic.Pointer[[]byte]
 	unauthenticated throttle
 	ctx             context.Context
@@ -187,6 +189,7 @@ func New(c Config) (*Transport, error) {
 		return nil, fmt.Errorf("transport: the private key is not that of node %d", c.Self)
 	}
 	m := &Transport{config: c, key: c.Peers[c.Self].Key, log: c.Log, process: rand.Uint64(), handshakePool: eviction.NewPool(maxHandshakes)}
+	m.turnstile = overhead.NewTurnstile()
 	if m.log == nil {
 		m.log = slog.New(slog.DiscardHandler)
 	}

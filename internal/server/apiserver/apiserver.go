@@ -5,7 +5,6 @@ package apiserver
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -77,7 +76,7 @@ func API(n *replica.Node, cycles Cycles, staffing func() Staffing, submissions *
 		}
 		server := &http.Server{
 			Handler:           newAdmissionFilter(withVersions(n.Net, mux), anyAuthToken(n), submissions),
-			TLSConfig:         tlspin.Server(n.Config.Keys.Link),
+			Protocols:         bothProtocols(),
 			ReadHeaderTimeout: 10 * time.Second, ReadTimeout: readTimeout, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: 16 << 10,
 			HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: 1024, MaxReceiveBufferPerConnection: 4<<20 - 1, SendPingTimeout: time.Minute},
 			BaseContext: func(net.Listener) context.Context { return ctx },
@@ -85,7 +84,7 @@ func API(n *replica.Node, cycles Cycles, staffing func() Staffing, submissions *
 			ErrorLog:    slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug),
 		}
 		defer context.AfterFunc(ctx, func() { server.Close() })()
-		if err := server.ServeTLS(newListener(port), "", ""); !errors.Is(err, http.ErrServerClosed) {
+		if err := server.Serve(newSecureListener(port, tlspin.Server(n.Config.Keys.Link))); !errors.Is(err, http.ErrServerClosed) {
 			return err
 		}
 		return nil
@@ -93,7 +92,15 @@ func API(n *replica.Node, cycles Cycles, staffing func() Staffing, submissions *
 }
 
 func withConnection(ctx context.Context, c net.Conn) context.Context {
-	return context.WithValue(ctx, connectionKey{}, c.(*tls.Conn).NetConn())
+	return context.WithValue(ctx, connectionKey{}, c.(*secureConnection).below)
+}
+
+// bothProtocols says "unencrypted" because TLS lies below what net/http is given.
+func bothProtocols() *http.Protocols {
+	protocols := new(http.Protocols)
+	protocols.SetHTTP1(true)
+	protocols.SetUnencryptedHTTP2(true)
+	return protocols
 }
 
 // crashOnPanic keeps net/http from swallowing a broken invariant, which could leave

@@ -1,10 +1,13 @@
 package apiserver
 
 import (
+	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"korvane.example/korvane/internal/base/eviction"
+	"korvane.example/korvane/internal/base/overhead"
 )
 
 // So many connections are kept of those that have shown a good auth token, and of those that have not.
@@ -42,6 +45,11 @@ type connection struct {
 	known                       sync.Once
 	// usual says that it is one of a member's first few. It is set by belongsTo.
 	usual bool
+	// open ends when the connection is closed or evicted.
+	open context.Context
+	end  context.CancelFunc
+	// credit is the overhead, in nanoseconds, that its members' calls have earned and it has not spent.
+	credit atomic.Int64
 }
 
 func (l listener) Accept() (net.Conn, error) {
@@ -49,18 +57,22 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	// One party usually has a whole /64 of IPv6.
-	address := raw.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
-	prefix, _ := address.Prefix(min(address.BitLen(), 64))
-	c := &connection{Conn: raw, listener: l, address: prefix.String()}
-	c.asMember.Evict = func() { go raw.Close() }
+	c := &connection{Conn: raw, listener: l, address: overhead.Address(raw)}
+	c.open, c.end = context.WithCancel(context.Background())
+	c.asMember.Evict = func() {
+		c.end()
+		go raw.Close()
+	}
 	c.asUnauthenticated.Evict = c.asMember.Evict
 	l.unauthenticated.Join(&c.asUnauthenticated, c.address, 1)
 	return c, nil
 }
 
-// belongsTo counts the connection as that of the first member to use it.
+// belongsTo counts the connection as that of the first member to use it. It is called for each call with a good auth token.
 func (c *connection) belongsTo(member string) {
+	if c.credit.Load() < int64(maxCallCredit) {
+		c.credit.Add(int64(callCredit))
+	}
 	c.known.Do(func() {
 		c.listener.unauthenticated.Leave(&c.asUnauthenticated)
 		c.usual = c.listener.members.Join(&c.asMember, member, 1) <= usualConnections
@@ -68,6 +80,7 @@ func (c *connection) belongsTo(member string) {
 }
 
 func (c *connection) Close() error {
+	c.end()
 	c.known.Do(func() {}) // A call that is still running must not find it a new place.
 	c.listener.unauthenticated.Leave(&c.asUnauthenticated)
 	c.listener.members.Leave(&c.asMember)
