@@ -40,6 +40,8 @@ type Answered struct {
 	Tree    protocol.Tree
 	// Saved says, for each row, whether it saved an obligation or a cancellation for the first time.
 	Saved []bool
+	// The obligations that it saved have the positions from First up to, and without, End.
+	First, End Ref
 }
 
 // span names the batches of a cycle: those numbered after one, up to the other.
@@ -196,7 +198,9 @@ func (s *Shard) answer(height uint64, hash protocol.Hash, data []byte) Answered 
 	s.tail = s.tail.with(rows)
 	s.records.Put(numberKey(keyFiling, s.open.last), filing.append(scratch[:0]))
 	machine.Publish(s.records, claim)
-	return Answered{Batch: hash, Origin: batch.Origin, Claim: claim, Answers: answers, Tree: tree, Saved: saved}
+	end := filing.First
+	end.Index = uint32(s.saved)
+	return Answered{Batch: hash, Origin: batch.Origin, Claim: claim, Answers: answers, Tree: tree, Saved: saved, First: filing.First, End: end}
 }
 
 // save saves a row's obligation if it is new and may be saved, and returns the row's answer. A cancellation

@@ -58,6 +58,7 @@ type batcher struct {
 	mu      sync.Mutex
 	filling []*batch                        // not yet sent; only the last of each configuration version is added to
 	sent    map[protocol.Hash]*batch        // not yet ordered
+	races   races                           // between those and other authorities' batches
 	taken   []protocol.Hash                 // ordered since a worker's last report
 	active  [protocol.Authorities]time.Time // when each origin last had a batch ordered
 }
@@ -70,9 +71,10 @@ type batch struct {
 	cycle  uint64
 	giveUp context.CancelFunc
 
-	ordered  chan struct{} // closed once answered is set
-	answered intake.Answered
-	done     chan struct{} // closed once attestation is set, or it is given up
+	ordered   chan struct{} // closed once answered is set
+	answered  intake.Answered
+	overtaken []int         // its rows that another authority's batch saved meanwhile
+	done      chan struct{} // closed once attestation is set, or it is given up
 	// attestation is empty if a state sync took this node past the batch, and so never saw its answers,
 	// or if it gave up the shard meanwhile, or the batch lapsed.
 	attestation protocol.Attestation
@@ -184,12 +186,14 @@ func (d *batcher) carry(ctx context.Context, b *batch) error {
 	hash := sha256.Sum256(data)
 	d.mu.Lock()
 	d.sent[hash] = b
+	d.races.begin(hash)
 	b.obligations = nil
 	d.mu.Unlock()
 	defer func() {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		delete(d.sent, hash)
+		d.races.end(hash)
 	}()
 
 	claim := intake.StoredClaim(d.index, b.cycle, hash)
@@ -264,8 +268,12 @@ func (d *batcher) emit(shard *intake.Shard, answered []intake.Answered, restored
 		if d.node.Config.Worker != 0 && len(d.taken) < maxTaken {
 			d.taken = append(d.taken, a.Batch)
 		}
+		if a.Origin != d.node.ID.Index() {
+			d.races.lose(a)
+		}
 		if b := d.sent[a.Batch]; b != nil {
 			b.answered = a
+			b.overtaken = d.races.overtaken(shard, a, d.node.Fetcher.Blobs.Get)
 			close(b.ordered)
 			delete(d.sent, a.Batch)
 		}

@@ -139,7 +139,7 @@ func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 		for _, p := range sent {
 			<-p.batch.done
 			p.batcher.release(p.exemptions)
-			ordered += len(p.rows)
+			ordered += len(p.rows) - p.overtaken()
 			saved += p.saved()
 		}
 		s.allowances.charge(request.Pass.Member, saved, ordered-saved, time.Now())

@@ -1,0 +1,108 @@
+package shards
+
+import (
+	"maps"
+	"slices"
+
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/protocol"
+)
+
+// A row is overtaken if another authority's batch saved its obligation while its own batch was on its way. A Byzantine
+// authority can do that to every row that it is asked to store, so such a row must not count as its sender's retry.
+//
+// Each obligation excuses one row at an authority. That is what its saving gave back to the authority's own budget of no-op rows.
+type races struct {
+	// savedElsewhere has, for each batch of ours that is on its way, what other authorities' batches have saved since it was sent.
+	savedElsewhere map[protocol.Hash][]positions
+	excused        map[intake.Ref]bool
+}
+
+// positions are those from first up to, and without, end.
+type positions struct{ first, end intake.Ref }
+
+func (p positions) contains(ref intake.Ref) bool {
+	return p.first.Compare(ref) <= 0 && ref.Compare(p.end) < 0
+}
+
+// begin notes that a batch of ours has been sent.
+func (r *races) begin(batch protocol.Hash) {
+	if r.savedElsewhere == nil {
+		r.savedElsewhere = map[protocol.Hash][]positions{}
+		r.excused = map[intake.Ref]bool{}
+	}
+	r.savedElsewhere[batch] = nil
+}
+
+// end forgets a batch of ours, and the excuses that no other could use again.
+func (r *races) end(batch protocol.Hash) {
+	delete(r.savedElsewhere, batch)
+	if len(r.excused) == 0 {
+		return
+	}
+	var oldest []intake.Ref
+	for _, saved := range r.savedElsewhere {
+		if len(saved) > 0 {
+			oldest = append(oldest, saved[0].first)
+		}
+	}
+	if len(oldest) == 0 {
+		clear(r.excused)
+		return
+	}
+	first := slices.MinFunc(oldest, intake.Ref.Compare)
+	maps.DeleteFunc(r.excused, func(ref intake.Ref, _ bool) bool { return ref.Compare(first) < 0 })
+}
+
+// lose notes that the shard has answered another authority's batch.
+func (r *races) lose(a intake.Answered) {
+	if a.First == a.End {
+		return
+	}
+	for batch, saved := range r.savedElsewhere {
+		if last := len(saved) - 1; last >= 0 && saved[last].end == a.First {
+			saved[last].end = a.End
+		} else {
+			r.savedElsewhere[batch] = append(saved, positions{first: a.First, end: a.End})
+		}
+	}
+}
+
+// overtaken says which rows of an answered batch of ours were overtaken. It loads the batch only if some may have been.
+func (r *races) overtaken(shard *intake.Shard, a intake.Answered, load func(protocol.Hash) ([]byte, error)) (rows []int) {
+	saved := r.savedElsewhere[a.Batch]
+	if len(saved) == 0 || !slices.Contains(a.Saved, false) {
+		return nil
+	}
+	data, err := load(a.Batch)
+	if err != nil {
+		return nil // The rows then count as retries, which is safe.
+	}
+	batch, err := intake.ParseBatch(shard.Network(), data)
+	if err != nil {
+		return nil
+	}
+	for i, o := range batch.All(shard.Network()) {
+		if a.Saved[i] || a.Answers[i].Reason != protocol.OK || a.Answers[i].Cycle < saved[0].first.Cycle {
+			continue
+		}
+		ref, found := shard.Find(&o.Identity)
+		if found && !r.excused[ref] && slices.ContainsFunc(saved, func(p positions) bool { return p.contains(ref) }) {
+			r.excused[ref] = true
+			rows = append(rows, i)
+		}
+	}
+	return rows
+}
+
+// overtaken returns how many of a parcel's rows were overtaken.
+func (p parcel) overtaken() int {
+	select {
+	case <-p.batch.ordered:
+	default:
+		return 0
+	}
+	from, _ := slices.BinarySearch(p.batch.overtaken, p.first)
+	to, _ := slices.BinarySearch(p.batch.overtaken, p.first+len(p.rows))
+	return to - from
+}

@@ -1,0 +1,51 @@
+package shards
+
+import (
+	"slices"
+	"testing"
+
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/lab/sim/story"
+	"korvane.example/korvane/protocol"
+)
+
+func TestACopyOfABatchThatIsOrderedFirstMakesNoRetries(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) { g.Shards = 1 })
+	shard := w.Shards[0]
+	old := w.NewTrade("ada", "bob", "GILT", 1, 1)
+	copied := w.NewTrade("ada", "bob", "GILT", 1, 1)
+	doubled := w.NewTrade("ada", "bob", "GILT", 1, 1)
+	fresh := w.NewTrade("ada", "bob", "GILT", 1, 1)
+	conflicting := copied
+	conflicting.Quantity++
+	conflicting = w.Obligation(conflicting)
+	w.Submit(old)
+
+	var r races
+	first, second := protocol.Hash{1}, protocol.Hash{2}
+	r.begin(first)
+	r.begin(second)
+	order := func(ours protocol.Hash, rows ...protocol.Obligation) []int {
+		defer r.end(ours)
+		w.Submit(rows...)
+		a := w.Answered[len(w.Answered)-1]
+		a.Batch = ours
+		return r.overtaken(shard, a, func(protocol.Hash) ([]byte, error) {
+			return (&intake.Batch{Rows: intake.SignedRows(shard.Network(), rows...)}).Encode(), nil
+		})
+	}
+	w.Submit(copied, old)
+	r.lose(w.Answered[len(w.Answered)-1])
+
+	overtaken := order(first, old, conflicting, copied, copied, doubled, fresh)
+	if !slices.Equal(overtaken, []int{2}) {
+		t.Errorf("in the batch that was copied, rows %v are excused", overtaken)
+	}
+	story.Want(t, "rows that this authority had sent already", len(order(second, copied, doubled)), 0)
+	story.Want(t, "what is remembered afterwards", len(r.excused)+len(r.savedElsewhere), 0)
+
+	b := &batch{ordered: make(chan struct{}), overtaken: overtaken}
+	close(b.ordered)
+	story.Want(t, "the call before it", parcel{batch: b, rows: upTo(2)}.overtaken(), 0)
+	story.Want(t, "the call that sent it", parcel{batch: b, first: 2, rows: upTo(4)}.overtaken(), 1)
+}
