@@ -2,6 +2,7 @@ package authority
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/http"
 	"slices"
@@ -25,6 +26,15 @@ func (a *authority) serveWorkers() {
 	logtail.Serve(n)
 	n.Links.Serve(replica.TopicOutcomes, n.ForOwn(a.serveOutcomes))
 	n.Links.Serve(replica.TopicOwnBlobs, n.ForOwn(a.serveOwnBlobs))
+	n.Links.Serve(replica.TopicKeepBlob, n.ForOwn(a.keepBlob))
+}
+
+func (a *authority) keepBlob(batch []byte) ([]byte, error) {
+	_, err := a.node.Fetcher.Blobs.Put(batch)
+	if err != nil {
+		a.node.Fatal(fmt.Errorf("storing a worker's batch: %w", err))
+	}
+	return nil, err
 }
 
 // serveOwnBlobs gives a worker what this process has, or else what another worker has.

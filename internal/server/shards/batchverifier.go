@@ -61,6 +61,9 @@ func (set *Set) verifyBatches() {
 		for range checkingPerPeer {
 			n.Go(w.run)
 		}
+		if n.Config.Worker != 0 {
+			n.Go(w.copyHeldBack)
+		}
 	}
 	n.Links.Handle(replica.TopicBatch, n.FromPeers(func(peer int, data []byte) { batchVerifiers[peer].receive(data) }))
 }

@@ -1,6 +1,7 @@
 package shards
 
 import (
+	"maps"
 	"sync"
 	"time"
 
@@ -32,6 +33,7 @@ type storageQuota struct {
 type storageCharge struct {
 	shard, bytes int
 	since        time.Time
+	copied       bool // to the council process
 }
 
 // newStorageQuota is for a process that runs so large a part of the shards. An authority's processes
@@ -74,5 +76,32 @@ func (c *storageQuota) review(now time.Time) {
 		if looks == 0 {
 			return
 		}
+	}
+}
+
+// uncopied returns the batches that were stored before some time, are not ordered, and have not been marked as copied.
+func (c *storageQuota) uncopied(before time.Time) (batches []protocol.Hash) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.storageCharges, func(batch protocol.Hash, d storageCharge) bool {
+		if d.copied || !d.since.Before(before) {
+			return false
+		}
+		if c.ordered(d.shard, batch) {
+			c.owed -= d.bytes
+			return true
+		}
+		batches = append(batches, batch)
+		return false
+	})
+	return batches
+}
+
+func (c *storageQuota) markCopied(batch protocol.Hash) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if d, charged := c.storageCharges[batch]; charged {
+		d.copied = true
+		c.storageCharges[batch] = d
 	}
 }

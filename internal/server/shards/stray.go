@@ -2,7 +2,9 @@ package shards
 
 import (
 	"context"
+	"time"
 
+	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/replica/transport"
 )
@@ -18,4 +20,31 @@ func AskProcesses(ctx context.Context, n *replica.Node, workers []int, request [
 			return
 		}
 	}
+}
+
+// heldBackAfter is how long a batch may stay unordered before a worker that stored it gives its council process a copy.
+// An honest origin has its batch ordered in a small part of that, so the council process seldom gets any.
+const heldBackAfter = 5 * time.Second
+
+// copyHeldBack runs in a worker. A Byzantine origin can have a batch ordered minutes after it was stored, and by then
+// the workers that stored it may have been stopped. An authority is up only while its council process is, so a copy there can be found.
+func (w *batchVerifier) copyHeldBack(ctx context.Context) error {
+	n := w.node
+	for idle.For(ctx, heldBackAfter/5) == nil {
+		for _, batch := range w.storageQuota.uncopied(time.Now().Add(-heldBackAfter)) {
+			data, err := n.Fetcher.Blobs.Get(batch)
+			if err != nil {
+				w.storageQuota.markCopied(batch) // It had a bad row, and was never stored.
+				continue
+			}
+			call, cancel := context.WithTimeout(ctx, replica.CallTimeout)
+			_, err = n.Links.Call(call, int(n.ID), replica.TopicKeepBlob, data)
+			cancel()
+			if err != nil {
+				break // The next turn tries again.
+			}
+			w.storageQuota.markCopied(batch)
+		}
+	}
+	return nil
 }
