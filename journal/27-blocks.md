@@ -80,6 +80,41 @@ Single runs of 15 processes on four cores of a busy machine. "Before" is this co
 
 On one core the costliest blocks take 0.33 s (2,047 batches of five signatures each) and 0.79 s (36,864 new orders, a little over 3 MB).
 
+## Forwarded entries that have no effect
+
+A later review saw that a Byzantine node need not propose at all. It can forward genuine entries that have no effect, such as rows over a quota, and honest
+proposers fill their blocks with them. In a test with a simulated clock, a node took all 17 MB that one peer sent in 10 s.
+
+- **Teach the vetting every reason for which an entry can have no effect.** It would have to follow quotas, ballots and readings behind the state machine, and the next kind of entry would be missed. Not built.
+- **Charge the forwarder of each entry that had no effect.** A Byzantine proposer could order copies first, and an honest forwarder would pay. Not built.
+- **Charge every forwarded entry, and let every effect repay every peer.** Chosen. It needs no record of who sent what. A copy that is ordered first repays the honest forwarder as its own entry would have.
+  The price is that a Byzantine node can add as much as the real traffic takes.
+
+Only entries that no quorum has signed are charged, so no batch, cut or receipt can be refused in this way. A refused peer still proposes its entries in its own turn, also in an idle group.
+
+The same allowance bounds the signatures that a peer can have us check. So that check left the link's reader, where it held up the forwarder's votes and was charged to their budget.
+Sending such entries on the bulk lane would only have moved the charge to the lane that carries long proposals. The test shows that the reader does not wait. Nobody has made an honest node slow in the old way.
+
+## A copy that is ordered first
+
+An authority sees every batch before it is ordered, so a Byzantine one can send the same rows in a batch of its own. If that wins, the member's rows save nothing, and counted as retries.
+
+To excuse every row that was new when it came would let a member send one new row a thousand times at once. So the honest origin notes which positions other origins' batches fill while its own
+is on its way. A row whose obligation has one of those positions is excused, once. It earns nothing, and the origin's own budget was repaid by the same saving, so the bounds on history stand.
+Nothing is looked up unless a row saved nothing. A cancellation has no position of its own, and is not excused. The test is of this bookkeeping, on a real shard. No cluster test has a node copy batches.
+
+## A batch that only stopped processes hold
+
+Five authorities sign that they have a batch, and at most two are Byzantine or have lost data. Progress is promised while five honest authorities are up. Any two fives of seven share three.
+So three honest signers are up, and one that is a single process has the batch. With workers an authority can be up while the worker that signed is stopped, and that
+costs nothing of the fault budget. The stall was therefore within the budget: a Byzantine origin holds a batch back for up to three cycles, and three authorities stop a worker in that time, as in a rolling upgrade.
+
+- **Let five authorities vote to skip a batch that nobody offers.** Five workers may have applied it and signed its acknowledgements before they stopped. Those who are up cannot tell, so this would lose acknowledged obligations.
+- **Store every batch at the council process too, before signing.** That is the only complete cure, since any number of workers may crash. But all rows would pass through the one process that cannot be divided. Not built.
+- **Copy only the batches that are still not ordered after 5 s.** Chosen. The origin can no longer stretch the window, and honest traffic is copied only while the log is stalled.
+
+What remains is three authorities losing the same shard's worker within about 6 s of one batch. It waits for a restart and loses nothing, and PROMISES.md now names it beside the condition for progress.
+
 ## Left as it is
 
 - A proposer of junk keeps its turn until the operators replace it. With 200 MB of junk, the slowest cycle of each of four runs took 0.4 to 1.3 s to be final.

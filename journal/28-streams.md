@@ -69,6 +69,25 @@ one has finished, a download is now credited with all that the line has carried.
 
 We did not find out then where the rest of the surplus at 10 Mbit/s goes. [A later run](runs/two-stalls-that-were-none.md#the-surplus-of-a-rebuild-over-10-mbits) did.
 
+## Peers that are truthful and slow
+
+A peer could send the true reply at eight chunks a timeout, or take 95 ms to say that it had nothing. Nobody overtook it, so it was never demoted, and it was asked first in one fetch of six.
+
+Always asking the fastest peer would send a whole rebuild to one peer, whose quota is four replies. So the order stays random, and a peer is demoted if its reply took three times as long as the median
+of the others would have, and 20 ms more. Once that median is known, the least pace is 32 chunks a timeout. Both rules count all the chunks that the link carried meanwhile, so that sharing a thin link is no fault.
+At first two slow rivals' chunks excused each other, and one fetch still took 8.5 s.
+
+With a simulated clock, two slow peers of six and one fetch a second for 540 s:
+
+| the slow peers give | time lost before | time lost after | longest fetch after |
+| --- | --- | --- | --- |
+| a short blob after 95 ms | 15 s | 1.7 s | 0.1 s |
+| a full batch in 0.85 s | 123 s | 2.1 s | 0.14 s |
+| 2 MiB of history in 8.5 s | 406 s | 7.5 s | 1.3 s |
+| the same in 2.8 s | 252 s | 5.6 s | 2.8 s |
+
+These are single runs, in which the order of the peers is random.
+
 ## Timeouts
 
 A wait grows each time that it is waited out at a height: by half for the first f times, and then it doubles. We count expiries and not rounds, because rounds with absent

@@ -63,6 +63,7 @@ headline had called it their wait, and now says how long intake has not kept up.
   on one core that is kept for them, so a Byzantine peer that asks for them delays no recent cycle.
 - **A batch on a stopped process's disk** was real, and still stops the council until that process is started. Nothing can read a disk whose process is down,
   and journal 25 says why batches do not move with their shard. It takes a Byzantine authority, and three honest ones that stop a process within minutes of moving its shard.
+  [Journal 27](27-blocks.md#a-batch-that-only-stopped-processes-hold) later cut those minutes to seconds.
 - **Lapses in the simulator.** In each of 15 seeds six batches are held back, to either side of their lapse, and the lapsed ones vanish from every disk.
   45 were taken and 45 lapsed, and nothing stalled. Two planted bugs, a batch that never lapses and one that lapses a cycle early, are both caught.
 

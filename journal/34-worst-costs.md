@@ -71,3 +71,20 @@ rest over the four rounds of ordering. In the storm, taking out either the ledge
 
 - TLS handshakes and HTTP/2's own frames are bounded in memory, and not in processor time.
 - Members' rows that an honest node forwards are charged to that node. A review could not get one slowed with 205,000 ledger transactions in 7 s, but a large league might.
+
+## Handshakes, frames and long receipts
+
+The budget read the clock of the thread that runs a handler. A TLS handshake and a ping have no handler, and the standard library spreads their work over its own goroutines. On one core, with the client's work included,
+300,000 pings took 0.39 s on the peer port, and 500 handshakes took 0.36 s on the API port. One connection could therefore keep a core busy.
+
+- **Limit bytes.** A ping has 17 bytes, so a limit that held pings down would stop batches. Not built.
+- **Count frames, and charge an estimate for each.** Chosen. Package `overhead` reads only the nine bytes of each frame's header. A ping is charged about three times what it took. The 30 µs for a request is a guess.
+
+A peer pays from its budget for bulk messages, so `PeerCores` is unchanged. On the API port a budget for each member would have been wrong, because a council process passes on all members' calls over one connection.
+There each call with a good token earns its connection some overhead, and the rest waits at a turnstile with the handshakes, where addresses take turns. For that the API now does its TLS below net/http, as the peer port does.
+TLS's own key updates are not counted. The library allows 16 between two records of data, and each of those records is charged.
+
+An inbox stored one long receipt for each number, to bound its disk. A corrupt ledger could give different authorities different ones, and then no five would ever store the same. The bound is now a rate:
+another receipt after a minute, and the wait doubles up to an hour. The authority must still have an attestation of the other receipt, which its tally takes only once it has forgotten the first.
+
+We looked for parts of the transport that a library could replace, and found none that could go without a change of behaviour. A topic's quota and a peer's budget look alike, but one bounds bytes and the time of disks, and the other the processor.

@@ -30,21 +30,18 @@ was not yet used, however far ahead and however long it was, and receipts go bef
 numbers past the node's own instructions. Those two are for a proposer that is still netting. Test: group's `TestAPeerCannotForwardReceiptsThatNobodyAskedFor`. It shows
 that the entries were taken. That they would starve intake is reasoned from the order of the pool.
 
-## Left open
+## Left open by the reviewer, and fixed later
 
-These are reasoned from the code, and were not run.
+The reviewer reasoned these from the code. Somebody else then wrote the tests and the fixes.
 
-- **A Byzantine node can keep honest proposers' blocks full.** It forwards entries that are genuine and have no effect: its own clock readings, its operator's
-  ballots, or rows of a member whose quota is spent. They take its 8 MB of the pool again as fast as blocks empty it. Instructions, receipts and cuts still go first, and nothing is kept,
-  but every block is then 3 MB, which takes seconds on a thin link. Its proposers are honest, so nobody is reported. A fix would charge a forwarder for entries that had no effect. It must not
-  let a Byzantine proposer make an honest forwarder's entries stale.
-- **A peer may answer truly, or say that it has nothing, at the slowest pace that is waited for.** That costs up to 100 ms for a short blob, 0.9 s for a full batch and 16 s for 4 MiB of history, in one fetch
-  of three, and demotes nobody. Asking the fastest peers first would close it.
-- **Members' rows are charged to the node that forwards them, on the lane that carries its votes.** We tried to have an honest replica slowed in this way with
-  205,000 orders in 7 s, and failed. Sixteen members that fill a node's gate together may succeed, for about a second of checking at most.
-- A Byzantine proposer can order a copy of an honest batch first. The member's rows then count against its allowance for retries at the honest authority. New rows still pass.
-- HTTP/2 requests for unknown paths, and pings, are outside a peer's budget of processor time.
-- An authority that has stored one long receipt from a corrupt ledger fetches no other for that number until it restarts.
+| finding | now | where it is told |
+| --- | --- | --- |
+| A Byzantine node could keep honest proposers' blocks at 3 MB, by forwarding genuine entries that have no effect. | A peer has an allowance for such entries, which only effects and time repay. | [journal 27](../27-blocks.md#forwarded-entries-that-have-no-effect) |
+| Members' rows were charged to the node that forwards them, on the lane that carries its votes. | They are checked off the link, within that allowance. | the same |
+| A Byzantine proposer could order a copy of an honest batch first, and so spend a member's allowance for retries. | Such a row is excused, once for each obligation. A cancellation still counts. | [journal 27](../27-blocks.md#a-copy-that-is-ordered-first) |
+| An authority that had stored one long receipt from a corrupt ledger fetched no other for that number until it restarted. | It fetches another after a minute, and the wait doubles up to an hour. | [journal 34](../34-worst-costs.md#handshakes-frames-and-long-receipts) |
+| HTTP/2 requests for unknown paths, pings and TLS handshakes were outside every budget. | They are rationed on both ports. | the same |
+| A peer could answer truly at the slowest pace that is waited for, which was 16 s for 4 MiB, and was never demoted. | It is overtaken sooner, and asked last. | [journal 28](../28-streams.md#peers-that-are-truthful-and-slow) |
 
 ## Read and found sound
 
