@@ -135,14 +135,15 @@ func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 	// The room stays taken until the batches are through, or hanging up would lift the limit.
 	finish := func() error {
 		defer turn.Leave()
-		saved, ordered := 0, 0
+		var saved, ordered, overtaken int
 		for _, p := range sent {
 			<-p.batch.done
 			p.batcher.release(p.exemptions)
-			ordered += len(p.rows) - p.overtaken()
+			ordered += len(p.rows)
+			overtaken += p.overtaken()
 			saved += p.saved()
 		}
-		s.allowances.charge(request.Pass.Member, saved, ordered-saved, time.Now())
+		s.allowances.charge(request.Pass.Member, saved, ordered-saved-overtaken, time.Now())
 		answered()
 		err := forwarded()
 		turn.Ordered = ordered + attested(response, rows.away)
