@@ -54,6 +54,8 @@ type Client struct {
 	probes      probes
 
 	turns [len(protocol.Groups)]atomic.Uint32
+	// trickle is what the last answer to Submit said of how few rows are coming.
+	trickle atomic.Bool
 	// Kinds of call that take different times each learn their own.
 	submitPace, reservePace, transactionPace, readPace, pagePace pace
 }

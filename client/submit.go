@@ -81,6 +81,7 @@ func (h *Handle) submitTo(ctx context.Context, n *node, obligations []protocol.O
 	if err != nil {
 		return nil, err
 	}
+	h.client.trickle.Store(response.Trickle)
 	*queued = time.Duration(response.QueuedMs) * time.Millisecond
 	if len(response.Answers) != len(rows) {
 		return nil, falsify("it has the wrong number of rows")

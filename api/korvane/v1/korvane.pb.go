@@ -720,6 +720,8 @@ type SubmitResponse struct {
 	Answers []*Answer `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
 	// Encoded attestations. Many answers share one.
 	Attestations [][]byte `protobuf:"bytes,2,rep,name=attestations,proto3" json:"attestations,omitempty"`
+	// So few rows are coming that they cost least if all clients send them to the same authority. It is only advice.
+	Trickle bool `protobuf:"varint,12,opt,name=trickle,proto3" json:"trickle,omitempty"`
 	// How long the call waited for its turn. A client sizes its window by this.
 	QueuedMs      uint32 `protobuf:"varint,15,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -768,6 +770,13 @@ func (x *SubmitResponse) GetAttestations() [][]byte {
 		return x.Attestations
 	}
 	return nil
+}
+
+func (x *SubmitResponse) GetTrickle() bool {
+	if x != nil {
+		return x.Trickle
+	}
+	return false
 }
 
 func (x *SubmitResponse) GetQueuedMs() uint32 {
@@ -3455,10 +3464,11 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\vobligations\x18\x02 \x03(\v2\x16.korvane.v1.ObligationR\vobligations\x12!\n" +
 	"\fbacklog_rows\x18\x0e \x01(\rR\vbacklogRows\x12\x1d\n" +
 	"\n" +
-	"backlog_ms\x18\x0f \x01(\rR\tbacklogMs\"\x7f\n" +
+	"backlog_ms\x18\x0f \x01(\rR\tbacklogMs\"\x99\x01\n" +
 	"\x0eSubmitResponse\x12,\n" +
 	"\aanswers\x18\x01 \x03(\v2\x12.korvane.v1.AnswerR\aanswers\x12\"\n" +
-	"\fattestations\x18\x02 \x03(\fR\fattestations\x12\x1b\n" +
+	"\fattestations\x18\x02 \x03(\fR\fattestations\x12\x18\n" +
+	"\atrickle\x18\f \x01(\bR\atrickle\x12\x1b\n" +
 	"\tqueued_ms\x18\x0f \x01(\rR\bqueuedMs\"\xe6\x01\n" +
 	"\x06Answer\x12-\n" +
 	"\arefusal\x18\x01 \x01(\v2\x13.korvane.v1.RefusalR\arefusal\x12\x14\n" +

@@ -44,6 +44,7 @@ type batcher struct {
 	index   int
 	shard   *Follower
 	vouched *vouchedMark // shared by the process's batchers
+	trickle *trickleMeter
 	wake    chan struct{}
 	storing chan struct{} // holds a token for each batch that awaits its batch verifiers
 
@@ -81,7 +82,7 @@ type batch struct {
 }
 
 func newBatcher(n *replica.Node, index int, vouched *vouchedMark) (d *batcher, err error) {
-	d = &batcher{node: n, index: index, vouched: vouched, wake: make(chan struct{}, 1), storing: make(chan struct{}, maxStoring), sent: map[protocol.Hash]*batch{}}
+	d = &batcher{node: n, index: index, vouched: vouched, trickle: newTrickleMeter(), wake: make(chan struct{}, 1), storing: make(chan struct{}, maxStoring), sent: map[protocol.Hash]*batch{}}
 	d.shard, err = replica.Follow(n, replica.Setup[*intake.Shard, []intake.Answered]{
 		Name:    fmt.Sprintf("shard-%d", index),
 		Build:   func(records machine.Records) *intake.Shard { return intake.NewShard(n.Net(), index, records) },
@@ -156,21 +157,39 @@ func (d *batcher) interval() time.Duration {
 	return min(max(batchInterval, time.Duration(streams)*time.Second/batchesPerSecond), activeFor)
 }
 
-// next waits for a batch with something in it, and says whether another waits behind.
+// next waits for a batch that is ready to leave, and says whether another waits behind.
 func (d *batcher) next(ctx context.Context) (b *batch, more bool) {
+	rows := d.awaitRows(ctx, 1)
+	if delay := d.trickle.delay(rows, d.node.Net(), d.node.Now()); delay > 0 {
+		gathering, cancel := context.WithTimeout(ctx, delay)
+		d.awaitRows(gathering, worthwhileRows)
+		cancel()
+	}
+	if ctx.Err() != nil {
+		return nil, false
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	b = d.filling[0]
+	d.filling = slices.Delete(d.filling, 0, 1)
+	return b, len(d.filling) > 0
+}
+
+// awaitRows returns how many rows are waiting, once that is enough or ctx has ended.
+func (d *batcher) awaitRows(ctx context.Context, enough int) int {
 	for {
+		rows := 0
 		d.mu.Lock()
-		if len(d.filling) > 0 {
-			defer d.mu.Unlock()
-			b = d.filling[0]
-			d.filling = slices.Delete(d.filling, 0, 1)
-			return b, len(d.filling) > 0
+		for _, b := range d.filling {
+			rows += len(b.obligations)
 		}
 		d.mu.Unlock()
+		if rows >= enough || ctx.Err() != nil {
+			return rows
+		}
 		select {
 		case <-d.wake:
 		case <-ctx.Done():
-			return nil, false
 		}
 	}
 }
@@ -265,6 +284,7 @@ func (d *batcher) emit(shard *intake.Shard, answered []intake.Answered, restored
 	defer d.mu.Unlock()
 	for _, a := range answered {
 		d.active[a.Origin] = time.Now()
+		d.trickle.ordered(len(a.Answers), d.node.Now())
 		if d.node.Config.Worker != 0 && len(d.taken) < maxTaken {
 			d.taken = append(d.taken, a.Batch)
 		}

@@ -166,6 +166,7 @@ func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 			return nil, api.Error(protocol.NotReady)
 		}
 		p.answer(response)
+		response.Trickle = p.batcher.trickle.trickling(s.set.node.Now())
 	}
 	return response, nil
 }
