@@ -51,8 +51,15 @@ func (n *Network) Shard(id *Identity) int {
 	if n.Shards == 1 {
 		return 0
 	}
-	h := sha256.Sum256(id.Append(make([]byte, 0, 256)))
-	return int(binary.BigEndian.Uint32(h[:]) % uint32(n.Shards))
+	return n.ShardOf(id.Hash())
+}
+
+// Hash returns the hash of the identity's encoding.
+func (id *Identity) Hash() Hash { return sha256.Sum256(id.Append(make([]byte, 0, 256))) }
+
+// ShardOf is Shard for an identity's Hash.
+func (n *Network) ShardOf(identity Hash) int {
+	return int(binary.BigEndian.Uint32(identity[:]) % uint32(n.Shards))
 }
 
 // An Obligation binds a buyer and a seller to its terms. Both sign the same digest, unless

@@ -78,7 +78,7 @@ func Follow[M machine.StateMachine[Out], Out any](n *Node, setup Setup[M, Out]) 
 	if err != nil {
 		return nil, err
 	}
-	f := &Follower[M, Out]{checkpoints: c, node: n, setup: setup, stateMachine: setup.Build(c.archive), auditLog: auditlog.New(setup.Name, c.archive)}
+	f := &Follower[M, Out]{checkpoints: c, node: n, setup: setup, stateMachine: setup.Build(c.records()), auditLog: auditlog.New(setup.Name, c.records())}
 	series := &c.archive.Series
 	for key := range machine.SlotKeys {
 		series[key] = machine.SlotSeries
@@ -101,7 +101,7 @@ func Follow[M machine.StateMachine[Out], Out any](n *Node, setup Setup[M, Out]) 
 }
 
 // Records returns the state machine's history.
-func (f *Follower[M, Out]) Records() machine.Records { return f.archive }
+func (f *Follower[M, Out]) Records() machine.Records { return f.records() }
 
 // AuditLog returns all that the state machine has been given.
 func (f *Follower[M, Out]) AuditLog() *auditlog.Log { return f.auditLog }
@@ -109,7 +109,7 @@ func (f *Follower[M, Out]) AuditLog() *auditlog.Log { return f.auditLog }
 // History is Records for a reader to whom a missing record means something. While a checkpoint
 // is being restored some are missing for a moment, and it waits that out.
 func (f *Follower[M, Out]) History() machine.Records {
-	return steady{Records: f.archive, mu: &f.restoring}
+	return steady{Records: f.records(), mu: &f.restoring}
 }
 
 type steady struct {

@@ -33,6 +33,9 @@ type Batch struct {
 	Rows []Row
 	// Bundles cover, in order, the rows that have no signatures of their own.
 	Bundles []Bundle
+
+	// pageOffsets says, of a batch that was parsed, where each page of its rows begins, and where the last ends.
+	pageOffsets []uint32
 }
 
 // Encode returns the batch as a blob. It must have a row.
@@ -102,9 +105,14 @@ func ParseOrdered(net *protocol.Network, data []byte) (Batch, error) {
 		usualDate := protocol.Date(r.Uint32())
 		count := r.UpTo(uint64(min(MaxBatch, r.Len()/minRowSize)))
 		rows := newRowReader(r.Bytes(), usualDate)
+		start := len(data) - r.Len() - rows.Len()
+		b.pageOffsets = make([]uint32, 0, count/pageRows+2)
 		b.Bundles = wire.List(r, minBundleSize, readBundle)
 		b.Rows = make([]Row, count)
 		for i := range b.Rows {
+			if i%pageRows == 0 {
+				b.pageOffsets = append(b.pageOffsets, uint32(start+rows.offset()))
+			}
 			row := &b.Rows[i]
 			rows.read(row)
 			r.Require(row.named(net))
@@ -115,6 +123,7 @@ func ParseOrdered(net *protocol.Network, data []byte) (Batch, error) {
 				row.Signatures = (*Signatures)(signatures)
 			}
 		}
+		b.pageOffsets = append(b.pageOffsets, uint32(start+rows.offset()))
 		r.Require(rows.Done() == nil && count > 0 && b.Rows[0].TradeDate == usualDate && b.bundlesFit())
 		return b
 	})

@@ -15,6 +15,7 @@ import (
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/storage/archive"
+	"korvane.example/korvane/internal/storage/blob"
 	"korvane.example/korvane/protocol"
 )
 
@@ -27,8 +28,22 @@ type keeper struct {
 	cast     *cast.Cast
 	dir      string
 	records  *archive.Archive
+	blobs    *blob.Store
 	contents archive.Contents
 	volumes  map[archive.Hash][]byte // until they are indexed
+}
+
+// diskRecords reads batches from a store of blobs, as a follower's records do.
+type diskRecords struct {
+	*archive.Archive
+	blobs *blob.Store
+}
+
+func (r diskRecords) KeepReadable(hash protocol.Hash, _ []byte) { r.Keep(hash) }
+
+func (r diskRecords) Read(e machine.Excerpt) []byte {
+	data, _ := r.blobs.Excerpt(e.Blob, e.Offset, e.Size, e.Intact)
+	return data
 }
 
 func (k *keeper) must(err error) {
@@ -41,7 +56,7 @@ func (k *keeper) open() {
 	var err error
 	k.records, err = archive.Open(k.dir, func(err error) { panic(err) })
 	k.must(err)
-	k.Shard = intake.NewShard(k.cast.Net, 0, k.records)
+	k.Shard = intake.NewShard(k.cast.Net, 0, diskRecords{Archive: k.records, blobs: k.blobs})
 	for _, key := range k.Serials() {
 		k.records.Series[key] = 1
 	}
@@ -71,24 +86,51 @@ func (k *keeper) checkpoint() {
 
 const batchRows = 1000
 
+// obligations makes the rows of a batch from its number.
+func (k *keeper) obligations(number int) []protocol.Obligation {
+	net := k.cast.Net
+	random := rand.New(rand.NewPCG(uint64(number), 0))
+	obligations := make([]protocol.Obligation, 0, batchRows)
+	for i := range batchRows {
+		buyer := random.IntN(len(net.Members) - 1)
+		obligations = append(obligations, protocol.Obligation{
+			Identity: protocol.Identity{
+				TradeDate: cast.Today, TradeID: "T" + strconv.Itoa(1e9+number*batchRows+i),
+				Buyer: net.Members[buyer].Name, Seller: net.Members[buyer+1+random.IntN(len(net.Members)-buyer-1)].Name,
+			},
+			Terms: protocol.Terms{ISIN: net.Securities[random.IntN(len(net.Securities))], Quantity: 1 + random.Uint64N(1e5), Cash: 1 + random.Uint64N(1e9)},
+		})
+	}
+	return obligations
+}
+
+// findAnywhere looks up one row of each of so many batches at a time, as a member's call for statuses does, and returns the CPU time for a row.
+func (k *keeper) findAnywhere(batches int) float64 {
+	const passes = 20
+	identities := make([]protocol.Identity, passes*batches)
+	for number := range batches {
+		for pass, o := range k.obligations(number)[:passes*40] {
+			identities[pass/40*batches+number] = o.Identity
+		}
+	}
+	before := cpuTime()
+	for i := range identities {
+		if _, saved := k.Find(&identities[i]); !saved {
+			k.Fatalf("%v is not saved", identities[i])
+		}
+	}
+	return float64((cpuTime() - before).Nanoseconds()) / float64(len(identities))
+}
+
 // take gives the shard so many batches, each made from its number, and returns the CPU time for a row.
 func (k *keeper) take(first, batches int, nonce uint64, want uint64) float64 {
 	net, before := k.cast.Net, cpuTime()
 	for number := first; number < first+batches; number++ {
-		random := rand.New(rand.NewPCG(uint64(number), 0))
-		obligations := make([]protocol.Obligation, 0, batchRows)
-		for i := range batchRows {
-			buyer := random.IntN(len(net.Members) - 1)
-			obligations = append(obligations, protocol.Obligation{
-				Identity: protocol.Identity{
-					TradeDate: cast.Today, TradeID: "T" + strconv.Itoa(1e9+number*batchRows+i),
-					Buyer: net.Members[buyer].Name, Seller: net.Members[buyer+1+random.IntN(len(net.Members)-buyer-1)].Name,
-				},
-				Terms: protocol.Terms{ISIN: net.Securities[random.IntN(len(net.Securities))], Quantity: 1 + random.Uint64N(1e5), Cash: 1 + random.Uint64N(1e9)},
-			})
-		}
+		obligations := k.obligations(number)
 		data := (&intake.Batch{Header: intake.Header{Nonce: nonce}, Rows: intake.SignedRows(net, obligations...)}).Encode()
-		stored := protocol.Attestation{Claim: intake.StoredClaim(0, 0, sha256.Sum256(data))}
+		hashes, err := k.blobs.Put(data)
+		k.must(err)
+		stored := protocol.Attestation{Claim: intake.StoredClaim(0, 0, hashes[0])}
 		if answer := k.Apply(0, []machine.Entry{{Attestation: stored, Items: [][]byte{data}}})[0].Answers[0]; want != 0 && answer.Cycle != want {
 			k.Fatalf("batch %d got %+v", number, answer)
 		}
@@ -112,6 +154,9 @@ func BenchmarkRetained(b *testing.B) {
 	tenth := *retained / batchRows / 10
 	for b.Loop() {
 		k := &keeper{B: b, cast: cast.Sized(6000, 100_000), dir: b.TempDir()}
+		var err error
+		k.blobs, err = blob.Open(b.TempDir())
+		k.must(err)
 		k.open()
 		b.ReportMetric(k.take(10*tenth, min(tenth, 100), 0, 0), "empty-ns/row")
 		for i := range 10 {
@@ -129,6 +174,8 @@ func BenchmarkRetained(b *testing.B) {
 		k.must(k.Restore(snapshot))
 		b.ReportMetric(time.Since(start).Seconds()*1000, "restart-ms")
 		b.ReportMetric(k.take(0, min(tenth, 100), 1, 1), "retry-ns/row")
+		b.ReportMetric(k.findAnywhere(10*tenth), "find-ns/row")
+		k.must(k.blobs.Close())
 		k.must(k.records.Close())
 
 		size := 0

@@ -3,9 +3,9 @@ package intake
 import (
 	"fmt"
 	"math"
+	"slices"
 	"sort"
 
-	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
@@ -15,47 +15,29 @@ import (
 type savedBatch struct {
 	first  int    // how many the shard had saved for the cycle before it
 	height uint64 // of the block that ordered it
-	terms  []netting.Obligation
-	runs   []Run
+	// mandates is how many the log had taken before it.
+	mandates uint64
+	terms    []netting.Obligation
+	runs     []Run
 }
 
-// add appends the obligations that a row makes, after the log has taken so many mandates.
-func (b *savedBatch) add(row *Row, mandates uint64) {
+// add appends the obligations that a row makes.
+func (b *savedBatch) add(row *Row) {
 	b.terms = row.AppendParts(b.terms)
 	run := Run{Height: b.height, Venue: row.bundledBy(), Count: row.PartCount()}
 	if run.Venue != 0 {
-		run.Mandates = mandates
+		run.Mandates = b.mandates
 	}
 	b.runs = appendRun(b.runs, run)
 }
 
 func (b savedBatch) end() int { return b.first + len(b.terms) }
 
-func (b savedBatch) append(to []byte) []byte {
-	to = wire.AppendList(wire.AppendUint(wire.AppendUint(to, b.first), b.height), b.terms, AppendTerms)
-	return wire.AppendList(to, b.runs, Run.append)
-}
-
-func loadBatch(records machine.Records, shard int, number uint64) (savedBatch, error) {
-	b, ok := machine.Lookup(records, numberKey(keyRows, number), func(r *wire.Reader) savedBatch {
-		return savedBatch{
-			first:  int(r.Uint32()),
-			height: r.Uint(),
-			terms:  wire.List(r, 5, ReadTerms),
-			runs:   wire.List(r, 3, readRun),
-		}
-	})
-	if !ok {
-		return b, fmt.Errorf("shard %d has no record of its batch %d", shard, number)
-	}
-	return b, nil
-}
-
 // tailRows is how many of a cycle's newest obligations a shard keeps in memory: two megabytes. A
-// council that keeps up takes its chunks from those. All others are read from the records.
+// council that keeps up takes its chunks from those. All others are read from their batches.
 const tailRows = 1 << 16
 
-// A tail is the last batches of a cycle that saved anything. It is only appended to, so a SignatureShare can keep one.
+// A tail is the last batches of a cycle that saved anything. It is only appended to, so a Contribution can keep one.
 type tail []savedBatch
 
 func (t tail) with(b savedBatch) tail {
@@ -74,7 +56,23 @@ func (t tail) with(b savedBatch) tail {
 	return t
 }
 
-// A contribution is one shard's part of a cycle, as it was at one moment. It needs only the shard's
+// loadTail reads the tail of a cycle that has these batches, and says how many obligations all of them saved.
+func loadTail(records machine.Records, shard int, batches span) (t tail, saved int, _ error) {
+	for number := batches.last; number > batches.after && (len(t) == 0 || saved-t[len(t)-1].first < tailRows); number-- {
+		l, err := loadLayout(records, shard, number)
+		if err != nil {
+			return nil, 0, err
+		}
+		saved = max(saved, l.end())
+		if b := l.obligations(records); len(b.terms) > 0 {
+			t = append(t, b)
+		}
+	}
+	slices.Reverse(t)
+	return t, saved, nil
+}
+
+// A Contribution is one shard's part of a cycle, as it was at one moment. It needs only the shard's
 // records, so whoever reads much of it does not make the shard wait.
 type Contribution struct {
 	shard int
@@ -143,7 +141,7 @@ func (s Contribution) Chunk(records machine.Records, from, count int) (p Chunk, 
 		}
 	default:
 		for number := s.batchAt(records, from); len(p.Terms) < wanted; number++ {
-			take(s.mustLoad(records, number))
+			take(s.mustLoad(records, number).obligations(records))
 		}
 	}
 	if wanted == count {
@@ -172,8 +170,8 @@ func (s *Contribution) recall(records machine.Records) bool {
 	return closed
 }
 
-func (s *Contribution) mustLoad(records machine.Records, number uint64) savedBatch {
-	b, err := loadBatch(records, s.shard, number)
+func (s *Contribution) mustLoad(records machine.Records, number uint64) *layout {
+	b, err := loadLayout(records, s.shard, number)
 	if err != nil {
 		panic(err)
 	}

@@ -98,8 +98,7 @@ func CancellationOf(records machine.Records, ref Ref) (Cancellation, bool) {
 // cancel saves the cancellation of an obligation that is saved, and answers with the cycle from
 // which it strikes it. Only the council knows whether the obligation is still due by then, so
 // it is told of every part of a shaped trade.
-func (s *Shard) cancel(row *Row, signedIn uint32, filing *Filing) protocol.Answer {
-	ref, _, _ := s.find(row)
+func (s *Shard) cancel(ref Ref, row *Row, signedIn uint32, filing *Filing) protocol.Answer {
 	answer, isNew := s.judgeCancellation(ref, row, signedIn)
 	if isNew {
 		s.records.Put(cancellationKey(ref), wire.AppendUint(wire.AppendUint(nil, answer.Cycle), s.open.last+1))

@@ -3,6 +3,7 @@ package intake
 import (
 	"math"
 
+	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
 )
@@ -14,15 +15,6 @@ type usage struct {
 	most     int64 // the highest of those counts
 	// byVenue counts those that came in each venue's bundles, which are in no member's count.
 	byVenue [protocol.MaxVenues + 1]int64
-}
-
-func (u *usage) addRuns(runs []Run, terms []netting.Obligation) {
-	for _, run := range runs {
-		for _, o := range terms[:run.Count] {
-			u.add(run.Venue, o)
-		}
-		terms = terms[run.Count:]
-	}
 }
 
 func (u *usage) add(bundledBy protocol.Venue, terms netting.Obligation) {
@@ -37,6 +29,26 @@ func (u *usage) add(bundledBy protocol.Venue, terms netting.Obligation) {
 		u.byMember[member]++
 		u.most = max(u.most, u.byMember[member])
 	}
+}
+
+func (u *usage) append(b []byte) []byte {
+	venues := u.byVenue[:]
+	for len(venues) > 0 && venues[len(venues)-1] == 0 {
+		venues = venues[:len(venues)-1]
+	}
+	appendCount := func(count int64, b []byte) []byte { return wire.AppendInt(b, count) }
+	return wire.AppendList(wire.AppendList(b, u.byMember, appendCount), venues, appendCount)
+}
+
+func readUsage(r *wire.Reader) usage {
+	u := usage{byMember: wire.List(r, 1, (*wire.Reader).Int)}
+	venues := wire.List(r, 1, (*wire.Reader).Int)
+	r.Require(len(venues) == 0 || len(venues) <= len(u.byVenue) && venues[len(venues)-1] != 0)
+	copy(u.byVenue[:], venues)
+	for _, count := range u.byMember {
+		u.most = max(u.most, count)
+	}
+	return u
 }
 
 func (u *usage) of(member protocol.Member) int64 {
@@ -91,11 +103,11 @@ func (s *Shard) Preview(o *protocol.Obligation, signedIn uint32) (reason protoco
 		return protocol.OK, true // The row was checked in a later configuration version, by keys of this one.
 	}
 	earliest, latest := s.net.Window(s.closed + 1)
-	answer, isNew := s.judge(&row, identityKey(nil, &row), signedIn, earliest, latest)
+	earlier := s.searchFor(&row)
+	answer, isNew := s.judge(&row, &earlier, signedIn, earliest, latest)
 	if isNew || !o.Cancel || answer.Reason != protocol.OK {
 		return answer.Reason, isNew
 	}
-	ref, _ := s.Find(&o.Identity)
-	answer, isNew = s.judgeCancellation(ref, &row, signedIn)
+	answer, isNew = s.judgeCancellation(s.refOf(&earlier.trade), &row, signedIn)
 	return answer.Reason, isNew
 }

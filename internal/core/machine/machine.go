@@ -45,10 +45,17 @@ type Dated interface {
 type Records interface {
 	// Get returns a value that the caller must not modify.
 	Get(key []byte) ([]byte, bool)
+	// MayHave is false for each key that surely has no record. It is true for the others, and by
+	// chance for a few more. The keys all have one size, and lie end to end.
+	MayHave(keys []byte, keySize int) []bool
 	// Put copies a record. Each key is put at most once.
 	Put(key, value []byte)
 	// Keep notes that history is incomplete without this blob.
 	Keep(blob protocol.Hash)
+	// KeepReadable is Keep for a blob of which Read may later be asked for anything within this beginning.
+	KeepReadable(blob protocol.Hash, beginning []byte)
+	// Read returns a stretch of such a blob, which the caller must not modify.
+	Read(Excerpt) []byte
 }
 
 // Lookup reads a record that the state machine wrote itself.
@@ -74,9 +81,10 @@ const (
 	keyPublished = iota
 	keyTaken
 	keyChunk
+	keyPiece // only where there is no store of blobs
 )
 
-// SlotKeys is how many first bytes this package's keys have, from zero. All are
+// SlotKeys is how many first bytes this package's keys of slots have, from zero. All are
 // serial: a slot's number follows the SlotSeries bytes that name its stream.
 const (
 	SlotKeys   = keyChunk + 1
@@ -170,3 +178,18 @@ func (m Memory) Put(key, value []byte) {
 
 // Keep implements Records.
 func (Memory) Keep(protocol.Hash) {}
+
+// MayHave implements Records.
+func (m Memory) MayHave(keys []byte, keySize int) []bool {
+	maybe := make([]bool, len(keys)/keySize)
+	for i := range maybe {
+		_, maybe[i] = m.Get(keys[i*keySize:][:keySize])
+	}
+	return maybe
+}
+
+// KeepReadable implements Records.
+func (m Memory) KeepReadable(blob protocol.Hash, beginning []byte) { PutPieces(m, blob, beginning) }
+
+// Read implements Records.
+func (m Memory) Read(e Excerpt) []byte { return ReadPieces(m, e) }

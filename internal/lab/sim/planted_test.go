@@ -47,8 +47,8 @@ var planted = []bug{
 		{"../../core/ledger/ledger.go", "s.Number == l.taken+earlier+1", "s.Number > l.taken"},
 	}},
 	{"forgetting identities", exactlyOnce, []edit{
-		{"../../core/intake/shard.go", "machine.Lookup(s.records, key, readEntry); ok {", "machine.Lookup(s.records, key, readEntry); ok && first.cycle > s.closed {"},
-		{"../../core/intake/shard.go", "s.records.Put(key, (*scratch)[len(key):])", "if _, ok := s.records.Get(key); !ok { s.records.Put(key, (*scratch)[len(key):]) }"},
+		{"../../core/intake/shard.go", "first := &earlier.trade; earlier.found {", "first := &earlier.trade; earlier.found && first.cycle > s.closed {"},
+		{"../../core/intake/answer.go", "s.records.Put(key, a.scratch)", "if _, ok := s.records.Get(key); !ok { s.records.Put(key, a.scratch) }"},
 	}},
 	{"dropping what was carried", exactlyOnce, []edit{
 		{"../../core/council/cycle.go", "c.carried = end.carried", "c.carried = carried{}"},

@@ -72,6 +72,12 @@ func (a *Archive) Get(key []byte) ([]byte, bool) {
 		return value, true
 	}
 	value, ok, err := a.stored(key)
+	a.insist(err)
+	return value, ok
+}
+
+// insist returns only if there is no error.
+func (a *Archive) insist(err error) {
 	if errors.Is(err, context.Canceled) {
 		select {} // The process is about to exit, and no answer is better than a false one.
 	} else if err != nil {
@@ -79,7 +85,62 @@ func (a *Archive) Get(key []byte) ([]byte, bool) {
 		a.fatal(err)
 		panic(err)
 	}
-	return value, ok
+}
+
+// MayHave is false for each key that Get would surely not find. It reads only memory and filters. The
+// keys all have one size, and lie end to end.
+func (a *Archive) MayHave(keys []byte, keySize int) []bool {
+	maybe := make([]bool, len(keys)/keySize)
+	hashes := make([]uint32, len(maybe))
+	places := make([]place, len(maybe))
+	var wanted ranges
+	anyLasting := false
+	for i := range maybe {
+		key := keys[i*keySize:][:keySize]
+		hashes[i] = hashKey(key)
+		p, serial := a.Series.place(key)
+		places[i] = p
+		if !serial {
+			anyLasting = true
+		} else if !wanted.hold(p) {
+			wanted.join(span{series: p.series, low: p.number, high: p.number})
+		}
+	}
+	// Memory comes first: a record leaves it only after reaching an index.
+	a.mu.RLock()
+	a.open.mayHave(hashes, maybe)
+	for _, s := range a.sealed {
+		s.table.mayHave(hashes, maybe)
+	}
+	a.mu.RUnlock()
+
+	var err error
+	if anyLasting {
+		err = a.lasting.MayHave(keys, keySize, maybe)
+	}
+	a.viewing.RLock()
+	v := a.view
+	for _, day := range v.days {
+		if err == nil && day.ranges.overlap(wanted) {
+			err = day.index.MayHave(keys, keySize, maybe)
+		}
+	}
+	a.viewing.RUnlock()
+	a.insist(err)
+	if v.archived != nil && v.archived.ranges.overlap(wanted) {
+		for i, p := range places {
+			maybe[i] = maybe[i] || v.archived.ranges.hold(p)
+		}
+	}
+	return maybe
+}
+
+// Fetch returns a blob in the way that was last given to Load.
+func (a *Archive) Fetch(blob Hash) ([]byte, error) {
+	a.viewing.RLock()
+	v := a.view
+	a.viewing.RUnlock()
+	return v.archived.fetch(blob)
 }
 
 func (a *Archive) stored(key []byte) (value []byte, ok bool, err error) {
@@ -142,7 +203,7 @@ func (a *Archive) Seal() *Sealed {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	s := &Sealed{table: a.open, series: &a.Series}
-	a.open = new(table)
+	a.open = &table{expected: s.table.count}
 	a.sealed = append(a.sealed, s)
 	return s
 }

@@ -173,6 +173,10 @@ func TestAgainstAMap(t *testing.T) {
 					if got, ok := a.Get([]byte(key)); ok != has || !bytes.Equal(got, want) {
 						t.Fatalf("key %x: %d bytes, %v; want %d, %v", key, len(got), ok, len(want), has)
 					}
+					// The key is asked about among its neighbours, which may be of other series.
+					if has && key != "" && !a.MayHave([]byte(key[1:]+"\x01"+key+"\x02"+key[1:]), len(key))[1] {
+						t.Fatalf("key %x is said to be surely absent", key)
+					}
 				}
 			},
 		})

@@ -172,8 +172,10 @@ type place struct {
 	number uint64
 }
 
+func (s *Series) serial(key []byte) bool { return len(key) > 0 && s[key[0]] != 0 }
+
 func (s *Series) place(key []byte) (p place, serial bool) {
-	if len(key) == 0 || s[key[0]] == 0 {
+	if !s.serial(key) {
 		return p, false
 	}
 	var padded [12]byte
@@ -187,7 +189,11 @@ func (s *Series) rangesOf(volume []byte) (all ranges) {
 	_, records, _ := split(volume)
 	for key, _, rest, ok := index.Cut(records); ok; key, _, rest, ok = index.Cut(rest) {
 		p, _ := s.place(key)
-		all.join(span{series: p.series, low: p.number, high: p.number})
+		if last := len(all) - 1; last >= 0 && all[last].series == p.series && all[last].high <= p.number {
+			all[last].high = p.number // The keys are in order, so this is the usual case.
+		} else {
+			all.join(span{series: p.series, low: p.number, high: p.number})
+		}
 	}
 	return all
 }
@@ -203,6 +209,13 @@ type ranges []span
 
 func (all ranges) hold(p place) bool {
 	return slices.ContainsFunc(all, func(s span) bool { return s.series == p.series && s.low <= p.number && p.number <= s.high })
+}
+
+// overlap reports whether some place is in both.
+func (all ranges) overlap(others ranges) bool {
+	return slices.ContainsFunc(all, func(s span) bool {
+		return slices.ContainsFunc(others, func(o span) bool { return s.series == o.series && s.low <= o.high && o.low <= s.high })
+	})
 }
 
 func (all *ranges) join(more ...span) {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/maphash"
+	"math/bits"
 
 	"korvane.example/korvane/internal/storage/index"
 )
@@ -12,11 +13,12 @@ import (
 // table holds one volume's records in memory, in a few large allocations
 // without pointers, which cost the garbage collector nothing to scan.
 type table struct {
-	chunks [][]byte // Encoded records, which never move.
-	slots  []slot   // Open addressing; a power of two, at most half full.
-	count  int
-	kept   [][32]byte
-	size   int
+	chunks   [][]byte // Encoded records, which never move.
+	slots    []slot   // Open addressing; a power of two, at most half full.
+	count    int
+	expected int // How many records the volume before had.
+	kept     [][32]byte
+	size     int
 }
 
 // slot locates a record. It is empty if hash is 0.
@@ -49,6 +51,30 @@ func (t *table) get(hash uint32, key []byte) ([]byte, bool) {
 	return nil, false
 }
 
+// mayHave sets maybe for each of the hashes that some key in the table has.
+func (t *table) mayHave(hashes []uint32, maybe []bool) {
+	if t.count == 0 {
+		return
+	}
+	mask := uint32(len(t.slots) - 1)
+	const atOnce = 32
+	var firsts [atOnce]uint32
+	for from := 0; from < len(hashes); from += atOnce {
+		// These loads depend on no branch, so they wait for memory together.
+		some := hashes[from:min(from+atOnce, len(hashes))]
+		for n, hash := range some {
+			firsts[n] = t.slots[hash&mask].hash
+		}
+		for n, hash := range some {
+			found := firsts[n]
+			for i := hash + 1; found != 0 && found != hash; i++ {
+				found = t.slots[i&mask].hash
+			}
+			maybe[from+n] = maybe[from+n] || found != 0
+		}
+	}
+}
+
 func (t *table) put(key, value []byte) {
 	hash := hashKey(key)
 	if _, ok := t.get(hash, key); ok {
@@ -56,7 +82,7 @@ func (t *table) put(key, value []byte) {
 	}
 	if 2*t.count >= len(t.slots) {
 		old := t.slots
-		t.slots = make([]slot, max(2*len(old), 64))
+		t.slots = make([]slot, max(2*len(old), 64, 1<<bits.Len(uint(t.expected))))
 		for _, s := range old {
 			if s.hash != 0 {
 				t.place(s)

@@ -11,14 +11,14 @@ import (
 )
 
 // A volume is the magic, a big-endian 32-bit count, that many kept hashes, and
-// then records as index.Append writes them. Hashes and keys strictly ascend,
+// then records as an index.Packer writes them. Hashes and keys strictly ascend,
 // and a volume is never empty, so the same contents have only one encoding.
 // Replicas compare volumes by hash: changing any of this changes the protocol.
 const (
-	magic      = "KVOL\x01"
+	magic      = "KVOL\x02"
 	headerSize = len(magic) + 4
 	hashSize   = 32
-	// volumeSize bounds a volume, unless it holds a single record.
+	// volumeSize bounds a volume as it would be unpacked, unless it holds a single record.
 	volumeSize = 16 << 20
 )
 
@@ -28,7 +28,11 @@ type Sealed struct {
 	series *Series
 }
 
-type entry struct{ key, record []byte }
+// An entry locates a record in a table. It has no pointers, and sorts mostly without a look at the table.
+type entry struct {
+	prefix        index.Prefix
+	chunk, offset uint32
+}
 
 // Volumes encodes the lasting records, and apart from them the kept hashes and the
 // serial records. The bytes depend only on what was put and kept, not on the order.
@@ -38,47 +42,59 @@ func (s *Sealed) Volumes() (lasting, serial [][]byte) {
 	slices.SortFunc(kept, compareHashes)
 	var few []entry
 	many := make([]entry, 0, s.table.count)
-	for _, chunk := range s.table.chunks {
-		for len(chunk) > 0 {
-			key, _, rest, _ := index.Cut(chunk)
-			e := entry{key: key, record: chunk[:len(chunk)-len(rest)]}
-			if _, serial := s.series.place(key); serial {
+	for number, chunk := range s.table.chunks {
+		for rest := chunk; len(rest) > 0; {
+			e := entry{chunk: uint32(number), offset: uint32(len(chunk) - len(rest))}
+			var key []byte
+			key, _, rest, _ = index.Cut(rest)
+			e.prefix = index.PrefixOf(key)
+			if s.series.serial(key) {
 				many = append(many, e)
 			} else {
 				few = append(few, e)
 			}
-			chunk = rest
 		}
 	}
-	return bind(nil, few), bind(slices.Compact(kept), many)
+	return s.table.bind(nil, few), s.table.bind(slices.Compact(kept), many)
+}
+
+// cut returns an entry's record, and the size that it has before it is packed.
+func (t *table) cut(e entry) (key, value []byte, size int) {
+	from := t.chunks[e.chunk][e.offset:]
+	key, value, rest, _ := index.Cut(from)
+	return key, value, len(from) - len(rest)
 }
 
 // bind encodes hashes and then records, in order, starting another volume whenever one
 // would pass 16 MiB. A longer record gets a volume to itself. Nothing makes no volume.
-func bind(kept []Hash, entries []entry) [][]byte {
-	slices.SortFunc(entries, func(a, b entry) int { return bytes.Compare(a.key, b.key) })
+func (t *table) bind(kept []Hash, entries []entry) [][]byte {
+	slices.SortFunc(entries, func(a, b entry) int {
+		if order := a.prefix.Compare(b.prefix); order != 0 {
+			return order
+		}
+		first, _, _ := t.cut(a)
+		second, _, _ := t.cut(b)
+		return bytes.Compare(first, second)
+	})
 	var volumes [][]byte
 	for len(kept)+len(entries) > 0 {
 		hashes := min(len(kept), (volumeSize-headerSize)/hashSize)
-		size, records := headerSize+hashes*hashSize, 0
-		for hashes == len(kept) && records < len(entries) {
-			next := size + len(entries[records].record)
-			if next > volumeSize && size > headerSize {
-				break
-			}
-			size = next
-			records++
-		}
-		volume := binary.BigEndian.AppendUint32(append(make([]byte, 0, size), magic...), uint32(hashes))
+		volume := make([]byte, 0, min(headerSize+t.size, volumeSize))
+		volume = binary.BigEndian.AppendUint32(append(volume, magic...), uint32(hashes))
 		for _, hash := range kept[:hashes] {
 			volume = append(volume, hash[:]...)
 		}
-		for _, e := range entries[:records] {
-			volume = append(volume, e.record...)
+		kept = kept[hashes:]
+		var packer index.Packer
+		for size := len(volume); len(kept) == 0 && len(entries) > 0; entries = entries[1:] {
+			key, value, more := t.cut(entries[0])
+			if size+more > volumeSize && size > headerSize {
+				break
+			}
+			size += more
+			volume = packer.Append(volume, key, value)
 		}
 		volumes = append(volumes, volume)
-		kept = kept[hashes:]
-		entries = entries[records:]
 	}
 	return volumes
 }
@@ -97,7 +113,7 @@ func Kept(volume []byte) ([][32]byte, error) {
 	return kept, nil
 }
 
-// split checks everything about a volume but its records.
+// split unpacks a volume's records, and checks everything about the volume but their order.
 func split(volume []byte) (kept [][32]byte, records []byte, err error) {
 	if len(volume) <= headerSize || string(volume[:len(magic)]) != magic {
 		return nil, nil, errors.New("not a volume")
@@ -114,10 +130,14 @@ func split(volume []byte) (kept [][32]byte, records []byte, err error) {
 			return nil, nil, errors.New("kept hashes out of order")
 		}
 	}
-	if len(volume) > volumeSize {
-		if _, _, more, _ := index.Cut(rest); count > 0 || len(more) > 0 {
+	records, ok := index.Unpack(make([]byte, 0, 2*len(rest)), rest)
+	if !ok {
+		return nil, nil, errors.New("malformed record")
+	}
+	if len(volume)-len(rest)+len(records) > volumeSize {
+		if _, _, more, _ := index.Cut(records); count > 0 || len(more) > 0 {
 			return nil, nil, errors.New("too long")
 		}
 	}
-	return kept, rest, nil
+	return kept, records, nil
 }

@@ -25,7 +25,7 @@ func TestVolumeBytesAreFixed(t *testing.T) {
 	records.put([]byte("b"), nil)
 	records.put([]byte("ab"), []byte("xyz"))
 	zeros := hex.EncodeToString(make([]byte, 31))
-	want := "4b564f4c01" + "00000002" + "01" + zeros + "02" + zeros + "0203616278797a" + "010062"
+	want := "4b564f4c02" + "00000002" + "01" + zeros + "02" + zeros + "800203616278797a" + "80010062"
 	if got := volumesOf(records); len(got) != 1 || hex.EncodeToString(got[0]) != want {
 		t.Fatalf("got %x", got)
 	}
@@ -68,6 +68,7 @@ func FuzzVolume(f *testing.F) {
 	hash := string(make([]byte, hashSize))
 	for _, body := range []string{
 		"\x00", "\x00\x00\x00", "\x00\x80\x00\x00", "\x00\x01\x01ab\x01\x00b", "\x00\x01\x00b\x01\x00a",
+		"\x00\x80\x02\x01abc\x01cd\x81\x03\x00de", "\x00\x80\x02\x01abc\x00acd", "\x01" + hash + "\x80\x01\x01ab",
 		"\x01" + hash + "\x01\x01ab", "\x02" + hash + hash, "\x09" + hash,
 	} {
 		f.Add([]byte(magic + "\x00\x00\x00" + body))
@@ -77,12 +78,15 @@ func FuzzVolume(f *testing.F) {
 		if err != nil {
 			return
 		}
-		var entries []entry
+		again := &table{kept: kept}
 		_, records, _ := split(volume)
 		for key, value, rest, ok := index.Cut(records); ok; key, value, rest, ok = index.Cut(rest) {
-			entries = append(entries, entry{key, index.Append(nil, key, value)})
+			again.put(key, value)
 		}
-		if got := bind(kept, entries); len(got) != 1 || !bytes.Equal(got[0], volume) {
+		if len(records) > 0 && records[0] == 0 {
+			return // An empty key is never serial, and so is in a volume apart.
+		}
+		if got := volumesOf(again); len(got) != 1 || !bytes.Equal(got[0], volume) {
 			t.Fatalf("%x encodes back as %x", volume, got)
 		}
 	})

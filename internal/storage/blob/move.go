@@ -17,6 +17,7 @@ func (s *Store) Divide() { s.segments.divide.Store(true) }
 // the file once put has returned. Damaged blobs are dropped: they were already absent.
 // It returns how many bytes it moved. Only one Move may run at a time.
 func (s *Store) Move(before time.Time, put func(...[]byte) error) (moved int, _ error) {
+	defer s.segments.excerpts.files.Purge() // An open file would keep its space on the disk.
 	move := func(path string, read func() ([][]byte, error)) error {
 		if info, err := os.Stat(path); err != nil || info.ModTime().After(before) {
 			return nil

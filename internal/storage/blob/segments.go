@@ -27,6 +27,7 @@ type segments struct {
 	dir       string
 	failure   *failure
 	catalogue *catalogue
+	excerpts  excerpts
 	requests  chan request // Unbuffered: the queue is the callers themselves.
 	writer    sync.WaitGroup
 	indexer   sync.WaitGroup
@@ -55,26 +56,31 @@ func openSegments(dir, indexDir string, f *failure) (*segments, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &segments{dir: dir, failure: f, catalogue: c, requests: make(chan request), next: uint32(c.index.Count())}
+	s := &segments{dir: dir, failure: f, catalogue: c, excerpts: newExcerpts(), requests: make(chan request), next: uint32(c.index.Count())}
 	s.writer.Go(s.run)
 	return s, nil
 }
 
 // read returns the latest synced copy of a blob, unverified.
 func (s *segments) read(hash [32]byte) ([]byte, bool) {
+	l, ok := s.locate(hash)
+	if !ok {
+		return nil, false
+	}
+	return l.read(s.dir, hash)
+}
+
+func (s *segments) locate(hash [32]byte) (location, bool) {
 	s.mu.RLock()
 	l, ok := s.current[hash]
 	if !ok {
 		l, ok = s.finished[hash]
 	}
 	s.mu.RUnlock()
-	if !ok {
-		l, ok = s.catalogue.find(hash)
-		if !ok {
-			return nil, false
-		}
+	if ok {
+		return l, true
 	}
-	return l.read(s.dir, hash)
+	return s.catalogue.find(hash)
 }
 
 // append returns once entries are synced. A long list goes a round at a time,
@@ -203,6 +209,7 @@ func (s *segments) close() error {
 	close(s.requests)
 	s.writer.Wait()
 	s.indexer.Wait()
+	s.excerpts.files.Purge()
 	err := s.catalogue.index.Close()
 	if s.file != nil {
 		err = errors.Join(err, s.file.Close())

@@ -8,7 +8,7 @@ import (
 
 // merge emits every record of sources in order of key, and for equal keys the
 // later source first.
-func merge(sources []source, emit func(key, record []byte) error) error {
+func merge(sources []source, emit func(key, value []byte) error) error {
 	var waiting cursors
 	for rank, next := range sources {
 		c := &cursor{next: next, rank: rank}
@@ -21,7 +21,7 @@ func merge(sources []source, emit func(key, record []byte) error) error {
 	heap.Init(&waiting)
 	for len(waiting) > 0 {
 		c := waiting[0]
-		if err := emit(c.key, c.record); err != nil {
+		if err := emit(c.key, c.value); err != nil {
 			return err
 		}
 		switch more, err := c.advance(); {
@@ -37,9 +37,10 @@ func merge(sources []source, emit func(key, record []byte) error) error {
 }
 
 type cursor struct {
-	key, record, rest []byte
-	next              source
-	rank              int
+	key, value, rest []byte
+	prefix           Prefix
+	next             source
+	rank             int
 }
 
 func (c *cursor) advance() (more bool, err error) {
@@ -49,12 +50,13 @@ func (c *cursor) advance() (more bool, err error) {
 			return false, err
 		}
 	}
-	key, _, rest, ok := Cut(c.rest)
+	key, value, rest, ok := Cut(c.rest)
 	if !ok {
 		return false, fmt.Errorf("%w: malformed record", ErrDamaged)
 	}
 	c.key = key
-	c.record = c.rest[:len(c.rest)-len(rest)]
+	c.value = value
+	c.prefix = PrefixOf(key)
 	c.rest = rest
 	return true, nil
 }
@@ -67,7 +69,10 @@ func (h cursors) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
 func (h *cursors) Push(c any)   { *h = append(*h, c.(*cursor)) }
 
 func (h cursors) Less(i, j int) bool {
-	order := bytes.Compare(h[i].key, h[j].key)
+	order := h[i].prefix.Compare(h[j].prefix)
+	if order == 0 {
+		order = bytes.Compare(h[i].key, h[j].key)
+	}
 	return order < 0 || (order == 0 && h[i].rank > h[j].rank)
 }
 

@@ -17,6 +17,11 @@ func Append(dst, key, value []byte) []byte {
 // Cut splits the first record off records without copying. It accepts only
 // what Append writes.
 func Cut(records []byte) (key, value, rest []byte, ok bool) {
+	if len(records) >= 2 && records[0]|records[1] < 0x80 { // Nearly all records are short.
+		if k, end := 2+int(records[0]), 2+int(records[0])+int(records[1]); end <= len(records) {
+			return records[2:k:k], records[k:end:end], records[end:], true
+		}
+	}
 	k, n := cutLength(records)
 	v, m := cutLength(records[n:])
 	rest = records[n+m:]
@@ -28,11 +33,20 @@ func Cut(records []byte) (key, value, rest []byte, ok bool) {
 
 // cutLength returns the leading varint and its size, which is 0 if it is bad.
 func cutLength(b []byte) (length, size int) {
-	x, n := binary.Uvarint(b)
-	if n <= 0 || x > uint64(len(b)) || (n > 1 && b[n-1] == 0) {
+	x, n := cutUvarint(b)
+	if x > uint64(len(b)) {
 		return 0, 0
 	}
 	return int(x), n
+}
+
+// cutUvarint is cutLength for a number of any size.
+func cutUvarint(b []byte) (x uint64, size int) {
+	x, n := binary.Uvarint(b)
+	if n <= 0 || (n > 1 && b[n-1] == 0) {
+		return 0, 0
+	}
+	return x, n
 }
 
 // Check counts the records in a batch. It fails unless they are well formed

@@ -11,6 +11,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sort"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,7 +19,7 @@ import (
 // A run is an immutable file of sorted records:
 //
 //	one filter for each group of keys
-//	for each group: its blocks of records, then a directory of those blocks
+//	for each group: its blocks of packed records, then a directory of those blocks
 //	a directory of the groups
 //	a trailer
 //
@@ -38,7 +39,7 @@ const (
 	// blockSize bounds a block, unless it holds a single record.
 	blockSize = 4096
 	// format is the version of the layout. Any other counts as damage.
-	format = 1
+	format = 2
 )
 
 // span says that a run holds the additions from first up to, not including, end.
@@ -81,7 +82,14 @@ func decodeExtent(b []byte) extent {
 
 type group struct {
 	last      []byte
+	prefix    Prefix // of last
 	directory extent
+}
+
+// endsBefore reports whether a key, which has this prefix, is past the group.
+func (g *group) endsBefore(prefix Prefix, key []byte) bool {
+	order := g.prefix.Compare(prefix)
+	return order < 0 || order == 0 && bytes.Compare(g.last, key) < 0
 }
 
 func openRun(dir string, s span) (*run, error) {
@@ -117,7 +125,7 @@ func (r *run) load() error {
 		return err
 	}
 	for key, value, rest, ok := Cut(data); ok; key, value, rest, ok = Cut(rest) {
-		r.groups = append(r.groups, group{last: key, directory: decodeExtent(value)})
+		r.groups = append(r.groups, group{last: key, prefix: PrefixOf(key), directory: decodeExtent(value)})
 	}
 	if len(r.groups) > 0 {
 		r.filters, err = unix.Mmap(int(r.file.Fd()), 0, len(r.groups)*filterSize, unix.PROT_READ, unix.MAP_SHARED)
@@ -154,14 +162,17 @@ func (r *run) read(buffer []byte, e extent) ([]byte, error) {
 }
 
 func (r *run) get(key []byte, p *probe) ([]byte, bool, error) {
-	g := sort.Search(len(r.groups), func(i int) bool { return bytes.Compare(r.groups[i].last, key) >= 0 })
+	prefix := PrefixOf(key)
+	g := sort.Search(len(r.groups), func(i int) bool { return !r.groups[i].endsBefore(prefix, key) })
 	if g == len(r.groups) {
 		return nil, false, nil
 	}
 	if maybe, err := r.mayHold(g, p); !maybe {
 		return nil, false, err
 	}
-	data, err := r.read(nil, r.groups[g].directory)
+	buffer := blockBuffers.Get().(*[blockSize + crc32.Size]byte)
+	defer blockBuffers.Put(buffer)
+	data, err := r.read(buffer[:], r.groups[g].directory)
 	if err != nil {
 		return nil, false, err
 	}
@@ -170,38 +181,51 @@ func (r *run) get(key []byte, p *probe) ([]byte, bool, error) {
 	if block.Size > blockSize && !bytes.Equal(last, key) {
 		return nil, false, nil // Spare ourselves reading another key's huge value.
 	}
-	if data, err = r.read(data, block); err != nil {
+	if data, err = r.read(buffer[:], block); err != nil {
 		return nil, false, err
 	}
-	if found, value, ok := seek(data, key); ok && bytes.Equal(found, key) {
-		return value, true, nil
+	value, ok := findPacked(data, key)
+	switch {
+	case !ok:
+		return nil, false, nil
+	case block.Size > blockSize:
+		return value, true, nil // It did not fit in the buffer, and has memory of its own.
 	}
-	return nil, false, nil
+	return bytes.Clone(value), true, nil
 }
 
-// mayHold asks the filter of group g. A mapped page that cannot be read raises
-// a fault, which becomes an error like any other damage.
+var blockBuffers = sync.Pool{New: func() any { return new([blockSize + crc32.Size]byte) }}
+
+// mayHold asks the filter of group g.
 func (r *run) mayHold(g int, p *probe) (maybe bool, err error) {
 	offset := g*filterSize + p.line
-	frame := r.filters[offset : offset+lineSize]
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if fault := recover(); fault != nil {
-			maybe = false
-			err = r.damaged(fault)
-		}
-	}()
+	defer r.catchFault(&err)
+	line, err := r.verifyLine(offset, r.filters[offset:offset+lineSize])
+	return err == nil && p.in(line), err
+}
+
+// catchFault is deferred by those who read the filters. A mapped page that cannot be
+// read raises a fault, which becomes an error like any other damage.
+func (r *run) catchFault(err *error) {
+	if fault := recover(); fault != nil {
+		*err = r.damaged(fault)
+	}
+}
+
+// verifyLine returns the bits of the line that is at an offset in the filters.
+func (r *run) verifyLine(offset int, frame []byte) ([]byte, error) {
 	line, ok := verify(r.trailer.Salt, int64(offset), frame)
 	if !ok {
-		return false, r.damaged(fmt.Sprint("wrong filter checksum at ", offset))
+		return nil, r.damaged(fmt.Sprint("wrong filter checksum at ", offset))
 	}
-	return p.in(line), nil
+	return line, nil
 }
 
 // blocks returns a source of the run's blocks in order.
 func (r *run) blocks() source {
 	groups := r.groups
-	var directory, block []byte
+	var directory, block, records []byte
 	return func() (_ []byte, err error) {
 		if len(directory) == 0 {
 			if len(groups) == 0 {
@@ -216,8 +240,17 @@ func (r *run) blocks() source {
 		_, value, directory, _ = Cut(directory)
 		if cap(block) > 2*blockSize {
 			block = nil // Let go of a huge value.
+			records = nil
 		}
 		block, err = r.read(block, decodeExtent(value))
-		return block, err
+		if err != nil {
+			return nil, err
+		}
+		var ok bool
+		records, ok = Unpack(records[:0], block)
+		if !ok {
+			return nil, r.damaged("malformed block")
+		}
+		return records, nil
 	}
 }

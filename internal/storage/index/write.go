@@ -63,24 +63,21 @@ type writer struct {
 	salt   uint32
 	keys   int64
 
+	packer                         Packer // of the block
 	last, block, directory, groups []byte
 	filter                         [filterSize]byte
 }
 
 // add takes records in order. Of those with one key it keeps the first.
-func (w *writer) add(key, record []byte) error {
+func (w *writer) add(key, value []byte) error {
 	if w.keys > 0 && bytes.Equal(key, w.last) {
 		return nil
 	}
-	if len(w.block)+len(record) > blockSize {
+	if len(w.block)+1+2*binary.MaxVarintLen32+len(key)+len(value) > blockSize {
 		w.endBlock()
 	}
 	w.last = append(w.last[:0], key...)
-	if len(record) > blockSize {
-		w.directory = w.enter(w.directory, record)
-	} else {
-		w.block = append(w.block, record...)
-	}
+	w.block = w.packer.Append(w.block, key, value)
 	p := newProbe(xxhash.Sum64(key))
 	p.set(w.filter[:])
 	w.keys++
@@ -110,6 +107,7 @@ func (w *writer) endBlock() {
 	if len(w.block) > 0 {
 		w.directory = w.enter(w.directory, w.block)
 		w.block = w.block[:0]
+		w.packer.reset()
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"os"
 	"sync"
 
+	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/storage/archive"
 )
 
@@ -51,6 +52,14 @@ func (s *scratch) Put(key, value []byte) {
 
 // Keep implements machine.Records. The export has the blobs.
 func (*scratch) Keep([32]byte) {}
+
+// KeepReadable implements machine.Records.
+func (s *scratch) KeepReadable(blob [32]byte, beginning []byte) {
+	machine.PutPieces(s, blob, beginning)
+}
+
+// Read implements machine.Records.
+func (s *scratch) Read(e machine.Excerpt) []byte { return machine.ReadPieces(s, e) }
 
 func (s *scratch) remove() error {
 	s.writing.Wait()

@@ -1,0 +1,164 @@
+package intake
+
+import (
+	"fmt"
+	"slices"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/core/netting"
+	"korvane.example/korvane/protocol"
+)
+
+// answering is the state of a shard while it answers one batch. Its buffers serve the next batch too.
+type answering struct {
+	batch            Batch
+	earliest, latest protocol.Date
+	saved            savedBatch
+	filing           Filing
+
+	keys    []byte   // each row's short key, end to end
+	indexes []uint32 // for each row so far, how many obligations the cycle had before it
+	// taken has the short keys that this batch has put in the index.
+	taken   map[shortKey]struct{}
+	scratch []byte
+}
+
+// trade returns what an earlier row of the batch has saved.
+func (a *answering) trade(row int) savedTrade {
+	return savedTrade{Row: a.batch.Rows[row], cycle: a.filing.First.Cycle, index: a.indexes[row]}
+}
+
+func (a *answering) key(row int) []byte { return a.keys[row*shortKeySize:][:shortKeySize] }
+
+// begin parses a batch whose rows and signatures five authorities have checked, and hashes its identities. The honest
+// ones had reached no later configuration version than this shard has, and no name is ever withdrawn, so it knows them all.
+func (s *Shard) begin(height uint64, hash protocol.Hash, data []byte) *answering {
+	a := &s.answering
+	batch, err := ParseOrdered(s.net, data)
+	foreign := err != nil || batch.Shard != s.index
+	a.keys = a.keys[:0]
+	for i := range batch.Rows {
+		id := batch.Rows[i].Identity(s.net)
+		identity := id.Hash()
+		foreign = foreign || s.net.ShardOf(identity) != s.index
+		key := shortKeyOf(id.TradeDate, identity)
+		a.keys = append(a.keys, key[:]...)
+	}
+	if foreign {
+		panic(fmt.Sprintf("five authorities vouched for batch %x, which is not one of shard %d", hash, s.index))
+	}
+	a.batch = batch
+	a.earliest, a.latest = s.net.Window(s.closed + 1)
+	a.saved = savedBatch{first: s.saved, height: height, mandates: s.governance.Mandates().Changes(), terms: make([]netting.Obligation, 0, len(batch.Rows))}
+	a.filing = Filing{Batch: hash, First: Ref{Cycle: s.closed + 1, Shard: uint16(s.index), Index: uint32(s.saved)}}
+	a.indexes = a.indexes[:0]
+	if a.taken == nil {
+		a.taken = map[shortKey]struct{}{}
+	}
+	clear(a.taken)
+	return a
+}
+
+// answer answers each row of a batch in order, and files the batch.
+func (s *Shard) answer(height uint64, hash protocol.Hash, data []byte) Answered {
+	a := s.begin(height, hash, data)
+	count := len(a.batch.Rows)
+	result := Answered{Batch: hash, Origin: a.batch.Origin, Answers: make([]protocol.Answer, count), Saved: make([]bool, count)}
+	// Nearly every identity is new, and the records can tell so for many at once at a fraction of the cost.
+	maybeSaved := s.records.MayHave(a.keys, shortKeySize)
+	for i := range count {
+		had, hadCancelled := s.saved, len(s.cancelled)
+		result.Answers[i] = s.answerRow(a, i, maybeSaved[i])
+		result.Saved[i] = s.saved > had || len(s.cancelled) > hadCancelled
+	}
+
+	leaves := make([]protocol.Hash, count)
+	for i, o := range a.batch.All(s.net) {
+		a.scratch = protocol.AppendAnswer(a.scratch[:0], o, result.Answers[i])
+		leaves[i] = protocol.Leaf(a.scratch)
+	}
+	result.Tree = protocol.NewTree(leaves)
+	s.noOps.charge(a.batch.Origin, result.Saved, a.filing.Shaped)
+	s.file(a, data, &result)
+	a.batch = Batch{}
+	return result
+}
+
+// answerRow saves a row's obligation if it is new and may be saved, and returns the row's answer. A cancellation
+// that overtakes its obligation saves it here, so that a late copy finds it cancelled.
+func (s *Shard) answerRow(a *answering, i int, maybeSaved bool) protocol.Answer {
+	row, key := &a.batch.Rows[i], a.key(i)
+	a.indexes = append(a.indexes, uint32(s.saved))
+	var earlier search
+	if _, taken := a.taken[shortKey(key)]; taken || maybeSaved {
+		earlier = s.search(row, key)
+	}
+	answer, isNew := s.judge(row, &earlier, a.batch.ConfigVersion, a.earliest, a.latest)
+	ref := s.refOf(&earlier.trade)
+	if isNew {
+		ref = Ref{Cycle: s.closed + 1, Shard: uint16(s.index), Index: uint32(s.saved)}
+		s.save(a, i, &earlier)
+	}
+	if row.Cancel && answer.Reason == protocol.OK {
+		answer = s.cancel(ref, row, a.batch.ConfigVersion, &a.filing)
+	}
+	if !isNew {
+		a.filing.Passed = append(a.filing.Passed, uint32(i))
+		a.filing.passedAnswers = append(a.filing.passedAnswers, answer)
+	}
+	return answer
+}
+
+// save gives the obligations of a new trade the next positions, and puts its identity in the index.
+func (s *Shard) save(a *answering, i int, earlier *search) {
+	row, key := &a.batch.Rows[i], a.key(i)
+	a.taken[shortKey(key)] = struct{}{}
+	if earlier.crowded {
+		key = longKey(key, row)
+	}
+	a.scratch = wire.AppendUint(a.scratch[:0], rowNumber((s.open.last+1)*MaxBatch+uint64(i)))
+	s.records.Put(key, a.scratch)
+	before := len(a.saved.terms)
+	a.saved.add(row)
+	for _, part := range a.saved.terms[before:] {
+		s.saved++
+		s.usage.add(row.bundledBy(), part)
+	}
+	if row.Shape != 0 {
+		a.filing.Shaped = append(a.filing.Shaped, protocol.ShapedRow{Row: uint32(i), Parts: row.Shape})
+	}
+}
+
+// file records an answered batch under the next number, and fills in its claim.
+func (s *Shard) file(a *answering, data []byte, result *Answered) {
+	a.filing.Count = uint32(len(a.saved.terms))
+	summary := a.filing.summary(result.Tree)
+	a.filing.hashes = s.open.accumulator(s.records).Extend(s.open.last-s.open.after, summary.Leaf())
+	result.First = a.filing.First
+	result.End = PartRef(a.filing.First, len(a.saved.terms))
+	s.open.last++
+	result.Claim = result.Tree.Claim(protocol.Slot{Kind: protocol.Answers, Stream: uint16(s.index), Number: s.open.last})
+	l := a.layout(data)
+	s.records.KeepReadable(l.blob, data[:l.pages[len(l.pages)-1].offset])
+	a.scratch = l.append(a.scratch[:0])
+	s.records.Put(numberKey(keyLayout, s.open.last), a.scratch)
+	a.scratch = a.filing.append(a.scratch[:0])
+	s.records.Put(numberKey(keyFiling, s.open.last), a.scratch)
+	machine.Publish(s.records, result.Claim)
+	s.tail = s.tail.with(a.saved)
+}
+
+func (a *answering) layout(data []byte) *layout {
+	offsets := a.batch.pageOffsets
+	l := &layout{blob: a.filing.Batch, cycle: a.filing.First.Cycle, height: a.saved.height, mandates: a.saved.mandates, usualDate: a.batch.Rows[0].TradeDate}
+	l.pages = slices.Grow(l.pages, len(offsets))
+	for i := range len(offsets) - 1 {
+		l.pages = append(l.pages, page{offset: offsets[i], first: a.indexes[i*pageRows], sum: sumOf(data[offsets[i]:offsets[i+1]])})
+	}
+	l.pages = append(l.pages, page{offset: offsets[len(offsets)-1], first: uint32(a.saved.end())})
+	for _, row := range a.filing.Passed {
+		l.pages[row/pageRows].passed |= 1 << (row % pageRows)
+	}
+	return l
+}

@@ -1,0 +1,117 @@
+package intake
+
+import (
+	"encoding/binary"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/protocol"
+)
+
+// The index of identities maps each to the row that saved it. A key is the trade date and 40 bits of the identity's hash.
+// A hit is only believed once that row has been read from its batch, and has the very same identity.
+//
+// Two identities may share a short key, by chance or by grinding. The first to be saved has it, and any other goes under
+// its long key, which holds the identity whole. So a search takes at most two lookups and two pages, whatever anybody sends.
+const (
+	fingerprintSize = 5
+	shortKeySize    = 1 + 4 + fingerprintSize
+)
+
+// A shortKey is an identity's key in the index, unless another identity had it first.
+type shortKey [shortKeySize]byte
+
+func shortKeyOf(date protocol.Date, identity protocol.Hash) (key shortKey) {
+	key[0] = keyIdentity
+	binary.BigEndian.PutUint32(key[1:], uint32(date))
+	copy(key[5:], identity[len(identity)-fingerprintSize:]) // The first bytes chose the shard.
+	return key
+}
+
+func (s *Shard) shortKey(row *Row) shortKey {
+	id := row.Identity(s.net)
+	return shortKeyOf(row.TradeDate, id.Hash())
+}
+
+func longKey(short []byte, row *Row) []byte {
+	key := append(make([]byte, 0, shortKeySize+16+len(row.TradeID)), short...)
+	return append(wire.AppendUint(wire.AppendUint(wire.AppendUint(key, row.Buyer), row.Seller), row.Venue), row.TradeID...)
+}
+
+func (r *Row) sameIdentity(other *Row) bool {
+	return r.TradeID == other.TradeID && r.Buyer == other.Buyer && r.Seller == other.Seller && r.Venue == other.Venue && r.TradeDate == other.TradeDate
+}
+
+// A rowNumber is a value of the index. It counts MaxBatch rows for each of the shard's batches.
+type rowNumber uint64
+
+func (n rowNumber) batch() uint64 { return uint64(n) / MaxBatch }
+func (n rowNumber) row() int      { return int(n % MaxBatch) }
+
+// A savedTrade is the row that saved a trade, and the position of the trade's first obligation.
+type savedTrade struct {
+	Row
+	cycle uint64
+	index uint32
+}
+
+// A search is what the index knows of an identity. The zero value says that it knows nothing.
+type search struct {
+	found bool
+	trade savedTrade
+	// crowded says that the short key belongs to another identity.
+	crowded bool
+}
+
+// search looks for a row's identity, given its short key.
+func (s *Shard) search(row *Row, key []byte) (result search) {
+	if s.Forgotten(row.TradeDate) {
+		return search{}
+	}
+	result.trade, result.found = s.tradeUnder(key)
+	if result.found && !result.trade.sameIdentity(row) {
+		result.crowded = true
+		result.trade, result.found = s.tradeUnder(longKey(key, row))
+	}
+	return result
+}
+
+func (s *Shard) tradeUnder(key []byte) (savedTrade, bool) {
+	value, ok := machine.Lookup(s.records, key, (*wire.Reader).Uint)
+	switch number := rowNumber(value); {
+	case !ok:
+		return savedTrade{}, false
+	case number.batch() > s.open.last:
+		return s.answering.trade(number.row()), true
+	default:
+		return s.layouts.get(s.records, s.index, number.batch()).trade(s.records, number.row()), true
+	}
+}
+
+func (s *Shard) searchFor(row *Row) search {
+	key := s.shortKey(row)
+	return s.search(row, key[:])
+}
+
+func (s *Shard) refOf(trade *savedTrade) Ref {
+	return Ref{Cycle: trade.cycle, Shard: uint16(s.index), Index: trade.index}
+}
+
+// Find says where the obligation with this identity is saved, unless it is Forgotten. For a shaped trade that is its first part.
+func (s *Shard) Find(id *protocol.Identity) (Ref, bool) {
+	first, _, saved := s.FindTrade(id)
+	return first, saved
+}
+
+// FindTrade is Find, and also returns the terms that the parties signed.
+func (s *Shard) FindTrade(id *protocol.Identity) (first Ref, _ protocol.Terms, saved bool) {
+	row, known := rowOfIdentity(s.net, id)
+	if !known {
+		return Ref{}, protocol.Terms{}, false
+	}
+	result := s.searchFor(&row)
+	if !result.found {
+		return Ref{}, protocol.Terms{}, false
+	}
+	return s.refOf(&result.trade), result.trade.Terms(s.net), true
+}
