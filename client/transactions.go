@@ -24,7 +24,7 @@ func (r Result) Applied() bool { return r.Answered && r.Reason == protocol.OK }
 
 // SubmitTransactions has one ledger carry out any number of signed mints, burns and transfers, and
 // returns a result for each that two replicas agree on. Beside an error it still returns the results
-// that it has.
+// that it has. A burn or a transfer whose funds a cycle has locked is answered once the cycle lets go of them.
 func (h *Handle) SubmitTransactions(ctx context.Context, ledger protocol.Group, transactions ...protocol.Transaction) ([]Result, error) {
 	results := make([]Result, len(transactions))
 	if !ledger.IsLedger() {

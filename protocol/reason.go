@@ -39,7 +39,8 @@ const (
 	NotHeld             Reason = "NOT_HELD"
 	TooManyReservations Reason = "TOO_MANY_RESERVATIONS"
 	TooManyAccounts     Reason = "TOO_MANY_ACCOUNTS"
-	QuotaSpent          Reason = "QUOTA_SPENT" // no answer: it says why a ledger transaction or a request has none yet
+	QuotaSpent          Reason = "QUOTA_SPENT"      // no answer: it says why a ledger transaction or a request has none yet
+	WaitingForLock      Reason = "WAITING_FOR_LOCK" // no answer either
 
 	MemberSuspended  Reason = "MEMBER_SUSPENDED"
 	SecurityDelisted Reason = "SECURITY_DELISTED"
@@ -89,7 +90,7 @@ var advice = map[Reason]string{
 	ObligationLimit: "This is not a refusal: a party has reached its limit of new obligations for this cycle; send it again after the cut-off.",
 	RetryLimit:      "This is not a refusal: you have sent this node too many rows that saved nothing new; ask for their status instead, or send them again more slowly.",
 
-	Shortfall:           "Too little is available; fund the account, or wait until locks are released, and use a new id.",
+	Shortfall:           "Too little is available; fund the account, or have a reservation released, and use a new id.",
 	NettingBudget:       "The obligation would have fitted, but its parties' obligations spent their whole share of netting's budget; fund them, or send fewer that cannot settle, and use a new trade id.",
 	SupplyLimit:         "The asset's supply would pass 9223372036854775807; mint less.",
 	IDReused:            "This id was already used for something else; use a new id.",
@@ -97,6 +98,7 @@ var advice = map[Reason]string{
 	TooManyReservations: "You have 4,096 reservations open, which is the limit; have some drawn or released, and use a new id.",
 	TooManyAccounts:     "The ledger has too many accounts to open more; pay accounts that already hold the asset, and use a new id.",
 	QuotaSpent:          "This is not a refusal: the signer has used its quota of transfers, requests or mandates for this cycle; send it again after the cut-off.",
+	WaitingForLock:      "This is not a refusal: a cycle has locked the funds, and it will be decided once the cycle lets go of them; send it again to learn the answer.",
 	NotHeld:             "The reservation is not held: it was refused, is not yet locked, or was already drawn or released.",
 
 	MemberSuspended:  "A party has been suspended by the authorities; nothing new can be done with it until it is reinstated.",

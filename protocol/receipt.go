@@ -70,12 +70,14 @@ func ReadAccounts(r *wire.Reader) []Account {
 // An Outcome is what a ledger did with a step.
 type Outcome uint8
 
-// Locked and Refused answer a Lock or a Reserve; the others answer a Certificate.
+// Locked and Refused answer a Lock or a Reserve, and Committed and Aborted answer a Certificate. Blocked answers
+// a Reserve that only a cycle's lock or cover stands in the way of. The council asks again after that cycle's verdict.
 const (
 	Locked Outcome = iota + 1
 	Refused
 	Committed
 	Aborted
+	Blocked
 )
 
 // A Result is a ledger's reply to one step.
@@ -139,7 +141,7 @@ func ParseReportUpTo(items [][]byte, balances int) (report Report, err error) {
 				Digest:  r.Hash(),
 				Outcome: Outcome(r.Byte()),
 			}
-			r.Require(Locked <= result.Outcome && result.Outcome <= Aborted)
+			r.Require(Locked <= result.Outcome && result.Outcome <= Blocked)
 			report.Results = append(report.Results, result)
 		} else {
 			r.Require(r.Byte() == tagBalances)

@@ -83,7 +83,7 @@ func (n *Network) TransactionDigest(o *Transaction) Hash {
 func (n *Network) CheckTransactions(ledger Group, transactions []Transaction) []Reason {
 	reasons := checkSigned(len(transactions), 1, n.verifiedRows.each, func(i int, signedDigests []edsig.SignedDigest) ([]edsig.SignedDigest, Reason) {
 		o := &transactions[i]
-		if reason := n.checkTransaction(ledger, o); reason != OK {
+		if reason := n.CheckTransactionTerms(ledger, o); reason != OK {
 			return signedDigests, reason
 		}
 		return append(signedDigests, edsig.SignedDigest{Key: n.signerKey(ledger, o.From), Digest: n.TransactionDigest(o), Signature: o.Signature}), OK
@@ -93,7 +93,8 @@ func (n *Network) CheckTransactions(ledger Group, transactions []Transaction) []
 	})
 }
 
-func (n *Network) checkTransaction(ledger Group, o *Transaction) Reason {
+// CheckTransactionTerms is CheckTransactions without the signature.
+func (n *Network) CheckTransactionTerms(ledger Group, o *Transaction) Reason {
 	switch {
 	case o.Ledger != ledger:
 		return WrongLedger

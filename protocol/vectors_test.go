@@ -101,7 +101,7 @@ func TestMalformedBytesAreRefused(t *testing.T) {
 		}
 	}
 	items := report.Items()
-	for i, bad := range [][][]byte{nil, items[:2], {items[2], items[2]}, {append(items[0][:33:33], 5), items[2]}} {
+	for i, bad := range [][][]byte{nil, items[:2], {items[2], items[2]}, {append(items[0][:33:33], 6), items[2]}} {
 		if _, err := ParseReport(bad); err != ErrMalformed {
 			t.Errorf("report %d: got %v", i, err)
 		}

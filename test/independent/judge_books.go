@@ -418,7 +418,7 @@ func (j *judge) refusals() {
 		version, short := o.result.Version, false
 		for a, amount := range wanted {
 			b := j.book(a)
-			// This is what it had before that version, less all that may have gone or been locked during it.
+			// This is what it had before that version, less all that may have gone during it. A cycle's lock is no excuse.
 			free, maybe := b.total(version - 1)
 			j.saw(neverOverdrawn, "a ledger transaction refused although the account held enough, counting what was locked", free >= amount)
 			for _, h := range b.holds {
@@ -432,7 +432,7 @@ func (j *judge) refusals() {
 			for _, change := range maybe {
 				free += min(0, change)
 			}
-			for number := j.cycleAt(o.group, version-1) + 1; number <= j.cycleAt(o.group, version)+1 && number < uint64(len(j.cycles)); number++ {
+			for number := j.cycleAt(o.group, version-1) + 1; number <= j.cycleAt(o.group, version) && number < uint64(len(j.cycles)); number++ {
 				free -= min(j.cycles[number].gross[a], max(0, free))
 			}
 			short = short || free < amount

@@ -58,6 +58,8 @@ func (j *judge) transactionsAndRequests() {
 		switch {
 		case result == nil:
 		case result.Refusal.GetReason() == "QUOTA_SPENT" && o.transaction != nil: // No member's requests come near their quota.
+		case result.Refusal.GetReason() == "WAITING_FOR_LOCK": // It is no answer, and the row must still get one in the end.
+			j.hold(locksHold, "a mint, a draw or a release never waits for a lock", o.transaction.GetKind() != pb.Order_KIND_MINT && (o.request == nil || !ends(o.request)), e, row)
 		case result.Refusal.GetReason() == "KEY_REPLACED":
 			o.outdated = true
 			j.hold(replacedKeys, "only a key that has been replaced is said to be", earns(j.newest(e.Got)) == "KEY_REPLACED", e, row)

@@ -82,8 +82,10 @@ type state struct {
 // A stream is the numbered exchange with one ledger.
 type stream struct {
 	issued, received uint64
-	expected         []expectation // one for each instruction that has no receipt yet
-	lastCommit       uint64        // the instruction that carries the last commit
+	expected         []expectation  // one for each instruction that has no receipt yet
+	lastCommit       uint64         // the instruction that carries the last commit
+	lastVerdict      uint64         // and the one that carries the last verdict on a cycle
+	blocked          []*openRequest // reservations that wait for the next, oldest first
 	paging           paging
 	reconciled       protocol.Member // the member with whom the next reconciliation begins
 	repaired         uint64          // how many of the council's figures the ledger has had to correct
@@ -97,7 +99,9 @@ type draft struct {
 	// and the next lock, and a receipt shows the funds as the lock found them.
 	forReservations, forCycle [][]byte
 	inquiry                   protocol.Inquiry
-	lockAccounts              int // how many legs and covers its lock has
+	lockAccounts              int  // how many legs and covers its lock has
+	hasVerdict                bool // whether it has a verdict on a cycle
+	askedAgain                int  // how many blocked reservations it has
 }
 
 // next returns the number of the instruction that the present block will issue.
@@ -166,6 +170,7 @@ func (c *Council) finishBlock() (instructions []machine.Bulletin) {
 	c.succeed()
 
 	for _, ledger := range protocol.Ledgers {
+		c.askAgain(ledger)
 		instruction, issued := c.issue(ledger)
 		if issued {
 			instructions = append(instructions, instruction)

@@ -285,6 +285,7 @@ func (c *Council) decide(verdict protocol.Verdict, cause Cause) {
 	step := protocol.Certificate{Digest: attempt.Digest, Verdict: verdict}.Append(nil)
 	for _, ledger := range protocol.Ledgers {
 		c.streams[ledger].forCycle = append(c.streams[ledger].forCycle, step)
+		c.streams[ledger].hasVerdict = true
 	}
 }
 
@@ -306,6 +307,7 @@ func (c *Council) commit() {
 	c.booked = false
 	for _, ledger := range protocol.Ledgers {
 		c.streams[ledger].lastCommit = c.streams[ledger].next()
+		c.askAgain(ledger) // The next cycle's lock may follow in the same instruction.
 	}
 	c.lastLegs = s.fit.Legs
 	c.carried = end.carried

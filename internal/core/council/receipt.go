@@ -109,6 +109,7 @@ func (c *Council) issue(ledger protocol.Group) (instruction machine.Bulletin, is
 		firstMember: inquiry.FirstMember,
 		endMember:   inquiry.EndMember,
 	})
+	s.lastVerdict = s.latestVerdict()
 	s.issued++
 	s.draft = draft{}
 	return machine.Issue(c.records, instructionSlot(ledger, s.issued), append(steps, inquiry.Append(nil))), true
@@ -207,7 +208,7 @@ func (c *Council) learn(ledger protocol.Group, report protocol.Report, expected 
 }
 
 func (s *stream) append(b []byte) []byte {
-	for _, number := range []uint64{s.received, s.lastCommit, s.repaired, uint64(s.reconciled), s.paging.from, s.paging.asked, s.paging.left} {
+	for _, number := range []uint64{s.received, s.lastCommit, s.lastVerdict, s.repaired, uint64(s.reconciled), s.paging.from, s.paging.asked, s.paging.left} {
 		b = wire.AppendUint(b, number)
 	}
 	return wire.AppendList(b, s.expected, func(e expectation, b []byte) []byte {
@@ -218,10 +219,11 @@ func (s *stream) append(b []byte) []byte {
 
 func readStream(r *wire.Reader) stream {
 	s := stream{
-		received:   r.Uint(),
-		lastCommit: r.Uint(),
-		repaired:   r.Uint(),
-		reconciled: protocol.Member(r.Uint32()),
+		received:    r.Uint(),
+		lastCommit:  r.Uint(),
+		lastVerdict: r.Uint(),
+		repaired:    r.Uint(),
+		reconciled:  protocol.Member(r.Uint32()),
 	}
 	s.paging = paging{
 		from:  r.Uint(),

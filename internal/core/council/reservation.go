@@ -25,6 +25,11 @@ type openRequest struct {
 	digest  protocol.Hash // of the reservation
 	// released says that a motion has released the reservation, which gets its certificate as soon as it is locked.
 	released bool
+
+	// These are for a request that makes a reservation.
+	configVersion uint32 // by which its key was checked
+	behind        uint64 // the instruction with the last verdict on a cycle that the ledger takes before it
+	blocked       bool   // whether it is in its stream's queue
 }
 
 // An answered request keeps its answer, even a refusal: a copy that arrives
@@ -94,7 +99,7 @@ func (c *Council) request(q *protocol.Request) {
 	case q.Action.Reserves():
 		s := &c.streams[c.ledgerOf(q)]
 		s.forReservations = append(s.forReservations, protocol.Reserve{Request: *q}.Append(nil))
-		c.await(&openRequest{request: *q, digest: c.net.RequestDigest(q)})
+		c.await(&openRequest{request: *q, digest: c.net.RequestDigest(q), configVersion: c.net.ConfigVersion, behind: s.lastVerdict})
 	default:
 		made, verdict := c.Reservation(q.Member, q.Reservation).Request, protocol.Abort
 		if q.Action == protocol.Draw {
@@ -179,25 +184,35 @@ func (c *Council) closeRequest(ledger protocol.Group, result protocol.Result) {
 		c.held.remove(result.Digest)
 	}
 	o := c.awaiting[result.Digest]
-	if o == nil || c.ledgerOf(&o.request) != ledger {
+	if o == nil || o.blocked || c.ledgerOf(&o.request) != ledger {
 		return
 	}
 	reason := protocol.OK
-	if o.request.Action.Reserves() {
-		c.locking[o.request.Member]--
-		if result.Outcome == protocol.Locked {
-			c.hold(o)
-		} else {
-			reason = protocol.Shortfall
-		}
+	switch {
+	case !o.request.Action.Reserves():
+	case result.Outcome == protocol.Blocked:
+		c.block(o)
+		return
+	case result.Outcome == protocol.Locked:
+		c.hold(o)
+	default:
+		reason = protocol.Shortfall
 	}
 	if o.released && reason == protocol.OK {
 		c.certify(o.digest, protocol.Abort)
 	}
 	c.answer(&o.request, reason)
-	delete(c.awaiting, o.digest)
-	delete(c.open, keyOf(&o.request))
-	c.openAt[ledger]--
+	c.forget(o)
+}
+
+// forget undoes await.
+func (s *state) forget(o *openRequest) {
+	delete(s.awaiting, o.digest)
+	delete(s.open, keyOf(&o.request))
+	s.openAt[s.ledgerOf(&o.request)]--
+	if o.request.Action.Reserves() {
+		s.locking[o.request.Member]--
+	}
 }
 
 // Answer says whether a request's id has been ordered, and whether the request
@@ -214,8 +229,10 @@ func (c *Council) Answer(q *protocol.Request) (reason protocol.Reason, ordered, 
 // OpenRequests returns how many requests await a ledger.
 func (c *Council) OpenRequests() int { return len(c.open) }
 
-// OpenRequestsAt returns how many requests await this ledger.
-func (c *Council) OpenRequestsAt(ledger protocol.Group) int { return c.openAt[ledger] }
+// OpenRequestsAt returns how many requests await this ledger. Those that wait for a cycle are not counted.
+func (c *Council) OpenRequestsAt(ledger protocol.Group) int {
+	return c.openAt[ledger] - len(c.streams[ledger].blocked)
+}
 
 // A Stage is how far a reservation has come.
 type Stage uint8

@@ -36,8 +36,12 @@ func (c *Council) Snapshot() []byte {
 	b = c.roster.append(b)
 	open := slices.SortedFunc(maps.Values(c.open), func(a, b *openRequest) int { return bytes.Compare(a.digest[:], b.digest[:]) })
 	b = wire.AppendList(b, open, func(o *openRequest, b []byte) []byte {
-		return wire.AppendBool(append(o.request.Append(b), o.digest[:]...), o.released)
+		b = wire.AppendBool(append(o.request.Append(b), o.digest[:]...), o.released)
+		return wire.AppendUint(wire.AppendUint(b, o.configVersion), o.behind)
 	})
+	for _, ledger := range protocol.Ledgers {
+		b = c.streams[ledger].appendBlocked(b)
+	}
 	b = c.usage.Append(c.held.append(b))
 	b = wire.AppendBool(b, c.settling != nil)
 	if c.settling != nil {
@@ -71,13 +75,18 @@ func (c *Council) Restore(snapshot []byte) error {
 	var last protocol.Hash
 	for range r.Count(100) {
 		o := &openRequest{
-			request:  protocol.ReadRequest(r),
-			digest:   r.Hash(),
-			released: r.Bool(),
+			request:       protocol.ReadRequest(r),
+			digest:        r.Hash(),
+			released:      r.Bool(),
+			configVersion: r.Uint32(),
+			behind:        r.Uint(),
 		}
 		r.Require(bytes.Compare(last[:], o.digest[:]) < 0 && s.open[keyOf(&o.request)] == nil)
 		s.await(o)
 		last = o.digest
+	}
+	for _, ledger := range protocol.Ledgers {
+		s.readBlocked(r, ledger)
 	}
 	s.held = readHoldings(r)
 	s.usage = machine.ReadUsage(r)

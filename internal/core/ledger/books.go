@@ -55,9 +55,9 @@ func (b *books) begin(version uint64) {
 	b.past.begin(undo{version: version, settled: b.settled, held: b.held})
 }
 
-func (b *books) available(a protocol.Account) int64 {
-	return b.portfolios[a.Member()].free(a.Asset()) - b.held.amount(a)
-}
+// free is what an account has that is not reserved, and available is the part of that which no cycle has locked.
+func (b *books) free(a protocol.Account) int64      { return b.portfolios[a.Member()].free(a.Asset()) }
+func (b *books) available(a protocol.Account) int64 { return b.free(a) - b.held.amount(a) }
 
 // change edits an account for any cause but a cycle, and notes that for the council.
 func (b *books) change(a protocol.Account, total, reserved int64) {

@@ -28,7 +28,9 @@ func (l *Ledger) amend(a protocol.Amendment) {
 	if err != nil {
 		panic(fmt.Sprintf("amendment %d was checked, and yet: %v", a.ConfigVersion, err))
 	}
+	before := l.net.ConfigVersion
 	l.net = net
+	l.dropReplaced(before)
 	l.portfolios = lengthened(l.portfolios, len(net.Members))
 	l.supply = lengthened(l.supply, len(net.Securities)+1)
 }

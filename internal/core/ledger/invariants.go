@@ -18,6 +18,7 @@ func (l *Ledger) assertAfterBlock(before *pending, instructions int) {
 	assert(instructions > 0 || l.pending == before, "only an instruction locks or unlocks a proposal")
 	if l.pending == nil {
 		assert(len(l.held) == 0, "nothing stays locked after its certificate")
+		assert(len(l.waiting.transactions) == 0, "nothing waits unless a cycle has a lock")
 	} else {
 		assert(l.pending.cycle == l.settled+1, "the pending proposal is for the cycle after the last commit")
 	}

@@ -44,6 +44,7 @@ type Ledger struct {
 	issuerUsage    uint64        // of the issuer's quota
 	pending        *pending
 	reservations   map[protocol.Hash]reservation
+	waiting        waitingQueue
 	journal        journal
 	times          timetable
 	timedCycle     atomic.Uint64 // see Timed
@@ -137,6 +138,7 @@ func (l *Ledger) read(e machine.Entry) ([]protocol.Step, bool) {
 func (l *Ledger) carryOut(steps []protocol.Step) machine.Bulletin {
 	var report protocol.Report
 	var asked question
+	aborted := false
 	for _, step := range steps {
 		var result protocol.Result
 		switch step := step.(type) {
@@ -146,7 +148,15 @@ func (l *Ledger) carryOut(steps []protocol.Step) machine.Bulletin {
 		case protocol.Reserve:
 			result = l.reserve(&step.Request)
 		case protocol.Certificate:
+			before := l.pending
 			result = protocol.Result{Digest: step.Digest, Outcome: l.obey(step)}
+			switch {
+			case l.pending == before: // It was for a reservation.
+			case step.Verdict == protocol.Commit:
+				l.decideWaiting()
+			default:
+				aborted = true
+			}
 		case protocol.Amendment:
 			l.amend(step)
 			continue
@@ -163,6 +173,9 @@ func (l *Ledger) carryOut(steps []protocol.Step) machine.Bulletin {
 		report.Results = append(report.Results, result)
 	}
 	l.report(asked, &report)
+	if aborted {
+		l.decideWaiting()
+	}
 
 	l.taken++
 	return machine.Issue(l.records, protocol.Slot{Kind: protocol.Receipt, Stream: uint16(l.group), Number: l.taken}, report.Items())
@@ -264,7 +277,11 @@ func (l *Ledger) reserve(q *protocol.Request) protocol.Result {
 	}
 	r := reservation{account: l.account(q.Member, q.Asset), amount: int64(q.Amount), id: q.ID}
 	r.beneficiary, _ = l.net.Member(q.Beneficiary)
-	if l.net.Holds(l.group, r.account) && l.available(r.account) >= r.amount {
+	switch {
+	case !l.net.Holds(l.group, r.account) || l.free(r.account) < r.amount:
+	case l.available(r.account) < r.amount:
+		result.Outcome = protocol.Blocked
+	default:
 		l.reservations[result.Digest] = r
 		result.Outcome = protocol.Locked
 		l.change(r.account, 0, r.amount)

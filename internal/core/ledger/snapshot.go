@@ -42,6 +42,7 @@ func (l *Ledger) Snapshot() []byte {
 		p := l.pending
 		b = wire.AppendBool(wire.AppendUint(wire.AppendUint(append(b, p.digest[:]...), p.cycle), p.attempt), p.locked)
 		b = protocol.AppendLegs(protocol.AppendLegs(b, p.legs.byAccount()), l.held.byAccount())
+		b = l.waiting.append(b)
 	}
 	return b
 }
@@ -119,6 +120,7 @@ func (l *Ledger) Restore(snapshot []byte) error {
 			spare(leg.Account, leg.Amount)
 		}
 		n.held = spreadOut(held, len(n.portfolios))
+		n.readWaiting(r)
 	}
 	if err := r.Done(); err != nil {
 		return err
@@ -132,6 +134,7 @@ func (l *Ledger) Restore(snapshot []byte) error {
 	l.previous = n.previous
 	l.balanceChecked = n.balanceChecked
 	l.pending = n.pending
+	l.waiting = n.waiting
 	l.reservations = n.reservations
 	l.journal.resume(l.settled)
 	l.times = n.times

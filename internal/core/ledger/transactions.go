@@ -13,19 +13,22 @@ import (
 type Answer struct {
 	Reason  protocol.Reason
 	Version uint64 // of the ledger, that first reflects it
+	// Instruction is the one after whose verdict it was decided, if it had to wait for a cycle.
+	Instruction uint64
 }
 
 func transactionKey(o *protocol.Transaction) []byte {
 	return append(wire.AppendBytes([]byte{keyTransaction}, o.From), o.ID...)
 }
 
-// Answer returns the answer to a ledger transaction, once its id has been used.
+// Answer returns the answer to a ledger transaction, once one with its id has been decided.
 func (l *Ledger) Answer(o *protocol.Transaction) (Answer, bool) {
 	return machine.Lookup(l.records, transactionKey(o), func(r *wire.Reader) Answer {
 		digest := r.Hash()
 		answer := Answer{
-			Reason:  protocol.Reason(r.Text()),
-			Version: r.Uint(),
+			Reason:      protocol.Reason(r.Text()),
+			Version:     r.Uint(),
+			Instruction: r.Uint(),
 		}
 		if digest != l.net.TransactionDigest(o) {
 			answer.Reason = protocol.IDReused
@@ -34,7 +37,7 @@ func (l *Ledger) Answer(o *protocol.Transaction) (Answer, bool) {
 	})
 }
 
-// Answered reports whether an encoded ledger transaction has used its id. It needs only the ledger's records, and so does
+// Answered reports whether an encoded ledger transaction has been decided. It needs only the ledger's records, and so does
 // not wait for the ledger.
 func Answered(records machine.Records, row []byte) bool {
 	o, err := wire.Parse(row, protocol.ReadTransaction)
@@ -48,9 +51,9 @@ func (l *Ledger) transactionRows() machine.Rows[protocol.Transaction] {
 		Read: protocol.ReadTransaction,
 		Answered: func(o *protocol.Transaction) bool {
 			_, used := l.records.Get(transactionKey(o))
-			return used
+			return used || l.Waiting(o)
 		},
-		Postponed: l.Postponed,
+		Postponed: func(o *protocol.Transaction) bool { return l.Postponed(o) || l.CannotWait(o) },
 		// An instruction earlier in the block may have changed the configuration version.
 		Check: func(transactions []protocol.Transaction) []protocol.Reason {
 			return l.net.CheckTransactions(l.group, transactions)
@@ -59,25 +62,45 @@ func (l *Ledger) transactionRows() machine.Rows[protocol.Transaction] {
 	}
 }
 
-// place answers a new ledger transaction that is good in itself.
+// place takes a new ledger transaction that is good in itself.
 func (l *Ledger) place(o *protocol.Transaction) {
-	digest := l.net.TransactionDigest(o)
 	l.charge(o)
-	reason := l.execute(o)
-	l.records.Put(transactionKey(o), wire.AppendUint(wire.AppendBytes(digest[:], reason), l.version))
+	l.decide(o, 0)
 }
 
-// execute makes all the postings of a ledger transaction or none.
-func (l *Ledger) execute(o *protocol.Transaction) protocol.Reason {
-	if reason := l.bars(o); reason != protocol.OK {
-		return reason
+// decide answers a ledger transaction, or has it wait for a cycle. The instruction is the one that ends its wait, if any.
+func (l *Ledger) decide(o *protocol.Transaction, instruction uint64) {
+	reason := l.execute(o)
+	if reason == protocol.WaitingForLock {
+		l.waiting.add(o)
+		return
 	}
+	digest := l.net.TransactionDigest(o)
+	answer := wire.AppendUint(wire.AppendBytes(digest[:], reason), l.version)
+	l.records.Put(transactionKey(o), wire.AppendUint(answer, instruction))
+}
+
+func (l *Ledger) postingsOf(o *protocol.Transaction) []protocol.Leg {
 	postings := make([]protocol.Leg, len(o.Postings))
 	for i, p := range o.Postings {
 		postings[i] = protocol.Leg{Account: l.account(p.Member, p.Asset), Amount: int64(p.Amount)}
 	}
+	return postings
+}
+
+// judge says why a ledger transaction cannot be carried out now, for want of permission or of funds.
+func (l *Ledger) judge(o *protocol.Transaction, postings []protocol.Leg) protocol.Reason {
+	if reason := l.bars(o); reason != protocol.OK {
+		return reason
+	}
 	payer, _ := l.net.Member(o.From)
-	if reason := l.obstacle(o.Kind, payer, postings); reason != protocol.OK {
+	return l.obstacle(o.Kind, payer, postings)
+}
+
+// execute makes all the postings of a ledger transaction or none.
+func (l *Ledger) execute(o *protocol.Transaction) protocol.Reason {
+	postings := l.postingsOf(o)
+	if reason := l.judge(o, postings); reason != protocol.OK {
 		return reason
 	}
 	openings := l.openings(o.Kind, postings)
@@ -85,6 +108,7 @@ func (l *Ledger) execute(o *protocol.Transaction) protocol.Reason {
 		return protocol.TooManyAccounts
 	}
 	l.chargeOpenings(o, openings)
+	payer, _ := l.net.Member(o.From)
 	for _, p := range postings {
 		switch asset := p.Account.Asset(); o.Kind {
 		case protocol.Mint:
@@ -103,9 +127,10 @@ func (l *Ledger) execute(o *protocol.Transaction) protocol.Reason {
 }
 
 // obstacle finds the first source that a ledger transaction would overdraw. The source of a mint is
-// the room left in the asset's supply.
+// the room left in the asset's supply. If only a cycle's lock is in the way, the reason is WaitingForLock.
 func (l *Ledger) obstacle(kind protocol.TransactionKind, payer protocol.Member, postings []protocol.Leg) protocol.Reason {
 	drawn := map[protocol.Account]int64{}
+	blocked := false
 	for _, p := range postings {
 		source := p.Account
 		var room int64
@@ -117,12 +142,16 @@ func (l *Ledger) obstacle(kind protocol.TransactionKind, payer protocol.Member, 
 			room = math.MaxInt64 - l.supply[source.Asset()]
 			reason = protocol.SupplyLimit
 		} else {
-			room = l.available(source)
+			room = l.free(source)
 		}
 		if p.Amount > room-drawn[source] {
 			return reason
 		}
 		drawn[source] += p.Amount
+		blocked = blocked || kind != protocol.Mint && drawn[source] > room-l.held.amount(source)
+	}
+	if blocked {
+		return protocol.WaitingForLock
 	}
 	return protocol.OK
 }

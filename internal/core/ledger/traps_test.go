@@ -133,15 +133,18 @@ func TestRefusableCommit(t *testing.T) {
 		w := funded(t)
 		lock := payment(w, 1, 100)
 		tell(t, w, reserve, protocol.Locked, lock)
-		story.Want(t, "a burn", w.Withdraw("ada", cash, 1), protocol.Shortfall)
-		story.Want(t, "a transfer", w.Place(w.NewTransaction(protocol.Transfer, "ada", "cyd", cash, 1)), protocol.Shortfall)
+		burn, transfer := w.NewTransaction(protocol.Burn, "", "ada", cash, 1), w.NewTransaction(protocol.Transfer, "ada", "cyd", cash, 1)
+		story.Want(t, "a burn", w.Place(burn), protocol.WaitingForLock)
+		story.Want(t, "a transfer", w.Place(transfer), protocol.WaitingForLock)
 		margin := protocol.Request{Action: protocol.Margin, ID: "m", Member: "ada", Beneficiary: "eve", Asset: cash, Amount: 1}
-		tell(t, w, reserve, protocol.Refused, protocol.Reserve{Request: w.Request(margin)})
+		tell(t, w, reserve, protocol.Blocked, protocol.Reserve{Request: w.Request(margin)})
 		w.Deposit("bob", cash, math.MaxInt64-100)
 		story.Want(t, "a mint that leaves no room for the credit", w.Place(w.NewTransaction(protocol.Mint, "", "bob", cash, 1)), protocol.SupplyLimit)
 
 		tell(t, w, reserve, protocol.Committed, certify(w, lock, protocol.Commit))
 		w.Holds("bob", cash, math.MaxInt64, 0)
+		story.Want(t, "the burn in the end", w.Answer(burn), protocol.Shortfall)
+		story.Want(t, "the transfer in the end", w.Answer(transfer), protocol.Shortfall)
 	})
 }
 

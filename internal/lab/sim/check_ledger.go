@@ -24,8 +24,16 @@ type books struct {
 	configVersion int // that its instructions have brought
 	lock          *lock
 	usedIDs       map[[2]string]bool
+	waiting       []protocol.Transaction // for a cycle's verdict
+	answers       []answer               // those that the present block must have given
 	reservations  map[protocol.Hash]protocol.Request
 	stages        map[protocol.Hash]council.Stage
+}
+
+// An answer is whether the model applied a ledger transaction.
+type answer struct {
+	protocol.Transaction
+	applied bool
 }
 
 // A sheet is all that can be read at one moment.
@@ -66,6 +74,7 @@ func (b *books) follow(entries []machine.Entry) {
 		}
 	}
 	b.history = append(b.history, b.sheet)
+	b.compareAnswers(b.replicas[b.ledger].ledger)
 	b.compare(b.replicas[b.ledger].ledger)
 	b.compareJournal()
 }
@@ -97,7 +106,7 @@ func (b *books) transaction(o protocol.Transaction) {
 	b.usedIDs[[2]string{o.From, o.ID}] = true
 	after := b.sheet
 	supply := b.supply
-	ok := true
+	ok, blocked := true, false
 	for _, p := range o.Postings {
 		account, amount := b.Account(p.Member, p.Asset), int64(p.Amount)
 		switch o.Kind {
@@ -106,30 +115,70 @@ func (b *books) transaction(o protocol.Transaction) {
 			supply[account.Asset()] += amount
 			after.at(account).total += amount
 		case protocol.Burn:
-			ok = ok && amount <= after.at(account).available()
+			ok = ok && amount <= after.at(account).unreserved()
+			blocked = blocked || amount > after.at(account).available()
 			supply[account.Asset()] -= amount
 			after.at(account).total -= amount
 		case protocol.Transfer:
 			from := after.at(b.Account(o.From, p.Asset))
-			ok = ok && amount <= from.available() && !b.laws[b.configVersion].suspended[b.Account(o.From, p.Asset).Member()]
+			ok = ok && amount <= from.unreserved() && !b.laws[b.configVersion].suspended[b.Account(o.From, p.Asset).Member()]
+			blocked = blocked || amount > from.available()
 			from.total -= amount
 			after.at(account).total += amount
 		}
+	}
+	if ok && blocked {
+		b.note("transaction waits", o.ID)
+		b.waiting = append(b.waiting, o)
+		return
 	}
 	if ok {
 		b.sheet = after
 		b.supply = supply
 	}
-	if answer, answered := b.replicas[b.ledger].ledger.Answer(&o); !answered || ok != (answer.Reason == protocol.OK) {
-		b.fail(conservation, "transaction %s on %s is answered with %q", o.ID, b.ledger, answer.Reason)
+	b.answers = append(b.answers, answer{Transaction: o, applied: ok})
+}
+
+// compareAnswers checks that the ledger has answered what the model decided in this block, and nothing that still waits.
+func (b *books) compareAnswers(l *ledger.Ledger) {
+	for _, want := range b.answers {
+		if got, answered := l.Answer(&want.Transaction); !answered || want.applied != (got.Reason == protocol.OK) {
+			b.fail(conservation, "transaction %s on %s is answered with %q", want.ID, b.ledger, got.Reason)
+		}
+	}
+	b.answers = nil
+	for _, o := range b.waiting {
+		if got, answered := l.Answer(&o); answered || !l.Waiting(&o) {
+			b.fail(lockHolds, "transaction %s on %s should wait for a lock, and is answered with %q", o.ID, b.ledger, got.Reason)
+		}
 	}
 }
 
+// retryWaiting tries again the ledger transactions that waited for a verdict.
+func (b *books) retryWaiting() {
+	waiting := b.waiting
+	b.waiting = nil
+	for _, o := range waiting {
+		b.transaction(o)
+	}
+}
+
+// dropReplaced forgets the waiting ledger transactions whose keys have been replaced.
+func (b *books) dropReplaced() {
+	b.waiting = slices.DeleteFunc(b.waiting, func(o protocol.Transaction) bool {
+		replaced := !b.knows(o, b.signedBy[string(o.Append(nil))])
+		b.usedIDs[[2]string{o.From, o.ID}] = !replaced
+		return replaced
+	})
+}
+
 func (b *books) instruction(steps []protocol.Step) {
+	aborted := false
 	for _, step := range steps {
 		switch step := step.(type) {
 		case protocol.Amendment:
 			b.configVersion++
+			b.dropReplaced()
 		case protocol.Lock:
 			b.hold(step)
 		case protocol.Reserve:
@@ -139,10 +188,21 @@ func (b *books) instruction(steps []protocol.Step) {
 				account.reserved += int64(q.Amount)
 				b.reservations[digest] = q
 				b.stages[digest] = council.Held
+			} else if account.unreserved() >= int64(q.Amount) {
+				b.note("reservation waits", q.ID)
+				delete(b.stages, digest) // The council must ask again, unless it is barred by then.
 			}
 		case protocol.Certificate:
+			ofCycle := b.lock != nil && b.lock.digest == step.Digest
 			b.obey(step)
+			if ofCycle && step.Verdict == protocol.Commit {
+				b.retryWaiting()
+			}
+			aborted = aborted || ofCycle && step.Verdict == protocol.Abort
 		}
+	}
+	if aborted {
+		b.retryWaiting()
 	}
 }
 

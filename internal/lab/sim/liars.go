@@ -48,7 +48,7 @@ func contradict(b machine.Bulletin) machine.Bulletin {
 		report, _ := protocol.ParseReport(b.Items)
 		for i := range report.Results {
 			outcome := &report.Results[i].Outcome
-			*outcome = [...]protocol.Outcome{0, protocol.Refused, protocol.Locked, protocol.Aborted, protocol.Committed}[*outcome]
+			*outcome = [...]protocol.Outcome{0, protocol.Refused, protocol.Locked, protocol.Aborted, protocol.Committed, protocol.Locked}[*outcome]
 		}
 		return cast.Receipt(ledger, number, report)
 	}

@@ -41,6 +41,9 @@ var planted = []bug{
 	{"no cover", threeAttempts, []edit{
 		{"../../core/council/cycle.go", "cover = d.book.Outflows()", "cover = nil"},
 	}},
+	{"what waits is let through by an abort", conservation, []edit{
+		{"../../core/ledger/ledger.go", "case step.Verdict == protocol.Commit:", "case step.Verdict != 0:"},
+	}},
 	{"instructions out of order", cycleOrder, []edit{
 		plant.WithoutAssertions("../../core/ledger"),
 		{"../../core/ledger/ledger.go", "e.Claim.Number != l.taken+1", "e.Claim.Number <= l.taken"},

@@ -145,10 +145,14 @@ func (s *service) Reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.
 	check := func(net *protocol.Network) []protocol.Reason {
 		return apiserver.Map(s.requestCores, request.Pass.Member, requests, net.CheckRequests)
 	}
+	lockWait := apiserver.NewLockWait()
 	results, err := apiserver.Decide(ctx, s.node, s.council, s.requestsInFlight, request.Pass, requests, check, func(c *council.Council, q *protocol.Request) (*pb.Result, bool) {
 		reason, ordered, final := c.Answer(q)
 		if !ordered && c.Postponed(q) {
 			return &pb.Result{Refusal: api.Refusal(protocol.QuotaSpent, "")}, true
+		}
+		if !final && c.Blocked(q) {
+			return lockWait.Result(), true
 		}
 		if !final {
 			return nil, ordered

@@ -68,15 +68,20 @@ func (s *service) PlaceOrders(ctx context.Context, request *pb.PlaceOrdersReques
 			return net.CheckTransactions(s.node.Group, some)
 		})
 	}
+	lockWait := apiserver.NewLockWait()
 	results, err := apiserver.Decide(ctx, s.node, s.books, s.inFlight, request.Pass, transactions, check, func(l *ledger.Ledger, o *protocol.Transaction) (*pb.Result, bool) {
 		answer, ok := l.Answer(o)
-		if !ok && l.Postponed(o) {
+		switch {
+		case ok:
+			return &pb.Result{Refusal: api.Refusal(answer.Reason, ""), Version: answer.Version}, true
+		case l.Waiting(o):
+			return lockWait.Result(), true
+		case l.Postponed(o):
 			return &pb.Result{Refusal: api.Refusal(protocol.QuotaSpent, "")}, true
+		case l.CannotWait(o): // It is submitted once there is room, or no more need to wait.
+			return lockWait.Result(), true
 		}
-		if !ok {
-			return nil, false
-		}
-		return &pb.Result{Refusal: api.Refusal(answer.Reason, ""), Version: answer.Version}, true
+		return nil, false
 	}, leave)
 	return &pb.PlaceOrdersResponse{Results: results}, err
 }

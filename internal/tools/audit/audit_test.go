@@ -145,6 +145,33 @@ func TestEachPartOfAShapedTradeIsAudited(t *testing.T) {
 	}
 }
 
+func TestWhatWaitedForALockIsAudited(t *testing.T) {
+	w := small(t)
+	w.Trade("ada", "bob", "GILT", 10, 800)
+	w.Trade("bob", "ada", "GILT", 10, 800)
+	w.Trade("ada", "bob", "GILT", 1, 850)
+	w.Withdraw("ada", "CASH", 100)
+	w.Cut()
+	w.Exchange()
+	w.Instruct(protocol.ReserveLedger) // All of Ada's 800 is cover.
+	story.Want(t, "a withdrawal", w.Withdraw("ada", "CASH", 30), protocol.WaitingForLock)
+	w.Reserve("ada", "cyd", "CASH", 5)
+	w.Run()
+
+	w.Trade("ada", "bob", "GILT", 1, 700)
+	w.Cut()
+	w.Instruct(protocol.ReserveLedger)
+	for w.Withdraw("ada", "CASH", 10) != protocol.WaitingForLock {
+		w.Exchange()
+		w.Instruct(protocol.ReserveLedger)
+	}
+	w.Expire() // This abort travels alone, and lets that withdrawal through.
+	w.Run()
+	if report := exportOf(t, w).audit(); !report.Passed || report.Figures.Reservations != 1 {
+		t.Fatal(report)
+	}
+}
+
 func TestAnEmptyHistoryPasses(t *testing.T) {
 	if report := exportOf(t, story.New(t)).audit(); !report.Passed {
 		t.Fatal(report)

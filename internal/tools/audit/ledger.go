@@ -29,6 +29,8 @@ type ledgerAudit struct {
 	overdraft error
 	// locks has what a commit would move, for each digest that the ledger has locked.
 	locks map[protocol.Hash]lock
+	// waiting has the ledger transactions that the ledger did not decide when it took them, oldest first.
+	waiting []protocol.Transaction
 
 	transactions, reservations uint64
 }
@@ -65,21 +67,32 @@ func (l *ledgerAudit) play(b *loaded) error {
 				continue // The ledger refused it, and so it should not be on the audit log.
 			}
 			l.said = append(l.said, gistOf(receipts[0].Claim))
-			if err := l.follow(e.Items, receipts[0].Items); err != nil {
+			if err := l.follow(s.Number, e.Items, receipts[0].Items, placed); err != nil {
 				return err
 			}
 			receipts = receipts[1:]
 		case 0:
 			for _, o := range machine.FromMembers(e, protocol.ReadTransaction) {
-				id := [2]string{o.From, o.ID}
-				if answer, ok := l.Answer(&o); ok && answer == (ledger.Answer{Version: b.Height}) && !placed[id] {
-					placed[id] = true
-					l.place(&o)
+				if answer, ok := l.Answer(&o); !ok || answer.Instruction != 0 {
+					l.waiting = append(l.waiting, o)
+				} else {
+					l.placeIfApplied(&o, 0, placed)
 				}
 			}
 		}
 	}
+	l.waiting = slices.DeleteFunc(l.waiting, func(o protocol.Transaction) bool { return !l.Waiting(&o) })
 	return l.overdraft
+}
+
+// placeIfApplied books a ledger transaction once, if the ledger says that it applied it in this block, after the verdict
+// in this instruction. The instruction is zero for one that did not wait.
+func (l *ledgerAudit) placeIfApplied(o *protocol.Transaction, instruction uint64, placed map[[2]string]bool) {
+	id := [2]string{o.From, o.ID}
+	if answer, ok := l.Answer(o); ok && answer == (ledger.Answer{Version: l.Version(), Instruction: instruction}) && !placed[id] {
+		placed[id] = true
+		l.place(o)
+	}
 }
 
 func (l *ledgerAudit) account(member, asset string) protocol.Account {
@@ -111,8 +124,14 @@ func (l *ledgerAudit) place(o *protocol.Transaction) {
 	}
 }
 
-// follow takes each step of an instruction to its result in the receipt.
-func (l *ledgerAudit) follow(instruction, receipt [][]byte) error {
+// follow takes each step of an instruction to its result in the receipt. What waited for a cycle is booked
+// straight after a commit, or after all of an instruction that has an abort.
+func (l *ledgerAudit) follow(number uint64, instruction, receipt [][]byte, placed map[[2]string]bool) error {
+	placeWaiting := func() {
+		for i := range l.waiting {
+			l.placeIfApplied(&l.waiting[i], number, placed)
+		}
+	}
 	report, err := protocol.ParseReport(receipt)
 	if err != nil {
 		return fmt.Errorf("a receipt: %w", err)
@@ -139,7 +158,9 @@ func (l *ledgerAudit) follow(instruction, receipt [][]byte) error {
 				{Account: l.account(q.Member, q.Asset), Amount: -int64(q.Amount)},
 				{Account: l.account(q.Beneficiary, q.Asset), Amount: int64(q.Amount)},
 			}})
-			l.reservations++
+			if !results[protocol.Result{Digest: net.RequestDigest(q), Outcome: protocol.Blocked}] {
+				l.reservations++
+			}
 		case protocol.Certificate:
 			outcome := protocol.Aborted
 			if step.Verdict == protocol.Commit {
@@ -148,8 +169,12 @@ func (l *ledgerAudit) follow(instruction, receipt [][]byte) error {
 			if !results[protocol.Result{Digest: step.Digest, Outcome: outcome}] {
 				return fmt.Errorf("the receipt does not follow the certificate to %s %x", step.Verdict, step.Digest)
 			}
+			cycle := l.cycle
 			if err := l.obey(step); err != nil {
 				return err
+			}
+			if l.cycle > cycle {
+				placeWaiting()
 			}
 		}
 	}
@@ -158,6 +183,7 @@ func (l *ledgerAudit) follow(instruction, receipt [][]byte) error {
 			l.misreported = fmt.Errorf("receipt %d gives %d for %s, which had %d", len(l.said), b.Amount, describeAccount(net, b.Account), want)
 		}
 	}
+	placeWaiting()
 	return nil
 }
 

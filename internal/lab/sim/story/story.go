@@ -145,10 +145,19 @@ func (w *World) id() string {
 	return fmt.Sprint("id-", w.serial)
 }
 
-// Place has a ledger's log order a transaction, and returns the answer.
+// Place has a ledger's log order a transaction, and returns what [World.Answer] then does.
 func (w *World) Place(o protocol.Transaction) protocol.Reason {
 	w.t.Helper()
 	w.Block(o.Ledger, cast.FromMembers(o))
+	return w.Answer(o)
+}
+
+// Answer returns the answer to a ledger transaction, or WaitingForLock if it is in its ledger's queue.
+func (w *World) Answer(o protocol.Transaction) protocol.Reason {
+	w.t.Helper()
+	if w.Ledgers[o.Ledger].Waiting(&o) {
+		return protocol.WaitingForLock
+	}
 	answer, ok := w.Ledgers[o.Ledger].Answer(&o)
 	if !ok {
 		w.t.Fatalf("transaction %s has no answer", o.ID)

@@ -1,0 +1,152 @@
+package council_test
+
+import (
+	"testing"
+
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/lab/sim/cast"
+	"korvane.example/korvane/internal/lab/sim/story"
+	"korvane.example/korvane/protocol"
+)
+
+// underCover plays a cycle up to the lock of its second attempt, which Eve has made the cash ledger refuse. All of the
+// 80 that she has left is then cover. So are the 100 of Ada, who is a bystander: she buys and sells, and owes nothing net.
+func underCover(t *testing.T) *story.World {
+	w := story.New(t)
+	w.Deposit("eve", cash, 100)
+	w.Deposit("dee", "GILT", 10)
+	w.Deposit("ada", cash, 100)
+	w.Hear()
+	for range 10 {
+		w.Trade("eve", "dee", "GILT", 1, 10)
+	}
+	w.Trade("ada", "bob", "BUND", 1, 100)
+	w.Trade("bob", "ada", "BUND", 1, 100)
+	w.Withdraw("eve", cash, 10)
+	w.Cut()
+	w.Exchange()
+	w.Withdraw("eve", cash, 10)
+	w.Instruct(titleNet, reserve)
+	w.Holds("eve", cash, 0, 80)
+	w.Holds("ada", cash, 0, 100)
+	return w
+}
+
+// transfer has a member's transfer wait for the lock.
+func transfer(t *testing.T, w *story.World, from string, amount uint64) protocol.Transaction {
+	t.Helper()
+	o := w.NewTransaction(protocol.Transfer, from, "cyd", cash, amount)
+	story.Want(t, "a transfer of what is locked", w.Place(o), protocol.WaitingForLock)
+	return o
+}
+
+// reserveBlocked has the council learn that reservations are blocked before it decides the second attempt.
+func reserveBlocked(t *testing.T, w *story.World, member string, amount uint64, count int) (requests []protocol.Request) {
+	t.Helper()
+	for range count {
+		requests = append(requests, w.Reserve(member, "cyd", cash, amount))
+	}
+	w.Instruct(reserve)
+	w.Report(reserve)
+	story.Want(t, "blocked", w.Council.Blocked(&requests[count-1]), true)
+	return requests
+}
+
+func wantFinal(t *testing.T, w *story.World, q protocol.Request, want protocol.Reason) {
+	t.Helper()
+	if reason, _, final := w.Council.Answer(&q); !final || reason != want {
+		t.Fatalf("request %s: got %q, final %v, want %q", q.ID, reason, final, want)
+	}
+}
+
+// A member forces two retries, and queues a withdrawal and a reservation against its cover. If
+// the second abort let either through, the third attempt would fail, in every cycle.
+func TestWhatWaitsCannotTakeTheCoverOfTheThirdAttempt(t *testing.T) {
+	w := underCover(t)
+	withdrawal := w.NewTransaction(protocol.Burn, "", "eve", cash, 10)
+	story.Want(t, "the withdrawal", w.Place(withdrawal), protocol.WaitingForLock)
+	reservation := reserveBlocked(t, w, "eve", 10, 1)[0]
+
+	w.Report(titleNet)
+	w.Instruct(titleNet, reserve)
+	story.Want(t, "the withdrawal after the abort", w.Answer(withdrawal), protocol.WaitingForLock)
+	w.Run()
+	wantAttempts(t, w, 1, "shortfall", "shortfall", "commit")
+	w.Holds("eve", "GILT", 8, 0)
+	story.Want(t, "the withdrawal after the commit", w.Answer(withdrawal), protocol.Shortfall)
+	wantFinal(t, w, reservation, protocol.Shortfall)
+}
+
+func TestABystanderIsServedOnceTheCoverGoes(t *testing.T) {
+	w := underCover(t)
+	payment := transfer(t, w, "ada", 60)
+	reservation := reserveBlocked(t, w, "ada", 40, 1)[0]
+	story.Want(t, "requests that await the ledger", w.Council.OpenRequestsAt(reserve), 0)
+
+	// The third attempt locks only net debits, and so lets go of Ada's account before the commit.
+	w.Report(titleNet)
+	w.Instruct(reserve)
+	w.Report(reserve)
+	story.Want(t, "settled", w.Council.Settled(), 0)
+	story.Want(t, "the transfer", w.Answer(payment), protocol.OK)
+	wantFinal(t, w, reservation, protocol.OK)
+	w.Run()
+	wantAttempts(t, w, 1, "shortfall", "shortfall", "commit")
+}
+
+// Cycles that overlap lock without a gap, and must not keep anybody waiting for ever.
+func TestWhatWaitsGoesBetweenACommitAndTheNextLock(t *testing.T) {
+	w := story.New(t)
+	w.Deposit("ada", cash, 100)
+	w.Deposit("bob", "GILT", 10)
+	w.Hear()
+	w.Trade("ada", "bob", "GILT", 10, 200)
+	w.Trade("bob", "ada", "GILT", 5, 150)
+	w.Withdraw("ada", cash, 51) // This sinks the first attempt, so that the second has cover.
+	w.Cut()
+	w.Exchange()
+	w.Instruct(titleNet, reserve)
+	payment := transfer(t, w, "ada", 20)
+	reservation := reserveBlocked(t, w, "ada", 20, 1)[0]
+	w.Trade("ada", "bob", "GILT", 1, 49)
+	w.Cut()
+
+	w.Report(titleNet)
+	w.Exchange()
+	story.Want(t, "the transfer", w.Answer(payment), protocol.OK)
+	wantFinal(t, w, reservation, protocol.OK)
+}
+
+func TestManyBlockedReservationsAreAllDecided(t *testing.T) {
+	w := underCover(t)
+	requests := reserveBlocked(t, w, "ada", 1, 260)
+	w.Run()
+	for _, q := range requests[:100] {
+		wantFinal(t, w, q, protocol.OK)
+	}
+	for _, q := range requests[100:] {
+		wantFinal(t, w, q, protocol.Shortfall)
+	}
+}
+
+func TestKeysAndSuspensionsAreCheckedAgainAfterAWait(t *testing.T) {
+	t.Run("suspended", func(t *testing.T) {
+		w := underCover(t)
+		payment, reservation := transfer(t, w, "ada", 10), reserveBlocked(t, w, "ada", 10, 1)[0]
+		w.Enact(protocol.Suspend{Member: "ada"})
+		w.Run()
+		story.Want(t, "the transfer", w.Answer(payment), protocol.MemberSuspended)
+		wantFinal(t, w, reservation, protocol.MemberSuspended)
+		w.Holds("ada", cash, 100, 0)
+	})
+	t.Run("key replaced", func(t *testing.T) {
+		w := underCover(t)
+		payment, reservation := transfer(t, w, "ada", 10), reserveBlocked(t, w, "ada", 10, 1)[0]
+		w.Enact(protocol.ReplaceKey{Member: "ada", Key: cast.Key("new")})
+		w.Run()
+		w.Holds("ada", cash, 100, 0)
+		story.Want(t, "the reservation", w.Council.Reservation("ada", reservation.ID).Stage, council.Unknown)
+		payment.Signature = w.SignAs("new", w.Net.TransactionDigest(&payment))
+		story.Want(t, "the same transfer by the new key", w.Place(payment), protocol.OK)
+	})
+}

@@ -1,0 +1,108 @@
+package ledger
+
+import (
+	"slices"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/protocol"
+)
+
+// A transfer or a burn that fails only because of a cycle's lock or cover is not refused. It waits, and is
+// tried again after each verdict on a cycle: straight after a commit, but after an abort only once the rest of that
+// instruction has been carried out. The next attempt's lock travels with the abort, and must find the cover still there.
+//
+// These limits count postings. They bound what the queue adds to an instruction, and leave every member some room
+// whatever the others do. A ledger transaction for which there is no room is postponed, and so is not refused either.
+const (
+	waitingFloor     = 8       // one member may always have so many waiting
+	waitingPerMember = 1 << 10 // and at most so many
+	waitingInAll     = 1 << 13 // above their floors, members share so many
+)
+
+// A waitingQueue holds the ledger transactions that wait for a cycle's verdict, oldest first. Each has used its id.
+type waitingQueue struct {
+	transactions []protocol.Transaction
+	ids          map[transactionID]bool
+	postings     map[string]int // by the member whose room they take
+	total        int
+}
+
+type transactionID struct{ signer, id string }
+
+func idOf(o *protocol.Transaction) transactionID { return transactionID{signer: o.From, id: o.ID} }
+
+// roomOwner names the member whose room a ledger transaction takes: the payer of a transfer, or the first holder in a burn.
+func roomOwner(o *protocol.Transaction) string {
+	if o.Kind == protocol.Transfer {
+		return o.From
+	}
+	return o.Postings[0].Member
+}
+
+func (q *waitingQueue) hasRoomFor(o *protocol.Transaction) bool {
+	own := q.postings[roomOwner(o)] + len(o.Postings)
+	return own <= waitingFloor || own <= waitingPerMember && q.total+len(o.Postings) <= waitingInAll
+}
+
+func (q *waitingQueue) add(o *protocol.Transaction) {
+	if q.ids == nil {
+		q.ids = map[transactionID]bool{}
+		q.postings = map[string]int{}
+	}
+	q.transactions = append(q.transactions, *o)
+	q.ids[idOf(o)] = true
+	q.postings[roomOwner(o)] += len(o.Postings)
+	q.total += len(o.Postings)
+}
+
+// takeAll empties the queue.
+func (q *waitingQueue) takeAll() []protocol.Transaction {
+	transactions := q.transactions
+	*q = waitingQueue{}
+	return transactions
+}
+
+// Waiting reports whether a ledger transaction with this id is in the queue.
+func (l *Ledger) Waiting(o *protocol.Transaction) bool { return l.waiting.ids[idOf(o)] }
+
+// CannotWait reports whether a new ledger transaction would have to wait for a cycle, and the queue has no room for it.
+// It then gets no answer, and does not use up its id. The transaction need not have been checked.
+func (l *Ledger) CannotWait(o *protocol.Transaction) bool {
+	if len(l.waiting.transactions) == 0 || len(o.Postings) == 0 || l.waiting.hasRoomFor(o) {
+		return false
+	}
+	return l.net.CheckTransactionTerms(l.group, o) == protocol.OK && l.judge(o, l.postingsOf(o)) == protocol.WaitingForLock
+}
+
+// decideWaiting tries each waiting ledger transaction again. Those that a lock still blocks keep their order.
+func (l *Ledger) decideWaiting() {
+	for _, o := range l.waiting.takeAll() {
+		l.decide(&o, l.taken+1)
+	}
+}
+
+// dropReplaced takes out of the queue what was signed with a key that is no longer its member's since an earlier
+// configuration version. Like anything else that such a key has signed, it gets no answer and leaves its id unused.
+func (l *Ledger) dropReplaced(configVersion uint32) {
+	for _, o := range l.waiting.takeAll() {
+		if payer, isMember := l.net.Member(o.From); !isMember || !l.net.KeyReplaced(payer, configVersion) {
+			l.waiting.add(&o)
+		}
+	}
+}
+
+func (q *waitingQueue) append(b []byte) []byte {
+	return wire.AppendList(b, q.transactions, func(o protocol.Transaction, b []byte) []byte { return o.Append(b) })
+}
+
+func (l *Ledger) readWaiting(r *wire.Reader) {
+	transactions := wire.List(r, 64, protocol.ReadTransaction)
+	if slices.ContainsFunc(transactions, func(o protocol.Transaction) bool { return l.net.CheckTransactionTerms(l.group, &o) != protocol.OK }) {
+		r.Require(false)
+		return
+	}
+	for _, o := range transactions {
+		r.Require(!l.Waiting(&o))
+		l.waiting.add(&o)
+	}
+}
