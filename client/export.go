@@ -31,6 +31,9 @@ const (
 // An Export says where a group's history is to go.
 type Export struct {
 	Dir string
+	// Shards, unless it is nil, limits the council's part to these shards' audit logs. If it is empty, only the council's
+	// own is saved. So several hosts can share the work. They must export the council's own before any shard's.
+	Shards []int
 	// Timeout is how long any one step may get nowhere. Zero means a minute.
 	Timeout time.Duration
 	// Progress, unless nil, is told of audit records as they are expected and as they arrive. Calls may overlap.
@@ -55,6 +58,9 @@ func (h *Handle) Export(ctx context.Context, g protocol.Group, e Export) error {
 	all.SetLimit(exportsAtOnce)
 	// The council's own audit log gets its signed head first, so that the shards' hold all its cuts.
 	for i, name := range auditlog.Names(h.client.Network(), g) {
+		if !name.Among(e.Shards) {
+			continue
+		}
 		x := &exporter{Export: e, handle: h, name: name}
 		if i > 0 {
 			x.shard = new(uint32(i - 1))

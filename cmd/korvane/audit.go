@@ -2,20 +2,24 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/base/progress"
+	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/storage/auditlog"
 	"korvane.example/korvane/internal/tools/audit"
 	"korvane.example/korvane/internal/tools/deploy"
+	"korvane.example/korvane/protocol"
 )
 
 func exportCommand() *cobra.Command {
-	var genesis, dir, as, key string
+	var genesis, dir, as, key, shards string
 	var timeout time.Duration
 	var asJSON bool
 	cmd := &cobra.Command{
@@ -26,16 +30,21 @@ point for which a quorum of its nodes has signed. It holds everybody's business,
 only an authority's operator gets the council's part, and only a ledger's issuer that
 ledger's. An audit needs all three parts in one folder. Export the council's first.
 
-Without --as it exports all three, with the keys that lie beside a test network's genesis.`,
+Without --as it exports all three, with the keys that lie beside a test network's genesis.
+
+A large history can be divided among hosts. One exports with --shards none, which gives all
+but the shards' audit logs. After that, each of the others exports only some shards.`,
 		Example: `  korvane export --history history
   korvane export --history history --genesis genesis.json --as authority/3 --key operator.key
-  korvane export --history history --genesis genesis.json --as reserve --key issuer.key`,
+  korvane export --history history --genesis genesis.json --as reserve --key issuer.key
+  korvane export --history history --shards 0-3`,
 		Args: cobra.NoArgs,
 	}
 	genesisFlag(cmd, &genesis)
 	cmd.Flags().StringVar(&dir, "history", "", "`folder` to write")
 	cmd.Flags().StringVar(&as, "as", "", "authority/0-6, titlenet or reserve")
 	cmd.Flags().StringVar(&key, "key", "", "`file` with the operator's key, or the issuer's")
+	cmd.Flags().StringVar(&shards, "shards", "all", "export only these `shards`, such as 0-3,8; or with none, everything else")
 	cmd.Flags().DurationVar(&timeout, "timeout", time.Minute, "how long to wait without progress")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the list of files as JSON")
 	cmd.MarkFlagsRequiredTogether("as", "key")
@@ -53,6 +62,12 @@ Without --as it exports all three, with the keys that lie beside a test network'
 		if err != nil {
 			return err
 		}
+		if shards != "all" {
+			parts, err = onlyShards(parts, shards, network)
+			if err != nil {
+				return exitError{error: fmt.Errorf("--shards: %w", err), code: exitUsage}
+			}
+		}
 		c := client.New(network, client.FailFast())
 		defer c.Close()
 		if err := audit.Export(cmd.Context(), c, dir, parts, timeout, cmd.ErrOrStderr()); err != nil {
@@ -62,6 +77,9 @@ Without --as it exports all three, with the keys that lie beside a test network'
 		text := ""
 		for _, part := range parts {
 			for _, name := range auditlog.Names(network, part.Group) {
+				if !name.Among(part.Shards) {
+					continue
+				}
 				path := filepath.Join(dir, name.File())
 				files = append(files, path)
 				text = text + "Wrote " + path + "\n"
@@ -72,8 +90,26 @@ Without --as it exports all three, with the keys that lie beside a test network'
 	return cmd
 }
 
+// onlyShards limits the parts of an export to what the flag --shards names.
+func onlyShards(parts []audit.Part, text string, network *protocol.Network) ([]audit.Part, error) {
+	shards, err := config.ParseShards(text, network.Shards)
+	if err != nil {
+		return nil, err
+	}
+	if len(shards) > 0 {
+		parts = slices.DeleteFunc(parts, func(part audit.Part) bool { return part.Group.IsLedger() })
+	}
+	if len(parts) == 0 {
+		return nil, errors.New("a ledger has none")
+	}
+	for i := range parts {
+		parts[i].Shards = append([]int{}, shards...)
+	}
+	return parts, nil
+}
+
 func auditCommand() *cobra.Command {
-	var genesis, dir string
+	var genesis, dir, shards, reports string
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "audit --history DIR",
@@ -85,13 +121,22 @@ thing that is wrong. A changed byte or a missing part is wrong too.
 
 An older export is sound as far as it goes, so look at the cycle in which it ends.
 
+Nearly all the work is in the shards, and can be divided among hosts. Each host audits
+some with --shards, and writes their reports in the folder --reports. Gather those on
+one host, and audit the rest there with --reports alone. Reports are believed, so take
+them only from your own hosts, and compare the hashes that both steps print.
+
 It exits with 3 if something is wrong with the history.`,
 		Example: `  korvane audit --history history
-  korvane audit --history history --genesis genesis.json --json | jq .finding`,
+  korvane audit --history history --genesis genesis.json --json | jq .finding
+  korvane audit --history history --shards 0-3 --reports reports
+  korvane audit --history history --reports reports`,
 		Args: cobra.NoArgs,
 	}
 	genesisFlag(cmd, &genesis)
 	cmd.Flags().StringVar(&dir, "history", "", "`folder` that korvane export wrote")
+	cmd.Flags().StringVar(&shards, "shards", "", "audit only these `shards`, such as 0-3,8, and write their reports")
+	cmd.Flags().StringVar(&reports, "reports", "", "`folder` of shards' reports, which is written with --shards and otherwise read")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")
 	cobra.CheckErr(cmd.MarkFlagRequired("history"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -99,23 +144,65 @@ It exits with 3 if something is wrong with the history.`,
 		if err != nil {
 			return err
 		}
-		a, err := audit.New(network, dir)
+		var report fmt.Stringer
+		var passed bool
+		if shards == "" {
+			report, passed, err = auditAll(cmd, network, dir, reports)
+		} else {
+			report, passed, err = auditShards(cmd, network, dir, reports, shards)
+		}
 		if err != nil {
 			return err
 		}
-		end := progress.Show(cmd.ErrOrStderr(), "Auditing kilobytes", func() (int64, int64) { return a.Done.Load() / 1000, a.Size / 1000 })
-		report, err := a.Run(cmd.Context())
-		if err == nil && report.Passed {
-			a.Done.Store(a.Size) // The files' headers are not counted on the way.
-		}
-		end()
-		if err != nil {
-			return err
-		}
-		if err := tell(cmd.OutOrStdout(), asJSON, report, report.String()); err != nil || report.Passed {
+		if err := tell(cmd.OutOrStdout(), asJSON, report, report.String()); err != nil || passed {
 			return err
 		}
 		return exitError{error: errors.New("the history is not sound"), code: exitNo}
 	}
 	return cmd
+}
+
+func auditAll(cmd *cobra.Command, network *protocol.Network, dir, reports string) (_ *audit.Report, passed bool, _ error) {
+	a, err := audit.New(network, dir)
+	if err == nil && reports != "" {
+		err = a.UseReports(reports)
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	end := showAudit(cmd, a)
+	report, err := a.Run(cmd.Context())
+	passed = err == nil && report.Passed
+	end(passed)
+	return report, passed, err
+}
+
+func auditShards(cmd *cobra.Command, network *protocol.Network, dir, reports, list string) (_ *audit.ShardsReport, passed bool, _ error) {
+	shards, err := config.ParseShards(list, network.Shards)
+	if err == nil && (len(shards) == 0 || reports == "") {
+		err = errors.New("name at least one, and a folder for their --reports")
+	}
+	if err != nil {
+		return nil, false, exitError{error: fmt.Errorf("--shards: %w", err), code: exitUsage}
+	}
+	a, err := audit.NewOfShards(network, dir, shards)
+	if err != nil {
+		return nil, false, err
+	}
+	end := showAudit(cmd, a)
+	report, err := a.RunShards(cmd.Context(), reports)
+	passed = err == nil && report.Passed
+	end(passed)
+	return report, passed, err
+}
+
+// showAudit shows an audit's progress until end is called.
+func showAudit(cmd *cobra.Command, a *audit.Audit) (end func(passed bool)) {
+	stop := progress.Show(cmd.ErrOrStderr(), "Auditing kilobytes", func() (int64, int64) { return a.Done.Load() / 1000, a.Size / 1000 })
+	return func(passed bool) {
+		if passed {
+			a.Done.Store(a.Size) // The files' headers are not counted on the way.
+		}
+		stop()
+	}
 }

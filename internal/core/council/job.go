@@ -66,6 +66,8 @@ type Inline struct {
 	*Council
 	// Contributions returns each shard's contribution to a cycle that the log has cut, in one chunk.
 	Contributions func(cycle uint64) []intake.Chunk
+	// Fill, unless it is nil, is called in place of Contributions. It completes a tally, in chunks of any size.
+	Fill func(*Tally)
 }
 
 // Apply implements machine.StateMachine. It returns all of the block's instructions.
@@ -83,10 +85,18 @@ func (c Inline) runJob() []machine.Bulletin {
 	var tally *Tally
 	if job.NeedsTally() {
 		tally = c.NewTally()
-		for shard, contribution := range c.Contributions(tally.Cycle()) {
-			tally.Add(shard, contribution)
-		}
+		c.fill(tally)
 	}
 	job.Run(tally)
 	return c.Resume(job)
+}
+
+func (c Inline) fill(tally *Tally) {
+	if c.Fill != nil {
+		c.Fill(tally)
+		return
+	}
+	for shard, contribution := range c.Contributions(tally.Cycle()) {
+		tally.Add(shard, contribution)
+	}
 }

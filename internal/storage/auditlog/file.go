@@ -52,6 +52,15 @@ func Names(net *protocol.Network, g protocol.Group) []Name {
 	return names
 }
 
+// Among reports whether an audit log belongs to one host's part of an export. With nil that part is
+// everything, with an empty list it is all but the shards' audit logs, and otherwise it is only those of the listed shards.
+func (n Name) Among(shards []int) bool {
+	if len(shards) == 0 {
+		return shards == nil || n == Council || n.Group.IsLedger()
+	}
+	return slices.ContainsFunc(shards, func(shard int) bool { return n == Shard(shard) })
+}
+
 // File returns the name of the audit log's file in an export.
 func (n Name) File() string {
 	if n.Group.IsLedger() {

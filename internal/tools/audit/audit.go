@@ -2,12 +2,15 @@
 //
 // An export is the audit log of every state machine: each shard, the council, and both ledgers. The
 // audit makes sure that each is whole, and is what a quorum of its group has signed for. It then runs
-// the state machines on them again, all at once, and verifies every signature on the way. What one
+// the state machines on them again, and verifies every signature on the way. What one
 // group took from another, under that group's signatures, must be what the other's state machine says
 // here.
 //
 // That shows that the nodes followed the program. To show that the program kept
 // its promises, the audit also keeps books of its own, by plain addition.
+//
+// Nearly all the work is in the shards, and each is audited by itself, on this host or another. That yields a shard
+// report, with the terms of what each cycle saved. The audit of the council then streams through those reports.
 package audit
 
 import (
@@ -24,99 +27,184 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"korvane.example/korvane/internal/storage/auditlog"
 	"korvane.example/korvane/protocol"
 )
 
 // An Audit is of one export, and runs once.
 type Audit struct {
-	genesis      *protocol.Network
-	replayedLogs []*replayedLog // the council's, the shards', then the ledgers'
+	genesis *protocol.Network
+	dir     string
+	// replayedLogs has the council's, the shards', and then the ledgers'.
+	replayedLogs []*replayedLog
+	shards       []*shardPart
 	cores        chan struct{}
-	// Size is the export's length in bytes, and Done how many have been audited.
+	// fail ends the audit for a reason that says nothing about the history.
+	fail func(error)
+	// Size is how many bytes of the export are to be audited, and Done how many have been.
 	Size int64
 	Done atomic.Int64
 }
 
 // New prepares to audit the export in a folder. It fails only if that cannot be read.
 func New(genesis *protocol.Network, dir string) (*Audit, error) {
+	a, err := newAudit(genesis, dir)
+	if err != nil {
+		return nil, err
+	}
+	_, err = a.addLog(auditlog.Council)
+	for shard := range genesis.Shards {
+		err = cmp.Or(err, a.addShard(shard))
+	}
+	for _, g := range protocol.Ledgers {
+		_, errLedger := a.addLog(auditlog.Ledger(g))
+		err = cmp.Or(err, errLedger)
+	}
+	return a, err
+}
+
+func newAudit(genesis *protocol.Network, dir string) (*Audit, error) {
 	if _, err := os.ReadDir(dir); err != nil {
 		return nil, err
 	}
-	a := &Audit{genesis: genesis, cores: make(chan struct{}, runtime.GOMAXPROCS(0))}
-	for _, g := range protocol.Groups {
-		for _, name := range auditlog.Names(genesis, g) {
-			r := &replayedLog{audit: a, name: name, path: filepath.Join(dir, name.File())}
-			switch info, err := os.Stat(r.path); {
-			case err == nil:
-				a.Size += info.Size()
-			case !errors.Is(err, fs.ErrNotExist):
-				return nil, err
-			}
-			a.replayedLogs = append(a.replayedLogs, r)
-		}
-	}
-	return a, nil
+	return &Audit{genesis: genesis, dir: dir, cores: make(chan struct{}, runtime.GOMAXPROCS(0))}, nil
 }
 
-// Run audits the export. An error says nothing about the history: the context has ended, or the
-// temporary folder, in which the state machines keep their records, has failed.
-func (a *Audit) Run(ctx context.Context) (_ *Report, err error) {
+func (a *Audit) addLog(name auditlog.Name) (*replayedLog, error) {
+	r := &replayedLog{audit: a, name: name, path: filepath.Join(a.dir, name.File()), stretchesAhead: max(2, cap(a.cores)/2)}
+	a.replayedLogs = append(a.replayedLogs, r)
+	info, err := os.Stat(r.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return r, nil // That is a finding.
+	} else if err != nil {
+		return r, err
+	}
+	r.size = info.Size()
+	a.Size += r.size
+	return r, nil
+}
+
+func (a *Audit) addShard(shard int) error {
+	r, err := a.addLog(auditlog.Shard(shard))
+	a.shards = append(a.shards, &shardPart{replayedLog: r, index: shard})
+	return err
+}
+
+// Run audits the export. An error says nothing about the history: the context has ended, a shard's report cannot
+// be read, or the temporary folder, in which the state machines keep their records, has failed.
+func (a *Audit) Run(ctx context.Context) (*Report, error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
+	a.fail = fail
+	defer func() {
+		for _, s := range a.shards {
+			if s.report != nil {
+				_ = s.report.file.Close() // It was only read.
+			}
+		}
+	}()
 	report := &Report{Genesis: a.genesis.ID, Currency: a.genesis.Currency}
 	// Damage is by far the likeliest fault, and can be found in a fraction of the time.
-	a.each(func(r *replayedLog) { r.skim(ctx) })
-	a.each((*replayedLog).checkSigners)
-	report.Finding = a.first()
-	if report.Finding == nil {
-		for _, r := range a.replayedLogs {
-			r.records, err = newScratch(fail)
-			if err != nil {
-				return nil, err
-			}
-			defer func() { err = errors.Join(err, r.records.remove()) }()
+	a.skim(ctx)
+	if a.first() == nil && ctx.Err() == nil {
+		if err := a.replay(ctx, report); err != nil {
+			return nil, err
 		}
-		a.replay(ctx, report)
-		report.Finding = a.first()
 	}
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	report.Finding = a.first()
 	report.Passed = report.Finding == nil
 	if !report.Passed {
 		report.Figures = nil
 	}
-	return report, context.Cause(ctx)
+	return report, nil
 }
 
-func (a *Audit) each(do func(*replayedLog)) {
-	var all sync.WaitGroup
+// skim makes sure that every audit log is whole, and has a signed head that can be trusted.
+func (a *Audit) skim(ctx context.Context) {
+	var all errgroup.Group
+	all.SetLimit(cap(a.cores))
 	for _, r := range a.replayedLogs {
-		all.Go(func() { do(r) })
+		all.Go(func() error {
+			i := slices.IndexFunc(a.shards, func(s *shardPart) bool { return s.replayedLog == r })
+			if i >= 0 && a.shards[i].reportPath != "" {
+				return a.shards[i].takeReport(ctx)
+			}
+			r.skim(ctx)
+			return nil
+		})
 	}
-	all.Wait()
+	if err := all.Wait(); err != nil {
+		a.fail(err)
+		return
+	}
+	for _, r := range a.replayedLogs {
+		r.checkSigners()
+	}
 }
 
-func (a *Audit) replay(ctx context.Context, report *Report) {
-	var all sync.WaitGroup
-	c := newCouncil(a.replayedLogs[0])
-	for i, r := range a.replayedLogs[1 : 1+a.genesis.Shards] {
-		s := newShard(r, i, c.ended)
-		c.shards = append(c.shards, s)
-		all.Go(func() { s.run(ctx) })
+func (a *Audit) replay(ctx context.Context, report *Report) (err error) {
+	own := slices.Concat(a.replayedLogs[:1], a.replayedLogs[1+len(a.shards):])
+	for _, r := range own {
+		r.records, err = newScratch(a.fail)
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, r.records.remove()) }()
 	}
-	all.Go(func() { c.run(ctx) })
+	reports, err := os.MkdirTemp("", "korvane-audit-")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(reports)) }()
+
+	var all sync.WaitGroup
 	var ledgers []*ledgerAudit
-	for _, r := range a.replayedLogs[1+a.genesis.Shards:] {
+	for _, r := range own[1:] {
 		l := newLedger(r)
 		ledgers = append(ledgers, l)
 		all.Go(func() { l.run(ctx) })
 	}
+	c := newCouncil(own[0])
+	if err := a.completeReports(ctx, reports); err != nil {
+		a.fail(err)
+	} else {
+		c.run(ctx, c)
+	}
 	all.Wait()
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
 
 	for _, l := range ledgers {
 		compare(c.replayedLog, l.replayedLog, c.heard[l.name.Group], l.said, true)
 		compare(l.replayedLog, c.replayedLog, l.heard, c.said[l.name.Group], false)
 	}
 	report.Figures = figures(c, ledgers)
+	return nil
+}
+
+// completeReports audits the shards that have no report, and then takes every shard's conclusion from its report.
+func (a *Audit) completeReports(ctx context.Context, dir string) (err error) {
+	a.replayShards(ctx, dir)
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	for _, s := range a.shards {
+		if s.report == nil {
+			s.report, err = openShardReport(filepath.Join(dir, ShardReportFile(s.index)), a.genesis, s.index)
+		}
+		if err != nil {
+			return err
+		}
+		s.finding = s.report.Finding
+		s.attestations = s.report.Attestations
+	}
+	return nil
 }
 
 // A hearing is a claim that one group took from another.

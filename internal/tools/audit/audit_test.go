@@ -3,6 +3,8 @@ package audit_test
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -84,12 +86,14 @@ type export struct {
 	t       *testing.T
 	dir     string
 	network *protocol.Network
+	// undivided leaves out the divided audit, for a test that runs thousands.
+	undivided bool
 }
 
 func exportOf(t *testing.T, w *story.World) export {
 	network, err := protocol.NewNetwork(w.Net.Genesis) // It has yet to learn any roster.
 	must(t, err)
-	e := export{t, t.TempDir(), network}
+	e := export{t: t, dir: t.TempDir(), network: network}
 	for name := range w.AuditLogs {
 		e.put(name, file(t, w, name))
 	}
@@ -100,11 +104,65 @@ func (e export) put(name auditlog.Name, data []byte) {
 	must(e.t, os.WriteFile(filepath.Join(e.dir, name.File()), data, 0o600))
 }
 
+// audit runs the audit on one host, and again with each shard on a host of its own. Both must report the same.
 func (e export) audit() *audit.Report {
+	e.t.Helper()
+	var divided *audit.Report
+	if !e.undivided {
+		divided = e.auditDivided()
+	}
 	a, err := audit.New(e.network, e.dir)
 	must(e.t, err)
 	report, err := a.Run(e.t.Context())
 	must(e.t, err)
+	if divided == nil {
+		return report
+	}
+	if divided.Passed {
+		story.Want(e.t, "shards that were audited elsewhere", len(divided.Figures.Elsewhere), e.network.Shards)
+		divided.Figures.Elsewhere = nil
+	}
+	story.Want(e.t, "the report of the divided audit", divided, report)
+	return report
+}
+
+// host returns a folder with only some of the export's files, and a network that knows only what the export's does so far.
+func (e export) host(names ...auditlog.Name) (*protocol.Network, string) {
+	network, err := protocol.NewNetwork(e.network.Genesis)
+	must(e.t, err)
+	must(e.t, network.Learn(e.network.HandoversAfter(0)...))
+	dir, err := os.MkdirTemp(e.dir, "host")
+	must(e.t, err)
+	for _, name := range names {
+		if err := os.Link(filepath.Join(e.dir, name.File()), filepath.Join(dir, name.File())); !errors.Is(err, fs.ErrNotExist) {
+			must(e.t, err)
+		}
+	}
+	return network, dir
+}
+
+func (e export) reportOnShards(reports string) {
+	for shard := range e.network.Shards {
+		network, dir := e.host(auditlog.Shard(shard))
+		a, err := audit.NewOfShards(network, dir, []int{shard})
+		must(e.t, err)
+		_, err = a.RunShards(e.t.Context(), reports)
+		must(e.t, errors.Join(err, os.RemoveAll(dir)))
+	}
+}
+
+func (e export) auditWith(network *protocol.Network, dir, reports string) (*audit.Report, error) {
+	a, err := audit.New(network, dir)
+	must(e.t, err)
+	must(e.t, a.UseReports(reports))
+	return a.Run(e.t.Context())
+}
+
+func (e export) auditDivided() *audit.Report {
+	network, dir := e.host(auditlog.Council, auditlog.Ledger(protocol.TitleNet), auditlog.Ledger(protocol.ReserveLedger))
+	e.reportOnShards(dir)
+	report, err := e.auditWith(network, dir, dir)
+	must(e.t, errors.Join(err, os.RemoveAll(dir)))
 	return report
 }
 
@@ -185,7 +243,7 @@ func TestEveryChangedByteAndEveryTruncationFails(t *testing.T) {
 		e := exportOf(t, w)
 		t.Run(name.File(), func(t *testing.T) {
 			t.Parallel()
-			e.t = t
+			e.t, e.undivided = t, true
 			for at := range whole {
 				changed := slices.Clone(whole)
 				changed[at] ^= 1 // This turns an epoch or a signer into its neighbour, which is the hardest to notice.
@@ -194,6 +252,7 @@ func TestEveryChangedByteAndEveryTruncationFails(t *testing.T) {
 					e.fails(name, "")
 				}
 			}
+			e.undivided = false
 			e.put(name, append(whole, 0))
 			e.fails(name, "more after the last audit record")
 			if e.put(name, whole); !e.audit().Passed {

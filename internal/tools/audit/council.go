@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -17,19 +16,17 @@ import (
 type councilAudit struct {
 	*replayedLog
 	council.Inline
-	shards []*shardAudit
-	ended  chan struct{}
 
 	said  [len(protocol.Groups)][]gist
 	heard [len(protocol.Groups)][]hearing
 
-	contributions map[uint64][]contribution // of the cycles that are collected, and not yet committed
-	collected     uint64
-	carried       []due
-	previous      protocol.Hash
-	committed     []protocol.Hash            // the leaf of each commit, in order
-	attempts      map[protocol.Hash]*attempt // of the cycle that is being settled
-	certified     map[protocol.Hash]bool
+	// cancelled has the cancellations that were saved for the cycle that is being settled.
+	cancelled map[intake.Ref]bool
+	carried   []due
+	previous  protocol.Hash
+	committed []protocol.Hash            // the leaf of each commit, in order
+	attempts  map[protocol.Hash]*attempt // of the cycle that is being settled
+	certified map[protocol.Hash]bool
 
 	commits, aborts, settled, rejected, legs uint64
 	bound                                    []BoundCycle
@@ -50,36 +47,86 @@ type attempt struct {
 func newCouncil(r *replayedLog) *councilAudit {
 	r.cycle = 1
 	c := &councilAudit{
-		replayedLog: r, ended: make(chan struct{}), contributions: map[uint64][]contribution{},
-		attempts: map[protocol.Hash]*attempt{}, certified: map[protocol.Hash]bool{},
+		replayedLog: r,
+		attempts:    map[protocol.Hash]*attempt{}, certified: map[protocol.Hash]bool{},
 	}
-	c.Inline = council.Inline{Council: council.New(r.audit.genesis, r.records), Contributions: c.intake}
+	c.Inline = council.Inline{Council: council.New(r.audit.genesis, r.records), Fill: c.fill}
 	return c
 }
 
-func (c *councilAudit) run(ctx context.Context) {
-	c.replayedLog.run(ctx, c)
-	close(c.ended)
-}
-
-// intake waits for the shards, as the council does in a node.
-func (c *councilAudit) intake(cycle uint64) (chunks []intake.Chunk) {
-	for ; c.collected < cycle; c.collected++ {
-		for _, s := range c.shards {
-			contribution, ok := <-s.closed
-			switch {
-			case !ok && s.finding != nil:
-				panic(blocked{error: errBlocked})
-			case !ok:
-				panic(blocked{error: fmt.Errorf("%s ends before this cycle's cut: part of the export is missing", s.name.File())})
-			}
-			c.contributions[c.collected+1] = append(c.contributions[c.collected+1], contribution)
+// fill streams a cycle's contributions from the shards' reports, as the council does from its shards in a node.
+func (c *councilAudit) fill(tally *council.Tally) {
+	readers := make([]*partReader, len(c.audit.shards))
+	for i, s := range c.audit.shards {
+		switch {
+		case tally.Cycle() <= uint64(len(s.report.Cycles)):
+			readers[i] = s.report.cycle(tally.Cycle())
+		case s.finding != nil:
+			panic(blocked{error: errBlocked})
+		default:
+			panic(blocked{error: fmt.Errorf("%s ends before this cycle's cut: part of the export is missing", s.name.File())})
 		}
 	}
-	for _, contribution := range c.contributions[cycle] {
-		chunks = append(chunks, contribution.Chunk)
+	c.cancelled = map[intake.Ref]bool{}
+	for unfinished := len(readers); unfinished > 0; unfinished-- {
+		for last := false; !last; {
+			shard := hungriest(tally, readers)
+			chunk, err := readers[shard].chunk()
+			c.mustHaveRead(err)
+			tally.Add(shard, chunk)
+			last = chunk.Last
+			if last {
+				c.takeCancellations(readers[shard])
+				readers[shard] = nil
+			}
+		}
 	}
-	return chunks
+}
+
+// hungriest returns the shard, of those that still have a reader, of which the fewest obligations wait in the tally.
+func hungriest(tally *council.Tally, readers []*partReader) int {
+	best := -1
+	for shard, reader := range readers {
+		if reader != nil && (best < 0 || tally.Queued(shard) < tally.Queued(best)) {
+			best = shard
+		}
+	}
+	return best
+}
+
+func (c *councilAudit) takeCancellations(reader *partReader) {
+	refs, err := reader.cancelled()
+	c.mustHaveRead(err)
+	for _, ref := range refs {
+		c.cancelled[ref] = true
+	}
+}
+
+// mustHaveRead ends the whole audit if a report could not be read, which is no fault of the history.
+func (c *councilAudit) mustHaveRead(err error) {
+	if err != nil {
+		c.audit.fail(err)
+		panic(blocked{error: errBlocked})
+	}
+}
+
+// eachSaved visits the obligations that were saved for the cycle that is being settled, in the order of their Refs.
+func (c *councilAudit) eachSaved(visit func(due) error) error {
+	for shard, s := range c.audit.shards {
+		reader, ref := s.report.cycle(c.cycle), intake.Ref{Cycle: c.cycle, Shard: uint16(shard)}
+		for last := false; !last; {
+			chunk, err := reader.chunk()
+			c.mustHaveRead(err)
+			for i := range chunk.Terms {
+				if err := visit(due{ref: ref, trade: tradeOf(&chunk.Terms[i])}); err != nil {
+					return err
+				}
+				ref.Index++
+			}
+			last = chunk.Last
+		}
+	}
+	return nil
 }
 
 func (c *councilAudit) play(b *loaded) error {
@@ -179,7 +226,6 @@ func (c *councilAudit) decide(certificate protocol.Certificate) error {
 	if err := c.addUp(a); err != nil {
 		return err
 	}
-	delete(c.contributions, c.cycle)
 	c.committed = append(c.committed, protocol.CommitLeaf(certificate.Digest))
 	c.cycle++
 	c.previous = certificate.Digest
@@ -194,12 +240,9 @@ func (c *councilAudit) addUp(a *attempt) error {
 	sums := make(tally, a.proposal.Legs)
 	var carried []due
 	pages := []protocol.ExceptionPage{{}}
-	exceptions, cancelled := make([]council.Outcomes, len(c.shards)), map[intake.Ref]bool{}
-	for shard, contribution := range c.contributions[c.cycle] {
+	exceptions, cancelled := make([]council.Outcomes, len(c.audit.shards)), c.cancelled
+	for shard := range exceptions {
 		exceptions[shard] = c.Outcomes(c.cycle, shard)
-		for _, ref := range contribution.cancelled {
-			cancelled[ref] = true
-		}
 	}
 	cost, overBudget := c.Cycle(c.cycle).Netting, uint64(0)
 	outcome := func(d due) error {
@@ -248,12 +291,8 @@ func (c *councilAudit) addUp(a *attempt) error {
 			return err
 		}
 	}
-	for shard, contribution := range c.contributions[c.cycle] {
-		for i, t := range contribution.trades {
-			if err := outcome(due{ref: intake.Ref{Cycle: c.cycle, Shard: uint16(shard), Index: uint32(i)}, trade: t}); err != nil {
-				return err
-			}
-		}
+	if err := c.eachSaved(outcome); err != nil {
+		return err
 	}
 	c.carried = carried
 	if err := c.noteBudget(cost, overBudget); err != nil {

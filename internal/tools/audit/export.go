@@ -20,6 +20,8 @@ type Part struct {
 	deploy.Operator
 	// KeyFile has the key of the authority's operator, or of the ledger's issuer.
 	KeyFile string
+	// Shards is as in [client.Export].
+	Shards []int
 }
 
 // AllParts returns the three parts of a test network, whose keys all lie beside its genesis file.
@@ -45,7 +47,7 @@ func Export(ctx context.Context, c *client.Client, dir string, parts []Part, tim
 		if part.Group == protocol.Council {
 			name = protocol.OperatorName(part.Authority)
 		}
-		if err := c.As(name, key).Export(ctx, part.Group, client.Export{Dir: dir, Timeout: timeout, Progress: func(more, done int64) {
+		if err := c.As(name, key).Export(ctx, part.Group, client.Export{Dir: dir, Shards: part.Shards, Timeout: timeout, Progress: func(more, done int64) {
 			expected.Add(more)
 			arrived.Add(done)
 		}}); err != nil {

@@ -17,8 +17,8 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		t.Skip("it compiles the audit once for each bug")
 	}
 	for words, edits := range map[string][]plant.Edit{
-		"cycle 2: the leg of ada in CASH is not the sum": {
-			{"../../core/intake/shard.go", "Cash: int64(o.Cash)}", "Cash: int64(o.Cash) + 1}"},
+		"cycle 2: obligation 0 .* is handed to the council with other terms than were signed": {
+			{"../../core/intake/row.go", "Cash: int64(r.Cash)}", "Cash: int64(r.Cash) + 1}"},
 		},
 		"is acknowledged for cycle 3, and again for cycle 4": {
 			{"../../core/intake/shard.go", "machine.Lookup(s.records, key, readEntry); ok {", "machine.Lookup(s.records, key, readEntry); ok && first.cycle > s.closed {"},

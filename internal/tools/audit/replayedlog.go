@@ -25,7 +25,10 @@ type replayedLog struct {
 	audit      *Audit
 	name       auditlog.Name
 	path       string
+	size       int64
 	records    *scratch
+	// stretchesAhead is how many stretches may have their signatures checked before the state machine needs them.
+	stretchesAhead int
 	// vetter is nil unless it is a shard's. The other state machines verify members' signatures themselves.
 	vetter *vetter
 
@@ -123,7 +126,7 @@ type stretch struct {
 // run plays the whole audit log. Signatures are most of the work, so other cores check them ahead.
 func (r *replayedLog) run(ctx context.Context, p player) {
 	ctx, stop := context.WithCancel(ctx)
-	ahead := make(chan *stretch, max(2, 2*cap(r.audit.cores)/r.audit.genesis.Shards))
+	ahead := make(chan *stretch, r.stretchesAhead)
 	var unread error
 	go func() {
 		defer close(ahead)

@@ -56,6 +56,9 @@ type Figures struct {
 	// Beyond counts instructions that the ledgers took after the council's audit log ends. Their
 	// signatures and effects are checked, but they cannot be worked out again.
 	Beyond uint64 `json:"instructions_beyond"`
+
+	// Elsewhere lists the shards that were not audited here, but taken from their reports.
+	Elsewhere []ShardResult `json:"shard_reports,omitempty"`
 }
 
 // A BoundCycle is one in which some members' obligations spent their whole share of netting's budget.
@@ -74,9 +77,12 @@ func figures(c *councilAudit, ledgers []*ledgerAudit) *Figures {
 	for _, r := range c.audit.replayedLogs {
 		f.Attestations += r.attestations + 1
 	}
-	for _, s := range c.shards {
-		f.Saved += s.saved
-		f.Signatures += s.signatures
+	for _, s := range c.audit.shards {
+		f.Saved += s.report.Saved
+		f.Signatures += s.report.Signatures
+		if s.reportPath != "" {
+			f.Elsewhere = append(f.Elsewhere, s.report.result(s.report.sum))
+		}
 	}
 	f.Open = f.Saved - f.Settled - f.Rejected
 	for _, l := range ledgers {
@@ -116,6 +122,9 @@ func (r *Report) String() string {
 	fmt.Fprintf(w, "Verified\t%d members' signatures on obligations, and %d attestations\n", f.Signatures, f.Attestations)
 	if f.Beyond > 0 {
 		fmt.Fprintf(w, "Not recomputed\t%d instructions that the ledgers took after the council's audit log ends\n", f.Beyond)
+	}
+	for _, s := range f.Elsewhere {
+		fmt.Fprintf(w, "Shard %d\ttaken from the report %x\n", s.Shard, s.Hash[:])
 	}
 	w.Flush()
 	return text.String()

@@ -1,18 +1,19 @@
 package audit
 
 import (
-	"context"
+	"errors"
 	"fmt"
 
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/governance"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
 )
 
-// cyclesAhead is how many closed cycles a shard may keep waiting for the council.
-const cyclesAhead = 4
+// chunkRows is how many of a cycle's obligations the audit of a shard holds before it writes them to its report.
+const chunkRows = 1 << 14
 
 // keySaved begins the audit's own record of an identity. The state machines use small letters.
 const keySaved = 'S'
@@ -24,38 +25,36 @@ type trade struct {
 	quantity, cash int64
 }
 
-// A contribution is one shard's part of a closed cycle: as its state machine has it, and as its answers said.
-type contribution struct {
-	intake.Chunk
+// A shardAudit holds a shard to its acknowledgements: each identity is saved once, for the open cycle, and
+// the council is handed just the terms that were signed.
+type shardAudit struct {
+	*replayedLog
+	*intake.Shard
+	index uint16
+	out   *shardReportWriter
+	// cycles has the offset in the report of each closed cycle.
+	cycles []int64
+
+	open              openCycle
+	saved, signatures uint64
+}
+
+// An openCycle is the shard's contribution so far, as its answers said.
+type openCycle struct {
+	offset int64 // in the report
+	// written counts the items of the state machine's contribution that are in the report. Trades has those that follow.
+	written   int
 	trades    []trade
 	cancelled []intake.Ref
 }
 
-// A shardAudit holds a shard to its acknowledgements: each identity is saved once, for the open cycle.
-type shardAudit struct {
-	*replayedLog
-	*intake.Shard
-	closed       chan contribution
-	councilEnded <-chan struct{}
-
-	index uint16
-
-	open              contribution
-	saved, signatures uint64
-}
-
-func newShard(r *replayedLog, index int, councilEnded <-chan struct{}) *shardAudit {
+func newShard(r *replayedLog, index int, out *shardReportWriter) *shardAudit {
 	r.cycle = 1
 	r.vetter = &vetter{governance: governance.New(r.audit.genesis)}
 	return &shardAudit{
 		replayedLog: r, Shard: intake.NewShard(r.audit.genesis, index, r.records),
-		closed: make(chan contribution, cyclesAhead), councilEnded: councilEnded, index: uint16(index),
+		index: uint16(index), out: out, open: openCycle{offset: out.offset},
 	}
-}
-
-func (s *shardAudit) run(ctx context.Context) {
-	s.replayedLog.run(ctx, s)
-	close(s.closed)
 }
 
 func describe(o *protocol.Obligation) string {
@@ -68,7 +67,9 @@ func (s *shardAudit) play(b *loaded) error {
 		switch {
 		case e.Claim.Kind == protocol.Cut:
 			for s.cycle <= b.closed[0] {
-				s.cut()
+				if err := s.cut(); err != nil {
+					return err
+				}
 			}
 			b.closed = b.closed[1:]
 		case len(answered) > 0 && answered[0].Batch == e.Claim.Root:
@@ -78,6 +79,11 @@ func (s *shardAudit) play(b *loaded) error {
 			answered = answered[1:]
 		}
 		s.signatures += 2 * uint64(len(b.batches[i]))
+	}
+	for len(s.open.trades) >= chunkRows {
+		if _, err := s.writeChunk(); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -111,7 +117,7 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 			t.buyer, _ = net.Member(o.Buyer)
 			t.seller, _ = net.Member(o.Seller)
 			t.security, _ = net.Asset(o.ISIN)
-			ref = intake.Ref{Cycle: s.cycle, Shard: s.index, Index: uint32(len(s.open.trades))}
+			ref = intake.Ref{Cycle: s.cycle, Shard: s.index, Index: uint32(s.open.written + len(s.open.trades))}
 			s.records.Put(key, wire.AppendUint(wire.AppendUint(key[len(key):], ref.Cycle), ref.Index))
 			for _, part := range parts {
 				t.quantity = int64(part.Quantity)
@@ -139,12 +145,43 @@ func addsUp(parts []protocol.Terms, whole protocol.Terms) bool {
 	return len(parts) == whole.PartCount() && whole.Quantity == 0 && whole.Cash == 0
 }
 
-func (s *shardAudit) cut() {
-	s.open.Chunk, _ = s.Closed(s.cycle)
-	select {
-	case s.closed <- s.open:
-	case <-s.councilEnded:
+func (s *shardAudit) cut() error {
+	for last := false; !last; {
+		var err error
+		last, err = s.writeChunk()
+		if err != nil {
+			return err
+		}
 	}
+	s.out.part(wire.AppendList(nil, s.open.cancelled, intake.Ref.Append))
+	s.cycles = append(s.cycles, s.open.offset)
 	s.cycle++
-	s.open = contribution{}
+	s.open = openCycle{offset: s.out.offset}
+	return nil
+}
+
+// writeChunk puts the next chunk of the state machine's contribution in the report. It holds the chunk, as it will be read
+// back, against the audit's own books. So the audit of the council can use the report's terms for its own sums.
+func (s *shardAudit) writeChunk() (last bool, _ error) {
+	chunk, ok := s.Contribution(s.cycle).Chunk(s.records, s.open.written, chunkRows)
+	data := chunk.Encode()
+	chunk, err := wire.Parse(data, intake.ReadChunk)
+	want := s.open.trades[:min(len(s.open.trades), chunkRows)]
+	if !ok || err != nil || len(chunk.Terms) != len(want) {
+		return false, errors.New("the council is not handed as many obligations as were acknowledged")
+	}
+	for i := range want {
+		if tradeOf(&chunk.Terms[i]) != want[i] {
+			ref := intake.Ref{Cycle: s.cycle, Shard: s.index, Index: uint32(s.open.written + i)}
+			return false, fmt.Errorf("%s is handed to the council with other terms than were signed", describeRef(ref))
+		}
+	}
+	s.out.part(data)
+	s.open.written += chunk.Len()
+	s.open.trades = append(s.open.trades[:0], s.open.trades[len(want):]...)
+	return chunk.Last, nil
+}
+
+func tradeOf(o *netting.Obligation) trade {
+	return trade{buyer: o.Buyer, seller: o.Seller, security: o.Security, quantity: o.Quantity, cash: o.Cash}
 }

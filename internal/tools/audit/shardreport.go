@@ -1,0 +1,198 @@
+package audit
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"os"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/protocol"
+)
+
+// A shard report is what the audit of one shard hands to the audit of the council. Its file is a title, and then parts, each
+// after its length in four bytes. A closed cycle has one part for each chunk of its contribution, and then one with the
+// cancellations that the audit itself counted. The last part is the conclusion, in JSON. The file ends with that part's
+// offset in eight bytes, and the hash of all before the hash.
+const (
+	shardReportTitle = "korvane shard report 1\n"
+	shardReportTail  = 8 + sha256.Size
+)
+
+// ShardReportFile returns the name of a shard's report.
+func ShardReportFile(shard int) string { return fmt.Sprintf("shard-%d.report", shard) }
+
+// A conclusion is what the audit of a shard found.
+type conclusion struct {
+	Genesis protocol.Key `json:"genesis_hash"`
+	Shard   int          `json:"shard"`
+	// Header is that of the audit log, with its signed head and the handovers before it. A damaged audit log has none.
+	Header  []byte   `json:"header"`
+	Finding *Finding `json:"finding"`
+	// Cycles has the offset of each closed cycle's first part.
+	Cycles []int64 `json:"cycles"`
+
+	Saved        uint64 `json:"saved"`
+	Signatures   uint64 `json:"signatures"`
+	Attestations uint64 `json:"attestations"`
+}
+
+// A shardReportWriter remembers its first error, for finish to return.
+type shardReportWriter struct {
+	path   string
+	file   *os.File
+	out    *bufio.Writer
+	sum    hash.Hash
+	offset int64
+}
+
+// createShardReport writes beside the path, so that only a whole report has its name.
+func createShardReport(path string) (*shardReportWriter, error) {
+	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	w := &shardReportWriter{path: path, file: file, sum: sha256.New()}
+	w.out = bufio.NewWriterSize(io.MultiWriter(file, w.sum), 64<<10)
+	w.write([]byte(shardReportTitle))
+	return w, nil
+}
+
+func (w *shardReportWriter) write(data []byte) {
+	_, _ = w.out.Write(data) // Flush reports it.
+	w.offset += int64(len(data))
+}
+
+func (w *shardReportWriter) part(data []byte) {
+	w.write(binary.BigEndian.AppendUint32(nil, uint32(len(data))))
+	w.write(data)
+}
+
+// finish returns the report's hash.
+func (w *shardReportWriter) finish(c conclusion) (sum protocol.Hash, _ error) {
+	data, err := json.Marshal(c)
+	offset := w.offset
+	w.part(data)
+	w.write(binary.BigEndian.AppendUint64(nil, uint64(offset)))
+	if err := errors.Join(err, w.out.Flush()); err != nil {
+		return sum, err
+	}
+	sum = protocol.Hash(w.sum.Sum(nil))
+	_, err = w.file.Write(sum[:])
+	if err := errors.Join(err, w.file.Close()); err != nil {
+		return sum, err
+	}
+	return sum, os.Rename(w.file.Name(), w.path)
+}
+
+// abandon removes a report, unless it was finished.
+func (w *shardReportWriter) abandon() {
+	_ = w.file.Close()
+	_ = os.Remove(w.file.Name())
+}
+
+// A shardReport is an open file whose hash has been checked.
+type shardReport struct {
+	conclusion
+	file *os.File
+	size int64
+	sum  protocol.Hash
+}
+
+func openShardReport(path string, genesis *protocol.Network, shard int) (*shardReport, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	r := &shardReport{file: file}
+	err = r.load()
+	if err == nil && (r.Genesis != genesis.ID || r.Shard != shard) {
+		err = fmt.Errorf("it is of shard %d of genesis %x", r.Shard, r.Genesis[:])
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w; audit that shard again", path, err), file.Close())
+	}
+	return r, nil
+}
+
+var errDamagedReport = errors.New("it is damaged, or is no shard report of this version")
+
+func (r *shardReport) load() error {
+	info, err := r.file.Stat()
+	if err != nil {
+		return err
+	}
+	r.size = info.Size()
+	title, tail := make([]byte, len(shardReportTitle)), make([]byte, shardReportTail)
+	if r.size < int64(len(title)+len(tail)) {
+		return errDamagedReport
+	}
+	_, errTitle := r.file.ReadAt(title, 0)
+	_, errTail := r.file.ReadAt(tail, r.size-shardReportTail)
+	sum := sha256.New()
+	_, errAll := io.Copy(sum, io.NewSectionReader(r.file, 0, r.size-sha256.Size))
+	if err := errors.Join(errTitle, errTail, errAll); err != nil {
+		return err
+	}
+	r.sum = protocol.Hash(sum.Sum(nil))
+	if string(title) != shardReportTitle || !bytes.Equal(tail[8:], r.sum[:]) {
+		return errDamagedReport
+	}
+	last := partReader{report: r, offset: int64(binary.BigEndian.Uint64(tail))}
+	data, err := last.next()
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(data, &r.conclusion)
+}
+
+// A partReader goes through a report's parts. Each has an offset of its own.
+type partReader struct {
+	report *shardReport
+	offset int64
+}
+
+// cycle returns a reader at the first chunk of a cycle that the report has.
+func (r *shardReport) cycle(cycle uint64) *partReader {
+	return &partReader{report: r, offset: r.Cycles[cycle-1]}
+}
+
+func (p *partReader) next() ([]byte, error) {
+	var length [4]byte
+	if _, err := p.report.file.ReadAt(length[:], p.offset); err != nil {
+		return nil, err
+	}
+	size := int64(binary.BigEndian.Uint32(length[:]))
+	if size > p.report.size {
+		return nil, errDamagedReport
+	}
+	data := make([]byte, size)
+	_, err := p.report.file.ReadAt(data, p.offset+int64(len(length)))
+	p.offset += int64(len(length)) + size
+	return data, err
+}
+
+func parsePart[T any](p *partReader, read func(*wire.Reader) T) (v T, err error) {
+	data, err := p.next()
+	if err == nil {
+		v, err = wire.Parse(data, read)
+	}
+	if err != nil {
+		return v, fmt.Errorf("%s: %w", p.report.file.Name(), err)
+	}
+	return v, nil
+}
+
+func (p *partReader) chunk() (intake.Chunk, error) { return parsePart(p, intake.ReadChunk) }
+
+// cancelled reads the part after a cycle's last chunk.
+func (p *partReader) cancelled() ([]intake.Ref, error) {
+	return parsePart(p, func(r *wire.Reader) []intake.Ref { return wire.List(r, 3, protocol.ReadPosition) })
+}
