@@ -40,6 +40,7 @@ type Council struct {
 	pageSize int
 	limits   netting.Limits
 	tally    *Tally // only in a job's draft: that of cycle settled+1
+	height   uint64 // of the present block
 	state
 }
 
@@ -55,6 +56,7 @@ type state struct {
 	settled         uint64        // the last cycle committed
 	previous        protocol.Hash // and its digest
 	carried         carried
+	mandates        mandateHistory
 	settling        *settlement // cycle settled+1, once it has an attempt
 	// proposing says that the present block makes an attempt, and waits for the job that nets it.
 	proposing bool
@@ -137,11 +139,14 @@ func (c *Council) Apply(height uint64, entries []machine.Entry) (instructions []
 	if c.needsWork() {
 		panic("the council was given a block before the result of its job")
 	}
+	c.height = height
 	requests := c.requestRows()
 	for _, e := range entries {
 		switch e.Claim.Kind {
-		case protocol.Cut, protocol.Moved, protocol.Renewal, protocol.Mandates:
+		case protocol.Cut, protocol.Moved, protocol.Renewal:
 			c.govern(height, e)
+		case protocol.Mandates:
+			c.takeMandates(height, e)
 		case protocol.Enacted:
 			c.seal(e)
 		case protocol.RetentionCutoff:

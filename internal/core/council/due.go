@@ -11,8 +11,9 @@ import (
 
 // carried is the obligations that every cycle so far has excluded, oldest first.
 type carried struct {
-	refs  []intake.Ref
-	terms []netting.Obligation
+	refs   []intake.Ref
+	terms  []netting.Obligation
+	venues []protocol.Venue // in whose bundle each came, or zero
 }
 
 // due is all that a cycle has to try: what was carried, and what the shards saved for it. It does not change.
@@ -35,7 +36,7 @@ func (c *Council) due() *due {
 	return s.due
 }
 
-// dueFrom leaves out what was cancelled, and what the amendments up to a configuration version have barred.
+// dueFrom leaves out what was cancelled or is over a mandate, and what the amendments up to a configuration version have barred.
 func (c *Council) dueFrom(t *Tally, configVersion uint32) *due {
 	if t.cycle != c.settled+1 || !t.Complete() {
 		panic("the job was not given the complete tally of its cycle")
@@ -66,24 +67,35 @@ func newDue(t *Tally, bars lastBars) *due {
 	}
 	slices.Sort(d.cancelled)
 	d.cancelled = slices.Compact(d.cancelled)
-	d.struck = d.cancelled
+	d.struck = union(d.cancelled, t.venues.over)
 	if bars.members != nil {
-		d.struck = d.cancelledOrBarred()
+		d.struck = d.struckOrBarred()
 	}
 	d.intake = protocol.NewTree(leaves)
 	d.book = t.rows.Open(d.struck)
 	return d
 }
 
-// cancelledOrBarred reads every obligation, so it is left for the rare cycle that has a suspension or a delisting.
-func (d *due) cancelledOrBarred() []uint32 {
+// union merges two sorted lists of positions.
+func union(a, b []uint32) []uint32 {
+	merged := make([]uint32, 0, len(a)+len(b))
+	for _, position := range a {
+		before, _ := slices.BinarySearch(b, position)
+		merged = append(append(merged, b[:before]...), position)
+		b = b[before:]
+	}
+	return slices.Compact(append(merged, b...))
+}
+
+// struckOrBarred reads every obligation, so it is left for the rare cycle that has a suspension or a delisting.
+func (d *due) struckOrBarred() []uint32 {
 	const partLength = 1 << 16
 	parts := make([][]uint32, d.rows.Len()/partLength+1)
 	parallel.Each(len(parts), func(part int) {
-		next, _ := slices.BinarySearch(d.cancelled, uint32(part*partLength))
+		next, _ := slices.BinarySearch(d.struck, uint32(part*partLength))
 		var struck []uint32
 		for position := part * partLength; position < min(d.rows.Len(), (part+1)*partLength); position++ {
-			if next < len(d.cancelled) && int(d.cancelled[next]) == position {
+			if next < len(d.struck) && int(d.struck[next]) == position {
 				next++
 			} else if d.barOf(position) == protocol.OK {
 				continue
@@ -100,12 +112,19 @@ func (d *due) barOf(position int) protocol.Reason {
 	if position < len(d.carried.refs) {
 		cycle = d.carried.refs[position].Cycle
 	}
-	return d.bars.reason(cycle, d.rows.Terms(position))
+	reason := d.bars.reason(cycle, d.rows.Terms(position))
+	if reason == protocol.OK && d.bars.anyVenue && cycle < d.bars.venues[d.venueAt(position)] {
+		return protocol.VenueSuspended
+	}
+	return reason
 }
 
 func (d *due) whyStruck(position uint32) protocol.Reason {
 	if _, cancelled := slices.BinarySearch(d.cancelled, position); cancelled {
 		return protocol.Cancelled
+	}
+	if _, over := slices.BinarySearch(d.venues.over, position); over {
+		return protocol.OverMandate
 	}
 	return d.barOf(int(position))
 }
@@ -202,9 +221,10 @@ func (d *due) hashOutcomes(shortfalls []netting.Shortfall, carryCycles uint64) p
 
 // A cycleOutcomes value is what a commit makes of all that was due.
 type cycleOutcomes struct {
-	summary Cycle
-	carried carried
-	records []record
+	summary  Cycle
+	carried  carried
+	records  []record
+	released []releasedAmount
 }
 
 // decideOutcomes takes the fit's shortfalls, and for each whether it is a root cause.
@@ -238,6 +258,8 @@ func (d *due) decideOutcomes(shortfalls []netting.Shortfall, carryCycles uint64,
 	for _, short := range kept {
 		c.carried.refs = append(c.carried.refs, d.refAt(short.Index))
 		c.carried.terms = append(c.carried.terms, d.rows.Terms(short.Index))
+		c.carried.venues = append(c.carried.venues, d.venueAt(short.Index))
 	}
+	c.released = d.venues.exposures.released(c.carried)
 	return c
 }

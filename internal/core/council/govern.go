@@ -50,14 +50,17 @@ func (c *Council) enact(a protocol.Amendment) {
 // updateRules finds the configuration version of the oldest cycle without a commit.
 func (s *state) updateRules() { s.rules = s.net.ForCycle(s.settled+1, s.rules) }
 
-// lastBars says, by member and by asset, from which cycle it was last suspended or delisted, or zero.
-type lastBars struct{ members, assets []uint64 }
+// lastBars says, by member, by asset and by venue, from which cycle it was last suspended or delisted, or zero.
+type lastBars struct {
+	members, assets, venues []uint64
+	anyVenue                bool
+}
 
 // barsIn finds the suspensions and delistings among some amendments that came after a cycle was cut.
 func barsIn(net *protocol.Network, amendments []protocol.Amendment, cycle uint64) (last lastBars, found bool) {
 	note := func(list *[]uint64, i int, from uint64) {
 		if !found {
-			last = lastBars{members: make([]uint64, len(net.Members)), assets: make([]uint64, len(net.Securities)+1)}
+			last = lastBars{members: make([]uint64, len(net.Members)), assets: make([]uint64, len(net.Securities)+1), venues: make([]uint64, len(net.Venues)+1)}
 			found = true
 		}
 		(*list)[i] = max((*list)[i], from)
@@ -71,6 +74,10 @@ func barsIn(net *protocol.Network, amendments []protocol.Amendment, cycle uint64
 			case protocol.Suspend:
 				m, _ := net.Member(change.Member)
 				note(&last.members, int(m), a.Cycle)
+			case protocol.SuspendVenue:
+				venue, _ := net.Venue(change.Venue)
+				note(&last.venues, int(venue), a.Cycle)
+				last.anyVenue = true
 			case protocol.Delist:
 				asset, _ := net.Asset(change.ISIN)
 				note(&last.assets, int(asset), a.Cycle)

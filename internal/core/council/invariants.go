@@ -17,6 +17,7 @@ func assert(holds bool, invariant string) {
 func (c *Council) assertAfterBlock() {
 	assert(c.settled <= c.closed, "a cycle is cut before it settles")
 	assert(len(c.carried.refs) == len(c.carried.terms), "every carried obligation has its terms")
+	assert(len(c.carried.refs) == len(c.carried.venues), "every carried obligation has its venue, or none")
 	for _, ledger := range protocol.Ledgers {
 		s := &c.streams[ledger]
 		assert(s.issued == s.received+uint64(len(s.expected)), "every instruction has one receipt, or awaits it")

@@ -25,7 +25,8 @@ type Tally struct {
 	// rows is made with the first chunk, since many carried obligations take a while to add.
 	rows *netting.Tally
 	// runs says where each obligation that is not carried was saved. It is in order of age.
-	runs []run
+	runs   []run
+	venues venueTally
 }
 
 // An inflow is what a tally has of one shard's contribution.
@@ -53,7 +54,7 @@ func (c *Council) SetNettingLimits(limits netting.Limits) { c.limits = limits }
 
 // NewTally returns an empty tally for the oldest cycle without a commit.
 func (c *Council) NewTally() *Tally {
-	return &Tally{cycle: c.settled + 1, limits: c.limits, carried: c.carried, shards: make([]inflow, c.net.Shards)}
+	return &Tally{cycle: c.settled + 1, limits: c.limits, carried: c.carried, shards: make([]inflow, c.net.Shards), venues: venueTally{exposures: c.newExposures()}}
 }
 
 // Cycle returns the cycle that is being tallied.
@@ -62,15 +63,16 @@ func (t *Tally) Cycle() uint64 { return t.cycle }
 // Queued returns how many of a shard's obligations wait for another shard's next chunk.
 func (t *Tally) Queued(shard int) int { return t.shards[shard].queued }
 
-// Complete reports whether the tally has every shard's last chunk.
+// Complete reports whether the tally has taken every shard's last chunk.
 func (t *Tally) Complete() bool {
-	return !slices.ContainsFunc(t.shards, func(in inflow) bool { return !in.ended })
+	return !slices.ContainsFunc(t.shards, func(in inflow) bool { return !in.ended || in.queued > 0 })
 }
 
 // Add takes the next chunk of a shard's contribution. It keeps the chunk, so the caller must not change it.
 func (t *Tally) Add(shard int, p intake.Chunk) {
 	if t.rows == nil {
 		t.rows = netting.NewTally(t.limits, t.carried.terms)
+		t.venues.exposures.begin(t.carried)
 	}
 	in := &t.shards[shard]
 	if in.ended {
@@ -83,9 +85,22 @@ func (t *Tally) Add(shard int, p intake.Chunk) {
 	in.cancelled = append(in.cancelled, p.Cancelled...)
 	in.ended = p.Last
 	in.leaf = p.Leaf
+	t.drain()
+}
+
+// drain tallies the queued obligations, for as long as it is certain which is next and by which mandates it is judged.
+func (t *Tally) drain() {
 	for next, known := t.oldest(); known; next, known = t.oldest() {
+		if t.shards[next].queue[0].Runs[0].Mandates > t.venues.exposures.log.taken {
+			return
+		}
 		t.take(next)
 	}
+}
+
+// turnOf returns a shard's place in the order in which the obligations of one block are tallied.
+func turnOf(shard, shards int, height uint64) int {
+	return (shard + shards - int(height%uint64(shards))) % shards
 }
 
 // oldest returns the shard that has the oldest obligation not yet tallied, if there is one and that is certain.
@@ -105,7 +120,7 @@ func (t *Tally) oldest() (shard int, known bool) {
 		if known && h > height {
 			continue
 		}
-		own := (i + len(t.shards) - int(h%uint64(len(t.shards)))) % len(t.shards)
+		own := turnOf(i, len(t.shards), h)
 		if !known || h < height || own < turn {
 			shard = i
 			known = true
@@ -125,6 +140,7 @@ func (t *Tally) take(shard int) {
 		t.runs = append(t.runs, run{position: uint32(t.rows.Len()), index: in.tallied, shard: uint16(shard)})
 	}
 	t.runs[len(t.runs)-1].length += uint32(count)
+	t.venues.add(p.Runs[0], p.Terms[:count], t.rows.Len())
 	t.rows.Add(p.Terms[:count])
 	in.tallied += uint32(count)
 	in.queued -= count

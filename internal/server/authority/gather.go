@@ -25,6 +25,8 @@ type gathering struct {
 	replaced chan struct{}
 	// awaited is since when the council has waited for the tally.
 	awaited atomic.Pointer[time.Time]
+	// mandates is how many the tally has been sent. Only the council's follower uses it.
+	mandates uint64
 
 	mu    sync.Mutex
 	tally *council.Tally
@@ -64,10 +66,14 @@ func (g *gatherer) run(ctx context.Context, c *collector) error {
 func (g *gatherer) follow(c *council.Council) *gathering {
 	previous := g.current.Load()
 	if previous != nil && previous.cycle == c.Settled()+1 {
+		if log := c.MandateLog(); log.Taken() > previous.mandates {
+			previous.mandates = log.Taken()
+			go previous.change(func(t *council.Tally) { t.Learn(log) }) // The council must not wait for the collectors.
+		}
 		return previous
 	}
 	next := &gathering{
-		cycle: c.Settled() + 1, tally: c.NewTally(),
+		cycle: c.Settled() + 1, tally: c.NewTally(), mandates: c.MandateLog().Taken(),
 		complete: make(chan struct{}), replaced: make(chan struct{}), added: make(chan struct{}),
 	}
 	g.current.Store(next)
@@ -109,7 +115,8 @@ func (g *gathering) awaitedSince() time.Time {
 }
 
 // awaitRoom waits until few enough of a shard's obligations are queued. It reports whether the tally is still wanted.
-// The tally takes obligations until some shard's queue is empty, so there is always a collector that need not wait.
+// The tally takes obligations until some shard's queue is empty, or it lacks a mandate that the council is about to send.
+// So there is always a collector that need not wait for long.
 func (g *gathering) awaitRoom(ctx context.Context, shard int) (wanted bool) {
 	for {
 		g.mu.Lock()
@@ -134,9 +141,17 @@ func (g *gathering) awaitRoom(ctx context.Context, shard int) (wanted bool) {
 }
 
 func (g *gathering) add(shard int, p intake.Chunk) {
+	g.change(func(t *council.Tally) { t.Add(shard, p) })
+}
+
+// change gives the tally something, unless it is complete and so belongs to the council's job.
+func (g *gathering) change(give func(*council.Tally)) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.tally.Add(shard, p)
+	if g.tally.Complete() {
+		return
+	}
+	give(g.tally)
 	close(g.added)
 	g.added = make(chan struct{})
 	if g.tally.Complete() {

@@ -1,0 +1,241 @@
+package council
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"sort"
+
+	"korvane.example/korvane/internal/core/governance"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/netting"
+	"korvane.example/korvane/protocol"
+)
+
+// An exposure is the sums that a mandate limits: of one member's open obligations from one venue.
+// They may pass 64 bits under a mandate without limits, which the member may then change for one that has them.
+type exposure struct{ cash, face total }
+
+func (e *exposure) add(other exposure) {
+	e.cash = e.cash.plus(other.cash)
+	e.face = e.face.plus(other.face)
+}
+
+func (e *exposure) subtract(other exposure) {
+	e.cash = e.cash.minus(other.cash)
+	e.face = e.face.minus(other.face)
+}
+
+func (t total) minus(other total) total {
+	low, borrow := bits.Sub64(t.low, other.low, 0)
+	return total{high: t.high - other.high - borrow, low: low}
+}
+
+func (t total) within(limit uint64) bool {
+	return limit == protocol.NoLimit || t.high == 0 && t.low <= limit
+}
+
+func (t total) saturated() uint64 {
+	if t.high > 0 {
+		return math.MaxUint64
+	}
+	return t.low
+}
+
+// A mandateAccount is a member's exposure to a venue, beside its limits.
+type mandateAccount struct {
+	exposure
+	limits protocol.Limits
+}
+
+// Exposures counts the members' open obligations from each venue against their mandates, in order of age.
+// It keeps 48 bytes for each member and venue, and nothing for an obligation.
+type Exposures struct {
+	net     *protocol.Network
+	initial governance.Mandates // as they were when it was made
+	log     MandateLog
+	// accounts is by venue and then by member. It has the limits as of when the log had taken so many mandates.
+	accounts [protocol.MaxVenues + 1][]mandateAccount
+	taken    uint64
+	// releases are the earlier cycles' obligations that are still counted, because no later block has been reached.
+	releases   []release
+	faceValues []uint64 // by asset, or zero until it is needed
+}
+
+func (c *Council) newExposures() Exposures {
+	mandates := *c.governance.Mandates()
+	return Exposures{net: c.net, initial: mandates, log: c.MandateLog(), taken: mandates.Changes(), releases: c.mandates.releases}
+}
+
+// begin counts what was open when the cycle opened.
+func (x *Exposures) begin(c carried) {
+	for _, r := range x.releases {
+		for _, a := range r.amounts {
+			x.of(a.venue)[a.member].add(a.exposure)
+		}
+	}
+	for i, venue := range c.venues {
+		if venue != 0 {
+			x.shift(venue, &c.terms[i], (*exposure).add)
+		}
+	}
+}
+
+// of returns a venue's accounts. Until it is first asked, no change of that venue's limits has been applied.
+func (x *Exposures) of(venue protocol.Venue) []mandateAccount {
+	for member := len(x.accounts[venue]); member < len(x.net.Members); member++ {
+		x.accounts[venue] = append(x.accounts[venue], mandateAccount{limits: x.initial.Of(venue, protocol.Member(member)).Limits})
+	}
+	return x.accounts[venue]
+}
+
+// face returns an obligation's face amount. One that passes 64 bits is over every limit, so it need not be exact.
+func (x *Exposures) face(o *netting.Obligation) total {
+	if int(o.Security) >= len(x.faceValues) {
+		x.faceValues = append(x.faceValues, make([]uint64, len(x.net.Securities)+1-len(x.faceValues))...)
+	}
+	if x.faceValues[o.Security] == 0 {
+		x.faceValues[o.Security] = x.net.FaceValue(x.net.AssetName(o.Security))
+	}
+	high, low := bits.Mul64(uint64(o.Quantity), x.faceValues[o.Security])
+	return total{low: total{high: high, low: low}.saturated()}
+}
+
+// shift adds an obligation to its parties' exposures, or subtracts it.
+func (x *Exposures) shift(venue protocol.Venue, o *netting.Obligation, by func(*exposure, exposure)) {
+	accounts, cash := x.of(venue), total{low: uint64(o.Cash)}
+	by(&accounts[o.Buyer].exposure, exposure{cash: cash})
+	by(&accounts[o.Seller].exposure, exposure{cash: cash, face: x.face(o)})
+}
+
+// releaseBefore stops counting the obligations that blocks below this height settled or rejected.
+func (x *Exposures) releaseBefore(height uint64) {
+	for ; len(x.releases) > 0 && x.releases[0].height < height; x.releases = x.releases[1:] {
+		for _, a := range x.releases[0].amounts {
+			x.of(a.venue)[a.member].subtract(a.exposure)
+		}
+	}
+}
+
+// seek sets the limits to those that were in force after so many mandates. It may have to go
+// back, because shards take turns within a block, and a mandate may lie between two shards' batches.
+func (x *Exposures) seek(taken uint64) {
+	for ; x.taken < taken; x.taken++ {
+		change := x.log.change(x.taken)
+		x.of(change.Venue)[change.Member].limits = change.After
+	}
+	for ; x.taken > taken; x.taken-- {
+		change := x.log.change(x.taken - 1)
+		x.of(change.Venue)[change.Member].limits = change.Before
+	}
+}
+
+// judge counts a run of a venue's obligations, but for those that would take a party over a limit.
+// It appends their positions to over, given that of the run's first.
+func (x *Exposures) judge(r intake.Run, terms []netting.Obligation, first int, over []uint32) []uint32 {
+	x.releaseBefore(r.Height)
+	x.seek(r.Mandates)
+	accounts := x.of(r.Venue)
+	for i := range terms {
+		o := &terms[i]
+		buyer, seller, cash := &accounts[o.Buyer], &accounts[o.Seller], total{low: uint64(o.Cash)}
+		bought, sold, delivered := buyer.cash.plus(cash), seller.cash.plus(cash), seller.face.plus(x.face(o))
+		if !bought.within(buyer.limits.Cash) || !sold.within(seller.limits.Cash) || !delivered.within(seller.limits.Face) {
+			over = append(over, uint32(first+i))
+			continue
+		}
+		buyer.cash = bought
+		seller.cash = sold
+		seller.face = delivered
+	}
+	return over
+}
+
+// clone returns a copy that can be counted on without changing the original.
+func (x *Exposures) clone() *Exposures {
+	clone := *x
+	clone.faceValues = nil
+	for venue, accounts := range x.accounts {
+		clone.accounts[venue] = slices.Clone(accounts)
+	}
+	return &clone
+}
+
+// released returns what a commit gives back to the mandates: all that was due in its cycle and is not carried on.
+func (x *Exposures) released(kept carried) (amounts []releasedAmount) {
+	x = x.clone()
+	x.releaseBefore(math.MaxUint64)
+	for i, venue := range kept.venues {
+		if venue != 0 {
+			x.shift(venue, &kept.terms[i], (*exposure).subtract)
+		}
+	}
+	for venue, accounts := range x.accounts {
+		for member, a := range accounts {
+			if a.exposure != (exposure{}) {
+				amounts = append(amounts, releasedAmount{venue: protocol.Venue(venue), member: protocol.Member(member), exposure: a.exposure})
+			}
+		}
+	}
+	return amounts
+}
+
+// Open returns the sums that a member's mandate for a venue limits. A sum that passes 64 bits is given as 2^64-1.
+func (x *Exposures) Open(venue protocol.Venue, member protocol.Member) (cash, face uint64) {
+	if int(member) >= len(x.accounts[venue]) {
+		return 0, 0
+	}
+	a := &x.accounts[venue][member]
+	return a.cash.saturated(), a.face.saturated()
+}
+
+// A venueTally is the part of a [Tally] that concerns venues.
+type venueTally struct {
+	exposures Exposures
+	// over has the sorted positions of the obligations that are over a mandate's limit.
+	over []uint32
+	// stretches says from which venue each obligation came that is not carried. Those before the first came from none.
+	stretches []venueStretch
+}
+
+// A venueStretch lasts until the next one's position.
+type venueStretch struct {
+	position uint32
+	venue    protocol.Venue
+}
+
+// add takes the next run of obligations, which begins at this position.
+func (v *venueTally) add(r intake.Run, terms []netting.Obligation, position int) {
+	var last protocol.Venue
+	if len(v.stretches) > 0 {
+		last = v.stretches[len(v.stretches)-1].venue
+	}
+	if r.Venue != last {
+		v.stretches = append(v.stretches, venueStretch{position: uint32(position), venue: r.Venue})
+	}
+	if r.Venue != 0 {
+		v.over = v.exposures.judge(r, terms, position, v.over)
+	}
+}
+
+// venueAt returns the venue in whose bundle the obligation at a position came, or zero.
+func (t *Tally) venueAt(position int) protocol.Venue {
+	if position < len(t.carried.refs) {
+		return t.carried.venues[position]
+	}
+	stretches := t.venues.stretches
+	later := sort.Search(len(stretches), func(i int) bool { return int(stretches[i].position) > position })
+	if later == 0 {
+		return 0
+	}
+	return stretches[later-1].venue
+}
+
+// Learn gives the tally the mandates that the council has taken since the tally was made. A shard may be
+// ahead of the council, and its obligations then wait in the tally until their mandates have been learnt.
+func (t *Tally) Learn(log MandateLog) {
+	if log.taken > t.venues.exposures.log.taken {
+		t.venues.exposures.log = log
+		t.drain()
+	}
+}

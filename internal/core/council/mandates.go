@@ -1,0 +1,127 @@
+package council
+
+import (
+	"slices"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/governance"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/protocol"
+)
+
+// A tally judges each of a venue's obligations by the mandates and the open obligations at its place in the log. But
+// it is made after the previous cycle's commit, or after a restart, when the council is already past many of those
+// places. So the council remembers what has happened to mandates since the oldest cycle without a commit opened.
+
+// A mandateHistory is that memory. Its lists are only appended to or replaced, so a tally can share them.
+type mandateHistory struct {
+	changes  []limitChange // oldest first, up to the latest that the log has taken
+	releases []release     // oldest first
+}
+
+// A limitChange is one mandate that the log has taken, with the cycle that was open.
+type limitChange struct {
+	governance.LimitChange
+	cycle uint64
+}
+
+// A release is the room that one commit gave back to the mandates, by settling or rejecting obligations.
+type release struct {
+	// height is the commit's block, and cycle was open then. To an obligation saved up to that block, these were still open.
+	height, cycle uint64
+	amounts       []releasedAmount
+}
+
+type releasedAmount struct {
+	venue  protocol.Venue
+	member protocol.Member
+	exposure
+}
+
+// takeMandates hands an entry of mandates to the governance state machine.
+func (c *Council) takeMandates(height uint64, e machine.Entry) {
+	for _, change := range c.governance.ApplyMandates(height, e) {
+		c.mandates.changes = append(c.mandates.changes, limitChange{LimitChange: change, cycle: c.closed + 1})
+	}
+}
+
+// commit forgets what only the cycles up to one that has just settled needed, and adds that cycle's release.
+func (h *mandateHistory) commit(settled uint64, latest release) {
+	for len(h.changes) > 0 && h.changes[0].cycle <= settled {
+		h.changes = h.changes[1:]
+	}
+	h.releases = slices.DeleteFunc(slices.Clone(h.releases), func(r release) bool { return r.cycle <= settled })
+	if len(latest.amounts) > 0 {
+		h.releases = append(h.releases, latest)
+	}
+}
+
+// A MandateLog is the mandates that the log has taken since the oldest cycle without a commit opened.
+// It does not change, so it may be handed to another goroutine.
+type MandateLog struct {
+	changes []limitChange
+	taken   uint64
+}
+
+// MandateLog returns the mandates that a tally needs, as far as the council has come.
+func (c *Council) MandateLog() MandateLog {
+	return MandateLog{changes: c.mandates.changes, taken: c.governance.Mandates().Changes()}
+}
+
+// Taken returns how many mandates the log had taken in all.
+func (l MandateLog) Taken() uint64 { return l.taken }
+
+// change returns the mandate that was taken after so many others.
+func (l MandateLog) change(earlier uint64) *limitChange {
+	return &l.changes[uint64(len(l.changes))-(l.taken-earlier)]
+}
+
+func (h *mandateHistory) append(b []byte) []byte {
+	b = wire.AppendList(b, h.changes, func(c limitChange, b []byte) []byte {
+		b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, c.cycle), c.Venue), c.Member)
+		return c.After.Append(c.Before.Append(b))
+	})
+	return wire.AppendList(b, h.releases, func(r release, b []byte) []byte {
+		return wire.AppendList(wire.AppendUint(wire.AppendUint(b, r.height), r.cycle), r.amounts, func(a releasedAmount, b []byte) []byte {
+			return a.face.append(a.cash.append(wire.AppendUint(wire.AppendUint(b, a.venue), a.member)))
+		})
+	})
+}
+
+func readMandateHistory(r *wire.Reader) (h mandateHistory) {
+	h.changes = wire.List(r, 7, func(r *wire.Reader) (c limitChange) {
+		c.cycle = r.Uint()
+		c.Venue = readVenue(r)
+		c.Member = protocol.Member(r.Uint32())
+		c.Before = protocol.ReadLimits(r)
+		c.After = protocol.ReadLimits(r)
+		return c
+	})
+	h.releases = wire.List(r, 3, func(r *wire.Reader) release {
+		return release{
+			height:  r.Uint(),
+			cycle:   r.Uint(),
+			amounts: wire.List(r, 6, readReleasedAmount),
+		}
+	})
+	return h
+}
+
+func readReleasedAmount(r *wire.Reader) (a releasedAmount) {
+	a.venue = readVenue(r)
+	a.member = protocol.Member(r.Uint32())
+	a.cash = readTotal(r)
+	a.face = readTotal(r)
+	return a
+}
+
+func readVenue(r *wire.Reader) protocol.Venue { return protocol.Venue(r.UpTo(protocol.MaxVenues)) }
+
+func (t total) append(b []byte) []byte { return wire.AppendUint(wire.AppendUint(b, t.high), t.low) }
+
+func readTotal(r *wire.Reader) total {
+	return total{
+		high: r.Uint(),
+		low:  r.Uint(),
+	}
+}
