@@ -129,7 +129,7 @@ func ToAuthToken(m *pb.Pass, g protocol.Group) protocol.AuthToken {
 
 // FromIdentity converts an identity to its message.
 func FromIdentity(id protocol.Identity) *pb.Identity {
-	return &pb.Identity{TradeDate: uint32(id.TradeDate), Buyer: id.Buyer, Seller: id.Seller, TradeId: id.TradeID}
+	return &pb.Identity{TradeDate: uint32(id.TradeDate), Buyer: id.Buyer, Seller: id.Seller, TradeId: id.TradeID, Venue: id.Venue}
 }
 
 // Identified is a message that holds an identity.
@@ -138,11 +138,12 @@ type Identified interface {
 	GetBuyer() string
 	GetSeller() string
 	GetTradeId() string
+	GetVenue() string
 }
 
 // ToIdentity converts a message.
 func ToIdentity(m Identified) protocol.Identity {
-	return protocol.Identity{TradeDate: protocol.Date(m.GetTradeDate()), Buyer: m.GetBuyer(), Seller: m.GetSeller(), TradeID: m.GetTradeId()}
+	return protocol.Identity{TradeDate: protocol.Date(m.GetTradeDate()), Buyer: m.GetBuyer(), Seller: m.GetSeller(), TradeID: m.GetTradeId(), Venue: m.GetVenue()}
 }
 
 // WithTerms is a message that holds an obligation's terms.
@@ -173,11 +174,15 @@ func ToPartOf(m *pb.PartOf) protocol.PartOf {
 
 // FromObligation converts an obligation to a message that shares its signatures.
 func FromObligation(o *protocol.Obligation) *pb.Obligation {
-	return &pb.Obligation{
-		TradeDate: uint32(o.TradeDate), Buyer: o.Buyer, Seller: o.Seller, TradeId: o.TradeID,
+	m := &pb.Obligation{
+		TradeDate: uint32(o.TradeDate), Buyer: o.Buyer, Seller: o.Seller, TradeId: o.TradeID, Venue: o.Venue,
 		Isin: o.ISIN, Quantity: o.Quantity, Cash: o.Cash, Shape: uint32(o.Shape), Cancel: o.Cancel,
-		BuyerSignature: o.BuyerSignature[:], SellerSignature: o.SellerSignature[:],
 	}
+	if !o.FromVenue() {
+		m.BuyerSignature = o.BuyerSignature[:]
+		m.SellerSignature = o.SellerSignature[:]
+	}
+	return m
 }
 
 // ToObligation converts a message.

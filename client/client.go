@@ -19,6 +19,9 @@
 // A back office also has [Handle.Funding], [Handle.Cancel], a feed in [Handle.Outcomes],
 // and [Handle.Balances], [Handle.Movements] and [Handle.Finality] for statements.
 //
+// A member lets a trading venue send its trades with [Handle.SetMandate]. The venue has a handle
+// of its own, whose [Handle.Submit] takes trades that name the venue, and that nobody has signed.
+//
 // No node is believed alone. Whatever a method returns has a proof that was
 // verified here, or was said by three authorities or two replicas of a ledger.
 // The few exceptions have "Unconfirmed" in their names.
@@ -57,7 +60,7 @@ type Client struct {
 	// trickle is what the last answer to Submit said of how few rows are coming.
 	trickle atomic.Bool
 	// Kinds of call that take different times each learn their own.
-	submitPace, reservePace, transactionPace, readPace, pagePace pace
+	submitPace, reservePace, mandatePace, transactionPace, readPace, pagePace pace
 }
 
 // An Option changes how a Client behaves.
@@ -114,7 +117,7 @@ type Handle struct {
 	authTokens [protocol.Nodes]*pb.Pass
 }
 
-// As returns a new handle for the named member. With no name, the handle is for
+// As returns a new handle for the named member or venue. With no name, the handle is for
 // the issuer of the ledger whose genesis entry has the signer's key.
 func (c *Client) As(name string, signer edsig.Signer) *Handle {
 	return &Handle{client: c, name: name, signer: signer}

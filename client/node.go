@@ -49,6 +49,7 @@ type node struct {
 	router     rpc.RouteServiceClient
 	transport  *http.Transport
 	clearing   rpc.ClearingServiceClient
+	mandates   rpc.MandateServiceClient
 	ledger     rpc.LedgerServiceClient
 	feed       rpc.FeedServiceClient
 	statements rpc.StatementServiceClient
@@ -112,6 +113,7 @@ func dial(network *protocol.Network, roster *protocol.Roster, id protocol.NodeID
 		rosters:    rpc.NewRosterServiceClient(caller),
 		router:     rpc.NewRouteServiceClient(caller),
 		clearing:   rpc.NewClearingServiceClient(caller),
+		mandates:   rpc.NewMandateServiceClient(caller),
 		ledger:     rpc.NewLedgerServiceClient(caller),
 		feed:       rpc.NewFeedServiceClient(caller),
 		statements: rpc.NewStatementServiceClient(caller),

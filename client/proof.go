@@ -38,7 +38,7 @@ func (h *Handle) Prove(ctx context.Context, id protocol.Identity) (*protocol.Out
 // ProvePart is Prove for one part of a shaped trade, counted from 1. Each part has a proof of its
 // own as soon as it has ended, and the whole trade has none. The part 0 stands for an unshaped trade.
 func (h *Handle) ProvePart(ctx context.Context, id protocol.Identity, part uint8) (*protocol.OutcomeProof, error) {
-	if reason := h.client.Network().CheckIdentity(&id); reason == protocol.BadID || !carriable(id.Buyer, id.Seller) {
+	if reason := h.client.Network().CheckIdentity(&id); reason == protocol.BadID || !carriable(id.Buyer, id.Seller, id.Venue) {
 		return nil, &RefusedError{Reason: reason}
 	}
 	p := poll[proofAnswer]{

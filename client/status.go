@@ -95,7 +95,7 @@ func (s Shortfall) message() *pb.Shortfall {
 }
 
 // Status says what became of any number of obligations to which the member is
-// party. Three authorities agree on each, and five on Unknown. An answer may lag.
+// party, or which the venue has sent. Three authorities agree on each, and five on Unknown. An answer may lag.
 func (h *Handle) Status(ctx context.Context, identities ...protocol.Identity) ([]Status, error) {
 	statuses := make([]Status, len(identities))
 	messages := make([]*pb.Identity, len(identities))
@@ -106,6 +106,8 @@ func (h *Handle) Status(ctx context.Context, identities ...protocol.Identity) ([
 			statuses[i].Reason = protocol.BadID
 		case !carriable(id.Buyer, id.Seller):
 			statuses[i].Reason = protocol.UnknownMember
+		case !carriable(id.Venue):
+			statuses[i].Reason = protocol.UnknownVenue
 		default:
 			messages[i] = api.FromIdentity(id)
 			sendable = append(sendable, i)

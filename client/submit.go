@@ -21,6 +21,8 @@ type Answer struct {
 	// Proof is the verified proof, which is worth keeping. It is nil for a row that
 	// is wrong in itself.
 	Proof *protocol.Proof
+	// Salt is the one with which a venue's trade was sent. Put it in the obligation to verify the proof again.
+	Salt protocol.Salt
 }
 
 // Saved reports whether the obligation is acknowledged. If not, see Refused and Forgotten.
@@ -45,6 +47,9 @@ func (a Answer) Forgotten() bool { return a.Answered && a.Reason == protocol.For
 // each. The handle's member need not be a party. Beside an error it still returns the answers that it
 // has.
 //
+// A venue's handle also takes trades that name the venue, and that the parties have not signed. It signs
+// those of each call together, in a bundle.
+//
 // A handle sends its rows in the order in which it was given them, as fast as the authorities take them.
 // Small calls of Submit that are made at the same time may share one call to an authority.
 func (h *Handle) Submit(ctx context.Context, obligations ...protocol.Obligation) ([]Answer, error) {
@@ -53,7 +58,7 @@ func (h *Handle) Submit(ctx context.Context, obligations ...protocol.Obligation)
 	network := h.client.Network()
 	byShard := make([][]int, network.Shards)
 	for i := range s.obligations {
-		if o := &s.obligations[i]; carriable(o.Buyer, o.Seller, o.TradeID, o.ISIN) {
+		if o := &s.obligations[i]; carriable(o.Buyer, o.Seller, o.TradeID, o.ISIN, o.Venue) {
 			shard := network.Shard(&o.Identity)
 			byShard[shard] = append(byShard[shard], i)
 		} else {
@@ -68,13 +73,23 @@ func (h *Handle) Submit(ctx context.Context, obligations ...protocol.Obligation)
 
 // submitTo makes one call, and sets queued to how long the node says that it waited for its turn.
 func (h *Handle) submitTo(ctx context.Context, n *node, obligations []protocol.Obligation, rows []int, queued *time.Duration) ([]ballot[Answer], error) {
+	obligations = pick(obligations, rows) // Each call salts a copy of its own.
+	bundle, err := h.bundle(obligations)
+	if err != nil {
+		return nil, err
+	}
+	return h.submitSigned(ctx, n, obligations, bundle, queued)
+}
+
+// submitSigned is submitTo for rows that have all the signatures that they will get.
+func (h *Handle) submitSigned(ctx context.Context, n *node, rows []protocol.Obligation, bundle *pb.Bundle, queued *time.Duration) ([]ballot[Answer], error) {
 	authToken, err := h.authToken(n)
 	if err != nil {
 		return nil, err
 	}
-	request := &pb.SubmitRequest{Pass: authToken, Obligations: make([]*pb.Obligation, len(rows))}
-	for i, row := range rows {
-		request.Obligations[i] = api.FromObligation(&obligations[row])
+	request := &pb.SubmitRequest{Pass: authToken, Obligations: make([]*pb.Obligation, len(rows)), Bundle: bundle, RangePaths: bundle != nil}
+	for i := range rows {
+		request.Obligations[i] = api.FromObligation(&rows[i])
 	}
 	request.BacklogRows, request.BacklogMs = h.outbox.backlog()
 	response, err := n.clearing.Submit(ctx, request)
@@ -93,9 +108,16 @@ func (h *Handle) submitTo(ctx context.Context, n *node, obligations []protocol.O
 			return nil, falsify(err)
 		}
 	}
+	var ranges []provedRange
+	if request.RangePaths {
+		ranges, err = h.client.proveRanges(rows, response, attestations)
+		if err != nil {
+			return nil, falsify(err)
+		}
+	}
 	ballots := make([]ballot[Answer], len(rows))
 	for i, m := range response.Answers {
-		ballots[i], err = h.client.checkAnswer(&obligations[rows[i]], m, attestations)
+		ballots[i], err = h.client.checkAnswer(&rows[i], m, attestations, ranges)
 		if err != nil {
 			return nil, falsify(err)
 		}
@@ -103,11 +125,18 @@ func (h *Handle) submitTo(ctx context.Context, n *node, obligations []protocol.O
 	return ballots, nil
 }
 
-func (c *Client) checkAnswer(o *protocol.Obligation, m *pb.Answer, attestations []protocol.Attestation) (ballot[Answer], error) {
-	a := Answer{Answer: protocol.Answer{Reason: reasonOf(m.GetRefusal())}, Answered: true}
+// answerIn returns the answer that a message states, and that its proof must be of.
+func answerIn(m *pb.Answer) protocol.Answer {
+	a := protocol.Answer{Reason: reasonOf(m.GetRefusal()), Cycle: m.GetCycle(), Differs: protocol.TermSet(m.GetDiffers())}
 	if m.GetForgotten() != "" {
 		a.Reason = protocol.Forgotten
 	}
+	return a
+}
+
+// checkAnswer verifies one answer. If the response's ranges have been proved, that has been done already.
+func (c *Client) checkAnswer(o *protocol.Obligation, m *pb.Answer, attestations []protocol.Attestation, ranges []provedRange) (ballot[Answer], error) {
+	a := Answer{Answer: protocol.Answer{Reason: answerIn(m).Reason}, Answered: true}
 	switch {
 	case passing(a.Reason):
 		return ballot[Answer]{putOff: a.Reason}, nil
@@ -121,13 +150,21 @@ func (c *Client) checkAnswer(o *protocol.Obligation, m *pb.Answer, attestations 
 	if err != nil {
 		return ballot[Answer]{}, err
 	}
-	a.Cycle = m.Cycle
-	a.Differs = protocol.TermSet(m.Differs)
+	a.Answer = answerIn(m)
+	a.Salt = o.Salt
 	a.Proof = &protocol.Proof{Attestation: attestations[*m.Attestation], Index: m.Index, Path: path}
 	// An answer is news, so no retired key may count. It may have been signed just before a handover.
 	network, named := c.Network(), a.Proof.Epoch
 	a.Proof.Epoch = max(named, network.Epoch())
-	if err = network.VerifyAnswer(o, a.Answer, a.Proof); err == protocol.ErrBadShare && named < a.Proof.Epoch {
+	if ranges == nil {
+		err = network.VerifyAnswer(o, a.Answer, a.Proof)
+	} else {
+		r := &ranges[*m.Attestation]
+		a.Proof.Path = r.Path(int(m.Index))
+		a.Proof.Epoch = r.epoch
+		err = r.verdict
+	}
+	if err == protocol.ErrBadShare && named < a.Proof.Epoch {
 		return ballot[Answer]{}, nil
 	}
 	if !a.Reason.Lasting() {

@@ -54,6 +54,9 @@ func (m *Mandate) appendTerms(b []byte) []byte {
 	return m.Limits.Append(wire.AppendBool(b, m.Revoke))
 }
 
+// Signer returns the member who must sign the mandate.
+func (m Mandate) Signer() string { return m.Member }
+
 // Append appends the mandate's encoding.
 func (m Mandate) Append(b []byte) []byte { return append(m.appendTerms(b), m.Signature[:]...) }
 

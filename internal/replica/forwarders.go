@@ -19,7 +19,7 @@ const (
 	itemOverhead = 128
 )
 
-// forwarders bounds the entries that peers forward and that no quorum has signed: members' rows, ballots and
+// forwarders bounds the entries that peers forward and that no quorum has signed: members' rows, mandates, ballots and
 // clock readings. A Byzantine node can make any number of those that are genuine and have no effect.
 //
 // A peer pays for such an entry from its allowance, and every item that has an effect repays all the peers,
@@ -48,7 +48,7 @@ type uncheckedEntry struct {
 
 // forwardCost returns what an entry takes of an allowance, which is nothing if a quorum has signed it.
 func forwardCost(e machine.Entry) int {
-	if kind := e.Claim.Kind; kind != 0 && kind != protocol.Moved && kind != protocol.ClockReadings {
+	if kind := e.Claim.Kind; kind != 0 && kind != protocol.Moved && kind != protocol.Mandates && kind != protocol.ClockReadings {
 		return 0
 	}
 	return size(e.Items) + itemOverhead*len(e.Items)

@@ -147,7 +147,7 @@ func (x Status_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Status_State.Descriptor instead.
 func (Status_State) EnumDescriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{9, 0}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type GetCycleResponse_State int32
@@ -202,7 +202,7 @@ func (x GetCycleResponse_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GetCycleResponse_State.Descriptor instead.
 func (GetCycleResponse_State) EnumDescriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{14, 0}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type ReservationRequest_Action int32
@@ -257,7 +257,7 @@ func (x ReservationRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReservationRequest_Action.Descriptor instead.
 func (ReservationRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{17, 0}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type GetReservationResponse_State int32
@@ -323,7 +323,7 @@ func (x GetReservationResponse_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GetReservationResponse_State.Descriptor instead.
 func (GetReservationResponse_State) EnumDescriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{22, 0}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{23, 0}
 }
 
 type Order_Kind int32
@@ -375,7 +375,7 @@ func (x Order_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Order_Kind.Descriptor instead.
 func (Order_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{26, 0}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{27, 0}
 }
 
 // An auth token, which says who is calling. It is signed for the group that is called.
@@ -532,7 +532,10 @@ type Obligation struct {
 	Cancel bool `protobuf:"varint,10,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	// The number of obligations into which the service is to divide the trade, from 2 to 16, or 0 to leave it whole.
 	// They are of a half, a quarter and so on, and each settles or fails by itself. The parties sign it like any other term.
-	Shape         uint32 `protobuf:"varint,11,opt,name=shape,proto3" json:"shape,omitempty"`
+	Shape uint32 `protobuf:"varint,11,opt,name=shape,proto3" json:"shape,omitempty"`
+	// The venue that sends the trade, which is then part of its identity. Such a trade has no signatures, and
+	// needs the request's bundle. Its cancellation names the venue too, and has both parties' signatures.
+	Venue         string `protobuf:"bytes,12,opt,name=venue,proto3" json:"venue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -644,10 +647,91 @@ func (x *Obligation) GetShape() uint32 {
 	return 0
 }
 
+func (x *Obligation) GetVenue() string {
+	if x != nil {
+		return x.Venue
+	}
+	return ""
+}
+
+// A venue's one signature on all of a request's obligations that name a venue and are not cancellations, in their order.
+type Bundle struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Venue string                 `protobuf:"bytes,1,opt,name=venue,proto3" json:"venue,omitempty"`
+	// 32 random bytes, from which each trade's salt follows.
+	Seed      []byte `protobuf:"bytes,2,opt,name=seed,proto3" json:"seed,omitempty"`
+	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The encoded list of omissions, if the request lacks some of the trades that were signed.
+	Omitted       []byte `protobuf:"bytes,4,opt,name=omitted,proto3" json:"omitted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bundle) Reset() {
+	*x = Bundle{}
+	mi := &file_korvane_v1_korvane_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bundle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bundle) ProtoMessage() {}
+
+func (x *Bundle) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_korvane_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bundle.ProtoReflect.Descriptor instead.
+func (*Bundle) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Bundle) GetVenue() string {
+	if x != nil {
+		return x.Venue
+	}
+	return ""
+}
+
+func (x *Bundle) GetSeed() []byte {
+	if x != nil {
+		return x.Seed
+	}
+	return nil
+}
+
+func (x *Bundle) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *Bundle) GetOmitted() []byte {
+	if x != nil {
+		return x.Omitted
+	}
+	return nil
+}
+
 type SubmitRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Pass        *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
 	Obligations []*Obligation          `protobuf:"bytes,2,rep,name=obligations,proto3" json:"obligations,omitempty"`
+	Bundle      *Bundle                `protobuf:"bytes,3,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	// Asks for one Merkle path for each attestation, in place of one in each answer.
+	RangePaths bool `protobuf:"varint,4,opt,name=range_paths,json=rangePaths,proto3" json:"range_paths,omitempty"`
 	// How many more rows the caller is holding back, and how long its oldest unanswered row has waited.
 	// They are only shown to operators, and change nobody's place in the queue.
 	BacklogRows   uint32 `protobuf:"varint,14,opt,name=backlog_rows,json=backlogRows,proto3" json:"backlog_rows,omitempty"`
@@ -658,7 +742,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[3]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +754,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[3]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +767,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{3}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SubmitRequest) GetPass() *Pass {
@@ -698,6 +782,20 @@ func (x *SubmitRequest) GetObligations() []*Obligation {
 		return x.Obligations
 	}
 	return nil
+}
+
+func (x *SubmitRequest) GetBundle() *Bundle {
+	if x != nil {
+		return x.Bundle
+	}
+	return nil
+}
+
+func (x *SubmitRequest) GetRangePaths() bool {
+	if x != nil {
+		return x.RangePaths
+	}
+	return false
 }
 
 func (x *SubmitRequest) GetBacklogRows() uint32 {
@@ -720,6 +818,8 @@ type SubmitResponse struct {
 	Answers []*Answer `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
 	// Encoded attestations. Many answers share one.
 	Attestations [][]byte `protobuf:"bytes,2,rep,name=attestations,proto3" json:"attestations,omitempty"`
+	// If they were asked for: for each attestation, the path from the answers that it proves, which are neighbours.
+	RangePaths [][]byte `protobuf:"bytes,3,rep,name=range_paths,json=rangePaths,proto3" json:"range_paths,omitempty"`
 	// So few rows are coming that they cost least if all clients send them to the same authority. It is only advice.
 	Trickle bool `protobuf:"varint,12,opt,name=trickle,proto3" json:"trickle,omitempty"`
 	// How long the call waited for its turn. A client sizes its window by this.
@@ -730,7 +830,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[4]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +842,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[4]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +855,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{4}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SubmitResponse) GetAnswers() []*Answer {
@@ -768,6 +868,13 @@ func (x *SubmitResponse) GetAnswers() []*Answer {
 func (x *SubmitResponse) GetAttestations() [][]byte {
 	if x != nil {
 		return x.Attestations
+	}
+	return nil
+}
+
+func (x *SubmitResponse) GetRangePaths() [][]byte {
+	if x != nil {
+		return x.RangePaths
 	}
 	return nil
 }
@@ -810,7 +917,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[5]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +929,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[5]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +942,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{5}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Answer) GetRefusal() *Refusal {
@@ -888,18 +995,20 @@ func (x *Answer) GetForgotten() string {
 }
 
 type Identity struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TradeDate     uint32                 `protobuf:"varint,1,opt,name=trade_date,json=tradeDate,proto3" json:"trade_date,omitempty"`
-	Buyer         string                 `protobuf:"bytes,2,opt,name=buyer,proto3" json:"buyer,omitempty"`
-	Seller        string                 `protobuf:"bytes,3,opt,name=seller,proto3" json:"seller,omitempty"`
-	TradeId       string                 `protobuf:"bytes,4,opt,name=trade_id,json=tradeId,proto3" json:"trade_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	TradeDate uint32                 `protobuf:"varint,1,opt,name=trade_date,json=tradeDate,proto3" json:"trade_date,omitempty"`
+	Buyer     string                 `protobuf:"bytes,2,opt,name=buyer,proto3" json:"buyer,omitempty"`
+	Seller    string                 `protobuf:"bytes,3,opt,name=seller,proto3" json:"seller,omitempty"`
+	TradeId   string                 `protobuf:"bytes,4,opt,name=trade_id,json=tradeId,proto3" json:"trade_id,omitempty"`
+	// Empty unless a venue sent the trade.
+	Venue         string `protobuf:"bytes,5,opt,name=venue,proto3" json:"venue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[6]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1020,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[6]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1033,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{6}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Identity) GetTradeDate() uint32 {
@@ -955,6 +1064,13 @@ func (x *Identity) GetTradeId() string {
 	return ""
 }
 
+func (x *Identity) GetVenue() string {
+	if x != nil {
+		return x.Venue
+	}
+	return ""
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pass          *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
@@ -965,7 +1081,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[7]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1093,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[7]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1106,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{7}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetStatusRequest) GetPass() *Pass {
@@ -1017,7 +1133,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[8]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1145,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[8]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1158,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{8}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetStatusResponse) GetStatuses() []*Status {
@@ -1069,7 +1185,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[9]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1197,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[9]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1210,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{9}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Status) GetState() Status_State {
@@ -1152,7 +1268,7 @@ type PartStatus struct {
 
 func (x *PartStatus) Reset() {
 	*x = PartStatus{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[10]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1280,7 @@ func (x *PartStatus) String() string {
 func (*PartStatus) ProtoMessage() {}
 
 func (x *PartStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[10]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1293,7 @@ func (x *PartStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartStatus.ProtoReflect.Descriptor instead.
 func (*PartStatus) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{10}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PartStatus) GetQuantity() uint64 {
@@ -1217,7 +1333,7 @@ type Shortfall struct {
 
 func (x *Shortfall) Reset() {
 	*x = Shortfall{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[11]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1345,7 @@ func (x *Shortfall) String() string {
 func (*Shortfall) ProtoMessage() {}
 
 func (x *Shortfall) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[11]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1358,7 @@ func (x *Shortfall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shortfall.ProtoReflect.Descriptor instead.
 func (*Shortfall) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{11}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Shortfall) GetMember() string {
@@ -1285,7 +1401,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[12]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1413,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[12]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1426,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{12}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Proof) GetAttestation() []byte {
@@ -1344,7 +1460,7 @@ type GetCycleRequest struct {
 
 func (x *GetCycleRequest) Reset() {
 	*x = GetCycleRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[13]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1472,7 @@ func (x *GetCycleRequest) String() string {
 func (*GetCycleRequest) ProtoMessage() {}
 
 func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[13]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1485,7 @@ func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleRequest.ProtoReflect.Descriptor instead.
 func (*GetCycleRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{13}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetCycleRequest) GetPass() *Pass {
@@ -1404,7 +1520,7 @@ type GetCycleResponse struct {
 
 func (x *GetCycleResponse) Reset() {
 	*x = GetCycleResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[14]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1532,7 @@ func (x *GetCycleResponse) String() string {
 func (*GetCycleResponse) ProtoMessage() {}
 
 func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[14]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1545,7 @@ func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleResponse.ProtoReflect.Descriptor instead.
 func (*GetCycleResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{14}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetCycleResponse) GetState() GetCycleResponse_State {
@@ -1502,7 +1618,7 @@ type Netting struct {
 
 func (x *Netting) Reset() {
 	*x = Netting{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[15]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1630,7 @@ func (x *Netting) String() string {
 func (*Netting) ProtoMessage() {}
 
 func (x *Netting) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[15]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1643,7 @@ func (x *Netting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Netting.ProtoReflect.Descriptor instead.
 func (*Netting) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{15}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Netting) GetSteps() uint64 {
@@ -1591,7 +1707,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[16]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1719,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[16]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1732,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{16}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Attempt) GetNumber() uint32 {
@@ -1685,7 +1801,7 @@ type ReservationRequest struct {
 
 func (x *ReservationRequest) Reset() {
 	*x = ReservationRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[17]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1813,7 @@ func (x *ReservationRequest) String() string {
 func (*ReservationRequest) ProtoMessage() {}
 
 func (x *ReservationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[17]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1826,7 @@ func (x *ReservationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationRequest.ProtoReflect.Descriptor instead.
 func (*ReservationRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{17}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReservationRequest) GetAction() ReservationRequest_Action {
@@ -1779,7 +1895,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[18]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1907,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[18]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1920,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{18}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReserveRequest) GetPass() *Pass {
@@ -1831,7 +1947,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[19]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +1959,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[19]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +1972,7 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{19}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReserveResponse) GetResults() []*Result {
@@ -1878,7 +1994,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[20]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +2006,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[20]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +2019,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{20}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Result) GetRefusal() *Refusal {
@@ -1931,7 +2047,7 @@ type GetReservationRequest struct {
 
 func (x *GetReservationRequest) Reset() {
 	*x = GetReservationRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[21]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2059,7 @@ func (x *GetReservationRequest) String() string {
 func (*GetReservationRequest) ProtoMessage() {}
 
 func (x *GetReservationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[21]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2072,7 @@ func (x *GetReservationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReservationRequest.ProtoReflect.Descriptor instead.
 func (*GetReservationRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{21}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetReservationRequest) GetPass() *Pass {
@@ -1993,7 +2109,7 @@ type GetReservationResponse struct {
 
 func (x *GetReservationResponse) Reset() {
 	*x = GetReservationResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[22]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2121,7 @@ func (x *GetReservationResponse) String() string {
 func (*GetReservationResponse) ProtoMessage() {}
 
 func (x *GetReservationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[22]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2134,7 @@ func (x *GetReservationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReservationResponse.ProtoReflect.Descriptor instead.
 func (*GetReservationResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{22}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetReservationResponse) GetState() GetReservationResponse_State {
@@ -2064,7 +2180,7 @@ type ListReservationsRequest struct {
 
 func (x *ListReservationsRequest) Reset() {
 	*x = ListReservationsRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[23]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2192,7 @@ func (x *ListReservationsRequest) String() string {
 func (*ListReservationsRequest) ProtoMessage() {}
 
 func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[23]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2205,7 @@ func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservationsRequest.ProtoReflect.Descriptor instead.
 func (*ListReservationsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{23}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListReservationsRequest) GetPass() *Pass {
@@ -2132,7 +2248,7 @@ type ListReservationsResponse struct {
 
 func (x *ListReservationsResponse) Reset() {
 	*x = ListReservationsResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[24]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2144,7 +2260,7 @@ func (x *ListReservationsResponse) String() string {
 func (*ListReservationsResponse) ProtoMessage() {}
 
 func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[24]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2157,7 +2273,7 @@ func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservationsResponse.ProtoReflect.Descriptor instead.
 func (*ListReservationsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{24}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListReservationsResponse) GetReservations() []*OpenReservation {
@@ -2194,7 +2310,7 @@ type OpenReservation struct {
 
 func (x *OpenReservation) Reset() {
 	*x = OpenReservation{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[25]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2322,7 @@ func (x *OpenReservation) String() string {
 func (*OpenReservation) ProtoMessage() {}
 
 func (x *OpenReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[25]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2335,7 @@ func (x *OpenReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenReservation.ProtoReflect.Descriptor instead.
 func (*OpenReservation) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{25}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *OpenReservation) GetMember() string {
@@ -2294,7 +2410,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[26]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2306,7 +2422,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[26]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2319,7 +2435,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{26}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Order) GetKind() Order_Kind {
@@ -2368,7 +2484,7 @@ type Posting struct {
 
 func (x *Posting) Reset() {
 	*x = Posting{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[27]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2496,7 @@ func (x *Posting) String() string {
 func (*Posting) ProtoMessage() {}
 
 func (x *Posting) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[27]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2509,7 @@ func (x *Posting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Posting.ProtoReflect.Descriptor instead.
 func (*Posting) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{27}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Posting) GetMember() string {
@@ -2427,7 +2543,7 @@ type PlaceOrdersRequest struct {
 
 func (x *PlaceOrdersRequest) Reset() {
 	*x = PlaceOrdersRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[28]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2555,7 @@ func (x *PlaceOrdersRequest) String() string {
 func (*PlaceOrdersRequest) ProtoMessage() {}
 
 func (x *PlaceOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[28]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2568,7 @@ func (x *PlaceOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlaceOrdersRequest.ProtoReflect.Descriptor instead.
 func (*PlaceOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{28}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PlaceOrdersRequest) GetPass() *Pass {
@@ -2479,7 +2595,7 @@ type PlaceOrdersResponse struct {
 
 func (x *PlaceOrdersResponse) Reset() {
 	*x = PlaceOrdersResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[29]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +2607,7 @@ func (x *PlaceOrdersResponse) String() string {
 func (*PlaceOrdersResponse) ProtoMessage() {}
 
 func (x *PlaceOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[29]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +2620,7 @@ func (x *PlaceOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlaceOrdersResponse.ProtoReflect.Descriptor instead.
 func (*PlaceOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{29}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PlaceOrdersResponse) GetResults() []*Result {
@@ -2535,7 +2651,7 @@ type GetPositionsRequest struct {
 
 func (x *GetPositionsRequest) Reset() {
 	*x = GetPositionsRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[30]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +2663,7 @@ func (x *GetPositionsRequest) String() string {
 func (*GetPositionsRequest) ProtoMessage() {}
 
 func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[30]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +2676,7 @@ func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsRequest.ProtoReflect.Descriptor instead.
 func (*GetPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{30}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetPositionsRequest) GetPass() *Pass {
@@ -2650,7 +2766,7 @@ type GetPositionsResponse struct {
 
 func (x *GetPositionsResponse) Reset() {
 	*x = GetPositionsResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[31]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2662,7 +2778,7 @@ func (x *GetPositionsResponse) String() string {
 func (*GetPositionsResponse) ProtoMessage() {}
 
 func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[31]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +2791,7 @@ func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsResponse.ProtoReflect.Descriptor instead.
 func (*GetPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{31}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetPositionsResponse) GetVersion() uint64 {
@@ -2719,7 +2835,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[32]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2731,7 +2847,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[32]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2744,7 +2860,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{32}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Position) GetAsset() string {
@@ -2786,7 +2902,7 @@ type WatchVerdictsRequest struct {
 
 func (x *WatchVerdictsRequest) Reset() {
 	*x = WatchVerdictsRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[33]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2798,7 +2914,7 @@ func (x *WatchVerdictsRequest) String() string {
 func (*WatchVerdictsRequest) ProtoMessage() {}
 
 func (x *WatchVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[33]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2811,7 +2927,7 @@ func (x *WatchVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*WatchVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{33}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WatchVerdictsRequest) GetPass() *Pass {
@@ -2842,7 +2958,7 @@ type WatchVerdictsResponse struct {
 
 func (x *WatchVerdictsResponse) Reset() {
 	*x = WatchVerdictsResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[34]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2854,7 +2970,7 @@ func (x *WatchVerdictsResponse) String() string {
 func (*WatchVerdictsResponse) ProtoMessage() {}
 
 func (x *WatchVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[34]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2867,7 +2983,7 @@ func (x *WatchVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*WatchVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{34}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WatchVerdictsResponse) GetCycle() uint64 {
@@ -2913,7 +3029,7 @@ type GetInfoRequest struct {
 
 func (x *GetInfoRequest) Reset() {
 	*x = GetInfoRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[35]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +3041,7 @@ func (x *GetInfoRequest) String() string {
 func (*GetInfoRequest) ProtoMessage() {}
 
 func (x *GetInfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[35]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +3054,7 @@ func (x *GetInfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInfoRequest.ProtoReflect.Descriptor instead.
 func (*GetInfoRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{35}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{36}
 }
 
 type GetInfoResponse struct {
@@ -2993,7 +3109,7 @@ type GetInfoResponse struct {
 
 func (x *GetInfoResponse) Reset() {
 	*x = GetInfoResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[36]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3005,7 +3121,7 @@ func (x *GetInfoResponse) String() string {
 func (*GetInfoResponse) ProtoMessage() {}
 
 func (x *GetInfoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[36]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3018,7 +3134,7 @@ func (x *GetInfoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInfoResponse.ProtoReflect.Descriptor instead.
 func (*GetInfoResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{36}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetInfoResponse) GetNode() string {
@@ -3209,7 +3325,7 @@ type IntakeBacklog struct {
 
 func (x *IntakeBacklog) Reset() {
 	*x = IntakeBacklog{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[37]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3221,7 +3337,7 @@ func (x *IntakeBacklog) String() string {
 func (*IntakeBacklog) ProtoMessage() {}
 
 func (x *IntakeBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[37]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3234,7 +3350,7 @@ func (x *IntakeBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntakeBacklog.ProtoReflect.Descriptor instead.
 func (*IntakeBacklog) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{37}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *IntakeBacklog) GetWaitingRows() uint64 {
@@ -3294,7 +3410,7 @@ type GetEvidenceRequest struct {
 
 func (x *GetEvidenceRequest) Reset() {
 	*x = GetEvidenceRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[38]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3306,7 +3422,7 @@ func (x *GetEvidenceRequest) String() string {
 func (*GetEvidenceRequest) ProtoMessage() {}
 
 func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[38]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3319,7 +3435,7 @@ func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*GetEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{38}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{39}
 }
 
 type GetEvidenceResponse struct {
@@ -3331,7 +3447,7 @@ type GetEvidenceResponse struct {
 
 func (x *GetEvidenceResponse) Reset() {
 	*x = GetEvidenceResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[39]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3343,7 +3459,7 @@ func (x *GetEvidenceResponse) String() string {
 func (*GetEvidenceResponse) ProtoMessage() {}
 
 func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[39]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3356,7 +3472,7 @@ func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*GetEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{39}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetEvidenceResponse) GetEvidence() []*Evidence {
@@ -3379,7 +3495,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[40]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3391,7 +3507,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[40]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3404,7 +3520,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{40}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Evidence) GetLiars() []string {
@@ -3443,7 +3559,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\aedition\x18\x05 \x01(\rR\aedition\";\n" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xba\x02\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xd0\x02\n" +
 	"\n" +
 	"Obligation\x12\x1d\n" +
 	"\n" +
@@ -3458,16 +3574,27 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x10seller_signature\x18\t \x01(\fR\x0fsellerSignature\x12\x16\n" +
 	"\x06cancel\x18\n" +
 	" \x01(\bR\x06cancel\x12\x14\n" +
-	"\x05shape\x18\v \x01(\rR\x05shape\"\xb1\x01\n" +
+	"\x05shape\x18\v \x01(\rR\x05shape\x12\x14\n" +
+	"\x05venue\x18\f \x01(\tR\x05venue\"j\n" +
+	"\x06Bundle\x12\x14\n" +
+	"\x05venue\x18\x01 \x01(\tR\x05venue\x12\x12\n" +
+	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x18\n" +
+	"\aomitted\x18\x04 \x01(\fR\aomitted\"\xfe\x01\n" +
 	"\rSubmitRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x128\n" +
-	"\vobligations\x18\x02 \x03(\v2\x16.korvane.v1.ObligationR\vobligations\x12!\n" +
+	"\vobligations\x18\x02 \x03(\v2\x16.korvane.v1.ObligationR\vobligations\x12*\n" +
+	"\x06bundle\x18\x03 \x01(\v2\x12.korvane.v1.BundleR\x06bundle\x12\x1f\n" +
+	"\vrange_paths\x18\x04 \x01(\bR\n" +
+	"rangePaths\x12!\n" +
 	"\fbacklog_rows\x18\x0e \x01(\rR\vbacklogRows\x12\x1d\n" +
 	"\n" +
-	"backlog_ms\x18\x0f \x01(\rR\tbacklogMs\"\x99\x01\n" +
+	"backlog_ms\x18\x0f \x01(\rR\tbacklogMs\"\xba\x01\n" +
 	"\x0eSubmitResponse\x12,\n" +
 	"\aanswers\x18\x01 \x03(\v2\x12.korvane.v1.AnswerR\aanswers\x12\"\n" +
-	"\fattestations\x18\x02 \x03(\fR\fattestations\x12\x18\n" +
+	"\fattestations\x18\x02 \x03(\fR\fattestations\x12\x1f\n" +
+	"\vrange_paths\x18\x03 \x03(\fR\n" +
+	"rangePaths\x12\x18\n" +
 	"\atrickle\x18\f \x01(\bR\atrickle\x12\x1b\n" +
 	"\tqueued_ms\x18\x0f \x01(\rR\bqueuedMs\"\xe6\x01\n" +
 	"\x06Answer\x12-\n" +
@@ -3478,13 +3605,14 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x05index\x18\x05 \x01(\rR\x05index\x12\x12\n" +
 	"\x04path\x18\x06 \x01(\fR\x04path\x12\x1c\n" +
 	"\tforgotten\x18\a \x01(\tR\tforgottenB\x0e\n" +
-	"\f_attestation\"r\n" +
+	"\f_attestation\"\x88\x01\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
 	"trade_date\x18\x01 \x01(\rR\ttradeDate\x12\x14\n" +
 	"\x05buyer\x18\x02 \x01(\tR\x05buyer\x12\x16\n" +
 	"\x06seller\x18\x03 \x01(\tR\x06seller\x12\x19\n" +
-	"\btrade_id\x18\x04 \x01(\tR\atradeId\"n\n" +
+	"\btrade_id\x18\x04 \x01(\tR\atradeId\x12\x14\n" +
+	"\x05venue\x18\x05 \x01(\tR\x05venue\"n\n" +
 	"\x10GetStatusRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x124\n" +
 	"\n" +
@@ -3738,7 +3866,7 @@ func file_korvane_v1_korvane_proto_rawDescGZIP() []byte {
 }
 
 var file_korvane_v1_korvane_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_korvane_v1_korvane_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_korvane_v1_korvane_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_korvane_v1_korvane_proto_goTypes = []any{
 	(Verdict)(0),                      // 0: korvane.v1.Verdict
 	(Status_State)(0),                 // 1: korvane.v1.Status.State
@@ -3749,114 +3877,116 @@ var file_korvane_v1_korvane_proto_goTypes = []any{
 	(*Pass)(nil),                      // 6: korvane.v1.Pass
 	(*Refusal)(nil),                   // 7: korvane.v1.Refusal
 	(*Obligation)(nil),                // 8: korvane.v1.Obligation
-	(*SubmitRequest)(nil),             // 9: korvane.v1.SubmitRequest
-	(*SubmitResponse)(nil),            // 10: korvane.v1.SubmitResponse
-	(*Answer)(nil),                    // 11: korvane.v1.Answer
-	(*Identity)(nil),                  // 12: korvane.v1.Identity
-	(*GetStatusRequest)(nil),          // 13: korvane.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),         // 14: korvane.v1.GetStatusResponse
-	(*Status)(nil),                    // 15: korvane.v1.Status
-	(*PartStatus)(nil),                // 16: korvane.v1.PartStatus
-	(*Shortfall)(nil),                 // 17: korvane.v1.Shortfall
-	(*Proof)(nil),                     // 18: korvane.v1.Proof
-	(*GetCycleRequest)(nil),           // 19: korvane.v1.GetCycleRequest
-	(*GetCycleResponse)(nil),          // 20: korvane.v1.GetCycleResponse
-	(*Netting)(nil),                   // 21: korvane.v1.Netting
-	(*Attempt)(nil),                   // 22: korvane.v1.Attempt
-	(*ReservationRequest)(nil),        // 23: korvane.v1.ReservationRequest
-	(*ReserveRequest)(nil),            // 24: korvane.v1.ReserveRequest
-	(*ReserveResponse)(nil),           // 25: korvane.v1.ReserveResponse
-	(*Result)(nil),                    // 26: korvane.v1.Result
-	(*GetReservationRequest)(nil),     // 27: korvane.v1.GetReservationRequest
-	(*GetReservationResponse)(nil),    // 28: korvane.v1.GetReservationResponse
-	(*ListReservationsRequest)(nil),   // 29: korvane.v1.ListReservationsRequest
-	(*ListReservationsResponse)(nil),  // 30: korvane.v1.ListReservationsResponse
-	(*OpenReservation)(nil),           // 31: korvane.v1.OpenReservation
-	(*Order)(nil),                     // 32: korvane.v1.Order
-	(*Posting)(nil),                   // 33: korvane.v1.Posting
-	(*PlaceOrdersRequest)(nil),        // 34: korvane.v1.PlaceOrdersRequest
-	(*PlaceOrdersResponse)(nil),       // 35: korvane.v1.PlaceOrdersResponse
-	(*GetPositionsRequest)(nil),       // 36: korvane.v1.GetPositionsRequest
-	(*GetPositionsResponse)(nil),      // 37: korvane.v1.GetPositionsResponse
-	(*Position)(nil),                  // 38: korvane.v1.Position
-	(*WatchVerdictsRequest)(nil),      // 39: korvane.v1.WatchVerdictsRequest
-	(*WatchVerdictsResponse)(nil),     // 40: korvane.v1.WatchVerdictsResponse
-	(*GetInfoRequest)(nil),            // 41: korvane.v1.GetInfoRequest
-	(*GetInfoResponse)(nil),           // 42: korvane.v1.GetInfoResponse
-	(*IntakeBacklog)(nil),             // 43: korvane.v1.IntakeBacklog
-	(*GetEvidenceRequest)(nil),        // 44: korvane.v1.GetEvidenceRequest
-	(*GetEvidenceResponse)(nil),       // 45: korvane.v1.GetEvidenceResponse
-	(*Evidence)(nil),                  // 46: korvane.v1.Evidence
+	(*Bundle)(nil),                    // 9: korvane.v1.Bundle
+	(*SubmitRequest)(nil),             // 10: korvane.v1.SubmitRequest
+	(*SubmitResponse)(nil),            // 11: korvane.v1.SubmitResponse
+	(*Answer)(nil),                    // 12: korvane.v1.Answer
+	(*Identity)(nil),                  // 13: korvane.v1.Identity
+	(*GetStatusRequest)(nil),          // 14: korvane.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),         // 15: korvane.v1.GetStatusResponse
+	(*Status)(nil),                    // 16: korvane.v1.Status
+	(*PartStatus)(nil),                // 17: korvane.v1.PartStatus
+	(*Shortfall)(nil),                 // 18: korvane.v1.Shortfall
+	(*Proof)(nil),                     // 19: korvane.v1.Proof
+	(*GetCycleRequest)(nil),           // 20: korvane.v1.GetCycleRequest
+	(*GetCycleResponse)(nil),          // 21: korvane.v1.GetCycleResponse
+	(*Netting)(nil),                   // 22: korvane.v1.Netting
+	(*Attempt)(nil),                   // 23: korvane.v1.Attempt
+	(*ReservationRequest)(nil),        // 24: korvane.v1.ReservationRequest
+	(*ReserveRequest)(nil),            // 25: korvane.v1.ReserveRequest
+	(*ReserveResponse)(nil),           // 26: korvane.v1.ReserveResponse
+	(*Result)(nil),                    // 27: korvane.v1.Result
+	(*GetReservationRequest)(nil),     // 28: korvane.v1.GetReservationRequest
+	(*GetReservationResponse)(nil),    // 29: korvane.v1.GetReservationResponse
+	(*ListReservationsRequest)(nil),   // 30: korvane.v1.ListReservationsRequest
+	(*ListReservationsResponse)(nil),  // 31: korvane.v1.ListReservationsResponse
+	(*OpenReservation)(nil),           // 32: korvane.v1.OpenReservation
+	(*Order)(nil),                     // 33: korvane.v1.Order
+	(*Posting)(nil),                   // 34: korvane.v1.Posting
+	(*PlaceOrdersRequest)(nil),        // 35: korvane.v1.PlaceOrdersRequest
+	(*PlaceOrdersResponse)(nil),       // 36: korvane.v1.PlaceOrdersResponse
+	(*GetPositionsRequest)(nil),       // 37: korvane.v1.GetPositionsRequest
+	(*GetPositionsResponse)(nil),      // 38: korvane.v1.GetPositionsResponse
+	(*Position)(nil),                  // 39: korvane.v1.Position
+	(*WatchVerdictsRequest)(nil),      // 40: korvane.v1.WatchVerdictsRequest
+	(*WatchVerdictsResponse)(nil),     // 41: korvane.v1.WatchVerdictsResponse
+	(*GetInfoRequest)(nil),            // 42: korvane.v1.GetInfoRequest
+	(*GetInfoResponse)(nil),           // 43: korvane.v1.GetInfoResponse
+	(*IntakeBacklog)(nil),             // 44: korvane.v1.IntakeBacklog
+	(*GetEvidenceRequest)(nil),        // 45: korvane.v1.GetEvidenceRequest
+	(*GetEvidenceResponse)(nil),       // 46: korvane.v1.GetEvidenceResponse
+	(*Evidence)(nil),                  // 47: korvane.v1.Evidence
 }
 var file_korvane_v1_korvane_proto_depIdxs = []int32{
 	6,  // 0: korvane.v1.SubmitRequest.pass:type_name -> korvane.v1.Pass
 	8,  // 1: korvane.v1.SubmitRequest.obligations:type_name -> korvane.v1.Obligation
-	11, // 2: korvane.v1.SubmitResponse.answers:type_name -> korvane.v1.Answer
-	7,  // 3: korvane.v1.Answer.refusal:type_name -> korvane.v1.Refusal
-	6,  // 4: korvane.v1.GetStatusRequest.pass:type_name -> korvane.v1.Pass
-	12, // 5: korvane.v1.GetStatusRequest.identities:type_name -> korvane.v1.Identity
-	15, // 6: korvane.v1.GetStatusResponse.statuses:type_name -> korvane.v1.Status
-	1,  // 7: korvane.v1.Status.state:type_name -> korvane.v1.Status.State
-	17, // 8: korvane.v1.Status.shortfall:type_name -> korvane.v1.Shortfall
-	7,  // 9: korvane.v1.Status.refusal:type_name -> korvane.v1.Refusal
-	16, // 10: korvane.v1.Status.parts:type_name -> korvane.v1.PartStatus
-	15, // 11: korvane.v1.PartStatus.status:type_name -> korvane.v1.Status
-	6,  // 12: korvane.v1.GetCycleRequest.pass:type_name -> korvane.v1.Pass
-	2,  // 13: korvane.v1.GetCycleResponse.state:type_name -> korvane.v1.GetCycleResponse.State
-	22, // 14: korvane.v1.GetCycleResponse.attempts:type_name -> korvane.v1.Attempt
-	21, // 15: korvane.v1.GetCycleResponse.netting:type_name -> korvane.v1.Netting
-	0,  // 16: korvane.v1.Attempt.verdict:type_name -> korvane.v1.Verdict
-	18, // 17: korvane.v1.Attempt.certificate:type_name -> korvane.v1.Proof
-	3,  // 18: korvane.v1.ReservationRequest.action:type_name -> korvane.v1.ReservationRequest.Action
-	6,  // 19: korvane.v1.ReserveRequest.pass:type_name -> korvane.v1.Pass
-	23, // 20: korvane.v1.ReserveRequest.requests:type_name -> korvane.v1.ReservationRequest
-	26, // 21: korvane.v1.ReserveResponse.results:type_name -> korvane.v1.Result
-	7,  // 22: korvane.v1.Result.refusal:type_name -> korvane.v1.Refusal
-	6,  // 23: korvane.v1.GetReservationRequest.pass:type_name -> korvane.v1.Pass
-	4,  // 24: korvane.v1.GetReservationResponse.state:type_name -> korvane.v1.GetReservationResponse.State
-	23, // 25: korvane.v1.GetReservationResponse.request:type_name -> korvane.v1.ReservationRequest
-	0,  // 26: korvane.v1.GetReservationResponse.verdict:type_name -> korvane.v1.Verdict
-	18, // 27: korvane.v1.GetReservationResponse.certificate:type_name -> korvane.v1.Proof
-	6,  // 28: korvane.v1.ListReservationsRequest.pass:type_name -> korvane.v1.Pass
-	31, // 29: korvane.v1.ListReservationsResponse.reservations:type_name -> korvane.v1.OpenReservation
-	5,  // 30: korvane.v1.Order.kind:type_name -> korvane.v1.Order.Kind
-	33, // 31: korvane.v1.Order.postings:type_name -> korvane.v1.Posting
-	6,  // 32: korvane.v1.PlaceOrdersRequest.pass:type_name -> korvane.v1.Pass
-	32, // 33: korvane.v1.PlaceOrdersRequest.orders:type_name -> korvane.v1.Order
-	26, // 34: korvane.v1.PlaceOrdersResponse.results:type_name -> korvane.v1.Result
-	6,  // 35: korvane.v1.GetPositionsRequest.pass:type_name -> korvane.v1.Pass
-	38, // 36: korvane.v1.GetPositionsResponse.positions:type_name -> korvane.v1.Position
-	6,  // 37: korvane.v1.WatchVerdictsRequest.pass:type_name -> korvane.v1.Pass
-	0,  // 38: korvane.v1.WatchVerdictsResponse.verdict:type_name -> korvane.v1.Verdict
-	43, // 39: korvane.v1.GetInfoResponse.intake:type_name -> korvane.v1.IntakeBacklog
-	46, // 40: korvane.v1.GetEvidenceResponse.evidence:type_name -> korvane.v1.Evidence
-	9,  // 41: korvane.v1.ClearingService.Submit:input_type -> korvane.v1.SubmitRequest
-	13, // 42: korvane.v1.ClearingService.GetStatus:input_type -> korvane.v1.GetStatusRequest
-	19, // 43: korvane.v1.ClearingService.GetCycle:input_type -> korvane.v1.GetCycleRequest
-	24, // 44: korvane.v1.ClearingService.Reserve:input_type -> korvane.v1.ReserveRequest
-	27, // 45: korvane.v1.ClearingService.GetReservation:input_type -> korvane.v1.GetReservationRequest
-	29, // 46: korvane.v1.ClearingService.ListReservations:input_type -> korvane.v1.ListReservationsRequest
-	34, // 47: korvane.v1.LedgerService.PlaceOrders:input_type -> korvane.v1.PlaceOrdersRequest
-	36, // 48: korvane.v1.LedgerService.GetPositions:input_type -> korvane.v1.GetPositionsRequest
-	39, // 49: korvane.v1.LedgerService.WatchVerdicts:input_type -> korvane.v1.WatchVerdictsRequest
-	41, // 50: korvane.v1.NodeService.GetInfo:input_type -> korvane.v1.GetInfoRequest
-	44, // 51: korvane.v1.NodeService.GetEvidence:input_type -> korvane.v1.GetEvidenceRequest
-	10, // 52: korvane.v1.ClearingService.Submit:output_type -> korvane.v1.SubmitResponse
-	14, // 53: korvane.v1.ClearingService.GetStatus:output_type -> korvane.v1.GetStatusResponse
-	20, // 54: korvane.v1.ClearingService.GetCycle:output_type -> korvane.v1.GetCycleResponse
-	25, // 55: korvane.v1.ClearingService.Reserve:output_type -> korvane.v1.ReserveResponse
-	28, // 56: korvane.v1.ClearingService.GetReservation:output_type -> korvane.v1.GetReservationResponse
-	30, // 57: korvane.v1.ClearingService.ListReservations:output_type -> korvane.v1.ListReservationsResponse
-	35, // 58: korvane.v1.LedgerService.PlaceOrders:output_type -> korvane.v1.PlaceOrdersResponse
-	37, // 59: korvane.v1.LedgerService.GetPositions:output_type -> korvane.v1.GetPositionsResponse
-	40, // 60: korvane.v1.LedgerService.WatchVerdicts:output_type -> korvane.v1.WatchVerdictsResponse
-	42, // 61: korvane.v1.NodeService.GetInfo:output_type -> korvane.v1.GetInfoResponse
-	45, // 62: korvane.v1.NodeService.GetEvidence:output_type -> korvane.v1.GetEvidenceResponse
-	52, // [52:63] is the sub-list for method output_type
-	41, // [41:52] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	9,  // 2: korvane.v1.SubmitRequest.bundle:type_name -> korvane.v1.Bundle
+	12, // 3: korvane.v1.SubmitResponse.answers:type_name -> korvane.v1.Answer
+	7,  // 4: korvane.v1.Answer.refusal:type_name -> korvane.v1.Refusal
+	6,  // 5: korvane.v1.GetStatusRequest.pass:type_name -> korvane.v1.Pass
+	13, // 6: korvane.v1.GetStatusRequest.identities:type_name -> korvane.v1.Identity
+	16, // 7: korvane.v1.GetStatusResponse.statuses:type_name -> korvane.v1.Status
+	1,  // 8: korvane.v1.Status.state:type_name -> korvane.v1.Status.State
+	18, // 9: korvane.v1.Status.shortfall:type_name -> korvane.v1.Shortfall
+	7,  // 10: korvane.v1.Status.refusal:type_name -> korvane.v1.Refusal
+	17, // 11: korvane.v1.Status.parts:type_name -> korvane.v1.PartStatus
+	16, // 12: korvane.v1.PartStatus.status:type_name -> korvane.v1.Status
+	6,  // 13: korvane.v1.GetCycleRequest.pass:type_name -> korvane.v1.Pass
+	2,  // 14: korvane.v1.GetCycleResponse.state:type_name -> korvane.v1.GetCycleResponse.State
+	23, // 15: korvane.v1.GetCycleResponse.attempts:type_name -> korvane.v1.Attempt
+	22, // 16: korvane.v1.GetCycleResponse.netting:type_name -> korvane.v1.Netting
+	0,  // 17: korvane.v1.Attempt.verdict:type_name -> korvane.v1.Verdict
+	19, // 18: korvane.v1.Attempt.certificate:type_name -> korvane.v1.Proof
+	3,  // 19: korvane.v1.ReservationRequest.action:type_name -> korvane.v1.ReservationRequest.Action
+	6,  // 20: korvane.v1.ReserveRequest.pass:type_name -> korvane.v1.Pass
+	24, // 21: korvane.v1.ReserveRequest.requests:type_name -> korvane.v1.ReservationRequest
+	27, // 22: korvane.v1.ReserveResponse.results:type_name -> korvane.v1.Result
+	7,  // 23: korvane.v1.Result.refusal:type_name -> korvane.v1.Refusal
+	6,  // 24: korvane.v1.GetReservationRequest.pass:type_name -> korvane.v1.Pass
+	4,  // 25: korvane.v1.GetReservationResponse.state:type_name -> korvane.v1.GetReservationResponse.State
+	24, // 26: korvane.v1.GetReservationResponse.request:type_name -> korvane.v1.ReservationRequest
+	0,  // 27: korvane.v1.GetReservationResponse.verdict:type_name -> korvane.v1.Verdict
+	19, // 28: korvane.v1.GetReservationResponse.certificate:type_name -> korvane.v1.Proof
+	6,  // 29: korvane.v1.ListReservationsRequest.pass:type_name -> korvane.v1.Pass
+	32, // 30: korvane.v1.ListReservationsResponse.reservations:type_name -> korvane.v1.OpenReservation
+	5,  // 31: korvane.v1.Order.kind:type_name -> korvane.v1.Order.Kind
+	34, // 32: korvane.v1.Order.postings:type_name -> korvane.v1.Posting
+	6,  // 33: korvane.v1.PlaceOrdersRequest.pass:type_name -> korvane.v1.Pass
+	33, // 34: korvane.v1.PlaceOrdersRequest.orders:type_name -> korvane.v1.Order
+	27, // 35: korvane.v1.PlaceOrdersResponse.results:type_name -> korvane.v1.Result
+	6,  // 36: korvane.v1.GetPositionsRequest.pass:type_name -> korvane.v1.Pass
+	39, // 37: korvane.v1.GetPositionsResponse.positions:type_name -> korvane.v1.Position
+	6,  // 38: korvane.v1.WatchVerdictsRequest.pass:type_name -> korvane.v1.Pass
+	0,  // 39: korvane.v1.WatchVerdictsResponse.verdict:type_name -> korvane.v1.Verdict
+	44, // 40: korvane.v1.GetInfoResponse.intake:type_name -> korvane.v1.IntakeBacklog
+	47, // 41: korvane.v1.GetEvidenceResponse.evidence:type_name -> korvane.v1.Evidence
+	10, // 42: korvane.v1.ClearingService.Submit:input_type -> korvane.v1.SubmitRequest
+	14, // 43: korvane.v1.ClearingService.GetStatus:input_type -> korvane.v1.GetStatusRequest
+	20, // 44: korvane.v1.ClearingService.GetCycle:input_type -> korvane.v1.GetCycleRequest
+	25, // 45: korvane.v1.ClearingService.Reserve:input_type -> korvane.v1.ReserveRequest
+	28, // 46: korvane.v1.ClearingService.GetReservation:input_type -> korvane.v1.GetReservationRequest
+	30, // 47: korvane.v1.ClearingService.ListReservations:input_type -> korvane.v1.ListReservationsRequest
+	35, // 48: korvane.v1.LedgerService.PlaceOrders:input_type -> korvane.v1.PlaceOrdersRequest
+	37, // 49: korvane.v1.LedgerService.GetPositions:input_type -> korvane.v1.GetPositionsRequest
+	40, // 50: korvane.v1.LedgerService.WatchVerdicts:input_type -> korvane.v1.WatchVerdictsRequest
+	42, // 51: korvane.v1.NodeService.GetInfo:input_type -> korvane.v1.GetInfoRequest
+	45, // 52: korvane.v1.NodeService.GetEvidence:input_type -> korvane.v1.GetEvidenceRequest
+	11, // 53: korvane.v1.ClearingService.Submit:output_type -> korvane.v1.SubmitResponse
+	15, // 54: korvane.v1.ClearingService.GetStatus:output_type -> korvane.v1.GetStatusResponse
+	21, // 55: korvane.v1.ClearingService.GetCycle:output_type -> korvane.v1.GetCycleResponse
+	26, // 56: korvane.v1.ClearingService.Reserve:output_type -> korvane.v1.ReserveResponse
+	29, // 57: korvane.v1.ClearingService.GetReservation:output_type -> korvane.v1.GetReservationResponse
+	31, // 58: korvane.v1.ClearingService.ListReservations:output_type -> korvane.v1.ListReservationsResponse
+	36, // 59: korvane.v1.LedgerService.PlaceOrders:output_type -> korvane.v1.PlaceOrdersResponse
+	38, // 60: korvane.v1.LedgerService.GetPositions:output_type -> korvane.v1.GetPositionsResponse
+	41, // 61: korvane.v1.LedgerService.WatchVerdicts:output_type -> korvane.v1.WatchVerdictsResponse
+	43, // 62: korvane.v1.NodeService.GetInfo:output_type -> korvane.v1.GetInfoResponse
+	46, // 63: korvane.v1.NodeService.GetEvidence:output_type -> korvane.v1.GetEvidenceResponse
+	53, // [53:64] is the sub-list for method output_type
+	42, // [42:53] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_korvane_v1_korvane_proto_init() }
@@ -3864,8 +3994,8 @@ func file_korvane_v1_korvane_proto_init() {
 	if File_korvane_v1_korvane_proto != nil {
 		return
 	}
-	file_korvane_v1_korvane_proto_msgTypes[5].OneofWrappers = []any{}
-	file_korvane_v1_korvane_proto_msgTypes[30].OneofWrappers = []any{
+	file_korvane_v1_korvane_proto_msgTypes[6].OneofWrappers = []any{}
+	file_korvane_v1_korvane_proto_msgTypes[31].OneofWrappers = []any{
 		(*GetPositionsRequest_Version)(nil),
 		(*GetPositionsRequest_Cycle)(nil),
 	}
@@ -3875,7 +4005,7 @@ func file_korvane_v1_korvane_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_korvane_v1_korvane_proto_rawDesc), len(file_korvane_v1_korvane_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -56,13 +56,10 @@ func (o *Outlook) Add(shard int, cycle uint64, p intake.Chunk) {
 	}
 }
 
-// Finish counts what was added, given the council's latest configuration version and mandates. It reports whether it
-// counted everything. It cannot if a shard is ahead of the council, or if the council has meanwhile committed the cycle.
-func (o *Outlook) Finish(net *protocol.Network, settled uint64, log MandateLog) (_ *Exposures, complete bool) {
+// Finish counts what was added, given the council's latest configuration version and mandates. The council must not
+// have committed the tally's cycle. Finish reports whether it counted everything, which it cannot if a shard is ahead of the council.
+func (o *Outlook) Finish(net *protocol.Network, log MandateLog) (_ *Exposures, complete bool) {
 	x := o.exposures
-	if settled+1 != o.cycle {
-		return x, false
-	}
 	x.net = net
 	if log.taken > x.log.taken {
 		x.log = log

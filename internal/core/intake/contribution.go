@@ -113,7 +113,17 @@ func (s *Shard) Closed(cycle uint64) (Chunk, bool) {
 func (s Contribution) Old() bool { return s.old }
 
 // Has reports whether chunk can return so many items from an index, or else the end of the contribution.
-func (s Contribution) Has(from, count int) bool { return s.old || s.closed || count <= s.saved-from }
+func (s Contribution) Has(from, count int) bool {
+	return s.old || s.closed || count <= max(0, s.saved-from)
+}
+
+// SoFar returns the largest count, up to this one, that the contribution Has.
+func (s Contribution) SoFar(from, count int) int {
+	if s.Has(from, count) {
+		return count
+	}
+	return max(0, s.saved-from)
+}
 
 // Chunk returns count items of the contribution, starting at from. It returns fewer only at the end of
 // the contribution, and nothing until it can.

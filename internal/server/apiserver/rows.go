@@ -12,7 +12,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A Row is something that a member signed for a log: a ledger transaction or a request.
+// A Row is something that a member signed for a log: a ledger transaction, a request or a mandate.
 type Row interface {
 	Append([]byte) []byte
 	Signer() string
@@ -46,13 +46,14 @@ func (c *InFlight[R]) key(row *R) inFlightKey {
 	return inFlightKey{signer: (*row).Signer(), id: c.ID(row)}
 }
 
-// acquire reports whether this row is the one to submit for its id. If so it holds the place until release.
-func (c *InFlight[R]) acquire(row *R) bool {
+// acquire reports whether this row is the one to submit for its id. If so it holds the place until Release.
+func (c *InFlight[R]) Acquire(row *R) bool {
 	holder, _ := c.rows.LoadOrStore(c.key(row), row)
 	return holder == row
 }
 
-func (c *InFlight[R]) release(rows []R) {
+// Release gives up the places that these rows hold.
+func (c *InFlight[R]) Release(rows []R) {
 	for i := range rows {
 		c.rows.CompareAndDelete(c.key(&rows[i]), &rows[i])
 	}
@@ -91,7 +92,7 @@ func Decide[R Row, M Governed[Out], Out any](ctx context.Context, n *replica.Nod
 		for some := range slices.Chunk(open, RowsPerView) {
 			f.View(func(m M) {
 				for _, i := range some {
-					if _, ordered := follow(m, i); !ordered && inFlight.acquire(&rows[i]) {
+					if _, ordered := follow(m, i); !ordered && inFlight.Acquire(&rows[i]) {
 						entry.Items = append(entry.Items, rows[i].Append(nil))
 					}
 				}
@@ -122,14 +123,14 @@ func Decide[R Row, M Governed[Out], Out any](ctx context.Context, n *replica.Nod
 	}
 	err := Insist(ctx, submit, await)
 	if err == nil {
-		inFlight.release(rows)
+		inFlight.Release(rows)
 		leave()
 		return results, nil
 	}
 	// Rows that this call set going keep their room, or hanging up would lift the limit.
 	go func() {
 		defer leave()
-		defer inFlight.release(rows)
+		defer inFlight.Release(rows)
 		if submitted {
 			_ = Insist(context.WithoutCancel(ctx), submit, await)
 		}

@@ -49,6 +49,7 @@ func (f *scheduler) servePeerChunk(request []byte) ([]byte, error) {
 		return nil, err
 	}
 	q.Wait = false
+	q.SoFar = false
 	data, err := f.ownChunk(context.Background(), q)
 	if len(data) > 0 && q.HashOnly {
 		hash := sha256.Sum256(data)

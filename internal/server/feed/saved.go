@@ -15,6 +15,7 @@ type Row struct {
 	Position  uint32
 	TradeDate protocol.Date
 	TradeID   string
+	Venue     protocol.Venue
 	// Terms are the obligation's own, also if it is a part of a shaped trade.
 	Terms netting.Obligation
 	protocol.PartOf
@@ -35,7 +36,7 @@ func (r *Row) appendReaders(readers []Reader) []Reader {
 // appendBody appends all but the row's place. The trade date is given as its distance from another.
 func (r *Row) appendBody(b []byte, base protocol.Date) []byte {
 	b = wire.AppendInt(b, int64(r.TradeDate)-int64(base))
-	b = intake.AppendTerms(r.Terms, wire.AppendBytes(b, r.TradeID))
+	b = intake.AppendTerms(r.Terms, wire.AppendUint(wire.AppendBytes(b, r.TradeID), r.Venue))
 	if r.Part == 0 {
 		return append(b, 0)
 	}
@@ -46,6 +47,7 @@ func (r *Row) appendBody(b []byte, base protocol.Date) []byte {
 func (r *Row) readBody(from *wire.Reader, base protocol.Date) {
 	r.TradeDate = protocol.Date(int64(base) + from.Int())
 	r.TradeID = from.Text()
+	r.Venue = protocol.Venue(from.Uint32())
 	r.Terms = intake.ReadTerms(from)
 	r.PartOf = protocol.PartOf{Part: from.Byte()}
 	if r.Part != 0 {
@@ -71,6 +73,7 @@ func eachSaved(net *protocol.Network, filing intake.Filing, data []byte, visit f
 		o := &batch.Rows[i]
 		row.TradeDate = o.TradeDate
 		row.TradeID = o.TradeID
+		row.Venue = o.Venue
 		parts = o.AppendParts(parts[:0])
 		for part, terms := range parts {
 			row.Terms = terms

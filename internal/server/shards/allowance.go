@@ -102,7 +102,7 @@ func (p *portions) usable(net *protocol.Network, allowance int, originLeft int64
 func (p *portions) draw(net *protocol.Network, caller string, originLeft int64) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	callers := int64(len(net.Members) + protocol.Authorities) // Operators may submit too.
+	callers := int64(len(net.Members) + len(net.Venues) + protocol.Authorities) // Operators may submit too.
 	// A restart forgets what was drawn, so the budget itself is looked at as well.
 	if p.drawn[caller] >= setAside(net)/callers || originLeft < noOpRowsReserve/2 {
 		return false
@@ -120,8 +120,21 @@ func (p *portions) draw(net *protocol.Network, caller string, originLeft int64) 
 // origin one row of its budget back. The exemptions are limited so that they cannot lose more than that.
 type exemptions struct {
 	mu         sync.Mutex
-	identities map[protocol.Identity]int64 // with the number of obligations that each would save
+	identities map[protocol.Identity]exemption
 	byParty    map[string]int64
+}
+
+// An exemption would save so many obligations, which count against the limits of the two parties, or twice against a venue's.
+type exemption struct {
+	parts   int64
+	limited [2]string
+}
+
+func exemptionOf(o *protocol.Obligation) exemption {
+	if o.FromVenue() {
+		return exemption{parts: int64(o.PartCount()), limited: [2]string{o.Venue, o.Venue}}
+	}
+	return exemption{parts: int64(o.PartCount()), limited: [2]string{o.Buyer, o.Seller}}
 }
 
 // exempt reports whether a row may go without an allowance. If so it holds the row's place until release.
@@ -133,17 +146,17 @@ func (d *batcher) exempt(p *parcel, o *protocol.Obligation, headroom [2]int64) b
 	c := &d.exemptions
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	parts := int64(o.PartCount())
-	if c.identities[o.Identity] > 0 || 2*(c.byParty[o.Buyer]+parts-1) >= headroom[0] || 2*(c.byParty[o.Seller]+parts-1) >= headroom[1] {
+	e := exemptionOf(o)
+	if c.identities[o.Identity].parts > 0 || 2*(c.byParty[e.limited[0]]+e.parts-1) >= headroom[0] || 2*(c.byParty[e.limited[1]]+e.parts-1) >= headroom[1] {
 		return false
 	}
 	if c.identities == nil {
-		c.identities = map[protocol.Identity]int64{}
+		c.identities = map[protocol.Identity]exemption{}
 		c.byParty = map[string]int64{}
 	}
-	c.identities[o.Identity] = parts
-	c.byParty[o.Buyer] += parts
-	c.byParty[o.Seller] += parts
+	c.identities[o.Identity] = e
+	c.byParty[e.limited[0]] += e.parts
+	c.byParty[e.limited[1]] += e.parts
 	p.exemptions = append(p.exemptions, o.Identity)
 	return true
 }
@@ -153,8 +166,9 @@ func (d *batcher) release(identities []protocol.Identity) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, identity := range identities {
-		c.byParty[identity.Buyer] -= c.identities[identity]
-		c.byParty[identity.Seller] -= c.identities[identity]
+		e := c.identities[identity]
+		c.byParty[e.limited[0]] -= e.parts
+		c.byParty[e.limited[1]] -= e.parts
 		delete(c.identities, identity)
 	}
 }
@@ -174,7 +188,7 @@ func (d *batcher) screen(p *parcel, caller string, allowance int, refuse func(ro
 		d.shard.View(func(shard *intake.Shard) {
 			for _, i := range some {
 				switch reason, saves := shard.Preview(&p.obligations[i], p.configVersion); {
-				case reason == protocol.ObligationLimit:
+				case reason == protocol.ObligationLimit || reason == protocol.VenueLimit:
 					refuse(p.rows[i], reason)
 				case saves && d.exempt(p, &p.obligations[i], shard.Headroom(&p.obligations[i])):
 					kept = append(kept, i)

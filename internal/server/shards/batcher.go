@@ -67,7 +67,9 @@ type batcher struct {
 // A batch on its way. It goes on to the end even if its members have hung up.
 type batch struct {
 	configVersion uint32 // by whose keys they are signed
-	obligations   []protocol.Obligation
+	consignments  []consignment
+	// size is the number of its rows and of its bundles' omissions.
+	rows, size int
 	// These are set when it is sent.
 	cycle  uint64
 	giveUp context.CancelFunc
@@ -97,8 +99,21 @@ func newBatcher(n *replica.Node, index int, vouched *vouchedMark) (d *batcher, e
 	return d, nil
 }
 
+// A consignment is checked obligations of one call: a venue's trades with their bundle, or else rows that both parties have signed.
+type consignment struct {
+	bundle      *protocol.Bundle
+	obligations []protocol.Obligation
+}
+
+func (p consignment) size() int {
+	if p.bundle == nil {
+		return len(p.obligations)
+	}
+	return len(p.obligations) + len(p.bundle.Omitted)
+}
+
 // add puts checked obligations in a batch, and says where they start in it.
-func (d *batcher) add(configVersion uint32, obligations []protocol.Obligation) (b *batch, first int) {
+func (d *batcher) add(configVersion uint32, p consignment) (b *batch, first int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, other := range d.filling {
@@ -106,12 +121,14 @@ func (d *batcher) add(configVersion uint32, obligations []protocol.Obligation) (
 			b = other
 		}
 	}
-	if b == nil || len(b.obligations)+len(obligations) > intake.MaxBatch {
+	if b == nil || b.size+p.size() > intake.MaxBatch {
 		b = &batch{configVersion: configVersion, ordered: make(chan struct{}), done: make(chan struct{})}
 		d.filling = append(d.filling, b)
 	}
-	first = len(b.obligations)
-	b.obligations = append(b.obligations, obligations...)
+	first = b.rows
+	b.consignments = append(b.consignments, p)
+	b.rows += len(p.obligations)
+	b.size += p.size()
 	select {
 	case d.wake <- struct{}{}:
 	default:
@@ -181,7 +198,7 @@ func (d *batcher) awaitRows(ctx context.Context, enough int) int {
 		rows := 0
 		d.mu.Lock()
 		for _, b := range d.filling {
-			rows += len(b.obligations)
+			rows += b.rows
 		}
 		d.mu.Unlock()
 		if rows >= enough || ctx.Err() != nil {
@@ -201,12 +218,16 @@ func (d *batcher) carry(ctx context.Context, b *batch) error {
 	ctx, b.giveUp = context.WithCancel(ctx)
 	defer b.giveUp()
 	header := intake.Header{Shard: d.index, Origin: n.ID.Index(), Nonce: rand.Uint64(), Cycle: b.cycle, ConfigVersion: b.configVersion}
-	data := (&intake.Batch{Header: header, Rows: intake.SignedRows(n.Net(), b.obligations...)}).Encode()
+	whole := intake.Batch{Header: header, Rows: make([]intake.Row, 0, b.rows)}
+	for _, p := range b.consignments {
+		whole.Add(n.Net(), p.bundle, p.obligations...)
+	}
+	data := whole.Encode()
 	hash := sha256.Sum256(data)
 	d.mu.Lock()
 	d.sent[hash] = b
 	d.races.begin(hash)
-	b.obligations = nil
+	b.consignments = nil
 	d.mu.Unlock()
 	defer func() {
 		d.mu.Lock()

@@ -22,12 +22,13 @@ type ChunkRequest struct {
 	From, Count int
 	HashOnly    bool // between authorities
 	Wait        bool // inside one: give the chunk a moment to come
+	SoFar       bool // inside one: give what there is, even if that is less than Count
 }
 
 // Encode returns the request as it is sent on [replica.TopicTerms].
 func (q ChunkRequest) Encode() []byte {
 	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, q.Shard), q.Cycle), q.From), q.Count)
-	return wire.AppendBool(wire.AppendBool(b, q.HashOnly), q.Wait)
+	return wire.AppendBool(wire.AppendBool(wire.AppendBool(b, q.HashOnly), q.Wait), q.SoFar)
 }
 
 // MaxReply allows each row nine numbers of the longest encoding, and the chunk its counts and its hash.
@@ -43,6 +44,7 @@ func (set *Set) ParseChunkRequest(data []byte) (ChunkRequest, error) {
 			Count:    int(r.UpTo(MaxChunk)),
 			HashOnly: r.Bool(),
 			Wait:     r.Bool(),
+			SoFar:    r.Bool(),
 		}
 	})
 }
@@ -72,7 +74,7 @@ func (set *Set) Contribution(ctx context.Context, q ChunkRequest) (contribution 
 	defer cancel()
 	_ = set.batchers[q.Shard].shard.Await(ctx, func(s *intake.Shard) bool { // ready says how it went
 		contribution = s.Contribution(q.Cycle)
-		ready = contribution.Has(q.From, q.Count)
+		ready = q.SoFar || contribution.Has(q.From, q.Count)
 		return ready
 	})
 	return contribution, ready
@@ -83,6 +85,9 @@ func (set *Set) Chunk(q ChunkRequest) (data []byte) {
 	contribution, ready := set.Contribution(context.Background(), q)
 	if !ready {
 		return nil
+	}
+	if q.SoFar {
+		q.Count = contribution.SoFar(q.From, q.Count)
 	}
 	encode := func() {
 		p, ok := contribution.Chunk(set.batchers[q.Shard].shard.History(), q.From, q.Count)

@@ -236,7 +236,7 @@ func outcomeMessages(net *protocol.Network, reader string, outcomes []feed.Outco
 	for i := range outcomes {
 		o, m := &outcomes[i], &messages[i]
 		obligations[i] = pb.Obligation{
-			TradeDate: uint32(o.TradeDate), Buyer: net.MemberName(o.Terms.Buyer), Seller: net.MemberName(o.Terms.Seller), TradeId: o.TradeID,
+			TradeDate: uint32(o.TradeDate), Buyer: net.MemberName(o.Terms.Buyer), Seller: net.MemberName(o.Terms.Seller), TradeId: o.TradeID, Venue: net.VenueName(o.Venue),
 			Isin: net.AssetName(o.Terms.Security), Quantity: uint64(o.Terms.Quantity), Cash: uint64(o.Terms.Cash),
 		}
 		if o.Status != (council.Status{State: council.Settled, Cycle: o.Ref.Cycle}) {

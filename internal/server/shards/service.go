@@ -61,9 +61,11 @@ func NewService(set *Set) *Service {
 	}
 }
 
-// A parcel is the rows of one call that belong to one shard, and are signed by the keys of one configuration version.
+// A parcel is the rows of one call that belong to one shard, and are signed by the keys of one configuration version,
+// either all by their parties or all by the call's bundle.
 type parcel struct {
 	configVersion uint32
+	bundled       bool
 	rows          []int
 	obligations   []protocol.Obligation
 	exemptions    []protocol.Identity
@@ -72,11 +74,11 @@ type parcel struct {
 	first         int // where they start in the batch
 }
 
-func parcelFor(parcels *[]parcel, configVersion uint32) *parcel {
-	i := slices.IndexFunc(*parcels, func(p parcel) bool { return p.configVersion == configVersion })
+func parcelFor(parcels *[]parcel, configVersion uint32, bundled bool) *parcel {
+	i := slices.IndexFunc(*parcels, func(p parcel) bool { return p.configVersion == configVersion && p.bundled == bundled })
 	if i < 0 {
 		i = len(*parcels)
-		*parcels = append(*parcels, parcel{configVersion: configVersion})
+		*parcels = append(*parcels, parcel{configVersion: configVersion, bundled: bundled})
 	}
 	return &(*parcels)[i]
 }
@@ -101,19 +103,29 @@ func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 		turn.Leave()
 		return nil, err
 	}
+	bundle, err := s.examineBundle(ctx, request, obligations)
+	if err != nil {
+		turn.Leave()
+		return nil, err
+	}
 	forwarded := rows.forward(ctx, func(ctx context.Context, worker rpc.ClearingServiceClient, rows []int) (func(), error) {
-		theirs, err := worker.Submit(ctx, &pb.SubmitRequest{Pass: request.Pass, Obligations: pick(request.Obligations, rows)})
+		theirs, err := worker.Submit(ctx, &pb.SubmitRequest{
+			Pass: request.Pass, Obligations: pick(request.Obligations, rows), Bundle: bundle.message(rows), RangePaths: request.RangePaths,
+		})
 		return func() { mergeAnswers(response, theirs, rows) }, err
 	})
 	answered := s.set.node.Monitor.Intake.Admit(len(rows.here)) // A worker counts the rows that are passed on to it.
 	net, parcels := s.set.node.Net(), make([][]parcel, len(s.set.batchers))
-	for j, found := range s.examiner.Do(request.Pass.Member, pick(obligations, rows.here)) {
+	for j, found := range s.examine(request.Pass.Member, pick(obligations, rows.here), bundle) {
 		i := rows.here[j]
 		if found.Reason != protocol.OK {
 			response.Answers[i] = &pb.Answer{Refusal: api.Refusal(apiserver.Sure(net, request.Pass, found.Reason), "")}
 			continue
 		}
-		p := parcelFor(&parcels[rows.shard[i]], found.ConfigVersion)
+		p := parcelFor(&parcels[rows.shard[i]], found.ConfigVersion, obligations[i].FromVenue())
+		if j == 0 && slices.Min(rows.shard) == slices.Max(rows.shard) { // The SDK's calls are of one shard.
+			p.obligations = make([]protocol.Obligation, 0, len(rows.here))
+		}
 		p.rows = append(p.rows, i)
 		p.obligations = append(p.obligations, obligations[i])
 	}
@@ -127,7 +139,7 @@ func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 			if len(p.rows) == 0 {
 				continue
 			}
-			p.batch, p.first = s.set.batchers[shard].add(p.configVersion, p.obligations)
+			p.batch, p.first = s.set.batchers[shard].add(p.configVersion, consignment{bundle: bundle.keep(p.rows), obligations: p.obligations})
 			sent = append(sent, parcel{rows: p.rows, exemptions: p.exemptions, batcher: s.set.batchers[shard], batch: p.batch, first: p.first})
 		}
 	}
@@ -165,7 +177,7 @@ func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 		if len(p.batch.attestation.Shares) == 0 {
 			return nil, api.Error(protocol.NotReady)
 		}
-		p.answer(response)
+		p.answer(response, request.RangePaths)
 		response.Trickle = p.batcher.trickle.trickling(s.set.node.Now())
 	}
 	return response, nil
@@ -193,6 +205,7 @@ func mergeAnswers(response, theirs *pb.SubmitResponse, rows []int) {
 		}
 	}
 	response.Attestations = append(response.Attestations, theirs.Attestations...)
+	response.RangePaths = append(response.RangePaths, theirs.RangePaths...)
 }
 
 // saved counts the rows that saved something for the first time. The batch must be done.
@@ -210,19 +223,26 @@ func (p parcel) saved() (count int) {
 	return count
 }
 
-func (p parcel) answer(response *pb.SubmitResponse) {
+func (p parcel) answer(response *pb.SubmitResponse, rangePaths bool) {
 	attestation := uint32(len(response.Attestations))
 	response.Attestations = append(response.Attestations, p.batch.attestation.Append(nil))
+	if rangePaths {
+		response.RangePaths = append(response.RangePaths, api.FromPath(p.batch.answered.Tree.RangePath(p.first, len(p.rows))))
+	}
+	messages := make([]pb.Answer, len(p.rows))
 	for i, row := range p.rows {
 		index := p.first + i
 		a, particulars := p.batch.answered.Answers[index], ""
 		if a.Differs != 0 {
 			particulars = fmt.Sprintf("It differs in: %s.", a.Differs)
 		}
-		response.Answers[row] = &pb.Answer{
-			Refusal: api.Refusal(a.Reason, particulars), Cycle: a.Cycle, Differs: uint32(a.Differs),
-			Attestation: &attestation, Index: uint32(index), Path: api.FromPath(p.batch.answered.Tree.Path(index)),
+		messages[i] = pb.Answer{
+			Refusal: api.Refusal(a.Reason, particulars), Cycle: a.Cycle, Differs: uint32(a.Differs), Attestation: &attestation, Index: uint32(index),
 		}
+		if !rangePaths {
+			messages[i].Path = api.FromPath(p.batch.answered.Tree.Path(index))
+		}
+		response.Answers[row] = &messages[i]
 		if m := response.Answers[row]; a.Reason == protocol.Forgotten {
 			m.Refusal = nil
 			m.Forgotten = a.Reason.Advice()
@@ -365,7 +385,7 @@ func tradeStatusMessage(net *protocol.Network, reader string, trade savedTrade, 
 
 // find returns where an obligation is saved, or else its status.
 func find(net *protocol.Network, shard *intake.Shard, authToken *pb.Pass, id *protocol.Identity) (trade savedTrade, _ *pb.Status) {
-	if authToken.Member != id.Buyer && authToken.Member != id.Seller {
+	if authToken.Member != id.Buyer && authToken.Member != id.Seller && authToken.Member != id.Venue {
 		return trade, &pb.Status{Refusal: api.Refusal(protocol.NotAParty, "")}
 	}
 	if reason := net.CheckIdentity(id); reason != protocol.OK {
@@ -385,7 +405,8 @@ func find(net *protocol.Network, shard *intake.Shard, authToken *pb.Pass, id *pr
 // answer to a member passes through here, so that nobody learns another's balance.
 func statusMessage(net *protocol.Network, reader string, first uint64, status council.Status) *pb.Status {
 	m := &pb.Status{State: pb.Status_STATE_UNKNOWN + pb.Status_State(status.State), FirstCycle: first, Cycle: status.Cycle}
-	if shortfall := status.ShortfallAmount; shortfall.Amount > 0 {
+	_, toVenue := net.Venue(reader) // A venue is no party, and is not told who was short.
+	if shortfall := status.ShortfallAmount; shortfall.Amount > 0 && !toVenue {
 		m.Shortfall = &pb.Shortfall{Member: net.MemberName(shortfall.Account.Member()), KnockOn: status.KnockOn}
 		own := m.Shortfall.Member == reader
 		if own {
@@ -395,7 +416,7 @@ func statusMessage(net *protocol.Network, reader string, first uint64, status co
 			m.Shortfall.Asset = net.AssetName(shortfall.Account.Asset())
 		}
 	}
-	if status.Reason == protocol.Shortfall {
+	if status.Reason == protocol.Shortfall && !toVenue {
 		m.Refusal = api.Refusal(protocol.Shortfall, fmt.Sprintf("In cycle %d, %s.", status.Cycle, api.DescribeShortfall(m.Shortfall)))
 	} else {
 		m.Refusal = api.Refusal(status.Reason, "")

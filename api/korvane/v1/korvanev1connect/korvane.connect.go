@@ -114,7 +114,7 @@ var (
 type ClearingServiceClient interface {
 	// Saves up to 4,096 obligations or cancellations. Any member may submit any that is signed.
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
-	// Says what became of up to 4,096 obligations to which the caller is party.
+	// Says what became of up to 4,096 obligations to which the caller is party, or which it sent as a venue.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 	// Describes a cycle, with its attempts and their certificates.
 	GetCycle(context.Context, *v1.GetCycleRequest) (*v1.GetCycleResponse, error)
@@ -136,7 +136,7 @@ func NewClearingServiceClient(client *connect.Client) ClearingServiceClient {
 type ClearingServiceHandler interface {
 	// Saves up to 4,096 obligations or cancellations. Any member may submit any that is signed.
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
-	// Says what became of up to 4,096 obligations to which the caller is party.
+	// Says what became of up to 4,096 obligations to which the caller is party, or which it sent as a venue.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 	// Describes a cycle, with its attempts and their certificates.
 	GetCycle(context.Context, *v1.GetCycleRequest) (*v1.GetCycleResponse, error)

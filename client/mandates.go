@@ -1,0 +1,268 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/protocol"
+)
+
+// A MandateStatus is a member's last mandate for a venue, and how much of it is in use.
+type MandateStatus struct {
+	// Mandate has no signature.
+	protocol.Mandate
+	// Live is false if the mandate is a revocation, or if the member's key has been replaced since.
+	Live bool
+	// Open has the sums that the limits bound, over the obligations that have no outcome yet.
+	// They may be above limits that have since been lowered.
+	Open protocol.Limits
+	// Incomplete says that Open may be too low, because the council is millions of obligations behind the shards.
+	Incomplete bool
+}
+
+// Left returns the room that the mandate has for more trades.
+func (s MandateStatus) Left() protocol.Limits {
+	left := func(limit, open uint64) uint64 {
+		if limit == protocol.NoLimit {
+			return limit
+		}
+		return limit - min(limit, open)
+	}
+	if !s.Live {
+		return protocol.Limits{}
+	}
+	return protocol.Limits{Cash: left(s.Cash, s.Open.Cash), Face: left(s.Face, s.Open.Face)}
+}
+
+// SetMandate lets a venue send trades for the member, within these limits. It replaces any earlier mandate for
+// that venue, and returns once the new one is in force. Trades that are already saved are not judged again.
+//
+// After an [UnansweredError] the mandate may still come into force, until another has taken its number.
+func (h *Handle) SetMandate(ctx context.Context, venue string, limits protocol.Limits) (protocol.Mandate, error) {
+	return h.replaceMandate(ctx, protocol.Mandate{Member: h.name, Venue: venue, Limits: limits})
+}
+
+// RevokeMandate stops a venue from saving any more trades for the member. Those that it has saved still settle.
+func (h *Handle) RevokeMandate(ctx context.Context, venue string) (protocol.Mandate, error) {
+	return h.replaceMandate(ctx, protocol.Mandate{Member: h.name, Venue: venue, Revoke: true})
+}
+
+// replaceMandate gives a mandate the next number, and begins again if another mandate takes that number first.
+func (h *Handle) replaceMandate(ctx context.Context, m protocol.Mandate) (protocol.Mandate, error) {
+	if m.Venue == "" || !carriable(m.Venue) {
+		return m, &RefusedError{Reason: protocol.UnknownVenue}
+	}
+	for tries := 0; ; tries++ {
+		last, _, err := h.mandatePage(ctx, mandateQuery{counterparty: m.Venue, termsOnly: true})
+		if err != nil && tries > 0 {
+			return m, AfterSending(protocol.Council, err)
+		} else if err != nil {
+			return m, err
+		}
+		m.Number = 1
+		if len(last) > 0 {
+			m.Number += last[0].Number
+		}
+		if err := h.SignMandate(&m); err != nil {
+			return m, err
+		}
+		results, err := h.SubmitMandates(ctx, m)
+		switch {
+		case err != nil || results[0].Reason == protocol.OK:
+			return m, err
+		case results[0].Reason != protocol.BadMandateNumber:
+			return m, &RefusedError{Reason: results[0].Reason}
+		}
+		_ = idle.For(ctx, backoff(tries)) // The next call says so, if the context has ended.
+	}
+}
+
+// SignMandate signs a mandate as its member.
+func (h *Handle) SignMandate(m *protocol.Mandate) error {
+	return h.sign(h.client.Network().MandateDigest(m), &m.Signature)
+}
+
+// SubmitMandates sends any number of mandates that their members have signed, at most one for each member and
+// venue. A mandate whose result has no reason is in force. Beside an error it still returns the results that it has.
+func (h *Handle) SubmitMandates(ctx context.Context, mandates ...protocol.Mandate) ([]Result, error) {
+	results := make([]Result, len(mandates))
+	messages := make([]*pb.Mandate, len(mandates))
+	var sendable []int
+	for i, m := range mandates {
+		if carriable(m.Member, m.Venue) {
+			messages[i] = api.FromMandate(m)
+			sendable = append(sendable, i)
+		} else {
+			results[i] = Result{Reason: h.client.Network().CheckMandateTerms(&m), Answered: true}
+		}
+	}
+	sent := false
+	for part := range slices.Chunk(sendable, api.MaxRequests) {
+		p := poll[Result]{
+			client: h.client, group: protocol.Council, pace: &h.client.mandatePace, rows: len(part),
+			need: believed(protocol.Council), write: true, same: equal[Result],
+			ask: func(ctx context.Context, n *node, rows []int) ([]ballot[Result], error) {
+				return h.submitMandatesTo(ctx, n, pick(messages, pick(part, rows)))
+			},
+		}
+		got, err := p.run(ctx)
+		for i, row := range part {
+			results[row] = got[i]
+		}
+		if err != nil && sent {
+			return results, AfterSending(protocol.Council, err)
+		} else if err != nil {
+			return results, err
+		}
+		sent = true
+	}
+	return results, nil
+}
+
+func (h *Handle) submitMandatesTo(ctx context.Context, n *node, mandates []*pb.Mandate) ([]ballot[Result], error) {
+	authToken, err := h.authToken(n)
+	if err != nil {
+		return nil, err
+	}
+	response, err := n.mandates.SubmitMandates(ctx, &pb.SubmitMandatesRequest{Pass: authToken, Mandates: mandates})
+	if err != nil {
+		return nil, err
+	}
+	ballots := make([]ballot[Result], len(response.Results))
+	for i, m := range response.Results {
+		reason := reasonOf(m.GetRefusal())
+		if passing(reason) {
+			ballots[i].putOff = reason
+			continue
+		}
+		// Honest nodes differ for a moment, while one has taken a member's next mandate and another has not.
+		ballots[i] = ballot[Result]{value: Result{Reason: reason, Answered: true}, need: believed(protocol.Council), dated: reason.Dated(), fleeting: true}
+	}
+	return ballots, nil
+}
+
+// Mandates lists the mandates that a member has given, or that a venue has been given, with what is left of
+// each. If a counterparty is named, it lists only the mandate with that venue or member, if there is one.
+//
+// Five authorities agree on the terms. Each open amount is the third highest of theirs, and so lies between two honest ones.
+func (h *Handle) Mandates(ctx context.Context, counterparty string) (all []MandateStatus, _ error) {
+	if !carriable(counterparty) {
+		return nil, &RefusedError{Reason: protocol.Malformed}
+	}
+	query := mandateQuery{counterparty: counterparty}
+	for {
+		page, more, err := h.mandatePage(ctx, query)
+		all = append(all, page...)
+		if err != nil || !more {
+			return all, err
+		}
+		query.afterMember = page[len(page)-1].Member
+	}
+}
+
+type mandateQuery struct {
+	counterparty, afterMember string
+	termsOnly                 bool
+}
+
+type mandatePage struct {
+	mandates []MandateStatus
+	more     bool
+}
+
+func (p mandatePage) sameTerms(other mandatePage) bool {
+	return p.more == other.more && slices.EqualFunc(p.mandates, other.mandates, func(a, b MandateStatus) bool {
+		return a.Mandate == b.Mandate && a.Live == b.Live
+	})
+}
+
+func (h *Handle) mandatePage(ctx context.Context, query mandateQuery) (_ []MandateStatus, more bool, _ error) {
+	var mu sync.Mutex
+	said := map[protocol.NodeID]mandatePage{}
+	quorum := protocol.Council.Quorum()
+	p := poll[mandatePage]{
+		client: h.client, group: protocol.Council, pace: &h.client.mandatePace, rows: 1, need: quorum, same: mandatePage.sameTerms,
+		ask: func(ctx context.Context, n *node, _ []int) ([]ballot[mandatePage], error) {
+			page, err := h.mandatePageAt(ctx, n, query)
+			if err != nil {
+				return nil, err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			said[n.id] = page
+			return []ballot[mandatePage]{{value: page, need: quorum}}, nil
+		},
+	}
+	got, err := p.run(ctx)
+	if err != nil {
+		return nil, false, err
+	}
+	// At least five have answered, so the third highest of all their figures lies between two honest ones.
+	mu.Lock()
+	defer mu.Unlock()
+	return withMiddleFigures(got[0].mandates, said), got[0].more, nil
+}
+
+// withMiddleFigures returns the agreed mandates with the third highest of the open amounts that the authorities gave for each.
+func withMiddleFigures(agreed []MandateStatus, said map[protocol.NodeID]mandatePage) []MandateStatus {
+	type figures struct {
+		cash, face []uint64
+		complete   int
+	}
+	byPair := map[[2]string]*figures{}
+	for _, m := range agreed {
+		byPair[[2]string{m.Member, m.Venue}] = new(figures)
+	}
+	for _, page := range said {
+		counted := map[*figures]bool{} // A Byzantine node may list one mandate many times.
+		for _, m := range page.mandates {
+			f := byPair[[2]string{m.Member, m.Venue}]
+			if f == nil || counted[f] {
+				continue
+			}
+			counted[f] = true
+			f.cash = append(f.cash, m.Open.Cash)
+			f.face = append(f.face, m.Open.Face)
+			if !m.Incomplete {
+				f.complete++
+			}
+		}
+	}
+	thirdHighest := func(amounts []uint64) uint64 {
+		slices.Sort(amounts)
+		return amounts[max(0, len(amounts)-believed(protocol.Council))]
+	}
+	mandates := slices.Clone(agreed)
+	for i := range mandates {
+		m := &mandates[i]
+		f := byPair[[2]string{m.Member, m.Venue}]
+		m.Open = protocol.Limits{Cash: thirdHighest(f.cash), Face: thirdHighest(f.face)}
+		m.Incomplete = f.complete < believed(protocol.Council)
+	}
+	return mandates
+}
+
+func (h *Handle) mandatePageAt(ctx context.Context, n *node, query mandateQuery) (mandatePage, error) {
+	authToken, err := h.authToken(n)
+	if err != nil {
+		return mandatePage{}, err
+	}
+	response, err := n.mandates.GetMandates(ctx, &pb.GetMandatesRequest{
+		Pass: authToken, Counterparty: query.counterparty, AfterMember: query.afterMember, TermsOnly: query.termsOnly,
+	})
+	if err != nil {
+		return mandatePage{}, err
+	}
+	page := mandatePage{more: response.More && len(response.Mandates) > 0}
+	for _, m := range response.Mandates {
+		page.mandates = append(page.mandates, MandateStatus{
+			Mandate: api.ToMandate(m.GetMandate()), Live: m.GetLive(),
+			Open: protocol.Limits{Cash: m.GetOpenCash(), Face: m.GetOpenFace()}, Incomplete: response.Incomplete,
+		})
+	}
+	return page, nil
+}

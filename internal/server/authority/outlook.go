@@ -1,0 +1,158 @@
+package authority
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"korvane.example/korvane/api"
+	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/server/shards"
+	"korvane.example/korvane/protocol"
+)
+
+const (
+	// outlookRows is the most obligations that one outlook fetches from all the shards: 128 MB of terms.
+	outlookRows = 1 << 22
+	// After each outlook there is a pause of outlookRest times what it took, and of minOutlookRest at least.
+	// However many callers ask, outlooks therefore run for a fifth of the time at most.
+	outlookRest    = 4
+	minOutlookRest = 50 * time.Millisecond
+)
+
+// An outlook is the members' open obligations from venues at one moment.
+type outlook struct {
+	exposures *council.Exposures
+	complete  bool
+}
+
+// outlooks works out one outlook at a time, for all the callers who were waiting when it began.
+type outlooks struct {
+	*authority
+	wake chan struct{}
+
+	mu     sync.Mutex
+	wanted *pendingOutlook
+}
+
+type pendingOutlook struct {
+	done chan struct{}
+	outlook
+	err error
+}
+
+func newOutlooks(a *authority) *outlooks {
+	o := &outlooks{authority: a, wake: make(chan struct{}, 1)}
+	a.node.Go(o.run)
+	return o
+}
+
+// next waits for an outlook that begins after it was called.
+func (o *outlooks) next(ctx context.Context) (outlook, error) {
+	o.mu.Lock()
+	if o.wanted == nil {
+		o.wanted = &pendingOutlook{done: make(chan struct{})}
+		o.wake <- struct{}{}
+	}
+	pending := o.wanted
+	o.mu.Unlock()
+	select {
+	case <-pending.done:
+		return pending.outlook, pending.err
+	case <-ctx.Done():
+		return outlook{}, ctx.Err()
+	}
+}
+
+func (o *outlooks) run(ctx context.Context) error {
+	for {
+		select {
+		case <-o.wake:
+		case <-ctx.Done():
+			return nil
+		}
+		o.mu.Lock()
+		pending := o.wanted
+		o.wanted = nil
+		o.mu.Unlock()
+		began := time.Now()
+		pending.outlook, pending.err = o.compute(ctx)
+		close(pending.done)
+		_ = idle.For(ctx, max(minOutlookRest, outlookRest*time.Since(began))) // The next turn sees if the context has ended.
+	}
+}
+
+func (o *outlooks) compute(ctx context.Context) (outlook, error) {
+	current := o.gatherer.current.Load()
+	if current == nil {
+		return outlook{}, api.Error(protocol.NotReady)
+	}
+	current.mu.Lock()
+	view := current.tally.Outlook()
+	current.mu.Unlock()
+
+	var mu sync.Mutex
+	room := outlookRows
+	fetches, ctx := errgroup.WithContext(ctx)
+	fetches.SetLimit(8)
+	for shard := range o.node.Net().Shards {
+		cycle, from := view.Next(shard)
+		fetches.Go(func() error {
+			return o.follow(ctx, shards.ChunkRequest{Shard: shard, Cycle: cycle, From: from}, func(cycle uint64, p intake.Chunk) bool {
+				mu.Lock()
+				defer mu.Unlock()
+				view.Add(shard, cycle, p)
+				room -= p.Len() + 1
+				return room > 0
+			})
+		})
+	}
+	if fetches.Wait() != nil {
+		return outlook{}, api.Error(protocol.NotReady)
+	}
+
+	var net *protocol.Network
+	var settled uint64
+	var log council.MandateLog
+	o.council.View(func(c *council.Council) {
+		net = c.Network()
+		settled = c.Settled()
+		log = c.MandateLog()
+	})
+	if settled+1 != current.cycle {
+		return outlook{}, api.Error(protocol.RetryLater) // A commit has overtaken the outlook.
+	}
+	exposures, complete := view.Finish(net, log)
+	return outlook{exposures: exposures, complete: complete && room > 0}, nil
+}
+
+// follow reads all that a shard has saved from a place on, through later cycles too, for as long as take has room.
+func (o *outlooks) follow(ctx context.Context, q shards.ChunkRequest, take func(cycle uint64, p intake.Chunk) (more bool)) error {
+	q.Count = maxChunk
+	q.SoFar = true
+	for {
+		data, err := o.scheduler.ownChunk(ctx, q)
+		if err != nil {
+			return err
+		}
+		p, err := wire.Parse(data, intake.ReadChunk)
+		switch {
+		case err != nil:
+			return err
+		case !take(q.Cycle, p):
+			return nil
+		case p.Last:
+			q.Cycle++
+			q.From = 0
+		case p.Len() < q.Count:
+			return nil
+		default:
+			q.From += p.Len()
+		}
+	}
+}

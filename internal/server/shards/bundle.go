@@ -1,0 +1,99 @@
+package shards
+
+import (
+	"context"
+	"slices"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/protocol"
+)
+
+// A callBundle is the venue's signature that came with a call. It covers all the call's rows that are FromVenue.
+// A nil callBundle covers none.
+type callBundle struct {
+	bundle protocol.Bundle
+	net    *protocol.Network // in which it was examined
+	found  protocol.Finding
+	rows   []int
+	leaves []protocol.Hash // of those rows
+}
+
+// examineBundle checks the signature of a call's bundle, if it has one.
+func (s *Service) examineBundle(ctx context.Context, request *pb.SubmitRequest, obligations []protocol.Obligation) (*callBundle, error) {
+	if request.Bundle == nil {
+		return nil, nil
+	}
+	c := &callBundle{net: s.set.node.Net()}
+	var malformed error
+	err := s.set.checkers.Do(ctx, request.Pass.Member, func() {
+		c.bundle, malformed = api.ToBundle(request.Bundle)
+		c.rows = make([]int, 0, len(obligations))
+		c.leaves = make([]protocol.Hash, 0, len(obligations))
+		for i := range obligations {
+			if o := &obligations[i]; o.FromVenue() {
+				c.rows = append(c.rows, i)
+				c.leaves = append(c.leaves, c.bundle.Leaf(o))
+			}
+		}
+		c.found = c.net.ExamineBundle(&c.bundle, c.leaves)
+	})
+	if malformed != nil {
+		return nil, api.Error(protocol.Malformed)
+	}
+	return c, err
+}
+
+// examine says what is wrong with each row in itself. The rows of a bundle have no signatures to check.
+func (s *Service) examine(caller string, rows []protocol.Obligation, c *callBundle) []protocol.Finding {
+	if c == nil {
+		return s.examiner.Do(caller, rows)
+	}
+	findings := make([]protocol.Finding, len(rows))
+	var signed []int
+	for i := range rows {
+		if rows[i].FromVenue() {
+			findings[i] = c.examine(&rows[i])
+		} else {
+			signed = append(signed, i)
+		}
+	}
+	if len(signed) > 0 {
+		for j, found := range s.examiner.Do(caller, pick(rows, signed)) {
+			findings[signed[j]] = found
+		}
+	}
+	return findings
+}
+
+func (c *callBundle) examine(o *protocol.Obligation) protocol.Finding {
+	if c.found.Reason != protocol.OK {
+		return c.found
+	}
+	return protocol.Finding{Reason: c.net.CheckBundled(&c.bundle, o), ConfigVersion: c.found.ConfigVersion}
+}
+
+// keep returns the bundle for only some of the call's rows, or nil if it covers none of them.
+func (c *callBundle) keep(rows []int) *protocol.Bundle {
+	if c == nil {
+		return nil
+	}
+	kept := make([]int, 0, len(rows))
+	for _, row := range rows {
+		if i, covered := slices.BinarySearch(c.rows, row); covered {
+			kept = append(kept, i)
+		}
+	}
+	if len(kept) == 0 {
+		return nil
+	}
+	return new(c.bundle.Keep(c.leaves, kept))
+}
+
+// message is keep for rows that are passed on to a worker.
+func (c *callBundle) message(rows []int) *pb.Bundle {
+	if b := c.keep(rows); b != nil {
+		return api.FromBundle(*b)
+	}
+	return nil
+}

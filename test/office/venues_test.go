@@ -1,0 +1,169 @@
+//go:build long
+
+package office
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/protocol/edsig"
+)
+
+const exchange = "XAMS"
+
+// admitVenue has five operators admit a venue, and returns its handle.
+func (m *market) admitVenue(limit int64) *client.Handle {
+	m.Helper()
+	key := edsig.NewKey(protocol.Leaf([]byte(exchange)))
+	m.must(m.Enact(m.ctx, m.client, protocol.AdmitVenue{Venue: exchange, Key: key.Public(), Limit: limit}))
+	return m.client.As(exchange, key)
+}
+
+func (m *market) mandate(by *client.Handle, cash, face uint64) {
+	m.Helper()
+	_, err := by.SetMandate(m.ctx, exchange, protocol.Limits{Cash: cash, Face: face})
+	m.must(err)
+}
+
+// venueTrade returns a trade of one unit that nobody has signed.
+func (m *market) venueTrade(id, isin string, cents uint64) protocol.Obligation {
+	return protocol.Obligation{
+		Identity: protocol.Identity{TradeDate: m.today, Buyer: "ada", Seller: "bob", TradeID: id, Venue: exchange},
+		Terms:    protocol.Terms{ISIN: isin, Quantity: 1, Cash: cents},
+	}
+}
+
+// reasons sends trades, and returns the reason of each answer.
+func (m *market) reasons(by *client.Handle, trades ...protocol.Obligation) (reasons []protocol.Reason) {
+	m.Helper()
+	answers, err := by.Submit(m.ctx, trades...)
+	m.must(err)
+	for _, a := range answers {
+		reasons = append(reasons, a.Reason)
+	}
+	return reasons
+}
+
+// reach waits until a trade's status, which may lag, is in some state.
+func (m *market) reach(by *client.Handle, o protocol.Obligation, state client.State) client.Status {
+	m.Helper()
+	for {
+		statuses, err := by.Status(m.ctx, o.Identity)
+		m.must(err)
+		if statuses[0].State == state {
+			return statuses[0]
+		}
+		if statuses[0].Final() {
+			m.Fatalf("trade %s is %+v, and not %s", o.TradeID, statuses[0], state)
+		}
+	}
+}
+
+// left waits until the one mandate that a handle sees with a counterparty has so much left. Some authorities may lag.
+func (m *market) left(by *client.Handle, counterparty string, want protocol.Limits) {
+	m.Helper()
+	for tries := 0; ; tries++ {
+		mandates, err := by.Mandates(m.ctx, counterparty)
+		m.must(err)
+		if len(mandates) == 1 && mandates[0].Left() == want {
+			return
+		}
+		if tries == 100 {
+			m.Fatalf("%s sees %+v, and should have %+v left", by.Name(), mandates, want)
+		}
+	}
+}
+
+func TestAVenuesTradeIsAnOrdinaryObligation(t *testing.T) {
+	m := open(t, 2)
+	venue := m.admitVenue(100_000)
+	m.mandate(m.ada, protocol.NoLimit, 0)
+	m.want("a trade with one mandate", m.reasons(venue, m.venueTrade("first", plentiful, 10)), "[NO_MANDATE]")
+	m.mandate(m.bob, protocol.NoLimit, protocol.NoLimit)
+
+	trades := []protocol.Obligation{m.venueTrade("first", plentiful, 10), m.venueTrade("failing", scarce, 20), m.venueTrade("shaped", plentiful, 40)}
+	trades[2].Quantity = 4
+	trades[2].Shape = 2
+	for i := range 5000 {
+		trades = append(trades, m.venueTrade(fmt.Sprint(i), plentiful, 1))
+	}
+	trades[7].ISIN = "XS0000000025"
+	trades[9].Seller = "cyd"
+	answers, err := venue.Submit(m.ctx, trades...)
+	m.must(err)
+	for i, a := range answers {
+		m.want("the reason of trade "+trades[i].TradeID, a.Reason, map[int]string{7: "UNKNOWN_SECURITY", 9: "NO_MANDATE"}[i])
+		if a.Saved() {
+			trades[i].Salt = a.Salt
+			m.must(m.Network().VerifyAnswer(&trades[i], a.Answer, a.Proof))
+		}
+	}
+	m.want("a retry, and a conflict", m.reasons(venue, trades[0], m.venueTrade("0", plentiful, 2)), "[ CONFLICT]")
+	m.want("a member in the venue's place", m.reasons(m.ada, m.venueTrade("forged", plentiful, 1)), "[MISSING_SIGNATURE]")
+
+	m.reach(venue, trades[0], client.Settled)
+	m.want("what the venue is told of a shortfall", m.reach(venue, trades[1], client.Carried).Shortfall == client.Shortfall{}, "true")
+	m.want("what the buyer is told", m.reach(m.ada, trades[1], client.Carried).Shortfall.Member, "bob")
+	strangers, err := m.cyd.Status(m.ctx, trades[0].Identity)
+	m.must(err)
+	m.want("what a third member is told", strangers[0].Reason, "NOT_A_PARTY")
+
+	cancellation := trades[1].Cancellation()
+	m.must(errors.Join(m.ada.SignObligation(&cancellation), m.bob.SignObligation(&cancellation)))
+	results, err := m.bob.Cancel(m.ctx, cancellation)
+	m.must(err)
+	m.want("the cancellation has won", results[0].Won, "true")
+
+	proof, err := m.bob.Prove(m.ctx, trades[0].Identity)
+	for noOutcome(err) { // A worker hears of a commit a moment after the ledgers.
+		proof, err = m.bob.Prove(m.ctx, trades[0].Identity)
+	}
+	m.must(err)
+	proven, err := m.Network().VerifyOutcome(proof)
+	m.must(err)
+	m.want("what is proved", []any{proven.Venue, proven.Cash, proven.Reason}, "[XAMS 10 ]")
+
+	for page, err := range m.ada.Feed(m.ctx, client.Selection{From: client.Cursor{Cycle: answers[0].Cycle}}) {
+		m.must(err)
+		for _, o := range page.Outcomes {
+			if o.Identity == trades[0].Identity {
+				return
+			}
+		}
+	}
+}
+
+func TestBothSidesSeeWhatIsLeftOfAMandate(t *testing.T) {
+	m := open(t, 0)
+	venue := m.admitVenue(100_000)
+	m.mandate(m.ada, 1000, 0)
+	m.mandate(m.bob, protocol.NoLimit, 500) // A unit's face value is 100.
+	failing := m.venueTrade("failing", scarce, 300)
+	m.want("the answer", m.reasons(venue, failing), "[]")
+	m.reach(venue, failing, client.Carried)
+
+	// Nothing settles from here on, so all that is saved stays open, over several cycles.
+	m.must(m.Enact(m.ctx, m.client, protocol.Halt{}))
+	within, over := m.venueTrade("within", plentiful, 600), m.venueTrade("over", plentiful, 101)
+	m.want("the answer", m.reasons(venue, within), "[]")
+	m.must(m.Enact(m.ctx, m.client, protocol.SetVenueLimit{Venue: exchange, Limit: 50_000}))
+	m.want("the answer", m.reasons(venue, over), "[]")
+	m.left(m.ada, "", protocol.Limits{Cash: 100})
+	m.left(venue, "ada", protocol.Limits{Cash: 100})
+	m.left(venue, "bob", protocol.Limits{Cash: protocol.NoLimit, Face: 300})
+
+	_, err := m.ada.RevokeMandate(m.ctx, exchange)
+	m.must(err)
+	m.want("after the revocation", m.reasons(venue, m.venueTrade("late", plentiful, 1), within), "[NO_MANDATE ]")
+	m.must(m.Enact(m.ctx, m.client, protocol.Resume{}))
+	m.reach(m.ada, within, client.Settled)
+	m.want("the trade that was over", m.reach(m.ada, over, client.Rejected).Reason, "OVER_MANDATE")
+	m.left(m.bob, exchange, protocol.Limits{Cash: protocol.NoLimit, Face: 400})
+
+	m.must(m.Enact(m.ctx, m.client, protocol.SuspendVenue{Venue: exchange}))
+	m.want("the trade that was carried", m.reach(m.ada, failing, client.Rejected).Reason, "VENUE_SUSPENDED")
+	m.left(m.bob, exchange, protocol.Limits{Cash: protocol.NoLimit, Face: 500})
+}
