@@ -138,8 +138,10 @@ func (x *Exposures) judge(r intake.Run, terms []netting.Obligation, first int, o
 	accounts := x.of(r.Venue)
 	for i := range terms {
 		o := &terms[i]
-		buyer, seller, cash := &accounts[o.Buyer], &accounts[o.Seller], total{low: uint64(o.Cash)}
-		bought, sold, delivered := buyer.cash.plus(cash), seller.cash.plus(cash), seller.face.plus(x.face(o))
+		buyer, seller := &accounts[o.Buyer], &accounts[o.Seller]
+		bought := buyer.cash.plus(total{low: uint64(o.Cash)})
+		sold := seller.cash.plus(total{low: uint64(o.Cash)})
+		delivered := seller.face.plus(x.face(o))
 		if !bought.within(buyer.limits.Cash) || !sold.within(seller.limits.Cash) || !delivered.within(seller.limits.Face) {
 			over = append(over, uint32(first+i))
 			continue
