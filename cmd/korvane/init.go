@@ -41,11 +41,12 @@ own host, on ports that are 100 apart.
 
   authority/0/1  a0w1.example:7000  a0w1.example:7001
 
-With --workload, the network gets that workload's members, securities and rules.
+With --workload, the network gets that workload's members, securities and rules, and
+four venues for korvane replay --venues.
 
 Give each host genesis.json and, beside it, its process's folder. Run korvane node
 there, and run it again whenever it exits with code 75. A host that is to run
-korvane replay --cluster needs genesis.json, members/ and issuers/.`,
+korvane replay --cluster needs genesis.json, members/, issuers/ and venues/.`,
 		Example: "  korvane init --hosts hosts.txt --dir cluster --cycle 2s\n  korvane init --hosts hosts.txt --dir cluster --workload hour",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -69,6 +70,7 @@ korvane replay --cluster needs genesis.json, members/ and issuers/.`,
 					return err
 				}
 				replay.SetRules(&g, spec, mostTrades)
+				replay.AdmitVenues(&g)
 			}
 			g.Origin = time.Now().Add(beginIn).UnixMilli()
 			if err := localnet.LayOut(f.dir, g, hosts); err != nil {

@@ -39,6 +39,9 @@ Give each driver one share, a --record of its own and the same --first. Each the
 funds and plays its share, and writes that share of the record and of the figures.
 A driver needs about 200 bytes of memory for each row of its share.
 
+With --venues, every member first gives each of the network's venues a mandate without
+limits. A fresh cluster gets four venues, as does one from korvane init --workload.
+
 With --shape, a row with more cash than that is halved until its last part has no
 more, in at most 16 parts. The record's parts.csv then says what became of each.
 
@@ -47,6 +50,7 @@ and fails.`,
 		Example: `  korvane replay --workload hour --record hour-record
   korvane replay --workload hour --record hour-record --rtt 30ms
   korvane replay --workload hour --record hour-record --clients 600
+  korvane replay --workload hour --record hour-record --venues 0.9
   korvane replay --workload hour --record hour-record --cluster cluster/genesis.json
   korvane replay --workload hour --cluster cluster/genesis.json --drivers 3 --driver 1 --first d0.example:7100
   korvane replay --workload peak/share-5 --record record/share-5 --cluster cluster/genesis.json --first d0.example:7100`,
@@ -106,6 +110,7 @@ and fails.`,
 	flags.IntVar(&o.Shards, "shards", 0, "intake shards at each authority (default 1, or one for each worker)")
 	flags.IntVar(&o.Workers, "workers", 0, "worker processes at each authority; with 0 it is one process")
 	flags.StringVar(&o.Effort, "effort", "", effortHelp+` (default "deep")`)
+	flags.Float64Var(&o.Venues, "venues", 0, "`share` of the rows, from 0 to 1, that comes through venues; both parties sign the rest")
 	flags.Uint64Var(&o.ShapeAbove, "shape", 0, "shape the rows with more cash than so many `cents` into parts")
 	flags.BoolVar(&o.Feeds, "feeds", false, "have every member follow its outcomes meanwhile, and check them")
 	flags.BoolVar(&withConsole, "console", false, "keep an operator's console open on the cluster, as a browser would")

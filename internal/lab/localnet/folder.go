@@ -34,6 +34,11 @@ func (c *Cluster) MemberKeyPath(name string) string {
 	return filepath.Join(c.dir, "members", url.PathEscape(name)+".key")
 }
 
+// VenueKeyPath returns where a venue's key file is.
+func (c *Cluster) VenueKeyPath(name string) string {
+	return filepath.Join(c.dir, "venues", url.PathEscape(name)+".key")
+}
+
 // IssuerKeyPath returns where the key file of a ledger's issuer is.
 func (c *Cluster) IssuerKeyPath(ledger protocol.Group) string {
 	return filepath.Join(c.dir, "issuers", ledger.String()+".key")
@@ -88,6 +93,7 @@ func (c *Cluster) IssuerKey(ledger protocol.Group) (*edsig.PrivateKey, error) {
 func (c *Cluster) generate(g protocol.Genesis) (protocol.Genesis, error) {
 	g.Origin = 0
 	g.Members = slices.Clone(g.Members)
+	g.Venues = slices.Clone(g.Venues)
 	g.Authorities = make([]protocol.NodeInfo, protocol.Authorities)
 	g.Operators = make([]protocol.Key, protocol.Authorities)
 	g.TitleNet.Replicas = make([]protocol.NodeInfo, protocol.Replicas)
@@ -105,6 +111,9 @@ func (c *Cluster) generate(g protocol.Genesis) (protocol.Genesis, error) {
 	}
 	for i := range g.Members {
 		writes.Go(func() error { return generateKey(c.MemberKeyPath(g.Members[i].Name), &g.Members[i].Key) })
+	}
+	for i := range g.Venues {
+		writes.Go(func() error { return generateKey(c.VenueKeyPath(g.Venues[i].Name), &g.Venues[i].Key) })
 	}
 	err := writes.Wait()
 	return g, err

@@ -1,7 +1,10 @@
 package replay
 
 import (
+	"context"
+
 	"korvane.example/korvane/client"
+	"korvane.example/korvane/protocol"
 )
 
 // A sender is one of the separate SDK clients that Options.Clients asks for. It has its own connections, its own checks of
@@ -20,16 +23,21 @@ func (r *replay) connectSenders() {
 	}
 }
 
+// A submitter sends obligations, as [client.Handle] does.
+type submitter interface {
+	Submit(context.Context, ...protocol.Obligation) ([]client.Answer, error)
+}
+
 // A consignment is rows that go to the cluster in one call of the SDK.
 type consignment struct {
-	submitter *client.Handle
+	submitter submitter
 	rows      []signed
 }
 
 // consign divides the rows that have fallen due among those who send them. Each client sends what its members buy.
 // Without separate clients, all the rows go together.
 func (r *replay) consign(rows []signed, call int) (consignments []consignment) {
-	if len(r.senders) == 0 {
+	if len(r.senders) == 0 && len(rows) > 0 {
 		return []consignment{{submitter: r.submitter(call), rows: rows}}
 	}
 	places := map[int]int{}

@@ -15,7 +15,7 @@ func TestEveryRowGoesThroughOneClientOfItsBuyer(t *testing.T) {
 	}
 	for _, clients := range []int{1, 3, members, 2*members + 1} {
 		r := &replay{Stage: Stage{w: w, members: make([]*client.Handle, members)}}
-		numbers := map[*client.Handle]int{}
+		numbers := map[submitter]int{}
 		for number := range clients {
 			r.senders = append(r.senders, sender{member: new(client.Handle)})
 			numbers[r.senders[number].member] = number

@@ -39,6 +39,9 @@ func SetRules(g *protocol.Genesis, spec workload.Spec, rows int64) {
 func (r *replay) createCluster(dir string, crashed func(localnet.Exit)) (err error) {
 	g := protocol.DefaultGenesis("replay")
 	SetRules(&g, r.w.Spec, int64(len(r.w.Trades)))
+	if r.Venues > 0 {
+		AdmitVenues(&g)
+	}
 	g.Effort = cmp.Or(r.Effort, g.Effort)
 	g.Shards = cmp.Or(r.Shards, r.Workers, g.Shards)
 	options := localnet.Options{
@@ -100,13 +103,16 @@ func fits(w *workload.Workload, n *protocol.Network) error {
 	return errors.Join(problems...)
 }
 
+// A keyReader reads the key with this name from a folder beside the genesis file, and makes sure that it is the one listed.
+type keyReader func(folder, name string, public protocol.Key) (edsig.Signer, error)
+
 // readKeys reads the keys that lie beside a genesis file, where package localnet puts them.
 func (r *replay) readKeys(genesisPath string) (err error) {
 	read := func(folder, name string, public protocol.Key) (edsig.Signer, error) {
 		path := filepath.Join(filepath.Dir(genesisPath), folder, url.PathEscape(name)+".key")
 		key, err := config.ReadKey(path)
 		if err != nil {
-			return nil, fmt.Errorf("a replay needs the members' and issuers' keys beside the genesis file: %w", err)
+			return nil, fmt.Errorf("a replay needs the members', issuers' and venues' keys beside the genesis file: %w", err)
 		}
 		if key.Public() != public {
 			return nil, fmt.Errorf("%s is not the key that %s lists", path, genesisPath)
@@ -129,7 +135,7 @@ func (r *replay) readKeys(genesisPath string) (err error) {
 			return err
 		}
 	}
-	return nil
+	return r.readVenueKeys(read)
 }
 
 // setOrigin completes a local cluster's genesis, which every signature covers. It puts the origin
@@ -142,7 +148,7 @@ func (r *replay) setOrigin() error {
 	cycle := time.Duration(r.w.CycleMs) * time.Millisecond
 	// A guess that is too short costs a cycle, so long cycles get a wider margin.
 	lead := signing + signing/2 + 1500*time.Millisecond + 8*time.Second/time.Duration(runtime.GOMAXPROCS(0)) + 20*r.RTT +
-		time.Duration(len(r.w.Balances))*10*time.Microsecond + min(cycle/10, 10*time.Second)
+		time.Duration(len(r.w.Balances))*10*time.Microsecond + time.Duration(len(r.w.Members)*len(r.venueKeys))*500*time.Microsecond + min(cycle/10, 10*time.Second)
 	if err := r.Local.SetOrigin(time.Now().Add(lead)); err != nil {
 		return err
 	}
@@ -171,6 +177,7 @@ func (r *replay) connect() {
 		r.issuers[ledger] = r.client.As("", r.issuerKeys[ledger])
 	}
 	r.connectSenders()
+	r.connectVenues()
 }
 
 // checkUnused makes sure that somebody else's cluster is up, and that the workload's members hold nothing there.

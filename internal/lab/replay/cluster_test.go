@@ -83,6 +83,16 @@ func TestOnRealProcesses(t *testing.T) {
 		}
 	})
 
+	t.Run("venues send most rows, and the members' feeds agree", func(t *testing.T) {
+		w, o := messy(t), local
+		o.Venues, o.Shards, o.Feeds, o.ShapeAbove = 0.7, 2, true, 20_000_000
+		result, err := Run(t.Context(), w, o)
+		must(t, err)
+		if report := check.Record(w, result.Record, check.Options{}); !report.Passed {
+			t.Error(report)
+		}
+	})
+
 	t.Run("separate clients make one record", func(t *testing.T) {
 		w, o := messy(t), local
 		o.Clients = 12

@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -67,6 +68,8 @@ type Options struct {
 	// at the end, nor reads their final balances.
 	Excused []protocol.NodeID
 
+	// Venues is the share of the rows, from 0 to 1, that comes through venues. Both parties sign the rest.
+	Venues float64
 	// ShapeAbove, unless it is zero, has the rows with more cash than that shaped into parts.
 	ShapeAbove uint64
 	// Feeds has every member follow its outcomes meanwhile, and fails the replay if one is told wrong.
@@ -88,10 +91,11 @@ type Stage struct {
 	// numbers are less than the service's by that much.
 	CyclesBefore uint64
 
-	w         *workload.Workload
-	tradeDate protocol.Date
-	clock     clock
-	members   []*client.Handle
+	w          *workload.Workload
+	tradeDate  protocol.Date
+	venueShare float64
+	clock      clock
+	members    []*client.Handle
 
 	mu        sync.Mutex
 	heard     [len(protocol.Groups)][]hearing
@@ -111,6 +115,8 @@ type replay struct {
 
 	client     *client.Client
 	senders    []sender
+	venues     []sender
+	venueKeys  []edsig.Signer
 	memberKeys []edsig.Signer
 	issuerKeys [len(protocol.Groups)]edsig.Signer
 	issuers    [len(protocol.Groups)]*client.Handle
@@ -138,7 +144,7 @@ type replay struct {
 
 func newReplay(w *workload.Workload, o Options) *replay {
 	r := &replay{
-		Options: o, Stage: Stage{w: w, tradeDate: protocol.DateOf(time.Now())},
+		Options: o, Stage: Stage{w: w, tradeDate: protocol.DateOf(time.Now()), venueShare: o.Venues},
 		timeout: cmp.Or(o.Timeout, defaultTimeout) + time.Duration(w.CycleMs)*time.Millisecond,
 		share:   ownRows(w, o.Drivers), ahead: aheadOfLocal,
 		rows: make([]row, len(w.Trades)), reasons: map[int32]string{}, parts: map[int32][]workload.Part{},
@@ -206,7 +212,7 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (result *Result, 
 		if r.client != nil {
 			r.client.Close()
 		}
-		for _, s := range r.senders {
+		for _, s := range slices.Concat(r.senders, r.venues) {
 			s.client.Close()
 		}
 		for _, l := range r.links {
@@ -237,6 +243,8 @@ func (o *Options) check(w *workload.Workload) error {
 	switch {
 	case len(w.Members) == 0:
 		return errors.New("the workload has no members")
+	case !(o.Venues >= 0 && o.Venues <= 1):
+		return errors.New("the share of rows from venues must be from 0 to 1")
 	case o.RTT < 0:
 		return errors.New("the round trip must not be negative")
 	case o.Cluster != "" && len(w.Faults) > 0:
@@ -290,6 +298,11 @@ func (r *replay) prepare(ctx context.Context) error {
 	}
 	if r.keepsRecord() {
 		if err := r.openAccounts(ctx); err != nil {
+			return err
+		}
+	}
+	if r.first() {
+		if err := r.giveMandates(ctx); err != nil {
 			return err
 		}
 	}

@@ -130,6 +130,9 @@ func (s *signer) take(ctx context.Context, n int) ([]signed, error) {
 
 func (r *replay) signTrade(row *signed) (err error) {
 	t := &r.w.Trades[row.index]
+	if r.venueOf(t) != noVenue {
+		return nil // The venue signs each bundle as it is sent.
+	}
 	o, _ := r.obligation(row)
 	digest := r.Network.ObligationDigest(&o)
 	row.buyer, err = r.signAs(t.Buyer, digest)
@@ -141,11 +144,13 @@ func (r *replay) signTrade(row *signed) (err error) {
 		return err
 	}
 	if t.BadSignature {
-		// The damage leaves the signature well formed, so that only the curve equation can tell.
-		[]*edsig.Signature{&row.buyer, &row.seller}[row.index%2][32] ^= 1
+		damage([]*edsig.Signature{&row.buyer, &row.seller}[row.index%2])
 	}
 	return nil
 }
+
+// damage leaves a signature well formed, so that only the curve equation can tell.
+func damage(signature *edsig.Signature) { signature[32] ^= 1 }
 
 // signAs returns no signature for somebody who is no member, and so has no key.
 func (r *replay) signAs(m workload.Member, digest protocol.Hash) (edsig.Signature, error) {

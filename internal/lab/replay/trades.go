@@ -33,9 +33,13 @@ func wireAmount(w *workload.Workload, a workload.Amount) (uint64, bool) {
 
 // Identity returns the identity under which a trade is sent.
 func (s *Stage) Identity(t *workload.Trade) protocol.Identity {
-	return protocol.Identity{
+	id := protocol.Identity{
 		TradeDate: s.tradeDate, Buyer: s.w.MemberName(t.Buyer), Seller: s.w.MemberName(t.Seller), TradeID: s.w.TradeID(t.ID),
 	}
+	if venue := s.venueOf(t); venue != noVenue {
+		id.Venue = s.Network.Venues[venue].Name
+	}
+	return id
 }
 
 // obligation returns a row as it is sent, and whether the wire format can carry it.
@@ -66,7 +70,8 @@ func (r *replay) sendTrades(ctx context.Context, p *pacer, answered *step) error
 		if err != nil {
 			return err
 		}
-		for _, c := range r.consign(rows, call) {
+		fromVenues, rest := r.consignToVenues(rows)
+		for _, c := range append(fromVenues, r.consign(rest, call)...) {
 			p.call(func() error { return r.submit(ctx, c.submitter, c.rows, dueMs, answered) })
 		}
 		left = left[n:]
@@ -83,7 +88,7 @@ func (r *replay) submitter(call int) *client.Handle {
 }
 
 // submit makes a call that the pace has put at dueMs.
-func (r *replay) submit(ctx context.Context, submitter *client.Handle, rows []signed, dueMs float64, answered *step) error {
+func (r *replay) submit(ctx context.Context, submitter submitter, rows []signed, dueMs float64, answered *step) error {
 	obligations, sent := make([]protocol.Obligation, 0, len(rows)), make([]int32, 0, len(rows))
 	for i := range rows {
 		if o, carriable := r.obligation(&rows[i]); carriable {
