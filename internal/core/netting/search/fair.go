@@ -17,102 +17,273 @@ import (
 // It reports false if the steps ran out first, for the book or for one account.
 func (s *solver) giveWay(marks []Mark) (finished bool) {
 	share := min(s.limit, s.steps()+leastFairSteps+fairShare*int64(len(s.entries)))
-	cash, ushers := usher{solver: s, marks: marks}, make([]usher, len(s.lanes))
+	common := usher{solver: s, marks: s.marksByEntry(marks), marked: int32(len(marks))}
+	cash, ushers := common, make([]usher, len(s.lanes))
+	cash.filing = span{end: int32(len(s.accounts))}
+	cash.copies = map[int32][]entry{}
 	for l := range ushers {
-		ushers[l] = usher{solver: s, marks: marks}
+		ushers[l] = common
+		ushers[l].filing = s.lanes[l].accounts
 	}
 	s.watch = &watch{calm: make([]bool, len(s.accounts)), noted: make([]bool, len(s.accounts))}
 	defer func() { s.watch = nil }()
+	// Each side goes on until it is quiet, and only then is the other looked at again.
+	side, quietSides := delivery, 0
 	for s.steps() < share {
-		s.watch.rouse(s)
-		// Looking changes nothing, so the lanes look side by side.
-		parallel.Each(len(ushers), func(l int) { ushers[l].survey(s.lanes[l].accounts) })
-		exchanged, abandoned := false, false
-		serve := func(u *usher, accounts []int32) {
-			for _, a := range accounts {
-				exchanged = u.offer(a, true) || exchanged
+		var exchanged bool
+		if side == delivery {
+			// Looking changes nothing, so the lanes look side by side.
+			parallel.Each(len(ushers), func(l int) { ushers[l].survey(s.lanes[l].accounts) })
+			for l := range ushers {
+				exchanged = ushers[l].serve(ushers[l].unfair) || exchanged
 			}
-			abandoned = abandoned || u.abandoned
-			s.add([]meter{u.work})
-			u.work = meter{}
+		} else if len(marks) > 0 {
+			exchanged = cash.serve(cash.divided(span{end: s.members}))
 		}
-		for l := range ushers {
-			serve(&ushers[l], ushers[l].unfair)
+		if exchanged {
+			cash.refill()
+			quietSides = 0
+			continue
 		}
-		if len(marks) > 0 {
-			serve(&cash, cash.divided(span{end: s.members}))
+		quietSides++
+		if quietSides == 2 {
+			return !cash.abandoned && !slices.ContainsFunc(ushers, func(u usher) bool { return u.abandoned })
 		}
-		if !exchanged {
-			return !abandoned
-		}
-		s.putBack()
+		side = 1 - side
 	}
 	return false
 }
 
-// A watch spares later rounds the securities accounts in which nothing can have changed.
+// serve makes the exchanges of some accounts, and reports whether there were any.
+func (u *usher) serve(accounts []int32) (exchanged bool) {
+	for _, a := range accounts {
+		found := u.offer(a, true)
+		exchanged = exchanged || found
+		// One exchange often leads to another among the same few debits. Following those up spares rounds over all of them.
+		for n := 0; found && n < maxFollowUps && len(u.kept)+len(u.hopeful) < len(u.debits(a))/4; n++ {
+			u.makeShortlist()
+			found = u.offer(a, true)
+		}
+		u.shortlist = u.shortlist[:0]
+	}
+	u.add([]meter{u.work})
+	u.work = meter{}
+	return exchanged
+}
+
+// makeShortlist limits the next offers to the debits that the last one found to be kept or hopeful, unless they are limited already.
+func (u *usher) makeShortlist() {
+	if len(u.shortlist) > 0 {
+		return
+	}
+	hopeful := u.hopeful
+	for _, d := range u.kept {
+		for ; len(hopeful) > 0 && hopeful[0].rank < d.rank; hopeful = hopeful[1:] {
+			u.shortlist = append(u.shortlist, hopeful[0].rank)
+		}
+		u.shortlist = append(u.shortlist, d.rank)
+	}
+	for _, h := range hopeful {
+		u.shortlist = append(u.shortlist, h.rank)
+	}
+	u.work.look(len(u.shortlist))
+}
+
+// refill puts back what the exchanges of a round have made room for. Entries with a mark go first, and
+// by age, or the next round would only exchange them for the newer ones that had been put back.
+func (u *usher) refill() {
+	for pass := 0; ; pass++ {
+		ready := u.watch.rouse(u)
+		if len(ready) == 0 {
+			return
+		}
+		if pass == refillPasses {
+			u.putBack()
+			u.watch.rouse(u)
+			return
+		}
+		u.putBackInOrder(ready, func(i int32) int64 {
+			if u.mark(i) != 0 {
+				return math.MaxInt64
+			}
+			return u.entries[i].value()
+		})
+	}
+}
+
+// marksByEntry puts the marks of a request in the order of the entries. It returns nil if there are none.
+func (s *solver) marksByEntry(byAge []Mark) []Mark {
+	if len(byAge) == 0 {
+		return nil
+	}
+	marks := make([]Mark, len(s.entries))
+	for age, mark := range byAge[:min(len(byAge), len(marks))] {
+		marks[s.byAge[age]] = mark
+	}
+	s.look(len(marks))
+	return marks
+}
+
+// A watch spares later rounds the accounts in which nothing can have changed.
 type watch struct {
-	// calm says, by account, that it has no exchange to make, and that no change in anybody's cash could give it one.
+	// calm says, by securities account, that it had no place for any of its debits at the last survey, and still has none.
 	calm []bool
-	// before has each securities account that this round has moved, with its level until then.
+	// before has each account that has moved since the last call of rouse, with its level until then.
 	before []transfer
 	noted  []bool // by account: whether it is in before
+	// displaced has the entries that have been left out since then.
+	displaced []int32
 }
 
 // note is told of each entry that is about to be flipped.
 func (w *watch) note(s *solver, i int32) {
-	t := s.entries[i][delivery]
-	for _, a := range [...]int32{t.from, t.to} {
-		if !w.noted[a] {
-			w.noted[a] = true
-			w.before = append(w.before, transfer{to: a, amount: s.standings[a].level})
+	if !s.out[i] {
+		w.displaced = append(w.displaced, i)
+	}
+	for _, t := range &s.entries[i] {
+		for _, a := range [...]int32{t.from, t.to} {
+			if !w.noted[a] {
+				w.noted[a] = true
+				w.before = append(w.before, transfer{to: a, amount: s.standings[a].level})
+			}
 		}
 	}
 }
 
-// rouse ends the calm of the accounts that have moved, and of those that deliver to one that has more to spare.
-func (w *watch) rouse(s *solver) {
-	s.step(len(w.before))
+// rouse ends the calm of the accounts that have moved, of those that deliver to one that has more to spare, and of those
+// whose buyer may now be able to pay. It returns the debits that now fit, of the accounts that have risen. Some may be listed twice.
+func (w *watch) rouse(u *usher) (ready []int32) {
+	u.step(len(w.before))
 	for _, was := range w.before {
-		w.noted[was.to] = false
-		w.calm[was.to] = false
-		if s.standings[was.to].level <= was.amount {
+		a, level := was.to, u.standings[was.to].level
+		w.noted[a] = false
+		w.calm[a] = false
+		if level <= was.amount {
 			continue
 		}
-		s.look(len(s.credits(was.to)))
-		for _, i := range s.credits(was.to) {
-			w.calm[s.entries[i][delivery].from] = false
+		side := u.side(a)
+		if side == delivery {
+			u.look(len(u.credits(a)))
+			for _, i := range u.credits(a) {
+				w.calm[u.entries[i][delivery].from] = false
+			}
+		}
+		if u.standings[a].debitsOut == 0 {
+			continue
+		}
+		copies := u.copies[a]
+		u.look(len(u.debits(a)))
+		for rank, i := range u.debits(a) {
+			if copies != nil && copies[rank][side].amount > level || !u.out[i] {
+				continue
+			}
+			if e := &u.entries[i]; e[side].amount <= level {
+				w.calm[e[delivery].from] = false
+				if u.fits(i) {
+					ready = append(ready, i)
+				}
+			}
 		}
 	}
 	w.before = w.before[:0]
+	u.look(len(w.displaced))
+	for _, i := range w.displaced {
+		if u.out[i] && u.fits(i) {
+			ready = append(ready, i)
+		}
+	}
+	w.displaced = w.displaced[:0]
+	return ready
 }
 
 // An usher finds the exchanges that fairness requires, in one account after another.
 type usher struct {
 	*solver
 	work  meter
-	marks []Mark
+	marks []Mark // by entry
+	// marked is an age from which on no entry has a mark.
+	marked int32
+	// filing is the accounts under which it may file a place.
+	filing span
+	// copies has, for each cash account with many debits, their entries in the order of its postings. A dealer's
+	// purchases lie all over the book, and every round reads them. It is nil in a lane, whose entries lie together.
+	copies map[int32][]entry
 
 	unfair    []int32 // the accounts in which the last survey found an exchange
 	abandoned bool    // whether some account has used up its share of a round
 
-	// These describe one account.
-	claimants []int32 // the debits that are left out or may come to be, oldest first
+	// These describe one account. A debit's rank is its index in the account's postings, so a lower rank is newer.
+	shortlist []int32     // unless it is empty, the ranks of the only debits to look at
+	kept      []keptDebit // newest first
+	hopeful   []hope      // newest first
+	files     []file      // first that of anybody, and then one for each account of filing
+	largest   []int64     // by file: the largest amount among its kept debits that have been read so far
+	opened    []int32     // the files that are not empty
+	claimants []debit     // the debits that are left out or may come to be, oldest first
 	places    []place
 	remaining partition // by place: the root is the next place that may still be taken
 	// wanted has the quantities of the claimants with no mark, by the files in which they look.
 	wanted sieve
 }
 
+const (
+	// manyDebits is how many debits a cash account must have for an usher to copy them.
+	manyDebits = 256
+	// maxMisses is how many places that will not do a claimant looks at, once the files are stale.
+	maxMisses = 8
+	// maxFollowUps is how often an account's shortlist is gone through in one round.
+	maxFollowUps = 8
+	// refillPasses is how often refill puts back what fits at once, before it leaves the rest to putBack.
+	refillPasses = 3
+)
+
+// A debit is an entry's number, with the entry or a copy of it.
+type debit struct {
+	*entry
+	number int32
+}
+
+// A keptDebit has the files in which it would be a place. Either may be noFile.
+type keptDebit struct {
+	amount int64
+	rank   int32
+	filed  [2]int32
+}
+
+// A hope is a debit that is left out, and may find a place. If it has a mark, the place must have at least an amount.
+type hope struct {
+	least int64
+	rank  int32
+}
+
 // A place is a kept debit that might have to give way. It is filed under an account that it credits, where
 // only a claimant that credits the same account will look, or under anybody if no account relies on it.
 type place struct {
-	amount       int64
+	amount int64
+	// leastRelied is the least that a claimant must credit to the file's account, to take this place or a later one of the file.
+	leastRelied  int64
 	filed, entry int32
 	age          int32
 }
 
-const anybody = -1
+const (
+	anybody = -1
+	noFile  = -2
+)
+
+// A file sums up the places that are filed under one account, or under anybody. Its zero value is empty.
+type file struct {
+	// leastRelied is the least that any of its kept debits so far leaves for a claimant to make up for.
+	leastRelied int64
+	// least is the smallest amount that would do for a claimant with a mark, among those read so far. It is zero if there is none.
+	least  int64
+	places span
+}
+
+// drawer returns where a file is in files and largest.
+func (u *usher) drawer(filed int32) int32 { return max(0, 1+filed-u.filing.start) }
+
+func (u *usher) file(filed int32) *file { return &u.files[u.drawer(filed)] }
 
 func comparePlaces(a, b place) int {
 	if a.filed != b.filed {
@@ -125,10 +296,10 @@ func comparePlaces(a, b place) int {
 }
 
 func (u *usher) mark(i int32) Mark {
-	if len(u.marks) > 0 && int(u.index[i]) < len(u.marks) {
-		return u.marks[u.index[i]]
+	if u.marks == nil {
+		return 0
 	}
-	return 0
+	return u.marks[i]
 }
 
 // divided lists those of some accounts that have both debits that are kept and debits that are left out.
@@ -144,7 +315,11 @@ func (u *usher) divided(accounts span) []int32 {
 }
 
 func (u *usher) survey(accounts span) {
-	u.unfair = slices.DeleteFunc(u.divided(accounts), func(a int32) bool { return !u.offer(a, false) })
+	u.unfair = slices.DeleteFunc(u.divided(accounts), func(a int32) bool {
+		found := u.offer(a, false)
+		u.watch.calm[a] = len(u.places) == 0
+		return !found
+	})
 }
 
 // offer lets each debit of an account that is left out, oldest first, take the smallest place that it may.
@@ -154,7 +329,8 @@ func (u *usher) offer(a int32, act bool) (found bool) {
 		return false
 	}
 	share := u.work.looks + leastPlaceLooks + placeLooks*int64(len(u.debits(a)))
-	for _, i := range u.claimants {
+	for _, claimant := range u.claimants {
+		i := claimant.number
 		if !u.out[i] {
 			continue
 		}
@@ -162,12 +338,12 @@ func (u *usher) offer(a int32, act bool) (found bool) {
 			u.abandoned = true
 			break
 		}
-		if act && u.fits(i) {
+		if act && u.covered(claimant.entry[u.side(a)]) && u.fits(i) {
 			u.flip(i)
 			found = true
 			continue
 		}
-		j := u.placeFor(a, i)
+		j := u.placeFor(a, claimant, found)
 		if j < 0 {
 			continue
 		}
@@ -181,136 +357,51 @@ func (u *usher) offer(a int32, act bool) (found bool) {
 	return found
 }
 
-// gather lists an account's claimants and places, and reports whether there are any places.
-func (u *usher) gather(a int32) bool {
-	side, debits := u.side(a), u.debits(a)
-	u.claimants = u.claimants[:0]
-	u.places = u.places[:0]
-	u.wanted.reset(2 * int(u.standings[a].debitsOut))
-	u.work.look(looksPerStep + 3*len(debits))
-	// An older debit with a mark needs a place of at least this amount. It is unsigned, so that at first none will do.
-	least := uint64(math.MaxUint64)
-	awaitsCash := side == payment
-	for _, i := range slices.Backward(debits) {
-		if !u.out[i] && len(u.claimants) == 0 {
-			continue
-		}
-		e := &u.entries[i]
-		amount := e[side].amount
-		switch {
-		case !u.out[i]:
-			filed := len(u.places)
-			if uint64(amount) >= least {
-				u.file(i, side)
-			} else if side == delivery {
-				u.fileIfWanted(i)
-			}
-			if len(u.places) > filed && u.mark(i) != 0 {
-				u.claimants = append(u.claimants, i)
-			}
-		case !u.claimsAt(side, i):
-		case u.mark(i) != 0:
-			u.claimants = append(u.claimants, i)
-			least = min(least, uint64(amount-min(amount, u.standings[a].level)))
-		default:
-			u.claimants = append(u.claimants, i)
-			u.wanted.add(wish(e[delivery].to, amount))
-			if u.covered(e[payment]) {
-				u.wanted.add(wish(anybody, amount))
-			} else {
-				awaitsCash = true
-			}
-		}
-	}
-	if len(u.places) == 0 {
-		u.watch.calm[a] = !awaitsCash
-		return false
-	}
-	u.work.sort(len(u.places))
-	u.work.look(2 * len(u.places))
-	slices.SortFunc(u.places, comparePlaces)
-	u.remaining.reset(len(u.places) + 1)
-	return true
-}
-
-// claimsAt reports whether an entry that is left out looks for a place on one side. It looks on only one.
-// If its seller lacks the securities, then only another debit of those can make room for it.
-func (u *usher) claimsAt(side int, i int32) bool {
-	forCash := u.mark(i)&AheadForBuyer != 0 && u.covered(u.entries[i][delivery])
-	return forCash == (side == payment)
-}
-
-// wish mixes a file and a quantity into a number for a sieve.
-func wish(filed int32, quantity int64) uint64 { return uint64(filed)<<32 + uint64(quantity) }
-
-// fileIfWanted adds those places of a kept delivery at which an older one of the same quantity may look.
-func (u *usher) fileIfWanted(j int32) {
-	t := &u.entries[j][delivery]
-	if u.wanted.has(wish(t.to, t.amount)) {
-		u.places = append(u.places, place{amount: t.amount, filed: t.to, entry: j, age: u.index[j]})
-	}
-	if u.wanted.has(wish(anybody, t.amount)) && u.standings[t.to].level >= t.amount {
-		u.places = append(u.places, place{amount: t.amount, filed: anybody, entry: j, age: u.index[j]})
-	}
-}
-
-// file adds the places of a kept debit.
-func (u *usher) file(j int32, side int) {
-	e := &u.entries[j]
-	add := func(filed int32) {
-		u.places = append(u.places, place{amount: e[side].amount, filed: filed, entry: j, age: u.index[j]})
-	}
-	bondsSpared := u.standings[e[delivery].to].level >= e[delivery].amount
-	switch {
-	case side == delivery:
-		// Every claimant pays the same seller. One with the same buyer may need this debit's cash.
-		add(e[delivery].to)
-		if bondsSpared {
-			add(anybody)
-		}
-	case u.standings[e[payment].to].level < e[payment].amount:
-		add(e[payment].to)
-	case !bondsSpared:
-		add(e[delivery].to)
-	default:
-		add(anybody)
-	}
-}
-
-// placeFor returns a kept debit of an account whose place an entry may take, or -1.
-func (u *usher) placeFor(a, i int32) int32 {
-	e, side := &u.entries[i], u.side(a)
-	files := [...]int32{anybody, e[delivery].to, e[payment].to}
-	looked := files[:]
+// placeFor returns a kept debit of an account whose place a claimant may take, or -1.
+// If the files are stale, another round will follow, so it gives up after a few places that will not do.
+func (u *usher) placeFor(a int32, claimant debit, stale bool) int32 {
+	i, e, side := claimant.number, claimant.entry, u.side(a)
+	misses := 0
 	u.work.step(1)
-	switch {
-	case !u.claimsAt(side, i):
+	if !u.claimsAt(side, u.mark(i), e) {
 		return -1
-	case side == delivery && u.covered(e[payment]):
-		looked = files[:2]
-	case side == delivery:
-		looked = files[1:2]
 	}
 	amount := e[side].amount
-	for _, filed := range looked {
-		least, most := amount, amount
+	files, count := u.filesFor(side, e)
+	for _, filed := range files[:count] {
+		least, most, credit := amount, amount, e[u.side(filed)].amount
 		if u.mark(i) != 0 {
 			least = amount - min(amount, u.standings[a].level)
 			most = math.MaxInt64
-			if filed == e[side].to {
-				most = cappedAdd(amount, u.standings[filed].level)
-			}
 		}
-		for n := u.remaining.root(u.firstPlace(filed, least), &u.work); int(n) < len(u.places); n = u.remaining.root(n+1, &u.work) {
-			p := u.places[n]
+		// Later claimants are newer still, so a place that is too old for this one is gone for good.
+		gone := func(n int32) bool { return u.out[u.places[n].entry] || u.places[n].age < u.index[i] }
+		own := &u.file(filed).places
+		for own.len() > 0 && gone(own.end-1) {
+			own.end--
+		}
+		if own.len() == 0 || u.places[own.end-1].amount < least {
+			continue
+		}
+		for n := u.remaining.root(u.firstPlace(*own, least), &u.work); n < own.end; n = u.remaining.root(n+1, &u.work) {
 			u.work.look(2)
-			if p.filed != filed || p.amount > most {
+			if u.places[n].amount > most || u.places[n].leastRelied > credit {
 				break
 			}
-			if u.out[p.entry] || p.age < u.index[i] {
-				u.remaining[n] = n + 1 // Later claimants are newer still.
-			} else if u.goesAhead(i, p.entry) && u.canSwap(i, p.entry) {
-				return p.entry
+			if gone(n) {
+				u.remaining[n] = n + 1
+				continue
+			}
+			j := u.places[n].entry
+			if u.goesAhead(i, j) && u.canSwap(i, j) {
+				return j
+			}
+			if now := u.filesOf(&u.entries[j], side); now[0] != filed && now[1] != filed {
+				u.remaining[n] = n + 1
+			}
+			misses++
+			if stale && misses >= maxMisses {
+				break
 			}
 		}
 	}
@@ -318,12 +409,10 @@ func (u *usher) placeFor(a, i int32) int32 {
 }
 
 // firstPlace returns where a file's places of at least some amount begin.
-func (u *usher) firstPlace(filed int32, amount int64) int32 {
-	u.work.search(len(u.places))
-	return int32(sort.Search(len(u.places), func(n int) bool {
-		p := &u.places[n]
-		return p.filed > filed || p.filed == filed && p.amount >= amount
-	}))
+func (u *usher) firstPlace(places span, amount int64) int32 {
+	u.work.search(int(places.len()))
+	own := u.places[places.start:places.end]
+	return places.start + int32(sort.Search(len(own), func(n int) bool { return own[n].amount >= amount }))
 }
 
 // goesAhead reports whether fairness prefers an entry to a newer one.

@@ -47,14 +47,29 @@ func (s *solver) putBackReady(left []int32) bool {
 		}
 	}
 	s.look(2 * len(left))
-	s.sort(len(ready))
-	slices.SortFunc(ready, s.byValueAndAge)
-	for _, i := range ready {
-		if s.fits(i) {
-			s.flip(i)
+	s.putBackInOrder(ready, func(i int32) int64 { return s.entries[i].value() })
+	return len(ready) > 0
+}
+
+// putBackInOrder restores each of some entries that still fits when its turn comes. The
+// highest priority goes first, and then the oldest. They wait in a list that has all that the sort reads.
+func (s *solver) putBackInOrder(entries []int32, priority func(int32) int64) {
+	line := make([]waiter, len(entries))
+	for n, i := range entries {
+		line[n] = waiter{amount: -priority(i), index: s.index[i], entry: i}
+	}
+	s.sort(len(line))
+	slices.SortFunc(line, func(a, b waiter) int {
+		if a.amount != b.amount {
+			return cmp.Compare(a.amount, b.amount)
+		}
+		return int(a.index - b.index)
+	})
+	for _, w := range line {
+		if s.out[w.entry] && s.fits(w.entry) {
+			s.flip(w.entry)
 		}
 	}
-	return len(ready) > 0
 }
 
 // byValueAndAge orders entries with the most valuable first, and then the oldest.
