@@ -3,17 +3,25 @@ package search
 import (
 	"math"
 	"math/bits"
+	"slices"
 )
 
 const (
-	// openingHeat is the part of an item's worth, in 1/one, that the first exchanges may lose.
-	openingHeat = one * 6 / 100
+	// A spell has spellShare steps for each item, up to fullCore items, and leastSpell more.
+	spellShare = 16
+	leastSpell = 20_000
+	// judgedSpells is how many spells in a row must have won too little, for annealing to stop.
+	judgedSpells = 2
+	// openingHeat is the part of an item's worth, in 1/one, that the first exchanges of a spell may lose.
+	openingHeat = one * 3 / 100
 	// An exchange stops mending at maxMendedChain flips, and filling at maxFilledChain.
 	maxMendedChain = 24
 	maxFilledChain = 200
 	// exchangeWindow is how many lines of each list it weighs to mend a pot, and fillWindow how many to fill one.
 	exchangeWindow = 12
 	fillWindow     = 64
+	// smallFills is how often, out of eight times, cash that has been freed goes to small items first.
+	smallFills = 3
 )
 
 // An annealer tries exchanges all over a core whose choice fits.
@@ -23,37 +31,58 @@ type annealer struct {
 	inChain []bool
 	drains  []int32 // the pots that this exchange may have made short
 	gain    int64
+
+	starts []int32 // the items at which exchanges start
+	at     int     // where in starts the next one is drawn
+	credit []int64 // by pair of members: the steps that it may still spend
+	won    winnings
 }
 
-// anneal spends so many steps on exchanges. It accepts a small loss, less and less so as the steps
-// run out, which lets it leave a choice that no single exchange improves.
-func (c *core) anneal(steps int64) {
+// winnings are the cash and the number of items that exchanges have added to the choice.
+type winnings struct{ cash, count int64 }
+
+// anneal makes exchanges, a spell at a time, for at most so many steps.
+// It stops once the last few spells have together won no more than some cash, and no more than some items.
+func (c *core) anneal(steps int64, tooLittle winnings) {
 	if steps <= 0 {
 		return
 	}
 	c.openPrices(6*one, 40)
-	x := annealer{core: c, inChain: make([]bool, len(c.items))}
-	seeds := c.seeds()
-	// A pair of members may spend the steps that its own items bring, and a little of the others'.
-	credit := make([]int64, len(c.items))
-	for k := range c.items {
-		credit[c.items[k].pair] += steps / int64(len(c.items))
+	x := annealer{core: c, inChain: make([]bool, len(c.items)), starts: c.seeds(), credit: make([]int64, len(c.items))}
+	length := leastSpell + spellShare*int64(min(len(c.items), fullCore))
+	var history []winnings
+	for end := c.steps() + steps; c.steps() < end; {
+		history = append(history, x.won)
+		x.spell(min(length, end-c.steps()))
+		before := history[max(0, len(history)-judgedSpells)]
+		if x.won.cash-before.cash <= tooLittle.cash && x.won.count-before.count <= tooLittle.count {
+			return
+		}
 	}
-	end := c.steps() + steps
-	for at := 0; c.steps() < end; at = (at + 1) % len(seeds) {
-		c.look(4)
-		k := seeds[max(0, min(len(seeds)-1, at+c.draw(64)-32))]
-		it := &c.items[k]
+}
+
+// spell spends so many steps on exchanges. It accepts a small loss, less and less so as the steps
+// run out, which lets it leave a choice that no single exchange improves.
+func (x *annealer) spell(steps int64) {
+	// A pair of members may spend the steps that its own items bring, and a little of the others'.
+	for k := range x.items {
+		x.credit[x.items[k].pair] += steps / int64(len(x.items))
+	}
+	x.look(len(x.items))
+	for end := x.steps() + steps; x.steps() < end; x.at = (x.at + 1) % len(x.starts) {
+		x.look(4)
+		k := x.starts[max(0, min(len(x.starts)-1, x.at+x.draw(64)-32))]
+		it := &x.items[k]
 		// An item that is kept starts an exchange only now and then, and only if it uses something scarce.
-		if c.kept[k] && (c.draw(4) != 0 || c.pots[it.pot[0]].price+c.pots[it.pot[2]].price == 0) {
+		if x.kept[k] && (x.draw(4) != 0 || x.pots[it.pot[0]].price+x.pots[it.pot[2]].price == 0) {
 			continue
 		}
-		if credit[it.pair] < -steps/64 {
+		if x.credit[it.pair] < -steps/16 {
 			continue
 		}
-		began := c.steps()
+		began := x.steps()
 		x.exchange(k, openingHeat*(end-began)/steps)
-		credit[it.pair] -= c.steps() - began
+		x.credit[it.pair] -= x.steps() - began
 	}
 }
 
@@ -86,7 +115,7 @@ func (x *annealer) exchange(first int32, heat int64) {
 	x.chain = x.chain[:0]
 	x.drains = x.drains[:0]
 	x.gain = 0
-	worth := x.items[first].worth
+	worth, before := x.items[first].worth, x.won
 	x.extend(first)
 	accepted := x.mend(-worth * 5 / 2)
 	if accepted {
@@ -99,6 +128,9 @@ func (x *annealer) exchange(first int32, heat int64) {
 			x.flip(k)
 		}
 	}
+	if !accepted {
+		x.won = before
+	}
 }
 
 func (x *annealer) extend(k int32) {
@@ -106,6 +138,8 @@ func (x *annealer) extend(k int32) {
 	x.drains = append(x.drains, x.items[k].pot[slots[0]], x.items[k].pot[slots[1]])
 	x.chain = append(x.chain, k)
 	x.inChain[k] = true
+	x.won.cash += x.direction(k) * x.items[k].cash
+	x.won.count += x.direction(k)
 	x.gain += x.flip(k)
 	x.looks += 2
 }
@@ -182,13 +216,23 @@ func (x *annealer) fill() {
 			}
 			debits := x.list(it.pot[slot], debitLines)
 			debits = debits[x.firstUpTo(debits, own.level):]
-			debits = debits[:min(len(debits), fillWindow)]
-			x.look(len(debits))
-			for _, l := range debits {
-				if !x.kept[l.item] && l.item != x.chain[0] && x.fits(l.item) {
-					x.extend(l.item)
+			if slot < 2 && len(debits) > fillWindow && x.draw(8) < smallFills {
+				start := max(0, len(debits)-fillWindow-x.draw(len(debits)*3/4))
+				for _, l := range slices.Backward(debits[start : start+fillWindow]) {
+					x.keepIfFits(l.item)
 				}
+				debits = debits[x.firstUpTo(debits, own.level):]
+			}
+			for _, l := range debits[:min(len(debits), fillWindow)] {
+				x.keepIfFits(l.item)
 			}
 		}
+	}
+}
+
+func (x *annealer) keepIfFits(k int32) {
+	x.looks++
+	if !x.kept[k] && k != x.chain[0] && x.fits(k) {
+		x.extend(k)
 	}
 }

@@ -9,6 +9,8 @@ import (
 type floor struct {
 	// impossible marks the entries that no choice can keep.
 	impossible []bool
+	// needs has, for each account that is short without them, the least value of the debits that it must give up.
+	needs []transfer
 	// struck is the value of those entries.
 	struck Sum
 	// lost is the least value that any choice loses. It includes struck.
@@ -27,7 +29,9 @@ func (d *draft) findFloor(short []int32, work *meter) floor {
 	var needed [2]Sum
 	for _, a := range suspects {
 		if d.balance[a].Negative() {
-			needed[d.side(a)] = needed[d.side(a)].Plus(d.leastCover(a, work))
+			need := d.leastCover(a, work)
+			f.needs = append(f.needs, transfer{from: a, amount: need})
+			needed[d.side(a)] = needed[d.side(a)].Plus(need)
 		}
 	}
 	work.step(len(suspects) + 2*len(struck))

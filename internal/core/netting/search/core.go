@@ -38,7 +38,7 @@ type item struct {
 	pot    [4]int32
 	amount [4]int64
 	// worth is its cash and a bonus, so that of two choices of like value the one with more items wins.
-	// The bonus is a quarter of the typical cash, but at most half of its own.
+	// The bonus is half of the typical cash, but at most its own.
 	cash, worth int64
 	entry       int32
 	pair        int32 // numbers its two parties
@@ -115,7 +115,7 @@ func (s *solver) newCore(entries []int32, atRisk func(account int32) bool) *core
 	c.typical = sizes[len(sizes)/2]
 	for k := range c.items {
 		it := &c.items[k]
-		it.worth = it.cash + min(it.cash/2, c.typical/4)
+		it.worth = it.cash + min(it.cash, c.typical/2)
 		for slot, p := range it.pot {
 			it.amount[slot] *= c.pots[p].unit
 		}
@@ -189,6 +189,16 @@ func (c *core) excludeAll() {
 	c.look(len(c.items))
 	for k := range int32(len(c.items)) {
 		if c.kept[k] {
+			c.flip(k)
+		}
+	}
+}
+
+// adopt gives every item the fate that it has in another choice.
+func (c *core) adopt(kept []bool) {
+	c.look(len(c.items))
+	for k := range int32(len(c.items)) {
+		if c.kept[k] != kept[k] {
 			c.flip(k)
 		}
 	}

@@ -19,17 +19,23 @@ const (
 	fullCore = 1 << 16
 	// deepShare is for the whole search.
 	deepShare = 1800
-	// annealShare is the most that annealing takes. It has what the dives have left of
-	// usualShare, but at least half of its own.
+	// annealShare is the most that annealing takes.
 	annealShare = 500
-	usualShare  = 1200
+)
+
+// Annealing goes on while it wins a part in payingValue of the turnover, or in payingStake of
+// what was at stake, or keeps a further part in payingCount of the obligations.
+const (
+	payingValue = 2000
+	payingStake = 64
+	payingCount = 300
 )
 
 // dives lists the tries at a choice that fits. Rounding to the nearest keeps the most value, but where cash is
 // very scarce it can strand more of it than there is. So each try keeps only items with a larger fraction.
 // The last rounds so far down that it is worth its time only if a large percentage of the turnover is at stake.
 var dives = []struct{ leastFraction, mendShare, leastAtStake int64 }{
-	{leastFraction: one * 50 / 100, mendShare: 80},
+	{leastFraction: one * 50 / 100, mendShare: 64},
 	{leastFraction: one * 73 / 100, mendShare: 350},
 	{leastFraction: one * 95 / 100, mendShare: 150, leastAtStake: 33},
 }
@@ -60,29 +66,20 @@ func (s *solver) deepen(least floor, turnover int64) (leastLost Sum) {
 	}
 	least.lost = greater(least.lost, s.leastLostAt(prices, least.impossible))
 	atStake := s.gap(least)
-	if atStake <= turnover/stillWorthwhile && len(s.excluded()) <= len(s.entries)/fewExcluded {
+	size := int64(min(len(entries), fullCore))
+	limit := min(s.limit, began+deepShare*int64(len(entries)))
+	switch {
+	case atStake > turnover/stillWorthwhile:
+		c.diveAndMend(fractional, quick, limit, atStake/max(1, turnover/100))
+	case len(s.excluded()) > len(s.entries)/fewExcluded:
+		c.adopt(quick) // There is little value to win, but more obligations may settle for the same value.
+	default:
 		return least.lost
 	}
 
-	size := int64(min(len(entries), fullCore))
-	limit := min(s.limit, began+deepShare*int64(len(entries)))
-	for _, try := range dives {
-		if atStake < turnover/100*try.leastAtStake {
-			break
-		}
-		c.dive(fractional.clone(), try.leastFraction, limit)
-		mended := c.mend(min(limit, s.steps()+size*try.mendShare))
-		if mended || s.steps() >= limit {
-			break
-		}
-	}
-	c.retreat(quick)
-	c.putBack()
-	c.keepBetter(quick)
-
 	before := slices.Clone(c.kept)
-	steps := max(size*annealShare/2, min(size*annealShare, began+size*usualShare-s.steps()))
-	c.anneal(min(steps, limit-s.steps()))
+	tooLittle := winnings{cash: min(turnover/payingValue, atStake/payingStake), count: int64(len(s.entries)) / payingCount}
+	c.anneal(min(size*annealShare, limit-s.steps()), tooLittle)
 	c.putBack()
 	c.keepBetter(before)
 
@@ -93,6 +90,24 @@ func (s *solver) deepen(least floor, turnover int64) (leastLost Sum) {
 		}
 	}
 	return least.lost
+}
+
+// diveAndMend rounds a relaxation to a choice that fits, and that is in no part worse than the quick search's.
+func (c *core) diveAndMend(fractional *relaxation, quick []bool, limit, percentAtStake int64) {
+	size := int64(min(len(c.items), fullCore))
+	for _, try := range dives {
+		if percentAtStake < try.leastAtStake {
+			break
+		}
+		c.dive(fractional.clone(), try.leastFraction, limit)
+		mended := c.mend(min(limit, c.steps()+size*try.mendShare))
+		if mended || c.steps() >= limit {
+			break
+		}
+	}
+	c.retreat(quick)
+	c.putBack()
+	c.keepBetter(quick)
 }
 
 // changeable returns, in the book's order, the entries that the deep search may change, or nil if they

@@ -105,6 +105,33 @@ func TestOrdinaryBooksAreNotSearchedDeeply(t *testing.T) {
 	}
 }
 
+// A ring of members passes one security round twice, at huge prices that differ by a cent, and has no funds.
+// That looks like value to win, but a few members count for too little to start the deep search.
+func TestAFewMembersCannotStartTheDeepSearch(t *testing.T) {
+	const first, security, huge = 700, 4000, maxAmount / 2
+	for _, size := range []protocol.Member{2, 3, 6} {
+		m := generate(lotsTier, func(r *rand.Rand, due []Obligation) market { return fails(r, due, 10) }, 1)
+		for n := range 2 * size {
+			m.due = append(m.due, Obligation{Seller: first + n%size, Buyer: first + (n+1)%size, Security: security, Quantity: 1, Cash: huge + int64(n%size)})
+		}
+		fit := m.fit(ByObligation)
+		if m.pointsBelowBound(fit) < 5 {
+			t.Errorf("%d members leave the bound only %.1f points away, so this tests nothing", size, m.pointsBelowBound(fit))
+		}
+		if !reflect.DeepEqual(fit, m.quickly().fit(ByObligation)) {
+			t.Errorf("%d members have started the deep search", size)
+		}
+	}
+}
+
+func TestTheDeepSearchStopsOnceItStopsWinning(t *testing.T) {
+	m := generate(lotsTier, func(_ *rand.Rand, due []Obligation) market { return fund(due, 90, 0) }, 1)
+	deep, quick := m.fit(ByObligation), m.quickly().fit(ByObligation)
+	if deep.Steps == quick.Steps || deep.Steps > annealShare*int64(len(m.due)) {
+		t.Errorf("the deep search took %d steps, and the quick one %d", deep.Steps, quick.Steps)
+	}
+}
+
 // Hostile members can neither hide the value to win, nor crowd the others out of the deep search, nor spoil its result.
 func TestHostileBooksDoNotBringACliffBack(t *testing.T) {
 	honest := generate(cliffTier, scarceCash(10), 1)

@@ -37,8 +37,8 @@ func (c *core) dive(r *relaxation, leastFraction, limit int64) {
 			keep[r.columns[n].item] = int64(r.columns[n].fraction) >= leastFraction
 		}
 		c.look(len(r.columns))
-		// A tier is the items within a sixteenth of the largest that is open.
-		least := order[0].amount - order[0].amount/16
+		// A tier is the items within a fifth of the largest that is open.
+		least := order[0].amount - order[0].amount/5
 		for len(order) > 0 && (order[0].amount >= least || d.decided[order[0].item] || c.steps() >= limit) {
 			d.decide(order[0].item, keep[order[0].item], c.steps() < limit)
 			order = order[1:]

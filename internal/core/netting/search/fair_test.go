@@ -110,6 +110,18 @@ func TestFullCyclesAreFair(t *testing.T) {
 	}
 }
 
+// Most of what a dealer without cash has bought is carried. Its exchanges take many rounds, of which the later ones must be cheap.
+func TestADealersBacklogIsFairInFewSteps(t *testing.T) {
+	r := rand.New(rand.NewPCG(4, 0))
+	m := dealerWithout(r, tier{members: 600, securities: 3000, obligations: 30_000, skew: 1.3, lots: true}.trades(r), true).quickly()
+	unmarked := m.fit(ByObligation)
+	m.marks = slices.Repeat([]Mark{Carried}, len(m.due)*3/4)
+	m.wantFair(t)
+	if extra := (m.fit(ByObligation).Steps - unmarked.Steps) / int64(len(m.due)); extra > 8 {
+		t.Errorf("the marks cost %d steps for each obligation", extra)
+	}
+}
+
 func TestALaterSaleAtAHigherPriceDoesNotJumpTheQueue(t *testing.T) {
 	const seller, first, friend = 0, 1, 2
 	m := market{

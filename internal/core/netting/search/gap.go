@@ -6,6 +6,10 @@ const (
 	// The deep search runs if the quick search loses more than the floor by a part in worthwhile of
 	// the turnover. That is about 0.7 points. A book in which 3% of sales fail is within 0.4.
 	worthwhile = 115
+	// More than a part in likelyWorthwhile must also be unexplained. Such a book has at most 0.4 percent.
+	likelyWorthwhile = 160
+	// One member counts towards that for at most a part in memberPart, or more in a market of under 500 buyers.
+	memberPart = 2000
 	// It stops once it has its prices, if they leave only a part in stillWorthwhile to win,
 	// and at most one obligation in fewExcluded is left out.
 	stillWorthwhile = 400
@@ -17,13 +21,13 @@ const (
 	outliers = 8
 )
 
-// turnover is the yardstick for value to win: the members' purchases, with the outliers cut down to size.
-func (s *solver) turnover(purchases []int64) int64 {
+// turnover is the yardstick for value to win: the members' purchases, with the outliers cut down to size. It also counts the buyers.
+func (s *solver) turnover(purchases []int64) (total int64, buyers int) {
 	if purchases == nil {
 		purchases = s.outflow[:s.members]
 	}
 	s.step(len(purchases))
-	largest, buyers := make([]int64, outliers+1), 0 // in rising order
+	largest := make([]int64, outliers+1) // in rising order
 	for _, amount := range purchases {
 		if amount > 0 {
 			buyers++
@@ -34,11 +38,10 @@ func (s *solver) turnover(purchases []int64) int64 {
 		}
 	}
 	most := largest[outliers-min(outliers, buyers/outliers)]
-	var total int64
 	for _, amount := range purchases {
 		total = cappedAdd(total, min(amount, most))
 	}
-	return total
+	return total, buyers
 }
 
 // lost returns the value that is left out.
@@ -52,3 +55,57 @@ func (s *solver) lost() (value Sum) {
 
 // gap returns the most value that a better choice could gain.
 func (s *solver) gap(least floor) int64 { return s.lost().Sub(least.lost).Capped() }
+
+// promising is the cheap test. It reports whether a deep search is likely to win enough to be worth its time.
+func (s *solver) promising(least floor, turnover int64, buyers int) bool {
+	if s.gap(least) <= turnover/worthwhile {
+		return false
+	}
+	return s.unexplained(least, turnover/min(memberPart, 4*int64(max(1, buyers)))) > turnover/likelyWorthwhile
+}
+
+// unexplained estimates the value that a better choice could gain, in a way that a few members cannot inflate.
+//
+// Each entry that is left out counts for the part of its value that the need of neither of its sources explains.
+// That part is charged to whichever of its two parties has less such value in all, and no member is charged more
+// than a limit. So a group of members counts for no more than that limit times their number, less one.
+func (s *solver) unexplained(least floor, limit int64) (total int64) {
+	left := s.excluded()
+	s.step(3*len(left) + len(least.needs))
+	s.look(2 * len(s.accounts))
+	given, needs := make([]int64, len(s.accounts)), make([]int64, len(s.accounts))
+	for _, need := range least.needs {
+		needs[need.from] = need.amount
+	}
+	for _, i := range left {
+		if e := &s.entries[i]; !least.impossible[i] {
+			given[e[payment].from] = cappedAdd(given[e[payment].from], e.value())
+			given[e[delivery].from] = cappedAdd(given[e[delivery].from], e.value())
+		}
+	}
+	parts, involved := make([]int64, len(left)), make([]int64, s.members)
+	for n, i := range left {
+		if least.impossible[i] {
+			continue
+		}
+		e := &s.entries[i]
+		explained := int64(0)
+		for _, t := range e {
+			explained = max(explained, cappedMulDiv(e.value(), needs[t.from], given[t.from], e.value()))
+		}
+		parts[n] = e.value() - explained
+		involved[e[payment].from] = cappedAdd(involved[e[payment].from], parts[n])
+		involved[e[payment].to] = cappedAdd(involved[e[payment].to], parts[n])
+	}
+	charged := make([]int64, s.members)
+	for n, i := range left {
+		lesser, greater := s.entries[i][payment].from, s.entries[i][payment].to
+		if involved[greater] < involved[lesser] || involved[greater] == involved[lesser] && greater < lesser {
+			lesser = greater
+		}
+		charge := min(parts[n], limit-charged[lesser])
+		charged[lesser] += charge
+		total = cappedAdd(total, charge)
+	}
+	return total
+}

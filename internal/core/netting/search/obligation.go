@@ -19,7 +19,7 @@ func (d *draft) byObligation(short []int32, request Request) (fit Fit) {
 	contested := s.contested(short)
 	least := d.findFloor(short, &s.meter)
 	fit.LeastLost = least.lost
-	turnover := s.turnover(request.Purchases)
+	turnover, buyers := s.turnover(request.Purchases)
 	unmended := slices.Clone(short)
 	if len(s.entries) > largeBook {
 		unmended = s.auctionInLanes(short)
@@ -32,10 +32,9 @@ func (d *draft) byObligation(short []int32, request Request) (fit Fit) {
 		s.exchange()
 	}
 	isBest := s.solve(contested)
-	promising := s.gap(least) > turnover/worthwhile
 	if isBest {
 		fit.LeastLost = s.lost()
-	} else if promising && request.Effort == Deep && s.steps() < s.limit {
+	} else if request.Effort == Deep && s.steps() < s.limit && s.promising(least, turnover, buyers) {
 		fit.LeastLost = s.deepen(least, turnover)
 	}
 	s.favourOlder()
