@@ -10,6 +10,8 @@ const (
 	// A spell has spellShare steps for each item, up to fullCore items, and leastSpell more.
 	spellShare = 16
 	leastSpell = 20_000
+	// patience is the steps before which annealing never gives up. They take a few milliseconds, and a small core may win late.
+	patience = 200_000
 	// judgedSpells is how many spells in a row must have won too little, for annealing to stop.
 	judgedSpells = 2
 	// openingHeat is the part of an item's worth, in 1/one, that the first exchanges of a spell may lose.
@@ -51,11 +53,12 @@ func (c *core) anneal(steps int64, tooLittle winnings) {
 	x := annealer{core: c, inChain: make([]bool, len(c.items)), starts: c.seeds(), credit: make([]int64, len(c.items))}
 	length := leastSpell + spellShare*int64(min(len(c.items), fullCore))
 	var history []winnings
-	for end := c.steps() + steps; c.steps() < end; {
+	began := c.steps()
+	for end := began + steps; c.steps() < end; {
 		history = append(history, x.won)
 		x.spell(min(length, end-c.steps()))
 		before := history[max(0, len(history)-judgedSpells)]
-		if x.won.cash-before.cash <= tooLittle.cash && x.won.count-before.count <= tooLittle.count {
+		if c.steps()-began >= patience && x.won.cash-before.cash <= tooLittle.cash && x.won.count-before.count <= tooLittle.count {
 			return
 		}
 	}

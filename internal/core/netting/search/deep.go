@@ -35,7 +35,7 @@ const (
 // very scarce it can strand more of it than there is. So each try keeps only items with a larger fraction.
 // The last rounds so far down that it is worth its time only if a large percentage of the turnover is at stake.
 var dives = []struct{ leastFraction, mendShare, leastAtStake int64 }{
-	{leastFraction: one * 50 / 100, mendShare: 64},
+	{leastFraction: one * 50 / 100, mendShare: 80},
 	{leastFraction: one * 73 / 100, mendShare: 350},
 	{leastFraction: one * 95 / 100, mendShare: 150, leastAtStake: 33},
 }

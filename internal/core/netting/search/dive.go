@@ -31,14 +31,16 @@ func (c *core) dive(r *relaxation, leastFraction, limit int64) {
 	c.sort(len(order))
 	c.step(len(order))
 
+	// A tier is the items within a part of the largest that is open. Each costs
+	// some sweeps, and in a large core coarse tiers lose nothing that we could measure.
+	tierPart := int64(max(5, min(16, 160_000/len(c.items))))
 	keep := make([]bool, len(c.items))
 	for len(order) > 0 {
 		for n := range r.columns {
 			keep[r.columns[n].item] = int64(r.columns[n].fraction) >= leastFraction
 		}
 		c.look(len(r.columns))
-		// A tier is the items within a fifth of the largest that is open.
-		least := order[0].amount - order[0].amount/5
+		least := order[0].amount - order[0].amount/tierPart
 		for len(order) > 0 && (order[0].amount >= least || d.decided[order[0].item] || c.steps() >= limit) {
 			d.decide(order[0].item, keep[order[0].item], c.steps() < limit)
 			order = order[1:]

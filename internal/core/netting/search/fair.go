@@ -360,7 +360,8 @@ func (u *usher) offer(a int32, act bool) (found bool) {
 // placeFor returns a kept debit of an account whose place a claimant may take, or -1.
 // If the files are stale, another round will follow, so it gives up after a few places that will not do.
 func (u *usher) placeFor(a int32, claimant debit, stale bool) int32 {
-	i, e, side := claimant.number, claimant.entry, u.side(a)
+	i, e := claimant.number, claimant.entry
+	side := u.side(a)
 	misses := 0
 	u.work.step(1)
 	if !u.claimsAt(side, u.mark(i), e) {
@@ -369,7 +370,8 @@ func (u *usher) placeFor(a int32, claimant debit, stale bool) int32 {
 	amount := e[side].amount
 	files, count := u.filesFor(side, e)
 	for _, filed := range files[:count] {
-		least, most, credit := amount, amount, e[u.side(filed)].amount
+		least, most := amount, amount
+		credit := e[u.side(filed)].amount
 		if u.mark(i) != 0 {
 			least = amount - min(amount, u.standings[a].level)
 			most = math.MaxInt64

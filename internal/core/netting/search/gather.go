@@ -52,7 +52,8 @@ func (u *usher) screen(a int32) {
 		return
 	}
 	u.emptyFiles()
-	copies, largest, out, first := u.copiesOf(a), u.largest, u.out, u.filing.start-1
+	copies, out := u.copiesOf(a), u.out
+	largest, first := u.largest, u.filing.start-1
 	shortlist, count := u.shortlist, cmp.Or(len(u.shortlist), len(debits))
 	u.work.look(2 * count)
 	// A debit that is newer than all the kept ones has no hope.
@@ -199,7 +200,8 @@ func (u *usher) noteKept(d keptDebit, e *entry) {
 		if filed == noFile {
 			return
 		}
-		f, largest, relied := u.file(filed), &u.largest[u.drawer(filed)], u.relied(e, filed)
+		f, largest := u.file(filed), &u.largest[u.drawer(filed)]
+		relied := u.relied(e, filed)
 		if *largest == 0 {
 			u.opened = append(u.opened, filed)
 			f.leastRelied = relied
@@ -227,7 +229,8 @@ func (u *usher) listPlaces(a int32) {
 	if len(u.hopeful) == 0 {
 		return
 	}
-	side, debits, copies, hopeful := u.side(a), u.debits(a), u.copiesOf(a), u.hopeful
+	side, hopeful := u.side(a), u.hopeful
+	debits, copies := u.debits(a), u.copiesOf(a)
 	ranked := func(rank int32) debit {
 		if copies != nil {
 			return debit{entry: &copies[rank], number: debits[rank]}

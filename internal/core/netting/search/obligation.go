@@ -32,9 +32,10 @@ func (d *draft) byObligation(short []int32, request Request) (fit Fit) {
 		s.exchange()
 	}
 	isBest := s.solve(contested)
+	promising := !isBest && s.promising(least, turnover, buyers)
 	if isBest {
 		fit.LeastLost = s.lost()
-	} else if request.Effort == Deep && s.steps() < s.limit && s.promising(least, turnover, buyers) {
+	} else if promising && request.Effort == Deep && s.steps() < s.limit {
 		fit.LeastLost = s.deepen(least, turnover)
 	}
 	s.favourOlder()

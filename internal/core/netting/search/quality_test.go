@@ -208,7 +208,7 @@ func TestChoicesArePinned(t *testing.T) {
 	var group sync.WaitGroup
 	for range 4 {
 		group.Go(func() {
-			const want = "1e527f97f890d44b"
+			const want = "c15362b54391f01b"
 			digest := sha256.Sum256(fmt.Append(nil, book.fitFunds(ByObligation, funds), book.fitFunds(ByMember, funds)))
 			if got := fmt.Sprintf("%x", digest[:8]); got != want {
 				t.Errorf("the choices hash to %s, want %s", got, want)
