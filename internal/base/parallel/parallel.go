@@ -23,3 +23,8 @@ func Each(n int, work func(i int)) {
 	take()
 	others.Wait()
 }
+
+// Stretches divides the numbers below n into stretches of a length, and calls work for each as [Each] does.
+func Stretches(n, length int, work func(start, end int)) {
+	Each((n+length-1)/length, func(i int) { work(i*length, min(n, (i+1)*length)) })
+}

@@ -308,7 +308,7 @@ func cutToLock(b *testing.B, s streamedBook, held funds, limits netting.Limits) 
 	resetPeak(b)
 	var fit netting.Fit
 	var value netting.Sum
-	var tallying time.Duration
+	var tallying, deciding, committing time.Duration
 	for b.Loop() {
 		b.StopTimer()
 		fit = netting.Fit{}
@@ -334,12 +334,27 @@ func cutToLock(b *testing.B, s streamedBook, held funds, limits netting.Limits) 
 		}
 		fit = c.settling.fit
 		value = c.settling.due.book.Value()
+
+		// The rest is done while the ledgers lock, and then before the certificate. It needs about 100 bytes for each excluded obligation.
+		if len(fit.Excluded) <= 50e6 {
+			b.StopTimer()
+			began := time.Now()
+			job = c.Job()
+			job.Run(nil)
+			c.Resume(job)
+			deciding = time.Since(began)
+			c.commit()
+			committing = time.Since(began) - deciding
+			b.StartTimer()
+		}
 	}
 	b.ReportMetric(100-100*float64(fit.Lost.Capped())/float64(value.Capped()), "%value")
 	b.ReportMetric(100-100*float64(len(fit.Excluded))/float64(s.rows), "%count")
 	b.ReportMetric(float64(len(fit.Legs)), "legs")
 	b.ReportMetric(float64(len(fit.Spenders)), "spenders")
 	b.ReportMetric(float64(tallying.Nanoseconds())/float64(s.rows), "tally-ns/row")
+	b.ReportMetric(deciding.Seconds()*1000, "outcomes-ms")
+	b.ReportMetric(committing.Seconds()*1000, "commit-ms")
 	b.ReportMetric(peakGigabytes(b), "peak-GB")
 }
 

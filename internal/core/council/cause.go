@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
 )
@@ -24,10 +25,10 @@ func shortMembers(book netting.Book, funds funds) (short []protocol.Member) {
 	return slices.Compact(short)
 }
 
-// rootCauses says of each of the fit's shortfalls whether it is a root cause.
-func (s *settlement) rootCauses(rules *protocol.Network) []bool {
+// rootCauses says of each of the fit's failures whether it is a root cause.
+func (s *settlement) rootCauses(rules *protocol.Network, failed failures) []bool {
 	if rules.Exclusion != protocol.ExcludeMember {
-		return s.due.rootCauses(s.fit.Excluded)
+		return failed.rootCauses()
 	}
 	// A member is left out whole, so one that was not short at first lost only what others owed it.
 	roots := make([]bool, len(s.fit.Excluded))
@@ -72,8 +73,50 @@ func (s *standing) short(withForfeits bool) bool {
 
 // A failure is an obligation that the fit excluded, with its parties' shortfalls. At most one party has a shortfall.
 type failure struct {
-	netting.Obligation
+	*netting.Obligation
 	buyerShortfall, sellerShortfall int64
+}
+
+// failures are a fit's shortfalls, and the terms of each.
+type failures struct {
+	shortfalls []netting.Shortfall
+	terms      []netting.Obligation
+}
+
+func (d *due) failures(shortfalls []netting.Shortfall) failures {
+	terms := make([]netting.Obligation, len(shortfalls))
+	parallel.Stretches(len(terms), leastStretch, func(start, end int) {
+		for i := start; i < end; i++ {
+			terms[i] = d.rows.Terms(shortfalls[i].Index)
+		}
+	})
+	return failures{shortfalls: shortfalls, terms: terms}
+}
+
+func (fs *failures) at(i int32) failure {
+	f, short := failure{Obligation: &fs.terms[i]}, &fs.shortfalls[i]
+	if short.Account.Asset() == protocol.Cash {
+		f.buyerShortfall = short.ShortfallAmount
+	} else {
+		f.sellerShortfall = short.ShortfallAmount
+	}
+	return f
+}
+
+const (
+	// leastStretch is the fewest failures that are worth waking another core for.
+	leastStretch = 1 << 12
+	// maxInquests is how many groups the securities may be divided into, each with its own tables of members.
+	maxInquests = 16
+)
+
+// An inquest finds the root causes in some securities. There may be millions
+// of accounts, so its securities take turns at one table by member.
+type inquest struct {
+	failures
+	cash, bonds []standing
+	// roots and rootsIfCashIs are shared. The second says whether the seller is a root cause, should its cash be one.
+	roots, rootsIfCashIs []bool
 }
 
 // rootCauses is for the rule that excludes single obligations. There the shortfall amounts give away
@@ -81,78 +124,100 @@ type failure struct {
 //
 // A member answers for the credits that its own root causes forfeit. That spreads from its securities
 // to its cash, and from its cash to its securities, and there it ends.
-func (d *due) rootCauses(excluded []netting.Shortfall) []bool {
-	failures, members := d.failures(excluded)
-	cash, bonds := make([]standing, members), make([]standing, members)
-	roots := make([]bool, len(failures))
-	rootsIfCashIs := make([]bool, len(failures)) // whether the seller is a root cause, should its cash be one
-
-	// There may be millions of accounts, so the securities take turns at one table by member.
-	for _, indexes := range bySecurity(failures) {
-		for _, i := range indexes {
-			f := &failures[i]
-			cash[f.Buyer].debits.add(f.Cash)
-			cash[f.Seller].credits.add(f.Cash)
-			bonds[f.Seller].debits.add(f.Quantity)
-			bonds[f.Buyer].credits.add(f.Quantity)
-			if f.buyerShortfall > 0 {
-				cash[f.Buyer].balance = f.Cash - f.buyerShortfall
-				bonds[f.Buyer].forfeited.add(f.Quantity)
-			}
-			if f.sellerShortfall > 0 {
-				bonds[f.Seller].balance = f.Quantity - f.sellerShortfall
-			}
+func (fs failures) rootCauses() []bool {
+	order, starts, members := fs.bySecurity()
+	roots, rootsIfCashIs := make([]bool, len(order)), make([]bool, len(order))
+	inquests := make([]inquest, min(maxInquests, 1+len(order)/leastStretch))
+	parallel.Each(len(inquests), func(n int) {
+		q := inquest{failures: fs, cash: make([]standing, members), bonds: make([]standing, members), roots: roots, rootsIfCashIs: rootsIfCashIs}
+		for security := n; security+1 < len(starts); security += len(inquests) {
+			q.examine(order[starts[security]:starts[security+1]])
 		}
-		for _, i := range indexes {
-			if f := &failures[i]; f.sellerShortfall > 0 {
-				roots[i] = bonds[f.Seller].short(false)
-				rootsIfCashIs[i] = bonds[f.Seller].short(true)
-				if roots[i] {
-					cash[f.Seller].forfeited.add(f.Cash)
-				}
-			}
-		}
-		for _, i := range indexes {
-			bonds[failures[i].Buyer] = standing{}
-			bonds[failures[i].Seller] = standing{}
+		inquests[n] = q
+	})
+	cash := inquests[0].cash
+	for _, q := range inquests[1:] {
+		for member := range cash {
+			cash[member].include(&q.cash[member])
 		}
 	}
-
-	for i := range failures {
-		if f := &failures[i]; f.buyerShortfall > 0 {
-			roots[i] = cash[f.Buyer].short(true)
-		} else if rootsIfCashIs[i] && !roots[i] {
-			// The forfeits made the difference, so the seller's cash is blamed somewhere, and its balance is known.
-			roots[i] = cash[f.Seller].short(true)
+	parallel.Stretches(len(roots), leastStretch, func(start, end int) {
+		for i := start; i < end; i++ {
+			if f := fs.at(int32(i)); f.buyerShortfall > 0 {
+				roots[i] = cash[f.Buyer].short(true)
+			} else if rootsIfCashIs[i] && !roots[i] {
+				// The forfeits made the difference, so the seller's cash is blamed somewhere, and its balance is known.
+				roots[i] = cash[f.Seller].short(true)
+			}
 		}
-	}
+	})
 	return roots
 }
 
-// failures lists the fit's shortfalls with their terms, and says how many members a table needs for their parties.
-func (d *due) failures(excluded []netting.Shortfall) (failures []failure, members int) {
-	failures = make([]failure, len(excluded))
-	for i, short := range excluded {
-		f := &failures[i]
-		f.Obligation = d.rows.Terms(short.Index)
-		if short.Account.Asset() == protocol.Cash {
-			f.buyerShortfall = short.ShortfallAmount
-		} else {
-			f.sellerShortfall = short.ShortfallAmount
-		}
-		members = max(members, int(f.Buyer)+1, int(f.Seller)+1)
-	}
-	return failures, members
+// include adds what other securities have shown of the same account. Those that know its balance agree on it.
+func (s *standing) include(other *standing) {
+	s.balance = max(s.balance, other.balance)
+	s.credits = s.credits.plus(other.credits)
+	s.debits = s.debits.plus(other.debits)
+	s.forfeited = s.forfeited.plus(other.forfeited)
 }
 
-// bySecurity lists, for each security, the indexes of its failures.
-func bySecurity(failures []failure) (indexes [][]int32) {
-	for i := range failures {
-		security := int(failures[i].Security)
-		if security >= len(indexes) {
-			indexes = append(indexes, make([][]int32, security+1-len(indexes))...)
+// examine takes the failures of one security.
+func (q *inquest) examine(indexes []int32) {
+	cash, bonds := q.cash, q.bonds
+	for _, i := range indexes {
+		f := q.at(i)
+		cash[f.Buyer].debits.add(f.Cash)
+		cash[f.Seller].credits.add(f.Cash)
+		bonds[f.Seller].debits.add(f.Quantity)
+		bonds[f.Buyer].credits.add(f.Quantity)
+		if f.buyerShortfall > 0 {
+			cash[f.Buyer].balance = f.Cash - f.buyerShortfall
+			bonds[f.Buyer].forfeited.add(f.Quantity)
 		}
-		indexes[security] = append(indexes[security], int32(i))
+		if f.sellerShortfall > 0 {
+			bonds[f.Seller].balance = f.Quantity - f.sellerShortfall
+		}
 	}
-	return indexes
+	for _, i := range indexes {
+		if f := q.at(i); f.sellerShortfall > 0 {
+			q.roots[i] = bonds[f.Seller].short(false)
+			q.rootsIfCashIs[i] = bonds[f.Seller].short(true)
+			if q.roots[i] {
+				cash[f.Seller].forfeited.add(f.Cash)
+			}
+		}
+	}
+	if len(indexes) >= len(bonds) {
+		clear(bonds)
+		return
+	}
+	for _, i := range indexes {
+		bonds[q.terms[i].Buyer] = standing{}
+		bonds[q.terms[i].Seller] = standing{}
+	}
+}
+
+// bySecurity sorts the failures' indexes by security. It says where each security's
+// begin, and where the last end, and how many members a table needs for their parties.
+func (fs *failures) bySecurity() (order, starts []int32, members int) {
+	for i := range fs.terms {
+		o := &fs.terms[i]
+		if missing := int(o.Security) + 2 - len(starts); missing > 0 {
+			starts = append(starts, make([]int32, missing)...)
+		}
+		starts[o.Security+1]++
+		members = max(members, int(o.Buyer)+1, int(o.Seller)+1)
+	}
+	for security := 1; security < len(starts); security++ {
+		starts[security] += starts[security-1]
+	}
+	order = make([]int32, len(fs.terms))
+	next := slices.Clone(starts)
+	for i := range fs.terms {
+		security := fs.terms[i].Security
+		order[next[security]] = int32(i)
+		next[security]++
+	}
+	return order, starts, members
 }

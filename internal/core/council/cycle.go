@@ -45,6 +45,7 @@ type settlement struct {
 
 	// These are built by jobs, and are not part of a snapshot.
 	due           *due
+	outcomeLeaves []branch // of the last attempt
 	cycleOutcomes *cycleOutcomes
 }
 
@@ -112,7 +113,8 @@ func (c *Council) propose() {
 	var outcomes protocol.TreeHead
 	parallel.Each(len(protocol.Ledgers)+1, func(i int) {
 		if i == len(protocol.Ledgers) {
-			outcomes = d.hashOutcomes(s.fit.Excluded, uint64(c.rules.CarryCycles))
+			s.outcomeLeaves = d.hashOutcomes(s.fit.Excluded, uint64(c.rules.CarryCycles))
+			outcomes = treeOver(s.outcomeLeaves).Head()
 			return
 		}
 		ledger := protocol.Ledgers[i]
@@ -165,14 +167,23 @@ func (c *Council) fit() {
 	// Later rounds rest on receipts from after the cut-off. This one does not, so
 	// it must not commit if it has missed a deposit that would have helped.
 	if s.round == optimistic {
-		s.wanting = slices.Grow(s.wanting, len(s.fit.Wanting))
-		for _, a := range s.fit.Wanting {
-			if more := funds.of(a) + 1; more > 0 {
-				s.wanting = append(s.wanting, protocol.Leg{Account: a, Amount: more})
-			}
-		}
+		s.wanting = oneMoreThan(funds, s.fit.Wanting)
 	}
 	s.fit.Wanting = nil
+}
+
+// oneMoreThan lists some accounts, each with one more than its funds, but for those that can have no more.
+func oneMoreThan(held funds, accounts []protocol.Account) []protocol.Leg {
+	if len(accounts) == 0 {
+		return nil
+	}
+	legs := make([]protocol.Leg, len(accounts))
+	parallel.Stretches(len(legs), leastStretch, func(start, end int) {
+		for i := start; i < end; i++ {
+			legs[i] = protocol.Leg{Account: accounts[i], Amount: held.of(accounts[i]) + 1}
+		}
+	})
+	return slices.DeleteFunc(legs, func(l protocol.Leg) bool { return l.Amount <= 0 })
 }
 
 // legsOf returns one ledger's part of sorted legs, in which cash comes first.
@@ -292,10 +303,14 @@ func (c *Council) decide(verdict protocol.Verdict, cause Cause) {
 // decideOutcomes works out what a commit of the last attempt would do. It runs in a job while the
 // ledgers lock, so the certificate need not wait for it.
 func (c *Council) decideOutcomes() {
-	d := c.due()
-	end := d.decideOutcomes(c.settling.fit.Excluded, uint64(c.rules.CarryCycles), c.settling.rootCauses(c.rules))
+	s, d := c.settling, c.due()
+	if s.outcomeLeaves == nil { // A snapshot does not have them.
+		s.outcomeLeaves = d.hashOutcomes(s.fit.Excluded, uint64(c.rules.CarryCycles))
+	}
+	failed := d.failures(s.fit.Excluded)
+	end := d.decideOutcomes(failed, s.rootCauses(c.rules, failed), s.outcomeLeaves, uint64(c.rules.CarryCycles))
 	end.summary.assertAccountsFor(d.rows.Len())
-	c.settling.cycleOutcomes = &end
+	s.cycleOutcomes = &end
 }
 
 // commit gives every obligation that was due its outcome, or carries it on.

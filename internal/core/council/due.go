@@ -2,6 +2,7 @@ package council
 
 import (
 	"slices"
+	"sort"
 
 	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/core/intake"
@@ -203,9 +204,9 @@ func gallop(low, high int, reached func(int) bool) int {
 	return low
 }
 
-// hashOutcomes returns the proposal's commitment to the outcomes. It is on the way from the cut-off
-// to finality, so it hashes only the exceptions, a strand on each core, and leaves their causes to conclude.
-func (d *due) hashOutcomes(shortfalls []netting.Shortfall, carryCycles uint64) protocol.TreeHead {
+// hashOutcomes returns the leaves of the proposal's commitment to the outcomes. It is on the way from the cut-off
+// to finality, so it hashes only the exceptions, a strand on each core, and leaves their causes to decideOutcomes.
+func (d *due) hashOutcomes(shortfalls []netting.Shortfall, carryCycles uint64) []branch {
 	parts := make([]*outcomeTree, len(d.strands))
 	parallel.Each(len(parts), func(i int) {
 		part := new(outcomeTree)
@@ -216,7 +217,7 @@ func (d *due) hashOutcomes(shortfalls []netting.Shortfall, carryCycles uint64) p
 	for _, part := range parts {
 		tree.join(part)
 	}
-	return treeOver(tree.finish(d.cycle)).Head()
+	return tree.finish(d.cycle)
 }
 
 // A cycleOutcomes value is what a commit makes of all that was due.
@@ -227,39 +228,47 @@ type cycleOutcomes struct {
 	released []releasedAmount
 }
 
-// decideOutcomes takes the fit's shortfalls, and for each whether it is a root cause.
-func (d *due) decideOutcomes(shortfalls []netting.Shortfall, carryCycles uint64, rootCauses []bool) cycleOutcomes {
-	c := cycleOutcomes{summary: Cycle{Settled: uint64(d.rows.Len() - len(d.struck) - len(shortfalls))}}
-	pages := pager{cycle: d.cycle}
-	var tree outcomeTree
-	visit := func(o *Outcome, shortfall int) {
-		if short := o.ShortfallAmount.Account; o.ShortfallAmount.Amount > 0 {
-			terms := d.rows.Terms(shortfalls[shortfall].Index)
-			o.KnockOn = !rootCauses[shortfall]
-			o.Unrelated = short != protocol.AccountOf(terms.Buyer, protocol.Cash) && short != protocol.AccountOf(terms.Seller, terms.Security)
-		}
-		pages.add(*o)
-		tree.add(o)
-		switch o.State {
-		case Carried:
-			c.summary.Carried++
-		case Rejected:
-			c.summary.Rejected++
-		}
-	}
-	for i := range d.strands {
-		d.exceptions(&d.strands[i], shortfalls, carryCycles, visit)
-	}
-	c.records = append(pages.finish(), treeRecords(d.cycle, d.intake[0], tree.finish(d.cycle))...)
-
+// decideOutcomes takes the fit's failures, for each whether it is a root cause, and the leaves that hashOutcomes made of them.
+// The certificate waits for it, so each strand is paged on a core of its own.
+func (d *due) decideOutcomes(failed failures, rootCauses []bool, leaves []branch, carryCycles uint64) cycleOutcomes {
 	// The obligations that have been carried for longest come first, so those that are carried on are the last.
-	kept := shortfalls[len(shortfalls)-int(c.summary.Carried):]
-	c.carried = carried{refs: slices.Grow([]intake.Ref(nil), len(kept)), terms: slices.Grow([]netting.Obligation(nil), len(kept))}
-	for _, short := range kept {
-		c.carried.refs = append(c.carried.refs, d.refAt(short.Index))
-		c.carried.terms = append(c.carried.terms, d.rows.Terms(short.Index))
-		c.carried.venues = append(c.carried.venues, d.venueAt(short.Index))
+	shortfalls := failed.shortfalls
+	expired := sort.Search(len(shortfalls), func(i int) bool { return !d.expired(d.refAt(shortfalls[i].Index).Cycle, carryCycles) })
+	var c cycleOutcomes
+	if count := len(shortfalls) - expired; count > 0 {
+		c.carried = carried{refs: make([]intake.Ref, count), terms: failed.terms[expired:], venues: make([]protocol.Venue, count)}
 	}
+	pagers, summaries := make([]pager, len(d.strands)), make([]Cycle, len(d.strands))
+	parallel.Each(len(d.strands), func(n int) {
+		pages := pager{cycle: d.cycle}
+		var summary Cycle
+		d.exceptions(&d.strands[n], shortfalls, carryCycles, func(o *Outcome, shortfall int) {
+			if short := o.ShortfallAmount.Account; o.ShortfallAmount.Amount > 0 {
+				terms := &failed.terms[shortfall]
+				o.KnockOn = !rootCauses[shortfall]
+				o.Unrelated = short != protocol.AccountOf(terms.Buyer, protocol.Cash) && short != protocol.AccountOf(terms.Seller, terms.Security)
+			}
+			pages.add(o)
+			switch o.State {
+			case Carried:
+				summary.Carried++
+				c.carried.refs[shortfall-expired] = o.Ref
+				c.carried.venues[shortfall-expired] = d.venueAt(shortfalls[shortfall].Index)
+			case Rejected:
+				summary.Rejected++
+			}
+		})
+		pages.turn()
+		pagers[n] = pages
+		summaries[n] = summary
+	})
+	c.summary.Settled = uint64(d.rows.Len() - len(d.struck) - len(shortfalls))
+	for _, summary := range summaries {
+		c.summary.Carried += summary.Carried
+		c.summary.Rejected += summary.Rejected
+	}
+	assert(c.summary.Carried == uint64(len(c.carried.refs)), "the obligations that are carried on are the newest that were left out")
+	c.records = append(pageRecords(d.cycle, pagers), treeRecords(d.cycle, d.intake[0], leaves)...)
 	c.released = d.venues.exposures.released(c.carried)
 	return c
 }

@@ -160,17 +160,17 @@ func readPage(records machine.Records, cycle uint64, page intake.Ref, visit func
 
 type record struct{ key, value []byte }
 
-// A pager turns a cycle's outcomes, oldest first, into records.
+// A pager turns a strand's outcomes, oldest first, into records.
 type pager struct {
-	cycle    uint64
-	records  []record
-	contents [][]intake.Ref // each shard's pages
-	page     intake.Ref
-	count    uint16
-	body     []byte
+	cycle   uint64
+	records []record
+	pages   []intake.Ref // of the records
+	page    intake.Ref
+	count   uint16
+	body    []byte
 }
 
-func (p *pager) add(o Outcome) {
+func (p *pager) add(o *Outcome) {
 	if page := o.Ref.Page(); page != p.page {
 		p.turn()
 		p.page = page
@@ -187,21 +187,25 @@ func (p *pager) turn() {
 	p.records = append(p.records, record{key: pageKey(p.cycle, p.page), value: value})
 	p.count = 0
 	p.body = p.body[:0]
-	for len(p.contents) <= int(p.page.Shard) {
-		p.contents = append(p.contents, nil)
-	}
-	p.contents[p.page.Shard] = append(p.contents[p.page.Shard], p.page)
+	p.pages = append(p.pages, p.page)
 }
 
-func (p *pager) finish() []record {
-	p.turn()
-	for shard, pages := range p.contents {
+// pageRecords returns the records of all the strands' pagers, and for each shard the list of its pages.
+func pageRecords(cycle uint64, pagers []pager) (records []record) {
+	var contents [][]intake.Ref // by shard
+	for _, p := range pagers {
+		records = append(records, p.records...)
+		for len(contents) <= int(p.page.Shard) {
+			contents = append(contents, nil)
+		}
+		contents[p.page.Shard] = append(contents[p.page.Shard], p.pages...)
+	}
+	for shard, pages := range contents {
 		if len(pages) > 0 {
-			list := wire.AppendList(nil, pages, intake.Ref.Append)
-			p.records = append(p.records, record{key: contentsKey(p.cycle, uint16(shard)), value: list})
+			records = append(records, record{key: contentsKey(cycle, uint16(shard)), value: wire.AppendList(nil, pages, intake.Ref.Append)})
 		}
 	}
-	return p.records
+	return records
 }
 
 func appendLeg(b []byte, l protocol.Leg) []byte {

@@ -25,8 +25,10 @@ type Tally struct {
 	// rows is made with the first chunk, since many carried obligations take a while to add.
 	rows *netting.Tally
 	// runs says where each obligation that is not carried was saved. It is in order of age.
-	runs   []run
-	venues venueTally
+	runs []run
+	// carriedStrands is made with rows.
+	carriedStrands []strand
+	venues         venueTally
 }
 
 // An inflow is what a tally has of one shard's contribution.
@@ -72,6 +74,7 @@ func (t *Tally) Complete() bool {
 func (t *Tally) Add(shard int, p intake.Chunk) {
 	if t.rows == nil {
 		t.rows = netting.NewTally(t.limits, t.carried.terms)
+		t.carriedStrands = t.carried.strands(len(t.shards))
 		t.venues.exposures.begin(t.carried)
 	}
 	in := &t.shards[shard]
@@ -173,26 +176,33 @@ func (s *strand) compare(ref intake.Ref) int {
 }
 
 // strands divides the obligations of a complete tally, in the order of their Refs.
-func (t *Tally) strands() (strands []strand) {
+func (t *Tally) strands() []strand {
 	byShard := make([][]run, len(t.shards))
-	finish := func(cycle uint64) {
-		for shard, runs := range byShard {
-			if len(runs) > 0 {
-				strands = append(strands, strand{cycle: cycle, shard: uint16(shard), runs: runs})
-			}
-		}
-		clear(byShard)
-	}
-	for position, ref := range t.carried.refs {
-		byShard[ref.Shard] = append(byShard[ref.Shard], run{position: uint32(position), index: ref.Index, length: 1, shard: ref.Shard})
-		if position+1 == len(t.carried.refs) || t.carried.refs[position+1].Cycle != ref.Cycle {
-			finish(ref.Cycle)
-		}
-	}
 	for _, r := range t.runs {
 		byShard[r.shard] = append(byShard[r.shard], r)
 	}
-	finish(t.cycle)
+	return appendStrands(slices.Clip(t.carriedStrands), t.cycle, byShard)
+}
+
+// strands divides the carried obligations, in the order of their Refs.
+func (c *carried) strands(shards int) (strands []strand) {
+	byShard := make([][]run, shards)
+	for position, ref := range c.refs {
+		byShard[ref.Shard] = append(byShard[ref.Shard], run{position: uint32(position), index: ref.Index, length: 1, shard: ref.Shard})
+		if position+1 == len(c.refs) || c.refs[position+1].Cycle != ref.Cycle {
+			strands = appendStrands(strands, ref.Cycle, byShard)
+			clear(byShard)
+		}
+	}
+	return strands
+}
+
+func appendStrands(strands []strand, cycle uint64, byShard [][]run) []strand {
+	for shard, runs := range byShard {
+		if len(runs) > 0 {
+			strands = append(strands, strand{cycle: cycle, shard: uint16(shard), runs: runs})
+		}
+	}
 	return strands
 }
 

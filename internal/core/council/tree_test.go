@@ -43,10 +43,50 @@ func randomCycle(rows, shards, oneIn int) (*due, *netting.Fit) {
 	return dueOf(contributions...), fit
 }
 
+func (d *due) outcomesOf(fit *netting.Fit, leaves []branch) cycleOutcomes {
+	failed := d.failures(fit.Excluded)
+	return d.decideOutcomes(failed, failed.rootCauses(), leaves, 3)
+}
+
+// Copies of a small book, each among its own members and securities, have the root causes of that book. So many are divided among inquests.
+func TestRootCausesDoNotDependOnHowTheSecuritiesAreDivided(t *testing.T) {
+	const members, securities, copies = 12, 7, 200
+	dice, terms := rand.New(rand.NewPCG(5, 0)), make([]netting.Obligation, 150)
+	var held []protocol.Leg
+	for i := range terms {
+		buyer := dice.IntN(members)
+		terms[i] = netting.Obligation{
+			Buyer: protocol.Member(buyer), Seller: protocol.Member((buyer + 1 + dice.IntN(members-1)) % members),
+			Security: protocol.Asset(1 + dice.IntN(securities)), Quantity: 1 + dice.Int64N(9), Cash: 1 + dice.Int64N(9),
+		}
+	}
+	for asset := range protocol.Asset(securities + 1) {
+		for member := range protocol.Member(members) {
+			held = append(held, protocol.Leg{Account: protocol.AccountOf(member, asset), Amount: 1 + dice.Int64N(4)})
+		}
+	}
+	d := dueOf(terms)
+	small := d.failures(d.book.Fit(netting.Request{Funds: netting.Funds(fundsOf(held))}).Excluded)
+	var large failures
+	for n := range copies {
+		for i, o := range small.terms {
+			o.Buyer += protocol.Member(n * members)
+			o.Seller += protocol.Member(n * members)
+			o.Security += protocol.Asset(n * securities)
+			large.terms = append(large.terms, o)
+			large.shortfalls = append(large.shortfalls, small.shortfalls[i])
+		}
+	}
+	want := slices.Repeat(small.rootCauses(), copies)
+	if len(want) < 2*leastStretch || !slices.Contains(want, true) || !slices.Contains(want, false) || !slices.Equal(large.rootCauses(), want) {
+		t.Errorf("the %d copied failures are too few, too alike, or have other causes", len(want))
+	}
+}
+
 func TestPathsCrossTheRecordsOfALargeOutcomeTree(t *testing.T) {
 	d, fit := randomCycle(600*protocol.PagePositions, 2, 300)
 	records := machine.Memory{}
-	for _, r := range d.decideOutcomes(fit.Excluded, 3, d.rootCauses(fit.Excluded)).records {
+	for _, r := range d.outcomesOf(fit, d.hashOutcomes(fit.Excluded, 3)).records {
 		records.Put(r.key, r.value)
 	}
 	var tree outcomeTree
@@ -55,7 +95,7 @@ func TestPathsCrossTheRecordsOfALargeOutcomeTree(t *testing.T) {
 	}
 	leaves := tree.finish(1)
 	whole := treeOver(leaves)
-	if len(leaves) <= subtreeLeaves || len(leaves) >= 600 || whole.Head() != d.hashOutcomes(fit.Excluded, 3) {
+	if len(leaves) <= subtreeLeaves || len(leaves) >= 600 || whole.Head() != treeOver(d.hashOutcomes(fit.Excluded, 3)).Head() {
 		t.Fatalf("the tree has %d leaves, or is not the proposal's", len(leaves))
 	}
 	for page := range 600 {
@@ -83,8 +123,9 @@ func BenchmarkOutcomes(b *testing.B) {
 				}
 			})
 			b.Run("conclude", func(b *testing.B) {
+				leaves := d.hashOutcomes(fit.Excluded, 3)
 				for b.Loop() {
-					d.decideOutcomes(fit.Excluded, 3, d.rootCauses(fit.Excluded))
+					d.outcomesOf(fit, leaves)
 				}
 			})
 		})
@@ -137,7 +178,7 @@ func TestRootCausesAgreeWithTheirDefinition(t *testing.T) {
 				}
 			}
 		}
-		for i, got := range d.rootCauses(fit.Excluded) {
+		for i, got := range d.failures(fit.Excluded).rootCauses() {
 			if got != root[fit.Excluded[i].Account] {
 				t.Fatalf("seed %d: it is %v that %+v is a root cause", seed, got, fit.Excluded[i])
 			}

@@ -156,9 +156,8 @@ func (f *fitting) adopt(fit Fit, positions []uint32) {
 
 // inParts shares the items of a list among the cores.
 func inParts[T any](list []T, each func(T)) {
-	const partLength = 1 << 13
-	parallel.Each((len(list)+partLength-1)/partLength, func(part int) {
-		for _, item := range list[part*partLength : min(len(list), (part+1)*partLength)] {
+	parallel.Stretches(len(list), 1<<13, func(start, end int) {
+		for _, item := range list[start:end] {
 			each(item)
 		}
 	})
