@@ -86,7 +86,8 @@ With a simulated clock, two slow peers of six and one fetch a second for 540 s:
 | 2 MiB of history in 8.5 s | 406 s | 7.5 s | 1.3 s |
 | the same in 2.8 s | 252 s | 5.6 s | 2.8 s |
 
-These are single runs, in which the order of the peers is random.
+These are single runs, in which the order of the peers is random. In one run of `BenchmarkRebuild` afterwards, the node received 1.10 and 1.09 times its history over
+30 Mbit/s, 1.22 times over 10 Mbit/s and 1.07 times with no cap. Earlier runs, with a third more history, gave 1.08, 1.09, 1.18 to 1.20, and 1.06.
 
 ## Timeouts
 

@@ -95,16 +95,20 @@ func (set *Set) Chunk(q ChunkRequest) (data []byte) {
 			data = p.Encode()
 		}
 	}
-	// Peers never wait, and only so many cores are theirs to keep busy. An archived cycle is slow to
-	// read, so those have one core of their own, and a Byzantine peer that asks for them delays no recent one.
-	cores, net := set.chunkCores, set.node.Net()
-	if settled := set.verdicts.settled(); contribution.Old() && net.Day(q.Cycle) < net.RetentionCutoff(settled+1) {
-		cores = set.archiveCore
-	}
 	if q.Wait {
 		encode()
 	} else {
-		_ = cores.Do(context.Background(), "", encode) // it fails only with its context
+		set.encodeForPeer(q.Cycle, contribution.Old(), encode)
 	}
 	return data
+}
+
+// encodeForPeer runs encode on the cores that peers may keep busy. An archived cycle is slow to read, so
+// those have one core of their own, and a Byzantine peer that asks for them delays no recent one.
+func (set *Set) encodeForPeer(cycle uint64, fromRecords bool, encode func()) {
+	cores, net := set.chunkCores, set.node.Net()
+	if fromRecords && net.Day(cycle) < net.RetentionCutoff(set.verdicts.settled()+1) {
+		cores = set.archiveCore
+	}
+	_ = cores.Do(context.Background(), "", encode) // it fails only with its context
 }

@@ -30,7 +30,7 @@ const heldBackAfter = 5 * time.Second
 // the workers that stored it may have been stopped. An authority is up only while its council process is, so a copy there can be found.
 func (w *batchVerifier) copyHeldBack(ctx context.Context) error {
 	n := w.node
-	for idle.For(ctx, heldBackAfter/5) == nil {
+	for idle.Beat(ctx, idle.RestPeriod) == nil {
 		for _, batch := range w.storageQuota.uncopied(time.Now().Add(-heldBackAfter)) {
 			data, err := n.Fetcher.Blobs.Get(batch)
 			if err != nil {
