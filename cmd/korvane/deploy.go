@@ -22,14 +22,14 @@ func keygenCommand() *cobra.Command {
 	var addresses []string
 	var asJSON bool
 	cmd := &cobra.Command{
-		Use:   "keygen --dir DIR (--as OPERATOR | --node NODE | --member NAME) [--address PEER,API]...",
+		Use:   "keygen --dir DIR (--as OPERATOR | --node NODE | --member NAME | --venue NAME) [--address PEER,API]...",
 		Short: "Make your own keys, and the public description of them",
 		Long: `Keygen makes the keys of one party in a folder, and writes public.json there. That file
 is all that you give to anyone. It never replaces a key.
 
 An authority gets operator.key, with which its people approve motions, and a folder with
 its node's keys. A ledger gets issuer.key, and a folder for each of its four replicas.
-Keep the first key off the nodes' hosts. A member gets member.key.
+Keep the first key off the nodes' hosts. A member gets member.key, and a venue venue.key.
 With --node it makes only the keys of one node, which is to take over a seat.
 
 Give an --address for each node: where other nodes reach it, and where members do.`,
@@ -44,9 +44,10 @@ Give an --address for each node: where other nodes reach it, and where members d
 	flags.StringVar(&d.Node, "node", "", "authority/0-6, titlenet/0-3 or reserve/0-3")
 	flags.StringArrayVar(&addresses, "address", nil, "`host:port,host:port` of a node, for peers and for members")
 	flags.StringVar(&d.Member, "member", "", "the member's name")
+	flags.StringVar(&d.Venue, "venue", "", "the trading venue's name")
 	flags.BoolVar(&asJSON, "json", false, "print the description")
-	cmd.MarkFlagsOneRequired("as", "node", "member")
-	cmd.MarkFlagsMutuallyExclusive("as", "node", "member")
+	cmd.MarkFlagsOneRequired("as", "node", "member", "venue")
+	cmd.MarkFlagsMutuallyExclusive("as", "node", "member", "venue")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		for _, pair := range addresses {

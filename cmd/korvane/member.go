@@ -20,7 +20,7 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A caller is the member or issuer for whom a command acts.
+// A caller is the member, venue or issuer for whom a command acts.
 type caller struct {
 	genesis, key, member string
 	timeout              time.Duration
@@ -40,7 +40,7 @@ func (c *caller) bind(cmd *cobra.Command, act func(ctx context.Context, args []s
 	flags.SortFlags = false
 	keyDefault := "issuers/LEDGER.key"
 	if c.issues == nil {
-		flags.StringVar(&c.member, "member", "", "the member to act as")
+		flags.StringVar(&c.member, "member", "", "the member or venue to act as")
 		keyDefault = "members/NAME.key"
 		required = append(required, "member")
 	}
@@ -124,6 +124,10 @@ func (c *caller) identify() error {
 		owner = c.member
 		path = filepath.Join("members", url.PathEscape(c.member)+".key")
 		listed = c.network.Members[m].Key
+	} else if v, ok := c.network.Venue(c.member); ok {
+		owner = c.member
+		path = filepath.Join("venues", url.PathEscape(c.member)+".key")
+		listed = c.network.Venues[v-1].Key
 	} else {
 		return fmt.Errorf("%q is not a member: check --member against %s", c.member, c.genesis)
 	}

@@ -44,7 +44,7 @@ or give obligations in FILE or standard input as for submit.`,
 			identities = append(identities, id)
 		}
 		if !named || len(args) > 0 {
-			f, err := readTrades(cmd, args, id.TradeDate)
+			f, err := c.readOwnTrades(args, id.TradeDate)
 			if err == nil {
 				err = faultsOf(f)
 			}

@@ -21,6 +21,7 @@ import (
 type outcome struct {
 	TradeDate protocol.Date `json:"trade_date"`
 	TradeID   string        `json:"trade_id"`
+	Venue     string        `json:"venue,omitzero"`
 	Buyer     string        `json:"buyer"`
 	Seller    string        `json:"seller"`
 	outcomeTerms
@@ -42,6 +43,7 @@ func outcomeJSON(o *client.Outcome) outcome {
 	return outcome{
 		TradeDate:    o.TradeDate,
 		TradeID:      o.TradeID,
+		Venue:        o.Venue,
 		Buyer:        o.Buyer,
 		Seller:       o.Seller,
 		outcomeTerms: outcomeTerms(o.Terms),
@@ -53,9 +55,17 @@ func outcomeJSON(o *client.Outcome) outcome {
 
 func (c *caller) describeTrade(o *client.Outcome) string {
 	if o.Buyer == c.member {
-		return fmt.Sprintf("trade %q%s, buy %d of %s from %s for %d", o.TradeID, describePart(o.PartOf), o.Quantity, o.ISIN, o.Seller, o.Cash)
+		return fmt.Sprintf("trade %q%s, buy %d of %s from %s for %d", o.TradeID, describeVenue(o.Venue)+describePart(o.PartOf), o.Quantity, o.ISIN, o.Seller, o.Cash)
 	}
-	return fmt.Sprintf("trade %q%s, sell %d of %s to %s for %d", o.TradeID, describePart(o.PartOf), o.Quantity, o.ISIN, o.Buyer, o.Cash)
+	return fmt.Sprintf("trade %q%s, sell %d of %s to %s for %d", o.TradeID, describeVenue(o.Venue)+describePart(o.PartOf), o.Quantity, o.ISIN, o.Buyer, o.Cash)
+}
+
+// describeVenue returns a clause to follow a trade's id, which is empty unless a venue sent the trade.
+func describeVenue(venue string) string {
+	if venue == "" {
+		return ""
+	}
+	return " at " + venue
 }
 
 // describePart returns a clause to follow a trade's id, which is empty unless the trade is shaped.

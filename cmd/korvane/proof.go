@@ -20,6 +20,7 @@ type provenOutcome struct {
 	Buyer     string        `json:"buyer"`
 	Seller    string        `json:"seller"`
 	TradeID   string        `json:"trade_id"`
+	Venue     string        `json:"venue,omitzero"`
 	provenTerms
 	PartOf   protocol.PartOf   `json:"part_of,omitzero"`
 	State    client.State      `json:"state"`
@@ -43,7 +44,8 @@ type provenTerms struct {
 func verifyProof(network *protocol.Network, proof *protocol.OutcomeProof) (provenOutcome, error) {
 	o, err := network.VerifyOutcome(proof)
 	proven := provenOutcome{
-		TradeDate: o.TradeDate, Buyer: o.Buyer, Seller: o.Seller, TradeID: o.TradeID, provenTerms: provenTerms(o.Terms), PartOf: o.PartOf,
+		TradeDate: o.TradeDate, Buyer: o.Buyer, Seller: o.Seller, TradeID: o.TradeID, Venue: o.Venue,
+		provenTerms: provenTerms(o.Terms), PartOf: o.PartOf,
 		State: client.Settled, Reason: o.Reason, Cycle: o.Cycle, Digest: o.Digest, Currency: network.Currency,
 		Epoch: network.Epoch(), Permanent: proof.Permanent(),
 	}
@@ -62,9 +64,9 @@ func (o provenOutcome) String() string {
 	if !o.Permanent {
 		life = "The proof lasts until three of its signers are replaced. After the next handover, korvane renew makes it permanent."
 	}
-	return fmt.Sprintf("Trade %q of %d%s, in which %s buys %d of %s from %s for %s,\n%s in cycle %d, which was committed as %x.\n"+
+	return fmt.Sprintf("Trade %q%s of %d%s, in which %s buys %d of %s from %s for %s,\n%s in cycle %d, which was committed as %x.\n"+
 		"This was checked against the roster of epoch %d. Keys retired since then could have forged it: see korvane roster --save.\n%s\n",
-		o.TradeID, o.TradeDate, describePart(o.PartOf), o.Buyer, o.Quantity, o.ISIN, o.Seller, o.Currency.Format(o.Cash), ending, o.Cycle, o.Digest[:], o.Epoch, life)
+		o.TradeID, describeVenue(o.Venue), o.TradeDate, describePart(o.PartOf), o.Buyer, o.Quantity, o.ISIN, o.Seller, o.Currency.Format(o.Cash), ending, o.Cycle, o.Digest[:], o.Epoch, life)
 }
 
 // saveProof writes a proof that the SDK has fetched, and says what it shows.

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -34,6 +35,8 @@ type answered struct {
 	Differs string          `json:"differs,omitzero"`
 	Advice  string          `json:"advice,omitzero"`
 	Proof   json.RawMessage `json:"proof,omitzero"`
+	// Salt is part of what the proof of a venue's trade proves. It is in hexadecimal.
+	Salt string `json:"salt,omitzero"`
 	// Provisional says that the refusal can end, and that the row as it was signed may then be saved.
 	Provisional bool `json:"provisional,omitzero"`
 }
@@ -58,6 +61,9 @@ func (a *answered) take(answer client.Answer, withProof bool) {
 	}
 	if withProof {
 		a.Proof = proofJSON(answer.Proof)
+	}
+	if withProof && answer.Salt != (protocol.Salt{}) {
+		a.Salt = hex.EncodeToString(answer.Salt[:])
 	}
 }
 
@@ -88,18 +94,23 @@ func (a *answered) text(w io.Writer) {
 
 func submitCommand() *cobra.Command {
 	var c caller
+	var date uint32
 	cmd := &cobra.Command{
 		Use:   "submit [FILE]",
-		Short: "Submit trades that both parties have signed",
+		Short: "Submit trades that both parties have signed, or that you send as their venue",
 		Long: `Submit sends the obligations in FILE or standard input, and prints the answer to each.
 An acknowledged obligation is saved; --json prints the five authorities' proof of that.
-A bad row does not hurt the others, and submitting again is safe.` + tradeFileHelp,
+A bad row does not hurt the others, and submitting again is safe.
+
+A venue submits trades that nobody has signed, for members who have given it a mandate.` + tradeFileHelp,
 		Example: `  korvane submit --member M0001 agreed.csv
-  korvane submit --member M0001 --csv agreed.csv > answers.csv`,
+  korvane submit --member M0001 --csv agreed.csv > answers.csv
+  korvane submit --member XAMS --key xams/venue.key matched.csv`,
 		Args: cobra.MaximumNArgs(1),
 	}
+	cmd.Flags().Uint32Var(&date, "trade-date", 0, "the trade date of a venue's file that has no such column, as `YYYYMMDD`")
 	return c.bindTable(cmd, func(ctx context.Context, args []string) error {
-		f, err := readTrades(cmd, args, 0)
+		f, err := c.readOwnTrades(args, protocol.Date(date))
 		if err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +25,8 @@ const tradeFileHelp = `
 
 A file is CSV, or JSON with one obligation to a line. CSV needs a header with trade_date,
 trade_id, buyer, seller, isin, quantity and cash (in minor units, such as cents). It may have
-a shape, which is the number of parts into which to divide the trade. Other columns are dropped.`
+a shape, which is the number of parts into which to divide the trade, and the venue that
+sends the trade. Other columns are dropped.`
 
 const (
 	// faultsShown is how many of a file's faults are listed.
@@ -38,6 +40,7 @@ func identityFlags(cmd *cobra.Command, id *protocol.Identity) {
 	flags.StringVar(&id.Buyer, "buyer", "", "the member who pays")
 	flags.StringVar(&id.Seller, "seller", "", "the member who delivers")
 	flags.StringVar(&id.TradeID, "trade-id", "", "the parties' id for the trade")
+	flags.StringVar(&id.Venue, "venue", "", "the venue that sent the trade, if one did")
 	flags.Uint32Var((*uint32)(&id.TradeDate), "trade-date", uint32(protocol.DateOf(time.Now())), "the trade date in UTC, as `YYYYMMDD`")
 }
 
@@ -133,7 +136,9 @@ func (c *caller) signAll(ctx context.Context, f *tradefile.File, cancel bool, al
 	}
 	parallel.Each(len(chunks), func(chunk int) {
 		for i := 0; i < len(chunks[chunk]) && ctx.Err() == nil; i++ {
-			if row := &chunks[chunk][i]; row.Fault == nil {
+			if row := &chunks[chunk][i]; row.Fault == nil && row.FromVenue() {
+				row.Fault = f.Errorf(row, tradefile.Venue, "only its venue signs it: leave the venue out to sign it yourselves, or use --cancel")
+			} else if row.Fault == nil {
 				if err := c.SignObligation(&row.Obligation); err != nil {
 					row.Fault = f.Errorf(row, tradefile.Buyer, "%w", err)
 				}
@@ -186,6 +191,17 @@ func readTrades(cmd *cobra.Command, args []string, date protocol.Date) (*tradefi
 		return nil, err
 	}
 	return tradefile.Parse(name, data, date)
+}
+
+// readOwnTrades is readTrades for a command that a venue may use. A venue need not name itself in each row.
+func (c *caller) readOwnTrades(args []string, date protocol.Date) (*tradefile.File, error) {
+	f, err := readTrades(c.cmd, args, date)
+	if _, isVenue := c.network.Venue(c.member); err == nil && isVenue {
+		for i := range f.Rows {
+			f.Rows[i].Venue = cmp.Or(f.Rows[i].Venue, c.member)
+		}
+	}
+	return f, err
 }
 
 // faultsOf lists the first of a file's faults, for commands that cannot skip a row.

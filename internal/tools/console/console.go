@@ -236,11 +236,12 @@ func (c *Console) obligation(r *http.Request, s *session) (any, error) {
 		return nil, refusal{code: http.StatusBadRequest, text: "Write the trade date as 2027-01-31."}
 	}
 	id := protocol.Identity{TradeDate: protocol.DateOf(day), Buyer: r.FormValue("buyer"), Seller: r.FormValue("seller"), TradeID: r.FormValue("trade")}
+	id.Venue = r.FormValue("venue")
 	source, err := c.feed.authority()
 	if err != nil {
 		return nil, err
 	}
-	c.options.Log.Info("searched", "user", s.user, "date", id.TradeDate, "buyer", id.Buyer, "seller", id.Seller, "trade", id.TradeID)
+	c.options.Log.Info("searched", "user", s.user, "date", id.TradeDate, "buyer", id.Buyer, "seller", id.Seller, "trade", id.TradeID, "venue", id.Venue)
 	found, err := source.Find(r.Context(), id)
 	if err != nil {
 		return nil, err

@@ -72,13 +72,14 @@ func (o Operator) Nodes() (ids []protocol.NodeID) {
 }
 
 // A Description is all that a party publishes. It is of an operator, of a
-// member, or of one node that is to take over a seat.
+// member, of a venue, or of one node that is to take over a seat.
 type Description struct {
 	Version  int    `json:"version"`
 	Operator string `json:"operator,omitempty"`
 	Member   string `json:"member,omitempty"`
+	Venue    string `json:"venue,omitempty"`
 	Node     string `json:"node,omitempty"`
-	// Key approves motions if it is an authority's, mints and burns if it is a ledger's, and trades if it is a member's.
+	// Key approves motions if it is an authority's, mints and burns if it is a ledger's, and trades if it is a member's or a venue's.
 	Key   protocol.Key        `json:"key,omitzero"`
 	Nodes []protocol.NodeInfo `json:"nodes,omitempty"`
 	// Consent is the issuer's signature, by which a ledger asks for a new replica.
@@ -86,11 +87,13 @@ type Description struct {
 }
 
 // Name returns whose description it is.
-func (d *Description) Name() string { return d.Operator + d.Member + d.Node }
+func (d *Description) Name() string { return d.Operator + d.Member + d.Venue + d.Node }
 
 // keyFile returns the name of the file, in the party's folder, that has its own key.
 func (d *Description) keyFile() string {
 	switch o, _ := ParseOperator(d.Operator); {
+	case d.Venue != "":
+		return "venue.key"
 	case d.Operator == "":
 		return "member.key"
 	case o.Group.IsLedger():
@@ -122,9 +125,9 @@ func (d *Description) check() error {
 		_, err = ParseOperator(d.Operator)
 	case d.Node:
 		_, err = protocol.ParseNodeID(d.Node)
-	case d.Member:
+	case d.Member, d.Venue:
 	default:
-		err = errors.New("it must name only one operator, member or node")
+		err = errors.New("it must name only one operator, member, venue or node")
 	}
 	if err != nil {
 		return err

@@ -20,6 +20,8 @@ func Assemble(g protocol.Genesis, parties []*Description) (*protocol.Network, er
 	operators := map[string]*Description{}
 	for _, d := range parties {
 		switch {
+		case d.Venue != "":
+			return nil, fmt.Errorf("%s is a venue, which the operators admit by motion once the network runs", d.Venue)
 		case d.Member != "":
 			g.Members = append(g.Members, protocol.MemberInfo{Name: d.Member, Key: d.Key})
 		case d.Node != "":

@@ -39,10 +39,11 @@ const (
 	BuyerSignature
 	SellerSignature
 	Shape
+	Venue
 	columns
 )
 
-var names = [columns]string{"trade_date", "trade_id", "buyer", "seller", "isin", "quantity", "cash", "cancel", "buyer_signature", "seller_signature", "shape"}
+var names = [columns]string{"trade_date", "trade_id", "buyer", "seller", "isin", "quantity", "cash", "cancel", "buyer_signature", "seller_signature", "shape", "venue"}
 
 // A File is some rows, each an obligation or a fault.
 type File struct {
@@ -89,6 +90,8 @@ func Blame(net *protocol.Network, o *protocol.Obligation, reason protocol.Reason
 		return Quantity
 	case reason == protocol.BadAmount:
 		return Cash
+	case reason == protocol.UnknownVenue:
+		return Venue
 	case reason == protocol.BadShape:
 		return Shape
 	case reason == protocol.MissingSignature, reason == protocol.BadSignature:
@@ -210,6 +213,8 @@ func set(o *protocol.Obligation, c Column, text string) (want string) {
 		o.Buyer = text
 	case Seller:
 		o.Seller = text
+	case Venue:
+		o.Venue = text
 	case ISIN:
 		o.ISIN = text
 	case Quantity:
@@ -259,16 +264,18 @@ func (f *File) Write(out io.Writer) error {
 		return f.writeJSON(out)
 	}
 	w := csv.NewWriter(out)
-	width := Shape // The last column is written only if some row needs it.
-	if slices.ContainsFunc(f.Rows, func(row Row) bool { return row.Shape != 0 }) {
-		width = columns
+	width := Shape // The last columns are written only if some row needs them.
+	if slices.ContainsFunc(f.Rows, func(row Row) bool { return row.Venue != "" }) {
+		width = Venue + 1
+	} else if slices.ContainsFunc(f.Rows, func(row Row) bool { return row.Shape != 0 }) {
+		width = Shape + 1
 	}
 	_ = w.Write(names[:width]) // It remembers its first error.
 	for i := range f.Rows {
 		o, encode := &f.Rows[i], base64.StdEncoding.EncodeToString
 		_ = w.Write([]string{
 			fmt.Sprint(o.TradeDate), o.TradeID, o.Buyer, o.Seller, o.ISIN, fmt.Sprint(o.Quantity), fmt.Sprint(o.Cash),
-			fmt.Sprint(o.Cancel), encode(given(&o.BuyerSignature)), encode(given(&o.SellerSignature)), fmt.Sprint(o.Shape),
+			fmt.Sprint(o.Cancel), encode(given(&o.BuyerSignature)), encode(given(&o.SellerSignature)), fmt.Sprint(o.Shape), o.Venue,
 		}[:width])
 	}
 	w.Flush()

@@ -1,0 +1,164 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/protocol"
+)
+
+// A limit is one of a mandate's limits, as it is typed and printed.
+type limit uint64
+
+const unlimited = "unlimited"
+
+func (l limit) String() string {
+	if l == protocol.NoLimit {
+		return unlimited
+	}
+	return strconv.FormatUint(uint64(l), 10)
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (l limit) MarshalText() ([]byte, error) { return []byte(l.String()), nil }
+
+// Set implements pflag.Value.
+func (l *limit) Set(text string) error {
+	if text == unlimited {
+		*l = protocol.NoLimit
+		return nil
+	}
+	amount, err := strconv.ParseUint(text, 10, 63)
+	if err != nil {
+		return errors.New(`write a whole number of minor units, such as cents, or "unlimited"`)
+	}
+	*l = limit(amount)
+	return nil
+}
+
+// Type implements pflag.Value.
+func (*limit) Type() string { return "amount" }
+
+// A mandateTerms value is a mandate as it is printed.
+type mandateTerms struct {
+	Member    string `json:"member"`
+	Venue     string `json:"venue"`
+	Number    uint64 `json:"number"`
+	Live      bool   `json:"live"`
+	CashLimit limit  `json:"cash_limit"`
+	FaceLimit limit  `json:"face_limit"`
+}
+
+func termsOfMandate(m protocol.Mandate, live bool) mandateTerms {
+	return mandateTerms{Member: m.Member, Venue: m.Venue, Number: m.Number, Live: live, CashLimit: limit(m.Cash), FaceLimit: limit(m.Face)}
+}
+
+func mandateCommand() *cobra.Command {
+	var c caller
+	var cash, face limit
+	var revoke bool
+	cmd := &cobra.Command{
+		Use:   "mandate VENUE (--cash AMOUNT --face AMOUNT | --revoke)",
+		Short: "Let a trading venue send your trades, within limits, or stop it",
+		Long: `Mandate lets a venue bind you to trades without your signature on each. It replaces your
+last mandate for that venue at once. The limits bound your open obligations from the venue,
+carried ones included. Whoever holds the venue's key can use all of both limits in every cycle.
+
+Trades that the venue has already saved still settle, even if you lower a limit or revoke.`,
+		Example: `  korvane mandate --member M0001 XAMS --cash 500000000 --face 400000000
+  korvane mandate --member M0001 XAMS --revoke`,
+		Args: cobra.ExactArgs(1),
+	}
+	cmd.Flags().Var(&cash, "cash", `the most cash, bought or sold, in minor units such as cents; or "unlimited"`)
+	cmd.Flags().Var(&face, "face", `the most face amount that you are to deliver, in minor units; or "unlimited"`)
+	cmd.Flags().BoolVar(&revoke, "revoke", false, "end the venue's authority")
+	cmd.MarkFlagsRequiredTogether("cash", "face")
+	cmd.MarkFlagsOneRequired("cash", "revoke")
+	cmd.MarkFlagsMutuallyExclusive("cash", "revoke")
+	return c.bind(cmd, func(ctx context.Context, args []string) (err error) {
+		ctx, cancel := c.limit(ctx)
+		defer cancel()
+		var m protocol.Mandate
+		if revoke {
+			m, err = c.RevokeMandate(ctx, args[0])
+		} else {
+			m, err = c.SetMandate(ctx, args[0], protocol.Limits{Cash: uint64(cash), Face: uint64(face)})
+		}
+		if err != nil {
+			return err
+		}
+		return c.print(termsOfMandate(m, !revoke), func(w io.Writer) {
+			if revoke {
+				fmt.Fprintf(w, "revoked the mandate for %s (number %d)\n", m.Venue, m.Number)
+			} else {
+				fmt.Fprintf(w, "gave %s a mandate for %s in cash and %s in face amount (number %d)\n", m.Venue, cash, face, m.Number)
+			}
+		})
+	})
+}
+
+// A mandateLine is a client.MandateStatus as it is printed.
+type mandateLine struct {
+	mandateTerms
+	CashOpen   uint64 `json:"cash_open,string"`
+	FaceOpen   uint64 `json:"face_open,string"`
+	CashLeft   limit  `json:"cash_left"`
+	FaceLeft   limit  `json:"face_left"`
+	Incomplete bool   `json:"incomplete,omitzero"`
+}
+
+func lineOfMandate(s client.MandateStatus) mandateLine {
+	return mandateLine{
+		mandateTerms: termsOfMandate(s.Mandate, s.Live), CashOpen: s.Open.Cash, FaceOpen: s.Open.Face,
+		CashLeft: limit(s.Left().Cash), FaceLeft: limit(s.Left().Face), Incomplete: s.Incomplete,
+	}
+}
+
+func (m mandateLine) text(w io.Writer) {
+	fmt.Fprintf(w, "%s to %s, number %d: ", m.Member, m.Venue, m.Number)
+	if m.Live {
+		fmt.Fprintf(w, "cash %s of %s left, face amount %s of %s left", m.CashLeft, m.CashLimit, m.FaceLeft, m.FaceLimit)
+	} else {
+		fmt.Fprintf(w, "ended, with %d in cash and %d in face amount still open", m.CashOpen, m.FaceOpen)
+	}
+	if m.Incomplete {
+		fmt.Fprint(w, " (the latest trades are not yet counted)")
+	}
+	fmt.Fprintln(w)
+}
+
+func mandatesCommand() *cobra.Command {
+	var c caller
+	cmd := &cobra.Command{
+		Use:   "mandates [COUNTERPARTY]",
+		Short: "List mandates, and how much is left of each",
+		Long: `Mandates lists those that a member has given, or that a venue has been given, or only the one
+with COUNTERPARTY. What is left is the limit less the obligations that have no outcome yet.`,
+		Example: `  korvane mandates --member M0001
+  korvane mandates --member XAMS M0001`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	return c.bind(cmd, func(ctx context.Context, args []string) error {
+		ctx, cancel := c.limit(ctx)
+		defer cancel()
+		mandates, err := c.Mandates(ctx, append(args, "")[0])
+		if err != nil {
+			return err
+		}
+		if len(mandates) == 0 && !c.json {
+			fmt.Fprintln(cmd.OutOrStdout(), "There is no mandate.")
+		}
+		out := c.table(nil)
+		for _, status := range mandates {
+			line := lineOfMandate(status)
+			out.add(line, nil, line.text)
+		}
+		return out.flush()
+	})
+}
