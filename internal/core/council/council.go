@@ -40,7 +40,6 @@ type Council struct {
 	pageSize int
 	limits   netting.Limits
 	tally    *Tally // only in a job's draft: that of cycle settled+1
-	height   uint64 // of the present block
 	state
 }
 
@@ -139,7 +138,6 @@ func (c *Council) Apply(height uint64, entries []machine.Entry) (instructions []
 	if c.needsWork() {
 		panic("the council was given a block before the result of its job")
 	}
-	c.height = height
 	requests := c.requestRows()
 	for _, e := range entries {
 		switch e.Claim.Kind {
@@ -163,6 +161,7 @@ func (c *Council) Apply(height uint64, entries []machine.Entry) (instructions []
 			requests.Apply(e)
 		}
 	}
+	c.mandates.endBlock(height, c.closed+1)
 	c.advance()
 	if c.proposing {
 		return nil

@@ -326,7 +326,7 @@ func (c *Council) commit() {
 	}
 	c.lastLegs = s.fit.Legs
 	c.carried = end.carried
-	c.mandates.commit(c.settled, release{height: c.height, cycle: c.closed + 1, amounts: end.released})
+	c.mandates.commit(c.settled, end.released)
 	end.summary.Attempts = s.attempts
 	end.summary.Netting = s.netting
 	for _, r := range end.records {

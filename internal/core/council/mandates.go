@@ -27,7 +27,7 @@ type limitChange struct {
 
 // A release is the room that one commit gave back to the mandates, by settling or rejecting obligations.
 type release struct {
-	// height is the commit's block, and cycle was open then. To an obligation saved up to that block, these were still open.
+	// height is the commit's block, and cycle was open at its end. To an obligation saved up to that block, these were still open.
 	height, cycle uint64
 	amounts       []releasedAmount
 }
@@ -46,13 +46,21 @@ func (c *Council) takeMandates(height uint64, e machine.Entry) {
 }
 
 // commit forgets what only the cycles up to one that has just settled needed, and adds that cycle's release.
-func (h *mandateHistory) commit(settled uint64, latest release) {
+func (h *mandateHistory) commit(settled uint64, released []releasedAmount) {
 	for len(h.changes) > 0 && h.changes[0].cycle <= settled {
 		h.changes = h.changes[1:]
 	}
 	h.releases = slices.DeleteFunc(slices.Clone(h.releases), func(r release) bool { return r.cycle <= settled })
-	if len(latest.amounts) > 0 {
-		h.releases = append(h.releases, latest)
+	if len(released) > 0 {
+		h.releases = append(h.releases, release{amounts: released})
+	}
+}
+
+// endBlock gives its place to the release that the present block has added, if there is one. No tally shares that yet.
+func (h *mandateHistory) endBlock(height, open uint64) {
+	if last := len(h.releases) - 1; last >= 0 && h.releases[last].cycle == 0 {
+		h.releases[last].height = height
+		h.releases[last].cycle = open
 	}
 }
 

@@ -30,7 +30,7 @@ func (n *node) take(shard int, rows []protocol.Obligation) {
 	}
 	net := n.shards[shard].Network()
 	byConfigVersion := make([][]protocol.Obligation, net.ConfigVersion+1)
-	for i, found := range net.ExamineObligations(rows) {
+	for i, found := range n.examine(net, rows) {
 		if found.Reason == protocol.OK {
 			byConfigVersion[found.ConfigVersion] = append(byConfigVersion[found.ConfigVersion], rows[i])
 		}
@@ -54,7 +54,16 @@ func (n *node) begin(shard int, configVersion uint32, rows []protocol.Obligation
 
 func (n *node) newBatch(shard int, configVersion uint32, rows []protocol.Obligation) *batch {
 	header := intake.Header{Shard: shard, Origin: n.id.Index(), Nonce: n.Uint64(), Cycle: n.shards[shard].Open(), ConfigVersion: configVersion}
-	b := &batch{Batch: intake.Batch{Header: header, Rows: intake.SignedRows(n.latestNetwork(), rows...)}, obligations: rows}
+	b := &batch{Batch: intake.Batch{Header: header}, obligations: rows}
+	for len(rows) > 0 {
+		var bundle *protocol.Bundle
+		count := 1
+		if signed := n.bundles[rows[0].Salt]; signed != nil {
+			bundle, count = signed.keep(rows)
+		}
+		b.Add(n.latestNetwork(), bundle, rows[:count]...)
+		rows = rows[count:]
+	}
 	b.stored = intake.StoredClaim(shard, b.Cycle, n.newBlob(b.Encode()))
 	return b
 }
@@ -93,12 +102,19 @@ func (n *node) vouch(data []byte) {
 	}
 	net := n.shards[header.Shard].Network()
 	b, err := intake.ParseBatch(net, data)
-	if err != nil || b.ConfigVersion > net.ConfigVersion || slices.ContainsFunc(b.Obligations(net), func(o protocol.Obligation) bool { return n.faulty(net, b.ConfigVersion, o) }) {
+	if err != nil || b.ConfigVersion > net.ConfigVersion || !n.sound(net, &b) {
 		return
 	}
 	hash := sha256.Sum256(data)
 	n.held[hash] = data
 	n.say(machine.Bulletin{Claim: intake.StoredClaim(b.Shard, b.Cycle, hash)}, n.nodes[b.Origin])
+}
+
+func (w *world) sound(net *protocol.Network, b *intake.Batch) bool {
+	if len(b.Bundles) > 0 {
+		return b.Check(net) == protocol.OK
+	}
+	return !slices.ContainsFunc(b.Obligations(net), func(o protocol.Obligation) bool { return w.faulty(net, b.ConfigVersion, o) })
 }
 
 // faulty checks an obligation by a configuration version's keys. It does so once for all nodes and

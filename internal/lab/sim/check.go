@@ -101,6 +101,7 @@ func (c *checker) decided(g protocol.Group, height uint64, block [][]byte) {
 		return
 	}
 	first := len(c.laws) - 1
+	c.height = height
 	c.takeIn(entries, all.answered)
 	c.compareConfigVersions()
 	c.conclude()
@@ -143,6 +144,8 @@ func (c *checker) genuine(log protocol.Group, block [][]byte) (entries []machine
 		s, good := e.Claim, len(e.Items) > 0
 		if s.Kind == protocol.Moved {
 			good = len(e.Items) == 1 && len(e.Shares) == 0 && s == protocol.Claim{Slot: protocol.Slot{Kind: protocol.Moved}, Root: protocol.Leaf(e.Items[0])}
+		} else if s.Kind == protocol.Mandates {
+			good = good && len(e.Shares) == 0 && s == protocol.Claim{Slot: protocol.Slot{Kind: protocol.Mandates}}
 		} else if s.Kind.Lists() {
 			good = good && quorum(e.Attestation) && protocol.TreeOf(e.Items).Claim(s.Slot) == s
 		} else if s.Kind != 0 {

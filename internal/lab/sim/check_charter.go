@@ -27,6 +27,10 @@ type law struct {
 	carry         uint64
 	replaced      int // nodes
 
+	venueKeys          [2]string
+	venueSuspended     [2]bool
+	venueSuspendedFrom [2]uint64
+
 	// The cycle's length has been changed so many times, the last at the cut-off of a cycle.
 	schedules      uint64
 	after          uint64
@@ -90,6 +94,7 @@ func newStatute(w *world) statute {
 		carry: uint64(w.Net.CarryCycles), start: w.Net.Origin, cycleMS: w.Net.CycleMS,
 	}
 	copy(first.keys[:], cast.Members[:first.firms])
+	copy(first.venueKeys[:], cast.Venues)
 	for i := range first.operators {
 		first.operators[i] = fmt.Sprint(protocol.Council.Node(i), " operator")
 	}
@@ -136,6 +141,8 @@ func (c *checker) bars(l *law, one, other, asset string) protocol.Reason {
 func (c *checker) forbids(o protocol.Obligation) protocol.Reason {
 	l, first := c.law(), c.identities[o.Identity]
 	switch {
+	case o.FromVenue():
+		return c.forbidsVenue(o)
 	case first != nil && (!o.Cancel || c.answerTo(o) != protocol.Answer{}):
 		if c.parties[o] != [2]string{l.key(o.Buyer), l.key(o.Seller)} || c.bars(l, o.Buyer, o.Seller, o.ISIN) != protocol.OK {
 			c.note("retry that would now be refused", o.Identity)
@@ -156,10 +163,14 @@ func (c *checker) strikes(o *saved, cycle uint64) protocol.Reason {
 	switch {
 	case o.cancelled == cycle:
 		return protocol.Cancelled
+	case o.over:
+		return protocol.OverMandate
 	case o.first < l.suspendedFrom[a.Member()] || o.first < l.suspendedFrom[b.Member()]:
 		return protocol.MemberSuspended
 	case o.first < l.delistedFrom[a.Asset()]:
 		return protocol.SecurityDelisted
+	case o.FromVenue() && o.first < l.venueSuspendedFrom[slices.Index(cast.Venues, o.Venue)]:
+		return protocol.VenueSuspended
 	}
 	return protocol.OK
 }
@@ -277,6 +288,13 @@ func (c *checker) amend(l *law, change protocol.Change) bool {
 		return set(&l.suspended[member(change.Member)], false)
 	case protocol.ReplaceKey:
 		l.keys[member(change.Member)] = c.keyNames[change.Key]
+	case protocol.SuspendVenue:
+		l.venueSuspendedFrom[slices.Index(cast.Venues, change.Venue)] = l.since
+		return set(&l.venueSuspended[slices.Index(cast.Venues, change.Venue)], true)
+	case protocol.ReinstateVenue:
+		return set(&l.venueSuspended[slices.Index(cast.Venues, change.Venue)], false)
+	case protocol.ReplaceVenueKey:
+		l.venueKeys[slices.Index(cast.Venues, change.Venue)] = c.keyNames[change.Key]
 	case protocol.List:
 		if asset(change.ISIN) < l.assets {
 			return set(&l.delisted[asset(change.ISIN)], false)

@@ -15,6 +15,8 @@ import (
 
 // A register is the model of intake and of cycles.
 type register struct {
+	height     uint64                     // of the council's last block
+	mandates   map[[2]string]givenMandate // by member and venue
 	closed     uint64
 	batches    map[protocol.Hash]bool
 	lapsed     map[protocol.Hash]bool // batches that were ordered too late
@@ -37,6 +39,7 @@ type saved struct {
 	first               uint64         // the cycle that must first try it
 	cancelled           uint64         // the cycle in which its cancellation was saved, if one was
 	final               council.Status // zero until it is settled or rejected
+	venuePlace
 }
 
 type cycle struct {
@@ -80,7 +83,9 @@ func (c *checker) net(n *nets, o *saved) {
 func (n *nets) at(a protocol.Account) *big.Int { return &n[a.Asset()][a.Member()] }
 
 func newRegister() register {
-	return register{batches: map[protocol.Hash]bool{}, lapsed: map[protocol.Hash]bool{}, identities: map[protocol.Identity]*saved{}, parts: map[protocol.Hash][]protocol.Leg{}}
+	return register{
+		mandates: map[[2]string]givenMandate{}, batches: map[protocol.Hash]bool{}, lapsed: map[protocol.Hash]bool{}, identities: map[protocol.Identity]*saved{}, parts: map[protocol.Hash][]protocol.Leg{},
+	}
 }
 
 // takeIn works out the answers to a block's batches, and compares the shards'.
@@ -95,6 +100,8 @@ func (c *checker) takeIn(entries []machine.Entry, answered []intake.Answered) {
 			c.round++
 		case s.Kind == protocol.Moved:
 			honest = honest && c.count(e)
+		case s.Kind == protocol.Mandates:
+			honest = honest && c.takeMandate(e)
 		case s.Kind == protocol.BatchStored && c.Lapsing && closedBefore >= s.Number+lapseCycles:
 			c.lapsed[s.Root] = true
 		case s.Kind == protocol.BatchStored && !c.batches[s.Root]:
@@ -129,8 +136,9 @@ func (c *checker) takeIn(entries []machine.Entry, answered []intake.Answered) {
 
 func (c *checker) save(o protocol.Obligation) {
 	var parts []*saved
+	place := venuePlace{height: c.height, buyers: c.mandates[[2]string{o.Buyer, o.Venue}].Limits, sellers: c.mandates[[2]string{o.Seller, o.Venue}].Limits}
 	for index, own := range o.Parts() {
-		parts = append(parts, &saved{Obligation: o, index: index, own: own, first: c.closed + 1})
+		parts = append(parts, &saved{Obligation: o, index: index, own: own, first: c.closed + 1, venuePlace: place})
 	}
 	parts[0].parts = parts
 	c.identities[o.Identity] = parts[0]
@@ -206,6 +214,9 @@ func (c *checker) conclude() {
 		blamed, struck := cast.Members[status.ShortfallAmount.Account.Member()], protocol.OK
 		if fresh {
 			struck = c.strikes(o, number)
+		}
+		if o.final.State == 0 {
+			o.endedAt = c.height
 		}
 		explained := status.ShortfallAmount.Amount > 0 && (blamed == o.Buyer || blamed == o.Seller) && status.Cycle == number
 		switch {
@@ -318,6 +329,7 @@ func (c *checker) proposed(g protocol.Group, lock protocol.Lock) {
 	model, tried := c.cycles[p.Cycle-1], 0
 	model.law = *c.law()
 	model.whole = nets{}
+	c.judgeLimits(p.Cycle)
 	for _, o := range c.saved {
 		if o.first <= p.Cycle && o.final.State == 0 && c.strikes(o, p.Cycle) == protocol.OK {
 			c.net(&model.whole, o)

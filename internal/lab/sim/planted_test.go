@@ -125,6 +125,23 @@ var plantedInLapses = []bug{
 	}},
 }
 
+// And these only when venues trade.
+var plantedInVenues = []bug{
+	{"carried trades that use none of a mandate", exactlyOnce, []edit{
+		{"../../core/council/due.go", "append(c.carried.venues, d.venueAt(short.Index))", "append(c.carried.venues, 0)"},
+	}},
+	{"a trade judged by a later mandate", exactlyOnce, []edit{
+		{"../../core/council/exposure.go", "x.seek(r.Mandates)", ""},
+	}},
+	{"a mandate that can be replayed", exactlyOnce, []edit{
+		{"../../core/governance/mandates.go", "case mandate.Number != last.Number+1:", "case false:"},
+	}},
+}
+
+func TestPlantedBugsOfVenuesAreCaught(t *testing.T) {
+	catch(t, "^TestSeedsWithVenues$", plantedInVenues)
+}
+
 func TestPlantedBugsOfLapsesAreCaught(t *testing.T) {
 	catch(t, "^TestSeedsWithLapsingBatches$", plantedInLapses)
 }

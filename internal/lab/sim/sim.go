@@ -66,6 +66,8 @@ type Simulator struct {
 	Lapsing bool
 	// Shaping has members shape some of their trades, and send some again in another shape.
 	Shaping bool
+	// Venues, in a governed run, has two venues send trades under mandates that change.
+	Venues bool
 	// PageSize, unless it is zero, is how many changed accounts the council asks for in one receipt.
 	PageSize int
 	// Peeling has the council net every book as it nets a large one.
@@ -102,6 +104,7 @@ type world struct {
 	logs  [len(protocol.Groups)]*log
 	// blobs has every blob that was ever made. Only the checker may rely on it.
 	blobs      map[protocol.Hash][]byte
+	bundles    map[protocol.Salt]*signedBundle // by the salt of each of their trades
 	weather    weather
 	rogue      *rogue // nil unless a whole ledger has turned corrupt
 	members    *members
@@ -144,6 +147,10 @@ func (s *Simulator) Run(seed uint64) (result Result) {
 	if s.Governed {
 		planMotions(w)
 	}
+	if s.Venues {
+		w.bundles = map[protocol.Salt]*signedBundle{}
+		planVenues(w)
+	}
 	if s.Succeeding {
 		planSuccessions(w)
 	}
@@ -171,6 +178,9 @@ func (s *Simulator) network(i int) *cast.Cast {
 			g.Exclusion = r.exclusion
 			g.Shards = r.shards
 			g.CarryCycles = r.carry
+			if s.Venues {
+				cast.WithVenues(g)
+			}
 			if s.Governed {
 				g.Members = g.Members[:firms-1]
 				g.Securities = g.Securities[:1]

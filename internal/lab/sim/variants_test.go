@@ -34,3 +34,10 @@ func TestSeedsWithPeeledBooks(t *testing.T) {
 func TestSeedsWithShapedTrades(t *testing.T) {
 	runSeeds(t, Simulator{Shaping: true}, []string{"conflict in the shape alone", "cancellation of the parts that are left", "obligation rejected"})
 }
+
+func TestSeedsWithVenues(t *testing.T) {
+	runSeeds(t, Simulator{Governed: true, Venues: true}, []string{
+		"obligation over_mandate", "obligation venue_suspended", "answer NO_MANDATE", "answer VENUE_SUSPENDED", "bundle by a replaced key",
+		"old mandate replayed", "mandate ended by a new key", "counted beside a cycle that had yet to settle", "rebuilt from a peer",
+	})
+}

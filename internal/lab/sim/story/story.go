@@ -248,6 +248,11 @@ func (w *World) BatchOf(configVersion uint32, obligations ...protocol.Obligation
 	w.serial++
 	header := intake.Header{Shard: w.Net.Shard(&obligations[0].Identity), Nonce: w.serial, Cycle: w.Council.Closed() + 1, ConfigVersion: configVersion}
 	batch := intake.Batch{Header: header, Rows: intake.SignedRows(w.Council.Network(), obligations...)}
+	return w.Store(&batch)
+}
+
+// Store stores a batch, whatever is in it, and returns the entry that orders it.
+func (w *World) Store(batch *intake.Batch) []byte {
 	data := batch.Encode()
 	hash := sha256.Sum256(data)
 	w.blobs[hash] = data
