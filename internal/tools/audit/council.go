@@ -23,6 +23,7 @@ type councilAudit struct {
 	// cancelled has the cancellations that were saved for the cycle that is being settled.
 	cancelled map[intake.Ref]bool
 	carried   []due
+	limits    *limitBook
 	previous  protocol.Hash
 	committed []protocol.Hash            // the leaf of each commit, in order
 	attempts  map[protocol.Hash]*attempt // of the cycle that is being settled
@@ -47,8 +48,8 @@ type attempt struct {
 func newCouncil(r *replayedLog) *councilAudit {
 	r.cycle = 1
 	c := &councilAudit{
-		replayedLog: r,
-		attempts:    map[protocol.Hash]*attempt{}, certified: map[protocol.Hash]bool{},
+		replayedLog: r, limits: newLimitBook(),
+		attempts: map[protocol.Hash]*attempt{}, certified: map[protocol.Hash]bool{},
 	}
 	c.Inline = council.Inline{Council: council.New(r.audit.genesis, r.records), Fill: c.fill}
 	return c
@@ -117,8 +118,8 @@ func (c *councilAudit) eachSaved(visit func(due) error) error {
 		for last := false; !last; {
 			chunk, err := reader.chunk()
 			c.mustHaveRead(err)
-			for i := range chunk.Terms {
-				if err := visit(due{ref: ref, trade: tradeOf(&chunk.Terms[i])}); err != nil {
+			for _, t := range tradesIn(chunk) {
+				if err := visit(due{ref: ref, trade: t}); err != nil {
 					return err
 				}
 				ref.Index++
@@ -151,7 +152,10 @@ func (c *councilAudit) play(b *loaded) error {
 
 	// A cycle's certificates must go to both ledgers alike, and a reservation's to one.
 	var verdicts [len(protocol.Groups)][]protocol.Certificate
-	for _, instruction := range c.Apply(b.Height, b.entries) {
+	open := c.Closed() + 1
+	instructions := c.Apply(b.Height, b.entries)
+	c.limits.take(b.entries, open, c.Closed()+1)
+	for _, instruction := range instructions {
 		ledger := protocol.Group(instruction.Claim.Stream)
 		c.said[ledger] = append(c.said[ledger], gistOf(instruction.Claim))
 		for _, item := range instruction.Items {
@@ -267,7 +271,12 @@ func (c *councilAudit) addUp(a *attempt) error {
 				return fmt.Errorf("%s is excluded by netting's budget, which its parties had not spent", describeRef(d.ref))
 			}
 		}
+		if d.venue != 0 && status.Reason != protocol.OverMandate && !cancelled[d.ref] {
+			c.limits.try(c.Network(), d.trade, d.ref.Cycle == c.cycle)
+		}
 		switch {
+		case status.Reason == protocol.OverMandate && (d.venue == 0 || d.ref.Cycle < c.cycle):
+			return fmt.Errorf("%s is rejected as over a mandate, and is carried or from no venue", describeRef(d.ref))
 		case cancelled[d.ref] && status.State != council.Rejected:
 			return fmt.Errorf("%s was cancelled in time, and is not rejected", describeRef(d.ref))
 		case !cancelled[d.ref] && status.Reason == protocol.Cancelled:
@@ -295,6 +304,9 @@ func (c *councilAudit) addUp(a *attempt) error {
 		return err
 	}
 	c.carried = carried
+	if err := c.limits.close(c.Network(), c.cycle); err != nil {
+		return err
+	}
 	if err := c.noteBudget(cost, overBudget); err != nil {
 		return err
 	}

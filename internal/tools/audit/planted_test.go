@@ -35,6 +35,12 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 			{"../../core/council/cycle.go", "case bonds == 0 || cash == 0:", "case bonds == 0 && cash == 0:"},
 			{"../../core/council/cycle.go", "bonds != protocol.Locked || cash != protocol.Locked", "bonds != protocol.Locked && cash != protocol.Locked"},
 		},
+		"is acknowledged without both parties' mandates": {
+			{"../../core/intake/venue.go", "case bundled && !s.mandated(row):", "case false:"},
+		},
+		"are over every mandate that it had": {
+			{"../../core/council/exposure.go", "!bought.within(buyer.limits.Cash) || ", ""},
+		},
 		"the supply of CASH is not what was minted": {
 			{"../../core/ledger/ledger.go", "l.move(protocol.AccountOf(r.beneficiary, r.account.Asset()), r.amount)", ""},
 		},
@@ -45,7 +51,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		t.Run(words, func(t *testing.T) {
 			t.Parallel()
 			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-ldflags=-s -w", "-overlay", plant.Overlay(t, edits, nil),
-				"-run=^TestASoundHistoryPasses$", ".").CombinedOutput()
+				"-run=^(TestASoundHistoryPasses|TestAHistoryWithVenuesPasses)$", ".").CombinedOutput()
 			if !regexp.MustCompile("FAILED: .*" + words).Match(out) {
 				t.Errorf("the audit does not say so:\n%s", out)
 			}

@@ -3,12 +3,12 @@ package audit
 import (
 	"errors"
 	"fmt"
+	"iter"
 
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/governance"
 	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/core/machine"
-	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
 )
 
@@ -23,6 +23,7 @@ type trade struct {
 	buyer, seller  protocol.Member
 	security       protocol.Asset
 	quantity, cash int64
+	venue          protocol.Venue // in whose bundle it came, or zero
 }
 
 // A shardAudit holds a shard to its acknowledgements: each identity is saved once, for the open cycle, and
@@ -35,6 +36,7 @@ type shardAudit struct {
 	// cycles has the offset in the report of each closed cycle.
 	cycles []int64
 
+	mandates          mandateBook
 	open              openCycle
 	saved, signatures uint64
 }
@@ -53,7 +55,7 @@ func newShard(r *replayedLog, index int, out *shardReportWriter) *shardAudit {
 	r.vetter = &vetter{governance: governance.New(r.audit.genesis)}
 	return &shardAudit{
 		replayedLog: r, Shard: intake.NewShard(r.audit.genesis, index, r.records),
-		index: uint16(index), out: out, open: openCycle{offset: out.offset},
+		index: uint16(index), out: out, mandates: mandateBook{}, open: openCycle{offset: out.offset},
 	}
 }
 
@@ -72,13 +74,19 @@ func (s *shardAudit) play(b *loaded) error {
 				}
 			}
 			b.closed = b.closed[1:]
+		case e.Claim.Kind == protocol.Mandates:
+			s.mandates.take(e)
 		case len(answered) > 0 && answered[0].Batch == e.Claim.Root:
 			if err := s.book(b.batches[i], answered[0].Answers); err != nil {
 				return err
 			}
 			answered = answered[1:]
 		}
-		s.signatures += 2 * uint64(len(b.batches[i]))
+		for j := range b.batches[i] {
+			if !b.batches[i][j].FromVenue() {
+				s.signatures += 2
+			}
+		}
 	}
 	for len(s.open.trades) >= chunkRows {
 		if _, err := s.writeChunk(); err != nil {
@@ -108,6 +116,8 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 		case known:
 		case answer.Cycle != s.cycle:
 			return fmt.Errorf("%s is acknowledged for cycle %d, which is not the open one", describe(o), answer.Cycle)
+		case o.FromVenue() && !s.mandates.covers(o):
+			return fmt.Errorf("%s is acknowledged without both parties' mandates for the venue %q", describe(o), o.Venue)
 		default:
 			parts := o.Parts()
 			if !addsUp(parts, o.Terms) {
@@ -117,6 +127,9 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 			t.buyer, _ = net.Member(o.Buyer)
 			t.seller, _ = net.Member(o.Seller)
 			t.security, _ = net.Asset(o.ISIN)
+			if o.FromVenue() {
+				t.venue, _ = net.Venue(o.Venue)
+			}
 			ref = intake.Ref{Cycle: s.cycle, Shard: s.index, Index: uint32(s.open.written + len(s.open.trades))}
 			s.records.Put(key, wire.AppendUint(wire.AppendUint(key[len(key):], ref.Cycle), ref.Index))
 			for _, part := range parts {
@@ -170,8 +183,8 @@ func (s *shardAudit) writeChunk() (last bool, _ error) {
 	if !ok || err != nil || len(chunk.Terms) != len(want) {
 		return false, errors.New("the council is not handed as many obligations as were acknowledged")
 	}
-	for i := range want {
-		if tradeOf(&chunk.Terms[i]) != want[i] {
+	for i, t := range tradesIn(chunk) {
+		if t != want[i] {
 			ref := intake.Ref{Cycle: s.cycle, Shard: s.index, Index: uint32(s.open.written + i)}
 			return false, fmt.Errorf("%s is handed to the council with other terms than were signed", describeRef(ref))
 		}
@@ -182,6 +195,17 @@ func (s *shardAudit) writeChunk() (last bool, _ error) {
 	return chunk.Last, nil
 }
 
-func tradeOf(o *netting.Obligation) trade {
-	return trade{buyer: o.Buyer, seller: o.Seller, security: o.Security, quantity: o.Quantity, cash: o.Cash}
+// tradesIn yields each obligation of a chunk, with its index there.
+func tradesIn(chunk intake.Chunk) iter.Seq2[int, trade] {
+	return func(yield func(int, trade) bool) {
+		i := 0
+		for _, run := range chunk.Runs {
+			for end := i + run.Count; i < end; i++ {
+				o := &chunk.Terms[i]
+				if !yield(i, trade{buyer: o.Buyer, seller: o.Seller, security: o.Security, quantity: o.Quantity, cash: o.Cash, venue: run.Venue}) {
+					return
+				}
+			}
+		}
+	}
 }

@@ -1,0 +1,49 @@
+package audit_test
+
+import (
+	"strings"
+	"testing"
+
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/lab/sim/cast"
+	"korvane.example/korvane/internal/lab/sim/story"
+	"korvane.example/korvane/protocol"
+)
+
+func withVenue(t *testing.T) *story.World {
+	w := story.New(t, cast.WithVenues, func(g *protocol.Genesis) { g.Shards = 2 })
+	w.Deposit("ada", "CASH", 1000)
+	w.Deposit("bob", "GILT", 100)
+	w.Give(w.NextMandate("ada", "XAMS", 100, 0), w.NextMandate("bob", "XAMS", protocol.NoLimit, 1000))
+	return w
+}
+
+func TestAHistoryWithVenuesPasses(t *testing.T) {
+	w := withVenue(t)
+	w.SubmitBundle(w.NewVenueTrade("XAMS", "cyd", "bob", "GILT", 1, 1)) // has no mandate
+	w.VenueTrade("XAMS", "ada", "bob", "BUND", 1, 30)                   // is carried
+	w.VenueTrade("XAMS", "ada", "bob", "GILT", 1, 60)
+	w.VenueTrade("XAMS", "ada", "bob", "GILT", 1, 20) // is over
+	w.Give(w.NextMandate("ada", "XAMS", 10, 0))
+	w.Settle()
+	w.Settle()
+	w.Enact(protocol.SuspendVenue{Venue: "XAMS"})
+	w.Run()
+	if report := exportOf(t, w).audit(); !report.Passed {
+		t.Fatalf("FAILED: %v", report.Finding)
+	}
+}
+
+func TestABundleThatItsVenueDidNotSignIsFound(t *testing.T) {
+	w := withVenue(t)
+	trades := []protocol.Obligation{w.NewVenueTrade("XAMS", "ada", "bob", "GILT", 1, 60)}
+	bundle, _ := w.Bundle("XAMS", 1, trades)
+	trades[0].Cash = 1
+	batch := intake.Batch{Header: intake.Header{Shard: w.Net.Shard(&trades[0].Identity), Cycle: 1}}
+	batch.Add(w.Net, &bundle, trades...)
+	w.Block(protocol.Council, w.Store(&batch))
+	w.Settle()
+	if report := exportOf(t, w).audit(); report.Passed || !strings.Contains(report.Finding.What, "bad bundle") {
+		t.Fatalf("the audit says %+v", report.Finding)
+	}
+}
