@@ -22,9 +22,9 @@ const (
 	trickleRows = worthwhileRows * int(time.Second/gatherPeriod)
 	// streamLasts is how long after more than that the rows count as a trickle again.
 	streamLasts = 2 * time.Second
-	// promptBatches is how many small batches in a row may leave without waiting, and promptEvery how often one more may.
-	// A member that sends now and then, or waits for each answer before its next row, therefore does not notice.
-	promptBatches = 32
+	// promptBatches is how many batches in a row, from all origins together, may leave without waiting, and
+	// promptEvery how often one more may. A member that sends a few rows to a quiet network therefore does not wait.
+	promptBatches = 64
 	promptEvery   = 2 * time.Second
 	// beforeCutoff is the time before a cut-off in which no batch waits, so that none misses its cycle for that.
 	beforeCutoff = time.Second
@@ -44,8 +44,9 @@ func newTrickleMeter() *trickleMeter {
 	}
 }
 
-// ordered counts the rows of a batch that the log has ordered.
+// ordered counts a batch that the log has ordered, and its rows.
 func (m *trickleMeter) ordered(rows int, now time.Time) {
+	m.prompt.AllowN(now, 1)
 	if !m.rows.AllowN(now, rows) {
 		m.streamUntil.Store(new(now.Add(streamLasts)))
 	}
@@ -59,7 +60,7 @@ func (m *trickleMeter) trickling(now time.Time) bool {
 // delay returns how long a batch of so many rows should wait, unless it becomes worthwhile meanwhile.
 func (m *trickleMeter) delay(rows int, net *protocol.Network, now time.Time) time.Duration {
 	nearCutoff := net.Due(now.Add(beforeCutoff)) > net.Due(now)
-	if rows >= worthwhileRows || nearCutoff || !m.trickling(now) || m.prompt.AllowN(now, 1) {
+	if rows >= worthwhileRows || nearCutoff || !m.trickling(now) || m.prompt.TokensAt(now) >= 1 {
 		return 0
 	}
 	return idle.UntilBeat(gatherPeriod)
