@@ -57,8 +57,8 @@ type Client struct {
 	probes      probes
 
 	turns [len(protocol.Groups)]atomic.Uint32
-	// trickle is what the last answer to Submit said of how few rows are coming.
-	trickle atomic.Bool
+	// spread says that, by the last answer to Submit, too many rows are coming for all clients to use one authority.
+	spread atomic.Bool
 	// Kinds of call that take different times each learn their own.
 	submitPace, reservePace, mandatePace, transactionPace, readPace, pagePace pace
 }

@@ -109,7 +109,7 @@ func (c *Client) rankedFor(shard int, write bool) []*node {
 	for i := range holders {
 		holders[i] = c.holder(protocol.Council.Node(i), shard)
 	}
-	if write && (c.Network().Shards > 1 || c.trickle.Load()) {
+	if write && (c.Network().Shards > 1 || !c.spread.Load()) {
 		return rank(holders, uint64(shard)+uint64(time.Now().UnixMilli()/originTurn.Milliseconds()))
 	}
 	return rank(holders, uint64(c.turns[protocol.Council].Add(1)))

@@ -96,7 +96,7 @@ func (h *Handle) submitSigned(ctx context.Context, n *node, rows []protocol.Obli
 	if err != nil {
 		return nil, err
 	}
-	h.client.trickle.Store(response.Trickle)
+	h.client.spread.Store(!response.Trickle)
 	*queued = time.Duration(response.QueuedMs) * time.Millisecond
 	if len(response.Answers) != len(rows) {
 		return nil, falsify("it has the wrong number of rows")
