@@ -61,6 +61,11 @@ func IsCut(data []byte) bool {
 	return len(data) > 1 && data[0] == attested && protocol.Kind(data[1]) == protocol.Cut
 }
 
+// IsBatch reports whether an encoded entry orders a batch of obligations.
+func IsBatch(data []byte) bool {
+	return len(data) > 1 && data[0] == attested && protocol.Kind(data[1]) == protocol.BatchStored
+}
+
 // SlotOnward returns an encoded entry from the slot of its claim on, or nothing if it has none.
 func SlotOnward(data []byte) []byte {
 	if len(data) == 0 || data[0] == fromMembers {

@@ -8,6 +8,7 @@ import (
 	"runtime/debug"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/consensus"
@@ -212,6 +213,9 @@ func (e *engine) publish() {
 		return
 	}
 	e.log.view.Store(new(v))
+	if !v.idle() && (old == nil || old.idle() || old.height != v.height) {
+		e.log.pool.began(time.Now())
+	}
 	if old == nil || old.height != v.height || old.round != v.round || old.idle() != v.idle() {
 		signal(e.log.nudge)
 	}

@@ -97,6 +97,8 @@ type Config struct {
 	SignedIn func(epoch uint32, entry []byte) bool
 	// Closes, if set, picks out entries that go at the end of their block.
 	Closes func(entry []byte) bool
+	// CanWait, if set, picks out entries that need not begin a block at once while blocks are following each other closely.
+	CanWait func(entry []byte) bool
 	// Handover, if set, reports whether an entry begins this epoch, and who then validates.
 	// It is asked about an epoch only after it has said yes for the one before. All
 	// nodes must get the same answer, and it must be safe for concurrent use.
@@ -205,6 +207,7 @@ func Open(cfg Config) (*Log, error) {
 		caughtUp: make(chan struct{}),
 		stopped:  make(chan struct{}),
 	}
+	l.pool.canWait = cfg.CanWait
 	l.ctx, l.stop = context.WithCancelCause(context.Background())
 	l.close = sync.OnceValue(func() error {
 		l.stop(ErrClosed)

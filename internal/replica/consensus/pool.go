@@ -20,12 +20,18 @@ const (
 	maxForward   = 128 << 10 // The weight sent in one tick.
 	// An ordered key is remembered for between one and two of these, or two ticks of a driver at rest.
 	memorySpan = 600 * time.Millisecond
+
+	// A block costs every node as much processor time as several hundred obligations from a venue, however little
+	// is in it. So once promptBlocks have begun in quick succession, entries that can wait begin only one in each blockPeriod.
+	blockPeriod  = 40 * time.Millisecond
+	promptBlocks = 32
 )
 
 type pending struct {
 	entry     []byte
 	source    int
 	class     int       // 0 is urgent.
+	pressing  bool      // It begins a block at once.
 	forwardAt time.Time // Only for this node's own entries.
 	resends   int
 	own       *list.Element // Its place in pool.own, if it has one.
@@ -37,6 +43,7 @@ func (p *pending) weight() int { return len(p.entry) + entryWeight }
 type pool struct {
 	self    int
 	arrived chan struct{}
+	canWait func(entry []byte) bool // It may be nil.
 
 	mu        sync.Mutex
 	queues    [2]list.List
@@ -46,6 +53,10 @@ type pool struct {
 	recent    [2]map[[32]byte]*pending // Lately ordered keys, with the entry if it was waiting here.
 	rotatedAt time.Time
 	held      bool
+	pressing  int // So many of the entries are.
+	// nextBlockAt is when entries that can wait may next begin a block, and alarm goes off then if any are waiting.
+	nextBlockAt time.Time
+	alarm       *time.Timer
 }
 
 func newPool(self, nodes int) *pool {
@@ -64,6 +75,7 @@ func (p *pool) add(source int, key [32]byte, urgent bool, entry []byte, sent boo
 	if urgent {
 		e.class = 0
 	}
+	e.pressing = p.canWait == nil || !p.canWait(entry)
 	if sent {
 		e.forwardAt = time.Now().Add(resendAfter + transferTime(len(entry)))
 	}
@@ -80,10 +92,47 @@ func (p *pool) add(source int, key [32]byte, urgent bool, entry []byte, sent boo
 	if source == p.self {
 		e.own = p.own[e.class].PushBack(e)
 	}
-	if !p.held {
+	if e.pressing {
+		p.pressing++
+	}
+	p.wake()
+	return true, false
+}
+
+// due reports whether the entries call for a block now. If they will do so later, it sets the alarm. It needs the lock.
+func (p *pool) due() bool {
+	if p.held || len(p.byKey) == 0 {
+		return false
+	}
+	wait := time.Until(p.nextBlockAt)
+	switch {
+	case p.pressing > 0 || wait <= 0:
+		return true
+	case p.alarm == nil:
+		p.alarm = time.AfterFunc(wait, func() {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			p.alarm = nil
+			p.wake()
+		})
+	}
+	return false
+}
+
+// wake tells an idle consensus if a block is due. It needs the lock.
+func (p *pool) wake() {
+	if p.due() {
 		signal(p.arrived)
 	}
-	return true, false
+}
+
+// began notes that the consensus has begun a block, for whatever reason. However
+// quickly others begin them, no entry is put off for longer than blockPeriod.
+func (p *pool) began(t time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	credit := min(max(t.Sub(p.nextBlockAt), 0), promptBlocks*blockPeriod)
+	p.nextBlockAt = t.Add(blockPeriod - credit)
 }
 
 // knows reports whether add would ignore the key.
@@ -147,6 +196,9 @@ func (p *pool) remove(key [32]byte) {
 			p.own[e.class].Remove(e.own)
 		}
 		p.shares[e.source][e.class] -= e.weight()
+		if e.pressing {
+			p.pressing--
+		}
 		delete(p.byKey, key)
 	}
 }
@@ -169,16 +221,14 @@ func (p *pool) hold(held bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.held = held
-	if !held && len(p.byKey) > 0 {
-		signal(p.arrived)
-	}
+	p.wake()
 }
 
-// ready returns a channel that yields once the pool has an entry, and is not held.
+// ready returns a channel that yields once a block is due.
 func (p *pool) ready() <-chan struct{} {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.byKey) > 0 && !p.held {
+	if p.due() {
 		return now
 	}
 	select {
