@@ -73,8 +73,11 @@ func (s *submission) end() {
 type flight struct {
 	segments []segment
 	rows     int
-	wanted   int // by so many submissions
-	cancel   context.CancelFunc
+	// gathers is set for a call that is neither small nor full. The authorities should share the load of many small
+	// calls, and a full one needs no company.
+	gathers bool
+	wanted  int // by so many submissions
+	cancel  context.CancelFunc
 	// These are set before landed is closed.
 	sent   bool
 	err    error
@@ -182,6 +185,7 @@ func (h *Handle) pump(l *lane) {
 		}
 		ctx, cancel := context.WithCancel(context.Background())
 		f := &flight{segments: l.take(rows), rows: rows, cancel: cancel, landed: make(chan struct{})}
+		f.gathers = rows >= smallCall && rows < l.window.fullCall()
 		for _, part := range f.segments {
 			part.submission.flights = append(part.submission.flights, f)
 			f.wanted++
@@ -252,7 +256,7 @@ func (h *Handle) fly(ctx context.Context, l *lane, f *flight) {
 		}
 	}
 	p := poll[Answer]{
-		client: h.client, group: protocol.Council, shard: &l.shard, pace: &h.client.submitPace, rows: f.rows, need: 1, write: true,
+		client: h.client, group: protocol.Council, shard: &l.shard, pace: &h.client.submitPace, rows: f.rows, need: 1, write: true, gathers: f.gathers,
 		same:      func(a, b Answer) bool { return a.Answer == b.Answer },
 		busyUntil: o.busy,
 		ask: func(ctx context.Context, n *node, rows []int) ([]ballot[Answer], error) {

@@ -60,6 +60,8 @@ type poll[V any] struct {
 	need, spare int
 	// write says that the call changes something. Its answers do not change with time, unless their ballots say so.
 	write bool
+	// gathers says that the rows should share a batch with other callers' rows.
+	gathers bool
 	// whole sends every node all the rows, even those that are settled.
 	whole bool
 	// once asks each node at most once.
@@ -113,7 +115,7 @@ var errNoAgreement = errors.New("every node was asked")
 func (p *poll[V]) gather(ctx context.Context) ([]V, error) {
 	p.client.confirmRoster(ctx, p.group)
 	if p.nodes == nil && p.shard != nil {
-		p.nodes = p.client.rankedFor(*p.shard, p.write)
+		p.nodes = p.client.rankedFor(*p.shard, p.write, p.gathers)
 	} else if p.nodes == nil {
 		p.nodes = p.client.ranked(p.group)
 	}

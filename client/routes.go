@@ -103,13 +103,13 @@ func (r *routes) close() {
 	}
 }
 
-// rankedFor is ranked for the holders of a shard.
-func (c *Client) rankedFor(shard int, write bool) []*node {
+// rankedFor is ranked for the holders of a shard. Gather asks for the origin that other clients are using just now, even if there is one shard.
+func (c *Client) rankedFor(shard int, write, gather bool) []*node {
 	holders := make([]*node, protocol.Authorities)
 	for i := range holders {
 		holders[i] = c.holder(protocol.Council.Node(i), shard)
 	}
-	if write && (c.Network().Shards > 1 || !c.spread.Load()) {
+	if write && (c.Network().Shards > 1 || !c.spread.Load() || gather) {
 		return rank(holders, uint64(shard)+uint64(time.Now().UnixMilli()/originTurn.Milliseconds()))
 	}
 	return rank(holders, uint64(c.turns[protocol.Council].Add(1)))

@@ -87,7 +87,7 @@ func (h *Handle) submitSigned(ctx context.Context, n *node, rows []protocol.Obli
 	if err != nil {
 		return nil, err
 	}
-	request := &pb.SubmitRequest{Pass: authToken, Obligations: make([]*pb.Obligation, len(rows)), Bundle: bundle, RangePaths: bundle != nil}
+	request := &pb.SubmitRequest{Pass: authToken, Obligations: make([]*pb.Obligation, len(rows)), Bundle: bundle, RangePaths: true}
 	for i := range rows {
 		request.Obligations[i] = api.FromObligation(&rows[i])
 	}
@@ -109,7 +109,7 @@ func (h *Handle) submitSigned(ctx context.Context, n *node, rows []protocol.Obli
 		}
 	}
 	var ranges []provedRange
-	if request.RangePaths {
+	if len(response.RangePaths) > 0 { // Otherwise each answer must have a path of its own.
 		ranges, err = h.client.proveRanges(rows, response, attestations)
 		if err != nil {
 			return nil, falsify(err)

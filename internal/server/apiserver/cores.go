@@ -77,8 +77,9 @@ func (c *Cores) Stretch(ctx context.Context, caller string, work func(pause func
 func Map[Row, Result any](c *Cores, caller string, rows []Row, work func([]Row) []Result) []Result {
 	results := make([]Result, len(rows))
 	var chunks sync.WaitGroup
-	for from := 0; from < len(rows); from += chunkRows {
-		to := min(from+chunkRows, len(rows))
+	count := (len(rows) + chunkRows - 1) / chunkRows
+	for i := range count {
+		from, to := i*len(rows)/count, (i+1)*len(rows)/count // A short last chunk would be dear by the row.
 		line, _ := c.take(context.Background(), caller)
 		chunk := func() {
 			defer c.give(line)

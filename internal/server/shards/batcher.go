@@ -24,9 +24,12 @@ import (
 const (
 	// batchInterval is the least time between two batches. Longer is cheaper, and slower.
 	batchInterval = 10 * time.Millisecond
+	// streamInterval takes its place while the shard gets more than a trickle of rows. The log then
+	// begins a block about this often, so a shorter wait here would only be a longer one there.
+	streamInterval = 30 * time.Millisecond
 	// batchesPerSecond is about the most that all shards and origins together give the log.
 	// Every authority checks five signatures on each, in the one process that cannot be divided.
-	batchesPerSecond = 800
+	batchesPerSecond = 400
 	// activeFor is how long an origin counts as taking part after each of its batches.
 	activeFor = 100 * time.Millisecond
 	// maxStoring is how many batches may await their five batch verifiers. When those are slow, rows
@@ -171,7 +174,11 @@ func (d *batcher) interval() time.Duration {
 			streams += d.node.Net().Shards
 		}
 	}
-	return min(max(batchInterval, time.Duration(streams)*time.Second/batchesPerSecond), activeFor)
+	least := batchInterval
+	if !d.trickle.trickling(d.node.Now()) {
+		least = streamInterval
+	}
+	return min(max(least, time.Duration(streams)*time.Second/batchesPerSecond), activeFor)
 }
 
 // next waits for a batch that is ready to leave, and says whether another waits behind.

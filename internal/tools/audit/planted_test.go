@@ -21,8 +21,8 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 			{"../../core/intake/row.go", "Cash: int64(r.Cash)}", "Cash: int64(r.Cash) + 1}"},
 		},
 		"is acknowledged for cycle 3, and again for cycle 4": {
-			{"../../core/intake/shard.go", "machine.Lookup(s.records, key, readEntry); ok {", "machine.Lookup(s.records, key, readEntry); ok && first.cycle > s.closed {"},
-			{"../../core/intake/shard.go", "s.records.Put(key, (*scratch)[len(key):])", "if _, ok := s.records.Get(key); !ok { s.records.Put(key, (*scratch)[len(key):]) }"},
+			{"../../core/intake/shard.go", "first := &earlier.trade; earlier.found {", "first := &earlier.trade; earlier.found && first.cycle > s.closed {"},
+			{"../../core/intake/answer.go", "s.records.Put(key, a.scratch)", "if _, ok := s.records.Get(key); !ok { s.records.Put(key, a.scratch) }"},
 		},
 		"was cancelled in time, and is not rejected": {
 			{"../../core/council/due.go", "positionOf(d.strands, ref); found {", "positionOf(d.strands, ref); found && false {"},
