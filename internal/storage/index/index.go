@@ -4,7 +4,7 @@
 // Each addition becomes one immutable file, a run, named after the additions
 // that it holds. Neighbouring runs are merged in the background. A run appears
 // by one rename, so there is no log or manifest: the index is the chain of runs
-// that starts at zero. Every byte is verified each time that it is used.
+// that starts at zero. Every byte is verified each time that it is read from the disk.
 // journal/04-storage.md says why this is not Pebble.
 package index
 

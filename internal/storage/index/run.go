@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -37,7 +38,10 @@ type run struct {
 
 const (
 	// blockSize bounds a block, unless it holds a single record.
-	blockSize = 4096
+	blockSize = 2048
+	// keptDirectory is the longest directory that stays in memory once it has been read. Only groups
+	// of short records have such, and it costs a fifth of a byte for each of their keys.
+	keptDirectory = 2048
 	// format is the version of the layout. Any other counts as damage.
 	format = 2
 )
@@ -84,6 +88,7 @@ type group struct {
 	last      []byte
 	prefix    Prefix // of last
 	directory extent
+	kept      atomic.Pointer[[]byte] // the directory
 }
 
 // endsBefore reports whether a key, which has this prefix, is past the group.
@@ -170,9 +175,7 @@ func (r *run) get(key []byte, p *probe) ([]byte, bool, error) {
 	if maybe, err := r.mayHold(g, p); !maybe {
 		return nil, false, err
 	}
-	buffer := blockBuffers.Get().(*[blockSize + crc32.Size]byte)
-	defer blockBuffers.Put(buffer)
-	data, err := r.read(buffer[:], r.groups[g].directory)
+	data, err := r.directory(&r.groups[g])
 	if err != nil {
 		return nil, false, err
 	}
@@ -181,6 +184,8 @@ func (r *run) get(key []byte, p *probe) ([]byte, bool, error) {
 	if block.Size > blockSize && !bytes.Equal(last, key) {
 		return nil, false, nil // Spare ourselves reading another key's huge value.
 	}
+	buffer := blockBuffers.Get().(*[blockSize + crc32.Size]byte)
+	defer blockBuffers.Put(buffer)
 	if data, err = r.read(buffer[:], block); err != nil {
 		return nil, false, err
 	}
@@ -192,6 +197,17 @@ func (r *run) get(key []byte, p *probe) ([]byte, bool, error) {
 		return value, true, nil // It did not fit in the buffer, and has memory of its own.
 	}
 	return bytes.Clone(value), true, nil
+}
+
+func (r *run) directory(g *group) ([]byte, error) {
+	if kept := g.kept.Load(); kept != nil {
+		return *kept, nil
+	}
+	data, err := r.read(nil, g.directory)
+	if err == nil && len(data) <= keptDirectory {
+		g.kept.Store(&data)
+	}
+	return data, err
 }
 
 var blockBuffers = sync.Pool{New: func() any { return new([blockSize + crc32.Size]byte) }}
