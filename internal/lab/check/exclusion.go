@@ -37,7 +37,7 @@ func (c *checker) checkExclusions(index int) {
 	if len(y.excluded) == 0 {
 		return
 	}
-	r := headroom{y: y, index: index, book: c.existingBook, spare: map[account]sum{}}
+	r := headroom{y: y, index: index, book: c.existingBook, spare: make(map[account]sum, len(y.excluded))}
 	excluded := y.excluded
 	c.checkEachExcluded(r, excluded)
 
