@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
@@ -47,10 +46,13 @@ func (h *Handle) SubmitBundle(ctx context.Context, b protocol.Bundle, trades []p
 	err := h.client.byShard(ctx, sendable, identity, func(ctx context.Context, shard int, part []int) error {
 		p := poll[Answer]{
 			client: h.client, group: protocol.Council, shard: &shard, pace: &h.client.submitPace, rows: len(part), need: 1, write: true,
-			same: func(a, b Answer) bool { return a.Answer == b.Answer },
+			same:      func(a, b Answer) bool { return a.Answer == b.Answer },
+			busyUntil: h.outbox.busy,
 			ask: func(ctx context.Context, n *node, rows []int) ([]ballot[Answer], error) {
 				kept := pick(part, rows)
-				return h.submitSigned(ctx, n, pick(trades, kept), api.FromBundle(b.Keep(leaves, kept)), new(time.Duration))
+				ballots, err := h.submitSigned(ctx, n, pick(trades, kept), api.FromBundle(b.Keep(leaves, kept)), new(try))
+				h.outbox.heed(n.id, err)
+				return ballots, err
 			},
 		}
 		got, err := p.run(ctx)

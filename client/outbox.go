@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"korvane.example/korvane/api"
@@ -255,14 +256,17 @@ func (h *Handle) fly(ctx context.Context, l *lane, f *flight) {
 			berths = append(berths, berth{submission: part.submission, row: row})
 		}
 	}
+	var tries atomic.Int32
 	p := poll[Answer]{
 		client: h.client, group: protocol.Council, shard: &l.shard, pace: &h.client.submitPace, rows: f.rows, need: 1, write: true, gathers: f.gathers,
 		same:      func(a, b Answer) bool { return a.Answer == b.Answer },
 		busyUntil: o.busy,
 		ask: func(ctx context.Context, n *node, rows []int) ([]ballot[Answer], error) {
-			var queued time.Duration
-			ballots, err := h.submitTo(ctx, n, obligations, rows, &queued)
-			o.adapt(l, n.id, len(rows), queued, err)
+			// As many as may be faulty may be slow. Beyond that the whole group is, and the rows must wait somewhere.
+			t := try{onlyIfPrompt: int(tries.Add(1)) <= protocol.Council.Faults()}
+			ballots, err := h.submitTo(ctx, n, obligations, rows, &t)
+			o.heed(n.id, err)
+			o.adapt(l, len(rows), t.queued, err)
 			return ballots, err
 		},
 		settled: func(rows []int, answers []Answer) {
@@ -295,15 +299,22 @@ func (h *Handle) fly(ctx context.Context, l *lane, f *flight) {
 }
 
 // adapt learns from one authority's reply to a call.
-func (o *outbox) adapt(l *lane, from protocol.NodeID, rows int, queued time.Duration, err error) {
+func (o *outbox) adapt(l *lane, rows int, queued time.Duration, err error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if err == nil {
 		l.window.answered(rows, queued)
 	} else if api.ReasonOf(err) == protocol.RetryLater {
 		l.window.refused(rows)
+	}
+}
+
+// heed notes for how long an authority that has refused a call asks to be left alone.
+func (o *outbox) heed(from protocol.NodeID, err error) {
+	if wait := min(api.RetryAfter(err), maxStayAway); wait > 0 {
+		o.mu.Lock()
+		defer o.mu.Unlock()
 		// Members that were refused together should not all come back together.
-		wait := min(api.RetryAfter(err), maxStayAway)
 		o.busyUntil[from.Index()] = time.Now().Add(min(wait+rand.N(wait/2+1), maxStayAway))
 	}
 }

@@ -71,18 +71,26 @@ func (h *Handle) Submit(ctx context.Context, obligations ...protocol.Obligation)
 	return s.answers, err
 }
 
-// submitTo makes one call, and sets queued to how long the node says that it waited for its turn.
-func (h *Handle) submitTo(ctx context.Context, n *node, obligations []protocol.Obligation, rows []int, queued *time.Duration) ([]ballot[Answer], error) {
+// A try is one call of Submit to one authority.
+type try struct {
+	// onlyIfPrompt has an authority refuse the call if its answers are slow.
+	onlyIfPrompt bool
+	// queued is set to how long the authority says that the call waited for its turn.
+	queued time.Duration
+}
+
+// submitTo makes one call.
+func (h *Handle) submitTo(ctx context.Context, n *node, obligations []protocol.Obligation, rows []int, t *try) ([]ballot[Answer], error) {
 	obligations = pick(obligations, rows) // Each call salts a copy of its own.
 	bundle, err := h.bundle(obligations)
 	if err != nil {
 		return nil, err
 	}
-	return h.submitSigned(ctx, n, obligations, bundle, queued)
+	return h.submitSigned(ctx, n, obligations, bundle, t)
 }
 
 // submitSigned is submitTo for rows that have all the signatures that they will get.
-func (h *Handle) submitSigned(ctx context.Context, n *node, rows []protocol.Obligation, bundle *pb.Bundle, queued *time.Duration) ([]ballot[Answer], error) {
+func (h *Handle) submitSigned(ctx context.Context, n *node, rows []protocol.Obligation, bundle *pb.Bundle, t *try) ([]ballot[Answer], error) {
 	authToken, err := h.authToken(n)
 	if err != nil {
 		return nil, err
@@ -91,13 +99,14 @@ func (h *Handle) submitSigned(ctx context.Context, n *node, rows []protocol.Obli
 	for i := range rows {
 		request.Obligations[i] = api.FromObligation(&rows[i])
 	}
+	request.OnlyIfPrompt = t.onlyIfPrompt
 	request.BacklogRows, request.BacklogMs = h.outbox.backlog()
 	response, err := n.clearing.Submit(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	h.client.spread.Store(!response.Trickle)
-	*queued = time.Duration(response.QueuedMs) * time.Millisecond
+	t.queued = time.Duration(response.QueuedMs) * time.Millisecond
 	if len(response.Answers) != len(rows) {
 		return nil, falsify("it has the wrong number of rows")
 	}

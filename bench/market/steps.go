@@ -44,8 +44,31 @@ func makeSteps(args []string) error {
 		w.Trades[i].AtMs = dueMs[i]
 	}
 	w.Events = nil
+	fund(w)
 	fmt.Printf("%d rows in %.0f s\n", len(w.Trades), startMs/1000)
 	return w.Save(flags.Arg(0))
+}
+
+// fund gives each account its whole outflow, since the generator's balances were for its own pace.
+// One member in fifty gets no bonds, so that every cycle has shortfalls.
+func fund(w *workload.Workload) {
+	places := map[workload.Balance]int{}
+	w.Balances = nil
+	add := func(member workload.Member, asset workload.Asset, amount workload.Amount) {
+		account := workload.Balance{Member: member, Asset: asset}
+		if _, known := places[account]; !known {
+			places[account] = len(w.Balances)
+			w.Balances = append(w.Balances, account)
+		}
+		w.Balances[places[account]].Amount += int64(amount)
+	}
+	for i := range w.Trades {
+		t := &w.Trades[i]
+		add(t.Buyer, workload.Cash, t.Cash)
+		if t.Seller%50 != 49 {
+			add(t.Seller, t.ISIN, t.Quantity)
+		}
+	}
 }
 
 // lightShare is the share of all rows under which a member counts as sending little.

@@ -732,6 +732,8 @@ type SubmitRequest struct {
 	Bundle      *Bundle                `protobuf:"bytes,3,opt,name=bundle,proto3" json:"bundle,omitempty"`
 	// Asks for one Merkle path for each attestation, in place of one in each answer.
 	RangePaths bool `protobuf:"varint,4,opt,name=range_paths,json=rangePaths,proto3" json:"range_paths,omitempty"`
+	// Asks for RETRY_LATER at once if this authority's answers are slow, because the caller has others still to try.
+	OnlyIfPrompt bool `protobuf:"varint,13,opt,name=only_if_prompt,json=onlyIfPrompt,proto3" json:"only_if_prompt,omitempty"`
 	// How many more rows the caller is holding back, and how long its oldest unanswered row has waited.
 	// They are only shown to operators, and change nobody's place in the queue.
 	BacklogRows   uint32 `protobuf:"varint,14,opt,name=backlog_rows,json=backlogRows,proto3" json:"backlog_rows,omitempty"`
@@ -794,6 +796,13 @@ func (x *SubmitRequest) GetBundle() *Bundle {
 func (x *SubmitRequest) GetRangePaths() bool {
 	if x != nil {
 		return x.RangePaths
+	}
+	return false
+}
+
+func (x *SubmitRequest) GetOnlyIfPrompt() bool {
+	if x != nil {
+		return x.OnlyIfPrompt
 	}
 	return false
 }
@@ -3580,13 +3589,14 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x05venue\x18\x01 \x01(\tR\x05venue\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x18\n" +
-	"\aomitted\x18\x04 \x01(\fR\aomitted\"\xfe\x01\n" +
+	"\aomitted\x18\x04 \x01(\fR\aomitted\"\xa4\x02\n" +
 	"\rSubmitRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x128\n" +
 	"\vobligations\x18\x02 \x03(\v2\x16.korvane.v1.ObligationR\vobligations\x12*\n" +
 	"\x06bundle\x18\x03 \x01(\v2\x12.korvane.v1.BundleR\x06bundle\x12\x1f\n" +
 	"\vrange_paths\x18\x04 \x01(\bR\n" +
-	"rangePaths\x12!\n" +
+	"rangePaths\x12$\n" +
+	"\x0eonly_if_prompt\x18\r \x01(\bR\fonlyIfPrompt\x12!\n" +
 	"\fbacklog_rows\x18\x0e \x01(\rR\vbacklogRows\x12\x1d\n" +
 	"\n" +
 	"backlog_ms\x18\x0f \x01(\rR\tbacklogMs\"\xba\x01\n" +

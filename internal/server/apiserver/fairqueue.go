@@ -13,10 +13,14 @@ const (
 	// The window starts at firstWindow, so that the first burst after a restart is about a second of a small host's work.
 	firstWindow = 8 << 10
 	minWindow   = 512
-	// targetService is how long a call should take from its turn until its answer. The window follows it, because
-	// no fixed number of rows suits both a large host and a small one. More in progress would only wait
+	// A call should take targetBacklog longer, from its turn until its answer, than the quickest ever has. The window follows
+	// that, because no fixed number of rows suits both a large host and a small one. More in progress would only wait
 	// behind the processors, where nobody can be served first and a cut-off waits too.
-	targetService = 800 * time.Millisecond
+	targetBacklog = 450 * time.Millisecond
+	// The target stays within these bounds, however near or far the other authorities are.
+	minTarget, maxTarget = 700 * time.Millisecond, 1500 * time.Millisecond
+	// slowFor is how long one slow answer says that the next will be slow too.
+	slowFor = 500 * time.Millisecond
 
 	// A member with at most lightRows here goes ahead without waiting. Only such calls get the last lightRoom rows of maxWindow.
 	lightRows = 16
@@ -41,6 +45,11 @@ type fairQueue struct {
 	window     float64
 	inProgress int
 	waiting    int
+	// quickest is the least time that a call has taken through the log.
+	quickest time.Duration
+	// begun has the calls in progress, oldest first.
+	begun     []*queuedCall
+	slowUntil time.Time
 	// virtualTime is the furthest position from which a call has been served.
 	virtualTime int64
 	members     map[string]*flow // There are only so many members.
@@ -72,7 +81,7 @@ type queuedCall struct {
 }
 
 func newFairQueue() *fairQueue {
-	return &fairQueue{window: firstWindow, members: map[string]*flow{}}
+	return &fairQueue{window: firstWindow, quickest: maxTarget, members: map[string]*flow{}}
 }
 
 func (q *fairQueue) flowOf(member string) *flow {
@@ -80,6 +89,17 @@ func (q *fairQueue) flowOf(member string) *flow {
 		q.members[member] = &flow{position: q.virtualTime - maxCredit}
 	}
 	return q.members[member]
+}
+
+// target is how long a call should take from its turn until its answer.
+func (q *fairQueue) target() time.Duration {
+	return min(max(q.quickest+targetBacklog, minTarget), maxTarget)
+}
+
+// slow reports whether calls take half as long again as they should. The window cannot mend that if it is
+// this authority that lags, while the others keep it busy with their batches.
+func (q *fairQueue) slow(now time.Time) bool {
+	return now.Before(q.slowUntil) || len(q.begun) > 0 && now.Sub(q.begun[0].began) > q.target()*3/2
 }
 
 // start is the position from which a member's next call is served.
@@ -184,6 +204,7 @@ func (q *fairQueue) begin(c *queuedCall, now time.Time) {
 	c.flow.inProgress += c.rows
 	q.inProgress += c.rows
 	c.began = now
+	q.begun = append(q.begun, c)
 	c.filled = q.inProgress >= int(q.window)/2
 	close(c.decided)
 }
@@ -211,12 +232,20 @@ func (q *fairQueue) refuse(c *queuedCall, now time.Time) {
 // finish ends a call that has begun. Only the rows that went through the log adapt the window,
 // or a member could swell it with rows that are refused at no cost.
 //
-// Each such row adds up to one row to the window if it was quicker than targetService, and takes
+// Each such row adds up to one row to the window if it was quicker than the target, and takes
 // up to half a row if it was slower. In one round the window therefore doubles or halves at most.
 func (q *fairQueue) finish(c *queuedCall, ordered int, now time.Time) {
 	c.flow.inProgress -= c.rows
 	q.inProgress -= c.rows
-	spare := max(1-float64(now.Sub(c.began))/float64(targetService), -0.5)
+	q.begun = slices.DeleteFunc(q.begun, func(other *queuedCall) bool { return other == c })
+	took := now.Sub(c.began)
+	if ordered > 0 {
+		q.quickest = min(q.quickest, took)
+	}
+	if ordered > 0 && took > q.target()*3/2 {
+		q.slowUntil = now.Add(slowFor)
+	}
+	spare := max(1-float64(took)/float64(q.target()), -0.5)
 	if spare < 0 || c.filled {
 		q.window = min(max(q.window+spare*float64(ordered), minWindow), maxWindow)
 	}

@@ -161,7 +161,7 @@ func TestTheWindowFollowsHowLongAnswersTake(t *testing.T) {
 		m.capacity = capacity
 		m.play(time.Minute)
 		work := time.Duration(m.queue.window) * time.Second / time.Duration(capacity)
-		if work < targetService/2 || work > targetService*3/2 {
+		if work < m.queue.target()/2 || work > m.queue.target()*3/2 {
 			t.Errorf("at %d rows a second the window holds %v of work", capacity, work)
 		}
 	}
@@ -184,7 +184,7 @@ func shrunkenByAFlood(t *testing.T) (*fairQueue, time.Time) {
 	q, now := newFairQueue(), time.Unix(1, 0)
 	for q.window > minWindow {
 		c := q.join("flood", api.MaxRows, now)
-		now = now.Add(2 * targetService)
+		now = now.Add(2 * maxTarget)
 		q.finish(c, api.MaxRows, now)
 	}
 	if calls := begun(q, "flood", api.MaxRows, now); calls != 1 {

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxQueueing is how long a call waits for its turn. With targetService it is less than the SDK waits before it
+	// maxQueueing is how long a call waits for its turn. With the time that it then takes, that is less than the SDK waits before it
 	// asks another authority as well, which would have the whole group do the work twice.
 	maxQueueing = 1500 * time.Millisecond
 	// longQueueing is a wait that shows a member to be held back, as a refusal does.
@@ -77,11 +77,22 @@ func (q *Queue) refuseUnread(member string, bytes int) error {
 }
 
 // Enter checks the caller's auth token and the call's size, and waits for the call's turn.
-func (q *Queue) Enter(ctx context.Context, authToken *pb.Pass, rows, maxRows int) (*Turn, error) {
+// With onlyIfPrompt, the caller would rather be refused and ask another authority than be answered slowly.
+func (q *Queue) Enter(ctx context.Context, authToken *pb.Pass, rows, maxRows int, onlyIfPrompt bool) (*Turn, error) {
 	if err := checkCall(ctx, q.node, q.check, authToken, rows, maxRows); err != nil {
 		return nil, err
 	}
+	if onlyIfPrompt && q.slow() {
+		q.meter.Refuse(authToken.GetMember())
+		return nil, api.RetryLater(slowFor)
+	}
 	return q.await(ctx, visitOf(ctx), authToken.GetMember(), max(rows, minCost))
+}
+
+func (q *Queue) slow() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.fair.slow(time.Now())
 }
 
 func (q *Queue) await(ctx context.Context, v *visit, member string, rows int) (*Turn, error) {

@@ -17,9 +17,10 @@ import (
 )
 
 const (
-	// Each peer has so many of its batches being checked, and so many more waiting.
-	checkingPerPeer   = 8
-	waitingPerPeer    = 64
+	// Each peer has so many of its batches stored and in line for a core, and so many more waiting. The first
+	// number is the larger, because a shard cannot go on until it has the batch, and need not wait for the check.
+	checkingPerPeer   = 48
+	waitingPerPeer    = 24
 	rememberedPerPeer = 1024
 	maxBatchBytes     = intake.MaxBatch * 512
 )
@@ -31,6 +32,7 @@ type batchVerifier struct {
 	batchers     []*batcher
 	checkers     *apiserver.Cores
 	origin       protocol.NodeID
+	ordered      func(shard int, batch protocol.Hash) bool
 	storageQuota *storageQuota
 	queue        chan arrival
 	// sentBadRow says that the origin is Byzantine. Its batches are then checked before they are stored.
@@ -55,7 +57,7 @@ func (set *Set) verifyBatches() {
 	var batchVerifiers [protocol.Authorities]*batchVerifier
 	for _, peer := range n.Peers(protocol.Council) {
 		seen, _ := simplelru.NewLRU[protocol.Hash, *protocol.Claim](rememberedPerPeer, nil) // It fails only for a size below 1.
-		w := &batchVerifier{node: n, batchers: set.batchers, checkers: set.checkers, origin: peer, storageQuota: newStorageQuota(part, set.Ordered),
+		w := &batchVerifier{node: n, batchers: set.batchers, checkers: set.checkers, origin: peer, ordered: set.Ordered, storageQuota: newStorageQuota(part, set.Ordered),
 			queue: make(chan arrival, waitingPerPeer), seen: seen}
 		batchVerifiers[peer.Index()] = w
 		for range checkingPerPeer {
@@ -129,10 +131,20 @@ func (w *batchVerifier) forget(batch protocol.Hash) {
 	w.seen.Remove(batch)
 }
 
-// sound reports whether every row and every signature of a batch is good.
-func (w *batchVerifier) sound(net *protocol.Network, batch *intake.Batch) bool {
-	checkRows := func(rows []intake.Row) []protocol.Reason { return intake.CheckRows(net, batch.ConfigVersion, rows) }
-	checkBundles := func(bundles []intake.Bundle) []protocol.Reason { return batch.CheckBundles(net, bundles) }
+// sound reports whether every row and every signature of a batch is good, apart from those whose turn came when skip reported true.
+func (w *batchVerifier) sound(net *protocol.Network, batch *intake.Batch, skip func() bool) bool {
+	checkRows := func(rows []intake.Row) []protocol.Reason {
+		if skip() {
+			return nil
+		}
+		return intake.CheckRows(net, batch.ConfigVersion, rows)
+	}
+	checkBundles := func(bundles []intake.Bundle) []protocol.Reason {
+		if skip() {
+			return nil
+		}
+		return batch.CheckBundles(net, bundles)
+	}
 	return intake.FirstFault(apiserver.Map(w.checkers, w.origin.String(), batch.Rows, checkRows)) == protocol.OK &&
 		intake.FirstFault(apiserver.Map(w.checkers, w.origin.String(), batch.Bundles, checkBundles)) == protocol.OK
 }
@@ -178,7 +190,17 @@ func (w *batchVerifier) vouch(ctx context.Context, a arrival) error {
 	if !checkFirst {
 		storing.Go(store)
 	}
-	bad := !w.sound(net, &batch)
+	// Once the log has taken a batch, five others have checked it. An authority that is slower than they are
+	// would fall ever further behind if it did so too. A batch that is sent after that is checked, since
+	// its origin then needs a share to replace one by a retired key.
+	late := w.ordered(batch.Shard, a.hash)
+	var overtaken atomic.Bool
+	bad := !w.sound(net, &batch, func() bool {
+		if !late && w.ordered(batch.Shard, a.hash) {
+			overtaken.Store(true)
+		}
+		return overtaken.Load()
+	})
 	if checkFirst && !bad {
 		store()
 	}
@@ -189,6 +211,10 @@ func (w *batchVerifier) vouch(ctx context.Context, a arrival) error {
 	if bad {
 		w.sentBadRow.Store(true)
 		w.complain("a peer sent a batch with a bad row")
+		return nil
+	}
+	if overtaken.Load() {
+		w.forget(a.hash)
 		return nil
 	}
 	if err := d.vouched.raise(d.closed.Load()); err != nil {
