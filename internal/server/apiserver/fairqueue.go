@@ -16,11 +16,11 @@ const (
 	// A call should take targetBacklog longer, from its turn until its answer, than the quickest ever has. The window follows
 	// that, because no fixed number of rows suits both a large host and a small one. More in progress would only wait
 	// behind the processors, where nobody can be served first and a cut-off waits too.
-	targetBacklog = 450 * time.Millisecond
+	targetBacklog = 350 * time.Millisecond
 	// The target stays within these bounds, however near or far the other authorities are.
-	minTarget, maxTarget = 700 * time.Millisecond, 1500 * time.Millisecond
+	minTarget, maxTarget = 550 * time.Millisecond, 1500 * time.Millisecond
 	// slowFor is how long one slow answer says that the next will be slow too.
-	slowFor = 500 * time.Millisecond
+	slowFor = 250 * time.Millisecond
 
 	// A member with at most lightRows here goes ahead without waiting. Only such calls get the last lightRoom rows of maxWindow.
 	lightRows = 16
@@ -96,10 +96,10 @@ func (q *fairQueue) target() time.Duration {
 	return min(max(q.quickest+targetBacklog, minTarget), maxTarget)
 }
 
-// slow reports whether calls take half as long again as they should. The window cannot mend that if it is
+// slow reports whether calls take twice as long as they should. The window cannot mend that if it is
 // this authority that lags, while the others keep it busy with their batches.
 func (q *fairQueue) slow(now time.Time) bool {
-	return now.Before(q.slowUntil) || len(q.begun) > 0 && now.Sub(q.begun[0].began) > q.target()*3/2
+	return now.Before(q.slowUntil) || len(q.begun) > 0 && now.Sub(q.begun[0].began) > 2*q.target()
 }
 
 // start is the position from which a member's next call is served.
@@ -232,8 +232,8 @@ func (q *fairQueue) refuse(c *queuedCall, now time.Time) {
 // finish ends a call that has begun. Only the rows that went through the log adapt the window,
 // or a member could swell it with rows that are refused at no cost.
 //
-// Each such row adds up to one row to the window if it was quicker than the target, and takes
-// up to half a row if it was slower. In one round the window therefore doubles or halves at most.
+// Each such row adds up to half a row to the window if it was quicker than the target, and takes up to
+// half a row if it was slower. The window learns of its effect a round late, so larger steps make it swing.
 func (q *fairQueue) finish(c *queuedCall, ordered int, now time.Time) {
 	c.flow.inProgress -= c.rows
 	q.inProgress -= c.rows
@@ -242,10 +242,10 @@ func (q *fairQueue) finish(c *queuedCall, ordered int, now time.Time) {
 	if ordered > 0 {
 		q.quickest = min(q.quickest, took)
 	}
-	if ordered > 0 && took > q.target()*3/2 {
+	if ordered > 0 && took > 2*q.target() {
 		q.slowUntil = now.Add(slowFor)
 	}
-	spare := max(1-float64(took)/float64(q.target()), -0.5)
+	spare := max(1-float64(took)/float64(q.target()), -1) / 2
 	if spare < 0 || c.filled {
 		q.window = min(max(q.window+spare*float64(ordered), minWindow), maxWindow)
 	}

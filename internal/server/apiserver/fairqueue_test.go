@@ -241,3 +241,17 @@ func TestARefusalSaysHowLongToStayAway(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAuthorityKnowsWhenItsAnswersAreSlow(t *testing.T) {
+	q, now := newFairQueue(), time.Unix(1, 0)
+	q.finish(q.join("ada", 100, now), 100, now)
+	c := q.join("ada", 100, now)
+	late := now.Add(3 * minTarget)
+	if q.slow(now.Add(minTarget)) || !q.slow(late) {
+		t.Error("a call that is still in progress is judged wrongly")
+	}
+	q.finish(c, 100, late)
+	if !q.slow(late) || q.slow(late.Add(slowFor)) {
+		t.Error("a slow answer is forgotten at once, or never")
+	}
+}

@@ -3,9 +3,6 @@ package authority
 import (
 	"context"
 	"sync"
-	"time"
-
-	"golang.org/x/time/rate"
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
@@ -15,13 +12,6 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-const (
-	// proofTimeout is how long a read waits for five signatures on a certificate.
-	proofTimeout = time.Second
-	// One caller's reads can have so many old instructions signed again. Each costs every authority a signature.
-	attestationsPerSecond, attestationsAtOnce = 200, 1024
-)
-
 // A service answers the members' calls that need the council, and leaves those about one shard to [shards.Service].
 type service struct {
 	*authority
@@ -29,11 +19,12 @@ type service struct {
 	requests         requestLimiters
 	requestCores     *apiserver.Cores
 	requestsInFlight *apiserver.InFlight[protocol.Request]
-	attestationRates sync.Map // a *rate.Limiter for each caller
+	certifier        *certifier
 }
 
 func newService(a *authority) *service {
 	return &service{
+		certifier:        &certifier{attester: a.node.Attester},
 		authority:        a,
 		Service:          shards.NewService(a.shards),
 		requests:         newRequestLimiters(a.node),
@@ -94,35 +85,12 @@ func (s *service) GetCycle(ctx context.Context, request *pb.GetCycleRequest) (*p
 			Verdict: pb.Verdict(a.Verdict), Cause: string(a.Cause),
 		}
 		proofs.Go(func() {
-			attempt.Certificate = s.prove(ctx, request.Pass.Member, a.Instruction, protocol.Certificate{Digest: a.Digest, Verdict: a.Verdict})
+			attempt.Certificate = s.certifier.prove(ctx, request.Pass.Member, a.Instruction, protocol.Certificate{Digest: a.Digest, Verdict: a.Verdict})
 		})
 		response.Attempts = append(response.Attempts, attempt)
 	}
 	proofs.Wait()
 	return response, nil
-}
-
-// prove returns nil while there is no verdict, or five signatures cannot be had.
-func (s *service) prove(ctx context.Context, caller string, instruction protocol.Slot, c protocol.Certificate) *pb.Proof {
-	if c.Verdict == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
-	defer cancel()
-	if !s.node.Attester.Attested(instruction) && s.attestationRate(caller).Wait(ctx) != nil {
-		return nil
-	}
-	proof, err := s.node.Attester.Prove(ctx, instruction, c.Append(nil))
-	if err != nil {
-		return nil
-	}
-	return api.FromProof(proof)
-}
-
-// attestationRate limits how often one caller can have all the authorities sign an old instruction again.
-func (s *service) attestationRate(caller string) *rate.Limiter {
-	limiter, _ := s.attestationRates.LoadOrStore(caller, rate.NewLimiter(attestationsPerSecond, attestationsAtOnce))
-	return limiter.(*rate.Limiter)
 }
 
 func (s *service) Reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.ReserveResponse, error) {
@@ -181,6 +149,6 @@ func (s *service) GetReservation(ctx context.Context, request *pb.GetReservation
 	certificate := protocol.Certificate{Digest: s.node.Net().RequestDigest(&r.Request), Verdict: r.Verdict}
 	return &pb.GetReservationResponse{
 		State: pb.GetReservationResponse_State(r.Stage), Request: api.FromRequest(r.Request),
-		Verdict: pb.Verdict(r.Verdict), Certificate: s.prove(ctx, request.Pass.Member, r.Instruction, certificate),
+		Verdict: pb.Verdict(r.Verdict), Certificate: s.certifier.prove(ctx, request.Pass.Member, r.Instruction, certificate),
 	}, nil
 }

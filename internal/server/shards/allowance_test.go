@@ -1,10 +1,12 @@
 package shards
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
 )
@@ -126,5 +128,40 @@ func TestRacingTheObligationLimitCannotSpendTheBudgetOfNoOpRows(t *testing.T) {
 	cancellation := w.Obligation(retried.Cancellation())
 	if !d.exempt(&p, &cancellation, shard.Headroom(&cancellation)) {
 		t.Error("a member at its limit cannot cancel")
+	}
+}
+
+// Every other member takes all that it can, and each has a whole queue of rows let in before the budget shows them.
+func TestALeagueCannotSpendAnotherMembersPortionOfNoOpRows(t *testing.T) {
+	for _, shards := range []int{1, 16} {
+		net := &protocol.Network{Genesis: protocol.Genesis{Shards: shards, Members: make([]protocol.MemberInfo, 600)}}
+		var p portions
+		left := intake.NoOpBudget(net)
+		// Allowances come back by themselves, so a patient league always has whole ones.
+		spend := func(caller string) (rows int64) {
+			for p.usable(net, maxAllowance, left-rows) > 0 {
+				rows += noOpRowsReserve / 2
+			}
+			for p.draw(net, caller, left-rows) {
+				rows++
+			}
+			left -= rows
+			return rows
+		}
+		for range 2 {
+			for member := range 599 {
+				spend(fmt.Sprint("league", member))
+			}
+		}
+		portion := intake.NoOpBudget(net) / 4 / 607
+		if got := spend("ada"); got != portion || left < noOpRowsReserve/2 {
+			t.Errorf("with %d shards Ada could send %d retries of %d, and %d rows of the budget are left", shards, got, portion, left)
+		}
+
+		left = intake.NoOpBudget(net)
+		spend("league0")
+		if got := spend("ada"); got != portion {
+			t.Errorf("after the budget had come back and been spent again, Ada could send %d retries of %d", got, portion)
+		}
 	}
 }
