@@ -3,7 +3,6 @@
 package hostile
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -31,8 +30,14 @@ func leagueOf(size int) (names []string) {
 // It returns the response, if there is ever one.
 func claim(ctx context.Context, l *line, authToken *pb.Pass, size int, sent func()) (string, error) {
 	head := binary.encode(&pb.SubmitRequest{Pass: authToken, Obligations: []*pb.Obligation{{Isin: strings.Repeat("x", 2<<10)}}})
-	request := must(http.NewRequestWithContext(ctx, http.MethodPost, l.url+rpc.ClearingServiceSubmitProcedure,
-		io.MultiReader(bytes.NewReader(head), stalling{ctx, sent})))
+	// The transport closes the pipe when the node resets the call, and could not end a read of anything else.
+	body, writer := io.Pipe()
+	defer context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })()
+	go func() {
+		_, _ = writer.Write(head)
+		sent()
+	}()
+	request := must(http.NewRequestWithContext(ctx, http.MethodPost, l.url+rpc.ClearingServiceSubmitProcedure, body))
 	request.Header.Set("Content-Type", l.contentType)
 	request.ContentLength = int64(size)
 	response, err := l.http.Do(request)

@@ -10,8 +10,8 @@ import (
 const (
 	// maxWindow is the most rows that one process has in progress, whatever its window has grown to.
 	maxWindow = 32 << 10
-	// The window starts at firstWindow, so that the first burst after a restart is about a second of a small host's work.
-	firstWindow = 8 << 10
+	// The window starts at firstWindow, so that the first burst after a restart is under a second of a small group's work.
+	firstWindow = 4 << 10
 	minWindow   = 512
 	// A call should take targetBacklog longer, from its turn until its answer, than the quickest ever has. The window follows
 	// that, because no fixed number of rows suits both a large host and a small one. More in progress would only wait
