@@ -29,6 +29,7 @@ linters:
       exclude-functions:
         # Its error is only the context's, which the loop around it looks at.
         - korvane.example/korvane/internal/base/idle.For
+        - korvane.example/korvane/internal/base/idle.Beat
         # These fail only on a closed connection, which the next read or write reports.
         - (net.Conn).SetDeadline
         - (*net.TCPConn).SetLinger
