@@ -113,6 +113,7 @@ func newWorld(t testing.TB, options ...Option) *world {
 
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	w := &world{TB: t, Client: New(network, options...), ctx: ctx}
+	w.spread.Store(true) // The tests choose which node is asked first, so the time of day must not.
 	w.alice, w.bob = w.As("alice", key("alice")), w.As("bob", key("bob"))
 	t.Cleanup(cancel)
 	t.Cleanup(w.Close)

@@ -31,7 +31,7 @@ func OutcomeRow(o *client.Outcome) []string {
 	} else if o.Shortfall.Member != "" {
 		cause = "root"
 	}
-	partOf := make([]string, 4)
+	partOf := []string{"", "", "", ""}
 	if p := o.PartOf; p.Part > 0 {
 		partOf = []string{number(uint64(p.Part)), number(uint64(p.Parts)), number(p.TradeQuantity), number(p.TradeCash)}
 	}
