@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -236,22 +237,62 @@ func Entries(records machine.Records, m protocol.Member, from Place, last uint64
 
 // Balances returns what a member held after a cycle that is filed, from a ledger's records.
 func Balances(records machine.Records, m protocol.Member, cycle uint64) []Amount {
-	var held portfolio
-	book := func(list []Amount) {
-		for _, a := range list {
-			held.totals.add(a.Asset, a.Amount)
-			held.reserved.add(a.Asset, a.Pledged)
-		}
-	}
+	var held assetSums
 	base := lastBalanced(cycle, m)
 	balances, _ := machine.Lookup(records, balancesKey(base, m), readAmounts)
-	book(balances)
+	held.add(balances)
 	for at := (Place{Cycle: base + 1}); at.Cycle <= cycle; {
 		var entries []Entry
 		entries, at = Entries(records, m, at, cycle)
 		for _, e := range entries {
-			book(e.Changes)
+			held.add(e.Changes)
 		}
 	}
 	return held.balances()
+}
+
+// manyChanges is how many changes are worth a table with a place for every asset.
+const manyChanges = 8192
+
+// assetSums adds up one member's changes. The largest member has millions, for which a map is too slow.
+type assetSums struct {
+	few     []Amount
+	byAsset []struct{ amount, pledged int64 }
+}
+
+func (s *assetSums) add(changes []Amount) {
+	if s.byAsset == nil {
+		s.few = append(s.few, changes...)
+		if len(s.few) < manyChanges {
+			return
+		}
+		changes = s.few
+		s.few = nil
+	}
+	for _, a := range changes {
+		if size := int(a.Asset) + 1; size > len(s.byAsset) {
+			s.byAsset = slices.Grow(s.byAsset, max(size, 2*len(s.byAsset))-len(s.byAsset))
+			s.byAsset = s.byAsset[:cap(s.byAsset)]
+		}
+		s.byAsset[a.Asset].amount += a.Amount
+		s.byAsset[a.Asset].pledged += a.Pledged
+	}
+}
+
+// balances returns the accounts that are not empty, by asset.
+func (s *assetSums) balances() (list []Amount) {
+	for asset, sum := range s.byAsset {
+		if sum.amount != 0 {
+			list = append(list, Amount{Asset: protocol.Asset(asset), Amount: sum.amount, Pledged: sum.pledged})
+		}
+	}
+	slices.SortFunc(s.few, func(a, b Amount) int { return cmp.Compare(a.Asset, b.Asset) })
+	for _, a := range s.few {
+		if len(list) == 0 || list[len(list)-1].Asset != a.Asset {
+			list = append(list, Amount{Asset: a.Asset})
+		}
+		list[len(list)-1].Amount += a.Amount
+		list[len(list)-1].Pledged += a.Pledged
+	}
+	return slices.DeleteFunc(list, func(a Amount) bool { return a.Amount == 0 })
 }
