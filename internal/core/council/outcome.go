@@ -116,19 +116,70 @@ func (c *Council) Status(ref intake.Ref) Status {
 
 // Outcomes returns the exceptions of a settled cycle, for one shard.
 func (c *Council) Outcomes(cycle uint64, shard int) Outcomes {
-	return OutcomesIn(c.records, cycle, shard)
+	return outcomesOn(c.records, cycle, pagesIn(c.records, cycle, shard))
 }
 
-// OutcomesIn is [Council.Outcomes] for one who has the council's records, and knows that the
-// cycle is settled. There may be millions, so it is better not to make the council wait.
-func OutcomesIn(records machine.Records, cycle uint64, shard int) (list Outcomes) {
-	for _, page := range pagesIn(records, cycle, shard) {
+func outcomesOn(records machine.Records, cycle uint64, pages []intake.Ref) (list Outcomes) {
+	for _, page := range pages {
 		readPage(records, cycle, page, func(o Outcome) bool {
 			list = append(list, o)
 			return true
 		})
 	}
 	return list
+}
+
+const (
+	// StretchRows is the length of a stretch, which is so many consecutive obligations of one shard and first cycle.
+	// A cycle may have millions of exceptions, so they are read a stretch at a time.
+	StretchRows = 1 << 18
+	// MaxQueryPages is the most pages in an [OutcomeQuery]. They have no more positions than a stretch.
+	MaxQueryPages = StretchRows / protocol.PagePositions
+)
+
+// StretchOf returns the first obligation of the stretch that has this one.
+func StretchOf(ref intake.Ref) intake.Ref {
+	ref.Index -= ref.Index % StretchRows
+	return ref
+}
+
+// An OutcomeQuery asks for at most StretchRows of a settled cycle's exceptions.
+type OutcomeQuery struct {
+	Cycle uint64
+	// Pages, if there are any, asks for the exceptions on those pages.
+	Pages []intake.Ref
+	// Otherwise From is the start of a stretch. It asks for the shard's first stretch from there on that has any exceptions.
+	From intake.Ref
+}
+
+// Append appends the query's encoding.
+func (q OutcomeQuery) Append(b []byte) []byte {
+	return q.From.Append(wire.AppendList(wire.AppendUint(b, q.Cycle), q.Pages, intake.Ref.Append))
+}
+
+// ReadOutcomeQuery undoes Append.
+func ReadOutcomeQuery(r *wire.Reader) OutcomeQuery {
+	q := OutcomeQuery{
+		Cycle: r.Uint(),
+		Pages: wire.List(r, 3, protocol.ReadPosition),
+		From:  protocol.ReadPosition(r),
+	}
+	r.Require(len(q.Pages) <= MaxQueryPages)
+	return q
+}
+
+// Answer needs only the council's records, and so does not make the council wait. The cycle must be settled.
+func (q OutcomeQuery) Answer(records machine.Records) Outcomes {
+	pages := q.Pages
+	if len(pages) == 0 {
+		pages = pagesIn(records, q.Cycle, int(q.From.Shard))
+		first, _ := slices.BinarySearchFunc(pages, q.From, intake.Ref.Compare)
+		pages = pages[first:]
+		if end := slices.IndexFunc(pages, func(page intake.Ref) bool { return StretchOf(page) != StretchOf(pages[0]) }); end >= 0 {
+			pages = pages[:end]
+		}
+	}
+	return outcomesOn(records, q.Cycle, pages)
 }
 
 // pageKey names the record of the outcomes on one page. A record for each obligation

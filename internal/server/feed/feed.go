@@ -35,11 +35,11 @@ type limits struct {
 }
 
 // pageLimits are part of the protocol, since authorities must give equal pages. So is stretchRows.
-var pageLimits = limits{outcomes: 4096, rows: 1 << 17, batches: 1024, covered: 8 * stretchRows, coveredAtFirst: 2 * stretchRows}
+var pageLimits = limits{outcomes: 4096, rows: 1 << 17, batches: 1024, covered: 8 * stretchRows, coveredAtFirst: stretchRows}
 
 const (
 	// stretchRows is how many obligations of one cycle and shard are indexed together.
-	stretchRows = 1 << 18
+	stretchRows = council.StretchRows
 	// cycleBatches is what a cycle counts for besides its batches.
 	cycleBatches = 4
 	// olderDiscount divides what an older cycle's obligations count for. Their index is usually still there.
@@ -63,8 +63,9 @@ type Source struct {
 	Records machine.Records
 	// Blob returns a batch. It is called before each piece of indexing, and may wait until that is in nobody's way.
 	Blob func(context.Context, protocol.Hash) ([]byte, error)
-	// Outcomes returns the exceptions of a committed cycle. It is called for every page.
-	Outcomes func(ctx context.Context, cycle uint64) (council.Outcomes, error)
+	// Outcomes returns a committed cycle's exceptions in an obligation's stretch, or else in the
+	// shard's next stretch that has any. It is called for every stretch of every page.
+	Outcomes func(ctx context.Context, cycle uint64, from intake.Ref) (council.Outcomes, error)
 	// Turn runs a short piece of work when that is in nobody's way, unless ctx ends first.
 	Turn func(ctx context.Context, work func()) error
 	// IndexTurn runs the indexing of a stretch, unless ctx ends first. It bounds how many are in memory at once.
@@ -198,9 +199,7 @@ func (f *Feed) Unsettled(ctx context.Context, reader Reader, from Cursor, lastBa
 			return Page{}, ErrEarly
 		}
 		batches += cycleBatches + through - before
-		err := r.visit(ctx, walk{first: first, through: through, judge: func(row *Row) (council.Status, bool) {
-			return council.Status{State: council.Pending}, stands(row)
-		}})
+		err := r.visit(ctx, walk{first: first, through: through, wanted: func(row *Row, _ council.Status) bool { return stands(row) }})
 		if err != nil || r.ended {
 			return r.page, err
 		}
@@ -212,41 +211,34 @@ func (f *Feed) Unsettled(ctx context.Context, reader Reader, from Cursor, lastBa
 // decided adds the wanted outcomes of the cursor's cycle, from the cursor on.
 func (r *reading) decided(ctx context.Context, exceptionsOnly bool, wanted func(*Row, council.Status) bool) error {
 	cycle := r.page.Next.Cycle
-	if r.page.Next.First > cycle {
-		return nil
-	}
-	rest, err := r.source.Outcomes(ctx, cycle)
-	if err != nil {
-		return err
-	}
 	for from := r.page.Next.First; from <= cycle && !r.ended; {
 		// An older cycle matters only if something of it was still due, which would be an exception.
-		rest = since(rest, from, 0)
 		first := cycle
-		if len(rest) > 0 {
-			first = rest[0].Ref.Cycle
+		if from < cycle {
+			ahead, err := r.exceptions(ctx, cycle, from, 0)
+			if err != nil {
+				return err
+			}
+			if len(ahead) > 0 {
+				first = ahead[0].Ref.Cycle
+			}
 		}
 		through, closed := intake.Batches(r.source.Records, first)
 		if !closed {
 			return ErrEarly
 		}
-		w := walk{first: first, through: through, exceptional: exceptionsOnly || first < cycle}
-		w.exceptions = rest[:len(rest)-len(since(rest, first+1, 0))]
-		ahead := w.exceptions
-		w.judge = func(row *Row) (council.Status, bool) {
-			ahead = skipTo(ahead, row.Ref.Index)
-			if len(ahead) > 0 && ahead[0].Ref.Index == row.Ref.Index {
-				return ahead[0].Status, wanted(row, ahead[0].Status)
-			}
-			status := council.Status{State: council.Settled, Cycle: cycle}
-			return status, first == cycle && wanted(row, status)
-		}
-		if err := r.visit(ctx, w); err != nil {
+		if err := r.visit(ctx, walk{first: first, through: through, exceptional: exceptionsOnly || first < cycle, wanted: wanted}); err != nil {
 			return err
 		}
 		from = first + 1
 	}
 	return nil
+}
+
+// exceptions returns a cycle's exceptions from the start of a stretch, as far as the end of the first stretch that has any.
+func (f *Feed) exceptions(ctx context.Context, cycle, first uint64, start uint32) (council.Outcomes, error) {
+	list, err := f.source.Outcomes(ctx, cycle, intake.Ref{Cycle: first, Shard: f.source.Shard, Index: start})
+	return since(list, first, start), err
 }
 
 // since returns one shard's exceptions from an obligation on.
@@ -257,14 +249,14 @@ func since(list council.Outcomes, cycle uint64, index uint32) council.Outcomes {
 	}):]
 }
 
-// skipTo is since for a list of one first cycle, in which the index is likely to be near the front.
-func skipTo(list council.Outcomes, index uint32) council.Outcomes {
-	if len(list) == 0 || list[0].Ref.Index >= index {
+// skipTo is since for a list in which the obligation is likely to be near the front.
+func skipTo(list council.Outcomes, ref intake.Ref) council.Outcomes {
+	if len(list) == 0 || list[0].Ref.Compare(ref) >= 0 {
 		return list
 	}
 	// Indexes differ, so the one that is wanted cannot be further off than this.
-	within := min(len(list), int(index-list[0].Ref.Index))
-	return list[sort.Search(within, func(i int) bool { return list[i].Ref.Index >= index }):]
+	within := min(len(list), int(ref.Index-list[0].Ref.Index))
+	return list[sort.Search(within, func(i int) bool { return list[i].Ref.Compare(ref) >= 0 }):]
 }
 
 // A walk goes through a reader's rows of one first cycle, as far as a batch.
@@ -272,10 +264,8 @@ type walk struct {
 	first, through uint64
 	// exceptional leaves out the rows that settled in their first cycle.
 	exceptional bool
-	// exceptions has those of the cursor's cycle that are of this first cycle.
-	exceptions council.Outcomes
-	// judge says whether a row goes on the page, and with which status. It is given the rows in order.
-	judge func(*Row) (council.Status, bool)
+	// wanted says whether a row goes on the page.
+	wanted func(*Row, council.Status) bool
 }
 
 // visit moves the cursor along a walk, until that is over or the page has ended.
@@ -292,9 +282,15 @@ func (r *reading) visit(ctx context.Context, w walk) error {
 	older := w.first < next.Cycle
 	for next.Row < saved {
 		start := next.Row - next.Row%r.stretchRows
+		var ahead council.Outcomes
+		if w.first <= next.Cycle {
+			ahead, err = r.exceptions(ctx, next.Cycle, w.first, start)
+			if err != nil {
+				return err
+			}
+		}
 		if older {
-			ahead := since(w.exceptions, w.first, start)
-			if len(ahead) == 0 {
+			if len(ahead) == 0 || ahead[0].Ref.Cycle != w.first {
 				return nil
 			}
 			start = ahead[0].Ref.Index - ahead[0].Ref.Index%r.stretchRows
@@ -307,7 +303,10 @@ func (r *reading) visit(ctx context.Context, w walk) error {
 		key := indexKey{shard: r.source.Shard, cycle: w.first, start: start, exceptional: w.exceptional}
 		end := min(start+r.stretchRows, saved)
 		begins := next.Row == start
-		omitted, err := r.rowsOf(ctx, key, end, w.through, r.reader, next.Row, func(row *Row) bool { return r.take(row, w) })
+		omitted, err := r.rowsOf(ctx, key, end, w.through, r.reader, next.Row, func(row *Row) bool {
+			ahead = skipTo(ahead, row.Ref)
+			return r.take(row, ahead, w)
+		})
 		if begins && !older {
 			r.page.Unlisted += uint64(omitted)
 		}
@@ -324,9 +323,18 @@ func (r *reading) visit(ctx context.Context, w walk) error {
 	return nil
 }
 
-// take moves the cursor past a row, and reports whether the page has room for more.
-func (r *reading) take(row *Row, w walk) bool {
-	if status, wanted := w.judge(row); wanted {
+// take moves the cursor past a row, given the cursor's cycle's exceptions from there on. It reports whether the page has room for more.
+func (r *reading) take(row *Row, ahead council.Outcomes, w walk) bool {
+	var status council.Status // It stays empty for an older row of which this cycle says nothing.
+	switch cycle := r.page.Next.Cycle; {
+	case len(ahead) > 0 && ahead[0].Ref == row.Ref:
+		status = ahead[0].Status
+	case w.first == cycle:
+		status = council.Status{State: council.Settled, Cycle: cycle}
+	case w.first > cycle:
+		status.State = council.Pending
+	}
+	if status.State != 0 && w.wanted(row, status) {
 		r.page.Outcomes = append(r.page.Outcomes, Outcome{Row: *row, Status: status})
 	}
 	r.page.Next.Row = row.Position + 1

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/core/intake"
 	"korvane.example/korvane/internal/lab/sim/cast"
 	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/protocol"
@@ -21,14 +22,26 @@ func open(t testing.TB, w *story.World) *Feed {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return New(Source{
+	var f *Feed
+	f = New(Source{
 		Network: w.Shards[0].Network, Records: w.Records[w.Shards[0]],
 		Blob: func(_ context.Context, hash protocol.Hash) ([]byte, error) { return w.Blob(hash) },
-		Outcomes: func(_ context.Context, cycle uint64) (council.Outcomes, error) {
-			return w.Council.Outcomes(cycle, 0), nil
+		Outcomes: func(_ context.Context, cycle uint64, from intake.Ref) (council.Outcomes, error) {
+			return firstStretch(w.Council.Outcomes(cycle, 0), from, f.stretchRows), nil
 		},
 		Turn: atOnce, IndexTurn: atOnce,
 	}, cache)
+	return f
+}
+
+// firstStretch does what a [council.OutcomeQuery] does, for stretches of any length.
+func firstStretch(list council.Outcomes, from intake.Ref, rows uint32) council.Outcomes {
+	list = since(list, from.Cycle, from.Index)
+	if len(list) == 0 {
+		return nil
+	}
+	first := list[0].Ref
+	return list[:len(list)-len(since(list, first.Cycle, first.Index-first.Index%rows+rows))]
 }
 
 func atOnce(_ context.Context, work func()) error {

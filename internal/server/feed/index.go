@@ -258,7 +258,7 @@ func (f *Feed) complete(ctx context.Context, x *index, key indexKey, end uint32,
 	}
 	var exceptions council.Outcomes
 	if key.exceptional {
-		exceptions, err = f.source.Outcomes(ctx, key.cycle)
+		exceptions, err = f.exceptions(ctx, key.cycle, key.cycle, key.start)
 		if err != nil {
 			return err
 		}

@@ -61,9 +61,7 @@ func (set *Set) OpenFeeds() (rpc.FeedServiceHandler, error) {
 				defer cancel()
 				return n.Fetcher.Blob(shardrouter.About(ctx, d.index), hash)
 			},
-			Outcomes: func(ctx context.Context, cycle uint64) (council.Outcomes, error) {
-				return set.verdicts.outcomes(ctx, cycle, d.index)
-			},
+			Outcomes: set.verdicts.outcomes,
 		}, cache)
 	}
 	return routedFeeds{here: s}, nil

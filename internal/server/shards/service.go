@@ -349,7 +349,7 @@ func (s *Service) lookUp(ctx context.Context, d *batcher, authToken *pb.Pass, id
 			}
 		}
 	}
-	outcomes, err := s.set.verdicts.statuses(ctx, authToken.Member, d.index, refs)
+	outcomes, err := s.set.verdicts.statuses(ctx, authToken.Member, refs)
 	if err != nil {
 		return err
 	}

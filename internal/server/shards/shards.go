@@ -22,9 +22,9 @@ import (
 type Process interface {
 	// Trusted reports whether the process can be sure that its shards have not been given to another.
 	Trusted() bool
-	// Outcomes returns the exceptions of a settled cycle, for one shard. It goes on even if
+	// Outcomes returns some exceptions of a settled cycle. It goes on even if
 	// the member who asked has gone, since others will ask the same.
-	Outcomes(cycle uint64, shard int) (council.Outcomes, error)
+	Outcomes(council.OutcomeQuery) (council.Outcomes, error)
 	// Elsewhere returns the process to which to pass on a call about a shard that is not held here, or nil.
 	Elsewhere(shard int) *connect.Client
 	// OrderedElsewhere reports whether another process of the authority has said that the log ordered a batch.

@@ -12,13 +12,16 @@ import (
 )
 
 const (
-	// keptOutcomes bounds what is cached, at 64 bytes each. A list counts for listOverhead more. A cycle of
-	// 30 million has nearly 2 million, and each call that spans more cycles than fit has them fetched again.
+	// keptOutcomes bounds what is cached, at 72 bytes each. A list counts for listOverhead more. A cycle of
+	// 30 million has nearly 2 million, and each call that spans more than fit has them fetched again.
 	keptOutcomes, listOverhead = 1 << 23, 16
+	// recentCycles is how many of the last settled cycles have their exceptions cached for statuses. A question about an
+	// older one reads only the pages that it needs, so it is cheap and pushes nothing out of the cache.
+	recentCycles = 4
 )
 
 // verdicts is what the council has decided, as any process of the authority sees it.
-// A settled cycle's outcomes never change, so each list is fetched once.
+// A settled cycle's outcomes never change, so each stretch of them is fetched once.
 type verdicts struct {
 	process                   Process
 	closedCycle, settledCycle atomic.Uint64
@@ -33,8 +36,8 @@ type verdicts struct {
 }
 
 type listKey struct {
-	cycle uint64
-	shard int
+	cycle   uint64
+	stretch intake.Ref
 }
 
 func newVerdicts(process Process) *verdicts {
@@ -55,28 +58,69 @@ func (v *verdicts) cycles() (closed, settled uint64) {
 	return max(v.closedCycle.Load(), settled), settled
 }
 
-// statuses says what became of some saved obligations of one shard. A caller has one place in the line
-// for lists that must be fetched, so its questions about old cycles hold up others by one list at most.
-func (v *verdicts) statuses(ctx context.Context, caller string, shard int, refs []intake.Ref) ([]council.Status, error) {
-	return followCycles(refs, v.settled(), func(cycle uint64) (council.Outcomes, error) {
-		if list, ok := v.cached(listKey{cycle: cycle, shard: shard}); ok {
-			return list, nil
-		}
-		known, _ := v.inLine.LoadOrStore(caller, make(chan struct{}, 1))
-		place := known.(chan struct{})
+// statuses says what became of some saved obligations. A caller has one place in the line for lists
+// that must be fetched, so its questions about old cycles hold up others by one list at most.
+func (v *verdicts) statuses(ctx context.Context, caller string, refs []intake.Ref) ([]council.Status, error) {
+	known, _ := v.inLine.LoadOrStore(caller, make(chan struct{}, 1))
+	place := known.(chan struct{})
+	inTurn := func(fetch func() (council.Outcomes, error)) (council.Outcomes, error) {
 		select {
 		case place <- struct{}{}:
 			defer func() { <-place }()
+			return fetch()
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
-		return v.outcomes(ctx, cycle, shard)
+	}
+	settled := v.settled()
+	return followCycles(refs, settled, func(cycle uint64, due []intake.Ref) (council.Outcomes, error) {
+		if cycle+recentCycles <= settled {
+			return amongRefs(due, intake.Ref.Page, council.MaxQueryPages, func(pages []intake.Ref) (council.Outcomes, error) {
+				return inTurn(func() (council.Outcomes, error) { return v.pages(ctx, cycle, pages) })
+			})
+		}
+		return amongRefs(due, council.StretchOf, 1, func(stretches []intake.Ref) (council.Outcomes, error) {
+			if list, ok := v.cached(listKey{cycle: cycle, stretch: stretches[0]}); ok {
+				return list, nil
+			}
+			return inTurn(func() (council.Outcomes, error) { return v.outcomes(ctx, cycle, stretches[0]) })
+		})
 	})
 }
 
-// followCycles is [council.StatusOf] for many obligations at once. It loads each cycle's list once, and holds one at a time:
+// amongRefs returns the exceptions of some obligations, which it sorts. It loads the parts that they are in, so many at a time.
+func amongRefs(refs []intake.Ref, partOf func(intake.Ref) intake.Ref, atOnce int, load func(parts []intake.Ref) (council.Outcomes, error)) (found council.Outcomes, _ error) {
+	slices.SortFunc(refs, intake.Ref.Compare)
+	for len(refs) > 0 {
+		var parts []intake.Ref
+		covered := 0
+		for ; covered < len(refs); covered++ {
+			part := partOf(refs[covered])
+			if len(parts) > 0 && part == parts[len(parts)-1] {
+				continue
+			}
+			if len(parts) == atOnce {
+				break
+			}
+			parts = append(parts, part)
+		}
+		list, err := load(parts)
+		if err != nil {
+			return nil, err
+		}
+		for _, ref := range refs[:covered] {
+			if status, exception := list.Find(ref); exception {
+				found = append(found, council.Outcome{Ref: ref, Status: status})
+			}
+		}
+		refs = refs[covered:]
+	}
+	return found, nil
+}
+
+// followCycles is [council.StatusOf] for many obligations at once. It loads each cycle's word on those that are due once, and holds one at a time:
 // a call may ask about thousands of cycles, and two members can give each of them a million exceptions.
-func followCycles(refs []intake.Ref, settled uint64, load func(cycle uint64) (council.Outcomes, error)) ([]council.Status, error) {
+func followCycles(refs []intake.Ref, settled uint64, load func(cycle uint64, due []intake.Ref) (council.Outcomes, error)) ([]council.Status, error) {
 	statuses := make([]council.Status, len(refs))
 	byFirstCycle := map[uint64][]int{}
 	for i, ref := range refs {
@@ -94,7 +138,11 @@ func followCycles(refs []intake.Ref, settled uint64, load func(cycle uint64) (co
 		if cycle > settled {
 			break
 		}
-		list, err := load(cycle)
+		dueRefs := make([]intake.Ref, len(due))
+		for j, i := range due {
+			dueRefs[j] = refs[i]
+		}
+		list, err := load(cycle, dueRefs)
 		if err != nil {
 			return nil, err
 		}
@@ -110,27 +158,52 @@ func followCycles(refs []intake.Ref, settled uint64, load func(cycle uint64) (co
 	return statuses, nil
 }
 
-// outcomes returns the exceptions of a settled cycle, for one shard.
-func (v *verdicts) outcomes(ctx context.Context, cycle uint64, shard int) (council.Outcomes, error) {
-	key := listKey{cycle: cycle, shard: shard}
-	if list, ok := v.cached(key); ok {
-		return list, nil
-	}
+// inFetchingTurn runs a fetch when no other is under way.
+func (v *verdicts) inFetchingTurn(ctx context.Context, fetch func() (council.Outcomes, error)) (council.Outcomes, error) {
 	select {
 	case v.fetching <- struct{}{}:
 		defer func() { <-v.fetching }()
+		return fetch()
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+}
+
+// pages returns the exceptions of a settled cycle that are on some pages, and does not cache them.
+func (v *verdicts) pages(ctx context.Context, cycle uint64, pages []intake.Ref) (council.Outcomes, error) {
+	return v.inFetchingTurn(ctx, func() (council.Outcomes, error) {
+		return v.process.Outcomes(council.OutcomeQuery{Cycle: cycle, Pages: pages})
+	})
+}
+
+// outcomes returns the exceptions of a settled cycle in an obligation's stretch, or else in the shard's next stretch that has any.
+func (v *verdicts) outcomes(ctx context.Context, cycle uint64, from intake.Ref) (council.Outcomes, error) {
+	key := listKey{cycle: cycle, stretch: council.StretchOf(from)}
 	if list, ok := v.cached(key); ok {
 		return list, nil
 	}
-	list, err := v.process.Outcomes(cycle, shard)
-	if err != nil {
-		return nil, err
-	}
+	return v.inFetchingTurn(ctx, func() (council.Outcomes, error) {
+		if list, ok := v.cached(key); ok {
+			return list, nil
+		}
+		list, err := v.process.Outcomes(council.OutcomeQuery{Cycle: cycle, From: key.stretch})
+		if err != nil {
+			return nil, err
+		}
+		if len(list) > 0 {
+			list = v.keep(listKey{cycle: cycle, stretch: council.StretchOf(list[0].Ref)}, list)
+		}
+		return v.keep(key, list), nil
+	})
+}
+
+// keep caches a list, unless it is there already, and returns the one that is cached.
+func (v *verdicts) keep(key listKey, list council.Outcomes) council.Outcomes {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	if kept, ok := v.lists[key]; ok {
+		return kept
+	}
 	v.size += len(list) + listOverhead
 	for v.size > keptOutcomes && len(v.oldest) > 0 {
 		v.size -= len(v.lists[v.oldest[0]]) + listOverhead
@@ -139,7 +212,7 @@ func (v *verdicts) outcomes(ctx context.Context, cycle uint64, shard int) (counc
 	}
 	v.lists[key] = list
 	v.oldest = append(v.oldest, key)
-	return list, nil
+	return list
 }
 
 func (v *verdicts) cached(key listKey) (council.Outcomes, bool) {
@@ -148,6 +221,3 @@ func (v *verdicts) cached(key listKey) (council.Outcomes, bool) {
 	list, ok := v.lists[key]
 	return list, ok
 }
-
-// OutcomesPerCall keeps a council process's reply on [replica.TopicOutcomes] to some megabytes.
-const OutcomesPerCall = 1 << 19

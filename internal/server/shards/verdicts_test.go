@@ -1,12 +1,15 @@
 package shards
 
 import (
+	"errors"
 	"runtime"
+	"slices"
 	"testing"
 	"weak"
 
 	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/protocol"
 )
 
 // An obligation's index says how it fares: it is carried index/2 times, and then settles, or is rejected if the index is odd.
@@ -39,7 +42,7 @@ func TestAStatusCallHoldsOneCyclesOutcomesAtATime(t *testing.T) {
 	}
 
 	loaded := map[uint64]weak.Pointer[council.Outcome]{}
-	statuses, err := followCycles(refs, settled, func(cycle uint64) (council.Outcomes, error) {
+	statuses, err := followCycles(refs, settled, func(cycle uint64, _ []intake.Ref) (council.Outcomes, error) {
 		runtime.GC()
 		for earlier, list := range loaded {
 			if earlier == cycle || list.Value() != nil {
@@ -57,6 +60,67 @@ func TestAStatusCallHoldsOneCyclesOutcomesAtATime(t *testing.T) {
 		want := council.StatusOf(ref, settled, func(cycle uint64) (council.Status, bool) { return exceptions(cycle).Find(ref) })
 		if statuses[i] != want {
 			t.Errorf("%+v has the status %+v, and should have %+v", ref, statuses[i], want)
+		}
+	}
+}
+
+// A crowdedCouncil has rejected every odd obligation, of three stretches, in its first cycle. It counts what it is asked to decode.
+type crowdedCouncil struct {
+	Process
+	decoded int
+}
+
+func (c *crowdedCouncil) Outcomes(q council.OutcomeQuery) (list council.Outcomes, _ error) {
+	starts, length := q.Pages, uint32(protocol.PagePositions)
+	if starts == nil {
+		starts, length = []intake.Ref{q.From}, council.StretchRows
+	}
+	for _, start := range starts {
+		for offset := uint32(1); offset < length; offset += 2 {
+			list = append(list, council.Outcome{Ref: intake.PartRef(start, int(offset)), Status: council.Status{State: council.Rejected, Cycle: q.Cycle}})
+		}
+	}
+	c.decoded += len(list)
+	if len(list) > council.StretchRows/2 {
+		return nil, errors.New("the query is too long")
+	}
+	return list, nil
+}
+
+func TestAStatusOfAnOldCycleReadsOnlyItsPagesAndIsNotCached(t *testing.T) {
+	process := new(crowdedCouncil)
+	v := newVerdicts(process)
+	v.learn(100, 100)
+	ask := func(cycle uint64, step uint32) (decoded, cached int) {
+		var refs []intake.Ref
+		for index := uint32(0); index < 3*council.StretchRows; index += step {
+			refs = append(refs, intake.Ref{Cycle: cycle, Shard: 1, Index: index})
+		}
+		slices.Reverse(refs)
+		process.decoded = 0
+		statuses, err := v.statuses(t.Context(), "ada", refs)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for i, ref := range refs {
+			if want := (council.Status{State: council.Settled + council.State(ref.Index%2), Cycle: cycle}); statuses[i] != want {
+				t.Fatalf("%+v has the status %+v", ref, statuses[i])
+			}
+		}
+		return process.decoded, len(v.lists)
+	}
+	for _, c := range []struct {
+		cycle           uint64
+		step            uint32
+		decoded, cached int
+	}{
+		{cycle: 5, step: council.StretchRows + 1, decoded: 3 * protocol.PagePositions / 2},
+		{cycle: 5, step: 255, decoded: 3 * council.StretchRows / 2},
+		{cycle: 100, step: 255, decoded: 3 * council.StretchRows / 2, cached: 3},
+		{cycle: 100, step: 255, cached: 3},
+	} {
+		if decoded, cached := ask(c.cycle, c.step); decoded != c.decoded || cached != c.cached {
+			t.Errorf("%+v: %d exceptions were decoded, and %d lists are cached", c, decoded, cached)
 		}
 	}
 }

@@ -110,22 +110,15 @@ func (w *worker) Trusted() bool {
 	return until != nil && time.Now().Before(*until)
 }
 
-// Outcomes implements [shards.Process]. It asks the council process, a page at a time.
-func (w *worker) Outcomes(cycle uint64, shard int) (list council.Outcomes, err error) {
+// Outcomes implements [shards.Process]. It asks the council process.
+func (w *worker) Outcomes(q council.OutcomeQuery) (council.Outcomes, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), outcomesTimeout)
 	defer cancel()
-	for {
-		request := wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, cycle), shard), len(list))
-		reply, err := w.node.Links.Call(ctx, int(w.node.ID), replica.TopicOutcomes, request)
-		if err != nil {
-			return nil, err
-		}
-		more, err := wire.Parse(reply, func(r *wire.Reader) council.Outcomes { return council.ReadOutcomes(r, cycle) })
-		list = append(list, more...)
-		if err != nil || len(more) < shards.OutcomesPerCall {
-			return list, err
-		}
+	reply, err := w.node.Links.Call(ctx, int(w.node.ID), replica.TopicOutcomes, q.Append(nil))
+	if err != nil {
+		return nil, err
 	}
+	return wire.Parse(reply, func(r *wire.Reader) council.Outcomes { return council.ReadOutcomes(r, q.Cycle) })
 }
 
 // Elsewhere implements [shards.Process]. A worker passes on nothing, so a call cannot go round in circles.
