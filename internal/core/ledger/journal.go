@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"korvane.example/korvane/internal/base/wire"
@@ -252,12 +253,17 @@ func Balances(records machine.Records, m protocol.Member, cycle uint64) []Amount
 }
 
 // manyChanges is how many changes are worth a table with a place for every asset.
-const manyChanges = 8192
+const manyChanges = 2048
+
+type assetSum struct{ amount, pledged int64 }
+
+// spareTables has tables of zeros. Making one costs more than most members' sums.
+var spareTables = sync.Pool{New: func() any { return new([]assetSum) }}
 
 // assetSums adds up one member's changes. The largest member has millions, for which a map is too slow.
 type assetSums struct {
 	few     []Amount
-	byAsset []struct{ amount, pledged int64 }
+	byAsset []assetSum
 }
 
 func (s *assetSums) add(changes []Amount) {
@@ -268,6 +274,7 @@ func (s *assetSums) add(changes []Amount) {
 		}
 		changes = s.few
 		s.few = nil
+		s.byAsset = *spareTables.Get().(*[]assetSum)
 	}
 	for _, a := range changes {
 		if size := int(a.Asset) + 1; size > len(s.byAsset) {
@@ -279,12 +286,17 @@ func (s *assetSums) add(changes []Amount) {
 	}
 }
 
-// balances returns the accounts that are not empty, by asset.
-func (s *assetSums) balances() (list []Amount) {
+// balances returns the accounts that are not empty, by asset. The sums must not be used again.
+func (s *assetSums) balances() []Amount {
+	list := []Amount{}
 	for asset, sum := range s.byAsset {
 		if sum.amount != 0 {
 			list = append(list, Amount{Asset: protocol.Asset(asset), Amount: sum.amount, Pledged: sum.pledged})
 		}
+	}
+	if table := s.byAsset; table != nil {
+		clear(table)
+		spareTables.Put(&table)
 	}
 	slices.SortFunc(s.few, func(a, b Amount) int { return cmp.Compare(a.Asset, b.Asset) })
 	for _, a := range s.few {
