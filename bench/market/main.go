@@ -5,6 +5,7 @@
 //	market waits WORKLOAD RECORD FROM-TO...
 //	market steps [flags] DIR RATE:SECONDS...
 //	market saved WORKLOAD RECORD FROM-TO...
+//	market reads [flags] GENESIS
 package main
 
 import (
@@ -24,11 +25,14 @@ import (
 func main() {
 	debug.SetGCPercent(20)
 	err := errors.New("usage: market workload [flags] DIR | market waits WORKLOAD RECORD FROM-TO [FROM-TO ...] |\n" +
-		"market steps [flags] DIR RATE:SECONDS [RATE:SECONDS ...] | market saved WORKLOAD RECORD FROM-TO [FROM-TO ...]")
+		"market reads [flags] GENESIS | market steps [flags] DIR RATE:SECONDS [RATE:SECONDS ...] | market saved WORKLOAD RECORD FROM-TO [FROM-TO ...]")
 	if args := os.Args[1:]; len(args) > 1 && args[0] == "workload" {
 		err = makeWorkload(args[1:])
 	} else if len(args) > 2 && args[0] == "waits" {
 		err = printWaits(args[1], args[2], args[3:])
+	} else if len(args) > 1 && args[0] == "reads" {
+		debug.SetGCPercent(400)
+		err = timeReads(args[1:])
 	} else if len(args) > 2 && args[0] == "steps" {
 		err = makeSteps(args[1:])
 	} else if len(args) > 2 && args[0] == "saved" {
