@@ -96,7 +96,7 @@ type Selection struct {
 	Last uint64
 	// ExceptionsOnly leaves out the obligations that settled in their first cycle, and has each cycle's last
 	// page count them. So an obligation that was acknowledged for a cycle, and is not listed in it, settled in
-	// it. An authority's operator may select this too, and is then told of every member's obligations.
+	// it. A venue may select this for its own trades, and an authority's operator for every member's.
 	ExceptionsOnly bool
 	// Shards lists the shards to read, or is nil for all. A large member can so divide its feed among
 	// goroutines or hosts, each with a cursor of its own.

@@ -67,3 +67,24 @@ func TestAFeedCanBeReadByExceptionAndByShard(t *testing.T) {
 	m.must(err)
 	m.want("both shards together", []any{slices.Sorted(slices.Values(append(first, second...))), plainInFirst + plainInSecond}, fmt.Sprint([]any{whole, plain}))
 }
+
+func TestAVenueReadsTheExceptionsAmongItsOwnTradesOnly(t *testing.T) {
+	m := open(t, 0)
+	venue := m.admitVenue(100)
+	m.mandate(m.ada, protocol.NoLimit, protocol.NoLimit)
+	m.mandate(m.bob, protocol.NoLimit, protocol.NoLimit)
+	private, _ := m.trade("private", scarce, 1)
+	plain, _ := m.trade("plain", plentiful, 1)
+	m.submit(m.ada, private, plain)
+	last := m.submit(venue, m.venueTrade("failing", scarce, 1), m.venueTrade("settling", plentiful, 1))
+	var listed []string
+	var unlisted uint64
+	for page, err := range venue.Feed(m.ctx, client.Selection{Last: last, ExceptionsOnly: true}) {
+		m.must(err)
+		for _, o := range page.Outcomes {
+			listed = append(listed, fmt.Sprint(o.TradeID, " ", o.State, " ", o.Shortfall == client.Shortfall{}))
+		}
+		unlisted += page.Unlisted
+	}
+	m.want("the venue's exceptions", []any{slices.Compact(listed), unlisted}, "[[failing carried true] 1]")
+}

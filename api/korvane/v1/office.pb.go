@@ -310,7 +310,7 @@ type GetOutcomesRequest struct {
 	// Go no further than the end of this cycle.
 	ToCycle uint64 `protobuf:"varint,4,opt,name=to_cycle,json=toCycle,proto3" json:"to_cycle,omitempty"`
 	// List only what was carried, rejected or settled late, and count the rest. Such a page ends with its cycle.
-	// An authority's operator may ask this too, and is told of every member's obligations.
+	// A venue may ask this about its own trades, and an authority's operator about every member's.
 	ExceptionsOnly bool `protobuf:"varint,5,opt,name=exceptions_only,json=exceptionsOnly,proto3" json:"exceptions_only,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

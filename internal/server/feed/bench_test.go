@@ -43,7 +43,9 @@ func largeCycle(b *testing.B) Source {
 		}
 	}
 	sized := cast.Sized(benchMembers, benchSecurities).Net
-	c := cast.New(func(g *protocol.Genesis) { g.Members, g.Securities, g.ObligationLimit = sized.Members, sized.Securities, 1<<30 })
+	c := cast.New(func(g *protocol.Genesis) {
+		g.Members, g.Securities, g.ObligationLimit = sized.Members, sized.Securities, 1<<30
+	})
 	var records diskRecords
 	var err error
 	records.Archive, err = archive.Open(b.TempDir(), must)

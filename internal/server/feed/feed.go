@@ -55,6 +55,9 @@ type Reader uint32
 // Operator reads everybody's exceptions, and nothing else.
 const Operator Reader = math.MaxUint32
 
+// VenueReader returns the reader of a venue's exceptions. A venue has no other feed, since that would make every index half as large again.
+func VenueReader(v protocol.Venue) Reader { return Operator - Reader(v) }
+
 // A Source is where a feed finds a shard's history.
 type Source struct {
 	Shard uint16

@@ -103,9 +103,8 @@ func (x *index) add(net *protocol.Network, key indexKey, end uint32, filing inta
 		if row.Ref.Index < key.start || row.Ref.Index >= end {
 			return
 		}
-		readers = row.appendReaders(readers[:0])
+		readers = row.appendReaders(readers[:0], key.exceptional)
 		if key.exceptional {
-			readers = append(readers, Operator)
 			if len(exceptions) == 0 || exceptions[0].Ref != row.Ref {
 				x.omit(readers)
 				return

@@ -28,9 +28,16 @@ func (r *Row) firstPart() intake.Ref {
 	return first
 }
 
-// appendReaders appends everybody in whose feed the row is, apart from the operators.
-func (r *Row) appendReaders(readers []Reader) []Reader {
-	return append(readers, Reader(r.Terms.Buyer), Reader(r.Terms.Seller))
+// appendReaders appends everybody in whose feed the row is, given the kind of index.
+func (r *Row) appendReaders(readers []Reader, exceptional bool) []Reader {
+	readers = append(readers, Reader(r.Terms.Buyer), Reader(r.Terms.Seller))
+	if exceptional {
+		readers = append(readers, Operator)
+	}
+	if exceptional && r.Venue != 0 {
+		readers = append(readers, VenueReader(r.Venue))
+	}
+	return readers
 }
 
 // appendBody appends all but the row's place. The trade date is given as its distance from another.

@@ -121,12 +121,12 @@ func untilLull(net *protocol.Network, now time.Time, settled func() uint64) time
 	return 0
 }
 
-// enter admits a call about a shard. Operators can export the whole history anyway, so some calls are open to them.
-func (s *feedService) enter(ctx context.Context, authToken *pb.Pass, shard uint32, openToOperators bool) (f *feed.Feed, reader feed.Reader, leave func(), err error) {
+// enter admits a call about a shard. Venues may ask for exceptions. So may operators, who can export the whole history anyway.
+func (s *feedService) enter(ctx context.Context, authToken *pb.Pass, shard uint32, exceptionsOnly bool) (f *feed.Feed, reader feed.Reader, leave func(), err error) {
 	if leave, err = s.limiter.Enter(ctx, authToken, 0, 0); err != nil {
 		return nil, 0, nil, err
 	}
-	reader, known := s.readerOf(authToken.GetMember(), openToOperators)
+	reader, known := s.readerOf(authToken.GetMember(), exceptionsOnly)
 	f = s.feeds[int(shard)]
 	switch {
 	case !known:
@@ -140,11 +140,14 @@ func (s *feedService) enter(ctx context.Context, authToken *pb.Pass, shard uint3
 	return nil, 0, nil, err
 }
 
-func (s *feedService) readerOf(caller string, openToOperators bool) (_ feed.Reader, known bool) {
+func (s *feedService) readerOf(caller string, exceptionsOnly bool) (_ feed.Reader, known bool) {
 	if member, isMember := s.set.node.Net().Member(caller); isMember {
 		return feed.Reader(member), true
 	}
-	return feed.Operator, openToOperators && apiserver.IsOperator(caller)
+	if venue, isVenue := s.set.node.Net().Venue(caller); isVenue {
+		return feed.VenueReader(venue), exceptionsOnly
+	}
+	return feed.Operator, exceptionsOnly && apiserver.IsOperator(caller)
 }
 
 func (s *feedService) GetOutcomes(ctx context.Context, request *pb.GetOutcomesRequest) (*pb.GetOutcomesResponse, error) {
