@@ -13,11 +13,13 @@ func TestExceptionsAreReadAStretchOrSomePagesAtATime(t *testing.T) {
 	const cycle = 9
 	at := func(first uint64, index uint32) intake.Ref { return intake.Ref{Cycle: first, Shard: 1, Index: index} }
 	refs := []intake.Ref{at(7, 5), at(7, StretchRows-1), at(7, StretchRows), at(7, 3*StretchRows+1), {Cycle: 9, Index: 2}, at(9, 0), at(9, 600)}
-	pages, records := pager{cycle: cycle}, machine.Memory{}
-	for _, ref := range refs {
-		pages.add(Outcome{Ref: ref, Status: Status{State: Carried, Cycle: cycle}})
+	pagers, records := make([]pager, len(refs)), machine.Memory{}
+	for i, ref := range refs {
+		pagers[i].cycle = cycle
+		pagers[i].add(&Outcome{Ref: ref, Status: Status{State: Carried, Cycle: cycle}})
+		pagers[i].turn()
 	}
-	for _, r := range pages.finish() {
+	for _, r := range pageRecords(cycle, pagers) {
 		records.Put(r.key, r.value)
 	}
 	for _, c := range []struct {
