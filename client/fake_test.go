@@ -84,8 +84,11 @@ type fake struct {
 	submit func(*pb.SubmitRequest) *pb.SubmitResponse
 }
 
-func newWorld(t testing.TB, options ...Option) *world {
+func newWorld(t testing.TB, options ...Option) *world { return newShardedWorld(t, 1, options...) }
+
+func newShardedWorld(t testing.TB, shards int, options ...Option) *world {
 	g := protocol.DefaultGenesis("test")
+	g.Shards = shards
 	g.Securities = []string{bond}
 	g.Members = []protocol.MemberInfo{{Name: "alice", Key: key("alice").Public()}, {Name: "bob", Key: key("bob").Public()}}
 	for id := range protocol.NodeID(protocol.Authorities) {

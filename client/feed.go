@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"korvane.example/korvane/api"
@@ -21,6 +22,8 @@ const Forever = math.MaxUint64
 const (
 	// shardsAtOnce is how many shards one method asks side by side.
 	shardsAtOnce = 8
+	// outcomesAhead is how many outcomes a feed gathers of a shard whose turn has not come, before it asks for no more.
+	outcomesAhead = 16 << 10
 	// longestNap is how long a feed trusts the schedule that it knows, which may have been amended.
 	longestNap = 30 * time.Second
 )
@@ -115,35 +118,57 @@ func (h *Handle) Feed(ctx context.Context, selection Selection) iter.Seq2[Page, 
 			yield(Page{}, &RefusedError{Reason: protocol.Malformed})
 			return
 		}
-		var fills sync.WaitGroup
-		defer fills.Wait()
+		r := &feedReader{shards: shards, yield: yield}
+		defer r.fills.Wait()
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		for cycle := selection.From.Cycle; cycle <= selection.Last; cycle++ {
-			end := Page{Next: Cursor{Cycle: cycle + 1}}
-			for i, s := range shards {
-				for _, ahead := range shards[i:min(i+shardsAtOnce, len(shards))] {
-					ahead.readAhead(ctx, cycle, &fills)
-				}
-				for more := true; more; {
-					if err := s.await(); err != nil {
-						yield(Page{}, err)
-						return
-					}
-					some := s.take(cycle)
-					end.Unlisted += s.unlisted
-					s.unlisted = 0
-					more = s.readAhead(ctx, cycle, &fills)
-					if len(some) > 0 && !yield(Page{Outcomes: some, Next: some[len(some)-1].Next}, nil) {
-						return
-					}
-				}
-			}
-			if !yield(end, nil) {
+			if !r.readCycle(ctx, cycle) {
 				return
 			}
 		}
 	}
+}
+
+// A feedReader yields the selected shards' outcomes in turn, and reads those of the next few shards meanwhile.
+type feedReader struct {
+	shards []*shardFeed
+	yield  func(Page, error) bool
+	fills  sync.WaitGroup
+	// small says that the last cycle took no more than a page in each shard.
+	small bool
+}
+
+// readCycle yields one cycle's pages, and reports whether the feed goes on.
+func (r *feedReader) readCycle(ctx context.Context, cycle uint64) bool {
+	// In a large cycle, the nodes should index what the first outcome needs before anything else.
+	ahead := r.small
+	r.small = true
+	end := Page{Next: Cursor{Cycle: cycle + 1}}
+	for i, s := range r.shards {
+		s.readAhead(ctx, cycle, 1, &r.fills)
+		for more := true; more; {
+			if ahead {
+				for _, later := range r.shards[i+1 : min(i+shardsAtOnce, len(r.shards))] {
+					later.readAhead(ctx, cycle, outcomesAhead, &r.fills)
+				}
+			}
+			if err := s.await(); err != nil {
+				r.yield(Page{}, err)
+				return false
+			}
+			some := s.take(cycle)
+			end.Unlisted += s.unlisted
+			s.unlisted = 0
+			more = s.readAhead(ctx, cycle, 1, &r.fills)
+			r.small = r.small && !more
+			ahead = ahead || !more || len(some) > 0
+			if len(some) > 0 && !r.yield(Page{Outcomes: some, Next: some[len(some)-1].Next}, nil) {
+				return false
+			}
+		}
+	}
+	return r.yield(end, nil)
 }
 
 // shardFeeds returns the selected shards in order, each at its first cursor. It reports whether the selection is possible.
@@ -168,12 +193,14 @@ func (h *Handle) shardFeeds(selection Selection) (shards []*shardFeed, ok bool) 
 	return shards, len(shards) > 0
 }
 
-// A shardFeed holds at most one page of a shard's outcomes.
+// A shardFeed holds the outcomes of one shard that have been read and not yet yielded.
 type shardFeed struct {
 	handle         *Handle
 	last           uint64
 	exceptionsOnly bool
-	// filled is not nil while a page is being read. The fields below it belong to that reading until it has sent its result.
+	// awaited ends the reading after the page that is on its way.
+	awaited atomic.Bool
+	// filled is not nil while pages are being read. The fields below it belong to that reading until it has sent its result.
 	filled chan error
 
 	begun    bool
@@ -182,14 +209,22 @@ type shardFeed struct {
 	next     Cursor // after those
 }
 
-// readAhead begins to read the next page, if that is needed for a cycle. It reports whether one is on its way.
-func (s *shardFeed) readAhead(ctx context.Context, cycle uint64, fills *sync.WaitGroup) bool {
-	if s.filled == nil && len(s.held) == 0 && s.next.Cycle <= cycle {
-		filled := make(chan error, 1)
-		s.filled = filled
-		fills.Go(func() { filled <- s.fill(ctx) })
+// readAhead begins to read pages of a cycle until it has so many outcomes, unless it has some. It reports whether any are on their way.
+func (s *shardFeed) readAhead(ctx context.Context, cycle uint64, outcomes int, fills *sync.WaitGroup) bool {
+	if s.filled != nil || len(s.held) > 0 || s.next.Cycle > cycle {
+		return s.filled != nil
 	}
-	return s.filled != nil
+	filled := make(chan error, 1)
+	s.filled = filled
+	s.awaited.Store(false)
+	fills.Go(func() {
+		err := s.fill(ctx)
+		for err == nil && len(s.held) < outcomes && s.next.Cycle <= cycle && !s.awaited.Load() {
+			err = s.fill(ctx)
+		}
+		filled <- err
+	})
+	return true
 }
 
 // await waits for the page that is on its way, if one is.
@@ -199,7 +234,16 @@ func (s *shardFeed) await() error {
 		return nil
 	}
 	s.filled = nil
+	s.awaited.Store(true)
 	return <-filled
+}
+
+func (s *shardFeed) hold(outcomes []Outcome) {
+	if len(s.held) == 0 {
+		s.held = outcomes
+	} else {
+		s.held = append(s.held, outcomes...)
+	}
 }
 
 func (s *shardFeed) take(cycle uint64) (some []Outcome) {
@@ -274,8 +318,8 @@ func (s *shardFeed) fill(ctx context.Context) error {
 		case err != nil:
 			return err
 		case !page.early:
-			s.held = page.outcomes
-			s.unlisted = page.unlisted
+			s.hold(page.outcomes)
+			s.unlisted += page.unlisted
 			s.next = page.next
 			reportProgress(ctx)
 			return nil

@@ -25,6 +25,9 @@ func purchase(id any, s *pb.Status, row uint32) *pb.Outcome {
 func (f *fake) GetOutcomes(ctx context.Context, r *pb.GetOutcomesRequest) (*pb.GetOutcomesResponse, error) {
 	cycle, row := r.From.Cycle, r.From.Row
 	m := &pb.GetOutcomesResponse{Next: &pb.Cursor{Cycle: cycle + 1}}
+	if r.ExceptionsOnly {
+		m.Unlisted = 1
+	}
 	if row < 2 {
 		m.Outcomes = append(m.Outcomes, purchase(fmt.Sprint(cycle, row), &pb.Status{State: pb.Status_STATE_SETTLED, FirstCycle: cycle, Cycle: cycle}, row))
 		m.Next = &pb.Cursor{Cycle: cycle, FirstCycle: cycle, Row: row + 1}
@@ -114,6 +117,47 @@ func TestAFeedHasNoGapOrRepeatWhereverItIsResumed(t *testing.T) {
 			t.Fatalf("%q", got)
 		}
 	})
+}
+
+// Shards are read ahead side by side, several pages deep. Whatever arrives first, they are yielded in turn.
+func TestAFeedOfManyShardsKeepsItsOrderAndItsCounts(t *testing.T) {
+	t.Parallel()
+	const shards, pagesEach = shardsAtOnce + 3, 3
+	w := newShardedWorld(t, shards)
+	read := func(s Selection) (cursors []Cursor, unlisted []uint64) {
+		s.Last, s.ExceptionsOnly = 5, true
+		for page, err := range w.alice.Feed(w.ctx, s) {
+			w.must(err)
+			for _, o := range page.Outcomes {
+				cursors = append(cursors, o.Next)
+			}
+			if len(page.Outcomes) == 0 {
+				unlisted = append(unlisted, page.Unlisted)
+			}
+		}
+		return cursors, unlisted
+	}
+	var want []Cursor
+	for i := range uint32(2 * shards * 2) {
+		cycle := uint64(4 + i/(2*shards))
+		want = append(want, Cursor{Cycle: cycle, Shard: i / 2 % shards, FirstCycle: cycle, Row: 1 + i%2})
+	}
+	got, unlisted := read(Selection{From: Cursor{Cycle: 4}})
+	if !slices.Equal(got, want) || !slices.Equal(unlisted, []uint64{shards * pagesEach, shards * pagesEach}) {
+		t.Fatalf("the cursors are %v, and the counts %v", got, unlisted)
+	}
+	if got, _ := read(Selection{From: want[6]}); !slices.Equal(got, want[7:]) {
+		t.Errorf("after %v come %v", want[6], got)
+	}
+	some := slices.DeleteFunc(slices.Clone(want[7:]), func(c Cursor) bool { return c.Shard != 1 && c.Shard != 9 })
+	if got, _ := read(Selection{From: want[6], Shards: []uint32{9, 1}}); !slices.Equal(got, some) {
+		t.Errorf("two shards give %v", got)
+	}
+	for _, err := range w.alice.Feed(w.ctx, Selection{Last: 5, Shards: []uint32{shards}}) {
+		if err == nil {
+			t.Error("a shard that does not exist has a page")
+		}
+	}
 }
 
 func TestFundingCountsAllThatIsSaved(t *testing.T) {
