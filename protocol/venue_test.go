@@ -203,3 +203,27 @@ func TestChangesToVenues(t *testing.T) {
 		t.Error("a later configuration version has changed the genesis")
 	}
 }
+
+// venueVectors has a genesis of its own, which lists two venues.
+func venueVectors() object {
+	b, trades, leaves := signedBundle("XAMS", 7)
+	digest, _ := market.BundleDigest(&b, leaves)
+	kept := []int{2, 6}
+	return object{
+		"genesis": market.Genesis, "network_id": hexHash(market.ID),
+		"mandates": each(mandateSamples(), func(s sample[Mandate]) object {
+			m := &s.value
+			return object{
+				"name": s.name, "reason": s.want, "member": m.Member, "venue": m.Venue, "number": decimal(m.Number), "revoke": m.Revoke,
+				"cash_limit": decimal(m.Cash), "face_limit": decimal(m.Face), "digest": hexHash(market.MandateDigest(m)), "encoding": hexOf(m.Append(nil)),
+			}
+		}),
+		"bundle": object{
+			"venue": b.Venue, "seed": hexHash(b.Seed), "digest": hexHash(digest), "signature": hexOf(b.Signature[:]), "leaves": each(leaves, hexHash),
+			"obligations": each(trades, func(o Obligation) object {
+				return object{"shard": market.Shard(&o.Identity), "encoding": hexOf(o.Append(nil))}
+			}),
+			"kept": kept, "omitted": hexOf(wire.AppendList(nil, b.Keep(leaves, kept).Omitted, Omission.Append)),
+		},
+	}
+}

@@ -46,6 +46,8 @@ type role struct {
 type plot struct {
 	roles           []role
 	shards, workers int
+	// venues is the share of the rows that comes through venues.
+	venues float64
 	// program takes the place of every node's, if it is set.
 	program string
 	during  func(context.Context, *replay.Stage) error
@@ -76,6 +78,7 @@ func (p plot) play(t *testing.T, w *workload.Workload) harness.Run {
 	o := harness.Options{OutsideFaults: p.outsideBudget, CorruptLedger: p.corruptLedger}
 	o.Shards, o.Workers = p.shards, p.workers
 	o.Excused = p.excused
+	o.Venues = p.venues
 	o.Adjust = func(g *protocol.Genesis, local *localnet.Options) {
 		// No deadline passes by an honest clock, so any that does is the Byzantine nodes' work.
 		g.DeadlineMS = time.Hour.Milliseconds()

@@ -208,6 +208,7 @@ type line struct {
 	rpc.HistoryServiceClient
 	rpc.ProofServiceClient
 	rpc.FeedServiceClient
+	rpc.MandateServiceClient
 	rpc.GovernanceServiceClient
 	dialect
 	http *http.Client
@@ -222,6 +223,7 @@ func (c *cluster) dial(t testing.TB, id protocol.NodeID, d dialect) *line {
 	caller := connect.NewClient(connecthttp.NewTransport(l.http, l.url, append([]connecthttp.Option{connecthttp.WithCompressors()}, d.options...)...))
 	l.ClearingServiceClient, l.LedgerServiceClient = rpc.NewClearingServiceClient(caller), rpc.NewLedgerServiceClient(caller)
 	l.HistoryServiceClient, l.ProofServiceClient = rpc.NewHistoryServiceClient(caller), rpc.NewProofServiceClient(caller)
+	l.MandateServiceClient = rpc.NewMandateServiceClient(caller)
 	l.FeedServiceClient = rpc.NewFeedServiceClient(caller)
 	l.NodeServiceClient, l.GovernanceServiceClient = rpc.NewNodeServiceClient(caller), rpc.NewGovernanceServiceClient(caller)
 	return l

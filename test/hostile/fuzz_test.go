@@ -91,7 +91,8 @@ func (c *cluster) admit(t testing.TB, id protocol.NodeID) *patient {
 // ward starts a cluster with two patients and a little history. When the fuzzing is over it
 // checks that both still serve, and that Bob, whose key the fuzzer lacks, has lost nothing.
 func ward(f *testing.F) (*cluster, map[protocol.NodeID]*patient) {
-	c := start(f)
+	c := startWith(f, withVenues)
+	c.keys[stolen] = must(config.ReadKey(c.VenueKeyPath(stolen)))
 	patients := map[protocol.NodeID]*patient{authority: c.admit(f, authority), cashier: c.admit(f, cashier)}
 	trade := func(ctx context.Context, id protocol.NodeID, buyer, seller string) {
 		o := c.signTrade(c.trade(buyer, seller, id), buyer, seller)
@@ -148,6 +149,12 @@ func FuzzEndpoints(f *testing.F) {
 		{rpc.StatementServiceGetFinalityProcedure, cashier, &pb.GetFinalityRequest{Cycle: 1, ToCycle: 1}},
 		{rpc.StatementServiceGetMovementsProcedure, cashier, &pb.GetMovementsRequest{Cycle: 1, Step: 1, ToCycle: 1}},
 		{rpc.ClearingServiceListReservationsProcedure, authority, &pb.ListReservationsRequest{Holder: ada, AfterMember: ada, AfterId: "a"}},
+		{rpc.ClearingServiceSubmitProcedure, authority, c.bundled(stolen, c.venueTrade(stolen, mallory, trudy, "v"), c.venueTrade(stolen, mallory, bob, "v"))},
+		{rpc.MandateServiceSubmitMandatesProcedure, authority, &pb.SubmitMandatesRequest{Mandates: []*pb.Mandate{
+			{Member: mallory, Venue: stolen, Number: 1, CashLimit: 9, FaceLimit: 900}, {Member: trudy, Venue: stolen, Number: 1, CashLimit: 9, FaceLimit: 900},
+			{Member: bob, Venue: stolen, Number: 1, CashLimit: 9, FaceLimit: 900},
+		}}},
+		{rpc.MandateServiceGetMandatesProcedure, authority, &pb.GetMandatesRequest{Counterparty: stolen, AfterMember: ada}},
 	}
 	var lines [protocol.Nodes][]*line
 	for i, d := range dialects[:4] {
@@ -196,6 +203,11 @@ func (c *cluster) signAsMallory(request proto.Message, g protocol.Group) proto.M
 		for _, m := range request.Obligations {
 			digest := c.net.ObligationDigest(new(api.ToObligation(m)))
 			m.BuyerSignature, m.SellerSignature = as(m.Buyer, digest), as(m.Seller, digest)
+		}
+		c.signBundle(request)
+	case *pb.SubmitMandatesRequest:
+		for _, m := range request.Mandates {
+			m.Signature = as(m.Member, c.net.MandateDigest(new(api.ToMandate(m))))
 		}
 	case *pb.ReserveRequest:
 		for _, m := range request.Requests {

@@ -58,6 +58,7 @@ var attacks = map[string]func(*adversary){
 	"repeat":      repeatEveryKind,
 	"inflate":     inflateEveryKind,
 	"withhold":    withholdEveryKind,
+	"venues":      forgeForVenues,
 	"readings":    misreadClock,
 }
 

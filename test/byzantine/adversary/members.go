@@ -53,6 +53,7 @@ func deceiveMembers(l *adversary) {
 	}), http.NewServeMux()
 	rpc.RegisterNodeServiceHandler(services, rpc.NewNodeServiceClient(truth))
 	rpc.RegisterClearingServiceHandler(services, &falseClearing{ClearingServiceClient: rpc.NewClearingServiceClient(truth), adversary: l})
+	rpc.RegisterMandateServiceHandler(services, falseMandates{truth: rpc.NewMandateServiceClient(truth), adversary: l})
 	rpc.RegisterLedgerServiceHandler(services, &falseLedger{truth: rpc.NewLedgerServiceClient(truth), adversary: l})
 	rpc.RegisterHistoryServiceHandler(services, falseHistory{l})
 	rpc.RegisterProofServiceHandler(services, falseHistory{l})
@@ -95,11 +96,18 @@ func (s *falseClearing) Submit(ctx context.Context, request *pb.SubmitRequest) (
 		var items [][]byte
 		for _, m := range request.Obligations {
 			o := api.ToObligation(m)
+			if bundle, err := api.ToBundle(request.Bundle); err == nil {
+				s.told("false-range")
+				o.Salt = protocol.SaltOf(bundle.Leaf(&o))
+			}
 			items = append(items, protocol.AppendAnswer(nil, &o, protocol.Answer{Cycle: 1}))
 		}
 		tree := protocol.TreeOf(items)
 		forged := s.forgeries(tree.Claim(protocol.Slot{Kind: protocol.Answers, Number: 1}), nil)[2]
 		response.Attestations = [][]byte{forged[1 : len(forged)-1]}
+		if request.RangePaths {
+			response.RangePaths = [][]byte{api.FromPath(tree.RangePath(0, len(items)))}
+		}
 		for i := range items {
 			response.Answers = append(response.Answers, &pb.Answer{Cycle: 1, Attestation: new(uint32), Index: uint32(i), Path: api.FromPath(tree.Path(i))})
 		}
