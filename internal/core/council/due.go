@@ -124,6 +124,9 @@ func (d *due) whyStruck(position uint32) protocol.Reason {
 	if _, cancelled := slices.BinarySearch(d.cancelled, position); cancelled {
 		return protocol.Cancelled
 	}
+	if d.bars.members == nil {
+		return protocol.OverMandate // Nothing else strikes, and there may be millions to look up.
+	}
 	if _, over := slices.BinarySearch(d.venues.over, position); over {
 		return protocol.OverMandate
 	}

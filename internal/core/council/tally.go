@@ -145,6 +145,7 @@ func (t *Tally) take(shard int) {
 	t.runs[len(t.runs)-1].length += uint32(count)
 	t.venues.add(p.Runs[0], p.Terms[:count], t.rows.Len())
 	t.rows.Add(p.Terms[:count])
+	t.rows.StrikeEarly(t.venues.over)
 	in.tallied += uint32(count)
 	in.queued -= count
 	p.Terms = p.Terms[count:]

@@ -98,6 +98,9 @@ type bitmap []uint64
 
 func newBitmap(size int) bitmap { return make(bitmap, size/64+1) }
 
+// grown returns the same set with room for so many numbers.
+func (b bitmap) grown(size int) bitmap { return append(b, make(bitmap, size/64+1-len(b))...) }
+
 func (b bitmap) has(i uint32) bool { return b[i/64]>>(i%64)&1 != 0 }
 func (b bitmap) add(i uint32)      { b[i/64] |= 1 << (i % 64) }
 func (b bitmap) remove(i uint32)   { b[i/64] &^= 1 << (i % 64) }

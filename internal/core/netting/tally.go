@@ -40,6 +40,7 @@ type Tally struct {
 	value    Sum
 	signed   []int64 // by member: the obligations to which it is a party
 	struck   bitmap
+	foreseen int             // how many positions StrikeEarly has struck
 	unposted [lanes][]uint32 // the positions whose deliveries are not yet in the sums
 	waiting  int             // how many those are
 }
@@ -197,10 +198,26 @@ func (t *Tally) Open(struck []uint32) Book {
 	if first {
 		t.postDeliveries(t.deliverNew)
 		t.number()
-		t.struck = newBitmap(t.length)
+		t.struck = t.struck.grown(t.length)
 	}
 	t.strike(struck)
 	return Book{large: largeBook{Tally: t, size: t.length - len(struck)}}
+}
+
+// StrikeEarly does some of Open's work beforehand. It takes all the positions that are so far known to be struck,
+// which begin with those of any earlier call. It makes no difference to the book.
+func (t *Tally) StrikeEarly(positions []uint32) {
+	if t.small() || len(positions)-t.foreseen < min(postingRows, t.limits.Small) {
+		return
+	}
+	t.postDeliveries(t.deliverNew)
+	t.struck = t.struck.grown(t.length)
+	for _, position := range positions[t.foreseen:] {
+		t.struck.add(position)
+		t.repay(position)
+	}
+	t.postDeliveries(t.redeliver)
+	t.foreseen = len(positions)
 }
 
 // strike takes obligations out of the sums, and puts back any others that were struck before. All stay in their chains.
@@ -210,34 +227,42 @@ func (t *Tally) strike(positions []uint32) {
 	for _, position := range positions {
 		t.struck.add(position)
 	}
-	change := func(position uint32, amount int64) int64 {
-		if t.struck.has(position) {
-			return -amount
-		}
-		return amount
-	}
-	deliver := func(positions []uint32) {
-		for _, position := range positions {
-			o := t.Terms(int(position))
-			security := &t.assets[o.Security]
-			from, to := security.number(o.Seller)-security.first, security.number(o.Buyer)-security.first
-			move(&security.accounts[from], &security.accounts[to], change(position, o.Quantity))
-		}
-	}
 	var changed []uint32
 	for stripe := range before.stripes() {
 		changed = t.struck.inStripe(changed[:0], stripe, before)
 		changed = before.inStripe(changed, stripe, t.struck)
 		for _, position := range changed {
-			o := t.Terms(int(position))
-			t.pay(&o, change(position, o.Cash))
-			t.postLater(position, o.Security)
+			t.repay(position)
 		}
 		if t.waiting >= postingRows {
-			t.postDeliveries(deliver)
+			t.postDeliveries(t.redeliver)
 		}
 	}
-	t.postDeliveries(deliver)
+	t.postDeliveries(t.redeliver)
+}
+
+// change returns what an obligation that has just been struck, or put back, adds to a sum.
+func (t *Tally) change(position uint32, amount int64) int64 {
+	if t.struck.has(position) {
+		return -amount
+	}
+	return amount
+}
+
+// repay changes the sums of cash for such an obligation, and leaves its delivery to redeliver.
+func (t *Tally) repay(position uint32) {
+	o := t.Terms(int(position))
+	t.pay(&o, t.change(position, o.Cash))
+	t.postLater(position, o.Security)
+}
+
+func (t *Tally) redeliver(positions []uint32) {
+	for _, position := range positions {
+		o := t.Terms(int(position))
+		security := &t.assets[o.Security]
+		from, to := security.number(o.Seller)-security.first, security.number(o.Buyer)-security.first
+		move(&security.accounts[from], &security.accounts[to], t.change(position, o.Quantity))
+	}
 }
 
 // A largeBook is a tally that has been opened.

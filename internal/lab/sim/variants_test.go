@@ -35,6 +35,11 @@ func TestSeedsWithShapedTrades(t *testing.T) {
 	runSeeds(t, Simulator{Shaping: true}, []string{"conflict in the shape alone", "cancellation of the parts that are left", "obligation rejected"})
 }
 
+// A large book takes what is over a mandate out of its sums before the cut.
+func TestSeedsWithVenuesAndPeeledBooks(t *testing.T) {
+	runSeeds(t, Simulator{Governed: true, Venues: true, Peeling: true}, []string{"obligation over_mandate", "barred between attempts", "power cut"})
+}
+
 func TestSeedsWithVenues(t *testing.T) {
 	runSeeds(t, Simulator{Governed: true, Venues: true}, []string{
 		"obligation over_mandate", "obligation venue_suspended", "answer NO_MANDATE", "answer VENUE_SUSPENDED", "bundle by a replaced key",
