@@ -46,11 +46,13 @@ const (
 	ClockReadings
 	// Mandates marks an entry of the council's log that holds members' mandates. No node signs it.
 	Mandates
+	// ClosingBalances lists the one Closing of a ledger's version Number. Stream is the ledger.
+	ClosingBalances
 
 	kindLimit
 )
 
-var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve", "ballot", "amendment", "roster", "anchor", "renewal", "horizon", "readings", "mandates"}
+var kindNames = [kindLimit]string{"", "answers", "instruction", "receipt", "batch", "entry", "cut", "deadline", "eve", "ballot", "amendment", "roster", "anchor", "renewal", "horizon", "readings", "mandates", "closing"}
 
 // String names the kind.
 func (k Kind) String() string {
@@ -61,8 +63,10 @@ func (k Kind) String() string {
 }
 
 // Lists reports whether claims of this kind name a list of items. Those are numbered from 1 in each
-// stream, and an honest node signs one for each number.
-func (k Kind) Lists() bool { return k == Answers || k == Instruction || k == Receipt || k == NewRoster }
+// stream, and an honest node signs at most one for each number.
+func (k Kind) Lists() bool {
+	return k == Answers || k == Instruction || k == Receipt || k == NewRoster || k == ClosingBalances
+}
 
 // OfShard reports whether the stream of such a claim is a shard.
 func (k Kind) OfShard() bool { return k == Answers || k == BatchStored }
@@ -97,7 +101,7 @@ func (s Slot) valid() bool {
 	switch s.Kind {
 	case Answers, BatchStored:
 		return s.Stream < MaxShards
-	case Instruction, Receipt:
+	case Instruction, Receipt, ClosingBalances:
 		return s.Stream == uint16(TitleNet) || s.Stream == uint16(ReserveLedger)
 	case ClockReadings:
 		return s.Stream < Nodes && NodeID(s.Stream).Group().IsLedger()
@@ -109,7 +113,7 @@ func (s Slot) valid() bool {
 
 // Speaker returns the group whose signatures count for this slot.
 func (s Slot) Speaker() Group {
-	if s.Kind == Receipt || s.Kind == EntryStored || s.Kind == SignedHead {
+	if s.Kind == Receipt || s.Kind == ClosingBalances || s.Kind == EntryStored || s.Kind == SignedHead {
 		return Group(s.Stream)
 	}
 	if s.Kind == ClockReadings {

@@ -53,8 +53,9 @@ type Attester struct {
 	role     Role
 
 	// These are fixed before the node runs.
-	inboxes map[protocol.Slot]*Inbox          // by stream, with Number 0
-	records map[protocol.Slot]machine.Records // where each of our own streams is published
+	inboxes  map[protocol.Slot]*Inbox          // by stream, with Number 0
+	closings *ClosingInbox                     // only at an authority
+	records  map[protocol.Slot]machine.Records // where each of our own streams is published
 
 	mu      sync.Mutex
 	tally   quorum.Tally
@@ -124,6 +125,12 @@ func (at *Attester) Say(s protocol.Claim, to ...protocol.NodeID) {
 // SayToAll signs a claim, and sends the share to the whole group.
 func (at *Attester) SayToAll(s protocol.Claim) { at.Say(s, append(at.Peers(at.Group), at.ID)...) }
 
+// AnnounceClosing sends a ledger's closing balances to every authority.
+func (at *Attester) AnnounceClosing(b machine.Bulletin) {
+	at.trace("announced", b.Claim.Slot)
+	at.send(b, at.Peers(protocol.Council))
+}
+
 // Announce sends an instruction or a receipt straight to each node that must act
 // on it. This group hears too, so that each can prove it, and check itself.
 func (at *Attester) Announce(b machine.Bulletin) {
@@ -158,6 +165,9 @@ func (at *Attester) attaches(b machine.Bulletin, to protocol.NodeID) bool {
 	if to.Group() == at.Group {
 		return false
 	}
+	if b.Claim.Kind == protocol.ClosingBalances {
+		return true // They are of use for a moment only, so nobody keeps or fetches them.
+	}
 	bytes := size(b.Items)
 	turn := (b.Claim.Number + uint64(to) + uint64(at.ID)) % uint64(at.Group.Size())
 	return bytes <= alwaysAttached || bytes <= maxAttached && turn <= uint64(at.Group.Faults())
@@ -174,7 +184,8 @@ func (at *Attester) onShare(from int, msg []byte) {
 		return
 	}
 	inbox := at.inboxes[streamOf(s.Slot)]
-	if inbox == nil && sender.Group() != at.Group {
+	closing := s.Kind == protocol.ClosingBalances && at.closings != nil && size(e.Items) <= protocol.MaxClosingBytes
+	if inbox == nil && !closing && sender.Group() != at.Group {
 		return
 	}
 	at.mu.Lock()
@@ -188,6 +199,9 @@ func (at *Attester) onShare(from int, msg []byte) {
 		inbox.receive(e, needed)
 	} else if needed {
 		at.count(e.Attestation)
+	}
+	if closing {
+		at.closings.receive(e)
 	}
 }
 
@@ -392,7 +406,7 @@ func (at *Attester) trace(step string, slot protocol.Slot, more ...any) {
 	if slot.Kind == protocol.Cut && step == "ordered" || slot.Kind == protocol.Receipt && step == "attested" {
 		at.role.Saw(slot)
 	}
-	if k := slot.Kind; k == protocol.Cut || k == protocol.Instruction || k == protocol.Receipt {
+	if k := slot.Kind; k == protocol.Cut || k == protocol.Instruction || k == protocol.Receipt || k == protocol.ClosingBalances {
 		at.Log.Debug(step, append([]any{"kind", k.String(), "stream", slot.Stream, "number", slot.Number}, more...)...)
 	}
 }

@@ -196,6 +196,8 @@ func (n *Node) vet(data []byte) bool {
 		return ok && n.Net().Approves(n.Net().MotionDigest(ballot.Motion), ballot.Approval)
 	case e.Claim.Kind == protocol.NewRoster:
 		return n.Registrar.awaits(e.Claim.Number)
+	case e.Claim.Kind == protocol.ClosingBalances:
+		return n.Attester.closings != nil && n.Attester.closings.welcomes(e)
 	case in != nil:
 		return in.welcomes(e)
 	}

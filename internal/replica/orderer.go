@@ -28,6 +28,8 @@ type ownLog interface {
 	Resubmit(entry []byte) error
 	Requeue(key [32]byte)
 	Hold(held bool)
+	UrgentOnly(only bool)
+	Proposed() (height uint64, imminent bool)
 	Prune(below uint64)
 	Refetch()
 }
@@ -37,6 +39,9 @@ type mirroredLog struct{ Log }
 
 func (m mirroredLog) Resubmit(entry []byte) error { return m.Submit(entry, true) }
 
+func (m mirroredLog) Proposed() (uint64, bool) { return m.Height(), false }
+
+func (mirroredLog) UrgentOnly(bool)  {}
 func (mirroredLog) Requeue([32]byte) {}
 func (mirroredLog) StartVoting()     {}
 func (mirroredLog) Hold(bool)        {}
@@ -56,6 +61,12 @@ func (o *Orderer) Log() Log { return o.log }
 // Submit asks the log to order an entry that only this node has. It may be lost, or ordered twice:
 // submit again until the state machine shows its effect.
 func (o *Orderer) Submit(e machine.Entry) error { return o.log.Submit(e.Encode(), true) }
+
+// UrgentOnly has this node propose only what a cycle waits for, or everything again.
+func (o *Orderer) UrgentOnly(only bool) { o.log.UrgentOnly(only) }
+
+// Proposed is [consensus.Log.Proposed].
+func (o *Orderer) Proposed() (height uint64, imminent bool) { return o.log.Proposed() }
 
 // submitCommon is Submit for an entry that each peer puts together for itself.
 func (o *Orderer) submitCommon(e machine.Entry) {

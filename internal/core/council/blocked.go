@@ -49,6 +49,7 @@ func (c *Council) askAgain(ledger protocol.Group) {
 		}
 		o.behind = s.latestVerdict()
 		s.forCycle = append(s.forCycle, protocol.Reserve{Request: o.request}.Append(nil))
+		s.expectMove(c.accountOf(&o.request), -int64(o.request.Amount))
 		s.askedAgain++
 	}
 }

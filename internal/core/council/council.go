@@ -87,6 +87,7 @@ type stream struct {
 	lastCommit       uint64         // the instruction that carries the last commit
 	lastVerdict      uint64         // and the one that carries the last verdict on a cycle
 	blocked          []*openRequest // reservations that wait for the next, oldest first
+	closing          closing
 	paging           paging
 	reconciled       protocol.Member // the member with whom the next reconciliation begins
 	repaired         uint64          // how many of the council's figures the ledger has had to correct
@@ -100,9 +101,10 @@ type draft struct {
 	// and the next lock, and a receipt shows the funds as the lock found them.
 	forReservations, forCycle [][]byte
 	inquiry                   protocol.Inquiry
-	lockAccounts              int  // how many legs and covers its lock has
-	hasVerdict                bool // whether it has a verdict on a cycle
-	askedAgain                int  // how many blocked reservations it has
+	lockAccounts              int            // how many legs and covers its lock has
+	moves                     []protocol.Leg // what its reservations, draws and releases will do to balances, in order
+	hasVerdict                bool           // whether it has a verdict on a cycle
+	askedAgain                int            // how many blocked reservations it has
 }
 
 // next returns the number of the instruction that the present block will issue.
@@ -153,6 +155,8 @@ func (c *Council) Apply(height uint64, entries []machine.Entry) (instructions []
 			c.balanceCheck(e)
 		case protocol.Receipt:
 			c.receive(e)
+		case protocol.ClosingBalances:
+			c.takeClosing(e)
 		case protocol.Deadline:
 			c.expire(e)
 		case protocol.NewRoster:

@@ -15,7 +15,7 @@ import (
 type round uint8
 
 const (
-	optimistic round = iota // is fitted to the balance check, and locks only the net debits
+	optimistic round = iota // is fitted to a forecast, and locks only the net debits
 	preLocked               // is fitted to the receipts, and locks cover as well
 	guaranteed              // is fitted inside that cover, and so cannot fail
 )
@@ -144,6 +144,7 @@ func (c *Council) fit() {
 	funds := c.funds
 	switch s.round {
 	case optimistic:
+		funds = c.forecast()
 		if c.balanceChecked > c.settled && !c.streams[protocol.TitleNet].incomplete() && !c.streams[protocol.ReserveLedger].incomplete() {
 			break
 		}
@@ -322,6 +323,7 @@ func (c *Council) commit() {
 	c.booked = false
 	for _, ledger := range protocol.Ledgers {
 		c.streams[ledger].lastCommit = c.streams[ledger].next()
+		c.streams[ledger].closing = closing{}
 		c.askAgain(ledger) // The next cycle's lock may follow in the same instruction.
 	}
 	c.lastLegs = s.fit.Legs

@@ -59,6 +59,22 @@ func (f *funds) set(balances []protocol.Leg, maxAccounts int) (differences int) 
 	return differences
 }
 
+// with returns a copy in which sorted accounts have other figures. It shares the lists of the other assets.
+func (f funds) with(balances []protocol.Leg) funds {
+	if len(balances) == 0 {
+		return f
+	}
+	changed := slices.Clone(f)
+	for i, balance := range balances {
+		asset := balance.Account.Asset()
+		if int(asset) < len(changed) && (i == 0 || asset != balances[i-1].Account.Asset()) {
+			changed[asset] = slices.Clone(changed[asset])
+		}
+	}
+	changed.update(balances, math.MaxInt, func(_, balance int64) int64 { return balance })
+	return changed
+}
+
 // update gives each account of some sorted legs the amount that next makes of its old one and its leg.
 // It opens no more accounts than there is room for, and removes those that it empties.
 func (f *funds) update(legs []protocol.Leg, room int, next func(before, leg int64) int64) {

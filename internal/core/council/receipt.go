@@ -13,7 +13,7 @@ import (
 // council asks for one page after another until the ledger has no more.
 
 const (
-	// shortPage is how many changed accounts any other instruction asks for. Members can
+	// shortPage is how many changed accounts any other instruction asks for, beside one for each reservation, draw or release in it. Members can
 	// cause many such instructions, so their receipts have to stay small.
 	shortPage = 256
 	// Each balance check reconciles enough members that all have a turn in reconcileBalanceChecks, and
@@ -26,6 +26,7 @@ const (
 type expectation struct {
 	limit                  protocol.ReceiptLimit
 	firstMember, endMember protocol.Member // those whose accounts are reconciled
+	moves                  []protocol.Leg  // as in its draft
 }
 
 // paging follows the pages that a balance check or a lock has called for.
@@ -99,7 +100,7 @@ func (c *Council) issue(ledger protocol.Group) (instruction machine.Bulletin, is
 	case s.paging.asked == s.next():
 		inquiry.Changed = uint32(c.pageSize)
 	case len(steps) > 0:
-		inquiry.Changed = uint32(min(shortPage, c.pageSize))
+		inquiry.Changed = uint32(min(shortPage+len(s.moves), c.pageSize))
 	default:
 		return machine.Bulletin{}, false
 	}
@@ -108,6 +109,7 @@ func (c *Council) issue(ledger protocol.Group) (instruction machine.Bulletin, is
 		limit:       protocol.ReceiptLimit{Results: len(steps), Balances: min(balances, max(shortPage, c.possibleAccounts(ledger)))},
 		firstMember: inquiry.FirstMember,
 		endMember:   inquiry.EndMember,
+		moves:       s.moves,
 	})
 	s.lastVerdict = s.latestVerdict()
 	s.issued++
@@ -211,9 +213,10 @@ func (s *stream) append(b []byte) []byte {
 	for _, number := range []uint64{s.received, s.lastCommit, s.lastVerdict, s.repaired, uint64(s.reconciled), s.paging.from, s.paging.asked, s.paging.left} {
 		b = wire.AppendUint(b, number)
 	}
-	return wire.AppendList(b, s.expected, func(e expectation, b []byte) []byte {
+	return wire.AppendList(s.closing.append(b), s.expected, func(e expectation, b []byte) []byte {
 		b = wire.AppendUint(wire.AppendUint(b, e.limit.Results), e.limit.Balances)
-		return wire.AppendUint(wire.AppendUint(b, e.firstMember), e.endMember)
+		b = wire.AppendUint(wire.AppendUint(b, e.firstMember), e.endMember)
+		return wire.AppendList(b, e.moves, func(move protocol.Leg, b []byte) []byte { return appendLeg(b, move) })
 	})
 }
 
@@ -230,6 +233,7 @@ func readStream(r *wire.Reader) stream {
 		asked: r.Uint(),
 		left:  r.Uint(),
 	}
+	s.closing = readClosing(r)
 	s.expected = wire.List(r, 4, func(r *wire.Reader) expectation {
 		limit := protocol.ReceiptLimit{
 			Results:  int(r.Uint32()),
@@ -239,8 +243,12 @@ func readStream(r *wire.Reader) stream {
 			limit:       limit,
 			firstMember: protocol.Member(r.Uint32()),
 			endMember:   protocol.Member(r.Uint32()),
+			moves:       wire.List(r, 2, readLeg),
 		}
 	})
 	s.issued = s.received + uint64(len(s.expected))
+	tooFar := func(l protocol.Leg) bool { return l.Account.Asset() > maxAsset }
+	r.Require(s.closing.Taken <= s.issued && !slices.ContainsFunc(s.closing.Balances, tooFar))
+	r.Require(!slices.ContainsFunc(s.expected, func(e expectation) bool { return slices.ContainsFunc(e.moves, tooFar) }))
 	return s
 }

@@ -99,6 +99,7 @@ func (c *Council) request(q *protocol.Request) {
 	case q.Action.Reserves():
 		s := &c.streams[c.ledgerOf(q)]
 		s.forReservations = append(s.forReservations, protocol.Reserve{Request: *q}.Append(nil))
+		s.expectMove(c.accountOf(q), -int64(q.Amount))
 		c.await(&openRequest{request: *q, digest: c.net.RequestDigest(q), configVersion: c.net.ConfigVersion, behind: s.lastVerdict})
 	default:
 		made, verdict := c.Reservation(q.Member, q.Reservation).Request, protocol.Abort
@@ -144,6 +145,11 @@ func (c *Council) certify(digest protocol.Hash, verdict protocol.Verdict) {
 	ledger := h.Account.Asset().Ledger()
 	s := &c.streams[ledger]
 	s.forReservations = append(s.forReservations, protocol.Certificate{Digest: digest, Verdict: verdict}.Append(nil))
+	receiver := h.Account
+	if verdict == protocol.Commit {
+		receiver = protocol.AccountOf(h.Beneficiary, h.Account.Asset())
+	}
+	s.expectMove(receiver, int64(h.Amount))
 	key := requestKey{signer: c.net.MemberName(h.Account.Member()), id: h.ID}
 	c.records.Put(key.record(keyEnding), instructionSlot(ledger, s.next()).Append([]byte{byte(verdict)}))
 }
@@ -161,6 +167,13 @@ func (c *Council) release(change protocol.ReleaseReservations) {
 			o.released = true
 		}
 	}
+}
+
+// accountOf returns the account that a request reserves from.
+func (s *state) accountOf(q *protocol.Request) protocol.Account {
+	member, _ := s.net.Member(q.Member)
+	asset, _ := s.net.Asset(q.Asset)
+	return protocol.AccountOf(member, asset)
 }
 
 func (s *state) ledgerOf(q *protocol.Request) protocol.Group {

@@ -91,6 +91,9 @@ func (l *Ledger) Pending() protocol.Hash {
 	return l.pending.digest
 }
 
+// Locked reports whether the ledger has promised to take a commit of the pending proposal.
+func (l *Ledger) Locked() bool { return l.pending != nil && l.pending.locked }
+
 // Apply implements machine.StateMachine. It returns a receipt for each instruction taken.
 func (l *Ledger) Apply(height uint64, entries []machine.Entry) (receipts []machine.Bulletin) {
 	l.File()

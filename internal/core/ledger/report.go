@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"korvane.example/korvane/internal/base/parallel"
+	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/protocol"
 )
 
@@ -20,12 +21,15 @@ type unreported struct {
 
 func (u *unreported) add(a protocol.Account) { u.later.add(protocol.Leg{Account: a, Amount: 1}) }
 
-// laterAccounts lists the changed accounts that have not joined the queue.
-func (u *unreported) laterAccounts() []protocol.Account { return accountsOf(u.later.sum()) }
+// laterAccounts lists the changed accounts that have not joined the queue. It changes nothing, so readers may call it.
+func (u *unreported) laterAccounts() []protocol.Account {
+	later := tab{legs: slices.Clone(u.later.legs), summed: u.later.summed}
+	return accountsOf(later.sum())
+}
 
 // enqueue adds the later changes to the queue.
 func (u *unreported) enqueue() {
-	u.queue = union(u.queue, u.laterAccounts())
+	u.queue = union(u.queue, accountsOf(u.later.sum()))
 	u.later = tab{}
 }
 
@@ -65,6 +69,21 @@ func (l *Ledger) report(q question, report *protocol.Report) {
 	report.Changed = l.balances(changed)
 	report.Unchanged = l.balances(unchanged)
 	report.More = len(u.queue) > 0
+}
+
+// Closing returns the claim of the balances that no receipt has listed yet, as of the last block. It changes
+// nothing, so receipts will still list them. If there are too many it lists none, and leaves them to those receipts.
+func (l *Ledger) Closing() machine.Bulletin {
+	closing := protocol.Closing{Taken: l.taken}
+	// Which accounts are listed must not depend on when the tab was last summed, so only distinct accounts are counted.
+	if u := &l.unreported; max(len(u.queue), u.later.summed) <= protocol.MaxClosingAccounts {
+		if accounts := union(u.queue, u.laterAccounts()); len(accounts) <= protocol.MaxClosingAccounts {
+			closing.Balances = l.balances(accounts)
+		}
+	}
+	items := [][]byte{closing.Append(nil)}
+	slot := protocol.Slot{Kind: protocol.ClosingBalances, Stream: uint16(l.group), Number: l.version}
+	return machine.Bulletin{Claim: protocol.TreeOf(items).Claim(slot), Items: items}
 }
 
 // existing drops the accounts that this ledger cannot have.

@@ -44,6 +44,7 @@ type memory struct {
 	batches   []*batch
 	undecided protocol.Hash
 	deadline  millis
+	told      uint64 // the last version of a ledger whose closing balances it has told
 }
 
 func newNode(w *world, id protocol.NodeID) *node {
@@ -122,6 +123,18 @@ func (n *node) tick() {
 	if n.council != nil {
 		n.readClock()
 		n.pushBatches()
+	} else {
+		n.tellClosing()
+	}
+}
+
+// tellClosing tells the council the closing balances of some versions that follow a balance check. Unlike a real
+// replica it heeds no clock and pauses nothing, so they are often stale, which must cost no more than an attempt.
+func (n *node) tellClosing() {
+	l := n.ledger
+	if l.Busy() && l.Pending() == (protocol.Hash{}) && l.Version() > n.told && l.Version()%2 == 0 {
+		n.told = l.Version()
+		n.say(l.Closing(), n.group(protocol.Council)...)
 	}
 }
 
@@ -266,6 +279,11 @@ func (n *node) hear(e *machine.Entry) {
 		}
 		if completed || fresh {
 			n.offer(s.Slot)
+		}
+	case protocol.ClosingBalances:
+		if a, ok := n.tally.Attested(s); ok && completed && machine.Lists(s, e.Items) {
+			n.note("closing balances", s.Slot)
+			n.log.submit(n, machine.Entry{Attestation: a, Items: e.Items}.Encode())
 		}
 	case protocol.NewRoster:
 		if a, ok := n.tally.Attested(s); ok {

@@ -305,6 +305,21 @@ func (l *Log) Sweep() {
 // part in one that a peer begins. The caller must not hold it for long.
 func (l *Log) Hold(held bool) { l.pool.hold(held) }
 
+// UrgentOnly has this node propose only urgent entries, or all again. The others stay in the pool.
+// It still votes for whatever a peer proposes.
+func (l *Log) UrgentOnly(only bool) { l.pool.setUrgentOnly(only) }
+
+// Proposed returns the height of the last block that is decided, or whose proposal this node has seen.
+// If there is no such proposal but entries are waiting, one may be on its way, and imminent is true.
+func (l *Log) Proposed() (height uint64, imminent bool) {
+	v := l.view.Load()
+	height = l.Height()
+	if v != nil && v.proposal != nil && uint64(v.height) > height {
+		return uint64(v.height), false
+	}
+	return height, !l.pool.empty()
+}
+
 // Read waits until the block at a height is decided and synced here. Heights start
 // at 1. A block that is no longer kept gives a [PrunedError].
 func (l *Log) Read(ctx context.Context, height uint64) (Block, error) {

@@ -42,6 +42,28 @@ func TestIdleGroupDecidesNothing(t *testing.T) {
 	})
 }
 
+func TestOrdinaryEntriesWaitWhileOnlyUrgentOnesAreProposed(t *testing.T) {
+	c := newCluster(t, 4).startAll()
+	c.converge()
+	urgentOnly := func(only bool) {
+		for _, n := range c.nodes {
+			n.log.Load().UrgentOnly(only)
+		}
+	}
+	urgentOnly(true)
+	ordinary, urgent := c.entry(100), append([]byte("!"), c.entry(100)...)
+	for _, n := range c.nodes {
+		c.check(n.log.Load().Submit(ordinary, false))
+		c.check(n.log.Load().Submit(urgent, false))
+	}
+	c.eventually("the urgent entry be ordered", func() bool { return c.timesOrdered(urgent) > 0 })
+	if c.timesOrdered(ordinary) > 0 {
+		t.Fatal("the ordinary entry was ordered too")
+	}
+	urgentOnly(false)
+	c.eventually("the ordinary entry be ordered", func() bool { return c.timesOrdered(ordinary) > 0 })
+}
+
 func TestUnforwardedEntryIsOrderedOnce(t *testing.T) {
 	c := newCluster(t, 4).startAll()
 	c.converge()

@@ -164,6 +164,7 @@ func (a *authority) runJob(ctx context.Context, c *council.Council) (resume func
 		if err != nil {
 			return nil, err
 		}
+		a.node.Log.Debug("tallied", "kind", protocol.Cut.String(), "stream", 0, "number", tally.Cycle()) // for bench/trace.py
 	}
 	job.Run(tally)
 	return func() []machine.Bulletin { return c.Resume(job) }, nil

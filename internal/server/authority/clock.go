@@ -36,8 +36,9 @@ const (
 // time does not jump while it runs, so a wrong clock comes right only by a restart. The node then asks at once
 // for a renewal, which begins the next round, and what it signed by the wrong clock is of no use to anybody.
 type clock struct {
-	node *replica.Node
-	wake chan struct{} // told when the votes must be signed afresh
+	node     *replica.Node
+	closings *replica.ClosingInbox
+	wake     chan struct{} // told when the votes must be signed afresh
 
 	mu                                  sync.Mutex
 	balanceChecked, closed              uint64
@@ -67,7 +68,7 @@ type clock struct {
 }
 
 func newClock(n *replica.Node) *clock {
-	c := &clock{node: n, wake: make(chan struct{}, 1), roundBegan: n.Now()}
+	c := &clock{node: n, closings: n.ClosingInbox(), wake: make(chan struct{}, 1), roundBegan: n.Now()}
 	n.Go(c.run)
 	n.Go(c.paceRetentionCutoff)
 	n.Monitor.Gauge("schedule_ahead_seconds", "How long it is until the open cycle should have opened. Above zero, cycles were cut early or this node's time is slow.", func() float64 {
@@ -103,6 +104,7 @@ func (c *clock) enterRound(round uint64) {
 
 func (c *clock) observe(state *council.Council) {
 	c.enterRound(state.Governance().Round())
+	c.closings.Expect(state.ExpectsClosing())
 	digest, timeout, _ := state.Undecided()
 	balanceChecked, answered := state.BalanceChecked()
 	c.mu.Lock()
@@ -262,7 +264,7 @@ func (c *clock) read() (say []protocol.Claim, next time.Time) {
 		c.held = due + 1
 		// If this clock is slow, the cut may have come already.
 		if cut := net.ClockVote(protocol.Cut, c.held, c.round); c.closed < c.held && c.node.Attester.Heard(cut) < protocol.Council.Quorum() {
-			c.node.HoldFor(min(next.Sub(now)+minLead, maxHold), cut.Slot)
+			c.closings.HoldForCut(min(next.Sub(now)+minLead+c.blockTime()/2, maxHold), cut.Slot)
 		}
 	}
 	return say, next

@@ -24,6 +24,7 @@ type process struct {
 	books        *follower
 	instructions *replica.Inbox
 	timekeeper   *timekeeper
+	closer       *closer
 	progress     progress
 }
 
@@ -50,6 +51,8 @@ func Run(ctx context.Context, options replica.Options) error {
 		return err
 	}
 
+	p.closer = newCloser(n, p.books)
+
 	s := newService(n, p.books)
 	apiserver.API(n, p.progress.cycles, apiserver.NoWorkers, nil, func(server *connect.Server) {
 		korvanev1connect.RegisterLedgerServiceHandler(server, s)
@@ -65,6 +68,7 @@ func (p *process) emit(l *ledger.Ledger, receipts []machine.Bulletin, _ bool) {
 	for _, receipt := range receipts {
 		n.Attester.Announce(receipt)
 	}
+	p.closer.observe(l)
 	p.timekeeper.observe(l)
 	p.instructions.Taken(l.Taken())
 	p.progress.observe(l, n.Now())

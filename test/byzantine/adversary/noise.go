@@ -65,7 +65,7 @@ func sendNoise(l *adversary) {
 	books, random := l.traffic(), rand.New(rand.NewPCG(seed, uint64(l.ID)))
 	number := func() uint64 { return []uint64{0, 1, random.Uint64N(40), 1<<63 - 1, 1<<64 - 1}[random.IntN(5)] }
 	l.every(5*time.Millisecond, func() {
-		slot := protocol.Slot{Kind: protocol.Kind(random.IntN(int(protocol.ClockReadings) + 2)), Stream: uint16(random.IntN(4)), Number: number()}
+		slot := protocol.Slot{Kind: protocol.Kind(random.IntN(int(protocol.ClosingBalances) + 2)), Stream: uint16(random.IntN(4)), Number: number()}
 		items := [][]byte{mutate.Bytes(random, protocol.Lock{}.Append(nil)), {}}[:1+random.IntN(2)]
 		signed := l.shareOf(slot, items)
 		if random.IntN(4) == 0 {
