@@ -7,7 +7,7 @@ const (
 	MaxClosingAccounts = 4096
 	MaxClosingBytes    = 20*MaxClosingAccounts + 16
 	// MaxClosings is how many of one ledger's the council takes for one cycle.
-	MaxClosings = 256
+	MaxClosings = 4
 )
 
 // A Closing is what a ledger says unasked at a cut-off: the balances that have changed since its receipts last listed them.

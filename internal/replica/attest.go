@@ -53,8 +53,7 @@ type Attester struct {
 	role     Role
 
 	// These are fixed before the node runs.
-	inboxes  map[protocol.Slot]*Inbox // by stream, with Number 0
-	onCut    func(cycle uint64)
+	inboxes  map[protocol.Slot]*Inbox          // by stream, with Number 0
 	closings *ClosingInbox                     // only at an authority
 	records  map[protocol.Slot]machine.Records // where each of our own streams is published
 
@@ -186,7 +185,7 @@ func (at *Attester) onShare(from int, msg []byte) {
 	}
 	inbox := at.inboxes[streamOf(s.Slot)]
 	closing := s.Kind == protocol.ClosingBalances && at.closings != nil && size(e.Items) <= protocol.MaxClosingBytes
-	if inbox == nil && !closing && !(s.Kind == protocol.Cut && at.onCut != nil) && sender.Group() != at.Group {
+	if inbox == nil && !closing && sender.Group() != at.Group {
 		return
 	}
 	at.mu.Lock()
@@ -227,8 +226,6 @@ func (at *Attester) count(share protocol.Attestation) {
 	}
 
 	switch {
-	case completed && s.Kind == protocol.Cut && at.onCut != nil:
-		at.onCut(s.Number)
 	case attested && (s.Kind == protocol.Cut || s.Kind == protocol.Deadline || s.Kind == protocol.BalanceCheckDue || s.Kind == protocol.RetentionCutoff || s.Kind == protocol.Renewal || s.Kind == protocol.Enacted):
 		// Also when this node repeats itself, which it does until the log has it.
 		at.orderer.submitCommon(machine.Entry{Attestation: a})

@@ -50,7 +50,7 @@ func (in *ClosingInbox) HoldForCut(limit time.Duration, cut protocol.Slot) {
 	defer in.mu.Unlock()
 	awaited := []protocol.Slot{cut}
 	for _, ledger := range protocol.Ledgers {
-		if in.cycle == cut.Number && !in.heard[ledger] && LateDesign != "every" {
+		if in.cycle == cut.Number && !in.heard[ledger] {
 			awaited = append(awaited, closingSlot(ledger))
 		}
 	}

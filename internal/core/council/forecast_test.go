@@ -122,7 +122,7 @@ func TestStaleOrSurplusClosingBalancesAreIgnored(t *testing.T) {
 		w.Block(protocol.Council, falseClosing(w, 10+i, taken, 50))
 		ignored("one of an older version", falseClosing(w, 9, taken, 0))
 	}
-	ignored("one too many", falseClosing(w, 999, taken, 0))
+	ignored("one too many", falseClosing(w, 99, taken, 0))
 	w.Settle()
 	wantAttempts(t, w, 1, "commit")
 }

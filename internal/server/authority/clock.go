@@ -173,9 +173,6 @@ func (c *clock) run(ctx context.Context) error {
 		say, next := c.read()
 		for _, s := range say {
 			c.node.Attester.SayToAll(s)
-			if s.Kind == protocol.Cut && replica.LateDesign == "cut" {
-				c.node.Attester.Say(s, slices.Concat(c.node.Peers(protocol.TitleNet), c.node.Peers(protocol.ReserveLedger))...)
-			}
 		}
 		select {
 		case <-time.After(min(idle.UntilBeat(replica.RetryInterval), next.Sub(c.node.Now()))):
@@ -267,11 +264,7 @@ func (c *clock) read() (say []protocol.Claim, next time.Time) {
 		c.held = due + 1
 		// If this clock is slow, the cut may have come already.
 		if cut := net.ClockVote(protocol.Cut, c.held, c.round); c.closed < c.held && c.node.Attester.Heard(cut) < protocol.Council.Quorum() {
-			limit := min(next.Sub(now)+minLead+c.blockTime()/2, maxHold)
-			if replica.LateDesign == "cut" {
-				limit += minLead
-			}
-			c.closings.HoldForCut(limit, cut.Slot)
+			c.closings.HoldForCut(min(next.Sub(now)+minLead+c.blockTime()/2, maxHold), cut.Slot)
 		}
 	}
 	return say, next

@@ -43,29 +43,7 @@ type pausableLog interface {
 
 func newCloser(n *replica.Node, books *follower) *closer {
 	c := &closer{log: n.Orderer, view: books.View, tell: n.Attester.AnnounceClosing}
-	switch replica.LateDesign {
-	case "every":
-	case "cut":
-		cuts := make(chan uint64, 1)
-		n.Attester.OnCut(func(cycle uint64) {
-			select {
-			case cuts <- cycle:
-			default:
-			}
-		})
-		n.Go(func(ctx context.Context) error {
-			for {
-				select {
-				case cycle := <-cuts:
-					c.close(ctx, cycle, min(maxPause, time.Duration(n.Net().CycleMS)*time.Millisecond/4))
-				case <-ctx.Done():
-					return nil
-				}
-			}
-		})
-	default:
-		n.Go(func(ctx context.Context) error { return c.run(ctx, n) })
-	}
+	n.Go(func(ctx context.Context) error { return c.run(ctx, n) })
 	return c
 }
 
@@ -120,12 +98,7 @@ func (c *closer) observe(l *ledger.Ledger) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
-	case replica.LateDesign == "every":
-		if l.Busy() && !l.Locked() {
-			c.tell(l.Closing())
-		}
 	case c.cycle == 0:
-	case replica.LateDesign == "commit" && l.Locked():
 	case l.Locked() || l.Settled()+1 != c.cycle: // The lock is in, or else settlement is behind and none is about to come.
 		c.resume()
 	case c.next != 0 && l.Version() >= c.next:
