@@ -9,19 +9,24 @@ import (
 
 // Each calls work once for every number below n, several at a time, and returns when
 // all are done. If each call writes only what is its own, the result is deterministic.
+//
+// It waits for the calls, and not for its helpers. On a busy host a helper may get a core only when all
+// the calls have been made, and it then ends without touching anything of the caller's.
 func Each(n int, work func(i int)) {
 	var next atomic.Int64
+	var calls sync.WaitGroup
+	calls.Add(max(n, 0))
 	take := func() {
 		for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
 			work(i)
+			calls.Done()
 		}
 	}
-	var others sync.WaitGroup
 	for range min(n, runtime.GOMAXPROCS(0)) - 1 {
-		others.Go(take)
+		go take()
 	}
 	take()
-	others.Wait()
+	calls.Wait()
 }
 
 // Stretches divides the numbers below n into stretches of a length, and calls work for each as [Each] does.

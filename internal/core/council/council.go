@@ -13,7 +13,7 @@
 // the log alone, so approving a proposal takes no further round of ordering:
 // five signatures on the instruction are five approvals of its digest.
 // The council neither waits nor starts goroutines: it hands netting to its caller as a [Job].
-// Netting and hashing use several cores through parallel.Each, which leaves nothing running.
+// Netting and hashing use several cores through parallel.Each, which leaves no work running.
 package council
 
 import (
