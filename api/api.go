@@ -152,11 +152,18 @@ type WithTerms interface {
 	GetQuantity() uint64
 	GetCash() uint64
 	GetShape() uint32
+	GetSettlementDate() uint32
+	GetLastDay() uint32
+	GetAcceptByMs() uint64
+	GetMayHold() bool
 }
 
 // ToTerms converts a message.
 func ToTerms(m WithTerms) protocol.Terms {
-	return protocol.Terms{ISIN: m.GetIsin(), Quantity: m.GetQuantity(), Cash: m.GetCash(), Shape: small(m.GetShape())}
+	timing := protocol.Timing{
+		SettlementDate: protocol.Date(m.GetSettlementDate()), LastDay: protocol.Date(m.GetLastDay()), AcceptByMS: m.GetAcceptByMs(), MayHold: m.GetMayHold(),
+	}
+	return protocol.Terms{ISIN: m.GetIsin(), Quantity: m.GetQuantity(), Cash: m.GetCash(), Shape: small(m.GetShape()), Timing: timing}
 }
 
 // FromPartOf converts an obligation's place in its trade to its message, which is nil if the trade is unshaped.
@@ -177,6 +184,7 @@ func FromObligation(o *protocol.Obligation) *pb.Obligation {
 	m := &pb.Obligation{
 		TradeDate: uint32(o.TradeDate), Buyer: o.Buyer, Seller: o.Seller, TradeId: o.TradeID, Venue: o.Venue,
 		Isin: o.ISIN, Quantity: o.Quantity, Cash: o.Cash, Shape: uint32(o.Shape), Cancel: o.Cancel,
+		SettlementDate: uint32(o.SettlementDate), LastDay: uint32(o.LastDay), AcceptByMs: o.AcceptByMS, MayHold: o.MayHold,
 	}
 	if !o.FromVenue() {
 		m.BuyerSignature = o.BuyerSignature[:]

@@ -85,6 +85,9 @@ func (o *Obligation) appendSigned(b []byte) []byte {
 	if o.Shape != 0 {
 		b = append(b, shapeMark, o.Shape)
 	}
+	if o.Timing != (Timing{}) {
+		b = o.AppendTiming(append(b, timingMark))
+	}
 	return o.appendTerms(o.Identity.Append(b))
 }
 
@@ -92,6 +95,7 @@ func (o *Obligation) appendSigned(b []byte) []byte {
 const (
 	cancelMark = 1
 	shapeMark  = 2 // The shape follows it.
+	timingMark = 4 // The timing follows it.
 	venueMark  = 3 // The venue's name follows it.
 )
 
@@ -119,6 +123,12 @@ func ReadObligation(r *wire.Reader) Obligation {
 		r.Require(shape != 0)
 		date = r.Uint32()
 	}
+	var timing Timing
+	if date == timingMark {
+		timing = ReadTiming(r)
+		r.Require(timing != Timing{})
+		date = r.Uint32()
+	}
 	var venue string
 	if date == venueMark {
 		venue = r.Text()
@@ -133,7 +143,7 @@ func ReadObligation(r *wire.Reader) Obligation {
 			TradeID:   r.Text(),
 			Venue:     venue,
 		},
-		Terms:  readTerms(r, shape),
+		Terms:  readTerms(r, shape, timing),
 		Cancel: cancel,
 	}
 	if o.FromVenue() {
@@ -220,7 +230,7 @@ func (n *Network) checkTerms(o *Obligation) Reason {
 	case !listed || asset == Cash:
 		return unlisted(o.ISIN)
 	}
-	return o.checkAmounts()
+	return o.checkNumbers(o.TradeDate)
 }
 
 // CheckNumbered makes the checks of CheckObligations, but for the signatures, on an
@@ -236,17 +246,17 @@ func CheckNumbered(date Date, tradeID string, buyer, seller Member, security Ass
 	case security == Cash:
 		return BadISIN
 	}
-	return amounts.checkAmounts()
+	return amounts.checkNumbers(date)
 }
 
-func (t Terms) checkAmounts() Reason {
+func (t Terms) checkNumbers(tradeDate Date) Reason {
 	switch {
 	case !validAmount(t.Quantity) || !validAmount(t.Cash):
 		return BadAmount
 	case !t.validShape():
 		return BadShape
 	}
-	return OK
+	return t.check(tradeDate)
 }
 
 // checkSigned asks examine for the faults and the signatures of count things,

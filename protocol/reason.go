@@ -8,21 +8,25 @@ type Reason string
 const (
 	OK Reason = ""
 
-	Malformed        Reason = "MALFORMED"
-	BadID            Reason = "BAD_ID"
-	BadTradeDate     Reason = "BAD_TRADE_DATE"
-	UnknownMember    Reason = "UNKNOWN_MEMBER"
-	SameParty        Reason = "SAME_PARTY"
-	BadISIN          Reason = "BAD_ISIN"
-	UnknownSecurity  Reason = "UNKNOWN_SECURITY"
-	WrongLedger      Reason = "WRONG_LEDGER"
-	BadAmount        Reason = "BAD_AMOUNT"
-	BadShape         Reason = "BAD_SHAPE"
-	MissingSignature Reason = "MISSING_SIGNATURE"
-	BadSignature     Reason = "BAD_SIGNATURE"
+	Malformed         Reason = "MALFORMED"
+	BadID             Reason = "BAD_ID"
+	BadTradeDate      Reason = "BAD_TRADE_DATE"
+	UnknownMember     Reason = "UNKNOWN_MEMBER"
+	SameParty         Reason = "SAME_PARTY"
+	BadISIN           Reason = "BAD_ISIN"
+	UnknownSecurity   Reason = "UNKNOWN_SECURITY"
+	WrongLedger       Reason = "WRONG_LEDGER"
+	BadAmount         Reason = "BAD_AMOUNT"
+	BadShape          Reason = "BAD_SHAPE"
+	BadSettlementDate Reason = "BAD_SETTLEMENT_DATE"
+	BadLastDay        Reason = "BAD_LAST_DAY"
+	BadAcceptBy       Reason = "BAD_ACCEPT_BY"
+	MissingSignature  Reason = "MISSING_SIGNATURE"
+	BadSignature      Reason = "BAD_SIGNATURE"
 
 	StaleTradeDate  Reason = "STALE_TRADE_DATE"
 	FutureTradeDate Reason = "FUTURE_TRADE_DATE"
+	TooLate         Reason = "TOO_LATE"
 	Forgotten       Reason = "FORGOTTEN" // neither an acknowledgement nor a refusal
 	Conflict        Reason = "CONFLICT"
 	Cancelled       Reason = "CANCELLED"
@@ -68,21 +72,25 @@ const (
 )
 
 var advice = map[Reason]string{
-	Malformed:        "It does not have the form that docs/PROTOCOL.md describes; correct it and send it again.",
-	BadID:            "Use an id of 1 to 64 bytes of UTF-8 without control characters.",
-	BadTradeDate:     "Give the trade date as a real day in the form YYYYMMDD.",
-	UnknownMember:    "A party is not a member of this network; check the names against the genesis file.",
-	SameParty:        "Both sides are the same member; name two different members.",
-	BadISIN:          "That is not an ISIN; check its twelve characters and its check digit.",
-	UnknownSecurity:  "That security is not listed on this network; check it against the genesis file.",
-	WrongLedger:      "Send cash to ReserveLedger and securities to TitleNet.",
-	BadAmount:        "Use whole amounts from 1 to 9223372036854775807.",
-	BadShape:         "Use a shape of 2 to 16 parts that leaves each at least one unit and one cent, or 0 for none.",
-	MissingSignature: "A signature is missing; have each party sign, then send it again.",
-	BadSignature:     "A signature does not match; have each party sign these very terms for this network.",
+	Malformed:         "It does not have the form that docs/PROTOCOL.md describes; correct it and send it again.",
+	BadID:             "Use an id of 1 to 64 bytes of UTF-8 without control characters.",
+	BadTradeDate:      "Give the trade date as a real day in the form YYYYMMDD.",
+	UnknownMember:     "A party is not a member of this network; check the names against the genesis file.",
+	SameParty:         "Both sides are the same member; name two different members.",
+	BadISIN:           "That is not an ISIN; check its twelve characters and its check digit.",
+	UnknownSecurity:   "That security is not listed on this network; check it against the genesis file.",
+	WrongLedger:       "Send cash to ReserveLedger and securities to TitleNet.",
+	BadAmount:         "Use whole amounts from 1 to 9223372036854775807.",
+	BadShape:          "Use a shape of 2 to 16 parts that leaves each at least one unit and one cent, or 0 for none.",
+	BadSettlementDate: "Give the settlement date as a real day in the form YYYYMMDD, from the trade date up to 30 days after it.",
+	BadLastDay:        "Give the last day as a real day in the form YYYYMMDD, up to 30 days after the settlement date, or after the trade date if there is none.",
+	BadAcceptBy:       "Give the time by which the obligation must be accepted in Unix milliseconds.",
+	MissingSignature:  "A signature is missing; have each party sign, then send it again.",
+	BadSignature:      "A signature does not match; have each party sign these very terms for this network.",
 
 	StaleTradeDate:  "It was never saved, and the trade date is too old for a new obligation; agree a current date and sign again.",
 	FutureTradeDate: "The trade date has not come yet; send it on that day, or agree a current date and sign again.",
+	TooLate:         "It was never saved, and the open cycle closes after its time for acceptance or its last day; agree later ones and sign again.",
 	Forgotten:       "This is not a refusal: that trade date is no longer remembered, so it may or may not have settled back then, and nothing was done now; look it up in your outcomes before you book it again.",
 	Conflict:        "An obligation with this identity and other terms is already saved; use a new trade id for a new trade.",
 	Cancelled:       "Both parties cancelled it before it settled; use a new trade id for a new trade.",
@@ -138,7 +146,7 @@ func (r Reason) Lasting() bool { return r == OK || r == Conflict || r == Forgott
 // that the same trade can then be saved under the same identity.
 func (r Reason) Provisional() bool {
 	switch r {
-	case MemberSuspended, SecurityDelisted, KeyReplaced, FutureTradeDate, StaleTradeDate, VenueSuspended, NoMandate:
+	case MemberSuspended, SecurityDelisted, KeyReplaced, FutureTradeDate, StaleTradeDate, TooLate, VenueSuspended, NoMandate:
 		return true
 	}
 	return r.Dated()

@@ -15,7 +15,7 @@ func (t Terms) PartCount() int { return max(1, int(t.Shape)) }
 // If the trade is too small for its shape, which no saved trade is, Parts returns as many as it can make.
 func (t Terms) Parts() []Terms {
 	parts := make([]Terms, 0, min(t.PartCount(), MaxParts))
-	left := Terms{ISIN: t.ISIN, Quantity: t.Quantity, Cash: t.Cash}
+	left := Terms{ISIN: t.ISIN, Quantity: t.Quantity, Cash: t.Cash, Timing: t.Timing}
 	for len(parts)+1 < cap(parts) && left.Quantity > 1 {
 		quantity := left.Quantity - left.Quantity/2
 		high, low := bits.Mul64(t.Cash, quantity)
@@ -23,7 +23,7 @@ func (t Terms) Parts() []Terms {
 		if cash == 0 || cash == left.Cash {
 			break
 		}
-		parts = append(parts, Terms{ISIN: t.ISIN, Quantity: left.Quantity - quantity, Cash: left.Cash - cash})
+		parts = append(parts, Terms{ISIN: t.ISIN, Quantity: left.Quantity - quantity, Cash: left.Cash - cash, Timing: t.Timing})
 		left.Quantity = quantity
 		left.Cash = cash
 	}

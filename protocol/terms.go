@@ -20,21 +20,23 @@ type Terms struct {
 	// Shape is the number of obligations into which the service divides the trade, from 2 to [MaxParts], or 0 to
 	// leave it whole. Each part settles or fails by itself. See [Terms.Parts] and [Terms.Shaped].
 	Shape uint8
+	Timing
 }
 
-// appendTerms leaves out the shape, which goes before the identity.
+// appendTerms leaves out the shape and the timing, which go before the identity.
 func (t *Terms) appendTerms(b []byte) []byte {
 	b = wire.AppendBytes(b, t.ISIN)
 	b = wire.AppendUint(b, t.Quantity)
 	return wire.AppendUint(b, t.Cash)
 }
 
-func readTerms(r *wire.Reader, shape uint8) Terms {
+func readTerms(r *wire.Reader, shape uint8, timing Timing) Terms {
 	return Terms{
 		ISIN:     r.Text(),
 		Quantity: r.Uint(),
 		Cash:     r.Uint(),
 		Shape:    shape,
+		Timing:   timing,
 	}
 }
 
@@ -47,6 +49,10 @@ const (
 	TermQuantity
 	TermCash
 	TermShape
+	TermSettlementDate
+	TermLastDay
+	TermAcceptByMS
+	TermMayHold
 )
 
 // Differences names the fields in which two versions of an obligation's terms differ.
@@ -63,13 +69,25 @@ func Differences(a, b Terms) (set TermSet) {
 	if a.Shape != b.Shape {
 		set |= TermShape
 	}
+	if a.SettlementDate != b.SettlementDate {
+		set |= TermSettlementDate
+	}
+	if a.LastDay != b.LastDay {
+		set |= TermLastDay
+	}
+	if a.AcceptByMS != b.AcceptByMS {
+		set |= TermAcceptByMS
+	}
+	if a.MayHold != b.MayHold {
+		set |= TermMayHold
+	}
 	return set
 }
 
 // String lists the terms, as in "quantity, cash".
 func (s TermSet) String() string {
 	var names []string
-	for i, name := range []string{"isin", "quantity", "cash", "shape"} {
+	for i, name := range []string{"isin", "quantity", "cash", "shape", "settlement_date", "last_day", "accept_by_ms", "may_hold"} {
 		if s&(1<<i) != 0 {
 			names = append(names, name)
 		}

@@ -37,6 +37,7 @@ type outcomeTerms struct {
 	Quantity uint64 `json:"quantity,string"`
 	Cash     uint64 `json:"cash,string"`
 	Shape    uint8  `json:"shape,omitzero"`
+	protocol.Timing
 }
 
 func outcomeJSON(o *client.Outcome) outcome {

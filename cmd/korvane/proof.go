@@ -39,6 +39,7 @@ type provenTerms struct {
 	Quantity uint64 `json:"quantity"`
 	Cash     uint64 `json:"cash"`
 	Shape    uint8  `json:"shape,omitzero"`
+	protocol.Timing
 }
 
 func verifyProof(network *protocol.Network, proof *protocol.OutcomeProof) (provenOutcome, error) {

@@ -49,6 +49,7 @@ func signCommand() *cobra.Command {
 	var o protocol.Obligation
 	var cancel bool
 	var parts uint8
+	var acceptBy string
 	cmd := &cobra.Command{
 		Use:   "sign [FILE]",
 		Short: "Sign trades as their buyer or seller",
@@ -59,7 +60,11 @@ With --trade-date, the file need not have that column.
 
 A shaped trade is divided into a half, a quarter and so on, and each part settles or fails
 by itself. With --shape, each trade that has no shape gets that many parts, or as many as
-leave each part a unit and a cent. A cancellation must have the same shape as its trade.`,
+leave each part a unit and a cent. A cancellation must have the same shape as its trade.
+
+Nothing settles before its settlement date, and a trade with a date is tried until its
+last day. A trade with --accept-by is saved only for a cycle that closes by then. These
+flags and --may-hold apply to each trade that does not have that term already.`,
 		Example: `  korvane sign --member M0001 trades.csv > signed.csv
   korvane sign --member M0001 --cancel mistakes.csv > cancel.csv
   korvane sign --member M0001 --buyer M0001 --seller M0002 --trade-id T1 \
@@ -71,9 +76,17 @@ leave each part a unit and a cent. A cancellation must have the same shape as it
 	cmd.Flags().Uint64Var(&o.Quantity, "quantity", 0, "units that the seller delivers")
 	cmd.Flags().Uint64Var(&o.Cash, "cash", 0, "what the buyer pays, in minor units such as cents")
 	cmd.Flags().Uint8Var(&parts, "shape", 0, "divide each trade into up to so many `parts`, from 2 to 16")
+	cmd.Flags().Uint32Var((*uint32)(&o.SettlementDate), "settlement-date", 0, "the first day on which to settle, as `YYYYMMDD`")
+	cmd.Flags().Uint32Var((*uint32)(&o.LastDay), "last-day", 0, "the last day on which to try, as `YYYYMMDD`")
+	cmd.Flags().StringVar(&acceptBy, "accept-by", "", "the `time` after which it is not accepted, such as 2027-01-04T17:00:00Z")
+	cmd.Flags().BoolVar(&o.MayHold, "may-hold", false, "let either party hold the trade back from settlement")
 	cmd.Flags().BoolVar(&cancel, "cancel", false, "sign the trades' cancellations instead")
 	cmd.MarkFlagsRequiredTogether("buyer", "seller", "trade-id", "isin", "quantity", "cash")
 	return c.bind(cmd, func(ctx context.Context, args []string) (err error) {
+		o.AcceptByMS, err = tradefile.ParseTime(acceptBy)
+		if err != nil {
+			return exitError{error: fmt.Errorf("--accept-by: %w", err), code: exitUsage}
+		}
 		f := &tradefile.File{Name: "the flags", Rows: []tradefile.Row{{Obligation: o}}}
 		switch byFlags := cmd.Flags().Changed("trade-id"); {
 		case parts == 1 || parts > protocol.MaxParts:
@@ -94,6 +107,10 @@ leave each part a unit and a cent. A cancellation must have the same shape as it
 			if row.Shape == 0 {
 				row.Terms = row.Shaped(int(parts))
 			}
+			row.SettlementDate = cmp.Or(row.SettlementDate, o.SettlementDate)
+			row.LastDay = cmp.Or(row.LastDay, o.LastDay)
+			row.AcceptByMS = cmp.Or(row.AcceptByMS, o.AcceptByMS)
+			row.MayHold = row.MayHold || o.MayHold
 			if cancel && !row.Cancel {
 				row.Obligation = row.Cancellation()
 			}

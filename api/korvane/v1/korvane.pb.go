@@ -535,7 +535,16 @@ type Obligation struct {
 	Shape uint32 `protobuf:"varint,11,opt,name=shape,proto3" json:"shape,omitempty"`
 	// The venue that sends the trade, which is then part of its identity. Such a trade has no signatures, and
 	// needs the request's bundle. Its cancellation names the venue too, and has both parties' signatures.
-	Venue         string `protobuf:"bytes,12,opt,name=venue,proto3" json:"venue,omitempty"`
+	Venue string `protobuf:"bytes,12,opt,name=venue,proto3" json:"venue,omitempty"`
+	// The first day whose cycles try the obligation, as YYYYMMDD in UTC, up to 30 days after the trade date. With 0 it is tried at once.
+	SettlementDate uint32 `protobuf:"varint,13,opt,name=settlement_date,json=settlementDate,proto3" json:"settlement_date,omitempty"`
+	// The last day whose cycles try it, up to 30 days after the settlement date, or after the trade date if there is none.
+	// It replaces the count of carries. With 0 and a settlement date, the network's rule fail_days sets it.
+	LastDay uint32 `protobuf:"varint,14,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
+	// Unless this is 0, the obligation is saved only for a cycle that is due to close by this time, in Unix milliseconds.
+	AcceptByMs uint64 `protobuf:"varint,15,opt,name=accept_by_ms,json=acceptByMs,proto3" json:"accept_by_ms,omitempty"`
+	// Lets either party hold the obligation back from settlement.
+	MayHold       bool `protobuf:"varint,16,opt,name=may_hold,json=mayHold,proto3" json:"may_hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -652,6 +661,34 @@ func (x *Obligation) GetVenue() string {
 		return x.Venue
 	}
 	return ""
+}
+
+func (x *Obligation) GetSettlementDate() uint32 {
+	if x != nil {
+		return x.SettlementDate
+	}
+	return 0
+}
+
+func (x *Obligation) GetLastDay() uint32 {
+	if x != nil {
+		return x.LastDay
+	}
+	return 0
+}
+
+func (x *Obligation) GetAcceptByMs() uint64 {
+	if x != nil {
+		return x.AcceptByMs
+	}
+	return 0
+}
+
+func (x *Obligation) GetMayHold() bool {
+	if x != nil {
+		return x.MayHold
+	}
+	return false
 }
 
 // A venue's one signature on all of a request's obligations that name a venue and are not cancellations, in their order.
@@ -910,7 +947,7 @@ type Answer struct {
 	Refusal *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The first cycle that will try a saved obligation, or from which a cancellation strikes it if it is still due.
 	Cycle uint64 `protobuf:"varint,2,opt,name=cycle,proto3" json:"cycle,omitempty"`
-	// In a CONFLICT, the terms that differ: 1 isin, 2 quantity, 4 cash, 8 shape.
+	// In a CONFLICT, the terms that differ: 1 isin, 2 quantity, 4 cash, 8 shape, 16 settlement_date, 32 last_day, 64 accept_by_ms, 128 may_hold.
 	Differs uint32 `protobuf:"varint,3,opt,name=differs,proto3" json:"differs,omitempty"`
 	// Which of the response's attestations proves this answer.
 	Attestation *uint32 `protobuf:"varint,4,opt,name=attestation,proto3,oneof" json:"attestation,omitempty"`
@@ -3568,7 +3605,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\aedition\x18\x05 \x01(\rR\aedition\";\n" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xd0\x02\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xd1\x03\n" +
 	"\n" +
 	"Obligation\x12\x1d\n" +
 	"\n" +
@@ -3584,7 +3621,12 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x06cancel\x18\n" +
 	" \x01(\bR\x06cancel\x12\x14\n" +
 	"\x05shape\x18\v \x01(\rR\x05shape\x12\x14\n" +
-	"\x05venue\x18\f \x01(\tR\x05venue\"j\n" +
+	"\x05venue\x18\f \x01(\tR\x05venue\x12'\n" +
+	"\x0fsettlement_date\x18\r \x01(\rR\x0esettlementDate\x12\x19\n" +
+	"\blast_day\x18\x0e \x01(\rR\alastDay\x12 \n" +
+	"\faccept_by_ms\x18\x0f \x01(\x04R\n" +
+	"acceptByMs\x12\x19\n" +
+	"\bmay_hold\x18\x10 \x01(\bR\amayHold\"j\n" +
 	"\x06Bundle\x12\x14\n" +
 	"\x05venue\x18\x01 \x01(\tR\x05venue\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1c\n" +

@@ -20,6 +20,7 @@ type Row struct {
 	Shape          uint8
 	Cancel         bool
 	Quantity, Cash uint64
+	Timing         protocol.Timing
 
 	// Signatures is nil in a row of a [Bundle], for which its venue has signed.
 	Signatures *Signatures
@@ -40,6 +41,7 @@ func RowOf(net *protocol.Network, o *protocol.Obligation) (_ Row, known bool) {
 	row.Cancel = o.Cancel
 	row.Quantity = o.Quantity
 	row.Cash = o.Cash
+	row.Timing = o.Timing
 	return row, knownParties && knownSecurity
 }
 
@@ -85,7 +87,7 @@ func (r *Row) Terms(net *protocol.Network) protocol.Terms {
 
 // amounts returns the terms without the security's name, which is all that dividing a trade needs.
 func (r *Row) amounts() protocol.Terms {
-	return protocol.Terms{Quantity: r.Quantity, Cash: r.Cash, Shape: r.Shape}
+	return protocol.Terms{Quantity: r.Quantity, Cash: r.Cash, Shape: r.Shape, Timing: r.Timing}
 }
 
 // Obligation undoes RowOf, and adds the row's signatures if it has any. It allocates nothing.
@@ -154,7 +156,8 @@ const (
 	flagOtherDate             // the trade date follows, because it is not that of the batch's first row
 	flagShape                 // the shape follows
 	flagCancel
-	allFlags = 1<<iota - 1
+	flagTiming // the timing follows
+	allFlags   = 1<<iota - 1
 )
 
 // minRowSize is the fewest bytes that a row's encoding can have.
@@ -176,6 +179,9 @@ func (r *Row) flags(usualDate protocol.Date) (flags uint64) {
 	if r.Cancel {
 		flags |= flagCancel
 	}
+	if r.Timing != (protocol.Timing{}) {
+		flags |= flagTiming
+	}
 	return flags
 }
 
@@ -191,6 +197,9 @@ func (r *Row) append(b []byte, usualDate protocol.Date) []byte {
 	}
 	if flags&flagShape != 0 {
 		b = append(b, r.Shape)
+	}
+	if flags&flagTiming != 0 {
+		b = r.Timing.AppendTiming(b)
 	}
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, r.Buyer), r.Seller), r.Security)
 	b = wire.AppendUint(wire.AppendUint(b, r.Quantity), r.Cash)
@@ -229,6 +238,9 @@ func (r rowReader) read(row *Row) {
 	}
 	if flags&flagShape != 0 {
 		row.Shape = r.Byte()
+	}
+	if flags&flagTiming != 0 {
+		row.Timing = protocol.ReadTiming(r.Reader)
 	}
 	r.Require(flags == row.flags(r.usualDate))
 	row.Buyer = protocol.Member(r.Uint32())

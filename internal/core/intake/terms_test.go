@@ -17,12 +17,19 @@ import (
 
 // eachTerm runs a test for every field of protocol.Terms, with two signed obligations that differ only in that field.
 func eachTerm(t *testing.T, test func(t *testing.T, w *story.World, field string, first, second protocol.Obligation)) {
-	for field := range reflect.TypeFor[protocol.Terms]().Fields() {
+	for _, field := range reflect.VisibleFields(reflect.TypeFor[protocol.Terms]()) {
+		if field.Anonymous {
+			continue
+		}
 		t.Run(field.Name, func(t *testing.T) {
 			w := story.New(t)
 			first := w.NewTrade("ada", "bob", "GILT", 10, 100)
 			second := first
 			switch value := reflect.ValueOf(&second.Terms).Elem().FieldByIndex(field.Index); {
+			case field.Type == reflect.TypeFor[protocol.Date]():
+				value.SetUint(uint64(first.TradeDate.AddDays(2)))
+			case field.Name == "AcceptByMS":
+				value.SetUint(uint64(w.Net.Cutoff(1).UnixMilli()))
 			case value.CanUint():
 				value.SetUint(value.Uint() + 2) // 1 is no shape.
 			case value.CanInt():

@@ -47,6 +47,8 @@ func (s *Shard) refusal(row *Row, signedIn uint32, earliest, latest protocol.Dat
 		return protocol.StaleTradeDate
 	case row.TradeDate > latest:
 		return protocol.FutureTradeDate
+	case s.tooLate(row):
+		return protocol.TooLate
 	case bundled && s.overVenueLimit(row):
 		return protocol.VenueLimit
 	case !bundled && s.overLimit(row):

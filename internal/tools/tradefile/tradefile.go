@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -40,10 +41,17 @@ const (
 	SellerSignature
 	Shape
 	Venue
+	SettlementDate
+	LastDay
+	AcceptBy
+	MayHold
 	columns
 )
 
-var names = [columns]string{"trade_date", "trade_id", "buyer", "seller", "isin", "quantity", "cash", "cancel", "buyer_signature", "seller_signature", "shape", "venue"}
+var names = [columns]string{
+	"trade_date", "trade_id", "buyer", "seller", "isin", "quantity", "cash", "cancel", "buyer_signature", "seller_signature", "shape", "venue",
+	"settlement_date", "last_day", "accept_by", "may_hold",
+}
 
 // A File is some rows, each an obligation or a fault.
 type File struct {
@@ -94,6 +102,12 @@ func Blame(net *protocol.Network, o *protocol.Obligation, reason protocol.Reason
 		return Venue
 	case reason == protocol.BadShape:
 		return Shape
+	case reason == protocol.BadSettlementDate:
+		return SettlementDate
+	case reason == protocol.BadLastDay:
+		return LastDay
+	case reason == protocol.BadAcceptBy:
+		return AcceptBy
 	case reason == protocol.MissingSignature, reason == protocol.BadSignature:
 		if signer == o.Buyer {
 			return SellerSignature
@@ -200,13 +214,20 @@ func set(o *protocol.Obligation, c Column, text string) (want string) {
 	var err error
 	switch c {
 	case TradeDate:
-		if len(text) == len("2006-01-02") && text[4] == '-' && text[7] == '-' {
-			text = text[:4] + text[5:7] + text[8:]
-		}
-		var date uint64
-		date, err = strconv.ParseUint(text, 10, 32)
-		o.TradeDate = protocol.Date(date)
+		o.TradeDate, err = parseDate(text)
 		want = "a date such as 20270104 or 2027-01-04"
+	case SettlementDate:
+		o.SettlementDate, err = parseDate(cmp.Or(text, "0"))
+		want = "a date such as 20270104 or 2027-01-04, or else nothing"
+	case LastDay:
+		o.LastDay, err = parseDate(cmp.Or(text, "0"))
+		want = "a date such as 20270104 or 2027-01-04, or else nothing"
+	case AcceptBy:
+		o.AcceptByMS, err = ParseTime(text)
+		want = "a time such as 2027-01-04T17:00:00Z, or else nothing"
+	case MayHold:
+		o.MayHold, err = strconv.ParseBool(cmp.Or(text, "false"))
+		want = "true or false"
 	case TradeID:
 		o.TradeID = text
 	case Buyer:
@@ -250,6 +271,34 @@ func set(o *protocol.Obligation, c Column, text string) (want string) {
 	return ""
 }
 
+func parseDate(text string) (protocol.Date, error) {
+	if len(text) == len("2006-01-02") && text[4] == '-' && text[7] == '-' {
+		text = text[:4] + text[5:7] + text[8:]
+	}
+	date, err := strconv.ParseUint(text, 10, 32)
+	return protocol.Date(date), err
+}
+
+// ParseTime returns the Unix milliseconds of a time in the form of RFC 3339, or 0 for an empty text.
+func ParseTime(text string) (uint64, error) {
+	if text == "" {
+		return 0, nil
+	}
+	t, err := time.Parse(time.RFC3339, text)
+	if err != nil || t.UnixMilli() < 1 {
+		return 0, fmt.Errorf("%.80q is not a time such as 2027-01-04T17:00:00Z", text)
+	}
+	return uint64(t.UnixMilli()), nil
+}
+
+// formatTime undoes ParseTime.
+func formatTime(ms uint64) string {
+	if ms == 0 {
+		return ""
+	}
+	return time.UnixMilli(int64(ms)).UTC().Format(time.RFC3339Nano)
+}
+
 // given returns a signature, or nil if it is missing.
 func given(s *edsig.Signature) []byte {
 	if *s == (edsig.Signature{}) {
@@ -265,7 +314,9 @@ func (f *File) Write(out io.Writer) error {
 	}
 	w := csv.NewWriter(out)
 	width := Shape // The last columns are written only if some row needs them.
-	if slices.ContainsFunc(f.Rows, func(row Row) bool { return row.Venue != "" }) {
+	if slices.ContainsFunc(f.Rows, func(row Row) bool { return row.Timing != protocol.Timing{} }) {
+		width = columns
+	} else if slices.ContainsFunc(f.Rows, func(row Row) bool { return row.Venue != "" }) {
 		width = Venue + 1
 	} else if slices.ContainsFunc(f.Rows, func(row Row) bool { return row.Shape != 0 }) {
 		width = Shape + 1
@@ -276,6 +327,7 @@ func (f *File) Write(out io.Writer) error {
 		_ = w.Write([]string{
 			fmt.Sprint(o.TradeDate), o.TradeID, o.Buyer, o.Seller, o.ISIN, fmt.Sprint(o.Quantity), fmt.Sprint(o.Cash),
 			fmt.Sprint(o.Cancel), encode(given(&o.BuyerSignature)), encode(given(&o.SellerSignature)), fmt.Sprint(o.Shape), o.Venue,
+			fmt.Sprint(o.SettlementDate), fmt.Sprint(o.LastDay), formatTime(o.AcceptByMS), fmt.Sprint(o.MayHold),
 		}[:width])
 	}
 	w.Flush()

@@ -1,0 +1,14 @@
+package intake
+
+import "korvane.example/korvane/protocol"
+
+// tooLate reports whether the open cycle closes after a row's time for acceptance, or after its last day. A shard has
+// no clock, and cannot tell how much of the cycle has passed. So it goes by the cut-off, and errs towards refusing.
+func (s *Shard) tooLate(row *Row) bool {
+	t := &row.Timing
+	if t.AcceptByMS == 0 && t.LastDay == 0 {
+		return false
+	}
+	cutoff := s.net.Cutoff(s.Open())
+	return t.AcceptByMS != 0 && int64(t.AcceptByMS) < cutoff.UnixMilli() || t.LastDay != 0 && t.LastDay < protocol.DateOf(cutoff)
+}
