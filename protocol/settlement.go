@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/base/wire"
 )
 
@@ -69,7 +70,24 @@ func (p Part) Append(b []byte) []byte { return AppendLegs(AppendLegs(b, p.Legs),
 func (p Part) Root() Hash { return p.Encode().Root() }
 
 // Encode returns the part's encoding.
-func (p Part) Encode() EncodedPart { return p.Append(nil) }
+func (p Part) Encode() EncodedPart {
+	return parallel.Concat(append(piecesOf(p.Legs), piecesOf(p.Cover)...))
+}
+
+// piecesOf returns what AppendLegs would append, in pieces that are encoded side by side.
+func piecesOf(legs []Leg) [][]byte {
+	const pieceLegs = 1 << 16
+	pieces := make([][]byte, 2+len(legs)/pieceLegs)
+	pieces[0] = wire.AppendUint(nil, len(legs))
+	parallel.Stretches(len(legs), pieceLegs, func(start, end int) {
+		var last Account
+		if start > 0 {
+			last = legs[start-1].Account
+		}
+		pieces[1+start/pieceLegs] = appendLegsAfter(nil, last, legs[start:end])
+	})
+	return pieces
+}
 
 // An EncodedPart spares encoding millions of legs twice, for the root and for the lock.
 type EncodedPart []byte
@@ -82,9 +100,12 @@ func (e EncodedPart) Lock(p *Proposal) []byte { return slices.Concat(p.Append([]
 
 // AppendLegs appends legs that are sorted by account. ReadLegs takes none that is zero.
 func AppendLegs(b []byte, legs []Leg) []byte {
+	return appendLegsAfter(wire.AppendUint(b, len(legs)), 0, legs)
+}
+
+func appendLegsAfter(b []byte, last Account, legs []Leg) []byte {
 	const usualSize = 8
-	b = wire.AppendUint(slices.Grow(b, usualSize*len(legs)), len(legs))
-	var last Account
+	b = slices.Grow(b, usualSize*len(legs))
 	for _, leg := range legs {
 		b = wire.AppendInt(wire.AppendUint(b, leg.Account-last), leg.Amount)
 		last = leg.Account

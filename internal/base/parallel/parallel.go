@@ -33,3 +33,15 @@ func Each(n int, work func(i int)) {
 func Stretches(n, length int, work func(start, end int)) {
 	Each((n+length-1)/length, func(i int) { work(i*length, min(n, (i+1)*length)) })
 }
+
+// Concat joins some lists into a new one, and copies them side by side.
+func Concat[T any](lists [][]T) []T {
+	ends, length := make([]int, len(lists)), 0
+	for i, list := range lists {
+		length += len(list)
+		ends[i] = length
+	}
+	joined := make([]T, length)
+	Each(len(lists), func(i int) { copy(joined[ends[i]-len(lists[i]):], lists[i]) })
+	return joined
+}

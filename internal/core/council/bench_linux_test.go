@@ -230,6 +230,18 @@ func (s streamedBook) open() *netting.Tally {
 	return t.rows
 }
 
+// leftOut returns what netting leaves out of the book, as if an earlier cycle with the same trades had carried it.
+func (s streamedBook) leftOut(held funds) (c carried) {
+	rows := s.open()
+	for _, short := range rows.Open(nil).Fit(netting.Request{Funds: netting.Funds(held)}).Excluded {
+		batch := short.Index / batchRows
+		c.refs = append(c.refs, intake.Ref{Shard: uint16(batch % s.shards), Index: uint32(batch/s.shards*batchRows + short.Index%batchRows)})
+		c.terms = append(c.terms, rows.Terms(short.Index))
+		c.venues = append(c.venues, 0)
+	}
+	return c
+}
+
 // A funding says what accounts hold. Each has a percentage of its net need, and a percentage of the gap between that and its gross outflow.
 type funding struct {
 	name                         string
@@ -301,7 +313,8 @@ func resetPeak(b *testing.B) {
 }
 
 // cutToLock times a council from the block with the cut until it has signed both ledgers' instructions.
-func cutToLock(b *testing.B, s streamedBook, held funds, limits netting.Limits) {
+// If some obligations are to be carried, they come before the book.
+func cutToLock(b *testing.B, s streamedBook, held funds, limits netting.Limits, backlog carried) {
 	world := cast.New(func(g *protocol.Genesis) { g.Shards = s.shards })
 	// A node lets about two gigabytes of garbage gather beside a large heap.
 	defer debug.SetGCPercent(debug.SetGCPercent(min(100, 100*(2<<30)/(30*s.rows))))
@@ -318,6 +331,7 @@ func cutToLock(b *testing.B, s streamedBook, held funds, limits netting.Limits) 
 		c := New(world.Net, machine.Memory{})
 		c.SetNettingLimits(limits)
 		c.funds = held
+		c.carried = backlog
 		c.balanceChecked = 1
 		tally := c.NewTally()
 		var finish func()
@@ -359,7 +373,8 @@ func cutToLock(b *testing.B, s streamedBook, held funds, limits netting.Limits) 
 }
 
 // BenchmarkCutToLock is the council's part of finality. Choose one size with -bench, and give the large
-// ones -benchtime 1x. The largest needs 24 GB. The variant "whole" has the search take every obligation.
+// ones -benchtime 1x. The largest needs 24 GB. The variant "whole" has the search take every obligation,
+// and "carried" adds one cycle's backlog.
 func BenchmarkCutToLock(b *testing.B) {
 	for _, size := range []struct {
 		name                              string
@@ -372,16 +387,18 @@ func BenchmarkCutToLock(b *testing.B) {
 	} {
 		b.Run(size.name, func(b *testing.B) {
 			variants := func(b *testing.B, s streamedBook, held funds) {
-				b.Run("peel", func(b *testing.B) { cutToLock(b, s, held, netting.DefaultLimits()) })
+				b.Run("peel", func(b *testing.B) { cutToLock(b, s, held, netting.DefaultLimits(), carried{}) })
 				if size.rows <= 30e6 {
-					b.Run("whole", func(b *testing.B) { cutToLock(b, s, held, netting.Limits{Small: math.MaxInt32}) })
+					b.Run("whole", func(b *testing.B) { cutToLock(b, s, held, netting.Limits{Small: math.MaxInt32}, carried{}) })
 				}
 			}
 			b.Run("short", func(b *testing.B) {
 				m := stagedMarket{members: size.members, securities: size.securities, security: zipf(size.securities, 1.3)}
 				m.member = zipf(m.traders(), 1.3)
 				s := streamedBook{rows: size.rows, shards: size.shards, batch: m.batch}
-				variants(b, s, m.funds(s))
+				held := m.funds(s)
+				variants(b, s, held)
+				b.Run("carried", func(b *testing.B) { cutToLock(b, s, held, netting.DefaultLimits(), s.leftOut(held)) })
 			})
 			uneven := unevenBook(size.rows, size.shards, size.members, size.securities)
 			for _, f := range []funding{

@@ -19,14 +19,7 @@ func (f *fitting) blame(explain func(o *Obligation, seller uint32) protocol.Leg)
 		var terms [overlap]Obligation
 		var sellers [overlap]uint32
 		for positions := range slices.Chunk(f.out.inStripe(make([]uint32, 0, len(part)), stripe, f.struck), overlap) {
-			// Short passes let the processor wait for many cache misses at once.
-			for i, position := range positions {
-				f.unpack(f.at(position), &terms[i])
-			}
-			for i := range positions {
-				sellers[i] = f.assets[terms[i].Security].number(terms[i].Seller)
-			}
-			f.warm(sellers[:len(positions)])
+			f.readSellers(positions, &terms, &sellers)
 			for i, position := range positions {
 				short := explain(&terms[i], sellers[i])
 				part[i] = Shortfall{Index: int(position), Account: short.Account, ShortfallAmount: short.Amount}
@@ -41,6 +34,18 @@ func (f *fitting) blame(explain func(o *Obligation, seller uint32) protocol.Leg)
 	}
 	f.steps += int64(len(shortfalls))
 	return shortfalls, lost
+}
+
+// readSellers reads a few obligations, numbers their sellers' securities accounts, and brings those into
+// the cache. It makes short passes, so that the processor can wait for many cache misses at once.
+func (f *fitting) readSellers(positions []uint32, terms *[overlap]Obligation, sellers *[overlap]uint32) {
+	for i, position := range positions {
+		f.unpack(f.at(position), &terms[i])
+	}
+	for i := range positions {
+		sellers[i] = f.assets[terms[i].Security].number(terms[i].Seller)
+	}
+	f.warm(sellers[:len(positions)])
 }
 
 // lackingAccount says which account lacks how much for an obligation that ByObligation has left out.

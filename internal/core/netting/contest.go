@@ -71,6 +71,7 @@ func (f *fitting) contest() (complete bool) {
 		Marks:     slices.Repeat([]search.Mark{search.Carried}, carried),
 		Steps:     searchSteps,
 		Purchases: purchases,
+		Rough:     true,
 	})
 	f.steps += fit.Steps + int64(count)
 	f.adopt(fit, positions)

@@ -116,9 +116,9 @@ func (f *fitting) stand() (short []shortAccount, leastLost Sum) {
 		ofSecurities = ofSecurities.Add(lack[delivery])
 	}
 	if ofCash.Less(ofSecurities) {
-		return slices.Concat(parts...), ofSecurities
+		return parallel.Concat(parts), ofSecurities
 	}
-	return slices.Concat(parts...), ofCash
+	return parallel.Concat(parts), ofCash
 }
 
 // worth returns the cash of a quantity at an obligation's price, rounded down and capped at 2^63-1.

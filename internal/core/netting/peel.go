@@ -17,6 +17,8 @@ const (
 	marginDebits  = 16
 	// purses is how many groups the cash accounts are divided into.
 	purses = 16
+	// schedulers is how many cores may share the listing of the first turns.
+	schedulers = 8
 	// turnDebits ends an account's turn. It then waits behind the others, so that many chains are followed at once.
 	turnDebits = 12
 	// halfDebits ends a worker's half of a round, which bounds the lists that it makes.
@@ -77,18 +79,52 @@ func newPeeler(f *fitting) *peeler {
 
 // peel mends the accounts that are short at first, and all that they make short.
 func (p *peeler) peel(short []shortAccount) {
+	// Millions of accounts may be short, and growing the lists would take longer than filling them.
+	var counts [2][lanes]int
 	for _, a := range short {
-		p.schedule(turn{shortAccount: a, more: marginDebits, target: -p.standings[a.number].level.Capped() / marginDivisor})
+		side, w := workerOf(a)
+		counts[side][w]++
 	}
+	for side, workers := range p.workers {
+		for w, count := range counts[side][:len(workers)] {
+			workers[w].turns = make([]turn, 0, count+count/4)
+			if count > 0 {
+				p.active[side] |= 1 << w
+			}
+		}
+	}
+	parallel.Each(schedulers, func(scheduler int) {
+		var turns [2][lanes][]turn
+		for side, workers := range p.workers {
+			for w := scheduler; w < len(workers); w += schedulers {
+				turns[side][w] = workers[w].turns
+			}
+		}
+		for _, a := range short {
+			if side, w := workerOf(a); w%schedulers == scheduler {
+				target := -p.standings[a.number].level.Capped() / marginDivisor
+				turns[side][w] = append(turns[side][w], turn{shortAccount: a, more: marginDebits, target: target})
+			}
+		}
+		for side, workers := range p.workers {
+			for w := scheduler; w < len(workers); w += schedulers {
+				workers[w].turns = turns[side][w]
+			}
+		}
+	})
 	p.run()
 }
 
-func (p *peeler) schedule(t turn) {
-	side, w := delivery, laneOf(t.name.Asset())
-	if t.name.Asset() == protocol.Cash {
-		side = payment
-		w = int(t.number % purses)
+// workerOf returns the side of the worker that mends an account, and its number.
+func workerOf(a shortAccount) (side, number int) {
+	if a.name.Asset() == protocol.Cash {
+		return payment, int(a.number % purses)
 	}
+	return delivery, laneOf(a.name.Asset())
+}
+
+func (p *peeler) schedule(t turn) {
+	side, w := workerOf(t.shortAccount)
 	p.workers[side][w].turns = append(p.workers[side][w].turns, t)
 	p.active[side] |= 1 << w
 }
@@ -230,6 +266,7 @@ func (p *peeler) prepare(side int, turns []turn) {
 			packed := p.at(next[i] - 1)
 			p.unpack(packed, &terms[i])
 			atomic.LoadUint64(&p.out[(next[i]-1)/64])
+			atomic.LoadUint64(&p.aside[(next[i]-1)/64])
 			next[i] = packed.older[side]
 		}
 		if side == delivery {

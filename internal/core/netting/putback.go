@@ -32,7 +32,7 @@ type waitingRoom struct {
 	*fitting
 	// queues is indexed by standing.queue. Its first is not used.
 	queues    column[queue]
-	arrivals  column[arrival]
+	arrivals  []arrival
 	credited  []uint32 // the accounts whose waiters are yet to be woken
 	spare     int
 	waitsLeft []int64 // by member
@@ -93,7 +93,7 @@ func (r *waitingRoom) eachOut(wanted func(*Obligation) bool, visit func(*entry))
 			var o Obligation
 			for _, position := range positions[i] {
 				r.unpack(r.at(position), &o)
-				if wanted == nil || wanted(&o) {
+				if wanted(&o) {
 					list = append(list, entry{})
 					r.resolve(position, &o, &list[len(list)-1])
 				}
@@ -112,15 +112,12 @@ func (r *waitingRoom) eachOut(wanted func(*Obligation) bool, visit func(*entry))
 	}
 }
 
-// prepare brings the standings and the queues of some obligations' securities accounts into the cache.
+// prepare brings the standings of some obligations' securities accounts into the cache.
 //
 //go:noinline
 func (r *waitingRoom) prepare(entries []entry) (meaningless uint32) {
 	for k := range entries {
 		meaningless += r.standings[entries[k].transfers[delivery].to].queue + r.standings[entries[k].transfers[delivery].from].queue
-	}
-	for k := range entries {
-		meaningless += r.queues.at(r.standings[entries[k].transfers[delivery].from].queue).oldest
 	}
 	return meaningless
 }
@@ -142,18 +139,6 @@ func (r *waitingRoom) sweep() {
 			return
 		}
 	}
-}
-
-// fill has every obligation that is out put back, or wait.
-func (r *waitingRoom) fill() {
-	r.eachOut(nil, func(e *entry) {
-		q, amount := r.admit(e)
-		if q != nil {
-			q.latest = r.arrivals.push(arrival{position: e.position, previous: q.latest}) + 1
-			q.least = min(q.least, amount)
-		}
-	})
-	r.wake()
 }
 
 // admit puts an obligation back if it fits. Otherwise it returns the queue of an account that
@@ -312,7 +297,7 @@ func (r *waitingRoom) unchain(q *queue) {
 	side := r.side(q.account)
 	var o Obligation
 	for q.latest != 0 {
-		a := r.arrivals.at(q.latest - 1)
+		a := r.arrivals[q.latest-1]
 		q.latest = a.previous
 		r.unpack(r.at(a.position), &o)
 		q.heap = append(q.heap, waiter{amount: amountOf(&o, side), position: a.position, waits: 1})

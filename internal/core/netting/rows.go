@@ -46,14 +46,20 @@ const chunkLength = 1 << 15
 
 func (c *column[T]) at(i uint32) *T { return &c.chunks[i/chunkLength][i%chunkLength] }
 
-// push adds an item, and returns its index.
-func (c *column[T]) push(item T) uint32 {
-	if c.length == len(c.chunks)*chunkLength {
+// grow adds so many zero items, and returns the index of the first.
+func (c *column[T]) grow(count int) uint32 {
+	first := uint32(c.length)
+	c.length += count
+	for c.length > len(c.chunks)*chunkLength {
 		c.chunks = append(c.chunks, new([chunkLength]T))
 	}
-	i := uint32(c.length)
+	return first
+}
+
+// push adds an item, and returns its index.
+func (c *column[T]) push(item T) uint32 {
+	i := c.grow(1)
 	*c.at(i) = item
-	c.length++
 	return i
 }
 

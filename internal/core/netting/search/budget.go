@@ -34,6 +34,10 @@ const (
 	maxWaits = 16
 	// spareWaits is shared by the entries that have used their own, so that a small book is finished exactly.
 	spareWaits = 1 << 14
+	// If the caller will finish the choice, putBack gives up after roughShare steps for each entry,
+	// and roughFairShare takes the place of fairShare.
+	roughShare     = 4
+	roughFairShare = 16
 
 	// fairShare is the steps, for each entry, after which giveWay starts no further round. leastFairSteps is added.
 	fairShare      = 128

@@ -16,7 +16,11 @@ import (
 //
 // It reports false if the steps ran out first, for the book or for one account.
 func (s *solver) giveWay(marks []Mark) (finished bool) {
-	share := min(s.limit, s.steps()+leastFairSteps+fairShare*int64(len(s.entries)))
+	perEntry := int64(fairShare)
+	if s.rough {
+		perEntry = roughFairShare
+	}
+	share := min(s.limit, s.steps()+leastFairSteps+perEntry*int64(len(s.entries)))
 	common := usher{solver: s, marks: s.marksByEntry(marks), marked: int32(len(marks))}
 	cash, ushers := common, make([]usher, len(s.lanes))
 	cash.filing = span{end: int32(len(s.accounts))}
@@ -328,7 +332,7 @@ func (u *usher) offer(a int32, act bool) (found bool) {
 	if !u.gather(a) {
 		return false
 	}
-	share := u.work.looks + leastPlaceLooks + placeLooks*int64(len(u.debits(a)))
+	share := u.work.looks + leastPlaceLooks + placeLooks*int64(cmp.Or(len(u.shortlist), len(u.debits(a))))
 	for _, claimant := range u.claimants {
 		i := claimant.number
 		if !u.out[i] {

@@ -58,6 +58,9 @@ type Request struct {
 	// Steps, unless it is zero, is when the stages that only improve a choice stop.
 	// The stages that must finish still do, within [Book.Budget].
 	Steps int64
+	// Rough says that the caller will put back what fits, and make the exchanges of fairness, by itself. Under ByObligation
+	// a book of over 250,000 obligations then gets far fewer steps for that work, and Excluded may have obligations that would fit.
+	Rough bool
 }
 
 // A Fit is the part of a book that members' funds can settle.

@@ -16,6 +16,7 @@ import (
 func (d *draft) byObligation(short []int32, request Request) (fit Fit) {
 	s := newSolver(d)
 	s.limit = cmp.Or(request.Steps, math.MaxInt64)
+	s.rough = request.Rough && len(s.entries) > largeBook
 	contested := s.contested(short)
 	least := d.findFloor(short, &s.meter)
 	fit.LeastLost = least.lost
@@ -55,6 +56,7 @@ type solver struct {
 	*draft
 	meter
 	limit     int64      // the step at which the stages that only improve a choice stop
+	rough     bool       // whether the caller will finish the choice
 	spent     []bool     // by member: whether one of its entries has spent its share of putBack
 	lapped    []bool     // by account: whether it has gone round its debits maxLaps times
 	standings []standing // by account
@@ -236,7 +238,7 @@ func (s *solver) blame(shortAtFirst []int32) []Shortfall {
 			case !s.covered(t):
 				shortfalls[place] = Shortfall{Index: int(age), Account: s.accounts[t.from], ShortfallAmount: t.amount - s.standings[t.from].level}
 				blamed[k] = t.from
-			case s.spent[cash.from] && s.spent[cash.to]:
+			case s.rough || s.spent[cash.from] && s.spent[cash.to]:
 				shortfalls[place] = Shortfall{Index: int(age)}
 				blamed[k] = nobody
 			default:

@@ -2,6 +2,7 @@ package search
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -27,6 +28,9 @@ func (s *solver) putBack() {
 		}
 	}
 	room.wake()
+	if s.rough {
+		return
+	}
 
 	// The accounts are at rest now, so each entry that gave up gets one last look.
 	gaveUp := room.gaveUp
@@ -89,12 +93,17 @@ type waitingRoom struct {
 	waiters  []waiter
 	credited []int32 // accounts whose waiters are yet to be woken
 	spare    int     // what is left of spareWaits
+	end      int64   // the step after which nobody is woken
 	gaveUp   []int32 // the entries that have spent their share
 }
 
 // newWaitingRoom gives each account room for all its debits that are left out.
 func newWaitingRoom(s *solver) *waitingRoom {
 	r := &waitingRoom{solver: s, heaps: make([]span, len(s.accounts)), spare: spareWaits}
+	r.end = math.MaxInt64
+	if s.rough {
+		r.end = s.steps() + roughShare*int64(len(s.entries))
+	}
 	var next int32
 	for a := range r.heaps {
 		r.heaps[a] = span{start: next, end: next}
@@ -160,7 +169,7 @@ func (r *waitingRoom) wait(i int32, t transfer) {
 
 // wake tries the waiters that the credits so far may have helped, and so on until there are none.
 func (r *waitingRoom) wake() {
-	for k := 0; k < len(r.credited); k++ {
+	for k := 0; k < len(r.credited) && r.steps() < r.end; k++ {
 		a := r.credited[k]
 		for r.heaps[a].len() > 0 && r.heap(a)[0].amount <= r.standings[a].level {
 			r.try(r.pop(a).entry)
