@@ -2,6 +2,7 @@ package netting
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 
 	"korvane.example/korvane/internal/base/parallel"
@@ -22,7 +23,8 @@ const (
 
 // contest has the search choose among the obligations that the peel has opened, apart from the hopeless.
 // It reports whether the search had them all. If there are too many, those between two busy members stay out,
-// so that a few members cannot turn the search off for the others. If there are still too many, there is no search.
+// so that a few members cannot turn the search off for the others. If there are still too many, it gets the
+// most valuable. If there are many times too many, there is no search.
 func (f *fitting) contest() (complete bool) {
 	complete = true
 	aside := f.aside
@@ -43,12 +45,16 @@ func (f *fitting) contest() (complete bool) {
 			return false
 		}
 		complete = false
+		opened := count
 		aside = f.asideOrBusy()
-		f.steps += 2 * int64(count)
+		f.steps += 2 * int64(opened)
 		ranks = contested.ranks(aside)
 		count = ranks[len(ranks)-1]
 		if count > f.limits.Contested {
-			return false
+			aside = f.asideOrSmall()
+			f.steps += 2 * int64(opened)
+			ranks = contested.ranks(aside)
+			count = ranks[len(ranks)-1]
 		}
 	}
 
@@ -79,26 +85,57 @@ func (f *fitting) contest() (complete bool) {
 	return complete
 }
 
+// eachOpened visits the obligations that are out and not aside, in parts that run side by side. No two parts share a word of a bitmap.
+func (f *fitting) eachOpened(visit func(part int, position uint32, o *Obligation)) {
+	parallel.Each(countingParts, func(part int) {
+		var positions []uint32
+		var o Obligation
+		for stripe := part; stripe < f.out.stripes(); stripe += countingParts {
+			positions = f.out.inStripe(positions[:0], stripe, f.aside)
+			for _, position := range positions {
+				f.unpack(f.at(position), &o)
+				visit(part, position, &o)
+			}
+		}
+	})
+}
+
+// sizeClass is a logarithm of some cash, with eight classes from each power of two to the next.
+func sizeClass(cash int64) int {
+	shift := max(0, bits.Len64(uint64(cash))-4)
+	return shift*8 + int(cash>>shift)
+}
+
+// asideOrSmall returns the obligations that are aside, and all the opened ones but the most valuable.
+// It leaves at most half of Limits.Contested, since sweeping up the others takes time too.
+func (f *fitting) asideOrSmall() bitmap {
+	counts := make([][512]int, countingParts)
+	f.eachOpened(func(part int, _ uint32, o *Obligation) { counts[part][sizeClass(o.Cash)]++ })
+	tooSmall, room := len(counts[0])-1, f.limits.Contested/2
+	for ; tooSmall > 0; tooSmall-- {
+		for part := range counts {
+			room -= counts[part][tooSmall]
+		}
+		if room < 0 {
+			break
+		}
+	}
+	aside := slices.Clone(f.aside)
+	f.eachOpened(func(_ int, position uint32, o *Obligation) {
+		if sizeClass(o.Cash) <= tooSmall {
+			aside.add(position)
+		}
+	})
+	return aside
+}
+
 // asideOrBusy returns the obligations that are aside, and the opened ones whose parties are both busy.
 func (f *fitting) asideOrBusy() bitmap {
-	eachOpened := func(visit func(part int, position uint32, o *Obligation)) {
-		parallel.Each(countingParts, func(part int) {
-			var positions []uint32
-			var o Obligation
-			for stripe := part; stripe < f.out.stripes(); stripe += countingParts {
-				positions = f.out.inStripe(positions[:0], stripe, f.aside)
-				for _, position := range positions {
-					f.unpack(f.at(position), &o)
-					visit(part, position, &o)
-				}
-			}
-		})
-	}
 	var counts [countingParts][]uint32
 	for part := range counts {
 		counts[part] = make([]uint32, f.members())
 	}
-	eachOpened(func(part int, _ uint32, o *Obligation) {
+	f.eachOpened(func(part int, _ uint32, o *Obligation) {
 		counts[part][o.Buyer]++
 		counts[part][o.Seller]++
 	})
@@ -109,9 +146,9 @@ func (f *fitting) asideOrBusy() bitmap {
 		}
 	}
 	aside := slices.Clone(f.aside)
-	eachOpened(func(_ int, position uint32, o *Obligation) {
+	f.eachOpened(func(_ int, position uint32, o *Obligation) {
 		if min(opened[o.Buyer], opened[o.Seller]) > f.limits.Contested/busyDivisor {
-			aside.add(position) // No two stripes share a word.
+			aside.add(position)
 		}
 	})
 	return aside

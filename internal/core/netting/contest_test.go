@@ -2,6 +2,8 @@ package netting
 
 import (
 	"maps"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -39,5 +41,29 @@ func TestAPartlySearchedBookKeepsEveryPromise(t *testing.T) {
 		if m.open(ways[other]).Fit(m.request(ByObligation)).Lost == fit.Lost {
 			t.Errorf("the book was fitted as if it were %s", other)
 		}
+	}
+}
+
+// Every member is quiet, and still too many obligations are opened, so the search has the most valuable.
+func TestTheMostValuableOfTooManyAreSearched(t *testing.T) {
+	const members, securities, contested = 400, 8, 8000
+	dice, m := rand.New(rand.NewPCG(1, 0)), market{held: map[protocol.Account]int64{}}
+	for range 30_000 {
+		buyer, quantity := dice.IntN(members), int64(1+math.Exp(3+1.5*dice.NormFloat64()))
+		m.due = append(m.due, Obligation{
+			Buyer: protocol.Member(buyer), Seller: protocol.Member((buyer + 1 + dice.IntN(members-1)) % members),
+			Security: protocol.Asset(1 + dice.IntN(securities)), Quantity: quantity, Cash: 100 * quantity,
+		})
+	}
+	needs, _ := m.open(whole).Whole()
+	for _, need := range needs {
+		m.held[need.Account] = max(0, -need.Amount) * 9 / 10
+	}
+	book := m.open(Limits{Contested: contested, Waits: 1 << 25})
+	fit := book.Fit(m.request(ByObligation))
+	m.checkFair(t, book, fit)
+	unsearched := m.open(ways["unsearched"]).Fit(m.request(ByObligation))
+	if won := unsearched.Lost.Sub(fit.Lost).Capped(); won < book.Value().Capped()/100 {
+		t.Errorf("the search has won %d of %d, which is less than a point", won, book.Value().Capped())
 	}
 }

@@ -6,7 +6,7 @@
 //  1. Peel (peel.go). Each short account opens its newest debits until it is whole, and so does each
 //     account that this makes short. The obligations that stay closed can settle on their own.
 //  2. Search (contest.go). Package search chooses among the obligations that were opened. If there are too many,
-//     it is spared those between the busiest members, and if there are still too many, there is no search.
+//     it is spared those between the busiest members, and if there are still too many, it gets only the most valuable.
 //  3. Finish (putback.go, exchange.go). Over the whole book, an obligation that fits is put back, and an
 //     older obligation takes the place of a newer one where the rules of fairness say so.
 //  4. Blame (blame.go). Each obligation that is left out is told which account lacked how much.
