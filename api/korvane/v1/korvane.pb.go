@@ -772,7 +772,7 @@ type SubmitRequest struct {
 	// Asks for RETRY_LATER at once if this authority's answers are slow, because the caller has others still to try.
 	OnlyIfPrompt bool `protobuf:"varint,13,opt,name=only_if_prompt,json=onlyIfPrompt,proto3" json:"only_if_prompt,omitempty"`
 	// How many more rows the caller is holding back, and how long its oldest unanswered row has waited.
-	// They are only shown to operators, and change nobody's place in the queue.
+	// Both are shown to operators. For two minutes after an outage, a long wait also earns a larger share.
 	BacklogRows   uint32 `protobuf:"varint,14,opt,name=backlog_rows,json=backlogRows,proto3" json:"backlog_rows,omitempty"`
 	BacklogMs     uint32 `protobuf:"varint,15,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -30,6 +31,16 @@ const (
 	// a member would wait, after each call, for every member of a league to have one full call served.
 	maxCredit = api.MaxRows
 
+	// After an outage every member has old rows, and equal shares would have the largest wait nearly twice as long as the outage lasted.
+	// So for recoveryLasts, a member's weight doubles with each doublesEvery that its oldest row has waited beyond oldRows.
+	// Nothing proves that wait, which is why it counts at no other time, and for no more than maxWeight.
+	recoveryLasts = 2 * time.Minute
+	oldRows       = 8 * time.Second
+	doublesEvery  = 3 * time.Second
+	maxWeight     = 8
+	// outage is how long a call must take, with no other answered meanwhile, to begin a recovery. A start begins one too.
+	outage = 5 * time.Second
+
 	// A refused caller is told to stay away for as long as its calls have been waiting, within these bounds.
 	minRetryAfter = 50 * time.Millisecond
 	maxRetryAfter = time.Second
@@ -50,16 +61,20 @@ type fairQueue struct {
 	// begun has the calls in progress, oldest first.
 	begun     []*queuedCall
 	slowUntil time.Time
+	// lastOrdered is when a call last came back from the log.
+	lastOrdered     time.Time
+	recoveringUntil time.Time
 	// virtualTime is the furthest position from which a call has been served.
-	virtualTime int64
+	virtualTime float64
 	members     map[string]*flow // There are only so many members.
 	backlogged  []*flow          // those with calls waiting, in the order in which they began to wait
 }
 
 // A flow is one member's part of a fairQueue.
 type flow struct {
-	// position rises by each row that the member is served. The member with the lowest goes next.
-	position   int64
+	// position rises by each row that the member is served, divided by its weight. The member with the lowest goes next.
+	position   float64
+	weight     float64
 	calls      []*queuedCall // oldest first
 	waiting    int
 	inProgress int
@@ -80,15 +95,24 @@ type queuedCall struct {
 	retryAfter time.Duration // zero unless it was refused
 }
 
-func newFairQueue() *fairQueue {
-	return &fairQueue{window: firstWindow, quickest: maxTarget, members: map[string]*flow{}}
+func newFairQueue(now time.Time) *fairQueue {
+	return &fairQueue{window: firstWindow, quickest: maxTarget, recoveringUntil: now.Add(recoveryLasts), members: map[string]*flow{}}
 }
 
 func (q *fairQueue) flowOf(member string) *flow {
 	if q.members[member] == nil {
-		q.members[member] = &flow{position: q.virtualTime - maxCredit}
+		q.members[member] = &flow{position: q.virtualTime - maxCredit, weight: 1}
 	}
 	return q.members[member]
+}
+
+// weigh takes a member's word for how long its oldest row has waited.
+func (q *fairQueue) weigh(member string, waited time.Duration, now time.Time) {
+	f := q.flowOf(member)
+	f.weight = 1
+	if waited > oldRows && now.Before(q.recoveringUntil) {
+		f.weight = min(math.Exp2(float64(waited-oldRows)/float64(doublesEvery)), maxWeight)
+	}
 }
 
 // target is how long a call should take from its turn until its answer.
@@ -103,10 +127,10 @@ func (q *fairQueue) slow(now time.Time) bool {
 }
 
 // start is the position from which a member's next call is served.
-func (q *fairQueue) start(f *flow) int64 { return max(f.position, q.virtualTime-maxCredit) }
+func (q *fairQueue) start(f *flow) float64 { return max(f.position, q.virtualTime-maxCredit) }
 
 // end is the position at which a member's waiting calls will all have been served.
-func (q *fairQueue) end(f *flow) int64 { return q.start(f) + int64(f.waiting) }
+func (q *fairQueue) end(f *flow) float64 { return q.start(f) + float64(f.waiting)/f.weight }
 
 // last returns the member whose waiting calls would be served last.
 func (q *fairQueue) last() (last *flow) {
@@ -139,7 +163,7 @@ func (q *fairQueue) refuses(f *flow, rows int) bool {
 	case q.waiting == 0 || q.waiting+rows <= 2*q.memberLimit():
 		return false
 	}
-	return q.end(f)+int64(rows) >= q.end(q.last())
+	return q.end(f)+float64(rows)/f.weight >= q.end(q.last())
 }
 
 func (q *fairQueue) retryAfter(f *flow, now time.Time) time.Duration {
@@ -200,7 +224,7 @@ func (q *fairQueue) serve(now time.Time) {
 }
 
 func (q *fairQueue) begin(c *queuedCall, now time.Time) {
-	c.flow.position += int64(c.rows)
+	c.flow.position += float64(c.rows) / c.flow.weight
 	c.flow.inProgress += c.rows
 	q.inProgress += c.rows
 	c.began = now
@@ -240,6 +264,10 @@ func (q *fairQueue) finish(c *queuedCall, ordered int, now time.Time) {
 	q.begun = slices.DeleteFunc(q.begun, func(other *queuedCall) bool { return other == c })
 	took := now.Sub(c.began)
 	if ordered > 0 {
+		if min(took, now.Sub(q.lastOrdered)) > outage {
+			q.recoveringUntil = now.Add(recoveryLasts)
+		}
+		q.lastOrdered = now
 		q.quickest = min(q.quickest, took)
 	}
 	if ordered > 0 && took > 2*q.target() {

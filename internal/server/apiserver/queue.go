@@ -37,19 +37,16 @@ type Queue struct {
 
 // NewQueue returns the queue of one process.
 func NewQueue(n *replica.Node) *Queue {
-	q := newQueue(&n.Monitor.Intake)
-	q.node = n
-	q.check = memberAuthToken(n)
+	q := &Queue{
+		node: n, check: memberAuthToken(n), meter: &n.Monitor.Intake,
+		unsent: eviction.NewPool(unsentFactor * maxWindow), fair: newFairQueue(time.Now()),
+	}
 	n.Monitor.Gauge("intake_window_rows", "How many obligations this process lets be in progress at once. It shrinks while answers are slow.", func() float64 {
 		q.mu.Lock()
 		defer q.mu.Unlock()
 		return q.fair.window
 	})
 	return q
-}
-
-func newQueue(meter *monitor.IntakeMeter) *Queue {
-	return &Queue{meter: meter, unsent: eviction.NewPool(unsentFactor * maxWindow), fair: newFairQueue()}
 }
 
 // A Turn is a call's permission to go ahead.
@@ -77,27 +74,24 @@ func (q *Queue) refuseUnread(member string, bytes int) error {
 }
 
 // Enter checks the caller's auth token and the call's size, and waits for the call's turn.
-// With onlyIfPrompt, the caller would rather be refused and ask another authority than be answered slowly.
-func (q *Queue) Enter(ctx context.Context, authToken *pb.Pass, rows, maxRows int, onlyIfPrompt bool) (*Turn, error) {
-	if err := checkCall(ctx, q.node, q.check, authToken, rows, maxRows); err != nil {
+func (q *Queue) Enter(ctx context.Context, request *pb.SubmitRequest) (*Turn, error) {
+	rows, member := len(request.Obligations), request.Pass.GetMember()
+	if err := checkCall(ctx, q.node, q.check, request.Pass, rows, api.MaxRows); err != nil {
 		return nil, err
 	}
-	if onlyIfPrompt && q.slow() {
-		q.meter.Refuse(authToken.GetMember())
+	rows = max(rows, minCost)
+	waited := time.Duration(request.BacklogMs) * time.Millisecond
+	defer q.meter.Report(member, request.BacklogRows, waited)
+
+	q.mu.Lock()
+	now := time.Now()
+	if request.OnlyIfPrompt && q.fair.slow(now) {
+		q.mu.Unlock()
+		q.meter.Refuse(member)
 		return nil, api.RetryLater(slowFor)
 	}
-	return q.await(ctx, visitOf(ctx), authToken.GetMember(), max(rows, minCost))
-}
-
-func (q *Queue) slow() bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	return q.fair.slow(time.Now())
-}
-
-func (q *Queue) await(ctx context.Context, v *visit, member string, rows int) (*Turn, error) {
-	q.mu.Lock()
-	c := q.fair.join(member, rows, time.Now())
+	q.fair.weigh(member, waited, now)
+	c := q.fair.join(member, rows, now)
 	q.mu.Unlock()
 	select {
 	case <-c.decided:
@@ -123,7 +117,7 @@ func (q *Queue) await(ctx context.Context, v *visit, member string, rows int) (*
 		defer q.mu.Unlock()
 		q.fair.finish(c, turn.Ordered, time.Now())
 	}
-	turn.admission = v.admit(&admission{caller: member, cost: rows, unsent: q.unsent, addUnsent: addUnsent, release: release})
+	turn.admission = visitOf(ctx).admit(&admission{caller: member, cost: rows, unsent: q.unsent, addUnsent: addUnsent, release: release})
 	return turn, nil
 }
 

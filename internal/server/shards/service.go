@@ -85,10 +85,7 @@ func parcelFor(parcels *[]parcel, configVersion uint32, bundled bool) *parcel {
 
 // Submit saves obligations, and returns five authorities' answer to each.
 func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.SubmitResponse, error) {
-	turn, err := s.Submissions.Enter(ctx, request.Pass, len(request.Obligations), api.MaxRows, request.OnlyIfPrompt)
-	if err == nil || api.ReasonOf(err) == protocol.RetryLater {
-		s.set.node.Monitor.Intake.Report(request.Pass.GetMember(), request.BacklogRows, time.Duration(request.BacklogMs)*time.Millisecond)
-	}
+	turn, err := s.Submissions.Enter(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -111,7 +108,7 @@ func (s *Service) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.Su
 	forwarded := rows.forward(ctx, func(ctx context.Context, worker rpc.ClearingServiceClient, rows []int) (func(), error) {
 		theirs, err := worker.Submit(ctx, &pb.SubmitRequest{
 			Pass: request.Pass, Obligations: pick(request.Obligations, rows), Bundle: bundle.message(rows), RangePaths: request.RangePaths,
-			OnlyIfPrompt: request.OnlyIfPrompt,
+			OnlyIfPrompt: request.OnlyIfPrompt, BacklogRows: request.BacklogRows, BacklogMs: request.BacklogMs,
 		})
 		return func() { mergeAnswers(response, theirs, rows) }, err
 	})
