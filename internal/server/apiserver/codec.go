@@ -37,7 +37,7 @@ type codec struct {
 func codecs() []connect.Codec {
 	binary, cores := connectproto.NewBinaryCodec(), NewCores(0.5)
 	binary.UnmarshalOptions.DiscardUnknown = true
-	return []connect.Codec{codec{Codec: binary, parts: binaryParts, cores: cores}, codec{Codec: connectproto.NewJSONCodec(), parts: jsonParts, cores: cores}}
+	return []connect.Codec{codec{Codec: binaryCodec{Codec: binary}, parts: binaryParts, cores: cores}, codec{Codec: connectproto.NewJSONCodec(), parts: jsonParts, cores: cores}}
 }
 
 // UnmarshalRead implements connect.Codec.
@@ -60,6 +60,19 @@ func (c codec) UnmarshalRead(ctx context.Context, src io.Reader, message any) (e
 		return gone
 	}
 	return err
+}
+
+// A binaryCodec has a quicker way with the requests that bring nearly all rows.
+type binaryCodec struct{ connect.Codec }
+
+// UnmarshalRead implements connect.Codec.
+func (c binaryCodec) UnmarshalRead(ctx context.Context, src io.Reader, message any) error {
+	data, buffered := src.(*bytes.Buffer)
+	if request, ok := message.(*pb.SubmitRequest); ok && buffered && decodeSubmit(data.Bytes(), request) {
+		data.Reset()
+		return nil
+	}
+	return c.Codec.UnmarshalRead(ctx, src, message)
 }
 
 // binaryParts counts the fields of a request, and the postings of its ledger transactions. It stops at

@@ -167,8 +167,12 @@ func (d *batcher) release(identities []protocol.Identity) {
 	defer c.mu.Unlock()
 	for _, identity := range identities {
 		e := c.identities[identity]
-		c.byParty[e.limited[0]] -= e.parts
-		c.byParty[e.limited[1]] -= e.parts
+		for _, party := range e.limited {
+			c.byParty[party] -= e.parts
+			if c.byParty[party] == 0 {
+				delete(c.byParty, party) // Its name would keep a whole request in memory.
+			}
+		}
 		delete(c.identities, identity)
 	}
 }

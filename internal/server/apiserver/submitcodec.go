@@ -1,0 +1,136 @@
+package apiserver
+
+import (
+	"bytes"
+	"unicode/utf8"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+)
+
+const (
+	obligationsField = 2
+	// usualRowBytes bounds the average row of a request that decodeSubmit takes, since it makes two copies of the bytes.
+	usualRowBytes = 320
+)
+
+// decodeSubmit decodes a request with a few allocations in all, where the generated code makes seven for each row.
+// The rows share their memory, so whoever keeps one of their strings for long must copy it.
+//
+// It takes only the usual encoding. If it reports false it has left the request empty, and the generated code has the last word.
+func decodeSubmit(data []byte, request *pb.SubmitRequest) bool {
+	count := 0
+	eachField(data, func(number protowire.Number, _ []byte) bool {
+		if number == obligationsField {
+			count++
+		}
+		return true
+	})
+	if len(data) > count*usualRowBytes {
+		return false
+	}
+	d := rowDecoder{data: bytes.Clone(data), text: string(data)}
+	rows, pointers := make([]pb.Obligation, count), make([]*pb.Obligation, 0, count)
+	var otherFields []byte
+	for at := 0; at < len(data); {
+		number, kind, size := protowire.ConsumeField(data[at:])
+		if size < 0 {
+			return false
+		}
+		if number == obligationsField && kind == protowire.BytesType {
+			_, _, tag := protowire.ConsumeTag(data[at:])
+			_, length := protowire.ConsumeVarint(data[at+tag:])
+			row := &rows[len(pointers)]
+			if !d.decode(at+tag+length, at+size, row) {
+				return false
+			}
+			pointers = append(pointers, row)
+		} else {
+			otherFields = append(otherFields, data[at:at+size]...)
+		}
+		at += size
+	}
+	if (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(otherFields, request) != nil {
+		request.Reset()
+		return false
+	}
+	request.Obligations = pointers
+	return true
+}
+
+// A rowDecoder holds the bytes of a request twice, so that both its byte strings and its texts can be slices.
+type rowDecoder struct {
+	data []byte
+	text string
+}
+
+// decode decodes the row that lies between two offsets. It reports false at any field that it does not know.
+func (d rowDecoder) decode(at, end int, row *pb.Obligation) bool {
+	for at < end {
+		tag := d.data[at]
+		number, size := protowire.ConsumeVarint(d.data[at+1 : end]) // a field's value, or else its length
+		if size < 0 {
+			return false
+		}
+		at += 1 + size
+		switch protowire.Type(tag & 7) {
+		case protowire.VarintType:
+			if !setNumber(row, tag>>3, number) {
+				return false
+			}
+		case protowire.BytesType:
+			if number > uint64(end-at) || !d.setBytes(row, tag>>3, at, at+int(number)) {
+				return false
+			}
+			at += int(number)
+		default:
+			return false
+		}
+	}
+	return true
+}
+
+func setNumber(row *pb.Obligation, field byte, value uint64) bool {
+	switch field {
+	case 1:
+		row.TradeDate = uint32(value)
+	case 6:
+		row.Quantity = value
+	case 7:
+		row.Cash = value
+	case 10:
+		row.Cancel = value != 0
+	case 11:
+		row.Shape = uint32(value)
+	default:
+		return false
+	}
+	return true
+}
+
+func (d rowDecoder) setBytes(row *pb.Obligation, field byte, from, to int) bool {
+	text := d.text[from:to]
+	switch field {
+	case 2:
+		row.Buyer = text
+	case 3:
+		row.Seller = text
+	case 4:
+		row.TradeId = text
+	case 5:
+		row.Isin = text
+	case 12:
+		row.Venue = text
+	case 8:
+		row.BuyerSignature = d.data[from:to:to]
+		return true
+	case 9:
+		row.SellerSignature = d.data[from:to:to]
+		return true
+	default:
+		return false
+	}
+	return utf8.ValidString(text)
+}
