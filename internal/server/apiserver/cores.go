@@ -75,9 +75,14 @@ func (c *Cores) Stretch(ctx context.Context, caller string, work func(pause func
 
 // Map works through rows in chunks, side by side, and returns a result for each row.
 func Map[Row, Result any](c *Cores, caller string, rows []Row, work func([]Row) []Result) []Result {
+	return MapChunks(c, caller, rows, chunkRows, work)
+}
+
+// MapChunks is Map with chunks of at most so many rows.
+func MapChunks[Row, Result any](c *Cores, caller string, rows []Row, most int, work func([]Row) []Result) []Result {
 	results := make([]Result, len(rows))
 	var chunks sync.WaitGroup
-	count := (len(rows) + chunkRows - 1) / chunkRows
+	count := (len(rows) + most - 1) / most
 	for i := range count {
 		from, to := i*len(rows)/count, (i+1)*len(rows)/count // A short last chunk would be dear by the row.
 		line, _ := c.take(context.Background(), caller)

@@ -23,6 +23,9 @@ const (
 	waitingPerPeer    = 24
 	rememberedPerPeer = 1024
 	maxBatchBytes     = intake.MaxBatch * 512
+	// rowsPerSum is how many rows have their signatures verified together, on one core. Six authorities
+	// do this for each row, so it is worth some waiting. Half as many would cost about 6% more.
+	rowsPerSum = 2048
 )
 
 // A batchVerifier checks and stores the batches of one other authority. Each has its own queue, so one
@@ -145,7 +148,7 @@ func (w *batchVerifier) sound(net *protocol.Network, batch *intake.Batch, skip f
 		}
 		return batch.CheckBundles(net, bundles)
 	}
-	return intake.FirstFault(apiserver.Map(w.checkers, w.origin.String(), batch.Rows, checkRows)) == protocol.OK &&
+	return intake.FirstFault(apiserver.MapChunks(w.checkers, w.origin.String(), batch.Rows, rowsPerSum, checkRows)) == protocol.OK &&
 		intake.FirstFault(apiserver.Map(w.checkers, w.origin.String(), batch.Bundles, checkBundles)) == protocol.OK
 }
 
