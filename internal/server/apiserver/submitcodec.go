@@ -69,19 +69,23 @@ type rowDecoder struct {
 // decode decodes the row that lies between two offsets. It reports false at any field that it does not know.
 func (d rowDecoder) decode(at, end int, row *pb.Obligation) bool {
 	for at < end {
-		tag := d.data[at]
-		number, size := protowire.ConsumeVarint(d.data[at+1 : end]) // a field's value, or else its length
+		field, kind, size := protowire.ConsumeTag(d.data[at:end])
 		if size < 0 {
 			return false
 		}
-		at += 1 + size
-		switch protowire.Type(tag & 7) {
+		at += size
+		number, size := protowire.ConsumeVarint(d.data[at:end]) // a field's value, or else its length
+		if size < 0 {
+			return false
+		}
+		at += size
+		switch kind {
 		case protowire.VarintType:
-			if !setNumber(row, tag>>3, number) {
+			if !setNumber(row, field, number) {
 				return false
 			}
 		case protowire.BytesType:
-			if number > uint64(end-at) || !d.setBytes(row, tag>>3, at, at+int(number)) {
+			if number > uint64(end-at) || !d.setBytes(row, field, at, at+int(number)) {
 				return false
 			}
 			at += int(number)
@@ -92,7 +96,7 @@ func (d rowDecoder) decode(at, end int, row *pb.Obligation) bool {
 	return true
 }
 
-func setNumber(row *pb.Obligation, field byte, value uint64) bool {
+func setNumber(row *pb.Obligation, field protowire.Number, value uint64) bool {
 	switch field {
 	case 1:
 		row.TradeDate = uint32(value)
@@ -104,13 +108,21 @@ func setNumber(row *pb.Obligation, field byte, value uint64) bool {
 		row.Cancel = value != 0
 	case 11:
 		row.Shape = uint32(value)
+	case 13:
+		row.SettlementDate = uint32(value)
+	case 14:
+		row.LastDay = uint32(value)
+	case 15:
+		row.AcceptByMs = value
+	case 16:
+		row.MayHold = value != 0
 	default:
 		return false
 	}
 	return true
 }
 
-func (d rowDecoder) setBytes(row *pb.Obligation, field byte, from, to int) bool {
+func (d rowDecoder) setBytes(row *pb.Obligation, field protowire.Number, from, to int) bool {
 	text := d.text[from:to]
 	switch field {
 	case 2:

@@ -46,7 +46,7 @@ func TestAUsualSubmitIsDecodedWithNoAllocationForEachRow(t *testing.T) {
 
 func FuzzDecodeSubmit(f *testing.F) {
 	usual := usualRequest(f, 2)
-	for _, seed := range []string{"", "\x12\x00", "\x10\x01", "\x12\x03\x12\x01\xff", "\x12\x02\x68\x01", "\x12\x03\x88\x00\x01", "\x12\x02\x12\x05", "\x12\x01\x08", "\x0a\x01\xff"} {
+	for _, seed := range []string{"", "\x12\x00", "\x10\x01", "\x12\x03\x12\x01\xff", "\x12\x03\xf8\x07\x01", "\x12\x03\x88\x00\x01", "\x12\x02\x12\x05", "\x12\x01\x08", "\x0a\x01\xff"} {
 		f.Add(append([]byte(seed), usual...))
 		f.Add(append(slices.Clone(usual), seed...))
 	}
