@@ -58,6 +58,14 @@ func TestRandomSchedule(t *testing.T) {
 	harness.Play(t, w, harness.Options{Options: replay.Options{Shards: 2}})
 }
 
+func TestRandomScheduleWithVenues(t *testing.T) {
+	t.Parallel()
+	w := harness.Workload(t, generate.Messy, func(o *generate.Options) {
+		o.Faults, o.FaultGapMs, o.Cycles, o.Seed = generate.RandomFaults, 600, 12, 47
+	})
+	harness.Play(t, w, harness.Options{Options: replay.Options{Shards: 2, Venues: 0.7, Feeds: true}})
+}
+
 // TestLongRandomSchedule is run by hand:
 //
 //	go test -tags long ./test/faults -run LongRandom -v -timeout 1h -long 480 -seed 2

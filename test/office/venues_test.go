@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/protocol/edsig"
 )
@@ -166,4 +167,35 @@ func TestBothSidesSeeWhatIsLeftOfAMandate(t *testing.T) {
 	m.must(m.Enact(m.ctx, m.client, protocol.SuspendVenue{Venue: exchange}))
 	m.want("the trade that was carried", m.reach(m.ada, failing, client.Rejected).Reason, "VENUE_SUSPENDED")
 	m.left(m.bob, exchange, protocol.Limits{Cash: protocol.NoLimit, Face: 500})
+}
+
+// The five authorities that settle in the end have all restarted, and one of them has lost its disk.
+func TestLimitsAreCountedAlikeAfterARestartAndARebuild(t *testing.T) {
+	m := open(t, 0)
+	venue := m.admitVenue(100_000)
+	m.mandate(m.ada, 1000, 0)
+	m.mandate(m.bob, protocol.NoLimit, protocol.NoLimit)
+	failing := m.venueTrade("failing", scarce, 300)
+	m.submit(venue, failing)
+	m.reach(venue, failing, client.Carried)
+	m.must(m.Enact(m.ctx, m.client, protocol.Halt{}))
+	within, over, raised := m.venueTrade("within", plentiful, 700), m.venueTrade("over", plentiful, 1), m.venueTrade("raised", plentiful, 500)
+	m.submit(venue, within)
+	m.submit(venue, over)
+	m.mandate(m.ada, 1500, 0)
+	m.submit(venue, raised)
+	m.mandate(m.ada, 1, 0)
+
+	council := localnet.All()[:protocol.Authorities]
+	m.killAll(council)
+	m.must(m.Wipe(council[0]))
+	m.startAll(council)
+	m.killAll(council[5:])
+	mandates, err := m.ada.Mandates(m.ctx, exchange)
+	m.must(err)
+	m.want("what is open", []any{mandates[0].Number, mandates[0].Open.Cash}, "[3 1500]")
+	m.must(m.Enact(m.ctx, m.client, protocol.Resume{}))
+	m.reach(venue, within, client.Settled)
+	m.reach(venue, raised, client.Settled)
+	m.want("the trade that was over", m.reach(venue, over, client.Rejected).Reason, "OVER_MANDATE")
 }

@@ -128,7 +128,7 @@ var plantedInLapses = []bug{
 // And these only when venues trade.
 var plantedInVenues = []bug{
 	{"carried trades that use none of a mandate", exactlyOnce, []edit{
-		{"../../core/council/due.go", "append(c.carried.venues, d.venueAt(short.Index))", "append(c.carried.venues, 0)"},
+		{"../../core/council/due.go", "= d.venueAt(shortfalls[shortfall].Index)", "= 0"},
 	}},
 	{"a trade judged by a later mandate", exactlyOnce, []edit{
 		{"../../core/council/exposure.go", "x.seek(r.Mandates)", ""},
