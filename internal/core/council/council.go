@@ -227,6 +227,14 @@ func (c *Council) Closed() uint64 { return c.closed }
 // Settled returns the last cycle that has a commit certificate.
 func (c *Council) Settled() uint64 { return c.settled }
 
+// Reported returns the last cycle whose commit both ledgers have reported.
+func (c *Council) Reported() uint64 {
+	if c.streams[protocol.TitleNet].knowsLastCommit() && c.streams[protocol.ReserveLedger].knowsLastCommit() {
+		return c.settled
+	}
+	return c.settled - 1 // An attempt's receipts have shown that one.
+}
+
 // Issued returns the number of the last instruction to a ledger.
 func (c *Council) Issued(ledger protocol.Group) uint64 { return c.streams[ledger].issued }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
 )
 
 // chunkRows is the size of one chunk of work: enough to verify signatures at the best price, and little enough that
@@ -16,6 +17,8 @@ const chunkRows = 1024
 type Cores struct {
 	running chan struct{}
 	inLine  sync.Map // a channel for each caller; there are only so many members and peers
+	// resume, unless it is nil, is closed when work may start again.
+	resume atomic.Pointer[<-chan struct{}]
 }
 
 // NewCores returns a share of this process's cores, and at least one.
@@ -32,6 +35,9 @@ func (c *Cores) take(ctx context.Context, caller string) (line chan struct{}, er
 	select {
 	case line <- struct{}{}:
 		c.running <- struct{}{}
+		if resume := c.resume.Load(); resume != nil {
+			<-*resume
+		}
 		return line, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
@@ -42,6 +48,9 @@ func (c *Cores) give(line chan struct{}) {
 	<-c.running
 	<-line
 }
+
+// Pause starts no further work until a channel is closed, which must be within moments.
+func (c *Cores) Pause(until <-chan struct{}) { c.resume.Store(&until) }
 
 // Do runs one piece of work in its turn, unless ctx ends first.
 func (c *Cores) Do(ctx context.Context, caller string, work func()) error {

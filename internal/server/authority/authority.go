@@ -93,7 +93,7 @@ func (a *authority) convene() (err error) {
 	if err != nil {
 		return err
 	}
-	a.clock = newClock(n)
+	a.clock = newClock(n, a.shards.PauseChecks)
 	a.lookahead = newLookahead(n, a.council, a.clock)
 	for _, ledger := range protocol.Ledgers {
 		n.Attester.Publishes(protocol.Instruction, int(ledger), a.council.Records())

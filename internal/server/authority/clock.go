@@ -65,10 +65,12 @@ type clock struct {
 	asked time.Time // zero once that balance check is answered
 	took  []time.Duration
 	held  uint64 // the last cycle for whose cut the log was held
+
+	rightOfWay rightOfWay
 }
 
-func newClock(n *replica.Node) *clock {
-	c := &clock{node: n, closings: n.ClosingInbox(), wake: make(chan struct{}, 1), roundBegan: n.Now()}
+func newClock(n *replica.Node, pauseChecks func(until <-chan struct{})) *clock {
+	c := &clock{node: n, rightOfWay: rightOfWay{pause: pauseChecks}, closings: n.ClosingInbox(), wake: make(chan struct{}, 1), roundBegan: n.Now()}
 	n.Go(c.run)
 	n.Go(c.paceRetentionCutoff)
 	n.Monitor.Gauge("schedule_ahead_seconds", "How long it is until the open cycle should have opened. Above zero, cycles were cut early or this node's time is slow.", func() float64 {
@@ -118,6 +120,7 @@ func (c *clock) observe(state *council.Council) {
 	}
 	c.balanceChecked = balanceChecked
 	c.closed = state.Closed()
+	c.rightOfWay.reported(state.Reported())
 	if digest != c.undecided {
 		c.undecided = digest
 		c.deadline = time.Now().Add(timeout)
@@ -230,6 +233,9 @@ func (c *clock) read() (say []protocol.Claim, next time.Time) {
 	defer c.mu.Unlock()
 
 	due := net.Due(now)
+	if due == c.closed+1 {
+		c.rightOfWay.due(due, time.Duration(net.CycleMS)*time.Millisecond, c.blockTime())
+	}
 	for cycle := c.closed + 1; cycle <= min(due, c.closed+maxCutsAhead); cycle++ {
 		say = append(say, net.ClockVote(protocol.Cut, cycle, c.round))
 	}

@@ -136,3 +136,6 @@ func (set *Set) DrainOrdered() (batches []protocol.Hash) {
 	}
 	return batches
 }
+
+// PauseChecks has this process begin to check no obligation's signatures until a channel is closed, which must be within moments.
+func (set *Set) PauseChecks(until <-chan struct{}) { set.checkers.Pause(until) }

@@ -1,0 +1,33 @@
+package authority
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"korvane.example/korvane/internal/server/apiserver"
+)
+
+func TestSignatureChecksPauseOnlyBriefly(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct{ cycle, blockTime, reportedAfter, want time.Duration }{
+		"until the commit is reported": {cycle: time.Minute, blockTime: 5 * ms, reportedAfter: 35 * ms, want: 35 * ms},
+		"no longer than the limit":     {cycle: time.Minute, blockTime: 5 * ms, reportedAfter: time.Second, want: maxCheckPause},
+		"a small part of a cycle":      {cycle: time.Second, blockTime: 5 * ms, reportedAfter: time.Second, want: 40 * ms},
+		"not at all across distance":   {cycle: time.Minute, blockTime: 45 * ms, reportedAfter: time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			cores := apiserver.NewCores(1)
+			r, began := rightOfWay{pause: cores.Pause}, time.Now()
+			r.due(2, c.cycle, c.blockTime)
+			r.reported(1)
+			waited := make(chan time.Duration, 1)
+			go func() { _ = cores.Do(t.Context(), "ada", func() { waited <- time.Since(began) }) }()
+			time.Sleep(c.reportedAfter)
+			r.reported(2)
+			if got := <-waited; got != c.want {
+				t.Errorf("%s: a check waited for %v, want %v", name, got, c.want)
+			}
+		})
+	}
+}
