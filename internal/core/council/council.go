@@ -214,11 +214,13 @@ func (c *Council) balanceCheck(e machine.Entry) {
 	}
 }
 
-// BalanceChecked returns the last cycle whose balance check was ordered, and whether every instruction
-// so far has its receipt.
-func (c *Council) BalanceChecked() (cycle uint64, answered bool) {
-	bonds, cash := &c.streams[protocol.TitleNet], &c.streams[protocol.ReserveLedger]
-	return c.balanceChecked, bonds.received == bonds.issued && cash.received == cash.issued
+// BalanceChecked returns the last cycle whose balance check was ordered.
+func (c *Council) BalanceChecked() uint64 { return c.balanceChecked }
+
+// Answered reports whether the council has a ledger's receipts up to an instruction, and lacks none of their pages.
+func (c *Council) Answered(ledger protocol.Group, instruction uint64) bool {
+	s := &c.streams[ledger]
+	return s.received >= instruction && !s.incomplete()
 }
 
 // Closed returns the last cycle that was cut.

@@ -38,7 +38,7 @@ func TestSavedVotesExpireWithTheirRound(t *testing.T) {
 	story.Want(t, "the round", w.Council.Governance().Round(), 1)
 
 	w.Block(protocol.Council, saved...)
-	balanceChecked, _ := w.Council.BalanceChecked()
+	balanceChecked := w.Council.BalanceChecked()
 	retentionCutoff, _ := w.Council.RetentionCutoff()
 	story.Want(t, "closed, checked and forgotten", []uint64{w.Council.Closed(), balanceChecked, uint64(retentionCutoff)}, []uint64{0, 0, 0})
 	story.Want(t, "the shard's open cycle", w.Shards[0].Open(), 1)

@@ -222,7 +222,7 @@ func (n *node) readClock() {
 		n.say(machine.Bulletin{Claim: s}, n.peers()...)
 	}
 	// Balance checks are early for some cycles, late for others, and too late for the rest.
-	if balanceChecked, _ := n.council.BalanceChecked(); balanceChecked <= due && (n.now+n.skew+millis(due%4)*cycleTime/6)/cycleTime > millis(due) {
+	if balanceChecked := n.council.BalanceChecked(); balanceChecked <= due && (n.now+n.skew+millis(due%4)*cycleTime/6)/cycleTime > millis(due) {
 		n.say(machine.Bulletin{Claim: n.council.Governance().ClockVote(protocol.BalanceCheckDue, due+1)}, n.peers()...)
 	}
 	if n.undecided != (protocol.Hash{}) && (n.now > n.deadline || hasty) {

@@ -20,6 +20,8 @@ const (
 	maxCutsAhead = 32
 	// A cycle's balance check is between these two times before its cut-off.
 	minLead, maxLead = 30 * time.Millisecond, 2 * time.Second
+	// usualLead is the least in a cycle ten times as long, so that a busy host seldom makes the answers late.
+	usualLead = 150 * time.Millisecond
 	// maxHold is the longest that intake gives way, each time, to a step of settlement.
 	maxHold = 100 * time.Millisecond
 	// A vote round lasts at most maxRound, unless a cut is overdue. Any authority can ask to end it sooner, and
@@ -58,13 +60,14 @@ type clock struct {
 	firstRound uint64
 	voting     bool
 
-	// The balance check is as late as lets the answers come back in time, since whatever members do after
-	// it can cost an attempt. Only recent balance checks can tell when that is. They are timed from the
+	// The balance check is about as late as lets the answers come back in time, since whatever members do after
+	// it must fit in the ledgers' closing balances. Only recent balance checks can tell when that is. They are timed from the
 	// log, and not from when this clock spoke: the earliest clock waits for the fifth, and would take that
 	// as a reason to be earlier still.
-	asked time.Time // zero once that balance check is answered
-	took  []time.Duration
-	held  uint64 // the last cycle for whose cut the log was held
+	asked     time.Time                    // zero once that balance check is answered
+	askedUpTo [len(protocol.Groups)]uint64 // the last instruction to each ledger at that time
+	took      []time.Duration
+	held      uint64 // the last cycle for whose cut the log was held
 
 	rightOfWay rightOfWay
 }
@@ -108,7 +111,7 @@ func (c *clock) observe(state *council.Council) {
 	c.enterRound(state.Governance().Round())
 	c.closings.Expect(state.ExpectsClosing())
 	digest, timeout, _ := state.Undecided()
-	balanceChecked, answered := state.BalanceChecked()
+	balanceChecked := state.BalanceChecked()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.retentionCutoff, c.dueRetentionCutoff = state.RetentionCutoff()
@@ -117,7 +120,12 @@ func (c *clock) observe(state *council.Council) {
 	c.configVersions = uint32(len(state.Seals()))
 	if balanceChecked > c.balanceChecked && c.node.Ready() {
 		c.asked = time.Now()
+		for _, ledger := range protocol.Ledgers {
+			c.askedUpTo[ledger] = state.Issued(ledger)
+		}
 	}
+	// Later instructions do not count, since in a storm of reservations some are always on their way.
+	answered := !slices.ContainsFunc(protocol.Ledgers[:], func(ledger protocol.Group) bool { return !state.Answered(ledger, c.askedUpTo[ledger]) })
 	c.balanceChecked = balanceChecked
 	c.closed = state.Closed()
 	c.rightOfWay.reported(state.Reported())
@@ -155,11 +163,11 @@ func (c *clock) spent(s protocol.Claim) bool {
 }
 
 func (c *clock) lead() time.Duration {
-	lead := maxLead
+	lead, cycle := maxLead, time.Duration(c.node.Net().CycleMS)*time.Millisecond
 	if len(c.took) > 0 {
-		lead = min(max(3*slices.Max(c.took), minLead), maxLead)
+		lead = min(max(3*slices.Max(c.took), minLead, min(usualLead, cycle/10)), maxLead)
 	}
-	return min(lead, time.Duration(c.node.Net().CycleMS)*time.Millisecond/2)
+	return min(lead, cycle/2)
 }
 
 // blockTime is about how long the council takes over a block. The quickest balance check takes one of
@@ -168,7 +176,7 @@ func (c *clock) blockTime() time.Duration {
 	if len(c.took) == 0 {
 		return 0
 	}
-	return min(slices.Min(c.took)/2, maxHold*3/4)
+	return min(slices.Min(c.took)/2, maxHold*3/5)
 }
 
 func (c *clock) run(ctx context.Context) error {
