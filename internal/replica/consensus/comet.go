@@ -51,7 +51,8 @@ func (b *cometBlocks) SaveBlock(block *types.Block, parts *types.PartSet, commit
 // cometStates stores nothing, since chain.stateAfter can derive it all.
 type cometStates struct {
 	sm.Store
-	chain *chain
+	chain  *chain
+	blocks *cometBlocks
 }
 
 func (s cometStates) LoadValidators(height int64) (*types.ValidatorSet, error) {
@@ -60,6 +61,7 @@ func (s cometStates) LoadValidators(height int64) (*types.ValidatorSet, error) {
 
 // Save puts a changed set back in plain turns. CometBFT sends a newcomer to the back of
 // the queue, by priorities that no header covers and that only a replay could derive.
+// It is called after the block has been saved, with a fresh copy of that block's validators.
 func (s cometStates) Save(state sm.State) error {
 	if height := state.LastBlockHeight + 2; state.LastHeightValidatorsChanged == height {
 		inTurn := s.chain.validators(height)
@@ -68,6 +70,7 @@ func (s cometStates) Save(state sm.State) error {
 		}
 		*state.NextValidators = *inTurn
 	}
+	rememberVotes(s.chain.id, state.LastValidators, s.blocks.last.commit)
 	return nil
 }
 

@@ -76,7 +76,7 @@ func startEngine(l *Log, last *decided) (e *engine, err error) {
 	}
 	logger := cometLogger{log: l}
 	e.blocks = &cometBlocks{log: l, last: last}
-	executor := sm.NewBlockExecutor(cometStates{chain: l.chain}, logger, cometApp{engine: e}, &cometMempool{}, sm.EmptyEvidencePool{}, e.blocks)
+	executor := sm.NewBlockExecutor(cometStates{chain: l.chain, blocks: e.blocks}, logger, cometApp{engine: e}, &cometMempool{}, sm.EmptyEvidencePool{}, e.blocks)
 	e.cs = consensus.NewState(&config.ConsensusConfig{}, state, executor, e.blocks, e, sm.EmptyEvidencePool{})
 	e.cs.SetLogger(logger)
 	e.cs.SetEventBus(bus)
