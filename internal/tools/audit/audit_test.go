@@ -230,6 +230,17 @@ func TestWhatWaitedForALockIsAudited(t *testing.T) {
 	}
 }
 
+func TestACancellationIsAuditedWhenCyclesOverlap(t *testing.T) {
+	w := small(t)
+	cancelled := w.Trade("ada", "bob", "GILT", 2, 20)
+	w.Submit(w.Obligation(cancelled.Cancellation()))
+	w.Cut()
+	w.Settle()
+	if report := exportOf(t, w).audit(); !report.Passed {
+		t.Fatal(report)
+	}
+}
+
 func TestAnEmptyHistoryPasses(t *testing.T) {
 	if report := exportOf(t, story.New(t)).audit(); !report.Passed {
 		t.Fatal(report)

@@ -20,8 +20,9 @@ type councilAudit struct {
 	said  [len(protocol.Groups)][]gist
 	heard [len(protocol.Groups)][]hearing
 
-	// cancelled has the cancellations that were saved for the cycle that is being settled.
-	cancelled map[intake.Ref]bool
+	// cancelled has the cancellations that were saved for each cycle that is tallied and whose commit has not been
+	// checked. There can be two, since one block may commit a cycle and net the next.
+	cancelled map[uint64]map[intake.Ref]bool
 	carried   []due
 	limits    *limitBook
 	previous  protocol.Hash
@@ -68,7 +69,8 @@ func (c *councilAudit) fill(tally *council.Tally) {
 			panic(blocked{error: fmt.Errorf("%s ends before this cycle's cut: part of the export is missing", s.name.File())})
 		}
 	}
-	c.cancelled = map[intake.Ref]bool{}
+	c.cancelled = map[uint64]map[intake.Ref]bool{c.cycle: c.cancelled[c.cycle]}
+	c.cancelled[tally.Cycle()] = map[intake.Ref]bool{}
 	for unfinished := len(readers); unfinished > 0; unfinished-- {
 		for last := false; !last; {
 			shard := hungriest(tally, readers)
@@ -77,7 +79,7 @@ func (c *councilAudit) fill(tally *council.Tally) {
 			tally.Add(shard, chunk)
 			last = chunk.Last
 			if last {
-				c.takeCancellations(readers[shard])
+				c.takeCancellations(tally.Cycle(), readers[shard])
 				readers[shard] = nil
 			}
 		}
@@ -95,11 +97,11 @@ func hungriest(tally *council.Tally, readers []*partReader) int {
 	return best
 }
 
-func (c *councilAudit) takeCancellations(reader *partReader) {
+func (c *councilAudit) takeCancellations(cycle uint64, reader *partReader) {
 	refs, err := reader.cancelled()
 	c.mustHaveRead(err)
 	for _, ref := range refs {
-		c.cancelled[ref] = true
+		c.cancelled[cycle][ref] = true
 	}
 }
 
@@ -244,7 +246,7 @@ func (c *councilAudit) addUp(a *attempt) error {
 	sums := make(tally, a.proposal.Legs)
 	var carried []due
 	pages := []protocol.ExceptionPage{{}}
-	exceptions, cancelled := make([]council.Outcomes, len(c.audit.shards)), c.cancelled
+	exceptions, cancelled := make([]council.Outcomes, len(c.audit.shards)), c.cancelled[c.cycle]
 	for shard := range exceptions {
 		exceptions[shard] = c.Outcomes(c.cycle, shard)
 	}
