@@ -1,12 +1,14 @@
 package shards
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strconv"
 	"sync"
 
 	"korvane.example/korvane/internal/storage/disk"
@@ -19,18 +21,24 @@ const vouchedFile = "vouched-after-cycle"
 // LastVouchedAfter returns the last cycle that was closed when the process with this data folder vouched for a batch.
 func LastVouchedAfter(dataDir string) (closed uint64, _ error) {
 	path := filepath.Join(dataDir, vouchedFile)
-	text, err := os.ReadFile(path)
+	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, nil
 	}
 	if err != nil {
 		return 0, err
 	}
-	closed, err = strconv.ParseUint(string(text), 10, 64)
-	if err != nil {
-		return 0, fmt.Errorf("%s is damaged: %w", path, err)
+	if len(data) < 8 || !bytes.Equal(data, encodeVouched(binary.BigEndian.Uint64(data))) {
+		return 0, fmt.Errorf("%s %w", path, errVouchedDamaged)
 	}
-	return closed, nil
+	return binary.BigEndian.Uint64(data), nil
+}
+
+var errVouchedDamaged = errors.New("is damaged, so it is not known when this disk's batches expire; keep the disk until five cycles have been cut, and a minute has passed, since its process stopped")
+
+func encodeVouched(closed uint64) []byte {
+	data := binary.BigEndian.AppendUint64(nil, closed)
+	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
 }
 
 // A vouchedMark keeps the file up to date, with at most one write in a cycle.
@@ -38,23 +46,31 @@ type vouchedMark struct {
 	dataDir string
 	mu      sync.Mutex
 	closed  uint64
+	// A damaged file is left as it is until the process is ready. Before that, its shards may be behind what the file said.
+	damaged bool
+	ready   func() bool
 }
 
-func openVouchedMark(dataDir string) (*vouchedMark, error) {
+func openVouchedMark(dataDir string, ready func() bool) (*vouchedMark, error) {
 	closed, err := LastVouchedAfter(dataDir)
-	return &vouchedMark{dataDir: dataDir, closed: closed}, err
+	damaged := errors.Is(err, errVouchedDamaged)
+	if err != nil && !damaged {
+		return nil, err
+	}
+	return &vouchedMark{dataDir: dataDir, closed: closed, damaged: damaged, ready: ready}, nil
 }
 
 // raise must return before the process vouches for a batch that it found timely with this cycle closed.
 func (m *vouchedMark) raise(closed uint64) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if closed <= m.closed {
+	if m.damaged && !m.ready() || !m.damaged && closed <= m.closed {
 		return nil
 	}
-	if err := disk.WriteFile(filepath.Join(m.dataDir, vouchedFile), strconv.AppendUint(nil, closed, 10)); err != nil {
+	if err := disk.WriteFile(filepath.Join(m.dataDir, vouchedFile), encodeVouched(closed)); err != nil {
 		return err
 	}
 	m.closed = closed
+	m.damaged = false
 	return nil
 }

@@ -1,6 +1,10 @@
 package shards
 
-import "testing"
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
 
 func TestTheLastCycleOfVouchingOutlastsARestartAndNeverFalls(t *testing.T) {
 	dataDir := t.TempDir()
@@ -14,7 +18,7 @@ func TestTheLastCycleOfVouchingOutlastsARestartAndNeverFalls(t *testing.T) {
 		{[]uint64{7}, 2000},
 		{[]uint64{2001}, 2001},
 	} {
-		mark, err := openVouchedMark(dataDir)
+		mark, err := openVouchedMark(dataDir, func() bool { return true })
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -25,6 +29,27 @@ func TestTheLastCycleOfVouchingOutlastsARestartAndNeverFalls(t *testing.T) {
 		}
 		if got, err := LastVouchedAfter(dataDir); got != step.want || err != nil {
 			t.Errorf("after cycles %v the disk says %d, not %d: %v", step.closed, got, step.want, err)
+		}
+	}
+}
+
+func TestADamagedCycleOfVouchingIsNotBelievedUntilAReadyProcessHasMendedIt(t *testing.T) {
+	dataDir, data := t.TempDir(), encodeVouched(2000)
+	data[6] = 0
+	if err := os.WriteFile(filepath.Join(dataDir, vouchedFile), data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	ready := false
+	mark, err := openVouchedMark(dataDir, func() bool { return ready })
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, ready = range []bool{false, true} {
+		if err := mark.raise(2001); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := LastVouchedAfter(dataDir); (err == nil) != ready || ready && got != 2001 {
+			t.Errorf("with the process ready %v, the disk says %d: %v", ready, got, err)
 		}
 	}
 }
