@@ -65,7 +65,7 @@ takes the terms from five and the third highest of their figures.
 - **A member's new key ends its mandates.** Otherwise a thief's mandate would outlive the key.
 - **A venue's trades have their own cap.** Had they counted against the members' obligation limit, a venue could keep out the trades that members sign themselves.
 - **A venue cannot cancel.** A thief could otherwise undo a whole cycle of real trades.
-- **A venue has no feed.** It would add half to every feed's index. A venue reads statuses.
+- **A venue's feed has only its exceptions.** A whole one would add half to every feed's index.
 
 The simulator's model adds up everything that is open afresh for each row, in big integers. It agreed with the council on 300 seeds at the first try, so three
 bugs are planted to show that it can disagree.

@@ -10,6 +10,7 @@ import (
 
 	"korvane.example/korvane/api"
 	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/protocol"
 )
@@ -77,8 +78,8 @@ func TestWhatAStolenVenueKeyCanDo(t *testing.T) {
 	for _, status := range pried.Statuses {
 		refusedRow(t, "the status of another's trade", status.Refusal, protocol.NotAParty)
 	}
-	_, err := l.GetOutcomes(t.Context(), &pb.GetOutcomesRequest{Pass: authToken, From: &pb.Cursor{Cycle: 1}, ToCycle: 1, ExceptionsOnly: true})
-	refused(t, "a feed", err, protocol.NotAParty)
+	_, err := l.GetOutcomes(t.Context(), &pb.GetOutcomesRequest{Pass: authToken, From: &pb.Cursor{Cycle: 1}, ToCycle: 1})
+	refused(t, "a whole feed", err, protocol.NotAParty)
 	_, err = l.ListReservations(t.Context(), &pb.ListReservationsRequest{Pass: authToken})
 	refused(t, "reservations", err, protocol.NotAParty)
 	_, err = l.GetMandates(t.Context(), &pb.GetMandatesRequest{Pass: authToken, Counterparty: rival})
@@ -88,6 +89,18 @@ func TestWhatAStolenVenueKeyCanDo(t *testing.T) {
 
 	c.holds(t, bob, opening+4, 0, opening-13)
 	c.holds(t, ada, opening, 0, opening)
+
+	// Each venue reads the exceptions among its own trades, and no others.
+	for venue, want := range map[string]int{stolen: 3, rival: 0} {
+		listed := 0
+		for page, err := range c.as(venue).Feed(t.Context(), client.Selection{Last: c.net.Due(time.Now()), ExceptionsOnly: true}) {
+			check(t, err)
+			listed += len(page.Outcomes)
+		}
+		if listed != want {
+			t.Errorf("%s is shown %d exceptions, and has %d", venue, listed, want)
+		}
+	}
 }
 
 func TestBadBundlesAndMandatesAreRefusedAndHurtNobody(t *testing.T) {
