@@ -74,7 +74,7 @@ func (c *Cancellation) decide(s Status) {
 		c.Decided = true
 		c.Won = s.Reason == protocol.Cancelled
 		c.Status = s
-	case s.State == Pending && s.FirstCycle == c.Cycle, s.State == Carried && s.Cycle+1 == c.Cycle:
+	case s.State == Pending && s.FirstCycle == c.Cycle, (s.State == Carried || s.State == Waiting) && s.Cycle+1 == c.Cycle:
 		c.Decided = true
 		c.Won = true
 		c.Status = s

@@ -18,6 +18,7 @@ const (
 	Unknown  State = "unknown" // not saved
 	Pending  State = "pending" // saved, and its first cycle is not yet decided
 	Carried  State = "carried" // left out so far, and to be tried again
+	Waiting  State = "waiting" // put by until its settlement date
 	Settled  State = "settled"
 	Rejected State = "rejected"
 	// Shaped is the state of a shaped trade for good. Only its parts are pending, carried, settled or rejected.
@@ -39,12 +40,15 @@ type Status struct {
 	// State is empty if the question was refused, or beside an error if it went unanswered.
 	State      State  `json:"state"`
 	FirstCycle uint64 `json:"first_cycle,omitzero"`
-	// Cycle is where it settled, was rejected, or was last excluded.
+	// Cycle is where it settled, was rejected, or was last excluded. While an obligation with dates is
+	// open, Cycle and Shortfall are as of the last cycle that changed its state or the account that was short.
 	Cycle uint64 `json:"cycle,omitzero"`
 	// Shortfall says why it is carried or rejected.
 	Shortfall Shortfall `json:"shortfall,omitzero"`
 	// Reason says why it was rejected, or why the question was refused.
 	Reason protocol.Reason `json:"reason,omitzero"`
+	// TriedUntil is the last day that will try it, while an obligation with dates is waiting or carried.
+	TriedUntil protocol.Date `json:"tried_until,omitzero"`
 	// Parts has the parts of a shaped trade, in order. Proofs and feeds number them from 1.
 	Parts []PartStatus `json:"parts,omitzero"`
 }
@@ -68,7 +72,7 @@ func (s Status) Final() bool {
 func (s Status) Equal(other Status) bool {
 	samePart := func(a, b PartStatus) bool { return a.Quantity == b.Quantity && a.Cash == b.Cash && a.Equal(b.Status) }
 	return s.State == other.State && s.FirstCycle == other.FirstCycle && s.Cycle == other.Cycle &&
-		s.Shortfall == other.Shortfall && s.Reason == other.Reason && slices.EqualFunc(s.Parts, other.Parts, samePart)
+		s.Shortfall == other.Shortfall && s.Reason == other.Reason && s.TriedUntil == other.TriedUntil && slices.EqualFunc(s.Parts, other.Parts, samePart)
 }
 
 // A Shortfall says which party could not pay or deliver. The two parties are told different things.
@@ -161,14 +165,14 @@ func toStatus(m *pb.Status) Status {
 	return Status{
 		State: statesOfStatus[m.GetState()], FirstCycle: m.GetFirstCycle(), Cycle: m.GetCycle(),
 		Shortfall: Shortfall{Member: short.GetMember(), Asset: short.GetAsset(), ShortfallAmount: short.GetLacked(), KnockOn: short.GetKnockOn()},
-		Reason:    reasonOf(m.GetRefusal()),
+		Reason:    reasonOf(m.GetRefusal()), TriedUntil: protocol.Date(m.GetLastDay()),
 	}
 }
 
 var statesOfStatus = map[pb.Status_State]State{
 	pb.Status_STATE_UNKNOWN: Unknown, pb.Status_STATE_PENDING: Pending, pb.Status_STATE_CARRIED: Carried,
 	pb.Status_STATE_SETTLED: Settled, pb.Status_STATE_REJECTED: Rejected, pb.Status_STATE_FORGOTTEN: Forgotten,
-	pb.Status_STATE_SHAPED: Shaped,
+	pb.Status_STATE_SHAPED: Shaped, pb.Status_STATE_WAITING: Waiting,
 }
 
 // needFor says how many authorities must report a state. Five have signed for

@@ -82,6 +82,10 @@ func readChange(r *wire.Reader) Change {
 		return SetDeadline{MS: int64(r.Uint32())}
 	case tagSetObligationLimit:
 		return SetObligationLimit{Obligations: int64(r.Uint32())}
+	case tagSetFailDays:
+		return SetFailDays{Days: int(r.UpTo(MaxDays))}
+	case tagSetDatedLimit:
+		return SetDatedLimit{Obligations: int64(r.Uint32())}
 	case tagRepairSchedule:
 		return RepairSchedule{
 			Cycle:    r.Uint(),

@@ -67,6 +67,11 @@ type Genesis struct {
 	// ObligationLimit is the most new obligations in one cycle to which a member can be a party.
 	// Each shard takes an equal part of them.
 	ObligationLimit int64 `json:"obligation_limit"`
+	// FailDays is for how many days after its settlement date an obligation is tried, unless its terms give a last day.
+	FailDays int `json:"fail_days"`
+	// DatedLimit is the most open obligations with a settlement date or a last day that a member can have
+	// signed. It can be a party to as many again from each venue.
+	DatedLimit int64 `json:"dated_limit"`
 	// Shards is the number of parts into which identities are divided for intake.
 	Shards int `json:"shards"`
 	// Currency is what the cash is. It never changes.
@@ -117,6 +122,7 @@ func DefaultGenesis(name string) Genesis {
 	return Genesis{
 		Version: Version, Name: name, CycleMS: 300_000, CarryCycles: 3,
 		Exclusion: ExcludeObligation, Effort: EffortDeep, DeadlineMS: 10_000, TradeDays: 5, ObligationLimit: 1_000_000, Shards: 1,
+		FailDays: 3, DatedLimit: 4_000_000,
 		Currency: Currency{Code: "EUR", MinorDigits: 2}, DefaultFaceValue: 100,
 	}
 }
@@ -210,7 +216,7 @@ func (g *Genesis) checkRules() error {
 	case len(g.Operators) != Authorities:
 		return fmt.Errorf("there must be %d operator_keys, one for each authority", Authorities)
 	}
-	return checkEffort(g.Effort)
+	return cmp.Or(checkEffort(g.Effort), SetFailDays{Days: g.FailDays}.check(), SetDatedLimit{Obligations: g.DatedLimit}.check())
 }
 
 func (n *Network) indexNames() error {
@@ -288,6 +294,7 @@ func (g *Genesis) hash() Hash {
 	for _, v := range []int64{int64(g.Version), g.Origin, g.CycleMS, int64(g.CarryCycles), g.DeadlineMS, int64(g.TradeDays), g.ObligationLimit, int64(g.Shards)} {
 		b = wire.AppendUint(b, uint64(v))
 	}
+	b = wire.AppendUint(wire.AppendUint(b, g.FailDays), uint64(g.DatedLimit))
 	b = wire.AppendBytes(b, g.Exclusion)
 	b = wire.AppendBytes(b, g.Effort)
 	for _, k := range g.Operators {

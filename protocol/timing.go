@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"fmt"
 
 	"korvane.example/korvane/internal/base/wire"
 )
@@ -56,4 +57,67 @@ func (t Timing) check(tradeDate Date) Reason {
 // soonAfter reports whether a date is a real one, from another up to MaxDays later.
 func (d Date) soonAfter(start Date) bool {
 	return d.Valid() && d >= start && d <= start.AddDays(MaxDays)
+}
+
+// LastDayOf returns the last day of a dated obligation that is saved for a cycle of this configuration version on a day.
+func (n *Network) LastDayOf(t Timing, savedOn Date) Date {
+	if t.LastDay != 0 {
+		return t.LastDay
+	}
+	return max(t.SettlementDate.AddDays(n.FailDays), savedOn)
+}
+
+const (
+	tagSetFailDays = iota + 48
+	tagSetDatedLimit
+)
+
+// SetFailDays changes the last day of the obligations that are saved afterwards with a settlement date and no last day.
+type SetFailDays struct{ Days int }
+
+// Append implements Change.
+func (c SetFailDays) Append(b []byte) []byte {
+	return wire.AppendUint(append(b, tagSetFailDays), c.Days)
+}
+
+// String implements Change.
+func (c SetFailDays) String() string {
+	return fmt.Sprintf("Try a new obligation that has a settlement date and no last day for %d days after that date.", c.Days)
+}
+
+func (c SetFailDays) check() error {
+	if c.Days < 0 || c.Days > MaxDays {
+		return fmt.Errorf("fail_days must be between 0 and %d", MaxDays)
+	}
+	return nil
+}
+
+func (c SetFailDays) apply(n *Network) error {
+	n.FailDays = c.Days
+	return nil
+}
+
+// SetDatedLimit changes how many dated obligations a member can have open.
+type SetDatedLimit struct{ Obligations int64 }
+
+// Append implements Change.
+func (c SetDatedLimit) Append(b []byte) []byte {
+	return wire.AppendUint(append(b, tagSetDatedLimit), uint64(c.Obligations))
+}
+
+// String implements Change.
+func (c SetDatedLimit) String() string {
+	return fmt.Sprintf("Let a member have at most %d open obligations with a settlement date or a last day, and as many from each venue.", c.Obligations)
+}
+
+func (c SetDatedLimit) check() error {
+	if c.Obligations < 0 || c.Obligations > MaxObligationLimit {
+		return fmt.Errorf("dated_limit must be between 0 and %d", MaxObligationLimit)
+	}
+	return nil
+}
+
+func (c SetDatedLimit) apply(n *Network) error {
+	n.DatedLimit = c.Obligations
+	return nil
 }

@@ -82,6 +82,14 @@ var changeForms = []changeForm{
 		count, err := strconv.ParseInt(args[0], 10, 64)
 		return protocol.SetObligationLimit{Obligations: count}, err
 	}},
+	{usage: "fail-days DAYS", help: "change for how long after its settlement date an obligation is tried", parse: func(args []string) (protocol.Change, error) {
+		days, err := strconv.Atoi(args[0])
+		return protocol.SetFailDays{Days: days}, err
+	}},
+	{usage: "dated-limit COUNT", help: "change how many obligations with dates a member can have open", parse: func(args []string) (protocol.Change, error) {
+		count, err := strconv.ParseInt(args[0], 10, 64)
+		return protocol.SetDatedLimit{Obligations: count}, err
+	}},
 	{usage: "release-all MEMBER", help: "give a member back all that it has reserved for others", parse: func(args []string) (protocol.Change, error) {
 		return protocol.ReleaseReservations{Member: args[0]}, nil
 	}},

@@ -92,6 +92,8 @@ then compare the hash, by some other way than the one by which the files came.`,
 	flags.StringVar(&g.Exclusion, "exclusion", g.Exclusion, `what a shortfall leaves out: "obligation" or "member"`)
 	flags.IntVar(&g.TradeDays, "trade-days", g.TradeDays, "how many days old a new obligation's trade date may be")
 	flags.Int64Var(&g.ObligationLimit, "obligation-limit", g.ObligationLimit, "how many new obligations in one cycle a member can be a party to")
+	flags.IntVar(&g.FailDays, "fail-days", g.FailDays, "for how many days after its settlement date an obligation is tried")
+	flags.Int64Var(&g.DatedLimit, "dated-limit", g.DatedLimit, "how many obligations with dates a member can have open")
 	flags.IntVar(&g.Shards, "shards", g.Shards, "number of intake shards, which can never be changed")
 	flags.StringVar(&out, "out", deploy.GenesisFile, "`file` to write")
 	flags.BoolVar(&asJSON, "json", false, "print the hash as JSON")

@@ -26,7 +26,7 @@ func obligationCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "obligation [FILE]",
 		Short: "Say what became of obligations to which you are party",
-		Long: `Obligation says whether one is unknown, pending, carried, settled or rejected,
+		Long: `Obligation says whether one is unknown, pending, waiting, carried, settled or rejected,
 and which party was short if it was excluded; or that its date is forgotten. Of a shaped
 trade it says that of each part. Name one by its flags,
 or give obligations in FILE or standard input as for submit.`,
@@ -119,7 +119,12 @@ func describeStatus(s client.Status) string {
 		return fmt.Sprintf("pending for cycle %d", s.FirstCycle)
 	case client.Shaped:
 		return describeParts(s.Parts)
+	case client.Waiting:
+		return fmt.Sprintf("waiting for its settlement date, and then to be tried until %d", s.TriedUntil)
 	case client.Carried:
+		if s.TriedUntil != 0 {
+			return fmt.Sprintf("failing since cycle %d, and to be tried until %d%s", s.Cycle, s.TriedUntil, why)
+		}
 		return fmt.Sprintf("carried on from cycle %d%s", s.Cycle, why)
 	}
 	return fmt.Sprintf("%s in cycle %d%s", s.State, s.Cycle, why)

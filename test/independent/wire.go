@@ -153,6 +153,8 @@ type network struct {
 	DeadlineMS        uint64 `json:"deadline_ms"`
 	TradeDays         int    `json:"trade_days"`
 	ObligationLimit   uint64 `json:"obligation_limit"`
+	FailDays          uint64 `json:"fail_days"`
+	DatedLimit        uint64 `json:"dated_limit"`
 	Shards            uint32
 	Exclusion         string
 	Effort            string
@@ -197,7 +199,7 @@ func parseGenesis(data []byte) (*network, error) {
 		e = e.raw(node.Attest).raw(node.Vote).raw(node.Link)
 	}
 	e = e.raw(n.TitleNet.Issuer).raw(n.Reserve.Issuer).uint(n.Version).uint(uint64(n.Origin)).uint(uint64(n.CycleMS)).uint(n.Carry).uint(n.DeadlineMS).
-		uint(uint64(n.TradeDays)).uint(n.ObligationLimit).uint(uint64(n.Shards)).text(n.Exclusion).text(n.Effort)
+		uint(uint64(n.TradeDays)).uint(n.ObligationLimit).uint(uint64(n.Shards)).uint(n.FailDays).uint(n.DatedLimit).text(n.Exclusion).text(n.Effort)
 	for i, key := range n.Operators {
 		e, ed.keys[operatorName(i)] = e.raw(key), key
 	}

@@ -97,6 +97,8 @@ const (
 	Status_STATE_FORGOTTEN Status_State = 6
 	// Saved as a shaped trade. Only its parts are pending, carried, settled or rejected.
 	Status_STATE_SHAPED Status_State = 7
+	// Saved, and put by until its settlement date.
+	Status_STATE_WAITING Status_State = 8
 )
 
 // Enum value maps for Status_State.
@@ -110,6 +112,7 @@ var (
 		5: "STATE_REJECTED",
 		6: "STATE_FORGOTTEN",
 		7: "STATE_SHAPED",
+		8: "STATE_WAITING",
 	}
 	Status_State_value = map[string]int32{
 		"STATE_UNSPECIFIED": 0,
@@ -120,6 +123,7 @@ var (
 		"STATE_REJECTED":    5,
 		"STATE_FORGOTTEN":   6,
 		"STATE_SHAPED":      7,
+		"STATE_WAITING":     8,
 	}
 )
 
@@ -1218,13 +1222,16 @@ type Status struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	State      Status_State           `protobuf:"varint,1,opt,name=state,proto3,enum=korvane.v1.Status_State" json:"state,omitempty"`
 	FirstCycle uint64                 `protobuf:"varint,2,opt,name=first_cycle,json=firstCycle,proto3" json:"first_cycle,omitempty"`
-	// The cycle in which it settled, was rejected, or was last excluded.
+	// The cycle in which it settled, was rejected, or was last excluded. While an obligation with a last_day is open,
+	// this and the shortfall are as of the last cycle that changed its state or the account that was short.
 	Cycle uint64 `protobuf:"varint,3,opt,name=cycle,proto3" json:"cycle,omitempty"`
 	// Why it is carried or rejected.
 	Shortfall *Shortfall `protobuf:"bytes,4,opt,name=shortfall,proto3" json:"shortfall,omitempty"`
 	Refusal   *Refusal   `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The parts of a shaped trade, in order.
-	Parts         []*PartStatus `protobuf:"bytes,6,rep,name=parts,proto3" json:"parts,omitempty"`
+	Parts []*PartStatus `protobuf:"bytes,6,rep,name=parts,proto3" json:"parts,omitempty"`
+	// The last day that will try it, as YYYYMMDD, while an obligation with dates is waiting or carried.
+	LastDay       uint32 `protobuf:"varint,7,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1299,6 +1306,13 @@ func (x *Status) GetParts() []*PartStatus {
 		return x.Parts
 	}
 	return nil
+}
+
+func (x *Status) GetLastDay() uint32 {
+	if x != nil {
+		return x.LastDay
+	}
+	return 0
 }
 
 // One of the obligations into which a shaped trade is divided.
@@ -3671,7 +3685,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"identities\x18\x02 \x03(\v2\x14.korvane.v1.IdentityR\n" +
 	"identities\"C\n" +
 	"\x11GetStatusResponse\x12.\n" +
-	"\bstatuses\x18\x01 \x03(\v2\x12.korvane.v1.StatusR\bstatuses\"\xa9\x03\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x12.korvane.v1.StatusR\bstatuses\"\xd7\x03\n" +
 	"\x06Status\x12.\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x18.korvane.v1.Status.StateR\x05state\x12\x1f\n" +
 	"\vfirst_cycle\x18\x02 \x01(\x04R\n" +
@@ -3679,7 +3693,8 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x05cycle\x18\x03 \x01(\x04R\x05cycle\x123\n" +
 	"\tshortfall\x18\x04 \x01(\v2\x15.korvane.v1.ShortfallR\tshortfall\x12-\n" +
 	"\arefusal\x18\x05 \x01(\v2\x13.korvane.v1.RefusalR\arefusal\x12,\n" +
-	"\x05parts\x18\x06 \x03(\v2\x16.korvane.v1.PartStatusR\x05parts\"\xa5\x01\n" +
+	"\x05parts\x18\x06 \x03(\v2\x16.korvane.v1.PartStatusR\x05parts\x12\x19\n" +
+	"\blast_day\x18\a \x01(\rR\alastDay\"\xb8\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_UNKNOWN\x10\x01\x12\x11\n" +
@@ -3688,7 +3703,8 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\rSTATE_SETTLED\x10\x04\x12\x12\n" +
 	"\x0eSTATE_REJECTED\x10\x05\x12\x13\n" +
 	"\x0fSTATE_FORGOTTEN\x10\x06\x12\x10\n" +
-	"\fSTATE_SHAPED\x10\a\"h\n" +
+	"\fSTATE_SHAPED\x10\a\x12\x11\n" +
+	"\rSTATE_WAITING\x10\b\"h\n" +
 	"\n" +
 	"PartStatus\x12\x1a\n" +
 	"\bquantity\x18\x01 \x01(\x04R\bquantity\x12\x12\n" +

@@ -238,6 +238,7 @@ func (s streamedBook) leftOut(held funds) (c carried) {
 		c.refs = append(c.refs, intake.Ref{Shard: uint16(batch % s.shards), Index: uint32(batch/s.shards*batchRows + short.Index%batchRows)})
 		c.terms = append(c.terms, rows.Terms(short.Index))
 		c.venues = append(c.venues, 0)
+		c.notes = append(c.notes, note{})
 	}
 	return c
 }

@@ -7,7 +7,7 @@
 //     without a commit. Cycles therefore lock and settle in order.
 //   - A digest gets one verdict: the first that the log justifies. Commit needs
 //     "locked" from both ledgers. Nothing is signed until the log has decided it.
-//   - A saved obligation is due in its first cycle, is carried, or has one outcome.
+//   - A saved obligation is due in its first cycle, waits for its date, is carried, or has one outcome.
 //
 // Every authority nets for itself, behind the log. The netting is a function of
 // the log alone, so approving a proposal takes no further round of ordering:
@@ -28,9 +28,12 @@ const (
 	keyAccumulator = 'a' // a committed cycle: its hashes in the accumulator of commits
 	keyCycle       = 'c' // a committed cycle: its attempts and counts
 	keyEnding      = 'e' // a reservation: its certificate
+	keyOpen        = 'g' // a committed cycle: where it left dated obligations open
+	keyTrail       = 'l' // a page and a number: a cycle's changes to its dated obligations
 	keyContents    = 'n' // a committed cycle and a shard: its pages of outcomes
 	keyOutcome     = 'o' // a committed cycle and a page: what it did with those that are exceptions
 	keyRequest     = 'q' // a signer and an id: the request, and its answer
+	keyLot         = 'w' // a committed cycle, a page and a date: obligations that wait for that date
 	keyTree        = 't' // a committed cycle and a number: a part of its Merkle trees
 )
 
@@ -55,6 +58,7 @@ type state struct {
 	settled         uint64        // the last cycle committed
 	previous        protocol.Hash // and its digest
 	carried         carried
+	waiting         waiting
 	mandates        mandateHistory
 	settling        *settlement // cycle settled+1, once it has an attempt
 	// proposing says that the present block makes an attempt, and waits for the job that nets it.

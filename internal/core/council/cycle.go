@@ -310,7 +310,7 @@ func (c *Council) decideOutcomes() {
 	}
 	failed := d.failures(s.fit.Excluded)
 	end := d.decideOutcomes(failed, s.rootCauses(c.rules, failed), s.outcomeLeaves, uint64(c.rules.CarryCycles))
-	end.summary.assertAccountsFor(d.rows.Len())
+	end.summary.assertAccountsFor(d.rows.Len() + len(d.withdrawn))
 	s.cycleOutcomes = &end
 }
 
@@ -328,6 +328,7 @@ func (c *Council) commit() {
 	}
 	c.lastLegs = s.fit.Legs
 	c.carried = end.carried
+	c.waiting = end.waiting
 	c.mandates.commit(c.settled, end.released)
 	end.summary.Attempts = s.attempts
 	end.summary.Netting = s.netting

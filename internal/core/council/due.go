@@ -1,11 +1,12 @@
 package council
 
 import (
+	"math"
 	"slices"
-	"sort"
 
 	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
 )
@@ -15,17 +16,44 @@ type carried struct {
 	refs   []intake.Ref
 	terms  []netting.Obligation
 	venues []protocol.Venue // in whose bundle each came, or zero
+	notes  []note
+	// oldestPlain is the first cycle of the oldest one without dates, or zero.
+	oldestPlain uint64
+}
+
+func newCarried(count int) carried {
+	if count == 0 {
+		return carried{}
+	}
+	return carried{refs: make([]intake.Ref, count), terms: make([]netting.Obligation, count), venues: make([]protocol.Venue, count), notes: make([]note, count)}
+}
+
+func (c *carried) set(position int, e *entry) {
+	c.refs[position] = e.ref
+	c.terms[position] = e.terms
+	c.venues[position] = e.venue
+	c.notes[position] = e.note
+}
+
+func (c *carried) findOldestPlain() {
+	if i := slices.IndexFunc(c.notes, func(n note) bool { return !n.dated() }); i >= 0 {
+		c.oldestPlain = c.refs[i].Cycle
+	}
 }
 
 // due is all that a cycle has to try: what was carried, and what the shards saved for it. It does not change.
 type due struct {
 	*Tally
 	strands []strand
-	// These are the sorted positions of the obligations that are rejected untried, and of those among them that were cancelled.
+	// These are the sorted positions of the obligations that are not tried, and of those among them that were cancelled.
 	struck, cancelled []uint32
 	bars              lastBars
 	intake            protocol.Tree // over the contributions
 	book              netting.Book
+	withdrawn         []withdrawal // in the order of their Refs
+	nextDay           protocol.Date
+	// history is read by the job that decides the outcomes.
+	history machine.Records
 }
 
 // due opens the book the first time, which is always in a job.
@@ -39,17 +67,21 @@ func (c *Council) due() *due {
 
 // dueFrom leaves out what was cancelled or is over a mandate, and what the amendments up to a configuration version have barred.
 func (c *Council) dueFrom(t *Tally, configVersion uint32) *due {
-	if t.cycle != c.settled+1 || !t.Complete() {
+	if t.cycle != c.settled+1 || t.dates.day != c.Day() || !t.Complete() {
 		panic("the job was not given the complete tally of its cycle")
 	}
-	bars, _ := barsIn(c.net, c.net.Amendments()[:configVersion], c.unfinished())
-	return newDue(t, bars)
+	// The last commit heeded all that was enacted up to its cut, and rejected what that barred.
+	bars, _ := barsIn(c.net, c.net.Amendments()[:configVersion], t.cycle)
+	d := newDue(t, bars)
+	d.nextDay = c.nextDay()
+	d.history = c.records
+	return d
 }
 
-// unfinished returns the oldest cycle that has an obligation without its outcome, or may have.
+// unfinished returns the oldest cycle that has an obligation without its outcome, or may have. Dated ones do not count.
 func (c *Council) unfinished() uint64 {
-	if len(c.carried.refs) > 0 {
-		return c.carried.refs[0].Cycle
+	if c.carried.oldestPlain > 0 {
+		return c.carried.oldestPlain
 	}
 	return c.settled + 1
 }
@@ -57,18 +89,25 @@ func (c *Council) unfinished() uint64 {
 func newDue(t *Tally, bars lastBars) *due {
 	d := &due{Tally: t, strands: t.strands(), bars: bars}
 	leaves := make([]protocol.Hash, len(t.shards))
+	var notDue []intake.Ref
 	for shard, in := range t.shards {
 		leaves[shard] = in.leaf
 		// An obligation that was cancelled after its outcome is not due, which decides the race.
 		for _, ref := range in.cancelled {
 			if position, found := positionOf(d.strands, ref); found {
 				d.cancelled = append(d.cancelled, position)
+			} else {
+				notDue = append(notDue, ref)
 			}
 		}
 	}
+	d.withdraw(notDue)
 	slices.Sort(d.cancelled)
 	d.cancelled = slices.Compact(d.cancelled)
 	d.struck = union(d.cancelled, t.venues.over)
+	if len(t.dates.early)+len(t.dates.overLimit) > 0 {
+		d.struck = union(union(d.struck, t.dates.overLimit), t.dates.early)
+	}
 	if bars.members != nil {
 		d.struck = d.struckOrBarred()
 	}
@@ -113,28 +152,40 @@ func (d *due) barOf(position int) protocol.Reason {
 	if position < len(d.carried.refs) {
 		cycle = d.carried.refs[position].Cycle
 	}
-	reason := d.bars.reason(cycle, d.rows.Terms(position))
-	if reason == protocol.OK && d.bars.anyVenue && cycle < d.bars.venues[d.venueAt(position)] {
-		return protocol.VenueSuspended
+	var venue protocol.Venue
+	if d.bars.anyVenue {
+		venue = d.venueAt(position)
 	}
-	return reason
+	return d.bars.reasonFrom(cycle, d.rows.Terms(position), venue)
 }
 
+// whyStruck says why an obligation is rejected untried. It returns OK if it only has to wait for its date.
 func (d *due) whyStruck(position uint32) protocol.Reason {
 	if _, cancelled := slices.BinarySearch(d.cancelled, position); cancelled {
 		return protocol.Cancelled
 	}
-	if d.bars.members == nil {
+	if d.bars.members == nil && len(d.dates.early)+len(d.dates.overLimit) == 0 {
 		return protocol.OverMandate // Nothing else strikes, and there may be millions to look up.
 	}
 	if _, over := slices.BinarySearch(d.venues.over, position); over {
 		return protocol.OverMandate
 	}
+	if _, over := slices.BinarySearch(d.dates.overLimit, position); over {
+		return protocol.DatedLimit
+	}
+	if d.bars.members == nil {
+		return protocol.OK
+	}
 	return d.barOf(int(position))
 }
 
 // expired reports whether an obligation that is left out now has been carried for long enough.
-func (d *due) expired(savedFor, carryCycles uint64) bool { return d.cycle-savedFor >= carryCycles }
+func (d *due) expired(n *note, savedFor, carryCycles uint64) bool {
+	if n.dated() {
+		return n.last < d.nextDay
+	}
+	return d.cycle-savedFor >= carryCycles
+}
 
 func after(ref intake.Ref, n int) intake.Ref {
 	ref.Index += uint32(n)
@@ -144,10 +195,40 @@ func after(ref intake.Ref, n int) intake.Ref {
 // notShort stands in for the index of a shortfall, in an exception that has none.
 const notShort = -1
 
-// exceptions visits, in the order of their Refs, the outcomes that a commit would give to a strand's obligations that are
-// struck, left out, or settled late. It passes the index of each one's shortfall. The visitor may change an outcome, but not keep it.
-func (d *due) exceptions(s *strand, shortfalls []netting.Shortfall, carryCycles uint64, visit func(o *Outcome, shortfall int)) {
-	var o Outcome
+// A ruling is what a commit would do with an obligation that does not simply settle in its first cycle.
+type ruling struct {
+	Outcome
+	note note // as the commit would leave it
+	// position is not set if the obligation is withdrawn while it waits. shortfall is an index, or notShort.
+	position, shortfall int
+	// unchanged says that it is dated, and fails as it did before. It is then no exception.
+	unchanged bool
+}
+
+// remember notes what the ruling says of a dated obligation.
+func (r *ruling) remember() {
+	r.unchanged = false
+	if !r.note.dated() || r.Final() {
+		return
+	}
+	r.LastDay = r.note.last
+	r.unchanged = r.note.told == r.State && r.note.short == r.ShortfallAmount.Account
+	r.note.told = r.State
+	r.note.short = r.ShortfallAmount.Account
+}
+
+// rulings visits, in the order of their Refs, the outcomes that a commit would give to a strand's obligations that are
+// struck, left out, settled late or withdrawn. The visitor may change a ruling, but not keep it.
+func (d *due) rulings(s *strand, shortfalls []netting.Shortfall, carryCycles uint64, visit func(*ruling)) {
+	var o ruling
+	withdrawn := s.withdrawn
+	withdrawBefore := func(index uint32) {
+		for ; len(withdrawn) > 0 && withdrawn[0].ref.Index < index; withdrawn = withdrawn[1:] {
+			w := &withdrawn[0]
+			o = ruling{Outcome: Outcome{Ref: w.ref, Status: Status{State: Rejected, Cycle: d.cycle, Reason: w.reason}}, note: w.note, shortfall: notShort}
+			visit(&o)
+		}
+	}
 	short, struck := 0, 0
 	for _, r := range s.runs {
 		start, end := int(r.position), int(r.position+r.length)
@@ -163,33 +244,42 @@ func (d *due) exceptions(s *strand, shortfalls []netting.Shortfall, carryCycles 
 			}
 			position := min(nextShort, nextStruck, end)
 			if s.cycle < d.cycle {
-				position = start // A carried obligation is a run of its own, and is an exception even if it settles.
+				position = start // A carried obligation is an exception even if it settles.
 			}
 			if position == end {
 				break
 			}
-			o.Ref = intake.Ref{Cycle: s.cycle, Shard: s.shard, Index: r.index + uint32(position) - r.position}
+			index := r.index + uint32(position) - r.position
+			withdrawBefore(index)
+			o.Ref = intake.Ref{Cycle: s.cycle, Shard: s.shard, Index: index}
 			o.Status = Status{State: Settled, Cycle: d.cycle}
-			index := notShort
+			o.note = d.noteAt(position)
+			o.position = position
+			o.shortfall = notShort
 			switch position {
 			case nextStruck:
 				o.State = Rejected
 				o.Reason = d.whyStruck(uint32(position))
+				if o.Reason == protocol.OK {
+					o.State = Waiting
+				}
 				struck++
 			case nextShort:
 				o.State = Carried
 				o.ShortfallAmount = protocol.Leg{Account: shortfalls[short].Account, Amount: shortfalls[short].ShortfallAmount}
-				if d.expired(s.cycle, carryCycles) {
+				if d.expired(&o.note, s.cycle, carryCycles) {
 					o.State = Rejected
 					o.Reason = rejection(o.ShortfallAmount)
 				}
-				index = short
+				o.shortfall = short
 				short++
 			}
-			visit(&o, index)
+			o.remember()
+			visit(&o)
 			start = position + 1
 		}
 	}
+	withdrawBefore(math.MaxUint32)
 }
 
 // gallop returns the first index from low up to high at which reached is true, or else high. It is quick if that is near low.
@@ -213,7 +303,11 @@ func (d *due) hashOutcomes(shortfalls []netting.Shortfall, carryCycles uint64) [
 	parts := make([]*outcomeTree, len(d.strands))
 	parallel.Each(len(parts), func(i int) {
 		part := new(outcomeTree)
-		d.exceptions(&d.strands[i], shortfalls, carryCycles, func(o *Outcome, _ int) { part.add(o) })
+		d.rulings(&d.strands[i], shortfalls, carryCycles, func(r *ruling) {
+			if !r.unchanged {
+				part.add(&r.Outcome)
+			}
+		})
 		parts[i] = part
 	})
 	var tree outcomeTree
@@ -227,51 +321,104 @@ func (d *due) hashOutcomes(shortfalls []netting.Shortfall, carryCycles uint64) [
 type cycleOutcomes struct {
 	summary  Cycle
 	carried  carried
+	waiting  waiting
 	records  []record
 	released []releasedAmount
+}
+
+// kept numbers the failures that are carried on, in order of age, and counts them. The others get no meaningful number.
+func (d *due) kept(shortfalls []netting.Shortfall, carryCycles uint64) (slots []int32, count int) {
+	slots = make([]int32, len(shortfalls))
+	for i := range shortfalls {
+		position, savedFor := shortfalls[i].Index, d.cycle
+		if position < len(d.carried.refs) {
+			savedFor = d.carried.refs[position].Cycle
+		}
+		slots[i] = int32(count)
+		if n := d.noteAt(position); !d.expired(&n, savedFor, carryCycles) {
+			count++
+		}
+	}
+	return slots, count
+}
+
+// strandOutcomes is what a commit makes of one strand.
+type strandOutcomes struct {
+	summary Cycle
+	pages   pager
+	trails  trailWriter
+	lots    []lot
+	// open has the pages on which dated obligations are carried on.
+	open []intake.Ref
+}
+
+func (s *strandOutcomes) add(r *ruling) {
+	switch r.State {
+	case Carried:
+		s.summary.Carried++
+	case Rejected:
+		s.summary.Rejected++
+	case Waiting:
+		s.summary.Waiting++
+	}
+	if page := r.Ref.Page(); r.State == Carried && r.note.dated() && (len(s.open) == 0 || s.open[len(s.open)-1] != page) {
+		s.open = append(s.open, page)
+	}
+	if r.unchanged {
+		return
+	}
+	s.pages.add(&r.Outcome)
+	if r.note.dated() {
+		s.trails.add(&r.Outcome)
+	}
 }
 
 // decideOutcomes takes the fit's failures, for each whether it is a root cause, and the leaves that hashOutcomes made of them.
 // The certificate waits for it, so each strand is paged on a core of its own.
 func (d *due) decideOutcomes(failed failures, rootCauses []bool, leaves []branch, carryCycles uint64) cycleOutcomes {
-	// The obligations that have been carried for longest come first, so those that are carried on are the last.
 	shortfalls := failed.shortfalls
-	expired := sort.Search(len(shortfalls), func(i int) bool { return !d.expired(d.refAt(shortfalls[i].Index).Cycle, carryCycles) })
-	var c cycleOutcomes
-	if count := len(shortfalls) - expired; count > 0 {
-		c.carried = carried{refs: make([]intake.Ref, count), terms: failed.terms[expired:], venues: make([]protocol.Venue, count)}
-	}
-	pagers, summaries := make([]pager, len(d.strands)), make([]Cycle, len(d.strands))
+	slots, count := d.kept(shortfalls, carryCycles)
+	c := cycleOutcomes{carried: newCarried(count)}
+	strands := make([]strandOutcomes, len(d.strands))
 	parallel.Each(len(d.strands), func(n int) {
-		pages := pager{cycle: d.cycle}
-		var summary Cycle
-		d.exceptions(&d.strands[n], shortfalls, carryCycles, func(o *Outcome, shortfall int) {
-			if short := o.ShortfallAmount.Account; o.ShortfallAmount.Amount > 0 {
-				terms := &failed.terms[shortfall]
-				o.KnockOn = !rootCauses[shortfall]
-				o.Unrelated = short != protocol.AccountOf(terms.Buyer, protocol.Cash) && short != protocol.AccountOf(terms.Seller, terms.Security)
+		s := strandOutcomes{pages: pager{cycle: d.cycle}, trails: trailWriter{history: d.history, cycle: d.cycle}}
+		d.rulings(&d.strands[n], shortfalls, carryCycles, func(r *ruling) {
+			if short := r.ShortfallAmount.Account; r.ShortfallAmount.Amount > 0 {
+				terms := &failed.terms[r.shortfall]
+				r.KnockOn = !rootCauses[r.shortfall]
+				r.Unrelated = short != protocol.AccountOf(terms.Buyer, protocol.Cash) && short != protocol.AccountOf(terms.Seller, terms.Security)
 			}
-			pages.add(o)
-			switch o.State {
+			s.add(r)
+			switch r.State {
 			case Carried:
-				summary.Carried++
-				c.carried.refs[shortfall-expired] = o.Ref
-				c.carried.venues[shortfall-expired] = d.venueAt(shortfalls[shortfall].Index)
-			case Rejected:
-				summary.Rejected++
+				c.carried.set(int(slots[r.shortfall]), &entry{ref: r.Ref, terms: failed.terms[r.shortfall], venue: d.venueAt(r.position), note: r.note})
+			case Waiting:
+				s.lots = addToLots(s.lots, &entry{ref: r.Ref, terms: d.rows.Terms(r.position), venue: d.venueAt(r.position), note: r.note}, d.cycle)
 			}
 		})
-		pages.turn()
-		pagers[n] = pages
-		summaries[n] = summary
+		s.pages.turn()
+		s.trails.turn()
+		strands[n] = s
 	})
 	c.summary.Settled = uint64(d.rows.Len() - len(d.struck) - len(shortfalls))
-	for _, summary := range summaries {
-		c.summary.Carried += summary.Carried
-		c.summary.Rejected += summary.Rejected
+	pagers := make([]pager, len(strands))
+	var lots []lot
+	var open []intake.Ref
+	for n := range strands {
+		s := &strands[n]
+		c.summary.Carried += s.summary.Carried
+		c.summary.Rejected += s.summary.Rejected
+		c.summary.Waiting += s.summary.Waiting
+		c.records = append(c.records, s.trails.records...)
+		pagers[n] = s.pages
+		lots = append(lots, s.lots...)
+		open = append(open, s.open...)
 	}
-	assert(c.summary.Carried == uint64(len(c.carried.refs)), "the obligations that are carried on are the newest that were left out")
-	c.records = append(pageRecords(d.cycle, pagers), treeRecords(d.cycle, d.intake[0], leaves)...)
-	c.released = d.venues.exposures.released(c.carried)
+	assert(c.summary.Carried == uint64(len(c.carried.refs)), "each obligation that is carried on has its place")
+	c.carried.findOldestPlain()
+	var lotRecords []record
+	c.waiting, lotRecords = d.stillWaiting(lots)
+	c.records = slices.Concat(c.records, lotRecords, openRecords(d.cycle, open, c.waiting.lots), pageRecords(d.cycle, pagers), treeRecords(d.cycle, d.intake[0], leaves))
+	c.released = d.venues.exposures.released(c.carried, &c.waiting)
 	return c
 }

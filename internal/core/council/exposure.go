@@ -68,7 +68,8 @@ func (c *Council) newExposures() Exposures {
 }
 
 // begin counts what was open when the cycle opened.
-func (x *Exposures) begin(c carried) {
+func (x *Exposures) begin(c carried, w *waiting) {
+	x.shiftWaiting(w, (*exposure).add)
 	for _, r := range x.releases {
 		for _, a := range r.amounts {
 			x.of(a.venue)[a.member].add(a.exposure)
@@ -77,6 +78,17 @@ func (x *Exposures) begin(c carried) {
 	for i, venue := range c.venues {
 		if venue != 0 {
 			x.shift(venue, &c.terms[i], (*exposure).add)
+		}
+	}
+}
+
+// shiftWaiting adds the obligations that wait for their dates to the exposures, or subtracts them.
+func (x *Exposures) shiftWaiting(w *waiting, by func(*exposure, exposure)) {
+	for venue, members := range w.loads {
+		for member, l := range members {
+			if venue != 0 && l.count > 0 {
+				by(&x.of(protocol.Venue(venue))[member].exposure, l.exposure)
+			}
 		}
 	}
 }
@@ -163,10 +175,11 @@ func (x *Exposures) clone() *Exposures {
 	return &clone
 }
 
-// released returns what a commit gives back to the mandates: all that was due in its cycle and is not carried on.
-func (x *Exposures) released(kept carried) (amounts []releasedAmount) {
+// released returns what a commit gives back to the mandates: all that was open, and is neither carried on nor waiting.
+func (x *Exposures) released(kept carried, w *waiting) (amounts []releasedAmount) {
 	x = x.clone()
 	x.releaseBefore(math.MaxUint64)
+	x.shiftWaiting(w, (*exposure).subtract)
 	for i, venue := range kept.venues {
 		if venue != 0 {
 			x.shift(venue, &kept.terms[i], (*exposure).subtract)

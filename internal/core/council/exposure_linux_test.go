@@ -63,7 +63,7 @@ func BenchmarkMandates(b *testing.B) {
 				d.hashOutcomes([]netting.Shortfall{}, 0)
 				b.ReportMetric(time.Since(cut).Seconds()*1000, "ms-after-cut")
 				locking := time.Now()
-				t.venues.exposures.released(carried{})
+				t.venues.exposures.released(carried{}, &waiting{})
 				b.ReportMetric(time.Since(locking).Seconds()*1000, "ms-while-locking")
 				b.ReportMetric(float64(tallying.Nanoseconds())/rows, "ns/row-before-cut")
 			}

@@ -99,6 +99,18 @@ func (last lastBars) reason(cycle uint64, o netting.Obligation) protocol.Reason 
 	return protocol.OK
 }
 
+// reasonFrom is reason for an obligation that may have come from a venue.
+func (last lastBars) reasonFrom(cycle uint64, o netting.Obligation, venue protocol.Venue) protocol.Reason {
+	if last.members == nil {
+		return protocol.OK
+	}
+	reason := last.reason(cycle, o)
+	if reason == protocol.OK && cycle < last.venues[venue] {
+		return protocol.VenueSuspended
+	}
+	return reason
+}
+
 // heedBars makes the next attempt go by every suspension and delisting so far.
 func (c *Council) heedBars() {
 	s := c.settling

@@ -55,12 +55,14 @@ func readAttempt(r *wire.Reader) Attempt {
 type Cycle struct {
 	Attempts                   []Attempt
 	Settled, Carried, Rejected uint64
-	Netting                    Netting
+	// Waiting counts those that it put by for their settlement dates.
+	Waiting uint64
+	Netting Netting
 }
 
 func (c Cycle) append(b []byte) []byte {
 	b = wire.AppendList(b, c.Attempts, Attempt.append)
-	return c.Netting.append(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, c.Settled), c.Carried), c.Rejected))
+	return c.Netting.append(wire.AppendUint(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, c.Settled), c.Carried), c.Rejected), c.Waiting))
 }
 
 func cycleKey(cycle uint64) []byte { return binary.BigEndian.AppendUint64([]byte{keyCycle}, cycle) }
@@ -81,6 +83,7 @@ func CycleIn(records machine.Records, cycle uint64) Cycle {
 			Settled:  r.Uint(),
 			Carried:  r.Uint(),
 			Rejected: r.Uint(),
+			Waiting:  r.Uint(),
 			Netting:  readNetting(r),
 		}
 	})

@@ -18,6 +18,7 @@ func (c *Council) assertAfterBlock() {
 	assert(c.settled <= c.closed, "a cycle is cut before it settles")
 	assert(len(c.carried.refs) == len(c.carried.terms), "every carried obligation has its terms")
 	assert(len(c.carried.refs) == len(c.carried.venues), "every carried obligation has its venue, or none")
+	assert(len(c.carried.refs) == len(c.carried.notes), "every carried obligation has its note")
 	for _, ledger := range protocol.Ledgers {
 		s := &c.streams[ledger]
 		assert(s.issued == s.received+uint64(len(s.expected)), "every instruction has one receipt, or awaits it")
@@ -45,5 +46,5 @@ func (s *settlement) assertMayDecide(verdict protocol.Verdict) {
 
 // assertAccountsFor checks that a commit would neither lose nor double any of the obligations that were due.
 func (c *Cycle) assertAccountsFor(due int) {
-	assert(c.Settled+c.Carried+c.Rejected == uint64(due), "every obligation that is due is settled, carried or rejected")
+	assert(c.Settled+c.Carried+c.Rejected+c.Waiting == uint64(due), "every obligation that does not wait for its date is settled, carried or rejected")
 }

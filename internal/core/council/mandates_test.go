@@ -32,7 +32,7 @@ func exchange(t *testing.T, edits ...func(*protocol.Genesis)) *story.World {
 func ends(t *testing.T, w *story.World, trades []protocol.Obligation, reasons ...protocol.Reason) {
 	t.Helper()
 	for i, o := range trades {
-		if status := w.Status(o); status.State < council.Settled || status.Reason != reasons[i] {
+		if status := w.Status(o); !status.Final() || status.Reason != reasons[i] {
 			t.Fatalf("trade %d is %+v, and should have ended with %q", i, status, reasons[i])
 		}
 	}

@@ -19,12 +19,13 @@ const (
 	Carried
 	Settled
 	Rejected
+	Waiting // for its settlement date
 )
 
 // A Status says what became of a saved obligation.
 type Status struct {
 	State  State
-	Cycle  uint64          // in which it settled, was rejected, or was last left out
+	Cycle  uint64          // in which it settled, was rejected, or was last left out; of a dated one, that last changed it
 	Reason protocol.Reason // why it was rejected
 	// ShortfallAmount says who lacked how much of what, if it is carried, or rejected for a shortfall. The
 	// amount gives away a balance, so only that member may be told it. It is zero if only netting's budget
@@ -35,7 +36,12 @@ type Status struct {
 	// Unrelated says that the obligation does not draw on the account that was short, as can be when a member
 	// is left out whole. The asset is then part of that member's other business, and nobody else may be told it.
 	Unrelated bool
+	// LastDay is set while a dated obligation is waiting or carried.
+	LastDay protocol.Date
 }
+
+// Final reports whether the obligation is settled or rejected.
+func (s Status) Final() bool { return s.State == Settled || s.State == Rejected }
 
 // An Outcome is what one cycle did with one obligation.
 type Outcome struct {
@@ -59,40 +65,50 @@ func (list Outcomes) Find(ref intake.Ref) (Status, bool) {
 
 // Append appends the encoding of the outcomes.
 func (list Outcomes) Append(b []byte) []byte {
-	return wire.AppendList(b, list, func(o Outcome, b []byte) []byte { return o.appendStatus(o.Ref.Append(b)) })
+	return wire.AppendList(b, list, func(o Outcome, b []byte) []byte { return o.appendStatus(wire.AppendUint(o.Ref.Append(b), o.Cycle)) })
 }
 
-// ReadOutcomes undoes Append, for the outcomes of this cycle.
-func ReadOutcomes(r *wire.Reader, cycle uint64) Outcomes {
-	return wire.List(r, 7, func(r *wire.Reader) Outcome {
+// ReadOutcomes undoes Append.
+func ReadOutcomes(r *wire.Reader) Outcomes {
+	return wire.List(r, 8, func(r *wire.Reader) Outcome {
 		return Outcome{
 			Ref:    protocol.ReadPosition(r),
-			Status: readStatus(r, cycle),
+			Status: readStatus(r, r.Uint()),
 		}
 	})
 }
 
 func (s Status) appendStatus(b []byte) []byte {
 	b = appendLeg(wire.AppendBytes(append(b, byte(s.State)), s.Reason), s.ShortfallAmount)
-	return wire.AppendBool(wire.AppendBool(b, s.KnockOn), s.Unrelated)
+	flags := uint64(s.LastDay) << 2
+	if s.KnockOn {
+		flags |= 1
+	}
+	if s.Unrelated {
+		flags |= 2
+	}
+	return wire.AppendUint(b, flags)
 }
 
 func readStatus(r *wire.Reader, cycle uint64) Status {
-	return Status{
+	s := Status{
 		State:           State(r.Byte()),
 		Cycle:           cycle,
 		Reason:          protocol.Reason(r.Text()),
 		ShortfallAmount: readLeg(r),
-		KnockOn:         r.Bool(),
-		Unrelated:       r.Bool(),
 	}
+	flags := r.Uint()
+	s.KnockOn = flags&1 != 0
+	s.Unrelated = flags&2 != 0
+	s.LastDay = protocol.Date(flags >> 2)
+	return s
 }
 
-// StatusOf follows an obligation through the cycles up to the last one settled.
+// StatusOf follows an obligation without dates through the cycles up to the last one settled.
 // find gives one cycle's word on it, as [Outcomes.Find] does.
 func StatusOf(ref intake.Ref, settled uint64, find func(cycle uint64) (Status, bool)) Status {
 	status := Status{State: Pending}
-	for cycle := ref.Cycle; cycle <= settled && status.State < Settled; cycle++ {
+	for cycle := ref.Cycle; cycle <= settled && !status.Final(); cycle++ {
 		var exception bool
 		status, exception = find(cycle)
 		if !exception {
@@ -104,6 +120,9 @@ func StatusOf(ref intake.Ref, settled uint64, find func(cycle uint64) (Status, b
 
 // Status says what became of a saved obligation.
 func (c *Council) Status(ref intake.Ref) Status {
+	if status, dated := latestOn(c.records, ref.Page(), c.settled).Find(ref); dated {
+		return status
+	}
 	return StatusOf(ref, c.settled, func(cycle uint64) (found Status, ok bool) {
 		readPage(c.records, cycle, ref.Page(), func(o Outcome) bool {
 			found = o.Status
@@ -150,19 +169,23 @@ type OutcomeQuery struct {
 	Pages []intake.Ref
 	// Otherwise From is the start of a stretch. It asks for the shard's first stretch from there on that has any exceptions.
 	From intake.Ref
+	// Standing asks how obligations stood after the cycle, whichever cycle last changed them. With Pages, that is
+	// the last exception of each dated obligation. With From, it is all that were carried or waiting, dated or not.
+	Standing bool
 }
 
 // Append appends the query's encoding.
 func (q OutcomeQuery) Append(b []byte) []byte {
-	return q.From.Append(wire.AppendList(wire.AppendUint(b, q.Cycle), q.Pages, intake.Ref.Append))
+	return wire.AppendBool(q.From.Append(wire.AppendList(wire.AppendUint(b, q.Cycle), q.Pages, intake.Ref.Append)), q.Standing)
 }
 
 // ReadOutcomeQuery undoes Append.
 func ReadOutcomeQuery(r *wire.Reader) OutcomeQuery {
 	q := OutcomeQuery{
-		Cycle: r.Uint(),
-		Pages: wire.List(r, 3, protocol.ReadPosition),
-		From:  protocol.ReadPosition(r),
+		Cycle:    r.Uint(),
+		Pages:    wire.List(r, 3, protocol.ReadPosition),
+		From:     protocol.ReadPosition(r),
+		Standing: r.Bool(),
 	}
 	r.Require(len(q.Pages) <= MaxQueryPages)
 	return q
@@ -171,7 +194,16 @@ func ReadOutcomeQuery(r *wire.Reader) OutcomeQuery {
 // Answer needs only the council's records, and so does not make the council wait. The cycle must be settled.
 func (q OutcomeQuery) Answer(records machine.Records) Outcomes {
 	pages := q.Pages
-	if len(pages) == 0 {
+	switch {
+	case q.Standing && len(pages) == 0:
+		return unsettledFrom(records, q.Cycle, q.From)
+	case q.Standing:
+		var list Outcomes
+		for _, page := range pages {
+			list = append(list, latestOn(records, page.Page(), q.Cycle)...)
+		}
+		return list
+	case len(pages) == 0:
 		pages = pagesIn(records, q.Cycle, int(q.From.Shard))
 		first, _ := slices.BinarySearchFunc(pages, q.From, intake.Ref.Compare)
 		pages = pages[first:]
@@ -245,6 +277,9 @@ func (p *pager) turn() {
 func pageRecords(cycle uint64, pagers []pager) (records []record) {
 	var contents [][]intake.Ref // by shard
 	for _, p := range pagers {
+		if len(p.pages) == 0 {
+			continue
+		}
 		records = append(records, p.records...)
 		for len(contents) <= int(p.page.Shard) {
 			contents = append(contents, nil)

@@ -30,7 +30,7 @@ type outlookRun struct {
 func (t *Tally) Outlook() *Outlook {
 	o := &Outlook{exposures: t.venues.exposures.clone(), cycle: t.cycle, had: make([]int, len(t.shards))}
 	if t.rows == nil {
-		o.exposures.begin(t.carried)
+		o.exposures.begin(t.carried, &t.dates.waiting)
 	}
 	for shard := range t.shards {
 		in := &t.shards[shard]

@@ -18,7 +18,7 @@ type Overview struct {
 	Attempt uint32
 	Ledgers [len(protocol.Groups)]Exchange
 
-	Carried, Reservations, OpenRequests int
+	Carried, Waiting, Reservations, OpenRequests int
 }
 
 // An Exchange is how far the council has come with one ledger, by the numbers of instructions.
@@ -32,7 +32,7 @@ type Exchange struct {
 
 // Overview says where settlement stands.
 func (c *Council) Overview() Overview {
-	o := Overview{Closed: c.closed, Settled: c.settled, Carried: len(c.carried.refs), Reservations: len(c.held.all), OpenRequests: len(c.open)}
+	o := Overview{Closed: c.closed, Settled: c.settled, Carried: len(c.carried.refs), Waiting: c.waiting.size, Reservations: len(c.held.all), OpenRequests: len(c.open)}
 	if attempt := c.settling.undecided(); attempt != nil {
 		o.Attempt = attempt.Proposal.Attempt
 	}

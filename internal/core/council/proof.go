@@ -50,7 +50,7 @@ func covering(branches []branch, ref intake.Ref) int {
 
 // exception returns the part of an outcome that the proposal commits to, and that proofs show to other members.
 func (o *Outcome) exception() protocol.Exception {
-	return protocol.Exception{Offset: uint16(o.Ref.Index % protocol.PagePositions), Carried: o.State == Carried, Reason: o.Reason}
+	return protocol.Exception{Offset: uint16(o.Ref.Index % protocol.PagePositions), Carried: !o.Final(), Reason: o.Reason}
 }
 
 func (t *outcomeTree) add(o *Outcome) {

@@ -9,7 +9,7 @@ func (c *Council) RetentionCutoff() (ordered, due protocol.Date) {
 }
 
 // Serials implements machine.Dated.
-func (c *Council) Serials() []byte { return []byte{keyContents, keyOutcome, keyTree} }
+func (c *Council) Serials() []byte { return []byte{keyContents, keyOutcome, keyTree, keyOpen, keyLot} }
 
 // Days implements machine.Dated.
 func (c *Council) Days() (today, retentionCutoff protocol.Date) {

@@ -27,8 +27,9 @@ func (c *Council) Snapshot() []byte {
 	b = wire.AppendUint(b, len(c.carried.refs))
 	for i, ref := range c.carried.refs {
 		b = intake.AppendTerms(c.carried.terms[i], ref.Append(b))
-		b = wire.AppendUint(b, c.carried.venues[i])
+		b = c.carried.notes[i].append(wire.AppendUint(b, c.carried.venues[i]))
 	}
+	b = c.waiting.append(b)
 	b = c.mandates.append(b)
 	b = protocol.AppendLegs(protocol.AppendLegs(b, c.funds.legs()), c.lastLegs)
 	b = wire.AppendBool(b, c.booked)
@@ -66,7 +67,10 @@ func (c *Council) Restore(snapshot []byte) error {
 		s.carried.refs = append(s.carried.refs, protocol.ReadPosition(r))
 		s.carried.terms = append(s.carried.terms, intake.ReadTerms(r))
 		s.carried.venues = append(s.carried.venues, readVenue(r))
+		s.carried.notes = append(s.carried.notes, readNote(r))
 	}
+	s.carried.findOldestPlain()
+	s.waiting = readWaiting(r, c.records, len(s.net.Members))
 	s.mandates = readMandateHistory(r)
 	funds := protocol.ReadLegs(r)
 	r.Require(!slices.ContainsFunc(funds, func(l protocol.Leg) bool { return l.Amount < 0 || l.Account.Asset() > maxAsset }))

@@ -22,13 +22,14 @@ type Tally struct {
 	limits  netting.Limits
 	carried carried
 	shards  []inflow
-	// rows is made with the first chunk, since many carried obligations take a while to add.
+	// rows is made by Begin, since many carried obligations take a while to add.
 	rows *netting.Tally
 	// runs says where each obligation that is not carried was saved. It is in order of age.
 	runs []run
 	// carriedStrands is made with rows.
 	carriedStrands []strand
 	venues         venueTally
+	dates          dateTally
 }
 
 // An inflow is what a tally has of one shard's contribution.
@@ -56,7 +57,10 @@ func (c *Council) SetNettingLimits(limits netting.Limits) { c.limits = limits }
 
 // NewTally returns an empty tally for the oldest cycle without a commit.
 func (c *Council) NewTally() *Tally {
-	return &Tally{cycle: c.settled + 1, limits: c.limits, carried: c.carried, shards: make([]inflow, c.net.Shards), venues: venueTally{exposures: c.newExposures()}}
+	return &Tally{
+		cycle: c.settled + 1, limits: c.limits, carried: c.carried, shards: make([]inflow, c.net.Shards), venues: venueTally{exposures: c.newExposures()},
+		dates: dateTally{rules: c.rules, day: c.Day(), waiting: c.waiting},
+	}
 }
 
 // Cycle returns the cycle that is being tallied.
@@ -70,13 +74,21 @@ func (t *Tally) Complete() bool {
 	return !slices.ContainsFunc(t.shards, func(in inflow) bool { return !in.ended || in.queued > 0 })
 }
 
+// Begin tallies what earlier cycles left open and is due, unless that has been done. On a day's first cycle there
+// may be millions, so a caller that has time before the cut should not leave it to the first chunk.
+func (t *Tally) Begin() {
+	if t.rows != nil {
+		return
+	}
+	t.beginDates()
+	t.rows = netting.NewTally(t.limits, t.carried.terms)
+	t.carriedStrands = t.carried.strands(len(t.shards))
+	t.venues.exposures.begin(t.carried, &t.dates.waiting)
+}
+
 // Add takes the next chunk of a shard's contribution. It keeps the chunk, so the caller must not change it.
 func (t *Tally) Add(shard int, p intake.Chunk) {
-	if t.rows == nil {
-		t.rows = netting.NewTally(t.limits, t.carried.terms)
-		t.carriedStrands = t.carried.strands(len(t.shards))
-		t.venues.exposures.begin(t.carried)
-	}
+	t.Begin()
 	in := &t.shards[shard]
 	if in.ended {
 		panic("the tally was given a chunk after a shard's last")
@@ -143,7 +155,9 @@ func (t *Tally) take(shard int) {
 		t.runs = append(t.runs, run{position: uint32(t.rows.Len()), index: in.tallied, shard: uint16(shard)})
 	}
 	t.runs[len(t.runs)-1].length += uint32(count)
+	overBefore := len(t.venues.over)
 	t.venues.add(p.Runs[0], p.Terms[:count], t.rows.Len())
+	t.dates.add(p.Runs[0], p.Terms[:count], t.rows.Len(), t.venues.over[overBefore:])
 	t.rows.Add(p.Terms[:count])
 	t.rows.StrikeEarly(t.venues.over)
 	in.tallied += uint32(count)
@@ -170,6 +184,8 @@ type strand struct {
 	cycle uint64
 	shard uint16
 	runs  []run
+	// withdrawn has those that are rejected while they wait for their dates.
+	withdrawn []withdrawal
 }
 
 func (s *strand) compare(ref intake.Ref) int {
@@ -182,14 +198,18 @@ func (t *Tally) strands() []strand {
 	for _, r := range t.runs {
 		byShard[r.shard] = append(byShard[r.shard], r)
 	}
-	return appendStrands(slices.Clip(t.carriedStrands), t.cycle, byShard)
+	return appendStrands(slices.Clone(t.carriedStrands), t.cycle, byShard)
 }
 
 // strands divides the carried obligations, in the order of their Refs.
 func (c *carried) strands(shards int) (strands []strand) {
 	byShard := make([][]run, shards)
 	for position, ref := range c.refs {
-		byShard[ref.Shard] = append(byShard[ref.Shard], run{position: uint32(position), index: ref.Index, length: 1, shard: ref.Shard})
+		if runs := byShard[ref.Shard]; len(runs) > 0 && after(c.refs[position-1], 1) == ref {
+			runs[len(runs)-1].length++
+		} else {
+			byShard[ref.Shard] = append(runs, run{position: uint32(position), index: ref.Index, length: 1, shard: ref.Shard})
+		}
 		if position+1 == len(c.refs) || c.refs[position+1].Cycle != ref.Cycle {
 			strands = appendStrands(strands, ref.Cycle, byShard)
 			clear(byShard)

@@ -91,7 +91,7 @@ func TestPathsCrossTheRecordsOfALargeOutcomeTree(t *testing.T) {
 	}
 	var tree outcomeTree
 	for i := range d.strands {
-		d.exceptions(&d.strands[i], fit.Excluded, 3, func(o *Outcome, _ int) { tree.add(o) })
+		d.rulings(&d.strands[i], fit.Excluded, 3, func(r *ruling) { tree.add(&r.Outcome) })
 	}
 	leaves := tree.finish(1)
 	whole := treeOver(leaves)

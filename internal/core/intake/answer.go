@@ -91,7 +91,7 @@ func (s *Shard) answerRow(a *answering, i int, maybeSaved bool) protocol.Answer 
 	row, key := &a.batch.Rows[i], a.key(i)
 	a.indexes = append(a.indexes, uint32(s.saved))
 	var earlier search
-	if _, taken := a.taken[shortKey(key)]; taken || maybeSaved {
+	if _, taken := a.taken[shortKey(key)]; taken || maybeSaved || s.Forgotten(row.TradeDate) {
 		earlier = s.search(row, key)
 	}
 	answer, isNew := s.judge(row, &earlier, a.batch.ConfigVersion, a.earliest, a.latest)
@@ -119,6 +119,7 @@ func (s *Shard) save(a *answering, i int, earlier *search) {
 	}
 	a.scratch = wire.AppendUint(a.scratch[:0], rowNumber((s.open.last+1)*MaxBatch+uint64(i)))
 	s.records.Put(key, a.scratch)
+	s.keepIfLasting(row)
 	before := len(a.saved.terms)
 	a.saved.add(row)
 	for _, part := range a.saved.terms[before:] {

@@ -30,7 +30,9 @@ type Run struct {
 	Venue protocol.Venue
 	// Mandates is how many mandates the log had taken before them, if they came from a venue.
 	Mandates uint64
-	Count    int
+	// Timing is the same for them all. It leaves out the time for acceptance, which has done its work.
+	Timing protocol.Timing
+	Count  int
 }
 
 // Len returns how much of the sequence the chunk covers.
@@ -46,9 +48,9 @@ func (p *Chunk) add(run Run, terms []netting.Obligation) {
 	p.Terms = append(p.Terms, terms...)
 }
 
-// appendRun appends a run, or makes the last one longer if it is of the same block, venue and mandates.
+// appendRun appends a run, or makes the last one longer if it is of the same block, venue, mandates and timing.
 func appendRun(runs []Run, run Run) []Run {
-	if last := len(runs) - 1; last >= 0 && runs[last].Height == run.Height && runs[last].Venue == run.Venue && runs[last].Mandates == run.Mandates {
+	if last := len(runs) - 1; last >= 0 && runs[last].Height == run.Height && runs[last].Venue == run.Venue && runs[last].Mandates == run.Mandates && runs[last].Timing == run.Timing {
 		runs[last].Count += run.Count
 		return runs
 	}
@@ -56,7 +58,8 @@ func appendRun(runs []Run, run Run) []Run {
 }
 
 func (r Run) append(b []byte) []byte {
-	return wire.AppendUint(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, r.Height), r.Venue), r.Mandates), r.Count)
+	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, r.Height), r.Venue), r.Mandates)
+	return wire.AppendUint(r.Timing.AppendTiming(b), r.Count)
 }
 
 func readRun(r *wire.Reader) Run {
@@ -64,6 +67,7 @@ func readRun(r *wire.Reader) Run {
 		Height:   r.Uint(),
 		Venue:    protocol.Venue(r.UpTo(protocol.MaxVenues)),
 		Mandates: r.Uint(),
+		Timing:   protocol.ReadTiming(r),
 		Count:    int(r.Uint32()),
 	}
 }

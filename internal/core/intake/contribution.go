@@ -24,7 +24,8 @@ type savedBatch struct {
 // add appends the obligations that a row makes.
 func (b *savedBatch) add(row *Row) {
 	b.terms = row.AppendParts(b.terms)
-	run := Run{Height: b.height, Venue: row.bundledBy(), Count: row.PartCount()}
+	run := Run{Height: b.height, Venue: row.bundledBy(), Timing: row.Timing, Count: row.PartCount()}
+	run.Timing.AcceptByMS = 0
 	if run.Venue != 0 {
 		run.Mandates = b.mandates
 	}

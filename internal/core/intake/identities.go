@@ -66,7 +66,7 @@ type search struct {
 // search looks for a row's identity, given its short key.
 func (s *Shard) search(row *Row, key []byte) (result search) {
 	if s.Forgotten(row.TradeDate) {
-		return search{}
+		return s.searchLasting(row)
 	}
 	result.trade, result.found = s.tradeUnder(key)
 	if result.found && !result.trade.sameIdentity(row) {
@@ -97,7 +97,7 @@ func (s *Shard) refOf(trade *savedTrade) Ref {
 	return Ref{Cycle: trade.cycle, Shard: uint16(s.index), Index: trade.index}
 }
 
-// Find says where the obligation with this identity is saved, unless it is Forgotten. For a shaped trade that is its first part.
+// Find says where the obligation with this identity is saved, unless it is forgotten. For a shaped trade that is its first part.
 func (s *Shard) Find(id *protocol.Identity) (Ref, bool) {
 	first, _, saved := s.FindTrade(id)
 	return first, saved

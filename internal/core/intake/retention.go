@@ -3,8 +3,8 @@ package intake
 import "korvane.example/korvane/protocol"
 
 // Forgotten reports whether the identities of a trade date are no longer remembered. That
-// depends on the log alone, and not on what this node has yet dropped. Every obligation of such
-// a date has its outcome, and no more can be saved, for the window has passed the date too.
+// depends on the log alone, and not on what this node has yet dropped. No more obligations of such a date can be saved, for
+// the window has passed it too. Each has its outcome, unless it has a distant last day, and [Shard.Find] then still finds it.
 func (s *Shard) Forgotten(date protocol.Date) bool { return date < s.retentionCutoff }
 
 // Serials implements machine.Dated.

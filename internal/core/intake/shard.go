@@ -18,6 +18,7 @@ import (
 const (
 	keyBatch     = 'b' // a batch's hash: it has been answered
 	keyCycle     = 'c' // a closed cycle: its span
+	keyLasting   = 'd' // the identity of a trade with a distant last day: its position and terms
 	keyFiling    = 'f' // a batch's number: what became of its rows
 	keyIdentity  = 'i' // an identity, short or whole: the row that saved it
 	keyLayout    = 'r' // a batch's number: where its rows are
@@ -156,7 +157,7 @@ func (s *Shard) cut() {
 // judge returns a row's answer, and whether its obligation is to be saved now. It looks for the identity before the
 // window, the configuration version or the limit, so that a late retry of something saved is never mistaken for a refusal.
 func (s *Shard) judge(row *Row, earlier *search, signedIn uint32, earliest, latest protocol.Date) (_ protocol.Answer, isNew bool) {
-	if s.Forgotten(row.TradeDate) {
+	if s.Forgotten(row.TradeDate) && !earlier.found {
 		return protocol.Answer{Reason: protocol.Forgotten}, false
 	}
 	if first := &earlier.trade; earlier.found {

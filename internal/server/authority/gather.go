@@ -8,7 +8,12 @@ import (
 
 	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/protocol"
 )
+
+// beginAfter is how long after a commit the next tally takes in what is carried or falls due, if no chunk has
+// come by then. It leaves the cores to the certificate, and does not leave a quiet cycle's work to its cut-off.
+const beginAfter = 500 * time.Millisecond
 
 // A gatherer keeps the tally of the oldest cycle without a commit up to date with the shards.
 // Later cycles wait in the shards' records until their turn comes, so they cost no memory.
@@ -20,6 +25,7 @@ type gatherer struct {
 // A gathering is one cycle's tally, while the collectors add to it.
 type gathering struct {
 	cycle    uint64
+	day      protocol.Date
 	complete chan struct{}
 	// replaced is closed when the council has gone on to another cycle.
 	replaced chan struct{}
@@ -46,14 +52,14 @@ func newGatherer(f *scheduler) *gatherer {
 
 // run has one collector serve each cycle in turn.
 func (g *gatherer) run(ctx context.Context, c *collector) error {
-	var finished uint64
+	var finished *gathering
 	for ctx.Err() == nil {
 		current := g.current.Load()
-		if current == nil || current.cycle == finished {
+		if current == nil || current == finished {
 			c.pause(ctx, time.Minute)
 			continue
 		}
-		finished = current.cycle
+		finished = current
 		if err := c.collect(ctx, current); err != nil {
 			return err
 		}
@@ -65,7 +71,7 @@ func (g *gatherer) run(ctx context.Context, c *collector) error {
 // Only the council's follower calls it.
 func (g *gatherer) follow(c *council.Council) *gathering {
 	previous := g.current.Load()
-	if previous != nil && previous.cycle == c.Settled()+1 {
+	if previous != nil && previous.cycle == c.Settled()+1 && previous.day == c.Day() {
 		if log := c.MandateLog(); log.Taken() > previous.mandates {
 			previous.mandates = log.Taken()
 			go previous.change(func(t *council.Tally) { t.Learn(log) }) // The council must not wait for the collectors.
@@ -73,10 +79,11 @@ func (g *gatherer) follow(c *council.Council) *gathering {
 		return previous
 	}
 	next := &gathering{
-		cycle: c.Settled() + 1, tally: c.NewTally(), mandates: c.MandateLog().Taken(),
+		cycle: c.Settled() + 1, day: c.Day(), tally: c.NewTally(), mandates: c.MandateLog().Taken(),
 		complete: make(chan struct{}), replaced: make(chan struct{}), added: make(chan struct{}),
 	}
 	g.current.Store(next)
+	time.AfterFunc(beginAfter, func() { next.change((*council.Tally).Begin) })
 	if previous != nil {
 		close(previous.replaced)
 	}

@@ -44,6 +44,8 @@ const (
 	cycleBatches = 4
 	// olderDiscount divides what an older cycle's obligations count for. Their index is usually still there.
 	olderDiscount = 4
+	// olderStretches is how many stretches of older cycles count for a whole one, however short they are. A cycle may settle some of thousands.
+	olderStretches = 64
 )
 
 // ErrEarly says that the shard has not yet come to what was asked about.
@@ -69,6 +71,8 @@ type Source struct {
 	// Outcomes returns a committed cycle's exceptions in an obligation's stretch, or else in the
 	// shard's next stretch that has any. It is called for every stretch of every page.
 	Outcomes func(ctx context.Context, cycle uint64, from intake.Ref) (council.Outcomes, error)
+	// Unsettled is Outcomes for the obligations that a committed cycle left carried or waiting, whether or not it changed them.
+	Unsettled func(ctx context.Context, cycle uint64, from intake.Ref) (council.Outcomes, error)
 	// Turn runs a short piece of work when that is in nobody's way, unless ctx ends first.
 	Turn func(ctx context.Context, work func()) error
 	// IndexTurn runs the indexing of a stretch, unless ctx ends first. It bounds how many are in memory at once.
@@ -118,6 +122,8 @@ type reading struct {
 	rows      int    // that it has looked at
 	allowance uint32 // how many more obligations it may cover
 	ended     bool
+	// unsettled says that it goes through all that its cycle left open, and not through the exceptions.
+	unsettled bool
 }
 
 func (f *Feed) newReading(reader Reader, from Cursor) *reading {
@@ -164,7 +170,7 @@ func (f *Feed) Exceptions(ctx context.Context, reader Reader, from Cursor, last 
 	return r.page, nil
 }
 
-// Unsettled returns a page of a member's obligations that were carried on from the
+// Unsettled returns a page of a member's obligations that were carried or waiting after the
 // cursor's cycle, or saved since by a batch up to the last. It leaves out those whose
 // cancellation is sure to win. The council must have committed that cycle.
 func (f *Feed) Unsettled(ctx context.Context, reader Reader, from Cursor, lastBatch uint64) (Page, error) {
@@ -183,8 +189,9 @@ func (f *Feed) Unsettled(ctx context.Context, reader Reader, from Cursor, lastBa
 	}
 
 	r := f.newReading(reader, from)
+	r.unsettled = true
 	if settled > 0 {
-		err := r.decided(ctx, true, func(row *Row, s council.Status) bool { return s.State == council.Carried && stands(row) })
+		err := r.decided(ctx, true, func(row *Row, s council.Status) bool { return !s.Final() && stands(row) })
 		if err != nil || r.ended {
 			return r.page, err
 		}
@@ -218,7 +225,7 @@ func (r *reading) decided(ctx context.Context, exceptionsOnly bool, wanted func(
 		// An older cycle matters only if something of it was still due, which would be an exception.
 		first := cycle
 		if from < cycle {
-			ahead, err := r.exceptions(ctx, cycle, from, 0)
+			ahead, err := r.ahead(ctx, from, 0)
 			if err != nil {
 				return err
 			}
@@ -236,6 +243,15 @@ func (r *reading) decided(ctx context.Context, exceptionsOnly bool, wanted func(
 		from = first + 1
 	}
 	return nil
+}
+
+// ahead is exceptions for the cursor's cycle, or else the same for all that the cycle left open.
+func (r *reading) ahead(ctx context.Context, first uint64, start uint32) (council.Outcomes, error) {
+	if !r.unsettled {
+		return r.exceptions(ctx, r.page.Next.Cycle, first, start)
+	}
+	list, err := r.source.Unsettled(ctx, r.page.Next.Cycle, intake.Ref{Cycle: first, Shard: r.source.Shard, Index: start})
+	return since(list, first, start), err
 }
 
 // exceptions returns a cycle's exceptions from the start of a stretch, as far as the end of the first stretch that has any.
@@ -287,7 +303,7 @@ func (r *reading) visit(ctx context.Context, w walk) error {
 		start := next.Row - next.Row%r.stretchRows
 		var ahead council.Outcomes
 		if w.first <= next.Cycle {
-			ahead, err = r.exceptions(ctx, next.Cycle, w.first, start)
+			ahead, err = r.ahead(ctx, w.first, start)
 			if err != nil {
 				return err
 			}
@@ -319,7 +335,7 @@ func (r *reading) visit(ctx context.Context, w walk) error {
 		next.Row = start + r.stretchRows
 		covered := end - start
 		if older {
-			covered /= olderDiscount
+			covered = max(covered/olderDiscount, r.stretchRows/olderStretches)
 		}
 		r.allowance -= min(r.allowance, covered)
 	}

@@ -29,6 +29,15 @@ func open(t testing.TB, w *story.World) *Feed {
 		Outcomes: func(_ context.Context, cycle uint64, from intake.Ref) (council.Outcomes, error) {
 			return firstStretch(w.Council.Outcomes(cycle, 0), from, f.stretchRows), nil
 		},
+		Unsettled: func(_ context.Context, cycle uint64, from intake.Ref) (council.Outcomes, error) {
+			q := council.OutcomeQuery{Cycle: cycle, From: council.StretchOf(from), Standing: true}
+			list := firstStretch(q.Answer(w.CouncilRecords), from, f.stretchRows)
+			if len(list) == 0 {
+				q.From.Cycle++
+				list = firstStretch(q.Answer(w.CouncilRecords), from, f.stretchRows)
+			}
+			return list, nil
+		},
 		Turn: atOnce, IndexTurn: atOnce,
 	}, cache)
 	return f

@@ -17,7 +17,8 @@ type Row struct {
 	TradeID   string
 	Venue     protocol.Venue
 	// Terms are the obligation's own, also if it is a part of a shaped trade.
-	Terms netting.Obligation
+	Terms  netting.Obligation
+	Timing protocol.Timing
 	protocol.PartOf
 }
 
@@ -40,14 +41,22 @@ func (r *Row) appendReaders(readers []Reader, exceptional bool) []Reader {
 	return readers
 }
 
+// hasTiming is added to the number of a row's part if its timing follows.
+const hasTiming = 0x80
+
 // appendBody appends all but the row's place. The trade date is given as its distance from another.
 func (r *Row) appendBody(b []byte, base protocol.Date) []byte {
 	b = wire.AppendInt(b, int64(r.TradeDate)-int64(base))
 	b = intake.AppendTerms(r.Terms, wire.AppendUint(wire.AppendBytes(b, r.TradeID), r.Venue))
-	if r.Part == 0 {
-		return append(b, 0)
+	if r.Timing == (protocol.Timing{}) {
+		b = append(b, r.Part)
+	} else {
+		b = r.Timing.AppendTiming(append(b, r.Part|hasTiming))
 	}
-	return wire.AppendUint(wire.AppendUint(append(b, r.Part, r.Parts), r.TradeQuantity), r.TradeCash)
+	if r.Part == 0 {
+		return b
+	}
+	return wire.AppendUint(wire.AppendUint(append(b, r.Parts), r.TradeQuantity), r.TradeCash)
 }
 
 // readBody undoes appendBody.
@@ -56,7 +65,12 @@ func (r *Row) readBody(from *wire.Reader, base protocol.Date) {
 	r.TradeID = from.Text()
 	r.Venue = protocol.Venue(from.Uint32())
 	r.Terms = intake.ReadTerms(from)
-	r.PartOf = protocol.PartOf{Part: from.Byte()}
+	part := from.Byte()
+	r.Timing = protocol.Timing{}
+	if part&hasTiming != 0 {
+		r.Timing = protocol.ReadTiming(from)
+	}
+	r.PartOf = protocol.PartOf{Part: part &^ hasTiming}
 	if r.Part != 0 {
 		r.Parts = from.Byte()
 		r.TradeQuantity = from.Uint()
@@ -81,6 +95,7 @@ func eachSaved(net *protocol.Network, filing intake.Filing, data []byte, visit f
 		row.TradeDate = o.TradeDate
 		row.TradeID = o.TradeID
 		row.Venue = o.Venue
+		row.Timing = o.Timing
 		parts = o.AppendParts(parts[:0])
 		for part, terms := range parts {
 			row.Terms = terms

@@ -61,7 +61,7 @@ func (set *Set) OpenFeeds() (rpc.FeedServiceHandler, error) {
 				defer cancel()
 				return n.Fetcher.Blob(shardrouter.About(ctx, d.index), hash)
 			},
-			Outcomes: set.verdicts.outcomes,
+			Outcomes: set.verdicts.outcomes, Unsettled: set.verdicts.unsettled,
 		}, cache)
 	}
 	return routedFeeds{here: s}, nil
@@ -239,6 +239,7 @@ func outcomeMessages(net *protocol.Network, reader string, outcomes []feed.Outco
 		obligations[i] = pb.Obligation{
 			TradeDate: uint32(o.TradeDate), Buyer: net.MemberName(o.Terms.Buyer), Seller: net.MemberName(o.Terms.Seller), TradeId: o.TradeID, Venue: net.VenueName(o.Venue),
 			Isin: net.AssetName(o.Terms.Security), Quantity: uint64(o.Terms.Quantity), Cash: uint64(o.Terms.Cash),
+			SettlementDate: uint32(o.Timing.SettlementDate), LastDay: uint32(o.Timing.LastDay), AcceptByMs: o.Timing.AcceptByMS, MayHold: o.Timing.MayHold,
 		}
 		if o.Status != (council.Status{State: council.Settled, Cycle: o.Ref.Cycle}) {
 			m.Status = statusMessage(net, reader, o.Ref.Cycle, o.Status)

@@ -337,29 +337,34 @@ func (s *Service) lookUp(ctx context.Context, d *batcher, authToken *pb.Pass, id
 		found = apiserver.Map(s.ReadCores, authToken.Member, rows, look)
 	}
 	var saved []int
-	var refs []intake.Ref
+	refs := map[bool][]intake.Ref{} // by whether they are dated
 	for i, row := range rows {
 		if statuses[row] == nil {
 			saved = append(saved, i)
+			dated := found[i].terms.Dated()
 			for part := range found[i].terms.PartCount() {
-				refs = append(refs, intake.PartRef(found[i].first, part))
+				refs[dated] = append(refs[dated], intake.PartRef(found[i].first, part))
 			}
 		}
 	}
-	outcomes, err := s.set.verdicts.statuses(ctx, authToken.Member, refs)
-	if err != nil {
-		return err
+	outcomes := map[bool][]council.Status{}
+	for dated, some := range refs {
+		list, err := s.set.verdicts.statuses(ctx, authToken.Member, some, dated)
+		if err != nil {
+			return err
+		}
+		outcomes[dated] = list
 	}
 	net = d.network()
-	for _, outcome := range outcomes {
+	for _, outcome := range slices.Concat(outcomes[false], outcomes[true]) {
 		if shortfall := outcome.ShortfallAmount; shortfall.Amount > 0 && !net.Holds(shortfall.Account.Asset().Ledger(), shortfall.Account) {
 			return api.Error(protocol.NotReady) // The council is a configuration version ahead of the shard.
 		}
 	}
 	for _, i := range saved {
-		count := found[i].terms.PartCount()
-		statuses[rows[i]] = tradeStatusMessage(net, authToken.Member, found[i], outcomes[:count])
-		outcomes = outcomes[count:]
+		count, dated := found[i].terms.PartCount(), found[i].terms.Dated()
+		statuses[rows[i]] = tradeStatusMessage(net, authToken.Member, found[i], outcomes[dated][:count])
+		outcomes[dated] = outcomes[dated][count:]
 	}
 	return nil
 }
@@ -389,10 +394,10 @@ func find(net *protocol.Network, shard *intake.Shard, authToken *pb.Pass, id *pr
 	if reason := net.CheckIdentity(id); reason != protocol.OK {
 		return trade, &pb.Status{Refusal: api.Refusal(apiserver.Sure(net, authToken, reason), "")}
 	}
-	if shard.Forgotten(id.TradeDate) {
+	first, terms, saved := shard.FindTrade(id)
+	if !saved && shard.Forgotten(id.TradeDate) {
 		return trade, &pb.Status{State: pb.Status_STATE_FORGOTTEN}
 	}
-	first, terms, saved := shard.FindTrade(id)
 	if !saved {
 		return trade, &pb.Status{State: pb.Status_STATE_UNKNOWN}
 	}
@@ -402,7 +407,10 @@ func find(net *protocol.Network, shard *intake.Shard, authToken *pb.Pass, id *pr
 // statusMessage returns what one party to an obligation may know of its status. Every
 // answer to a member passes through here, so that nobody learns another's balance.
 func statusMessage(net *protocol.Network, reader string, first uint64, status council.Status) *pb.Status {
-	m := &pb.Status{State: pb.Status_STATE_UNKNOWN + pb.Status_State(status.State), FirstCycle: first, Cycle: status.Cycle}
+	m := &pb.Status{State: pb.Status_STATE_UNKNOWN + pb.Status_State(status.State), FirstCycle: first, Cycle: status.Cycle, LastDay: uint32(status.LastDay)}
+	if status.State == council.Waiting {
+		m.State = pb.Status_STATE_WAITING
+	}
 	_, toVenue := net.Venue(reader) // A venue is no party, and is not told who was short.
 	if shortfall := status.ShortfallAmount; shortfall.Amount > 0 && !toVenue {
 		m.Shortfall = &pb.Shortfall{Member: net.MemberName(shortfall.Account.Member()), KnockOn: status.KnockOn}

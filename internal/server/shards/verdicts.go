@@ -36,8 +36,9 @@ type verdicts struct {
 }
 
 type listKey struct {
-	cycle   uint64
-	stretch intake.Ref
+	cycle    uint64
+	stretch  intake.Ref
+	standing bool
 }
 
 func newVerdicts(process Process) *verdicts {
@@ -58,9 +59,9 @@ func (v *verdicts) cycles() (closed, settled uint64) {
 	return max(v.closedCycle.Load(), settled), settled
 }
 
-// statuses says what became of some saved obligations. A caller has one place in the line for lists
-// that must be fetched, so its questions about old cycles hold up others by one list at most.
-func (v *verdicts) statuses(ctx context.Context, caller string, refs []intake.Ref) ([]council.Status, error) {
+// statuses says what became of some saved obligations, which are all dated or all not. A caller has one place in the line for
+// lists that must be fetched, so its questions about old cycles hold up others by one list at most.
+func (v *verdicts) statuses(ctx context.Context, caller string, refs []intake.Ref, dated bool) ([]council.Status, error) {
 	known, _ := v.inLine.LoadOrStore(caller, make(chan struct{}, 1))
 	place := known.(chan struct{})
 	inTurn := func(fetch func() (council.Outcomes, error)) (council.Outcomes, error) {
@@ -73,10 +74,19 @@ func (v *verdicts) statuses(ctx context.Context, caller string, refs []intake.Re
 		}
 	}
 	settled := v.settled()
+	if dated {
+		return followTrails(refs, settled, func(pages []intake.Ref) (council.Outcomes, error) {
+			return inTurn(func() (council.Outcomes, error) {
+				return v.uncached(ctx, council.OutcomeQuery{Cycle: settled, Pages: pages, Standing: true})
+			})
+		})
+	}
 	return followCycles(refs, settled, func(cycle uint64, due []intake.Ref) (council.Outcomes, error) {
 		if cycle+recentCycles <= settled {
 			return amongRefs(due, intake.Ref.Page, council.MaxQueryPages, func(pages []intake.Ref) (council.Outcomes, error) {
-				return inTurn(func() (council.Outcomes, error) { return v.pages(ctx, cycle, pages) })
+				return inTurn(func() (council.Outcomes, error) {
+					return v.uncached(ctx, council.OutcomeQuery{Cycle: cycle, Pages: pages})
+				})
 			})
 		}
 		return amongRefs(due, council.StretchOf, 1, func(stretches []intake.Ref) (council.Outcomes, error) {
@@ -86,6 +96,27 @@ func (v *verdicts) statuses(ctx context.Context, caller string, refs []intake.Re
 			return inTurn(func() (council.Outcomes, error) { return v.outcomes(ctx, cycle, stretches[0]) })
 		})
 	})
+}
+
+// trailsAtOnce is how many pages one fetch asks about. Each may take some fifty reads.
+const trailsAtOnce = 32
+
+// followTrails says what became of dated obligations, given the last exception of each.
+func followTrails(refs []intake.Ref, settled uint64, load func(pages []intake.Ref) (council.Outcomes, error)) ([]council.Status, error) {
+	decided := slices.DeleteFunc(slices.Clone(refs), func(ref intake.Ref) bool { return ref.Cycle > settled })
+	latest, err := amongRefs(decided, intake.Ref.Page, trailsAtOnce, load)
+	statuses := make([]council.Status, len(refs))
+	for i, ref := range refs {
+		switch status, found := latest.Find(ref); {
+		case found:
+			statuses[i] = status
+		case ref.Cycle > settled:
+			statuses[i] = council.Status{State: council.Pending}
+		default:
+			statuses[i] = council.Status{State: council.Settled, Cycle: ref.Cycle}
+		}
+	}
+	return statuses, err
 }
 
 // amongRefs returns the exceptions of some obligations, which it sorts. It loads the parts that they are in, so many at a time.
@@ -153,7 +184,7 @@ func followCycles(refs []intake.Ref, settled uint64, load func(cycle uint64, due
 			}
 			statuses[i] = status
 		}
-		due = slices.DeleteFunc(due, func(i int) bool { return statuses[i].State >= council.Settled })
+		due = slices.DeleteFunc(due, func(i int) bool { return statuses[i].Final() })
 	}
 	return statuses, nil
 }
@@ -169,16 +200,24 @@ func (v *verdicts) inFetchingTurn(ctx context.Context, fetch func() (council.Out
 	}
 }
 
-// pages returns the exceptions of a settled cycle that are on some pages, and does not cache them.
-func (v *verdicts) pages(ctx context.Context, cycle uint64, pages []intake.Ref) (council.Outcomes, error) {
+// uncached answers a query about some pages.
+func (v *verdicts) uncached(ctx context.Context, q council.OutcomeQuery) (council.Outcomes, error) {
 	return v.inFetchingTurn(ctx, func() (council.Outcomes, error) {
-		return v.process.Outcomes(council.OutcomeQuery{Cycle: cycle, Pages: pages})
+		return v.process.Outcomes(q)
 	})
 }
 
 // outcomes returns the exceptions of a settled cycle in an obligation's stretch, or else in the shard's next stretch that has any.
 func (v *verdicts) outcomes(ctx context.Context, cycle uint64, from intake.Ref) (council.Outcomes, error) {
-	key := listKey{cycle: cycle, stretch: council.StretchOf(from)}
+	return v.stretch(ctx, listKey{cycle: cycle, stretch: council.StretchOf(from)})
+}
+
+// unsettled is outcomes for the obligations that a settled cycle left carried or waiting.
+func (v *verdicts) unsettled(ctx context.Context, cycle uint64, from intake.Ref) (council.Outcomes, error) {
+	return v.stretch(ctx, listKey{cycle: cycle, stretch: council.StretchOf(from), standing: true})
+}
+
+func (v *verdicts) stretch(ctx context.Context, key listKey) (council.Outcomes, error) {
 	if list, ok := v.cached(key); ok {
 		return list, nil
 	}
@@ -186,12 +225,12 @@ func (v *verdicts) outcomes(ctx context.Context, cycle uint64, from intake.Ref) 
 		if list, ok := v.cached(key); ok {
 			return list, nil
 		}
-		list, err := v.process.Outcomes(council.OutcomeQuery{Cycle: cycle, From: key.stretch})
+		list, err := v.process.Outcomes(council.OutcomeQuery{Cycle: key.cycle, From: key.stretch, Standing: key.standing})
 		if err != nil {
 			return nil, err
 		}
 		if len(list) > 0 {
-			list = v.keep(listKey{cycle: cycle, stretch: council.StretchOf(list[0].Ref)}, list)
+			list = v.keep(listKey{cycle: key.cycle, stretch: council.StretchOf(list[0].Ref), standing: key.standing}, list)
 		}
 		return v.keep(key, list), nil
 	})

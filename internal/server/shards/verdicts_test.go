@@ -98,7 +98,7 @@ func TestAStatusOfAnOldCycleReadsOnlyItsPagesAndIsNotCached(t *testing.T) {
 		}
 		slices.Reverse(refs)
 		process.decoded = 0
-		statuses, err := v.statuses(t.Context(), "ada", refs)
+		statuses, err := v.statuses(t.Context(), "ada", refs, false)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -118,7 +118,7 @@ func (w *worker) Outcomes(q council.OutcomeQuery) (council.Outcomes, error) {
 	if err != nil {
 		return nil, err
 	}
-	return wire.Parse(reply, func(r *wire.Reader) council.Outcomes { return council.ReadOutcomes(r, q.Cycle) })
+	return wire.Parse(reply, council.ReadOutcomes)
 }
 
 // Elsewhere implements [shards.Process]. A worker passes on nothing, so a call cannot go round in circles.

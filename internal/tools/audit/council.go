@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,6 +26,7 @@ type councilAudit struct {
 	cancelled map[uint64]map[intake.Ref]bool
 	carried   []due
 	limits    *limitBook
+	dates     dateBook
 	previous  protocol.Hash
 	committed []protocol.Hash            // the leaf of each commit, in order
 	attempts  map[protocol.Hash]*attempt // of the cycle that is being settled
@@ -37,6 +39,9 @@ type councilAudit struct {
 type due struct {
 	ref intake.Ref
 	trade
+	// lastDay and told are set for a dated obligation, once its first cycle has left it open. told is its last exception.
+	lastDay protocol.Date
+	told    council.Status
 }
 
 // An attempt is a proposal, and what each ledger was told and has said of it.
@@ -251,20 +256,25 @@ func (c *councilAudit) addUp(a *attempt) error {
 		exceptions[shard] = c.Outcomes(c.cycle, shard)
 	}
 	cost, overBudget := c.Cycle(c.cycle).Netting, uint64(0)
+	c.dates.begin(c.Network(), c.cycle)
 	outcome := func(d due) error {
-		status := council.Status{State: council.Settled}
+		status, changed := cmp.Or(d.told, council.Status{State: council.Settled}), false
 		if next := exceptions[d.ref.Shard]; len(next) > 0 && next[0].Ref == d.ref {
 			status = next[0].Status
 			exceptions[d.ref.Shard] = next[1:]
+			changed = true
 		}
-		if status.State != council.Settled || d.ref.Cycle < c.cycle {
+		if err := c.dates.take(&d, status); err != nil {
+			return fmt.Errorf("%s %w", describeRef(d.ref), err)
+		}
+		if changed || d.ref.Cycle < c.cycle && status.Final() {
 			if first := d.ref.Page(); first != pages[len(pages)-1].First {
 				pages[len(pages)-1].Next = first
 				pages = append(pages, protocol.ExceptionPage{First: first})
 			}
 			page := &pages[len(pages)-1]
 			page.Exceptions = append(page.Exceptions, protocol.Exception{
-				Offset: uint16(d.ref.Index - page.First.Index), Carried: status.State == council.Carried, Reason: status.Reason,
+				Offset: uint16(d.ref.Index - page.First.Index), Carried: !status.Final(), Reason: status.Reason,
 			})
 		}
 		if status.Reason == protocol.NettingBudget || status.State == council.Carried && status.ShortfallAmount.Amount == 0 {
@@ -290,7 +300,7 @@ func (c *councilAudit) addUp(a *attempt) error {
 			sums.add(protocol.AccountOf(d.seller, d.security), -d.quantity)
 			c.settled++
 			return nil
-		case status.State == council.Carried:
+		case !status.Final():
 			carried = append(carried, d)
 		default:
 			c.rejected++
@@ -306,6 +316,9 @@ func (c *councilAudit) addUp(a *attempt) error {
 		return err
 	}
 	c.carried = carried
+	if err := c.dates.close(); err != nil {
+		return err
+	}
 	if err := c.limits.close(c.Network(), c.cycle); err != nil {
 		return err
 	}

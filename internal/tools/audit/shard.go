@@ -23,7 +23,8 @@ type trade struct {
 	buyer, seller  protocol.Member
 	security       protocol.Asset
 	quantity, cash int64
-	venue          protocol.Venue // in whose bundle it came, or zero
+	venue          protocol.Venue  // in whose bundle it came, or zero
+	timing         protocol.Timing // without the time for acceptance
 }
 
 // A shardAudit holds a shard to its acknowledgements: each identity is saved once, for the open cycle, and
@@ -116,6 +117,8 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 		case known:
 		case answer.Cycle != s.cycle:
 			return fmt.Errorf("%s is acknowledged for cycle %d, which is not the open one", describe(o), answer.Cycle)
+		case o.AcceptByMS != 0 && o.AcceptByMS < uint64(net.Cutoff(s.cycle).UnixMilli()):
+			return fmt.Errorf("%s is acknowledged for a cycle that closes after its time for acceptance", describe(o))
 		case o.FromVenue() && !s.mandates.covers(o):
 			return fmt.Errorf("%s is acknowledged without both parties' mandates for the venue %q", describe(o), o.Venue)
 		default:
@@ -123,7 +126,8 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 			if !addsUp(parts, o.Terms) {
 				return fmt.Errorf("%s is acknowledged, and its parts do not add up to its terms", describe(o))
 			}
-			var t trade
+			t := trade{timing: o.Timing}
+			t.timing.AcceptByMS = 0
 			t.buyer, _ = net.Member(o.Buyer)
 			t.seller, _ = net.Member(o.Seller)
 			t.security, _ = net.Asset(o.ISIN)
@@ -202,7 +206,7 @@ func tradesIn(chunk intake.Chunk) iter.Seq2[int, trade] {
 		for _, run := range chunk.Runs {
 			for end := i + run.Count; i < end; i++ {
 				o := &chunk.Terms[i]
-				if !yield(i, trade{buyer: o.Buyer, seller: o.Seller, security: o.Security, quantity: o.Quantity, cash: o.Cash, venue: run.Venue}) {
+				if !yield(i, trade{buyer: o.Buyer, seller: o.Seller, security: o.Security, quantity: o.Quantity, cash: o.Cash, venue: run.Venue, timing: run.Timing}) {
 					return
 				}
 			}

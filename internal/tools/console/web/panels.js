@@ -150,7 +150,9 @@ function obligation(f, label = "") {
   const [tone, ...words] = {
     STATE_UNKNOWN: ["undecided", "No obligation is saved under that identity."],
     STATE_PENDING: ["risk", "Saved for ", link(f.first_cycle), ", which has no verdict yet."],
-    STATE_CARRIED: ["risk", "Saved for ", link(f.first_cycle), ", and last excluded from ", link(f.cycle), "."],
+    STATE_WAITING: ["undecided", "Saved for ", link(f.first_cycle), `, and waiting for its settlement date. Its last day is ${f.last_day}.`],
+    STATE_CARRIED: f.last_day ? ["risk", "Saved for ", link(f.first_cycle), ", and failing since ", link(f.cycle), `. Its last day is ${f.last_day}.`]
+      : ["risk", "Saved for ", link(f.first_cycle), ", and last excluded from ", link(f.cycle), "."],
     STATE_SETTLED: ["commit", "Saved for ", link(f.first_cycle), ", and settled in ", link(f.cycle), "."],
     STATE_REJECTED: ["abort", "Saved for ", link(f.first_cycle), ", and rejected in ", link(f.cycle), "."],
   }[f.state];

@@ -1,0 +1,236 @@
+package council
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/netting"
+	"korvane.example/korvane/protocol"
+)
+
+// An obligation with a settlement date or a last day is dated, and may stay open for two months. Until its date comes it
+// waits in a lot (waiting.go), where a cycle does not look at it. Then it is carried like any other, but up to its last
+// day. A cycle makes it an exception only if its state or its short account changes, and adds that to a trail (trail.go).
+
+// A note is what the council keeps of an open obligation, besides its terms and its venue.
+type note struct {
+	// age is how many of its first cycle's obligations are older.
+	age uint32
+	// due and last are the first and the last day that try it. Both are zero unless it is dated, and due may be even then.
+	due, last protocol.Date
+	mayHold   bool
+	// told and short are the state and the short account of its last exception, if it is dated.
+	told  State
+	short protocol.Account
+}
+
+func (n *note) dated() bool { return n.last != 0 }
+
+func (n *note) append(b []byte) []byte {
+	b = wire.AppendUint(wire.AppendBool(wire.AppendUint(b, n.age), n.mayHold), n.last)
+	if n.dated() {
+		b = wire.AppendUint(append(wire.AppendUint(b, n.due), byte(n.told)), n.short)
+	}
+	return b
+}
+
+func readNote(r *wire.Reader) (n note) {
+	n.age = r.Uint32()
+	n.mayHold = r.Bool()
+	n.last = protocol.Date(r.Uint32())
+	if n.dated() {
+		n.due = protocol.Date(r.Uint32())
+		n.told = State(r.Byte())
+		n.short = protocol.Account(r.Uint())
+	}
+	return n
+}
+
+// A dateTally is the part of a [Tally] that concerns dated obligations.
+type dateTally struct {
+	// rules is the configuration version of the cycle, and day is when the cycle is due to close.
+	rules *protocol.Network
+	day   protocol.Date
+	// waiting leaves out the lots that have fallen due, once the tally has begun.
+	waiting waiting
+	// open counts the dated obligations that earlier cycles left open, and those that the tally has admitted since.
+	open byVenue[int64]
+	// early and overLimit are sorted positions: of obligations whose date has not come, and of those that were not admitted.
+	early, overLimit []uint32
+	// stretches has the timing of each obligation that is not carried. Those before the first have none.
+	stretches []timingStretch
+}
+
+// A timingStretch lasts until the next one's position.
+type timingStretch struct {
+	position  uint32
+	due, last protocol.Date
+	mayHold   bool
+}
+
+// A byVenue has a value for each member and venue. The venue 0 stands for what members sign themselves.
+type byVenue[T any] [protocol.MaxVenues + 1][]T
+
+func (table *byVenue[T]) at(venue protocol.Venue, member protocol.Member) *T {
+	if missing := int(member) + 1 - len(table[venue]); missing > 0 {
+		table[venue] = append(table[venue], make([]T, missing)...)
+	}
+	return &table[venue][member]
+}
+
+func (table byVenue[T]) clone() byVenue[T] {
+	for venue, members := range table {
+		table[venue] = slices.Clone(members)
+	}
+	return table
+}
+
+// Day returns the day of the oldest cycle without a commit. A repair of the schedule may change
+// that while the cycle is open, and the cycle then needs a new tally.
+func (c *Council) Day() protocol.Date { return c.rules.Day(c.settled + 1) }
+
+// nextDay returns the day of the cycle after the one that is being settled. That follows from the
+// log at the cut, and leaves out a later repair of the schedule, so all attempts have the same.
+func (c *Council) nextDay() protocol.Date {
+	length := time.Duration(c.net.ForCycle(c.settled+2, c.rules).CycleMS) * time.Millisecond
+	return protocol.DateOf(c.rules.Cutoff(c.settled + 1).Add(length))
+}
+
+// beginDates carries the obligations that have fallen due, and counts all that are open.
+func (t *Tally) beginDates() {
+	d := &t.dates
+	var fallen []lot
+	d.waiting, fallen = d.waiting.split(d.day)
+	if len(fallen) > 0 {
+		t.carried = t.carried.with(fallen)
+		d.waiting.loads = d.waiting.loads.clone()
+	}
+	for position := range t.carried.notes {
+		n := &t.carried.notes[position]
+		o, venue := &t.carried.terms[position], t.carried.venues[position]
+		if n.told == Waiting {
+			d.waiting.unload(&t.venues.exposures, venue, o)
+		}
+		if n.dated() {
+			*d.open.at(venue, o.Buyer)++
+			*d.open.at(venue, o.Seller)++
+		}
+		if n.due > d.day { // It fell due in a cycle that was cut early, and the schedule has been repaired since.
+			d.early = append(d.early, uint32(position))
+		}
+	}
+	for venue, members := range d.waiting.loads {
+		for member, l := range members {
+			*d.open.at(protocol.Venue(venue), protocol.Member(member)) += l.count
+		}
+	}
+}
+
+// add takes the next run of obligations, which begins at a position. The positions in refused are over a mandate.
+func (d *dateTally) add(r intake.Run, terms []netting.Obligation, position int, refused []uint32) {
+	s := timingStretch{due: r.Timing.SettlementDate, mayHold: r.Timing.MayHold}
+	if r.Timing.Dated() {
+		s.last = d.rules.LastDayOf(r.Timing, d.day)
+	}
+	if s != d.timingAt(position) {
+		s.position = uint32(position)
+		d.stretches = append(d.stretches, s)
+	}
+	if s.last == 0 {
+		return
+	}
+	for i := range terms {
+		o, at := &terms[i], uint32(position+i)
+		switch {
+		case len(refused) > 0 && refused[0] == at:
+			refused = refused[1:]
+		case max(*d.open.at(r.Venue, o.Buyer), *d.open.at(r.Venue, o.Seller)) >= d.rules.DatedLimit:
+			d.overLimit = append(d.overLimit, at)
+		default:
+			d.open[r.Venue][o.Buyer]++
+			d.open[r.Venue][o.Seller]++
+			if s.due > d.day {
+				d.early = append(d.early, at)
+			}
+		}
+	}
+}
+
+// timingAt returns the stretch of an obligation that is not carried, without the stretch's position.
+func (d *dateTally) timingAt(position int) timingStretch {
+	later := len(d.stretches)
+	if later > 0 && int(d.stretches[later-1].position) > position {
+		later = sort.Search(later, func(i int) bool { return int(d.stretches[i].position) > position })
+	}
+	if later == 0 {
+		return timingStretch{}
+	}
+	s := d.stretches[later-1]
+	s.position = 0
+	return s
+}
+
+// noteAt returns the note of the obligation at a position.
+func (t *Tally) noteAt(position int) note {
+	if position < len(t.carried.notes) {
+		return t.carried.notes[position]
+	}
+	s := t.dates.timingAt(position)
+	return note{age: uint32(position - len(t.carried.notes)), due: s.due, last: s.last, mayHold: s.mayHold}
+}
+
+// endsDay reports whether the cycle is the last of its day.
+func (d *due) endsDay() bool { return d.nextDay > d.dates.day }
+
+// withdraw finds the waiting obligations that the cycle rejects: those that are
+// cancelled or barred. It reads only the lots that a cancellation names, unless there is a bar.
+func (d *due) withdraw(cancelled []intake.Ref) {
+	slices.SortFunc(cancelled, intake.Ref.Compare)
+	if len(cancelled) == 0 && d.bars.members == nil {
+		return
+	}
+	for i, l := range d.dates.waiting.lots {
+		for len(cancelled) > 0 && cancelled[0].Compare(l.page) < 0 {
+			cancelled = cancelled[1:]
+		}
+		if d.bars.members == nil && (len(cancelled) == 0 || cancelled[0].Page() != l.page) {
+			continue
+		}
+		for e := range l.entries() {
+			reason := d.bars.reasonFrom(e.ref.Cycle, e.terms, e.venue)
+			if _, found := slices.BinarySearchFunc(cancelled, e.ref, intake.Ref.Compare); found {
+				reason = protocol.Cancelled
+			}
+			if reason != protocol.OK {
+				d.withdrawn = append(d.withdrawn, withdrawal{entry: e, lot: i, reason: reason})
+			}
+		}
+	}
+	slices.SortFunc(d.withdrawn, func(a, b withdrawal) int { return a.ref.Compare(b.ref) })
+
+	// Each needs a strand, though it has no position.
+	known := len(d.strands)
+	for rest := d.withdrawn; len(rest) > 0; {
+		s := strand{cycle: rest[0].ref.Cycle, shard: rest[0].ref.Shard}
+		count := sort.Search(len(rest), func(i int) bool { return s.compare(rest[i].ref) < 0 })
+		at, found := slices.BinarySearchFunc(d.strands[:known], rest[0].ref, func(s strand, ref intake.Ref) int { return s.compare(ref) })
+		if !found {
+			at = len(d.strands)
+			d.strands = append(d.strands, s)
+		}
+		d.strands[at].withdrawn = rest[:count]
+		rest = rest[count:]
+	}
+	slices.SortFunc(d.strands, func(a, b strand) int { return cmp.Or(cmp.Compare(a.cycle, b.cycle), cmp.Compare(a.shard, b.shard)) })
+}
+
+// A withdrawal is the rejection of an obligation that is still waiting for its date.
+type withdrawal struct {
+	entry
+	lot    int // its index among those that wait
+	reason protocol.Reason
+}

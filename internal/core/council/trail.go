@@ -1,0 +1,188 @@
+package council
+
+import (
+	"encoding/binary"
+	"slices"
+	"sort"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/protocol"
+)
+
+// A dated obligation's last exception may be in any of 17,000 cycles. So each page has a trail: numbered steps, one for
+// each cycle that changed a dated obligation on the page. The last step is found by bisection. Trails are never archived.
+
+// fullSteps is how often a step has the latest status of all the page's dated obligations, and not only what changed.
+// So a reader goes back so many steps at most.
+const fullSteps = 16
+
+func stepKey(page intake.Ref, step int) []byte {
+	return wire.AppendUint(page.Append(append(make([]byte, 0, 24), keyTrail)), step)
+}
+
+// encodeStep takes sorted outcomes. One with the same status as the one before takes a byte.
+func encodeStep(cycle uint64, outcomes Outcomes) []byte {
+	b := wire.AppendUint(make([]byte, 0, 32+len(outcomes)), cycle)
+	before := Outcome{Ref: outcomes[0].Ref.Page()}
+	for _, o := range outcomes {
+		gap := uint64(o.Ref.Index-before.Ref.Index) << 1
+		if o.Status == before.Status {
+			b = wire.AppendUint(b, gap)
+		} else {
+			b = o.appendStatus(wire.AppendUint(wire.AppendUint(b, gap|1), cycle-o.Cycle))
+		}
+		before = o
+	}
+	return b
+}
+
+// readStep sets the statuses that a step has, unless they are set already.
+func readStep(data []byte, statuses *[protocol.PagePositions]Status) {
+	r := wire.NewReader(data)
+	cycle := r.Uint()
+	var offset uint64
+	var status Status
+	for r.Len() > 0 {
+		gap := r.Uint()
+		offset += gap >> 1
+		if gap&1 != 0 {
+			status = readStatus(r, cycle-r.Uint())
+		}
+		if statuses[offset].State == 0 {
+			statuses[offset] = status
+		}
+	}
+}
+
+// stepsUpTo returns how many steps a page's trail had once a cycle was committed.
+func stepsUpTo(records machine.Records, page intake.Ref, cycle uint64) int {
+	return gallop(0, int(cycle-min(cycle, page.Cycle))+1, func(step int) bool {
+		data, found := records.Get(stepKey(page, step))
+		return !found || wire.NewReader(data).Uint() > cycle
+	})
+}
+
+// followTrail returns the latest status of each dated obligation after so many steps, and then some newer changes.
+func followTrail(records machine.Records, page intake.Ref, steps int, newer Outcomes) (list Outcomes) {
+	if steps == 0 {
+		return newer
+	}
+	var statuses [protocol.PagePositions]Status
+	for _, o := range newer {
+		statuses[o.Ref.Index-page.Index] = o.Status
+	}
+	for step := steps - 1; step >= (steps-1)/fullSteps*fullSteps; step-- {
+		data, _ := records.Get(stepKey(page, step))
+		readStep(data, &statuses)
+	}
+	for offset := range statuses {
+		if statuses[offset].State != 0 {
+			list = append(list, Outcome{Ref: after(page, offset), Status: statuses[offset]})
+		}
+	}
+	return list
+}
+
+// latestOn returns the last exception, up to a cycle, of each dated obligation on a page. One that has none is
+// pending, or else settled in its first cycle.
+func latestOn(records machine.Records, page intake.Ref, cycle uint64) Outcomes {
+	return followTrail(records, page, stepsUpTo(records, page, cycle), nil)
+}
+
+// A trailWriter turns a strand's exceptions of dated obligations, oldest first, into the next steps of their trails.
+type trailWriter struct {
+	history machine.Records
+	cycle   uint64
+	page    Outcomes
+	records []record
+}
+
+func (t *trailWriter) add(o *Outcome) {
+	if len(t.page) > 0 && t.page[0].Ref.Page() != o.Ref.Page() {
+		t.turn()
+	}
+	t.page = append(t.page, *o)
+}
+
+func (t *trailWriter) turn() {
+	if len(t.page) == 0 {
+		return
+	}
+	page, outcomes := t.page[0].Ref.Page(), t.page
+	step := 0
+	if page.Cycle < t.cycle {
+		step = stepsUpTo(t.history, page, t.cycle-1)
+	}
+	if step%fullSteps == 0 {
+		outcomes = followTrail(t.history, page, step, outcomes)
+	}
+	t.records = append(t.records, record{key: stepKey(page, step), value: encodeStep(t.cycle, outcomes)})
+	t.page = t.page[:0]
+}
+
+func openKey(cycle uint64) []byte { return binary.BigEndian.AppendUint64([]byte{keyOpen}, cycle) }
+
+// openRecords returns the record that says where a cycle left dated obligations open, if it left any. For each
+// such stretch it has the last page with one. It takes some of those pages, in any order, and adds the lots'.
+func openRecords(cycle uint64, pages []intake.Ref, lots []lot) []record {
+	for i := range lots {
+		if i+1 == len(lots) || StretchOf(lots[i+1].page) != StretchOf(lots[i].page) {
+			pages = append(pages, lots[i].page)
+		}
+	}
+	if len(pages) == 0 {
+		return nil
+	}
+	slices.SortFunc(pages, intake.Ref.Compare)
+	var b []byte
+	var before uint64
+	for i, page := range pages {
+		if i+1 == len(pages) || StretchOf(pages[i+1]) != StretchOf(page) {
+			b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, page.Cycle-before), page.Shard), page.Index/protocol.PagePositions)
+			before = page.Cycle
+		}
+	}
+	return []record{{key: openKey(cycle), value: b}}
+}
+
+// nextOpen returns the last page with open dated obligations in the first of a shard's stretches, from one on, that has any.
+func nextOpen(records machine.Records, cycle uint64, from intake.Ref) (page intake.Ref, found bool) {
+	data, _ := records.Get(openKey(cycle))
+	for r := wire.NewReader(data); r.Len() > 0; {
+		page.Cycle += r.Uint()
+		page.Shard = uint16(r.Uint32())
+		page.Index = r.Uint32() * protocol.PagePositions
+		if page.Shard == from.Shard && page.Compare(from) >= 0 {
+			return page, true
+		}
+	}
+	return page, false
+}
+
+// unsettledFrom returns the obligations that a cycle left open, in the first stretch from one on that has any.
+func unsettledFrom(records machine.Records, cycle uint64, from intake.Ref) (list Outcomes) {
+	last, anyDated := nextOpen(records, cycle, from)
+	pages := pagesIn(records, cycle, int(from.Shard))
+	pages = pages[sort.Search(len(pages), func(i int) bool { return pages[i].Compare(from) >= 0 }):]
+	for _, page := range pages {
+		if anyDated && StretchOf(page).Compare(StretchOf(last)) > 0 || len(list) > 0 && StretchOf(page) != StretchOf(list[0].Ref) {
+			break
+		}
+		readPage(records, cycle, page, func(o Outcome) bool {
+			if o.State == Carried && o.LastDay == 0 {
+				list = append(list, o)
+			}
+			return true
+		})
+	}
+	if !anyDated || len(list) > 0 && StretchOf(list[0].Ref) != StretchOf(last) {
+		return list
+	}
+	for page := StretchOf(last); page.Index <= last.Index; page.Index += protocol.PagePositions {
+		list = append(list, slices.DeleteFunc(latestOn(records, page, cycle), func(o Outcome) bool { return o.Final() })...)
+	}
+	slices.SortFunc(list, func(a, b Outcome) int { return a.Ref.Compare(b.Ref) })
+	return list
+}

@@ -1,0 +1,47 @@
+package intake
+
+import (
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/protocol"
+)
+
+// A trade whose last day is far off may still be open when its trade date is forgotten, and its batch archived. It must
+// not hold back the retention of others. So the shard keeps a copy of its row in a record that is never archived.
+
+func lastingKey(row *Row) []byte {
+	key := wire.AppendUint(append(make([]byte, 0, 24+len(row.TradeID)), keyLasting), row.TradeDate)
+	return append(wire.AppendUint(wire.AppendUint(wire.AppendUint(key, row.Buyer), row.Seller), row.Venue), row.TradeID...)
+}
+
+// keepIfLasting copies a trade that is being saved, if it may be tried later than one without dates can be saved.
+func (s *Shard) keepIfLasting(row *Row) {
+	if !row.Timing.Dated() {
+		return
+	}
+	lastDay := s.net.LastDayOf(row.Timing, s.net.Day(s.Open()))
+	if lastDay <= row.TradeDate.AddDays(s.net.TradeDays) {
+		return
+	}
+	terms := *row
+	terms.TradeID = "" // The key has it.
+	value := wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, lastDay), s.Open()), s.saved)
+	s.records.Put(lastingKey(row), terms.append(value, row.TradeDate))
+}
+
+// searchLasting looks for an identity whose trade date is forgotten. It finds it until its last day is forgotten too.
+func (s *Shard) searchLasting(row *Row) (result search) {
+	var lastDay protocol.Date
+	trade, found := machine.Lookup(s.records, lastingKey(row), func(r *wire.Reader) (trade savedTrade) {
+		lastDay = protocol.Date(r.Uint32())
+		trade.cycle = r.Uint()
+		trade.index = r.Uint32()
+		newRowReader(r.Rest(), row.TradeDate).read(&trade.Row)
+		return trade
+	})
+	if !found || s.Forgotten(lastDay) {
+		return search{}
+	}
+	trade.TradeID = row.TradeID
+	return search{found: true, trade: trade}
+}

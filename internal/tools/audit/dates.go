@@ -1,0 +1,85 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/protocol"
+)
+
+// A dateBook holds each cycle to the dates that its obligations were signed with, and to the limit on those that are open.
+type dateBook struct {
+	rules        *protocol.Network // the cycle's
+	cycle        uint64
+	day, nextDay protocol.Date
+	// open counts the dated obligations that the cycle leaves open, and grown has the parties to the new ones.
+	open  map[datedParty]int64
+	grown map[datedParty]bool
+}
+
+type datedParty struct {
+	member protocol.Member
+	venue  protocol.Venue
+}
+
+// begin turns to a cycle that has been cut, given the latest configuration version.
+func (b *dateBook) begin(net *protocol.Network, cycle uint64) {
+	rules := net.ForCycle(cycle, b.rules)
+	next := rules.Cutoff(cycle).Add(time.Duration(net.ForCycle(cycle+1, rules).CycleMS) * time.Millisecond)
+	*b = dateBook{rules: rules, cycle: cycle, day: rules.Day(cycle), nextDay: protocol.DateOf(next), open: map[datedParty]int64{}, grown: map[datedParty]bool{}}
+}
+
+// take checks how an open obligation stands after the cycle, and notes that in it. An error completes a sentence about the obligation.
+func (b *dateBook) take(d *due, status council.Status) error {
+	if !d.timing.Dated() {
+		if status.State == council.Waiting || status.Reason == protocol.DatedLimit {
+			return errors.New("has no dates, and is treated as if it had")
+		}
+		return nil
+	}
+	isNew := d.ref.Cycle == b.cycle
+	if isNew {
+		d.lastDay = d.timing.LastDay
+		if d.lastDay == 0 {
+			d.lastDay = max(b.day, d.timing.SettlementDate.AddDays(b.rules.FailDays))
+		}
+	}
+	d.told = status
+	failed := status.Reason == protocol.Shortfall || status.Reason == protocol.NettingBudget
+	switch early, ends := b.day < d.timing.SettlementDate, d.lastDay < b.nextDay; {
+	case early && (failed || status.State == council.Settled || status.State == council.Carried):
+		return errors.New("is tried before its settlement date")
+	case !early && status.State == council.Waiting:
+		return errors.New("is not tried, though its settlement date has come")
+	case failed && !ends:
+		return errors.New("is rejected before the end of its last day")
+	case status.State == council.Carried && ends:
+		return errors.New("is carried beyond its last day")
+	case status.Reason == protocol.DatedLimit && !isNew:
+		return errors.New("is rejected as over the limit of dated obligations, after it was admitted")
+	case status.Final():
+		return nil
+	case status.LastDay != d.lastDay:
+		return fmt.Errorf("is given the last day %d, and not %d", status.LastDay, d.lastDay)
+	}
+	for _, member := range [...]protocol.Member{d.buyer, d.seller} {
+		party := datedParty{member: member, venue: d.venue}
+		b.open[party]++
+		if isNew {
+			b.grown[party] = true
+		}
+	}
+	return nil
+}
+
+// close checks that the cycle has taken nobody over the limit. A member may be above one that has been lowered.
+func (b *dateBook) close() error {
+	for party := range b.grown {
+		if b.open[party] > b.rules.DatedLimit {
+			return errors.New("a member is given more open dated obligations than the limit")
+		}
+	}
+	return nil
+}
