@@ -248,7 +248,7 @@ func (c *councilAudit) decide(certificate protocol.Certificate) error {
 // addUp goes through what members are told of the obligations that were due. Each
 // must have one outcome, and those must be just what the committed proposal implies.
 func (c *councilAudit) addUp(a *attempt) error {
-	sums := make(tally, a.proposal.Legs)
+	sums := newLegTally(min(cap(c.audit.cores), 8), a.proposal.Legs)
 	var carried []due
 	pages := []protocol.ExceptionPage{{}}
 	exceptions, cancelled := make([]council.Outcomes, len(c.audit.shards)), c.cancelled[c.cycle]
@@ -294,10 +294,7 @@ func (c *councilAudit) addUp(a *attempt) error {
 		case !cancelled[d.ref] && status.Reason == protocol.Cancelled:
 			return fmt.Errorf("%s is rejected as cancelled, and was not", describeRef(d.ref))
 		case status.State == council.Settled:
-			sums.add(protocol.AccountOf(d.buyer, protocol.Cash), -d.cash)
-			sums.add(protocol.AccountOf(d.seller, protocol.Cash), d.cash)
-			sums.add(protocol.AccountOf(d.buyer, d.security), d.quantity)
-			sums.add(protocol.AccountOf(d.seller, d.security), -d.quantity)
+			sums.settle(d.trade)
 			c.settled++
 			return nil
 		case !status.Final():

@@ -10,7 +10,7 @@ import (
 )
 
 // scratchBytes is how much of a state machine's records may gather in memory before it goes to disk.
-const scratchBytes = 32 << 20
+const scratchBytes = 8 << 20
 
 // A scratch is [machine.Records] in a temporary folder, so that a long history needs no more memory than a short one.
 type scratch struct {
