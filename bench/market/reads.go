@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,6 +16,13 @@ import (
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/protocol"
+)
+
+const (
+	// membersPerClient keeps the calls on one connection under the nodes' limit. Past it, they would wait in this program.
+	membersPerClient = 20
+	// connectBefore is how long before the cut-off the clients connect, as members who have been trading would have.
+	connectBefore = 45 * time.Second
 )
 
 // A firstRead is what one member saw. Its times count from the moment at which all were let go.
@@ -43,19 +51,25 @@ func timeReads(args []string) error {
 	if *cycle == 0 {
 		*cycle = network.Due(time.Now()) + 1
 	}
-	c := client.New(network)
-	defer c.Close()
+	var clients []*client.Client
 	reads := make([]firstRead, max(1, min(*members, len(network.Members))))
 	for i := range reads {
+		if i%membersPerClient == 0 {
+			c := client.New(network.Apart())
+			defer c.Close()
+			clients = append(clients, c)
+		}
 		name := network.Members[i*len(network.Members)/len(reads)].Name
 		key, err := config.ReadKey(filepath.Join(filepath.Dir(flags.Arg(0)), "members", url.PathEscape(name)+".key"))
 		if err != nil {
 			return err
 		}
-		reads[i].handle = c.As(name, key)
+		reads[i].handle = clients[len(clients)-1].As(name, key)
 	}
 
 	ctx := context.Background()
+	time.Sleep(time.Until(network.Cutoff(*cycle).Add(-connectBefore)))
+	connect(ctx, clients)
 	time.Sleep(time.Until(network.Cutoff(*cycle)))
 	var final time.Time
 	for _, ledger := range protocol.Ledgers {
@@ -88,6 +102,20 @@ func timeReads(args []string) error {
 	fmt.Printf("%s read the most: %d outcomes, the first after %.2f s and all after %.2f s (0 if it did not finish). It had its accounts after %.2f s.\n",
 		largest.handle.Name(), largest.outcomes, largest.first.Seconds(), largest.whole.Seconds(), largest.accounts.Seconds())
 	return nil
+}
+
+func connect(ctx context.Context, clients []*client.Client) {
+	ctx, cancel := context.WithTimeout(ctx, connectBefore*2/3)
+	defer cancel()
+	var all sync.WaitGroup
+	for id := range protocol.NodeID(protocol.Nodes) {
+		all.Go(func() {
+			for _, c := range clients {
+				_, _ = c.UnconfirmedInfo(ctx, id) // A node may be down.
+			}
+		})
+	}
+	all.Wait()
 }
 
 func (r *firstRead) readOutcomes(ctx context.Context, selection client.Selection, start time.Time) error {

@@ -1,0 +1,58 @@
+//go:build long
+
+package office
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"korvane.example/korvane/protocol"
+	"korvane.example/korvane/test/harness"
+)
+
+// Each folder stands for a host, and has only what that host exported.
+func TestAnExportAndItsAuditAreDividedAmongHosts(t *testing.T) {
+	m := open(t, 2)
+	var obligations []protocol.Obligation
+	for i := range 20 {
+		o, _ := m.trade(fmt.Sprint(i), []string{scarce, plentiful}[i%2], 1)
+		obligations = append(obligations, o)
+	}
+	m.await(m.submit(m.ada, obligations...))
+	korvane := func(args ...string) (string, error) {
+		out, err := exec.CommandContext(m.ctx, harness.Korvane(t), append(args, "--genesis", m.GenesisPath())...).CombinedOutput()
+		return string(out), err
+	}
+	says := func(words string, args ...string) {
+		t.Helper()
+		if out, err := korvane(args...); err != nil || !strings.Contains(out, words) {
+			t.Fatalf("korvane %v should say %q: %v\n%s", args, words, err, out)
+		}
+	}
+	files := func(dir string) (names []string) {
+		entries, err := os.ReadDir(dir)
+		m.must(err)
+		for _, entry := range entries {
+			names = append(names, entry.Name())
+		}
+		return names
+	}
+
+	first, reports := t.TempDir(), t.TempDir()
+	says("council.tape", "export", "--history", first, "--shards", "none")
+	m.want("the first host's files", files(first), "[council.tape reserve.tape titlenet.tape]")
+	for _, shard := range []string{"0", "1"} {
+		if out, err := korvane("audit", "--history", first, "--reports", reports); err == nil || !strings.Contains(out, "shard-"+shard+".tape: the file is missing") {
+			t.Fatalf("without shard %s the audit says: %v\n%s", shard, err, out)
+		}
+		host := t.TempDir()
+		says(filepath.Join(host, "shard-"+shard+".tape"), "export", "--history", host, "--shards", shard)
+		m.want("a shard's host's files", files(host), "[shard-"+shard+".tape]")
+		says("Shard "+shard+" is sound in itself", "audit", "--history", host, "--shards", shard, "--reports", reports)
+	}
+	says("20 saved: 10 settled, 0 rejected, 10 still open", "audit", "--history", first, "--reports", reports)
+}
