@@ -125,7 +125,7 @@ func TestAFewMembersCannotStartTheDeepSearch(t *testing.T) {
 }
 
 func TestTheDeepSearchStopsOnceItStopsWinning(t *testing.T) {
-	m := generate(lotsTier, func(_ *rand.Rand, due []Obligation) market { return fund(due, 90, 0) }, 1)
+	m := generate(lotsTier, scarceCash(10), 1)
 	deep, quick := m.fit(ByObligation), m.quickly().fit(ByObligation)
 	if deep.Steps == quick.Steps || deep.Steps > annealShare*int64(len(m.due)) {
 		t.Errorf("the deep search took %d steps, and the quick one %d", deep.Steps, quick.Steps)

@@ -36,8 +36,14 @@ func (s *solver) giveWay(marks []Mark) (finished bool) {
 	for s.steps() < share {
 		var exchanged bool
 		if side == delivery {
-			// Looking changes nothing, so the lanes look side by side.
-			parallel.Each(len(ushers), func(l int) { ushers[l].survey(s.lanes[l].accounts) })
+			// Looking changes nothing, so the lanes look side by side, while the cash is got ready.
+			parallel.Each(1+len(ushers), func(n int) {
+				if n > 0 {
+					ushers[n-1].survey(s.lanes[n-1].accounts)
+				} else if len(marks) > 0 && len(cash.copies) == 0 {
+					cash.copyAhead()
+				}
+			})
 			for l := range ushers {
 				exchanged = ushers[l].serve(ushers[l].unfair) || exchanged
 			}

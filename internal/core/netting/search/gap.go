@@ -1,6 +1,9 @@
 package search
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 const (
 	// The deep search runs if the quick search loses more than the floor by a part in worthwhile of
@@ -8,6 +11,10 @@ const (
 	worthwhile = 115
 	// More than a part in likelyWorthwhile must also be unexplained. Such a book has at most 0.4 percent.
 	likelyWorthwhile = 160
+	// It must also be a percentage of all the loss that is not proved impossible, for some of any loss comes only from
+	// obligations being whole, and no search wins that. The part is larger where securities are lacking than where cash is.
+	percentForSecurities = 27
+	percentForCash       = 15
 	// One member counts towards that for at most a part in memberPart, or more in a market of under 500 buyers.
 	memberPart = 2000
 	// It stops once it has its prices, if they leave only a part in stillWorthwhile to win,
@@ -61,15 +68,29 @@ func (s *solver) promising(least floor, turnover int64, buyers int) bool {
 	if s.gap(least) <= turnover/worthwhile {
 		return false
 	}
-	return s.unexplained(least, turnover/min(memberPart, 4*int64(max(1, buyers)))) > turnover/likelyWorthwhile
+	loss := s.weighLoss(least, turnover/min(memberPart, 4*int64(max(1, buyers))))
+	leastPercent := int64(percentForSecurities)
+	if loss.forCash > loss.unexplained/2 {
+		leastPercent = percentForCash
+	}
+	return loss.unexplained > max(turnover/likelyWorthwhile, cappedMulDiv(loss.possible, leastPercent, 100, math.MaxInt64))
 }
 
-// unexplained estimates the value that a better choice could gain, in a way that a few members cannot inflate.
+// A loss is the value that is left out, weighed so that a few members cannot inflate it.
+type loss struct {
+	// possible is the part that is not proved impossible.
+	possible int64
+	// unexplained is the part of that which no account's need explains. forCash is the part of this for which only cash is lacking.
+	unexplained, forCash int64
+}
+
+// weighLoss weighs what is left out.
 //
-// Each entry that is left out counts for the part of its value that the need of neither of its sources explains.
-// That part is charged to whichever of its two parties has less such value in all, and no member is charged more
-// than a limit. So a group of members counts for no more than that limit times their number, less one.
-func (s *solver) unexplained(least floor, limit int64) (total int64) {
+// An entry is unexplained for the part of its value that the need of neither of its sources accounts for. It is
+// charged to whichever of its two parties has less such value in all, and no member is charged more than a
+// limit. So a group of members counts for no more than that limit times their number, less one.
+// For the possible loss the limit is four times as high.
+func (s *solver) weighLoss(least floor, limit int64) (total loss) {
 	left := s.excluded()
 	s.step(3*len(left) + len(least.needs))
 	s.look(2 * len(s.accounts))
@@ -97,15 +118,32 @@ func (s *solver) unexplained(least floor, limit int64) (total int64) {
 		involved[e[payment].from] = cappedAdd(involved[e[payment].from], parts[n])
 		involved[e[payment].to] = cappedAdd(involved[e[payment].to], parts[n])
 	}
-	charged := make([]int64, s.members)
+	charged := make([]loss, s.members)
 	for n, i := range left {
-		lesser, greater := s.entries[i][payment].from, s.entries[i][payment].to
+		if least.impossible[i] {
+			continue
+		}
+		e := &s.entries[i]
+		lesser, greater := e[payment].from, e[payment].to
 		if involved[greater] < involved[lesser] || involved[greater] == involved[lesser] && greater < lesser {
 			lesser = greater
 		}
-		charge := min(parts[n], limit-charged[lesser])
-		charged[lesser] += charge
-		total = cappedAdd(total, charge)
+		own := &charged[lesser]
+		own.possible = cappedAdd(own.possible, e.value())
+		own.unexplained = cappedAdd(own.unexplained, parts[n])
+		if s.covered(e[delivery]) {
+			own.forCash = cappedAdd(own.forCash, parts[n])
+		}
+	}
+	s.step(len(charged))
+	for _, own := range charged {
+		if own.unexplained > limit {
+			own.forCash = cappedMulDiv(own.forCash, limit, own.unexplained, limit)
+			own.unexplained = limit
+		}
+		total.possible = cappedAdd(total.possible, min(own.possible, cappedMulDiv(limit, 4, 1, math.MaxInt64)))
+		total.unexplained = cappedAdd(total.unexplained, own.unexplained)
+		total.forCash = cappedAdd(total.forCash, own.forCash)
 	}
 	return total
 }

@@ -142,6 +142,16 @@ func (u *usher) deliveriesInQuestion(a int32) (debits []int32, leastUseful int64
 	return debits, leastUseful
 }
 
+// copyAhead makes the copies that a round of the cash accounts would need now.
+func (u *usher) copyAhead() {
+	for a := range u.members {
+		if len(u.debits(a)) >= manyDebits && u.standings[a].debitsOut > 0 && len(u.paymentsInQuestion(a)) > 0 {
+			u.copiesOf(a)
+		}
+	}
+	u.work.look(int(u.members))
+}
+
 // copiesOf returns the entries of an account's debits, or nil if they are better read from the book.
 func (u *usher) copiesOf(a int32) []entry {
 	debits := u.debits(a)

@@ -205,11 +205,15 @@ func TestChoicesArePinned(t *testing.T) {
 	}
 	m, book := fund(due, 90, 0), Open(due)
 	funds := func(a protocol.Account) int64 { return m.funds[a] }
+	scarce := scarceCash(10)(nil, due) // for the deep search
+	if scarce.fit(ByObligation).Steps == scarce.quickly().fit(ByObligation).Steps {
+		t.Fatal("the book that is short of cash is not searched deeply")
+	}
 	var group sync.WaitGroup
 	for range 4 {
 		group.Go(func() {
-			const want = "c15362b54391f01b"
-			digest := sha256.Sum256(fmt.Append(nil, book.fitFunds(ByObligation, funds), book.fitFunds(ByMember, funds)))
+			const want = "d254fe3f1566e397"
+			digest := sha256.Sum256(fmt.Append(nil, book.fitFunds(ByObligation, funds), book.fitFunds(ByMember, funds), scarce.fit(ByObligation)))
 			if got := fmt.Sprintf("%x", digest[:8]); got != want {
 				t.Errorf("the choices hash to %s, want %s", got, want)
 			}
