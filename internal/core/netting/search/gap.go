@@ -10,7 +10,7 @@ const (
 	// the turnover. That is about 0.7 points. A book in which 3% of sales fail is within 0.4.
 	worthwhile = 115
 	// More than a part in likelyWorthwhile must also be unexplained. Such a book has at most 0.4 percent.
-	likelyWorthwhile = 160
+	likelyWorthwhile = 200
 	// It must also be a percentage of all the loss that is not proved impossible, for some of any loss comes only from
 	// obligations being whole, and no search wins that. The part is larger where securities are lacking than where cash is.
 	percentForSecurities = 27

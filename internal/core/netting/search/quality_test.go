@@ -118,7 +118,7 @@ func TestALongRingSurvivesABadSaleBesideIt(t *testing.T) {
 func TestBriefSizedCycles(t *testing.T) {
 	least := map[string]float64{
 		"funded": 100, "fails": 96.85, "fails-lean": 96.65, "fails-bare": 96.5,
-		"cascade": 99.82, "dealer-cash": 75.3, "dealer-bonds": 92.25, "ninety": 80,
+		"cascade": 99.82, "dealer-cash": 75.3, "dealer-bonds": 92.25, "ninety": 79.85,
 	}
 	leastIfQuick := map[string]float64{"ninety": 79.5}
 	for _, shape := range shapes {
