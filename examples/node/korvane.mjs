@@ -132,7 +132,7 @@ export class Network {
     const node = { attest_key: key(), vote_key: key(), link_key: key(), peer_address: r.text(), api_address: r.text() };
     const asked = this.digest('consent', r.since(start + 1)), consent = r.take(64);
     const previous = r.take(32);
-    r.uint(); r.take(32); r.take(32 * r.uint32()); // The commits and amendments so far, which this client does not use.
+    r.uint(); r.take(32); r.uint(); r.take(32); // The commits and amendments so far, which this client does not use.
     r.end();
     require(previous.equals(this.lastHandover ?? Buffer.alloc(32)), 'it follows another handover');
     require(s.kind === NEW_ROSTER && s.stream === 0n && s.epoch === this.epoch && s.number === BigInt(this.epoch + 1) &&
