@@ -9,6 +9,7 @@
 # KORVANE  the program to measure. The default is built from this checkout.
 # PEER     a command that is given each workload's folder as well, such as "../peers/postgres/run.sh -paced".
 # BOUND    the same for the value cases: a command that prints what could settle at best.
+# BUSY     how many busy loops to run beside everything, the peer included.
 # OUT      a folder in which to keep each record's attempts.csv, for bench/plot.py.
 set -euo pipefail
 
@@ -33,10 +34,16 @@ declare -A shape=(
 (($#)) || set -- day day-rtt cascade dealer value value-tight margin margin-rtt late late-rtt deaths intake audit unwatched watched large
 
 work=$(mktemp -d)
-trap 'rm -rf "$work"' EXIT
+loops=()
+trap 'rm -rf "$work"; ((${#loops[@]} == 0)) || kill "${loops[@]}"' EXIT
 seed=${SEED:-$RANDOM}
 korvane=${KORVANE:-$work/korvane}
 [[ -n ${KORVANE:-} ]] || go build -C "$(dirname "$0")/.." -o "$korvane" ./cmd/korvane
+
+for ((i = 0; i < ${BUSY:-0}; i++)); do
+	while :; do :; done &
+	loops+=($!)
+done
 
 for case in "$@"; do
 	[[ -v shape[$case] ]] || { echo "no such case: $case" >&2; exit 2; }
