@@ -17,7 +17,10 @@ type ClosingInbox struct {
 
 	mu    sync.Mutex
 	cycle uint64 // that is about to be cut, or zero if none are wanted
-	heard [len(protocol.Groups)]bool
+	// received has the last receipt that the council has taken from each ledger. Closing balances from before
+	// it are of no use, and a Byzantine node could otherwise replay those of old cycles to crowd out the new.
+	received [len(protocol.Groups)]uint64
+	heard    [len(protocol.Groups)]bool
 	// offered has the versions of those that the log has been given for this cycle. A corrupt ledger can attest any number.
 	offered [len(protocol.Groups)][]uint64
 }
@@ -33,10 +36,13 @@ func closingSlot(ledger protocol.Group) protocol.Slot {
 	return protocol.Slot{Kind: protocol.ClosingBalances, Stream: uint16(ledger)}
 }
 
-// Expect says for which cycle the council would take closing balances, or zero.
-func (in *ClosingInbox) Expect(cycle uint64) {
+// Expect says for which cycle the council would take closing balances, or zero, and how far it has come with each ledger's receipts.
+func (in *ClosingInbox) Expect(cycle uint64, received func(protocol.Group) uint64) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	for _, ledger := range protocol.Ledgers {
+		in.received[ledger] = received(ledger)
+	}
 	if cycle != in.cycle {
 		in.cycle = cycle
 		clear(in.heard[:])
@@ -63,15 +69,22 @@ func (in *ClosingInbox) receive(e machine.Entry) {
 	if !attested || !machine.Lists(e.Claim, e.Items) {
 		return
 	}
-	// On most days no balance has changed, and the log need not be told that.
-	if closing, err := protocol.ParseClosing(e.Items); err == nil && len(closing.Balances) > 0 && in.welcomes(e) {
+	if in.welcomes(e) {
 		in.orderer.submitCommon(machine.Entry{Attestation: a, Items: e.Items})
 	}
 	ledger := e.Claim.Speaker()
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.heard[ledger] = true
-	in.orderer.arrived(closingSlot(ledger))
+	if _, current := in.current(e); current {
+		in.heard[ledger] = true
+		in.orderer.arrived(closingSlot(ledger))
+	}
+}
+
+// current reads an entry's closing balances, and reports whether they could be for the cycle that is about to be cut. It needs in.mu.
+func (in *ClosingInbox) current(e machine.Entry) (protocol.Closing, bool) {
+	closing, err := protocol.ParseClosing(e.Items)
+	return closing, err == nil && in.cycle != 0 && closing.Taken >= in.received[e.Claim.Speaker()]
 }
 
 // welcomes reports whether to give the log an attested entry, whether this node gathered it or a peer forwarded it.
@@ -79,10 +92,11 @@ func (in *ClosingInbox) welcomes(e machine.Entry) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	offered := &in.offered[e.Claim.Speaker()]
-	switch {
-	case in.cycle == 0 || size(e.Items) > protocol.MaxClosingBytes:
+	if len(*offered) == protocol.MaxClosings || slices.Contains(*offered, e.Claim.Number) {
 		return false
-	case len(*offered) == protocol.MaxClosings || slices.Contains(*offered, e.Claim.Number):
+	}
+	// On most days no balance has changed, and the log need not be told that.
+	if closing, current := in.current(e); !current || len(closing.Balances) == 0 {
 		return false
 	}
 	*offered = append(*offered, e.Claim.Number)

@@ -44,10 +44,28 @@ func closingsAt(t *testing.T) (in *ClosingInbox, log *watchedLog, tell func(ledg
 	}
 }
 
+func received(number uint64) func(protocol.Group) uint64 {
+	return func(protocol.Group) uint64 { return number }
+}
+
+func TestReplayedClosingBalancesNeitherEndTheHoldNorTakeAPlace(t *testing.T) {
+	in, log, tell := closingsAt(t)
+	cut := protocol.Slot{Kind: protocol.Cut, Number: 2}
+	in.Expect(2, received(1))
+	in.HoldForCut(time.Hour, cut)
+	in.orderer.arrived(cut)
+	for _, ledger := range protocol.Ledgers {
+		tell(ledger, 1, 1)
+	}
+	if !log.held || log.entries > 0 {
+		t.Errorf("held is %v, and the log has %d entries", log.held, log.entries)
+	}
+}
+
 func TestFewClosingBalancesReachTheLog(t *testing.T) {
 	in, log, tell := closingsAt(t)
 	tell(protocol.ReserveLedger, 1, 1) // No cut is near.
-	in.Expect(1)
+	in.Expect(1, received(0))
 	tell(protocol.ReserveLedger, 2, 0)
 	tell(protocol.ReserveLedger, 3, protocol.MaxClosingAccounts+1)
 	if log.entries > 0 {
@@ -64,7 +82,7 @@ func TestFewClosingBalancesReachTheLog(t *testing.T) {
 func TestTheCutWaitsForBothLedgersClosingBalances(t *testing.T) {
 	in, log, tell := closingsAt(t)
 	cut := protocol.Slot{Kind: protocol.Cut, Number: 1}
-	in.Expect(1)
+	in.Expect(1, received(0))
 	tell(protocol.TitleNet, 1, 0) // This ledger's clock is ahead.
 	in.HoldForCut(time.Hour, cut)
 	in.orderer.arrived(cut)

@@ -109,7 +109,7 @@ func (c *clock) enterRound(round uint64) {
 
 func (c *clock) observe(state *council.Council) {
 	c.enterRound(state.Governance().Round())
-	c.closings.Expect(state.ExpectsClosing())
+	c.closings.Expect(state.ExpectsClosing(), state.Received)
 	digest, timeout, _ := state.Undecided()
 	balanceChecked := state.BalanceChecked()
 	c.mu.Lock()
