@@ -19,15 +19,28 @@ import (
 
 // Funding says what a member must have for all its unsettled obligations to settle, at one moment.
 type Funding struct {
-	// After is the last cycle that had settled. What it carried counts, and all that was saved since.
-	After       uint64
+	// After is the last cycle that had settled. What it left open counts, and all that was saved since.
+	After uint64
+	// Day is that of the next cut-off, and Obligations counts those that are due by then.
+	Day         protocol.Date
 	Obligations int
 	// Needs has every asset that those obligations move, in the genesis order.
 	Needs []Need
+	// Later has each later settlement date on which the member has obligations, in order.
+	Later []LaterDay
 
 	handle   *Handle
 	progress func(int)
 	batches  []uint64 // by shard
+}
+
+// A LaterDay says what a member must have by a settlement date that is still to come.
+type LaterDay struct {
+	Day protocol.Date `json:"settlement_date"`
+	// Obligations counts those that wait for this date.
+	Obligations int `json:"obligations"`
+	// Needs has every asset that they move. Its sums include all that is due earlier.
+	Needs []Need `json:"needs"`
 }
 
 // A Need is a member's standing in one asset. Its sums may pass 64 bits.
@@ -63,21 +76,23 @@ func (h *Handle) Funding(ctx context.Context, progress func(obligations int)) (*
 		return nil, err
 	}
 	f.After = held.Cycle
+	net := h.client.Network()
+	f.Day = net.Day(max(f.After, net.Due(h.client.now())) + 1)
 
 	var mu sync.Mutex
 	var amount big.Int
-	needs := map[string]*Need{}
-	of := func(asset string) *Need {
-		if needs[asset] == nil {
-			needs[asset] = &Need{Asset: asset, Out: new(big.Int), In: new(big.Int)}
-		}
-		return needs[asset]
-	}
+	days, counts := map[protocol.Date]flows{f.Day: {}}, map[protocol.Date]int{}
 	count := func(some []Outcome) bool {
 		mu.Lock()
 		defer mu.Unlock()
 		for i := range some {
 			o := &some[i]
+			day := max(o.SettlementDate, f.Day)
+			if days[day] == nil {
+				days[day] = flows{}
+			}
+			counts[day]++
+			of := days[day].of
 			cash, units := of(protocol.CashName).Out, of(o.ISIN).In
 			if o.Seller == h.name {
 				cash = of(protocol.CashName).In
@@ -86,7 +101,6 @@ func (h *Handle) Funding(ctx context.Context, progress func(obligations int)) (*
 			cash.Add(cash, amount.SetUint64(o.Cash))
 			units.Add(units, amount.SetUint64(o.Quantity))
 		}
-		f.Obligations += len(some)
 		return true
 	}
 	shards, shardCtx := errgroup.WithContext(ctx)
@@ -105,24 +119,47 @@ func (h *Handle) Funding(ctx context.Context, progress func(obligations int)) (*
 	}
 
 	// What a cycle in progress has locked is there for these very obligations.
+	holds := map[string]uint64{}
 	for _, p := range slices.Concat(held.Cash.Positions, held.Bonds.Positions) {
-		if need := needs[p.Asset]; need != nil {
-			need.Holds = p.Available + p.Locked - p.Reserved
-		}
+		holds[p.Asset] = p.Available + p.Locked - p.Reserved
 	}
-	net := h.client.Network()
-	for _, asset := range slices.SortedFunc(maps.Keys(needs), func(a, b string) int {
+	sums := flows{}
+	f.Obligations = counts[f.Day]
+	f.Needs = sums.add(h.client.Network(), days[f.Day], holds)
+	for _, day := range slices.Sorted(maps.Keys(days))[1:] {
+		f.Later = append(f.Later, LaterDay{Day: day, Obligations: counts[day], Needs: sums.add(h.client.Network(), days[day], holds)})
+	}
+	return f, nil
+}
+
+// flows has what goes out and comes in, by asset.
+type flows map[string]*Need
+
+func (f flows) of(asset string) *Need {
+	if f[asset] == nil {
+		f[asset] = &Need{Asset: asset, Out: new(big.Int), In: new(big.Int)}
+	}
+	return f[asset]
+}
+
+// add adds one day's flows to those of the days before. It returns the needs in that day's assets, in the genesis order.
+func (f flows) add(net *protocol.Network, day flows, holds map[string]uint64) (needs []Need) {
+	for _, asset := range slices.SortedFunc(maps.Keys(day), func(a, b string) int {
 		i, _ := net.Asset(a)
 		j, _ := net.Asset(b)
 		return cmp.Or(cmp.Compare(i, j), cmp.Compare(a, b))
 	}) {
-		need := needs[asset]
-		worst := new(big.Int).Sub(need.Out, amount.SetUint64(need.Holds))
+		need, earlier := day[asset], f.of(asset)
+		need.Out.Add(need.Out, earlier.Out)
+		need.In.Add(need.In, earlier.In)
+		need.Holds = holds[asset]
+		worst := new(big.Int).Sub(need.Out, new(big.Int).SetUint64(need.Holds))
 		need.Short = positive(new(big.Int).Sub(worst, need.In))
 		need.Worst = positive(worst)
-		f.Needs = append(f.Needs, *need)
+		f[asset] = need
+		needs = append(needs, *need)
 	}
-	return f, nil
+	return needs
 }
 
 func positive(n *big.Int) *big.Int {
@@ -140,7 +177,7 @@ type Risk struct {
 	ShortOf string
 }
 
-// AtRisk yields those of the same obligations that were carried, or that take from an account
+// AtRisk yields those of the obligations that are due by [Funding.Day] that were carried, or that take from an account
 // which is short. Which of the latter the council would exclude depends on everybody's business.
 // Under the "member" rule it would be all of the member's. They are read again, not kept in memory.
 func (f *Funding) AtRisk(ctx context.Context) iter.Seq2[Risk, error] {
@@ -167,7 +204,7 @@ func (f *Funding) AtRisk(ctx context.Context) iter.Seq2[Risk, error] {
 					if short[owed] {
 						risk.ShortOf = owed
 					}
-					if risk.ShortOf != "" || risk.State == Carried {
+					if risk.SettlementDate <= f.Day && (risk.ShortOf != "" || risk.State == Carried) {
 						more = yield(risk, nil)
 					}
 				}

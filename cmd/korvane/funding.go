@@ -23,7 +23,8 @@ func fundingCommand() *cobra.Command {
 		Short: "Say what you need to fund before the next cut-off, and what is at risk",
 		Long: `Funding nets your unsettled obligations, carried and new, against what you hold. It shows
 cash and each security in which you are short. "short" is what to deposit if every
-counterparty performs, and "worst" is what to deposit if none does.
+counterparty performs, and "worst" is what to deposit if none does. Trades that wait for
+a later settlement date are shown under that date, summed with all that is due before.
 
 Then it lists the obligations at risk: those that take from an account that is short,
 and those that were carried. With --json the needs come first, and then each of those.`,
@@ -68,31 +69,46 @@ and those that were carried. With --json the needs come first, and then each of 
 	})
 }
 
+func printNeedRows(w io.Writer, needs []client.Need) {
+	if len(needs) > 0 {
+		fmt.Fprintln(w, "asset\tholds\tout\tin\tshort\tworst")
+	}
+	for _, n := range needs {
+		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%d\t%d\n", n.Asset, n.Holds, n.Out, n.In, n.Short, n.Worst)
+	}
+}
+
 func (c *caller) printNeeds(f *client.Funding, all bool) error {
-	needs := slices.DeleteFunc(append([]client.Need{}, f.Needs...), func(n client.Need) bool {
-		return !all && n.Short.Sign() == 0 && n.Asset != protocol.CashName
-	})
+	shown := func(needs []client.Need) []client.Need {
+		return slices.DeleteFunc(append([]client.Need{}, needs...), func(n client.Need) bool {
+			return !all && n.Short.Sign() == 0 && n.Asset != protocol.CashName
+		})
+	}
+	needs, later := shown(f.Needs), slices.Clone(f.Later)
+	for i := range later {
+		later[i].Needs = shown(later[i].Needs)
+	}
 	funded := !slices.ContainsFunc(needs, func(n client.Need) bool { return n.Short.Sign() > 0 })
 	net := c.connections.Network()
 	cutoff := net.Cutoff(net.Due(time.Now()) + 1)
 	return c.print(struct {
-		Member      string        `json:"member"`
-		After       uint64        `json:"after_cycle"`
-		CutoffMS    int64         `json:"next_cutoff_ms"`
-		Obligations int           `json:"obligations"`
-		Funded      bool          `json:"funded"`
-		Needs       []client.Need `json:"needs"`
-	}{Member: c.member, After: f.After, CutoffMS: cutoff.UnixMilli(), Obligations: f.Obligations, Funded: funded, Needs: needs}, func(w io.Writer) {
+		Member      string            `json:"member"`
+		After       uint64            `json:"after_cycle"`
+		CutoffMS    int64             `json:"next_cutoff_ms"`
+		Obligations int               `json:"obligations"`
+		Funded      bool              `json:"funded"`
+		Needs       []client.Need     `json:"needs"`
+		Later       []client.LaterDay `json:"later,omitzero"`
+	}{Member: c.member, After: f.After, CutoffMS: cutoff.UnixMilli(), Obligations: f.Obligations, Funded: funded, Needs: needs, Later: later}, func(w io.Writer) {
 		fmt.Fprintf(w, "%s, after cycle %d: %d unsettled. The next cut-off is at %s UTC, in %v.\n",
 			c.member, f.After, f.Obligations, cutoff.UTC().Format(time.TimeOnly), time.Until(cutoff).Round(time.Second))
-		if len(needs) > 0 {
-			fmt.Fprintln(w, "asset\tholds\tout\tin\tshort\tworst")
-		}
-		for _, n := range needs {
-			fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%d\t%d\n", n.Asset, n.Holds, n.Out, n.In, n.Short, n.Worst)
-		}
+		printNeedRows(w, needs)
 		if funded {
 			fmt.Fprintln(w, "There is nothing to fund, if every counterparty performs.")
+		}
+		for _, day := range later {
+			fmt.Fprintf(w, "\nBy %d, when %d more fall due:\n", day.Day, day.Obligations)
+			printNeedRows(w, day.Needs)
 		}
 	})
 }

@@ -112,7 +112,7 @@ func outcomesCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "outcomes",
 		Short: "List what each cycle did with your obligations, and go on from where you stopped",
-		Long: `Outcomes lists your obligations as they are settled, carried or rejected, in cycle order,
+		Long: `Outcomes lists your obligations as they wait, or are settled, carried or rejected, in cycle order,
 up to the last cycle that has settled. Three authorities agree on each.
 
 Every row has a cursor ("next", in JSON and CSV). Give the last that you have dealt with

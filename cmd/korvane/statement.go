@@ -34,7 +34,7 @@ func statementCommand() *cobra.Command {
 and all that moved them come to your closing balances. The formats are:
 
   csv       accounts.csv has balances and movements, and outcomes.csv your obligations
-  sese.024  a status advice for each obligation that was carried or rejected
+  sese.024  a status advice for each obligation that waits, or was carried or rejected
   sese.025  a confirmation for each that settled
   secl.010  your net obligation in each security, for each cycle
   semt.002  your holdings of securities

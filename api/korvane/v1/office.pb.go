@@ -309,7 +309,7 @@ type GetOutcomesRequest struct {
 	From *Cursor `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
 	// Go no further than the end of this cycle.
 	ToCycle uint64 `protobuf:"varint,4,opt,name=to_cycle,json=toCycle,proto3" json:"to_cycle,omitempty"`
-	// List only what was carried, rejected or settled late, and count the rest. Such a page ends with its cycle.
+	// List only what was put by for its date, carried, rejected or settled late, and count the rest. Such a page ends with its cycle.
 	// A venue may ask this about its own trades, and an authority's operator about every member's.
 	ExceptionsOnly bool `protobuf:"varint,5,opt,name=exceptions_only,json=exceptionsOnly,proto3" json:"exceptions_only,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -526,7 +526,7 @@ func (x *GetUnsettledRequest) GetToBatch() uint64 {
 
 type GetUnsettledResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Up to 4,096, carried or pending, oldest first. Those whose cancellation is sure to win are left out.
+	// Up to 4,096, waiting, carried or pending, oldest first. Those whose cancellation is sure to win are left out.
 	Outcomes []*Outcome `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// Where to go on. Its cycle is one higher after the last page.
 	Next *Cursor `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`

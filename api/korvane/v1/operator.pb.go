@@ -82,7 +82,9 @@ type GetOverviewResponse struct {
 	Carried      uint64  `protobuf:"varint,6,opt,name=carried,proto3" json:"carried,omitempty"`
 	Reservations uint64  `protobuf:"varint,7,opt,name=reservations,proto3" json:"reservations,omitempty"`
 	// Reservations, draws and releases that await a ledger.
-	OpenRequests  uint64 `protobuf:"varint,8,opt,name=open_requests,json=openRequests,proto3" json:"open_requests,omitempty"`
+	OpenRequests uint64 `protobuf:"varint,8,opt,name=open_requests,json=openRequests,proto3" json:"open_requests,omitempty"`
+	// Obligations whose settlement dates have not come.
+	Waiting       uint64 `protobuf:"varint,9,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,6 +171,13 @@ func (x *GetOverviewResponse) GetReservations() uint64 {
 func (x *GetOverviewResponse) GetOpenRequests() uint64 {
 	if x != nil {
 		return x.OpenRequests
+	}
+	return 0
+}
+
+func (x *GetOverviewResponse) GetWaiting() uint64 {
+	if x != nil {
+		return x.Waiting
 	}
 	return 0
 }
@@ -1251,7 +1260,7 @@ const file_korvane_v1_operator_proto_rawDesc = "" +
 	"\x19korvane/v1/operator.proto\x12\n" +
 	"korvane.v1\x1a\x18korvane/v1/korvane.proto\":\n" +
 	"\x12GetOverviewRequest\x12$\n" +
-	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\"\x94\x02\n" +
+	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\"\xae\x02\n" +
 	"\x13GetOverviewResponse\x12!\n" +
 	"\fclosed_cycle\x18\x01 \x01(\x04R\vclosedCycle\x12#\n" +
 	"\rsettled_cycle\x18\x02 \x01(\x04R\fsettledCycle\x12\x18\n" +
@@ -1260,7 +1269,8 @@ const file_korvane_v1_operator_proto_rawDesc = "" +
 	"\vlock_age_ms\x18\x05 \x01(\x01R\tlockAgeMs\x12\x18\n" +
 	"\acarried\x18\x06 \x01(\x04R\acarried\x12\"\n" +
 	"\freservations\x18\a \x01(\x04R\freservations\x12#\n" +
-	"\ropen_requests\x18\b \x01(\x04R\fopenRequests\"s\n" +
+	"\ropen_requests\x18\b \x01(\x04R\fopenRequests\x12\x18\n" +
+	"\awaiting\x18\t \x01(\x04R\awaiting\"s\n" +
 	"\x14ListTimelinesRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x1f\n" +
 	"\vfirst_cycle\x18\x02 \x01(\x04R\n" +

@@ -227,7 +227,7 @@ func (c *checker) unresolved() string {
 	if waiting := c.ungoverned(); waiting != "" || c.rogue != nil {
 		return waiting
 	}
-	if i := slices.IndexFunc(c.saved, func(o *saved) bool { return o.final.State == 0 }); i >= 0 {
+	if i := slices.IndexFunc(c.saved, func(o *saved) bool { return o.final.State == 0 && !c.outlasts(o) }); i >= 0 {
 		return fmt.Sprintf("%v is neither settled nor rejected", c.saved[i].Identity)
 	}
 	if c.council.Settled() < max(c.council.Closed(), uint64(c.healsAt/cycleTime)) || c.council.OpenRequests() > 0 {

@@ -111,7 +111,11 @@ func (c *checker) takeIn(entries []machine.Entry, answered []intake.Answered) {
 			batch, _ := intake.ParseBatch(net, c.blobs[s.Root])
 			var want []protocol.Answer
 			for _, o := range batch.Obligations(net) {
-				if reason := c.forbids(o); reason != protocol.OK {
+				reason := c.forbids(o)
+				if reason == protocol.OK && c.identities[o.Identity] == nil {
+					reason = c.tooLate(o)
+				}
+				if reason != protocol.OK {
 					c.refused[refusal{Obligation: o, Reason: reason}] = true
 					want = append(want, protocol.Answer{Reason: reason})
 					continue
@@ -176,7 +180,10 @@ func (c *checker) answerTo(o protocol.Obligation) protocol.Answer {
 		return protocol.Answer{Reason: protocol.StaleTradeDate}
 	}
 	var differs protocol.TermSet
-	for i, other := range []bool{o.ISIN != first.ISIN, o.Quantity != first.Quantity, o.Cash != first.Cash, o.Shape != first.Shape} {
+	for i, other := range []bool{
+		o.ISIN != first.ISIN, o.Quantity != first.Quantity, o.Cash != first.Cash, o.Shape != first.Shape,
+		o.SettlementDate != first.SettlementDate, o.LastDay != first.LastDay, o.AcceptByMS != first.AcceptByMS, o.MayHold != first.MayHold,
+	} {
 		if other {
 			differs |= protocol.TermISIN << i
 		}
@@ -210,7 +217,7 @@ func (c *checker) conclude() {
 	}
 	for _, o := range c.saved {
 		ref, found := c.replicas[protocol.Council].shards[c.Net.Shard(&o.Identity)].Find(&o.Identity)
-		status, last := c.council.Status(intake.PartRef(ref, o.index)), o.first+c.lawOf(number).carry
+		status := c.council.Status(intake.PartRef(ref, o.index))
 		blamed, struck := cast.Members[status.ShortfallAmount.Account.Member()], protocol.OK
 		if fresh {
 			struck = c.strikes(o, number)
@@ -218,7 +225,7 @@ func (c *checker) conclude() {
 		if o.final.State == 0 {
 			o.endedAt = c.height
 		}
-		explained := status.ShortfallAmount.Amount > 0 && (blamed == o.Buyer || blamed == o.Seller) && status.Cycle == number
+		explained := status.ShortfallAmount.Amount > 0 && (blamed == o.Buyer || blamed == o.Seller) && (status.Cycle == number || o.Dated() && !status.Final())
 		switch {
 		case !found:
 			c.fail(exactlyOnce, "%v is lost", o.Identity)
@@ -231,12 +238,25 @@ func (c *checker) conclude() {
 			o.final = status
 			c.cycles[number-1].struck++
 		case o.final.State == 0 && o.first > number && status.State == council.Pending:
-		case o.final.State == 0 && o.first <= number && number < last && status.State == council.Carried && explained:
-		case o.final.State == 0 && fresh && number >= last && status.State == council.Rejected && explained:
+		case o.final.State == 0 && o.first <= number && c.early(o, number):
+			if status.State != council.Waiting {
+				c.fail(exactlyOnce, "%v must wait in cycle %d, but is %+v", o.Identity, number, status)
+			}
+			if fresh {
+				c.note("obligation waits", o.Identity)
+			}
+		case o.final.State == 0 && o.first <= number && !c.lastTry(o, number) && status.State == council.Carried && explained:
+			if fresh && status.Cycle < number {
+				c.note("obligation fails unchanged", o.Identity)
+			}
+		case o.final.State == 0 && fresh && c.lastTry(o, number) && status.State == council.Rejected && explained:
 			c.note("obligation rejected", o.Identity)
 			o.final = status
 		case o.final.State == 0 && fresh && o.first <= number && status == council.Status{State: council.Settled, Cycle: number}:
 			c.note("obligation settled", o.Identity)
+			if c.early(o, o.first) {
+				c.note("obligation settled after waiting", o.Identity)
+			}
 			o.final = status
 			c.net(&c.cycles[number-1].settled, o)
 		default:
@@ -331,7 +351,7 @@ func (c *checker) proposed(g protocol.Group, lock protocol.Lock) {
 	model.whole = nets{}
 	c.judgeLimits(p.Cycle)
 	for _, o := range c.saved {
-		if o.first <= p.Cycle && o.final.State == 0 && c.strikes(o, p.Cycle) == protocol.OK {
+		if o.first <= p.Cycle && o.final.State == 0 && c.strikes(o, p.Cycle) == protocol.OK && !c.early(o, p.Cycle) {
 			c.net(&model.whole, o)
 			tried++
 		}

@@ -128,7 +128,7 @@ func (m *members) trade() {
 		buyer := protocol.Member(m.IntN(m.check.law().firms))
 		o := protocol.Obligation{
 			Identity: protocol.Identity{TradeDate: cast.Today, Buyer: cast.Members[buyer], Seller: cast.Members[m.other(buyer)], TradeID: fmt.Sprint(m.IntN(6))},
-			Terms:    protocol.Terms{ISIN: m.securities[m.IntN(m.check.law().assets-1)], Quantity: m.amount(), Cash: m.amount()},
+			Terms:    protocol.Terms{ISIN: m.securities[m.IntN(m.check.law().assets-1)], Quantity: m.amount(), Cash: m.amount(), Timing: m.timing()},
 		}
 		if len(m.trades) > 0 && m.chance(30) {
 			o = pick(m.world, m.trades...)

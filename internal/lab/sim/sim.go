@@ -68,6 +68,8 @@ type Simulator struct {
 	Shaping bool
 	// Venues, in a governed run, has two venues send trades under mandates that change.
 	Venues bool
+	// Dating begins the run just before midnight, and gives some trades dates and a time for acceptance.
+	Dating bool
 	// PageSize, unless it is zero, is how many changed accounts the council asks for in one receipt.
 	PageSize int
 	// Peeling has the council net every book as it nets a large one.
@@ -178,6 +180,10 @@ func (s *Simulator) network(i int) *cast.Cast {
 			g.Exclusion = r.exclusion
 			g.Shards = r.shards
 			g.CarryCycles = r.carry
+			if s.Dating {
+				g.Origin = tomorrow.Midnight().UnixMilli() - int64(beforeMidnight)
+				g.FailDays = 0
+			}
 			if s.Venues {
 				cast.WithVenues(g)
 			}

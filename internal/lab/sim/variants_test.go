@@ -46,3 +46,18 @@ func TestSeedsWithVenues(t *testing.T) {
 		"old mandate replayed", "mandate ended by a new key", "counted beside a cycle that had yet to settle", "rebuilt from a peer",
 	})
 }
+
+// These must happen in a run with dates.
+var expectedOfDates = []string{"obligation waits", "obligation settled after waiting", "obligation fails unchanged", "answer TOO_LATE", "obligation rejected"}
+
+func TestSeedsWithDates(t *testing.T) {
+	runSeeds(t, Simulator{Dating: true, Shaping: true}, expectedOfDates)
+}
+
+func TestSeedsWithDatesAndVenues(t *testing.T) {
+	runSeeds(t, Simulator{Dating: true, Governed: true, Venues: true, Peeling: true}, expectedOfDates)
+}
+
+func TestSeedsWithDatesAndWrongClocks(t *testing.T) {
+	runSeeds(t, Simulator{Dating: true, Governed: true, WrongClocks: true}, expectedOfDates)
+}

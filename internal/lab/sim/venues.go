@@ -91,6 +91,7 @@ func (m *members) tradeAtVenue() {
 			},
 			Terms: protocol.Terms{ISIN: m.securities[m.IntN(m.check.law().assets-1)], Quantity: m.amount(), Cash: m.amount()}.Shaped(pick(m.world, 0, 0, 0, 3)),
 		}
+		o.Timing = m.timing()
 		if !slices.Contains(rows, o) {
 			rows = append(rows, o)
 		}

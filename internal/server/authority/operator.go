@@ -42,7 +42,7 @@ func (s operatorService) GetOverview(ctx context.Context, request *pb.GetOvervie
 	o, _, lockedSince := s.watch.Now()
 	response := &pb.GetOverviewResponse{
 		ClosedCycle: o.Closed, SettledCycle: o.Settled, Attempt: o.Attempt,
-		Carried: uint64(o.Carried), Reservations: uint64(o.Reservations), OpenRequests: uint64(o.OpenRequests),
+		Carried: uint64(o.Carried), Waiting: uint64(o.Waiting), Reservations: uint64(o.Reservations), OpenRequests: uint64(o.OpenRequests),
 	}
 	if !lockedSince.IsZero() {
 		response.LockAgeMs = s.node.Now().Sub(lockedSince).Seconds() * 1000

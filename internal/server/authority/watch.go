@@ -34,6 +34,7 @@ func newWatch(n *replica.Node, records machine.Records) *watch {
 		})
 	}
 	gauge("unsettled_cycles", "Cycles that are cut and not committed.", func(o council.Overview) int { return int(o.Closed - o.Settled) })
+	gauge("waiting_obligations", "Obligations whose settlement dates have not come.", func(o council.Overview) int { return o.Waiting })
 	gauge("carried_obligations", "Obligations that every cycle so far has left out.", func(o council.Overview) int { return o.Carried })
 	gauge("reservations", "Reservations that are held.", func(o council.Overview) int { return o.Reservations })
 	gauge("open_requests", "Reservations, draws and releases that await a ledger.", func(o council.Overview) int { return o.OpenRequests })

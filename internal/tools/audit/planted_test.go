@@ -41,6 +41,12 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		"are over every mandate that it had": {
 			{"../../core/council/exposure.go", "!bought.within(buyer.limits.Cash) || ", ""},
 		},
+		"is tried before its settlement date": {
+			{"../../core/council/dates.go", "if s.due > d.day {", "if false {"},
+		},
+		"is carried beyond its last day": {
+			{"../../core/council/due.go", "n.last < d.nextDay", "n.last < d.dates.day"},
+		},
 		"the supply of CASH is not what was minted": {
 			{"../../core/ledger/ledger.go", "l.move(protocol.AccountOf(r.beneficiary, r.account.Asset()), r.amount)", ""},
 		},
@@ -51,7 +57,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		t.Run(words, func(t *testing.T) {
 			t.Parallel()
 			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-ldflags=-s -w", "-overlay", plant.Overlay(t, edits, nil),
-				"-run=^(TestASoundHistoryPasses|TestAHistoryWithVenuesPasses)$", ".").CombinedOutput()
+				"-run=^(TestASoundHistoryPasses|TestAHistoryWithVenuesPasses|TestAHistoryWithDatesPasses)$", ".").CombinedOutput()
 			if !regexp.MustCompile("FAILED: .*" + words).Match(out) {
 				t.Errorf("the audit does not say so:\n%s", out)
 			}

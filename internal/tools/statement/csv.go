@@ -1,6 +1,7 @@
 package statement
 
 import (
+	"cmp"
 	"context"
 	"encoding/csv"
 	"io"
@@ -16,7 +17,7 @@ import (
 var OutcomeColumns = []string{
 	"cycle", "state", "trade_date", "trade_id", "buyer", "seller", "isin", "quantity", "cash",
 	"first_cycle", "reason", "short_member", "short_asset", "lacked", "cause", "reference", "next",
-	"part", "parts", "trade_quantity", "trade_cash", "venue",
+	"part", "parts", "trade_quantity", "trade_cash", "venue", "settlement_date", "last_day",
 }
 
 // OutcomeRow returns an outcome as a row of CSV.
@@ -38,7 +39,14 @@ func OutcomeRow(o *client.Outcome) []string {
 	return append([]string{
 		number(o.Cycle), string(o.State), number(uint64(o.TradeDate)), inert(o.TradeID), inert(o.Buyer), inert(o.Seller), o.ISIN, number(o.Quantity), number(o.Cash),
 		number(o.FirstCycle), string(o.Reason), inert(o.Shortfall.Member), o.Shortfall.Asset, shortfall, cause, obligationReference(o), o.Next.String(),
-	}, append(partOf, inert(o.Venue))...)
+	}, append(partOf, inert(o.Venue), optionalDate(o.SettlementDate), optionalDate(cmp.Or(o.TriedUntil, o.LastDay)))...)
+}
+
+func optionalDate(date protocol.Date) string {
+	if date == 0 {
+		return ""
+	}
+	return number(uint64(date))
 }
 
 // inert keeps a spreadsheet from running text that another member chose. Text that begins

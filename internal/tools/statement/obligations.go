@@ -76,17 +76,25 @@ func (s *Statement) confirmation(w io.Writer, o *client.Outcome) error {
 		t.kind, t.deliverer, t.receiver, s.price("SttldAmt", o), t.exact)
 }
 
-// statusAdvice writes a sese.024 for an obligation that was carried or rejected.
+// statusAdvice writes a sese.024 for an obligation that waits for its date, or was carried or rejected.
 func (s *Statement) statusAdvice(w io.Writer, o *client.Outcome) error {
 	t := s.trade(o)
 	return newDocument(w, "sese.024.001.12", "SctiesSttlmTxStsAdvc").finish(
 		tree("TxId", t.ownID, t.reference), s.status(o),
 		tree("TxDtls", t.pool, t.account, t.security, s.quantity("SttlmQty/Qty", o.ISIN, o.Quantity), s.price("SttlmAmt", o),
-			leaf("SttlmDt/Dt/DtTm", s.cutoff(o.FirstCycle)), t.date, t.direction, t.payment, t.kind, t.receiver, t.deliverer),
+			s.intendedDate(o), t.date, t.direction, t.payment, t.kind, t.receiver, t.deliverer),
 		t.exact)
 }
 
-// status says that a carried obligation is failing. To the standard, one that was
+// intendedDate is the settlement date, or else the cut-off of the first cycle.
+func (s *Statement) intendedDate(o *client.Outcome) element {
+	if o.SettlementDate != 0 {
+		return leaf("SttlmDt/Dt/Dt", midnight(o.SettlementDate).Format(time.DateOnly))
+	}
+	return leaf("SttlmDt/Dt/DtTm", s.cutoff(o.FirstCycle))
+}
+
+// status says that a carried obligation is failing, or pending while it can still settle on its settlement date. To the standard, one that was
 // accepted and will never settle is not rejected but cancelled.
 func (s *Statement) status(o *client.Outcome) element {
 	short, why := o.Shortfall, string(o.Reason)
@@ -101,6 +109,10 @@ func (s *Statement) status(o *client.Outcome) element {
 	switch own, cash := short.Member == s.Source.Name(), short.Asset == protocol.CashName; {
 	case o.Reason == protocol.Cancelled:
 		code = "CANI"
+	case o.State == client.Waiting:
+		path = "SttlmSts/Pdg/Rsn"
+		code = "FUTU"
+		why = "waiting for its settlement date"
 	case o.State == client.Carried && short == (client.Shortfall{}):
 		path = "SttlmSts/Flng/Rsn"
 		code = "OTHR"
@@ -114,6 +126,9 @@ func (s *Statement) status(o *client.Outcome) element {
 	case o.State == client.Carried:
 		path = "SttlmSts/Flng/Rsn"
 		code = map[[2]bool]string{{true, true}: "MONY", {true, false}: "LACK", {false, true}: "CMON", {false, false}: "CLAC"}[[2]bool{own, cash}]
+	}
+	if o.State == client.Carried && s.Network.Day(o.Cycle+1) == o.SettlementDate {
+		path = "SttlmSts/Pdg/Rsn"
 	}
 	return tree(path, leaf("Cd/Cd", code), leaf("AddtlRsnInf", why))
 }

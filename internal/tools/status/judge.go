@@ -222,6 +222,7 @@ func (r *Report) addCouncil(s *observations) *pb.GetOverviewResponse {
 		Source:         id.String(),
 		LockAgeSeconds: o.LockAgeMs / 1000,
 		Carried:        o.Carried,
+		Waiting:        o.Waiting,
 		Reservations:   o.Reservations,
 		OpenRequests:   o.OpenRequests,
 	}

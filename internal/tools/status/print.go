@@ -68,8 +68,8 @@ func (r Report) String() string {
 		if c.LockAgeSeconds > 0 {
 			locks = fmt.Sprintf("the oldest lock is %.1f s old", c.LockAgeSeconds)
 		}
-		fmt.Fprintf(&b, "By %s, %s.\nObligations carried: %d. Reservations held: %d, with %d requests open.\n",
-			c.Source, locks, c.Carried, c.Reservations, c.OpenRequests)
+		fmt.Fprintf(&b, "By %s, %s.\nObligations carried: %d. Reservations held: %d, with %d requests open. Obligations waiting for their dates: %d.\n",
+			c.Source, locks, c.Carried, c.Reservations, c.OpenRequests, c.Waiting)
 	}
 	return b.String()
 }

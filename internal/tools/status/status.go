@@ -101,6 +101,7 @@ type Council struct {
 	Source         string  `json:"source"`
 	LockAgeSeconds float64 `json:"lock_age_seconds"`
 	Carried        uint64  `json:"carried"`
+	Waiting        uint64  `json:"waiting"`
 	Reservations   uint64  `json:"reservations"`
 	OpenRequests   uint64  `json:"open_requests"`
 }

@@ -43,6 +43,7 @@ export function verdict({ state: { status }, cycles }) {
     figure("last finality", last && finalityOf(last) && duration(finalityOf(last))),
     figure("obligations settled", last && count(last.settled)),
     figure("carried", status.council && count(status.council.carried)),
+    figure("waiting for a date", status.council && count(status.council.waiting)),
     figure("rows waiting at intake", count(status.intake.waiting_rows + status.intake.reported_rows)),
     figure("their oldest wait", duration(Math.round(1000 * Math.max(status.intake.oldest_wait_seconds, status.intake.reported_wait_seconds)))),
     status.closed_cycle - status.committed_cycle > 1
