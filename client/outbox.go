@@ -77,6 +77,8 @@ type flight struct {
 	// gathers is set for a call that is neither small nor full. The authorities should share the load of many small
 	// calls, and a full one needs no company.
 	gathers bool
+	// spreads is set while the window is congested, since one origin at a time would then leave six idle.
+	spreads bool
 	wanted  int // by so many submissions
 	cancel  context.CancelFunc
 	// These are set before landed is closed.
@@ -186,6 +188,7 @@ func (h *Handle) pump(l *lane) {
 		}
 		ctx, cancel := context.WithCancel(context.Background())
 		f := &flight{segments: l.take(rows), rows: rows, cancel: cancel, landed: make(chan struct{})}
+		f.spreads = l.window.congested()
 		f.gathers = rows >= smallCall && rows < l.window.fullCall()
 		for _, part := range f.segments {
 			part.submission.flights = append(part.submission.flights, f)
@@ -258,7 +261,7 @@ func (h *Handle) fly(ctx context.Context, l *lane, f *flight) {
 	}
 	var tries atomic.Int32
 	p := poll[Answer]{
-		client: h.client, group: protocol.Council, shard: &l.shard, pace: &h.client.submitPace, rows: f.rows, need: 1, write: true, gathers: f.gathers,
+		client: h.client, group: protocol.Council, shard: &l.shard, pace: &h.client.submitPace, rows: f.rows, need: 1, write: true, gathers: f.gathers, spreads: f.spreads,
 		same:      func(a, b Answer) bool { return a.Answer == b.Answer },
 		busyUntil: o.busy,
 		ask: func(ctx context.Context, n *node, rows []int) ([]ballot[Answer], error) {

@@ -62,6 +62,8 @@ type poll[V any] struct {
 	write bool
 	// gathers says that the rows should share a batch with other callers' rows.
 	gathers bool
+	// spreads says that they should not, whatever else would have them do so.
+	spreads bool
 	// whole sends every node all the rows, even those that are settled.
 	whole bool
 	// once asks each node at most once.
@@ -115,7 +117,7 @@ var errNoAgreement = errors.New("every node was asked")
 func (p *poll[V]) gather(ctx context.Context) ([]V, error) {
 	p.client.confirmRoster(ctx, p.group)
 	if p.nodes == nil && p.shard != nil {
-		p.nodes = p.client.rankedFor(*p.shard, p.write, p.gathers)
+		p.nodes = p.client.rankedFor(*p.shard, p.write && !p.spreads, p.gathers)
 	} else if p.nodes == nil {
 		p.nodes = p.client.ranked(p.group)
 	}

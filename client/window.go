@@ -16,6 +16,11 @@ const (
 	// never misses a turn. Any more rows wait better here, where they are in order and cost the authority nothing.
 	targetQueueing = 400 * time.Millisecond
 
+	// A window is congested while its calls wait congestedFrom for their turn, on average. Its calls then have at most congestedCall rows.
+	// A full call can be all that a small authority lets be in progress, which would then stand idle between its stages.
+	congestedFrom = 50 * time.Millisecond
+	congestedCall = 1024
+
 	// A call of under smallCall rows costs both sides more for being a call than for its rows. Only smallCallsAtOnce
 	// calls are under way before such rows wait for more, and partCallsAtOnce before any call that is not full does.
 	smallCall        = 64
@@ -31,10 +36,16 @@ type window struct {
 	rows     int
 	calls    int
 	lastSent time.Time
+	queued   time.Duration // a moving average
 }
+
+func (w *window) congested() bool { return w.queued >= congestedFrom }
 
 // fullCall is the size of a call when plenty of rows wait. A window holds one for each authority, so that all seven take part.
 func (w *window) fullCall() int {
+	if w.congested() {
+		return min(max(int(w.size)/(2*protocol.Authorities), smallCall), congestedCall)
+	}
 	return min(max(int(w.size)/protocol.Authorities, smallCall), api.MaxRows)
 }
 
@@ -74,6 +85,7 @@ func (w *window) ended(rows int) {
 // answered adapts the window to how long a call waited for its turn. Each row adds up to one row, or takes up to half
 // a row. Two Byzantine authorities that always report a long wait therefore take less than five honest ones add.
 func (w *window) answered(rows int, queued time.Duration) {
+	w.queued += (min(queued, targetQueueing) - w.queued) / 8
 	spare := max(1-float64(queued)/float64(targetQueueing), -0.5)
 	if spare < 0 || w.rows >= int(w.size)/2 {
 		w.resize(spare * float64(rows))

@@ -109,8 +109,8 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} has refused several members' obligations for {{ $value | humanizeDuration }}, for lack of room."
-          action: Members wait, and may miss the cut-off. Bring back any authority or worker that is down, or add workers.
+          summary: "{{ $labels.instance }} has held back several members' obligations for {{ $value | humanizeDuration }}, for lack of room."
+          action: Members wait, and may miss the cut-off. korvane status shows their backlog and its oldest wait. Bring back any authority or worker that is down, or add workers.
 
       - alert: KorvaneDown
         expr: up{job="korvane"} == 0

@@ -59,8 +59,7 @@ A member's share is still for both together, because it bounds what a cut-off ca
 
 All of these are reasoned, not tested.
 
-- The gates are fair against one flooder, not against a league. Four members who keep full calls in progress hold most of the gate for `Submit`. Admission should go by recent use.
-- A dozen or more members can fill the 256 MB for request bodies, or the gate for `WatchVerdicts`, at almost no cost. A stream that starts at cycle 1 reads records outside the rationed cores.
-- A league can still spend an origin's budget of idle rows down to its reserve. Honest retries then get `RETRY_LIMIT` there until new rows repay it.
+- The gates other than that for `Submit` are fair against one flooder, not against a league. What a league could do to `Submit`, to the memory for request bodies, to `WatchVerdicts`
+  and to an origin's budget of idle rows [has since been fixed](../43-flow-control.md#leagues).
 - `GetStatus` about old cycles decoded whole lists, which took one core and pushed recent lists out of the cache. It now reads only the pages that it needs (shards: `TestAStatusOfAnOldCycleReadsOnlyItsPagesAndIsNotCached`), and a feed's page holds one stretch of a list.
 - An issuer had no quota, so its key could fill its own ledger's disk. It now has one (ledger: `TestAnIssuerOverItsQuotaWaitsForTheNextCycle`).

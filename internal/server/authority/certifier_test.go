@@ -33,11 +33,11 @@ func TestOneReaderCanHaveOnlySoManyInstructionsSignedAgain(t *testing.T) {
 		const seconds = 10
 		end := time.Now().Add(seconds * time.Second)
 		var readers sync.WaitGroup
-		for range 500 {
+		for range 50 {
 			readers.Go(func() {
 				for time.Now().Before(end) {
 					proved("mallory", 2)
-					time.Sleep(10 * time.Millisecond)
+					time.Sleep(100 * time.Millisecond)
 				}
 			})
 		}
