@@ -164,6 +164,9 @@ func (v *visit) findRoom(member, procedure string) error {
 		}
 		return nil
 	}
+	if !queue.node.Ready() {
+		return api.Error(protocol.NotReady) // After a restart every member calls, and decoding their rows would slow the catching up.
+	}
 	var err error
 	if v.identify(member) {
 		err = queue.refuseUnread(member, v.size)
