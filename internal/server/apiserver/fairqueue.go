@@ -31,6 +31,9 @@ const (
 	// a member would wait, after each call, for every member of a league to have one full call served.
 	maxCredit = api.MaxRows
 
+	// A venue sends for many members, and only a motion can admit one. Its rows also cost a third as much to check.
+	venueWeight = 32
+
 	// After an outage every member has old rows, and equal shares would have the largest wait nearly twice as long as the outage lasted.
 	// So for recoveryLasts, a member's weight doubles with each doublesEvery that its oldest row has waited beyond oldRows.
 	// Nothing proves that wait, which is why it counts at no other time, and for no more than maxWeight.
@@ -106,12 +109,15 @@ func (q *fairQueue) flowOf(member string) *flow {
 	return q.members[member]
 }
 
-// weigh takes a member's word for how long its oldest row has waited.
-func (q *fairQueue) weigh(member string, waited time.Duration, now time.Time) {
+// weigh sets a caller's weight, and takes its word for how long its oldest row has waited.
+func (q *fairQueue) weigh(member string, isVenue bool, waited time.Duration, now time.Time) {
 	f := q.flowOf(member)
 	f.weight = 1
+	if isVenue {
+		f.weight = venueWeight
+	}
 	if waited > oldRows && now.Before(q.recoveringUntil) {
-		f.weight = min(math.Exp2(float64(waited-oldRows)/float64(doublesEvery)), maxWeight)
+		f.weight *= min(math.Exp2(float64(waited-oldRows)/float64(doublesEvery)), maxWeight)
 	}
 }
 

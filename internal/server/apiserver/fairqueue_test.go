@@ -28,7 +28,8 @@ type trader struct {
 	// every is the least time between two of its calls.
 	every time.Duration
 	// waited is how long it says that its oldest row has waited.
-	waited time.Duration
+	waited  time.Duration
+	isVenue bool
 
 	last            time.Time
 	open            []*tradersCall
@@ -57,7 +58,7 @@ func (m *market) play(d time.Duration) {
 		for _, t := range m.traders {
 			if len(t.open) < t.calls && m.now.Sub(t.last) >= t.every {
 				t.last = m.now
-				m.queue.weigh(t.name, t.waited, m.now)
+				m.queue.weigh(t.name, t.isVenue, t.waited, m.now)
 				t.open = append(t.open, &tradersCall{queuedCall: m.queue.join(t.name, t.rows, m.now)})
 			}
 			t.open = slices.DeleteFunc(t.open, func(c *tradersCall) bool { return m.step(t, c) })
@@ -142,6 +143,18 @@ func TestAMemberThatIsAloneGetsEverything(t *testing.T) {
 	m.play(10 * time.Second)
 	if rate := m.traders[0].served / 10; rate < capacity*95/100 {
 		t.Errorf("it was served %d rows a second of %d", rate, capacity)
+	}
+}
+
+func TestAVenueGetsMoreThanAMemberAndStarvesNobody(t *testing.T) {
+	venue := &trader{name: "venue", rows: 1024, calls: 100, isVenue: true}
+	steady := &trader{name: "steady", rows: 100, calls: 8, every: 200 * time.Millisecond}
+	league := flooders(4)
+	m := newMarket(40_000, append([]*trader{venue, steady}, league...)...)
+	m.play(20 * time.Second)
+	m.play(time.Minute)
+	if venue.served < 16*league[0].served || league[0].served == 0 || steady.refused > 0 || steady.longest > 2*time.Second {
+		t.Errorf("the venue was served %d rows and a flooder %d, and a steady member waited up to %v", venue.served, league[0].served, steady.longest)
 	}
 }
 

@@ -80,6 +80,7 @@ func (q *Queue) Enter(ctx context.Context, request *pb.SubmitRequest) (*Turn, er
 		return nil, err
 	}
 	rows = max(rows, minCost)
+	_, isVenue := q.node.Net().Venue(member)
 	waited := time.Duration(request.BacklogMs) * time.Millisecond
 	defer q.meter.Report(member, request.BacklogRows, waited)
 
@@ -90,7 +91,7 @@ func (q *Queue) Enter(ctx context.Context, request *pb.SubmitRequest) (*Turn, er
 		q.meter.Refuse(member)
 		return nil, api.RetryLater(slowFor)
 	}
-	q.fair.weigh(member, waited, now)
+	q.fair.weigh(member, isVenue, waited, now)
 	c := q.fair.join(member, rows, now)
 	q.mu.Unlock()
 	select {
