@@ -24,7 +24,7 @@ const (
 	rememberedPerPeer = 1024
 	maxBatchBytes     = intake.MaxBatch * 512
 	// rowsPerSum is how many rows have their signatures verified together, on one core. Six authorities
-	// do this for each row, so it is worth some waiting. Half as many would cost about 6% more.
+	// do this for each row, so it is worth some waiting. Half as many cost 1 to 4% more, and are answered sooner.
 	rowsPerSum = 2048
 )
 
