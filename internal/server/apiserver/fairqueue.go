@@ -38,9 +38,9 @@ const (
 	// So for recoveryLasts, a member's weight doubles with each doublesEvery that its oldest row has waited beyond oldRows.
 	// Nothing proves that wait, which is why it counts at no other time, and for no more than maxWeight.
 	recoveryLasts = 2 * time.Minute
-	oldRows       = 8 * time.Second
-	doublesEvery  = 3 * time.Second
-	maxWeight     = 8
+	oldRows       = 10 * time.Second
+	doublesEvery  = 2 * time.Second
+	maxWeight     = 32
 	// outage is how long a call must take, with no other answered meanwhile, to begin a recovery. A start begins one too.
 	outage = 5 * time.Second
 
