@@ -43,7 +43,7 @@ succeeds, and an obligation that should have settled is left out. So the council
 and aborts if the receipts show more in any. Our generator makes its deposits in the middle of a cycle, so its days
 hardly show this. A market that funds in the last 100 ms would take two attempts in most cycles.
 
-Two other ways were thought through and not built:
+Two other ways were thought through, and built only for [journal 45](45-late-funding.md):
 
 - **Ask at the cut-off**, by sending the cut to the ledgers too, and wait for the answer. No figure is then stale, for one more
   ledger round in every cycle. It would win if helpful deposits came in the last 100 ms of most cycles.
