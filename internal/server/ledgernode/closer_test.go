@@ -1,6 +1,7 @@
 package ledgernode
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,12 +17,12 @@ type closingReplica struct {
 	*story.World
 	closer   *closer
 	ledger   *ledger.Ledger
-	paused   bool
+	paused   atomic.Bool
 	proposed uint64
 	told     []uint64 // versions
 }
 
-func (r *closingReplica) UrgentOnly(only bool)     { r.paused = only }
+func (r *closingReplica) UrgentOnly(only bool)     { r.paused.Store(only) }
 func (r *closingReplica) Proposed() (uint64, bool) { return r.proposed, false }
 
 // cutOff starts the pause for a cycle while so many blocks are under way.
@@ -49,11 +50,11 @@ func TestThePauseLastsUntilTheLock(t *testing.T) {
 			r.closer.observe(r.ledger)
 		}
 		story.Want(t, "versions told", r.told, []uint64{2, 3})
-		story.Want(t, "paused before the lock", r.paused, true)
+		story.Want(t, "paused before the lock", r.paused.Load(), true)
 		r.Cut()
 		r.Instruct(protocol.ReserveLedger)
 		r.closer.observe(r.ledger)
-		story.Want(t, "paused after the lock", r.paused, false)
+		story.Want(t, "paused after the lock", r.paused.Load(), false)
 	})
 }
 
@@ -61,17 +62,17 @@ func TestThePauseEndsThoughNoLockComes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := cutOff(t, 1, 0)
 		story.Want(t, "versions told", r.told, []uint64{1})
-		story.Want(t, "paused", r.paused, true)
+		story.Want(t, "paused", r.paused.Load(), true)
 		time.Sleep(maxPause)
 		synctest.Wait()
-		story.Want(t, "paused after the limit", r.paused, false)
+		story.Want(t, "paused after the limit", r.paused.Load(), false)
 	})
 }
 
 func TestNothingPausesWhileSettlementIsBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := cutOff(t, 2, 0)
-		story.Want(t, "paused", r.paused, false)
+		story.Want(t, "paused", r.paused.Load(), false)
 		story.Want(t, "versions told", len(r.told), 0)
 	})
 }
