@@ -49,8 +49,8 @@ The commit is the one that brought the choice in.
 | [40 Style and assertions](40-style-and-assertions.md) | One change of state on a line, held by a test; an obligation's terms in one struct | Leaving both to review; saving a hash of the terms (reasoned) | 910 places rewritten in the first pass, and the vectors unchanged | bd8c1d7, de67655 |
 | [41 Shaped trades](41-shaping.md) | The shard divides a trade into parts at consecutive positions | Members send the parts as trades; the council divides (both reasoned) | With every account a tenth short, 90% of the value settles, where half did, for 1.9 times the obligations. | |
 | [44 Waiting for locks](44-waiting-for-locks.md) | Transfers wait in the ledger's state machine, and the council asks again for blocked reservations | Waiting in the SDK or the API; delaying the receipt (all reasoned) | No row is refused because of a cycle's lock, and what waits cannot take the cover. | |
-| [46 Leaner rows](46-leaner-rows.md) | Rows by number, stored once; a 40-bit index checked against the batch; fewer blocks under load | A secret hash at each node (reasoned); blocks as fast as they come | A signed row costs 30 µs and 173 bytes, where it cost 39 and 257. A venue's costs 10 µs and 47 bytes. | |
 | [45 Late funding](45-late-funding.md) | Ledgers tell their balances at the cut-off by their own clocks, and ledger transactions give way to the lock | Asking at the cut-off; reporting every change | Late deposits and margin storms take one attempt: 227 and 266 ms at worst with a 30 ms round trip. | |
+| [46 Leaner rows](46-leaner-rows.md) | Rows by number, stored once; a 40-bit index checked against the batch; fewer blocks under load | A secret hash at each node (reasoned); blocks as fast as they come | A signed row costs 30 µs and 173 bytes, where it cost 39 and 257. A venue's costs 10 µs and 47 bytes. | |
 | [47 Venues](47-venues.md) | A venue signs a Merkle root that can be pruned, and the council's tally counts mandates as rows arrive | A part of each limit in each shard; counting at the cut; mandates that wait for a cut (all reasoned) | About 40 ns a row before the cut, and nothing after it for a row within its limits | |
 | [48 Shares](48-shares.md) | A large workload is the sum of shares, which are made, played and judged apart, and the check joins their summaries | Streaming rows through every step; sorting on disk; outcomes by exception (all reasoned) | The check of 300 million rows needs 9 GB, where it would have needed 80. | |
 | [49 First reads](49-first-reads.md) | Index a stretch of a cycle at a time, and keep a small index of the exceptions | An index by member at intake, or in the background (both reasoned) | The first page of a shard of 7.5 million takes 0.23 s, where it waited for the whole index. | |
