@@ -138,12 +138,14 @@ func methodOf(request proto.Message) string {
 // call asks one node once, and returns nil if that failed.
 func (c *caller) call(ctx context.Context, node int, request proto.Message) proto.Message {
 	// A node that lags behind the auth token's configuration version may leave single rows unanswered, and a spent quota
-	// is no answer either.
+	// or limit is no answer either, nor is a wait for a lock.
 	e := c.exchange(ctx, node, request)
-	if !bytes.Contains(e.Response, []byte(`"NOT_READY"`)) && !bytes.Contains(e.Response, []byte(`"QUOTA_SPENT"`)) {
-		return e.response
+	for _, reason := range []string{`"NOT_READY"`, `"QUOTA_SPENT"`, `"VENUE_LIMIT"`, `"WAITING_FOR_LOCK"`} {
+		if bytes.Contains(e.Response, []byte(reason)) {
+			return nil
+		}
 	}
-	return nil
+	return e.response
 }
 
 // exchange asks one node once, and returns what it has recorded.

@@ -32,6 +32,11 @@ const (
 	repairSchedule
 	setEffort
 	releaseReservations = 20
+	admitVenue          = 32
+	suspendVenue        = 33
+	reinstateVenue      = 34
+	replaceVenueKey     = 35
+	setVenueLimit       = 36
 )
 
 // changeKinds names each change, and lists its fields: a text, a key, a uint, a byte, a successor with its consent,
@@ -44,6 +49,8 @@ var changeKinds = [...]struct{ name, fields string }{
 	setObligationLimit: {"obligation limit", "u"}, repairSchedule: {"repair schedule", "uc"},
 	setEffort:           {"effort", "t"},
 	releaseReservations: {"release reservations", "tr"},
+	admitVenue:          {"admit venue", "tku"}, suspendVenue: {"suspend venue", "t"}, reinstateVenue: {"reinstate venue", "t"},
+	replaceVenueKey: {"replace venue key", "tk"}, setVenueLimit: {"venue limit", "tu"},
 }
 
 type change struct {
@@ -152,8 +159,9 @@ type configVersion struct {
 	digest    hash // of the motion
 
 	members, securities []string
-	keys                map[string][]byte // of members and operators
-	barred              map[string]bool   // members that are suspended, and securities that are delisted
+	keys                map[string][]byte // of members, venues and operators
+	venueLimits         map[string]uint64
+	barred              map[string]bool // members and venues that are suspended, and securities that are delisted
 	carry               uint64
 	exclusion           string
 	halted              bool
@@ -197,6 +205,7 @@ func (n *network) after(old *configVersion, m motion, since uint64) (*configVers
 	ed := *old
 	ed.number, ed.since, ed.motion, ed.digest = old.number+1, since, m, n.motionDigest(m)
 	ed.keys, ed.barred = maps.Clone(old.keys), maps.Clone(old.barred)
+	ed.venueLimits = maps.Clone(old.venueLimits)
 	for _, c := range m.changes {
 		member, listed, possible := slices.Contains(ed.members, c.name), slices.Contains(ed.securities, c.name), true
 		switch c.kind {
@@ -233,6 +242,19 @@ func (n *network) after(old *configVersion, m motion, since uint64) (*configVers
 			ed.baseMS = cutoff - ed.cycleMS
 		case releaseReservations:
 			possible = member
+		case admitVenue:
+			possible = ed.keys[c.name] == nil
+			ed.keys[c.name] = c.key
+			ed.venueLimits[c.name] = c.number
+		case suspendVenue, reinstateVenue:
+			possible = ed.venueLimits[c.name] != 0
+			ed.barred[c.name] = c.kind == suspendVenue
+		case replaceVenueKey:
+			possible = ed.venueLimits[c.name] != 0
+			ed.keys[c.name] = c.key
+		case setVenueLimit:
+			possible = ed.venueLimits[c.name] != 0
+			ed.venueLimits[c.name] = c.number
 		}
 		if !possible {
 			return nil, fmt.Errorf("%s %q cannot be carried out", changeKinds[c.kind].name, c.name)
@@ -302,10 +324,10 @@ func (n *network) enacting(digest hash) *configVersion {
 
 // A roster says who holds the seats in an epoch, and by what change.
 type roster struct {
-	nodes   []genesisNode
-	change  enc
-	root    hash // of the handover's claim
-	commits treeHead
+	nodes               []genesisNode
+	change              enc
+	root                hash // of the handover's claim
+	commits, amendments treeHead
 }
 
 func (n *network) epoch() uint64 { return uint64(len(n.rosters) - 1) }
@@ -316,11 +338,11 @@ func (n *network) holder(node int) genesisNode { return n.rosters[n.epoch()].nod
 func (n *network) handedOver(d *dec) (*network, error) {
 	var c change
 	var previous hash
-	var commits treeHead
+	var commits, amendments treeHead
 	a := d.attestation()
 	transition := d.span(func() {
 		c, previous, commits = d.change(), hash(d.raw(32)), d.treeHead()
-		d.treeHead()
+		amendments = d.treeHead()
 	})
 	if err := n.holds(a, a.epoch, 5); err != nil {
 		return n, err
@@ -348,7 +370,7 @@ func (n *network) handedOver(d *dec) (*network, error) {
 	}
 	nodes, next := slices.Clone(n.rosters[a.epoch].nodes), *n
 	nodes[c.number] = c.heir
-	next.rosters = append(slices.Clip(n.rosters), roster{nodes, c.encode(), a.root, commits})
+	next.rosters = append(slices.Clip(n.rosters), roster{nodes: nodes, change: c.encode(), root: a.root, commits: commits, amendments: amendments})
 	return &next, nil
 }
 
@@ -418,15 +440,25 @@ func (n *network) provenOutcome(proof []byte) (c cycleOutcomes, digest hash, err
 	var shape uint64
 	obligation := d.span(func() {
 		date := d.uint()
-		if date == 1 { // It is a cancellation.
+		cancellation := date == 1
+		if cancellation {
 			date = d.uint()
 		}
 		if date == 2 { // It is shaped.
 			shape = uint64(d.byte())
 			date = d.uint()
 		}
-		c.terms = &pb.Obligation{TradeDate: uint32(date), Buyer: d.text(), Seller: d.text(), TradeId: d.text(), Isin: d.text(), Quantity: d.uint(), Cash: d.uint(), Shape: uint32(shape)}
-		d.raw(128)
+		var venue string
+		if date == 3 {
+			venue = d.text()
+			date = d.uint()
+		}
+		c.terms = &pb.Obligation{Venue: venue, TradeDate: uint32(date), Buyer: d.text(), Seller: d.text(), TradeId: d.text(), Isin: d.text(), Quantity: d.uint(), Cash: d.uint(), Shape: uint32(shape)}
+		if venue != "" && !cancellation {
+			d.raw(saltSize)
+		} else {
+			d.raw(128)
+		}
 	})
 	part := uint64(d.byte())
 	c.part = uint32(part)

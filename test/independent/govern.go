@@ -33,7 +33,7 @@ func newBond(position int) string { return withCheckDigit(fmt.Sprintf("XS%09d", 
 // agenda has each kind of change but a node's, the obligation limit and a repair. Every item leaves nothing suspended, delisted or halted.
 var agenda = []func(*run, *rand.Rand){
 	(*run).admitAndList, (*run).barAndLift, (*run).replaceKeys, (*run).changeRules, (*run).haltAndResume, (*run).moveInVain,
-	(*run).releaseByMotion,
+	(*run).releaseByMotion, (*run).governVenue,
 }
 
 // govern goes through the agenda in a seeded order, once and then until the context ends.
@@ -262,7 +262,7 @@ func (r *run) dabble(dice *rand.Rand) {
 	}
 }
 
-// mayChange reports whether a response has a refusal that an amendment could lift.
+// mayChange reports whether a response has a refusal that an amendment or a mandate could lift.
 func mayChange(response proto.Message) bool {
 	var refusals []*pb.Refusal
 	if r, ok := response.(*pb.SubmitResponse); ok {
@@ -275,7 +275,7 @@ func mayChange(response proto.Message) bool {
 		}
 	}
 	return slices.ContainsFunc(refusals, func(r *pb.Refusal) bool {
-		return isBar(r.GetReason()) || dated(r.GetReason())
+		return isBar(r.GetReason()) || dated(r.GetReason()) || r.GetReason() == "NO_MANDATE"
 	})
 }
 

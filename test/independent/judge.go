@@ -38,6 +38,9 @@ type judge struct {
 	requests     map[hash]*outcome
 	holds        map[usedID]*hold
 	books        map[account]*book
+	envelopes    map[*pb.Obligation]envelope
+	grants       map[mandateID][]*grant // those that were in force, in order
+	rows         map[partyTo]uint64     // in the parties' feeds
 }
 
 func judgeRecord(n *network, entries []*entry) *report {
@@ -50,6 +53,9 @@ func judgeRecord(n *network, entries []*entry) *report {
 	j.configVersionsShown()
 	j.duringHalts()
 	j.calls()
+	j.amendmentPaths()
+	j.mandates()
+	j.openBundles()
 	j.submissions()
 	j.divideTrades()
 	j.motions()
@@ -68,7 +74,12 @@ func judgeRecord(n *network, entries []*entry) *report {
 		j.refusals()
 		j.excluded()
 		j.barredRows()
+		j.refusedReservations()
 		j.feeds()
+		j.exceptionFeeds()
+		j.mandateLimits()
+		j.venueLimits()
+		j.mandateLists()
 		j.accountStatements()
 		j.runningBalances()
 		j.quotas()
@@ -204,6 +215,8 @@ func (j *judge) calls() {
 			!slices.ContainsFunc(j.between(j.net.configVersionOf(reachedBy(settled[e.Node], e.Sent)).number, e.Got), good) {
 			j.hold(replacedKeys, "a replaced key reads nothing at a node that has settled under the new one", e.response == nil, e, authToken.Member)
 		}
+		page, _ := e.request.(*pb.GetOutcomesRequest)
+		wholeFeed := page != nil && !page.ExceptionsOnly
 		here := authToken.GetOnly() == 0 || int(authToken.Only) == slices.Index(groups[group], e.Node)+1
 		switch expires := int64(authToken.GetExpiresMs()) * 1000; {
 		case !signed || !here || expires < e.Sent-slack || expires > e.Got+hour+slack:
@@ -212,6 +225,8 @@ func (j *judge) calls() {
 			j.hold(ownBusiness, "an issuer has no positions", e.response == nil, e)
 		case e.Kind == "SignTape" && (group == council && !operator || group != council && authToken.Member != ""):
 			j.hold(exportGuarded, "an audit log is only for an operator at the council, and the issuer at a ledger", e.response == nil, e, authToken.Member)
+		case j.net.latest().venueLimits[authToken.Member] != 0 && (group != council || wholeFeed):
+			j.hold(venueApart, "a venue reads no position, and no feed but that of its exceptions", e.response == nil, e, authToken.Member)
 		case e.Kind == "GetMotions" && !operator:
 			j.hold(ownBusiness, "motions are only for operators", e.response == nil, e)
 		case e.Kind == "GetOutcomeProof" && reason == "NOT_A_PARTY":
@@ -347,7 +362,7 @@ func (j *judge) afterForgetting() {
 			}
 		case *pb.GetStatusResponse:
 			for i, m := range e.request.(*pb.GetStatusRequest).Identities {
-				if t := j.trades[identity{m.TradeDate, m.Buyer, m.Seller, m.TradeId}]; t != nil && t.saved != nil && t.first <= shardFloor[e.Node].cycle && i < len(r.Statuses) {
+				if t := j.trades[identityIn(m)]; t != nil && t.saved != nil && t.first <= shardFloor[e.Node].cycle && i < len(r.Statuses) {
 					j.hold(catchesUp, "its shards know all that its peers had settled when it forgot", r.Statuses[i].State != pb.Status_STATE_UNKNOWN, e, m)
 				}
 			}

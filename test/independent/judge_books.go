@@ -440,3 +440,36 @@ func (j *judge) refusals() {
 		j.hold(readsTrue, "a ledger transaction refused for a shortfall may have had one", short, o.transaction, o.result)
 	}
 }
+
+// refusedReservations looks for a reservation that was refused although its account could have met it at every
+// version at which it can have been tried. A cycle's lock or cover is no excuse.
+func (j *judge) refusedReservations() {
+	place := []func(*outcome) window{titleNet: j.windows(titleNet), reserve: j.windows(reserve)}
+	for id, h := range j.holds {
+		if h.made.reason() != "SHORTFALL" {
+			continue
+		}
+		q := h.made.request
+		b, tried := j.book(account{q.Member, q.Asset}), place[ledgerOf(q.Asset)](h.made)
+		least, _ := b.total(tried.after)
+		// Within one version, the debits may all have come first.
+		var credits int64
+		running, version := least, tried.after
+		for _, m := range b.upTo(max(tried.after, tried.by))[len(b.upTo(tried.after)):] {
+			if m.version != version {
+				running += credits
+				credits = 0
+				version = m.version
+			}
+			credits += max(0, m.amount)
+			running += min(0, m.amount)
+			least = min(least, running)
+		}
+		for _, other := range b.holds {
+			if other.from.after < tried.by && other.to.by > tried.after {
+				least -= int64(other.made.request.Amount)
+			}
+		}
+		j.hold(neverOverdrawn, "a reservation refused for a shortfall may have had one, whatever a cycle had locked", least < int64(q.Amount), id, q.Asset, q.Amount, "with at least", least, "in", tried)
+	}
+}

@@ -40,7 +40,10 @@ func (j *judge) history() {
 		}
 	}
 	for x := range answered[*pb.GetAmendmentsRequest, *pb.GetAmendmentsResponse](j) {
-		for _, a := range x.r.Amendments {
+		for i, a := range x.r.Amendments {
+			if int(x.q.After)+i < int(x.q.Accumulated) && len(a.Path) > 0 {
+				continue // Its seal does not matter, and amendmentPaths holds it against the others.
+			}
 			j.net, err = j.net.amended(a)
 			j.hold(fiveOperators, "an amendment has five approvals and a seal, can be carried out, and is the only one to its configuration version", err == nil, x.entry, err)
 		}

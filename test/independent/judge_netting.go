@@ -111,7 +111,7 @@ func (j *judge) shapedEndings() {
 			continue
 		}
 		m, caller := x.q.Identity, x.q.Pass.GetMember()
-		id := identity{date: m.TradeDate, buyer: m.Buyer, seller: m.Seller, trade: m.TradeId}
+		id := identityIn(m)
 		j.hold(shapesHold, "only a party is told that there is no such part, and only if there is none",
 			(caller == id.buyer || caller == id.seller) && j.obligation(id, x.q.Part) == nil, x.entry, x.q)
 	}

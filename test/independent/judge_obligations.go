@@ -55,7 +55,9 @@ func (j *judge) submissions() {
 		for _, o := range x.q.Obligations {
 			t := cmp.Or(j.trades[identityOf(o)], &trade{firstSent: x.Sent})
 			j.trades[identityOf(o)], t.firstSent = t, min(t.firstSent, x.Sent)
-			if !slices.ContainsFunc(t.copies, func(c *pb.Obligation) bool { return proto.Equal(c, o) }) {
+			if !slices.ContainsFunc(t.copies, func(c *pb.Obligation) bool {
+				return proto.Equal(c, o) && proto.Equal(j.envelopes[c].bundle, j.envelopes[o].bundle)
+			}) {
 				t.copies = append(t.copies, o)
 			}
 		}
@@ -64,15 +66,20 @@ func (j *judge) submissions() {
 		if !j.hold(readsTrue, "there is an answer for each row", len(x.r.Answers) == len(x.q.Obligations), x.entry) {
 			continue
 		}
+		proofOf := j.answerProofs(x.q, x.r)
 		for i, o := range x.q.Obligations {
 			a, t := x.r.Answers[i], j.trades[identityOf(o)]
-			if j.wrongInItself(x.entry, o, a.Refusal, func(ed *configVersion) string { return j.net.checkObligation(ed, o) }) {
+			if j.wrongInItself(x.entry, o, a.Refusal, func(ed *configVersion) string { return j.earned(ed, o) }) {
+				continue
+			}
+			if a.Refusal.GetReason() == "VENUE_LIMIT" {
+				j.putOff(x.entry, o)
 				continue
 			}
 			if !j.hold(badInput, "a good row is not refused without proof", a.Attestation != nil && int(*a.Attestation) < len(x.r.Attestations), x.entry, o, a) {
 				continue
 			}
-			proof, err := j.net.provesAnswer(&pb.Proof{Attestation: x.r.Attestations[*a.Attestation], Index: a.Index, Path: a.Path}, o, a)
+			proof, err := proofOf(i)
 			if j.hold(ackProved, "an answer is proved by five signatures", err == nil, x.entry, o.TradeId, err) {
 				j.claim(proof, x.entry)
 			}
@@ -87,6 +94,8 @@ func (j *judge) submissions() {
 				})
 			case isBar(reasonOf(a)) || reasonOf(a) == "KEY_REPLACED":
 				afterwards = append(afterwards, func() { j.barred(x.entry, o, reasonOf(a), proof.number, j.inForce(born[proof.slot], x.Got)) })
+			case reasonOf(a) == "NO_MANDATE":
+				afterwards = append(afterwards, func() { j.unmandated(x.entry, o, proof.number, born[proof.slot]) })
 			case reasonOf(a) != "":
 			case o.Cancel && t.cancelled.terms == nil:
 				t.cancelled = acknowledgement{o, a.Cycle, proof.number}
@@ -130,7 +139,7 @@ func (j *judge) submissions() {
 // configuration version.
 func (j *judge) signedFor(t *trade, cycle uint64, cancel bool) bool {
 	return t.saved != nil && slices.ContainsFunc(t.copies, func(o *pb.Obligation) bool {
-		return o.Cancel == cancel && differences(o, t.saved) == 0 && j.net.checkObligation(j.net.configVersionOf(cycle), o) == ""
+		return o.Cancel == cancel && differences(o, t.saved) == 0 && j.earned(j.net.configVersionOf(cycle), o) == ""
 	})
 }
 
@@ -138,7 +147,7 @@ func (j *judge) signedFor(t *trade, cycle uint64, cancel bool) bool {
 func (j *judge) barred(e *entry, o *pb.Obligation, reason string, batch uint64, configVersions []*configVersion) {
 	t := j.trades[identityOf(o)]
 	j.hold(ownConfigVersion, "an obligation is refused only by a configuration version that was in force", slices.ContainsFunc(configVersions, func(ed *configVersion) bool {
-		return cmp.Or(j.net.checkObligation(ed, o), ed.barsObligation(o)) == reason
+		return cmp.Or(j.earned(ed, o), ed.barsObligation(o)) == reason
 	}), e, o, reason)
 	answered := t.saved != nil && t.batch < batch
 	if o.Cancel && reason == "KEY_REPLACED" {
@@ -159,7 +168,7 @@ func (j *judge) tradeDate(e *entry, o *pb.Obligation, reason string) {
 	case o.TradeDate > day(2):
 		j.hold(badInput, rule, reason == "FUTURE_TRADE_DATE", e, o, reason)
 	case o.TradeDate > day(-j.net.TradeDays) && o.TradeDate <= day(0):
-		j.hold(badInput, rule, reason == "" || reason == "CONFLICT" || reason == "KEY_REPLACED" || isBar(reason), e, o, reason)
+		j.hold(badInput, rule, reason == "" || reason == "CONFLICT" || reason == "KEY_REPLACED" || reason == "NO_MANDATE" || isBar(reason), e, o, reason)
 	}
 }
 
@@ -200,7 +209,7 @@ func (j *judge) toldFairly(t *trade, reader string, s *pb.Status) bool {
 // statuses finds each obligation's outcome, and reports whether all have one.
 func (j *judge) statuses() bool {
 	forgot := j.notesOf(noteForgot)
-	var carried []func()
+	var afterwards []func()
 	// learn takes what a party was told of one obligation.
 	learn := func(e *entry, reader string, t *trade, s *pb.Status) {
 		id := identityOf(t.saved)
@@ -219,7 +228,7 @@ func (j *judge) statuses() bool {
 			j.hold(savedOnce, "an outcome is the same at every node and time",
 				sameOutcome(s, t.final), e, id, s, "after", t.final)
 		case s.State == pb.Status_STATE_CARRIED:
-			carried = append(carried, func() {
+			afterwards = append(afterwards, func() {
 				j.hold(excludedFairly, "a carried obligation ends in a later cycle", s.Cycle >= t.first && s.Cycle < t.final.GetCycle(), e, id, s, "then", t.final)
 			})
 		}
@@ -229,9 +238,9 @@ func (j *judge) statuses() bool {
 			continue
 		}
 		for i, m := range x.q.Identities {
-			id, s := identity{m.TradeDate, m.Buyer, m.Seller, m.TradeId}, x.r.Statuses[i]
+			id, s := identityIn(m), x.r.Statuses[i]
 			t := j.trades[id]
-			if caller := x.q.Pass.Member; caller != id.buyer && caller != id.seller {
+			if caller := x.q.Pass.Member; caller != id.buyer && caller != id.seller && caller != id.venue {
 				j.hold(ownBusiness, "a status is only for the parties", s.State == pb.Status_STATE_UNSPECIFIED && s.FirstCycle == 0 && s.Shortfall == nil && len(s.Parts) == 0, x.entry, id, s)
 				continue
 			}
@@ -249,11 +258,15 @@ func (j *judge) statuses() bool {
 				j.hold(ackProved, "a signer that has not lost its disk knows what it acknowledged", s.State != pb.Status_STATE_UNKNOWN, x.entry, id, "acknowledged at", t.acknowledged)
 			}
 			for k, status := range j.statusesOf(x.entry, t, s) {
+				if x.q.Pass.Member == id.venue {
+					afterwards = append(afterwards, func() { j.toldVenue(x.entry, t.obligations[k], status) })
+					continue
+				}
 				learn(x.entry, x.q.Pass.Member, t.obligations[k], status)
 			}
 		}
 	}
-	for _, check := range carried {
+	for _, check := range afterwards {
 		check()
 	}
 
@@ -275,7 +288,9 @@ func (j *judge) ending(t *trade) {
 	s, id, reason := t.final, identityOf(t.saved), t.final.Refusal.GetReason()
 	ed := j.net.configVersionOf(s.Cycle)
 	// bars are the configuration versions after its first cycle's that bar it. The first of them spares only an attempt under way.
-	bars := slices.DeleteFunc(slices.Clone(j.net.configVersions), func(ed *configVersion) bool { return ed.since <= t.first || ed.barsObligation(t.saved) == "" })
+	bars := slices.DeleteFunc(slices.Clone(j.net.configVersions), func(ed *configVersion) bool {
+		return ed.since <= t.first || ed.barsObligation(t.saved) == "" && !ed.strikesVenue(id.venue)
+	})
 	tried := func(number uint64) {
 		if len(bars) > 0 {
 			j.hold(ownConfigVersion, "no attempt that follows a suspension or a delisting tries what was saved before", !j.proposedAfter(number, bars[0].since-1), id, s, "cycle", number, "barred from", bars[0].since)
@@ -288,18 +303,19 @@ func (j *judge) ending(t *trade) {
 		j.hold(excludedFairly, "nothing is carried past its limit", number < t.first+j.net.configVersionOf(number).carry, id, s)
 		tried(number)
 	}
-	// A cancellation and a bar may strike in the same cycle. Either reason is then true.
+	// A cancellation may strike in the same cycle as a bar or a mandate's limit. Either reason is then true.
 	cancelled := t.cancelled.cycle != 0 && t.cancelled.cycle <= s.Cycle
 	if t.cancelled.cycle != 0 || reason == "CANCELLED" {
 		j.hold(cancelsWin, "a cancellation wins, in its own cycle, exactly if there was no outcome before",
-			cancelled == (reason == "CANCELLED") && t.cancelled.cycle >= s.Cycle || t.cancelled.cycle == s.Cycle && isBar(reason), id, s, "cancelled for", t.cancelled.cycle)
+			cancelled == (reason == "CANCELLED") && t.cancelled.cycle >= s.Cycle || t.cancelled.cycle == s.Cycle && (isBar(reason) || over(t)), id, s, "cancelled for", t.cancelled.cycle)
 		j.saw(cancelsWin, "it won in the first cycle", cancelled && s.Cycle == t.first)
 		j.saw(cancelsWin, "it won over what was carried", cancelled && s.Cycle > t.first)
 		j.saw(cancelsWin, "it lost by one cycle", t.cancelled.cycle == s.Cycle+1)
 	}
 	if isBar(reason) {
 		j.hold(ownConfigVersion, "only a suspension or a delisting that came before its cycle's commit strikes an obligation", slices.ContainsFunc(bars, func(ed *configVersion) bool {
-			return (ed.bars(cash, id.buyer, id.seller) == reason || ed.bars(t.saved.Isin) == reason) && reachedBy(j.committed, j.net.cutoff(ed.since-1)) < s.Cycle
+			return (ed.bars(cash, id.buyer, id.seller) == reason || ed.bars(t.saved.Isin) == reason || ed.strikesVenue(id.venue) && reason == "VENUE_SUSPENDED") &&
+				reachedBy(j.committed, j.net.cutoff(ed.since-1)) < s.Cycle
 		}), id, s)
 		j.saw(ownConfigVersion, "struck in a cycle that had closed before the bar was enacted", len(bars) > 0 && s.Cycle < bars[0].since-1)
 	}
@@ -317,5 +333,5 @@ func (j *judge) ending(t *trade) {
 
 // struck reports whether an obligation was rejected untried.
 func struck(s *pb.Status) bool {
-	return s.State == pb.Status_STATE_REJECTED && (isBar(s.Refusal.GetReason()) || s.Refusal.GetReason() == "CANCELLED")
+	return s.State == pb.Status_STATE_REJECTED && (isBar(s.Refusal.GetReason()) || s.Refusal.GetReason() == "CANCELLED" || s.Refusal.GetReason() == "OVER_MANDATE")
 }

@@ -17,6 +17,12 @@ type feed struct {
 	shard  uint64
 }
 
+// A partyTo is an obligation as one of its parties sees it.
+type partyTo struct {
+	member string
+	*trade
+}
+
 // A place is a cursor.
 type place struct{ cycle, first, row uint64 }
 
@@ -58,11 +64,8 @@ func says(o *pb.Outcome, t *trade, cycle uint64) bool {
 // between its two cursors leaves no gap and makes no repeat, whichever nodes give the pages around it.
 func (j *judge) feeds() {
 	trades := j.byFeed()
-	type partyTo struct {
-		member string
-		*trade
-	}
 	rows := map[partyTo]uint64{}
+	j.rows = rows
 	for x := range answered[*pb.GetOutcomesRequest, *pb.GetOutcomesResponse](j) {
 		for _, o := range x.r.Outcomes {
 			if x.Kind != sdkFeed && o.Obligation != nil {
@@ -99,6 +102,9 @@ func (j *judge) feeds() {
 		}
 		if x.r.Early {
 			j.hold(feedsWhole, "a node that is early says nothing else", len(x.r.Outcomes) == 0, x.entry)
+			continue
+		}
+		if x.q.ExceptionsOnly {
 			continue
 		}
 		from, next := placeOf(x.q.From), placeOf(x.r.Next)

@@ -26,6 +26,7 @@ type outcome struct {
 	// signatures are those with which it was sent, and outdated says that one was refused as a replaced key's.
 	signatures [][]byte
 	outdated   bool
+	waited     bool // for a lock, by some node's word
 }
 
 func (o *outcome) reason() string { return o.result.GetRefusal().GetReason() }
@@ -59,6 +60,7 @@ func (j *judge) transactionsAndRequests() {
 		case result == nil:
 		case result.Refusal.GetReason() == "QUOTA_SPENT" && o.transaction != nil: // No member's requests come near their quota.
 		case result.Refusal.GetReason() == "WAITING_FOR_LOCK": // It is no answer, and the row must still get one in the end.
+			o.waited = true
 			j.hold(locksHold, "a mint, a draw or a release never waits for a lock", o.transaction.GetKind() != pb.Order_KIND_MINT && (o.request == nil || !ends(o.request)), e, row)
 		case result.Refusal.GetReason() == "KEY_REPLACED":
 			o.outdated = true
@@ -113,6 +115,7 @@ func (j *judge) reservations() bool {
 	for _, known := range []map[hash]*outcome{j.transactions, j.requests} {
 		for _, o := range known {
 			complete = j.hold(locksHold, "in the end every ledger transaction and request has an answer", o.result != nil, o.usedID) && complete
+			j.saw(neverOverdrawn, "a row that waited for a lock, and ended as "+cmp.Or(o.reason(), "carried out"), o.waited && o.result != nil)
 			users[o.usedID] = append(users[o.usedID], o)
 		}
 	}

@@ -147,11 +147,17 @@ func (r *run) write(ctx context.Context, group, atOnce, enough int, request prot
 }
 
 func (r *run) submit(member string, rows ...*pb.Obligation) {
+	r.send(&pb.SubmitRequest{Pass: r.carrier(member), Obligations: rows})
+}
+
+// send takes over a request, and half the time asks for range paths.
+func (r *run) send(request *pb.SubmitRequest) *pb.SubmitResponse {
+	request.RangePaths = rand.IntN(2) == 0
 	sent := now()
-	response, _ := r.write(r.ctx, council, 1, 1, &pb.SubmitRequest{Pass: r.carrier(member), Obligations: rows}).(*pb.SubmitResponse)
+	response, _ := r.write(r.ctx, council, 1, 1, request).(*pb.SubmitResponse)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for i, o := range rows {
+	for i, o := range request.Obligations {
 		if o.Buyer != "nobody" {
 			r.identities = append(r.identities, identityOf(o))
 		}
@@ -163,9 +169,10 @@ func (r *run) submit(member string, rows ...*pb.Obligation) {
 			}
 		}
 	}
-	if member != flooder && slices.ContainsFunc(response.GetAnswers(), func(a *pb.Answer) bool { return a.Refusal == nil }) {
+	if request.Pass.Member != flooder && slices.ContainsFunc(response.GetAnswers(), func(a *pb.Answer) bool { return a.Refusal == nil }) {
 		r.newestSaved.Store(max(r.newestSaved.Load(), sent))
 	}
+	return response
 }
 
 func (r *run) place(ctx context.Context, ledger int, transactions ...*pb.Order) {
@@ -265,6 +272,7 @@ func (r *run) startWriters(ctx context.Context) {
 		})
 	}
 	r.startShaping(ctx)
+	r.startVenues(ctx)
 	for _, vault := range vaults {
 		r.every(ctx, &r.writers, vault, r.paced(100*ms), func(dice *rand.Rand) { r.raidVault(dice, vault) })
 	}

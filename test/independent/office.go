@@ -121,7 +121,7 @@ func (r *run) handle(sdk *client.Client, member string) *client.Handle {
 }
 
 func sdkIdentity(id identity) protocol.Identity {
-	return protocol.Identity{TradeDate: protocol.Date(id.date), Buyer: id.buyer, Seller: id.seller, TradeID: id.trade}
+	return protocol.Identity{TradeDate: protocol.Date(id.date), Buyer: id.buyer, Seller: id.seller, TradeID: id.trade, Venue: id.venue}
 }
 
 // followThroughSDK reads a feed for a while through the SDK, from where it had stopped, and records it as pages.
@@ -139,7 +139,7 @@ func (r *run) followThroughSDK(ctx context.Context, member string, cursor *clien
 			}
 			response.Outcomes = append(response.Outcomes, &pb.Outcome{
 				PartOf:     partOf,
-				Obligation: &pb.Obligation{TradeDate: uint32(o.TradeDate), Buyer: o.Buyer, Seller: o.Seller, TradeId: o.TradeID, Isin: o.ISIN, Quantity: o.Quantity, Cash: o.Cash},
+				Obligation: &pb.Obligation{TradeDate: uint32(o.TradeDate), Buyer: o.Buyer, Seller: o.Seller, TradeId: o.TradeID, Venue: o.Venue, Isin: o.ISIN, Quantity: o.Quantity, Cash: o.Cash},
 				Status:     &pb.Status{State: states[o.State], FirstCycle: o.FirstCycle, Cycle: o.Status.Cycle},
 			})
 		}

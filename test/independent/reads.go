@@ -29,6 +29,7 @@ func (r *run) startReaders(ctx context.Context, readers *sync.WaitGroup) {
 			})
 			r.every(ctx, readers, name+" office", r.paced(100*ms), func(dice *rand.Rand) { r.readOffice(ctx, dice, node) })
 			r.every(ctx, readers, name+" shapes", r.paced(200*ms), func(dice *rand.Rand) { r.readShaped(ctx, dice, node) })
+			r.every(ctx, readers, name+" venues", r.paced(200*ms), func(dice *rand.Rand) { r.readAsVenue(ctx, dice, node) })
 			r.every(ctx, readers, name+" lists", r.paced(200*ms), func(dice *rand.Rand) {
 				r.listReservations(ctx, dice, node)
 				r.call(ctx, node, &pb.GetCommitProofRequest{Pass: r.authToken(rich[0], council), Cycle: 1 + dice.Uint64N(r.known().open(now()))})
@@ -292,6 +293,7 @@ func (r *run) audit(quiet uint64) error {
 	for number := uint64(1); number <= last; number += 1 + last/20 {
 		requests = append(requests, &pb.GetCommitProofRequest{Pass: r.authToken(rich[0], council), Cycle: number})
 	}
+	requests = append(requests, r.lastOfVenues(quiet)...)
 	certified := len(requests)
 	for _, q := range r.reservations {
 		if slices.Contains(members, q.Member) {
@@ -322,11 +324,11 @@ func (r *run) audit(quiet uint64) error {
 	return nil
 }
 
-// trespass asks one replica for an audit log as a member, and for positions with each ward's first key.
+// trespass asks one replica for an audit log as a member, and for positions as a venue and with each ward's first key.
 func (r *run) trespass(ctx context.Context) {
 	node := groups[reserve][0]
 	r.until(ctx, node, func(*pb.GetInfoResponse) bool { return true })
-	requests := []proto.Message{&pb.SignTapeRequest{Pass: r.authToken(rich[0], reserve)}}
+	requests := []proto.Message{&pb.SignTapeRequest{Pass: r.authToken(rich[0], reserve)}, &pb.GetPositionsRequest{Pass: r.authToken(oldVenue, reserve)}}
 	for _, ward := range wards {
 		requests = append(requests, &pb.GetPositionsRequest{Pass: r.authTokenUntil(r.net.latest(), ward, reserve, time.Now().Add(30*time.Minute))})
 	}

@@ -107,6 +107,8 @@ var methods = map[string]struct {
 	"GetOutcomeProof":  {"ProofService", &pb.GetOutcomeProofRequest{}, &pb.GetOutcomeProofResponse{}},
 	"GetHandovers":     {"RosterService", &pb.GetHandoversRequest{}, &pb.GetHandoversResponse{}},
 	"GetRoutes":        {"RouteService", &pb.GetRoutesRequest{}, &pb.GetRoutesResponse{}},
+	"SubmitMandates":   {"MandateService", &pb.SubmitMandatesRequest{}, &pb.SubmitMandatesResponse{}},
+	"GetMandates":      {"MandateService", &pb.GetMandatesRequest{}, &pb.GetMandatesResponse{}},
 	sdkFeed:            {"", &pb.GetOutcomesRequest{}, &pb.GetOutcomesResponse{}},
 	sdkPositions:       {"", &pb.GetPositionsRequest{}, &pb.GetPositionsResponse{}},
 }

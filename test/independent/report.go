@@ -51,6 +51,13 @@ const (
 	previewsTrue
 	statementsTrue
 	shapesHold
+	mandatesBind
+	limitsHold
+	judgedOnce
+	venueOrdinary
+	venueApart
+	venuesGoverned
+	mandatesRead
 	readyIsTrue
 	digestBinds
 	readsTrue
@@ -104,13 +111,21 @@ var titles = [promiseEnd]string{
 	previewsTrue:      "Funding counts all that is unsettled",
 	statementsTrue:    "Statements are the books, however old",
 	shapesHold:        "A shaped trade is divided as both parties signed it, and each part ends by itself",
+
+	mandatesBind:   "No venue's trade without both mandates",
+	limitsHold:     "A mandate's limits hold, in the order of the log",
+	judgedOnce:     "A venue's trade is judged once, when it is saved",
+	venueOrdinary:  "A venue's trade is an ordinary obligation",
+	venueApart:     "A venue has identities of its own, and reads only its own",
+	venuesGoverned: "A venue keeps to the limit that operators have set",
+	mandatesRead:   "Both sides can read a mandate",
 }
 
 func (p promise) String() string {
 	if p < fiveOperators {
 		return fmt.Sprint(int(p))
 	}
-	return strings.Fields("G1 G2 G3 G4 G5 R1 R2 R3 R4 R5 A1 A2 A3 B1 B2 B3 B4 B5 W1 P1 P2 P3")[p-fiveOperators]
+	return strings.Fields("G1 G2 G3 G4 G5 R1 R2 R3 R4 R5 A1 A2 A3 B1 B2 B3 B4 B5 V1 V2 V3 V4 V5 V6 V7 W1 P1 P2 P3")[p-fiveOperators]
 }
 
 // A tally is one rule of a promise, or one situation that puts it to the test.

@@ -90,16 +90,22 @@ func (ed *configVersion) checkIdentity(o *pb.Identity) string {
 		checkName(o.TradeId),
 		unless(dateOf(day) == o.TradeDate && day.Year() >= 1970 && day.Year() <= 9999, "BAD_TRADE_DATE"),
 		ed.checkMember(o.Buyer), ed.checkMember(o.Seller),
-		unless(o.Buyer != o.Seller, "SAME_PARTY"))
+		unless(o.Buyer != o.Seller, "SAME_PARTY"),
+		unless(o.Venue == "", ed.checkVenue(o.Venue)))
+}
+
+func (ed *configVersion) checkTerms(o *pb.Obligation) string {
+	return cmp.Or(
+		ed.checkIdentity(identityOf(o).message()),
+		unless(o.Isin != cash, "BAD_ISIN"), ed.checkAsset(o.Isin),
+		checkAmount(o.Quantity), checkAmount(o.Cash),
+		unless(o.Shape == 0 || divide(o) != nil, "BAD_SHAPE"))
 }
 
 func (n *network) checkObligation(ed *configVersion, o *pb.Obligation) string {
 	digest := n.obligationDigest(o)
 	return cmp.Or(
-		ed.checkIdentity(identityOf(o).message()),
-		unless(o.Isin != cash, "BAD_ISIN"), ed.checkAsset(o.Isin),
-		checkAmount(o.Quantity), checkAmount(o.Cash),
-		unless(o.Shape == 0 || divide(o) != nil, "BAD_SHAPE"),
+		ed.checkTerms(o),
 		checkPresent(o.BuyerSignature), checkPresent(o.SellerSignature),
 		n.checkKeys(ed, func(ed *configVersion) bool {
 			return n.verify(ed.keys[o.Buyer], digest, o.BuyerSignature) && n.verify(ed.keys[o.Seller], digest, o.SellerSignature)
@@ -143,25 +149,32 @@ func (n *network) checkRequest(ed *configVersion, q *pb.ReservationRequest) stri
 func atTheDoor(reason string) bool {
 	return slices.Contains([]string{
 		"MALFORMED", "TOO_LARGE", "BAD_ID", "BAD_TRADE_DATE", "UNKNOWN_MEMBER", "SAME_PARTY", "BAD_ISIN", "UNKNOWN_SECURITY",
-		"WRONG_LEDGER", "BAD_AMOUNT", "BAD_SHAPE", "MISSING_SIGNATURE", "BAD_SIGNATURE",
+		"WRONG_LEDGER", "BAD_AMOUNT", "BAD_SHAPE", "MISSING_SIGNATURE", "BAD_SIGNATURE", "UNKNOWN_VENUE",
 	}, reason)
 }
 
 // dated reports whether a reason is one that a later configuration version may not give.
 func dated(reason string) bool {
-	return reason == "UNKNOWN_MEMBER" || reason == "UNKNOWN_SECURITY" || reason == "BAD_SIGNATURE"
+	return reason == "UNKNOWN_MEMBER" || reason == "UNKNOWN_SECURITY" || reason == "BAD_SIGNATURE" || reason == "UNKNOWN_VENUE"
 }
 
 // The rest is the table of suspension and delisting in docs/GOVERNANCE.md.
 
-func isBar(reason string) bool { return reason == "MEMBER_SUSPENDED" || reason == "SECURITY_DELISTED" }
+func isBar(reason string) bool {
+	return reason == "MEMBER_SUSPENDED" || reason == "SECURITY_DELISTED" || reason == "VENUE_SUSPENDED"
+}
 
 func (ed *configVersion) bars(asset string, parties ...string) string {
 	return cmp.Or(unless(!slices.ContainsFunc(parties, func(p string) bool { return ed.barred[p] }), "MEMBER_SUSPENDED"), unless(!ed.barred[asset], "SECURITY_DELISTED"))
 }
 
 func (ed *configVersion) barsObligation(o *pb.Obligation) string {
-	return ed.bars(o.Isin, o.Buyer, o.Seller)
+	return cmp.Or(ed.bars(o.Isin, o.Buyer, o.Seller), unless(!ed.barred[o.Venue], "VENUE_SUSPENDED"))
+}
+
+// strikesVenue reports whether a venue is suspended, or was by this version's motion, even if that also reinstated it.
+func (ed *configVersion) strikesVenue(venue string) bool {
+	return ed.barred[venue] || slices.ContainsFunc(ed.motion.changes, func(c change) bool { return c.kind == suspendVenue && c.name == venue })
 }
 
 func (ed *configVersion) barsTransaction(o *pb.Order) string {

@@ -73,6 +73,7 @@ type run struct {
 	acknowledged []identity
 	shapedTrades []*pb.Obligation // those that were acknowledged
 	shapes       map[identity]uint32
+	mandates     map[mandateID][]*pb.Mandate // those that were taken, in order
 	past, unsure []sentBefore
 	versions     [3]uint64 // the highest that each ledger has given a ledger transaction
 	backups      map[int]bool
@@ -143,6 +144,7 @@ func genesis() protocol.Genesis {
 	for _, name := range members {
 		g.Members = append(g.Members, protocol.MemberInfo{Name: name})
 	}
+	g.Venues = []protocol.VenueInfo{{Name: oldVenue, Limit: 1 << 20}}
 	return g
 }
 
@@ -159,8 +161,9 @@ func newRun(s settings, cluster *localnet.Cluster, record *recorder) (*run, erro
 	r := &run{
 		settings: s, caller: newCaller(n, record), cluster: cluster, today: time.Now(),
 		inFlight: make(chan struct{}, 300), backups: map[int]bool{}, shapes: map[identity]uint32{}, floor: make(chan struct{}, 1), sdk: client.New(cluster.Network()),
+		mandates: map[mandateID][]*pb.Mandate{},
 	}
-	paths := []string{cluster.IssuerKeyPath(titleNet), cluster.IssuerKeyPath(reserve)}
+	paths := []string{cluster.IssuerKeyPath(titleNet), cluster.IssuerKeyPath(reserve), cluster.VenueKeyPath(oldVenue)}
 	for _, name := range members {
 		paths = append(paths, cluster.MemberKeyPath(name))
 	}

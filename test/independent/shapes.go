@@ -34,7 +34,7 @@ func divide(o *pb.Obligation) []*pb.Obligation {
 			return nil
 		}
 		parts = append(parts, &pb.Obligation{
-			TradeDate: o.TradeDate, Buyer: o.Buyer, Seller: o.Seller, TradeId: o.TradeId,
+			TradeDate: o.TradeDate, Buyer: o.Buyer, Seller: o.Seller, TradeId: o.TradeId, Venue: o.Venue,
 			Isin: o.Isin, Quantity: units - unitsLeft, Cash: cents - centsLeft,
 		})
 		units = unitsLeft

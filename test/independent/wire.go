@@ -165,6 +165,11 @@ type network struct {
 		Name string
 		Key  hexBytes
 	}
+	Venues []struct {
+		Name  string
+		Key   hexBytes
+		Limit uint64
+	}
 	Securities       []string
 	FaceValues       map[string]uint64 `json:"face_values"`
 	DefaultFaceValue uint64            `json:"default_face_value"`
@@ -190,7 +195,7 @@ func parseGenesis(data []byte) (*network, error) {
 		return nil, fmt.Errorf("genesis: it has %d nodes", len(nodes))
 	}
 	ed := &configVersion{
-		securities: n.Securities, keys: map[string][]byte{}, barred: map[string]bool{},
+		securities: n.Securities, keys: map[string][]byte{}, barred: map[string]bool{}, venueLimits: map[string]uint64{},
 		carry: n.Carry, exclusion: n.Exclusion, baseMS: n.Origin, cycleMS: n.CycleMS,
 	}
 	n.configVersions, n.rosters = []*configVersion{ed}, []roster{{nodes: nodes}}
@@ -212,7 +217,16 @@ func parseGenesis(data []byte) (*network, error) {
 	for _, s := range n.Securities {
 		e = e.text(s).uint(cmp.Or(n.FaceValues[s], n.DefaultFaceValue))
 	}
-	n.id = e.text(n.Currency.Code).raw([]byte{n.Currency.MinorDigits}).sum()
+	e = e.text(n.Currency.Code).raw([]byte{n.Currency.MinorDigits})
+	if len(n.Venues) > 0 {
+		e = e.uint(uint64(len(n.Venues)))
+	}
+	for _, v := range n.Venues {
+		ed.keys[v.Name] = v.Key
+		ed.venueLimits[v.Name] = v.Limit
+		e = e.text(v.Name).raw(v.Key).uint(v.Limit)
+	}
+	n.id = e.sum()
 	return n, nil
 }
 
@@ -243,18 +257,27 @@ func (n *network) verify(key []byte, digest hash, signature []byte) bool {
 type identity struct {
 	date                 uint32
 	buyer, seller, trade string
+	venue                string
 }
 
 func identityOf(o *pb.Obligation) identity {
-	return identity{o.TradeDate, o.Buyer, o.Seller, o.TradeId}
+	return identity{date: o.TradeDate, buyer: o.Buyer, seller: o.Seller, trade: o.TradeId, venue: o.Venue}
+}
+
+func identityIn(m *pb.Identity) identity {
+	return identity{date: m.TradeDate, buyer: m.Buyer, seller: m.Seller, trade: m.TradeId, venue: m.Venue}
 }
 
 func (id identity) encode() enc {
-	return enc{}.uint(uint64(id.date)).text(id.buyer).text(id.seller).text(id.trade)
+	var e enc
+	if id.venue != "" {
+		e = enc{3}.text(id.venue)
+	}
+	return e.uint(uint64(id.date)).text(id.buyer).text(id.seller).text(id.trade)
 }
 
 func (id identity) message() *pb.Identity {
-	return &pb.Identity{TradeDate: id.date, Buyer: id.buyer, Seller: id.seller, TradeId: id.trade}
+	return &pb.Identity{TradeDate: id.date, Buyer: id.buyer, Seller: id.seller, TradeId: id.trade, Venue: id.venue}
 }
 
 func (n *network) shard(id identity) uint64 {
@@ -395,19 +418,6 @@ func reasonOf(a *pb.Answer) string {
 		return "FORGOTTEN"
 	}
 	return a.Refusal.GetReason()
-}
-
-func (n *network) provesAnswer(p *pb.Proof, o *pb.Obligation, answer *pb.Answer) (attestation, error) {
-	var item enc
-	if o.Cancel {
-		item = enc{1}
-	}
-	a, err := n.proves(p, item.raw(obligationTerms(o)).raw(o.BuyerSignature).raw(o.SellerSignature).
-		text(reasonOf(answer)).uint(answer.Cycle).byte(int(answer.Differs)))
-	if err == nil && (a.kind != kindAnswers || a.stream != n.shard(identityOf(o))) {
-		err = fmt.Errorf("the claim is of kind %d and stream %d", a.kind, a.stream)
-	}
-	return a, err
 }
 
 func (n *network) provesVerdict(p *pb.Proof, digest []byte, verdict pb.Verdict) (attestation, error) {
