@@ -186,8 +186,16 @@ func FromObligation(o *protocol.Obligation) *pb.Obligation {
 		Isin: o.ISIN, Quantity: o.Quantity, Cash: o.Cash, Shape: uint32(o.Shape), Cancel: o.Cancel,
 		SettlementDate: uint32(o.SettlementDate), LastDay: uint32(o.LastDay), AcceptByMs: o.AcceptByMS, MayHold: o.MayHold,
 	}
-	if !o.FromVenue() {
+	if o.OneSided() {
+		m.Sender = pb.Party(o.Side.From)
+		m.Reference = o.Side.Reference
+		m.Tolerance = o.Side.Tolerance
+		m.Withdraw = o.Side.Withdraw
+	}
+	if !o.FromVenue() && o.Side.From != protocol.SellerParty {
 		m.BuyerSignature = o.BuyerSignature[:]
+	}
+	if !o.FromVenue() && o.Side.From != protocol.BuyerParty {
 		m.SellerSignature = o.SellerSignature[:]
 	}
 	return m
@@ -197,6 +205,7 @@ func FromObligation(o *protocol.Obligation) *pb.Obligation {
 func ToObligation(m *pb.Obligation) protocol.Obligation {
 	return protocol.Obligation{
 		Identity: ToIdentity(m), Terms: ToTerms(m), Cancel: m.GetCancel(),
+		Side:           protocol.Side{From: ToParty(m.GetSender()), Reference: m.GetReference(), Tolerance: m.GetTolerance(), Withdraw: m.GetWithdraw()},
 		BuyerSignature: signature(m.GetBuyerSignature()), SellerSignature: signature(m.GetSellerSignature()),
 	}
 }

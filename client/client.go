@@ -19,6 +19,8 @@
 // A back office also has [Handle.Funding], [Handle.Cancel], a feed in [Handle.Outcomes],
 // and [Handle.Balances], [Handle.Movements] and [Handle.Finality] for statements.
 //
+// Parties who exchange no files each send their own side with [Handle.SendSides], and the service matches the two.
+//
 // A member lets a trading venue send its trades with [Handle.SetMandate]. The venue has a handle
 // of its own, whose [Handle.Submit] takes trades that name the venue, and that nobody has signed.
 //
@@ -146,6 +148,9 @@ func (h *Handle) authToken(to *node) (*pb.Pass, error) {
 
 // SignObligation adds this member's signature, as buyer or as seller.
 func (h *Handle) SignObligation(o *protocol.Obligation) error {
+	if own := o.PartyOf(h.name); own != 0 && o.OneSided() && o.Side.From != own {
+		return fmt.Errorf("%q is the %s, and can sign only the %s's side", h.name, own, own)
+	}
 	switch digest := h.client.Network().ObligationDigest(o); h.name {
 	case o.Buyer:
 		return h.sign(digest, &o.BuyerSignature)

@@ -66,6 +66,8 @@ type Outcome struct {
 	Status
 	// Next is where a feed goes on after this outcome.
 	Next Cursor
+	// These are the references of the two sides, if the trade was matched from sides.
+	BuyerReference, SellerReference string
 }
 
 // Equal reports whether two outcomes say the same.
@@ -383,6 +385,7 @@ func (h *Handle) agreeOnPage(ctx context.Context, shard uint32, call func(contex
 			for i, outcome := range m.GetOutcomes() {
 				o, status := outcome.GetObligation(), toStatus(outcome.GetStatus())
 				page.outcomes[i] = Outcome{
+					BuyerReference: outcome.GetBuyerReference(), SellerReference: outcome.GetSellerReference(),
 					Identity: api.ToIdentity(o), Terms: api.ToTerms(o), PartOf: api.ToPartOf(outcome.GetPartOf()), Status: status, Next: Cursor{
 						Cycle:      status.Cycle,
 						Shard:      shard,

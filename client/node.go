@@ -50,6 +50,7 @@ type node struct {
 	transport  *http.Transport
 	clearing   rpc.ClearingServiceClient
 	mandates   rpc.MandateServiceClient
+	matching   rpc.MatchingServiceClient
 	ledger     rpc.LedgerServiceClient
 	feed       rpc.FeedServiceClient
 	statements rpc.StatementServiceClient
@@ -113,6 +114,7 @@ func dial(network *protocol.Network, roster *protocol.Roster, id protocol.NodeID
 		rosters:    rpc.NewRosterServiceClient(caller),
 		router:     rpc.NewRouteServiceClient(caller),
 		clearing:   rpc.NewClearingServiceClient(caller),
+		matching:   rpc.NewMatchingServiceClient(caller),
 		mandates:   rpc.NewMandateServiceClient(caller),
 		ledger:     rpc.NewLedgerServiceClient(caller),
 		feed:       rpc.NewFeedServiceClient(caller),

@@ -75,7 +75,7 @@ func (h *Handle) proofAt(ctx context.Context, n *node, id protocol.Identity, par
 		return ballot[proofAnswer]{value: none, need: protocol.Council.Quorum()}, nil
 	}
 	proof, err := protocol.ParseOutcomeProof(m.Proof)
-	if err != nil || len(proof.Handovers) > 0 || proof.Row.Obligation.Identity != id || proof.Row.Part != part {
+	if err != nil || len(proof.Handovers) > 0 || proof.Row.Trade().Identity != id || proof.Row.Part != part {
 		return ballot[proofAnswer]{}, falsify("the proof is malformed, or of another obligation")
 	}
 	if slices.ContainsFunc(proof.Commits, h.client.outdated) {

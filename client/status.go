@@ -49,8 +49,20 @@ type Status struct {
 	Reason protocol.Reason `json:"reason,omitzero"`
 	// TriedUntil is the last day that will try it, while an obligation with dates is waiting or carried.
 	TriedUntil protocol.Date `json:"tried_until,omitzero"`
+	Matching
 	// Parts has the parts of a shaped trade, in order. Proofs and feeds number them from 1.
 	Parts []PartStatus `json:"parts,omitzero"`
+}
+
+// Matching is what a trade's status says of rows that one party has sent alone.
+type Matching struct {
+	// Matched says that the trade was matched from sides.
+	Matched bool `json:"matched,omitzero"`
+	// While the trade is Unknown, UnmatchedSides says whose sides wait under its trade id, and SidesDiffer why they do not match if both do.
+	UnmatchedSides protocol.Party   `json:"unmatched_sides,omitzero"`
+	SidesDiffer    protocol.TermSet `json:"sides_differ,omitzero"`
+	// CancellationRequestedBy says who has asked to cancel the trade, while it is open. Feeds leave it out.
+	CancellationRequestedBy protocol.Party `json:"cancellation_requested_by,omitzero"`
 }
 
 // A PartStatus says what became of one of the obligations into which a shaped trade is divided.
@@ -72,7 +84,7 @@ func (s Status) Final() bool {
 func (s Status) Equal(other Status) bool {
 	samePart := func(a, b PartStatus) bool { return a.Quantity == b.Quantity && a.Cash == b.Cash && a.Equal(b.Status) }
 	return s.State == other.State && s.FirstCycle == other.FirstCycle && s.Cycle == other.Cycle &&
-		s.Shortfall == other.Shortfall && s.Reason == other.Reason && s.TriedUntil == other.TriedUntil && slices.EqualFunc(s.Parts, other.Parts, samePart)
+		s.Matching == other.Matching && s.Shortfall == other.Shortfall && s.Reason == other.Reason && s.TriedUntil == other.TriedUntil && slices.EqualFunc(s.Parts, other.Parts, samePart)
 }
 
 // A Shortfall says which party could not pay or deliver. The two parties are told different things.
@@ -106,7 +118,7 @@ func (h *Handle) Status(ctx context.Context, identities ...protocol.Identity) ([
 	var sendable []int
 	for i, id := range identities {
 		switch {
-		case !carriable(id.TradeID):
+		case !carriableID(id.TradeID):
 			statuses[i].Reason = protocol.BadID
 		case !carriable(id.Buyer, id.Seller):
 			statuses[i].Reason = protocol.UnknownMember
@@ -166,6 +178,10 @@ func toStatus(m *pb.Status) Status {
 		State: statesOfStatus[m.GetState()], FirstCycle: m.GetFirstCycle(), Cycle: m.GetCycle(),
 		Shortfall: Shortfall{Member: short.GetMember(), Asset: short.GetAsset(), ShortfallAmount: short.GetLacked(), KnockOn: short.GetKnockOn()},
 		Reason:    reasonOf(m.GetRefusal()), TriedUntil: protocol.Date(m.GetLastDay()),
+		Matching: Matching{
+			Matched: m.GetMatched(), UnmatchedSides: api.ToParty(m.GetUnmatchedSides()), SidesDiffer: protocol.TermSet(m.GetSidesDiffer()),
+			CancellationRequestedBy: api.ToParty(m.GetCancellationRequestedBy()),
+		},
 	}
 }
 

@@ -25,12 +25,16 @@ type Answer struct {
 	Salt protocol.Salt
 }
 
-// Saved reports whether the obligation is acknowledged. If not, see Refused and Forgotten.
+// Saved reports whether the obligation is acknowledged. If not, see Refused, Kept and Forgotten.
 func (a Answer) Saved() bool { return a.Answered && a.Reason == protocol.OK }
 
 // Refused reports whether the obligation, as it was sent, had not been saved at a moment
 // during the call. See Provisional for whether it still can be.
-func (a Answer) Refused() bool { return a.Answered && !a.Saved() && !a.Forgotten() }
+func (a Answer) Refused() bool { return a.Answered && !a.Saved() && !a.Kept() && !a.Forgotten() }
+
+// Kept reports whether a side or a cancellation request is safely kept, and had to wait for the counterparty's.
+// It may have stopped waiting since, or even before the call, because the proof does not say when it was made.
+func (a Answer) Kept() bool { return a.Answered && a.Reason.Kept() }
 
 // Provisional reports whether the refusal can end, as a suspension can. Whoever holds the signed obligation,
 // be it the counterparty or a Byzantine authority, can then have it saved. So book the trade again only
@@ -58,7 +62,7 @@ func (h *Handle) Submit(ctx context.Context, obligations ...protocol.Obligation)
 	network := h.client.Network()
 	byShard := make([][]int, network.Shards)
 	for i := range s.obligations {
-		if o := &s.obligations[i]; carriable(o.Buyer, o.Seller, o.TradeID, o.ISIN, o.Venue) {
+		if o := &s.obligations[i]; carriable(o.Buyer, o.Seller, o.ISIN, o.Venue, o.Side.Reference) && carriableID(o.TradeID) {
 			shard := network.Shard(&o.Identity)
 			byShard[shard] = append(byShard[shard], i)
 		} else {
@@ -137,6 +141,12 @@ func (h *Handle) submitSigned(ctx context.Context, n *node, rows []protocol.Obli
 // answerIn returns the answer that a message states, and that its proof must be of.
 func answerIn(m *pb.Answer) protocol.Answer {
 	a := protocol.Answer{Reason: reasonOf(m.GetRefusal()), Cycle: m.GetCycle(), Differs: protocol.TermSet(m.GetDiffers())}
+	if m.GetMatch() != nil {
+		a.Match = api.ToMatch(m.Match)
+	}
+	if m.GetKept() != nil {
+		a.Reason = reasonOf(m.Kept)
+	}
 	if m.GetForgotten() != "" {
 		a.Reason = protocol.Forgotten
 	}
@@ -176,6 +186,9 @@ func (c *Client) checkAnswer(o *protocol.Obligation, m *pb.Answer, attestations 
 	if err == protocol.ErrBadShare && named < a.Proof.Epoch {
 		return ballot[Answer]{}, nil
 	}
+	if a.Kept() {
+		return ballot[Answer]{value: a, need: 1, fleeting: true}, err
+	}
 	if !a.Reason.Lasting() {
 		// The proof may be a replay from before the obligation was saved. An honest authority
 		// puts each call's rows in the log afresh, so three who agree show that it is true now.
@@ -186,7 +199,7 @@ func (c *Client) checkAnswer(o *protocol.Obligation, m *pb.Answer, attestations 
 
 // dependsOnLog reports whether only a shard can give a refusal, because the row is good in itself.
 func dependsOnLog(reason protocol.Reason) bool {
-	return reason == protocol.Conflict || reason.Provisional() && !reason.Dated()
+	return reason.Lasting() || reason.Provisional() && !reason.Dated()
 }
 
 func reasonOf(m *pb.Refusal) protocol.Reason { return protocol.Reason(m.GetReason()) }
@@ -201,3 +214,6 @@ func carriable(texts ...string) bool {
 	}
 	return true
 }
+
+// carriableID is carriable for a trade id, for which a pair's id may stand.
+func carriableID(tradeID string) bool { return carriable(tradeID) || protocol.IsPairID(tradeID) }

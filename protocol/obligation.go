@@ -31,7 +31,8 @@ type Identity struct {
 	TradeDate Date
 	Buyer     string
 	Seller    string
-	TradeID   string
+	// TradeID is the parties' name for the trade, or else the [PairID] of two sides that had none.
+	TradeID string
 	// Venue names the venue that sends the trade, and is empty if both parties sign it. A venue
 	// therefore has identities of its own, and can neither probe nor take up anybody else's.
 	Venue string
@@ -51,13 +52,18 @@ func (n *Network) Shard(id *Identity) int {
 	if n.Shards == 1 {
 		return 0
 	}
+	if len(id.TradeID) == PairIDSize {
+		sides := *id // A pair is saved where its sides met.
+		sides.TradeID = ""
+		return n.ShardOf(sides.Hash())
+	}
 	return n.ShardOf(id.Hash())
 }
 
 // Hash returns the hash of the identity's encoding.
 func (id *Identity) Hash() Hash { return sha256.Sum256(id.Append(make([]byte, 0, 256))) }
 
-// ShardOf is Shard for an identity's Hash.
+// ShardOf is Shard for the Hash of an identity that has no [PairID].
 func (n *Network) ShardOf(identity Hash) int {
 	return int(binary.BigEndian.Uint32(identity[:]) % uint32(n.Shards))
 }
@@ -70,6 +76,8 @@ type Obligation struct {
 	// Cancel makes this the obligation's cancellation. That has a digest of its own, so both parties sign
 	// afresh, and is then submitted like any other row.
 	Cancel bool
+	// Side is zero unless one party signs the row alone.
+	Side Side
 
 	BuyerSignature, SellerSignature edsig.Signature
 	// Salt stands in for the signatures if the row is FromVenue. It follows from the bundle.
@@ -78,10 +86,13 @@ type Obligation struct {
 
 // FromVenue reports whether the row needs a venue's signature, and not the parties'. The
 // cancellation of a venue's trade is signed by both parties, like any other.
-func (o *Obligation) FromVenue() bool { return o.Venue != "" && !o.Cancel }
+func (o *Obligation) FromVenue() bool { return o.Venue != "" && !o.Cancel && !o.OneSided() }
 
 // appendSigned appends what the parties sign.
 func (o *Obligation) appendSigned(b []byte) []byte {
+	if o.OneSided() {
+		b = o.Side.AppendSide(append(b, sideMark))
+	}
 	if o.Shape != 0 {
 		b = append(b, shapeMark, o.Shape)
 	}
@@ -94,18 +105,22 @@ func (o *Obligation) appendSigned(b []byte) []byte {
 // These marks may come before the trade date, in this order. None is a date, so a plain obligation pays nothing for them.
 const (
 	cancelMark = 1
+	sideMark   = 5 // The side follows it.
 	shapeMark  = 2 // The shape follows it.
 	timingMark = 4 // The timing follows it.
 	venueMark  = 3 // The venue's name follows it.
 )
 
-// Append appends the obligation's encoding: its identity, its terms, then both signatures or else its salt.
+// Append appends the obligation's encoding: its identity, its terms, then both signatures, or its one sender's, or its salt.
 func (o *Obligation) Append(b []byte) []byte {
 	if o.Cancel {
 		b = append(b, cancelMark)
 	}
 	if o.FromVenue() {
 		return append(o.appendSigned(b), o.Salt[:]...)
+	}
+	if o.OneSided() {
+		return append(o.appendSigned(b), o.Signature(o.Side.From)[:]...)
 	}
 	return append(append(o.appendSigned(b), o.BuyerSignature[:]...), o.SellerSignature[:]...)
 }
@@ -115,6 +130,11 @@ func ReadObligation(r *wire.Reader) Obligation {
 	date := r.Uint32()
 	cancel := date == cancelMark
 	if cancel {
+		date = r.Uint32()
+	}
+	var side Side
+	if date == sideMark {
+		side = ReadSide(r)
 		date = r.Uint32()
 	}
 	var shape uint8
@@ -145,6 +165,11 @@ func ReadObligation(r *wire.Reader) Obligation {
 		},
 		Terms:  readTerms(r, shape, timing),
 		Cancel: cancel,
+		Side:   side,
+	}
+	if o.OneSided() {
+		*o.Signature(side.From) = r.Signature()
+		return o
 	}
 	if o.FromVenue() {
 		copy(o.Salt[:], r.Take(len(o.Salt)))
@@ -155,11 +180,18 @@ func ReadObligation(r *wire.Reader) Obligation {
 	return o
 }
 
-// ObligationDigest returns what the buyer and the seller each sign.
+// ObligationDigest returns what the buyer and the seller each sign, or what the sender of a one-sided row does.
 func (n *Network) ObligationDigest(o *Obligation) Hash {
 	label := labelObligation
-	if o.Cancel {
+	switch {
+	case o.Cancel && o.OneSided():
+		label = labelCancelRequest
+	case o.Cancel:
 		label = labelCancel
+	case o.Side.Withdraw:
+		label = labelWithdrawal
+	case o.OneSided():
+		label = labelSide
 	}
 	return sha256.Sum256(o.appendSigned(n.preamble(make([]byte, 0, 384), label)))
 }
@@ -186,6 +218,10 @@ func (n *Network) CheckObligationsAt(configVersion uint32, obligations []Obligat
 			return signedDigests, MissingSignature // It comes without its bundle.
 		}
 		digest := n.ObligationDigest(o)
+		if o.OneSided() {
+			sender, _ := n.Member(o.Name(o.Side.From))
+			return append(signedDigests, edsig.SignedDigest{Key: n.MemberKeyAt(sender, configVersion), Digest: digest, Signature: *o.Signature(o.Side.From)}), OK
+		}
 		buyer, _ := n.Member(o.Buyer)
 		seller, _ := n.Member(o.Seller)
 		return append(signedDigests,
@@ -196,9 +232,15 @@ func (n *Network) CheckObligationsAt(configVersion uint32, obligations []Obligat
 
 // CheckIdentity says why no obligation could have this identity.
 func (n *Network) CheckIdentity(id *Identity) Reason {
-	switch {
-	case !validName(id.TradeID):
+	if !validName(id.TradeID) && !IsPairID(id.TradeID) {
 		return BadID
+	}
+	return n.checkParties(id)
+}
+
+// checkParties is CheckIdentity for all but the trade id.
+func (n *Network) checkParties(id *Identity) Reason {
+	switch {
 	case !id.TradeDate.Valid():
 		return BadTradeDate
 	case !n.isMember(id.Buyer) || !n.isMember(id.Seller):
@@ -223,11 +265,21 @@ func (n *Network) CheckAsset(ledger Group, name string) Reason {
 }
 
 func (n *Network) checkTerms(o *Obligation) Reason {
-	asset, listed := n.Asset(o.ISIN)
-	switch reason := n.CheckIdentity(&o.Identity); {
-	case reason != OK:
+	if o.OneSided() {
+		return n.CheckOneSided(o)
+	}
+	if !validName(o.TradeID) {
+		return BadID
+	}
+	if reason := n.checkParties(&o.Identity); reason != OK {
 		return reason
-	case !listed || asset == Cash:
+	}
+	return n.checkGoods(o)
+}
+
+// checkGoods says what is wrong with the terms of a row whose identity is good.
+func (n *Network) checkGoods(o *Obligation) Reason {
+	if asset, listed := n.Asset(o.ISIN); !listed || asset == Cash {
 		return unlisted(o.ISIN)
 	}
 	return o.checkNumbers(o.TradeDate)
@@ -328,13 +380,18 @@ func unlisted(isin string) Reason {
 type Answer struct {
 	Reason  Reason
 	Cycle   uint64  // the first cycle that will try it, or that a cancellation strikes it from
-	Differs TermSet // how it differs from what is saved, in a Conflict
+	Differs TermSet // how it differs from what is saved, in a Conflict, or from the opposite side
+	Match   Match   // of a side that is acknowledged
 }
 
 // AppendAnswer appends the item that stands for the answer in an Answers claim. The signatures or the salt are in
 // it so that a neighbour, who sees its hash in a Merkle path, cannot guess at the terms.
 func AppendAnswer(b []byte, o *Obligation, a Answer) []byte {
-	return append(wire.AppendUint(wire.AppendBytes(o.Append(b), a.Reason), a.Cycle), byte(a.Differs))
+	b = append(wire.AppendUint(wire.AppendBytes(o.Append(b), a.Reason), a.Cycle), byte(a.Differs))
+	if o.OneSided() || a.Match != (Match{}) {
+		b = a.Match.Append(b)
+	}
+	return b
 }
 
 // VerifyAnswer checks that five authorities gave this answer to this obligation, by the rule of VerifyCurrent.

@@ -50,6 +50,8 @@ func (s *BatchSummary) Leaf() Hash { return Leaf(s.append(nil)) }
 type RowProof struct {
 	// Obligation is the row that saved it. That is its cancellation, if the cancellation arrived first.
 	Obligation Obligation
+	// EarlierSide is set if that row is a side. It is the other party's, as that party signed it.
+	EarlierSide Obligation
 	// Part says which of a shaped trade's obligations is meant, from 1. It is 0 for an unshaped trade.
 	Part      uint8
 	InAnswers Inclusion
@@ -60,12 +62,26 @@ type RowProof struct {
 
 // Append appends the proof's encoding.
 func (p *RowProof) Append(b []byte) []byte {
-	return p.Batches.Append(p.InBatches.append(p.Batch.append(p.InAnswers.append(append(p.Obligation.Append(b), p.Part)))))
+	b = p.Batches.Append(p.InBatches.append(p.Batch.append(p.InAnswers.append(append(p.Obligation.Append(b), p.Part)))))
+	if p.Obligation.OneSided() {
+		b = p.EarlierSide.Append(b)
+	}
+	return b
 }
+
+func (p *RowProof) match() Match {
+	if !p.Obligation.OneSided() {
+		return Match{}
+	}
+	return p.Obligation.MatchWith(&p.EarlierSide)
+}
+
+// Trade returns the identity and the terms of the trade that the row saved.
+func (p *RowProof) Trade() Obligation { return p.Obligation.Trade(p.match()) }
 
 // ReadRowProof undoes Append.
 func ReadRowProof(r *wire.Reader) RowProof {
-	return RowProof{
+	p := RowProof{
 		Obligation: ReadObligation(r),
 		Part:       r.Byte(),
 		InAnswers:  readInclusion(r),
@@ -78,12 +94,19 @@ func ReadRowProof(r *wire.Reader) RowProof {
 		InBatches: readInclusion(r),
 		Batches:   ReadTreeHead(r),
 	}
+	if p.Obligation.OneSided() {
+		p.EarlierSide = ReadObligation(r)
+	}
+	return p
 }
 
 // Locate checks the proof's paths for an obligation whose first cycle is given, and returns its position.
 // That position is true only if a committed proposal of the cycle includes p.Batches.
 func (n *Network) Locate(p *RowProof, cycle uint64) (Position, error) {
-	acknowledgement := Leaf(AppendAnswer(nil, &p.Obligation, Answer{Cycle: cycle}))
+	if p.Obligation.OneSided() && !p.Obligation.Matches(&p.EarlierSide) {
+		return Position{}, errors.New("the two sides do not match")
+	}
+	acknowledgement := Leaf(AppendAnswer(nil, &p.Obligation, Answer{Cycle: cycle, Match: p.match()}))
 	if !p.Batch.Answers.includes(acknowledgement, p.InAnswers) || !p.Batches.includes(p.Batch.Leaf(), p.InBatches) {
 		return Position{}, errors.New("the obligation is not in the shard's batches")
 	}
@@ -92,7 +115,7 @@ func (n *Network) Locate(p *RowProof, cycle uint64) (Position, error) {
 	if passed {
 		return Position{}, errors.New("the row is a retry, and not the one that saved the obligation")
 	}
-	if !p.Obligation.validShape() || !p.Obligation.HasPart(int(p.Part)) {
+	if trade := p.Trade(); !trade.validShape() || !trade.HasPart(int(p.Part)) {
 		return Position{}, errors.New("the trade has no such part")
 	}
 	index := p.Batch.First + row - uint32(passedBefore) + uint32(p.partIndex())
@@ -279,7 +302,7 @@ func (n *Network) followPaths(p *OutcomeProof) (ProvenOutcome, error) {
 	if exception.Carried || !listed && last.Cycle != first.Cycle {
 		return ProvenOutcome{}, fmt.Errorf("the obligation did not end in cycle %d", last.Cycle)
 	}
-	o, part := &p.Row.Obligation, p.Row.partIndex()
+	o, part := p.Row.Trade(), p.Row.partIndex()
 	return ProvenOutcome{
 		Identity: o.Identity, Terms: o.Parts()[part], PartOf: o.PartOf(part),
 		Cycle: last.Cycle, Digest: n.ProposalDigest(last), Reason: exception.Reason,

@@ -8,6 +8,8 @@
 // so one round of signing covers many acknowledgements or certificates, and a [Proof] shows any one of
 // them alone.
 //
+// Each party may instead sign its own [Side] of an obligation, and the service matches the two.
+//
 // A member may sign a [Mandate] for a venue, which then signs a [Bundle] of trades in its place.
 //
 // The authorities' operators sign a [Motion]. With five approvals it becomes an [Amendment], which
@@ -31,18 +33,21 @@ var ErrMalformed = wire.ErrMalformed
 // Each kind of digest has its own label, so a signature made for one purpose
 // means nothing for another.
 const (
-	labelNetwork     = "korvane/1/network"
-	labelObligation  = "korvane/1/obligation"
-	labelCancel      = "korvane/1/cancellation"
-	labelTransaction = "korvane/1/order"
-	labelRequest     = "korvane/1/reservation"
-	labelAuthToken   = "korvane/1/pass"
-	labelClaim       = "korvane/1/statement"
-	labelProposal    = "korvane/1/proposal"
-	labelMotion      = "korvane/1/motion"
-	labelMandate     = "korvane/1/mandate"
-	labelBundle      = "korvane/1/bundle"
-	labelConsent     = "korvane/1/consent"
+	labelNetwork       = "korvane/1/network"
+	labelObligation    = "korvane/1/obligation"
+	labelCancel        = "korvane/1/cancellation"
+	labelSide          = "korvane/1/side"
+	labelWithdrawal    = "korvane/1/withdrawal"
+	labelCancelRequest = "korvane/1/cancellation-request"
+	labelTransaction   = "korvane/1/order"
+	labelRequest       = "korvane/1/reservation"
+	labelAuthToken     = "korvane/1/pass"
+	labelClaim         = "korvane/1/statement"
+	labelProposal      = "korvane/1/proposal"
+	labelMotion        = "korvane/1/motion"
+	labelMandate       = "korvane/1/mandate"
+	labelBundle        = "korvane/1/bundle"
+	labelConsent       = "korvane/1/consent"
 )
 
 // preamble starts the bytes of a digest: its label, then the network.

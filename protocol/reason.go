@@ -31,6 +31,20 @@ const (
 	Conflict        Reason = "CONFLICT"
 	Cancelled       Reason = "CANCELLED"
 
+	// These two are no refusals. The row is kept, and waits for the counterparty's.
+	Unmatched             Reason = "UNMATCHED"
+	CancellationRequested Reason = "CANCELLATION_REQUESTED"
+
+	BadSide        Reason = "BAD_SIDE"
+	BadTolerance   Reason = "BAD_TOLERANCE"
+	SideChanged    Reason = "SIDE_CHANGED"
+	SideExists     Reason = "SIDE_EXISTS"
+	SideLimit      Reason = "SIDE_LIMIT"
+	SideWithdrawn  Reason = "SIDE_WITHDRAWN"
+	SideExpired    Reason = "SIDE_EXPIRED"
+	AlreadyMatched Reason = "ALREADY_MATCHED"
+	NotSaved       Reason = "NOT_SAVED"
+
 	// These two are no answer to a row. They say why it has none yet.
 	ObligationLimit Reason = "OBLIGATION_LIMIT"
 	RetryLimit      Reason = "RETRY_LIMIT"
@@ -96,6 +110,19 @@ var advice = map[Reason]string{
 	Conflict:        "An obligation with this identity and other terms is already saved; use a new trade id for a new trade.",
 	Cancelled:       "Both parties cancelled it before it settled; use a new trade id for a new trade.",
 
+	Unmatched:             "This is not a refusal: the side is kept and shown to the counterparty, and nothing will settle until it is matched; ask for its status.",
+	CancellationRequested: "This is not a refusal: the request is kept, and the trade stays due until the counterparty asks to cancel it too.",
+
+	BadSide:        "Say whether it is from the buyer or the seller; a side names no venue, a withdrawal has no terms, and a cancellation request has neither terms nor a reference.",
+	BadTolerance:   "Only a buyer's side may have a tolerance, of at most 2,500 minor units of cash.",
+	SideChanged:    "A side with this reference and other terms has been taken, and cannot be changed; withdraw it, and send another with a new reference.",
+	SideExists:     "You have another unmatched side with this trade id; withdraw that one, then send this again.",
+	SideLimit:      "This shard keeps no more unmatched sides of yours, or no more that differ only a little in cash; withdraw some or have them matched, then send it again.",
+	SideWithdrawn:  "The side has been withdrawn for good; send another with a new reference.",
+	SideExpired:    "The side expired unmatched, or its sender's key was replaced; send another with a new reference.",
+	AlreadyMatched: "The side has been matched, and cannot be withdrawn; each party must ask to cancel the trade.",
+	NotSaved:       "No trade is saved under this identity; withdraw your side if it is unmatched, or ask again once it is matched.",
+
 	ObligationLimit: "This is not a refusal: a party has reached its limit of new obligations for this cycle; send it again after the cut-off.",
 	RetryLimit:      "This is not a refusal: you have sent this node too many rows that saved nothing new; ask for their status instead, or send them again more slowly.",
 
@@ -142,13 +169,24 @@ func (r Reason) Advice() string { return advice[r] }
 // Lasting reports whether a shard's answer to an obligation stays true for good: the acknowledgement,
 // a conflict, or a forgotten date. A proof does not say when it was made, so it is enough for these alone.
 // Any other refusal by a shard can be overtaken by a later copy of the obligation that is saved.
-func (r Reason) Lasting() bool { return r == OK || r == Conflict || r == Forgotten }
+// The ends of a side last too.
+func (r Reason) Lasting() bool {
+	switch r {
+	case OK, Conflict, Forgotten, SideChanged, SideWithdrawn, SideExpired, AlreadyMatched:
+		return true
+	}
+	return false
+}
+
+// Kept reports whether a one-sided row was kept to wait for the counterparty's. That it was kept stays
+// true for good, but it may have stopped waiting since.
+func (r Reason) Kept() bool { return r == Unmatched || r == CancellationRequested }
 
 // Provisional reports whether time or an amendment can end this refusal of an obligation, so
 // that the same trade can then be saved under the same identity.
 func (r Reason) Provisional() bool {
 	switch r {
-	case MemberSuspended, SecurityDelisted, KeyReplaced, FutureTradeDate, StaleTradeDate, TooLate, VenueSuspended, NoMandate:
+	case MemberSuspended, SecurityDelisted, KeyReplaced, FutureTradeDate, StaleTradeDate, TooLate, VenueSuspended, NoMandate, SideExists, SideLimit, NotSaved:
 		return true
 	}
 	return r.Dated()

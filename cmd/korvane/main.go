@@ -44,6 +44,8 @@ Every command has --json, and --help with an example.`,
 	addGroup(root, "Try it on this host:", demoCommand(), upCommand())
 	addGroup(root, "Trade, as a member:", signCommand(), countersignCommand(), submitCommand(), cancelCommand(), fundingCommand(),
 		mandateCommand(), mandatesCommand())
+	addGroup(root, "Trade by sending only your own side:", matchCommand(), sideCommand(), unmatchedCommand(), allegementsCommand(),
+		withdrawCommand(), requestCancelCommand())
 	addGroup(root, "See what happened, as a member:", obligationCommand(), outcomesCommand(), positionsCommand(),
 		statementCommand(), cycleCommand(), proveCommand(), renewCommand(), verifyCommand())
 	addGroup(root, "Move and pledge holdings:", mintCommand(), burnCommand(), transferCommand(),

@@ -69,7 +69,7 @@ or give obligations in FILE or standard input as for submit.`,
 				TradeID string `json:"trade_id"`
 				client.Status
 			}{TradeID: identities[i].TradeID, Status: s}, nil, func(w io.Writer) {
-				fmt.Fprintf(w, "trade %q: %s\n", identities[i].TradeID, describeStatus(s))
+				fmt.Fprintf(w, "trade %q: %s%s\n", identities[i].TradeID, describeStatus(s), describeMatching(s.Matching))
 			})
 		}
 		return cmp.Or(out.flush(), refusal)

@@ -24,6 +24,9 @@ type outcome struct {
 	Venue     string        `json:"venue,omitzero"`
 	Buyer     string        `json:"buyer"`
 	Seller    string        `json:"seller"`
+	// These two are set if the trade was matched from sides.
+	BuyerReference  string `json:"buyer_reference,omitzero"`
+	SellerReference string `json:"seller_reference,omitzero"`
 	outcomeTerms
 	PartOf protocol.PartOf `json:"part_of,omitzero"`
 	client.Status
@@ -42,15 +45,17 @@ type outcomeTerms struct {
 
 func outcomeJSON(o *client.Outcome) outcome {
 	return outcome{
-		TradeDate:    o.TradeDate,
-		TradeID:      o.TradeID,
-		Venue:        o.Venue,
-		Buyer:        o.Buyer,
-		Seller:       o.Seller,
-		outcomeTerms: outcomeTerms(o.Terms),
-		PartOf:       o.PartOf,
-		Status:       o.Status,
-		Next:         o.Next,
+		TradeDate:       o.TradeDate,
+		TradeID:         o.TradeID,
+		Venue:           o.Venue,
+		Buyer:           o.Buyer,
+		Seller:          o.Seller,
+		BuyerReference:  o.BuyerReference,
+		SellerReference: o.SellerReference,
+		outcomeTerms:    outcomeTerms(o.Terms),
+		PartOf:          o.PartOf,
+		Status:          o.Status,
+		Next:            o.Next,
 	}
 }
 

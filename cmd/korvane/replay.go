@@ -42,6 +42,9 @@ A driver needs about 200 bytes of memory for each row of its share.
 With --venues, every member first gives each of the network's venues a mandate without
 limits. A fresh cluster gets four venues, as does one from korvane init --workload.
 
+With --one-sided, a row is answered when its later side is. Rows that come through venues,
+are flawed, or conflict with the first row of their identity are never sent as sides.
+
 With --shape, a row with more cash than that is halved until its last part has no
 more, in at most 16 parts. The record's parts.csv then says what became of each.
 
@@ -110,6 +113,7 @@ and fails.`,
 	flags.IntVar(&o.Shards, "shards", 0, "intake shards at each authority (default 1, or one for each worker)")
 	flags.IntVar(&o.Workers, "workers", 0, "worker processes at each authority; with 0 it is one process")
 	flags.StringVar(&o.Effort, "effort", "", effortHelp+` (default "deep")`)
+	flags.Float64Var(&o.OneSided, "one-sided", 0, "`share` of the rows, from 0 to 1, of which each party sends its own side, to be matched")
 	flags.Float64Var(&o.Venues, "venues", 0, "`share` of the rows, from 0 to 1, that comes through venues; both parties sign the rest")
 	flags.Uint64Var(&o.ShapeAbove, "shape", 0, "shape the rows with more cash than so many `cents` into parts")
 	flags.BoolVar(&o.Feeds, "feeds", false, "have every member follow its outcomes meanwhile, and check them")

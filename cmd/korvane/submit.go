@@ -29,6 +29,7 @@ type answered struct {
 	Line    int    `json:"line"`
 	TradeID string `json:"trade_id"`
 	// Answer is "acknowledged", "refused", "forgotten" or "unanswered", or else "cancelled", "partly cancelled" or "too late".
+	// A side is "matched", "unmatched" or "withdrawn", and the first request to cancel is "requested".
 	Answer  string          `json:"answer"`
 	Cycle   uint64          `json:"cycle,omitzero"`
 	Reason  protocol.Reason `json:"reason,omitzero"`
@@ -37,6 +38,9 @@ type answered struct {
 	Proof   json.RawMessage `json:"proof,omitzero"`
 	// Salt is part of what the proof of a venue's trade proves. It is in hexadecimal.
 	Salt string `json:"salt,omitzero"`
+	// Reference is that of a side, and Cash is what settles once it is matched.
+	Reference string `json:"reference,omitzero"`
+	Cash      uint64 `json:"cash,omitzero,string"`
 	// Provisional says that the refusal can end, and that the row as it was signed may then be saved.
 	Provisional bool `json:"provisional,omitzero"`
 }
@@ -51,6 +55,9 @@ func (a *answered) take(answer client.Answer, withProof bool) {
 	} else if answer.Forgotten() {
 		// A reason would read as a refusal.
 		a.Answer = "forgotten"
+		a.Reason = protocol.OK
+	} else if answer.Kept() {
+		a.Answer = map[protocol.Reason]string{protocol.Unmatched: "unmatched", protocol.CancellationRequested: "requested"}[answer.Reason]
 		a.Reason = protocol.OK
 	} else if answer.Refused() {
 		a.Answer = "refused"
@@ -67,6 +74,29 @@ func (a *answered) take(answer client.Answer, withProof bool) {
 	}
 }
 
+func (a *answered) takeCancellation(r client.Cancellation, withProof bool) {
+	switch {
+	case r.Won:
+		a.take(r.Answer, withProof)
+		a.Answer = "cancelled"
+	case len(r.Taken) > 0:
+		a.take(r.Answer, withProof)
+		a.Answer = "partly cancelled"
+		a.Advice = fmt.Sprintf("cycle %d rejects parts %d of %d, and the others had ended before", r.Cycle, r.Taken, len(r.Status.Parts))
+	case r.Decided && r.Status.State == client.Shaped:
+		a.Answer = "too late"
+		a.Advice = "all its parts had ended before: see 'korvane obligation'"
+	case r.Decided:
+		a.Answer = "too late"
+		a.Cycle = r.Status.Cycle
+		a.Advice = "it was " + describeStatus(r.Status)
+	case r.Saved():
+		a.Advice = fmt.Sprintf("it is saved, and wins unless cycle %d or an earlier one decides the obligation", r.Cycle-1)
+	default:
+		a.take(r.Answer, withProof)
+	}
+}
+
 var answeredColumns = []string{"row", "line", "trade_id", "answer", "cycle", "reason", "differs", "advice"}
 
 func (a *answered) fields() []string {
@@ -78,8 +108,17 @@ func (a *answered) fields() []string {
 }
 
 func (a *answered) text(w io.Writer) {
-	fmt.Fprintf(w, "row %d, trade %q: %s", a.Row, a.TradeID, a.Answer)
+	fmt.Fprintf(w, "row %d", a.Row)
+	if a.Reference != "" {
+		fmt.Fprintf(w, ", side %q", a.Reference)
+	}
+	if a.Reference == "" || a.TradeID != "" {
+		fmt.Fprintf(w, ", trade %q", a.TradeID)
+	}
+	fmt.Fprintf(w, ": %s", a.Answer)
 	switch {
+	case a.Differs != "" && a.Reason == protocol.OK:
+		fmt.Fprintf(w, ": the other side differs in %s", a.Differs)
 	case a.Differs != "":
 		fmt.Fprintf(w, ": %s in %s: %s", a.Reason, a.Differs, a.Advice)
 	case a.Reason != protocol.OK:
@@ -146,34 +185,11 @@ unless it takes them all. Submitting them again is safe, and gives the same resu
 			return err
 		}
 		expect(f, true, "have both parties sign it with --cancel")
-		for i := range f.Rows {
-			if row := &f.Rows[i]; row.Fault == nil && c.member != row.Buyer && c.member != row.Seller {
-				row.Fault = f.Errorf(row, tradefile.Buyer, "%s is not party to it", c.member)
-			}
-		}
+		c.requireParty(f)
 		return c.submitRows(ctx, f, "refused or too late", func(ctx context.Context, rows []protocol.Obligation, into []*answered) error {
 			results, err := c.Cancel(ctx, rows...)
 			for i, r := range results {
-				switch a := into[i]; {
-				case r.Won:
-					a.take(r.Answer, c.json)
-					a.Answer = "cancelled"
-				case len(r.Taken) > 0:
-					a.take(r.Answer, c.json)
-					a.Answer = "partly cancelled"
-					a.Advice = fmt.Sprintf("cycle %d rejects parts %d of %d, and the others had ended before", r.Cycle, r.Taken, len(r.Status.Parts))
-				case r.Decided && r.Status.State == client.Shaped:
-					a.Answer = "too late"
-					a.Advice = "all its parts had ended before: see 'korvane obligation'"
-				case r.Decided:
-					a.Answer = "too late"
-					a.Cycle = r.Status.Cycle
-					a.Advice = "it was " + describeStatus(r.Status)
-				case r.Saved():
-					a.Advice = fmt.Sprintf("it is saved, and wins unless cycle %d or an earlier one decides the obligation", r.Cycle-1)
-				default:
-					a.take(r.Answer, c.json)
-				}
+				into[i].takeCancellation(r, c.json)
 			}
 			return err
 		})
@@ -186,7 +202,7 @@ func (c *caller) submitRows(ctx context.Context, f *tradefile.File, failures str
 	var good []*answered
 	for i := range f.Rows {
 		row, a := &f.Rows[i], &answers[i]
-		*a = (answered{Row: i + 1, Line: row.Line, TradeID: row.TradeID, Answer: "unanswered"})
+		*a = (answered{Row: i + 1, Line: row.Line, TradeID: row.TradeID, Reference: row.Side.Reference, Answer: "unanswered"})
 		if row.Fault != nil {
 			a.Answer = "refused"
 			a.Reason = protocol.Malformed

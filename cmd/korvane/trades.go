@@ -44,6 +44,17 @@ func identityFlags(cmd *cobra.Command, id *protocol.Identity) {
 	flags.Uint32Var((*uint32)(&id.TradeDate), "trade-date", uint32(protocol.DateOf(time.Now())), "the trade date in UTC, as `YYYYMMDD`")
 }
 
+// termFlags adds the flags for all of a trade's terms but its shape.
+func termFlags(cmd *cobra.Command, o *protocol.Terms, acceptBy *string) {
+	cmd.Flags().StringVar(&o.ISIN, "isin", "", "the security")
+	cmd.Flags().Uint64Var(&o.Quantity, "quantity", 0, "units that the seller delivers")
+	cmd.Flags().Uint64Var(&o.Cash, "cash", 0, "what the buyer pays, in minor units such as cents")
+	cmd.Flags().Uint32Var((*uint32)(&o.SettlementDate), "settlement-date", 0, "the first day on which to settle, as `YYYYMMDD`")
+	cmd.Flags().Uint32Var((*uint32)(&o.LastDay), "last-day", 0, "the last day on which to try, as `YYYYMMDD`")
+	cmd.Flags().StringVar(acceptBy, "accept-by", "", "the `time` after which it is not accepted, such as 2027-01-04T17:00:00Z")
+	cmd.Flags().BoolVar(&o.MayHold, "may-hold", false, "let either party hold the trade back from settlement")
+}
+
 func signCommand() *cobra.Command {
 	var c caller
 	var o protocol.Obligation
@@ -72,14 +83,8 @@ flags and --may-hold apply to each trade that does not have that term already.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	identityFlags(cmd, &o.Identity)
-	cmd.Flags().StringVar(&o.ISIN, "isin", "", "the security")
-	cmd.Flags().Uint64Var(&o.Quantity, "quantity", 0, "units that the seller delivers")
-	cmd.Flags().Uint64Var(&o.Cash, "cash", 0, "what the buyer pays, in minor units such as cents")
+	termFlags(cmd, &o.Terms, &acceptBy)
 	cmd.Flags().Uint8Var(&parts, "shape", 0, "divide each trade into up to so many `parts`, from 2 to 16")
-	cmd.Flags().Uint32Var((*uint32)(&o.SettlementDate), "settlement-date", 0, "the first day on which to settle, as `YYYYMMDD`")
-	cmd.Flags().Uint32Var((*uint32)(&o.LastDay), "last-day", 0, "the last day on which to try, as `YYYYMMDD`")
-	cmd.Flags().StringVar(&acceptBy, "accept-by", "", "the `time` after which it is not accepted, such as 2027-01-04T17:00:00Z")
-	cmd.Flags().BoolVar(&o.MayHold, "may-hold", false, "let either party hold the trade back from settlement")
 	cmd.Flags().BoolVar(&cancel, "cancel", false, "sign the trades' cancellations instead")
 	cmd.MarkFlagsRequiredTogether("buyer", "seller", "trade-id", "isin", "quantity", "cash")
 	return c.bind(cmd, func(ctx context.Context, args []string) (err error) {
@@ -196,6 +201,10 @@ func expect(f *tradefile.File, cancellations bool, advice string) {
 }
 
 func readTrades(cmd *cobra.Command, args []string, date protocol.Date) (*tradefile.File, error) {
+	return readFile(cmd, args, date, tradefile.Parse)
+}
+
+func readFile(cmd *cobra.Command, args []string, date protocol.Date, parse func(string, []byte, protocol.Date) (*tradefile.File, error)) (*tradefile.File, error) {
 	name, read := "standard input", func(string) ([]byte, error) { return io.ReadAll(cmd.InOrStdin()) }
 	if len(args) > 0 && args[0] != "-" {
 		name = args[0]
@@ -207,7 +216,7 @@ func readTrades(cmd *cobra.Command, args []string, date protocol.Date) (*tradefi
 	if err != nil {
 		return nil, err
 	}
-	return tradefile.Parse(name, data, date)
+	return parse(name, data, date)
 }
 
 // readOwnTrades is readTrades for a command that a venue may use. A venue need not name itself in each row.

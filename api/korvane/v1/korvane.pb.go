@@ -31,6 +31,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Party int32
+
+const (
+	Party_PARTY_UNSPECIFIED Party = 0
+	Party_PARTY_BUYER       Party = 1
+	Party_PARTY_SELLER      Party = 2
+	// Only in a status.
+	Party_PARTY_BOTH Party = 3
+)
+
+// Enum value maps for Party.
+var (
+	Party_name = map[int32]string{
+		0: "PARTY_UNSPECIFIED",
+		1: "PARTY_BUYER",
+		2: "PARTY_SELLER",
+		3: "PARTY_BOTH",
+	}
+	Party_value = map[string]int32{
+		"PARTY_UNSPECIFIED": 0,
+		"PARTY_BUYER":       1,
+		"PARTY_SELLER":      2,
+		"PARTY_BOTH":        3,
+	}
+)
+
+func (x Party) Enum() *Party {
+	p := new(Party)
+	*p = x
+	return p
+}
+
+func (x Party) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Party) Descriptor() protoreflect.EnumDescriptor {
+	return file_korvane_v1_korvane_proto_enumTypes[0].Descriptor()
+}
+
+func (Party) Type() protoreflect.EnumType {
+	return &file_korvane_v1_korvane_proto_enumTypes[0]
+}
+
+func (x Party) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Party.Descriptor instead.
+func (Party) EnumDescriptor() ([]byte, []int) {
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{0}
+}
+
 type Verdict int32
 
 const (
@@ -64,11 +117,11 @@ func (x Verdict) String() string {
 }
 
 func (Verdict) Descriptor() protoreflect.EnumDescriptor {
-	return file_korvane_v1_korvane_proto_enumTypes[0].Descriptor()
+	return file_korvane_v1_korvane_proto_enumTypes[1].Descriptor()
 }
 
 func (Verdict) Type() protoreflect.EnumType {
-	return &file_korvane_v1_korvane_proto_enumTypes[0]
+	return &file_korvane_v1_korvane_proto_enumTypes[1]
 }
 
 func (x Verdict) Number() protoreflect.EnumNumber {
@@ -77,7 +130,7 @@ func (x Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Verdict.Descriptor instead.
 func (Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{0}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{1}
 }
 
 type Status_State int32
@@ -138,11 +191,11 @@ func (x Status_State) String() string {
 }
 
 func (Status_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_korvane_v1_korvane_proto_enumTypes[1].Descriptor()
+	return file_korvane_v1_korvane_proto_enumTypes[2].Descriptor()
 }
 
 func (Status_State) Type() protoreflect.EnumType {
-	return &file_korvane_v1_korvane_proto_enumTypes[1]
+	return &file_korvane_v1_korvane_proto_enumTypes[2]
 }
 
 func (x Status_State) Number() protoreflect.EnumNumber {
@@ -151,7 +204,7 @@ func (x Status_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Status_State.Descriptor instead.
 func (Status_State) EnumDescriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{10, 0}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type GetCycleResponse_State int32
@@ -193,11 +246,11 @@ func (x GetCycleResponse_State) String() string {
 }
 
 func (GetCycleResponse_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_korvane_v1_korvane_proto_enumTypes[2].Descriptor()
+	return file_korvane_v1_korvane_proto_enumTypes[3].Descriptor()
 }
 
 func (GetCycleResponse_State) Type() protoreflect.EnumType {
-	return &file_korvane_v1_korvane_proto_enumTypes[2]
+	return &file_korvane_v1_korvane_proto_enumTypes[3]
 }
 
 func (x GetCycleResponse_State) Number() protoreflect.EnumNumber {
@@ -206,7 +259,7 @@ func (x GetCycleResponse_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GetCycleResponse_State.Descriptor instead.
 func (GetCycleResponse_State) EnumDescriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{15, 0}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type ReservationRequest_Action int32
@@ -248,11 +301,11 @@ func (x ReservationRequest_Action) String() string {
 }
 
 func (ReservationRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_korvane_v1_korvane_proto_enumTypes[3].Descriptor()
+	return file_korvane_v1_korvane_proto_enumTypes[4].Descriptor()
 }
 
 func (ReservationRequest_Action) Type() protoreflect.EnumType {
-	return &file_korvane_v1_korvane_proto_enumTypes[3]
+	return &file_korvane_v1_korvane_proto_enumTypes[4]
 }
 
 func (x ReservationRequest_Action) Number() protoreflect.EnumNumber {
@@ -261,7 +314,7 @@ func (x ReservationRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReservationRequest_Action.Descriptor instead.
 func (ReservationRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{18, 0}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type GetReservationResponse_State int32
@@ -314,11 +367,11 @@ func (x GetReservationResponse_State) String() string {
 }
 
 func (GetReservationResponse_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_korvane_v1_korvane_proto_enumTypes[4].Descriptor()
+	return file_korvane_v1_korvane_proto_enumTypes[5].Descriptor()
 }
 
 func (GetReservationResponse_State) Type() protoreflect.EnumType {
-	return &file_korvane_v1_korvane_proto_enumTypes[4]
+	return &file_korvane_v1_korvane_proto_enumTypes[5]
 }
 
 func (x GetReservationResponse_State) Number() protoreflect.EnumNumber {
@@ -327,7 +380,7 @@ func (x GetReservationResponse_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GetReservationResponse_State.Descriptor instead.
 func (GetReservationResponse_State) EnumDescriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{23, 0}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{24, 0}
 }
 
 type Order_Kind int32
@@ -366,11 +419,11 @@ func (x Order_Kind) String() string {
 }
 
 func (Order_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_korvane_v1_korvane_proto_enumTypes[5].Descriptor()
+	return file_korvane_v1_korvane_proto_enumTypes[6].Descriptor()
 }
 
 func (Order_Kind) Type() protoreflect.EnumType {
-	return &file_korvane_v1_korvane_proto_enumTypes[5]
+	return &file_korvane_v1_korvane_proto_enumTypes[6]
 }
 
 func (x Order_Kind) Number() protoreflect.EnumNumber {
@@ -379,7 +432,7 @@ func (x Order_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Order_Kind.Descriptor instead.
 func (Order_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{27, 0}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{28, 0}
 }
 
 // An auth token, which says who is calling. It is signed for the group that is called.
@@ -548,7 +601,16 @@ type Obligation struct {
 	// Unless this is 0, the obligation is saved only for a cycle that is due to close by this time, in Unix milliseconds.
 	AcceptByMs uint64 `protobuf:"varint,15,opt,name=accept_by_ms,json=acceptByMs,proto3" json:"accept_by_ms,omitempty"`
 	// Lets either party hold the obligation back from settlement.
-	MayHold       bool `protobuf:"varint,16,opt,name=may_hold,json=mayHold,proto3" json:"may_hold,omitempty"`
+	MayHold bool `protobuf:"varint,16,opt,name=may_hold,json=mayHold,proto3" json:"may_hold,omitempty"`
+	// Makes this a row that only that party signs. It is then that party's side of the trade, and needs no trade_id.
+	// With cancel, it is that party's request to cancel a saved trade, and has neither terms nor a reference.
+	Sender Party `protobuf:"varint,17,opt,name=sender,proto3,enum=korvane.v1.Party" json:"sender,omitempty"`
+	// The sender's own name for a side, in the form of a trade id.
+	Reference string `protobuf:"bytes,18,opt,name=reference,proto3" json:"reference,omitempty"`
+	// How far the seller's cash may be from that of a buyer's side, up to 2,500 minor units. The seller's amount settles.
+	Tolerance uint64 `protobuf:"varint,19,opt,name=tolerance,proto3" json:"tolerance,omitempty"`
+	// Makes this the withdrawal of the side with this identity, sender and reference. It has no terms.
+	Withdraw      bool `protobuf:"varint,20,opt,name=withdraw,proto3" json:"withdraw,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -695,6 +757,98 @@ func (x *Obligation) GetMayHold() bool {
 	return false
 }
 
+func (x *Obligation) GetSender() Party {
+	if x != nil {
+		return x.Sender
+	}
+	return Party_PARTY_UNSPECIFIED
+}
+
+func (x *Obligation) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *Obligation) GetTolerance() uint64 {
+	if x != nil {
+		return x.Tolerance
+	}
+	return 0
+}
+
+func (x *Obligation) GetWithdraw() bool {
+	if x != nil {
+		return x.Withdraw
+	}
+	return false
+}
+
+// Says which trade a side has become. Two sides without a trade id are saved under the id that
+// docs/PROTOCOL.md derives from their references.
+type Match struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The amount that settles.
+	Cash uint64 `protobuf:"varint,1,opt,name=cash,proto3" json:"cash,omitempty"`
+	// The other side's reference, and the first 16 bytes of its hash. They are empty and zero if the trade was saved without this side.
+	Reference     string `protobuf:"bytes,2,opt,name=reference,proto3" json:"reference,omitempty"`
+	Seal          []byte `protobuf:"bytes,3,opt,name=seal,proto3" json:"seal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Match) Reset() {
+	*x = Match{}
+	mi := &file_korvane_v1_korvane_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Match) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Match) ProtoMessage() {}
+
+func (x *Match) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_korvane_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Match.ProtoReflect.Descriptor instead.
+func (*Match) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Match) GetCash() uint64 {
+	if x != nil {
+		return x.Cash
+	}
+	return 0
+}
+
+func (x *Match) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *Match) GetSeal() []byte {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
 // A venue's one signature on all of a request's obligations that name a venue and are not cancellations, in their order.
 type Bundle struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -710,7 +864,7 @@ type Bundle struct {
 
 func (x *Bundle) Reset() {
 	*x = Bundle{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[3]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +876,7 @@ func (x *Bundle) String() string {
 func (*Bundle) ProtoMessage() {}
 
 func (x *Bundle) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[3]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +889,7 @@ func (x *Bundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bundle.ProtoReflect.Descriptor instead.
 func (*Bundle) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{3}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Bundle) GetVenue() string {
@@ -785,7 +939,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[4]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +951,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[4]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +964,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{4}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SubmitRequest) GetPass() *Pass {
@@ -880,7 +1034,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[5]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +1046,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[5]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +1059,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{5}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SubmitResponse) GetAnswers() []*Answer {
@@ -951,7 +1105,7 @@ type Answer struct {
 	Refusal *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The first cycle that will try a saved obligation, or from which a cancellation strikes it if it is still due.
 	Cycle uint64 `protobuf:"varint,2,opt,name=cycle,proto3" json:"cycle,omitempty"`
-	// In a CONFLICT, the terms that differ: 1 isin, 2 quantity, 4 cash, 8 shape, 16 settlement_date, 32 last_day, 64 accept_by_ms, 128 may_hold.
+	// In a CONFLICT, or from the opposite side, the terms that differ: 1 isin, 2 quantity, 4 cash, 8 shape, 16 settlement_date, 32 last_day, 64 accept_by_ms, 128 may_hold.
 	Differs uint32 `protobuf:"varint,3,opt,name=differs,proto3" json:"differs,omitempty"`
 	// Which of the response's attestations proves this answer.
 	Attestation *uint32 `protobuf:"varint,4,opt,name=attestation,proto3,oneof" json:"attestation,omitempty"`
@@ -960,14 +1114,19 @@ type Answer struct {
 	Path []byte `protobuf:"bytes,6,opt,name=path,proto3" json:"path,omitempty"`
 	// Set, to a sentence, if the answer is neither an acknowledgement nor a refusal: the trade date is no
 	// longer remembered. Nothing was done now, but it may have settled back then. It is proved with the reason FORGOTTEN.
-	Forgotten     string `protobuf:"bytes,7,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	Forgotten string `protobuf:"bytes,7,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	// Set if a side is acknowledged, or its withdrawal is refused with ALREADY_MATCHED.
+	Match *Match `protobuf:"bytes,8,opt,name=match,proto3" json:"match,omitempty"`
+	// Set if a one-sided row is kept to wait for the counterparty's, which is neither an acknowledgement nor a
+	// refusal. It is proved with its reason, UNMATCHED or CANCELLATION_REQUESTED.
+	Kept          *Refusal `protobuf:"bytes,9,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[6]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1138,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[6]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1151,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{6}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Answer) GetRefusal() *Refusal {
@@ -1044,6 +1203,20 @@ func (x *Answer) GetForgotten() string {
 	return ""
 }
 
+func (x *Answer) GetMatch() *Match {
+	if x != nil {
+		return x.Match
+	}
+	return nil
+}
+
+func (x *Answer) GetKept() *Refusal {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
 type Identity struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	TradeDate uint32                 `protobuf:"varint,1,opt,name=trade_date,json=tradeDate,proto3" json:"trade_date,omitempty"`
@@ -1058,7 +1231,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[7]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1243,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[7]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1256,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{7}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Identity) GetTradeDate() uint32 {
@@ -1131,7 +1304,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[8]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1316,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[8]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1329,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{8}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetStatusRequest) GetPass() *Pass {
@@ -1183,7 +1356,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[9]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1368,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[9]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1381,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{9}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetStatusResponse) GetStatuses() []*Status {
@@ -1231,14 +1404,21 @@ type Status struct {
 	// The parts of a shaped trade, in order.
 	Parts []*PartStatus `protobuf:"bytes,6,rep,name=parts,proto3" json:"parts,omitempty"`
 	// The last day that will try it, as YYYYMMDD, while an obligation with dates is waiting or carried.
-	LastDay       uint32 `protobuf:"varint,7,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastDay uint32 `protobuf:"varint,7,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
+	// The trade was matched from sides.
+	Matched bool `protobuf:"varint,20,opt,name=matched,proto3" json:"matched,omitempty"`
+	// While the trade is not saved: whose unmatched sides have its trade id, and in which terms they differ if both have one.
+	UnmatchedSides Party  `protobuf:"varint,21,opt,name=unmatched_sides,json=unmatchedSides,proto3,enum=korvane.v1.Party" json:"unmatched_sides,omitempty"`
+	SidesDiffer    uint32 `protobuf:"varint,22,opt,name=sides_differ,json=sidesDiffer,proto3" json:"sides_differ,omitempty"`
+	// While the trade is open: who has asked, alone, to cancel it.
+	CancellationRequestedBy Party `protobuf:"varint,23,opt,name=cancellation_requested_by,json=cancellationRequestedBy,proto3,enum=korvane.v1.Party" json:"cancellation_requested_by,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[10]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1430,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[10]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1443,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{10}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Status) GetState() Status_State {
@@ -1315,6 +1495,34 @@ func (x *Status) GetLastDay() uint32 {
 	return 0
 }
 
+func (x *Status) GetMatched() bool {
+	if x != nil {
+		return x.Matched
+	}
+	return false
+}
+
+func (x *Status) GetUnmatchedSides() Party {
+	if x != nil {
+		return x.UnmatchedSides
+	}
+	return Party_PARTY_UNSPECIFIED
+}
+
+func (x *Status) GetSidesDiffer() uint32 {
+	if x != nil {
+		return x.SidesDiffer
+	}
+	return 0
+}
+
+func (x *Status) GetCancellationRequestedBy() Party {
+	if x != nil {
+		return x.CancellationRequestedBy
+	}
+	return Party_PARTY_UNSPECIFIED
+}
+
 // One of the obligations into which a shaped trade is divided.
 type PartStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1328,7 +1536,7 @@ type PartStatus struct {
 
 func (x *PartStatus) Reset() {
 	*x = PartStatus{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[11]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1548,7 @@ func (x *PartStatus) String() string {
 func (*PartStatus) ProtoMessage() {}
 
 func (x *PartStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[11]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1561,7 @@ func (x *PartStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartStatus.ProtoReflect.Descriptor instead.
 func (*PartStatus) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{11}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PartStatus) GetQuantity() uint64 {
@@ -1393,7 +1601,7 @@ type Shortfall struct {
 
 func (x *Shortfall) Reset() {
 	*x = Shortfall{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[12]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1613,7 @@ func (x *Shortfall) String() string {
 func (*Shortfall) ProtoMessage() {}
 
 func (x *Shortfall) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[12]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1626,7 @@ func (x *Shortfall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shortfall.ProtoReflect.Descriptor instead.
 func (*Shortfall) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{12}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Shortfall) GetMember() string {
@@ -1461,7 +1669,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[13]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1681,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[13]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1694,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{13}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Proof) GetAttestation() []byte {
@@ -1520,7 +1728,7 @@ type GetCycleRequest struct {
 
 func (x *GetCycleRequest) Reset() {
 	*x = GetCycleRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[14]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1740,7 @@ func (x *GetCycleRequest) String() string {
 func (*GetCycleRequest) ProtoMessage() {}
 
 func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[14]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1753,7 @@ func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleRequest.ProtoReflect.Descriptor instead.
 func (*GetCycleRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{14}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetCycleRequest) GetPass() *Pass {
@@ -1580,7 +1788,7 @@ type GetCycleResponse struct {
 
 func (x *GetCycleResponse) Reset() {
 	*x = GetCycleResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[15]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1800,7 @@ func (x *GetCycleResponse) String() string {
 func (*GetCycleResponse) ProtoMessage() {}
 
 func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[15]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1813,7 @@ func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleResponse.ProtoReflect.Descriptor instead.
 func (*GetCycleResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{15}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetCycleResponse) GetState() GetCycleResponse_State {
@@ -1678,7 +1886,7 @@ type Netting struct {
 
 func (x *Netting) Reset() {
 	*x = Netting{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[16]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1898,7 @@ func (x *Netting) String() string {
 func (*Netting) ProtoMessage() {}
 
 func (x *Netting) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[16]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1911,7 @@ func (x *Netting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Netting.ProtoReflect.Descriptor instead.
 func (*Netting) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{16}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Netting) GetSteps() uint64 {
@@ -1767,7 +1975,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[17]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1987,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[17]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +2000,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{17}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Attempt) GetNumber() uint32 {
@@ -1861,7 +2069,7 @@ type ReservationRequest struct {
 
 func (x *ReservationRequest) Reset() {
 	*x = ReservationRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[18]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +2081,7 @@ func (x *ReservationRequest) String() string {
 func (*ReservationRequest) ProtoMessage() {}
 
 func (x *ReservationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[18]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +2094,7 @@ func (x *ReservationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationRequest.ProtoReflect.Descriptor instead.
 func (*ReservationRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{18}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReservationRequest) GetAction() ReservationRequest_Action {
@@ -1955,7 +2163,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[19]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2175,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[19]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2188,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{19}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReserveRequest) GetPass() *Pass {
@@ -2007,7 +2215,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[20]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +2227,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[20]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2240,7 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{20}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReserveResponse) GetResults() []*Result {
@@ -2054,7 +2262,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[21]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2274,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[21]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2287,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{21}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Result) GetRefusal() *Refusal {
@@ -2107,7 +2315,7 @@ type GetReservationRequest struct {
 
 func (x *GetReservationRequest) Reset() {
 	*x = GetReservationRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[22]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2327,7 @@ func (x *GetReservationRequest) String() string {
 func (*GetReservationRequest) ProtoMessage() {}
 
 func (x *GetReservationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[22]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2340,7 @@ func (x *GetReservationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReservationRequest.ProtoReflect.Descriptor instead.
 func (*GetReservationRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{22}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetReservationRequest) GetPass() *Pass {
@@ -2169,7 +2377,7 @@ type GetReservationResponse struct {
 
 func (x *GetReservationResponse) Reset() {
 	*x = GetReservationResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[23]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2389,7 @@ func (x *GetReservationResponse) String() string {
 func (*GetReservationResponse) ProtoMessage() {}
 
 func (x *GetReservationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[23]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2402,7 @@ func (x *GetReservationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReservationResponse.ProtoReflect.Descriptor instead.
 func (*GetReservationResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{23}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetReservationResponse) GetState() GetReservationResponse_State {
@@ -2240,7 +2448,7 @@ type ListReservationsRequest struct {
 
 func (x *ListReservationsRequest) Reset() {
 	*x = ListReservationsRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[24]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2460,7 @@ func (x *ListReservationsRequest) String() string {
 func (*ListReservationsRequest) ProtoMessage() {}
 
 func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[24]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2473,7 @@ func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservationsRequest.ProtoReflect.Descriptor instead.
 func (*ListReservationsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{24}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListReservationsRequest) GetPass() *Pass {
@@ -2308,7 +2516,7 @@ type ListReservationsResponse struct {
 
 func (x *ListReservationsResponse) Reset() {
 	*x = ListReservationsResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[25]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2528,7 @@ func (x *ListReservationsResponse) String() string {
 func (*ListReservationsResponse) ProtoMessage() {}
 
 func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[25]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2541,7 @@ func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservationsResponse.ProtoReflect.Descriptor instead.
 func (*ListReservationsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{25}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListReservationsResponse) GetReservations() []*OpenReservation {
@@ -2370,7 +2578,7 @@ type OpenReservation struct {
 
 func (x *OpenReservation) Reset() {
 	*x = OpenReservation{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[26]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2382,7 +2590,7 @@ func (x *OpenReservation) String() string {
 func (*OpenReservation) ProtoMessage() {}
 
 func (x *OpenReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[26]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2395,7 +2603,7 @@ func (x *OpenReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenReservation.ProtoReflect.Descriptor instead.
 func (*OpenReservation) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{26}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OpenReservation) GetMember() string {
@@ -2470,7 +2678,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[27]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2690,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[27]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +2703,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{27}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Order) GetKind() Order_Kind {
@@ -2544,7 +2752,7 @@ type Posting struct {
 
 func (x *Posting) Reset() {
 	*x = Posting{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[28]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2556,7 +2764,7 @@ func (x *Posting) String() string {
 func (*Posting) ProtoMessage() {}
 
 func (x *Posting) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[28]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2569,7 +2777,7 @@ func (x *Posting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Posting.ProtoReflect.Descriptor instead.
 func (*Posting) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{28}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Posting) GetMember() string {
@@ -2603,7 +2811,7 @@ type PlaceOrdersRequest struct {
 
 func (x *PlaceOrdersRequest) Reset() {
 	*x = PlaceOrdersRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[29]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2615,7 +2823,7 @@ func (x *PlaceOrdersRequest) String() string {
 func (*PlaceOrdersRequest) ProtoMessage() {}
 
 func (x *PlaceOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[29]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2628,7 +2836,7 @@ func (x *PlaceOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlaceOrdersRequest.ProtoReflect.Descriptor instead.
 func (*PlaceOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{29}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PlaceOrdersRequest) GetPass() *Pass {
@@ -2655,7 +2863,7 @@ type PlaceOrdersResponse struct {
 
 func (x *PlaceOrdersResponse) Reset() {
 	*x = PlaceOrdersResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[30]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2875,7 @@ func (x *PlaceOrdersResponse) String() string {
 func (*PlaceOrdersResponse) ProtoMessage() {}
 
 func (x *PlaceOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[30]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2888,7 @@ func (x *PlaceOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlaceOrdersResponse.ProtoReflect.Descriptor instead.
 func (*PlaceOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{30}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PlaceOrdersResponse) GetResults() []*Result {
@@ -2711,7 +2919,7 @@ type GetPositionsRequest struct {
 
 func (x *GetPositionsRequest) Reset() {
 	*x = GetPositionsRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[31]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2723,7 +2931,7 @@ func (x *GetPositionsRequest) String() string {
 func (*GetPositionsRequest) ProtoMessage() {}
 
 func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[31]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2736,7 +2944,7 @@ func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsRequest.ProtoReflect.Descriptor instead.
 func (*GetPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{31}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetPositionsRequest) GetPass() *Pass {
@@ -2826,7 +3034,7 @@ type GetPositionsResponse struct {
 
 func (x *GetPositionsResponse) Reset() {
 	*x = GetPositionsResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[32]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2838,7 +3046,7 @@ func (x *GetPositionsResponse) String() string {
 func (*GetPositionsResponse) ProtoMessage() {}
 
 func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[32]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2851,7 +3059,7 @@ func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsResponse.ProtoReflect.Descriptor instead.
 func (*GetPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{32}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetPositionsResponse) GetVersion() uint64 {
@@ -2895,7 +3103,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[33]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2907,7 +3115,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[33]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2920,7 +3128,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{33}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Position) GetAsset() string {
@@ -2962,7 +3170,7 @@ type WatchVerdictsRequest struct {
 
 func (x *WatchVerdictsRequest) Reset() {
 	*x = WatchVerdictsRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[34]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2974,7 +3182,7 @@ func (x *WatchVerdictsRequest) String() string {
 func (*WatchVerdictsRequest) ProtoMessage() {}
 
 func (x *WatchVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[34]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2987,7 +3195,7 @@ func (x *WatchVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*WatchVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{34}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WatchVerdictsRequest) GetPass() *Pass {
@@ -3018,7 +3226,7 @@ type WatchVerdictsResponse struct {
 
 func (x *WatchVerdictsResponse) Reset() {
 	*x = WatchVerdictsResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[35]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3030,7 +3238,7 @@ func (x *WatchVerdictsResponse) String() string {
 func (*WatchVerdictsResponse) ProtoMessage() {}
 
 func (x *WatchVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[35]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3043,7 +3251,7 @@ func (x *WatchVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*WatchVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{35}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *WatchVerdictsResponse) GetCycle() uint64 {
@@ -3089,7 +3297,7 @@ type GetInfoRequest struct {
 
 func (x *GetInfoRequest) Reset() {
 	*x = GetInfoRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[36]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3101,7 +3309,7 @@ func (x *GetInfoRequest) String() string {
 func (*GetInfoRequest) ProtoMessage() {}
 
 func (x *GetInfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[36]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3114,7 +3322,7 @@ func (x *GetInfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInfoRequest.ProtoReflect.Descriptor instead.
 func (*GetInfoRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{36}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{37}
 }
 
 type GetInfoResponse struct {
@@ -3169,7 +3377,7 @@ type GetInfoResponse struct {
 
 func (x *GetInfoResponse) Reset() {
 	*x = GetInfoResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[37]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3181,7 +3389,7 @@ func (x *GetInfoResponse) String() string {
 func (*GetInfoResponse) ProtoMessage() {}
 
 func (x *GetInfoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[37]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3194,7 +3402,7 @@ func (x *GetInfoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInfoResponse.ProtoReflect.Descriptor instead.
 func (*GetInfoResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{37}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetInfoResponse) GetNode() string {
@@ -3385,7 +3593,7 @@ type IntakeBacklog struct {
 
 func (x *IntakeBacklog) Reset() {
 	*x = IntakeBacklog{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[38]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3397,7 +3605,7 @@ func (x *IntakeBacklog) String() string {
 func (*IntakeBacklog) ProtoMessage() {}
 
 func (x *IntakeBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[38]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3410,7 +3618,7 @@ func (x *IntakeBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntakeBacklog.ProtoReflect.Descriptor instead.
 func (*IntakeBacklog) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{38}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *IntakeBacklog) GetWaitingRows() uint64 {
@@ -3470,7 +3678,7 @@ type GetEvidenceRequest struct {
 
 func (x *GetEvidenceRequest) Reset() {
 	*x = GetEvidenceRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[39]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3482,7 +3690,7 @@ func (x *GetEvidenceRequest) String() string {
 func (*GetEvidenceRequest) ProtoMessage() {}
 
 func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[39]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3495,7 +3703,7 @@ func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*GetEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{39}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{40}
 }
 
 type GetEvidenceResponse struct {
@@ -3507,7 +3715,7 @@ type GetEvidenceResponse struct {
 
 func (x *GetEvidenceResponse) Reset() {
 	*x = GetEvidenceResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[40]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3519,7 +3727,7 @@ func (x *GetEvidenceResponse) String() string {
 func (*GetEvidenceResponse) ProtoMessage() {}
 
 func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[40]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3532,7 +3740,7 @@ func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*GetEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{40}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetEvidenceResponse) GetEvidence() []*Evidence {
@@ -3555,7 +3763,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[41]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3567,7 +3775,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[41]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3580,7 +3788,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{41}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Evidence) GetLiars() []string {
@@ -3619,7 +3827,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\aedition\x18\x05 \x01(\rR\aedition\";\n" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xd1\x03\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xd4\x04\n" +
 	"\n" +
 	"Obligation\x12\x1d\n" +
 	"\n" +
@@ -3640,7 +3848,15 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\blast_day\x18\x0e \x01(\rR\alastDay\x12 \n" +
 	"\faccept_by_ms\x18\x0f \x01(\x04R\n" +
 	"acceptByMs\x12\x19\n" +
-	"\bmay_hold\x18\x10 \x01(\bR\amayHold\"j\n" +
+	"\bmay_hold\x18\x10 \x01(\bR\amayHold\x12)\n" +
+	"\x06sender\x18\x11 \x01(\x0e2\x11.korvane.v1.PartyR\x06sender\x12\x1c\n" +
+	"\treference\x18\x12 \x01(\tR\treference\x12\x1c\n" +
+	"\ttolerance\x18\x13 \x01(\x04R\ttolerance\x12\x1a\n" +
+	"\bwithdraw\x18\x14 \x01(\bR\bwithdraw\"M\n" +
+	"\x05Match\x12\x12\n" +
+	"\x04cash\x18\x01 \x01(\x04R\x04cash\x12\x1c\n" +
+	"\treference\x18\x02 \x01(\tR\treference\x12\x12\n" +
+	"\x04seal\x18\x03 \x01(\fR\x04seal\"j\n" +
 	"\x06Bundle\x12\x14\n" +
 	"\x05venue\x18\x01 \x01(\tR\x05venue\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1c\n" +
@@ -3662,7 +3878,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\vrange_paths\x18\x03 \x03(\fR\n" +
 	"rangePaths\x12\x18\n" +
 	"\atrickle\x18\f \x01(\bR\atrickle\x12\x1b\n" +
-	"\tqueued_ms\x18\x0f \x01(\rR\bqueuedMs\"\xe6\x01\n" +
+	"\tqueued_ms\x18\x0f \x01(\rR\bqueuedMs\"\xb8\x02\n" +
 	"\x06Answer\x12-\n" +
 	"\arefusal\x18\x01 \x01(\v2\x13.korvane.v1.RefusalR\arefusal\x12\x14\n" +
 	"\x05cycle\x18\x02 \x01(\x04R\x05cycle\x12\x18\n" +
@@ -3670,7 +3886,9 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\vattestation\x18\x04 \x01(\rH\x00R\vattestation\x88\x01\x01\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\rR\x05index\x12\x12\n" +
 	"\x04path\x18\x06 \x01(\fR\x04path\x12\x1c\n" +
-	"\tforgotten\x18\a \x01(\tR\tforgottenB\x0e\n" +
+	"\tforgotten\x18\a \x01(\tR\tforgotten\x12'\n" +
+	"\x05match\x18\b \x01(\v2\x11.korvane.v1.MatchR\x05match\x12'\n" +
+	"\x04kept\x18\t \x01(\v2\x13.korvane.v1.RefusalR\x04keptB\x0e\n" +
 	"\f_attestation\"\x88\x01\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
@@ -3685,7 +3903,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"identities\x18\x02 \x03(\v2\x14.korvane.v1.IdentityR\n" +
 	"identities\"C\n" +
 	"\x11GetStatusResponse\x12.\n" +
-	"\bstatuses\x18\x01 \x03(\v2\x12.korvane.v1.StatusR\bstatuses\"\xd7\x03\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x12.korvane.v1.StatusR\bstatuses\"\x9f\x05\n" +
 	"\x06Status\x12.\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x18.korvane.v1.Status.StateR\x05state\x12\x1f\n" +
 	"\vfirst_cycle\x18\x02 \x01(\x04R\n" +
@@ -3694,7 +3912,11 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\tshortfall\x18\x04 \x01(\v2\x15.korvane.v1.ShortfallR\tshortfall\x12-\n" +
 	"\arefusal\x18\x05 \x01(\v2\x13.korvane.v1.RefusalR\arefusal\x12,\n" +
 	"\x05parts\x18\x06 \x03(\v2\x16.korvane.v1.PartStatusR\x05parts\x12\x19\n" +
-	"\blast_day\x18\a \x01(\rR\alastDay\"\xb8\x01\n" +
+	"\blast_day\x18\a \x01(\rR\alastDay\x12\x18\n" +
+	"\amatched\x18\x14 \x01(\bR\amatched\x12:\n" +
+	"\x0funmatched_sides\x18\x15 \x01(\x0e2\x11.korvane.v1.PartyR\x0eunmatchedSides\x12!\n" +
+	"\fsides_differ\x18\x16 \x01(\rR\vsidesDiffer\x12M\n" +
+	"\x19cancellation_requested_by\x18\x17 \x01(\x0e2\x11.korvane.v1.PartyR\x17cancellationRequestedBy\"\xb8\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_UNKNOWN\x10\x01\x12\x11\n" +
@@ -3901,7 +4123,13 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\bEvidence\x12\x14\n" +
 	"\x05liars\x18\x01 \x03(\tR\x05liars\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\tR\x04slot\x12\x14\n" +
-	"\x05proof\x18\x03 \x01(\fR\x05proof*I\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof*Q\n" +
+	"\x05Party\x12\x15\n" +
+	"\x11PARTY_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vPARTY_BUYER\x10\x01\x12\x10\n" +
+	"\fPARTY_SELLER\x10\x02\x12\x0e\n" +
+	"\n" +
+	"PARTY_BOTH\x10\x03*I\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eVERDICT_COMMIT\x10\x01\x12\x11\n" +
@@ -3933,128 +4161,135 @@ func file_korvane_v1_korvane_proto_rawDescGZIP() []byte {
 	return file_korvane_v1_korvane_proto_rawDescData
 }
 
-var file_korvane_v1_korvane_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_korvane_v1_korvane_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_korvane_v1_korvane_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_korvane_v1_korvane_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_korvane_v1_korvane_proto_goTypes = []any{
-	(Verdict)(0),                      // 0: korvane.v1.Verdict
-	(Status_State)(0),                 // 1: korvane.v1.Status.State
-	(GetCycleResponse_State)(0),       // 2: korvane.v1.GetCycleResponse.State
-	(ReservationRequest_Action)(0),    // 3: korvane.v1.ReservationRequest.Action
-	(GetReservationResponse_State)(0), // 4: korvane.v1.GetReservationResponse.State
-	(Order_Kind)(0),                   // 5: korvane.v1.Order.Kind
-	(*Pass)(nil),                      // 6: korvane.v1.Pass
-	(*Refusal)(nil),                   // 7: korvane.v1.Refusal
-	(*Obligation)(nil),                // 8: korvane.v1.Obligation
-	(*Bundle)(nil),                    // 9: korvane.v1.Bundle
-	(*SubmitRequest)(nil),             // 10: korvane.v1.SubmitRequest
-	(*SubmitResponse)(nil),            // 11: korvane.v1.SubmitResponse
-	(*Answer)(nil),                    // 12: korvane.v1.Answer
-	(*Identity)(nil),                  // 13: korvane.v1.Identity
-	(*GetStatusRequest)(nil),          // 14: korvane.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),         // 15: korvane.v1.GetStatusResponse
-	(*Status)(nil),                    // 16: korvane.v1.Status
-	(*PartStatus)(nil),                // 17: korvane.v1.PartStatus
-	(*Shortfall)(nil),                 // 18: korvane.v1.Shortfall
-	(*Proof)(nil),                     // 19: korvane.v1.Proof
-	(*GetCycleRequest)(nil),           // 20: korvane.v1.GetCycleRequest
-	(*GetCycleResponse)(nil),          // 21: korvane.v1.GetCycleResponse
-	(*Netting)(nil),                   // 22: korvane.v1.Netting
-	(*Attempt)(nil),                   // 23: korvane.v1.Attempt
-	(*ReservationRequest)(nil),        // 24: korvane.v1.ReservationRequest
-	(*ReserveRequest)(nil),            // 25: korvane.v1.ReserveRequest
-	(*ReserveResponse)(nil),           // 26: korvane.v1.ReserveResponse
-	(*Result)(nil),                    // 27: korvane.v1.Result
-	(*GetReservationRequest)(nil),     // 28: korvane.v1.GetReservationRequest
-	(*GetReservationResponse)(nil),    // 29: korvane.v1.GetReservationResponse
-	(*ListReservationsRequest)(nil),   // 30: korvane.v1.ListReservationsRequest
-	(*ListReservationsResponse)(nil),  // 31: korvane.v1.ListReservationsResponse
-	(*OpenReservation)(nil),           // 32: korvane.v1.OpenReservation
-	(*Order)(nil),                     // 33: korvane.v1.Order
-	(*Posting)(nil),                   // 34: korvane.v1.Posting
-	(*PlaceOrdersRequest)(nil),        // 35: korvane.v1.PlaceOrdersRequest
-	(*PlaceOrdersResponse)(nil),       // 36: korvane.v1.PlaceOrdersResponse
-	(*GetPositionsRequest)(nil),       // 37: korvane.v1.GetPositionsRequest
-	(*GetPositionsResponse)(nil),      // 38: korvane.v1.GetPositionsResponse
-	(*Position)(nil),                  // 39: korvane.v1.Position
-	(*WatchVerdictsRequest)(nil),      // 40: korvane.v1.WatchVerdictsRequest
-	(*WatchVerdictsResponse)(nil),     // 41: korvane.v1.WatchVerdictsResponse
-	(*GetInfoRequest)(nil),            // 42: korvane.v1.GetInfoRequest
-	(*GetInfoResponse)(nil),           // 43: korvane.v1.GetInfoResponse
-	(*IntakeBacklog)(nil),             // 44: korvane.v1.IntakeBacklog
-	(*GetEvidenceRequest)(nil),        // 45: korvane.v1.GetEvidenceRequest
-	(*GetEvidenceResponse)(nil),       // 46: korvane.v1.GetEvidenceResponse
-	(*Evidence)(nil),                  // 47: korvane.v1.Evidence
+	(Party)(0),                        // 0: korvane.v1.Party
+	(Verdict)(0),                      // 1: korvane.v1.Verdict
+	(Status_State)(0),                 // 2: korvane.v1.Status.State
+	(GetCycleResponse_State)(0),       // 3: korvane.v1.GetCycleResponse.State
+	(ReservationRequest_Action)(0),    // 4: korvane.v1.ReservationRequest.Action
+	(GetReservationResponse_State)(0), // 5: korvane.v1.GetReservationResponse.State
+	(Order_Kind)(0),                   // 6: korvane.v1.Order.Kind
+	(*Pass)(nil),                      // 7: korvane.v1.Pass
+	(*Refusal)(nil),                   // 8: korvane.v1.Refusal
+	(*Obligation)(nil),                // 9: korvane.v1.Obligation
+	(*Match)(nil),                     // 10: korvane.v1.Match
+	(*Bundle)(nil),                    // 11: korvane.v1.Bundle
+	(*SubmitRequest)(nil),             // 12: korvane.v1.SubmitRequest
+	(*SubmitResponse)(nil),            // 13: korvane.v1.SubmitResponse
+	(*Answer)(nil),                    // 14: korvane.v1.Answer
+	(*Identity)(nil),                  // 15: korvane.v1.Identity
+	(*GetStatusRequest)(nil),          // 16: korvane.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),         // 17: korvane.v1.GetStatusResponse
+	(*Status)(nil),                    // 18: korvane.v1.Status
+	(*PartStatus)(nil),                // 19: korvane.v1.PartStatus
+	(*Shortfall)(nil),                 // 20: korvane.v1.Shortfall
+	(*Proof)(nil),                     // 21: korvane.v1.Proof
+	(*GetCycleRequest)(nil),           // 22: korvane.v1.GetCycleRequest
+	(*GetCycleResponse)(nil),          // 23: korvane.v1.GetCycleResponse
+	(*Netting)(nil),                   // 24: korvane.v1.Netting
+	(*Attempt)(nil),                   // 25: korvane.v1.Attempt
+	(*ReservationRequest)(nil),        // 26: korvane.v1.ReservationRequest
+	(*ReserveRequest)(nil),            // 27: korvane.v1.ReserveRequest
+	(*ReserveResponse)(nil),           // 28: korvane.v1.ReserveResponse
+	(*Result)(nil),                    // 29: korvane.v1.Result
+	(*GetReservationRequest)(nil),     // 30: korvane.v1.GetReservationRequest
+	(*GetReservationResponse)(nil),    // 31: korvane.v1.GetReservationResponse
+	(*ListReservationsRequest)(nil),   // 32: korvane.v1.ListReservationsRequest
+	(*ListReservationsResponse)(nil),  // 33: korvane.v1.ListReservationsResponse
+	(*OpenReservation)(nil),           // 34: korvane.v1.OpenReservation
+	(*Order)(nil),                     // 35: korvane.v1.Order
+	(*Posting)(nil),                   // 36: korvane.v1.Posting
+	(*PlaceOrdersRequest)(nil),        // 37: korvane.v1.PlaceOrdersRequest
+	(*PlaceOrdersResponse)(nil),       // 38: korvane.v1.PlaceOrdersResponse
+	(*GetPositionsRequest)(nil),       // 39: korvane.v1.GetPositionsRequest
+	(*GetPositionsResponse)(nil),      // 40: korvane.v1.GetPositionsResponse
+	(*Position)(nil),                  // 41: korvane.v1.Position
+	(*WatchVerdictsRequest)(nil),      // 42: korvane.v1.WatchVerdictsRequest
+	(*WatchVerdictsResponse)(nil),     // 43: korvane.v1.WatchVerdictsResponse
+	(*GetInfoRequest)(nil),            // 44: korvane.v1.GetInfoRequest
+	(*GetInfoResponse)(nil),           // 45: korvane.v1.GetInfoResponse
+	(*IntakeBacklog)(nil),             // 46: korvane.v1.IntakeBacklog
+	(*GetEvidenceRequest)(nil),        // 47: korvane.v1.GetEvidenceRequest
+	(*GetEvidenceResponse)(nil),       // 48: korvane.v1.GetEvidenceResponse
+	(*Evidence)(nil),                  // 49: korvane.v1.Evidence
 }
 var file_korvane_v1_korvane_proto_depIdxs = []int32{
-	6,  // 0: korvane.v1.SubmitRequest.pass:type_name -> korvane.v1.Pass
-	8,  // 1: korvane.v1.SubmitRequest.obligations:type_name -> korvane.v1.Obligation
-	9,  // 2: korvane.v1.SubmitRequest.bundle:type_name -> korvane.v1.Bundle
-	12, // 3: korvane.v1.SubmitResponse.answers:type_name -> korvane.v1.Answer
-	7,  // 4: korvane.v1.Answer.refusal:type_name -> korvane.v1.Refusal
-	6,  // 5: korvane.v1.GetStatusRequest.pass:type_name -> korvane.v1.Pass
-	13, // 6: korvane.v1.GetStatusRequest.identities:type_name -> korvane.v1.Identity
-	16, // 7: korvane.v1.GetStatusResponse.statuses:type_name -> korvane.v1.Status
-	1,  // 8: korvane.v1.Status.state:type_name -> korvane.v1.Status.State
-	18, // 9: korvane.v1.Status.shortfall:type_name -> korvane.v1.Shortfall
-	7,  // 10: korvane.v1.Status.refusal:type_name -> korvane.v1.Refusal
-	17, // 11: korvane.v1.Status.parts:type_name -> korvane.v1.PartStatus
-	16, // 12: korvane.v1.PartStatus.status:type_name -> korvane.v1.Status
-	6,  // 13: korvane.v1.GetCycleRequest.pass:type_name -> korvane.v1.Pass
-	2,  // 14: korvane.v1.GetCycleResponse.state:type_name -> korvane.v1.GetCycleResponse.State
-	23, // 15: korvane.v1.GetCycleResponse.attempts:type_name -> korvane.v1.Attempt
-	22, // 16: korvane.v1.GetCycleResponse.netting:type_name -> korvane.v1.Netting
-	0,  // 17: korvane.v1.Attempt.verdict:type_name -> korvane.v1.Verdict
-	19, // 18: korvane.v1.Attempt.certificate:type_name -> korvane.v1.Proof
-	3,  // 19: korvane.v1.ReservationRequest.action:type_name -> korvane.v1.ReservationRequest.Action
-	6,  // 20: korvane.v1.ReserveRequest.pass:type_name -> korvane.v1.Pass
-	24, // 21: korvane.v1.ReserveRequest.requests:type_name -> korvane.v1.ReservationRequest
-	27, // 22: korvane.v1.ReserveResponse.results:type_name -> korvane.v1.Result
-	7,  // 23: korvane.v1.Result.refusal:type_name -> korvane.v1.Refusal
-	6,  // 24: korvane.v1.GetReservationRequest.pass:type_name -> korvane.v1.Pass
-	4,  // 25: korvane.v1.GetReservationResponse.state:type_name -> korvane.v1.GetReservationResponse.State
-	24, // 26: korvane.v1.GetReservationResponse.request:type_name -> korvane.v1.ReservationRequest
-	0,  // 27: korvane.v1.GetReservationResponse.verdict:type_name -> korvane.v1.Verdict
-	19, // 28: korvane.v1.GetReservationResponse.certificate:type_name -> korvane.v1.Proof
-	6,  // 29: korvane.v1.ListReservationsRequest.pass:type_name -> korvane.v1.Pass
-	32, // 30: korvane.v1.ListReservationsResponse.reservations:type_name -> korvane.v1.OpenReservation
-	5,  // 31: korvane.v1.Order.kind:type_name -> korvane.v1.Order.Kind
-	34, // 32: korvane.v1.Order.postings:type_name -> korvane.v1.Posting
-	6,  // 33: korvane.v1.PlaceOrdersRequest.pass:type_name -> korvane.v1.Pass
-	33, // 34: korvane.v1.PlaceOrdersRequest.orders:type_name -> korvane.v1.Order
-	27, // 35: korvane.v1.PlaceOrdersResponse.results:type_name -> korvane.v1.Result
-	6,  // 36: korvane.v1.GetPositionsRequest.pass:type_name -> korvane.v1.Pass
-	39, // 37: korvane.v1.GetPositionsResponse.positions:type_name -> korvane.v1.Position
-	6,  // 38: korvane.v1.WatchVerdictsRequest.pass:type_name -> korvane.v1.Pass
-	0,  // 39: korvane.v1.WatchVerdictsResponse.verdict:type_name -> korvane.v1.Verdict
-	44, // 40: korvane.v1.GetInfoResponse.intake:type_name -> korvane.v1.IntakeBacklog
-	47, // 41: korvane.v1.GetEvidenceResponse.evidence:type_name -> korvane.v1.Evidence
-	10, // 42: korvane.v1.ClearingService.Submit:input_type -> korvane.v1.SubmitRequest
-	14, // 43: korvane.v1.ClearingService.GetStatus:input_type -> korvane.v1.GetStatusRequest
-	20, // 44: korvane.v1.ClearingService.GetCycle:input_type -> korvane.v1.GetCycleRequest
-	25, // 45: korvane.v1.ClearingService.Reserve:input_type -> korvane.v1.ReserveRequest
-	28, // 46: korvane.v1.ClearingService.GetReservation:input_type -> korvane.v1.GetReservationRequest
-	30, // 47: korvane.v1.ClearingService.ListReservations:input_type -> korvane.v1.ListReservationsRequest
-	35, // 48: korvane.v1.LedgerService.PlaceOrders:input_type -> korvane.v1.PlaceOrdersRequest
-	37, // 49: korvane.v1.LedgerService.GetPositions:input_type -> korvane.v1.GetPositionsRequest
-	40, // 50: korvane.v1.LedgerService.WatchVerdicts:input_type -> korvane.v1.WatchVerdictsRequest
-	42, // 51: korvane.v1.NodeService.GetInfo:input_type -> korvane.v1.GetInfoRequest
-	45, // 52: korvane.v1.NodeService.GetEvidence:input_type -> korvane.v1.GetEvidenceRequest
-	11, // 53: korvane.v1.ClearingService.Submit:output_type -> korvane.v1.SubmitResponse
-	15, // 54: korvane.v1.ClearingService.GetStatus:output_type -> korvane.v1.GetStatusResponse
-	21, // 55: korvane.v1.ClearingService.GetCycle:output_type -> korvane.v1.GetCycleResponse
-	26, // 56: korvane.v1.ClearingService.Reserve:output_type -> korvane.v1.ReserveResponse
-	29, // 57: korvane.v1.ClearingService.GetReservation:output_type -> korvane.v1.GetReservationResponse
-	31, // 58: korvane.v1.ClearingService.ListReservations:output_type -> korvane.v1.ListReservationsResponse
-	36, // 59: korvane.v1.LedgerService.PlaceOrders:output_type -> korvane.v1.PlaceOrdersResponse
-	38, // 60: korvane.v1.LedgerService.GetPositions:output_type -> korvane.v1.GetPositionsResponse
-	41, // 61: korvane.v1.LedgerService.WatchVerdicts:output_type -> korvane.v1.WatchVerdictsResponse
-	43, // 62: korvane.v1.NodeService.GetInfo:output_type -> korvane.v1.GetInfoResponse
-	46, // 63: korvane.v1.NodeService.GetEvidence:output_type -> korvane.v1.GetEvidenceResponse
-	53, // [53:64] is the sub-list for method output_type
-	42, // [42:53] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	0,  // 0: korvane.v1.Obligation.sender:type_name -> korvane.v1.Party
+	7,  // 1: korvane.v1.SubmitRequest.pass:type_name -> korvane.v1.Pass
+	9,  // 2: korvane.v1.SubmitRequest.obligations:type_name -> korvane.v1.Obligation
+	11, // 3: korvane.v1.SubmitRequest.bundle:type_name -> korvane.v1.Bundle
+	14, // 4: korvane.v1.SubmitResponse.answers:type_name -> korvane.v1.Answer
+	8,  // 5: korvane.v1.Answer.refusal:type_name -> korvane.v1.Refusal
+	10, // 6: korvane.v1.Answer.match:type_name -> korvane.v1.Match
+	8,  // 7: korvane.v1.Answer.kept:type_name -> korvane.v1.Refusal
+	7,  // 8: korvane.v1.GetStatusRequest.pass:type_name -> korvane.v1.Pass
+	15, // 9: korvane.v1.GetStatusRequest.identities:type_name -> korvane.v1.Identity
+	18, // 10: korvane.v1.GetStatusResponse.statuses:type_name -> korvane.v1.Status
+	2,  // 11: korvane.v1.Status.state:type_name -> korvane.v1.Status.State
+	20, // 12: korvane.v1.Status.shortfall:type_name -> korvane.v1.Shortfall
+	8,  // 13: korvane.v1.Status.refusal:type_name -> korvane.v1.Refusal
+	19, // 14: korvane.v1.Status.parts:type_name -> korvane.v1.PartStatus
+	0,  // 15: korvane.v1.Status.unmatched_sides:type_name -> korvane.v1.Party
+	0,  // 16: korvane.v1.Status.cancellation_requested_by:type_name -> korvane.v1.Party
+	18, // 17: korvane.v1.PartStatus.status:type_name -> korvane.v1.Status
+	7,  // 18: korvane.v1.GetCycleRequest.pass:type_name -> korvane.v1.Pass
+	3,  // 19: korvane.v1.GetCycleResponse.state:type_name -> korvane.v1.GetCycleResponse.State
+	25, // 20: korvane.v1.GetCycleResponse.attempts:type_name -> korvane.v1.Attempt
+	24, // 21: korvane.v1.GetCycleResponse.netting:type_name -> korvane.v1.Netting
+	1,  // 22: korvane.v1.Attempt.verdict:type_name -> korvane.v1.Verdict
+	21, // 23: korvane.v1.Attempt.certificate:type_name -> korvane.v1.Proof
+	4,  // 24: korvane.v1.ReservationRequest.action:type_name -> korvane.v1.ReservationRequest.Action
+	7,  // 25: korvane.v1.ReserveRequest.pass:type_name -> korvane.v1.Pass
+	26, // 26: korvane.v1.ReserveRequest.requests:type_name -> korvane.v1.ReservationRequest
+	29, // 27: korvane.v1.ReserveResponse.results:type_name -> korvane.v1.Result
+	8,  // 28: korvane.v1.Result.refusal:type_name -> korvane.v1.Refusal
+	7,  // 29: korvane.v1.GetReservationRequest.pass:type_name -> korvane.v1.Pass
+	5,  // 30: korvane.v1.GetReservationResponse.state:type_name -> korvane.v1.GetReservationResponse.State
+	26, // 31: korvane.v1.GetReservationResponse.request:type_name -> korvane.v1.ReservationRequest
+	1,  // 32: korvane.v1.GetReservationResponse.verdict:type_name -> korvane.v1.Verdict
+	21, // 33: korvane.v1.GetReservationResponse.certificate:type_name -> korvane.v1.Proof
+	7,  // 34: korvane.v1.ListReservationsRequest.pass:type_name -> korvane.v1.Pass
+	34, // 35: korvane.v1.ListReservationsResponse.reservations:type_name -> korvane.v1.OpenReservation
+	6,  // 36: korvane.v1.Order.kind:type_name -> korvane.v1.Order.Kind
+	36, // 37: korvane.v1.Order.postings:type_name -> korvane.v1.Posting
+	7,  // 38: korvane.v1.PlaceOrdersRequest.pass:type_name -> korvane.v1.Pass
+	35, // 39: korvane.v1.PlaceOrdersRequest.orders:type_name -> korvane.v1.Order
+	29, // 40: korvane.v1.PlaceOrdersResponse.results:type_name -> korvane.v1.Result
+	7,  // 41: korvane.v1.GetPositionsRequest.pass:type_name -> korvane.v1.Pass
+	41, // 42: korvane.v1.GetPositionsResponse.positions:type_name -> korvane.v1.Position
+	7,  // 43: korvane.v1.WatchVerdictsRequest.pass:type_name -> korvane.v1.Pass
+	1,  // 44: korvane.v1.WatchVerdictsResponse.verdict:type_name -> korvane.v1.Verdict
+	46, // 45: korvane.v1.GetInfoResponse.intake:type_name -> korvane.v1.IntakeBacklog
+	49, // 46: korvane.v1.GetEvidenceResponse.evidence:type_name -> korvane.v1.Evidence
+	12, // 47: korvane.v1.ClearingService.Submit:input_type -> korvane.v1.SubmitRequest
+	16, // 48: korvane.v1.ClearingService.GetStatus:input_type -> korvane.v1.GetStatusRequest
+	22, // 49: korvane.v1.ClearingService.GetCycle:input_type -> korvane.v1.GetCycleRequest
+	27, // 50: korvane.v1.ClearingService.Reserve:input_type -> korvane.v1.ReserveRequest
+	30, // 51: korvane.v1.ClearingService.GetReservation:input_type -> korvane.v1.GetReservationRequest
+	32, // 52: korvane.v1.ClearingService.ListReservations:input_type -> korvane.v1.ListReservationsRequest
+	37, // 53: korvane.v1.LedgerService.PlaceOrders:input_type -> korvane.v1.PlaceOrdersRequest
+	39, // 54: korvane.v1.LedgerService.GetPositions:input_type -> korvane.v1.GetPositionsRequest
+	42, // 55: korvane.v1.LedgerService.WatchVerdicts:input_type -> korvane.v1.WatchVerdictsRequest
+	44, // 56: korvane.v1.NodeService.GetInfo:input_type -> korvane.v1.GetInfoRequest
+	47, // 57: korvane.v1.NodeService.GetEvidence:input_type -> korvane.v1.GetEvidenceRequest
+	13, // 58: korvane.v1.ClearingService.Submit:output_type -> korvane.v1.SubmitResponse
+	17, // 59: korvane.v1.ClearingService.GetStatus:output_type -> korvane.v1.GetStatusResponse
+	23, // 60: korvane.v1.ClearingService.GetCycle:output_type -> korvane.v1.GetCycleResponse
+	28, // 61: korvane.v1.ClearingService.Reserve:output_type -> korvane.v1.ReserveResponse
+	31, // 62: korvane.v1.ClearingService.GetReservation:output_type -> korvane.v1.GetReservationResponse
+	33, // 63: korvane.v1.ClearingService.ListReservations:output_type -> korvane.v1.ListReservationsResponse
+	38, // 64: korvane.v1.LedgerService.PlaceOrders:output_type -> korvane.v1.PlaceOrdersResponse
+	40, // 65: korvane.v1.LedgerService.GetPositions:output_type -> korvane.v1.GetPositionsResponse
+	43, // 66: korvane.v1.LedgerService.WatchVerdicts:output_type -> korvane.v1.WatchVerdictsResponse
+	45, // 67: korvane.v1.NodeService.GetInfo:output_type -> korvane.v1.GetInfoResponse
+	48, // 68: korvane.v1.NodeService.GetEvidence:output_type -> korvane.v1.GetEvidenceResponse
+	58, // [58:69] is the sub-list for method output_type
+	47, // [47:58] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_korvane_v1_korvane_proto_init() }
@@ -4062,8 +4297,8 @@ func file_korvane_v1_korvane_proto_init() {
 	if File_korvane_v1_korvane_proto != nil {
 		return
 	}
-	file_korvane_v1_korvane_proto_msgTypes[6].OneofWrappers = []any{}
-	file_korvane_v1_korvane_proto_msgTypes[31].OneofWrappers = []any{
+	file_korvane_v1_korvane_proto_msgTypes[7].OneofWrappers = []any{}
+	file_korvane_v1_korvane_proto_msgTypes[32].OneofWrappers = []any{
 		(*GetPositionsRequest_Version)(nil),
 		(*GetPositionsRequest_Cycle)(nil),
 	}
@@ -4072,8 +4307,8 @@ func file_korvane_v1_korvane_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_korvane_v1_korvane_proto_rawDesc), len(file_korvane_v1_korvane_proto_rawDesc)),
-			NumEnums:      6,
-			NumMessages:   42,
+			NumEnums:      7,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

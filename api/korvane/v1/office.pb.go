@@ -167,9 +167,12 @@ type Outcome struct {
 	// With the status's two cycles, this makes the outcome's cursor.
 	Row uint32 `protobuf:"varint,3,opt,name=row,proto3" json:"row,omitempty"`
 	// Set if the obligation is only a part of a shaped trade.
-	PartOf        *PartOf `protobuf:"bytes,4,opt,name=part_of,json=partOf,proto3" json:"part_of,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PartOf *PartOf `protobuf:"bytes,4,opt,name=part_of,json=partOf,proto3" json:"part_of,omitempty"`
+	// The references of the two sides, if the trade was matched from sides.
+	BuyerReference  string `protobuf:"bytes,20,opt,name=buyer_reference,json=buyerReference,proto3" json:"buyer_reference,omitempty"`
+	SellerReference string `protobuf:"bytes,21,opt,name=seller_reference,json=sellerReference,proto3" json:"seller_reference,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -228,6 +231,20 @@ func (x *Outcome) GetPartOf() *PartOf {
 		return x.PartOf
 	}
 	return nil
+}
+
+func (x *Outcome) GetBuyerReference() string {
+	if x != nil {
+		return x.BuyerReference
+	}
+	return ""
+}
+
+func (x *Outcome) GetSellerReference() string {
+	if x != nil {
+		return x.SellerReference
+	}
+	return ""
 }
 
 // Places an obligation in its shaped trade.
@@ -1199,14 +1216,16 @@ const file_korvane_v1_office_proto_rawDesc = "" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x1f\n" +
 	"\vfirst_cycle\x18\x02 \x01(\x04R\n" +
 	"firstCycle\x12\x10\n" +
-	"\x03row\x18\x03 \x01(\rR\x03row\"\xac\x01\n" +
+	"\x03row\x18\x03 \x01(\rR\x03row\"\x80\x02\n" +
 	"\aOutcome\x126\n" +
 	"\n" +
 	"obligation\x18\x01 \x01(\v2\x16.korvane.v1.ObligationR\n" +
 	"obligation\x12*\n" +
 	"\x06status\x18\x02 \x01(\v2\x12.korvane.v1.StatusR\x06status\x12\x10\n" +
 	"\x03row\x18\x03 \x01(\rR\x03row\x12+\n" +
-	"\apart_of\x18\x04 \x01(\v2\x12.korvane.v1.PartOfR\x06partOf\"x\n" +
+	"\apart_of\x18\x04 \x01(\v2\x12.korvane.v1.PartOfR\x06partOf\x12'\n" +
+	"\x0fbuyer_reference\x18\x14 \x01(\tR\x0ebuyerReference\x12)\n" +
+	"\x10seller_reference\x18\x15 \x01(\tR\x0fsellerReference\"x\n" +
 	"\x06PartOf\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x14\n" +
 	"\x05parts\x18\x02 \x01(\rR\x05parts\x12%\n" +

@@ -25,8 +25,10 @@ type answering struct {
 }
 
 // trade returns what an earlier row of the batch has saved.
-func (a *answering) trade(row int) savedTrade {
-	return savedTrade{Row: a.batch.Rows[row], cycle: a.filing.First.Cycle, index: a.indexes[row]}
+func (a *answering) trade(records machine.Records, row int) savedTrade {
+	trade := savedTrade{Row: a.batch.Rows[row], cycle: a.filing.First.Cycle, index: a.indexes[row]}
+	trade.completeSaved(records, Ref{Cycle: trade.cycle, Index: trade.index})
+	return trade
 }
 
 func (a *answering) key(row int) []byte { return a.keys[row*shortKeySize:][:shortKeySize] }
@@ -41,7 +43,7 @@ func (s *Shard) begin(height uint64, hash protocol.Hash, data []byte) *answering
 	for i := range batch.Rows {
 		id := batch.Rows[i].Identity(s.net)
 		identity := id.Hash()
-		foreign = foreign || s.net.ShardOf(identity) != s.index
+		foreign = foreign || s.net.ShardOf(identity) != s.index && s.net.Shard(&id) != s.index // A pair's id does not pick its shard.
 		key := shortKeyOf(id.TradeDate, identity)
 		a.keys = append(a.keys, key[:]...)
 	}
@@ -63,11 +65,16 @@ func (s *Shard) begin(height uint64, hash protocol.Hash, data []byte) *answering
 // answer answers each row of a batch in order, and files the batch.
 func (s *Shard) answer(height uint64, hash protocol.Hash, data []byte) Answered {
 	a := s.begin(height, hash, data)
+	s.dropExpired()
 	count := len(a.batch.Rows)
 	result := Answered{Batch: hash, Origin: a.batch.Origin, Answers: make([]protocol.Answer, count), Saved: make([]bool, count)}
 	// Nearly every identity is new, and the records can tell so for many at once at a fraction of the cost.
 	maybeSaved := s.records.MayHave(a.keys, shortKeySize)
 	for i := range count {
+		if a.batch.Rows[i].OneSided() {
+			result.Answers[i], result.Saved[i] = s.answerOneSided(a, i)
+			continue
+		}
 		had, hadCancelled := s.saved, len(s.cancelled)
 		result.Answers[i] = s.answerRow(a, i, maybeSaved[i])
 		result.Saved[i] = s.saved > had || len(s.cancelled) > hadCancelled
@@ -98,26 +105,28 @@ func (s *Shard) answerRow(a *answering, i int, maybeSaved bool) protocol.Answer 
 	ref := s.refOf(&earlier.trade)
 	if isNew {
 		ref = Ref{Cycle: s.closed + 1, Shard: uint16(s.index), Index: uint32(s.saved)}
-		s.save(a, i, &earlier)
+		s.save(a, i, row, key, &earlier)
+		s.endOvertakenSides(row)
 	}
 	if row.Cancel && answer.Reason == protocol.OK {
 		answer = s.cancel(ref, row, a.batch.ConfigVersion, &a.filing)
 	}
 	if !isNew {
-		a.filing.Passed = append(a.filing.Passed, uint32(i))
-		a.filing.passedAnswers = append(a.filing.passedAnswers, answer)
+		a.filing.pass(i, answer)
 	}
 	return answer
 }
 
-// save gives the obligations of a new trade the next positions, and puts its identity in the index.
-func (s *Shard) save(a *answering, i int, earlier *search) {
-	row, key := &a.batch.Rows[i], a.key(i)
+// numberOfRow returns the number of a row of the batch that is being answered.
+func (s *Shard) numberOfRow(i int) rowNumber { return rowNumber((s.open.last+1)*MaxBatch + uint64(i)) }
+
+// save gives the obligations of the new trade that row i makes the next positions, and puts its identity in the index.
+func (s *Shard) save(a *answering, i int, row *Row, key []byte, earlier *search) {
 	a.taken[shortKey(key)] = struct{}{}
 	if earlier.crowded {
 		key = longKey(key, row)
 	}
-	a.scratch = wire.AppendUint(a.scratch[:0], rowNumber((s.open.last+1)*MaxBatch+uint64(i)))
+	a.scratch = wire.AppendUint(a.scratch[:0], s.numberOfRow(i))
 	s.records.Put(key, a.scratch)
 	s.keepIfLasting(row)
 	before := len(a.saved.terms)

@@ -52,9 +52,7 @@ func (b *Batch) Encode() []byte {
 	data = wire.AppendBytes(wire.AppendUint(wire.AppendUint(data, usualDate), len(b.Rows)), rows)
 	data = wire.AppendList(data, b.Bundles, Bundle.append)
 	for i := range b.Rows {
-		if signatures := b.Rows[i].Signatures; signatures != nil {
-			data = append(data, signatures[:]...)
-		}
+		data = append(data, b.Rows[i].signatureBytes()...)
 	}
 	return data
 }
@@ -119,7 +117,9 @@ func ParseOrdered(net *protocol.Network, data []byte) (Batch, error) {
 			if row.Signatures == nil {
 				continue
 			}
-			if signatures := r.Take(len(Signatures{})); signatures != nil {
+			if row.OneSided() {
+				row.Signatures = signedBy(row.Side.From, r.Take(len(Signatures{})/2))
+			} else if signatures := r.Take(len(Signatures{})); signatures != nil {
 				row.Signatures = (*Signatures)(signatures)
 			}
 		}

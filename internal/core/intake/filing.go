@@ -37,28 +37,39 @@ func (f *Filing) append(b []byte) []byte {
 	b = wire.AppendList(wire.AppendUint(f.First.Append(append(b, f.Batch[:]...)), f.Count), f.Passed, func(row uint32, b []byte) []byte { return wire.AppendUint(b, row) })
 	b = wire.AppendList(b, f.Shaped, protocol.ShapedRow.Append)
 	b = wire.AppendList(b, f.Cancelled, Ref.Append)
-	b = wire.AppendList(b, f.passedAnswers, func(a protocol.Answer, b []byte) []byte {
-		return append(wire.AppendUint(wire.AppendBytes(b, a.Reason), a.Cycle), byte(a.Differs))
-	})
+	b = wire.AppendList(b, f.passedAnswers, appendAnswer)
 	return protocol.AppendHashes(b, f.hashes)
+}
+
+// pass notes that a row saved no obligation.
+func (f *Filing) pass(row int, answer protocol.Answer) {
+	f.Passed = append(f.Passed, uint32(row))
+	f.passedAnswers = append(f.passedAnswers, answer)
+}
+
+func appendAnswer(a protocol.Answer, b []byte) []byte {
+	return a.Match.Append(append(wire.AppendUint(wire.AppendBytes(b, a.Reason), a.Cycle), byte(a.Differs)))
+}
+
+func readAnswer(r *wire.Reader) protocol.Answer {
+	return protocol.Answer{
+		Reason:  protocol.Reason(r.Text()),
+		Cycle:   r.Uint(),
+		Differs: protocol.TermSet(r.Byte()),
+		Match:   protocol.ReadMatch(r),
+	}
 }
 
 func readFiling(r *wire.Reader) Filing {
 	return Filing{
-		Batch:     r.Hash(),
-		First:     protocol.ReadPosition(r),
-		Count:     r.Uint32(),
-		Passed:    wire.List(r, 1, (*wire.Reader).Uint32),
-		Shaped:    wire.List(r, 2, protocol.ReadShapedRow),
-		Cancelled: wire.List(r, 3, protocol.ReadPosition),
-		passedAnswers: wire.List(r, 3, func(r *wire.Reader) protocol.Answer {
-			return protocol.Answer{
-				Reason:  protocol.Reason(r.Text()),
-				Cycle:   r.Uint(),
-				Differs: protocol.TermSet(r.Byte()),
-			}
-		}),
-		hashes: protocol.ReadHashes(r),
+		Batch:         r.Hash(),
+		First:         protocol.ReadPosition(r),
+		Count:         r.Uint32(),
+		Passed:        wire.List(r, 1, (*wire.Reader).Uint32),
+		Shaped:        wire.List(r, 2, protocol.ReadShapedRow),
+		Cancelled:     wire.List(r, 3, protocol.ReadPosition),
+		passedAnswers: wire.List(r, 4, readAnswer),
+		hashes:        protocol.ReadHashes(r),
 	}
 }
 
@@ -101,13 +112,17 @@ func CancellationOf(records machine.Records, ref Ref) (Cancellation, bool) {
 func (s *Shard) cancel(ref Ref, row *Row, signedIn uint32, filing *Filing) protocol.Answer {
 	answer, isNew := s.judgeCancellation(ref, row, signedIn)
 	if isNew {
-		s.records.Put(cancellationKey(ref), wire.AppendUint(wire.AppendUint(nil, answer.Cycle), s.open.last+1))
-		for part := range row.PartCount() {
-			s.cancelled = append(s.cancelled, PartRef(ref, part))
-			filing.Cancelled = append(filing.Cancelled, PartRef(ref, part))
-		}
+		s.saveCancellation(ref, row.PartCount(), filing)
 	}
 	return answer
+}
+
+func (s *Shard) saveCancellation(ref Ref, parts int, filing *Filing) {
+	s.records.Put(cancellationKey(ref), wire.AppendUint(wire.AppendUint(nil, s.Open()), s.open.last+1))
+	for part := range parts {
+		s.cancelled = append(s.cancelled, PartRef(ref, part))
+		filing.Cancelled = append(filing.Cancelled, PartRef(ref, part))
+	}
 }
 
 // judgeCancellation returns the answer to the cancellation of a saved obligation, and whether it is to be saved now.

@@ -82,7 +82,7 @@ func (s *Shard) tradeUnder(key []byte) (savedTrade, bool) {
 	case !ok:
 		return savedTrade{}, false
 	case number.batch() > s.open.last:
-		return s.answering.trade(number.row()), true
+		return s.answering.trade(s.records, number.row()), true
 	default:
 		return s.layouts.get(s.records, s.index, number.batch()).trade(s.records, number.row()), true
 	}
@@ -105,13 +105,22 @@ func (s *Shard) Find(id *protocol.Identity) (Ref, bool) {
 
 // FindTrade is Find, and also returns the terms that the parties signed.
 func (s *Shard) FindTrade(id *protocol.Identity) (first Ref, _ protocol.Terms, saved bool) {
+	first, row, saved := s.FindRow(id)
+	if !saved {
+		return Ref{}, protocol.Terms{}, false
+	}
+	return first, row.Terms(s.net), true
+}
+
+// FindRow is Find, and also returns the trade as a row. That is OneSided if the trade was matched from sides.
+func (s *Shard) FindRow(id *protocol.Identity) (first Ref, _ Row, saved bool) {
 	row, known := rowOfIdentity(s.net, id)
 	if !known {
-		return Ref{}, protocol.Terms{}, false
+		return Ref{}, Row{}, false
 	}
 	result := s.searchFor(&row)
 	if !result.found {
-		return Ref{}, protocol.Terms{}, false
+		return Ref{}, Row{}, false
 	}
-	return s.refOf(&result.trade), result.trade.Terms(s.net), true
+	return s.refOf(&result.trade), result.trade.Row, true
 }

@@ -111,6 +111,7 @@ func (l *layout) trade(records machine.Records, number int) savedTrade {
 		}
 	}
 	rows.read(&trade.Row)
+	trade.completeSaved(records, Ref{Cycle: l.cycle, Index: trade.index})
 	return trade
 }
 
@@ -126,6 +127,7 @@ func (l *layout) obligations(records machine.Records) savedBatch {
 	for i := 0; rows.Len() > 0; i++ {
 		rows.read(&row)
 		if l.saves(i) {
+			row.completeSaved(records, Ref{Cycle: l.cycle, Index: uint32(b.end())})
 			b.add(&row)
 		}
 	}

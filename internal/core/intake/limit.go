@@ -73,13 +73,17 @@ func (s *Shard) overLimit(row *Row) bool {
 
 // LimitReached reports whether some member or venue is so near its limit in the open cycle that a trade of the largest shape is over it.
 func (s *Shard) LimitReached() bool {
-	return s.usage.most > 0 && s.usage.most+protocol.MaxParts > s.limit() || s.venueLimitReached()
+	return s.usage.most > 0 && s.usage.most+protocol.MaxParts > s.limit() || s.venueLimitReached() || s.matching.mostWritten >= s.limit()
 }
 
 // Headroom returns how many more obligations the buyer and the seller of a row may each be party to in the
 // open cycle. The limit does not apply to the cancellation of an obligation that is saved. For a venue's
-// trade, both numbers are the venue's own headroom.
+// trade, both numbers are the venue's own headroom, and for a side both are the least that its sender has under any limit.
 func (s *Shard) Headroom(o *protocol.Obligation) [2]int64 {
+	if o.OneSided() && !o.Cancel {
+		room := s.sideHeadroom(o)
+		return [2]int64{room, room}
+	}
 	if o.Cancel {
 		if _, saved := s.Find(&o.Identity); saved {
 			return [2]int64{math.MaxInt64, math.MaxInt64}
@@ -90,6 +94,16 @@ func (s *Shard) Headroom(o *protocol.Obligation) [2]int64 {
 	}
 	terms := TermsOf(s.net, o)
 	return [2]int64{s.limit() - s.usage.of(terms.Buyer), s.limit() - s.usage.of(terms.Seller)}
+}
+
+func (s *Shard) sideHeadroom(o *protocol.Obligation) int64 {
+	row, known := RowOf(s.net, o)
+	if !known {
+		return 0
+	}
+	// A side that would save anything now has room for itself, even if that is only because it completes a pair or ends a side.
+	room := min(s.writesLeft(&row), s.limit()-max(s.usage.of(row.Buyer), s.usage.of(row.Seller)), int64(s.matching.unmatched.room(&row)))
+	return max(room, int64(2*row.PartCount()))
 }
 
 // Preview says what would happen if a checked row were ordered now: the reason that it would be given, and
@@ -103,6 +117,10 @@ func (s *Shard) Preview(o *protocol.Obligation, signedIn uint32) (reason protoco
 		return protocol.OK, true // The row was checked in a later configuration version, by keys of this one.
 	}
 	earliest, latest := s.net.Window(s.closed + 1)
+	if row.OneSided() {
+		ruling := s.judgeOneSided(&row, signedIn, earliest, latest)
+		return ruling.answer.Reason, ruling.effect != noEffect
+	}
 	earlier := s.searchFor(&row)
 	answer, isNew := s.judge(&row, &earlier, signedIn, earliest, latest)
 	if isNew || !o.Cancel || answer.Reason != protocol.OK {

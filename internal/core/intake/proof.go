@@ -58,7 +58,7 @@ func (r SavedRow) Prove(net *protocol.Network, blob []byte) (protocol.RowProof, 
 	passed, row := 0, -1
 	next := filing.First.Index // where the next row that saves anything begins
 	var part protocol.PartOf
-	var proved protocol.Obligation
+	var proved, provedEarlierSide protocol.Obligation
 	var item []byte
 	for i, o := range batch.All(net) {
 		answer := protocol.Answer{Cycle: r.ref.Cycle}
@@ -67,9 +67,15 @@ func (r SavedRow) Prove(net *protocol.Network, blob []byte) (protocol.RowProof, 
 			passed++
 		} else {
 			terms := o.Terms
+			var earlierSide protocol.Obligation
+			if o.OneSided() {
+				earlierSide = new(EarlierSide(r.records, Ref{Cycle: r.ref.Cycle, Index: next})).Obligation(net)
+				answer.Match = o.MatchWith(&earlierSide)
+			}
 			if next <= r.ref.Index && r.ref.Index < next+uint32(terms.PartCount()) {
 				row = i
 				proved = *o
+				provedEarlierSide = earlierSide
 				part = terms.PartOf(int(r.ref.Index - next))
 			}
 			next += uint32(terms.PartCount())
@@ -83,11 +89,12 @@ func (r SavedRow) Prove(net *protocol.Network, blob []byte) (protocol.RowProof, 
 		return protocol.RowProof{}, errors.New("the batch does not match its filing")
 	}
 	return protocol.RowProof{
-		Obligation: proved,
-		Part:       part.Part,
-		InAnswers:  protocol.Inclusion{Index: uint64(row), Path: answers.Path(row)},
-		Batch:      summary,
-		InBatches:  r.batches.accumulator(r.records).Prove(r.number, r.batches.last-r.batches.after),
-		Batches:    r.batches.head(r.records),
+		Obligation:  proved,
+		EarlierSide: provedEarlierSide,
+		Part:        part.Part,
+		InAnswers:   protocol.Inclusion{Index: uint64(row), Path: answers.Path(row)},
+		Batch:       summary,
+		InBatches:   r.batches.accumulator(r.records).Prove(r.number, r.batches.last-r.batches.after),
+		Batches:     r.batches.head(r.records),
 	}, nil
 }

@@ -8,7 +8,9 @@ import "korvane.example/korvane/protocol"
 func (s *Shard) Forgotten(date protocol.Date) bool { return date < s.retentionCutoff }
 
 // Serials implements machine.Dated.
-func (s *Shard) Serials() []byte { return []byte{keyFiling, keyIdentity, keyLayout} }
+func (s *Shard) Serials() []byte {
+	return []byte{keySideEnd, keyFiling, keyIdentity, keyPair, keyLayout, keySide}
+}
 
 // Days implements machine.Dated.
 func (s *Shard) Days() (today, retentionCutoff protocol.Date) {

@@ -1,6 +1,8 @@
 package intake
 
 import (
+	"slices"
+
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
@@ -21,6 +23,7 @@ type Row struct {
 	Cancel         bool
 	Quantity, Cash uint64
 	Timing         protocol.Timing
+	Side           protocol.Side
 
 	// Signatures is nil in a row of a [Bundle], for which its venue has signed.
 	Signatures *Signatures
@@ -32,6 +35,50 @@ type Signatures [2 * len(edsig.Signature{})]byte
 func (s *Signatures) buyer() edsig.Signature  { return edsig.Signature(s[:len(s)/2]) }
 func (s *Signatures) seller() edsig.Signature { return edsig.Signature(s[len(s)/2:]) }
 
+// of returns one party's half.
+func (s *Signatures) of(party protocol.Party) []byte {
+	if party == protocol.BuyerParty {
+		return s[:len(s)/2]
+	}
+	return s[len(s)/2:]
+}
+
+func signedBy(party protocol.Party, signature []byte) *Signatures {
+	s := new(Signatures)
+	copy(s.of(party), signature)
+	return s
+}
+
+// signatureBytes returns the signatures as a batch holds them.
+func (r *Row) signatureBytes() []byte {
+	switch {
+	case r.Signatures == nil:
+		return nil
+	case r.OneSided():
+		return r.Signatures.of(r.Side.From)
+	}
+	return r.Signatures[:]
+}
+
+// OneSided reports whether one party has signed the row alone. A saved trade is OneSided if it was matched from sides.
+func (r *Row) OneSided() bool { return r.Side.From != 0 }
+
+// Holdable reports whether a party may hold a saved trade: its terms allow that, or it was matched from sides.
+func (r *Row) Holdable() bool { return r.Timing.MayHold || r.OneSided() }
+
+// bare reports whether the row is a withdrawal or a cancellation request, which have no terms.
+func (r *Row) bare() bool { return r.OneSided() && (r.Cancel || r.Side.Withdraw) }
+
+func (r *Row) member(party protocol.Party) protocol.Member {
+	if party == protocol.BuyerParty {
+		return r.Buyer
+	}
+	return r.Seller
+}
+
+func (r *Row) sender() protocol.Member       { return r.member(r.Side.From) }
+func (r *Row) counterparty() protocol.Member { return r.member(r.Side.From.Other()) }
+
 // RowOf numbers the names of an obligation, and leaves out its signatures. It reports whether the network has all the names.
 func RowOf(net *protocol.Network, o *protocol.Obligation) (_ Row, known bool) {
 	row, knownParties := rowOfIdentity(net, &o.Identity)
@@ -42,7 +89,8 @@ func RowOf(net *protocol.Network, o *protocol.Obligation) (_ Row, known bool) {
 	row.Quantity = o.Quantity
 	row.Cash = o.Cash
 	row.Timing = o.Timing
-	return row, knownParties && knownSecurity
+	row.Side = o.Side
+	return row, knownParties && (knownSecurity || row.bare())
 }
 
 func rowOfIdentity(net *protocol.Network, id *protocol.Identity) (_ Row, known bool) {
@@ -81,7 +129,9 @@ func (r *Row) Identity(net *protocol.Network) protocol.Identity {
 // Terms returns the terms as the parties or their venue signed them.
 func (r *Row) Terms(net *protocol.Network) protocol.Terms {
 	terms := r.amounts()
-	terms.ISIN = net.AssetName(r.Security)
+	if r.Security != protocol.Cash || !r.bare() {
+		terms.ISIN = net.AssetName(r.Security)
+	}
 	return terms
 }
 
@@ -92,7 +142,7 @@ func (r *Row) amounts() protocol.Terms {
 
 // Obligation undoes RowOf, and adds the row's signatures if it has any. It allocates nothing.
 func (r *Row) Obligation(net *protocol.Network) protocol.Obligation {
-	o := protocol.Obligation{Identity: r.Identity(net), Terms: r.Terms(net), Cancel: r.Cancel}
+	o := protocol.Obligation{Identity: r.Identity(net), Terms: r.Terms(net), Cancel: r.Cancel, Side: r.Side}
 	if r.Signatures != nil {
 		o.BuyerSignature = r.Signatures.buyer()
 		o.SellerSignature = r.Signatures.seller()
@@ -121,28 +171,36 @@ func CheckRows(net *protocol.Network, signedIn uint32, rows []Row) []protocol.Re
 	var owners []int32
 	for i := range rows {
 		row := &rows[i]
-		reasons[i] = protocol.CheckNumbered(row.TradeDate, row.TradeID, row.Buyer, row.Seller, row.Security, row.amounts())
+		if row.OneSided() {
+			reasons[i] = net.CheckOneSided(new(row.Obligation(net)))
+		} else {
+			reasons[i] = protocol.CheckNumbered(row.TradeDate, row.TradeID, row.Buyer, row.Seller, row.Security, row.amounts())
+		}
 		if reasons[i] != protocol.OK || row.Signatures == nil {
 			continue
 		}
 		o := row.Obligation(net)
-		if o.BuyerSignature == (edsig.Signature{}) || o.SellerSignature == (edsig.Signature{}) {
+		signers := []protocol.Party{protocol.BuyerParty, protocol.SellerParty}
+		if row.OneSided() {
+			signers = []protocol.Party{row.Side.From}
+		}
+		if slices.ContainsFunc(signers, func(party protocol.Party) bool { return *o.Signature(party) == edsig.Signature{} }) {
 			reasons[i] = protocol.MissingSignature
 			continue
 		}
 		if signedDigests == nil {
 			signedDigests = make([]edsig.SignedDigest, 0, 2*(len(rows)-i))
-			owners = make([]int32, 0, len(rows)-i)
+			owners = make([]int32, 0, 2*(len(rows)-i))
 		}
 		digest := net.ObligationDigest(&o)
-		signedDigests = append(signedDigests,
-			edsig.SignedDigest{Key: net.MemberKeyAt(row.Buyer, signedIn), Digest: digest, Signature: o.BuyerSignature},
-			edsig.SignedDigest{Key: net.MemberKeyAt(row.Seller, signedIn), Digest: digest, Signature: o.SellerSignature})
-		owners = append(owners, int32(i))
+		for _, party := range signers {
+			signedDigests = append(signedDigests, edsig.SignedDigest{Key: net.MemberKeyAt(row.member(party), signedIn), Digest: digest, Signature: *o.Signature(party)})
+			owners = append(owners, int32(i))
+		}
 	}
 	for j, good := range edsig.VerifyAll(signedDigests) {
 		if !good {
-			reasons[owners[j/2]] = protocol.BadSignature
+			reasons[owners[j]] = protocol.BadSignature
 		}
 	}
 	return reasons
@@ -157,6 +215,7 @@ const (
 	flagShape                 // the shape follows
 	flagCancel
 	flagTiming // the timing follows
+	flagSide   // the side follows, and the row has one signature
 	allFlags   = 1<<iota - 1
 )
 
@@ -182,6 +241,9 @@ func (r *Row) flags(usualDate protocol.Date) (flags uint64) {
 	if r.Timing != (protocol.Timing{}) {
 		flags |= flagTiming
 	}
+	if r.OneSided() {
+		flags |= flagSide
+	}
 	return flags
 }
 
@@ -200,6 +262,9 @@ func (r *Row) append(b []byte, usualDate protocol.Date) []byte {
 	}
 	if flags&flagTiming != 0 {
 		b = r.Timing.AppendTiming(b)
+	}
+	if flags&flagSide != 0 {
+		b = r.Side.AppendSide(b)
 	}
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, r.Buyer), r.Seller), r.Security)
 	b = wire.AppendUint(wire.AppendUint(b, r.Quantity), r.Cash)
@@ -241,6 +306,10 @@ func (r rowReader) read(row *Row) {
 	}
 	if flags&flagTiming != 0 {
 		row.Timing = protocol.ReadTiming(r.Reader)
+	}
+	if flags&flagSide != 0 {
+		row.Side = protocol.ReadSide(r.Reader)
+		r.Require(flags&flagBundled == 0)
 	}
 	r.Require(flags == row.flags(r.usualDate))
 	row.Buyer = protocol.Member(r.Uint32())

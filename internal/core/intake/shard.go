@@ -19,9 +19,13 @@ const (
 	keyBatch     = 'b' // a batch's hash: it has been answered
 	keyCycle     = 'c' // a closed cycle: its span
 	keyLasting   = 'd' // the identity of a trade with a distant last day: its position and terms
+	keySideEnd   = 'e' // a side: the answer that it has for good
 	keyFiling    = 'f' // a batch's number: what became of its rows
 	keyIdentity  = 'i' // an identity, short or whole: the row that saved it
+	keyPair      = 'm' // the position of a matched trade: its earlier side
+	keyRequest   = 'q' // a Ref, a party and its key: it has asked to cancel
 	keyLayout    = 'r' // a batch's number: where its rows are
+	keySide      = 's' // a side: its row and signature
 	keyCancelled = 'x' // a Ref: when its cancellation was saved
 )
 
@@ -38,7 +42,7 @@ type Answered struct {
 	Claim   protocol.Claim
 	Answers []protocol.Answer
 	Tree    protocol.Tree
-	// Saved says, for each row, whether it saved an obligation or a cancellation for the first time.
+	// Saved says, for each row, whether it saved an obligation, a cancellation or a one-sided row for the first time.
 	Saved []bool
 	// The obligations that it saved have the positions from First up to, and without, End.
 	First, End Ref
@@ -68,6 +72,7 @@ type Shard struct {
 	open            span          // of the cycle after it
 	noOps           noOpCharges
 	usage           usage // in the open cycle
+	matching        matching
 
 	// These only repeat what is in the records.
 	tail      tail  // of the open cycle
@@ -81,7 +86,7 @@ type Shard struct {
 
 // NewShard returns a shard as it is at genesis.
 func NewShard(net *protocol.Network, index int, records machine.Records) *Shard {
-	return &Shard{governance: governance.New(net), net: net.Original(), index: index, records: records, recent: map[uint64]Contribution{}}
+	return &Shard{governance: governance.New(net), net: net.Original(), index: index, records: records, recent: map[uint64]Contribution{}, matching: newMatching()}
 }
 
 // Reads implements machine.StateMachine.
@@ -105,6 +110,7 @@ func (s *Shard) Apply(height uint64, entries []machine.Entry) (answered []Answer
 	for _, e := range entries {
 		if e.Claim.Kind == protocol.RetentionCutoff {
 			s.retentionCutoff = s.governance.RaiseRetentionCutoff(s.retentionCutoff, e)
+			s.sweepSides()
 			continue
 		}
 		if governance.Reads(e.Claim.Slot) {
@@ -152,6 +158,7 @@ func (s *Shard) cut() {
 	s.cancelled = nil
 	s.usage = usage{}
 	s.refillNoOpRows()
+	s.matching.open(s.net.Cutoff(s.Open()).UnixMilli())
 }
 
 // judge returns a row's answer, and whether its obligation is to be saved now. It looks for the identity before the
@@ -174,15 +181,18 @@ func (s *Shard) judge(row *Row, earlier *search, signedIn uint32, earliest, late
 
 // keyReplaced reports whether a row that was signed in an earlier configuration version has lost a party's authority.
 func (s *Shard) keyReplaced(row *Row, signedIn uint32) bool {
+	if row.OneSided() {
+		return signedIn != s.net.ConfigVersion && s.net.KeyReplaced(row.sender(), signedIn)
+	}
 	return signedIn != s.net.ConfigVersion && (s.net.KeyReplaced(row.Buyer, signedIn) || s.net.KeyReplaced(row.Seller, signedIn))
 }
 
-// Busy implements machine.StateMachine. A shard's snapshot is small.
+// Busy implements machine.StateMachine. A shard's snapshot is small, but for its unmatched sides.
 func (s *Shard) Busy() bool { return false }
 
 // Snapshot implements machine.StateMachine.
 func (s *Shard) Snapshot() []byte {
-	return s.usage.append(s.noOps.append(wire.AppendUint(s.open.append(s.governance.Append(nil)), s.retentionCutoff)))
+	return s.matching.append(s.usage.append(s.noOps.append(wire.AppendUint(s.open.append(s.governance.Append(nil)), s.retentionCutoff))))
 }
 
 // Restore implements machine.StateMachine.
@@ -193,6 +203,7 @@ func (s *Shard) Restore(snapshot []byte) error {
 	retentionCutoff := protocol.Date(r.Uint32())
 	idle := readNoOpCharges(r)
 	used := readUsage(r)
+	sides := readMatching(r, ch.Network())
 	if err := r.Done(); err != nil {
 		return err
 	}
@@ -209,6 +220,7 @@ func (s *Shard) Restore(snapshot []byte) error {
 	s.saved = saved
 	s.cancelled = cancelledIn(s.records, s.index, open)
 	s.usage = used
+	s.matching = sides
 	s.noOps = idle
 	clear(s.recent)
 	return nil

@@ -93,7 +93,7 @@ func TestEveryTermIsSignedAndSurvivesEveryEncoding(t *testing.T) {
 // A field beside Identity and Terms would be compared by nothing.
 func TestAnObligationHasNoTermOutsideItsTerms(t *testing.T) {
 	for field := range reflect.TypeFor[protocol.Obligation]().Fields() {
-		if !slices.Contains([]string{"Identity", "Terms", "Cancel", "BuyerSignature", "SellerSignature", "Salt"}, field.Name) {
+		if !slices.Contains([]string{"Identity", "Terms", "Cancel", "Side", "BuyerSignature", "SellerSignature", "Salt"}, field.Name) {
 			t.Errorf("declare %s in protocol.Terms", field.Name)
 		}
 	}

@@ -34,15 +34,15 @@ type consignment struct {
 	rows      []signed
 }
 
-// consign divides the rows that have fallen due among those who send them. Each client sends what its members buy.
+// consign divides the rows that have fallen due among those who send them. Each client sends the rows in which its members are that party.
 // Without separate clients, all the rows go together.
-func (r *replay) consign(rows []signed, call int) (consignments []consignment) {
+func (r *replay) consign(rows []signed, call int, by protocol.Party) (consignments []consignment) {
 	if len(r.senders) == 0 && len(rows) > 0 {
 		return []consignment{{submitter: r.submitter(call), rows: rows}}
 	}
 	places := map[int]int{}
 	for _, row := range rows {
-		number := r.senderOf(row.index)
+		number := r.senderOf(row.index, by)
 		place, known := places[number]
 		if !known {
 			place = len(consignments)
@@ -55,12 +55,15 @@ func (r *replay) consign(rows []signed, call int) (consignments []consignment) {
 }
 
 // senderOf returns the number of the client that sends a trade. Where a member has several, they take turns.
-func (r *replay) senderOf(trade int32) int {
-	buyer := max(int(r.w.Trades[trade].Buyer), 0) // The first client sends for buyers who are not members.
+func (r *replay) senderOf(trade int32, by protocol.Party) int {
+	member := max(int(r.w.Trades[trade].Buyer), 0) // The first client sends for buyers who are not members.
+	if by == protocol.SellerParty {
+		member = int(r.w.Trades[trade].Seller)
+	}
 	clients, members := len(r.senders), len(r.members)
 	if clients <= members {
-		return buyer % clients
+		return member % clients
 	}
-	own := (clients - buyer + members - 1) / members
-	return buyer + int(trade)%own*members
+	own := (clients - member + members - 1) / members
+	return member + int(trade)%own*members
 }

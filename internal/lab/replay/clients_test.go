@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"korvane.example/korvane/client"
+	"korvane.example/korvane/protocol"
 )
 
 func TestEveryRowGoesThroughOneClientOfItsBuyer(t *testing.T) {
@@ -21,7 +22,7 @@ func TestEveryRowGoesThroughOneClientOfItsBuyer(t *testing.T) {
 			numbers[r.senders[number].member] = number
 		}
 		sent := 0
-		for _, c := range r.consign(rows, 0) {
+		for _, c := range r.consign(rows, 0, protocol.BuyerParty) {
 			sent += len(c.rows)
 			for i, row := range c.rows {
 				buyer, round := max(int(w.Trades[row.index].Buyer), 0), min(clients, members)

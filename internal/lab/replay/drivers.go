@@ -50,6 +50,7 @@ type (
 		Workload      [sha256.Size]byte
 		ShapeAbove    uint64
 		Venues        float64
+		OneSided      float64
 	}
 	welcome struct {
 		TradeDate protocol.Date
@@ -182,7 +183,7 @@ func (r *replay) join(ctx context.Context) error {
 		if err := errors.Join(errDigest, errKey); err != nil {
 			return err
 		}
-		own := hello{Count: r.Drivers.Count, Number: r.Drivers.Number, Workload: digest, ShapeAbove: r.ShapeAbove, Venues: r.Venues}
+		own := hello{Count: r.Drivers.Count, Number: r.Drivers.Number, Workload: digest, ShapeAbove: r.ShapeAbove, Venues: r.Venues, OneSided: r.OneSided}
 		if own.Number == 0 {
 			return r.admit(ctx, s, own, tlspin.MutualServer(key, func(k [32]byte) bool { return k == public }))
 		}
@@ -222,6 +223,8 @@ func (r *replay) admit(ctx context.Context, s *step, own hello, config *tls.Conf
 			answer.Problem = fmt.Sprintf("driver %d shapes other rows than driver 0", l.number)
 		case theirs.Venues != own.Venues:
 			answer.Problem = fmt.Sprintf("driver %d sends other rows through venues than driver 0", l.number)
+		case theirs.OneSided != own.OneSided:
+			answer.Problem = fmt.Sprintf("driver %d sends other rows as sides than driver 0", l.number)
 		case theirs.Count != own.Count:
 			answer.Problem = fmt.Sprintf("driver %d counts %d drivers, and driver 0 counts %d", l.number, theirs.Count, own.Count)
 		case slices.ContainsFunc(r.links, func(other *link) bool { return other.number == l.number }):

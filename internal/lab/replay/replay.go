@@ -70,6 +70,8 @@ type Options struct {
 
 	// Venues is the share of the rows, from 0 to 1, that comes through venues. Both parties sign the rest.
 	Venues float64
+	// OneSided is the share of the rows, from 0 to 1, of which each party sends its own side. It takes none that come through venues.
+	OneSided float64
 	// ShapeAbove, unless it is zero, has the rows with more cash than that shaped into parts.
 	ShapeAbove uint64
 	// Feeds has every member follow its outcomes meanwhile, and fails the replay if one is told wrong.
@@ -125,7 +127,9 @@ type replay struct {
 	share  []int32 // the indexes of the trades that this driver plays
 	ahead  int     // how many of them may be signed and not yet sent
 	signer signer
-	links  []*link // to the other drivers, or from one of those to the first
+	// firstOfIdentity has, for each trade, the first with its identity. It is nil unless some rows go as sides.
+	firstOfIdentity []int32
+	links           []*link // to the other drivers, or from one of those to the first
 
 	// Each row and event is written only by the call that carries it.
 	rows   []row
@@ -151,6 +155,9 @@ func newReplay(w *workload.Workload, o Options) *replay {
 	}
 	if o.Cluster != "" {
 		r.ahead = aheadOfRunning
+	}
+	if o.OneSided > 0 {
+		r.firstOfIdentity = w.Identities()
 	}
 	if r.keepsRecord() {
 		r.events = newEvents(w)
@@ -245,6 +252,8 @@ func (o *Options) check(w *workload.Workload) error {
 		return errors.New("the workload has no members")
 	case !(o.Venues >= 0 && o.Venues <= 1):
 		return errors.New("the share of rows from venues must be from 0 to 1")
+	case !(o.OneSided >= 0 && o.OneSided <= 1):
+		return errors.New("the share of one-sided rows must be from 0 to 1")
 	case o.RTT < 0:
 		return errors.New("the round trip must not be negative")
 	case o.Cluster != "" && len(w.Faults) > 0:

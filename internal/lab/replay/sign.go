@@ -23,6 +23,7 @@ const (
 // A signed is a row with its signatures. It has no pointers, so the collector never scans a day of them.
 type signed struct {
 	index         int32 // into the workload's trades
+	apart         bool  // says that each signature is on that party's own side
 	buyer, seller edsig.Signature
 }
 
@@ -133,7 +134,10 @@ func (r *replay) signTrade(row *signed) (err error) {
 	if r.venueOf(t) != noVenue {
 		return nil // The venue signs each bundle as it is sent.
 	}
-	o, _ := r.obligation(row)
+	o, carriable := r.obligation(row)
+	if carriable && r.goesApart(row.index, &o) {
+		return r.signSides(row, &o)
+	}
 	digest := r.Network.ObligationDigest(&o)
 	row.buyer, err = r.signAs(t.Buyer, digest)
 	if err != nil {

@@ -71,7 +71,11 @@ func (r *replay) sendTrades(ctx context.Context, p *pacer, answered *step) error
 			return err
 		}
 		fromVenues, rest := r.consignToVenues(rows)
-		for _, c := range append(fromVenues, r.consign(rest, call)...) {
+		apart, rest := takeApart(rest)
+		if len(apart) > 0 {
+			p.call(func() error { return r.submitSides(ctx, apart, call, dueMs, answered) })
+		}
+		for _, c := range append(fromVenues, r.consign(rest, call, protocol.BuyerParty)...) {
 			p.call(func() error { return r.submit(ctx, c.submitter, c.rows, dueMs, answered) })
 		}
 		left = left[n:]

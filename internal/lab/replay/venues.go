@@ -31,14 +31,19 @@ func AdmitVenues(g *protocol.Genesis) {
 	}
 }
 
+// hashOf returns a hash of a trade's identity, whose high bits say how the trade is sent.
+func (s *Stage) hashOf(t *workload.Trade) uint64 {
+	// Multiplying by an odd constant carries every bit of the parties into the high bits.
+	both := uint64(uint32(t.Buyer))<<32 | uint64(uint32(t.Seller))
+	return (xxhash.Sum64String(s.w.TradeID(t.ID)) + both) * 0x9e3779b97f4a7c15
+}
+
 // venueOf returns the index of the venue that sends a trade, or noVenue. That depends on the trade's identity alone.
 func (s *Stage) venueOf(t *workload.Trade) int {
 	if s.venueShare == 0 {
 		return noVenue
 	}
-	// Multiplying by an odd constant carries every bit of the parties into the high bits, which are the ones used.
-	parties := uint64(uint32(t.Buyer))<<32 | uint64(uint32(t.Seller))
-	hash := (xxhash.Sum64String(s.w.TradeID(t.ID)) + parties) * 0x9e3779b97f4a7c15
+	hash := s.hashOf(t)
 	venues := len(s.Network.Venues)
 	switch {
 	case float64(hash>>32) >= s.venueShare*(1<<32):

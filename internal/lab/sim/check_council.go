@@ -28,6 +28,7 @@ type register struct {
 	parts map[protocol.Hash][]protocol.Leg
 	// releases has the releases of reservations that have been enacted.
 	releases []protocol.ReleaseReservations
+	matching sideRegister
 }
 
 // A saved is one obligation: a trade, or a part of a shaped one.
@@ -111,6 +112,10 @@ func (c *checker) takeIn(entries []machine.Entry, answered []intake.Answered) {
 			batch, _ := intake.ParseBatch(net, c.blobs[s.Root])
 			var want []protocol.Answer
 			for _, o := range batch.Obligations(net) {
+				if o.OneSided() {
+					want = append(want, c.takeOneSided(o))
+					continue
+				}
 				reason := c.forbids(o)
 				if reason == protocol.OK && c.identities[o.Identity] == nil {
 					reason = c.tooLate(o)
@@ -147,6 +152,7 @@ func (c *checker) save(o protocol.Obligation) {
 	parts[0].parts = parts
 	c.identities[o.Identity] = parts[0]
 	c.saved = append(c.saved, parts...)
+	c.overtakeSides(parts[0])
 }
 
 func (c *checker) cancelParts(parts []*saved) {
@@ -203,7 +209,8 @@ func (c *checker) acknowledged(o protocol.Obligation, answer protocol.Answer) {
 	if answer.Differs == protocol.TermShape {
 		c.note("conflict in the shape alone", o.Identity)
 	}
-	if want := c.answerTo(o); answer != want && !c.refused[refusal{Obligation: o, Reason: answer.Reason}] {
+	if want := c.answerTo(o); o.OneSided() && !c.matching.told[toldAnswer{row: o, answer: answer}] ||
+		!o.OneSided() && answer != want && !c.refused[refusal{Obligation: o, Reason: answer.Reason}] {
 		c.fail(exactlyOnce, "%v was answered with %v, not %v", o.Identity, answer, want)
 	}
 }

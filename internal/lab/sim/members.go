@@ -23,6 +23,7 @@ type members struct {
 	racing  int  // the chance, in percent, that they race a lock
 	ids     int
 	trades  []protocol.Obligation
+	sides   []protocol.Obligation
 	unacked []protocol.Obligation
 	pending int // ledger transactions and requests that are planned, or have no answer
 }
@@ -177,7 +178,7 @@ func (m *members) cancelTheRest() {
 	ended := func(part *saved) bool { return part.final.State != 0 }
 	due := func(part *saved) bool { return !ended(part) }
 	for _, o := range m.check.saved {
-		if o.cancelled == 0 && slices.ContainsFunc(o.parts, ended) && slices.ContainsFunc(o.parts, due) {
+		if o.cancelled == 0 && !protocol.IsPairID(o.TradeID) && slices.ContainsFunc(o.parts, ended) && slices.ContainsFunc(o.parts, due) {
 			cancellation := m.sign(o.Cancellation())
 			m.unacked = append(m.unacked, cancellation)
 			m.submit([]protocol.Obligation{cancellation})

@@ -70,6 +70,8 @@ type Simulator struct {
 	Venues bool
 	// Dating begins the run just before midnight, and gives some trades dates and a time for acceptance.
 	Dating bool
+	// Matching has members send some trades as two sides, withdraw sides, and ask alone to cancel.
+	Matching bool
 	// PageSize, unless it is zero, is how many changed accounts the council asks for in one receipt.
 	PageSize int
 	// Peeling has the council net every book as it nets a large one.
@@ -152,6 +154,9 @@ func (s *Simulator) Run(seed uint64) (result Result) {
 	if s.Venues {
 		w.bundles = map[protocol.Salt]*signedBundle{}
 		planVenues(w)
+	}
+	if s.Matching {
+		planSides(w)
 	}
 	if s.Succeeding {
 		planSuccessions(w)

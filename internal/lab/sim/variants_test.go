@@ -61,3 +61,14 @@ func TestSeedsWithDatesAndVenues(t *testing.T) {
 func TestSeedsWithDatesAndWrongClocks(t *testing.T) {
 	runSeeds(t, Simulator{Dating: true, Governed: true, WrongClocks: true}, expectedOfDates)
 }
+
+func TestSeedsWithSides(t *testing.T) {
+	runSeeds(t, Simulator{Matching: true, Dating: true, Shaping: true}, []string{
+		"matched without a trade id", "matched within a tolerance", "side overtaken by a signed trade", "cancelled by two requests",
+		"answer SIDE_WITHDRAWN", "answer SIDE_CHANGED", "answer SIDE_EXISTS", "answer ALREADY_MATCHED", "rebuilt from a peer",
+	})
+}
+
+func TestSeedsWithSidesAndVenues(t *testing.T) {
+	runSeeds(t, Simulator{Matching: true, Governed: true, Venues: true}, []string{"matched without a trade id", "cancelled by two requests", "power cut"})
+}

@@ -116,6 +116,12 @@ func setNumber(row *pb.Obligation, field protowire.Number, value uint64) bool {
 		row.AcceptByMs = value
 	case 16:
 		row.MayHold = value != 0
+	case 17:
+		row.Sender = pb.Party(value)
+	case 19:
+		row.Tolerance = value
+	case 20:
+		row.Withdraw = value != 0
 	default:
 		return false
 	}
@@ -135,6 +141,8 @@ func (d rowDecoder) setBytes(row *pb.Obligation, field protowire.Number, from, t
 		row.Isin = text
 	case 12:
 		row.Venue = text
+	case 18:
+		row.Reference = text
 	case 8:
 		row.BuyerSignature = d.data[from:to:to]
 		return true

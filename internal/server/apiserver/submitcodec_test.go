@@ -19,6 +19,7 @@ func usualRequest(t testing.TB, rows int) []byte {
 		value := map[protoreflect.Kind]any{
 			protoreflect.Uint32Kind: uint32(300 + i),
 			protoreflect.Uint64Kind: uint64(1<<40 + i),
+			protoreflect.EnumKind:   protoreflect.EnumNumber(2),
 			protoreflect.BoolKind:   true,
 			protoreflect.StringKind: "é" + string(fields.Get(i).Name()),
 			protoreflect.BytesKind:  bytes.Repeat([]byte{byte(200 + i)}, 64),

@@ -15,6 +15,7 @@ import (
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/council"
 	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/protocol"
 )
 
@@ -95,11 +96,11 @@ func (x *index) shelfOf(reader Reader) *shelf {
 
 // add shelves the rows that a batch saved, as far as they are in the stretch. Exceptions are those of the
 // stretch's cycle, and matter only to an exceptional index.
-func (x *index) add(net *protocol.Network, key indexKey, end uint32, filing intake.Filing, data []byte, exceptions council.Outcomes) error {
+func (x *index) add(net *protocol.Network, records machine.Records, key indexKey, end uint32, filing intake.Filing, data []byte, exceptions council.Outcomes) error {
 	var body []byte
 	var readers []Reader
 	exceptions = since(exceptions, key.cycle, max(key.start, filing.First.Index))
-	err := eachSaved(net, filing, data, func(row *Row) {
+	err := eachSaved(net, records, filing, data, func(row *Row) {
 		if row.Ref.Index < key.start || row.Ref.Index >= end {
 			return
 		}
@@ -203,7 +204,7 @@ func (f *Feed) extend(ctx context.Context, x *index, key indexKey, end uint32, t
 		if err != nil {
 			return err
 		}
-		if err := x.add(net, key, key.start+f.stretchRows, filing, data, exceptions); err != nil {
+		if err := x.add(net, records, key, key.start+f.stretchRows, filing, data, exceptions); err != nil {
 			x.discard()
 			return fmt.Errorf("batch %x: %w", filing.Batch, err)
 		}

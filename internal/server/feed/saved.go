@@ -3,6 +3,7 @@ package feed
 import (
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/core/machine"
 	"korvane.example/korvane/internal/core/netting"
 	"korvane.example/korvane/protocol"
 )
@@ -20,6 +21,8 @@ type Row struct {
 	Terms  netting.Obligation
 	Timing protocol.Timing
 	protocol.PartOf
+	// These are the references of the two sides, if the trade was matched from sides.
+	BuyerReference, SellerReference string
 }
 
 // firstPart returns where the row's trade is saved.
@@ -41,17 +44,25 @@ func (r *Row) appendReaders(readers []Reader, exceptional bool) []Reader {
 	return readers
 }
 
-// hasTiming is added to the number of a row's part if its timing follows.
-const hasTiming = 0x80
+// These are added to the number of a row's part if its timing, or its references, follow.
+const (
+	hasTiming     = 0x80
+	hasReferences = 0x40
+)
 
 // appendBody appends all but the row's place. The trade date is given as its distance from another.
 func (r *Row) appendBody(b []byte, base protocol.Date) []byte {
 	b = wire.AppendInt(b, int64(r.TradeDate)-int64(base))
 	b = intake.AppendTerms(r.Terms, wire.AppendUint(wire.AppendBytes(b, r.TradeID), r.Venue))
-	if r.Timing == (protocol.Timing{}) {
-		b = append(b, r.Part)
-	} else {
-		b = r.Timing.AppendTiming(append(b, r.Part|hasTiming))
+	b = append(b, r.Part)
+	part := len(b) - 1
+	if r.Timing != (protocol.Timing{}) {
+		b[part] |= hasTiming
+		b = r.Timing.AppendTiming(b)
+	}
+	if r.BuyerReference != "" {
+		b[part] |= hasReferences
+		b = wire.AppendBytes(wire.AppendBytes(b, r.BuyerReference), r.SellerReference)
 	}
 	if r.Part == 0 {
 		return b
@@ -70,7 +81,13 @@ func (r *Row) readBody(from *wire.Reader, base protocol.Date) {
 	if part&hasTiming != 0 {
 		r.Timing = protocol.ReadTiming(from)
 	}
-	r.PartOf = protocol.PartOf{Part: part &^ hasTiming}
+	r.BuyerReference = ""
+	r.SellerReference = ""
+	if part&hasReferences != 0 {
+		r.BuyerReference = from.Text()
+		r.SellerReference = from.Text()
+	}
+	r.PartOf = protocol.PartOf{Part: part &^ (hasTiming | hasReferences)}
 	if r.Part != 0 {
 		r.Parts = from.Byte()
 		r.TradeQuantity = from.Uint()
@@ -79,7 +96,7 @@ func (r *Row) readBody(from *wire.Reader, base protocol.Date) {
 }
 
 // eachSaved visits the obligations that a batch saved, in order. The row is good only during its visit.
-func eachSaved(net *protocol.Network, filing intake.Filing, data []byte, visit func(*Row)) error {
+func eachSaved(net *protocol.Network, records machine.Records, filing intake.Filing, data []byte, visit func(*Row)) error {
 	batch, err := intake.ParseOrdered(net, data)
 	if err != nil {
 		return err
@@ -92,6 +109,11 @@ func eachSaved(net *protocol.Network, filing intake.Filing, data []byte, visit f
 			continue
 		}
 		o := &batch.Rows[i]
+		row.BuyerReference = ""
+		row.SellerReference = ""
+		if o.OneSided() {
+			row.completePair(o, intake.EarlierSide(records, row.Ref))
+		}
 		row.TradeDate = o.TradeDate
 		row.TradeID = o.TradeID
 		row.Venue = o.Venue
@@ -105,4 +127,15 @@ func eachSaved(net *protocol.Network, filing intake.Filing, data []byte, visit f
 		}
 	}
 	return nil
+}
+
+// completePair makes the later side of a pair into its trade, and notes both references.
+func (r *Row) completePair(later *intake.Row, earlier intake.Row) {
+	later.Complete(&earlier)
+	buyer, seller := later, &earlier
+	if later.Side.From == protocol.SellerParty {
+		buyer, seller = seller, buyer
+	}
+	r.BuyerReference = buyer.Side.Reference
+	r.SellerReference = seller.Side.Reference
 }

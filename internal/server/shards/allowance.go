@@ -120,7 +120,7 @@ func (p *portions) draw(net *protocol.Network, caller string, originLeft int64) 
 // origin one row of its budget back. The exemptions are limited so that they cannot lose more than that.
 type exemptions struct {
 	mu         sync.Mutex
-	identities map[protocol.Identity]exemption
+	identities map[protocol.SideID]exemption
 	byParty    map[string]int64
 }
 
@@ -130,7 +130,19 @@ type exemption struct {
 	limited [2]string
 }
 
+// placeOf returns the place that a row takes among the exemptions. Sides without a trade id cannot keep each other from being saved.
+func placeOf(o *protocol.Obligation) protocol.SideID {
+	if o.TradeID == "" {
+		return o.SideID()
+	}
+	return protocol.SideID{Identity: o.Identity}
+}
+
 func exemptionOf(o *protocol.Obligation) exemption {
+	if o.OneSided() {
+		sender := o.Name(o.Side.From) // It must not take up the counterparty's places.
+		return exemption{parts: int64(o.PartCount()), limited: [2]string{sender, sender}}
+	}
 	if o.FromVenue() {
 		return exemption{parts: int64(o.PartCount()), limited: [2]string{o.Venue, o.Venue}}
 	}
@@ -147,21 +159,21 @@ func (d *batcher) exempt(p *parcel, o *protocol.Obligation, headroom [2]int64) b
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	e := exemptionOf(o)
-	if c.identities[o.Identity].parts > 0 || 2*(c.byParty[e.limited[0]]+e.parts-1) >= headroom[0] || 2*(c.byParty[e.limited[1]]+e.parts-1) >= headroom[1] {
+	if c.identities[placeOf(o)].parts > 0 || 2*(c.byParty[e.limited[0]]+e.parts-1) >= headroom[0] || 2*(c.byParty[e.limited[1]]+e.parts-1) >= headroom[1] {
 		return false
 	}
 	if c.identities == nil {
-		c.identities = map[protocol.Identity]exemption{}
+		c.identities = map[protocol.SideID]exemption{}
 		c.byParty = map[string]int64{}
 	}
-	c.identities[o.Identity] = e
+	c.identities[placeOf(o)] = e
 	c.byParty[e.limited[0]] += e.parts
 	c.byParty[e.limited[1]] += e.parts
-	p.exemptions = append(p.exemptions, o.Identity)
+	p.exemptions = append(p.exemptions, placeOf(o))
 	return true
 }
 
-func (d *batcher) release(identities []protocol.Identity) {
+func (d *batcher) release(identities []protocol.SideID) {
 	c := &d.exemptions
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -247,6 +247,12 @@ func outcomeMessages(net *protocol.Network, reader string, outcomes []feed.Outco
 			settled = statusMessage(net, reader, o.Ref.Cycle, o.Status)
 		}
 		m.Status = cmp.Or(m.Status, settled)
+		if o.BuyerReference != "" {
+			m.Status = statusMessage(net, reader, o.Ref.Cycle, o.Status)
+			m.Status.Matched = true
+			m.BuyerReference = o.BuyerReference
+			m.SellerReference = o.SellerReference
+		}
 		m.Obligation = &obligations[i]
 		m.Row = o.Position
 		m.PartOf = api.FromPartOf(o.PartOf)

@@ -86,7 +86,7 @@ func (r *races) overtaken(shard *intake.Shard, a intake.Answered, load func(prot
 		if a.Saved[i] || a.Answers[i].Reason != protocol.OK || a.Answers[i].Cycle < saved[0].first.Cycle {
 			continue
 		}
-		ref, found := shard.Find(&o.Identity)
+		ref, found := shard.Find(new(o.Trade(a.Answers[i].Match).Identity))
 		if found && !r.excused[ref] && slices.ContainsFunc(saved, func(p positions) bool { return p.contains(ref) }) {
 			r.excused[ref] = true
 			rows = append(rows, i)

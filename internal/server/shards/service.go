@@ -68,7 +68,7 @@ type parcel struct {
 	bundled       bool
 	rows          []int
 	obligations   []protocol.Obligation
-	exemptions    []protocol.Identity
+	exemptions    []protocol.SideID
 	batcher       *batcher
 	batch         *batch
 	first         int // where they start in the batch
@@ -236,6 +236,7 @@ func (p parcel) answer(response *pb.SubmitResponse, rangePaths bool) {
 		}
 		messages[i] = pb.Answer{
 			Refusal: api.Refusal(a.Reason, particulars), Cycle: a.Cycle, Differs: uint32(a.Differs), Attestation: &attestation, Index: uint32(index),
+			Match: api.FromMatch(a.Match),
 		}
 		if !rangePaths {
 			messages[i].Path = api.FromPath(p.batch.answered.Tree.Path(index))
@@ -244,6 +245,9 @@ func (p parcel) answer(response *pb.SubmitResponse, rangePaths bool) {
 		if m := response.Answers[row]; a.Reason == protocol.Forgotten {
 			m.Refusal = nil
 			m.Forgotten = a.Reason.Advice()
+		} else if a.Reason.Kept() {
+			m.Kept = m.Refusal
+			m.Refusal = nil
 		}
 	}
 }
@@ -307,8 +311,9 @@ func countParts(statuses []*pb.Status) (parts int) {
 
 // A savedTrade is what a shard has saved under one identity.
 type savedTrade struct {
-	first intake.Ref
-	terms protocol.Terms
+	first   intake.Ref
+	terms   protocol.Terms
+	matched bool // from sides
 }
 
 // lookUp fills in the statuses of some rows, all of one shard.
@@ -361,11 +366,17 @@ func (s *Service) lookUp(ctx context.Context, d *batcher, authToken *pb.Pass, id
 			return api.Error(protocol.NotReady) // The council is a configuration version ahead of the shard.
 		}
 	}
+	open := map[int]savedTrade{}
 	for _, i := range saved {
 		count, dated := found[i].terms.PartCount(), found[i].terms.Dated()
 		statuses[rows[i]] = tradeStatusMessage(net, authToken.Member, found[i], outcomes[dated][:count])
+		statuses[rows[i]].Matched = found[i].matched
+		if slices.ContainsFunc(outcomes[dated][:count], func(s council.Status) bool { return !s.Final() }) {
+			open[rows[i]] = found[i]
+		}
 		outcomes[dated] = outcomes[dated][count:]
 	}
+	noteRequests(d, identities, open, statuses)
 	return nil
 }
 
@@ -394,14 +405,15 @@ func find(net *protocol.Network, shard *intake.Shard, authToken *pb.Pass, id *pr
 	if reason := net.CheckIdentity(id); reason != protocol.OK {
 		return trade, &pb.Status{Refusal: api.Refusal(apiserver.Sure(net, authToken, reason), "")}
 	}
-	first, terms, saved := shard.FindTrade(id)
+	first, row, saved := shard.FindRow(id)
 	if !saved && shard.Forgotten(id.TradeDate) {
 		return trade, &pb.Status{State: pb.Status_STATE_FORGOTTEN}
 	}
 	if !saved {
-		return trade, &pb.Status{State: pb.Status_STATE_UNKNOWN}
+		sides, differ := shard.WaitingUnder(id)
+		return trade, &pb.Status{State: pb.Status_STATE_UNKNOWN, UnmatchedSides: pb.Party(sides), SidesDiffer: uint32(differ)}
 	}
-	return savedTrade{first: first, terms: terms}, nil
+	return savedTrade{first: first, terms: row.Terms(shard.Network()), matched: row.OneSided()}, nil
 }
 
 // statusMessage returns what one party to an obligation may know of its status. Every

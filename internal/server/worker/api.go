@@ -14,6 +14,7 @@ import (
 // atWorkers lists the calls that a worker takes. All others need the council.
 var atWorkers = []string{
 	rpc.ClearingServiceSubmitProcedure, rpc.ClearingServiceGetStatusProcedure,
+	rpc.MatchingServiceGetSidesProcedure, rpc.MatchingServiceListSidesProcedure,
 	rpc.FeedServiceGetOutcomesProcedure, rpc.FeedServiceGetUnsettledProcedure, rpc.FeedServiceGetLastBatchProcedure,
 	rpc.ProofServiceGetRowProofProcedure, rpc.HistoryServiceSignTapeProcedure, rpc.HistoryServiceReadTapeProcedure,
 	rpc.NodeServiceGetInfoProcedure, rpc.NodeServiceGetEvidenceProcedure, rpc.OperatorServiceFindObligationProcedure,
@@ -50,6 +51,7 @@ func (w *worker) serveAPI() error {
 	s := service{Service: shards.NewService(w.shards)}
 	apiserver.API(w.node, w.shards.Cycles, apiserver.NoWorkers, s.Submissions, func(server *connect.Server) {
 		rpc.RegisterClearingServiceHandler(server, s)
+		rpc.RegisterMatchingServiceHandler(server, s.Matching())
 		rpc.RegisterRouteServiceHandler(server, s)
 		rpc.RegisterGovernanceServiceHandler(server, s)
 		rpc.RegisterOperatorServiceHandler(server, s)

@@ -41,6 +41,16 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		"are over every mandate that it had": {
 			{"../../core/council/exposure.go", "!bought.within(buyer.limits.Cash) || ", ""},
 		},
+		"is matched from a side that was withdrawn or matched before": {
+			{"../../core/intake/matching.go", "s.end(key, protocol.Answer{Reason: protocol.SideWithdrawn})", ""},
+		},
+		"is acknowledged with terms on which its sides do not agree": {
+			{"../../core/intake/unmatched.go", "near && (oldest", "(near || true) && (oldest"},
+			{"../../core/intake/matching.go", "if !laterSide.Matches(&earlierSide) {", "if false {"},
+		},
+		"is rejected as cancelled, and was not": {
+			{"../../core/intake/matching.go", "case s.requested(&earlier.trade, row.Side.From.Other()):", "case true:"},
+		},
 		"is tried before its settlement date": {
 			{"../../core/council/dates.go", "if s.due > d.day {", "if false {"},
 		},
@@ -57,7 +67,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		t.Run(words, func(t *testing.T) {
 			t.Parallel()
 			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-ldflags=-s -w", "-overlay", plant.Overlay(t, edits, nil),
-				"-run=^(TestASoundHistoryPasses|TestAHistoryWithVenuesPasses|TestAHistoryWithDatesPasses)$", ".").CombinedOutput()
+				"-run=^(TestASoundHistoryPasses|TestAHistoryWithVenuesPasses|TestAHistoryWithDatesPasses|TestAHistoryWithSidesPasses)$", ".").CombinedOutput()
 			if !regexp.MustCompile("FAILED: .*" + words).Match(out) {
 				t.Errorf("the audit does not say so:\n%s", out)
 			}

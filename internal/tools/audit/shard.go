@@ -84,7 +84,9 @@ func (s *shardAudit) play(b *loaded) error {
 			answered = answered[1:]
 		}
 		for j := range b.batches[i] {
-			if !b.batches[i][j].FromVenue() {
+			if o := &b.batches[i][j]; o.OneSided() {
+				s.signatures++
+			} else if !o.FromVenue() {
 				s.signatures += 2
 			}
 		}
@@ -101,14 +103,20 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 	net, buffer := s.Network(), make([]byte, 0, 256)
 	for i, answer := range answers {
 		o := &obligations[i]
-		key := o.Identity.Append(append(buffer, keySaved))
-		ref, known := machine.Lookup(s.records, key, func(r *wire.Reader) intake.Ref {
-			return intake.Ref{
-				Cycle: r.Uint(),
-				Shard: s.index,
-				Index: r.Uint32(),
+		matched := o.IsSide()
+		if o.OneSided() {
+			var err error
+			o, err = s.consent(o, answer)
+			if err != nil {
+				return err
 			}
-		})
+			if o == nil {
+				continue
+			}
+		}
+		key := o.Identity.Append(append(buffer, keySaved))
+		saved, known := machine.Lookup(s.records, key, readSavedTrade)
+		ref := intake.Ref{Cycle: saved.cycle, Shard: s.index, Index: saved.index}
 		switch {
 		case answer.Reason != protocol.OK:
 			continue
@@ -128,6 +136,7 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 			}
 			t := trade{timing: o.Timing}
 			t.timing.AcceptByMS = 0
+			t.timing.MayHold = o.MayHold || matched
 			t.buyer, _ = net.Member(o.Buyer)
 			t.seller, _ = net.Member(o.Seller)
 			t.security, _ = net.Asset(o.ISIN)
@@ -135,7 +144,7 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 				t.venue, _ = net.Venue(o.Venue)
 			}
 			ref = intake.Ref{Cycle: s.cycle, Shard: s.index, Index: uint32(s.open.written + len(s.open.trades))}
-			s.records.Put(key, wire.AppendUint(wire.AppendUint(key[len(key):], ref.Cycle), ref.Index))
+			s.records.Put(key, append(wire.AppendUint(wire.AppendUint(key[len(key):], ref.Cycle), ref.Index), o.Shape))
 			for _, part := range parts {
 				t.quantity = int64(part.Quantity)
 				t.cash = int64(part.Cash)

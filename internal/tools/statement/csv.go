@@ -17,7 +17,7 @@ import (
 var OutcomeColumns = []string{
 	"cycle", "state", "trade_date", "trade_id", "buyer", "seller", "isin", "quantity", "cash",
 	"first_cycle", "reason", "short_member", "short_asset", "lacked", "cause", "reference", "next",
-	"part", "parts", "trade_quantity", "trade_cash", "venue", "settlement_date", "last_day",
+	"part", "parts", "trade_quantity", "trade_cash", "venue", "settlement_date", "last_day", "buyer_reference", "seller_reference",
 }
 
 // OutcomeRow returns an outcome as a row of CSV.
@@ -39,7 +39,8 @@ func OutcomeRow(o *client.Outcome) []string {
 	return append([]string{
 		number(o.Cycle), string(o.State), number(uint64(o.TradeDate)), inert(o.TradeID), inert(o.Buyer), inert(o.Seller), o.ISIN, number(o.Quantity), number(o.Cash),
 		number(o.FirstCycle), string(o.Reason), inert(o.Shortfall.Member), o.Shortfall.Asset, shortfall, cause, obligationReference(o), o.Next.String(),
-	}, append(partOf, inert(o.Venue), optionalDate(o.SettlementDate), optionalDate(cmp.Or(o.TriedUntil, o.LastDay)))...)
+	}, append(partOf, inert(o.Venue), optionalDate(o.SettlementDate), optionalDate(cmp.Or(o.TriedUntil, o.LastDay)),
+		inert(o.BuyerReference), inert(o.SellerReference))...)
 }
 
 func optionalDate(date protocol.Date) string {

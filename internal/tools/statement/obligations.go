@@ -1,6 +1,7 @@
 package statement
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -36,8 +37,12 @@ type trade struct {
 
 func (s *Statement) trade(o *client.Outcome) trade {
 	ownID := "NONREF" // which is the standard's word for none
-	if fits(o.TradeID, 35) {
-		ownID = o.TradeID
+	reference := o.BuyerReference
+	if o.Seller == s.Source.Name() {
+		reference = o.SellerReference
+	}
+	if id := cmp.Or(reference, o.TradeID); fits(id, 35) {
+		ownID = id
 	}
 	return trade{
 		ownID: leaf("AcctOwnrTxId", ownID), reference: leaf("MktInfrstrctrTxId", obligationReference(o)),

@@ -45,12 +45,15 @@ const (
 	LastDay
 	AcceptBy
 	MayHold
+	// Only a file of sides has these two.
+	Reference
+	Tolerance
 	columns
 )
 
 var names = [columns]string{
 	"trade_date", "trade_id", "buyer", "seller", "isin", "quantity", "cash", "cancel", "buyer_signature", "seller_signature", "shape", "venue",
-	"settlement_date", "last_day", "accept_by", "may_hold",
+	"settlement_date", "last_day", "accept_by", "may_hold", "reference", "tolerance",
 }
 
 // A File is some rows, each an obligation or a fault.
@@ -59,6 +62,7 @@ type File struct {
 	CSV  bool
 	Rows []Row
 
+	sides  bool
 	fields [columns]int // where each column is, from 1, or 0 if it is absent
 }
 
@@ -120,16 +124,25 @@ func Blame(net *protocol.Network, o *protocol.Obligation, reason protocol.Reason
 // Parse reads a file. A CSV file without trade dates takes the given one, unless that is 0.
 // It fails only if it cannot tell the rows apart, or finds none.
 func Parse(name string, data []byte, date protocol.Date) (*File, error) {
+	return parse(&File{Name: name}, data, date)
+}
+
+// ParseSides is Parse for a member's own sides, which have references and need no trade ids.
+func ParseSides(name string, data []byte, date protocol.Date) (*File, error) {
+	return parse(&File{Name: name, sides: true}, data, date)
+}
+
+func parse(f *File, data []byte, date protocol.Date) (*File, error) {
 	data = bytes.TrimPrefix(data, []byte("\ufeff")) // as spreadsheets write
 	text := bytes.TrimSpace(data)
-	f := &File{Name: name, CSV: len(text) > 0 && text[0] != '{'}
+	f.CSV = len(text) > 0 && text[0] != '{'
 	if !f.CSV {
 		f.parseJSON(data)
 	} else if err := f.parseCSV(data, date); err != nil {
 		return nil, err
 	}
 	if len(f.Rows) == 0 {
-		return nil, fmt.Errorf("%s has no obligations", name)
+		return nil, fmt.Errorf("%s has no obligations", f.Name)
 	}
 	return f, nil
 }
@@ -146,6 +159,9 @@ func (f *File) parseJSON(data []byte) {
 			row.Fault = f.Errorf(&row, TradeID, "write one obligation to a line, as 'korvane sign' does (%w)", err)
 		} else {
 			row.Obligation = api.ToObligation(&m)
+		}
+		if row.OneSided() && !f.sides {
+			row.Fault = f.Errorf(&row, TradeID, "one party signs this row alone: only its sender can send it, with 'korvane match'")
 		}
 		f.Rows = append(f.Rows, row)
 	}
@@ -182,17 +198,26 @@ func (f *File) parseCSV(data []byte, date protocol.Date) error {
 }
 
 func (f *File) parseHeader(record []string, line int, dated bool) error {
+	known, required := names[:Reference], []Column{TradeDate, TradeID, Buyer, Seller, ISIN, Quantity, Cash}
+	if f.sides {
+		known = names[:]
+		required[1] = Reference
+	}
 	for i, name := range record {
-		if c := slices.Index(names[:], strings.ToLower(strings.TrimSpace(name))); c >= 0 && f.fields[c] > 0 {
+		if c := slices.Index(known, strings.ToLower(strings.TrimSpace(name))); c >= 0 && f.fields[c] > 0 {
 			return fmt.Errorf("%s, line %d, column %d: %s is there twice", f.Name, line, i+1, names[c])
 		} else if c >= 0 {
 			f.fields[c] = i + 1
 		}
 	}
-	for c := range Cash + 1 {
+	var needed []string
+	for _, c := range required {
+		needed = append(needed, names[c])
+	}
+	for _, c := range required {
 		if f.fields[c] == 0 && (c != TradeDate || !dated) {
 			return fmt.Errorf("%s, line %d, column %d: the header has no %s; it needs %s",
-				f.Name, line, len(record)+1, names[c], strings.Join(names[:Cash+1], ","))
+				f.Name, line, len(record)+1, names[c], strings.Join(needed, ","))
 		}
 	}
 	return nil
@@ -230,6 +255,11 @@ func set(o *protocol.Obligation, c Column, text string) (want string) {
 		want = "true or false"
 	case TradeID:
 		o.TradeID = text
+	case Reference:
+		o.Side.Reference = text
+	case Tolerance:
+		o.Side.Tolerance, err = strconv.ParseUint(cmp.Or(text, "0"), 10, 64)
+		want = "a whole number of minor units, such as cents, or else nothing"
 	case Buyer:
 		o.Buyer = text
 	case Seller:
@@ -315,7 +345,7 @@ func (f *File) Write(out io.Writer) error {
 	w := csv.NewWriter(out)
 	width := Shape // The last columns are written only if some row needs them.
 	if slices.ContainsFunc(f.Rows, func(row Row) bool { return row.Timing != protocol.Timing{} }) {
-		width = columns
+		width = MayHold + 1
 	} else if slices.ContainsFunc(f.Rows, func(row Row) bool { return row.Venue != "" }) {
 		width = Venue + 1
 	} else if slices.ContainsFunc(f.Rows, func(row Row) bool { return row.Shape != 0 }) {

@@ -112,7 +112,7 @@ var (
 
 // ClearingServiceClient is a client for the korvane.v1.ClearingService service.
 type ClearingServiceClient interface {
-	// Saves up to 4,096 obligations or cancellations. Any member may submit any that is signed.
+	// Saves up to 4,096 obligations, cancellations or one-sided rows. Any member may submit any that is signed.
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
 	// Says what became of up to 4,096 obligations to which the caller is party, or which it sent as a venue.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
@@ -134,7 +134,7 @@ func NewClearingServiceClient(client *connect.Client) ClearingServiceClient {
 
 // ClearingServiceHandler is an implementation of the korvane.v1.ClearingService service.
 type ClearingServiceHandler interface {
-	// Saves up to 4,096 obligations or cancellations. Any member may submit any that is signed.
+	// Saves up to 4,096 obligations, cancellations or one-sided rows. Any member may submit any that is signed.
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
 	// Says what became of up to 4,096 obligations to which the caller is party, or which it sent as a venue.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)

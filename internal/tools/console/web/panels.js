@@ -140,9 +140,22 @@ export function governance({ state: { exposure: e } }) {
 export function found({ found: f }) {
   if (!f) return null;
   if (f.error || f.state === "STATE_UNSPECIFIED") return h("p.bad", f.error ?? f.refusal.message);
-  if (f.state !== "STATE_SHAPED") return obligation(f);
+  if (f.state !== "STATE_SHAPED") return h("div", obligation(f), matching(f));
   return h("div", h("p", h("span.pill.undecided", "shaped"), ` Divided into ${f.parts.length} parts, each of which settles or fails by itself.`),
-    f.parts.map((p, i) => obligation(p.status, `Part ${i + 1}, ${p.quantity} units for ${amount(p.cash, "CASH")}: `)));
+    f.parts.map((p, i) => obligation(p.status, `Part ${i + 1}, ${p.quantity} units for ${amount(p.cash, "CASH")}: `)), matching(f));
+}
+
+// matching says what the parties have sent alone: their sides, and their requests to cancel.
+function matching(f) {
+  const terms = ["isin", "quantity", "cash", "shape", "settlement_date", "last_day", "accept_by_ms", "may_hold"].filter((_, bit) => f.sides_differ >> bit & 1);
+  const sentences = [
+    f.matched && "It was matched from the parties' own sides.",
+    { PARTY_BUYER: "The buyer's side waits for the seller's.", PARTY_SELLER: "The seller's side waits for the buyer's.",
+      PARTY_BOTH: `Both parties' sides wait, and differ in: ${terms.join(", ")}.` }[f.unmatched_sides],
+    { PARTY_BUYER: "The buyer has asked to cancel it.", PARTY_SELLER: "The seller has asked to cancel it.",
+      PARTY_BOTH: "Both parties have asked to cancel it." }[f.cancellation_requested_by],
+  ].filter(Boolean);
+  return h("p", sentences.join(" "));
 }
 
 // obligation says what became of an unshaped trade, or of one part of a shaped one.

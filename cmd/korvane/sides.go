@@ -1,0 +1,373 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/tools/tradefile"
+	"korvane.example/korvane/protocol"
+)
+
+const sideFileHelp = `
+
+A file of sides is a file of trades, as for sign, with a column for your own reference. It needs
+no trade_id. A buyer may add a column for its tolerance, in minor units up to 2,500.`
+
+// sideFlags are the flags that name one of the member's sides, in place of a file.
+type sideFlags struct {
+	protocol.Obligation
+	acceptBy string
+}
+
+func (s *sideFlags) bind(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&s.Side.Reference, "reference", "", "your own name for the side")
+	flags.StringVar(&s.Buyer, "buyer", "", "the member who pays")
+	flags.StringVar(&s.Seller, "seller", "", "the member who delivers")
+	flags.StringVar(&s.TradeID, "trade-id", "", "the id that both parties give the trade, if they have one")
+	flags.Uint32Var((*uint32)(&s.TradeDate), "trade-date", uint32(protocol.DateOf(time.Now())), "the trade date in UTC, as `YYYYMMDD`")
+	cmd.MarkFlagsRequiredTogether("reference", "buyer", "seller")
+}
+
+// read returns the member's sides: the one that the flags describe, or else those of a file.
+func (s *sideFlags) read(c *caller, args []string) (f *tradefile.File, err error) {
+	s.AcceptByMS, err = tradefile.ParseTime(s.acceptBy)
+	if err != nil {
+		return nil, exitError{error: fmt.Errorf("--accept-by: %w", err), code: exitUsage}
+	}
+	switch byFlags := c.cmd.Flags().Changed("reference"); {
+	case byFlags && len(args) > 0:
+		return nil, exitError{error: errors.New("give either a file or the flags of one side"), code: exitUsage}
+	case byFlags:
+		f = &tradefile.File{Name: "the flags", Rows: []tradefile.Row{{Obligation: s.Obligation}}}
+	case c.cmd.Flags().Changed("trade-date"):
+		f, err = readFile(c.cmd, args, s.TradeDate, tradefile.ParseSides)
+	default:
+		f, err = readFile(c.cmd, args, 0, tradefile.ParseSides)
+	}
+	if err != nil {
+		return nil, err
+	}
+	expect(f, false, "ask for it with 'korvane request-cancel'")
+	c.requireParty(f)
+	for i := range f.Rows {
+		f.Rows[i].Side.From = f.Rows[i].PartyOf(c.member)
+		f.Rows[i].Side.Withdraw = false
+	}
+	return f, nil
+}
+
+// requireParty finds fault with the rows to which the member is no party.
+func (c *caller) requireParty(f *tradefile.File) {
+	for i := range f.Rows {
+		if row := &f.Rows[i]; row.Fault == nil && row.PartyOf(c.member) == 0 {
+			row.Fault = f.Errorf(row, tradefile.Buyer, "%s is not party to it", c.member)
+		}
+	}
+}
+
+func sideIDs(rows []protocol.Obligation) []protocol.SideID {
+	ids := make([]protocol.SideID, len(rows))
+	for i := range rows {
+		ids[i] = rows[i].SideID()
+	}
+	return ids
+}
+
+func matchCommand() *cobra.Command {
+	var c caller
+	var side sideFlags
+	cmd := &cobra.Command{
+		Use:   "match [FILE]",
+		Short: "Send your own side of trades, to be matched with the other party's",
+		Long: `Match signs and sends your sides of the trades in FILE or standard input, or of the one that
+the flags describe. Sides with a trade id pair by it. A side without one pairs with the oldest
+opposite side that has none, and has the same terms. The seller's cash settles.
+
+A side is "matched", which acknowledges the trade, or it is kept "unmatched" and shown to the
+other party. It binds you until it expires or you withdraw it. Sending it again is safe.` + sideFileHelp,
+		Example: `  korvane match --member M0001 ours.csv
+  korvane match --member M0001 --reference OUR-1 --buyer M0001 --seller M0002 \
+      --isin XS0000000009 --quantity 100 --cash 995000 --tolerance 200`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	side.bind(cmd)
+	termFlags(cmd, &side.Terms, &side.acceptBy)
+	cmd.Flags().Uint8Var(&side.Shape, "shape", 0, "divide the trade into so many `parts`, from 2 to 16")
+	cmd.Flags().Uint64Var(&side.Side.Tolerance, "tolerance", 0, "as the buyer, how far the seller's cash may be from yours, in minor units")
+	cmd.MarkFlagsRequiredTogether("reference", "isin", "quantity", "cash")
+	return c.bindTable(cmd, func(ctx context.Context, args []string) error {
+		for _, name := range []string{"trade-id", "settlement-date", "last-day", "accept-by", "may-hold", "shape", "tolerance"} {
+			if cmd.Flags().Changed(name) && !cmd.Flags().Changed("reference") {
+				return exitError{error: fmt.Errorf("--%s describes one side: in a file, give it as a column", name), code: exitUsage}
+			}
+		}
+		f, err := side.read(&c, args)
+		if err != nil {
+			return err
+		}
+		return c.submitRows(ctx, f, "refused", func(ctx context.Context, rows []protocol.Obligation, into []*answered) error {
+			answers, err := c.SendSides(ctx, rows...)
+			for i, answer := range answers {
+				into[i].take(answer, c.json)
+				into[i].takeMatch(&rows[i], answer)
+				if answer.Saved() {
+					into[i].Answer = "matched"
+				}
+			}
+			return err
+		})
+	})
+}
+
+// takeMatch notes the trade that a side has become, if it has.
+func (a *answered) takeMatch(row *protocol.Obligation, answer client.Answer) {
+	if answer.Match.Cash != 0 {
+		a.TradeID = row.Side.SettledID(row.TradeID, answer.Match.Reference)
+		a.Cash = answer.Match.Cash
+	}
+}
+
+func withdrawCommand() *cobra.Command {
+	var c caller
+	var side sideFlags
+	cmd := &cobra.Command{
+		Use:   "withdraw [FILE]",
+		Short: "Withdraw your unmatched sides for good",
+		Long: `Withdraw ends your sides in FILE or standard input, or the one that the flags name. A side that is
+withdrawn can never be matched, even if it arrives later. To correct a side, withdraw it, and send
+another with a new reference. One that has been matched is refused as ALREADY_MATCHED.`,
+		Example: `  korvane withdraw --member M0001 --reference OUR-1 --buyer M0001 --seller M0002`,
+		Args:    cobra.MaximumNArgs(1),
+	}
+	side.bind(cmd)
+	return c.bindTable(cmd, func(ctx context.Context, args []string) error {
+		f, err := side.read(&c, args)
+		if err != nil {
+			return err
+		}
+		return c.submitRows(ctx, f, "refused", func(ctx context.Context, rows []protocol.Obligation, into []*answered) error {
+			answers, err := c.WithdrawSides(ctx, sideIDs(rows)...)
+			for i, answer := range answers {
+				into[i].take(answer, c.json)
+				into[i].takeMatch(&rows[i], answer)
+				if answer.Saved() {
+					into[i].Answer = "withdrawn"
+				}
+			}
+			return err
+		})
+	})
+}
+
+func requestCancelCommand() *cobra.Command {
+	var c caller
+	var id protocol.Identity
+	cmd := &cobra.Command{
+		Use:   "request-cancel [FILE]",
+		Short: "Ask, for yourself alone, to cancel saved trades",
+		Long: `Request-cancel asks to cancel the trades in FILE or standard input, or the one that the flags name.
+A trade stays due until both parties have asked, and a request cannot be taken back. The second
+request is answered as by 'korvane cancel'.`,
+		Example: `  korvane request-cancel --member M0001 --buyer M0001 --seller M0002 --trade-id T1`,
+		Args:    cobra.MaximumNArgs(1),
+	}
+	identityFlags(cmd, &id)
+	cmd.MarkFlagsRequiredTogether("buyer", "seller", "trade-id")
+	return c.bindTable(cmd, func(ctx context.Context, args []string) (err error) {
+		f := &tradefile.File{Name: "the flags", Rows: []tradefile.Row{{Obligation: protocol.Obligation{Identity: id}}}}
+		if byFlags := cmd.Flags().Changed("trade-id"); byFlags && len(args) > 0 {
+			return exitError{error: errors.New("give either a file or the flags of one trade"), code: exitUsage}
+		} else if !byFlags {
+			f, err = readTrades(cmd, args, id.TradeDate)
+		}
+		if err != nil {
+			return err
+		}
+		c.requireParty(f)
+		return c.submitRows(ctx, f, "refused or too late", func(ctx context.Context, rows []protocol.Obligation, into []*answered) error {
+			identities := make([]protocol.Identity, len(rows))
+			for i := range rows {
+				identities[i] = rows[i].Identity
+			}
+			results, err := c.RequestCancellation(ctx, identities...)
+			for i, result := range results {
+				into[i].takeCancellation(result, c.json)
+			}
+			return err
+		})
+	})
+}
+
+// A sideLine is a client.SideStatus as it is printed.
+type sideLine struct {
+	TradeDate protocol.Date  `json:"trade_date"`
+	TradeID   string         `json:"trade_id,omitzero"`
+	Buyer     string         `json:"buyer"`
+	Seller    string         `json:"seller"`
+	Sender    protocol.Party `json:"sender"`
+	Reference string         `json:"reference"`
+	outcomeTerms
+	Tolerance uint64          `json:"tolerance,omitzero"`
+	State     client.State    `json:"state"`
+	Reason    protocol.Reason `json:"reason,omitzero"`
+	// Code is the one of sese.024.
+	Code      string `json:"code,omitzero"`
+	Differs   string `json:"differs,omitzero"`
+	ExpiresMS int64  `json:"expires_ms,omitzero"`
+	// These are set once it is matched.
+	SavedAs    string `json:"saved_as,omitzero"`
+	SavedCash  uint64 `json:"saved_cash,omitzero,string"`
+	FirstCycle uint64 `json:"first_cycle,omitzero"`
+}
+
+func lineOfSide(s client.SideStatus) sideLine {
+	return sideLine{
+		TradeDate: s.TradeDate, TradeID: s.TradeID, Buyer: s.Buyer, Seller: s.Seller, Sender: s.From, Reference: s.Reference,
+		outcomeTerms: outcomeTerms(s.Terms), Tolerance: s.Tolerance, State: s.State, Reason: s.Reason, Code: s.Code(), Differs: s.Differs.String(),
+		ExpiresMS: s.ExpiresMS, SavedAs: s.Trade.TradeID, SavedCash: s.Match.Cash, FirstCycle: s.FirstCycle,
+	}
+}
+
+func (s sideLine) text(w io.Writer) {
+	fmt.Fprintf(w, "%s's side %q of %d", s.Sender, s.Reference, s.TradeDate)
+	if s.TradeID != "" {
+		fmt.Fprintf(w, ", trade %q", s.TradeID)
+	}
+	if s.Quantity != 0 {
+		fmt.Fprintf(w, ", %s buys %d of %s from %s for %d", s.Buyer, s.Quantity, s.ISIN, s.Seller, s.Cash)
+	}
+	if s.SettlementDate != 0 {
+		fmt.Fprintf(w, " on %d", s.SettlementDate)
+	}
+	switch {
+	case s.State == "":
+		fmt.Fprintf(w, ": not told: %s\n", s.Reason)
+	case s.State == client.Matched:
+		fmt.Fprintf(w, ": matched as trade %q for %d, first due in cycle %d\n", s.SavedAs, s.SavedCash, s.FirstCycle)
+	case s.State == client.Conflict:
+		fmt.Fprintf(w, ": the trade was saved with another %s\n", s.Differs)
+	case s.Differs != "":
+		fmt.Fprintf(w, ": unmatched (%s): the other side differs in %s\n", s.Code, s.Differs)
+	case s.Code != "":
+		fmt.Fprintf(w, ": unmatched (%s)\n", s.Code)
+	default:
+		fmt.Fprintf(w, ": %s\n", s.State)
+	}
+}
+
+func sideCommand() *cobra.Command {
+	var c caller
+	var side sideFlags
+	cmd := &cobra.Command{
+		Use:   "side [FILE]",
+		Short: "Say what became of sides that you have sent",
+		Long: `Side says whether each of your sides in FILE or standard input, or the one that the flags name, is
+unknown, unmatched, matched, withdrawn or expired. Of a matched side it gives the trade id under
+which 'korvane obligation' finds the trade.`,
+		Example: `  korvane side --member M0001 ours.csv
+  korvane side --member M0001 --reference OUR-1 --buyer M0001 --seller M0002`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	side.bind(cmd)
+	return c.bind(cmd, func(ctx context.Context, args []string) error {
+		f, err := side.read(&c, args)
+		if err == nil {
+			err = faultsOf(f)
+		}
+		if err != nil {
+			return err
+		}
+		var refusal error
+		out := c.table(nil)
+		for rows := range slices.Chunk(f.Rows, rowsPerStep) {
+			asking, cancel := c.limit(ctx)
+			statuses, err := c.SideStatus(asking, sideIDs(obligationsOf(rows))...)
+			cancel()
+			if err != nil {
+				return cmp.Or(out.flush(), err)
+			}
+			for _, status := range statuses {
+				if status.State == "" {
+					refusal = &client.RefusedError{Reason: status.Reason}
+				}
+				line := lineOfSide(status)
+				out.add(line, nil, line.text)
+			}
+		}
+		return cmp.Or(out.flush(), refusal)
+	})
+}
+
+func unmatchedCommand() *cobra.Command {
+	return listSidesCommand(&cobra.Command{
+		Use:     "unmatched [COUNTERPARTY]",
+		Short:   "List your sides that wait for the other party's",
+		Long:    `Unmatched lists your own unmatched sides, or only those with COUNTERPARTY, and says why each is unmatched.`,
+		Example: `  korvane unmatched --member M0001`,
+	}, (*client.Handle).UnmatchedSides)
+}
+
+func allegementsCommand() *cobra.Command {
+	return listSidesCommand(&cobra.Command{
+		Use:   "allegements [COUNTERPARTY]",
+		Short: "List other members' unmatched sides that name you",
+		Long: `Allegements lists the unmatched sides in which others, or only COUNTERPARTY, say that they have traded
+with you. An allegement binds you to nothing. If it is right, send your own side with 'korvane match'.`,
+		Example: `  korvane allegements --member M0002
+  korvane allegements --member M0002 --most-each 10`,
+	}, (*client.Handle).Allegements)
+}
+
+func listSidesCommand(cmd *cobra.Command, list func(*client.Handle, context.Context, client.SideQuery) iter.Seq2[client.SideStatus, error]) *cobra.Command {
+	var c caller
+	var query client.SideQuery
+	cmd.Args = cobra.MaximumNArgs(1)
+	cmd.Flags().IntVar(&query.MostEach, "most-each", 0, "list only the oldest `N` for each other member in each shard")
+	return c.bind(cmd, func(ctx context.Context, args []string) error {
+		query.With = append(args, "")[0]
+		if err := c.refresh(ctx); err != nil {
+			return err
+		}
+		return c.patiently(ctx, func(ctx context.Context, moved func()) error {
+			out, listed := c.table(nil), false
+			for side, err := range list(c.Handle, ctx, query) {
+				if err != nil {
+					return cmp.Or(out.flush(), err)
+				}
+				moved()
+				listed = true
+				line := lineOfSide(side)
+				out.add(line, nil, line.text)
+			}
+			if !listed && !c.json {
+				fmt.Fprintln(cmd.OutOrStdout(), "There is none.")
+			}
+			return out.flush()
+		})
+	})
+}
+
+// describeMatching returns what is to follow the description of a trade's status.
+func describeMatching(m client.Matching) string {
+	switch {
+	case m.UnmatchedSides == protocol.BothParties:
+		return fmt.Sprintf("; both parties' sides wait, and differ in %s", m.SidesDiffer)
+	case m.UnmatchedSides != 0:
+		return fmt.Sprintf("; the %s's side waits for the %s's", m.UnmatchedSides, m.UnmatchedSides.Other())
+	case m.CancellationRequestedBy == protocol.BothParties:
+		return "; both parties have asked to cancel it"
+	case m.CancellationRequestedBy != 0:
+		return fmt.Sprintf("; the %s has asked to cancel it", m.CancellationRequestedBy)
+	}
+	return ""
+}

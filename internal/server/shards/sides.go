@@ -1,0 +1,156 @@
+package shards
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+
+	"korvane.example/korvane/api"
+	pb "korvane.example/korvane/api/korvane/v1"
+	rpc "korvane.example/korvane/api/korvane/v1/korvanev1connect"
+	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/server/apiserver"
+	"korvane.example/korvane/protocol"
+)
+
+// Matching returns the service that tells members about sides, wherever their shard is.
+func (s *Service) Matching() rpc.MatchingServiceHandler {
+	return routedSides{here: sideService{Service: s}}
+}
+
+type routedSides struct{ here sideService }
+
+func sidesAt(worker *connect.Client) rpc.MatchingServiceHandler {
+	return rpc.NewMatchingServiceClient(worker)
+}
+
+func (r routedSides) GetSides(ctx context.Context, q *pb.GetSidesRequest) (*pb.GetSidesResponse, error) {
+	return atHolder(ctx, r.here.set, int(q.Shard), q, rpc.MatchingServiceHandler(r.here), sidesAt, rpc.MatchingServiceHandler.GetSides)
+}
+
+func (r routedSides) ListSides(ctx context.Context, q *pb.ListSidesRequest) (*pb.ListSidesResponse, error) {
+	return atHolder(ctx, r.here.set, int(q.Shard), q, rpc.MatchingServiceHandler(r.here), sidesAt, rpc.MatchingServiceHandler.ListSides)
+}
+
+// A sideService answers for the shards that this process holds.
+type sideService struct{ *Service }
+
+// caughtUp returns a shard's batcher once the shard has reached its log. The shard may just have come from a process that was further on.
+func (s sideService) caughtUp(ctx context.Context, shard uint32) (*batcher, error) {
+	d, err := s.set.batcher(int(shard))
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	if d.shard.AwaitCaughtUp(ctx) != nil {
+		return nil, api.Error(protocol.NotReady)
+	}
+	return d, nil
+}
+
+func (s sideService) GetSides(ctx context.Context, request *pb.GetSidesRequest) (*pb.GetSidesResponse, error) {
+	leave, err := s.Reads.Enter(ctx, request.Pass, len(request.Sides), api.MaxRows)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	d, err := s.caughtUp(ctx, request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	net := s.set.node.Net()
+	statuses := apiserver.Map(s.ReadCores, request.Pass.Member, request.Sides, func(sides []*pb.SideId) (statuses []*pb.SideStatus) {
+		for some := range slices.Chunk(sides, apiserver.RowsPerView) {
+			d.shard.View(func(shard *intake.Shard) {
+				for _, m := range some {
+					statuses = append(statuses, findSide(net, shard, request, api.ToSideID(m)))
+				}
+			})
+		}
+		return statuses
+	})
+	return &pb.GetSidesResponse{Statuses: statuses}, nil
+}
+
+var statesOfSides = map[protocol.Reason]pb.SideStatus_State{
+	protocol.NotSaved: pb.SideStatus_STATE_UNKNOWN, protocol.Unmatched: pb.SideStatus_STATE_UNMATCHED, protocol.OK: pb.SideStatus_STATE_MATCHED,
+	protocol.SideWithdrawn: pb.SideStatus_STATE_WITHDRAWN, protocol.SideExpired: pb.SideStatus_STATE_EXPIRED,
+	protocol.Conflict: pb.SideStatus_STATE_CONFLICT, protocol.Forgotten: pb.SideStatus_STATE_FORGOTTEN,
+}
+
+// findSide returns what one party may know of a side. A seller who knew the buyer's tolerance would ask for all of it.
+func findSide(net *protocol.Network, shard *intake.Shard, request *pb.GetSidesRequest, id protocol.SideID) *pb.SideStatus {
+	reader := id.PartyOf(request.Pass.Member)
+	switch reason := net.CheckSideID(&id); {
+	case reader == 0:
+		return &pb.SideStatus{Refusal: api.Refusal(protocol.NotAParty, "")}
+	case reason != protocol.OK:
+		return &pb.SideStatus{Refusal: api.Refusal(apiserver.Sure(net, request.Pass, reason), "")}
+	case net.Shard(&id.Identity) != int(request.Shard):
+		return &pb.SideStatus{Refusal: api.Refusal(protocol.Malformed, "The side belongs to another shard.")}
+	}
+	status := shard.FindSide(&id)
+	m := &pb.SideStatus{
+		State: statesOfSides[status.Reason], Differs: uint32(status.Differs), CounterpartWithdrawn: status.CounterpartWithdrawn,
+		Number: status.Number, ExpiresMs: status.ExpiresMS, FirstCycle: status.Cycle, Match: api.FromMatch(status.Match),
+	}
+	if status.Terms != (protocol.Terms{}) {
+		m.Terms = api.FromObligation(&protocol.Obligation{Terms: status.Terms})
+		m.Terms.BuyerSignature = nil
+		m.Terms.SellerSignature = nil
+		if reader == id.From {
+			m.Terms.Tolerance = status.Tolerance
+		}
+	}
+	return m
+}
+
+func (s sideService) ListSides(ctx context.Context, request *pb.ListSidesRequest) (*pb.ListSidesResponse, error) {
+	leave, err := s.Reads.Enter(ctx, request.Pass, api.SidesPerPage, api.SidesPerPage)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	member, isMember := s.set.node.Net().Member(request.Pass.Member)
+	if !isMember {
+		return nil, api.Error(protocol.NotAParty)
+	}
+	d, err := s.caughtUp(ctx, request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	query := intake.SideQuery{
+		Member: member, Allegements: request.Allegements, OneOther: request.OneOther, MostEach: int(request.MostEach), Limit: api.SidesPerPage,
+		From: intake.SideCursor{Other: protocol.Member(request.From.GetOther()), Number: request.From.GetNumber()},
+	}
+	var page []protocol.SideID
+	var next *intake.SideCursor
+	err = s.ReadCores.Do(ctx, request.Pass.Member, func() {
+		d.shard.View(func(shard *intake.Shard) { page, next = shard.ListSides(query) })
+	})
+	if err != nil {
+		return nil, err
+	}
+	response := new(pb.ListSidesResponse)
+	for _, id := range page {
+		response.Sides = append(response.Sides, api.FromSideID(id))
+	}
+	if next != nil {
+		response.Next = &pb.SideCursor{Other: uint32(next.Other), Number: next.Number}
+	}
+	return response, nil
+}
+
+// noteRequests adds to the statuses of some open trades which parties have asked to cancel them.
+func noteRequests(d *batcher, identities []protocol.Identity, trades map[int]savedTrade, statuses []*pb.Status) {
+	for some := range slices.Chunk(slices.Collect(maps.Keys(trades)), apiserver.RowsPerView) {
+		d.shard.View(func(shard *intake.Shard) {
+			for _, row := range some {
+				statuses[row].CancellationRequestedBy = pb.Party(shard.CancellationRequests(&identities[row], trades[row].first))
+			}
+		})
+	}
+}

@@ -1,0 +1,103 @@
+package audit
+
+import (
+	"fmt"
+
+	"korvane.example/korvane/internal/base/wire"
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/protocol"
+)
+
+// These begin the audit's own records of one-sided rows.
+const (
+	keyKeptSide  = 'K' // a side that was left unmatched, as its sender signed it
+	keyEndedSide = 'E' // a side that has been matched or withdrawn
+	keyRequested = 'Q' // a party has asked to cancel a trade
+)
+
+func sideRecord(kind byte, id protocol.SideID) []byte { return id.Append([]byte{kind}) }
+
+func (s *shardAudit) has(key []byte) bool {
+	_, ok := s.records.Get(key)
+	return ok
+}
+
+func (s *shardAudit) noteOnce(key, value []byte) {
+	if !s.has(key) {
+		s.records.Put(key, value)
+	}
+}
+
+// consent checks the answer to a one-sided row against the audit's own books. If the answer acknowledges a trade or a
+// cancellation, it returns that as if both parties had signed it, and otherwise nil. Where the oldest of several sides is
+// to be taken, the audit relies on the state machine, which it runs again.
+func (s *shardAudit) consent(o *protocol.Obligation, answer protocol.Answer) (*protocol.Obligation, error) {
+	switch {
+	case o.Cancel:
+		return s.consentToCancel(o, answer)
+	case answer.Reason == protocol.Unmatched:
+		s.noteOnce(sideRecord(keyKeptSide, o.SideID()), o.Append(nil))
+		return nil, nil
+	case answer.Reason != protocol.OK:
+		return nil, nil
+	case o.Side.Withdraw:
+		s.noteOnce(sideRecord(keyEndedSide, o.SideID()), nil)
+		return nil, nil
+	}
+	trade := o.Trade(answer.Match)
+	if s.has(trade.Identity.Append([]byte{keySaved})) {
+		return &trade, nil
+	}
+	otherID := protocol.SideID{Identity: o.Identity, From: o.Side.From.Other(), Reference: answer.Match.Reference}
+	other, kept := machine.Lookup(s.records, sideRecord(keyKeptSide, otherID), protocol.ReadObligation)
+	buyer, seller := o, &other
+	if o.Side.From == protocol.SellerParty {
+		buyer, seller = seller, buyer
+	}
+	agreed := buyer.Terms
+	agreed.Cash = seller.Cash
+	switch {
+	case !kept || other.Seal() != answer.Match.Seal:
+		return nil, fmt.Errorf("%s is acknowledged on one party's side alone", describe(&trade))
+	case s.has(sideRecord(keyEndedSide, otherID)) || s.has(sideRecord(keyEndedSide, o.SideID())):
+		return nil, fmt.Errorf("%s is matched from a side that was withdrawn or matched before", describe(&trade))
+	case agreed != seller.Terms || trade.Terms != seller.Terms || max(buyer.Cash, seller.Cash)-min(buyer.Cash, seller.Cash) > buyer.Side.Tolerance:
+		return nil, fmt.Errorf("%s is acknowledged with terms on which its sides do not agree", describe(&trade))
+	}
+	s.records.Put(sideRecord(keyEndedSide, otherID), nil)
+	s.records.Put(sideRecord(keyEndedSide, o.SideID()), nil)
+	return &trade, nil
+}
+
+// consentToCancel is consent for a cancellation request.
+func (s *shardAudit) consentToCancel(o *protocol.Obligation, answer protocol.Answer) (*protocol.Obligation, error) {
+	if answer.Reason == protocol.CancellationRequested {
+		s.noteOnce(sideRecord(keyRequested, o.SideID()), nil)
+	}
+	other := protocol.SideID{Identity: o.Identity, From: o.Side.From.Other()}
+	if answer.Reason != protocol.OK || !s.has(sideRecord(keyRequested, other)) {
+		// A request is also acknowledged if the trade was cancelled before. If it was not, then the audit's books lack a
+		// cancellation that the council is handed, and the audit of the council reports that.
+		return nil, nil
+	}
+	parts, saved := machine.Lookup(s.records, o.Identity.Append([]byte{keySaved}), func(r *wire.Reader) uint8 { return readSavedTrade(r).shape })
+	if !saved {
+		return nil, fmt.Errorf("%s is cancelled, and was never saved", describe(o))
+	}
+	return &protocol.Obligation{Identity: o.Identity, Terms: protocol.Terms{Shape: parts}, Cancel: true}, nil
+}
+
+// A savedTrade is the audit's record of an identity.
+type savedTrade struct {
+	cycle uint64
+	index uint32
+	shape uint8
+}
+
+func readSavedTrade(r *wire.Reader) savedTrade {
+	return savedTrade{
+		cycle: r.Uint(),
+		index: r.Uint32(),
+		shape: r.Byte(),
+	}
+}
