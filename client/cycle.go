@@ -29,6 +29,8 @@ type Cycle struct {
 	Attempts []Attempt
 	// Once it is committed, these count the obligations that it settled, carried on and rejected.
 	Settled, Carried, Rejected uint64
+	// Waiting counts those that it put by for their settlement dates.
+	Waiting uint64
 	// Netting is set once it is committed.
 	Netting Netting
 }
@@ -88,7 +90,7 @@ func (h *Handle) Cycle(ctx context.Context, number uint64) (Cycle, error) {
 func (c *Client) checkCycle(number uint64, m *pb.GetCycleResponse) (ballot[Cycle], error) {
 	b := ballot[Cycle]{need: believed(protocol.Council), value: Cycle{
 		Number: number, State: stateOf(pb.GetCycleResponse_State_name, int32(m.State)), Cutoff: time.UnixMilli(m.CutoffMs),
-		Settled: m.Settled, Carried: m.Carried, Rejected: m.Rejected,
+		Settled: m.Settled, Carried: m.Carried, Rejected: m.Rejected, Waiting: m.Waiting,
 		Netting: Netting{
 			Steps: m.Netting.GetSteps(), Budget: m.Netting.GetBudget(), Bound: m.Netting.GetBound(), Excluded: m.Netting.GetLeftOut(),
 			ValueSettled: m.Netting.GetValueSettledBp(), ValueBound: m.Netting.GetValueBoundBp(),
@@ -138,7 +140,7 @@ func verdictOf(v pb.Verdict) protocol.Verdict {
 
 // sameCycle ignores the proofs, since other signers do not make another certificate.
 func sameCycle(a, b Cycle) bool {
-	return a.State == b.State && a.Cutoff.Equal(b.Cutoff) && a.Settled == b.Settled && a.Carried == b.Carried && a.Rejected == b.Rejected &&
+	return a.State == b.State && a.Cutoff.Equal(b.Cutoff) && a.Settled == b.Settled && a.Carried == b.Carried && a.Rejected == b.Rejected && a.Waiting == b.Waiting &&
 		a.Netting == b.Netting && slices.EqualFunc(a.Attempts, b.Attempts, func(a, b Attempt) bool {
 		return a.Digest == b.Digest && a.Verdict == b.Verdict && a.Cause == b.Cause
 	})

@@ -76,6 +76,13 @@ func obligationSamples() []sample[Obligation] {
 		{"shaped", signed(func(o o) { o.Cash, o.Shape = 995_033, 5 }), OK},
 		{"largest amounts in the largest shape", signed(func(o o) { o.Quantity, o.Cash, o.Shape = math.MaxInt64-1, math.MaxInt64, MaxParts }), OK},
 		{"a shaped trade's cancellation", signed(func(o o) { o.Cancel, o.Shape = true, 5 }), OK},
+		{"shaped, with every term of timing", signed(func(o o) {
+			o.Shape = 2
+			o.Timing = Timing{SettlementDate: o.TradeDate.AddDays(30), LastDay: o.TradeDate.AddDays(60), AcceptByMS: 1_800_000_000_000, MayHold: true}
+		}), OK},
+		{"a settlement date that was not signed", tampered(func(o o) { o.SettlementDate = o.TradeDate }), BadSignature},
+		{"a settlement date 31 days on", signed(func(o o) { o.SettlementDate = o.TradeDate.AddDays(31) }), BadSettlementDate},
+		{"a last day before the trade date", signed(func(o o) { o.LastDay = o.TradeDate.AddDays(-1) }), BadLastDay},
 		{"a shape that was not signed", tampered(func(o o) { o.Shape = 2 }), BadSignature},
 		{"a shape of one part", signed(func(o o) { o.Shape = 1 }), BadShape},
 		{"a shape of 17 parts", signed(func(o o) { o.Quantity, o.Cash, o.Shape = 1<<40, 1<<40, 17 }), BadShape},

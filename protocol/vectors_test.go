@@ -78,6 +78,7 @@ func malformedSamples() []malformed {
 		{"a byte too many", "obligation", append(o.Append(nil), 0)},
 		{"a date of 33 bits", "obligation", slices.Concat(wire.AppendUint(nil, uint64(1<<32+20270104)), o.Append(nil)[4:])},
 		{"a mark before a shape of 0", "obligation", slices.Concat([]byte{shapeMark, 0}, o.Append(nil))},
+		{"a mark before a timing that is all 0", "obligation", slices.Concat([]byte{timingMark, 0, 0, 0, 0}, o.Append(nil))},
 		{"kind 0", "statement", slot(0, 0)},
 		{"kind 99", "statement", slot(99, 0)},
 		{"shard 256", "statement", slot(byte(Answers), 0x80, 2)},
@@ -124,6 +125,7 @@ func vectors() object {
 				"name": s.name, "reason": s.want, "trade_date": o.TradeDate, "buyer": o.Buyer, "seller": o.Seller, "trade_id": o.TradeID,
 				"isin": o.ISIN, "quantity": decimal(o.Quantity), "cash": decimal(o.Cash), "cancel": o.Cancel,
 				"shape": o.Shape, "parts": partObjects(s),
+				"settlement_date": o.SettlementDate, "last_day": o.LastDay, "accept_by_ms": decimal(o.AcceptByMS), "may_hold": o.MayHold,
 				"shard": home.Shard(&o.Identity), "digest": hexHash(home.ObligationDigest(o)), "encoding": hexOf(o.Append(nil)),
 			}
 		}),

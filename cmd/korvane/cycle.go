@@ -68,15 +68,19 @@ func cycleJSON(c client.Cycle) any {
 		Settled  uint64         `json:"settled"`
 		Carried  uint64         `json:"carried"`
 		Rejected uint64         `json:"rejected"`
+		Waiting  uint64         `json:"waiting,omitzero"`
 		Attempts []attempt      `json:"attempts"`
 		Netting  client.Netting `json:"netting,omitzero"`
-	}{Cycle: c.Number, State: c.State, CutoffMS: c.Cutoff.UnixMilli(), Settled: c.Settled, Carried: c.Carried, Rejected: c.Rejected, Attempts: attempts, Netting: c.Netting}
+	}{Cycle: c.Number, State: c.State, CutoffMS: c.Cutoff.UnixMilli(), Settled: c.Settled, Carried: c.Carried, Rejected: c.Rejected, Waiting: c.Waiting, Attempts: attempts, Netting: c.Netting}
 }
 
 func cycleText(w io.Writer, c client.Cycle) {
 	fmt.Fprintf(w, "cycle %d, cut-off %s: %s", c.Number, c.Cutoff.UTC().Format(time.RFC3339Nano), c.State)
 	if c.State == client.Committed {
 		fmt.Fprintf(w, " (%d settled, %d carried, %d rejected)", c.Settled, c.Carried, c.Rejected)
+	}
+	if c.Waiting > 0 {
+		fmt.Fprintf(w, "; %d more wait for their dates", c.Waiting)
 	}
 	fmt.Fprintln(w)
 	if c.Settled+c.Carried+c.Rejected > 0 {

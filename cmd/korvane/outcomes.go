@@ -60,10 +60,14 @@ func outcomeJSON(o *client.Outcome) outcome {
 }
 
 func (c *caller) describeTrade(o *client.Outcome) string {
-	if o.Buyer == c.member {
-		return fmt.Sprintf("trade %q%s, buy %d of %s from %s for %d", o.TradeID, describeVenue(o.Venue)+describePart(o.PartOf), o.Quantity, o.ISIN, o.Seller, o.Cash)
+	clauses := describeVenue(o.Venue) + describePart(o.PartOf)
+	if o.SettlementDate != 0 {
+		clauses += fmt.Sprintf(", due on %d", o.SettlementDate)
 	}
-	return fmt.Sprintf("trade %q%s, sell %d of %s to %s for %d", o.TradeID, describeVenue(o.Venue)+describePart(o.PartOf), o.Quantity, o.ISIN, o.Buyer, o.Cash)
+	if o.Buyer == c.member {
+		return fmt.Sprintf("trade %q%s, buy %d of %s from %s for %d", o.TradeID, clauses, o.Quantity, o.ISIN, o.Seller, o.Cash)
+	}
+	return fmt.Sprintf("trade %q%s, sell %d of %s to %s for %d", o.TradeID, clauses, o.Quantity, o.ISIN, o.Buyer, o.Cash)
 }
 
 // describeVenue returns a clause to follow a trade's id, which is empty unless a venue sent the trade.

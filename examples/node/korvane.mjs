@@ -66,7 +66,11 @@ export const publicKey = (key) =>
 
 const identity = (o) => join(uint(o.tradeDate), text(o.buyer), text(o.seller), text(o.tradeId));
 const shape = (o) => (o.shape ? Buffer.of(2, o.shape) : Buffer.of());
-const terms = (o) => join(shape(o), identity(o), text(o.isin), uint(o.quantity), uint(o.cash));
+const timing = (o) => {
+  const fields = [o.settlementDate, o.lastDay, o.acceptByMs, o.mayHold].map((field) => BigInt(field ?? 0));
+  return fields.some(Boolean) ? join(Buffer.of(4), ...fields.map((n) => uint(n))) : Buffer.of();
+};
+const terms = (o) => join(shape(o), timing(o), identity(o), text(o.isin), uint(o.quantity), uint(o.cash));
 export const encode = (o) => join(terms(o), o.buyerSignature, o.sellerSignature);
 
 const keysOf = (node) => [node.attest_key, node.vote_key, node.link_key];

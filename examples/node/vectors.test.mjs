@@ -14,7 +14,8 @@ test('numbers', () => vectors.uints.forEach((v) => assert.deepEqual(uint(v.value
 
 for (const v of vectors.obligations.filter((v) => !v.reason && !v.cancel)) {
   test('obligation: ' + v.name, () => {
-    const o = { ...v, tradeDate: v.trade_date, tradeId: v.trade_id };
+    const o = { ...v, tradeDate: v.trade_date, tradeId: v.trade_id,
+      settlementDate: v.settlement_date, lastDay: v.last_day, acceptByMs: v.accept_by_ms, mayHold: v.may_hold };
     o.buyerSignature = network.sign(o, keyOf(o.buyer));
     o.sellerSignature = network.sign(o, keyOf(o.seller));
     assert.deepEqual(encode(o), hex(v.encoding));

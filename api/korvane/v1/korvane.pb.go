@@ -1781,7 +1781,9 @@ type GetCycleResponse struct {
 	Carried  uint64 `protobuf:"varint,5,opt,name=carried,proto3" json:"carried,omitempty"`
 	Rejected uint64 `protobuf:"varint,6,opt,name=rejected,proto3" json:"rejected,omitempty"`
 	// Once it is committed: what netting it cost.
-	Netting       *Netting `protobuf:"bytes,7,opt,name=netting,proto3" json:"netting,omitempty"`
+	Netting *Netting `protobuf:"bytes,7,opt,name=netting,proto3" json:"netting,omitempty"`
+	// Once it is committed: how many obligations it put by for their settlement dates.
+	Waiting       uint64 `protobuf:"varint,8,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1863,6 +1865,13 @@ func (x *GetCycleResponse) GetNetting() *Netting {
 		return x.Netting
 	}
 	return nil
+}
+
+func (x *GetCycleResponse) GetWaiting() uint64 {
+	if x != nil {
+		return x.Waiting
+	}
+	return 0
 }
 
 // What netting a cycle cost, over all its attempts, and what it achieved.
@@ -3943,7 +3952,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x04path\x18\x03 \x01(\fR\x04path\"M\n" +
 	"\x0fGetCycleRequest\x12$\n" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x12\x14\n" +
-	"\x05cycle\x18\x02 \x01(\x04R\x05cycle\"\xf2\x02\n" +
+	"\x05cycle\x18\x02 \x01(\x04R\x05cycle\"\x8c\x03\n" +
 	"\x10GetCycleResponse\x128\n" +
 	"\x05state\x18\x01 \x01(\x0e2\".korvane.v1.GetCycleResponse.StateR\x05state\x12\x1b\n" +
 	"\tcutoff_ms\x18\x02 \x01(\x03R\bcutoffMs\x12/\n" +
@@ -3951,7 +3960,8 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12\x18\n" +
 	"\acarried\x18\x05 \x01(\x04R\acarried\x12\x1a\n" +
 	"\brejected\x18\x06 \x01(\x04R\brejected\x12-\n" +
-	"\anetting\x18\a \x01(\v2\x13.korvane.v1.NettingR\anetting\"W\n" +
+	"\anetting\x18\a \x01(\v2\x13.korvane.v1.NettingR\anetting\x12\x18\n" +
+	"\awaiting\x18\b \x01(\x04R\awaiting\"W\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +

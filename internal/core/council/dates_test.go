@@ -284,3 +284,15 @@ func TestTrailsAgreeWithTheExceptions(t *testing.T) {
 		}
 	}
 }
+
+func TestNewRulesForDatesLeaveSavedObligationsAlone(t *testing.T) {
+	w := exchange(t, hourly)
+	before := w.DatedTrade(on(tomorrow), "ada", "bob", "GILT", 1, 1)
+	w.Enact(protocol.SetFailDays{Days: 20}, protocol.SetDatedLimit{Obligations: 2})
+	after, over := w.DatedTrade(on(tomorrow), "ada", "bob", "GILT", 1, 1), w.DatedTrade(on(tomorrow), "ada", "bob", "GILT", 1, 1)
+	w.Enact(protocol.SetDatedLimit{Obligations: 0})
+	w.Settle()
+	story.Want(t, "last days", []protocol.Date{w.Status(before).LastDay, w.Status(after).LastDay}, []protocol.Date{tomorrow + 3, tomorrow.AddDays(20)})
+	w.SettleUntil(tomorrow + 1)
+	ends(t, w, []protocol.Obligation{before, after, over}, protocol.OK, protocol.OK, protocol.DatedLimit)
+}
