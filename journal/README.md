@@ -56,6 +56,7 @@ The commit is the one that brought the choice in.
 | [49 First reads](49-first-reads.md) | Index a stretch of a cycle at a time, and keep a small index of the exceptions | An index by member at intake, or in the background (both reasoned) | The first page of a shard of 7.5 million takes 0.23 s, where it waited for the whole index. | |
 | [50 The divided audit](50-divided-audit.md) | Each shard's audit writes a report, which the council's audit streams | Hosts that stream to each other; handing over sums (both reasoned) | 27 µs for a row that both parties signed, and 10 to 13 for a venue's, on any number of hosts | |
 | [51 What a quiet network costs](51-rest.md) | Nodes rest between cut-offs, and a trickle of rows goes to one origin | Longer intervals throughout; probing a link only after sending; longer turns as origin |
+| [52 Dates](52-dates.md) | Obligations wait in lots that a checkpoint only names, and each page has a trail of changes | Waiting in the shard, or in the snapshot; a record for each ending; searching the archive |
 
 ## Runs and reviews
 

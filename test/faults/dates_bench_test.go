@@ -22,7 +22,7 @@ import (
 	"korvane.example/korvane/test/harness"
 )
 
-// This benchmark times finality on 15 processes beside obligations that wait, fall due and go on failing. It needs 40 GB of memory:
+// This benchmark times finality on 15 processes beside obligations that wait, fall due and go on failing. Allow it 40 GB of memory:
 //
 //	go test -tags long ./test/faults -run '^$' -bench Dates -benchtime 1x -v -timeout 1h
 

@@ -183,9 +183,6 @@ func (t *Tally) noteAt(position int) note {
 	return note{age: uint32(position - len(t.carried.notes)), due: s.due, last: s.last, mayHold: s.mayHold}
 }
 
-// endsDay reports whether the cycle is the last of its day.
-func (d *due) endsDay() bool { return d.nextDay > d.dates.day }
-
 // withdraw finds the waiting obligations that the cycle rejects: those that are
 // cancelled or barred. It reads only the lots that a cancellation names, unless there is a bar.
 func (d *due) withdraw(cancelled []intake.Ref) {

@@ -130,9 +130,12 @@ type givenMandate struct {
 
 // takeMandate takes an entry of one mandate, and reports whether it was no forgery.
 func (c *checker) takeMandate(e machine.Entry) bool {
-	m, _ := wire.Parse(e.Items[0], protocol.ReadMandate)
+	m, err := wire.Parse(e.Items[0], protocol.ReadMandate)
 	key, signer := [2]string{m.Member, m.Venue}, c.signedBy[string(e.Items[0])]
 	switch {
+	case err != nil:
+	case c.law().key(m.Member) == "" || !slices.Contains(cast.Venues, m.Venue):
+		return false // A name has been tampered with, so nobody has signed it.
 	case m.Number < c.mandates[key].Number:
 		c.note("old mandate replayed")
 	case m.Number != c.mandates[key].Number+1:

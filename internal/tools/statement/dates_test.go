@@ -47,5 +47,5 @@ func TestATradeIsPendingUntilItsDateIsOver(t *testing.T) {
 			t.Errorf("the trade for day %d has %+v, and not %+v", day, got, want)
 		}
 	}
-	validate(t, s)
+	validateAll(t, s, map[string]int{"sese.024": 3})
 }

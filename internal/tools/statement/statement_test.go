@@ -129,6 +129,11 @@ func TestEveryMessageIsValid(t *testing.T) {
 }
 
 func validate(t *testing.T, s *Statement) {
+	validateAll(t, s, map[string]int{"sese.024": 4, "sese.025": 2, "secl.010": 1, "semt.002": 1, "camt.053": 1})
+}
+
+// validateAll holds every message against its schema, and wants so many of each format.
+func validateAll(t *testing.T, s *Statement, wanted map[string]int) {
 	if _, err := exec.LookPath("xmllint"); err != nil && os.Getenv("CI") == "" {
 		t.Skip("it needs xmllint, which Debian has in libxml2-utils")
 	}
@@ -147,7 +152,7 @@ func validate(t *testing.T, s *Statement) {
 	}); err != nil {
 		t.Fatal(err)
 	}
-	for format, want := range map[string]int{"sese.024": 4, "sese.025": 2, "secl.010": 1, "semt.002": 1, "camt.053": 1} {
+	for format, want := range wanted {
 		if counts[format] != want {
 			t.Errorf("there are %d of %s, not %d", counts[format], format, want)
 		}
