@@ -30,6 +30,8 @@ a status, and each takes two bytes to send and about seventy to hold. The SDK no
 
 ## Found and left
 
+[Journal 42](../42-netting-regressions.md) has since fixed the first of these, and made the second cheaper.
+
 - **Four obligations and no funds start the deep search.** Two members sell each other one security twice, at a huge price that differs by a cent. An ordinary book of 40,000 went from
   0.15 to 29 million steps (10 ms to 1 s), one of 250,000 from 0.9 to 83 million (40 ms to 4.6 s), and one of two million from 1 to 13 million. We considered leaving the
   pairs that lose most out of the cheap test. By reasoning, a third member defeats that, so we did not build it. PROMISES.md has the figures.
