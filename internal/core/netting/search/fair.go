@@ -118,6 +118,8 @@ func (u *usher) refill() {
 			}
 			return u.entries[i].value()
 		})
+		// One that lost its turn to another may have been made room for again, though no account has risen on balance.
+		u.watch.doubtful = append(u.watch.doubtful, ready...)
 	}
 }
 
@@ -141,14 +143,14 @@ type watch struct {
 	// before has each account that has moved since the last call of rouse, with its level until then.
 	before []transfer
 	noted  []bool // by account: whether it is in before
-	// displaced has the entries that have been left out since then.
-	displaced []int32
+	// doubtful has the entries that have been left out since then, and those that fitted then.
+	doubtful []int32
 }
 
 // note is told of each entry that is about to be flipped.
 func (w *watch) note(s *solver, i int32) {
 	if !s.out[i] {
-		w.displaced = append(w.displaced, i)
+		w.doubtful = append(w.doubtful, i)
 	}
 	for _, t := range &s.entries[i] {
 		for _, a := range [...]int32{t.from, t.to} {
@@ -196,13 +198,13 @@ func (w *watch) rouse(u *usher) (ready []int32) {
 		}
 	}
 	w.before = w.before[:0]
-	u.look(len(w.displaced))
-	for _, i := range w.displaced {
+	u.look(len(w.doubtful))
+	for _, i := range w.doubtful {
 		if u.out[i] && u.fits(i) {
 			ready = append(ready, i)
 		}
 	}
-	w.displaced = w.displaced[:0]
+	w.doubtful = w.doubtful[:0]
 	return ready
 }
 

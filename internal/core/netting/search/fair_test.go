@@ -122,6 +122,31 @@ func TestADealersBacklogIsFairInFewSteps(t *testing.T) {
 	}
 }
 
+// crowdedMarket has a few members with little of anything, and most of its obligations are carried.
+func crowdedMarket(seed uint64, most int) market {
+	r := rand.New(rand.NewPCG(seed, 5))
+	members, securities := 3+r.IntN(8), 1+r.IntN(4)
+	due := make([]Obligation, 100+r.IntN(most-100))
+	for i := range due {
+		buyer, quantity := r.IntN(members), 1+r.Int64N(1+r.Int64N(1+r.Int64N(200)))
+		due[i] = Obligation{
+			Buyer: protocol.Member(buyer), Seller: protocol.Member((buyer + 1 + r.IntN(members-1)) % members),
+			Security: protocol.Asset(1 + r.IntN(securities)), Quantity: quantity, Cash: quantity * (90 + r.Int64N(20)),
+		}
+	}
+	m := fund(due, r.Int64N(90), 0).quickly()
+	m.marks = slices.Repeat([]Mark{Carried}, len(due)*2/3)
+	return m
+}
+
+// Exchanges here free funds that several obligations compete for. With seeds 392 and 2196, one
+// of those loses its turn and then fits again, though none of its accounts has risen on balance.
+func TestWhatTheExchangesMakeRoomForIsPutBack(t *testing.T) {
+	for seed := range uint64(2500) {
+		crowdedMarket(seed, 400).wantFair(t)
+	}
+}
+
 func TestALaterSaleAtAHigherPriceDoesNotJumpTheQueue(t *testing.T) {
 	const seller, first, friend = 0, 1, 2
 	m := market{

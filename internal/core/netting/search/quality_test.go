@@ -212,7 +212,7 @@ func TestChoicesArePinned(t *testing.T) {
 	var group sync.WaitGroup
 	for range 4 {
 		group.Go(func() {
-			const want = "d254fe3f1566e397"
+			const want = "37afb6093e87f68d"
 			digest := sha256.Sum256(fmt.Append(nil, book.fitFunds(ByObligation, funds), book.fitFunds(ByMember, funds), scarce.fit(ByObligation)))
 			if got := fmt.Sprintf("%x", digest[:8]); got != want {
 				t.Errorf("the choices hash to %s, want %s", got, want)
