@@ -1,0 +1,62 @@
+# 43. Flow control
+
+At 80% of capacity, a power cut of 10 s left acknowledgements 88 s slow for as long as the load lasted. Each refused call was sent again whole, by its own loop,
+so service was a lottery and old rows starved. A first-in-first-out window in the SDK cured that for one client, but 600 clients share no window.
+[PROTOCOL.md](../docs/PROTOCOL.md#flow-control) has the rules that came of this, and [PERFORMANCE.md](../docs/PERFORMANCE.md#overload-and-recovery) the final runs and their hosts.
+Every figure below is from those hosts, with 600 clients, and from a record that passed its check.
+
+## Who decides whose rows go next
+
+These were compared by reasoning, and only the last was built.
+
+| option | why it lost, or won |
+| --- | --- |
+| Refuse when full, with a time to come back | Who gets a free place is still luck, and a league that ignores the time wins it. |
+| Serve the oldest row first | Only the client knows a row's age, so a flood would call itself old. |
+| Grant credits to each member | Credits that a quiet member holds are capacity that nobody uses, and every grant costs a round trip. |
+| **A short fair queue at each authority, and a window at each client** | The authority orders what it holds, whatever clients do. The time that a call queued tells its client how much to send. |
+
+A call takes its turn only after its body has been read. Otherwise a member could hold the window by never finishing its calls. So "refuse before reading" is a forecast from the
+request's length, and a call that passes it can still be refused.
+
+Plain start-time fair queueing failed its first test. Twelve flooders reach the same position together, and a member that sent 500 rows a second then waited for a full call of each.
+Ordering by finish time would starve large calls beside many small ones (reasoned). A member that has sent less than its share may now stand up to 4,096 rows behind the rest, and so goes first.
+
+## What the runs taught
+
+| what we saw | cause | change | after |
+| --- | --- | --- | --- |
+| At only 20,000 a second, p99 was 3.5 s, and capacity was 41,000. | Two hosts were slower. Their shards waited for batches that were still in line to be checked, although five others had checked them. | Store a batch at once, and skip its check if the log takes it first. A slow authority sends callers on (`only_if_prompt`). | 0.9 s, and 53,000 |
+| In an overload, light members' p99 was 1.7 to 2.1 s. | The window aimed at 700 ms, and swung. | Aim at 550 ms, with half the gain. | 1.2 to 1.9 s, and capacity within the noise |
+| After a power cut p99 was 27, 28 and 52 s. | Equal shares serve the largest member last, and it sends a quarter of the rows. A fluid model gave 23 to 29 s. | Old rows earn a larger share, for two minutes after an outage. | The model gave 19 to 24 s for a limit of 8 shares, and 17 to 19 s for 32. |
+| With that, p99 was 33, 43 and 53 s, and in a second round 25, 30 and 28 s. Nothing was normal after 90 s. | Once only the largest members had a backlog, the group saved about 57,000 a second, and not 65,000. One call of 4,096 rows was an authority's whole window, so its stages took turns. | While calls queue, they have at most 1,024 rows, and go to all authorities in turn. | 58,000 to 73,000 a second, p99 of 23 to 27 s, and normal after 52 s |
+
+The first row made two changes at once, so we do not know the part of each. The last row's cause is inferred from its cure.
+
+**The limit of 32 shares is not shown to be better than 8.** Its round was worse, but the power also failed later in the cycle, and nodes took longer to restart. We kept it on the
+strength of the model, and because the median wait rose towards the p99, which is what serving by age looks like.
+
+**What is left is the restart.** The power is off for 10 s, but nothing is saved for 13 to 18 s. Authorities took 0.7 to 8 s to catch up. Both rounds in which the power failed about a second before a cut-off were slower than the round beside them.
+A profile of those seconds shows no single cause: a fifth is replaying the shard, a tenth is gathering the open cycle's terms again, and a tenth is 600 TLS handshakes.
+
+## What a call costs
+
+We expected 600 clients to be limited by the cost of calls. They are not. In a profile of an authority at capacity, signatures took 60% of its processor time, and everything in
+its HTTP handlers 12%, most of which was signatures too. It answered about 500 calls a second.
+
+- A row costs one call at most. The SDK pools a member's rows while four of its calls are under way.
+- An authority pools small calls while they wait for a core, with no timer, so an idle one adds no delay.
+- A client checks five signatures for each batch that has some of its rows. The replay's clients used to share one memory of good signatures, which flattered them. Each now has its own.
+- A client asked all seven authorities for their routes every 10 s, which at the brief's pace would be several calls for each row. It now asks only the one that it calls.
+- A new client took 300 ms for overdue, which a first call with its handshake can exceed. It now starts from 1.2 s, and its estimate rises faster than it falls.
+
+## Leagues
+
+| what a league could do | now | test |
+| --- | --- | --- |
+| Four members held most of `Submit`. | Each gets what any other member that wants it gets. | `TestALeagueThatFloodsGetsNoMoreThanAnybodyElseWhoWantsIt` |
+| A dozen filled the memory for requests. | The member with the most loses its oldest call. | `TestALeagueCannotFillTheMemoryForRequests` |
+| A dozen took all the streams of verdicts, and read old ones outside the rationed cores. | The member with the most loses its oldest stream, and a stream that is behind takes turns on those cores. | `TestALeagueCannotFillTheStreamsOfVerdicts`, for the first part |
+| It spent an origin's budget of no-op rows, so that honest retries were put off. | A quarter of the budget is divided equally, and nobody can spend another's portion. | `TestALeagueCannotSpendAnotherMembersPortionOfNoOpRows` |
+
+These tests were written with the fixes, and not run against the old code. The limiters of reads, reservations and ledger transactions are as they were.
