@@ -2,9 +2,10 @@
 # Measures what an obligation costs an authority in processor time and disk, for the table in docs/PERFORMANCE.md.
 # Each case plays one workload on a fresh local cluster, and checks the record. Use a quiet machine with 32 cores.
 #
-#   bench/cost.sh                 both cases
+#   bench/cost.sh                 the first two cases
 #   bench/cost.sh signed          both parties sign every row
 #   bench/cost.sh venues          every row comes from a venue
+#   bench/cost.sh sides           each party sends its own side of every row
 #
 # RATE     obligations a second. The default is 60,000.
 # CYCLES   how many cycles of two seconds. The default is 8.
@@ -14,7 +15,7 @@
 # PROFILE  a folder in which to keep eight seconds of authority 3's processor profile, as CASE.pprof.
 set -euo pipefail
 
-declare -A flags=([signed]="" [venues]="--venues 1")
+declare -A flags=([signed]="" [venues]="--venues 1" [sides]="--one-sided 1")
 (($#)) || set -- signed venues
 
 work=$(mktemp -d)

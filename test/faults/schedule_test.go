@@ -87,3 +87,11 @@ func TestLongRandomSchedule(t *testing.T) {
 	t.Logf("%d faults: %v", faults, counts)
 	t.Log("\n", harness.Play(t, w, harness.Options{}).Figures)
 }
+
+func TestRandomScheduleWithSides(t *testing.T) {
+	t.Parallel()
+	w := harness.Workload(t, generate.Messy, func(o *generate.Options) {
+		o.Faults, o.FaultGapMs, o.Cycles, o.Seed = generate.RandomFaults, 600, 12, 53
+	})
+	harness.Play(t, w, harness.Options{Options: replay.Options{Shards: 2, OneSided: 0.7, Venues: 0.2, ShapeAbove: 50_000_000, Clients: 5, Feeds: true}})
+}

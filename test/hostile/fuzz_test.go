@@ -127,6 +127,7 @@ func withMutations(data []byte, try func([]byte)) {
 func FuzzEndpoints(f *testing.F) {
 	c, _ := ward(f)
 	trade := c.trade(mallory, trudy, "t")
+	side := new(c.trade(mallory, trudy, "")).AsSide(protocol.BuyerParty, "b")
 	endpoints := []struct {
 		procedure string
 		node      protocol.NodeID
@@ -154,6 +155,12 @@ func FuzzEndpoints(f *testing.F) {
 			{Member: mallory, Venue: stolen, Number: 1, CashLimit: 9, FaceLimit: 900}, {Member: trudy, Venue: stolen, Number: 1, CashLimit: 9, FaceLimit: 900},
 			{Member: bob, Venue: stolen, Number: 1, CashLimit: 9, FaceLimit: 900},
 		}}},
+		{rpc.ClearingServiceSubmitProcedure, authority, &pb.SubmitRequest{Obligations: []*pb.Obligation{
+			api.FromObligation(&side), api.FromObligation(new(side.AsSide(protocol.SellerParty, "s"))),
+			api.FromObligation(new(new(side.SideID()).Withdrawal())), api.FromObligation(new(trade.CancellationRequest(protocol.BuyerParty))),
+		}}},
+		{rpc.MatchingServiceGetSidesProcedure, authority, &pb.GetSidesRequest{Shard: 1, Sides: []*pb.SideId{api.FromSideID(side.SideID())}}},
+		{rpc.MatchingServiceListSidesProcedure, authority, &pb.ListSidesRequest{Allegements: true, From: &pb.SideCursor{Other: 1, Number: 1}, MostEach: 1}},
 		{rpc.MandateServiceGetMandatesProcedure, authority, &pb.GetMandatesRequest{Counterparty: stolen, AfterMember: ada}},
 	}
 	var lines [protocol.Nodes][]*line

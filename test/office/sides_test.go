@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/protocol"
 )
 
@@ -147,4 +148,44 @@ func (*market) corrected(side protocol.Obligation, reference string, cents uint6
 	side.Side.Reference = reference
 	side.Cash = cents
 	return side
+}
+
+// Only five authorities run at the end, so the rebuilt one, and the shards that have moved, must answer exactly as the others do.
+func TestUnmatchedSidesSurviveRestartsARebuildAndAMove(t *testing.T) {
+	m := open(t, 2)
+	var adas, bobs []protocol.Obligation
+	for i := range 300 {
+		tradeID := []string{"", fmt.Sprint("T", i)}[i%2]
+		adas = append(adas, m.side(tradeID, fmt.Sprint("A-", i), plentiful, 10))
+		bobs = append(bobs, m.side(tradeID, fmt.Sprint("B-", i), plentiful, 10))
+	}
+	_, err := m.ada.SendSides(m.ctx, adas...)
+	m.must(err)
+	withdrawn := m.side("", "A-withdrawn", plentiful, 10)
+	_, err = m.ada.WithdrawSides(m.ctx, withdrawn.SideID())
+	m.must(err)
+
+	council := localnet.All()[:protocol.Authorities]
+	m.killAll(council)
+	m.must(m.Wipe(council[0]))
+	m.startAll(council)
+	m.killAll(council[5:])
+	name, err := m.AddWorker(council[1], 0, 1)
+	m.must(err)
+	successor, err := m.Process(name)
+	m.must(err)
+	m.must(successor.Start())
+	for _, name := range m.Processes(council[1])[1:3] {
+		worker, err := m.Process(name)
+		m.must(err)
+		m.must(worker.Kill())
+	}
+
+	m.want("the withdrawn side", m.sendSide(m.ada, withdrawn).Reason, "SIDE_WITHDRAWN")
+	m.want("the allegements", len(m.references(m.bob.Allegements(m.ctx, client.SideQuery{}))), "300")
+	answers, err := m.bob.SendSides(m.ctx, bobs...)
+	m.must(err)
+	for i, a := range answers {
+		m.want("the counterpart of "+bobs[i].Side.Reference, a.Match.Reference, adas[i].Side.Reference)
+	}
 }

@@ -65,8 +65,8 @@ func (s *Shard) begin(height uint64, hash protocol.Hash, data []byte) *answering
 // answer answers each row of a batch in order, and files the batch.
 func (s *Shard) answer(height uint64, hash protocol.Hash, data []byte) Answered {
 	a := s.begin(height, hash, data)
-	s.dropExpired()
 	count := len(a.batch.Rows)
+	s.dropExpired(count)
 	result := Answered{Batch: hash, Origin: a.batch.Origin, Answers: make([]protocol.Answer, count), Saved: make([]bool, count)}
 	// Nearly every identity is new, and the records can tell so for many at once at a fraction of the cost.
 	maybeSaved := s.records.MayHave(a.keys, shortKeySize)

@@ -83,18 +83,27 @@ func (k sideKey) record(kind byte) []byte { return append([]byte{kind}, k[:]...)
 // appendSigned appends a one-sided row that stands alone, with its signature.
 func (r *Row) appendSigned(b []byte) []byte { return r.append(append(b, r.signatureBytes()...), 0) }
 
-func readSigned(r *wire.Reader) (row Row) {
-	signature := r.Signature()
+// readAlone takes all that is left as one row.
+func readAlone(r *wire.Reader) (row Row) {
 	rows := newRowReader(r.Rest(), 0)
 	rows.read(&row)
 	r.Require(rows.Done() == nil)
+	return row
+}
+
+func readSigned(r *wire.Reader) Row {
+	signature := r.Signature()
+	row := readAlone(r)
 	row.Signatures = signedBy(row.Side.From, signature[:])
 	return row
 }
 
 func (s *Shard) takenSide(key sideKey) (Row, bool) {
-	return machine.Lookup(s.records, key.record(keySide), readSigned)
+	return machine.Lookup(s.records, key.record(keySide), readAlone)
 }
+
+// take records a side without its signature, which only a proof of its trade needs.
+func (s *Shard) take(key sideKey, row *Row) { s.records.Put(key.record(keySide), row.append(nil, 0)) }
 
 func (s *Shard) endOfSide(key sideKey) (protocol.Answer, bool) {
 	return machine.Lookup(s.records, key.record(keySideEnd), readAnswer)
@@ -155,21 +164,27 @@ func (s *Shard) live(u *unmatchedSide) bool {
 	return u != nil && u.expiresMS >= s.matching.clockMS && !s.Forgotten(u.TradeDate) && !s.keyReplaced(&u.Row, u.signedIn)
 }
 
-// dropExpired takes the sides that are no longer live out of memory. Each batch begins with that.
-func (s *Shard) dropExpired() {
+// droppedPerBatch is how many expired sides any batch may take out of memory.
+const droppedPerBatch = 64
+
+// dropExpired takes some sides that are no longer live out of memory, before a batch of so many rows. Sides expire at a cut,
+// and a batch may be in the same block. So it does not take them all, or a sender could delay every cycle with a flood that expires.
+//
+// A side that has outlived its time can match nothing meanwhile: any side with the same date and timing is too late as well.
+func (s *Shard) dropExpired(rows int) {
 	m := &s.matching
 	if m.sweptIn != s.net.ConfigVersion {
 		s.sweepSides()
 	}
-	for len(m.unmatched.expiry) > 0 && !s.live(m.unmatched.expiry[0]) {
+	for left := droppedPerBatch + rows; left > 0 && len(m.unmatched.expiry) > 0 && !s.live(m.unmatched.expiry[0]); left-- {
 		m.unmatched.remove(m.unmatched.expiry[0])
 	}
 }
 
-// sweepSides looks at every unmatched side, which is needed only after an amendment or a new retention cut-off.
+// sweepSides drops the sides that an amendment or a new retention cut-off has ended. It looks at them all.
 func (s *Shard) sweepSides() {
 	for _, u := range slices.Clone(s.matching.unmatched.expiry) {
-		if !s.live(u) {
+		if s.Forgotten(u.TradeDate) || s.keyReplaced(&u.Row, u.signedIn) {
 			s.matching.unmatched.remove(u)
 		}
 	}
@@ -295,12 +310,12 @@ func (s *Shard) judgeNewSide(row *Row, signedIn uint32, earliest, latest protoco
 	switch reason := s.refusal(row, signedIn, earliest, latest); {
 	case reason != protocol.OK && (reason != protocol.ObligationLimit || ruling.opposite != nil):
 		return refuseSide(reason)
+	case s.expiryOf(row) < s.matching.clockMS:
+		return refuseSide(protocol.TooLate) // The schedule has been repaired.
 	case s.inSlot(row, row.Side.From) != nil:
 		return refuseSide(protocol.SideExists)
 	case ruling.opposite != nil:
 		return sideRuling{answer: protocol.Answer{Cycle: s.Open()}, effect: matchSide, opposite: ruling.opposite, earlier: ruling.earlier}
-	case s.expiryOf(row) < s.matching.clockMS:
-		return refuseSide(protocol.TooLate) // The schedule has been repaired.
 	case s.matching.unmatched.room(row) <= 0:
 		return refuseSide(protocol.SideLimit)
 	case s.writesLeft(row) <= 0:
@@ -394,7 +409,7 @@ func (s *Shard) answerOneSided(a *answering, i int) (_ protocol.Answer, changed 
 	case keepSide:
 		s.keep(row, ruling.key, s.numberOfRow(i), a.batch.ConfigVersion)
 	case attachSide:
-		s.records.Put(ruling.key.record(keySide), row.appendSigned(nil))
+		s.take(ruling.key, row)
 		s.end(ruling.key, ruling.answer)
 		s.matching.noteWritten(row.sender(), 1)
 	case withdrawSide:
@@ -409,10 +424,12 @@ func (s *Shard) answerOneSided(a *answering, i int) (_ protocol.Answer, changed 
 }
 
 func (s *Shard) keep(row *Row, key sideKey, number rowNumber, signedIn uint32) {
-	s.records.Put(key.record(keySide), row.appendSigned(nil))
+	s.take(key, row)
 	u := &unmatchedSide{Row: *row, key: key, number: number, signedIn: signedIn, expiresMS: s.expiryOf(row)}
 	u.TradeID = strings.Clone(row.TradeID) // It shares memory with its whole batch.
-	u.Signatures = unread
+	if expired := s.matching.unmatched.bySlot[slotOf(row, row.Side.From)]; expired != nil {
+		s.matching.unmatched.remove(expired)
+	}
 	s.matching.unmatched.add(u)
 	s.matching.noteWritten(row.sender(), 1)
 }
@@ -429,13 +446,13 @@ func (s *Shard) withdraw(row *Row, key sideKey) {
 // match ends two sides, saves their trade at the later one's place, and returns the later one's answer.
 func (s *Shard) match(a *answering, i int, ruling *sideRuling) protocol.Answer {
 	row := &a.batch.Rows[i]
-	first, _ := s.takenSide(ruling.opposite.key)
+	first := ruling.opposite.Row
 	earlierSide, laterSide := first.Obligation(s.net), row.Obligation(s.net)
 	if !laterSide.Matches(&earlierSide) {
 		panic(fmt.Sprintf("the side %q is matched with one that does not agree with it", row.Side.Reference))
 	}
 	answer := protocol.Answer{Cycle: s.Open(), Match: laterSide.MatchWith(&earlierSide)}
-	s.records.Put(ruling.key.record(keySide), row.appendSigned(nil))
+	s.take(ruling.key, row)
 	s.end(ruling.key, answer)
 	s.end(ruling.opposite.key, protocol.Answer{Cycle: s.Open(), Match: earlierSide.MatchWith(&laterSide)})
 	s.records.Put(pairKey(Ref{Cycle: s.Open(), Index: uint32(s.saved)}), first.appendSigned(nil))

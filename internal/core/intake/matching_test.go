@@ -235,6 +235,26 @@ func TestUnmatchedSidesExpire(t *testing.T) {
 	story.Want(t, "a replay", reasonsOf(w.Submit(second)), "[FORGOTTEN]")
 }
 
+func TestAFloodThatExpiresIsDroppedALittleAtATime(t *testing.T) {
+	w := story.New(t)
+	var flood []protocol.Obligation
+	for i := range 1000 {
+		side := new(bargain(fmt.Sprint(i), 1)).AsSide(buyer, "old")
+		side.AcceptByMS = uint64(w.Net.Cutoff(1).UnixMilli())
+		flood = append(flood, side)
+	}
+	w.Block(protocol.Council, w.BatchOf(0, flood...))
+	w.Cut()
+	story.Want(t, "after the cut", w.Shards[0].UnmatchedSides(), 1000)
+	story.Want(t, "a new side in an expired one's place", reasonsOf(w.Submit(w.Side(bargain("999", 1), buyer, "new", 0))), "[UNMATCHED]")
+	story.Want(t, "after one batch", w.Shards[0].UnmatchedSides(), 1000-65)
+	for range 15 {
+		w.Trade("cyd", "dee", "GILT", 1, 1)
+	}
+	story.Want(t, "in the end", w.Shards[0].UnmatchedSides(), 1)
+	story.Want(t, "the new side's counterpart", reasonsOf(w.Submit(w.Side(bargain("999", 1), seller, "B", 0))), "[]")
+}
+
 // A shard does not look at signatures, so these sides have none.
 func TestASendersUnmatchedSidesAreLimited(t *testing.T) {
 	w := story.New(t)

@@ -25,7 +25,7 @@ const (
 	keyPair      = 'm' // the position of a matched trade: its earlier side
 	keyRequest   = 'q' // a Ref, a party and its key: it has asked to cancel
 	keyLayout    = 'r' // a batch's number: where its rows are
-	keySide      = 's' // a side: its row and signature
+	keySide      = 's' // a side: its row
 	keyCancelled = 'x' // a Ref: when its cancellation was saved
 )
 

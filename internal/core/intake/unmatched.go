@@ -18,7 +18,7 @@ const (
 	queuesPerBand = 256
 )
 
-// An unmatchedSide is a side that waits for its counterpart. Its signature is only in its record.
+// An unmatchedSide is a side that waits for its counterpart.
 type unmatchedSide struct {
 	Row
 	key      sideKey
@@ -100,11 +100,14 @@ func (d sideDirectory) set(member, other protocol.Member, sides sideQueue) {
 	}
 }
 
-// An expiryHeap has the side that expires first on top.
+// An expiryHeap has the side that expires first on top, and of several the oldest.
 type expiryHeap []*unmatchedSide
 
-func (h expiryHeap) Len() int           { return len(h) }
-func (h expiryHeap) Less(i, j int) bool { return h[i].expiresMS < h[j].expiresMS }
+func (h expiryHeap) Len() int { return len(h) }
+
+func (h expiryHeap) Less(i, j int) bool {
+	return cmp.Or(cmp.Compare(h[i].expiresMS, h[j].expiresMS), cmp.Compare(h[i].number, h[j].number)) < 0
+}
 
 func (h expiryHeap) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]
@@ -219,11 +222,12 @@ func (b *unmatchedSides) room(row *Row) int {
 
 func (b *unmatchedSides) append(to []byte) []byte {
 	to = wire.AppendUint(to, len(b.byKey))
+	row := make([]byte, 0, 320)
 	for _, sender := range slices.Sorted(maps.Keys(b.sent)) {
 		for _, counterparty := range slices.Sorted(maps.Keys(b.sent[sender])) {
 			for _, u := range b.sent[sender][counterparty] {
 				to = wire.AppendInt(wire.AppendUint(wire.AppendUint(to, u.number), u.signedIn), u.expiresMS)
-				to = wire.AppendBytes(wire.AppendBool(to, u.counterpartWithdrawn), u.Row.append(nil, 0))
+				to = wire.AppendBytes(wire.AppendBool(to, u.counterpartWithdrawn), u.appendSigned(row[:0]))
 			}
 		}
 	}
@@ -239,12 +243,12 @@ func readUnmatchedSides(r *wire.Reader, net *protocol.Network) unmatchedSides {
 			expiresMS:            r.Int(),
 			counterpartWithdrawn: r.Bool(),
 		}
-		row := newRowReader(r.Bytes(), 0)
-		row.read(&u.Row)
-		if row.Done() != nil || !u.named(net) {
+		row, err := wire.Parse(r.Bytes(), readSigned)
+		if err != nil || !row.named(net) {
 			r.Require(false)
 			break
 		}
+		u.Row = row
 		u.key = sideKeyOf(net, &u.Row)
 		b.add(u)
 	}
