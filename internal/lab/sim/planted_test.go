@@ -60,7 +60,7 @@ var planted = []bug{
 		{"../../core/intake/shard.go", "s.cancelled = cancelledIn(s.records, s.index, open)", "s.cancelled = nil"},
 	}},
 	{"a cancellation that misses what was carried", exactlyOnce, []edit{
-		{"../../core/intake/filing.go", "s.cancelled = append(s.cancelled, PartRef(ref, part))", "if ref.Cycle == answer.Cycle { s.cancelled = append(s.cancelled, PartRef(ref, part)) }"},
+		{"../../core/intake/filing.go", "s.cancelled = append(s.cancelled, PartRef(ref, part))", "if ref.Cycle == s.Open() { s.cancelled = append(s.cancelled, PartRef(ref, part)) }"},
 	}},
 	{"a draw that pays nobody", conservation, []edit{
 		{"../../core/ledger/ledger.go", "l.move(protocol.AccountOf(r.beneficiary, r.account.Asset()), r.amount)", ""},
@@ -92,7 +92,7 @@ var plantedInGovernance = []bug{
 		{"../../core/governance/governance.go", " || !c.Current(s)", ""},
 	}},
 	{"a replaced key that still saves", exactlyOnce, []edit{
-		{"../../core/intake/shard.go", "return signedIn != s.net.ConfigVersion &&", "return false &&"},
+		{"../../core/intake/shard.go", "return signedIn != s.net.ConfigVersion && (", "return false && ("},
 	}},
 	{"a late cycle under the latest rules", exactlyOnce, []edit{
 		{"../../core/council/govern.go", "s.net.ForCycle(s.settled+1, s.rules)", "s.net"},
