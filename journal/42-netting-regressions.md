@@ -20,6 +20,10 @@ them from all over the book, and made three binary searches for each of 31,000 c
 
 What a round frees now goes to carried obligations by age, and only accounts that have risen are looked at for that.
 
+**That had a bug, which panicked.** An obligation could fit, lose its turn to another, and then fit again after a later credit, though none of its accounts had risen on balance. It stayed out, and the last check
+found it. Thousands of property tests and 192 cycles of `tight` had passed. We went looking because a replay of `tight` ended early, and found it by reading. Books of 100 to 400 obligations among a few members, two thirds
+carried, show it once in a thousand, and 40,000 of them pass now. `TestWhatTheExchangesMakeRoomForIsPutBack` has 2,500.
+
 d4ae1c5 made no such exchanges, and netting still takes about twice as long as it did on that cycle. We found nothing to move before the cut-off: the exchanges depend on the last
 obligations and on the closing balances. Only the list of where the carried obligations were saved is now made beforehand.
 
@@ -33,7 +37,7 @@ member is charged more than 0.05% of the turnover. So k members add at most (k -
 | books | loss above the floor, % of turnover | unexplained, % of turnover | as % of the loss that is not impossible | points that the deep search wins |
 | --- | --- | --- | --- | --- |
 | `patchy3`, 8 seeds | 0.44 to 0.85 | 0.14 to 0.38 | | under 0.1 |
-| `broker3` without a cliff, 23 seeds | 0.35 to 0.87 | 0.13 to 0.41 | | up to 0.17 |
+| `broker3` without a cliff, over 20 seeds | 0.35 to 0.87 | 0.13 to 0.41 | | up to 0.17 |
 | `broker3` with one | 0.92 to 7.4 | 0.57 to 4.6 | 29 to 62 | 0.3 to 5.4 |
 | `fund50`, `fund90` | about 9 | 5.3 to 7.3 | 30 to 34 | 1.9 to 3.2 |
 | the generator's `tight` | about 6 | 2.1 to 3.3 | 15 to 22 | about 0.7 |
@@ -78,5 +82,6 @@ It loses up to a quarter of a point against the longer search on the reviewer's 
 
 - A deep search that is followed by a deposit is made again in the second attempt.
 - A book with over 100 million opened is still not searched.
+- A `tight` book of 4,000 obligations appears still to be searched deeply: it fell behind on four cores at 0.5 s a cycle.
 - An ordinary cycle of 40,000 is still indexed after the cut-off, in about 2 ms.
 - Working out the outcomes needs about 100 bytes for each excluded obligation, so a cycle of 300 million of which most is excluded would need over 30 GB by then.
