@@ -222,3 +222,19 @@ func TestATrickleOfRowsMakesFewCalls(t *testing.T) {
 		t.Errorf("%d calls are under way", w.calls)
 	}
 }
+
+// One full call can be a small authority's whole window, whose stages then take turns.
+func TestCallsAreSmallerForAsLongAsTheyQueue(t *testing.T) {
+	w := window{size: firstWindow}
+	for _, c := range []struct {
+		queued time.Duration
+		rows   int
+	}{{queued: 0, rows: api.MaxRows}, {queued: targetQueueing / 2, rows: congestedCall}, {queued: 0, rows: api.MaxRows}} {
+		for range 3 {
+			w.round(func(int) time.Duration { return c.queued })
+		}
+		if got := w.fullCall(); got != c.rows {
+			t.Errorf("while calls queue for %v, a full one has %d rows, want %d", c.queued, got, c.rows)
+		}
+	}
+}
