@@ -128,6 +128,7 @@ func newShardedWorld(t testing.TB, shards int, options ...Option) *world {
 		rpc.RegisterLedgerServiceHandler(services, f)
 		rpc.RegisterNodeServiceHandler(services, f)
 		rpc.RegisterFeedServiceHandler(services, f)
+		rpc.RegisterMatchingServiceHandler(services, f)
 		rpc.RegisterStatementServiceHandler(services, f)
 		rpc.RegisterGovernanceServiceHandler(services, &f.governance)
 		rpc.RegisterRosterServiceHandler(services, fakeRoster{f})

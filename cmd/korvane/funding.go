@@ -45,7 +45,11 @@ and those that were carried. With --json the needs come first, and then each of 
 			if err != nil {
 				return err
 			}
-			if err := c.printNeeds(f, all); err != nil {
+			unmatched, err := c.countUnmatched(ctx, moved)
+			if err != nil {
+				return err
+			}
+			if err := c.printNeeds(f, all, unmatched); err != nil {
 				return err
 			}
 			out, heading := c.table(nil), "\nAt risk:\n"
@@ -78,7 +82,7 @@ func printNeedRows(w io.Writer, needs []client.Need) {
 	}
 }
 
-func (c *caller) printNeeds(f *client.Funding, all bool) error {
+func (c *caller) printNeeds(f *client.Funding, all bool, unmatched int) error {
 	shown := func(needs []client.Need) []client.Need {
 		return slices.DeleteFunc(append([]client.Need{}, needs...), func(n client.Need) bool {
 			return !all && n.Short.Sign() == 0 && n.Asset != protocol.CashName
@@ -99,7 +103,8 @@ func (c *caller) printNeeds(f *client.Funding, all bool) error {
 		Funded      bool              `json:"funded"`
 		Needs       []client.Need     `json:"needs"`
 		Later       []client.LaterDay `json:"later,omitzero"`
-	}{Member: c.member, After: f.After, CutoffMS: cutoff.UnixMilli(), Obligations: f.Obligations, Funded: funded, Needs: needs, Later: later}, func(w io.Writer) {
+		Unmatched   int               `json:"unmatched_sides,omitzero"`
+	}{Member: c.member, After: f.After, CutoffMS: cutoff.UnixMilli(), Obligations: f.Obligations, Funded: funded, Needs: needs, Later: later, Unmatched: unmatched}, func(w io.Writer) {
 		fmt.Fprintf(w, "%s, after cycle %d: %d unsettled. The next cut-off is at %s UTC, in %v.\n",
 			c.member, f.After, f.Obligations, cutoff.UTC().Format(time.TimeOnly), time.Until(cutoff).Round(time.Second))
 		printNeedRows(w, needs)
@@ -109,6 +114,9 @@ func (c *caller) printNeeds(f *client.Funding, all bool) error {
 		for _, day := range later {
 			fmt.Fprintf(w, "\nBy %d, when %d more fall due:\n", day.Day, day.Obligations)
 			printNeedRows(w, day.Needs)
+		}
+		if unmatched > 0 {
+			fmt.Fprintf(w, "\nThis leaves out your unmatched sides, of which there are %d: see 'korvane unmatched'.\n", unmatched)
 		}
 	})
 }

@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"os"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/tools/statement"
 	"korvane.example/korvane/internal/tools/tradefile"
 	"korvane.example/korvane/protocol"
 )
@@ -309,12 +311,17 @@ which 'korvane obligation' finds the trade.`,
 }
 
 func unmatchedCommand() *cobra.Command {
-	return listSidesCommand(&cobra.Command{
-		Use:     "unmatched [COUNTERPARTY]",
-		Short:   "List your sides that wait for the other party's",
-		Long:    `Unmatched lists your own unmatched sides, or only those with COUNTERPARTY, and says why each is unmatched.`,
-		Example: `  korvane unmatched --member M0001`,
-	}, (*client.Handle).UnmatchedSides)
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "unmatched [COUNTERPARTY]",
+		Short: "List your sides that wait for the other party's",
+		Long: `Unmatched lists your own unmatched sides, or only those with COUNTERPARTY, and says why each is
+unmatched. With --out it also writes an ISO 20022 status advice for each, in sese.024/unmatched.`,
+		Example: `  korvane unmatched --member M0001
+  korvane unmatched --member M0001 --out advices M0002`,
+	}
+	cmd.Flags().StringVar(&dir, "out", "", "a new `folder` in which to write a sese.024 for each side")
+	return listSidesCommand(cmd, (*client.Handle).UnmatchedSides, &dir)
 }
 
 func allegementsCommand() *cobra.Command {
@@ -325,10 +332,13 @@ func allegementsCommand() *cobra.Command {
 with you. An allegement binds you to nothing. If it is right, send your own side with 'korvane match'.`,
 		Example: `  korvane allegements --member M0002
   korvane allegements --member M0002 --most-each 10`,
-	}, (*client.Handle).Allegements)
+	}, (*client.Handle).Allegements, new(string))
 }
 
-func listSidesCommand(cmd *cobra.Command, list func(*client.Handle, context.Context, client.SideQuery) iter.Seq2[client.SideStatus, error]) *cobra.Command {
+type sideLister func(*client.Handle, context.Context, client.SideQuery) iter.Seq2[client.SideStatus, error]
+
+// listSidesCommand has a command print a list of sides, and write their advices if the flags have named a folder.
+func listSidesCommand(cmd *cobra.Command, list sideLister, dir *string) *cobra.Command {
 	var c caller
 	var query client.SideQuery
 	cmd.Args = cobra.MaximumNArgs(1)
@@ -338,9 +348,19 @@ func listSidesCommand(cmd *cobra.Command, list func(*client.Handle, context.Cont
 		if err := c.refresh(ctx); err != nil {
 			return err
 		}
+		advices := &statement.Statement{Source: c.Handle, Network: c.network, Dir: *dir}
+		if *dir != "" {
+			// An old advice must not be taken for a current one.
+			if err := os.Mkdir(*dir, 0o700); err != nil {
+				return err
+			}
+		}
 		return c.patiently(ctx, func(ctx context.Context, moved func()) error {
 			out, listed := c.table(nil), false
 			for side, err := range list(c.Handle, ctx, query) {
+				if err == nil && *dir != "" {
+					err = advices.WriteUnmatched(side)
+				}
 				if err != nil {
 					return cmp.Or(out.flush(), err)
 				}
@@ -370,4 +390,16 @@ func describeMatching(m client.Matching) string {
 		return fmt.Sprintf("; the %s has asked to cancel it", m.CancellationRequestedBy)
 	}
 	return ""
+}
+
+// countUnmatched counts the member's own unmatched sides, and calls moved for each.
+func (c *caller) countUnmatched(ctx context.Context, moved func()) (count int, _ error) {
+	for _, err := range c.UnmatchedSides(ctx, client.SideQuery{}) {
+		if err != nil {
+			return 0, err
+		}
+		moved()
+		count++
+	}
+	return count, nil
 }

@@ -1,0 +1,41 @@
+package statement
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/lab/sim/cast"
+	"korvane.example/korvane/protocol"
+)
+
+func TestAnUnmatchedSideHasAnAdviceWithItsCode(t *testing.T) {
+	s := &Statement{Source: history{}, Network: written(t).Network, Dir: t.TempDir()}
+	for i, differs := range []protocol.TermSet{0, 0, protocol.TermCash, protocol.TermQuantity, protocol.TermISIN, protocol.TermSettlementDate, protocol.TermShape} {
+		id := protocol.Identity{TradeDate: cast.Today, Buyer: member, Seller: "bob", TradeID: "T"[:min(i, 1)]}
+		if err := s.WriteUnmatched(client.SideStatus{
+			SideID: protocol.SideID{Identity: id, From: protocol.BuyerParty, Reference: fmt.Sprint("R", i)}, State: client.Unmatched,
+			Terms: protocol.Terms{ISIN: bond, Quantity: 1, Cash: 100}, Differs: differs, CounterpartWithdrawn: i == 1,
+		}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	files, _ := os.ReadDir(filepath.Join(s.Dir, "sese.024", "unmatched"))
+	var got []string
+	for _, file := range files {
+		var advice struct {
+			Reference string `xml:"SctiesSttlmTxStsAdvc>TxId>AcctOwnrTxId"`
+			Code      string `xml:"SctiesSttlmTxStsAdvc>MtchgSts>Umtchd>Rsn>Cd>Cd"`
+		}
+		parse(t, s, "sese.024/unmatched/"+file.Name(), &advice)
+		got = append(got, advice.Reference+advice.Code)
+	}
+	slices.Sort(got)
+	if want := "[R0CMIS R1CPCA R2DMON R3DQUA R4DSEC R5DDAT R6OTHR]"; fmt.Sprint(got) != want {
+		t.Errorf("the advices have %v, and not %s", got, want)
+	}
+	validateAll(t, s, map[string]int{"sese.024": 7})
+}
