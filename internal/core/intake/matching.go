@@ -22,7 +22,7 @@ import (
 // matching is a shard's state for one-sided rows.
 type matching struct {
 	unmatched unmatchedSides
-	// clockMS is the latest cut-off that an open cycle has had. A repair of the schedule does not turn it back.
+	// clockMS is the open cycle's cut-off, or zero in the first cycle.
 	clockMS int64
 	// sweptIn is the configuration version by whose keys the unmatched sides were last looked over.
 	sweptIn uint32
@@ -42,9 +42,18 @@ func (m *matching) noteWritten(sender protocol.Member, rows int64) {
 
 // open begins a cycle. It removes no side, since it runs between a cut and finality.
 func (m *matching) open(cutoffMS int64) {
-	m.clockMS = max(m.clockMS, cutoffMS)
+	m.clockMS = cutoffMS
 	clear(m.written)
 	m.mostWritten = 0
+}
+
+// turnBack follows a repair of the schedule, which has given the open cycle an earlier cut-off. The sides that have
+// expired leave memory first, so they stay expired: their senders may have been told so.
+func (m *matching) turnBack(cutoffMS int64) {
+	for len(m.unmatched.expiry) > 0 && m.unmatched.expiry[0].expiresMS < m.clockMS {
+		m.unmatched.remove(m.unmatched.expiry[0])
+	}
+	m.clockMS = cutoffMS
 }
 
 func (m *matching) append(b []byte) []byte {
@@ -310,8 +319,6 @@ func (s *Shard) judgeNewSide(row *Row, signedIn uint32, earliest, latest protoco
 	switch reason := s.refusal(row, signedIn, earliest, latest); {
 	case reason != protocol.OK && (reason != protocol.ObligationLimit || ruling.opposite != nil):
 		return refuseSide(reason)
-	case s.expiryOf(row) < s.matching.clockMS:
-		return refuseSide(protocol.TooLate) // The schedule has been repaired.
 	case s.inSlot(row, row.Side.From) != nil:
 		return refuseSide(protocol.SideExists)
 	case ruling.opposite != nil:

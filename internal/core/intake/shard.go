@@ -119,6 +119,9 @@ func (s *Shard) Apply(height uint64, entries []machine.Entry) (answered []Answer
 			for s.closed < s.governance.Closed() {
 				s.cut()
 			}
+			if cutoffMS := s.net.Cutoff(s.Open()).UnixMilli(); cutoffMS < s.matching.clockMS {
+				s.matching.turnBack(cutoffMS)
+			}
 			continue
 		}
 		if hash := e.Claim.Root; !s.Answered(hash) {

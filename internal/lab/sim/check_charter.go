@@ -251,6 +251,9 @@ func (c *checker) enact(d *motionStatus) bool {
 			c.releases = append(c.releases, release)
 		}
 	}
+	if next.repairs != old.repairs {
+		c.keepExpired()
+	}
 	c.laws = append(c.laws, next)
 	if next.halted && uint64(len(c.cycles)) > c.committed {
 		c.cycles[c.committed].halts++

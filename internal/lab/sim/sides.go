@@ -90,6 +90,8 @@ type sideRegister struct {
 type keptSide struct {
 	protocol.Obligation
 	key string
+	// expired is set by a repair of the schedule, which must not bring the side back.
+	expired bool
 }
 
 type toldAnswer struct {
@@ -100,7 +102,14 @@ type toldAnswer struct {
 // waits reports whether a side can still be matched.
 func (c *checker) waits(s *keptSide) bool {
 	_, ended := c.matching.ends[s.SideID()]
-	return !ended && s.key == c.law().key(s.Name(s.Side.From)) && c.tooLate(s.Obligation) == protocol.OK
+	return !ended && !s.expired && s.key == c.law().key(s.Name(s.Side.From)) && c.tooLate(s.Obligation) == protocol.OK
+}
+
+// keepExpired is called before the schedule is repaired.
+func (c *checker) keepExpired() {
+	for _, s := range c.matching.sides {
+		s.expired = s.expired || c.tooLate(s.Obligation) != protocol.OK
+	}
 }
 
 // oldestWaiting returns the oldest waiting side from a party under an identity that is wanted.

@@ -72,3 +72,10 @@ func TestSeedsWithSides(t *testing.T) {
 func TestSeedsWithSidesAndVenues(t *testing.T) {
 	runSeeds(t, Simulator{Matching: true, Governed: true, Venues: true}, []string{"matched without a trade id", "cancelled by two requests", "power cut"})
 }
+
+// The features were written apart, and this runs them together.
+func TestSeedsWithEverything(t *testing.T) {
+	runSeeds(t, Simulator{
+		Governed: true, Releasing: true, Shaping: true, Venues: true, Dating: true, Matching: true, Peeling: true, WrongClocks: true,
+	}, expectedOfDates)
+}
