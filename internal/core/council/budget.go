@@ -19,14 +19,14 @@ type Netting struct {
 	// Spenders lists, sorted, the members whose obligations spent their whole share of the budget in some attempt.
 	Spenders []protocol.Member
 	// Excluded counts the obligations that would have fitted, and that the last attempt excluded because
-	// of the budget. Both parties to each are among the Spenders.
+	// of the budget. Both parties to each are among the Spenders, unless netting has a bug; see [netting.Fit].
 	Excluded uint64
 	// Value is that of the last attempt.
 	Value Value
 }
 
-// Bound reports whether the budget bound.
-func (n Netting) Bound() bool { return len(n.Spenders) > 0 }
+// Bound reports whether the budget bound, or netting has acted as if it had.
+func (n Netting) Bound() bool { return len(n.Spenders) > 0 || n.Excluded > 0 }
 
 // charge adds an attempt, which was made in this round.
 func (n *Netting) charge(r round, book netting.Book, fit netting.Fit) {
@@ -36,9 +36,6 @@ func (n *Netting) charge(r round, book netting.Book, fit netting.Fit) {
 	n.Steps += uint64(fit.Steps)
 	n.Value = valueOf(book.Value(), fit)
 	n.Excluded = 0
-	if len(fit.Spenders) == 0 {
-		return
-	}
 	spenders := slices.Concat(n.Spenders, fit.Spenders)
 	slices.Sort(spenders)
 	n.Spenders = slices.Compact(spenders)

@@ -50,6 +50,7 @@ func (f *fitting) readSellers(positions []uint32, terms *[overlap]Obligation, se
 
 // lackingAccount says which account lacks how much for an obligation that ByObligation has left out.
 // If both parties lack something, it is the seller's, unless only the buyer was short before anything was left out.
+// If neither does, it returns zero. [Fit] says when that can be.
 func (f *fitting) lackingAccount(o *Obligation, seller uint32) protocol.Leg {
 	buyer := uint32(o.Buyer)
 	buyerLacks, sellerLacks := !f.has(buyer, o.Cash), !f.has(seller, o.Quantity)
@@ -60,8 +61,6 @@ func (f *fitting) lackingAccount(o *Obligation, seller uint32) protocol.Leg {
 	case sellerLacks:
 		f.wanting.addShared(seller)
 		return protocol.Leg{Account: protocol.AccountOf(o.Seller, o.Security), Amount: o.Quantity - f.standings[seller].level.Capped()}
-	case !f.spent[o.Buyer] || !f.spent[o.Seller]:
-		panic("netting: an obligation that fits was left out, though its parties had not spent their share")
 	}
 	return protocol.Leg{}
 }

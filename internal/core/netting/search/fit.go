@@ -64,6 +64,10 @@ type Request struct {
 }
 
 // A Fit is the part of a book that members' funds can settle.
+//
+// Netting asserts that a fit is safe, and not that it is good. If a bug left out an obligation that fits, a panic would stop
+// all seven authorities, again at each restart, for a choice that harms no balance. So such an obligation is reported
+// like one that the budget left out, though its parties are not among the Spenders. The tests and the audit fail on that.
 type Fit struct {
 	// Legs nets what is kept. It is sorted by account, has no zeros, and debits
 	// no account beyond its funds. A credit past 2^63-1 is capped; that takes

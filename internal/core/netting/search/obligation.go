@@ -234,15 +234,12 @@ func (s *solver) blame(shortAtFirst []int32) []Shortfall {
 			}
 			age := uint32(s.index[i])
 			place := before[age/64] + bits.OnesCount64(ages[age/64]&(1<<(age%64)-1))
-			switch cash := s.entries[i][payment]; {
-			case !s.covered(t):
-				shortfalls[place] = Shortfall{Index: int(age), Account: s.accounts[t.from], ShortfallAmount: t.amount - s.standings[t.from].level}
-				blamed[k] = t.from
-			case s.rough || s.spent[cash.from] && s.spent[cash.to]:
+			if s.covered(t) {
 				shortfalls[place] = Shortfall{Index: int(age)}
 				blamed[k] = nobody
-			default:
-				panic("netting: an obligation that fits was left out, though its parties had not spent their share")
+			} else {
+				shortfalls[place] = Shortfall{Index: int(age), Account: s.accounts[t.from], ShortfallAmount: t.amount - s.standings[t.from].level}
+				blamed[k] = t.from
 			}
 		}
 	})

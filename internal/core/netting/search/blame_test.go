@@ -1,0 +1,16 @@
+package search
+
+import (
+	"slices"
+	"testing"
+)
+
+// The test stands in for a bug in an earlier stage.
+func TestAnObligationLeftOutForNoReasonStopsNothing(t *testing.T) {
+	b := Open([]Obligation{{Buyer: 0, Seller: 1, Security: 1, Quantity: 1, Cash: 1}})
+	s := newSolver(&draft{Book: b, balance: slices.Repeat([]Sum{SumOf(5)}, len(b.accounts)), out: make([]bool, 1), wanting: make([]bool, len(b.accounts))})
+	s.flip(0)
+	if shortfalls := s.blame(nil); !slices.Equal(shortfalls, []Shortfall{{Index: 0}}) || len(s.spenders()) > 0 {
+		t.Errorf("the shortfalls are %+v and the spenders %v, and nobody should be blamed", shortfalls, s.spenders())
+	}
+}
