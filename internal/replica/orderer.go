@@ -28,7 +28,7 @@ type ownLog interface {
 	Resubmit(entry []byte) error
 	Requeue(key [32]byte)
 	Hold(held bool)
-	UrgentOnly(only bool)
+	UrgentOnlyFrom(t time.Time)
 	Proposed() (height uint64, imminent bool)
 	Prune(below uint64)
 	Refetch()
@@ -41,12 +41,12 @@ func (m mirroredLog) Resubmit(entry []byte) error { return m.Submit(entry, true)
 
 func (m mirroredLog) Proposed() (uint64, bool) { return m.Height(), false }
 
-func (mirroredLog) UrgentOnly(bool)  {}
-func (mirroredLog) Requeue([32]byte) {}
-func (mirroredLog) StartVoting()     {}
-func (mirroredLog) Hold(bool)        {}
-func (mirroredLog) Prune(uint64)     {}
-func (mirroredLog) Refetch()         {}
+func (mirroredLog) UrgentOnlyFrom(time.Time) {}
+func (mirroredLog) Requeue([32]byte)         {}
+func (mirroredLog) StartVoting()             {}
+func (mirroredLog) Hold(bool)                {}
+func (mirroredLog) Prune(uint64)             {}
+func (mirroredLog) Refetch()                 {}
 
 // An Orderer gives entries to the log, and keeps the log free for those that a cycle waits for.
 type Orderer struct {
@@ -62,8 +62,8 @@ func (o *Orderer) Log() Log { return o.log }
 // submit again until the state machine shows its effect.
 func (o *Orderer) Submit(e machine.Entry) error { return o.log.Submit(e.Encode(), true) }
 
-// UrgentOnly has this node propose only what a cycle waits for, or everything again.
-func (o *Orderer) UrgentOnly(only bool) { o.log.UrgentOnly(only) }
+// UrgentOnlyFrom has this node propose only what a cycle waits for from a time on, or everything again if that is zero.
+func (o *Orderer) UrgentOnlyFrom(t time.Time) { o.log.UrgentOnlyFrom(t) }
 
 // Proposed is [consensus.Log.Proposed].
 func (o *Orderer) Proposed() (height uint64, imminent bool) { return o.log.Proposed() }

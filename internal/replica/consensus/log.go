@@ -305,9 +305,9 @@ func (l *Log) Sweep() {
 // part in one that a peer begins. The caller must not hold it for long.
 func (l *Log) Hold(held bool) { l.pool.hold(held) }
 
-// UrgentOnly has this node propose only urgent entries, or all again. The others stay in the pool.
+// UrgentOnlyFrom has this node propose only urgent entries from a time on, or all again if that is zero. The others stay in the pool.
 // It still votes for whatever a peer proposes.
-func (l *Log) UrgentOnly(only bool) { l.pool.setUrgentOnly(only) }
+func (l *Log) UrgentOnlyFrom(t time.Time) { l.pool.setUrgentFrom(t) }
 
 // Proposed returns the height of the last block that is decided, or whose proposal this node has seen.
 // If there is no such proposal but entries are waiting, one may be on its way, and imminent is true.

@@ -45,12 +45,12 @@ func TestIdleGroupDecidesNothing(t *testing.T) {
 func TestOrdinaryEntriesWaitWhileOnlyUrgentOnesAreProposed(t *testing.T) {
 	c := newCluster(t, 4).startAll()
 	c.converge()
-	urgentOnly := func(only bool) {
+	urgentOnlyFrom := func(from time.Time) {
 		for _, n := range c.nodes {
-			n.log.Load().UrgentOnly(only)
+			n.log.Load().UrgentOnlyFrom(from)
 		}
 	}
-	urgentOnly(true)
+	urgentOnlyFrom(time.Now())
 	ordinary, urgent := c.entry(100), append([]byte("!"), c.entry(100)...)
 	for _, n := range c.nodes {
 		c.check(n.log.Load().Submit(ordinary, false))
@@ -60,7 +60,7 @@ func TestOrdinaryEntriesWaitWhileOnlyUrgentOnesAreProposed(t *testing.T) {
 	if c.timesOrdered(ordinary) > 0 {
 		t.Fatal("the ordinary entry was ordered too")
 	}
-	urgentOnly(false)
+	urgentOnlyFrom(time.Time{})
 	c.eventually("the ordinary entry be ordered", func() bool { return c.timesOrdered(ordinary) > 0 })
 }
 

@@ -45,16 +45,17 @@ type pool struct {
 	arrived chan struct{}
 	canWait func(entry []byte) bool // It may be nil.
 
-	mu         sync.Mutex
-	queues     [2]list.List
-	own        [2]list.List // Those of queues that this node sends, so that a tick need not walk its peers' backlogs.
-	byKey      map[[32]byte]*list.Element
-	shares     [][2]int
-	recent     [2]map[[32]byte]*pending // Lately ordered keys, with the entry if it was waiting here.
-	rotatedAt  time.Time
-	held       bool
-	urgentOnly bool // Other entries wait, and begin no block.
-	pressing   int  // So many of the entries are.
+	mu        sync.Mutex
+	queues    [2]list.List
+	own       [2]list.List // Those of queues that this node sends, so that a tick need not walk its peers' backlogs.
+	byKey     map[[32]byte]*list.Element
+	shares    [][2]int
+	recent    [2]map[[32]byte]*pending // Lately ordered keys, with the entry if it was waiting here.
+	rotatedAt time.Time
+	held      bool
+	// From urgentFrom on, unless that is zero, other entries wait and begin no block.
+	urgentFrom time.Time
+	pressing   int // So many of the entries are.
 	// nextBlockAt is when entries that can wait may next begin a block, and alarm goes off then if any are waiting.
 	nextBlockAt time.Time
 	alarm       *time.Timer
@@ -102,7 +103,7 @@ func (p *pool) add(source int, key [32]byte, urgent bool, entry []byte, sent boo
 
 // due reports whether the entries call for a block now. If they will do so later, it sets the alarm. It needs the lock.
 func (p *pool) due() bool {
-	if p.held || len(p.byKey) == 0 || p.urgentOnly && p.queues[0].Len() == 0 {
+	if p.held || len(p.byKey) == 0 || p.urgentOnly() && p.queues[0].Len() == 0 {
 		return false
 	}
 	wait := time.Until(p.nextBlockAt)
@@ -225,10 +226,13 @@ func (p *pool) hold(held bool) {
 	p.wake()
 }
 
-func (p *pool) setUrgentOnly(only bool) {
+// urgentOnly needs the lock.
+func (p *pool) urgentOnly() bool { return !p.urgentFrom.IsZero() && !time.Now().Before(p.urgentFrom) }
+
+func (p *pool) setUrgentFrom(t time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.urgentOnly = only
+	p.urgentFrom = t
 	p.wake()
 }
 
@@ -253,7 +257,7 @@ func (p *pool) oldest(room int) (entries [][]byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for class := range p.queues {
-		if class > 0 && p.urgentOnly {
+		if class > 0 && p.urgentOnly() {
 			break
 		}
 		for element := p.queues[class].Front(); element != nil; element = element.Next() {

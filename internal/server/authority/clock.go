@@ -22,7 +22,7 @@ const (
 	minLead, maxLead = 30 * time.Millisecond, 2 * time.Second
 	// usualLead is the least in a cycle ten times as long, so that a busy host seldom makes the answers late.
 	usualLead = 150 * time.Millisecond
-	// maxHold is the longest that intake gives way, each time, to a step of settlement.
+	// maxHold is the longest that intake gives way, to an attempt's receipts. It gives way to a cut for half as long again.
 	maxHold = 100 * time.Millisecond
 	// A vote round lasts at most maxRound, unless a cut is overdue. Any authority can ask to end it sooner, and
 	// minRound bounds what a Byzantine one adds to the history by asking again and again.
@@ -278,7 +278,8 @@ func (c *clock) read() (say []protocol.Claim, next time.Time) {
 		c.held = due + 1
 		// If this clock is slow, the cut may have come already.
 		if cut := net.ClockVote(protocol.Cut, c.held, c.round); c.closed < c.held && c.node.Attester.Heard(cut) < protocol.Council.Quorum() {
-			c.closings.HoldForCut(min(next.Sub(now)+minLead+c.blockTime()/2, maxHold), cut.Slot)
+			// To wait for late closing balances costs much less than the attempt that they save.
+			c.closings.HoldForCut(next.Sub(now)+minLead+c.blockTime(), cut.Slot)
 		}
 	}
 	return say, next

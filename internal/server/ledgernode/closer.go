@@ -37,7 +37,7 @@ type closer struct {
 
 // A pausableLog is what a closer needs of a [replica.Orderer].
 type pausableLog interface {
-	UrgentOnly(only bool)
+	UrgentOnlyFrom(t time.Time)
 	Proposed() (height uint64, imminent bool)
 }
 
@@ -57,12 +57,12 @@ func (c *closer) run(ctx context.Context, n *replica.Node) error {
 			idle.For(ctx, idle.RestPeriod)
 			continue
 		}
+		// The log is told in advance, since on a busy host this goroutine may wake after the log has begun another block.
+		c.log.UrgentOnlyFrom(time.Now().Add(cutoff.Sub(n.Now())))
 		for n.Now().Before(cutoff) && ctx.Err() == nil {
 			idle.For(ctx, cutoff.Sub(n.Now()))
 		}
-		if n.Ready() {
-			c.close(ctx, cycle, min(maxPause, time.Duration(net.CycleMS)*time.Millisecond/4))
-		}
+		c.close(ctx, cycle, min(maxPause, time.Duration(net.CycleMS)*time.Millisecond/4))
 	}
 	return nil
 }
@@ -72,7 +72,7 @@ func (c *closer) close(ctx context.Context, cycle uint64, limit time.Duration) {
 	c.mu.Lock()
 	c.cycle = cycle
 	c.next = 0
-	c.log.UrgentOnly(true)
+	c.log.UrgentOnlyFrom(time.Now())
 	c.mu.Unlock()
 
 	// A block that is under way may change balances too, so the first version to tell is the one after it.
@@ -110,5 +110,5 @@ func (c *closer) observe(l *ledger.Ledger) {
 // resume needs c.mu.
 func (c *closer) resume() {
 	c.cycle = 0
-	c.log.UrgentOnly(false)
+	c.log.UrgentOnlyFrom(time.Time{})
 }

@@ -22,8 +22,8 @@ type closingReplica struct {
 	told     []uint64 // versions
 }
 
-func (r *closingReplica) UrgentOnly(only bool)     { r.paused.Store(only) }
-func (r *closingReplica) Proposed() (uint64, bool) { return r.proposed, false }
+func (r *closingReplica) UrgentOnlyFrom(t time.Time) { r.paused.Store(!t.IsZero()) }
+func (r *closingReplica) Proposed() (uint64, bool)   { return r.proposed, false }
 
 // cutOff starts the pause for a cycle while so many blocks are under way.
 func cutOff(t *testing.T, cycle, underWay uint64) *closingReplica {
