@@ -59,6 +59,10 @@ In a storm, settlement now wins more of the races for contested bonds: without d
 **The storm without distance** had slowed from 110 to 135 ms at the median. We suspected clock readings, metering and reconciliation, and did not find out which it was.
 With one attempt in place of three it took 66.5 ms, against 134.7 just before.
 
+**On a disturbed host a cycle still takes a second attempt now and then.** Two of 48 did. We guessed at two causes, and mended both without proving either. The pause began when a goroutine woke, which
+could be after the proposer had begun another block, so the log is now told the time in advance. And the cut waited only 40 to 50 ms for closing balances that take 20 to 30, so it now waits up to 90.
+One of the next 48 cycles took a second attempt, on a host that was more disturbed. Three replicas can still sign before they see a block that is under way.
+
 ## A busy host
 
 These are medians of `bench/trace.py`, in ms after the cut-off, on the peer's own workload with four members short. The first three columns have 10 cycles, and the last has 47.
@@ -75,6 +79,7 @@ No one step was slow. Each round has three syncs and a dozen wake-ups in a row, 
 
 - **Signature checks pause** from the cut-off until both ledgers have reported the commit, for 60 ms at most, and not at all across distance. That was the largest gain.
   It is paid for in acknowledgements, whose p99 rose from 61 to 95 ms in that trial, where a cycle lasts 2 s. In a cycle of five minutes the pause is a part in 5,000.
+  Later, with larger batches and no busy loops, one pair of runs had a median finality of 38.8 ms with the pause and 50.0 without, and the same p99 for acknowledgements.
 - **CometBFT verified the previous block's votes three times** in each round. The keys now remember them, which took 11% off the processor time of `BenchmarkLatency/7`.
 - **`parallel.Each` waited for helpers that had yet to get a core**, even when their work was done. It now waits only for the work. We could not tell its effect from the noise.
 - **The balance check is at least 150 ms early** in cycles of 1.5 s or more, since its age no longer matters. It is also timed by its own receipts: in a storm some receipt is always

@@ -51,7 +51,7 @@ The commit is the one that brought the choice in.
 | [42 What the new netting cost in finality](42-netting-regressions.md) | Screen a dealer's debits before sorting; weigh the loss by member; stop annealing when it stops winning | Annealing groups of securities side by side; a cap for each pair (reasoned) | A dealer's backlog takes a fifth of the steps, and a deep search about a third. A few members can no longer start one. | |
 | [43 Flow control](43-flow-control.md) | A short fair queue at each authority, and a window at each client | Refusing with a time; oldest first; credits (all reasoned) | After a power cut at 80% load, p99 is 23 to 33 s, where it was 88 s and did not recover. | f9ecbef |
 | [44 Waiting for locks](44-waiting-for-locks.md) | Transfers wait in the ledger's state machine, and the council asks again for blocked reservations | Waiting in the SDK or the API; delaying the receipt (all reasoned) | No row is refused because of a cycle's lock, and what waits cannot take the cover. | |
-| [45 Late funding](45-late-funding.md) | Ledgers tell their balances at the cut-off by their own clocks, and ledger transactions give way to the lock | Asking at the cut-off; reporting every change | Late deposits and margin storms take one attempt: 227 and 266 ms at worst with a 30 ms round trip. | |
+| [45 Late funding](45-late-funding.md) | Ledgers tell their balances at the cut-off by their own clocks, and ledger transactions give way to the lock | Asking at the cut-off; reporting every change | Late deposits and margin storms nearly always take one attempt: 227 and 266 ms at worst with a 30 ms round trip, in a quiet run. | |
 | [46 Leaner rows](46-leaner-rows.md) | Rows by number, stored once; a 40-bit index checked against the batch; fewer blocks under load | A secret hash at each node (reasoned); blocks as fast as they come | A signed row costs 30 µs and 173 bytes, where it cost 39 and 257. A venue's costs 10 µs and 47 bytes. | |
 | [47 Venues](47-venues.md) | A venue signs a Merkle root that can be pruned, and the council's tally counts mandates as rows arrive | A part of each limit in each shard; counting at the cut; mandates that wait for a cut (all reasoned) | About 40 ns a row before the cut, and nothing after it for a row within its limits | |
 | [48 Shares](48-shares.md) | A large workload is the sum of shares, which are made, played and judged apart, and the check joins their summaries | Streaming rows through every step; sorting on disk; outcomes by exception (all reasoned) | The check of 300 million rows needs 9 GB, where it would have needed 80. | |
