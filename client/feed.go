@@ -72,7 +72,8 @@ type Outcome struct {
 
 // Equal reports whether two outcomes say the same.
 func (o Outcome) Equal(other Outcome) bool {
-	return o.Identity == other.Identity && o.Terms == other.Terms && o.PartOf == other.PartOf && o.Status.Equal(other.Status) && o.Next == other.Next
+	return o.Identity == other.Identity && o.Terms == other.Terms && o.PartOf == other.PartOf && o.Status.Equal(other.Status) && o.Next == other.Next &&
+		o.BuyerReference == other.BuyerReference && o.SellerReference == other.SellerReference
 }
 
 // A Page is some outcomes of one cycle. A cycle's last page has none, and its Next is the following cycle.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -117,6 +118,62 @@ func TestAFeedHasNoGapOrRepeatWhereverItIsResumed(t *testing.T) {
 			t.Fatalf("%q", got)
 		}
 	})
+}
+
+// A back office books a matched trade by its reference, so no part of an outcome may be one authority's word.
+func TestOneAuthorityCannotChooseTheReferencesInAFeed(t *testing.T) {
+	t.Parallel()
+	forge := func(change func(*pb.Outcome)) vice {
+		return byzantineIn(func(m *pb.GetOutcomesResponse) {
+			for _, o := range m.Outcomes {
+				change(o)
+			}
+		})
+	}
+	against(t, council, map[string]vice{
+		"the buyer's":  forge(func(o *pb.Outcome) { o.BuyerReference = "forged" }),
+		"the seller's": forge(func(o *pb.Outcome) { o.SellerReference = "forged" }),
+	}, func(t *testing.T, w *world) {
+		for page, err := range w.alice.Outcomes(w.ctx, Cursor{Cycle: 4}, 4) {
+			w.must(err)
+			for _, o := range page.Outcomes {
+				if o.BuyerReference != "" || o.SellerReference != "" {
+					t.Fatalf("the feed gives the references %q and %q", o.BuyerReference, o.SellerReference)
+				}
+			}
+		}
+	})
+}
+
+// Authorities agree on a page or a status by Equal. This finds the fields by reflection, so it fails until a new one is compared.
+func TestEqualComparesEveryFieldOfAnOutcome(t *testing.T) {
+	t.Parallel()
+	var changed Outcome
+	var visit func(path string, v reflect.Value)
+	visit = func(path string, v reflect.Value) {
+		switch {
+		case v.Kind() == reflect.Struct:
+			for i := range v.NumField() {
+				visit(path+"."+v.Type().Field(i).Name, v.Field(i))
+			}
+			return
+		case v.Kind() == reflect.Slice:
+			v.Set(reflect.MakeSlice(v.Type(), 1, 1))
+		case v.Kind() == reflect.String:
+			v.SetString("other")
+		case v.Kind() == reflect.Bool:
+			v.SetBool(true)
+		case v.CanInt():
+			v.SetInt(1)
+		default:
+			v.SetUint(1)
+		}
+		if changed.Equal(Outcome{}) {
+			t.Errorf("%s is not compared", path)
+		}
+		v.SetZero()
+	}
+	visit("Outcome", reflect.ValueOf(&changed).Elem())
 }
 
 // Shards are read ahead side by side, several pages deep. Whatever arrives first, they are yielded in turn.
