@@ -149,15 +149,31 @@ func exemptionOf(o *protocol.Obligation) exemption {
 	return exemption{parts: int64(o.PartCount()), limited: [2]string{o.Buyer, o.Seller}}
 }
 
+// exemptPlaces returns how many exemptions may be under way, for a caller with this allowance to be given another.
+//
+// A row can also lose its effect when nothing is saved: its time for acceptance may pass, or its mandate be revoked. So the
+// budget must be able to bear the loss of all the exemptions. Each loss spends its caller's allowance, and the
+// last of the budget is kept for callers that have spent little. Each row that they save makes room for more.
+func exemptPlaces(allowance int, originLeft int64) int64 {
+	places := originLeft - noOpRowsReserve/2
+	if allowance >= maxAllowance-lightUse {
+		return max(places, originLeft/2)
+	}
+	return places
+}
+
 // exempt reports whether a row may go without an allowance. If so it holds the row's place until release.
 //
 // An identity has one place, since one saved cancellation would leave both an obligation and its cancellation with nothing to save.
 // A member has places for half of its headroom, since one saved obligation takes headroom from two members.
-// A shaped trade takes one of those places for each of its parts.
-func (d *batcher) exempt(p *parcel, o *protocol.Obligation, headroom [2]int64) bool {
+// A shaped trade takes one of those places for each of its parts. All callers together have no more than the given places.
+func (d *batcher) exempt(p *parcel, o *protocol.Obligation, headroom [2]int64, places int64) bool {
 	c := &d.exemptions
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if int64(len(c.identities)) >= places {
+		return false
+	}
 	e := exemptionOf(o)
 	if c.identities[placeOf(o)].parts > 0 || 2*(c.byParty[e.limited[0]]+e.parts-1) >= headroom[0] || 2*(c.byParty[e.limited[1]]+e.parts-1) >= headroom[1] {
 		return false
@@ -203,10 +219,11 @@ func (d *batcher) screen(p *parcel, caller string, allowance int, refuse func(ro
 	for some := range slices.Chunk(upTo(len(p.rows)), apiserver.RowsPerView) {
 		d.shard.View(func(shard *intake.Shard) {
 			for _, i := range some {
+				places := exemptPlaces(allowance, d.noOpRowsLeft[d.node.ID.Index()].Load())
 				switch reason, saves := shard.Preview(&p.obligations[i], p.configVersion); {
 				case reason == protocol.ObligationLimit || reason == protocol.VenueLimit:
 					refuse(p.rows[i], reason)
-				case saves && d.exempt(p, &p.obligations[i], shard.Headroom(&p.obligations[i])):
+				case saves && d.exempt(p, &p.obligations[i], shard.Headroom(&p.obligations[i]), places):
 					kept = append(kept, i)
 				case usable > 0:
 					usable--

@@ -2,6 +2,7 @@ package shards
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -55,15 +56,15 @@ func TestOnlyOneCopyOfANewRowIsLetInWithoutAnAllowance(t *testing.T) {
 	var first, second parcel
 	ample := [2]int64{100, 100}
 	row := protocol.Obligation{Identity: protocol.Identity{Buyer: "ada", Seller: "bob", TradeID: "1"}}
-	if !d.exempt(&first, &row, ample) || d.exempt(&first, &row, ample) || d.exempt(&second, &row, ample) || d.exempt(&second, new(row.Cancellation()), ample) {
+	if !d.exempt(&first, &row, ample, math.MaxInt64) || d.exempt(&first, &row, ample, math.MaxInt64) || d.exempt(&second, &row, ample, math.MaxInt64) || d.exempt(&second, new(row.Cancellation()), ample, math.MaxInt64) {
 		t.Error("the row was kept out, or a copy or its cancellation was let in beside it")
 	}
 	d.release(first.exemptions)
-	if !d.exempt(&second, &row, ample) {
+	if !d.exempt(&second, &row, ample, math.MaxInt64) {
 		t.Error("the row cannot be sent again after its batch was given up")
 	}
 	d.release(second.exemptions)
-	if !d.exempt(&second, new(row.Cancellation()), ample) {
+	if !d.exempt(&second, new(row.Cancellation()), ample, math.MaxInt64) {
 		t.Error("the cancellation cannot follow the row")
 	}
 }
@@ -84,7 +85,7 @@ func TestRacingAnotherAuthorityCannotSpendTheBudgetOfNoOpRows(t *testing.T) {
 		obligation := w.NewTrade("ada", "bob", "GILT", 1, 1)
 		cancellation := w.Obligation(obligation.Cancellation())
 		for _, row := range []protocol.Obligation{obligation, cancellation} {
-			if _, saves := shard.Preview(&row, 0); saves && d.exempt(&p, &row, shard.Headroom(&row)) {
+			if _, saves := shard.Preview(&row, 0); saves && d.exempt(&p, &row, shard.Headroom(&row), math.MaxInt64) {
 				admitted = append(admitted, row)
 			}
 		}
@@ -114,7 +115,7 @@ func TestRacingTheObligationLimitCannotSpendTheBudgetOfNoOpRows(t *testing.T) {
 	var admitted []protocol.Obligation
 	for _, buyer := range slices.Repeat([]string{"ada", "bob"}, 5*limit) {
 		row := w.NewTrade(buyer, "cyd", "GILT", 1, 1)
-		if _, saves := shard.Preview(&row, 0); saves && d.exempt(&p, &row, shard.Headroom(&row)) {
+		if _, saves := shard.Preview(&row, 0); saves && d.exempt(&p, &row, shard.Headroom(&row), math.MaxInt64) {
 			admitted = append(admitted, row)
 		}
 	}
@@ -126,8 +127,62 @@ func TestRacingTheObligationLimitCannotSpendTheBudgetOfNoOpRows(t *testing.T) {
 		t.Errorf("%d rows were let in, and the budget went from %d to %d", len(admitted), before, left)
 	}
 	cancellation := w.Obligation(retried.Cancellation())
-	if !d.exempt(&p, &cancellation, shard.Headroom(&cancellation)) {
+	if !d.exempt(&p, &cancellation, shard.Headroom(&cancellation), math.MaxInt64) {
 		t.Error("a member at its limit cannot cancel")
+	}
+}
+
+// One member has spent what it can of the budget. It then sends new sides just before each cut-off, which
+// are good until that cut-off, and are ordered after it. Nothing is saved that would give the budget those rows back.
+func TestRowsThatMissTheirCutOffCannotSpendTheBudgetOfNoOpRows(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) { g.Shards = 8 })
+	trade := w.NewTrade("ada", "bob", "GILT", 1, 1)
+	trade.TradeID = ""
+	shard := w.Shards[w.Net.Shard(&trade.Identity)]
+	order := func(rows []protocol.Obligation) {
+		for some := range slices.Chunk(rows, intake.MaxBatch) {
+			w.Block(protocol.Council, w.BatchOf(0, some...)) // A shard does not look at signatures, so these sides have none.
+		}
+	}
+	trade.AcceptByMS = 1
+	order(slices.Repeat([]protocol.Obligation{trade.AsSide(protocol.BuyerParty, "late")}, int(intake.NoOpBudget(w.Net)-noOpRowsReserve)))
+
+	var tradeIDs []string
+	for i := 0; len(tradeIDs) < protocol.MaxUnmatchedSides/2; i++ {
+		id := trade.Identity
+		id.TradeID = fmt.Sprint(i)
+		if w.Shards[w.Net.Shard(&id)] == shard {
+			tradeIDs = append(tradeIDs, id.TradeID)
+		}
+	}
+
+	var d batcher
+	race := func(allowance int) {
+		var p parcel
+		var admitted []protocol.Obligation
+		trade.AcceptByMS = uint64(w.Net.Cutoff(shard.Open()).UnixMilli())
+		for _, id := range tradeIDs {
+			row := trade.AsSide(protocol.BuyerParty, id)
+			row.TradeID = id
+			if _, saves := shard.Preview(&row, 0); saves && d.exempt(&p, &row, shard.Headroom(&row), exemptPlaces(allowance, shard.NoOpRowsLeft(0))) {
+				admitted = append(admitted, row)
+			}
+		}
+		w.Cut()
+		order(admitted)
+		d.release(p.exemptions)
+	}
+	for range 5 {
+		race(0)
+	}
+	if left := shard.NoOpRowsLeft(0); left < noOpRowsReserve/2 {
+		t.Fatalf("one member has left %d rows of the budget", left)
+	}
+	for range 5 {
+		race(maxAllowance) // Another member of a league, each time.
+	}
+	if left := shard.NoOpRowsLeft(0); left <= 0 || exemptPlaces(maxAllowance, left) == 0 {
+		t.Fatalf("a league has left %d rows of the budget, and no place for a new row", left)
 	}
 }
 
