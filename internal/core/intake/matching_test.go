@@ -1,6 +1,7 @@
 package intake_test
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -253,6 +254,17 @@ func TestAFloodThatExpiresIsDroppedALittleAtATime(t *testing.T) {
 	}
 	story.Want(t, "in the end", w.Shards[0].UnmatchedSides(), 1)
 	story.Want(t, "the new side's counterpart", reasonsOf(w.Submit(w.Side(bargain("999", 1), seller, "B", 0))), "[]")
+}
+
+// A Byzantine proposer can fill its blocks with copies of an old retention cut-off. Each must change
+// nothing, and so must not have the shard look over all its unmatched sides.
+func TestAStaleRetentionCutoffDoesNotSweepTheSides(t *testing.T) {
+	w := story.New(t)
+	w.Submit(w.Side(bargain("", 100), buyer, "A1", 0))
+	w.Enact(protocol.ReplaceKey{Member: "ada", Key: cast.Key("ada's second")})
+	before := w.Shards[0].Snapshot()
+	w.Block(protocol.Council, w.ClockVote(protocol.RetentionCutoff, 0))
+	story.Want(t, "that the snapshot is unchanged", bytes.Equal(w.Shards[0].Snapshot(), before), true)
 }
 
 // A shard does not look at signatures, so these sides have none.

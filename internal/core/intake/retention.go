@@ -1,6 +1,18 @@
 package intake
 
-import "korvane.example/korvane/protocol"
+import (
+	"korvane.example/korvane/internal/core/machine"
+	"korvane.example/korvane/protocol"
+)
+
+// raiseRetentionCutoff takes an entry that orders a retention cut-off. A stale one must cost nothing, since any proposer can repeat it.
+func (s *Shard) raiseRetentionCutoff(e machine.Entry) {
+	raised := s.governance.RaiseRetentionCutoff(s.retentionCutoff, e)
+	if raised > s.retentionCutoff {
+		s.retentionCutoff = raised
+		s.sweepSides()
+	}
+}
 
 // Forgotten reports whether the identities of a trade date are no longer remembered. That
 // depends on the log alone, and not on what this node has yet dropped. No more obligations of such a date can be saved, for

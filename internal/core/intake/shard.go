@@ -109,8 +109,7 @@ func (s *Shard) Open() uint64 { return s.closed + 1 }
 func (s *Shard) Apply(height uint64, entries []machine.Entry) (answered []Answered) {
 	for _, e := range entries {
 		if e.Claim.Kind == protocol.RetentionCutoff {
-			s.retentionCutoff = s.governance.RaiseRetentionCutoff(s.retentionCutoff, e)
-			s.sweepSides()
+			s.raiseRetentionCutoff(e)
 			continue
 		}
 		if governance.Reads(e.Claim.Slot) {
