@@ -128,7 +128,7 @@ var advice = map[Reason]string{
 
 	Shortfall:           "Too little is available; fund the account, or have a reservation released, and use a new id.",
 	NettingBudget:       "The obligation would have fitted, but its parties' obligations spent their whole share of netting's budget; fund them, or send fewer that cannot settle, and use a new trade id.",
-	DatedLimit:          "The buyer or the seller had reached its limit of open obligations with dates; have some settle or cancel some, and use a new trade id.",
+	DatedLimit:          "The buyer, the seller or the venue had reached its limit of open obligations with dates; have some settle or cancel some, and use a new trade id.",
 	SupplyLimit:         "The asset's supply would pass 9223372036854775807; mint less.",
 	IDReused:            "This id was already used for something else; use a new id.",
 	UnknownReservation:  "No reservation has this id and these terms; check them with the member who made it.",

@@ -67,6 +67,15 @@ func (n *Network) LastDayOf(t Timing, savedOn Date) Date {
 	return max(t.SettlementDate.AddDays(n.FailDays), savedOn)
 }
 
+// venueDatedShares gives a venue as many open dated obligations as 32 members could sign with each other.
+const venueDatedShares = 16
+
+// VenueDatedLimit returns how many dated obligations a venue can have open, over all its members. Without it, one
+// stolen key could fill every member's limit. It is never below what the venue can have open without dates.
+func (n *Network) VenueDatedLimit(venue Venue) int64 {
+	return max(venueDatedShares*n.DatedLimit, int64(n.CarryCycles+1)*n.Venues[venue-1].Limit)
+}
+
 const (
 	tagSetFailDays = iota + 48
 	tagSetDatedLimit

@@ -2,6 +2,7 @@ package council
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -59,6 +60,8 @@ type dateTally struct {
 	waiting waiting
 	// open counts the dated obligations that earlier cycles left open, and those that the tally has admitted since.
 	open byVenue[int64]
+	// openInAll counts the same obligations by venue alone.
+	openInAll [protocol.MaxVenues + 1]int64
 	// early and overLimit are sorted positions: of obligations whose date has not come, and of those that were not admitted.
 	early, overLimit []uint32
 	// stretches has the timing of each obligation that is not carried. Those before the first have none.
@@ -128,6 +131,12 @@ func (t *Tally) beginDates() {
 			*d.open.at(protocol.Venue(venue), protocol.Member(member)) += l.count
 		}
 	}
+	for venue, members := range d.open {
+		for _, count := range members {
+			d.openInAll[venue] += count
+		}
+		d.openInAll[venue] /= 2 // Each has two parties.
+	}
 }
 
 // add takes the next run of obligations, which begins at a position. The positions in refused are over a mandate.
@@ -143,14 +152,19 @@ func (d *dateTally) add(r intake.Run, terms []netting.Obligation, position int, 
 	if s.last == 0 {
 		return
 	}
+	limitInAll := int64(math.MaxInt64)
+	if r.Venue != 0 {
+		limitInAll = d.rules.VenueDatedLimit(r.Venue)
+	}
 	for i := range terms {
 		o, at := &terms[i], uint32(position+i)
 		switch {
 		case len(refused) > 0 && refused[0] == at:
 			refused = refused[1:]
-		case max(*d.open.at(r.Venue, o.Buyer), *d.open.at(r.Venue, o.Seller)) >= d.rules.DatedLimit:
+		case max(*d.open.at(r.Venue, o.Buyer), *d.open.at(r.Venue, o.Seller)) >= d.rules.DatedLimit, d.openInAll[r.Venue] >= limitInAll:
 			d.overLimit = append(d.overLimit, at)
 		default:
+			d.openInAll[r.Venue]++
 			d.open[r.Venue][o.Buyer]++
 			d.open[r.Venue][o.Seller]++
 			if s.due > d.day {

@@ -296,3 +296,49 @@ func TestNewRulesForDatesLeaveSavedObligationsAlone(t *testing.T) {
 	w.SettleUntil(tomorrow + 1)
 	ends(t, w, []protocol.Obligation{before, after, over}, protocol.OK, protocol.OK, protocol.DatedLimit)
 }
+
+// The thief of a venue's key stays within the venue's limit for each cycle, and within every member's limit of
+// dated obligations. All that it saves falls due in one cycle, which the authorities must hold in memory.
+func TestAVenueCannotFillEveryMembersDatedLimit(t *testing.T) {
+	const pairs = 20
+	name := func(i int) string { return fmt.Sprint("firm", i) }
+	for _, c := range []struct {
+		venueLimit int64
+		admitted   int
+	}{{venueLimit: 2, admitted: 16}, {venueLimit: 9, admitted: 18}} {
+		w := story.New(t, hourly, cast.WithVenues, func(g *protocol.Genesis) {
+			for i := range 2 * pairs {
+				g.Members = append(g.Members, protocol.MemberInfo{Name: name(i), Key: cast.Key(name(i))})
+			}
+			g.CycleMS = time.Minute.Milliseconds()
+			g.Shards = 1
+			g.CarryCycles = 1
+			g.DatedLimit = 1
+			g.Venues[0].Limit = c.venueLimit
+		})
+		trade := func(venue string, pair int) protocol.Obligation {
+			w.Give(w.NextMandate(name(2*pair), venue, 100, none), w.NextMandate(name(2*pair+1), venue, 100, none))
+			o := w.NewVenueTrade(venue, name(2*pair), name(2*pair+1), "GILT", 1, 1)
+			o.Timing = on(tomorrow)
+			story.Want(t, "the answer", w.SubmitBundle(o)[0].Reason, protocol.OK)
+			return o
+		}
+		var trades []protocol.Obligation
+		for pair := range pairs {
+			trades = append(trades, trade(xams, pair))
+			if pair%2 == 1 {
+				w.Settle()
+			}
+		}
+		story.Want(t, "the last that is admitted", w.Status(trades[c.admitted-1]).State, council.Waiting)
+		ends(t, w, trades[c.admitted:], slices.Repeat([]protocol.Reason{protocol.DatedLimit}, pairs)...)
+
+		w.Submit(w.Obligation(trades[0].Cancellation()))
+		elsewhere := trade(xetr, pairs-1)
+		w.Settle()
+		again := trade(xams, pairs-1)
+		w.Settle()
+		story.Want(t, "another venue's trade", w.Status(elsewhere).State, council.Waiting)
+		story.Want(t, "a trade after one has ended", w.Status(again).State, council.Waiting)
+	}
+}
