@@ -8,7 +8,7 @@ system pairs them. The figures here are from four cores of a host whose load was
 | option | verdict |
 | --- | --- |
 | A message, a queue and a state machine of its own, which hands pairs to intake | No (reasoned). The acknowledgement would need a second trip through the log, and admission, windows, batches, storage quotas and no-op budgets would all be needed twice. |
-| **One more optional field of a row** | Sides, withdrawals and requests to cancel go through `Submit`, and get all of that as it is. A plain row carries 40 bytes more in memory, and none on the wire or the disk. |
+| **One more optional field of a row** | Sides, withdrawals and requests to cancel go through `Submit`, and get all of that as it is. A plain row and its answer each carry 40 bytes more in memory. A saved one has none more on the wire or the disk. |
 
 The later side saves the obligation at its own place in its batch. But a batch is the only copy of a saved row, and that row may have the buyer's cash and no trade id. So a record
 under the obligation's position holds the earlier side, and the four readers of saved rows complete the row from it: the index, the contribution, the feed and the proof.
@@ -76,5 +76,11 @@ Three equal pages of a list that changes with every batch would seldom be found.
 | median finality, ms | 108, 119 | 121, 100 | **168, 360** |
 | acknowledgement p99, ms | 335, 424 | 445, 373 | **1,283, 6,333** |
 
-A plain obligation costs the same, as far as this can tell. With sides the four cores were full, which explains the waits. A pair is two rows and five more records, and those are
+A plain obligation costs the same, as far as this can tell. `BenchmarkRetained` looks at the shard alone. In three turns its first rows took 2.3, 1.9 and 2.3 µs before, and 2.7, 2.9 and 3.1 after, and its last
+rows 3.0, 2.2 and 2.4 before, and 2.2, 2.2 and 2.4 after. So the wider rows may cost a few tenths of a microsecond.
+
+With sides the four cores were full, which explains the waits. A pair is two rows and five more records, and those are
 counted twice on the disk, in their volume and in the index. The records of a side repeat its row, and could point into its batch instead, as an identity's does. That is the next saving, and was not tried.
+
+A burst of 120,000 trades between two members, with retries, conflicts and flawed rows, passed `korvane check` and the audit while one authority was killed and another wiped. To be sure of meeting the limit, 20,000 were also played
+on a build that keeps only 200 sides for a sender. All were matched, but that took 41 s, and about 25 stored copies of each side, because the replay sends every refused side again.
