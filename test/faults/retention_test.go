@@ -38,12 +38,18 @@ func tellOverDays(t *testing.T, g protocol.Genesis, workers, daysPast int, plot 
 // tellQuietly plays a story on a cluster with long cycles and no other traffic, which began so long before the open cycle.
 func tellQuietly(t *testing.T, g protocol.Genesis, workers int, past time.Duration, plot func(*story)) {
 	program := harness.Build(t, "korvane.example/korvane/test/faults/shortlog")
+	tellQuietlyWith(t, g, localnet.Options{Binary: program, Workers: workers}, past, plot)
+}
+
+// tellQuietlyWith is tellQuietly for any program that goes by shifted clocks.
+func tellQuietlyWith(t *testing.T, g protocol.Genesis, o localnet.Options, past time.Duration, plot func(*story)) {
 	harness.AwaitRoom(t)
 	g.Securities = []string{"GILT"}
 	clocks := clockshift.Clocks(t.TempDir())
 	const traders, padders = 3, 8
 	addOutsiders(&g, traders+padders)
-	local, err := localnet.Create(filepath.Join(harness.Dir(t), "cluster"), g, localnet.Options{Binary: program, Workers: workers, Env: []string{"GOMAXPROCS=4", clocks.Env()}})
+	o.Env = []string{"GOMAXPROCS=4", clocks.Env()}
+	local, err := localnet.Create(filepath.Join(harness.Dir(t), "cluster"), g, o)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,7 +1,6 @@
 package search
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"math"
@@ -120,7 +119,6 @@ func TestBriefSizedCycles(t *testing.T) {
 		"funded": 100, "fails": 96.85, "fails-lean": 96.65, "fails-bare": 96.5,
 		"cascade": 99.82, "dealer-cash": 75.3, "dealer-bonds": 92.25, "ninety": 79.85,
 	}
-	leastIfQuick := map[string]float64{"ninety": 79.5}
 	for _, shape := range shapes {
 		t.Run(shape.name, func(t *testing.T) {
 			t.Parallel()
@@ -134,7 +132,7 @@ func TestBriefSizedCycles(t *testing.T) {
 			quick.effort = Quick
 			fit = quick.fit(ByObligation)
 			quick.check(t, ByObligation, fit)
-			if kept, want := m.percentKept(fit), cmp.Or(leastIfQuick[shape.name], least[shape.name]); kept < want {
+			if kept, want := m.percentKept(fit), least[shape.name]; kept < want {
 				t.Errorf("the quick search kept %.2f%% of the value, want at least %.2f%%", kept, want)
 			}
 			if shape.name != "cascade" { // The obvious version is slow over 70 waves.
