@@ -232,3 +232,45 @@ Two fault tests were for a while allowed a longer story. That was taken back, so
 | `TestCyclesSettleDespiteAShortfallAndAKilledAuthority` also pauses three authorities over the second cut-off | It demanded an abort, but got one only if a reservation fell between the balance check and the lock. On a quiet host none did. Without a balance check the council tries everything, so a ledger must refuse. The workload, the seed, the kill and every assertion are unchanged. |
 
 The same second reader found that the independent check's new shaped trades only add to `TestShortRun`'s load and rules.
+
+## The reading after flow control, venues, dates and matching
+
+By somebody who wrote none of the changes since 8bb458b. The authors listed theirs. The reader also went through every removed or altered line of the existing tests, the simulator,
+the Byzantine nodes, the replay and `korvane check`, but not of test/independent. No fault test's limit, timing, workload or seed was loosened.
+
+**One fault test was weakened without being touched.** Ledgers now tell their closing balances, so racing a cut-off seldom costs a second attempt. The reader counted the attempts in one run of
+each test, before and after, on a busy host.
+
+| test | second and third attempts before | after |
+| --- | --- | --- |
+| `TestLeadersDieAtACutOff` | 4 and 0, in 6 cycles | **0 and 0**, in 6 |
+| `TestCrashesSweepTheCycle` | 13 and 3, in 28 cycles | 9 and 1, in 23 |
+| `TestRandomSchedule` | 5 and 0, in 22 cycles | 4 and 0, in 22 |
+| The simulator's `TestSeeds`, third attempts alone | 14 | 23 |
+
+`TestCyclesSettleDespiteAShortfallAndAKilledAuthority` demands an abort, and still gets one. Slowing the ledgers' clocks by half a cycle brought only one second attempt back to the first test, so that was dropped.
+`TestAThirdAttemptCommitsThoughNodesAreKilledOnTheWay` is new, and wins no race. It holds the links so that a withdrawal falls before each of the first two locks. It kills the three leaders before the second
+attempt, and all 15 nodes twice while the cover is held. It has no other load. It fails if the council asks for no cover.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `korvane check` judges shares and joins them | It is not a repair. | Yes. Every broken record of its tests is judged as before, and again in three shares. The reader also gave the old and the new check 5,040 randomly damaged records, of which the old failed about 4,450. The new one failed all of those. The counts of violations differed only where balances.csv was damaged in a way that can list an account twice, which both refuse. |
+| The floor of `TestBriefSizedCycles` for "ninety" falls from 80 to 79.85 | No. The cheap test no longer sends that book to the deep search, which buys finality with value. | **Looser by that much, on purpose.** The book kept 80.12% of its value, and keeps 79.88%. The quick search always kept 79.88%, so its floor now rises from 79.5 to 79.85. It is no fault test. |
+| The simulator's model refuses a mandate whose member or venue is unknown (seed 177) | Yes. It compared an empty signer with an empty key, and took a forgery that the council refused. | Yes. It still predicts each result exactly, and the seed is unchanged and passes. |
+| The simulator's ledger model queues what a lock blocks, and compares answers at the end of the block. `TestRefusableCommit` expects a wait. | Promise 12 changed. | Stricter. What should wait must not be answered, and the burn and the transfer must still be refused after the commit. |
+| The simulator lets a dated obligation keep an earlier cycle in its status, and outlast a run | It is a new feature. | Yes for plain obligations. For a dated one that is carried, the model does not check which cycle the status names. |
+| Netting no longer panics when it leaves out an obligation that fits (not listed by its author) | It changed no test, but every test had that assertion behind it. | Yes in netting's tests: with the bug of 47a1e2e put back, its test fails on the false shortfall. The simulator demands a shortfall, and `harness.Play` runs the audit. **`korvane check` alone now excuses such an obligation**, as it does one that the budget left out. |
+| The paced quota's four tests move to the fair queue | Its type is gone. | Yes. Three have the same assertions and size. The exact halving is replaced by bounds at three capacities. A large call beside a flood now waits its turn, and a test of leagues holds it to an equal share. |
+| `TestANewReaderFollowsAnyNumberOfAmendmentsPastHandovers` replaces the test of a handover's limit | The limit is gone. | Stricter. Each amendment must also be refused with its neighbour's path. |
+| `TestADiskIsKept...` gives a cycle, and not the time of a file | The command no longer trusts a clock. | Yes, with one more case. Reading that cycle from the disk has tests of its own. |
+| `TestAnInstructionThatWasLostIsAskedForUntilItComes` has two cases | Nodes now rest between cut-offs. | Yes. The old exact count holds while a cycle is due, and another at rest. |
+| The links of `TestEntryOrderedBeforeItsTurnIsOrderedAgain` serve blocks | Yes. A node that started late could never catch up. | Yes. No assertion changed. |
+| The SDK's tests choose which authority is asked first (not listed by its author) | Yes. `TestAnAcknowledgementNeedsThePresentKeys` needs a first acknowledgement with under three retired signers, and the time of day had come to choose the signers. | Yes. Without the line, the reader saw only that premise fail, and never the refusal of retired keys. |
+| The audit's planted cent is caught with other words | The shard's own audit now sees it first. | Yes. Another planted bug still needs the check of legs. Nearly every audit test also demands the same report from a divided audit. |
+| The Byzantine node pads a trade id, and not an ISIN. Its kinds of statement go one past the new last. | The formats changed. | Yes. Sizes, counts and timing are the same. |
+| The cramped feed has stretches, and no spilling | Spilling is gone. | Stricter: the same seed, five sizes of stretch, and exceptions too. |
+| `FuzzVolume` passes over a volume whose first key is empty | The format changed. | Not quite, for such a volume is parsed and not encoded again. Every other is. |
+| The replay passes over all of a reader's earliest reads of a divided workload (not listed by its author) | It is a new feature. Shares open an account by degrees. | Yes for an undivided workload. For a divided one, reads from before the opening balances are not judged. |
+| Pinned hashes and bytes, the first invalid outcome, `Salt` and `Side` beside the terms, and planted bugs that follow moved lines | The formats or the code changed. | Yes. `TestChoicesArePinned` gains a book, so that it still pins the deep search. The planted bugs were read, and not run. |
+
+The new fault test and the higher floor are this reader's own, and have had no second reading.
