@@ -11,6 +11,8 @@
 //     older obligation takes the place of a newer one where the rules of fairness say so.
 //  4. Blame (blame.go). Each obligation that is left out is told which account lacked how much.
 //
+// In a book of either size, urgent obligations then take the places that are due to them (urgent.go).
+//
 // Seven authorities must reach one digest. So the result depends only on the obligations, their order and the
 // funds. It does not depend on the number of cores, or on how the obligations were divided among calls of Add.
 package netting
@@ -73,8 +75,10 @@ func (f Funds) Of(account protocol.Account) int64 {
 
 // A Book is the obligations that a cycle tries. Fit does not change it, so it serves every attempt.
 type Book struct {
-	small *smallBook // or nil
-	large largeBook
+	small  *smallBook // or nil
+	large  largeBook
+	tally  *Tally
+	urgent []Urgency
 }
 
 // Whole nets every obligation. The legs are sorted by account, and none is zero.
@@ -109,17 +113,22 @@ func (b Book) Value() Sum {
 // the search. journal/36-tally-and-peel.md adds those up.
 func (b Book) Budget() int64 {
 	if b.small != nil {
-		return b.small.Budget()
+		return b.small.Budget() + b.urgentBudget()
 	}
-	return 2 * search.Budget(b.large.length, b.large.count)
+	return 2*search.Budget(b.large.length, b.large.count) + b.urgentBudget()
 }
 
 // Fit leaves out obligations by the rule until no account is short.
-func (b Book) Fit(request Request) Fit {
+func (b Book) Fit(request Request) (fit Fit) {
 	if b.small != nil {
-		return b.small.fit(request)
+		fit = b.small.fit(request)
+	} else {
+		fit = b.large.fit(request)
 	}
-	return b.large.fit(request)
+	if request.Rule == ByObligation {
+		fit = b.favourUrgent(fit, request.Funds)
+	}
+	return fit
 }
 
 // Limits says how many obligations package search is given, and how long the rest may take. All authorities must use the same.

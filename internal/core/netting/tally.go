@@ -193,7 +193,7 @@ func (t *Tally) Open(struck []uint32) Book {
 	first := !t.opened
 	t.opened = true
 	if t.small() {
-		return Book{small: openSmall(t.lists, t.carried, struck)}
+		return Book{small: openSmall(t.lists, t.carried, struck), tally: t}
 	}
 	if first {
 		t.postDeliveries(t.deliverNew)
@@ -201,7 +201,7 @@ func (t *Tally) Open(struck []uint32) Book {
 		t.struck = t.struck.grown(t.length)
 	}
 	t.strike(struck)
-	return Book{large: largeBook{Tally: t, size: t.length - len(struck)}}
+	return Book{large: largeBook{Tally: t, size: t.length - len(struck)}, tally: t}
 }
 
 // StrikeEarly does some of Open's work beforehand. It takes all the positions that are so far known to be struck,
