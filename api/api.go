@@ -191,6 +191,10 @@ func FromObligation(o *protocol.Obligation) *pb.Obligation {
 		m.Reference = o.Side.Reference
 		m.Tolerance = o.Side.Tolerance
 		m.Withdraw = o.Side.Withdraw
+		m.Modify = o.Side.Modify
+		m.Replaces = o.Side.Replaces
+		m.Hold = o.Side.Hold
+		m.Urgent = o.Side.Urgent
 	}
 	if !o.FromVenue() && o.Side.From != protocol.SellerParty {
 		m.BuyerSignature = o.BuyerSignature[:]
@@ -205,7 +209,10 @@ func FromObligation(o *protocol.Obligation) *pb.Obligation {
 func ToObligation(m *pb.Obligation) protocol.Obligation {
 	return protocol.Obligation{
 		Identity: ToIdentity(m), Terms: ToTerms(m), Cancel: m.GetCancel(),
-		Side:           protocol.Side{From: ToParty(m.GetSender()), Reference: m.GetReference(), Tolerance: m.GetTolerance(), Withdraw: m.GetWithdraw()},
+		Side: protocol.Side{
+			From: ToParty(m.GetSender()), Reference: m.GetReference(), Tolerance: m.GetTolerance(), Withdraw: m.GetWithdraw(),
+			Modify: m.GetModify(), Replaces: m.GetReplaces(), Hold: m.GetHold(), Urgent: m.GetUrgent(),
+		},
 		BuyerSignature: signature(m.GetBuyerSignature()), SellerSignature: signature(m.GetSellerSignature()),
 	}
 }

@@ -24,6 +24,9 @@ type Funding struct {
 	// Day is that of the next cut-off, and Obligations counts those that are due by then.
 	Day         protocol.Date
 	Obligations int
+	// OnHold counts the unsettled obligations that a party holds. One that the member holds is in no need. Of one that
+	// only the counterparty holds, what goes out counts and what comes in does not, since it may be released at any moment.
+	OnHold int
 	// Needs has every asset that those obligations move, in the genesis order.
 	Needs []Need
 	// Later has each later settlement date on which the member has obligations, in order.
@@ -92,14 +95,24 @@ func (h *Handle) Funding(ctx context.Context, progress func(obligations int)) (*
 				days[day] = flows{}
 			}
 			counts[day]++
+			if o.OnHoldBy != 0 {
+				f.OnHold++
+			}
+			if o.Own.Hold {
+				continue
+			}
 			of := days[day].of
 			cash, units := of(protocol.CashName).Out, of(o.ISIN).In
 			if o.Seller == h.name {
 				cash = of(protocol.CashName).In
 				units = of(o.ISIN).Out
 			}
-			cash.Add(cash, amount.SetUint64(o.Cash))
-			units.Add(units, amount.SetUint64(o.Quantity))
+			if o.OnHoldBy == 0 || o.Buyer == h.name {
+				cash.Add(cash, amount.SetUint64(o.Cash))
+			}
+			if o.OnHoldBy == 0 || o.Seller == h.name {
+				units.Add(units, amount.SetUint64(o.Quantity))
+			}
 		}
 		return true
 	}
@@ -173,11 +186,11 @@ func positive(n *big.Int) *big.Int {
 // its Shortfall says which party was short the last time.
 type Risk struct {
 	Outcome
-	// ShortOf is the asset of which the member has too little for it, or empty if it only was carried.
+	// ShortOf is the asset of which the member has too little for it, or empty if it only was carried or is held.
 	ShortOf string
 }
 
-// AtRisk yields those of the obligations that are due by [Funding.Day] that were carried, or that take from an account
+// AtRisk yields those of the obligations that are due by [Funding.Day] that were carried or are held, or that take from an account
 // which is short. Which of the latter the council would exclude depends on everybody's business.
 // Under the "member" rule it would be all of the member's. They are read again, not kept in memory.
 func (f *Funding) AtRisk(ctx context.Context) iter.Seq2[Risk, error] {
@@ -204,7 +217,7 @@ func (f *Funding) AtRisk(ctx context.Context) iter.Seq2[Risk, error] {
 					if short[owed] {
 						risk.ShortOf = owed
 					}
-					if risk.SettlementDate <= f.Day && (risk.ShortOf != "" || risk.State == Carried) {
+					if risk.SettlementDate <= f.Day && (risk.ShortOf != "" || risk.State == Carried || risk.OnHoldBy != 0) {
 						more = yield(risk, nil)
 					}
 				}

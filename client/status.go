@@ -50,8 +50,19 @@ type Status struct {
 	// TriedUntil is the last day that will try it, while an obligation with dates is waiting or carried.
 	TriedUntil protocol.Date `json:"tried_until,omitzero"`
 	Matching
+	Holds
 	// Parts has the parts of a shaped trade, in order. Proofs and feeds number them from 1.
 	Parts []PartStatus `json:"parts,omitzero"`
+}
+
+// Holds is what a trade's status says of holds and urgent marks.
+type Holds struct {
+	// HeldBy says who was holding it, if that is why the status's cycle carried or rejected it.
+	HeldBy protocol.Party `json:"held_by,omitzero"`
+	// While the trade is open, OnHoldBy says who holds it now, and Own has the member's own conditions.
+	// Feeds of outcomes leave both out. Of a shaped trade they are in the trade's status, and not in its parts'.
+	OnHoldBy protocol.Party      `json:"on_hold_by,omitzero"`
+	Own      protocol.Conditions `json:"own,omitzero"`
 }
 
 // Matching is what a trade's status says of rows that one party has sent alone.
@@ -84,7 +95,8 @@ func (s Status) Final() bool {
 func (s Status) Equal(other Status) bool {
 	samePart := func(a, b PartStatus) bool { return a.Quantity == b.Quantity && a.Cash == b.Cash && a.Equal(b.Status) }
 	return s.State == other.State && s.FirstCycle == other.FirstCycle && s.Cycle == other.Cycle &&
-		s.Matching == other.Matching && s.Shortfall == other.Shortfall && s.Reason == other.Reason && s.TriedUntil == other.TriedUntil && slices.EqualFunc(s.Parts, other.Parts, samePart)
+		s.Matching == other.Matching && s.Holds == other.Holds &&
+		s.Shortfall == other.Shortfall && s.Reason == other.Reason && s.TriedUntil == other.TriedUntil && slices.EqualFunc(s.Parts, other.Parts, samePart)
 }
 
 // A Shortfall says which party could not pay or deliver. The two parties are told different things.
@@ -178,6 +190,10 @@ func toStatus(m *pb.Status) Status {
 		State: statesOfStatus[m.GetState()], FirstCycle: m.GetFirstCycle(), Cycle: m.GetCycle(),
 		Shortfall: Shortfall{Member: short.GetMember(), Asset: short.GetAsset(), ShortfallAmount: short.GetLacked(), KnockOn: short.GetKnockOn()},
 		Reason:    reasonOf(m.GetRefusal()), TriedUntil: protocol.Date(m.GetLastDay()),
+		Holds: Holds{
+			HeldBy: api.ToParty(m.GetHeldBy()), OnHoldBy: api.ToParty(m.GetOnHoldBy()),
+			Own: protocol.Conditions{Version: m.GetOwn().GetVersion(), Hold: m.GetOwn().GetHold(), Urgent: m.GetOwn().GetUrgent()},
+		},
 		Matching: Matching{
 			Matched: m.GetMatched(), UnmatchedSides: api.ToParty(m.GetUnmatchedSides()), SidesDiffer: protocol.TermSet(m.GetSidesDiffer()),
 			CancellationRequestedBy: api.ToParty(m.GetCancellationRequestedBy()),

@@ -188,6 +188,8 @@ func (n *Network) ObligationDigest(o *Obligation) Hash {
 		label = labelCancelRequest
 	case o.Cancel:
 		label = labelCancel
+	case o.Side.Modify:
+		label = labelModification
 	case o.Side.Withdraw:
 		label = labelWithdrawal
 	case o.OneSided():

@@ -39,6 +39,7 @@ const (
 	labelSide          = "korvane/1/side"
 	labelWithdrawal    = "korvane/1/withdrawal"
 	labelCancelRequest = "korvane/1/cancellation-request"
+	labelModification  = "korvane/1/modification"
 	labelTransaction   = "korvane/1/order"
 	labelRequest       = "korvane/1/reservation"
 	labelAuthToken     = "korvane/1/pass"

@@ -45,6 +45,13 @@ const (
 	AlreadyMatched Reason = "ALREADY_MATCHED"
 	NotSaved       Reason = "NOT_SAVED"
 
+	BadModification   Reason = "BAD_MODIFICATION"
+	NotHoldable       Reason = "NOT_HOLDABLE"
+	StaleVersion      Reason = "STALE_VERSION"
+	FutureVersion     Reason = "FUTURE_VERSION"
+	ModificationLimit Reason = "MODIFICATION_LIMIT"
+	Held              Reason = "HELD"
+
 	// These two are no answer to a row. They say why it has none yet.
 	ObligationLimit Reason = "OBLIGATION_LIMIT"
 	RetryLimit      Reason = "RETRY_LIMIT"
@@ -123,6 +130,13 @@ var advice = map[Reason]string{
 	AlreadyMatched: "The side has been matched, and cannot be withdrawn; each party must ask to cancel the trade.",
 	NotSaved:       "No trade is saved under this identity; withdraw your side if it is unmatched, or ask again once it is matched.",
 
+	BadModification:   "A modification has a sender, a reference and the version that it replaces, and has no terms or tolerance; no other row has hold, urgent or replaces.",
+	NotHoldable:       "Only a trade that was matched from sides, or whose signed terms have may_hold, can be held; ask the counterparty to cancel it instead.",
+	StaleVersion:      "Another modification has replaced the version that this one names; read your version from the trade's status, and sign a new one.",
+	FutureVersion:     "Your conditions of the trade have not reached the version that this names; read your version from the trade's status, and sign a new one.",
+	ModificationLimit: "You have held, released or marked as many obligations as this shard takes from one member in a cycle; send it again after the cut-off.",
+	Held:              "A party was still holding it when its carries or its days ran out; use a new trade id for a new trade.",
+
 	ObligationLimit: "This is not a refusal: a party has reached its limit of new obligations for this cycle; send it again after the cut-off.",
 	RetryLimit:      "This is not a refusal: you have sent this node too many rows that saved nothing new; ask for their status instead, or send them again more slowly.",
 
@@ -169,10 +183,10 @@ func (r Reason) Advice() string { return advice[r] }
 // Lasting reports whether a shard's answer to an obligation stays true for good: the acknowledgement,
 // a conflict, or a forgotten date. A proof does not say when it was made, so it is enough for these alone.
 // Any other refusal by a shard can be overtaken by a later copy of the obligation that is saved.
-// The ends of a side last too.
+// The ends of a side last too, and so do two refusals of a modification.
 func (r Reason) Lasting() bool {
 	switch r {
-	case OK, Conflict, Forgotten, SideChanged, SideWithdrawn, SideExpired, AlreadyMatched:
+	case OK, Conflict, Forgotten, SideChanged, SideWithdrawn, SideExpired, AlreadyMatched, NotHoldable, StaleVersion:
 		return true
 	}
 	return false
@@ -186,7 +200,8 @@ func (r Reason) Kept() bool { return r == Unmatched || r == CancellationRequeste
 // that the same trade can then be saved under the same identity.
 func (r Reason) Provisional() bool {
 	switch r {
-	case MemberSuspended, SecurityDelisted, KeyReplaced, FutureTradeDate, StaleTradeDate, TooLate, VenueSuspended, NoMandate, SideExists, SideLimit, NotSaved:
+	case MemberSuspended, SecurityDelisted, KeyReplaced, FutureTradeDate, StaleTradeDate, TooLate, VenueSuspended, NoMandate, SideExists, SideLimit, NotSaved,
+		FutureVersion, ModificationLimit:
 		return true
 	}
 	return r.Dated()

@@ -69,24 +69,39 @@ func (id *Identity) PartyOf(member string) Party {
 	return 0
 }
 
-// A Side makes an [Obligation] a row that one party signs alone. There are three kinds of such row, and each has its own label:
+// A Side makes an [Obligation] a row that one party signs alone. There are four kinds of such row, and each has its own label:
 //
 //   - A side is one party's half of a trade. It needs no trade id. The service matches it with the other party's side.
 //   - A withdrawal ends a side for good, unless it has been matched. See [SideID.Withdrawal].
 //   - A cancellation request is one party's half of a cancellation. See [Identity.CancellationRequest].
+//   - A modification holds a saved trade, releases it, or marks it urgent. See [Identity.Modification].
 type Side struct {
-	From Party
 	// Reference is the sender's own name for the side. It has the form of a trade id.
 	Reference string
 	// Tolerance is how far the seller's cash may be from the buyer's, either way. Only a buyer's side may have one.
 	Tolerance uint64
-	Withdraw  bool
+	// Replaces is the version of the sender's [Conditions] in whose place a modification puts Hold and Urgent.
+	Replaces uint64
+
+	From                 Party
+	Withdraw             bool
+	Modify, Hold, Urgent bool
 }
+
+// The byte after the tolerance is one of these, or else 0. A modification's own fields follow it.
+const (
+	withdrawalKind   = 1
+	modificationKind = 2
+)
 
 // AppendSide appends the side's encoding.
 func (s Side) AppendSide(b []byte) []byte {
 	b = wire.AppendBytes(append(b, byte(s.From)), s.Reference)
-	return wire.AppendBool(wire.AppendUint(b, s.Tolerance), s.Withdraw)
+	b = wire.AppendUint(b, s.Tolerance)
+	if s.Modify {
+		return wire.AppendBool(wire.AppendBool(wire.AppendUint(append(b, modificationKind), s.Replaces), s.Hold), s.Urgent)
+	}
+	return wire.AppendBool(b, s.Withdraw)
 }
 
 // ReadSide undoes AppendSide.
@@ -95,7 +110,15 @@ func ReadSide(r *wire.Reader) Side {
 		From:      Party(r.Byte()),
 		Reference: r.Text(),
 		Tolerance: r.Uint(),
-		Withdraw:  r.Bool(),
+	}
+	switch r.UpTo(modificationKind) {
+	case withdrawalKind:
+		s.Withdraw = true
+	case modificationKind:
+		s.Modify = true
+		s.Replaces = r.Uint()
+		s.Hold = r.Bool()
+		s.Urgent = r.Bool()
 	}
 	r.Require(s.From == BuyerParty || s.From == SellerParty)
 	return s
@@ -104,8 +127,10 @@ func ReadSide(r *wire.Reader) Side {
 // OneSided reports whether one party signs the row alone.
 func (o *Obligation) OneSided() bool { return o.Side != Side{} }
 
-// IsSide reports whether the row is a side, and not a withdrawal, a cancellation request, or a row that both parties sign.
-func (o *Obligation) IsSide() bool { return o.OneSided() && !o.Side.Withdraw && !o.Cancel }
+// IsSide reports whether the row is a side, and not a withdrawal, a cancellation request, a modification, or a row that both parties sign.
+func (o *Obligation) IsSide() bool {
+	return o.OneSided() && !o.Side.Withdraw && !o.Side.Modify && !o.Cancel
+}
 
 // Signature returns the place of the buyer's or the seller's signature.
 func (o *Obligation) Signature(of Party) *edsig.Signature {
@@ -252,6 +277,8 @@ func (s Side) checkForm(tradeID string, cancel, namesVenue, bare bool) Reason {
 	switch {
 	case s.From != BuyerParty && s.From != SellerParty, (cancel || s.Withdraw) && !bare:
 		return BadSide
+	case s.Modify || s.Hold || s.Urgent || s.Replaces != 0:
+		return s.checkModification(tradeID, cancel, bare)
 	case cancel && s != Side{From: s.From}, !cancel && namesVenue:
 		return BadSide
 	case cancel && !validName(tradeID) && !IsPairID(tradeID):

@@ -154,8 +154,9 @@ func vectors() object {
 				"member": p.Member, "group": p.Group, "expires_ms": p.Expires, "digest": hexHash(home.AuthTokenDigest(p)), "signature": hexOf(p.Signature[:]),
 			}
 		}),
-		"venues": venueVectors(),
-		"sides":  sideVectors(),
+		"venues":        venueVectors(),
+		"sides":         sideVectors(),
+		"modifications": modificationVectors(),
 		"trees": each([]int{1, 2, 3, 7}, func(n int) object {
 			items := [][]byte{{}, {1}, {2}, {3}, {4}, {5}, {6}}[:n]
 			tree := TreeOf(items)

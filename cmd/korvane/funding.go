@@ -60,7 +60,7 @@ and those that were carried. With --json the needs come first, and then each of 
 				row := outcomeJSON(&risk.Outcome)
 				row.ShortOf = risk.ShortOf
 				out.add(row, nil, func(w io.Writer) {
-					fmt.Fprintf(w, "%s%s: %s", heading, c.describeTrade(&risk.Outcome), describeStatus(risk.Status))
+					fmt.Fprintf(w, "%s%s: %s", heading, c.describeTrade(&risk.Outcome), describeStatus(risk.Status)+describeConditions(risk.Holds))
 					heading = ""
 					if risk.ShortOf != "" {
 						fmt.Fprintf(w, "; you are short of %s", risk.ShortOf)
@@ -100,14 +100,18 @@ func (c *caller) printNeeds(f *client.Funding, all bool, unmatched int) error {
 		After       uint64            `json:"after_cycle"`
 		CutoffMS    int64             `json:"next_cutoff_ms"`
 		Obligations int               `json:"obligations"`
+		OnHold      int               `json:"on_hold,omitzero"`
 		Funded      bool              `json:"funded"`
 		Needs       []client.Need     `json:"needs"`
 		Later       []client.LaterDay `json:"later,omitzero"`
 		Unmatched   int               `json:"unmatched_sides,omitzero"`
-	}{Member: c.member, After: f.After, CutoffMS: cutoff.UnixMilli(), Obligations: f.Obligations, Funded: funded, Needs: needs, Later: later, Unmatched: unmatched}, func(w io.Writer) {
+	}{Member: c.member, After: f.After, CutoffMS: cutoff.UnixMilli(), Obligations: f.Obligations, OnHold: f.OnHold, Funded: funded, Needs: needs, Later: later, Unmatched: unmatched}, func(w io.Writer) {
 		fmt.Fprintf(w, "%s, after cycle %d: %d unsettled. The next cut-off is at %s UTC, in %v.\n",
 			c.member, f.After, f.Obligations, cutoff.UTC().Format(time.TimeOnly), time.Until(cutoff).Round(time.Second))
 		printNeedRows(w, needs)
+		if f.OnHold > 0 {
+			fmt.Fprintf(w, "On hold: %d. Nothing is counted as coming in from those, nor as going out if you hold them.\n", f.OnHold)
+		}
 		if funded {
 			fmt.Fprintln(w, "There is nothing to fund, if every counterparty performs.")
 		}

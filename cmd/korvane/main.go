@@ -46,6 +46,7 @@ Every command has --json, and --help with an example.`,
 		mandateCommand(), mandatesCommand())
 	addGroup(root, "Trade by sending only your own side:", matchCommand(), sideCommand(), unmatchedCommand(), allegementsCommand(),
 		withdrawCommand(), requestCancelCommand())
+	addGroup(root, "Say when a saved trade may settle:", holdCommand(), releaseHoldCommand(), urgentCommand())
 	addGroup(root, "See what happened, as a member:", obligationCommand(), outcomesCommand(), positionsCommand(),
 		statementCommand(), cycleCommand(), proveCommand(), renewCommand(), verifyCommand())
 	addGroup(root, "Move and pledge holdings:", mintCommand(), burnCommand(), transferCommand(),

@@ -38,22 +38,9 @@ or give obligations in FILE or standard input as for submit.`,
 	cmd.Flags().BoolVar(&wait, "wait", false, "wait until each that is saved is settled or rejected")
 	cmd.MarkFlagsRequiredTogether("buyer", "seller", "trade-id")
 	return c.bind(cmd, func(ctx context.Context, args []string) error {
-		var identities []protocol.Identity
-		named := cmd.Flags().Changed("trade-id")
-		if named {
-			identities = append(identities, id)
-		}
-		if !named || len(args) > 0 {
-			f, err := c.readOwnTrades(args, id.TradeDate)
-			if err == nil {
-				err = faultsOf(f)
-			}
-			if err != nil {
-				return err
-			}
-			for i := range f.Rows {
-				identities = append(identities, f.Rows[i].Identity)
-			}
+		identities, err := c.namedTrades(cmd, id, args)
+		if err != nil {
+			return err
 		}
 		statuses, err := c.statuses(ctx, identities, wait)
 		if err != nil {
@@ -69,11 +56,33 @@ or give obligations in FILE or standard input as for submit.`,
 				TradeID string `json:"trade_id"`
 				client.Status
 			}{TradeID: identities[i].TradeID, Status: s}, nil, func(w io.Writer) {
-				fmt.Fprintf(w, "trade %q: %s%s\n", identities[i].TradeID, describeStatus(s), describeMatching(s.Matching))
+				fmt.Fprintf(w, "trade %q: %s%s\n", identities[i].TradeID, describeStatus(s), describeMatching(s.Matching)+describeConditions(s.Holds))
 			})
 		}
 		return cmp.Or(out.flush(), refusal)
 	})
+}
+
+// namedTrades returns the trade that the flags name, and those in a file. Without the flags it reads standard input.
+func (c *caller) namedTrades(cmd *cobra.Command, id protocol.Identity, args []string) (identities []protocol.Identity, _ error) {
+	named := cmd.Flags().Changed("trade-id")
+	if named {
+		identities = append(identities, id)
+	}
+	if named && len(args) == 0 {
+		return identities, nil
+	}
+	f, err := c.readOwnTrades(args, id.TradeDate)
+	if err == nil {
+		err = faultsOf(f)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for i := range f.Rows {
+		identities = append(identities, f.Rows[i].Identity)
+	}
+	return identities, nil
 }
 
 func (c *caller) statuses(ctx context.Context, identities []protocol.Identity, wait bool) (all []client.Status, _ error) {
@@ -107,6 +116,9 @@ func describeStatus(s client.Status) string {
 		why = ": " + lack.String()
 	} else if s.Reason != protocol.OK {
 		why = ": " + string(s.Reason)
+	}
+	if s.HeldBy != 0 {
+		why = ": held by " + describeParties(s.HeldBy)
 	}
 	switch s.State {
 	case "":

@@ -259,7 +259,7 @@ func (x GetCycleResponse_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GetCycleResponse_State.Descriptor instead.
 func (GetCycleResponse_State) EnumDescriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{16, 0}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type ReservationRequest_Action int32
@@ -314,7 +314,7 @@ func (x ReservationRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReservationRequest_Action.Descriptor instead.
 func (ReservationRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{19, 0}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type GetReservationResponse_State int32
@@ -380,7 +380,7 @@ func (x GetReservationResponse_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GetReservationResponse_State.Descriptor instead.
 func (GetReservationResponse_State) EnumDescriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{24, 0}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{25, 0}
 }
 
 type Order_Kind int32
@@ -432,7 +432,7 @@ func (x Order_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Order_Kind.Descriptor instead.
 func (Order_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{28, 0}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{29, 0}
 }
 
 // An auth token, which says who is calling. It is signed for the group that is called.
@@ -610,7 +610,13 @@ type Obligation struct {
 	// How far the seller's cash may be from that of a buyer's side, up to 2,500 minor units. The seller's amount settles.
 	Tolerance uint64 `protobuf:"varint,19,opt,name=tolerance,proto3" json:"tolerance,omitempty"`
 	// Makes this the withdrawal of the side with this identity, sender and reference. It has no terms.
-	Withdraw      bool `protobuf:"varint,20,opt,name=withdraw,proto3" json:"withdraw,omitempty"`
+	Withdraw bool `protobuf:"varint,20,opt,name=withdraw,proto3" json:"withdraw,omitempty"`
+	// Makes this the sender's modification of a saved trade. It has no terms, and needs a reference that is new for each.
+	// It puts hold and urgent in the place of the sender's conditions, if replaces is the version of those. The first is 0.
+	Modify        bool   `protobuf:"varint,21,opt,name=modify,proto3" json:"modify,omitempty"`
+	Replaces      uint64 `protobuf:"varint,22,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Hold          bool   `protobuf:"varint,23,opt,name=hold,proto3" json:"hold,omitempty"`
+	Urgent        bool   `protobuf:"varint,24,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -781,6 +787,34 @@ func (x *Obligation) GetTolerance() uint64 {
 func (x *Obligation) GetWithdraw() bool {
 	if x != nil {
 		return x.Withdraw
+	}
+	return false
+}
+
+func (x *Obligation) GetModify() bool {
+	if x != nil {
+		return x.Modify
+	}
+	return false
+}
+
+func (x *Obligation) GetReplaces() uint64 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
+}
+
+func (x *Obligation) GetHold() bool {
+	if x != nil {
+		return x.Hold
+	}
+	return false
+}
+
+func (x *Obligation) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
 	}
 	return false
 }
@@ -1412,8 +1446,13 @@ type Status struct {
 	SidesDiffer    uint32 `protobuf:"varint,22,opt,name=sides_differ,json=sidesDiffer,proto3" json:"sides_differ,omitempty"`
 	// While the trade is open: who has asked, alone, to cancel it.
 	CancellationRequestedBy Party `protobuf:"varint,23,opt,name=cancellation_requested_by,json=cancellationRequestedBy,proto3,enum=korvane.v1.Party" json:"cancellation_requested_by,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Who was holding it, if that is why the cycle carried or rejected it.
+	HeldBy Party `protobuf:"varint,24,opt,name=held_by,json=heldBy,proto3,enum=korvane.v1.Party" json:"held_by,omitempty"`
+	// While the trade is open: who holds it now, and the caller's own conditions. GetOutcomes leaves these out, and a venue is not told them.
+	OnHoldBy      Party       `protobuf:"varint,25,opt,name=on_hold_by,json=onHoldBy,proto3,enum=korvane.v1.Party" json:"on_hold_by,omitempty"`
+	Own           *Conditions `protobuf:"bytes,26,opt,name=own,proto3" json:"own,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -1523,6 +1562,89 @@ func (x *Status) GetCancellationRequestedBy() Party {
 	return Party_PARTY_UNSPECIFIED
 }
 
+func (x *Status) GetHeldBy() Party {
+	if x != nil {
+		return x.HeldBy
+	}
+	return Party_PARTY_UNSPECIFIED
+}
+
+func (x *Status) GetOnHoldBy() Party {
+	if x != nil {
+		return x.OnHoldBy
+	}
+	return Party_PARTY_UNSPECIFIED
+}
+
+func (x *Status) GetOwn() *Conditions {
+	if x != nil {
+		return x.Own
+	}
+	return nil
+}
+
+// What one party has last asked of a saved trade.
+type Conditions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many of the party's modifications have been saved. Its next one must name this.
+	Version       uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Hold          bool   `protobuf:"varint,2,opt,name=hold,proto3" json:"hold,omitempty"`
+	Urgent        bool   `protobuf:"varint,3,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Conditions) Reset() {
+	*x = Conditions{}
+	mi := &file_korvane_v1_korvane_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Conditions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Conditions) ProtoMessage() {}
+
+func (x *Conditions) ProtoReflect() protoreflect.Message {
+	mi := &file_korvane_v1_korvane_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Conditions.ProtoReflect.Descriptor instead.
+func (*Conditions) Descriptor() ([]byte, []int) {
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Conditions) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Conditions) GetHold() bool {
+	if x != nil {
+		return x.Hold
+	}
+	return false
+}
+
+func (x *Conditions) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
+	}
+	return false
+}
+
 // One of the obligations into which a shaped trade is divided.
 type PartStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1536,7 +1658,7 @@ type PartStatus struct {
 
 func (x *PartStatus) Reset() {
 	*x = PartStatus{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[12]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1670,7 @@ func (x *PartStatus) String() string {
 func (*PartStatus) ProtoMessage() {}
 
 func (x *PartStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[12]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1683,7 @@ func (x *PartStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartStatus.ProtoReflect.Descriptor instead.
 func (*PartStatus) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{12}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PartStatus) GetQuantity() uint64 {
@@ -1601,7 +1723,7 @@ type Shortfall struct {
 
 func (x *Shortfall) Reset() {
 	*x = Shortfall{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[13]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1735,7 @@ func (x *Shortfall) String() string {
 func (*Shortfall) ProtoMessage() {}
 
 func (x *Shortfall) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[13]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1748,7 @@ func (x *Shortfall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shortfall.ProtoReflect.Descriptor instead.
 func (*Shortfall) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{13}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Shortfall) GetMember() string {
@@ -1669,7 +1791,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[14]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1803,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[14]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1816,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{14}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Proof) GetAttestation() []byte {
@@ -1728,7 +1850,7 @@ type GetCycleRequest struct {
 
 func (x *GetCycleRequest) Reset() {
 	*x = GetCycleRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[15]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1862,7 @@ func (x *GetCycleRequest) String() string {
 func (*GetCycleRequest) ProtoMessage() {}
 
 func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[15]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1875,7 @@ func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleRequest.ProtoReflect.Descriptor instead.
 func (*GetCycleRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{15}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetCycleRequest) GetPass() *Pass {
@@ -1790,7 +1912,7 @@ type GetCycleResponse struct {
 
 func (x *GetCycleResponse) Reset() {
 	*x = GetCycleResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[16]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1924,7 @@ func (x *GetCycleResponse) String() string {
 func (*GetCycleResponse) ProtoMessage() {}
 
 func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[16]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1937,7 @@ func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleResponse.ProtoReflect.Descriptor instead.
 func (*GetCycleResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{16}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetCycleResponse) GetState() GetCycleResponse_State {
@@ -1895,7 +2017,7 @@ type Netting struct {
 
 func (x *Netting) Reset() {
 	*x = Netting{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[17]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +2029,7 @@ func (x *Netting) String() string {
 func (*Netting) ProtoMessage() {}
 
 func (x *Netting) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[17]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +2042,7 @@ func (x *Netting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Netting.ProtoReflect.Descriptor instead.
 func (*Netting) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{17}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Netting) GetSteps() uint64 {
@@ -1984,7 +2106,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[18]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2118,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[18]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2131,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{18}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Attempt) GetNumber() uint32 {
@@ -2078,7 +2200,7 @@ type ReservationRequest struct {
 
 func (x *ReservationRequest) Reset() {
 	*x = ReservationRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[19]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2212,7 @@ func (x *ReservationRequest) String() string {
 func (*ReservationRequest) ProtoMessage() {}
 
 func (x *ReservationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[19]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2225,7 @@ func (x *ReservationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationRequest.ProtoReflect.Descriptor instead.
 func (*ReservationRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{19}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReservationRequest) GetAction() ReservationRequest_Action {
@@ -2172,7 +2294,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[20]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2184,7 +2306,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[20]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2197,7 +2319,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{20}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReserveRequest) GetPass() *Pass {
@@ -2224,7 +2346,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[21]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2358,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[21]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2371,7 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{21}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReserveResponse) GetResults() []*Result {
@@ -2271,7 +2393,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[22]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2405,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[22]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2418,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{22}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Result) GetRefusal() *Refusal {
@@ -2324,7 +2446,7 @@ type GetReservationRequest struct {
 
 func (x *GetReservationRequest) Reset() {
 	*x = GetReservationRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[23]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2458,7 @@ func (x *GetReservationRequest) String() string {
 func (*GetReservationRequest) ProtoMessage() {}
 
 func (x *GetReservationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[23]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2471,7 @@ func (x *GetReservationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReservationRequest.ProtoReflect.Descriptor instead.
 func (*GetReservationRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{23}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetReservationRequest) GetPass() *Pass {
@@ -2386,7 +2508,7 @@ type GetReservationResponse struct {
 
 func (x *GetReservationResponse) Reset() {
 	*x = GetReservationResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[24]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2398,7 +2520,7 @@ func (x *GetReservationResponse) String() string {
 func (*GetReservationResponse) ProtoMessage() {}
 
 func (x *GetReservationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[24]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2411,7 +2533,7 @@ func (x *GetReservationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReservationResponse.ProtoReflect.Descriptor instead.
 func (*GetReservationResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{24}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetReservationResponse) GetState() GetReservationResponse_State {
@@ -2457,7 +2579,7 @@ type ListReservationsRequest struct {
 
 func (x *ListReservationsRequest) Reset() {
 	*x = ListReservationsRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[25]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2469,7 +2591,7 @@ func (x *ListReservationsRequest) String() string {
 func (*ListReservationsRequest) ProtoMessage() {}
 
 func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[25]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2482,7 +2604,7 @@ func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservationsRequest.ProtoReflect.Descriptor instead.
 func (*ListReservationsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{25}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListReservationsRequest) GetPass() *Pass {
@@ -2525,7 +2647,7 @@ type ListReservationsResponse struct {
 
 func (x *ListReservationsResponse) Reset() {
 	*x = ListReservationsResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[26]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2659,7 @@ func (x *ListReservationsResponse) String() string {
 func (*ListReservationsResponse) ProtoMessage() {}
 
 func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[26]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2672,7 @@ func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservationsResponse.ProtoReflect.Descriptor instead.
 func (*ListReservationsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{26}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListReservationsResponse) GetReservations() []*OpenReservation {
@@ -2587,7 +2709,7 @@ type OpenReservation struct {
 
 func (x *OpenReservation) Reset() {
 	*x = OpenReservation{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[27]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2599,7 +2721,7 @@ func (x *OpenReservation) String() string {
 func (*OpenReservation) ProtoMessage() {}
 
 func (x *OpenReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[27]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2612,7 +2734,7 @@ func (x *OpenReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenReservation.ProtoReflect.Descriptor instead.
 func (*OpenReservation) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{27}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *OpenReservation) GetMember() string {
@@ -2687,7 +2809,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[28]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +2821,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[28]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2712,7 +2834,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{28}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Order) GetKind() Order_Kind {
@@ -2761,7 +2883,7 @@ type Posting struct {
 
 func (x *Posting) Reset() {
 	*x = Posting{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[29]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2773,7 +2895,7 @@ func (x *Posting) String() string {
 func (*Posting) ProtoMessage() {}
 
 func (x *Posting) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[29]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2786,7 +2908,7 @@ func (x *Posting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Posting.ProtoReflect.Descriptor instead.
 func (*Posting) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{29}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Posting) GetMember() string {
@@ -2820,7 +2942,7 @@ type PlaceOrdersRequest struct {
 
 func (x *PlaceOrdersRequest) Reset() {
 	*x = PlaceOrdersRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[30]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2832,7 +2954,7 @@ func (x *PlaceOrdersRequest) String() string {
 func (*PlaceOrdersRequest) ProtoMessage() {}
 
 func (x *PlaceOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[30]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2845,7 +2967,7 @@ func (x *PlaceOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlaceOrdersRequest.ProtoReflect.Descriptor instead.
 func (*PlaceOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{30}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PlaceOrdersRequest) GetPass() *Pass {
@@ -2872,7 +2994,7 @@ type PlaceOrdersResponse struct {
 
 func (x *PlaceOrdersResponse) Reset() {
 	*x = PlaceOrdersResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[31]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2884,7 +3006,7 @@ func (x *PlaceOrdersResponse) String() string {
 func (*PlaceOrdersResponse) ProtoMessage() {}
 
 func (x *PlaceOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[31]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2897,7 +3019,7 @@ func (x *PlaceOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlaceOrdersResponse.ProtoReflect.Descriptor instead.
 func (*PlaceOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{31}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PlaceOrdersResponse) GetResults() []*Result {
@@ -2928,7 +3050,7 @@ type GetPositionsRequest struct {
 
 func (x *GetPositionsRequest) Reset() {
 	*x = GetPositionsRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[32]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2940,7 +3062,7 @@ func (x *GetPositionsRequest) String() string {
 func (*GetPositionsRequest) ProtoMessage() {}
 
 func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[32]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2953,7 +3075,7 @@ func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsRequest.ProtoReflect.Descriptor instead.
 func (*GetPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{32}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetPositionsRequest) GetPass() *Pass {
@@ -3043,7 +3165,7 @@ type GetPositionsResponse struct {
 
 func (x *GetPositionsResponse) Reset() {
 	*x = GetPositionsResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[33]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3055,7 +3177,7 @@ func (x *GetPositionsResponse) String() string {
 func (*GetPositionsResponse) ProtoMessage() {}
 
 func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[33]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3068,7 +3190,7 @@ func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsResponse.ProtoReflect.Descriptor instead.
 func (*GetPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{33}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetPositionsResponse) GetVersion() uint64 {
@@ -3112,7 +3234,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[34]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3124,7 +3246,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[34]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3137,7 +3259,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{34}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Position) GetAsset() string {
@@ -3179,7 +3301,7 @@ type WatchVerdictsRequest struct {
 
 func (x *WatchVerdictsRequest) Reset() {
 	*x = WatchVerdictsRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[35]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3191,7 +3313,7 @@ func (x *WatchVerdictsRequest) String() string {
 func (*WatchVerdictsRequest) ProtoMessage() {}
 
 func (x *WatchVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[35]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3204,7 +3326,7 @@ func (x *WatchVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*WatchVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{35}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *WatchVerdictsRequest) GetPass() *Pass {
@@ -3235,7 +3357,7 @@ type WatchVerdictsResponse struct {
 
 func (x *WatchVerdictsResponse) Reset() {
 	*x = WatchVerdictsResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[36]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3369,7 @@ func (x *WatchVerdictsResponse) String() string {
 func (*WatchVerdictsResponse) ProtoMessage() {}
 
 func (x *WatchVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[36]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3382,7 @@ func (x *WatchVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*WatchVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{36}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WatchVerdictsResponse) GetCycle() uint64 {
@@ -3306,7 +3428,7 @@ type GetInfoRequest struct {
 
 func (x *GetInfoRequest) Reset() {
 	*x = GetInfoRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[37]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3318,7 +3440,7 @@ func (x *GetInfoRequest) String() string {
 func (*GetInfoRequest) ProtoMessage() {}
 
 func (x *GetInfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[37]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3331,7 +3453,7 @@ func (x *GetInfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInfoRequest.ProtoReflect.Descriptor instead.
 func (*GetInfoRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{37}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{38}
 }
 
 type GetInfoResponse struct {
@@ -3386,7 +3508,7 @@ type GetInfoResponse struct {
 
 func (x *GetInfoResponse) Reset() {
 	*x = GetInfoResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[38]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3398,7 +3520,7 @@ func (x *GetInfoResponse) String() string {
 func (*GetInfoResponse) ProtoMessage() {}
 
 func (x *GetInfoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[38]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3411,7 +3533,7 @@ func (x *GetInfoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInfoResponse.ProtoReflect.Descriptor instead.
 func (*GetInfoResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{38}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetInfoResponse) GetNode() string {
@@ -3602,7 +3724,7 @@ type IntakeBacklog struct {
 
 func (x *IntakeBacklog) Reset() {
 	*x = IntakeBacklog{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[39]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3614,7 +3736,7 @@ func (x *IntakeBacklog) String() string {
 func (*IntakeBacklog) ProtoMessage() {}
 
 func (x *IntakeBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[39]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3627,7 +3749,7 @@ func (x *IntakeBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntakeBacklog.ProtoReflect.Descriptor instead.
 func (*IntakeBacklog) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{39}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *IntakeBacklog) GetWaitingRows() uint64 {
@@ -3687,7 +3809,7 @@ type GetEvidenceRequest struct {
 
 func (x *GetEvidenceRequest) Reset() {
 	*x = GetEvidenceRequest{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[40]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3699,7 +3821,7 @@ func (x *GetEvidenceRequest) String() string {
 func (*GetEvidenceRequest) ProtoMessage() {}
 
 func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[40]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3712,7 +3834,7 @@ func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*GetEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{40}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{41}
 }
 
 type GetEvidenceResponse struct {
@@ -3724,7 +3846,7 @@ type GetEvidenceResponse struct {
 
 func (x *GetEvidenceResponse) Reset() {
 	*x = GetEvidenceResponse{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[41]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3736,7 +3858,7 @@ func (x *GetEvidenceResponse) String() string {
 func (*GetEvidenceResponse) ProtoMessage() {}
 
 func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[41]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3749,7 +3871,7 @@ func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*GetEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{41}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetEvidenceResponse) GetEvidence() []*Evidence {
@@ -3772,7 +3894,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_korvane_v1_korvane_proto_msgTypes[42]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3784,7 +3906,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_korvane_v1_korvane_proto_msgTypes[42]
+	mi := &file_korvane_v1_korvane_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3797,7 +3919,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{42}
+	return file_korvane_v1_korvane_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Evidence) GetLiars() []string {
@@ -3836,7 +3958,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\aedition\x18\x05 \x01(\rR\aedition\";\n" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xd4\x04\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xb4\x05\n" +
 	"\n" +
 	"Obligation\x12\x1d\n" +
 	"\n" +
@@ -3861,7 +3983,11 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x06sender\x18\x11 \x01(\x0e2\x11.korvane.v1.PartyR\x06sender\x12\x1c\n" +
 	"\treference\x18\x12 \x01(\tR\treference\x12\x1c\n" +
 	"\ttolerance\x18\x13 \x01(\x04R\ttolerance\x12\x1a\n" +
-	"\bwithdraw\x18\x14 \x01(\bR\bwithdraw\"M\n" +
+	"\bwithdraw\x18\x14 \x01(\bR\bwithdraw\x12\x16\n" +
+	"\x06modify\x18\x15 \x01(\bR\x06modify\x12\x1a\n" +
+	"\breplaces\x18\x16 \x01(\x04R\breplaces\x12\x12\n" +
+	"\x04hold\x18\x17 \x01(\bR\x04hold\x12\x16\n" +
+	"\x06urgent\x18\x18 \x01(\bR\x06urgent\"M\n" +
 	"\x05Match\x12\x12\n" +
 	"\x04cash\x18\x01 \x01(\x04R\x04cash\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\tR\treference\x12\x12\n" +
@@ -3912,7 +4038,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"identities\x18\x02 \x03(\v2\x14.korvane.v1.IdentityR\n" +
 	"identities\"C\n" +
 	"\x11GetStatusResponse\x12.\n" +
-	"\bstatuses\x18\x01 \x03(\v2\x12.korvane.v1.StatusR\bstatuses\"\x9f\x05\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x12.korvane.v1.StatusR\bstatuses\"\xa6\x06\n" +
 	"\x06Status\x12.\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x18.korvane.v1.Status.StateR\x05state\x12\x1f\n" +
 	"\vfirst_cycle\x18\x02 \x01(\x04R\n" +
@@ -3925,7 +4051,11 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\amatched\x18\x14 \x01(\bR\amatched\x12:\n" +
 	"\x0funmatched_sides\x18\x15 \x01(\x0e2\x11.korvane.v1.PartyR\x0eunmatchedSides\x12!\n" +
 	"\fsides_differ\x18\x16 \x01(\rR\vsidesDiffer\x12M\n" +
-	"\x19cancellation_requested_by\x18\x17 \x01(\x0e2\x11.korvane.v1.PartyR\x17cancellationRequestedBy\"\xb8\x01\n" +
+	"\x19cancellation_requested_by\x18\x17 \x01(\x0e2\x11.korvane.v1.PartyR\x17cancellationRequestedBy\x12*\n" +
+	"\aheld_by\x18\x18 \x01(\x0e2\x11.korvane.v1.PartyR\x06heldBy\x12/\n" +
+	"\n" +
+	"on_hold_by\x18\x19 \x01(\x0e2\x11.korvane.v1.PartyR\bonHoldBy\x12(\n" +
+	"\x03own\x18\x1a \x01(\v2\x16.korvane.v1.ConditionsR\x03own\"\xb8\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_UNKNOWN\x10\x01\x12\x11\n" +
@@ -3935,7 +4065,12 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x0eSTATE_REJECTED\x10\x05\x12\x13\n" +
 	"\x0fSTATE_FORGOTTEN\x10\x06\x12\x10\n" +
 	"\fSTATE_SHAPED\x10\a\x12\x11\n" +
-	"\rSTATE_WAITING\x10\b\"h\n" +
+	"\rSTATE_WAITING\x10\b\"R\n" +
+	"\n" +
+	"Conditions\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04hold\x18\x02 \x01(\bR\x04hold\x12\x16\n" +
+	"\x06urgent\x18\x03 \x01(\bR\x06urgent\"h\n" +
 	"\n" +
 	"PartStatus\x12\x1a\n" +
 	"\bquantity\x18\x01 \x01(\x04R\bquantity\x12\x12\n" +
@@ -4172,7 +4307,7 @@ func file_korvane_v1_korvane_proto_rawDescGZIP() []byte {
 }
 
 var file_korvane_v1_korvane_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_korvane_v1_korvane_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_korvane_v1_korvane_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_korvane_v1_korvane_proto_goTypes = []any{
 	(Party)(0),                        // 0: korvane.v1.Party
 	(Verdict)(0),                      // 1: korvane.v1.Verdict
@@ -4193,37 +4328,38 @@ var file_korvane_v1_korvane_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),          // 16: korvane.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),         // 17: korvane.v1.GetStatusResponse
 	(*Status)(nil),                    // 18: korvane.v1.Status
-	(*PartStatus)(nil),                // 19: korvane.v1.PartStatus
-	(*Shortfall)(nil),                 // 20: korvane.v1.Shortfall
-	(*Proof)(nil),                     // 21: korvane.v1.Proof
-	(*GetCycleRequest)(nil),           // 22: korvane.v1.GetCycleRequest
-	(*GetCycleResponse)(nil),          // 23: korvane.v1.GetCycleResponse
-	(*Netting)(nil),                   // 24: korvane.v1.Netting
-	(*Attempt)(nil),                   // 25: korvane.v1.Attempt
-	(*ReservationRequest)(nil),        // 26: korvane.v1.ReservationRequest
-	(*ReserveRequest)(nil),            // 27: korvane.v1.ReserveRequest
-	(*ReserveResponse)(nil),           // 28: korvane.v1.ReserveResponse
-	(*Result)(nil),                    // 29: korvane.v1.Result
-	(*GetReservationRequest)(nil),     // 30: korvane.v1.GetReservationRequest
-	(*GetReservationResponse)(nil),    // 31: korvane.v1.GetReservationResponse
-	(*ListReservationsRequest)(nil),   // 32: korvane.v1.ListReservationsRequest
-	(*ListReservationsResponse)(nil),  // 33: korvane.v1.ListReservationsResponse
-	(*OpenReservation)(nil),           // 34: korvane.v1.OpenReservation
-	(*Order)(nil),                     // 35: korvane.v1.Order
-	(*Posting)(nil),                   // 36: korvane.v1.Posting
-	(*PlaceOrdersRequest)(nil),        // 37: korvane.v1.PlaceOrdersRequest
-	(*PlaceOrdersResponse)(nil),       // 38: korvane.v1.PlaceOrdersResponse
-	(*GetPositionsRequest)(nil),       // 39: korvane.v1.GetPositionsRequest
-	(*GetPositionsResponse)(nil),      // 40: korvane.v1.GetPositionsResponse
-	(*Position)(nil),                  // 41: korvane.v1.Position
-	(*WatchVerdictsRequest)(nil),      // 42: korvane.v1.WatchVerdictsRequest
-	(*WatchVerdictsResponse)(nil),     // 43: korvane.v1.WatchVerdictsResponse
-	(*GetInfoRequest)(nil),            // 44: korvane.v1.GetInfoRequest
-	(*GetInfoResponse)(nil),           // 45: korvane.v1.GetInfoResponse
-	(*IntakeBacklog)(nil),             // 46: korvane.v1.IntakeBacklog
-	(*GetEvidenceRequest)(nil),        // 47: korvane.v1.GetEvidenceRequest
-	(*GetEvidenceResponse)(nil),       // 48: korvane.v1.GetEvidenceResponse
-	(*Evidence)(nil),                  // 49: korvane.v1.Evidence
+	(*Conditions)(nil),                // 19: korvane.v1.Conditions
+	(*PartStatus)(nil),                // 20: korvane.v1.PartStatus
+	(*Shortfall)(nil),                 // 21: korvane.v1.Shortfall
+	(*Proof)(nil),                     // 22: korvane.v1.Proof
+	(*GetCycleRequest)(nil),           // 23: korvane.v1.GetCycleRequest
+	(*GetCycleResponse)(nil),          // 24: korvane.v1.GetCycleResponse
+	(*Netting)(nil),                   // 25: korvane.v1.Netting
+	(*Attempt)(nil),                   // 26: korvane.v1.Attempt
+	(*ReservationRequest)(nil),        // 27: korvane.v1.ReservationRequest
+	(*ReserveRequest)(nil),            // 28: korvane.v1.ReserveRequest
+	(*ReserveResponse)(nil),           // 29: korvane.v1.ReserveResponse
+	(*Result)(nil),                    // 30: korvane.v1.Result
+	(*GetReservationRequest)(nil),     // 31: korvane.v1.GetReservationRequest
+	(*GetReservationResponse)(nil),    // 32: korvane.v1.GetReservationResponse
+	(*ListReservationsRequest)(nil),   // 33: korvane.v1.ListReservationsRequest
+	(*ListReservationsResponse)(nil),  // 34: korvane.v1.ListReservationsResponse
+	(*OpenReservation)(nil),           // 35: korvane.v1.OpenReservation
+	(*Order)(nil),                     // 36: korvane.v1.Order
+	(*Posting)(nil),                   // 37: korvane.v1.Posting
+	(*PlaceOrdersRequest)(nil),        // 38: korvane.v1.PlaceOrdersRequest
+	(*PlaceOrdersResponse)(nil),       // 39: korvane.v1.PlaceOrdersResponse
+	(*GetPositionsRequest)(nil),       // 40: korvane.v1.GetPositionsRequest
+	(*GetPositionsResponse)(nil),      // 41: korvane.v1.GetPositionsResponse
+	(*Position)(nil),                  // 42: korvane.v1.Position
+	(*WatchVerdictsRequest)(nil),      // 43: korvane.v1.WatchVerdictsRequest
+	(*WatchVerdictsResponse)(nil),     // 44: korvane.v1.WatchVerdictsResponse
+	(*GetInfoRequest)(nil),            // 45: korvane.v1.GetInfoRequest
+	(*GetInfoResponse)(nil),           // 46: korvane.v1.GetInfoResponse
+	(*IntakeBacklog)(nil),             // 47: korvane.v1.IntakeBacklog
+	(*GetEvidenceRequest)(nil),        // 48: korvane.v1.GetEvidenceRequest
+	(*GetEvidenceResponse)(nil),       // 49: korvane.v1.GetEvidenceResponse
+	(*Evidence)(nil),                  // 50: korvane.v1.Evidence
 }
 var file_korvane_v1_korvane_proto_depIdxs = []int32{
 	0,  // 0: korvane.v1.Obligation.sender:type_name -> korvane.v1.Party
@@ -4238,68 +4374,71 @@ var file_korvane_v1_korvane_proto_depIdxs = []int32{
 	15, // 9: korvane.v1.GetStatusRequest.identities:type_name -> korvane.v1.Identity
 	18, // 10: korvane.v1.GetStatusResponse.statuses:type_name -> korvane.v1.Status
 	2,  // 11: korvane.v1.Status.state:type_name -> korvane.v1.Status.State
-	20, // 12: korvane.v1.Status.shortfall:type_name -> korvane.v1.Shortfall
+	21, // 12: korvane.v1.Status.shortfall:type_name -> korvane.v1.Shortfall
 	8,  // 13: korvane.v1.Status.refusal:type_name -> korvane.v1.Refusal
-	19, // 14: korvane.v1.Status.parts:type_name -> korvane.v1.PartStatus
+	20, // 14: korvane.v1.Status.parts:type_name -> korvane.v1.PartStatus
 	0,  // 15: korvane.v1.Status.unmatched_sides:type_name -> korvane.v1.Party
 	0,  // 16: korvane.v1.Status.cancellation_requested_by:type_name -> korvane.v1.Party
-	18, // 17: korvane.v1.PartStatus.status:type_name -> korvane.v1.Status
-	7,  // 18: korvane.v1.GetCycleRequest.pass:type_name -> korvane.v1.Pass
-	3,  // 19: korvane.v1.GetCycleResponse.state:type_name -> korvane.v1.GetCycleResponse.State
-	25, // 20: korvane.v1.GetCycleResponse.attempts:type_name -> korvane.v1.Attempt
-	24, // 21: korvane.v1.GetCycleResponse.netting:type_name -> korvane.v1.Netting
-	1,  // 22: korvane.v1.Attempt.verdict:type_name -> korvane.v1.Verdict
-	21, // 23: korvane.v1.Attempt.certificate:type_name -> korvane.v1.Proof
-	4,  // 24: korvane.v1.ReservationRequest.action:type_name -> korvane.v1.ReservationRequest.Action
-	7,  // 25: korvane.v1.ReserveRequest.pass:type_name -> korvane.v1.Pass
-	26, // 26: korvane.v1.ReserveRequest.requests:type_name -> korvane.v1.ReservationRequest
-	29, // 27: korvane.v1.ReserveResponse.results:type_name -> korvane.v1.Result
-	8,  // 28: korvane.v1.Result.refusal:type_name -> korvane.v1.Refusal
-	7,  // 29: korvane.v1.GetReservationRequest.pass:type_name -> korvane.v1.Pass
-	5,  // 30: korvane.v1.GetReservationResponse.state:type_name -> korvane.v1.GetReservationResponse.State
-	26, // 31: korvane.v1.GetReservationResponse.request:type_name -> korvane.v1.ReservationRequest
-	1,  // 32: korvane.v1.GetReservationResponse.verdict:type_name -> korvane.v1.Verdict
-	21, // 33: korvane.v1.GetReservationResponse.certificate:type_name -> korvane.v1.Proof
-	7,  // 34: korvane.v1.ListReservationsRequest.pass:type_name -> korvane.v1.Pass
-	34, // 35: korvane.v1.ListReservationsResponse.reservations:type_name -> korvane.v1.OpenReservation
-	6,  // 36: korvane.v1.Order.kind:type_name -> korvane.v1.Order.Kind
-	36, // 37: korvane.v1.Order.postings:type_name -> korvane.v1.Posting
-	7,  // 38: korvane.v1.PlaceOrdersRequest.pass:type_name -> korvane.v1.Pass
-	35, // 39: korvane.v1.PlaceOrdersRequest.orders:type_name -> korvane.v1.Order
-	29, // 40: korvane.v1.PlaceOrdersResponse.results:type_name -> korvane.v1.Result
-	7,  // 41: korvane.v1.GetPositionsRequest.pass:type_name -> korvane.v1.Pass
-	41, // 42: korvane.v1.GetPositionsResponse.positions:type_name -> korvane.v1.Position
-	7,  // 43: korvane.v1.WatchVerdictsRequest.pass:type_name -> korvane.v1.Pass
-	1,  // 44: korvane.v1.WatchVerdictsResponse.verdict:type_name -> korvane.v1.Verdict
-	46, // 45: korvane.v1.GetInfoResponse.intake:type_name -> korvane.v1.IntakeBacklog
-	49, // 46: korvane.v1.GetEvidenceResponse.evidence:type_name -> korvane.v1.Evidence
-	12, // 47: korvane.v1.ClearingService.Submit:input_type -> korvane.v1.SubmitRequest
-	16, // 48: korvane.v1.ClearingService.GetStatus:input_type -> korvane.v1.GetStatusRequest
-	22, // 49: korvane.v1.ClearingService.GetCycle:input_type -> korvane.v1.GetCycleRequest
-	27, // 50: korvane.v1.ClearingService.Reserve:input_type -> korvane.v1.ReserveRequest
-	30, // 51: korvane.v1.ClearingService.GetReservation:input_type -> korvane.v1.GetReservationRequest
-	32, // 52: korvane.v1.ClearingService.ListReservations:input_type -> korvane.v1.ListReservationsRequest
-	37, // 53: korvane.v1.LedgerService.PlaceOrders:input_type -> korvane.v1.PlaceOrdersRequest
-	39, // 54: korvane.v1.LedgerService.GetPositions:input_type -> korvane.v1.GetPositionsRequest
-	42, // 55: korvane.v1.LedgerService.WatchVerdicts:input_type -> korvane.v1.WatchVerdictsRequest
-	44, // 56: korvane.v1.NodeService.GetInfo:input_type -> korvane.v1.GetInfoRequest
-	47, // 57: korvane.v1.NodeService.GetEvidence:input_type -> korvane.v1.GetEvidenceRequest
-	13, // 58: korvane.v1.ClearingService.Submit:output_type -> korvane.v1.SubmitResponse
-	17, // 59: korvane.v1.ClearingService.GetStatus:output_type -> korvane.v1.GetStatusResponse
-	23, // 60: korvane.v1.ClearingService.GetCycle:output_type -> korvane.v1.GetCycleResponse
-	28, // 61: korvane.v1.ClearingService.Reserve:output_type -> korvane.v1.ReserveResponse
-	31, // 62: korvane.v1.ClearingService.GetReservation:output_type -> korvane.v1.GetReservationResponse
-	33, // 63: korvane.v1.ClearingService.ListReservations:output_type -> korvane.v1.ListReservationsResponse
-	38, // 64: korvane.v1.LedgerService.PlaceOrders:output_type -> korvane.v1.PlaceOrdersResponse
-	40, // 65: korvane.v1.LedgerService.GetPositions:output_type -> korvane.v1.GetPositionsResponse
-	43, // 66: korvane.v1.LedgerService.WatchVerdicts:output_type -> korvane.v1.WatchVerdictsResponse
-	45, // 67: korvane.v1.NodeService.GetInfo:output_type -> korvane.v1.GetInfoResponse
-	48, // 68: korvane.v1.NodeService.GetEvidence:output_type -> korvane.v1.GetEvidenceResponse
-	58, // [58:69] is the sub-list for method output_type
-	47, // [47:58] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	0,  // 17: korvane.v1.Status.held_by:type_name -> korvane.v1.Party
+	0,  // 18: korvane.v1.Status.on_hold_by:type_name -> korvane.v1.Party
+	19, // 19: korvane.v1.Status.own:type_name -> korvane.v1.Conditions
+	18, // 20: korvane.v1.PartStatus.status:type_name -> korvane.v1.Status
+	7,  // 21: korvane.v1.GetCycleRequest.pass:type_name -> korvane.v1.Pass
+	3,  // 22: korvane.v1.GetCycleResponse.state:type_name -> korvane.v1.GetCycleResponse.State
+	26, // 23: korvane.v1.GetCycleResponse.attempts:type_name -> korvane.v1.Attempt
+	25, // 24: korvane.v1.GetCycleResponse.netting:type_name -> korvane.v1.Netting
+	1,  // 25: korvane.v1.Attempt.verdict:type_name -> korvane.v1.Verdict
+	22, // 26: korvane.v1.Attempt.certificate:type_name -> korvane.v1.Proof
+	4,  // 27: korvane.v1.ReservationRequest.action:type_name -> korvane.v1.ReservationRequest.Action
+	7,  // 28: korvane.v1.ReserveRequest.pass:type_name -> korvane.v1.Pass
+	27, // 29: korvane.v1.ReserveRequest.requests:type_name -> korvane.v1.ReservationRequest
+	30, // 30: korvane.v1.ReserveResponse.results:type_name -> korvane.v1.Result
+	8,  // 31: korvane.v1.Result.refusal:type_name -> korvane.v1.Refusal
+	7,  // 32: korvane.v1.GetReservationRequest.pass:type_name -> korvane.v1.Pass
+	5,  // 33: korvane.v1.GetReservationResponse.state:type_name -> korvane.v1.GetReservationResponse.State
+	27, // 34: korvane.v1.GetReservationResponse.request:type_name -> korvane.v1.ReservationRequest
+	1,  // 35: korvane.v1.GetReservationResponse.verdict:type_name -> korvane.v1.Verdict
+	22, // 36: korvane.v1.GetReservationResponse.certificate:type_name -> korvane.v1.Proof
+	7,  // 37: korvane.v1.ListReservationsRequest.pass:type_name -> korvane.v1.Pass
+	35, // 38: korvane.v1.ListReservationsResponse.reservations:type_name -> korvane.v1.OpenReservation
+	6,  // 39: korvane.v1.Order.kind:type_name -> korvane.v1.Order.Kind
+	37, // 40: korvane.v1.Order.postings:type_name -> korvane.v1.Posting
+	7,  // 41: korvane.v1.PlaceOrdersRequest.pass:type_name -> korvane.v1.Pass
+	36, // 42: korvane.v1.PlaceOrdersRequest.orders:type_name -> korvane.v1.Order
+	30, // 43: korvane.v1.PlaceOrdersResponse.results:type_name -> korvane.v1.Result
+	7,  // 44: korvane.v1.GetPositionsRequest.pass:type_name -> korvane.v1.Pass
+	42, // 45: korvane.v1.GetPositionsResponse.positions:type_name -> korvane.v1.Position
+	7,  // 46: korvane.v1.WatchVerdictsRequest.pass:type_name -> korvane.v1.Pass
+	1,  // 47: korvane.v1.WatchVerdictsResponse.verdict:type_name -> korvane.v1.Verdict
+	47, // 48: korvane.v1.GetInfoResponse.intake:type_name -> korvane.v1.IntakeBacklog
+	50, // 49: korvane.v1.GetEvidenceResponse.evidence:type_name -> korvane.v1.Evidence
+	12, // 50: korvane.v1.ClearingService.Submit:input_type -> korvane.v1.SubmitRequest
+	16, // 51: korvane.v1.ClearingService.GetStatus:input_type -> korvane.v1.GetStatusRequest
+	23, // 52: korvane.v1.ClearingService.GetCycle:input_type -> korvane.v1.GetCycleRequest
+	28, // 53: korvane.v1.ClearingService.Reserve:input_type -> korvane.v1.ReserveRequest
+	31, // 54: korvane.v1.ClearingService.GetReservation:input_type -> korvane.v1.GetReservationRequest
+	33, // 55: korvane.v1.ClearingService.ListReservations:input_type -> korvane.v1.ListReservationsRequest
+	38, // 56: korvane.v1.LedgerService.PlaceOrders:input_type -> korvane.v1.PlaceOrdersRequest
+	40, // 57: korvane.v1.LedgerService.GetPositions:input_type -> korvane.v1.GetPositionsRequest
+	43, // 58: korvane.v1.LedgerService.WatchVerdicts:input_type -> korvane.v1.WatchVerdictsRequest
+	45, // 59: korvane.v1.NodeService.GetInfo:input_type -> korvane.v1.GetInfoRequest
+	48, // 60: korvane.v1.NodeService.GetEvidence:input_type -> korvane.v1.GetEvidenceRequest
+	13, // 61: korvane.v1.ClearingService.Submit:output_type -> korvane.v1.SubmitResponse
+	17, // 62: korvane.v1.ClearingService.GetStatus:output_type -> korvane.v1.GetStatusResponse
+	24, // 63: korvane.v1.ClearingService.GetCycle:output_type -> korvane.v1.GetCycleResponse
+	29, // 64: korvane.v1.ClearingService.Reserve:output_type -> korvane.v1.ReserveResponse
+	32, // 65: korvane.v1.ClearingService.GetReservation:output_type -> korvane.v1.GetReservationResponse
+	34, // 66: korvane.v1.ClearingService.ListReservations:output_type -> korvane.v1.ListReservationsResponse
+	39, // 67: korvane.v1.LedgerService.PlaceOrders:output_type -> korvane.v1.PlaceOrdersResponse
+	41, // 68: korvane.v1.LedgerService.GetPositions:output_type -> korvane.v1.GetPositionsResponse
+	44, // 69: korvane.v1.LedgerService.WatchVerdicts:output_type -> korvane.v1.WatchVerdictsResponse
+	46, // 70: korvane.v1.NodeService.GetInfo:output_type -> korvane.v1.GetInfoResponse
+	49, // 71: korvane.v1.NodeService.GetEvidence:output_type -> korvane.v1.GetEvidenceResponse
+	61, // [61:72] is the sub-list for method output_type
+	50, // [50:61] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_korvane_v1_korvane_proto_init() }
@@ -4308,7 +4447,7 @@ func file_korvane_v1_korvane_proto_init() {
 		return
 	}
 	file_korvane_v1_korvane_proto_msgTypes[7].OneofWrappers = []any{}
-	file_korvane_v1_korvane_proto_msgTypes[32].OneofWrappers = []any{
+	file_korvane_v1_korvane_proto_msgTypes[33].OneofWrappers = []any{
 		(*GetPositionsRequest_Version)(nil),
 		(*GetPositionsRequest_Cycle)(nil),
 	}
@@ -4318,7 +4457,7 @@ func file_korvane_v1_korvane_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_korvane_v1_korvane_proto_rawDesc), len(file_korvane_v1_korvane_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -75,25 +75,35 @@ func (s *standing) short(withForfeits bool) bool {
 type failure struct {
 	*netting.Obligation
 	buyerShortfall, sellerShortfall int64
+	heldBy                          protocol.Party
 }
 
-// failures are a fit's shortfalls, and the terms of each.
+// failures are a fit's shortfalls, and the terms of each. The terms of the held obligations follow those, since a hold fails the counterparty too.
 type failures struct {
 	shortfalls []netting.Shortfall
 	terms      []netting.Obligation
+	heldBy     []protocol.Party
 }
 
 func (d *due) failures(shortfalls []netting.Shortfall) failures {
-	terms := make([]netting.Obligation, len(shortfalls))
+	terms := make([]netting.Obligation, len(shortfalls), len(shortfalls)+len(d.held))
 	parallel.Stretches(len(terms), leastStretch, func(start, end int) {
 		for i := start; i < end; i++ {
 			terms[i] = d.rows.Terms(shortfalls[i].Index)
 		}
 	})
-	return failures{shortfalls: shortfalls, terms: terms}
+	heldBy := make([]protocol.Party, len(d.held))
+	for i, position := range d.held {
+		terms = append(terms, d.rows.Terms(int(position)))
+		heldBy[i] = d.noteAt(int(position)).heldBy
+	}
+	return failures{shortfalls: shortfalls, terms: terms, heldBy: heldBy}
 }
 
 func (fs *failures) at(i int32) failure {
+	if hold := int(i) - len(fs.shortfalls); hold >= 0 {
+		return failure{Obligation: &fs.terms[i], heldBy: fs.heldBy[hold]}
+	}
 	f, short := failure{Obligation: &fs.terms[i]}, &fs.shortfalls[i]
 	if short.Account.Asset() == protocol.Cash {
 		f.buyerShortfall = short.ShortfallAmount
@@ -167,10 +177,15 @@ func (q *inquest) examine(indexes []int32) {
 	cash, bonds := q.cash, q.bonds
 	for _, i := range indexes {
 		f := q.at(i)
-		cash[f.Buyer].debits.add(f.Cash)
-		cash[f.Seller].credits.add(f.Cash)
-		bonds[f.Seller].debits.add(f.Quantity)
-		bonds[f.Buyer].credits.add(f.Quantity)
+		// Nobody has failed a party that holds the obligation itself.
+		if f.heldBy&protocol.BuyerParty == 0 {
+			cash[f.Buyer].debits.add(f.Cash)
+			bonds[f.Buyer].credits.add(f.Quantity)
+		}
+		if f.heldBy&protocol.SellerParty == 0 {
+			cash[f.Seller].credits.add(f.Cash)
+			bonds[f.Seller].debits.add(f.Quantity)
+		}
 		if f.buyerShortfall > 0 {
 			cash[f.Buyer].balance = f.Cash - f.buyerShortfall
 			bonds[f.Buyer].forfeited.add(f.Quantity)

@@ -15,7 +15,7 @@ import (
 
 // An obligation with a settlement date or a last day is dated, and may stay open for two months. Until its date comes it
 // waits in a lot (waiting.go), where a cycle does not look at it. Then it is carried like any other, but up to its last
-// day. A cycle makes it an exception only if its state or its short account changes, and adds that to a trail (trail.go).
+// day. A cycle makes it an exception only if its state, its holders or its short account change, and adds that to a trail (trail.go).
 
 // A note is what the council keeps of an open obligation, besides its terms and its venue.
 type note struct {
@@ -24,17 +24,20 @@ type note struct {
 	// due and last are the first and the last day that try it. Both are zero unless it is dated, and due may be even then.
 	due, last protocol.Date
 	mayHold   bool
-	// told and short are the state and the short account of its last exception, if it is dated.
-	told  State
-	short protocol.Account
+	conditions
+	// told, toldHeldBy and short are the state, the holders and the short account of its last exception, if it is dated.
+	told       State
+	toldHeldBy protocol.Party
+	short      protocol.Account
 }
 
 func (n *note) dated() bool { return n.last != 0 }
 
 func (n *note) append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendBool(wire.AppendUint(b, n.age), n.mayHold), n.last)
+	b = append(b, byte(n.heldBy), byte(n.urgentBy))
 	if n.dated() {
-		b = wire.AppendUint(append(wire.AppendUint(b, n.due), byte(n.told)), n.short)
+		b = wire.AppendUint(append(wire.AppendUint(b, n.due), byte(n.told), byte(n.toldHeldBy)), n.short)
 	}
 	return b
 }
@@ -43,9 +46,12 @@ func readNote(r *wire.Reader) (n note) {
 	n.age = r.Uint32()
 	n.mayHold = r.Bool()
 	n.last = protocol.Date(r.Uint32())
+	n.heldBy = protocol.Party(r.Byte())
+	n.urgentBy = protocol.Party(r.Byte())
 	if n.dated() {
 		n.due = protocol.Date(r.Uint32())
 		n.told = State(r.Byte())
+		n.toldHeldBy = protocol.Party(r.Byte())
 		n.short = protocol.Account(r.Uint())
 	}
 	return n

@@ -47,11 +47,17 @@ type due struct {
 	strands []strand
 	// These are the sorted positions of the obligations that are not tried, and of those among them that were cancelled.
 	struck, cancelled []uint32
-	bars              lastBars
-	intake            protocol.Tree // over the contributions
-	book              netting.Book
-	withdrawn         []withdrawal // in the order of their Refs
-	nextDay           protocol.Date
+	// held has the sorted positions of those that are struck only because a party holds them.
+	held []uint32
+	// conditions has each obligation that has any or has just lost them, in order.
+	conditions []placedConditions
+	// modifiedEarly has the cycle's modifications of obligations that may be waiting, in each shard's order.
+	modifiedEarly []intake.Modification
+	bars          lastBars
+	intake        protocol.Tree // over the contributions
+	book          netting.Book
+	withdrawn     []withdrawal // in the order of their Refs
+	nextDay       protocol.Date
 	// history is read by the job that decides the outcomes.
 	history machine.Records
 }
@@ -111,8 +117,9 @@ func newDue(t *Tally, bars lastBars) *due {
 	if bars.members != nil {
 		d.struck = d.struckOrBarred()
 	}
+	urgent := d.heedModifications()
 	d.intake = protocol.NewTree(leaves)
-	d.book = t.rows.Open(d.struck)
+	d.book = t.rows.Open(d.struck).WithUrgent(urgent)
 	return d
 }
 
@@ -159,7 +166,7 @@ func (d *due) barOf(position int) protocol.Reason {
 	return d.bars.reasonFrom(cycle, d.rows.Terms(position), venue)
 }
 
-// whyStruck says why an obligation is rejected untried. It returns OK if it only has to wait for its date.
+// whyStruck says why an obligation that is not held is rejected untried. It returns OK if it only has to wait for its date.
 func (d *due) whyStruck(position uint32) protocol.Reason {
 	if _, cancelled := slices.BinarySearch(d.cancelled, position); cancelled {
 		return protocol.Cancelled
@@ -201,6 +208,8 @@ type ruling struct {
 	note note // as the commit would leave it
 	// position is not set if the obligation is withdrawn while it waits. shortfall is an index, or notShort.
 	position, shortfall int
+	// hold is its index among the held obligations, if HeldBy is set.
+	hold int
 	// unchanged says that it is dated, and fails as it did before. It is then no exception.
 	unchanged bool
 }
@@ -212,9 +221,30 @@ func (r *ruling) remember() {
 		return
 	}
 	r.LastDay = r.note.last
-	r.unchanged = r.note.told == r.State && r.note.short == r.ShortfallAmount.Account
+	r.unchanged = r.note.told == r.State && r.note.toldHeldBy == r.HeldBy && r.note.short == r.ShortfallAmount.Account
 	r.note.told = r.State
+	r.note.toldHeldBy = r.HeldBy
 	r.note.short = r.ShortfallAmount.Account
+}
+
+// ruleOnStruck completes the ruling on an obligation that is not tried.
+func (d *due) ruleOnStruck(r *ruling, carryCycles uint64) {
+	var held bool
+	r.hold, held = slices.BinarySearch(d.held, uint32(r.position))
+	r.State = Rejected
+	if !held {
+		r.Reason = d.whyStruck(uint32(r.position))
+		if r.Reason == protocol.OK {
+			r.State = Waiting
+		}
+		return
+	}
+	r.HeldBy = r.note.heldBy
+	if d.expired(&r.note, r.Ref.Cycle, carryCycles) {
+		r.Reason = protocol.Held
+	} else {
+		r.State = Carried
+	}
 }
 
 // rulings visits, in the order of their Refs, the outcomes that a commit would give to a strand's obligations that are
@@ -258,11 +288,7 @@ func (d *due) rulings(s *strand, shortfalls []netting.Shortfall, carryCycles uin
 			o.shortfall = notShort
 			switch position {
 			case nextStruck:
-				o.State = Rejected
-				o.Reason = d.whyStruck(uint32(position))
-				if o.Reason == protocol.OK {
-					o.State = Waiting
-				}
+				d.ruleOnStruck(&o, carryCycles)
 				struck++
 			case nextShort:
 				o.State = Carried
@@ -326,20 +352,31 @@ type cycleOutcomes struct {
 	released []releasedAmount
 }
 
-// kept numbers the failures that are carried on, in order of age, and counts them. The others get no meaningful number.
-func (d *due) kept(shortfalls []netting.Shortfall, carryCycles uint64) (slots []int32, count int) {
-	slots = make([]int32, len(shortfalls))
-	for i := range shortfalls {
-		position, savedFor := shortfalls[i].Index, d.cycle
+// kept numbers the shortfalls and the held obligations that are carried on, together in order of age, and counts them.
+// The others get no meaningful number.
+func (d *due) kept(shortfalls []netting.Shortfall, carryCycles uint64) (slots, heldSlots []int32, count int) {
+	number := func(position int) int32 {
+		slot, savedFor := int32(count), d.cycle
 		if position < len(d.carried.refs) {
 			savedFor = d.carried.refs[position].Cycle
 		}
-		slots[i] = int32(count)
-		if n := d.noteAt(position); !d.expired(&n, savedFor, carryCycles) {
+		if n := d.Tally.noteAt(position); !d.expired(&n, savedFor, carryCycles) {
 			count++
 		}
+		return slot
 	}
-	return slots, count
+	numberHeldBefore := func(position int) {
+		for len(heldSlots) < len(d.held) && int(d.held[len(heldSlots)]) < position {
+			heldSlots = append(heldSlots, number(int(d.held[len(heldSlots)])))
+		}
+	}
+	slots = make([]int32, len(shortfalls))
+	for i := range shortfalls {
+		numberHeldBefore(shortfalls[i].Index)
+		slots[i] = number(shortfalls[i].Index)
+	}
+	numberHeldBefore(math.MaxInt)
+	return slots, heldSlots, count
 }
 
 // strandOutcomes is what a commit makes of one strand.
@@ -348,6 +385,8 @@ type strandOutcomes struct {
 	pages   pager
 	trails  trailWriter
 	lots    []lot
+	// modified has the conditions of the obligations in those lots.
+	modified []intake.Modification
 	// open has the pages on which dated obligations are carried on.
 	open []intake.Ref
 }
@@ -360,6 +399,9 @@ func (s *strandOutcomes) add(r *ruling) {
 		s.summary.Rejected++
 	case Waiting:
 		s.summary.Waiting++
+		if c := r.note.conditions; c != (conditions{}) {
+			s.modified = append(s.modified, intake.Modification{Ref: r.Ref, HeldBy: c.heldBy, UrgentBy: c.urgentBy, SettlementDate: r.note.due})
+		}
 	}
 	if page := r.Ref.Page(); r.State == Carried && r.note.dated() && (len(s.open) == 0 || s.open[len(s.open)-1] != page) {
 		s.open = append(s.open, page)
@@ -377,7 +419,7 @@ func (s *strandOutcomes) add(r *ruling) {
 // The certificate waits for it, so each strand is paged on a core of its own.
 func (d *due) decideOutcomes(failed failures, rootCauses []bool, leaves []branch, carryCycles uint64) cycleOutcomes {
 	shortfalls := failed.shortfalls
-	slots, count := d.kept(shortfalls, carryCycles)
+	slots, heldSlots, count := d.kept(shortfalls, carryCycles)
 	c := cycleOutcomes{carried: newCarried(count)}
 	strands := make([]strandOutcomes, len(d.strands))
 	parallel.Each(len(d.strands), func(n int) {
@@ -389,10 +431,12 @@ func (d *due) decideOutcomes(failed failures, rootCauses []bool, leaves []branch
 				r.Unrelated = short != protocol.AccountOf(terms.Buyer, protocol.Cash) && short != protocol.AccountOf(terms.Seller, terms.Security)
 			}
 			s.add(r)
-			switch r.State {
-			case Carried:
+			switch {
+			case r.State == Carried && r.HeldBy != 0:
+				c.carried.set(int(heldSlots[r.hold]), &entry{ref: r.Ref, terms: d.rows.Terms(r.position), venue: d.venueAt(r.position), note: r.note})
+			case r.State == Carried:
 				c.carried.set(int(slots[r.shortfall]), &entry{ref: r.Ref, terms: failed.terms[r.shortfall], venue: d.venueAt(r.position), note: r.note})
-			case Waiting:
+			case r.State == Waiting:
 				s.lots = addToLots(s.lots, &entry{ref: r.Ref, terms: d.rows.Terms(r.position), venue: d.venueAt(r.position), note: r.note}, d.cycle)
 			}
 		})
@@ -404,6 +448,7 @@ func (d *due) decideOutcomes(failed failures, rootCauses []bool, leaves []branch
 	pagers := make([]pager, len(strands))
 	var lots []lot
 	var open []intake.Ref
+	var modified []intake.Modification
 	for n := range strands {
 		s := &strands[n]
 		c.summary.Carried += s.summary.Carried
@@ -413,11 +458,13 @@ func (d *due) decideOutcomes(failed failures, rootCauses []bool, leaves []branch
 		pagers[n] = s.pages
 		lots = append(lots, s.lots...)
 		open = append(open, s.open...)
+		modified = append(modified, s.modified...)
 	}
 	assert(c.summary.Carried == uint64(len(c.carried.refs)), "each obligation that is carried on has its place")
 	c.carried.findOldestPlain()
 	var lotRecords []record
 	c.waiting, lotRecords = d.stillWaiting(lots)
+	c.waiting.modified = d.modifiedWhileWaiting(modified)
 	c.records = slices.Concat(c.records, lotRecords, openRecords(d.cycle, open, c.waiting.lots), pageRecords(d.cycle, pagers), treeRecords(d.cycle, d.intake[0], leaves))
 	c.released = d.venues.exposures.released(c.carried, &c.waiting)
 	return c

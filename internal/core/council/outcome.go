@@ -29,7 +29,7 @@ type Status struct {
 	Reason protocol.Reason // why it was rejected
 	// ShortfallAmount says who lacked how much of what, if it is carried, or rejected for a shortfall. The
 	// amount gives away a balance, so only that member may be told it. It is zero if only netting's budget
-	// left the obligation out.
+	// left the obligation out, or if it was held.
 	ShortfallAmount protocol.Leg
 	// KnockOn says that the member was short only because others did not pay or deliver to it.
 	KnockOn bool
@@ -38,6 +38,8 @@ type Status struct {
 	Unrelated bool
 	// LastDay is set while a dated obligation is waiting or carried.
 	LastDay protocol.Date
+	// HeldBy says who was holding it, if that is why it was carried or rejected. It then has no shortfall.
+	HeldBy protocol.Party
 }
 
 // Final reports whether the obligation is settled or rejected.
@@ -80,7 +82,7 @@ func ReadOutcomes(r *wire.Reader) Outcomes {
 
 func (s Status) appendStatus(b []byte) []byte {
 	b = appendLeg(wire.AppendBytes(append(b, byte(s.State)), s.Reason), s.ShortfallAmount)
-	flags := uint64(s.LastDay) << 2
+	flags := uint64(s.LastDay)<<4 | uint64(s.HeldBy)<<2
 	if s.KnockOn {
 		flags |= 1
 	}
@@ -100,7 +102,8 @@ func readStatus(r *wire.Reader, cycle uint64) Status {
 	flags := r.Uint()
 	s.KnockOn = flags&1 != 0
 	s.Unrelated = flags&2 != 0
-	s.LastDay = protocol.Date(flags >> 2)
+	s.HeldBy = protocol.Party(flags>>2) & protocol.BothParties
+	s.LastDay = protocol.Date(flags >> 4)
 	return s
 }
 

@@ -28,8 +28,10 @@ type Tally struct {
 	runs []run
 	// carriedStrands is made with rows.
 	carriedStrands []strand
-	venues         venueTally
-	dates          dateTally
+	// carriedConditions has the carried obligations that a party holds or has marked, in order.
+	carriedConditions []placedConditions
+	venues            venueTally
+	dates             dateTally
 }
 
 // An inflow is what a tally has of one shard's contribution.
@@ -39,6 +41,7 @@ type inflow struct {
 	queued    int
 	tallied   uint32
 	cancelled []intake.Ref
+	modified  []intake.Modification
 	ended     bool
 	leaf      protocol.Hash
 }
@@ -80,9 +83,11 @@ func (t *Tally) Begin() {
 	if t.rows != nil {
 		return
 	}
+	carriedBefore := len(t.carried.refs)
 	t.beginDates()
 	t.rows = netting.NewTally(t.limits, t.carried.terms)
 	t.carriedStrands = t.carried.strands(len(t.shards))
+	t.beginConditions(len(t.carried.refs) > carriedBefore)
 	t.venues.exposures.begin(t.carried, &t.dates.waiting)
 }
 
@@ -98,6 +103,7 @@ func (t *Tally) Add(shard int, p intake.Chunk) {
 		in.queued += len(p.Terms)
 	}
 	in.cancelled = append(in.cancelled, p.Cancelled...)
+	in.modified = append(in.modified, p.Modified...)
 	in.ended = p.Last
 	in.leaf = p.Leaf
 	t.drain()
@@ -125,8 +131,8 @@ func (t *Tally) oldest() (shard int, known bool) {
 	for i := range t.shards {
 		in := &t.shards[i]
 		if len(in.queue) == 0 {
-			// A contribution's cancellations come after all its obligations.
-			if !in.ended && len(in.cancelled) == 0 {
+			// A contribution's cancellations and modifications come after all its obligations.
+			if !in.ended && len(in.cancelled)+len(in.modified) == 0 {
 				return 0, false
 			}
 			continue

@@ -23,6 +23,8 @@ type waiting struct {
 	lots  []lot // by page, then date, then when they were written
 	loads byVenue[load]
 	size  int // how many obligations the lots had at the last commit
+	// modified has the conditions of those that have any, in the order of their Refs. So no lot is written anew for a modification.
+	modified []intake.Modification
 }
 
 // A load is what one member has waiting. The exposure is kept only for a venue.
@@ -110,6 +112,7 @@ func (w waiting) split(day protocol.Date) (rest waiting, fallen []lot) {
 		return w, nil
 	}
 	rest.loads = w.loads
+	rest.modified = w.modified
 	for _, l := range w.lots {
 		if l.due <= day {
 			fallen = append(fallen, l)
@@ -249,6 +252,7 @@ func (w *waiting) append(b []byte) []byte {
 	b = wire.AppendList(b, w.lots, func(l lot, b []byte) []byte {
 		return wire.AppendUint(wire.AppendUint(wire.AppendUint(l.page.Append(b), l.due), l.count), l.written)
 	})
+	b = wire.AppendList(b, w.modified, intake.Modification.Append)
 	for venue, members := range w.loads {
 		for member, l := range members {
 			if l.count > 0 {
@@ -274,6 +278,7 @@ func readWaiting(r *wire.Reader, records machine.Records, members int) (w waitin
 		return l
 	})
 	w.size = w.count()
+	w.modified = intake.ReadModifications(r)
 	for count := r.Uint32(); count > 0; count = r.Uint32() {
 		venue := readVenue(r)
 		l := w.loads.at(venue, protocol.Member(r.UpTo(uint64(members))))

@@ -76,7 +76,7 @@ func (b *Batch) bundlesFit() bool {
 		size += len(bundle.Omitted)
 	}
 	for i := range b.Rows {
-		if row := &b.Rows[i]; row.Venue != 0 && row.Signatures != nil && !row.Cancel {
+		if row := &b.Rows[i]; row.Venue != 0 && row.Signatures != nil && !row.Cancel && !row.Side.Modify {
 			return false
 		}
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // A Chunk is a stretch of a shard's contribution to a cycle. The contribution is counted as one
-// sequence: its obligations, and then its cancellations. Obligations are only ever added at the end,
+// sequence: its obligations, its cancellations, and then its modifications. Obligations are only ever added at the end,
 // so most chunks exist long before the cut, and are alike at every authority.
 type Chunk struct {
 	// Terms has the obligations, oldest first, and Runs says which blocks of the log saved them.
@@ -16,6 +16,8 @@ type Chunk struct {
 	// Cancelled names, in log order, the obligations whose cancellations were saved in
 	// this cycle. They may be of any age, and may have had their outcome long ago.
 	Cancelled []Ref
+	// Modified has the modifications that were saved in this cycle, in log order. The same is true of their obligations.
+	Modified []Modification
 	// Last says that the contribution ends inside this chunk. Only then is Leaf set.
 	Last bool
 	// Leaf stands for the contribution in the proposal. It is the leaf of the head of the tree over the
@@ -36,7 +38,7 @@ type Run struct {
 }
 
 // Len returns how much of the sequence the chunk covers.
-func (p Chunk) Len() int { return len(p.Terms) + len(p.Cancelled) }
+func (p Chunk) Len() int { return len(p.Terms) + len(p.Cancelled) + len(p.Modified) }
 
 // add appends some of the obligations of a run.
 func (p *Chunk) add(run Run, terms []netting.Obligation) {
@@ -76,7 +78,8 @@ func readRun(r *wire.Reader) Run {
 func (p Chunk) Encode() []byte {
 	b := wire.AppendList(make([]byte, 0, 64+16*p.Len()), p.Terms, AppendTerms)
 	b = wire.AppendList(b, p.Runs, Run.append)
-	return append(wire.AppendBool(wire.AppendList(b, p.Cancelled, Ref.Append), p.Last), p.Leaf[:]...)
+	b = wire.AppendList(wire.AppendList(b, p.Cancelled, Ref.Append), p.Modified, Modification.Append)
+	return append(wire.AppendBool(b, p.Last), p.Leaf[:]...)
 }
 
 // ReadChunk undoes Encode.
@@ -90,6 +93,7 @@ func ReadChunk(r *wire.Reader) (p Chunk) {
 	}
 	r.Require(counted == len(p.Terms))
 	p.Cancelled = wire.List(r, 3, protocol.ReadPosition)
+	p.Modified = ReadModifications(r)
 	p.Last = r.Bool()
 	p.Leaf = r.Hash()
 	return p

@@ -88,6 +88,7 @@ type Contribution struct {
 	// These are set once the cycle is cut.
 	closed    bool
 	cancelled []Ref
+	modified  []Modification
 	leaf      protocol.Hash
 }
 
@@ -161,10 +162,11 @@ func (s Contribution) Chunk(records machine.Records, from, count int) (p Chunk, 
 	}
 
 	if s.old {
-		s.cancelled = cancelledIn(records, s.shard, s.batches)
+		s.cancelled, s.modified = changesIn(records, s.shard, s.batches)
 		s.leaf = s.batches.head(records).Leaf()
 	}
 	p.Cancelled = window(s.cancelled, max(from-s.saved, 0), count-wanted)
+	p.Modified = window(s.modified, max(from-s.saved-len(s.cancelled), 0), count-p.Len())
 	p.Last = p.Len() < count
 	if p.Last {
 		p.Leaf = s.leaf

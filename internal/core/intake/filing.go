@@ -22,6 +22,8 @@ type Filing struct {
 	Shaped []protocol.ShapedRow
 	// Cancelled names the obligations that it was the first to cancel.
 	Cancelled []Ref
+	// Modified has what its modifications did, in order.
+	Modified []Modification
 
 	// passedAnswers has the answer to each of Passed, from which a proof rebuilds the tree of answers.
 	passedAnswers []protocol.Answer
@@ -37,6 +39,7 @@ func (f *Filing) append(b []byte) []byte {
 	b = wire.AppendList(wire.AppendUint(f.First.Append(append(b, f.Batch[:]...)), f.Count), f.Passed, func(row uint32, b []byte) []byte { return wire.AppendUint(b, row) })
 	b = wire.AppendList(b, f.Shaped, protocol.ShapedRow.Append)
 	b = wire.AppendList(b, f.Cancelled, Ref.Append)
+	b = wire.AppendList(b, f.Modified, Modification.Append)
 	b = wire.AppendList(b, f.passedAnswers, appendAnswer)
 	return protocol.AppendHashes(b, f.hashes)
 }
@@ -68,6 +71,7 @@ func readFiling(r *wire.Reader) Filing {
 		Passed:        wire.List(r, 1, (*wire.Reader).Uint32),
 		Shaped:        wire.List(r, 2, protocol.ReadShapedRow),
 		Cancelled:     wire.List(r, 3, protocol.ReadPosition),
+		Modified:      ReadModifications(r),
 		passedAnswers: wire.List(r, 4, readAnswer),
 		hashes:        protocol.ReadHashes(r),
 	}
@@ -136,13 +140,15 @@ func (s *Shard) judgeCancellation(ref Ref, row *Row, signedIn uint32) (_ protoco
 	return protocol.Answer{Cycle: s.closed + 1}, true
 }
 
-func cancelledIn(records machine.Records, shard int, batches span) (refs []Ref) {
+// changesIn returns the cancellations and the modifications that some batches saved.
+func changesIn(records machine.Records, shard int, batches span) (cancelled []Ref, modified []Modification) {
 	for number := batches.after + 1; number <= batches.last; number++ {
 		filing, ok := Filed(records, number)
 		if !ok {
 			panic(fmt.Sprintf("shard %d has no filing of its batch %d", shard, number))
 		}
-		refs = append(refs, filing.Cancelled...)
+		cancelled = append(cancelled, filing.Cancelled...)
+		modified = append(modified, filing.Modified...)
 	}
-	return refs
+	return cancelled, modified
 }

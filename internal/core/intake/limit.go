@@ -80,6 +80,11 @@ func (s *Shard) LimitReached() bool {
 // open cycle. The limit does not apply to the cancellation of an obligation that is saved. For a venue's
 // trade, both numbers are the venue's own headroom, and for a side both are the least that its sender has under any limit.
 func (s *Shard) Headroom(o *protocol.Obligation) [2]int64 {
+	if o.Side.Modify {
+		sender, _ := s.net.Member(o.Name(o.Side.From))
+		room := s.modificationsLeft(sender) / protocol.MaxParts // The row does not say how many parts its trade has.
+		return [2]int64{room, room}
+	}
 	if o.OneSided() && !o.Cancel {
 		room := s.sideHeadroom(o)
 		return [2]int64{room, room}

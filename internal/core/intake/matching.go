@@ -252,6 +252,7 @@ const (
 	withdrawSide                // It ends a side, which may not have arrived.
 	keepRequest                 // It is the first request to cancel a trade.
 	completeRequests            // It is the second.
+	modifyTrade                 // It is the next version of a party's conditions.
 )
 
 // A sideRuling is what is to be done with a one-sided row.
@@ -272,6 +273,9 @@ func refuseSide(reason protocol.Reason) sideRuling {
 func (s *Shard) judgeOneSided(row *Row, signedIn uint32, earliest, latest protocol.Date) sideRuling {
 	if row.Cancel {
 		return s.judgeRequest(row, signedIn)
+	}
+	if row.Side.Modify {
+		return s.judgeModification(row, signedIn)
 	}
 	if s.Forgotten(row.TradeDate) {
 		return refuseSide(protocol.Forgotten)
@@ -425,6 +429,8 @@ func (s *Shard) answerOneSided(a *answering, i int) (_ protocol.Answer, changed 
 		s.records.Put(s.requestKey(trade, row.Side.From), nil)
 	case completeRequests:
 		s.saveCancellation(s.refOf(trade), trade.PartCount(), &a.filing)
+	case modifyTrade:
+		s.modify(row, trade, &a.filing)
 	}
 	a.filing.pass(i, ruling.answer)
 	return ruling.answer, ruling.effect != noEffect

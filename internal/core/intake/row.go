@@ -66,8 +66,8 @@ func (r *Row) OneSided() bool { return r.Side.From != 0 }
 // Holdable reports whether a party may hold a saved trade: its terms allow that, or it was matched from sides.
 func (r *Row) Holdable() bool { return r.Timing.MayHold || r.OneSided() }
 
-// bare reports whether the row is a withdrawal or a cancellation request, which have no terms.
-func (r *Row) bare() bool { return r.OneSided() && (r.Cancel || r.Side.Withdraw) }
+// bare reports whether the row is a withdrawal, a cancellation request or a modification, which have no terms.
+func (r *Row) bare() bool { return r.OneSided() && (r.Cancel || r.Side.Withdraw || r.Side.Modify) }
 
 func (r *Row) member(party protocol.Party) protocol.Member {
 	if party == protocol.BuyerParty {

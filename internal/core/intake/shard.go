@@ -21,6 +21,7 @@ const (
 	keyLasting   = 'd' // the identity of a trade with a distant last day: its position and terms
 	keySideEnd   = 'e' // a side: the answer that it has for good
 	keyFiling    = 'f' // a batch's number: what became of its rows
+	keyModified  = 'h' // a Ref and a number: the trade's conditions after so many modifications
 	keyIdentity  = 'i' // an identity, short or whole: the row that saved it
 	keyPair      = 'm' // the position of a matched trade: its earlier side
 	keyRequest   = 'q' // a Ref, a party and its key: it has asked to cancel
@@ -73,11 +74,13 @@ type Shard struct {
 	noOps           noOpCharges
 	usage           usage // in the open cycle
 	matching        matching
+	modifiedBy      modificationCounts
 
 	// These only repeat what is in the records.
-	tail      tail  // of the open cycle
-	saved     int   // how many obligations the open cycle has
-	cancelled []Ref // in the open cycle
+	tail      tail           // of the open cycle
+	saved     int            // how many obligations the open cycle has
+	cancelled []Ref          // in the open cycle
+	modified  []Modification // in the open cycle
 	recent    map[uint64]Contribution
 	layouts   layoutCache
 
@@ -86,7 +89,7 @@ type Shard struct {
 
 // NewShard returns a shard as it is at genesis.
 func NewShard(net *protocol.Network, index int, records machine.Records) *Shard {
-	return &Shard{governance: governance.New(net), net: net.Original(), index: index, records: records, recent: map[uint64]Contribution{}, matching: newMatching()}
+	return &Shard{governance: governance.New(net), net: net.Original(), index: index, records: records, recent: map[uint64]Contribution{}, matching: newMatching(), modifiedBy: modificationCounts{}}
 }
 
 // Reads implements machine.StateMachine.
@@ -149,6 +152,7 @@ func (s *Shard) cut() {
 	contribution := s.openContribution()
 	contribution.closed = true
 	contribution.cancelled = s.cancelled
+	contribution.modified = s.modified
 	contribution.leaf = s.open.head(s.records).Leaf()
 	s.closed++
 	s.records.Put(numberKey(keyCycle, s.closed), s.open.append(nil))
@@ -158,6 +162,8 @@ func (s *Shard) cut() {
 	s.tail = nil
 	s.saved = 0
 	s.cancelled = nil
+	s.modified = nil
+	clear(s.modifiedBy)
 	s.usage = usage{}
 	s.refillNoOpRows()
 	s.matching.open(s.net.Cutoff(s.Open()).UnixMilli())
@@ -194,7 +200,8 @@ func (s *Shard) Busy() bool { return false }
 
 // Snapshot implements machine.StateMachine.
 func (s *Shard) Snapshot() []byte {
-	return s.matching.append(s.usage.append(s.noOps.append(wire.AppendUint(s.open.append(s.governance.Append(nil)), s.retentionCutoff))))
+	b := wire.AppendUint(s.open.append(s.governance.Append(nil)), s.retentionCutoff)
+	return s.modifiedBy.append(s.matching.append(s.usage.append(s.noOps.append(b))))
 }
 
 // Restore implements machine.StateMachine.
@@ -206,6 +213,7 @@ func (s *Shard) Restore(snapshot []byte) error {
 	idle := readNoOpCharges(r)
 	used := readUsage(r)
 	sides := readMatching(r, ch.Network())
+	modifiedBy := readModificationCounts(r)
 	if err := r.Done(); err != nil {
 		return err
 	}
@@ -220,7 +228,8 @@ func (s *Shard) Restore(snapshot []byte) error {
 	s.open = open
 	s.tail = last
 	s.saved = saved
-	s.cancelled = cancelledIn(s.records, s.index, open)
+	s.cancelled, s.modified = changesIn(s.records, s.index, open)
+	s.modifiedBy = modifiedBy
 	s.usage = used
 	s.matching = sides
 	s.noOps = idle

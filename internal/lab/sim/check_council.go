@@ -41,13 +41,16 @@ type saved struct {
 	cancelled           uint64         // the cycle in which its cancellation was saved, if one was
 	final               council.Status // zero until it is settled or rejected
 	venuePlace
+	matched       bool // from sides; it is set in the trade's first part
+	modifications []modification
+	wasHeld       bool
 }
 
 type cycle struct {
 	law     law    // the latest when its last attempt was made
 	whole   nets   // of all that is due
 	tried   int    // how many obligations that is
-	struck  uint64 // how many obligations it must reject untried
+	struck  uint64 // how many obligations it must reject or carry untried
 	halts   int    // how many times settlement was halted after its first attempt
 	digest  protocol.Hash
 	settled nets // of the obligations that the council says it settled
@@ -252,6 +255,8 @@ func (c *checker) conclude() {
 			if fresh {
 				c.note("obligation waits", o.Identity)
 			}
+		case o.final.State == 0 && o.first <= number && o.holdersIn(number) != 0:
+			c.concludeHeld(o, number, fresh, status)
 		case o.final.State == 0 && o.first <= number && !c.lastTry(o, number) && status.State == council.Carried && explained:
 			if fresh && status.Cycle < number {
 				c.note("obligation fails unchanged", o.Identity)
@@ -261,6 +266,9 @@ func (c *checker) conclude() {
 			o.final = status
 		case o.final.State == 0 && fresh && o.first <= number && status == council.Status{State: council.Settled, Cycle: number}:
 			c.note("obligation settled", o.Identity)
+			if o.wasHeld {
+				c.note("obligation settled after a hold", o.Identity)
+			}
 			if c.early(o, o.first) {
 				c.note("obligation settled after waiting", o.Identity)
 			}
@@ -358,7 +366,7 @@ func (c *checker) proposed(g protocol.Group, lock protocol.Lock) {
 	model.whole = nets{}
 	c.judgeLimits(p.Cycle)
 	for _, o := range c.saved {
-		if o.first <= p.Cycle && o.final.State == 0 && c.strikes(o, p.Cycle) == protocol.OK && !c.early(o, p.Cycle) {
+		if o.first <= p.Cycle && o.final.State == 0 && c.strikes(o, p.Cycle) == protocol.OK && !c.early(o, p.Cycle) && o.holdersIn(p.Cycle) == 0 {
 			c.net(&model.whole, o)
 			tried++
 		}

@@ -15,6 +15,7 @@ const (
 
 // timing returns dates for a trade of today, or none.
 func (m *members) timing() (t protocol.Timing) {
+	t.MayHold = m.Holding && m.chance(70)
 	if !m.Dating || m.chance(30) {
 		return t
 	}

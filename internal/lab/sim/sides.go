@@ -145,6 +145,8 @@ func (c *checker) takeOneSided(o protocol.Obligation) (answer protocol.Answer) {
 		first = c.matching.sides[i]
 	}
 	switch {
+	case o.Side.Modify:
+		answer = c.takeModification(o)
 	case o.Cancel:
 		answer = c.takeRequest(o)
 	case o.Side.Withdraw:
@@ -267,6 +269,7 @@ func (c *checker) pair(buyer, seller *keptSide) {
 		c.matching.ends[side.SideID()] = protocol.Answer{Cycle: c.closed + 1, Match: protocol.Match{Cash: seller.Cash, Reference: other.Side.Reference, Seal: other.Seal()}}
 	}
 	c.save(trade)
+	c.identities[trade.Identity].matched = true
 }
 
 // overtakeSides ends the sides that wait under the identity of a trade that has just been saved.

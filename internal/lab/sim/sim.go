@@ -72,6 +72,8 @@ type Simulator struct {
 	Dating bool
 	// Matching has members send some trades as two sides, withdraw sides, and ask alone to cancel.
 	Matching bool
+	// Holding has members hold and release trades, and mark them urgent.
+	Holding bool
 	// PageSize, unless it is zero, is how many changed accounts the council asks for in one receipt.
 	PageSize int
 	// Peeling has the council net every book as it nets a large one.
@@ -157,6 +159,9 @@ func (s *Simulator) Run(seed uint64) (result Result) {
 	}
 	if s.Matching {
 		planSides(w)
+	}
+	if s.Holding {
+		planHolds(w)
 	}
 	if s.Succeeding {
 		planSuccessions(w)

@@ -79,3 +79,16 @@ func TestSeedsWithEverything(t *testing.T) {
 		Governed: true, Releasing: true, Shaping: true, Venues: true, Dating: true, Matching: true, Peeling: true, WrongClocks: true,
 	}, expectedOfDates)
 }
+
+var expectedOfHolds = []string{
+	"obligation held", "obligation held to the end", "obligation settled after a hold", "modification races settlement", "old modification replayed",
+	"answer NOT_HOLDABLE", "answer STALE_VERSION", "answer FUTURE_VERSION",
+}
+
+func TestSeedsWithHolds(t *testing.T) {
+	runSeeds(t, Simulator{Holding: true, Matching: true, Dating: true, Shaping: true}, expectedOfHolds)
+}
+
+func TestSeedsWithHoldsAndVenues(t *testing.T) {
+	runSeeds(t, Simulator{Holding: true, Governed: true, Venues: true, Peeling: true}, expectedOfHolds)
+}

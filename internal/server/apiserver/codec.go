@@ -114,7 +114,7 @@ func eachField(data []byte, more func(protowire.Number, []byte) bool) {
 	}
 }
 
-// jsonParts counts the objects and arrays of a request, or its values, of which a row has at most 20.
+// jsonParts counts the objects and arrays of a request, or its values, of which a row has at most 24.
 func jsonParts(data []byte, _ any) int {
 	opened := 0
 	commas := 0
@@ -133,7 +133,7 @@ func jsonParts(data []byte, _ any) int {
 			commas++
 		}
 	}
-	return max(opened, commas/20)
+	return max(opened, commas/24)
 }
 
 // withReasons gives a request that cannot be read a reason code, like any other refusal.

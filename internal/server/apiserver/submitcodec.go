@@ -122,6 +122,14 @@ func setNumber(row *pb.Obligation, field protowire.Number, value uint64) bool {
 		row.Tolerance = value
 	case 20:
 		row.Withdraw = value != 0
+	case 21:
+		row.Modify = value != 0
+	case 22:
+		row.Replaces = value
+	case 23:
+		row.Hold = value != 0
+	case 24:
+		row.Urgent = value != 0
 	default:
 		return false
 	}

@@ -103,6 +103,8 @@ type Cursor struct {
 type Outcome struct {
 	Row
 	Status council.Status
+	// Conditions is set by [Feed.Unsettled].
+	Conditions intake.TradeConditions
 }
 
 // A Page is some outcomes, and where to go on.
@@ -174,6 +176,19 @@ func (f *Feed) Exceptions(ctx context.Context, reader Reader, from Cursor, last 
 // cursor's cycle, or saved since by a batch up to the last. It leaves out those whose
 // cancellation is sure to win. The council must have committed that cycle.
 func (f *Feed) Unsettled(ctx context.Context, reader Reader, from Cursor, lastBatch uint64) (Page, error) {
+	page, err := f.unsettled(ctx, reader, from, lastBatch)
+	if err != nil || len(page.Outcomes) == 0 {
+		return page, err
+	}
+	return page, f.source.Turn(ctx, func() {
+		for i := range page.Outcomes {
+			o := &page.Outcomes[i]
+			o.Conditions = intake.ConditionsOf(f.source.Records, o.firstPart(), lastBatch)
+		}
+	})
+}
+
+func (f *Feed) unsettled(ctx context.Context, reader Reader, from Cursor, lastBatch uint64) (Page, error) {
 	records, settled := f.source.Records, from.Cycle
 	lastCycle := settled
 	if lastBatch > 0 {

@@ -132,6 +132,9 @@ type exemption struct {
 
 // placeOf returns the place that a row takes among the exemptions. Sides without a trade id cannot keep each other from being saved.
 func placeOf(o *protocol.Obligation) protocol.SideID {
+	if o.Side.Modify {
+		return protocol.SideID{Identity: o.Identity, From: o.Side.From} // Each party has its own versions.
+	}
 	if o.TradeID == "" {
 		return o.SideID()
 	}

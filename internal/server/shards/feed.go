@@ -253,6 +253,9 @@ func outcomeMessages(net *protocol.Network, reader string, outcomes []feed.Outco
 			m.BuyerReference = o.BuyerReference
 			m.SellerReference = o.SellerReference
 		}
+		if o.Conditions != (intake.TradeConditions{}) { // The obligation is open, so its status is its own.
+			noteConditions(m.Status, new(api.ToIdentity(&obligations[i])).PartyOf(reader), o.Conditions)
+		}
 		m.Obligation = &obligations[i]
 		m.Row = o.Position
 		m.PartOf = api.FromPartOf(o.PartOf)

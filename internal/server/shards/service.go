@@ -376,7 +376,7 @@ func (s *Service) lookUp(ctx context.Context, d *batcher, authToken *pb.Pass, id
 		}
 		outcomes[dated] = outcomes[dated][count:]
 	}
-	noteRequests(d, identities, open, statuses)
+	noteRequests(d, authToken.Member, identities, open, statuses)
 	return nil
 }
 
@@ -420,6 +420,7 @@ func find(net *protocol.Network, shard *intake.Shard, authToken *pb.Pass, id *pr
 // answer to a member passes through here, so that nobody learns another's balance.
 func statusMessage(net *protocol.Network, reader string, first uint64, status council.Status) *pb.Status {
 	m := &pb.Status{State: pb.Status_STATE_UNKNOWN + pb.Status_State(status.State), FirstCycle: first, Cycle: status.Cycle, LastDay: uint32(status.LastDay)}
+	m.HeldBy = pb.Party(status.HeldBy)
 	if status.State == council.Waiting {
 		m.State = pb.Status_STATE_WAITING
 	}

@@ -144,13 +144,25 @@ func (s sideService) ListSides(ctx context.Context, request *pb.ListSidesRequest
 	return response, nil
 }
 
-// noteRequests adds to the statuses of some open trades which parties have asked to cancel them.
-func noteRequests(d *batcher, identities []protocol.Identity, trades map[int]savedTrade, statuses []*pb.Status) {
+// noteRequests adds to the statuses of some open trades which parties have asked to cancel them, and what a reader may know of their conditions.
+func noteRequests(d *batcher, reader string, identities []protocol.Identity, trades map[int]savedTrade, statuses []*pb.Status) {
 	for some := range slices.Chunk(slices.Collect(maps.Keys(trades)), apiserver.RowsPerView) {
 		d.shard.View(func(shard *intake.Shard) {
 			for _, row := range some {
 				statuses[row].CancellationRequestedBy = pb.Party(shard.CancellationRequests(&identities[row], trades[row].first))
+				noteConditions(statuses[row], identities[row].PartyOf(reader), shard.Conditions(trades[row].first))
 			}
 		})
+	}
+}
+
+// noteConditions tells a party who holds a trade. An urgent mark may show that a member expects to be short, so each is told only its own.
+func noteConditions(status *pb.Status, reader protocol.Party, c intake.TradeConditions) {
+	if reader == 0 {
+		return
+	}
+	status.OnHoldBy = pb.Party(c.HeldBy)
+	if own := c.Of(reader); own.Version > 0 {
+		status.Own = &pb.Conditions{Version: own.Version, Hold: own.Hold, Urgent: own.Urgent}
 	}
 }

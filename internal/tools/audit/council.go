@@ -24,6 +24,8 @@ type councilAudit struct {
 	// cancelled has the cancellations that were saved for each cycle that is tallied and whose commit has not been
 	// checked. There can be two, since one block may commit a cycle and net the next.
 	cancelled map[uint64]map[intake.Ref]bool
+	// holders is the same for the obligations that were modified, and says who holds each after that.
+	holders   map[uint64]map[intake.Ref]protocol.Party
 	carried   []due
 	limits    *limitBook
 	dates     dateBook
@@ -42,6 +44,7 @@ type due struct {
 	// lastDay and told are set for a dated obligation, once its first cycle has left it open. told is its last exception.
 	lastDay protocol.Date
 	told    council.Status
+	heldBy  protocol.Party
 }
 
 // An attempt is a proposal, and what each ledger was told and has said of it.
@@ -76,12 +79,17 @@ func (c *councilAudit) fill(tally *council.Tally) {
 	}
 	c.cancelled = map[uint64]map[intake.Ref]bool{c.cycle: c.cancelled[c.cycle]}
 	c.cancelled[tally.Cycle()] = map[intake.Ref]bool{}
+	c.holders = map[uint64]map[intake.Ref]protocol.Party{c.cycle: c.holders[c.cycle]}
+	c.holders[tally.Cycle()] = map[intake.Ref]protocol.Party{}
 	for unfinished := len(readers); unfinished > 0; unfinished-- {
 		for last := false; !last; {
 			shard := hungriest(tally, readers)
 			chunk, err := readers[shard].chunk()
 			c.mustHaveRead(err)
 			tally.Add(shard, chunk)
+			for _, m := range chunk.Modified {
+				c.holders[tally.Cycle()][m.Ref] = m.HeldBy
+			}
 			last = chunk.Last
 			if last {
 				c.takeCancellations(tally.Cycle(), readers[shard])
@@ -255,6 +263,7 @@ func (c *councilAudit) addUp(a *attempt) error {
 	for shard := range exceptions {
 		exceptions[shard] = c.Outcomes(c.cycle, shard)
 	}
+	holders := c.holders[c.cycle]
 	cost, overBudget := c.Cycle(c.cycle).Netting, uint64(0)
 	c.dates.begin(c.Network(), c.cycle)
 	outcome := func(d due) error {
@@ -264,7 +273,10 @@ func (c *councilAudit) addUp(a *attempt) error {
 			exceptions[d.ref.Shard] = next[1:]
 			changed = true
 		}
-		if err := c.dates.take(&d, status); err != nil {
+		if heldBy, modified := holders[d.ref]; modified {
+			d.heldBy = heldBy
+		}
+		if err := cmp.Or(c.dates.take(&d, status), checkHold(d.heldBy, status)); err != nil {
 			return fmt.Errorf("%s %w", describeRef(d.ref), err)
 		}
 		if changed || d.ref.Cycle < c.cycle && status.Final() {
@@ -277,7 +289,7 @@ func (c *councilAudit) addUp(a *attempt) error {
 				Offset: uint16(d.ref.Index - page.First.Index), Carried: !status.Final(), Reason: status.Reason,
 			})
 		}
-		if status.Reason == protocol.NettingBudget || status.State == council.Carried && status.ShortfallAmount.Amount == 0 {
+		if status.Reason == protocol.NettingBudget || status.State == council.Carried && status.ShortfallAmount.Amount == 0 && status.HeldBy == 0 {
 			overBudget++
 			if !spent(cost, d.buyer) || !spent(cost, d.seller) {
 				return fmt.Errorf("%s is excluded by netting's budget, which its parties had not spent", describeRef(d.ref))

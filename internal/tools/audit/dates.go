@@ -47,7 +47,7 @@ func (b *dateBook) take(d *due, status council.Status) error {
 		}
 	}
 	d.told = status
-	failed := status.Reason == protocol.Shortfall || status.Reason == protocol.NettingBudget
+	failed := status.Reason == protocol.Shortfall || status.Reason == protocol.NettingBudget || status.Reason == protocol.Held
 	switch early, ends := b.day < d.timing.SettlementDate, d.lastDay < b.nextDay; {
 	case early && (failed || status.State == council.Settled || status.State == council.Carried):
 		return errors.New("is tried before its settlement date")

@@ -51,6 +51,15 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		"is rejected as cancelled, and was not": {
 			{"../../core/intake/matching.go", "case s.requested(&earlier.trade, row.Side.From.Other()):", "case true:"},
 		},
+		"is held, which its parties had not allowed": {
+			{"../../core/intake/conditions.go", "case side.Hold && !trade.Holdable():", "case false:"},
+		},
+		"is modified out of turn": {
+			{"../../core/intake/conditions.go", "case side.Replaces > version:", "case false:"},
+		},
+		"is tried, though a party held it": {
+			{"../../core/council/holds.go", "case c.heldBy != 0:", "case false:"},
+		},
 		"is tried before its settlement date": {
 			{"../../core/council/dates.go", "if s.due > d.day {", "if false {"},
 		},
@@ -67,7 +76,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		t.Run(words, func(t *testing.T) {
 			t.Parallel()
 			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-ldflags=-s -w", "-overlay", plant.Overlay(t, edits, nil),
-				"-run=^(TestASoundHistoryPasses|TestAHistoryWithVenuesPasses|TestAHistoryWithDatesPasses|TestAHistoryWithSidesPasses)$", ".").CombinedOutput()
+				"-run=^(TestASoundHistoryPasses|TestAHistoryWithVenuesPasses|TestAHistoryWithDatesPasses|TestAHistoryWithSidesPasses|TestAHistoryWithHoldsPasses)$", ".").CombinedOutput()
 			if !regexp.MustCompile("FAILED: .*" + words).Match(out) {
 				t.Errorf("the audit does not say so:\n%s", out)
 			}

@@ -49,6 +49,7 @@ type openCycle struct {
 	written   int
 	trades    []trade
 	cancelled []intake.Ref
+	modified  []intake.Modification // that are not yet in the report
 }
 
 func newShard(r *replayedLog, index int, out *shardReportWriter) *shardAudit {
@@ -144,7 +145,8 @@ func (s *shardAudit) book(obligations []protocol.Obligation, answers []protocol.
 				t.venue, _ = net.Venue(o.Venue)
 			}
 			ref = intake.Ref{Cycle: s.cycle, Shard: s.index, Index: uint32(s.open.written + len(s.open.trades))}
-			s.records.Put(key, append(wire.AppendUint(wire.AppendUint(key[len(key):], ref.Cycle), ref.Index), o.Shape))
+			value := append(wire.AppendUint(wire.AppendUint(key[len(key):], ref.Cycle), ref.Index), o.Shape)
+			s.records.Put(key, wire.AppendUint(wire.AppendBool(value, t.timing.MayHold), t.timing.SettlementDate))
 			for _, part := range parts {
 				t.quantity = int64(part.Quantity)
 				t.cash = int64(part.Cash)
@@ -201,6 +203,9 @@ func (s *shardAudit) writeChunk() (last bool, _ error) {
 			ref := intake.Ref{Cycle: s.cycle, Shard: s.index, Index: uint32(s.open.written + i)}
 			return false, fmt.Errorf("%s is handed to the council with other terms than were signed", describeRef(ref))
 		}
+	}
+	if err := s.open.matchModifications(chunk); err != nil {
+		return false, err
 	}
 	s.out.part(data)
 	s.open.written += chunk.Len()

@@ -33,6 +33,8 @@ func (s *shardAudit) noteOnce(key, value []byte) {
 // to be taken, the audit relies on the state machine, which it runs again.
 func (s *shardAudit) consent(o *protocol.Obligation, answer protocol.Answer) (*protocol.Obligation, error) {
 	switch {
+	case o.Side.Modify && answer.Reason == protocol.OK:
+		return nil, s.bookModification(o, answer)
 	case o.Cancel:
 		return s.consentToCancel(o, answer)
 	case answer.Reason == protocol.Unmatched:
@@ -89,15 +91,19 @@ func (s *shardAudit) consentToCancel(o *protocol.Obligation, answer protocol.Ans
 
 // A savedTrade is the audit's record of an identity.
 type savedTrade struct {
-	cycle uint64
-	index uint32
-	shape uint8
+	cycle          uint64
+	index          uint32
+	shape          uint8
+	mayHold        bool
+	settlementDate protocol.Date
 }
 
 func readSavedTrade(r *wire.Reader) savedTrade {
 	return savedTrade{
-		cycle: r.Uint(),
-		index: r.Uint32(),
-		shape: r.Byte(),
+		cycle:          r.Uint(),
+		index:          r.Uint32(),
+		shape:          r.Byte(),
+		mayHold:        r.Bool(),
+		settlementDate: protocol.Date(r.Uint32()),
 	}
 }

@@ -31,6 +31,8 @@ func OutcomeRow(o *client.Outcome) []string {
 		cause = "knock-on"
 	} else if o.Shortfall.Member != "" {
 		cause = "root"
+	} else if o.HeldBy != 0 {
+		cause = "held by " + o.HeldBy.String()
 	}
 	partOf := []string{"", "", "", ""}
 	if p := o.PartOf; p.Part > 0 {

@@ -118,6 +118,10 @@ func (s *Statement) status(o *client.Outcome) element {
 		path = "SttlmSts/Pdg/Rsn"
 		code = "FUTU"
 		why = "waiting for its settlement date"
+	case o.State == client.Carried && o.HeldBy != 0:
+		path = "SttlmSts/Flng/Rsn"
+		code = holdCode(o.HeldBy, o.PartyOf(s.Source.Name()))
+		why = string(protocol.Held)
 	case o.State == client.Carried && short == (client.Shortfall{}):
 		path = "SttlmSts/Flng/Rsn"
 		code = "OTHR"
@@ -136,6 +140,17 @@ func (s *Statement) status(o *client.Outcome) element {
 		path = "SttlmSts/Pdg/Rsn"
 	}
 	return tree(path, leaf("Cd/Cd", code), leaf("AddtlRsnInf", why))
+}
+
+// holdCode says whether the reader holds an obligation, or its counterparty, or both.
+func holdCode(heldBy, reader protocol.Party) string {
+	switch heldBy {
+	case protocol.BothParties:
+		return "BOTH"
+	case reader:
+		return "PREA"
+	}
+	return "PRCY"
 }
 
 // A net is what a member gains in one security in one cycle, and in cash for it. Either may pass 64 bits.

@@ -158,6 +158,14 @@ function matching(f) {
   return h("p", sentences.join(" "));
 }
 
+const parties = { PARTY_BUYER: "the buyer", PARTY_SELLER: "the seller", PARTY_BOTH: "both parties" };
+
+// holds says who holds a trade now, or else who held it in the cycle that its status names.
+function holds(f) {
+  if (parties[f.on_hold_by]) return `It is on hold by ${parties[f.on_hold_by]}. `;
+  return parties[f.held_by] ? `It was then held by ${parties[f.held_by]}. ` : "";
+}
+
 // obligation says what became of an unshaped trade, or of one part of a shaped one.
 function obligation(f, label = "") {
   const link = n => h("button.link", { "data-cycle": n }, `cycle ${n}`), short = f.shortfall;
@@ -171,5 +179,5 @@ function obligation(f, label = "") {
     STATE_REJECTED: ["abort", "Saved for ", link(f.first_cycle), ", and rejected in ", link(f.cycle), "."],
   }[f.state];
   return h("p", label, h(`span.pill.${tone}`, f.state.slice(6).toLowerCase()), " ", words, " ",
-    short ? `${short.member} lacked ${amount(short.lacked, short.asset)} of ${short.asset}${short.knock_on ? ", only because others did not pay or deliver to it" : ""}.` : f.refusal?.message || f.refusal?.reason);
+    holds(f), short ? `${short.member} lacked ${amount(short.lacked, short.asset)} of ${short.asset}${short.knock_on ? ", only because others did not pay or deliver to it" : ""}.` : f.refusal?.message || f.refusal?.reason);
 }

@@ -1,0 +1,93 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+
+	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/protocol"
+)
+
+// A Modified says how an attempt to change the member's conditions of a trade ended.
+type Modified struct {
+	// Answer is [Answer.Saved] if the change is acknowledged. It then applies from the answer's cycle on, so an
+	// earlier cycle that is still being settled may yet settle the trade. It is not Answered if nothing was sent.
+	Answer
+	// Conditions are the member's after the change, if that is saved.
+	Conditions protocol.Conditions
+	// Before is the trade's status before the change. Nothing is sent unless that shows the trade to be saved and open.
+	Before Status
+}
+
+// Hold keeps some trades from settling until the member releases them. Each must have been matched from sides, or have
+// MayHold in its terms. A held trade uses up its carries or days like one that fails, and is then rejected with [protocol.Held].
+func (h *Handle) Hold(ctx context.Context, identities ...protocol.Identity) ([]Modified, error) {
+	return h.Modify(ctx, func(c *protocol.Conditions) { c.Hold = true }, identities...)
+}
+
+// Release ends the member's hold on some trades. The counterparty's hold stands until the counterparty releases it.
+func (h *Handle) Release(ctx context.Context, identities ...protocol.Identity) ([]Modified, error) {
+	return h.Modify(ctx, func(c *protocol.Conditions) { c.Hold = false }, identities...)
+}
+
+// SetUrgent marks some trades as urgent, or takes the mark away. An urgent trade takes the place of one of the
+// member's other debits of the same account, whenever that exchange alone leaves nobody short.
+func (h *Handle) SetUrgent(ctx context.Context, urgent bool, identities ...protocol.Identity) ([]Modified, error) {
+	return h.Modify(ctx, func(c *protocol.Conditions) { c.Urgent = urgent }, identities...)
+}
+
+// Modify reads the member's conditions of each trade, edits them, and sends them as the next version. If that version is taken
+// meanwhile, it begins again. To replace one version and no other, sign and submit a [protocol.Identity.Modification].
+func (h *Handle) Modify(ctx context.Context, edit func(*protocol.Conditions), identities ...protocol.Identity) ([]Modified, error) {
+	results := make([]Modified, len(identities))
+	var open []int
+	for i, id := range identities {
+		if id.PartyOf(h.name) == 0 {
+			return results, fmt.Errorf("%q is no party to trade %q", h.name, id.TradeID)
+		}
+		open = append(open, i)
+	}
+	for tries := 0; len(open) > 0; tries++ {
+		if tries > 0 {
+			_ = idle.For(ctx, backoff(tries)) // Status says so, if the context has ended.
+		}
+		var err error
+		open, err = h.modifyOnce(ctx, edit, identities, open, results)
+		if err != nil {
+			return results, err
+		}
+	}
+	return results, nil
+}
+
+// modifyOnce fills in the results of some trades, and returns those for which it named an old version.
+func (h *Handle) modifyOnce(ctx context.Context, edit func(*protocol.Conditions), identities []protocol.Identity, open []int, results []Modified) (stale []int, _ error) {
+	statuses, err := h.Status(ctx, pick(identities, open)...)
+	if err != nil {
+		return nil, err
+	}
+	var sent []int
+	var rows []protocol.Obligation
+	for i, row := range open {
+		results[row] = Modified{Before: statuses[i]}
+		if statuses[i].FirstCycle == 0 || statuses[i].Final() {
+			continue
+		}
+		id, wanted := &identities[row], statuses[i].Own
+		edit(&wanted)
+		// A status may lag. Without a new reference the row could then equal an old one, and be acknowledged as its retry.
+		rows = append(rows, id.Modification(id.PartyOf(h.name), rand.Text(), wanted))
+		sent = append(sent, row)
+	}
+	answers, err := h.signAndSubmit(ctx, rows)
+	for i, row := range sent {
+		results[row].Answer = answers[i]
+		if side := rows[i].Side; answers[i].Saved() {
+			results[row].Conditions = protocol.Conditions{Version: side.Replaces + 1, Hold: side.Hold, Urgent: side.Urgent}
+		} else if answers[i].Reason == protocol.StaleVersion {
+			stale = append(stale, row)
+		}
+	}
+	return stale, err
+}

@@ -1,0 +1,145 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/protocol"
+)
+
+func holdCommand() *cobra.Command {
+	return modifyCommand(&cobra.Command{
+		Use:   "hold [FILE]",
+		Short: "Keep saved trades from settling until you release them",
+		Long: `Hold holds the trades in FILE or standard input, or the one that the flags name. Each must have been
+matched from sides, or have may_hold in its terms. The hold applies from the cycle that is printed, so
+an earlier cycle that is being settled may still settle the trade. The counterparty sees the hold.
+A held trade uses up its carries or its days, and is then rejected.`,
+		Example: `  korvane hold --member M0001 --buyer M0001 --seller M0002 --trade-id T1`,
+	}, func(c *protocol.Conditions) { c.Hold = true })
+}
+
+func releaseHoldCommand() *cobra.Command {
+	return modifyCommand(&cobra.Command{
+		Use:   "release-hold [FILE]",
+		Short: "Let trades that you hold settle",
+		Long: `Release-hold ends your hold on the trades in FILE or standard input, or the one that the flags name.
+A hold of the counterparty's stands until the counterparty releases it.`,
+		Example: `  korvane release-hold --member M0001 --buyer M0001 --seller M0002 --trade-id T1`,
+	}, func(c *protocol.Conditions) { c.Hold = false })
+}
+
+func urgentCommand() *cobra.Command {
+	var remove bool
+	cmd := &cobra.Command{
+		Use:   "urgent [FILE]",
+		Short: "Put saved trades ahead of your other debits",
+		Long: `Urgent marks the trades in FILE or standard input, or the one that the flags name. If you are short, an
+urgent trade takes the place of another of your debits of the same account, even a carried one,
+whenever that exchange alone leaves nobody short. A seller's mark goes ahead of a buyer's.`,
+		Example: `  korvane urgent --member M0001 --buyer M0001 --seller M0002 --trade-id T1
+  korvane urgent --member M0001 --clear agreed.csv`,
+	}
+	cmd.Flags().BoolVar(&remove, "clear", false, "take the mark away")
+	return modifyCommand(cmd, func(c *protocol.Conditions) { c.Urgent = !remove })
+}
+
+// A modifiedLine is a client.Modified as it is printed.
+type modifiedLine struct {
+	TradeID string `json:"trade_id"`
+	Saved   bool   `json:"saved"`
+	// Cycle is the first that heeds the change.
+	Cycle uint64 `json:"cycle,omitzero"`
+	protocol.Conditions
+	Reason protocol.Reason `json:"reason,omitzero"`
+	Before client.Status   `json:"before"`
+}
+
+func (m modifiedLine) text(w io.Writer) {
+	switch {
+	case m.Saved:
+		fmt.Fprintf(w, "trade %q: from cycle %d you have it %s (version %d)\n", m.TradeID, m.Cycle, describeOwn(m.Conditions), m.Version)
+	case m.Reason != protocol.OK:
+		fmt.Fprintf(w, "trade %q: not changed: %s: %s\n", m.TradeID, m.Reason, m.Reason.Advice())
+	default:
+		fmt.Fprintf(w, "trade %q: not changed, since it is %s\n", m.TradeID, describeStatus(m.Before))
+	}
+}
+
+func modifyCommand(cmd *cobra.Command, edit func(*protocol.Conditions)) *cobra.Command {
+	var c caller
+	var id protocol.Identity
+	cmd.Args = cobra.MaximumNArgs(1)
+	identityFlags(cmd, &id)
+	cmd.MarkFlagsRequiredTogether("buyer", "seller", "trade-id")
+	return c.bind(cmd, func(ctx context.Context, args []string) error {
+		identities, err := c.namedTrades(cmd, id, args)
+		if err != nil {
+			return err
+		}
+		var refusal error
+		out := c.table(nil)
+		for some := range slices.Chunk(identities, rowsPerStep) {
+			asking, cancel := c.limit(ctx)
+			results, err := c.Modify(asking, edit, some...)
+			cancel()
+			for i, result := range results {
+				if err != nil && !result.Answered {
+					continue
+				}
+				line := modifiedLine{
+					TradeID: some[i].TradeID, Saved: result.Saved(), Cycle: result.Cycle, Conditions: result.Conditions, Reason: result.Reason, Before: result.Before,
+				}
+				if !line.Saved {
+					refusal = exitError{error: errors.New("a trade was not changed"), code: exitNo}
+				}
+				out.add(line, nil, line.text)
+			}
+			if err != nil {
+				return cmp.Or(out.flush(), err)
+			}
+		}
+		return cmp.Or(out.flush(), refusal)
+	})
+}
+
+func describeOwn(c protocol.Conditions) string {
+	switch {
+	case c.Hold && c.Urgent:
+		return "on hold and urgent"
+	case c.Hold:
+		return "on hold"
+	case c.Urgent:
+		return "released and urgent"
+	}
+	return "released"
+}
+
+func describeParties(p protocol.Party) string {
+	if p == protocol.BothParties {
+		return "both parties"
+	}
+	return "the " + p.String()
+}
+
+// describeConditions returns what is to follow the description of an open trade's status.
+func describeConditions(h client.Holds) (text string) {
+	switch {
+	case h.OnHoldBy == h.HeldBy:
+	case h.OnHoldBy != 0:
+		text = "; now on hold by " + describeParties(h.OnHoldBy)
+	default:
+		text = "; released since"
+	}
+	if h.Own.Urgent {
+		text += "; urgent"
+	}
+	return text
+}
