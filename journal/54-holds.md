@@ -51,3 +51,4 @@ That is still slow for a very large book that is very short and has many marks. 
 
 - `TestHopelessMarksSpendOnlyTheirOwnersShare` showed that a buyer's hopeless marks spent the *seller's* steps, because each also tried its rights of age in the seller's account. Only an obligation that has lost a place now does that, and only in that account.
 - The simulator showed that no modification of a venue's trade was ever answered. A batch was held to be malformed if a signed row named a venue and was no cancellation.
+- One seed failed in the simulator's model, and not in the system. The model took a mandate with a tampered, impossible limit for a harmless replay, where the council rightly takes it for a forgery.

@@ -136,6 +136,8 @@ func (c *checker) takeMandate(e machine.Entry) bool {
 	case err != nil:
 	case c.law().key(m.Member) == "" || !slices.Contains(cast.Venues, m.Venue):
 		return false // A name has been tampered with, so nobody has signed it.
+	case signer == "" && c.Net.CheckMandateTerms(&protocol.Mandate{Member: cast.Members[0], Venue: m.Venue, Number: m.Number, Revoke: m.Revoke, Limits: m.Limits}) != protocol.OK:
+		return false // A number has been tampered with, and is one that no mandate can have. That shows before it is seen to be old.
 	case m.Number < c.mandates[key].Number:
 		c.note("old mandate replayed")
 	case m.Number != c.mandates[key].Number+1:
