@@ -496,10 +496,7 @@ func (r *revision) blame(before Shortfall) Shortfall {
 			return Shortfall{Index: before.Index, Account: debited(&o, side), ShortfallAmount: lack}
 		}
 	}
-	if r.waitsAt[payment].has(uint32(before.Index)) || r.waitsAt[delivery].has(uint32(before.Index)) {
-		panic("netting: an obligation that fits was left out by an urgent one")
-	}
-	return before // Only the budget has left it out.
+	return Shortfall{Index: before.Index} // Only the budget has left it out, which the audit checks.
 }
 
 // legs merges the accounts that may have moved into the fit's legs.
