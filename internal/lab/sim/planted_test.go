@@ -57,7 +57,7 @@ var planted = []bug{
 		{"../../core/council/cycle.go", "c.carried = end.carried", "c.carried = carried{}"},
 	}},
 	{"a cancellation that a restart forgets", agreement, []edit{
-		{"../../core/intake/shard.go", "s.cancelled = cancelledIn(s.records, s.index, open)", "s.cancelled = nil"},
+		{"../../core/intake/shard.go", "s.cancelled, s.modified = changesIn(s.records, s.index, open)", "s.cancelled = nil; _, s.modified = changesIn(s.records, s.index, open)"},
 	}},
 	{"a cancellation that misses what was carried", exactlyOnce, []edit{
 		{"../../core/intake/filing.go", "s.cancelled = append(s.cancelled, PartRef(ref, part))", "if ref.Cycle == s.Open() { s.cancelled = append(s.cancelled, PartRef(ref, part)) }"},

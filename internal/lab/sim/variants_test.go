@@ -76,7 +76,7 @@ func TestSeedsWithSidesAndVenues(t *testing.T) {
 // The features were written apart, and this runs them together.
 func TestSeedsWithEverything(t *testing.T) {
 	runSeeds(t, Simulator{
-		Governed: true, Releasing: true, Shaping: true, Venues: true, Dating: true, Matching: true, Peeling: true, WrongClocks: true,
+		Governed: true, Releasing: true, Shaping: true, Venues: true, Dating: true, Matching: true, Holding: true, Peeling: true, WrongClocks: true,
 	}, expectedOfDates)
 }
 
