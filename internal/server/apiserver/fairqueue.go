@@ -83,7 +83,13 @@ type flow struct {
 	inProgress int
 	// unsent counts the rows of its responses that are made and not yet sent.
 	unsent int
+	// refusedAt is when it last had a call of which most rows never reached the log.
+	refusedAt time.Time
 }
+
+// telling reports whether the time that a member's calls take says anything about the authority. Rows with bad signatures
+// are slow by themselves, and the window does not shrink for them, so their sender could make the authority seem slow for good.
+func (f *flow) telling(now time.Time) bool { return now.Sub(f.refusedAt) >= apartFor }
 
 // A queuedCall waits until decided is closed. It has then either begun, or been refused.
 type queuedCall struct {
@@ -129,7 +135,11 @@ func (q *fairQueue) target() time.Duration {
 // slow reports whether calls take twice as long as they should. The window cannot mend that if it is
 // this authority that lags, while the others keep it busy with their batches.
 func (q *fairQueue) slow(now time.Time) bool {
-	return now.Before(q.slowUntil) || len(q.begun) > 0 && now.Sub(q.begun[0].began) > 2*q.target()
+	if now.Before(q.slowUntil) {
+		return true
+	}
+	oldest := slices.IndexFunc(q.begun, func(c *queuedCall) bool { return c.flow.telling(now) })
+	return oldest >= 0 && now.Sub(q.begun[oldest].began) > 2*q.target()
 }
 
 // start is the position from which a member's next call is served.
@@ -276,7 +286,10 @@ func (q *fairQueue) finish(c *queuedCall, ordered int, now time.Time) {
 		q.lastOrdered = now
 		q.quickest = min(q.quickest, took)
 	}
-	if ordered > 0 && took > 2*q.target() {
+	if c.rows > minCost && ordered < c.rows/2 {
+		c.flow.refusedAt = now
+	}
+	if ordered > 0 && took > 2*q.target() && c.flow.telling(now) {
 		q.slowUntil = now.Add(slowFor)
 	}
 	spare := max(1-float64(took)/float64(q.target()), -1) / 2

@@ -291,3 +291,25 @@ func TestAnAuthorityKnowsWhenItsAnswersAreSlow(t *testing.T) {
 		t.Error("a slow answer is forgotten at once, or never")
 	}
 }
+
+// Bad signatures are slow to check and never reach the log, so the window does not shrink for them. A member
+// could keep such calls in progress at every authority, and have everybody else's first two tries refused.
+func TestOneMembersBadRowsDoNotMakeAnAuthoritySeemSlow(t *testing.T) {
+	q, now := newFairQueue(time.Unix(1, 0)), time.Unix(1, 0)
+	q.finish(q.join("ada", 100, now), 100, now)
+	q.finish(q.join("mallory", 2000, now), 0, now)
+	for range 10 {
+		c := q.join("mallory", 2000, now)
+		now = now.Add(3 * minTarget)
+		during := q.slow(now)
+		q.finish(c, 1, now)
+		if during || q.slow(now) {
+			t.Fatal("the authority seems slow while it checks bad rows, or after it has")
+		}
+	}
+	q.join("mallory", 2000, now)
+	q.join("ada", 100, now)
+	if !q.slow(now.Add(3 * minTarget)) {
+		t.Error("the bad rows hide that another member's call is slow")
+	}
+}
