@@ -126,13 +126,13 @@ func (x *exporter) ask(ctx context.Context, n *node, auditRecords *uint64, share
 	return shares.add(n, m.Attestation)
 }
 
-// A reportedLength is how long one node says that the audit log is.
+// A reportedLength is how long one node says that the audit log is.
 type reportedLength struct {
 	node         *node
 	auditRecords uint64
 }
 
-// reportedLengths returns those of at least a quorum of nodes, longest first.
+// reportedLengths returns those of at least a quorum of nodes, longest first.
 func (x *exporter) reportedLengths(ctx context.Context) ([]reportedLength, error) {
 	c, g := x.handle.client, x.name.Group
 	var mu sync.Mutex

@@ -35,7 +35,7 @@ func readSealed(path string) ([]byte, error) {
 	return file[:size], nil
 }
 
-// lockDataFolder locks the data folder, and makes sure that it is this node's.
+// lockDataFolder locks the data folder, and makes sure that it is this node's.
 func lockDataFolder(c *config.Node) (io.Closer, error) {
 	if err := disk.MkdirAll(c.DataDir); err != nil {
 		return nil, err

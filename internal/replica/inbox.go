@@ -82,7 +82,7 @@ func (in *Inbox) isRefused(s protocol.Claim) bool {
 // firstClaims remembers one claim for each number of a stream.
 type firstClaims map[uint64]protocol.Claim
 
-// remember reports whether s is the first claim for its number, and remembers it if so.
+// remember reports whether s is the first claim for its number, and remembers it if so.
 func (f firstClaims) remember(s protocol.Claim) bool {
 	if _, claimed := f[s.Number]; !claimed {
 		f[s.Number] = s

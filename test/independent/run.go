@@ -63,7 +63,7 @@ type run struct {
 	itemsDone atomic.Int64
 	// retirements counts each seat's holders that have stopped because they were replaced.
 	retirements *[nodeCount]atomic.Int64
-	// workerShards has the shards of each worker in use, by its number. Only the faults use it.
+	// workerShards has the shards of each worker in use, by its number. Only the faults use it.
 	workerShards [nodeCount]map[int][]int
 	sdkCursor    client.Cursor
 

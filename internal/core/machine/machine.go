@@ -122,7 +122,7 @@ func chunkKey(slot protocol.Slot, hash protocol.Hash) []byte {
 	return append(slotKey(keyChunk, slot), hash[:]...)
 }
 
-// PublishedManifests returns what was published in a slot, without reading the chunks of long items.
+// PublishedManifests returns what was published in a slot, without reading the chunks of long items.
 func PublishedManifests(records Records, slot protocol.Slot) (s protocol.Claim, manifests Manifests, ok bool) {
 	manifests, ok = Lookup(records, slotKey(keyPublished, slot), func(r *wire.Reader) Manifests {
 		s = protocol.ReadClaim(r)

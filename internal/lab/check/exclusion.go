@@ -7,7 +7,7 @@ import (
 	"korvane.example/korvane/internal/lab/workload"
 )
 
-// headroom is the least that each account can have had to spare in one cycle, once what settled is taken off.
+// headroom is the least that each account can have had to spare in one cycle, once what settled is taken off.
 // It counts only credits answered before the cut-off, and every debit sent before the commit was heard.
 type headroom struct {
 	y     *cycle

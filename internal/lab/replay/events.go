@@ -123,7 +123,7 @@ func (r *replay) signEvent(i int) (err error) {
 	return err
 }
 
-// A barrier holds back each release and draw until its reservation has been answered.
+// A barrier holds back each release and draw until its reservation has been answered.
 type barrier struct {
 	mu      sync.Mutex
 	waiting map[int][]int // by reservation

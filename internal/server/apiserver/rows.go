@@ -32,7 +32,7 @@ func Sure(net *protocol.Network, authToken *pb.Pass, reason protocol.Reason) pro
 	return reason
 }
 
-// InFlight lets one row at a time with each id be on its way from this node to the log. Only the first row
+// InFlight lets one row at a time with each id be on its way from this node to the log. Only the first row
 // with an id counts against its signer's quota, and every node would check the signatures of all the others.
 type InFlight[R Row] struct {
 	// ID returns the id that a row's signer gave it.
@@ -46,7 +46,7 @@ func (c *InFlight[R]) key(row *R) inFlightKey {
 	return inFlightKey{signer: (*row).Signer(), id: c.ID(row)}
 }
 
-// acquire reports whether this row is the one to submit for its id. If so it holds the place until Release.
+// Acquire reports whether this row is the one to submit for its id. If so it holds the place until Release.
 func (c *InFlight[R]) Acquire(row *R) bool {
 	holder, _ := c.rows.LoadOrStore(c.key(row), row)
 	return holder == row

@@ -114,7 +114,7 @@ func (p *portions) draw(net *protocol.Network, caller string, originLeft int64) 
 	return true
 }
 
-// exemptions are the rows under way that needed no allowance, because they would have saved something when they were screened.
+// exemptions are the rows under way that needed no allowance, because they would have saved something when they were screened.
 //
 // Such a row may still save nothing, if other rows are ordered first. Each of those that saves something gives every
 // origin one row of its budget back. The exemptions are limited so that they cannot lose more than that.
@@ -165,7 +165,7 @@ func exemptPlaces(allowance int, originLeft int64) int64 {
 	return places
 }
 
-// exempt reports whether a row may go without an allowance. If so it holds the row's place until release.
+// exempt reports whether a row may go without an allowance. If so it holds the row's place until release.
 //
 // An identity has one place, since one saved cancellation would leave both an obligation and its cancellation with nothing to save.
 // A member has places for half of its headroom, since one saved obligation takes headroom from two members.
