@@ -12,7 +12,14 @@ import (
 // authority can do that to every row that it is asked to store, so such a row must not count as its sender's retry.
 //
 // Each obligation excuses one row at an authority. That is what its saving gave back to the authority's own budget of no-op rows.
+// So does each side that was kept unmatched.
 type races struct {
+	// The positions of sides have the number of their batch in place of a cycle, and their row as the index.
+	obligations, sides losses
+}
+
+// losses is what other authorities' batches have saved of one kind, while ours were on their way.
+type losses struct {
 	// savedElsewhere has, for each batch of ours that is on its way, what other authorities' batches have saved since it was sent.
 	savedElsewhere map[protocol.Hash][]positions
 	excused        map[intake.Ref]bool
@@ -27,6 +34,11 @@ func (p positions) contains(ref intake.Ref) bool {
 
 // begin notes that a batch of ours has been sent.
 func (r *races) begin(batch protocol.Hash) {
+	r.obligations.begin(batch)
+	r.sides.begin(batch)
+}
+
+func (r *losses) begin(batch protocol.Hash) {
 	if r.savedElsewhere == nil {
 		r.savedElsewhere = map[protocol.Hash][]positions{}
 		r.excused = map[intake.Ref]bool{}
@@ -36,6 +48,11 @@ func (r *races) begin(batch protocol.Hash) {
 
 // end forgets a batch of ours, and the excuses that no other could use again.
 func (r *races) end(batch protocol.Hash) {
+	r.obligations.end(batch)
+	r.sides.end(batch)
+}
+
+func (r *losses) end(batch protocol.Hash) {
 	delete(r.savedElsewhere, batch)
 	if len(r.excused) == 0 {
 		return
@@ -56,22 +73,37 @@ func (r *races) end(batch protocol.Hash) {
 
 // lose notes that the shard has answered another authority's batch.
 func (r *races) lose(a intake.Answered) {
-	if a.First == a.End {
-		return
+	if a.First != a.End {
+		r.obligations.add(positions{first: a.First, end: a.End})
 	}
+	if slices.ContainsFunc(a.Answers, func(answer protocol.Answer) bool { return answer.Reason == protocol.Unmatched }) {
+		r.sides.add(positions{first: intake.Ref{Cycle: a.Claim.Number}, end: intake.Ref{Cycle: a.Claim.Number + 1}})
+	}
+}
+
+func (r *losses) add(p positions) {
 	for batch, saved := range r.savedElsewhere {
-		if last := len(saved) - 1; last >= 0 && saved[last].end == a.First {
-			saved[last].end = a.End
+		if last := len(saved) - 1; last >= 0 && saved[last].end == p.first {
+			saved[last].end = p.end
 		} else {
-			r.savedElsewhere[batch] = append(saved, positions{first: a.First, end: a.End})
+			r.savedElsewhere[batch] = append(saved, p)
 		}
 	}
 }
 
+// excuse reports whether a position was taken while a batch of ours was on its way, and has excused no row yet.
+func (r *losses) excuse(batch protocol.Hash, ref intake.Ref) bool {
+	if r.excused[ref] || !slices.ContainsFunc(r.savedElsewhere[batch], func(p positions) bool { return p.contains(ref) }) {
+		return false
+	}
+	r.excused[ref] = true
+	return true
+}
+
 // overtaken says which rows of an answered batch of ours were overtaken. It loads the batch only if some may have been.
 func (r *races) overtaken(shard *intake.Shard, a intake.Answered, load func(protocol.Hash) ([]byte, error)) (rows []int) {
-	saved := r.savedElsewhere[a.Batch]
-	if len(saved) == 0 || !slices.Contains(a.Saved, false) {
+	saved, kept := r.obligations.savedElsewhere[a.Batch], r.sides.savedElsewhere[a.Batch]
+	if len(saved)+len(kept) == 0 || !slices.Contains(a.Saved, false) {
 		return nil
 	}
 	data, err := load(a.Batch)
@@ -83,12 +115,17 @@ func (r *races) overtaken(shard *intake.Shard, a intake.Answered, load func(prot
 		return nil
 	}
 	for i, o := range batch.All(shard.Network()) {
-		if a.Saved[i] || a.Answers[i].Reason != protocol.OK || a.Answers[i].Cycle < saved[0].first.Cycle {
-			continue
+		excused := false
+		switch answer := a.Answers[i]; {
+		case a.Saved[i]:
+		case answer.Reason == protocol.OK && len(saved) > 0 && answer.Cycle >= saved[0].first.Cycle:
+			ref, found := shard.Find(new(o.Trade(answer.Match).Identity))
+			excused = found && r.obligations.excuse(a.Batch, ref)
+		case answer.Reason == protocol.Unmatched && len(kept) > 0:
+			number := shard.FindSide(new(o.SideID())).Number
+			excused = r.sides.excuse(a.Batch, intake.Ref{Cycle: number / intake.MaxBatch, Index: uint32(number % intake.MaxBatch)})
 		}
-		ref, found := shard.Find(new(o.Trade(a.Answers[i].Match).Identity))
-		if found && !r.excused[ref] && slices.ContainsFunc(saved, func(p positions) bool { return p.contains(ref) }) {
-			r.excused[ref] = true
+		if excused {
 			rows = append(rows, i)
 		}
 	}

@@ -42,10 +42,33 @@ func TestACopyOfABatchThatIsOrderedFirstMakesNoRetries(t *testing.T) {
 		t.Errorf("in the batch that was copied, rows %v are excused", overtaken)
 	}
 	story.Want(t, "rows that this authority had sent already", len(order(second, copied, doubled)), 0)
-	story.Want(t, "what is remembered afterwards", len(r.excused)+len(r.savedElsewhere), 0)
+	story.Want(t, "what is remembered afterwards", len(r.obligations.excused)+len(r.obligations.savedElsewhere)+len(r.sides.savedElsewhere), 0)
 
 	b := &batch{ordered: make(chan struct{}), overtaken: overtaken}
 	close(b.ordered)
 	story.Want(t, "the call before it", parcel{batch: b, rows: upTo(2)}.overtaken(), 0)
 	story.Want(t, "the call that sent it", parcel{batch: b, first: 2, rows: upTo(4)}.overtaken(), 1)
+}
+
+// A member must send a side again to learn its acknowledgement, so a Byzantine authority must not be able to spend its allowance.
+func TestACopyOfASideThatIsOrderedFirstMakesNoRetry(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) { g.Shards = 1 })
+	side := func() protocol.Obligation {
+		return w.Side(w.NewTrade("ada", "bob", "GILT", 1, 1), protocol.BuyerParty, "A", 0)
+	}
+	old, copied := side(), side()
+	w.Submit(old)
+
+	var r races
+	ours, rows := protocol.Hash{1}, []protocol.Obligation{old, copied, copied, side()}
+	r.begin(ours)
+	w.Submit(copied, old)
+	r.lose(w.Answered[len(w.Answered)-1])
+	w.Submit(rows...)
+	a := w.Answered[len(w.Answered)-1]
+	a.Batch = ours
+	overtaken := r.overtaken(w.Shards[0], a, func(protocol.Hash) ([]byte, error) {
+		return (&intake.Batch{Rows: intake.SignedRows(w.Net, rows...)}).Encode(), nil
+	})
+	story.Want(t, "the rows that are excused", overtaken, []int{1})
 }
