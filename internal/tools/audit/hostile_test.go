@@ -57,14 +57,17 @@ func (h *hostileHistory) row() protocol.Obligation {
 		}
 	}
 	party, reference := oneOf(h, protocol.BuyerParty, protocol.SellerParty), fmt.Sprint(h.IntN(3))
-	switch h.IntN(10) {
+	saved := o.Identity
+	if saved.TradeID == "" {
+		saved.TradeID = protocol.PairID(reference, fmt.Sprint(h.IntN(3)))
+	}
+	switch h.IntN(13) {
 	case 0:
 		return h.Obligation(o.Cancellation())
 	case 1:
-		if o.TradeID == "" {
-			o.TradeID = protocol.PairID(reference, fmt.Sprint(h.IntN(3)))
-		}
-		return h.OneSided(o.CancellationRequest(party))
+		return h.OneSided(saved.CancellationRequest(party))
+	case 6, 7, 8:
+		return h.OneSided(saved.Modification(party, reference, protocol.Conditions{Version: h.Uint64N(3), Hold: h.IntN(2) == 0, Urgent: h.IntN(2) == 0}))
 	case 2, 3:
 		o.Venue = "XAMS"
 		return o
