@@ -81,6 +81,7 @@ These are in [runs/](runs). They record what was tried against the system and wh
 | [Review: hostile members](runs/review-hostile-members.md) | The same from the position of members |
 | [Review: wrong answers](runs/review-wrong-answers.md) | An attempt to make a member, an operator or an auditor believe something false |
 | [Review: netting and shaped trades](runs/review-netting-and-shaping.md) | An attempt to make netting disagree, panic or stall, and to make a shaped trade say something false |
+| [Review: intake](runs/review-intake.md) | An attempt on batches, bundles, sides, the fair queue, the SDK and feeds, by members, a venue and two authorities |
 | [Review: from the cut to finality](runs/review-settlement-path.md) | An attempt to make netting, dates, mandates and what waits for a lock panic, disagree or grow without bound |
 | [A newcomer reads](runs/reading-by-a-newcomer.md) | Whether the README and ARCHITECTURE alone explain a shortfall and a lost disk |
 | [Two stalls that were none](runs/two-stalls-that-were-none.md) | Two fault tests that a watchdog ended on a busy host while cycles still settled, and where the surplus of a rebuild over 10 Mbit/s goes |
