@@ -24,7 +24,11 @@ func (c *cluster) lockCash(t *testing.T) (available uint64) {
 	read := func(query client.Query) client.Holdings {
 		return must(c.as(ada).LedgerPositions(ctx, protocol.ReserveLedger, query))
 	}
-	for try := 0; ; try++ {
+	// Until a cycle has settled the council knows of no bonds, and would exclude the purchase and lock nothing.
+	first := must(c.as(ada).Submit(ctx, c.signTrade(c.trade(ada, bob, 0), ada, bob)))[0].Cycle
+	for read(client.Query{}).Cycle < first && pause(ctx, 20*time.Millisecond) {
+	}
+	for try := 1; ; try++ {
 		cycle := must(c.as(ada).Submit(ctx, c.signTrade(c.trade(ada, bob, try), ada, bob)))[0].Cycle
 		for read(client.Query{}).Cycle < cycle-1 && pause(ctx, 20*time.Millisecond) {
 		}
