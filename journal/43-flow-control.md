@@ -60,3 +60,24 @@ its HTTP handlers 12%, most of which was signatures too. It answered about 500 c
 | It spent an origin's budget of no-op rows, so that honest retries were put off. | A quarter of the budget is divided equally, and nobody can spend another's portion. | `TestALeagueCannotSpendAnotherMembersPortionOfNoOpRows` |
 
 These tests were written with the fixes, and not run against the old code. The limiters of reads, reservations and ledger transactions are as they were.
+
+## The restart, again
+
+The power cuts on separate machines came after only two settled cycles, and authorities still took 2.5 to 3.7 s to catch up, even with their shards in workers. TitleNet took 1.1 to 1.8 s, and in one round up to 3.9.
+We guessed that leaner rows and paced blocks had made checkpoints rare. A local run agreed: after 1.2 million obligations in six cycles, neither the council nor a ledger had any checkpoint.
+So a restart netted every cycle again, and could have had to net 16. The runs on separate machines were therefore nearer the best case than the worst.
+
+The council now counts the obligations that it has netted, and a ledger the legs that it has booked. A checkpoint is due after 262,144 of the first, or half as many of the second. That weight is a rough choice:
+the local run gives about 1 µs for an obligation and 2 µs for a leg. The counts are not in the snapshot, since only their growth matters. Every story in the state machines' tests checks, at every block, that a restored copy counts the same.
+
+Two rules keep the snapshot out of a cycle's finality. The council's waits for the block in which both ledgers have reported the commit. A ledger may get no block after the commit until the next cycle, so it cannot wait for one.
+It stays at that height, and waits 250 ms or until another block comes. We did not measure what either rule saves. While cycles overlap without a break, the state machines are always busy, and only the older limits apply.
+
+An authority's restart fell from 2.0 to 2.5 s of processor time to 0.9 to 1.4 s. [PERFORMANCE.md](../docs/PERFORMANCE.md#overload-and-recovery) has the rest. That is one run of each build on one busy host. **The runs on separate machines were not repeated.**
+
+| what else we looked at | what we found |
+| --- | --- |
+| The SDK's reconnection and back-off | The first acknowledgement came within about 0.8 s of the fifth authority's catching up, with one client. A pause is at most 0.5 s. We left it, and did not try 600 clients. |
+| The shard | It is now about 60% of a short profile of a restart. It takes a checkpoint about every 550,000 rows, so its worst case is about four times what these runs redid. |
+| Counting the shard's rows too | Not built. It would halve that work, but double the index's runs, and a shard's checkpoint can fall on a cut-off, where it waits for the one before. We could not measure that cost on this host. |
+| Voting before the state machines have caught up | Not built, because it changes the signing guard. |

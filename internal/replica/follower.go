@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"korvane.example/korvane/internal/base/idle"
 	"korvane.example/korvane/internal/base/wire"
@@ -17,8 +18,8 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A checkpoint is due after so many blocks, bytes in them, bytes of records, or
-// settled cycles, which a restart has to net or to book again, and on a new day. These
+// A checkpoint is due after so many blocks, bytes in them, bytes of records, or settled cycles, or so
+// much effort in those cycles, which a restart has to net or to book again, and on a new day. These
 // bound the log and the time of a restart. They are part of the protocol, because a rebuilt
 // node trusts a checkpoint only if several peers have the very same.
 const (
@@ -26,14 +27,20 @@ const (
 	checkpointLogBytes = 16 << 20
 	checkpointBytes    = 8 << 20
 	checkpointCycles   = 16
+	checkpointEffort   = 1 << 18
 	maxOpenBytes       = 512 << 20
 )
+
+// snapshotDelay is how long a [machine.Settler] with no block to apply puts off a snapshot. A checkpoint
+// is often due at a commit, and the cores should first go to signing the receipt and telling members.
+const snapshotDelay = 250 * time.Millisecond
 
 // A stretch measures the log since a checkpoint.
 type stretch struct {
 	blocks  uint64
 	bytes   int
 	settled uint64 // at its start
+	effort  uint64 // likewise
 	began   days
 }
 
@@ -181,6 +188,7 @@ func (f *Follower[M, Out]) run(ctx context.Context) error {
 		}
 
 		if f.due() {
+			f.delaySnapshot(ctx)
 			f.take(ctx, checkpoint{height: f.applied.Load(), snapshot: append(f.auditLog.Head().Append(nil), f.stateMachine.Snapshot()...)}, f.days())
 			f.since = f.stretch()
 		}
@@ -188,25 +196,50 @@ func (f *Follower[M, Out]) run(ctx context.Context) error {
 }
 
 // due reports whether to take a checkpoint now. A busy state machine may put it off until it is twice due, and
-// for longer if the cause is records: one long lock makes many.
+// for longer if the cause is records or effort: one long lock makes many records, and one large cycle is much effort.
 func (f *Follower[M, Out]) due() bool {
 	blocks, records := cmp.Or(f.node.CheckpointBlocks, checkpointBlocks), f.archive.OpenSize()
 	times := max(int(f.since.blocks/blocks), f.since.bytes/checkpointLogBytes, int(f.settled()-f.since.settled)/checkpointCycles)
 	if f.stateMachine.Busy() {
 		return times > 1 || records >= maxOpenBytes
 	}
+	effort, finished := f.effort()
+	if finished && effort-f.since.effort >= checkpointEffort {
+		return true
+	}
 	return times > 0 || records >= checkpointBytes || f.days() != f.since.began
 }
 
+// delaySnapshot waits for snapshotDelay, or until there is another block. The state machine does not change
+// meanwhile, so the checkpoint is the same however long this takes.
+func (f *Follower[M, Out]) delaySnapshot(ctx context.Context) {
+	if _, ok := any(f.stateMachine).(machine.Settler); !ok {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, snapshotDelay)
+	defer cancel()
+	_, _ = f.node.Orderer.log.Read(ctx, f.applied.Load()+1) // The follower meets any other error when it reads the block again.
+}
+
 // stretch returns one that begins now.
-func (f *Follower[M, Out]) stretch() stretch { return stretch{settled: f.settled(), began: f.days()} }
+func (f *Follower[M, Out]) stretch() stretch {
+	effort, _ := f.effort()
+	return stretch{settled: f.settled(), effort: effort, began: f.days()}
+}
 
 // settled returns the last cycle that the state machine has settled, if it is one that does.
 func (f *Follower[M, Out]) settled() uint64 {
-	if settles, ok := any(f.stateMachine).(interface{ Settled() uint64 }); ok {
+	if settles, ok := any(f.stateMachine).(machine.Settler); ok {
 		return settles.Settled()
 	}
 	return 0
+}
+
+func (f *Follower[M, Out]) effort() (total uint64, finished bool) {
+	if settles, ok := any(f.stateMachine).(machine.Settler); ok {
+		return settles.Effort()
+	}
+	return 0, false
 }
 
 func (f *Follower[M, Out]) days() (d days) {

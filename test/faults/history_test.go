@@ -432,3 +432,34 @@ func TestARestartHasFewCyclesToRedo(t *testing.T) {
 		}
 	})
 }
+
+// TestARestartHasFewLargeCyclesToRedo settles 280,000 obligations in far fewer cycles and blocks than would call for a checkpoint.
+// All seven authorities must take one at the same height, and then start from it after a power cut.
+func TestARestartHasFewLargeCyclesToRedo(t *testing.T) {
+	t.Parallel()
+	w := harness.Workload(t, generate.Brief, func(o *generate.Options) { o.Cycles, o.CycleMs, o.Obligations, o.Short = 1, 10_000, 280_000, 0 })
+	tellThroughVenues(t, w, 1, 4*hung, nil, func(s *story) {
+		const pattern = "council/checkpoints/*[0-9]"
+		for cycle, netted := s.CyclesBefore+1, uint64(0); netted < uint64(len(w.Trades)); cycle++ {
+			s.awaitCycle(cycle)
+			netted += s.cycle(cycle).Settled
+		}
+		s.await("a checkpoint of the council at every authority", func() bool {
+			return !slices.ContainsFunc(authorities, func(id protocol.NodeID) bool { return len(s.files(id, pattern)) == 0 })
+		})
+		first := filepath.Base(s.files(authorities[0], pattern)[0])
+		for _, id := range authorities {
+			if name := filepath.Base(s.files(id, pattern)[0]); name != first {
+				s.failf("%s took its first checkpoint at height %s, and %s at %s", authorities[0], first, id, name)
+			}
+		}
+		height, err := strconv.ParseUint(first, 10, 64)
+		s.must(err)
+		if cycles := s.closed(); cycles >= 16 || height >= 2048 {
+			s.failf("the first checkpoint took %d cycles and %d blocks", cycles, height)
+		}
+		s.kill(everyone...)
+		s.start(everyone...)
+		s.awaitReady(everyone...)
+	})
+}

@@ -87,8 +87,15 @@ func tell(t testing.TB, w *workload.Workload, adjust func(*protocol.Genesis, *lo
 // tellPatiently is tell for a plot that keeps the workload from making progress for some time.
 func tellPatiently(t testing.TB, w *workload.Workload, timeout time.Duration, adjust func(*protocol.Genesis, *localnet.Options), plot func(*story)) harness.Run {
 	t.Helper()
+	return tellThroughVenues(t, w, 0, timeout, adjust, plot)
+}
+
+// tellThroughVenues is tellPatiently with a share of the rows sent by venues, which costs far fewer signatures.
+func tellThroughVenues(t testing.TB, w *workload.Workload, share float64, timeout time.Duration, adjust func(*protocol.Genesis, *localnet.Options), plot func(*story)) harness.Run {
+	t.Helper()
 	return harness.Play(t, w, harness.Options{OutsideFaults: true, Options: replay.Options{
 		Timeout: timeout,
+		Venues:  share,
 		Adjust: func(g *protocol.Genesis, o *localnet.Options) {
 			if o.Relays = true; adjust != nil {
 				adjust(g, o)

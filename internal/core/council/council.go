@@ -57,6 +57,7 @@ type state struct {
 	retentionCutoff protocol.Date // the oldest trade date that the shards remember
 	settled         uint64        // the last cycle committed
 	previous        protocol.Hash // and its digest
+	netted          uint64        // the obligations of the cycles committed since the genesis or the last Restore
 	carried         carried
 	waiting         waiting
 	mandates        mandateHistory
@@ -232,6 +233,9 @@ func (c *Council) Closed() uint64 { return c.closed }
 
 // Settled returns the last cycle that has a commit certificate.
 func (c *Council) Settled() uint64 { return c.settled }
+
+// Effort implements machine.Settler. A cycle is finished once both ledgers have reported its commit.
+func (c *Council) Effort() (total uint64, finished bool) { return c.netted, c.Reported() == c.settled }
 
 // Reported returns the last cycle whose commit both ledgers have reported.
 func (c *Council) Reported() uint64 {

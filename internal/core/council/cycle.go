@@ -318,6 +318,7 @@ func (c *Council) decideOutcomes() {
 func (c *Council) commit() {
 	s, end := c.settling, c.settling.cycleOutcomes
 	c.settled++
+	c.netted += end.summary.Settled + end.summary.Carried + end.summary.Rejected + end.summary.Waiting
 	c.previous = s.attempts[len(s.attempts)-1].Digest
 	c.settling = nil
 	c.booked = false

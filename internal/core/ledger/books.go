@@ -14,6 +14,7 @@ import (
 type books struct {
 	version    uint64      // the last height applied
 	settled    uint64      // the last cycle committed
+	booked     uint64      // the legs of the cycles committed since the genesis or the last Restore
 	portfolios []portfolio // by member
 	held       spread      // for the pending proposal
 	supply     []int64     // by asset
@@ -89,6 +90,7 @@ func (b *books) commit(cycle uint64, legs spread) {
 		}
 	})
 	b.settled = cycle
+	b.booked += uint64(legs.count())
 	b.past.committed(legs)
 }
 
@@ -97,6 +99,12 @@ func (b *books) Version() uint64 { return b.version }
 
 // Settled returns the last cycle committed.
 func (b *books) Settled() uint64 { return b.settled }
+
+// effortPerLeg is about how many obligations the council nets in the time that a ledger takes to lock, book and file one leg.
+const effortPerLeg = 2
+
+// Effort implements machine.Settler. The block that commits a cycle is the ledger's last part in its finality.
+func (b *books) Effort() (total uint64, finished bool) { return b.booked * effortPerLeg, true }
 
 // Held returns the sum of what is locked for the pending proposal, over all assets.
 func (b *books) Held() (sum int64) {

@@ -40,6 +40,16 @@ type Dated interface {
 	Days() (today, retentionCutoff protocol.Date)
 }
 
+// A Settler is a state machine that nets or books cycles, which a restart has to do again from its last checkpoint.
+type Settler interface {
+	// Settled returns the last cycle committed.
+	Settled() uint64
+	// Effort returns a running total of the work in committed cycles, in units of one obligation netted. A snapshot
+	// does not have the total, so only its growth means anything, and that is the same at every replica.
+	// Finished is false while the last cycle's finality still waits for this state machine to apply a block.
+	Effort() (total uint64, finished bool)
+}
+
 // Records is a state machine's history. It is too large for memory, and never changes once written.
 // Keys that start with a byte below 'A' belong to this package.
 type Records interface {

@@ -96,6 +96,7 @@ func play[M machine.StateMachine[[]Out], Out any](w *World, name auditlog.Name, 
 			w.t.Fatalf("%T cannot restore its own snapshot: %v", lead, err)
 		}
 		loaded, _ := machine.Load(w.Net, g, w.epochs[g], block, lead, w.Blob)
+		effortBefore, _ := effort(lead)
 		out := lead.Apply(height, loaded.Entries)
 		effective, blobs := loaded.Effective()
 		w.AuditLogs[name].Record(height, w.epochs[g], effective, blobs)
@@ -105,9 +106,20 @@ func play[M machine.StateMachine[[]Out], Out any](w *World, name auditlog.Name, 
 		if !reflect.DeepEqual(out, understudy.Apply(height, effective)) || !bytes.Equal(lead.Snapshot(), understudy.Snapshot()) {
 			w.t.Fatalf("%T goes another way if it restarts before block %d, and is given only the entries that had an effect", lead, height)
 		}
+		total, finished := effort(lead)
+		if again, finishedAgain := effort(understudy); again != total-effortBefore || finishedAgain != finished {
+			w.t.Fatalf("%T would take its checkpoints at other heights if it restarted before block %d", lead, height)
+		}
 		*said = append(*said, out...)
 	})
 	return lead
+}
+
+func effort(stateMachine any) (total uint64, finished bool) {
+	if settler, ok := stateMachine.(machine.Settler); ok {
+		return settler.Effort()
+	}
+	return 0, false
 }
 
 // SetPageSize has the council ask for so many changed accounts in a receipt. Call it before the first block.
