@@ -157,6 +157,7 @@ func TestANodeThatIsCutOffStopsBeingReadyWhenItsPeersReportsLapse(t *testing.T) 
 			}
 		}
 		after(time.Minute, "its start", true)
+		synctest.Wait() // Peers at rest report at this very instant, and next a second later. The cut must come after these reports.
 		links[r.ID].up.Store(false)
 		after(progressLifetime-2*RetryInterval, "it was cut off", true)
 		after(3*RetryInterval, "that", false)
