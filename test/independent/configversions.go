@@ -448,13 +448,18 @@ func (n *network) provenOutcome(proof []byte) (c cycleOutcomes, digest hash, err
 			shape = uint64(d.byte())
 			date = d.uint()
 		}
-		var venue string
-		if date == 3 {
-			venue = d.text()
+		c.terms = &pb.Obligation{Shape: uint32(shape)}
+		if date == 4 {
+			c.terms.SettlementDate, c.terms.LastDay, c.terms.AcceptByMs, c.terms.MayHold = uint32(d.uint()), uint32(d.uint()), d.uint(), d.byte() == 1
 			date = d.uint()
 		}
-		c.terms = &pb.Obligation{Venue: venue, TradeDate: uint32(date), Buyer: d.text(), Seller: d.text(), TradeId: d.text(), Isin: d.text(), Quantity: d.uint(), Cash: d.uint(), Shape: uint32(shape)}
-		if venue != "" && !cancellation {
+		if date == 3 {
+			c.terms.Venue = d.text()
+			date = d.uint()
+		}
+		c.terms.TradeDate, c.terms.Buyer, c.terms.Seller, c.terms.TradeId = uint32(date), d.text(), d.text(), d.text()
+		c.terms.Isin, c.terms.Quantity, c.terms.Cash = d.text(), d.uint(), d.uint()
+		if c.terms.Venue != "" && !cancellation {
 			d.raw(saltSize)
 		} else {
 			d.raw(128)

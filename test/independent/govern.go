@@ -72,7 +72,7 @@ func (r *run) cast(ctx context.Context, m motion, authority int, key ed25519.Pri
 	for {
 		response, _ := r.insist(ctx, groups[council], 2, 1, &pb.CastBallotRequest{Pass: r.authToken(operatorName(authority), council), Ballot: ballot}).(*pb.CastBallotResponse)
 		// An authority that lags has not yet seen the mover's ballot.
-		if reason := response.GetRefusal().GetReason(); reason != "UNKNOWN_MOTION" || time.Now().UnixMilli() > m.lapses || !sleep(ctx, 10*time.Millisecond) {
+		if reason := response.GetRefusal().GetReason(); reason != "UNKNOWN_MOTION" || clock().UnixMilli() > m.lapses || !sleep(ctx, 10*time.Millisecond) {
 			return reason
 		}
 	}
@@ -94,7 +94,7 @@ func (r *run) approve(ctx context.Context, m motion, authorities []int) bool {
 }
 
 func (r *run) motion(mover int, life time.Duration, changes ...change) motion {
-	return motion{mover: mover, lapses: time.Now().Add(life).UnixMilli(), note: r.newID("minute "), changes: changes}
+	return motion{mover: mover, lapses: clock().Add(life).UnixMilli(), note: r.newID("minute "), changes: changes}
 }
 
 func (r *run) readMotions(ctx context.Context, nodes []int) {
@@ -134,6 +134,7 @@ func (r *run) barAndLift(dice *rand.Rand) {
 	ward, carry := pick(dice, wards), r.known().latest().carry
 	r.enact(r.ctx, dice, change{kind: setCarry, number: 1000})
 	saved := []*pb.Obligation{r.obligation(ward, rich[1], securities[0], 1, 1<<50), r.obligation(rich[1], rich[2], wardBond, 1<<50, 1)}
+	saved = append(saved, r.forLater(r.obligation(ward, rich[1], securities[0], 1, 1)), r.forLater(r.obligation(rich[1], rich[2], wardBond, 1, 1)))
 	r.submit(ward, saved...)
 	r.enact(r.ctx, dice, change{kind: suspend, name: ward}, change{kind: delist, name: wardBond}, change{kind: setCarry, number: carry})
 	refused := []*pb.Obligation{r.obligation(rich[1], ward, securities[0], 1, 1), r.obligation(rich[1], rich[2], wardBond, 1, 1)}

@@ -41,6 +41,7 @@ type judge struct {
 	envelopes    map[*pb.Obligation]envelope
 	grants       map[mandateID][]*grant // those that were in force, in order
 	rows         map[partyTo]uint64     // in the parties' feeds
+	relisted     map[turn]bool
 }
 
 func judgeRecord(n *network, entries []*entry) *report {
@@ -75,6 +76,7 @@ func judgeRecord(n *network, entries []*entry) *report {
 		j.excluded()
 		j.barredRows()
 		j.refusedReservations()
+		j.relistings()
 		j.feeds()
 		j.exceptionFeeds()
 		j.mandateLimits()

@@ -204,11 +204,19 @@ func (j *judge) netting() {
 			sums[a].Add(sums[a], big.NewInt(amount))
 		}
 		var settled, carried, rejected uint64
-		settledLate := false
+		// A dated obligation that goes on failing is an exception only if another account is short.
+		exceptional, perhapsExceptional := false, false
 		short, served := map[string]bool{}, map[string]bool{}
 		for _, t := range due[number] {
 			o := t.saved
 			untried := t.final.Cycle == uint64(number) && struck(t.final)
+			if t.first < t.final.Cycle || t.final.State != pb.Status_STATE_SETTLED {
+				exceptional = exceptional || j.changes(t, uint64(number))
+				perhapsExceptional = perhapsExceptional || !j.waits(t, uint64(number))
+			}
+			if j.waits(t, uint64(number)) && t.final.Cycle > uint64(number) {
+				continue
+			}
 			for _, d := range debitsOf(o) {
 				if !untried {
 					c.cover[d.account] += min(d.amount, maxAmount-c.cover[d.account])
@@ -234,7 +242,6 @@ func (j *judge) netting() {
 			default:
 				settled++
 				c.settled = append(c.settled, t)
-				settledLate = settledLate || t.first < uint64(number)
 				served[o.Buyer], served[o.Seller] = true, true
 				add(account{o.Seller, o.Isin}, -int64(o.Quantity))
 				add(account{o.Buyer, o.Isin}, int64(o.Quantity))
@@ -256,7 +263,8 @@ func (j *judge) netting() {
 		}
 		j.hold(digestBinds, "a commit counts the legs of what it settled", c.proposal.legs == uint64(len(c.net)), "cycle", number, c.proposal.legs, "against", len(c.net))
 		emptyPage := enc{0, 0, 0}.uint(uint64(number) + 1).raw([]byte{0, 0, 0})
-		j.hold(digestBinds, "a commit says whether anything was left out, or settled late", (c.proposal.outcomes == treeHead{1, emptyPage.leaf()}) == (carried+rejected == 0 && !settledLate), "cycle", number)
+		empty := c.proposal.outcomes == treeHead{1, emptyPage.leaf()}
+		j.hold(digestBinds, "a commit says whether anything was left out, or settled late", empty != exceptional || !empty && perhapsExceptional, "cycle", number)
 		for _, ledger := range ledgers {
 			bare := j.net.legs(c.net, ledger).uint(0).leaf()
 			covered := j.net.legs(c.net, ledger).raw(j.net.legs(c.cover, ledger)).leaf()

@@ -38,7 +38,10 @@ type trade struct {
 }
 
 func differences(a, b *pb.Obligation) (sum uint32) {
-	for i, differs := range []bool{a.Isin != b.Isin, a.Quantity != b.Quantity, a.Cash != b.Cash, a.Shape != b.Shape} {
+	for i, differs := range []bool{
+		a.Isin != b.Isin, a.Quantity != b.Quantity, a.Cash != b.Cash, a.Shape != b.Shape,
+		a.SettlementDate != b.SettlementDate, a.LastDay != b.LastDay, a.AcceptByMs != b.AcceptByMs, a.MayHold != b.MayHold,
+	} {
 		if differs {
 			sum += 1 << i
 		}
@@ -96,6 +99,8 @@ func (j *judge) submissions() {
 				afterwards = append(afterwards, func() { j.barred(x.entry, o, reasonOf(a), proof.number, j.inForce(born[proof.slot], x.Got)) })
 			case reasonOf(a) == "NO_MANDATE":
 				afterwards = append(afterwards, func() { j.unmandated(x.entry, o, proof.number, born[proof.slot]) })
+			case reasonOf(a) == "TOO_LATE":
+				afterwards = append(afterwards, func() { j.tooLate(x.entry, o, proof.number) })
 			case reasonOf(a) != "":
 			case o.Cancel && t.cancelled.terms == nil:
 				t.cancelled = acknowledgement{o, a.Cycle, proof.number}
@@ -120,6 +125,10 @@ func (j *judge) submissions() {
 					j.hold(replacedKeys, "an obligation is saved on its cycle's keys", j.signedFor(t, t.first, false) || t.cancelled.cycle == t.first, x.entry, o, "cycle", t.first)
 					j.hold(ownConfigVersion, "nothing is saved for a cycle that bars it", j.net.configVersionOf(t.first).barsObligation(o) == "", x.entry, o, "cycle", t.first)
 				})
+				if o.AcceptByMs != 0 || o.LastDay != 0 {
+					j.hold(acceptedInTime, "nothing is saved for a cycle after its time for acceptance, or its last day", !j.lateFor(o, a.Cycle), x.entry, o, "cycle", a.Cycle)
+					j.saw(acceptedInTime, "saved for a cycle that closed at its very time for acceptance", j.net.cutoff(a.Cycle) == int64(o.AcceptByMs)*1000)
+				}
 				j.hold(cutoffCounts, "an obligation acknowledged before a cut-off is in that cycle", a.Cycle >= 1 && a.Cycle <= j.net.open(x.Got), x.entry, o.TradeId, "cycle", a.Cycle)
 			default:
 				t.batch = min(t.batch, proof.number)
@@ -168,7 +177,7 @@ func (j *judge) tradeDate(e *entry, o *pb.Obligation, reason string) {
 	case o.TradeDate > day(2):
 		j.hold(badInput, rule, reason == "FUTURE_TRADE_DATE", e, o, reason)
 	case o.TradeDate > day(-j.net.TradeDays) && o.TradeDate <= day(0):
-		j.hold(badInput, rule, reason == "" || reason == "CONFLICT" || reason == "KEY_REPLACED" || reason == "NO_MANDATE" || isBar(reason), e, o, reason)
+		j.hold(badInput, rule, reason == "" || reason == "CONFLICT" || reason == "KEY_REPLACED" || reason == "NO_MANDATE" || reason == "TOO_LATE" || isBar(reason), e, o, reason)
 	}
 }
 
@@ -227,7 +236,8 @@ func (j *judge) statuses() bool {
 		case isFinal(s):
 			j.hold(savedOnce, "an outcome is the same at every node and time",
 				sameOutcome(s, t.final), e, id, s, "after", t.final)
-		case s.State == pb.Status_STATE_CARRIED:
+		case s.State == pb.Status_STATE_CARRIED || s.State == pb.Status_STATE_WAITING:
+			j.datedStatus(e, t, s)
 			afterwards = append(afterwards, func() {
 				j.hold(excludedFairly, "a carried obligation ends in a later cycle", s.Cycle >= t.first && s.Cycle < t.final.GetCycle(), e, id, s, "then", t.final)
 			})
@@ -279,6 +289,7 @@ func (j *judge) statuses() bool {
 			continue
 		}
 		j.ending(t)
+		j.datedEnding(t)
 	}
 	return complete
 }
@@ -300,7 +311,7 @@ func (j *judge) ending(t *trade) {
 		tried(s.Cycle)
 	}
 	for number := t.first; number < s.Cycle; number++ {
-		j.hold(excludedFairly, "nothing is carried past its limit", number < t.first+j.net.configVersionOf(number).carry, id, s)
+		j.hold(excludedFairly, "nothing is carried past its limit", isDated(t.saved) || number < t.first+j.net.configVersionOf(number).carry, id, s)
 		tried(number)
 	}
 	// A cancellation may strike in the same cycle as a bar or a mandate's limit. Either reason is then true.
@@ -323,7 +334,7 @@ func (j *judge) ending(t *trade) {
 	case s.State == pb.Status_STATE_SETTLED:
 		j.saw(excludedFairly, "settled after being carried", s.Cycle > t.first)
 	case !struck(s):
-		j.hold(excludedFairly, "a rejection comes after all the carry cycles", s.Cycle >= t.first+ed.carry, id, s)
+		j.hold(excludedFairly, "a rejection comes after all the carry cycles", isDated(t.saved) || s.Cycle >= t.first+ed.carry, id, s)
 		short := account{s.Shortfall.GetMember(), s.Shortfall.GetAsset()}
 		owed := short == account{id.buyer, cash} || short == account{id.seller, t.saved.Isin}
 		j.hold(excludedFairly, "a rejection says which party lacked what", reason == "SHORTFALL" &&

@@ -49,12 +49,17 @@ func (j *judge) byFeed() map[feed][]*trade {
 }
 
 // says reports whether an outcome has an obligation's terms, and its state after a cycle.
-func says(o *pb.Outcome, t *trade, cycle uint64) bool {
+func (j *judge) says(o *pb.Outcome, t *trade, cycle uint64) bool {
 	state := pb.Status_STATE_CARRIED
 	if cycle < t.first {
 		state, cycle = pb.Status_STATE_PENDING, 0
 	} else if cycle == t.final.Cycle {
 		state = t.final.State
+	} else if j.waits(t, cycle) {
+		state = pb.Status_STATE_WAITING
+	}
+	for cycle > t.first && cycle < t.final.Cycle && !j.listed(t, cycle) {
+		cycle-- // The status is as of the last change.
 	}
 	return sameObligation(o, t) &&
 		o.Status.GetState() == state && o.Status.Cycle == cycle && o.Status.FirstCycle == t.first
@@ -78,7 +83,9 @@ func (j *judge) feeds() {
 		if whole[f] == nil {
 			for _, t := range trades[f] {
 				for cycle := t.first; cycle <= t.final.Cycle; cycle++ {
-					whole[f] = append(whole[f], line{place{cycle, t.first, rows[partyTo{f.member, t}]}, t})
+					if j.listed(t, cycle) {
+						whole[f] = append(whole[f], line{place{cycle, t.first, rows[partyTo{f.member, t}]}, t})
+					}
 				}
 			}
 			slices.SortFunc(whole[f], func(a, b line) int { return a.compare(b.place) })
@@ -111,7 +118,7 @@ func (j *judge) feeds() {
 		want := stretch(feed{member, uint64(x.q.Shard)}, from, slices.MinFunc([]place{next, {cycle: x.q.ToCycle + 1}}, place.compare))
 		j.hold(feedsWhole, "a page is exactly the outcomes between its cursors", next.compare(from) > 0 && x.q.ToCycle < j.net.open(x.Got) &&
 			slices.EqualFunc(x.r.Outcomes, want, func(o *pb.Outcome, l line) bool {
-				return says(o, l.trade, l.cycle) && uint64(o.Row) == l.row && (l.cycle < l.final.Cycle || sameOutcome(o.Status, l.final) && j.toldFairly(l.trade, member, o.Status))
+				return j.says(o, l.trade, l.cycle) && uint64(o.Row) == l.row && (l.cycle < l.final.Cycle || sameOutcome(o.Status, l.final) && j.toldFairly(l.trade, member, o.Status))
 			}), x.entry, member, "shard", x.q.Shard, from, "to", next, "has", len(x.r.Outcomes), "of", len(want))
 	}
 	for member, got := range streams {
@@ -122,7 +129,7 @@ func (j *judge) feeds() {
 			}
 		}
 		j.hold(feedsWhole, "the SDK's feed, stopped and resumed through every fault, has each outcome once and in order",
-			slices.EqualFunc(got, want, func(o *pb.Outcome, l line) bool { return says(o, l.trade, l.cycle) }), member, "has", len(got), "of", len(want))
+			slices.EqualFunc(got, want, func(o *pb.Outcome, l line) bool { return j.says(o, l.trade, l.cycle) }), member, "has", len(got), "of", len(want))
 	}
 	j.previews(trades)
 }
@@ -145,7 +152,7 @@ func (j *judge) previews(trades map[feed][]*trade) {
 			id := partID{identity: identityOf(t.saved), part: t.partOf.GetPart()}
 			o, good := listed[id], false
 			if delete(listed, id); o != nil {
-				good = t.final.Cycle > after && says(o, t, after) && !(doomed && t.cancelled.batch <= x.q.ToBatch)
+				good = t.final.Cycle > after && j.says(o, t, after) && !(doomed && t.cancelled.batch <= x.q.ToBatch)
 			} else {
 				good = t.final.Cycle <= after || doomed || t.batch > x.q.ToBatch || x.r.Next.GetCycle() <= after
 			}

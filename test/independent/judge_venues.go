@@ -264,7 +264,10 @@ func (j *judge) mandateLimits() {
 		for _, member := range []string{id.buyer, id.seller} {
 			key := mandateID{member: member, venue: id.venue}
 			byMandate[key] = append(byMandate[key], t)
-			j.hold(mandatesBind, "a venue's trade is saved only under a live mandate of each party", len(j.liveGrants(member, t)) > 0, id, member, "cycle", t.first)
+			// A cancellation that both parties have signed saves its trade too, for the cycle that rejects it.
+			mandated, cancelled := len(j.liveGrants(member, t)) > 0, t.cancelled.cycle == t.first && struck(t.final)
+			j.hold(mandatesBind, "a venue's trade is saved only under a live mandate of each party", mandated || cancelled, id, member, "cycle", t.first)
+			j.saw(mandatesBind, "a cancellation saved a trade that had no mandate", !mandated && cancelled)
 		}
 		own := id
 		own.venue = ""
@@ -399,7 +402,9 @@ func (j *judge) exceptionFeeds() {
 	due := map[uint64][]*trade{}
 	for _, t := range j.obligations() {
 		for cycle := t.first; cycle <= t.final.Cycle; cycle++ {
-			due[cycle] = append(due[cycle], t)
+			if j.listed(t, cycle) {
+				due[cycle] = append(due[cycle], t)
+			}
 		}
 	}
 	for x := range answered[*pb.GetOutcomesRequest, *pb.GetOutcomesResponse](j) {
@@ -421,7 +426,7 @@ func (j *judge) exceptionFeeds() {
 		right := x.r.Unlisted == unlisted && x.r.Next.GetCycle() == cycle+1
 		for _, o := range x.r.Outcomes {
 			t := j.obligation(identityOf(cmp.Or(o.Obligation, new(pb.Obligation))), o.PartOf.GetPart())
-			if !want[t] || !says(o, t, cycle) {
+			if !want[t] || !j.says(o, t, cycle) {
 				right = false
 				continue
 			}

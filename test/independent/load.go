@@ -83,7 +83,7 @@ func (r *run) authTokenUntil(ed *configVersion, name string, group int, expires 
 }
 
 func (r *run) authToken(name string, group int) *pb.Pass {
-	ed, expires := r.known().latest(), time.Now().Truncate(10*time.Minute).Add(50*time.Minute)
+	ed, expires := r.known().latest(), clock().Truncate(10*time.Minute).Add(50*time.Minute)
 	key := fmt.Sprint(name, "/", group, "/", expires.Unix(), "/", ed.number)
 	p, ok := r.authTokens.Load(key)
 	if !ok {
@@ -273,6 +273,7 @@ func (r *run) startWriters(ctx context.Context) {
 	}
 	r.startShaping(ctx)
 	r.startVenues(ctx)
+	r.startDating(ctx)
 	for _, vault := range vaults {
 		r.every(ctx, &r.writers, vault, r.paced(100*ms), func(dice *rand.Rand) { r.raidVault(dice, vault) })
 	}
@@ -374,7 +375,7 @@ func (r *run) overflow(dice *rand.Rand) {
 func (r *run) depositLate(dice *rand.Rand) {
 	isin, quantity, lead := pick(dice, securities), 1+dice.Uint64N(100), upTo(dice, cycle/3)
 	r.submit(late, r.obligation(rich[0], late, isin, quantity, 1))
-	sleep(r.ctx, time.Until(time.UnixMicro(r.known().cutoff(r.known().open(now()))))-lead)
+	sleep(r.ctx, until(r.known().cutoff(r.known().open(now())))-lead)
 	r.place(r.ctx, titleNet, r.transaction(pb.Order_KIND_MINT, "", late, isin, quantity))
 }
 

@@ -21,8 +21,12 @@ func main() {
 	flag.IntVar(&s.rate, "rate", 600, "obligations a second, on average")
 	flag.StringVar(&s.dir, "dir", "", "new folder for the record and the nodes' logs (default: a temporary one)")
 	workers := flag.Int("workers", 0, "workers at each authority: 0, 1 or 2")
+	midnight := flag.Duration("midnight", 0, "shift the nodes' clocks so that a day ends after so long; the SDK and the audit then take no part")
 	record := flag.String("judge", "", "run nothing, and judge this record")
 	flag.Parse()
+	if *midnight != 0 {
+		endDayIn(*midnight)
+	}
 	for node := range s.workers {
 		s.workers[node] = *workers
 	}

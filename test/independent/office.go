@@ -60,7 +60,7 @@ func (r *run) cancel(dice *rand.Rand, twist int) {
 	default: // It races a cut, and the settlement that follows.
 		send(o)()
 		n := r.known()
-		sleep(r.ctx, time.Until(time.UnixMicro(n.cutoff(n.open(now())+pick(dice, []uint64{0, 0, 1, 2}))))-cycle/8+upTo(dice, cycle/4))
+		sleep(r.ctx, until(n.cutoff(n.open(now())+pick(dice, []uint64{0, 0, 1, 2})))-cycle/8+upTo(dice, cycle/4))
 		send(c)()
 	}
 }
@@ -126,7 +126,7 @@ func sdkIdentity(id identity) protocol.Identity {
 
 // followThroughSDK reads a feed for a while through the SDK, from where it had stopped, and records it as pages.
 func (r *run) followThroughSDK(ctx context.Context, member string, cursor *client.Cursor, last uint64) {
-	states := map[client.State]pb.Status_State{client.Carried: pb.Status_STATE_CARRIED, client.Settled: pb.Status_STATE_SETTLED, client.Rejected: pb.Status_STATE_REJECTED}
+	states := map[client.State]pb.Status_State{client.Waiting: pb.Status_STATE_WAITING, client.Carried: pb.Status_STATE_CARRIED, client.Settled: pb.Status_STATE_SETTLED, client.Rejected: pb.Status_STATE_REJECTED}
 	for page, err := range r.handle(r.sdk, member).Outcomes(ctx, *cursor, last) {
 		if err != nil {
 			return
@@ -138,9 +138,12 @@ func (r *run) followThroughSDK(ctx context.Context, member string, cursor *clien
 				partOf = &pb.PartOf{Part: uint32(p.Part), Parts: uint32(p.Parts), TradeQuantity: p.TradeQuantity, TradeCash: p.TradeCash}
 			}
 			response.Outcomes = append(response.Outcomes, &pb.Outcome{
-				PartOf:     partOf,
-				Obligation: &pb.Obligation{TradeDate: uint32(o.TradeDate), Buyer: o.Buyer, Seller: o.Seller, TradeId: o.TradeID, Venue: o.Venue, Isin: o.ISIN, Quantity: o.Quantity, Cash: o.Cash},
-				Status:     &pb.Status{State: states[o.State], FirstCycle: o.FirstCycle, Cycle: o.Status.Cycle},
+				PartOf: partOf,
+				Obligation: &pb.Obligation{
+					TradeDate: uint32(o.TradeDate), Buyer: o.Buyer, Seller: o.Seller, TradeId: o.TradeID, Venue: o.Venue, Isin: o.ISIN, Quantity: o.Quantity, Cash: o.Cash,
+					SettlementDate: uint32(o.SettlementDate), LastDay: uint32(o.Timing.LastDay), AcceptByMs: o.AcceptByMS, MayHold: o.MayHold,
+				},
+				Status: &pb.Status{State: states[o.State], FirstCycle: o.FirstCycle, Cycle: o.Status.Cycle},
 			})
 		}
 		r.record.add(entry{Kind: sdkFeed, Request: toJSON(&pb.GetOutcomesRequest{Pass: &pb.Pass{Member: member}}), Response: toJSON(response)})
@@ -159,6 +162,9 @@ func (r *run) prove(ctx context.Context, id identity) bool {
 
 // askFreshSDK has a client that knows no amendment ask about what a new member has had acknowledged.
 func (r *run) askFreshSDK(member string, id identity) {
+	if !usesSDK() {
+		return
+	}
 	sdk := client.New(r.cluster.Network())
 	defer sdk.Close()
 	statuses, err := r.handle(sdk, member).Status(r.ctx, sdkIdentity(id))
@@ -199,6 +205,9 @@ func (r *run) closeOffices(last uint64) error {
 	}); err != nil {
 		return err
 	}
+	if !usesSDK() {
+		return nil
+	}
 	for r.sdkCursor.Cycle <= last {
 		if err := r.await("the SDK's feed", func(ctx context.Context) {
 			for from := r.sdkCursor; r.sdkCursor == from && sleep(ctx, time.Millisecond); {
@@ -218,6 +227,9 @@ func (r *run) closeOffices(last uint64) error {
 
 // exportAndAudit runs the two commands as AUDIT.md says, and then the audit again with one bit changed.
 func (r *run) exportAndAudit() error {
+	if !usesSDK() {
+		return nil
+	}
 	history := filepath.Join(r.dir, "history")
 	defer os.RemoveAll(history)
 	korvane := func(command, kind string) {

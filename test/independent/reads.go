@@ -59,6 +59,9 @@ func (r *run) startReaders(ctx context.Context, readers *sync.WaitGroup) {
 		}
 	}
 
+	if !usesSDK() {
+		return
+	}
 	r.every(ctx, readers, "SDK feed", 20*ms, func(dice *rand.Rand) {
 		spell, cancel := context.WithTimeout(ctx, upTo(dice, 10*cycle))
 		defer cancel()
@@ -169,8 +172,8 @@ func (r *run) snoop(ctx context.Context, dice *rand.Rand, node int) {
 	authToken := pick(dice, []*pb.Pass{
 		narrow(node), narrow(pick(dice, groups[group])), widened,
 		nil, forged, r.authToken(victim, (group+1)%3), r.authToken("", group),
-		r.authTokenUntil(r.net.latest(), victim, group, time.Now().Add(-time.Minute)), r.authTokenUntil(r.net.latest(), victim, group, time.Now().Add(2*time.Hour)),
-		r.authTokenUntil(r.net.latest(), pick(dice, wards), group, time.Now().Add(time.Minute)),
+		r.authTokenUntil(r.net.latest(), victim, group, clock().Add(-time.Minute)), r.authTokenUntil(r.net.latest(), victim, group, clock().Add(2*time.Hour)),
+		r.authTokenUntil(r.net.latest(), pick(dice, wards), group, clock().Add(time.Minute)),
 	})
 	// The audit logs and the motions are not for members, and a ledger's audit log is not for an operator or the other issuer.
 	r.call(ctx, node, &pb.SignTapeRequest{Pass: pick(dice, []*pb.Pass{r.authToken(victim, group), r.authToken(operatorName(0), group), r.authToken("", group), authToken})})
@@ -330,7 +333,7 @@ func (r *run) trespass(ctx context.Context) {
 	r.until(ctx, node, func(*pb.GetInfoResponse) bool { return true })
 	requests := []proto.Message{&pb.SignTapeRequest{Pass: r.authToken(rich[0], reserve)}, &pb.GetPositionsRequest{Pass: r.authToken(oldVenue, reserve)}}
 	for _, ward := range wards {
-		requests = append(requests, &pb.GetPositionsRequest{Pass: r.authTokenUntil(r.net.latest(), ward, reserve, time.Now().Add(30*time.Minute))})
+		requests = append(requests, &pb.GetPositionsRequest{Pass: r.authTokenUntil(r.net.latest(), ward, reserve, clock().Add(30*time.Minute))})
 	}
 	for _, request := range requests {
 		for r.exchange(ctx, node, request).unanswered() && sleep(ctx, 10*time.Millisecond) {

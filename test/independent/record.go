@@ -10,7 +10,6 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -113,7 +112,7 @@ var methods = map[string]struct {
 	sdkPositions:       {"", &pb.GetPositionsRequest{}, &pb.GetPositionsResponse{}},
 }
 
-func now() int64 { return time.Now().UnixMicro() }
+func now() int64 { return clock().UnixMicro() }
 
 func toJSON(m proto.Message) []byte {
 	data, err := protojson.Marshal(m)

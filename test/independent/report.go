@@ -51,6 +51,10 @@ const (
 	previewsTrue
 	statementsTrue
 	shapesHold
+	notEarly
+	triedToTheEnd
+	acceptedInTime
+	onlyChanges
 	mandatesBind
 	limitsHold
 	judgedOnce
@@ -112,6 +116,11 @@ var titles = [promiseEnd]string{
 	statementsTrue:    "Statements are the books, however old",
 	shapesHold:        "A shaped trade is divided as both parties signed it, and each part ends by itself",
 
+	notEarly:       "Nothing settles early",
+	triedToTheEnd:  "A dated obligation is tried until the end of its last day",
+	acceptedInTime: "Nothing is saved after its time for acceptance",
+	onlyChanges:    "History records only what changes",
+
 	mandatesBind:   "No venue's trade without both mandates",
 	limitsHold:     "A mandate's limits hold, in the order of the log",
 	judgedOnce:     "A venue's trade is judged once, when it is saved",
@@ -125,7 +134,7 @@ func (p promise) String() string {
 	if p < fiveOperators {
 		return fmt.Sprint(int(p))
 	}
-	return strings.Fields("G1 G2 G3 G4 G5 R1 R2 R3 R4 R5 A1 A2 A3 B1 B2 B3 B4 B5 V1 V2 V3 V4 V5 V6 V7 W1 P1 P2 P3")[p-fiveOperators]
+	return strings.Fields("G1 G2 G3 G4 G5 R1 R2 R3 R4 R5 A1 A2 A3 B1 B2 B3 B4 B5 D1 D2 D3 D5 V1 V2 V3 V4 V5 V6 V7 W1 P1 P2 P3")[p-fiveOperators]
 }
 
 // A tally is one rule of a promise, or one situation that puts it to the test.

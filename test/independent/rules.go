@@ -85,7 +85,7 @@ func dateOf(t time.Time) uint32 {
 }
 
 func (ed *configVersion) checkIdentity(o *pb.Identity) string {
-	day := time.Date(int(o.TradeDate/10000), time.Month(o.TradeDate/100%100), int(o.TradeDate%100), 0, 0, 0, 0, time.UTC)
+	day := timeOf(o.TradeDate)
 	return cmp.Or(
 		checkName(o.TradeId),
 		unless(dateOf(day) == o.TradeDate && day.Year() >= 1970 && day.Year() <= 9999, "BAD_TRADE_DATE"),
@@ -99,7 +99,8 @@ func (ed *configVersion) checkTerms(o *pb.Obligation) string {
 		ed.checkIdentity(identityOf(o).message()),
 		unless(o.Isin != cash, "BAD_ISIN"), ed.checkAsset(o.Isin),
 		checkAmount(o.Quantity), checkAmount(o.Cash),
-		unless(o.Shape == 0 || divide(o) != nil, "BAD_SHAPE"))
+		unless(o.Shape == 0 || divide(o) != nil, "BAD_SHAPE"),
+		checkTiming(o))
 }
 
 func (n *network) checkObligation(ed *configVersion, o *pb.Obligation) string {
@@ -150,6 +151,7 @@ func atTheDoor(reason string) bool {
 	return slices.Contains([]string{
 		"MALFORMED", "TOO_LARGE", "BAD_ID", "BAD_TRADE_DATE", "UNKNOWN_MEMBER", "SAME_PARTY", "BAD_ISIN", "UNKNOWN_SECURITY",
 		"WRONG_LEDGER", "BAD_AMOUNT", "BAD_SHAPE", "MISSING_SIGNATURE", "BAD_SIGNATURE", "UNKNOWN_VENUE",
+		"BAD_SETTLEMENT_DATE", "BAD_LAST_DAY", "BAD_ACCEPT_BY",
 	}, reason)
 }
 

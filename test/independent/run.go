@@ -103,13 +103,18 @@ func play(ctx context.Context, s settings) (err error) {
 	for node, count := range s.workers {
 		workers[protocol.NodeID(node)] = count
 	}
+	// Two wrong clocks are within the promises.
+	wrongBy := map[int]time.Duration{2: 3 * cycle / 2, 5: -cycle / 2}
+	clocks := map[protocol.NodeID]localnet.NodeOptions{}
+	for node := range nodeCount {
+		clocks[protocol.NodeID(node)] = localnet.NodeOptions{ClockOffset: clockShift + wrongBy[node]}
+	}
 	cluster, err := localnet.Create(filepath.Join(s.dir, "cluster"), genesis(), localnet.Options{
 		Binary:    binary,
 		Env:       []string{"GOMAXPROCS=2"},
 		Relays:    true,
 		WorkersAt: workers,
-		// Two wrong clocks are within the promises.
-		Nodes: map[protocol.NodeID]localnet.NodeOptions{2: {ClockOffset: 3 * cycle / 2}, 5: {ClockOffset: -cycle / 2}},
+		Nodes:     clocks,
 		OnExit: func(exit localnet.Exit) {
 			if exit.Crashed() {
 				record.add(entry{Kind: noteCrash, Node: int(exit.Node), Text: exit.String() + "\n" + exit.Log})
@@ -124,7 +129,7 @@ func play(ctx context.Context, s settings) (err error) {
 	defer func() { err = errors.Join(err, cluster.Close()) }()
 	starting, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if err := cluster.Start(starting, time.Now()); err != nil {
+	if err := cluster.Start(starting, clock()); err != nil {
 		return err
 	}
 	r, err := newRun(s, cluster, record)
@@ -157,9 +162,9 @@ func newRun(s settings, cluster *localnet.Cluster, record *recorder) (*run, erro
 	if err != nil {
 		return nil, err
 	}
-	record.add(entry{Kind: noteGenesis, Request: file, Text: fmt.Sprintf("-seed %d -duration %s -rate %d, and workers %v", s.seed, s.duration, s.rate, s.workers)})
+	record.add(entry{Kind: noteGenesis, Request: file, Text: fmt.Sprintf("-seed %d -duration %s -rate %d, workers %v, and clocks shifted by %s", s.seed, s.duration, s.rate, s.workers, clockShift)})
 	r := &run{
-		settings: s, caller: newCaller(n, record), cluster: cluster, today: time.Now(),
+		settings: s, caller: newCaller(n, record), cluster: cluster, today: clock(),
 		inFlight: make(chan struct{}, 300), backups: map[int]bool{}, shapes: map[identity]uint32{}, floor: make(chan struct{}, 1), sdk: client.New(cluster.Network()),
 		mandates: map[mandateID][]*pb.Mandate{},
 	}

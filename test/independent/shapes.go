@@ -36,6 +36,7 @@ func divide(o *pb.Obligation) []*pb.Obligation {
 		parts = append(parts, &pb.Obligation{
 			TradeDate: o.TradeDate, Buyer: o.Buyer, Seller: o.Seller, TradeId: o.TradeId, Venue: o.Venue,
 			Isin: o.Isin, Quantity: units - unitsLeft, Cash: cents - centsLeft,
+			SettlementDate: o.SettlementDate, LastDay: o.LastDay, AcceptByMs: o.AcceptByMs, MayHold: o.MayHold,
 		})
 		units = unitsLeft
 		cents = centsLeft
