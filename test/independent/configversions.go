@@ -433,39 +433,50 @@ func (n *network) committed(p commitProof, epoch uint64) error {
 	return nil
 }
 
+// row decodes a signed row. Each optional part begins with a mark that no date can be.
+func (d *dec) row() *pb.Obligation {
+	o, mark := new(pb.Obligation), d.uint()
+	if mark == 1 {
+		o.Cancel = true
+		mark = d.uint()
+	}
+	if mark == 5 {
+		o.Sender, o.Reference, o.Tolerance, o.Withdraw = pb.Party(d.byte()), d.text(), d.uint(), d.byte() == 1
+		mark = d.uint()
+	}
+	if mark == 2 {
+		o.Shape = uint32(d.byte())
+		mark = d.uint()
+	}
+	if mark == 4 {
+		o.SettlementDate, o.LastDay, o.AcceptByMs, o.MayHold = uint32(d.uint()), uint32(d.uint()), d.uint(), d.byte() == 1
+		mark = d.uint()
+	}
+	if mark == 3 {
+		o.Venue = d.text()
+		mark = d.uint()
+	}
+	o.TradeDate, o.Buyer, o.Seller, o.TradeId = uint32(mark), d.text(), d.text(), d.text()
+	o.Isin, o.Quantity, o.Cash = d.text(), d.uint(), d.uint()
+	switch {
+	case bundled(o):
+		d.raw(saltSize)
+	case o.Sender == buyer:
+		o.BuyerSignature = d.raw(64)
+	case o.Sender == seller:
+		o.SellerSignature = d.raw(64)
+	default:
+		o.BuyerSignature, o.SellerSignature = d.raw(64), d.raw(64)
+	}
+	return o
+}
+
 // provenOutcome verifies an outcome proof, and returns its conclusion and the digest of the commit that ended the obligation.
 func (n *network) provenOutcome(proof []byte) (c cycleOutcomes, digest hash, err error) {
 	rest, ok := bytes.CutPrefix(proof, []byte("korvane outcome proof 1\n"))
 	d := &dec{rest: rest}
-	var shape uint64
-	obligation := d.span(func() {
-		date := d.uint()
-		cancellation := date == 1
-		if cancellation {
-			date = d.uint()
-		}
-		if date == 2 { // It is shaped.
-			shape = uint64(d.byte())
-			date = d.uint()
-		}
-		c.terms = &pb.Obligation{Shape: uint32(shape)}
-		if date == 4 {
-			c.terms.SettlementDate, c.terms.LastDay, c.terms.AcceptByMs, c.terms.MayHold = uint32(d.uint()), uint32(d.uint()), d.uint(), d.byte() == 1
-			date = d.uint()
-		}
-		if date == 3 {
-			c.terms.Venue = d.text()
-			date = d.uint()
-		}
-		c.terms.TradeDate, c.terms.Buyer, c.terms.Seller, c.terms.TradeId = uint32(date), d.text(), d.text(), d.text()
-		c.terms.Isin, c.terms.Quantity, c.terms.Cash = d.text(), d.uint(), d.uint()
-		if c.terms.Venue != "" && !cancellation {
-			d.raw(saltSize)
-		} else {
-			d.raw(128)
-		}
-	})
-	part := uint64(d.byte())
+	obligation := d.span(func() { c.terms = d.row() })
+	shape, part := uint64(c.terms.Shape), uint64(d.byte())
 	c.part = uint32(part)
 	ok = ok && part <= shape && (part == 0) == (shape == 0)
 	inAnswers := d.inclusion()
@@ -489,6 +500,13 @@ func (n *network) provenOutcome(proof []byte) (c cycleOutcomes, digest hash, err
 	})
 	inBatches := d.inclusion()
 	share := d.span(func() { batches = d.treeHead() })
+	var match enc
+	if isSide(c.terms) {
+		earlier := d.row()
+		ok = ok && matches(c.terms, earlier)
+		match = encodeMatch(matchWith(c.terms, earlier))
+		c.terms = tradeOf(c.terms, matchWith(c.terms, earlier))
+	}
 	inIntake := d.inclusion()
 
 	var from, next position
@@ -521,7 +539,7 @@ func (n *network) provenOutcome(proof []byte) (c cycleOutcomes, digest hash, err
 	reason, listed := reasons[at]
 	c.cycle, c.reason = last.cycle, reason
 	switch {
-	case !answers.has(enc{}.raw(obligation).text("").uint(first.cycle).byte(0), inAnswers), !batches.has(batch, inBatches),
+	case !answers.has(enc{}.raw(obligation).text("").uint(first.cycle).byte(0).raw(match), inAnswers), !batches.has(batch, inBatches),
 		inIntake.index != at[1], !(treeHead{uint64(n.Shards), first.intake}).has(share, inIntake):
 		return c, digest, errors.New("the obligation is not in its first cycle's intake")
 	case !last.outcomes.has(page, inOutcomes), slices.Compare(from[:], at[:]) > 0, slices.Compare(at[:], next[:]) >= 0:

@@ -50,7 +50,7 @@ func TestShortRun(t *testing.T) {
 		}
 	}
 
-	for _, d := range slices.Concat(doctors, doctorsOfChange, doctorsOfOffices, doctorsOfLimits, doctorsOfNetting, doctorsOfVenues, doctorsOfDates) {
+	for _, d := range slices.Concat(doctors, doctorsOfChange, doctorsOfOffices, doctorsOfLimits, doctorsOfNetting, doctorsOfVenues, doctorsOfDates, doctorsOfSides) {
 		t.Run(d.name, func(t *testing.T) {
 			t.Parallel()
 			doctored := &judge{net: n}

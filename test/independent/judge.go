@@ -29,19 +29,23 @@ type judge struct {
 	// pauses are the halts, and backlogs what authorities showed to be waiting for earlier cycles.
 	pauses, backlogs []pause
 
-	statements   map[slot]attestation
-	certified    map[hash]pb.Verdict
-	provedAtRest map[hash]bool
-	trades       map[identity]*trade
-	cycles       []*cycleFacts // from 1
-	transactions map[hash]*outcome
-	requests     map[hash]*outcome
-	holds        map[usedID]*hold
-	books        map[account]*book
-	envelopes    map[*pb.Obligation]envelope
-	grants       map[mandateID][]*grant // those that were in force, in order
-	rows         map[partyTo]uint64     // in the parties' feeds
-	relisted     map[turn]bool
+	statements      map[slot]attestation
+	certified       map[hash]pb.Verdict
+	provedAtRest    map[hash]bool
+	trades          map[identity]*trade
+	cycles          []*cycleFacts // from 1
+	transactions    map[hash]*outcome
+	requests        map[hash]*outcome
+	holds           map[usedID]*hold
+	books           map[account]*book
+	envelopes       map[*pb.Obligation]envelope
+	grants          map[mandateID][]*grant // those that were in force, in order
+	rows            map[partyTo]uint64     // in the parties' feeds
+	sides           map[sideID]*sideFacts
+	sidesByIdentity map[identity][]*sideFacts
+	sideConflicts   []func()
+	requested       map[requestID]int64 // when each request to cancel was first sent
+	relisted        map[turn]bool
 }
 
 func judgeRecord(n *network, entries []*entry) *report {
@@ -57,6 +61,7 @@ func judgeRecord(n *network, entries []*entry) *report {
 	j.amendmentPaths()
 	j.mandates()
 	j.openBundles()
+	j.collectSides()
 	j.submissions()
 	j.divideTrades()
 	j.motions()
@@ -65,6 +70,10 @@ func judgeRecord(n *network, entries []*entry) *report {
 	j.intakeUnderStress()
 	j.afterForgetting()
 	j.readiness()
+	if j.quiet != 0 {
+		j.pairs()
+		j.sideStatuses()
+	}
 	// The rest needs to know how everything ended.
 	if j.hold(locksHold, "the run comes to rest", j.quiet != 0, "the rules that need the final state were not applied") &&
 		j.attempts() && j.verdicts() && j.statuses() && j.reservations() {

@@ -29,7 +29,9 @@ type trade struct {
 	cancelled    acknowledgement
 	final        *pb.Status
 	told         map[string]*pb.Shortfall // by party, in the final status
-	finalAt      uint8                    // a bit for each authority that gave its final status
+	// paired says that two sides have saved it, and requestedByBoth that two requests have cancelled it.
+	paired, requestedByBoth bool
+	finalAt                 uint8 // a bit for each authority that gave its final status
 
 	// obligations are the parts of a shaped trade, or else the saved trade itself. Only they have outcomes.
 	obligations []*trade
@@ -87,6 +89,13 @@ func (j *judge) submissions() {
 				j.claim(proof, x.entry)
 			}
 			born[proof.slot] = max(born[proof.slot], t.firstSent)
+			if oneSided(o) {
+				o = j.oneSidedAnswer(x.entry, o, a)
+				if o == nil {
+					continue
+				}
+				t = j.trades[identityOf(o)]
+			}
 			j.tradeDate(x.entry, o, reasonOf(a))
 			switch {
 			case a.Refusal.GetReason() == "CONFLICT":
@@ -147,8 +156,11 @@ func (j *judge) submissions() {
 // signedFor reports whether the saved terms, or their cancellation, were ever sent with the keys of a cycle's
 // configuration version.
 func (j *judge) signedFor(t *trade, cycle uint64, cancel bool) bool {
+	if t.paired && !cancel || t.requestedByBoth && cancel {
+		return true // The senders of one-sided rows never get new keys.
+	}
 	return t.saved != nil && slices.ContainsFunc(t.copies, func(o *pb.Obligation) bool {
-		return o.Cancel == cancel && differences(o, t.saved) == 0 && j.earned(j.net.configVersionOf(cycle), o) == ""
+		return !oneSided(o) && o.Cancel == cancel && differences(o, t.saved) == 0 && j.earned(j.net.configVersionOf(cycle), o) == ""
 	})
 }
 

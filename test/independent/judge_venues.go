@@ -43,6 +43,9 @@ func (j *judge) openBundles() {
 
 // earned returns the reason that a row of the record has earned in a configuration version.
 func (j *judge) earned(ed *configVersion, o *pb.Obligation) string {
+	if oneSided(o) {
+		return j.net.checkOneSided(ed, o)
+	}
 	if bundled(o) {
 		return j.net.checkBundled(ed, o, j.envelopes[o])
 	}
@@ -53,6 +56,9 @@ func (j *judge) earned(ed *configVersion, o *pb.Obligation) string {
 func (j *judge) answerProofs(q *pb.SubmitRequest, r *pb.SubmitResponse) func(row int) (attestation, error) {
 	item := func(row int) enc {
 		o, a := q.Obligations[row], r.Answers[row]
+		if oneSided(o) {
+			return signedSide(o).text(reasonOf(a)).uint(a.Cycle).byte(int(a.Differs)).raw(encodeMatch(a.Match))
+		}
 		e := enc{}.raw(obligationTerms(o))
 		if o.Cancel {
 			e = enc{1}.raw(e)

@@ -158,6 +158,12 @@ func (r *run) send(request *pb.SubmitRequest) *pb.SubmitResponse {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for i, o := range request.Obligations {
+		if oneSided(o) {
+			if !isSide(o) || i >= len(response.GetAnswers()) || response.Answers[i].Cycle == 0 {
+				continue
+			}
+			o = tradeOf(o, response.Answers[i].Match)
+		}
 		if o.Buyer != "nobody" {
 			r.identities = append(r.identities, identityOf(o))
 		}
@@ -169,7 +175,7 @@ func (r *run) send(request *pb.SubmitRequest) *pb.SubmitResponse {
 			}
 		}
 	}
-	if request.Pass.Member != flooder && slices.ContainsFunc(response.GetAnswers(), func(a *pb.Answer) bool { return a.Refusal == nil }) {
+	if request.Pass.Member != flooder && slices.ContainsFunc(response.GetAnswers(), func(a *pb.Answer) bool { return reasonOf(a) == "" && a.Cycle != 0 }) {
 		r.newestSaved.Store(max(r.newestSaved.Load(), sent))
 	}
 	return response
@@ -274,6 +280,7 @@ func (r *run) startWriters(ctx context.Context) {
 	r.startShaping(ctx)
 	r.startVenues(ctx)
 	r.startDating(ctx)
+	r.startMatching(ctx)
 	for _, vault := range vaults {
 		r.every(ctx, &r.writers, vault, r.paced(100*ms), func(dice *rand.Rand) { r.raidVault(dice, vault) })
 	}

@@ -30,6 +30,7 @@ func (r *run) startReaders(ctx context.Context, readers *sync.WaitGroup) {
 			r.every(ctx, readers, name+" office", r.paced(100*ms), func(dice *rand.Rand) { r.readOffice(ctx, dice, node) })
 			r.every(ctx, readers, name+" shapes", r.paced(200*ms), func(dice *rand.Rand) { r.readShaped(ctx, dice, node) })
 			r.every(ctx, readers, name+" venues", r.paced(200*ms), func(dice *rand.Rand) { r.readAsVenue(ctx, dice, node) })
+			r.every(ctx, readers, name+" sides", r.paced(200*ms), func(dice *rand.Rand) { r.readSides(ctx, dice, node) })
 			r.every(ctx, readers, name+" lists", r.paced(200*ms), func(dice *rand.Rand) {
 				r.listReservations(ctx, dice, node)
 				r.call(ctx, node, &pb.GetCommitProofRequest{Pass: r.authToken(rich[0], council), Cycle: 1 + dice.Uint64N(r.known().open(now()))})
@@ -296,7 +297,7 @@ func (r *run) audit(quiet uint64) error {
 	for number := uint64(1); number <= last; number += 1 + last/20 {
 		requests = append(requests, &pb.GetCommitProofRequest{Pass: r.authToken(rich[0], council), Cycle: number})
 	}
-	requests = append(requests, r.lastOfVenues(quiet)...)
+	requests = slices.Concat(requests, r.lastOfVenues(quiet), r.lastOfSides())
 	certified := len(requests)
 	for _, q := range r.reservations {
 		if slices.Contains(members, q.Member) {

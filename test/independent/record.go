@@ -107,6 +107,7 @@ var methods = map[string]struct {
 	"GetHandovers":     {"RosterService", &pb.GetHandoversRequest{}, &pb.GetHandoversResponse{}},
 	"GetRoutes":        {"RouteService", &pb.GetRoutesRequest{}, &pb.GetRoutesResponse{}},
 	"SubmitMandates":   {"MandateService", &pb.SubmitMandatesRequest{}, &pb.SubmitMandatesResponse{}},
+	"GetSides":         {"MatchingService", &pb.GetSidesRequest{}, &pb.GetSidesResponse{}},
 	"GetMandates":      {"MandateService", &pb.GetMandatesRequest{}, &pb.GetMandatesResponse{}},
 	sdkFeed:            {"", &pb.GetOutcomesRequest{}, &pb.GetOutcomesResponse{}},
 	sdkPositions:       {"", &pb.GetPositionsRequest{}, &pb.GetPositionsResponse{}},

@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// A promise is a row of the table in README.md. Its label is that of docs/PROMISES.md, or begins with P.
+// A promise is a row of the table in README.md. Its label is that of docs/PROMISES.md, or begins with X.
 type promise int
 
 const (
@@ -51,6 +51,12 @@ const (
 	previewsTrue
 	statementsTrue
 	shapesHold
+	bothSides
+	pairsOrdinary
+	whoPairs
+	sidesKept
+	withdrawnForGood
+	cancelledByBoth
 	notEarly
 	triedToTheEnd
 	acceptedInTime
@@ -116,6 +122,13 @@ var titles = [promiseEnd]string{
 	statementsTrue:    "Statements are the books, however old",
 	shapesHold:        "A shaped trade is divided as both parties signed it, and each part ends by itself",
 
+	bothSides:        "No trade without both sides",
+	pairsOrdinary:    "A pair of sides is an ordinary obligation",
+	whoPairs:         "Who pairs with whom",
+	sidesKept:        "An unmatched side is kept, unchanged",
+	withdrawnForGood: "A withdrawn side never matches",
+	cancelledByBoth:  "Cancelling by requests takes both parties",
+
 	notEarly:       "Nothing settles early",
 	triedToTheEnd:  "A dated obligation is tried until the end of its last day",
 	acceptedInTime: "Nothing is saved after its time for acceptance",
@@ -134,7 +147,7 @@ func (p promise) String() string {
 	if p < fiveOperators {
 		return fmt.Sprint(int(p))
 	}
-	return strings.Fields("G1 G2 G3 G4 G5 R1 R2 R3 R4 R5 A1 A2 A3 B1 B2 B3 B4 B5 D1 D2 D3 D5 V1 V2 V3 V4 V5 V6 V7 W1 P1 P2 P3")[p-fiveOperators]
+	return strings.Fields("G1 G2 G3 G4 G5 R1 R2 R3 R4 R5 A1 A2 A3 B1 B2 B3 B4 B5 P1 P2 P3 P4 P5 P7 D1 D2 D3 D5 V1 V2 V3 V4 V5 V6 V7 W1 X1 X2 X3")[p-fiveOperators]
 }
 
 // A tally is one rule of a promise, or one situation that puts it to the test.

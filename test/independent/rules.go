@@ -87,7 +87,7 @@ func dateOf(t time.Time) uint32 {
 func (ed *configVersion) checkIdentity(o *pb.Identity) string {
 	day := timeOf(o.TradeDate)
 	return cmp.Or(
-		checkName(o.TradeId),
+		unless(pairIDForm.MatchString(o.TradeId), checkName(o.TradeId)),
 		unless(dateOf(day) == o.TradeDate && day.Year() >= 1970 && day.Year() <= 9999, "BAD_TRADE_DATE"),
 		ed.checkMember(o.Buyer), ed.checkMember(o.Seller),
 		unless(o.Buyer != o.Seller, "SAME_PARTY"),
@@ -151,7 +151,7 @@ func atTheDoor(reason string) bool {
 	return slices.Contains([]string{
 		"MALFORMED", "TOO_LARGE", "BAD_ID", "BAD_TRADE_DATE", "UNKNOWN_MEMBER", "SAME_PARTY", "BAD_ISIN", "UNKNOWN_SECURITY",
 		"WRONG_LEDGER", "BAD_AMOUNT", "BAD_SHAPE", "MISSING_SIGNATURE", "BAD_SIGNATURE", "UNKNOWN_VENUE",
-		"BAD_SETTLEMENT_DATE", "BAD_LAST_DAY", "BAD_ACCEPT_BY",
+		"BAD_SETTLEMENT_DATE", "BAD_LAST_DAY", "BAD_ACCEPT_BY", "BAD_SIDE", "BAD_TOLERANCE",
 	}, reason)
 }
 

@@ -73,6 +73,7 @@ type run struct {
 	acknowledged []identity
 	shapedTrades []*pb.Obligation // those that were acknowledged
 	shapes       map[identity]uint32
+	sides        []sideID
 	mandates     map[mandateID][]*pb.Mandate // those that were taken, in order
 	past, unsure []sentBefore
 	versions     [3]uint64 // the highest that each ledger has given a ledger transaction

@@ -281,6 +281,9 @@ func (id identity) message() *pb.Identity {
 }
 
 func (n *network) shard(id identity) uint64 {
+	if pairIDForm.MatchString(id.trade) {
+		id.trade = ""
+	}
 	h := id.encode().sum()
 	return uint64(binary.BigEndian.Uint32(h[:]) % n.Shards)
 }
@@ -420,7 +423,7 @@ func reasonOf(a *pb.Answer) string {
 	if a.Forgotten != "" {
 		return "FORGOTTEN"
 	}
-	return a.Refusal.GetReason()
+	return cmp.Or(a.Kept.GetReason(), a.Refusal.GetReason())
 }
 
 func (n *network) provesVerdict(p *pb.Proof, digest []byte, verdict pb.Verdict) (attestation, error) {

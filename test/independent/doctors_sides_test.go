@@ -1,0 +1,69 @@
+//go:build long
+
+package main
+
+import (
+	pb "korvane.example/korvane/api/korvane/v1"
+)
+
+// alterSides offers every answer to a one-sided row that has a proof.
+func alterSides(f func(*pb.Obligation, *pb.Answer)) func(*judge) {
+	return func(j *judge) {
+		alterAll(j, func(x submitCall) {
+			for i, o := range x.q.Obligations {
+				if oneSided(o) && x.r.Answers[i].Attestation != nil {
+					f(o, x.r.Answers[i])
+				}
+			}
+		})
+	}
+}
+
+func alterSideStatuses(f func(*pb.SideStatus)) func(*judge) {
+	return func(j *judge) {
+		alterAll(j, func(x exchange[*pb.GetSidesRequest, *pb.GetSidesResponse]) {
+			for _, s := range x.r.Statuses {
+				f(s)
+			}
+		})
+	}
+}
+
+var doctorsOfSides = []doctor{
+	{"a side is matched with one that nobody sent", bothSides, alterSides(func(_ *pb.Obligation, a *pb.Answer) {
+		if a.Match.GetReference() != "" {
+			a.Match.Reference += "x"
+		}
+	})},
+	{"a pair settles for other cash", bothSides, alterSides(func(_ *pb.Obligation, a *pb.Answer) {
+		if a.Match != nil {
+			a.Match.Cash++
+		}
+	})},
+	{"a side conflicts with nothing", pairsOrdinary, alterSides(func(_ *pb.Obligation, a *pb.Answer) {
+		if reasonOf(a) == "UNMATCHED" {
+			a.Kept, a.Refusal = nil, &pb.Refusal{Reason: "CONFLICT", Message: "Other terms are saved."}
+		}
+	})},
+	{"sides that agree are left unmatched", whoPairs, alterSides(func(o *pb.Obligation, a *pb.Answer) {
+		if isSide(o) && reasonOf(a) == "" {
+			a.Match, a.Kept = nil, &pb.Refusal{Reason: "UNMATCHED"}
+		}
+	})},
+	{"a withdrawn side is matched", withdrawnForGood, alterSides(func(o *pb.Obligation, a *pb.Answer) {
+		if o.Withdraw {
+			a.Refusal = nil
+		}
+	})},
+	{"one party's request cancels a trade", cancelledByBoth, alterSides(func(o *pb.Obligation, a *pb.Answer) {
+		if o.Cancel {
+			a.Kept = nil
+		}
+	})},
+	{"an unmatched side is lost", sidesKept, alterSideStatuses(func(s *pb.SideStatus) {
+		if s.State == pb.SideStatus_STATE_UNMATCHED {
+			s.State = pb.SideStatus_STATE_UNKNOWN
+		}
+	})},
+	{"a stranger reads a side", ownBusiness, alterSideStatuses(func(s *pb.SideStatus) { s.Terms = new(pb.Obligation) })},
+}
