@@ -12,8 +12,9 @@ func (s *Shard) mandated(row *Row) bool {
 // venueHeadroom returns how many more obligations a venue may save in this shard in the open cycle.
 // They do not count against their parties' own limits, or a venue could keep out trades that are not its own.
 func (s *Shard) venueHeadroom(venue protocol.Venue) int64 {
-	shards := int64(s.net.Shards)
-	return (s.net.Venues[venue-1].Limit+shards-1)/shards - s.usage.byVenue[venue]
+	// The part is rounded down, so that all shards together keep to the limit. No shard may be closed to the venue for good.
+	part := max(1, s.net.Venues[venue-1].Limit/int64(s.net.Shards))
+	return part - s.usage.byVenue[venue]
 }
 
 // overVenueLimit is overLimit for a trade of a bundle.

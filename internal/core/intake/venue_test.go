@@ -61,6 +61,21 @@ func TestAShardCapsWhatAVenueSavesInACycle(t *testing.T) {
 	story.Want(t, "a trade of the next cycle", tried(w, "ada", "bob"), protocol.OK)
 }
 
+func TestTheShardsPartsOfAVenuesLimitAddUpToNoMoreThanTheLimit(t *testing.T) {
+	const limit = 5
+	w := mandated(t, func(g *protocol.Genesis) {
+		g.Shards = 2
+		g.Venues[0].Limit = limit
+	})
+	saved := 0
+	for range 40 {
+		if tried(w, "ada", "bob") == protocol.OK {
+			saved++
+		}
+	}
+	story.Want(t, "the trades that two shards saved", saved, limit/2*2)
+}
+
 func TestOnlyTheNextMandateIsTaken(t *testing.T) {
 	w := mandated(t)
 	wide := w.NextMandate("ada", xams, protocol.NoLimit, protocol.NoLimit)
