@@ -22,6 +22,7 @@ func main() {
 	flag.StringVar(&s.dir, "dir", "", "new folder for the record and the nodes' logs (default: a temporary one)")
 	workers := flag.Int("workers", 0, "workers at each authority: 0, 1 or 2")
 	midnight := flag.Duration("midnight", 0, "shift the nodes' clocks so that a day ends after so long; the SDK and the audit then take no part")
+	basic := flag.Bool("basic", false, "deal only the kinds of fault that the short run has")
 	record := flag.String("judge", "", "run nothing, and judge this record")
 	flag.Parse()
 	if *midnight != 0 {
@@ -30,8 +31,12 @@ func main() {
 	for node := range s.workers {
 		s.workers[node] = *workers
 	}
+	ofWorkers := workerFaults
+	if *basic {
+		s.faults, ofWorkers = slices.Concat(basicFaults, seatFaults), basicWorkerFaults
+	}
 	if *workers > 0 {
-		s.faults = slices.Concat(s.faults, workerFaults)
+		s.faults = slices.Concat(s.faults, ofWorkers)
 	}
 
 	kept, err := check(s, *record)
