@@ -21,7 +21,7 @@ func main() {
 	flag.IntVar(&s.rate, "rate", 600, "obligations a second, on average")
 	flag.StringVar(&s.dir, "dir", "", "new folder for the record and the nodes' logs (default: a temporary one)")
 	workers := flag.Int("workers", 0, "workers at each authority: 0, 1 or 2")
-	midnight := flag.Duration("midnight", 0, "shift the nodes' clocks so that a day ends after so long; the SDK and the audit then take no part")
+	midnight := flag.Duration("midnight", 0, "shift the nodes' clocks so that a day ends after so long; there is then no SDK, audit or handover")
 	basic := flag.Bool("basic", false, "deal only the kinds of fault that the short run has")
 	record := flag.String("judge", "", "run nothing, and judge this record")
 	flag.Parse()
@@ -37,6 +37,12 @@ func main() {
 	}
 	if *workers > 0 {
 		s.faults = slices.Concat(s.faults, ofWorkers)
+	}
+	if *midnight != 0 {
+		// The new holder of a seat would start with the host's own clock.
+		s.faults = slices.DeleteFunc(s.faults, func(f fault) bool {
+			return slices.ContainsFunc(seatFaults, func(seat fault) bool { return seat.name == f.name })
+		})
 	}
 
 	kept, err := check(s, *record)
