@@ -65,5 +65,16 @@ var doctorsOfSides = []doctor{
 			s.State = pb.SideStatus_STATE_UNKNOWN
 		}
 	})},
+	{"a held obligation settles", heldStays, func(j *judge) { alterStatuses(j, "HELD", settle) }},
+	{"a trade is held that does not allow it", heldByConsent, alterSides(func(_ *pb.Obligation, a *pb.Answer) {
+		if reasonOf(a) == "NOT_HOLDABLE" {
+			a.Refusal = nil
+		}
+	})},
+	{"a release jumps ahead", oneVersion, alterSides(func(_ *pb.Obligation, a *pb.Answer) {
+		if reasonOf(a) == "FUTURE_VERSION" {
+			a.Refusal = nil
+		}
+	})},
 	{"a stranger reads a side", ownBusiness, alterSideStatuses(func(s *pb.SideStatus) { s.Terms = new(pb.Obligation) })},
 }

@@ -43,8 +43,9 @@ type judge struct {
 	rows            map[partyTo]uint64     // in the parties' feeds
 	sides           map[sideID]*sideFacts
 	sidesByIdentity map[identity][]*sideFacts
-	sideConflicts   []func()
+	sideChecks      []func()
 	requested       map[requestID]int64 // when each request to cancel was first sent
+	modified        map[version]acknowledgement
 	relisted        map[turn]bool
 }
 

@@ -209,12 +209,16 @@ func (j *judge) netting() {
 		short, served := map[string]bool{}, map[string]bool{}
 		for _, t := range due[number] {
 			o := t.saved
-			untried := t.final.Cycle == uint64(number) && struck(t.final)
+			untried := t.final.Cycle == uint64(number) && (struck(t.final) || t.final.Refusal.GetReason() == "HELD")
 			if t.first < t.final.Cycle || t.final.State != pb.Status_STATE_SETTLED {
 				exceptional = exceptional || j.changes(t, uint64(number))
 				perhapsExceptional = perhapsExceptional || !j.waits(t, uint64(number))
 			}
 			if j.waits(t, uint64(number)) && t.final.Cycle > uint64(number) {
+				continue
+			}
+			if j.heldBy(t, uint64(number)) != 0 && t.final.Cycle > uint64(number) {
+				carried++
 				continue
 			}
 			for _, d := range debitsOf(o) {

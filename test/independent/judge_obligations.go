@@ -242,6 +242,7 @@ func (j *judge) statuses() bool {
 		}
 		j.hold(readsTrue, "a status has the acknowledgement's cycle", s.FirstCycle == t.first, e, id, s, "acknowledged for", t.first)
 		j.hold(excludedFairly, "the member that was short is told the amount, the same each time, and nobody else is", j.toldFairly(t, reader, s), e, id, s)
+		j.heldStatus(e, t, s)
 		switch {
 		case isFinal(s) && t.final == nil:
 			t.final = s
@@ -347,6 +348,9 @@ func (j *judge) ending(t *trade) {
 		j.saw(excludedFairly, "settled after being carried", s.Cycle > t.first)
 	case !struck(s):
 		j.hold(excludedFairly, "a rejection comes after all the carry cycles", isDated(t.saved) || s.Cycle >= t.first+ed.carry, id, s)
+		if j.heldBy(t, s.Cycle) != 0 {
+			return // Its reason is for heldStatus.
+		}
 		short := account{s.Shortfall.GetMember(), s.Shortfall.GetAsset()}
 		owed := short == account{id.buyer, cash} || short == account{id.seller, t.saved.Isin}
 		j.hold(excludedFairly, "a rejection says which party lacked what", reason == "SHORTFALL" &&

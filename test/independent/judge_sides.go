@@ -32,10 +32,11 @@ type requestID struct {
 // collectSides notes every one-sided row that its sender has signed. The load sends other terms under a reference only after the first have had their answer.
 func (j *judge) collectSides() {
 	j.sides, j.requested = map[sideID]*sideFacts{}, map[requestID]int64{}
+	j.modified = map[version]acknowledgement{}
 	earliest := func(known, at int64) int64 { return min(cmp.Or(known, at), at) }
 	for x := range sent[*pb.SubmitRequest, *pb.SubmitResponse](j) {
 		for _, o := range x.q.Obligations {
-			if !oneSided(o) || j.earned(j.net.latest(), o) != "" {
+			if !oneSided(o) || o.Modify || j.earned(j.net.latest(), o) != "" {
 				continue
 			}
 			if o.Cancel {
@@ -67,6 +68,10 @@ func (j *judge) partner(o *pb.Obligation, m *pb.Match) *sideFacts {
 // it returns the row that both parties would have signed for it.
 func (j *judge) oneSidedAnswer(e *entry, o *pb.Obligation, a *pb.Answer) *pb.Obligation {
 	reason := reasonOf(a)
+	if o.Modify {
+		j.modificationAnswer(e, o, a)
+		return nil
+	}
 	if o.Cancel {
 		return j.requestAnswer(e, o, reason)
 	}
@@ -96,7 +101,7 @@ func (j *judge) oneSidedAnswer(e *entry, o *pb.Obligation, a *pb.Answer) *pb.Obl
 		j.hold(withdrawnForGood, "a side is withdrawn only by its sender", s.withdrawalSent != 0 && s.withdrawalSent < e.Got, e, o)
 	case "CONFLICT":
 		s.conflicted = true
-		j.sideConflicts = append(j.sideConflicts, func() {
+		j.sideChecks = append(j.sideChecks, func() {
 			saved := j.trades[identityOf(o)].saved
 			j.hold(pairsOrdinary, "a side conflicts only with saved terms, and is told which differ", saved != nil && a.Differs != 0 && a.Differs == mismatch(o, saved), e, o, a.Differs, saved)
 		})
@@ -144,7 +149,7 @@ func (j *judge) requestAnswer(e *entry, o *pb.Obligation, reason string) *pb.Obl
 
 // pairs holds the sides' fates against each other, once each has had its last answer.
 func (j *judge) pairs() {
-	for _, check := range j.sideConflicts {
+	for _, check := range j.sideChecks {
 		check()
 	}
 	j.sidesByIdentity = map[identity][]*sideFacts{}

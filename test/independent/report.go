@@ -57,6 +57,9 @@ const (
 	sidesKept
 	withdrawnForGood
 	cancelledByBoth
+	heldStays
+	heldByConsent
+	oneVersion
 	notEarly
 	triedToTheEnd
 	acceptedInTime
@@ -129,6 +132,10 @@ var titles = [promiseEnd]string{
 	withdrawnForGood: "A withdrawn side never matches",
 	cancelledByBoth:  "Cancelling by requests takes both parties",
 
+	heldStays:     "An obligation that is held at a cut does not settle in that cycle",
+	heldByConsent: "A trade is held only by consent",
+	oneVersion:    "One version at a time",
+
 	notEarly:       "Nothing settles early",
 	triedToTheEnd:  "A dated obligation is tried until the end of its last day",
 	acceptedInTime: "Nothing is saved after its time for acceptance",
@@ -147,7 +154,7 @@ func (p promise) String() string {
 	if p < fiveOperators {
 		return fmt.Sprint(int(p))
 	}
-	return strings.Fields("G1 G2 G3 G4 G5 R1 R2 R3 R4 R5 A1 A2 A3 B1 B2 B3 B4 B5 P1 P2 P3 P4 P5 P7 D1 D2 D3 D5 V1 V2 V3 V4 V5 V6 V7 W1 X1 X2 X3")[p-fiveOperators]
+	return strings.Fields("G1 G2 G3 G4 G5 R1 R2 R3 R4 R5 A1 A2 A3 B1 B2 B3 B4 B5 P1 P2 P3 P4 P5 P7 H1 H2 H4 D1 D2 D3 D5 V1 V2 V3 V4 V5 V6 V7 W1 X1 X2 X3")[p-fiveOperators]
 }
 
 // A tally is one rule of a promise, or one situation that puts it to the test.

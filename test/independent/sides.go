@@ -26,7 +26,7 @@ const (
 var pairIDForm = regexp.MustCompile(`^match-[0-9a-f]{64}$`)
 
 func oneSided(o *pb.Obligation) bool { return o.Sender != 0 }
-func isSide(o *pb.Obligation) bool   { return oneSided(o) && !o.Cancel && !o.Withdraw }
+func isSide(o *pb.Obligation) bool   { return oneSided(o) && !o.Cancel && !o.Withdraw && !o.Modify }
 
 func senderOf(o *pb.Obligation) (name string, signature []byte) {
 	if o.Sender == buyer {
@@ -36,6 +36,9 @@ func senderOf(o *pb.Obligation) (name string, signature []byte) {
 }
 
 func sideTerms(o *pb.Obligation) enc {
+	if o.Modify {
+		return enc{5, byte(o.Sender)}.text(o.Reference).uint(0).byte(2).uint(o.Replaces).byte(flag01(o.Hold)).byte(flag01(o.Urgent)).raw(obligationTerms(o))
+	}
 	return enc{5, byte(o.Sender)}.text(o.Reference).uint(o.Tolerance).byte(flag01(o.Withdraw)).raw(obligationTerms(o))
 }
 
@@ -43,6 +46,8 @@ func (n *network) sideDigest(o *pb.Obligation) hash {
 	switch {
 	case o.Cancel:
 		return n.digest("cancellation-request", sideTerms(o))
+	case o.Modify:
+		return n.digest("modification", sideTerms(o))
 	case o.Withdraw:
 		return n.digest("withdrawal", sideTerms(o))
 	}
