@@ -12,13 +12,14 @@ holds and what it cannot see. Every run had four cores of a busy host for all th
 | 5f801fd | dates, sides | 4003, 100 a second, `-basic -midnight 35s` | 6, with no handover | 5,313 | 68, 17, 0 | No promise was broken. |
 | 34872ff | dates, sides | 1, 100 a second, some workers | the 9 of the short run | 14,122 | 141, 37, 3 | No promise was broken, and every doctored record was caught. |
 | edc3293 | dates, sides, holds | 1, 100 a second, some workers | the 9 of the short run | 18,144 | 178, 36, 3 | No promise was broken. Only the doctored records of sides and holds, and two others, were judged again, and all were caught. |
+| a78c532 | dates, sides, holds | 4004, 100 a second, `-basic -midnight 40s` | 11, with no handover | 8,713 | 82, 27, 0 | No promise was broken. |
 
 The runs from 5f801fd on had the fix of V6 on top. Seed 4001 was not run again after it.
 
 The two runs without a verdict had a fault of the checker's. With `-midnight`, a seat's new holder started with the host's own clock, 30 to 50 minutes from the others', and refused every
 auth token. Such runs now replace no node. The run with a worker each also had 22 processes on its four cores, which were full.
 
-In the run across midnight, 11 obligations waited, fell due and settled, and 9 were rejected by the last cycle of their last day.
+In the run across midnight with seed 4003, 11 obligations waited, fell due and settled, and 9 were rejected by the last cycle of their last day.
 
 ## What was found
 
