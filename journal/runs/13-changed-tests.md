@@ -271,6 +271,18 @@ attempt, and all 15 nodes twice while the cover is held. It has no other load. I
 | The cramped feed has stretches, and no spilling | Spilling is gone. | Stricter: the same seed, five sizes of stretch, and exceptions too. |
 | `FuzzVolume` passes over a volume whose first key is empty | The format changed. | Not quite, for such a volume is parsed and not encoded again. Every other is. |
 | The replay passes over all of a reader's earliest reads of a divided workload (not listed by its author) | It is a new feature. Shares open an account by degrees. | Yes for an undivided workload. For a divided one, reads from before the opening balances are not judged. |
-| Pinned hashes and bytes, the first invalid outcome, `Salt` and `Side` beside the terms, and planted bugs that follow moved lines | The formats or the code changed. | Yes. `TestChoicesArePinned` gains a book, so that it still pins the deep search. The planted bugs were read, and not run. |
+| Pinned hashes and bytes, the first invalid outcome, `Salt` and `Side` beside the terms, and planted bugs that follow moved lines | The formats or the code changed. | Yes. `TestChoicesArePinned` gains a book, so that it still pins the deep search. The reader ran the planted bugs of the simulator and the audit, before holds came, and all were caught. |
 
-The new fault test and the higher floor are this reader's own, and have had no second reading.
+These came later. Four of them follow a failure, and in each the test or its model was wrong.
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| `TestRowsWaitForALockThatAnOutageKeeps` lets one cycle settle before it pauses TitleNet | Yes. It hung in its set-up. The council had not heard of the seller's bonds, so it locked no cash, and nothing promises that it would. | Yes. The outage, the times and every assertion are the same, and the lock must still be seen. |
+| `TestANodeThatIsCutOffStopsBeingReadyWhenItsPeersReportsLapse` cuts the link after the reports of that instant | Yes. Peers at rest report once a second, and the cut raced them. When it won, the node stopped being ready a second sooner, which is the safe side. | Yes. Both bounds are the same, and the later cut is the harder case for the one that matters. It passed 40 runs of 40. |
+| The simulator's model calls a mandate a forgery if nobody signed it and its terms are impossible, though its number is old (seed 177 again, with holds) | Yes. The council checks the terms first, and the model called it a replay. | Yes. It is still an exact prediction, and a signed mandate is judged as before. The model takes the limits from the service's own `CheckMandateTerms`. |
+| `TestUnmatchedSidesSurviveRestartsARebuildAndAMove` starts a successor for both shards, before it was first committed | Yes, by its author's account. It left a shard with four authorities, which is no quorum. | The first form was not seen. The present one leaves exactly five, among them the wiped one and the new worker. |
+| The model keeps a side expired after a repair of the schedule, and leaves a held obligation untried | The first contradicted PROTOCOL.md, and the second is a new feature. | Yes. Runs without a repair or a hold are judged as before. |
+| `TestSeedsWithEverything` has holds too | It is not a repair. | Yes, though its seeds now play other runs. |
+| Stories compare a restored copy's effort, `tellPatiently` passes a share of 0 for venues, and `exempt` takes a bound | These follow new code. | Yes, or stricter. The old calls pass no bound. |
+
+Read up to a78c532. The new fault test and the higher floor are this reader's own, and have had no second reading.
