@@ -59,7 +59,8 @@ A member's share is still for both together, because it bounds what a cut-off ca
 
 All of these are reasoned, not tested.
 
-- The gates other than that for `Submit` are fair against one flooder, not against a league. What a league could do to `Submit`, to the memory for request bodies, to `WatchVerdicts`
+- The gates other than that for `Submit` were fair against one flooder, not against a league. They now keep a reserve for the small call of a member with
+  nothing else in progress (apiserver: `TestALeagueThatHoldsTheQuotaCannotKeepOutASmallCall`). What a league could do to `Submit`, to the memory for request bodies, to `WatchVerdicts`
   and to an origin's budget of idle rows [has since been fixed](../43-flow-control.md#leagues).
 - `GetStatus` about old cycles decoded whole lists, which took one core and pushed recent lists out of the cache. It now reads only the pages that it needs (shards: `TestAStatusOfAnOldCycleReadsOnlyItsPagesAndIsNotCached`), and a feed's page holds one stretch of a list.
 - An issuer had no quota, so its key could fill its own ledger's disk. It now has one (ledger: `TestAnIssuerOverItsQuotaWaitsForTheNextCycle`).

@@ -25,7 +25,7 @@ func (r *quota) take(caller string, rows int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	wanted := r.held[caller] + r.unsent[caller] + rows
-	if wanted > min(r.share, r.size-r.used-rows) && !r.squeezesIn(caller) {
+	if wanted > min(r.share, r.size-r.used-rows) && !r.squeezesIn(caller) && !r.fitsReserve(caller, rows) {
 		return false
 	}
 	r.held[caller] += rows
@@ -44,6 +44,15 @@ func (r *quota) squeezesIn(caller string) bool {
 		most = max(most, rows)
 	}
 	return r.used-most < r.size/2
+}
+
+// smallCalls is how many of the largest small calls would fill a quota.
+const smallCalls = 256
+
+// fitsReserve lets a caller have one small call, even while a league holds the whole quota. Such calls
+// may come to half as much again, so it takes another 128 members to keep them out.
+func (r *quota) fitsReserve(caller string, rows int) bool {
+	return r.held[caller] == 0 && r.unsent[caller] == 0 && rows <= r.size/smallCalls && r.used+rows-r.size <= r.size/2
 }
 
 // addUnsent changes the number of rows in a caller's unsent responses.
