@@ -18,10 +18,10 @@ shares in the memory of one, but a driver holds all of its share. Only `generate
 
 **Making them.** Each share is generated without the others. It funds its own trades, and what covers every share at any cut also covers their sum. That gives
 ordinary accounts somewhat more than an undivided workload would, which changes nothing, because they are never short in either. It does not work for the `tight`
-shape, which is therefore refused. The price is at the start of a replay: an account is opened once by each share that needs it, so 16 shares mint 33 million
+shape, which is therefore refused. The price is at the start of a replay: an account is opened once by each share that needs it, so 15 shares mint 32 million
 postings. Undivided workloads are the same, byte for byte, as before.
 
-**Playing them.** Each driver funds and plays its share, asks for the status of each of its rows, and reads a sixteenth of the final balances. Driver 0 keeps the
+**Playing them.** Each driver funds and plays its share, asks for the status of each of its rows, and reads its part of the final balances. Driver 0 keeps the
 time and tells the others what the council and the ledgers said of each cycle. Rows are not signed before the servers start: a signature covers the genesis, which fixes the
 time of the first cut-off, and nine rows in ten have no signatures of their own.
 
@@ -38,3 +38,22 @@ the same figures. The percentiles stay exact, because waits are counted by the m
 
 The rewrite found one fault in the old check. It added up what an account owed in the order of the rows, and put the parts of shaped rows last, so the running totals
 by which it judges a refused withdrawal could be out of order.
+We found that by reading, and have no record that shows it.
+
+## The runs
+
+[PERFORMANCE.md](../docs/PERFORMANCE.md#a-million-a-second) has the figures of runs E, F and G. Each was made once, and none was discarded. Together they took 263 core-hours.
+
+A tenth of the rate on all the hosts would have shown nothing about intake, so the rehearsal had a tenth of the rows in a cycle, two fifths of the workers and two fifths of the rate. It
+predicted the workers' load well: a peak of 3.3 cores in the burst, against 3.6 at full size. It did not predict the acknowledgements, whose p99 nearly doubled with the same load on each
+worker. There were then 20 shards in place of 8, and bursts of 30 s in place of 7.5 s. We did not tell those apart.
+
+**Wrong guesses.**
+
+- We expected 15 s to finality, ten times the rehearsal's. It took 10.1 s and 8.1 s. The legs grew only four times, which may be why.
+- We expected the cycle with lost hosts to be the slower. Every council process netted it a sixth to a half quicker than the first. We suspect memory that was touched for the first time in the first cycle,
+  and have not shown it.
+- We expected funding to take 65 s, from the rehearsal. It took 105 s, and slowed down as it went. Honest TitleNet replicas meanwhile warned eleven times that a peer
+  "has forwarded too many entries that have had no effect". Nothing was lost, but that warning should not appear under honest load.
+
+Reading 600 million statuses took 315 s on 29 workers, each of which gives reads half its cores. That is over half as long as the trading took, and is the price of having every row reported.

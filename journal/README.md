@@ -54,7 +54,7 @@ The commit is the one that brought the choice in.
 | [45 Late funding](45-late-funding.md) | Ledgers tell their balances at the cut-off by their own clocks, and ledger transactions give way to the lock | Asking at the cut-off; reporting every change | Late deposits and margin storms nearly always take one attempt: 227 and 266 ms at worst with a 30 ms round trip, in a quiet run. | |
 | [46 Leaner rows](46-leaner-rows.md) | Rows by number, stored once; a 40-bit index checked against the batch; fewer blocks under load | A secret hash at each node (reasoned); blocks as fast as they come | A signed row costs 30 µs and 173 bytes, where it cost 39 and 257. A venue's costs 10 µs and 47 bytes. | |
 | [47 Venues](47-venues.md) | A venue signs a Merkle root that can be pruned, and the council's tally counts mandates as rows arrive | A part of each limit in each shard; counting at the cut; mandates that wait for a cut (all reasoned) | About 40 ns a row before the cut, and nothing after it for a row within its limits | |
-| [48 Shares](48-shares.md) | A large workload is the sum of shares, which are made, played and judged apart, and the check joins their summaries | Streaming rows through every step; sorting on disk; outcomes by exception (all reasoned) | The check of 300 million rows needs 9 GB, where it would have needed 80. | |
+| [48 Shares](48-shares.md) | A large workload is the sum of shares, which are made, played and judged apart, and the check joins their summaries | Streaming rows through every step; sorting on disk; outcomes by exception (all reasoned) | 600 million rows were checked in 12.5 GB on each host, where one host would have needed 160. A million a second was final in 8 to 10 s. | |
 | [49 First reads](49-first-reads.md) | Index a stretch of a cycle at a time, and keep a small index of the exceptions | An index by member at intake, or in the background (both reasoned) | The first page of a shard of 7.5 million takes 0.23 s, where it waited for the whole index. | |
 | [50 The divided audit](50-divided-audit.md) | Each shard's audit writes a report, which the council's audit streams | Hosts that stream to each other; handing over sums (both reasoned) | 27 µs for a row that both parties signed, and 10 to 13 for a venue's, on any number of hosts | |
 | [51 What a quiet network costs](51-rest.md) | Nodes rest between cut-offs, and a trickle of rows goes to one origin | Longer intervals throughout; probing a link only after sending; longer turns as origin |
