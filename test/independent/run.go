@@ -74,10 +74,12 @@ type run struct {
 	shapedTrades []*pb.Obligation // those that were acknowledged
 	shapes       map[identity]uint32
 	sides        []sideID
-	mandates     map[mandateID][]*pb.Mandate // those that were taken, in order
-	past, unsure []sentBefore
-	versions     [3]uint64 // the highest that each ledger has given a ledger transaction
-	backups      map[int]bool
+	// sidesWithoutID may be matched at any time, by a side of a later trade that happens to have the same terms.
+	sidesWithoutID []*pb.Obligation
+	mandates       map[mandateID][]*pb.Mandate // those that were taken, in order
+	past, unsure   []sentBefore
+	versions       [3]uint64 // the highest that each ledger has given a ledger transaction
+	backups        map[int]bool
 }
 
 // play makes a cluster, uses it while it fails, and leaves the record and the logs in the folder.
@@ -253,6 +255,9 @@ func (r *run) perform(outer context.Context) error {
 	}
 	if err == nil {
 		err = r.await("a last answer to what had been refused", r.askAgain)
+	}
+	if err == nil {
+		err = r.await("a last answer to the sides without a trade id", r.sendSidesAgain)
 	}
 	if err == nil {
 		// Whatever was saved has been tried for the last time by this cycle.

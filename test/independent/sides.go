@@ -256,6 +256,18 @@ func (r *run) tradeBySides(dice *rand.Rand, twist int) {
 	defer r.mu.Unlock()
 	for _, side := range sides {
 		r.sides = append(r.sides, sideIDOf(side))
+		if side.TradeId == "" {
+			r.sidesWithoutID = append(r.sidesWithoutID, side)
+		}
+	}
+}
+
+// sendSidesAgain gets a proved answer to each side without a trade id, once no new side can come. The judge believes no other word on a side's fate.
+func (r *run) sendSidesAgain(ctx context.Context) {
+	for page := range slices.Chunk(r.sidesWithoutID, 256) {
+		if ctx.Err() == nil {
+			r.submit(page[0].Buyer, page...)
+		}
 	}
 }
 
