@@ -162,6 +162,7 @@ func (r *run) send(request *pb.SubmitRequest) *pb.SubmitResponse {
 			if !isSide(o) || i >= len(response.GetAnswers()) || response.Answers[i].Cycle == 0 {
 				continue
 			}
+			r.noteMatch(o, response.Answers[i].Match)
 			o = tradeOf(o, response.Answers[i].Match)
 		}
 		if o.Buyer != "nobody" {

@@ -76,10 +76,12 @@ type run struct {
 	sides        []sideID
 	// sidesWithoutID may be matched at any time, by a side of a later trade that happens to have the same terms.
 	sidesWithoutID []*pb.Obligation
-	mandates       map[mandateID][]*pb.Mandate // those that were taken, in order
-	past, unsure   []sentBefore
-	versions       [3]uint64 // the highest that each ledger has given a ledger transaction
-	backups        map[int]bool
+	// matchedSides has the sides that were acknowledged, and namedSides those that such an acknowledgement names as the opposite side.
+	matchedSides, namedSides sync.Map
+	mandates                 map[mandateID][]*pb.Mandate // those that were taken, in order
+	past, unsure             []sentBefore
+	versions                 [3]uint64 // the highest that each ledger has given a ledger transaction
+	backups                  map[int]bool
 }
 
 // play makes a cluster, uses it while it fails, and leaves the record and the logs in the folder.

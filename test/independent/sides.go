@@ -262,11 +262,19 @@ func (r *run) tradeBySides(dice *rand.Rand, twist int) {
 	}
 }
 
-// sendSidesAgain gets a proved answer to each side without a trade id, once no new side can come. The judge believes no other word on a side's fate.
+func (r *run) noteMatch(side *pb.Obligation, m *pb.Match) {
+	r.matchedSides.Store(sideIDOf(side), true)
+	r.namedSides.Store(sideID{identity: identityOf(side), sender: buyer + seller - side.Sender, reference: m.GetReference()}, true)
+}
+
+// sendSidesAgain gets the acknowledgement of each side that was matched after its last answer, since the judge believes no
+// other word on a side's fate. It sends no side that should still be unmatched: that would hide the loss of one.
 func (r *run) sendSidesAgain(ctx context.Context) {
-	for page := range slices.Chunk(r.sidesWithoutID, 256) {
-		if ctx.Err() == nil {
-			r.submit(page[0].Buyer, page...)
+	for _, side := range r.sidesWithoutID {
+		_, named := r.namedSides.Load(sideIDOf(side))
+		_, matched := r.matchedSides.Load(sideIDOf(side))
+		if named && !matched && ctx.Err() == nil {
+			r.submit(side.Buyer, side)
 		}
 	}
 }
