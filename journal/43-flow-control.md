@@ -73,7 +73,7 @@ the local run gives about 1 µs for an obligation and 2 µs for a leg. The count
 Two rules keep the snapshot out of a cycle's finality. The council's waits for the block in which both ledgers have reported the commit. A ledger may get no block after the commit until the next cycle, so it cannot wait for one.
 It stays at that height, and waits 250 ms or until another block comes. We did not measure what either rule saves. While cycles overlap without a break, the state machines are always busy, and only the older limits apply.
 
-An authority's restart fell from 2.0 to 2.5 s of processor time to 0.9 to 1.4 s. [PERFORMANCE.md](../docs/PERFORMANCE.md#overload-and-recovery) has the rest. That is one run of each build on one busy host. **The runs on separate machines were not repeated.**
+An authority's restart fell from 2.0 to 2.5 s of processor time to 0.9 to 1.4 s. [PERFORMANCE.md](../docs/PERFORMANCE.md#overload-and-recovery) has the rest. That is one run of each build on one busy host.
 
 | what else we looked at | what we found |
 | --- | --- |
@@ -81,3 +81,16 @@ An authority's restart fell from 2.0 to 2.5 s of processor time to 0.9 to 1.4 s.
 | The shard | It is now about 60% of a short profile of a restart. It takes a checkpoint about every 550,000 rows, so its worst case is about four times what these runs redid. |
 | Counting the shard's rows too | Not built. It would halve that work, but double the index's runs, and a shard's checkpoint can fall on a cut-off, where it waits for the one before. We could not measure that cost on this host. |
 | Voting before the state machines have caught up | Not built, because it changes the signing guard. |
+
+## The power cuts, repeated
+
+We then made nine more runs on separate machines, with the power cut after three or four settled cycles. [PERFORMANCE.md](../docs/PERFORMANCE.md#power-cuts-with-shorter-restarts) has each of them.
+
+The restart is no longer what is left. Nothing was saved for 11.5 to 12.9 s, of which 10 s is the outage. Without workers, the median authority caught up in 1.1 s after a cut in the middle of a cycle,
+and in 1.9 s after one just before a cut-off. The slowest took 4.1 s. With workers, a council process took about 0.3 s and a worker 1.3 to 2.8 s. TitleNet took 0.2 to 0.3 s after a cut in the middle of a cycle.
+
+We expected that to bring p99 under 25 s, and it did so in only 4 runs of 9. The tail now follows the rate at which the backlog is worked off. With 51,200 a second offered, networks that saved
+61,000 to 63,000 met both targets, and networks that saved 55,000 to 58,000 missed both.
+
+**We do not know why the second group saved less.** It is the second time that a round with the cut just before a cut-off saved about a tenth less than the round before it. We blamed the hosts the first time.
+Both times it was also the later round, so these runs cannot separate the moment of the cut from the hosts' speed. Cutting networks at different moments, side by side, would. We took no profile.
