@@ -285,4 +285,12 @@ These came later. Four of them follow a failure, and in each the test or its mod
 | `TestSeedsWithEverything` has holds too | It is not a repair. | Yes, though its seeds now play other runs. |
 | Stories compare a restored copy's effort, `tellPatiently` passes a share of 0 for venues, and `exempt` takes a bound | These follow new code. | Yes, or stricter. The old calls pass no bound. |
 
-Read up to a78c532. The new fault test and the higher floor are this reader's own, and have had no second reading.
+Read up to a78c532. The new fault test and the higher floor are this reader's own. Another reader read them, and found both stricter.
+
+That other reader also took the changes to test/independent:
+
+| change | was the old one wrong? | as strict? |
+| --- | --- | --- |
+| The client sends a row again after `WAITING_FOR_LOCK` | Yes. The protocol calls that no answer. | Yes. Every row must still have its answer in the end. |
+| At the end, the client sends every side without a trade id again | Yes. A later trade may match such a side, and the judge never heard of it. | **No.** A side that the service had lost would be saved anew, and not missed. |
+| It sends only those that another side's acknowledgement names, and that have none of their own | This replaces the row above, and is the repair that the reader prescribed. | Yes, by the reader's reasoning. The code was not read again. The judge is unchanged. |

@@ -37,7 +37,23 @@ In the run across midnight with seed 4003, 11 obligations waited, fell due and s
 Three commits touched it, and none made it looser. Two changed only decoding. The third made `WAITING_FOR_LOCK` no answer, as the protocol says, and no longer excuses a
 refusal by the next cycle's lock, which is stricter. It left two gaps, now closed: the load did not send a waiting row again, and no rule judged a refused reservation.
 
+## After the last change to the service
+
+Each run had ten cores, and every kind of fault and of row.
+
+| commit | flags | faults | obligations | cycles, amendments, handovers | verdict |
+| --- | --- | --- | --- | --- | --- |
+| ecc25dd | `-seed 3003 -rate 400 -workers 1` | 34 | 149,566 | 362, 125, 4 | P1, P3 and P4 reported broken, by a fault of the check's client |
+| ecc25dd | `-seed 4001 -rate 200 -duration 3m` | 29 | 57,769 | 184, 94, 4 | P1 and P4, by the same fault |
+| a1ae0ba | the first again | | | | Stopped before its verdict, because the first repair of the client was too lax. |
+| 22a9da5 | `-seed 3003 -rate 400 -workers 1` | 35 | 152,681 | 364, 136, 5 | No promise was broken. |
+| 22a9da5 | `-seed 4001 -rate 200 -duration 3m` | 29 | 54,486 | 173, 89, 4 | No promise was broken. |
+| 22a9da5 | `-seed 4005 -rate 200 -midnight 2m` | 51 | 79,774 | 393, 144, 0 | No promise was broken. |
+
+Seven sides without a trade id had been left unmatched by one trade, and were rightly matched later by another trade's side with the same terms. The client never asked about them again,
+so the judge took them for unmatched. A second reader traced every failure of both records to those seven, and found that each was matched once, oldest first, with a side that agreed.
+[The list of changed tests](13-changed-tests.md) has the repair.
+
 ## Not covered
 
-No run with all kinds of fault had dates, sides or holds, and none with a worker at every authority came to a verdict. The README lists the rest, which includes urgent marks, fail
-charges, the limits on sides and on dated obligations, retention, and the shares of flow control.
+The README lists what the check leaves out, which includes urgent marks, fail charges, the limits on sides and on dated obligations, retention, and the shares of flow control.
