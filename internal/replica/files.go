@@ -14,7 +14,7 @@ import (
 )
 
 // diskFormat is the version of all that is in a data folder.
-const diskFormat = 16
+const diskFormat = 17
 
 // writeSealed replaces a file, durably, by the data and then its hash.
 func writeSealed(path string, data []byte) error {
