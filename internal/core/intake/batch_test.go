@@ -59,3 +59,17 @@ func TestEveryBatchThatWasTimelyHasLapsedWhenLapsedBySays(t *testing.T) {
 		}
 	}
 }
+
+// Every authority parses whatever a peer sends it as a batch, before it has checked any signature.
+func TestABatchWithAnEmptyBundleAfterItsLastRowIsMalformed(t *testing.T) {
+	net := cast.New().Net
+	batch := intake.Batch{Rows: intake.SignedRows(net, bargain("T", 100)), Bundles: []intake.Bundle{{First: 1}}}
+	defer func() {
+		if fault := recover(); fault != nil {
+			t.Errorf("parsing a batch of %d bytes panics: %v", len(batch.Encode()), fault)
+		}
+	}()
+	if _, err := intake.ParseBatch(net, batch.Encode()); err != protocol.ErrMalformed {
+		t.Errorf("got %v, want %v", err, protocol.ErrMalformed)
+	}
+}

@@ -43,26 +43,24 @@ func (b Bundle) append(to []byte) []byte {
 }
 
 func readBundle(r *wire.Reader) Bundle {
-	b := Bundle{
+	return Bundle{
 		First:     int(r.UpTo(MaxBatch)),
 		Count:     int(r.UpTo(MaxBatch)),
 		Seed:      r.Hash(),
 		Signature: r.Signature(),
 		Omitted:   protocol.ReadOmissions(r),
 	}
-	r.Require(b.Count > 0)
-	return b
 }
 
-// bundlesFit reports whether the bundles, in order, cover just the rows without signatures, each with one venue's
-// trades, and whether the batch is within MaxBatch when each omission is counted as a row. Only a
+// bundlesFit reports whether the bundles, in order, cover just the rows without signatures, each with some of one
+// venue's trades, and whether the batch is within MaxBatch when each omission is counted as a row. Only a
 // cancellation can both name a venue and have the parties' signatures.
 func (b *Batch) bundlesFit() bool {
 	next, bundled := 0, 0
 	size := len(b.Rows)
 	for i := range b.Bundles {
 		bundle := &b.Bundles[i]
-		if bundle.First < next || bundle.First+bundle.Count > len(b.Rows) {
+		if bundle.Count == 0 || bundle.First < next || bundle.First+bundle.Count > len(b.Rows) {
 			return false
 		}
 		next = bundle.First + bundle.Count

@@ -21,6 +21,8 @@ func TestBundlesMustCoverJustTheRowsWithoutSignatures(t *testing.T) {
 		"a cancellation in a bundle":   {rows: []Row{{Venue: 1, Cancel: true}}, bundles: []Bundle{{Count: 1}}},
 		"a venue's trade, signed":      {rows: []Row{{Venue: 1, Signatures: new(Signatures)}}},
 		"a cancellation of one":        {rows: []Row{{Venue: 1, Cancel: true, Signatures: new(Signatures)}}, fit: true},
+		"empty, after the last row":    {rows: []Row{signed}, bundles: []Bundle{{First: 1}}},
+		"empty, before another":        {rows: []Row{first}, bundles: []Bundle{{}, {Count: 1}}},
 		"past the end":                 {rows: []Row{first}, bundles: []Bundle{{Count: 2}}},
 	} {
 		if b := (Batch{Rows: c.rows, Bundles: c.bundles}); b.bundlesFit() != c.fit {
