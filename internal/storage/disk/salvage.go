@@ -1,0 +1,103 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+)
+
+const (
+	// A read that the disk fails is tried readAttempts times, retryPause apart.
+	readAttempts = 3
+	retryPause   = 50 * time.Millisecond
+	// pageSize is the most that one unreadable sector takes with it.
+	pageSize = 4096
+	// asideMark is in the name of every file that has been set aside.
+	asideMark = ".unreadable-"
+)
+
+// IsUnreadable reports whether an error means that the disk cannot give back what it was given. Other
+// errors, such as too many open files, say nothing about a file's contents.
+func IsUnreadable(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+}
+
+// ReadOrSalvage is os.ReadFile for a file that has checksums, and that nobody else is writing. If the disk keeps
+// failing the read, it sets the file aside, and replaces it by a copy with zeros for the pages that cannot be read. The
+// caller then gets a garbled file, now and after any crash, and never a missing one.
+func ReadOrSalvage(path string, log *slog.Logger) ([]byte, error) {
+	data, err := os.ReadFile(path)
+	for attempt := 1; attempt < readAttempts && IsUnreadable(err); attempt++ {
+		time.Sleep(retryPause)
+		data, err = os.ReadFile(path)
+	}
+	if !IsUnreadable(err) {
+		return data, err
+	}
+	data, err = salvageFile(path)
+	if err != nil {
+		return nil, err
+	}
+	aside, err := SetAside(path, filepath.Dir(path))
+	if err != nil {
+		return nil, fmt.Errorf("%s cannot be read, or set aside: %w", path, err)
+	}
+	log.Error("the disk cannot read all of a file, so it is set aside and counts as damaged", "file", path, "kept_as", aside)
+	return data, WriteFile(path, data)
+}
+
+func salvageFile(path string) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return nil, err
+	}
+	return salvage(f, info.Size())
+}
+
+// salvage reads a page at a time, and leaves zeros for those that the disk cannot read.
+func salvage(file io.ReaderAt, size int64) ([]byte, error) {
+	data := make([]byte, size)
+	for at := int64(0); at < size; at += pageSize {
+		page := data[at:min(at+pageSize, size)]
+		if _, err := file.ReadAt(page, at); IsUnreadable(err) {
+			clear(page)
+		} else if err != nil && err != io.EOF {
+			return nil, err
+		}
+	}
+	return data, nil
+}
+
+// SetAside gives a file a second name in a folder, under which it is kept when it is replaced or removed.
+// To do so again does nothing.
+func SetAside(path, dir string) (aside string, _ error) {
+	file, err := os.Lstat(path)
+	if err != nil {
+		return "", err
+	}
+	for n := 1; ; n++ {
+		aside = filepath.Join(dir, fmt.Sprint(file.Name(), asideMark, n))
+		other, err := os.Lstat(aside)
+		if errors.Is(err, fs.ErrNotExist) {
+			return aside, os.Link(path, aside)
+		}
+		if err != nil || os.SameFile(file, other) {
+			return aside, err
+		}
+	}
+}
+
+// IsSetAside reports whether SetAside gave a name. Whoever tidies a folder must leave such a file alone.
+func IsSetAside(name string) bool { return strings.Contains(name, asideMark) }
