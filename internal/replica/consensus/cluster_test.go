@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -403,7 +404,7 @@ func (n *node) wipe() {
 // cutPower drops from a stopped node's WAL what the signer did not ask to be synced,
 // in the cases where that is everything: no lock taken, and no step skipped.
 func (n *node) cutPower() {
-	s, err := openSigner(filepath.Join(n.dir, "signer"), n.c.chain, n.key)
+	s, err := openSigner(filepath.Join(n.dir, "signer"), n.c.chain, n.key, slog.Default())
 	n.c.check(err)
 	defer s.close()
 	locked := slices.ContainsFunc(s.votes, func(v *types.Vote) bool { return positionOf(v).Step == stepPrecommit && !v.BlockID.IsZero() })

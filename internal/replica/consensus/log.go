@@ -185,7 +185,7 @@ func Open(cfg Config) (*Log, error) {
 	if err := errors.Join(os.MkdirAll(blocks, 0o700), os.MkdirAll(filepath.Join(cfg.Dir, "terms"), 0o700)); err != nil {
 		return nil, fmt.Errorf("consensus: %w", err)
 	}
-	signer, err := openSigner(filepath.Join(cfg.Dir, "signer"), chain, cfg.Key)
+	signer, err := openSigner(filepath.Join(cfg.Dir, "signer"), chain, cfg.Key, cfg.Log)
 	if err != nil {
 		return nil, fmt.Errorf("consensus: opening the signer's state: %w", err)
 	}
@@ -214,7 +214,10 @@ func Open(cfg Config) (*Log, error) {
 		<-l.stopped
 		return errors.Join(store.close(), signer.close())
 	})
-	l.loadPeriods()
+	if err := l.loadPeriods(); err != nil {
+		l.stop(ErrClosed)
+		return nil, errors.Join(fmt.Errorf("consensus: loading the periods: %w", err), signer.close(), store.close())
+	}
 	go newDriver(l).run()
 	return l, nil
 }

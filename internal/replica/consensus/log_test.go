@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -234,7 +235,7 @@ func TestSigner(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "signer")
 	syncs := 0
 	sign := func(round int32, kind cmtproto.SignedMsgType, id types.BlockID) ([]byte, error) {
-		s, err := openSigner(path, c.chain, c.keys[0])
+		s, err := openSigner(path, c.chain, c.keys[0], slog.Default())
 		c.check(err)
 		defer s.close()
 		vote := c.vote(0, 5, round, kind, id)

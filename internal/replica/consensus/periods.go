@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sort"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -109,27 +110,53 @@ func (l *Log) periodPath(epoch uint32) string {
 	return filepath.Join(l.cfg.Dir, "terms", fmt.Sprintf("%010d", epoch))
 }
 
-// loadPeriods takes the periods on this disk, up to the first that is missing or damaged. Peers send
-// the rest.
-func (l *Log) loadPeriods() {
+// loadPeriods takes the periods on this disk. One whose file is missing or damaged is made again from its block, if
+// that is still stored. Peers send the rest.
+func (l *Log) loadPeriods() error {
+	// A process that was killed may have left a rename unsynced.
+	if err := disk.SyncDir(filepath.Dir(l.periodPath(0))); err != nil {
+		return err
+	}
 	for epoch := uint32(1); l.chain.latest().epoch+1 == epoch; epoch++ {
-		record, _ := os.ReadFile(l.periodPath(epoch))
+		record, err := disk.ReadOrSalvage(l.periodPath(epoch), l.cfg.Log)
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
 		if b, err := l.chain.decodeDecided(record); err == nil {
 			_ = l.addPeriod(b, func(*period) error { return nil }) // It was added once before.
+		} else if b, ok := l.lastStoredBefore(epoch); ok {
+			if err := l.notePeriod(b); err != nil {
+				return err
+			}
 		}
 	}
+	return nil
+}
+
+// lastStoredBefore returns the last stored block of any earlier epoch. If the epoch has begun, that is its handover.
+func (l *Log) lastStoredBefore(epoch uint32) (*decided, bool) {
+	base, last := l.store.span()
+	earlier := sort.Search(int(last+1-base), func(i int) bool {
+		b, err := l.store.block(base + uint64(i))
+		return err != nil || b.Epoch >= epoch
+	})
+	found, err := l.store.load(base + uint64(earlier) - 1)
+	if err != nil {
+		return nil, false
+	}
+	b, err := l.chain.decodeDecided(found.record)
+	return b, err == nil
 }
 
 // notePeriod must be given each decided block before it is stored, so that no block is read, and none
 // is built on, without the period that it begins.
 func (l *Log) notePeriod(b *decided) error {
 	return l.addPeriod(b, func(t *period) error {
-		path := l.periodPath(t.epoch)
-		if err := createSynced(path, t.record); err != nil {
+		if err := replaceSynced(l.periodPath(t.epoch), t.record); err != nil {
 			return err
 		}
 		l.cfg.Log.Info("the log has ordered a handover", "epoch", t.epoch, "height", t.ordered)
-		return disk.SyncDir(filepath.Dir(path))
+		return nil
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -154,6 +155,28 @@ func TestPeriodsOutliveTheirBlocksAndTheirFiles(t *testing.T) {
 		t.Fatal("the wiped node did not need a state sync")
 	}
 	c.nodes[5].stop()
+	c.nodes[4].order(3, 100)
+}
+
+func TestPeriodsThatNoNodeHasAreMadeAgainFromTheBlocks(t *testing.T) {
+	t.Parallel()
+	c := withHeirs(t, 4, 0, 1)
+	c.start(c.nodes[:4]...)
+	for i := range 2 {
+		c.nodes[2].handOver()
+		c.nodes[i].stop()
+		c.nodes[4+i].start()
+		c.nodes[2].order(3, 100)
+		c.converge()
+	}
+	c.stopAll()
+	for _, n := range c.nodes[2:] {
+		c.check(os.RemoveAll(filepath.Join(n.dir, "terms")))
+	}
+	c.start(c.nodes[2:]...)
+	if ordered, _ := c.nodes[2].log.Load().Epochs(); ordered != 2 {
+		t.Fatalf("the node knows of %d handovers, and its blocks hold 2", ordered)
+	}
 	c.nodes[4].order(3, 100)
 }
 

@@ -26,14 +26,16 @@ const (
 	sectorSize = 512
 )
 
-// volatileDisks has the *volatileDisk of each folder that has one. Other tests' syncs reach the real disk.
+// volatileDisks has the fakeDisk of each folder that has one. Other tests' syncs reach the real disk.
 var volatileDisks sync.Map
+
+type fakeDisk interface{ sync(f *os.File) error }
 
 func init() {
 	syncData = func(f *os.File) error {
 		for dir := filepath.Dir(f.Name()); dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
 			if d, ok := volatileDisks.Load(dir); ok {
-				return d.(*volatileDisk).sync(f)
+				return d.(fakeDisk).sync(f)
 			}
 		}
 		return disk.SyncData(f)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"os"
+	"path/filepath"
 
 	"korvane.example/korvane/internal/storage/disk"
 )
@@ -46,6 +47,17 @@ func writeSynced(f *os.File, data []byte, offset int64) error {
 		return err
 	}
 	return syncData(f)
+}
+
+// replaceSynced puts a new file in the place of any old one. Its name never stands for contents that are not on the disk.
+func replaceSynced(path string, data []byte) error {
+	if err := createSynced(path+"-new", data); err != nil {
+		return err
+	}
+	if err := os.Rename(path+"-new", path); err != nil {
+		return err
+	}
+	return disk.SyncDir(filepath.Dir(path))
 }
 
 func createSynced(path string, data []byte) error {

@@ -7,12 +7,14 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
-	"io"
+	"log/slog"
 	"os"
 
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"korvane.example/korvane/internal/storage/disk"
 )
 
 const (
@@ -61,16 +63,18 @@ type signer struct {
 	votes []*types.Vote // The latest at last.Height, oldest first.
 }
 
-func openSigner(path string, c *chain, key crypto.Signer) (*signer, error) {
+func openSigner(path string, c *chain, key crypto.Signer, log *slog.Logger) (*signer, error) {
+	found, err := disk.ReadOrSalvage(path, log)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	s := &signer{chain: c, key: key, public: cmted25519.PubKey(key.Public().(ed25519.PublicKey)), file: file}
 	data := make([]byte, 2*slotSize)
-	if _, err := file.ReadAt(data, 0); err != nil && err != io.EOF {
-		return nil, errors.Join(err, file.Close())
-	}
+	copy(data, found)
 	for slot := range int64(2) {
 		if last, votes, ok := s.decode(data[slot*slotSize:][:slotSize]); ok && last.after(s.last) {
 			s.last = last
@@ -78,7 +82,7 @@ func openSigner(path string, c *chain, key crypto.Signer) (*signer, error) {
 			s.slot = 1 - slot
 		}
 	}
-	// This gives a new file its full size, and syncs what a crash left unsynced.
+	// This gives a new file its full size, and writes again what a crash or a failed sync left only in the page cache.
 	if err := writeSynced(file, data, 0); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -51,6 +52,7 @@ func (s *segment) end() int64   { return s.offsets[len(s.offsets)-1] }
 // One goroutine at a time may call append, truncate and close.
 type store struct {
 	dir   string
+	log   *slog.Logger
 	tail  *os.File   // The last segment, if there is one.
 	spare chan error // Yields once the spare segment is ready.
 
@@ -65,11 +67,12 @@ type store struct {
 
 // openStore keeps the blocks up to the first that is missing or damaged.
 func openStore(dir string, log *slog.Logger) (*store, error) {
-	s := &store{dir: dir, spare: make(chan error, 1), changed: make(chan struct{})}
+	s := &store{dir: dir, log: log, spare: make(chan error, 1), changed: make(chan struct{})}
 	files, err := os.ReadDir(dir)
 	if err != nil {
 		return nil, err
 	}
+	var lastBlocks []byte
 	for _, file := range files {
 		name, isSegment := strings.CutSuffix(file.Name(), segmentSuffix)
 		first, err := strconv.ParseUint(name, 10, 63)
@@ -77,8 +80,13 @@ func openStore(dir string, log *slog.Logger) (*store, error) {
 			continue
 		}
 		if len(s.segments) == 0 || s.last().next() == first {
-			if seg := s.scan(first); seg.next() > first {
+			seg, blocks, err := s.scan(first)
+			if err != nil {
+				return nil, err
+			}
+			if seg.next() > first {
 				s.segments = append(s.segments, seg)
+				lastBlocks = blocks
 				continue
 			}
 		}
@@ -86,6 +94,9 @@ func openStore(dir string, log *slog.Logger) (*store, error) {
 		if err := s.remove(first); err != nil {
 			return nil, err
 		}
+	}
+	if err := s.renewTail(lastBlocks); err != nil {
+		return nil, err
 	}
 	if err := s.openTail(); err != nil {
 		return nil, err
@@ -100,13 +111,17 @@ func (s *store) path(first uint64) string {
 
 func (s *store) last() *segment { return s.segments[len(s.segments)-1] }
 
-func (s *store) scan(first uint64) *segment {
+// scan reads a segment up to its first damaged block, and returns the bytes before that as well.
+func (s *store) scan(first uint64) (*segment, []byte, error) {
+	data, err := disk.ReadOrSalvage(s.path(first), s.log)
+	if err != nil {
+		return nil, nil, err
+	}
 	seg := &segment{first: first, offsets: []int64{0}}
-	data, _ := os.ReadFile(s.path(first)) // What cannot be read is as good as damaged.
 	for {
 		record, ok := unsealBlock(data[seg.end():], seg.next())
 		if !ok {
-			return seg
+			return seg, data[:seg.end()], nil
 		}
 		seg.offsets = append(seg.offsets, seg.end()+sealSize+8+int64(len(record)))
 	}
@@ -120,25 +135,24 @@ func unsealBlock(b []byte, height uint64) (record []byte, ok bool) {
 	return contents[8:], true
 }
 
-// openTail clears whatever follows the last block. The remains of a torn write
-// hold bytes that members chose, and must never come to be read as a record. Its
-// sync also covers a block that was written just before a crash.
-func (s *store) openTail() (err error) {
+// renewTail replaces the last segment by a new file with these blocks, which were read from it, and zeros.
+//
+// A block that can be read need not be on the disk: after a failed sync Linux keeps the pages and marks them clean,
+// so that another sync writes nothing. Only the last segment can hold such a block, since a failed append ends the
+// process. And the remains of a torn write hold bytes that members chose, which must never be read as a record.
+func (s *store) renewTail(blocks []byte) error {
 	if len(s.segments) == 0 {
 		return nil
 	}
-	s.tail, err = os.OpenFile(s.path(s.last().first), os.O_WRONLY, 0)
-	if err != nil {
-		return err
+	return replaceSynced(s.path(s.last().first), slices.Concat(blocks, zeros[min(len(blocks), segmentSize):]))
+}
+
+// openTail opens the last segment, in which nothing but zeros may follow the last block.
+func (s *store) openTail() (err error) {
+	if len(s.segments) > 0 {
+		s.tail, err = os.OpenFile(s.path(s.last().first), os.O_WRONLY, 0)
 	}
-	end := s.last().end()
-	if err := s.tail.Truncate(max(end, segmentSize)); err != nil {
-		return err
-	}
-	if err := writeSynced(s.tail, make([]byte, max(0, segmentSize-end)), end); err != nil {
-		return err
-	}
-	return disk.SyncDir(s.dir)
+	return err
 }
 
 func (s *store) closeTail() error {
@@ -152,13 +166,23 @@ func (s *store) closeTail() error {
 
 var zeros [segmentSize]byte
 
+func (s *store) createSpare() error { return createSynced(filepath.Join(s.dir, "spare"), zeros[:]) }
+
 func (s *store) prepareSpare() {
-	s.spare <- createSynced(filepath.Join(s.dir, "spare"), zeros[:])
+	err := s.createSpare()
+	if err != nil {
+		s.log.Error("cannot prepare the next file of blocks, and will try again when it is needed", "err", err)
+	}
+	s.spare <- err
 }
 
 // roll makes the spare file the last segment.
 func (s *store) roll(first uint64) error {
-	err := errors.Join(<-s.spare, s.closeTail())
+	err := <-s.spare
+	if err != nil {
+		err = s.createSpare() // That failure may be hours old.
+	}
+	err = errors.Join(err, s.closeTail())
 	if err == nil {
 		err = os.Rename(filepath.Join(s.dir, "spare"), s.path(first))
 	}
@@ -271,7 +295,12 @@ func (s *store) load(height uint64) (stored, error) {
 	}
 	defer f.Close()
 	data := make([]byte, end-start)
-	n, _ := f.ReadAt(data, start) // A short read fails the checksum.
+	n, err := f.ReadAt(data, start) // A short read fails the checksum.
+	if disk.IsUnreadable(err) {
+		_, _ = disk.SetAside(f.Name(), s.dir) // The block must be fetched again whether or not the file can be kept.
+	} else if err != nil && err != io.EOF {
+		return stored{}, err
+	}
 	record, ok := unsealBlock(data[:n], height)
 	if !ok {
 		return stored{}, errDamaged

@@ -47,7 +47,7 @@ type wal struct {
 // missing marker that would make a later replay skip this height and its lock.
 func openWAL(e *engine, after int64) (*wal, error) {
 	w := &wal{engine: e, path: filepath.Join(e.log.cfg.Dir, "wal"), after: after}
-	data, err := os.ReadFile(w.path)
+	data, err := disk.ReadOrSalvage(w.path, e.log.cfg.Log)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
@@ -87,13 +87,7 @@ func (w *wal) rewrite(after int64, records []consensus.WALMessage) (err error) {
 	}
 	w.end = int64(data.Len())
 	data.Write(make([]byte, max(0, maxWAL-data.Len())))
-	if err := createSynced(w.path+"-new", data.Bytes()); err != nil {
-		return err
-	}
-	if err := os.Rename(w.path+"-new", w.path); err != nil {
-		return err
-	}
-	if err := disk.SyncDir(filepath.Dir(w.path)); err != nil {
+	if err := replaceSynced(w.path, data.Bytes()); err != nil {
 		return err
 	}
 	w.file, err = os.OpenFile(w.path, os.O_WRONLY, 0)
