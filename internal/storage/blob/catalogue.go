@@ -37,6 +37,9 @@ func openCatalogue(dir, indexDir string, f *failure) (*catalogue, error) {
 	}
 	c := &catalogue{dir: dir, failure: f, index: x}
 	all, err := listSegments(dir)
+	if err == nil && len(all) > 0 && int(all[len(all)-1].number) >= x.Count() {
+		err = all[len(all)-1].rewriteLastRound(dir)
+	}
 	if err == nil && len(all) > 0 {
 		end := int(all[len(all)-1].number) + 1
 		if err = c.catchUp(end); errors.Is(err, index.ErrDamaged) {

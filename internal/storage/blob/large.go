@@ -49,6 +49,9 @@ func (l *largeFiles) read(hash [32]byte) ([]byte, bool) {
 	}
 	data := make([]byte, info.Size())
 	_, err = io.ReadFull(file, data)
+	if disk.IsUnreadable(err) {
+		_, _ = disk.SetAside(file.Name(), filepath.Dir(l.dir)) // The blob is missing whether or not the file can be kept.
+	}
 	return data, err == nil
 }
 

@@ -12,7 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
+	"time"
 
 	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/internal/storage/index"
@@ -86,19 +86,46 @@ func (s segment) recover(dir string, found locations) error {
 	return err
 }
 
-// contents syncs the file first, since a process that was killed may have
-// left some of it only in the page cache.
+// rewriteLastRound makes sure that whatever can be read in the last segment is on the disk. The process that wrote it
+// may have ended before its last sync, or that sync may have failed. Linux then keeps the pages and marks them clean,
+// so that another sync writes nothing. Every byte is written over itself, so a power cut meanwhile harms none.
+func (s segment) rewriteLastRound(dir string) error {
+	contents, err := s.contents(dir)
+	found := make(locations)
+	s.scan(contents, found)
+	if err != nil || len(found) == 0 {
+		return err
+	}
+	file, err := os.OpenFile(filepath.Join(dir, s.name()), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	before, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	for _, l := range found {
+		if start, end := int(l.offset)-headerSize, int(l.offset+l.size); end > len(contents)-maxRound {
+			if _, err := file.WriteAt(contents[start:end], int64(start)); err != nil {
+				return err
+			}
+		}
+	}
+	if err := disk.SyncData(file); err != nil {
+		return err
+	}
+	return os.Chtimes(file.Name(), time.Time{}, before.ModTime()) // Move goes by this.
+}
+
 func (s segment) contents(dir string) ([]byte, error) {
 	file, err := os.Open(filepath.Join(dir, s.name()))
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+	if errors.Is(err, fs.ErrNotExist) || disk.IsUnreadable(err) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	if err := disk.SyncData(file); err != nil {
-		return nil, err
-	}
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
@@ -108,7 +135,9 @@ func (s segment) contents(dir string) ([]byte, error) {
 	contents := make([]byte, min(info.Size(), 2*segmentSize))
 	for at := 0; at < len(contents); at += stretch {
 		_, err := file.ReadAt(contents[at:min(at+stretch, len(contents))], int64(at))
-		if err != nil && err != io.EOF && !errors.Is(err, syscall.EIO) {
+		if disk.IsUnreadable(err) {
+			_, _ = disk.SetAside(file.Name(), dir) // Move may remove the segment. The other blobs matter more than keeping it.
+		} else if err != nil && err != io.EOF {
 			return nil, err
 		}
 	}

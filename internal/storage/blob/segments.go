@@ -18,10 +18,13 @@ const (
 	segmentBlobs = 32 << 10
 	// roundSize is about the most that is written before a sync.
 	roundSize = 1 << 20
+	// maxRound is the very most. A round may be just short of roundSize before its last request, and so may that
+	// request before its last blob.
+	maxRound = 2*roundSize + headerSize + smallSize
 )
 
 // segments holds the small blobs. One goroutine writes them, in rounds that end
-// in a sync. No segment is ever reopened for writing, so a torn tail needs no
+// in a sync. No segment is ever added to after a restart, so a torn tail needs no
 // repair.
 type segments struct {
 	dir       string
@@ -150,8 +153,7 @@ func (s *segments) write(round []request) error {
 		_, err = os.Stat(s.file.Name())
 	}
 	if err != nil {
-		// Otherwise the next Open could find these blobs in the page cache,
-		// marked clean, and take them for synced.
+		// The disk may be full, and the next Open would have to write these blobs again.
 		return errors.Join(err, s.file.Truncate(int64(s.size)))
 	}
 

@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"korvane.example/korvane/internal/storage/disk"
 )
 
 // A run is an immutable file of sorted records:
@@ -157,6 +159,10 @@ func (r *run) read(buffer []byte, e extent) ([]byte, error) {
 	size := int(e.Size) + crc32.Size
 	buffer = slices.Grow(buffer[:0], size)[:size]
 	if _, err := r.file.ReadAt(buffer, e.Offset); err != nil {
+		if disk.IsUnreadable(err) {
+			// The index's own folder is about to be emptied, which must happen whether or not the file can be kept.
+			_, _ = disk.SetAside(r.file.Name(), filepath.Dir(filepath.Dir(r.file.Name())))
+		}
 		return nil, r.damaged(err)
 	}
 	data, ok := verify(r.trailer.Salt, e.Offset, buffer)
