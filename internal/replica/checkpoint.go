@@ -105,15 +105,25 @@ func openCheckpoints(n *Self, fetcher *Fetcher, followers *Followers, name strin
 	if err := disk.MkdirAll(c.dir); err != nil {
 		return nil, err
 	}
+	// A process that was killed may have left a rename unsynced, and the log is pruned behind what is found here.
+	if err := disk.SyncDir(c.dir); err != nil {
+		return nil, err
+	}
 	files, err := os.ReadDir(c.dir)
 	if err != nil {
 		return nil, err
 	}
 	for _, file := range files {
+		if disk.IsSetAside(file.Name()) {
+			continue
+		}
 		path := filepath.Join(c.dir, file.Name())
-		var data []byte
-		if file.Type().IsRegular() {
-			data, _ = readSealed(path) // Nothing does not parse.
+		var data []byte // Nothing does not parse.
+		if !file.IsDir() {
+			data, err = readSealed(path, n.Log)
+		}
+		if err != nil {
+			return nil, err
 		}
 		if saved, err := wire.Parse(data, readCheckpoint); err == nil && path == c.path(saved.height) {
 			c.offers = append(c.offers, c.describe(saved.height, data))
@@ -146,7 +156,7 @@ func (c *checkpoints) offered() []offer {
 // newest returns the latest checkpoint on this disk, or that of the genesis.
 func (c *checkpoints) newest() checkpoint {
 	for _, o := range slices.Backward(c.offered()) {
-		data, _ := readSealed(c.path(o.height))
+		data, _ := readSealed(c.path(o.height), c.self.Log)
 		if saved, err := wire.Parse(data, readCheckpoint); err == nil {
 			return saved
 		}

@@ -66,16 +66,16 @@ func TestABadCheckpointIsNeitherUsedNorOffered(t *testing.T) {
 
 func TestADataFolderServesOneNode(t *testing.T) {
 	c := config.Node{DataDir: t.TempDir(), Network: new(protocol.Network)}
-	lock, err := lockDataFolder(&c)
+	lock, err := lockDataFolder(&c, slog.Default())
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, err := lockDataFolder(&c); err == nil {
+	if _, err := lockDataFolder(&c, slog.Default()); err == nil {
 		t.Error("two processes have the folder")
 	}
 	lock.Close()
 	c.ID++
-	if _, err := lockDataFolder(&c); err == nil || !strings.Contains(err.Error(), "belongs to authority/0") {
+	if _, err := lockDataFolder(&c, slog.Default()); err == nil || !strings.Contains(err.Error(), "belongs to authority/0") {
 		t.Errorf("another node got %v", err)
 	}
 }

@@ -25,7 +25,7 @@ type EvidenceFile struct {
 
 func openEvidence(self *Self) *EvidenceFile {
 	f := &EvidenceFile{Self: self, path: filepath.Join(self.Config.DataDir, "evidence")}
-	data, _ := readSealed(f.path) // there is usually none, and peers have seen the same lies
+	data, _ := readSealed(f.path, self.Log) // there is usually none, and peers have seen the same lies
 	kept, _ := wire.Parse(data, func(r *wire.Reader) []protocol.Evidence { return wire.List(r, 1, protocol.ReadEvidence) })
 	for _, e := range kept {
 		if !f.add(e, self.Net().Equivocators(e)) {

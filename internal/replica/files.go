@@ -2,9 +2,11 @@ package replica
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
-	"os"
+	"io/fs"
+	"log/slog"
 	"path/filepath"
 	"strings"
 
@@ -22,21 +24,22 @@ func writeSealed(path string, data []byte) error {
 	return disk.WriteFile(path, append(data[:len(data):len(data)], sum[:]...))
 }
 
-// readSealed undoes writeSealed, and never returns damaged data.
-func readSealed(path string) ([]byte, error) {
-	file, err := os.ReadFile(path)
-	if err != nil {
+// readSealed undoes writeSealed. It returns nothing for a file that is missing or damaged, and fails only
+// with an error that says nothing about the file, such as too many open files.
+func readSealed(path string, log *slog.Logger) ([]byte, error) {
+	file, err := disk.ReadOrSalvage(path, log)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	size := len(file) - sha256.Size
 	if size < 0 || sha256.Sum256(file[:size]) != protocol.Hash(file[size:]) {
-		return nil, fmt.Errorf("%s is damaged", path)
+		return nil, nil
 	}
 	return file[:size], nil
 }
 
 // lockDataFolder locks the data folder, and makes sure that it is this node's.
-func lockDataFolder(c *config.Node) (io.Closer, error) {
+func lockDataFolder(c *config.Node, log *slog.Logger) (io.Closer, error) {
 	if err := disk.MkdirAll(c.DataDir); err != nil {
 		return nil, err
 	}
@@ -44,12 +47,18 @@ func lockDataFolder(c *config.Node) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A process that was killed may have left a name unsynced, and this one is about to rely on what it finds.
+	if err := disk.SyncDir(c.DataDir); err != nil {
+		return nil, err
+	}
 	path := filepath.Join(c.DataDir, "owner")
 	format := fmt.Sprint(", in format ", diskFormat)
 	owner := fmt.Sprintf("%s of genesis %x%s", c.ID, c.Network.ID, format)
 	// A label that is missing or damaged says nothing, and is written afresh.
-	switch found, err := readSealed(path); {
+	switch found, err := readSealed(path, log); {
 	case err != nil:
+		return nil, err
+	case found == nil:
 		return lock, writeSealed(path, []byte(owner))
 	case !strings.HasSuffix(string(found), format):
 		return nil, fmt.Errorf("%s belongs to %s, and this program reads format %d: run the version that wrote it, or give it an empty folder to rebuild from its peers", c.DataDir, found, diskFormat)

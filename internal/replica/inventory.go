@@ -75,7 +75,7 @@ func (c *checkpoints) inventoryPaths() [2]string {
 func (c *checkpoints) loadInventory() {
 	var lists [2][]uint32
 	for i, path := range c.inventoryPaths() {
-		data, _ := readSealed(path) // A list that is missing or damaged names no day.
+		data, _ := readSealed(path, c.self.Log) // A list that is missing or damaged names no day.
 		lists[i], _ = wire.Parse(data, func(r *wire.Reader) []uint32 { return wire.List(r, 1, (*wire.Reader).Uint32) })
 	}
 	for _, date := range lists[0] {

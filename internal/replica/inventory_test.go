@@ -14,7 +14,7 @@ func TestAnArchivedDayIsMissingUnlessBothFoldersListIt(t *testing.T) {
 		return archive.Contents{Past: []archive.Shelf{{Date: 1}, {Date: 2}, {Date: 3}, {Date: 4}}, From: from, Today: archive.Day{Date: 5}}
 	}
 	start := func() *checkpoints {
-		c := &checkpoints{fetcher: &Fetcher{coldStorage: newColdStorage(cold)}, name: "ledger", dir: filepath.Join(data, "checkpoints"), contents: until(5)}
+		c := &checkpoints{self: &Self{}, fetcher: &Fetcher{coldStorage: newColdStorage(cold)}, name: "ledger", dir: filepath.Join(data, "checkpoints"), contents: until(5)}
 		c.loadInventory()
 		return c
 	}

@@ -105,7 +105,7 @@ func OpenMirror(o Options, mirror Mirror, siblings Siblings) (*Node, error) {
 
 // assemble makes each part from those before it.
 func assemble(self *Self, role Role, siblings Siblings) (*Node, error) {
-	lock, err := lockDataFolder(self.Config)
+	lock, err := lockDataFolder(self.Config, self.Log)
 	if err != nil {
 		return nil, err
 	}

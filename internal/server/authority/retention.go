@@ -3,7 +3,7 @@ package authority
 import (
 	"encoding/binary"
 	"hash/crc32"
-	"os"
+	"log/slog"
 	"time"
 
 	"korvane.example/korvane/internal/storage/disk"
@@ -26,9 +26,9 @@ type runningDate struct {
 }
 
 // openRunningDate goes on from the time in a file. A node with a new or damaged disk has only its clock to go by.
-func openRunningDate(path string, now time.Time, running time.Duration) *runningDate {
+func openRunningDate(path string, now time.Time, running time.Duration, log *slog.Logger) *runningDate {
 	d := &runningDate{path: path, at: now, running: running}
-	if data, _ := os.ReadFile(path); len(data) == 12 && crc32.ChecksumIEEE(data[:8]) == binary.BigEndian.Uint32(data[8:]) {
+	if data, _ := disk.ReadOrSalvage(path, log); len(data) == 12 && crc32.ChecksumIEEE(data[:8]) == binary.BigEndian.Uint32(data[8:]) {
 		d.at = time.UnixMilli(int64(binary.BigEndian.Uint64(data)))
 		d.saved = d.at
 	}

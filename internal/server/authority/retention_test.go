@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -17,7 +18,7 @@ func TestDatesAreForgottenNoFasterThanRunningTimePasses(t *testing.T) {
 	// run starts an authority with its clock so far ahead, lets it run, and returns the retention cut-off that it may then vote for.
 	run := func(ahead, running time.Duration, ordered protocol.Date) protocol.Date {
 		t.Helper()
-		date := openRunningDate(path, start.Add(ahead), 0)
+		date := openRunningDate(path, start.Add(ahead), 0, slog.Default())
 		allowed := date.advance(net, ordered, start.Add(ahead+running), running)
 		if err := date.save(); err != nil {
 			t.Fatal(err)

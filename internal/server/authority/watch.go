@@ -25,7 +25,7 @@ type watch struct {
 }
 
 func newWatch(n *replica.Node, records machine.Records) *watch {
-	file, earlier := timeline.OpenFile(filepath.Join(n.Config.DataDir, "timelines"))
+	file, earlier := timeline.OpenFile(filepath.Join(n.Config.DataDir, "timelines"), n.Log)
 	w := &watch{Recorder: timeline.New(earlier), node: n, records: records, file: file, finished: make(chan uint64, timeline.Kept)}
 	gauge := func(name, help string, read func(council.Overview) int) {
 		n.Monitor.Gauge(name, help, func() float64 {

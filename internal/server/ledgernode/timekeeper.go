@@ -3,11 +3,13 @@ package ledgernode
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
-	"io"
+	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,16 +39,29 @@ type timekeeper struct {
 	books    *follower
 	file     *os.File
 	unsynced atomic.Bool
+
+	mu   sync.Mutex
+	ring [readingSlots * slotBytes]byte // as the file has it
 }
 
 func newTimekeeper(n *replica.Node, books *follower) (*timekeeper, error) {
-	file, err := os.OpenFile(filepath.Join(n.Config.DataDir, "readings"), os.O_RDWR|os.O_CREATE, 0o600)
+	path := filepath.Join(n.Config.DataDir, "readings")
+	found, err := disk.ReadOrSalvage(path, n.Log)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	k := &timekeeper{node: n, books: books}
+	copy(k.ring[:], found)
+	// What was found may be only in the page cache, after a crash or a failed sync.
+	if err := disk.WriteFile(path, k.ring[:]); err != nil {
+		return nil, err
+	}
+	k.file, err = os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		return nil, err
 	}
-	k := &timekeeper{node: n, books: books, file: file}
 	n.Go(k.run)
-	return k, disk.SyncDir(n.Config.DataDir)
+	return k, nil
 }
 
 // observe reads the clock for the block that the ledger has just applied, unless it has done so before.
@@ -55,28 +70,29 @@ func (k *timekeeper) observe(l *ledger.Ledger) {
 		return
 	}
 	height := l.Version()
-	slotHeight, _, err := k.slot(height)
 	// A later block has the slot only if this one is long past.
-	if err == nil && slotHeight != height && slotHeight != height+readingSlots {
-		slot := binary.BigEndian.AppendUint64(nil, height)
-		slot = binary.BigEndian.AppendUint64(slot, uint64(k.node.Now().UnixMilli()))
-		_, err = k.file.WriteAt(slot, offsetOf(height))
-		k.unsynced.Store(true)
+	if slotHeight, _ := k.slot(height); slotHeight == height || slotHeight == height+readingSlots {
+		return
 	}
-	if err != nil {
+	slot := binary.BigEndian.AppendUint64(nil, height)
+	slot = binary.BigEndian.AppendUint64(slot, uint64(k.node.Now().UnixMilli()))
+	if _, err := k.file.WriteAt(slot, offsetOf(height)); err != nil {
 		k.node.Fatal(fmt.Errorf("storing a reading of the clock: %w", err))
 	}
+	k.unsynced.Store(true)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	copy(k.ring[offsetOf(height):], slot)
 }
 
 func offsetOf(height uint64) int64 { return int64(height%readingSlots) * slotBytes }
 
 // slot returns what the file has in the place of a height, which may be the reading of another block.
-func (k *timekeeper) slot(height uint64) (slotHeight uint64, ms int64, _ error) {
-	var slot [slotBytes]byte
-	if _, err := k.file.ReadAt(slot[:], offsetOf(height)); err != nil && err != io.EOF {
-		return 0, 0, err
-	}
-	return binary.BigEndian.Uint64(slot[:8]), int64(binary.BigEndian.Uint64(slot[8:])), nil
+func (k *timekeeper) slot(height uint64) (slotHeight uint64, ms int64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	slot := k.ring[offsetOf(height):]
+	return binary.BigEndian.Uint64(slot), int64(binary.BigEndian.Uint64(slot[8:]))
 }
 
 func (k *timekeeper) run(ctx context.Context) error {
@@ -113,9 +129,7 @@ func (k *timekeeper) run(ctx context.Context) error {
 		if time.Since(since) < interval {
 			continue
 		}
-		if err := k.submit(first, heights); err != nil {
-			return err
-		}
+		k.submit(first, heights)
 		submitted = first
 		since = time.Now()
 	}
@@ -124,13 +138,10 @@ func (k *timekeeper) run(ctx context.Context) error {
 
 // submit gives the log this replica's readings of some blocks. For a block that it came to by a
 // checkpoint it has none, and gives the present time: the other replicas' readings outweigh that.
-func (k *timekeeper) submit(first uint64, heights []uint64) error {
+func (k *timekeeper) submit(first uint64, heights []uint64) {
 	readings := machine.Readings{Replica: k.node.ID, First: first}
 	for _, height := range heights {
-		slotHeight, ms, err := k.slot(height)
-		if err != nil {
-			return fmt.Errorf("loading a reading of the clock: %w", err)
-		}
+		slotHeight, ms := k.slot(height)
 		if slotHeight != height {
 			ms = k.node.Now().UnixMilli()
 		}
@@ -139,5 +150,4 @@ func (k *timekeeper) submit(first uint64, heights []uint64) error {
 	if share, ok := k.node.Attester.Sign(readings.Claim()); ok {
 		_ = k.node.Orderer.Submit(readings.Entry(share)) // If the pool is full, a later turn tries again.
 	}
-	return nil
 }

@@ -49,7 +49,7 @@ type Set struct {
 
 // Open adds to a node the shards that its configuration lists. It calls no method of the process before the node runs.
 func Open(n *replica.Node, process Process) (*Set, error) {
-	vouched, err := openVouchedMark(n.Config.DataDir, n.Ready)
+	vouched, err := openVouchedMark(n.Config.DataDir, n.Ready, n.Log)
 	if err != nil {
 		return nil, err
 	}

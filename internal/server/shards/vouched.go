@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
@@ -51,7 +52,11 @@ type vouchedMark struct {
 	ready   func() bool
 }
 
-func openVouchedMark(dataDir string, ready func() bool) (*vouchedMark, error) {
+func openVouchedMark(dataDir string, ready func() bool, log *slog.Logger) (*vouchedMark, error) {
+	// An unreadable file becomes a damaged one. A missing one would say that the disk has no batch to keep.
+	if _, err := disk.ReadOrSalvage(filepath.Join(dataDir, vouchedFile), log); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
 	closed, err := LastVouchedAfter(dataDir)
 	damaged := errors.Is(err, errVouchedDamaged)
 	if err != nil && !damaged {

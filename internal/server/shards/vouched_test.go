@@ -1,6 +1,8 @@
 package shards
 
 import (
+	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -18,7 +20,7 @@ func TestTheLastCycleOfVouchingOutlastsARestartAndNeverFalls(t *testing.T) {
 		{[]uint64{7}, 2000},
 		{[]uint64{2001}, 2001},
 	} {
-		mark, err := openVouchedMark(dataDir, func() bool { return true })
+		mark, err := openVouchedMark(dataDir, func() bool { return true }, slog.Default())
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -40,7 +42,7 @@ func TestADamagedCycleOfVouchingIsNotBelievedUntilAReadyProcessHasMendedIt(t *te
 		t.Fatal(err)
 	}
 	ready := false
-	mark, err := openVouchedMark(dataDir, func() bool { return ready })
+	mark, err := openVouchedMark(dataDir, func() bool { return ready }, slog.Default())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -50,6 +52,25 @@ func TestADamagedCycleOfVouchingIsNotBelievedUntilAReadyProcessHasMendedIt(t *te
 		}
 		if got, err := LastVouchedAfter(dataDir); (err == nil) != ready || ready && got != 2001 {
 			t.Errorf("with the process ready %v, the disk says %d: %v", ready, got, err)
+		}
+	}
+}
+
+func TestAnUnreadableMarkCountsAsDamagedAndNotAsMissing(t *testing.T) {
+	const unreadable = "/proc/self/mem" // Every read of its first page fails with EIO.
+	if _, err := os.Stat(unreadable); err != nil {
+		t.Skip(err)
+	}
+	dataDir := t.TempDir()
+	if err := os.Symlink(unreadable, filepath.Join(dataDir, vouchedFile)); err != nil {
+		t.Fatal(err)
+	}
+	for range 2 {
+		if _, err := openVouchedMark(dataDir, func() bool { return false }, slog.New(slog.DiscardHandler)); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := LastVouchedAfter(dataDir); !errors.Is(err, errVouchedDamaged) {
+			t.Errorf("the disk says %d: %v", got, err)
 		}
 	}
 }

@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"log/slog"
 	"os"
+
+	"korvane.example/korvane/internal/storage/disk"
 )
 
 // A File keeps finished timelines across restarts, one to a line. It is never synced: to lose
@@ -15,11 +18,11 @@ type File struct {
 }
 
 // OpenFile returns the timelines that can still be read from a file, which need not exist.
-func OpenFile(path string) (*File, []Times) {
+func OpenFile(path string, log *slog.Logger) (*File, []Times) {
 	f := &File{path: path}
 	var all []Times
 	for _, name := range []string{path + ".old", path} {
-		data, _ := os.ReadFile(name)
+		data, _ := disk.ReadOrSalvage(name, log)
 		f.lines = 0
 		for line := range bytes.Lines(data) {
 			var t Times

@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -68,7 +69,7 @@ func TestCatchingUpInventsNoTimesAndLosesNone(t *testing.T) {
 
 func TestTheFileIsBoundedAndSurvivesATornLine(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "timelines")
-	f, _ := OpenFile(path)
+	f, _ := OpenFile(path, slog.Default())
 	const cycles = 2*Kept + 10
 	for cycle := uint64(1); cycle <= cycles; cycle++ {
 		if err := f.Append(Times{Cycle: cycle, Attempts: make([]Attempt, 1)}); err != nil {
@@ -81,7 +82,7 @@ func TestTheFileIsBoundedAndSurvivesATornLine(t *testing.T) {
 			}
 		}
 	}
-	f, kept := OpenFile(path)
+	f, kept := OpenFile(path, slog.Default())
 	if len(kept) != Kept || kept[Kept-1].Cycle != cycles || kept[0].Cycle != cycles-Kept || f.lines != 9 {
 		t.Errorf("%d are kept, from %d to %d, and the file has %d", len(kept), kept[0].Cycle, kept[len(kept)-1].Cycle, f.lines)
 	}
