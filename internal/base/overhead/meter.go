@@ -4,6 +4,7 @@ package overhead
 
 import (
 	"bytes"
+	"errors"
 	"time"
 )
 
@@ -19,6 +20,9 @@ const (
 	preface     = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 	headerSize  = 9
 	headersType = 1
+	// The types of frame that a client has a use for are those up to continuationType, but for priorityType.
+	priorityType     = 2
+	continuationType = 9
 )
 
 // A Meter estimates what it costs to receive the plain text of one connection. Its zero value is for
@@ -29,7 +33,15 @@ type Meter struct {
 	header  [headerSize]byte
 	filled  int // of header
 	payload int // bytes left of the present frame
+	stray   bool
 }
+
+// ErrStrayFrame is why a client closes a connection once [Meter.Stray] is true.
+var ErrStrayFrame = errors.New("the server sent a kind of HTTP/2 frame that no node sends")
+
+// Stray reports whether there has been a frame that a client has no use for. Package net/http must not
+// be given one from a server, because it writes a line to the standard log for each, and reads on.
+func (m *Meter) Stray() bool { return m.stray }
 
 // FromClient returns a meter for the bytes that a client sends, in HTTP/2 or HTTP/1.
 func FromClient() Meter { return Meter{preface: preface} }
@@ -56,8 +68,11 @@ func (m *Meter) Cost(b []byte) time.Duration {
 		m.filled = 0
 		m.payload = int(m.header[0])<<16 | int(m.header[1])<<8 | int(m.header[2])
 		cost += frameCost
-		if m.header[3] == headersType {
+		switch kind := m.header[3]; {
+		case kind == headersType:
 			cost += requestCost
+		case kind == priorityType || kind > continuationType:
+			m.stray = true
 		}
 	}
 	return cost

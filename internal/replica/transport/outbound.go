@@ -30,7 +30,10 @@ const (
 	frameCost = 64
 )
 
-var errSilent = errors.New("the peer has long been silent")
+var (
+	errSilent = errors.New("the peer has long been silent")
+	errDeaf   = errors.New("the peer has stopped reading")
+)
 
 // An outbound is a connection that we dialled, and the queue of frames for it.
 type outbound struct {

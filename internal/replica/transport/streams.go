@@ -17,6 +17,7 @@ import (
 	"connectrpc.com/connect/v2/connecthttp"
 
 	"korvane.example/korvane/internal/base/overhead"
+	"korvane.example/korvane/internal/base/wary"
 )
 
 // The bulk lane is HTTP/2, on a connection that has been through the same handshake as the
@@ -113,6 +114,8 @@ type bulkConn struct {
 	meter  overhead.Meter
 	heard  func()
 	closed func()
+	// dialled says that the peer is the server.
+	dialled bool
 }
 
 func (c *bulkConn) Read(b []byte) (int, error) {
@@ -120,6 +123,9 @@ func (c *bulkConn) Read(b []byte) (int, error) {
 	if n > 0 {
 		c.heard()
 		c.peer.charge(Bulk, c.meter.Cost(b[:n]))
+	}
+	if c.dialled && c.meter.Stray() {
+		return 0, overhead.ErrStrayFrame
 	}
 	return n, err
 }
@@ -140,7 +146,7 @@ func (c *bulkConn) Close() error {
 // the dialer may yet discard the connection.
 type dialledStreams func() (*http.ClientConn, error)
 
-func (d dialledStreams) Do(request *http.Request) (*http.Response, error) {
+func (d dialledStreams) roundTrip(request *http.Request) (*http.Response, error) {
 	conn, err := d()
 	if err != nil {
 		return nil, err
@@ -153,11 +159,12 @@ func (o *outbound) newStreams() *connect.Client {
 		Protocols: onlyHTTP2(), HTTP2: http2Config(), DisableCompression: true, MaxResponseHeaderBytes: maxHeaderBytes,
 		DialContext: func(context.Context, string, string) (net.Conn, error) {
 			_, err := o.secure.Write(make([]byte, headerSize)) // The heartbeat by which we take the connection.
-			return &bulkConn{Conn: o.secure, socket: o.socket, peer: o.peer, heard: o.heard, closed: func() { o.close(io.EOF) }}, err
+			return &bulkConn{Conn: o.secure, socket: o.socket, peer: o.peer, dialled: true, heard: o.heard, closed: func() { o.close(io.EOF) }}, err
 		},
 	}
 	conn := sync.OnceValues(func() (*http.ClientConn, error) { return transport.NewClientConn(o.ctx, "http", "peer:80") })
-	return connect.NewClient(connecthttp.NewTransport(dialledStreams(conn), "http://peer",
+	sender := wary.Sender{RoundTrip: dialledStreams(conn).roundTrip, Sever: func() { o.close(errDeaf) }, Patience: abandonTicks * tick}
+	return connect.NewClient(connecthttp.NewTransport(sender, "http://peer",
 		connecthttp.WithCodecs(codec{}), connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(lengthSize+ChunkSize)))
 }
 
