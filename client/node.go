@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -85,23 +84,7 @@ func (n *node) close() {
 }
 
 func dial(network *protocol.Network, roster *protocol.Roster, id protocol.NodeID, address string, trust *tls.Config) *node {
-	// A handshake sends no pings. These probes tell it that the host has restarted, and the kernel of one
-	// that is only busy answers them.
-	probes := net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 10}
-	transport := &http.Transport{
-		Protocols:              new(http.Protocols),
-		DialContext:            (&net.Dialer{Timeout: 5 * time.Second, KeepAliveConfig: probes}).DialContext,
-		TLSClientConfig:        trust,
-		TLSHandshakeTimeout:    10 * time.Second,
-		IdleConnTimeout:        time.Minute,
-		DisableCompression:     true,
-		MaxResponseHeaderBytes: 16 << 10,
-		// Until a handshake is through, each call would otherwise dial for itself.
-		MaxConnsPerHost: 2,
-		// Pings find a connection whose other end has vanished.
-		HTTP2: &http.HTTP2Config{SendPingTimeout: 3 * time.Second, PingTimeout: 7 * time.Second},
-	}
-	transport.Protocols.SetHTTP2(true)
+	transport := newTransport(trust)
 	// The longest honest responses have a proof for each row, or a position in each security.
 	// The sum leaves room for securities that are listed while the client runs.
 	fields := 2*api.MaxRows + len(network.Securities) + 16
@@ -127,21 +110,6 @@ func dial(network *protocol.Network, roster *protocol.Roster, id protocol.NodeID
 		proofs:  rpc.NewProofServiceClient(caller),
 	}
 	return n
-}
-
-// direct stands in for an http.Client, which would follow a Byzantine node's redirect.
-type direct struct{ *node }
-
-func (d direct) Do(r *http.Request) (*http.Response, error) {
-	response, err := d.transport.RoundTrip(r)
-	if err != nil {
-		return nil, err
-	}
-	if err := d.heed(r, response); err != nil {
-		response.Body.Close()
-		return nil, err
-	}
-	return response, nil
 }
 
 func (n *node) answered() {
