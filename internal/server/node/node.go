@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	standardlog "log"
 	"log/slog"
 	"net"
 	"net/http"
@@ -51,6 +52,7 @@ func (p Process) Run(ctx context.Context) error {
 		return err
 	}
 	log := p.NewLog().With("node", c.Process().String())
+	throttleLibraries(standardlog.Default(), log)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	if p.ExitWithStdin {
