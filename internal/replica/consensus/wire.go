@@ -9,6 +9,7 @@ import (
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // A message is one of these bytes, and then fields that each begin with a length.
@@ -24,6 +25,10 @@ const (
 
 // maxHeight keeps arithmetic on what a peer reports from overflowing.
 const maxHeight = 1 << 46
+
+// maxBesideEntries is more than a commit takes, or a block without its entries. It is checked before either is decoded,
+// since an empty item of a list takes two bytes to send and hundreds to decode.
+const maxBesideEntries = 4 << 10
 
 var errMalformed = errors.New("malformed message")
 
@@ -267,15 +272,44 @@ func (c *chain) decodeProposal(header, data []byte) (proposed, error) {
 	return proposed{proposal: proposal, parts: parts}, err
 }
 
+// listsAreShort reports whether an encoded block has at most maxEntries entries, and little else. It sums over all the
+// fields, because protobuf merges one that comes twice.
+func listsAreShort(block []byte) bool {
+	const dataField = 2
+	entries, besides := 0, 0
+	for len(block) > 0 && besides <= maxBesideEntries {
+		number, kind, size := protowire.ConsumeField(block)
+		if size < 0 {
+			return false
+		}
+		var data []byte
+		if number == dataField && kind == protowire.BytesType {
+			_, _, tag := protowire.ConsumeTag(block)
+			data, _ = protowire.ConsumeBytes(block[tag:])
+		}
+		block = block[size:]
+		besides += size - len(data)
+		for len(data) > 0 {
+			_, _, size := protowire.ConsumeField(data)
+			if size < 0 || entries == maxEntries {
+				return false
+			}
+			data = data[size:]
+			entries++
+		}
+	}
+	return besides <= maxBesideEntries
+}
+
 func decodeBlock(data []byte, id types.BlockID) (*types.Block, *types.PartSet, error) {
-	if len(data) == 0 || len(data) > maxBlock {
+	if len(data) == 0 || len(data) > maxBlock || !listsAreShort(data) {
 		return nil, nil, errMalformed
 	}
 	var pb cmtproto.Block
 	if err := pb.Unmarshal(data); err != nil {
 		return nil, nil, err
 	}
-	if len(pb.Evidence.Evidence) > 0 || len(pb.Data.Txs) > maxEntries {
+	if len(pb.Evidence.Evidence) > 0 {
 		return nil, nil, errMalformed
 	}
 	block, err := types.BlockFromProto(&pb)
@@ -294,7 +328,7 @@ func decodeBlock(data []byte, id types.BlockID) (*types.Block, *types.PartSet, e
 
 func (c *chain) decodeDecided(record []byte) (*decided, error) {
 	fields, err := split(record)
-	if err != nil || len(fields) != 2 {
+	if err != nil || len(fields) != 2 || len(fields[0]) > maxBesideEntries {
 		return nil, errMalformed
 	}
 	var pb cmtproto.Commit
