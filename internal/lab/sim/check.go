@@ -24,6 +24,7 @@ const (
 	cycleOrder     promise = "cycle order"     // in settling, and in every read
 
 	agreement     promise = "replicas agree" // byte for byte, and no honest node is proved to have equivocated
+	auditable     promise = "auditable"      // a block that the audit log leaves out changes nothing
 	threeAttempts promise = "three attempts" // are all that shortfalls may cost
 	fundedSettles promise = "funded settles" // nothing is excluded from a cycle that everyone could pay for
 	fiveApprove   promise = "five approve"   // or nothing changes, and what they approve is obeyed
@@ -49,6 +50,9 @@ type checker struct {
 	requests     []protocol.Request
 
 	books [len(protocol.Groups)]*books
+	// freeAfter is, by ledger, the first instruction after which it had no lock and no further instruction,
+	// once the members had all their answers. It is zero until then.
+	freeAfter [len(protocol.Groups)]uint64
 	register
 	statute
 }
@@ -84,7 +88,12 @@ func (c *checker) decided(g protocol.Group, height uint64, block [][]byte) {
 	c.note("block", g, height)
 	var all output
 	for i, f := range c.replicas[g].followers {
+		snapshot, sum := f.snapshot(), f.sum
 		out, state, _ := f.step(c.logs[g], func(hash protocol.Hash) ([]byte, error) { return c.blobs[hash], nil })
+		// A ledger's snapshot has the height, and its books are held against the model after every block.
+		if out.idle && (len(out.bulletins)+len(out.answered) > 0 || f.sum != sum || !g.IsLedger() && !bytes.Equal(f.snapshot(), snapshot)) {
+			c.fail(auditable, "state machine %d of %s acts at height %d, where no entry had an effect", i, g, height)
+		}
 		c.states[g][i] = append(c.states[g][i], state)
 		all.bulletins = append(all.bulletins, out.bulletins...)
 		all.answered = append(all.answered, out.answered...)
@@ -93,6 +102,7 @@ func (c *checker) decided(g protocol.Group, height uint64, block [][]byte) {
 	if g.IsLedger() {
 		c.receipts[g] = append(c.receipts[g], all.bulletins...)
 		c.books[g].follow(entries)
+		c.noteFreedom(g)
 		for _, b := range all.bulletins {
 			if report, _ := protocol.ParseReport(b.Items); report.More {
 				c.note("receipt with more pages", g, b.Claim.Number)
@@ -208,14 +218,37 @@ func (c *checker) accused(evidence []protocol.Evidence) {
 	}
 }
 
+func (c *checker) membersWait() bool {
+	return !c.healed || len(c.members.unacked) > 0 || c.members.pending > 0
+}
+
+// noteFreedom is called after each block of a ledger.
+func (c *checker) noteFreedom(g protocol.Group) {
+	switch taken := len(c.receipts[g]); {
+	case c.membersWait():
+		c.freeAfter[g] = 0
+	case c.freeAfter[g] == 0 && taken == len(c.instructions[g]) && c.books[g].lock == nil:
+		c.freeAfter[g] = uint64(taken)
+	}
+}
+
+// resolved reports whether a ledger has no lock, and the council has all its receipts. A corrupt ledger can have the
+// other locked again as soon as it has reported an abort, time after time. So it is then enough that this has once been so.
+func (c *checker) resolved(g protocol.Group) bool {
+	if c.rogue != nil && c.freeAfter[g] > 0 && c.council.Received(g) >= c.freeAfter[g] {
+		return true
+	}
+	return int(c.council.Received(g)) >= len(c.instructions[g]) && c.books[g].lock == nil
+}
+
 // unresolved says what has yet to come to an end, if anything. A corrupt ledger
 // may stall cycles and its own reservations, but not intake or the other ledger.
 func (c *checker) unresolved() string {
-	if !c.healed || len(c.members.unacked) > 0 || c.members.pending > 0 {
+	if c.membersWait() {
 		return "members still wait for answers"
 	}
 	for _, g := range protocol.Ledgers {
-		if !c.isRogue(g) && (int(c.council.Received(g)) < len(c.instructions[g]) || c.books[g].lock != nil) {
+		if !c.isRogue(g) && !c.resolved(g) {
 			return fmt.Sprintf("%s still has a lock, or owes a receipt", g)
 		}
 	}

@@ -35,6 +35,8 @@ type follower struct {
 type output struct {
 	bulletins []machine.Bulletin
 	answered  []intake.Answered
+	// idle says that no entry of the block had an effect, so that it is in no audit log.
+	idle bool
 }
 
 // records also sums what is put, in order, so that histories can be compared.
@@ -135,6 +137,7 @@ func (f *follower) step(l *log, fetch func(protocol.Hash) ([]byte, error)) (out 
 	out = f.apply(f.height, loaded.Entries)
 	state = wire.AppendUint(f.snapshot(), f.sum)
 	effective, _ := loaded.Effective()
+	out.idle = len(effective) == 0
 	for _, e := range effective {
 		state = wire.AppendUint(e.Claim.Append(state), len(e.Items))
 	}

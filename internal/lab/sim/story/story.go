@@ -2,8 +2,8 @@
 // one block at a time. Nothing moves unless the test says so.
 //
 // Every state machine has an understudy that is rebuilt from its snapshot before each block, is given
-// only the entries that had an effect, and must then say the same. So each story also tests a restart
-// at each step, and that the audit log is enough to replay it.
+// only the entries that had an effect, and must then say the same. A block that has none is not given to it
+// at all. So each story also tests a restart at each step, and that the audit log is enough to replay it.
 package story
 
 import (
@@ -89,10 +89,14 @@ func play[M machine.StateMachine[[]Out], Out any](w *World, name auditlog.Name, 
 	spare := machine.Memory{}
 	w.Records[lead] = records
 	w.AuditLogs[name] = auditlog.New(name.StateMachine, machine.Memory{})
+	var audited []byte // the snapshot after the last block in the audit log, while later blocks are not in it
 	w.roles[g] = append(w.roles[g], func(height uint64, block [][]byte) {
 		w.t.Helper()
+		if audited == nil {
+			audited = lead.Snapshot()
+		}
 		understudy := build(spare)
-		if err := understudy.Restore(lead.Snapshot()); err != nil {
+		if err := understudy.Restore(audited); err != nil {
 			w.t.Fatalf("%T cannot restore its own snapshot: %v", lead, err)
 		}
 		loaded, _ := machine.Load(w.Net, g, w.epochs[g], block, lead, w.Blob)
@@ -103,6 +107,14 @@ func play[M machine.StateMachine[[]Out], Out any](w *World, name auditlog.Name, 
 		if junk := loaded.Junk(); junk != "" {
 			w.Junk = append(w.Junk, junk)
 		}
+		if len(effective) == 0 {
+			// A ledger's snapshot has the height, so it is compared after the next block that has an effect.
+			if len(out) > 0 || !g.IsLedger() && !bytes.Equal(lead.Snapshot(), audited) {
+				w.t.Fatalf("%T acts in block %d, which has no entry with an effect and so is in no audit log", lead, height)
+			}
+			return
+		}
+		audited = nil
 		if !reflect.DeepEqual(out, understudy.Apply(height, effective)) || !bytes.Equal(lead.Snapshot(), understudy.Snapshot()) {
 			w.t.Fatalf("%T goes another way if it restarts before block %d, and is given only the entries that had an effect", lead, height)
 		}
@@ -343,11 +355,12 @@ func (w *World) Quiet() bool {
 	return true
 }
 
-// Run exchanges until nobody has more to say.
+// Run exchanges until nobody has more to say. Each commit takes a round trip of its own, which is not counted.
 func (w *World) Run() {
 	w.t.Helper()
-	for trips := 0; !w.Quiet(); trips++ {
-		if trips > 100 {
+	settled := w.Council.Settled()
+	for trips := uint64(0); !w.Quiet(); trips++ {
+		if trips > 100+w.Council.Settled()-settled {
 			w.t.Fatal("the council and the ledgers never fall quiet")
 		}
 		w.Exchange()
