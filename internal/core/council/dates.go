@@ -26,8 +26,10 @@ type note struct {
 	mayHold   bool
 	conditions
 	// told, toldHeldBy and short are the state, the holders and the short account of its last exception, if it is dated.
+	// anyShort says whether it had a short account at all, since the first member's cash has the number zero.
 	told       State
 	toldHeldBy protocol.Party
+	anyShort   bool
 	short      protocol.Account
 }
 
@@ -38,6 +40,7 @@ func (n *note) append(b []byte) []byte {
 	b = append(b, byte(n.heldBy), byte(n.urgentBy))
 	if n.dated() {
 		b = wire.AppendUint(append(wire.AppendUint(b, n.due), byte(n.told), byte(n.toldHeldBy)), n.short)
+		b = wire.AppendBool(b, n.anyShort)
 	}
 	return b
 }
@@ -53,6 +56,7 @@ func readNote(r *wire.Reader) (n note) {
 		n.told = State(r.Byte())
 		n.toldHeldBy = protocol.Party(r.Byte())
 		n.short = protocol.Account(r.Uint())
+		n.anyShort = r.Bool()
 	}
 	return n
 }

@@ -221,10 +221,12 @@ func (r *ruling) remember() {
 		return
 	}
 	r.LastDay = r.note.last
-	r.unchanged = r.note.told == r.State && r.note.toldHeldBy == r.HeldBy && r.note.short == r.ShortfallAmount.Account
+	before := r.note
 	r.note.told = r.State
 	r.note.toldHeldBy = r.HeldBy
+	r.note.anyShort = r.ShortfallAmount.Amount > 0
 	r.note.short = r.ShortfallAmount.Account
+	r.unchanged = r.note == before
 }
 
 // ruleOnStruck completes the ruling on an obligation that is not tried.
