@@ -29,10 +29,14 @@ func (s *state) block(o *openRequest) {
 	stream.blocked = append(stream.blocked, o)
 }
 
-// askAgain adds to the cycle's steps those blocked reservations that a verdict has followed. It checks their keys and the bars afresh.
+// askAgain adds to the cycle's steps those blocked reservations that a verdict has followed. It checks their keys and the bars
+// afresh, and so must come after the block's last amendment, which the ledger takes first.
 func (c *Council) askAgain(ledger protocol.Group) {
 	s := &c.streams[ledger]
-	for len(s.blocked) > 0 && s.blocked[0].behind < s.latestVerdict() && s.askedAgain < maxAskedAgain {
+	if !s.hasVerdict && !s.heard {
+		return // The block may have no entry with an effect, and then no audit would see it.
+	}
+	for asked := 0; len(s.blocked) > 0 && s.blocked[0].behind < s.latestVerdict() && asked < maxAskedAgain; {
 		o := s.blocked[0]
 		s.blocked[0] = nil
 		s.blocked = s.blocked[1:]
@@ -50,7 +54,7 @@ func (c *Council) askAgain(ledger protocol.Group) {
 		o.behind = s.latestVerdict()
 		s.forCycle = append(s.forCycle, protocol.Reserve{Request: o.request}.Append(nil))
 		s.expectMove(c.accountOf(&o.request), -int64(o.request.Amount))
-		s.askedAgain++
+		asked++
 	}
 }
 

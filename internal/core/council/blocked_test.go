@@ -150,3 +150,33 @@ func TestKeysAndSuspensionsAreCheckedAgainAfterAWait(t *testing.T) {
 		story.Want(t, "the same transfer by the new key", w.Place(payment), protocol.OK)
 	})
 }
+
+// One block has the receipt that commits a cycle, and then the cut that enacts an amendment. The ledger is
+// given the amendment first, so it must not then be given a reservation that the amendment forbids.
+func TestABlockedReservationHeedsAnAmendmentInTheBlockOfTheCommit(t *testing.T) {
+	for name, change := range map[string]protocol.Change{
+		"key replaced": protocol.ReplaceKey{Member: "ada", Key: cast.Key("new")},
+		"suspended":    protocol.Suspend{Member: "ada"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := story.New(t)
+			w.Deposit("ada", cash, 100)
+			w.Deposit("bob", "GILT", 10)
+			w.Trade("ada", "bob", "GILT", 10, 60)
+			w.Cut()
+			w.Instruct(titleNet, reserve)
+			reservation := reserveBlocked(t, w, "ada", 100, 1)[0]
+			w.Deposit("ada", cash, 60)
+			w.Approve(w.Motion(change), 0, 1, 2, 3, 4)
+
+			w.Block(protocol.Council, w.Entry(w.Receipts[titleNet][0]), w.ClockVote(protocol.Cut, 2))
+			story.Want(t, "settled", w.Council.Settled(), 1)
+			story.Want(t, "the ledger's configuration version", w.Ledgers[reserve].Network().ConfigVersion, 0)
+			story.Want(t, "reserved before the amendment", w.Holding("ada", cash).Reserved, 0)
+			w.Run()
+			if stage := w.Council.Reservation("ada", reservation.ID).Stage; stage == council.Held {
+				t.Errorf("the ledger took the amendment, and then reserved %d of Ada's cash", w.Holding("ada", cash).Reserved)
+			}
+		})
+	}
+}

@@ -7,6 +7,7 @@
 //     without a commit. Cycles therefore lock and settle in order.
 //   - A digest gets one verdict: the first that the log justifies. Commit needs
 //     "locked" from both ledgers. Nothing is signed until the log has decided it.
+//   - A commit is issued by the block that decides it, and the next cycle's first attempt waits for its receipts.
 //   - A saved obligation is due in its first cycle, waits for its date, is carried, or has one outcome.
 //
 // Every authority nets for itself, behind the log. The netting is a function of
@@ -109,7 +110,7 @@ type draft struct {
 	lockAccounts              int            // how many legs and covers its lock has
 	moves                     []protocol.Leg // what its reservations, draws and releases will do to balances, in order
 	hasVerdict                bool           // whether it has a verdict on a cycle
-	askedAgain                int            // how many blocked reservations it has
+	heard                     bool           // whether the block has taken one of the ledger's receipts
 }
 
 // next returns the number of the instruction that the present block will issue.
@@ -242,7 +243,7 @@ func (c *Council) Reported() uint64 {
 	if c.streams[protocol.TitleNet].knowsLastCommit() && c.streams[protocol.ReserveLedger].knowsLastCommit() {
 		return c.settled
 	}
-	return c.settled - 1 // An attempt's receipts have shown that one.
+	return c.settled - 1 // No attempt at the last was made until they had reported that one.
 }
 
 // Issued returns the number of the last instruction to a ledger.

@@ -89,11 +89,11 @@ func (c *Council) advance() {
 		return
 	}
 	for _, ledger := range protocol.Ledgers {
-		if c.streams[ledger].received < s.replies[ledger].to {
+		// The last commit has gone out without this attempt, so that its locks wait neither for this cycle's terms nor for its netting.
+		if stream := &c.streams[ledger]; !stream.knowsLastCommit() || stream.received < s.replies[ledger].to {
 			return
 		}
 	}
-	c.book() // A job only reads the funds.
 	c.proposing = true
 }
 
@@ -325,7 +325,6 @@ func (c *Council) commit() {
 	for _, ledger := range protocol.Ledgers {
 		c.streams[ledger].lastCommit = c.streams[ledger].next()
 		c.streams[ledger].closing = closing{}
-		c.askAgain(ledger) // The next cycle's lock may follow in the same instruction.
 	}
 	c.lastLegs = s.fit.Legs
 	c.carried = end.carried

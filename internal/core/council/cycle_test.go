@@ -333,3 +333,31 @@ func TestAWithdrawalAfterTheBalanceCheckCostsAnAttempt(t *testing.T) {
 	wantStates(t, w, council.Carried, large)
 	wantStates(t, w, council.Settled, small)
 }
+
+// A job may wait for ever, for terms that are on stopped workers, and the council takes no block meanwhile.
+func TestACommitGoesOutWithoutTheNextCyclesTerms(t *testing.T) {
+	w := story.New(t)
+	w.Deposit("ada", cash, 100)
+	w.Deposit("bob", "GILT", 2)
+	w.Trade("ada", "bob", "GILT", 1, 60)
+	w.Cut()
+	w.Trade("ada", "bob", "GILT", 1, 40)
+	w.Cut()
+	w.Instruct(titleNet, reserve)
+	w.Holds("ada", cash, 40, 60)
+
+	w.Report(titleNet, reserve)
+	for _, ledger := range []protocol.Group{reserve, titleNet} {
+		w.Block(protocol.Council)
+		if _, _, netted := w.Council.Undecided(); netted {
+			t.Fatalf("cycle 2 was netted before %s had the commit of cycle 1", ledger)
+		}
+		w.Instruct(ledger)
+		w.Report(ledger)
+	}
+	w.Holds("ada", cash, 40, 0)
+	w.Holds("bob", "GILT", 1, 0)
+	w.Run()
+	wantAttempts(t, w, 2, "commit")
+	w.Holds("ada", "GILT", 2, 0)
+}

@@ -161,6 +161,7 @@ func TestALateCycleKeepsItsOwnRules(t *testing.T) {
 		for settled := w.Council.Settled(); w.Council.Settled() == settled; {
 			w.Exchange()
 		}
+		w.Exchange() // The commit's receipts bring the next cycle's attempt.
 	}
 	story.Want(t, "both", []council.State{w.Status(first).State, w.Status(second).State}, []council.State{council.Rejected, council.Carried})
 }

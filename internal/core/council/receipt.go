@@ -102,6 +102,7 @@ func (c *Council) issue(ledger protocol.Group) (instruction machine.Bulletin, is
 	case len(steps) > 0:
 		inquiry.Changed = uint32(min(shortPage+len(s.moves), c.pageSize))
 	default:
+		s.draft = draft{}
 		return machine.Bulletin{}, false
 	}
 	balances := int(inquiry.Changed) + len(inquiry.Accounts) + s.lockAccounts + int(inquiry.EndMember-inquiry.FirstMember)*c.assetsOn(ledger)
@@ -145,6 +146,7 @@ func (c *Council) receive(e machine.Entry) {
 		return
 	}
 	s.received++
+	s.heard = true
 	s.expected = s.expected[1:]
 	machine.Take(c.records, e.Attestation)
 

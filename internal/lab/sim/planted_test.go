@@ -77,6 +77,12 @@ var planted = []bug{
 	{"a read that names too early a cycle", cycleOrder, []edit{
 		{"../../core/ledger/past.go", "return next - 1", "return next"},
 	}},
+	{"a council that acts in a block that no audit sees", auditable, []edit{
+		{"../../core/council/council.go", "\tc.advance()\n", "\tif len(entries) == 0 { c.advance() }\n"},
+	}},
+	{"no abort at the deadline", progress, []edit{
+		{"../../core/council/cycle.go", "attempt != nil && attempt.Digest == e.Claim.Root {", "attempt != nil && false {"},
+	}},
 	{"no attempt after a deadline", progress, []edit{
 		{"../../core/council/cycle.go", "received < s.replies[ledger].to", "received < s.replies[ledger].to || s.deadlines > 0"},
 	}},

@@ -56,15 +56,13 @@ func (s *service) GetCycle(ctx context.Context, request *pb.GetCycleRequest) (*p
 	var cycle council.Cycle
 	s.council.View(func(c *council.Council) {
 		cycle = c.Cycle(request.Cycle)
-		committed := request.Cycle <= c.Settled()
-		// A verdict may travel with a lock that is still being netted. The reader gets the cycle as it was before that verdict.
+		// An abort may travel with a lock that is still being netted. The reader gets the cycle as it was before that abort.
 		if last := len(cycle.Attempts) - 1; last >= 0 && c.Withholds(cycle.Attempts[last].Instruction) {
 			cycle = council.Cycle{Attempts: cycle.Attempts}
 			cycle.Attempts[last].Verdict = 0
 			cycle.Attempts[last].Cause = council.NoCause
-			committed = false
 		}
-		if committed {
+		if request.Cycle <= c.Settled() {
 			response.State = pb.GetCycleResponse_STATE_COMMITTED
 		} else if request.Cycle <= c.Closed() {
 			response.State = pb.GetCycleResponse_STATE_SETTLING
