@@ -26,7 +26,7 @@ func (c *Client) AsOperator(authority int, signer edsig.Signer) *Operator {
 const (
 	Enacted State = "enacted"
 	Lapsed  State = "lapsed"
-	Void    State = "void" // it could not be carried out when its turn came, or its mover's key was replaced
+	Void    State = "void" // it could not be carried out when its turn came, another motion decided its matter, or its mover's key was replaced
 )
 
 // A MotionStatus is a motion, and what has become of it.

@@ -321,7 +321,7 @@ func (m motionView) text(w io.Writer) {
 	case m.State == client.Lapsed:
 		fmt.Fprintln(w, "  It has lapsed.")
 	case m.State == client.Void:
-		fmt.Fprintln(w, "  It is void: it could not be carried out, or its mover's key was replaced.")
+		fmt.Fprintln(w, "  It is void: it could not be carried out, another motion decided its matter, or its mover's key was replaced.")
 	case m.repair != nil:
 		fmt.Fprintf(w, "  It is open. The fifth approval enacts it at once, and it lapses if cycle %d is cut first.\n", m.repair.Cycle)
 		fmt.Fprintf(w, "  Check that cut-off against a clock that you trust. By this computer's, the time is %s.\n", time.Now().UTC().Format(time.RFC3339))

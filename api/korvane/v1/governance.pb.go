@@ -31,7 +31,7 @@ const (
 	Docket_STATE_OPEN        Docket_State = 1
 	Docket_STATE_ENACTED     Docket_State = 2
 	Docket_STATE_LAPSED      Docket_State = 3
-	// It could not be carried out when its turn came, or its mover's key was replaced.
+	// It could not be carried out when its turn came, another motion decided its matter, or its mover's key was replaced.
 	Docket_STATE_VOID Docket_State = 4
 )
 

@@ -36,7 +36,7 @@ const (
 	Open State = iota + 1
 	Enacted
 	Lapsed
-	// Void means that it could not be carried out when its turn came, or that its mover's key was replaced.
+	// Void means that it could not be carried out when its turn came, that another motion decided its matter, or that its mover's key was replaced.
 	Void
 )
 
@@ -265,6 +265,7 @@ func (c *StateMachine) cut(e machine.Entry) (amendments []protocol.Amendment) {
 		}
 		amendments = append(amendments, c.enact(d)...)
 	}
+	c.voidLeftovers(amendments)
 	c.tidy()
 	return amendments
 }

@@ -214,15 +214,66 @@ func (c *checker) cut(s protocol.Claim) {
 	}
 	several := s.Number > c.closed+1
 	c.closed = s.Number
+	decided := map[string]bool{}
 	for _, d := range c.open {
-		if !d.ended && d.support() >= 5 {
+		if d.ended || d.support() < 5 {
+			continue
+		}
+		d.ended = true
+		if !c.enact(d) {
+			continue
+		}
+		for _, change := range d.Changes {
+			decided[matterOf(change)] = true
+		}
+		if several {
+			c.note("enacted by a cut of several cycles")
+		}
+	}
+	for _, d := range c.open {
+		leftover, spared := false, false
+		for _, change := range d.Changes {
+			_, ousts := change.(protocol.ReplaceOperator)
+			leftover = leftover || decided[matterOf(change)]
+			spared = spared || ousts && !decided[matterOf(change)]
+		}
+		if !d.ended && leftover && !spared {
 			d.ended = true
-			if c.enact(d) && several {
-				c.note("enacted by a cut of several cycles")
-			}
+			c.note("leftover motion", d.Changes)
 		}
 	}
 	c.lapse()
+}
+
+// matterOf names what a change decides.
+func matterOf(change protocol.Change) string {
+	switch change := change.(type) {
+	case protocol.Halt, protocol.Resume:
+		return "the halt"
+	case protocol.Suspend:
+		return "the standing of " + change.Member
+	case protocol.Reinstate:
+		return "the standing of " + change.Member
+	case protocol.SuspendVenue:
+		return "the standing of " + change.Venue
+	case protocol.ReinstateVenue:
+		return "the standing of " + change.Venue
+	case protocol.List:
+		return "the listing of " + change.ISIN
+	case protocol.Delist:
+		return "the listing of " + change.ISIN
+	case protocol.ReplaceKey:
+		return "the key of " + change.Member
+	case protocol.ReplaceVenueKey:
+		return "the key of " + change.Venue
+	case protocol.ReplaceOperator:
+		return fmt.Sprint("operator ", change.Authority)
+	case protocol.ReplaceNode:
+		return fmt.Sprint("node ", change.Node)
+	case protocol.ReleaseReservations:
+		return change.String()
+	}
+	return fmt.Sprintf("%T", change) // A run admits only one member.
 }
 
 // lapse ends the motions that have had their time.

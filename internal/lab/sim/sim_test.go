@@ -35,7 +35,7 @@ var expectedOfGovernance = []string{
 	"enacted protocol.Admit", "enacted protocol.Suspend", "enacted protocol.Reinstate", "enacted protocol.ReplaceKey",
 	"enacted protocol.List", "enacted protocol.Delist", "enacted protocol.SetCycle", "enacted protocol.SetExclusion",
 	"enacted protocol.SetCarry", "enacted protocol.SetDeadline", "enacted protocol.Halt", "enacted protocol.Resume", "enacted protocol.ReplaceOperator",
-	"lapsed with 4", "void motion", "approval dropped", "cut by an old schedule", "enacted by a cut of several cycles",
+	"lapsed with 4", "void motion", "leftover motion", "approval dropped", "cut by an old schedule", "enacted by a cut of several cycles",
 	"obligation member_suspended", "obligation security_delisted", "barred between attempts", "reservation barred", "retry that would now be refused",
 	"answer MEMBER_SUSPENDED", "answer SECURITY_DELISTED", "answer KEY_REPLACED",
 }
