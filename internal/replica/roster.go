@@ -257,11 +257,12 @@ func (r *Registrar) steerLog() (behind bool) {
 }
 
 // outgoing returns the first of an epoch's validators to have been retired, if there is one.
+// An address under [peers] may be its own or its successor's, so that is tried as well as the roster's.
 func (r *Registrar) outgoing(epoch uint32) transport.Peer {
 	then, known := r.Net().RosterOf(epoch)
 	for _, h := range r.Net().HandoversAfter(epoch) {
 		if seat := h.Change.Node; known && seat.Group() == r.Group && seat != r.ID && !then.Keeps(r.roster, seat) {
-			return transport.Peer{Key: then.Node(seat).LinkKey, Address: then.Node(seat).PeerAddress, Only: TopicLog}
+			return transport.Peer{Key: then.Node(seat).LinkKey, Address: then.Node(seat).PeerAddress, OtherAddress: r.Config.Override(seat), Only: TopicLog}
 		}
 	}
 	return transport.Peer{}

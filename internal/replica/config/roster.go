@@ -25,3 +25,11 @@ func (n *Node) Dials(id protocol.NodeID) string {
 	}
 	return n.PeerAddresses[id]
 }
+
+// Override returns the address that [peers] gives for a seat, or nothing.
+func (n *Node) Override(id protocol.NodeID) string {
+	if !n.overridden[id] {
+		return ""
+	}
+	return n.PeerAddresses[id]
+}

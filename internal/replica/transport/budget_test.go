@@ -51,7 +51,7 @@ func TestAPeerPaysForItsPings(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer a.Close()
-	out, err := a.peer(1).out[Bulk].dial(t.Context(), new(handshakeTurn))
+	out, err := a.peer(1).out[Bulk].dial(t.Context(), a.peer(1).Address, new(handshakeTurn))
 	if err != nil {
 		t.Fatal(err)
 	}

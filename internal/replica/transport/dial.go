@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -107,7 +108,8 @@ func (d *dialer) connect(old *outbound) *outbound {
 		recovered = old.recovered
 		ended = old.ctx.Done()
 	}
-	ready, failed := make(chan *outbound), make(chan error)
+	ready, failed := make(chan *outbound), make(chan failure)
+	address, nextAddress := d.peer.Address, cmp.Or(d.peer.OtherAddress, d.peer.Address)
 	var turn handshakeTurn
 	knock := time.NewTimer(0)
 	defer knock.Stop()
@@ -125,13 +127,17 @@ func (d *dialer) connect(old *outbound) *outbound {
 			knock.Reset(wait)
 			if !turn.busy() {
 				wait = min(2*wait, knockAtMost)
-				attempts.Go(func() { d.attempt(ctx, &turn, ready, failed) })
+				tried := address
+				attempts.Go(func() { d.attempt(ctx, tried, &turn, ready, failed) })
+				address = nextAddress
+				nextAddress = tried
 			}
-		case err := <-failed:
+		case f := <-failed:
 			turn.release()
-			if errors.Is(err, errGenesis) || errors.Is(err, errGreeting) || errors.Is(err, tlspin.ErrWrongKey) {
-				if d.peer.complaints.allow() {
-					d.peer.log.Error("cannot link to peer", "address", d.peer.Address, "err", err)
+			if errors.Is(f.err, errGenesis) || errors.Is(f.err, errGreeting) || errors.Is(f.err, tlspin.ErrWrongKey) {
+				// The other address is only a guess, so a stranger there is no mistake.
+				if f.address == d.peer.Address && d.peer.complaints.allow() {
+					d.peer.log.Error("cannot link to peer", "address", f.address, "err", f.err)
 				}
 				idle.For(ctx, misconfiguredWait)
 			}
@@ -149,15 +155,21 @@ func (d *dialer) connect(old *outbound) *outbound {
 	}
 }
 
+// A failure says why an address gave no link.
+type failure struct {
+	address string
+	err     error
+}
+
 // attempt reports on one try, unless it ends in silence or has become needless.
-func (d *dialer) attempt(ctx context.Context, turn *handshakeTurn, ready chan<- *outbound, failed chan<- error) {
-	out, err := d.dial(ctx, turn)
+func (d *dialer) attempt(ctx context.Context, address string, turn *handshakeTurn, ready chan<- *outbound, failed chan<- failure) {
+	out, err := d.dial(ctx, address, turn)
 	if timeout, ok := errors.AsType[net.Error](err); err == errOvertaken || ok && timeout.Timeout() {
 		return
 	}
 	if err != nil {
 		select {
-		case failed <- err:
+		case failed <- failure{address: address, err: err}:
 		case <-ctx.Done():
 		}
 		return
@@ -171,9 +183,9 @@ func (d *dialer) attempt(ctx context.Context, turn *handshakeTurn, ready chan<- 
 
 var errOvertaken = errors.New("another attempt is ahead")
 
-func (d *dialer) dial(ctx context.Context, turn *handshakeTurn) (*outbound, error) {
+func (d *dialer) dial(ctx context.Context, address string, turn *handshakeTurn) (*outbound, error) {
 	deadline := time.Now().Add(knockTimeout)
-	raw, err := (&net.Dialer{Deadline: deadline, KeepAlive: -1}).DialContext(ctx, "tcp", d.peer.Address)
+	raw, err := (&net.Dialer{Deadline: deadline, KeepAlive: -1}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"bytes"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"testing"
 )
@@ -26,4 +28,23 @@ func TestAWorkerIsLinkedAndDroppedAtRunTime(t *testing.T) {
 	}
 	eventually(t, "the worker is shut out", func() bool { return !worker.Alive(1) })
 	getsThrough(t, a, b, Bulk, "between the nodes, as before")
+}
+
+func TestAPeerIsFoundAtEitherOfTwoAddresses(t *testing.T) {
+	for _, first := range []bool{true, false} {
+		p, elsewhere := newPair(t), newPair(t)
+		a, b := p.linked()
+		c := elsewhere.config(1)
+		c.Key = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{9}, ed25519.SeedSize))
+		c.Peers[1].Key = [32]byte(c.Key.Public().(ed25519.PublicKey))
+		successor := elsewhere.start(c)
+		right, wrong := b.listener.Addr().String(), successor.listener.Addr().String()
+		place := Peer{Key: p.config(0).Peers[1].Key, Address: wrong, OtherAddress: right}
+		if first {
+			place.Address = right
+			place.OtherAddress = wrong
+		}
+		a.Link(1, place)
+		getsThrough(t, a, b, Urgent, "though another key answers at one of its addresses")
+	}
 }

@@ -111,6 +111,8 @@ type Peer struct {
 	Key [32]byte
 	// Address is where to dial it. If it is empty, the peer is neither dialled nor accepted.
 	Address string
+	// OtherAddress, unless it is empty, is dialled in turn with Address. The peer's key shows which of them is right.
+	OtherAddress string
 	// Only, unless zero, is the one topic on which the peer is heard or answered.
 	Only Topic
 }
