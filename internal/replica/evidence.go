@@ -35,18 +35,32 @@ func openEvidence(self *Self) *EvidenceFile {
 	return f
 }
 
-// forgive makes room for evidence against a seat's new holder.
-func (f *EvidenceFile) forgive(seat protocol.NodeID) {
+// recount counts only the evidence against a seat's present holder. Every start acts on all handovers
+// again, so that holder may have equivocated since the handover that calls for this.
+func (f *EvidenceFile) recount(seat protocol.NodeID) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.against[seat] = nil
+	for _, e := range f.kept {
+		if slices.Contains(f.Net().Equivocators(e), seat) {
+			f.charge(seat, e.A.Claim.Slot)
+		}
+	}
+}
+
+// charge notes a slot in which a seat's holder has equivocated, and reports whether that is news for which there is room.
+func (f *EvidenceFile) charge(seat protocol.NodeID, slot protocol.Slot) bool {
+	if len(f.against[seat]) == evidencePerSigner || slices.Contains(f.against[seat], slot) {
+		return false
+	}
+	f.against[seat] = append(f.against[seat], slot)
+	return true
 }
 
 // add reports whether the evidence was worth keeping.
 func (f *EvidenceFile) add(e protocol.Evidence, equivocators []protocol.NodeID) (kept bool) {
 	for _, equivocator := range equivocators {
-		if slots := f.against[equivocator]; len(slots) < evidencePerSigner && !slices.Contains(slots, e.A.Claim.Slot) {
-			f.against[equivocator] = append(slots, e.A.Claim.Slot)
+		if f.charge(equivocator, e.A.Claim.Slot) {
 			kept = true
 		}
 	}

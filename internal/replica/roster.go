@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -60,7 +61,8 @@ func learnFrom(net *protocol.Network, handovers []protocol.Handover) {
 func enquire(ctx context.Context, read func(context.Context, string) ([]byte, error), c *config.Node, id protocol.NodeID) notice {
 	ctx, cancel := context.WithTimeout(ctx, enquiryTimeout)
 	defer cancel()
-	data, _ := read(ctx, c.Dials(id)) // Nothing does not parse.
+	address := cmp.Or(c.Dials(id), c.Network.Node(id).PeerAddress) // It may ask a node to which it never links.
+	data, _ := read(ctx, address)                                  // Nothing does not parse.
 	posted, err := wire.Parse(data, func(r *wire.Reader) notice {
 		return notice{
 			deciding:  r.Uint32(),
@@ -93,9 +95,8 @@ func AwaitSeat(ctx context.Context, c *config.Node, log *slog.Logger) error {
 		if turn%1200 == 0 {
 			log.Info("waiting for the authorities to give the seat to this node's keys", "epoch", c.Network.Epoch())
 		}
-		if id := protocol.NodeID(turn % protocol.Nodes); config.Linked(c.ID, id) {
-			asking.Go(func() { enquire(ctx, transport.Enquire, c, id) })
-		}
+		// A handover proves itself, so any seat's address will do, this node's own included.
+		asking.Go(func() { enquire(ctx, transport.Enquire, c, protocol.NodeID(turn%protocol.Nodes)) })
 		if idle.For(ctx, RetryInterval/2) != nil {
 			return ctx.Err()
 		}
@@ -218,7 +219,7 @@ func (r *Registrar) adopt(ctx context.Context) error {
 	for _, h := range fresh {
 		seat := h.Change.Node
 		r.attester.succeed(seat)
-		r.evidence.forgive(seat)
+		r.evidence.recount(seat)
 		r.proposers.forgive(seat)
 		r.Log.Info("a seat has changed hands", "seat", seat.String(), "epoch", h.Attestation.Epoch+1)
 	}
@@ -282,12 +283,27 @@ func (r *Registrar) askAround(ctx context.Context) error {
 		id := protocol.NodeID(turn % protocol.Nodes)
 		if r.consensusLog == nil && r.Links.Alive(int(r.ID)) {
 			id = r.ID
-		} else if !config.Linked(r.ID, id) || id.Group() != r.Group && r.Links.Alive(int(id)) && turn/protocol.Nodes%rounds != 0 {
+		} else if !r.worthAsking(id) || id.Group() != r.Group && r.Links.Alive(int(id)) && turn/protocol.Nodes%rounds != 0 {
 			continue
 		}
 		go r.ask(ctx, id)
 	}
 	return nil
+}
+
+// worthAsking reports whether to ask a seat for handovers. One to which this node never links is asked only
+// while too few of the group are heard to include an honest node, since all the others may have been replaced.
+func (r *Registrar) worthAsking(id protocol.NodeID) bool {
+	if config.Linked(r.ID, id) {
+		return true
+	}
+	heard := 0
+	for i := range r.Group.Size() {
+		if peer := r.Group.Node(i); peer != r.ID && r.Links.Alive(int(peer)) {
+			heard++
+		}
+	}
+	return id != r.ID && heard <= r.Group.Faults()
 }
 
 func (r *Registrar) ask(ctx context.Context, id protocol.NodeID) {
