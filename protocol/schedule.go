@@ -58,6 +58,17 @@ func (n *Network) Due(t time.Time) uint64 {
 	return n.period(func(p period) bool { return p.start <= t.UnixMilli() }).due(t)
 }
 
+// FallsDue returns the first time at which [Network.Due] reaches a cycle. That is its cut-off, unless it was cut too early and the schedule has been repaired since.
+func (n *Network) FallsDue(cycle uint64) time.Time {
+	ms := n.Cutoff(cycle).UnixMilli()
+	for _, p := range n.schedule {
+		if p.after >= cycle {
+			ms = min(ms, p.start)
+		}
+	}
+	return time.UnixMilli(ms)
+}
+
 // Booked returns the last cycle that statements count as closed at t. It differs from Due in that the cycles which
 // were cut too early count only from the new cut-off of their repair. So a repair changes no day that is already over.
 func (n *Network) Booked(t time.Time) uint64 {

@@ -29,5 +29,7 @@ func (s *Self) watchClock(ctx context.Context) error {
 func (s *Self) untilCalm() time.Duration {
 	now, cycle := s.Now(), time.Duration(s.Net().CycleMS)*time.Millisecond
 	before, after := min(cycle/3, time.Second), min(cycle/8, time.Second)
-	return max(0, s.Net().Cutoff(s.Net().Due(now.Add(before))).Add(after).Sub(now))
+	// After a repair of the schedule, the cut-off of the last cycle that is due may lie days ahead. The opening of the next does not.
+	opened := s.Net().Opened(s.Net().Due(now.Add(before)) + 1)
+	return min(max(0, opened.Add(after).Sub(now)), before+after)
 }

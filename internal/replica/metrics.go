@@ -63,7 +63,7 @@ func (n *Node) exportSettlement() {
 	})
 	n.Monitor.Gauge("cycle_late_seconds", "The time since the cut-off of the oldest cycle that is not committed here.", func() float64 {
 		settled, _ := read()
-		return max(0, n.Now().Sub(n.Net().Cutoff(settled+1)).Seconds())
+		return max(0, n.Now().Sub(n.Net().FallsDue(settled+1)).Seconds())
 	})
 	n.Monitor.Gauge("oldest_lock_seconds", "The age of the oldest lock for a cycle that may still stand. A restart begins it again.", func() float64 {
 		if _, since := read(); !since.IsZero() {

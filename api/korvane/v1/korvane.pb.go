@@ -3475,6 +3475,7 @@ type GetInfoResponse struct {
 	// The other nodes that it has heard from in the last moment.
 	Hears []string `protobuf:"bytes,20,rep,name=hears,proto3" json:"hears,omitempty"`
 	// The cut-off of the cycle after the last that is committed, and whether governance has halted settlement.
+	// A cycle that was cut too early is due from the start of the cycle that a repair of the schedule has moved.
 	DueMs  int64 `protobuf:"varint,21,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"`
 	Halted bool  `protobuf:"varint,22,opt,name=halted,proto3" json:"halted,omitempty"`
 	// How many workers an authority has, which of them are silent, and for which shards none of its processes answers.

@@ -154,7 +154,7 @@ func (s nodeService) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoRe
 	}
 	if info.Signing {
 		info.ClosedCycle, info.SettledCycle = s.cycles()
-		info.DueMs = n.Net().Cutoff(info.SettledCycle + 1).UnixMilli()
+		info.DueMs = n.Net().FallsDue(info.SettledCycle + 1).UnixMilli()
 		info.Halted = n.Net().Halted
 	}
 	if info.ClosedCycle > 0 {

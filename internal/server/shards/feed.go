@@ -107,12 +107,13 @@ func (s *feedService) untilLull() time.Duration {
 // It is always less than half of a cycle, so feeds go on even if cycles do not.
 func untilLull(net *protocol.Network, now time.Time, settled func() uint64) time.Duration {
 	due := net.Due(now)
-	last, next := net.Cutoff(due), net.Cutoff(due+1)
+	// After a repair of the schedule, the cut-off of the cycle that is due may lie days ahead. The opening of the next does not.
+	last, next := net.Opened(due+1), net.Cutoff(due+1)
 	cycle, since := next.Sub(last), now.Sub(last)
 	switch brief := min(cycle/4, 250*time.Millisecond); {
 	case next.Sub(now) <= min(cycle/10, 100*time.Millisecond):
 		return next.Sub(now)
-	case due == 0:
+	case due == 0 || since < 0:
 	case since < brief:
 		return brief - since
 	case since < min(cycle/3, 5*time.Second) && settled() < due:

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"korvane.example/korvane/internal/lab/sim/cast"
+	"korvane.example/korvane/internal/lab/sim/story"
 	"korvane.example/korvane/internal/server/feed"
 	"korvane.example/korvane/protocol"
 )
@@ -55,4 +56,21 @@ func TestOneMemberCannotHaveManyCyclesIndexedAtOnce(t *testing.T) {
 			t.Errorf("only %d of Mallory's pages were read in the end", reading[mallory].Load())
 		}
 	})
+}
+
+// The last cycle that was cut early keeps a cut-off which is days ahead.
+func TestFeedsDoNotWaitForTheCutoffOfACycleThatWasCutEarly(t *testing.T) {
+	const early = 8 * 288
+	w := story.New(t)
+	now := w.Net.Opened(1).Add(time.Minute)
+	w.Block(protocol.Council, w.ClockVote(protocol.Cut, early))
+	repair, _ := w.Council.Network().RepairAt(early+1, now)
+	w.Approve(w.Motion(repair), 0, 1, 2, 3, 4)
+	net := w.Council.Network()
+	story.Want(t, "repairs", net.Repairs, 1)
+
+	cycle := time.Duration(net.CycleMS) * time.Millisecond
+	if wait := untilLull(net, now, func() uint64 { return early }); wait > cycle/2 {
+		t.Errorf("with cycles of %v, and %v until the next cut-off, feeds wait for %v", cycle, net.Cutoff(early+1).Sub(now), wait)
+	}
 }

@@ -1,0 +1,30 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"korvane.example/korvane/internal/base/steadyclock"
+	"korvane.example/korvane/internal/lab/sim/story"
+	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/protocol"
+)
+
+// A checkpoint's save, and a move to the archive folder, wait for a calm moment. That is never more than two seconds away.
+func TestWritingIsNotPutOffUntilTheCutoffOfACycleThatWasCutEarly(t *testing.T) {
+	const early = 8 * 288
+	w := story.New(t)
+	now := w.Net.Opened(1).Add(time.Minute)
+	w.Block(protocol.Council, w.ClockVote(protocol.Cut, early))
+	repair, _ := w.Council.Network().RepairAt(early+1, now)
+	w.Approve(w.Motion(repair), 0, 1, 2, 3, 4)
+	story.Want(t, "repairs", w.Council.Network().Repairs, 1)
+
+	self := &Self{Options: Options{
+		Config: &config.Node{Network: w.Council.Network()},
+		Clock:  steadyclock.New(func() steadyclock.Reading { return steadyclock.Reading{Wall: now} }),
+	}}
+	if wait := self.untilCalm(); wait > 2*time.Second {
+		t.Errorf("with %v until the next cut-off, writing is put off for %v", self.Net().Cutoff(early+1).Sub(now), wait)
+	}
+}
