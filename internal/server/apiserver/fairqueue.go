@@ -1,7 +1,6 @@
 package apiserver
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -34,16 +33,6 @@ const (
 	// A venue sends for many members, and only a motion can admit one. Its rows also cost a third as much to check.
 	venueWeight = 32
 
-	// After an outage every member has old rows, and equal shares would have the largest wait nearly twice as long as the outage lasted.
-	// So for recoveryLasts, a member's weight doubles with each doublesEvery that its oldest row has waited beyond oldRows.
-	// Nothing proves that wait, which is why it counts at no other time, and for no more than maxWeight.
-	recoveryLasts = 2 * time.Minute
-	oldRows       = 10 * time.Second
-	doublesEvery  = 2 * time.Second
-	maxWeight     = 32
-	// outage is how long a call must take, with no other answered meanwhile, to begin a recovery. A start begins one too.
-	outage = 5 * time.Second
-
 	// A refused caller is told to stay away for as long as its calls have been waiting, within these bounds.
 	minRetryAfter = 50 * time.Millisecond
 	maxRetryAfter = time.Second
@@ -64,9 +53,6 @@ type fairQueue struct {
 	// begun has the calls in progress, oldest first.
 	begun     []*queuedCall
 	slowUntil time.Time
-	// lastOrdered is when a call last came back from the log.
-	lastOrdered     time.Time
-	recoveringUntil time.Time
 	// virtualTime is the furthest position from which a call has been served.
 	virtualTime float64
 	members     map[string]*flow // There are only so many members.
@@ -104,8 +90,8 @@ type queuedCall struct {
 	retryAfter time.Duration // zero unless it was refused
 }
 
-func newFairQueue(now time.Time) *fairQueue {
-	return &fairQueue{window: firstWindow, quickest: maxTarget, recoveringUntil: now.Add(recoveryLasts), members: map[string]*flow{}}
+func newFairQueue() *fairQueue {
+	return &fairQueue{window: firstWindow, quickest: maxTarget, members: map[string]*flow{}}
 }
 
 func (q *fairQueue) flowOf(member string) *flow {
@@ -115,15 +101,12 @@ func (q *fairQueue) flowOf(member string) *flow {
 	return q.members[member]
 }
 
-// weigh sets a caller's weight, and takes its word for how long its oldest row has waited.
-func (q *fairQueue) weigh(member string, isVenue bool, waited time.Duration, now time.Time) {
+// weigh sets a caller's weight. Nothing that the caller says of itself counts for that.
+func (q *fairQueue) weigh(member string, isVenue bool) {
 	f := q.flowOf(member)
 	f.weight = 1
 	if isVenue {
 		f.weight = venueWeight
-	}
-	if waited > oldRows && now.Before(q.recoveringUntil) {
-		f.weight *= min(math.Exp2(float64(waited-oldRows)/float64(doublesEvery)), maxWeight)
 	}
 }
 
@@ -280,10 +263,6 @@ func (q *fairQueue) finish(c *queuedCall, ordered int, now time.Time) {
 	q.begun = slices.DeleteFunc(q.begun, func(other *queuedCall) bool { return other == c })
 	took := now.Sub(c.began)
 	if ordered > 0 {
-		if min(took, now.Sub(q.lastOrdered)) > outage {
-			q.recoveringUntil = now.Add(recoveryLasts)
-		}
-		q.lastOrdered = now
 		q.quickest = min(q.quickest, took)
 	}
 	if c.rows > minCost && ordered < c.rows/2 {

@@ -26,9 +26,7 @@ type trader struct {
 	name        string
 	rows, calls int
 	// every is the least time between two of its calls.
-	every time.Duration
-	// waited is how long it says that its oldest row has waited.
-	waited  time.Duration
+	every   time.Duration
 	isVenue bool
 
 	last            time.Time
@@ -45,7 +43,7 @@ type tradersCall struct {
 const roundTrip = 200 * time.Millisecond
 
 func newMarket(capacity int, traders ...*trader) *market {
-	return &market{queue: newFairQueue(time.Unix(1, 0)), now: time.Unix(1, 0), capacity: capacity, traders: traders}
+	return &market{queue: newFairQueue(), now: time.Unix(1, 0), capacity: capacity, traders: traders}
 }
 
 func (m *market) play(d time.Duration) {
@@ -58,7 +56,7 @@ func (m *market) play(d time.Duration) {
 		for _, t := range m.traders {
 			if len(t.open) < t.calls && m.now.Sub(t.last) >= t.every {
 				t.last = m.now
-				m.queue.weigh(t.name, t.isVenue, t.waited, m.now)
+				m.queue.weigh(t.name, t.isVenue)
 				t.open = append(t.open, &tradersCall{queuedCall: m.queue.join(t.name, t.rows, m.now)})
 			}
 			t.open = slices.DeleteFunc(t.open, func(c *tradersCall) bool { return m.step(t, c) })
@@ -169,26 +167,6 @@ func TestWhatAMemberSentWhileOthersWereIdleIsNotHeldAgainstIt(t *testing.T) {
 	}
 }
 
-func TestAReportedWaitCountsOnlyJustAfterAnOutage(t *testing.T) {
-	league := flooders(2)
-	league[0].waited = time.Hour
-	m := newMarket(20_000, league...)
-	want := func(when string, least, most float64) {
-		t.Helper()
-		m.play(10 * time.Second)
-		m.play(time.Minute)
-		if ratio := float64(league[0].served) / float64(league[1].served); ratio < least || ratio > most {
-			t.Errorf("%s, the member that reports a long wait is served %.1f times as much as the other", when, ratio)
-		}
-	}
-	want("after a start", 2, maxWeight+1)
-	m.play(recoveryLasts)
-	want("later", 0.9, 1.1)
-	m.free = m.now.Add(2 * outage)
-	m.play(3 * outage)
-	want("after an outage", 2, maxWeight+1)
-}
-
 // Without this a small host took in many seconds of work, its members asked other authorities as well,
 // and the copies crowded out everything else.
 func TestTheWindowFollowsHowLongAnswersTake(t *testing.T) {
@@ -204,7 +182,7 @@ func TestTheWindowFollowsHowLongAnswersTake(t *testing.T) {
 }
 
 func TestRowsThatCostNothingDoNotSwellTheWindow(t *testing.T) {
-	q, now := newFairQueue(time.Unix(1, 0)), time.Unix(1, 0)
+	q, now := newFairQueue(), time.Unix(1, 0)
 	for range 100 {
 		first, second := q.join("flooder", api.MaxRows, now), q.join("flooder", api.MaxRows, now)
 		q.finish(first, 0, now)
@@ -217,7 +195,7 @@ func TestRowsThatCostNothingDoNotSwellTheWindow(t *testing.T) {
 
 // shrunkenByAFlood returns a queue as it is once a flood has made answers slow. The flood has one full call in progress, and one waiting.
 func shrunkenByAFlood(t *testing.T) (*fairQueue, time.Time) {
-	q, now := newFairQueue(time.Unix(1, 0)), time.Unix(1, 0)
+	q, now := newFairQueue(), time.Unix(1, 0)
 	for q.window > minWindow {
 		c := q.join("flood", api.MaxRows, now)
 		now = now.Add(2 * maxTarget)
@@ -279,7 +257,7 @@ func TestARefusalSaysHowLongToStayAway(t *testing.T) {
 }
 
 func TestAnAuthorityKnowsWhenItsAnswersAreSlow(t *testing.T) {
-	q, now := newFairQueue(time.Unix(1, 0)), time.Unix(1, 0)
+	q, now := newFairQueue(), time.Unix(1, 0)
 	q.finish(q.join("ada", 100, now), 100, now)
 	c := q.join("ada", 100, now)
 	late := now.Add(3 * minTarget)
@@ -295,7 +273,7 @@ func TestAnAuthorityKnowsWhenItsAnswersAreSlow(t *testing.T) {
 // Bad signatures are slow to check and never reach the log, so the window does not shrink for them. A member
 // could keep such calls in progress at every authority, and have everybody else's first two tries refused.
 func TestOneMembersBadRowsDoNotMakeAnAuthoritySeemSlow(t *testing.T) {
-	q, now := newFairQueue(time.Unix(1, 0)), time.Unix(1, 0)
+	q, now := newFairQueue(), time.Unix(1, 0)
 	q.finish(q.join("ada", 100, now), 100, now)
 	q.finish(q.join("mallory", 2000, now), 0, now)
 	for range 10 {

@@ -39,7 +39,7 @@ type Queue struct {
 func NewQueue(n *replica.Node) *Queue {
 	q := &Queue{
 		node: n, check: memberAuthToken(n), meter: &n.Monitor.Intake,
-		unsent: eviction.NewPool(unsentFactor * maxWindow), fair: newFairQueue(time.Now()),
+		unsent: eviction.NewPool(unsentFactor * maxWindow), fair: newFairQueue(),
 	}
 	n.Monitor.Gauge("intake_window_rows", "How many obligations this process lets be in progress at once. It shrinks while answers are slow.", func() float64 {
 		q.mu.Lock()
@@ -75,14 +75,16 @@ func (q *Queue) refuseUnread(member string, bytes int) error {
 
 // Enter checks the caller's auth token and the call's size, and waits for the call's turn.
 func (q *Queue) Enter(ctx context.Context, request *pb.SubmitRequest) (*Turn, error) {
-	rows, member := len(request.Obligations), request.Pass.GetMember()
-	if err := checkCall(ctx, q.node, q.check, request.Pass, rows, api.MaxRows); err != nil {
+	if err := checkCall(ctx, q.node, q.check, request.Pass, len(request.Obligations), api.MaxRows); err != nil {
 		return nil, err
 	}
-	rows = max(rows, minCost)
-	_, isVenue := q.node.Net().Venue(member)
-	waited := time.Duration(request.BacklogMs) * time.Millisecond
-	defer q.meter.Report(member, request.BacklogRows, waited)
+	_, isVenue := q.node.Net().Venue(request.Pass.GetMember())
+	return q.awaitTurn(ctx, request, isVenue)
+}
+
+func (q *Queue) awaitTurn(ctx context.Context, request *pb.SubmitRequest, isVenue bool) (*Turn, error) {
+	rows, member := max(len(request.Obligations), minCost), request.Pass.GetMember()
+	defer q.meter.Report(member, request.BacklogRows, time.Duration(request.BacklogMs)*time.Millisecond)
 
 	q.mu.Lock()
 	now := time.Now()
@@ -91,7 +93,7 @@ func (q *Queue) Enter(ctx context.Context, request *pb.SubmitRequest) (*Turn, er
 		q.meter.Refuse(member)
 		return nil, api.RetryLater(slowFor)
 	}
-	q.fair.weigh(member, isVenue, waited, now)
+	q.fair.weigh(member, isVenue)
 	c := q.fair.join(member, rows, now)
 	q.mu.Unlock()
 	select {

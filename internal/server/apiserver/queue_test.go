@@ -1,0 +1,69 @@
+package apiserver
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "korvane.example/korvane/api/korvane/v1"
+	"korvane.example/korvane/internal/base/eviction"
+	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/base/monitor"
+)
+
+// Promise 19: each member that wants more gets an equal number of rows, whatever its client says.
+// That holds just after a start, later, and just after an outage.
+func TestAFalseBacklogWinsNoLargerShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := &Queue{meter: new(monitor.IntakeMeter), unsent: eviction.NewPool(unsentFactor * maxWindow), fair: newFairQueue()}
+		ctx, stop := context.WithCancel(t.Context())
+		var callers sync.WaitGroup
+		defer callers.Wait()
+		defer stop()
+		log := make(chan struct{}, 1) // It takes one call at a time.
+		flood := func(member string, backlog time.Duration) *atomic.Int64 {
+			request := &pb.SubmitRequest{Pass: &pb.Pass{Member: member}, Obligations: make([]*pb.Obligation, 512), BacklogMs: uint32(backlog.Milliseconds())}
+			served := new(atomic.Int64)
+			for range 16 {
+				callers.Go(func() {
+					for ctx.Err() == nil {
+						v := new(visit)
+						turn, err := q.awaitTurn(context.WithValue(ctx, visitKey{}, v), request, false)
+						if err != nil {
+							idle.For(ctx, minRetryAfter)
+							continue
+						}
+						log <- struct{}{}
+						idle.For(ctx, 100*time.Millisecond)
+						<-log
+						served.Add(1)
+						turn.Ordered = len(request.Obligations)
+						v.responseSent()
+						turn.Leave()
+					}
+				})
+			}
+			return served
+		}
+		honest, liar := flood("honest", 0), flood("liar", time.Hour)
+		wantEqualShares := func(when string) {
+			idle.For(ctx, 10*time.Second)
+			honest.Store(0)
+			liar.Store(0)
+			idle.For(ctx, time.Minute)
+			if ratio := float64(liar.Load()) / float64(honest.Load()); ratio < 0.9 || ratio > 1.1 {
+				t.Errorf("%s, the member that reports a long wait is served %.1f times as much as the other", when, ratio)
+			}
+		}
+		wantEqualShares("after a start")
+		idle.For(ctx, 2*time.Minute)
+		wantEqualShares("later")
+		log <- struct{}{}
+		idle.For(ctx, 10*time.Second)
+		<-log
+		wantEqualShares("after an outage")
+	})
+}
