@@ -21,7 +21,7 @@ const (
 )
 
 // A Limiter lets in the calls of one kind, up to a number of rows in progress that it shares fairly
-// between callers. The rest get a prompt "retry later".
+// between callers. A caller with less than an equal part waits a moment for its turn. The rest get a prompt "retry later".
 type Limiter struct {
 	node   *replica.Node
 	quota  *quota
@@ -73,7 +73,21 @@ func (g *Limiter) Enter(ctx context.Context, authToken *pb.Pass, rows, maxRows i
 	if err := checkCall(ctx, g.node, g.check, authToken, rows, maxRows); err != nil {
 		return nil, err
 	}
-	return g.admit(visitOf(ctx), authToken.GetMember(), max(rows, minCost))
+	return g.admit(ctx, visitOf(ctx), authToken.GetMember(), max(rows, minCost))
+}
+
+// Lengthen counts more rows against a caller who has entered, until its response has been sent. They take no room from others.
+func (g *Limiter) Lengthen(ctx context.Context, authToken *pb.Pass, rows int) error {
+	return g.lengthen(visitOf(ctx), authToken.GetMember(), rows)
+}
+
+func (g *Limiter) lengthen(v *visit, caller string, rows int) error {
+	if !g.quota.takeUnsent(caller, rows) {
+		return api.Error(protocol.RetryLater)
+	}
+	// The admission counts the rows for itself, so those that were taken for it are given back.
+	g.note(v, caller, rows, func() { g.quota.addUnsent(caller, -rows) }).workDone()
+	return nil
 }
 
 // checkCall says why a call is refused whatever room there is. Otherwise it charges the call's memory to its caller.
@@ -92,16 +106,19 @@ func checkCall(ctx context.Context, n *replica.Node, check func(*pb.Pass) protoc
 }
 
 // admit takes room for a call. A call may be admitted several times, and each admission ends by itself.
-func (g *Limiter) admit(v *visit, caller string, cost int) (leave func(), err error) {
-	if !g.quota.take(caller, cost) {
+func (g *Limiter) admit(ctx context.Context, v *visit, caller string, cost int) (leave func(), err error) {
+	if !g.quota.await(ctx, caller, cost) {
 		return nil, api.Error(protocol.RetryLater)
 	}
-	a := v.admit(&admission{
+	return g.note(v, caller, cost, func() { g.quota.give(caller, cost) }).workDone, nil
+}
+
+func (g *Limiter) note(v *visit, caller string, cost int, release func()) *admission {
+	return v.admit(&admission{
 		caller: caller, cost: cost, unsent: g.unsent,
 		addUnsent: func(rows int) { g.quota.addUnsent(caller, rows) },
-		release:   func() { g.quota.give(caller, cost) },
+		release:   release,
 	})
-	return a.workDone, nil
 }
 
 func (v *visit) admit(a *admission) *admission {

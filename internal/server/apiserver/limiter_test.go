@@ -13,15 +13,32 @@ func TestACallThatEntersTwiceGivesBackBothPlaces(t *testing.T) {
 	for call := range 3 {
 		v := new(visit)
 		for range 2 {
-			leave, err := g.admit(v, "member", 10)
+			leave, err := g.admit(t.Context(), v, "member", 10)
 			if err != nil {
 				t.Fatalf("call %d finds no room: %v", call, err)
 			}
 			leave()
 		}
-		if _, err := g.admit(new(visit), "member", 10); err == nil {
+		if _, err := g.admit(t.Context(), new(visit), "member", 10); err == nil {
 			t.Fatal("a response that is not sent yet does not count against its caller")
 		}
 		v.responseSent()
+	}
+}
+
+func TestALongResponseCountsAgainstItsCallerAlone(t *testing.T) {
+	g := &Limiter{quota: newQuota(1000), unsent: eviction.NewPool(1000)}
+	g.Share(100)
+	g.quota.hold("league", 1000)
+	v := new(visit)
+	if err := g.lengthen(v, "member", 100); err != nil {
+		t.Fatalf("a call that is already in is refused for what others hold: %v", err)
+	}
+	if g.lengthen(new(visit), "member", 1) == nil {
+		t.Error("a member's unsent responses pass its share")
+	}
+	v.responseSent()
+	if len(g.quota.unsent) > 0 {
+		t.Errorf("once the response is sent, %v still counts", g.quota.unsent)
 	}
 }

@@ -1,8 +1,16 @@
 package apiserver
 
 import (
+	"context"
 	"fmt"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"korvane.example/korvane/api"
+	"korvane.example/korvane/internal/base/eviction"
+	"korvane.example/korvane/internal/base/idle"
 )
 
 func fill(r *quota, caller string, rows int) (calls int) {
@@ -38,5 +46,58 @@ func TestALeagueThatHoldsTheQuotaCannotKeepOutASmallCall(t *testing.T) {
 	}
 	if r.used > size+size/2 {
 		t.Errorf("%d rows are in progress, in a quota of %d", r.used, size)
+	}
+}
+
+// Promise 19. The league calls again the moment that it is answered, and the honest member only twice a second.
+func TestALeagueThatFloodsALimiterStarvesNoCallOfAnySize(t *testing.T) {
+	const size, work = 128 << 10, time.Second
+	for _, league := range []struct{ members, calls, rows int }{
+		{members: 12, calls: 8, rows: 4096}, {members: 40, calls: 10, rows: 512}, {members: 599, calls: 1, rows: 512}, {members: 599, calls: 1, rows: 4096},
+	} {
+		t.Run(fmt.Sprintf("%+v", league), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				g := (&Limiter{quota: newQuota(size), unsent: eviction.NewPool(unsentFactor * size)}).Share(size / 4)
+				ctx, stop := context.WithCancel(t.Context())
+				call := func(caller string, rows int) bool {
+					v := new(visit)
+					leave, err := g.admit(ctx, v, caller, rows)
+					if err == nil {
+						idle.For(ctx, work)
+						v.responseSent()
+						leave()
+					}
+					return err == nil
+				}
+				var flood sync.WaitGroup
+				defer flood.Wait()
+				defer stop()
+				for i := range league.members * league.calls {
+					flood.Go(func() {
+						for ctx.Err() == nil {
+							if !call(fmt.Sprint("league", i%league.members), league.rows) {
+								idle.For(ctx, work/4)
+							}
+						}
+					})
+				}
+				idle.For(ctx, 2*work+time.Millisecond)
+
+				// Everybody else may have one call before it.
+				turn := time.Duration(league.members*league.rows/size+3)*work + time.Second
+				for range 3 {
+					for began := time.Now(); !call("honest", api.MaxRows); idle.For(ctx, time.Second/2) {
+						if time.Since(began) > turn {
+							t.Fatalf("a call of %d rows has not been let in after %v", api.MaxRows, turn)
+						}
+					}
+				}
+				g.quota.mu.Lock()
+				defer g.quota.mu.Unlock()
+				if g.quota.used > size+size/2+api.MaxRows {
+					t.Errorf("%d rows are in progress, in a quota of %d", g.quota.used, size)
+				}
+			})
+		})
 	}
 }

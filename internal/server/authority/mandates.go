@@ -157,7 +157,11 @@ func (s *mandateService) order(ctx context.Context, call *mandateCall, now *mand
 }
 
 func (s *mandateService) GetMandates(ctx context.Context, request *pb.GetMandatesRequest) (*pb.GetMandatesResponse, error) {
-	leave, err := s.Reads.Enter(ctx, request.Pass, api.MaxRows, api.MaxRows)
+	rows := api.MaxRows
+	if request.TermsOnly && request.Counterparty != "" {
+		rows = 1 // A revocation begins with this read, which must get in as a small call.
+	}
+	leave, err := s.Reads.Enter(ctx, request.Pass, rows, api.MaxRows)
 	if err != nil {
 		return nil, err
 	}
