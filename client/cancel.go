@@ -40,11 +40,13 @@ func (h *Handle) Cancel(ctx context.Context, cancellations ...protocol.Obligatio
 	}
 	answers, err := h.Submit(ctx, cancellations...)
 	identities := make([]protocol.Identity, len(cancellations))
+	lastChances := make([]uint64, len(cancellations)) // the last cycle that can decide each obligation in another way
 	var open []int
 	for i, answer := range answers {
 		results[i].Answer = answer
 		identities[i] = cancellations[i].Identity
 		if answer.Saved() {
+			lastChances[i] = answer.Cycle - 1
 			open = append(open, i)
 		}
 	}
@@ -52,10 +54,10 @@ func (h *Handle) Cancel(ctx context.Context, cancellations ...protocol.Obligatio
 		if tries > 0 {
 			_ = idle.For(ctx, backoff(tries)) // Status says so, if the context has ended.
 		}
-		var statuses []Status
-		statuses, err = h.Status(ctx, pick(identities, open)...)
+		var statuses []statusAfter
+		statuses, err = h.statusesAfter(ctx, pick(identities, open), pick(lastChances, open))
 		for i, row := range open {
-			results[row].decide(statuses[i])
+			results[row].decide(statuses[i].Status, statuses[i].heeds)
 		}
 		open = slices.DeleteFunc(open, func(row int) bool { return results[row].Decided || results[row].Status.State == Forgotten })
 		err = AfterSending(protocol.Council, err)
@@ -64,17 +66,18 @@ func (h *Handle) Cancel(ctx context.Context, cancellations ...protocol.Obligatio
 }
 
 // decide applies the rule: a cancellation wins if its obligation is still due in the cancellation's cycle.
-func (c *Cancellation) decide(s Status) {
+// The status is current if it is known to heed all cycles before that one.
+func (c *Cancellation) decide(s Status, current bool) {
 	switch {
 	case s.State == Shaped:
-		c.decideParts(s)
+		c.decideParts(s, current)
 	case s.State == Forgotten:
 		c.Status = s
 	case s.Final():
 		c.Decided = true
 		c.Won = s.Reason == protocol.Cancelled
 		c.Status = s
-	case s.State == Pending && s.FirstCycle == c.Cycle, (s.State == Carried || s.State == Waiting) && s.Cycle+1 == c.Cycle:
+	case s.State == Pending && s.FirstCycle == c.Cycle, (s.State == Carried || s.State == Waiting) && (current || s.Cycle+1 == c.Cycle):
 		c.Decided = true
 		c.Won = true
 		c.Status = s
@@ -82,11 +85,11 @@ func (c *Cancellation) decide(s Status) {
 }
 
 // decideParts decides a shaped trade's cancellation once the rule has decided it for every part.
-func (c *Cancellation) decideParts(s Status) {
+func (c *Cancellation) decideParts(s Status, current bool) {
 	var taken []uint8
 	for i, part := range s.Parts {
 		own := Cancellation{Answer: c.Answer}
-		own.decide(part.Status)
+		own.decide(part.Status, current)
 		if !own.Decided {
 			return
 		}

@@ -22,9 +22,22 @@ func TestTheCancellationOfAShapedTradeIsDecidedPartByPart(t *testing.T) {
 		"one may yet go": {parts: []PartStatus{settled, racing}},
 	} {
 		c := Cancellation{Answer: Answer{Answer: protocol.Answer{Cycle: 5}}}
-		c.decide(Status{State: Shaped, FirstCycle: 3, Parts: test.parts})
+		c.decide(Status{State: Shaped, FirstCycle: 3, Parts: test.parts}, false)
 		if c.Decided != test.decided || c.Won != test.won || !slices.Equal(c.Taken, test.taken) {
 			t.Errorf("%s: %+v", name, c)
+		}
+	}
+}
+
+// The status of a dated obligation names the cycle of its last change, which may be long past.
+func TestTheCancellationOfAWaitingTradeIsDecidedOnlyByACurrentStatus(t *testing.T) {
+	for _, state := range []State{Waiting, Carried} {
+		for _, current := range []bool{false, true} {
+			c := Cancellation{Answer: Answer{Answer: protocol.Answer{Cycle: 9}}}
+			c.decide(Status{State: state, FirstCycle: 3, Cycle: 3}, current)
+			if c.Decided != current || c.Won != current {
+				t.Errorf("%s, and current is %v: %+v", state, current, c)
+			}
 		}
 	}
 }

@@ -272,7 +272,7 @@ func TestWhenACancellationIsDecided(t *testing.T) {
 		{State: Rejected, Cycle: 5, Reason: protocol.Cancelled}: "won",
 	} {
 		c := Cancellation{Answer: Answer{Answer: protocol.Answer{Cycle: 5}}}
-		if c.decide(*status); c.Decided != (want != "open") || c.Won != (want == "won") {
+		if c.decide(*status, false); c.Decided != (want != "open") || c.Won != (want == "won") {
 			t.Errorf("%+v should leave it %s", status, want)
 		}
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -125,7 +126,28 @@ func (s Shortfall) message() *pb.Shortfall {
 // Status says what became of any number of obligations to which the member is
 // party, or which the venue has sent. Three authorities agree on each, and five on Unknown. An answer may lag.
 func (h *Handle) Status(ctx context.Context, identities ...protocol.Identity) ([]Status, error) {
-	statuses := make([]Status, len(identities))
+	read, err := h.statusesAfter(ctx, identities, make([]uint64, len(identities)))
+	statuses := make([]Status, len(read))
+	for i := range read {
+		statuses[i] = read[i].Status
+	}
+	return statuses, err
+}
+
+// A statusAfter is a status, and whether it is known to heed some cycle. The status itself names only the cycle of its last change.
+type statusAfter struct {
+	Status
+	heeds bool
+}
+
+func (s statusAfter) equal(other statusAfter) bool {
+	return s.heeds == other.heeds && s.Equal(other.Status)
+}
+
+// statusesAfter is Status, and also says of each obligation whether its status heeds the cycle that is given for it.
+// The same authorities agree on both.
+func (h *Handle) statusesAfter(ctx context.Context, identities []protocol.Identity, cycles []uint64) ([]statusAfter, error) {
+	statuses := make([]statusAfter, len(identities))
 	messages := make([]*pb.Identity, len(identities))
 	var sendable []int
 	for i, id := range identities {
@@ -143,11 +165,12 @@ func (h *Handle) Status(ctx context.Context, identities ...protocol.Identity) ([
 	}
 	identity := func(row int) *protocol.Identity { return &identities[row] }
 	return statuses, h.client.byShard(ctx, sendable, identity, func(ctx context.Context, shard int, part []int) error {
-		p := poll[Status]{
+		p := poll[statusAfter]{
 			client: h.client, group: protocol.Council, shard: &shard, pace: &h.client.readPace, rows: len(part),
-			need: believed(protocol.Council), same: Status.Equal,
-			ask: func(ctx context.Context, n *node, rows []int) ([]ballot[Status], error) {
-				return h.statusAt(ctx, n, pick(messages, pick(part, rows)))
+			need: believed(protocol.Council), same: statusAfter.equal,
+			ask: func(ctx context.Context, n *node, rows []int) ([]ballot[statusAfter], error) {
+				asked := pick(part, rows)
+				return h.statusAt(ctx, n, pick(messages, asked), pick(cycles, asked))
 			},
 		}
 		got, err := p.run(ctx)
@@ -158,7 +181,7 @@ func (h *Handle) Status(ctx context.Context, identities ...protocol.Identity) ([
 	})
 }
 
-func (h *Handle) statusAt(ctx context.Context, n *node, identities []*pb.Identity) ([]ballot[Status], error) {
+func (h *Handle) statusAt(ctx context.Context, n *node, identities []*pb.Identity, cycles []uint64) ([]ballot[statusAfter], error) {
 	authToken, err := h.authToken(n)
 	if err != nil {
 		return nil, err
@@ -167,7 +190,10 @@ func (h *Handle) statusAt(ctx context.Context, n *node, identities []*pb.Identit
 	if err != nil {
 		return nil, err
 	}
-	ballots := make([]ballot[Status], len(response.Statuses))
+	if len(response.Statuses) != len(identities) {
+		return nil, falsify(fmt.Sprintf("%d answers to %d rows", len(response.Statuses), len(identities)))
+	}
+	ballots := make([]ballot[statusAfter], len(response.Statuses))
 	for i, m := range response.Statuses {
 		if len(m.GetParts()) > protocol.MaxParts {
 			return nil, falsify("a trade has too many parts")
@@ -177,7 +203,8 @@ func (h *Handle) statusAt(ctx context.Context, n *node, identities []*pb.Identit
 			s.Parts = append(s.Parts, PartStatus{Quantity: part.GetQuantity(), Cash: part.GetCash(), Status: toStatus(part.GetStatus())})
 		}
 		if !passing(s.Reason) {
-			ballots[i] = ballot[Status]{value: s, need: needFor(s.State), dated: s.Reason.Dated()}
+			value := statusAfter{Status: s, heeds: response.SettledCycle >= cycles[i]}
+			ballots[i] = ballot[statusAfter]{value: value, need: needFor(s.State), dated: s.Reason.Dated()}
 		}
 	}
 	return ballots, nil

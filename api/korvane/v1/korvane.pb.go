@@ -964,7 +964,7 @@ type SubmitRequest struct {
 	// Asks for RETRY_LATER at once if this authority's answers are slow, because the caller has others still to try.
 	OnlyIfPrompt bool `protobuf:"varint,13,opt,name=only_if_prompt,json=onlyIfPrompt,proto3" json:"only_if_prompt,omitempty"`
 	// How many more rows the caller is holding back, and how long its oldest unanswered row has waited.
-	// Both are shown to operators. For two minutes after an outage, a long wait also earns a larger share.
+	// Both are shown to operators. Nothing proves them, so they earn no larger share.
 	BacklogRows   uint32 `protobuf:"varint,14,opt,name=backlog_rows,json=backlogRows,proto3" json:"backlog_rows,omitempty"`
 	BacklogMs     uint32 `protobuf:"varint,15,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1383,7 +1383,9 @@ func (x *GetStatusRequest) GetIdentities() []*Identity {
 type GetStatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each identity, in order.
-	Statuses      []*Status `protobuf:"bytes,1,rep,name=statuses,proto3" json:"statuses,omitempty"`
+	Statuses []*Status `protobuf:"bytes,1,rep,name=statuses,proto3" json:"statuses,omitempty"`
+	// The statuses heed this cycle and all before it. Honest authorities may differ in this, since some lag.
+	SettledCycle  uint64 `protobuf:"varint,2,opt,name=settled_cycle,json=settledCycle,proto3" json:"settled_cycle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1423,6 +1425,13 @@ func (x *GetStatusResponse) GetStatuses() []*Status {
 		return x.Statuses
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetSettledCycle() uint64 {
+	if x != nil {
+		return x.SettledCycle
+	}
+	return 0
 }
 
 type Status struct {
@@ -4037,9 +4046,10 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x04pass\x18\x01 \x01(\v2\x10.korvane.v1.PassR\x04pass\x124\n" +
 	"\n" +
 	"identities\x18\x02 \x03(\v2\x14.korvane.v1.IdentityR\n" +
-	"identities\"C\n" +
+	"identities\"h\n" +
 	"\x11GetStatusResponse\x12.\n" +
-	"\bstatuses\x18\x01 \x03(\v2\x12.korvane.v1.StatusR\bstatuses\"\xa6\x06\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x12.korvane.v1.StatusR\bstatuses\x12#\n" +
+	"\rsettled_cycle\x18\x02 \x01(\x04R\fsettledCycle\"\xa6\x06\n" +
 	"\x06Status\x12.\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x18.korvane.v1.Status.StateR\x05state\x12\x1f\n" +
 	"\vfirst_cycle\x18\x02 \x01(\x04R\n" +

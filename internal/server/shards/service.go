@@ -268,9 +268,11 @@ func (s *Service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 		return nil, err
 	}
 	statuses := make([]*pb.Status, len(identities))
+	settled := s.set.verdicts.settled() // It is read first, so that no status is older.
 	forwarded := rows.forward(ctx, func(ctx context.Context, worker rpc.ClearingServiceClient, rows []int) (func(), error) {
 		theirs, err := worker.GetStatus(ctx, &pb.GetStatusRequest{Pass: request.Pass, Identities: pick(request.Identities, rows)})
 		return func() {
+			settled = min(settled, theirs.SettledCycle)
 			for i, status := range theirs.Statuses {
 				statuses[rows[i]] = status
 			}
@@ -290,13 +292,11 @@ func (s *Service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 	}
 	if rows := countParts(statuses) / partsPerRow; rows > 0 {
 		// The parts can make the response many times as long as the request, and it may never be read.
-		leave, err := s.Reads.Enter(ctx, request.Pass, rows, rows)
-		if err != nil {
+		if err := s.Reads.Lengthen(ctx, request.Pass, rows); err != nil {
 			return nil, err
 		}
-		leave()
 	}
-	return &pb.GetStatusResponse{Statuses: statuses}, nil
+	return &pb.GetStatusResponse{Statuses: statuses, SettledCycle: settled}, nil
 }
 
 // partsPerRow is how many parts of shaped trades in a response count for one row against its caller's share of reads.
