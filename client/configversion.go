@@ -56,6 +56,21 @@ func (c *Client) Refresh(ctx context.Context) error {
 	return err
 }
 
+// member returns a member's number. It refreshes before it calls a name unknown.
+func (c *Client) member(ctx context.Context, name string) (protocol.Member, error) {
+	if member, known := c.Network().Member(name); known {
+		return member, nil
+	}
+	if err := c.Refresh(ctx); err != nil {
+		return 0, err
+	}
+	member, known := c.Network().Member(name)
+	if !known {
+		return 0, &RefusedError{Reason: protocol.UnknownMember}
+	}
+	return member, nil
+}
+
 // learnFrom takes all the amendments that a node can prove, and returns the configuration version that it reports.
 func (c *Client) learnFrom(ctx context.Context, n *node) (configVersion uint32, _ error) {
 	for {

@@ -54,7 +54,9 @@ func (h *Handle) Modify(ctx context.Context, edit func(*protocol.Conditions), id
 		}
 		var err error
 		open, err = h.modifyOnce(ctx, edit, identities, open, results)
-		if err != nil {
+		if err != nil && tries > 0 {
+			return results, AfterSending(protocol.Council, err)
+		} else if err != nil {
 			return results, err
 		}
 	}

@@ -224,10 +224,14 @@ func (c sideCursor) compare(d sideCursor) int {
 
 func (h *Handle) listSides(ctx context.Context, q SideQuery, allegements bool) iter.Seq2[SideStatus, error] {
 	return func(yield func(SideStatus, error) bool) {
-		first, known := h.client.Network().Member(q.With)
-		if q.With != "" && !known {
-			yield(SideStatus{}, &RefusedError{Reason: protocol.UnknownMember})
-			return
+		var first protocol.Member
+		if q.With != "" {
+			var err error
+			first, err = h.client.member(ctx, q.With)
+			if err != nil {
+				yield(SideStatus{}, err)
+				return
+			}
 		}
 		for shard := range h.client.Network().Shards {
 			for from := (sideCursor{other: first}); from != endOfSides; {

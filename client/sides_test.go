@@ -83,3 +83,18 @@ func TestTwoAuthoritiesCanNeitherHideNorInventAllegements(t *testing.T) {
 		})
 	}
 }
+
+// The SDK believes no refusal that rests on an outdated configuration version (G5), its own included.
+func TestSidesWithAMemberWhoIsNewerThanTheGenesisCanBeListed(t *testing.T) {
+	w := newWorld(t)
+	w.tell(1, w.admitCarol(5), 0, 1, 2, 3, 4, 5, 6)
+	w.give(func(_ context.Context, list proto.Message) error {
+		proto.Reset(list) // She has sent none.
+		return nil
+	}, protocol.Council, 0, 1, 2, 3, 4, 5, 6)
+	for _, err := range w.bob.Allegements(w.ctx, SideQuery{With: "carol"}) {
+		if err != nil {
+			t.Fatalf("every authority knows Carol, and the SDK says: %v", err)
+		}
+	}
+}

@@ -114,6 +114,7 @@ func (w *watch) keepRoster(ctx context.Context) {
 func (w *watch) follow(ctx context.Context, id protocol.NodeID) {
 	for tries := 0; ctx.Err() == nil; tries++ {
 		n := w.handle.client.seat(id)
+		configVersion := w.handle.client.Network().ConfigVersion
 		err := w.stream(ctx, n)
 		if n.retired() {
 			continue
@@ -123,7 +124,7 @@ func (w *watch) follow(ctx context.Context, id protocol.NodeID) {
 		}
 		if e, ok := errors.AsType[signerError](err); ok {
 			w.fail(e)
-		} else if reason := api.ReasonOf(err); final(reason) && w.refuse(n, reason) {
+		} else if reason := api.ReasonOf(err); final(reason) && w.stands(ctx, reason, configVersion) && w.refuse(n, reason) {
 			w.fail(&RefusedError{Reason: reason})
 		}
 		select {
@@ -131,6 +132,12 @@ func (w *watch) follow(ctx context.Context, id protocol.NodeID) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// stands reports whether no amendment since a configuration version can have ended a refusal. See [poll.run].
+func (w *watch) stands(ctx context.Context, reason protocol.Reason, configVersion uint32) bool {
+	c := w.handle.client
+	return !reason.Dated() || c.Refresh(ctx) == nil && c.Network().ConfigVersion == configVersion
 }
 
 func (w *watch) stream(ctx context.Context, n *node) error {
