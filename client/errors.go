@@ -11,9 +11,21 @@ import (
 // A RefusedError says that enough nodes to include an honest one turned down a
 // whole call for the same reason. A write that has been sent never ends with one,
 // but with an [UnansweredError] that has the Refusal.
-type RefusedError struct{ Reason protocol.Reason }
+//
+// A call that sends one mandate or one ballot also ends with one if that itself is refused.
+type RefusedError struct {
+	Reason protocol.Reason
+	// Provisional says that the refusal of a mandate or a ballot can end. Whoever has seen the signed one can then have it taken.
+	Provisional bool
+}
 
-func (e *RefusedError) Error() string { return fmt.Sprintf("%s: %s", e.Reason, e.Reason.Advice()) }
+func (e *RefusedError) Error() string {
+	s := fmt.Sprintf("%s: %s", e.Reason, e.Reason.Advice())
+	if e.Provisional {
+		s += " This refusal is provisional: what was signed may still be taken once the cause has gone."
+	}
+	return s
+}
 
 // An UnansweredError says that a call ended before it had an answer to believe.
 type UnansweredError struct {
@@ -38,6 +50,9 @@ type UnansweredError struct {
 var ErrUnreachable = errors.New("no node can be reached")
 
 func (e *UnansweredError) Error() string {
+	if errors.Is(e.Cause, ErrOvertaken) {
+		return e.Cause.Error() // To call again would not send the same.
+	}
 	s := fmt.Sprintf("no agreed answer from the %s nodes: %v", e.Group, e.Cause)
 	if e.Last != nil {
 		s += fmt.Sprintf(" (last: %.200q)", e.Last.Error())

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -38,47 +39,76 @@ func (s MandateStatus) Left() protocol.Limits {
 	return protocol.Limits{Cash: left(s.Cash, s.Open.Cash), Face: left(s.Face, s.Open.Face)}
 }
 
+// ErrOvertaken is the cause of the [UnansweredError] with which [Handle.SetMandate] ends if the member has another mandate
+// with the same number, or a later one. The mandate is not in force and never will be again, but it may have been.
+var ErrOvertaken = errors.New("another mandate has overtaken this one, which is not in force, though it may have been; read the present one before you give another")
+
 // SetMandate lets a venue send trades for the member, within these limits. It replaces any earlier mandate for
 // that venue, and returns once the new one is in force. Trades that are already saved are not judged again.
 //
-// After an [UnansweredError] the mandate may still come into force, until another has taken its number.
+// It signs one mandate, and never a second, which could undo a revocation from another desk. See [ErrOvertaken].
+// After any other [UnansweredError] the mandate may still come into force, until another has taken its number.
+// To learn its fate, give the mandate that was returned to [Handle.SubmitMandates].
 func (h *Handle) SetMandate(ctx context.Context, venue string, limits protocol.Limits) (protocol.Mandate, error) {
-	return h.replaceMandate(ctx, protocol.Mandate{Member: h.name, Venue: venue, Limits: limits})
+	m := protocol.Mandate{Member: h.name, Venue: venue, Limits: limits}
+	last, err := h.lastMandate(ctx, venue)
+	if err != nil {
+		return m, err
+	}
+	m.Number = last.Number + 1
+	return m, h.giveMandate(ctx, &m)
 }
 
 // RevokeMandate stops a venue from saving any more trades for the member. Those that it has saved still settle.
+// If another mandate overtakes the revocation, it goes on until none is live, and returns the revocation that is then in force.
 func (h *Handle) RevokeMandate(ctx context.Context, venue string) (protocol.Mandate, error) {
-	return h.replaceMandate(ctx, protocol.Mandate{Member: h.name, Venue: venue, Revoke: true})
-}
-
-// replaceMandate gives a mandate the next number, and begins again if another mandate takes that number first.
-func (h *Handle) replaceMandate(ctx context.Context, m protocol.Mandate) (protocol.Mandate, error) {
-	if m.Venue == "" || !carriable(m.Venue) {
-		return m, &RefusedError{Reason: protocol.UnknownVenue}
+	m := protocol.Mandate{Member: h.name, Venue: venue, Revoke: true}
+	last, err := h.lastMandate(ctx, venue)
+	if err != nil {
+		return m, err
 	}
 	for tries := 0; ; tries++ {
-		last, _, err := h.mandatePage(ctx, mandateQuery{counterparty: m.Venue, termsOnly: true})
-		if err != nil && tries > 0 {
-			return m, AfterSending(protocol.Council, err)
-		} else if err != nil {
+		// Even if none is live, a revocation takes the next number from any mandate that is still on its way.
+		m.Number = last.Number + 1
+		if err := h.giveMandate(ctx, &m); !errors.Is(err, ErrOvertaken) {
 			return m, err
-		}
-		m.Number = 1
-		if len(last) > 0 {
-			m.Number += last[0].Number
-		}
-		if err := h.SignMandate(&m); err != nil {
-			return m, err
-		}
-		results, err := h.SubmitMandates(ctx, m)
-		switch {
-		case err != nil || results[0].Reason == protocol.OK:
-			return m, err
-		case results[0].Reason != protocol.BadMandateNumber:
-			return m, &RefusedError{Reason: results[0].Reason}
 		}
 		_ = idle.For(ctx, backoff(tries)) // The next call says so, if the context has ended.
+		last, err = h.lastMandate(ctx, venue)
+		if err != nil {
+			return m, AfterSending(protocol.Council, err)
+		}
+		if last.Revoke && last.Number >= m.Number {
+			return last, nil
+		}
 	}
+}
+
+// lastMandate returns the member's last mandate for a venue, or the zero value if it has given none.
+func (h *Handle) lastMandate(ctx context.Context, venue string) (protocol.Mandate, error) {
+	if venue == "" || !carriable(venue) {
+		return protocol.Mandate{}, &RefusedError{Reason: protocol.UnknownVenue}
+	}
+	last, _, err := h.mandatePage(ctx, mandateQuery{counterparty: venue, termsOnly: true})
+	if err != nil || len(last) == 0 {
+		return protocol.Mandate{}, err
+	}
+	return last[0].Mandate, nil
+}
+
+// giveMandate signs a mandate and sends it. It returns nil if the mandate is in force.
+func (h *Handle) giveMandate(ctx context.Context, m *protocol.Mandate) error {
+	if err := h.SignMandate(m); err != nil {
+		return err
+	}
+	results, err := h.SubmitMandates(ctx, *m)
+	switch {
+	case err != nil || results[0].Reason == protocol.OK:
+		return err
+	case results[0].Reason == protocol.BadMandateNumber:
+		return &UnansweredError{Group: protocol.Council, MaybeSaved: true, Cause: ErrOvertaken}
+	}
+	return &RefusedError{Reason: results[0].Reason, Provisional: results[0].Provisional()}
 }
 
 // SignMandate signs a mandate as its member.
@@ -87,7 +117,8 @@ func (h *Handle) SignMandate(m *protocol.Mandate) error {
 }
 
 // SubmitMandates sends any number of mandates that their members have signed, at most one for each member and
-// venue. A mandate whose result has no reason is in force. Beside an error it still returns the results that it has.
+// venue. A mandate whose result has no reason is in force. One that is ahead of its turn has no answer until
+// the mandates before it are taken. Beside an error it still returns the results that it has.
 func (h *Handle) SubmitMandates(ctx context.Context, mandates ...protocol.Mandate) ([]Result, error) {
 	results := make([]Result, len(mandates))
 	messages := make([]*pb.Mandate, len(mandates))

@@ -71,7 +71,7 @@ func (o *Operator) Approve(ctx context.Context, m protocol.Motion) error {
 	}
 	got, err := p.run(ctx)
 	if err == nil && got[0] != protocol.OK {
-		err = &RefusedError{Reason: got[0]}
+		err = &RefusedError{Reason: got[0], Provisional: got[0] != protocol.MotionClosed}
 	}
 	return err
 }

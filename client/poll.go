@@ -350,7 +350,8 @@ func final(reason protocol.Reason) bool { return reason != protocol.OK && !passi
 // passing reports whether the reason is about the node or the moment, and not about what was asked.
 func passing(reason protocol.Reason) bool {
 	switch reason {
-	case protocol.RetryLater, protocol.NotReady, protocol.ObligationLimit, protocol.VenueLimit, protocol.RetryLimit, protocol.QuotaSpent, protocol.WaitingForLock:
+	case protocol.RetryLater, protocol.NotReady, protocol.ObligationLimit, protocol.VenueLimit, protocol.RetryLimit, protocol.QuotaSpent, protocol.WaitingForLock,
+		protocol.FutureMandate:
 		return true
 	}
 	return false

@@ -22,6 +22,10 @@ type Result struct {
 // Applied reports whether the ledger has carried it out.
 func (r Result) Applied() bool { return r.Answered && r.Reason == protocol.OK }
 
+// Provisional reports whether an amendment can end the refusal, as an admission or a listing can. Such a refusal uses up no id,
+// so whoever has seen the signed row can then have it carried out. Put it right only under the same id.
+func (r Result) Provisional() bool { return r.Answered && r.Reason.Dated() }
+
 // SubmitTransactions has one ledger carry out any number of signed mints, burns and transfers, and
 // returns a result for each that two replicas agree on. Beside an error it still returns the results
 // that it has. A burn or a transfer whose funds a cycle has locked is answered once the cycle lets go of them.

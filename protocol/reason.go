@@ -78,6 +78,7 @@ const (
 	NoMandate        Reason = "NO_MANDATE"
 	OverMandate      Reason = "OVER_MANDATE"
 	BadMandateNumber Reason = "BAD_MANDATE_NUMBER"
+	FutureMandate    Reason = "FUTURE_MANDATE" // no answer: it says why a mandate has none yet
 
 	UnknownMotion  Reason = "UNKNOWN_MOTION"
 	MotionClosed   Reason = "MOTION_CLOSED"
@@ -161,7 +162,8 @@ var advice = map[Reason]string{
 	VenueLimit:       "This is not a refusal: the venue has reached its limit of new obligations for this cycle; send it again after the cut-off.",
 	NoMandate:        "The buyer or the seller has no live mandate for this venue; send it again once both have given one.",
 	OverMandate:      "It would have taken the buyer or the seller over a limit of its mandate for this venue; have the limit raised, and use a new trade id.",
-	BadMandateNumber: "A mandate must have the number after that of the member's last one for this venue; read that number, and sign again.",
+	BadMandateNumber: "The member's last mandate for this venue has this number or a later one, so this one cannot come into force, though it may have been in force before; read the last one before you sign another.",
+	FutureMandate:    "This is not a refusal: the mandate before this one has not been taken here, and this one can come into force once it has; send it again.",
 
 	UnknownMotion:  "No such motion is open; its mover must propose it before others can approve it.",
 	MotionClosed:   "The motion has been enacted, has lapsed, or is void; propose a new one.",

@@ -185,7 +185,7 @@ func badMandates(t *testing.T, c *cluster, l *line) {
 	for must(l.SubmitMandates(t.Context(), request)).Results[0].Refusal != nil {
 		pause(t.Context(), 10*time.Millisecond) // This authority may lag.
 	}
-	want := []protocol.Reason{protocol.OK, protocol.BadMandateNumber, protocol.BadMandateNumber, protocol.BadSignature, protocol.UnknownVenue, protocol.BadAmount, protocol.OK}
+	want := []protocol.Reason{protocol.OK, protocol.BadMandateNumber, protocol.FutureMandate, protocol.BadSignature, protocol.UnknownVenue, protocol.BadAmount, protocol.OK}
 	request.Mandates = append(request.Mandates,
 		api.FromMandate(old),
 		signed(protocol.Mandate{Member: trudy, Venue: stolen, Number: math.MaxUint64, Limits: wide}, trudy),

@@ -142,7 +142,7 @@ func (j *judge) mandates() {
 			case reason == "":
 				g.answered = cmp.Or(g.answered, x.Got)
 				confirmed = append(confirmed, refusal{entry: x.entry, grant: g})
-			case reason == "BAD_MANDATE_NUMBER":
+			case reason == "BAD_MANDATE_NUMBER" || reason == "FUTURE_MANDATE":
 				misnumbered = append(misnumbered, refusal{entry: x.entry, grant: g})
 			default:
 				j.hold(mandatesBind, "a good mandate is refused only for its number or its key", reason == "KEY_REPLACED" && earns(j.newest(x.Got)) == reason, x.entry, m, reason)

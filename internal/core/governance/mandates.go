@@ -94,8 +94,10 @@ func (m *Mandates) Judge(net *protocol.Network, open uint64, mandate *protocol.M
 	switch {
 	case mandate.Number == last.Number && mandate.Limits == last.Limits && mandate.Revoke == last.Revoked && (live || last.Revoked):
 		return protocol.OK, true
-	case mandate.Number != last.Number+1:
+	case mandate.Number <= last.Number:
 		return protocol.BadMandateNumber, false
+	case mandate.Number > last.Number+1:
+		return protocol.FutureMandate, false
 	case last.cycle == open && last.changes >= protocol.MandateQuota && !(live && mandate.Revoke):
 		return protocol.QuotaSpent, false
 	}
@@ -157,7 +159,7 @@ func (c *StateMachine) ApplyMandates(height uint64, e machine.Entry) (changes []
 		Read: protocol.ReadMandate,
 		Answered: func(m *protocol.Mandate) bool {
 			reason, inForce := judge(m)
-			return inForce || reason == protocol.BadMandateNumber
+			return inForce || reason == protocol.BadMandateNumber || reason == protocol.FutureMandate
 		},
 		Postponed: func(m *protocol.Mandate) bool {
 			reason, _ := judge(m)
