@@ -86,6 +86,11 @@ func readChange(r *wire.Reader) Change {
 		return SetFailDays{Days: int(r.UpTo(MaxDays))}
 	case tagSetDatedLimit:
 		return SetDatedLimit{Obligations: int64(r.Uint32())}
+	case tagSetTotal:
+		return SetTotal{
+			Total: Total(r.Byte()),
+			Count: int64(r.Uint32()),
+		}
 	case tagRepairSchedule:
 		return RepairSchedule{
 			Cycle:    r.Uint(),

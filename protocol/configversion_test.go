@@ -36,7 +36,7 @@ var everyChange = []Change{
 	ReplaceOperator{6, publicKey("authority/6 operator 2")},
 	ReplaceNode{Node: 3, Info: NodeInfo{publicKey("new attest"), publicKey("new vote"), publicKey("new link"), "127.0.0.1:7100", "127.0.0.1:8100"}},
 	SetObligationLimit{Obligations: 5000}, SetEffort{Effort: EffortQuick},
-	ReleaseReservations{Member: "alice", Beneficiary: "bob", ID: "margin-7"},
+	ReleaseReservations{Member: "alice", Beneficiary: "bob", ID: "margin-7"}, SetTotal{Total: DatedTotal, Count: 900_000},
 }
 
 // amendmentVectors makes each change in turn, one to a cycle.

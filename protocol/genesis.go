@@ -72,6 +72,12 @@ type Genesis struct {
 	// DatedLimit is the most open obligations with a settlement date or a last day that a member can have
 	// signed. It can be a party to as many again from each venue.
 	DatedLimit int64 `json:"dated_limit"`
+	// ObligationTotal is the most new obligations that all members together can save in one cycle, and DatedTotal the most
+	// dated ones that they can have open. All venues together can have as many again. [Division] says how a total is shared.
+	ObligationTotal int64 `json:"obligation_total"`
+	DatedTotal      int64 `json:"dated_total"`
+	// SideTotal is the most unmatched sides that all members together can have.
+	SideTotal int64 `json:"side_total"`
 	// Shards is the number of parts into which identities are divided for intake.
 	Shards int `json:"shards"`
 	// Currency is what the cash is. It never changes.
@@ -117,12 +123,12 @@ type MemberInfo struct {
 	Key  Key    `json:"key"`
 }
 
-// DefaultGenesis returns the rules of production, with nobody listed yet.
+// DefaultGenesis returns the rules of production, with nobody listed yet. Their totals fit the smallest host in docs/SIZING.md.
 func DefaultGenesis(name string) Genesis {
 	return Genesis{
 		Version: Version, Name: name, CycleMS: 300_000, CarryCycles: 3,
-		Exclusion: ExcludeObligation, Effort: EffortDeep, DeadlineMS: 10_000, TradeDays: 5, ObligationLimit: 1_000_000, Shards: 1,
-		FailDays: 3, DatedLimit: 4_000_000,
+		Exclusion: ExcludeObligation, Effort: EffortDeep, DeadlineMS: 10_000, TradeDays: 5, Shards: 1, FailDays: 3,
+		ObligationLimit: 20_000, DatedLimit: 50_000, ObligationTotal: 240_000, DatedTotal: 600_000, SideTotal: 200_000,
 		Currency: Currency{Code: "EUR", MinorDigits: 2}, DefaultFaceValue: 100,
 	}
 }
@@ -216,7 +222,7 @@ func (g *Genesis) checkRules() error {
 	case len(g.Operators) != Authorities:
 		return fmt.Errorf("there must be %d operator_keys, one for each authority", Authorities)
 	}
-	return cmp.Or(checkEffort(g.Effort), SetFailDays{Days: g.FailDays}.check(), SetDatedLimit{Obligations: g.DatedLimit}.check())
+	return cmp.Or(checkEffort(g.Effort), SetFailDays{Days: g.FailDays}.check(), SetDatedLimit{Obligations: g.DatedLimit}.check(), g.checkTotals())
 }
 
 func (n *Network) indexNames() error {
@@ -294,7 +300,9 @@ func (g *Genesis) hash() Hash {
 	for _, v := range []int64{int64(g.Version), g.Origin, g.CycleMS, int64(g.CarryCycles), g.DeadlineMS, int64(g.TradeDays), g.ObligationLimit, int64(g.Shards)} {
 		b = wire.AppendUint(b, uint64(v))
 	}
-	b = wire.AppendUint(wire.AppendUint(b, g.FailDays), uint64(g.DatedLimit))
+	for _, v := range []int64{int64(g.FailDays), g.DatedLimit, g.ObligationTotal, g.DatedTotal, g.SideTotal} {
+		b = wire.AppendUint(b, uint64(v))
+	}
 	b = wire.AppendBytes(b, g.Exclusion)
 	b = wire.AppendBytes(b, g.Effort)
 	for _, k := range g.Operators {

@@ -138,12 +138,12 @@ var advice = map[Reason]string{
 	ModificationLimit: "You have held, released or marked as many obligations as this shard takes from one member in a cycle; send it again after the cut-off.",
 	Held:              "A party was still holding it when its carries or its days ran out; use a new trade id for a new trade.",
 
-	ObligationLimit: "This is not a refusal: a party has reached its limit of new obligations for this cycle; send it again after the cut-off.",
+	ObligationLimit: "This is not a refusal: a party has reached its limit of new obligations or cancellations for this cycle, or its portion of the network's total; send it again after the cut-off.",
 	RetryLimit:      "This is not a refusal: you have sent this node too many rows that saved nothing new; ask for their status instead, or send them again more slowly.",
 
 	Shortfall:           "Too little is available; fund the account, or have a reservation released, and use a new id.",
 	NettingBudget:       "The obligation would have fitted, but its parties' obligations spent their whole share of netting's budget; fund them, or send fewer that cannot settle, and use a new trade id.",
-	DatedLimit:          "The buyer, the seller or the venue had reached its limit of open obligations with dates; have some settle or cancel some, and use a new trade id.",
+	DatedLimit:          "The buyer, the seller or the venue had reached its limit of open obligations with dates, or its portion of the network's total; have some settle or cancel some, and use a new trade id.",
 	SupplyLimit:         "The asset's supply would pass 9223372036854775807; mint less.",
 	IDReused:            "This id was already used for something else; use a new id.",
 	UnknownReservation:  "No reservation has this id and these terms; check them with the member who made it.",
@@ -159,7 +159,7 @@ var advice = map[Reason]string{
 
 	UnknownVenue:     "That is not a venue of this network; check the name against the network's list of venues.",
 	VenueSuspended:   "The venue has been suspended by the authorities; its parties may sign the trade themselves, without a venue.",
-	VenueLimit:       "This is not a refusal: the venue has reached its limit of new obligations for this cycle; send it again after the cut-off.",
+	VenueLimit:       "This is not a refusal: the venue has reached its limit of new obligations for this cycle, or its portion of the network's total; send it again after the cut-off.",
 	NoMandate:        "The buyer or the seller has no live mandate for this venue; send it again once both have given one.",
 	OverMandate:      "It would have taken the buyer or the seller over a limit of its mandate for this venue; have the limit raised, and use a new trade id.",
 	BadMandateNumber: "The member's last mandate for this venue has this number or a later one, so this one cannot come into force, though it may have been in force before; read the last one before you sign another.",

@@ -14,7 +14,7 @@ const (
 	// MaxTolerance is the largest difference in cash that a buyer's side may allow, in minor units.
 	// A seller can take all of it by asking for more, so it must be small.
 	MaxTolerance = 2500
-	// MaxUnmatchedSides is how many unmatched sides each shard keeps for one sender.
+	// MaxUnmatchedSides bounds [Genesis.SideLimit].
 	MaxUnmatchedSides = 1 << 15
 )
 

@@ -90,6 +90,9 @@ var changeForms = []changeForm{
 		count, err := strconv.ParseInt(args[0], 10, 64)
 		return protocol.SetDatedLimit{Obligations: count}, err
 	}},
+	{usage: "obligation-total COUNT", help: "change how many new obligations all members can have in a cycle", parse: parseTotal(protocol.ObligationTotal)},
+	{usage: "dated-total COUNT", help: "change how many obligations with dates all members can have open", parse: parseTotal(protocol.DatedTotal)},
+	{usage: "side-total COUNT", help: "change how many unmatched sides all members can have", parse: parseTotal(protocol.SideTotal)},
 	{usage: "release-all MEMBER", help: "give a member back all that it has reserved for others", parse: func(args []string) (protocol.Change, error) {
 		return protocol.ReleaseReservations{Member: args[0]}, nil
 	}},
@@ -195,4 +198,11 @@ func parseAuthority(text string) (int, error) {
 		return 0, fmt.Errorf("%q is no authority: they are numbered from 0 to 6", text)
 	}
 	return id.Index(), nil
+}
+
+func parseTotal(total protocol.Total) func(args []string) (protocol.Change, error) {
+	return func(args []string) (protocol.Change, error) {
+		count, err := strconv.ParseInt(args[0], 10, 64)
+		return protocol.SetTotal{Total: total, Count: count}, err
+	}
 }

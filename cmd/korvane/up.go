@@ -54,11 +54,14 @@ A node that has been replaced stays down, and its successor is yours to run.`,
 	return cmd
 }
 
+// defaultMembers is the size of the market for which the default rules are made.
+const defaultMembers = 600
+
 func (f *upFlags) define(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.dir, "dir", "korvane-data", "folder for keys, data and logs")
 	flags.DurationVar(&f.cycle, "cycle", 5*time.Second, "time between cut-offs")
-	flags.IntVar(&f.members, "members", 600, "number of members")
+	flags.IntVar(&f.members, "members", defaultMembers, "number of members")
 	flags.IntVar(&f.securities, "securities", 3000, "number of securities")
 	flags.StringVar(&f.currency, "currency", protocol.DefaultGenesis("").Currency.Code, "the ISO 4217 `code` of the cash")
 	flags.StringVar(&f.exclusion, "exclusion", protocol.ExcludeObligation, `what a shortfall leaves out: "obligation" or "member"`)
@@ -66,7 +69,7 @@ func (f *upFlags) define(cmd *cobra.Command) {
 	flags.IntVar(&f.shards, "shards", 0, "number of intake shards (default 1, or one for each worker)")
 	flags.IntVar(&f.workers, "workers", 0, "worker processes at each authority; with 0 it is one process")
 	flags.IntVar(&f.carry, "carry", protocol.DefaultGenesis("").CarryCycles, "further cycles in which an obligation is tried before it is rejected")
-	flags.Int64Var(&f.obligationLimit, "obligation-limit", 0, "new obligations in one cycle to which a member can be a party (default 2,500 times the members, and at least a million)")
+	flags.Int64Var(&f.obligationLimit, "obligation-limit", 0, "new obligations in one cycle to which a member can be a party (default 20,000, or 2,500 times the members if they are over 600); the other limits and the totals rise with it")
 	flags.BoolVar(&f.json, "json", false, "describe the network as JSON")
 }
 
@@ -125,7 +128,12 @@ func (f *upFlags) genesis() (protocol.Genesis, error) {
 	g.Shards = cmp.Or(f.shards, f.workers, 1)
 	g.CarryCycles = f.carry
 	// In a larger market the busiest member is busier.
-	g.ObligationLimit = cmp.Or(f.obligationLimit, max(g.ObligationLimit, 2500*int64(f.members)))
+	limit := f.obligationLimit
+	if limit == 0 && f.members > defaultMembers {
+		limit = 2500 * int64(f.members)
+	}
+	g.RaiseLimits(limit)
+	g.ObligationLimit = cmp.Or(limit, g.ObligationLimit)
 	for i := range f.members {
 		g.Members = append(g.Members, protocol.MemberInfo{Name: fmt.Sprintf("M%04d", i+1)})
 	}

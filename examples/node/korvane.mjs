@@ -81,7 +81,7 @@ export class Network {
     const nodes = [...genesis.authorities, ...genesis.titlenet.replicas, ...genesis.reserve.replicas];
     this.issuers = [genesis.titlenet.issuer_key, genesis.reserve.issuer_key];
     const rules = [genesis.version, genesis.origin_ms, genesis.cycle_ms, genesis.carry_cycles, genesis.deadline_ms, genesis.trade_days, genesis.obligation_limit, genesis.shards,
-      genesis.fail_days, genesis.dated_limit];
+      genesis.fail_days, genesis.dated_limit, genesis.obligation_total, genesis.dated_total, genesis.side_total];
     const members = genesis.members ?? [], securities = genesis.securities ?? [];
     this.id = H(text('korvane/1/network'), text(genesis.name), ...[...nodes.flatMap(keysOf), ...this.issuers].map(hex),
       ...rules.map(n => uint(n)), text(genesis.exclusion), text(genesis.effort), ...genesis.operator_keys.map(hex),

@@ -53,6 +53,7 @@ func TestAThirdAttemptCommitsThoughNodesAreKilledOnTheWay(t *testing.T) {
 	t.Parallel()
 	const cycle, price = 1, 100
 	g := protocol.DefaultGenesis("attempts")
+	g.RaiseLimits(1_000_000)
 	g.CycleMS = day.Milliseconds()
 	g.CarryCycles = 0
 	noDeadline(&g, nil)

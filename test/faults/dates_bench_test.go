@@ -155,8 +155,8 @@ func (m *datedMarket) ordinary(name string, dated int, timing protocol.Timing) {
 
 func BenchmarkDates(b *testing.B) {
 	g := protocol.DefaultGenesis("dates")
+	g.RaiseLimits(protocol.MaxObligationLimit)
 	g.CycleMS = (30 * time.Minute).Milliseconds()
-	g.DatedLimit = protocol.MaxObligationLimit
 	addOutsiders(&g, datedMembers)
 	for i := range datedSecurities {
 		g.Securities = append(g.Securities, fmt.Sprint("BOND", i))

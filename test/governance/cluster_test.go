@@ -53,6 +53,7 @@ func newKey(name string) *edsig.PrivateKey { return edsig.NewKey(sha256.Sum256([
 // the amendments only from a checkpoint. Two authorities keep their shards in workers.
 func start(t *testing.T) *cluster {
 	g := protocol.DefaultGenesis("governance")
+	g.RaiseLimits(1_000_000)
 	g.CycleMS, g.DeadlineMS, g.CarryCycles, g.Shards, g.Securities = 250, time.Hour.Milliseconds(), 1<<20, 2, []string{bond, doomedBond}
 	for _, name := range append(traders, others...) {
 		g.Members = append(g.Members, protocol.MemberInfo{Name: name})

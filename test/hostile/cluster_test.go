@@ -74,6 +74,7 @@ func startWith(t testing.TB, changeRules func(*protocol.Genesis), moreMembers ..
 		t.Skip("it runs a cluster")
 	}
 	g := protocol.DefaultGenesis("hostile")
+	g.RaiseLimits(1_000_000)
 	g.CycleMS, g.Securities = 1000, []string{bond}
 	changeRules(&g)
 	for _, name := range append([]string{ada, bob, mallory, trudy}, moreMembers...) {

@@ -37,10 +37,11 @@ const (
 	reinstateVenue      = 34
 	replaceVenueKey     = 35
 	setVenueLimit       = 36
+	setTotal            = 50
 )
 
 // changeKinds names each change, and lists its fields: a text, a key, a uint, a byte, a successor with its consent,
-// a cut-off, or the two texts that narrow a release.
+// a cut-off, which total, or the two texts that narrow a release.
 var changeKinds = [...]struct{ name, fields string }{
 	admit: {"admit", "tk"}, suspend: {"suspend", "t"}, reinstate: {"reinstate", "t"}, replaceKey: {"replace key", "tk"},
 	list: {"list", "tu"}, delist: {"delist", "t"}, setCycle: {"cycle", "u"}, setExclusion: {"exclusion", "t"},
@@ -51,6 +52,7 @@ var changeKinds = [...]struct{ name, fields string }{
 	releaseReservations: {"release reservations", "tr"},
 	admitVenue:          {"admit venue", "tku"}, suspendVenue: {"suspend venue", "t"}, reinstateVenue: {"reinstate venue", "t"},
 	replaceVenueKey: {"replace venue key", "tk"}, setVenueLimit: {"venue limit", "tu"},
+	setTotal: {"total", "wu"},
 }
 
 type change struct {
@@ -62,6 +64,7 @@ type change struct {
 	consent []byte
 
 	cutoffMS        uint64 // of a repair
+	total           int    // which one is set
 	beneficiary, id string // of a release; an empty one means any
 }
 
@@ -85,6 +88,8 @@ func (c change) encode() enc {
 			e = e.raw(c.successor()[1:]).raw(c.consent)
 		case 'c':
 			e = e.uint(c.cutoffMS)
+		case 'w':
+			e = e.byte(c.total)
 		case 'r':
 			e = e.text(c.beneficiary).text(c.id)
 		}
@@ -112,6 +117,8 @@ func (d *dec) change() (c change) {
 			c.consent = d.raw(64)
 		case 'c':
 			c.cutoffMS = d.uint()
+		case 'w':
+			c.total = d.byte()
 		case 'r':
 			c.beneficiary = d.text()
 			c.id = d.text()

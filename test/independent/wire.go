@@ -155,6 +155,9 @@ type network struct {
 	ObligationLimit   uint64 `json:"obligation_limit"`
 	FailDays          uint64 `json:"fail_days"`
 	DatedLimit        uint64 `json:"dated_limit"`
+	ObligationTotal   uint64 `json:"obligation_total"`
+	DatedTotal        uint64 `json:"dated_total"`
+	SideTotal         uint64 `json:"side_total"`
 	Shards            uint32
 	Exclusion         string
 	Effort            string
@@ -204,7 +207,8 @@ func parseGenesis(data []byte) (*network, error) {
 		e = e.raw(node.Attest).raw(node.Vote).raw(node.Link)
 	}
 	e = e.raw(n.TitleNet.Issuer).raw(n.Reserve.Issuer).uint(n.Version).uint(uint64(n.Origin)).uint(uint64(n.CycleMS)).uint(n.Carry).uint(n.DeadlineMS).
-		uint(uint64(n.TradeDays)).uint(n.ObligationLimit).uint(uint64(n.Shards)).uint(n.FailDays).uint(n.DatedLimit).text(n.Exclusion).text(n.Effort)
+		uint(uint64(n.TradeDays)).uint(n.ObligationLimit).uint(uint64(n.Shards)).uint(n.FailDays).uint(n.DatedLimit).
+		uint(n.ObligationTotal).uint(n.DatedTotal).uint(n.SideTotal).text(n.Exclusion).text(n.Effort)
 	for i, key := range n.Operators {
 		e, ed.keys[operatorName(i)] = e.raw(key), key
 	}

@@ -35,6 +35,7 @@ func TestReadsAndBallotsAreAnsweredWhileNettingIsHeldBack(t *testing.T) {
 	}
 	const ada, bob, eve, bond = 0, 1, 2, 1
 	g := protocol.DefaultGenesis("held")
+	g.RaiseLimits(1_000_000)
 	g.CycleMS = 3000
 	g.Securities = []string{generate.ISIN(0)}
 	g.Members = []protocol.MemberInfo{{Name: "ada"}, {Name: "bob"}, {Name: "eve"}}

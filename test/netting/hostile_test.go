@@ -51,6 +51,7 @@ func newAttack(t testing.TB, pattern hostilebook.Pattern) *attack {
 		t.Fatal(err)
 	}
 	a := &attack{genesis: protocol.DefaultGenesis("attack"), honest: len(w.Trades)}
+	a.genesis.RaiseLimits(1_000_000)
 	a.cast = hostilebook.Strangers(protocol.Member(len(w.Members)), protocol.Asset(len(w.Securities)+1))
 	for _, name := range append(w.Members, "mallory", "trudy", "eve", "oscar") {
 		a.genesis.Members = append(a.genesis.Members, protocol.MemberInfo{Name: name})

@@ -50,6 +50,7 @@ type market struct {
 func open(t *testing.T, workers int) *market {
 	t.Parallel()
 	g := protocol.DefaultGenesis("office")
+	g.RaiseLimits(1_000_000)
 	g.CycleMS, g.CarryCycles, g.Shards, g.Securities = 400, 1000, 2, []string{plentiful, scarce}
 	g.Members = []protocol.MemberInfo{{Name: "ada"}, {Name: "bob"}, {Name: "cyd"}}
 	local := harness.Cluster(t, g, localnet.Options{Workers: workers})

@@ -24,6 +24,7 @@ func BenchmarkAVenuesSDK(b *testing.B) {
 		}
 	}
 	g := protocol.DefaultGenesis("venue")
+	g.RaiseLimits(1_000_000)
 	g.Shards = 2
 	g.Securities = []string{plentiful}
 	g.Members = []protocol.MemberInfo{{Name: "ada"}, {Name: "bob"}}

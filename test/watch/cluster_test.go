@@ -78,6 +78,7 @@ func create(t *testing.T, o localnet.Options) *cluster {
 		t.Skip("it runs a cluster")
 	}
 	g := protocol.DefaultGenesis("test")
+	g.RaiseLimits(1_000_000)
 	g.CycleMS, g.DeadlineMS, g.CarryCycles, g.Securities = 500, time.Hour.Milliseconds(), 1, []string{bond}
 	g.Members = []protocol.MemberInfo{{Name: ada}, {Name: bob}, {Name: hostile}}
 	local := harness.Cluster(t, g, o)

@@ -2,7 +2,6 @@ package council
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sort"
 	"time"
@@ -72,6 +71,8 @@ type dateTally struct {
 	open byVenue[int64]
 	// openInAll counts the same obligations by venue alone.
 	openInAll [protocol.MaxVenues + 1]int64
+	// fromVenues is the sum of openInAll over the venues, without what members have signed.
+	fromVenues int64
 	// early and overLimit are sorted positions: of obligations whose date has not come, and of those that were not admitted.
 	early, overLimit []uint32
 	// stretches has the timing of each obligation that is not carried. Those before the first have none.
@@ -146,6 +147,9 @@ func (t *Tally) beginDates() {
 			d.openInAll[venue] += count
 		}
 		d.openInAll[venue] /= 2 // Each has two parties.
+		if venue != 0 {
+			d.fromVenues += d.openInAll[venue]
+		}
 	}
 }
 
@@ -159,22 +163,21 @@ func (d *dateTally) add(r intake.Run, terms []netting.Obligation, position int, 
 		s.position = uint32(position)
 		d.stretches = append(d.stretches, s)
 	}
-	if s.last == 0 {
+	if s.last == 0 || r.Cancelled {
 		return
-	}
-	limitInAll := int64(math.MaxInt64)
-	if r.Venue != 0 {
-		limitInAll = d.rules.VenueDatedLimit(r.Venue)
 	}
 	for i := range terms {
 		o, at := &terms[i], uint32(position+i)
 		switch {
 		case len(refused) > 0 && refused[0] == at:
 			refused = refused[1:]
-		case max(*d.open.at(r.Venue, o.Buyer), *d.open.at(r.Venue, o.Seller)) >= d.rules.DatedLimit, d.openInAll[r.Venue] >= limitInAll:
+		case !d.hasRoom(r.Venue, o):
 			d.overLimit = append(d.overLimit, at)
 		default:
 			d.openInAll[r.Venue]++
+			if r.Venue != 0 {
+				d.fromVenues++
+			}
 			d.open[r.Venue][o.Buyer]++
 			d.open[r.Venue][o.Seller]++
 			if s.due > d.day {
@@ -182,6 +185,20 @@ func (d *dateTally) add(r intake.Run, terms []netting.Obligation, position int, 
 			}
 		}
 	}
+}
+
+// hasRoom reports whether one more dated obligation is within its parties' limits and the total.
+// The venues have a total of their own, so they cannot keep out what members sign.
+func (d *dateTally) hasRoom(venue protocol.Venue, o *netting.Obligation) bool {
+	buyer, seller := *d.open.at(venue, o.Buyer), *d.open.at(venue, o.Seller)
+	if max(buyer, seller) >= d.rules.DatedLimit {
+		return false
+	}
+	if venue == 0 {
+		return protocol.Divide(d.rules.DatedTotal, len(d.rules.Members), 1).Room(d.openInAll[0], min(buyer, seller)) > 0
+	}
+	own := d.openInAll[venue]
+	return own < d.rules.VenueDatedLimit(venue) && protocol.Divide(d.rules.DatedTotal, len(d.rules.Venues), 1).Room(d.fromVenues, own) > 0
 }
 
 // timingAt returns the stretch of an obligation that is not carried, without the stretch's position.

@@ -41,7 +41,7 @@ func newCalendar() *calendar {
 			name := fmt.Sprint(len(g.Members))
 			g.Members = append(g.Members, protocol.MemberInfo{Name: name, Key: cast.Key(name)})
 		}
-		g.DatedLimit = protocol.MaxObligationLimit
+		g.RaiseLimits(protocol.MaxObligationLimit)
 	}).Net
 	c.Council = New(net, c.history)
 	return c

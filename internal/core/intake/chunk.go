@@ -34,7 +34,9 @@ type Run struct {
 	Mandates uint64
 	// Timing is the same for them all. It leaves out the time for acceptance, which has done its work.
 	Timing protocol.Timing
-	Count  int
+	// Cancelled says that they are dated, and that their cancellations saved them. They count against no limit on what is open.
+	Cancelled bool
+	Count     int
 }
 
 // Len returns how much of the sequence the chunk covers.
@@ -50,27 +52,32 @@ func (p *Chunk) add(run Run, terms []netting.Obligation) {
 	p.Terms = append(p.Terms, terms...)
 }
 
-// appendRun appends a run, or makes the last one longer if it is of the same block, venue, mandates and timing.
+// appendRun appends a run, or makes the last one longer if they differ only in their counts.
 func appendRun(runs []Run, run Run) []Run {
-	if last := len(runs) - 1; last >= 0 && runs[last].Height == run.Height && runs[last].Venue == run.Venue && runs[last].Mandates == run.Mandates && runs[last].Timing == run.Timing {
-		runs[last].Count += run.Count
-		return runs
+	if len(runs) > 0 {
+		last, alike := &runs[len(runs)-1], run
+		alike.Count = last.Count
+		if alike == *last {
+			last.Count += run.Count
+			return runs
+		}
 	}
 	return append(runs, run)
 }
 
 func (r Run) append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, r.Height), r.Venue), r.Mandates)
-	return wire.AppendUint(r.Timing.AppendTiming(b), r.Count)
+	return wire.AppendUint(wire.AppendBool(r.Timing.AppendTiming(b), r.Cancelled), r.Count)
 }
 
 func readRun(r *wire.Reader) Run {
 	return Run{
-		Height:   r.Uint(),
-		Venue:    protocol.Venue(r.UpTo(protocol.MaxVenues)),
-		Mandates: r.Uint(),
-		Timing:   protocol.ReadTiming(r),
-		Count:    int(r.Uint32()),
+		Height:    r.Uint(),
+		Venue:     protocol.Venue(r.UpTo(protocol.MaxVenues)),
+		Mandates:  r.Uint(),
+		Timing:    protocol.ReadTiming(r),
+		Cancelled: r.Bool(),
+		Count:     int(r.Uint32()),
 	}
 }
 

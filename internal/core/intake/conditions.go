@@ -158,7 +158,10 @@ func readModificationCounts(r *wire.Reader) modificationCounts {
 
 // modificationsLeft returns how many more obligations a member may modify in the open cycle, in this shard.
 func (s *Shard) modificationsLeft(member protocol.Member) int64 {
-	return max(protocol.MaxModifications/int64(s.net.Shards), protocol.MaxParts) - s.modifiedBy[member]
+	total := protocol.Divide(s.net.ChangeTotal(), len(s.net.Members), s.net.Shards)
+	total.Portion = max(total.Portion, protocol.MaxParts)
+	own := s.modifiedBy[member]
+	return min(max(protocol.MaxModifications/int64(s.net.Shards), protocol.MaxParts)-own, total.Room(int64(len(s.modified)), own))
 }
 
 // judgeModification is judgeOneSided for a modification.

@@ -114,19 +114,32 @@ func CancellationOf(records machine.Records, ref Ref) (Cancellation, bool) {
 // which it strikes it. Only the council knows whether the obligation is still due by then, so
 // it is told of every part of a shaped trade.
 func (s *Shard) cancel(ref Ref, row *Row, signedIn uint32, filing *Filing) protocol.Answer {
-	answer, isNew := s.judgeCancellation(ref, row, signedIn)
+	answer, isNew := s.judgeSignedCancellation(ref, row, signedIn)
 	if isNew {
-		s.saveCancellation(ref, row.PartCount(), filing)
+		s.saveCancellation(ref, row, filing)
 	}
 	return answer
 }
 
-func (s *Shard) saveCancellation(ref Ref, parts int, filing *Filing) {
+func (s *Shard) saveCancellation(ref Ref, trade *Row, filing *Filing) {
+	parts := trade.PartCount()
+	if ref.Cycle < s.Open() {
+		s.usage.cancelled.add(trade.Buyer, trade.Seller, int64(parts))
+	}
 	s.records.Put(cancellationKey(ref), wire.AppendUint(wire.AppendUint(nil, s.Open()), s.open.last+1))
 	for part := range parts {
 		s.cancelled = append(s.cancelled, PartRef(ref, part))
 		filing.Cancelled = append(filing.Cancelled, PartRef(ref, part))
 	}
+}
+
+// judgeSignedCancellation is judgeCancellation for a row that both parties have signed, and so has the trade's terms.
+func (s *Shard) judgeSignedCancellation(ref Ref, row *Row, signedIn uint32) (_ protocol.Answer, isNew bool) {
+	answer, isNew := s.judgeCancellation(ref, row, signedIn)
+	if isNew && s.overCancellationLimit(ref, row) {
+		return protocol.Answer{Reason: protocol.ObligationLimit}, false
+	}
+	return answer, isNew
 }
 
 // judgeCancellation returns the answer to the cancellation of a saved obligation, and whether it is to be saved now.

@@ -8,27 +8,93 @@ import (
 	"korvane.example/korvane/protocol"
 )
 
-// A usage counts, for each member, the obligations of the open cycle to which it is a party.
-// The council must hold a whole cycle in memory, so no two members may make one as large as they like.
-type usage struct {
+// partyCounts has, for each member, to how many of some obligations it is a party.
+type partyCounts struct {
 	byMember []int64
 	most     int64 // the highest of those counts
-	// byVenue counts those that came in each venue's bundles, which are in no member's count.
+	all      int64 // the obligations
+}
+
+func (c *partyCounts) add(buyer, seller protocol.Member, obligations int64) {
+	for _, member := range [...]protocol.Member{buyer, seller} {
+		if missing := int(member) + 1 - len(c.byMember); missing > 0 {
+			c.byMember = append(c.byMember, make([]int64, missing)...)
+		}
+		c.byMember[member] += obligations
+		c.most = max(c.most, c.byMember[member])
+	}
+	c.all += obligations
+}
+
+func (c *partyCounts) of(member protocol.Member) int64 {
+	if int(member) >= len(c.byMember) {
+		return 0
+	}
+	return c.byMember[member]
+}
+
+func appendCount(count int64, b []byte) []byte { return wire.AppendInt(b, count) }
+
+func readPartyCounts(r *wire.Reader) partyCounts {
+	c := partyCounts{byMember: wire.List(r, 1, (*wire.Reader).Int)}
+	for _, count := range c.byMember {
+		c.most = max(c.most, count)
+		c.all += count
+	}
+	c.all /= 2 // Each has two parties.
+	return c
+}
+
+// A quota is a shard's part of a limit for each member, and of a total.
+type quota struct {
+	limit int64
+	total protocol.Division
+}
+
+// quotaOf divides a limit and a total. Shards share nothing, so each gets an equal part.
+func (s *Shard) quotaOf(limit, total int64) quota {
+	shards := int64(s.net.Shards)
+	return quota{limit: (limit + shards - 1) / shards, total: protocol.Divide(total, len(s.net.Members), s.net.Shards)}
+}
+
+// headroom returns how many more obligations with each other a buyer and a seller may each be party to.
+func (q quota) headroom(used *partyCounts, buyer, seller protocol.Member) [2]int64 {
+	inTotal := q.total.Room(used.all, min(used.of(buyer), used.of(seller)))
+	return [2]int64{min(q.limit-used.of(buyer), inTotal), min(q.limit-used.of(seller), inTotal)}
+}
+
+// refuses reports whether a trade would take either party over its limit, or has no room in the total. For
+// members that have used nothing, one trade is over neither, or else a large shape would wait for ever.
+func (q quota) refuses(used *partyCounts, trade *Row) bool {
+	parts := int64(trade.PartCount())
+	least, most := min(used.of(trade.Buyer), used.of(trade.Seller)), max(used.of(trade.Buyer), used.of(trade.Seller))
+	return most > 0 && most+parts > q.limit || least > 0 && parts > q.total.Room(used.all, least)
+}
+
+// reached reports whether some trade of the largest shape may be refused.
+func (q quota) reached(used *partyCounts) bool {
+	return used.most > 0 && (used.most+protocol.MaxParts > q.limit || protocol.MaxParts > q.total.Room(used.all, used.most))
+}
+
+// A usage counts what the open cycle has. The council must hold a whole cycle in
+// memory, so neither two members nor all of them may make one as large as they like.
+type usage struct {
+	// signed has the new obligations that members have signed.
+	signed partyCounts
+	// byVenue counts those that came in each venue's bundles, which are in no member's count, and bundled is their sum.
 	byVenue [protocol.MaxVenues + 1]int64
+	bundled int64
+	// cancelled has the cancellations of earlier cycles' obligations. The cycle's own are counted as new already.
+	cancelled partyCounts
 }
 
 func (u *usage) add(bundledBy protocol.Venue, terms netting.Obligation) {
-	if bundledBy != 0 {
-		u.byVenue[bundledBy]++
+	if bundledBy == 0 {
+		u.signed.add(terms.Buyer, terms.Seller, 1)
 		return
 	}
-	for _, member := range [...]protocol.Member{terms.Buyer, terms.Seller} {
-		if missing := int(member) + 1 - len(u.byMember); missing > 0 {
-			u.byMember = append(u.byMember, make([]int64, missing)...)
-		}
-		u.byMember[member]++
-		u.most = max(u.most, u.byMember[member])
-	}
+	u.byVenue[bundledBy]++
+	u.bundled++
 }
 
 func (u *usage) append(b []byte) []byte {
@@ -36,48 +102,52 @@ func (u *usage) append(b []byte) []byte {
 	for len(venues) > 0 && venues[len(venues)-1] == 0 {
 		venues = venues[:len(venues)-1]
 	}
-	appendCount := func(count int64, b []byte) []byte { return wire.AppendInt(b, count) }
-	return wire.AppendList(wire.AppendList(b, u.byMember, appendCount), venues, appendCount)
+	b = wire.AppendList(wire.AppendList(b, u.signed.byMember, appendCount), u.cancelled.byMember, appendCount)
+	return wire.AppendList(b, venues, appendCount)
 }
 
 func readUsage(r *wire.Reader) usage {
-	u := usage{byMember: wire.List(r, 1, (*wire.Reader).Int)}
+	u := usage{
+		signed:    readPartyCounts(r),
+		cancelled: readPartyCounts(r),
+	}
 	venues := wire.List(r, 1, (*wire.Reader).Int)
 	r.Require(len(venues) == 0 || len(venues) <= len(u.byVenue) && venues[len(venues)-1] != 0)
 	copy(u.byVenue[:], venues)
-	for _, count := range u.byMember {
-		u.most = max(u.most, count)
+	for _, count := range venues {
+		u.bundled += count
 	}
 	return u
 }
 
-func (u *usage) of(member protocol.Member) int64 {
-	if int(member) >= len(u.byMember) {
-		return 0
-	}
-	return u.byMember[member]
+func (s *Shard) obligationQuota() quota {
+	return s.quotaOf(s.net.ObligationLimit, s.net.ObligationTotal)
 }
 
-// limit returns this shard's part of each member's limit. Shards share nothing, so each gets an equal part.
-func (s *Shard) limit() int64 {
-	shards := int64(s.net.Shards)
-	return (s.net.ObligationLimit + shards - 1) / shards
+func (s *Shard) cancellationQuota() quota {
+	return s.quotaOf(s.net.CancellationLimit(), s.net.ChangeTotal())
 }
 
-// overLimit reports whether a trade would take either party over its limit in the open cycle. Two
-// members that have used nothing may always make one trade, or else a shape above the limit would wait for ever.
-func (s *Shard) overLimit(row *Row) bool {
-	used := max(s.usage.of(row.Buyer), s.usage.of(row.Seller))
-	return used > 0 && used+int64(row.PartCount()) > s.limit()
+// limit returns this shard's part of each member's limit of new obligations.
+func (s *Shard) limit() int64 { return s.obligationQuota().limit }
+
+// overLimit reports whether a new trade must wait for the next cycle.
+func (s *Shard) overLimit(row *Row) bool { return s.obligationQuota().refuses(&s.usage.signed, row) }
+
+// overCancellationLimit reports whether the cancellation of a trade that is saved at a position must wait for the next
+// cycle. Cancellations have a count of their own, so a member that can save no more can still cancel.
+func (s *Shard) overCancellationLimit(ref Ref, trade *Row) bool {
+	return ref.Cycle < s.Open() && s.cancellationQuota().refuses(&s.usage.cancelled, trade)
 }
 
-// LimitReached reports whether some member or venue is so near its limit in the open cycle that a trade of the largest shape is over it.
+// LimitReached reports whether some member or venue is so near a limit or a total in the open cycle that a trade of the largest shape is over it.
 func (s *Shard) LimitReached() bool {
-	return s.usage.most > 0 && s.usage.most+protocol.MaxParts > s.limit() || s.venueLimitReached() || s.matching.mostWritten >= s.limit()
+	return s.obligationQuota().reached(&s.usage.signed) || s.cancellationQuota().reached(&s.usage.cancelled) ||
+		s.venueLimitReached() || s.matching.mostWritten >= s.limit()
 }
 
 // Headroom returns how many more obligations the buyer and the seller of a row may each be party to in the
-// open cycle. The limit does not apply to the cancellation of an obligation that is saved. For a venue's
+// open cycle, or how many more they may cancel if the row cancels one that is saved. For a venue's
 // trade, both numbers are the venue's own headroom, and for a side both are the least that its sender has under any limit.
 func (s *Shard) Headroom(o *protocol.Obligation) [2]int64 {
 	if o.Side.Modify {
@@ -89,16 +159,24 @@ func (s *Shard) Headroom(o *protocol.Obligation) [2]int64 {
 		room := s.sideHeadroom(o)
 		return [2]int64{room, room}
 	}
+	terms := TermsOf(s.net, o)
 	if o.Cancel {
-		if _, saved := s.Find(&o.Identity); saved {
+		switch ref, saved := s.Find(&o.Identity); {
+		case saved && ref.Cycle < s.Open():
+			return s.cancellationQuota().headroom(&s.usage.cancelled, terms.Buyer, terms.Seller)
+		case saved:
 			return [2]int64{math.MaxInt64, math.MaxInt64}
 		}
 	}
 	if venue, listed := s.net.Venue(o.Venue); listed && o.FromVenue() {
 		return [2]int64{s.venueHeadroom(venue), s.venueHeadroom(venue)}
 	}
-	terms := TermsOf(s.net, o)
-	return [2]int64{s.limit() - s.usage.of(terms.Buyer), s.limit() - s.usage.of(terms.Seller)}
+	return s.obligationQuota().headroom(&s.usage.signed, terms.Buyer, terms.Seller)
+}
+
+// sideRoom returns how many more sides like this one its sender may surely have unmatched.
+func (s *Shard) sideRoom(row *Row) int64 {
+	return s.matching.unmatched.room(row, quota{limit: s.net.SideLimit(), total: protocol.Divide(s.net.SideTotal, len(s.net.Members), s.net.Shards)})
 }
 
 func (s *Shard) sideHeadroom(o *protocol.Obligation) int64 {
@@ -107,7 +185,8 @@ func (s *Shard) sideHeadroom(o *protocol.Obligation) int64 {
 		return 0
 	}
 	// A side that would save anything now has room for itself, even if that is only because it completes a pair or ends a side.
-	room := min(s.writesLeft(&row), s.limit()-max(s.usage.of(row.Buyer), s.usage.of(row.Seller)), int64(s.matching.unmatched.room(&row)))
+	parties := s.obligationQuota().headroom(&s.usage.signed, row.Buyer, row.Seller)
+	room := min(s.writesLeft(&row), parties[0], parties[1], s.sideRoom(&row))
 	return max(room, int64(2*row.PartCount()))
 }
 
@@ -131,6 +210,6 @@ func (s *Shard) Preview(o *protocol.Obligation, signedIn uint32) (reason protoco
 	if isNew || !o.Cancel || answer.Reason != protocol.OK {
 		return answer.Reason, isNew
 	}
-	answer, isNew = s.judgeCancellation(s.refOf(&earlier.trade), &row, signedIn)
+	answer, isNew = s.judgeSignedCancellation(s.refOf(&earlier.trade), &row, signedIn)
 	return answer.Reason, isNew
 }

@@ -327,7 +327,7 @@ func (s *Shard) judgeNewSide(row *Row, signedIn uint32, earliest, latest protoco
 		return refuseSide(protocol.SideExists)
 	case ruling.opposite != nil:
 		return sideRuling{answer: protocol.Answer{Cycle: s.Open()}, effect: matchSide, opposite: ruling.opposite, earlier: ruling.earlier}
-	case s.matching.unmatched.room(row) <= 0:
+	case s.sideRoom(row) <= 0:
 		return refuseSide(protocol.SideLimit)
 	case s.writesLeft(row) <= 0:
 		return refuseSide(protocol.ObligationLimit)
@@ -401,6 +401,9 @@ func (s *Shard) judgeRequest(row *Row, signedIn uint32) sideRuling {
 	case !isNew:
 		return sideRuling{answer: answer}
 	case s.requested(&earlier.trade, row.Side.From.Other()):
+		if s.overCancellationLimit(s.refOf(&earlier.trade), &earlier.trade.Row) {
+			return refuseSide(protocol.ObligationLimit)
+		}
 		return sideRuling{answer: answer, effect: completeRequests, earlier: earlier}
 	case s.requested(&earlier.trade, row.Side.From):
 		return refuseSide(protocol.CancellationRequested)
@@ -428,7 +431,7 @@ func (s *Shard) answerOneSided(a *answering, i int) (_ protocol.Answer, changed 
 	case keepRequest:
 		s.records.Put(s.requestKey(trade, row.Side.From), nil)
 	case completeRequests:
-		s.saveCancellation(s.refOf(trade), trade.PartCount(), &a.filing)
+		s.saveCancellation(s.refOf(trade), &trade.Row, &a.filing)
 	case modifyTrade:
 		s.modify(row, trade, &a.filing)
 	}

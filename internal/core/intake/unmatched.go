@@ -208,14 +208,15 @@ func (b *unmatchedSides) oldestOpposite(row *Row) (oldest *unmatchedSide) {
 	return oldest
 }
 
-// room returns how many more sides like this one its sender may surely have unmatched.
-func (b *unmatchedSides) room(row *Row) int {
-	room := protocol.MaxUnmatchedSides - b.count[row.sender()]
+// room returns how many more sides like this one its sender may surely have under a quota.
+func (b *unmatchedSides) room(row *Row, q quota) int64 {
+	own := int64(b.count[row.sender()])
+	room := min(q.limit-own, q.total.Room(int64(len(b.byKey)), own))
 	if row.TradeID != "" {
 		return room
 	}
 	if queues := b.bands[bandOf(row, row.Side.From)]; queueFor(queues, row) < 0 {
-		return min(room, queuesPerBand-len(queues))
+		return min(room, int64(queuesPerBand-len(queues)))
 	}
 	return room
 }

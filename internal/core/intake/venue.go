@@ -14,7 +14,9 @@ func (s *Shard) mandated(row *Row) bool {
 func (s *Shard) venueHeadroom(venue protocol.Venue) int64 {
 	// The part is rounded down, so that all shards together keep to the limit. No shard may be closed to the venue for good.
 	part := max(1, s.net.Venues[venue-1].Limit/int64(s.net.Shards))
-	return part - s.usage.byVenue[venue]
+	own := s.usage.byVenue[venue]
+	// The venues have a total of their own, for the same reason.
+	return min(part-own, protocol.Divide(s.net.ObligationTotal, len(s.net.Venues), s.net.Shards).Room(s.usage.bundled, own))
 }
 
 // overVenueLimit is overLimit for a trade of a bundle.
@@ -40,7 +42,7 @@ func (s *Shard) refusal(row *Row, signedIn uint32, earliest, latest protocol.Dat
 		return protocol.KeyReplaced
 	case barred != protocol.OK:
 		return barred
-	case bundled && s.net.VenueSuspended(row.Venue):
+	case row.Venue != 0 && s.net.VenueSuspended(row.Venue):
 		return protocol.VenueSuspended
 	case bundled && !s.mandated(row):
 		return protocol.NoMandate

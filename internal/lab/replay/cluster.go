@@ -27,8 +27,8 @@ func SetRules(g *protocol.Genesis, spec workload.Spec, rows int64) {
 	g.CarryCycles = spec.CarryCycles
 	g.Exclusion = spec.Exclusion
 	g.Securities = spec.Securities
-	// A workload names no limit, so it gets one that it cannot reach, however its rows fall among the shards.
-	g.ObligationLimit = max(g.ObligationLimit, min(2*rows, protocol.MaxObligationLimit))
+	// A workload names no limits, so it gets some that it cannot reach, however its rows fall among the shards.
+	g.RaiseLimits(max(2*rows, 1_000_000))
 	g.Members = nil
 	for _, name := range spec.Members {
 		g.Members = append(g.Members, protocol.MemberInfo{Name: name})

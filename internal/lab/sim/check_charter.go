@@ -152,6 +152,8 @@ func (c *checker) forbids(o protocol.Obligation) protocol.Reason {
 		return protocol.KeyReplaced
 	case first != nil:
 		return protocol.OK
+	case c.bars(l, o.Buyer, o.Seller, o.ISIN) == protocol.OK && o.Venue != "" && l.venueSuspended[slices.Index(cast.Venues, o.Venue)]:
+		return protocol.VenueSuspended
 	}
 	return c.bars(l, o.Buyer, o.Seller, o.ISIN)
 }

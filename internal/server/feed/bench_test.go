@@ -44,7 +44,8 @@ func largeCycle(b *testing.B) Source {
 	}
 	sized := cast.Sized(benchMembers, benchSecurities).Net
 	c := cast.New(func(g *protocol.Genesis) {
-		g.Members, g.Securities, g.ObligationLimit = sized.Members, sized.Securities, 1<<30
+		g.Members, g.Securities = sized.Members, sized.Securities
+		g.RaiseLimits(protocol.MaxObligationLimit)
 	})
 	var records diskRecords
 	var err error

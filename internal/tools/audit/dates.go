@@ -17,6 +17,39 @@ type dateBook struct {
 	// open counts the dated obligations that the cycle leaves open, and grown has the parties to the new ones.
 	open  map[datedParty]int64
 	grown map[datedParty]bool
+	// signed and bundled count the same obligations against the members' total, and against the venues'.
+	signed, bundled totalBook
+}
+
+// A totalBook counts the dated obligations that a cycle leaves open under one total.
+type totalBook struct {
+	older, added int64
+	// olderOf counts the older ones of each member, or of each venue.
+	olderOf map[int]int64
+}
+
+func (b *totalBook) take(isNew bool, holders ...int) {
+	if isNew {
+		b.added++
+		return
+	}
+	if b.olderOf == nil {
+		b.olderOf = map[int]int64{}
+	}
+	b.older++
+	for _, holder := range holders {
+		b.olderOf[holder]++
+	}
+}
+
+// within reports whether the older obligations left room for the new ones, in the common half or in some portions.
+func (b *totalBook) within(total int64, holders int) bool {
+	d := protocol.Divide(total, holders, 1)
+	room := max(0, d.Common-b.older) + int64(holders)*d.Portion
+	for _, count := range b.olderOf {
+		room -= min(count, d.Portion)
+	}
+	return b.added <= room
 }
 
 type datedParty struct {
@@ -64,6 +97,11 @@ func (b *dateBook) take(d *due, status council.Status) error {
 	case status.LastDay != d.lastDay:
 		return fmt.Errorf("is given the last day %d, and not %d", status.LastDay, d.lastDay)
 	}
+	if d.venue == 0 {
+		b.signed.take(isNew, int(d.buyer), int(d.seller))
+	} else {
+		b.bundled.take(isNew, int(d.venue))
+	}
 	for _, member := range [...]protocol.Member{d.buyer, d.seller} {
 		party := datedParty{member: member, venue: d.venue}
 		b.open[party]++
@@ -80,6 +118,9 @@ func (b *dateBook) close() error {
 		if b.open[party] > b.rules.DatedLimit {
 			return errors.New("a member is given more open dated obligations than the limit")
 		}
+	}
+	if !b.signed.within(b.rules.DatedTotal, len(b.rules.Members)) || !b.bundled.within(b.rules.DatedTotal, len(b.rules.Venues)) {
+		return errors.New("more dated obligations are admitted than the total has room for")
 	}
 	return nil
 }

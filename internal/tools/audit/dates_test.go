@@ -32,3 +32,23 @@ func TestAHistoryWithDatesPasses(t *testing.T) {
 	}
 	story.Want(t, "settled, rejected and open", []uint64{report.Figures.Settled, report.Figures.Rejected, report.Figures.Open}, []uint64{1, 3, 1})
 }
+
+// The history goes past the common half by the members' portions, and is then above a total that has been lowered.
+func TestAHistoryAtItsDatedTotalPasses(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) { g.DatedTotal = 20 })
+	trade := func(buyer, seller string, count int) {
+		for range count {
+			w.DatedTrade(protocol.Timing{SettlementDate: cast.Today + 2}, buyer, seller, "GILT", 1, 10)
+		}
+		w.Settle()
+	}
+	trade("cyd", "dee", 25)
+	trade("ada", "dee", 3)
+	w.Enact(protocol.SetTotal{Total: protocol.DatedTotal, Count: 1})
+	trade("eve", "dee", 3)
+	report := exportOf(t, w).audit()
+	if !report.Passed {
+		t.Fatalf("FAILED: %v", report.Finding)
+	}
+	story.Want(t, "rejected and open", []uint64{report.Figures.Rejected, report.Figures.Open}, []uint64{18, 13})
+}

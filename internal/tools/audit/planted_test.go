@@ -63,6 +63,9 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		"is tried before its settlement date": {
 			{"../../core/council/dates.go", "if s.due > d.day {", "if false {"},
 		},
+		"more dated obligations are admitted than the total has room for": {
+			{"../../core/council/dates.go", "min(buyer, seller)) > 0", "0) > 0"},
+		},
 		"is carried beyond its last day": {
 			{"../../core/council/due.go", "n.last < d.nextDay", "n.last < d.dates.day"},
 		},
@@ -76,7 +79,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 		t.Run(words, func(t *testing.T) {
 			t.Parallel()
 			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-ldflags=-s -w", "-overlay", plant.Overlay(t, edits, nil),
-				"-run=^(TestASoundHistoryPasses|TestAHistoryWithVenuesPasses|TestAHistoryWithDatesPasses|TestAHistoryWithSidesPasses|TestAHistoryWithHoldsPasses)$", ".").CombinedOutput()
+				"-run=^(TestASoundHistoryPasses|TestAHistoryWithVenuesPasses|TestAHistoryWithDatesPasses|TestAHistoryAtItsDatedTotalPasses|TestAHistoryWithSidesPasses|TestAHistoryWithHoldsPasses)$", ".").CombinedOutput()
 			if !regexp.MustCompile("FAILED: .*" + words).Match(out) {
 				t.Errorf("the audit does not say so:\n%s", out)
 			}

@@ -62,9 +62,21 @@ func operator(authority int) *edsig.PrivateKey {
 	return key(protocol.Council.Node(authority).String() + " operator")
 }
 
-// New returns a network with the rules of production, as changed by the edits.
+// DefaultLimits gives a network the limits and the totals of production.
+func DefaultLimits(g *protocol.Genesis) {
+	d := protocol.DefaultGenesis("")
+	g.ObligationLimit = d.ObligationLimit
+	g.DatedLimit = d.DatedLimit
+	g.ObligationTotal = d.ObligationTotal
+	g.DatedTotal = d.DatedTotal
+	g.SideTotal = d.SideTotal
+}
+
+// New returns a network with the rules of production, as changed by the edits. Its limits are those
+// of a large market, so that two members can stand for many.
 func New(edits ...func(*protocol.Genesis)) *Cast {
 	g := protocol.DefaultGenesis("cast")
+	g.RaiseLimits(1_000_000)
 	g.Origin = time.Date(2027, 1, 15, 12, 0, 0, 0, time.UTC).UnixMilli()
 	g.Securities = Securities
 	for _, name := range Members {
@@ -96,8 +108,11 @@ func New(edits ...func(*protocol.Genesis)) *Cast {
 }
 
 // Sized returns a network with so many members and securities.
-func Sized(members, securities int) *Cast {
-	return New(func(g *protocol.Genesis) {
+func Sized(members, securities int) *Cast { return New(WithSize(members, securities)) }
+
+// WithSize gives a network so many members and securities.
+func WithSize(members, securities int) func(*protocol.Genesis) {
+	return func(g *protocol.Genesis) {
 		g.Members = nil
 		g.Securities = nil
 		for i := range members {
@@ -107,7 +122,7 @@ func Sized(members, securities int) *Cast {
 		for i := range securities {
 			g.Securities = append(g.Securities, fmt.Sprintf("XS%010d", i))
 		}
-	})
+	}
 }
 
 func (c *Cast) sign(k *edsig.PrivateKey, digest protocol.Hash) edsig.Signature {

@@ -1,0 +1,97 @@
+package council_test
+
+import (
+	"testing"
+
+	"korvane.example/korvane/internal/core/council"
+	"korvane.example/korvane/internal/lab/sim/story"
+	"korvane.example/korvane/protocol"
+)
+
+// forwards has so many trades for tomorrow saved.
+func forwards(w *story.World, buyer, seller string, count int) (trades []protocol.Obligation) {
+	for range count {
+		trades = append(trades, w.DatedTrade(on(tomorrow), buyer, seller, "GILT", 1, 1))
+	}
+	return trades
+}
+
+// wantAdmitted fails the test unless the first so many of some trades wait, and the others are over a limit.
+func wantAdmitted(t *testing.T, w *story.World, trades []protocol.Obligation, count int) {
+	t.Helper()
+	for i, o := range trades {
+		if status := w.Status(o); i < count && status.State != council.Waiting || i >= count && status.Reason != protocol.DatedLimit {
+			t.Fatalf("the first %d trades should be admitted, and trade %d is %+v", count, i, status)
+		}
+	}
+}
+
+// Of a total of 20, ten are common. Each of the five members has a portion of two, and each of the two venues one of five.
+func TestALeagueTakesOnlyTheCommonHalfOfTheDatedTotal(t *testing.T) {
+	w := exchange(t, hourly, func(g *protocol.Genesis) { g.DatedTotal = 20 })
+	league := forwards(w, "cyd", "dee", 6)
+	var stolen, rivals []protocol.Obligation
+	for range 11 {
+		stolen = append(stolen, venueTrade(w, on(tomorrow), xams, 1))
+	}
+	w.Settle()
+	league = append(league, forwards(w, "cyd", "dee", 6)...)
+	withLeague, honest := forwards(w, "eve", "dee", 3), forwards(w, "ada", "bob", 3)
+	for range 6 {
+		rivals = append(rivals, venueTrade(w, on(tomorrow), xetr, 1))
+	}
+	w.Settle()
+	wantAdmitted(t, w, league, 10)
+	wantAdmitted(t, w, withLeague, 2)
+	wantAdmitted(t, w, honest, 2)
+	wantAdmitted(t, w, stolen, 10)
+	wantAdmitted(t, w, rivals, 5)
+
+	w.Enact(protocol.Suspend{Member: "cyd"})
+	w.Run()
+	later := forwards(w, "ada", "bob", 7)
+	w.Settle()
+	wantAdmitted(t, w, later, 6)
+}
+
+func TestALowerDatedTotalRejectsNothingThatIsOpen(t *testing.T) {
+	w := exchange(t, hourly)
+	trades := forwards(w, "ada", "bob", 3)
+	w.Settle()
+	trades = append(trades, forwards(w, "ada", "bob", 3)...)
+	w.Enact(protocol.SetTotal{Total: protocol.DatedTotal, Count: 1})
+	trades = append(trades, forwards(w, "ada", "bob", 1)...)
+	w.Settle()
+	wantAdmitted(t, w, trades, 6)
+	w.SettleUntil(tomorrow + 1)
+	w.Holds("ada", "GILT", 6, 0)
+}
+
+func TestACancellationThatOvertakesADatedTradeTakesNobodysRoom(t *testing.T) {
+	w := exchange(t, hourly, func(g *protocol.Genesis) { g.DatedLimit = 1 })
+	bundled, signed := w.NewVenueTrade(xams, "ada", "bob", "GILT", 1, 1), w.NewDatedTrade(on(tomorrow), "ada", "bob", "GILT", 1, 1)
+	bundled.Timing = on(tomorrow)
+	story.Want(t, "the answers", []protocol.Answer{cancel(w, bundled), cancel(w, signed)}, []protocol.Answer{{Cycle: 1}, {Cycle: 1}})
+	own := forwards(w, "ada", "bob", 2)
+	w.Settle()
+	wantAdmitted(t, w, own, 1)
+	ends(t, w, []protocol.Obligation{bundled, signed}, protocol.Cancelled, protocol.Cancelled)
+}
+
+func TestACancellationSavesNoTradeOfASuspendedVenue(t *testing.T) {
+	w := exchange(t, hourly)
+	saved, unsent := venueTrade(w, on(tomorrow), xams, 1), w.NewVenueTrade(xams, "ada", "bob", "GILT", 1, 1)
+	w.Enact(protocol.SuspendVenue{Venue: xams})
+	story.Want(t, "of a trade that the venue has not sent", cancel(w, unsent), protocol.Answer{Reason: protocol.VenueSuspended})
+	story.Want(t, "of one that is saved", cancel(w, saved), protocol.Answer{Cycle: 2})
+	w.Enact(protocol.ReinstateVenue{Venue: xams})
+	story.Want(t, "after the suspension", cancel(w, unsent), protocol.Answer{Cycle: 3})
+}
+
+// The table of costs in PROMISES.md, and test/netting, measure hostile books of 200,000 obligations.
+func TestTwoMembersCannotHaveALargerBookThanTheHostileOnesThatAreMeasured(t *testing.T) {
+	g := protocol.DefaultGenesis("defaults")
+	if book := int64(g.CarryCycles+1)*g.ObligationLimit + g.DatedLimit; book > 200_000 {
+		t.Errorf("two members can have %d obligations due in one cycle", book)
+	}
+}

@@ -1,0 +1,128 @@
+package protocol
+
+import (
+	"fmt"
+
+	"korvane.example/korvane/internal/base/wire"
+)
+
+// A limit for each member does not bound what many members can make an authority hold. So the rules have totals as
+// well, and docs/SIZING.md says how much memory they need.
+
+// A Division says how a total is shared. Its first half goes to whoever comes. The other half is kept, in equal
+// portions, for those who have less than a portion. So a league can use up the first half, and nobody else's portion.
+type Division struct{ Common, Portion int64 }
+
+// Divide returns one shard's part of a total that so many members, or venues, share.
+func Divide(total int64, holders, shards int) Division {
+	half := total / 2 / int64(shards)
+	return Division{Common: half, Portion: max(1, half/int64(max(1, holders)))}
+}
+
+// Room returns how many more a holder may have, given how many all have together, and how many of those are its own.
+// For what has two parties, own is the lower of their counts: a member keeps its portion whoever its counterparty is.
+func (d Division) Room(all, own int64) int64 { return max(d.Common-all, d.Portion-own) }
+
+// ChangeTotal returns how many obligations one cycle can cancel, apart from its own, and how many it can modify.
+func (g *Genesis) ChangeTotal() int64 { return g.ObligationTotal + g.DatedTotal }
+
+// CancellationLimit returns how many of those cancellations a member can be a party to.
+func (g *Genesis) CancellationLimit() int64 { return g.ObligationLimit + g.DatedLimit }
+
+// SideLimit returns how many unmatched sides each shard keeps for one sender. It takes eight senders to use up the common half.
+func (g *Genesis) SideLimit() int64 {
+	return min(MaxUnmatchedSides, max(1, g.SideTotal/16/int64(g.Shards)))
+}
+
+// RaiseLimits lets a member be a party to so many new obligations in a cycle, and raises the other limits and
+// the totals in proportion. It lowers none. Such rules need larger hosts than the default ones, if they are ever reached.
+func (g *Genesis) RaiseLimits(obligations int64) {
+	raise := func(rule *int64, times int64) {
+		*rule = max(*rule, min(times*min(obligations, MaxObligationLimit), MaxObligationLimit))
+	}
+	raise(&g.ObligationLimit, 1)
+	raise(&g.DatedLimit, 4)
+	raise(&g.ObligationTotal, 12)
+	raise(&g.DatedTotal, 48)
+	raise(&g.SideTotal, 12)
+}
+
+// A Total names one of the totals of [Genesis].
+type Total uint8
+
+// The totals.
+const (
+	ObligationTotal Total = iota + 1
+	DatedTotal
+	SideTotal
+)
+
+// String returns the total's name in the genesis file.
+func (t Total) String() string {
+	switch t {
+	case ObligationTotal:
+		return "obligation_total"
+	case DatedTotal:
+		return "dated_total"
+	case SideTotal:
+		return "side_total"
+	}
+	return fmt.Sprintf("total %d", uint8(t))
+}
+
+const tagSetTotal = 50
+
+// SetTotal changes one of the totals. What is open already stays open.
+type SetTotal struct {
+	Total Total
+	Count int64
+}
+
+// Append implements Change.
+func (c SetTotal) Append(b []byte) []byte {
+	return wire.AppendUint(append(b, tagSetTotal, byte(c.Total)), uint64(c.Count))
+}
+
+// String implements Change.
+func (c SetTotal) String() string {
+	switch c.Total {
+	case ObligationTotal:
+		return fmt.Sprintf("Let all members together save at most %d new obligations in each cycle, and all venues as many.", c.Count)
+	case DatedTotal:
+		return fmt.Sprintf("Let all members together have at most %d open obligations with a settlement date or a last day, and all venues as many.", c.Count)
+	}
+	return fmt.Sprintf("Let all members together have at most %d unmatched sides.", c.Count)
+}
+
+func (c SetTotal) check() error {
+	if c.Total < ObligationTotal || c.Total > SideTotal {
+		return fmt.Errorf("there is no %v", c.Total)
+	}
+	if c.Count < 1 || c.Count > MaxObligationLimit {
+		return fmt.Errorf("%v must be between 1 and %d", c.Total, MaxObligationLimit)
+	}
+	return nil
+}
+
+func (c SetTotal) apply(n *Network) error {
+	switch c.Total {
+	case ObligationTotal:
+		n.ObligationTotal = c.Count
+	case DatedTotal:
+		n.DatedTotal = c.Count
+	case SideTotal:
+		n.SideTotal = c.Count
+	}
+	return nil
+}
+
+func (g *Genesis) checkTotals() error {
+	for _, c := range []SetTotal{
+		{Total: ObligationTotal, Count: g.ObligationTotal}, {Total: DatedTotal, Count: g.DatedTotal}, {Total: SideTotal, Count: g.SideTotal},
+	} {
+		if err := c.check(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
