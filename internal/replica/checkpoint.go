@@ -269,7 +269,7 @@ func (c *checkpoints) obtain(ctx context.Context, height uint64) (checkpoint, er
 		data = c.download(ctx, o, holders)
 	} else {
 		// Peers prune only below their checkpoints, so the gap in our log may be damage.
-		c.followers.orderer.log.Refetch()
+		c.followers.orderer.log.Backfill(c.applied.Load() + 1)
 	}
 	if data == nil {
 		return checkpoint{}, errNoCheckpoint

@@ -37,3 +37,16 @@ func TestAWorkerIsCaughtUpOnlyWithWhatItsCouncilProcessHasNow(t *testing.T) {
 		t.Error("it is caught up with a log that may be old")
 	}
 }
+
+func TestANodeIsNotReadyWhileItsLogIsShort(t *testing.T) {
+	short := false
+	self := &Self{shortLog: func() bool { return short }}
+	self.ready.Store(true)
+	if !self.Ready() {
+		t.Error("it is not ready, with its whole log")
+	}
+	short = true
+	if self.Ready() {
+		t.Error("it is ready, though its log has lost its last blocks")
+	}
+}

@@ -87,6 +87,7 @@ func Open(o Options, role Role, siblings Siblings) (*Node, error) {
 	}
 	// The log asks the registrar about handovers while it opens, so it has to come last.
 	n.Orderer.log = log
+	n.shortLog = log.Short
 	n.Registrar.consensusLog = log
 	n.Links.Handle(TopicLog, links.hear(log))
 	n.Links.Serve(TopicLog, links.serve(log))

@@ -19,6 +19,7 @@ type Log interface {
 	Status() consensus.Status
 	CaughtUp(ctx context.Context) (uint64, error)
 	Submit(entry []byte, forward bool) error
+	Backfill(height uint64)
 }
 
 // An ownLog adds what only the process that votes can do.
@@ -31,7 +32,6 @@ type ownLog interface {
 	UrgentOnlyFrom(t time.Time)
 	Proposed() (height uint64, imminent bool)
 	Prune(below uint64)
-	Refetch()
 }
 
 // A mirroredLog leaves all that to its source. Whoever submitted an entry that was passed over submits it again.
@@ -46,7 +46,6 @@ func (mirroredLog) Requeue([32]byte)         {}
 func (mirroredLog) StartVoting()             {}
 func (mirroredLog) Hold(bool)                {}
 func (mirroredLog) Prune(uint64)             {}
-func (mirroredLog) Refetch()                 {}
 
 // An Orderer gives entries to the log, and keeps the log free for those that a cycle waits for.
 type Orderer struct {

@@ -46,6 +46,7 @@ type Self struct {
 	retired       atomic.Bool                      // its seat has gone to other keys
 	resting       atomic.Bool                      // see Resting
 	mirror        Mirror                           // nil if it has a log of its own
+	shortLog      func() bool                      // nil unless it has one
 	tasks         []func(context.Context) error    // fixed before the node runs
 }
 
@@ -78,9 +79,9 @@ func (s *Self) Go(task func(context.Context) error) { s.tasks = append(s.tasks, 
 
 // Ready reports whether the node has passed its signing guard and still has its seat, and so may sign
 // and answer. Operators are told more than this: see [Health.Readiness].
-// A node with a mirror is ready only for as long as its source says that it is.
+// It is not ready while its log has lost its last blocks. A node with a mirror is ready only for as long as its source says that it is.
 func (s *Self) Ready() bool {
-	return s.ready.Load() && !s.retired.Load() && (s.mirror == nil || s.mirror.Current())
+	return s.ready.Load() && !s.retired.Load() && (s.shortLog == nil || !s.shortLog()) && (s.mirror == nil || s.mirror.Current())
 }
 
 // Resting reports whether no cut-off is near, every cycle is settled, and no link has lately come or gone.

@@ -25,7 +25,7 @@ type cometBlocks struct {
 	last *decided
 }
 
-func (b *cometBlocks) Height() int64 { return int64(b.log.Height()) }
+func (b *cometBlocks) Height() int64 { return int64(b.log.top()) }
 
 func (b *cometBlocks) LoadSeenCommit(int64) *types.Commit { return b.last.commit }
 

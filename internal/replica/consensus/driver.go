@@ -41,6 +41,7 @@ type peer struct {
 	repairAt    time.Time
 	nextBlockAt time.Time // When repair may next send it a block.
 	failedAt    time.Time // When it last left a request unanswered.
+	withheldAt  time.Time // The same, for a request of earlier blocks.
 	forgedAt    int64     // The last height at which it sent a quorum with a forged vote.
 
 	lacking      position // The last round whose block it lacked, since lackingSince.
@@ -83,6 +84,7 @@ type driver struct {
 	given   map[given]bool
 	guarded bool // CaughtUp has been let through.
 	fetcher
+	earlier backfiller
 }
 
 func newDriver(l *Log) *driver {
@@ -114,7 +116,11 @@ func (d *driver) run() {
 			d.peers[m.from].queued.Add(-m.weight)
 			d.handle(m)
 		case a := <-d.answers:
-			d.onAnswer(a)
+			if a.kind == kindEarlier {
+				d.onEarlier(a)
+			} else {
+				d.onAnswer(a)
+			}
 		case <-timer.C:
 			ticked = true
 			d.tick()
@@ -127,8 +133,8 @@ func (d *driver) run() {
 // mayRest reports whether nothing is under way, here or at a peer that relies on this node. The driver then
 // ticks only to send its status once in each idle.RestPeriod. Whatever ends the rest also wakes the driver.
 func (d *driver) mayRest() bool {
-	v, height := d.view.Load(), d.Height()
-	if v == nil || !v.idle() || !d.guarded || !d.pool.empty() || len(d.open) > 0 || d.doubted != 0 || time.Now().Before(d.helpUntil) {
+	v, height := d.view.Load(), d.top()
+	if v == nil || !v.idle() || !d.guarded || !d.pool.empty() || len(d.open)+len(d.earlier.open) > 0 || d.doubted != 0 || time.Now().Before(d.helpUntil) {
 		return false
 	}
 	for i := range d.known {
@@ -151,11 +157,9 @@ func (d *driver) review() {
 	if height := d.damagedAt.Swap(0); height != 0 {
 		d.dropDamaged(height)
 	}
-	if d.refetch.Swap(false) {
-		d.startOver()
-	}
 	d.guard()
 	d.fetch()
+	d.backfill()
 	if d.engine == nil && d.mayVote.Load() && !d.farBehind() {
 		d.startEngine()
 	}
@@ -176,7 +180,7 @@ func (d *driver) tick() {
 }
 
 func (d *driver) startEngine() {
-	height := d.Height()
+	height := d.top()
 	if d.signer.last.Height > int64(height)+1 {
 		// We have lost blocks. Voting here is ruled out, and starting would drop the
 		// WAL of the height at which we last signed.
@@ -225,7 +229,7 @@ func (d *driver) guard() {
 	if d.guarded {
 		return
 	}
-	reached, height := 1, d.Height()
+	reached, height := 1, d.top()
 	for _, p := range d.members() {
 		if p.fresh && p.lowest <= height {
 			reached++
@@ -233,7 +237,6 @@ func (d *driver) guard() {
 	}
 	if reached >= d.chain.quorum {
 		d.guarded = true
-		d.reached = height
 		close(d.caughtUp)
 	}
 }
@@ -272,7 +275,7 @@ func (m message) height() int64 {
 
 // release delivers the held messages whose height and round have come.
 func (d *driver) release() {
-	at := position{Height: int64(d.Height()) + 1, Round: -1}
+	at := position{Height: int64(d.top()) + 1, Round: -1}
 	if v := d.view.Load(); v != nil {
 		at = position{Height: v.height, Round: v.round}
 	}

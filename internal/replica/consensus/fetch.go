@@ -41,7 +41,6 @@ type fetcher struct {
 	behindSince time.Time
 	passedUpTo  uint64 // The last block passed to the consensus, at passedAt.
 	passedAt    time.Time
-	startedOver bool
 
 	doubted   uint64 // Unless zero, the height from which peers must bear each other out.
 	doubtedAt time.Time
@@ -50,6 +49,7 @@ type fetcher struct {
 // A fetch is an open call for decided blocks.
 type fetch struct {
 	*pace.Download
+	kind   byte // Of its request.
 	from   uint64
 	cancel context.CancelFunc
 }
@@ -60,32 +60,41 @@ type answer struct {
 	blocks fetched
 }
 
-// Serve answers a peer's call for decided blocks, with none if the first is not here.
+// Serve answers a peer's call for decided blocks, with none if the nearest is not here.
 func (l *Log) Serve(request []byte) ([]byte, error) {
-	from, err := decodeRequest(request)
+	kind, height, err := decodeRequest(request)
 	if err != nil {
 		return nil, err
 	}
 	if l.ctx.Err() != nil {
 		return nil, ErrClosed
 	}
-	msg := []byte{kindBlocks}
+	var records [][]byte
+	size := 0
 	for i := range uint64(maxFetchBlocks) {
-		b, err := l.store.load(from + i)
-		if errors.Is(err, errDamaged) {
-			l.reportDamage(from + i)
+		at := height + i
+		if kind == kindEarlier {
+			at = max(height, i+1) - i - 1
 		}
-		if err != nil || i > 0 && len(msg)+len(b.record) > maxFetchBytes {
+		b, err := l.store.load(at)
+		if errors.Is(err, errDamaged) {
+			l.reportDamage(at)
+		}
+		size += len(b.record)
+		if err != nil || i > 0 && size > maxFetchBytes {
 			break
 		}
-		msg = join(msg, b.record)
+		records = append(records, b.record)
 	}
-	return msg, nil
+	if kind == kindEarlier {
+		slices.Reverse(records)
+	}
+	return frame(kindBlocks, records...), nil
 }
 
 // farBehind reports whether some honest peer is well ahead.
 func (d *driver) farBehind() bool {
-	ahead, height := 0, d.Height()
+	ahead, height := 0, d.top()
 	for i := range d.members() {
 		if d.reachable(i) && d.known[i].height > height+nearBlocks {
 			ahead++
@@ -98,9 +107,9 @@ func (d *driver) reachable(i int) bool {
 	return time.Since(d.known[i].heardAt) < statusLife && d.cfg.Net.Alive(i)
 }
 
-// downloads returns those of the open fetches whose peers are alive.
-func (d *driver) downloads() (downloads []*pace.Download) {
-	for _, f := range d.open {
+// downloads returns those of the fetches whose peers are alive.
+func (d *driver) downloads(open []*fetch) (downloads []*pace.Download) {
+	for _, f := range open {
 		if d.cfg.Net.Alive(f.Peer) {
 			downloads = append(downloads, f.Download)
 		}
@@ -119,11 +128,11 @@ func (d *driver) cancelFetches(below uint64) {
 }
 
 func (d *driver) fetch() {
-	next := d.Height() + 1
+	next := d.top() + 1
 	if len(d.open) > 0 && !d.farBehind() {
 		d.cancelFetches(next) // The consensus has decided those meanwhile.
 	}
-	if !d.meter.AllSlow(fetchTimeout, d.downloads()...) {
+	if !d.meter.AllSlow(fetchTimeout, d.downloads(d.open)...) {
 		return
 	}
 	source, from := d.source(max(next, d.doubted))
@@ -143,18 +152,22 @@ func (d *driver) fetch() {
 	if d.engine != nil && next <= d.passedUpTo && time.Since(d.passedAt) < fetchTimeout {
 		return // The consensus is still working through the last answer.
 	}
-	d.ask(source, from)
+	d.asked = source
+	d.open = append(d.open, d.call(source, kindRequest, from))
 }
 
-func (d *driver) ask(peer int, from uint64) {
+func asking(open []*fetch, peer int) bool {
+	return slices.ContainsFunc(open, func(f *fetch) bool { return f.Peer == peer })
+}
+
+// call asks a peer for blocks. The answer comes to the driver, unless the fetch is cancelled.
+func (d *driver) call(peer int, kind byte, from uint64) *fetch {
 	ctx, cancel := context.WithCancel(d.ctx)
-	f := &fetch{Download: d.meter.Begin(peer), from: from, cancel: cancel}
-	d.asked = peer
-	d.open = append(d.open, f)
+	f := &fetch{Download: d.meter.Begin(peer), kind: kind, from: from, cancel: cancel}
 	d.calls.Go(func() {
 		defer cancel()
 		a := answer{fetch: f}
-		reply, err := d.cfg.Net.Call(ctx, peer, encodeRequest(from), f.Progress)
+		reply, err := d.cfg.Net.Call(ctx, peer, encodeRequest(kind, from), f.Progress)
 		if err == nil {
 			a.blocks, err = d.chain.decodeFetched(reply)
 		}
@@ -166,6 +179,7 @@ func (d *driver) ask(peer int, from uint64) {
 		case <-ctx.Done():
 		}
 	})
+	return f
 }
 
 // source picks a peer to ask, or -1, and the height to ask from. Peers take turns,
@@ -180,7 +194,7 @@ func (d *driver) source(next uint64) (source int, from uint64) {
 		if p.height < next || !d.reachable(i) || p.claimed != nil && d.doubted == next {
 			continue
 		}
-		if slices.ContainsFunc(d.open, func(f *fetch) bool { return f.Peer == i }) {
+		if asking(d.open, i) {
 			continue
 		}
 		switch sinceFailure := time.Since(p.failedAt); {
@@ -217,17 +231,17 @@ func (d *driver) onAnswer(a answer) {
 		return
 	}
 	blocks := d.corroborate(a.Peer, a.blocks)
-	next := d.Height() + 1
+	next := d.top() + 1
 	if len(blocks) == 0 || blocks[len(blocks)-1].Height < next {
 		return
 	}
-	a.Won(d.downloads()...)
+	a.Won(d.downloads(d.open)...)
 	d.cancelFetches(maxHeight + 1)
 	last := blocks[len(blocks)-1].Height
 	if blocks[0].Height > next {
 		d.cfg.Log.Warn("peers have pruned the next block, so skipping ahead", "from", next, "to", blocks[0].Height)
 		d.stopEngine()
-		if err := d.store.truncate(0); err != nil {
+		if err := d.store.clear(); err != nil {
 			d.fail(fmt.Errorf("clearing the block store: %w", err))
 			return
 		}
@@ -248,7 +262,7 @@ func (d *driver) onAnswer(a answer) {
 
 func (d *driver) storeFetched(blocks fetched) {
 	var fresh []stored
-	height := d.Height()
+	height := d.top()
 	for _, b := range blocks {
 		if b.Height <= height {
 			continue
@@ -274,28 +288,7 @@ func (d *driver) storeFetched(blocks fetched) {
 	}
 }
 
-// startOver empties the store if an honest peer can fill it again from further back.
-func (d *driver) startOver() {
-	base, height := d.store.span()
-	fuller := 0
-	for i, p := range d.members() {
-		if d.reachable(i) && p.status.Base < base && p.status.Height >= height {
-			fuller++
-		}
-	}
-	if fuller <= d.chain.faults || d.startedOver || d.mayVote.Load() {
-		return
-	}
-	d.cfg.Log.Warn("the first blocks are missing, so all will be fetched again", "below", base)
-	d.startedOver = true
-	d.cancelFetches(maxHeight + 1)
-	if err := d.store.truncate(0); err != nil {
-		d.fail(fmt.Errorf("clearing the block store: %w", err))
-	}
-}
-
-// dropDamaged forgets a block that failed its checksum, and all after it, so that
-// they are fetched again.
+// dropDamaged forgets a block that failed its checksum, so that it is fetched again.
 func (d *driver) dropDamaged(height uint64) {
 	if _, err := d.store.block(height); !errors.Is(err, errDamaged) {
 		return
@@ -303,8 +296,9 @@ func (d *driver) dropDamaged(height uint64) {
 	d.cfg.Log.Warn("a stored block is damaged, and will be fetched again", "height", height)
 	d.stopEngine()
 	d.passedUpTo = 0
-	d.cancelFetches(maxHeight + 1) // Their answers would now look like a skip ahead.
-	if err := d.store.truncate(height); err != nil {
-		d.fail(fmt.Errorf("dropping damaged blocks: %w", err))
+	d.cancelFetches(maxHeight + 1) // If it was the last block, their answers would now look like a skip ahead.
+	d.cancelBackfill()
+	if err := d.store.excise(height); err != nil {
+		d.fail(fmt.Errorf("dropping a damaged block: %w", err))
 	}
 }

@@ -7,7 +7,7 @@
 //
 // Three kinds of goroutine meet here. Link readers decode and check messages
 // (wire.go). One driver holds them until the consensus can use them, repairs losses
-// and fetches decided blocks (driver.go, repair.go, fetch.go). CometBFT's own
+// and fetches decided blocks (driver.go, repair.go, fetch.go, backfill.go). CometBFT's own
 // goroutine votes, and calls back into engine.go, signer.go and wal.go. The driver
 // may wait for the consensus, but the consensus never waits for the driver.
 package consensus
@@ -52,7 +52,7 @@ var (
 
 // PrunedError means that a block is no longer kept here.
 type PrunedError struct {
-	Base uint64 // The oldest height that Read can give.
+	Base uint64 // From this height on, the log is unbroken.
 }
 
 func (e PrunedError) Error() string {
@@ -126,8 +126,8 @@ type Block struct {
 
 // Status is a node's view of its group.
 type Status struct {
-	Height   uint64 // The last block that is synced here.
-	Base     uint64 // The oldest height that Read can give.
+	Height   uint64 // See [Log.Height].
+	Base     uint64 // From this height on, the log is unbroken.
 	Round    int    // The round in which the next block is being decided.
 	Proposer int    // Who proposes in that round.
 	Voting   bool
@@ -149,9 +149,9 @@ type Log struct {
 	view      atomic.Pointer[view]
 	mayVote   atomic.Bool
 	damagedAt atomic.Uint64 // A height that failed its checksum, or zero.
-	refetch   atomic.Bool
+	wishes    wishes
+	keptFrom  atomic.Uint64 // From this height on, an honest peer is known to have the blocks.
 	caughtUp  chan struct{}
-	reached   uint64 // The height when caughtUp was closed.
 
 	ctx      context.Context
 	stop     context.CancelCauseFunc
@@ -204,6 +204,7 @@ func Open(cfg Config) (*Log, error) {
 		timeouts: newTimeouts(chain.size, chain.faults),
 		inbox:    make(chan message, n*maxPeerWeight/messageWeight),
 		nudge:    make(chan struct{}, 1),
+		wishes:   wishes{until: map[uint64]time.Time{}},
 		caughtUp: make(chan struct{}),
 		stopped:  make(chan struct{}),
 	}
@@ -323,19 +324,27 @@ func (l *Log) Proposed() (height uint64, imminent bool) {
 	return height, !l.pool.empty()
 }
 
-// Read waits until the block at a height is decided and synced here. Heights start
-// at 1. A block that is no longer kept gives a [PrunedError].
+// Read waits until the block at a height is decided and synced here. Heights start at 1. A block that is
+// no longer kept gives a [PrunedError]. So does a damaged one, unless an honest peer still has it.
 func (l *Log) Read(ctx context.Context, height uint64) (Block, error) {
 	for l.ctx.Err() == nil {
 		changed := l.store.changes()
-		block, err := l.store.block(height)
-		if errors.Is(err, errDamaged) {
+		var again <-chan time.Time
+		switch block, err := l.store.block(height); {
+		case errors.Is(err, errNotYet):
+		case errors.Is(err, errDamaged):
 			l.reportDamage(height)
-		} else if !errors.Is(err, errNotYet) {
+			again = time.After(tickEvery)
+		case !errors.Is(err, errMissing):
 			return l.withPresentMaker(block), err
+		case height < l.keptFrom.Load():
+			return Block{}, PrunedError{Base: l.Status().Base}
+		default:
+			again = time.After(tickEvery)
 		}
 		select {
 		case <-changed:
+		case <-again:
 		case <-ctx.Done():
 			return Block{}, ctx.Err()
 		case <-l.ctx.Done():
@@ -344,9 +353,15 @@ func (l *Log) Read(ctx context.Context, height uint64) (Block, error) {
 	return Block{}, context.Cause(l.ctx)
 }
 
-// Height is the last block that is synced here. It falls only while blocks found
-// damaged are being fetched again.
-func (l *Log) Height() uint64 {
+// Height is the last block that has been synced here. It never falls, since this
+// node may have answered by a block that is later found damaged.
+func (l *Log) Height() uint64 { return l.store.highest() }
+
+// Short reports whether the log has lost its last blocks since Open, and is not back at its Height yet.
+func (l *Log) Short() bool { return l.store.short.Load() }
+
+// top is the last block that is here now.
+func (l *Log) top() uint64 {
 	_, height := l.store.span()
 	return height
 }
@@ -359,22 +374,13 @@ func (l *Log) Prune(below uint64) {
 	}
 }
 
-// Refetch says that a reader cannot get past a [PrunedError]. This disk may have lost
-// its first blocks, which looks just like pruning. If peers have older blocks, and all
-// that are here, the log then starts again from theirs. It does so once at most, and
-// only before StartVoting.
-func (l *Log) Refetch() {
-	l.refetch.Store(true)
-	signal(l.nudge)
-}
-
 // CaughtUp is the signing guard. It waits until enough peers to make a quorum with
 // this node have each reported, since Open, a height that this node has reached.
 // It returns the height reached.
 func (l *Log) CaughtUp(ctx context.Context) (uint64, error) {
 	select {
 	case <-l.caughtUp:
-		return max(l.reached, l.Height()), nil
+		return l.Height(), nil
 	case <-ctx.Done():
 		return 0, ctx.Err()
 	case <-l.ctx.Done():
@@ -390,15 +396,15 @@ func (l *Log) StartVoting() {
 
 // Status reports where this node stands.
 func (l *Log) Status() Status {
-	var s Status
-	s.Base, s.Height = l.store.span()
+	base, top := l.store.span()
+	s := Status{Base: base, Height: l.Height()}
 	if v := l.view.Load(); v != nil {
 		s.Voting = true
-		if uint64(v.height) == s.Height+1 {
+		if uint64(v.height) == top+1 {
 			s.Round = int(v.round)
 		}
 	}
-	s.Proposer = l.chain.proposer(int64(s.Height+1), int32(s.Round))
+	s.Proposer = l.chain.proposer(int64(top+1), int32(s.Round))
 	return s
 }
 

@@ -191,7 +191,7 @@ func (l *Log) addPeriod(b *decided, save func(*period) error) error {
 // Epochs returns how many handovers the log is known to have ordered, and the epoch
 // whose validators decide the next block here. The second may be lower.
 func (l *Log) Epochs() (ordered, deciding uint32) {
-	return l.chain.latest().epoch, l.chain.at(int64(l.Height()) + 1).epoch
+	return l.chain.latest().epoch, l.chain.at(int64(l.top()) + 1).epoch
 }
 
 // offerPeriod sends a peer the first period that it lacks, at once if it has just taken another.

@@ -49,7 +49,7 @@ func (d *driver) onStatus(from int, s status) {
 	}
 	d.offerPeriod(from, before.Epoch)
 	stuck := s.Height == before.Height && s.Round == before.Round && s.Step == before.Step
-	if !s.Voting || stuck && (s.Height < d.Height() || begun(s.Round, cstypes.RoundStepType(s.Step))) {
+	if !s.Voting || stuck && (s.Height < d.top() || begun(s.Round, cstypes.RoundStepType(s.Step))) {
 		d.helpUntil = time.Now().Add(helpFor)
 	}
 	if s.Voting && stuck && time.Since(p.repairAt) >= repairEvery {

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
@@ -47,31 +49,39 @@ type segment struct {
 func (s *segment) next() uint64 { return s.first + uint64(len(s.offsets)) - 1 }
 func (s *segment) end() int64   { return s.offsets[len(s.offsets)-1] }
 
-// store keeps an unbroken run of decided blocks. Segments are filled with zeros
-// ahead of time, since a sync that does not grow the file is three times as quick.
-// One goroutine at a time may call append, truncate and close.
+// endAt forgets the blocks from a height on.
+func (s *segment) endAt(height uint64) { s.offsets = s.offsets[:height-s.first+1] }
+
+// store keeps an unbroken run of decided blocks, and any that damage has cut off from it (gaps.go).
+// Segments are filled with zeros ahead of time, since a sync that does not grow the file is three times as quick.
+// One goroutine at a time may call append, excise, clear and close.
 type store struct {
 	dir   string
 	log   *slog.Logger
 	tail  *os.File   // The last segment, if there is one.
 	spare chan error // Yields once the spare segment is ready.
 
-	removing sync.Mutex // Keeps pruning and truncating apart.
+	removing sync.Mutex  // Lets one goroutine at a time add or remove older files.
+	short    atomic.Bool // It has lost its last blocks since it was opened.
 
 	mu           sync.Mutex
 	segments     []*segment // None is empty.
+	stranded     []*segment // Older ones, which a gap parts from those.
+	floor        uint64     // The blocks below this height count as pruned.
+	reached      uint64     // See highest.
 	recent       []stored
 	recentWeight int
 	changed      chan struct{}
 }
 
-// openStore keeps the blocks up to the first that is missing or damaged.
+// openStore keeps the blocks of each file up to the first that is damaged.
 func openStore(dir string, log *slog.Logger) (*store, error) {
 	s := &store{dir: dir, log: log, spare: make(chan error, 1), changed: make(chan struct{})}
 	files, err := os.ReadDir(dir)
 	if err != nil {
 		return nil, err
 	}
+	var all []*segment
 	var lastBlocks []byte
 	for _, file := range files {
 		name, isSegment := strings.CutSuffix(file.Name(), segmentSuffix)
@@ -79,21 +89,24 @@ func openStore(dir string, log *slog.Logger) (*store, error) {
 		if !isSegment || err != nil {
 			continue
 		}
-		if len(s.segments) == 0 || s.last().next() == first {
-			seg, blocks, err := s.scan(first)
-			if err != nil {
-				return nil, err
-			}
-			if seg.next() > first {
-				s.segments = append(s.segments, seg)
-				lastBlocks = blocks
-				continue
-			}
+		s.floor = cmp.Or(s.floor, first)
+		seg, blocks, err := s.scan(first)
+		if err != nil {
+			return nil, err
 		}
-		log.Warn("dropping blocks that are damaged or follow a gap", "from", first)
+		if seg.next() > first {
+			all = append(all, seg)
+			lastBlocks = blocks
+			continue
+		}
+		log.Warn("dropping a file of blocks that is damaged", "from", first)
 		if err := s.remove(first); err != nil {
 			return nil, err
 		}
+	}
+	s.arrange(all)
+	if s.hasGap() {
+		log.Warn("some blocks are missing, and will be fetched again", "below", s.segments[0].first)
 	}
 	if err := s.renewTail(lastBlocks); err != nil {
 		return nil, err
@@ -231,6 +244,9 @@ func (s *store) append(blocks ...stored) error {
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if len(s.segments) == 0 {
+		s.floor = seg.first
+	}
 	if start == 0 {
 		s.segments = append(s.segments, seg)
 	}
@@ -244,19 +260,25 @@ func (s *store) append(blocks ...stored) error {
 		s.recent[0] = stored{}
 		s.recent = s.recent[1:]
 	}
-	close(s.changed)
-	s.changed = make(chan struct{})
+	s.noteHeight()
+	s.announce()
 	return nil
 }
 
-// changes returns a channel that is closed by the next append.
+// announce wakes the readers that wait for blocks. It needs the lock.
+func (s *store) announce() {
+	close(s.changed)
+	s.changed = make(chan struct{})
+}
+
+// changes returns a channel that is closed when blocks are next added.
 func (s *store) changes() <-chan struct{} {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.changed
 }
 
-// span returns the first and last heights. An empty store spans 1 to 0.
+// span returns the first and last heights of the unbroken run. An empty store spans 1 to 0.
 func (s *store) span() (base, height uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -278,20 +300,40 @@ func (s *store) load(height uint64) (stored, error) {
 	defer s.mu.Unlock()
 	base, last := s.spanLocked()
 	switch {
-	case height < base:
-		return stored{}, PrunedError{Base: base}
 	case height > last:
 		return stored{}, errNotYet
-	case len(s.recent) > 0 && height >= s.recent[0].Height:
+	case height >= base && len(s.recent) > 0 && height >= s.recent[0].Height:
 		return s.recent[height-s.recent[0].Height], nil
 	}
-	seg := s.segments[sort.Search(len(s.segments), func(i int) bool { return s.segments[i].next() > height })]
+	switch seg := s.holder(height); {
+	case seg != nil:
+		record, err := s.read(seg, height)
+		return stored{record: record}, err
+	case height >= max(s.floor, 1):
+		return stored{}, errMissing
+	}
+	return stored{}, PrunedError{Base: base}
+}
+
+// holder returns the segment that has a block, or nil. It needs the lock.
+func (s *store) holder(height uint64) *segment {
+	for _, run := range [][]*segment{s.stranded, s.segments} {
+		i := sort.Search(len(run), func(i int) bool { return run[i].next() > height })
+		if i < len(run) && run[i].first <= height {
+			return run[i]
+		}
+	}
+	return nil
+}
+
+// read returns a block's record from its file. It needs the lock.
+func (s *store) read(seg *segment, height uint64) ([]byte, error) {
 	start, end := seg.offsets[height-seg.first], seg.offsets[height-seg.first+1]
 	f, err := os.Open(s.path(seg.first))
 	if errors.Is(err, os.ErrNotExist) {
-		return stored{}, errDamaged
+		return nil, errDamaged
 	} else if err != nil {
-		return stored{}, err
+		return nil, err
 	}
 	defer f.Close()
 	data := make([]byte, end-start)
@@ -299,13 +341,13 @@ func (s *store) load(height uint64) (stored, error) {
 	if disk.IsUnreadable(err) {
 		_, _ = disk.SetAside(f.Name(), s.dir) // The block must be fetched again whether or not the file can be kept.
 	} else if err != nil && err != io.EOF {
-		return stored{}, err
+		return nil, err
 	}
 	record, ok := unsealBlock(data[:n], height)
 	if !ok {
-		return stored{}, errDamaged
+		return nil, errDamaged
 	}
-	return stored{record: record}, nil
+	return record, nil
 }
 
 func (s *store) block(height uint64) (Block, error) {
@@ -334,9 +376,14 @@ func (s *store) prune(below uint64) error {
 	defer s.removing.Unlock()
 	s.mu.Lock()
 	var gone []*segment
-	for len(s.segments) > 1 && s.segments[0].next() <= below {
-		gone = append(gone, s.segments[0])
-		s.segments = s.segments[1:]
+	all := slices.Concat(s.stranded, s.segments)
+	for len(all) > 1 && all[0].next() <= below {
+		gone = append(gone, all[0])
+		all = all[1:]
+	}
+	s.arrange(all)
+	if len(all) > 0 {
+		s.floor = max(s.floor, min(below, all[0].first))
 	}
 	s.mu.Unlock()
 	for _, seg := range gone {
@@ -347,27 +394,25 @@ func (s *store) prune(below uint64) error {
 	return nil
 }
 
-// truncate drops the segment that holds a height, and all that follow it.
-func (s *store) truncate(height uint64) error {
+// clear drops every block, so that the store can begin again further on.
+func (s *store) clear() error {
 	s.removing.Lock()
 	defer s.removing.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	all := slices.Concat(s.stranded, s.segments)
+	s.arrange(nil)
 	s.recent = nil
 	s.recentWeight = 0
 	if err := s.closeTail(); err != nil {
 		return err
 	}
-	for _, seg := range slices.Backward(s.segments) {
-		if seg.next() <= height {
-			break
-		}
-		s.segments = s.segments[:len(s.segments)-1]
+	for _, seg := range all {
 		if err := s.remove(seg.first); err != nil {
 			return err
 		}
 	}
-	return s.openTail()
+	return nil
 }
 
 func (s *store) close() error {

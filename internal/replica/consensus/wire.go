@@ -21,6 +21,7 @@ const (
 	kindRequest                  // A call: the height from which decided blocks are wanted.
 	kindBlocks                   // Its reply: records of consecutive decided blocks.
 	kindPeriod                   // The record of a block that holds a handover.
+	kindEarlier                  // A call: the height before which decided blocks are wanted. The reply is of kindBlocks.
 )
 
 // maxHeight keeps arithmetic on what a peer reports from overflowing.
@@ -175,19 +176,20 @@ func (c *chain) decode(msg []byte) (any, error) {
 	return nil, errMalformed
 }
 
-func encodeRequest(from uint64) []byte {
-	return frame(kindRequest, binary.BigEndian.AppendUint64(nil, from))
+func encodeRequest(kind byte, height uint64) []byte {
+	return frame(kind, binary.BigEndian.AppendUint64(nil, height))
 }
 
-func decodeRequest(msg []byte) (from uint64, err error) {
-	if len(msg) != len(encodeRequest(0)) {
-		return 0, errMalformed
+func decodeRequest(msg []byte) (kind byte, height uint64, err error) {
+	if len(msg) != len(encodeRequest(kindRequest, 0)) {
+		return 0, 0, errMalformed
 	}
-	from = binary.BigEndian.Uint64(msg[len(msg)-8:])
-	if from > maxHeight || !bytes.Equal(msg, encodeRequest(from)) {
-		return 0, errMalformed
+	kind = msg[0]
+	height = binary.BigEndian.Uint64(msg[len(msg)-8:])
+	if kind != kindRequest && kind != kindEarlier || height > maxHeight || !bytes.Equal(msg, encodeRequest(kind, height)) {
+		return 0, 0, errMalformed
 	}
-	return from, nil
+	return kind, height, nil
 }
 
 // decodeFetched is decode for the reply to a request.

@@ -69,6 +69,11 @@ func readTailReply(r *wire.Reader) tailReply {
 func Serve(n *replica.Node) {
 	n.Links.Serve(replica.TopicTail, n.ForOwn(func(request []byte) ([]byte, error) { return serveTail(n, request) }))
 	n.Links.Handle(replica.TopicSubmit, n.FromOwn(func(entry []byte) { _ = n.Orderer.Log().Submit(entry, true) })) // the worker tries again
+	n.Links.Handle(replica.TopicBackfill, n.FromOwn(func(msg []byte) {
+		if height, err := wire.Parse(msg, (*wire.Reader).Uint); err == nil {
+			n.Orderer.Log().Backfill(height)
+		}
+	}))
 }
 
 // serveTail waits a moment for the first block, so that a worker has each as soon as it is decided.
@@ -250,6 +255,11 @@ func (t *Tail) CaughtUp(ctx context.Context) (uint64, error) {
 func (t *Tail) Submit(entry []byte, _ bool) error {
 	t.links.Send(int(t.self), transport.Urgent, replica.TopicSubmit, entry)
 	return nil
+}
+
+// Backfill implements [replica.Log].
+func (t *Tail) Backfill(height uint64) {
+	t.links.Send(int(t.self), transport.Urgent, replica.TopicBackfill, wire.AppendUint(nil, height))
 }
 
 // Head asks the council process how far its log has come at this moment.
