@@ -107,6 +107,22 @@ func (d *driver) reachable(i int) bool {
 	return time.Since(d.known[i].heardAt) < statusLife && d.cfg.Net.Alive(i)
 }
 
+// prunedUpTo returns the highest base that more members report than could be Byzantine. An honest one has
+// pruned that far, so nothing older is asked for: whoever still has such blocks could give them as slowly as it liked.
+func (d *driver) prunedUpTo() uint64 {
+	bases := make([]uint64, 0, 8)
+	for i, p := range d.members() {
+		if d.reachable(i) {
+			bases = append(bases, p.status.Base)
+		}
+	}
+	if len(bases) <= d.chain.faults {
+		return 0
+	}
+	slices.Sort(bases)
+	return bases[len(bases)-1-d.chain.faults]
+}
+
 // downloads returns those of the fetches whose peers are alive.
 func (d *driver) downloads(open []*fetch) (downloads []*pace.Download) {
 	for _, f := range open {
@@ -135,7 +151,7 @@ func (d *driver) fetch() {
 	if !d.meter.AllSlow(fetchTimeout, d.downloads(d.open)...) {
 		return
 	}
-	source, from := d.source(max(next, d.doubted))
+	source, from := d.source(max(next, d.doubted, d.prunedUpTo()))
 	if source < 0 {
 		if doubt := time.Since(d.doubtedAt); d.doubted != 0 && (doubt > fetchTimeout && len(d.open) == 0 || doubt > maxDoubt) {
 			d.forgetDoubts()
@@ -187,7 +203,6 @@ func (d *driver) call(peer int, kind byte, from uint64) *fetch {
 func (d *driver) source(next uint64) (source int, from uint64) {
 	distrusted := -1
 	lowest := -1
-	pruned := 0
 	for turn := range d.known {
 		i := (d.asked + 1 + turn) % len(d.known)
 		p := &d.known[i]
@@ -205,15 +220,13 @@ func (d *driver) source(next uint64) (source int, from uint64) {
 		case p.status.Base <= next:
 			return i, next
 		case i < d.chain.size:
-			pruned++
 			if lowest < 0 || p.status.Base < d.known[lowest].status.Base {
 				lowest = i
 			}
 		}
 	}
-	// One of so many is honest, so Byzantine nodes cannot make us skip more than it has pruned. Blocks
-	// that nobody is left to bear out are no use, so then any may.
-	if pruned > d.chain.faults || pruned > 0 && distrusted < 0 && d.doubted == next {
+	// Blocks that nobody is left to bear out are no use, so any member's word is enough to skip them.
+	if lowest >= 0 && distrusted < 0 && d.doubted == next {
 		return lowest, d.known[lowest].status.Base
 	}
 	return distrusted, next
