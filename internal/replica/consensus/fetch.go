@@ -52,6 +52,8 @@ type fetch struct {
 	kind   byte // Of its request.
 	from   uint64
 	cancel context.CancelFunc
+	// hearsay says that no honest peer was known to have the block, which may not even have existed. Such a call holds up no other.
+	hearsay bool
 }
 
 // An answer is how a fetch ended. It has no blocks if the call failed, or if they were bad.
@@ -93,14 +95,16 @@ func (l *Log) Serve(request []byte) ([]byte, error) {
 }
 
 // farBehind reports whether some honest peer is well ahead.
-func (d *driver) farBehind() bool {
-	ahead, height := 0, d.top()
-	for i := range d.members() {
-		if d.reachable(i) && d.known[i].height > height+nearBlocks {
-			ahead++
+func (d *driver) farBehind() bool { return d.claimants(d.top()+nearBlocks+1) > d.chain.faults }
+
+// claimants counts the members that seem to have come to a height.
+func (d *driver) claimants(height uint64) (count int) {
+	for i, p := range d.members() {
+		if p.height >= height && d.reachable(i) {
+			count++
 		}
 	}
-	return ahead > d.chain.faults
+	return count
 }
 
 func (d *driver) reachable(i int) bool {
@@ -148,7 +152,8 @@ func (d *driver) fetch() {
 	if len(d.open) > 0 && !d.farBehind() {
 		d.cancelFetches(next) // The consensus has decided those meanwhile.
 	}
-	if !d.meter.AllSlow(fetchTimeout, d.downloads(d.open)...) {
+	awaited := slices.DeleteFunc(slices.Clone(d.open), func(f *fetch) bool { return f.hearsay })
+	if !d.meter.AllSlow(fetchTimeout, d.downloads(awaited)...) {
 		return
 	}
 	source, from := d.source(max(next, d.doubted, d.prunedUpTo()))
@@ -168,8 +173,10 @@ func (d *driver) fetch() {
 	if d.engine != nil && next <= d.passedUpTo && time.Since(d.passedAt) < fetchTimeout {
 		return // The consensus is still working through the last answer.
 	}
+	f := d.call(source, kindRequest, from)
+	f.hearsay = d.claimants(from) <= d.chain.faults
 	d.asked = source
-	d.open = append(d.open, d.call(source, kindRequest, from))
+	d.open = append(d.open, f)
 }
 
 func asking(open []*fetch, peer int) bool {
