@@ -77,9 +77,8 @@ func (f *Fetcher) askAround(ctx context.Context, g protocol.Group, topic transpo
 		reply    []byte
 	}
 	unasked := f.inOrderOfAsking(g)
-	answers := make(chan answer, len(unasked))
+	answers := make(chan answer, g.Size())
 	var open []*pace.Download
-	var unhelpful []int
 	askAgainAt := time.Now().Add(silentTimeouts * timeout)
 	moving := func(d *pace.Download) bool { return d.Silence() < silentTimeouts*timeout }
 	dripping := func(d *pace.Download) bool { return d.Silence() < silentTimeouts*timeout/2 }
@@ -97,12 +96,16 @@ func (f *Fetcher) askAround(ctx context.Context, g protocol.Group, topic transpo
 				answers <- answer{download: download, reply: reply}
 			}()
 		case time.Now().After(askAgainAt) && slices.ContainsFunc(open, dripping):
-			// A peer that drips its reply must not keep us from those who had nothing a while ago.
-			unasked = unhelpful
-			unhelpful = nil
+			// A peer that drips its reply must not keep us from those who had nothing a while ago, or were out of reach.
+			unasked = slices.DeleteFunc(f.inOrderOfAsking(g), func(peer int) bool {
+				return slices.ContainsFunc(open, func(d *pace.Download) bool { return d.Peer == peer })
+			})
 			askAgainAt = time.Now().Add(silentTimeouts * timeout)
 		default:
 			exhausted()
+		}
+		if ctx.Err() != nil {
+			return // No further reply may be accepted.
 		}
 		select {
 		case a := <-answers:
@@ -112,7 +115,6 @@ func (f *Fetcher) askAround(ctx context.Context, g protocol.Group, topic transpo
 				return
 			}
 			a.download.Failed()
-			unhelpful = append(unhelpful, a.download.Peer)
 		case <-review.C:
 		case <-ctx.Done():
 			return
@@ -208,11 +210,22 @@ func (f *Fetcher) fetchBlobs(ctx context.Context, put func(...[]byte) error, has
 	if timeout >= bulkTimeout {
 		release = f.bulk.acquire(ctx)
 	}
-	f.askAround(ctx, f.Group, TopicBlobs, request, timeout, accept, release)
-	release()
-	if len(got) == 0 {
+	// The siblings are asked as soon as the peers are exhausted, though one of those may still be dripping a reply.
+	asking, stop := context.WithCancel(ctx)
+	defer stop()
+	var askSiblingsAt time.Time
+	f.askAround(asking, f.Group, TopicBlobs, request, timeout, accept, func() {
+		release()
+		if time.Now().Before(askSiblingsAt) {
+			return
+		}
 		f.siblings.AskForBlobs(ctx, request, accept)
-	}
+		askSiblingsAt = time.Now().Add(silentTimeouts * timeout)
+		if len(got) > 0 {
+			stop()
+		}
+	})
+	release()
 	if len(got) == 0 {
 		return missing, ctx.Err()
 	}
