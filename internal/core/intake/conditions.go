@@ -14,7 +14,9 @@ import (
 // A party modifies a saved trade to hold it, release it, or mark it urgent. The shard judges that by version alone, and
 // hands it to the council with the cycle's contribution. Only the council knows whether the trade is still open by then.
 //
-// Each modification that is saved leaves one numbered record under its trade, with both parties' conditions after it.
+// Each modification that is saved leaves two records under its trade. One is numbered, and has both parties' conditions
+// after it. The other is under the version that it replaced, so that any row is judged by one or two lookups: a
+// Byzantine authority can have millions of replays ordered, and every cut waits behind them.
 
 // A Modification tells the council an obligation's conditions, from the cycle whose contribution has it.
 type Modification struct {
@@ -74,10 +76,62 @@ func (c TradeConditions) after(side protocol.Side) TradeConditions {
 	return c
 }
 
-// A savedModification is the record of one.
+// A savedModification is the numbered record of one.
 type savedModification struct {
 	TradeConditions
-	cycle, batch uint64
+	batch uint64
+}
+
+func (m *savedModification) encode() []byte {
+	b := wire.AppendUint(wire.AppendUint([]byte{byte(m.HeldBy), byte(m.UrgentBy)}, m.versions[protocol.BuyerParty]), m.versions[protocol.SellerParty])
+	return wire.AppendUint(b, m.batch)
+}
+
+func readSavedModification(r *wire.Reader) (m savedModification) {
+	m.HeldBy = readParties(r)
+	m.UrgentBy = readParties(r)
+	m.versions[protocol.BuyerParty] = r.Uint()
+	m.versions[protocol.SellerParty] = r.Uint()
+	m.batch = r.Uint()
+	return m
+}
+
+func modificationKey(first Ref, number uint64) []byte {
+	return wire.AppendUint(first.Append(append(make([]byte, 0, 24), keyModified)), number)
+}
+
+// ConditionsOf returns the conditions of the trade that begins at a position, once the shard had answered a batch. It takes
+// one lookup for a trade without modifications, and about 2 log₂ n for one with n. It needs only the shard's records, and so does not make the shard wait.
+func ConditionsOf(records machine.Records, first Ref, batch uint64) TradeConditions {
+	return conditionsSince(records, first, 0, batch)
+}
+
+// conditionsSince is ConditionsOf for a trade that is known to have had so many modifications by then. Its cost depends only on the later ones.
+func conditionsSince(records machine.Records, first Ref, known, batch uint64) (last TradeConditions) {
+	from := max(known, 1)
+	try := func(later int) bool {
+		m, found := machine.Lookup(records, modificationKey(first, from+uint64(later)), readSavedModification)
+		found = found && m.batch <= batch
+		if found && m.count() > last.count() {
+			last = m.TradeConditions
+		}
+		return found
+	}
+	if !try(0) {
+		return last
+	}
+	beyond := 1
+	for try(beyond) {
+		beyond *= 2
+	}
+	sort.Search(beyond/2-1, func(i int) bool { return !try(beyond/2 + 1 + i) })
+	return last
+}
+
+// A replacement is the record of the modification that replaced one version of a party's conditions.
+type replacement struct {
+	number uint64 // among the trade's modifications
+	cycle  uint64
 	// tag tells a retry from another row that names the same version.
 	tag modificationTag
 }
@@ -89,53 +143,32 @@ func tagOf(side protocol.Side) modificationTag {
 	return modificationTag(hash[:])
 }
 
-func (m *savedModification) encode() []byte {
-	b := wire.AppendUint(wire.AppendUint([]byte{byte(m.HeldBy), byte(m.UrgentBy)}, m.versions[protocol.BuyerParty]), m.versions[protocol.SellerParty])
-	return append(wire.AppendUint(wire.AppendUint(b, m.cycle), m.batch), m.tag[:]...)
+func (m *replacement) encode() []byte {
+	return append(wire.AppendUint(wire.AppendUint(nil, m.number), m.cycle), m.tag[:]...)
 }
 
-func readSavedModification(r *wire.Reader) (m savedModification) {
-	m.HeldBy = readParties(r)
-	m.UrgentBy = readParties(r)
-	m.versions[protocol.BuyerParty] = r.Uint()
-	m.versions[protocol.SellerParty] = r.Uint()
+func readReplacement(r *wire.Reader) (m replacement) {
+	m.number = r.Uint()
 	m.cycle = r.Uint()
-	m.batch = r.Uint()
 	copy(m.tag[:], r.Take(len(m.tag)))
 	return m
 }
 
-func modificationKey(first Ref, number uint64) []byte {
-	return wire.AppendUint(first.Append(append(make([]byte, 0, 24), keyModified)), number)
+func versionKey(first Ref, party protocol.Party, version uint64) []byte {
+	return wire.AppendUint(append(first.Append(append(make([]byte, 0, 32), keyVersion)), byte(party)), version)
 }
 
-// lastModification returns the last of a trade's modifications that is wanted, or the zero value. If
-// one is wanted, all before it must be. It takes one lookup for a trade that has none.
-func lastModification(records machine.Records, first Ref, wanted func(*savedModification) bool) (last savedModification) {
-	try := func(number int) bool {
-		m, found := machine.Lookup(records, modificationKey(first, uint64(number)), readSavedModification)
-		found = found && wanted(&m)
-		if found && m.count() > last.count() {
-			last = m
-		}
-		return found
+func (s *Shard) replacementOf(first Ref, party protocol.Party, version uint64) (replacement, bool) {
+	return machine.Lookup(s.records, versionKey(first, party, version), readReplacement)
+}
+
+// reached reports whether a party's conditions have come to a version. If so, it also returns the number of the modification that made it, or 0.
+func (s *Shard) reached(first Ref, party protocol.Party, version uint64) (number uint64, _ bool) {
+	if version == 0 {
+		return 0, true
 	}
-	beyond := 1
-	for try(beyond) {
-		beyond *= 2
-	}
-	sort.Search(beyond/2-1, func(i int) bool { return !try(beyond/2 + 1 + i) })
-	return last
-}
-
-// ConditionsOf returns the conditions of the trade that begins at a position, once the shard had answered a batch.
-func ConditionsOf(records machine.Records, first Ref, batch uint64) TradeConditions {
-	return lastModification(records, first, func(m *savedModification) bool { return m.batch <= batch }).TradeConditions
-}
-
-// Conditions returns the present conditions of the trade that begins at a position.
-func (s *Shard) Conditions(first Ref) TradeConditions {
-	return ConditionsOf(s.records, first, s.open.last+1)
+	before, replaced := s.replacementOf(first, party, version-1)
+	return before.number, replaced
 }
 
 // modificationCounts has, for each member, how many obligations it has modified in the open cycle.
@@ -176,12 +209,17 @@ func (s *Shard) judgeModification(row *Row, signedIn uint32) sideRuling {
 	case side.Hold && !trade.Holdable():
 		return refuseSide(protocol.NotHoldable)
 	}
-	switch version := s.Conditions(s.refOf(trade)).versions[side.From]; {
-	case side.Replaces < version:
-		return sideRuling{answer: s.answerOldModification(s.refOf(trade), side)}
+	taken, replaced := s.replacementOf(s.refOf(trade), side.From, side.Replaces)
+	switch {
+	case replaced && taken.tag == tagOf(side):
+		return sideRuling{answer: protocol.Answer{Cycle: taken.cycle}}
+	case replaced:
+		return refuseSide(protocol.StaleVersion)
 	case s.keyReplaced(row, signedIn):
 		return refuseSide(protocol.KeyReplaced)
-	case side.Replaces > version:
+	}
+	switch _, reached := s.reached(s.refOf(trade), side.From, side.Replaces); {
+	case !reached:
 		return refuseSide(protocol.FutureVersion)
 	case s.modificationsLeft(row.sender()) < int64(trade.PartCount()):
 		return refuseSide(protocol.ModificationLimit)
@@ -189,21 +227,16 @@ func (s *Shard) judgeModification(row *Row, signedIn uint32) sideRuling {
 	return sideRuling{answer: protocol.Answer{Cycle: s.Open()}, effect: modifyTrade, earlier: earlier}
 }
 
-// answerOldModification answers a row that names a version which has been replaced. The row that replaced it gets its first answer again.
-func (s *Shard) answerOldModification(first Ref, side protocol.Side) protocol.Answer {
-	before := lastModification(s.records, first, func(m *savedModification) bool { return m.versions[side.From] <= side.Replaces })
-	taken, _ := machine.Lookup(s.records, modificationKey(first, before.count()+1), readSavedModification)
-	if taken.tag != tagOf(side) {
-		return protocol.Answer{Reason: protocol.StaleVersion}
-	}
-	return protocol.Answer{Cycle: taken.cycle}
-}
-
 // modify saves a modification, which applies to every part of a shaped trade.
 func (s *Shard) modify(row *Row, trade *savedTrade, filing *Filing) {
 	first := s.refOf(trade)
-	saved := savedModification{TradeConditions: s.Conditions(first).after(row.Side), cycle: s.Open(), batch: s.open.last + 1, tag: tagOf(row.Side)}
+	// The search passes only what the other party has done since this one last did anything.
+	known, _ := s.reached(first, row.Side.From, row.Side.Replaces)
+	batch := s.open.last + 1
+	saved := savedModification{TradeConditions: conditionsSince(s.records, first, known, batch).after(row.Side), batch: batch}
 	s.records.Put(modificationKey(first, saved.count()), saved.encode())
+	replaced := replacement{number: saved.count(), cycle: s.Open(), tag: tagOf(row.Side)}
+	s.records.Put(versionKey(first, row.Side.From, row.Side.Replaces), replaced.encode())
 	for part := range trade.PartCount() {
 		m := Modification{Ref: PartRef(first, part), HeldBy: saved.HeldBy, UrgentBy: saved.UrgentBy, SettlementDate: trade.Timing.SettlementDate}
 		s.modified = append(s.modified, m)

@@ -27,6 +27,7 @@ const (
 	keyRequest   = 'q' // a Ref, a party and its key: it has asked to cancel
 	keyLayout    = 'r' // a batch's number: where its rows are
 	keySide      = 's' // a side: its row
+	keyVersion   = 'v' // a Ref, a party and a version of its conditions: the modification that replaced it
 	keyCancelled = 'x' // a Ref: when its cancellation was saved
 )
 

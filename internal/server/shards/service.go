@@ -376,7 +376,7 @@ func (s *Service) lookUp(ctx context.Context, d *batcher, authToken *pb.Pass, id
 		}
 		outcomes[dated] = outcomes[dated][count:]
 	}
-	noteRequests(d, authToken.Member, identities, open, statuses)
+	s.noteRequests(d, authToken.Member, identities, open, statuses)
 	return nil
 }
 

@@ -145,15 +145,23 @@ func (s sideService) ListSides(ctx context.Context, request *pb.ListSidesRequest
 }
 
 // noteRequests adds to the statuses of some open trades which parties have asked to cancel them, and what a reader may know of their conditions.
-func noteRequests(d *batcher, reader string, identities []protocol.Identity, trades map[int]savedTrade, statuses []*pb.Status) {
-	for some := range slices.Chunk(slices.Collect(maps.Keys(trades)), apiserver.RowsPerView) {
-		d.shard.View(func(shard *intake.Shard) {
+// The search for those is as long as the parties like, so it takes the reader's turn at the cores, and not the shard's lock.
+func (s *Service) noteRequests(d *batcher, reader string, identities []protocol.Identity, trades map[int]savedTrade, statuses []*pb.Status) {
+	apiserver.Map(s.ReadCores, reader, slices.Collect(maps.Keys(trades)), func(rows []int) []struct{} {
+		for some := range slices.Chunk(rows, apiserver.RowsPerView) {
+			var lastBatch uint64
+			d.shard.View(func(shard *intake.Shard) {
+				lastBatch = shard.LastBatch()
+				for _, row := range some {
+					statuses[row].CancellationRequestedBy = pb.Party(shard.CancellationRequests(&identities[row], trades[row].first))
+				}
+			})
 			for _, row := range some {
-				statuses[row].CancellationRequestedBy = pb.Party(shard.CancellationRequests(&identities[row], trades[row].first))
-				noteConditions(statuses[row], identities[row].PartyOf(reader), shard.Conditions(trades[row].first))
+				noteConditions(statuses[row], identities[row].PartyOf(reader), intake.ConditionsOf(d.shard.History(), trades[row].first, lastBatch))
 			}
-		})
-	}
+		}
+		return make([]struct{}, len(rows))
+	})
 }
 
 // noteConditions tells a party who holds a trade. An urgent mark may show that a member expects to be short, so each is told only its own.

@@ -55,7 +55,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 			{"../../core/intake/conditions.go", "case side.Hold && !trade.Holdable():", "case false:"},
 		},
 		"is modified out of turn": {
-			{"../../core/intake/conditions.go", "case side.Replaces > version:", "case false:"},
+			{"../../core/intake/conditions.go", "case !reached:", "case !reached && false:"},
 		},
 		"is tried, though a party held it": {
 			{"../../core/council/holds.go", "case c.heldBy != 0:", "case false:"},
