@@ -17,11 +17,14 @@ func modificationSamples() []sample[Obligation] {
 	hold := id.Modification(SellerParty, "B-2", Conditions{Hold: true})
 	withTerms := hold
 	withTerms.Cash = 1
+	heldSide := sideSamples()[0].value
+	heldSide.Side.Hold = true
 	return []sample[Obligation]{
 		{"a first hold", by("bob", hold), OK},
 		{"its release", by("bob", id.Modification(SellerParty, "B-3", Conditions{Version: 1})), OK},
 		{"an urgent mark on a pair", by("alice", pair.Modification(BuyerParty, "A-2", Conditions{Version: 300, Urgent: true})), OK},
 		{"with terms", by("bob", withTerms), BadModification},
+		{"a side with hold", by("bob", heldSide), BadModification},
 		{"signed by the other party", by("alice", hold), BadSignature},
 	}
 }

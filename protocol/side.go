@@ -88,20 +88,37 @@ type Side struct {
 	Modify, Hold, Urgent bool
 }
 
-// The byte after the tolerance is one of these, or else 0. A modification's own fields follow it.
+// The byte after the tolerance adds up these flags. The encoding has every field that is set, even in a row
+// whose kind must lack it. Otherwise anybody could clear that field, and revive a row that was refused for good.
 const (
-	withdrawalKind   = 1
-	modificationKind = 2
+	flagWithdraw = 1 << iota
+	flagModify   // The conditions follow.
+	// flagStrayConditions says that they follow though the row is no modification.
+	flagStrayConditions
 )
+
+func (s Side) hasConditions() bool { return s.Replaces != 0 || s.Hold || s.Urgent }
+
+func (s Side) flags() (flags byte) {
+	if s.Withdraw {
+		flags |= flagWithdraw
+	}
+	if s.Modify {
+		flags |= flagModify
+	} else if s.hasConditions() {
+		flags |= flagStrayConditions
+	}
+	return flags
+}
 
 // AppendSide appends the side's encoding.
 func (s Side) AppendSide(b []byte) []byte {
 	b = wire.AppendBytes(append(b, byte(s.From)), s.Reference)
-	b = wire.AppendUint(b, s.Tolerance)
-	if s.Modify {
-		return wire.AppendBool(wire.AppendBool(wire.AppendUint(append(b, modificationKind), s.Replaces), s.Hold), s.Urgent)
+	b = append(wire.AppendUint(b, s.Tolerance), s.flags())
+	if s.Modify || s.hasConditions() {
+		b = wire.AppendBool(wire.AppendBool(wire.AppendUint(b, s.Replaces), s.Hold), s.Urgent)
 	}
-	return wire.AppendBool(b, s.Withdraw)
+	return b
 }
 
 // ReadSide undoes AppendSide.
@@ -111,15 +128,15 @@ func ReadSide(r *wire.Reader) Side {
 		Reference: r.Text(),
 		Tolerance: r.Uint(),
 	}
-	switch r.UpTo(modificationKind) {
-	case withdrawalKind:
-		s.Withdraw = true
-	case modificationKind:
-		s.Modify = true
+	flags := r.Byte()
+	s.Withdraw = flags&flagWithdraw != 0
+	s.Modify = flags&flagModify != 0
+	if flags&(flagModify|flagStrayConditions) != 0 {
 		s.Replaces = r.Uint()
 		s.Hold = r.Bool()
 		s.Urgent = r.Bool()
 	}
+	r.Require(flags == s.flags())
 	r.Require(s.From == BuyerParty || s.From == SellerParty)
 	return s
 }
@@ -277,7 +294,7 @@ func (s Side) checkForm(tradeID string, cancel, namesVenue, bare bool) Reason {
 	switch {
 	case s.From != BuyerParty && s.From != SellerParty, (cancel || s.Withdraw) && !bare:
 		return BadSide
-	case s.Modify || s.Hold || s.Urgent || s.Replaces != 0:
+	case s.Modify || s.hasConditions():
 		return s.checkModification(tradeID, cancel, bare)
 	case cancel && s != Side{From: s.From}, !cancel && namesVenue:
 		return BadSide

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"reflect"
+	"slices"
 	"testing"
 
 	"korvane.example/korvane/internal/base/wire"
@@ -55,5 +57,31 @@ func sideVectors() object {
 			return object{"name": s.name, "reason": s.want, "shard": market.Shard(&o.Identity), "digest": hexHash(market.ObligationDigest(o)), "encoding": hexOf(o.Append(nil))}
 		}),
 		"pair_id": later.Trade(match).TradeID, "acknowledgement": hexOf(AppendAnswer(nil, later, Answer{Cycle: 1, Match: match})),
+	}
+}
+
+// A row that is refused for good must not become a good one when somebody who has seen it clears a field.
+func TestEveryFieldOfAOneSidedRowIsSigned(t *testing.T) {
+	for _, s := range slices.Concat(sideSamples(), modificationSamples()) {
+		for field := range reflect.TypeFor[Side]().Fields() {
+			if field.Name == "From" {
+				continue // It also picks the signature.
+			}
+			changed := s.value
+			switch value := reflect.ValueOf(&changed.Side).Elem().FieldByIndex(field.Index); {
+			case value.CanUint():
+				value.SetUint(value.Uint() + 1)
+			case value.Kind() == reflect.Bool:
+				value.SetBool(!value.Bool())
+			default:
+				value.SetString(value.String() + "x")
+			}
+			if market.ObligationDigest(&changed) == market.ObligationDigest(&s.value) {
+				t.Errorf("%s has the same digest with another %s", s.name, field.Name)
+			}
+			if read, err := wire.Parse(changed.Append(nil), ReadObligation); err != nil || read != changed {
+				t.Errorf("%s with another %s is read back as %+v: %v", s.name, field.Name, read.Side, err)
+			}
+		}
 	}
 }

@@ -36,10 +36,12 @@ func senderOf(o *pb.Obligation) (name string, signature []byte) {
 }
 
 func sideTerms(o *pb.Obligation) enc {
-	if o.Modify {
-		return enc{5, byte(o.Sender)}.text(o.Reference).uint(0).byte(2).uint(o.Replaces).byte(flag01(o.Hold)).byte(flag01(o.Urgent)).raw(obligationTerms(o))
+	stray := !o.Modify && (o.Replaces != 0 || o.Hold || o.Urgent)
+	e := enc{5, byte(o.Sender)}.text(o.Reference).uint(o.Tolerance).byte(flag01(o.Withdraw) + 2*flag01(o.Modify) + 4*flag01(stray))
+	if o.Modify || stray {
+		e = e.uint(o.Replaces).byte(flag01(o.Hold)).byte(flag01(o.Urgent))
 	}
-	return enc{5, byte(o.Sender)}.text(o.Reference).uint(o.Tolerance).byte(flag01(o.Withdraw)).raw(obligationTerms(o))
+	return e.raw(obligationTerms(o))
 }
 
 func (n *network) sideDigest(o *pb.Obligation) hash {
