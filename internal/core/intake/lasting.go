@@ -7,7 +7,7 @@ import (
 )
 
 // A trade whose last day is far off may still be open when its trade date is forgotten, and its batch archived. It must
-// not hold back the retention of others. So the shard keeps a copy of its row in a record that is never archived.
+// not hold back the retention of others. So the shard keeps a copy of its row in a record that is never archived, and of each side that is acknowledged with it.
 
 func lastingKey(row *Row) []byte {
 	key := wire.AppendUint(append(make([]byte, 0, 24+len(row.TradeID)), keyLasting), row.TradeDate)
@@ -44,4 +44,37 @@ func (s *Shard) searchLasting(row *Row) (result search) {
 	}
 	trade.TradeID = row.TradeID
 	return search{found: true, trade: trade}
+}
+
+// tradeOfSide returns a row with the identity of the trade that a side has become.
+func tradeOfSide(side *Row, m protocol.Match) *Row {
+	trade := *side
+	trade.TradeID = side.Side.SettledID(side.TradeID, m.Reference)
+	return &trade
+}
+
+// keepSideIfLasting copies a side that is being acknowledged, if its trade has a copy. Its sender has no other row to send again.
+func (s *Shard) keepSideIfLasting(key sideKey, side *Row, answer protocol.Answer) {
+	if answer.Reason != protocol.OK || !side.Timing.Dated() {
+		return
+	}
+	if _, lasting := s.records.Get(lastingKey(tradeOfSide(side, answer.Match))); lasting {
+		s.records.Put(key.record(keyLastingSide), side.append(appendAnswer(answer, wire.AppendUint(nil, s.Open())), 0))
+	}
+}
+
+// lastingSide is historyOf for a side whose trade date is forgotten. It finds it for as long as its trade is found.
+// The side counts as taken in the cycle in which it ended, since its sender had one key throughout.
+func (s *Shard) lastingSide(key sideKey) (_ sideHistory, remembered bool) {
+	h, found := machine.Lookup(s.records, key.record(keyLastingSide), func(r *wire.Reader) (h sideHistory) {
+		h.endedIn = r.Uint()
+		h.takenIn = h.endedIn
+		h.answer = readAnswer(r)
+		h.first = readAlone(r)
+		return h
+	})
+	if !found || !s.searchLasting(tradeOfSide(&h.first, h.answer.Match)).found {
+		return sideHistory{}, false
+	}
+	return h, true
 }

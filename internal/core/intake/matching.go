@@ -107,20 +107,42 @@ func readSigned(r *wire.Reader) Row {
 	return row
 }
 
-func (s *Shard) takenSide(key sideKey) (Row, bool) {
-	return machine.Lookup(s.records, key.record(keySide), readAlone)
+// A sideHistory is what the records have of a side.
+type sideHistory struct {
+	first  Row             // the side as it was taken
+	answer protocol.Answer // which it has for good
+	// These are the cycles in which it was taken and ended, or 0 if it was not.
+	takenIn, endedIn uint64
+}
+
+func (h *sideHistory) taken() bool { return h.takenIn != 0 }
+func (h *sideHistory) ended() bool { return h.endedIn != 0 }
+
+// historyOf returns the history of the side that a row names, unless it is forgotten.
+func (s *Shard) historyOf(row *Row, key sideKey) (h sideHistory, remembered bool) {
+	if s.Forgotten(row.TradeDate) {
+		return s.lastingSide(key)
+	}
+	h.first, _ = machine.Lookup(s.records, key.record(keySide), func(r *wire.Reader) Row {
+		h.takenIn = r.Uint()
+		return readAlone(r)
+	})
+	h.answer, _ = machine.Lookup(s.records, key.record(keySideEnd), func(r *wire.Reader) protocol.Answer {
+		h.endedIn = r.Uint()
+		return readAnswer(r)
+	})
+	return h, true
 }
 
 // take records a side without its signature, which only a proof of its trade needs.
-func (s *Shard) take(key sideKey, row *Row) { s.records.Put(key.record(keySide), row.append(nil, 0)) }
-
-func (s *Shard) endOfSide(key sideKey) (protocol.Answer, bool) {
-	return machine.Lookup(s.records, key.record(keySideEnd), readAnswer)
+func (s *Shard) take(key sideKey, row *Row) {
+	s.records.Put(key.record(keySide), row.append(wire.AppendUint(nil, s.Open()), 0))
 }
 
-// end gives a side the answer that it has for good.
-func (s *Shard) end(key sideKey, answer protocol.Answer) {
-	s.records.Put(key.record(keySideEnd), appendAnswer(answer, nil))
+// end gives a side the answer that it has for good. If that is an acknowledgement, its trade must have been saved.
+func (s *Shard) end(key sideKey, side *Row, answer protocol.Answer) {
+	s.records.Put(key.record(keySideEnd), appendAnswer(answer, wire.AppendUint(nil, s.Open())))
+	s.keepSideIfLasting(key, side, answer)
 	if u := s.matching.unmatched.byKey[key]; u != nil {
 		s.matching.unmatched.remove(u)
 	}
@@ -236,7 +258,7 @@ func (s *Shard) endOvertakenSides(trade *Row) {
 	}
 	for _, from := range [...]protocol.Party{protocol.BuyerParty, protocol.SellerParty} {
 		if u := s.inSlot(trade, from); u != nil {
-			s.end(u.key, s.answerBySaved(&u.Row, trade, s.Open()))
+			s.end(u.key, &u.Row, s.answerBySaved(&u.Row, trade, s.Open()))
 		}
 	}
 }
@@ -277,34 +299,39 @@ func (s *Shard) judgeOneSided(row *Row, signedIn uint32, earliest, latest protoc
 	if row.Side.Modify {
 		return s.judgeModification(row, signedIn)
 	}
-	if s.Forgotten(row.TradeDate) {
-		return refuseSide(protocol.Forgotten)
-	}
 	key := sideKeyOf(s.net, row)
-	if row.Side.Withdraw {
-		return s.judgeWithdrawal(row, key, signedIn, earliest, latest)
+	history, remembered := s.historyOf(row, key)
+	switch {
+	case !remembered:
+		return refuseSide(protocol.Forgotten)
+	case row.Side.Withdraw:
+		return s.judgeWithdrawal(row, key, &history, signedIn, earliest, latest)
+	case history.taken() || history.ended():
+		return sideRuling{answer: s.answerOldSide(row, key, &history)}
 	}
-	first, taken := s.takenSide(key)
-	if taken {
+	ruling := s.judgeNewSide(row, signedIn, earliest, latest)
+	ruling.key = key
+	return ruling
+}
+
+// answerOldSide answers a side whose id has been taken or withdrawn before.
+func (s *Shard) answerOldSide(row *Row, key sideKey, history *sideHistory) protocol.Answer {
+	if first := &history.first; history.taken() {
 		differs := protocol.Differences(first.Terms(s.net), row.Terms(s.net))
 		if first.Side.Tolerance != row.Side.Tolerance {
 			differs |= protocol.TermCash
 		}
 		if differs != 0 {
-			return sideRuling{answer: protocol.Answer{Reason: protocol.SideChanged, Differs: differs}}
+			return protocol.Answer{Reason: protocol.SideChanged, Differs: differs}
 		}
 	}
-	switch answer, ended := s.endOfSide(key); {
-	case ended:
-		return sideRuling{answer: answer}
-	case taken && s.live(s.matching.unmatched.byKey[key]):
-		return sideRuling{answer: s.unmatchedAnswer(row)}
-	case taken:
-		return refuseSide(protocol.SideExpired)
+	switch {
+	case history.ended():
+		return history.answer
+	case s.live(s.matching.unmatched.byKey[key]):
+		return s.unmatchedAnswer(row)
 	}
-	ruling := s.judgeNewSide(row, signedIn, earliest, latest)
-	ruling.key = key
-	return ruling
+	return protocol.Answer{Reason: protocol.SideExpired}
 }
 
 func (s *Shard) judgeNewSide(row *Row, signedIn uint32, earliest, latest protocol.Date) (ruling sideRuling) {
@@ -354,9 +381,8 @@ func (s *Shard) writesLeft(row *Row) int64 { return s.limit() - s.matching.writt
 
 // judgeWithdrawal answers OK if the side can never be matched from now on. A withdrawal that overtakes its side
 // is recorded too, so that a late copy of the side finds it.
-func (s *Shard) judgeWithdrawal(row *Row, key sideKey, signedIn uint32, earliest, latest protocol.Date) sideRuling {
-	answer, ended := s.endOfSide(key)
-	_, taken := s.takenSide(key)
+func (s *Shard) judgeWithdrawal(row *Row, key sideKey, history *sideHistory, signedIn uint32, earliest, latest protocol.Date) sideRuling {
+	answer, ended, taken := history.answer, history.ended(), history.taken()
 	switch {
 	case ended && answer.Reason == protocol.OK:
 		answer.Reason = protocol.AlreadyMatched
@@ -424,7 +450,7 @@ func (s *Shard) answerOneSided(a *answering, i int) (_ protocol.Answer, changed 
 		s.keep(row, ruling.key, s.numberOfRow(i), a.batch.ConfigVersion)
 	case attachSide:
 		s.take(ruling.key, row)
-		s.end(ruling.key, ruling.answer)
+		s.end(ruling.key, row, ruling.answer)
 		s.matching.noteWritten(row.sender(), 1)
 	case withdrawSide:
 		s.withdraw(row, ruling.key)
@@ -456,7 +482,7 @@ func (s *Shard) withdraw(row *Row, key sideKey) {
 	} else if opposite := s.inSlot(row, row.Side.From.Other()); opposite != nil {
 		opposite.counterpartWithdrawn = true
 	}
-	s.end(key, protocol.Answer{Reason: protocol.SideWithdrawn})
+	s.end(key, row, protocol.Answer{Reason: protocol.SideWithdrawn})
 }
 
 // match ends two sides, saves their trade at the later one's place, and returns the later one's answer.
@@ -467,10 +493,6 @@ func (s *Shard) match(a *answering, i int, ruling *sideRuling) protocol.Answer {
 	if !laterSide.Matches(&earlierSide) {
 		panic(fmt.Sprintf("the side %q is matched with one that does not agree with it", row.Side.Reference))
 	}
-	answer := protocol.Answer{Cycle: s.Open(), Match: laterSide.MatchWith(&earlierSide)}
-	s.take(ruling.key, row)
-	s.end(ruling.key, answer)
-	s.end(ruling.opposite.key, protocol.Answer{Cycle: s.Open(), Match: earlierSide.MatchWith(&laterSide)})
 	s.records.Put(pairKey(Ref{Cycle: s.Open(), Index: uint32(s.saved)}), first.appendSigned(nil))
 
 	trade := *row
@@ -480,5 +502,10 @@ func (s *Shard) match(a *answering, i int, ruling *sideRuling) protocol.Answer {
 		ruling.earlier = s.search(&trade, key[:]) // It finds nothing, but another identity may have the short key.
 	}
 	s.save(a, i, &trade, key[:], &ruling.earlier)
+
+	answer := protocol.Answer{Cycle: s.Open(), Match: laterSide.MatchWith(&earlierSide)}
+	s.take(ruling.key, row)
+	s.end(ruling.key, row, answer)
+	s.end(ruling.opposite.key, &first, protocol.Answer{Cycle: s.Open(), Match: earlierSide.MatchWith(&laterSide)})
 	return answer
 }

@@ -16,19 +16,20 @@ import (
 
 // The first byte of each kind of record.
 const (
-	keyBatch     = 'b' // a batch's hash: it has been answered
-	keyCycle     = 'c' // a closed cycle: its span
-	keyLasting   = 'd' // the identity of a trade with a distant last day: its position and terms
-	keySideEnd   = 'e' // a side: the answer that it has for good
-	keyFiling    = 'f' // a batch's number: what became of its rows
-	keyModified  = 'h' // a Ref and a number: the trade's conditions after so many modifications
-	keyIdentity  = 'i' // an identity, short or whole: the row that saved it
-	keyPair      = 'm' // the position of a matched trade: its earlier side
-	keyRequest   = 'q' // a Ref, a party and its key: it has asked to cancel
-	keyLayout    = 'r' // a batch's number: where its rows are
-	keySide      = 's' // a side: its row
-	keyVersion   = 'v' // a Ref, a party and a version of its conditions: the modification that replaced it
-	keyCancelled = 'x' // a Ref: when its cancellation was saved
+	keyBatch       = 'b' // a batch's hash: it has been answered
+	keyCycle       = 'c' // a closed cycle: its span
+	keyLasting     = 'd' // the identity of a trade with a distant last day: its position and terms
+	keySideEnd     = 'e' // a side: the answer that it has for good
+	keyFiling      = 'f' // a batch's number: what became of its rows
+	keyModified    = 'h' // a Ref and a number: the trade's conditions after so many modifications
+	keyIdentity    = 'i' // an identity, short or whole: the row that saved it
+	keyLastingSide = 'l' // a side of a trade with a distant last day: its acknowledgement and its row
+	keyPair        = 'm' // the position of a matched trade: its earlier side
+	keyRequest     = 'q' // a Ref, a party and its key: it has asked to cancel
+	keyLayout      = 'r' // a batch's number: where its rows are
+	keySide        = 's' // a side: its row
+	keyVersion     = 'v' // a Ref, a party and a version of its conditions: the modification that replaced it
+	keyCancelled   = 'x' // a Ref: when its cancellation was saved
 )
 
 // recentCycles is how many closed cycles keep their last batches in memory for the council to collect.

@@ -28,23 +28,24 @@ func (s *Shard) FindSide(id *protocol.SideID) (status SideStatus) {
 	if s.Forgotten(id.TradeDate) {
 		status.Reason = protocol.Forgotten
 	}
-	if !known || s.Forgotten(id.TradeDate) {
+	if !known {
 		return status
 	}
 	row.Side = protocol.Side{From: id.From, Reference: id.Reference}
 	key := sideKeyOf(s.net, &row)
-	if side, taken := s.takenSide(key); taken {
+	history, _ := s.historyOf(&row, key)
+	if history.taken() {
 		status.Reason = protocol.SideExpired
-		status.Terms = side.Terms(s.net)
-		status.Tolerance = side.Side.Tolerance
+		status.Terms = history.first.Terms(s.net)
+		status.Tolerance = history.first.Side.Tolerance
 	}
 	if u := s.matching.unmatched.byKey[key]; s.live(u) {
 		status.Answer = s.unmatchedAnswer(&u.Row)
 		status.Number = uint64(u.number)
 		status.ExpiresMS = u.expiresMS
 		status.CounterpartWithdrawn = u.counterpartWithdrawn && status.Differs == 0
-	} else if answer, ended := s.endOfSide(key); ended {
-		status.Answer = answer
+	} else if history.ended() {
+		status.Answer = history.answer
 	}
 	return status
 }

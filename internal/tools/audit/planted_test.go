@@ -42,7 +42,7 @@ func TestBugsThatAllNodesShareAreCaught(t *testing.T) {
 			{"../../core/council/exposure.go", "!bought.within(buyer.limits.Cash) || ", ""},
 		},
 		"is matched from a side that was withdrawn or matched before": {
-			{"../../core/intake/matching.go", "s.end(key, protocol.Answer{Reason: protocol.SideWithdrawn})", ""},
+			{"../../core/intake/matching.go", "s.end(key, row, protocol.Answer{Reason: protocol.SideWithdrawn})", ""},
 		},
 		"is acknowledged with terms on which its sides do not agree": {
 			{"../../core/intake/unmatched.go", "near && (oldest", "(near || true) && (oldest"},
