@@ -195,6 +195,7 @@ func FromObligation(o *protocol.Obligation) *pb.Obligation {
 		m.Replaces = o.Side.Replaces
 		m.Hold = o.Side.Hold
 		m.Urgent = o.Side.Urgent
+		m.FirstCycle = o.Side.FirstCycle
 	}
 	if !o.FromVenue() && o.Side.From != protocol.SellerParty {
 		m.BuyerSignature = o.BuyerSignature[:]
@@ -211,7 +212,7 @@ func ToObligation(m *pb.Obligation) protocol.Obligation {
 		Identity: ToIdentity(m), Terms: ToTerms(m), Cancel: m.GetCancel(),
 		Side: protocol.Side{
 			From: ToParty(m.GetSender()), Reference: m.GetReference(), Tolerance: m.GetTolerance(), Withdraw: m.GetWithdraw(),
-			Modify: m.GetModify(), Replaces: m.GetReplaces(), Hold: m.GetHold(), Urgent: m.GetUrgent(),
+			Modify: m.GetModify(), Replaces: m.GetReplaces(), Hold: m.GetHold(), Urgent: m.GetUrgent(), FirstCycle: m.GetFirstCycle(),
 		},
 		BuyerSignature: signature(m.GetBuyerSignature()), SellerSignature: signature(m.GetSellerSignature()),
 	}

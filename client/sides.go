@@ -46,15 +46,47 @@ func (h *Handle) WithdrawSides(ctx context.Context, ids ...protocol.SideID) ([]A
 // RequestCancellation asks, for this member alone, to cancel some saved trades. A request cannot be taken back. Its answer
 // is [Answer.Kept] until the counterparty has asked too, and the trade stays due meanwhile. The second request is a
 // cancellation like any other, and is decided as in [Handle.Cancel].
+//
+// It reads each trade's status first, and signs nothing for a trade that is not saved. The answer
+// then has no proof, and its reason is [protocol.NotSaved], [protocol.Forgotten], or why the question was refused.
 func (h *Handle) RequestCancellation(ctx context.Context, identities ...protocol.Identity) ([]Cancellation, error) {
-	requests := make([]protocol.Obligation, len(identities))
-	for i, id := range identities {
-		requests[i] = id.CancellationRequest(id.PartyOf(h.name))
-		if err := h.SignObligation(&requests[i]); err != nil {
-			return make([]Cancellation, len(identities)), err
+	results := make([]Cancellation, len(identities))
+	for _, id := range identities {
+		if id.PartyOf(h.name) == 0 {
+			return results, fmt.Errorf("%q is no party to trade %q", h.name, id.TradeID)
 		}
 	}
-	return h.Cancel(ctx, requests...)
+	statuses, err := h.Status(ctx, identities...)
+	if err != nil {
+		return results, err
+	}
+	var sent []int
+	var requests []protocol.Obligation
+	for i, status := range statuses {
+		if status.FirstCycle == 0 {
+			results[i] = Cancellation{Answer: Answer{Answer: protocol.Answer{Reason: whyNotSaved(status)}, Answered: true}, Status: status}
+			continue
+		}
+		request := identities[i].CancellationRequest(identities[i].PartyOf(h.name), status.FirstCycle)
+		if err := h.SignObligation(&request); err != nil {
+			return results, err
+		}
+		sent = append(sent, i)
+		requests = append(requests, request)
+	}
+	answers, err := h.Cancel(ctx, requests...)
+	for i, row := range sent {
+		results[row] = answers[i]
+	}
+	return results, err
+}
+
+// whyNotSaved returns the reason that a request would get, given the status of a trade without a first cycle.
+func whyNotSaved(s Status) protocol.Reason {
+	if s.State == Forgotten {
+		return protocol.Forgotten
+	}
+	return cmp.Or(s.Reason, protocol.NotSaved)
 }
 
 func (h *Handle) signAndSubmit(ctx context.Context, rows []protocol.Obligation) ([]Answer, error) {

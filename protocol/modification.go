@@ -24,7 +24,7 @@ func (id *Identity) Modification(from Party, reference string, c Conditions) Obl
 // checkModification is checkForm for a row that has any of a modification's fields.
 func (s Side) checkModification(tradeID string, cancel, bare bool) Reason {
 	switch {
-	case !s.Modify || s.Withdraw || s.Tolerance != 0 || cancel || !bare:
+	case !s.Modify || s.Withdraw || s.Tolerance != 0 || s.FirstCycle != 0 || cancel || !bare:
 		return BadModification
 	case !validName(s.Reference), !validName(tradeID) && !IsPairID(tradeID):
 		return BadID

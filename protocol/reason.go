@@ -121,7 +121,7 @@ var advice = map[Reason]string{
 	Unmatched:             "This is not a refusal: the side is kept and shown to the counterparty, and nothing will settle until it is matched; ask for its status.",
 	CancellationRequested: "This is not a refusal: the request is kept, and the trade stays due until the counterparty asks to cancel it too.",
 
-	BadSide:        "Say whether it is from the buyer or the seller; a side names no venue, a withdrawal has no terms, and a cancellation request has neither terms nor a reference.",
+	BadSide:        "Say whether it is from the buyer or the seller; a side names no venue, a withdrawal has no terms, and a cancellation request, alone, names its trade's first cycle, and has neither terms nor a reference.",
 	BadTolerance:   "Only a buyer's side may have a tolerance, of at most 2,500 minor units of cash.",
 	SideChanged:    "A side with this reference and other terms has been taken, and cannot be changed; withdraw it, and send another with a new reference.",
 	SideExists:     "You have another unmatched side with this trade id; withdraw that one, then send this again.",
@@ -129,7 +129,7 @@ var advice = map[Reason]string{
 	SideWithdrawn:  "The side has been withdrawn for good; send another with a new reference.",
 	SideExpired:    "The side expired unmatched, or its sender's key was replaced; send another with a new reference.",
 	AlreadyMatched: "The side has been matched, and cannot be withdrawn; each party must ask to cancel the trade.",
-	NotSaved:       "No trade is saved under this identity; withdraw your side if it is unmatched, or ask again once it is matched.",
+	NotSaved:       "No trade is saved under this identity, or none for the first cycle that a request names; withdraw your side if it is unmatched, or ask again once it is matched.",
 
 	BadModification:   "A modification has a sender, a reference and the version that it replaces, and has no terms or tolerance; no other row has hold, urgent or replaces.",
 	NotHoldable:       "Only a trade that was matched from sides, or whose signed terms have may_hold, can be held; ask the counterparty to cancel it instead.",

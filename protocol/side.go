@@ -82,6 +82,8 @@ type Side struct {
 	Tolerance uint64
 	// Replaces is the version of the sender's [Conditions] in whose place a modification puts Hold and Urgent.
 	Replaces uint64
+	// FirstCycle is, in a cancellation request, the cycle for which its trade was saved.
+	FirstCycle uint64
 
 	From                 Party
 	Withdraw             bool
@@ -95,6 +97,7 @@ const (
 	flagModify   // The conditions follow.
 	// flagStrayConditions says that they follow though the row is no modification.
 	flagStrayConditions
+	flagFirstCycle // The first cycle follows.
 )
 
 func (s Side) hasConditions() bool { return s.Replaces != 0 || s.Hold || s.Urgent }
@@ -108,6 +111,9 @@ func (s Side) flags() (flags byte) {
 	} else if s.hasConditions() {
 		flags |= flagStrayConditions
 	}
+	if s.FirstCycle != 0 {
+		flags |= flagFirstCycle
+	}
 	return flags
 }
 
@@ -117,6 +123,9 @@ func (s Side) AppendSide(b []byte) []byte {
 	b = append(wire.AppendUint(b, s.Tolerance), s.flags())
 	if s.Modify || s.hasConditions() {
 		b = wire.AppendBool(wire.AppendBool(wire.AppendUint(b, s.Replaces), s.Hold), s.Urgent)
+	}
+	if s.FirstCycle != 0 {
+		b = wire.AppendUint(b, s.FirstCycle)
 	}
 	return b
 }
@@ -135,6 +144,9 @@ func ReadSide(r *wire.Reader) Side {
 		s.Replaces = r.Uint()
 		s.Hold = r.Bool()
 		s.Urgent = r.Bool()
+	}
+	if flags&flagFirstCycle != 0 {
+		s.FirstCycle = r.Uint()
 	}
 	r.Require(flags == s.flags())
 	r.Require(s.From == BuyerParty || s.From == SellerParty)
@@ -184,9 +196,11 @@ func (id *SideID) Withdrawal() Obligation {
 	return Obligation{Identity: id.Identity, Side: Side{From: id.From, Reference: id.Reference, Withdraw: true}}
 }
 
-// CancellationRequest returns one party's request to cancel a saved trade, not yet signed. It has no terms.
-func (id *Identity) CancellationRequest(from Party) Obligation {
-	return Obligation{Identity: *id, Cancel: true, Side: Side{From: from}}
+// CancellationRequest returns one party's request to cancel a saved trade, not yet signed. It has no terms. Take
+// the trade's first cycle from its acknowledgement or its status. A request cannot be taken back, so one that was
+// signed before its trade was saved could cancel whichever trade came to have the identity.
+func (id *Identity) CancellationRequest(from Party, firstCycle uint64) Obligation {
+	return Obligation{Identity: *id, Cancel: true, Side: Side{From: from, FirstCycle: firstCycle}}
 }
 
 const pairPrefix = "match-"
@@ -296,7 +310,7 @@ func (s Side) checkForm(tradeID string, cancel, namesVenue, bare bool) Reason {
 		return BadSide
 	case s.Modify || s.hasConditions():
 		return s.checkModification(tradeID, cancel, bare)
-	case cancel && s != Side{From: s.From}, !cancel && namesVenue:
+	case cancel && s != Side{From: s.From, FirstCycle: s.FirstCycle}, cancel != (s.FirstCycle != 0), !cancel && namesVenue:
 		return BadSide
 	case cancel && !validName(tradeID) && !IsPairID(tradeID):
 		return BadID

@@ -157,7 +157,7 @@ func FuzzEndpoints(f *testing.F) {
 		}}},
 		{rpc.ClearingServiceSubmitProcedure, authority, &pb.SubmitRequest{Obligations: []*pb.Obligation{
 			api.FromObligation(&side), api.FromObligation(new(side.AsSide(protocol.SellerParty, "s"))),
-			api.FromObligation(new(new(side.SideID()).Withdrawal())), api.FromObligation(new(trade.CancellationRequest(protocol.BuyerParty))),
+			api.FromObligation(new(new(side.SideID()).Withdrawal())), api.FromObligation(new(trade.CancellationRequest(protocol.BuyerParty, 1))),
 		}}},
 		{rpc.MatchingServiceGetSidesProcedure, authority, &pb.GetSidesRequest{Shard: 1, Sides: []*pb.SideId{api.FromSideID(side.SideID())}}},
 		{rpc.MatchingServiceListSidesProcedure, authority, &pb.ListSidesRequest{Allegements: true, From: &pb.SideCursor{Other: 1, Number: 1}, MostEach: 1}},

@@ -37,9 +37,12 @@ func senderOf(o *pb.Obligation) (name string, signature []byte) {
 
 func sideTerms(o *pb.Obligation) enc {
 	stray := !o.Modify && (o.Replaces != 0 || o.Hold || o.Urgent)
-	e := enc{5, byte(o.Sender)}.text(o.Reference).uint(o.Tolerance).byte(flag01(o.Withdraw) + 2*flag01(o.Modify) + 4*flag01(stray))
+	e := enc{5, byte(o.Sender)}.text(o.Reference).uint(o.Tolerance).byte(flag01(o.Withdraw) + 2*flag01(o.Modify) + 4*flag01(stray) + 8*flag01(o.FirstCycle != 0))
 	if o.Modify || stray {
 		e = e.uint(o.Replaces).byte(flag01(o.Hold)).byte(flag01(o.Urgent))
+	}
+	if o.FirstCycle != 0 {
+		e = e.uint(o.FirstCycle)
 	}
 	return e.raw(obligationTerms(o))
 }
@@ -122,6 +125,7 @@ func (n *network) checkOneSided(ed *configVersion, o *pb.Obligation) string {
 	name, signature := senderOf(o)
 	return cmp.Or(
 		unless(o.Sender == buyer || o.Sender == seller, "BAD_SIDE"),
+		unless(o.Cancel == (o.FirstCycle != 0), "BAD_SIDE"),
 		unless(o.Cancel, checkName(o.Reference)),
 		unless(o.Tolerance == 0 || o.Sender == buyer && o.Tolerance <= maxTolerance, "BAD_TOLERANCE"),
 		terms, n.checkSigned(ed, name, council, n.sideDigest(o), signature))
@@ -169,8 +173,8 @@ func (r *run) withdrawal(side *pb.Obligation) *pb.Obligation {
 	})
 }
 
-func (r *run) cancellationRequest(o *pb.Obligation, sender pb.Party) *pb.Obligation {
-	return r.signSide(&pb.Obligation{TradeDate: o.TradeDate, Buyer: o.Buyer, Seller: o.Seller, TradeId: o.TradeId, Sender: sender, Cancel: true})
+func (r *run) cancellationRequest(o *pb.Obligation, sender pb.Party, firstCycle uint64) *pb.Obligation {
+	return r.signSide(&pb.Obligation{TradeDate: o.TradeDate, Buyer: o.Buyer, Seller: o.Seller, TradeId: o.TradeId, Sender: sender, Cancel: true, FirstCycle: firstCycle})
 }
 
 // sideTwists counts the ways in which tradeBySides can go.
@@ -228,10 +232,15 @@ func (r *run) tradeBySides(dice *rand.Rand, twist int) {
 		sides = []*pb.Obligation{r.side(o, buyer, huge), r.side(o, seller, huge)}
 		race(send(sides[0]), send(sides[1]))
 		trade, first := tradeOf(sides[0], matchWith(sides[0], sides[1])), pick(dice, []pb.Party{buyer, seller})
-		send(r.cancellationRequest(trade, first), r.cancellationRequest(trade, first), r.withdrawal(sides[0]))()
+		answers := r.send(&pb.SubmitRequest{Pass: r.carrier(o.Buyer), Obligations: sides[:1]}).GetAnswers()
+		if len(answers) == 0 || answers[0].Cycle == 0 {
+			break // Only a saved trade has a first cycle to name.
+		}
+		saved := answers[0].Cycle
+		send(r.cancellationRequest(trade, first, saved), r.cancellationRequest(trade, first, saved), r.withdrawal(sides[0]))()
 		if dice.IntN(3) != 0 {
 			sleep(r.ctx, upTo(dice, cycle))
-			send(r.cancellationRequest(trade, buyer+seller-first))()
+			send(r.cancellationRequest(trade, buyer+seller-first, saved))()
 		}
 	case 4: // Both sides race a row that both parties have signed, with those terms or others.
 		race(send(bid), send(ask), send(pick(dice, []*pb.Obligation{o, r.rival(dice, o)})))

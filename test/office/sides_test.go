@@ -115,6 +115,9 @@ func TestSidesThatDifferAreCorrectedMatchedAndCancelled(t *testing.T) {
 	m.want("the withdrawal", withdrawn[0].Saved(), "true")
 	m.sideReaches(m.ada, adas.SideID(), client.Unmatched, "CPCA")
 	m.want("a replay", m.sendSide(m.bob, bobs).Reason, "SIDE_WITHDRAWN")
+	early, err := m.bob.RequestCancellation(m.ctx, adas.Identity)
+	m.must(err)
+	m.want("a request before the match, and whether it was sent", []any{early[0].Reason, early[0].Proof != nil}, "[NOT_SAVED false]")
 	m.want("the corrected side", m.sendSide(m.bob, m.corrected(bobs, "B-2", 100)).Saved(), "true")
 
 	results, err := m.ada.RequestCancellation(m.ctx, adas.Identity)

@@ -613,10 +613,12 @@ type Obligation struct {
 	Withdraw bool `protobuf:"varint,20,opt,name=withdraw,proto3" json:"withdraw,omitempty"`
 	// Makes this the sender's modification of a saved trade. It has no terms, and needs a reference that is new for each.
 	// It puts hold and urgent in the place of the sender's conditions, if replaces is the version of those. The first is 0.
-	Modify        bool   `protobuf:"varint,21,opt,name=modify,proto3" json:"modify,omitempty"`
-	Replaces      uint64 `protobuf:"varint,22,opt,name=replaces,proto3" json:"replaces,omitempty"`
-	Hold          bool   `protobuf:"varint,23,opt,name=hold,proto3" json:"hold,omitempty"`
-	Urgent        bool   `protobuf:"varint,24,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	Modify   bool   `protobuf:"varint,21,opt,name=modify,proto3" json:"modify,omitempty"`
+	Replaces uint64 `protobuf:"varint,22,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Hold     bool   `protobuf:"varint,23,opt,name=hold,proto3" json:"hold,omitempty"`
+	Urgent   bool   `protobuf:"varint,24,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// In a request to cancel, the cycle for which the trade was saved. Take it from the trade's acknowledgement or status.
+	FirstCycle    uint64 `protobuf:"varint,25,opt,name=first_cycle,json=firstCycle,proto3" json:"first_cycle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -817,6 +819,13 @@ func (x *Obligation) GetUrgent() bool {
 		return x.Urgent
 	}
 	return false
+}
+
+func (x *Obligation) GetFirstCycle() uint64 {
+	if x != nil {
+		return x.FirstCycle
+	}
+	return 0
 }
 
 // Says which trade a side has become. Two sides without a trade id are saved under the id that
@@ -3968,7 +3977,7 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\aedition\x18\x05 \x01(\rR\aedition\";\n" +
 	"\aRefusal\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xb4\x05\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xd5\x05\n" +
 	"\n" +
 	"Obligation\x12\x1d\n" +
 	"\n" +
@@ -3997,7 +4006,9 @@ const file_korvane_v1_korvane_proto_rawDesc = "" +
 	"\x06modify\x18\x15 \x01(\bR\x06modify\x12\x1a\n" +
 	"\breplaces\x18\x16 \x01(\x04R\breplaces\x12\x12\n" +
 	"\x04hold\x18\x17 \x01(\bR\x04hold\x12\x16\n" +
-	"\x06urgent\x18\x18 \x01(\bR\x06urgent\"M\n" +
+	"\x06urgent\x18\x18 \x01(\bR\x06urgent\x12\x1f\n" +
+	"\vfirst_cycle\x18\x19 \x01(\x04R\n" +
+	"firstCycle\"M\n" +
 	"\x05Match\x12\x12\n" +
 	"\x04cash\x18\x01 \x01(\x04R\x04cash\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\tR\treference\x12\x12\n" +

@@ -420,7 +420,7 @@ func (s *Shard) judgeRequest(row *Row, signedIn uint32) sideRuling {
 	switch {
 	case !earlier.found && s.Forgotten(row.TradeDate):
 		return refuseSide(protocol.Forgotten)
-	case !earlier.found:
+	case !earlier.found, earlier.trade.cycle != row.Side.FirstCycle:
 		return refuseSide(protocol.NotSaved)
 	}
 	switch answer, isNew := s.judgeCancellation(s.refOf(&earlier.trade), row, signedIn); {

@@ -100,15 +100,17 @@ func TestAOneSidedRowThatIsWrongInItselfIsRefused(t *testing.T) {
 		edit func(*protocol.Obligation)
 		want protocol.Reason
 	}{
-		"no reference":            {edit: func(o *protocol.Obligation) { o.Side.Reference = "" }, want: protocol.BadID},
-		"a pair's id":             {edit: func(o *protocol.Obligation) { o.TradeID = pairID }, want: protocol.BadID},
-		"a venue":                 {edit: func(o *protocol.Obligation) { o.Venue = cast.Venues[0] }, want: protocol.BadSide},
-		"a wide tolerance":        {edit: func(o *protocol.Obligation) { o.Side.Tolerance = protocol.MaxTolerance + 1 }, want: protocol.BadTolerance},
-		"a seller's tolerance":    {edit: func(o *protocol.Obligation) { o.Side = protocol.Side{From: seller, Reference: "B", Tolerance: 1} }, want: protocol.BadTolerance},
-		"a withdrawal with terms": {edit: func(o *protocol.Obligation) { o.Side.Withdraw = true }, want: protocol.BadSide},
-		"a request with terms":    {edit: func(o *protocol.Obligation) { o.Cancel = true }, want: protocol.BadSide},
-		"no cash":                 {edit: func(o *protocol.Obligation) { o.Cash = 0 }, want: protocol.BadAmount},
-		"cash for a security":     {edit: func(o *protocol.Obligation) { o.ISIN = protocol.CashName }, want: protocol.BadISIN},
+		"no reference":              {edit: func(o *protocol.Obligation) { o.Side.Reference = "" }, want: protocol.BadID},
+		"a pair's id":               {edit: func(o *protocol.Obligation) { o.TradeID = pairID }, want: protocol.BadID},
+		"a venue":                   {edit: func(o *protocol.Obligation) { o.Venue = cast.Venues[0] }, want: protocol.BadSide},
+		"a wide tolerance":          {edit: func(o *protocol.Obligation) { o.Side.Tolerance = protocol.MaxTolerance + 1 }, want: protocol.BadTolerance},
+		"a seller's tolerance":      {edit: func(o *protocol.Obligation) { o.Side = protocol.Side{From: seller, Reference: "B", Tolerance: 1} }, want: protocol.BadTolerance},
+		"a withdrawal with terms":   {edit: func(o *protocol.Obligation) { o.Side.Withdraw = true }, want: protocol.BadSide},
+		"a request with terms":      {edit: func(o *protocol.Obligation) { o.Cancel = true }, want: protocol.BadSide},
+		"a side with a first cycle": {edit: func(o *protocol.Obligation) { o.Side.FirstCycle = 1 }, want: protocol.BadSide},
+		"a request without one":     {edit: func(o *protocol.Obligation) { *o = o.CancellationRequest(buyer, 0) }, want: protocol.BadSide},
+		"no cash":                   {edit: func(o *protocol.Obligation) { o.Cash = 0 }, want: protocol.BadAmount},
+		"cash for a security":       {edit: func(o *protocol.Obligation) { o.ISIN = protocol.CashName }, want: protocol.BadISIN},
 	} {
 		o := side
 		c.edit(&o)
@@ -135,7 +137,7 @@ func TestASideCannotEnterTwoShards(t *testing.T) {
 		other := w.Side(trade, seller, fmt.Sprint("B", i), 0)
 		pair := other.Trade(w.Submit(side, other)[1].Match)
 		story.Want(t, "the pair", w.Status(pair).State, council.Pending)
-		story.Want(t, "a request to cancel it", reasonsOf(w.Submit(w.OneSided(pair.CancellationRequest(buyer)))), "[CANCELLATION_REQUESTED]")
+		story.Want(t, "a request to cancel it", reasonsOf(w.Submit(w.OneSided(pair.CancellationRequest(buyer, 1)))), "[CANCELLATION_REQUESTED]")
 	}
 }
 
@@ -192,7 +194,7 @@ func TestCancellingTakesARequestFromEachParty(t *testing.T) {
 	w := story.New(t)
 	trade := bargain("T", 100)
 	trade.Shape = 2
-	buyers, sellers := w.OneSided(trade.CancellationRequest(buyer)), w.OneSided(trade.CancellationRequest(seller))
+	buyers, sellers := w.OneSided(trade.CancellationRequest(buyer, 1)), w.OneSided(trade.CancellationRequest(seller, 1))
 	story.Want(t, "before the match", reasonsOf(w.Submit(buyers, w.Side(trade, buyer, "A", 0), w.Side(trade, seller, "B", 0))), "[NOT_SAVED UNMATCHED ]")
 	story.Want(t, "one party, twice", reasonsOf(w.Submit(buyers, buyers)), "[CANCELLATION_REQUESTED CANCELLATION_REQUESTED]")
 	w.Settle()
@@ -204,13 +206,32 @@ func TestCancellingTakesARequestFromEachParty(t *testing.T) {
 	}
 }
 
+// Ada asks to cancel a side with a wrong price, is refused, and does as the refusal advises. She never asks to cancel the corrected
+// trade. Her refused request is in a batch on every authority's disk, so one Byzantine authority can have it ordered again.
+func TestARefusedRequestCannotCancelALaterTradeWithOtherTerms(t *testing.T) {
+	w := story.New(t)
+	w.Deposit("ada", protocol.CashName, 100)
+	w.Deposit("bob", "GILT", 4)
+	mistaken, corrected := w.Side(bargain("T", 1000), buyer, "A1", 0), bargain("T", 100)
+	refused := w.OneSided(mistaken.CancellationRequest(buyer, 1))
+	story.Want(t, "the mistake, the request, and the withdrawal", reasonsOf(w.Submit(mistaken, refused, w.Withdrawal(mistaken))), "[UNMATCHED NOT_SAVED ]")
+	w.Settle()
+	story.Want(t, "the corrected pair", reasonsOf(w.Submit(w.Side(corrected, buyer, "A2", 0), w.Side(corrected, seller, "B1", 0))), "[UNMATCHED ]")
+
+	answers := w.Submit(refused, w.OneSided(corrected.CancellationRequest(seller, 2)))
+	w.Settle()
+	if status := w.Status(corrected); status.State != council.Settled {
+		t.Errorf("a replay of ada's refused request and bob's own are answered %s, and the corrected trade is rejected as %s", reasonsOf(answers), status.Reason)
+	}
+}
+
 func TestAThiefsSidesAndRequestsEndWithTheKey(t *testing.T) {
 	w := story.New(t)
 	trade, stolen := w.Trade("ada", "bob", "GILT", 1, 1), w.Side(bargain("", 100), buyer, "A1", 0)
-	w.Submit(stolen, w.OneSided(trade.CancellationRequest(buyer)))
+	w.Submit(stolen, w.OneSided(trade.CancellationRequest(buyer, 1)))
 	w.Enact(protocol.ReplaceKey{Member: "ada", Key: cast.Key("ada's second")})
 	story.Want(t, "the side", sideStatus(w, stolen).Reason, protocol.SideExpired)
-	story.Want(t, "the accomplice's rows", reasonsOf(w.Submit(w.Side(bargain("", 100), seller, "B1", 0), w.OneSided(trade.CancellationRequest(seller)))),
+	story.Want(t, "the accomplice's rows", reasonsOf(w.Submit(w.Side(bargain("", 100), seller, "B1", 0), w.OneSided(trade.CancellationRequest(seller, 1)))),
 		"[UNMATCHED CANCELLATION_REQUESTED]")
 	story.Want(t, "another by the old key", reasonsOf(w.Submit(w.Side(bargain("", 100), buyer, "A2", 0))), "[KEY_REPLACED]")
 }

@@ -74,7 +74,7 @@ func (m *members) requestCancellation() {
 	trade := m.check.saved[len(m.check.saved)-1-m.IntN(min(3, len(m.check.saved)))]
 	for _, from := range []protocol.Party{protocol.BuyerParty, protocol.SellerParty} {
 		if m.chance(75) {
-			m.sendAlone(trade.CancellationRequest(from))
+			m.sendAlone(trade.CancellationRequest(from, trade.first))
 		}
 	}
 }
@@ -165,6 +165,8 @@ func (c *checker) byOldKey(o protocol.Obligation) bool {
 func (c *checker) takeRequest(o protocol.Obligation) protocol.Answer {
 	trade, other := c.identities[o.Identity], protocol.SideID{Identity: o.Identity, From: o.Side.From.Other()}
 	switch {
+	case trade.first != o.Side.FirstCycle:
+		return protocol.Answer{Reason: protocol.NotSaved}
 	case trade.cancelled != 0:
 	case c.byOldKey(o):
 		return protocol.Answer{Reason: protocol.KeyReplaced}

@@ -130,6 +130,8 @@ func setNumber(row *pb.Obligation, field protowire.Number, value uint64) bool {
 		row.Hold = value != 0
 	case 24:
 		row.Urgent = value != 0
+	case 25:
+		row.FirstCycle = value
 	default:
 		return false
 	}

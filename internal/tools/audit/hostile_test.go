@@ -1,6 +1,7 @@
 package audit_test
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -65,7 +66,8 @@ func (h *hostileHistory) row() protocol.Obligation {
 	case 0:
 		return h.Obligation(o.Cancellation())
 	case 1:
-		return h.OneSided(saved.CancellationRequest(party))
+		first, _ := h.Shards[h.Net.Shard(&saved)].Find(&saved)
+		return h.OneSided(saved.CancellationRequest(party, cmp.Or(first.Cycle, h.Council.Closed()+1)))
 	case 6, 7, 8:
 		return h.OneSided(saved.Modification(party, reference, protocol.Conditions{Version: h.Uint64N(3), Hold: h.IntN(2) == 0, Urgent: h.IntN(2) == 0}))
 	case 2, 3:
