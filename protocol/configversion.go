@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/protocol/edsig"
@@ -187,6 +188,16 @@ func (n *Network) Bars(one, other Member, a Asset) Reason {
 func (n *Network) KeyReplaced(m Member, configVersion uint32) bool {
 	former := n.formerKeys[m]
 	return len(former) > 0 && former[len(former)-1].until >= configVersion
+}
+
+// ConfigVersionOf returns the number of the configuration version in force for a cycle, as far as this version knows.
+func (n *Network) ConfigVersionOf(cycle uint64) uint32 {
+	return uint32(sort.Search(len(n.amendments), func(i int) bool { return n.amendments[i].Cycle > cycle }))
+}
+
+// SameKey reports whether a member had one key in two configuration versions.
+func (n *Network) SameKey(m Member, one, other uint32) bool {
+	return n.MemberKeyAt(m, one).Bytes() == n.MemberKeyAt(m, other).Bytes()
 }
 
 // MemberKeyAt returns the key that a member had in a configuration version.

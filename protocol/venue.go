@@ -63,6 +63,11 @@ func (n *Network) VenueKeyReplaced(v Venue, configVersion uint32) bool {
 	return len(former) > 0 && former[len(former)-1].until >= configVersion
 }
 
+// SameVenueKey reports whether a venue had one key in two configuration versions.
+func (n *Network) SameVenueKey(v Venue, one, other uint32) bool {
+	return n.venueKey(v, one).Bytes() == n.venueKey(v, other).Bytes()
+}
+
 // venueKey returns the key that a venue had in a configuration version.
 func (n *Network) venueKey(v Venue, configVersion uint32) *edsig.PublicKey {
 	standing := &n.venueStandings[v-1]

@@ -198,7 +198,7 @@ func (s *Shard) modificationsLeft(member protocol.Member) int64 {
 }
 
 // judgeModification is judgeOneSided for a modification.
-func (s *Shard) judgeModification(row *Row, signedIn uint32) sideRuling {
+func (s *Shard) judgeModification(row *Row) sideRuling {
 	earlier := s.searchFor(row)
 	trade, side := &earlier.trade, row.Side
 	switch {
@@ -215,8 +215,6 @@ func (s *Shard) judgeModification(row *Row, signedIn uint32) sideRuling {
 		return sideRuling{answer: protocol.Answer{Cycle: taken.cycle}}
 	case replaced:
 		return refuseSide(protocol.StaleVersion)
-	case s.keyReplaced(row, signedIn):
-		return refuseSide(protocol.KeyReplaced)
 	}
 	switch _, reached := s.reached(s.refOf(trade), side.From, side.Replaces); {
 	case !reached:

@@ -293,11 +293,14 @@ func refuseSide(reason protocol.Reason) sideRuling {
 
 // judgeOneSided is judge for a row that one party has signed. It changes nothing.
 func (s *Shard) judgeOneSided(row *Row, signedIn uint32, earliest, latest protocol.Date) sideRuling {
+	if s.keyReplaced(row, signedIn) {
+		return sideRuling{answer: s.answerFormerKey(row, signedIn)}
+	}
 	if row.Cancel {
 		return s.judgeRequest(row, signedIn)
 	}
 	if row.Side.Modify {
-		return s.judgeModification(row, signedIn)
+		return s.judgeModification(row)
 	}
 	key := sideKeyOf(s.net, row)
 	history, remembered := s.historyOf(row, key)
@@ -305,7 +308,7 @@ func (s *Shard) judgeOneSided(row *Row, signedIn uint32, earliest, latest protoc
 	case !remembered:
 		return refuseSide(protocol.Forgotten)
 	case row.Side.Withdraw:
-		return s.judgeWithdrawal(row, key, &history, signedIn, earliest, latest)
+		return s.judgeWithdrawal(row, key, &history, earliest, latest)
 	case history.taken() || history.ended():
 		return sideRuling{answer: s.answerOldSide(row, key, &history)}
 	}
@@ -344,7 +347,7 @@ func (s *Shard) judgeNewSide(row *Row, signedIn uint32, earliest, latest protoco
 		}
 	}
 	if trade := &ruling.earlier.trade; ruling.earlier.found {
-		return s.judgeLateSide(row, trade, signedIn)
+		return s.judgeLateSide(row, trade)
 	}
 	// The limit of obligations is the last that refusal looks at, and a side that stays unmatched is no obligation.
 	switch reason := s.refusal(row, signedIn, earliest, latest); {
@@ -363,12 +366,10 @@ func (s *Shard) judgeNewSide(row *Row, signedIn uint32, earliest, latest protoco
 }
 
 // judgeLateSide judges a new side whose trade id is saved already.
-func (s *Shard) judgeLateSide(row *Row, trade *savedTrade, signedIn uint32) sideRuling {
+func (s *Shard) judgeLateSide(row *Row, trade *savedTrade) sideRuling {
 	switch answer := s.answerBySaved(row, &trade.Row, trade.cycle); {
 	case answer.Reason != protocol.OK:
 		return sideRuling{answer: answer}
-	case s.keyReplaced(row, signedIn):
-		return refuseSide(protocol.KeyReplaced)
 	case s.writesLeft(row) <= 0:
 		return refuseSide(protocol.ObligationLimit)
 	default:
@@ -381,7 +382,7 @@ func (s *Shard) writesLeft(row *Row) int64 { return s.limit() - s.matching.writt
 
 // judgeWithdrawal answers OK if the side can never be matched from now on. A withdrawal that overtakes its side
 // is recorded too, so that a late copy of the side finds it.
-func (s *Shard) judgeWithdrawal(row *Row, key sideKey, history *sideHistory, signedIn uint32, earliest, latest protocol.Date) sideRuling {
+func (s *Shard) judgeWithdrawal(row *Row, key sideKey, history *sideHistory, earliest, latest protocol.Date) sideRuling {
 	answer, ended, taken := history.answer, history.ended(), history.taken()
 	switch {
 	case ended && answer.Reason == protocol.OK:
@@ -389,8 +390,6 @@ func (s *Shard) judgeWithdrawal(row *Row, key sideKey, history *sideHistory, sig
 		return sideRuling{answer: answer}
 	case ended, taken && !s.live(s.matching.unmatched.byKey[key]):
 		return sideRuling{}
-	case s.keyReplaced(row, signedIn):
-		return refuseSide(protocol.KeyReplaced)
 	case taken:
 	case row.TradeDate < earliest:
 		return refuseSide(protocol.StaleTradeDate)
@@ -402,15 +401,16 @@ func (s *Shard) judgeWithdrawal(row *Row, key sideKey, history *sideHistory, sig
 	return sideRuling{effect: withdrawSide, key: key}
 }
 
-// requestKey names a party's request to cancel a trade. It holds the party's present key,
-// so a request that a thief has signed stops counting when that key is replaced.
-func (s *Shard) requestKey(trade *savedTrade, from protocol.Party) []byte {
-	key := s.net.Members[trade.member(from)].Key
+// requestKey names a party's request to cancel a trade. It holds the party's key in a configuration
+// version, so a request that a thief has signed stops counting when that key is replaced.
+func (s *Shard) requestKey(trade *savedTrade, from protocol.Party, signedIn uint32) []byte {
+	key := s.net.MemberKeyAt(trade.member(from), signedIn).Bytes()
 	return append(append(s.refOf(trade).Append([]byte{keyRequest}), byte(from)), key[:]...)
 }
 
+// requested reports whether a party has asked with its present key.
 func (s *Shard) requested(trade *savedTrade, from protocol.Party) bool {
-	_, ok := s.records.Get(s.requestKey(trade, from))
+	_, ok := s.records.Get(s.requestKey(trade, from, s.net.ConfigVersion))
 	return ok
 }
 
@@ -455,8 +455,9 @@ func (s *Shard) answerOneSided(a *answering, i int) (_ protocol.Answer, changed 
 	case withdrawSide:
 		s.withdraw(row, ruling.key)
 	case keepRequest:
-		s.records.Put(s.requestKey(trade, row.Side.From), nil)
+		s.records.Put(s.requestKey(trade, row.Side.From, s.net.ConfigVersion), nil)
 	case completeRequests:
+		s.records.Put(s.requestKey(trade, row.Side.From, s.net.ConfigVersion), nil)
 		s.saveCancellation(s.refOf(trade), &trade.Row, &a.filing)
 	case modifyTrade:
 		s.modify(row, trade, &a.filing)

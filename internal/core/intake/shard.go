@@ -174,6 +174,9 @@ func (s *Shard) cut() {
 // judge returns a row's answer, and whether its obligation is to be saved now. It looks for the identity before the
 // window, the configuration version or the limit, so that a late retry of something saved is never mistaken for a refusal.
 func (s *Shard) judge(row *Row, earlier *search, signedIn uint32, earliest, latest protocol.Date) (_ protocol.Answer, isNew bool) {
+	if venue := row.bundledBy(); venue != 0 && s.net.VenueKeyReplaced(venue, signedIn) {
+		return s.answerFormerVenueKey(row, earlier, signedIn), false
+	}
 	if s.Forgotten(row.TradeDate) && !earlier.found {
 		return protocol.Answer{Reason: protocol.Forgotten}, false
 	}

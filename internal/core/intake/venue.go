@@ -38,7 +38,7 @@ func (s *Shard) venueLimitReached() bool {
 func (s *Shard) refusal(row *Row, signedIn uint32, earliest, latest protocol.Date) protocol.Reason {
 	bundled := row.bundledBy() != 0
 	switch barred := s.net.Bars(row.Buyer, row.Seller, row.Security); {
-	case !bundled && s.keyReplaced(row, signedIn), bundled && s.net.VenueKeyReplaced(row.Venue, signedIn):
+	case !bundled && s.keyReplaced(row, signedIn):
 		return protocol.KeyReplaced
 	case barred != protocol.OK:
 		return barred

@@ -159,6 +159,7 @@ func (c *checker) save(o protocol.Obligation) {
 }
 
 func (c *checker) cancelParts(parts []*saved) {
+	c.honourRequests(parts[0].Identity)
 	left := 0
 	for _, part := range parts {
 		c.cancel(part)

@@ -69,14 +69,13 @@ func (c *checker) takeModification(o protocol.Obligation) protocol.Answer {
 		return protocol.Answer{Cycle: own[o.Side.Replaces].cycle}
 	case o.Side.Replaces < version:
 		return protocol.Answer{Reason: protocol.StaleVersion}
-	case c.byOldKey(o):
-		return protocol.Answer{Reason: protocol.KeyReplaced}
 	case o.Side.Replaces > version:
 		return protocol.Answer{Reason: protocol.FutureVersion}
 	}
 	if trade.final.State == 0 && trade.first <= c.closed && c.committed < c.closed {
 		c.note("modification races settlement", o.Identity)
 	}
+	c.matching.saved[o] = true
 	for _, part := range trade.parts {
 		part.modifications = append(part.modifications, modification{Side: o.Side, cycle: c.closed + 1})
 	}

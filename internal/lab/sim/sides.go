@@ -83,8 +83,10 @@ func (m *members) requestCancellation() {
 type sideRegister struct {
 	sides    []*keptSide
 	ends     map[protocol.SideID]protocol.Answer
-	requests map[protocol.SideID]string // the key that signed each
+	requests map[protocol.SideID]protocol.Obligation
 	told     map[toldAnswer]bool
+	// saved has the signed rows that keep their answers when their key is replaced.
+	saved map[protocol.Obligation]bool
 }
 
 type keptSide struct {
@@ -138,13 +140,17 @@ func apart(a, b protocol.Obligation) protocol.TermSet {
 // takeOneSided works out the answer to a one-sided row.
 func (c *checker) takeOneSided(o protocol.Obligation) (answer protocol.Answer) {
 	if c.matching.ends == nil {
-		c.matching = sideRegister{ends: map[protocol.SideID]protocol.Answer{}, requests: map[protocol.SideID]string{}, told: map[toldAnswer]bool{}}
+		c.matching = sideRegister{
+			ends: map[protocol.SideID]protocol.Answer{}, requests: map[protocol.SideID]protocol.Obligation{}, told: map[toldAnswer]bool{}, saved: map[protocol.Obligation]bool{},
+		}
 	}
 	var first *keptSide
 	if i := slices.IndexFunc(c.matching.sides, func(s *keptSide) bool { return s.SideID() == o.SideID() }); i >= 0 {
 		first = c.matching.sides[i]
 	}
 	switch {
+	case c.byOldKey(o) && !c.matching.saved[o]:
+		answer = protocol.Answer{Reason: protocol.KeyReplaced}
 	case o.Side.Modify:
 		answer = c.takeModification(o)
 	case o.Cancel:
@@ -163,21 +169,29 @@ func (c *checker) byOldKey(o protocol.Obligation) bool {
 }
 
 func (c *checker) takeRequest(o protocol.Obligation) protocol.Answer {
-	trade, other := c.identities[o.Identity], protocol.SideID{Identity: o.Identity, From: o.Side.From.Other()}
-	switch {
+	trade := c.identities[o.Identity]
+	switch other, asked := c.matching.requests[protocol.SideID{Identity: o.Identity, From: o.Side.From.Other()}]; {
 	case trade.first != o.Side.FirstCycle:
 		return protocol.Answer{Reason: protocol.NotSaved}
 	case trade.cancelled != 0:
-	case c.byOldKey(o):
-		return protocol.Answer{Reason: protocol.KeyReplaced}
-	case c.matching.requests[other] != c.law().key(o.Name(other.From)):
-		c.matching.requests[o.SideID()] = c.parties[o][0]
+	case !asked || c.byOldKey(other):
+		c.matching.requests[o.SideID()] = o
 		return protocol.Answer{Reason: protocol.CancellationRequested}
 	default:
 		c.note("cancelled by two requests", o.Identity)
+		c.matching.requests[o.SideID()] = o
 		c.cancelParts(trade.parts)
 	}
 	return protocol.Answer{Cycle: trade.cancelled}
+}
+
+// honourRequests notes the requests that count when a trade is cancelled.
+func (c *checker) honourRequests(id protocol.Identity) {
+	for _, from := range []protocol.Party{protocol.BuyerParty, protocol.SellerParty} {
+		if request, asked := c.matching.requests[protocol.SideID{Identity: id, From: from}]; asked && !c.byOldKey(request) {
+			c.matching.saved[request] = true
+		}
+	}
 }
 
 func (c *checker) takeWithdrawal(o protocol.Obligation, side *keptSide) protocol.Answer {
@@ -186,9 +200,8 @@ func (c *checker) takeWithdrawal(o protocol.Obligation, side *keptSide) protocol
 		end.Reason = protocol.AlreadyMatched
 		return end
 	case ended, side != nil && !c.waits(side):
-	case c.byOldKey(o):
-		return protocol.Answer{Reason: protocol.KeyReplaced}
 	default:
+		c.matching.saved[o] = true
 		c.matching.ends[o.SideID()] = protocol.Answer{Reason: protocol.SideWithdrawn}
 	}
 	return protocol.Answer{}
@@ -233,10 +246,9 @@ func (c *checker) takeNewSide(s *keptSide) protocol.Answer {
 	switch barred := c.bars(c.law(), o.Buyer, o.Seller, o.ISIN); {
 	case trade != nil && apart(o, trade.Obligation) != 0:
 		return answerBy(trade, o)
-	case c.byOldKey(o):
-		return protocol.Answer{Reason: protocol.KeyReplaced}
 	case trade != nil:
 		c.matching.sides = append(c.matching.sides, s)
+		c.matching.saved[o] = true
 		c.matching.ends[o.SideID()] = answerBy(trade, o)
 		return answerBy(trade, o)
 	case barred != protocol.OK:
@@ -248,6 +260,7 @@ func (c *checker) takeNewSide(s *keptSide) protocol.Answer {
 	}
 	opposite := c.oldestWaiting(o.Identity, o.Side.From.Other(), func(other *keptSide) bool { return apart(o, other.Obligation) == 0 })
 	c.matching.sides = append(c.matching.sides, s)
+	c.matching.saved[o] = true
 	if opposite == nil {
 		return c.unmatched(o)
 	}

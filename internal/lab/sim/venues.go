@@ -152,10 +152,11 @@ func (c *checker) takeMandate(e machine.Entry) bool {
 // forbidsVenue is forbids for a trade of a bundle.
 func (c *checker) forbidsVenue(o protocol.Obligation) protocol.Reason {
 	l, venue := c.law(), slices.Index(cast.Venues, o.Venue)
+	first, key := c.identities[o.Identity], c.bundles[o.Salt].key
 	switch barred := c.bars(l, o.Buyer, o.Seller, o.ISIN); {
-	case c.identities[o.Identity] != nil:
+	case first != nil && (key == l.venueKeys[venue] || first.Terms == o.Terms && key == c.lawOf(first.first).venueKeys[venue]):
 		return protocol.OK
-	case c.bundles[o.Salt].key != l.venueKeys[venue]:
+	case key != l.venueKeys[venue]:
 		c.note("bundle by a replaced key")
 		return protocol.KeyReplaced
 	case barred != protocol.OK:

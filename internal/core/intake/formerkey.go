@@ -1,0 +1,77 @@
+package intake
+
+import "korvane.example/korvane/protocol"
+
+// Anybody may submit a signed row, and a refusal says much about what is saved. So a row that has one signer, whose
+// key is replaced, gets an answer of its own only if that key had this very row saved. Any other could be a thief's probe.
+
+// refuseFormerKey is the answer to all those others. It depends on nothing but the row's date. Once that is
+// forgotten the row may be a retry of something that settled, and so must not be refused.
+func (s *Shard) refuseFormerKey(row *Row) protocol.Answer {
+	if s.Forgotten(row.TradeDate) {
+		return protocol.Answer{Reason: protocol.Forgotten}
+	}
+	return protocol.Answer{Reason: protocol.KeyReplaced}
+}
+
+// signerIn reports whether the key that signed a one-sided or a bundled row is the one with which its signer saved rows for a cycle.
+func (s *Shard) signerIn(cycle uint64, row *Row, signedIn uint32) bool {
+	if venue := row.bundledBy(); venue != 0 {
+		return s.net.SameVenueKey(venue, signedIn, s.net.ConfigVersionOf(cycle))
+	}
+	return s.net.SameKey(row.sender(), signedIn, s.net.ConfigVersionOf(cycle))
+}
+
+// answerFormerVenueKey answers a row of a bundle that a replaced key has signed.
+func (s *Shard) answerFormerVenueKey(row *Row, earlier *search, signedIn uint32) protocol.Answer {
+	if first := &earlier.trade; earlier.found && first.Terms(s.net) == row.Terms(s.net) && s.signerIn(first.cycle, row, signedIn) {
+		return protocol.Answer{Cycle: first.cycle}
+	}
+	return s.refuseFormerKey(row)
+}
+
+// answerFormerKey answers a one-sided row that a replaced key has signed.
+func (s *Shard) answerFormerKey(row *Row, signedIn uint32) protocol.Answer {
+	retry := s.retryOfSide
+	switch {
+	case row.Cancel:
+		retry = s.retryOfRequest
+	case row.Side.Modify:
+		retry = s.retryOfModification
+	}
+	if answer, saved := retry(row, signedIn); saved {
+		return answer
+	}
+	return s.refuseFormerKey(row)
+}
+
+// retryOfSide answers a side or a withdrawal that its key had saved. A side's state cannot change after its key is replaced.
+func (s *Shard) retryOfSide(row *Row, signedIn uint32) (_ protocol.Answer, saved bool) {
+	key := sideKeyOf(s.net, row)
+	history, _ := s.historyOf(row, key)
+	if row.Side.Withdraw {
+		return protocol.Answer{}, history.answer.Reason == protocol.SideWithdrawn && s.signerIn(history.endedIn, row, signedIn)
+	}
+	answer := s.answerOldSide(row, key, &history)
+	return answer, history.taken() && answer.Reason != protocol.SideChanged && s.signerIn(history.takenIn, row, signedIn)
+}
+
+// retryOfRequest answers a request that was one of the two that cancelled a trade. One that was only kept has stopped counting.
+func (s *Shard) retryOfRequest(row *Row, signedIn uint32) (_ protocol.Answer, saved bool) {
+	earlier := s.searchFor(row)
+	if !earlier.found || earlier.trade.cycle != row.Side.FirstCycle {
+		return protocol.Answer{}, false
+	}
+	cancellation, cancelled := CancellationOf(s.records, s.refOf(&earlier.trade))
+	_, asked := s.records.Get(s.requestKey(&earlier.trade, row.Side.From, signedIn))
+	return protocol.Answer{Cycle: cancellation.Cycle}, cancelled && asked && s.signerIn(cancellation.Cycle, row, signedIn)
+}
+
+func (s *Shard) retryOfModification(row *Row, signedIn uint32) (_ protocol.Answer, saved bool) {
+	earlier := s.searchFor(row)
+	if !earlier.found {
+		return protocol.Answer{}, false
+	}
+	taken, replaced := s.replacementOf(s.refOf(&earlier.trade), row.Side.From, row.Side.Replaces)
+	return protocol.Answer{Cycle: taken.cycle}, replaced && taken.tag == tagOf(row.Side) && s.signerIn(taken.cycle, row, signedIn)
+}
