@@ -89,7 +89,7 @@ func (j *judge) oneSidedAnswer(e *entry, o *pb.Obligation, a *pb.Answer) *pb.Obl
 	}
 	changed := !proto.Equal(o, s.terms)
 	if changed || reason == "SIDE_CHANGED" {
-		j.hold(sidesKept, "a side cannot be changed", changed && reason == "SIDE_CHANGED", e, o, a)
+		j.hold(sidesKept, "a side cannot be changed", changed && reason == "SIDE_CHANGED" && a.Differs == 0, e, o, a)
 		return nil
 	}
 	switch reason {

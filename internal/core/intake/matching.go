@@ -319,16 +319,9 @@ func (s *Shard) judgeOneSided(row *Row, signedIn uint32, earliest, latest protoc
 
 // answerOldSide answers a side whose id has been taken or withdrawn before.
 func (s *Shard) answerOldSide(row *Row, key sideKey, history *sideHistory) protocol.Answer {
-	if first := &history.first; history.taken() {
-		differs := protocol.Differences(first.Terms(s.net), row.Terms(s.net))
-		if first.Side.Tolerance != row.Side.Tolerance {
-			differs |= protocol.TermCash
-		}
-		if differs != 0 {
-			return protocol.Answer{Reason: protocol.SideChanged, Differs: differs}
-		}
-	}
-	switch {
+	switch first := &history.first; {
+	case history.taken() && (first.Terms(s.net) != row.Terms(s.net) || first.Side != row.Side):
+		return protocol.Answer{Reason: protocol.SideChanged}
 	case history.ended():
 		return history.answer
 	case s.live(s.matching.unmatched.byKey[key]):
@@ -351,10 +344,12 @@ func (s *Shard) judgeNewSide(row *Row, signedIn uint32, earliest, latest protoco
 	}
 	// The limit of obligations is the last that refusal looks at, and a side that stays unmatched is no obligation.
 	switch reason := s.refusal(row, signedIn, earliest, latest); {
-	case reason != protocol.OK && (reason != protocol.ObligationLimit || ruling.opposite != nil):
+	case reason != protocol.OK && reason != protocol.ObligationLimit:
 		return refuseSide(reason)
 	case s.inSlot(row, row.Side.From) != nil:
 		return refuseSide(protocol.SideExists)
+	case ruling.opposite != nil && reason != protocol.OK:
+		return refuseSide(reason)
 	case ruling.opposite != nil:
 		return sideRuling{answer: protocol.Answer{Cycle: s.Open()}, effect: matchSide, opposite: ruling.opposite, earlier: ruling.earlier}
 	case s.sideRoom(row) <= 0:

@@ -70,6 +70,24 @@ func TestSidesThatDifferAreBothToldInWhichTerm(t *testing.T) {
 	story.Want(t, "the correction, and a late withdrawal", reasonsOf(w.Submit(corrected, w.Withdrawal(buyers))), "[ ALREADY_MATCHED]")
 }
 
+func TestAChangedSideIsNotToldOfATermThatIsTheSame(t *testing.T) {
+	w := story.New(t)
+	changed := protocol.Answer{Reason: protocol.SideChanged}
+	story.Want(t, "another tolerance, and other cash",
+		w.Submit(w.Side(bargain("T", 100), buyer, "A1", 0), w.Side(bargain("T", 100), buyer, "A1", 1), w.Side(bargain("T", 101), buyer, "A1", 0))[1:],
+		[]protocol.Answer{changed, changed})
+}
+
+// OBLIGATION_LIMIT would tell the sender to try again after the cut-off, which cannot help.
+func TestASecondSideUnderATradeIDIsToldSoBeforeAnyLimit(t *testing.T) {
+	w := story.New(t, func(g *protocol.Genesis) { g.ObligationLimit = 2 })
+	w.Trade("cyd", "bob", "GILT", 1, 1)
+	w.Trade("cyd", "bob", "GILT", 1, 1)
+	first, second := w.Side(bargain("T", 99), buyer, "A1", 0), w.Side(bargain("T", 100), buyer, "A2", 0)
+	story.Want(t, "answers", reasonsOf(w.Submit(first, w.Side(bargain("T", 100), seller, "B1", 0), second, w.Withdrawal(first), second)),
+		"[UNMATCHED UNMATCHED SIDE_EXISTS  OBLIGATION_LIMIT]")
+}
+
 func TestAWithdrawnSideCannotBeReplayedOrCountersigned(t *testing.T) {
 	w := story.New(t)
 	kept, overtaken := w.Side(bargain("T", 100), buyer, "A1", 0), w.Side(bargain("", 100), buyer, "A2", 0)
@@ -255,6 +273,48 @@ func TestUnmatchedSidesExpire(t *testing.T) {
 	w.SettleUntil(cast.Today.AddDays(w.Net.TradeDays + 3))
 	story.Want(t, "what is in memory", w.Shards[0].UnmatchedSides(), 0)
 	story.Want(t, "a replay", reasonsOf(w.Submit(second)), "[FORGOTTEN]")
+}
+
+// P6 lets a member list a few allegements from each sender. Sides that have expired must not take up those few places.
+func TestExpiredSidesDoNotHideLiveOnesFromAShortList(t *testing.T) {
+	w := story.New(t)
+	brief := bargain("BRIEF", 100)
+	brief.AcceptByMS = uint64(w.Net.Cutoff(1).UnixMilli())
+	expiring, lasting := w.Side(brief, buyer, "A1", 0), w.Side(bargain("LASTING", 100), buyer, "A2", 0)
+	story.Want(t, "both sides", reasonsOf(w.Submit(expiring, lasting)), "[UNMATCHED UNMATCHED]")
+	w.Settle()
+	story.Want(t, "their states", []protocol.Reason{sideStatus(w, expiring).Reason, sideStatus(w, lasting).Reason}, []protocol.Reason{protocol.SideExpired, protocol.Unmatched})
+
+	bob, _ := w.Net.Member("bob")
+	page, next := w.Shards[0].ListSides(intake.SideQuery{Member: bob, Allegements: true, MostEach: 1, Limit: 1024})
+	if len(page) != 1 || page[0] != lasting.SideID() {
+		t.Errorf("bob's oldest allegement from each member: got %v, and more pages: %v; want ada's side A2", page, next != nil)
+	}
+}
+
+func TestAShortListGoesOnPastPagesOfExpiredSides(t *testing.T) {
+	w := story.New(t)
+	var sides []protocol.Obligation
+	for i := range 12 {
+		trade := bargain(fmt.Sprint(i), 100)
+		if i%4 != 3 {
+			trade.AcceptByMS = uint64(w.Net.Cutoff(1).UnixMilli())
+		}
+		sides = append(sides, w.Side(trade, buyer, "A", 0))
+	}
+	w.Submit(sides...)
+	w.Settle()
+
+	bob, _ := w.Net.Member("bob")
+	var listed []protocol.SideID
+	pages := 0
+	for from := new(intake.SideCursor); from != nil; pages++ {
+		var page []protocol.SideID
+		page, from = w.Shards[0].ListSides(intake.SideQuery{Member: bob, Allegements: true, From: *from, MostEach: 2, Limit: 2})
+		listed = append(listed, page...)
+	}
+	story.Want(t, "the two oldest that are live", listed, []protocol.SideID{sides[3].SideID(), sides[7].SideID()})
+	story.Want(t, "pages of two sides", pages, 4)
 }
 
 func TestAFloodThatExpiresIsDroppedALittleAtATime(t *testing.T) {

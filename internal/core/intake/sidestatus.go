@@ -63,9 +63,9 @@ type SideQuery struct {
 	// From is the first place that may be listed. OneOther ends the list with that party's sides.
 	From     SideCursor
 	OneOther bool
-	// MostEach, unless it is zero, leaves out all but so many of the oldest with each other party.
+	// MostEach, unless it is zero, leaves out all but so many of the oldest live sides with each other party.
 	MostEach int
-	// Limit is how many sides may be looked at.
+	// Limit is how many sides may be looked at from that place on, whether or not they have expired.
 	Limit int
 }
 
@@ -79,24 +79,37 @@ func (s *Shard) ListSides(q SideQuery) (page []protocol.SideID, next *SideCursor
 		if other < q.From.Other || q.OneOther && other > q.From.Other {
 			continue
 		}
-		sides := byOther[other]
-		if q.MostEach > 0 {
-			sides = window(sides, 0, q.MostEach)
-		}
+		sides, live := byOther[other], 0
 		if other == q.From.Other {
-			sides = sides[sides.from(rowNumber(q.From.Number)):]
+			start := sides.from(rowNumber(q.From.Number))
+			live = s.countLive(sides[:start], q.MostEach)
+			sides = sides[start:]
 		}
 		for _, u := range sides {
+			if q.MostEach > 0 && live >= q.MostEach {
+				break
+			}
 			if q.Limit == 0 {
 				return page, &SideCursor{Other: other, Number: uint64(u.number)}
 			}
 			q.Limit--
 			if s.live(u) {
+				live++
 				page = append(page, protocol.SideID{Identity: u.Identity(s.net), From: u.Side.From, Reference: u.Side.Reference})
 			}
 		}
 	}
 	return page, nil
+}
+
+// countLive counts the live sides among some, up to a number.
+func (s *Shard) countLive(sides sideQueue, most int) (live int) {
+	for i := 0; i < len(sides) && live < most; i++ {
+		if s.live(sides[i]) {
+			live++
+		}
+	}
+	return live
 }
 
 // WaitingUnder says which parties have an unmatched side under a trade id, and in which terms those differ if both have.

@@ -209,11 +209,7 @@ func (c *checker) takeWithdrawal(o protocol.Obligation, side *keptSide) protocol
 
 func (c *checker) takeSide(o protocol.Obligation, first *keptSide) protocol.Answer {
 	if first != nil && (first.Terms != o.Terms || first.Side != o.Side) {
-		differs := protocol.Differences(first.Terms, o.Terms)
-		if first.Side != o.Side {
-			differs |= protocol.TermCash
-		}
-		return protocol.Answer{Reason: protocol.SideChanged, Differs: differs}
+		return protocol.Answer{Reason: protocol.SideChanged}
 	}
 	switch end, ended := c.matching.ends[o.SideID()]; {
 	case ended:
