@@ -378,14 +378,13 @@ func (s *Shard) writesLeft(row *Row) int64 { return s.limit() - s.matching.writt
 // judgeWithdrawal answers OK if the side can never be matched from now on. A withdrawal that overtakes its side
 // is recorded too, so that a late copy of the side finds it.
 func (s *Shard) judgeWithdrawal(row *Row, key sideKey, history *sideHistory, earliest, latest protocol.Date) sideRuling {
-	answer, ended, taken := history.answer, history.ended(), history.taken()
-	switch {
-	case ended && answer.Reason == protocol.OK:
+	switch answer := history.answer; {
+	case history.ended() && answer.Reason == protocol.OK:
 		answer.Reason = protocol.AlreadyMatched
 		return sideRuling{answer: answer}
-	case ended, taken && !s.live(s.matching.unmatched.byKey[key]):
+	case history.ended(), history.taken() && !s.live(s.matching.unmatched.byKey[key]):
 		return sideRuling{}
-	case taken:
+	case history.taken():
 	case row.TradeDate < earliest:
 		return refuseSide(protocol.StaleTradeDate)
 	case row.TradeDate > latest:
