@@ -244,7 +244,7 @@ func TestCancellationsAndModificationsHaveTotals(t *testing.T) {
 	}
 	story.Want(t, "the league's cancellations that are put off", countOf(w.Submit(cancel(league[:11]...)...), protocol.ObligationLimit), 1)
 	restart(t, w)
-	late := []protocol.Obligation{cancel(league[10])[0], w.OneSided(league[11].CancellationRequest(buyer)), w.OneSided(league[11].CancellationRequest(seller))}
+	late := []protocol.Obligation{cancel(league[10])[0], w.OneSided(league[11].CancellationRequest(buyer, 1)), w.OneSided(league[11].CancellationRequest(seller, 1))}
 	story.Want(t, "the limit is noticed", w.Shards[0].LimitReached(), true)
 	previewed, _ := w.Shards[0].Preview(&late[0], w.Council.Network().ConfigVersion)
 	story.Want(t, "the preview", previewed, protocol.ObligationLimit)
