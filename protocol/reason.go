@@ -167,7 +167,7 @@ var advice = map[Reason]string{
 
 	UnknownMotion:  "No such motion is open; its mover must propose it before others can approve it.",
 	MotionClosed:   "The motion has been enacted, has lapsed, or is void; propose a new one.",
-	TooManyMotions: "This authority has too many motions open; wait until one is enacted or lapses.",
+	TooManyMotions: "This authority has too many motions open, or has lately proposed too many that were not enacted; wait, or have another authority propose it.",
 	BadLapse:       "A motion must lapse within 30 days, and may name no cycle or repair that is still to come; check your clock.",
 
 	BadPass:    "Sign a fresh auth token for this group with your member key, and check your clock.",

@@ -60,6 +60,7 @@ type StateMachine struct {
 	round          uint64          // of the authorities' clock votes
 	motionStatuses []*MotionStatus // in the order in which they were proposed
 	mandates       Mandates
+	allowances     allowances
 	// spoilt is one more than the height of the last block with a forged ballot or mandate. It matters only within that block.
 	spoilt uint64
 }
@@ -186,7 +187,7 @@ func (c *StateMachine) Judge(b protocol.Ballot) (reason protocol.Reason, counted
 		return protocol.UnknownMotion, false
 	case c.tooFarAhead(b.Motion):
 		return protocol.BadLapse, false
-	case c.openBy(b.Motion.Mover) >= MaxOpen:
+	case c.openBy(b.Motion.Mover) >= MaxOpen, !c.affords(b.Motion):
 		return protocol.TooManyMotions, false
 	}
 	if !c.net.Approves(digest, b.Approval) {
@@ -241,6 +242,7 @@ func (c *StateMachine) count(b protocol.Ballot) (amendments []protocol.Amendment
 	if d == nil {
 		d = &MotionStatus{Motion: b.Motion, Digest: digest, State: Open}
 		c.motionStatuses = append(c.motionStatuses, d)
+		c.allowances[b.Motion.Mover] = c.wholeAfter(b.Motion)
 	}
 	d.Approvals = append(slices.Clone(d.Approvals), b.Approval)
 	slices.SortFunc(d.Approvals, func(a, b protocol.SignatureShare) int { return cmp.Compare(a.Signer, b.Signer) })
@@ -280,11 +282,12 @@ func (c *StateMachine) enact(d *MotionStatus) []protocol.Amendment {
 		return nil
 	}
 	d.State = Enacted
+	c.allowances[d.Motion.Mover] = max(0, c.allowances[d.Motion.Mover]-costMS(d.Motion))
 	c.adopt(next)
 	return []protocol.Amendment{a}
 }
 
-// adopt moves to the next configuration version, in which what a replaced operator has said counts no more.
+// adopt moves to the next configuration version, in which what a replaced operator has said or spent counts no more.
 func (c *StateMachine) adopt(next *protocol.Network) {
 	replaced := func(s protocol.SignatureShare) bool { return next.Operators[s.Signer] != c.net.Operators[s.Signer] }
 	for _, d := range c.motionStatuses {
@@ -295,6 +298,11 @@ func (c *StateMachine) adopt(next *protocol.Network) {
 		if !d.approvedBy(d.Motion.Mover) {
 			d.State = Void
 			d.Cycle = c.closed
+		}
+	}
+	for mover := range c.allowances {
+		if next.Operators[mover] != c.net.Operators[mover] {
+			c.allowances[mover] = 0
 		}
 	}
 	c.net = next
@@ -326,7 +334,7 @@ func (c *StateMachine) tidy() {
 // Append appends the state, for the snapshot of the state machine that keeps this copy.
 func (c *StateMachine) Append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(c.net.AppendAmendments(b), c.closed), c.round)
-	b = c.mandates.append(b)
+	b = c.allowances.append(c.mandates.append(b))
 	return wire.AppendList(b, c.motionStatuses, func(d *MotionStatus, b []byte) []byte {
 		b = wire.AppendList(d.Motion.Append(b), d.Approvals, protocol.SignatureShare.Append)
 		return wire.AppendUint(append(b, byte(d.State)), d.Cycle)
@@ -341,6 +349,7 @@ func Read(net *protocol.Network, r *wire.Reader) *StateMachine {
 		round:  r.Uint(),
 	}
 	c.mandates = readMandates(c.net, r)
+	c.allowances = readAllowances(r)
 	c.motionStatuses = wire.List(r, 8, func(r *wire.Reader) *MotionStatus {
 		d := &MotionStatus{
 			Motion:    protocol.ReadMotion(r),
