@@ -56,6 +56,8 @@ func matter(change protocol.Change) any {
 		return protocol.ReplaceVenueKey{Venue: c.Venue}
 	case protocol.SetVenueLimit:
 		return protocol.SetVenueLimit{Venue: c.Venue}
+	case protocol.SetTotal:
+		return protocol.SetTotal{Total: c.Total}
 	case protocol.ReplaceOperator:
 		return protocol.ReplaceOperator{Authority: c.Authority}
 	case protocol.ReplaceNode:
