@@ -74,7 +74,7 @@ func SetUser(path, name, password string) error {
 	for _, name := range slices.Sorted(maps.Keys(users)) {
 		text = fmt.Appendf(text, "%s:%s\n", name, users[name])
 	}
-	return disk.WriteFile(path, text)
+	return disk.WriteOutput(path, text)
 }
 
 // check takes as long for a name that does not exist, by trying the password on another's hash.
