@@ -348,6 +348,9 @@ func (n *Network) isMember(name string) bool {
 
 func validAmount(v uint64) bool { return 1 <= v && v <= math.MaxInt64 }
 
+// IsISIN reports whether a name is an ISIN, with the right check digit.
+func IsISIN(name string) bool { return unlisted(name) != BadISIN }
+
 // unlisted tells a mistyped ISIN from a real one that this network lacks.
 func unlisted(isin string) Reason {
 	if len(isin) != 12 || isin[0] < 'A' || isin[1] < 'A' || isin[11] > '9' {

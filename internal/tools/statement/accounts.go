@@ -159,7 +159,7 @@ func (s *Statement) custodyReport(ctx context.Context, w io.Writer) error {
 			story = append(story, leaf("Moved", h.moved[kind].String()).with("by", kind))
 		}
 		story = append(story, s.exactQuantity(isin, h.closing.Amount), leaf("Pledged", number(h.closing.Pledged)))
-		d.add(tree("BalForAcct", leaf("FinInstrmId/ISIN", isin),
+		d.add(tree("BalForAcct", securityID(isin),
 			tree("AggtBal", leaf("ShrtLngInd", "LONG"), s.quantity("Qty/Qty/Qty", isin, h.closing.Amount)),
 			tree("AvlblBal", leaf("ShrtLngInd", "LONG"), s.quantity("Qty/Qty", isin, h.closing.Available())),
 			s.quantity("NotAvlblBal/Qty", isin, h.closing.Pledged),

@@ -214,3 +214,11 @@ func supplement(name string, children ...element) element {
 }
 
 var onlyPage = tree("Pgntn", leaf("PgNb", "1"), leaf("LastPgInd", "true"))
+
+// securityID names a security. A genesis that was not made by korvane genesis may list one under a name that is no ISIN.
+func securityID(name string) element {
+	if protocol.IsISIN(name) {
+		return leaf("FinInstrmId/ISIN", name)
+	}
+	return tree("FinInstrmId", tree("OthrId", leaf("Id", accountID(name)), leaf("Tp/Prtry", issuer)), leaf("Desc", name))
+}

@@ -47,12 +47,13 @@ func (s *Statement) trade(o *client.Outcome) trade {
 	return trade{
 		ownID: leaf("AcctOwnrTxId", ownID), reference: leaf("MktInfrstrctrTxId", obligationReference(o)),
 		pool: when(o.PartOf.Part > 0, leaf("PoolId", Reference(&o.Identity))),
-		date: leaf("TradDt/Dt/Dt", midnight(o.TradeDate).Format(time.DateOnly)), security: leaf("FinInstrmId/ISIN", o.ISIN),
+		date: leaf("TradDt/Dt/Dt", midnight(o.TradeDate).Format(time.DateOnly)), security: securityID(o.ISIN),
 		account: leaf("SfkpgAcct/Id", accountID(s.Source.Name())), direction: direction(o.Buyer == s.Source.Name()),
 		payment: leaf("Pmt", "APMT"), kind: leaf("SttlmParams/SctiesTxTp/Cd", "TRAD"),
 		deliverer: partyID("DlvrgSttlmPties/Pty1/Id", o.Seller), receiver: partyID("RcvgSttlmPties/Pty1/Id", o.Buyer),
 		exact: supplement("Obligation", leaf("TradeId", o.TradeID), leaf("Buyer", o.Buyer), leaf("Seller", o.Seller),
-			s.exactQuantity(o.ISIN, o.Quantity), s.money("Cash", o.Cash), leaf("Cycle", number(o.Cycle)), s.partOf(o), when(o.Venue != "", leaf("Venue", o.Venue))),
+			s.exactQuantity(o.ISIN, o.Quantity), s.money("Cash", o.Cash), leaf("Cycle", number(o.Cycle)), s.partOf(o), when(o.Venue != "", leaf("Venue", o.Venue)),
+			when(reference != "", leaf("Reference", reference))),
 	}
 }
 
@@ -202,7 +203,7 @@ func (s *Statement) obligationReport(w io.Writer, cycle uint64, nets map[string]
 		receives, isPaid := n.units.Sign() >= 0, n.cash.Sign() >= 0
 		for part := 1; n.units.Sign() != 0 || n.cash.Sign() != 0; part++ {
 			units, cash := s.quantity("Qty", isin, takePart(&n.units)), tree("SttlmAmt", s.money("Amt", takePart(&n.cash)), side(isPaid))
-			d.add(tree("SttlmOblgtnDtls", leaf("SttlmOblgtnId", s.id("net", cycle, isin, part)), leaf("FinInstrmId/ISIN", isin),
+			d.add(tree("SttlmOblgtnDtls", leaf("SttlmOblgtnId", s.id("net", cycle, isin, part)), securityID(isin),
 				leaf("IntnddSttlmDt/Dt/DtTm", s.cutoff(cycle)), units, cash, leaf("PlcOfTrad/Tp/Cd", "VARI"), leaf("Pmt", "APMT"),
 				tree("AddtlSttlmOblgtnDtls", units, cash, leaf("SttlmDt", day), direction(receives), leaf("Pmt", "APMT"))))
 		}
