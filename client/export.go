@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -26,6 +27,8 @@ const (
 	signedHeadTimeout = 10 * time.Second
 	// exportsAtOnce bounds how many shards' audit logs are fetched together.
 	exportsAtOnce = 8
+	// unvouchedBytes is how much of an audit log is held in memory before a quorum is asked to vouch for it.
+	unvouchedBytes = 16 << 20
 )
 
 // An Export says where a group's history is to go.
@@ -34,7 +37,8 @@ type Export struct {
 	// Shards, unless it is nil, limits the council's part to these shards' audit logs. If it is empty, only the council's
 	// own is saved. So several hosts can share the work. They must export the council's own before any shard's.
 	Shards []int
-	// Timeout is how long any one step may get nowhere. Zero means a minute.
+	// Timeout is how long any one step may get nowhere, and how long a node sends alone before another is raced against it.
+	// Zero means a minute.
 	Timeout time.Duration
 	// Progress, unless nil, is told of audit records as they are expected and as they arrive. Calls may overlap.
 	Progress func(expected, arrived int64)
@@ -44,12 +48,17 @@ type Export struct {
 // council, and the issuer's for a ledger. Export the council before the ledgers, so that their audit
 // logs explain all its receipts.
 //
-// Each audit log ends where a quorum has signed for it, and is checked against that as it arrives. A
-// file that is there already is replaced only by a whole one.
+// Each audit log ends where a quorum has signed for it, and is checked against that as it arrives. The files get
+// their names only once all have come. It fails if one is there already, since a part that is newer than the others
+// would spoil an export that is sound.
 func (h *Handle) Export(ctx context.Context, g protocol.Group, e Export) error {
-	if err := disk.MkdirAll(e.Dir); err != nil {
-		return err
-	}
+	return disk.AddFiles(e.Dir, auditlog.Files(h.client.Network(), g, e.Shards), func(staging string) error {
+		e.Dir = staging
+		return h.export(ctx, g, e)
+	})
+}
+
+func (h *Handle) export(ctx context.Context, g protocol.Group, e Export) error {
 	e.Timeout = cmp.Or(e.Timeout, time.Minute)
 	if e.Progress == nil {
 		e.Progress = func(int64, int64) {}
@@ -81,6 +90,9 @@ type exporter struct {
 	name   auditlog.Name
 	shard  *uint32
 	end    protocol.Attestation
+
+	mu    sync.Mutex
+	saved uint64 // how many audit records Progress has been told of
 }
 
 // holder returns the shard, as a poll takes it.
@@ -103,7 +115,7 @@ func (x *exporter) signedHead(ctx context.Context) error {
 		// One more than may be Byzantine includes an honest node.
 		for i, report := range reports[:min(len(reports), believed(x.name.Group))] {
 			if i == 0 || report.auditRecords != reports[i-1].auditRecords {
-				x.end, err = x.sign(ctx, report.auditRecords)
+				x.end, err = x.sign(ctx, report.auditRecords, signedHeadTimeout)
 				if err == nil || ctx.Err() != nil {
 					return err
 				}
@@ -155,8 +167,8 @@ func (x *exporter) reportedLengths(ctx context.Context) ([]reportedLength, error
 	return slices.SortedFunc(maps.Values(reported), func(a, b reportedLength) int { return cmp.Compare(b.auditRecords, a.auditRecords) }), err
 }
 
-func (x *exporter) sign(ctx context.Context, auditRecords uint64) (protocol.Attestation, error) {
-	ctx, cancel := context.WithTimeout(ctx, signedHeadTimeout)
+func (x *exporter) sign(ctx context.Context, auditRecords uint64, timeout time.Duration) (protocol.Attestation, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	c, g := x.handle.client, x.name.Group
 	shares := c.petition()
@@ -174,38 +186,59 @@ func (x *exporter) sign(ctx context.Context, auditRecords uint64) (protocol.Atte
 	return shares.attestation(got[0])
 }
 
-// save takes the whole audit log from one node, so that a Byzantine node spoils only its own turn.
-func (x *exporter) save(ctx context.Context) error {
-	path := filepath.Join(x.Dir, x.name.File())
-	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+// save fetches the audit log from one node, and turns to the next if that fails. A slow node cannot be told from a slow
+// link, so none is dropped for that. After each timeout another is raced against it, until an honest one must be among them.
+func (x *exporter) save(ctx context.Context) (err error) {
+	file, err := os.OpenFile(filepath.Join(x.Dir, x.name.File()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	defer os.Remove(file.Name())
-	defer file.Close()
-	var last error
-	for _, n := range slices.Repeat(x.handle.client.ranked(x.name.Group), 2) {
-		if err := file.Truncate(0); err != nil {
-			return err
-		}
-		if x.shard != nil {
-			n = x.handle.client.holder(n.id, int(*x.shard))
-		}
-		last = x.download(ctx, n, io.NewOffsetWriter(file, 0))
-		if _, local := errors.AsType[*os.PathError](last); local {
-			return last
-		} else if last == nil {
-			if err := file.Sync(); err != nil {
-				return err
-			}
-			return errors.Join(os.Rename(file.Name(), path), disk.SyncDir(x.Dir))
-		}
-		last = fmt.Errorf("%s: %w", n.id, last)
+	defer func() { err = errors.Join(err, file.Close()) }()
+	var downloads sync.WaitGroup
+	defer downloads.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	type ending struct {
+		node *node
+		err  error
 	}
-	return &UnansweredError{Group: x.name.Group, Cause: cmp.Or(ctx.Err(), errNoAgreement), Last: last}
+	c, g := x.handle.client, x.name.Group
+	waiting, failedBefore := c.ranked(g), map[protocol.NodeID]bool{}
+	ended := make(chan ending, g.Size())
+	widen := time.NewTicker(x.Timeout)
+	defer widen.Stop()
+	var last error
+	for running, wanted := 0, 1; running > 0 || len(waiting) > 0; {
+		for running < wanted && len(waiting) > 0 {
+			n := waiting[0]
+			waiting = waiting[1:]
+			running++
+			downloads.Go(func() { ended <- ending{node: n, err: x.download(ctx, n, file)} })
+		}
+		select {
+		case <-widen.C:
+			wanted = min(wanted+1, believed(g))
+		case e := <-ended:
+			if _, local := errors.AsType[*os.PathError](e.err); local || e.err == nil {
+				return e.err
+			}
+			running--
+			last = fmt.Errorf("%s: %w", e.node.id, e.err)
+			if !failedBefore[e.node.id] {
+				waiting = append(waiting, e.node)
+			}
+			failedBefore[e.node.id] = true
+		}
+	}
+	return &UnansweredError{Group: g, Cause: cmp.Or(ctx.Err(), errNoAgreement), Last: last}
 }
 
-func (x *exporter) download(ctx context.Context, n *node, file io.Writer) (err error) {
+// download writes into the file only what a quorum has vouched for. So several can share it, for they write the same bytes.
+func (x *exporter) download(ctx context.Context, n *node, file io.WriterAt) error {
+	if x.shard != nil {
+		n = x.handle.client.holder(n.id, int(*x.shard))
+	}
 	authToken, err := x.handle.authToken(n)
 	if err != nil {
 		return err
@@ -222,20 +255,54 @@ func (x *exporter) download(ctx context.Context, n *node, file io.Writer) (err e
 	defer cancel() // This runs first, so that Close does not wait for the node.
 
 	network := x.handle.client.Network()
-	body := &auditLogReceiver{receive: stream.Receive, data: auditlog.Header(network, x.end)}
-	blocks, err := auditlog.NewReader(io.TeeReader(body, file), network, x.name)
+	header := auditlog.Header(network, x.end)
+	blocks, err := auditlog.NewReader(&auditLogReceiver{receive: stream.Receive, data: header}, network, x.name)
 	if err != nil {
 		return err
 	}
-	for {
-		if _, err := blocks.Next(); err == io.EOF {
+	held, out := bytes.NewBuffer(slices.Clone(header)), io.NewOffsetWriter(file, 0)
+	write := func(auditRecords uint64) error {
+		_, err := held.WriteTo(out)
+		x.reach(auditRecords)
+		return err
+	}
+	take := func(head auditlog.Head, chunk []byte) error {
+		stalled.Stop()
+		defer stalled.Reset(x.Timeout)
+		_ = auditlog.WriteChunk(held, chunk) // A buffer never fails.
+		if held.Len() < unvouchedBytes {
 			return nil
-		} else if err != nil {
-			x.Progress(0, -int64(blocks.AuditRecords()))
+		}
+		if err := x.vouch(ctx, head); err != nil {
 			return err
 		}
-		stalled.Reset(x.Timeout)
-		x.Progress(0, 1)
+		return write(head.AuditRecords)
+	}
+	for err == nil {
+		err = blocks.Skim(take)
+	}
+	if err != io.EOF {
+		return err
+	}
+	return write(x.end.Claim.Number)
+}
+
+// vouch fails unless a quorum signs for this head.
+func (x *exporter) vouch(ctx context.Context, head auditlog.Head) error {
+	signed, err := x.sign(ctx, head.AuditRecords, max(x.Timeout, signedHeadTimeout))
+	if err == nil && signed.Claim != head.SignedHead(x.handle.client.Network(), x.name.Group) {
+		return falsify(fmt.Sprintf("its first %d audit records are not those for which a quorum signs", head.AuditRecords))
+	}
+	return err
+}
+
+// reach tells Progress how far the foremost download has come.
+func (x *exporter) reach(auditRecords uint64) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if auditRecords > x.saved {
+		x.Progress(0, int64(auditRecords-x.saved))
+		x.saved = auditRecords
 	}
 }
 

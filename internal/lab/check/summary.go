@@ -2,9 +2,9 @@ package check
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/gob"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -14,6 +14,7 @@ import (
 
 	"korvane.example/korvane/internal/base/parallel"
 	"korvane.example/korvane/internal/lab/workload"
+	"korvane.example/korvane/internal/storage/disk"
 )
 
 // A Summary is all that the check of a whole record needs from one share. It grows with the accounts that the share
@@ -224,11 +225,11 @@ func (c *rowChecker) listOpening() {
 
 // Save writes the summary to a file, for the host that joins them all.
 func (s *Summary) Save(path string) error {
-	f, err := os.Create(path)
-	if err != nil {
+	var data bytes.Buffer
+	if err := gob.NewEncoder(&data).Encode(s); err != nil {
 		return err
 	}
-	return errors.Join(gob.NewEncoder(f).Encode(s), f.Close())
+	return disk.WriteOutput(path, data.Bytes())
 }
 
 // LoadSummary reads what [Summary.Save] wrote. A summary is part of the check's own work, and is believed as such.

@@ -26,6 +26,7 @@ import (
 	"korvane.example/korvane/internal/lab/localnet"
 	"korvane.example/korvane/internal/lab/workload"
 	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/internal/tools/audit"
 	"korvane.example/korvane/protocol"
 	"korvane.example/korvane/protocol/edsig"
@@ -243,7 +244,7 @@ func (r *replay) export(ctx context.Context, genesisPath string) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(r.History, "genesis.json"), genesis, 0o600)
+	return disk.WriteOutput(filepath.Join(r.History, "genesis.json"), genesis)
 }
 
 func (o *Options) check(w *workload.Workload) error {

@@ -20,44 +20,39 @@ func Divide(from, to string, count int, numbers []int) (trades int, err error) {
 	if w.Share.Divided() || count < 2 {
 		return 0, errors.New("only an undivided workload can be divided, and only into two shares or more")
 	}
-	files := map[int]*os.File{}
-	defer func() {
-		for _, f := range files {
-			err = errors.Join(err, f.Close())
-		}
-	}()
 	writers := map[int]*csv.Writer{}
-	for _, number := range numbers {
-		f, err := w.beginShare(to, Share{Number: number, Count: count})
-		if err != nil {
-			return 0, err
+	err = w.saveShares(to, count, numbers, writers, func() (err error) {
+		trades, err = dealTrades(from, count, writers)
+		for _, out := range writers {
+			out.Flush()
+			err = errors.Join(err, out.Error())
 		}
-		files[number] = f
-		writers[number] = csv.NewWriter(bufio.NewWriterSize(f, 64<<10))
-	}
-	trades, err = dealTrades(from, count, writers)
-	for _, out := range writers {
-		out.Flush()
-		err = errors.Join(err, out.Error())
-	}
+		return err
+	})
 	return trades, err
 }
 
-// beginShare saves one share of a workload that has no trades, and opens its trades.csv to be added to.
-func (w *Workload) beginShare(to string, s Share) (*os.File, error) {
+// saveShares saves some shares of a workload that has no trades. It calls deal while writers has the trades.csv of them all.
+func (w *Workload) saveShares(to string, count int, numbers []int, writers map[int]*csv.Writer, deal func() error) error {
+	if len(numbers) == 0 {
+		return deal()
+	}
+	s := Share{Number: numbers[0], Count: count}
 	if err := s.Check(); err != nil {
-		return nil, err
+		return err
 	}
 	own := New(w.Spec)
 	if s.Number == 0 {
 		own = w
 	}
 	own.Share = s
-	dir := ShareFolder(to, s.Number)
-	if err := own.Save(dir); err != nil {
-		return nil, err
-	}
-	return os.OpenFile(filepath.Join(dir, tradesTable.file), os.O_WRONLY|os.O_APPEND, 0)
+	return own.saveWrapping(ShareFolder(to, s.Number), func(f io.Writer, writeHeader func(io.Writer) error) error {
+		if err := writeHeader(f); err != nil {
+			return err
+		}
+		writers[s.Number] = csv.NewWriter(bufio.NewWriterSize(f, 64<<10))
+		return w.saveShares(to, count, numbers[1:], writers, deal)
+	})
 }
 
 // dealTrades copies each line of trades.csv to the writer of its share, if there is one.

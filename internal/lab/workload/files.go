@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 
 	"korvane.example/korvane/internal/base/progress"
+	"korvane.example/korvane/internal/storage/disk"
 )
 
 const (
@@ -44,6 +45,9 @@ func Load(dir string) (*Workload, error) {
 }
 
 func loadWithoutTrades(dir string) (*Workload, error) {
+	if err := disk.FinishReplacing(dir); err != nil {
+		return nil, err
+	}
 	spec, err := loadSpec(filepath.Join(dir, specFile))
 	if err != nil {
 		return nil, err
@@ -209,17 +213,25 @@ func (w *Workload) Save(dir string) error { return w.SaveWithProgress(dir, nil) 
 
 // SaveWithProgress is Save, and shows on out how many of the trades are written.
 func (w *Workload) SaveWithProgress(dir string, out io.Writer) error {
-	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return err
-	}
 	var lines lineCounter
 	defer progress.Show(out, "Writing trades", func() (int64, int64) { return max(lines.Load()-1, 0), int64(len(w.Trades)) })()
-	folder := folderSink(dir)
-	return w.write(func(file string, write func(io.Writer) error) error {
-		if out == nil || file != tradesTable.file {
-			return folder(file, write)
+	return w.saveWrapping(dir, func(f io.Writer, writeTrades func(io.Writer) error) error {
+		if out == nil {
+			return writeTrades(f)
 		}
-		return folder(file, func(f io.Writer) error { return write(io.MultiWriter(f, &lines)) })
+		return writeTrades(io.MultiWriter(f, &lines))
+	})
+}
+
+// saveWrapping is Save, but leaves the writing of trades.csv to wrap.
+func (w *Workload) saveWrapping(dir string, wrap func(f io.Writer, writeTrades func(io.Writer) error) error) error {
+	return saveFolder(dir, func(folder sink) error {
+		return w.write(func(file string, write func(io.Writer) error) error {
+			if file != tradesTable.file {
+				return folder(file, write)
+			}
+			return folder(file, func(f io.Writer) error { return wrap(f, write) })
+		})
 	})
 }
 

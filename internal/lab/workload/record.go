@@ -3,9 +3,9 @@ package workload
 import (
 	"errors"
 	"math"
-	"os"
-	"path/filepath"
 	"strings"
+
+	"korvane.example/korvane/internal/storage/disk"
 )
 
 // Never is the time of something that did not happen. It is later than any other, and an empty field on disk.
@@ -170,6 +170,9 @@ var (
 
 // LoadRecord reads a record folder. It judges only the form of each line, never whether it can be true.
 func LoadRecord(dir string) (*Record, error) {
+	if err := disk.FinishReplacing(dir); err != nil {
+		return nil, err
+	}
 	var (
 		rec  Record
 		errs [7]error
@@ -256,11 +259,9 @@ func (l *line) ending(fate Fate, cycle int64, reason string) {
 }
 
 // Save writes the record into dir, which it creates if need be.
-func (rec *Record) Save(dir string) error {
-	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return err
-	}
-	to := folderSink(dir)
+func (rec *Record) Save(dir string) error { return saveFolder(dir, rec.write) }
+
+func (rec *Record) write(to sink) error {
 	when := func(happened bool, ms float64) float64 {
 		if !happened {
 			return Never
@@ -290,14 +291,14 @@ func (rec *Record) Save(dir string) error {
 		writeTable(to, finalTable, rec.Balances, func(l *line, b *FinalBalance) {
 			l.text(b.Ledger).number(int64(b.Replica)).text(b.Member).text(b.Asset).number(b.Available).number(b.Locked)
 		}),
-		rec.saveBoundCycles(dir),
+		rec.writeBoundCycles(to),
 	)
 }
 
-// saveBoundCycles leaves no file if there is nothing to say, so that an ordinary record has only the format's files.
-func (rec *Record) saveBoundCycles(dir string) error {
+// writeBoundCycles leaves no file if there is nothing to say, so that an ordinary record has only the format's files.
+func (rec *Record) writeBoundCycles(to sink) error {
 	if len(rec.BoundCycles) == 0 {
-		return os.RemoveAll(filepath.Join(dir, boundTable.file))
+		return to(boundTable.file, nil)
 	}
-	return writeTable(folderSink(dir), boundTable, rec.BoundCycles, func(l *line, b *BoundCycle) { l.number(b.Cycle).number(b.Excluded) })
+	return writeTable(to, boundTable, rec.BoundCycles, func(l *line, b *BoundCycle) { l.number(b.Cycle).number(b.Excluded) })
 }

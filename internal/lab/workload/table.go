@@ -13,6 +13,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"korvane.example/korvane/internal/storage/disk"
 )
 
 // table describes one CSV file. Its columns are written in this order, and found by name when read.
@@ -250,22 +252,35 @@ func (l *line) ms(ms float64) *line {
 // A sink takes a file by its name, and has write fill it. If write is nil there is to be no such file.
 type sink func(file string, write func(io.Writer) error) error
 
-// folderSink puts files into a folder, and leaves no old one in place of a file that there is not to be.
-func folderSink(dir string) sink {
-	return func(file string, write func(io.Writer) error) error {
-		path := filepath.Join(dir, file)
-		if write == nil {
-			if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+// saveFolder puts into a folder all the files that save gives to its sink, or none. It leaves no old one in place of a
+// file that there is not to be.
+func saveFolder(dir string, save func(sink) error) error {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	var absent []string
+	err := disk.ReplaceFiles(dir, func(staging string) error {
+		return save(func(file string, write func(io.Writer) error) error {
+			if write == nil {
+				absent = append(absent, file)
+				return nil
+			}
+			f, err := os.Create(filepath.Join(staging, file))
+			if err != nil {
 				return err
 			}
-			return nil
-		}
-		f, err := os.Create(path)
-		if err != nil {
+			return errors.Join(write(f), f.Close())
+		})
+	})
+	if err != nil {
+		return err
+	}
+	for _, file := range absent {
+		if err := os.Remove(filepath.Join(dir, file)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		return errors.Join(write(f), f.Close())
 	}
+	return disk.SyncDir(dir)
 }
 
 // writeTable writes the header and rows. An optional table without rows has no file.

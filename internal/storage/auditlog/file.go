@@ -61,6 +61,16 @@ func (n Name) Among(shards []int) bool {
 	return slices.ContainsFunc(shards, func(shard int) bool { return n == Shard(shard) })
 }
 
+// Files lists the files of those of a group's audit logs that are [Name.Among] some shards.
+func Files(net *protocol.Network, g protocol.Group, shards []int) (files []string) {
+	for _, name := range Names(net, g) {
+		if name.Among(shards) {
+			files = append(files, name.File())
+		}
+	}
+	return files
+}
+
 // File returns the name of the audit log's file in an export.
 func (n Name) File() string {
 	if n.Group.IsLedger() {
@@ -76,7 +86,8 @@ func (h Head) SignedHead(net *protocol.Network, g protocol.Group) protocol.Claim
 	return protocol.Claim{Slot: protocol.Slot{Kind: protocol.SignedHead, Stream: uint16(g), Number: h.AuditRecords}, Root: root}
 }
 
-func writeChunk(w io.Writer, chunk []byte) error {
+// WriteChunk writes one part of a file, after its length.
+func WriteChunk(w io.Writer, chunk []byte) error {
 	if _, err := w.Write(binary.BigEndian.AppendUint32(nil, uint32(len(chunk)))); err != nil {
 		return err
 	}
@@ -88,7 +99,7 @@ func writeChunk(w io.Writer, chunk []byte) error {
 func Header(net *protocol.Network, signedHead protocol.Attestation) []byte {
 	header := bytes.NewBufferString(magic + version + string(net.ID[:]))
 	handovers := net.HandoversAfter(0)[:signedHead.Epoch]
-	_ = writeChunk(header, wire.AppendList(signedHead.Append(nil), handovers, protocol.Handover.Append)) // A buffer never fails.
+	_ = WriteChunk(header, wire.AppendList(signedHead.Append(nil), handovers, protocol.Handover.Append)) // A buffer never fails.
 	return header.Bytes()
 }
 
@@ -99,13 +110,13 @@ func (t *Log) Copy(w io.Writer, auditRecords uint64, blob func(protocol.Hash) ([
 		if !ok {
 			return fmt.Errorf("the audit log has no record %d", number)
 		}
-		if err := writeChunk(w, record); err != nil {
+		if err := WriteChunk(w, record); err != nil {
 			return err
 		}
 		for _, hash := range readAuditRecord(wire.NewReader(record)).blobs {
 			data, err := blob(hash)
 			if err == nil {
-				err = writeChunk(w, data)
+				err = WriteChunk(w, data)
 			}
 			if err != nil {
 				return err
@@ -224,6 +235,26 @@ func (r *Reader) AuditRecords() uint64 { return r.head.AuditRecords }
 
 // Next returns the next block. It returns io.EOF only at an end that the signed head names.
 func (r *Reader) Next() (*Block, error) {
+	var chunks [][]byte
+	b, err := r.next(func(_ Head, chunk []byte) error {
+		chunks = append(chunks, chunk)
+		return nil
+	})
+	if err == nil {
+		b.blobs = chunks[1:]
+	}
+	return b, err
+}
+
+// Skim checks the next block as Next does, and keeps none of it. That is for a file whose end has not been checked yet,
+// in which a forged audit record may name any number of blobs. Visit is given the audit record and then each blob,
+// with the head that ends in that record. Those bytes are true if the head is.
+func (r *Reader) Skim(visit func(head Head, chunk []byte) error) error {
+	_, err := r.next(visit)
+	return err
+}
+
+func (r *Reader) next(visit func(head Head, chunk []byte) error) (*Block, error) {
 	if s := r.SignedHead.Claim; r.head.AuditRecords == s.Number {
 		if r.head.SignedHead(r.net, s.Speaker()).Root != s.Root {
 			return nil, errors.New("the audit records are not those that the signed head vouches for")
@@ -249,6 +280,9 @@ func (r *Reader) Next() (*Block, error) {
 	if f.epoch > r.SignedHead.Epoch {
 		return nil, errors.New("the roster that signed its head had retired by this audit record")
 	}
+	if err := visit(head, record); err != nil {
+		return nil, err
+	}
 	b := &Block{AuditRecord: head.AuditRecords, Height: f.height, Size: 4 + len(record), epoch: f.epoch, entries: f.entries, hashes: f.blobs}
 	for _, hash := range f.blobs {
 		blob, err := r.chunk()
@@ -258,7 +292,9 @@ func (r *Reader) Next() (*Block, error) {
 		if sha256.Sum256(blob) != hash {
 			return nil, fmt.Errorf("blob %x does not match its hash", hash)
 		}
-		b.blobs = append(b.blobs, blob)
+		if err := visit(head, blob); err != nil {
+			return nil, err
+		}
 		b.Size = b.Size + 4 + len(blob)
 	}
 	r.head = head

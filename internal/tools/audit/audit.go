@@ -30,6 +30,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/protocol"
 )
 
@@ -67,6 +68,9 @@ func New(genesis *protocol.Network, dir string) (*Audit, error) {
 
 func newAudit(genesis *protocol.Network, dir string) (*Audit, error) {
 	if _, err := os.ReadDir(dir); err != nil {
+		return nil, err
+	}
+	if err := disk.FinishReplacing(dir); err != nil {
 		return nil, err
 	}
 	return &Audit{genesis: genesis, dir: dir, cores: make(chan struct{}, runtime.GOMAXPROCS(0))}, nil

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/protocol"
 )
 
@@ -71,7 +72,7 @@ func (a *Audit) RunShards(ctx context.Context, reports string) (*ShardsReport, e
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	a.fail = fail
-	if err := os.MkdirAll(reports, 0o700); err != nil {
+	if err := disk.MkdirAll(reports); err != nil {
 		return nil, err
 	}
 	a.skim(ctx)

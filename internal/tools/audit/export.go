@@ -11,6 +11,8 @@ import (
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/base/progress"
 	"korvane.example/korvane/internal/replica/config"
+	"korvane.example/korvane/internal/storage/auditlog"
+	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/internal/tools/deploy"
 	"korvane.example/korvane/protocol"
 )
@@ -34,8 +36,26 @@ func AllParts(genesisFile string) []Part {
 	return parts
 }
 
-// Export saves the parts in a folder, in the order given. It shows its progress on out, which may be nil.
+// Files lists the files that an export of these parts writes.
+func Files(net *protocol.Network, parts []Part) (files []string) {
+	for _, part := range parts {
+		files = append(files, auditlog.Files(net, part.Group, part.Shards)...)
+	}
+	return files
+}
+
+// Export saves the parts in a folder, all or none, in the order given. It shows its progress on out, which may be nil.
+// Only a whole history replaces files, because the parts of two exports do not make a sound one.
 func Export(ctx context.Context, c *client.Client, dir string, parts []Part, timeout time.Duration, out io.Writer) error {
+	fill := func(staging string) error { return exportParts(ctx, c, staging, parts, timeout, out) }
+	files := Files(c.Network(), parts)
+	if len(files) == len(Files(c.Network(), AllParts(""))) {
+		return disk.ReplaceFiles(dir, fill)
+	}
+	return disk.AddFiles(dir, files, fill)
+}
+
+func exportParts(ctx context.Context, c *client.Client, dir string, parts []Part, timeout time.Duration, out io.Writer) error {
 	var expected, arrived atomic.Int64
 	defer progress.Show(out, "Exporting audit records", func() (int64, int64) { return arrived.Load(), expected.Load() })()
 	for _, part := range parts {

@@ -57,6 +57,17 @@ func (r *replayedLog) fail(err error) {
 
 // read gives each block to more, until that has had enough. It returns the audit record that it has reached.
 func (r *replayedLog) read(ctx context.Context, more func(*auditlog.Block) bool) (auditRecord uint64, err error) {
+	return r.walk(ctx, func(blocks *auditlog.Reader) error {
+		b, err := blocks.Next()
+		if err == nil && !more(b) {
+			return io.EOF
+		}
+		return err
+	})
+}
+
+// walk opens the file, and calls step until that returns io.EOF. It returns the audit record that it has reached.
+func (r *replayedLog) walk(ctx context.Context, step func(*auditlog.Reader) error) (auditRecord uint64, err error) {
 	file, err := os.Open(r.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, errors.New("the file is missing")
@@ -70,8 +81,7 @@ func (r *replayedLog) read(ctx context.Context, more func(*auditlog.Block) bool)
 	}
 	r.signedHead = blocks.SignedHead
 	for ctx.Err() == nil {
-		b, err := blocks.Next()
-		if err == io.EOF || err == nil && !more(b) {
+		if err := step(blocks); err == io.EOF {
 			return 0, nil
 		} else if err != nil {
 			return min(blocks.AuditRecords()+1, blocks.SignedHead.Claim.Number), err
@@ -81,7 +91,8 @@ func (r *replayedLog) read(ctx context.Context, more func(*auditlog.Block) bool)
 }
 
 func (r *replayedLog) skim(ctx context.Context) {
-	if auditRecord, err := r.read(ctx, func(*auditlog.Block) bool { return true }); err != nil {
+	ignore := func(auditlog.Head, []byte) error { return nil }
+	if auditRecord, err := r.walk(ctx, func(blocks *auditlog.Reader) error { return blocks.Skim(ignore) }); err != nil {
 		r.note(&Finding{AuditRecord: auditRecord, What: err.Error()})
 	}
 }

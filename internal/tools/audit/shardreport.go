@@ -11,9 +11,11 @@ import (
 	"hash"
 	"io"
 	"os"
+	"path/filepath"
 
 	"korvane.example/korvane/internal/base/wire"
 	"korvane.example/korvane/internal/core/intake"
+	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/protocol"
 )
 
@@ -86,10 +88,13 @@ func (w *shardReportWriter) finish(c conclusion) (sum protocol.Hash, _ error) {
 	}
 	sum = protocol.Hash(w.sum.Sum(nil))
 	_, err = w.file.Write(sum[:])
-	if err := errors.Join(err, w.file.Close()); err != nil {
+	if err := errors.Join(err, w.file.Sync(), w.file.Close()); err != nil {
 		return sum, err
 	}
-	return sum, os.Rename(w.file.Name(), w.path)
+	if err := os.Rename(w.file.Name(), w.path); err != nil {
+		return sum, err
+	}
+	return sum, disk.SyncDir(filepath.Dir(w.path))
 }
 
 // abandon removes a report, unless it was finished.
