@@ -53,7 +53,7 @@ func lockDataFolder(c *config.Node, log *slog.Logger) (io.Closer, error) {
 	}
 	path := filepath.Join(c.DataDir, "owner")
 	format := fmt.Sprint(", in format ", diskFormat)
-	owner := fmt.Sprintf("%s of genesis %x%s", c.ID, c.Network.ID, format)
+	owner := ownerLabel(c)
 	// A label that is missing or damaged says nothing, and is written afresh.
 	switch found, err := readSealed(path, log); {
 	case err != nil:
