@@ -12,7 +12,6 @@ import (
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/base/progress"
 	"korvane.example/korvane/internal/replica/config"
-	"korvane.example/korvane/internal/storage/auditlog"
 	"korvane.example/korvane/internal/tools/audit"
 	"korvane.example/korvane/internal/tools/deploy"
 	"korvane.example/korvane/protocol"
@@ -31,6 +30,8 @@ only an authority's operator gets the council's part, and only a ledger's issuer
 ledger's. An audit needs all three parts in one folder. Export the council's first.
 
 Without --as it exports all three, with the keys that lie beside a test network's genesis.
+Only such a whole export replaces an earlier one, and only once all of it has come. A part
+is never written over another, so give each day's parts a new folder.
 
 A large history can be divided among hosts. One exports with --shards none, which gives all
 but the shards' audit logs. After that, each of the others exports only some shards.`,
@@ -75,15 +76,10 @@ but the shards' audit logs. After that, each of the others exports only some sha
 		}
 		var files []string
 		text := ""
-		for _, part := range parts {
-			for _, name := range auditlog.Names(network, part.Group) {
-				if !name.Among(part.Shards) {
-					continue
-				}
-				path := filepath.Join(dir, name.File())
-				files = append(files, path)
-				text = text + "Wrote " + path + "\n"
-			}
+		for _, name := range audit.Files(network, parts) {
+			path := filepath.Join(dir, name)
+			files = append(files, path)
+			text = text + "Wrote " + path + "\n"
 		}
 		return tell(cmd.OutOrStdout(), asJSON, map[string][]string{"files": files}, text)
 	}

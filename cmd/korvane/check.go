@@ -96,6 +96,7 @@ It exits with 3 if a promise was broken.`,
 	cmd.MarkFlagsMutuallyExclusive("join", "workload")
 	cmd.MarkFlagsMutuallyExclusive("join", "summary")
 	cmd.MarkFlagsMutuallyExclusive("json", "summary")
+	cmd.MarkFlagsMutuallyExclusive("outside-faults", "summary")
 	return cmd
 }
 

@@ -100,6 +100,7 @@ then compare the hash, by some other way than the one by which the files came.`,
 	flags.IntVar(&g.Shards, "shards", g.Shards, "number of intake shards, which can never be changed")
 	flags.StringVar(&out, "out", deploy.GenesisFile, "`file` to write")
 	flags.BoolVar(&asJSON, "json", false, "print the hash as JSON")
+	annotate(cmd, aboveZero, "face-value")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("name"), cmd.MarkFlagRequired("origin"), cmd.MarkFlagRequired("currency"), cmd.MarkFlagRequired("securities")))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		start, err := time.Parse(time.RFC3339, origin)
@@ -143,6 +144,9 @@ func readSecurities(path string, g *protocol.Genesis) error {
 		fields := strings.Fields(line)
 		if len(fields) == 0 {
 			continue
+		}
+		if !protocol.IsISIN(fields[0]) {
+			return fmt.Errorf("%s, line %d: %+q is not an ISIN: check its check digit", path, i+1, fields[0])
 		}
 		g.Securities = append(g.Securities, fields[0])
 		if len(fields) > 1 {

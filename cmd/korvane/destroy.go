@@ -10,6 +10,7 @@ import (
 
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/base/idle"
+	"korvane.example/korvane/internal/replica"
 	"korvane.example/korvane/internal/replica/config"
 	"korvane.example/korvane/internal/server/shards"
 	"korvane.example/korvane/internal/storage/disk"
@@ -89,6 +90,9 @@ func mayDestroyDisk(ctx context.Context, c *client.Client, timeout time.Duration
 	}
 	if err := lock.Close(); err != nil {
 		return status.Clearance{}, err
+	}
+	if err := replica.CheckOwner(node); err != nil {
+		return status.Clearance{}, fmt.Errorf("%w; mount the disk, and ask again", err)
 	}
 	vouchedAfter, err := shards.LastVouchedAfter(node.DataDir)
 	if err != nil {

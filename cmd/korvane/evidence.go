@@ -69,7 +69,7 @@ It exits with 3 if it lists any node.`,
 		if len(silent) > 0 {
 			fmt.Fprintf(cmd.ErrOrStderr(), "No answer from %v.\n", silent)
 		}
-		switch err = errors.Join(err, out.Flush()); {
+		switch err = errors.Join(err, out.Flush(), cmd.Context().Err()); {
 		case err != nil:
 			return err
 		case len(charges) > 0:

@@ -1,9 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"korvane.example/korvane/internal/lab/generate"
 	"korvane.example/korvane/internal/lab/workload"
@@ -56,6 +59,9 @@ that exists, however large it is.`,
   korvane generate --workload peak --members 6000 --securities 100000 --obligations 300000000 --cycles 2 --cycle-ms 300000 --shares 16 --share 5`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := checkGenerateFlags(cmd, o, whole != ""); err != nil {
+				return err
+			}
 			if !cmd.Flags().Changed("short") {
 				o.Short = generate.Defaults(o.Shape).Short
 			}
@@ -119,4 +125,23 @@ that exists, however large it is.`,
 	flags.BoolVar(&asJSON, "json", false, "print what was written as JSON")
 	cobra.CheckErr(cmd.MarkFlagRequired("workload"))
 	return cmd
+}
+
+// checkGenerateFlags refuses the flags that the others leave without effect.
+func checkGenerateFlags(cmd *cobra.Command, o generate.Options, dividing bool) (err error) {
+	cmd.Flags().Visit(func(flag *pflag.Flag) {
+		if dividing && !slices.Contains([]string{"workload", "divide", "shares", "share", "json"}, flag.Name) {
+			err = refuseFlags(cmd, "with --divide", flag.Name)
+		}
+	})
+	if o.Late == 0 {
+		err = cmp.Or(err, refuseFlags(cmd, "without --late", "late-ms"))
+	}
+	if o.Faults != generate.RandomFaults {
+		err = cmp.Or(err, refuseFlags(cmd, "without --faults random", "fault-gap-ms"))
+	}
+	if !o.Share.Divided() {
+		err = cmp.Or(err, refuseFlags(cmd, "without --shares", "share"))
+	}
+	return err
 }

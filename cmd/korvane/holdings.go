@@ -115,13 +115,16 @@ func transactionCommand(kind protocol.TransactionKind, accountFlag, done string,
 	amountFlags(cmd, &p.Asset, &p.Amount)
 	id.flag(cmd)
 	return c.bind(cmd, func(ctx context.Context, _ []string) error {
-		o := protocol.Transaction{Ledger: ledgerOf(p.Asset), Kind: kind, ID: id.value(), From: c.member, Postings: []protocol.Posting{p}}
+		chosen, err := id.choose(&c)
+		if err != nil {
+			return err
+		}
+		o := protocol.Transaction{Ledger: ledgerOf(p.Asset), Kind: kind, ID: chosen, From: c.member, Postings: []protocol.Posting{p}}
 		if err := c.SignTransaction(&o); err != nil {
 			return err
 		}
-		ctx, cancel := c.limit(ctx)
-		defer cancel()
-		results, err := c.SubmitTransactions(ctx, o.Ledger, o)
-		return c.report(o.ID, fmt.Sprintf(done, p.Amount, p.Asset, p.Member), results, err)
+		return c.place(ctx, o.Ledger, o.ID, fmt.Sprintf(done, p.Amount, p.Asset, p.Member), func(ctx context.Context) ([]client.Result, error) {
+			return c.SubmitTransactions(ctx, o.Ledger, o)
+		})
 	}, accountFlag, "asset", "amount")
 }

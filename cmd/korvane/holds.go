@@ -75,21 +75,22 @@ func (m modifiedLine) text(w io.Writer) {
 
 func modifyCommand(cmd *cobra.Command, edit func(*protocol.Conditions)) *cobra.Command {
 	var c caller
-	var id protocol.Identity
+	var named rowFlags
 	cmd.Args = cobra.MaximumNArgs(1)
-	identityFlags(cmd, &id)
-	cmd.MarkFlagsRequiredTogether("buyer", "seller", "trade-id")
+	named.nameTrade(cmd)
 	return c.bind(cmd, func(ctx context.Context, args []string) error {
-		identities, err := c.namedTrades(cmd, id, args)
+		identities, err := c.namedTrades(named.readToAct(&c, args))
 		if err != nil {
 			return err
 		}
 		var refusal error
 		out := c.table(nil)
 		for some := range slices.Chunk(identities, rowsPerStep) {
-			asking, cancel := c.limit(ctx)
-			results, err := c.Modify(asking, edit, some...)
-			cancel()
+			var results []client.Modified
+			err := c.send(ctx, protocol.Council, func(ctx context.Context) (err error) {
+				results, err = c.Modify(ctx, edit, some...)
+				return err
+			})
 			for i, result := range results {
 				if err != nil && !result.Answered {
 					continue

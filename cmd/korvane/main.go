@@ -57,6 +57,7 @@ Every command has --json, and --help with an example.`,
 	addGroup(root, "Measure it:", generateCommand(), replayCommand(), checkCommand(), initCommand())
 	root.AddCommand(exitCodesTopic())
 	root.SetUsageTemplate(root.UsageTemplate() + "{{if .Runnable}}\n'korvane help exit-codes' says what each exit code means.\n{{end}}")
+	makeFlagsStrict(root)
 	return root
 }
 
@@ -87,8 +88,10 @@ func run(ctx context.Context, args []string) int {
 		fmt.Fprintf(os.Stderr, "%s: %v\n", cmd.CommandPath(), err)
 	}
 	var chosen interface{ ExitCode() int }
-	switch {
-	case errors.As(err, &chosen):
+	switch chose := errors.As(err, &chosen); {
+	case chose && ctx.Err() != nil && (chosen.ExitCode() == exitNoAnswer || chosen.ExitCode() == exitMaybeSaved):
+		return exitInterrupted
+	case chose:
 		return chosen.ExitCode()
 	case !started:
 		fmt.Fprintf(os.Stderr, "Run '%s --help' to see how it is used.\n", cmd.CommandPath())

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 // TestEveryCommandHasAnExampleAndJSON also holds each example against the commands and flags that exist.
@@ -41,4 +42,29 @@ func TestEveryCommandHasAnExampleAndJSON(t *testing.T) {
 		}
 	}
 	walk(root)
+}
+
+// A new flag gets these rules without anybody thinking of them.
+func TestEveryFlagIsDecimalAndIsGivenOnce(t *testing.T) {
+	var walk func(*cobra.Command)
+	walk = func(cmd *cobra.Command) {
+		for _, sub := range cmd.Commands() {
+			walk(sub)
+		}
+		flags := cmd.Flags()
+		flags.VisitAll(func(flag *pflag.Flag) {
+			if !strings.Contains(flag.Value.Type(), "int") {
+				return
+			}
+			if err := flags.Set(flag.Name, "010"); err != nil || flag.Value.String() != "10" {
+				t.Errorf("%s --%s reads 010 as %s (%v)", cmd.CommandPath(), flag.Name, flag.Value, err)
+			}
+			for _, text := range []string{"0xa", "0b1010", "1_0", "11"} {
+				if flags.Set(flag.Name, text) == nil {
+					t.Errorf("%s --%s takes %s after 010", cmd.CommandPath(), flag.Name, text)
+				}
+			}
+		})
+	}
+	walk(rootCommand())
 }

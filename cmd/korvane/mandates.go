@@ -81,15 +81,19 @@ Trades that the venue has already saved still settle, even if you lower a limit 
 	cmd.MarkFlagsRequiredTogether("cash", "face")
 	cmd.MarkFlagsOneRequired("cash", "revoke")
 	cmd.MarkFlagsMutuallyExclusive("cash", "revoke")
-	return c.bind(cmd, func(ctx context.Context, args []string) (err error) {
-		ctx, cancel := c.limit(ctx)
-		defer cancel()
-		var m protocol.Mandate
-		if revoke {
-			m, err = c.RevokeMandate(ctx, args[0])
-		} else {
-			m, err = c.SetMandate(ctx, args[0], protocol.Limits{Cash: uint64(cash), Face: uint64(face)})
+	return c.bind(cmd, func(ctx context.Context, args []string) error {
+		if !revoke && !cmd.Flags().Changed("cash") {
+			return usageErrorf("give either --cash and --face, or --revoke")
 		}
+		var m protocol.Mandate
+		err := c.send(ctx, protocol.Council, func(ctx context.Context) (err error) {
+			if revoke {
+				m, err = c.RevokeMandate(ctx, args[0])
+			} else {
+				m, err = c.SetMandate(ctx, args[0], protocol.Limits{Cash: uint64(cash), Face: uint64(face)})
+			}
+			return err
+		})
 		if err != nil {
 			return err
 		}

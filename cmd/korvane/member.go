@@ -32,6 +32,10 @@ type caller struct {
 	network     *protocol.Network // the genesis, unless refresh has been called
 	connections *client.Client
 	*client.Handle
+
+	// sent says that something may have been saved, and repeat how the command can then be repeated safely.
+	sent   bool
+	repeat string
 }
 
 // bind gives the command the flags that all callers share, and has it run act.
@@ -63,7 +67,7 @@ func (c *caller) bind(cmd *cobra.Command, act func(ctx context.Context, args []s
 		if err := c.amended(cmd.Context(), c.identify); err != nil {
 			return err
 		}
-		return withExitCode(act(cmd.Context(), args))
+		return c.conclude(act(cmd.Context(), args))
 	}
 	return cmd
 }
@@ -172,18 +176,24 @@ func (id *requestID) flag(cmd *cobra.Command) {
 	cmd.Flags().StringVar((*string)(id), "id", "", "your id for this request; repeating it is safe (default a new random one)")
 }
 
-func (id *requestID) value() string {
-	if *id == "" {
-		*id = requestID(rand.Text())
+// choose returns the id that was given, or makes one up and names it.
+func (id *requestID) choose(c *caller) (string, error) {
+	if *id != "" {
+		c.repeat = fmt.Sprintf("repeat the command with --id %q", *id)
+		return string(*id), nil
 	}
-	return string(*id)
+	random := rand.Text()
+	return random, c.assume("id", random)
 }
 
-// report prints the result of one ledger transaction or request, and turns a refusal into an error.
-func (c *caller) report(id, done string, results []client.Result, err error) error {
-	if e, ok := errors.AsType[*client.UnansweredError](err); ok && e.MaybeSaved {
-		return fmt.Errorf("%w: repeat the command with --id %q", err, id)
-	} else if err != nil {
+// place sends one ledger transaction or request, prints its result, and turns a refusal into an error.
+func (c *caller) place(ctx context.Context, group protocol.Group, id, done string, call func(context.Context) ([]client.Result, error)) error {
+	var results []client.Result
+	err := c.send(ctx, group, func(ctx context.Context) (err error) {
+		results, err = call(ctx)
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	r := results[0]

@@ -97,7 +97,7 @@ func (v *voter) bindReader(cmd *cobra.Command, act func(ctx context.Context, arg
 		} else if v.votes {
 			err = beforeWriting(err)
 		}
-		return withExitCode(err)
+		return v.conclude(err)
 	}
 	return cmd
 }
@@ -133,6 +133,7 @@ A KEY is the public.json that its owner has made with korvane keygen, or the key
 		},
 	}
 	cmd.Flags().StringVar(&m.Note, "note", "", "your reasons, in a line; once the motion is enacted, anybody can read it")
+	annotate(cmd, mayBeEmpty, "note")
 	cmd.Flags().DurationVar(&life, "lapse", 24*time.Hour, "how long the motion stays open")
 	v.waitFlag(cmd)
 	return v.bind(cmd, func(ctx context.Context, _ []string) error {
@@ -150,6 +151,11 @@ A KEY is the public.json that its owner has made with korvane keygen, or the key
 		m.Repairs = v.connections.Network().Repairs
 		if err := v.connections.Network().Allows(m); err != nil {
 			return exitError{error: fmt.Errorf("it could not be enacted: %w", err), code: exitNo}
+		}
+		// Proposing again would make a second motion.
+		how := fmt.Sprintf("use 'korvane motion approve' with the digest %x", v.connections.Network().MotionDigest(m))
+		if err := v.repeatBy(how, how+", since proposing again makes a second motion"); err != nil {
+			return err
 		}
 		return v.approve(ctx, m)
 	})
@@ -227,10 +233,7 @@ func motionArg(digest *protocol.Hash) cobra.PositionalArgs {
 
 func (v *voter) approve(ctx context.Context, m protocol.Motion) error {
 	digest := v.connections.Network().MotionDigest(m)
-	err := v.operator.Approve(ctx, m)
-	if e, ok := errors.AsType[*client.UnansweredError](err); ok && e.MaybeSaved {
-		return fmt.Errorf("motion %x: %w: use 'korvane motion approve' with that digest, since proposing again makes a second motion", digest, err)
-	}
+	err := v.send(ctx, protocol.Council, func(ctx context.Context) error { return v.operator.Approve(ctx, m) })
 	if err != nil {
 		return fmt.Errorf("motion %x: %w", digest, err)
 	}

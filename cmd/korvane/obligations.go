@@ -16,12 +16,13 @@ import (
 
 	"korvane.example/korvane/api"
 	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/tools/tradefile"
 	"korvane.example/korvane/protocol"
 )
 
 func obligationCommand() *cobra.Command {
 	var c caller
-	var id protocol.Identity
+	var named rowFlags
 	var wait bool
 	cmd := &cobra.Command{
 		Use:   "obligation [FILE]",
@@ -34,11 +35,10 @@ or give obligations in FILE or standard input as for submit.`,
   korvane obligation --member M0001 --buyer M0001 --seller M0002 --trade-id T1`,
 		Args: cobra.MaximumNArgs(1),
 	}
-	identityFlags(cmd, &id)
+	named.nameTrade(cmd)
 	cmd.Flags().BoolVar(&wait, "wait", false, "wait until each that is saved is settled or rejected")
-	cmd.MarkFlagsRequiredTogether("buyer", "seller", "trade-id")
 	return c.bind(cmd, func(ctx context.Context, args []string) error {
-		identities, err := c.namedTrades(cmd, id, args)
+		identities, err := c.namedTrades(named.read(&c, args))
 		if err != nil {
 			return err
 		}
@@ -63,26 +63,13 @@ or give obligations in FILE or standard input as for submit.`,
 	})
 }
 
-// namedTrades returns the trade that the flags name, and those in a file. Without the flags it reads standard input.
-func (c *caller) namedTrades(cmd *cobra.Command, id protocol.Identity, args []string) (identities []protocol.Identity, _ error) {
-	named := cmd.Flags().Changed("trade-id")
-	if named {
-		identities = append(identities, id)
-	}
-	if named && len(args) == 0 {
-		return identities, nil
-	}
-	f, err := c.readOwnTrades(args, id.TradeDate)
-	if err == nil {
-		err = faultsOf(f)
-	}
+// namedTrades returns the identities of rows that have just been read, unless any has a fault.
+func (c *caller) namedTrades(f *tradefile.File, err error) ([]protocol.Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	for i := range f.Rows {
-		identities = append(identities, f.Rows[i].Identity)
-	}
-	return identities, nil
+	c.claimForVenue(f)
+	return identitiesOf(obligationsOf(f.Rows)), faultsOf(f)
 }
 
 func (c *caller) statuses(ctx context.Context, identities []protocol.Identity, wait bool) (all []client.Status, _ error) {

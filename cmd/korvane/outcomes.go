@@ -140,6 +140,7 @@ several commands with --shards, each with a cursor of its own.`,
 	cmd.Flags().BoolVar(&follow, "follow", false, "wait for every cycle to come, until interrupted")
 	cmd.Flags().BoolVar(&exceptions, "exceptions", false, "list only what was carried, rejected or settled late")
 	cmd.Flags().StringVar(&shards, "shards", "all", "list only the obligations of these `shards`, such as 0-3,8")
+	annotate(cmd, aboveZero, "to")
 	cmd.MarkFlagsMutuallyExclusive("to", "follow")
 	return c.bindTable(cmd, func(ctx context.Context, _ []string) error {
 		selected, err := selectShards(shards, c.network)

@@ -76,7 +76,7 @@ func (c *caller) saveProof(proof *protocol.OutcomeProof, path string) error {
 	if err != nil {
 		return err
 	}
-	if err := disk.WriteFile(path, proof.Encode()); err != nil {
+	if err := disk.WriteOutput(path, proof.Encode()); err != nil {
 		return err
 	}
 	return c.print(proven, func(w io.Writer) { fmt.Fprintf(w, "%sWrote %s\n", proven, path) })

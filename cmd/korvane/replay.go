@@ -59,15 +59,15 @@ and fails.`,
   korvane replay --workload peak/share-5 --record record/share-5 --cluster cluster/genesis.json --first d0.example:7100`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if o.Clients < 0 {
-				return exitError{error: errors.New("--clients must not be negative"), code: exitUsage}
-			}
 			if shares, _ := workload.CountShares(workloadDir); shares > 0 {
 				return exitError{error: fmt.Errorf("%s has %d shares; give each driver one, such as %s", workloadDir, shares, workload.ShareFolder(workloadDir, 0)), code: exitUsage}
 			}
 			spareMemory()
 			w, err := workload.Load(workloadDir)
 			if err != nil {
+				return err
+			}
+			if err := checkDriverFlags(cmd, o.Drivers, w.Share); err != nil {
 				return err
 			}
 			if o.Drivers.Number == 0 || w.Share.Divided() {
@@ -121,6 +121,21 @@ and fails.`,
 	flags.BoolVar(&asJSON, "json", false, "print the figures as JSON")
 	cobra.CheckErr(cmd.MarkFlagRequired("workload"))
 	return cmd
+}
+
+// checkDriverFlags refuses the flags that this driver has no use for.
+func checkDriverFlags(cmd *cobra.Command, drivers replay.Drivers, share workload.Share) error {
+	switch {
+	case share.Divided() && share.Number > 0:
+		return refuseFlags(cmd, "but at driver 0", "history")
+	case share.Divided():
+		return nil
+	case drivers.Number > 0:
+		return refuseFlags(cmd, "but at driver 0", "history", "record")
+	case drivers.Count <= 1:
+		return refuseFlags(cmd, "with only one driver", "first")
+	}
+	return nil
 }
 
 // checkRecordDir makes the record's folder, so that a bad path shows before the replay and not after.

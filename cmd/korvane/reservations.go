@@ -34,23 +34,23 @@ unlock it yourself; five authorities' operators can, by a motion. You may have
 	id.flag(cmd)
 	return c.bind(cmd, func(ctx context.Context, _ []string) error {
 		q.Action = protocol.Margin
-		q.ID = id.value()
 		q.Member = c.member
 		if guarantee {
 			q.Action = protocol.Guarantee
 		}
-		return c.request(ctx, q, fmt.Sprintf("reserved %d of %s for %s", q.Amount, q.Asset, q.Beneficiary))
+		return c.request(ctx, q, &id, fmt.Sprintf("reserved %d of %s for %s", q.Amount, q.Asset, q.Beneficiary))
 	}, "beneficiary", "asset", "amount")
 }
 
-func (c *caller) request(ctx context.Context, q protocol.Request, done string) error {
+func (c *caller) request(ctx context.Context, q protocol.Request, id *requestID, done string) (err error) {
+	q.ID, err = id.choose(c)
+	if err != nil {
+		return err
+	}
 	if err := c.SignRequest(&q); err != nil {
 		return err
 	}
-	ctx, cancel := c.limit(ctx)
-	defer cancel()
-	results, err := c.Reserve(ctx, q)
-	return c.report(q.ID, done, results, err)
+	return c.place(ctx, protocol.Council, q.ID, done, func(ctx context.Context) ([]client.Result, error) { return c.Reserve(ctx, q) })
 }
 
 func (c *caller) findReservation(ctx context.Context, holder, id string) (client.Reservation, error) {
@@ -99,9 +99,8 @@ func endingCommand(action protocol.Action, done string, cmd *cobra.Command) *cob
 			return exitError{error: fmt.Errorf("only its beneficiary, %s, can end this reservation", q.Beneficiary), code: exitNo}
 		}
 		q.Action = action
-		q.ID = id.value()
 		q.Reservation = args[0]
-		return c.request(ctx, q, fmt.Sprintf(done, q.Amount, q.Asset, q.Member))
+		return c.request(ctx, q, &id, fmt.Sprintf(done, q.Amount, q.Asset, q.Member))
 	}, "holder")
 }
 

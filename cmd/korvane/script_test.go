@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -27,7 +28,7 @@ func TestScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{
 		Dir:   "testdata",
 		Setup: makeCluster,
-		Cmds:  map[string]func(*testscript.TestScript, bool, []string){"cluster": controlCluster, "exits": exits, "remember": remember},
+		Cmds:  map[string]func(*testscript.TestScript, bool, []string){"cluster": controlCluster, "exits": exits, "remember": remember, "unprinted": unprinted},
 	})
 }
 
@@ -88,5 +89,21 @@ func exits(ts *testscript.TestScript, _ bool, args []string) {
 	err := ts.Exec(args[1], args[2:]...)
 	if e, ok := errors.AsType[*exec.ExitError](err); !ok || strconv.Itoa(e.ExitCode()) != args[0] {
 		ts.Fatalf("want exit code %s, got %v", args[0], err)
+	}
+}
+
+// unprinted does "unprinted korvane ARG...", with a standard output that nobody reads any more. The command must exit
+// with 5. What it writes on standard error becomes the last output.
+func unprinted(ts *testscript.TestScript, _ bool, args []string) {
+	reader, writer, err := os.Pipe()
+	ts.Check(err)
+	defer writer.Close()
+	ts.Check(reader.Close())
+	cmd := exec.Command(args[0], args[1:]...)
+	cmd.Dir = ts.MkAbs(".")
+	cmd.Stdout = writer
+	cmd.Stderr = ts.Stdout()
+	if err := cmd.Run(); cmd.ProcessState.ExitCode() != exitMaybeSaved {
+		ts.Fatalf("want exit code %d, got %v", exitMaybeSaved, err)
 	}
 }

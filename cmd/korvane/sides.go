@@ -3,17 +3,15 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"iter"
-	"os"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/internal/tools/statement"
 	"korvane.example/korvane/internal/tools/tradefile"
 	"korvane.example/korvane/protocol"
@@ -24,38 +22,8 @@ const sideFileHelp = `
 A file of sides is a file of trades, as for sign, with a column for your own reference. It needs
 no trade_id. A buyer may add a column for its tolerance, in minor units up to 2,500.`
 
-// sideFlags are the flags that name one of the member's sides, in place of a file.
-type sideFlags struct {
-	protocol.Obligation
-	acceptBy string
-}
-
-func (s *sideFlags) bind(cmd *cobra.Command) {
-	flags := cmd.Flags()
-	flags.StringVar(&s.Side.Reference, "reference", "", "your own name for the side")
-	flags.StringVar(&s.Buyer, "buyer", "", "the member who pays")
-	flags.StringVar(&s.Seller, "seller", "", "the member who delivers")
-	flags.StringVar(&s.TradeID, "trade-id", "", "the id that both parties give the trade, if they have one")
-	flags.Uint32Var((*uint32)(&s.TradeDate), "trade-date", uint32(protocol.DateOf(time.Now())), "the trade date in UTC, as `YYYYMMDD`")
-	cmd.MarkFlagsRequiredTogether("reference", "buyer", "seller")
-}
-
-// read returns the member's sides: the one that the flags describe, or else those of a file.
-func (s *sideFlags) read(c *caller, args []string) (f *tradefile.File, err error) {
-	s.AcceptByMS, err = tradefile.ParseTime(s.acceptBy)
-	if err != nil {
-		return nil, exitError{error: fmt.Errorf("--accept-by: %w", err), code: exitUsage}
-	}
-	switch byFlags := c.cmd.Flags().Changed("reference"); {
-	case byFlags && len(args) > 0:
-		return nil, exitError{error: errors.New("give either a file or the flags of one side"), code: exitUsage}
-	case byFlags:
-		f = &tradefile.File{Name: "the flags", Rows: []tradefile.Row{{Obligation: s.Obligation}}}
-	case c.cmd.Flags().Changed("trade-date"):
-		f, err = readFile(c.cmd, args, s.TradeDate, tradefile.ParseSides)
-	default:
-		f, err = readFile(c.cmd, args, 0, tradefile.ParseSides)
-	}
+// ownSides makes the member's sides of rows that have just been read.
+func (c *caller) ownSides(f *tradefile.File, err error) (*tradefile.File, error) {
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +55,7 @@ func sideIDs(rows []protocol.Obligation) []protocol.SideID {
 
 func matchCommand() *cobra.Command {
 	var c caller
-	var side sideFlags
+	var side rowFlags
 	cmd := &cobra.Command{
 		Use:   "match [FILE]",
 		Short: "Send your own side of trades, to be matched with the other party's",
@@ -96,24 +64,19 @@ the flags describe. Sides with a trade id pair by it. A side without one pairs w
 opposite side that has none, and has the same terms. The seller's cash settles.
 
 A side is "matched", which acknowledges the trade, or it is kept "unmatched" and shown to the
-other party. It binds you until it expires or you withdraw it. Sending it again is safe.` + sideFileHelp,
+other party. It binds you until it expires or you withdraw it. Sending it again is safe,
+under the same trade date.` + sideFileHelp,
 		Example: `  korvane match --member M0001 ours.csv
   korvane match --member M0001 --reference OUR-1 --buyer M0001 --seller M0002 \
       --isin XS0000000009 --quantity 100 --cash 995000 --tolerance 200`,
 		Args: cobra.MaximumNArgs(1),
 	}
-	side.bind(cmd)
-	termFlags(cmd, &side.Terms, &side.acceptBy)
+	side.nameSide(cmd)
+	side.giveTerms(cmd)
 	cmd.Flags().Uint8Var(&side.Shape, "shape", 0, "divide the trade into so many `parts`, from 2 to 16")
 	cmd.Flags().Uint64Var(&side.Side.Tolerance, "tolerance", 0, "as the buyer, how far the seller's cash may be from yours, in minor units")
-	cmd.MarkFlagsRequiredTogether("reference", "isin", "quantity", "cash")
 	return c.bindTable(cmd, func(ctx context.Context, args []string) error {
-		for _, name := range []string{"trade-id", "settlement-date", "last-day", "accept-by", "may-hold", "shape", "tolerance"} {
-			if cmd.Flags().Changed(name) && !cmd.Flags().Changed("reference") {
-				return exitError{error: fmt.Errorf("--%s describes one side: in a file, give it as a column", name), code: exitUsage}
-			}
-		}
-		f, err := side.read(&c, args)
+		f, err := c.ownSides(side.readToAct(&c, args))
 		if err != nil {
 			return err
 		}
@@ -141,23 +104,43 @@ func (a *answered) takeMatch(row *protocol.Obligation, answer client.Answer) {
 
 func withdrawCommand() *cobra.Command {
 	var c caller
-	var side sideFlags
+	var side rowFlags
 	cmd := &cobra.Command{
 		Use:   "withdraw [FILE]",
 		Short: "Withdraw your unmatched sides for good",
 		Long: `Withdraw ends your sides in FILE or standard input, or the one that the flags name. A side that is
 withdrawn can never be matched, even if it arrives later. To correct a side, withdraw it, and send
-another with a new reference. One that has been matched is refused as ALREADY_MATCHED.`,
-		Example: `  korvane withdraw --member M0001 --reference OUR-1 --buyer M0001 --seller M0002`,
+another with a new reference. One that has been matched is refused as ALREADY_MATCHED.
+
+A side's trade date and trade id are part of its name. If you leave out either flag, only a side that
+has arrived under the default is withdrawn. To withdraw one that is still on its way, give both, with
+--trade-id '' if it has none.`,
+		Example: `  korvane withdraw --member M0001 --trade-date 20270104 --reference OUR-1 --buyer M0001 --seller M0002`,
 		Args:    cobra.MaximumNArgs(1),
 	}
-	side.bind(cmd)
+	side.nameSide(cmd)
 	return c.bindTable(cmd, func(ctx context.Context, args []string) error {
-		f, err := side.read(&c, args)
+		f, err := c.ownSides(side.readToAct(&c, args))
 		if err != nil {
 			return err
 		}
+		namedInFull := !side.given(cmd) || cmd.Flags().Changed("trade-date") && cmd.Flags().Changed("trade-id")
+		if !namedInFull && f.Rows[0].Fault == nil {
+			if err := c.requireSide(ctx, f.Rows[0].SideID()); err != nil {
+				return err
+			}
+		}
 		return c.submitRows(ctx, f, "refused", func(ctx context.Context, rows []protocol.Obligation, into []*answered) error {
+			c.warnOfAbsent(ctx, into, func(ctx context.Context) []string {
+				statuses, _ := c.SideStatus(ctx, sideIDs(rows)...) // One that goes unanswered has no state.
+				absent := make([]string, len(statuses))
+				for i, status := range statuses {
+					if neverArrived(status) {
+						absent[i] = describeSideID(status.SideID)
+					}
+				}
+				return absent
+			})
 			answers, err := c.WithdrawSides(ctx, sideIDs(rows)...)
 			for i, answer := range answers {
 				into[i].take(answer, c.json)
@@ -171,9 +154,31 @@ another with a new reference. One that has been matched is refused as ALREADY_MA
 	})
 }
 
+// neverArrived reports whether the authorities know of no such side, but perhaps of a withdrawal under its name.
+func neverArrived(s client.SideStatus) bool {
+	return s.State == client.Unknown || s.State == client.Withdrawn && s.Terms == protocol.Terms{}
+}
+
+// requireSide fails unless a side has arrived under a name that is partly a default.
+func (c *caller) requireSide(ctx context.Context, id protocol.SideID) error {
+	ctx, cancel := c.limit(ctx)
+	defer cancel()
+	statuses, err := c.SideStatus(ctx, id)
+	switch {
+	case err != nil:
+		return beforeWriting(err)
+	case statuses[0].State == "":
+		return &client.RefusedError{Reason: statuses[0].Reason}
+	case neverArrived(statuses[0]):
+		return exitError{code: exitNo, error: fmt.Errorf("no %s has arrived, so nothing was sent: give both --trade-date and --trade-id, "+
+			"which is '' for none. 'korvane unmatched' lists your sides", describeSideID(id))}
+	}
+	return nil
+}
+
 func requestCancelCommand() *cobra.Command {
 	var c caller
-	var id protocol.Identity
+	var named rowFlags
 	cmd := &cobra.Command{
 		Use:   "request-cancel [FILE]",
 		Short: "Ask, for yourself alone, to cancel saved trades",
@@ -183,25 +188,15 @@ request is answered as by 'korvane cancel'. Nothing is signed for a trade that i
 		Example: `  korvane request-cancel --member M0001 --buyer M0001 --seller M0002 --trade-id T1`,
 		Args:    cobra.MaximumNArgs(1),
 	}
-	identityFlags(cmd, &id)
-	cmd.MarkFlagsRequiredTogether("buyer", "seller", "trade-id")
-	return c.bindTable(cmd, func(ctx context.Context, args []string) (err error) {
-		f := &tradefile.File{Name: "the flags", Rows: []tradefile.Row{{Obligation: protocol.Obligation{Identity: id}}}}
-		if byFlags := cmd.Flags().Changed("trade-id"); byFlags && len(args) > 0 {
-			return exitError{error: errors.New("give either a file or the flags of one trade"), code: exitUsage}
-		} else if !byFlags {
-			f, err = readTrades(cmd, args, id.TradeDate)
-		}
+	named.nameTrade(cmd)
+	return c.bindTable(cmd, func(ctx context.Context, args []string) error {
+		f, err := named.readToAct(&c, args)
 		if err != nil {
 			return err
 		}
 		c.requireParty(f)
 		return c.submitRows(ctx, f, "refused or too late", func(ctx context.Context, rows []protocol.Obligation, into []*answered) error {
-			identities := make([]protocol.Identity, len(rows))
-			for i := range rows {
-				identities[i] = rows[i].Identity
-			}
-			results, err := c.RequestCancellation(ctx, identities...)
+			results, err := c.RequestCancellation(ctx, identitiesOf(rows)...)
 			for i, result := range results {
 				into[i].takeCancellation(result, c.json)
 			}
@@ -269,7 +264,7 @@ func (s sideLine) text(w io.Writer) {
 
 func sideCommand() *cobra.Command {
 	var c caller
-	var side sideFlags
+	var side rowFlags
 	cmd := &cobra.Command{
 		Use:   "side [FILE]",
 		Short: "Say what became of sides that you have sent",
@@ -280,9 +275,9 @@ which 'korvane obligation' finds the trade.`,
   korvane side --member M0001 --reference OUR-1 --buyer M0001 --seller M0002`,
 		Args: cobra.MaximumNArgs(1),
 	}
-	side.bind(cmd)
+	side.nameSide(cmd)
 	return c.bind(cmd, func(ctx context.Context, args []string) error {
-		f, err := side.read(&c, args)
+		f, err := c.ownSides(side.read(&c, args))
 		if err == nil {
 			err = faultsOf(f)
 		}
@@ -348,32 +343,37 @@ func listSidesCommand(cmd *cobra.Command, list sideLister, dir *string) *cobra.C
 		if err := c.refresh(ctx); err != nil {
 			return err
 		}
-		advices := &statement.Statement{Source: c.Handle, Network: c.network, Dir: *dir}
-		if *dir != "" {
-			// An old advice must not be taken for a current one.
-			if err := os.Mkdir(*dir, 0o700); err != nil {
-				return err
-			}
+		if *dir == "" {
+			return c.printSides(ctx, list, query, func(client.SideStatus) error { return nil })
 		}
-		return c.patiently(ctx, func(ctx context.Context, moved func()) error {
-			out, listed := c.table(nil), false
-			for side, err := range list(c.Handle, ctx, query) {
-				if err == nil && *dir != "" {
-					err = advices.WriteUnmatched(side)
-				}
-				if err != nil {
-					return cmp.Or(out.flush(), err)
-				}
-				moved()
-				listed = true
-				line := lineOfSide(side)
-				out.add(line, nil, line.text)
-			}
-			if !listed && !c.json {
-				fmt.Fprintln(cmd.OutOrStdout(), "There is none.")
-			}
-			return out.flush()
+		// The folder must be new, so that an old advice is not taken for a current one.
+		return disk.WriteFolder(*dir, func(staging string) error {
+			advices := &statement.Statement{Source: c.Handle, Network: c.network, Dir: staging}
+			return c.printSides(ctx, list, query, advices.WriteUnmatched)
 		})
+	})
+}
+
+// printSides prints a list of sides, and gives each to also.
+func (c *caller) printSides(ctx context.Context, list sideLister, query client.SideQuery, also func(client.SideStatus) error) error {
+	return c.patiently(ctx, func(ctx context.Context, moved func()) error {
+		out, listed := c.table(nil), false
+		for side, err := range list(c.Handle, ctx, query) {
+			if err == nil {
+				err = also(side)
+			}
+			if err != nil {
+				return cmp.Or(out.flush(), err)
+			}
+			moved()
+			listed = true
+			line := lineOfSide(side)
+			out.add(line, nil, line.text)
+		}
+		if !listed && !c.json {
+			fmt.Fprintln(out.out, "There is none.")
+		}
+		return out.flush()
 	})
 }
 

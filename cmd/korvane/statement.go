@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/url"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"korvane.example/korvane/internal/storage/disk"
 	"korvane.example/korvane/internal/tools/statement"
 	"korvane.example/korvane/protocol"
 )
@@ -88,7 +88,11 @@ A day is the cycles that close on it in UTC, as far as they have settled.`,
 		}
 		dir = filepath.Clean(cmp.Or(dir, url.PathEscape(c.member)+"-"+name))
 		s := &statement.Statement{Source: c.Handle, Network: c.network, Period: period, ExceptionsOnly: exceptions}
-		if err := c.writeStatement(ctx, s, formats, dir); err != nil {
+		err = disk.WriteFolder(dir, func(staging string) error {
+			s.Dir = staging
+			return c.writeStatement(ctx, s, formats)
+		})
+		if err != nil {
 			return err
 		}
 		return c.print(struct {
@@ -118,16 +122,7 @@ func (c *caller) checkSchedule(ctx context.Context, settled uint64) error {
 	return err
 }
 
-// writeStatement works in a folder beside the one that is wanted, so that half a statement never has its name.
-func (c *caller) writeStatement(ctx context.Context, s *statement.Statement, formats []string, dir string) (err error) {
-	if _, err := os.Lstat(dir); err == nil {
-		return fmt.Errorf("%s is there already: remove it, or give another --out", dir)
-	}
-	s.Dir, err = os.MkdirTemp(filepath.Dir(dir), ".partial-statement-")
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, os.RemoveAll(s.Dir)) }()
+func (c *caller) writeStatement(ctx context.Context, s *statement.Statement, formats []string) error {
 	for _, format := range formats {
 		var done atomic.Int64
 		end := c.showProgress("Writing "+format, func() (int64, int64) { return done.Load(), int64(s.Last + 1 - s.First) })
@@ -146,5 +141,5 @@ func (c *caller) writeStatement(ctx context.Context, s *statement.Statement, for
 			return err
 		}
 	}
-	return os.Rename(s.Dir, dir)
+	return nil
 }

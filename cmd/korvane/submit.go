@@ -133,7 +133,7 @@ func (a *answered) text(w io.Writer) {
 
 func submitCommand() *cobra.Command {
 	var c caller
-	var date uint32
+	var named rowFlags
 	cmd := &cobra.Command{
 		Use:   "submit [FILE]",
 		Short: "Submit trades that both parties have signed, or that you send as their venue",
@@ -141,18 +141,21 @@ func submitCommand() *cobra.Command {
 An acknowledged obligation is saved; --json prints the five authorities' proof of that.
 A bad row does not hurt the others, and submitting again is safe.
 
-A venue submits trades that nobody has signed, for members who have given it a mandate.` + tradeFileHelp,
+A venue submits trades that nobody has signed, for members who have given it a mandate.
+A row that a party has signed stays the trade that was signed, whoever submits it.` + tradeFileHelp,
 		Example: `  korvane submit --member M0001 agreed.csv
   korvane submit --member M0001 --csv agreed.csv > answers.csv
   korvane submit --member XAMS --key xams/venue.key matched.csv`,
 		Args: cobra.MaximumNArgs(1),
 	}
-	cmd.Flags().Uint32Var(&date, "trade-date", 0, "the trade date of a venue's file that has no such column, as `YYYYMMDD`")
+	cmd.Flags().Uint32Var((*uint32)(&named.TradeDate), "trade-date", 0, "the trade date of a venue's file that has no such column, as `YYYYMMDD`")
+	annotate(cmd, aboveZero, "trade-date")
 	return c.bindTable(cmd, func(ctx context.Context, args []string) error {
-		f, err := c.readOwnTrades(args, protocol.Date(date))
+		f, err := named.read(&c, args)
 		if err != nil {
 			return err
 		}
+		c.claimForVenue(f)
 		expect(f, false, "submit it with 'korvane cancel'")
 		return c.submitRows(ctx, f, "refused", func(ctx context.Context, rows []protocol.Obligation, into []*answered) error {
 			answers, err := c.Submit(ctx, rows...)
@@ -173,20 +176,33 @@ func cancelCommand() *cobra.Command {
 came in time. One that did is certain: the obligation will never settle, and the cycle that
 is named rejects it as CANCELLED. One that is too late changes nothing, and counts as
 refused. That of a shaped trade takes the parts that are left, and counts as too late
-unless it takes them all. Submitting them again is safe, and gives the same result.`,
+unless it takes them all. Submitting them again is safe, and gives the same result.
+
+A cancellation may come before its trade. Cancel then warns that no such trade was saved, for
+it does nothing to one with another date, id or venue.`,
 		Example: `  korvane sign --member M0001 --cancel mistakes.csv > cancel.csv
   korvane countersign --member M0002 --cancel cancel.csv > cancelled.csv
   korvane cancel --member M0002 cancelled.csv`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	return c.bindTable(cmd, func(ctx context.Context, args []string) error {
-		f, err := readTrades(cmd, args, 0)
+		f, err := new(rowFlags).read(&c, args)
 		if err != nil {
 			return err
 		}
 		expect(f, true, "have both parties sign it with --cancel")
 		c.requireParty(f)
 		return c.submitRows(ctx, f, "refused or too late", func(ctx context.Context, rows []protocol.Obligation, into []*answered) error {
+			c.warnOfAbsent(ctx, into, func(ctx context.Context) []string {
+				statuses, _ := c.Status(ctx, identitiesOf(rows)...) // One that goes unanswered has no state.
+				absent := make([]string, len(statuses))
+				for i, status := range statuses {
+					if status.State == client.Unknown {
+						absent[i] = describeIdentity(rows[i].Identity)
+					}
+				}
+				return absent
+			})
 			results, err := c.Cancel(ctx, rows...)
 			for i, r := range results {
 				into[i].takeCancellation(r, c.json)
@@ -220,13 +236,8 @@ func (c *caller) submitRows(ctx context.Context, f *tradefile.File, failures str
 		for i, a := range step {
 			rows[i] = f.Rows[a.Row-1].Obligation
 		}
-		limited, cancel := c.limit(ctx)
-		unanswered = send(limited, rows, step)
-		cancel()
+		unanswered = c.send(ctx, protocol.Council, func(ctx context.Context) error { return send(ctx, rows, step) })
 		if unanswered != nil {
-			if done.Load() > 0 {
-				unanswered = client.AfterSending(protocol.Council, unanswered)
-			}
 			break
 		}
 		done.Add(int64(len(step)))

@@ -6,17 +6,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"korvane.example/korvane/client"
 	"korvane.example/korvane/internal/base/parallel"
-	"korvane.example/korvane/internal/base/progress"
 	"korvane.example/korvane/internal/tools/tradefile"
 	"korvane.example/korvane/protocol"
 )
@@ -35,39 +31,19 @@ const (
 	rowsPerChunk = 256
 )
 
-func identityFlags(cmd *cobra.Command, id *protocol.Identity) {
-	flags := cmd.Flags()
-	flags.StringVar(&id.Buyer, "buyer", "", "the member who pays")
-	flags.StringVar(&id.Seller, "seller", "", "the member who delivers")
-	flags.StringVar(&id.TradeID, "trade-id", "", "the parties' id for the trade")
-	flags.StringVar(&id.Venue, "venue", "", "the venue that sent the trade, if one did")
-	flags.Uint32Var((*uint32)(&id.TradeDate), "trade-date", uint32(protocol.DateOf(time.Now())), "the trade date in UTC, as `YYYYMMDD`")
-}
-
-// termFlags adds the flags for all of a trade's terms but its shape.
-func termFlags(cmd *cobra.Command, o *protocol.Terms, acceptBy *string) {
-	cmd.Flags().StringVar(&o.ISIN, "isin", "", "the security")
-	cmd.Flags().Uint64Var(&o.Quantity, "quantity", 0, "units that the seller delivers")
-	cmd.Flags().Uint64Var(&o.Cash, "cash", 0, "what the buyer pays, in minor units such as cents")
-	cmd.Flags().Uint32Var((*uint32)(&o.SettlementDate), "settlement-date", 0, "the first day on which to settle, as `YYYYMMDD`")
-	cmd.Flags().Uint32Var((*uint32)(&o.LastDay), "last-day", 0, "the last day on which to try, as `YYYYMMDD`")
-	cmd.Flags().StringVar(acceptBy, "accept-by", "", "the `time` after which it is not accepted, such as 2027-01-04T17:00:00Z")
-	cmd.Flags().BoolVar(&o.MayHold, "may-hold", false, "let either party hold the trade back from settlement")
-}
-
 func signCommand() *cobra.Command {
 	var c caller
-	var o protocol.Obligation
+	o := rowFlags{fillsTerms: true}
 	var cancel bool
 	var parts uint8
-	var acceptBy string
 	cmd := &cobra.Command{
 		Use:   "sign [FILE]",
 		Short: "Sign trades as their buyer or seller",
 		Long: `Sign prints the trades in FILE or standard input, or the one that the flags describe, with
 your signature, for the other party to countersign. If any is wrong it prints none, and
 says where. It sends nothing.` + tradeFileHelp + `
-With --trade-date, the file need not have that column.
+With --trade-date or --venue, the file need not have that column. Where it has, they must agree.
+A cancellation by flags needs --trade-date, since one with a wrong date cancels another trade.
 
 A shaped trade is divided into a half, a quarter and so on, and each part settles or fails
 by itself. With --shape, each trade that has no shape gets that many parts, or as many as
@@ -82,28 +58,18 @@ flags and --may-hold apply to each trade that does not have that term already.`,
       --isin XS0000000009 --quantity 100 --cash 995000 > half.json`,
 		Args: cobra.MaximumNArgs(1),
 	}
-	identityFlags(cmd, &o.Identity)
-	termFlags(cmd, &o.Terms, &acceptBy)
+	o.nameTrade(cmd)
+	o.giveTerms(cmd)
 	cmd.Flags().Uint8Var(&parts, "shape", 0, "divide each trade into up to so many `parts`, from 2 to 16")
 	cmd.Flags().BoolVar(&cancel, "cancel", false, "sign the trades' cancellations instead")
-	cmd.MarkFlagsRequiredTogether("buyer", "seller", "trade-id", "isin", "quantity", "cash")
-	return c.bind(cmd, func(ctx context.Context, args []string) (err error) {
-		o.AcceptByMS, err = tradefile.ParseTime(acceptBy)
-		if err != nil {
-			return exitError{error: fmt.Errorf("--accept-by: %w", err), code: exitUsage}
-		}
-		f := &tradefile.File{Name: "the flags", Rows: []tradefile.Row{{Obligation: o}}}
-		switch byFlags := cmd.Flags().Changed("trade-id"); {
+	return c.bind(cmd, func(ctx context.Context, args []string) error {
+		switch {
 		case parts == 1 || parts > protocol.MaxParts:
-			return exitError{error: fmt.Errorf("give --shape from 2 to %d parts", protocol.MaxParts), code: exitUsage}
-		case byFlags && len(args) > 0:
-			return exitError{error: errors.New("give either a file or the terms of one trade"), code: exitUsage}
-		case byFlags:
-		case cmd.Flags().Changed("trade-date"):
-			f, err = readTrades(cmd, args, o.TradeDate)
-		default:
-			f, err = readTrades(cmd, args, 0)
+			return usageErrorf("give --shape from 2 to %d parts", protocol.MaxParts)
+		case cancel && o.given(cmd) && !cmd.Flags().Changed("trade-date"):
+			return usageErrorf("give the --trade-date of the trade that is to be cancelled")
 		}
+		f, err := o.readToAct(&c, args)
 		if err != nil {
 			return err
 		}
@@ -139,7 +105,7 @@ party's signature, it prints none, and says where. It sends nothing.` + tradeFil
 	}
 	cmd.Flags().BoolVar(&cancel, "cancel", false, "the rows are cancellations")
 	return c.bind(cmd, func(ctx context.Context, args []string) error {
-		f, err := readTrades(cmd, args, 0)
+		f, err := new(rowFlags).read(&c, args)
 		if err != nil {
 			return err
 		}
@@ -200,36 +166,6 @@ func expect(f *tradefile.File, cancellations bool, advice string) {
 	}
 }
 
-func readTrades(cmd *cobra.Command, args []string, date protocol.Date) (*tradefile.File, error) {
-	return readFile(cmd, args, date, tradefile.Parse)
-}
-
-func readFile(cmd *cobra.Command, args []string, date protocol.Date, parse func(string, []byte, protocol.Date) (*tradefile.File, error)) (*tradefile.File, error) {
-	name, read := "standard input", func(string) ([]byte, error) { return io.ReadAll(cmd.InOrStdin()) }
-	if len(args) > 0 && args[0] != "-" {
-		name = args[0]
-		read = os.ReadFile
-	} else if len(args) == 0 && progress.IsTerminal(os.Stdin) {
-		return nil, exitError{error: fmt.Errorf("give a file of trades: see '%s --help'", cmd.CommandPath()), code: exitUsage}
-	}
-	data, err := read(name)
-	if err != nil {
-		return nil, err
-	}
-	return parse(name, data, date)
-}
-
-// readOwnTrades is readTrades for a command that a venue may use. A venue need not name itself in each row.
-func (c *caller) readOwnTrades(args []string, date protocol.Date) (*tradefile.File, error) {
-	f, err := readTrades(c.cmd, args, date)
-	if _, isVenue := c.network.Venue(c.member); err == nil && isVenue {
-		for i := range f.Rows {
-			f.Rows[i].Venue = cmp.Or(f.Rows[i].Venue, c.member)
-		}
-	}
-	return f, err
-}
-
 // faultsOf lists the first of a file's faults, for commands that cannot skip a row.
 func faultsOf(f *tradefile.File) error {
 	var faults []error
@@ -250,4 +186,12 @@ func obligationsOf(rows []tradefile.Row) []protocol.Obligation {
 		obligations[i] = rows[i].Obligation
 	}
 	return obligations
+}
+
+func identitiesOf(rows []protocol.Obligation) []protocol.Identity {
+	identities := make([]protocol.Identity, len(rows))
+	for i := range rows {
+		identities[i] = rows[i].Identity
+	}
+	return identities
 }

@@ -220,7 +220,7 @@ func (d *Description) Generate(dir string) error {
 func WritePublic(path string, value any) error {
 	text, err := json.MarshalIndent(value, "", "  ")
 	if err == nil {
-		err = disk.WriteFile(path, append(text, '\n'))
+		err = disk.WriteOutput(path, append(text, '\n'))
 	}
 	if err != nil {
 		return err

@@ -168,8 +168,18 @@ func (j Joining) configure(folder string, f config.File) (path string, err error
 	if _, err = os.Lstat(path); errors.Is(err, os.ErrNotExist) {
 		err = f.Write(path)
 	}
-	if err == nil {
-		_, err = config.Load(path)
+	if err != nil {
+		return path, err
 	}
-	return path, err
+	has, err := config.Load(path)
+	if err != nil {
+		return path, err
+	}
+	switch {
+	case j.DataDir != "" && has.DataDir != f.DataDir:
+		return path, fmt.Errorf("%s is there already, with the data folder %s: edit it, or leave out --data", path, has.DataDir)
+	case has.Worker != 0 && (config.FormatShards(has.Shards) != f.Shards || has.PeerAddress != f.PeerAddress || has.APIAddress != f.APIAddress):
+		return path, fmt.Errorf("%s is there already, with other shards or addresses: edit it, or remove it", path)
+	}
+	return path, nil
 }

@@ -74,6 +74,11 @@ type Row struct {
 	Fault error
 }
 
+// Signed reports whether the row bears a party's signature.
+func (r *Row) Signed() bool {
+	return given(&r.BuyerSignature) != nil || given(&r.SellerSignature) != nil
+}
+
 // Errorf returns an error that names the file, the row's line and, in CSV, the column.
 func (f *File) Errorf(row *Row, c Column, format string, args ...any) error {
 	where := f.Name

@@ -1,0 +1,214 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"korvane.example/korvane/internal/base/progress"
+	"korvane.example/korvane/internal/tools/tradefile"
+	"korvane.example/korvane/protocol"
+)
+
+// rowFlags describe one row in place of a file. Commands get their rows from read, which lets no flag go unused.
+type rowFlags struct {
+	protocol.Obligation
+	acceptBy string
+
+	// key is the flag without which a file is read.
+	key string
+	// sides says that a file has the member's own sides.
+	sides bool
+	// fillsTerms says that the command gives the rows of a file those of fillingFlags that they lack.
+	fillsTerms bool
+}
+
+// fillingFlags are the terms that sign applies to a whole file.
+var fillingFlags = []string{"shape", "settlement-date", "last-day", "accept-by", "may-hold"}
+
+// commonFlags say nothing of a row. Every other flag is refused beside a file, unless read applies it.
+var commonFlags = []string{"member", "genesis", "key", "timeout", "json", "csv", "wait", "cancel", "clear"}
+
+func identityFlags(cmd *cobra.Command, id *protocol.Identity) {
+	flags := cmd.Flags()
+	flags.StringVar(&id.Buyer, "buyer", "", "the member who pays")
+	flags.StringVar(&id.Seller, "seller", "", "the member who delivers")
+	flags.StringVar(&id.TradeID, "trade-id", "", "the parties' id for the trade")
+	flags.StringVar(&id.Venue, "venue", "", "the venue that sent the trade, if one did")
+	tradeDateFlag(cmd, &id.TradeDate)
+}
+
+func tradeDateFlag(cmd *cobra.Command, date *protocol.Date) {
+	cmd.Flags().Uint32Var((*uint32)(date), "trade-date", uint32(protocol.DateOf(time.Now())), "the trade date in UTC, as `YYYYMMDD`")
+	annotate(cmd, aboveZero, "trade-date")
+}
+
+// nameTrade adds the flags that name a trade.
+func (r *rowFlags) nameTrade(cmd *cobra.Command) {
+	r.key = "trade-id"
+	identityFlags(cmd, &r.Identity)
+	cmd.MarkFlagsRequiredTogether("buyer", "seller", "trade-id")
+}
+
+// nameSide adds the flags that name one of the member's sides.
+func (r *rowFlags) nameSide(cmd *cobra.Command) {
+	r.key = "reference"
+	r.sides = true
+	flags := cmd.Flags()
+	flags.StringVar(&r.Side.Reference, "reference", "", "your own name for the side")
+	flags.StringVar(&r.Buyer, "buyer", "", "the member who pays")
+	flags.StringVar(&r.Seller, "seller", "", "the member who delivers")
+	flags.StringVar(&r.TradeID, "trade-id", "", "the id that both parties give the trade, if they have one")
+	tradeDateFlag(cmd, &r.TradeDate)
+	annotate(cmd, mayBeEmpty, "trade-id")
+	cmd.MarkFlagsRequiredTogether("reference", "buyer", "seller")
+}
+
+// giveTerms adds the flags for all of a trade's terms but its shape.
+func (r *rowFlags) giveTerms(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&r.ISIN, "isin", "", "the security")
+	flags.Uint64Var(&r.Quantity, "quantity", 0, "units that the seller delivers")
+	flags.Uint64Var(&r.Cash, "cash", 0, "what the buyer pays, in minor units such as cents")
+	flags.Uint32Var((*uint32)(&r.SettlementDate), "settlement-date", 0, "the first day on which to settle, as `YYYYMMDD`")
+	flags.Uint32Var((*uint32)(&r.LastDay), "last-day", 0, "the last day on which to try, as `YYYYMMDD`")
+	flags.StringVar(&r.acceptBy, "accept-by", "", "the `time` after which it is not accepted, such as 2027-01-04T17:00:00Z")
+	flags.BoolVar(&r.MayHold, "may-hold", false, "let either party hold the trade back from settlement")
+	cmd.MarkFlagsRequiredTogether(r.key, "isin", "quantity", "cash")
+}
+
+// given reports whether the flags describe a row.
+func (r *rowFlags) given(cmd *cobra.Command) bool { return r.key != "" && cmd.Flags().Changed(r.key) }
+
+// read returns the one row that the flags describe, or else those of a file.
+func (r *rowFlags) read(c *caller, args []string) (f *tradefile.File, err error) {
+	r.AcceptByMS, err = tradefile.ParseTime(r.acceptBy)
+	if err != nil {
+		return nil, usageErrorf("--accept-by: %w", err)
+	}
+	if !r.given(c.cmd) {
+		return r.readFile(c.cmd, args)
+	}
+	if len(args) > 0 {
+		return nil, usageErrorf("give either a file or --%s", r.key)
+	}
+	return &tradefile.File{Name: "the flags", Rows: []tradefile.Row{{Obligation: r.Obligation}}}, nil
+}
+
+// readToAct is read for a command that signs the rows. It names a trade date that it has assumed.
+func (r *rowFlags) readToAct(c *caller, args []string) (*tradefile.File, error) {
+	f, err := r.read(c, args)
+	if err == nil && r.given(c.cmd) && !c.cmd.Flags().Changed("trade-date") {
+		err = c.assume("trade-date", r.TradeDate)
+	}
+	return f, err
+}
+
+// readFile reads a file or standard input. Its rows take --trade-date and --venue where they have none.
+func (r *rowFlags) readFile(cmd *cobra.Command, args []string) (_ *tradefile.File, err error) {
+	var date protocol.Date
+	cmd.Flags().Visit(func(flag *pflag.Flag) {
+		switch name := flag.Name; {
+		case name == "trade-date":
+			date = r.TradeDate
+		case name == "venue", slices.Contains(commonFlags, name), r.fillsTerms && slices.Contains(fillingFlags, name):
+		default:
+			err = usageErrorf("--%s describes one row: in a file, give it as a column", name)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	name, data, err := readInput(cmd, args)
+	if err != nil {
+		return nil, err
+	}
+	parse := tradefile.Parse
+	if r.sides {
+		parse = tradefile.ParseSides
+	}
+	f, err := parse(name, data, date)
+	if err != nil {
+		return nil, err
+	}
+	for i := range f.Rows {
+		if err := completeIdentity(f, &f.Rows[i], date, r.Venue); err != nil {
+			return nil, exitError{error: err, code: exitUsage}
+		}
+	}
+	return f, nil
+}
+
+// completeIdentity gives a row the trade date and the venue that the flags name, if they do. It fails if the row is of another trade.
+func completeIdentity(f *tradefile.File, row *tradefile.Row, date protocol.Date, venue string) error {
+	switch {
+	case row.Fault != nil:
+		return nil
+	case date != 0 && row.TradeDate != 0 && row.TradeDate != date:
+		return f.Errorf(row, tradefile.TradeDate, "--trade-date says %d, and the row says %d", date, row.TradeDate)
+	case venue != "" && row.Venue != "" && row.Venue != venue:
+		return f.Errorf(row, tradefile.Venue, "--venue says %s, and the row says %s", venue, row.Venue)
+	case venue != "" && row.Venue == "" && row.Signed():
+		return f.Errorf(row, tradefile.Venue, "--venue says %s, and the row is signed as a trade with no venue", venue)
+	}
+	row.TradeDate = cmp.Or(row.TradeDate, date)
+	row.Venue = cmp.Or(row.Venue, venue)
+	return nil
+}
+
+func readInput(cmd *cobra.Command, args []string) (name string, data []byte, err error) {
+	if len(args) > 0 && args[0] != "-" {
+		data, err = os.ReadFile(args[0])
+		return args[0], data, err
+	}
+	if len(args) == 0 && progress.IsTerminal(os.Stdin) {
+		return "", nil, usageErrorf("give a file of trades: see '%s --help'", cmd.CommandPath())
+	}
+	data, err = io.ReadAll(cmd.InOrStdin())
+	return "standard input", data, err
+}
+
+// claimForVenue spares a venue naming itself in each row. A row that a party has signed stays the trade that was signed.
+func (c *caller) claimForVenue(f *tradefile.File) {
+	if _, isVenue := c.network.Venue(c.member); !isVenue {
+		return
+	}
+	for i := range f.Rows {
+		if row := &f.Rows[i]; !row.Signed() {
+			row.Venue = cmp.Or(row.Venue, c.member)
+		}
+	}
+}
+
+// glanceTimeout bounds a read whose only use is a warning, so that it cannot hold up what is to be sent.
+const glanceTimeout = 2 * time.Second
+
+// warnOfAbsent warns of the rows that are to end something which has not arrived. That is allowed, so that they can
+// overtake it. More often the name is wrong, and what was meant stays live.
+func (c *caller) warnOfAbsent(ctx context.Context, into []*answered, look func(context.Context) (absent []string)) {
+	ctx, cancel := context.WithTimeout(ctx, min(glanceTimeout, c.timeout/4))
+	defer cancel()
+	for i, what := range look(ctx) {
+		if what != "" {
+			c.cmd.PrintErrf("%s: row %d: no %s had been saved. One with another name is not affected.\n", c.cmd.CommandPath(), into[i].Row, what)
+		}
+	}
+}
+
+func describeIdentity(id protocol.Identity) string {
+	return fmt.Sprintf("trade %q of %d%s", id.TradeID, id.TradeDate, cmp.Or(describeVenue(id.Venue), " with no venue"))
+}
+
+func describeSideID(id protocol.SideID) string {
+	if id.TradeID == "" {
+		return fmt.Sprintf("side %q of %d with no trade id", id.Reference, id.TradeDate)
+	}
+	return fmt.Sprintf("side %q of %d with the trade id %q", id.Reference, id.TradeDate, id.TradeID)
+}

@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/protocol"
+)
+
+// repeatBy notes how the command can be repeated so that it is the same request, and no second one.
+// It says so at once, since whatever is sent afterwards may be saved though the process is killed.
+func (c *caller) repeatBy(how, afterwards string) error {
+	c.repeat = afterwards
+	_, err := fmt.Fprintf(c.cmd.ErrOrStderr(), "%s: to repeat this safely, %s\n", c.cmd.CommandPath(), how)
+	return err
+}
+
+// assume is repeatBy for a flag that was not given, and whose value the command has made up.
+func (c *caller) assume(flag string, value any) error {
+	given := fmt.Sprintf("--%s %v", flag, value)
+	return c.repeatBy("add "+given, "repeat the command with "+given)
+}
+
+// send makes one call that may save something, within --timeout. Every such call goes through here, so that from then
+// on no failure can pass for one that changed nothing.
+func (c *caller) send(ctx context.Context, group protocol.Group, call func(context.Context) error) error {
+	// A closed pipe must be an error like any other, and not the end of the process.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	ctx, cancel := c.limit(ctx)
+	defer cancel()
+	err := call(ctx)
+	if c.sent {
+		return client.AfterSending(group, err)
+	}
+	unanswered, _ := errors.AsType[*client.UnansweredError](err)
+	c.sent = err == nil || unanswered != nil && unanswered.MaybeSaved
+	return err
+}
+
+// conclude gives the error with which a command ends its exit code. Once something may have been saved, every error
+// that is not the network's answer has the code that says so.
+func (c *caller) conclude(err error) error {
+	err = withExitCode(err)
+	chosen, _ := errors.AsType[exitError](err)
+	if err == nil || !c.sent || chosen.code == exitNo || chosen.code == exitForgotten {
+		return err
+	}
+	if chosen.code != exitMaybeSaved {
+		err = fmt.Errorf("%w; what was sent may have been saved all the same", err)
+	}
+	if c.repeat != "" {
+		err = fmt.Errorf("%w: %s", err, c.repeat)
+	}
+	return exitError{error: err, code: exitMaybeSaved}
+}

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"korvane.example/korvane/client"
+	"korvane.example/korvane/internal/lab/localnet"
+	"korvane.example/korvane/protocol"
+)
+
+// A command such as hold sends a long file a step at a time, and each step begins with a read.
+func TestNoFailureAfterTheFirstStepSaysThatNothingWasSaved(t *testing.T) {
+	for _, failure := range []func() error{
+		func() error { return &client.UnansweredError{Cause: context.DeadlineExceeded} },
+		func() error { return &client.RefusedError{Reason: protocol.BadPass} },
+		func() error { return errors.New("the key's module has failed") },
+	} {
+		for steps := range 2 {
+			c := caller{timeout: time.Minute}
+			for range steps {
+				_ = c.send(t.Context(), protocol.Council, func(context.Context) error { return nil })
+			}
+			err := c.conclude(c.send(t.Context(), protocol.Council, func(context.Context) error { return failure() }))
+			if chosen, _ := errors.AsType[exitError](err); (chosen.code == exitMaybeSaved) != (steps > 0) {
+				t.Errorf("after %d steps, %q ends with the exit code %d", steps, failure(), chosen.code)
+			}
+		}
+	}
+}
+
+func TestAnInterruptedCommandSaysSoByItsExitCode(t *testing.T) {
+	up := upFlags{dir: filepath.Join(t.TempDir(), "network"), exclusion: protocol.ExcludeObligation, cycle: time.Second, members: 2, securities: 1}
+	cluster, err := up.open(localnet.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer cluster.Close()
+	ctx, interrupt := context.WithCancel(t.Context())
+	interrupt()
+	for _, args := range [][]string{{"positions", "--member", "M0001"}, {"amendments"}, {"evidence"}} {
+		if code := run(ctx, append(args, "--genesis", cluster.GenesisPath())); code != exitInterrupted {
+			t.Errorf("korvane %s exits with %d", args[0], code)
+		}
+	}
+}

@@ -1,0 +1,26 @@
+# edge-2: `sign --cancel` ignored `--venue` beside a file
+
+## How it showed
+
+`cancel` said `cancelled` of a trade with no venue, and the venue's trade settled.
+
+## Cause
+
+Each command chose for itself which flags to apply to a file's rows, and dropped the others.
+
+## Fix
+
+All commands now get their rows from `rowFlags.read`. Beside a file it applies `--venue` and `--trade-date` to rows that lack them, fails if a row says otherwise or was signed with no venue, and refuses every flag
+that it does not know to be used. A file's rows never get today's date by default. `cancel` also warns when no trade of that name had been saved.
+
+A search of all other flags found more that were dropped, and those are now refused: `--trade-id` beside a file of sides; `join --data`, and a worker's addresses, when `node.toml` says otherwise; the flags of a new workload beside
+`generate --divide`; `--late-ms`, `--fault-gap-ms` and `--share` without what they qualify; `check --summary --outside-faults`; and `replay`'s `--record`, `--history` and `--first` at a driver that has no use for them.
+`mandate --revoke=false` signed a mandate with limits of 0.
+
+## Tests
+
+`TestScripts/venue_files` has the first case, and printed `trade "X1": settled in cycle 7` before the fix. `TestScripts/flags` and `TestScripts/deploy` have the others.
+
+## Cost
+
+`obligation`, `hold` and the like no longer take a trade by flags and a file at once. `cancel` makes one read before it sends, for at most 2 s.
