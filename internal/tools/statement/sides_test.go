@@ -2,9 +2,11 @@ package statement
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"korvane.example/korvane/client"
@@ -38,4 +40,19 @@ func TestAnUnmatchedSideHasAnAdviceWithItsCode(t *testing.T) {
 		t.Errorf("the advices have %v, and not %s", got, want)
 	}
 	validateAll(t, s, map[string]int{"sese.024": 7})
+}
+
+func TestASidesLongReferenceIsInItsTradesMessages(t *testing.T) {
+	s, own, theirs := written(t), strings.Repeat("o", 64), strings.Repeat("t", 64)
+	o := &client.Outcome{
+		Identity: protocol.Identity{TradeDate: cast.Today, Buyer: member, Seller: "bob", TradeID: "T"},
+		Terms:    protocol.Terms{ISIN: bond, Quantity: 1, Cash: 100}, Status: client.Status{State: client.Settled, FirstCycle: 4, Cycle: 4},
+		BuyerReference: own, SellerReference: theirs,
+	}
+	for format, write := range map[string]func(io.Writer, *client.Outcome) error{"sese.024": s.statusAdvice, "sese.025": s.confirmation} {
+		var text strings.Builder
+		if err := write(&text, o); err != nil || !strings.Contains(text.String(), "<Reference>"+own+"<") {
+			t.Errorf("%s lacks the reference (%v):\n%s", format, err, &text)
+		}
+	}
 }
