@@ -198,6 +198,17 @@ func TestGuessesAreSlowAndSessionsEnd(t *testing.T) {
 	}
 }
 
+func TestAUsersFileThatOthersCanWriteIsRefused(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "users")
+	check(t, os.WriteFile(path, append([]byte("olive:"), olive(t)["olive"]...), 0o600))
+	for mode, safe := range map[os.FileMode]bool{0o600: true, 0o644: true, 0o660: false, 0o606: false} {
+		check(t, os.Chmod(path, mode))
+		if _, err := ReadUsers(path); (err == nil) != safe {
+			t.Errorf("with the mode %v: %v", mode, err)
+		}
+	}
+}
+
 func TestOnlyAHashIsSaved(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "users")
 	if SetUser(path, "olive", "short") == nil || SetUser(path, "a:b", password) == nil {

@@ -98,12 +98,26 @@ func (f *feed) next(v view) *view {
 	return &v
 }
 
-func (v *view) readTimelines(ctx context.Context) {
-	if first := max(v.report.Committed, Shown) - Shown + 1; first > v.first {
+// advance drops the cycles that are too old to be shown. That cannot be undone, and while too few authorities sign,
+// the report may have only a liar's word. So it goes no further than the authority whose timelines these are.
+func (v *view) advance() {
+	var committed uint64
+	for _, group := range v.report.Groups {
+		for _, node := range group.Nodes {
+			if node.Name == v.report.Council.Source {
+				committed = min(node.Settled, v.report.Committed)
+			}
+		}
+	}
+	if first := max(committed, Shown) - Shown + 1; first > v.first {
 		v.timelines = v.timelines[min(first-v.first, uint64(len(v.timelines))):]
 		v.first = first
 		v.final = max(v.final, first-1)
 	}
+}
+
+func (v *view) readTimelines(ctx context.Context) {
+	v.advance()
 	for from := v.final + 1; from <= v.first+Shown; from += api.MaxTimelines {
 		page, err := v.source.Timelines(ctx, from, api.MaxTimelines)
 		if err != nil {

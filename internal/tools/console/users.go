@@ -27,7 +27,15 @@ var userName = regexp.MustCompile(`^[\w.@-]{1,64}$`)
 type Users map[string][]byte
 
 // ReadUsers reads a line of NAME:HASH for each, as [SetUser] and htpasswd -B write them.
+// It refuses a file that others can write, since they could then let themselves in.
 func ReadUsers(path string) (Users, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	if info.Mode().Perm()&0o022 != 0 {
+		return nil, fmt.Errorf("others can write the console's users: check them, and run chmod 600 %s", path)
+	}
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err

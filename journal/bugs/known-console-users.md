@@ -1,0 +1,21 @@
+# known-console-users: the console read a users' file that anybody could write
+
+## How it showed
+
+By reading. Another user of the host could add a name, and then read all members' business.
+
+## Cause
+
+The file's mode was not checked.
+
+## Fix
+
+A file that its group or others can write is refused.
+
+## Tests
+
+`TestAUsersFileThatOthersCanWriteIsRefused`, which fails for the modes 660 and 606 without the check.
+
+## Cost
+
+None.
